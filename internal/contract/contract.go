@@ -1,0 +1,128 @@
+// Package contract defines the accuracy that operators ask for and the work that they allow.
+package contract
+
+import (
+	"errors"
+	"fmt"
+	"math"
+
+	"github.com/rivermark/sketchmon/internal/traffic"
+)
+
+// Confidence is the least share of intervals that hold the true count.
+const Confidence = 0.95
+
+// MaxWatchCount limits Contract.Watches.
+const MaxWatchCount = 256
+
+// Limits of Budgets.SummaryBytes.
+const (
+	MinSummaryBytes = 4 << 10
+	MaxSummaryBytes = 2 << 20
+)
+
+// Contract is the accuracy targets and work budgets of a fleet. Budgets outrank targets.
+type Contract struct {
+	Fleet   Target  `json:"fleet"   yaml:"fleet"`
+	Region  Target  `json:"region"  yaml:"region"`
+	Edge    Target  `json:"edge"    yaml:"edge"`
+	Watches []Watch `json:"watches" yaml:"watches"`
+	Budgets Budgets `json:"budgets" yaml:"budgets"`
+}
+
+// Target is the accuracy, in packets per epoch, planned for one kind of scope.
+// A RelativeError of 0 sets no target.
+type Target struct {
+	RelativeError float64 `json:"relative_error" yaml:"relative_error"`
+	MinShare      float64 `json:"min_share"      yaml:"min_share"`
+	MinPackets    float64 `json:"min_packets"    yaml:"min_packets"`
+}
+
+// Watch is a fleet-wide target for one key of a single-field dimension.
+type Watch struct {
+	Dimension     traffic.Dimension `json:"dimension"      yaml:"dimension"`
+	Key           string            `json:"key"            yaml:"key"`
+	RelativeError float64           `json:"relative_error" yaml:"relative_error"`
+	MinPackets    float64           `json:"min_packets"    yaml:"min_packets"`
+}
+
+// Budgets limits the work of edges. Rates are per second.
+type Budgets struct {
+	// EdgeSampleRate limits the sampled packets of one edge at its peak packet rate.
+	EdgeSampleRate float64 `json:"edge_sample_rate" yaml:"edge_sample_rate"`
+	// FleetSampleRatePerEdge times the enrolled edges, and at least MinFleetSampleRate,
+	// limits the sampled packets of the fleet.
+	FleetSampleRatePerEdge float64 `json:"fleet_sample_rate_per_edge" yaml:"fleet_sample_rate_per_edge"`
+	MinFleetSampleRate     float64 `json:"min_fleet_sample_rate"      yaml:"min_fleet_sample_rate"`
+	// SurgeShare is the share of the fleet's traffic that can move onto any one
+	// region, at that region's current rates, within the fleet budget.
+	SurgeShare float64 `json:"surge_share" yaml:"surge_share"`
+	// SummaryBytes limits the encoded size of one summary.
+	SummaryBytes int `json:"summary_bytes" yaml:"summary_bytes"`
+}
+
+// Default returns the contract of a new cluster.
+func Default() Contract {
+	return Contract{
+		Fleet:  Target{RelativeError: 0.05, MinShare: 0.0001, MinPackets: 10000},
+		Region: Target{RelativeError: 0.10, MinShare: 0.001, MinPackets: 5000},
+		Edge:   Target{RelativeError: 0.25, MinShare: 0.02, MinPackets: 1000},
+		Budgets: Budgets{
+			EdgeSampleRate:         1e6,
+			FleetSampleRatePerEdge: 3000,
+			MinFleetSampleRate:     1e6,
+			SurgeShare:             0.6,
+			SummaryBytes:           1 << 20,
+		},
+	}
+}
+
+// IsSet reports whether the target constrains anything.
+func (t Target) IsSet() bool { return t.RelativeError > 0 }
+
+// Floor returns the smallest key, in packets, to which RelativeError applies in a
+// scope of scopePackets. Smaller keys get the floor's absolute error.
+func (t Target) Floor(scopePackets float64) float64 {
+	return max(t.MinShare*scopePackets, t.MinPackets)
+}
+
+// FleetSampleRate returns the sampled packets per second allowed to a fleet of edgeCount edges.
+func (b Budgets) FleetSampleRate(edgeCount int) float64 {
+	return max(b.FleetSampleRatePerEdge*float64(edgeCount), b.MinFleetSampleRate)
+}
+
+// Validate names every value that is out of range.
+func (c Contract) Validate() error {
+	var errs []error
+	checkRange := func(name string, value, low, high float64) {
+		if math.IsNaN(value) || value < low || value > high {
+			errs = append(errs, fmt.Errorf("%s is %g, outside [%g, %g]", name, value, low, high))
+		}
+	}
+	const maxCount = 1e15
+	checkTarget := func(name string, target Target) {
+		checkRange(name+".relative_error", target.RelativeError, 0, 1)
+		checkRange(name+".min_share", target.MinShare, 0, 1)
+		if target.IsSet() {
+			checkRange(name+".min_packets", target.MinPackets, 1, maxCount)
+		}
+	}
+	checkTarget("fleet", c.Fleet)
+	checkTarget("region", c.Region)
+	checkTarget("edge", c.Edge)
+	checkRange("the number of watches", float64(len(c.Watches)), 0, MaxWatchCount)
+	for index, watch := range c.Watches {
+		name := fmt.Sprintf("watches[%d]", index)
+		if !watch.Dimension.IsValid() || watch.Dimension.IsPair() || watch.Key == "" {
+			errs = append(errs, fmt.Errorf("%s needs a key and a single-field dimension", name))
+		}
+		checkRange(name+".relative_error", watch.RelativeError, 1e-6, 1)
+		checkRange(name+".min_packets", watch.MinPackets, 0, maxCount)
+	}
+	checkRange("budgets.edge_sample_rate", c.Budgets.EdgeSampleRate, 1, maxCount)
+	checkRange("budgets.fleet_sample_rate_per_edge", c.Budgets.FleetSampleRatePerEdge, 0, maxCount)
+	checkRange("budgets.min_fleet_sample_rate", c.Budgets.MinFleetSampleRate, 1, maxCount)
+	checkRange("budgets.surge_share", c.Budgets.SurgeShare, 0, 1)
+	checkRange("budgets.summary_bytes", float64(c.Budgets.SummaryBytes), MinSummaryBytes, MaxSummaryBytes)
+	return errors.Join(errs...)
+}

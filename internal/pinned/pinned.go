@@ -1,0 +1,43 @@
+//go:build pinned
+
+// Package pinned keeps modules in go.mod before a package imports them.
+package pinned
+
+import (
+	_ "go.etcd.io/raft/v3"
+	_ "github.com/cockroachdb/pebble/v2"
+	_ "github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	_ "google.golang.org/grpc"
+	_ "google.golang.org/grpc/test/bufconn"
+	_ "google.golang.org/protobuf/proto"
+	_ "github.com/gopacket/gopacket/pcapgo"
+	_ "github.com/gopacket/gopacket/layers"
+	_ "github.com/cilium/ebpf/link"
+	_ "github.com/cilium/ebpf/ringbuf"
+	_ "github.com/netsampler/goflow2/v2/decoders/sflow"
+	_ "github.com/gaissmai/bart"
+	_ "github.com/RoaringBitmap/roaring/v2"
+	_ "github.com/klauspost/compress/zstd"
+	_ "github.com/prometheus/client_golang/prometheus/promhttp"
+	_ "github.com/prometheus/client_golang/prometheus/testutil"
+	_ "github.com/spf13/cobra"
+	_ "go.yaml.in/yaml/v4"
+	_ "gonum.org/v1/gonum/stat/distuv"
+	_ "gonum.org/v1/gonum/optimize"
+	_ "github.com/apache/datasketches-go/frequencies"
+	_ "pgregory.net/rapid"
+	_ "github.com/cockroachdb/datadriven"
+	_ "github.com/chromedp/chromedp"
+	_ "go.uber.org/goleak"
+	_ "golang.org/x/sync/errgroup"
+	_ "golang.org/x/sys/unix"
+	_ "golang.org/x/time/rate"
+	_ "golang.org/x/text/encoding/unicode"
+	_ "golang.org/x/term"
+	_ "github.com/dustin/go-humanize"
+	_ "github.com/getkin/kin-openapi/openapi3filter"
+	_ "github.com/schollz/progressbar/v3"
+	_ "github.com/cespare/xxhash/v2"
+	_ "github.com/google/renameio/v2"
+	_ "github.com/gofrs/flock"
+)

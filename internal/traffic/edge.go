@@ -1,0 +1,37 @@
+package traffic
+
+// EdgeID identifies an edge across all shards. IDs start at 1 and are never reused.
+type EdgeID uint32
+
+// Edge is a roster entry.
+type Edge struct {
+	ID     EdgeID `json:"id"`
+	Name   string `json:"name"`
+	Region string `json:"region"`
+	// PeakPacketRate is the most packets per second that the edge's hardware is
+	// expected to receive. Zero selects DefaultPeakPacketRate.
+	PeakPacketRate float64 `json:"peak_packet_rate,omitempty"`
+}
+
+// DefaultPeakPacketRate is the PeakPacketRate of an edge that states none.
+const DefaultPeakPacketRate = 3e6
+
+// Reason states why an edge is missing from an answer, or degraded in it.
+type Reason string
+
+// Reasons for which an edge is missing: its loss is unknown, so it adds nothing to an estimate.
+const (
+	ReasonNoSummary             Reason = "no_summary"
+	ReasonStartedMidEpoch       Reason = "started_mid_epoch"
+	ReasonPaused                Reason = "paused"
+	ReasonDeadInput             Reason = "dead_input"
+	ReasonClockOffset           Reason = "clock_offset"
+	ReasonClockStep             Reason = "clock_step"
+	ReasonUnknownSamplingRate   Reason = "unknown_sampling_rate"
+	ReasonIdentityConflict      Reason = "identity_conflict"
+	ReasonConfigurationMismatch Reason = "configuration_mismatch"
+	ReasonShardUnreachable      Reason = "shard_unreachable"
+)
+
+// ReasonCountedLoss marks a degraded edge: it is covered, and upper bounds grow by its loss.
+const ReasonCountedLoss Reason = "counted_loss"

@@ -1,0 +1,3 @@
+module github.com/rivermark/sketchmon/tools/buf
+
+go 1.26
