@@ -1,0 +1,142 @@
+package coordinator
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"path/filepath"
+	"time"
+
+	"github.com/rivermark/sketchmon/internal/traffic"
+)
+
+// Defaults of Config.
+const (
+	DefaultRetention  = 30 * time.Minute
+	DefaultCacheBytes = 1 << 30
+)
+
+// Config is a coordinator's YAML file. Relative paths are relative to that file.
+type Config struct {
+	// Name identifies the coordinator in status and logs. It is unique in the cluster.
+	Name string `yaml:"name"`
+	// Shard is the number of the coordinator's shard. The first shard is 0.
+	Shard         int    `yaml:"shard"`
+	DataDirectory string `yaml:"data_directory"`
+
+	// Ingest serves edges over TLS.
+	Ingest Listener `yaml:"ingest"`
+	// Peer serves other coordinators over mutual TLS.
+	Peer Listener `yaml:"peer"`
+	// API serves HTTP, over TLS unless it listens on loopback.
+	API Listener `yaml:"api"`
+
+	// Peers lists the peer addresses of the shard's coordinators. A coordinator
+	// with an empty data directory joins the shard through them.
+	Peers []string `yaml:"peers"`
+	// FirstShardPeers lists the peer addresses of shard 0. Every other shard needs
+	// them to register and to copy the catalog.
+	FirstShardPeers []string `yaml:"first_shard_peers,omitempty"`
+
+	AuthorityFile   string `yaml:"authority_file"`
+	CertificateFile string `yaml:"certificate_file"`
+	KeyFile         string `yaml:"key_file"`
+	ReadTokenFile   string `yaml:"read_token_file"`
+	AdminTokenFile  string `yaml:"admin_token_file"`
+	// AnonymousReads serves reads without a token. It requires a loopback API listener.
+	AnonymousReads bool `yaml:"anonymous_reads,omitempty"`
+
+	// Retention is how long per-edge summaries are stored. Zero selects DefaultRetention.
+	Retention time.Duration `yaml:"retention,omitempty"`
+	// CacheBytes limits the memory of merged epochs. Zero selects DefaultCacheBytes.
+	CacheBytes int64 `yaml:"cache_bytes,omitempty"`
+}
+
+// Listener is a TCP endpoint.
+type Listener struct {
+	// Listen is the host:port to bind.
+	Listen string `yaml:"listen"`
+	// Advertise is the host:port that clients dial. Empty selects Listen.
+	Advertise string `yaml:"advertise,omitempty"`
+}
+
+// Address returns the host:port that clients dial.
+func (l Listener) Address() string {
+	if l.Advertise != "" {
+		return l.Advertise
+	}
+	return l.Listen
+}
+
+// IsLoopback reports whether the listener accepts connections from this host only.
+func (l Listener) IsLoopback() bool {
+	host, _, _ := net.SplitHostPort(l.Listen)
+	address, err := netip.ParseAddr(host)
+	return host == "localhost" || err == nil && address.IsLoopback()
+}
+
+func (l Listener) validate(name string) error {
+	if _, _, err := net.SplitHostPort(l.Listen); err != nil {
+		return fmt.Errorf("%s.listen %q is not host:port", name, l.Listen)
+	}
+	host, _, err := net.SplitHostPort(l.Address())
+	if err != nil {
+		return fmt.Errorf("%s.advertise %q is not host:port", name, l.Advertise)
+	}
+	if address, err := netip.ParseAddr(host); host == "" || err == nil && address.IsUnspecified() {
+		return fmt.Errorf("%s.advertise must name a host that clients can dial, not %q", name, l.Address())
+	}
+	return nil
+}
+
+// APIURL returns the base URL of the coordinator's HTTP API.
+func (c Config) APIURL() string {
+	if c.API.IsLoopback() {
+		return "http://" + c.API.Address()
+	}
+	return "https://" + c.API.Address()
+}
+
+// pathsByKey returns the path fields by YAML key.
+func (c *Config) pathsByKey() map[string]*string {
+	return map[string]*string{
+		"data_directory":   &c.DataDirectory,
+		"authority_file":   &c.AuthorityFile,
+		"certificate_file": &c.CertificateFile,
+		"key_file":         &c.KeyFile,
+		"read_token_file":  &c.ReadTokenFile,
+		"admin_token_file": &c.AdminTokenFile,
+	}
+}
+
+// resolvePaths makes relative paths relative to baseDirectory.
+func (c *Config) resolvePaths(baseDirectory string) {
+	for _, path := range c.pathsByKey() {
+		if !filepath.IsAbs(*path) {
+			*path = filepath.Join(baseDirectory, *path)
+		}
+	}
+}
+
+// Validate names every value that is missing or out of range.
+func (c Config) Validate() error {
+	errs := []error{c.Ingest.validate("ingest"), c.Peer.validate("peer"), c.API.validate("api")}
+	reject := func(isInvalid bool, format string, arguments ...any) {
+		if isInvalid {
+			errs = append(errs, fmt.Errorf(format, arguments...))
+		}
+	}
+	reject(c.Name == "", "name is empty")
+	for key, path := range c.pathsByKey() {
+		reject(*path == "", "%s is empty", key)
+	}
+	reject(c.Shard < 0, "shard %d is negative", c.Shard)
+	reject(len(c.Peers) == 0, "peers is empty")
+	reject(c.Shard > 0 && len(c.FirstShardPeers) == 0, "first_shard_peers is empty, and shard %d needs it", c.Shard)
+	reject(c.AnonymousReads && !c.API.IsLoopback(), "anonymous_reads needs a loopback api.listen, not %q", c.API.Listen)
+	const minRetention = 3 * traffic.EpochDuration
+	reject(c.Retention != 0 && c.Retention < minRetention, "retention %s is less than %s", c.Retention, minRetention)
+	reject(c.CacheBytes < 0, "cache_bytes %d is negative", c.CacheBytes)
+	return errors.Join(errs...)
+}
