@@ -1,0 +1,66 @@
+// Package configfile reads and writes YAML configuration files.
+package configfile
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/google/renameio/v2"
+	"go.yaml.in/yaml/v4"
+)
+
+// Load decodes the YAML file at path over the defaults already in target. An
+// unknown key is an error. If target has a Validate method, Load calls it.
+func Load(path string, target any) error {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	if err := yaml.Load(data, target, yaml.WithKnownFields()); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	if validator, ok := target.(interface{ Validate() error }); ok {
+		if err := validator.Validate(); err != nil {
+			return fmt.Errorf("%s: %w", path, err)
+		}
+	}
+	return nil
+}
+
+// Save writes value as YAML with WriteFile.
+func Save(path string, value any) error {
+	data, err := yaml.Dump(value, yaml.WithLineWidth(-1))
+	if err != nil {
+		return fmt.Errorf("encode %s: %w", path, err)
+	}
+	return WriteFile(path, data)
+}
+
+// WriteFile replaces the file at path atomically and durably. Only its owner can read it.
+func WriteFile(path string, data []byte) error {
+	directory := filepath.Dir(path)
+	if err := renameio.WriteFile(path, data, 0o600, renameio.WithTempDir(directory), renameio.WithStaticPermissions(0o600)); err != nil {
+		return fmt.Errorf("write %s: %w", path, err)
+	}
+	return SyncDirectory(directory)
+}
+
+// SyncDirectory makes the directory's entries durable.
+func SyncDirectory(path string) error {
+	directory, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+// ResolvePaths interprets each relative, non-empty path against the directory of configPath.
+func ResolvePaths(configPath string, paths ...*string) {
+	for _, path := range paths {
+		if *path != "" && !filepath.IsAbs(*path) {
+			*path = filepath.Join(filepath.Dir(configPath), *path)
+		}
+	}
+}

@@ -1,0 +1,88 @@
+// Package pki creates a cluster's certificate authority, certificates and tokens,
+// and the TLS configurations that use them.
+package pki
+
+import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/pem"
+	"fmt"
+	"net"
+	"time"
+)
+
+// CoordinatorServerName is in every coordinator's certificate. Edges and peers verify
+// it instead of a host name, so a coordinator can change its address.
+const CoordinatorServerName = "coordinator.sketchmon.invalid"
+
+const (
+	validity = 10 * 365 * 24 * time.Hour
+	// backdating lets a node with a slow clock connect, so that its offset can be reported.
+	backdating = 365 * 24 * time.Hour
+)
+
+// KeyPair is a PEM certificate and its PEM private key.
+type KeyPair struct{ Certificate, Key []byte }
+
+// NewAuthority creates a self-signed certificate authority.
+func NewAuthority() (KeyPair, error) {
+	return createKeyPair(&x509.Certificate{
+		Subject:               pkix.Name{CommonName: "sketchmon authority"},
+		KeyUsage:              x509.KeyUsageCertSign,
+		IsCA:                  true,
+		BasicConstraintsValid: true,
+		MaxPathLenZero:        true,
+	}, nil)
+}
+
+// IssueCoordinator creates the server and peer certificate of the coordinator name.
+// hosts are the DNS names and IP addresses by which browsers and scripts reach its API.
+func IssueCoordinator(authority KeyPair, name string, hosts ...string) (KeyPair, error) {
+	issuer, err := tls.X509KeyPair(authority.Certificate, authority.Key)
+	if err != nil {
+		return KeyPair{}, fmt.Errorf("load the certificate authority: %w", err)
+	}
+	template := &x509.Certificate{
+		Subject:     pkix.Name{CommonName: name},
+		KeyUsage:    x509.KeyUsageDigitalSignature,
+		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
+		DNSNames:    []string{CoordinatorServerName},
+	}
+	for _, host := range hosts {
+		if address := net.ParseIP(host); address != nil {
+			template.IPAddresses = append(template.IPAddresses, address)
+		} else {
+			template.DNSNames = append(template.DNSNames, host)
+		}
+	}
+	return createKeyPair(template, &issuer)
+}
+
+// createKeyPair signs template with issuer, or with its own key if issuer is nil.
+func createKeyPair(template *x509.Certificate, issuer *tls.Certificate) (KeyPair, error) {
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		return KeyPair{}, err
+	}
+	if issuer == nil {
+		issuer = &tls.Certificate{Leaf: template, PrivateKey: key}
+	}
+	now := time.Now()
+	template.NotBefore, template.NotAfter = now.Add(-backdating), now.Add(validity)
+	certificateDER, err := x509.CreateCertificate(rand.Reader, template, issuer.Leaf, key.Public(), issuer.PrivateKey)
+	if err != nil {
+		return KeyPair{}, fmt.Errorf("create the certificate of %q: %w", template.Subject.CommonName, err)
+	}
+	keyDER, err := x509.MarshalPKCS8PrivateKey(key)
+	if err != nil {
+		return KeyPair{}, err
+	}
+	return KeyPair{
+		Certificate: pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificateDER}),
+		Key:         pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: keyDER}),
+	}, nil
+}
