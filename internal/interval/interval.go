@@ -1,0 +1,121 @@
+// Package interval turns an unbiased estimate and its variance into a confidence
+// interval, and inverts that formula for planning. docs/intervals.md derives it.
+package interval
+
+import "math"
+
+// TailProbability is the nominal probability of a miss on each side. It is below
+// the promised 2.5% because the variance is itself an estimate.
+const TailProbability = 0.02
+
+// Z is the standard normal quantile of 1 - TailProbability.
+const Z = 2.0537489106318225
+
+// Estimate is an unbiased estimate of a count, with an estimate of its variance.
+type Estimate struct{ Value, Variance float64 }
+
+// Add returns the estimate of the sum of two counts whose errors are uncorrelated.
+func (e Estimate) Add(other Estimate) Estimate {
+	return Estimate{e.Value + other.Value, e.Variance + other.Variance}
+}
+
+// Interval bounds a count.
+type Interval struct{ Lower, Upper float64 }
+
+// Scope holds the parameters that all keys share, for one set of edges, dimension
+// and measure. The zero value is the empty set of edges.
+type Scope struct {
+	// Weight is the most that one random decision adds to an estimate, on any edge of
+	// the scope. It is 0 if every count is exact.
+	Weight float64
+	// Loss is the counted loss, all of which may have belonged to any one key.
+	Loss Estimate
+	// Total is the sum over all keys, Loss included.
+	Total float64
+	// IsTotalInexact forbids the use of Total as a limit.
+	IsTotalInexact bool
+}
+
+// Add returns the parameters of the union of two disjoint sets of edges or epochs.
+func (s Scope) Add(other Scope) Scope {
+	return Scope{
+		Weight:         max(s.Weight, other.Weight),
+		Loss:           s.Loss.Add(other.Loss),
+		Total:          s.Total + other.Total,
+		IsTotalInexact: s.IsTotalInexact || other.IsTotalInexact,
+	}
+}
+
+// Bound returns the interval of a key that was chosen without looking at the data:
+// the gamma interval of Fay and Feuer for a weighted sum of Poisson counts.
+func (s Scope) Bound(estimate Estimate) Interval {
+	highest := estimate.Add(s.Loss).Add(Estimate{s.Weight, s.Weight * s.Weight})
+	bounds := Interval{computeGammaQuantile(estimate, -Z), computeGammaQuantile(highest, Z)}
+	if !s.IsTotalInexact {
+		bounds.Lower = min(bounds.Lower, s.Total)
+		bounds.Upper = max(min(bounds.Upper, s.Total), estimate.Value)
+	}
+	return bounds
+}
+
+// BoundSelected returns the interval of one of the rowCount largest estimates among
+// keys whose counts sum to at most total. Up to total/x keys have a count near x, so
+// a lower bound x is tested at TailProbability * min(1, rowCount*x/total).
+func (s Scope) BoundSelected(estimate Estimate, rowCount int, total float64) Interval {
+	const (
+		maxIterationCount  = 20
+		minTailProbability = 1e-16 // math.Erfcinv has no resolution below it.
+	)
+	bounds := s.Bound(estimate)
+	lower := 0.0
+	for range maxIterationCount {
+		share := float64(rowCount) * max(lower, 1) / total
+		if share >= 1 {
+			return bounds
+		}
+		z := math.Sqrt2 * math.Erfcinv(2*max(TailProbability*share, minTailProbability))
+		next := computeGammaQuantile(estimate, -z)
+		if next < lower+0.01 {
+			break
+		}
+		lower = next
+	}
+	bounds.Lower = min(bounds.Lower, lower)
+	return bounds
+}
+
+// MeetsTarget reports whether both bounds are within relativeError of estimate, or,
+// if estimate is below floor, within the floor's absolute error.
+func (i Interval) MeetsTarget(estimate, floor, relativeError float64) bool {
+	return max(i.Upper-estimate, estimate-i.Lower) <= relativeError*max(estimate, floor)
+}
+
+// ComputeVarianceBudget inverts Scope.Bound. It returns the largest variance at which
+// an estimate equal to floor meets relativeError in a scope whose Weight is weight.
+// It returns 0 if weight alone misses the target.
+func ComputeVarianceBudget(floor, relativeError, weight float64) float64 {
+	// The upper bound is the wider side. Its formula is a quadratic in the coefficient of variation.
+	mean := floor + weight
+	excess := math.Cbrt(floor*(1+relativeError)/mean) - 1
+	if excess <= 0 {
+		return 0
+	}
+	deviation := mean * 1.5 * (Z - math.Sqrt(max(Z*Z-4*excess, 0)))
+	return max(deviation*deviation-weight*weight, 0)
+}
+
+// computeGammaQuantile returns the quantile, at the normal score z, of the gamma
+// distribution that has the given mean and variance (Wilson and Hilferty).
+func computeGammaQuantile(moments Estimate, z float64) float64 {
+	if moments.Value <= 0 {
+		return 0
+	}
+	// Beyond a shape of 1 the approximation stops growing with the variance, so the deviation takes over.
+	scale := moments.Value
+	if z > 0 {
+		scale = max(scale, math.Sqrt(moments.Variance))
+	}
+	spread := math.Sqrt(moments.Variance) / (3 * scale)
+	root := max(1-spread*spread+z*spread, 0)
+	return scale * root * root * root
+}
