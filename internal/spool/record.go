@@ -1,0 +1,56 @@
+package spool
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+
+	"github.com/rivermark/sketchmon/internal/traffic"
+)
+
+// docs/formats/spool.md specifies these bytes.
+const (
+	fileMagic     = "SKMSPOOL"
+	formatVersion = 1
+	fileHeader    = fileMagic + string(rune(formatVersion))
+	headerSize    = 1 + 8 + 4 + 4 + 4
+)
+
+var checksumTable = crc32.MakeTable(crc32.Castagnoli)
+
+type recordKind byte
+
+const (
+	// kindSummary stores a sealed summary that awaits an acknowledgement.
+	kindSummary recordKind = iota + 1
+	// kindResolved states that an epoch was sealed and needs no further send.
+	kindResolved
+	// kindUnsealed states that an epoch may be sealed again.
+	kindUnsealed
+)
+
+type recordHeader struct {
+	kind     recordKind
+	epoch    traffic.Epoch
+	size     int64
+	checksum uint32
+}
+
+func encodeRecord(kind recordKind, epoch traffic.Epoch, payload []byte) []byte {
+	record := append(make([]byte, 0, headerSize+len(payload)), byte(kind))
+	record = binary.LittleEndian.AppendUint64(record, uint64(epoch))
+	record = binary.LittleEndian.AppendUint32(record, uint32(len(payload)))
+	record = binary.LittleEndian.AppendUint32(record, crc32.Checksum(payload, checksumTable))
+	record = binary.LittleEndian.AppendUint32(record, crc32.Checksum(record, checksumTable))
+	return append(record, payload...)
+}
+
+// decodeHeader parses the first headerSize bytes of data, and reports whether they are intact.
+func decodeHeader(data []byte) (recordHeader, bool) {
+	header := recordHeader{
+		kind:     recordKind(data[0]),
+		epoch:    traffic.Epoch(binary.LittleEndian.Uint64(data[1:])),
+		size:     int64(binary.LittleEndian.Uint32(data[9:])),
+		checksum: binary.LittleEndian.Uint32(data[13:]),
+	}
+	return header, binary.LittleEndian.Uint32(data[17:]) == crc32.Checksum(data[:17], checksumTable)
+}

@@ -1,0 +1,187 @@
+package spool
+
+import (
+	"bytes"
+	"errors"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"github.com/rivermark/sketchmon/internal/traffic"
+)
+
+type failer interface {
+	Helper()
+	Fatalf(format string, args ...any)
+}
+
+func requireNoError(t failer, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatalf("unexpected error: %v", err)
+	}
+}
+
+func openSpool(t failer, directory string, limitBytes int64) *Spool {
+	t.Helper()
+	spool, err := Open(directory, limitBytes)
+	requireNoError(t, err)
+	return spool
+}
+
+func makeSummary(epoch traffic.Epoch, size int) []byte {
+	return bytes.Repeat([]byte{byte(epoch)}, size)
+}
+
+func addSummaries(t *testing.T, spool *Spool, count traffic.Epoch, size int) (droppedCount int) {
+	t.Helper()
+	for epoch := range count {
+		dropped, err := spool.Add(epoch, makeSummary(epoch, size))
+		requireNoError(t, err)
+		droppedCount += dropped
+	}
+	return droppedCount
+}
+
+func TestSpoolMatchesModelAcrossRestarts(t *testing.T) {
+	parent := t.TempDir()
+	rapid.Check(t, func(t *rapid.T) {
+		directory, err := os.MkdirTemp(parent, "")
+		requireNoError(t, err)
+		spool := openSpool(t, directory, 1<<30)
+		defer func() { spool.Close() }()
+		pending, sealed := map[traffic.Epoch][]byte{}, map[traffic.Epoch]bool{}
+		drawEpoch := func(t *rapid.T) traffic.Epoch { return traffic.Epoch(rapid.IntRange(0, 9).Draw(t, "epoch")) }
+		t.Repeat(map[string]func(*rapid.T){
+			"add": func(t *rapid.T) {
+				epoch := drawEpoch(t)
+				summary := makeSummary(epoch, rapid.IntRange(1, 200_000).Draw(t, "size"))
+				if _, err := spool.Add(epoch, summary); errors.Is(err, ErrSealed) != sealed[epoch] {
+					t.Fatalf("Add(%d) = %v with sealed = %t", epoch, err, sealed[epoch])
+				} else if err == nil {
+					pending[epoch], sealed[epoch] = summary, true
+				}
+			},
+			"resolve": func(t *rapid.T) {
+				epoch := drawEpoch(t)
+				requireNoError(t, spool.Resolve(epoch))
+				delete(pending, epoch)
+			},
+			"unseal": func(t *rapid.T) {
+				epoch := drawEpoch(t)
+				requireNoError(t, spool.Unseal(epoch))
+				delete(pending, epoch)
+				delete(sealed, epoch)
+			},
+			"compact": func(t *rapid.T) { requireNoError(t, spool.Compact()) },
+			"restart": func(t *rapid.T) {
+				requireNoError(t, spool.Close())
+				spool = openSpool(t, directory, 1<<30)
+			},
+			"": func(t *rapid.T) {
+				actual := map[traffic.Epoch][]byte{}
+				for _, epoch := range spool.PendingEpochs() {
+					actual[epoch], err = spool.Read(epoch)
+					requireNoError(t, err)
+				}
+				if !maps.EqualFunc(actual, pending, bytes.Equal) {
+					t.Fatalf("pending epochs = %v, expected %v", spool.PendingEpochs(), slices.Sorted(maps.Keys(pending)))
+				}
+			},
+		})
+	})
+}
+
+func TestDamageLosesOnlyItsOwnRecord(t *testing.T) {
+	const summarySize, recordSize = 5, headerSize + 5
+	directory := t.TempDir()
+	spool := openSpool(t, directory, 1<<20)
+	addSummaries(t, spool, 3, summarySize)
+	requireNoError(t, spool.Close())
+	intact, err := os.ReadFile(spool.path)
+	requireNoError(t, err)
+
+	checkFile := func(data []byte, expected []traffic.Epoch) {
+		t.Helper()
+		requireNoError(t, os.WriteFile(spool.path, data, 0o600))
+		spool := openSpool(t, directory, 1<<20)
+		defer spool.Close()
+		actual := slices.DeleteFunc(spool.PendingEpochs(), func(epoch traffic.Epoch) bool {
+			summary, err := spool.Read(epoch)
+			if err == nil && !bytes.Equal(summary, makeSummary(epoch, summarySize)) {
+				t.Fatalf("Read(%d) = %v", epoch, summary)
+			}
+			return err != nil
+		})
+		if !slices.Equal(actual, expected) {
+			t.Fatalf("readable epochs = %v, expected %v", actual, expected)
+		}
+	}
+	for offset := len(fileHeader); offset < len(intact); offset++ {
+		index := (offset - len(fileHeader)) / recordSize
+		checkFile(intact[:offset], []traffic.Epoch{0, 1, 2}[:index])
+		flipped := slices.Clone(intact)
+		flipped[offset] ^= 0x10
+		checkFile(flipped, slices.Delete([]traffic.Epoch{0, 1, 2}, index, index+1))
+	}
+}
+
+func TestOverflowDropsOldestAndBoundsFile(t *testing.T) {
+	const summarySize = 100_000
+	spool := openSpool(t, t.TempDir(), 3*summarySize)
+	defer spool.Close()
+	if droppedCount := addSummaries(t, spool, 20, summarySize); droppedCount != 17 {
+		t.Errorf("dropped %d summaries, expected 17", droppedCount)
+	}
+	requireNoError(t, spool.Compact())
+	if actual := spool.PendingEpochs(); !slices.Equal(actual, []traffic.Epoch{17, 18, 19}) || spool.fileSize > 4*summarySize {
+		t.Errorf("pending epochs = %v in %d bytes, expected 17 to 19", actual, spool.fileSize)
+	}
+	if _, err := spool.Add(0, []byte{1}); !errors.Is(err, ErrSealed) {
+		t.Errorf("Add of a dropped epoch = %v, expected ErrSealed", err)
+	}
+}
+
+func TestWriteFailureKeepsSummaryUntilDiskRecovers(t *testing.T) {
+	directory := t.TempDir()
+	spool := openSpool(t, directory, 1<<20)
+	requireNoError(t, spool.file.Close())
+	if _, err := spool.Add(7, []byte("seven")); !errors.Is(err, ErrNotDurable) {
+		t.Fatalf("Add = %v, expected ErrNotDurable", err)
+	}
+	requireNoError(t, spool.Compact())
+	requireNoError(t, spool.Close())
+	spool = openSpool(t, directory, 1<<20)
+	defer spool.Close()
+	if actual, err := spool.Read(7); string(actual) != "seven" {
+		t.Errorf("Read(7) = %q, %v", actual, err)
+	}
+}
+
+func TestOpenRefusesNewerVersion(t *testing.T) {
+	directory := t.TempDir()
+	requireNoError(t, os.WriteFile(filepath.Join(directory, "spool"), []byte(fileMagic+"\x02"), 0o600))
+	if _, err := Open(directory, 1); err == nil || !strings.Contains(err.Error(), "format version is 2") {
+		t.Errorf("Open = %v, expected a version error", err)
+	}
+}
+
+func FuzzOpen(f *testing.F) {
+	f.Add(append(encodeRecord(kindSummary, 1, []byte("one")), encodeRecord(kindResolved, 2, nil)...))
+	f.Fuzz(func(t *testing.T, records []byte) {
+		directory := t.TempDir()
+		requireNoError(t, os.WriteFile(filepath.Join(directory, "spool"), append([]byte(fileHeader), records...), 0o600))
+		spool := openSpool(t, directory, 1<<20)
+		defer spool.Close()
+		for _, epoch := range spool.PendingEpochs() {
+			if summary, err := spool.Read(epoch); err == nil && !bytes.Contains(records, summary) {
+				t.Fatalf("Read(%d) = %q, which is not in the file", epoch, summary)
+			}
+		}
+	})
+}
