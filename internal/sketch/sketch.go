@@ -51,7 +51,7 @@ type Table struct {
 	CompactionVariance float64
 	// Entries has distinct keys, in no particular order.
 	Entries []Entry
-	// Candidates lists at most MaxCandidates heavy keys of a count table, in no
-	// particular order. It is empty in a keyed table.
+	// Candidates lists at most MaxCandidates heavy keys of a count table, the heaviest
+	// first. It is empty in a keyed table.
 	Candidates []traffic.Key
 }
