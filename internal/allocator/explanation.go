@@ -1,0 +1,145 @@
+package allocator
+
+import "github.com/rivermark/sketchmon/internal/traffic"
+
+// Constraint names what limits an edge's rates, or what a target gave way to.
+type Constraint string
+
+// Constraints that hold a sampling probability up, or a quantum down.
+const (
+	ConstraintEdgeTarget   Constraint = "edge_target"
+	ConstraintRegionTarget Constraint = "region_target"
+	ConstraintFleetTarget  Constraint = "fleet_target"
+	ConstraintWatch        Constraint = "watch"
+	// ConstraintMinSamples applies to an edge so quiet that a lower rate would save nothing.
+	ConstraintMinSamples Constraint = "min_samples"
+)
+
+// Constraints that hold a sampling probability down, or a quantum up.
+const (
+	ConstraintEdgeBudget   Constraint = "edge_budget"
+	ConstraintFleetBudget  Constraint = "fleet_budget"
+	ConstraintSurgeBudget  Constraint = "surge_budget"
+	ConstraintSummaryBytes Constraint = "summary_bytes"
+	ConstraintExporterRate Constraint = "exporter_rate"
+)
+
+// ConstraintPolicy marks rates that a comparison policy set.
+const ConstraintPolicy Constraint = "policy"
+
+// ScopeKind is the kind of scope to which a target applies.
+type ScopeKind string
+
+// The kinds of scope, in the order in which their targets give way.
+const (
+	ScopeEdge   ScopeKind = "edge"
+	ScopeRegion ScopeKind = "region"
+	ScopeFleet  ScopeKind = "fleet"
+)
+
+// LoadForecast is the forecast load of a scope, in packets per second. Accuracy is
+// planned on Low, and budgets on High.
+type LoadForecast struct {
+	Low      float64 `json:"low"`
+	Expected float64 `json:"expected"`
+	High     float64 `json:"high"`
+}
+
+// Cost is the work of a scope at its expected load.
+type Cost struct {
+	// SampleRate is in sampled packets per second.
+	SampleRate float64 `json:"sample_rate"`
+	// SummaryBytes is the size of one epoch's summaries, extrapolated from the last ones.
+	SummaryBytes float64 `json:"summary_bytes"`
+}
+
+// Accuracy compares a scope's plan with its target. It is zero if there is no target.
+type Accuracy struct {
+	// FloorPackets is the smallest key to which the target applies, at the low forecast.
+	FloorPackets float64 `json:"floor_packets"`
+	TargetError  float64 `json:"target_error"`
+	// PlannedError is the relative error stated for a key of FloorPackets that is placed in the worst way.
+	PlannedError float64 `json:"planned_error"`
+	// GaveWayTo is empty if the plan meets the target.
+	GaveWayTo Constraint `json:"gave_way_to,omitempty"`
+}
+
+// EdgeExplanation states an edge's planned rates, their cause and their cost.
+type EdgeExplanation struct {
+	Edge   string `json:"edge"`
+	Region string `json:"region"`
+	// HasData is false until the edge has reported its load to this planner.
+	HasData        bool         `json:"has_data"`
+	DataAgeSeconds float64      `json:"data_age_seconds"`
+	Load           LoadForecast `json:"load"`
+	Probability    float64      `json:"probability"`
+	// Quantum is 0 if the edge does not round.
+	Quantum float64 `json:"quantum"`
+	// ExporterRate is the N of an upstream 1-in-N sampler, and 1 if there is none.
+	ExporterRate float64 `json:"exporter_rate"`
+	// Binding is the constraint that sets Probability. Reason says the same in a sentence.
+	Binding Constraint `json:"binding"`
+	Reason  string     `json:"reason"`
+	Cost    Cost       `json:"cost"`
+	// SampleAllowance is the sampled packets per second that the edge keeps to without a new plan.
+	SampleAllowance float64  `json:"sample_allowance"`
+	Accuracy        Accuracy `json:"accuracy"`
+}
+
+// RegionExplanation sums up a region's plan.
+type RegionExplanation struct {
+	Region         string       `json:"region"`
+	EdgeCount      int          `json:"edge_count"`
+	Load           LoadForecast `json:"load"`
+	MinProbability float64      `json:"min_probability"`
+	MaxProbability float64      `json:"max_probability"`
+	Cost           Cost         `json:"cost"`
+	// SurgeSampleRate is the fleet's sampled packets per second if the contract's surge hit this region.
+	SurgeSampleRate float64  `json:"surge_sample_rate"`
+	Accuracy        Accuracy `json:"accuracy"`
+}
+
+// Shortfall is a group of targets that the plan does not meet.
+type Shortfall struct {
+	Scope ScopeKind `json:"scope"`
+	// Count is the number of scopes of that kind whose target gave way to GaveWayTo.
+	Count     int        `json:"count"`
+	GaveWayTo Constraint `json:"gave_way_to"`
+	// WorstError is the largest planned relative error among them.
+	WorstError float64 `json:"worst_error"`
+	Reason     string  `json:"reason"`
+}
+
+// WatchExplanation states whether a watched key's target is met, and its price.
+type WatchExplanation struct {
+	Dimension traffic.Dimension `json:"dimension"`
+	Key       string            `json:"key"`
+	// PacketRate is the key's recent load, in packets per second, on EdgeCount edges.
+	PacketRate float64  `json:"packet_rate"`
+	EdgeCount  int      `json:"edge_count"`
+	Accuracy   Accuracy `json:"accuracy"`
+	// ExtraSampleRate is the price: the sampled packets per second that the target adds
+	// to the fleet's work, or would add if it did not give way.
+	ExtraSampleRate float64 `json:"extra_sample_rate"`
+	Reason          string  `json:"reason"`
+}
+
+// FleetExplanation sums up the newest plan, or the result of a dry run.
+type FleetExplanation struct {
+	Version   Version `json:"version"`
+	EdgeCount int     `json:"edge_count"`
+	// ReportingEdgeCount is the number of edges that reported their load in the last three epochs.
+	ReportingEdgeCount int `json:"reporting_edge_count"`
+	// DataAgeSeconds is the mean age of the edges' newest load reports, weighted by load.
+	DataAgeSeconds float64      `json:"data_age_seconds"`
+	Load           LoadForecast `json:"load"`
+	Cost           Cost         `json:"cost"`
+	// SampleRateBudget limits Cost.SampleRate and SurgeSampleRate.
+	SampleRateBudget float64 `json:"sample_rate_budget"`
+	// SurgeSampleRate is the largest of the regions' values.
+	SurgeSampleRate float64             `json:"surge_sample_rate"`
+	Accuracy        Accuracy            `json:"accuracy"`
+	Regions         []RegionExplanation `json:"regions"`
+	Shortfalls      []Shortfall         `json:"shortfalls"`
+	Watches         []WatchExplanation  `json:"watches"`
+}
