@@ -1,0 +1,165 @@
+// Package csvtable reads CSV tables as spreadsheets save them: separated by commas,
+// semicolons or tabs, with any line ending, title rows above the header, empty rows,
+// and columns in any order and letter case. Text is UTF-8, or UTF-16 with a byte
+// order mark. The input may be gzip-compressed.
+package csvtable
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/klauspost/compress/gzip"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+const (
+	// maxLineBytes limits a line, and the part of the input that is searched for the header.
+	maxLineBytes = 64 << 10
+	gzipMagic    = "\x1f\x8b"
+)
+
+// Column describes a column by its header. Headers match regardless of letter case,
+// spaces and punctuation, so "Dst Port" matches "dst_port".
+type Column struct {
+	Name    string
+	Aliases []string
+	// Optional columns may be absent from the header. Their cells are then empty.
+	Optional bool
+}
+
+// Format describes a table. Columns that it does not list are ignored.
+type Format struct {
+	Columns []Column
+	// IsFirstCell, if set, permits a table without a header, with its cells in the order
+	// of Columns. It reports whether cell is a value of the first column.
+	IsFirstCell func(cell string) bool
+}
+
+// ReadFile calls Read on the file at path, and adds path to its error.
+func (f Format) ReadFile(path string, visit func(*Row) error) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if err := f.Read(file, visit); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}
+
+// Read calls visit for each non-empty data row. It reuses the Row, but not the strings
+// that the Row returns. It stops at the first error, and adds the line number to it.
+func (f Format) Read(input io.Reader, visit func(*Row) error) error {
+	text, err := decodeText(input)
+	if err != nil {
+		return err
+	}
+	start, err := text.Peek(maxLineBytes)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return err
+	}
+	layout, err := f.findLayout(string(start))
+	if err != nil {
+		return err
+	}
+	if _, err := text.Discard(layout.skippedBytes); err != nil {
+		return err
+	}
+	reader := newRecordReader(text, layout.separator)
+	row := Row{columns: f.Columns, cellIndexes: layout.cellIndexes}
+	for {
+		row.cells, err = reader.Read()
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
+		if parseError, ok := errors.AsType[*csv.ParseError](err); ok {
+			return fmt.Errorf("line %d: %w", layout.skippedLines+parseError.StartLine, parseError.Err)
+		}
+		if err != nil {
+			return fmt.Errorf("after line %d: %w", row.Line, err)
+		}
+		line, _ := reader.FieldPos(0)
+		row.Line = layout.skippedLines + line
+		switch cellCount := len(trimCells(row.cells)); {
+		case cellCount > layout.cellCount:
+			err = fmt.Errorf("row has %d cells, but the table has %d columns; quote cells that contain %q",
+				cellCount, layout.cellCount, layout.separator)
+		case cellCount > 0:
+			err = visit(&row)
+		}
+		if err != nil {
+			return fmt.Errorf("line %d: %w", row.Line, err)
+		}
+	}
+}
+
+// decodeText returns input as UTF-8 text whose lines end in "\n".
+func decodeText(input io.Reader) (*bufio.Reader, error) {
+	buffered := bufio.NewReaderSize(input, maxLineBytes)
+	input = buffered
+	if magic, _ := buffered.Peek(len(gzipMagic)); string(magic) == gzipMagic {
+		var err error
+		if input, err = gzip.NewReader(buffered); err != nil {
+			return nil, err
+		}
+	}
+	text := transform.NewReader(input, unicode.BOMOverride(transform.Nop))
+	return bufio.NewReaderSize(&lineReader{input: text}, maxLineBytes), nil
+}
+
+// lineReader replaces "\r\n" and "\r" with "\n", and refuses lines over maxLineBytes.
+type lineReader struct {
+	input     io.Reader
+	previous  byte
+	lineBytes int
+}
+
+func (r *lineReader) Read(buffer []byte) (int, error) {
+	readCount, err := r.input.Read(buffer)
+	output := buffer[:0]
+	for _, character := range buffer[:readCount] {
+		if character == '\r' {
+			output = append(output, '\n')
+		} else if character != '\n' || r.previous != '\r' {
+			output = append(output, character)
+		}
+		r.previous = character
+	}
+	if index := bytes.LastIndexByte(output, '\n'); index >= 0 {
+		r.lineBytes = -index
+	}
+	if r.lineBytes += len(output); r.lineBytes > maxLineBytes {
+		return 0, fmt.Errorf("line is longer than %d bytes", maxLineBytes)
+	}
+	return len(output), err
+}
+
+func newRecordReader(text io.Reader, separator rune) *csv.Reader {
+	reader := csv.NewReader(text)
+	reader.Comma = separator
+	reader.FieldsPerRecord = -1
+	reader.ReuseRecord = true
+	// With a tab as the separator, this option would remove empty cells.
+	reader.TrimLeadingSpace = separator != '\t'
+	return reader
+}
+
+// trimCells trims the space around each cell, and returns cells without its trailing empty ones.
+func trimCells(cells []string) []string {
+	cellCount := 0
+	for index, cell := range cells {
+		if cells[index] = strings.TrimSpace(cell); cells[index] != "" {
+			cellCount = index + 1
+		}
+	}
+	return slices.Clip(cells[:cellCount])
+}

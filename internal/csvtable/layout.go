@@ -1,0 +1,99 @@
+package csvtable
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"unicode"
+)
+
+const separators = ",;\t"
+
+// layout locates a Format's columns in one input.
+type layout struct {
+	separator rune
+	// cellIndexes holds each Column's index in a row, or -1 if the column is absent.
+	cellIndexes []int
+	cellCount   int
+	// skippedBytes and skippedLines measure the text before the first data row.
+	skippedBytes, skippedLines int
+}
+
+// findLayout finds the header, or the first row of a table without one, in the start of an input.
+func (f Format) findLayout(start string) (layout, error) {
+	var result layout
+	isFirstRow := true
+	// closestError describes the row that has the fewest missing columns.
+	closestError, fewestMissing := errors.New("table is empty"), len(f.Columns)+1
+	for line := range strings.Lines(start) {
+		if strings.Trim(line, separators+" \"\n") == "" {
+			result.skip(line)
+			continue
+		}
+		for _, result.separator = range separators {
+			cells, _ := newRecordReader(strings.NewReader(line), result.separator).Read()
+			cells = trimCells(cells)
+			if isFirstRow && f.IsFirstCell != nil && len(cells) > 0 && f.IsFirstCell(cells[0]) {
+				result.cellIndexes, result.cellCount = nil, len(f.Columns)
+				for index := range f.Columns {
+					result.cellIndexes = append(result.cellIndexes, index)
+				}
+				return result, nil
+			}
+			missing, err := result.matchHeader(f.Columns, cells)
+			if len(missing) == 0 {
+				result.skip(line)
+				return result, err
+			}
+			if len(missing) < fewestMissing {
+				fewestMissing = len(missing)
+				closestError = fmt.Errorf("line %d: header %.100q has no column named %s",
+					result.skippedLines+1, strings.TrimSpace(line), strings.Join(missing, ", "))
+			}
+		}
+		isFirstRow = false
+		result.skip(line)
+	}
+	return layout{}, closestError
+}
+
+func (l *layout) skip(line string) {
+	l.skippedBytes += len(line)
+	l.skippedLines++
+}
+
+// matchHeader sets cellIndexes from a header's cells, and returns the names of the
+// required columns that it lacks. It returns an error if two cells name one column.
+func (l *layout) matchHeader(columns []Column, cells []string) (missing []string, err error) {
+	l.cellIndexes, l.cellCount = nil, len(cells)
+	for _, column := range columns {
+		index := -1
+		// A column's name takes precedence over its aliases.
+		for _, name := range append([]string{column.Name}, column.Aliases...) {
+			isMatch := func(cell string) bool { return foldHeader(cell) == foldHeader(name) }
+			if index = slices.IndexFunc(cells, isMatch); index < 0 {
+				continue
+			}
+			if slices.ContainsFunc(cells[index+1:], isMatch) {
+				err = fmt.Errorf("line %d: header has two columns named %s", l.skippedLines+1, name)
+			}
+			break
+		}
+		if index < 0 && !column.Optional {
+			missing = append(missing, column.Name)
+		}
+		l.cellIndexes = append(l.cellIndexes, index)
+	}
+	return missing, err
+}
+
+// foldHeader returns the letters and digits of header, in lower case.
+func foldHeader(header string) string {
+	return strings.Map(func(character rune) rune {
+		if unicode.IsLetter(character) || unicode.IsDigit(character) {
+			return unicode.ToLower(character)
+		}
+		return -1
+	}, header)
+}

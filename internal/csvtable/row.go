@@ -1,0 +1,61 @@
+package csvtable
+
+import (
+	"fmt"
+	"math"
+	"regexp"
+	"strconv"
+)
+
+// Row is a data row. Its methods take an index into Format.Columns.
+type Row struct {
+	// Line is the row's line number in the input, from 1.
+	Line int
+
+	columns     []Column
+	cellIndexes []int
+	cells       []string
+}
+
+// Text returns the cell without surrounding space. It is empty if the row has no such cell.
+func (r *Row) Text(column int) string {
+	if index := r.cellIndexes[column]; index >= 0 && index < len(r.cells) {
+		return r.cells[index]
+	}
+	return ""
+}
+
+var (
+	decimalNumber = regexp.MustCompile(`^\d+(\.\d+)?([eE][+-]?\d+)?$`)
+	// groupedNumber is a thousand times larger where the point separates digit groups.
+	groupedNumber = regexp.MustCompile(`^[1-9]\d{0,2}\.\d{3}$`)
+)
+
+// Float parses the cell as a finite, non-negative number, such as 12, 12.5 or 3E+06.
+func (r *Row) Float(column int) (float64, error) {
+	name, cell := r.columns[column].Name, r.Text(column)
+	if groupedNumber.MatchString(cell) {
+		return 0, fmt.Errorf("%s %q is ambiguous; write it without a thousands separator or with another number of decimals", name, cell)
+	}
+	value, err := strconv.ParseFloat(cell, 64)
+	if err != nil || !decimalNumber.MatchString(cell) {
+		return 0, fmt.Errorf("%s %q is not a non-negative number without units or thousands separators", name, cell)
+	}
+	return value, nil
+}
+
+// Uint parses the cell as an integer in [0, maximum], such as 12, 12.0 or 3E+06.
+func (r *Row) Uint(column int, maximum uint64) (uint64, error) {
+	if value, err := strconv.ParseUint(r.Text(column), 10, 64); err == nil && value <= maximum {
+		return value, nil
+	}
+	value, err := r.Float(column)
+	if err != nil {
+		return 0, err
+	}
+	const firstInexactInteger = 1 << 53
+	if value != math.Trunc(value) || value >= firstInexactInteger || uint64(value) > maximum {
+		return 0, fmt.Errorf("%s %q is not an integer in [0, %d]", r.columns[column].Name, r.Text(column), maximum)
+	}
+	return uint64(value), nil
+}

@@ -1,0 +1,117 @@
+package customer
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"net/netip"
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"golang.org/x/text/unicode/norm"
+
+	"github.com/rivermark/sketchmon/internal/traffic"
+)
+
+// Limits of a Map.
+const (
+	MaxPrefixCount = 5_000_000
+	MaxNameBytes   = 255
+)
+
+// Builder collects the rows of a Map.
+type Builder struct {
+	names    []string
+	ids      map[string]uint32
+	prefixes map[netip.Prefix]uint32
+}
+
+// NewBuilder returns a Builder that has the names and IDs of previous, which may be nil, and no prefixes.
+func NewBuilder(previous *Map) *Builder {
+	builder := &Builder{ids: map[string]uint32{}, prefixes: map[netip.Prefix]uint32{}}
+	if previous != nil {
+		builder.names = slices.Clone(previous.names)
+		maps.Copy(builder.ids, previous.ids)
+	}
+	return builder
+}
+
+// AddName returns the ID of name, and assigns the next one if name is new.
+// The ID of NoneName is traffic.None.
+func (b *Builder) AddName(name string) (uint32, error) {
+	if id, exists := b.ids[name]; exists {
+		return id, nil
+	}
+	name = normalizeName(name)
+	if id, exists := b.ids[name]; exists || name == NoneName {
+		return id, nil
+	}
+	if err := validateName(name); err != nil {
+		return 0, err
+	}
+	if len(b.names) == traffic.MaxCustomerID {
+		return 0, fmt.Errorf("customer %q exceeds the limit of %d names", name, traffic.MaxCustomerID)
+	}
+	name = strings.Clone(name)
+	b.names = append(b.names, name)
+	b.ids[name] = uint32(len(b.names))
+	return b.ids[name], nil
+}
+
+// AddPrefix assigns prefix to the named customer. NoneName excludes prefix from the
+// prefixes that contain it. Assigning one prefix to two customers is an error.
+func (b *Builder) AddPrefix(prefix netip.Prefix, name string) error {
+	if !prefix.IsValid() || prefix != prefix.Masked() {
+		return fmt.Errorf("prefix %s has bits set beyond its length; its network is %s", prefix, prefix.Masked())
+	}
+	id, err := b.AddName(name)
+	if err != nil {
+		return err
+	}
+	previousID, exists := b.prefixes[prefix]
+	if exists && previousID != id {
+		previousName, _ := (&Map{names: b.names}).Name(previousID)
+		return fmt.Errorf("prefix %s of customer %q conflicts with an earlier row for customer %q", prefix, name, previousName)
+	}
+	if !exists && len(b.prefixes) == MaxPrefixCount {
+		return fmt.Errorf("prefix %s exceeds the limit of %d prefixes", prefix, MaxPrefixCount)
+	}
+	b.prefixes[prefix] = id
+	return nil
+}
+
+// Build returns the Map. It is nil if there are no names and no prefixes.
+func (b *Builder) Build() *Map {
+	if len(b.names) == 0 && len(b.prefixes) == 0 {
+		return nil
+	}
+	rows := make([]row, 0, len(b.prefixes))
+	for prefix, id := range b.prefixes {
+		rows = append(rows, newRow(prefix, id))
+	}
+	slices.SortFunc(rows, compareRows)
+	return newMap(slices.Clone(b.names), maps.Clone(b.ids), rows)
+}
+
+// normalizeName makes names that look equal compare equal: it composes accents
+// and replaces each run of white space with one space.
+func normalizeName(name string) string {
+	return norm.NFC.String(strings.Join(strings.Fields(name), " "))
+}
+
+func validateName(name string) error {
+	switch {
+	case name == "":
+		return errors.New("customer name is empty")
+	case len(name) > MaxNameBytes:
+		return fmt.Errorf("customer name %.40q... is longer than %d bytes", name, MaxNameBytes)
+	case !utf8.ValidString(name):
+		return fmt.Errorf("customer name %q is not UTF-8; save the file as CSV UTF-8", name)
+	case strings.ContainsFunc(name, unicode.IsControl):
+		return fmt.Errorf("customer name %q contains a control character", name)
+	default:
+		return nil
+	}
+}

@@ -1,0 +1,99 @@
+package customer
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/rivermark/sketchmon/internal/packet"
+)
+
+// An encoded Map is empty for the nil Map, and otherwise:
+//
+//	version     1 byte
+//	names       by ascending ID: length (1 byte), UTF-8 bytes
+//	terminator  1 zero byte
+//	rows        to the end, ordered by compareRows: family (1 byte), prefix length (1 byte),
+//	            the address bytes that the prefix length covers, ID (uvarint)
+const encodingVersion = 1
+
+// ErrCorrupt indicates that Decode's input is not an encoded Map.
+var ErrCorrupt = errors.New("corrupt customer map")
+
+// newMap takes ownership of its arguments. rows must be ordered by compareRows.
+func newMap(names []string, ids map[string]uint32, rows []row) *Map {
+	encoded := []byte{encodingVersion}
+	for _, name := range names {
+		encoded = append(append(encoded, byte(len(name))), name...)
+	}
+	encoded = append(encoded, 0)
+	for _, row := range rows {
+		var octets [16]byte
+		binary.BigEndian.PutUint64(octets[:], row.Words[0])
+		binary.BigEndian.PutUint64(octets[8:], row.Words[1])
+		encoded = append(encoded, byte(row.Family), row.length)
+		encoded = append(encoded, octets[:(row.length+7)/8]...)
+		encoded = binary.AppendUvarint(encoded, uint64(row.id))
+	}
+	hash := sha256.Sum256(encoded)
+	return &Map{
+		trie: newTrie(rows), names: names, ids: ids, prefixCount: len(rows),
+		encoded: encoded, digest: max(1, binary.BigEndian.Uint64(hash[:])),
+	}
+}
+
+// Decode is the inverse of Map.Encode. It does not retain encoded.
+func Decode(encoded []byte) (*Map, error) {
+	if len(encoded) == 0 {
+		return nil, nil
+	}
+	if encoded[0] != encodingVersion {
+		return nil, fmt.Errorf("%w: version is %d, expected %d", ErrCorrupt, encoded[0], encodingVersion)
+	}
+	dictionary := NewBuilder(nil)
+	for encoded = encoded[1:]; ; encoded = encoded[1+int(encoded[0]):] {
+		expectedID := uint32(len(dictionary.names) + 1)
+		if len(encoded) == 0 || len(encoded) <= int(encoded[0]) {
+			return nil, fmt.Errorf("%w: name %d is truncated", ErrCorrupt, expectedID)
+		}
+		if encoded[0] == 0 {
+			break
+		}
+		name := string(encoded[1 : 1+int(encoded[0])])
+		if id, err := dictionary.AddName(name); err != nil || id != expectedID {
+			return nil, fmt.Errorf("%w: name %d, %q, is invalid or repeated", ErrCorrupt, expectedID, name)
+		}
+	}
+	var rows []row
+	for encoded = encoded[1:]; len(encoded) > 0; {
+		next, size := decodeRow(encoded, len(dictionary.names))
+		if size == 0 || len(rows) == MaxPrefixCount || len(rows) > 0 && compareRows(rows[len(rows)-1], next) >= 0 {
+			return nil, fmt.Errorf("%w: row %d is invalid or out of order", ErrCorrupt, len(rows)+1)
+		}
+		rows, encoded = append(rows, next), encoded[size:]
+	}
+	return newMap(dictionary.names, dictionary.ids, rows), nil
+}
+
+// decodeRow returns the row at the start of encoded and its size, which is 0 if the row is invalid.
+func decodeRow(encoded []byte, nameCount int) (row, int) {
+	if len(encoded) < 2 {
+		return row{}, 0
+	}
+	family, length := packet.Family(encoded[0]), encoded[1]
+	idOffset := 2 + (int(length)+7)/8
+	isValidLength := family == packet.IPv4 && length <= 32 || family == packet.IPv6 && length <= 128
+	if !isValidLength || len(encoded) < idOffset {
+		return row{}, 0
+	}
+	id, idSize := binary.Uvarint(encoded[idOffset:])
+	hostBits := encoded[idOffset-1] & (1<<(-length%8) - 1)
+	if idSize <= 0 || id > uint64(nameCount) || hostBits != 0 {
+		return row{}, 0
+	}
+	var octets [16]byte
+	copy(octets[:], encoded[2:idOffset])
+	words := [2]uint64{binary.BigEndian.Uint64(octets[:]), binary.BigEndian.Uint64(octets[8:])}
+	return row{Address: packet.Address{Words: words, Family: family}, length: length, id: uint32(id)}, idOffset + idSize
+}

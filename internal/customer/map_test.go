@@ -1,0 +1,179 @@
+package customer
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"strings"
+	"testing"
+
+	"github.com/rivermark/sketchmon/internal/packet"
+)
+
+func readMap(t testing.TB, text string, previous *Map) *Map {
+	t.Helper()
+	customers, err := ReadCSV(strings.NewReader(text), previous)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return customers
+}
+
+func lookupName(customers *Map, address string) string {
+	name, _ := customers.Name(customers.Lookup(packet.AddressFrom(netip.MustParseAddr(address))))
+	return name
+}
+
+// flipBits returns address with up to three random bits inverted.
+func flipBits(random *rand.Rand, address netip.Addr) netip.Addr {
+	octets := address.AsSlice()
+	for range random.IntN(4) {
+		octets[random.IntN(len(octets))] ^= 1 << random.IntN(8)
+	}
+	address, _ = netip.AddrFromSlice(octets)
+	return address
+}
+
+func TestLookupMatchesLinearSearch(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 1000 {
+		var addresses []netip.Addr
+		for _, text := range []string{"0.0.0.0", "255.255.255.255", "10.1.2.3", "::", "2001:db8::1", "ffff:ffff:ffff:ffff:ffff:ffff:ffff:ffff"} {
+			addresses = append(addresses, netip.MustParseAddr(text))
+		}
+		builder, names := NewBuilder(nil), map[netip.Prefix]string{}
+		for range random.IntN(1 << random.IntN(8)) {
+			address := flipBits(random, addresses[random.IntN(len(addresses))])
+			addresses = append(addresses, address)
+			prefix, _ := address.Prefix(random.IntN(address.BitLen() + 1))
+			names[prefix] = prefix.String()
+			if err := builder.AddPrefix(prefix, names[prefix]); err != nil {
+				t.Fatal(err)
+			}
+		}
+		customers, err := Decode(builder.Build().Encode())
+		if err != nil {
+			t.Fatal(err)
+		}
+		for range 200 {
+			address := flipBits(random, addresses[random.IntN(len(addresses))])
+			expected, longest := NoneName, -1
+			for prefix, name := range names {
+				if prefix.Contains(address) && prefix.Bits() > longest {
+					expected, longest = name, prefix.Bits()
+				}
+			}
+			if actual := lookupName(customers, address.String()); actual != expected {
+				t.Fatalf("Lookup(%s) = %s, expected %s, in %v", address, actual, expected, names)
+			}
+		}
+	}
+}
+
+func TestReadCSVAppliesLongestMatch(t *testing.T) {
+	const rows = "10.0.0.0/8,A\n10.1.0.0/16,B\n10.1.0.0/16,B\n10.2.0.0/16,none\n10.3.0.1,Cafe\u0301\u00a0Ltd\n2001:db8::/32,A\n"
+	for _, header := range []string{"", "prefix,customer\n", "CIDR,Customer Name\n"} {
+		customers := readMap(t, header+rows, nil)
+		for address, expected := range map[string]string{
+			"10.1.2.3": "B", "10.9.0.1": "A", "10.2.0.1": "none", "10.3.0.1": "Caf\u00e9 Ltd",
+			"11.0.0.0": "none", "2001:db8::1": "A", "a00::": "none",
+		} {
+			if actual := lookupName(customers, address); actual != expected {
+				t.Errorf("header %q: Lookup(%s) = %q, expected %q", header, address, actual, expected)
+			}
+		}
+		if customers.PrefixCount() != 5 || customers.NameCount() != 3 || customers.Lookup(packet.Address{}) != 0 {
+			t.Errorf("PrefixCount() = %d and NameCount() = %d, expected 5 and 3", customers.PrefixCount(), customers.NameCount())
+		}
+	}
+}
+
+func TestReadCSVNamesInvalidLine(t *testing.T) {
+	for row, expected := range map[string]string{
+		"10.0.0.0/8,B":                            `line 4: prefix 10.0.0.0/8 of customer "B" conflicts with an earlier row for customer "A"`,
+		"10.1.2.3/16,B":                           "line 4: prefix 10.1.2.3/16 has bits set beyond its length; its network is 10.1.0.0/16",
+		"10.1/16,B":                               `line 4: prefix "10.1/16" is not`,
+		"10.1.0.0/16,":                            "line 4: customer name is empty",
+		"10.1.0.0/16,Caf\xe9":                     "is not UTF-8",
+		"10.1.0.0/16,\x1b[31mB":                   "control character",
+		"10.1.0.0/16,Acme, Inc":                   "line 4: row has 3 cells",
+		"10.1.0.0/16," + strings.Repeat("x", 256): "longer than 255 bytes",
+	} {
+		_, err := ReadCSV(strings.NewReader("prefix,customer\n10.0.0.0/8,A\n\n"+row), nil)
+		if err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("row %q: error is %v, expected %q", row, err, expected)
+		}
+	}
+}
+
+func TestNewMapRetainsPreviousIDs(t *testing.T) {
+	first := readMap(t, "10.0.0.0/8,A\n11.0.0.0/8,B\n", nil)
+	second := readMap(t, "12.0.0.0/8,C\n10.0.0.0/8,B\n", first)
+	for expected, name := range []string{NoneName, "A", "B", "C"} {
+		if actual, exists := second.ID(name); !exists || actual != uint32(expected) {
+			t.Errorf("ID(%q) = %d, %t, expected %d", name, actual, exists, expected)
+		}
+	}
+	if _, exists := first.ID("C"); exists || lookupName(first, "10.0.0.1") != "A" {
+		t.Error("building the second map changed the first")
+	}
+	if lookupName(second, "10.0.0.1") != "B" || lookupName(second, "11.0.0.1") != NoneName {
+		t.Error("the second map retains prefixes of the first")
+	}
+	if reordered := readMap(t, "10.0.0.0/8,B\n12.0.0.0/8,C\n", second); reordered.Digest() != second.Digest() || first.Digest() == second.Digest() {
+		t.Errorf("digests are %x, %x and %x, expected only the last two to be equal", first.Digest(), second.Digest(), reordered.Digest())
+	}
+	if empty := readMap(t, "prefix,customer\n", nil); empty.Digest() != 0 || lookupName(empty, "10.0.0.1") != NoneName {
+		t.Errorf("the empty map has digest %x, expected 0", empty.Digest())
+	}
+}
+
+func TestReadCSVLoadsMillionRows(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow with the race detector")
+	}
+	var text strings.Builder
+	for index := range 1_000_000 {
+		fmt.Fprintf(&text, "%d.%d.%d.0/24,customer-%d\n", index>>16, index>>8&255, index&255, index%20_000)
+	}
+	customers := readMap(t, text.String(), nil)
+	if actual := lookupName(customers, "15.66.63.9"); actual != "customer-19999" || customers.PrefixCount() != 1_000_000 {
+		t.Errorf("Lookup = %q among %d prefixes, expected customer-19999 among 1000000", actual, customers.PrefixCount())
+	}
+}
+
+const fuzzSeed = "prefix;customer\r\n10.0.0.0/8;A\r\n10.1.0.0/17;\"B\"\r\n2001:db8::1;A\r\n::/0;none\r\n"
+
+func FuzzReadCSV(f *testing.F) {
+	f.Add(fuzzSeed)
+	f.Fuzz(func(t *testing.T, text string) {
+		customers, err := ReadCSV(strings.NewReader(text), nil)
+		if err != nil {
+			return
+		}
+		if decoded, err := Decode(customers.Encode()); err != nil || decoded.Digest() != customers.Digest() {
+			t.Fatalf("Decode = digest %x, %v, expected digest %x", decoded.Digest(), err, customers.Digest())
+		}
+	})
+}
+
+func FuzzDecode(f *testing.F) {
+	f.Add(readMap(f, fuzzSeed, nil).Encode())
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		customers, err := Decode(encoded)
+		if err != nil {
+			if !errors.Is(err, ErrCorrupt) {
+				t.Fatalf("error is %v, expected ErrCorrupt", err)
+			}
+			return
+		}
+		if id := customers.Lookup(packet.AddressFrom(netip.MustParseAddr("2001:db8::1"))); int(id) > customers.NameCount() {
+			t.Fatalf("Lookup = %d, expected at most %d", id, customers.NameCount())
+		}
+		if decoded, err := Decode(customers.Encode()); err != nil || !bytes.Equal(decoded.Encode(), customers.Encode()) {
+			t.Fatalf("second Decode differs: %v", err)
+		}
+	})
+}

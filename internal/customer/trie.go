@@ -1,0 +1,129 @@
+package customer
+
+import (
+	"cmp"
+	"math/bits"
+	"net/netip"
+	"slices"
+
+	"github.com/rivermark/sketchmon/internal/packet"
+	"github.com/rivermark/sketchmon/internal/traffic"
+)
+
+// row is a prefix and its customer's ID.
+type row struct {
+	packet.Address
+	length uint8
+	id     uint32
+}
+
+func newRow(prefix netip.Prefix, id uint32) row {
+	return row{Address: packet.AddressFrom(prefix.Addr()), length: uint8(prefix.Bits()), id: id}
+}
+
+// compareRows orders a prefix directly before the prefixes that it contains.
+func compareRows(a, b row) int {
+	return cmp.Or(cmp.Compare(a.Family, b.Family), slices.Compare(a.Words[:], b.Words[:]), cmp.Compare(a.length, b.length))
+}
+
+// hostBits returns the number of bits of Words[word] that the prefix leaves
+// unspecified. It is negative if the prefix continues into the next word.
+func (r row) hostBits(word int) int { return 64*(word+1) - int(r.length) }
+
+// trie is a level- and path-compressed trie in one array. A node divides the address
+// range that its prefixes span into equal slots, a few for each prefix, so a lookup
+// usually reads one or two nodes, however the prefixes are clustered.
+// See journal/customer-lookup.md.
+//
+// A reference is a customer ID, or nodeFlag plus the index of a node in cells.
+type trie struct {
+	// roots holds a reference for each packet.Family.
+	roots [4]uint32
+	cells []uint32
+}
+
+// The cells of a node. Its slots, which are references, follow them.
+const (
+	// cellBaseLow and cellBaseHigh hold the first value of the address word in slot 0.
+	cellBaseLow = iota
+	cellBaseHigh
+	cellSlotCount
+	// cellPacked holds, from the least significant bit: the ID for addresses outside the
+	// slots (24 bits), log2 of a slot's width (7 bits), and the index of the address word (1 bit).
+	cellPacked
+	nodeCellCount
+
+	nodeFlag          = 1 << 31
+	maxSlotsPerPrefix = 8
+)
+
+// newTrie requires rows ordered by compareRows.
+func newTrie(rows []row) trie {
+	var t trie
+	ipv4Count, _ := slices.BinarySearchFunc(rows, row{Address: packet.Address{Family: packet.IPv6}}, compareRows)
+	t.roots[packet.IPv4] = t.appendNode(rows[:ipv4Count], 0, traffic.None)
+	t.roots[packet.IPv6] = t.appendNode(rows[ipv4Count:], 0, traffic.None)
+	t.cells = slices.Clone(t.cells)
+	return t
+}
+
+// appendNode adds a subtree that distinguishes rows by the given address word, and
+// returns its reference. defaultID is the customer of the addresses that no row contains.
+func (t *trie) appendNode(rows []row, word int, defaultID uint32) uint32 {
+	if len(rows) == 0 {
+		return defaultID
+	}
+	first, last, shift := rows[0].Words[word], uint64(0), 63
+	for _, row := range rows {
+		hostBits := max(row.hostBits(word), 0)
+		last = max(last, row.Words[word]|(1<<hostBits-1))
+		shift = min(shift, hostBits)
+	}
+	shift = max(shift, bits.Len64((last-first)/uint64(maxSlotsPerPrefix*len(rows))))
+	base := first >> shift << shift
+	slotCount := int((last-base)>>shift) + 1
+
+	node := len(t.cells)
+	slots := node + nodeCellCount
+	t.cells = append(t.cells, uint32(base), uint32(base>>32), uint32(slotCount), defaultID|uint32(shift)<<24|uint32(word)<<31)
+	for range slotCount {
+		t.cells = append(t.cells, defaultID)
+	}
+	findSlot := func(r row) int { return slots + int((r.Words[word]-base)>>shift) }
+	for len(rows) > 0 {
+		slot, rowCount := findSlot(rows[0]), 1
+		if hostBits := rows[0].hostBits(word); hostBits >= shift {
+			for index := range 1 << (hostBits - shift) {
+				t.cells[slot+index] = rows[0].id
+			}
+		} else {
+			for rowCount < len(rows) && findSlot(rows[rowCount]) == slot {
+				rowCount++
+			}
+			childWord := word
+			if shift == 0 {
+				childWord++
+			}
+			child := t.appendNode(rows[:rowCount], childWord, t.cells[slot])
+			t.cells[slot] = child
+		}
+		rows = rows[rowCount:]
+	}
+	return nodeFlag | uint32(node)
+}
+
+func (t *trie) lookup(address packet.Address) uint32 {
+	reference := t.roots[address.Family%4]
+	for reference&nodeFlag != 0 {
+		node := t.cells[reference&^nodeFlag:]
+		packed := node[cellPacked]
+		base := uint64(node[cellBaseLow]) | uint64(node[cellBaseHigh])<<32
+		// An address below base wraps around to an index above the slot count.
+		slot := (address.Words[packed>>31] - base) >> (packed >> 24 & 63)
+		if slot >= uint64(node[cellSlotCount]) {
+			return packed & traffic.MaxCustomerID
+		}
+		reference = node[nodeCellCount+slot]
+	}
+	return reference
+}
