@@ -23,7 +23,6 @@ type Recorder struct {
 	settings Settings
 	sampler  sampler.Sampler
 	set      sketch.Set
-	indexes  []uint32
 
 	buffer        [bufferLength]traffic.Sample
 	bufferedCount int
@@ -53,8 +52,7 @@ func (r *Recorder) Settings() *Settings { return &r.settings }
 // Select returns the ascending indexes of the sampled packets among the next
 // packetCount. The slice is valid until the next call. It does not update Totals.
 func (r *Recorder) Select(packetCount int) []uint32 {
-	r.indexes = r.sampler.Select(r.indexes[:0], packetCount)
-	return r.indexes
+	return r.sampler.Select(packetCount)
 }
 
 // Add counts a sample that was drawn with the epoch's probability, by Select or by the

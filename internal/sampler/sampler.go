@@ -15,7 +15,8 @@ type Sampler struct {
 	// gapScale converts a unit exponential variate to a gap: -1 / ln(1 - probability).
 	gapScale float64
 	// next is the offset of the next sample from the first packet of the next batch.
-	next uint64
+	next    uint64
+	indexes []uint32
 }
 
 // New returns a Sampler whose selections are a function of seed. It panics unless
@@ -37,14 +38,16 @@ func (s *Sampler) Reset(probability float64, seed uint64) {
 }
 
 // Select advances over the next packetCount packets, which must be fewer than 2^32,
-// and appends the ascending indexes of the sampled ones to indexes. The selection
-// does not depend on how the stream is split into calls.
-func (s *Sampler) Select(indexes []uint32, packetCount int) []uint32 {
+// and returns the ascending indexes of the sampled ones, which are valid until the
+// next call. The selection does not depend on how the stream is split into calls.
+func (s *Sampler) Select(packetCount int) []uint32 {
+	indexes := s.indexes[:0]
 	for s.next < uint64(packetCount) {
 		indexes = append(indexes, uint32(s.next))
 		s.next += 1 + s.drawGap()
 	}
 	s.next -= uint64(packetCount)
+	s.indexes = indexes
 	return indexes
 }
 
