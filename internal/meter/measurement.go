@@ -5,6 +5,7 @@ package meter
 import (
 	"cmp"
 
+	"github.com/rivermark/sketchmon/internal/customer"
 	"github.com/rivermark/sketchmon/internal/sketch"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
@@ -28,6 +29,8 @@ type Settings struct {
 	// Probability is that with which each packet is sampled, in (0, 1].
 	Probability float64
 	Schema      sketch.Schema
+	// Customers is the map with Schema.CustomerMapDigest.
+	Customers *customer.Map
 }
 
 // Totals are the figures of an epoch that the input maintains.
