@@ -1,0 +1,194 @@
+package workload
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+
+	"github.com/rivermark/sketchmon/internal/traffic"
+)
+
+// DefaultEdgeCount is the size of an unscaled scenario.
+const DefaultEdgeCount = 4000
+
+const (
+	regionEdgeCount     = 200
+	edgesPerHotEdge     = 100
+	hotPacketRate       = 3e6
+	quietPacketRate     = 3000
+	quietRateSigma      = 0.7
+	regionalShare       = 0.8
+	regionsPerHotRegion = 4
+
+	// Standard deviations of the relative noise on an edge's rate.
+	epochNoise  = 0.015
+	driftNoise  = 0.02
+	regionNoise = 0.01
+	stepNoise   = 0.02
+	// driftEpochCount is the epochs between independent values of an edge's drift.
+	driftEpochCount = 6
+)
+
+var regionNames = [...]string{
+	"fra", "iad", "sin", "lhr", "nrt", "ams", "sjc", "gru", "syd", "bom",
+	"cdg", "ord", "hkg", "jnb", "mad", "dfw", "icn", "waw", "scl", "dxb",
+}
+
+// fleet is the source of a scenario.
+type fleet struct {
+	scenario *scenario
+	seed     uint64
+	edges    []fleetEdge
+	// regionSizes holds each region's edge count. The first hotRegionCount regions have hot edges.
+	regionSizes    []int
+	hotRegionCount int
+	// baseRate is the sum of the edges' base rates.
+	baseRate float64
+
+	model    *fieldModel
+	regional []*population
+	global   *population
+	event    *population
+}
+
+type fleetEdge struct {
+	index, region, indexInRegion int
+	// baseRate is the packets per second of the steady scenario, before noise.
+	baseRate float64
+}
+
+func newScenarioWorkload(spec Spec) (*Workload, error) {
+	selected, err := findScenario(spec.Scenario)
+	if err != nil {
+		return nil, err
+	}
+	edgeCount := cmp.Or(spec.EdgeCount, DefaultEdgeCount)
+	if edgeCount < 1 || edgeCount > MaxEdgeCount {
+		return nil, fmt.Errorf("edge count %d is outside [1, %d]", edgeCount, MaxEdgeCount)
+	}
+	f := newFleet(selected, edgeCount, spec.Seed)
+	workload := &Workload{EpochCount: selected.epochCount, MaxPacketBytes: maxFrameBytes, Watches: selected.watches, seed: spec.Seed, source: f}
+	for _, edge := range f.edges {
+		region := regionNames[edge.region%len(regionNames)]
+		if edge.region >= len(regionNames) {
+			region += fmt.Sprint(edge.region/len(regionNames) + 1)
+		}
+		name := fmt.Sprintf("%s-%03d", region, edge.indexInRegion+1)
+		workload.Edges = append(workload.Edges, traffic.Edge{ID: traffic.EdgeID(edge.index + 1), Name: name, Region: region})
+	}
+	for id := range customerCount {
+		workload.Customers = append(workload.Customers, fmt.Sprintf("customer-%05d", id+1))
+	}
+	for _, watch := range selected.watches {
+		workload.Customers = append(workload.Customers, watch.Key)
+	}
+	return workload, nil
+}
+
+// newFleet keeps the mean rate per edge and the hot edges' share of it at every size. Above
+// DefaultEdgeCount only the regions multiply; below it, their number and size shrink alike.
+func newFleet(selected *scenario, edgeCount int, seed uint64) *fleet {
+	scale := float64(edgeCount) / DefaultEdgeCount
+	regionCount := int(math.Round(max(scale, math.Sqrt(scale)) * DefaultEdgeCount / regionEdgeCount))
+	regionCount = max(regionCount, min(regionsPerHotRegion, edgeCount))
+	f := &fleet{scenario: selected, seed: seed, hotRegionCount: max(regionCount/regionsPerHotRegion, 1), model: newFieldModel(seed, regionCount)}
+
+	hotCount := (edgeCount + edgesPerHotEdge - 1) / edgesPerHotEdge
+	hotRate := hotPacketRate * float64(edgeCount) / float64(edgesPerHotEdge*hotCount)
+	regionFlows := newZipf(regionPrefixCount, regionFlowCount)
+	for region := range regionCount {
+		size := (region+1)*edgeCount/regionCount - region*edgeCount/regionCount
+		firstIndex := len(f.edges)
+		for indexInRegion := range size {
+			index := firstIndex + indexInRegion
+			exponent := quietRateSigma*toNormal(hashValues(seed, saltBaseRate, index)) - quietRateSigma*quietRateSigma/2
+			f.edges = append(f.edges, fleetEdge{index: index, region: region, indexInRegion: indexInRegion, baseRate: quietPacketRate * math.Exp(exponent)})
+		}
+		if region < f.hotRegionCount && !selected.hasNoHotEdges {
+			// Hot edges have different indexes in different regions, which spreads them over strided slices.
+			for ordinal := region * hotCount / f.hotRegionCount; ordinal < (region+1)*hotCount/f.hotRegionCount; ordinal++ {
+				edge := &f.edges[firstIndex+ordinal%size]
+				edge.baseRate = hotRate
+			}
+		}
+		f.regionSizes = append(f.regionSizes, size)
+		f.regional = append(f.regional, f.model.newRegionPopulation(hashValues(seed, saltPopulation, region), regionFlows, region))
+	}
+	for _, edge := range f.edges {
+		f.baseRate += edge.baseRate
+	}
+	f.global = f.model.newGlobalPopulation(hashValues(seed, saltPopulation, -1))
+	if selected.newEventPopulation != nil {
+		f.event = selected.newEventPopulation(f.model, hashValues(seed, saltPopulation, -2))
+	}
+	return f
+}
+
+// quietRegion returns the regions without hot edges in turn, from the last one.
+func (f *fleet) quietRegion(ordinal int) int {
+	regionCount := len(f.regionSizes)
+	return regionCount - 1 - ordinal%max(regionCount-f.hotRegionCount, 1)
+}
+
+// noiseFactor returns the ratio of an edge's rate in epoch to its noiseless rate.
+func (f *fleet) noiseFactor(edge *fleetEdge, epoch int) float64 {
+	knot, fraction := math.Modf(float64(epoch+edge.index)/driftEpochCount + 1<<20)
+	drift := (1-fraction)*toNormal(hashValues(f.seed, saltDrift, edge.index, int(knot))) +
+		fraction*toNormal(hashValues(f.seed, saltDrift, edge.index, int(knot)+1))
+	return 1 + driftNoise*drift +
+		epochNoise*toNormal(hashValues(f.seed, saltEpochNoise, edge.index, epoch)) +
+		regionNoise*toNormal(hashValues(f.seed, saltRegionNoise, edge.region, epoch))
+}
+
+func (f *fleet) buildStreams(edgeIndex, epoch int) (counts stepCounts, streams *edgeStreams) {
+	edge := &f.edges[edgeIndex]
+	noiseFactor := f.noiseFactor(edge, epoch)
+	stepHash := hashValues(f.seed, saltStepNoise, edgeIndex, epoch)
+	var ordinaryCount, eventCount float64
+	for step := range StepCount {
+		seconds := (float64(epoch*StepCount+step) + 0.5) * StepDuration.Seconds()
+		stepHash = mixBits(stepHash)
+		scale := StepDuration.Seconds() * noiseFactor * (1 + stepNoise*math.Sqrt(3)*toUniform(stepHash))
+		ordinaryCount += scale * f.scenario.rate(f, edge, seconds)
+		if f.event != nil {
+			eventCount += scale * f.scenario.eventRate(f, edge, seconds)
+		}
+		counts[step+1] = uint64(math.Round(ordinaryCount) + math.Round(eventCount))
+	}
+	regionalCount := uint64(regionalShare * ordinaryCount)
+	streamCounts := [...]uint64{regionalCount, uint64(math.Round(ordinaryCount)) - regionalCount, uint64(math.Round(eventCount))}
+	streams = &edgeStreams{model: f.model, epoch: epoch}
+	for index, population := range [...]*population{f.regional[edge.region], f.global, f.event} {
+		if streamCounts[index] > 0 {
+			streams.streams[index] = newStream(population, streamCounts[index], hashValues(f.seed, saltPhase, edgeIndex, epoch, index))
+		}
+	}
+	return counts, streams
+}
+
+func (f *fleet) edgeEpoch(edgeIndex, epoch int) (stepCounts, flowIndex) {
+	return f.buildStreams(edgeIndex, epoch)
+}
+
+func (f *fleet) visitFlows(edgeIndexes []int, epoch, partition, partitionCount int, visit func(*traffic.Sample, Count)) {
+	streamsByPopulation := map[*population][]stream{}
+	for _, edgeIndex := range edgeIndexes {
+		_, edge := f.buildStreams(edgeIndex, epoch)
+		for _, s := range edge.streams {
+			if s.count > 0 {
+				streamsByPopulation[s.population] = append(streamsByPopulation[s.population], s)
+			}
+		}
+	}
+	var sums []Count
+	var fields traffic.Sample
+	for population, streams := range streamsByPopulation {
+		for tierIndex := partition; tierIndex < len(population.tiers); tierIndex += partitionCount {
+			t := &population.tiers[tierIndex]
+			sums = visitTier(f.model, streams, t, sums, func(flow uint64, count Count) {
+				fields = population.fields(t, flow, epoch)
+				visit(&fields, count)
+			})
+		}
+	}
+}

@@ -1,0 +1,184 @@
+package workload
+
+import (
+	"github.com/rivermark/sketchmon/internal/traffic"
+)
+
+const (
+	prefixCount       = 1_000_000
+	regionPrefixCount = 50_000
+	regionFlowCount   = 500_000
+	globalFlowCount   = 1_000_000
+	// flowLifetime is the epochs after which a flow is replaced by one with another customer and port.
+	flowLifetime = 4
+
+	customerCount       = 20_000
+	globalCustomerCount = 15_000
+	maxFrameBytes       = 1514
+)
+
+// packetClass selects a flow's packet lengths and biases its customer and port, so
+// that keys differ in their mean packet length.
+type packetClass uint8
+
+const (
+	classMixed packetClass = iota
+	classBulk
+	classSmall
+	packetClassCount = 3
+)
+
+// classProfiles holds each class's percentages of minimal and of full-size frames
+// (the others are uniform in between), and its large ports, repeated by weight.
+var classProfiles = [packetClassCount]struct {
+	minimalPercent, fullPercent uint64
+	ports                       [16]uint16
+}{
+	classMixed: {40, 35, [16]uint16{443, 443, 443, 443, 443, 443, 443, 443, 443, 443, 80, 80, 80, 80, 8080, 22}},
+	classBulk:  {8, 85, [16]uint16{443, 443, 443, 443, 443, 443, 443, 443, 443, 443, 443, 80, 80, 80, 1935, 8443}},
+	classSmall: {93, 2, [16]uint16{443, 443, 443, 443, 443, 443, 443, 443, 443, 80, 80, 53, 53, 53, 123, 3478}},
+}
+
+// lengthPeriod is the period of the sequence of packet lengths in each class.
+const lengthPeriod = 1024
+
+// fieldModel turns flows into field values.
+type fieldModel struct {
+	prefixKey         uint64
+	globalCustomers   *distribution
+	regionalCustomers *distribution
+	tailPorts         *distribution
+	// regionCustomerCount customers belong to each region.
+	regionCustomerCount uint64
+	// lengthSums[class][i] is the sum of the first i packet lengths.
+	lengthSums [packetClassCount][lengthPeriod + 1]uint32
+}
+
+func newFieldModel(seed uint64, regionCount int) *fieldModel {
+	regionCustomerCount := (customerCount - globalCustomerCount) / regionCount
+	model := &fieldModel{
+		prefixKey:           hashValues(seed, saltPrefix),
+		globalCustomers:     newZipf(globalCustomerCount/packetClassCount, 0),
+		regionalCustomers:   newZipf(regionCustomerCount, 0),
+		tailPorts:           newZipf(1<<16, 0),
+		regionCustomerCount: uint64(regionCustomerCount),
+	}
+	for class, profile := range classProfiles {
+		for index := range lengthPeriod {
+			hash := hashValues(seed, saltSize, class, index)
+			length := 100 + hash%(maxFrameBytes-100)
+			if percent := scaleHash(hash, 100); percent < profile.minimalPercent {
+				length = 60 + hash%20
+			} else if percent < profile.minimalPercent+profile.fullPercent {
+				length = maxFrameBytes
+			}
+			model.lengthSums[class][index+1] = model.lengthSums[class][index] + uint32(length)
+		}
+	}
+	return model
+}
+
+// sumLengths returns the sum of the packet lengths first to end-1 in the sequence of class.
+func (m *fieldModel) sumLengths(class packetClass, first, end uint64) uint64 {
+	sums := &m.lengthSums[class]
+	periodCount := end/lengthPeriod - first/lengthPeriod
+	return periodCount*uint64(sums[lengthPeriod]) + uint64(sums[end%lengthPeriod]) - uint64(sums[first%lengthPeriod])
+}
+
+// encodePrefix maps an ID below prefixCount to a prefix. IPv4 prefixes are scattered
+// over the unicast range. The 15% that are IPv6 are scattered over 32,768 /32 allocations.
+func (m *fieldModel) encodePrefix(id uint64) uint64 {
+	const idBits, idMask = 20, 1<<20 - 1
+	slot := (id + m.prefixKey) * 0x9e375 & idMask
+	slot = (slot ^ slot>>(idBits/2)) * 0x85ebd & idMask
+	slot ^= slot >> (idBits / 2)
+	hash := mixBits(slot + m.prefixKey)
+	if hash&0xff < 256*15/100 {
+		allocation := 0x2400<<16 | mixBits(slot>>5^m.prefixKey)>>38
+		return traffic.IPv6Base + (allocation<<16 | slot&31<<11 | hash>>53)
+	}
+	const slotWidth = 13
+	return traffic.IPv4Base + 1<<16 + slot*slotWidth + scaleHash(hash, slotWidth)
+}
+
+// drawCustomer returns a customer that every region serves. Customers that are adjacent
+// in rank prefer different classes. Under 1% of flows have no customer.
+func (m *fieldModel) drawCustomer(hash uint64, class packetClass) uint32 {
+	if hash&127 == 0 {
+		return traffic.None
+	}
+	if hash>>7&3 == 0 {
+		class = packetClass(hash >> 9 & 0xff % packetClassCount)
+	}
+	return uint32(m.globalCustomers.drawRank(hash)*packetClassCount) + uint32(class) + 1
+}
+
+// drawPort returns a large port for 87% of flows, none for under 1%, and else a port of the long tail.
+func (m *fieldModel) drawPort(hash uint64, class packetClass) uint32 {
+	switch selector := hash & 127; {
+	case selector > 16:
+		return traffic.EncodePort(classProfiles[class].ports[hash>>60])
+	case selector > 0:
+		return traffic.EncodePort(uint16(m.tailPorts.drawRank(hash)*40503 + 27015))
+	default:
+		return traffic.None
+	}
+}
+
+// population is a set of flows from which edges draw packets.
+type population struct {
+	*distribution
+	key uint64
+	// buildFields receives a flow's rank, and uniform bits that last for flowLifetime epochs.
+	buildFields func(rank, hash uint64, class packetClass) traffic.Sample
+}
+
+// fields returns the field values of a flow of tier t.
+func (p *population) fields(t *tier, flow uint64, epoch int) traffic.Sample {
+	generation := (uint64(epoch) + flow) / flowLifetime
+	hash := mixBits(p.key + t.start + flow*t.flowWidth + generation*0x9e3779b97f4a7c15)
+	return p.buildFields(t.firstRank+flow/t.flowsPerRank, hash, t.class)
+}
+
+// newGlobalPopulation returns the flows from all prefixes.
+func (m *fieldModel) newGlobalPopulation(key uint64) *population {
+	return &population{newZipf(prefixCount, globalFlowCount), key, func(rank, hash uint64, class packetClass) traffic.Sample {
+		return traffic.Sample{SrcPrefix: m.encodePrefix(rank), Customer: m.drawCustomer(hash, class), DstPort: m.drawPort(mixBits(hash), class)}
+	}}
+}
+
+// newRegionPopulation returns the flows from a region's prefixes, of which a quarter go to
+// its own customers. The first 20 regions partition the prefixes, and further ones overlap.
+func (m *fieldModel) newRegionPopulation(key uint64, flows *distribution, region int) *population {
+	const disjointRegionCount, idStride = prefixCount / regionPrefixCount, 618_037
+	firstID := uint64(region*regionPrefixCount + region/disjointRegionCount*1999 + regionPrefixCount/2)
+	firstCustomer := globalCustomerCount + uint64(region)*m.regionCustomerCount + 1
+	return &population{flows, key, func(rank, hash uint64, class packetClass) traffic.Sample {
+		portHash := mixBits(hash)
+		fields := traffic.Sample{SrcPrefix: m.encodePrefix((firstID + rank) * idStride % prefixCount), DstPort: m.drawPort(portHash, class)}
+		if portHash>>7&3 == 0 {
+			fields.Customer = uint32(firstCustomer + m.regionalCustomers.drawRank(hash))
+		} else {
+			fields.Customer = m.drawCustomer(hash, class)
+		}
+		return fields
+	}}
+}
+
+// newFloodPopulation returns small packets to one customer, each from a random source to a random port.
+func newFloodPopulation(key uint64, customer uint32) *population {
+	return &population{newUniform(256, 1<<40, classSmall), key, func(_, hash uint64, _ packetClass) traffic.Sample {
+		prefix := traffic.IPv4Base + hash>>40
+		if hash&1 == 0 {
+			prefix = traffic.IPv6Base + (1<<45 | hash>>19)
+		}
+		return traffic.Sample{SrcPrefix: prefix, Customer: customer, DstPort: traffic.EncodePort(uint16(hash >> 1))}
+	}}
+}
+
+// newCustomerPopulation returns a few hundred flows to one customer.
+func (m *fieldModel) newCustomerPopulation(key uint64, customer uint32) *population {
+	return &population{newUniform(1, 500, classMixed), key, func(_, hash uint64, class packetClass) traffic.Sample {
+		return traffic.Sample{SrcPrefix: m.encodePrefix(hash % prefixCount), Customer: customer, DstPort: m.drawPort(mixBits(hash), class)}
+	}}
+}

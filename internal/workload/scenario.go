@@ -1,0 +1,169 @@
+package workload
+
+import (
+	"fmt"
+	"math"
+	"strings"
+
+	"github.com/rivermark/sketchmon/internal/contract"
+	"github.com/rivermark/sketchmon/internal/traffic"
+)
+
+// The scenarios that other packages name.
+const (
+	Steady              = "steady"
+	FlashCrowd          = "flash-crowd"
+	RecurringFlashCrowd = "recurring-flash-crowd"
+)
+
+// Times are in seconds from the start of epoch 0.
+const (
+	// eventStart is in the middle of epoch 4, after four steady epochs.
+	eventStart   = 44
+	eventEnd     = eventStart + 60
+	rampDuration = 3
+	// recurrencePeriod separates the starts of recurring flash crowds.
+	recurrencePeriod = 180
+	// burstPeriod is no multiple of an epoch, so bursts fall at different offsets in it.
+	burstPeriod   = 23
+	burstDuration = 5
+)
+
+const (
+	flashCrowdShare  = 0.6
+	burstShare       = 0.2
+	floodShare       = 0.25
+	floodedCustomer  = 100
+	watchedRate      = 200
+	watchedEdgeCount = 20
+)
+
+// rateFunction returns an edge's packets per second, before noise, at a time in seconds.
+type rateFunction func(f *fleet, edge *fleetEdge, seconds float64) float64
+
+type scenario struct {
+	name          string
+	epochCount    int
+	hasNoHotEdges bool
+	// rate is the packets drawn from the regional and global populations.
+	rate rateFunction
+	// eventRate is further packets, drawn from the result of newEventPopulation.
+	eventRate          rateFunction
+	newEventPopulation func(model *fieldModel, key uint64) *population
+	// watches name customers that follow the ordinary ones.
+	watches []contract.Watch
+}
+
+var scenarios = []scenario{
+	{name: Steady, epochCount: 8, rate: steadyRate},
+	{name: FlashCrowd, epochCount: 14, rate: func(f *fleet, edge *fleetEdge, seconds float64) float64 {
+		return f.flashCrowdRate(edge, f.quietRegion(0), seconds)
+	}},
+	{name: RecurringFlashCrowd, epochCount: 32, rate: func(f *fleet, edge *fleetEdge, seconds float64) float64 {
+		cycle := max(int(seconds/recurrencePeriod), 0)
+		return f.flashCrowdRate(edge, f.quietRegion(cycle), seconds-float64(cycle)*recurrencePeriod)
+	}},
+	{name: "no-hot-edges", epochCount: 8, rate: steadyRate, hasNoHotEdges: true},
+	{name: "ten-times", epochCount: 8, rate: func(_ *fleet, edge *fleetEdge, _ float64) float64 { return 10 * edge.baseRate }},
+	{name: "bursts", epochCount: 16, rate: burstRate},
+	{name: "falling", epochCount: 14, rate: fallingRate},
+	{name: "idle-edges", epochCount: 14, rate: idleEdgeRate},
+	{
+		name: "flood", epochCount: 14, rate: steadyRate, eventRate: floodRate,
+		newEventPopulation: func(_ *fieldModel, key uint64) *population { return newFloodPopulation(key, floodedCustomer) },
+	},
+	{
+		name: "sparse", epochCount: 10, rate: steadyRate, eventRate: watchedCustomerRate,
+		newEventPopulation: func(model *fieldModel, key uint64) *population {
+			return model.newCustomerPopulation(key, customerCount+1)
+		},
+		watches: []contract.Watch{{Dimension: traffic.Customer, Key: "watched", RelativeError: 0.1, MinPackets: 1000}},
+	},
+}
+
+// ScenarioNames lists the values of Spec.Scenario.
+func ScenarioNames() (names []string) {
+	for _, scenario := range scenarios {
+		names = append(names, scenario.name)
+	}
+	return names
+}
+
+func findScenario(name string) (*scenario, error) {
+	for index := range scenarios {
+		if scenarios[index].name == name {
+			return &scenarios[index], nil
+		}
+	}
+	return nil, fmt.Errorf("scenario %q is not one of %s", name, strings.Join(ScenarioNames(), ", "))
+}
+
+// rampUp rises from 0 to 1 in the rampDuration after start.
+func rampUp(seconds, start float64) float64 { return min(max((seconds-start)/rampDuration, 0), 1) }
+
+// eventLevel is 1 from eventStart to eventEnd, with a ramp after each.
+func eventLevel(seconds float64) float64 {
+	return rampUp(seconds, eventStart) - rampUp(seconds, eventEnd)
+}
+
+// spreadOverRegion returns edge's part of a share of the fleet's base rate that is spread evenly over region.
+func (f *fleet) spreadOverRegion(edge *fleetEdge, region int, share float64) float64 {
+	if edge.region != region {
+		return 0
+	}
+	return share * f.baseRate / float64(f.regionSizes[region])
+}
+
+func steadyRate(_ *fleet, edge *fleetEdge, _ float64) float64 { return edge.baseRate }
+
+func (f *fleet) flashCrowdRate(edge *fleetEdge, region int, seconds float64) float64 {
+	movedShare := flashCrowdShare * eventLevel(seconds)
+	return (1-movedShare)*edge.baseRate + f.spreadOverRegion(edge, region, movedShare)
+}
+
+// burstRate adds repeated bursts, without a ramp, to one quiet region.
+func burstRate(f *fleet, edge *fleetEdge, seconds float64) float64 {
+	if seconds < eventStart || math.Mod(seconds-eventStart, burstPeriod) >= burstDuration {
+		return edge.baseRate
+	}
+	return edge.baseRate + f.spreadOverRegion(edge, f.quietRegion(0), burstShare)
+}
+
+// fallingRate drops every edge to half within a ramp, and then by 10% an epoch to a tenth.
+func fallingRate(_ *fleet, edge *fleetEdge, seconds float64) float64 {
+	decay := math.Pow(0.9, max(seconds-eventStart, 0)/traffic.EpochDuration.Seconds())
+	return edge.baseRate * max((1-rampUp(seconds, eventStart)/2)*decay, 0.1)
+}
+
+// idleEdgeRate keeps a tenth of the edges idle. Another tenth receive their first packets
+// at eventStart, and another tenth are idle from eventStart to eventEnd.
+func idleEdgeRate(_ *fleet, edge *fleetEdge, seconds float64) float64 {
+	switch edge.index % 10 {
+	case 1:
+		return edge.baseRate * rampUp(seconds, eventStart)
+	case 2:
+		return edge.baseRate * (1 - eventLevel(seconds))
+	case 3:
+		return 0
+	default:
+		return edge.baseRate
+	}
+}
+
+// floodRate spreads a flood over one quiet region, and drives one edge of another to a hot edge's rate.
+func floodRate(f *fleet, edge *fleetEdge, seconds float64) float64 {
+	rate := f.spreadOverRegion(edge, f.quietRegion(0), floodShare)
+	if edge.region == f.quietRegion(1) && edge.indexInRegion == 0 {
+		rate += min(hotPacketRate, f.baseRate)
+	}
+	return rate * eventLevel(seconds)
+}
+
+// watchedCustomerRate spreads the watched customer over the last edges, which are quiet.
+func watchedCustomerRate(f *fleet, edge *fleetEdge, _ float64) float64 {
+	edgeCount := min(watchedEdgeCount, (len(f.edges)+1)/2)
+	if edge.index < len(f.edges)-edgeCount {
+		return 0
+	}
+	return watchedRate / float64(edgeCount)
+}

@@ -1,0 +1,136 @@
+// Package workload generates a fleet's traffic from a scenario or a trace, together
+// with its exact counts. Traffic is a function of (seed, edge, epoch), so any process
+// can build any edge's packets, and only the packets that are sampled.
+package workload
+
+import (
+	"errors"
+	"math"
+	"math/bits"
+	"time"
+
+	"github.com/rivermark/sketchmon/internal/contract"
+	"github.com/rivermark/sketchmon/internal/traffic"
+)
+
+// An edge's packet rate is constant within each of the StepCount steps of an epoch.
+const (
+	StepDuration = 500 * time.Millisecond
+	StepCount    = int(traffic.EpochDuration / StepDuration)
+)
+
+// MaxEdgeCount limits the edges of a scenario or a trace.
+const MaxEdgeCount = 100_000
+
+// Spec selects a workload. Processes that load equal specs get equal traffic.
+type Spec struct {
+	Scenario  string
+	TracePath string
+	// EdgeCount scales a scenario. Zero selects DefaultEdgeCount.
+	EdgeCount int
+	Seed      uint64
+}
+
+// Workload is the traffic of a fleet. Its epochs are numbered from 0. Before epoch
+// 0, a scenario is in its initial state and a trace is idle. It is safe for concurrent use.
+type Workload struct {
+	// Edges[i].ID is i + 1. Methods identify an edge by its index i.
+	Edges []traffic.Edge
+	// Customers[i] is the name of the customer whose field value is i + 1.
+	Customers []string
+	// EpochCount is the length of a trace, or the epochs in which a scenario's events occur.
+	EpochCount int
+	// MaxPacketBytes is at least the length of every packet.
+	MaxPacketBytes uint32
+	// Watches are the watched keys that belong to a scenario.
+	Watches []contract.Watch
+
+	seed   uint64
+	source source
+}
+
+// source is a scenario or a trace.
+type source interface {
+	// edgeEpoch returns the packets before the start of each step, and their flows.
+	edgeEpoch(edgeIndex, epoch int) (stepCounts, flowIndex)
+	// visitFlows passes the packets of the edges to visit, grouped into flows. The
+	// partitions 0 to partitionCount-1 together visit each packet once.
+	visitFlows(edgeIndexes []int, epoch, partition, partitionCount int, visit func(fields *traffic.Sample, count Count))
+}
+
+type stepCounts [StepCount + 1]uint64
+
+// flowIndex gives random access to one edge's packets of one epoch, ordered by flow.
+type flowIndex interface {
+	packet(index uint64) traffic.Sample
+	byteCount() uint64
+}
+
+// Load builds the scenario, or reads the trace, that spec names.
+func Load(spec Spec) (*Workload, error) {
+	switch {
+	case (spec.Scenario == "") == (spec.TracePath == ""):
+		return nil, errors.New("specify either a scenario or a trace")
+	case spec.TracePath == "":
+		return newScenarioWorkload(spec)
+	case spec.EdgeCount != 0:
+		return nil, errors.New("an edge count applies only to a scenario: a trace names its own edges")
+	default:
+		return loadTrace(spec.TracePath, spec.Seed)
+	}
+}
+
+// Packets is the packets of one edge in one epoch, indexed in order of arrival.
+type Packets struct {
+	counts stepCounts
+	flows  flowIndex
+	// Packet i is packet (i*stride + offset) mod Count() of flows. Consecutive packets
+	// belong to unrelated flows, so a table gains no locality from their order.
+	stride, offset uint64
+}
+
+// Packets returns the packets that the edge receives in epoch.
+func (w *Workload) Packets(edgeIndex, epoch int) *Packets {
+	counts, flows := w.source.edgeEpoch(edgeIndex, epoch)
+	packets := &Packets{counts: counts, flows: flows}
+	if count := packets.Count(); count > 0 {
+		packets.offset = hashValues(w.seed, saltOrder, edgeIndex, epoch) % count
+		packets.stride = uint64(float64(count) / math.Phi)
+		for greatestCommonDivisor(packets.stride, count) != 1 {
+			packets.stride++
+		}
+	}
+	return packets
+}
+
+// Count returns the number of packets.
+func (p *Packets) Count() uint64 { return p.counts[StepCount] }
+
+// ByteCount returns the sum of the packets' lengths.
+func (p *Packets) ByteCount() uint64 { return p.flows.byteCount() }
+
+// CountBefore returns the number of packets that arrive within elapsed of the epoch's start.
+func (p *Packets) CountBefore(elapsed time.Duration) uint64 {
+	if elapsed >= traffic.EpochDuration {
+		return p.Count()
+	}
+	elapsed = max(elapsed, 0)
+	step := elapsed / StepDuration
+	share := float64(elapsed%StepDuration) / float64(StepDuration)
+	return p.counts[step] + uint64(share*float64(p.counts[step+1]-p.counts[step]))
+}
+
+// At builds the packet at index, which must be below Count.
+func (p *Packets) At(index uint64) traffic.Sample {
+	high, low := bits.Mul64(index, p.stride)
+	low, carry := bits.Add64(low, p.offset, 0)
+	_, flowOrderIndex := bits.Div64(high+carry, low, p.Count())
+	return p.flows.packet(flowOrderIndex)
+}
+
+func greatestCommonDivisor(a, b uint64) uint64 {
+	for b != 0 {
+		a, b = b, a%b
+	}
+	return a
+}
