@@ -1,0 +1,145 @@
+package uplink
+
+import (
+	"math/rand/v2"
+	"strings"
+	"time"
+
+	"github.com/rivermark/sketchmon/internal/traffic"
+	"github.com/rivermark/sketchmon/proto/ingestpb"
+)
+
+const (
+	// retryDelay is the mean wait before a summary that was not accepted is sent again.
+	retryDelay = 400 * time.Millisecond
+	// suspicionDelay is how long a live summary may go unanswered before every stream is probed.
+	suspicionDelay = 1500 * time.Millisecond
+	// resendDelay is how long any summary may go unanswered on a working stream.
+	resendDelay = 20 * time.Second
+)
+
+// delivery is the state of sending to one leader in one term.
+type delivery struct {
+	term uint64
+	// resendAt holds the epochs that were sent, and when each may be sent again.
+	resendAt    map[traffic.Epoch]time.Time
+	creditCount int
+	// requestedCount is the credits that the leader still owes for the last backlog_count.
+	requestedCount int
+	hint           *ingestpb.LoadHint
+	// suspectAt is when the live summary in flight becomes overdue, or zero.
+	suspectAt time.Time
+}
+
+// selectSummary picks the live summary, or else the oldest backfill if there is a
+// credit. It sets the message's backfill fields, and lowers wakeAt to the next resend.
+func (d *delivery) selectSummary(pending []traffic.Epoch, liveEpoch traffic.Epoch, message *ingestpb.EdgeMessage, wakeAt *time.Time) (selected traffic.Epoch, isSelected bool) {
+	now := time.Now()
+	var backlog []traffic.Epoch
+	for _, epoch := range pending {
+		switch resendAt := d.resendAt[epoch]; {
+		case resendAt.After(now):
+			lowerDeadline(wakeAt, resendAt)
+		case epoch == liveEpoch:
+			selected, isSelected = epoch, true
+			d.suspectAt = now.Add(suspicionDelay)
+		default:
+			backlog = append(backlog, epoch)
+		}
+	}
+	if !isSelected && len(backlog) > 0 && d.creditCount > 0 {
+		selected, isSelected, message.IsBackfill = backlog[0], true, true
+		backlog = backlog[1:]
+		d.creditCount--
+	}
+	if isSelected {
+		d.resendAt[selected] = now.Add(resendDelay)
+	}
+	if neededCount := len(backlog) - d.creditCount; neededCount > d.requestedCount {
+		d.requestedCount = neededCount
+		message.BacklogCount = new(uint32(neededCount))
+	}
+	return selected, isSelected
+}
+
+func lowerDeadline(deadline *time.Time, candidate time.Time) {
+	if !candidate.IsZero() && candidate.Before(*deadline) {
+		*deadline = candidate
+	}
+}
+
+// addJitter returns a duration between half and one and a half times mean.
+func addJitter(mean time.Duration) time.Duration { return mean/2 + rand.N(mean) }
+
+func (u *Uplink) handleAcknowledgement(l *link, acknowledgement *ingestpb.Acknowledgement) {
+	epoch, outcome := traffic.Epoch(acknowledgement.GetEpoch()), acknowledgement.GetOutcome()
+	outcomeName := strings.ToLower(strings.TrimPrefix(outcome.String(), "OUTCOME_"))
+	u.config.Metrics.acknowledgements.WithLabelValues(outcomeName).Inc()
+	var err error
+	var delay time.Duration
+	switch outcome {
+	case ingestpb.Acknowledgement_OUTCOME_ACCEPTED, ingestpb.Acknowledgement_OUTCOME_DUPLICATE:
+		err = u.config.Spool.Resolve(epoch)
+	case ingestpb.Acknowledgement_OUTCOME_CONFLICT, ingestpb.Acknowledgement_OUTCOME_EXPIRED, ingestpb.Acknowledgement_OUTCOME_INVALID:
+		u.config.Logger.Error("summary refused", "epoch", epoch, "outcome", outcomeName, "detail", acknowledgement.GetDetail())
+		err = u.config.Spool.Resolve(epoch)
+	case ingestpb.Acknowledgement_OUTCOME_NOT_ENDED:
+		if epoch.End().After(u.config.Now()) {
+			// Both clocks agree that the epoch was sealed early, before the edge's clock was corrected.
+			err = u.config.Spool.Unseal(epoch)
+		} else {
+			delay = addJitter(2 * retryDelay)
+		}
+	default:
+		delay = addJitter(retryDelay)
+	}
+	if err != nil {
+		u.config.Logger.Warn("record an acknowledgement", "epoch", epoch, "error", err)
+	}
+
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if l != u.leader {
+		return
+	}
+	u.delivery.suspectAt = time.Time{}
+	delete(u.delivery.resendAt, epoch)
+	if delay > 0 {
+		u.delivery.resendAt[epoch] = time.Now().Add(delay)
+	}
+}
+
+// buildMessage returns what l should send now, which may be empty, and when to call it again.
+func (u *Uplink) buildMessage(l *link) (message *ingestpb.EdgeMessage, wakeAt time.Time) {
+	message = &ingestpb.EdgeMessage{}
+	u.mu.Lock()
+	now := time.Now()
+	if l == u.leader && !u.delivery.suspectAt.IsZero() && !now.Before(u.delivery.suspectAt) {
+		u.delivery.suspectAt = time.Time{}
+		u.probeLinks()
+	}
+	message.ClockProbeId = l.startProbe(now)
+	wakeAt = l.nextProbeAt
+	var epoch traffic.Epoch
+	var isSelected bool
+	if l == u.leader {
+		message.Hint, u.delivery.hint = u.delivery.hint, nil
+		liveEpoch := traffic.EpochAt(u.config.Now()) - 1
+		epoch, isSelected = u.delivery.selectSummary(u.config.Spool.PendingEpochs(), liveEpoch, message, &wakeAt)
+		lowerDeadline(&wakeAt, u.delivery.suspectAt)
+	}
+	if (isSelected || message.GetClockProbeId() != 0) && l.awaitingSince.IsZero() {
+		l.awaitingSince = now
+	}
+	u.mu.Unlock()
+
+	if isSelected {
+		var err error
+		if message.Summary, err = u.config.Spool.Read(epoch); err != nil {
+			u.config.Logger.Error("the summary is lost and its epoch stays missing", "error", err)
+			_ = u.config.Spool.Resolve(epoch) // on failure, the next start reaches the same result
+		}
+		wakeAt = now
+	}
+	return message, wakeAt
+}

@@ -1,0 +1,179 @@
+package uplink
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rivermark/sketchmon/proto/ingestpb"
+)
+
+const (
+	minReconnectDelay = 200 * time.Millisecond
+	maxReconnectDelay = 2 * time.Second
+	// refusedReconnectDelay follows a refused credential.
+	refusedReconnectDelay = 10 * time.Second
+	probeInterval         = time.Minute
+	// silenceTimeout ends a stream that owes a reply and delivers nothing. Without it,
+	// TCP's retransmission backoff would outlast a healed partition by minutes.
+	silenceTimeout = 15 * time.Second
+)
+
+var errSilent = errors.New("no reply within " + silenceTimeout.String())
+
+// link is the stream to one coordinator. Uplink.mu protects streamState.
+type link struct {
+	address string
+	cancel  context.CancelFunc
+	wakeup  chan struct{}
+	streamState
+}
+
+// streamState is reset when a stream ends.
+type streamState struct {
+	connection *grpc.ClientConn
+	leadership *ingestpb.Leadership
+	// awaitingSince is when the oldest message without a later reply was sent, or zero.
+	awaitingSince time.Time
+	nextProbeAt   time.Time
+	probeID       uint64
+	probeSentAt   time.Time
+	clock         clockReading
+}
+
+// clockReading is a coordinator's wall time, anchored to the local monotonic clock.
+type clockReading struct {
+	coordinatorTime time.Time
+	receivedAt      time.Time
+	roundTrip       time.Duration
+}
+
+// computeMinOffset returns the least offset from edgeTime that the reading allows.
+func (r clockReading) computeMinOffset(edgeTime time.Time) time.Duration {
+	estimate := r.coordinatorTime.Add(time.Since(r.receivedAt) + r.roundTrip/2)
+	return edgeTime.Sub(estimate).Abs() - r.roundTrip/2
+}
+
+func (l *link) wake() {
+	select {
+	case l.wakeup <- struct{}{}:
+	default:
+	}
+}
+
+// startProbe returns the ID of a new clock probe, or 0 if none is due.
+func (l *link) startProbe(now time.Time) uint64 {
+	if now.Before(l.nextProbeAt) {
+		return 0
+	}
+	l.probeID++
+	l.probeSentAt, l.nextProbeAt = now, now.Add(addJitter(probeInterval))
+	return l.probeID
+}
+
+func (l *link) recordClock(reply *ingestpb.ClockReply) {
+	if reply.GetProbeId() == l.probeID {
+		l.clock = clockReading{time.Unix(0, reply.GetUnixNanoseconds()), time.Now(), time.Since(l.probeSentAt)}
+	}
+}
+
+// runLink reconnects with jittered backoff until ctx ends.
+func (u *Uplink) runLink(ctx context.Context, l *link) {
+	delay, isReported := minReconnectDelay, false
+	for {
+		err := u.runStream(ctx, l)
+		u.mu.Lock()
+		if l.leadership != nil {
+			delay, isReported = minReconnectDelay, false
+		}
+		l.streamState = streamState{}
+		u.electLeader()
+		u.mu.Unlock()
+		if ctx.Err() != nil {
+			return
+		}
+		if status.Code(err) == codes.Unauthenticated {
+			delay, isReported = refusedReconnectDelay, isReported && delay == maxReconnectDelay
+		}
+		if !isReported {
+			u.config.Logger.Warn("coordinator stream ended; reconnecting", "address", l.address, "error", err)
+			isReported = true
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(addJitter(delay)):
+		}
+		delay = min(2*delay, maxReconnectDelay)
+	}
+}
+
+// runStream opens one connection and serves it until it fails.
+func (u *Uplink) runStream(ctx context.Context, l *link) error {
+	connection, err := u.newConnection(l.address)
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	// The watchdog is a timer, because Send blocks while the peer's window is full.
+	watchdog := time.AfterFunc(silenceTimeout, func() { cancel(errSilent) })
+	defer watchdog.Stop()
+	stream, err := ingestpb.NewIngestClient(connection).Report(u.addCredential(ctx))
+	if err != nil {
+		return err
+	}
+	u.config.Metrics.streams.Inc()
+	defer u.config.Metrics.streams.Dec()
+	u.mu.Lock()
+	l.connection = connection
+	u.mu.Unlock()
+
+	receiverDone := make(chan struct{})
+	go func() {
+		defer close(receiverDone)
+		for {
+			message, err := stream.Recv()
+			if err != nil {
+				cancel(err)
+				return
+			}
+			u.handleMessage(l, message)
+		}
+	}()
+	u.sendMessages(ctx, l, stream, watchdog)
+	<-receiverDone
+	return context.Cause(ctx)
+}
+
+// sendMessages returns when the stream has failed; Recv reports the cause.
+func (u *Uplink) sendMessages(ctx context.Context, l *link, stream ingestpb.Ingest_ReportClient, watchdog *time.Timer) {
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for {
+		message, wakeAt := u.buildMessage(l)
+		u.mu.Lock()
+		if l.awaitingSince.IsZero() {
+			watchdog.Stop()
+		} else {
+			watchdog.Reset(time.Until(l.awaitingSince.Add(silenceTimeout)))
+		}
+		u.mu.Unlock()
+		if proto.Size(message) > 0 && stream.Send(message) != nil {
+			return
+		}
+		timer.Reset(time.Until(wakeAt))
+		select {
+		case <-ctx.Done():
+			return
+		case <-l.wakeup:
+		case <-timer.C:
+		}
+	}
+}
