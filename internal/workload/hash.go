@@ -20,6 +20,7 @@ const (
 	saltPrefix
 	saltSize
 	saltSelection
+	saltRecorder
 )
 
 // mixBits is a bijection whose output bits each depend on every input bit (the SplitMix64 finalizer).

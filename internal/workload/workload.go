@@ -7,6 +7,7 @@ import (
 	"errors"
 	"math"
 	"math/bits"
+	"sync"
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/contract"
@@ -47,6 +48,12 @@ type Workload struct {
 
 	seed   uint64
 	source source
+	// translation caches the result of translateCustomers.
+	translation struct {
+		sync.Mutex
+		digest uint64
+		ids    []uint32
+	}
 }
 
 // source is a scenario or a trace.
