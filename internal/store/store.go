@@ -1,0 +1,157 @@
+// Package store is the replicated state machine of one shard: its copy of the catalog,
+// the customer maps, the write-once summaries and the retention cutoff.
+// docs/formats/store.md specifies its commands and keys.
+package store
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/rivermark/sketchmon/internal/catalog"
+	"github.com/rivermark/sketchmon/internal/traffic"
+)
+
+// ErrNotFound indicates a value that was never stored, or was deleted.
+var ErrNotFound = errors.New("not in the store")
+
+// The first byte of each command.
+const (
+	commandSummaries = iota + 1
+	commandChanges
+	commandCustomerMapChunk
+	commandCutoff
+	commandBlob
+)
+
+// State is an immutable view of the store after some command.
+type State struct {
+	Catalog *catalog.Catalog
+	// Cutoff is the first epoch that is retained.
+	Cutoff traffic.Epoch
+	// HighestEpoch is the highest epoch for which a summary was accepted, or -1.
+	HighestEpoch traffic.Epoch
+	// Superseded is closed when a newer State is published.
+	Superseded chan struct{}
+
+	epochs map[traffic.Epoch]EpochIndex
+}
+
+// Result is the outcome of one command.
+type Result struct {
+	// Err is the reason for which the command was refused. It then changed nothing.
+	Err error
+	// Outcomes has an element for each summary of a command from EncodeSummaries.
+	Outcomes []Outcome
+
+	state *State
+}
+
+// Store implements replica.StateMachine. Its other methods are safe for concurrent use after Restore.
+type Store struct {
+	shard     int
+	db        atomic.Pointer[pebble.DB]
+	published atomic.Pointer[State]
+	// applied is used by the state machine's methods only.
+	applied *State
+}
+
+// New returns the store of the shard with the given number.
+func New(shard int) *Store { return &Store{shard: shard} }
+
+// State returns the newest published state. The database holds everything that it lists,
+// except what retention has deleted since.
+func (s *Store) State() *State { return s.published.Load() }
+
+// Restore implements replica.StateMachine.
+func (s *Store) Restore(db *pebble.DB) error {
+	state := &State{Catalog: catalog.New(), HighestEpoch: -1, epochs: map[traffic.Epoch]EpochIndex{}}
+	err := errors.Join(
+		scanPrefix(db, prefixChange, func(_, value []byte) error {
+			var change catalog.Change
+			if err := json.Unmarshal(value, &change); err != nil {
+				return err
+			}
+			return state.Catalog.Apply(change)
+		}),
+		scanPrefix(db, prefixEpochIndex, func(key, value []byte) (err error) {
+			state.HighestEpoch = traffic.Epoch(decodeKeyField(key, 0))
+			state.epochs[state.HighestEpoch], err = decodeEpochIndex(value)
+			return err
+		}),
+		scanPrefix(db, prefixCutoff, func(_, value []byte) error {
+			state.Cutoff = traffic.Epoch(binary.BigEndian.Uint64(value))
+			return nil
+		}),
+	)
+	if err != nil {
+		return fmt.Errorf("restore the store of shard %d: %w", s.shard, err)
+	}
+	s.db.Store(db)
+	s.applied = state
+	s.Publish(Result{state: state})
+	return nil
+}
+
+// Apply implements replica.StateMachine. The result is a Result.
+func (s *Store) Apply(command []byte, batch *pebble.Batch) (any, error) {
+	if len(command) == 0 {
+		return Result{Err: errMalformedCommand}, nil
+	}
+	next := *s.applied
+	update := &update{shard: s.shard, db: s.db.Load(), batch: batch, state: &next}
+	var err error
+	switch kind, payload := command[0], command[1:]; kind {
+	case commandSummaries:
+		err = update.addSummaries(payload)
+	case commandChanges:
+		err = update.applyChanges(payload)
+	case commandCustomerMapChunk:
+		err = update.addCustomerMapChunk(payload)
+	case commandCutoff:
+		err = update.advanceCutoff(payload)
+	case commandBlob:
+		err = update.replaceBlob(payload)
+	default:
+		// Ignoring the command would make this replica differ from those that know it.
+		err = fmt.Errorf("command kind %d is unknown: upgrade this coordinator", kind)
+	}
+	if err == nil && update.result.Err == nil {
+		s.applied, update.result.state = &next, &next
+	}
+	return update.result, err
+}
+
+// Publish implements replica.StateMachine.
+func (s *Store) Publish(result any) {
+	state := result.(Result).state
+	if state == nil {
+		return
+	}
+	state.Superseded = make(chan struct{})
+	if previous := s.published.Swap(state); previous != nil {
+		close(previous.Superseded)
+	}
+}
+
+var errMalformedCommand = errors.New("malformed command")
+
+// update is one command in progress. Its methods return an error only if the database fails.
+type update struct {
+	shard int
+	db    *pebble.DB
+	batch *pebble.Batch
+	// state is a shallow copy: a method clones what it modifies.
+	state  *State
+	result Result
+}
+
+// refuse records why the command has no effect. It must precede any write.
+func (u *update) refuse(reason error) error {
+	u.result.Err = reason
+	return nil
+}
