@@ -186,7 +186,8 @@ func (f *fleet) visitFlows(edgeIndexes []int, epoch, partition, partitionCount i
 		for tierIndex := partition; tierIndex < len(population.tiers); tierIndex += partitionCount {
 			t := &population.tiers[tierIndex]
 			sums = visitTier(f.model, streams, t, sums, func(flow uint64, count Count) {
-				fields = population.fields(t, flow, epoch)
+				rank, hash := population.identify(t, flow, epoch)
+				fields.SrcPrefix, fields.Customer, fields.DstPort = population.drawFields(rank, hash, t.class)
 				visit(&fields, count)
 			})
 		}

@@ -2,6 +2,7 @@ package workload
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/customer"
@@ -37,10 +38,14 @@ func (r *Recording) Advance(elapsed time.Duration, sampleLimit uint64) (countedC
 		packetCount := min(end-r.position, batchPackets)
 		indexes := r.recorder.Select(int(packetCount))
 		counted := indexes[:min(uint64(len(indexes)), sampleLimit-countedCount)]
-		for _, index := range counted {
-			sample := r.packets.At(r.position + uint64(index))
-			sample.Customer = r.customerIDs[sample.Customer]
-			r.recorder.Add(sample)
+		for offsets := range slices.Chunk(counted, BatchSize) {
+			samples := r.packets.Build(r.position, offsets)
+			for index := range samples {
+				samples[index].Customer = r.customerIDs[samples[index].Customer]
+			}
+			for index := range samples {
+				r.recorder.Add(samples[index])
+			}
 		}
 		countedCount += uint64(len(counted))
 		r.recorder.LostSamples += uint64(len(indexes) - len(counted))

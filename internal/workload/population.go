@@ -45,11 +45,10 @@ const lengthPeriod = 1024
 // fieldModel turns flows into field values.
 type fieldModel struct {
 	prefixKey         uint64
-	globalCustomers   *distribution
-	regionalCustomers *distribution
-	tailPorts         *distribution
+	globalCustomers   rankTable
+	regionalCustomers rankTable
 	// regionCustomerCount customers belong to each region.
-	regionCustomerCount uint64
+	regionCustomerCount uint32
 	// lengthSums[class][i] is the sum of the first i packet lengths.
 	lengthSums [packetClassCount][lengthPeriod + 1]uint32
 }
@@ -58,10 +57,9 @@ func newFieldModel(seed uint64, regionCount int) *fieldModel {
 	regionCustomerCount := (customerCount - globalCustomerCount) / regionCount
 	model := &fieldModel{
 		prefixKey:           hashValues(seed, saltPrefix),
-		globalCustomers:     newZipf(globalCustomerCount/packetClassCount, 0),
-		regionalCustomers:   newZipf(regionCustomerCount, 0),
-		tailPorts:           newZipf(1<<16, 0),
-		regionCustomerCount: uint64(regionCustomerCount),
+		globalCustomers:     newRankTable(globalCustomerCount / packetClassCount),
+		regionalCustomers:   newRankTable(regionCustomerCount),
+		regionCustomerCount: uint32(regionCustomerCount),
 	}
 	for class, profile := range classProfiles {
 		for index := range lengthPeriod {
@@ -93,57 +91,58 @@ func (m *fieldModel) encodePrefix(id uint64) uint64 {
 	slot = (slot ^ slot>>(idBits/2)) * 0x85ebd & idMask
 	slot ^= slot >> (idBits / 2)
 	hash := mixBits(slot + m.prefixKey)
-	if hash&0xff < 256*15/100 {
-		allocation := 0x2400<<16 | mixBits(slot>>5^m.prefixKey)>>38
-		return traffic.IPv6Base + (allocation<<16 | slot&31<<11 | hash>>53)
-	}
 	const slotWidth = 13
-	return traffic.IPv4Base + 1<<16 + slot*slotWidth + scaleHash(hash, slotWidth)
+	prefix := traffic.IPv4Base + 1<<16 + slot*slotWidth + scaleHash(hash, slotWidth)
+	allocation := 0x2400<<16 | mixBits(slot>>5^m.prefixKey)>>38
+	if ipv6Prefix := traffic.IPv6Base + (allocation<<16 | slot&31<<11 | hash>>53); hash&0xff < 256*15/100 {
+		prefix = ipv6Prefix
+	}
+	return prefix
 }
 
 // drawCustomer returns a customer that every region serves. Customers that are adjacent
 // in rank prefer different classes. Under 1% of flows have no customer.
 func (m *fieldModel) drawCustomer(hash uint64, class packetClass) uint32 {
+	classShifts := [8]uint32{6: 1, 7: 2}
+	customer := m.globalCustomers.draw(hash)*packetClassCount + (uint32(class)+classShifts[hash>>7&7])%packetClassCount + 1
 	if hash&127 == 0 {
-		return traffic.None
+		customer = traffic.None
 	}
-	if hash>>7&3 == 0 {
-		class = packetClass(hash >> 9 & 0xff % packetClassCount)
-	}
-	return uint32(m.globalCustomers.drawRank(hash)*packetClassCount) + uint32(class) + 1
+	return customer
 }
 
-// drawPort returns a large port for 87% of flows, none for under 1%, and else a port of the long tail.
-func (m *fieldModel) drawPort(hash uint64, class packetClass) uint32 {
-	switch selector := hash & 127; {
-	case selector > 16:
-		return traffic.EncodePort(classProfiles[class].ports[hash>>60])
-	case selector > 0:
-		return traffic.EncodePort(uint16(m.tailPorts.drawRank(hash)*40503 + 27015))
-	default:
-		return traffic.None
+// drawPort returns a large port for 87% of flows, none for under 1%, and else a port of the
+// long tail, whose ranks are uniform within each power of two.
+func drawPort(hash uint64, class packetClass) uint32 {
+	port := traffic.EncodePort(classProfiles[class].ports[hash>>60])
+	tailRank := (uint16(hash>>16) | 1<<15) >> (hash >> 32 & 15)
+	if tailPort := traffic.EncodePort(tailRank*40503 + 27015); hash&127 <= 16 {
+		port = tailPort
 	}
+	if hash&127 == 0 {
+		port = traffic.None
+	}
+	return port
 }
 
 // population is a set of flows from which edges draw packets.
 type population struct {
 	*distribution
 	key uint64
-	// buildFields receives a flow's rank, and uniform bits that last for flowLifetime epochs.
-	buildFields func(rank, hash uint64, class packetClass) traffic.Sample
+	// drawFields receives a flow's rank, and uniform bits that last for flowLifetime epochs.
+	drawFields func(rank, hash uint64, class packetClass) (srcPrefix uint64, customer, dstPort uint32)
 }
 
-// fields returns the field values of a flow of tier t.
-func (p *population) fields(t *tier, flow uint64, epoch int) traffic.Sample {
+// identify returns the arguments of drawFields for a flow of tier t.
+func (p *population) identify(t *tier, flow uint64, epoch int) (rank, hash uint64) {
 	generation := (uint64(epoch) + flow) / flowLifetime
-	hash := mixBits(p.key + t.start + flow*t.flowWidth + generation*0x9e3779b97f4a7c15)
-	return p.buildFields(t.firstRank+flow/t.flowsPerRank, hash, t.class)
+	return t.firstRank + flow/t.flowsPerRank, mixBits(p.key + t.start + flow*t.flowWidth + generation*0x9e3779b97f4a7c15)
 }
 
 // newGlobalPopulation returns the flows from all prefixes.
 func (m *fieldModel) newGlobalPopulation(key uint64) *population {
-	return &population{newZipf(prefixCount, globalFlowCount), key, func(rank, hash uint64, class packetClass) traffic.Sample {
-		return traffic.Sample{SrcPrefix: m.encodePrefix(rank), Customer: m.drawCustomer(hash, class), DstPort: m.drawPort(mixBits(hash), class)}
+	return &population{newZipf(prefixCount, globalFlowCount), key, func(rank, hash uint64, class packetClass) (uint64, uint32, uint32) {
+		return m.encodePrefix(rank), m.drawCustomer(hash, class), drawPort(mixBits(hash), class)
 	}}
 }
 
@@ -152,33 +151,31 @@ func (m *fieldModel) newGlobalPopulation(key uint64) *population {
 func (m *fieldModel) newRegionPopulation(key uint64, flows *distribution, region int) *population {
 	const disjointRegionCount, idStride = prefixCount / regionPrefixCount, 618_037
 	firstID := uint64(region*regionPrefixCount + region/disjointRegionCount*1999 + regionPrefixCount/2)
-	firstCustomer := globalCustomerCount + uint64(region)*m.regionCustomerCount + 1
-	return &population{flows, key, func(rank, hash uint64, class packetClass) traffic.Sample {
+	firstCustomer := globalCustomerCount + uint32(region)*m.regionCustomerCount + 1
+	return &population{flows, key, func(rank, hash uint64, class packetClass) (uint64, uint32, uint32) {
 		portHash := mixBits(hash)
-		fields := traffic.Sample{SrcPrefix: m.encodePrefix((firstID + rank) * idStride % prefixCount), DstPort: m.drawPort(portHash, class)}
+		customer, regionalCustomer := m.drawCustomer(hash, class), firstCustomer+m.regionalCustomers.draw(hash)
 		if portHash>>7&3 == 0 {
-			fields.Customer = uint32(firstCustomer + m.regionalCustomers.drawRank(hash))
-		} else {
-			fields.Customer = m.drawCustomer(hash, class)
+			customer = regionalCustomer
 		}
-		return fields
+		return m.encodePrefix((firstID + rank) * idStride % prefixCount), customer, drawPort(portHash, class)
 	}}
 }
 
 // newFloodPopulation returns small packets to one customer, each from a random source to a random port.
 func newFloodPopulation(key uint64, customer uint32) *population {
-	return &population{newUniform(256, 1<<40, classSmall), key, func(_, hash uint64, _ packetClass) traffic.Sample {
+	return &population{newUniform(256, 1<<40, classSmall), key, func(_, hash uint64, _ packetClass) (uint64, uint32, uint32) {
 		prefix := traffic.IPv4Base + hash>>40
 		if hash&1 == 0 {
 			prefix = traffic.IPv6Base + (1<<45 | hash>>19)
 		}
-		return traffic.Sample{SrcPrefix: prefix, Customer: customer, DstPort: traffic.EncodePort(uint16(hash >> 1))}
+		return prefix, customer, traffic.EncodePort(uint16(hash >> 1))
 	}}
 }
 
 // newCustomerPopulation returns a few hundred flows to one customer.
 func (m *fieldModel) newCustomerPopulation(key uint64, customer uint32) *population {
-	return &population{newUniform(1, 500, classMixed), key, func(_, hash uint64, class packetClass) traffic.Sample {
-		return traffic.Sample{SrcPrefix: m.encodePrefix(hash % prefixCount), Customer: customer, DstPort: m.drawPort(mixBits(hash), class)}
+	return &population{newUniform(1, 500, classMixed), key, func(_, hash uint64, class packetClass) (uint64, uint32, uint32) {
+		return m.encodePrefix(hash % prefixCount), customer, drawPort(mixBits(hash), class)
 	}}
 }

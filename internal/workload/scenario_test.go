@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/rivermark/sketchmon/internal/sampler"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
@@ -207,9 +208,11 @@ func TestSparseWatchedCustomer(t *testing.T) {
 
 func BenchmarkPacket(b *testing.B) {
 	packets := mustLoad(b, Spec{Scenario: Steady}).Packets(0, 0)
-	for index := uint64(0); b.Loop(); index = (index + 1 + mixBits(index)%128) % packets.Count() {
-		packets.At(index)
+	offsets := sampler.New(1.0/64, 1).Select(128*BatchSize)[:BatchSize]
+	for first := uint64(0); b.Loop(); first = (first + 128*BatchSize) % (packets.Count() / 2) {
+		packets.Build(first, offsets)
 	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*BatchSize), "ns/packet")
 }
 
 func BenchmarkCountFleet(b *testing.B) {

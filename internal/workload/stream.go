@@ -1,6 +1,10 @@
 package workload
 
-import "github.com/rivermark/sketchmon/internal/traffic"
+import (
+	"math/bits"
+
+	"github.com/rivermark/sketchmon/internal/traffic"
+)
 
 // stream is the packets that one edge draws from one population in one epoch. Packet i
 // is at position phase + i*spacing of the population's distribution. The phase is random,
@@ -34,16 +38,29 @@ type edgeStreams struct {
 	streams [3]stream
 }
 
-func (e *edgeStreams) packet(index uint64) traffic.Sample {
-	s := &e.streams[0]
-	for next := 1; index >= s.count; next++ {
-		index -= s.count
-		s = &e.streams[next]
+// buildPackets works in two passes, so that the processor overlaps the packets' long dependency chains.
+func (e *edgeStreams) buildPackets(indexes []uint64, samples []traffic.Sample) {
+	var flows [BatchSize]struct {
+		population *population
+		rank, hash uint64
+		class      packetClass
 	}
-	t, flow := s.population.locate(s.phase + index*s.spacing)
-	sample := s.population.fields(t, flow, e.epoch)
-	sample.Count, sample.Bytes = 1, s.sumLengths(e.model, t.class, index, index+1)
-	return sample
+	streamStarts := [...]uint64{0, e.streams[0].count, e.streams[0].count + e.streams[1].count}
+	for batchIndex, index := range indexes {
+		_, isBeforeSecond := bits.Sub64(index, streamStarts[1], 0)
+		_, isBeforeThird := bits.Sub64(index, streamStarts[2], 0)
+		streamIndex := 2 - isBeforeSecond - isBeforeThird
+		s, index := &e.streams[streamIndex], index-streamStarts[streamIndex]
+		t, flowInTier := s.population.locate(s.phase + index*s.spacing)
+		flow := &flows[batchIndex]
+		flow.population, flow.class = s.population, t.class
+		flow.rank, flow.hash = s.population.identify(t, flowInTier, e.epoch)
+		samples[batchIndex].Count, samples[batchIndex].Bytes = 1, s.sumLengths(e.model, t.class, index, index+1)
+	}
+	for batchIndex := range indexes {
+		flow, sample := &flows[batchIndex], &samples[batchIndex]
+		sample.SrcPrefix, sample.Customer, sample.DstPort = flow.population.drawFields(flow.rank, flow.hash, flow.class)
+	}
 }
 
 func (e *edgeStreams) byteCount() (byteCount uint64) {

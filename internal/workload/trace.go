@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"math/bits"
 	"slices"
-	"sort"
 
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
@@ -127,8 +126,11 @@ type traceFlows struct {
 	totalBytes uint64
 }
 
-func (f *traceFlows) packet(index uint64) traffic.Sample {
-	return f.rows[sort.Search(len(f.ends), func(row int) bool { return f.ends[row] > index })].sample()
+func (f *traceFlows) buildPackets(indexes []uint64, samples []traffic.Sample) {
+	for batchIndex, index := range indexes {
+		rowIndex, _ := slices.BinarySearch(f.ends, index+1)
+		samples[batchIndex] = f.rows[rowIndex].sample()
+	}
 }
 
 func (f *traceFlows) byteCount() uint64 { return f.totalBytes }

@@ -69,7 +69,8 @@ type stepCounts [StepCount + 1]uint64
 
 // flowIndex gives random access to one edge's packets of one epoch, ordered by flow.
 type flowIndex interface {
-	packet(index uint64) traffic.Sample
+	// buildPackets sets samples[i] to the packet at indexes[i], for at most BatchSize indexes.
+	buildPackets(indexes []uint64, samples []traffic.Sample)
 	byteCount() uint64
 }
 
@@ -88,12 +89,22 @@ func Load(spec Spec) (*Workload, error) {
 }
 
 // Packets is the packets of one edge in one epoch, indexed in order of arrival.
+// It is not safe for concurrent use.
 type Packets struct {
 	counts stepCounts
 	flows  flowIndex
 	// Packet i is packet (i*stride + offset) mod Count() of flows. Consecutive packets
 	// belong to unrelated flows, so a table gains no locality from their order.
 	stride, offset uint64
+	batch          *packetBatch
+}
+
+// BatchSize limits the packets of one call to Packets.Build.
+const BatchSize = 64
+
+type packetBatch struct {
+	indexes [BatchSize]uint64
+	samples [BatchSize]traffic.Sample
 }
 
 // Packets returns the packets that the edge receives in epoch.
@@ -127,13 +138,24 @@ func (p *Packets) CountBefore(elapsed time.Duration) uint64 {
 	return p.counts[step] + uint64(share*float64(p.counts[step+1]-p.counts[step]))
 }
 
-// At builds the packet at index, which must be below Count.
-func (p *Packets) At(index uint64) traffic.Sample {
-	high, low := bits.Mul64(index, p.stride)
-	low, carry := bits.Add64(low, p.offset, 0)
-	_, flowOrderIndex := bits.Div64(high+carry, low, p.Count())
-	return p.flows.packet(flowOrderIndex)
+// Build returns the packet at index first + offset, which must be below Count, for each of at
+// most BatchSize offsets. The result is valid until the next call.
+func (p *Packets) Build(first uint64, offsets []uint32) []traffic.Sample {
+	if p.batch == nil {
+		p.batch = new(packetBatch)
+	}
+	indexes, samples := p.batch.indexes[:len(offsets)], p.batch.samples[:len(offsets)]
+	for batchIndex, offset := range offsets {
+		high, low := bits.Mul64(first+uint64(offset), p.stride)
+		low, carry := bits.Add64(low, p.offset, 0)
+		_, indexes[batchIndex] = bits.Div64(high+carry, low, p.Count())
+	}
+	p.flows.buildPackets(indexes, samples)
+	return samples
 }
+
+// At returns the packet at index, which must be below Count.
+func (p *Packets) At(index uint64) traffic.Sample { return p.Build(index, []uint32{0})[0] }
 
 func greatestCommonDivisor(a, b uint64) uint64 {
 	for b != 0 {

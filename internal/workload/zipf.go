@@ -88,8 +88,18 @@ func (d *distribution) locate(position uint64) (t *tier, flow uint64) {
 	return t, (position - t.start) / t.flowWidth
 }
 
-// drawRank maps uniform bits to a rank, in a distribution with one flow per rank.
-func (d *distribution) drawRank(hash uint64) uint64 {
-	t, flow := d.locate(scaleHash(hash, d.end))
-	return t.firstRank + flow
+// rankTable holds the quantiles of a Zipf(1.0) distribution over a few thousand ranks.
+type rankTable []uint16
+
+func newRankTable(rankCount int) rankTable {
+	const slotsPerRank = 20 // gives the last of 5,000 ranks two slots
+	zipf, table := newZipf(rankCount, 0), make(rankTable, rankCount*slotsPerRank)
+	for slot := range table {
+		t, flow := zipf.locate(zipf.end / uint64(len(table)) * uint64(slot))
+		table[slot] = uint16(t.firstRank + flow)
+	}
+	return table
 }
+
+// draw maps uniform bits to a rank.
+func (t rankTable) draw(hash uint64) uint32 { return uint32(t[scaleHash(hash, uint64(len(t)))]) }
