@@ -1,0 +1,95 @@
+// Package ebpf_test times the eBPF input's kernel program against an empty program. As root:
+//
+//	go test ./bench/ebpf -run - -bench . -benchtime 30x
+package ebpf_test
+
+import (
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cilium/ebpf"
+	"github.com/cilium/ebpf/asm"
+	"github.com/cilium/ebpf/link"
+
+	capture "github.com/rivermark/sketchmon/internal/input/ebpf"
+	"github.com/rivermark/sketchmon/internal/input/inputtest"
+	"github.com/rivermark/sketchmon/internal/meter"
+	"github.com/rivermark/sketchmon/internal/traffic"
+)
+
+// samplesPerRun fits in the ring, so that no run is made cheaper by lost samples.
+const samplesPerRun = 20_000
+
+func TestMain(m *testing.M) { os.Exit(inputtest.RunInNamespace(m)) }
+
+// openSampler returns the production program, with its consumer running and a schedule for the next 20 s.
+func openSampler(b *testing.B, probability float64) (meter.Input, *ebpf.Program) {
+	inputtest.CreateVethPair(b, "sender", "receiver")
+	input, err := capture.Open(capture.Config{Interface: "receiver"}, slog.Default(), nil)
+	if err != nil {
+		b.Fatal(err)
+	}
+	b.Cleanup(func() { input.Close() })
+	for offset := range traffic.Epoch(3) {
+		settings := inputtest.NewSettings(traffic.EpochAt(time.Now())+offset, probability)
+		settings.Schema.Dimensions = traffic.DefaultDimensions()
+		input.Schedule(settings)
+	}
+	device, _ := net.InterfaceByName("receiver")
+	attached, err := link.QueryPrograms(link.QueryOptions{Target: device.Index, Attach: ebpf.AttachTCXIngress})
+	if err != nil {
+		b.Fatal(err)
+	}
+	sampler, err := ebpf.NewProgramFromID(attached.Programs[0].ID)
+	if err != nil {
+		b.Fatal(err)
+	}
+	b.Cleanup(func() { sampler.Close() })
+	return input, sampler
+}
+
+func BenchmarkProgram(b *testing.B) {
+	inputtest.RequireNamespace(b)
+	empty, err := ebpf.NewProgram(&ebpf.ProgramSpec{Type: ebpf.SchedCLS, Instructions: asm.Instructions{asm.Mov.Imm(asm.R0, -1), asm.Return()}})
+	if err != nil {
+		b.Fatal(err)
+	}
+	defer empty.Close()
+	frame := inputtest.BuildUDPFrame("192.0.2.1", "198.51.100.1", 443, make([]byte, 1000))
+	for _, rate := range []uint32{1, 8, 64, 1000} {
+		b.Run(fmt.Sprintf("1-in-%d", rate), func(b *testing.B) {
+			first := traffic.EpochAt(time.Now())
+			input, sampler := openSampler(b, 1/float64(rate))
+			// The kernel reports whole nanoseconds only, so the system call is timed here.
+			timeRun := func(program *ebpf.Program) float64 {
+				packetCount, start := samplesPerRun*min(rate, 64), time.Now()
+				if _, err := program.Run(&ebpf.RunOptions{Data: frame, Repeat: packetCount}); err != nil {
+					b.Fatal(err)
+				}
+				return float64(time.Since(start)) / float64(packetCount)
+			}
+			var emptyTimes, addedTimes []float64
+			for b.Loop() {
+				emptyTime := timeRun(empty)
+				emptyTimes, addedTimes = append(emptyTimes, emptyTime), append(addedTimes, timeRun(sampler)-emptyTime)
+				time.Sleep(10 * time.Millisecond)
+			}
+			var lostCount uint64
+			for offset := range traffic.Epoch(3) {
+				lostCount += input.Collect(first + offset).LostSamples
+			}
+			slices.Sort(emptyTimes)
+			slices.Sort(addedTimes)
+			b.ReportMetric(0, "ns/op")
+			b.ReportMetric(emptyTimes[b.N/2], "empty-ns/packet")
+			b.ReportMetric(addedTimes[b.N/2], "median-added-ns/packet")
+			b.ReportMetric(addedTimes[b.N*9/10], "p90-added-ns/packet")
+			b.ReportMetric(float64(lostCount), "lost-samples")
+		})
+	}
+}

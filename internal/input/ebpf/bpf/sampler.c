@@ -1,0 +1,237 @@
+// A TCX program that counts every packet and copies the headers of sampled packets to a
+// ring. It never changes or drops a packet. program_linux.go mirrors its structures; run
+// "go generate" after a change. See journal/ebpf-program.md for the cost of each step.
+
+#include <linux/bpf.h>
+#include <linux/if_ether.h>
+#include <linux/in.h>
+#include <bpf/bpf_endian.h>
+#include <bpf/bpf_helpers.h>
+
+#define NEXT_PROGRAM (-1) // TCX_NEXT
+#define EPOCH_NS 10000000000ULL
+// Within this time before a boundary, every packet reads the clock. It spans 10 ticks at HZ=100.
+#define BOUNDARY_GUARD_NS 100000000ULL
+#define OPEN_EPOCH_COUNT 4
+// One sample in this many, at random, wakes the reader.
+#define WAKEUP_INTERVAL 1024
+#define VLAN_TAG_BYTES 4
+#define SHORT_SNAPSHOT_BYTES 64
+#define LONG_SNAPSHOT_BYTES 256
+#define VXLAN_PORT 4789
+#define GENEVE_PORT 6081
+
+struct schedule {
+	__u64 epoch;
+	// threshold is the sampling probability times 2^63.
+	__u64 threshold;
+};
+
+volatile struct {
+	// tai_offset_ns is CLOCK_TAI minus CLOCK_REALTIME.
+	__u64 tai_offset_ns;
+	__u64 has_ethernet_header;
+	// An epoch's index is its number modulo OPEN_EPOCH_COUNT.
+	struct schedule schedules[OPEN_EPOCH_COUNT];
+} settings;
+
+// The counters are cumulative, in wire packets.
+struct counters {
+	__u64 packets, bytes, samples;
+};
+
+// A sample stands for full_count segments of full_bytes each, and, unless last_bytes
+// is 0, for the last or only segment of the buffer.
+struct sample {
+	__u32 epoch, full_count, full_bytes, last_bytes;
+	__u8 frame[LONG_SNAPSHOT_BYTES];
+};
+
+struct cpu_state {
+	__u64 random;
+	// threshold, index and sample.epoch are valid while the kernel's tick count equals jiffies.
+	__u64 jiffies, threshold, index;
+	// The last element counts the packets of epochs without a schedule.
+	struct counters counters[OPEN_EPOCH_COUNT + 1];
+	struct sample sample;
+};
+
+struct {
+	__uint(type, BPF_MAP_TYPE_PERCPU_ARRAY);
+	__uint(max_entries, 1);
+	__type(key, __u32);
+	__type(value, struct cpu_state);
+} states SEC(".maps");
+
+struct {
+	__uint(type, BPF_MAP_TYPE_RINGBUF);
+} samples SEC(".maps");
+
+// draw_random returns the next output of SplitMix64.
+static __always_inline __u64 draw_random(struct cpu_state *state)
+{
+	__u64 z = state->random += 0x9e3779b97f4a7c15;
+	z = (z ^ z >> 30) * 0xbf58476d1ce4e5b9;
+	z = (z ^ z >> 27) * 0x94d049bb133111eb;
+	return z ^ z >> 31;
+}
+
+static __always_inline int is_sampled(struct cpu_state *state)
+{
+	return draw_random(state) >> 1 < state->threshold;
+}
+
+static __always_inline void update_epoch(struct cpu_state *state, __u64 jiffies)
+{
+	__u64 now = bpf_ktime_get_tai_ns() - settings.tai_offset_ns;
+	__u64 epoch = now / EPOCH_NS, index = epoch % OPEN_EPOCH_COUNT;
+	int is_scheduled = settings.schedules[index].epoch == epoch;
+
+	state->jiffies = is_scheduled && now % EPOCH_NS < EPOCH_NS - BOUNDARY_GUARD_NS ? jiffies : 0;
+	state->threshold = is_scheduled ? settings.schedules[index].threshold : 0;
+	state->index = is_scheduled ? index : OPEN_EPOCH_COUNT;
+	state->sample.epoch = epoch;
+}
+
+// measure_headers returns the length of the headers that each segment of an offloaded buffer repeats.
+static __always_inline __u32 measure_headers(struct __sk_buff *skb)
+{
+	// next is an IP protocol number or an EtherType. Their ranges do not overlap.
+	__u32 offset = 0, next = settings.has_ethernet_header ? ETH_P_TEB : bpf_ntohs(skb->protocol);
+	__u8 header[14] = {};
+
+	for (int depth = 0; depth < 8 && !bpf_skb_load_bytes(skb, offset, header, sizeof(header)); depth++) {
+		__u32 second_word = header[2] << 8 | header[3];
+
+		switch (next) {
+		case ETH_P_TEB:
+			offset += ETH_HLEN, next = header[12] << 8 | header[13];
+			break;
+		case ETH_P_8021Q:
+		case ETH_P_8021AD:
+			offset += VLAN_TAG_BYTES, next = second_word;
+			break;
+		case ETH_P_IP:
+		case IPPROTO_IPIP:
+			offset += (header[0] & 0x0f) * 4, next = header[9];
+			break;
+		case ETH_P_IPV6:
+		case IPPROTO_IPV6:
+			offset += 40, next = header[6];
+			break;
+		case 0:  // IPv6 hop-by-hop options
+		case 43: // IPv6 routing header
+		case 60: // IPv6 destination options
+			offset += (header[1] + 1) * 8, next = header[0];
+			break;
+		case IPPROTO_GRE: // Each of the checksum, key and sequence flags adds 4 bytes.
+			offset += 4 * (1 + (header[0] >> 7) + (header[0] >> 5 & 1) + (header[0] >> 4 & 1));
+			next = second_word;
+			break;
+		case IPPROTO_UDP:
+			if (second_word == VXLAN_PORT)
+				offset += 16, next = ETH_P_TEB;
+			else if (second_word == GENEVE_PORT)
+				offset += 16 + (header[8] & 0x3f) * 4, next = header[10] << 8 | header[11];
+			else
+				return offset + 8;
+			break;
+		case IPPROTO_TCP:
+			return offset + (header[12] >> 4) * 4;
+		default:
+			return offset;
+		}
+	}
+	return offset;
+}
+
+static long draw_full_segment(__u32 segment_index, struct cpu_state **state)
+{
+	(*state)->sample.full_count += is_sampled(*state);
+	return 0;
+}
+
+// has_plain_headers reports whether frame is untagged Ethernet, IP without options, then TCP or UDP.
+static __always_inline int has_plain_headers(const __u8 *frame)
+{
+	__u32 ether_type = frame[12] << 8 | frame[13];
+	const __u8 *ip = frame + ETH_HLEN;
+
+	if (!settings.has_ethernet_header)
+		return 0;
+	if (ether_type == ETH_P_IP)
+		return ip[0] == 0x45;
+	return ether_type == ETH_P_IPV6 && (ip[6] == IPPROTO_TCP || ip[6] == IPPROTO_UDP);
+}
+
+// load_snapshot copies at most limit bytes of the packet to frame, and returns their number.
+static __always_inline __u64 load_snapshot(struct __sk_buff *skb, __u8 *frame, __u64 limit)
+{
+	__u64 length = skb->len - 1;
+
+	length = (length < limit ? length : limit - 1) + 1;
+	asm volatile("" : "+r"(length)); // Keeps the range of length evident to the verifier.
+	if (length < 1 || length > limit || bpf_skb_load_bytes(skb, 0, frame, length))
+		return 0;
+	return length;
+}
+
+// submit_sample ignores a full ring. The reader finds the loss by comparing counters.samples with what it read.
+static __always_inline void submit_sample(struct __sk_buff *skb, struct cpu_state *state, struct counters *counters)
+{
+	struct sample *sample = &state->sample;
+	__u64 length = load_snapshot(skb, sample->frame, SHORT_SNAPSHOT_BYTES);
+
+	if (!has_plain_headers(sample->frame))
+		length = load_snapshot(skb, sample->frame, LONG_SNAPSHOT_BYTES);
+	counters->samples += sample->full_count + (sample->last_bytes != 0);
+	bpf_ringbuf_output(&samples, sample, sizeof(*sample) - sizeof(sample->frame) + length,
+			   draw_random(state) % WAKEUP_INTERVAL ? BPF_RB_NO_WAKEUP : BPF_RB_FORCE_WAKEUP);
+}
+
+SEC("tc")
+int sample_packet(struct __sk_buff *skb)
+{
+	__u32 key = 0;
+	struct cpu_state *state = bpf_map_lookup_elem(&states, &key);
+	if (!state)
+		return NEXT_PROGRAM;
+
+	__u64 jiffies = bpf_jiffies64();
+	if (__builtin_expect(jiffies != state->jiffies, 0))
+		update_epoch(state, jiffies);
+	__u64 index = state->index;
+	if (index > OPEN_EPOCH_COUNT)
+		return NEXT_PROGRAM;
+	struct counters *counters = &state->counters[index];
+
+	// The kernel holds the outer VLAN tag outside the buffer.
+	__u32 tag_bytes = skb->vlan_present * VLAN_TAG_BYTES;
+	__u32 last_bytes = skb->len + tag_bytes, segment_bytes = skb->gso_size;
+
+	state->sample.full_count = 0;
+	if (__builtin_expect(segment_bytes != 0, 0)) {
+		__u32 header_bytes = measure_headers(skb) + tag_bytes;
+		__u32 full_count = last_bytes > header_bytes ? (last_bytes - header_bytes - 1) / segment_bytes : 0;
+		struct cpu_state *context = state;
+
+		state->sample.full_bytes = header_bytes + segment_bytes;
+		last_bytes -= full_count * segment_bytes;
+		counters->packets += full_count;
+		counters->bytes += (__u64)full_count * state->sample.full_bytes;
+		bpf_loop(full_count, draw_full_segment, &context, 0);
+	}
+	counters->packets++;
+	counters->bytes += last_bytes;
+
+	if (!is_sampled(state)) {
+		if (__builtin_expect(state->sample.full_count == 0, 1))
+			return NEXT_PROGRAM;
+		last_bytes = 0;
+	}
+	state->sample.last_bytes = last_bytes;
+	submit_sample(skb, state, counters);
+	return NEXT_PROGRAM;
+}
+
+char program_license[] SEC("license") = "Apache-2.0";

@@ -1,0 +1,147 @@
+package ebpf
+
+import (
+	"bytes"
+	"crypto/rand"
+	_ "embed"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"time"
+
+	"github.com/cilium/ebpf"
+	"github.com/cilium/ebpf/asm"
+	"github.com/cilium/ebpf/features"
+	"golang.org/x/sys/unix"
+
+	"github.com/rivermark/sketchmon/internal/traffic"
+)
+
+// The object is committed, so only a change to sampler.c needs clang, llvm and libbpf-dev.
+//go:generate clang -target bpfel -mcpu=v3 -O2 -g -Wall -Werror -fdebug-compilation-dir=. -idirafter /usr/include/x86_64-linux-gnu -idirafter /usr/include/aarch64-linux-gnu -c bpf/sampler.c -o bpf/sampler.o
+//go:generate llvm-strip --strip-debug bpf/sampler.o
+
+//go:embed bpf/sampler.o
+var samplerObject []byte
+
+const openEpochCount = 4
+
+// The structures of bpf/sampler.c, which documents their fields.
+type (
+	kernelSchedule struct{ Epoch, Threshold uint64 }
+	kernelSettings struct {
+		TAIOffset         time.Duration
+		HasEthernetHeader uint64
+		Schedules         [openEpochCount]kernelSchedule
+	}
+	counters struct{ Packets, Bytes, Samples uint64 }
+	cpuState struct {
+		Random   uint64
+		_        [3]uint64
+		Counters [openEpochCount + 1]counters
+		_        [sampleHeaderBytes + 256]byte
+	}
+)
+
+const sampleHeaderBytes = 16
+
+// sample is a record of the ring.
+type sample struct {
+	epoch                           traffic.Epoch
+	fullCount, fullBytes, lastBytes uint32
+	frame                           []byte
+}
+
+func decodeSample(record []byte) sample {
+	return sample{
+		epoch:     traffic.Epoch(binary.LittleEndian.Uint32(record)),
+		fullCount: binary.LittleEndian.Uint32(record[4:]),
+		fullBytes: binary.LittleEndian.Uint32(record[8:]),
+		lastBytes: binary.LittleEndian.Uint32(record[12:]),
+		frame:     record[sampleHeaderBytes:],
+	}
+}
+
+func newKernelSchedule(epoch traffic.Epoch, probability float64) kernelSchedule {
+	return kernelSchedule{Epoch: uint64(epoch), Threshold: uint64(math.Ldexp(probability, 63))}
+}
+
+func epochIndex(epoch traffic.Epoch) uint64 { return uint64(epoch) % openEpochCount }
+
+// program is the loaded sampler and its maps.
+type program struct {
+	Sampler  *ebpf.Program  `ebpf:"sample_packet"`
+	States   *ebpf.Map      `ebpf:"states"`
+	Samples  *ebpf.Map      `ebpf:"samples"`
+	Settings *ebpf.Variable `ebpf:"settings"`
+}
+
+func loadProgram(ringBytes uint32) (*program, error) {
+	if err := features.HaveProgramHelper(ebpf.SchedCLS, asm.FnKtimeGetTaiNs); err != nil {
+		return nil, classifyError("probe bpf_ktime_get_tai_ns", err)
+	}
+	spec, err := ebpf.LoadCollectionSpecFromReader(bytes.NewReader(samplerObject))
+	if err != nil {
+		return nil, err
+	}
+	spec.Maps["samples"].MaxEntries = ringBytes
+	p := new(program)
+	if err := spec.LoadAndAssign(p, nil); err != nil {
+		return nil, classifyError("load eBPF program", err)
+	}
+	states := make([]cpuState, ebpf.MustPossibleCPU())
+	for i := range states {
+		_ = binary.Read(rand.Reader, binary.LittleEndian, &states[i].Random) // rand.Reader never fails.
+	}
+	if err := p.States.Put(uint32(0), states); err != nil {
+		p.close()
+		return nil, fmt.Errorf("seed eBPF program: %w", err)
+	}
+	return p, nil
+}
+
+// readCounters returns the sums over all CPUs. The last element is for unscheduled epochs.
+func (p *program) readCounters() (sums [openEpochCount + 1]counters, err error) {
+	var states []cpuState
+	if err := p.States.Lookup(uint32(0), &states); err != nil {
+		return sums, fmt.Errorf("read eBPF counters: %w", err)
+	}
+	for i := range states {
+		for index, part := range states[i].Counters {
+			sums[index].Packets += part.Packets
+			sums[index].Bytes += part.Bytes
+			sums[index].Samples += part.Samples
+		}
+	}
+	return sums, nil
+}
+
+func (p *program) close() error {
+	return errors.Join(p.Sampler.Close(), p.States.Close(), p.Samples.Close())
+}
+
+// readTAIOffset returns CLOCK_TAI minus the wall clock, which is a whole number of seconds.
+func readTAIOffset(now func() time.Time) time.Duration {
+	for {
+		var tai unix.Timespec
+		before := now()
+		_ = unix.ClockGettime(unix.CLOCK_TAI, &tai) // Every kernel with TCX has this clock.
+		if now().Sub(before) < time.Second/4 {
+			return time.Duration(tai.Nano() - before.UnixNano()).Round(time.Second)
+		}
+	}
+}
+
+// classifyError wraps ErrPrivilege or ErrKernelFeature where one of them is the cause.
+func classifyError(operation string, err error) error {
+	switch {
+	case errors.Is(err, os.ErrPermission):
+		return fmt.Errorf("%s: %w: %w", operation, ErrPrivilege, err)
+	case errors.Is(err, ebpf.ErrNotSupported), errors.Is(err, unix.ENOSYS):
+		return fmt.Errorf("%s: %w: %w", operation, ErrKernelFeature, err)
+	default:
+		return fmt.Errorf("%s: %w", operation, err)
+	}
+}
