@@ -11,6 +11,14 @@ const TailProbability = 0.02
 // Z is the standard normal quantile of 1 - TailProbability.
 const Z = 2.0537489106318225
 
+// The count sketch estimates a key as the mean of the middle three of its five rows.
+const (
+	// CountVarianceFactor is the variance of that mean over the variance of one row.
+	CountVarianceFactor = 0.23
+	// CountWeightFactor is its Scope.Weight over the weight of a sample in one row.
+	CountWeightFactor = 0.5
+)
+
 // Estimate is an unbiased estimate of a count, with an estimate of its variance.
 type Estimate struct{ Value, Variance float64 }
 
@@ -30,6 +38,8 @@ type Scope struct {
 	Weight float64
 	// Loss is the counted loss, all of which may have belonged to any one key.
 	Loss Estimate
+	// Collision bounds the error that other keys add to an estimate from a count sketch.
+	Collision float64
 	// Total is the sum over all keys, Loss included.
 	Total float64
 	// IsTotalInexact forbids the use of Total as a limit.
@@ -41,6 +51,7 @@ func (s Scope) Add(other Scope) Scope {
 	return Scope{
 		Weight:         max(s.Weight, other.Weight),
 		Loss:           s.Loss.Add(other.Loss),
+		Collision:      s.Collision + other.Collision,
 		Total:          s.Total + other.Total,
 		IsTotalInexact: s.IsTotalInexact || other.IsTotalInexact,
 	}
@@ -50,7 +61,10 @@ func (s Scope) Add(other Scope) Scope {
 // the gamma interval of Fay and Feuer for a weighted sum of Poisson counts.
 func (s Scope) Bound(estimate Estimate) Interval {
 	highest := estimate.Add(s.Loss).Add(Estimate{s.Weight, s.Weight * s.Weight})
-	bounds := Interval{computeGammaQuantile(estimate, -Z), computeGammaQuantile(highest, Z)}
+	bounds := Interval{
+		Lower: s.computeLowerBound(estimate, Z),
+		Upper: highest.Value + math.Hypot(computeGammaQuantile(highest, Z)-highest.Value, s.Collision),
+	}
 	if !s.IsTotalInexact {
 		bounds.Lower = min(bounds.Lower, s.Total)
 		bounds.Upper = max(min(bounds.Upper, s.Total), estimate.Value)
@@ -74,7 +88,7 @@ func (s Scope) BoundSelected(estimate Estimate, rowCount int, total float64) Int
 			return bounds
 		}
 		z := math.Sqrt2 * math.Erfcinv(2*max(TailProbability*share, minTailProbability))
-		next := computeGammaQuantile(estimate, -z)
+		next := s.computeLowerBound(estimate, z)
 		if next < lower+0.01 {
 			break
 		}
@@ -82,6 +96,10 @@ func (s Scope) BoundSelected(estimate Estimate, rowCount int, total float64) Int
 	}
 	bounds.Lower = min(bounds.Lower, lower)
 	return bounds
+}
+
+func (s Scope) computeLowerBound(estimate Estimate, z float64) float64 {
+	return max(estimate.Value-math.Hypot(estimate.Value-computeGammaQuantile(estimate, -z), s.Collision*z/Z), 0)
 }
 
 // MeetsTarget reports whether both bounds are within relativeError of estimate, or,

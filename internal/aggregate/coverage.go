@@ -1,0 +1,70 @@
+package aggregate
+
+import (
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/rivermark/sketchmon/internal/traffic"
+)
+
+// Gap is an edge that is missing from a Table, or degraded in it.
+type Gap struct {
+	Edge   string         `json:"edge"`
+	Reason traffic.Reason `json:"reason"`
+	// The counted loss of a degraded edge.
+	LostPackets uint64 `json:"lost_packets,omitempty"`
+	LostSamples uint64 `json:"lost_samples,omitempty"`
+}
+
+// Coverage states which of a scope's edges a Table counts. Every edge of the scope is
+// in Covered or in Missing.
+type Coverage struct {
+	// Covered holds edge IDs.
+	Covered *roaring.Bitmap
+	// Missing edges add nothing to the Table. Degraded edges are covered, and widen its upper bounds.
+	Missing, Degraded []Gap
+	// CoveredPackets were counted. MissingPackets estimates those of the missing edges, plus counted loss.
+	CoveredPackets, MissingPackets float64
+}
+
+// buildCoverage returns the coverage of edges in dimension.
+func (a *Aggregate) buildCoverage(edges []traffic.Edge, dimension traffic.Dimension, getReport func(traffic.EdgeID) report) Coverage {
+	coverage := Coverage{Covered: roaring.New()}
+	var unknownLoadCount float64
+	for _, edge := range edges {
+		report := getReport(edge.ID)
+		if _, reason := report.findTable(a.config.Schema, dimension); reason != "" {
+			coverage.Missing = append(coverage.Missing, Gap{Edge: edge.Name, Reason: reason})
+			if packets, isKnown := a.estimatePackets(edge.ID, report); isKnown {
+				coverage.MissingPackets += packets
+			} else {
+				unknownLoadCount++
+			}
+			continue
+		}
+		s := report.summary
+		coverage.Covered.Add(uint32(edge.ID))
+		coverage.CoveredPackets += float64(s.PacketCount)
+		if s.LostPackets > 0 || s.LostSamples > 0 {
+			coverage.Degraded = append(coverage.Degraded, Gap{edge.Name, traffic.ReasonCountedLoss, s.LostPackets, s.LostSamples})
+			lostPackets := s.ComputeScope(traffic.Packets, 0).Loss.Value
+			coverage.CoveredPackets -= min(lostPackets-float64(s.LostPackets), float64(s.PacketCount))
+			coverage.MissingPackets += lostPackets
+		}
+	}
+	if knownLoadCount := float64(len(edges)) - unknownLoadCount; knownLoadCount > 0 {
+		coverage.MissingPackets += unknownLoadCount * (coverage.CoveredPackets + coverage.MissingPackets) / knownLoadCount
+	}
+	coverage.Covered.RunOptimize()
+	return coverage
+}
+
+// estimatePackets returns the packets of an edge that is not covered, and whether they are known.
+func (a *Aggregate) estimatePackets(edge traffic.EdgeID, report report) (float64, bool) {
+	if report.summary != nil && report.summary.Missing == "" {
+		return float64(report.summary.PacketCount), true
+	}
+	if a.config.EstimatePackets == nil {
+		return 0, false
+	}
+	return a.config.EstimatePackets(edge)
+}

@@ -1,0 +1,128 @@
+package aggregate
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/rivermark/sketchmon/internal/interval"
+	"github.com/rivermark/sketchmon/internal/traffic"
+)
+
+// Selection chooses the keys of a ranking, and groups them into rows. Its zero value
+// has a row for every key, and is the only one that a count sketch supports.
+type Selection struct {
+	// If HasGroup is set, only keys of Group are selected.
+	HasGroup bool
+	Group    uint32
+	// If HasValues is set, only keys with a Value in [FirstValue, LastValue] are selected.
+	HasValues             bool
+	FirstValue, LastValue uint64
+	// IsRowPerGroup sums the selected values of each group. It needs HasValues.
+	IsRowPerGroup bool
+	// A row sums the source prefixes that differ only in this many low bits.
+	IPv4HostBits, IPv6HostBits uint8
+}
+
+// FindRow returns the keys of the row that contains a selected key.
+func (s *Selection) FindRow(key traffic.Key) traffic.KeyRange {
+	first, last := key, key
+	var mask uint64
+	switch {
+	case s.IsRowPerGroup:
+		first.Value, last.Value = s.FirstValue, s.LastValue
+	case key.Value >= traffic.IPv6Base:
+		mask = 1<<s.IPv6HostBits - 1
+	case key.Value >= traffic.IPv4Base:
+		mask = 1<<s.IPv4HostBits - 1
+	}
+	first.Value, last.Value = first.Value&^mask, last.Value|mask
+	return traffic.KeyRange{First: first, Last: last}
+}
+
+// Ranking is the result of Table.Rank.
+type Ranking struct {
+	// Rows are in the order of CompareRows. The caller must not modify them.
+	Rows []Row
+	// Total is an upper bound on the sum of all the selected keys.
+	Total float64
+}
+
+// CompareRows orders rows by descending estimate, then by key. It rounds estimates,
+// so that the order in which summaries were added does not break a tie.
+func CompareRows(a, b Row) int {
+	if order := cmp.Compare(math.Round(b.Estimate.Value), math.Round(a.Estimate.Value)); order != 0 {
+		return order
+	}
+	return a.Keys.First.Compare(b.Keys.First)
+}
+
+// cachedRowCount is the length of the ranking that a table retains for the zero Selection.
+const cachedRowCount = 2048
+
+// Rank returns the limit largest rows of selection whose estimates are positive and at least minValue.
+func (t *Table) Rank(selection Selection, measure traffic.Measure, limit int, minValue float64) Ranking {
+	if selection != (Selection{}) {
+		return t.scanRanking(selection, measure, limit, minValue)
+	}
+	rows := t.rankings[getMeasureIndex(measure)].get(func() []Row { return t.scanRanking(selection, measure, cachedRowCount, 0).Rows })
+	if len(rows) == cachedRowCount && limit > cachedRowCount && rows[len(rows)-1].Estimate.Value+1 >= minValue {
+		rows = t.scanRanking(selection, measure, limit, minValue).Rows
+	}
+	rows = rows[:min(len(rows), limit)]
+	for len(rows) > 0 && rows[len(rows)-1].Estimate.Value < minValue {
+		rows = rows[:len(rows)-1]
+	}
+	return Ranking{rows, t.Scopes.Select(measure).Total}
+}
+
+func (t *Table) scanRanking(selection Selection, measure traffic.Measure, limit int, minValue float64) Ranking {
+	var rows []Row
+	var total interval.Estimate
+	trimRows := func() {
+		slices.SortFunc(rows, CompareRows)
+		if len(rows) >= limit {
+			// Rows arrive in key order, so a later row needs a larger rounded estimate.
+			rows, minValue = rows[:limit], max(minValue, math.Round(rows[limit-1].Estimate.Value)+0.5)
+		}
+	}
+	t.scanRows(selection, measure, func(keys traffic.KeyRange, estimate interval.Estimate) {
+		if total = total.Add(estimate); estimate.Value >= minValue && estimate.Value > 0 {
+			if rows = append(rows, Row{Keys: keys, Estimate: estimate}); len(rows)/2 >= limit {
+				trimRows()
+			}
+		}
+	})
+	trimRows()
+	for i := range rows {
+		rows[i].Scope = t.findScope(rows[i].Keys, measure)
+	}
+	return Ranking{rows, t.Scopes.Select(measure).Bound(total).Upper}
+}
+
+// scanRows calls visit for each row of selection, in key order.
+func (t *Table) scanRows(selection Selection, measure traffic.Measure, visit func(traffic.KeyRange, interval.Estimate)) {
+	if t.Hasher != nil {
+		for _, key := range t.Candidates {
+			keys := traffic.KeyRange{First: key, Last: key}
+			visit(keys, t.Lookup(keys, measure).Estimate)
+		}
+		return
+	}
+	entries := t.Entries
+	if selection.HasGroup {
+		entries = entries[t.findIndex(traffic.Key{Group: selection.Group}):t.findIndex(traffic.Key{Group: selection.Group + 1})]
+	}
+	for i := 0; i < len(entries); {
+		key := entries[i].Key
+		if selection.HasValues && (key.Value < selection.FirstValue || key.Value > selection.LastValue) {
+			i++
+			continue
+		}
+		keys, estimate := selection.FindRow(key), entries[i].Select(measure)
+		for i++; i < len(entries) && !isLess(keys.Last, entries[i].Key); i++ {
+			estimate = estimate.Add(entries[i].Select(measure))
+		}
+		visit(keys, estimate)
+	}
+}

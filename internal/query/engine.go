@@ -1,0 +1,155 @@
+package query
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+
+	"github.com/rivermark/sketchmon/internal/aggregate"
+	"github.com/rivermark/sketchmon/internal/contract"
+	"github.com/rivermark/sketchmon/internal/customer"
+	"github.com/rivermark/sketchmon/internal/sketch"
+	"github.com/rivermark/sketchmon/internal/traffic"
+)
+
+// Engine answers requests about one epoch, or one range of epochs. It has no state of
+// its own: it is cheap to build for each request, and safe for concurrent use.
+type Engine struct {
+	// Epoch is the last of EpochCount epochs. An EpochCount of 0 means 1.
+	Epoch      traffic.Epoch
+	EpochCount int
+	Schema     sketch.Schema
+	Contract   contract.Contract
+	// Customers names customer IDs: the epoch's map, or any later one.
+	Customers *customer.Map
+	// Shards have disjoint rosters.
+	Shards []Shard
+	// IsUnlimited lifts MaxKeyCount and MaxLimit, and makes a Limit of 0 list every key.
+	IsUnlimited bool
+}
+
+// Query answers request, ignoring its Epoch, Start and End. A shard that fails makes the
+// answer partial. If every shard of the scope fails, Query returns the first one's error,
+// wrapped in ErrNoQuorum unless it wraps one of this package's errors.
+func (e *Engine) Query(ctx context.Context, request Request) (*Answer, error) {
+	p, err := e.buildPlan(&request)
+	if err != nil {
+		return nil, err
+	}
+	var parts []*part
+	for _, shard := range e.Shards {
+		if edges := shard.Roster().ListEdges(p.Scope); len(edges) > 0 {
+			parts = append(parts, &part{shard: shard, edges: edges})
+		}
+	}
+	scopeName, _ := selectTarget(&e.Contract, p.Scope)
+	if len(parts) == 0 && p.Scope != (aggregate.Scope{}) {
+		return nil, newBadRequest("epoch %d has no %s %q", e.Epoch, scopeName, request.Region+request.Edge)
+	}
+
+	var ranking aggregate.Ranking
+	if len(p.Keys) == 0 {
+		ranking, err = rankParts(ctx, parts, p.ShardRequest)
+	} else if err = queryParts(ctx, parts, &p.ShardRequest); err == nil {
+		ranking.Rows = sumRows(p.Keys, listReplies(parts))
+	}
+	if err != nil {
+		return nil, err
+	}
+
+	answer := &Answer{
+		Epoch: e.Epoch, Start: (e.Epoch + 1 - traffic.Epoch(max(e.EpochCount, 1))).Start(), End: e.Epoch.End(),
+		Scope: scopeName, Region: request.Region, Edge: request.Edge,
+		Dimension: request.Dimension, Filters: request.Filters, Measure: p.Measure, Confidence: contract.Confidence,
+		MayOmitKeys: len(p.Keys) == 0 && p.Sketch == traffic.SketchCount,
+	}
+	if p.Measure == traffic.Bytes {
+		answer.ByteLayer = traffic.LinkLayer
+	}
+	for _, reply := range listReplies(parts) {
+		answer.Revision += reply.Revision
+		answer.Total += reply.Total
+	}
+	if answer.Coverage, err = mergeCoverage(parts, request.ExpandEdges); err != nil {
+		return nil, err
+	}
+	answer.Partial = len(answer.Coverage.Missing)+len(answer.Coverage.Degraded) > 0
+	answer.Target = e.findTarget(p, p.Scope, answer.Total)
+	answer.Results = e.buildResults(p, ranking, answer.Target, e.findWatches(p))
+	if p.SplitByRegion {
+		answer.Regions = e.splitByRegion(p, parts)
+	}
+	return answer, nil
+}
+
+func (p *plan) hasTarget() bool { return p.Measure == traffic.Packets && !p.Dimension.IsPair() }
+
+func (e *Engine) findTarget(p *plan, scope aggregate.Scope, totalPackets float64) *Target {
+	_, target := selectTarget(&e.Contract, scope)
+	if !target.IsSet() || !p.hasTarget() {
+		return nil
+	}
+	target.MinPackets *= float64(max(e.EpochCount, 1))
+	return &Target{RelativeError: target.RelativeError, Floor: target.Floor(totalPackets)}
+}
+
+// findWatches returns the targets of the watched keys that the plan can return.
+func (e *Engine) findWatches(p *plan) map[traffic.KeyRange]Target {
+	if !p.hasTarget() || p.Scope != (aggregate.Scope{}) {
+		return nil
+	}
+	watches := map[traffic.KeyRange]Target{}
+	for _, watch := range e.Contract.Watches {
+		if watch.Dimension != p.Dimension {
+			continue
+		}
+		// A watch whose key does not parse matches no result.
+		if keys, err := ParseKeyRange(watch.Dimension, watch.Key, e.Customers); err == nil {
+			watches[keys] = Target{RelativeError: watch.RelativeError, Floor: watch.MinPackets * float64(max(e.EpochCount, 1))}
+		}
+	}
+	return watches
+}
+
+func (e *Engine) buildResults(p *plan, ranking aggregate.Ranking, target *Target, watches map[traffic.KeyRange]Target) []Result {
+	results := make([]Result, len(ranking.Rows))
+	for i, row := range ranking.Rows {
+		result, estimate := &results[i], row.Estimate.Value
+		if result.Key, result.IsUnknown = p.unknownKeys[i]; !result.IsUnknown {
+			result.Key = e.formatKey(p, row.Keys)
+		}
+		bounds := row.Scope.Bound(row.Estimate)
+		if len(p.Keys) == 0 {
+			bounds = row.Scope.BoundSelected(row.Estimate, len(ranking.Rows), ranking.Total)
+		}
+		// The true count is an integer, so rounding a bound to the nearest one loses no coverage.
+		estimate, bounds.Lower, bounds.Upper = math.Round(estimate), math.Round(bounds.Lower), math.Round(bounds.Upper)
+		result.Estimate, result.Lower, result.Upper = estimate, bounds.Lower, bounds.Upper
+
+		watch, isWatched := watches[row.Keys]
+		result.MeetsTarget = bounds.Lower == bounds.Upper || (target != nil || isWatched) &&
+			(target == nil || bounds.MeetsTarget(estimate, target.Floor, target.RelativeError)) &&
+			(!isWatched || bounds.MeetsTarget(estimate, watch.Floor, watch.RelativeError))
+	}
+	return results
+}
+
+func (e *Engine) splitByRegion(p *plan, parts []*part) (answers []RegionAnswer) {
+	for _, part := range parts {
+		roster := part.shard.Roster()
+		for _, region := range roster.Regions() {
+			scope := aggregate.Scope{Region: region}
+			answer := RegionAnswer{Region: region, Partial: true, ExpectedCount: len(roster.ListEdges(scope)), Results: []Result{}}
+			if part.reply != nil && part.reply.Regions[region] != nil {
+				reply := part.reply.Regions[region]
+				answer.CoveredCount = int(reply.Coverage.Covered.GetCardinality())
+				answer.Partial = answer.CoveredCount < answer.ExpectedCount || len(reply.Coverage.Degraded) > 0
+				answer.Results = e.buildResults(p, reply.Ranking, e.findTarget(p, scope, reply.Total), nil)
+			}
+			answers = append(answers, answer)
+		}
+	}
+	slices.SortFunc(answers, func(a, b RegionAnswer) int { return cmp.Compare(a.Region, b.Region) })
+	return answers
+}

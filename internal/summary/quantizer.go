@@ -1,0 +1,95 @@
+package summary
+
+import (
+	"math"
+	"math/bits"
+)
+
+// stepsPerQuantum sets the resolution of counts. journal/summary-encoding.md compares other values.
+const stepsPerQuantum = 3
+
+// maxSizeBits limits the resolution of a mean packet length.
+const maxSizeBits = 24
+
+// quantizer maps the counters of one table to small integers, called levels, and back.
+// Its unit is that of a sketch's counter.
+//
+// A count c below the quantum is dropped, or with probability c/quantum promoted to
+// the quantum; its level records c roughly, for the variance. A larger count is
+// rounded at random to base + j*step, and has the level promotedLevelCount + j.
+type quantizer struct {
+	quantum            float64
+	base, step         uint64
+	promotedLevelCount uint64
+}
+
+// newQuantizer returns the quantizer for a quantum, which must be at least 1.
+func newQuantizer(quantum float64) quantizer {
+	base := uint64(math.Ceil(quantum))
+	step := max(uint64(quantum)/stepsPerQuantum, 1)
+	return quantizer{quantum, base, step, (base - 1 + step - 1) / step}
+}
+
+// drawLevel returns the level of a count that was not dropped, given a uniform variate in [0, 1).
+func (q *quantizer) drawLevel(count uint64, uniform float64) uint64 {
+	if count < q.base {
+		return (count - 1) / q.step
+	}
+	return q.promotedLevelCount + (count-q.base+uint64(uniform*float64(q.step)))/q.step
+}
+
+// decodeLevel returns the estimate of a count, and an estimate of the variance that
+// rounding added, whose expectation is at least the true variance.
+func (q *quantizer) decodeLevel(level uint64) (count, variance float64) {
+	step := float64(q.step)
+	if level < q.promotedLevelCount {
+		return q.quantum, q.quantum * (q.quantum - 1 - float64(level)*step)
+	}
+	return float64(q.base) + float64(level-q.promotedLevelCount)*step, math.Floor(step * step / 4)
+}
+
+// countSizeBits returns the width of the mean packet length of an entry. It grows with
+// the count, so that rounding the length adds less variance than sampling did.
+func (q *quantizer) countSizeBits(level uint64) uint {
+	if level < q.promotedLevelCount {
+		return 1
+	}
+	length := uint(bits.Len64(level + 1))
+	return min(max(1+length/2, length-1), maxSizeBits)
+}
+
+// computeSizeSpacing returns 1/L^2, where the width-bit size codes j = 0..L stand
+// for the fractions (j/L)^2 of the range of packet lengths.
+func computeSizeSpacing(width uint) float64 {
+	lastCode := float64(uint32(1)<<width - 1)
+	return 1 / (lastCode * lastCode)
+}
+
+// drawSizeCode rounds a fraction of the range of packet lengths to a width-bit size
+// code without bias, given a uniform variate in [0, 1).
+func drawSizeCode(fraction float64, width uint, uniform float64) uint64 {
+	lastCode := float64(uint32(1)<<width - 1)
+	square := min(max(fraction, 0), 1) * lastCode * lastCode
+	code := math.Floor(math.Sqrt(square))
+	return uint64(min(code+math.Floor((square-code*code)/(2*code+1)+uniform), lastCode))
+}
+
+// Levels below directLevelCount are their own symbols. A larger level is sent as its bit
+// length, in a symbol, and the bits below its leading one, in the bit stream.
+const (
+	directLevelBits  = 4
+	directLevelCount = 1 << directLevelBits
+	maxLevelSymbol   = directLevelCount + maxFieldBits - directLevelBits - 1
+)
+
+// A key is sent as the gap from its predecessor: the gap's bit length in a symbol, and the
+// bits below its leading one in the bit stream. A change of group precedes it, coded alike.
+const (
+	groupSymbolBase = 50
+	maxKeySymbol    = groupSymbolBase + 32
+)
+
+// countExactByteBits returns the width of the bytes above count*MinSampledBytes in an exact table.
+func countExactByteBits(count float64, sizeRange float64) uint {
+	return uint(bits.Len64(uint64(min(count*sizeRange, 1<<(maxFieldBits-1)))))
+}
