@@ -3,45 +3,292 @@ package replica
 import (
 	"context"
 	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-	"google.golang.org/grpc"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
 )
 
-// Node is a running member. Its methods are safe for concurrent use.
-type Node struct{}
+// shutdownTimeout limits the transfer of leadership, and the last flush, at shutdown.
+const shutdownTimeout = 2 * time.Second
 
-// Bootstrap creates a new group: it writes the data of members[i] to directories[i].
-// writeState, which may be nil, is called once to write the state machine's first keys.
-func Bootstrap([]Member, []string, func(*pebble.Batch) error) error { return errors.ErrUnsupported }
+var errStopped = fmt.Errorf("the replica has stopped: %w", ErrNoQuorum)
+
+// Node is a running member. It connects the core to the clock, the disk and the
+// network. Its methods are safe for concurrent use.
+type Node struct {
+	config    Config
+	directory *directory
+	disk      *disk
+	metrics   *metrics
+
+	// ctx ends when the node stops, with the reason as its cause.
+	ctx     context.Context
+	stop    context.CancelCauseFunc
+	workers sync.WaitGroup
+	writes  *queue[*logWrite]
+	applies *queue[*raftpb.Entry]
+
+	// applierMutex serializes applying entries and installing snapshots.
+	applierMutex sync.Mutex
+	applier      applier
+	// stagingMutex is held while a snapshot is received.
+	stagingMutex sync.Mutex
+
+	// mutex protects the fields below. No I/O is done under it.
+	mutex             sync.Mutex
+	core              *core
+	links             map[linkKey]chan outgoing
+	leadership        Leadership
+	leadershipChanged chan struct{}
+}
 
 // Open opens the data directory and calls machine.Restore.
-func Open(Config, StateMachine) (*Node, error) { return nil, errors.ErrUnsupported }
+func Open(config Config, machine StateMachine) (*Node, error) {
+	node, err := openNode(vfs.Default, config, machine, defaultLimits)
+	if errors.Is(err, ErrReopen) {
+		return openNode(vfs.Default, config, machine, defaultLimits)
+	}
+	return node, err
+}
 
-// ServerOptions returns the options that the server passed to Register needs.
-func ServerOptions() []grpc.ServerOption { return nil }
-
-// Register adds the peer service to server, which must authenticate its clients.
-// Stop the server with Stop, not GracefulStop, after Run has returned.
-func (n *Node) Register(grpc.ServiceRegistrar) {}
+func openNode(fileSystem vfs.FS, config Config, machine StateMachine, limits limits) (*Node, error) {
+	if config.Directory == "" || config.Self.Name == "" || config.Self.Address == "" {
+		return nil, fmt.Errorf("directory %q, name %q and address %q must not be empty", config.Directory, config.Self.Name, config.Self.Address)
+	}
+	if config.Logger == nil {
+		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	directory, err := lockDirectory(fileSystem, config.Directory, config.Logger)
+	if err != nil {
+		return nil, err
+	}
+	disk, stored, err := directory.openOrReset()
+	if err != nil {
+		return nil, errors.Join(err, directory.lock.Close())
+	}
+	n := &Node{
+		config: config, directory: directory, disk: disk, ctx: disk.ctx, stop: disk.fail,
+		applier: applier{disk, machine, stored.applied}, core: newCore(config, stored, rand.Uint64()|1, limits),
+		writes: newQueue[*logWrite](), applies: newQueue[*raftpb.Entry](),
+		links: map[linkKey]chan outgoing{}, leadershipChanged: make(chan struct{}),
+	}
+	if name := stored.identity.GetName(); name != "" && name != config.Self.Name {
+		n.stop(fmt.Errorf("directory %s belongs to member %s, not %s", config.Directory, name, config.Self.Name))
+	} else if err := machine.Restore(disk.state); err != nil {
+		n.stop(fmt.Errorf("restore the state machine: %w", err))
+	}
+	if n.ctx.Err() != nil {
+		return nil, errors.Join(context.Cause(n.ctx), n.Close())
+	}
+	n.metrics = newMetrics(config.Registerer, n)
+	return n, nil
+}
 
 // Run takes part in the group until ctx ends, then transfers leadership and returns
 // nil. It returns an error if the disk or the state machine fails.
-func (n *Node) Run(context.Context) error { return errors.ErrUnsupported }
+func (n *Node) Run(ctx context.Context) error {
+	n.startWorker(func() error { return n.writes.consume(n.ctx, n.writeLog) })
+	n.startWorker(func() error { return n.applies.consume(n.ctx, n.applyEntries) })
+	n.startWorker(n.runClock)
+	select {
+	case <-ctx.Done():
+		n.resign()
+	case <-n.ctx.Done():
+	}
+	n.stopWorkers()
+	if err := context.Cause(n.ctx); !errors.Is(err, errStopped) {
+		return err
+	}
+	return nil
+}
 
-// Close closes the databases. Call it after Run has returned and all reads have ended.
-func (n *Node) Close() error { return nil }
+// startWorker runs work in a goroutine. Its error stops the node.
+func (n *Node) startWorker(work func() error) {
+	n.workers.Go(func() {
+		if err := work(); err != nil {
+			n.stop(err)
+		}
+	})
+}
+
+func (n *Node) stopWorkers() {
+	n.stop(errStopped)
+	// Once the mutex has been held, no step starts another worker.
+	n.mutex.Lock()
+	n.publishLeadership(Leadership{Term: n.leadership.Term})
+	n.mutex.Unlock()
+	n.workers.Wait()
+}
+
+// resign waits for the successor's election, which may need this member's vote.
+func (n *Node) resign() {
+	var isTransferring bool
+	n.step(func(c *core) { isTransferring = c.transferLeadership(0) })
+	timeout := time.After(shutdownTimeout)
+	for isTransferring {
+		leadership, changed := n.Leadership()
+		if leadership.Leader != "" && leadership.Leader != n.config.Self.Name {
+			return
+		}
+		select {
+		case <-changed:
+		case <-timeout:
+			return
+		}
+	}
+}
+
+// Close closes the databases. Call it after Run has returned, the server has
+// stopped and all reads have ended.
+func (n *Node) Close() error {
+	n.stopWorkers()
+	var err error
+	switch cause := context.Cause(n.ctx); {
+	case errors.Is(cause, ErrReopen):
+		err = n.directory.markForDiscard(cause)
+	case errors.Is(cause, errStopped):
+		// The flush only shortens the next start, which replays what is not flushed.
+		ctx, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
+		defer cancel()
+		_ = n.disk.flushState(ctx)
+	}
+	return errors.Join(err, n.disk.close(), n.directory.lock.Close())
+}
+
+// step passes one event to the core and starts the resulting I/O. It does nothing
+// once the node has stopped.
+func (n *Node) step(event func(*core)) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if n.ctx.Err() != nil {
+		return
+	}
+	event(n.core)
+	output := n.core.takeOutput()
+	if output.err != nil {
+		n.stop(output.err)
+		return
+	}
+	n.publishLeadership(n.core.leadership.view)
+	for _, message := range output.messages {
+		n.send(message)
+	}
+	n.writes.push(output.writes...)
+	n.applies.push(output.applies...)
+	if output.compactIndex != 0 {
+		n.startWorker(func() error { return n.compactLog(output.compactIndex) })
+	}
+}
+
+func (n *Node) publishLeadership(leadership Leadership) {
+	if leadership != n.leadership {
+		close(n.leadershipChanged)
+		n.leadership, n.leadershipChanged = leadership, make(chan struct{})
+	}
+}
+
+// runClock relies on the ticker dropping ticks: a member that was not scheduled
+// does not count that time against the leader.
+func (n *Node) runClock() error {
+	ticker := time.NewTicker(tickInterval)
+	defer ticker.Stop()
+	for {
+		n.step((*core).tick)
+		select {
+		case <-ticker.C:
+		case <-n.ctx.Done():
+			return nil
+		}
+	}
+}
+
+func (n *Node) writeLog(writes []*logWrite) error {
+	start := time.Now()
+	if err := n.disk.log.write(writes...); err != nil {
+		return fmt.Errorf("write the log: %w", err)
+	}
+	n.metrics.writeSeconds.Observe(time.Since(start).Seconds())
+	n.step(func(c *core) {
+		for _, write := range writes {
+			c.handleWritten(write)
+		}
+	})
+	return nil
+}
+
+func (n *Node) applyEntries(entries []*raftpb.Entry) error {
+	n.applierMutex.Lock()
+	defer n.applierMutex.Unlock()
+	for _, entry := range entries {
+		start := time.Now()
+		outcome, err := n.applier.apply(entry)
+		if err != nil || n.ctx.Err() != nil {
+			return err
+		}
+		n.metrics.applySeconds.Observe(time.Since(start).Seconds())
+		n.step(func(c *core) { c.handleApplied(entry, outcome) })
+	}
+	return nil
+}
+
+func (n *Node) compactLog(index uint64) error {
+	if err := n.disk.flushState(n.ctx); err != nil {
+		return err
+	}
+	n.step(func(c *core) { c.handleFlushed(index) })
+	return nil
+}
 
 // Propose replicates command from any member, and returns this member's result of
-// Apply once a majority has synced it. Concurrent calls are pipelined in no fixed order.
-func (n *Node) Propose(context.Context, []byte) (any, error) { return nil, ErrNoQuorum }
+// Apply once a majority has synced it. Concurrent calls are pipelined in no fixed
+// order. Propose does not retain command.
+func (n *Node) Propose(ctx context.Context, command []byte) (any, error) {
+	if len(command) > MaxCommandBytes {
+		return nil, fmt.Errorf("command of %d bytes exceeds the limit of %d", len(command), MaxCommandBytes)
+	}
+	data := newEntryData(command)
+	return n.await(ctx, func(c *core, finish func(any, error)) { c.propose(data, finish) })
+}
 
 // ReadBarrier returns once this member has published every command that was
 // acknowledged before the call. Concurrent calls share one round trip.
-func (n *Node) ReadBarrier(context.Context) error { return ErrNoQuorum }
+func (n *Node) ReadBarrier(ctx context.Context) error {
+	_, err := n.await(ctx, (*core).read)
+	return err
+}
+
+func (n *Node) await(ctx context.Context, submit func(*core, func(any, error))) (any, error) {
+	type response struct {
+		result any
+		err    error
+	}
+	responses := make(chan response, 1)
+	n.step(func(c *core) { submit(c, func(result any, err error) { responses <- response{result, err} }) })
+	select {
+	case r := <-responses:
+		return r.result, r.err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	case <-n.ctx.Done():
+		return nil, errStopped
+	}
+}
 
 // Leadership returns the current view and a channel that is closed when it changes.
-func (n *Node) Leadership() (Leadership, <-chan struct{}) { return Leadership{}, nil }
+func (n *Node) Leadership() (Leadership, <-chan struct{}) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.leadership, n.leadershipChanged
+}
 
 // Status returns the member's state without contacting the others.
-func (n *Node) Status() Status { return Status{} }
+func (n *Node) Status() Status {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.core.getStatus()
+}

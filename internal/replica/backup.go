@@ -1,0 +1,123 @@
+package replica
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rivermark/sketchmon/proto/replicapb"
+)
+
+// A backup is backupHeader followed by frames. A frame is the length of a Chunk and
+// the CRC-32C of it and all earlier chunks, as big-endian 32-bit integers, then the Chunk.
+const backupHeader = "sketchmon replica backup 1\n"
+
+var checksumTable = crc32.MakeTable(crc32.Castagnoli)
+
+// Backup writes the state of the running member at config.Self.Address to w. The
+// backup includes every command that was acknowledged before the call.
+func Backup(ctx context.Context, config Config, w io.Writer) error {
+	connection, err := dialPeer(config, config.Self.Address)
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	stream, err := replicapb.NewPeerClient(connection).Backup(ctx, &replicapb.BackupRequest{})
+	if err == nil {
+		err = writeBackup(w, stream.Recv)
+	}
+	if err != nil {
+		return fmt.Errorf("back up member %s at %s: %w", config.Self.Name, config.Self.Address, err)
+	}
+	return nil
+}
+
+func writeBackup(w io.Writer, receive func() (*replicapb.Chunk, error)) error {
+	if _, err := io.WriteString(w, backupHeader); err != nil {
+		return err
+	}
+	var checksum uint32
+	for {
+		chunk, err := receive()
+		if err != nil {
+			return err
+		}
+		data := mustMarshal(chunk)
+		checksum = crc32.Update(checksum, checksumTable, data)
+		if err := binary.Write(w, binary.BigEndian, [2]uint32{uint32(len(data)), checksum}); err != nil {
+			return err
+		}
+		if _, err := w.Write(data); err != nil || chunk.IsLast {
+			return err
+		}
+	}
+}
+
+type backupReader struct {
+	reader   io.Reader
+	checksum uint32
+}
+
+func (r *backupReader) readChunk() (*replicapb.Chunk, error) {
+	var header [2]uint32
+	if err := binary.Read(r.reader, binary.BigEndian, &header); err != nil {
+		return nil, fmt.Errorf("the backup is truncated: %w", err)
+	}
+	if header[0] > maxMessageBytes {
+		return nil, fmt.Errorf("the backup is corrupt: a frame has %d bytes", header[0])
+	}
+	data := make([]byte, header[0])
+	if _, err := io.ReadFull(r.reader, data); err != nil {
+		return nil, fmt.Errorf("the backup is truncated: %w", err)
+	}
+	if r.checksum = crc32.Update(r.checksum, checksumTable, data); r.checksum != header[1] {
+		return nil, errors.New("the backup is corrupt: a checksum does not match")
+	}
+	chunk := &replicapb.Chunk{}
+	return chunk, proto.Unmarshal(data, chunk)
+}
+
+// Restore writes a backup to directory, which must hold no data, for the member
+// with the given name. It has the consequences of ForceGroup: every command that
+// is not in the backup is lost.
+func Restore(directory, name string, backup io.Reader, now time.Time) error {
+	return restore(vfs.Default, directory, name, backup, now)
+}
+
+func restore(fileSystem vfs.FS, path, name string, backup io.Reader, now time.Time) error {
+	header := make([]byte, len(backupHeader))
+	if _, err := io.ReadFull(backup, header); err != nil || string(header) != backupHeader {
+		return fmt.Errorf("the backup does not start with %q", backupHeader)
+	}
+	reader := backupReader{reader: backup}
+	first, err := reader.readChunk()
+	if err != nil {
+		return err
+	}
+	return createData(fileSystem, path, func(d *disk) error {
+		snapshot, err := d.stageSnapshot(first, reader.readChunk)
+		if err != nil {
+			return err
+		}
+		if findMember(snapshot.applied.Membership, name) == nil {
+			return fmt.Errorf("the backup's group has no member %q", name)
+		}
+		if err := d.ingest(d.ctx, snapshot); err != nil {
+			return err
+		}
+		at := decodePosition(snapshot.applied.Position)
+		identity := &replicapb.Identity{GroupId: first.Envelope.GetGroupId(), Generation: first.Envelope.GetGeneration(), Name: name}
+		log := &logIndex{base: at, hardState: hardState{term: at.term, commit: at.index}}
+		if err := d.log.write(&logWrite{hardState: log.hardState, base: &at}); err != nil {
+			return err
+		}
+		return d.startGeneration(storedState{identity, log, snapshot.applied}, now)
+	})
+}

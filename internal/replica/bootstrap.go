@@ -1,0 +1,72 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/rivermark/sketchmon/proto/replicapb"
+)
+
+// Bootstrap creates a new group: it writes the data of members[i] to directories[i].
+// writeState, which may be nil, is called once to write the state machine's first keys.
+func Bootstrap(members []Member, directories []string, writeState func(*pebble.Batch) error) error {
+	return bootstrap(vfs.Default, members, directories, writeState)
+}
+
+func bootstrap(fileSystem vfs.FS, members []Member, directories []string, writeState func(*pebble.Batch) error) error {
+	if len(members) == 0 || len(members) != len(directories) {
+		return fmt.Errorf("bootstrap %d members into %d directories", len(members), len(directories))
+	}
+	// The log starts after index 1, so an empty member always gets the first keys in a snapshot.
+	applied := &replicapb.AppliedState{Position: position{1, 1}.encode(), Membership: &replicapb.Membership{Index: 1}}
+	for i, member := range members {
+		if member.Name == "" || member.Address == "" || findMember(applied.Membership, member.Name) != nil {
+			return fmt.Errorf("member %q at %q needs a unique name and an address", member.Name, member.Address)
+		}
+		applied.Membership.Members = append(applied.Membership.Members, &replicapb.Member{
+			Name: member.Name, Id: uint64(i + 1), IsVoter: true, Address: member.Address, Metadata: member.Metadata,
+		})
+	}
+	firstKeys := &pebble.Batch{}
+	if writeState != nil {
+		if err := writeState(firstKeys); err != nil {
+			return err
+		}
+	}
+	groupID := rand.Uint64() | 1
+	for i, member := range applied.Membership.Members {
+		err := createData(fileSystem, directories[i], func(d *disk) error {
+			batch := d.state.NewBatch()
+			defer batch.Close()
+			identity := &replicapb.Identity{GroupId: groupID, Id: member.Id, Name: member.Name}
+			return errors.Join(batch.Apply(firstKeys, nil), commitState(batch, applied),
+				d.log.write(&logWrite{identity: identity, hardState: hardState{term: 1, commit: 1}, base: &position{1, 1}}))
+		})
+		if err != nil {
+			return fmt.Errorf("bootstrap member %s: %w", member.Name, err)
+		}
+	}
+	return nil
+}
+
+// createData fills a directory that has no data yet.
+func createData(fileSystem vfs.FS, path string, fill func(*disk) error) error {
+	directory, err := lockDirectory(fileSystem, path, slog.New(slog.DiscardHandler))
+	if err != nil {
+		return err
+	}
+	defer directory.lock.Close()
+	hasData, err := directory.hasData()
+	if err != nil {
+		return err
+	}
+	if hasData {
+		return fmt.Errorf("directory %s already holds data: move %s away first", path, directory.join(currentName))
+	}
+	return directory.create(fill)
+}

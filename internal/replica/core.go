@@ -1,0 +1,373 @@
+package replica
+
+import (
+	"fmt"
+	"log/slog"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rivermark/sketchmon/proto/replicapb"
+)
+
+const (
+	tickInterval   = 25 * time.Millisecond
+	heartbeatTicks = 2
+	// A follower campaigns after one to two times electionTicks without a leader.
+	electionTicks = 24
+	probeTicks    = 4
+	// A peer is active if it sent anything within activeTicks.
+	activeTicks = 40
+)
+
+// limits holds the sizes that tests scale down.
+type limits struct {
+	// messageBytes is the size above which entries are split over several messages.
+	messageBytes int
+	// pendingBytes limits this member's proposals that are not applied yet.
+	pendingBytes int
+	// cacheBytes of the newest entries stay in memory.
+	cacheBytes int
+	// retainedBytes of applied entries stay on disk, so that a member that was
+	// down for a few minutes needs no snapshot.
+	retainedBytes int
+}
+
+var defaultLimits = limits{messageBytes: 1 << 20, pendingBytes: 128 << 20, cacheBytes: 64 << 20, retainedBytes: 1 << 30}
+
+// outgoing is a message for the transport. The core leaves the Raft message
+// unencoded, because its entries may have to be read from disk.
+type outgoing struct {
+	address  string
+	envelope *replicapb.Envelope
+	message  *raftpb.Message
+}
+
+// output is the I/O that the core requests. Writes are executed in order and so are
+// applies; each kind may be delayed without limit. Messages may be lost or reordered.
+type output struct {
+	messages []outgoing
+	writes   []*logWrite
+	applies  []*raftpb.Entry
+	// compactIndex, if not zero, requests a flush of the state and then handleFlushed.
+	compactIndex uint64
+	// err stops the member.
+	err error
+}
+
+type peer struct {
+	name, address string
+	lastHeardTick uint64
+}
+
+// core is one member's protocol logic. It has no goroutine, clock or I/O: the
+// caller passes in an event, then executes the result of takeOutput.
+type core struct {
+	self        Member
+	seeds       []string
+	incarnation uint64
+	limits      limits
+	logger      *slog.Logger
+
+	// identity is nil until an empty member has been admitted.
+	identity *replicapb.Identity
+	log      *logIndex
+	// raft is nil until the member has been admitted or has probed the others.
+	raft *raft.RawNode
+	// applied and membership are what Raft knows of the state, which may be further ahead.
+	applied    position
+	membership *replicapb.Membership
+	// peers holds the senders seen so far, by Raft ID.
+	peers     map[uint64]peer
+	tickCount uint64
+	// isFlushing is set while an output.compactIndex is unanswered.
+	isFlushing bool
+
+	probing    probing
+	leadership leadership
+	requests   requests
+	output     output
+}
+
+func newCore(config Config, stored storedState, incarnation uint64, limits limits) *core {
+	return &core{
+		self: config.Self, seeds: config.Seeds, incarnation: incarnation, limits: limits, logger: config.Logger,
+		identity: stored.identity, log: stored.log,
+		applied: decodePosition(stored.applied.GetPosition()), membership: stored.applied.GetMembership(),
+		peers:    map[uint64]peer{},
+		probing:  probing{replies: map[probeSource]*replicapb.ProbeReply{}},
+		requests: requests{proposals: map[uint64]*request{}},
+	}
+}
+
+func (c *core) id() uint64 { return c.identity.GetId() }
+
+func (c *core) startRaft() {
+	node, err := raft.NewRawNode(&raft.Config{
+		ID:                       c.id(),
+		ElectionTick:             electionTicks,
+		HeartbeatTick:            heartbeatTicks,
+		Storage:                  raftStorage{c.log, c},
+		Applied:                  c.applied.index,
+		AsyncStorageWrites:       true,
+		MaxSizePerMsg:            uint64(c.limits.messageBytes),
+		MaxCommittedSizePerReady: 32 * uint64(c.limits.messageBytes),
+		MaxInflightMsgs:          maxInflightMessages,
+		MaxInflightBytes:         64 * uint64(c.limits.messageBytes),
+		CheckQuorum:              true,
+		PreVote:                  true,
+		StepDownOnRemoval:        true,
+		Logger:                   libraryLogger{c.logger},
+	})
+	c.raft = node
+	c.fail(err)
+	c.scheduleCampaign()
+}
+
+// fail stops the member if err is not nil.
+func (c *core) fail(err error) {
+	if c.output.err == nil {
+		c.output.err = err
+	}
+}
+
+// tick advances the clock by tickInterval.
+func (c *core) tick() {
+	if c.tickCount%probeTicks == 0 {
+		c.probePeers()
+		c.promoteLearner()
+	}
+	c.tickCount++
+	c.expireRequests()
+	if c.raft != nil {
+		c.tickRaft()
+		c.requestCompaction()
+	}
+}
+
+// receive handles an envelope from a peer. message is its decoded Raft message, or nil.
+func (c *core) receive(envelope *replicapb.Envelope, message *raftpb.Message) {
+	if !c.admitSender(envelope) {
+		return
+	}
+	switch {
+	case envelope.Probe != nil:
+		c.replyToProbe(envelope.FromAddress, envelope.Probe.Incarnation)
+		c.updateMember(envelope)
+	case envelope.ProbeReply != nil:
+		c.handleProbeReply(envelope)
+	case envelope.RolledBackTerm != 0:
+		c.handleRollback(envelope)
+	case c.isRecipient(envelope, message):
+		c.step(envelope, message)
+	}
+}
+
+// isRecipient reports whether Raft is running under the ID that message is addressed to.
+func (c *core) isRecipient(envelope *replicapb.Envelope, message *raftpb.Message) bool {
+	return c.raft != nil && message.GetTo() == c.id() &&
+		envelope.GroupId == c.identity.GroupId && envelope.Generation == c.identity.Generation
+}
+
+func (c *core) step(envelope *replicapb.Envelope, message *raftpb.Message) {
+	switch message.GetType() {
+	case raftpb.MsgVote, raftpb.MsgPreVote:
+		if c.isBelowFloor(message) {
+			return
+		}
+	case raftpb.MsgHeartbeat:
+		c.checkHeartbeat(envelope, message)
+	case raftpb.MsgReadIndex:
+		if !c.leadership.view.IsLeader {
+			return // See advanceReads.
+		}
+	}
+	// The errors report messages that Raft dropped, which their senders time out.
+	_ = c.raft.Step(message)
+}
+
+// handleInstalled tells Raft of a snapshot that is already durable in the state.
+// If Raft rejects it, the state stays ahead and skips the entries that it includes.
+func (c *core) handleInstalled(envelope *replicapb.Envelope, message *raftpb.Message, state *replicapb.AppliedState) {
+	c.failProposals()
+	// A sender that was deposed before it read its state sends entries of a later term.
+	if at := decodePosition(state.Position); at.term <= message.GetTerm() {
+		message.Snapshot = buildSnapshot(at, state.Membership)
+		c.receive(envelope, message)
+	}
+}
+
+// handleSnapshotSent ends the transfer that a MsgSnap requested.
+func (c *core) handleSnapshotSent(message *raftpb.Message, err error) {
+	status := raft.SnapshotFinish
+	if err != nil {
+		status = raft.SnapshotFailure
+	}
+	if message.GetTerm() == c.log.hardState.term {
+		c.raft.ReportSnapshot(message.GetTo(), status)
+	}
+}
+
+// handleWritten releases the messages that were waiting for write.
+func (c *core) handleWritten(write *logWrite) {
+	c.leadership.recordWritten(write)
+	for _, message := range write.responses {
+		if message.GetTo() == c.id() {
+			_ = c.raft.Step(message) // Fails only if this member was removed.
+		} else {
+			c.sendRaft(message)
+		}
+	}
+}
+
+// handleApplied reports the outcome of one entry of output.applies.
+func (c *core) handleApplied(entry *raftpb.Entry, outcome applyOutcome) {
+	if membership := decodeMembership(entry); membership.GetIndex() > c.membership.GetIndex() {
+		c.applyMembership(membership)
+	}
+	if entry.GetIndex() > c.applied.index {
+		c.applied = position{entry.GetTerm(), entry.GetIndex()}
+	}
+	_ = c.raft.Step(&raftpb.Message{
+		Type: raftpb.MsgStorageApplyResp.Enum(), From: new(raft.LocalApplyThread), Entries: []*raftpb.Entry{entry},
+	})
+	c.finishProposal(outcome)
+}
+
+// requestCompaction drops a quarter of limits.retainedBytes at a time. The leader
+// keeps up to four times the limit for an active follower, so that the log still
+// continues a snapshot when its transfer ends.
+func (c *core) requestCompaction() {
+	// The overhead bounds the number of small entries, and so their memory.
+	overheadBytes := max(c.limits.retainedBytes>>17, 1)
+	excessBytes := c.log.totalBytes + overheadBytes*len(c.log.records) - c.limits.retainedBytes
+	if c.isFlushing || excessBytes < c.limits.retainedBytes/4 {
+		return
+	}
+	maxIndex := c.applied.index
+	if excessBytes < 3*c.limits.retainedBytes {
+		c.visitActiveFollowers(func(_ uint64, progress tracker.Progress) {
+			if progress.State == tracker.StateReplicate {
+				maxIndex = min(maxIndex, progress.Match)
+			} else {
+				maxIndex = min(maxIndex, max(progress.Next-1, progress.PendingSnapshot))
+			}
+		})
+	}
+	index, freedBytes := c.log.base.index, 0
+	for ; index < maxIndex && freedBytes < excessBytes; index++ {
+		freedBytes += c.log.record(index+1).size + overheadBytes
+	}
+	if freedBytes >= c.limits.retainedBytes/4 {
+		c.isFlushing, c.output.compactIndex = true, index
+	}
+}
+
+// handleFlushed compacts the log up to index, now that the state is durable there.
+func (c *core) handleFlushed(index uint64) {
+	c.isFlushing = false
+	if index > c.log.base.index {
+		c.log.compact(index)
+		c.write(&logWrite{base: new(c.log.base)})
+	}
+}
+
+// takeOutput returns the I/O that the events since the last call require.
+func (c *core) takeOutput() output {
+	for c.raft != nil {
+		c.updateLeadership()
+		c.advanceReads()
+		if !c.raft.HasReady() {
+			break
+		}
+		c.handleReady(c.raft.Ready())
+	}
+	result := c.output
+	c.output = output{}
+	return result
+}
+
+func (c *core) handleReady(ready raft.Ready) {
+	var voteRequests []*raftpb.Message
+	for _, message := range ready.Messages {
+		switch message.GetType() {
+		case raftpb.MsgVote:
+			// A vote request waits for the sync of its term. A voter that loses
+			// its disk can then recover that term from the candidate.
+			voteRequests = append(voteRequests, message)
+		case raftpb.MsgStorageAppend:
+			c.appendToLog(ready, append(voteRequests, message.Responses...))
+		case raftpb.MsgStorageApply:
+			c.output.applies = append(c.output.applies, message.Entries...)
+		default:
+			c.sendRaft(message)
+		}
+	}
+	for _, state := range ready.ReadStates {
+		c.handleReadState(state)
+	}
+}
+
+func (c *core) appendToLog(ready raft.Ready, responses []*raftpb.Message) {
+	write := &logWrite{entries: ready.Entries, responses: responses}
+	if state := ready.HardState; !raft.IsEmptyHardState(state) {
+		write.isVoteChanged = state.GetTerm() != c.log.hardState.term || state.GetVote() != c.log.hardState.vote
+		c.log.hardState = hardState{state.GetTerm(), state.GetVote(), state.GetCommit()}
+	}
+	if snapshot := ready.Snapshot; !raft.IsEmptySnap(snapshot) {
+		c.applied = position{snapshot.Metadata.GetTerm(), snapshot.Metadata.GetIndex()}
+		c.membership = &replicapb.Membership{}
+		c.fail(proto.Unmarshal(snapshot.Data, c.membership))
+		c.log.reset(c.applied)
+		write.base, write.truncateIndex = new(c.applied), c.applied.index+1
+	}
+	if len(ready.Entries) > 0 {
+		if firstIndex := ready.Entries[0].GetIndex(); firstIndex <= c.log.lastIndex() {
+			write.truncateIndex = firstIndex
+		}
+		c.log.append(ready.Entries, c.limits.cacheBytes)
+	}
+	c.write(write)
+}
+
+func (c *core) write(write *logWrite) {
+	write.hardState = c.log.hardState
+	c.leadership.recordWrite(write)
+	c.output.writes = append(c.output.writes, write)
+}
+
+func (c *core) sendRaft(message *raftpb.Message) {
+	switch message.GetType() {
+	case raftpb.MsgVote, raftpb.MsgPreVote:
+		if c.isBelowFloor(message) {
+			return
+		}
+	case raftpb.MsgHeartbeat:
+		c.annotateHeartbeat(message)
+	}
+	if address := c.findPeer(message.GetTo()).address; address != "" {
+		c.send(address, &replicapb.Envelope{}, message)
+	}
+}
+
+func (c *core) send(address string, envelope *replicapb.Envelope, message *raftpb.Message) {
+	c.output.messages = append(c.output.messages, outgoing{address, c.stampEnvelope(envelope), message})
+}
+
+// stampEnvelope names this member as the sender of envelope.
+func (c *core) stampEnvelope(envelope *replicapb.Envelope) *replicapb.Envelope {
+	envelope.GroupId, envelope.Generation = c.identity.GetGroupId(), c.identity.GetGeneration()
+	envelope.FromId, envelope.FromName, envelope.FromAddress = c.id(), c.self.Name, c.self.Address
+	return envelope
+}
+
+func mustMarshal(message proto.Message) []byte {
+	data, err := proto.MarshalOptions{Deterministic: true}.Marshal(message)
+	if err != nil {
+		panic(fmt.Sprintf("marshal %T: %v", message, err))
+	}
+	return data
+}

@@ -1,0 +1,140 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/rivermark/sketchmon/proto/replicapb"
+)
+
+// disk is a member's two databases. They are separate so that a sync of the log
+// never waits for the state's writes, and the state needs no write-ahead log.
+type disk struct {
+	// ctx ends, with the error as its cause, when a database fails or fail is called.
+	ctx  context.Context
+	fail context.CancelCauseFunc
+
+	fs           vfs.FS
+	snapshotPath string
+	log          logStore
+	state        *pebble.DB
+	stateOptions *pebble.Options
+}
+
+func (d *directory) openDisk(name string) (*disk, error) {
+	opened := &disk{fs: d.fs, snapshotPath: d.join(name, snapshotName)}
+	if err := opened.removeSnapshot(); err != nil {
+		return nil, err
+	}
+	opened.ctx, opened.fail = context.WithCancelCause(context.Background())
+	logOptions, stateOptions := opened.newOptions(d.logger), opened.newOptions(d.logger)
+	logOptions.ErrorIfNotExists, stateOptions.ErrorIfNotExists = name == currentName, name == currentName
+	stateOptions.DisableWAL = true
+	stateOptions.CacheSize = 128 << 20
+	// Pebble makes a flushable ingestion durable only through the write-ahead log.
+	stateOptions.Experimental.DisableIngestAsFlushable = func() bool { return true }
+	stateOptions.EnsureDefaults()
+	log, err := pebble.Open(d.join(name, logName), logOptions)
+	if err != nil {
+		return nil, fmt.Errorf("open %s: %w", d.join(name, logName), err)
+	}
+	state, err := pebble.Open(d.join(name, stateName), stateOptions)
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("open %s: %w", d.join(name, stateName), err), log.Close())
+	}
+	opened.log, opened.state, opened.stateOptions = logStore{log}, state, stateOptions
+	return opened, nil
+}
+
+func (d *disk) newOptions(logger *slog.Logger) *pebble.Options {
+	options := &pebble.Options{
+		FS:                          d.fs,
+		FormatMajorVersion:          pebble.FormatValueSeparation,
+		Logger:                      libraryLogger{logger},
+		MemTableSize:                32 << 20,
+		MemTableStopWritesThreshold: 4,
+		L0StopWritesThreshold:       100,
+		EventListener: &pebble.EventListener{
+			// Pebble would retry a failed flush forever, and stall writes meanwhile.
+			BackgroundError: d.handleBackgroundError,
+			DataCorruption: func(info pebble.DataCorruptionInfo) {
+				d.fail(fmt.Errorf("file %s is corrupt: %w", info.Path, ErrReopen))
+			},
+		},
+	}
+	// Large values are entropy coded already. In blob files, compactions do not rewrite them.
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
+		return pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: 256, MaxBlobReferenceDepth: 100, TargetGarbageRatio: 0.5, RewriteMinimumAge: 5 * time.Minute}
+	}
+	return options
+}
+
+func (d *disk) handleBackgroundError(err error) {
+	// Pebble has no sentinel for a table that is shorter than its manifest says.
+	if pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist) || strings.Contains(err.Error(), "size mismatch") {
+		err = fmt.Errorf("%w: %w", err, ErrReopen)
+	}
+	d.fail(fmt.Errorf("storage failed: %w", err))
+}
+
+// storedState is what a member starts from.
+type storedState struct {
+	identity *replicapb.Identity
+	log      *logIndex
+	applied  *replicapb.AppliedState
+}
+
+// recover loads both databases and reconciles them. The state is ahead of the log
+// after a crash during the installation of a snapshot.
+func (d *disk) recover() (storedState, error) {
+	identity, log, err := d.log.load()
+	if err != nil {
+		return storedState{}, err
+	}
+	stored := storedState{identity, log, &replicapb.AppliedState{}}
+	if err := readRecord(d.state, appliedKey, stored.applied); err != nil {
+		return storedState{}, err
+	}
+	applied, state := decodePosition(stored.applied.Position), &log.hardState
+	switch {
+	case identity == nil && applied.index > 0:
+		return storedState{}, fmt.Errorf("the state is at index %d but the log has no identity", applied.index)
+	case applied.index < log.base.index || state.commit > log.lastIndex():
+		return storedState{}, fmt.Errorf("the log holds indexes %d to %d, but index %d is applied and %d is committed",
+			log.base.index+1, log.lastIndex(), applied.index, state.commit)
+	}
+	state.commit = max(state.commit, applied.index)
+	if applied.term > state.term {
+		state.term, state.vote = applied.term, identity.Id
+	}
+	if log.contains(applied) {
+		return stored, nil
+	}
+	log.reset(applied)
+	return stored, d.log.write(&logWrite{hardState: *state, base: &applied, truncateIndex: applied.index + 1})
+}
+
+// flushState makes everything applied so far durable.
+func (d *disk) flushState(ctx context.Context) error {
+	flushed, err := d.state.AsyncFlush()
+	if err != nil {
+		return err
+	}
+	select {
+	case <-flushed:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+func (d *disk) close() error { return errors.Join(d.state.Close(), d.log.db.Close()) }

@@ -1,0 +1,185 @@
+package replica
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/rivermark/sketchmon/proto/replicapb"
+)
+
+const (
+	// A leader whose disk completes no write for stallTicks transfers leadership.
+	stallTicks = 40
+	// maxPausedTicks limits leadership.pausedTicks.
+	maxPausedTicks = 200
+)
+
+type leadership struct {
+	view     Leadership
+	leaderID uint64
+	// changeTick is when the term or the leader last changed, membershipTick when the
+	// membership did, and leaderTick when a leader was last known.
+	changeTick, membershipTick, leaderTick uint64
+	// campaignTick, if not zero, is when to campaign ahead of the election timeout.
+	campaignTick uint64
+	// promotionIndex is the commit index at the last call of promoteLearner.
+	promotionIndex uint64
+
+	pendingWriteCount, pendingVoteCount int
+	// stalledTicks counts the ticks with a write pending since the last one completed.
+	stalledTicks int
+	// pausedTicks is how long the election timer still stands. It stands while this
+	// member's vote is being synced and as long again for the voters' syncs, so that
+	// an election can complete on disks that are slower than the election timeout.
+	pausedTicks int
+}
+
+func (l *leadership) recordWrite(write *logWrite) {
+	l.pendingWriteCount++
+	if write.isVoteChanged {
+		l.pendingVoteCount++
+	}
+}
+
+func (l *leadership) recordWritten(write *logWrite) {
+	l.pendingWriteCount--
+	l.stalledTicks = 0
+	if write.isVoteChanged {
+		l.pendingVoteCount--
+	}
+}
+
+// isRaftLeader, unlike Leadership.IsLeader, is true as soon as the election is won.
+func (c *core) isRaftLeader() bool { return c.raft != nil && c.leadership.leaderID == c.id() }
+
+func (c *core) tickRaft() {
+	l := &c.leadership
+	if l.pendingWriteCount > 0 {
+		l.stalledTicks++
+	}
+	if l.stalledTicks > stallTicks && l.stalledTicks%stallTicks == 1 && c.isRaftLeader() {
+		c.leaveStalledDisk()
+	}
+	switch {
+	case l.leaderID != raft.None:
+		l.leaderTick, l.campaignTick, l.pausedTicks = c.tickCount, 0, 0
+		c.raft.Tick()
+	case l.pendingVoteCount > 0:
+		l.campaignTick, l.pausedTicks = 0, min(l.pausedTicks+1, maxPausedTicks)
+	case l.pausedTicks > 0:
+		l.pausedTicks--
+	case l.campaignTick == c.tickCount:
+		_ = c.raft.Campaign() // A member that may not campaign ignores it.
+	default:
+		c.raft.Tick()
+	}
+}
+
+// updateLeadership follows Raft's state, and fails the proposals of a past leader.
+func (c *core) updateLeadership() {
+	l, status := &c.leadership, c.raft.BasicStatus()
+	if status.Lead != l.leaderID || status.GetTerm() != l.view.Term {
+		l.leaderID, l.changeTick = status.Lead, c.tickCount
+		c.failProposals()
+		c.requests.retryTick = 0
+	}
+	view := Leadership{Term: status.GetTerm(), Leader: c.findPeer(status.Lead).name}
+	view.IsLeader = c.isRaftLeader() && c.applied.term == view.Term
+	if view.Leader != l.view.Leader {
+		c.logger.Info("leader changed", "leader", view.Leader, "term", view.Term)
+	}
+	l.view = view
+}
+
+// scheduleCampaign starts an election without waiting for the timeout. The members
+// take turns to avoid a split vote. Pre-vote makes it harmless if a leader exists.
+func (c *core) scheduleCampaign() {
+	rank := slices.IndexFunc(c.membership.GetMembers(), func(member *replicapb.Member) bool { return member.Id == c.id() })
+	c.leadership.campaignTick = c.tickCount + 2 + 3*uint64(max(rank, 0))
+}
+
+// handleDisconnect reports that the stream from the member with the given ID has
+// ended, which is the first sign of a killed process.
+func (c *core) handleDisconnect(id uint64) {
+	if id != raft.None && id == c.leadership.leaderID {
+		_ = c.raft.ForgetLeader() // Never fails on a follower.
+		c.scheduleCampaign()
+	}
+}
+
+// visitActiveFollowers does nothing unless this member leads.
+func (c *core) visitActiveFollowers(visit func(id uint64, progress tracker.Progress)) {
+	if !c.isRaftLeader() {
+		return
+	}
+	c.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if id != c.id() && c.isActive(id) {
+			visit(id, progress)
+		}
+	})
+}
+
+// transferLeadership asks the active voter with the longest log to take over, if it
+// has synced at least minIndex. It reports whether there is one.
+func (c *core) transferLeadership(minIndex uint64) bool {
+	target := raft.None
+	c.visitActiveFollowers(func(id uint64, progress tracker.Progress) {
+		if !progress.IsLearner && progress.Match >= minIndex {
+			target, minIndex = id, progress.Match+1
+		}
+	})
+	if target != raft.None {
+		c.raft.TransferLeader(target)
+	}
+	return target != raft.None
+}
+
+// leaveStalledDisk transfers leadership to a voter whose disk is ahead of this one.
+// The leader can commit without its own disk, but cannot apply or acknowledge.
+func (c *core) leaveStalledDisk() {
+	if c.transferLeadership(c.raft.Status().Progress[c.id()].Match + 1) {
+		c.logger.Warn("transferring leadership because a log write has stalled", "duration", stallTicks*tickInterval)
+	}
+}
+
+func (c *core) getStatus() Status {
+	view := c.leadership.view
+	status := Status{
+		Name: c.self.Name, State: c.getState(), Term: c.log.hardState.term, Leader: view.Leader,
+		CommitIndex: c.log.hardState.commit, AppliedIndex: c.applied.index,
+	}
+	var progress map[uint64]tracker.Progress
+	if c.raft != nil {
+		progress = c.raft.Status().Progress
+	} else if c.identity != nil {
+		_, status.WaitingFor = c.matchReplies()
+	}
+	for _, member := range c.committedMembership().GetMembers() {
+		status.Members = append(status.Members, MemberStatus{
+			Member: Member{member.Name, member.Address, member.Metadata}, ID: member.Id, IsVoter: member.IsVoter,
+			MatchIndex: progress[member.Id].Match, IsActive: c.isRaftLeader() && c.isActive(member.Id),
+		})
+	}
+	return status
+}
+
+func (c *core) getState() string {
+	self := findMember(c.membership, c.self.Name)
+	switch {
+	case c.identity == nil:
+		return "joining"
+	case c.raft == nil:
+		return "probing"
+	case c.isRaftLeader():
+		return "leader"
+	case self.GetId() != c.id() || !self.IsVoter:
+		return "learner"
+	case c.isCatchingUp():
+		return "catching_up"
+	case c.raft.BasicStatus().RaftState == raft.StateFollower:
+		return "follower"
+	}
+	return "candidate"
+}

@@ -1,0 +1,33 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+)
+
+// libraryLogger implements the loggers of Raft and Pebble. Their informational
+// messages are logged at debug level.
+type libraryLogger struct{ logger *slog.Logger }
+
+func (l libraryLogger) log(level slog.Level, format string, values []any) {
+	if l.logger.Enabled(context.Background(), level) {
+		l.logger.Log(context.Background(), level, fmt.Sprintf(format, values...))
+	}
+}
+
+func (l libraryLogger) Debug(...any)                          {}
+func (l libraryLogger) Debugf(string, ...any)                 {}
+func (l libraryLogger) Info(values ...any)                    { l.Infof("%s", fmt.Sprint(values...)) }
+func (l libraryLogger) Infof(format string, values ...any)    { l.log(slog.LevelDebug, format, values) }
+func (l libraryLogger) Warning(values ...any)                 { l.Warningf("%s", fmt.Sprint(values...)) }
+func (l libraryLogger) Warningf(format string, values ...any) { l.log(slog.LevelInfo, format, values) }
+func (l libraryLogger) Error(values ...any)                   { l.Errorf("%s", fmt.Sprint(values...)) }
+func (l libraryLogger) Errorf(format string, values ...any)   { l.log(slog.LevelError, format, values) }
+
+// Both libraries rely on the following methods not returning.
+
+func (l libraryLogger) Fatal(values ...any)                 { panic(fmt.Sprint(values...)) }
+func (l libraryLogger) Fatalf(format string, values ...any) { panic(fmt.Sprintf(format, values...)) }
+func (l libraryLogger) Panic(values ...any)                 { panic(fmt.Sprint(values...)) }
+func (l libraryLogger) Panicf(format string, values ...any) { panic(fmt.Sprintf(format, values...)) }

@@ -1,0 +1,158 @@
+package replica
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+
+	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rivermark/sketchmon/proto/replicapb"
+)
+
+// The keys of the log database. An entry's key holds everything but its data, so
+// the log is indexed at start without reading a value.
+var (
+	baseKey      = []byte("b")
+	hardStateKey = []byte("h")
+	identityKey  = []byte("i")
+)
+
+const (
+	entryKeyPrefix = 'e'
+	entryKeyBytes  = 18
+)
+
+func encodeEntryKey(index, term uint64, entryType raftpb.EntryType) []byte {
+	key := append(make([]byte, 0, entryKeyBytes), entryKeyPrefix)
+	return append(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(key, index), term), byte(entryType))
+}
+
+// encodeIndexBound returns a key that separates the entries before index from the rest.
+func encodeIndexBound(index uint64) []byte { return encodeEntryKey(index, 0, 0) }
+
+// logWrite is one atomic change of the log, in the order of its fields.
+type logWrite struct {
+	identity  *replicapb.Identity
+	hardState hardState
+	// base, if not nil, deletes the entries up to it.
+	base *position
+	// truncateIndex, if not zero, deletes the entries from it on.
+	truncateIndex uint64
+	entries       []*raftpb.Entry
+	// isVoteChanged reports a change of the term or the vote in hardState.
+	isVoteChanged bool
+	// responses may be delivered once this write and all earlier ones are durable.
+	responses []*raftpb.Message
+}
+
+// needsSync is false for a write that only advances the commit index.
+func (w *logWrite) needsSync() bool {
+	return w.identity != nil || w.base != nil || len(w.entries) > 0 || w.isVoteChanged
+}
+
+// logStore is the durable log. write may run concurrently with loadData.
+type logStore struct{ db *pebble.DB }
+
+// write commits writes with at most one sync.
+func (s logStore) write(writes ...*logWrite) error {
+	size, needsSync := 0, false
+	for _, write := range writes {
+		needsSync = needsSync || write.needsSync()
+		for _, entry := range write.entries {
+			size += len(entry.Data) + 2*entryKeyBytes
+		}
+	}
+	batch := s.db.NewBatchWithSize(size + 1024)
+	defer batch.Close()
+	// The methods of a batch that is not indexed never fail.
+	for _, write := range writes {
+		if write.identity != nil {
+			_ = batch.Set(identityKey, mustMarshal(write.identity), nil)
+		}
+		if write.base != nil {
+			_ = batch.Set(baseKey, mustMarshal(write.base.encode()), nil)
+			_ = batch.DeleteRange(encodeIndexBound(0), encodeIndexBound(write.base.index+1), nil)
+		}
+		if write.truncateIndex != 0 {
+			_ = batch.DeleteRange(encodeIndexBound(write.truncateIndex), encodeIndexBound(math.MaxUint64), nil)
+		}
+		for _, entry := range write.entries {
+			_ = batch.Set(encodeEntryKey(entry.GetIndex(), entry.GetTerm(), entry.GetType()), entry.Data, nil)
+		}
+	}
+	state := writes[len(writes)-1].hardState
+	_ = batch.Set(hardStateKey, mustMarshal(&raftpb.HardState{Term: &state.term, Vote: &state.vote, Commit: &state.commit}), nil)
+	if !needsSync {
+		return batch.Commit(pebble.NoSync)
+	}
+	// Commit would treat a failed sync as fatal to the process; SyncWait returns it.
+	if err := s.db.ApplyNoSyncWait(batch, pebble.Sync); err != nil {
+		return err
+	}
+	return batch.SyncWait()
+}
+
+// loadData returns the data of entry, from disk if it was evicted. It returns
+// pebble.ErrNotFound if that entry has since been compacted or overwritten.
+func (s logStore) loadData(entry *raftpb.Entry) ([]byte, error) {
+	if entry.GetType() != entryEvicted {
+		return entry.Data, nil
+	}
+	value, closer, err := s.db.Get(encodeEntryKey(entry.GetIndex(), entry.GetTerm(), raftpb.EntryNormal))
+	if err != nil {
+		return nil, fmt.Errorf("read log entry %d: %w", entry.GetIndex(), err)
+	}
+	defer closer.Close()
+	return append([]byte(nil), value...), nil
+}
+
+// load returns the identity, which is nil for an empty member, and the log with
+// every normal entry evicted.
+func (s logStore) load() (*replicapb.Identity, *logIndex, error) {
+	identity, base, state := &replicapb.Identity{}, &replicapb.Position{}, &raftpb.HardState{}
+	err := errors.Join(readRecord(s.db, identityKey, identity), readRecord(s.db, baseKey, base), readRecord(s.db, hardStateKey, state))
+	if err != nil {
+		return nil, nil, err
+	}
+	if identity.Id == 0 {
+		identity = nil
+	}
+	log := &logIndex{base: decodePosition(base), hardState: hardState{state.GetTerm(), state.GetVote(), state.GetCommit()}}
+	iterator, err := s.db.NewIter(&pebble.IterOptions{LowerBound: encodeIndexBound(0), UpperBound: encodeIndexBound(math.MaxUint64)})
+	if err != nil {
+		return nil, nil, err
+	}
+	defer iterator.Close()
+	for iterator.First(); iterator.Valid(); iterator.Next() {
+		key, index := iterator.Key(), log.lastIndex()+1
+		if len(key) != entryKeyBytes || binary.BigEndian.Uint64(key[1:]) != index {
+			return nil, nil, fmt.Errorf("found log key %x, expected index %d", key, index)
+		}
+		entry := &raftpb.Entry{Index: &index, Term: new(binary.BigEndian.Uint64(key[9:])), Type: entryEvicted.Enum()}
+		if entryType := raftpb.EntryType(key[17]); entryType != raftpb.EntryNormal {
+			entry.Type, entry.Data = &entryType, append([]byte(nil), iterator.Value()...)
+		}
+		value := iterator.LazyValue()
+		log.records = append(log.records, logRecord{entry, value.Len()})
+		log.totalBytes += value.Len()
+	}
+	log.evictedCount = len(log.records)
+	return identity, log, iterator.Error()
+}
+
+// readRecord leaves record unchanged if key is absent.
+func readRecord(db *pebble.DB, key []byte, record proto.Message) error {
+	value, closer, err := db.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil
+	}
+	if err != nil {
+		return fmt.Errorf("read key %q: %w", key, err)
+	}
+	defer closer.Close()
+	return proto.Unmarshal(value, record)
+}

@@ -1,0 +1,192 @@
+package replica
+
+import (
+	"fmt"
+	"maps"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rivermark/sketchmon/proto/replicapb"
+)
+
+// findMember returns nil if membership has no such name.
+func findMember(membership *replicapb.Membership, name string) *replicapb.Member {
+	for _, member := range membership.GetMembers() {
+		if member.Name == name {
+			return member
+		}
+	}
+	return nil
+}
+
+func selectNewest(a, b *replicapb.Membership) *replicapb.Membership {
+	if b.GetIndex() > a.GetIndex() {
+		return b
+	}
+	return a
+}
+
+func isPublished(member *replicapb.Member, address string, metadata map[string]string) bool {
+	return member.GetAddress() == address && maps.Equal(member.GetMetadata(), metadata)
+}
+
+func buildConfState(membership *replicapb.Membership) *raftpb.ConfState {
+	state := &raftpb.ConfState{}
+	for _, member := range membership.GetMembers() {
+		if member.IsVoter {
+			state.Voters = append(state.Voters, member.Id)
+		} else {
+			state.Learners = append(state.Learners, member.Id)
+		}
+	}
+	return state
+}
+
+// decodeMembership returns the membership that entry sets, or nil for any other entry.
+func decodeMembership(entry *raftpb.Entry) *replicapb.Membership {
+	if entry.GetType() != raftpb.EntryConfChange {
+		return nil
+	}
+	change, membership := &raftpb.ConfChange{}, &replicapb.Membership{}
+	if proto.Unmarshal(entry.Data, change) != nil || proto.Unmarshal(change.Context, membership) != nil {
+		return nil
+	}
+	membership.Index = entry.GetIndex()
+	return membership
+}
+
+// committedMembership returns the newest membership known to be committed, applied or not.
+func (c *core) committedMembership() *replicapb.Membership {
+	newest := selectNewest(selectNewest(c.membership, c.identity.GetMembership()), c.probing.membership)
+	for index := c.log.hardState.commit; index > max(c.applied.index, newest.GetIndex()); index-- {
+		if membership := decodeMembership(c.log.record(index).entry); membership != nil {
+			return membership
+		}
+	}
+	return newest
+}
+
+// findPeer prefers the address in a member's messages to the published one, since a
+// member that has moved may be needed to commit its new address.
+func (c *core) findPeer(id uint64) peer {
+	if known, ok := c.peers[id]; ok {
+		return known
+	}
+	for _, member := range c.membership.GetMembers() {
+		if member.Id == id {
+			return peer{name: member.Name, address: member.Address}
+		}
+	}
+	return peer{}
+}
+
+func (c *core) isActive(id uint64) bool {
+	known, ok := c.peers[id]
+	return id == c.id() || ok && c.tickCount-known.lastHeardTick < activeTicks
+}
+
+// admitSender rejects envelopes of another group or generation, and of a retired
+// ID. A sender whose data is superseded gets a reply that makes it start anew.
+func (c *core) admitSender(envelope *replicapb.Envelope) bool {
+	switch {
+	case c.identity == nil || envelope.FromId == 0:
+		return true
+	case envelope.GroupId != c.identity.GroupId:
+		return false
+	case envelope.Generation > c.identity.Generation:
+		c.fail(fmt.Errorf("member %s belongs to generation %d, which supersedes generation %d: %w",
+			envelope.FromName, envelope.Generation, c.identity.Generation, ErrReopen))
+		return false
+	case envelope.Generation < c.identity.Generation || envelope.FromId < findMember(c.membership, envelope.FromName).GetId():
+		if envelope.ProbeReply == nil {
+			c.replyToProbe(envelope.FromAddress, 0)
+		}
+		return false
+	}
+	c.peers[envelope.FromId] = peer{envelope.FromName, envelope.FromAddress, c.tickCount}
+	return true
+}
+
+// updateMember runs on the leader for each probe. It publishes a member's address
+// and metadata, or gives an empty process a new ID in the place of an inactive one.
+func (c *core) updateMember(envelope *replicapb.Envelope) {
+	probe, member := envelope.Probe, findMember(c.membership, envelope.FromName)
+	if !c.leadership.view.IsLeader || member == nil {
+		return
+	}
+	updated := proto.CloneOf(member)
+	updated.Address, updated.Metadata = envelope.FromAddress, probe.Metadata
+	switch {
+	case envelope.FromId == member.Id && !isPublished(member, updated.Address, updated.Metadata):
+	case envelope.FromId == 0 && probe.Incarnation != member.Incarnation && c.isReplaceable(member):
+		for _, other := range c.membership.Members {
+			updated.Id = max(updated.Id, other.Id+1)
+		}
+		updated.IsVoter, updated.Incarnation = false, probe.Incarnation
+	default:
+		return
+	}
+	c.proposeMember(updated)
+}
+
+// isReplaceable keeps a second process of the same name from displacing a live
+// member, and keeps the voters a majority of the members.
+func (c *core) isReplaceable(member *replicapb.Member) bool {
+	if c.isActive(member.Id) || c.tickCount-max(c.leadership.changeTick, c.leadership.membershipTick) < activeTicks {
+		return false
+	}
+	return !member.IsVoter || len(buildConfState(c.membership).Voters)-1 > len(c.membership.Members)/2
+}
+
+// promoteLearner promotes a learner that has reached the commit index of the previous call.
+func (c *core) promoteLearner() {
+	requiredIndex := c.leadership.promotionIndex
+	c.leadership.promotionIndex = c.log.hardState.commit
+	if !c.leadership.view.IsLeader {
+		return
+	}
+	var name string
+	c.visitActiveFollowers(func(id uint64, progress tracker.Progress) {
+		if progress.IsLearner && progress.State == tracker.StateReplicate && progress.Match >= requiredIndex {
+			name = c.findPeer(id).name
+		}
+	})
+	if member := proto.CloneOf(findMember(c.membership, name)); member != nil {
+		member.IsVoter = true
+		c.proposeMember(member)
+	}
+}
+
+// proposeMember proposes the whole membership with one member changed. Raft turns
+// the proposal into an empty entry while an earlier one is unapplied, so each
+// membership differs from its predecessor in at most one voter. Callers retry.
+func (c *core) proposeMember(updated *replicapb.Member) {
+	membership := proto.CloneOf(c.membership)
+	for i, member := range membership.Members {
+		if member.Name == updated.Name {
+			membership.Members[i] = updated
+		}
+	}
+	_ = c.raft.ProposeConfChange(&raftpb.ConfChange{Type: raftpb.ConfChangeUpdateNode.Enum(), Context: mustMarshal(membership)})
+}
+
+func (c *core) applyMembership(membership *replicapb.Membership) {
+	previousMembers := c.membership.Members
+	c.membership, c.leadership.membershipTick = membership, c.tickCount
+	applyChange := func(changeType raftpb.ConfChangeType, id uint64) {
+		c.raft.ApplyConfChange(&raftpb.ConfChange{Type: &changeType, NodeId: &id})
+	}
+	for i, member := range membership.Members {
+		switch previous := previousMembers[i]; {
+		case member.Id != previous.Id:
+			c.logger.Info("replaced a member", "member", member.Name, "retired_id", previous.Id, "id", member.Id)
+			applyChange(raftpb.ConfChangeRemoveNode, previous.Id)
+			applyChange(raftpb.ConfChangeAddLearnerNode, member.Id)
+		case member.IsVoter && !previous.IsVoter:
+			c.logger.Info("promoted a member", "member", member.Name, "id", member.Id)
+			applyChange(raftpb.ConfChangeAddNode, member.Id)
+		}
+	}
+}

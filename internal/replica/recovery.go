@@ -1,0 +1,121 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rivermark/sketchmon/proto/replicapb"
+)
+
+// This file holds the operator's overrides. Each works on a stopped member's data.
+
+// DataSummary describes a stopped member's data.
+type DataSummary struct {
+	Name string
+	// LastIndex is the last log entry. Anything acknowledged after it is on other members only.
+	Term, LastIndex uint64
+	// OtherNames lists the other members.
+	OtherNames []string
+}
+
+// Inspect reads the data in directory.
+func Inspect(directory string) (summary DataSummary, err error) {
+	err = editData(vfs.Default, directory, func(_ *disk, stored storedState) error {
+		summary = DataSummary{Name: stored.identity.Name, Term: stored.log.hardState.term, LastIndex: stored.log.lastIndex()}
+		for _, member := range stored.applied.Membership.Members {
+			if member.Name != summary.Name {
+				summary.OtherNames = append(summary.OtherNames, member.Name)
+			}
+		}
+		return nil
+	})
+	return summary, err
+}
+
+// SkipProbe lets the member in directory start once without a reply from the named
+// members. If its disk is older than its last acknowledgement, the commands that
+// only it and those members had synced may be lost. Otherwise nothing is.
+func SkipProbe(directory string, names []string) error {
+	return skipProbe(vfs.Default, directory, names)
+}
+
+func skipProbe(fileSystem vfs.FS, path string, names []string) error {
+	return editData(fileSystem, path, func(d *disk, stored storedState) error {
+		for _, name := range names {
+			if name == stored.identity.Name || findMember(stored.applied.Membership, name) == nil {
+				return fmt.Errorf("%q is not another member of the group of %s", name, stored.identity.Name)
+			}
+		}
+		stored.identity.SkippedNames = names
+		return d.log.write(&logWrite{identity: stored.identity, hardState: stored.log.hardState})
+	})
+}
+
+// ForceGroup makes the member in directory the only voter of a new generation of its
+// group. Every command that is not in its log is lost. The other members set their
+// data aside when they hear of the new generation, and rejoin as empty ones.
+func ForceGroup(directory string, now time.Time) error {
+	return forceGroup(vfs.Default, directory, now)
+}
+
+func forceGroup(fileSystem vfs.FS, path string, now time.Time) error {
+	return editData(fileSystem, path, func(d *disk, stored storedState) error { return d.startGeneration(stored, now) })
+}
+
+// startGeneration numbers the generation, and its first term, by the time. Both then
+// exceed those that the lost members reached, which clients may have seen.
+func (d *disk) startGeneration(stored storedState, now time.Time) error {
+	identity, state := stored.identity, stored.log.hardState
+	identity.Generation = max(identity.Generation+1, state.term+1, uint64(now.Unix()))
+	identity.Membership, identity.SkippedNames = nil, nil
+	state.term, state.vote = identity.Generation, raft.None
+	// The index supersedes every membership that is still in the log.
+	membership := proto.CloneOf(stored.applied.Membership)
+	membership.Index = stored.log.lastIndex()
+	for i, member := range membership.Members {
+		member.Id, member.IsVoter, member.Incarnation = uint64(i+1), member.Name == identity.Name, 0
+		if member.IsVoter {
+			identity.Id = member.Id
+		} else {
+			identity.SkippedNames = append(identity.SkippedNames, member.Name)
+		}
+	}
+	// The generation comes first: a sole voter in the old one would split the group.
+	if err := d.log.write(&logWrite{identity: identity, hardState: state}); err != nil {
+		return err
+	}
+	batch := d.state.NewBatch()
+	defer batch.Close()
+	if err := commitState(batch, &replicapb.AppliedState{Position: stored.applied.Position, Membership: membership}); err != nil {
+		return err
+	}
+	return d.flushState(d.ctx)
+}
+
+// editData opens the data of a member that has received the state.
+func editData(fileSystem vfs.FS, path string, edit func(*disk, storedState) error) error {
+	if _, err := fileSystem.Stat(fileSystem.PathJoin(path, currentName)); err != nil {
+		return fmt.Errorf("directory %s holds no data: %w", path, err)
+	}
+	directory, err := lockDirectory(fileSystem, path, slog.New(slog.DiscardHandler))
+	if err != nil {
+		return err
+	}
+	defer directory.lock.Close()
+	opened, stored, err := directory.open()
+	if err != nil {
+		return err
+	}
+	if stored.applied.Membership == nil {
+		err = fmt.Errorf("directory %s holds no data: its member has not received a snapshot", path)
+	} else {
+		err = edit(opened, stored)
+	}
+	return errors.Join(err, opened.close())
+}

@@ -1,0 +1,137 @@
+package replica
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/rivermark/sketchmon/proto/replicapb"
+)
+
+func TestSkipProbeStartsOnceWithoutAMember(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	c.waitForVoters(c.members...)
+	survivor, restarted, down := c.members[0], c.members[1], c.members[2]
+	c.propose(survivor, 10)
+	c.kill(down)
+	requireWaiting := func() {
+		c.kill(restarted)
+		c.start(restarted)
+		waitUntil(t, "the member waits for the one that is down", func() bool {
+			return slices.Equal(restarted.node.Status().WaitingFor, []string{down.config.Self.Name})
+		})
+		if err := restarted.node.ReadBarrier(t.Context()); !errors.Is(err, ErrNoQuorum) {
+			t.Fatalf("ReadBarrier returned %v, expected ErrNoQuorum", err)
+		}
+	}
+	requireWaiting()
+	c.kill(restarted)
+	if SkipProbe(restarted.config.Directory, []string{"unknown"}) == nil {
+		t.Error("SkipProbe accepted an unknown name")
+	}
+	requireNoError(t, SkipProbe(restarted.config.Directory, []string{down.config.Self.Name}))
+	c.start(restarted)
+	c.propose(restarted, 10)
+	c.verify(survivor, restarted)
+	requireWaiting()
+}
+
+func TestForceGroupSupersedesTheLostMembers(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	c.waitForVoters(c.members...)
+	survivor, lost := c.waitForLeader()
+	c.propose(survivor, 50)
+	c.kill(c.members...)
+	summary, err := Inspect(survivor.config.Directory)
+	requireNoError(t, err)
+	if summary.Name != survivor.config.Self.Name || summary.LastIndex <= 50 || len(summary.OtherNames) != 2 {
+		t.Errorf("Inspect returned %+v", summary)
+	}
+	now := time.Unix(1_800_000_000, 0)
+	requireNoError(t, ForceGroup(survivor.config.Directory, now))
+	c.start(survivor)
+	c.propose(survivor, 10)
+	if term := survivor.node.Status().Term; term <= uint64(now.Unix()) {
+		t.Errorf("term is %d, expected more than %d", term, now.Unix())
+	}
+	c.erase(lost[0])
+	c.start(lost...)
+	if err := c.awaitExit(lost[1]); !errors.Is(err, ErrReopen) {
+		t.Fatalf("the superseded member exited with %v, expected ErrReopen", err)
+	}
+	c.start(lost[1])
+	c.waitForVoters(c.members...)
+	c.verify(c.members...)
+	requireSetAside(t, lost[1])
+}
+
+func requireSetAside(t *testing.T, m *testMember) {
+	t.Helper()
+	_, err := os.Stat(filepath.Join(m.config.Directory, "set-aside-1", "state"))
+	requireNoError(t, err)
+}
+
+func TestBackupRestoresAGroup(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	leader, followers := c.waitForLeader()
+	c.propose(leader, 250)
+	var backup bytes.Buffer
+	waitUntil(t, "a backup succeeds", func() bool {
+		backup.Reset()
+		return Backup(t.Context(), followers[0].config, &backup) == nil
+	})
+	c.kill(c.members...)
+	restoreLeader := func(name string, data []byte) error {
+		return Restore(leader.config.Directory, name, bytes.NewReader(data), time.Now())
+	}
+	name, valid := leader.config.Self.Name, backup.Bytes()
+	if restoreLeader(name, valid) == nil {
+		t.Fatal("Restore overwrote data")
+	}
+	for _, m := range c.members {
+		c.erase(m)
+	}
+	flipped := slices.Clone(valid)
+	flipped[len(flipped)/2] ^= 1
+	for description, err := range map[string]error{
+		"a truncated backup": restoreLeader(name, valid[:len(valid)-1]), "a flipped bit": restoreLeader(name, flipped),
+		"another file": restoreLeader(name, valid[1:]), "an unknown name": restoreLeader("unknown", valid),
+	} {
+		if err == nil {
+			t.Fatalf("Restore accepted %s", description)
+		}
+	}
+	requireNoError(t, restoreLeader(name, valid))
+	c.start(c.members...)
+	c.waitForVoters(c.members...)
+	c.propose(followers[0], 10)
+	c.verify(c.members...)
+}
+
+// FuzzRestore frames its input correctly, so that the fuzzer reaches the pair decoder.
+func FuzzRestore(f *testing.F) {
+	applied := mustMarshal(&replicapb.AppliedState{
+		Position: position{1, 5}.encode(), Membership: &replicapb.Membership{Members: []*replicapb.Member{{Name: "a"}}},
+	})
+	f.Add(slices.Concat([]byte{byte(len(appliedKey))}, appliedKey, []byte{byte(len(applied))}, applied, []byte("\x01k\x01v")))
+	f.Add([]byte("\x01b\x00\x01a\x00"))
+	f.Add([]byte("\x05k"))
+	f.Fuzz(func(t *testing.T, pairs []byte) {
+		var backup bytes.Buffer
+		requireNoError(t, writeBackup(&backup, func() (*replicapb.Chunk, error) { return &replicapb.Chunk{Pairs: pairs, IsLast: true}, nil }))
+		fileSystem := vfs.NewMem()
+		restoreErr := restore(fileSystem, "/data", "a", &backup, time.Unix(1, 0))
+		if openErr := skipProbe(fileSystem, "/data", nil); (restoreErr == nil) != (openErr == nil) {
+			t.Fatalf("restore returned %v, but opening its result returned %v", restoreErr, openErr)
+		}
+	})
+}

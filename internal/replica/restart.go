@@ -1,0 +1,204 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rivermark/sketchmon/proto/replicapb"
+)
+
+// This file holds the restart rule. A member cannot tell whether its disk is older
+// than its last vote or acknowledgement, so it assumes that on every start, and
+// recovers an upper bound of both from the other members.
+// journal/restart-rule.md gives the argument for each part.
+
+// probeSource distinguishes a member from a retired or empty process of the same name.
+type probeSource struct {
+	name string
+	id   uint64
+	// address is set only for an empty process, which has no ID.
+	address string
+}
+
+type probing struct {
+	replies map[probeSource]*replicapb.ProbeReply
+	// membership is the newest one in any reply.
+	membership *replicapb.Membership
+	// sources lists the replies that completed the restart probe.
+	sources []probeSource
+}
+
+// floor returns a position at or beyond every entry that this member may have
+// acknowledged before it started and that may be committed.
+func (p *probing) floor() position {
+	var floor position
+	for _, source := range p.sources {
+		if last := decodePosition(p.replies[source].Last); floor.isBefore(last) {
+			floor = last
+		}
+	}
+	return floor
+}
+
+// isBelowFloor reports whether a vote request, this member's own or another's,
+// comes from a log that may lack such an entry.
+func (c *core) isBelowFloor(request *raftpb.Message) bool {
+	return position{request.GetLogTerm(), request.GetIndex()}.isBefore(c.probing.floor())
+}
+
+func (c *core) isCatchingUp() bool { return c.log.last().isBefore(c.probing.floor()) }
+
+// probePeers probes while this member needs anything from a reply. It continues
+// below the floor, because a peer may lose the unsynced entries that set it.
+func (c *core) probePeers() {
+	c.finishProbing()
+	membership := c.committedMembership()
+	if c.raft != nil && !c.isCatchingUp() && isPublished(findMember(membership, c.self.Name), c.self.Address, c.self.Metadata) {
+		return
+	}
+	addresses := slices.Clone(c.seeds)
+	for _, member := range membership.GetMembers() {
+		addresses = append(addresses, member.Address, c.findPeer(member.Id).address)
+	}
+	slices.Sort(addresses)
+	probe := &replicapb.Probe{Incarnation: c.incarnation, Metadata: c.self.Metadata}
+	for _, address := range slices.Compact(addresses) {
+		if address != c.self.Address {
+			c.send(address, &replicapb.Envelope{Probe: probe}, nil)
+		}
+	}
+	c.updateMember(c.stampEnvelope(&replicapb.Envelope{Probe: probe}))
+}
+
+func (c *core) replyToProbe(address string, incarnation uint64) {
+	c.send(address, &replicapb.Envelope{ProbeReply: &replicapb.ProbeReply{
+		Incarnation: incarnation, Term: c.log.hardState.term, Last: c.log.last().encode(), Membership: c.committedMembership(),
+	}}, nil)
+}
+
+func (c *core) handleProbeReply(envelope *replicapb.Envelope) {
+	reply := envelope.ProbeReply
+	self := findMember(reply.Membership, c.self.Name)
+	if c.identity == nil {
+		if self.GetIncarnation() == c.incarnation {
+			c.join(envelope, self.Id)
+		}
+		return
+	}
+	if self.GetId() > c.id() {
+		c.fail(fmt.Errorf("ID %d of member %s was replaced by ID %d: %w", c.id(), c.self.Name, self.Id, ErrReopen))
+		return
+	}
+	if reply.Incarnation != c.incarnation {
+		return
+	}
+	source := probeSource{name: envelope.FromName, id: envelope.FromId}
+	if source.id == 0 {
+		source.address = envelope.FromAddress
+	}
+	// Any reply since the start is a valid bound, so the lowest one is kept.
+	if previous := c.probing.replies[source]; previous == nil || decodePosition(reply.Last).isBefore(decodePosition(previous.Last)) {
+		c.probing.replies[source] = reply
+	}
+	c.probing.membership = selectNewest(c.probing.membership, reply.Membership)
+	c.finishProbing()
+}
+
+// join starts Raft under an ID that has never voted or acknowledged.
+func (c *core) join(envelope *replicapb.Envelope, id uint64) {
+	c.logger.Info("joined the group as a learner", "id", id)
+	c.identity = &replicapb.Identity{
+		GroupId: envelope.GroupId, Generation: envelope.Generation, Id: id, Name: c.self.Name,
+		Membership: envelope.ProbeReply.Membership,
+	}
+	c.write(&logWrite{identity: c.identity})
+	c.startRaft()
+}
+
+// matchReplies returns the reply source of each other member, and the names that
+// have none. Learners count, since one may have been promoted without the
+// knowledge of any member that has replied. An empty process replies for a member
+// only from that member's address: elsewhere, the member may still have its data.
+func (c *core) matchReplies() (sources []probeSource, missingNames []string) {
+	for _, member := range c.committedMembership().GetMembers() {
+		current, empty := probeSource{name: member.Name, id: member.Id}, probeSource{name: member.Name, address: member.Address}
+		switch {
+		case member.Name == c.self.Name:
+		case c.probing.replies[current] != nil:
+			sources = append(sources, current)
+		case c.probing.replies[empty] != nil:
+			sources = append(sources, empty)
+		case !slices.Contains(c.identity.SkippedNames, member.Name):
+			missingNames = append(missingNames, member.Name)
+		}
+	}
+	return sources, missingNames
+}
+
+// finishProbing starts Raft once every other member has replied.
+func (c *core) finishProbing() {
+	if c.raft != nil || c.identity == nil {
+		return
+	}
+	sources, missingNames := c.matchReplies()
+	if len(missingNames) > 0 {
+		return
+	}
+	c.probing.sources = sources
+	state := &c.log.hardState
+	for _, source := range sources {
+		if term := c.probing.replies[source].Term; term > state.term {
+			state.term, state.vote = term, raft.None
+		}
+	}
+	// The disk may also predate a vote in its own term.
+	if state.vote == raft.None {
+		state.vote = c.id()
+	}
+	c.identity = proto.CloneOf(c.identity)
+	c.identity.SkippedNames = nil
+	c.write(&logWrite{identity: c.identity})
+	c.logger.Info("probed the other members", "term", state.term, "last_index", c.log.lastIndex(), "floor_index", c.probing.floor().index)
+	c.startRaft()
+}
+
+// annotateHeartbeat adds the position of the last entry that the receiver has
+// acknowledged. Its term is zero if that entry is compacted.
+func (c *core) annotateHeartbeat(heartbeat *raftpb.Message) {
+	c.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if id == heartbeat.GetTo() {
+			term, _ := c.log.Term(progress.Match)
+			heartbeat.Index, heartbeat.LogTerm = new(progress.Match), &term
+		}
+	})
+}
+
+// checkHeartbeat removes the commit index from a heartbeat unless the log has the
+// entry that the leader assumes. Raft would commit any entry at that index.
+func (c *core) checkHeartbeat(envelope *replicapb.Envelope, heartbeat *raftpb.Message) {
+	acknowledged := position{heartbeat.GetLogTerm(), heartbeat.GetIndex()}
+	if acknowledged.index <= c.log.hardState.commit || c.log.contains(acknowledged) {
+		return
+	}
+	heartbeat.Commit = nil
+	if acknowledged.term != 0 {
+		c.send(envelope.FromAddress, &replicapb.Envelope{RolledBackTerm: heartbeat.GetTerm()}, nil)
+	}
+}
+
+// handleRollback makes the leader campaign for a new term at once, because Raft
+// never lowers a follower's match index within a term.
+func (c *core) handleRollback(envelope *replicapb.Envelope) {
+	term := envelope.RolledBackTerm
+	if !c.isRaftLeader() || term != c.log.hardState.term {
+		return
+	}
+	c.logger.Warn("a member lost entries that it acknowledged; starting a new term", "member", envelope.FromName, "term", term)
+	// The higher term makes this member a follower, which then obeys the message.
+	_ = c.raft.Step(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: new(c.id()), Term: new(term + 1)})
+}

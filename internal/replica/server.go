@@ -1,0 +1,117 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/keepalive"
+
+	"github.com/rivermark/sketchmon/proto/replicapb"
+)
+
+// ServerOptions returns the options that the server passed to Register needs.
+func ServerOptions() []grpc.ServerOption {
+	return []grpc.ServerOption{
+		grpc.MaxRecvMsgSize(maxMessageBytes),
+		grpc.StaticStreamWindowSize(windowBytes),
+		grpc.StaticConnWindowSize(windowBytes),
+		grpc.ReadBufferSize(ioBufferBytes),
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: keepaliveTime, Timeout: keepaliveTimeout}),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: keepaliveTime / 2}),
+		grpc.WaitForHandlers(true),
+	}
+}
+
+// Register adds the peer service to server, which must authenticate its clients.
+// Stop the server with Stop, not GracefulStop, after Run has returned.
+func (n *Node) Register(server grpc.ServiceRegistrar) {
+	replicapb.RegisterPeerServer(server, peerServer{node: n})
+}
+
+type peerServer struct {
+	replicapb.UnimplementedPeerServer
+	node *Node
+}
+
+func (s peerServer) Send(stream replicapb.Peer_SendServer) error {
+	var heartbeatSenderID uint64
+	defer s.node.step(func(c *core) { c.handleDisconnect(heartbeatSenderID) })
+	for s.node.ctx.Err() == nil {
+		envelope, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		message, err := decodeMessage(envelope)
+		if err != nil {
+			return err
+		}
+		switch message.GetType() {
+		case raftpb.MsgSnap:
+			return errors.New("received MsgSnap without its state")
+		case raftpb.MsgHeartbeat:
+			heartbeatSenderID = envelope.FromId
+		}
+		s.node.step(func(c *core) { c.receive(envelope, message) })
+	}
+	return errStopped
+}
+
+func (s peerServer) InstallSnapshot(stream replicapb.Peer_InstallSnapshotServer) error {
+	n := s.node
+	first, err := stream.Recv()
+	if err != nil {
+		return err
+	}
+	message, err := decodeMessage(first.Envelope)
+	if err != nil {
+		return err
+	}
+	var isRecipient bool
+	n.step(func(c *core) {
+		isRecipient = message.GetType() == raftpb.MsgSnap && c.isRecipient(first.Envelope, message)
+	})
+	if !isRecipient {
+		return fmt.Errorf("member %s is not running with ID %d", n.config.Self.Name, message.GetTo())
+	}
+	if !n.stagingMutex.TryLock() {
+		return fmt.Errorf("member %s is receiving another snapshot", n.config.Self.Name)
+	}
+	defer n.stagingMutex.Unlock()
+	snapshot, err := n.disk.stageSnapshot(first, stream.Recv)
+	if err == nil {
+		err = n.installSnapshot(first.Envelope, message, snapshot)
+	}
+	if err := errors.Join(err, n.disk.removeSnapshot()); err != nil {
+		return err
+	}
+	return stream.SendAndClose(&replicapb.Done{})
+}
+
+func (n *Node) installSnapshot(envelope *replicapb.Envelope, message *raftpb.Message, snapshot *stagedSnapshot) error {
+	n.applierMutex.Lock()
+	defer n.applierMutex.Unlock()
+	if n.ctx.Err() != nil {
+		return errStopped
+	}
+	if err := n.applier.install(n.ctx, snapshot); err != nil {
+		n.stop(err)
+		return err
+	}
+	n.metrics.installedSnapshots.Inc()
+	n.step(func(c *core) { c.handleInstalled(envelope, message, snapshot.applied) })
+	return nil
+}
+
+func (s peerServer) Backup(_ *replicapb.BackupRequest, stream replicapb.Peer_BackupServer) error {
+	if err := s.node.ReadBarrier(stream.Context()); err != nil {
+		return err
+	}
+	envelope := &replicapb.Envelope{}
+	s.node.step(func(c *core) { c.stampEnvelope(envelope) })
+	if envelope.GroupId == 0 {
+		return errStopped
+	}
+	return s.node.disk.exportState(envelope, stream.Send)
+}

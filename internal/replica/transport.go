@@ -1,0 +1,218 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/keepalive"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rivermark/sketchmon/proto/replicapb"
+)
+
+const (
+	maxInflightMessages = 256
+	maxMessageBytes     = MaxCommandBytes + 4<<20
+	// A fixed window lets an epoch's burst cross a link in two round trips.
+	windowBytes     = 16 << 20
+	ioBufferBytes   = 256 << 10
+	reconnectDelay  = 50 * time.Millisecond
+	snapshotBackoff = 500 * time.Millisecond
+	// gRPC also uses keepaliveTimeout as the limit on unacknowledged TCP data, so
+	// a partition ends a connection before TCP's retransmission backoff grows long.
+	keepaliveTime    = 10 * time.Second
+	keepaliveTimeout = 3 * time.Second
+)
+
+// linkKey names a connection. Entries have their own, so that they never delay a heartbeat.
+type linkKey struct {
+	address string
+	isBulk  bool
+}
+
+func dialPeer(config Config, address string) (*grpc.ClientConn, error) {
+	options := slices.Concat([]grpc.DialOption{
+		grpc.WithConnectParams(grpc.ConnectParams{
+			Backoff:           backoff.Config{BaseDelay: reconnectDelay, Multiplier: 1.5, Jitter: 0.2, MaxDelay: 5 * reconnectDelay},
+			MinConnectTimeout: keepaliveTimeout,
+		}),
+		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: keepaliveTime, Timeout: keepaliveTimeout}),
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxMessageBytes)),
+		grpc.WithWriteBufferSize(ioBufferBytes),
+		grpc.WithNoProxy(),
+	}, config.DialOptions)
+	// The passthrough scheme resolves the host name again for each connection attempt.
+	return grpc.NewClient("passthrough:///"+cmp.Or(config.AddressOverrides[address], address), options...)
+}
+
+// send never blocks. The caller holds n.mutex.
+func (n *Node) send(message outgoing) {
+	messageType := message.message.GetType()
+	if messageType == raftpb.MsgSnap {
+		changed := n.leadershipChanged
+		n.workers.Go(func() { n.sendSnapshot(message, changed) })
+		return
+	}
+	key := linkKey{message.address, messageType == raftpb.MsgApp || messageType == raftpb.MsgProp}
+	messages := n.links[key]
+	if messages == nil {
+		messages = make(chan outgoing, 4*maxInflightMessages)
+		n.links[key] = messages
+		n.startWorker(func() error { return n.runLink(key, messages) })
+	}
+	select {
+	case messages <- message:
+	default:
+		n.metrics.droppedMessages.Inc()
+	}
+}
+
+// runLink keeps a stream open, and drops the messages that queue up while it is not.
+func (n *Node) runLink(key linkKey, messages chan outgoing) error {
+	connection, err := dialPeer(n.config, key.address)
+	if err != nil {
+		return fmt.Errorf("dial member at %s: %w", key.address, err)
+	}
+	defer connection.Close()
+	var lastLogged time.Time
+	for {
+		err := n.streamMessages(replicapb.NewPeerClient(connection), messages)
+		if !sleep(n.ctx, reconnectDelay) {
+			return nil
+		}
+		if !key.isBulk && len(messages) > 0 && time.Since(lastLogged) > time.Minute {
+			lastLogged = time.Now()
+			n.config.Logger.Warn("member is unreachable", "address", key.address, "error", err)
+		}
+		for range len(messages) {
+			<-messages
+			n.metrics.droppedMessages.Inc()
+		}
+	}
+}
+
+func (n *Node) streamMessages(client replicapb.PeerClient, messages chan outgoing) error {
+	ctx, cancel := context.WithCancel(n.ctx)
+	defer cancel()
+	stream, err := client.Send(ctx)
+	if err != nil {
+		return err
+	}
+	// Without this, an idle stream would learn of its end only by losing a message.
+	ended := make(chan error, 1)
+	n.workers.Go(func() { ended <- stream.RecvMsg(&replicapb.Done{}) })
+	for {
+		select {
+		case err := <-ended:
+			return err
+		case message := <-messages:
+			// The entries may be compacted by now. Corruption stops the node by itself.
+			if envelope, err := encodeMessage(n.disk.log, message); err != nil || stream.Send(envelope) != nil {
+				n.metrics.droppedMessages.Inc()
+			}
+		}
+	}
+}
+
+// sendSnapshot abandons the transfer when leadership changes.
+func (n *Node) sendSnapshot(message outgoing, leadershipChanged <-chan struct{}) {
+	ctx, cancel := context.WithCancel(n.ctx)
+	defer cancel()
+	n.workers.Go(func() {
+		select {
+		case <-leadershipChanged:
+			cancel()
+		case <-ctx.Done():
+		}
+	})
+	start := time.Now()
+	err := n.streamSnapshot(ctx, message)
+	n.config.Logger.Info("snapshot transfer ended", "address", message.address, "duration", time.Since(start), "error", err)
+	if err != nil {
+		sleep(ctx, snapshotBackoff)
+	}
+	n.step(func(c *core) { c.handleSnapshotSent(message.message, err) })
+}
+
+func (n *Node) streamSnapshot(ctx context.Context, message outgoing) error {
+	envelope, err := encodeMessage(n.disk.log, message)
+	if err != nil {
+		return err
+	}
+	connection, err := dialPeer(n.config, message.address)
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	stream, err := replicapb.NewPeerClient(connection).InstallSnapshot(ctx)
+	if err != nil {
+		return err
+	}
+	// Send returns io.EOF if the receiver failed, and CloseAndRecv returns the reason.
+	if err := n.disk.exportState(envelope, stream.Send); err != nil && !errors.Is(err, io.EOF) {
+		return err
+	}
+	_, err = stream.CloseAndRecv()
+	return err
+}
+
+// sleep returns false if ctx ends first.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// encodeMessage completes the envelope of message, loading evicted entries from log.
+func encodeMessage(log logStore, message outgoing) (*replicapb.Envelope, error) {
+	envelope, raftMessage := message.envelope, message.message
+	if raftMessage == nil {
+		return envelope, nil
+	}
+	// The entries are shared with the log, but the message is not.
+	entries := raftMessage.Entries
+	raftMessage.Entries = nil
+	for _, entry := range entries {
+		data, err := log.loadData(entry)
+		if err != nil {
+			return nil, err
+		}
+		header := &raftpb.Entry{Term: entry.Term, Index: entry.Index}
+		if entry.GetType() != entryEvicted {
+			header.Type = entry.Type
+		}
+		raftMessage.Entries, envelope.EntryData = append(raftMessage.Entries, header), append(envelope.EntryData, data)
+	}
+	envelope.RaftMessage = mustMarshal(raftMessage)
+	return envelope, nil
+}
+
+// decodeMessage returns the Raft message in envelope, or nil if it has none.
+func decodeMessage(envelope *replicapb.Envelope) (*raftpb.Message, error) {
+	if len(envelope.GetRaftMessage()) == 0 {
+		return nil, nil
+	}
+	message := &raftpb.Message{}
+	if err := proto.Unmarshal(envelope.RaftMessage, message); err != nil {
+		return nil, err
+	}
+	if raft.IsLocalMsg(message.GetType()) || len(message.Entries) != len(envelope.EntryData) {
+		return nil, fmt.Errorf("invalid %v with %d entries and data for %d", message.GetType(), len(message.Entries), len(envelope.EntryData))
+	}
+	for i, entry := range message.Entries {
+		entry.Data = envelope.EntryData[i]
+	}
+	return message, nil
+}
