@@ -1,0 +1,62 @@
+package sflow
+
+import (
+	"strconv"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+type metrics struct {
+	datagrams, samples, discarded *prometheus.CounterVec
+	silentExporters               prometheus.Gauge
+}
+
+// exporterMetrics holds one exporter's series. docs/inputs.md defines each outcome.
+type exporterMetrics struct {
+	receivedDatagrams, duplicateDatagrams, skippedDatagrams, lateDatagrams prometheus.Counter
+
+	countedSamples, counterSamples, otherDirectionSamples prometheus.Counter
+	unscaledSamples, undecodableSamples, droppedSamples   prometheus.Counter
+}
+
+func newMetrics(registerer prometheus.Registerer) metrics {
+	factory := promauto.With(registerer)
+	newCounter := func(name, help string, labels ...string) *prometheus.CounterVec {
+		return factory.NewCounterVec(prometheus.CounterOpts{Name: name, Help: help}, labels)
+	}
+	return metrics{
+		datagrams: newCounter("sketchmon_sflow_datagrams_total", "sFlow datagrams by exporter. Those lost are skipped minus late.",
+			"exporter", "sub_agent", "outcome"),
+		samples:   newCounter("sketchmon_sflow_samples_total", "sFlow samples by exporter, unscaled.", "exporter", "sub_agent", "outcome"),
+		discarded: newCounter("sketchmon_sflow_discarded_datagrams_total", "Datagrams that were not attributed to an exporter.", "reason"),
+		silentExporters: factory.NewGauge(prometheus.GaugeOpts{
+			Name: "sketchmon_sflow_silent_exporters", Help: "Expected exporters that were silent in the last epoch.",
+		}),
+	}
+}
+
+func (id exporterID) labels() prometheus.Labels {
+	return prometheus.Labels{"exporter": id.address.String(), "sub_agent": strconv.FormatUint(uint64(id.subAgent), 10)}
+}
+
+func (m metrics) addExporter(id exporterID) exporterMetrics {
+	datagrams, samples := m.datagrams.MustCurryWith(id.labels()), m.samples.MustCurryWith(id.labels())
+	return exporterMetrics{
+		receivedDatagrams:     datagrams.WithLabelValues("received"),
+		duplicateDatagrams:    datagrams.WithLabelValues("duplicate"),
+		skippedDatagrams:      datagrams.WithLabelValues("skipped"),
+		lateDatagrams:         datagrams.WithLabelValues("late"),
+		countedSamples:        samples.WithLabelValues("counted"),
+		counterSamples:        samples.WithLabelValues("counter"),
+		otherDirectionSamples: samples.WithLabelValues("other_direction"),
+		unscaledSamples:       samples.WithLabelValues("unknown_rate"),
+		undecodableSamples:    samples.WithLabelValues("undecodable"),
+		droppedSamples:        samples.WithLabelValues("dropped"),
+	}
+}
+
+func (m metrics) deleteExporter(id exporterID) {
+	m.datagrams.DeletePartialMatch(id.labels())
+	m.samples.DeletePartialMatch(id.labels())
+}

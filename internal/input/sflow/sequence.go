@@ -1,0 +1,60 @@
+package sflow
+
+// reorderWindow is the number of datagrams by which one may be late, or be repeated.
+const reorderWindow = 64
+
+// sequenceTracker classifies one exporter's datagrams by their sequence numbers, which wrap around.
+type sequenceTracker struct {
+	isStarted bool
+	highest   uint32
+	// window holds the datagrams up to highest, indexed by sequence number modulo reorderWindow.
+	window [reorderWindow]struct {
+		state sequenceState
+		// digest tells a duplicate from a restarted exporter's use of the same number.
+		digest uint64
+	}
+}
+
+type sequenceState uint8
+
+const (
+	// sequenceUnseen marks the numbers before the first datagram, which are not loss.
+	sequenceUnseen sequenceState = iota
+	sequenceSkipped
+	sequenceReceived
+)
+
+// arrival is the classification of a datagram.
+type arrival struct {
+	// skippedCount is the number of datagrams that should have preceded it, and have not.
+	skippedCount uint32
+	// isLate is set if the datagram was in an earlier skippedCount.
+	isLate, isDuplicate bool
+}
+
+func (t *sequenceTracker) observe(sequence uint32, digest uint64) (result arrival) {
+	entry := &t.window[sequence%reorderWindow]
+	advance := int32(sequence - t.highest)
+	isInWindow := advance <= 0 && advance > -reorderWindow
+	switch {
+	case !t.isStarted:
+		t.isStarted, t.highest = true, sequence
+	case isInWindow && entry.state != sequenceReceived:
+		result.isLate = entry.state == sequenceSkipped
+	case isInWindow && entry.digest == digest:
+		result.isDuplicate = true
+	case advance <= 0 || advance > reorderWindow && sequence < reorderWindow:
+		// The exporter restarted, and numbers its datagrams from 1 again.
+		*t = sequenceTracker{isStarted: true, highest: sequence}
+		if sequence > 0 && sequence < reorderWindow {
+			result.skippedCount = sequence - 1
+		}
+	default:
+		t.highest, result.skippedCount = sequence, uint32(advance-1)
+	}
+	for distance := range min(result.skippedCount, reorderWindow) {
+		t.window[(sequence-1-distance)%reorderWindow].state = sequenceSkipped
+	}
+	entry.state, entry.digest = sequenceReceived, digest
+	return result
+}
