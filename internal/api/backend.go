@@ -1,0 +1,57 @@
+// Package api serves the HTTP API of a cluster or a simulation. openapi.yaml
+// specifies it, and package client calls it.
+package api
+
+import (
+	"context"
+	"errors"
+
+	"github.com/rivermark/sketchmon/internal/allocator"
+	"github.com/rivermark/sketchmon/internal/contract"
+	"github.com/rivermark/sketchmon/internal/query"
+	"github.com/rivermark/sketchmon/internal/traffic"
+)
+
+// ErrConflict indicates a change that contradicts the cluster's state.
+var ErrConflict = errors.New("conflict")
+
+// Backend answers reads for the whole cluster. It must be safe for concurrent use.
+//
+// An error of Backend or Admin selects the HTTP status by the sentinel that it wraps:
+// query.ErrBadRequest 400, query.ErrNotFound 404, ErrConflict 409, errors.ErrUnsupported 501,
+// query.ErrNoQuorum or context.DeadlineExceeded 503. Any other error is 500.
+type Backend interface {
+	// Query answers count and top. The caller does not modify the answer.
+	Query(ctx context.Context, request query.Request) (*query.Answer, error)
+	// Series returns the counts of one key over time.
+	Series(ctx context.Context, request SeriesRequest) (Series, error)
+	// Status reports what this node knows. It must return promptly without a quorum.
+	Status(ctx context.Context) (Status, error)
+	// RegionLoads returns one row per region and epoch, in any order, for the epochs
+	// from first to last that are retained. It is called for up to MaxLoadEpochCount epochs.
+	RegionLoads(ctx context.Context, first, last traffic.Epoch) ([]RegionLoad, error)
+	// EdgeLoads returns one row per edge of region that was enrolled in epoch, in any order.
+	EdgeLoads(ctx context.Context, epoch traffic.Epoch, region string) ([]EdgeLoad, error)
+	// Explain returns the current plan of the named edge.
+	Explain(ctx context.Context, edge string) (allocator.EdgeExplanation, error)
+	// Contract returns the newest accepted contract.
+	Contract(ctx context.Context) (contract.Contract, error)
+	// Roster returns the edges that are enrolled and not removed, by ascending ID.
+	Roster(ctx context.Context) ([]traffic.Edge, error)
+}
+
+// Admin changes a cluster. Any coordinator accepts any call. A client repeats a call
+// whose outcome it does not know, so every call must be idempotent.
+type Admin interface {
+	// AddEdges enrolls at most MaxEdgeBatchSize validated edges with distinct names, and
+	// returns them in the same order. An edge that is already enrolled with the same region
+	// and token hash is returned unchanged; with another region or hash it is ErrConflict.
+	AddEdges(ctx context.Context, edges []NewEdge) ([]Enrollment, error)
+	// RemoveEdges revokes the credentials of the named edges. A name that was never
+	// enrolled is query.ErrNotFound; one that is already removed is not an error.
+	RemoveEdges(ctx context.Context, names []string) error
+	// SetContract returns the cost of a validated contract, and adopts it unless isDryRun.
+	SetContract(ctx context.Context, proposed contract.Contract, isDryRun bool) (ContractChange, error)
+	// SetCustomers replaces the customer map with the one in csv, which may be gzip-compressed.
+	SetCustomers(ctx context.Context, csv []byte) (CustomerMap, error)
+}

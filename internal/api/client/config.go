@@ -1,0 +1,37 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"net/url"
+
+	"github.com/rivermark/sketchmon/internal/api"
+)
+
+// Config says how to reach a cluster. It is also the format of the client configuration file.
+type Config struct {
+	// URLs are the base URLs of coordinators, in order of preference.
+	URLs []string `yaml:"urls"`
+	// Authority is the PEM certificate of the cluster's authority. If it is empty,
+	// an https URL is verified against the system's roots.
+	Authority string `yaml:"authority,omitempty"`
+	// Token is the read token or the admin token.
+	Token string `yaml:"token,omitempty"`
+}
+
+// Validate rejects a malformed URL, and one that would expose Token to the network.
+func (c Config) Validate() error {
+	if len(c.URLs) == 0 {
+		return errors.New("urls is empty; list at least one coordinator, such as https://coordinator-1:7700")
+	}
+	for _, text := range c.URLs {
+		parsed, err := url.Parse(text)
+		if err != nil || parsed.Host == "" || (parsed.Scheme != "http" && parsed.Scheme != "https") {
+			return fmt.Errorf("coordinator URL %q is not of the form https://HOST:PORT or http://HOST:PORT", text)
+		}
+		if parsed.Scheme == "http" && c.Token != "" && !api.IsLoopbackHost(parsed.Host) {
+			return fmt.Errorf("coordinator URL %q would send the token unencrypted; use https", text)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,110 @@
+package api
+
+import (
+	"net"
+	"net/http"
+	"net/netip"
+	"strings"
+
+	"golang.org/x/time/rate"
+
+	"github.com/rivermark/sketchmon/internal/pki"
+)
+
+// Limits on the reads that one coordinator serves. They count only authorized requests, and
+// leave out admin calls and probes, so that an overloaded cluster can still be repaired.
+const (
+	// maxConcurrentReads includes open event streams.
+	maxConcurrentReads = 2000
+	maxReadsPerSecond  = 50_000
+)
+
+// role is what a request may do. Each role includes those before it.
+type role int
+
+const (
+	rolePublic role = iota
+	roleRead
+	roleAdmin
+)
+
+// guard authorizes requests and limits their rate.
+type guard struct {
+	// readTokenHash and adminTokenHash are nil if there is no such token.
+	readTokenHash, adminTokenHash []byte
+	anonymousReads                bool
+	readRate                      *rate.Limiter
+	// readSlots holds one element for each read in progress.
+	readSlots chan struct{}
+}
+
+func newGuard(options Options) *guard {
+	hashToken := func(token string) []byte {
+		if token == "" {
+			return nil
+		}
+		return pki.HashToken(token)
+	}
+	return &guard{
+		readTokenHash:  hashToken(options.ReadToken),
+		adminTokenHash: hashToken(options.AdminToken),
+		anonymousReads: options.AnonymousReads,
+		readRate:       rate.NewLimiter(maxReadsPerSecond, maxReadsPerSecond),
+		readSlots:      make(chan struct{}, maxConcurrentReads),
+	}
+}
+
+// admit calls serve if r has the required role and is within the limits.
+func (g *guard) admit(r *http.Request, required role, serve func() error) error {
+	if err := g.authorize(r, required); err != nil {
+		return err
+	}
+	if required != roleRead {
+		return serve()
+	}
+	if !g.readRate.Allow() {
+		return newProblem(http.StatusTooManyRequests, "this coordinator serves at most %g reads a second", g.readRate.Limit())
+	}
+	select {
+	case g.readSlots <- struct{}{}:
+		defer func() { <-g.readSlots }()
+		return serve()
+	default:
+		return newProblem(http.StatusTooManyRequests, "this coordinator serves at most %d reads at once", cap(g.readSlots))
+	}
+}
+
+func (g *guard) authorize(r *http.Request, required role) error {
+	// Checking Host stops a web site from reading the API through DNS rebinding.
+	isAnonymousRead := required == roleRead && g.anonymousReads && IsLoopbackHost(r.RemoteAddr) && IsLoopbackHost(r.Host)
+	if required == rolePublic || isAnonymousRead {
+		return nil
+	}
+	tokenName := "read"
+	if required == roleAdmin {
+		tokenName = "admin"
+	}
+	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+	switch {
+	case !strings.EqualFold(scheme, "Bearer"):
+		return newProblem(http.StatusUnauthorized, "this call needs the %s token, in the header Authorization: Bearer TOKEN", tokenName)
+	case pki.VerifyToken(token, g.adminTokenHash):
+		return nil
+	case !pki.VerifyToken(token, g.readTokenHash):
+		return newProblem(http.StatusUnauthorized, "the token is not this cluster's %s token", tokenName)
+	case required == roleAdmin:
+		return newProblem(http.StatusForbidden, "this call needs the admin token, not the read token")
+	default:
+		return nil
+	}
+}
+
+// IsLoopbackHost reports whether a host, with or without a port, is localhost or a loopback address.
+func IsLoopbackHost(hostPort string) bool {
+	host, _, err := net.SplitHostPort(hostPort)
+	if err != nil {
+		host = strings.Trim(hostPort, "[]")
+	}
+	address, err := netip.ParseAddr(host)
+	return host == "localhost" || err == nil && address.IsLoopback()
+}

@@ -1,0 +1,183 @@
+package api
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/url"
+	"runtime/debug"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/sync/semaphore"
+)
+
+// BasePath precedes the path of every versioned endpoint.
+const BasePath = "/api/v1"
+
+// The longest that a handler waits for its backend.
+const (
+	ReadTimeout    = 5 * time.Second
+	HistoryTimeout = 30 * time.Second
+	AdminTimeout   = time.Minute
+)
+
+// Options configures NewHandler. Only Backend is required.
+type Options struct {
+	Backend Backend
+	// Admin is nil on a read-only server.
+	Admin Admin
+	// ReadToken permits reads, and AdminToken everything. An empty token permits nothing.
+	ReadToken, AdminToken string
+	// AnonymousReads permits reads without a token, from this host only.
+	AnonymousReads bool
+	// Registry receives the handler's metrics, and is served at /metrics.
+	Registry *prometheus.Registry
+	Logger   *slog.Logger
+	// Version is reported by status. It defaults to the main module's version.
+	Version string
+}
+
+type server struct {
+	Options
+	guard        *guard
+	event        eventCache
+	historyReads *semaphore.Weighted
+}
+
+// route is one endpoint.
+type route struct {
+	// pattern is a method and a path, as http.ServeMux takes them.
+	pattern string
+	role    role
+	// parameters lists the query parameters. Any other is refused, since a misspelled
+	// filter would otherwise get the answer to another question.
+	parameters []string
+	serve      endpoint
+}
+
+// endpoint writes a response, or returns an error without having written any of one.
+type endpoint func(http.ResponseWriter, *http.Request, url.Values) error
+
+// NewHandler serves the API, /metrics, /healthz, /readyz and the web page. An event stream ends
+// only with its request's context, so stop the http.Server with Close, or cancel its BaseContext.
+func NewHandler(options Options) http.Handler {
+	if options.Registry == nil {
+		options.Registry = prometheus.NewRegistry()
+	}
+	if options.Logger == nil {
+		options.Logger = slog.Default()
+	}
+	if build, ok := debug.ReadBuildInfo(); ok && options.Version == "" {
+		options.Version = build.Main.Version
+	}
+	s := &server{Options: options, guard: newGuard(options), historyReads: semaphore.NewWeighted(maxConcurrentHistoryReads)}
+	durations := prometheus.NewHistogramVec(prometheus.HistogramOpts{
+		Name:    "sketchmon_api_request_duration_seconds",
+		Help:    "Time to answer an HTTP request.",
+		Buckets: []float64{0.001, 0.005, 0.02, 0.1, 0.5, 2, 10},
+	}, []string{"route", "code"})
+	options.Registry.MustRegister(durations)
+
+	mux := http.NewServeMux()
+	methodsByPath := map[string][]string{}
+	for _, route := range s.listRoutes() {
+		mux.Handle(route.pattern, promhttp.InstrumentHandlerDuration(
+			durations.MustCurryWith(prometheus.Labels{"route": route.pattern}), s.handleRoute(route)))
+		method, path, _ := strings.Cut(route.pattern, " ")
+		methodsByPath[path] = append(methodsByPath[path], method)
+	}
+	for path, methods := range methodsByPath {
+		mux.HandleFunc(path, func(w http.ResponseWriter, r *http.Request) {
+			w.Header().Set("Allow", strings.Join(methods, ", "))
+			writeProblem(w, newProblem(http.StatusMethodNotAllowed, "%s takes %s, not %s", r.URL.Path, w.Header().Get("Allow"), r.Method))
+		})
+	}
+	mux.HandleFunc("/api/", func(w http.ResponseWriter, r *http.Request) {
+		writeProblem(w, newProblem(http.StatusNotFound, "%s is not an endpoint; %s/openapi.yaml lists them", r.URL.Path, BasePath))
+	})
+	return mux
+}
+
+func (s *server) handleRoute(route route) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Cache-Control", "no-store")
+		w.Header().Set("X-Content-Type-Options", "nosniff")
+		err := s.guard.admit(r, route.role, func() error {
+			if route.role == roleAdmin && s.Admin == nil {
+				return newProblem(http.StatusNotImplemented, "this server is read-only")
+			}
+			parameters, err := parseParameters(r.URL.RawQuery, route.parameters)
+			if err != nil {
+				return err
+			}
+			return route.serve(w, r, parameters)
+		})
+		if err == nil {
+			return
+		}
+		problem := convertError(err)
+		if problem.Status == http.StatusInternalServerError {
+			s.Logger.Error("request failed", "route", route.pattern, "error", err)
+		}
+		writeProblem(w, problem)
+	}
+}
+
+func parseParameters(rawQuery string, known []string) (url.Values, error) {
+	parameters, err := url.ParseQuery(rawQuery)
+	if err != nil {
+		return nil, newBadRequest("the query string is malformed: %v", err)
+	}
+	for name, values := range parameters {
+		switch {
+		case !slices.Contains(known, name):
+			return nil, newBadRequest("parameter %q is unknown; this endpoint takes [%s]", name, strings.Join(known, ", "))
+		case len(values) > 1 && name != "key" && name != "expand":
+			return nil, newBadRequest("parameter %q is given %d times, and takes one value", name, len(values))
+		}
+	}
+	return parameters, nil
+}
+
+// serveJSON returns an endpoint that sends the result of answer, which has timeout to produce it.
+func serveJSON[Reply any](timeout time.Duration, answer func(context.Context, *http.Request, url.Values) (Reply, error)) endpoint {
+	return func(w http.ResponseWriter, r *http.Request, parameters url.Values) error {
+		ctx, cancel := context.WithTimeout(r.Context(), timeout)
+		defer cancel()
+		reply, err := answer(ctx, r, parameters)
+		if err != nil {
+			return err
+		}
+		return writeJSON(w, http.StatusOK, "application/json", reply)
+	}
+}
+
+func writeJSON(w http.ResponseWriter, status int, contentType string, value any) error {
+	body, err := json.Marshal(value)
+	if err != nil {
+		return fmt.Errorf("encode the response: %w", err)
+	}
+	body = append(body, '\n')
+	w.Header().Set("Content-Type", contentType)
+	w.Header().Set("Content-Length", strconv.Itoa(len(body)))
+	w.WriteHeader(status)
+	_, _ = w.Write(body) // A failed write means that the client has gone.
+	return nil
+}
+
+func writeProblem(w http.ResponseWriter, problem *Problem) {
+	switch problem.Status {
+	case http.StatusUnauthorized:
+		w.Header().Set("WWW-Authenticate", "Bearer")
+	case http.StatusTooManyRequests, http.StatusServiceUnavailable:
+		w.Header().Set("Retry-After", "1")
+	}
+	_ = writeJSON(w, problem.Status, ProblemContentType, problem) // A Problem always encodes.
+}

@@ -1,0 +1,143 @@
+package api
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/rivermark/sketchmon/internal/query"
+	"github.com/rivermark/sketchmon/internal/traffic"
+)
+
+// FilterFields are the dimensions whose names are also filter parameters.
+var FilterFields = []traffic.Dimension{traffic.SrcPrefix, traffic.Customer, traffic.DstPort}
+
+// The query parameters of each endpoint.
+var (
+	scopeParameters  = []string{"dimension", "measure", "region", "edge", "start", "end"}
+	queryParameters  = slices.Concat(scopeParameters, []string{"epoch", "expand", "src_prefix", "customer", "dst_port"})
+	countParameters  = slices.Concat(queryParameters, []string{"key"})
+	topParameters    = slices.Concat(queryParameters, []string{"limit", "prefix_length", "ipv6_prefix_length"})
+	seriesParameters = slices.Concat(scopeParameters, []string{"key", "step"})
+)
+
+// maxEpoch is the last epoch of the year 9999, beyond which RFC 3339 has no text.
+const maxEpoch = 25_340_230_078
+
+// EncodeRequest returns the query parameters of request.
+func EncodeRequest(request query.Request) url.Values {
+	parameters := url.Values{"dimension": {request.Dimension.String()}, "key": request.Keys}
+	add := func(isSet bool, name, value string) {
+		if isSet {
+			parameters.Add(name, value)
+		}
+	}
+	if request.Epoch != nil {
+		parameters.Set("epoch", strconv.FormatInt(int64(*request.Epoch), 10))
+	}
+	add(!request.Start.IsZero(), "start", request.Start.Format(time.RFC3339Nano))
+	add(!request.End.IsZero(), "end", request.End.Format(time.RFC3339Nano))
+	add(request.Measure != "", "measure", string(request.Measure))
+	add(request.Region != "", "region", request.Region)
+	add(request.Edge != "", "edge", request.Edge)
+	add(request.Limit != 0, "limit", strconv.Itoa(request.Limit))
+	add(request.PrefixLength != 0, "prefix_length", strconv.Itoa(request.PrefixLength))
+	add(request.IPv6PrefixLength != 0, "ipv6_prefix_length", strconv.Itoa(request.IPv6PrefixLength))
+	add(request.ExpandEdges, "expand", "edges")
+	add(request.SplitByRegion, "expand", "regions")
+	for field, key := range request.Filters {
+		parameters.Set(field.String(), key)
+	}
+	return parameters
+}
+
+// decodeRequest is the inverse of EncodeRequest, except that it leaves out start and end.
+func decodeRequest(parameters url.Values) (query.Request, error) {
+	request := query.Request{Region: parameters.Get("region"), Edge: parameters.Get("edge"), Keys: parameters["key"]}
+	var errs [6]error
+	request.Dimension, errs[0] = traffic.ParseDimension(parameters.Get("dimension"))
+	request.Measure, errs[1] = traffic.ParseMeasure(cmp.Or(parameters.Get("measure"), string(traffic.Packets)))
+	request.Epoch, errs[2] = parseEpoch(parameters)
+	request.Limit, errs[3] = parseInteger(parameters, "limit", 1, query.MaxLimit, 0)
+	request.PrefixLength, errs[4] = parseInteger(parameters, "prefix_length", 1, traffic.IPv4PrefixBits, 0)
+	request.IPv6PrefixLength, errs[5] = parseInteger(parameters, "ipv6_prefix_length", 1, traffic.IPv6PrefixBits, 0)
+	if err := errors.Join(errs[:]...); err != nil {
+		return request, newBadRequest("%v", err)
+	}
+	for _, expansion := range parameters["expand"] {
+		switch expansion {
+		case "edges":
+			request.ExpandEdges = true
+		case "regions":
+			request.SplitByRegion = true
+		default:
+			return request, newBadRequest("expand %q is not one of edges, regions", expansion)
+		}
+	}
+	for _, field := range FilterFields {
+		if values, exists := parameters[field.String()]; exists {
+			if request.Filters == nil {
+				request.Filters = map[traffic.Dimension]string{}
+			}
+			request.Filters[field] = values[0]
+		}
+	}
+	return request, nil
+}
+
+// parseInteger returns the named parameter, or fallback if it is absent.
+func parseInteger[Integer ~int | ~int64](parameters url.Values, name string, low, high, fallback Integer) (Integer, error) {
+	if !parameters.Has(name) {
+		return fallback, nil
+	}
+	value, err := strconv.ParseInt(parameters.Get(name), 10, 64)
+	if err != nil || value < int64(low) || value > int64(high) {
+		return 0, newBadRequest("%s %q is not an integer from %d to %d", name, parameters.Get(name), low, high)
+	}
+	return Integer(value), nil
+}
+
+func parseEpoch(parameters url.Values) (*traffic.Epoch, error) {
+	if !parameters.Has("epoch") {
+		return nil, nil
+	}
+	epoch, err := parseInteger[traffic.Epoch](parameters, "epoch", 0, math.MaxInt64, 0)
+	epoch = min(epoch, maxEpoch)
+	return &epoch, err
+}
+
+// parseTime accepts RFC 3339, "now", or a duration before now, such as 90s, -15m or 7d.
+func parseTime(name, text string, now time.Time) (time.Time, error) {
+	// An unescaped "+" in a UTC offset arrives as a space.
+	result, err := time.Parse(time.RFC3339, strings.ReplaceAll(text, " ", "+"))
+	if text == "now" {
+		result, err = now, nil
+	} else if age, ageErr := parseAge(strings.TrimPrefix(text, "-")); ageErr == nil {
+		result, err = now.Add(-age), nil
+	}
+	if err != nil {
+		return result, newBadRequest("%s %q is not a time such as 2027-01-08T01:52:00Z, an age such as 15m or 7d, or now", name, text)
+	}
+	if firstTime := traffic.Epoch(0).Start(); result.Before(firstTime) {
+		return firstTime, nil
+	}
+	return result, nil
+}
+
+func parseAge(text string) (time.Duration, error) {
+	if days, isInDays := strings.CutSuffix(text, "d"); isInDays {
+		dayCount, err := strconv.ParseUint(days, 10, 16)
+		return time.Duration(dayCount) * 24 * time.Hour, err
+	}
+	age, err := time.ParseDuration(text)
+	if age < 0 {
+		return 0, fmt.Errorf("age %s is negative", age)
+	}
+	return age, err
+}

@@ -1,0 +1,166 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"net/http"
+	"net/url"
+	"time"
+
+	"github.com/rivermark/sketchmon/internal/query"
+	"github.com/rivermark/sketchmon/internal/traffic"
+)
+
+const (
+	defaultSeriesAge = "15m"
+	// statusQueryTimeout keeps status prompt while the cluster has no quorum.
+	statusQueryTimeout = time.Second
+	// maxConcurrentHistoryReads keeps range queries, which read from disk, from starving ingest. Others wait.
+	maxConcurrentHistoryReads = 4
+)
+
+func (s *server) getCount(ctx context.Context, r *http.Request, parameters url.Values) (*query.Answer, error) {
+	if keyCount := len(parameters["key"]); keyCount == 0 || keyCount > query.MaxKeyCount {
+		return nil, newBadRequest("count takes 1 to %d key parameters, not %d", query.MaxKeyCount, keyCount)
+	}
+	return s.getAnswer(ctx, r, parameters)
+}
+
+func (s *server) getAnswer(ctx context.Context, _ *http.Request, parameters url.Values) (*query.Answer, error) {
+	request, err := decodeRequest(parameters)
+	if err != nil {
+		return nil, err
+	}
+	if !parameters.Has("start") && !parameters.Has("end") {
+		ctx, cancel := context.WithTimeout(ctx, ReadTimeout)
+		defer cancel()
+		return s.Backend.Query(ctx, request)
+	}
+	if request.Epoch != nil || !parameters.Has("start") {
+		return nil, newBadRequest("a range needs start, and excludes epoch")
+	}
+	if request.Start, request.End, _, err = s.resolveRange(ctx, parameters); err != nil {
+		return nil, err
+	}
+	if err := s.historyReads.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer s.historyReads.Release(1)
+	return s.Backend.Query(ctx, request)
+}
+
+// resolveRange parses start and end. Ages count back from now, the end of the newest epoch,
+// so they depend on no client's clock and also work in a simulation's virtual time.
+func (s *server) resolveRange(ctx context.Context, parameters url.Values) (start, end, now time.Time, err error) {
+	latest, err := s.fetchEpochStatus(ctx, nil)
+	if err != nil {
+		return start, end, now, err
+	}
+	start, startErr := parseTime("start", cmp.Or(parameters.Get("start"), defaultSeriesAge), latest.End)
+	end, endErr := parseTime("end", cmp.Or(parameters.Get("end"), "now"), latest.End)
+	if err = cmp.Or(startErr, endErr); err == nil && !start.Before(end) {
+		err = newBadRequest("start %s is not before end %s", start.Format(time.RFC3339), end.Format(time.RFC3339))
+	}
+	return start, end, latest.End, err
+}
+
+func (s *server) getSeries(ctx context.Context, _ *http.Request, parameters url.Values) (Series, error) {
+	selection, err := decodeRequest(parameters)
+	if err != nil {
+		return Series{}, err
+	}
+	if len(selection.Keys) != 1 {
+		return Series{}, newBadRequest("series takes one key parameter, not %d", len(selection.Keys))
+	}
+	request := SeriesRequest{
+		Dimension: selection.Dimension, Measure: selection.Measure, Key: selection.Keys[0],
+		Region: selection.Region, Edge: selection.Edge,
+	}
+	var now time.Time
+	if request.Start, request.End, now, err = s.resolveRange(ctx, parameters); err != nil {
+		return Series{}, err
+	}
+	if request.Step, err = selectStep(parameters.Get("step"), now.Sub(request.Start)); err != nil {
+		return Series{}, err
+	}
+	if stepCount := request.End.Sub(request.Start) / request.Step; stepCount >= MaxSeriesPointCount {
+		return Series{}, newBadRequest("the range has %d steps of %s, and the limit is %d; shorten it or lengthen step",
+			stepCount, request.Step, MaxSeriesPointCount)
+	}
+	if err := s.historyReads.Acquire(ctx, 1); err != nil {
+		return Series{}, err
+	}
+	defer s.historyReads.Release(1)
+	return s.Backend.Series(ctx, request)
+}
+
+// selectStep parses text. The default is the shortest step that is normally retained at age.
+func selectStep(text string, age time.Duration) (time.Duration, error) {
+	switch {
+	case text == "10s", text == "" && age <= 30*time.Minute:
+		return traffic.EpochDuration, nil
+	case text == "1m", text == "" && age <= 48*time.Hour:
+		return time.Minute, nil
+	case text == "1h", text == "":
+		return time.Hour, nil
+	default:
+		return 0, newBadRequest("step %q is not one of 10s, 1m, 1h", text)
+	}
+}
+
+func (s *server) getStatus(ctx context.Context, _ *http.Request, _ url.Values) (Status, error) {
+	status, err := s.Backend.Status(ctx)
+	if err != nil {
+		return status, err
+	}
+	status.Version = s.Version
+	if status.Ready {
+		ctx, cancel := context.WithTimeout(ctx, statusQueryTimeout)
+		defer cancel()
+		if latest, err := s.fetchEpochStatus(ctx, nil); err == nil {
+			status.Latest = &latest
+		}
+	}
+	return status, nil
+}
+
+// fetchEpochStatus describes an epoch, or the newest if epoch is nil. It asks for the count
+// of one key, so that it reports exactly what a query would.
+func (s *server) fetchEpochStatus(ctx context.Context, epoch *traffic.Epoch) (EpochStatus, error) {
+	ctx, cancel := context.WithTimeout(ctx, ReadTimeout)
+	defer cancel()
+	var answer *query.Answer
+	var err error
+	for _, dimension := range []traffic.Dimension{traffic.DstPort, traffic.SrcPrefix, traffic.Customer} {
+		answer, err = s.Backend.Query(ctx, query.Request{Epoch: epoch, Dimension: dimension, Keys: []string{"none"}})
+		// A bad request means that the cluster does not count this dimension.
+		if !errors.Is(err, query.ErrBadRequest) {
+			break
+		}
+	}
+	if err != nil {
+		return EpochStatus{}, err
+	}
+	return EpochStatus{
+		Epoch: answer.Epoch, Start: answer.Start, End: answer.End, Revision: answer.Revision, Partial: answer.Partial,
+		ExpectedCount: answer.Coverage.ExpectedCount, CoveredCount: answer.Coverage.CoveredCount,
+	}, nil
+}
+
+// probeReply is the body of a successful health or readiness probe.
+type probeReply struct {
+	Status string `json:"status"`
+}
+
+func getHealth(context.Context, *http.Request, url.Values) (probeReply, error) {
+	return probeReply{"ok"}, nil
+}
+
+// getReadiness succeeds if a query would get an answer, or there is no epoch to answer about yet.
+func (s *server) getReadiness(ctx context.Context, _ *http.Request, _ url.Values) (probeReply, error) {
+	if _, err := s.fetchEpochStatus(ctx, nil); err != nil && !errors.Is(err, query.ErrNotFound) {
+		return probeReply{}, newProblem(http.StatusServiceUnavailable, "this coordinator cannot answer queries; see %s/status", BasePath)
+	}
+	return probeReply{"ok"}, nil
+}

@@ -1,0 +1,199 @@
+package api
+
+import (
+	"time"
+
+	"github.com/rivermark/sketchmon/internal/allocator"
+	"github.com/rivermark/sketchmon/internal/traffic"
+)
+
+// Status describes a cluster as one coordinator sees it.
+type Status struct {
+	// Name is the coordinator that answered.
+	Name string `json:"name"`
+	// Leader is the name of the first shard's leader, or empty if there is none.
+	Leader string `json:"leader"`
+	// Ready reports whether this coordinator has caught up and knows its own shard's leader.
+	Ready      bool                `json:"ready"`
+	Sketch     traffic.SketchKind  `json:"sketch"`
+	Dimensions []traffic.Dimension `json:"dimensions"`
+	Customers  CustomerMap         `json:"customers"`
+	Shards     []ShardStatus       `json:"shards"`
+	// Allocation is the current plan, or nil if it is not known.
+	Allocation *allocator.FleetExplanation `json:"allocation,omitempty"`
+
+	// The handler sets the fields below; a Backend leaves them empty.
+
+	Version string `json:"version"`
+	// Latest is the epoch that a query without one uses, or nil if there is none.
+	Latest *EpochStatus `json:"latest,omitempty"`
+}
+
+// ShardStatus describes one Raft group.
+type ShardStatus struct {
+	Shard int `json:"shard"`
+	// Leader is empty if the shard has no leader or is unreachable.
+	Leader             string              `json:"leader"`
+	Term               uint64              `json:"term"`
+	Regions            []string            `json:"regions"`
+	EdgeCount          int                 `json:"edge_count"`
+	ConnectedEdgeCount int                 `json:"connected_edge_count"`
+	BacklogCount       int                 `json:"backlog_count"` // summaries that edges have yet to backfill
+	Coordinators       []CoordinatorStatus `json:"coordinators"`
+}
+
+// CoordinatorStatus describes one member of a shard.
+type CoordinatorStatus struct {
+	Name    string `json:"name"`
+	Address string `json:"address"`
+	// State is a state of replica.Status, or "unreachable".
+	State string `json:"state"`
+	// WaitingFor names the voters that have not answered the coordinator's restart probe.
+	WaitingFor   []string `json:"waiting_for,omitempty"`
+	AppliedIndex uint64   `json:"applied_index"`
+}
+
+// EpochStatus summarizes the fleet-wide coverage of an epoch.
+type EpochStatus struct {
+	Epoch         traffic.Epoch `json:"epoch"`
+	Start         time.Time     `json:"start"`
+	End           time.Time     `json:"end"`
+	Revision      uint64        `json:"revision"`
+	Partial       bool          `json:"partial"`
+	ExpectedCount int           `json:"expected_count"`
+	CoveredCount  int           `json:"covered_count"`
+}
+
+// CustomerMap describes the newest accepted customer map.
+type CustomerMap struct {
+	PrefixCount   int `json:"prefix_count"`
+	CustomerCount int `json:"customer_count"`
+	// FirstEpoch is the epoch from which edges use the map.
+	FirstEpoch traffic.Epoch `json:"first_epoch"`
+}
+
+// MaxLoadEpochCount limits the epochs of one fleet view.
+const MaxLoadEpochCount = 180
+
+// Load is the traffic and work of some edges in one epoch, from their summaries' exact totals.
+type Load struct {
+	Packets        uint64 `json:"packets"`
+	Bytes          uint64 `json:"bytes"`
+	SampledPackets uint64 `json:"sampled_packets"`
+	SummaryBytes   uint64 `json:"summary_bytes"`
+}
+
+// EdgeLoad is one edge's epoch.
+type EdgeLoad struct {
+	Edge string `json:"edge"`
+	Load
+	Probability float64 `json:"probability"`
+	Quantum     float64 `json:"quantum"`
+	// Reason is empty for a fully covered edge, and traffic.ReasonCountedLoss for a
+	// degraded one. Any other reason means that the edge is missing.
+	Reason traffic.Reason `json:"reason,omitempty"`
+}
+
+// RegionLoad is one region's epoch. Load sums the covered edges.
+type RegionLoad struct {
+	Epoch  traffic.Epoch `json:"epoch"`
+	Region string        `json:"region"`
+	Load
+	ExpectedCount int `json:"expected_count"`
+	CoveredCount  int `json:"covered_count"`
+	DegradedCount int `json:"degraded_count"`
+}
+
+// Add counts an edge of the region.
+func (r *RegionLoad) Add(edge EdgeLoad) {
+	r.ExpectedCount++
+	if edge.Reason == traffic.ReasonCountedLoss {
+		r.DegradedCount++
+	} else if edge.Reason != "" {
+		return
+	}
+	r.CoveredCount++
+	r.Load.add(edge.Load)
+}
+
+func (l *Load) add(other Load) {
+	l.Packets += other.Packets
+	l.Bytes += other.Bytes
+	l.SampledPackets += other.SampledPackets
+	l.SummaryBytes += other.SummaryBytes
+}
+
+// MaxEdgeBatchSize limits the edges of one call that adds or removes edges.
+const MaxEdgeBatchSize = 5000
+
+// NewEdge asks to enroll an edge. The client draws the edge's token and stores it
+// before it asks, so a lost reply loses no credential.
+type NewEdge struct {
+	Name           string  `json:"name"`
+	Region         string  `json:"region"`
+	PeakPacketRate float64 `json:"peak_packet_rate,omitempty"`
+	// Shard places a region that has no edges yet. Nil lets the cluster choose.
+	Shard *int `json:"shard,omitempty"`
+	// TokenHash is pki.HashToken of the edge's token.
+	TokenHash []byte `json:"token_hash"`
+}
+
+// Enrollment is everything in an edge's credential except its token.
+type Enrollment struct {
+	traffic.Edge
+	// FirstEpoch is the first epoch for which a summary is expected.
+	FirstEpoch traffic.Epoch `json:"first_epoch"`
+	// Coordinators are the ingest addresses of the edge's shard.
+	Coordinators []string `json:"coordinators"`
+	// Authority is the PEM certificate of the cluster's authority.
+	Authority string `json:"authority"`
+}
+
+// ContractChange compares the plans of the current and a proposed contract at the current load.
+type ContractChange struct {
+	// FirstEpoch is the epoch from which the contract applies. It is 0 in a dry run.
+	FirstEpoch traffic.Epoch              `json:"first_epoch,omitempty"`
+	Current    allocator.FleetExplanation `json:"current"`
+	Proposed   allocator.FleetExplanation `json:"proposed"`
+}
+
+// MaxSeriesPointCount limits the points of one series.
+const MaxSeriesPointCount = 3000
+
+// SeriesRequest selects one key's counts over time. Its strings mean what they do in query.Request.
+type SeriesRequest struct {
+	Dimension traffic.Dimension
+	Measure   traffic.Measure
+	Key       string
+	Region    string
+	Edge      string
+	// Start and End select the steps that overlap [Start, End). The handler sets both.
+	Start, End time.Time
+	// Step is 10 s, 1 min or 1 h, and the range holds at most MaxSeriesPointCount steps.
+	Step time.Duration
+}
+
+// Series is one key's counts over time.
+type Series struct {
+	Scope       string            `json:"scope"`
+	Dimension   traffic.Dimension `json:"dimension"`
+	Measure     traffic.Measure   `json:"measure"`
+	Key         string            `json:"key"`
+	Confidence  float64           `json:"confidence"`
+	StepSeconds int               `json:"step_seconds"`
+	// Points ascend in time. A step of which nothing is retained has no point.
+	Points []Point `json:"points"`
+}
+
+// Point is a count over [Start, End), which is shorter than a step if the step is still in progress.
+type Point struct {
+	Start    time.Time `json:"start"`
+	End      time.Time `json:"end"`
+	Estimate float64   `json:"estimate"`
+	Lower    float64   `json:"lower"`
+	Upper    float64   `json:"upper"`
+	Partial  bool      `json:"partial"`
+	// ExpectedCount and CoveredCount count summaries: edges times epochs.
+	ExpectedCount int `json:"expected_count"`
+	CoveredCount  int `json:"covered_count"`
+}
