@@ -1,0 +1,131 @@
+package edge
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/rivermark/sketchmon/internal/allocator"
+	"github.com/rivermark/sketchmon/internal/meter"
+	"github.com/rivermark/sketchmon/internal/traffic"
+)
+
+const (
+	// scheduleLead is how long before a boundary the next epoch's rate is chosen for the last time.
+	scheduleLead = 100 * time.Millisecond
+	// pauseTolerance is how late the loop may wake across a boundary before both epochs are missing.
+	pauseTolerance = 2 * time.Second
+	// maxSkippedEpochCount limits the summaries that name the reason for epochs skipped whole.
+	maxSkippedEpochCount = 180
+)
+
+// openEpoch is the epoch that the input is counting.
+type openEpoch struct {
+	epoch traffic.Epoch
+	// missing is the first reason found for which the epoch's loss is unknown.
+	missing traffic.Reason
+	// wallStart and monotonicStart are simultaneous readings of the two clocks.
+	wallStart, monotonicStart time.Time
+}
+
+// hasClockStep reports whether the wall clock has advanced unlike the monotonic clock.
+func (o *openEpoch) hasClockStep(wall, monotonic time.Time) bool {
+	return (wall.Sub(o.wallStart) - monotonic.Sub(o.monotonicStart)).Abs() > traffic.ClockTolerance
+}
+
+// readClocks strips the monotonic reading from the wall time, so that a step shows in differences.
+func (e *edge) readClocks() (wall, monotonic time.Time) { return e.Now().Round(0), time.Now() }
+
+// runEpochs returns when ctx ends or the input's last epoch is sealed.
+func (e *edge) runEpochs(ctx context.Context) {
+	wall, monotonic := e.readClocks()
+	current := openEpoch{traffic.EpochAt(wall), traffic.ReasonStartedMidEpoch, wall, monotonic}
+	e.scheduleEpoch(current.epoch)
+	e.scheduleEpoch(current.epoch + 1)
+	for {
+		// The delay counts from the last wake-up, so that a pause while sealing is noticed too.
+		wakeAt := monotonic.Add(computeWakeDelay(wall))
+		if !sleep(ctx, time.Until(wakeAt)) {
+			return
+		}
+		wall, monotonic = e.readClocks()
+		epoch := traffic.EpochAt(wall)
+		var disturbance traffic.Reason
+		switch {
+		case current.hasClockStep(wall, monotonic):
+			disturbance = traffic.ReasonClockStep
+			current.wallStart, current.monotonicStart = wall, monotonic
+			e.uplink.ProbeClocks()
+		case epoch != current.epoch && monotonic.Sub(wakeAt) > pauseTolerance:
+			disturbance = traffic.ReasonPaused
+		case epoch < current.epoch:
+			epoch = current.epoch // a step within the tolerance, back across the boundary
+		}
+		current.missing = cmp.Or(current.missing, disturbance)
+		e.observeLoad(monotonic)
+		if epoch == current.epoch {
+			if epoch.End().Sub(wall) <= scheduleLead {
+				e.scheduleEpoch(epoch + 1)
+			}
+			continue
+		}
+
+		e.closeEpoch(current, epoch, disturbance)
+		if e.IsLastEpoch != nil && e.IsLastEpoch(current.epoch) {
+			return
+		}
+		current = openEpoch{epoch, disturbance, wall, monotonic}
+		// An early schedule lets the next epoch start on time even if this goroutine wakes late.
+		e.scheduleEpoch(epoch + 1)
+	}
+}
+
+// computeWakeDelay returns the time until the next load observation, final schedule or boundary.
+func computeWakeDelay(wall time.Time) time.Duration {
+	untilBoundary := traffic.EpochAt(wall).End().Sub(wall)
+	if untilBoundary <= scheduleLead {
+		return untilBoundary
+	}
+	return (untilBoundary-scheduleLead-1)%allocator.ObserveInterval + 1
+}
+
+// closeEpoch seals ended. If next does not follow it, it also restarts the input at next.
+func (e *edge) closeEpoch(ended openEpoch, next traffic.Epoch, disturbance traffic.Reason) {
+	measurement := e.input.Collect(ended.epoch)
+	if ended.missing == "" && e.uplink.HasClockOffset() {
+		ended.missing = traffic.ReasonClockOffset
+		e.uplink.ProbeClocks()
+	}
+	measurement.Missing = cmp.Or(ended.missing, measurement.Missing)
+	e.sealEpoch(measurement)
+	if next == ended.epoch+1 {
+		return
+	}
+	e.input.Collect(ended.epoch + 1)
+	e.scheduleEpoch(next)
+	// After a step the skipped epochs may still be to come, so only a pause seals them.
+	if disturbance == traffic.ReasonPaused {
+		for skipped := max(ended.epoch+1, next-maxSkippedEpochCount); skipped < next; skipped++ {
+			e.sealEpoch(meter.Measurement{Epoch: skipped, Totals: meter.Totals{Missing: disturbance}})
+		}
+	}
+}
+
+func (e *edge) scheduleEpoch(epoch traffic.Epoch) {
+	settings := meter.Settings{Epoch: epoch}
+	settings.Schema, settings.Customers = e.schemas.selectSchema(epoch)
+	e.controllerMutex.Lock()
+	settings.Probability = e.controller.ChooseProbability(epoch)
+	e.controllerMutex.Unlock()
+	e.input.Schedule(settings)
+}
+
+func (e *edge) observeLoad(now time.Time) {
+	packetCount := e.input.PacketCount()
+	e.controllerMutex.Lock()
+	packetRate, shouldHint := e.controller.Observe(now, packetCount)
+	e.controllerMutex.Unlock()
+	if shouldHint {
+		e.uplink.SendHint(packetRate)
+	}
+}

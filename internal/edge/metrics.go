@@ -1,0 +1,58 @@
+package edge
+
+import (
+	"cmp"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/rivermark/sketchmon/internal/meter"
+	"github.com/rivermark/sketchmon/internal/uplink"
+)
+
+// Metrics may be shared by the edges of one process. Gauges then show the edge that sealed last.
+type Metrics struct {
+	uplink *uplink.Metrics
+
+	packets, sampledPackets, lostPackets, lostSamples prometheus.Counter
+	summaryBytes, droppedSummaries, spoolErrors       prometheus.Counter
+	epochs                                            *prometheus.CounterVec
+	probability, pendingSummaries                     prometheus.Gauge
+}
+
+// NewMetrics registers the metrics with registerer, which may be nil.
+func NewMetrics(registerer prometheus.Registerer) *Metrics {
+	const prefix = "sketchmon_edge_"
+	factory := promauto.With(registerer)
+	newCounter := func(name, help string) prometheus.Counter {
+		return factory.NewCounter(prometheus.CounterOpts{Name: prefix + name, Help: help})
+	}
+	newGauge := func(name, help string) prometheus.Gauge {
+		return factory.NewGauge(prometheus.GaugeOpts{Name: prefix + name, Help: help})
+	}
+	return &Metrics{
+		uplink:           uplink.NewMetrics(registerer),
+		packets:          newCounter("packets_total", "Packets observed in sealed epochs."),
+		sampledPackets:   newCounter("sampled_packets_total", "Packets sampled in sealed epochs."),
+		lostPackets:      newCounter("lost_packets_total", "Packets dropped before sampling."),
+		lostSamples:      newCounter("lost_samples_total", "Samples dropped before they were counted."),
+		summaryBytes:     newCounter("summary_bytes_total", "Encoded size of sealed summaries."),
+		droppedSummaries: newCounter("dropped_summaries_total", "Unacknowledged summaries dropped from a full spool."),
+		spoolErrors:      newCounter("spool_errors_total", "Failed writes to the spool."),
+		probability:      newGauge("sampling_probability", "Sampling probability of the last sealed epoch."),
+		pendingSummaries: newGauge("pending_summaries", "Earlier summaries that were unacknowledged at the last boundary."),
+		epochs: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: prefix + "epochs_total", Help: "Sealed epochs, by the reason for which they are missing, or covered.",
+		}, []string{"coverage"}),
+	}
+}
+
+func (m *Metrics) recordEpoch(measurement meter.Measurement, summaryBytes int) {
+	m.epochs.WithLabelValues(string(cmp.Or(measurement.Missing, "covered"))).Inc()
+	m.packets.Add(float64(measurement.PacketCount))
+	m.sampledPackets.Add(float64(measurement.SampledCount))
+	m.lostPackets.Add(float64(measurement.LostPackets))
+	m.lostSamples.Add(float64(measurement.LostSamples))
+	m.summaryBytes.Add(float64(summaryBytes))
+	m.probability.Set(measurement.Probability)
+}

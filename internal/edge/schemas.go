@@ -1,0 +1,145 @@
+package edge
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rivermark/sketchmon/internal/configfile"
+	"github.com/rivermark/sketchmon/internal/customer"
+	"github.com/rivermark/sketchmon/internal/sketch"
+	"github.com/rivermark/sketchmon/internal/traffic"
+	"github.com/rivermark/sketchmon/internal/uplink"
+	"github.com/rivermark/sketchmon/proto/ingestpb"
+)
+
+const fetchRetryDelay = time.Second
+
+// schemaStore holds the newest configuration and its customer maps, also on disk, so
+// that an edge that restarts while its coordinators are unreachable counts correctly.
+type schemaStore struct {
+	path    string
+	cache   *CustomerCache
+	logger  *slog.Logger
+	changed chan struct{}
+
+	mutex         sync.Mutex
+	configuration *ingestpb.Configuration
+	maps          map[uint64]*customer.Map
+}
+
+func loadSchemaStore(directory string, cache *CustomerCache, logger *slog.Logger) *schemaStore {
+	s := &schemaStore{
+		path: filepath.Join(directory, "configuration"), cache: cache, logger: logger,
+		changed: make(chan struct{}, 1), configuration: &ingestpb.Configuration{},
+	}
+	data, err := os.ReadFile(s.path)
+	if err == nil {
+		err = proto.Unmarshal(data, s.configuration)
+	}
+	if err == nil {
+		err = s.loadMaps(s.configuration, func(uint64) ([]byte, error) { return nil, fs.ErrNotExist })
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		logger.Warn("the stored configuration is unreadable; waiting for a coordinator's", "error", err)
+	}
+	return s
+}
+
+func (s *schemaStore) replace(configuration *ingestpb.Configuration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if proto.Equal(configuration, s.configuration) {
+		return
+	}
+	s.configuration = configuration
+	select {
+	case s.changed <- struct{}{}:
+	default:
+	}
+}
+
+// run applies each new configuration until ctx ends.
+func (s *schemaStore) run(ctx context.Context, link *uplink.Uplink) {
+	for isStored := true; ; isStored = false {
+		s.mutex.Lock()
+		configuration := s.configuration
+		s.mutex.Unlock()
+		link.SetAddresses(configuration.GetCoordinatorAddresses())
+		var retry <-chan time.Time
+		err := s.loadMaps(configuration, func(digest uint64) ([]byte, error) { return link.FetchCustomerMap(ctx, digest) })
+		if err != nil {
+			s.logger.Debug("load a customer map", "error", err)
+			retry = time.After(fetchRetryDelay)
+		} else if !isStored {
+			s.save(configuration)
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-s.changed:
+		case <-retry:
+		}
+	}
+}
+
+func (s *schemaStore) save(configuration *ingestpb.Configuration) {
+	data, err := proto.Marshal(configuration)
+	if err == nil {
+		err = configfile.WriteFile(s.path, data)
+	}
+	if err != nil {
+		s.logger.Warn("store the configuration", "error", err)
+	}
+}
+
+func (s *schemaStore) loadMaps(configuration *ingestpb.Configuration, fetch func(digest uint64) ([]byte, error)) error {
+	maps := map[uint64]*customer.Map{}
+	for _, schema := range configuration.GetSchemas() {
+		if digest := schema.GetCustomerMapDigest(); digest != 0 {
+			var err error
+			if maps[digest], err = s.cache.load(digest, fetch); err != nil {
+				return err
+			}
+		}
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.maps = maps
+	return nil
+}
+
+// selectSchema returns what to count in epoch. If the schema's customer map has not
+// arrived, it returns the empty map and its digest, so the summary states the mismatch.
+func (s *schemaStore) selectSchema(epoch traffic.Epoch) (sketch.Schema, *customer.Map) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	schemas := s.configuration.GetSchemas()
+	if len(schemas) == 0 {
+		return sketch.Schema{Kind: traffic.DefaultSketch, Dimensions: traffic.DefaultDimensions()}, nil
+	}
+	selected := schemas[0]
+	for _, schema := range schemas {
+		if traffic.Epoch(schema.GetFirstEpoch()) <= epoch {
+			selected = schema
+		}
+	}
+	customers := s.maps[selected.GetCustomerMapDigest()]
+	result := sketch.Schema{
+		Kind: traffic.SketchKind(selected.GetSketch()), CustomerMapDigest: customers.Digest(), HashSecret: selected.GetHashSecret(),
+	}
+	for _, number := range selected.GetDimensions() {
+		// A newer coordinator may name a dimension that this release lacks.
+		if dimension := traffic.Dimension(number); dimension.IsValid() {
+			result.Dimensions = append(result.Dimensions, dimension)
+		}
+	}
+	return result, customers
+}
