@@ -97,6 +97,7 @@ func (u *Uplink) NotifySealed() {
 		u.probeLinks()
 		return
 	}
+	u.delivery.requestedCount = 0 // restates any backlog once per epoch
 	u.leader.wake()
 }
 

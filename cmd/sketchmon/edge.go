@@ -1,0 +1,56 @@
+package main
+
+import (
+	"log/slog"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/rivermark/sketchmon/internal/agent"
+)
+
+func init() { commandConstructors = append(commandConstructors, newEdgeCommand) }
+
+func newEdgeCommand() *cobra.Command {
+	var config agent.Config
+	var configPath string
+	command := &cobra.Command{
+		Use:   "edge",
+		Short: "Run one edge: sample an input and report a summary every epoch",
+		Example: `  sketchmon edge --config /etc/sketchmon/edge.yaml
+  sketchmon edge --credential fra-001.yaml --data-directory fra-001 --pcap capture.pcap`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if configPath != "" {
+				if err := loadUnderFlags(command.Flags(), func() error { return agent.LoadConfig(configPath, &config) }); err != nil {
+					return err
+				}
+			}
+			return agent.Run(command.Context(), config, slog.Default())
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&configPath, "config", "", "YAML `file`; flags override its values")
+	flags.StringVar(&config.CredentialFile, "credential", "", "credential `file` written by fleet add")
+	flags.StringVar(&config.DataDirectory, "data-directory", "", "`directory` for the spool")
+	flags.StringVar(&config.MetricsListen, "metrics-listen", "", "loopback `address` of /metrics")
+	flags.StringVar(&config.Pcap.Path, "pcap", "", "replay this capture `file` from the next epoch, then exit")
+	flags.Float64Var(&config.Pcap.Speed, "speed", 1, "replay speed `factor`")
+	flags.BoolVar(&config.Pcap.SingleEpoch, "single-epoch", false, "replay the whole capture within one epoch")
+	return command
+}
+
+// loadUnderFlags calls load, and then restores the values that the command line set.
+func loadUnderFlags(flags *pflag.FlagSet, load func() error) error {
+	values := map[string]string{}
+	flags.Visit(func(flag *pflag.Flag) { values[flag.Name] = flag.Value.String() })
+	if err := load(); err != nil {
+		return err
+	}
+	for name, value := range values {
+		if err := flags.Set(name, value); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,55 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/rivermark/sketchmon/internal/credential"
+	"github.com/rivermark/sketchmon/internal/edge"
+	"github.com/rivermark/sketchmon/internal/input/pcap"
+	"github.com/rivermark/sketchmon/internal/meter"
+	"github.com/rivermark/sketchmon/internal/traffic"
+)
+
+// Run runs an edge until ctx ends, or until a replayed capture has been delivered.
+func Run(ctx context.Context, config Config, logger *slog.Logger) (err error) {
+	if err := config.validate(); err != nil {
+		return err
+	}
+	registry := prometheus.NewRegistry()
+	edgeConfig := edge.Config{
+		DataDirectory: config.DataDirectory, SpoolBytes: config.SpoolBytes, Metrics: edge.NewMetrics(registry), Logger: logger,
+	}
+	if edgeConfig.Credential, err = credential.Load(config.CredentialFile); err != nil {
+		return err
+	}
+	input, err := openInput(config, logger)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, input.Close()) }()
+	if replay, ok := input.(*pcap.Replay); ok {
+		edgeConfig.IsLastEpoch = func(traffic.Epoch) bool { return isClosed(replay.Done()) }
+	}
+	logger.Info("edge started", "edge", edgeConfig.Credential.Edge, "coordinators", edgeConfig.Credential.Coordinators)
+	return edge.Run(ctx, edgeConfig, input)
+}
+
+func openInput(config Config, logger *slog.Logger) (meter.Input, error) {
+	if config.Pcap.Path == "" {
+		return nil, errors.New("set exactly one input: pcap.path (--pcap)")
+	}
+	return pcap.Open(config.Pcap, logger)
+}
+
+func isClosed(channel <-chan struct{}) bool {
+	select {
+	case <-channel:
+		return true
+	default:
+		return false
+	}
+}
