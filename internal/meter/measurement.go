@@ -58,8 +58,9 @@ type Totals struct {
 // Measurement is the result of one epoch, ready to be sealed.
 type Measurement struct {
 	Epoch traffic.Epoch
-	// Probability is the one really used. It is 0 if the epoch had no settings.
+	// Probability and Schema are those really used. They are zero if the epoch had no settings.
 	Probability float64
+	Schema      sketch.Schema
 	// Tables has a table for each counted dimension of the schema, unless the epoch is Missing.
 	Tables []sketch.Table
 	Totals

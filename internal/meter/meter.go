@@ -97,7 +97,7 @@ func (m *Meter) Collect(epoch traffic.Epoch) Measurement {
 		return result
 	}
 	settings := schedule.freeze()
-	result.Probability = settings.Probability
+	result.Probability, result.Schema = settings.Probability, settings.Schema
 	recorders, isComplete := m.closeEpoch(epoch)
 	parts := make([][]sketch.Table, len(recorders))
 	for i, recorder := range recorders {

@@ -86,6 +86,7 @@ func (r *Recorder) Measure() Measurement {
 	m := Measurement{
 		Epoch:           r.settings.Epoch,
 		Probability:     r.settings.Probability,
+		Schema:          r.settings.Schema,
 		Totals:          r.Totals,
 		SampledCount:    r.sampledCount,
 		MinSampledBytes: uint32(min(r.minSampledBytes, r.maxSampledBytes)),

@@ -1,0 +1,175 @@
+package main
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/apache/datasketches-go/frequencies"
+	"github.com/rivermark/sketchmon/internal/meter"
+	"github.com/rivermark/sketchmon/internal/sketch"
+	"github.com/rivermark/sketchmon/internal/traffic"
+)
+
+const (
+	// streamLength is one epoch of a hot edge, and at 4 bytes a key exceeds the cache.
+	streamLength   = 30_000_000
+	keyCount       = 1_000_000
+	keyBatchLength = 256
+	// minQueryShare is the default contract's floor for the fleet.
+	minQueryShare = 1e-4
+)
+
+// keyStream is a Zipf(1.1) stream of 24-bit keys, with the true counts of its heavy keys.
+type keyStream struct {
+	keys, queries []uint32
+	trueCounts    []float64
+}
+
+func newKeyStream() *keyStream {
+	random := rand.New(rand.NewPCG(rand.Uint64(), 0))
+	zipf, keysByRank, counts := rand.NewZipf(random, 1.1, 1, keyCount-1), random.Perm(1 << 24), make([]float64, keyCount)
+	stream := &keyStream{keys: make([]uint32, streamLength)}
+	for i := range stream.keys {
+		rank := zipf.Uint64()
+		stream.keys[i] = uint32(keysByRank[rank])
+		counts[rank]++
+	}
+	for rank, count := range counts {
+		if count >= minQueryShare*streamLength {
+			stream.queries, stream.trueCounts = append(stream.queries, uint32(keysByRank[rank])), append(stream.trueCounts, count)
+		}
+	}
+	return stream
+}
+
+func (s *keyStream) evaluate(cpuTime time.Duration, estimate func(query int) float64) result {
+	sum := 0.0
+	for query, count := range s.trueCounts {
+		sum += math.Pow(estimate(query)/count-1, 2)
+	}
+	return result{cost: float64(cpuTime) / streamLength, relativeError: math.Sqrt(sum / float64(len(s.queries)))}
+}
+
+// solveProbability returns the probability at which sampling alone has the given error.
+func (s *keyStream) solveProbability(relativeError float64) float64 {
+	meanInverse := 0.0
+	for _, count := range s.trueCounts {
+		meanInverse += 1 / count / float64(len(s.trueCounts))
+	}
+	return 1 / (1 + relativeError*relativeError/meanInverse)
+}
+
+// newMeterContender counts packets and bytes, and includes the cost of closing the epoch.
+func newMeterContender(stream *keyStream, kind traffic.SketchKind, probability float64) contender {
+	input := meter.New(1514)
+	worker := input.NewWorker()
+	schema := sketch.Schema{Kind: kind, Dimensions: []traffic.Dimension{traffic.SrcPrefix}}
+	return contender{fmt.Sprintf("sketchmon %s, p=1/%.3g", kind, 1/probability), func() (result, error) {
+		start := readCPUTime()
+		input.Schedule(meter.Settings{Probability: probability, Schema: schema})
+		for batch := range slices.Chunk(stream.keys, keyBatchLength) {
+			recorder := worker.Begin(0)
+			recorder.PacketCount += uint64(len(batch))
+			for _, index := range recorder.Select(len(batch)) {
+				recorder.Add(traffic.Sample{SrcPrefix: uint64(batch[index]), Bytes: 1000, Count: 1})
+			}
+			worker.End()
+		}
+		table := input.Collect(0).Tables[0]
+		cpuTime := readCPUTime() - start
+		estimates := make(map[traffic.Key]float64)
+		for _, entry := range table.Entries {
+			estimates[entry.Key] = float64(entry.Count) * table.Weight
+		}
+		hasher := sketch.NewCellHasher(0, 0)
+		return stream.evaluate(cpuTime, func(query int) float64 {
+			key := traffic.Key{Value: uint64(stream.queries[query])}
+			if kind == traffic.SketchKeyed {
+				return estimates[key]
+			}
+			var rows [sketch.RowCount]float64
+			for row := range rows {
+				cell := hasher.Cell(key, row)
+				rows[row] = estimates[cell] - estimates[traffic.Key{Group: cell.Group, Value: cell.Value ^ 1}]
+			}
+			slices.Sort(rows[:])
+			return rows[len(rows)/2]
+		}), nil
+	}}
+}
+
+// newMapContender skips geometrically into a Go map, which keeps its memory between runs.
+func newMapContender(stream *keyStream, probability float64) contender {
+	counts, random := make(map[uint32]uint64), rand.New(rand.NewPCG(rand.Uint64(), 0))
+	return contender{"Go map", func() (result, error) {
+		start, scale := readCPUTime(), -1/math.Log1p(-probability)
+		clear(counts)
+		for i := int(random.ExpFloat64() * scale); i < len(stream.keys); i += 1 + int(random.ExpFloat64()*scale) {
+			counts[stream.keys[i]]++
+		}
+		return stream.evaluate(readCPUTime()-start, func(query int) float64 {
+			return float64(counts[stream.queries[query]]) / probability
+		}), nil
+	}}
+}
+
+func newFrequentItemsContender(stream *keyStream, log2SlotCount int) contender {
+	return contender{fmt.Sprintf("datasketches-go, 2^%d slots", log2SlotCount), func() (result, error) {
+		items, err := frequencies.NewLongsSketch(log2SlotCount, log2SlotCount)
+		if err != nil {
+			return result{}, err
+		}
+		start := readCPUTime()
+		for _, key := range stream.keys {
+			if err := items.Update(int64(key)); err != nil {
+				return result{}, err
+			}
+		}
+		return stream.evaluate(readCPUTime()-start, func(query int) float64 {
+			estimate, _ := items.GetEstimate(int64(stream.queries[query])) // The error of a missing key leaves 0.
+			return float64(estimate)
+		}), nil
+	}}
+}
+
+func runSampledKeys() error {
+	directory, err := os.MkdirTemp("", "sketchmon-dpdk")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(directory)
+	stream := newKeyStream()
+	if err := buildDPDK(directory, stream); err != nil {
+		return err
+	}
+	for _, probability := range []float64{1.0 / 8, 1.0 / 64} {
+		dpdk := newDPDKContender(directory, stream, probability)
+		reference, err := dpdk.run()
+		if err != nil {
+			return err
+		}
+		err = compare(fmt.Sprintf("One dimension at 1/%g; the last row has DPDK's error", 1/probability), "ns/packet",
+			newMeterContender(stream, traffic.SketchKeyed, probability),
+			newMapContender(stream, probability),
+			dpdk,
+			newMeterContender(stream, traffic.SketchCount, sketch.PacketProbability(probability)),
+			newMeterContender(stream, traffic.SketchKeyed, stream.solveProbability(reference.relativeError)))
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func runUnsampledKeys() error {
+	stream := newKeyStream()
+	return compare("One dimension, unsampled", "ns/packet",
+		newMeterContender(stream, traffic.SketchKeyed, 1),
+		newFrequentItemsContender(stream, 18),
+		newFrequentItemsContender(stream, 14),
+		newMapContender(stream, 1))
+}
