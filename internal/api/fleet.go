@@ -105,7 +105,7 @@ func (v *FleetView) arrange(rows []RegionLoad, region string) {
 		if row.Epoch == v.Epoch {
 			view.RegionLoad = row
 		}
-		if row.CoveredCount == row.ExpectedCount && row.DegradedCount == 0 {
+		if !row.IsPartial() {
 			view.RecentPackets[row.Epoch-first] = &row.Packets
 		}
 		regions[row.Region] = view

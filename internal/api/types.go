@@ -116,6 +116,9 @@ func (r *RegionLoad) Add(edge EdgeLoad) {
 	r.Load.add(edge.Load)
 }
 
+// IsPartial reports whether an edge is missing or degraded.
+func (r *RegionLoad) IsPartial() bool { return r.CoveredCount < r.ExpectedCount || r.DegradedCount > 0 }
+
 func (l *Load) add(other Load) {
 	l.Packets += other.Packets
 	l.Bytes += other.Bytes

@@ -1,0 +1,55 @@
+package client
+
+import (
+	"fmt"
+	"math"
+
+	"github.com/rivermark/sketchmon/internal/api"
+	"github.com/rivermark/sketchmon/internal/csvtable"
+)
+
+const (
+	nameColumn = iota
+	regionColumn
+	peakPacketRateColumn
+	shardColumn
+)
+
+var fleetFormat = csvtable.Format{Columns: []csvtable.Column{
+	nameColumn:           {Name: "edge", Aliases: []string{"name", "edge_name", "hostname"}},
+	regionColumn:         {Name: "region"},
+	peakPacketRateColumn: {Name: "peak_packet_rate", Optional: true},
+	shardColumn:          {Name: "shard", Optional: true},
+}}
+
+// ReadFleetFile reads a CSV file with the columns edge and region, and optionally
+// peak_packet_rate and shard. It refuses the whole file if any row is invalid.
+func ReadFleetFile(path string) ([]api.NewEdge, error) {
+	var edges []api.NewEdge
+	lineByName := map[string]int{}
+	err := fleetFormat.ReadFile(path, func(row *csvtable.Row) (err error) {
+		edge := api.NewEdge{Name: row.Text(nameColumn), Region: row.Text(regionColumn)}
+		if row.Text(peakPacketRateColumn) != "" {
+			if edge.PeakPacketRate, err = row.Float(peakPacketRateColumn); err != nil {
+				return err
+			}
+		}
+		if row.Text(shardColumn) != "" {
+			shard, err := row.Uint(shardColumn, math.MaxInt32)
+			if err != nil {
+				return err
+			}
+			edge.Shard = new(int(shard))
+		}
+		if line, isListed := lineByName[edge.Name]; isListed {
+			return fmt.Errorf("edge %q is already on line %d", edge.Name, line)
+		}
+		lineByName[edge.Name] = row.Line
+		edges = append(edges, edge)
+		return edge.Validate()
+	})
+	if err == nil && len(edges) == 0 {
+		err = fmt.Errorf("%s lists no edges", path)
+	}
+	return edges, err
+}

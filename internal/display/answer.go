@@ -1,0 +1,106 @@
+package display
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/rivermark/sketchmon/internal/api"
+	"github.com/rivermark/sketchmon/internal/query"
+	"github.com/rivermark/sketchmon/internal/traffic"
+)
+
+// maxListedEdgeCount limits the edges that the table form names for one reason.
+const maxListedEdgeCount = 8
+
+// NewAnswer describes the answer to count or top. Every CSV row carries its epoch and coverage.
+func NewAnswer(answer *query.Answer, now time.Time) *Document {
+	d := &Document{value: answer}
+	scope := strings.TrimSpace(answer.Scope + " " + answer.Region + answer.Edge)
+	for _, field := range slices.Sorted(maps.Keys(answer.Filters)) {
+		scope += fmt.Sprintf(", %s %s", field, answer.Filters[field])
+	}
+	d.addLine("Epoch %d: %s", answer.Epoch, formatPeriod(answer.Start, answer.End, now))
+	d.addLine("Scope: %s. Bounds hold the true count with %s confidence.", scope, formatPercent(answer.Confidence))
+	d.addCoverage(answer)
+
+	d.addRecord("key", "estimate", "lower", "upper", "meets_target", "dimension", "measure", "scope",
+		"epoch", "start", "end", "partial", "covered_count", "expected_count")
+	var rows [][]string
+	addResult := func(result query.Result, scope, label string, isPartial bool, coveredCount, expectedCount int, note string) {
+		d.addRecord(result.Key, result.Estimate, result.Lower, result.Upper, result.MeetsTarget, answer.Dimension, answer.Measure, scope,
+			answer.Epoch, answer.Start.Format(time.RFC3339), answer.End.Format(time.RFC3339), isPartial, coveredCount, expectedCount)
+		row := append([]string{label}, formatInterval(result.Estimate, result.Lower, result.Upper, answer.Measure, answer.End.Sub(answer.Start))...)
+		rows = append(rows, append(row, formatPercent(result.Estimate/max(answer.Total, 1)), humanize.Commaf(result.Estimate), note))
+	}
+	for index, result := range answer.Results {
+		note := cmp.Or(chooseText(result.IsUnknown, "not in the customer map"), chooseText(answer.Target != nil && !result.MeetsTarget, "misses target"))
+		addResult(result, scope, result.Key, answer.Partial, answer.Coverage.CoveredCount, answer.Coverage.ExpectedCount, note)
+		for _, region := range answer.Regions {
+			if index < len(region.Results) {
+				addResult(region.Results[index], "region "+region.Region, "  "+region.Region,
+					region.Partial, region.CoveredCount, region.ExpectedCount, chooseText(region.Partial, "PARTIAL"))
+			}
+		}
+	}
+	d.addTable(slices.Concat([]string{strings.ToUpper(answer.Dimension.String())}, listIntervalHeaders(answer.Measure),
+		[]string{">SHARE", ">" + strings.ToUpper(string(answer.Measure)), ""}), rows)
+	if answer.MayOmitKeys {
+		d.addLine("")
+		d.addLine("The count sketch ranks only its candidate keys, so this list may omit some.")
+	}
+	return d
+}
+
+func (d *Document) addCoverage(answer *query.Answer) {
+	coverage := answer.Coverage
+	counts := fmt.Sprintf("%s of %s edges", formatCount(coverage.CoveredCount), formatCount(coverage.ExpectedCount))
+	if !answer.Partial {
+		d.addLine("Complete: %s.", counts)
+		return
+	}
+	d.addLine("PARTIAL: %s, about %g%% of the traffic. The true counts may be higher.", counts, math.Floor(coverage.EstimatedTrafficShare*1e4)/100)
+	d.addGaps("missing", coverage.Missing)
+	d.addGaps("degraded", coverage.Degraded)
+}
+
+func (d *Document) addGaps(kind string, gaps []query.Gap) {
+	edgesByReason := map[traffic.Reason][]string{}
+	for _, gap := range gaps {
+		edgesByReason[gap.Reason] = append(edgesByReason[gap.Reason], gap.Edge)
+	}
+	for _, reason := range slices.Sorted(maps.Keys(edgesByReason)) {
+		edges := edgesByReason[reason]
+		listed := edges[:min(len(edges), maxListedEdgeCount)]
+		d.addLine("  %s %s (%s): %s%s", formatCount(len(edges)), kind, reason, strings.Join(listed, ", "),
+			chooseText(len(listed) < len(edges), ", ... (--format json lists all)"))
+	}
+}
+
+// NewSeries describes one key's counts over time.
+func NewSeries(series api.Series) *Document {
+	d := &Document{value: series}
+	d.addLine("%s %s, %s scope, every %s. Bounds hold the true count with %s confidence.",
+		series.Dimension, series.Key, series.Scope, time.Duration(series.StepSeconds)*time.Second, formatPercent(series.Confidence))
+	d.addRecord("start", "end", "estimate", "lower", "upper", "partial", "covered_count", "expected_count")
+	var rows [][]string
+	for index, point := range series.Points {
+		d.addRecord(point.Start.Format(time.RFC3339), point.End.Format(time.RFC3339),
+			point.Estimate, point.Lower, point.Upper, point.Partial, point.CoveredCount, point.ExpectedCount)
+		if index > 0 && series.Points[index-1].End.Before(point.Start) {
+			rows = append(rows, []string{series.Points[index-1].End.Format(time.DateTime), "-", "-", "-", "-", "no data"})
+		}
+		rows = append(rows, slices.Concat(
+			[]string{point.Start.Format(time.DateTime)},
+			formatInterval(point.Estimate, point.Lower, point.Upper, series.Measure, point.End.Sub(point.Start)),
+			[]string{chooseText(point.Partial, fmt.Sprintf("PARTIAL: %s of %s summaries", formatCount(point.CoveredCount), formatCount(point.ExpectedCount)))}))
+	}
+	d.addTable(slices.Concat([]string{"START (UTC)"}, listIntervalHeaders(series.Measure), []string{""}), rows)
+	return d
+}

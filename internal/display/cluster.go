@@ -1,0 +1,97 @@
+package display
+
+import (
+	"cmp"
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/rivermark/sketchmon/internal/api"
+	"github.com/rivermark/sketchmon/internal/traffic"
+)
+
+// NewStatus describes a cluster. The CSV form has one row per coordinator.
+func NewStatus(status api.Status, now time.Time) *Document {
+	d := &Document{value: status}
+	d.addLine("Coordinator:  %s, version %s%s", status.Name, status.Version, chooseText(!status.Ready, ", NOT READY"))
+	d.addLine("Leader:       %s", cmp.Or(status.Leader, "NONE"))
+	if latest := status.Latest; latest != nil {
+		d.addLine("Newest epoch: %d, ended %s, %s: %s of %s edges", latest.Epoch, formatAge(latest.End, now),
+			cmp.Or(chooseText(latest.Partial, "PARTIAL"), "complete"), formatCount(latest.CoveredCount), formatCount(latest.ExpectedCount))
+	} else {
+		d.addLine("Newest epoch: none can be answered")
+	}
+	d.addLine("Sketch:       %s, counting %v", status.Sketch, status.Dimensions)
+	d.addLine("Customers:    %s with %s prefixes", formatCount(status.Customers.CustomerCount), formatCount(status.Customers.PrefixCount))
+	if plan := status.Allocation; plan != nil {
+		d.addLine("Load:         %s packets/s, from %s reporting edges, %.1f s old",
+			formatQuantity(plan.Load.Expected, ""), formatCount(plan.ReportingEdgeCount), plan.DataAgeSeconds)
+		d.addLine("Work:         %s samples/s (%s in a surge) of a budget of %s; %s of summaries per epoch",
+			formatQuantity(plan.Cost.SampleRate, ""), formatQuantity(plan.SurgeSampleRate, ""),
+			formatQuantity(plan.SampleRateBudget, ""), formatQuantity(plan.Cost.SummaryBytes, "B"))
+		d.addLine("Fleet target: %s", formatAccuracy(plan.Accuracy))
+		d.addTargets(plan)
+	}
+
+	d.addRecord("shard", "coordinator", "state", "address", "term", "applied_index", "edge_count", "connected_edge_count", "backlog_count")
+	var shardRows, coordinatorRows [][]string
+	for _, shard := range status.Shards {
+		shardRows = append(shardRows, []string{strconv.Itoa(shard.Shard), cmp.Or(shard.Leader, "NONE"), fmt.Sprint(shard.Term),
+			formatCount(len(shard.Regions)), formatCount(shard.EdgeCount), formatCount(shard.ConnectedEdgeCount), formatCount(shard.BacklogCount)})
+		for _, member := range shard.Coordinators {
+			d.addRecord(shard.Shard, member.Name, member.State, member.Address, shard.Term, member.AppliedIndex,
+				shard.EdgeCount, shard.ConnectedEdgeCount, shard.BacklogCount)
+			coordinatorRows = append(coordinatorRows, []string{strconv.Itoa(shard.Shard), member.Name, member.State, member.Address,
+				fmt.Sprint(member.AppliedIndex), chooseText(len(member.WaitingFor) > 0, "waiting for "+strings.Join(member.WaitingFor, ", "))})
+		}
+	}
+	d.addTable([]string{"SHARD", "LEADER", ">TERM", ">REGIONS", ">EDGES", ">CONNECTED", ">BACKLOG"}, shardRows)
+	d.addTable([]string{"SHARD", "COORDINATOR", "STATE", "ADDRESS", ">APPLIED", ""}, coordinatorRows)
+	return d
+}
+
+// NewRoster describes enrolled edges. "sketchmon fleet import" accepts the CSV form.
+func NewRoster(edges []traffic.Edge) *Document {
+	d := &Document{value: edges}
+	d.addLine("%s edges are enrolled.", formatCount(len(edges)))
+	d.addRecord("id", "edge", "region", "peak_packet_rate")
+	var rows [][]string
+	for _, edge := range edges {
+		peakPacketRate := cmp.Or(edge.PeakPacketRate, traffic.DefaultPeakPacketRate)
+		d.addRecord(edge.ID, edge.Name, edge.Region, peakPacketRate)
+		rows = append(rows, []string{fmt.Sprint(edge.ID), edge.Name, edge.Region, formatQuantity(peakPacketRate, "")})
+	}
+	d.addTable([]string{">ID", "EDGE", "REGION", ">PEAK PACKETS/S"}, rows)
+	return d
+}
+
+// NewFleetView describes the load of each region, or of each edge if the view has edges.
+func NewFleetView(view api.FleetView, now time.Time) *Document {
+	d := &Document{value: view}
+	d.addLine("Epoch %d: %s", view.Epoch, formatPeriod(view.Epoch.Start(), view.Epoch.End(), now))
+	var rows [][]string
+	addRow := func(name string, load api.Load, details ...string) {
+		formatRate := func(count uint64) string { return formatQuantity(float64(count)/epochSeconds, "") }
+		rows = append(rows, append([]string{name, formatRate(load.Packets), formatRate(8 * load.Bytes),
+			formatRate(load.SampledPackets), formatQuantity(float64(load.SummaryBytes), "B")}, details...))
+	}
+	if len(view.Edges) > 0 {
+		d.addRecord("epoch", "edge", "packets", "bytes", "sampled_packets", "summary_bytes", "probability", "quantum", "reason")
+		for _, edge := range view.Edges {
+			d.addRecord(view.Epoch, edge.Edge, edge.Packets, edge.Bytes, edge.SampledPackets, edge.SummaryBytes, edge.Probability, edge.Quantum, edge.Reason)
+			addRow(edge.Edge, edge.Load, formatSampling(edge.Probability), string(edge.Reason))
+		}
+		d.addTable([]string{"EDGE", ">PACKETS/S", ">BIT/S", ">SAMPLES/S", ">SUMMARY", ">SAMPLING", ""}, rows)
+		return d
+	}
+	d.addRecord("epoch", "region", "packets", "bytes", "sampled_packets", "summary_bytes", "covered_count", "expected_count", "degraded_count")
+	for _, region := range view.Regions {
+		d.addRecord(view.Epoch, region.Region, region.Packets, region.Bytes, region.SampledPackets, region.SummaryBytes,
+			region.CoveredCount, region.ExpectedCount, region.DegradedCount)
+		addRow(region.Region, region.Load, formatSampling(float64(region.SampledPackets)/float64(max(region.Packets, 1))),
+			fmt.Sprintf("%d of %d", region.CoveredCount, region.ExpectedCount), chooseText(region.IsPartial(), "PARTIAL"))
+	}
+	d.addTable([]string{"REGION", ">PACKETS/S", ">BIT/S", ">SAMPLES/S", ">SUMMARIES", ">SAMPLING", ">EDGES", ""}, rows)
+	return d
+}
