@@ -7,21 +7,23 @@ import (
 	"github.com/rivermark/sketchmon/internal/customer"
 )
 
-// CustomerPrefix returns the destination prefix of the customer with the given field value.
-// The prefixes are in 240.0.0.0/4, which is reserved, so no real traffic matches them.
-func CustomerPrefix(id uint32) netip.Prefix {
-	const hostBits = 8
-	var octets [4]byte
-	binary.BigEndian.PutUint32(octets[:], 240<<24|id<<hostBits)
-	return netip.PrefixFrom(netip.AddrFrom4(octets), 32-hostBits)
+// CustomerPrefixes returns the IPv4 and the IPv6 destination prefix of the customer with the given
+// field value. They are in 240.0.0.0/4 and fd00::/8, so no public traffic matches them.
+func CustomerPrefixes(id uint32) [2]netip.Prefix {
+	ipv4, ipv6 := [4]byte{}, [16]byte{0xfd, 0x5c}
+	binary.BigEndian.PutUint32(ipv4[:], 240<<24|id<<8)
+	binary.BigEndian.PutUint32(ipv6[2:], id)
+	return [2]netip.Prefix{netip.PrefixFrom(netip.AddrFrom4(ipv4), 24), netip.PrefixFrom(netip.AddrFrom16(ipv6), 48)}
 }
 
 // BuildCustomerMap returns a map whose IDs are the workload's field values.
 func (w *Workload) BuildCustomerMap() (*customer.Map, error) {
 	builder := customer.NewBuilder(nil)
 	for index, name := range w.Customers {
-		if err := builder.AddPrefix(CustomerPrefix(uint32(index+1)), name); err != nil {
-			return nil, err
+		for _, prefix := range CustomerPrefixes(uint32(index + 1)) {
+			if err := builder.AddPrefix(prefix, name); err != nil {
+				return nil, err
+			}
 		}
 	}
 	return builder.Build(), nil

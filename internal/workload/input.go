@@ -2,8 +2,11 @@ package workload
 
 import (
 	"math"
+	"math/rand/v2"
 	"slices"
 	"time"
+
+	"gonum.org/v1/gonum/stat/distuv"
 
 	"github.com/rivermark/sketchmon/internal/customer"
 	"github.com/rivermark/sketchmon/internal/meter"
@@ -19,27 +22,32 @@ type Recording struct {
 	customerIDs []uint32
 	// position is the index of the first packet that the sampler has not been offered.
 	position uint64
+	batch    Batch
+	seed     uint64
 }
 
 // StartRecording resets recorder for the packets of the workload's epoch, which settings.Epoch may number differently.
 func (w *Workload) StartRecording(recorder *meter.Recorder, settings meter.Settings, edgeIndex, epoch int) *Recording {
 	packets := w.Packets(edgeIndex, epoch)
-	recorder.Reset(settings, hashValues(w.seed, saltRecorder, edgeIndex, int(settings.Epoch)))
+	seed := hashValues(w.seed, saltRecorder, edgeIndex, int(settings.Epoch))
+	recorder.Reset(settings, seed)
 	recorder.PacketCount, recorder.ByteCount, recorder.MaxPacketBytes = packets.Count(), packets.ByteCount(), w.MaxPacketBytes
-	return &Recording{packets: packets, recorder: recorder, customerIDs: w.translateCustomers(settings.Customers)}
+	return &Recording{packets: packets, recorder: recorder, seed: mixBits(seed), customerIDs: w.translateCustomers(settings.Customers)}
 }
 
 // Advance offers the sampler the packets that arrive within elapsed of the epoch's start. It counts
 // at most sampleLimit further samples, reports the others as lost, and returns the number counted.
 func (r *Recording) Advance(elapsed time.Duration, sampleLimit uint64) (countedCount uint64) {
 	const batchSamples = 1024
-	batchPackets := uint64(min(batchSamples/r.recorder.Settings().Probability, 1<<30))
-	for end := r.packets.CountBefore(elapsed); r.position < end; {
+	probability := r.recorder.Settings().Probability
+	batchPackets := uint64(min(batchSamples/probability, 1<<30))
+	end := r.packets.CountBefore(elapsed)
+	for r.position < end && countedCount < sampleLimit {
 		packetCount := min(end-r.position, batchPackets)
 		indexes := r.recorder.Select(int(packetCount))
 		counted := indexes[:min(uint64(len(indexes)), sampleLimit-countedCount)]
 		for offsets := range slices.Chunk(counted, BatchSize) {
-			samples := r.packets.Build(r.position, offsets)
+			samples := r.packets.Build(&r.batch, r.position, offsets)
 			for index := range samples {
 				samples[index].Customer = r.customerIDs[samples[index].Customer]
 			}
@@ -50,6 +58,11 @@ func (r *Recording) Advance(elapsed time.Duration, sampleLimit uint64) (countedC
 		countedCount += uint64(len(counted))
 		r.recorder.LostSamples += uint64(len(indexes) - len(counted))
 		r.position += packetCount
+	}
+	if r.position < end {
+		lost := distuv.Binomial{N: float64(end - r.position), P: probability, Src: rand.NewPCG(r.seed, r.position)}
+		r.recorder.LostSamples += uint64(lost.Rand())
+		r.position = end
 	}
 	return countedCount
 }
@@ -62,7 +75,7 @@ func (w *Workload) translateCustomers(customers *customer.Map) []uint32 {
 	if w.translation.ids == nil || w.translation.digest != customers.Digest() {
 		w.translation.digest, w.translation.ids = customers.Digest(), make([]uint32, len(w.Customers)+1)
 		for id := 1; id <= len(w.Customers); id++ {
-			w.translation.ids[id] = customers.Lookup(packet.AddressFrom(CustomerPrefix(uint32(id)).Addr()))
+			w.translation.ids[id] = customers.Lookup(packet.AddressFrom(CustomerPrefixes(uint32(id))[0].Addr()))
 		}
 	}
 	return w.translation.ids

@@ -16,8 +16,8 @@ var customerSchema = sketch.Schema{Kind: traffic.SketchKeyed, Dimensions: []traf
 func TestInputCountsEachScheduledEpochInTheClusterCustomerIDs(t *testing.T) {
 	w := mustLoad(t, writeTrace(t, traceHeader+"0,30000,e,r,,a,,3000,100\n15000,0,e,r,,b,,7,200\n15000,0,e,r,,unmapped,,5,60\n"))
 	builder := customer.NewBuilder(nil)
-	_ = builder.AddPrefix(CustomerPrefix(2), "b")
-	_ = builder.AddPrefix(CustomerPrefix(1), "a")
+	_ = builder.AddPrefix(CustomerPrefixes(2)[0], "b")
+	_ = builder.AddPrefix(CustomerPrefixes(1)[0], "a")
 	const firstEpoch traffic.Epoch = 1000
 	now := firstEpoch.Start().Add(4 * time.Second)
 	input := w.NewInput(0, firstEpoch, func() time.Time { return now })

@@ -208,9 +208,10 @@ func TestSparseWatchedCustomer(t *testing.T) {
 
 func BenchmarkPacket(b *testing.B) {
 	packets := mustLoad(b, Spec{Scenario: Steady}).Packets(0, 0)
-	offsets := sampler.New(1.0/64, 1).Select(128*BatchSize)[:BatchSize]
+	var batch Batch
+	offsets := sampler.New(1.0/64, 1).Select(128 * BatchSize)[:BatchSize]
 	for first := uint64(0); b.Loop(); first = (first + 128*BatchSize) % (packets.Count() / 2) {
-		packets.Build(first, offsets)
+		packets.Build(&batch, first, offsets)
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N*BatchSize), "ns/packet")
 }

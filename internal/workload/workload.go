@@ -89,23 +89,16 @@ func Load(spec Spec) (*Workload, error) {
 }
 
 // Packets is the packets of one edge in one epoch, indexed in order of arrival.
-// It is not safe for concurrent use.
 type Packets struct {
 	counts stepCounts
 	flows  flowIndex
 	// Packet i is packet (i*stride + offset) mod Count() of flows. Consecutive packets
 	// belong to unrelated flows, so a table gains no locality from their order.
 	stride, offset uint64
-	batch          *packetBatch
 }
 
 // BatchSize limits the packets of one call to Packets.Build.
 const BatchSize = 64
-
-type packetBatch struct {
-	indexes [BatchSize]uint64
-	samples [BatchSize]traffic.Sample
-}
 
 // Packets returns the packets that the edge receives in epoch.
 func (w *Workload) Packets(edgeIndex, epoch int) *Packets {
@@ -138,24 +131,36 @@ func (p *Packets) CountBefore(elapsed time.Duration) uint64 {
 	return p.counts[step] + uint64(share*float64(p.counts[step+1]-p.counts[step]))
 }
 
+// Batch is the memory for building up to BatchSize packets at once, which is faster than one at a time.
+type Batch struct {
+	indexes [BatchSize]uint64
+	samples [BatchSize]traffic.Sample
+}
+
 // Build returns the packet at index first + offset, which must be below Count, for each of at
-// most BatchSize offsets. The result is valid until the next call.
-func (p *Packets) Build(first uint64, offsets []uint32) []traffic.Sample {
-	if p.batch == nil {
-		p.batch = new(packetBatch)
-	}
-	indexes, samples := p.batch.indexes[:len(offsets)], p.batch.samples[:len(offsets)]
+// most BatchSize offsets. The result is valid until batch is used again.
+func (p *Packets) Build(batch *Batch, first uint64, offsets []uint32) []traffic.Sample {
+	indexes, samples := batch.indexes[:len(offsets)], batch.samples[:len(offsets)]
 	for batchIndex, offset := range offsets {
-		high, low := bits.Mul64(first+uint64(offset), p.stride)
-		low, carry := bits.Add64(low, p.offset, 0)
-		_, indexes[batchIndex] = bits.Div64(high+carry, low, p.Count())
+		indexes[batchIndex] = p.permute(first + uint64(offset))
 	}
 	p.flows.buildPackets(indexes, samples)
 	return samples
 }
 
 // At returns the packet at index, which must be below Count.
-func (p *Packets) At(index uint64) traffic.Sample { return p.Build(index, []uint32{0})[0] }
+func (p *Packets) At(index uint64) traffic.Sample {
+	samples := make([]traffic.Sample, 1)
+	p.flows.buildPackets([]uint64{p.permute(index)}, samples)
+	return samples[0]
+}
+
+func (p *Packets) permute(index uint64) uint64 {
+	high, low := bits.Mul64(index, p.stride)
+	low, carry := bits.Add64(low, p.offset, 0)
+	_, remainder := bits.Div64(high+carry, low, p.Count())
+	return remainder
+}
 
 func greatestCommonDivisor(a, b uint64) uint64 {
 	for b != 0 {

@@ -1,0 +1,138 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/google/renameio/v2"
+	"github.com/schollz/progressbar/v3"
+	"github.com/spf13/cobra"
+	"golang.org/x/term"
+
+	"github.com/rivermark/sketchmon/internal/allocator"
+	"github.com/rivermark/sketchmon/internal/api"
+	"github.com/rivermark/sketchmon/internal/configfile"
+	"github.com/rivermark/sketchmon/internal/contract"
+	"github.com/rivermark/sketchmon/internal/sim"
+	"github.com/rivermark/sketchmon/internal/traffic"
+	"github.com/rivermark/sketchmon/internal/workload"
+)
+
+func init() { commandConstructors = append(commandConstructors, newSimulateCommand) }
+
+// listenRetainedBytes limits the summaries that --listen answers from.
+const listenRetainedBytes = 2 << 30
+
+type simulateOptions struct {
+	spec                                    workload.Spec
+	config                                  sim.Config
+	policy, sketch                          string
+	contractPath, reportPath, listenAddress string
+}
+
+func newSimulateCommand() *cobra.Command {
+	var options simulateOptions
+	command := &cobra.Command{
+		Use:     "simulate (--scenario NAME | --trace FILE) --report FILE",
+		Short:   "Run a fleet in virtual time, to choose a contract before deploying it",
+		Example: "  sketchmon simulate --scenario flash-crowd --edges 400 --report report.json",
+		Args:    cobra.NoArgs,
+		RunE:    func(command *cobra.Command, _ []string) error { return options.run(command) },
+	}
+	addWorkloadFlags(command, &options.spec)
+	flags := command.Flags()
+	flags.IntVar(&options.config.EpochCount, "epochs", 0, "number of epochs (default: the whole trace, or all events of the scenario)")
+	flags.StringVar(&options.policy, "policy", string(allocator.PolicyCoordinated), "coordinated, uniform, local, static or oracle")
+	flags.StringVar(&options.sketch, "sketch", string(traffic.DefaultSketch), "count or keyed")
+	flags.StringVar(&options.contractPath, "config", "", "contract YAML `file`; omitted values keep their defaults")
+	flags.IntVar(&options.config.OutageStart, "unreachable-from", math.MaxInt, "make the coordinators unreachable from this `epoch`; -1 withholds every plan")
+	flags.IntVar(&options.config.OutageEnd, "unreachable-until", math.MaxInt, "make the coordinators reachable again at this `epoch`")
+	flags.Lookup("unreachable-from").DefValue, flags.Lookup("unreachable-until").DefValue = "0", "0" // not shown
+	flags.BoolVar(&options.config.SkipsCheck, "skip-check", false, "report only costs, and compare no answer with the true counts")
+	flags.StringVar(&options.reportPath, "report", "", "write the JSON report to this `file`")
+	flags.StringVar(&options.listenAddress, "listen", "", "then serve the HTTP API and the web page at this `address`, to this host only")
+	_ = command.MarkFlagRequired("report")
+	return command
+}
+
+// buildConfig reads the files that the flags name.
+func (o *simulateOptions) buildConfig(command *cobra.Command) (config sim.Config, err error) {
+	config = o.config
+	config.Seed, config.Contract = o.spec.Seed, contract.Default()
+	if config.Policy, err = allocator.ParsePolicy(o.policy); err != nil {
+		return config, err
+	}
+	if config.Sketch, err = traffic.ParseSketchKind(o.sketch); err != nil {
+		return config, err
+	}
+	if config.EpochCount < 1 && command.Flags().Changed("epochs") {
+		return config, fmt.Errorf("--epochs is %d, expected at least 1", config.EpochCount)
+	}
+	if config.OutageEnd <= config.OutageStart && command.Flags().Changed("unreachable-until") {
+		return config, errors.New("--unreachable-until needs an earlier --unreachable-from")
+	}
+	if config.Workload, err = workload.Load(o.spec); err != nil {
+		return config, err
+	}
+	config.EpochCount, config.Contract.Watches = cmp.Or(config.EpochCount, config.Workload.EpochCount), config.Workload.Watches
+	if o.listenAddress != "" {
+		config.RetainedBytes = listenRetainedBytes
+	}
+	if o.contractPath != "" {
+		err = configfile.Load(o.contractPath, &config.Contract)
+	}
+	return config, err
+}
+
+func (o *simulateOptions) run(command *cobra.Command) error {
+	// The report's directory and the address are checked first, because a run can take minutes.
+	reportFile, err := renameio.NewPendingFile(o.reportPath, renameio.WithTempDir(filepath.Dir(o.reportPath)), renameio.WithPermissions(0o644))
+	if err != nil {
+		return fmt.Errorf("create the report %s: %w", o.reportPath, err)
+	}
+	defer func() { _ = reportFile.Cleanup() }()
+	var listener net.Listener
+	if o.listenAddress != "" {
+		if listener, err = net.Listen("tcp", o.listenAddress); err != nil {
+			return err
+		}
+		defer listener.Close()
+	}
+	config, err := o.buildConfig(command)
+	if err != nil {
+		return err
+	}
+	bar := progressbar.NewOptions(config.EpochCount, progressbar.OptionSetDescription("Simulating epochs"),
+		progressbar.OptionSetWriter(command.ErrOrStderr()), progressbar.OptionSetVisibility(term.IsTerminal(int(os.Stderr.Fd()))),
+		progressbar.OptionShowCount(), progressbar.OptionSetRenderBlankState(true), progressbar.OptionClearOnFinish())
+	config.OnEpoch = func() { _ = bar.Add(1) }
+	simulation, err := sim.New(config)
+	if err != nil {
+		return err
+	}
+	report, err := simulation.Run(command.Context())
+	if err != nil {
+		return err
+	}
+	if err := cmp.Or(writeReport(reportFile, report), report.WriteText(command.OutOrStdout())); err != nil {
+		return err
+	}
+	if err := reportFile.CloseAtomicallyReplace(); err != nil || listener == nil {
+		return err
+	}
+	fmt.Fprintf(command.OutOrStdout(), "Serving http://%s. Press Ctrl-C to stop.\n", listener.Addr())
+	server := &http.Server{Handler: api.NewHandler(api.Options{Backend: simulation, AnonymousReads: true}), ReadHeaderTimeout: 10 * time.Second}
+	context.AfterFunc(command.Context(), func() { server.Close() })
+	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}

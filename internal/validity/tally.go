@@ -1,0 +1,164 @@
+package validity
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/rivermark/sketchmon/internal/traffic"
+)
+
+// minGroupSize is the fewest intervals from which Report.Lowest takes a share.
+const minGroupSize = 100
+
+// Group identifies a set of results. An empty field stands for all its values.
+type Group struct {
+	Scope     string            `json:"scope,omitempty"`
+	Dimension traffic.Dimension `json:"dimension,omitempty"`
+	Measure   traffic.Measure   `json:"measure,omitempty"`
+	// Decade is "0" for keys without traffic, and "1eN" for keys with 10^N to 10^(N+1)-1 true packets.
+	Decade string `json:"decade,omitempty"`
+	// Key is set for a watched key.
+	Key string `json:"key,omitempty"`
+}
+
+// Share counts the results of a group that passed a test.
+type Share struct {
+	Group
+	Count       int     `json:"count"`
+	PassedCount int     `json:"passed_count"`
+	Share       float64 `json:"share"`
+}
+
+// Report states how many intervals held the true count, and how many met their target.
+type Report struct {
+	// IntervalCoverage is the share of all checked intervals that held the true count.
+	IntervalCoverage float64 `json:"interval_coverage"`
+	// TargetMetShare is the lowest share in TargetByScope. The contract asks for 0.95.
+	TargetMetShare float64 `json:"target_met_share"`
+	IntervalCount  int     `json:"interval_count"`
+	// SkippedAnswerCount counts answers whose coverage changed while their scope was checked.
+	SkippedAnswerCount int `json:"skipped_answer_count,omitempty"`
+	// Lowest is the lowest of CoverageByDecade, CoverageByDimension and CoverageOfTopRows among groups of at least 100.
+	Lowest              Share   `json:"lowest_coverage,omitzero"`
+	CoverageByDecade    []Share `json:"coverage_by_decade,omitempty"`
+	CoverageByDimension []Share `json:"coverage_by_dimension,omitempty"`
+	CoverageOfTopRows   []Share `json:"coverage_of_top_rows,omitempty"`
+	// TargetByScope counts the keys of single-field dimensions whose true packets reach the floor.
+	TargetByScope []Share `json:"target_by_scope,omitempty"`
+	TargetByWatch []Share `json:"target_by_watch,omitempty"`
+}
+
+// test names a property of a result.
+type test int
+
+const (
+	countHoldsTruth test = iota
+	topHoldsTruth
+	meetsScopeTarget
+	meetsWatchTarget
+)
+
+type cell struct {
+	test test
+	Group
+}
+
+type outcomes struct{ count, passedCount int }
+
+// Tally accumulates checked results. Its zero value is empty.
+type Tally struct {
+	cells              map[cell]outcomes
+	skippedAnswerCount int
+}
+
+func (t *Tally) add(c cell, added outcomes) {
+	if t.cells == nil {
+		t.cells = map[cell]outcomes{}
+	}
+	t.cells[c] = outcomes{t.cells[c].count + added.count, t.cells[c].passedCount + added.passedCount}
+}
+
+func (t *Tally) record(test test, group Group, hasPassed bool) {
+	added := outcomes{count: 1}
+	if hasPassed {
+		added.passedCount = 1
+	}
+	t.add(cell{test, group}, added)
+}
+
+// Merge adds the results of other.
+func (t *Tally) Merge(other Tally) {
+	for c, added := range other.cells {
+		t.add(c, added)
+	}
+	t.skippedAnswerCount += other.skippedAnswerCount
+}
+
+// listShares sums the cells of a test by the fields that project keeps.
+func (t *Tally) listShares(test test, project func(Group) Group) []Share {
+	shares := map[Group]Share{}
+	for c, added := range t.cells {
+		if c.test == test {
+			group := project(c.Group)
+			count, passedCount := shares[group].Count+added.count, shares[group].PassedCount+added.passedCount
+			shares[group] = Share{group, count, passedCount, float64(passedCount) / float64(count)}
+		}
+	}
+	return slices.SortedFunc(maps.Values(shares), func(a, b Share) int {
+		return cmp.Or(cmp.Compare(a.Scope, b.Scope), cmp.Compare(b.Measure, a.Measure), cmp.Compare(a.Dimension, b.Dimension),
+			cmp.Compare(len(a.Decade), len(b.Decade)), cmp.Compare(a.Decade, b.Decade), cmp.Compare(a.Key, b.Key))
+	})
+}
+
+// Report summarizes the tally. A share of no results is 1.
+func (t *Tally) Report() Report {
+	byDimension := func(g Group) Group { return Group{Scope: g.Scope, Measure: g.Measure, Dimension: g.Dimension} }
+	report := Report{
+		IntervalCoverage: 1, TargetMetShare: 1, SkippedAnswerCount: t.skippedAnswerCount,
+		CoverageByDecade:    t.listShares(countHoldsTruth, func(g Group) Group { return Group{Scope: g.Scope, Measure: g.Measure, Decade: g.Decade} }),
+		CoverageByDimension: t.listShares(countHoldsTruth, byDimension),
+		CoverageOfTopRows:   t.listShares(topHoldsTruth, byDimension),
+		TargetByScope:       t.listShares(meetsScopeTarget, func(g Group) Group { return Group{Scope: g.Scope} }),
+		TargetByWatch:       t.listShares(meetsWatchTarget, func(g Group) Group { return Group{Dimension: g.Dimension, Key: g.Key} }),
+	}
+	heldCount := 0
+	for _, share := range slices.Concat(report.CoverageByDecade, report.CoverageOfTopRows) {
+		report.IntervalCount += share.Count
+		heldCount += share.PassedCount
+		report.IntervalCoverage = float64(heldCount) / float64(report.IntervalCount)
+	}
+	for _, share := range slices.Concat(report.CoverageByDecade, report.CoverageByDimension, report.CoverageOfTopRows) {
+		if share.Count >= minGroupSize && (report.Lowest.Count == 0 || share.Share < report.Lowest.Share) {
+			report.Lowest = share
+		}
+	}
+	for _, share := range report.TargetByScope {
+		report.TargetMetShare = min(report.TargetMetShare, share.Share)
+	}
+	return report
+}
+
+// describe names the group's fields that are set, such as "fleet packets 1e3".
+func (g Group) describe() string {
+	words := []string{g.Scope, "", string(g.Measure), g.Decade, g.Key}
+	if g.Dimension != 0 {
+		words[1] = g.Dimension.String()
+	}
+	return strings.Join(slices.DeleteFunc(words, func(word string) bool { return word == "" }), " ")
+}
+
+// Describe states the main shares in lines of text.
+func (r *Report) Describe() string {
+	text := fmt.Sprintf("Intervals that held the true count: %.2f%% of %d", 100*r.IntervalCoverage, r.IntervalCount)
+	if r.Lowest.Count > 0 {
+		text += fmt.Sprintf("; lowest group %.2f%% of %d (%s)", 100*r.Lowest.Share, r.Lowest.Count, r.Lowest.describe())
+	}
+	text += "\n"
+	for _, share := range slices.Concat(r.TargetByScope, r.TargetByWatch) {
+		text += fmt.Sprintf("Keys that met the target (%s): %.2f%% of %d\n", share.describe(), 100*share.Share, share.Count)
+	}
+	return text
+}
