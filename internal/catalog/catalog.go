@@ -221,3 +221,8 @@ func (c *Catalog) SchemasFrom(epoch traffic.Epoch) []Schema {
 	}
 	return schemas
 }
+
+// HasCustomerMap reports whether a schema names the customer map with the given digest.
+func (c *Catalog) HasCustomerMap(digest uint64) bool {
+	return slices.ContainsFunc(c.schemas, func(entry fromEpoch[Schema]) bool { return entry.value.Customers.Digest == digest })
+}

@@ -33,6 +33,24 @@ type Change struct {
 	Contract     *contract.Contract `json:"contract,omitempty"`
 	Schema       *Schema            `json:"schema,omitempty"`
 	Shards       []Shard            `json:"shards,omitempty"`
+	// Delay is set in the copy of a shard that had already accepted a summary for FirstEpoch.
+	Delay *Delay `json:"delay,omitempty"`
+}
+
+// Delay replaces Change.FirstEpoch for the contract, the schema and the edges of one
+// shard. The edges of other shards retain it, since those shards may have their summaries.
+type Delay struct {
+	Shard      int           `json:"shard"`
+	FirstEpoch traffic.Epoch `json:"first_epoch"`
+}
+
+// selectEpoch returns the epoch from which the change applies to edge, or to the
+// contract and schema if edge is nil.
+func (c Change) selectEpoch(edge *Edge) traffic.Epoch {
+	if c.Delay != nil && (edge == nil || edge.Shard == c.Delay.Shard) {
+		return c.Delay.FirstEpoch
+	}
+	return c.FirstEpoch
 }
 
 // IsEmpty reports whether the change would only raise the version.
@@ -50,7 +68,7 @@ func (c *Catalog) Apply(change Change) error {
 		c.shards[shard.Number] = shard
 	}
 	for _, edge := range change.AddedEdges {
-		edge.FirstEpoch, edge.EndEpoch = change.FirstEpoch, noEndEpoch
+		edge.FirstEpoch, edge.EndEpoch = change.selectEpoch(&edge), noEndEpoch
 		// Two edges with one name are never enrolled in the same epoch.
 		if previous := c.FindEdge(edge.Name); previous != nil && previous.IsRemoved() {
 			edge.FirstEpoch = max(edge.FirstEpoch, previous.EndEpoch)
@@ -61,17 +79,17 @@ func (c *Catalog) Apply(change Change) error {
 	}
 	for _, id := range change.RemovedEdges {
 		removed := *c.Edge(id)
-		removed.EndEpoch = min(removed.EndEpoch, change.FirstEpoch)
+		removed.EndEpoch = min(removed.EndEpoch, change.selectEpoch(&removed))
 		c.edges[id-1] = &removed
-		c.addRosterEpoch(change.FirstEpoch)
+		c.addRosterEpoch(removed.EndEpoch)
 	}
 	if change.Contract != nil {
-		c.contracts = c.contracts.supersede(change.FirstEpoch, *change.Contract)
+		c.contracts = c.contracts.supersede(change.selectEpoch(nil), *change.Contract)
 	}
 	if change.Schema != nil {
 		schema := *change.Schema
-		schema.FirstEpoch = change.FirstEpoch
-		c.schemas = c.schemas.supersede(change.FirstEpoch, schema)
+		schema.FirstEpoch = change.selectEpoch(nil)
+		c.schemas = c.schemas.supersede(schema.FirstEpoch, schema)
 	}
 	return nil
 }
@@ -172,4 +190,21 @@ func (c *Catalog) PrepareRemoval(names []string) ([]traffic.EdgeID, error) {
 		}
 	}
 	return ids, nil
+}
+
+// PrepareRegistration returns the Shards that make described an entry of the shard map.
+func (c *Catalog) PrepareRegistration(described Shard) ([]Shard, error) {
+	if slices.Equal(described.Members, c.Shard(described.Number).Members) {
+		return nil, nil
+	}
+	for _, existing := range c.shards {
+		hasCommonName := slices.ContainsFunc(existing.Members, func(a Member) bool {
+			return slices.ContainsFunc(described.Members, func(b Member) bool { return a.Name == b.Name })
+		})
+		if hasCommonName != (existing.Number == described.Number) {
+			return nil, fmt.Errorf("%w: shard %d with members %v contradicts shard %d with members %v",
+				ErrConflict, described.Number, described.Members, existing.Number, existing.Members)
+		}
+	}
+	return []Shard{described}, nil
 }

@@ -1,20 +1,30 @@
 package coordinator
 
 import (
+	"bytes"
+	"crypto/tls"
 	"errors"
 	"fmt"
+	"maps"
 	"net"
 	"net/netip"
-	"path/filepath"
+	"os"
+	"slices"
 	"time"
 
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+
+	"github.com/rivermark/sketchmon/internal/configfile"
+	"github.com/rivermark/sketchmon/internal/pki"
+	"github.com/rivermark/sketchmon/internal/replica"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
 // Defaults of Config.
 const (
 	DefaultRetention  = 30 * time.Minute
-	DefaultCacheBytes = 1 << 30
+	DefaultCacheBytes = 512 << 20
 )
 
 // Config is a coordinator's YAML file. Relative paths are relative to that file.
@@ -38,6 +48,9 @@ type Config struct {
 	// FirstShardPeers lists the peer addresses of shard 0. Every other shard needs
 	// them to register and to copy the catalog.
 	FirstShardPeers []string `yaml:"first_shard_peers,omitempty"`
+	// AddressOverrides maps another coordinator's advertised peer address to the one
+	// that this coordinator dials instead, such as a proxy's.
+	AddressOverrides map[string]string `yaml:"address_overrides,omitempty"`
 
 	AuthorityFile   string `yaml:"authority_file"`
 	CertificateFile string `yaml:"certificate_file"`
@@ -110,13 +123,74 @@ func (c *Config) pathsByKey() map[string]*string {
 	}
 }
 
-// resolvePaths makes relative paths relative to baseDirectory.
-func (c *Config) resolvePaths(baseDirectory string) {
-	for _, path := range c.pathsByKey() {
-		if !filepath.IsAbs(*path) {
-			*path = filepath.Join(baseDirectory, *path)
-		}
+// LoadConfig reads and validates the file at path.
+func LoadConfig(path string) (Config, error) {
+	var config Config
+	if err := configfile.Load(path, &config); err != nil {
+		return config, err
 	}
+	configfile.ResolvePaths(path, slices.Collect(maps.Values(config.pathsByKey()))...)
+	return config, nil
+}
+
+// ingestAddressKey is the key of a coordinator's ingest address in replica.Member.Metadata.
+const ingestAddressKey = "ingest_address"
+
+// ReplicaMember describes the coordinator to its Raft group.
+func (c Config) ReplicaMember() replica.Member {
+	return replica.Member{Name: c.Name, Address: c.Peer.Address(), Metadata: map[string]string{ingestAddressKey: c.Ingest.Address()}}
+}
+
+// LoadReplicaConfig reads the coordinator's certificates, and returns the configuration of its replica.
+func (c Config) LoadReplicaConfig() (replica.Config, error) {
+	secrets, err := c.loadSecrets()
+	if err != nil {
+		return replica.Config{}, err
+	}
+	return c.newReplicaConfig(secrets), nil
+}
+
+func (c Config) newReplicaConfig(secrets *secrets) replica.Config {
+	return replica.Config{
+		Directory: c.DataDirectory, Self: c.ReplicaMember(), Seeds: c.Peers, AddressOverrides: c.AddressOverrides,
+		DialOptions: []grpc.DialOption{grpc.WithTransportCredentials(secrets.peerCredentials)},
+	}
+}
+
+// secrets holds the contents of the files that a Config names.
+type secrets struct {
+	authority             []byte
+	serverTLS             *tls.Config
+	peerCredentials       credentials.TransportCredentials
+	readToken, adminToken string
+}
+
+func (c Config) loadSecrets() (*secrets, error) {
+	var errs []error
+	readFile := func(path string) []byte {
+		data, err := os.ReadFile(path)
+		if err == nil && len(bytes.TrimSpace(data)) == 0 {
+			err = fmt.Errorf("%s is empty", path)
+		}
+		errs = append(errs, err)
+		return data
+	}
+	loaded := &secrets{
+		authority:  readFile(c.AuthorityFile),
+		readToken:  string(bytes.TrimSpace(readFile(c.ReadTokenFile))),
+		adminToken: string(bytes.TrimSpace(readFile(c.AdminTokenFile))),
+	}
+	identity := pki.KeyPair{Certificate: readFile(c.CertificateFile), Key: readFile(c.KeyFile)}
+	if err := errors.Join(errs...); err != nil {
+		return nil, err
+	}
+	peerTLS, err := pki.NewPeerConfig(loaded.authority, identity)
+	if err != nil {
+		return nil, err
+	}
+	loaded.peerCredentials = credentials.NewTLS(peerTLS)
+	loaded.serverTLS, err = pki.NewServerConfig(identity)
+	return loaded, err
 }
 
 // Validate names every value that is missing or out of range.

@@ -1,3 +1,252 @@
 // Package coordinator runs one coordinator process: it ingests summaries into a
 // replicated store, plans sampling rates, and answers queries.
 package coordinator
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+
+	"github.com/rivermark/sketchmon/internal/api"
+	"github.com/rivermark/sketchmon/internal/ingest"
+	"github.com/rivermark/sketchmon/internal/query"
+	"github.com/rivermark/sketchmon/internal/replica"
+	"github.com/rivermark/sketchmon/internal/shard"
+	"github.com/rivermark/sketchmon/internal/store"
+	"github.com/rivermark/sketchmon/internal/traffic"
+)
+
+// barrierTimeout is how long a read waits for a quorum before it is refused.
+const barrierTimeout = 2 * time.Second
+
+// Options holds the dependencies of Run. Each may be nil.
+type Options struct {
+	Logger *slog.Logger
+	// Now reads this machine's wall clock.
+	Now func() time.Time
+}
+
+// coordinator implements api.Backend and api.Admin.
+type coordinator struct {
+	config   Config
+	secrets  *secrets
+	logger   *slog.Logger
+	registry *prometheus.Registry
+
+	store     *store.Store
+	node      *replica.Node
+	peers     *shard.Client
+	members   *memberMonitor
+	customers *customerCache
+	epochs    *epochCache
+	rosters   *rosterCache
+	loads     *loadCache
+	planning  *planning
+	ingest    *ingest.Server
+
+	// changeMu serializes this coordinator's changes to the catalog, which would otherwise retry each other.
+	changeMu sync.Mutex
+}
+
+// Run serves until ctx ends, and then returns nil. It returns an error if a listener
+// or the disk fails. After corruption it rejoins the shard with an empty replica.
+func Run(ctx context.Context, config Config, options Options) error {
+	if err := config.Validate(); err != nil {
+		return err
+	}
+	config.Retention, config.CacheBytes = cmp.Or(config.Retention, DefaultRetention), cmp.Or(config.CacheBytes, DefaultCacheBytes)
+	options.Logger = cmp.Or(options.Logger, slog.Default()).With("coordinator", config.Name)
+	if options.Now == nil {
+		options.Now = time.Now
+	}
+	for {
+		c, err := openCoordinator(config, options)
+		if err != nil {
+			return err
+		}
+		err = errors.Join(c.serve(ctx), c.node.Close())
+		if !errors.Is(err, replica.ErrReopen) || ctx.Err() != nil {
+			return err
+		}
+		options.Logger.Warn("reopening the replica", "error", err)
+	}
+}
+
+func openCoordinator(config Config, options Options) (*coordinator, error) {
+	secrets, err := config.loadSecrets()
+	if err != nil {
+		return nil, err
+	}
+	c := &coordinator{config: config, secrets: secrets, logger: options.Logger, registry: prometheus.NewRegistry(), store: store.New(config.Shard)}
+	c.registry.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collectors.NewGoCollector())
+	replicaConfig := config.newReplicaConfig(secrets)
+	replicaConfig.Logger, replicaConfig.Registerer = c.logger, c.registry
+	if c.node, err = replica.Open(replicaConfig, c.store); err != nil {
+		return nil, fmt.Errorf("open data_directory %s: %w", config.DataDirectory, err)
+	}
+	c.peers = shard.NewClient(grpc.WithTransportCredentials(secrets.peerCredentials), config.AddressOverrides)
+	c.members = newMemberMonitor(options.Now)
+	c.customers = &customerCache{store: c.store}
+	c.rosters = &rosterCache{}
+	c.epochs = newEpochCache(config, c.store, c.rosters, c.registry)
+	c.loads = &loadCache{byEpoch: map[traffic.Epoch]epochLoads{}}
+	c.planning = newPlanning(c)
+	c.ingest = ingest.NewServer(ingest.Config{
+		Shard: config.Shard, TLS: secrets.serverTLS, Store: c.store, Log: c.node, Planner: c.planning,
+		Now: c.members.readClock, Logger: c.logger, Registerer: c.registry,
+	})
+	c.registerMetrics()
+	return c, nil
+}
+
+// serve returns when nothing uses the replica any more.
+func (c *coordinator) serve(ctx context.Context) error {
+	defer c.peers.Close()
+	var listeners [3]net.Listener
+	for index, address := range []string{c.config.Peer.Listen, c.config.Ingest.Listen, c.config.API.Listen} {
+		// Ingest and peer connections are checked by gRPC pings, which cost less than TCP keepalives.
+		listener, err := (&net.ListenConfig{KeepAlive: -1}).Listen(ctx, "tcp", address)
+		if err != nil {
+			return err
+		}
+		defer listener.Close()
+		listeners[index] = listener
+	}
+	peerServer := c.newPeerServer()
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		if err := peerServer.Serve(listeners[0]); !errors.Is(err, grpc.ErrServerStopped) {
+			return err
+		}
+		return nil
+	})
+	// Edges stay connected until the replica has handed its leadership over.
+	ingestContext, stopIngest := context.WithCancel(context.WithoutCancel(ctx))
+	group.Go(func() error {
+		defer peerServer.Stop()
+		defer stopIngest()
+		return c.node.Run(ctx)
+	})
+	group.Go(func() error { return c.ingest.Serve(ingestContext, listeners[1]) })
+	group.Go(func() error { return c.serveAPI(ctx, listeners[2]) })
+	for _, loop := range []func(context.Context){
+		c.pollMembers, c.planning.run, c.planning.exchangePrices, c.epochs.mergeLiveEpochs,
+		c.precomputeLoads, c.maintainCatalog, c.enforceRetention,
+	} {
+		group.Go(func() error { loop(ctx); return nil })
+	}
+	c.logger.Info("serving", "shard", c.config.Shard, "api", c.config.APIURL(), "ingest", c.config.Ingest.Address(), "peer", c.config.Peer.Address())
+	return group.Wait()
+}
+
+func (c *coordinator) newPeerServer() *grpc.Server {
+	server := grpc.NewServer(append(replica.ServerOptions(),
+		grpc.Creds(c.secrets.peerCredentials), grpc.MaxRecvMsgSize(shard.MaxMessageBytes))...)
+	c.node.Register(server)
+	var service shard.Service
+	c.registerStatusMethods(&service)
+	c.registerCatalogMethods(&service)
+	c.registerAdminMethods(&service)
+	c.registerQueryMethods(&service)
+	c.registerLoadMethods(&service)
+	c.planning.registerMethods(&service)
+	service.Register(server)
+	return server
+}
+
+// serveAPI returns after every handler has, since handlers read the database.
+func (c *coordinator) serveAPI(ctx context.Context, listener net.Listener) error {
+	handler := api.NewHandler(api.Options{
+		Backend: c, Admin: c, ReadToken: c.secrets.readToken, AdminToken: c.secrets.adminToken,
+		AnonymousReads: c.config.AnonymousReads, Registry: c.registry, Logger: c.logger,
+	})
+	var connections sync.WaitGroup
+	defer connections.Wait()
+	server := &http.Server{
+		Handler: handler, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 1 << 20,
+		BaseContext: func(net.Listener) context.Context { return ctx },
+		ErrorLog:    slog.NewLogLogger(c.logger.Handler(), slog.LevelDebug),
+		// The listener negotiates HTTP/1.1 only, in which a connection outlives its handler.
+		ConnState: func(_ net.Conn, state http.ConnState) {
+			switch state {
+			case http.StateNew:
+				connections.Add(1)
+			case http.StateClosed, http.StateHijacked:
+				connections.Done()
+			}
+		},
+	}
+	if !c.config.API.IsLoopback() {
+		listener = tls.NewListener(listener, c.secrets.serverTLS)
+	}
+	defer server.Close()
+	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
+	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}
+
+// readState returns a state that holds every command acknowledged before the call.
+func (c *coordinator) readState(ctx context.Context) (*store.State, error) {
+	ctx, cancel := context.WithTimeout(ctx, barrierTimeout)
+	defer cancel()
+	if err := c.node.ReadBarrier(ctx); err != nil {
+		return nil, c.newQuorumError(err)
+	}
+	return c.store.State(), nil
+}
+
+// proposeCommand returns the store's reason for refusing command, or an error that wraps query.ErrNoQuorum.
+func (c *coordinator) proposeCommand(ctx context.Context, command []byte) error {
+	result, err := c.node.Propose(ctx, command)
+	if err != nil {
+		return c.newQuorumError(err)
+	}
+	return result.(store.Result).Err
+}
+
+func (c *coordinator) newQuorumError(cause error) error {
+	if errors.Is(cause, replica.ErrNoQuorum) {
+		return fmt.Errorf("%w: coordinator %s is in contact with no leader of shard %d", query.ErrNoQuorum, c.config.Name, c.config.Shard)
+	}
+	return fmt.Errorf("%w: coordinator %s of shard %d: %w", query.ErrNoQuorum, c.config.Name, c.config.Shard, cause)
+}
+
+func (c *coordinator) isLeader() bool {
+	leadership, _ := c.node.Leadership()
+	return leadership.IsLeader
+}
+
+// repeatTask calls task now and after each interval on the monotonic clock, until ctx ends.
+// It logs an error when it first appears. Each call has timeout.
+func (c *coordinator) repeatTask(ctx context.Context, name string, interval, timeout time.Duration, task func(context.Context) error) {
+	ticker := time.NewTicker(interval)
+	defer ticker.Stop()
+	for wasFailing := false; ; {
+		taskContext, cancel := context.WithTimeout(ctx, timeout)
+		err := task(taskContext)
+		cancel()
+		if err != nil && !wasFailing && ctx.Err() == nil {
+			c.logger.Warn("background task failed; retrying", "task", name, "error", err)
+		}
+		wasFailing = err != nil
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+	}
+}

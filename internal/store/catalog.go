@@ -12,7 +12,7 @@ import (
 )
 
 // EncodeChanges returns the command that applies consecutive changes, all or none. The
-// store raises each FirstEpoch above State.HighestEpoch, so an epoch that has a summary
+// store delays each one until after State.HighestEpoch, so an epoch that has a summary
 // retains its roster, contract and schema. The command for a change that names a customer
 // map must follow the commands from EncodeCustomerMap.
 func EncodeChanges(changes ...catalog.Change) ([]byte, error) {
@@ -36,8 +36,14 @@ func (u *update) applyChanges(payload []byte) error {
 	}
 	u.state.Catalog = u.state.Catalog.Clone()
 	for index := range changes {
-		changes[index].FirstEpoch = max(changes[index].FirstEpoch, u.state.HighestEpoch+1)
-		if err := u.state.Catalog.Apply(changes[index]); err != nil {
+		change, openEpoch := &changes[index], u.state.HighestEpoch+1
+		change.Delay = nil
+		if u.shard == catalog.FirstShard {
+			change.FirstEpoch = max(change.FirstEpoch, openEpoch)
+		} else if change.FirstEpoch < openEpoch {
+			change.Delay = &catalog.Delay{Shard: u.shard, FirstEpoch: openEpoch}
+		}
+		if err := u.state.Catalog.Apply(*change); err != nil {
 			return u.refuse(err)
 		}
 	}

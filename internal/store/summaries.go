@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"slices"
 
 	"github.com/RoaringBitmap/roaring/v2"
+	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
@@ -191,24 +193,42 @@ func (s *Store) FindOutcome(summary Summary) Outcome {
 	if summary.Epoch < state.Cutoff {
 		return Expired
 	}
-	if state.Epoch(summary.Epoch).Stored.Contains(uint32(summary.Edge)) {
-		if stored, err := s.ReadSummary(summary.Epoch, summary.Edge); err == nil && bytes.Equal(stored, summary.Data) {
-			return Duplicate
+	index := state.Epoch(summary.Epoch)
+	if !index.Stored.Contains(uint32(summary.Edge)) {
+		return 0
+	}
+	switch stored, err := readValue(s.db.Load(), encodeSummaryKey(summary.Epoch, summary.Edge)); {
+	case err == nil && bytes.Equal(stored, summary.Data):
+		return Duplicate
+	case err == nil && index.Conflicts.Contains(uint32(summary.Edge)):
+		return Conflict
+	default:
+		return 0
+	}
+}
+
+// ReadSummaries visits the summaries of edges in epoch, by ascending ID. data is valid
+// only during the call. It fails with ErrNotFound if one of them is not stored.
+func (s *Store) ReadSummaries(epoch traffic.Epoch, edges *roaring.Bitmap, visit func(edge traffic.EdgeID, data []byte) error) (err error) {
+	iterator, err := s.db.Load().NewIter(&pebble.IterOptions{LowerBound: encodeSummaryKey(epoch, 0), UpperBound: encodeSummaryKey(epoch+1, 0)})
+	if err != nil {
+		return err
+	}
+	defer func() { err = cmp.Or(iterator.Close(), err) }()
+	for edge := range roaring.Values(edges) {
+		key := encodeSummaryKey(epoch, traffic.EdgeID(edge))
+		if !iterator.SeekGE(key) || !bytes.Equal(iterator.Key(), key) {
+			return fmt.Errorf("the summary of edge %d for epoch %d: %w", edge, epoch, ErrNotFound)
+		}
+		data, err := iterator.ValueAndErr()
+		if err == nil {
+			err = visit(traffic.EdgeID(edge), data)
+		}
+		if err != nil {
+			return err
 		}
 	}
-	return 0
-}
-
-// ReadSummary returns the stored summary, or ErrNotFound.
-func (s *Store) ReadSummary(epoch traffic.Epoch, edge traffic.EdgeID) ([]byte, error) {
-	return readValue(s.db.Load(), encodeSummaryKey(epoch, edge))
-}
-
-// ScanSummaries visits the stored summaries of epoch by ascending edge ID. data is valid only during the call.
-func (s *Store) ScanSummaries(epoch traffic.Epoch, visit func(edge traffic.EdgeID, data []byte) error) error {
-	return scanRange(s.db.Load(), encodeSummaryKey(epoch, 0), encodeSummaryKey(epoch+1, 0), func(key, value []byte) error {
-		return visit(traffic.EdgeID(decodeKeyField(key, 1)), value)
-	})
+	return nil
 }
 
 // MaxDeletedEpochCount limits the epochs with summaries that one command from EncodeCutoff deletes.

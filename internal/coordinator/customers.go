@@ -1,0 +1,47 @@
+package coordinator
+
+import (
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"github.com/rivermark/sketchmon/internal/catalog"
+	"github.com/rivermark/sketchmon/internal/customer"
+	"github.com/rivermark/sketchmon/internal/store"
+)
+
+// customerCache holds the newest customer map, decoded. It is safe for concurrent use.
+type customerCache struct {
+	store   *store.Store
+	current atomic.Pointer[customer.Map]
+	// loadMu lets one goroutine decode while the others wait for its result.
+	loadMu sync.Mutex
+}
+
+// loadNames returns a map that has every name of schema's. Since names are only ever
+// added, a query for an earlier epoch does not wait while a new map is decoded.
+func (c *customerCache) loadNames(schema catalog.Schema) (*customer.Map, error) {
+	if current := c.current.Load(); current.NameCount() >= schema.Customers.CustomerCount {
+		return current, nil
+	}
+	return c.loadNewest()
+}
+
+func (c *customerCache) loadNewest() (*customer.Map, error) {
+	c.loadMu.Lock()
+	defer c.loadMu.Unlock()
+	digest := c.store.State().Catalog.NewestSchema().Customers.Digest
+	if current := c.current.Load(); current.Digest() == digest {
+		return current, nil
+	}
+	encoded, err := c.store.ReadCustomerMap(digest)
+	if err != nil {
+		return nil, err
+	}
+	decoded, err := customer.Decode(encoded)
+	if err != nil {
+		return nil, fmt.Errorf("decode customer map %016x: %w", digest, err)
+	}
+	c.current.Store(decoded)
+	return decoded, nil
+}

@@ -1,0 +1,264 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/rivermark/sketchmon/internal/aggregate"
+	"github.com/rivermark/sketchmon/internal/catalog"
+	"github.com/rivermark/sketchmon/internal/query"
+	"github.com/rivermark/sketchmon/internal/store"
+	"github.com/rivermark/sketchmon/internal/summary"
+	"github.com/rivermark/sketchmon/internal/traffic"
+)
+
+const (
+	// liveEpochCount is the number of highest epochs that are merged before any query, and never evicted.
+	liveEpochCount = 2
+	// Each merge copies the tables that it changes, so an incomplete epoch is merged
+	// only when its summaries pause for mergeIdleDelay, or after mergeMaxDelay.
+	mergeIdleDelay = 20 * time.Millisecond
+	mergeMaxDelay  = 150 * time.Millisecond
+	// maxRebuildCount limits the older epochs that are read from the store at once.
+	maxRebuildCount = 2
+	// evictionAge frees an older epoch that nobody queries.
+	evictionAge = time.Minute
+)
+
+// rosterCache holds indexed rosters of the newest catalog. It is safe for concurrent use.
+type rosterCache struct {
+	mu      sync.Mutex
+	rosters map[rosterKey]*aggregate.Roster
+}
+
+type rosterKey struct {
+	catalogVersion uint64
+	shard          int
+	rosterEpoch    traffic.Epoch
+}
+
+// loadRoster returns the edges of the shard with the given number that are enrolled in epoch.
+func (c *rosterCache) loadRoster(current *catalog.Catalog, number int, epoch traffic.Epoch) *aggregate.Roster {
+	key := rosterKey{current.Version(), number, current.RosterEpoch(epoch)}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	roster := c.rosters[key]
+	if roster == nil {
+		const maxRostersPerShard = 4
+		if c.rosters == nil || len(c.rosters) > maxRostersPerShard*len(current.ShardNumbers()) {
+			c.rosters = map[rosterKey]*aggregate.Roster{}
+		}
+		roster = aggregate.NewRoster(current.SelectEdges(func(edge *catalog.Edge) bool { return edge.Shard == number && edge.IsEnrolled(epoch) }))
+		c.rosters[key] = roster
+	}
+	return roster
+}
+
+// epochCache holds the aggregates of this shard's epochs in bounded memory. An aggregate
+// is brought up to date in one way, whether it is live, evicted or completed late: by
+// reading the summaries that the store's index lists and it lacks. It is safe for concurrent use.
+type epochCache struct {
+	shard        int
+	byteLimit    int64
+	store        *store.Store
+	rosters      *rosterCache
+	rebuildSlots chan struct{}
+	mergeSeconds prometheus.Observer
+	// packetCounts holds each edge's packets in its last live summary, as a float64 by
+	// traffic.EdgeID. It estimates the traffic that a partial answer lacks.
+	packetCounts sync.Map
+
+	mu      sync.Mutex
+	entries map[traffic.Epoch]*epochEntry
+}
+
+type epochEntry struct {
+	*aggregate.Aggregate
+	// revision is the store.EpochIndex.Revision that the aggregate has reached.
+	revision atomic.Uint64
+	// usedAt is protected by epochCache.mu.
+	usedAt time.Time
+	// mergedRevision is used by mergeLiveEpochs only.
+	mergedRevision uint64
+
+	// updateMu protects added.
+	updateMu sync.Mutex
+	added    *roaring.Bitmap
+}
+
+func newEpochCache(config Config, source *store.Store, rosters *rosterCache, registerer prometheus.Registerer) *epochCache {
+	c := &epochCache{
+		shard: config.Shard, byteLimit: config.CacheBytes, store: source, rosters: rosters,
+		rebuildSlots: make(chan struct{}, maxRebuildCount), entries: map[traffic.Epoch]*epochEntry{},
+	}
+	factory := promauto.With(registerer)
+	c.mergeSeconds = factory.NewHistogram(prometheus.HistogramOpts{
+		Name: "sketchmon_coordinator_merge_seconds", Help: "Time to merge the newly stored summaries of a live epoch.",
+		Buckets: prometheus.ExponentialBuckets(0.001, 2, 13),
+	})
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "sketchmon_coordinator_cache_bytes", Help: "Approximate memory of the merged epochs."},
+		func() float64 { return float64(c.evictEntries()) })
+	return c
+}
+
+func isLive(state *store.State, epoch traffic.Epoch) bool {
+	return epoch > state.HighestEpoch-liveEpochCount
+}
+
+func (c *epochCache) findEntry(state *store.State, epoch traffic.Epoch) *epochEntry {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	entry := c.entries[epoch]
+	if entry == nil {
+		entry = &epochEntry{added: roaring.New(), Aggregate: aggregate.New(aggregate.Config{
+			Epoch: epoch, Schema: state.Catalog.Schema(epoch).SketchSchema(),
+			Roster: c.rosters.loadRoster(state.Catalog, c.shard, epoch), EstimatePackets: c.estimatePackets,
+		})}
+		// The roster and schema of a higher epoch can still change.
+		if epoch <= state.HighestEpoch {
+			c.entries[epoch] = entry
+		}
+	}
+	entry.usedAt = time.Now()
+	return entry
+}
+
+func (c *epochCache) estimatePackets(edge traffic.EdgeID) (float64, bool) {
+	value, _ := c.packetCounts.Load(edge)
+	packetCount, isKnown := value.(float64)
+	return packetCount, isKnown
+}
+
+// loadAggregate returns epoch with at least the summaries of state. dimension is the one that the caller will read.
+func (c *epochCache) loadAggregate(ctx context.Context, state *store.State, epoch traffic.Epoch, dimension traffic.Dimension) (*aggregate.Aggregate, error) {
+	if epoch < state.Cutoff {
+		return nil, newExpiredError(epoch, state.Cutoff)
+	}
+	entry := c.findEntry(state, epoch)
+	if isLive(state, epoch) || entry.revision.Load() >= state.Epoch(epoch).Revision() {
+		return entry.Aggregate, c.updateEntry(entry, state, epoch)
+	}
+	select {
+	case c.rebuildSlots <- struct{}{}:
+		defer func() { <-c.rebuildSlots }()
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	defer c.evictEntries()
+	err := c.updateEntry(entry, state, epoch)
+	if err == nil && entry.Schema().IsCounted(dimension) {
+		_, err = entry.View(aggregate.Scope{}, dimension)
+	}
+	return entry.Aggregate, err
+}
+
+func newExpiredError(epoch, cutoff traffic.Epoch) error {
+	return fmt.Errorf("%w: epoch %d is past retention, which starts at epoch %d", query.ErrNotFound, epoch, cutoff)
+}
+
+func (c *epochCache) updateEntry(entry *epochEntry, state *store.State, epoch traffic.Epoch) error {
+	index := state.Epoch(epoch)
+	if entry.revision.Load() >= index.Revision() {
+		return nil
+	}
+	entry.updateMu.Lock()
+	defer entry.updateMu.Unlock()
+	// Conflicts come first, so that a concurrent reader never counts a conflicted edge.
+	for _, edge := range index.Conflicts.ToArray() {
+		if err := entry.MarkConflict(traffic.EdgeID(edge)); err != nil {
+			return err
+		}
+	}
+	err := c.store.ReadSummaries(epoch, roaring.AndNot(index.Stored, entry.added), func(edge traffic.EdgeID, data []byte) error {
+		parsed, err := summary.Parse(slices.Clone(data))
+		if err != nil {
+			return fmt.Errorf("the stored summary of edge %d for epoch %d: %w", edge, epoch, err)
+		}
+		if parsed.Missing == "" && epoch == state.HighestEpoch {
+			c.packetCounts.Store(edge, float64(parsed.PacketCount))
+		}
+		if err = entry.Add(edge, parsed); err == nil {
+			entry.added.Add(uint32(edge))
+		}
+		return err
+	})
+	if errors.Is(err, store.ErrNotFound) {
+		return newExpiredError(epoch, max(c.store.State().Cutoff, epoch+1))
+	} else if err == nil {
+		entry.revision.Store(max(entry.revision.Load(), index.Revision()))
+	}
+	return err
+}
+
+// evictEntries drops the least recently used entries that exceed the limits, and returns the size of the rest.
+func (c *epochCache) evictEntries() (retainedBytes int64) {
+	state := c.store.State()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	var older []traffic.Epoch
+	for epoch := range c.entries {
+		if isLive(state, epoch) {
+			retainedBytes += c.entries[epoch].MemoryBytes()
+		} else {
+			older = append(older, epoch)
+		}
+	}
+	slices.SortFunc(older, func(a, b traffic.Epoch) int { return c.entries[b].usedAt.Compare(c.entries[a].usedAt) })
+	for rank, epoch := range older {
+		entry := c.entries[epoch]
+		// The most recent one stays whatever its size, since its query may have further rounds.
+		if size := entry.MemoryBytes(); time.Since(entry.usedAt) < evictionAge && (rank == 0 || retainedBytes+size <= c.byteLimit) {
+			retainedBytes += size
+		} else {
+			delete(c.entries, epoch)
+		}
+	}
+	return retainedBytes
+}
+
+// mergeLiveEpochs merges summaries as they are stored, so that an answer is ready soon
+// after the last one. It leaves failures to be reported by the queries that meet them.
+func (c *epochCache) mergeLiveEpochs(ctx context.Context) {
+	var pendingSince time.Time
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for isIdle := false; ; {
+		state := c.store.State()
+		if pendingSince.IsZero() {
+			pendingSince = time.Now()
+		}
+		isDue := isIdle || time.Since(pendingSince) > mergeMaxDelay
+		for epoch := state.HighestEpoch; epoch >= state.Cutoff && isLive(state, epoch); epoch-- {
+			entry := c.findEntry(state, epoch)
+			if c.updateEntry(entry, state, epoch) == nil && (isDue || entry.IsComplete()) && entry.mergedRevision != entry.Revision() {
+				start := time.Now()
+				entry.mergedRevision, _ = entry.Revision(), entry.Merge()
+				c.mergeSeconds.Observe(time.Since(start).Seconds())
+			}
+		}
+		if timer.Reset(mergeIdleDelay); isDue {
+			c.evictEntries()
+			pendingSince = time.Time{}
+			if isIdle {
+				timer.Stop()
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-state.Superseded:
+			isIdle = false
+		case <-timer.C:
+			isIdle = true
+		}
+	}
+}

@@ -1,0 +1,298 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/rivermark/sketchmon/internal/allocator"
+	"github.com/rivermark/sketchmon/internal/api"
+	"github.com/rivermark/sketchmon/internal/catalog"
+	"github.com/rivermark/sketchmon/internal/contract"
+	"github.com/rivermark/sketchmon/internal/query"
+	"github.com/rivermark/sketchmon/internal/shard"
+	"github.com/rivermark/sketchmon/internal/store"
+	"github.com/rivermark/sketchmon/internal/summary"
+	"github.com/rivermark/sketchmon/internal/traffic"
+)
+
+// planningPause leaves the start of an epoch to ingest and merging. A plan applies
+// at the next boundary only, so the pause costs nothing.
+const planningPause = time.Second
+
+// shardFigures are the encoded per-region figures of one shard's planner.
+type shardFigures struct {
+	Shard   int
+	Figures []byte
+}
+
+// Only a leader serves these.
+var (
+	methodExplainFleet    = shard.Method[struct{}, allocator.FleetExplanation]{Name: "ExplainFleet", HedgeDelay: 200 * time.Millisecond}
+	methodExplainEdge     = shard.Method[traffic.EdgeID, allocator.EdgeExplanation]{Name: "ExplainEdge", HedgeDelay: 500 * time.Millisecond}
+	methodCompareContract = shard.Method[contract.Contract, api.ContractChange]{Name: "CompareContract", HedgeDelay: time.Second}
+	methodExchangeFigures = shard.Method[shardFigures, []byte]{Name: "ExchangeFigures", HedgeDelay: 300 * time.Millisecond}
+)
+
+// planning runs the allocator on the leader. It implements ingest.Planner.
+type planning struct {
+	coordinator *coordinator
+	planSeconds prometheus.Observer
+
+	// inboxMu protects what ingest touches, so that it never waits for the solver.
+	inboxMu   sync.Mutex
+	summaries []*summary.Summary
+	hints     map[traffic.EdgeID]loadHint
+	plans     map[traffic.EdgeID][]byte
+
+	// plannerMu protects the fields below, and is taken before inboxMu.
+	plannerMu sync.Mutex
+	// planner is nil unless this coordinator led term when it last checked.
+	planner *allocator.Planner
+	term    uint64
+	catalog *catalog.Catalog
+	// explanation caches the result of Explain until the next plan, or is nil.
+	explanation *allocator.FleetExplanation
+}
+
+type loadHint struct {
+	time       time.Time
+	packetRate float64
+}
+
+func newPlanning(c *coordinator) *planning {
+	p := &planning{coordinator: c, hints: map[traffic.EdgeID]loadHint{}, plans: map[traffic.EdgeID][]byte{}}
+	factory := promauto.With(c.registry)
+	p.planSeconds = factory.NewHistogram(prometheus.HistogramOpts{
+		Name: "sketchmon_coordinator_plan_seconds", Help: "Time to compute a plan that changed some edge's rates.",
+		Buckets: prometheus.ExponentialBuckets(0.001, 2, 12),
+	})
+	return p
+}
+
+func (p *planning) registerMethods(service *shard.Service) {
+	methodExplainFleet.Handle(service, p.explainFleet)
+	methodExplainEdge.Handle(service, p.explainEdge)
+	methodCompareContract.Handle(service, p.compareContract)
+	methodExchangeFigures.Handle(service, p.importFigures)
+}
+
+func (p *planning) ObserveSummary(live *summary.Summary) {
+	p.inboxMu.Lock()
+	defer p.inboxMu.Unlock()
+	p.summaries = append(p.summaries, live)
+}
+
+func (p *planning) ObserveHint(edge traffic.EdgeID, packetRate float64) {
+	hint := loadHint{p.coordinator.members.readClock(), packetRate}
+	p.inboxMu.Lock()
+	defer p.inboxMu.Unlock()
+	p.hints[edge] = hint
+}
+
+func (p *planning) CurrentPlan(edge traffic.EdgeID) []byte {
+	p.inboxMu.Lock()
+	defer p.inboxMu.Unlock()
+	return p.plans[edge]
+}
+
+// usePlanner calls use with the planner of the current term and catalog. It fails with
+// query.ErrNoQuorum if this coordinator is not the leader.
+func (p *planning) usePlanner(use func(planner *allocator.Planner, now time.Time) error) error {
+	p.plannerMu.Lock()
+	defer p.plannerMu.Unlock()
+	c := p.coordinator
+	leadership, _ := c.node.Leadership()
+	state, now := c.store.State(), c.members.readClock()
+	if !leadership.IsLeader || state.Catalog.Version() == 0 {
+		p.planner = nil
+		p.inboxMu.Lock()
+		defer p.inboxMu.Unlock()
+		p.summaries = nil
+		clear(p.hints)
+		clear(p.plans)
+		return errNotLeader
+	}
+	if isNewTerm := p.planner == nil || p.term != leadership.Term; isNewTerm || p.catalog != state.Catalog {
+		config, err := p.newPlannerConfig(state.Catalog)
+		if err != nil {
+			return err
+		}
+		p.term, p.catalog, p.explanation = leadership.Term, state.Catalog, nil
+		if isNewTerm {
+			p.planner = allocator.NewPlanner(p.term, config)
+			p.observeStoredEpoch(state, traffic.EpochAt(now)-1)
+		} else {
+			p.planner.Configure(config)
+		}
+	}
+	return use(p.planner, now)
+}
+
+var errNotLeader = fmt.Errorf("%w: the shard's leader is unknown or unreachable", query.ErrNoQuorum)
+
+func (p *planning) newPlannerConfig(current *catalog.Catalog) (allocator.Config, error) {
+	c, schema := p.coordinator, current.NewestSchema()
+	customers, err := c.customers.loadNames(schema)
+	newest, _ := current.NewestContract()
+	return allocator.Config{
+		Contract: newest, Sketch: schema.Sketch,
+		Edges: current.SelectEdges(func(edge *catalog.Edge) bool { return edge.Shard == c.config.Shard && !edge.IsRemoved() }),
+		ParseKey: func(dimension traffic.Dimension, text string) (traffic.Key, error) {
+			return query.ParseKey(dimension, text, customers)
+		},
+	}, err
+}
+
+// observeStoredEpoch gives a new planner the summaries that the previous leader took.
+// Those of the last epoch that has ended cannot be backfill.
+func (p *planning) observeStoredEpoch(state *store.State, epoch traffic.Epoch) {
+	// A failure costs the planner some history, and the next epoch replaces that.
+	_ = p.coordinator.store.ReadSummaries(epoch, state.Epoch(epoch).Stored, func(_ traffic.EdgeID, data []byte) error {
+		parsed, err := summary.Parse(data)
+		if err == nil {
+			p.observeSummary(parsed)
+		}
+		return err
+	})
+}
+
+func (p *planning) observeSummary(live *summary.Summary) {
+	if live.Missing != "" {
+		return
+	}
+	p.planner.ObserveSummary(allocator.Observation{
+		Edge: live.Edge, Epoch: live.Epoch, PacketCount: live.PacketCount, Probability: live.Probability,
+		Quantum: findQuantum(live), ExporterRate: float64(live.ExporterRate), SummaryBytes: live.EncodedSize,
+	})
+}
+
+func (p *planning) run(ctx context.Context) {
+	p.coordinator.repeatTask(ctx, "plan", allocator.PlanInterval, allocator.PlanInterval, func(context.Context) error {
+		if err := p.usePlanner(p.sendPlans); !errors.Is(err, errNotLeader) {
+			return err
+		}
+		return nil
+	})
+}
+
+func (p *planning) sendPlans(planner *allocator.Planner, now time.Time) error {
+	if now.Sub(traffic.EpochAt(now).Start()) < planningPause {
+		return nil
+	}
+	start := time.Now()
+	p.inboxMu.Lock()
+	summaries, hints := p.summaries, p.hints
+	p.summaries, p.hints = nil, map[traffic.EdgeID]loadHint{}
+	p.inboxMu.Unlock()
+	for _, live := range summaries {
+		p.observeSummary(live)
+	}
+	for edge, hint := range hints {
+		planner.ObserveHint(edge, hint.time, hint.packetRate)
+	}
+	updates := planner.Plan(now)
+	p.explanation = nil
+	if len(updates) > 0 {
+		p.planSeconds.Observe(time.Since(start).Seconds())
+	}
+	p.inboxMu.Lock()
+	for _, update := range updates {
+		p.plans[update.Edge] = update.Plan
+	}
+	p.inboxMu.Unlock()
+	for _, update := range updates {
+		p.coordinator.ingest.SendPlan(update.Edge, update.Plan)
+	}
+	return nil
+}
+
+// exchangePrices sends this shard's figures to the first shard, and takes the fleet
+// price in return. While that fails, the planner keeps the last price.
+func (p *planning) exchangePrices(ctx context.Context) {
+	c := p.coordinator
+	if c.config.Shard == catalog.FirstShard {
+		return
+	}
+	c.repeatTask(ctx, "fetch the fleet price", allocator.PlanInterval, time.Second, func(ctx context.Context) error {
+		request := shardFigures{Shard: c.config.Shard}
+		if p.usePlanner(func(planner *allocator.Planner, now time.Time) error {
+			request.Figures = planner.ExportFigures(now)
+			return nil
+		}) != nil {
+			return nil //nolint:nilerr // Only a leader has figures, and run reports any other error.
+		}
+		price, err := methodExchangeFigures.CallAny(ctx, c.peers, c.listPeerAddresses(catalog.FirstShard), request)
+		if err != nil || len(price) == 0 {
+			return err
+		}
+		return p.usePlanner(func(planner *allocator.Planner, _ time.Time) error { return planner.ImportPrice(price) })
+	})
+}
+
+func (p *planning) importFigures(_ context.Context, request shardFigures) (price []byte, err error) {
+	err = p.usePlanner(func(planner *allocator.Planner, _ time.Time) error {
+		price = planner.ExportPrice()
+		return planner.ImportFigures(strconv.Itoa(request.Shard), request.Figures)
+	})
+	return price, err
+}
+
+func (p *planning) explainFleet(context.Context, struct{}) (explanation allocator.FleetExplanation, err error) {
+	err = p.usePlanner(func(planner *allocator.Planner, now time.Time) error {
+		if p.explanation == nil {
+			p.explanation = new(planner.Explain(now))
+		}
+		explanation = *p.explanation
+		return nil
+	})
+	return explanation, err
+}
+
+func (p *planning) explainEdge(_ context.Context, edge traffic.EdgeID) (explanation allocator.EdgeExplanation, err error) {
+	err = p.usePlanner(func(planner *allocator.Planner, now time.Time) error {
+		var exists bool
+		if explanation, exists = planner.ExplainEdge(edge, now); !exists {
+			return fmt.Errorf("%w: the edge has no plan yet; it follows the built-in one until its first summary", query.ErrNotFound)
+		}
+		return nil
+	})
+	return explanation, err
+}
+
+// compareContract refuses a contract with a watched key that does not parse.
+func (p *planning) compareContract(_ context.Context, proposed contract.Contract) (change api.ContractChange, err error) {
+	err = p.usePlanner(func(planner *allocator.Planner, now time.Time) error {
+		customers, err := p.coordinator.customers.loadNames(p.catalog.NewestSchema())
+		if err != nil {
+			return err
+		}
+		for index, watch := range proposed.Watches {
+			if _, err := query.ParseKey(watch.Dimension, watch.Key, customers); err != nil {
+				return fmt.Errorf("watches[%d]: %w", index, err)
+			}
+		}
+		change = api.ContractChange{Current: planner.Explain(now), Proposed: planner.DryRun(now, proposed)}
+		return nil
+	})
+	return change, err
+}
+
+// Explain implements api.Backend.
+func (c *coordinator) Explain(ctx context.Context, name string) (allocator.EdgeExplanation, error) {
+	current, err := c.readCatalog(ctx)
+	if err != nil {
+		return allocator.EdgeExplanation{}, err
+	}
+	edge := current.FindEdge(name)
+	if edge == nil || edge.IsRemoved() {
+		return allocator.EdgeExplanation{}, fmt.Errorf("%w: edge %q is not enrolled", query.ErrNotFound, name)
+	}
+	return callLeader(ctx, c, edge.Shard, methodExplainEdge, c.planning.explainEdge, edge.ID)
+}

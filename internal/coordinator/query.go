@@ -1,0 +1,217 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/rivermark/sketchmon/internal/aggregate"
+	"github.com/rivermark/sketchmon/internal/api"
+	"github.com/rivermark/sketchmon/internal/catalog"
+	"github.com/rivermark/sketchmon/internal/query"
+	"github.com/rivermark/sketchmon/internal/shard"
+	"github.com/rivermark/sketchmon/internal/store"
+	"github.com/rivermark/sketchmon/internal/traffic"
+)
+
+// ReportingDeadline is how long after its end an incomplete epoch becomes the default one.
+const ReportingDeadline = 3 * time.Second
+
+// remoteTimeout is how long a call waits for another shard before the answer becomes partial.
+const remoteTimeout = 2 * time.Second
+
+// shardMessage is a query.ShardRequest or a query.ShardReply, and its sender's catalog version.
+type shardMessage struct {
+	Shard          int
+	CatalogVersion uint64
+	Payload        []byte
+}
+
+var methodQueryShard = shard.Method[shardMessage, shardMessage]{Name: "QueryShard", HedgeDelay: 300 * time.Millisecond}
+
+func (c *coordinator) registerQueryMethods(service *shard.Service) {
+	methodQueryShard.Handle(service, c.serveShardQuery)
+}
+
+// Query implements api.Backend.
+func (c *coordinator) Query(ctx context.Context, request query.Request) (*query.Answer, error) {
+	if !request.Start.IsZero() || !request.End.IsZero() {
+		return nil, fmt.Errorf("a query over a range of time: %w", errors.ErrUnsupported)
+	}
+	state, err := c.readState(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if request.Epoch != nil {
+		if err := c.checkEnded(*request.Epoch); err != nil {
+			return nil, err
+		}
+		return c.queryEpoch(ctx, state, *request.Epoch, request)
+	}
+	now := c.members.readClock()
+	lastEpoch := traffic.EpochAt(now) - 1
+	if now.Sub(lastEpoch.End()) >= ReportingDeadline {
+		return c.queryEpoch(ctx, state, lastEpoch, request)
+	}
+	expectedCount := len(c.rosters.loadRoster(state.Catalog, c.config.Shard, lastEpoch).ListEdges(aggregate.Scope{}))
+	if int(state.Epoch(lastEpoch).Stored.GetCardinality()) == expectedCount {
+		answer, err := c.queryEpoch(ctx, state, lastEpoch, request)
+		if err != nil || !slices.ContainsFunc(answer.Coverage.Missing, isAwaited) {
+			return answer, err
+		}
+	}
+	return c.queryEpoch(ctx, state, lastEpoch-1, request)
+}
+
+func (c *coordinator) checkEnded(epoch traffic.Epoch) error {
+	if current := traffic.EpochAt(c.members.readClock()); epoch >= current {
+		return fmt.Errorf("%w: epoch %d has not ended; the last that has is %d", query.ErrNotFound, epoch, current-1)
+	}
+	return nil
+}
+
+// isAwaited reports whether a summary may yet fill gap.
+func isAwaited(gap query.Gap) bool {
+	return gap.Reason == traffic.ReasonNoSummary || gap.Reason == traffic.ReasonShardUnreachable
+}
+
+// Series implements api.Backend.
+func (c *coordinator) Series(context.Context, api.SeriesRequest) (api.Series, error) {
+	return api.Series{}, fmt.Errorf("a series: %w", errors.ErrUnsupported)
+}
+
+// queryEpoch answers from every shard. If one has a newer catalog, which may list a
+// further shard, it copies that catalog and asks again.
+func (c *coordinator) queryEpoch(ctx context.Context, state *store.State, epoch traffic.Epoch, request query.Request) (*query.Answer, error) {
+	for isRetry := false; ; isRetry = true {
+		var newer atomic.Pointer[shardMessage]
+		engine, err := c.newEngine(state, epoch, &newer)
+		if err != nil {
+			return nil, err
+		}
+		answer, err := engine.Query(ctx, request)
+		if newer.Load() == nil || isRetry {
+			return answer, err
+		}
+		if state, err = c.reachCatalogVersion(ctx, newer.Load()); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// reachCatalogVersion returns a state whose catalog is at least as new as that of the sender of message.
+func (c *coordinator) reachCatalogVersion(ctx context.Context, message *shardMessage) (*store.State, error) {
+	if state := c.store.State(); state.Catalog.Version() >= message.CatalogVersion {
+		return state, nil
+	}
+	source := message.Shard
+	if len(c.listPeerAddresses(source)) == 0 {
+		source = catalog.FirstShard
+	}
+	if err := c.copyCatalog(ctx, source); err != nil {
+		return nil, fmt.Errorf("copy version %d of the catalog from shard %d: %w", message.CatalogVersion, source, err)
+	}
+	return c.store.State(), nil
+}
+
+// newEngine returns the engine of epoch. Its queries store in newer a reply that has a newer catalog than state.
+func (c *coordinator) newEngine(state *store.State, epoch traffic.Epoch, newer *atomic.Pointer[shardMessage]) (*query.Engine, error) {
+	switch {
+	case state.Catalog.Version() == 0:
+		return nil, fmt.Errorf("%w: shard %d has not yet copied the catalog from first_shard_peers", query.ErrNoQuorum, c.config.Shard)
+	case epoch < state.Cutoff:
+		return nil, newExpiredError(epoch, state.Cutoff)
+	}
+	schema := state.Catalog.Schema(epoch)
+	customers, err := c.customers.loadNames(schema)
+	if err != nil {
+		return nil, err
+	}
+	engine := &query.Engine{Epoch: epoch, Schema: schema.SketchSchema(), Contract: state.Catalog.Contract(epoch), Customers: customers}
+	for _, number := range state.Catalog.ShardNumbers() {
+		if roster := c.rosters.loadRoster(state.Catalog, number, epoch); len(roster.ListEdges(aggregate.Scope{})) > 0 {
+			engine.Shards = append(engine.Shards, &shardSource{coordinator: c, state: state, number: number, roster: roster, newer: newer})
+		}
+	}
+	if len(engine.Shards) == 0 {
+		return nil, fmt.Errorf("%w: no edge was enrolled in epoch %d; an edge's first epoch is the one after `sketchmon fleet add`", query.ErrNotFound, epoch)
+	}
+	return engine, nil
+}
+
+// shardSource is a query.Shard for one query.
+type shardSource struct {
+	coordinator *coordinator
+	state       *store.State
+	number      int
+	roster      *aggregate.Roster
+	newer       *atomic.Pointer[shardMessage]
+}
+
+func (s *shardSource) Roster() *aggregate.Roster { return s.roster }
+
+func (s *shardSource) Query(ctx context.Context, request *query.ShardRequest) (*query.ShardReply, error) {
+	c, version := s.coordinator, s.state.Catalog.Version()
+	if s.number == c.config.Shard {
+		return c.queryOwnShard(ctx, s.state, request)
+	}
+	payload, err := query.Marshal(request)
+	if err != nil {
+		return nil, err
+	}
+	reply, err := readShard(ctx, c, s.number, methodQueryShard, c.serveShardQuery, shardMessage{c.config.Shard, version, payload})
+	if err != nil {
+		return nil, err
+	}
+	if reply.CatalogVersion > version {
+		s.newer.Store(&reply)
+	}
+	return query.Unmarshal[query.ShardReply](reply.Payload)
+}
+
+// readShard is callShard for a read that can do without the shard. It does not wait
+// for a shard none of whose members answers polls.
+func readShard[Request, Reply any](ctx context.Context, c *coordinator, number int,
+	method shard.Method[Request, Reply], handler func(context.Context, Request) (Reply, error), request Request,
+) (reply Reply, err error) {
+	if number == c.config.Shard {
+		return handler(ctx, request)
+	}
+	if !slices.ContainsFunc(c.store.State().Catalog.Shard(number).Members, c.members.mayBeReachable) {
+		return reply, fmt.Errorf("%w: no coordinator of shard %d is reachable from %s", query.ErrNoQuorum, number, c.config.Name)
+	}
+	ctx, cancel := context.WithTimeout(ctx, remoteTimeout)
+	defer cancel()
+	return callShard(ctx, c, number, method, handler, request)
+}
+
+func (c *coordinator) serveShardQuery(ctx context.Context, message shardMessage) (shardMessage, error) {
+	request, err := query.Unmarshal[query.ShardRequest](message.Payload)
+	if err != nil {
+		return shardMessage{}, err
+	}
+	if _, err := c.readState(ctx); err != nil {
+		return shardMessage{}, err
+	}
+	state, err := c.reachCatalogVersion(ctx, &message)
+	if err != nil {
+		return shardMessage{}, err
+	}
+	reply, err := c.queryOwnShard(ctx, state, request)
+	if err != nil {
+		return shardMessage{}, err
+	}
+	payload, err := query.Marshal(reply)
+	return shardMessage{c.config.Shard, state.Catalog.Version(), payload}, err
+}
+
+func (c *coordinator) queryOwnShard(ctx context.Context, state *store.State, request *query.ShardRequest) (*query.ShardReply, error) {
+	merged, err := c.epochs.loadAggregate(ctx, state, request.Epoch, request.Dimension)
+	if err != nil {
+		return nil, err
+	}
+	return query.LocalShard{Source: merged}.Query(ctx, request)
+}

@@ -1,0 +1,155 @@
+package ingest
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/rivermark/sketchmon/internal/traffic"
+	"github.com/rivermark/sketchmon/proto/ingestpb"
+)
+
+const (
+	// creditWindow limits the backfill summaries that are granted and not yet acknowledged.
+	creditWindow = 1024
+	// One grant is at most maxGrantCount summaries and about maxGrantBytes, so that an
+	// edge's live summary does not wait long behind its own backfill.
+	maxGrantCount = 16
+	maxGrantBytes = 256 << 10
+	// grantTimeout returns a silent edge's credits to the window. They remain valid.
+	grantTimeout  = 3 * time.Second
+	grantInterval = 20 * time.Millisecond
+	// Nothing is granted around a boundary, when the live summaries arrive.
+	pauseBeforeBoundary = 300 * time.Millisecond
+	pauseAfterBoundary  = time.Second
+	maxBacklogCount     = 1 << 20
+)
+
+// creditAccount is a session's backfill state. creditScheduler.mu protects it.
+type creditAccount struct {
+	// backlogCount is the summaries for which the edge asks, and creditCount those that it may send.
+	backlogCount, creditCount int
+	// pendingCount is the summaries of the last grant that are not yet acknowledged.
+	pendingCount int
+	// summaryBytes is the size of the last backfill summary, or 0.
+	summaryBytes int
+	isQueued     bool
+}
+
+// creditScheduler grants backfill credits to sessions in round-robin order.
+type creditScheduler struct {
+	mu    sync.Mutex
+	queue []*session
+	// grantTimes holds the sessions that have a grant in progress.
+	grantTimes map[*session]time.Time
+}
+
+func newCreditScheduler() *creditScheduler {
+	return &creditScheduler{grantTimes: map[*session]time.Time{}}
+}
+
+// request replaces the session's backlog.
+func (c *creditScheduler) request(s *session, backlogCount int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	s.credit.backlogCount = min(backlogCount, maxBacklogCount)
+	if _, isGranted := c.grantTimes[s]; !isGranted {
+		c.endGrant(s)
+	}
+}
+
+// cancelRequest drops the session's backlog and credits.
+func (c *creditScheduler) cancelRequest(s *session) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	s.credit.backlogCount, s.credit.creditCount = 0, 0
+	c.endGrant(s)
+}
+
+// spend reports whether the session had a credit for a summary of summaryBytes.
+func (c *creditScheduler) spend(s *session, summaryBytes int) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if s.credit.creditCount == 0 {
+		return false
+	}
+	s.credit.creditCount--
+	s.credit.summaryBytes = summaryBytes
+	return true
+}
+
+// complete records the acknowledgement of a summary that spent a credit.
+func (c *creditScheduler) complete(s *session) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if s.credit.pendingCount--; s.credit.pendingCount <= 0 {
+		c.endGrant(s)
+	}
+}
+
+func (c *creditScheduler) endGrant(s *session) {
+	delete(c.grantTimes, s)
+	s.credit.pendingCount = 0
+	if s.credit.backlogCount > 0 && !s.credit.isQueued {
+		s.credit.isQueued, c.queue = true, append(c.queue, s)
+	}
+}
+
+func (c *creditScheduler) backlogCount() int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	total := 0
+	for _, s := range c.queue {
+		total += s.credit.backlogCount
+	}
+	for s := range c.grantTimes {
+		total += s.credit.backlogCount + s.credit.pendingCount
+	}
+	return total
+}
+
+func (c *creditScheduler) run(ctx context.Context, readClock func() time.Time) {
+	ticker := time.NewTicker(grantInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		now := readClock()
+		if traffic.EpochAt(now.Add(pauseBeforeBoundary)) == traffic.EpochAt(now.Add(-pauseAfterBoundary)) {
+			c.grantCredits(time.Now())
+		}
+	}
+}
+
+// grantCredits fills the window. now is on the monotonic clock.
+func (c *creditScheduler) grantCredits(now time.Time) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	availableCount := creditWindow
+	for s, grantTime := range c.grantTimes {
+		if now.Sub(grantTime) > grantTimeout {
+			c.endGrant(s)
+		}
+		availableCount -= s.credit.pendingCount
+	}
+	for availableCount >= maxGrantCount && len(c.queue) > 0 {
+		s := c.queue[0]
+		c.queue[0], c.queue, s.credit.isQueued = nil, c.queue[1:], false
+		count := 1
+		if s.credit.summaryBytes > 0 {
+			count = min(max(maxGrantBytes/s.credit.summaryBytes, 1), maxGrantCount)
+		}
+		if count = min(count, s.credit.backlogCount); count == 0 {
+			continue
+		}
+		s.credit.backlogCount -= count
+		// An edge cannot accumulate credits by leaving them unused.
+		s.credit.creditCount = min(s.credit.creditCount+count, 4*maxGrantCount)
+		s.credit.pendingCount, c.grantTimes[s] = count, now
+		availableCount -= count
+		s.enqueue(func(message *ingestpb.CoordinatorMessage) { message.CreditCount += uint32(count) })
+	}
+}

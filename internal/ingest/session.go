@@ -1,0 +1,205 @@
+package ingest
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/rivermark/sketchmon/internal/store"
+	"github.com/rivermark/sketchmon/internal/summary"
+	"github.com/rivermark/sketchmon/internal/traffic"
+	"github.com/rivermark/sketchmon/proto/ingestpb"
+)
+
+// Limits on one stream.
+const (
+	// A message that spends no credit waits for this rate.
+	messagesPerSecond, messageBurst = 20, 100
+	// A summary that spends no credit is refused above this rate.
+	liveSummariesPerSecond, liveSummaryBurst = 2, 10
+	maxUnsentAcknowledgements                = 1024
+)
+
+// session is one Report stream.
+type session struct {
+	edge   traffic.EdgeID
+	cancel context.CancelCauseFunc
+	// The limiters are used by the receiving goroutine only.
+	messageLimiter, liveLimiter *rate.Limiter
+	credit                      creditAccount
+
+	mu sync.Mutex
+	// unsent accumulates the next message, so a slow edge costs bounded memory.
+	unsent *ingestpb.CoordinatorMessage
+	wakeup chan struct{}
+}
+
+// enqueue adds fields to the next message. It never blocks on the network.
+func (s *session) enqueue(setFields func(*ingestpb.CoordinatorMessage)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.unsent == nil {
+		s.unsent = &ingestpb.CoordinatorMessage{}
+	}
+	setFields(s.unsent)
+	if len(s.unsent.Acknowledgements) > maxUnsentAcknowledgements {
+		s.cancel(status.Errorf(codes.ResourceExhausted, "the edge has left %d acknowledgements unread", maxUnsentAcknowledgements))
+	}
+	select {
+	case s.wakeup <- struct{}{}:
+	default:
+	}
+}
+
+func (s *session) takeUnsent() *ingestpb.CoordinatorMessage {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	message := s.unsent
+	s.unsent = nil
+	return message
+}
+
+// Report implements ingestpb.IngestServer.
+func (s *Server) Report(stream ingestpb.Ingest_ReportServer) error {
+	edge, err := s.authenticateEdge(stream.Context())
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancelCause(stream.Context())
+	defer cancel(nil)
+	session := &session{
+		edge: edge, cancel: cancel, wakeup: make(chan struct{}, 1),
+		messageLimiter: rate.NewLimiter(messagesPerSecond, messageBurst),
+		liveLimiter:    rate.NewLimiter(liveSummariesPerSecond, liveSummaryBurst),
+	}
+	s.addSession(session)
+	defer s.removeSession(session)
+	// A revocation between the first check and addSession would have missed the session.
+	if s.config.Store.State().Catalog.Edge(edge).IsRemoved() {
+		return errCredentialRefused
+	}
+	s.receivers.Go(func() { cancel(s.receiveMessages(ctx, session, stream)) })
+	for {
+		select {
+		case <-ctx.Done():
+			if err := context.Cause(ctx); !errors.Is(err, io.EOF) {
+				return err
+			}
+			return nil
+		case <-session.wakeup:
+		}
+		if message := session.takeUnsent(); message != nil {
+			if err := stream.Send(message); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+func (s *Server) receiveMessages(ctx context.Context, session *session, stream ingestpb.Ingest_ReportServer) error {
+	for {
+		message, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		hasCredit := message.GetIsBackfill() && len(message.GetSummary()) > 0 && s.credits.spend(session, len(message.GetSummary()))
+		if !hasCredit {
+			_ = session.messageLimiter.Wait(ctx) // fails only if ctx has ended
+		}
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		if id := message.GetClockProbeId(); id != 0 {
+			reply := &ingestpb.ClockReply{ProbeId: id, UnixNanoseconds: s.config.Now().UnixNano()}
+			session.enqueue(func(message *ingestpb.CoordinatorMessage) { message.ClockReply = reply })
+		}
+		if hint := message.GetHint(); hint != nil {
+			s.metrics.hints.Inc()
+			s.config.Planner.ObserveHint(session.edge, hint.GetPacketRate())
+		}
+		if message.BacklogCount != nil {
+			s.credits.request(session, int(message.GetBacklogCount()))
+		}
+		if len(message.GetSummary()) > 0 {
+			s.receiveSummary(session, message, hasCredit)
+		}
+	}
+}
+
+// receiveSummary validates the summary in message, and acknowledges it now or after its commit.
+func (s *Server) receiveSummary(session *session, message *ingestpb.EdgeMessage, hasCredit bool) {
+	data := message.GetSummary()
+	header, err := summary.ParseHeader(data)
+	acknowledge := func(outcome ingestpb.Acknowledgement_Outcome, detail string) {
+		s.metrics.outcomes[outcome].Inc()
+		if outcome == ingestpb.Acknowledgement_OUTCOME_CONFLICT || outcome == ingestpb.Acknowledgement_OUTCOME_INVALID {
+			s.refusalLog.Do(func() { s.config.Logger.Warn("summary refused", "edge", session.edge, "epoch", header.Epoch, "detail", detail) })
+		}
+		session.enqueue(func(message *ingestpb.CoordinatorMessage) {
+			message.Acknowledgements = append(message.Acknowledgements, &ingestpb.Acknowledgement{Epoch: int64(header.Epoch), Outcome: outcome, Detail: detail})
+		})
+		if hasCredit {
+			s.credits.complete(session)
+		}
+	}
+	now := s.config.Now()
+	leadership, _ := s.config.Log.Leadership()
+	candidate := store.Summary{Epoch: header.Epoch, Edge: session.edge, Data: data}
+	switch {
+	case err != nil:
+		acknowledge(ingestpb.Acknowledgement_OUTCOME_INVALID, err.Error())
+	case header.Edge != session.edge:
+		acknowledge(ingestpb.Acknowledgement_OUTCOME_INVALID, fmt.Sprintf("the summary is of edge %d, and the credential of edge %d", header.Edge, session.edge))
+	case !leadership.IsLeader:
+		acknowledge(ingestpb.Acknowledgement_OUTCOME_RETRY, "this coordinator is not the leader")
+	case header.Epoch >= traffic.EpochAt(now.Add(traffic.ClockTolerance)):
+		acknowledge(ingestpb.Acknowledgement_OUTCOME_NOT_ENDED, "the coordinators' time is "+now.UTC().Format(time.RFC3339Nano))
+	case message.GetIsBackfill() && !hasCredit:
+		acknowledge(ingestpb.Acknowledgement_OUTCOME_RETRY, "the stream has no backfill credit")
+	case !hasCredit && !session.liveLimiter.Allow():
+		acknowledge(ingestpb.Acknowledgement_OUTCOME_RETRY, fmt.Sprintf("the stream exceeds %d live summaries a second", liveSummariesPerSecond))
+	default:
+		isLive := !hasCredit && header.Epoch >= traffic.EpochAt(now.Add(-traffic.ClockTolerance))-1
+		s.submitSummary(candidate, isLive, acknowledge)
+	}
+}
+
+func (s *Server) submitSummary(candidate store.Summary, isLive bool, acknowledge acknowledgeFunc) {
+	decoded, err := summary.Decode(candidate.Data)
+	if err != nil {
+		acknowledge(ingestpb.Acknowledgement_OUTCOME_INVALID, err.Error())
+		return
+	}
+	if outcome := s.config.Store.FindOutcome(candidate); outcome != 0 {
+		acknowledge(describeOutcome(outcome))
+	} else if isLive {
+		s.live.submit(candidate, acknowledge)
+	} else {
+		s.backfill.submit(candidate, acknowledge)
+	}
+	if isLive {
+		s.config.Planner.ObserveSummary(decoded)
+	}
+}
+
+func describeOutcome(outcome store.Outcome) (ingestpb.Acknowledgement_Outcome, string) {
+	switch outcome {
+	case store.Accepted:
+		return ingestpb.Acknowledgement_OUTCOME_ACCEPTED, ""
+	case store.Duplicate:
+		return ingestpb.Acknowledgement_OUTCOME_DUPLICATE, ""
+	case store.Conflict:
+		return ingestpb.Acknowledgement_OUTCOME_CONFLICT, "another summary is stored for this edge and epoch: two processes may share the credential"
+	case store.Expired:
+		return ingestpb.Acknowledgement_OUTCOME_EXPIRED, "the epoch is past retention"
+	default:
+		return ingestpb.Acknowledgement_OUTCOME_EXPIRED, "the edge was not enrolled in the epoch"
+	}
+}

@@ -1,0 +1,35 @@
+package provision
+
+import (
+	"fmt"
+	"net"
+	"strconv"
+	"strings"
+
+	"github.com/rivermark/sketchmon/internal/coordinator"
+)
+
+// DefaultPort is the API port of a coordinator. The next two are for ingest and for peers.
+const DefaultPort = 7700
+
+// ParseNode reads "NAME=HOST[:PORT]". The coordinator serves its API on PORT, edges on
+// PORT+1 and peers on PORT+2, and listens on every interface unless HOST is loopback.
+func ParseNode(text string) (Node, error) {
+	name, address, hasName := strings.Cut(text, "=")
+	host, portText, err := net.SplitHostPort(address)
+	if err != nil {
+		host, portText = strings.Trim(address, "[]"), strconv.Itoa(DefaultPort)
+	}
+	port, err := strconv.Atoi(portText)
+	if !hasName || host == "" || err != nil || port < 1 || port > 65533 {
+		return Node{}, fmt.Errorf("coordinator %q is not NAME=HOST or NAME=HOST:PORT with a port from 1 to 65533", text)
+	}
+	newListener := func(port int) coordinator.Listener {
+		listener := coordinator.Listener{Listen: net.JoinHostPort(host, strconv.Itoa(port))}
+		if !listener.IsLoopback() {
+			listener = coordinator.Listener{Listen: ":" + strconv.Itoa(port), Advertise: listener.Listen}
+		}
+		return listener
+	}
+	return Node{Name: name, API: newListener(port), Ingest: newListener(port + 1), Peer: newListener(port + 2)}, nil
+}
