@@ -5,50 +5,30 @@
 package allocator
 
 import (
-	"encoding/json"
-	"fmt"
-	"math"
+	"cmp"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/contract"
+	"github.com/rivermark/sketchmon/internal/forecast"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
 // PlanInterval is the period at which the caller should call Planner.Plan.
 const PlanInterval = 250 * time.Millisecond
 
-// Policy selects how rates are chosen. All but PolicyCoordinated exist for comparison.
-type Policy string
-
-// The policies.
 const (
-	PolicyCoordinated Policy = "coordinated"
-	PolicyUniform     Policy = "uniform"
-	PolicyLocal       Policy = "local"
-	PolicyStatic      Policy = "static"
-	PolicyOracle      Policy = "oracle"
+	// warmUpDuration is how long after its first report a new planner waits for the other
+	// edges' loads. Meanwhile its plans are provisional, and edges keep those of the last leader.
+	warmUpDuration = 3 * time.Second
+	// unknownLoad is the high forecast of an edge during the warm-up: the mean load
+	// that the default fleet budget is sized for.
+	unknownLoad = 34_000 * epochSeconds
+	// priceTimeout is the age of an imported price beyond which the edges' allowances
+	// stay as they are, so that the shard keeps within its share of the fleet budget.
+	priceTimeout = 5 * time.Second
 )
-
-// ParsePolicy accepts a policy's name.
-func ParsePolicy(name string) (Policy, error) {
-	switch policy := Policy(name); policy {
-	case PolicyCoordinated, PolicyUniform, PolicyLocal, PolicyStatic, PolicyOracle:
-		return policy, nil
-	}
-	return "", fmt.Errorf("policy %q is unknown", name)
-}
-
-// Version orders plans: by the leader's Raft term, then by sequence.
-type Version struct {
-	Term     uint64 `json:"term"`
-	Sequence uint64 `json:"sequence"`
-}
-
-// WatchedKey is the key of a contract.Watch.
-type WatchedKey struct {
-	Dimension traffic.Dimension
-	Key       traffic.Key
-}
 
 // Config is the replicated state from which a Planner works.
 type Config struct {
@@ -62,18 +42,6 @@ type Config struct {
 	ParseKey func(dimension traffic.Dimension, text string) (traffic.Key, error)
 }
 
-// Observation is what a Planner learns from one live summary that is not missing.
-type Observation struct {
-	Edge        traffic.EdgeID
-	Epoch       traffic.Epoch
-	PacketCount uint64
-	// Probability, Quantum and ExporterRate are the values really used.
-	Probability, Quantum, ExporterRate float64
-	SummaryBytes                       int
-	// WatchedPackets holds the edge's nonzero estimates for Planner.WatchedKeys.
-	WatchedPackets map[WatchedKey]float64
-}
-
 // Update is an encoded plan to send to an edge.
 type Update struct {
 	Edge traffic.EdgeID
@@ -82,119 +50,224 @@ type Update struct {
 
 // Planner plans the rates of one shard's edges.
 type Planner struct {
-	config  Config
-	version Version
-	isDirty bool
+	config      Config
+	watches     []watch
+	watchedKeys []WatchedKey
+	edges       map[traffic.EdgeID]*edgeState
+	// regions is sorted by name.
+	regions    []*regionState
+	history    forecast.History
+	classifier classifier
+
+	// firstReportAt is zero until an edge has reported its load.
+	firstReportAt time.Time
+	// figures is nil after an observation, until refreshFigures.
+	figures   *figures
+	figuresAt time.Time
+
+	// The first shard has importedFigures, and every other an importedPrice.
+	importedFigures map[string]*figures
+	importedPrice   *price
+	isPriceNew      bool
+	pricedAt        time.Time
+
+	isPlanStale bool
+	// isProvisional and isFixed give the kind of the newest plans.
+	isProvisional, isFixed bool
+	version                Version
+	solution               *solution
+	solvedAt               time.Time
+	// explanation caches the description of solution.
+	explanation *FleetExplanation
+}
+
+type regionState struct {
+	name    string
+	edges   []*edgeState
+	history forecast.History
 }
 
 // NewPlanner returns a planner with no history, for a leader elected in term.
 func NewPlanner(term uint64, config Config) *Planner {
-	return &Planner{config: config, version: Version{Term: term}, isDirty: true}
+	p := &Planner{version: Version{Term: term}, importedFigures: map[string]*figures{}, isProvisional: true}
+	p.Configure(config)
+	return p
 }
 
 // Configure replaces the configuration, and keeps the history of the edges that remain.
-func (p *Planner) Configure(config Config) { p.config, p.isDirty = config, true }
+func (p *Planner) Configure(config Config) {
+	config.Policy = cmp.Or(config.Policy, PolicyCoordinated)
+	p.config, p.figures = config, nil
+	p.watches, p.watchedKeys = resolveWatches(config, config.Contract.Watches), nil
+	for _, w := range p.watches {
+		if w.err == nil && !slices.Contains(p.watchedKeys, w.key) {
+			p.watchedKeys = append(p.watchedKeys, w.key)
+		}
+	}
 
-// WatchedKeys returns the keys whose estimates an Observation must hold.
-func (p *Planner) WatchedKeys() []WatchedKey { return nil }
-
-// ObserveSummary records a live summary. Backfill must not be passed. A repeated or
-// older epoch, or an unknown edge, is ignored.
-func (p *Planner) ObserveSummary(Observation) {}
-
-// ObserveHint records that edge received packetRate packets per second just before now.
-// A value that is negative or not finite is ignored.
-func (p *Planner) ObserveHint(edge traffic.EdgeID, now time.Time, packetRate float64) {}
-
-// RevealLoads gives PolicyOracle each edge's true packet count in the epoch that the
-// next call to Plan precedes. Other policies ignore it.
-func (p *Planner) RevealLoads(packetCounts map[traffic.EdgeID]uint64) {}
+	regions := map[string]*regionState{}
+	for _, r := range p.regions {
+		r.edges, regions[r.name] = nil, r
+	}
+	edges := make(map[traffic.EdgeID]*edgeState, len(config.Edges))
+	for _, entry := range config.Edges {
+		edge := p.edges[entry.ID]
+		if edge == nil {
+			edge = &edgeState{class: class{Count: 1, ExporterRate: 1, ByteScale: defaultByteScale}}
+		}
+		if regions[entry.Region] == nil {
+			regions[entry.Region] = &regionState{name: entry.Region}
+		}
+		edge.Edge, edge.region, edges[entry.ID] = entry, regions[entry.Region], edge
+		edge.class.PeakPacketRate = cmp.Or(entry.PeakPacketRate, traffic.DefaultPeakPacketRate)
+		edge.region.edges = append(edge.region.edges, edge)
+	}
+	maps.DeleteFunc(regions, func(_ string, r *regionState) bool { return len(r.edges) == 0 })
+	p.edges = edges
+	p.regions = slices.SortedFunc(maps.Values(regions), func(a, b *regionState) int { return cmp.Compare(a.name, b.name) })
+}
 
 // Plan returns the plans that differ materially from those that it last returned.
 // It does almost no work if nothing was observed since the last call.
 func (p *Planner) Plan(now time.Time) []Update {
-	if !p.isDirty {
+	if p.isPriceNew {
+		p.isPriceNew, p.pricedAt = false, now
+	}
+	own := p.refreshFigures(now)
+	if !p.isPlanStale || p.config.Policy == PolicyStatic && p.isFixed {
 		return nil
 	}
-	p.isDirty = false
+	p.isPlanStale, p.isProvisional, p.explanation = false, !p.isWarm(now), nil
+	p.isFixed = p.hasFixedPlans()
 	p.version.Sequence++
+	p.solution, p.solvedAt = p.solve(own), now
+
+	keepsAllowances := p.importedPrice != nil && now.Sub(p.pricedAt) > priceTimeout
 	var updates []Update
-	for _, edge := range p.config.Edges {
-		updates = append(updates, Update{edge.ID, p.CurrentPlan(edge.ID)})
+	var next plan
+	for i, state := range p.regions {
+		for _, edge := range state.edges {
+			next = p.planEdge(edge, &p.solution.regions[i])
+			if keepsAllowances && edge.encodedPlan != nil {
+				next.allowance = edge.sentPlan.allowance
+			}
+			if edge.encodedPlan == nil || next.differsFrom(&edge.sentPlan) {
+				edge.sentPlan, edge.encodedPlan = next, next.encode(p.version)
+				updates = append(updates, Update{edge.ID, edge.encodedPlan})
+			}
+		}
 	}
 	return updates
 }
 
 // CurrentPlan returns the plan that Plan last returned for edge, to send when its stream opens, or nil.
 func (p *Planner) CurrentPlan(edge traffic.EdgeID) []byte {
-	encoded, _ := json.Marshal(p.version)
-	return encoded
+	if state := p.edges[edge]; state != nil {
+		return state.encodedPlan
+	}
+	return nil
 }
 
-// Explain describes the newest plan.
-func (p *Planner) Explain(now time.Time) FleetExplanation {
-	return FleetExplanation{Version: p.version, EdgeCount: len(p.config.Edges)}
+// solve returns a solution whose first regions are those of own.
+func (p *Planner) solve(own *figures) *solution {
+	terms := p.config.Contract
+	switch {
+	case p.importedPrice != nil:
+		return solveShard(p.config.Sketch, terms, own, *p.importedPrice)
+	case p.config.Policy.isBaseline() && !p.isProvisional:
+		return solveBaseline(p.config.Policy, p.config.Sketch, terms, own, p.regions)
+	default:
+		return solveFleet(p.config.Sketch, terms, p.watches, p.listShards(own))
+	}
 }
 
-// ExplainEdge describes the newest plan of edge. It returns false if there is none.
-func (p *Planner) ExplainEdge(edge traffic.EdgeID, now time.Time) (EdgeExplanation, bool) {
-	return EdgeExplanation{}, false
+// planEdge applies the solution's limits to one edge's own forecast. It records the rates in edge.
+func (p *Planner) planEdge(edge *edgeState, r *region) plan {
+	s, load := p.solution, edge.class.Load
+	next := plan{
+		policy: s.policy, watchedKeys: p.watchedKeys,
+		load: load.Expected, lowShare: 1 - forecast.Margin, highShare: 1 + forecast.Margin, byteScale: edge.class.ByteScale,
+		minWeight: max(r.minWeight, 1), watchWeight: s.price.WatchMaxWeight,
+	}
+	if load.Expected > minSampleCount {
+		next.lowShare, next.highShare = load.Low/load.Expected, load.High/load.Expected
+	}
+	for key, packets := range edge.watchedPackets {
+		next.watchWeight = min(next.watchWeight, computeWatchWeight(load.High+1, packets, s.price.WatchPrices[key]))
+	}
+
+	planned := s.policy.newStratum(edge.class, r.minWeight, s.price.BudgetCause)
+	regionRates, fleetRates := r.limit.computeRates(&planned), s.price.Limit.computeRates(&planned)
+	s.policy.narrow(&planned, regionRates, ConstraintRegionTarget)
+	// The fleet's variance counts on the quantum that the edge's own target leaves, so the plan must not allow more.
+	regionRates.quantum = planned.quantum
+	s.policy.narrow(&planned, fleetRates, ConstraintFleetTarget)
+	s.policy.narrow(&planned, rates{next.watchWeight, planned.quantum}, ConstraintWatch)
+	next.region = newPlanLimit(regionRates, s.terms.Region, r.Load.Low)
+	next.fleet = newPlanLimit(fleetRates, s.terms.Fleet, s.price.Load.Low)
+	next.allowance = max(s.price.AllowanceFactor*load.High/planned.weight+s.price.AllowancePerEdge, 1)
+	edge.rates, edge.binding = planned.rates, planned.findBinding()
+
+	if p.isProvisional || !p.isFixed && !edge.load.HasData() {
+		next.kind = planProvisional
+	} else if p.isFixed {
+		if s.baseline != nil {
+			edge.rates, edge.binding = s.baseline.chooseRates(&planned), ConstraintPolicy
+		}
+		next.kind, next.region.rates = planFixed, edge.rates
+	}
+	return next
 }
 
-// DryRun describes the plan that proposed would give at the current forecasts. It changes nothing.
-func (p *Planner) DryRun(now time.Time, proposed contract.Contract) FleetExplanation {
-	return p.Explain(now)
+// isWarm reports whether the planner knows enough loads to replace the plans of an earlier leader.
+func (p *Planner) isWarm(now time.Time) bool {
+	if !p.isProvisional || !p.firstReportAt.IsZero() && now.Sub(p.firstReportAt) >= warmUpDuration {
+		return true
+	}
+	for _, edge := range p.edges {
+		if !edge.load.HasData() {
+			return false
+		}
+	}
+	return true
 }
 
-// ExportFigures returns the shard's encoded per-region figures. Every shard but the first
-// sends them to the first shard's leader, about every PlanInterval.
-func (p *Planner) ExportFigures(now time.Time) []byte { return nil }
-
-// ImportFigures gives the first shard's planner the figures of another shard. They
-// stay in use until that shard's next ones arrive.
-func (p *Planner) ImportFigures(shard string, figures []byte) error { return nil }
-
-// ExportPrice returns the encoded fleet price of the first shard's newest plan: the reply to ImportFigures.
-func (p *Planner) ExportPrice() []byte { return nil }
-
-// ImportPrice makes the planner of any other shard plan under price, until the next one arrives.
-func (p *Planner) ImportPrice(price []byte) error { return nil }
-
-// ObserveInterval is the period at which an edge should call Controller.Observe.
-const ObserveInterval = 500 * time.Millisecond
-
-// Rounding holds the arguments for sealing an epoch.
-type Rounding struct {
-	// Quantum is 0 for no rounding.
-	Quantum   float64
-	ByteLimit int
-	// UnroundedKeys are the watched keys, which are sent as counted.
-	UnroundedKeys []WatchedKey
+// refreshFigures forecasts every load, if an observation or the passing of time calls for it.
+func (p *Planner) refreshFigures(now time.Time) *figures {
+	isWarm := p.isWarm(now)
+	if p.figures != nil && now.Sub(p.figuresAt).Abs() < traffic.EpochDuration && isWarm != p.isProvisional {
+		return p.figures
+	}
+	own := new(figures)
+	for _, state := range p.regions {
+		var regionLevel forecast.Range
+		for _, edge := range state.edges {
+			level := edge.load.Level(now)
+			if !isWarm && !edge.load.HasData() {
+				level.High = unknownLoad
+			}
+			if p.config.Policy == PolicyOracle && isWarm {
+				level = forecast.Range{Low: 1, Expected: 1, High: 1}.Scale(edge.revealedLoad)
+			}
+			edge.class.Load = p.widen(&edge.load.History, level, now)
+			regionLevel = regionLevel.Add(level)
+			own.LoadSeconds += level.Expected * edge.load.Age(now).Seconds()
+			if edge.load.HasData() && edge.load.Age(now) < 3*traffic.EpochDuration {
+				own.ReportingEdgeCount++
+			}
+		}
+		r := p.classifier.classify(state.name, state.edges)
+		r.Load = p.widen(&state.history, regionLevel, now)
+		own.Regions, own.Load = append(own.Regions, r), own.Load.Add(regionLevel)
+	}
+	own.Load = p.widen(&p.history, own.Load, now)
+	p.figures, p.figuresAt, p.isPlanStale = own, now, true
+	return own
 }
 
-// Controller chooses one edge's rates from its newest plan and its own recent load.
-// Until a plan arrives it follows a built-in one.
-type Controller struct{}
-
-// NewController returns a controller for an edge with the given traffic.Edge.PeakPacketRate.
-func NewController(peakPacketRate float64) *Controller { return &Controller{} }
-
-// ApplyPlan adopts an encoded plan for the epochs that are chosen from now on. It
-// ignores a plan that is older than the current one.
-func (c *Controller) ApplyPlan(encoded []byte) error { return nil }
-
-// Observe records the edge's cumulative packet count. If shouldHint is true, the load has
-// left the plan's forecast, and the caller sends packetRate to the leader as a load hint.
-func (c *Controller) Observe(now time.Time, packetCount uint64) (packetRate float64, shouldHint bool) {
-	return 0, false
-}
-
-// ChooseProbability returns the sampling probability, in (0, 1], for an epoch that has
-// not started. It may be called repeatedly; the call just before the boundary is the best informed.
-func (c *Controller) ChooseProbability(epoch traffic.Epoch) float64 { return math.Pow(12, -1) }
-
-// ChooseRounding returns the arguments for sealing an epoch that has ended, given its
-// measured packet count and the probability and exporter rate really used.
-func (c *Controller) ChooseRounding(epoch traffic.Epoch, packetCount uint64, probability, exporterRate float64) Rounding {
-	return Rounding{ByteLimit: contract.Default().Budgets.SummaryBytes}
+func (p *Planner) widen(history *forecast.History, level forecast.Range, now time.Time) forecast.Range {
+	if p.config.Policy == PolicyOracle {
+		return level
+	}
+	return history.Widen(level, now)
 }

@@ -1,0 +1,127 @@
+package allocator
+
+import (
+	"math"
+	"slices"
+)
+
+// scopeLimit is what a region's or the fleet's target demands of each of its edges.
+//
+// A key placed in the worst way sits on the edges with the largest weight, so the
+// target bounds every weight alike. Rounding adds a variance that grows with the
+// quantum squared, and saves bytes in proportion to the load. Pricing that variance
+// equally on all edges makes the quantum grow with about the cube root of the load.
+type scopeLimit struct {
+	Weight       float64
+	QuantumScale float64
+	// MaxQuantum is the largest quantum that the scope's intervals were planned with.
+	MaxQuantum float64
+}
+
+var noLimit = scopeLimit{Weight: maxWeight, QuantumScale: maxWeight, MaxQuantum: math.MaxFloat32}
+
+// computeRates returns the limit on the rates of s. A quantum up to Weight adds no excess variance.
+func (l scopeLimit) computeRates(s *stratum) rates {
+	return rates{l.Weight, min(l.Weight+l.QuantumScale*s.cubeRoot, l.MaxQuantum)}
+}
+
+// solveScope returns the cheapest limit under which strata meet g. If their budgets
+// rule that out, it returns false, and the limit that would apply without budgets, so
+// that the edges which are not held back still do their part.
+func (m model) solveScope(strata []stratum, g goal) (scopeLimit, bool) {
+	if !g.isSet() || len(strata) == 0 {
+		return noLimit, true
+	}
+	limit, isFeasible := m.findCheapestLimit(strata, g)
+	if !isFeasible {
+		relaxed := slices.Clone(strata)
+		for i := range relaxed {
+			relaxed[i].minWeight, relaxed[i].minQuantum = 1, 0
+		}
+		limit, _ = m.findCheapestLimit(relaxed, g)
+	}
+	return limit, isFeasible
+}
+
+// findCheapestLimit searches the split of the variance budget between sampling and rounding.
+func (m model) findCheapestLimit(strata []stratum, g goal) (scopeLimit, bool) {
+	// The largest quantum, as a share of the half-width, lies in this range.
+	const minShare, maxShare = 0.002, 0.5
+
+	minWeight, maxCubeRoot := 1.0, 1.0
+	for i := range strata {
+		minWeight, maxCubeRoot = max(minWeight, strata[i].minWeight), max(maxCubeRoot, strata[i].cubeRoot)
+	}
+	highestWeight := m.findMaxWeight(g, 0)
+	fitLimit := func(quantumScale float64) (limit scopeLimit, cost float64) {
+		limit = scopeLimit{QuantumScale: quantumScale, MaxQuantum: noLimit.MaxQuantum}
+		weight, isFeasible := findLargest(minWeight, highestWeight, func(weight float64) float64 {
+			limit.Weight = weight
+			return m.computeScopeSlack(strata, g, limit)
+		})
+		limit.Weight = weight
+		maxQuantum := 0.0
+		for i := range strata {
+			r := m.chooseRates(&strata[i], limit.computeRates(&strata[i]))
+			cost += strata[i].Count * r.estimateCost(strata[i].Load.Expected)
+			maxQuantum = max(maxQuantum, r.quantum)
+		}
+		limit.MaxQuantum = max(maxQuantum, weight)
+		if !isFeasible {
+			cost = math.Inf(1)
+		}
+		return limit, cost
+	}
+
+	limit, cost := fitLimit(0)
+	if m.isCountSketch || math.IsInf(cost, 1) {
+		return limit, !math.IsInf(cost, 1)
+	}
+	unit := g.halfWidth() / maxCubeRoot
+	rounded, roundedCost := fitLimit(findCheapest(minShare*unit, maxShare*unit, func(quantumScale float64) float64 {
+		_, cost := fitLimit(quantumScale)
+		return cost
+	}))
+	if roundedCost < cost {
+		return rounded, true
+	}
+	return limit, true
+}
+
+// computeScopeSlack returns the variance budget that limit leaves unused.
+func (m model) computeScopeSlack(strata []stratum, g goal, limit scopeLimit) float64 {
+	largest := rates{weight: limit.Weight}
+	variance := g.floor * m.computeSlope(limit.Weight)
+	for i := range strata {
+		r := m.chooseRates(&strata[i], limit.computeRates(&strata[i]))
+		variance += strata[i].Count * m.computeExcess(r, limit.Weight)
+		largest.quantum = max(largest.quantum, r.quantum)
+	}
+	return g.computeBudget(m.computeExtraWeight(largest)) - variance
+}
+
+// narrowAll makes limit permanent for strata.
+func (m model) narrowAll(strata []stratum, limit scopeLimit, cause Constraint) {
+	for i := range strata {
+		m.narrow(&strata[i], limit.computeRates(&strata[i]), cause)
+	}
+}
+
+// computeScopeError returns the relative error stated for a key of g.floor packets
+// that is placed in the worst way over strata, each counted Count times.
+func (m model) computeScopeError(strata []stratum, g goal) float64 {
+	largest := rates{weight: 1}
+	for i := range strata {
+		largest = rates{max(largest.weight, strata[i].weight), max(largest.quantum, strata[i].quantum)}
+	}
+	// Any scope weight from the largest one up gives a valid bound.
+	computeVariance := func(scopeWeight float64) float64 {
+		variance := g.floor * m.computeSlope(scopeWeight)
+		for i := range strata {
+			variance += strata[i].Count * m.computeExcess(strata[i].rates, scopeWeight)
+		}
+		return variance
+	}
+	variance := computeVariance(findCheapest(largest.weight, max(largest.weight, largest.quantum), computeVariance))
+	return g.computeError(variance, m.computeExtraWeight(largest))
+}
