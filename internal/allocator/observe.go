@@ -2,6 +2,7 @@ package allocator
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/forecast"
@@ -38,11 +39,17 @@ func NewObservation(live *summary.Summary) Observation {
 		if live.Sketch == traffic.SketchKeyed {
 			observation.Quantum = table.Quantum()
 		}
-		for _, entry := range table.UnroundedEntries() {
-			if observation.WatchedPackets == nil {
-				observation.WatchedPackets = map[WatchedKey]float64{}
+		if len(table.UnroundedKeys) == 0 {
+			continue
+		}
+		if observation.WatchedPackets == nil {
+			observation.WatchedPackets = map[WatchedKey]float64{}
+		}
+		entries, _ := table.AppendEntries(nil) // The summary was validated on arrival.
+		for _, key := range table.UnroundedKeys {
+			if index, isFound := slices.BinarySearchFunc(entries, key, summary.CompareEntryKey); isFound {
+				observation.WatchedPackets[WatchedKey{table.Dimension, key}] = entries[index].Packets.Value
 			}
-			observation.WatchedPackets[WatchedKey{table.Dimension, entry.Key}] = entry.Packets.Value
 		}
 	}
 	return observation
@@ -90,7 +97,7 @@ func (p *Planner) ObserveSummary(observation Observation) {
 		edge.class.ByteScale = max(float64(observation.SummaryBytes)/unitBytes, 0.01)
 	}
 	edge.observeWatchedPackets(p.watchedKeys, observation.WatchedPackets)
-	p.recordReport(observation.Epoch.End())
+	p.recordReport(observation.Epoch.End(), load)
 }
 
 // observeWatchedPackets smooths the estimates, which rest on few samples.
@@ -117,12 +124,12 @@ func (e *edgeState) observeWatchedPackets(keys []WatchedKey, estimates map[Watch
 func (p *Planner) ObserveHint(edge traffic.EdgeID, now time.Time, packetRate float64) {
 	if state := p.edges[edge]; state != nil && packetRate >= 0 && !math.IsInf(packetRate, 1) {
 		state.load.ObserveHint(now, min(packetRate, maxPacketRate)*epochSeconds)
-		p.recordReport(now)
+		p.recordReport(now, packetRate)
 	}
 }
 
-func (p *Planner) recordReport(at time.Time) {
-	p.figures = nil
+func (p *Planner) recordReport(at time.Time, load float64) {
+	p.figures, p.hasSeenTraffic = nil, p.hasSeenTraffic || load > 0
 	if p.firstReportAt.IsZero() {
 		p.firstReportAt = at
 	}

@@ -22,8 +22,8 @@ const (
 	// warmUpDuration is how long after its first report a new planner waits for the other
 	// edges' loads. Meanwhile its plans are provisional, and edges keep those of the last leader.
 	warmUpDuration = 3 * time.Second
-	// unknownLoad is the high forecast of an edge during the warm-up: the mean load
-	// that the default fleet budget is sized for.
+	// unknownLoad is the high forecast of an edge during the warm-up, and before the fleet's
+	// first packet: the mean load that the default fleet budget is sized for.
 	unknownLoad = 34_000 * epochSeconds
 	// priceTimeout is the age of an imported price beyond which the edges' allowances
 	// stay as they are, so that the shard keeps within its share of the fleet budget.
@@ -60,7 +60,8 @@ type Planner struct {
 	classifier classifier
 
 	// firstReportAt is zero until an edge has reported its load.
-	firstReportAt time.Time
+	firstReportAt  time.Time
+	hasSeenTraffic bool
 	// figures is nil after an observation, until refreshFigures.
 	figures   *figures
 	figuresAt time.Time
@@ -243,7 +244,7 @@ func (p *Planner) refreshFigures(now time.Time) *figures {
 		var regionLevel forecast.Range
 		for _, edge := range state.edges {
 			level := edge.load.Level(now)
-			if !isWarm && !edge.load.HasData() {
+			if !p.hasSeenTraffic || !isWarm && !edge.load.HasData() {
 				level.High = unknownLoad
 			}
 			if p.config.Policy == PolicyOracle && isWarm {

@@ -105,10 +105,8 @@ func (s *Simulation) observeSummaries() {
 		return
 	}
 	for _, sealed := range s.control.inFlight {
-		observation := allocator.Observation{
-			Edge: sealed.Edge, Epoch: sealed.Epoch + allocatorEpochOffset, PacketCount: sealed.PacketCount,
-			Probability: sealed.Probability, Quantum: sealed.Tables[0].Quantum(), ExporterRate: 1, SummaryBytes: sealed.EncodedSize,
-		}
+		observation := allocator.NewObservation(sealed)
+		observation.Epoch += allocatorEpochOffset
 		s.control.planner.ObserveSummary(observation)
 	}
 }

@@ -72,7 +72,7 @@ func (s *Simulation) sealEdge(recorder *meter.Recorder, index, epoch int) (*summ
 	}
 	measurement := recorder.Measure()
 	rounding := edge.controller.ChooseRounding(settings.Epoch+allocatorEpochOffset, measurement.PacketCount, measurement.Probability, float64(measurement.ExporterRate))
-	options := summary.Options{Edge: edge.id, Schema: s.schema, Quantum: rounding.Quantum, ByteLimit: rounding.ByteLimit}
+	options := summary.Options{Edge: edge.id, Schema: s.schema, Quantum: rounding.Quantum, ByteLimit: rounding.ByteLimit, UnroundedKeys: rounding.WatchedKeys}
 	sealed, err := summary.Decode(summary.Seal(options, measurement, rand.New(rand.NewPCG(s.config.Seed, uint64(epoch)<<32|uint64(edge.id)))))
 	if err != nil {
 		return nil, fmt.Errorf("edge %s, epoch %d: %w", s.config.Workload.Edges[index].Name, epoch, err)
