@@ -63,10 +63,21 @@ type Header struct {
 	SrcPrefix   uint64
 	Destination Address
 	DstPort     uint32
-	// TransportOffset is the offset of the TCP, UDP or SCTP header from the start of
-	// the frame, and Protocol is its IP protocol number. They are set with DstPort.
-	TransportOffset int32
-	Protocol        uint8
+	// transportOffset is the offset of the TCP, UDP or SCTP header from the start of
+	// the frame, and protocol is its IP protocol number. They are set with DstPort.
+	transportOffset int32
+	protocol        uint8
+}
+
+// FindUDPPayload returns the captured part of the UDP payload of the frame that h was
+// parsed from. It is empty if the frame is not a UDP datagram or its first fragment.
+func (h *Header) FindUDPPayload(frame []byte) []byte {
+	const headerBytes = 8
+	datagram := frame[h.transportOffset:]
+	if h.protocol != protocolUDP || len(datagram) < headerBytes {
+		return nil
+	}
+	return datagram[headerBytes:min(len(datagram), max(headerBytes, int(binary.BigEndian.Uint16(datagram[4:]))))]
 }
 
 // Parse replaces h with the fields of frame, which may be truncated or malformed.
@@ -167,7 +178,7 @@ func (h *Header) parseExtensions(frame []byte, offset int, protocol uint8) {
 func (h *Header) parseTransport(frame []byte, offset int, protocol uint8) {
 	if HasPorts(protocol) && offset+4 <= len(frame) {
 		h.DstPort = traffic.EncodePort(binary.BigEndian.Uint16(frame[offset+2:]))
-		h.TransportOffset, h.Protocol = int32(offset), protocol
+		h.transportOffset, h.protocol = int32(offset), protocol
 	}
 }
 

@@ -26,6 +26,8 @@ var (
 )
 
 const (
+	versionField = "\x00\x00\x00\x05"
+
 	headerProtocolEthernet = 1
 	headerProtocolIPv4     = 11
 	headerProtocolIPv6     = 12
@@ -100,13 +102,16 @@ func (d *decoder) readList(visit func(format uint32, data []byte) error) error {
 	return nil
 }
 
+// IsDatagram reports whether a UDP payload starts like an sFlow version 5 datagram.
+func IsDatagram(payload []byte) bool { return bytes.HasPrefix(payload, []byte(versionField)) }
+
 // decode replaces g with the content of payload, and reuses its memory.
 func (g *datagram) decode(payload []byte) error {
 	*g = datagram{flowSamples: g.flowSamples[:0]}
-	d := decoder{data: payload}
-	if d.readUint32() != 5 {
+	if !IsDatagram(payload) {
 		return ErrNotSFlow
 	}
+	d := decoder{data: payload[len(versionField):]}
 	switch addressType := d.readUint32(); addressType {
 	case 0: // The agent has no address.
 	case 1:

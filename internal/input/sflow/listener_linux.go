@@ -120,15 +120,13 @@ func (l *Listener) Collect(epoch traffic.Epoch) meter.Measurement {
 		l.dropCount, dropError = readDropCount(socket)
 	})
 	measurement := l.Meter.Collect(epoch)
-	measurement.IsPacketCountEstimated, measurement.IsByteCountEstimated = true, true
 
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	dropCount := l.dropCount - previousDropCount
 	l.receiver.metrics.discarded.WithLabelValues("socket_overflow").Add(float64(dropCount))
 	l.receiver.largest.addLoss(&measurement.Totals, uint64(dropCount))
-	// An exporter's rate sets the bound of the keys that it did not sample, also in an epoch without samples.
-	measurement.ExporterRate = max(measurement.ExporterRate, l.receiver.findLargestRate())
+	l.receiver.Finish(&measurement)
 
 	silent := l.receiver.findSilentExporters(epoch)
 	isSilent := len(silent) > 0 || len(l.receiver.exporters) == 0

@@ -3,6 +3,7 @@ package sflow
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"net/netip"
 	"time"
 
@@ -82,7 +83,7 @@ func NewReceiver(config Config, registerer prometheus.Registerer) *Receiver {
 // Record counts a UDP payload that arrived at now. An error describes traffic that it
 // could not count. The recorder's totals already show that as loss, or as Missing.
 func (r *Receiver) Record(recorder *meter.Recorder, payload []byte, now time.Time) error {
-	recorder.IsPacketCountEstimated, recorder.IsByteCountEstimated = true, true
+	recorder.IsByteCountEstimated = true
 	g := &r.datagram
 	err := g.decode(payload)
 	config, isListed := r.listed[g.exporter.address]
@@ -230,10 +231,15 @@ func (r *Receiver) findSilentExporters(epoch traffic.Epoch) (silent []netip.Addr
 	return silent
 }
 
-// findLargestRate returns the largest rate of the current exporters.
-func (r *Receiver) findLargestRate() (rate uint32) {
+// Finish completes the measurement of an epoch that Record has counted.
+func (r *Receiver) Finish(measurement *meter.Measurement) {
+	measurement.IsPacketCountEstimated, measurement.IsByteCountEstimated = true, true
+	// An exporter's rate bounds the keys that it did not sample, also in an epoch without samples.
 	for _, e := range r.exporters {
-		rate = max(rate, e.largest.rate)
+		measurement.ExporterRate = max(measurement.ExporterRate, e.largest.rate)
 	}
-	return rate
+	// Record counts an exporter's lost samples. A Measurement includes their packets in
+	// its total, and counts those that the edge's own sampling would have selected.
+	measurement.PacketCount += measurement.LostSamples * uint64(measurement.ExporterRate)
+	measurement.LostSamples = uint64(math.Ceil(float64(measurement.LostSamples) * measurement.Probability))
 }

@@ -1,0 +1,75 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/rivermark/sketchmon/internal/analyze"
+	"github.com/rivermark/sketchmon/internal/customer"
+	"github.com/rivermark/sketchmon/internal/query"
+	"github.com/rivermark/sketchmon/internal/traffic"
+)
+
+func init() { commandConstructors = append(commandConstructors, newAnalyzeCommand) }
+
+func newAnalyzeCommand() *cobra.Command {
+	var (
+		options                                   analyze.Options
+		request                                   query.Request
+		dimension, measure, customersPath, format string
+	)
+	command := &cobra.Command{
+		Use:   "analyze FILE",
+		Short: "Count a pcap or pcapng file without a cluster",
+		Example: "  sketchmon analyze capture.pcap --dimension dst_port\n" +
+			"  sketchmon analyze capture.pcapng.gz --dimension customer --customers customers.csv --measure bytes",
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) (err error) {
+			if request.Dimension, err = traffic.ParseDimension(dimension); err != nil {
+				return err
+			}
+			if request.Measure, err = traffic.ParseMeasure(measure); err != nil {
+				return err
+			}
+			if customersPath != "" {
+				if options.Customers, err = customer.ReadCSVFile(customersPath, nil); err != nil {
+					return err
+				}
+			} else if request.Dimension.HasCustomer() {
+				command.PrintErrln("sketchmon: without --customers FILE, all traffic has the customer", customer.NoneName)
+			}
+			if !command.Flags().Changed("seed") {
+				options.Seed = rand.Uint64()
+			}
+			if format != "json" {
+				return errors.New("format is not json")
+			}
+			file, err := os.Open(arguments[0])
+			if err != nil {
+				return err
+			}
+			defer file.Close()
+			answer, err := analyze.Run(command.Context(), file, options, request)
+			if err != nil {
+				return fmt.Errorf("%s: %w", arguments[0], err)
+			}
+			return json.NewEncoder(command.OutOrStdout()).Encode(answer)
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&dimension, "dimension", traffic.SrcPrefix.String(), "src_prefix, customer, dst_port, or a pair such as customer+dst_port")
+	flags.StringVar(&measure, "measure", string(traffic.Packets), "packets or bytes")
+	flags.IntVar(&request.Limit, "limit", query.DefaultLimit, "number of keys to list; 0 lists every key")
+	flags.StringArrayVar(&request.Keys, "key", nil, "count this key instead of listing the largest; repeatable")
+	flags.Float64Var(&options.Probability, "probability", 1, "probability with which each packet is sampled; 1 is exact")
+	flags.Uint64Var(&options.Seed, "seed", 0, "seed of the sampler (default random)")
+	flags.BoolVar(&options.IsSFlow, "sflow", false, "read the capture's UDP payloads as sFlow version 5")
+	flags.StringVar(&customersPath, "customers", "", "CSV `file` of destination prefixes and their customers")
+	flags.StringVar(&format, "format", "json", "json")
+	return command
+}
