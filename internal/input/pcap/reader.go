@@ -63,40 +63,60 @@ func (f *Frame) Record(recorder *meter.Recorder) {
 type Reader struct {
 	source gopacket.ZeroCopyPacketDataSource
 	// linkType is that of a pcap file. Each frame of a pcapng file has its own.
-	linkType   layers.LinkType
-	frameCount uint64
+	linkType     layers.LinkType
+	frameCount   uint64
+	decompressed errorRecorder
+}
+
+// errorRecorder retains any error of input other than io.EOF. pcapgo reports a gzip
+// stream that breaks off between two pcapng blocks as a complete file.
+type errorRecorder struct {
+	input io.Reader
+	err   error
+}
+
+func (r *errorRecorder) Read(buffer []byte) (int, error) {
+	readCount, err := r.input.Read(buffer)
+	if err != nil && !errors.Is(err, io.EOF) {
+		r.err = err
+	}
+	return readCount, err
 }
 
 // NewReader detects the format of input by its magic number.
 func NewReader(input io.Reader) (*Reader, error) {
 	const bufferBytes = 256 << 10
+	r := new(Reader)
 	buffered := bufio.NewReaderSize(input, bufferBytes)
 	if magic, _ := buffered.Peek(2); string(magic) == "\x1f\x8b" {
 		decompressed, err := gzip.NewReader(buffered)
 		if err != nil {
-			return nil, classifyError(err, "gzip header")
+			return nil, r.classifyError(err, "gzip header")
 		}
-		buffered = bufio.NewReaderSize(decompressed, bufferBytes)
+		r.decompressed.input = decompressed
+		buffered = bufio.NewReaderSize(&r.decompressed, bufferBytes)
 	}
 	magic, err := buffered.Peek(4)
 	if err != nil {
-		return nil, classifyError(err, "file header")
+		return nil, r.classifyError(err, "file header")
 	}
 	switch string(magic) {
 	case "\x0a\x0d\x0d\x0a":
 		source, err := pcapgo.NewNgReader(buffered, pcapgo.NgReaderOptions{WantMixedLinkType: true})
 		if err != nil {
-			return nil, classifyError(err, "file header")
+			return nil, r.classifyError(err, "file header")
 		}
-		return &Reader{source: source}, nil
+		r.source = source
+		return r, nil
 	case "\xd4\xc3\xb2\xa1", "\xa1\xb2\xc3\xd4", "\x4d\x3c\xb2\xa1", "\xa1\xb2\x3c\x4d":
 		source, err := pcapgo.NewReader(buffered)
 		if err != nil {
-			return nil, classifyError(err, "file header")
+			return nil, r.classifyError(err, "file header")
 		}
 		// Some writers store frames longer than the snapshot length that they state.
 		source.SetSnaplen(maxFrameBytes)
-		return &Reader{source: source, linkType: source.LinkType()}, checkLinkType(source.LinkType())
+		r.source, r.linkType = source, source.LinkType()
+		return r, checkLinkType(r.linkType)
 	default:
 		return nil, fmt.Errorf("%w: magic number %x is not that of pcap or pcapng", ErrUnsupportedFormat, magic)
 	}
@@ -106,15 +126,16 @@ func NewReader(input io.Reader) (*Reader, error) {
 func (r *Reader) Read(frame *Frame) error {
 	data, info, err := r.source.ZeroCopyReadPacketData()
 	// pcapgo also returns io.EOF if the file ends between a frame's header and its data.
-	if errors.Is(err, io.EOF) && info.CaptureLength == 0 {
+	if errors.Is(err, io.EOF) && info.CaptureLength == 0 && r.decompressed.err == nil {
 		return io.EOF
 	}
 	r.frameCount++
-	if err == nil && (info.Length < len(data) || info.Length > maxFrameBytes) {
-		err = fmt.Errorf("original length %d is outside [%d, %d]", info.Length, len(data), maxFrameBytes)
+	// A length of 0 is what the zero-filled end of a file looks like after a crash.
+	if minLength := max(len(data), 1); err == nil && (info.Length < minLength || info.Length > maxFrameBytes) {
+		err = fmt.Errorf("original length %d is outside [%d, %d]", info.Length, minLength, maxFrameBytes)
 	}
 	if err != nil {
-		return classifyError(err, fmt.Sprintf("frame %d", r.frameCount))
+		return r.classifyError(err, fmt.Sprintf("frame %d", r.frameCount))
 	}
 	linkType := r.linkType
 	if len(info.AncillaryData) > 0 {
@@ -150,7 +171,10 @@ func checkLinkType(linkType layers.LinkType) error {
 	return fmt.Errorf("%w %d: expected Ethernet, raw IP, loopback or Linux cooked frames", ErrUnsupportedLinkType, uint16(linkType))
 }
 
-func classifyError(err error, location string) error {
+func (r *Reader) classifyError(err error, location string) error {
+	if r.decompressed.err != nil {
+		err = r.decompressed.err
+	}
 	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
 		return fmt.Errorf("%w: %s is incomplete", ErrTruncated, location)
 	}
