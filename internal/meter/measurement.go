@@ -64,21 +64,13 @@ type Measurement struct {
 	// Tables has a table for each counted dimension of the schema, unless the epoch is Missing.
 	Tables []sketch.Table
 	Totals
-	// SampledCount is the number of traffic.Sample values that were counted.
-	SampledCount uint64
-	// MinSampledBytes and MaxSampledBytes bound Bytes / Count of every sample. They are
-	// 0 if there was no sample.
-	MinSampledBytes, MaxSampledBytes uint32
+	sketch.Statistics
 }
 
 // addFigures adds everything but the tables of other, which measured other packets
 // with the same settings.
 func (m *Measurement) addFigures(other Measurement) {
-	if m.SampledCount == 0 || other.SampledCount != 0 && other.MinSampledBytes < m.MinSampledBytes {
-		m.MinSampledBytes = other.MinSampledBytes
-	}
-	m.MaxSampledBytes = max(m.MaxSampledBytes, other.MaxSampledBytes)
-	m.SampledCount += other.SampledCount
+	m.Merge(other.Statistics)
 	m.PacketCount += other.PacketCount
 	m.ByteCount += other.ByteCount
 	m.IsPacketCountEstimated = m.IsPacketCountEstimated || other.IsPacketCountEstimated

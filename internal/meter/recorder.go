@@ -9,9 +9,6 @@ import (
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
-// bufferLength is the number of samples that a Recorder passes to its sketch at once.
-const bufferLength = 256
-
 // Recorder samples and counts one epoch. The zero Recorder must be Reset before use,
 // and reuses its memory after every later Reset. It is not safe for concurrent use.
 type Recorder struct {
@@ -23,19 +20,12 @@ type Recorder struct {
 	settings Settings
 	sampler  sampler.Sampler
 	set      sketch.Set
-
-	buffer        [bufferLength]traffic.Sample
-	bufferedCount int
-
-	sampledCount, sampledBytes       uint64
-	minSampledBytes, maxSampledBytes uint64
 }
 
 // Reset starts an epoch. All of its random choices are a function of seed.
 func (r *Recorder) Reset(settings Settings, seed uint64) {
 	seeds := rand.NewPCG(seed, uint64(settings.Epoch))
-	r.Totals, r.settings, r.bufferedCount = Totals{}, settings, 0
-	r.sampledCount, r.sampledBytes, r.minSampledBytes, r.maxSampledBytes = 0, 0, math.MaxUint32, 0
+	r.Totals, r.settings = Totals{}, settings
 	r.sampler.Reset(settings.Probability, seeds.Uint64())
 	r.set.Reset(sketch.Config{
 		Schema:      settings.Schema,
@@ -57,45 +47,21 @@ func (r *Recorder) Select(packetCount int) []uint32 {
 
 // Add counts a sample that was drawn with the epoch's probability, by Select or by the
 // input itself. sample.Count must not be 0.
-func (r *Recorder) Add(sample traffic.Sample) {
-	r.buffer[r.bufferedCount] = sample
-	r.bufferedCount++
-	if r.bufferedCount == bufferLength {
-		r.flush()
-	}
-}
-
-func (r *Recorder) flush() {
-	samples := r.buffer[:r.bufferedCount]
-	for i := range samples {
-		floor, ceiling := samples[i].Bytes, samples[i].Bytes
-		if count := uint64(samples[i].Count); count != 1 {
-			floor, ceiling = floor/count, (ceiling+count-1)/count
-		}
-		r.minSampledBytes, r.maxSampledBytes = min(r.minSampledBytes, floor), max(r.maxSampledBytes, ceiling)
-		r.sampledBytes += samples[i].Bytes
-	}
-	r.sampledCount += uint64(len(samples))
-	r.set.Add(samples)
-	r.bufferedCount = 0
-}
+func (r *Recorder) Add(sample traffic.Sample) { r.set.Add(sample) }
 
 // Measure returns the epoch's measurement so far, which shares no memory with r.
 func (r *Recorder) Measure() Measurement {
-	r.flush()
 	m := Measurement{
-		Epoch:           r.settings.Epoch,
-		Probability:     r.settings.Probability,
-		Schema:          r.settings.Schema,
-		Totals:          r.Totals,
-		SampledCount:    r.sampledCount,
-		MinSampledBytes: uint32(min(r.minSampledBytes, r.maxSampledBytes)),
-		MaxSampledBytes: uint32(min(r.maxSampledBytes, math.MaxUint32)),
+		Epoch:       r.settings.Epoch,
+		Probability: r.settings.Probability,
+		Schema:      r.settings.Schema,
+		Totals:      r.Totals,
+		Statistics:  r.set.Statistics(),
 	}
 	m.ExporterRate = max(m.ExporterRate, 1)
 	m.MaxPacketBytes = max(m.MaxPacketBytes, m.MaxSampledBytes)
 	if m.IsByteCountEstimated {
-		m.ByteCount = uint64(math.Round(float64(r.sampledBytes) / m.Probability))
+		m.ByteCount = uint64(math.Round(float64(m.SampledBytes) / m.Probability))
 	}
 	if m.Missing == "" {
 		m.Tables = r.set.Tables()

@@ -9,14 +9,26 @@ import (
 	"math/rand/v2"
 )
 
+const (
+	// blockLength is the number of gaps drawn at once, in a loop without branches.
+	blockLength = 64
+	// maxGap keeps the sum of a block's gaps below 2^63. No epoch has this many packets.
+	maxGap = 1 << 56
+	// minProbability keeps every gap below maxGap, since a unit exponential variate is below 64.
+	minProbability = 64.0 / maxGap
+)
+
 // Sampler is a Bernoulli process over packet positions. It is not safe for concurrent use.
 type Sampler struct {
-	random *rand.Rand
+	// positions[cursor:] are the stream positions of the next samples, and offset is
+	// that of the next packet.
+	cursor    uint
+	offset    uint64
+	positions [blockLength]uint64
 	// gapScale converts a unit exponential variate to a gap: -1 / ln(1 - probability).
 	gapScale float64
-	// next is the offset of the next sample from the first packet of the next batch.
-	next    uint64
-	indexes []uint32
+	random   rand.PCG
+	indexes  []uint32
 }
 
 // New returns a Sampler whose selections are a function of seed. It panics unless
@@ -27,30 +39,53 @@ func New(probability float64, seed uint64) *Sampler {
 	return s
 }
 
-// Reset makes s equivalent to New(probability, seed).
+// Reset makes s equivalent to New(probability, seed), and retains its memory.
 func (s *Sampler) Reset(probability float64, seed uint64) {
 	if !(probability > 0 && probability <= 1) {
 		panic(fmt.Sprintf("sampler: probability %g is outside (0, 1]", probability))
 	}
-	s.random = rand.New(rand.NewPCG(seed, seed))
-	s.gapScale = -1 / math.Log1p(-probability)
-	s.next = s.drawGap()
+	s.random.Seed(seed, seed)
+	s.gapScale = -1 / math.Log1p(-max(probability, minProbability))
+	s.cursor, s.offset, s.indexes = 0, 0, s.indexes[:0]
+	s.drawBlock(math.MaxUint64)
 }
 
 // Select advances over the next packetCount packets, which must be fewer than 2^32,
-// and returns the ascending indexes of the sampled ones, which are valid until the
-// next call. The selection does not depend on how the stream is split into calls.
+// and returns the ascending indexes of the sampled ones. The slice is read-only, and
+// valid until the next call. The selection does not depend on how the stream is split
+// into calls.
 func (s *Sampler) Select(packetCount int) []uint32 {
-	indexes := s.indexes[:0]
-	for s.next < uint64(packetCount) {
-		indexes = append(indexes, uint32(s.next))
-		s.next += 1 + s.drawGap()
+	if s.gapScale == 0 {
+		for len(s.indexes) < packetCount {
+			s.indexes = append(s.indexes, uint32(len(s.indexes)))
+		}
+		return s.indexes[:packetCount]
 	}
-	s.next -= uint64(packetCount)
-	s.indexes = indexes
+	indexes, cursor, offset := s.indexes[:0], s.cursor, s.offset
+	for {
+		index := s.positions[cursor%blockLength] - offset
+		if index >= uint64(packetCount) {
+			break
+		}
+		indexes = append(indexes, uint32(index))
+		if cursor++; cursor%blockLength == 0 {
+			s.drawBlock(s.positions[blockLength-1])
+		}
+	}
+	if cap(indexes) != cap(s.indexes) {
+		s.indexes = indexes
+	}
+	s.cursor, s.offset = cursor, offset+uint64(packetCount)
 	return indexes
 }
 
-func (s *Sampler) drawGap() uint64 {
-	return uint64(min(s.random.ExpFloat64()*s.gapScale, 1<<62))
+// drawBlock draws the positions of the samples that follow the one at position.
+func (s *Sampler) drawBlock(position uint64) {
+	for i := range s.positions {
+		s.positions[i] = s.random.Uint64()
+	}
+	for i, bits := range &s.positions {
+		position += 1 + uint64(int64(computeExponential(bits)*s.gapScale))
+		s.positions[i] = position
+	}
 }

@@ -3,6 +3,7 @@ package sampler
 import (
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -151,5 +152,33 @@ func TestInvalidProbabilityPanics(t *testing.T) {
 			}()
 			New(probability, 1)
 		})
+	}
+}
+
+func TestComputeExponentialMatchesLog(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for i := range 1_000_000 {
+		uniform := random.Uint64() >> (i % 65)
+		if i%2 == 0 {
+			uniform = ^uniform
+		}
+		actual, expected := computeExponential(uniform), -math.Log(float64(uniform>>11|1)/(1<<53))
+		if actual < 0 || math.Abs(actual-expected) > 1e-10 {
+			t.Fatalf("computeExponential(%#x) = %g, expected %g", uniform, actual, expected)
+		}
+	}
+}
+
+func BenchmarkSelect(b *testing.B) {
+	for _, batchLength := range []int{32, 256} {
+		for _, weight := range []float64{8, 64} {
+			b.Run(fmt.Sprintf("batch=%d/weight=%g", batchLength, weight), func(b *testing.B) {
+				s, sampleCount := New(1/weight, 1), 0
+				for b.Loop() {
+					sampleCount += len(s.Select(batchLength))
+				}
+				b.ReportMetric(float64(b.Elapsed())/float64(sampleCount), "ns/sample")
+			})
+		}
 	}
 }

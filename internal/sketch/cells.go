@@ -56,32 +56,3 @@ func foldProduct(a, b uint64) uint64 {
 	high, low := bits.Mul64(a, b)
 	return high ^ low
 }
-
-// rowSampler draws the rows that a sampled packet updates: each independently with
-// probability r, conditioned on at least one.
-type rowSampler struct {
-	// cumulative[i] is the probability that the row mask is at most i + 1.
-	cumulative [1<<RowCount - 1]float64
-}
-
-func newRowSampler(probability float64) rowSampler {
-	var s rowSampler
-	rowProbability, sum := RowProbability(probability), 0.0
-	for i := range s.cumulative {
-		rows := float64(bits.OnesCount(uint(i + 1)))
-		sum += math.Pow(rowProbability, rows) * math.Pow(1-rowProbability, RowCount-rows) / probability
-		s.cumulative[i] = sum
-	}
-	return s
-}
-
-// drawMask returns a nonzero bit mask of rows, given a uniform variate in [0, 1).
-func (s *rowSampler) drawMask(uniform float64) uint {
-	index := 0
-	for step := 1 << (RowCount - 1); step > 0; step /= 2 {
-		if s.cumulative[index+step-1] <= uniform {
-			index += step
-		}
-	}
-	return uint(min(index+1, len(s.cumulative)))
-}

@@ -13,16 +13,14 @@ func MergeTables(schema Schema, probability float64, parts [][]Table) []Table {
 	if len(parts) == 1 {
 		return parts[0]
 	}
-	var empty Set
-	empty.Reset(Config{Schema: schema, Probability: probability})
-	tables := empty.Tables()
+	tables := newEmptyTables(schema, probability)
+	var sums counters
 	for i := range tables {
-		var sums counters
-		sums.reset(math.MaxInt, rand.New(rand.NewPCG(0, 0)))
+		sums.reset(math.MaxInt, rand.NewPCG(0, 0))
 		table := &tables[i]
 		for _, part := range parts {
 			for _, entry := range part[i].Entries {
-				sums.add(entry)
+				sums.add(hashKey(sums.seeds, uint64(entry.Key.Group), entry.Key.Value), entry)
 			}
 			table.Threshold = max(table.Threshold, part[i].Threshold)
 			table.CompactionVariance += part[i].CompactionVariance
@@ -34,7 +32,7 @@ func MergeTables(schema Schema, probability float64, parts [][]Table) []Table {
 				}
 			}
 		}
-		table.Entries = sums.listEntries()
+		table.Entries = sums.copyEntries()
 	}
 	return tables
 }

@@ -1,25 +1,23 @@
 package sketch
 
 import (
-	"cmp"
 	"math"
-	"math/bits"
 	"math/rand/v2"
-	"slices"
 
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
-// Hash table sizes, in slots of 32 bytes.
+// The most entries in a table. Each takes 48 bytes with its share of the index.
 const (
-	singleFieldSlotCount = 1 << 18
-	pairSlotCount        = 1 << 14
-	cellSlotCount        = 1 << 20
-	candidateSlotCount   = 1 << 12
-)
+	// MaxSingleFieldEntries is 1.5 times the source prefixes that a hot edge samples in an epoch.
+	MaxSingleFieldEntries = 1 << 17
+	// MaxPairEntries exceeds the pairs that fit in their share of a summary.
+	MaxPairEntries = 1 << 13
+	// MaxCellEntries limits the nonzero cells of the count sketch.
+	MaxCellEntries = 1 << 19
 
-// minCandidateCount is the fewest samples of a candidate.
-const minCandidateCount = 4
+	maxCandidateEntries = 1 << 11
+)
 
 // Config holds the parameters of one epoch of a Set.
 type Config struct {
@@ -30,84 +28,149 @@ type Config struct {
 	// Seed determines compaction and row sampling. It must be independent of the
 	// sampler's seed and unknown to the senders of the traffic.
 	Seed uint64
-	// IsUnbounded disables compaction, so that memory grows with the number of keys.
+	// IsUnbounded disables compaction in the keyed sketch, so that memory grows with
+	// the number of keys.
 	IsUnbounded bool
+}
+
+// Statistics describes the samples that were added to a Set.
+type Statistics struct {
+	// SampledCount is the number of samples, and SampledBytes the sum of their Bytes.
+	SampledCount, SampledBytes uint64
+	// MinSampledBytes and MaxSampledBytes bound Bytes / Count of every sample. They are
+	// 0 if there was no sample.
+	MinSampledBytes, MaxSampledBytes uint32
+}
+
+// Merge adds the statistics of other samples to s.
+func (s *Statistics) Merge(other Statistics) {
+	if s.SampledCount == 0 || other.SampledCount != 0 && other.MinSampledBytes < s.MinSampledBytes {
+		s.MinSampledBytes = other.MinSampledBytes
+	}
+	s.MaxSampledBytes = max(s.MaxSampledBytes, other.MaxSampledBytes)
+	s.SampledCount += other.SampledCount
+	s.SampledBytes += other.SampledBytes
 }
 
 // Set counts one epoch's samples in every dimension of a schema. Its memory grows
 // with the number of keys, up to a fixed limit. It is not safe for concurrent use.
 type Set struct {
+	// The columns buffer pendingCount samples. fields is indexed by single-field
+	// dimension; fields[0] remains zero, and is the Group of such a dimension.
+	pendingCount  int
+	fields        [traffic.DstPort + 1]column
+	counts, bytes column
+
 	config     Config
-	dimensions []dimensionCounters
-	random     *rand.Rand
-	hasher     CellHasher
-	rows       rowSampler
+	statistics Statistics
+	// keys is indexed by dimension. In the count sketch it holds the candidates.
+	keys  [traffic.DstPortSrcPrefix + 1]counters
+	cells countSketch
 }
 
-type dimensionCounters struct {
-	dimension traffic.Dimension
-	// keys holds the candidates of a count sketch.
-	keys, cells counters
-}
-
-// Reset empties s and starts an epoch. The zero Set must be Reset before use.
+// Reset empties s and starts an epoch. The zero Set must be Reset before use. Its
+// results depend only on config and the later samples.
 func (s *Set) Reset(config Config) {
-	s.config, s.random, s.dimensions = config, rand.New(rand.NewPCG(config.Seed, config.Seed)), nil
-	s.hasher, s.rows = NewCellHasher(config.Schema.HashSecret, config.Epoch), newRowSampler(config.Probability)
-	for _, dimension := range config.Schema.Dimensions {
-		if !config.Schema.IsCounted(dimension) {
-			continue
-		}
-		d, slotCount := dimensionCounters{dimension: dimension}, singleFieldSlotCount
+	s.config, s.pendingCount, s.statistics = config, 0, Statistics{}
+	seeds := rand.NewPCG(config.Seed, config.Seed)
+	for dimension := range config.Schema.countedDimensions {
+		maxEntryCount := MaxSingleFieldEntries
 		switch {
-		case config.Schema.Kind == traffic.SketchCount:
-			d.cells.reset(cellSlotCount, s.random)
-			slotCount = candidateSlotCount
+		case s.isCountSketch():
+			maxEntryCount = maxCandidateEntries
 		case config.IsUnbounded:
-			slotCount = math.MaxInt
+			maxEntryCount = math.MaxInt
 		case dimension.IsPair():
-			slotCount = pairSlotCount
+			maxEntryCount = MaxPairEntries
 		}
-		d.keys.reset(slotCount, s.random)
-		s.dimensions = append(s.dimensions, d)
+		s.keys[dimension].reset(maxEntryCount, seeds)
+	}
+	if s.isCountSketch() {
+		s.cells.reset(config, seeds)
 	}
 }
 
-// Add counts samples, each of which must have a nonzero Count.
-func (s *Set) Add(samples []traffic.Sample) {
-	for i := range s.dimensions {
-		d := &s.dimensions[i]
-		for j := range samples {
-			entry := Entry{Key: samples[j].Key(d.dimension), Count: uint64(samples[j].Count), Bytes: samples[j].Bytes}
-			d.keys.add(entry)
-			if s.config.Schema.Kind != traffic.SketchCount {
-				continue
-			}
-			for mask := s.rows.drawMask(s.random.Float64()); mask != 0; mask &= mask - 1 {
-				d.cells.add(Entry{Key: s.hasher.Cell(entry.Key, bits.TrailingZeros(mask)), Count: entry.Count, Bytes: entry.Bytes})
-			}
+// Preallocate obtains all the memory that Add can need for the current schema. The
+// operating system supplies its pages only as they are used. s must be bounded.
+func (s *Set) Preallocate() {
+	for dimension := range s.config.Schema.countedDimensions {
+		s.keys[dimension].preallocate()
+		if s.isCountSketch() {
+			s.cells.tables[dimension].preallocate()
 		}
 	}
+}
+
+func (s *Set) isCountSketch() bool { return s.config.Schema.Kind == traffic.SketchCount }
+
+// Add counts sample, whose Count must not be 0.
+func (s *Set) Add(sample traffic.Sample) {
+	i := uint8(s.pendingCount)
+	s.fields[traffic.SrcPrefix][i] = sample.SrcPrefix
+	s.fields[traffic.Customer][i] = uint64(sample.Customer)
+	s.fields[traffic.DstPort][i] = uint64(sample.DstPort)
+	s.counts[i], s.bytes[i] = uint64(sample.Count), sample.Bytes
+	if s.pendingCount++; s.pendingCount == batchLength {
+		s.flush()
+	}
+}
+
+func (s *Set) flush() {
+	s.statistics.Merge(computeStatistics(s.counts[:s.pendingCount], s.bytes[:s.pendingCount]))
+	for dimension := range s.config.Schema.countedDimensions {
+		group, value := dimension.Fields()
+		updates := batch{&s.fields[group], &s.fields[value], &s.counts, &s.bytes, s.pendingCount}
+		s.keys[dimension].addBatch(&updates)
+		if s.isCountSketch() {
+			s.cells.addBatch(dimension, &updates)
+		}
+	}
+	s.pendingCount = 0
+}
+
+func computeStatistics(counts, bytes []uint64) Statistics {
+	sum, lowest, highest := uint64(0), uint64(math.MaxUint32), uint64(0)
+	for i, count := range counts {
+		floor, ceiling := bytes[i], bytes[i]
+		sum += floor
+		if count != 1 {
+			floor, ceiling = floor/count, (ceiling+count-1)/count
+		}
+		lowest, highest = min(lowest, floor), max(highest, ceiling)
+	}
+	return Statistics{uint64(len(counts)), sum, uint32(min(lowest, highest)), uint32(min(highest, math.MaxUint32))}
+}
+
+// Statistics describes the samples since Reset.
+func (s *Set) Statistics() Statistics {
+	s.flush()
+	return s.statistics
 }
 
 // Tables returns a copy of the counters, with a Table for each dimension for which
 // Schema.IsCounted is true, in the schema's order.
 func (s *Set) Tables() []Table {
-	tables := make([]Table, len(s.dimensions))
-	for i := range s.dimensions {
-		d := &s.dimensions[i]
-		source, table := &d.keys, Table{Dimension: d.dimension, Weight: 1 / s.config.Probability}
-		if s.config.Schema.Kind == traffic.SketchCount {
-			source, table.Weight = &d.cells, 1/RowProbability(s.config.Probability)
-			entries := slices.DeleteFunc(d.keys.listEntries(), func(e Entry) bool { return e.Count < minCandidateCount })
-			slices.SortFunc(entries, func(a, b Entry) int { return cmp.Compare(b.Count, a.Count) })
-			for _, entry := range entries[:min(len(entries), MaxCandidates)] {
-				table.Candidates = append(table.Candidates, entry.Key)
-			}
+	s.flush()
+	tables := newEmptyTables(s.config.Schema, s.config.Probability)
+	for i := range tables {
+		table := &tables[i]
+		source := &s.keys[table.Dimension]
+		if s.isCountSketch() {
+			table.Candidates, source = selectCandidates(source.copyEntries()), &s.cells.tables[table.Dimension]
 		}
-		table.Entries, table.Threshold = source.listEntries(), source.threshold
+		table.Entries, table.Threshold = source.copyEntries(), source.threshold
 		table.CompactionVariance = float64(source.threshold) * float64(source.threshold-1)
-		tables[i] = table
+	}
+	return tables
+}
+
+func newEmptyTables(schema Schema, probability float64) []Table {
+	if schema.Kind == traffic.SketchCount {
+		probability = RowProbability(probability)
+	}
+	var tables []Table
+	for dimension := range schema.countedDimensions {
+		tables = append(tables, Table{Dimension: dimension, Weight: 1 / probability, Threshold: 1})
 	}
 	return tables
 }

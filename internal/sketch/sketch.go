@@ -26,6 +26,16 @@ func (s Schema) IsCounted(dimension traffic.Dimension) bool {
 	return slices.Contains(s.Dimensions, dimension) && (s.Kind != traffic.SketchCount || !dimension.IsPair())
 }
 
+// countedDimensions is an iterator.
+func (s Schema) countedDimensions(yield func(traffic.Dimension) bool) {
+	for i, dimension := range s.Dimensions {
+		isFirst := slices.Index(s.Dimensions, dimension) == i
+		if isFirst && s.IsCounted(dimension) && !yield(dimension) {
+			return
+		}
+	}
+}
+
 // Entry is the counter of one key, or of one cell of the count sketch.
 type Entry struct {
 	Key traffic.Key
