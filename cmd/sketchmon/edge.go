@@ -18,6 +18,7 @@ func newEdgeCommand() *cobra.Command {
 		Use:   "edge",
 		Short: "Run one edge: sample an input and report a summary every epoch",
 		Example: `  sketchmon edge --config /etc/sketchmon/edge.yaml
+  sketchmon edge --credential fra-001.yaml --data-directory fra-001 --interface eth0
   sketchmon edge --credential fra-001.yaml --data-directory fra-001 --pcap capture.pcap`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -33,7 +34,10 @@ func newEdgeCommand() *cobra.Command {
 	flags.StringVar(&configPath, "config", "", "YAML `file`; flags override its values")
 	flags.StringVar(&config.CredentialFile, "credential", "", "credential `file` written by fleet add")
 	flags.StringVar(&config.DataDirectory, "data-directory", "", "`directory` for the spool")
-	flags.StringVar(&config.MetricsListen, "metrics-listen", "", "loopback `address` of /metrics")
+	flags.StringVar(&config.Metrics.Listen, "metrics-listen", "", "loopback `address` of /metrics")
+	flags.StringVar(&config.Capture.Interface, "interface", "", "count this network `interface` with eBPF")
+	flags.StringVar((*string)(&config.Capture.Direction), "direction", "", "ingress (default) or egress, with --interface")
+	flags.StringVar(&config.SFlow.Listen, "sflow", "", "receive sFlow version 5 on this UDP `address`")
 	flags.StringVar(&config.Pcap.Path, "pcap", "", "replay this capture `file` from the next epoch, then exit")
 	flags.Float64Var(&config.Pcap.Speed, "speed", 1, "replay speed `factor`")
 	flags.BoolVar(&config.Pcap.SingleEpoch, "single-epoch", false, "replay the whole capture within one epoch")

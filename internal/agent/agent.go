@@ -9,7 +9,9 @@ import (
 
 	"github.com/rivermark/sketchmon/internal/credential"
 	"github.com/rivermark/sketchmon/internal/edge"
+	"github.com/rivermark/sketchmon/internal/input/ebpf"
 	"github.com/rivermark/sketchmon/internal/input/pcap"
+	"github.com/rivermark/sketchmon/internal/input/sflow"
 	"github.com/rivermark/sketchmon/internal/meter"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
@@ -26,7 +28,14 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) (err error) {
 	if edgeConfig.Credential, err = credential.Load(config.CredentialFile); err != nil {
 		return err
 	}
-	input, err := openInput(config, logger)
+	if config.Metrics.Listen != "" {
+		server, err := serveMetrics(config.Metrics, registry)
+		if err != nil {
+			return err
+		}
+		defer server.Close()
+	}
+	input, err := openInput(config, logger, registry)
 	if err != nil {
 		return err
 	}
@@ -38,11 +47,15 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) (err error) {
 	return edge.Run(ctx, edgeConfig, input)
 }
 
-func openInput(config Config, logger *slog.Logger) (meter.Input, error) {
-	if config.Pcap.Path == "" {
-		return nil, errors.New("set exactly one input: pcap.path (--pcap)")
+func openInput(config Config, logger *slog.Logger, registerer prometheus.Registerer) (meter.Input, error) {
+	switch {
+	case config.Capture.Interface != "":
+		return ebpf.Open(config.Capture, logger, registerer)
+	case config.SFlow.Listen != "":
+		return sflow.Open(config.SFlow, logger, registerer)
+	default:
+		return pcap.Open(config.Pcap, logger)
 	}
-	return pcap.Open(config.Pcap, logger)
 }
 
 func isClosed(channel <-chan struct{}) bool {

@@ -15,13 +15,9 @@ func (e *edge) sealEpoch(measurement meter.Measurement) {
 	e.controllerMutex.Lock()
 	rounding := e.controller.ChooseRounding(measurement.Epoch, measurement.PacketCount, measurement.Probability, float64(measurement.ExporterRate))
 	e.controllerMutex.Unlock()
-	schema, _ := e.schemas.selectSchema(measurement.Epoch)
 	options := summary.Options{
-		Edge: e.Credential.EdgeID, InstanceID: e.instanceID, Schema: schema,
-		Quantum: rounding.Quantum, ByteLimit: rounding.ByteLimit, UnroundedKeys: map[traffic.Dimension][]traffic.Key{},
-	}
-	for _, watched := range rounding.UnroundedKeys {
-		options.UnroundedKeys[watched.Dimension] = append(options.UnroundedKeys[watched.Dimension], watched.Key)
+		Edge: e.Credential.EdgeID, InstanceID: e.instanceID, Schema: measurement.Schema,
+		Quantum: rounding.Quantum, ByteLimit: rounding.ByteLimit, UnroundedKeys: rounding.WatchedKeys,
 	}
 	encoded := summary.Seal(options, measurement, e.random)
 

@@ -1,0 +1,87 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/rivermark/sketchmon/internal/configfile"
+	"github.com/rivermark/sketchmon/internal/demo"
+	"github.com/rivermark/sketchmon/internal/traffic"
+	"github.com/rivermark/sketchmon/internal/workload"
+)
+
+func init() { commandConstructors = append(commandConstructors, newDemoCommand) }
+
+func newDemoCommand() *cobra.Command {
+	var options demo.Options
+	var readyPath, sketchName string
+	command := &cobra.Command{
+		Use:   "demo",
+		Short: "Run three coordinators and a simulated fleet on this machine",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) (err error) {
+			if options.Sketch, err = traffic.ParseSketchKind(sketchName); err != nil {
+				return err
+			}
+			options.Progress = command.OutOrStdout()
+			if spec := &options.Workload; spec.TracePath != "" {
+				spec.Scenario = ""
+			} else if spec.EdgeCount == 0 {
+				if spec.EdgeCount = demo.ChooseEdgeCount(); spec.EdgeCount < workload.DefaultEdgeCount {
+					fmt.Fprintf(options.Progress, "This machine fits %d of the scenario's %d edges; --edges overrides that.\n", spec.EdgeCount, workload.DefaultEdgeCount)
+				}
+			}
+			if err = runDemo(command, options, readyPath); command.Context().Err() != nil {
+				return nil
+			}
+			return err
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&options.Workload.Scenario, "scenario", workload.RecurringFlashCrowd, fmt.Sprintf("one of %v", workload.ScenarioNames()))
+	flags.StringVar(&options.Workload.TracePath, "trace", "", "replay this flow trace `file` instead of a scenario")
+	flags.IntVar(&options.Workload.EdgeCount, "edges", 0, "scale the scenario to this many edges (default: 4000, or what fits this machine)")
+	flags.Uint64Var(&options.Workload.Seed, "seed", 1, "seed of the traffic")
+	flags.StringVar(&sketchName, "sketch", string(traffic.DefaultSketch), "count or keyed")
+	flags.IntVar(&options.ShardCount, "shards", 1, "number of shards, of three coordinators each")
+	flags.DurationVar(&options.Retention, "retention", demo.DefaultRetention, "how long per-edge summaries are stored")
+	flags.IntVar(&options.FirstAPIPort, "port", 7700, "API port of the first coordinator, if it is free")
+	flags.StringVar(&options.Directory, "directory", "", "keep data and logs in this `directory` (default: a temporary one)")
+	flags.StringVar(&readyPath, "ready-file", "", "write this JSON `file` once queries work")
+	command.MarkFlagsMutuallyExclusive("scenario", "trace")
+	command.MarkFlagsMutuallyExclusive("edges", "trace")
+	return command
+}
+
+func runDemo(command *cobra.Command, options demo.Options, readyPath string) (err error) {
+	ctx := command.Context()
+	cluster, err := demo.Start(ctx, options)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, cluster.Stop()) }()
+	fmt.Fprintf(options.Progress, "The first epoch ends at %s.\n", cluster.FirstEpoch.End().Local().Format("15:04:05"))
+	if err := cluster.WaitForFirstAnswer(ctx); err != nil {
+		return err
+	}
+	if readyPath != "" {
+		data, err := json.Marshal(cluster)
+		if err != nil {
+			return err
+		}
+		if err := configfile.WriteFile(readyPath, data); err != nil {
+			return err
+		}
+	}
+	fmt.Fprintf(options.Progress, `
+Ready: %[1]s
+  Query:       sketchmon top --url %[1]s --watch
+  Administer:  sketchmon fleet list --config %[2]s
+Press Ctrl-C to stop.
+`, cluster.Coordinators[0].APIURL, cluster.AdminConfigFile)
+	<-ctx.Done()
+	return nil
+}

@@ -1,0 +1,42 @@
+package agent
+
+import (
+	"crypto/tls"
+	"fmt"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+)
+
+// serveMetrics serves registry in the background until the caller closes the server.
+func serveMetrics(config MetricsConfig, registry *prometheus.Registry) (*http.Server, error) {
+	address, err := net.ResolveTCPAddr("tcp", config.Listen)
+	if err != nil {
+		return nil, fmt.Errorf("metrics.listen: %w", err)
+	}
+	var certificate tls.Certificate
+	usesTLS := config.CertificateFile != "" || !address.IP.IsLoopback()
+	if usesTLS {
+		if certificate, err = tls.LoadX509KeyPair(config.CertificateFile, config.KeyFile); err != nil {
+			return nil, fmt.Errorf("metrics.listen %q needs TLS from metrics.certificate_file and metrics.key_file: %w", config.Listen, err)
+		}
+	}
+	listener, err := net.Listen("tcp", address.String())
+	if err != nil {
+		return nil, fmt.Errorf("metrics.listen: %w", err)
+	}
+	if usesTLS {
+		listener = tls.NewListener(listener, &tls.Config{MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{certificate}})
+	}
+	registry.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	mux := http.NewServeMux()
+	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
+	mux.HandleFunc("GET /healthz", func(http.ResponseWriter, *http.Request) {})
+	server := &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second}
+	go func() { _ = server.Serve(listener) }() // Serve fails only once the server is closed
+	return server, nil
+}
