@@ -117,7 +117,7 @@ func (c *Catalog) addRosterEpoch(epoch traffic.Epoch) {
 	}
 }
 
-// AnyShard, as the Shard of a requested edge, lets PrepareEnrollment choose.
+// AnyShard is the Shard of a requested edge that lets PrepareEnrollment choose.
 const AnyShard = -1
 
 // PrepareEnrollment returns the AddedEdges that enroll requested, whose names must be

@@ -57,8 +57,6 @@ type planning struct {
 	planner *allocator.Planner
 	term    uint64
 	catalog *catalog.Catalog
-	// explanation caches the result of Explain until the next plan, or is nil.
-	explanation *allocator.FleetExplanation
 }
 
 type loadHint struct {
@@ -124,7 +122,7 @@ func (p *planning) usePlanner(use func(planner *allocator.Planner, now time.Time
 		if err != nil {
 			return err
 		}
-		p.term, p.catalog, p.explanation = leadership.Term, state.Catalog, nil
+		p.term, p.catalog = leadership.Term, state.Catalog
 		if isNewTerm {
 			p.planner = allocator.NewPlanner(p.term, config)
 			p.observeStoredEpoch(state, traffic.EpochAt(now)-1)
@@ -164,13 +162,9 @@ func (p *planning) observeStoredEpoch(state *store.State, epoch traffic.Epoch) {
 }
 
 func (p *planning) observeSummary(live *summary.Summary) {
-	if live.Missing != "" {
-		return
+	if live.Missing == "" {
+		p.planner.ObserveSummary(allocator.NewObservation(live))
 	}
-	p.planner.ObserveSummary(allocator.Observation{
-		Edge: live.Edge, Epoch: live.Epoch, PacketCount: live.PacketCount, Probability: live.Probability,
-		Quantum: findQuantum(live), ExporterRate: float64(live.ExporterRate), SummaryBytes: live.EncodedSize,
-	})
 }
 
 func (p *planning) run(ctx context.Context) {
@@ -198,7 +192,6 @@ func (p *planning) sendPlans(planner *allocator.Planner, now time.Time) error {
 		planner.ObserveHint(edge, hint.time, hint.packetRate)
 	}
 	updates := planner.Plan(now)
-	p.explanation = nil
 	if len(updates) > 0 {
 		p.planSeconds.Observe(time.Since(start).Seconds())
 	}
@@ -246,10 +239,7 @@ func (p *planning) importFigures(_ context.Context, request shardFigures) (price
 
 func (p *planning) explainFleet(context.Context, struct{}) (explanation allocator.FleetExplanation, err error) {
 	err = p.usePlanner(func(planner *allocator.Planner, now time.Time) error {
-		if p.explanation == nil {
-			p.explanation = new(planner.Explain(now))
-		}
-		explanation = *p.explanation
+		explanation = planner.Explain(now)
 		return nil
 	})
 	return explanation, err

@@ -232,12 +232,12 @@ func (s *Server) BacklogCount() int { return s.credits.backlogCount() }
 func (s *Server) addSession(added *session) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	sessions := append(s.sessions[added.edge], added)
-	if len(sessions) > maxStreamsPerEdge {
+	sessions := s.sessions[added.edge]
+	if len(sessions) == maxStreamsPerEdge {
 		sessions[0].cancel(status.Errorf(codes.ResourceExhausted, "edge %d has opened %d newer streams", added.edge, maxStreamsPerEdge))
 		sessions = slices.Delete(sessions, 0, 1)
 	}
-	s.sessions[added.edge] = sessions
+	s.sessions[added.edge] = append(sessions, added)
 	s.greetSession(added)
 }
 

@@ -140,7 +140,9 @@ func (s *Server) receiveSummary(session *session, message *ingestpb.EdgeMessage,
 	acknowledge := func(outcome ingestpb.Acknowledgement_Outcome, detail string) {
 		s.metrics.outcomes[outcome].Inc()
 		if outcome == ingestpb.Acknowledgement_OUTCOME_CONFLICT || outcome == ingestpb.Acknowledgement_OUTCOME_INVALID {
-			s.refusalLog.Do(func() { s.config.Logger.Warn("summary refused", "edge", session.edge, "epoch", header.Epoch, "detail", detail) })
+			s.refusalLog.Do(func() {
+				s.config.Logger.Warn("summary refused", "edge", session.edge, "epoch", header.Epoch, "detail", detail)
+			})
 		}
 		session.enqueue(func(message *ingestpb.CoordinatorMessage) {
 			message.Acknowledgements = append(message.Acknowledgements, &ingestpb.Acknowledgement{Epoch: int64(header.Epoch), Outcome: outcome, Detail: detail})

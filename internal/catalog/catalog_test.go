@@ -1,0 +1,109 @@
+package catalog
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/rivermark/sketchmon/internal/traffic"
+)
+
+func applyChange(t *testing.T, c *Catalog, change Change) {
+	t.Helper()
+	change.Version = c.Version() + 1
+	if err := c.Apply(change); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func newEdge(name, region string, shard int) Edge {
+	return Edge{Edge: traffic.Edge{Name: name, Region: region}, Shard: shard, TokenHash: []byte(name)}
+}
+
+func enroll(t *testing.T, c *Catalog, firstEpoch traffic.Epoch, requested ...Edge) {
+	t.Helper()
+	added, err := c.PrepareEnrollment(requested)
+	if err != nil {
+		t.Fatal(err)
+	}
+	applyChange(t, c, Change{FirstEpoch: firstEpoch, AddedEdges: added})
+}
+
+func newShardedCatalog(t *testing.T) *Catalog {
+	c := New()
+	applyChange(t, c, Change{Shards: []Shard{{0, []Member{{Name: "a"}}}, {1, []Member{{Name: "b"}}}}})
+	return c
+}
+
+func TestEnrollmentBalancesWholeRegions(t *testing.T) {
+	c := newShardedCatalog(t)
+	var requested []Edge
+	for index, region := range []string{"large", "small", "other", "large", "large", "pinned"} {
+		requested = append(requested, newEdge(fmt.Sprint(index), region, AnyShard))
+	}
+	requested[5].Shard = 1
+	enroll(t, c, 1, requested...)
+	enroll(t, c, 2, requested...) // a repeated call adds nothing
+	var actual []int
+	for _, edge := range c.Edges() {
+		actual = append(actual, edge.Shard)
+	}
+	if expected := []int{0, 1, 1, 0, 0, 1}; !slices.Equal(actual, expected) {
+		t.Errorf("the edges are on shards %v, expected %v", actual, expected)
+	}
+
+	otherToken := newEdge("0", "large", AnyShard)
+	otherToken.TokenHash = nil
+	for _, edge := range []Edge{otherToken, newEdge("0", "small", AnyShard), newEdge("new", "large", 1), newEdge("new", "new", 2)} {
+		if _, err := c.PrepareEnrollment([]Edge{edge}); !errors.Is(err, ErrConflict) {
+			t.Errorf("enrolling %+v returned %v, expected ErrConflict", edge, err)
+		}
+	}
+}
+
+func TestReusedNameGetsNewIDAndLaterEpochs(t *testing.T) {
+	c := newShardedCatalog(t)
+	enroll(t, c, 10, newEdge("fra-1", "fra", AnyShard))
+	before := c.Clone()
+	applyChange(t, c, Change{FirstEpoch: 20, RemovedEdges: []traffic.EdgeID{1}})
+	enroll(t, c, 19, newEdge("fra-1", "fra", AnyShard))
+	for epoch, expected := range map[traffic.Epoch]string{9: "-1 []", 10: "10 [1]", 19: "10 [1]", 20: "20 [2]", 99: "20 [2]"} {
+		var ids []traffic.EdgeID
+		for _, edge := range c.SelectEdges(func(edge *Edge) bool { return edge.IsEnrolled(epoch) }) {
+			ids = append(ids, edge.ID)
+		}
+		if actual := fmt.Sprint(c.RosterEpoch(epoch), ids); actual != expected {
+			t.Errorf("epoch %d has the roster epoch and edges %s, expected %s", epoch, actual, expected)
+		}
+	}
+	if edge := before.FindEdge("fra-1"); edge.ID != 1 || edge.IsRemoved() {
+		t.Errorf("a later change modified a clone's edge to %+v", edge)
+	}
+}
+
+func TestSchemaSupersedesPendingOne(t *testing.T) {
+	c := New()
+	for index, firstEpoch := range []traffic.Epoch{10, 30, 20} {
+		applyChange(t, c, Change{FirstEpoch: firstEpoch, Schema: &Schema{HashSecret: uint64(index + 1)}})
+	}
+	for epoch, expected := range map[traffic.Epoch]uint64{10: 1, 19: 1, 20: 3, 30: 3} {
+		if actual := c.Schema(epoch).HashSecret; actual != expected {
+			t.Errorf("epoch %d has schema %d, expected %d", epoch, actual, expected)
+		}
+	}
+}
+
+func TestRegistrationRefusesForeignGroup(t *testing.T) {
+	c := newShardedCatalog(t)
+	for _, test := range []struct {
+		number     int
+		name       string
+		isConflict bool
+	}{{1, "b", false}, {2, "c", false}, {1, "c", true}, {2, "a", true}} {
+		shards, err := c.PrepareRegistration(Shard{test.number, []Member{{Name: test.name, PeerAddress: "moved:1"}}})
+		if errors.Is(err, ErrConflict) != test.isConflict || (len(shards) == 0) != test.isConflict {
+			t.Errorf("registering %+v returned %v, %v", test, shards, err)
+		}
+	}
+}

@@ -1,0 +1,167 @@
+package coordinator_test
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/rivermark/sketchmon/internal/query"
+	"github.com/rivermark/sketchmon/internal/traffic"
+)
+
+// midEpoch is past the reporting deadline, and outside the pauses of planning and backfill.
+const midEpoch = 5 * time.Second
+
+func newGap(edge string, reason traffic.Reason) query.Gap {
+	return query.Gap{Edge: edge, Reason: reason}
+}
+
+func TestSummaryIsCountedOnceAcrossFailover(t *testing.T) {
+	c := startCluster(t, 0, 3)
+	edges := c.nodes[1].enroll("fra-1", "fra-2", "ams-1")
+	c.endEpoch(firstEpoch, midEpoch)
+	first, second := edges[0].seal(firstEpoch, 100), edges[1].seal(firstEpoch, 20)
+	edges[0].connect(0).submit(first, accepted)
+	edges[1].connect(0).submit(second, accepted)
+	c.expectCount(firstEpoch, 120, newGap("ams-1", traffic.ReasonNoSummary))
+
+	previousLeader := c.findLeader(0)
+	previousLeader.stop()
+	edges[0].connect(0).submit(first, duplicate)
+	edges[2].connect(0).submit(edges[2].seal(firstEpoch, 3), accepted)
+	c.expectCount(firstEpoch, 123)
+
+	// The old leader returns with an empty disk, and copies everything.
+	if err := os.RemoveAll(previousLeader.config.DataDirectory); err != nil {
+		t.Fatal(err)
+	}
+	previousLeader.start()
+	c.waitUntilReady()
+	c.expectCount(firstEpoch, 123)
+
+	edges[1].connect(0).submit(edges[1].seal(firstEpoch, 21), conflict)
+	c.expectCount(firstEpoch, 103, newGap("fra-2", traffic.ReasonIdentityConflict))
+	for _, node := range c.nodes {
+		node.stop()
+	}
+	for _, node := range c.nodes {
+		node.start()
+	}
+	c.waitUntilReady()
+	c.expectCount(firstEpoch, 103, newGap("fra-2", traffic.ReasonIdentityConflict))
+}
+
+func TestQueryIsRefusedWithoutQuorum(t *testing.T) {
+	c := startCluster(t, 0, 3)
+	edge := c.nodes[0].enroll("fra-1")[0]
+	c.endEpoch(firstEpoch, midEpoch)
+	edge.connect(0).submit(edge.seal(firstEpoch, 7), accepted)
+	survivor := c.findLeader(0)
+	for _, node := range c.nodes {
+		if node != survivor {
+			node.stop()
+		}
+	}
+	if answer, err := survivor.queryPort(firstEpoch); !errors.Is(err, query.ErrNoQuorum) {
+		t.Errorf("query returned %+v, %v, expected ErrNoQuorum", answer, err)
+	}
+	waitUntil(t, func() error {
+		status, err := survivor.client.Status(t.Context())
+		if err == nil && (status.Ready || status.Leader != "") {
+			err = fmt.Errorf("status is %+v, expected no leader", status)
+		}
+		return err
+	})
+}
+
+func TestDefaultEpochIsCompleteOrPastDeadline(t *testing.T) {
+	c := startCluster(t, 0, 1)
+	node := c.nodes[0]
+	edges := node.enroll("fra-1", "fra-2")
+	expectDefault := func(expected traffic.Epoch) {
+		t.Helper()
+		if answer := must(node.client.Query(t.Context(), query.Request{Dimension: traffic.DstPort})); answer.Epoch != expected {
+			t.Errorf("the default epoch is %d, expected %d", answer.Epoch, expected)
+		}
+	}
+	c.endEpoch(firstEpoch+1, time.Second)
+	edges[0].connect(0).submit(edges[0].seal(firstEpoch+1, 1), accepted)
+	expectDefault(firstEpoch)
+	edges[1].connect(0).submit(edges[1].seal(firstEpoch+1, 1), accepted)
+	expectDefault(firstEpoch + 1)
+	c.endEpoch(firstEpoch+2, time.Second)
+	expectDefault(firstEpoch + 1)
+	c.endEpoch(firstEpoch+2, midEpoch)
+	expectDefault(firstEpoch + 2)
+
+	for _, epoch := range []traffic.Epoch{0, firstEpoch - 1, firstEpoch + 3} {
+		if _, err := node.queryPort(epoch); !errors.Is(err, query.ErrNotFound) {
+			t.Errorf("the query of epoch %d returned %v, expected ErrNotFound", epoch, err)
+		}
+	}
+}
+
+func TestLateSummaryCompletesOldEpoch(t *testing.T) {
+	c := startCluster(t, 0, 1)
+	edges := c.nodes[0].enroll("fra-1", "fra-2")
+	streams := []*testStream{edges[0].connect(0), edges[1].connect(0)}
+	for epoch := firstEpoch; epoch < firstEpoch+5; epoch++ {
+		c.endEpoch(epoch, midEpoch)
+		streams[0].submit(edges[0].seal(epoch, 10), accepted)
+	}
+	c.expectCount(firstEpoch, 10, newGap("fra-2", traffic.ReasonNoSummary))
+	before := must(c.nodes[0].queryPort(firstEpoch))
+	streams[1].backfill(edges[1].seal(firstEpoch, 5), accepted)
+	c.expectCount(firstEpoch, 15)
+	if after := must(c.nodes[0].queryPort(firstEpoch)); after.Revision <= before.Revision {
+		t.Errorf("revision went from %d to %d, expected it to rise", before.Revision, after.Revision)
+	}
+	c.nodes[0].waitUntilPlanned(edges[0])
+	if edges[0].connect(0).greeting.GetPlan() == nil {
+		t.Error("a new stream received no plan")
+	}
+	if explanation, err := c.nodes[0].client.Explain(t.Context(), "fra-2"); err == nil && explanation.HasData {
+		t.Errorf("the planner has data from backfill: %+v", explanation)
+	}
+}
+
+func TestRetentionRefusesOldSummaries(t *testing.T) {
+	c := startCluster(t, 3*traffic.EpochDuration, 1)
+	edges := c.nodes[0].enroll("fra-1", "fra-2")
+	stream := edges[0].connect(0)
+	for epoch := firstEpoch; epoch < firstEpoch+5; epoch++ {
+		c.endEpoch(epoch, midEpoch)
+		stream.submit(edges[0].seal(epoch, 10), accepted)
+	}
+	waitUntil(t, func() error {
+		if _, err := c.nodes[0].queryPort(firstEpoch + 1); !errors.Is(err, query.ErrNotFound) {
+			return fmt.Errorf("the query returned %w, expected ErrNotFound", err)
+		}
+		return nil
+	})
+	edges[1].connect(0).backfill(edges[1].seal(firstEpoch+1, 1), expired)
+	c.expectCount(firstEpoch+2, 10, newGap("fra-2", traffic.ReasonNoSummary))
+}
+
+func TestLeaderWithWrongClockIsOutvoted(t *testing.T) {
+	c := startCluster(t, 0, 3)
+	edge := c.nodes[0].enroll("fra-1")[0]
+	leader := c.findLeader(0)
+	for index, skew := range []time.Duration{365 * 24 * time.Hour, -time.Hour} {
+		epoch := firstEpoch + traffic.Epoch(index)
+		leader.skew.Store(int64(skew))
+		c.endEpoch(epoch, midEpoch)
+		stream := edge.connect(0)
+		stream.submit(edge.seal(epoch+1, 9), notEnded)
+		stream.submit(edge.seal(epoch, 4), accepted)
+		if answer := must(leader.client.Query(t.Context(), query.Request{Dimension: traffic.DstPort})); answer.Epoch != epoch || answer.Partial {
+			t.Errorf("with a skew of %s, the default answer is %+v, expected the whole of epoch %d", skew, answer, epoch)
+		}
+	}
+	leader.enroll("fra-2")
+	c.endEpoch(firstEpoch+3, midEpoch)
+	c.expectCount(firstEpoch+2, 0, newGap("fra-1", traffic.ReasonNoSummary))
+	c.expectCount(firstEpoch+3, 0, newGap("fra-1", traffic.ReasonNoSummary), newGap("fra-2", traffic.ReasonNoSummary))
+}

@@ -1,0 +1,166 @@
+package coordinator_test
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"strconv"
+	"strings"
+	"testing"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/metadata"
+
+	"github.com/rivermark/sketchmon/internal/api"
+	"github.com/rivermark/sketchmon/internal/api/client"
+	"github.com/rivermark/sketchmon/internal/credential"
+	"github.com/rivermark/sketchmon/internal/meter"
+	"github.com/rivermark/sketchmon/internal/pki"
+	"github.com/rivermark/sketchmon/internal/sketch"
+	"github.com/rivermark/sketchmon/internal/summary"
+	"github.com/rivermark/sketchmon/internal/traffic"
+	"github.com/rivermark/sketchmon/proto/ingestpb"
+)
+
+const (
+	accepted  = ingestpb.Acknowledgement_OUTCOME_ACCEPTED
+	duplicate = ingestpb.Acknowledgement_OUTCOME_DUPLICATE
+	conflict  = ingestpb.Acknowledgement_OUTCOME_CONFLICT
+	expired   = ingestpb.Acknowledgement_OUTCOME_EXPIRED
+	invalid   = ingestpb.Acknowledgement_OUTCOME_INVALID
+	notEnded  = ingestpb.Acknowledgement_OUTCOME_NOT_ENDED
+	retry     = ingestpb.Acknowledgement_OUTCOME_RETRY
+)
+
+// testEdge speaks the ingest protocol directly, so that a test decides every message.
+type testEdge struct {
+	cluster *testCluster
+	credential.Credential
+	customerMapDigest uint64
+}
+
+// enroll adds edges through node. The region of an edge is the part of its name before "-".
+func (n *testNode) enroll(names ...string) (edges []*testEdge) {
+	t, directory := n.cluster.t, n.cluster.t.TempDir()
+	var requested []api.NewEdge
+	for _, name := range names {
+		region, _, _ := strings.Cut(name, "-")
+		requested = append(requested, api.NewEdge{Name: name, Region: region})
+	}
+	waitUntil(t, func() error {
+		_, err := n.client.Enroll(t.Context(), requested, directory)
+		return err
+	})
+	for _, name := range names {
+		edges = append(edges, &testEdge{cluster: n.cluster, Credential: must(credential.Load(client.CredentialPath(directory, name)))})
+	}
+	return edges
+}
+
+// seal returns an exact summary of packetCount packets to port 443, for the customer with ID 1 if there is a map.
+func (e *testEdge) seal(epoch traffic.Epoch, packetCount int) []byte {
+	schema := sketch.Schema{Kind: traffic.SketchKeyed, Dimensions: traffic.DefaultDimensions(), CustomerMapDigest: e.customerMapDigest}
+	var recorder meter.Recorder
+	recorder.Reset(meter.Settings{Epoch: epoch, Probability: 1, Schema: schema}, 1)
+	for range packetCount {
+		recorder.Add(traffic.Sample{DstPort: traffic.EncodePort(443), Customer: uint32(min(e.customerMapDigest, 1)), Bytes: 100, Count: 1})
+	}
+	recorder.PacketCount, recorder.ByteCount = uint64(packetCount), 100*uint64(packetCount)
+	options := summary.Options{Edge: e.EdgeID, Schema: schema, ByteLimit: summary.MaxBytes}
+	return summary.Seal(options, recorder.Measure(), rand.New(rand.NewPCG(1, 2)))
+}
+
+func (e *testEdge) dial(node *testNode) (context.Context, ingestpb.IngestClient) {
+	t := e.cluster.t
+	tlsConfig := must(pki.NewClientConfig([]byte(e.Authority)))
+	connection := must(grpc.NewClient(node.config.Ingest.Address(), grpc.WithTransportCredentials(credentials.NewTLS(tlsConfig))))
+	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+	t.Cleanup(func() {
+		cancel()
+		_ = connection.Close()
+	})
+	ctx = metadata.AppendToOutgoingContext(ctx, credential.EdgeIDMetadataKey, strconv.Itoa(int(e.EdgeID)), credential.TokenMetadataKey, e.Token)
+	return ctx, ingestpb.NewIngestClient(connection)
+}
+
+type testStream struct {
+	t *testing.T
+	ingestpb.Ingest_ReportClient
+	// greeting is the first message.
+	greeting *ingestpb.CoordinatorMessage
+}
+
+func (e *testEdge) tryStream(node *testNode) (*testStream, error) {
+	ctx, ingest := e.dial(node)
+	stream, err := ingest.Report(ctx)
+	if err != nil {
+		return nil, err
+	}
+	greeting, err := stream.Recv()
+	return &testStream{e.cluster.t, stream, greeting}, err
+}
+
+// connect returns a stream to the leader of the shard with the given number.
+func (e *testEdge) connect(number int) (stream *testStream) {
+	e.cluster.t.Helper()
+	waitUntil(e.cluster.t, func() (err error) {
+		if stream, err = e.tryStream(e.cluster.findLeader(number)); err == nil && !stream.greeting.GetLeadership().GetIsLeader() {
+			err = fmt.Errorf("the greeting %v announces no leadership", stream.greeting)
+		}
+		return err
+	})
+	return stream
+}
+
+// receiveUntil returns the first message for which isAwaited is true.
+func (s *testStream) receiveUntil(isAwaited func(*ingestpb.CoordinatorMessage) bool) *ingestpb.CoordinatorMessage {
+	s.t.Helper()
+	for {
+		message, err := s.Recv()
+		if err != nil {
+			s.t.Fatal(err)
+		}
+		if isAwaited(message) {
+			return message
+		}
+	}
+}
+
+func (s *testStream) expectOutcome(message *ingestpb.EdgeMessage, expected ingestpb.Acknowledgement_Outcome) {
+	s.t.Helper()
+	if err := s.Send(message); err != nil {
+		s.t.Fatal(err)
+	}
+	reply := s.receiveUntil(func(message *ingestpb.CoordinatorMessage) bool { return len(message.GetAcknowledgements()) > 0 })
+	if actual := reply.GetAcknowledgements()[0]; actual.GetOutcome() != expected {
+		s.t.Fatalf("acknowledgement is %v, expected %s", actual, expected)
+	}
+}
+
+func (s *testStream) submit(encoded []byte, expected ingestpb.Acknowledgement_Outcome) {
+	s.t.Helper()
+	s.expectOutcome(&ingestpb.EdgeMessage{Summary: encoded}, expected)
+}
+
+// backfill asks for one credit and spends it.
+func (s *testStream) backfill(encoded []byte, expected ingestpb.Acknowledgement_Outcome) {
+	s.t.Helper()
+	if err := s.Send(&ingestpb.EdgeMessage{BacklogCount: new(uint32(1))}); err != nil {
+		s.t.Fatal(err)
+	}
+	s.receiveUntil(func(message *ingestpb.CoordinatorMessage) bool { return message.GetCreditCount() > 0 })
+	s.expectOutcome(&ingestpb.EdgeMessage{Summary: encoded, IsBackfill: true}, expected)
+}
+
+// waitUntilPlanned returns once the leader of edge's shard has planned from one of its summaries.
+func (n *testNode) waitUntilPlanned(edge *testEdge) {
+	n.cluster.t.Helper()
+	waitUntil(n.cluster.t, func() error {
+		explanation, err := n.client.Explain(n.cluster.t.Context(), edge.Edge)
+		if err == nil && explanation.Load.Expected == 0 {
+			err = fmt.Errorf("the plan of %s rests on no load: %+v", edge.Edge, explanation)
+		}
+		return err
+	})
+}

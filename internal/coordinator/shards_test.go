@@ -1,0 +1,73 @@
+package coordinator_test
+
+import (
+	"errors"
+	"fmt"
+	"net/url"
+	"strconv"
+	"testing"
+
+	"github.com/rivermark/sketchmon/internal/provision"
+	"github.com/rivermark/sketchmon/internal/query"
+	"github.com/rivermark/sketchmon/internal/traffic"
+)
+
+func TestShardsContinueWithoutFirstShard(t *testing.T) {
+	c := startCluster(t, 0, 1, 3, 1)
+	// Each new region goes to the shard with the fewest edges.
+	edges := c.nodes[2].enroll("fra-1", "ams-1", "sin-1")
+	c.endEpoch(firstEpoch, midEpoch)
+	for number, edge := range edges {
+		edge.connect(number).submit(edge.seal(firstEpoch, 1<<number), accepted)
+	}
+	c.expectCount(firstEpoch, 7)
+	top := must(c.nodes[4].client.Query(t.Context(), query.Request{Dimension: traffic.DstPort}))
+	if len(top.Results) != 1 || top.Results[0].Estimate != 7 {
+		t.Errorf("top is %+v, expected one key with 7 packets", top.Results)
+	}
+	view := must(c.nodes[4].client.Fleet(t.Context(), url.Values{"epoch": {strconv.Itoa(int(firstEpoch))}, "region": {"ams"}}))
+	if len(view.Edges) != 1 || view.Edges[0].Packets != 2 {
+		t.Errorf("the fleet view is %+v, expected 2 packets on ams-1", view)
+	}
+	if _, err := edges[1].tryStream(c.nodes[0]); err == nil {
+		t.Error("shard 0 accepted a stream from an edge of shard 1")
+	}
+
+	c.nodes[0].stop()
+	c.findLeader(1).stop()
+	c.endEpoch(firstEpoch+1, midEpoch)
+	edges[1].connect(1).submit(edges[1].seal(firstEpoch+1, 50_000), accepted)
+	edges[2].connect(2).submit(edges[2].seal(firstEpoch+1, 1), accepted)
+	c.expectCount(firstEpoch+1, 50_001, newGap("fra-1", traffic.ReasonShardUnreachable))
+	c.nodes[4].waitUntilPlanned(edges[1])
+	if _, err := c.nodes[4].client.Query(t.Context(), query.Request{Dimension: traffic.DstPort, Region: "fra"}); !errors.Is(err, query.ErrNoQuorum) {
+		t.Errorf("the query of a lost region returned %v, expected ErrNoQuorum", err)
+	}
+	if err := c.nodes[4].client.RemoveEdges(t.Context(), []string{"sin-1"}); !errors.Is(err, query.ErrNoQuorum) {
+		t.Errorf("an admin call without the first shard returned %v, expected ErrNoQuorum", err)
+	}
+}
+
+func TestShardJoinsRunningCluster(t *testing.T) {
+	c := startCluster(t, 0, 1)
+	edges := c.nodes[0].enroll("fra-1")
+	must(c.nodes[0].client.SetCustomers(t.Context(), []byte("10.0.0.0/8,A\n")))
+	c.endEpoch(firstEpoch, midEpoch)
+	edges[0].connect(0).submit(edges[0].seal(firstEpoch, 10), accepted)
+	must(c.nodes[0].client.SetCustomers(t.Context(), []byte("10.0.0.0/8,B\n")))
+
+	c.startNodes(must(provision.AddShard(c.directory, describeShard(1, 3))))
+	waitUntil(t, func() error {
+		if status := must(c.nodes[0].client.Status(t.Context())); len(status.Shards) != 2 || status.Shards[1].Leader == "" {
+			return fmt.Errorf("shards are %+v, expected a second with a leader", status.Shards)
+		}
+		return nil
+	})
+	edges = append(edges, c.nodes[3].enroll("ams-1")...)
+	c.endEpoch(firstEpoch+2, midEpoch)
+	for number, edge := range edges {
+		edge.connect(number).submit(edge.seal(firstEpoch+2, 100), accepted)
+	}
+	c.expectCount(firstEpoch, 10)
+	c.expectCount(firstEpoch+2, 200)
+}

@@ -1,0 +1,92 @@
+package provision
+
+import (
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/rivermark/sketchmon/internal/coordinator"
+)
+
+func parseShard(t *testing.T, text string) (nodes []Node) {
+	t.Helper()
+	for field := range strings.SplitSeq(text, ",") {
+		node, err := ParseNode(field)
+		if err != nil {
+			t.Fatal(err)
+		}
+		nodes = append(nodes, node)
+	}
+	return nodes
+}
+
+func TestCoordinatorDirectoryIsPrivateAndMovable(t *testing.T) {
+	directory := filepath.Join(t.TempDir(), "cluster")
+	if _, err := Create(Options{Directory: directory, Shards: [][]Node{parseShard(t, "a=192.0.2.1,b=b.example:9000,c=[2001:db8::1]")}}); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := AddShard(directory, parseShard(t, "d=127.0.0.1")); err != nil {
+		t.Fatal(err)
+	}
+	err := filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.Name() == dataDirectoryName {
+			return filepath.SkipDir
+		}
+		info, err := entry.Info()
+		if err == nil && info.Mode().Perm()&0o077 != 0 {
+			t.Errorf("%s has mode %s, expected access by its owner only", path, info.Mode())
+		}
+		if entry.Name() == authorityKeyFileName && filepath.Dir(path) != directory {
+			t.Errorf("the authority's key was copied to %s", path)
+		}
+		return err
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for name, expectedURL := range map[string]string{"b": "https://b.example:9000", "c": "https://[2001:db8::1]:7700", "d": "http://127.0.0.1:7700"} {
+		moved := filepath.Join(t.TempDir(), "moved")
+		if err := os.Rename(filepath.Join(directory, name), moved); err != nil {
+			t.Fatal(err)
+		}
+		config, err := coordinator.LoadConfig(filepath.Join(moved, configFileName))
+		if err == nil {
+			_, err = config.LoadReplicaConfig()
+		}
+		if err != nil || config.APIURL() != expectedURL || (len(config.FirstShardPeers) == 3) != (name == "d") {
+			t.Errorf("coordinator %s has %+v and error %v, expected the URL %s", name, config, err, expectedURL)
+		}
+	}
+}
+
+func TestCreateNamesInvalidOption(t *testing.T) {
+	usedDirectory := t.TempDir()
+	if err := os.WriteFile(filepath.Join(usedDirectory, "file"), nil, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	valid := [][]Node{parseShard(t, "a=192.0.2.1")}
+	for expected, options := range map[string]Options{
+		"at least one shard":        {},
+		"needs an odd number":       {Shards: [][]Node{parseShard(t, "a=h1,b=h2")}},
+		`both use "h1:7702"`:        {Shards: [][]Node{parseShard(t, "a=h1,b=h1:7701,c=h3")}},
+		`both use "a"`:              {Shards: [][]Node{parseShard(t, "a=h1"), parseShard(t, "a=h2")}},
+		`name "../a"`:               {Shards: [][]Node{parseShard(t, "../a=h1")}},
+		"a host that clients can":   {Shards: [][]Node{parseShard(t, "a=0.0.0.0")}},
+		"anonymous_reads needs":     {Shards: valid, AnonymousReads: true},
+		`sketch "bloom" is not one`: {Shards: valid, Sketch: "bloom"},
+		"retention 1ns":             {Shards: valid, Retention: 1},
+		"is not empty":              {Shards: valid},
+	} {
+		options.Directory = usedDirectory
+		if _, err := Create(options); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("Create(%+v) returned %v, expected %q", options, err, expected)
+		}
+	}
+	for _, text := range []string{"", "a", "a=", "a=h:0", "a=h:65535", "a=h:port"} {
+		if node, err := ParseNode(text); err == nil {
+			t.Errorf("ParseNode(%q) = %+v, expected an error", text, node)
+		}
+	}
+}
