@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"strings"
 	"testing"
 
@@ -57,8 +58,10 @@ func TestLookupMatchesLinearSearch(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
+		var batch []packet.Address
 		for range 200 {
 			address := flipBits(random, addresses[random.IntN(len(addresses))])
+			batch = append(batch, packet.AddressFrom(address))
 			expected, longest := NoneName, -1
 			for prefix, name := range names {
 				if prefix.Contains(address) && prefix.Bits() > longest {
@@ -67,6 +70,13 @@ func TestLookupMatchesLinearSearch(t *testing.T) {
 			}
 			if actual := lookupName(customers, address.String()); actual != expected {
 				t.Fatalf("Lookup(%s) = %s, expected %s, in %v", address, actual, expected, names)
+			}
+		}
+		ids := slices.Repeat([]uint32{1}, len(batch))
+		customers.LookupBatch(batch, ids)
+		for i, address := range batch {
+			if expected := customers.Lookup(address); ids[i] != expected {
+				t.Fatalf("LookupBatch gives %d for %+v, expected %d", ids[i], address, expected)
 			}
 		}
 	}

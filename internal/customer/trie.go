@@ -54,7 +54,7 @@ const (
 	nodeCellCount
 
 	nodeFlag          = 1 << 31
-	maxSlotsPerPrefix = 8
+	maxSlotsPerPrefix = 4
 )
 
 // newTrie requires rows ordered by compareRows.
@@ -112,18 +112,38 @@ func (t *trie) appendNode(rows []row, word int, defaultID uint32) uint32 {
 	return nodeFlag | uint32(node)
 }
 
-func (t *trie) lookup(address packet.Address) uint32 {
+// descend returns the reference that follows a node's reference on the path to address.
+func (t *trie) descend(reference uint32, address *packet.Address) uint32 {
+	node := t.cells[reference&^nodeFlag:]
+	packed := node[cellPacked]
+	// An address below the base wraps around to an index above the slot count.
+	slot := (address.Words[packed>>31] - uint64(node[cellBaseLow]) - uint64(node[cellBaseHigh])<<32) >> (packed >> 24 & 63)
+	if slot >= uint64(node[cellSlotCount]) {
+		return packed & traffic.MaxCustomerID
+	}
+	return node[nodeCellCount+slot]
+}
+
+func (t *trie) lookup(address *packet.Address) uint32 {
 	reference := t.roots[address.Family%4]
 	for reference&nodeFlag != 0 {
-		node := t.cells[reference&^nodeFlag:]
-		packed := node[cellPacked]
-		base := uint64(node[cellBaseLow]) | uint64(node[cellBaseHigh])<<32
-		// An address below base wraps around to an index above the slot count.
-		slot := (address.Words[packed>>31] - base) >> (packed >> 24 & 63)
-		if slot >= uint64(node[cellSlotCount]) {
-			return packed & traffic.MaxCustomerID
-		}
-		reference = node[nodeCellCount+slot]
+		reference = t.descend(reference, address)
 	}
 	return reference
+}
+
+// lookupBatch descends one level for all addresses at a time, so that their cache misses overlap.
+func (t *trie) lookupBatch(addresses []packet.Address, references []uint32) {
+	for i := range addresses {
+		references[i] = t.roots[addresses[i].Family%4]
+	}
+	for flags := uint32(nodeFlag); flags&nodeFlag != 0; {
+		flags = 0
+		for i, reference := range references {
+			if reference&nodeFlag != 0 {
+				references[i] = t.descend(reference, &addresses[i])
+				flags |= references[i]
+			}
+		}
+	}
 }

@@ -88,7 +88,7 @@ func TestDecodesEachSampleOnce(t *testing.T) {
 
 func TestUncountableTrafficIsLoss(t *testing.T) {
 	complete := buildDatagram(2, testSample, testSample)
-	for length := range len(complete) {
+	for length := range complete {
 		measurement, err := measure(Config{}, buildDatagram(1, testSample), complete[:length])
 		if !errors.Is(err, ErrMalformed) && !errors.Is(err, ErrNotSFlow) || measurement.LostSamples != 1 || measurement.SampledCount != 1 {
 			t.Fatalf("datagram cut to %d bytes: totals are %+v, %v, expected loss", length, measurement.Totals, err)

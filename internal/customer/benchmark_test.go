@@ -1,0 +1,73 @@
+package customer
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"testing"
+
+	"github.com/gaissmai/bart"
+
+	"github.com/rivermark/sketchmon/internal/packet"
+)
+
+// BenchmarkLookup compares Map with bart on addresses drawn uniformly from the prefixes.
+func BenchmarkLookup(b *testing.B) {
+	const addressCount = 1 << 20
+	for _, test := range []struct {
+		name, network                     string
+		prefixCount, minLength, maxLength int
+	}{
+		{"20k-ipv4-clustered", "10.0.0.0/8", 20_000, 24, 24},
+		{"100k-ipv4", "0.0.0.0/0", 100_000, 16, 28},
+		{"1M-ipv4", "0.0.0.0/0", 1_000_000, 20, 32},
+		{"1M-ipv6", "2001:db8::/32", 1_000_000, 48, 64},
+	} {
+		random := rand.New(rand.NewPCG(1, 2))
+		drawAddress := func(prefix netip.Prefix) netip.Addr {
+			octets := prefix.Addr().AsSlice()
+			binary.BigEndian.PutUint32(octets, binary.BigEndian.Uint32(octets)|random.Uint32()>>prefix.Bits())
+			if len(octets) > 4 {
+				binary.BigEndian.PutUint32(octets[4:], binary.BigEndian.Uint32(octets[4:])|random.Uint32()>>(prefix.Bits()-32))
+			}
+			address, _ := netip.AddrFromSlice(octets)
+			return address
+		}
+		builder, reference := NewBuilder(nil), new(bart.Table[uint32])
+		var prefixes []netip.Prefix
+		for len(prefixes) < test.prefixCount {
+			prefix, _ := drawAddress(netip.MustParsePrefix(test.network)).Prefix(test.minLength + random.IntN(test.maxLength-test.minLength+1))
+			if builder.AddPrefix(prefix, fmt.Sprint(len(prefixes)%20_000)) == nil {
+				prefixes = append(prefixes, prefix)
+				reference.Insert(prefix, builder.prefixes[prefix])
+			}
+		}
+		customers := builder.Build()
+		addresses, converted := make([]netip.Addr, addressCount), make([]packet.Address, addressCount)
+		for i := range addresses {
+			addresses[i] = drawAddress(prefixes[random.IntN(len(prefixes))])
+			converted[i] = packet.AddressFrom(addresses[i])
+			if expected, _ := reference.Lookup(addresses[i]); customers.Lookup(converted[i]) != expected {
+				b.Fatalf("Lookup(%s) = %d, expected %d", addresses[i], customers.Lookup(converted[i]), expected)
+			}
+		}
+		b.Run(test.name+"/bart", func(b *testing.B) {
+			for i := 0; b.Loop(); i++ {
+				reference.Lookup(addresses[i%addressCount])
+			}
+		})
+		b.Run(test.name+"/single", func(b *testing.B) {
+			for i := 0; b.Loop(); i++ {
+				customers.Lookup(converted[i%addressCount])
+			}
+			b.ReportMetric(float64(4*len(customers.trie.cells))/(1<<20), "MiB")
+		})
+		b.Run(test.name+"/batch", func(b *testing.B) {
+			var ids [64]uint32
+			for i := 0; i < b.N; i += len(ids) {
+				customers.LookupBatch(converted[i%addressCount:][:len(ids)], ids[:])
+			}
+		})
+	}
+}
