@@ -1,9 +1,14 @@
 package main
 
 import (
+	"context"
+	"fmt"
+	"time"
+
 	"github.com/spf13/cobra"
 
 	"github.com/rivermark/sketchmon/internal/loadgen"
+	"github.com/rivermark/sketchmon/internal/traffic"
 	"github.com/rivermark/sketchmon/internal/workload"
 )
 
@@ -28,11 +33,82 @@ func newLoadgenCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&config.CredentialDirectory, "credentials", "", "`directory` of credentials, from loadgen enroll")
 	flags.StringVar(&config.SpoolDirectory, "spool", "", "`directory` for the edges' spools")
-	flags.Int64Var((*int64)(&config.FirstEpoch), "first-epoch", 0, "the `epoch` (Unix seconds / 10) at which the workload's time 0 falls")
+	addFirstEpochFlag(command, &config.FirstEpoch)
 	flags.IntVar(&config.Slice, "slice", 0, "host the edges whose index has this remainder, from 0")
 	flags.IntVar(&config.SliceCount, "slices", 1, "number of processes that share the fleet")
-	for _, name := range []string{"credentials", "spool", "first-epoch"} {
-		_ = command.MarkFlagRequired(name)
+	_ = command.MarkFlagRequired("credentials")
+	_ = command.MarkFlagRequired("spool")
+	command.AddCommand(newLoadgenEnrollCommand(), newLoadgenCheckCommand())
+	return command
+}
+
+func addFirstEpochFlag(command *cobra.Command, firstEpoch *traffic.Epoch) {
+	command.Flags().Int64Var((*int64)(firstEpoch), "first-epoch", 0, "the `epoch` (Unix seconds / 10) that starts at the workload's time 0")
+	_ = command.MarkFlagRequired("first-epoch")
+}
+
+func newLoadgenEnrollCommand() *cobra.Command {
+	var spec workload.Spec
+	command := &cobra.Command{
+		Use:   "enroll (--scenario NAME | --trace FILE) --credentials DIR",
+		Short: "Enroll a simulated fleet, replace the customer map with its own, and print the first epoch with both",
+		Args:  cobra.NoArgs,
+	}
+	addWorkloadFlags(command, &spec)
+	directory := command.Flags().String("credentials", "", "write the edges' credentials in this `directory`")
+	_ = command.MarkFlagRequired("credentials")
+	return setClientAction(command, false, func(ctx context.Context, s *session) error {
+		fleet, err := workload.Load(spec)
+		if err != nil {
+			return err
+		}
+		firstEpoch, err := loadgen.Enroll(ctx, s.client, fleet, *directory)
+		if err == nil {
+			_, err = fmt.Fprintln(command.OutOrStdout(), firstEpoch)
+		}
+		return err
+	})
+}
+
+// addCheckFlags declares the flags that loadgen check shares with bench.
+func addCheckFlags(command *cobra.Command, config *loadgen.CheckConfig) {
+	flags := command.Flags()
+	flags.IntVar(&config.EpochCount, "epochs", 6, "number of measured epochs")
+	flags.IntVar(&config.ClientCount, "clients", 0, "number of concurrent API clients")
+	flags.DurationVar(&config.ClientInterval, "client-interval", 100*time.Millisecond, "time between one client's queries; 0 sends them back to back")
+}
+
+func newLoadgenCheckCommand() *cobra.Command {
+	var spec workload.Spec
+	var config loadgen.CheckConfig
+	command := &cobra.Command{
+		Use:   "check (--scenario NAME | --trace FILE) --first-epoch N",
+		Short: "Measure a cluster that runs a simulated fleet, compare its answers with the truth, and print JSON",
+		Args:  cobra.NoArgs,
+	}
+	addWorkloadFlags(command, &spec)
+	addFirstEpochFlag(command, &config.FirstEpoch)
+	addCheckFlags(command, &config)
+	command.Flags().IntVar(&config.StartEpoch, "start", 0, "the workload's `epoch` at which to start, unless it is more than half over")
+	command.Flags().IntVar(&config.UnreachableEdgeCount, "unreachable-edges", 0, "number of edges that are known to be cut off")
+	configPath := command.Flags().String("config", "", "client configuration `file` that lists every coordinator (default: a local demo)")
+	urls := command.Flags().StringSlice("url", nil, "every coordinator's `URL`, separated by commas")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		fleet, err := workload.Load(spec)
+		if err != nil {
+			return err
+		}
+		if config.Client, err = loadClientConfig(*configPath); err != nil {
+			return err
+		}
+		if config.Seed = spec.Seed; len(*urls) > 0 {
+			config.Client.URLs = *urls
+		}
+		report, err := loadgen.Check(command.Context(), fleet, config)
+		if err != nil {
+			return err
+		}
+		return writeReport(command.OutOrStdout(), report)
 	}
 	return command
 }

@@ -51,52 +51,59 @@ func (s *scopeCheck) run(ctx context.Context) error {
 	}
 	drawn := s.drawPackets(coveredIndexes)
 	selections := make([]workload.Selection, len(s.Dimensions))
-	tops := make([][]*query.Answer, len(s.Dimensions))
+	chosenKeys, topRows := make([][]traffic.Key, len(s.Dimensions)), make([][]topRow, len(s.Dimensions))
 	for index, dimension := range s.Dimensions {
 		// Random packets find the large keys, and the uniform sample of keys finds the small ones.
-		selections[index] = workload.Selection{Dimension: dimension, SampleSize: 4 * keysPerDecade[s.first.Scope], Keys: s.listWatchedKeys(dimension)}
+		chosenKeys[index] = s.listWatchedKeys(dimension)
 		for _, sample := range drawn {
-			selections[index].Keys = append(selections[index].Keys, sample.Key(dimension))
+			chosenKeys[index] = append(chosenKeys[index], sample.Key(dimension))
 		}
-		for _, measure := range measures {
-			top, err := s.query(ctx, dimension, measure, nil)
-			if err != nil {
-				return err
-			}
-			tops[index] = append(tops[index], top)
+		if topRows[index], err = s.queryTopRows(ctx, dimension); err != nil {
+			return err
+		}
+		selections[index] = workload.Selection{Dimension: dimension, SampleSize: 4 * keysPerDecade[s.first.Scope], Keys: slices.Clone(chosenKeys[index])}
+		for _, row := range topRows[index] {
+			selections[index].Keys = append(selections[index].Keys, row.key)
 		}
 	}
-	// The top rows' keys are counted apart: they depend on the samples, and would bias the other checks.
-	for index, dimension := range s.Dimensions {
-		selection := workload.Selection{Dimension: dimension}
-		for _, top := range tops[index] {
-			for _, result := range top.Results {
-				key, err := query.ParseKey(dimension, result.Key, s.customers)
-				if err != nil {
-					return fmt.Errorf("a top row is not from the workload: %w", err)
-				}
-				selection.Keys = append(selection.Keys, key)
-			}
+	for index, truth := range s.Workload.CountKeys(coveredIndexes, s.epoch, selections) {
+		dimension := s.Dimensions[index]
+		for _, row := range topRows[index] {
+			group := Group{Scope: s.first.Scope, Dimension: dimension, Measure: row.measure}
+			s.tally.record(topHoldsTruth, group, holds(row.Result, truth.Named[row.key].In(row.measure)))
 		}
-		selections = append(selections, selection)
-	}
-	truths := s.Workload.CountKeys(coveredIndexes, s.epoch, selections)
-	for index, dimension := range s.Dimensions {
-		topTruth := map[string]workload.Count{}
-		for key, count := range truths[len(s.Dimensions)+index] {
-			topTruth[query.FormatKey(dimension, key, s.customers)] = count
+		// The top rows' keys depend on the samples, so they would bias the check of count requests.
+		for _, key := range chosenKeys[index] {
+			truth.Sampled[key] = truth.Named[key]
 		}
-		for _, top := range tops[index] {
-			for _, result := range top.Results {
-				group := Group{Scope: top.Scope, Dimension: dimension, Measure: top.Measure}
-				s.tally.record(topHoldsTruth, group, holds(result, topTruth[result.Key].In(top.Measure)))
-			}
-		}
-		if err := s.checkCounts(ctx, dimension, truths[index]); err != nil {
+		if err := s.checkCounts(ctx, dimension, truth.Sampled); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+type topRow struct {
+	query.Result
+	key     traffic.Key
+	measure traffic.Measure
+}
+
+func (s *scopeCheck) queryTopRows(ctx context.Context, dimension traffic.Dimension) (rows []topRow, err error) {
+	for _, measure := range measures {
+		top, err := s.query(ctx, dimension, measure, nil)
+		if err != nil {
+			return nil, err
+		}
+		for _, result := range top.Results {
+			key, err := query.ParseKey(dimension, result.Key, s.customers)
+			if err != nil {
+				return nil, fmt.Errorf("a top row is not from the workload: %w", err)
+			}
+			rows = append(rows, topRow{result, key, measure})
+		}
+	}
+	return rows, nil
 }
 
 func holds(result query.Result, trueCount uint64) bool {

@@ -22,7 +22,7 @@ func mustLoad(t testing.TB, spec Spec) *Workload {
 }
 
 func countAllKeys(w *Workload, edgeIndexes []int, epoch int, dimension traffic.Dimension) map[traffic.Key]Count {
-	return w.CountKeys(edgeIndexes, epoch, []Selection{{Dimension: dimension, SampleSize: AllKeys}})[0]
+	return w.CountKeys(edgeIndexes, epoch, []Selection{{Dimension: dimension, SampleSize: AllKeys}})[0].Sampled
 }
 
 func listEdges(first, end int) (edgeIndexes []int) {
@@ -76,7 +76,9 @@ func TestCountKeysCountsNamedAndSampledKeysExactly(t *testing.T) {
 	expected := countAllKeys(w, edgeIndexes, 2, traffic.SrcPrefix)
 	first := w.Packets(100, 2).At(0)
 	named := []traffic.Key{first.Key(traffic.SrcPrefix), {Value: 12345}}
-	actual := w.CountKeys(edgeIndexes, 2, []Selection{{Dimension: traffic.SrcPrefix, Keys: named, SampleSize: 500}})[0]
+	truth := w.CountKeys(edgeIndexes, 2, []Selection{{Dimension: traffic.SrcPrefix, Keys: named, SampleSize: 500}})[0]
+	actual := truth.Sampled
+	maps.Copy(actual, truth.Named)
 	if len(actual) < 150 || len(actual) > 502 || actual[named[0]].Packets == 0 {
 		t.Fatalf("CountKeys returned %d keys and %v for a key with traffic, expected 150 to 502 keys and a count", len(actual), actual[named[0]])
 	}
@@ -198,7 +200,7 @@ func TestSparseWatchedCustomer(t *testing.T) {
 	key := traffic.Key{Value: uint64(len(w.Customers))}
 	var packetCount, edgeCount float64
 	for index := 1; index < len(w.Edges); index++ {
-		if count := w.CountKeys([]int{index}, 1, []Selection{{Dimension: traffic.Customer, Keys: []traffic.Key{key}}})[0][key]; count.Packets > 0 {
+		if count := w.CountKeys([]int{index}, 1, []Selection{{Dimension: traffic.Customer, Keys: []traffic.Key{key}}})[0].Named[key]; count.Packets > 0 {
 			packetCount, edgeCount = packetCount+float64(count.Packets), edgeCount+1
 		}
 	}

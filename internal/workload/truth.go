@@ -3,6 +3,7 @@ package workload
 import (
 	"maps"
 	"math"
+	"math/bits"
 	"runtime"
 	"sync"
 
@@ -22,108 +23,118 @@ func (c Count) In(measure traffic.Measure) uint64 {
 
 func (c Count) add(other Count) Count { return Count{c.Packets + other.Packets, c.Bytes + other.Bytes} }
 
-// AllKeys is the Selection.SampleSize that selects every key with traffic.
+// AllKeys is the Selection.SampleSize that samples every key with traffic.
 const AllKeys = math.MaxInt
 
 // Selection names the keys of one dimension to be counted.
 type Selection struct {
 	Dimension traffic.Dimension
-	// Keys are counted whether or not they have traffic.
+	// Keys are counted whether or not they have traffic. They may repeat.
 	Keys []traffic.Key
-	// SampleSize limits a further uniform sample of the distinct keys that have traffic.
+	// SampleSize limits a uniform sample of the distinct keys that have traffic.
 	SampleSize int
 }
 
-// CountKeys returns the true counts, over the edges and in epoch, of each selection's keys.
-// It sums the flows' counts, shares no code with the product's sketches, and needs
-// memory only for the selected keys.
-func (w *Workload) CountKeys(edgeIndexes []int, epoch int, selections []Selection) []map[traffic.Key]Count {
-	partitionCount := min(runtime.GOMAXPROCS(0), len(edgeIndexes), 8)
-	hashKey := hashValues(w.seed, saltSelection, epoch)
-	totals := make([]*keyCounter, len(selections))
-	for index, selection := range selections {
-		totals[index] = newKeyCounter(selection, hashKey)
+// Truth holds the counts of a Selection's Keys, and those of its sample, which does not depend on Keys.
+type Truth struct{ Named, Sampled map[traffic.Key]Count }
+
+// CountKeys returns the true counts, over the edges and in epoch, for each selection. It sums the
+// flows' counts, shares no code with the product's sketches, and needs memory only for the selected keys.
+func (w *Workload) CountKeys(edgeIndexes []int, epoch int, selections []Selection) []Truth {
+	const maxPartitionCount = 8
+	partitions := make([][]keyCounter, max(min(runtime.GOMAXPROCS(0), len(edgeIndexes), maxPartitionCount), 1))
+	for _, selection := range selections {
+		index := newKeyIndex(selection, hashValues(w.seed, saltSelection, epoch))
+		for partition := range partitions {
+			partitions[partition] = append(partitions[partition], keyCounter{
+				keyIndex: index, named: make([]Count, len(index.keys)), hashLimit: math.MaxUint64, sampled: map[traffic.Key]Count{},
+			})
+		}
 	}
-	partitions := make([][]keyCounter, partitionCount)
 	var group sync.WaitGroup
-	for partition := range partitions {
+	for partition, counters := range partitions {
 		group.Go(func() {
-			counters := make([]keyCounter, len(totals))
-			for index, total := range totals {
-				counters[index] = total.cloneEmpty()
-			}
-			w.source.visitFlows(edgeIndexes, epoch, partition, partitionCount, func(fields *traffic.Sample, count Count) {
+			w.source.visitFlows(edgeIndexes, epoch, partition, len(partitions), func(fields *traffic.Sample, count Count) {
 				for index := range counters {
-					counters[index].add(fields.Key(counters[index].Dimension), count)
+					counters[index].add(fields.Key(counters[index].dimension), count)
 				}
 			})
-			partitions[partition] = counters
 		})
 	}
 	group.Wait()
-	results := make([]map[traffic.Key]Count, len(totals))
-	for index, total := range totals {
-		for _, counters := range partitions {
+	truths := make([]Truth, len(selections))
+	for index := range truths {
+		total := &partitions[0][index]
+		for _, counters := range partitions[1:] {
 			total.merge(&counters[index])
 		}
-		results[index] = total.sampled
-		for key, keyIndex := range total.namedIndexes {
-			results[index][key] = total.named[keyIndex]
+		truths[index] = Truth{Named: make(map[traffic.Key]Count, len(total.keys)), Sampled: total.sampled}
+		for position, key := range total.keys {
+			truths[index].Named[key] = total.named[position]
 		}
 	}
-	return results
+	return truths
 }
 
-const filterBits = 20
+// keyIndex numbers a selection's distinct keys. A lookup reuses the hash that sampling needs.
+type keyIndex struct {
+	dimension  traffic.Dimension
+	sampleSize int
+	hashKey    uint64
+	keys       []traffic.Key
+	// slots is an open-addressing table of positions in keys, from 1. It is sparse, so most lookups end at an empty slot.
+	slots []uint32
+}
+
+func newKeyIndex(selection Selection, hashKey uint64) *keyIndex {
+	const slotsPerKey = 4
+	index := &keyIndex{dimension: selection.Dimension, sampleSize: selection.SampleSize, hashKey: hashKey}
+	index.slots = make([]uint32, 1<<bits.Len(uint(slotsPerKey*len(selection.Keys))))
+	for _, key := range selection.Keys {
+		if slot := index.findSlot(key, index.hash(key)); *slot == 0 {
+			index.keys = append(index.keys, key)
+			*slot = uint32(len(index.keys))
+		}
+	}
+	return index
+}
+
+func (x *keyIndex) hash(key traffic.Key) uint64 {
+	return mixBits(x.hashKey + key.Value + uint64(key.Group)*0x9e3779b97f4a7c15)
+}
+
+// findSlot returns the slot that holds key, or else the empty one that would.
+func (x *keyIndex) findSlot(key traffic.Key, hash uint64) *uint32 {
+	for ; ; hash++ {
+		if slot := &x.slots[hash&uint64(len(x.slots)-1)]; *slot == 0 || x.keys[*slot-1] == key {
+			return slot
+		}
+	}
+}
 
 // keyCounter counts the named keys, and the keys whose hash is below a limit. The limit
 // only falls, so a key that is below it at the end was counted from the start.
 type keyCounter struct {
-	Selection
-	hashKey uint64
-	// filter has a bit set for the hash of each named key. Clones share it and namedIndexes.
-	filter       *[1 << filterBits / 64]uint64
-	namedIndexes map[traffic.Key]int
-	named        []Count
-	hashLimit    uint64
-	sampled      map[traffic.Key]Count
-}
-
-func newKeyCounter(selection Selection, hashKey uint64) *keyCounter {
-	c := &keyCounter{Selection: selection, hashKey: hashKey, filter: new([1 << filterBits / 64]uint64), namedIndexes: map[traffic.Key]int{}}
-	for _, key := range selection.Keys {
-		if _, isNamed := c.namedIndexes[key]; !isNamed {
-			c.namedIndexes[key] = len(c.namedIndexes)
-			bit := c.hash(key) % (1 << filterBits)
-			c.filter[bit/64] |= 1 << (bit % 64)
-		}
-	}
-	*c = c.cloneEmpty()
-	return c
-}
-
-func (c keyCounter) cloneEmpty() keyCounter {
-	c.named, c.hashLimit, c.sampled = make([]Count, len(c.namedIndexes)), math.MaxUint64, map[traffic.Key]Count{}
-	return c
-}
-
-func (c *keyCounter) hash(key traffic.Key) uint64 {
-	return mixBits(c.hashKey + key.Value + uint64(key.Group)*0x9e3779b97f4a7c15)
+	*keyIndex
+	named     []Count
+	hashLimit uint64
+	sampled   map[traffic.Key]Count
 }
 
 func (c *keyCounter) add(key traffic.Key, count Count) {
 	hash := c.hash(key)
-	if bit := hash % (1 << filterBits); c.filter[bit/64]>>(bit%64)&1 != 0 {
-		if index, isNamed := c.namedIndexes[key]; isNamed {
-			c.named[index] = c.named[index].add(count)
-			return
-		}
+	if position := *c.findSlot(key, hash); position != 0 {
+		c.named[position-1] = c.named[position-1].add(count)
 	}
 	if hash < c.hashLimit {
-		c.sampled[key] = c.sampled[key].add(count)
-		for len(c.sampled) > c.SampleSize {
-			c.lowerHashLimit(c.hashLimit / 2)
-		}
+		c.addToSample(key, count)
+	}
+}
+
+func (c *keyCounter) addToSample(key traffic.Key, count Count) {
+	c.sampled[key] = c.sampled[key].add(count)
+	for len(c.sampled) > c.sampleSize {
+		c.lowerHashLimit(c.hashLimit / 2)
 	}
 }
 
@@ -133,11 +144,13 @@ func (c *keyCounter) lowerHashLimit(hashLimit uint64) {
 }
 
 func (c *keyCounter) merge(other *keyCounter) {
-	for index, count := range other.named {
-		c.named[index] = c.named[index].add(count)
+	for position, count := range other.named {
+		c.named[position] = c.named[position].add(count)
 	}
 	c.lowerHashLimit(other.hashLimit)
 	for key, count := range other.sampled {
-		c.add(key, count)
+		if c.hash(key) < c.hashLimit {
+			c.addToSample(key, count)
+		}
 	}
 }
