@@ -211,13 +211,16 @@ func (a *Aggregate) buildEdgeView(edges []traffic.Edge, dimension traffic.Dimens
 	a.mutex.Lock()
 	current, revision := a.reports[a.config.Roster.indexByID[edges[0].ID]], a.Revision()
 	a.mutex.Unlock()
-	view = &View{Revision: revision, Coverage: a.buildCoverage(edges, dimension, func(traffic.EdgeID) report { return current })}
-	var sources []*summary.Table
-	if table, _ := current.findTable(a.config.Schema, dimension); table != nil {
-		sources = append(sources, table)
+	view = &View{Table: new(Table), Revision: revision, Coverage: a.buildCoverage(edges, dimension, func(traffic.EdgeID) report { return current })}
+	source, _ := current.findTable(a.config.Schema, dimension)
+	if source == nil {
+		return view, nil
 	}
-	view.Table, err = a.mergeSummaries(sources)
-	return view, err
+	if view.Table, err = a.mergeSummaries([]*summary.Table{source}); err != nil {
+		return nil, err
+	}
+	view.edgeTable = source
+	return view, nil
 }
 
 // buildSnapshot adds to previous, which may be nil, the summaries that it lacks.

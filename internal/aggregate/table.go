@@ -40,6 +40,8 @@ type Table struct {
 	Hasher     *sketch.CellHasher
 	Candidates []traffic.Key
 
+	// edgeTable is the summary's table, in the view of one edge.
+	edgeTable *summary.Table
 	// The caches, indexed by getMeasureIndex.
 	rankings   [2]lazy[[]Row]
 	collisions [2]lazy[float64]
@@ -72,15 +74,16 @@ type Row struct {
 
 // Lookup returns the sum of a range of keys. In a count sketch, the range must be one key.
 func (t *Table) Lookup(keys traffic.KeyRange, measure traffic.Measure) Row {
-	row := Row{Keys: keys, Scope: t.findScope(keys, measure)}
+	row := Row{Keys: keys}
 	if t.Hasher != nil {
 		row.Estimate = t.estimateFromCells(measure, func(row int) traffic.Key { return t.Hasher.Cell(keys.First, row) })
 		row.Estimate.Value = max(row.Estimate.Value, 0)
-		return row
+	} else {
+		for i := t.findIndex(keys.First); i < len(t.Entries) && !isLess(keys.Last, t.Entries[i].Key); i++ {
+			row.Estimate = row.Estimate.Add(t.Entries[i].Select(measure))
+		}
 	}
-	for i := t.findIndex(keys.First); i < len(t.Entries) && t.Entries[i].Key.Compare(keys.Last) <= 0; i++ {
-		row.Estimate = row.Estimate.Add(t.Entries[i].Select(measure))
-	}
+	row.Scope = t.findScope(row, measure)
 	return row
 }
 
@@ -102,13 +105,18 @@ func (t *Table) findScopes(key traffic.Key) Scopes {
 	return t.Scopes
 }
 
-func (t *Table) findScope(keys traffic.KeyRange, measure traffic.Measure) interval.Scope {
+func (t *Table) findScope(row Row, measure traffic.Measure) interval.Scope {
 	scope := t.Scopes.Select(measure)
-	if t.Hasher != nil {
+	switch {
+	case t.Hasher != nil:
 		scope.Weight *= interval.CountWeightFactor
 		scope.Collision = t.collisions[getMeasureIndex(measure)].get(func() float64 { return t.measureCollision(measure) })
-	} else if keys.First == keys.Last {
-		scope = t.findScopes(keys.First).Select(measure)
+	case row.Keys.First != row.Keys.Last:
+	case t.edgeTable != nil && measure == traffic.Packets && row.Estimate.Value > 0:
+		// The only edge sent the key, so rounding hid none of its packets.
+		scope.Weight = t.edgeTable.UnroundedWeight()
+	default:
+		scope = t.findScopes(row.Keys.First).Select(measure)
 	}
 	return scope
 }

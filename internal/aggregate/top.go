@@ -95,7 +95,7 @@ func (t *Table) scanRanking(selection Selection, measure traffic.Measure, limit 
 	})
 	trimRows()
 	for i := range rows {
-		rows[i].Scope = t.findScope(rows[i].Keys, measure)
+		rows[i].Scope = t.findScope(rows[i], measure)
 	}
 	return Ranking{rows, t.Scopes.Select(measure).Bound(total).Upper}
 }

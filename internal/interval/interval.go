@@ -60,7 +60,8 @@ func (s Scope) Add(other Scope) Scope {
 // Bound returns the interval of a key that was chosen without looking at the data:
 // the gamma interval of Fay and Feuer for a weighted sum of Poisson counts.
 func (s Scope) Bound(estimate Estimate) Interval {
-	highest := estimate.Add(s.Loss).Add(Estimate{s.Weight, s.Weight * s.Weight})
+	highest := estimate.Add(s.Loss).Add(Estimate{Variance: s.Weight * s.Weight})
+	highest.Value += computeExtraMean(s.Weight, math.Sqrt(highest.Variance))
 	bounds := Interval{
 		Lower: s.computeLowerBound(estimate, Z),
 		Upper: highest.Value + math.Hypot(computeGammaQuantile(highest, Z)-highest.Value, s.Collision),
@@ -113,13 +114,27 @@ func (i Interval) MeetsTarget(estimate, floor, relativeError float64) bool {
 // It returns 0 if weight alone misses the target.
 func ComputeVarianceBudget(floor, relativeError, weight float64) float64 {
 	// The upper bound is the wider side. Its formula is a quadratic in the coefficient of variation.
-	mean := floor + weight
-	excess := math.Cbrt(floor*(1+relativeError)/mean) - 1
-	if excess <= 0 {
-		return 0
+	// The extra mean falls as the deviation grows, so the iteration converges from below.
+	var deviation float64
+	for {
+		mean := floor + computeExtraMean(weight, deviation)
+		excess := max(math.Cbrt(floor*(1+relativeError)/mean)-1, 0)
+		next := mean * 1.5 * (Z - math.Sqrt(max(Z*Z-4*excess, 0)))
+		if isGrowing := next > deviation*(1+1e-5); !isGrowing {
+			return max(next*next-weight*weight, 0)
+		}
+		deviation = next
 	}
-	deviation := mean * 1.5 * (Z - math.Sqrt(max(Z*Z-4*excess, 0)))
-	return max(deviation*deviation-weight*weight, 0)
+}
+
+// computeExtraMean returns what an upper bound adds to an estimate for packets that no edge
+// reported. It is one weight, as Fay and Feuer have it, up to a deviation of two weights. Beyond
+// that, such packets are a second-order term (journal/interval-formula.md).
+func computeExtraMean(weight, deviation float64) float64 {
+	if deviation <= 2*weight {
+		return weight
+	}
+	return 2 * weight * weight / deviation
 }
 
 // computeGammaQuantile returns the quantile, at the normal score z, of the gamma

@@ -2,7 +2,6 @@ package summary
 
 import (
 	"fmt"
-	"math"
 	"slices"
 	"sync"
 
@@ -129,7 +128,7 @@ func (t *Table) Scan(visit func([]Entry)) error {
 		d.models[level] = t.buildLevelModel(weight, uint64(level))
 	}
 
-	unrounded := t.decodeUnrounded(weight)
+	unrounded := t.UnroundedEntries()
 	for levelSymbols := range slices.Chunk(d.levelSymbols, batchEntryCount) {
 		batch := d.batch[:len(levelSymbols)]
 		if !d.decodeKeys(batch, t.getKeyLimit()) || !d.decodeCounts(batch, levelSymbols, t, weight) {
@@ -161,16 +160,18 @@ func CompareEntryKey(entry Entry, key traffic.Key) int { return entry.Key.Compar
 
 func (t *Table) buildLevelModel(weight float64, level uint64) model {
 	count, variance := t.decodeLevel(level)
+	if t.hasExactBytes() {
+		return t.buildModel(weight, count, variance, 0)
+	}
 	return t.buildModel(weight, count, variance, t.countSizeBits(level))
 }
 
-func (t *Table) decodeUnrounded(weight float64) []Entry {
-	entries := make([]Entry, len(t.unrounded))
+// UnroundedEntries returns the entries of the UnroundedKeys that were sampled, sorted. Scan lists them too.
+func (t *Table) UnroundedEntries() []Entry {
+	entries, weight := make([]Entry, len(t.unrounded)), t.Header.countWeight()
 	for i, entry := range t.unrounded {
-		count, minSize := float64(entry.Count), float64(t.Header.MinSampledBytes)
-		m := t.buildModel(weight, count, 0, 0)
-		entries[i] = Entry{entry.Key, m.computeCounts(minSize, math.Max(float64(entry.Bytes)/count-minSize, 0))}
-		entries[i].Bytes.Value = float64(entry.Bytes) * weight
+		m := t.buildModel(weight, float64(entry.Count), 0, 0)
+		entries[i] = Entry{entry.Key, m.computeExactCounts(float64(t.Header.MinSampledBytes), float64(entry.Bytes)*weight)}
 	}
 	return entries
 }
@@ -210,7 +211,7 @@ func (d *decoder) decodeKeys(batch []Entry, limit traffic.Key) bool {
 
 // decodeCounts sets the counts of batch, and reports whether they are valid.
 func (d *decoder) decodeCounts(batch []Entry, symbols []byte, t *Table, weight float64) bool {
-	fields, offset, isExact := d.fields, d.bitOffset, t.isExact()
+	fields, offset, hasExactBytes := d.fields, d.bitOffset, t.hasExactBytes()
 	minSize, sizeRange := float64(t.Header.MinSampledBytes), float64(t.Header.MaxSampledBytes-t.Header.MinSampledBytes)
 	for i, symbol := range symbols {
 		m := &d.models[symbol%directLevelCount]
@@ -223,10 +224,9 @@ func (d *decoder) decodeCounts(batch []Entry, symbols []byte, t *Table, weight f
 			large := t.buildLevelModel(weight, level)
 			m = &large
 		}
-		if isExact {
+		if hasExactBytes {
 			width := countExactByteBits(m.packets.Value, sizeRange)
-			batch[i].Counts = Counts{Packets: m.packets}
-			batch[i].Bytes.Value = m.packets.Value*minSize + float64(readBits(fields, offset, width))
+			batch[i].Counts = m.computeExactCounts(minSize, m.packets.Value*minSize+float64(readBits(fields, offset, width)))
 			offset += width
 			continue
 		}

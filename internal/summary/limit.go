@@ -9,9 +9,9 @@ import (
 
 // Upper bounds on parts of the encoding.
 const (
-	// tableOverheadBytes covers a table's parameters and the code tables of its two symbol streams.
-	tableOverheadBytes = 80
-	listedKeyBytes     = 16
+	// tableOverheadBytes covers a table's quantum, lengths, and the code tables of its two symbol streams.
+	tableOverheadBytes    = 72
+	unroundedCounterBytes = 12
 	// symbolBits is the mean length of an entry's two symbols under fixed-length codes,
 	// which Huffman codes never exceed.
 	symbolBits = 12
@@ -26,7 +26,7 @@ func fitQuantum(tables []Table, sources []sketch.Table, quantum float64, byteBud
 	)
 	entryCount := 0
 	for i := range tables {
-		byteBudget -= tableOverheadBytes + listedKeyBytes*(len(tables[i].Candidates)+len(tables[i].UnroundedKeys))
+		byteBudget -= len(tables[i].appendTo(nil)) + tableOverheadBytes + unroundedCounterBytes*len(tables[i].UnroundedKeys)
 		entryCount += len(sources[i].Entries)
 	}
 	if entryCount*maxEntryBytes <= byteBudget {
@@ -79,7 +79,7 @@ func (p *sizeProfile) addEntries(entries []sketch.Entry) {
 // boundSize returns upper bounds on the mean and the variance of the bits of table's entries.
 func (p *sizeProfile) boundSize(table *Table, quantum float64) (expectedBits, variance float64) {
 	q := newQuantizer(quantum)
-	isExact := quantum == 1 && table.UnroundedWeight() == 0
+	hasExactBytes := quantum == 1 && table.hasExactBytes()
 	sizeRange := float64(table.Header.MaxSampledBytes - table.Header.MinSampledBytes)
 	var survivorCount float64
 	for _, bin := range p.bins {
@@ -90,7 +90,7 @@ func (p *sizeProfile) boundSize(table *Table, quantum float64) (expectedBits, va
 		meanCount := float64(bin.countSum) / entryCount
 		level := q.drawLevel(uint64(2*meanCount), 0)
 		entryBits := float64(bin.keyBits)/entryCount + symbolBits + float64(bits.Len64(level/directLevelCount))
-		if isExact {
+		if hasExactBytes {
 			entryBits += float64(countExactByteBits(2*meanCount, sizeRange))
 		} else {
 			entryBits += float64(q.countSizeBits(level))

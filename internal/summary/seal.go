@@ -172,7 +172,7 @@ func (e *encoder) encodeSurvivors(table *Table, entries []sketch.Entry) {
 }
 
 func (e *encoder) encodeCounts(table *Table, batch []IndexedKey, entries []sketch.Entry) {
-	minSize, isExact := uint64(table.Header.MinSampledBytes), table.isExact()
+	minSize, hasExactBytes := uint64(table.Header.MinSampledBytes), table.hasExactBytes()
 	sizeRange := float64(table.Header.MaxSampledBytes - table.Header.MinSampledBytes)
 	for _, key := range batch {
 		entry := &entries[key.Index]
@@ -185,7 +185,7 @@ func (e *encoder) encodeCounts(table *Table, batch []IndexedKey, entries []sketc
 		e.levelSymbols = append(e.levelSymbols, symbol)
 
 		count, excessBytes := float64(int64(entry.Count)), int64(entry.Bytes-entry.Count*minSize)
-		if isExact {
+		if hasExactBytes {
 			e.fields.write(uint64(excessBytes), countExactByteBits(count, sizeRange))
 		} else if sizeRange > 0 {
 			width := table.countSizeBits(level)

@@ -56,7 +56,10 @@ func (t *Table) UnroundedWeight() float64 {
 	return 0
 }
 
-func (t *Table) isExact() bool { return t.Weight() == 0 }
+// hasExactBytes reports whether this edge neither sampled nor rounded. It then sends bytes in full.
+func (t *Table) hasExactBytes() bool {
+	return t.quantum == 1 && t.threshold == 1 && t.Header.Probability == 1
+}
 
 // getKeyLimit returns the largest Group and Value of the table's entries.
 func (t *Table) getKeyLimit() traffic.Key {
@@ -117,6 +120,12 @@ func (t *Table) buildModel(weight, count, roundingVariance float64, sizeBits uin
 	m.byteVariance = variance*low*low + compaction*high*high
 	m.byteVarianceSlope += variance * (high + low)
 	return m
+}
+
+// computeExactCounts returns the counts of an entry whose bytes were not rounded.
+func (m *model) computeExactCounts(minSize, bytes float64) Counts {
+	excessSize := max(bytes/m.packets.Value-minSize, 0)
+	return Counts{m.packets, interval.Estimate{Value: bytes, Variance: m.byteVariance + m.byteVarianceSlope*excessSize}}
 }
 
 // computeCounts returns the counts for a mean packet length of minSize + excessSize.

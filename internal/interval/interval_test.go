@@ -1,0 +1,97 @@
+package interval
+
+import (
+	"math"
+	"testing"
+
+	"gonum.org/v1/gonum/stat/distuv"
+	"pgregory.net/rapid"
+)
+
+func TestZMatchesTailProbability(t *testing.T) {
+	if expected := distuv.UnitNormal.Quantile(1 - TailProbability); math.Abs(Z-expected) > 1e-9 {
+		t.Errorf("Z is %.16g, expected %.16g", Z, expected)
+	}
+}
+
+func TestGammaQuantileMatchesGonum(t *testing.T) {
+	for _, shape := range []float64{1, 1.5, 3, 10, 100, 1e4} {
+		gamma, moments := distuv.Gamma{Alpha: shape, Beta: 0.1}, Estimate{10 * shape, 100 * shape}
+		if tail := gamma.CDF(computeGammaQuantile(moments, -Z)); tail > 1.02*TailProbability || tail < 0.4*TailProbability {
+			t.Errorf("shape %g: lower tail is %g, expected about %g or less", shape, tail, TailProbability)
+		}
+		if tail := gamma.Survival(computeGammaQuantile(moments, Z)); math.Abs(tail/TailProbability-1) > 0.03 {
+			t.Errorf("shape %g: upper tail is %g, expected %g", shape, tail, TailProbability)
+		}
+	}
+}
+
+// TestCoverageOfOneEdgeIsExact sums the binomial distribution, so it has no random error.
+func TestCoverageOfOneEdgeIsExact(t *testing.T) {
+	for _, weight := range []float64{1.0001, 1.01, 1.3, 2, 10, 1000} {
+		scope := Scope{Weight: weight, IsTotalInexact: true}
+		for truth := 1.0; truth < 3000*weight; truth = math.Ceil(truth * 1.03) {
+			binomial, coverage := distuv.Binomial{N: truth, P: 1 / weight}, 0.0
+			margin := 7*binomial.StdDev() + 10
+			for count := max(math.Floor(binomial.Mean()-margin), 0); count <= min(binomial.Mean()+margin, truth); count++ {
+				bounds := scope.Bound(Estimate{count * weight, count * weight * (weight - 1)})
+				if math.Round(bounds.Lower) <= truth && truth <= math.Round(bounds.Upper) {
+					coverage += binomial.Prob(count)
+				}
+			}
+			if coverage < 0.955 || binomial.Variance() > 500 && coverage > 0.97 {
+				t.Errorf("weight %g, %g packets: coverage is %.4f", weight, truth, coverage)
+			}
+		}
+	}
+}
+
+func TestBoundSpecialCases(t *testing.T) {
+	for name, test := range map[string]struct {
+		scope    Scope
+		estimate Estimate
+		expected Interval
+	}{
+		"exact count":       {Scope{Total: 100}, Estimate{7, 0}, Interval{7, 7}},
+		"exact zero":        {Scope{Total: 100}, Estimate{}, Interval{}},
+		"unsampled key":     {Scope{Weight: 100, Total: 1e6}, Estimate{}, Interval{0, 390}},
+		"lost packets":      {Scope{Loss: Estimate{30, 0}, Total: 100}, Estimate{7, 0}, Interval{7, 37}},
+		"exact total":       {Scope{Weight: 100, Total: 50}, Estimate{}, Interval{0, 50}},
+		"inexact total":     {Scope{Weight: 100, Total: 50, IsTotalInexact: true}, Estimate{}, Interval{0, 390}},
+		"estimate too high": {Scope{Weight: 1000, Total: 5}, Estimate{1000, 999_000}, Interval{5, 1000}},
+		"collision":         {Scope{Collision: 20, Total: 1000}, Estimate{100, 0}, Interval{80, 120}},
+	} {
+		actual := test.scope.Bound(test.estimate)
+		if (Interval{math.Round(actual.Lower), math.Round(actual.Upper)}) != test.expected {
+			t.Errorf("%s: interval is %v, expected %v", name, actual, test.expected)
+		}
+	}
+}
+
+func TestVarianceBudgetInvertsBound(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		floor, relativeError := rapid.Float64Range(100, 1e7).Draw(t, "floor"), rapid.Float64Range(0.001, 0.5).Draw(t, "relativeError")
+		scope := Scope{Weight: rapid.Float64Range(0, 0.5).Draw(t, "weightShare") * floor * relativeError, IsTotalInexact: true}
+		meetsTarget := func(variance float64) bool {
+			return scope.Bound(Estimate{floor, variance}).MeetsTarget(floor, floor, relativeError)
+		}
+		budget := ComputeVarianceBudget(floor, relativeError, scope.Weight)
+		if budget > 0 && !meetsTarget(0.999*budget) || meetsTarget(1.001*budget+1e-3) {
+			t.Fatalf("the target is not met exactly up to the budget %g", budget)
+		}
+	})
+}
+
+func TestBoundSelectedOnlyLowersTheLowerBound(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		count := float64(rapid.IntRange(1, 1e6).Draw(t, "count"))
+		scope, estimate := Scope{Weight: 10, Total: 1e9}, Estimate{10 * count, 90 * count}
+		rowCount := rapid.IntRange(1, 1000).Draw(t, "rowCount")
+		plain, selected := scope.Bound(estimate), scope.BoundSelected(estimate, rowCount, scope.Total)
+		isCertainRow := float64(rowCount)*plain.Lower > 1.1*scope.Total
+		if selected.Upper != plain.Upper || selected.Lower > plain.Lower || isCertainRow && selected != plain ||
+			selected.Lower < estimate.Value-7*math.Sqrt(estimate.Variance) {
+			t.Fatalf("selected interval is %v, and the plain one %v", selected, plain)
+		}
+	})
+}
