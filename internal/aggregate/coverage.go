@@ -13,6 +13,8 @@ type Gap struct {
 	// The counted loss of a degraded edge.
 	LostPackets uint64 `json:"lost_packets,omitempty"`
 	LostSamples uint64 `json:"lost_samples,omitempty"`
+	// EpochCount is the number of epochs with this gap, in a range of epochs.
+	EpochCount int `json:"epoch_count,omitempty"`
 }
 
 // Coverage states which of a scope's edges a Table counts. Every edge of the scope is
@@ -45,7 +47,7 @@ func (a *Aggregate) buildCoverage(edges []traffic.Edge, dimension traffic.Dimens
 		coverage.Covered.Add(uint32(edge.ID))
 		coverage.CoveredPackets += float64(s.PacketCount)
 		if s.LostPackets > 0 || s.LostSamples > 0 {
-			coverage.Degraded = append(coverage.Degraded, Gap{edge.Name, traffic.ReasonCountedLoss, s.LostPackets, s.LostSamples})
+			coverage.Degraded = append(coverage.Degraded, Gap{Edge: edge.Name, Reason: traffic.ReasonCountedLoss, LostPackets: s.LostPackets, LostSamples: s.LostSamples})
 			lostPackets := s.ComputeScope(traffic.Packets, 0).Loss.Value
 			coverage.CoveredPackets -= min(lostPackets-float64(s.LostPackets), float64(s.PacketCount))
 			coverage.MissingPackets += lostPackets

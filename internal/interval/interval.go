@@ -11,6 +11,12 @@ const TailProbability = 0.02
 // Z is the standard normal quantile of 1 - TailProbability.
 const Z = 2.0537489106318225
 
+// The same two values for Scope.IsStrict.
+const (
+	strictTailProbability = 0.01
+	strictZ               = 2.3263478740408408
+)
+
 // The count sketch estimates a key as the mean of the middle three of its five rows.
 const (
 	// CountVarianceFactor is the variance of that mean over the variance of one row.
@@ -44,6 +50,15 @@ type Scope struct {
 	Total float64
 	// IsTotalInexact forbids the use of Total as a limit.
 	IsTotalInexact bool
+	// IsStrict halves the probability of a miss, for intervals that are 13% wider.
+	IsStrict bool
+}
+
+func (s Scope) getLevel() (tailProbability, z float64) {
+	if s.IsStrict {
+		return strictTailProbability, strictZ
+	}
+	return TailProbability, Z
 }
 
 // Add returns the parameters of the union of two disjoint sets of edges or epochs.
@@ -60,11 +75,12 @@ func (s Scope) Add(other Scope) Scope {
 // Bound returns the interval of a key that was chosen without looking at the data:
 // the gamma interval of Fay and Feuer for a weighted sum of Poisson counts.
 func (s Scope) Bound(estimate Estimate) Interval {
+	_, z := s.getLevel()
 	highest := estimate.Add(s.Loss).Add(Estimate{Variance: s.Weight * s.Weight})
 	highest.Value += computeExtraMean(s.Weight, math.Sqrt(highest.Variance))
 	bounds := Interval{
-		Lower: s.computeLowerBound(estimate, Z),
-		Upper: highest.Value + math.Hypot(computeGammaQuantile(highest, Z)-highest.Value, s.Collision),
+		Lower: s.computeLowerBound(estimate, z),
+		Upper: highest.Value + math.Hypot(computeGammaQuantile(highest, z)-highest.Value, s.Collision*z/Z),
 	}
 	if !s.IsTotalInexact {
 		bounds.Lower = min(bounds.Lower, s.Total)
@@ -82,13 +98,14 @@ func (s Scope) BoundSelected(estimate Estimate, rowCount int, total float64) Int
 		minTailProbability = 1e-16 // math.Erfcinv has no resolution below it.
 	)
 	bounds := s.Bound(estimate)
+	tailProbability, _ := s.getLevel()
 	lower := 0.0
 	for range maxIterationCount {
 		share := float64(rowCount) * max(lower, 1) / total
 		if share >= 1 {
 			return bounds
 		}
-		z := math.Sqrt2 * math.Erfcinv(2*max(TailProbability*share, minTailProbability))
+		z := math.Sqrt2 * math.Erfcinv(2*max(tailProbability*share, minTailProbability))
 		next := s.computeLowerBound(estimate, z)
 		if next < lower+0.01 {
 			break

@@ -9,8 +9,11 @@ import (
 )
 
 func TestZMatchesTailProbability(t *testing.T) {
-	if expected := distuv.UnitNormal.Quantile(1 - TailProbability); math.Abs(Z-expected) > 1e-9 {
-		t.Errorf("Z is %.16g, expected %.16g", Z, expected)
+	for _, scope := range []Scope{{}, {IsStrict: true}} {
+		tailProbability, z := scope.getLevel()
+		if expected := distuv.UnitNormal.Quantile(1 - tailProbability); math.Abs(z-expected) > 1e-9 {
+			t.Errorf("z is %.16g, expected %.16g", z, expected)
+		}
 	}
 }
 

@@ -3,7 +3,6 @@ package query
 import (
 	"cmp"
 	"context"
-	"math"
 	"slices"
 
 	"github.com/rivermark/sketchmon/internal/aggregate"
@@ -59,7 +58,7 @@ func (e *Engine) Query(ctx context.Context, request Request) (*Answer, error) {
 	}
 
 	answer := &Answer{
-		Epoch: e.Epoch, Start: (e.Epoch + 1 - traffic.Epoch(max(e.EpochCount, 1))).Start(), End: e.Epoch.End(),
+		Epoch: e.Epoch, Start: (e.Epoch + 1 - traffic.Epoch(p.EpochCount)).Start(), End: e.Epoch.End(),
 		Scope: scopeName, Region: request.Region, Edge: request.Edge,
 		Dimension: request.Dimension, Filters: request.Filters, Measure: p.Measure, Confidence: contract.Confidence,
 		MayOmitKeys: len(p.Keys) == 0 && p.Sketch == traffic.SketchCount,
@@ -81,58 +80,6 @@ func (e *Engine) Query(ctx context.Context, request Request) (*Answer, error) {
 		answer.Regions = e.splitByRegion(p, parts)
 	}
 	return answer, nil
-}
-
-func (p *plan) hasTarget() bool { return p.Measure == traffic.Packets && !p.Dimension.IsPair() }
-
-func (e *Engine) findTarget(p *plan, scope aggregate.Scope, totalPackets float64) *Target {
-	_, target := selectTarget(&e.Contract, scope)
-	if !target.IsSet() || !p.hasTarget() {
-		return nil
-	}
-	target.MinPackets *= float64(max(e.EpochCount, 1))
-	return &Target{RelativeError: target.RelativeError, Floor: target.Floor(totalPackets)}
-}
-
-// findWatches returns the targets of the watched keys that the plan can return.
-func (e *Engine) findWatches(p *plan) map[traffic.KeyRange]Target {
-	if !p.hasTarget() || p.Scope != (aggregate.Scope{}) {
-		return nil
-	}
-	watches := map[traffic.KeyRange]Target{}
-	for _, watch := range e.Contract.Watches {
-		if watch.Dimension != p.Dimension {
-			continue
-		}
-		// A watch whose key does not parse matches no result.
-		if keys, err := ParseKeyRange(watch.Dimension, watch.Key, e.Customers); err == nil {
-			watches[keys] = Target{RelativeError: watch.RelativeError, Floor: watch.MinPackets * float64(max(e.EpochCount, 1))}
-		}
-	}
-	return watches
-}
-
-func (e *Engine) buildResults(p *plan, ranking aggregate.Ranking, target *Target, watches map[traffic.KeyRange]Target) []Result {
-	results := make([]Result, len(ranking.Rows))
-	for i, row := range ranking.Rows {
-		result, estimate := &results[i], row.Estimate.Value
-		if result.Key, result.IsUnknown = p.unknownKeys[i]; !result.IsUnknown {
-			result.Key = e.formatKey(p, row.Keys)
-		}
-		bounds := row.Scope.Bound(row.Estimate)
-		if len(p.Keys) == 0 {
-			bounds = row.Scope.BoundSelected(row.Estimate, len(ranking.Rows), ranking.Total)
-		}
-		// The true count is an integer, so rounding a bound to the nearest one loses no coverage.
-		estimate, bounds.Lower, bounds.Upper = math.Round(estimate), math.Round(bounds.Lower), math.Round(bounds.Upper)
-		result.Estimate, result.Lower, result.Upper = estimate, bounds.Lower, bounds.Upper
-
-		watch, isWatched := watches[row.Keys]
-		result.MeetsTarget = bounds.Lower == bounds.Upper || (target != nil || isWatched) &&
-			(target == nil || bounds.MeetsTarget(estimate, target.Floor, target.RelativeError)) &&
-			(!isWatched || bounds.MeetsTarget(estimate, watch.Floor, watch.RelativeError))
-	}
-	return results
 }
 
 func (e *Engine) splitByRegion(p *plan, parts []*part) (answers []RegionAnswer) {

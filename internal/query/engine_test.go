@@ -306,6 +306,20 @@ func TestMeetsTarget(t *testing.T) {
 	}
 }
 
+func TestLargeKeyIsStrictOnlyWhereTheTargetAllows(t *testing.T) {
+	engine := newFleet(traffic.SketchKeyed, testEdge{weight: 20, flows: []flow{newFlow("", 1, 1, 200_000), newFlow("", 2, 2, 200_000)}}).buildEngine(t, 1, 1)
+	computeZ := func(relativeError float64) (float64, bool) {
+		engine.Contract.Fleet.RelativeError = relativeError
+		result := mustQuery(t, engine, Request{Dimension: traffic.DstPort, Keys: []string{"1"}}).Results[0]
+		return (result.Upper - result.Lower) / 2 / math.Sqrt(19*result.Estimate), result.MeetsTarget
+	}
+	for relativeError, expected := range map[float64]float64{0.05: 2.326, 0.0215: 2.054} {
+		if z, meetsTarget := computeZ(relativeError); math.Abs(z-expected) > 0.005 || !meetsTarget {
+			t.Errorf("target %g: z is %g and meets_target %t, expected %g and true", relativeError, z, meetsTarget, expected)
+		}
+	}
+}
+
 func TestUnroundedKeyHasTheSmallerWeightOnlyIfEveryEdgeExemptsIt(t *testing.T) {
 	exempt := testEdge{weight: 10, quantum: 1000, flows: []flow{newFlow("", 2, 0, 100_000)}, modify: func(_ *meter.Measurement, o *summary.Options) {
 		o.UnroundedKeys = map[traffic.Dimension][]traffic.Key{traffic.Customer: {{Value: 1}}}

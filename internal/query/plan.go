@@ -18,6 +18,7 @@ type plan struct {
 	dimension traffic.Dimension
 	// unknownKeys has the text of each of Keys that names an unknown customer.
 	unknownKeys map[int]string
+	isAlert     bool
 }
 
 // absentKeys stands for an unknown customer. No table has an entry in it.
@@ -39,8 +40,8 @@ func (e *Engine) buildPlan(request *Request) (*plan, error) {
 	case request.SplitByRegion && (len(request.Keys) == 0 || request.Region != "" || request.Edge != ""):
 		return nil, newBadRequest("a split by region needs keys, and no region or edge")
 	}
-	p := &plan{dimension: request.Dimension, ShardRequest: ShardRequest{
-		Epoch: e.Epoch, Sketch: e.Schema.Kind, CustomerMapDigest: e.Schema.CustomerMapDigest,
+	p := &plan{dimension: request.Dimension, isAlert: request.IsAlert, ShardRequest: ShardRequest{
+		Epoch: e.Epoch, EpochCount: max(e.EpochCount, 1), Sketch: e.Schema.Kind, CustomerMapDigest: e.Schema.CustomerMapDigest,
 		Scope:   aggregate.Scope{Region: request.Region, Edge: request.Edge},
 		Measure: measure, SplitByRegion: request.SplitByRegion,
 	}}

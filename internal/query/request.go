@@ -54,6 +54,9 @@ type Request struct {
 	Limit int
 	// PrefixLength and IPv6PrefixLength rank source prefixes shorter than /24 and /48. 0 keeps those.
 	PrefixLength, IPv6PrefixLength int
+	// IsAlert corrects each lower bound of a top request as if its row were the only one,
+	// so that a threshold on any key seldom fires by chance.
+	IsAlert bool
 
 	// ExpandEdges fills Coverage.Covered.
 	ExpandEdges bool

@@ -21,7 +21,9 @@ type Shard interface {
 
 // ShardRequest asks for the rows of Keys if it has any, and otherwise for a ranking.
 type ShardRequest struct {
-	Epoch traffic.Epoch
+	// Epoch is the last of EpochCount epochs, which is at least 1.
+	Epoch      traffic.Epoch
+	EpochCount int
 	// Sketch and CustomerMapDigest are from the schema of the Engine.
 	Sketch            traffic.SketchKind
 	CustomerMapDigest uint64

@@ -100,7 +100,7 @@ func checkPlacements(t *testing.T, kind traffic.SketchKind, placements ...placem
 		weight = max(weight, sampleWeight, p.quantum)
 		name += fmt.Sprintf(", %d edges at w=%g q=%g with %d+%d packets", p.edgeCount, sampleWeight, p.quantum, p.smallCount, p.largeCount)
 	}
-	maxWidth := 4.5*math.Sqrt(variance) + 4*weight + 1
+	maxWidth := 4.8*math.Sqrt(variance) + 4*weight + 1
 	if kind == traffic.SketchCount {
 		maxWidth = 3*maxWidth + 10
 	}
@@ -226,6 +226,29 @@ func TestTopOfEqualKeysIsValid(t *testing.T) {
 		if plain.coveredCount > 0.9*plain.resultCount {
 			t.Errorf("%+v: plain intervals cover %g of %g rows, so the test does not need the correction", test, plain.coveredCount, plain.resultCount)
 		}
+	}
+}
+
+// TestAlertSeldomFiresOnEqualKeys counts the epochs in which any lower bound passes the true count.
+func TestAlertSeldomFiresOnEqualKeys(t *testing.T) {
+	t.Parallel()
+	edge := testEdge{weight: 20}
+	for index := range 300 {
+		edge.flows = append(edge.flows, newPrefixFlow(index, 1000, 64))
+	}
+	fleet := newFleet(traffic.SketchKeyed, edge)
+	fleet.schema.Dimensions = []traffic.Dimension{traffic.SrcPrefix}
+	firedCounts := map[bool]int{}
+	for seed := range uint64(200) {
+		engine := fleet.buildEngine(t, seed, 1)
+		for _, isAlert := range []bool{false, true} {
+			if mustQuery(t, engine, Request{Dimension: traffic.SrcPrefix, IsAlert: isAlert}).Results[0].Lower > 1000 {
+				firedCounts[isAlert]++
+			}
+		}
+	}
+	if firedCounts[true] > 10 || firedCounts[false] < 100 {
+		t.Errorf("of 200 epochs, %d fired with IsAlert and %d without, expected at most 10 and at least 100", firedCounts[true], firedCounts[false])
 	}
 }
 

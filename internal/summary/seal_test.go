@@ -103,10 +103,11 @@ func TestRoundingIsUnbiasedAndStatesItsVariance(t *testing.T) {
 		for _, count := range []uint64{1, 2, 3, 8, 9, 50, 101, 5000} {
 			for _, size := range []uint64{60, 70, 800, 1514} {
 				measurement := meter.Measurement{
-					Probability: 1, MinSampledBytes: 60, MaxSampledBytes: 1514,
-					Totals: meter.Totals{PacketCount: keyCount * count, ByteCount: keyCount * count * size},
-					Tables: []sketch.Table{{Dimension: traffic.Customer, Weight: 1, Threshold: 1}},
+					Probability: 1,
+					Totals:      meter.Totals{PacketCount: keyCount * count, ByteCount: keyCount * count * size},
+					Tables:      []sketch.Table{{Dimension: traffic.Customer, Weight: 1, Threshold: 1}},
 				}
+				measurement.MinSampledBytes, measurement.MaxSampledBytes = 60, 1514
 				for key := range uint64(keyCount) {
 					measurement.Tables[0].Entries = append(measurement.Tables[0].Entries, sketch.Entry{Key: traffic.Key{Value: key}, Count: count, Bytes: count * size})
 				}
