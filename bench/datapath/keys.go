@@ -31,7 +31,7 @@ type keyStream struct {
 
 func newKeyStream() *keyStream {
 	random := rand.New(rand.NewPCG(rand.Uint64(), 0))
-	zipf, keysByRank, counts := rand.NewZipf(random, 1.1, 1, keyCount-1), random.Perm(1 << 24), make([]float64, keyCount)
+	zipf, keysByRank, counts := rand.NewZipf(random, 1.1, 1, keyCount-1), random.Perm(1<<24), make([]float64, keyCount)
 	stream := &keyStream{keys: make([]uint32, streamLength)}
 	for i := range stream.keys {
 		rank := zipf.Uint64()

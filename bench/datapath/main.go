@@ -25,6 +25,9 @@ var (
 
 	cases = map[string]func() error{
 		"sampled":   runSampledKeys,
+		"hot":       runHotEdge,
+		"flood":     runFlood,
+		"workers":   runWorkers,
 		"unsampled": runUnsampledKeys,
 	}
 )

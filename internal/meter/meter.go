@@ -22,6 +22,8 @@ const (
 // Meter is an Input fed by any number of Workers. Its methods are safe for concurrent use.
 type Meter struct {
 	maxPacketBytes uint32
+	// isPreallocated moves the growth of the tables off the packet path.
+	isPreallocated bool
 
 	// mutex protects the fields below. Workers never acquire it.
 	mutex   sync.Mutex
@@ -77,6 +79,11 @@ func (m *Meter) grantLease(worker *Worker, schedule *schedule) {
 		recorder, m.spareRecorders = m.spareRecorders[last], m.spareRecorders[:last]
 	} else {
 		recorder = new(Recorder)
+	}
+	// This Reset clears the tables, so that the worker's Reset with the final settings is short.
+	recorder.Reset(*schedule.latest.Load(), 0)
+	if m.isPreallocated {
+		recorder.set.Preallocate()
 	}
 	var seed [8]byte
 	_, _ = rand.Read(seed[:]) // Read never returns an error.

@@ -6,8 +6,12 @@ package sampler
 import (
 	"fmt"
 	"math"
-	"math/rand/v2"
+	"math/bits"
+	"slices"
 )
+
+// MaxPreallocatedBatch is the largest packet count for which Select does not allocate.
+const MaxPreallocatedBatch = 1024
 
 const (
 	// blockLength is the number of gaps drawn at once, in a loop without branches.
@@ -27,8 +31,9 @@ type Sampler struct {
 	positions [blockLength]uint64
 	// gapScale converts a unit exponential variate to a gap: -1 / ln(1 - probability).
 	gapScale float64
-	random   rand.PCG
-	indexes  []uint32
+	// random is the state of a wyrand generator.
+	random  uint64
+	indexes []uint32
 }
 
 // New returns a Sampler whose selections are a function of seed. It panics unless
@@ -44,9 +49,9 @@ func (s *Sampler) Reset(probability float64, seed uint64) {
 	if !(probability > 0 && probability <= 1) {
 		panic(fmt.Sprintf("sampler: probability %g is outside (0, 1]", probability))
 	}
-	s.random.Seed(seed, seed)
+	s.random = seed
 	s.gapScale = -1 / math.Log1p(-max(probability, minProbability))
-	s.cursor, s.offset, s.indexes = 0, 0, s.indexes[:0]
+	s.cursor, s.offset, s.indexes = 0, 0, slices.Grow(s.indexes[:0], MaxPreallocatedBatch)
 	s.drawBlock(math.MaxUint64)
 }
 
@@ -81,11 +86,12 @@ func (s *Sampler) Select(packetCount int) []uint32 {
 
 // drawBlock draws the positions of the samples that follow the one at position.
 func (s *Sampler) drawBlock(position uint64) {
+	random, gapScale := s.random, s.gapScale
 	for i := range s.positions {
-		s.positions[i] = s.random.Uint64()
-	}
-	for i, bits := range &s.positions {
-		position += 1 + uint64(int64(computeExponential(bits)*s.gapScale))
+		random += 0xa0761d6478bd642f
+		high, low := bits.Mul64(random, random^0xe7037ed1a0b428db)
+		position += 1 + uint64(int64(computeExponential(high^low)*gapScale))
 		s.positions[i] = position
 	}
+	s.random = random
 }

@@ -5,8 +5,8 @@ import (
 	"math/bits"
 	"math/rand/v2"
 	"slices"
-	"unsafe"
 
+	"github.com/rivermark/sketchmon/internal/prefetch"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
@@ -57,13 +57,21 @@ func (c *counters) reset(maxEntryCount int, seeds *rand.PCG) {
 
 // preallocate obtains all the memory that c can need until its next reset.
 func (c *counters) preallocate() {
-	c.entries = slices.Grow(c.entries, c.maxEntryCount+1-len(c.entries))
-	c.slots = slices.Grow(c.slots, max(0, c.maxEntryCount*slotsPerEntry-len(c.slots)))
+	c.entries = reserve(c.entries, c.maxEntryCount+1)
+	c.slots = reserve(c.slots, c.maxEntryCount*slotsPerEntry)
+}
+
+// reserve raises the capacity of s. Unlike slices.Grow, it does not write to the new pages.
+func reserve[T any](s []T, capacity int) []T {
+	if cap(s) >= capacity {
+		return s
+	}
+	return append(make([]T, 0, capacity), s...)
 }
 
 // resizeIndex empties the index.
 func (c *counters) resizeIndex(slotCount int) {
-	c.slots = slices.Grow(c.slots[:0], slotCount)[:slotCount]
+	c.slots = reserve(c.slots[:0], slotCount)[:slotCount]
 	clear(c.slots)
 }
 
@@ -78,9 +86,9 @@ func (c *counters) addBatch(b *batch) {
 	var missed [batchLength]uint8
 	mask := uint32(len(c.slots) - 1)
 	c.hashBatch(b, &hashes)
-	prefetch(unsafe.Pointer(&c.slots[0]), hashes[:b.length], mask, 2)
+	prefetch.Elements(c.slots, hashes[:b.length], mask)
 	c.probeBatch(hashes[:b.length], &found)
-	prefetch(unsafe.Pointer(&c.entries[0]), found[:b.length], mask, 5)
+	prefetch.Elements(c.entries, found[:b.length], mask)
 	for _, i := range missed[:c.updateBatch(b, &found, &missed)] {
 		c.add(hashes[i], Entry{traffic.Key{Group: uint32(b.groups[i]), Value: b.values[i]}, b.counts[i], b.bytes[i]})
 	}

@@ -225,8 +225,8 @@ func TestMemoryIsBoundedUnderDistinctKeys(t *testing.T) {
 			set.Add(sample)
 		}
 		runtime.ReadMemStats(&after)
-		// The race detector's slices.Grow allocates twice, and the runtime allocates a little by itself.
-		if growth := after.TotalAlloc - allocated.TotalAlloc; growth > 1<<16 || allocated.TotalAlloc-before.TotalAlloc > 2*maxBytes {
+		// The runtime allocates a little by itself.
+		if growth := after.TotalAlloc - allocated.TotalAlloc; growth > 1<<16 || allocated.TotalAlloc-before.TotalAlloc > maxBytes {
 			t.Errorf("%s: Preallocate took %d bytes and Add %d, expected at most %d and none", kind, allocated.TotalAlloc-before.TotalAlloc, growth, maxBytes)
 		}
 		table := set.Tables()[0]

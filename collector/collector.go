@@ -1,0 +1,80 @@
+// Package collector embeds a sketchmon edge in a Go proxy or data plane.
+//
+// Create one Collector, call Run on a goroutine of its own, and give each goroutine
+// that handles packets a Worker. The coordinators choose the sampling rate; the
+// Collector seals each 10 s epoch, spools it on disk and reports it.
+package collector
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/rivermark/sketchmon/internal/credential"
+	"github.com/rivermark/sketchmon/internal/edge"
+	"github.com/rivermark/sketchmon/internal/meter"
+)
+
+// DefaultMaxPacketBytes is the length of a jumbo frame.
+const DefaultMaxPacketBytes = 9216
+
+// Config describes an embedded edge. Only the first two fields are required.
+type Config struct {
+	// CredentialFile is the file that `sketchmon fleet add` wrote for this edge.
+	CredentialFile string
+	// DataDirectory holds the summaries that are not yet acknowledged. Run creates and locks it.
+	DataDirectory string
+	// MaxPacketBytes is the length of the largest packet that can occur. A lower value
+	// narrows the intervals of byte counts. Zero selects DefaultMaxPacketBytes.
+	MaxPacketBytes uint32
+	// SpoolBytes limits the size of DataDirectory's summaries. Zero selects 256 MiB.
+	SpoolBytes int64
+	// Logger defaults to slog.Default().
+	Logger *slog.Logger
+	// Registerer, unless nil, receives the edge's metrics.
+	Registerer prometheus.Registerer
+}
+
+// Collector is one edge. Its methods are safe for concurrent use.
+type Collector struct {
+	config edge.Config
+	meter  *meter.LiveMeter
+}
+
+// New reads the credential, and returns a Collector that counts nothing until Run.
+func New(config Config) (*Collector, error) {
+	edgeCredential, err := credential.Load(config.CredentialFile)
+	if err != nil {
+		return nil, fmt.Errorf("collector: load the credential: %w", err)
+	}
+	return &Collector{
+		config: edge.Config{
+			Credential:    edgeCredential,
+			DataDirectory: config.DataDirectory,
+			SpoolBytes:    config.SpoolBytes,
+			Logger:        config.Logger,
+			Metrics:       edge.NewMetrics(config.Registerer),
+		},
+		meter: meter.NewLive(cmp.Or(config.MaxPacketBytes, DefaultMaxPacketBytes), time.Now),
+	}, nil
+}
+
+// Run reports epochs until ctx ends, and then returns nil. It returns an error only if
+// it cannot start; while no coordinator is reachable, it spools. Answers list the edge
+// as missing for the epochs in which Run starts and ends.
+func (c *Collector) Run(ctx context.Context) error {
+	if err := edge.Run(ctx, c.config, c.meter); err != nil {
+		return fmt.Errorf("collector: %w", err)
+	}
+	return nil
+}
+
+// NewWorker returns a handle for one goroutine, before or during Run. A Worker and its
+// tables last as long as the Collector, so create one per packet loop, not per connection.
+func (c *Collector) NewWorker() *Worker {
+	return &Worker{meter: c.meter, worker: c.meter.NewWorker()}
+}

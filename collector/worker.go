@@ -1,0 +1,84 @@
+package collector
+
+import (
+	"net/netip"
+
+	"github.com/rivermark/sketchmon/internal/meter"
+	"github.com/rivermark/sketchmon/internal/packet"
+	"github.com/rivermark/sketchmon/internal/sampler"
+	"github.com/rivermark/sketchmon/internal/traffic"
+)
+
+// Packet holds the fields of a packet that the caller has parsed. A missing address or
+// port is counted under the key "none".
+type Packet struct {
+	// An IPv4-mapped IPv6 address, as a dual-stack socket reports, counts as IPv4.
+	Source, Destination netip.Addr
+	// Length includes the Ethernet header and excludes the frame check sequence.
+	Length          uint32
+	DestinationPort uint16
+	HasPort         bool
+}
+
+// Worker counts the packets of one goroutine, in the epoch of each call. Its methods
+// take no lock and do not allocate, and an idle Worker needs no call. A Worker is not
+// safe for concurrent use.
+type Worker struct {
+	meter  *meter.LiveMeter
+	worker *meter.Worker
+}
+
+// ObserveFrames counts a batch of whole Ethernet frames, without frame check sequences.
+// It reads the length of every frame and the headers of the sampled ones, and retains nothing.
+func (w *Worker) ObserveFrames(frames [][]byte) {
+	if recorder := w.meter.Begin(w.worker); recorder != nil {
+		recorder.RecordFrames(frames)
+		w.worker.End()
+	}
+}
+
+// ObservePackets counts a batch of packetCount packets. It calls describe with the
+// ascending indexes of the sampled ones only. describe must not use the Worker. If it
+// blocks for 250 ms past the end of the epoch, answers list the edge as missing.
+func (w *Worker) ObservePackets(packetCount int, describe func(index int) Packet) {
+	recorder := w.meter.Begin(w.worker)
+	if recorder == nil {
+		return
+	}
+	defer w.worker.End()
+	recorder.IsByteCountEstimated = true
+	// A packet counts as lost until it is sampled, and a sample until it is added, in case describe panics.
+	recorder.LostPackets += uint64(max(packetCount, 0))
+	for start := 0; start < packetCount; start += sampler.MaxPreallocatedBatch {
+		length := min(packetCount-start, sampler.MaxPreallocatedBatch)
+		indexes := recorder.Select(length)
+		recorder.LostPackets -= uint64(length)
+		recorder.PacketCount += uint64(length)
+		recorder.LostSamples += uint64(len(indexes))
+		for _, index := range indexes {
+			addPacket(recorder, describe(start+int(index)))
+			recorder.LostSamples--
+		}
+	}
+}
+
+func addPacket(recorder *meter.Recorder, p Packet) {
+	header := packet.Header{
+		SrcPrefix:   traffic.EncodePrefix(p.Source.Unmap()),
+		Destination: packet.AddressFrom(p.Destination.Unmap()),
+	}
+	if p.HasPort {
+		header.DstPort = traffic.EncodePort(p.DestinationPort)
+	}
+	recorder.AddHeader(&header, 1, uint64(p.Length))
+}
+
+// ReportDrops counts packets that were dropped before they could be observed, such as
+// those of a full receive ring. Answers then list the edge as degraded, and widen their
+// upper bounds.
+func (w *Worker) ReportDrops(packetCount uint64) {
+	if recorder := w.meter.Begin(w.worker); recorder != nil {
+		recorder.LostPackets += packetCount
+		w.worker.End()
+	}
+}

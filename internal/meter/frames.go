@@ -1,0 +1,43 @@
+package meter
+
+import (
+	"slices"
+
+	"github.com/rivermark/sketchmon/internal/packet"
+	"github.com/rivermark/sketchmon/internal/prefetch"
+	"github.com/rivermark/sketchmon/internal/sampler"
+	"github.com/rivermark/sketchmon/internal/traffic"
+)
+
+// AddHeader is Add for a sample of count packets with the given header and total length.
+func (r *Recorder) AddHeader(header *packet.Header, count uint32, bytes uint64) {
+	r.Add(traffic.Sample{
+		SrcPrefix: header.SrcPrefix,
+		Customer:  r.settings.Customers.Lookup(header.Destination),
+		DstPort:   header.DstPort,
+		Bytes:     bytes,
+		Count:     count,
+	})
+}
+
+// RecordFrames adds whole Ethernet frames to Totals, and samples and counts them. It
+// reads the contents of the sampled frames only.
+func (r *Recorder) RecordFrames(frames [][]byte) {
+	r.PacketCount += uint64(len(frames))
+	for chunk := range slices.Chunk(frames, sampler.MaxPreallocatedBatch) {
+		indexes := r.Select(len(chunk))
+		for _, index := range indexes {
+			prefetch.Bytes(chunk[index])
+		}
+		byteCount := 0
+		for _, frame := range chunk {
+			byteCount += len(frame)
+		}
+		r.ByteCount += uint64(byteCount)
+		for _, index := range indexes {
+			var header packet.Header
+			header.Parse(packet.LinkEthernet, chunk[index])
+			r.AddHeader(&header, 1, uint64(len(chunk[index])))
+		}
+	}
+}
