@@ -90,6 +90,13 @@ func readOverride(path string, target *string) error {
 	return err
 }
 
+func addFormatFlag(command *cobra.Command) *display.Format {
+	format := new(display.Table)
+	command.Flags().VarP(format, "format", "o", "output format")
+	setFlagChoices(command, "format", "table", "json", "csv")
+	return format
+}
+
 // session is what a command that calls the API works with.
 type session struct {
 	client    *client.Client
@@ -100,10 +107,9 @@ type session struct {
 // setClientAction makes command call action, with the connection flags and --format applied.
 func setClientAction(command *cobra.Command, hasFormat bool, action func(context.Context, *session) error) *cobra.Command {
 	connect := addConnectionFlags(command)
-	format := display.Table
+	format := new(display.Table)
 	if hasFormat {
-		command.Flags().VarP(&format, "format", "o", "output format")
-		setFlagChoices(command, "format", "table", "json", "csv")
+		format = addFormatFlag(command)
 	}
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		apiClient, err := connect()
@@ -111,7 +117,7 @@ func setClientAction(command *cobra.Command, hasFormat bool, action func(context
 			return err
 		}
 		defer apiClient.Close()
-		printer := display.Printer{Output: command.OutOrStdout(), Format: format}
+		printer := display.Printer{Output: command.OutOrStdout(), Format: *format}
 		return addAdvice(action(command.Context(), &session{apiClient, printer, arguments}))
 	}
 	addRosterCompletion(command, connect)

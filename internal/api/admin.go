@@ -13,6 +13,7 @@ import (
 	"regexp"
 	"strconv"
 
+	"github.com/rivermark/sketchmon/internal/alert"
 	"github.com/rivermark/sketchmon/internal/contract"
 )
 
@@ -92,6 +93,29 @@ func (s *server) setCustomers(ctx context.Context, r *http.Request, _ url.Values
 		return CustomerMap{}, err
 	}
 	return s.Admin.SetCustomers(ctx, csv)
+}
+
+var errNoAlerting = newProblem(http.StatusNotImplemented, "this server has no alerting")
+
+func (s *server) getAlerts(ctx context.Context) (alert.State, error) {
+	if s.Alerts == nil {
+		return alert.State{}, errNoAlerting
+	}
+	return s.Alerts.State(ctx)
+}
+
+func (s *server) setAlerts(ctx context.Context, r *http.Request, _ url.Values) (alert.State, error) {
+	if s.Alerts == nil {
+		return alert.State{}, errNoAlerting
+	}
+	var config alert.Config
+	if err := decodeBody(r, &config); err != nil {
+		return alert.State{}, err
+	}
+	if err := s.Alerts.Configure(ctx, config); err != nil {
+		return alert.State{}, err
+	}
+	return s.Alerts.State(ctx)
 }
 
 func readBody(r *http.Request, maxBytes int64) ([]byte, error) {

@@ -16,6 +16,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"golang.org/x/sync/semaphore"
+
+	"github.com/rivermark/sketchmon/internal/alert"
+	"github.com/rivermark/sketchmon/internal/web"
 )
 
 // BasePath precedes the path of every versioned endpoint.
@@ -33,6 +36,8 @@ type Options struct {
 	Backend Backend
 	// Admin is nil on a read-only server.
 	Admin Admin
+	// Alerts is nil on a server without alerting.
+	Alerts *alert.Manager
 	// ReadToken permits reads, and AdminToken everything. An empty token permits nothing.
 	ReadToken, AdminToken string
 	// AnonymousReads permits reads without a token, from this host only.
@@ -83,7 +88,7 @@ func NewHandler(options Options) http.Handler {
 		Help:    "Time to answer an HTTP request.",
 		Buckets: []float64{0.001, 0.005, 0.02, 0.1, 0.5, 2, 10},
 	}, []string{"route", "code"})
-	options.Registry.MustRegister(durations)
+	options.Registry.MustRegister(durations, clusterCollector{s})
 
 	mux := http.NewServeMux()
 	methodsByPath := map[string][]string{}
@@ -102,6 +107,7 @@ func NewHandler(options Options) http.Handler {
 	mux.HandleFunc("/api/", func(w http.ResponseWriter, r *http.Request) {
 		writeProblem(w, newProblem(http.StatusNotFound, "%s is not an endpoint; %s/openapi.yaml lists them", r.URL.Path, BasePath))
 	})
+	mux.Handle("/", web.NewHandler())
 	return mux
 }
 

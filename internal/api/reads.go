@@ -125,13 +125,11 @@ func (s *server) getStatus(ctx context.Context, _ *http.Request, _ url.Values) (
 	return status, nil
 }
 
-// fetchEpochStatus describes an epoch, or the newest if epoch is nil. It asks for the count
-// of one key, so that it reports exactly what a query would.
-func (s *server) fetchEpochStatus(ctx context.Context, epoch *traffic.Epoch) (EpochStatus, error) {
+// probeEpoch counts one key in an epoch, or in the newest if epoch is nil, to learn
+// exactly what any query would say about the epoch.
+func (s *server) probeEpoch(ctx context.Context, epoch *traffic.Epoch) (answer *query.Answer, err error) {
 	ctx, cancel := context.WithTimeout(ctx, ReadTimeout)
 	defer cancel()
-	var answer *query.Answer
-	var err error
 	for _, dimension := range []traffic.Dimension{traffic.DstPort, traffic.SrcPrefix, traffic.Customer} {
 		answer, err = s.Backend.Query(ctx, query.Request{Epoch: epoch, Dimension: dimension, Keys: []string{"none"}})
 		// A bad request means that the cluster does not count this dimension.
@@ -139,6 +137,11 @@ func (s *server) fetchEpochStatus(ctx context.Context, epoch *traffic.Epoch) (Ep
 			break
 		}
 	}
+	return answer, err
+}
+
+func (s *server) fetchEpochStatus(ctx context.Context, epoch *traffic.Epoch) (EpochStatus, error) {
+	answer, err := s.probeEpoch(ctx, epoch)
 	if err != nil {
 		return EpochStatus{}, err
 	}

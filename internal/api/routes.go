@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	_ "embed"
 	"net/http"
 	"net/url"
 
@@ -9,6 +10,9 @@ import (
 
 	"github.com/rivermark/sketchmon/internal/allocator"
 )
+
+//go:embed openapi.yaml
+var specification []byte
 
 func (s *server) listRoutes() []route {
 	const get, post, put = "GET " + BasePath, "POST " + BasePath, "PUT " + BasePath
@@ -27,6 +31,9 @@ func (s *server) listRoutes() []route {
 		{get + "/contract", roleRead, nil, serveValue(s.Backend.Contract)},
 		{put + "/contract", roleAdmin, []string{"dry_run"}, serveJSON(AdminTimeout, s.setContract)},
 		{put + "/customers", roleAdmin, nil, serveJSON(AdminTimeout, s.setCustomers)},
+		{get + "/alerts", roleRead, nil, serveValue(s.getAlerts)},
+		{put + "/alerts", roleAdmin, nil, serveJSON(AdminTimeout, s.setAlerts)},
+		{get + "/openapi.yaml", rolePublic, nil, serveSpecification},
 		{"GET /healthz", rolePublic, nil, serveJSON(ReadTimeout, getHealth)},
 		{"GET /readyz", rolePublic, nil, serveJSON(statusQueryTimeout, s.getReadiness)},
 		{"GET /metrics", roleRead, nil, func(w http.ResponseWriter, r *http.Request, _ url.Values) error {
@@ -34,6 +41,12 @@ func (s *server) listRoutes() []route {
 			return nil
 		}},
 	}
+}
+
+func serveSpecification(w http.ResponseWriter, _ *http.Request, _ url.Values) error {
+	w.Header().Set("Content-Type", "application/yaml")
+	_, _ = w.Write(specification) // A failed write means that the client has gone.
+	return nil
 }
 
 // serveValue returns an endpoint that takes no input.

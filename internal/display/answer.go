@@ -36,7 +36,7 @@ func NewAnswer(answer *query.Answer, now time.Time) *Document {
 	addResult := func(result query.Result, scope, label string, isPartial bool, coveredCount, expectedCount int, note string) {
 		d.addRecord(result.Key, result.Estimate, result.Lower, result.Upper, result.MeetsTarget, answer.Dimension, answer.Measure, scope,
 			answer.Epoch, answer.Start.Format(time.RFC3339), answer.End.Format(time.RFC3339), isPartial, coveredCount, expectedCount)
-		row := append([]string{label}, formatInterval(result.Estimate, result.Lower, result.Upper, answer.Measure, answer.End.Sub(answer.Start))...)
+		row := append([]string{label}, formatInterval(result.Estimate, result.Lower, result.Upper, computeRateFactor(answer.Measure, answer.Start, answer.End))...)
 		rows = append(rows, append(row, formatPercent(result.Estimate/max(answer.Total, 1)), humanize.Commaf(result.Estimate), note))
 	}
 	for index, result := range answer.Results {
@@ -55,6 +55,23 @@ func NewAnswer(answer *query.Answer, now time.Time) *Document {
 		d.addLine("")
 		d.addLine("The count sketch ranks only its candidate keys, so this list may omit some.")
 	}
+	return d
+}
+
+// NewTotals describes an answer that has no duration, such as one about a capture, in exact counts.
+func NewTotals(answer *query.Answer) *Document {
+	d := &Document{value: answer}
+	d.addLine("%s %s in total.%s", humanize.Commaf(answer.Total), answer.Measure, chooseText(answer.Partial, " PARTIAL: the true counts may be higher."))
+	d.addGaps("missing", answer.Coverage.Missing)
+	d.addGaps("degraded", answer.Coverage.Degraded)
+	d.addRecord("key", "estimate", "lower", "upper", "dimension", "measure", "partial")
+	var rows [][]string
+	for _, result := range answer.Results {
+		d.addRecord(result.Key, result.Estimate, result.Lower, result.Upper, answer.Dimension, answer.Measure, answer.Partial)
+		rows = append(rows, []string{result.Key, humanize.Commaf(result.Estimate), humanize.Commaf(result.Lower),
+			humanize.Commaf(result.Upper), formatPercent(result.Estimate / max(answer.Total, 1))})
+	}
+	d.addTable([]string{strings.ToUpper(answer.Dimension.String()), ">" + strings.ToUpper(string(answer.Measure)), ">LOWER", ">UPPER", ">SHARE"}, rows)
 	return d
 }
 
@@ -98,7 +115,7 @@ func NewSeries(series api.Series) *Document {
 		}
 		rows = append(rows, slices.Concat(
 			[]string{point.Start.Format(time.DateTime)},
-			formatInterval(point.Estimate, point.Lower, point.Upper, series.Measure, point.End.Sub(point.Start)),
+			formatInterval(point.Estimate, point.Lower, point.Upper, computeRateFactor(series.Measure, point.Start, point.End)),
 			[]string{chooseText(point.Partial, fmt.Sprintf("PARTIAL: %s of %s summaries", formatCount(point.CoveredCount), formatCount(point.ExpectedCount)))}))
 	}
 	d.addTable(slices.Concat([]string{"START (UTC)"}, listIntervalHeaders(series.Measure), []string{""}), rows)

@@ -72,17 +72,21 @@ func listIntervalHeaders(measure traffic.Measure) []string {
 	return []string{unit, ">LOWER", ">UPPER", ">ERROR"}
 }
 
-// formatInterval shows counts over duration as rates. It rounds the bounds outward.
-func formatInterval(estimate, lower, upper float64, measure traffic.Measure, duration time.Duration) []string {
+// computeRateFactor returns the factor that turns a count from start to end into packets or bits per second.
+func computeRateFactor(measure traffic.Measure, start, end time.Time) float64 {
+	if measure == traffic.Bytes {
+		return 8 / end.Sub(start).Seconds()
+	}
+	return 1 / end.Sub(start).Seconds()
+}
+
+// formatInterval shows an estimate and its bounds times factor. It rounds the bounds outward.
+func formatInterval(estimate, lower, upper, factor float64) []string {
 	relativeError := "-"
 	if lower == upper {
 		relativeError = "exact"
 	} else if estimate > 0 {
 		relativeError = "±" + formatPercent(max(upper-estimate, estimate-lower)/estimate)
-	}
-	factor := 1 / duration.Seconds()
-	if measure == traffic.Bytes {
-		factor *= 8
 	}
 	return []string{
 		formatQuantity(estimate*factor, ""),

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rivermark/sketchmon/internal/alert"
 	"github.com/rivermark/sketchmon/internal/allocator"
 	"github.com/rivermark/sketchmon/internal/api"
 	"github.com/rivermark/sketchmon/internal/contract"
@@ -81,6 +82,16 @@ func (c *Client) SetContract(ctx context.Context, proposed contract.Contract, is
 // SetCustomers replaces the customer map with the one in csv, which may be gzip-compressed.
 func (c *Client) SetCustomers(ctx context.Context, csv []byte) (api.CustomerMap, error) {
 	return fetch[api.CustomerMap](ctx, c, call{http.MethodPut, "/customers", "text/csv", csv, api.AdminTimeout})
+}
+
+// Alerts returns the alert rules and the alerts that fire or were recently resolved.
+func (c *Client) Alerts(ctx context.Context) (alert.State, error) {
+	return get[alert.State](ctx, c, "/alerts", nil, api.ReadTimeout)
+}
+
+// SetAlerts replaces the alert configuration.
+func (c *Client) SetAlerts(ctx context.Context, config alert.Config) (alert.State, error) {
+	return sendJSON[alert.State](ctx, c, http.MethodPut, "/alerts", config)
 }
 
 func get[Reply any](ctx context.Context, c *Client, path string, parameters url.Values, timeout time.Duration) (Reply, error) {

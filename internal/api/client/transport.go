@@ -58,6 +58,9 @@ func New(config Config) (*Client, error) {
 	return &Client{config: config, http: &http.Client{Transport: transport}}, nil
 }
 
+// Config returns the configuration with which the client was made.
+func (c *Client) Config() Config { return c.config }
+
 // Close closes the idle connections.
 func (c *Client) Close() { c.http.CloseIdleConnections() }
 

@@ -1,0 +1,193 @@
+package api
+
+import (
+	"context"
+	"strings"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/rivermark/sketchmon/internal/query"
+	"github.com/rivermark/sketchmon/internal/traffic"
+)
+
+const (
+	// exportedTopCount is the number of top keys exported for each dimension and measure.
+	exportedTopCount = 20
+	scrapeTimeout    = 2 * time.Second
+)
+
+func newDescription(name, help string, labels ...string) *prometheus.Desc {
+	return prometheus.NewDesc("sketchmon_"+name, help, labels, nil)
+}
+
+var (
+	answerAvailable = newDescription("answer_available", "1 if this coordinator can answer about the newest epoch.")
+	answerPartial   = newDescription("answer_partial", "1 if an edge is missing or degraded in the newest epoch, so that rates may be short.")
+	answerEnd       = newDescription("answer_end_timestamp_seconds", "End of the newest epoch.")
+	expectedEdges   = newDescription("answer_expected_edges", "Edges enrolled in the newest epoch.")
+	coveredEdges    = newDescription("answer_covered_edges", "Edges counted in the newest epoch.")
+	gapEdges        = newDescription("answer_gap_edges", "Edges that are missing or degraded in the newest epoch.", "reason")
+
+	fleetRates = map[traffic.Measure]*prometheus.Desc{
+		traffic.Packets: newDescription("fleet_packets_per_second", "Packets of the covered edges in the newest epoch."),
+		traffic.Bytes:   newDescription("fleet_bytes_per_second", "Link-layer bytes of the covered edges in the newest epoch."),
+	}
+	keyLabels = []string{"selection", "dimension", "key", "bound"}
+	keyRates  = map[traffic.Measure]*prometheus.Desc{
+		traffic.Packets: newDescription("key_packets_per_second", "Packets of a top or watched key in the newest epoch.", keyLabels...),
+		traffic.Bytes:   newDescription("key_bytes_per_second", "Link-layer bytes of a top or watched key in the newest epoch.", keyLabels...),
+	}
+
+	planSampleRate = newDescription("plan_samples_per_second", "Sampled packets of the fleet: planned, planned for a surge, and the budget.", "kind")
+	planBytes      = newDescription("plan_summary_bytes", "Planned size of one epoch's summaries.")
+	planDataAge    = newDescription("plan_data_age_seconds", "Mean age of the load reports behind the plan, weighted by load.")
+	planShortfalls = newDescription("plan_unmet_targets", "Scopes and watches whose accuracy target gave way to a budget.")
+
+	firingAlerts = newDescription("alerts_firing", "Traffic alerts that are firing.")
+	alertErrors  = newDescription("alert_errors", "Alert rules that cannot be evaluated, plus 1 if delivery fails.")
+)
+
+// clusterCollector exports the cluster's answers and plan. It queries at each scrape, so
+// it never repeats an old value: what cannot be answered is absent.
+type clusterCollector struct{ *server }
+
+// gaugeWriter sends gauges to a scrape.
+type gaugeWriter chan<- prometheus.Metric
+
+func (w gaugeWriter) write(description *prometheus.Desc, value float64, labels ...string) {
+	w <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, value, labels...)
+}
+
+func convertBool(value bool) float64 {
+	if value {
+		return 1
+	}
+	return 0
+}
+
+// Describe sends nothing, which permits Collect to send a varying set of metrics.
+func (clusterCollector) Describe(chan<- *prometheus.Desc) {}
+
+func (c clusterCollector) Collect(metrics chan<- prometheus.Metric) {
+	ctx, cancel := context.WithTimeout(context.Background(), scrapeTimeout)
+	defer cancel()
+	status, err := c.Backend.Status(ctx)
+	if err != nil || !status.Ready {
+		gaugeWriter(metrics).write(answerAvailable, 0)
+		return
+	}
+	writePlan(metrics, status)
+	c.writeAnswers(ctx, metrics, status.Dimensions)
+	c.writeAlerts(ctx, metrics)
+}
+
+func writePlan(w gaugeWriter, status Status) {
+	plan := status.Allocation
+	if plan == nil {
+		return
+	}
+	w.write(planSampleRate, plan.Cost.SampleRate, "planned")
+	w.write(planSampleRate, plan.SurgeSampleRate, "surge")
+	w.write(planSampleRate, plan.SampleRateBudget, "budget")
+	w.write(planBytes, plan.Cost.SummaryBytes)
+	w.write(planDataAge, plan.DataAgeSeconds)
+	var unmetCount float64
+	for _, shortfall := range plan.Shortfalls {
+		unmetCount += float64(shortfall.Count)
+	}
+	for _, watch := range plan.Watches {
+		unmetCount += convertBool(watch.Accuracy.GaveWayTo != "")
+	}
+	w.write(planShortfalls, unmetCount)
+}
+
+func (c clusterCollector) writeAlerts(ctx context.Context, w gaugeWriter) {
+	if c.Alerts == nil {
+		return
+	}
+	state, err := c.Alerts.State(ctx)
+	if err != nil {
+		return
+	}
+	firingCount, errorCount := 0.0, convertBool(state.DeliveryError != "")
+	for _, alert := range state.Alerts {
+		firingCount += convertBool(alert.IsFiring())
+	}
+	for _, evaluation := range state.Evaluations {
+		errorCount += convertBool(evaluation.Error != "")
+	}
+	w.write(firingAlerts, firingCount)
+	w.write(alertErrors, errorCount)
+}
+
+func (c clusterCollector) writeAnswers(ctx context.Context, w gaugeWriter, dimensions []traffic.Dimension) {
+	newest, err := c.probeEpoch(ctx, nil)
+	w.write(answerAvailable, convertBool(err == nil))
+	if err != nil {
+		return
+	}
+	current, err := c.Backend.Contract(ctx)
+	isPartial := newest.Partial || err != nil
+	watchedKeys := map[traffic.Dimension][]string{}
+	for _, watch := range current.Watches {
+		watchedKeys[watch.Dimension] = append(watchedKeys[watch.Dimension], watch.Key)
+	}
+	for measure, description := range keyRates {
+		var total *float64
+		for _, dimension := range dimensions {
+			if dimension.IsPair() {
+				continue
+			}
+			selections := map[string][]string{"top": nil}
+			if keys := watchedKeys[dimension]; len(keys) > 0 {
+				selections["watch"] = keys
+			}
+			for selection, keys := range selections {
+				answer, err := c.Backend.Query(ctx, query.Request{Epoch: &newest.Epoch, Dimension: dimension, Measure: measure, Keys: keys, Limit: exportedTopCount})
+				if isPartial = isPartial || err != nil || answer.Partial; err != nil {
+					continue
+				}
+				writeResults(w, description, selection, answer)
+				if total == nil || answer.Total > *total {
+					total = &answer.Total
+				}
+			}
+		}
+		if total != nil {
+			w.write(fleetRates[measure], *total/traffic.EpochDuration.Seconds())
+		}
+	}
+	w.write(answerPartial, convertBool(isPartial))
+	writeCoverage(w, newest)
+}
+
+func writeResults(w gaugeWriter, description *prometheus.Desc, selection string, answer *query.Answer) {
+	// Two watches can spell one key differently, and a repeated series would fail the scrape.
+	isWritten := map[string]bool{}
+	for _, result := range answer.Results {
+		key := strings.ToValidUTF8(result.Key, "\uFFFD")
+		if isWritten[key] {
+			continue
+		}
+		isWritten[key] = true
+		for bound, count := range map[string]float64{"estimate": result.Estimate, "lower": result.Lower, "upper": result.Upper} {
+			w.write(description, count/traffic.EpochDuration.Seconds(), selection, answer.Dimension.String(), key, bound)
+		}
+	}
+}
+
+func writeCoverage(w gaugeWriter, answer *query.Answer) {
+	w.write(answerEnd, float64(answer.End.Unix()))
+	w.write(expectedEdges, float64(answer.Coverage.ExpectedCount))
+	w.write(coveredEdges, float64(answer.Coverage.CoveredCount))
+	countByReason := map[traffic.Reason]float64{traffic.ReasonNoSummary: 0}
+	for _, gaps := range [][]query.Gap{answer.Coverage.Missing, answer.Coverage.Degraded} {
+		for _, gap := range gaps {
+			countByReason[gap.Reason]++
+		}
+	}
+	for reason, count := range countByReason {
+		w.write(gapEdges, count, string(reason))
+	}
+}

@@ -1,0 +1,732 @@
+openapi: 3.0.3
+info:
+  title: sketchmon
+  version: "1"
+  description: >-
+    Per-key traffic counts of a fleet, with error bounds and named coverage. Any coordinator
+    answers any call. An unknown query parameter is an error. Replies may gain properties.
+  license: {name: Apache-2.0}
+security: [{token: []}]
+
+paths:
+  /api/v1/count:
+    get:
+      operationId: getCount
+      summary: Count given keys
+      parameters:
+        - name: key
+          in: query
+          required: true
+          description: A CIDR of at most /24 or /48, an address, a customer name, a port, or `none`. A pair joins two with `+`.
+          schema: {type: array, minItems: 1, maxItems: 1000, items: {type: string}}
+        - $ref: "#/components/parameters/dimension"
+        - $ref: "#/components/parameters/measure"
+        - $ref: "#/components/parameters/region"
+        - $ref: "#/components/parameters/edge"
+        - $ref: "#/components/parameters/epoch"
+        - $ref: "#/components/parameters/start"
+        - $ref: "#/components/parameters/end"
+        - $ref: "#/components/parameters/expand"
+        - $ref: "#/components/parameters/src_prefix"
+        - $ref: "#/components/parameters/customer"
+        - $ref: "#/components/parameters/dst_port"
+      responses:
+        "200":
+          description: One result for each key, in the same order.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Answer"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /api/v1/top:
+    get:
+      operationId: getTop
+      summary: List the largest keys
+      parameters:
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 100}}
+        - name: prefix_length
+          in: query
+          description: Ranks IPv4 source prefixes of this length.
+          schema: {type: integer, minimum: 1, maximum: 24}
+        - name: ipv6_prefix_length
+          in: query
+          description: Ranks IPv6 source prefixes of this length.
+          schema: {type: integer, minimum: 1, maximum: 48}
+        - $ref: "#/components/parameters/dimension"
+        - $ref: "#/components/parameters/measure"
+        - $ref: "#/components/parameters/region"
+        - $ref: "#/components/parameters/edge"
+        - $ref: "#/components/parameters/epoch"
+        - $ref: "#/components/parameters/start"
+        - $ref: "#/components/parameters/end"
+        - $ref: "#/components/parameters/expand"
+        - $ref: "#/components/parameters/src_prefix"
+        - $ref: "#/components/parameters/customer"
+        - $ref: "#/components/parameters/dst_port"
+      responses:
+        "200":
+          description: Results by descending estimate. The lower bounds allow for their selection.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Answer"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /api/v1/series:
+    get:
+      operationId: getSeries
+      summary: Count one key over time, by default for the last 15 minutes
+      parameters:
+        - {name: key, in: query, required: true, schema: {type: string}}
+        - name: step
+          in: query
+          description: Defaults to 10s if start is at most 30 minutes old, 1m up to 48 hours, and otherwise 1h.
+          schema: {type: string, enum: [10s, 1m, 1h]}
+        - $ref: "#/components/parameters/dimension"
+        - $ref: "#/components/parameters/measure"
+        - $ref: "#/components/parameters/region"
+        - $ref: "#/components/parameters/edge"
+        - $ref: "#/components/parameters/start"
+        - $ref: "#/components/parameters/end"
+      responses:
+        "200":
+          description: At most 3,000 points.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Series"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /api/v1/status:
+    get:
+      operationId: getStatus
+      summary: Describe the cluster as this coordinator sees it, also without a quorum
+      responses:
+        "200":
+          description: The status.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /api/v1/fleet:
+    get:
+      operationId: getFleet
+      summary: Show the load, work and coverage of the regions, or of one region's edges
+      parameters:
+        - name: epochs
+          in: query
+          description: The length of the timeline.
+          schema: {type: integer, minimum: 1, maximum: 180, default: 60}
+        - $ref: "#/components/parameters/epoch"
+        - $ref: "#/components/parameters/region"
+      responses:
+        "200":
+          description: Exact totals from the edges' summaries.
+          content: {application/json: {schema: {$ref: "#/components/schemas/FleetView"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /api/v1/explain:
+    get:
+      operationId: getExplanation
+      summary: Explain an edge's planned rates
+      parameters:
+        - {name: edge, in: query, required: true, schema: {type: string}}
+      responses:
+        "200":
+          description: The current plan.
+          content: {application/json: {schema: {$ref: "#/components/schemas/EdgeExplanation"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /api/v1/events:
+    get:
+      operationId: getEvents
+      summary: Follow the newest epoch
+      responses:
+        "200":
+          description: >-
+            Server-sent events. `epoch` carries an EpochStatus: at once, and whenever it changes.
+            `unavailable` carries a Problem. An idle stream has a comment every 5 s.
+          content: {text/event-stream: {schema: {type: string}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /api/v1/edges:
+    get:
+      operationId: getRoster
+      summary: List the enrolled edges
+      responses:
+        "200":
+          description: Edges by ascending ID.
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Edge"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+    post:
+      operationId: addEdges
+      summary: Enroll edges (admin)
+      description: Repeating a request changes nothing. An enrolled name with another region or token is a conflict.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: array, minItems: 1, maxItems: 5000, items: {$ref: "#/components/schemas/NewEdge"}}}}
+      responses:
+        "200":
+          description: The edges, in the same order.
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Enrollment"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /api/v1/edges/remove:
+    post:
+      operationId: removeEdges
+      summary: Remove edges and revoke their credentials (admin)
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: array, minItems: 1, maxItems: 5000, items: {type: string}}}}
+      responses:
+        "200":
+          description: The same names.
+          content: {application/json: {schema: {type: array, items: {type: string}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /api/v1/contract:
+    get:
+      operationId: getContract
+      summary: Show the contract
+      responses:
+        "200":
+          description: The newest accepted contract.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Contract"}}}
+        default: {$ref: "#/components/responses/Problem"}
+    put:
+      operationId: setContract
+      summary: Replace the contract (admin)
+      parameters:
+        - {name: dry_run, in: query, description: Changes nothing., schema: {type: boolean, default: false}}
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Contract"}}}
+      responses:
+        "200":
+          description: The plans of both contracts at the current load.
+          content: {application/json: {schema: {$ref: "#/components/schemas/ContractChange"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /api/v1/customers:
+    put:
+      operationId: setCustomers
+      summary: Replace the customer map (admin)
+      requestBody:
+        required: true
+        description: Rows of destination prefix and customer, optionally gzip-compressed, in at most 128 MiB.
+        content: {text/csv: {schema: {type: string}}}
+      responses:
+        "200":
+          description: The accepted map.
+          content: {application/json: {schema: {$ref: "#/components/schemas/CustomerMap"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /api/v1/alerts:
+    get:
+      operationId: getAlerts
+      summary: List the alert rules and alerts
+      responses:
+        "200":
+          description: The state, without the passwords of URLs.
+          content: {application/json: {schema: {$ref: "#/components/schemas/AlertState"}}}
+        default: {$ref: "#/components/responses/Problem"}
+    put:
+      operationId: setAlerts
+      summary: Replace the alert rules and Alertmanager URLs (admin)
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/AlertConfig"}}}
+      responses:
+        "200":
+          description: The new state.
+          content: {application/json: {schema: {$ref: "#/components/schemas/AlertState"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /api/v1/openapi.yaml:
+    get:
+      operationId: getSpecification
+      summary: Fetch this document
+      security: []
+      responses:
+        "200":
+          description: This document.
+          content: {application/yaml: {}}
+  /healthz:
+    get:
+      operationId: getHealth
+      summary: Check that the process serves
+      security: []
+      responses:
+        "200": {$ref: "#/components/responses/Probe"}
+  /readyz:
+    get:
+      operationId: getReadiness
+      summary: Check that this coordinator can reach a quorum
+      security: []
+      responses:
+        "200": {$ref: "#/components/responses/Probe"}
+        default: {$ref: "#/components/responses/Problem"}
+  /metrics:
+    get:
+      operationId: getMetrics
+      summary: Scrape Prometheus metrics
+      responses:
+        "200":
+          description: The process's metrics, and the top and watched keys.
+          content: {text/plain: {schema: {type: string}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+components:
+  securitySchemes:
+    token:
+      type: http
+      scheme: bearer
+      description: The read token, or the admin token, which calls marked (admin) need.
+
+  parameters:
+    dimension: {name: dimension, in: query, required: true, schema: {$ref: "#/components/schemas/Dimension"}}
+    measure: {name: measure, in: query, description: Defaults to packets., schema: {$ref: "#/components/schemas/Measure"}}
+    region: {name: region, in: query, description: Narrows the scope to a region., schema: {type: string}}
+    edge: {name: edge, in: query, description: Narrows the scope to an edge., schema: {type: string}}
+    epoch:
+      name: epoch
+      in: query
+      description: Unix time over 10 s. Defaults to the newest epoch that is complete or past its reporting deadline.
+      schema: {type: integer, format: int64, minimum: 0}
+    start:
+      name: start
+      in: query
+      description: RFC 3339, or an age such as `90s`, `15m` or `7d` before the end of the newest epoch. Excludes `epoch`.
+      schema: {type: string}
+    end: {name: end, in: query, description: As `start`. Defaults to `now`., schema: {type: string}}
+    expand:
+      name: expand
+      in: query
+      description: "`edges` adds `coverage.covered`. `regions` adds `regions` to a count on the fleet."
+      schema: {type: array, items: {type: string, enum: [edges, regions]}}
+    src_prefix: {name: src_prefix, in: query, description: Counts only the traffic from this prefix., schema: {type: string}}
+    customer: {name: customer, in: query, description: Counts only the traffic of this customer., schema: {type: string}}
+    dst_port: {name: dst_port, in: query, description: Counts only the traffic to this port., schema: {type: string}}
+
+  responses:
+    Problem:
+      description: >-
+        400 bad input; 401 missing or wrong token; 403 read token on an admin call; 404 epoch unfinished or past
+        retention; 409 conflict; 413 body too large; 429 over a limit; 501 not offered by a simulation; 503 no quorum.
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+    Probe:
+      description: The check passed.
+      content: {application/json: {schema: {type: object, required: [status], properties: {status: {type: string}}}}}
+
+  schemas:
+    Dimension: {type: string, enum: [src_prefix, customer, dst_port, customer+src_prefix, customer+dst_port, dst_port+src_prefix]}
+    Measure: {type: string, enum: [packets, bytes]}
+    Scope: {type: string, enum: [fleet, region, edge]}
+    Epoch: {type: integer, format: int64, description: "Epoch N covers Unix time [10 N, 10 (N + 1)) seconds."}
+    Time: {type: string, format: date-time}
+    Unit: {type: string, enum: [packets/s, bit/s]}
+    Reason:
+      type: string
+      description: "`counted_loss` marks a degraded edge. Every other reason marks a missing one."
+      enum: [no_summary, started_mid_epoch, paused, dead_input, clock_offset, clock_step, unknown_sampling_rate,
+        identity_conflict, configuration_mismatch, shard_unreachable, counted_loss]
+    Problem:
+      description: An RFC 9457 problem document.
+      type: object
+      required: [type, title, status, detail]
+      properties:
+        type: {type: string}
+        title: {type: string}
+        status: {type: integer}
+        detail: {type: string}
+    Answer:
+      description: Counts over the covered edges. `epoch` is the last epoch from `start` to `end`, and `total` counts all keys.
+      type: object
+      required: [epoch, start, end, revision, scope, dimension, measure, confidence, total, partial, coverage, results]
+      properties:
+        epoch: {$ref: "#/components/schemas/Epoch"}
+        start: {$ref: "#/components/schemas/Time"}
+        end: {$ref: "#/components/schemas/Time"}
+        revision: {type: integer}
+        scope: {$ref: "#/components/schemas/Scope"}
+        region: {type: string}
+        edge: {type: string}
+        dimension: {$ref: "#/components/schemas/Dimension"}
+        filters: {type: object, additionalProperties: {type: string}}
+        measure: {$ref: "#/components/schemas/Measure"}
+        byte_layer: {type: string}
+        confidence: {type: number}
+        target: {$ref: "#/components/schemas/AnswerTarget"}
+        total: {type: number}
+        partial: {type: boolean}
+        coverage: {$ref: "#/components/schemas/Coverage"}
+        may_omit_keys: {type: boolean}
+        results: {type: array, items: {$ref: "#/components/schemas/Result"}}
+        regions: {type: array, items: {$ref: "#/components/schemas/RegionAnswer"}}
+    AnswerTarget:
+      description: The contract's target for the scope. A key below `floor` packets is held to the floor's absolute error.
+      type: object
+      required: [relative_error, floor]
+      properties:
+        relative_error: {type: number}
+        floor: {type: number}
+    Coverage:
+      description: "`covered_ids` lists ranges of edge IDs, as in 1-16,18-4000."
+      type: object
+      required: [expected_count, covered_count, covered_ids, estimated_traffic_share, missing, degraded]
+      properties:
+        expected_count: {type: integer}
+        covered_count: {type: integer}
+        covered_ids: {type: string}
+        estimated_traffic_share: {type: number}
+        missing: {type: array, items: {$ref: "#/components/schemas/Gap"}}
+        degraded: {type: array, items: {$ref: "#/components/schemas/Gap"}}
+        covered: {type: array, items: {type: string}}
+    Gap:
+      type: object
+      required: [edge, reason]
+      properties:
+        edge: {type: string}
+        reason: {$ref: "#/components/schemas/Reason"}
+        lost_packets: {type: integer}
+        lost_samples: {type: integer}
+    Result:
+      description: "`unknown_key` marks a name that is not in the customer map."
+      type: object
+      required: [key, estimate, lower, upper, meets_target]
+      properties:
+        key: {type: string}
+        estimate: {type: number}
+        lower: {type: number}
+        upper: {type: number}
+        meets_target: {type: boolean}
+        unknown_key: {type: boolean}
+    RegionAnswer:
+      type: object
+      required: [region, partial, expected_count, covered_count, results]
+      properties:
+        region: {type: string}
+        partial: {type: boolean}
+        expected_count: {type: integer}
+        covered_count: {type: integer}
+        results: {type: array, items: {$ref: "#/components/schemas/Result"}}
+    Series:
+      description: A step of which nothing is retained has no point.
+      type: object
+      required: [scope, dimension, measure, key, confidence, step_seconds, points]
+      properties:
+        scope: {type: string}
+        dimension: {$ref: "#/components/schemas/Dimension"}
+        measure: {$ref: "#/components/schemas/Measure"}
+        key: {type: string}
+        confidence: {type: number}
+        step_seconds: {type: integer}
+        points: {type: array, items: {$ref: "#/components/schemas/Point"}}
+    Point:
+      description: "`expected_count` and `covered_count` count summaries, which is edges times epochs."
+      type: object
+      required: [start, end, estimate, lower, upper, partial, expected_count, covered_count]
+      properties:
+        start: {$ref: "#/components/schemas/Time"}
+        end: {$ref: "#/components/schemas/Time"}
+        estimate: {type: number}
+        lower: {type: number}
+        upper: {type: number}
+        partial: {type: boolean}
+        expected_count: {type: integer}
+        covered_count: {type: integer}
+    Status:
+      description: "`leader` names the first shard's leader, and is empty if there is none."
+      type: object
+      required: [name, leader, ready, version, sketch, dimensions, customers, shards]
+      properties:
+        name: {type: string}
+        leader: {type: string}
+        ready: {type: boolean}
+        version: {type: string}
+        sketch: {type: string}
+        dimensions: {type: array, items: {$ref: "#/components/schemas/Dimension"}}
+        customers: {$ref: "#/components/schemas/CustomerMap"}
+        shards: {type: array, items: {$ref: "#/components/schemas/ShardStatus"}}
+        allocation: {$ref: "#/components/schemas/FleetExplanation"}
+        latest: {$ref: "#/components/schemas/EpochStatus"}
+    ShardStatus:
+      type: object
+      required: [shard, leader, term, regions, edge_count, connected_edge_count, backlog_count, coordinators]
+      properties:
+        shard: {type: integer}
+        leader: {type: string}
+        term: {type: integer}
+        regions: {type: array, items: {type: string}}
+        edge_count: {type: integer}
+        connected_edge_count: {type: integer}
+        backlog_count: {type: integer}
+        coordinators: {type: array, items: {$ref: "#/components/schemas/CoordinatorStatus"}}
+    CoordinatorStatus:
+      type: object
+      required: [name, address, state, applied_index]
+      properties:
+        name: {type: string}
+        address: {type: string}
+        state: {type: string}
+        waiting_for: {type: array, items: {type: string}}
+        applied_index: {type: integer}
+    EpochStatus:
+      type: object
+      required: [epoch, start, end, revision, partial, expected_count, covered_count]
+      properties:
+        epoch: {$ref: "#/components/schemas/Epoch"}
+        start: {$ref: "#/components/schemas/Time"}
+        end: {$ref: "#/components/schemas/Time"}
+        revision: {type: integer}
+        partial: {type: boolean}
+        expected_count: {type: integer}
+        covered_count: {type: integer}
+    CustomerMap:
+      type: object
+      required: [prefix_count, customer_count, first_epoch]
+      properties:
+        prefix_count: {type: integer}
+        customer_count: {type: integer}
+        first_epoch: {$ref: "#/components/schemas/Epoch"}
+    FleetView:
+      description: Budgets are per second, and come from the current contract.
+      type: object
+      required: [epoch, sample_rate_budget, edge_sample_rate_budget, summary_bytes_limit, timeline, regions, edges]
+      properties:
+        epoch: {$ref: "#/components/schemas/Epoch"}
+        sample_rate_budget: {type: number}
+        edge_sample_rate_budget: {type: number}
+        summary_bytes_limit: {type: integer}
+        timeline: {type: array, items: {$ref: "#/components/schemas/RegionLoad"}}
+        regions: {type: array, items: {$ref: "#/components/schemas/RegionView"}}
+        edges: {type: array, items: {$ref: "#/components/schemas/EdgeLoad"}}
+    Load:
+      description: Totals of one epoch.
+      type: object
+      required: [packets, bytes, sampled_packets, summary_bytes]
+      properties:
+        packets: {type: integer}
+        bytes: {type: integer}
+        sampled_packets: {type: integer}
+        summary_bytes: {type: integer}
+    RegionLoad:
+      allOf: [{$ref: "#/components/schemas/Load"}]
+      type: object
+      required: [epoch, region, expected_count, covered_count, degraded_count]
+      properties:
+        epoch: {$ref: "#/components/schemas/Epoch"}
+        region: {type: string}
+        expected_count: {type: integer}
+        covered_count: {type: integer}
+        degraded_count: {type: integer}
+    RegionView:
+      description: "`recent_packets` follows the timeline, with null where the region is partial."
+      allOf: [{$ref: "#/components/schemas/RegionLoad"}]
+      type: object
+      required: [recent_packets]
+      properties:
+        recent_packets: {type: array, items: {type: integer, nullable: true}}
+    EdgeLoad:
+      allOf: [{$ref: "#/components/schemas/Load"}]
+      type: object
+      required: [edge, probability, quantum]
+      properties:
+        edge: {type: string}
+        probability: {type: number}
+        quantum: {type: number}
+        reason: {$ref: "#/components/schemas/Reason"}
+    Edge:
+      type: object
+      required: [id, name, region]
+      properties:
+        id: {type: integer}
+        name: {type: string}
+        region: {type: string}
+        peak_packet_rate: {type: number}
+    NewEdge:
+      description: "`token_hash` is the SHA-256 digest of a random token that the caller keeps for the edge's credential."
+      type: object
+      required: [name, region, token_hash]
+      properties:
+        name: {type: string}
+        region: {type: string}
+        peak_packet_rate: {type: number}
+        shard: {type: integer}
+        token_hash: {type: string, format: byte}
+    Enrollment:
+      description: Everything in an edge's credential except its token.
+      allOf: [{$ref: "#/components/schemas/Edge"}]
+      type: object
+      required: [first_epoch, coordinators, authority]
+      properties:
+        first_epoch: {$ref: "#/components/schemas/Epoch"}
+        coordinators: {type: array, items: {type: string}}
+        authority: {type: string}
+    Contract:
+      type: object
+      required: [fleet, region, edge, watches, budgets]
+      properties:
+        fleet: {$ref: "#/components/schemas/Target"}
+        region: {$ref: "#/components/schemas/Target"}
+        edge: {$ref: "#/components/schemas/Target"}
+        watches: {type: array, items: {$ref: "#/components/schemas/Watch"}}
+        budgets: {$ref: "#/components/schemas/Budgets"}
+    Target:
+      description: A `relative_error` of 0 sets no target.
+      type: object
+      required: [relative_error, min_share, min_packets]
+      properties:
+        relative_error: {type: number}
+        min_share: {type: number}
+        min_packets: {type: number}
+    Watch:
+      type: object
+      required: [dimension, key, relative_error, min_packets]
+      properties:
+        dimension: {$ref: "#/components/schemas/Dimension"}
+        key: {type: string}
+        relative_error: {type: number}
+        min_packets: {type: number}
+    Budgets:
+      type: object
+      required: [edge_sample_rate, fleet_sample_rate_per_edge, min_fleet_sample_rate, surge_share, summary_bytes]
+      properties:
+        edge_sample_rate: {type: number}
+        fleet_sample_rate_per_edge: {type: number}
+        min_fleet_sample_rate: {type: number}
+        surge_share: {type: number}
+        summary_bytes: {type: integer}
+    ContractChange:
+      type: object
+      required: [current, proposed]
+      properties:
+        first_epoch: {$ref: "#/components/schemas/Epoch"}
+        current: {$ref: "#/components/schemas/FleetExplanation"}
+        proposed: {$ref: "#/components/schemas/FleetExplanation"}
+    FleetExplanation:
+      type: object
+      required: [version, edge_count, reporting_edge_count, data_age_seconds, load, cost, sample_rate_budget, surge_sample_rate, accuracy, regions, shortfalls, watches]
+      properties:
+        version: {$ref: "#/components/schemas/PlanVersion"}
+        edge_count: {type: integer}
+        reporting_edge_count: {type: integer}
+        data_age_seconds: {type: number}
+        load: {$ref: "#/components/schemas/LoadForecast"}
+        cost: {$ref: "#/components/schemas/Cost"}
+        sample_rate_budget: {type: number}
+        surge_sample_rate: {type: number}
+        accuracy: {$ref: "#/components/schemas/Accuracy"}
+        regions: {type: array, items: {$ref: "#/components/schemas/RegionExplanation"}}
+        shortfalls: {type: array, items: {$ref: "#/components/schemas/Shortfall"}}
+        watches: {type: array, items: {$ref: "#/components/schemas/WatchExplanation"}}
+    RegionExplanation:
+      type: object
+      required: [region, edge_count, load, min_probability, max_probability, cost, surge_sample_rate, accuracy]
+      properties:
+        region: {type: string}
+        edge_count: {type: integer}
+        load: {$ref: "#/components/schemas/LoadForecast"}
+        min_probability: {type: number}
+        max_probability: {type: number}
+        cost: {$ref: "#/components/schemas/Cost"}
+        surge_sample_rate: {type: number}
+        accuracy: {$ref: "#/components/schemas/Accuracy"}
+    EdgeExplanation:
+      description: "`binding` names the constraint that sets `probability`, and `reason` explains it."
+      type: object
+      required: [edge, region, has_data, data_age_seconds, load, probability, quantum, exporter_rate, binding, reason, cost, sample_allowance, accuracy]
+      properties:
+        edge: {type: string}
+        region: {type: string}
+        has_data: {type: boolean}
+        data_age_seconds: {type: number}
+        load: {$ref: "#/components/schemas/LoadForecast"}
+        probability: {type: number}
+        quantum: {type: number}
+        exporter_rate: {type: number}
+        binding: {type: string}
+        reason: {type: string}
+        cost: {$ref: "#/components/schemas/Cost"}
+        sample_allowance: {type: number}
+        accuracy: {$ref: "#/components/schemas/Accuracy"}
+    WatchExplanation:
+      description: "`extra_sample_rate` is the watch's price."
+      type: object
+      required: [dimension, key, packet_rate, edge_count, accuracy, extra_sample_rate, reason]
+      properties:
+        dimension: {$ref: "#/components/schemas/Dimension"}
+        key: {type: string}
+        packet_rate: {type: number}
+        edge_count: {type: integer}
+        accuracy: {$ref: "#/components/schemas/Accuracy"}
+        extra_sample_rate: {type: number}
+        reason: {type: string}
+    Shortfall:
+      description: Targets that gave way to a budget.
+      type: object
+      required: [scope, count, gave_way_to, worst_error, reason]
+      properties:
+        scope: {$ref: "#/components/schemas/Scope"}
+        count: {type: integer}
+        gave_way_to: {type: string}
+        worst_error: {type: number}
+        reason: {type: string}
+    PlanVersion:
+      type: object
+      required: [term, sequence]
+      properties:
+        term: {type: integer}
+        sequence: {type: integer}
+    LoadForecast:
+      description: Packets per second.
+      type: object
+      required: [low, expected, high]
+      properties:
+        low: {type: number}
+        expected: {type: number}
+        high: {type: number}
+    Cost:
+      description: Sampled packets per second, and summary bytes per epoch.
+      type: object
+      required: [sample_rate, summary_bytes]
+      properties:
+        sample_rate: {type: number}
+        summary_bytes: {type: number}
+    Accuracy:
+      type: object
+      required: [floor_packets, target_error, planned_error]
+      properties:
+        floor_packets: {type: number}
+        target_error: {type: number}
+        planned_error: {type: number}
+        gave_way_to: {type: string}
+    AlertConfig:
+      type: object
+      required: [alertmanagers, rules]
+      properties:
+        alertmanagers: {type: array, items: {type: string}}
+        rules: {type: array, items: {$ref: "#/components/schemas/AlertRule"}}
+    AlertRule:
+      description: Without `key`, the rule applies to any key of the dimension.
+      type: object
+      required: [name, dimension, unit, above]
+      properties:
+        name: {type: string}
+        dimension: {$ref: "#/components/schemas/Dimension"}
+        key: {type: string}
+        region: {type: string}
+        unit: {$ref: "#/components/schemas/Unit"}
+        above: {type: number}
+        clear_below: {type: number}
+        labels: {type: object, additionalProperties: {type: string}}
+    AlertState:
+      allOf: [{$ref: "#/components/schemas/AlertConfig"}]
+      type: object
+      required: [evaluations, alerts]
+      properties:
+        evaluations: {type: object, additionalProperties: {$ref: "#/components/schemas/Evaluation"}}
+        alerts: {type: array, items: {$ref: "#/components/schemas/Alert"}}
+        delivery_error: {type: string}
+    Evaluation:
+      type: object
+      required: [epoch]
+      properties:
+        epoch: {$ref: "#/components/schemas/Epoch"}
+        error: {type: string}
+    Alert:
+      description: An alert without `resolved_at` is firing.
+      type: object
+      required: [rule, key, labels, since, epoch, unit, above, estimate, lower, upper, partial]
+      properties:
+        rule: {type: string}
+        key: {type: string}
+        labels: {type: object, additionalProperties: {type: string}}
+        since: {$ref: "#/components/schemas/Time"}
+        resolved_at: {$ref: "#/components/schemas/Time"}
+        epoch: {$ref: "#/components/schemas/Epoch"}
+        unit: {$ref: "#/components/schemas/Unit"}
+        above: {type: number}
+        estimate: {type: number}
+        lower: {type: number}
+        upper: {type: number}
+        partial: {type: boolean}

@@ -1,0 +1,111 @@
+// The parts of the page that show an answer's coverage and results.
+
+import { createBadge, createBanner, createBlock, createCard, createLink, createMuted, createParagraph } from "./dom.js";
+import {
+  convertToRate,
+  formatCount,
+  formatIdentifier,
+  formatInterval,
+  formatQuantity,
+  formatRelativeError,
+  formatTime,
+  RATE_UNITS,
+} from "./format.js";
+import { buildUrl } from "./route.js";
+
+const MAX_LISTED_EDGE_COUNT = 10;
+
+/** @type {Record<string, string>} */
+export const DIMENSION_TITLES = { src_prefix: "Source prefix", customer: "Customer", dst_port: "Destination port" };
+
+/** @param {Answer} answer */
+export function describeAnswer({ region, edge, start, end }) {
+  const scope = edge ? `edge ${edge}` : region ? `region ${region}` : "whole fleet";
+  const isSameDay = start.slice(0, 10) === end.slice(0, 10);
+  return `${scope}, ${formatTime(start)} to ${formatTime(end).slice(isSameDay ? 11 : 0)} UTC`;
+}
+
+/** Returns a banner for the first of answers that is partial. @param {(Answer | undefined)[]} answers */
+export function createPartialBanner(answers) {
+  const coverage = answers.find((answer) => answer?.partial)?.coverage;
+  if (!coverage) return undefined;
+  const gapsByReason = Map.groupBy([...coverage.missing, ...coverage.degraded], (gap) => gap.reason);
+  const lines = [...gapsByReason].map(([reason, gaps]) => {
+    const names = gaps.slice(0, MAX_LISTED_EDGE_COUNT).map((gap) => gap.edge);
+    const others = gaps.length > names.length ? ` and ${formatCount(gaps.length - names.length)} more` : "";
+    const kind = reason === "counted_loss" ? "degraded" : "missing";
+    return createParagraph(
+      `${formatCount(gaps.length)} ${kind} (${formatIdentifier(reason)}): ${names.join(", ")}${others}`,
+    );
+  });
+  const counts = `${formatCount(coverage.covered_count)} of ${formatCount(coverage.expected_count)} edges`;
+  return createBanner("warning", `Partial answer: ${counts}. The true rates may be higher than shown.`, ...lines);
+}
+
+/** @param {Answer} answer */
+export function createCoverageCard({ coverage, partial }) {
+  const share = Math.floor(coverage.estimated_traffic_share * 1e4) / 100;
+  const counts = `${formatCount(coverage.covered_count)} of ${formatCount(coverage.expected_count)}`;
+  return createCard("Edges covered", counts, partial ? `Partial: about ${share}% of traffic` : "Complete", partial);
+}
+
+/**
+ * Returns the columns of an estimate and its interval.
+ * @template Row
+ * @param {Answer} answer
+ * @param {(row: Row) => Interval | undefined} getCounts
+ * @returns {Column<Row>[]}
+ */
+export function listRateColumns(answer, getCounts) {
+  /** @param {(rate: Interval) => Child} render @returns {(row: Row) => Child} */
+  const renderRate = (render) => (row) => {
+    const counts = getCounts(row);
+    return counts ? render(convertToRate(counts, answer.measure, answer)) : "–";
+  };
+  return [
+    [RATE_UNITS[answer.measure], "number", renderRate((rate) => formatQuantity(rate.estimate))],
+    [`${100 * answer.confidence}% interval`, "number", renderRate((rate) => createMuted(formatInterval(rate)))],
+    ["Error", "number", renderRate((rate) => createMuted(formatRelativeError(rate)))],
+  ];
+}
+
+/**
+ * Returns a column that draws each estimate as a bar, and its interval as a whisker.
+ * @template Row
+ * @param {Row[]} rows
+ * @param {(row: Row) => Interval | undefined} getCounts
+ * @returns {Column<Row>}
+ */
+export function createBarColumn(rows, getCounts) {
+  const largest = Math.max(1, ...rows.map((row) => getCounts(row)?.upper ?? 0));
+  /** @param {string} className @param {number} from @param {number} to */
+  const createSpan = (className, from, to) => {
+    const span = createBlock(className);
+    span.style.left = `${(100 * from) / largest}%`;
+    span.style.width = `${(100 * Math.max(0, Math.min(to, largest) - from)) / largest}%`;
+    return span;
+  };
+  /** @param {Row} row */
+  const render = (row) => {
+    const counts = getCounts(row);
+    if (!counts) return undefined;
+    return createBlock(
+      "bar",
+      createSpan("estimate", 0, counts.estimate),
+      createSpan("interval", counts.lower, counts.upper),
+    );
+  };
+  return ["", "wide", render];
+}
+
+/** @param {Dimension} dimension @returns {Column<{key: string}>} */
+export function createKeyColumn(dimension) {
+  /** @param {{key: string}} row */
+  const render = ({ key }) => createLink(buildUrl({ view: "key", dimension, key }), key);
+  return [DIMENSION_TITLES[dimension] ?? dimension, "name", render];
+}
+
+/** @param {Answer} answer @returns {Column<Schemas["Result"]>} */
+export function createTargetColumn({ target }) {
+  return ["", "", (result) => target && !result.meets_target && createBadge("warning", "Misses target")];
+}

@@ -1,0 +1,74 @@
+const TOKEN_STORAGE_KEY = "sketchmon-token";
+const REQUEST_TIMEOUT_MS = 35_000;
+const RECONNECT_DELAY_MS = 1000;
+// The server sends at least a heartbeat every 10 s.
+const STREAM_TIMEOUT_MS = 12_000;
+
+export class ApiError extends Error {
+  /** @param {Problem} problem */
+  constructor(problem) {
+    super(problem.detail);
+    this.status = problem.status;
+  }
+}
+
+/** Keeps the token for this tab only. @param {string} token */
+export function saveToken(token) {
+  sessionStorage.setItem(TOKEN_STORAGE_KEY, token);
+}
+
+/** @param {string} path @param {AbortSignal} signal */
+async function sendRequest(path, signal) {
+  const token = sessionStorage.getItem(TOKEN_STORAGE_KEY);
+  const response = await fetch(`api/v1${path}`, { signal, headers: token ? { Authorization: `Bearer ${token}` } : {} });
+  if (response.ok) return response;
+  const fallback = { status: response.status, detail: `HTTP status ${response.status}` };
+  throw new ApiError(await response.json().catch(() => fallback));
+}
+
+/**
+ * @template {ReadPath} Path
+ * @param {Path} path
+ * @param {ReadParameters<Path>} [parameters] An array repeats its parameter; an empty value omits it.
+ * @returns {Promise<ReadReply<Path>>}
+ */
+export async function fetchJson(path, parameters) {
+  const search = new URLSearchParams();
+  for (const [name, values] of Object.entries(parameters ?? {})) {
+    for (const value of [values].flat()) {
+      if (value !== undefined && value !== "") search.append(name, String(value));
+    }
+  }
+  return (await sendRequest(`${path}?${search}`, AbortSignal.timeout(REQUEST_TIMEOUT_MS))).json();
+}
+
+/**
+ * Calls onChange at each event, and each time that the stream fails. EventSource
+ * is not used because it can neither send a token nor notice a silent server.
+ * @param {AbortSignal} stop
+ * @param {(failure?: Error) => void} onChange
+ */
+export async function followEvents(stop, onChange) {
+  while (!stop.aborted) {
+    const controller = new AbortController();
+    const startTimer = () => setTimeout(() => controller.abort(new Error("no heartbeat")), STREAM_TIMEOUT_MS);
+    let timer = startTimer();
+    try {
+      const { body } = await sendRequest("/events", AbortSignal.any([stop, controller.signal]));
+      const reader = body?.pipeThrough(new TextDecoderStream()).getReader();
+      for (let text = ""; ;) {
+        const chunk = await reader?.read();
+        if (!chunk || chunk.done) throw new Error("the event stream ended");
+        clearTimeout(timer);
+        timer = startTimer();
+        const events = (text + chunk.value).split("\n\n");
+        text = events.pop() ?? "";
+        if (events.some((event) => event.startsWith("event:"))) onChange();
+      }
+    } catch (error) {
+      clearTimeout(timer);
+      if (!stop.aborted) onChange(/** @type {Error} */ (error));
+    }
+    await new Promise((resolve) => setTimeout(resolve, RECONNECT_DELAY_MS));
+  }
+}

@@ -1,0 +1,93 @@
+// Builders of elements. Strings always become text nodes, so no key or name is ever parsed as HTML.
+
+/**
+ * @template {keyof HTMLElementTagNameMap} Tag
+ * @param {Tag} tag
+ * @param {NoInfer<Partial<HTMLElementTagNameMap[Tag]>>} properties
+ * @param {...Child} children
+ */
+export function createElement(tag, properties, ...children) {
+  const element = Object.assign(document.createElement(tag), properties);
+  setChildren(element, children);
+  return element;
+}
+
+/** @param {Element} element @param {Child[]} children */
+export function setChildren(element, children) {
+  element.replaceChildren(...children.flatMap((child) => child || []));
+}
+
+/** @param {string} className @param {...Child} children */
+export function createBlock(className, ...children) {
+  return createElement("div", { className }, ...children);
+}
+
+/** @param {string} href @param {string} text */
+export function createLink(href, text, isCurrent = false) {
+  return createElement("a", { href, ariaCurrent: isCurrent ? "true" : null }, text);
+}
+
+/** @param {Tone} tone @param {string} text */
+export function createBadge(tone, text) {
+  return createElement("span", { className: `badge ${tone}` }, text);
+}
+
+/** @param {string} text */
+export function createMuted(text) {
+  return createElement("span", { className: "muted" }, text);
+}
+
+/** @param {string} text */
+export function createParagraph(text) {
+  return createElement("p", {}, text);
+}
+
+/** @param {Tone} tone @param {string} title @param {...Child} details */
+export function createBanner(tone, title, ...details) {
+  return createBlock(`banner ${tone}`, createElement("strong", {}, title), ...details);
+}
+
+/** @param {string} label @param {string} value @param {string} note */
+export function createCard(label, value, note, isPartial = false) {
+  return createBlock(
+    isPartial ? "card partial" : "card",
+    createBlock("", label),
+    createElement("strong", {}, value),
+    createBlock("", note),
+  );
+}
+
+/** @param {"h1" | "h2"} tag @param {string} title @param {string} note */
+export function createHeading(tag, title, note) {
+  return createElement(tag, {}, title, " ", createElement("small", {}, note));
+}
+
+/** @param {{title: string, note?: string, isPartial?: boolean}} heading @param {...Child} children */
+export function createPanel({ title, note = "", isPartial = false }, ...children) {
+  const heading = createHeading("h2", title, note);
+  if (isPartial) heading.append(" ", createBadge("warning", "Partial"));
+  return createElement("section", { className: isPartial ? "panel partial" : "panel" }, heading, ...children);
+}
+
+/**
+ * @template Row
+ * @param {Row[]} rows
+ * @param {Column<Row>[]} columns
+ */
+export function createTable(rows, columns) {
+  if (rows.length === 0) return createParagraph("None.");
+  const headers = columns.map(([title, className]) => createElement("th", { className, scope: "col" }, title));
+  const body = rows.map((row, index) =>
+    createElement(
+      "tr",
+      {},
+      ...columns.map(([, className, render]) => createElement("td", { className }, render(row, index))),
+    ),
+  );
+  return createElement(
+    "table",
+    {},
+    createElement("thead", {}, createElement("tr", {}, ...headers)),
+    createElement("tbody", {}, ...body),
+  );
+}

@@ -1,0 +1,61 @@
+export const EPOCH_SECONDS = 10;
+
+const PREFIXES = ["", "k", "M", "G", "T", "P"];
+const threeDigits = new Intl.NumberFormat("en", { maximumSignificantDigits: 3 });
+const roundedDown = new Intl.NumberFormat("en", { maximumSignificantDigits: 3, roundingMode: "floor" });
+const roundedUp = new Intl.NumberFormat("en", { maximumSignificantDigits: 3, roundingMode: "ceil" });
+
+/** Formats 1234567 and "bit/s" as "1.23 Mbit/s". @param {number} value */
+export function formatQuantity(value, unit = "", digits = threeDigits) {
+  const exponent = Math.max(0, Math.min(PREFIXES.length - 1, Math.floor(Math.log10(Math.abs(value)) / 3)));
+  return `${digits.format(value / 1000 ** exponent)} ${PREFIXES[exponent]}${unit}`.trimEnd();
+}
+
+/** Rounds outward, so that the text holds the exact interval. @param {Interval} interval */
+export function formatInterval({ lower, upper }, unit = "") {
+  return `${formatQuantity(lower, unit, roundedDown)} – ${formatQuantity(upper, unit, roundedUp)}`;
+}
+
+/** @param {Interval} interval */
+export function formatRelativeError({ estimate, lower, upper }) {
+  if (lower === upper) return "exact";
+  return estimate > 0 ? `±${formatPercent(Math.max(upper - estimate, estimate - lower) / estimate)}` : "unsampled";
+}
+
+/** @param {number} share */
+export function formatPercent(share) {
+  return `${(100 * share).toLocaleString("en", { maximumSignificantDigits: 2 })}%`;
+}
+
+/** @param {number} count */
+export function formatCount(count) {
+  return count.toLocaleString("en");
+}
+
+/** @param {number} probability */
+export function formatSampling(probability) {
+  return probability > 0 ? `1 in ${threeDigits.format(1 / probability)}` : "–";
+}
+
+/** @param {string} timestamp */
+export function formatTime(timestamp) {
+  return new Date(timestamp).toISOString().slice(0, 19).replace("T", " ");
+}
+
+/** Turns an identifier of the API, such as no_summary, into words. @param {string} identifier */
+export function formatIdentifier(identifier) {
+  return identifier.replaceAll("_", " ");
+}
+
+/** @type {Record<Measure, string>} */
+export const RATE_UNITS = { packets: "packets/s", bytes: "bit/s" };
+
+/**
+ * Converts counts over a period to packets or bits per second.
+ * @param {Interval} counts @param {Measure} measure @param {{start: string, end: string}} period
+ * @returns {Interval}
+ */
+export function convertToRate({ estimate, lower, upper }, measure, { start, end }) {
+  const factor = ((measure === "bytes" ? 8 : 1) * 1000) / (Date.parse(end) - Date.parse(start));
+  return { estimate: estimate * factor, lower: lower * factor, upper: upper * factor };
+}
