@@ -1,8 +1,6 @@
 package main
 
 import (
-	"encoding/json"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -11,6 +9,7 @@ import (
 
 	"github.com/rivermark/sketchmon/internal/analyze"
 	"github.com/rivermark/sketchmon/internal/customer"
+	"github.com/rivermark/sketchmon/internal/display"
 	"github.com/rivermark/sketchmon/internal/query"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
@@ -19,9 +18,10 @@ func init() { commandConstructors = append(commandConstructors, newAnalyzeComman
 
 func newAnalyzeCommand() *cobra.Command {
 	var (
-		options                                   analyze.Options
-		request                                   query.Request
-		dimension, measure, customersPath, format string
+		options                           analyze.Options
+		request                           query.Request
+		dimension, measure, customersPath string
+		printer                           = display.Printer{Format: display.Table}
 	)
 	command := &cobra.Command{
 		Use:   "analyze FILE",
@@ -46,9 +46,6 @@ func newAnalyzeCommand() *cobra.Command {
 			if !command.Flags().Changed("seed") {
 				options.Seed = rand.Uint64()
 			}
-			if format != "json" {
-				return errors.New("format is not json")
-			}
 			file, err := os.Open(arguments[0])
 			if err != nil {
 				return err
@@ -58,18 +55,20 @@ func newAnalyzeCommand() *cobra.Command {
 			if err != nil {
 				return fmt.Errorf("%s: %w", arguments[0], err)
 			}
-			return json.NewEncoder(command.OutOrStdout()).Encode(answer)
+			printer.Output = command.OutOrStdout()
+			return printer.Print(display.NewAnalysis(answer))
 		},
 	}
 	flags := command.Flags()
-	flags.StringVar(&dimension, "dimension", traffic.SrcPrefix.String(), "src_prefix, customer, dst_port, or a pair such as customer+dst_port")
-	flags.StringVar(&measure, "measure", string(traffic.Packets), "packets or bytes")
-	flags.IntVar(&request.Limit, "limit", query.DefaultLimit, "number of keys to list; 0 lists every key")
+	flags.StringVarP(&dimension, "dimension", "d", traffic.SrcPrefix.String(), "src_prefix, customer, dst_port, or a pair such as customer+dst_port")
+	flags.StringVarP(&measure, "measure", "m", string(traffic.Packets), "packets or bytes")
+	flags.IntVarP(&request.Limit, "limit", "n", query.DefaultLimit, "number of keys to list; 0 lists every key")
 	flags.StringArrayVar(&request.Keys, "key", nil, "count this key instead of listing the largest; repeatable")
 	flags.Float64Var(&options.Probability, "probability", 1, "probability with which each packet is sampled; 1 is exact")
 	flags.Uint64Var(&options.Seed, "seed", 0, "seed of the sampler (default random)")
 	flags.BoolVar(&options.IsSFlow, "sflow", false, "read the capture's UDP payloads as sFlow version 5")
 	flags.StringVar(&customersPath, "customers", "", "CSV `file` of destination prefixes and their customers")
-	flags.StringVar(&format, "format", "json", "json")
+	flags.VarP(&printer.Format, "format", "o", "output format")
+	setFlagChoices(command, "format", "table", "json", "csv")
 	return command
 }
