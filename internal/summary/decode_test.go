@@ -112,30 +112,3 @@ func FuzzDecode(f *testing.F) {
 		}
 	})
 }
-
-func BenchmarkSummary(b *testing.B) {
-	for _, edge := range []struct {
-		name            string
-		sampleCount     int
-		weight, quantum float64
-	}{{"quiet", 3000, 10, 22}, {"hot", 560_000, 53, 477}} {
-		measurement, random := measure(keyedSchema, 1/edge.weight, edge.sampleCount, 17, 1), newRandom(1)
-		options := Options{Schema: keyedSchema, Quantum: edge.quantum, ByteLimit: MaxBytes}
-		encoded, entryCount := Seal(options, measurement, random), 0
-		for _, table := range mustDecode(b, encoded).Tables {
-			entryCount += table.EntryCount
-		}
-		for _, operation := range []struct {
-			name string
-			run  func()
-		}{{"seal", func() { Seal(options, measurement, random) }}, {"decode", func() { mustDecode(b, encoded) }}} {
-			b.Run(edge.name+"/"+operation.name, func(b *testing.B) {
-				for b.Loop() {
-					operation.run()
-				}
-				b.ReportMetric(float64(b.Elapsed())/float64(b.N*entryCount), "ns/entry")
-				b.ReportMetric(float64(8*len(encoded))/float64(entryCount), "bits/entry")
-			})
-		}
-	}
-}
