@@ -10,6 +10,7 @@ import (
 
 	"github.com/apache/datasketches-go/frequencies"
 	"github.com/rivermark/sketchmon/internal/meter"
+	"github.com/rivermark/sketchmon/internal/sampler"
 	"github.com/rivermark/sketchmon/internal/sketch"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
@@ -63,43 +64,80 @@ func (s *keyStream) solveProbability(relativeError float64) float64 {
 	return 1 / (1 + relativeError*relativeError/meanInverse)
 }
 
-// newMeterContender counts packets and bytes, and includes the cost of closing the epoch.
-func newMeterContender(stream *keyStream, kind traffic.SketchKind, probability float64) contender {
-	input := meter.New(1514)
-	worker := input.NewWorker()
+// newSketchContender fills the sketch's key column with the sampled keys. It counts
+// packets and bytes, and includes the cost of copying the table out.
+func newSketchContender(stream *keyStream, kind traffic.SketchKind, probability float64) contender {
 	schema := sketch.Schema{Kind: kind, Dimensions: []traffic.Dimension{traffic.SrcPrefix}}
-	return contender{fmt.Sprintf("sketchmon %s, p=1/%.3g", kind, 1/probability), func() (result, error) {
+	set, batch := new(sketch.Set), new(sketch.Batch)
+	for i := range sketch.BatchCapacity {
+		batch.Count[i], batch.Bytes[i] = 1, 1000
+	}
+	return contender{fmt.Sprintf("sketch.Set, %s, 1/%.3g", kind, 1/probability), func() (result, error) {
+		start, selector := readCPUTime(), sampler.New(probability, rand.Uint64())
+		set.Reset(sketch.Config{Schema: schema, Probability: probability, Seed: rand.Uint64()})
+		batch.Length = 0
+		for keys := range slices.Chunk(stream.keys, keyBatchLength) {
+			indexes := selector.Select(len(keys))
+			if batch.Length+len(indexes) > sketch.BatchCapacity {
+				set.Add(batch)
+				batch.Length = 0
+			}
+			gatherKeys(batch.SrcPrefix[batch.Length:], keys, indexes)
+			batch.Length += len(indexes)
+		}
+		set.Add(batch)
+		table := set.Tables()[0]
+		return stream.evaluateTable(readCPUTime()-start, kind, table), nil
+	}}
+}
+
+//go:noinline
+func gatherKeys(column []uint64, keys, indexes []uint32) {
+	column = column[:len(indexes)]
+	for i, index := range indexes {
+		column[i] = uint64(keys[index])
+	}
+}
+
+// newMeterContender adds the cost of the epoch hand-off, and of a call per sample with all its fields.
+func newMeterContender(stream *keyStream, probability float64) contender {
+	input := meter.New(maxFrameBytes)
+	worker := input.NewWorker()
+	schema := sketch.Schema{Kind: traffic.SketchKeyed, Dimensions: []traffic.Dimension{traffic.SrcPrefix}}
+	return contender{fmt.Sprintf("meter.Worker, keyed, 1/%.3g", 1/probability), func() (result, error) {
 		start := readCPUTime()
 		input.Schedule(meter.Settings{Probability: probability, Schema: schema})
-		for batch := range slices.Chunk(stream.keys, keyBatchLength) {
+		for keys := range slices.Chunk(stream.keys, keyBatchLength) {
 			recorder := worker.Begin(0)
-			recorder.PacketCount += uint64(len(batch))
-			for _, index := range recorder.Select(len(batch)) {
-				recorder.Add(traffic.Sample{SrcPrefix: uint64(batch[index]), Bytes: 1000, Count: 1})
+			recorder.PacketCount += uint64(len(keys))
+			for _, index := range recorder.Select(len(keys)) {
+				recorder.Add(traffic.Sample{SrcPrefix: uint64(keys[index]), Bytes: 1000, Count: 1})
 			}
 			worker.End()
 		}
 		table := input.Collect(0).Tables[0]
-		cpuTime := readCPUTime() - start
-		estimates := make(map[traffic.Key]float64)
-		for _, entry := range table.Entries {
-			estimates[entry.Key] = float64(entry.Count) * table.Weight
-		}
-		hasher := sketch.NewCellHasher(0, 0)
-		return stream.evaluate(cpuTime, func(query int) float64 {
-			key := traffic.Key{Value: uint64(stream.queries[query])}
-			if kind == traffic.SketchKeyed {
-				return estimates[key]
-			}
-			var rows [sketch.RowCount]float64
-			for row := range rows {
-				cell := hasher.Cell(key, row)
-				rows[row] = estimates[cell] - estimates[traffic.Key{Group: cell.Group, Value: cell.Value ^ 1}]
-			}
-			slices.Sort(rows[:])
-			return rows[len(rows)/2]
-		}), nil
+		return stream.evaluateTable(readCPUTime()-start, schema.Kind, table), nil
 	}}
+}
+
+func (s *keyStream) evaluateTable(cpuTime time.Duration, kind traffic.SketchKind, table sketch.Table) result {
+	estimates, hasher := make(map[traffic.Key]float64), sketch.NewCellHasher(0, 0)
+	for _, entry := range table.Entries {
+		estimates[entry.Key] = float64(entry.Count) * table.Weight
+	}
+	return s.evaluate(cpuTime, func(query int) float64 {
+		key := traffic.Key{Value: uint64(s.queries[query])}
+		if kind == traffic.SketchKeyed {
+			return estimates[key]
+		}
+		var rows [sketch.RowCount]float64
+		for row := range rows {
+			cell := hasher.Cell(key, row)
+			rows[row] = estimates[cell] - estimates[traffic.Key{Group: cell.Group, Value: cell.Value ^ 1}]
+		}
+		slices.Sort(rows[:])
+		return rows[len(rows)/2]
+	})
 }
 
 // newMapContender skips geometrically into a Go map, which keeps its memory between runs.
@@ -153,11 +191,12 @@ func runSampledKeys() error {
 			return err
 		}
 		err = compare(fmt.Sprintf("One dimension at 1/%g; the last row has DPDK's error", 1/probability), "ns/packet",
-			newMeterContender(stream, traffic.SketchKeyed, probability),
+			newSketchContender(stream, traffic.SketchKeyed, probability),
+			newMeterContender(stream, probability),
 			newMapContender(stream, probability),
 			dpdk,
-			newMeterContender(stream, traffic.SketchCount, sketch.PacketProbability(probability)),
-			newMeterContender(stream, traffic.SketchKeyed, stream.solveProbability(reference.relativeError)))
+			newSketchContender(stream, traffic.SketchCount, sketch.PacketProbability(probability)),
+			newSketchContender(stream, traffic.SketchKeyed, stream.solveProbability(reference.relativeError)))
 		if err != nil {
 			return err
 		}
@@ -168,8 +207,8 @@ func runSampledKeys() error {
 func runUnsampledKeys() error {
 	stream := newKeyStream()
 	return compare("One dimension, unsampled", "ns/packet",
-		newMeterContender(stream, traffic.SketchKeyed, 1),
+		newSketchContender(stream, traffic.SketchKeyed, 1),
+		newMeterContender(stream, 1),
 		newFrequentItemsContender(stream, 18),
-		newFrequentItemsContender(stream, 14),
-		newMapContender(stream, 1))
+		newFrequentItemsContender(stream, 14))
 }

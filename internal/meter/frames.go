@@ -6,19 +6,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/packet"
 	"github.com/rivermark/sketchmon/internal/prefetch"
 	"github.com/rivermark/sketchmon/internal/sampler"
-	"github.com/rivermark/sketchmon/internal/traffic"
 )
-
-// AddHeader is Add for a sample of count packets with the given header and total length.
-func (r *Recorder) AddHeader(header *packet.Header, count uint32, bytes uint64) {
-	r.Add(traffic.Sample{
-		SrcPrefix: header.SrcPrefix,
-		Customer:  r.settings.Customers.Lookup(header.Destination),
-		DstPort:   header.DstPort,
-		Bytes:     bytes,
-		Count:     count,
-	})
-}
 
 // RecordFrames adds whole Ethernet frames to Totals, and samples and counts them. It
 // reads the contents of the sampled frames only.

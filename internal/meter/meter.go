@@ -13,15 +13,16 @@ import (
 const (
 	// openEpochCount is the number of consecutive epochs that can be scheduled and
 	// not yet collected. Scheduling epoch N discards epoch N - openEpochCount.
-	openEpochCount = 4
-	// stallTimeout is the longest that Collect waits for workers to call End.
-	stallTimeout      = 250 * time.Millisecond
-	stallPollInterval = 100 * time.Microsecond
+	openEpochCount      = 4
+	defaultStallTimeout = 250 * time.Millisecond
+	stallPollInterval   = 100 * time.Microsecond
 )
 
 // Meter is an Input fed by any number of Workers. Its methods are safe for concurrent use.
 type Meter struct {
 	maxPacketBytes uint32
+	// stallTimeout is the longest that Collect waits for workers to call End.
+	stallTimeout time.Duration
 	// isPreallocated moves the growth of the tables off the packet path.
 	isPreallocated bool
 
@@ -37,7 +38,7 @@ type Meter struct {
 
 // New returns a Meter for an input whose packets are at most maxPacketBytes long.
 func New(maxPacketBytes uint32) *Meter {
-	return &Meter{maxPacketBytes: maxPacketBytes}
+	return &Meter{maxPacketBytes: maxPacketBytes, stallTimeout: defaultStallTimeout}
 }
 
 // NewWorker adds a worker, which can record at once in every open epoch.
@@ -125,7 +126,7 @@ func (m *Meter) Collect(epoch traffic.Epoch) Measurement {
 // workers used, which are valid until the next grantLease, and whether they hold every
 // packet that the workers offered.
 func (m *Meter) closeEpoch(epoch traffic.Epoch) (recorders []*Recorder, isComplete bool) {
-	index, deadline := slotIndex(epoch), time.Now().Add(stallTimeout)
+	index, deadline := slotIndex(epoch), time.Now().Add(m.stallTimeout)
 	m.schedules[index], isComplete = nil, true
 	for _, worker := range m.workers {
 		slot := &worker.slots[index]

@@ -4,6 +4,7 @@ import (
 	"math"
 	"math/rand/v2"
 
+	"github.com/rivermark/sketchmon/internal/packet"
 	"github.com/rivermark/sketchmon/internal/sampler"
 	"github.com/rivermark/sketchmon/internal/sketch"
 	"github.com/rivermark/sketchmon/internal/traffic"
@@ -20,12 +21,18 @@ type Recorder struct {
 	settings Settings
 	sampler  sampler.Sampler
 	set      sketch.Set
+
+	// batch buffers samples. Those at headerIndexes await the customers of destinations.
+	batch         sketch.Batch
+	headerCount   int
+	headerIndexes [sketch.BatchCapacity]uint8
+	destinations  [sketch.BatchCapacity]packet.Address
 }
 
 // Reset starts an epoch. All of its random choices are a function of seed.
 func (r *Recorder) Reset(settings Settings, seed uint64) {
 	seeds := rand.NewPCG(seed, uint64(settings.Epoch))
-	r.Totals, r.settings = Totals{}, settings
+	r.Totals, r.settings, r.batch.Length, r.headerCount = Totals{}, settings, 0, 0
 	r.sampler.Reset(settings.Probability, seeds.Uint64())
 	r.set.Reset(sketch.Config{
 		Schema:      settings.Schema,
@@ -47,10 +54,32 @@ func (r *Recorder) Select(packetCount int) []uint32 {
 
 // Add counts a sample that was drawn with the epoch's probability, by Select or by the
 // input itself. sample.Count must not be 0.
-func (r *Recorder) Add(sample traffic.Sample) { r.set.Add(sample) }
+func (r *Recorder) Add(sample traffic.Sample) {
+	if r.batch.Append(&sample); r.batch.Length == sketch.BatchCapacity {
+		r.flush()
+	}
+}
+
+// AddHeader is Add for a sample of count packets with the given header and total length.
+func (r *Recorder) AddHeader(header *packet.Header, count uint32, bytes uint64) {
+	r.headerIndexes[r.headerCount], r.destinations[r.headerCount] = uint8(r.batch.Length), header.Destination
+	r.headerCount++
+	r.Add(traffic.Sample{SrcPrefix: header.SrcPrefix, DstPort: header.DstPort, Bytes: bytes, Count: count})
+}
+
+func (r *Recorder) flush() {
+	var customers [sketch.BatchCapacity]uint32
+	r.settings.Customers.LookupBatch(r.destinations[:r.headerCount], customers[:r.headerCount])
+	for i, index := range r.headerIndexes[:r.headerCount] {
+		r.batch.Customer[index] = uint64(customers[i])
+	}
+	r.set.Add(&r.batch)
+	r.batch.Length, r.headerCount = 0, 0
+}
 
 // Measure returns the epoch's measurement so far, which shares no memory with r.
 func (r *Recorder) Measure() Measurement {
+	r.flush()
 	m := Measurement{
 		Epoch:       r.settings.Epoch,
 		Probability: r.settings.Probability,

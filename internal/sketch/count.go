@@ -52,8 +52,8 @@ func (s *countSketch) drawRowMask() uint {
 	return uint(min(index+1, len(s.cumulative)))
 }
 
-func (s *countSketch) addBatch(dimension traffic.Dimension, keys *batch) {
-	cells := batch{groups: new(column), values: new(column), counts: new(column), bytes: new(column)}
+func (s *countSketch) addUpdates(dimension traffic.Dimension, keys *updates) {
+	cells := updates{groups: new(Column), values: new(Column), counts: new(Column), bytes: new(Column)}
 	for i, value := range keys.values[:keys.length] {
 		for mask := s.drawRowMask(); mask != 0; mask &= mask - 1 {
 			cell := s.hasher.Cell(traffic.Key{Value: value}, bits.TrailingZeros(mask))
@@ -61,8 +61,8 @@ func (s *countSketch) addBatch(dimension traffic.Dimension, keys *batch) {
 			cells.counts[cells.length], cells.bytes[cells.length] = keys.counts[i], keys.bytes[i]
 			cells.length++
 		}
-		if cells.length > batchLength-RowCount || i == keys.length-1 {
-			s.tables[dimension].addBatch(&cells)
+		if cells.length > BatchCapacity-RowCount || i == keys.length-1 {
+			s.tables[dimension].addUpdates(&cells)
 			cells.length = 0
 		}
 	}

@@ -11,19 +11,14 @@ import (
 )
 
 const (
-	// batchLength is the number of updates whose cache misses overlap.
-	batchLength = 256
 	// slotsPerEntry is the inverse of the highest load factor of the index.
 	slotsPerEntry = 4
 	minSlotCount  = 1 << 10
 )
 
-// column holds one field of a batch of updates.
-type column [batchLength]uint64
-
-// batch is a sequence of updates, stored by column so that dimensions share them.
-type batch struct {
-	groups, values, counts, bytes *column
+// updates is a batch of additions to the keys of one table.
+type updates struct {
+	groups, values, counts, bytes *Column
 	length                        int
 }
 
@@ -75,77 +70,70 @@ func (c *counters) resizeIndex(slotCount int) {
 	clear(c.slots)
 }
 
-func hashKey(seeds [2]uint64, group, value uint64) uint32 {
-	return uint32(foldProduct(value^seeds[0]+group*seeds[1], 0x9e3779b97f4a7c15))
+func hashKey(valueSeed, groupSeed, group, value uint64) uint32 {
+	return uint32(foldProduct(value^valueSeed+group*groupSeed, 0x9e3779b97f4a7c15))
 }
 
-// addBatch makes several passes, so that each pass's cache misses overlap and the
-// update of an existing key takes no unpredictable branch.
-func (c *counters) addBatch(b *batch) {
-	var hashes, found [batchLength]uint32
-	var missed [batchLength]uint8
-	mask := uint32(len(c.slots) - 1)
-	c.hashBatch(b, &hashes)
-	prefetch.Elements(c.slots, hashes[:b.length], mask)
-	c.probeBatch(hashes[:b.length], &found)
-	prefetch.Elements(c.entries, found[:b.length], mask)
-	for _, i := range missed[:c.updateBatch(b, &found, &missed)] {
-		c.add(hashes[i], Entry{traffic.Key{Group: uint32(b.groups[i]), Value: b.values[i]}, b.counts[i], b.bytes[i]})
+// addUpdates makes several short passes, so that the cache misses of each overlap.
+func (c *counters) addUpdates(u *updates) {
+	var hashes, indexes [BatchCapacity]uint32
+	var missed [BatchCapacity]uint8
+	c.hashKeys(u, &hashes)
+	c.readHomeSlots(hashes[:u.length], &indexes)
+	prefetch.Elements(c.entries, indexes[:u.length], math.MaxUint32)
+	for _, i := range missed[:c.updateHomeEntries(u, &indexes, &missed)] {
+		c.add(hashes[i], uint32(u.groups[i]), u.values[i], u.counts[i], u.bytes[i])
 	}
 }
 
-func (c *counters) hashBatch(b *batch, hashes *[batchLength]uint32) {
-	s0, s1, groups := c.seeds[0], c.seeds[1], b.groups[:b.length]
-	for i, value := range b.values[:b.length] {
-		hashes[i] = uint32(foldProduct(value^s0+groups[i]*s1, 0x9e3779b97f4a7c15))
+//go:noinline
+func (c *counters) hashKeys(u *updates, hashes *[BatchCapacity]uint32) {
+	valueSeed, groupSeed, groups, results := c.seeds[0], c.seeds[1], u.groups[:u.length], hashes[:u.length]
+	for i, value := range u.values[:u.length] {
+		results[i] = hashKey(valueSeed, groupSeed, groups[i], value)
 	}
 }
 
-// probeBatch finds the index of the first entry with each hash, or 0.
-func (c *counters) probeBatch(hashes []uint32, found *[batchLength]uint32) {
-	slots, mask := c.slots, uint32(len(c.slots)-1)
+//go:noinline
+func (c *counters) readHomeSlots(hashes []uint32, indexes *[BatchCapacity]uint32) {
+	slots, mask, results := c.slots, uint32(len(c.slots)-1), indexes[:len(hashes)]
 	for i, hash := range hashes {
-		slot := slots[hash&mask]
-		for position := hash; min(slot^hash, -slot) > mask; {
-			position++
-			slot = slots[position&mask]
-		}
-		found[uint8(i)] = slot & mask
+		results[i] = slots[hash&mask] & mask
 	}
 }
 
-// updateBatch applies the updates whose keys were found, and lists the others.
-func (c *counters) updateBatch(b *batch, found *[batchLength]uint32, missed *[batchLength]uint8) (missedCount int) {
-	entries, groups, counts, bytes := c.entries, b.groups[:b.length], b.counts[:b.length], b.bytes[:b.length]
-	for i, value := range b.values[:b.length] {
-		entry := &entries[found[i]]
-		missed[uint8(missedCount)] = uint8(i)
-		isMissed := uint64(0)
-		if (entry.Key.Value^value)|(uint64(entry.Key.Group)^groups[i]) != 0 {
-			isMissed = 1
+// updateHomeEntries applies the updates whose keys are at indexes, and lists the others.
+//
+//go:noinline
+func (c *counters) updateHomeEntries(u *updates, indexes *[BatchCapacity]uint32, missed *[BatchCapacity]uint8) (missedCount int) {
+	entries, groups, values, counts, bytes := c.entries, u.groups[:u.length], u.values[:u.length], u.counts[:u.length], u.bytes[:u.length]
+	for i, index := range indexes[:u.length] {
+		if entry := &entries[index]; entry.Key.Value == values[i] && entry.Key.Group == uint32(groups[i]) {
+			entry.Count += counts[i]
+			entry.Bytes += bytes[i]
+		} else {
+			missed[uint8(missedCount)] = uint8(i)
+			missedCount++
 		}
-		missedCount += int(isMissed)
-		entry.Count += counts[i] & (isMissed - 1)
-		entry.Bytes += bytes[i] & (isMissed - 1)
 	}
 	return missedCount
 }
 
 // add applies one update to the key with the given hash.
-func (c *counters) add(hash uint32, update Entry) {
-	mask, position := uint32(len(c.slots)-1), hash
+func (c *counters) add(hash, group uint32, value, count, bytes uint64) {
+	key, mask, position := traffic.Key{Group: group, Value: value}, uint32(len(c.slots)-1), hash
 	for ; c.slots[position&mask] != 0; position++ {
-		if slot := c.slots[position&mask]; slot^hash <= mask && c.entries[slot&mask].Key == update.Key {
-			c.entries[slot&mask].Count += update.Count
-			c.entries[slot&mask].Bytes += update.Bytes
+		if slot := c.slots[position&mask]; slot^hash <= mask && c.entries[slot&mask].Key == key {
+			c.entries[slot&mask].Count += count
+			c.entries[slot&mask].Bytes += bytes
 			return
 		}
 	}
-	if update.Count < c.threshold && !c.resample(&update) {
+	if count, bytes = c.resample(count, bytes); count == 0 {
 		return
 	}
 	c.slots[position&mask] = hash&^mask | uint32(len(c.entries))
-	c.entries = append(c.entries, update)
+	c.entries = append(c.entries, Entry{key, count, bytes})
 	switch {
 	case len(c.entries) > c.maxEntryCount:
 		c.compact()
@@ -155,19 +143,22 @@ func (c *counters) add(hash uint32, update Entry) {
 	}
 }
 
-// resample keeps an entry below the threshold with probability Count / threshold, and
-// divides both of its counters by that probability, which leaves their expectations unchanged.
-func (c *counters) resample(entry *Entry) (isKept bool) {
-	draw := c.random.Uint64() & (c.threshold - 1)
-	if draw >= entry.Count {
-		return false
+// resample keeps a count below the threshold with probability count / threshold, and
+// divides count and bytes by that probability, which leaves their expectations
+// unchanged. Otherwise it returns zeros.
+func (c *counters) resample(count, bytes uint64) (newCount, newBytes uint64) {
+	if count >= c.threshold {
+		return count, bytes
 	}
-	// draw is now uniform below Count, so adding it rounds the quotient without bias.
-	high, low := bits.Mul64(entry.Bytes, c.threshold)
+	draw := c.random.Uint64() & (c.threshold - 1)
+	if draw >= count {
+		return 0, 0
+	}
+	// draw is now uniform below count, so adding it rounds the quotient without bias.
+	high, low := bits.Mul64(bytes, c.threshold)
 	low, carry := bits.Add64(low, draw, 0)
-	entry.Bytes, _ = bits.Div64(high+carry, low, entry.Count)
-	entry.Count = c.threshold
-	return true
+	newBytes, _ = bits.Div64(high+carry, low, count)
+	return c.threshold, newBytes
 }
 
 // compact doubles the threshold until an entry is free. It invalidates the index.
@@ -176,7 +167,7 @@ func (c *counters) compact() {
 		c.threshold *= 2
 		kept := c.entries[:1]
 		for _, entry := range c.entries[1:] {
-			if entry.Count >= c.threshold || c.resample(&entry) {
+			if entry.Count, entry.Bytes = c.resample(entry.Count, entry.Bytes); entry.Count != 0 {
 				kept = append(kept, entry)
 			}
 		}
@@ -189,7 +180,7 @@ func (c *counters) rebuildIndex(slotCount int) {
 	slots, mask := c.slots, uint32(slotCount-1)
 	for i := 1; i < len(c.entries); i++ {
 		key := c.entries[i].Key
-		hash := hashKey(c.seeds, uint64(key.Group), key.Value)
+		hash := hashKey(c.seeds[0], c.seeds[1], uint64(key.Group), key.Value)
 		position := hash
 		for slots[position&mask] != 0 {
 			position++

@@ -33,34 +33,9 @@ type Config struct {
 	IsUnbounded bool
 }
 
-// Statistics describes the samples that were added to a Set.
-type Statistics struct {
-	// SampledCount is the number of samples, and SampledBytes the sum of their Bytes.
-	SampledCount, SampledBytes uint64
-	// MinSampledBytes and MaxSampledBytes bound Bytes / Count of every sample. They are
-	// 0 if there was no sample.
-	MinSampledBytes, MaxSampledBytes uint32
-}
-
-// Merge adds the statistics of other samples to s.
-func (s *Statistics) Merge(other Statistics) {
-	if s.SampledCount == 0 || other.SampledCount != 0 && other.MinSampledBytes < s.MinSampledBytes {
-		s.MinSampledBytes = other.MinSampledBytes
-	}
-	s.MaxSampledBytes = max(s.MaxSampledBytes, other.MaxSampledBytes)
-	s.SampledCount += other.SampledCount
-	s.SampledBytes += other.SampledBytes
-}
-
 // Set counts one epoch's samples in every dimension of a schema. Its memory grows
 // with the number of keys, up to a fixed limit. It is not safe for concurrent use.
 type Set struct {
-	// The columns buffer pendingCount samples. fields is indexed by single-field
-	// dimension; fields[0] remains zero, and is the Group of such a dimension.
-	pendingCount  int
-	fields        [traffic.DstPort + 1]column
-	counts, bytes column
-
 	config     Config
 	statistics Statistics
 	// keys is indexed by dimension. In the count sketch it holds the candidates.
@@ -71,7 +46,7 @@ type Set struct {
 // Reset empties s and starts an epoch. The zero Set must be Reset before use. Its
 // results depend only on config and the later samples.
 func (s *Set) Reset(config Config) {
-	s.config, s.pendingCount, s.statistics = config, 0, Statistics{}
+	s.config, s.statistics = config, Statistics{}
 	seeds := rand.NewPCG(config.Seed, config.Seed)
 	for dimension := range config.Schema.countedDimensions {
 		maxEntryCount := MaxSingleFieldEntries
@@ -103,54 +78,25 @@ func (s *Set) Preallocate() {
 
 func (s *Set) isCountSketch() bool { return s.config.Schema.Kind == traffic.SketchCount }
 
-// Add counts sample, whose Count must not be 0.
-func (s *Set) Add(sample traffic.Sample) {
-	i := uint8(s.pendingCount)
-	s.fields[traffic.SrcPrefix][i] = sample.SrcPrefix
-	s.fields[traffic.Customer][i] = uint64(sample.Customer)
-	s.fields[traffic.DstPort][i] = uint64(sample.DstPort)
-	s.counts[i], s.bytes[i] = uint64(sample.Count), sample.Bytes
-	if s.pendingCount++; s.pendingCount == batchLength {
-		s.flush()
-	}
-}
-
-func (s *Set) flush() {
-	s.statistics.Merge(computeStatistics(s.counts[:s.pendingCount], s.bytes[:s.pendingCount]))
+// Add counts the samples of batch.
+func (s *Set) Add(batch *Batch) {
+	s.statistics.addBatch(batch)
 	for dimension := range s.config.Schema.countedDimensions {
 		group, value := dimension.Fields()
-		updates := batch{&s.fields[group], &s.fields[value], &s.counts, &s.bytes, s.pendingCount}
-		s.keys[dimension].addBatch(&updates)
+		keys := updates{batch.selectColumn(group), batch.selectColumn(value), &batch.Count, &batch.Bytes, batch.Length}
+		s.keys[dimension].addUpdates(&keys)
 		if s.isCountSketch() {
-			s.cells.addBatch(dimension, &updates)
+			s.cells.addUpdates(dimension, &keys)
 		}
 	}
-	s.pendingCount = 0
-}
-
-func computeStatistics(counts, bytes []uint64) Statistics {
-	sum, lowest, highest := uint64(0), uint64(math.MaxUint32), uint64(0)
-	for i, count := range counts {
-		floor, ceiling := bytes[i], bytes[i]
-		sum += floor
-		if count != 1 {
-			floor, ceiling = floor/count, (ceiling+count-1)/count
-		}
-		lowest, highest = min(lowest, floor), max(highest, ceiling)
-	}
-	return Statistics{uint64(len(counts)), sum, uint32(min(lowest, highest)), uint32(min(highest, math.MaxUint32))}
 }
 
 // Statistics describes the samples since Reset.
-func (s *Set) Statistics() Statistics {
-	s.flush()
-	return s.statistics
-}
+func (s *Set) Statistics() Statistics { return s.statistics }
 
 // Tables returns a copy of the counters, with a Table for each dimension for which
 // Schema.IsCounted is true, in the schema's order.
 func (s *Set) Tables() []Table {
-	s.flush()
 	tables := newEmptyTables(s.config.Schema, s.config.Probability)
 	for i := range tables {
 		table := &tables[i]

@@ -38,8 +38,12 @@ func generateSamples(seed uint64, sampleCount int, keyCount uint64) []traffic.Sa
 
 func countSamples(set *Set, config Config, samples []traffic.Sample) []Table {
 	set.Reset(config)
-	for _, sample := range samples {
-		set.Add(sample)
+	for chunk := range slices.Chunk(samples, BatchCapacity) {
+		var batch Batch
+		for i := range chunk {
+			batch.Append(&chunk[i])
+		}
+		set.Add(&batch)
 	}
 	return set.Tables()
 }
@@ -201,9 +205,8 @@ func TestCompactionIsUnbiased(t *testing.T) {
 func TestResampleRoundsBytesWithoutBias(t *testing.T) {
 	c, bytes := counters{threshold: 4}, make([]float64, 4_000_000)
 	for i := range bytes {
-		if entry := (Entry{Count: 3, Bytes: 2}); c.resample(&entry) {
-			bytes[i] = float64(entry.Bytes)
-		}
+		_, scaled := c.resample(3, 2)
+		bytes[i] = float64(scaled)
 	}
 	assertMean(t, "Bytes", bytes, 2)
 }
@@ -213,7 +216,7 @@ func TestMemoryIsBoundedUnderDistinctKeys(t *testing.T) {
 	for kind, maxBytes := range map[traffic.SketchKind]uint64{traffic.SketchKeyed: 20 << 20, traffic.SketchCount: 74 << 20} {
 		var before, allocated, after runtime.MemStats
 		runtime.ReadMemStats(&before)
-		set := new(Set)
+		set, batch := new(Set), new(Batch)
 		set.Reset(Config{Schema: Schema{Kind: kind, Dimensions: keyedSchema.Dimensions}, Probability: 0.5})
 		set.Preallocate()
 		runtime.ReadMemStats(&allocated)
@@ -222,7 +225,10 @@ func TestMemoryIsBoundedUnderDistinctKeys(t *testing.T) {
 			if i%(sampleCount/heavyCount) == 0 {
 				sample.SrcPrefix = heavyKey
 			}
-			set.Add(sample)
+			if batch.Append(&sample); batch.Length == BatchCapacity || i == sampleCount-1 {
+				set.Add(batch)
+				batch.Length = 0
+			}
 		}
 		runtime.ReadMemStats(&after)
 		// The runtime allocates a little by itself.

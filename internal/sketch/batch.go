@@ -1,0 +1,71 @@
+package sketch
+
+import (
+	"math"
+
+	"github.com/rivermark/sketchmon/internal/traffic"
+)
+
+// BatchCapacity is the number of samples whose cache misses overlap.
+const BatchCapacity = 256
+
+// Column holds one field of a Batch. A uint8 index needs no bounds check.
+type Column [BatchCapacity]uint64
+
+// Batch holds Length samples by column, so that the dimensions share the columns.
+// The fields are those of traffic.Sample. No Count may be 0.
+type Batch struct {
+	Length                                     int
+	SrcPrefix, Customer, DstPort, Count, Bytes Column
+}
+
+// Append adds sample to a Batch that is not full.
+func (b *Batch) Append(sample *traffic.Sample) {
+	i := uint8(b.Length)
+	b.SrcPrefix[i], b.Customer[i], b.DstPort[i] = sample.SrcPrefix, uint64(sample.Customer), uint64(sample.DstPort)
+	b.Count[i], b.Bytes[i] = uint64(sample.Count), sample.Bytes
+	b.Length++
+}
+
+// zeroColumn is the Group of every single-field dimension.
+var zeroColumn Column
+
+// selectColumn returns the column of a result of Dimension.Fields.
+func (b *Batch) selectColumn(field traffic.Dimension) *Column {
+	return [...]*Column{&zeroColumn, traffic.SrcPrefix: &b.SrcPrefix, traffic.Customer: &b.Customer, traffic.DstPort: &b.DstPort}[field]
+}
+
+// Statistics describes the samples that were added to a Set.
+type Statistics struct {
+	// SampledCount is the number of samples, and SampledBytes the sum of their Bytes.
+	SampledCount, SampledBytes uint64
+	// MinSampledBytes and MaxSampledBytes bound Bytes / Count of every sample. They are
+	// 0 if there was no sample.
+	MinSampledBytes, MaxSampledBytes uint32
+}
+
+// Merge adds the statistics of other samples to s.
+func (s *Statistics) Merge(other Statistics) {
+	if s.SampledCount == 0 || other.SampledCount != 0 && other.MinSampledBytes < s.MinSampledBytes {
+		s.MinSampledBytes = other.MinSampledBytes
+	}
+	s.MaxSampledBytes = max(s.MaxSampledBytes, other.MaxSampledBytes)
+	s.SampledCount += other.SampledCount
+	s.SampledBytes += other.SampledBytes
+}
+
+func (s *Statistics) addBatch(b *Batch) {
+	sum, lowest, highest := uint64(0), uint64(s.MinSampledBytes), uint64(s.MaxSampledBytes)
+	if s.SampledCount == 0 {
+		lowest = math.MaxUint32
+	}
+	for i, bytes := range b.Bytes[:b.Length] {
+		sum += bytes
+		if count := b.Count[i]; count != 1 || bytes < lowest || bytes > highest {
+			lowest, highest = min(lowest, bytes/count), max(highest, (bytes+count-1)/count)
+		}
+	}
+	s.SampledCount += uint64(b.Length)
+	s.SampledBytes += sum
+	s.MinSampledBytes, s.MaxSampledBytes = uint32(min(lowest, highest)), uint32(min(highest, math.MaxUint32))
+}
