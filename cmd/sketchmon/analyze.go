@@ -21,7 +21,7 @@ func newAnalyzeCommand() *cobra.Command {
 		options                           analyze.Options
 		request                           query.Request
 		dimension, measure, customersPath string
-		printer                           = display.Printer{Format: display.Table}
+		format                            *display.Format
 	)
 	command := &cobra.Command{
 		Use:   "analyze FILE",
@@ -55,8 +55,7 @@ func newAnalyzeCommand() *cobra.Command {
 			if err != nil {
 				return fmt.Errorf("%s: %w", arguments[0], err)
 			}
-			printer.Output = command.OutOrStdout()
-			return printer.Print(display.NewAnalysis(answer))
+			return (&display.Printer{Output: command.OutOrStdout(), Format: *format}).Print(display.NewTotals(answer))
 		},
 	}
 	flags := command.Flags()
@@ -68,7 +67,6 @@ func newAnalyzeCommand() *cobra.Command {
 	flags.Uint64Var(&options.Seed, "seed", 0, "seed of the sampler (default random)")
 	flags.BoolVar(&options.IsSFlow, "sflow", false, "read the capture's UDP payloads as sFlow version 5")
 	flags.StringVar(&customersPath, "customers", "", "CSV `file` of destination prefixes and their customers")
-	flags.VarP(&printer.Format, "format", "o", "output format")
-	setFlagChoices(command, "format", "table", "json", "csv")
+	format = addFormatFlag(command)
 	return command
 }

@@ -11,7 +11,6 @@ import (
 
 	"github.com/rivermark/sketchmon/internal/meter"
 	"github.com/rivermark/sketchmon/internal/packet"
-	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
 // drainTimeout limits the wait for an empty ring, which never occurs under overload.
@@ -68,18 +67,11 @@ func (c *consumer) record(s sample) {
 	}
 	var header packet.Header
 	header.Parse(c.linkType, s.frame)
-	segment := traffic.Sample{
-		SrcPrefix: header.SrcPrefix,
-		Customer:  recorder.Settings().Customers.Lookup(header.Destination),
-		DstPort:   header.DstPort,
-		Bytes:     uint64(s.fullBytes),
-		Count:     1,
-	}
 	for range s.fullCount {
-		recorder.Add(segment)
+		recorder.AddHeader(&header, 1, uint64(s.fullBytes))
 	}
-	if segment.Bytes = uint64(s.lastBytes); segment.Bytes != 0 {
-		recorder.Add(segment)
+	if s.lastBytes != 0 {
+		recorder.AddHeader(&header, 1, uint64(s.lastBytes))
 	}
 	c.worker.End()
 }

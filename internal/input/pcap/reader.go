@@ -15,7 +15,6 @@ import (
 
 	"github.com/rivermark/sketchmon/internal/meter"
 	"github.com/rivermark/sketchmon/internal/packet"
-	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
 // The errors of a Reader wrap one of these.
@@ -50,13 +49,7 @@ func (f *Frame) Record(recorder *meter.Recorder) {
 	}
 	var header packet.Header
 	header.Parse(f.LinkType, f.Data)
-	recorder.Add(traffic.Sample{
-		SrcPrefix: header.SrcPrefix,
-		Customer:  recorder.Settings().Customers.Lookup(header.Destination),
-		DstPort:   header.DstPort,
-		Bytes:     uint64(f.Length),
-		Count:     1,
-	})
+	recorder.AddHeader(&header, 1, uint64(f.Length))
 }
 
 // Reader reads the frames of a capture in file order.

@@ -194,13 +194,7 @@ func (r *Receiver) recordSample(recorder *meter.Recorder, e *exporter, sample *f
 	e.metrics.countedSamples.Inc()
 	recorder.PacketCount += uint64(sample.rate)
 	if len(recorder.Select(1)) > 0 {
-		recorder.Add(traffic.Sample{
-			SrcPrefix: sample.header.SrcPrefix,
-			Customer:  recorder.Settings().Customers.Lookup(sample.header.Destination),
-			DstPort:   sample.header.DstPort,
-			Bytes:     uint64(length) * uint64(sample.rate),
-			Count:     sample.rate,
-		})
+		recorder.AddHeader(&sample.header, sample.rate, uint64(length)*uint64(sample.rate))
 	}
 	return nil
 }
