@@ -91,24 +91,16 @@ func newLoadgenCheckCommand() *cobra.Command {
 	addCheckFlags(command, &config)
 	command.Flags().IntVar(&config.StartEpoch, "start", 0, "the workload's `epoch` at which to start, unless it is more than half over")
 	command.Flags().IntVar(&config.UnreachableEdgeCount, "unreachable-edges", 0, "number of edges that are known to be cut off")
-	configPath := command.Flags().String("config", "", "client configuration `file` that lists every coordinator (default: a local demo)")
-	urls := command.Flags().StringSlice("url", nil, "every coordinator's `URL`, separated by commas")
-	command.RunE = func(command *cobra.Command, _ []string) error {
+	return setClientAction(command, false, func(ctx context.Context, s *session) error {
 		fleet, err := workload.Load(spec)
 		if err != nil {
 			return err
 		}
-		if config.Client, err = loadClientConfig(*configPath); err != nil {
-			return err
-		}
-		if config.Seed = spec.Seed; len(*urls) > 0 {
-			config.Client.URLs = *urls
-		}
-		report, err := loadgen.Check(command.Context(), fleet, config)
+		config.Client, config.Seed = s.client.Config(), spec.Seed
+		report, err := loadgen.Check(ctx, fleet, config)
 		if err != nil {
 			return err
 		}
 		return writeReport(command.OutOrStdout(), report)
-	}
-	return command
+	})
 }

@@ -100,6 +100,14 @@ func TestTraceWithIdleEdgeAbsentFieldsAndLargeCounts(t *testing.T) {
 	}
 }
 
+func TestTraceEquatesUnicodeSpellingsOfACustomer(t *testing.T) {
+	w := mustLoad(t, writeTrace(t, traceHeader+"0,0,e,r,,M\u00fcller,,1,100\n0,0,e,r,,Mu\u0308ller,,2,100\n"))
+	expected := map[traffic.Key]Count{{Value: 1}: {3, 300}}
+	if actual := countAllKeys(w, []int{0}, 0, traffic.Customer); len(w.Customers) != 1 || !maps.Equal(actual, expected) {
+		t.Errorf("customers %q have counts %v, expected one with %v", w.Customers, actual, expected)
+	}
+}
+
 func TestTraceErrorsNameLineAndValue(t *testing.T) {
 	const validRow = "0,1000,a,r,192.0.2.1,c,443,10,100\n"
 	for row, expected := range map[string]string{

@@ -46,8 +46,8 @@ var traceFormat = csvtable.Format{Columns: []csvtable.Column{
 // traceBuilder collects the rows of a trace.
 type traceBuilder struct {
 	edges map[string]*edgeRows
-	// customerIDs are in order of first appearance, from 1.
-	customerIDs    map[string]uint32
+	// customers numbers names in order of first appearance, and equates the spellings that a cluster does.
+	customers      *customer.Builder
 	rowCount       int
 	packetCount    uint64
 	lastTime       int64
@@ -60,7 +60,7 @@ type edgeRows struct {
 }
 
 func newTraceBuilder() *traceBuilder {
-	return &traceBuilder{edges: map[string]*edgeRows{}, customerIDs: map[string]uint32{}, maxPacketBytes: maxFrameBytes}
+	return &traceBuilder{edges: map[string]*edgeRows{}, customers: customer.NewBuilder(nil), maxPacketBytes: maxFrameBytes}
 }
 
 func loadTrace(path string, seed uint64) (*Workload, error) {
@@ -150,34 +150,35 @@ func (b *traceBuilder) findEdge(name, region string) (*edgeRows, error) {
 }
 
 func (b *traceBuilder) findCustomer(name string) (uint32, error) {
-	id, exists := b.customerIDs[name]
-	if exists || isAbsent(name) {
-		return id, nil
+	if isAbsent(name) {
+		return traffic.None, nil
 	}
-	if len(b.customerIDs) == maxTraceCustomers {
+	id, err := b.customers.AddName(name)
+	if id > maxTraceCustomers {
 		return 0, fmt.Errorf("the trace has more than %d customers", maxTraceCustomers)
 	}
-	if _, err := customer.NewBuilder(nil).AddName(name); err != nil {
-		return 0, err
-	}
-	id = uint32(len(b.customerIDs) + 1)
-	b.customerIDs[strings.Clone(name)] = id
-	return id, nil
+	return id, err
 }
 
 // build numbers edges and customers by name, so that the order of rows has no effect.
 func (b *traceBuilder) build(seed uint64) *Workload {
 	edges := make(trace, len(b.edges))
 	workload := &Workload{
-		Customers:      slices.Sorted(maps.Keys(b.customerIDs)),
 		EpochCount:     int(b.lastTime/epochMilliseconds) + 1,
 		MaxPacketBytes: b.maxPacketBytes,
 		seed:           seed,
 		source:         edges,
 	}
+	customers := b.customers.Build()
+	for index := range customers.NameCount() {
+		name, _ := customers.Name(uint32(index + 1))
+		workload.Customers = append(workload.Customers, name)
+	}
+	slices.Sort(workload.Customers)
 	sortedIDs := make([]uint32, len(workload.Customers)+1)
 	for index, name := range workload.Customers {
-		sortedIDs[b.customerIDs[name]] = uint32(index + 1)
+		id, _ := customers.ID(name)
+		sortedIDs[id] = uint32(index + 1)
 	}
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
