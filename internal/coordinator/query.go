@@ -2,15 +2,14 @@ package coordinator
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/aggregate"
-	"github.com/rivermark/sketchmon/internal/api"
 	"github.com/rivermark/sketchmon/internal/catalog"
+	"github.com/rivermark/sketchmon/internal/history"
 	"github.com/rivermark/sketchmon/internal/query"
 	"github.com/rivermark/sketchmon/internal/shard"
 	"github.com/rivermark/sketchmon/internal/store"
@@ -28,6 +27,8 @@ type shardMessage struct {
 	Shard          int
 	CatalogVersion uint64
 	Payload        []byte
+	// IsRange is set in a request that history answers.
+	IsRange bool
 }
 
 var methodQueryShard = shard.Method[shardMessage, shardMessage]{Name: "QueryShard", HedgeDelay: 300 * time.Millisecond}
@@ -39,7 +40,7 @@ func (c *coordinator) registerQueryMethods(service *shard.Service) {
 // Query implements api.Backend.
 func (c *coordinator) Query(ctx context.Context, request query.Request) (*query.Answer, error) {
 	if !request.Start.IsZero() || !request.End.IsZero() {
-		return nil, fmt.Errorf("a query over a range of time: %w", errors.ErrUnsupported)
+		return c.queryRange(ctx, request)
 	}
 	state, err := c.readState(ctx)
 	if err != nil {
@@ -78,17 +79,20 @@ func isAwaited(gap query.Gap) bool {
 	return gap.Reason == traffic.ReasonNoSummary || gap.Reason == traffic.ReasonShardUnreachable
 }
 
-// Series implements api.Backend.
-func (c *coordinator) Series(context.Context, api.SeriesRequest) (api.Series, error) {
-	return api.Series{}, fmt.Errorf("a series: %w", errors.ErrUnsupported)
+func (c *coordinator) queryEpoch(ctx context.Context, state *store.State, epoch traffic.Epoch, request query.Request) (*query.Answer, error) {
+	if epoch < state.Cutoff {
+		return nil, newExpiredError(epoch, state.Cutoff)
+	}
+	return c.queryShards(ctx, state, epoch, 0, request)
 }
 
-// queryEpoch answers from every shard. If one has a newer catalog, which may list a
-// further shard, it copies that catalog and asks again.
-func (c *coordinator) queryEpoch(ctx context.Context, state *store.State, epoch traffic.Epoch, request query.Request) (*query.Answer, error) {
+// queryShards answers for epoch from its summaries if rangeCount is 0, and otherwise for the
+// rangeCount epochs up to epoch from history. If a shard has a newer catalog, which may
+// list a further shard, it copies that catalog and asks again.
+func (c *coordinator) queryShards(ctx context.Context, state *store.State, epoch traffic.Epoch, rangeCount int, request query.Request) (*query.Answer, error) {
 	for isRetry := false; ; isRetry = true {
 		var newer atomic.Pointer[shardMessage]
-		engine, err := c.newEngine(state, epoch, &newer)
+		engine, err := c.newEngine(state, epoch, rangeCount, &newer)
 		if err != nil {
 			return nil, err
 		}
@@ -118,22 +122,19 @@ func (c *coordinator) reachCatalogVersion(ctx context.Context, message *shardMes
 }
 
 // newEngine returns the engine of epoch. Its queries store in newer a reply that has a newer catalog than state.
-func (c *coordinator) newEngine(state *store.State, epoch traffic.Epoch, newer *atomic.Pointer[shardMessage]) (*query.Engine, error) {
-	switch {
-	case state.Catalog.Version() == 0:
+func (c *coordinator) newEngine(state *store.State, epoch traffic.Epoch, rangeCount int, newer *atomic.Pointer[shardMessage]) (*query.Engine, error) {
+	if state.Catalog.Version() == 0 {
 		return nil, fmt.Errorf("%w: shard %d has not yet copied the catalog from first_shard_peers", query.ErrNoQuorum, c.config.Shard)
-	case epoch < state.Cutoff:
-		return nil, newExpiredError(epoch, state.Cutoff)
 	}
 	schema := state.Catalog.Schema(epoch)
 	customers, err := c.customers.loadNames(schema)
 	if err != nil {
 		return nil, err
 	}
-	engine := &query.Engine{Epoch: epoch, Schema: schema.SketchSchema(), Contract: state.Catalog.Contract(epoch), Customers: customers}
+	engine := &query.Engine{Epoch: epoch, EpochCount: rangeCount, Schema: schema.SketchSchema(), Contract: state.Catalog.Contract(epoch), Customers: customers}
 	for _, number := range state.Catalog.ShardNumbers() {
 		if roster := c.rosters.loadRoster(state.Catalog, number, epoch); len(roster.ListEdges(aggregate.Scope{})) > 0 {
-			engine.Shards = append(engine.Shards, &shardSource{coordinator: c, state: state, number: number, roster: roster, newer: newer})
+			engine.Shards = append(engine.Shards, &shardSource{coordinator: c, state: state, number: number, roster: roster, isRange: rangeCount > 0, newer: newer})
 		}
 	}
 	if len(engine.Shards) == 0 {
@@ -148,6 +149,7 @@ type shardSource struct {
 	state       *store.State
 	number      int
 	roster      *aggregate.Roster
+	isRange     bool
 	newer       *atomic.Pointer[shardMessage]
 }
 
@@ -156,13 +158,13 @@ func (s *shardSource) Roster() *aggregate.Roster { return s.roster }
 func (s *shardSource) Query(ctx context.Context, request *query.ShardRequest) (*query.ShardReply, error) {
 	c, version := s.coordinator, s.state.Catalog.Version()
 	if s.number == c.config.Shard {
-		return c.queryOwnShard(ctx, s.state, request)
+		return c.queryOwnShard(ctx, s.state, request, s.isRange)
 	}
 	payload, err := query.Marshal(request)
 	if err != nil {
 		return nil, err
 	}
-	reply, err := readShard(ctx, c, s.number, methodQueryShard, c.serveShardQuery, shardMessage{c.config.Shard, version, payload})
+	reply, err := readShard(ctx, c, s.number, methodQueryShard, c.serveShardQuery, shardMessage{c.config.Shard, version, payload, s.isRange})
 	if err != nil {
 		return nil, err
 	}
@@ -200,15 +202,19 @@ func (c *coordinator) serveShardQuery(ctx context.Context, message shardMessage)
 	if err != nil {
 		return shardMessage{}, err
 	}
-	reply, err := c.queryOwnShard(ctx, state, request)
+	reply, err := c.queryOwnShard(ctx, state, request, message.IsRange)
 	if err != nil {
 		return shardMessage{}, err
 	}
 	payload, err := query.Marshal(reply)
-	return shardMessage{c.config.Shard, state.Catalog.Version(), payload}, err
+	return shardMessage{Shard: c.config.Shard, CatalogVersion: state.Catalog.Version(), Payload: payload}, err
 }
 
-func (c *coordinator) queryOwnShard(ctx context.Context, state *store.State, request *query.ShardRequest) (*query.ShardReply, error) {
+func (c *coordinator) queryOwnShard(ctx context.Context, state *store.State, request *query.ShardRequest, isRange bool) (*query.ShardReply, error) {
+	if isRange {
+		roster := c.rosters.loadRoster(state.Catalog, c.config.Shard, request.Epoch)
+		return history.Shard{DB: c.store.HistoryDB(), Edges: roster}.Query(ctx, request)
+	}
 	merged, err := c.epochs.loadAggregate(ctx, state, request.Epoch, request.Dimension)
 	if err != nil {
 		return nil, err

@@ -26,6 +26,7 @@ const (
 	commandCustomerMapChunk
 	commandCutoff
 	commandBlob
+	commandHistory
 )
 
 // State is an immutable view of the store after some command.
@@ -116,6 +117,8 @@ func (s *Store) Apply(command []byte, batch *pebble.Batch) (any, error) {
 		err = update.advanceCutoff(payload)
 	case commandBlob:
 		err = update.replaceBlob(payload)
+	case commandHistory:
+		err = update.applyHistory(payload)
 	default:
 		// Ignoring the command would make this replica differ from those that know it.
 		err = fmt.Errorf("command kind %d is unknown: upgrade this coordinator", kind)

@@ -163,6 +163,7 @@ func TestSummariesMatchModelAcrossRestarts(t *testing.T) {
 			},
 			"advance cutoff": func(t *rapid.T) {
 				target := traffic.Epoch(rapid.IntRange(-1, 20).Draw(t, "target"))
+				s.recordHistory()
 				s.execute(EncodeCutoff(target))
 				expected.advanceCutoff(target)
 			},

@@ -251,9 +251,10 @@ func (u *update) advanceCutoff(payload []byte) error {
 	if len(payload) != 8 {
 		return u.refuse(errMalformedCommand)
 	}
-	previous, cutoff := u.state.Cutoff, u.state.LimitCutoff(traffic.Epoch(binary.BigEndian.Uint64(payload)))
-	if cutoff == previous {
-		return nil
+	previous := u.state.Cutoff
+	cutoff, err := u.limitCutoffToHistory(u.state.LimitCutoff(traffic.Epoch(binary.BigEndian.Uint64(payload))))
+	if cutoff == previous || err != nil {
+		return err
 	}
 	u.state.Cutoff, u.state.epochs = cutoff, maps.Clone(u.state.epochs)
 	maps.DeleteFunc(u.state.epochs, func(epoch traffic.Epoch, _ EpochIndex) bool { return epoch < cutoff })

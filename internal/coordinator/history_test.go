@@ -1,0 +1,61 @@
+package coordinator_test
+
+import (
+	"errors"
+	"fmt"
+	"net/url"
+	"testing"
+	"time"
+
+	"github.com/rivermark/sketchmon/internal/query"
+	"github.com/rivermark/sketchmon/internal/traffic"
+)
+
+func TestHistoryOutlivesSummariesAcrossShardsAndFailover(t *testing.T) {
+	c := startCluster(t, 3*traffic.EpochDuration, 3, 1)
+	edges := c.nodes[0].enroll("fra-1", "ams-1")
+	const epochCount, gapEpoch = 8, firstEpoch + 6
+	for epoch := firstEpoch; epoch < firstEpoch+epochCount; epoch++ {
+		c.endEpoch(epoch, midEpoch)
+		edges[0].connect(0).submit(edges[0].seal(epoch, 10), accepted)
+		if epoch != gapEpoch {
+			edges[1].connect(1).submit(edges[1].seal(epoch, 1), accepted)
+		}
+	}
+	start, end := firstEpoch.Start(), (firstEpoch + epochCount).Start()
+	expectRange := func(node *testNode, expectedCount float64, expectedMissing ...query.Gap) {
+		t.Helper()
+		waitUntil(t, func() error {
+			answer, err := node.client.Query(t.Context(), query.Request{Start: start, End: end, Dimension: traffic.DstPort})
+			if err == nil && (answer.Results[0].Lower != expectedCount || fmt.Sprint(answer.Coverage.Missing) != fmt.Sprint(expectedMissing)) {
+				return fmt.Errorf("the range has %+v and missing %v, expected %g", answer.Results, answer.Coverage.Missing, expectedCount)
+			}
+			return err
+		})
+	}
+	expectRange(c.nodes[3], 87, query.Gap{Edge: "ams-1", Reason: traffic.ReasonNoSummary, EpochCount: 1})
+
+	series := must(c.nodes[0].client.Series(t.Context(), url.Values{
+		"dimension": {"dst_port"}, "key": {"443"}, "step": {"10s"},
+		"start": {(gapEpoch - 1).Start().Format(time.RFC3339)}, "end": {end.Format(time.RFC3339)},
+	}))
+	var actual string
+	for _, point := range series.Points {
+		actual += fmt.Sprintf("%g %t %d/%d; ", point.Estimate, point.Partial, point.CoveredCount, point.ExpectedCount)
+	}
+	if expected := "11 false 2/2; 10 true 1/2; 11 false 2/2; "; actual != expected {
+		t.Errorf("the series is %q, expected %q", actual, expected)
+	}
+
+	edges[1].connect(1).backfill(edges[1].seal(gapEpoch, 1), accepted)
+	waitUntil(t, func() error {
+		if _, err := c.nodes[0].queryPort(firstEpoch); !errors.Is(err, query.ErrNotFound) {
+			return fmt.Errorf("the query of the first epoch returned %w, expected ErrNotFound", err)
+		}
+		return nil
+	})
+	c.findLeader(0).stop()
+	for _, node := range c.listRunningNodes() {
+		expectRange(node, 88)
+	}
+}

@@ -1,0 +1,108 @@
+// Package history stores each epoch's fleet and region tables, rolls them up by the
+// minute and by the hour, and answers for ranges of epochs. A shard's leader computes
+// the tables and replicates them as commands. docs/history.md describes the method.
+package history
+
+import (
+	"encoding/binary"
+
+	"github.com/rivermark/sketchmon/internal/traffic"
+)
+
+// KeyPrefix is the first byte of every key of this package in the store.
+const KeyPrefix = 'h'
+
+// level is the length of a period.
+type level byte
+
+const (
+	epochLevel level = iota
+	minuteLevel
+	hourLevel
+	levelCount
+)
+
+const epochsPerDay = 8640
+
+// levels holds each level's length, its retention past the store's cutoff, and the
+// expected entries that its tables keep. A table with fewer keys is not rounded.
+var levels = [levelCount]struct {
+	epochCount, retention traffic.Epoch
+	fleetLimit            int
+	regionLimit           int
+}{
+	epochLevel:  {1, 0, 1 << 18, 1 << 12},
+	minuteLevel: {6, 2 * epochsPerDay, 1 << 16, 1 << 11},
+	hourLevel:   {360, 30 * epochsPerDay, 1 << 18, 1 << 13},
+}
+
+const (
+	// pairDivisor lowers the limits for pairs, which have no accuracy target.
+	pairDivisor = 4
+	// headLimit is the expected entries of the further rounded copy that serves unfiltered rankings.
+	headLimit = 4096
+)
+
+// Range is the epochs from First to Last, both included.
+type Range struct{ First, Last traffic.Epoch }
+
+// EpochCount returns the number of epochs, which is not positive in an empty range.
+func (r Range) EpochCount() int { return int(r.Last - r.First + 1) }
+
+// period is the epochs of one record. first is a multiple of the level's length.
+type period struct {
+	level level
+	first traffic.Epoch
+}
+
+func findPeriod(l level, epoch traffic.Epoch) period {
+	return period{l, epoch - epoch%levels[l].epochCount}
+}
+
+// end returns the epoch after the period.
+func (p period) end() traffic.Epoch { return p.first + levels[p.level].epochCount }
+
+// findOldestPeriod returns the oldest period of a level that is retained at a horizon.
+func findOldestPeriod(l level, horizon traffic.Epoch) period {
+	if l == epochLevel {
+		return period{l, horizon}
+	}
+	return period{l, findPeriod(hourLevel, max(0, horizon-levels[l].retention)).first}
+}
+
+// The last byte of a table's key prefix selects one of its parts.
+const (
+	headerPart = iota
+	headPart
+	entriesPart
+	partCount
+)
+
+var indexKey = []byte{KeyPrefix}
+
+// markerKey also prefixes the keys of the period's tables.
+func (p period) markerKey() []byte {
+	return binary.BigEndian.AppendUint64([]byte{KeyPrefix, byte(p.level)}, uint64(p.first))
+}
+
+// tableID names a table within a period. An empty region is the fleet.
+type tableID struct {
+	region    string
+	dimension traffic.Dimension
+}
+
+func (p period) tableKey(id tableID, part byte) []byte {
+	key := binary.AppendUvarint(append(p.markerKey(), byte(id.dimension)), uint64(len(id.region)))
+	return append(append(key, id.region...), part)
+}
+
+func (id tableID) computeLimit(l level) int {
+	limit := levels[l].fleetLimit
+	if id.region != "" {
+		limit = levels[l].regionLimit
+	}
+	if id.dimension.IsPair() {
+		limit /= pairDivisor
+	}
+	return limit
+}
