@@ -20,7 +20,7 @@ func runSimulate(t *testing.T, arguments ...string) (reportPath string, err erro
 
 func TestSimulateAppliesContractAndWritesReport(t *testing.T) {
 	contractPath := filepath.Join(t.TempDir(), "contract.yaml")
-	if err := os.WriteFile(contractPath, []byte("edge:\n  relative_error: 0.02\n"), 0o600); err != nil {
+	if err := os.WriteFile(contractPath, []byte("edge:\n  relative_error: 0.02\nbudgets:\n  edge_sample_rate: 3e6\n"), 0o600); err != nil {
 		t.Fatal(err)
 	}
 	var sampledPackets []float64

@@ -152,13 +152,14 @@ func (g Group) describe() string {
 
 // Describe states the main shares in lines of text.
 func (r *Report) Describe() string {
-	text := fmt.Sprintf("Intervals that held the true count: %.2f%% of %d", 100*r.IntervalCoverage, r.IntervalCount)
+	var text strings.Builder
+	fmt.Fprintf(&text, "Intervals that held the true count: %.2f%% of %d", 100*r.IntervalCoverage, r.IntervalCount)
 	if r.Lowest.Count > 0 {
-		text += fmt.Sprintf("; lowest group %.2f%% of %d (%s)", 100*r.Lowest.Share, r.Lowest.Count, r.Lowest.describe())
+		fmt.Fprintf(&text, "; lowest group %.2f%% of %d (%s)", 100*r.Lowest.Share, r.Lowest.Count, r.Lowest.describe())
 	}
-	text += "\n"
+	text.WriteString("\n")
 	for _, share := range slices.Concat(r.TargetByScope, r.TargetByWatch) {
-		text += fmt.Sprintf("Keys that met the target (%s): %.2f%% of %d\n", share.describe(), 100*share.Share, share.Count)
+		fmt.Fprintf(&text, "Keys that met the target (%s): %.2f%% of %d\n", share.describe(), 100*share.Share, share.Count)
 	}
-	return text
+	return text.String()
 }

@@ -101,7 +101,7 @@ func (c *Checker) chooseScopes(packets []*workload.Packets, random *rand.Rand) [
 	}
 	busyRegionIndex, _ := slices.BinarySearch(c.regions, c.Workload.Edges[busyIndex].Region)
 	choose := func(count, chosenCount, extraIndex int) []int {
-		indexes := append(random.Perm(count)[:min(count, chosenCount)], extraIndex)
+		indexes := slices.Concat(random.Perm(count)[:min(count, chosenCount)], []int{extraIndex})
 		slices.Sort(indexes)
 		return slices.Compact(indexes)
 	}
