@@ -180,6 +180,10 @@ func (c *core) step(envelope *replicapb.Envelope, message *raftpb.Message) {
 		}
 	case raftpb.MsgHeartbeat:
 		c.checkHeartbeat(envelope, message)
+	case raftpb.MsgApp:
+		if !c.isVoter() && !c.trimAppend(message) {
+			return
+		}
 	case raftpb.MsgReadIndex:
 		if !c.leadership.view.IsLeader {
 			return // See advanceReads.

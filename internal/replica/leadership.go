@@ -63,6 +63,8 @@ func (c *core) tickRaft() {
 		c.leaveStalledDisk()
 	}
 	switch {
+	case l.leaderID != raft.None && !c.isActive(l.leaderID):
+		_ = c.raft.ForgetLeader() // A learner has no election timeout that would do this.
 	case l.leaderID != raft.None:
 		l.leaderTick, l.campaignTick, l.pausedTicks = c.tickCount, 0, 0
 		c.raft.Tick()
@@ -166,7 +168,6 @@ func (c *core) getStatus() Status {
 }
 
 func (c *core) getState() string {
-	self := findMember(c.membership, c.self.Name)
 	switch {
 	case c.identity == nil:
 		return "joining"
@@ -174,7 +175,7 @@ func (c *core) getState() string {
 		return "probing"
 	case c.isRaftLeader():
 		return "leader"
-	case self.GetId() != c.id() || !self.IsVoter:
+	case !c.isVoter():
 		return "learner"
 	case c.isCatchingUp():
 		return "catching_up"

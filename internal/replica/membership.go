@@ -82,6 +82,12 @@ func (c *core) findPeer(id uint64) peer {
 	return peer{}
 }
 
+// isVoter reports whether this member has applied its own promotion.
+func (c *core) isVoter() bool {
+	self := findMember(c.membership, c.self.Name)
+	return self.GetIsVoter() && self.Id == c.id()
+}
+
 func (c *core) isActive(id uint64) bool {
 	known, ok := c.peers[id]
 	return id == c.id() || ok && c.tickCount-known.lastHeardTick < activeTicks
@@ -149,7 +155,7 @@ func (c *core) promoteLearner() {
 	}
 	var name string
 	c.visitActiveFollowers(func(id uint64, progress tracker.Progress) {
-		if progress.IsLearner && progress.State == tracker.StateReplicate && progress.Match >= requiredIndex {
+		if progress.IsLearner && progress.Match > 0 && progress.Match >= requiredIndex {
 			name = c.findPeer(id).name
 		}
 	})

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -29,16 +30,15 @@ type probing struct {
 	replies map[probeSource]*replicapb.ProbeReply
 	// membership is the newest one in any reply.
 	membership *replicapb.Membership
-	// sources lists the replies that completed the restart probe.
-	sources []probeSource
 }
 
-// floor returns a position at or beyond every entry that this member may have
+// computeFloor returns a position at or beyond every entry that this member may have
 // acknowledged before it started and that may be committed.
-func (p *probing) floor() position {
+func (c *core) computeFloor() position {
 	var floor position
-	for _, source := range p.sources {
-		if last := decodePosition(p.replies[source].Last); floor.isBefore(last) {
+	replies, _ := c.matchReplies()
+	for _, reply := range replies {
+		if last := decodePosition(reply.Last); floor.isBefore(last) {
 			floor = last
 		}
 	}
@@ -48,13 +48,13 @@ func (p *probing) floor() position {
 // isBelowFloor reports whether a vote request, this member's own or another's,
 // comes from a log that may lack such an entry.
 func (c *core) isBelowFloor(request *raftpb.Message) bool {
-	return position{request.GetLogTerm(), request.GetIndex()}.isBefore(c.probing.floor())
+	return position{request.GetLogTerm(), request.GetIndex()}.isBefore(c.computeFloor())
 }
 
-func (c *core) isCatchingUp() bool { return c.log.last().isBefore(c.probing.floor()) }
+func (c *core) isCatchingUp() bool { return c.log.last().isBefore(c.computeFloor()) }
 
 // probePeers probes while this member needs anything from a reply. It continues
-// below the floor, because a peer may lose the unsynced entries that set it.
+// below the floor, because the peer that set it may lose those entries.
 func (c *core) probePeers() {
 	c.finishProbing()
 	membership := c.committedMembership()
@@ -63,7 +63,7 @@ func (c *core) probePeers() {
 	}
 	addresses := slices.Clone(c.seeds)
 	for _, member := range membership.GetMembers() {
-		addresses = append(addresses, member.Address, c.findPeer(member.Id).address)
+		addresses = append(addresses, member.Address, cmp.Or(c.peers[member.Id].address, member.Address))
 	}
 	slices.Sort(addresses)
 	probe := &replicapb.Probe{Incarnation: c.incarnation, Metadata: c.self.Metadata}
@@ -120,24 +120,24 @@ func (c *core) join(envelope *replicapb.Envelope, id uint64) {
 	c.startRaft()
 }
 
-// matchReplies returns the reply source of each other member, and the names that
+// matchReplies returns the reply of each other member, and the names that
 // have none. Learners count, since one may have been promoted without the
 // knowledge of any member that has replied. An empty process replies for a member
 // only from that member's address: elsewhere, the member may still have its data.
-func (c *core) matchReplies() (sources []probeSource, missingNames []string) {
+func (c *core) matchReplies() (replies []*replicapb.ProbeReply, missingNames []string) {
 	for _, member := range c.committedMembership().GetMembers() {
-		current, empty := probeSource{name: member.Name, id: member.Id}, probeSource{name: member.Name, address: member.Address}
+		// A reply as an empty process overrides one from before the disk was lost.
+		reply := cmp.Or(c.probing.replies[probeSource{name: member.Name, address: member.Address}],
+			c.probing.replies[probeSource{name: member.Name, id: member.Id}])
 		switch {
 		case member.Name == c.self.Name:
-		case c.probing.replies[current] != nil:
-			sources = append(sources, current)
-		case c.probing.replies[empty] != nil:
-			sources = append(sources, empty)
-		case !slices.Contains(c.identity.SkippedNames, member.Name):
+		case reply != nil:
+			replies = append(replies, reply)
+		case !slices.Contains(c.identity.GetSkippedNames(), member.Name):
 			missingNames = append(missingNames, member.Name)
 		}
 	}
-	return sources, missingNames
+	return replies, missingNames
 }
 
 // finishProbing starts Raft once every other member has replied.
@@ -145,15 +145,14 @@ func (c *core) finishProbing() {
 	if c.raft != nil || c.identity == nil {
 		return
 	}
-	sources, missingNames := c.matchReplies()
+	replies, missingNames := c.matchReplies()
 	if len(missingNames) > 0 {
 		return
 	}
-	c.probing.sources = sources
 	state := &c.log.hardState
-	for _, source := range sources {
-		if term := c.probing.replies[source].Term; term > state.term {
-			state.term, state.vote = term, raft.None
+	for _, reply := range replies {
+		if reply.Term > state.term {
+			state.term, state.vote = reply.Term, raft.None
 		}
 	}
 	// The disk may also predate a vote in its own term.
@@ -163,8 +162,17 @@ func (c *core) finishProbing() {
 	c.identity = proto.CloneOf(c.identity)
 	c.identity.SkippedNames = nil
 	c.write(&logWrite{identity: c.identity})
-	c.logger.Info("probed the other members", "term", state.term, "last_index", c.log.lastIndex(), "floor_index", c.probing.floor().index)
+	c.logger.Info("probed the other members", "term", state.term, "last_index", c.log.lastIndex(), "floor_index", c.computeFloor().index)
 	c.startRaft()
+}
+
+// trimAppend keeps uncommitted entries out of a learner's log. They could set a
+// floor that no voter reaches, and a learner cannot campaign. It returns false if
+// the reply would acknowledge nothing new, since the leader would resend at once.
+func (c *core) trimAppend(message *raftpb.Message) bool {
+	entryCount := len(message.Entries)
+	message.Entries = slices.DeleteFunc(message.Entries, func(entry *raftpb.Entry) bool { return entry.GetIndex() > message.GetCommit() })
+	return entryCount == 0 || len(message.Entries) > 0 || !c.log.contains(position{message.GetLogTerm(), message.GetIndex()})
 }
 
 // annotateHeartbeat adds the position of the last entry that the receiver has

@@ -1,0 +1,136 @@
+package replica
+
+import (
+	"encoding/binary"
+	"fmt"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/rivermark/sketchmon/proto/replicapb"
+)
+
+// violation is the panic value that ends a schedule.
+type violation string
+
+func failf(format string, values ...any) { panic(violation(fmt.Sprintf(format, values...))) }
+
+type ballot struct{ voter, term uint64 }
+
+// checker holds the history that every process must agree with.
+type checker struct {
+	// digests[n] is the digest after n+1 commands.
+	digests []uint64
+	// visibleCount is the longest history that any client has been shown.
+	visibleCount uint64
+	entryTerms   map[uint64]uint64
+	leaders      map[uint64]uint64
+	votes        map[ballot]uint64
+	commands     map[uint64]uint64
+	// membership is the newest one applied anywhere.
+	membership *replicapb.Membership
+}
+
+func newChecker() *checker {
+	return &checker{entryTerms: map[uint64]uint64{}, leaders: map[uint64]uint64{}, votes: map[ballot]uint64{}, commands: map[uint64]uint64{}}
+}
+
+// requireUnique fails if key was seen with another value.
+func requireUnique[K comparable](seen map[K]uint64, key K, value uint64, format string) {
+	if previous, ok := seen[key]; ok && previous != value {
+		failf(format, key, previous, value)
+	}
+	seen[key] = value
+}
+
+func (k *checker) observeReceipt(r receipt) {
+	if r.count == uint64(len(k.digests))+1 {
+		k.digests = append(k.digests, r.digest)
+	} else if r.count > 0 && k.digests[r.count-1] != r.digest {
+		failf("lost data: two histories differ at command %d, and %d commands are acknowledged", r.count, k.visibleCount)
+	}
+}
+
+func (k *checker) observeEntry(entry *raftpb.Entry) {
+	requireUnique(k.entryTerms, entry.GetIndex(), entry.GetTerm(), "lost data: index %d was applied with terms %d and %d")
+	k.membership = selectNewest(k.membership, decodeMembership(entry))
+}
+
+func (k *checker) observeCore(c *core) {
+	if c.isRaftLeader() {
+		requireUnique(k.leaders, c.leadership.view.Term, c.id(), "split brain: term %d has leaders %d and %d")
+		k.observeVote(c.id(), c.leadership.view.Term, c.id())
+	}
+}
+
+// observeVote records a vote that can be counted. A candidate's own vote is counted
+// only by the process that cast it, so it is recorded when that process wins.
+func (k *checker) observeVote(voter, term, candidate uint64) {
+	requireUnique(k.votes, ballot{voter, term}, candidate, "double vote: %+v went to %d and %d")
+}
+
+// checkedMachine reports each state that it reaches to the checker.
+type checkedMachine struct {
+	listMachine
+	s    *simulation
+	host *host
+}
+
+func (m *checkedMachine) Restore(db *pebble.DB) error {
+	err := m.listMachine.Restore(db)
+	m.s.checker.observeReceipt(m.latest)
+	return err
+}
+
+func (m *checkedMachine) Apply(command []byte, batch *pebble.Batch) (any, error) {
+	serial := binary.BigEndian.Uint64(command)
+	m.s.checker.observeReceipt(m.latest.extend(command))
+	requireUnique(m.s.checker.commands, serial, m.latest.count+1, "duplicate: command %d was applied as numbers %d and %d")
+	m.s.observeProgress(m.host, serial)
+	return m.listMachine.Apply(command, batch)
+}
+
+// propose submits a new command. onAcknowledged may be nil.
+func (s *simulation) propose(p *process, onAcknowledged func()) {
+	s.commandCount++
+	command := append(binary.BigEndian.AppendUint64(nil, s.commandCount), make([]byte, s.random.IntN(40))...)
+	k, minCount := s.checker, s.checker.visibleCount+1
+	serial := s.commandCount
+	p.step(func(c *core) {
+		c.propose(newEntryData(command), func(result any, err error) {
+			if err != nil {
+				return
+			}
+			if count := result.(receipt).count; count < minCount || count != k.commands[serial] {
+				failf("lost data: command %d was acknowledged as number %d, expected %d and at least %d", serial, count, k.commands[serial], minCount)
+			}
+			k.visibleCount = max(k.visibleCount, result.(receipt).count)
+			s.statistics["acknowledgements"]++
+			s.trace("acknowledge command %d as number %d", serial, result.(receipt).count)
+			if onAcknowledged != nil {
+				onAcknowledged()
+			}
+		})
+	})
+}
+
+// read checks linearizability: a read sees at least what any client saw before it began.
+func (s *simulation) read(p *process, onFinished func()) {
+	k, minCount, start := s.checker, s.checker.visibleCount, s.now
+	p.step(func(c *core) {
+		c.read(func(_ any, err error) {
+			if err != nil {
+				return
+			}
+			if count := p.machine.latest.count; count < minCount {
+				failf("stale read: %s shows %d commands, but %d were visible at %v", p.host.Address, count, minCount, start.Round(time.Millisecond))
+			}
+			k.visibleCount = max(k.visibleCount, p.machine.latest.count)
+			s.statistics["reads"]++
+			if onFinished != nil {
+				onFinished()
+			}
+		})
+	})
+}

@@ -1,0 +1,256 @@
+package replica
+
+import (
+	"errors"
+	"log/slog"
+	"reflect"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rivermark/sketchmon/proto/replicapb"
+)
+
+const simulatedPath = "/data"
+
+// host is a simulated machine: an address, a disk, and at most one process.
+type host struct {
+	Member
+	fs *vfs.MemFS
+	// images are earlier contents of fs.
+	images []diskImage
+	// process is nil while the host is down.
+	process                *process
+	writeDelay, applyDelay time.Duration
+}
+
+type diskImage struct {
+	fs *vfs.MemFS
+	id uint64
+}
+
+// process drives the production core, disk and applier in virtual time, as Node
+// does in real time.
+type process struct {
+	s         *simulation
+	host      *host
+	directory *directory
+	disk      *disk
+	applier   applier
+	machine   *checkedMachine
+	core      *core
+
+	pausedUntil time.Duration
+	writes      []*logWrite
+	// applierJobs run one at a time. Each returns the event that reports its end.
+	applierJobs                      []func() func(*core)
+	isWriting, isApplying, isStaging bool
+	electionTicks                    int
+}
+
+func (s *simulation) start(h *host) {
+	if h.process != nil {
+		return
+	}
+	s.trace("start %s", h.Address)
+	p := &process{s: s, host: h, machine: &checkedMachine{s: s, host: h}}
+	logger := slog.New(slog.DiscardHandler)
+	var err error
+	p.directory, err = lockDirectory(s.defect.wrapDisk(h.fs), simulatedPath, logger)
+	s.check(err)
+	var stored storedState
+	p.disk, stored, err = p.directory.openOrReset()
+	s.check(err)
+	h.process, p.applier = p, applier{p.disk, p.machine, stored.applied}
+	s.check(p.machine.Restore(p.disk.state))
+	p.core = newCore(Config{Self: h.Member, Seeds: s.seeds, Logger: logger}, stored, s.random.Uint64()|1, s.limits)
+	p.tick(tickInterval + s.drawDuration(tickInterval/5) - tickInterval/10)
+}
+
+// kill ends the process. Unsynced writes of the log survive.
+func (s *simulation) kill(h *host) {
+	if p := h.process; p != nil {
+		s.trace("stop %s", h.Address)
+		h.process = nil
+		s.check(errors.Join(p.disk.close(), p.directory.lock.Close()))
+	}
+}
+
+// cutPower ends the process and drops every unsynced write.
+func (s *simulation) cutPower(h *host) {
+	s.trace("cut power of %s", h.Address)
+	synced := h.fs.CrashClone(vfs.CrashCloneCfg{})
+	s.kill(h)
+	h.fs = synced
+}
+
+// schedule runs action after delay and after any pause, unless the process has ended.
+func (p *process) schedule(delay time.Duration, action func()) {
+	p.s.schedule(delay, func() {
+		switch {
+		case p.host.process != p:
+		case p.s.now < p.pausedUntil:
+			p.schedule(p.pausedUntil-p.s.now, action)
+		default:
+			action()
+		}
+	})
+}
+
+func (p *process) tick(interval time.Duration) {
+	// Raft draws its timeout from crypto/rand. Overwriting the field, unlike
+	// replacing that source, lets schedules run in parallel.
+	if p.core.raft != nil {
+		state := reflect.ValueOf(p.core.raft).Elem().FieldByName("raft").Elem()
+		if p.electionTicks == 0 || state.FieldByName("electionElapsed").Int() == 0 {
+			p.electionTicks = electionTicks + p.s.random.IntN(electionTicks)
+		}
+		*(*int)(state.FieldByName("randomizedElectionTimeout").Addr().UnsafePointer()) = p.electionTicks
+	}
+	p.schedule(interval, func() { p.tick(interval) })
+	p.step((*core).tick)
+}
+
+func (p *process) step(event func(*core)) {
+	s, wasRunning := p.s, p.core.raft != nil
+	event(p.core)
+	output := p.core.takeOutput()
+	if output.err != nil {
+		if !errors.Is(output.err, ErrReopen) {
+			s.check(output.err)
+		}
+		s.statistics["retirements"]++
+		s.check(p.directory.markForDiscard(output.err))
+		s.kill(p.host)
+		s.start(p.host)
+		return
+	}
+	s.checker.observeCore(p.core)
+	if !wasRunning && p.core.raft != nil {
+		s.trigger(p.host)
+	}
+	for _, message := range output.messages {
+		p.send(message)
+	}
+	p.writes = append(p.writes, output.writes...)
+	for _, entry := range output.applies {
+		p.applierJobs = append(p.applierJobs, func() func(*core) {
+			outcome, err := p.applier.apply(entry)
+			s.check(err)
+			s.checker.observeEntry(entry)
+			return func(c *core) { c.handleApplied(entry, outcome) }
+		})
+	}
+	if output.compactIndex != 0 {
+		p.schedule(s.drawDuration(4*p.host.writeDelay), func() {
+			s.statistics["compactions"]++
+			s.check(p.disk.flushState(p.disk.ctx))
+			p.step(func(c *core) { c.handleFlushed(output.compactIndex) })
+		})
+	}
+	p.runWriter()
+	p.runApplier()
+}
+
+// runWriter leaves room for a crash both before and after each write.
+func (p *process) runWriter() {
+	if p.isWriting || len(p.writes) == 0 {
+		return
+	}
+	writes := p.writes
+	p.writes, p.isWriting = nil, true
+	p.schedule(p.s.drawDuration(p.host.writeDelay), func() {
+		p.s.check(p.disk.log.write(writes...))
+		p.schedule(p.s.drawDuration(time.Millisecond), func() {
+			p.isWriting = false
+			p.step(func(c *core) {
+				for _, write := range writes {
+					c.handleWritten(write)
+				}
+			})
+		})
+	})
+}
+
+func (p *process) runApplier() {
+	if p.isApplying || len(p.applierJobs) == 0 {
+		return
+	}
+	job := p.applierJobs[0]
+	p.applierJobs, p.isApplying = p.applierJobs[1:], true
+	p.schedule(p.s.drawDuration(p.host.applyDelay), func() {
+		event := job()
+		p.schedule(p.s.drawDuration(p.host.applyDelay/4), func() {
+			p.isApplying = false
+			p.step(event)
+		})
+	})
+}
+
+func (p *process) send(message outgoing) {
+	s := p.s
+	envelope, err := encodeMessage(p.disk.log, message)
+	if err != nil {
+		return
+	}
+	s.defect.editEnvelope(envelope)
+	switch message.message.GetType() {
+	case raftpb.MsgSnap:
+		p.schedule(s.drawDuration(50*time.Millisecond), func() { p.sendSnapshot(message, envelope) })
+		return
+	case raftpb.MsgVote:
+		s.trigger(p.host)
+	case raftpb.MsgVoteResp:
+		if vote := message.message; !vote.GetReject() {
+			s.checker.observeVote(vote.GetFrom(), vote.GetTerm(), vote.GetTo())
+			s.trigger(p.host)
+		}
+	}
+	data, copyCount := mustMarshal(envelope), 1
+	// TCP never duplicates, and a duplicate proposal would be applied twice.
+	if message.message.GetType() != raftpb.MsgProp && s.random.Float64() < s.lossProbability/4 {
+		copyCount++
+	}
+	for range copyCount {
+		s.transmit(p.host, message.address, func(receiver *process) {
+			received := &replicapb.Envelope{}
+			s.check(proto.Unmarshal(data, received))
+			decoded, err := decodeMessage(received)
+			s.check(err)
+			s.defect.editMessage(decoded)
+			receiver.step(func(c *core) { c.receive(received, decoded) })
+		})
+	}
+}
+
+func (p *process) sendSnapshot(message outgoing, envelope *replicapb.Envelope) {
+	s := p.s
+	var chunk *replicapb.Chunk
+	s.check(p.disk.exportState(envelope, func(only *replicapb.Chunk) error { chunk = only; return nil }))
+	transferErr := errors.New("timeout")
+	p.schedule(200*time.Millisecond+s.drawDuration(time.Second), func() {
+		p.step(func(c *core) { c.handleSnapshotSent(message.message, transferErr) })
+	})
+	s.transmit(p.host, message.address, func(receiver *process) {
+		decoded, err := decodeMessage(envelope)
+		s.check(err)
+		if receiver.isStaging || !receiver.core.isRecipient(envelope, decoded) {
+			return
+		}
+		receiver.isStaging = true
+		receiver.applierJobs = append(receiver.applierJobs, func() func(*core) {
+			snapshot, err := receiver.disk.stageSnapshot(chunk, nil)
+			s.check(err)
+			s.check(errors.Join(receiver.applier.install(receiver.disk.ctx, snapshot), receiver.disk.removeSnapshot()))
+			s.statistics["snapshots"]++
+			s.trigger(receiver.host)
+			return func(c *core) {
+				receiver.isStaging, transferErr = false, nil
+				c.handleInstalled(envelope, decoded, snapshot.applied)
+			}
+		})
+		receiver.runApplier()
+	})
+}

@@ -1,0 +1,158 @@
+package replica
+
+import (
+	"flag"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/rivermark/sketchmon/proto/replicapb"
+)
+
+var (
+	scheduleCount = flag.Int("schedules", 2000, "number of simulated schedules; a twentieth with -short")
+	firstSeed     = flag.Uint64("first-seed", 0, "seed of the first simulated schedule")
+)
+
+// defect disables one safety mechanism from outside the production code.
+type defect string
+
+const (
+	noDefect defect = ""
+	// skipSync makes a sync of the log do nothing.
+	skipSync defect = "sync before acknowledgement"
+	// The others remove the information that a part of the restart rule acts on.
+	skipFloor          defect = "probed position"
+	skipTerm           defect = "probed term"
+	skipHeartbeatCheck defect = "heartbeat check"
+)
+
+type unsyncedLogFS struct{ vfs.FS }
+
+type unsyncedFile struct{ vfs.File }
+
+func (unsyncedFile) Sync() error     { return nil }
+func (unsyncedFile) SyncData() error { return nil }
+
+func (f unsyncedLogFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := f.FS.Create(name, category)
+	if strings.HasSuffix(name, ".log") {
+		file = unsyncedFile{file}
+	}
+	return file, err
+}
+
+func (d defect) wrapDisk(fileSystem vfs.FS) vfs.FS {
+	if d == skipSync {
+		return unsyncedLogFS{fileSystem}
+	}
+	return fileSystem
+}
+
+func (d defect) editEnvelope(envelope *replicapb.Envelope) {
+	if reply := envelope.ProbeReply; reply != nil && d == skipFloor {
+		reply.Last = nil
+	} else if reply != nil && d == skipTerm {
+		reply.Term = 0
+	}
+}
+
+func (d defect) editMessage(message *raftpb.Message) {
+	if d == skipHeartbeatCheck && message.GetType() == raftpb.MsgHeartbeat {
+		message.Index = nil
+	}
+}
+
+func runSchedule(seed uint64, defect defect) (*simulation, string) {
+	memberCount := 3
+	if seed%10 == 9 {
+		memberCount = 5
+	}
+	s := newSimulation(seed, memberCount, defect)
+	return s, s.execute(s.runRandomSchedule)
+}
+
+// runSchedules passes each result to visit, one at a time, until that returns false.
+func runSchedules(count int, defect defect, visit func(seed uint64, s *simulation, failure string) bool) {
+	// The live heap is so small that the default would spend a third of the time collecting.
+	defer debug.SetGCPercent(debug.SetGCPercent(1000))
+	var nextIndex atomic.Int64
+	var mutex sync.Mutex
+	var workers sync.WaitGroup
+	for range min(runtime.GOMAXPROCS(0), 8) {
+		workers.Go(func() {
+			for index := nextIndex.Add(1) - 1; index < int64(count); index = nextIndex.Add(1) - 1 {
+				seed := *firstSeed + uint64(index)
+				s, failure := runSchedule(seed, defect)
+				mutex.Lock()
+				if !visit(seed, s, failure) {
+					nextIndex.Store(int64(count))
+				}
+				mutex.Unlock()
+			}
+		})
+	}
+	workers.Wait()
+}
+
+func TestSimulation(t *testing.T) {
+	count := *scheduleCount
+	if testing.Short() {
+		count /= 20
+	}
+	totals := map[string]int{}
+	runSchedules(count, noDefect, func(seed uint64, s *simulation, failure string) bool {
+		if failure != "" && !t.Failed() {
+			t.Errorf("%s\n%s\nreproduce with -first-seed=%d -schedules=1", strings.Join(s.traceLines, "\n"), failure, seed)
+		}
+		for name, value := range s.statistics {
+			totals[name] += value
+		}
+		return failure == ""
+	})
+	t.Logf("%d schedules: %v", count, totals)
+	for _, name := range []string{
+		"acknowledgements", "reads", "rollbacks", "empty disks", "cold starts", "duplicate processes", "retirements", "snapshots", "compactions",
+	} {
+		if count >= 100 && totals[name] == 0 {
+			t.Errorf("the schedules had no %s", name)
+		}
+	}
+}
+
+func TestSimulationIsDeterministic(t *testing.T) {
+	runSchedules(20, noDefect, func(seed uint64, first *simulation, _ string) bool {
+		if second, _ := runSchedule(seed, noDefect); !slices.Equal(first.traceLines, second.traceLines) || first.sequence != second.sequence {
+			t.Errorf("two runs of seed %d differ", seed)
+		}
+		return true
+	})
+}
+
+func TestSimulationDetectsDefects(t *testing.T) {
+	if testing.Short() {
+		t.Skip("needs hundreds of schedules")
+	}
+	for defect, expected := range map[defect]string{
+		skipSync: "lost data", skipFloor: "lost data", skipTerm: "double vote", skipHeartbeatCheck: "panic: tocommit",
+	} {
+		var isDetected bool
+		runSchedules(*scheduleCount, defect, func(seed uint64, _ *simulation, failure string) bool {
+			if strings.HasPrefix(failure, expected) {
+				isDetected = true
+				t.Logf("without the %s, seed %d fails: %.100s", defect, seed, failure)
+			}
+			return !isDetected
+		})
+		if !isDetected {
+			t.Errorf("without the %s, no schedule failed with %q", defect, expected)
+		}
+	}
+}
