@@ -3,6 +3,7 @@ package pcap
 
 import (
 	"bufio"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -17,7 +18,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/packet"
 )
 
-// The errors of a Reader wrap one of these.
+// The errors of a Reader, except those of its input, wrap one of these.
 var (
 	ErrUnsupportedFormat   = errors.New("unsupported file format")
 	ErrUnsupportedLinkType = errors.New("unsupported link type")
@@ -56,9 +57,10 @@ func (f *Frame) Record(recorder *meter.Recorder) {
 type Reader struct {
 	source gopacket.ZeroCopyPacketDataSource
 	// linkType is that of a pcap file. Each frame of a pcapng file has its own.
-	linkType     layers.LinkType
-	frameCount   uint64
-	decompressed errorRecorder
+	linkType   layers.LinkType
+	frameCount uint64
+	// file is the input, and decompressed is its content if it is compressed.
+	file, decompressed errorRecorder
 }
 
 // errorRecorder retains any error of input other than io.EOF. pcapgo reports a gzip
@@ -79,8 +81,8 @@ func (r *errorRecorder) Read(buffer []byte) (int, error) {
 // NewReader detects the format of input by its magic number.
 func NewReader(input io.Reader) (*Reader, error) {
 	const bufferBytes = 256 << 10
-	r := new(Reader)
-	buffered := bufio.NewReaderSize(input, bufferBytes)
+	r := &Reader{file: errorRecorder{input: input}}
+	buffered := bufio.NewReaderSize(&r.file, bufferBytes)
 	if magic, _ := buffered.Peek(2); string(magic) == "\x1f\x8b" {
 		decompressed, err := gzip.NewReader(buffered)
 		if err != nil {
@@ -165,9 +167,10 @@ func checkLinkType(linkType layers.LinkType) error {
 }
 
 func (r *Reader) classifyError(err error, location string) error {
-	if r.decompressed.err != nil {
-		err = r.decompressed.err
+	if r.file.err != nil {
+		return r.file.err
 	}
+	err = cmp.Or(r.decompressed.err, err)
 	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
 		return fmt.Errorf("%w: %s is incomplete", ErrTruncated, location)
 	}

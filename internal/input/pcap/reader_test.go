@@ -4,8 +4,11 @@ import (
 	"bytes"
 	"compress/gzip"
 	"errors"
+	"io"
+	"os"
 	"slices"
 	"testing"
+	"testing/iotest"
 	"time"
 
 	"github.com/gopacket/gopacket"
@@ -109,6 +112,13 @@ func TestInvalidFilesHaveNamedErrors(t *testing.T) {
 		if _, err := readAll(test.capture); !errors.Is(err, test.expected) {
 			t.Errorf("%s: error is %v, expected %v", name, err, test.expected)
 		}
+	}
+}
+
+func TestReadErrorIsNotCorruption(t *testing.T) {
+	input := io.MultiReader(bytes.NewReader(inputtest.BuildCapture(0, testFrame)), iotest.ErrReader(os.ErrPermission))
+	if err := ReadFrames(input, func(*Frame) error { return nil }); !errors.Is(err, os.ErrPermission) || errors.Is(err, ErrCorrupt) {
+		t.Errorf("error is %v, expected only that of the input", err)
 	}
 }
 
