@@ -72,13 +72,30 @@ var scenarios = []scenario{
 		name: "flood", epochCount: 14, rate: steadyRate, eventRate: floodRate,
 		newEventPopulation: func(_ *fieldModel, key uint64) *population { return newFloodPopulation(key, floodedCustomer) },
 	},
-	{
-		name: "sparse", epochCount: 10, rate: steadyRate, eventRate: watchedCustomerRate,
+	newSparseScenario("sparse", false),
+	newSparseScenario("sparse-spread", true),
+}
+
+// newSparseScenario adds a watched customer on a few quiet edges. They are the fleet's last edges, which
+// share a region and so its surge budget, or else are spread evenly over the regions without hot edges.
+func newSparseScenario(name string, isSpread bool) scenario {
+	return scenario{
+		name: name, epochCount: 10, rate: steadyRate,
+		watches: []contract.Watch{{Dimension: traffic.Customer, Key: "watched", RelativeError: 0.1, MinPackets: 1000}},
 		newEventPopulation: func(model *fieldModel, key uint64) *population {
 			return model.newCustomerPopulation(key, customerCount+1)
 		},
-		watches: []contract.Watch{{Dimension: traffic.Customer, Key: "watched", RelativeError: 0.1, MinPackets: 1000}},
-	},
+		eventRate: func(f *fleet, edge *fleetEdge, _ float64) float64 {
+			edgeCount, stride := min(watchedEdgeCount, (len(f.edges)+1)/2), 1
+			if isSpread {
+				stride = max(len(f.edges)*2/3/edgeCount, 1)
+			}
+			if distance := len(f.edges) - 1 - edge.index; distance%stride != 0 || distance/stride >= edgeCount {
+				return 0
+			}
+			return watchedRate / float64(edgeCount)
+		},
+	}
 }
 
 // ScenarioNames lists the values of Spec.Scenario.
@@ -157,13 +174,4 @@ func floodRate(f *fleet, edge *fleetEdge, seconds float64) float64 {
 		rate += min(hotPacketRate, f.baseRate)
 	}
 	return rate * eventLevel(seconds)
-}
-
-// watchedCustomerRate spreads the watched customer over the last edges, which are quiet.
-func watchedCustomerRate(f *fleet, edge *fleetEdge, _ float64) float64 {
-	edgeCount := min(watchedEdgeCount, (len(f.edges)+1)/2)
-	if edge.index < len(f.edges)-edgeCount {
-		return 0
-	}
-	return watchedRate / float64(edgeCount)
 }

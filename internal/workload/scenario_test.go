@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"fmt"
 	"maps"
 	"math"
 	"testing"
@@ -196,16 +197,46 @@ func TestConsecutivePacketsHaveUnrelatedKeys(t *testing.T) {
 }
 
 func TestSparseWatchedCustomer(t *testing.T) {
-	w := mustLoad(t, Spec{Scenario: "sparse", EdgeCount: 100, Seed: 9})
-	key := traffic.Key{Value: uint64(len(w.Customers))}
-	var packetCount, edgeCount float64
-	for index := 1; index < len(w.Edges); index++ {
-		if count := w.CountKeys([]int{index}, 1, []Selection{{Dimension: traffic.Customer, Keys: []traffic.Key{key}}})[0].Named[key]; count.Packets > 0 {
-			packetCount, edgeCount = packetCount+float64(count.Packets), edgeCount+1
+	for name, expectedRegionCount := range map[string]int{"sparse": 1, "sparse-spread": 3} {
+		w := mustLoad(t, Spec{Scenario: name, EdgeCount: 100, Seed: 9})
+		key := traffic.Key{Value: uint64(len(w.Customers))}
+		var packetCount, edgeCount float64
+		regions := map[string]bool{}
+		for index := 1; index < len(w.Edges); index++ {
+			if count := w.CountKeys([]int{index}, 1, []Selection{{Dimension: traffic.Customer, Keys: []traffic.Key{key}}})[0].Named[key]; count.Packets > 0 {
+				packetCount, edgeCount, regions[w.Edges[index].Region] = packetCount+float64(count.Packets), edgeCount+1, true
+			}
+		}
+		checkNear(t, "the watched packets", packetCount, 2000, 0.05)
+		if edgeCount != 20 || len(regions) != expectedRegionCount {
+			t.Errorf("%s: the customer is on %g edges in %d regions, expected 20 in %d", name, edgeCount, len(regions), expectedRegionCount)
 		}
 	}
-	checkNear(t, "the watched packets", packetCount, 2000, 0.05)
-	checkNear(t, "the edges with watched packets", edgeCount, 20, 0)
+}
+
+// Each case compares the rate of the last region, or of the fleet, with its rate in epoch 3.
+func TestScenarioEvents(t *testing.T) {
+	for _, test := range []struct {
+		scenario      string
+		epoch         int
+		isFleet       bool
+		expectedRatio float64
+	}{
+		{RecurringFlashCrowd, 5, false, 133}, {RecurringFlashCrowd, 23, false, 0.4}, {RecurringFlashCrowd, 23, true, 1},
+		{"bursts", 4, true, 1.1}, {"bursts", 5, true, 1}, {"bursts", 6, true, 1.06}, {"bursts", 9, true, 1.1},
+		{"falling", 5, true, 0.445}, {"falling", 30, true, 0.1},
+		{"flood", 5, true, 1.273}, {"flood", 11, true, 1},
+		{"idle-edges", 11, false, 9.0 / 8},
+	} {
+		w := mustLoad(t, Spec{Scenario: test.scenario, Seed: 10})
+		ratesBefore, totalBefore := sumRegionRates(w, 3, 0, traffic.EpochDuration)
+		rates, total := sumRegionRates(w, test.epoch, 0, traffic.EpochDuration)
+		if name, region := fmt.Sprint(test), w.Edges[len(w.Edges)-1].Region; test.isFleet {
+			checkNear(t, name, total/totalBefore, test.expectedRatio, 0.03)
+		} else {
+			checkNear(t, name, rates[region]/ratesBefore[region], test.expectedRatio, 0.1)
+		}
+	}
 }
 
 func BenchmarkPacket(b *testing.B) {
