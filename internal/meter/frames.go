@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/rivermark/sketchmon/internal/packet"
-	"github.com/rivermark/sketchmon/internal/prefetch"
 	"github.com/rivermark/sketchmon/internal/sampler"
 )
 
@@ -15,7 +14,7 @@ func (r *Recorder) RecordFrames(frames [][]byte) {
 	for chunk := range slices.Chunk(frames, sampler.MaxPreallocatedBatch) {
 		indexes := r.Select(len(chunk))
 		for _, index := range indexes {
-			prefetch.Bytes(chunk[index])
+			prefetchHeader(chunk[index])
 		}
 		byteCount := 0
 		for _, frame := range chunk {

@@ -6,7 +6,6 @@ package sampler
 import (
 	"fmt"
 	"math"
-	"math/bits"
 	"slices"
 )
 
@@ -31,9 +30,8 @@ type Sampler struct {
 	positions [blockLength]uint64
 	// gapScale converts a unit exponential variate to a gap: -1 / ln(1 - probability).
 	gapScale float64
-	// random is the state of a wyrand generator.
-	random  uint64
-	indexes []uint32
+	random   Random
+	indexes  []uint32
 }
 
 // New returns a Sampler whose selections are a function of seed. It panics unless
@@ -49,7 +47,7 @@ func (s *Sampler) Reset(probability float64, seed uint64) {
 	if !(probability > 0 && probability <= 1) {
 		panic(fmt.Sprintf("sampler: probability %g is outside (0, 1]", probability))
 	}
-	s.random = seed
+	s.random = Random(seed)
 	s.gapScale = -1 / math.Log1p(-max(probability, minProbability))
 	s.cursor, s.offset, s.indexes = 0, 0, slices.Grow(s.indexes[:0], MaxPreallocatedBatch)
 	s.drawBlock(math.MaxUint64)
@@ -88,9 +86,9 @@ func (s *Sampler) Select(packetCount int) []uint32 {
 func (s *Sampler) drawBlock(position uint64) {
 	random, gapScale := s.random, s.gapScale
 	for i := range s.positions {
-		random += 0xa0761d6478bd642f
-		high, low := bits.Mul64(random, random^0xe7037ed1a0b428db)
-		position += 1 + uint64(int64(computeExponential(high^low)*gapScale))
+		var uniform uint64
+		uniform, random = random.Next()
+		position += 1 + uint64(int64(computeExponential(uniform)*gapScale))
 		s.positions[i] = position
 	}
 	s.random = random

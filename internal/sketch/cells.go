@@ -47,7 +47,7 @@ func NewCellHasher(hashSecret uint64, epoch traffic.Epoch) CellHasher {
 // key is the counter of that cell minus the counter of the cell with Value ^ 1.
 func (h *CellHasher) Cell(key traffic.Key, row int) traffic.Key {
 	seeds := &h.seeds[row]
-	hash := foldProduct(foldProduct(key.Value^seeds[0], 0x9e3779b97f4a7c15)^seeds[1], 0xd6e8feb86659fd93)
+	hash := foldProduct(foldProduct(key.Value^seeds[0], hashMultiplier)^seeds[1], 0xd6e8feb86659fd93)
 	return traffic.Key{Group: uint32(row), Value: hash % (2 * RowWidth)}
 }
 

@@ -6,7 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"github.com/rivermark/sketchmon/internal/prefetch"
+	"github.com/rivermark/sketchmon/internal/sampler"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
@@ -14,13 +14,9 @@ const (
 	// slotsPerEntry is the inverse of the highest load factor of the index.
 	slotsPerEntry = 4
 	minSlotCount  = 1 << 10
+	// hashMultiplier is 2^64 divided by the golden ratio.
+	hashMultiplier = 0x9e3779b97f4a7c15
 )
-
-// updates is a batch of additions to the keys of one table.
-type updates struct {
-	groups, values, counts, bytes *Column
-	length                        int
-}
 
 // counters is a hash table that grows to maxEntryCount entries, and then frees entries
 // by threshold sampling. journal/sketch-table.md compares its layout with others.
@@ -35,7 +31,7 @@ type counters struct {
 	// threshold is a power of two that never falls between resets. No entry's Count is below it.
 	threshold uint64
 	seeds     [2]uint64
-	random    rand.PCG
+	random    sampler.Random
 }
 
 // reset empties c and retains its memory. The index keeps a size that suits the
@@ -47,7 +43,7 @@ func (c *counters) reset(maxEntryCount int, seeds *rand.PCG) {
 	}
 	c.maxEntryCount, c.threshold = maxEntryCount, 1
 	c.seeds = [2]uint64{seeds.Uint64(), seeds.Uint64()}
-	c.random.Seed(seeds.Uint64(), seeds.Uint64())
+	c.random = sampler.Random(seeds.Uint64())
 }
 
 // preallocate obtains all the memory that c can need until its next reset.
@@ -70,53 +66,8 @@ func (c *counters) resizeIndex(slotCount int) {
 	clear(c.slots)
 }
 
-func hashKey(valueSeed, groupSeed, group, value uint64) uint32 {
-	return uint32(foldProduct(value^valueSeed+group*groupSeed, 0x9e3779b97f4a7c15))
-}
-
-// addUpdates makes several short passes, so that the cache misses of each overlap.
-func (c *counters) addUpdates(u *updates) {
-	var hashes, indexes [BatchCapacity]uint32
-	var missed [BatchCapacity]uint8
-	c.hashKeys(u, &hashes)
-	c.readHomeSlots(hashes[:u.length], &indexes)
-	prefetch.Elements(c.entries, indexes[:u.length], math.MaxUint32)
-	for _, i := range missed[:c.updateHomeEntries(u, &indexes, &missed)] {
-		c.add(hashes[i], uint32(u.groups[i]), u.values[i], u.counts[i], u.bytes[i])
-	}
-}
-
-//go:noinline
-func (c *counters) hashKeys(u *updates, hashes *[BatchCapacity]uint32) {
-	valueSeed, groupSeed, groups, results := c.seeds[0], c.seeds[1], u.groups[:u.length], hashes[:u.length]
-	for i, value := range u.values[:u.length] {
-		results[i] = hashKey(valueSeed, groupSeed, groups[i], value)
-	}
-}
-
-//go:noinline
-func (c *counters) readHomeSlots(hashes []uint32, indexes *[BatchCapacity]uint32) {
-	slots, mask, results := c.slots, uint32(len(c.slots)-1), indexes[:len(hashes)]
-	for i, hash := range hashes {
-		results[i] = slots[hash&mask] & mask
-	}
-}
-
-// updateHomeEntries applies the updates whose keys are at indexes, and lists the others.
-//
-//go:noinline
-func (c *counters) updateHomeEntries(u *updates, indexes *[BatchCapacity]uint32, missed *[BatchCapacity]uint8) (missedCount int) {
-	entries, groups, values, counts, bytes := c.entries, u.groups[:u.length], u.values[:u.length], u.counts[:u.length], u.bytes[:u.length]
-	for i, index := range indexes[:u.length] {
-		if entry := &entries[index]; entry.Key.Value == values[i] && entry.Key.Group == uint32(groups[i]) {
-			entry.Count += counts[i]
-			entry.Bytes += bytes[i]
-		} else {
-			missed[uint8(missedCount)] = uint8(i)
-			missedCount++
-		}
-	}
-	return missedCount
+func (c *counters) hashKey(group uint32, value uint64) uint32 {
+	return uint32(foldProduct((value^c.seeds[0])+uint64(group)*c.seeds[1], hashMultiplier))
 }
 
 // add applies one update to the key with the given hash.
@@ -150,8 +101,9 @@ func (c *counters) resample(count, bytes uint64) (newCount, newBytes uint64) {
 	if count >= c.threshold {
 		return count, bytes
 	}
-	draw := c.random.Uint64() & (c.threshold - 1)
-	if draw >= count {
+	var draw uint64
+	draw, c.random = c.random.Next()
+	if draw &= c.threshold - 1; draw >= count {
 		return 0, 0
 	}
 	// draw is now uniform below count, so adding it rounds the quotient without bias.
@@ -180,7 +132,7 @@ func (c *counters) rebuildIndex(slotCount int) {
 	slots, mask := c.slots, uint32(slotCount-1)
 	for i := 1; i < len(c.entries); i++ {
 		key := c.entries[i].Key
-		hash := hashKey(c.seeds[0], c.seeds[1], uint64(key.Group), key.Value)
+		hash := c.hashKey(key.Group, key.Value)
 		position := hash
 		for slots[position&mask] != 0 {
 			position++

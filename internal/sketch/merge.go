@@ -20,7 +20,7 @@ func MergeTables(schema Schema, probability float64, parts [][]Table) []Table {
 		table := &tables[i]
 		for _, part := range parts {
 			for _, entry := range part[i].Entries {
-				sums.add(hashKey(sums.seeds[0], sums.seeds[1], uint64(entry.Key.Group), entry.Key.Value), entry.Key.Group, entry.Key.Value, entry.Count, entry.Bytes)
+				sums.add(sums.hashKey(entry.Key.Group, entry.Key.Value), entry.Key.Group, entry.Key.Value, entry.Count, entry.Bytes)
 			}
 			table.Threshold = max(table.Threshold, part[i].Threshold)
 			table.CompactionVariance += part[i].CompactionVariance
