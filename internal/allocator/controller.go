@@ -27,8 +27,6 @@ type Rounding struct {
 	ByteLimit int
 	// WatchedKeys are sent as counted: they are summary.Options.UnroundedKeys.
 	WatchedKeys map[traffic.Dimension][]traffic.Key
-	// UnroundedKeys is the earlier form of WatchedKeys.
-	UnroundedKeys []WatchedKey
 }
 
 // Controller chooses one edge's rates from its newest plan and its own recent load.
@@ -125,14 +123,14 @@ func (c *Controller) chooseWeight() float64 {
 	fleet := p.fleet.computeRates(lowChange)
 	p.policy.narrow(&s, p.region.computeRates(lowChange), "")
 	p.policy.narrow(&s, fleet, "")
-	weight := max(min(s.weight, p.watchWeight), s.minWeight)
+	s.applyWatchWeight(p.watchWeight)
 
 	affordableWeight := level * (1 + forecast.Margin) / p.allowance
 	if c.observedAt.Sub(c.matchedAt) < replanTimeout && p.kind == planAdaptive {
 		// The planned rates leave room for a surge, and the coordinator may be about to answer.
 		affordableWeight = min(affordableWeight, fleet.weight)
 	}
-	return max(weight, affordableWeight)
+	return max(s.weight, affordableWeight)
 }
 
 // ChooseRounding returns the arguments for sealing an epoch that has ended, given its
@@ -151,7 +149,6 @@ func (c *Controller) ChooseRounding(epoch traffic.Epoch, packetCount uint64, pro
 		quantum := min(p.region.computeRates(loadChange).quantum, p.fleet.computeRates(loadChange).quantum, load/minSampleCount)
 		rounding.Quantum = p.policy.limitQuantum(p.policy.newGoal(p.policy.target, load), c.exporterRate/probability, quantum)
 	}
-	rounding.UnroundedKeys = c.plan.watchedKeys
 	// A new watch needs no boundary, so it comes from the newest plan.
 	for _, watched := range c.plan.watchedKeys {
 		if rounding.WatchedKeys == nil {

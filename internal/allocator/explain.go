@@ -37,14 +37,15 @@ func (p *Planner) Explain(now time.Time) FleetExplanation {
 		explanation.Version, p.explanation = p.version, &explanation
 	}
 	explanation := *p.explanation
-	explanation.DataAgeSeconds += max(now.Sub(p.solvedAt).Seconds(), 0)
+	explanation.DataAgeSeconds += max(now.Sub(p.solution.shards[0].At).Seconds(), 0)
 	return explanation
 }
 
 // DryRun describes the plan that proposed would give at the current forecasts. It changes
 // no plan. A watch that the current contract lacks has no observed traffic yet.
 func (p *Planner) DryRun(now time.Time, proposed contract.Contract) FleetExplanation {
-	return solveFleet(p.config.Sketch, proposed, resolveWatches(p.config, proposed.Watches), p.listShards(p.refreshFigures(now))).explain()
+	problem := problem{sketch: p.config.Sketch, terms: proposed, shards: p.listShards(p.refreshFigures(now))}
+	return problem.solveFleet(resolveWatches(p.config, proposed.Watches)).explain()
 }
 
 // ExplainEdge describes the newest plan of edge. It returns false if there is none.
@@ -70,6 +71,7 @@ func (p *Planner) ExplainEdge(edge traffic.EdgeID, now time.Time) (EdgeExplanati
 }
 
 func (s *solution) explain() FleetExplanation {
+	s.dump() //EXP
 	e := FleetExplanation{
 		EdgeCount: int(s.countEdges()), Load: explainLoad(s.price.Load), SampleRateBudget: s.computeBudget() / epochSeconds,
 		Accuracy: s.explainAccuracy(s.listStrata(), s.policy.newGoal(s.terms.Fleet, s.price.Load.Low)),
@@ -83,13 +85,12 @@ func (s *solution) explain() FleetExplanation {
 	e.DataAgeSeconds /= load
 
 	work, lowestProbability := s.computeWork(1)
-	work += s.sumWatchWork()
 	for i := range s.regions {
 		r := &s.regions[i]
 		row := RegionExplanation{
 			Region: r.Name, EdgeCount: int(r.EdgeCount), Load: explainLoad(r.Load), MinProbability: 1,
 			Cost:            Cost{SampleRate: r.watchWork / epochSeconds},
-			SurgeSampleRate: s.computeSurgeWork(work, lowestProbability, r.computeMeanProbability(1)+r.watchProbability) / epochSeconds,
+			SurgeSampleRate: s.computeSurgeWork(work, lowestProbability, r.computeMeanProbability(1)) / epochSeconds,
 			Accuracy:        s.explainAccuracy(r.strata, s.policy.newGoal(s.terms.Region, r.Load.Low)),
 		}
 		for j := range r.strata {

@@ -2,6 +2,7 @@ package allocator
 
 import (
 	"math"
+	"time"
 
 	"github.com/rivermark/sketchmon/internal/forecast"
 )
@@ -14,6 +15,8 @@ type figures struct {
 	// ReportingEdgeCount and LoadSeconds, the sum of load times data age, are for explanations.
 	ReportingEdgeCount int
 	LoadSeconds        float64
+	// At is when the loads were forecast.
+	At time.Time
 }
 
 type regionFigures struct {

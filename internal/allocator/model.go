@@ -22,8 +22,8 @@ const (
 	defaultByteScale = 22
 )
 
-// bytePrice is the cost of one summary byte, in sampled packets. journal/allocation-byte-price.md measures the trade.
-var bytePrice = 1.0
+// defaultBytePrice is the cost of one summary byte, in sampled packets. journal/allocation-byte-price.md measures the trade.
+var defaultBytePrice = 1.5
 
 // rates holds an edge's two decisions.
 type rates struct {
@@ -39,8 +39,8 @@ func (r rates) estimateBytes(load, byteScale float64) float64 {
 }
 
 // estimateCost returns the objective for one edge: sampled packets plus priced bytes.
-func (r rates) estimateCost(load float64) float64 {
-	return load/r.weight + bytePrice*r.estimateBytes(load, defaultByteScale)
+func (m model) estimateCost(r rates, load float64) float64 {
+	return load/r.weight + m.bytePrice*r.estimateBytes(load, defaultByteScale)
 }
 
 // goal is a target in packets: a key of floor packets gets a bound within relativeError.
@@ -67,10 +67,11 @@ func (g goal) computeError(variance, extraWeight float64) float64 {
 	return scope.Bound(interval.Estimate{Value: g.floor, Variance: variance + g.fixedVariance}).Upper/g.floor - 1
 }
 
-// model gives the variance that answers state, for one sketch kind.
-type model struct{ isCountSketch bool }
-
-func newModel(kind traffic.SketchKind) model { return model{kind == traffic.SketchCount} }
+// model gives the cost of rates, and the variance that answers state for them.
+type model struct {
+	isCountSketch bool
+	bytePrice     float64
+}
 
 // collisionShare is the count sketch's collision bound on Zipf traffic, as a share of the scope's packets.
 const collisionShare = 2.5e-6
@@ -107,8 +108,10 @@ func (m model) computeExtraWeight(r rates) float64 {
 // computeExcess bounds the variance that an edge adds to any key, beyond what
 // sampling all of the key's packets at scopeWeight, which is at least r.weight, would.
 func (m model) computeExcess(r rates, scopeWeight float64) float64 {
+	// An estimate y below the quantum gains y(quantum - y), which peaks at half the quantum.
+	// Sampling spreads y, and a summary states y in steps of a third of a large quantum.
 	reach := max(r.quantum-scopeWeight, 0)
-	return reach * (reach + r.weight) / 4
+	return reach*(reach+max(r.quantum/3-r.weight, 0))/4 + r.weight*min(0.4*reach, r.weight/4)
 }
 
 // computeEdgeVariance returns the variance of a key at the floor of an edge's own scope.
@@ -161,13 +164,13 @@ func (m model) limitQuantum(g goal, weight, quantum float64) float64 {
 // findQuantumShare returns the cheapest quantum for an edge under its own target alone, as
 // a share of the target's half-width. That problem hardly depends on the load, so one share serves all edges.
 func (m model) findQuantumShare(target contract.Target) float64 {
-	if !target.IsSet() {
+	if !target.IsSet() || m.bytePrice == 0 {
 		return 0
 	}
 	load := target.MinPackets / max(target.MinShare, 0.001)
 	g := m.newGoal(target, load)
 	return findCheapest(0.01, 0.5, func(share float64) float64 {
 		quantum := share * g.halfWidth()
-		return rates{m.findMaxWeight(g, quantum), quantum}.estimateCost(load)
+		return m.estimateCost(rates{m.findMaxWeight(g, quantum), quantum}, load)
 	})
 }

@@ -84,23 +84,25 @@ var builtInPlan = func() plan {
 	}
 }()
 
-// planField is a number of a plan, with the relative change at which the plan is sent again.
+// planField is a number of a plan, with the range of its ratio to the number last sent
+// within which the plan is not sent again.
 type planField struct {
 	value     *float64
-	tolerance float64
+	tolerance [2]float64
 }
 
 // listFields returns the numbers in the order of the encoding.
 func (p *plan) listFields() [23]planField {
-	// forecast.Margin absorbs a rate that is off by fine. The others matter little or, like load, are measured by the edge itself.
-	const exact, fine, medium, coarse = 0, 0.01, 0.04, 0.25
+	// forecast.Margin absorbs a limit that is slightly too loose, and one that is too tight only costs work.
+	exact, weight, quantum := [2]float64{1, 1}, [2]float64{1 - forecast.Margin, 1.04}, [2]float64{0.95, 1.1}
+	coarse, ignored := [2]float64{0.8, 1.25}, [2]float64{0, math.Inf(1)}
 	return [...]planField{
 		{&p.policy.target.RelativeError, exact}, {&p.policy.target.MinShare, exact}, {&p.policy.target.MinPackets, exact},
 		{&p.policy.quantumShare, exact}, {&p.policy.edgeSampleRate, exact}, {&p.policy.byteLimit, exact},
-		{&p.load, math.Inf(1)}, {&p.lowShare, medium}, {&p.highShare, coarse}, {&p.byteScale, coarse},
-		{&p.minWeight, fine}, {&p.watchWeight, medium}, {&p.allowance, coarse},
-		{&p.region.weight, fine}, {&p.region.quantum, medium}, {&p.region.minShare, exact}, {&p.region.minPackets, exact}, {&p.region.scopeLoad, coarse},
-		{&p.fleet.weight, fine}, {&p.fleet.quantum, medium}, {&p.fleet.minShare, exact}, {&p.fleet.minPackets, exact}, {&p.fleet.scopeLoad, coarse},
+		{&p.load, ignored}, {&p.lowShare, quantum}, {&p.highShare, coarse}, {&p.byteScale, coarse},
+		{&p.minWeight, [2]float64{0.96, 1 + forecast.Margin/2}}, {&p.watchWeight, weight}, {&p.allowance, exact},
+		{&p.region.weight, weight}, {&p.region.quantum, quantum}, {&p.region.minShare, exact}, {&p.region.minPackets, exact}, {&p.region.scopeLoad, coarse},
+		{&p.fleet.weight, weight}, {&p.fleet.quantum, quantum}, {&p.fleet.minShare, exact}, {&p.fleet.minPackets, exact}, {&p.fleet.scopeLoad, coarse},
 	}
 }
 
@@ -109,13 +111,13 @@ func (p *plan) differsFrom(sent *plan) bool {
 	if p.kind != sent.kind || p.policy.model != sent.policy.model || !slices.Equal(p.watchedKeys, sent.watchedKeys) {
 		return true
 	}
-	// An edge hints until its plan names its load, so a hinted change must always be answered.
-	if forecast.HasChanged(p.load+(p.load-sent.load)/2, sent.load) || p.kind == planFixed && p.region != sent.region {
+	// An edge hints until its plan names its load, so a change well below a hinted one is answered too.
+	if forecast.HasChanged(p.load+(p.load-sent.load)/4, sent.load) || p.kind == planFixed && p.region != sent.region {
 		return true
 	}
 	sentFields := sent.listFields()
 	for i, field := range p.listFields() {
-		if math.Abs(*field.value-*sentFields[i].value) > field.tolerance*(*sentFields[i].value+1e-9) {
+		if ratio := *field.value / *sentFields[i].value; ratio < field.tolerance[0] || ratio > field.tolerance[1] {
 			return true
 		}
 	}

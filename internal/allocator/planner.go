@@ -19,6 +19,10 @@ import (
 const PlanInterval = 250 * time.Millisecond
 
 const (
+	// Rates change only at a boundary, so plans are at least minReplanInterval apart,
+	// except in the urgentPeriod before one.
+	minReplanInterval = time.Second
+	urgentPeriod      = time.Second
 	// warmUpDuration is how long after its first report a new planner waits for the other
 	// edges' loads. Meanwhile its plans are provisional, and edges keep those of the last leader.
 	warmUpDuration = 3 * time.Second
@@ -63,8 +67,7 @@ type Planner struct {
 	firstReportAt  time.Time
 	hasSeenTraffic bool
 	// figures is nil after an observation, until refreshFigures.
-	figures   *figures
-	figuresAt time.Time
+	figures *figures
 
 	// The first shard has importedFigures, and every other an importedPrice.
 	importedFigures map[string]*figures
@@ -98,7 +101,7 @@ func NewPlanner(term uint64, config Config) *Planner {
 // Configure replaces the configuration, and keeps the history of the edges that remain.
 func (p *Planner) Configure(config Config) {
 	config.Policy = cmp.Or(config.Policy, PolicyCoordinated)
-	p.config, p.figures = config, nil
+	p.config, p.figures, p.solvedAt = config, nil, time.Time{}
 	p.watches, p.watchedKeys = resolveWatches(config, config.Contract.Watches), nil
 	for _, w := range p.watches {
 		if w.err == nil && !slices.Contains(p.watchedKeys, w.key) {
@@ -134,6 +137,10 @@ func (p *Planner) Plan(now time.Time) []Update {
 	if p.isPriceNew {
 		p.isPriceNew, p.pricedAt = false, now
 	}
+	isUrgent := p.isProvisional || traffic.EpochAt(now.Add(urgentPeriod)) > traffic.EpochAt(now)
+	if !isUrgent && now.Sub(p.solvedAt).Abs() < minReplanInterval {
+		return nil
+	}
 	own := p.refreshFigures(now)
 	if !p.isPlanStale || p.config.Policy == PolicyStatic && p.isFixed {
 		return nil
@@ -145,12 +152,11 @@ func (p *Planner) Plan(now time.Time) []Update {
 
 	keepsAllowances := p.importedPrice != nil && now.Sub(p.pricedAt) > priceTimeout
 	var updates []Update
-	var next plan
 	for i, state := range p.regions {
 		for _, edge := range state.edges {
-			next = p.planEdge(edge, &p.solution.regions[i])
-			if keepsAllowances && edge.encodedPlan != nil {
-				next.allowance = edge.sentPlan.allowance
+			next := p.planEdge(edge, &p.solution.regions[i])
+			if next.allowance = edge.sentPlan.allowance; !keepsAllowances || next.allowance == 0 {
+				next.allowance = p.solution.price.chooseAllowance(edge.class.Load.High/edge.rates.weight, next.allowance)
 			}
 			if edge.encodedPlan == nil || next.differsFrom(&edge.sentPlan) {
 				edge.sentPlan, edge.encodedPlan = next, next.encode(p.version)
@@ -171,14 +177,14 @@ func (p *Planner) CurrentPlan(edge traffic.EdgeID) []byte {
 
 // solve returns a solution whose first regions are those of own.
 func (p *Planner) solve(own *figures) *solution {
-	terms := p.config.Contract
+	problem := problem{sketch: p.config.Sketch, terms: p.config.Contract, shards: p.listShards(own)}
 	switch {
 	case p.importedPrice != nil:
-		return solveShard(p.config.Sketch, terms, own, *p.importedPrice)
+		return problem.solveShard(*p.importedPrice)
 	case p.config.Policy.isBaseline() && !p.isProvisional:
-		return solveBaseline(p.config.Policy, p.config.Sketch, terms, own, p.regions)
+		return problem.solveBaseline(p.config.Policy, p.regions)
 	default:
-		return solveFleet(p.config.Sketch, terms, p.watches, p.listShards(own))
+		return problem.solveFleet(p.watches)
 	}
 }
 
@@ -188,7 +194,7 @@ func (p *Planner) planEdge(edge *edgeState, r *region) plan {
 	next := plan{
 		policy: s.policy, watchedKeys: p.watchedKeys,
 		load: load.Expected, lowShare: 1 - forecast.Margin, highShare: 1 + forecast.Margin, byteScale: edge.class.ByteScale,
-		minWeight: max(r.minWeight, 1), watchWeight: s.price.WatchMaxWeight,
+		minWeight: max(r.minWeight, 1), watchWeight: maxWeight,
 	}
 	if load.Expected > minSampleCount {
 		next.lowShare, next.highShare = load.Low/load.Expected, load.High/load.Expected
@@ -203,10 +209,11 @@ func (p *Planner) planEdge(edge *edgeState, r *region) plan {
 	// The fleet's variance counts on the quantum that the edge's own target leaves, so the plan must not allow more.
 	regionRates.quantum = planned.quantum
 	s.policy.narrow(&planned, fleetRates, ConstraintFleetTarget)
-	s.policy.narrow(&planned, rates{next.watchWeight, planned.quantum}, ConstraintWatch)
+	fleetRates.weight = min(fleetRates.weight, s.price.WatchMaxWeight)
+	s.policy.narrow(&planned, fleetRates, ConstraintWatch)
+	planned.applyWatchWeight(next.watchWeight)
 	next.region = newPlanLimit(regionRates, s.terms.Region, r.Load.Low)
 	next.fleet = newPlanLimit(fleetRates, s.terms.Fleet, s.price.Load.Low)
-	next.allowance = max(s.price.AllowanceFactor*load.High/planned.weight+s.price.AllowancePerEdge, 1)
 	edge.rates, edge.binding = planned.rates, planned.findBinding()
 
 	if p.isProvisional || !p.isFixed && !edge.load.HasData() {
@@ -236,10 +243,10 @@ func (p *Planner) isWarm(now time.Time) bool {
 // refreshFigures forecasts every load, if an observation or the passing of time calls for it.
 func (p *Planner) refreshFigures(now time.Time) *figures {
 	isWarm := p.isWarm(now)
-	if p.figures != nil && now.Sub(p.figuresAt).Abs() < traffic.EpochDuration && isWarm != p.isProvisional {
+	if p.figures != nil && now.Sub(p.figures.At).Abs() < traffic.EpochDuration && isWarm != p.isProvisional {
 		return p.figures
 	}
-	own := new(figures)
+	own := &figures{At: now}
 	for _, state := range p.regions {
 		var regionLevel forecast.Range
 		for _, edge := range state.edges {
@@ -262,7 +269,7 @@ func (p *Planner) refreshFigures(now time.Time) *figures {
 		own.Regions, own.Load = append(own.Regions, r), own.Load.Add(regionLevel)
 	}
 	own.Load = p.widen(&p.history, own.Load, now)
-	p.figures, p.figuresAt, p.isPlanStale = own, now, true
+	p.figures, p.isPlanStale = own, true
 	return own
 }
 

@@ -5,7 +5,6 @@ import (
 	"math"
 	"slices"
 
-	"github.com/rivermark/sketchmon/internal/contract"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
@@ -93,10 +92,11 @@ func (b *baseline) chooseRates(s *stratum) rates {
 
 // solveBaseline solves for a uniform or local policy. It needs each edge's load, since
 // one edge can set the whole fleet's rate.
-func solveBaseline(policy Policy, kind traffic.SketchKind, terms contract.Contract, own *figures, regions []*regionState) *solution {
-	// The allowances are not used, so any budget that never binds will do.
-	terms.Budgets.MinFleetSampleRate = maxPacketRate * maxWeight
-	m := newModel(kind)
+func (p problem) solveBaseline(policy Policy, regions []*regionState) *solution {
+	// A baseline ignores the fleet budget.
+	p.terms.Budgets.MinFleetSampleRate = maxPacketRate * maxWeight
+	s := p.solveWith(defaultBytePrice, false, nil)
+	m, terms, own := s.policy.model, p.terms, p.shards[0]
 	b := &baseline{policy: policy, weight: maxWeight, sampleCount: 1}
 	fleetWeight := m.findMaxWeight(m.newGoal(terms.Fleet, own.Load.Low), 0)
 	for i, state := range regions {
@@ -113,20 +113,14 @@ func solveBaseline(policy Policy, kind traffic.SketchKind, terms contract.Contra
 		b.sampleCount = math.Inf(1)
 	}
 	solveAt := func(weight float64) *solution {
-		s := newSolution(kind, terms, []*figures{own}, price{Load: own.Load, WatchMaxWeight: maxWeight})
-		s.policy.uniformWeight = weight
-		for i := range s.regions {
-			s.solveRegion(&s.regions[i])
-		}
-		s.fitFleet()
-		return s
+		p.uniformWeight = weight
+		return p.solveWith(defaultBytePrice, false, nil)
 	}
-	s := solveAt(0)
 	if policy == PolicyUniformRounded {
 		b.weight = findCheapest(max(b.weight/2, 1), b.weight, func(weight float64) float64 {
 			cost := 0.0
 			for _, stratum := range solveAt(weight).listStrata() {
-				cost += stratum.Count * stratum.estimateCost(stratum.Load.Expected)
+				cost += stratum.Count * m.estimateCost(stratum.rates, stratum.Load.Expected)
 			}
 			return cost
 		})

@@ -63,7 +63,7 @@ func (m model) findCheapestLimit(strata []stratum, g goal) (scopeLimit, bool) {
 		maxQuantum := 0.0
 		for i := range strata {
 			r := m.chooseRates(&strata[i], limit.computeRates(&strata[i]))
-			cost += strata[i].Count * r.estimateCost(strata[i].Load.Expected)
+			cost += strata[i].Count * m.estimateCost(r, strata[i].Load.Expected)
 			maxQuantum = max(maxQuantum, r.quantum)
 		}
 		limit.MaxQuantum = max(maxQuantum, weight)
@@ -74,7 +74,7 @@ func (m model) findCheapestLimit(strata []stratum, g goal) (scopeLimit, bool) {
 	}
 
 	limit, cost := fitLimit(0)
-	if m.isCountSketch || math.IsInf(cost, 1) {
+	if m.isCountSketch || m.bytePrice == 0 || math.IsInf(cost, 1) {
 		return limit, !math.IsInf(cost, 1)
 	}
 	unit := g.halfWidth() / maxCubeRoot

@@ -1,27 +1,41 @@
 package allocator
 
 import (
+	"cmp"
+	"slices"
+	"sort"
+
 	"github.com/rivermark/sketchmon/internal/contract"
 	"github.com/rivermark/sketchmon/internal/forecast"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
+// problem is the solver's input.
+type problem struct {
+	sketch traffic.SketchKind
+	terms  contract.Contract
+	shards []*figures
+	// uniformWeight, if not 0, is the weight of every edge. Only PolicyUniformRounded sets it.
+	uniformWeight float64
+}
+
 // price is the fleet-wide part of a solution: all that a shard needs to plan its regions.
 type price struct {
-	Load  forecast.Range
-	Limit scopeLimit
+	Load forecast.Range
+	// BytePrice is defaultBytePrice, unless a target needs the samples that saving bytes would take.
+	BytePrice float64
+	// IsEdgeTargetDropped is set if giving up every edge's target saves a region's.
+	IsEdgeTargetDropped bool
+	Limit               scopeLimit
+	// WatchPrices holds the price of variance of each watch that is planned for.
+	// WatchMaxWeight limits all weights for their sake.
+	WatchPrices    map[WatchedKey]float64
+	WatchMaxWeight float64
 	// MaxMeanProbability limits the mean of 1/weight over any region's edges, which makes
 	// the work fit the fleet budget, also in a surge. BudgetCause says which of the two binds.
 	MaxMeanProbability float64
 	BudgetCause        Constraint
-	// IsEdgeTargetDropped is set if giving up every edge's target saves a region's.
-	IsEdgeTargetDropped bool
-	// WatchPrices holds the price of variance of each watch that is planned for.
-	WatchPrices map[WatchedKey]float64
-	// WatchMaxWeight limits all weights for the sake of the watches.
-	WatchMaxWeight float64
-	// An edge's sample allowance is AllowanceFactor times its planned samples, plus
-	// AllowancePerEdge. The allowances sum to the fleet budget.
+	// An edge's share of the fleet budget is AllowanceFactor times its planned samples, plus AllowancePerEdge.
 	AllowanceFactor, AllowancePerEdge float64
 }
 
@@ -34,65 +48,125 @@ type region struct {
 	minWeight  float64
 	limit      scopeLimit
 	isFeasible bool
-	// watchWork and watchProbability are what the watches' prices add to the work and to the mean of 1/weight.
+	// watchWork and watchProbability are what WatchPrices adds to the work and to the mean of 1/weight.
 	watchWork, watchProbability float64
 }
 
 // solution holds the rates of every class. It is built from the bottom up: each edge's own
 // target, then each region's, then the fleet's, each narrowing the rates of the one before.
 type solution struct {
-	policy  edgePolicy
-	terms   contract.Contract
-	shards  []*figures
-	regions []region
-	price   price
-	watches []watchResult
+	problem
+	policy     edgePolicy
+	regions    []region
+	price      price
+	isFeasible bool
+	watches    []watchResult
+	// isBudgetBinding is set if the fleet budget raised any weight.
+	isBudgetBinding bool
 	// baseline is nil unless a comparison policy has replaced the rates.
 	baseline *baseline
 }
 
-func newSolution(kind traffic.SketchKind, terms contract.Contract, shards []*figures, fleetPrice price) *solution {
-	s := &solution{terms: terms, shards: shards, price: fleetPrice}
+// solveFleet plans all shards and sets the fleet price. If the fleet budget does not
+// cover everything, it goes to the targets first, then to the watches, then to saving bytes.
+func (p problem) solveFleet(watches []watch) *solution {
+	full := p.solveWith(defaultBytePrice, false, watches)
+	if !full.isBudgetBinding || full.countShortfalls() == (shortfalls{}) {
+		return full
+	}
+
+	best := p.solveWith(0, false, nil)
+	if best.countShortfalls()[regionShortfalls] > 0 && p.terms.Edge.IsSet() {
+		if dropped := p.solveWith(0, true, nil); dropped.countShortfalls().compare(best.countShortfalls()) < 0 {
+			best = dropped
+		}
+	}
+	// adopt replaces best with candidate, unless it misses more.
+	adopt := func(candidate *solution) bool {
+		isAdopted := candidate.countShortfalls().compare(best.countShortfalls()) <= 0
+		if isAdopted {
+			best = candidate
+		}
+		return isAdopted
+	}
+
+	// Bisect for the number of watches that are affordable, the cheapest first.
+	prices := map[WatchedKey]float64{}
+	for _, result := range full.watches {
+		prices[result.key] = max(prices[result.key], result.extraWork)
+	}
+	ranked := slices.Clone(watches)
+	slices.SortStableFunc(ranked, func(a, b watch) int { return cmp.Compare(prices[a.key], prices[b.key]) })
+	affordableCount := sort.Search(len(ranked), func(index int) bool {
+		return !adopt(p.solveWith(0, best.price.IsEdgeTargetDropped, ranked[:index+1]))
+	})
+
+	if affordableCount == len(ranked) && !best.price.IsEdgeTargetDropped && adopt(full) {
+		return full
+	}
+	for _, bytePrice := range []float64{defaultBytePrice, defaultBytePrice / 2, defaultBytePrice / 8} {
+		if adopt(p.solveWith(bytePrice, best.price.IsEdgeTargetDropped, ranked[:affordableCount])) {
+			break
+		}
+	}
+	best.refuseWatches(ranked[affordableCount:], full.price.BudgetCause)
+	return best
+}
+
+// solveWith meets the targets and watches, then raises weights until the work fits the fleet budget.
+func (p problem) solveWith(bytePrice float64, isEdgeTargetDropped bool, watches []watch) *solution {
+	start := price{
+		BytePrice: bytePrice, IsEdgeTargetDropped: isEdgeTargetDropped,
+		WatchMaxWeight: maxWeight, MaxMeanProbability: 1, BudgetCause: ConstraintSurgeBudget,
+	}
+	for _, shard := range p.shards {
+		start.Load = start.Load.Add(shard.Load)
+	}
+	s := p.solveRegions(start)
+	// A higher weight on some edges changes the best rates of the others, and so the
+	// work. The second round absorbs that, and the third is rarely needed.
+	const maxRoundCount = 3
+	for range maxRoundCount {
+		s.price.Limit, s.isFeasible = s.policy.solveScope(s.listStrata(), s.policy.newGoal(s.terms.Fleet, s.price.Load.Low))
+		s.applyPrice()
+		s.priceWatches(watches)
+		s.fitBudget()
+		if !s.raiseMinWeights() {
+			break
+		}
+		s.isBudgetBinding = true
+		s.applyPrice()
+	}
+	s.checkWatches()
+	s.setAllowances()
+	return s
+}
+
+// solveShard plans one shard under the price that the first shard set.
+func (p problem) solveShard(fleetPrice price) *solution {
+	s := p.solveRegions(fleetPrice)
+	for s.applyPrice(); s.raiseMinWeights(); {
+		s.applyPrice()
+	}
+	return s
+}
+
+// solveRegions meets the targets of edges and regions.
+func (p problem) solveRegions(fleetPrice price) *solution {
+	s := &solution{problem: p, price: fleetPrice}
+	terms := p.terms
 	if fleetPrice.IsEdgeTargetDropped {
 		terms.Edge = contract.Target{}
 	}
-	s.policy = newEdgePolicy(newModel(kind), terms)
-	for _, shard := range shards {
+	s.policy = newEdgePolicy(model{p.sketch == traffic.SketchCount, fleetPrice.BytePrice}, terms)
+	s.policy.uniformWeight = p.uniformWeight
+	for _, shard := range p.shards {
 		for i := range shard.Regions {
 			s.regions = append(s.regions, region{regionFigures: &shard.Regions[i]})
 		}
 	}
 	for i := range s.regions {
 		s.solveRegion(&s.regions[i])
-	}
-	return s
-}
-
-// solveFleet plans all shards and sets the fleet price.
-func solveFleet(kind traffic.SketchKind, terms contract.Contract, watches []watch, shards []*figures) *solution {
-	start := price{WatchMaxWeight: maxWeight}
-	for _, shard := range shards {
-		start.Load = start.Load.Add(shard.Load)
-	}
-	s := newSolution(kind, terms, shards, start)
-	if s.fitFleet() && terms.Edge.IsSet() && s.countInfeasibleRegions() > 0 {
-		start.IsEdgeTargetDropped = true
-		dropped := newSolution(kind, terms, shards, start)
-		if dropped.fitFleet(); dropped.countInfeasibleRegions() < s.countInfeasibleRegions() {
-			s = dropped
-		}
-	}
-	s.solveWatches(watches)
-	s.setAllowances()
-	return s
-}
-
-// solveShard plans one shard under the price that the first shard set.
-func solveShard(kind traffic.SketchKind, terms contract.Contract, shard *figures, fleetPrice price) *solution {
-	s := newSolution(kind, terms, []*figures{shard}, fleetPrice)
-	s.applyFleetLimit()
-	if s.raiseMinWeights() {
-		s.applyFleetLimit()
 	}
 	return s
 }
@@ -106,129 +180,62 @@ func (s *solution) solveRegion(r *region) {
 	s.policy.narrowAll(r.strata, r.limit, ConstraintRegionTarget)
 }
 
-// fitFleet meets the fleet's target, then its budget. It reports whether the budget raised any weight.
-func (s *solution) fitFleet() bool {
-	// A higher weight on some edges changes the best split on the others, and so the
-	// work. The second round absorbs that, and the third is rarely needed.
-	const maxRoundCount = 3
-	s.price.MaxMeanProbability, s.price.BudgetCause = 1, ConstraintSurgeBudget
-	for round := range maxRoundCount {
-		s.price.Limit, _ = s.policy.solveScope(s.listStrata(), s.policy.newGoal(s.terms.Fleet, s.price.Load.Low))
-		s.applyFleetLimit()
-		if work, _ := s.computeWork(1); work > s.computeBudget() {
-			s.price.BudgetCause = ConstraintFleetBudget
-		}
-		s.price.MaxMeanProbability, _ = findLargest(1.0/maxWeight, s.price.MaxMeanProbability, func(probability float64) float64 {
-			work, lowestProbability := s.computeWork(probability)
-			return s.computeBudget() - s.computeSurgeWork(work, lowestProbability, probability)
-		})
-		if !s.raiseMinWeights() {
-			return round > 0
-		}
-	}
-	s.applyFleetLimit()
-	return true
-}
-
-func (s *solution) applyFleetLimit() {
-	for i := range s.regions {
-		s.policy.narrowAll(s.regions[i].strata, s.price.Limit, ConstraintFleetTarget)
-		s.policy.narrowAll(s.regions[i].strata, scopeLimit{s.price.WatchMaxWeight, noLimit.QuantumScale, noLimit.MaxQuantum}, ConstraintWatch)
-	}
-}
-
-// raiseMinWeights solves again each region that exceeds MaxMeanProbability, and reports whether there was one.
-func (s *solution) raiseMinWeights() bool {
-	isRaised := false
+// applyPrice narrows every region by the fleet's target and the watches.
+func (s *solution) applyPrice() {
+	watchLimit := noLimit
+	watchLimit.Weight = s.price.WatchMaxWeight
 	for i := range s.regions {
 		r := &s.regions[i]
-		if minWeight := r.findMinWeight(s.price.MaxMeanProbability); minWeight > r.minWeight*1.001 {
-			r.minWeight, isRaised = minWeight, true
-			s.solveRegion(r)
-		}
+		s.policy.narrowAll(r.strata, s.price.Limit, ConstraintFleetTarget)
+		s.policy.narrowAll(r.strata, watchLimit, ConstraintWatch)
+		r.addWatchWork(s.price.WatchPrices)
 	}
-	return isRaised
-}
-
-// computeMeanProbability returns the mean of 1/weight over the region's edges, if no weight were below minWeight.
-func (r *region) computeMeanProbability(minWeight float64) float64 {
-	sum := 0.0
-	for i := range r.strata {
-		sum += r.strata[i].Count / max(r.strata[i].weight, minWeight)
-	}
-	return sum / r.EdgeCount
-}
-
-// findMinWeight returns the weight to which the region's lowest weights must rise
-// to bring it within maxMeanProbability, or 0 if it is within already.
-func (r *region) findMinWeight(maxMeanProbability float64) float64 {
-	if r.computeMeanProbability(1) <= maxMeanProbability*(1+1e-9) {
-		return 0
-	}
-	maxProbability, _ := findLargest(maxMeanProbability, 1, func(probability float64) float64 {
-		return maxMeanProbability - r.computeMeanProbability(1/probability)
-	})
-	return 1 / maxProbability
-}
-
-// computeWork returns the sampled packets at the high forecast, and the lowest probability
-// of any edge, if every region kept to maxMeanProbability.
-func (s *solution) computeWork(maxMeanProbability float64) (work, lowestProbability float64) {
-	lowestProbability = 1
-	for i := range s.regions {
-		r := &s.regions[i]
-		minWeight := r.findMinWeight(maxMeanProbability)
-		for j := range r.strata {
-			probability := 1 / max(r.strata[j].weight, minWeight)
-			work += r.strata[j].Count * r.strata[j].Load.High * probability
-			lowestProbability = min(lowestProbability, probability)
-		}
-	}
-	return work, lowestProbability
-}
-
-// computeSurgeWork returns the fleet's work after the surge has moved onto a region with
-// meanProbability. In the worst case it comes from the edges that sample least.
-func (s *solution) computeSurgeWork(work, lowestProbability, meanProbability float64) float64 {
-	return work + s.terms.Budgets.SurgeShare*s.price.Load.High*max(meanProbability-lowestProbability, 0)
-}
-
-func (s *solution) computeBudget() float64 {
-	return s.terms.Budgets.FleetSampleRate(int(s.countEdges())) * epochSeconds
-}
-
-// setAllowances shares out the unused budget: half in proportion to the planned work, and half equally.
-func (s *solution) setAllowances() {
-	work, _ := s.computeWork(1)
-	work += s.sumWatchWork()
-	spare := s.computeBudget() - work
-	const maxFactor = 16
-	s.price.AllowanceFactor = min(1+max(spare, 0)/2/max(work, 1), maxFactor)
-	s.price.AllowancePerEdge = max(spare-(s.price.AllowanceFactor-1)*work, 0) / max(s.countEdges(), 1)
 }
 
 func (s *solution) listStrata() []stratum {
-	var strata []stratum
+	count := 0
+	for i := range s.regions {
+		count += len(s.regions[i].strata)
+	}
+	strata := make([]stratum, 0, count)
 	for i := range s.regions {
 		strata = append(strata, s.regions[i].strata...)
 	}
 	return strata
 }
 
-func (s *solution) countEdges() float64 {
-	count := 0.0
-	for i := range s.regions {
-		count += s.regions[i].EdgeCount
-	}
-	return count
-}
+// shortfalls counts the targets that a solution misses, the most important kind first.
+type shortfalls [4]float64
 
-func (s *solution) countInfeasibleRegions() int {
-	count := 0
+const (
+	fleetShortfalls = iota
+	regionShortfalls
+	edgeShortfalls
+	watchShortfalls
+)
+
+func (s shortfalls) compare(other shortfalls) int { return slices.Compare(s[:], other[:]) }
+
+func (s *solution) countShortfalls() shortfalls {
+	var counts shortfalls
+	if !s.isFeasible {
+		counts[fleetShortfalls]++
+	}
 	for i := range s.regions {
-		if !s.regions[i].isFeasible {
-			count++
+		r := &s.regions[i]
+		if !r.isFeasible {
+			counts[regionShortfalls]++
+		}
+		for j := range r.strata {
+			if s.explainEdgeAccuracy(&r.strata[j]).GaveWayTo != "" {
+				counts[edgeShortfalls] += r.strata[j].Count
+			}
 		}
 	}
-	return count
+	for _, result := range s.watches {
+		if result.isPlanned && result.gaveWayTo != "" {
+			counts[watchShortfalls]++
+		}
+	}
+	return counts
 }

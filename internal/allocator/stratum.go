@@ -57,6 +57,8 @@ type stratum struct {
 	// minWeight and minQuantum come from budgets, which outrank targets. minCause explains minWeight.
 	minWeight, minQuantum float64
 	minCause              Constraint
+	// ownMinWeight is minWeight without the fleet budget, which has set work aside for the watches.
+	ownMinWeight float64
 	// maxWeight is the weight that the limits so far allow without rounding, and at least minWeight.
 	maxWeight float64
 	maxCause  Constraint
@@ -71,6 +73,7 @@ func (p *edgePolicy) newStratum(c class, minWeight float64, minCause Constraint)
 	if ratio := max(c.PeakPacketRate, c.Load.High/epochSeconds) / p.edgeSampleRate; ratio > 1 {
 		s.raiseMinWeight(ratio*edgeBudgetMargin, ConstraintEdgeBudget)
 	}
+	s.ownMinWeight = s.minWeight
 	s.raiseMinWeight(minWeight, minCause)
 
 	coarsestStep := c.Load.Expected / minSampleCount
@@ -126,6 +129,13 @@ func (m model) narrow(s *stratum, limit rates, cause Constraint) {
 	s.rates = m.chooseRates(s, limit)
 	if limit.weight < s.maxWeight {
 		s.maxWeight, s.maxCause = max(limit.weight, s.minWeight), cause
+	}
+}
+
+// applyWatchWeight lowers the stratum's weight to what the watched keys on it ask for.
+func (s *stratum) applyWatchWeight(weight float64) {
+	if weight = max(weight, s.ownMinWeight); weight < s.weight {
+		s.weight, s.minWeight, s.minCause = weight, weight, ConstraintWatch
 	}
 }
 

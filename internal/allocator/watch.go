@@ -1,8 +1,11 @@
 package allocator
 
 import (
+	"cmp"
 	"errors"
+	"maps"
 	"math"
+	"slices"
 
 	"github.com/rivermark/sketchmon/internal/contract"
 	"github.com/rivermark/sketchmon/internal/forecast"
@@ -15,11 +18,12 @@ type WatchedKey struct {
 	Key       traffic.Key
 }
 
-// watch is a contract.Watch with its key, or with the reason that it has none.
+// watch is a contract.Watch with its index in the contract and its key, or the reason that it has none.
 type watch struct {
 	contract.Watch
-	key WatchedKey
-	err error
+	index int
+	key   WatchedKey
+	err   error
 }
 
 var errCountSketch = errors.New("the count sketch cannot single out a key; use the keyed sketch")
@@ -27,7 +31,7 @@ var errCountSketch = errors.New("the count sketch cannot single out a key; use t
 func resolveWatches(config Config, watches []contract.Watch) []watch {
 	resolved := make([]watch, len(watches))
 	for i, w := range watches {
-		resolved[i] = watch{Watch: w, key: WatchedKey{Dimension: w.Dimension}, err: errCountSketch}
+		resolved[i] = watch{w, i, WatchedKey{Dimension: w.Dimension}, errCountSketch}
 		if config.Sketch != traffic.SketchCount {
 			resolved[i].key.Key, resolved[i].err = config.ParseKey(w.Dimension, w.Key)
 		}
@@ -40,7 +44,8 @@ type watchResult struct {
 	watch
 	goal               goal
 	packets, edgeCount float64
-	// extraWork is the sampled packets that the target adds, or would add.
+	// isPlanned is set if the solution pays extraWork, in sampled packets, for the watch.
+	isPlanned    bool
 	extraWork    float64
 	plannedError float64
 	gaveWayTo    Constraint
@@ -52,189 +57,191 @@ func computeWatchWeight(load, packets, variancePrice float64) float64 {
 	return math.Sqrt(load / (variancePrice * packets))
 }
 
+// chooseWatchWeight returns the weight of those edges of s that c holds, if the scopes ask for scopeWeight.
+func (s *stratum) chooseWatchWeight(c watchClass, variancePrice, scopeWeight float64) float64 {
+	return min(scopeWeight, max(computeWatchWeight(c.Load, c.Packets, variancePrice), s.ownMinWeight))
+}
+
+// addWatchWork sets watchWork and watchProbability. An edge with several watched keys counts for each.
+func (r *region) addWatchWork(prices map[WatchedKey]float64) {
+	r.watchWork, r.watchProbability = 0, 0
+	// The order is fixed, so that the sums do not vary in their last bits.
+	for _, key := range slices.SortedFunc(maps.Keys(r.Watches), WatchedKey.compare) {
+		for _, c := range r.Watches[key] {
+			s := &r.strata[c.ClassIndex]
+			added := 1/s.chooseWatchWeight(c, prices[key], s.weight) - 1/s.weight
+			r.watchWork, r.watchProbability = r.watchWork+c.Load*added, r.watchProbability+c.Count*added/r.EdgeCount
+		}
+	}
+}
+
+func (k WatchedKey) compare(other WatchedKey) int {
+	return cmp.Or(cmp.Compare(k.Dimension, other.Dimension), k.Key.Compare(other.Key))
+}
+
 // watchProblem is one watch's share of a solution. Watched keys are not rounded, so only weights matter.
 type watchProblem struct {
 	model
-	goal goal
-	// packetShare scales the key's observed packets down to the goal's floor.
-	packetShare float64
+	watchResult
 	// strata holds all strata of the fleet, and parts those edges that carry the key.
 	strata []stratum
 	parts  []watchPart
-	// ignoresBudgets lets weights fall to 1.
-	ignoresBudgets bool
 }
 
 type watchPart struct {
 	watchClass
-	region  *region
-	stratum *stratum
+	stratum stratum
 }
 
 // watchChoice is a price of variance, with a limit on all weights of the fleet. The limit
 // matters because the key could also be on an edge that has sampled none of it.
 type watchChoice struct{ variancePrice, maxWeight float64 }
 
-func (p *watchProblem) limitWeight(s *stratum, weight float64) float64 {
-	if p.ignoresBudgets {
-		return max(min(s.weight, weight), 1)
+func (s *solution) newWatchProblem(w watch, strata []stratum) *watchProblem {
+	p := &watchProblem{model: s.policy.model, watchResult: watchResult{watch: w}, strata: strata}
+	if w.err != nil {
+		return p
 	}
-	return max(min(s.weight, weight), s.minWeight)
+	for i := range s.regions {
+		for _, c := range s.regions[i].Watches[w.key] {
+			p.parts = append(p.parts, watchPart{c, s.regions[i].strata[c.ClassIndex]})
+			p.packets, p.edgeCount = p.packets+c.Packets, p.edgeCount+c.Count
+		}
+	}
+	// The stated error is relative to the key's estimate, which can itself be low.
+	lowShare := 1 - forecast.Margin - w.RelativeError/2
+	p.goal = goal{floor: max(p.packets*lowShare, w.MinPackets), relativeError: w.RelativeError}
+	return p
 }
 
-func (p *watchProblem) chooseWeight(part watchPart, choice watchChoice) float64 {
-	return p.limitWeight(part.stratum, min(choice.maxWeight, computeWatchWeight(part.Load, part.Packets, choice.variancePrice)))
+// findWeightRange returns the lowest limit on all weights that the budgets allow, and the largest weight.
+func (p *watchProblem) findWeightRange() (lowest, highest float64) {
+	lowest, highest = 1, 1
+	for i := range p.strata {
+		lowest, highest = max(lowest, p.strata[i].minWeight), max(highest, p.strata[i].weight)
+	}
+	return lowest, highest
 }
 
-func (p *watchProblem) computeVariance(choice watchChoice) float64 {
+func (p *watchProblem) computeError(choice watchChoice) float64 {
 	variance := 0.0
-	for _, part := range p.parts {
-		variance += part.Packets * p.computeSlope(p.chooseWeight(part, choice))
+	for i := range p.parts {
+		part := &p.parts[i]
+		weight := part.stratum.chooseWatchWeight(part.watchClass, choice.variancePrice, min(part.stratum.weight, choice.maxWeight))
+		variance += part.Packets * min(p.goal.floor/p.packets, 1) * p.computeSlope(weight)
 	}
-	return variance * p.packetShare
+	return p.goal.computeError(variance, p.computeExtraWeight(rates{weight: choice.maxWeight}))
 }
 
-// computeExtraWork returns the work that choice adds.
 func (p *watchProblem) computeExtraWork(choice watchChoice) float64 {
 	work := 0.0
 	for i := range p.strata {
 		s := &p.strata[i]
-		work += s.Count * s.Load.High * (1/p.limitWeight(s, choice.maxWeight) - 1/s.weight)
+		work += s.Count * s.Load.High * max(1/choice.maxWeight-1/s.weight, 0)
 	}
-	for _, part := range p.parts {
-		work += part.Load * p.computeExtraProbability(part, choice)
+	for i := range p.parts {
+		part := &p.parts[i]
+		scopeWeight := min(part.stratum.weight, choice.maxWeight)
+		work += part.Load * (1/part.stratum.chooseWatchWeight(part.watchClass, choice.variancePrice, scopeWeight) - 1/scopeWeight)
 	}
 	return work
 }
 
-// computeExtraProbability returns what the price of variance adds to the probability of part.
-func (p *watchProblem) computeExtraProbability(part watchPart, choice watchChoice) float64 {
-	return 1/p.chooseWeight(part, choice) - 1/p.limitWeight(part.stratum, choice.maxWeight)
-}
-
-func (p *watchProblem) computeError(choice watchChoice) float64 {
-	return p.goal.computeError(p.computeVariance(choice), p.computeExtraWeight(rates{weight: choice.maxWeight}))
-}
-
-// solve returns the cheapest choice that meets the goal, or false. current is the choice that changes nothing.
-func (p *watchProblem) solve(current watchChoice) (watchChoice, bool) {
-	if p.computeError(current) <= p.goal.relativeError {
-		return current, true
-	}
-	lowestWeight := 1.0
-	for i := range p.strata {
-		lowestWeight = max(lowestWeight, p.limitWeight(&p.strata[i], 1))
+// solve returns the cheapest choice that meets the goal, or false.
+func (p *watchProblem) solve() (watchChoice, bool) {
+	lowest, highest := p.findWeightRange()
+	if free := (watchChoice{maxWeight: highest}); p.computeError(free) <= p.goal.relativeError {
+		return watchChoice{maxWeight: maxWeight}, true
 	}
 	fitChoice := func(weightLimit float64) (watchChoice, bool) {
-		// The variance is about linear in scale, the weight of an edge that carries nothing but the key.
-		scale, isFeasible := findLargest(1e-6, maxWeight, func(scale float64) float64 {
+		// scale is the weight of an edge that carries nothing but the key.
+		scale, isFeasible := findLargest(1e-6, weightLimit, func(scale float64) float64 {
 			return p.goal.relativeError - p.computeError(watchChoice{1 / (scale * scale), weightLimit})
 		})
 		return watchChoice{1 / (scale * scale), weightLimit}, isFeasible
 	}
-	return fitChoice(findCheapest(lowestWeight, current.maxWeight, func(weightLimit float64) float64 {
+	choice, isFeasible := fitChoice(findCheapest(lowest, highest, func(weightLimit float64) float64 {
 		choice, isFeasible := fitChoice(weightLimit)
 		if !isFeasible {
 			return math.Inf(1)
 		}
 		return p.computeExtraWork(choice)
 	}))
+	if choice.maxWeight > highest*0.9999 {
+		choice.maxWeight = maxWeight
+	}
+	return choice, isFeasible
 }
 
-// solveWatches plans each watch in turn, from the budget that the targets and the earlier watches left.
-func (s *solution) solveWatches(watches []watch) {
+// computePrice returns the work that the goal would add if no budget held any weight up.
+func (p *watchProblem) computePrice() float64 {
+	unlimited := *p
+	unlimited.strata, unlimited.parts = slices.Clone(p.strata), slices.Clone(p.parts)
+	for i := range unlimited.strata {
+		unlimited.strata[i].minWeight = 1
+	}
+	for i := range unlimited.parts {
+		unlimited.parts[i].stratum.ownMinWeight = 1
+	}
+	choice, _ := unlimited.solve()
+	return unlimited.computeExtraWork(choice)
+}
+
+// priceWatches sets the price of each watch that the edges' budgets allow, whatever the fleet's work comes to.
+func (s *solution) priceWatches(watches []watch) {
 	if len(watches) == 0 {
 		return
 	}
-	s.price.WatchPrices = map[WatchedKey]float64{}
-	strata := s.listStrata()
-	for _, w := range watches {
-		maxWeightBefore := s.price.WatchMaxWeight
-		s.watches = append(s.watches, s.solveWatch(w, strata))
-		if s.price.WatchMaxWeight < maxWeightBefore {
-			s.applyFleetLimit()
-			strata = s.listStrata()
-		}
-	}
-}
-
-func (s *solution) solveWatch(w watch, strata []stratum) watchResult {
-	result := watchResult{watch: w}
-	if w.err != nil {
-		return result
-	}
-	problem := watchProblem{model: s.policy.model, strata: strata}
-	for i := range s.regions {
-		r := &s.regions[i]
-		for _, c := range r.Watches[w.key] {
-			problem.parts = append(problem.parts, watchPart{c, r, &r.strata[c.ClassIndex]})
-			result.packets, result.edgeCount = result.packets+c.Packets, result.edgeCount+c.Count
-		}
-	}
-	// The stated error is relative to the key's estimate, which is itself off by up to the target.
-	lowShare := 1 - forecast.Margin - w.RelativeError/2
-	result.goal = goal{floor: max(result.packets*lowShare, w.MinPackets), relativeError: w.RelativeError}
-	if result.goal.floor == 0 {
-		return result
-	}
-	problem.goal, problem.packetShare = result.goal, min(result.goal.floor/result.packets, 1)
-
-	current := watchChoice{maxWeight: 1}
-	for i := range strata {
-		current.maxWeight = max(current.maxWeight, strata[i].weight)
-	}
-	result.plannedError = problem.computeError(current)
-	choice, isFeasible := problem.solve(current)
-	if !isFeasible {
-		result.gaveWayTo, problem.ignoresBudgets = findMinCause(strata), true
-		choice, _ = problem.solve(current)
-	}
-	result.extraWork = problem.computeExtraWork(choice)
-	if isFeasible && choice != current {
-		if result.gaveWayTo = s.reserveWatch(&problem, choice, result.extraWork); result.gaveWayTo == "" {
-			result.plannedError = problem.computeError(choice)
-			s.price.WatchPrices[w.key] = max(s.price.WatchPrices[w.key], choice.variancePrice)
-			if choice.maxWeight < current.maxWeight*0.9999 {
-				s.price.WatchMaxWeight = choice.maxWeight
+	earlier, strata := s.watches, s.listStrata()
+	s.watches, s.price.WatchPrices = nil, map[WatchedKey]float64{}
+	for i, w := range watches {
+		p := s.newWatchProblem(w, strata)
+		if p.goal.floor > 0 {
+			if choice, isFeasible := p.solve(); isFeasible {
+				p.isPlanned, p.extraWork = true, p.computeExtraWork(choice)
+				s.price.WatchPrices[w.key] = max(s.price.WatchPrices[w.key], choice.variancePrice)
+				s.price.WatchMaxWeight = min(s.price.WatchMaxWeight, choice.maxWeight)
+			} else {
+				p.gaveWayTo, p.extraWork = findMinCause(strata), p.computePrice()
 			}
 		}
+		// The weights already include what an earlier round paid for WatchMaxWeight.
+		if earlier != nil && earlier[i].isPlanned {
+			p.isPlanned, p.extraWork = true, max(p.extraWork, earlier[i].extraWork)
+		}
+		s.watches = append(s.watches, p.watchResult)
 	}
-	return result
+	s.applyPrice()
 }
 
-// reserveWatch adds the work of choice to the regions, or returns the budget that it would exceed.
-func (s *solution) reserveWatch(problem *watchProblem, choice watchChoice, extraWork float64) Constraint {
-	work, lowestProbability := s.computeWork(1)
-	if work += s.sumWatchWork() + extraWork; work > s.computeBudget() {
-		return ConstraintFleetBudget
-	}
-	added := map[*region]float64{}
-	for _, part := range problem.parts {
-		added[part.region] += part.Count * problem.computeExtraProbability(part, choice) / part.region.EdgeCount
-	}
-	for i := range s.regions {
-		r := &s.regions[i]
-		probability := r.watchProbability + added[r]
-		for j := range r.strata {
-			probability += r.strata[j].Count / problem.limitWeight(&r.strata[j], choice.maxWeight) / r.EdgeCount
+// refuseWatches reports watches, for which the solution was not planned, with their prices.
+func (s *solution) refuseWatches(watches []watch, cause Constraint) {
+	strata := s.listStrata()
+	for _, w := range watches {
+		p := s.newWatchProblem(w, strata)
+		if p.goal.floor > 0 {
+			p.gaveWayTo, p.extraWork = cause, p.computePrice()
 		}
-		if s.computeSurgeWork(work, lowestProbability, probability) > s.computeBudget() {
-			return ConstraintSurgeBudget
-		}
+		s.watches = append(s.watches, p.watchResult)
 	}
-	for r, probability := range added {
-		r.watchProbability += probability
-	}
-	for _, part := range problem.parts {
-		part.region.watchWork += part.Load * problem.computeExtraProbability(part, choice)
-	}
-	return ""
+	s.checkWatches()
 }
 
-func (s *solution) sumWatchWork() float64 {
-	work := 0.0
-	for i := range s.regions {
-		work += s.regions[i].watchWork
+// checkWatches sets each watch's error under the final weights, and restores the contract's order.
+func (s *solution) checkWatches() {
+	if len(s.watches) == 0 {
+		return
 	}
-	return work
+	strata := s.listStrata()
+	for i := range s.watches {
+		result := &s.watches[i]
+		p := s.newWatchProblem(result.watch, strata)
+		if p.goal.floor == 0 {
+			continue
+		}
+		_, highest := p.findWeightRange()
+		result.plannedError = p.computeError(watchChoice{s.price.WatchPrices[p.key], highest})
+		result.gaveWayTo = newAccuracy(p.goal, result.plannedError, cmp.Or(result.gaveWayTo, s.price.BudgetCause)).GaveWayTo
+	}
+	slices.SortFunc(s.watches, func(a, b watchResult) int { return a.index - b.index })
 }
