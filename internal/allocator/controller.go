@@ -121,8 +121,8 @@ func (c *Controller) chooseWeight() float64 {
 	s := p.policy.newStratum(class{1, load, c.peakPacketRate, c.exporterRate, p.byteScale}, p.minWeight, "")
 	lowChange := load.Low - p.load*p.lowShare
 	fleet := p.fleet.computeRates(lowChange)
-	p.policy.narrow(&s, p.region.computeRates(lowChange), "")
-	p.policy.narrow(&s, fleet, "")
+	s.narrow(p.region.computeRates(lowChange), "")
+	s.narrow(fleet, "")
 	s.applyWatchWeight(p.watchWeight)
 
 	affordableWeight := level * (1 + forecast.Margin) / p.allowance
@@ -146,8 +146,10 @@ func (c *Controller) ChooseRounding(epoch traffic.Epoch, packetCount uint64, pro
 	if p.kind != planFixed {
 		load := float64(packetCount)
 		loadChange := load - p.load
-		quantum := min(p.region.computeRates(loadChange).quantum, p.fleet.computeRates(loadChange).quantum, load/minSampleCount)
-		rounding.Quantum = p.policy.limitQuantum(p.policy.newGoal(p.policy.target, load), c.exporterRate/probability, quantum)
+		rounding.Quantum = min(p.region.computeRates(loadChange).quantum, p.fleet.computeRates(loadChange).quantum, p.policy.computeMaxQuantum(load))
+	}
+	if rounding.Quantum*probability <= c.exporterRate {
+		rounding.Quantum = 0
 	}
 	// A new watch needs no boundary, so it comes from the newest plan.
 	for _, watched := range c.plan.watchedKeys {

@@ -59,10 +59,13 @@ func (p *Planner) ExplainEdge(edge traffic.EdgeID, now time.Time) (EdgeExplanati
 	explanation := EdgeExplanation{
 		Edge: state.Name, Region: state.Region,
 		HasData: state.load.HasData(), DataAgeSeconds: state.load.Age(now).Seconds(), Load: explainLoad(state.class.Load),
-		Probability: planned.computeProbability(), Quantum: state.rates.quantum, ExporterRate: state.class.ExporterRate,
+		Probability: planned.computeProbability(), ExporterRate: state.class.ExporterRate,
 		Binding: state.binding, Reason: fmt.Sprintf("The rate is set by %s.", reasons[state.binding]),
 		Cost: planned.explainCost(), SampleAllowance: state.sentPlan.allowance / epochSeconds,
 		Accuracy: p.solution.explainEdgeAccuracy(&planned),
+	}
+	if planned.quantum > planned.weight {
+		explanation.Quantum = planned.quantum
 	}
 	if state.sentPlan.kind == planProvisional {
 		explanation.Reason = "The load is not known yet, so the edge keeps its earlier plan if it has one. " + explanation.Reason
@@ -144,7 +147,7 @@ func (s *solution) explainEdgeAccuracy(planned *stratum) Accuracy {
 	if s.price.IsEdgeTargetDropped && planned.weight > planned.minWeight {
 		cause = s.price.BudgetCause
 	}
-	return newAccuracy(g, s.policy.computeEdgeError(g, planned.rates), cause)
+	return newAccuracy(g, max(s.policy.computeEdgeError(g, planned.rates), g.computeError(0, 0, planned.quantum)), cause)
 }
 
 // newAccuracy names cause if plannedError misses g by more than the solver's tolerance.

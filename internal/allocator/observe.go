@@ -2,7 +2,6 @@ package allocator
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/forecast"
@@ -39,17 +38,11 @@ func NewObservation(live *summary.Summary) Observation {
 		if live.Sketch == traffic.SketchKeyed {
 			observation.Quantum = table.Quantum()
 		}
-		if len(table.UnroundedKeys) == 0 {
-			continue
-		}
-		if observation.WatchedPackets == nil {
-			observation.WatchedPackets = map[WatchedKey]float64{}
-		}
-		entries, _ := table.AppendEntries(nil) // The summary was validated on arrival.
-		for _, key := range table.UnroundedKeys {
-			if index, isFound := slices.BinarySearchFunc(entries, key, summary.CompareEntryKey); isFound {
-				observation.WatchedPackets[WatchedKey{table.Dimension, key}] = entries[index].Packets.Value
+		for _, entry := range table.UnroundedEntries() {
+			if observation.WatchedPackets == nil {
+				observation.WatchedPackets = map[WatchedKey]float64{}
 			}
+			observation.WatchedPackets[WatchedKey{table.Dimension, entry.Key}] = entry.Packets.Value
 		}
 	}
 	return observation

@@ -92,13 +92,13 @@ type planField struct {
 }
 
 // listFields returns the numbers in the order of the encoding.
-func (p *plan) listFields() [23]planField {
+func (p *plan) listFields() [22]planField {
 	// forecast.Margin absorbs a limit that is slightly too loose, and one that is too tight only costs work.
 	exact, weight, quantum := [2]float64{1, 1}, [2]float64{1 - forecast.Margin, 1.04}, [2]float64{0.95, 1.1}
 	coarse, ignored := [2]float64{0.8, 1.25}, [2]float64{0, math.Inf(1)}
 	return [...]planField{
 		{&p.policy.target.RelativeError, exact}, {&p.policy.target.MinShare, exact}, {&p.policy.target.MinPackets, exact},
-		{&p.policy.quantumShare, exact}, {&p.policy.edgeSampleRate, exact}, {&p.policy.byteLimit, exact},
+		{&p.policy.edgeSampleRate, exact}, {&p.policy.byteLimit, exact},
 		{&p.load, ignored}, {&p.lowShare, quantum}, {&p.highShare, coarse}, {&p.byteScale, coarse},
 		{&p.minWeight, [2]float64{0.96, 1 + forecast.Margin/2}}, {&p.watchWeight, weight}, {&p.allowance, exact},
 		{&p.region.weight, weight}, {&p.region.quantum, quantum}, {&p.region.minShare, exact}, {&p.region.minPackets, exact}, {&p.region.scopeLoad, coarse},

@@ -205,16 +205,16 @@ func (p *Planner) planEdge(edge *edgeState, r *region) plan {
 
 	planned := s.policy.newStratum(edge.class, r.minWeight, s.price.BudgetCause)
 	regionRates, fleetRates := r.limit.computeRates(&planned), s.price.Limit.computeRates(&planned)
-	s.policy.narrow(&planned, regionRates, ConstraintRegionTarget)
+	planned.narrow(regionRates, ConstraintRegionTarget)
 	// The fleet's variance counts on the quantum that the edge's own target leaves, so the plan must not allow more.
 	regionRates.quantum = planned.quantum
-	s.policy.narrow(&planned, fleetRates, ConstraintFleetTarget)
+	planned.narrow(fleetRates, ConstraintFleetTarget)
 	fleetRates.weight = min(fleetRates.weight, s.price.WatchMaxWeight)
-	s.policy.narrow(&planned, fleetRates, ConstraintWatch)
+	planned.narrow(fleetRates, ConstraintWatch)
 	planned.applyWatchWeight(next.watchWeight)
 	next.region = newPlanLimit(regionRates, s.terms.Region, r.Load.Low)
 	next.fleet = newPlanLimit(fleetRates, s.terms.Fleet, s.price.Load.Low)
-	edge.rates, edge.binding = planned.rates, planned.findBinding()
+	edge.rates, edge.binding = planned.rates, planned.binding
 
 	if p.isProvisional || !p.isFixed && !edge.load.HasData() {
 		next.kind = planProvisional

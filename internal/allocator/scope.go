@@ -18,7 +18,7 @@ type scopeLimit struct {
 	MaxQuantum float64
 }
 
-var noLimit = scopeLimit{Weight: maxWeight, QuantumScale: maxWeight, MaxQuantum: math.MaxFloat32}
+var noLimit = scopeLimit{Weight: maxWeight, QuantumScale: maxWeight, MaxQuantum: maxWeight}
 
 // computeRates returns the limit on the rates of s. A quantum up to Weight adds no excess variance.
 func (l scopeLimit) computeRates(s *stratum) rates {
@@ -45,16 +45,13 @@ func (m model) solveScope(strata []stratum, g goal) (scopeLimit, bool) {
 
 // findCheapestLimit searches the split of the variance budget between sampling and rounding.
 func (m model) findCheapestLimit(strata []stratum, g goal) (scopeLimit, bool) {
-	// The largest quantum, as a share of the half-width, lies in this range.
-	const minShare, maxShare = 0.002, 0.5
-
 	minWeight, maxCubeRoot := 1.0, 1.0
 	for i := range strata {
 		minWeight, maxCubeRoot = max(minWeight, strata[i].minWeight), max(maxCubeRoot, strata[i].cubeRoot)
 	}
 	highestWeight := m.findMaxWeight(g, 0)
 	fitLimit := func(quantumScale float64) (limit scopeLimit, cost float64) {
-		limit = scopeLimit{QuantumScale: quantumScale, MaxQuantum: noLimit.MaxQuantum}
+		limit = scopeLimit{QuantumScale: quantumScale, MaxQuantum: g.computeMaxQuantum()}
 		weight, isFeasible := findLargest(minWeight, highestWeight, func(weight float64) float64 {
 			limit.Weight = weight
 			return m.computeScopeSlack(strata, g, limit)
@@ -62,7 +59,7 @@ func (m model) findCheapestLimit(strata []stratum, g goal) (scopeLimit, bool) {
 		limit.Weight = weight
 		maxQuantum := 0.0
 		for i := range strata {
-			r := m.chooseRates(&strata[i], limit.computeRates(&strata[i]))
+			r := strata[i].limitRates(limit.computeRates(&strata[i]))
 			cost += strata[i].Count * m.estimateCost(r, strata[i].Load.Expected)
 			maxQuantum = max(maxQuantum, r.quantum)
 		}
@@ -77,8 +74,8 @@ func (m model) findCheapestLimit(strata []stratum, g goal) (scopeLimit, bool) {
 	if m.isCountSketch || m.bytePrice == 0 || math.IsInf(cost, 1) {
 		return limit, !math.IsInf(cost, 1)
 	}
-	unit := g.halfWidth() / maxCubeRoot
-	rounded, roundedCost := fitLimit(findCheapest(minShare*unit, maxShare*unit, func(quantumScale float64) float64 {
+	highestScale := g.computeMaxQuantum() / maxCubeRoot
+	rounded, roundedCost := fitLimit(findCheapest(highestScale/256, highestScale, func(quantumScale float64) float64 {
 		_, cost := fitLimit(quantumScale)
 		return cost
 	}))
@@ -93,17 +90,17 @@ func (m model) computeScopeSlack(strata []stratum, g goal, limit scopeLimit) flo
 	largest := rates{weight: limit.Weight}
 	variance := g.floor * m.computeSlope(limit.Weight)
 	for i := range strata {
-		r := m.chooseRates(&strata[i], limit.computeRates(&strata[i]))
-		variance += strata[i].Count * m.computeExcess(r, limit.Weight)
+		r := strata[i].limitRates(limit.computeRates(&strata[i]))
+		variance += strata[i].Count * r.computeExcess(limit.Weight)
 		largest.quantum = max(largest.quantum, r.quantum)
 	}
 	return g.computeBudget(m.computeExtraWeight(largest)) - variance
 }
 
 // narrowAll makes limit permanent for strata.
-func (m model) narrowAll(strata []stratum, limit scopeLimit, cause Constraint) {
+func narrowAll(strata []stratum, limit scopeLimit, cause Constraint) {
 	for i := range strata {
-		m.narrow(&strata[i], limit.computeRates(&strata[i]), cause)
+		strata[i].narrow(limit.computeRates(&strata[i]), cause)
 	}
 }
 
@@ -118,10 +115,10 @@ func (m model) computeScopeError(strata []stratum, g goal) float64 {
 	computeVariance := func(scopeWeight float64) float64 {
 		variance := g.floor * m.computeSlope(scopeWeight)
 		for i := range strata {
-			variance += strata[i].Count * m.computeExcess(strata[i].rates, scopeWeight)
+			variance += strata[i].Count * strata[i].computeExcess(scopeWeight)
 		}
 		return variance
 	}
 	variance := computeVariance(findCheapest(largest.weight, max(largest.weight, largest.quantum), computeVariance))
-	return g.computeError(variance, m.computeExtraWeight(largest))
+	return g.computeError(g.floor, variance, m.computeExtraWeight(largest))
 }

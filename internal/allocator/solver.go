@@ -10,6 +10,10 @@ import (
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
+// maxRoundCount limits the rounds of fitting the fleet budget. A higher weight on some edges
+// changes the best rates of the others, and so the work. The second round absorbs that.
+const maxRoundCount = 3
+
 // problem is the solver's input.
 type problem struct {
 	sketch traffic.SketchKind
@@ -123,9 +127,6 @@ func (p problem) solveWith(bytePrice float64, isEdgeTargetDropped bool, watches 
 		start.Load = start.Load.Add(shard.Load)
 	}
 	s := p.solveRegions(start)
-	// A higher weight on some edges changes the best rates of the others, and so the
-	// work. The second round absorbs that, and the third is rarely needed.
-	const maxRoundCount = 3
 	for range maxRoundCount {
 		s.price.Limit, s.isFeasible = s.policy.solveScope(s.listStrata(), s.policy.newGoal(s.terms.Fleet, s.price.Load.Low))
 		s.applyPrice()
@@ -145,7 +146,8 @@ func (p problem) solveWith(bytePrice float64, isEdgeTargetDropped bool, watches 
 // solveShard plans one shard under the price that the first shard set.
 func (p problem) solveShard(fleetPrice price) *solution {
 	s := p.solveRegions(fleetPrice)
-	for s.applyPrice(); s.raiseMinWeights(); {
+	s.applyPrice()
+	for round := 0; round < maxRoundCount && s.raiseMinWeights(); round++ {
 		s.applyPrice()
 	}
 	return s
@@ -177,7 +179,7 @@ func (s *solution) solveRegion(r *region) {
 		r.strata = append(r.strata, s.policy.newStratum(c, r.minWeight, s.price.BudgetCause))
 	}
 	r.limit, r.isFeasible = s.policy.solveScope(r.strata, s.policy.newGoal(s.terms.Region, r.Load.Low))
-	s.policy.narrowAll(r.strata, r.limit, ConstraintRegionTarget)
+	narrowAll(r.strata, r.limit, ConstraintRegionTarget)
 }
 
 // applyPrice narrows every region by the fleet's target and the watches.
@@ -186,8 +188,8 @@ func (s *solution) applyPrice() {
 	watchLimit.Weight = s.price.WatchMaxWeight
 	for i := range s.regions {
 		r := &s.regions[i]
-		s.policy.narrowAll(r.strata, s.price.Limit, ConstraintFleetTarget)
-		s.policy.narrowAll(r.strata, watchLimit, ConstraintWatch)
+		narrowAll(r.strata, s.price.Limit, ConstraintFleetTarget)
+		narrowAll(r.strata, watchLimit, ConstraintWatch)
 		r.addWatchWork(s.price.WatchPrices)
 	}
 }

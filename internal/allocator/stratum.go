@@ -31,7 +31,6 @@ type class struct {
 type edgePolicy struct {
 	model
 	target         contract.Target
-	quantumShare   float64
 	edgeSampleRate float64
 	byteLimit      float64
 	// uniformWeight, if not 0, is the weight of every edge. Only PolicyUniformRounded sets it.
@@ -42,7 +41,6 @@ func newEdgePolicy(m model, terms contract.Contract) edgePolicy {
 	return edgePolicy{
 		model:          m,
 		target:         terms.Edge,
-		quantumShare:   m.findQuantumShare(terms.Edge),
 		edgeSampleRate: terms.Budgets.EdgeSampleRate,
 		byteLimit:      float64(terms.Budgets.SummaryBytes),
 	}
@@ -52,102 +50,73 @@ func newEdgePolicy(m model, terms contract.Contract) edgePolicy {
 type stratum struct {
 	class
 	rates
-	goal     goal
+	// binding is the constraint that sets the weight.
+	binding  Constraint
 	cubeRoot float64
 	// minWeight and minQuantum come from budgets, which outrank targets. minCause explains minWeight.
 	minWeight, minQuantum float64
 	minCause              Constraint
-	// ownMinWeight is minWeight without the fleet budget, which has set work aside for the watches.
+	// ownMinWeight is minWeight without the fleet budget, which sets work aside for the watches.
 	ownMinWeight float64
-	// maxWeight is the weight that the limits so far allow without rounding, and at least minWeight.
-	maxWeight float64
-	maxCause  Constraint
 }
 
-// newStratum returns the cheapest rates under the edge's own target and budgets.
-// minWeight is the least weight that the fleet's budgets allow, for the reason minCause.
+// newStratum returns the coarsest rates under the edge's own target and budgets.
+// minWeight is the least weight that the fleet budget allows, for the reason minCause.
 func (p *edgePolicy) newStratum(c class, minWeight float64, minCause Constraint) stratum {
-	s := stratum{class: c, goal: p.newGoal(p.target, c.Load.Low), cubeRoot: math.Cbrt(c.Load.Expected)}
-	s.minWeight, s.minCause = 1, ConstraintMinSamples
+	s := stratum{class: c, cubeRoot: math.Cbrt(c.Load.Expected), minWeight: 1, minCause: ConstraintMinSamples}
 	s.raiseMinWeight(c.ExporterRate, ConstraintExporterRate)
 	if ratio := max(c.PeakPacketRate, c.Load.High/epochSeconds) / p.edgeSampleRate; ratio > 1 {
 		s.raiseMinWeight(ratio*edgeBudgetMargin, ConstraintEdgeBudget)
 	}
 	s.ownMinWeight = s.minWeight
 	s.raiseMinWeight(minWeight, minCause)
+	s.raiseMinWeight(p.uniformWeight, ConstraintPolicy)
 
-	coarsestStep := c.Load.Expected / minSampleCount
-	s.maxWeight, s.maxCause = p.findMaxWeight(s.goal, 0), ConstraintEdgeTarget
-	if coarsestStep < s.maxWeight {
-		s.maxWeight, s.maxCause = coarsestStep, ConstraintMinSamples
-	}
-	if p.uniformWeight > 0 {
-		s.raiseMinWeight(p.uniformWeight, ConstraintPolicy)
-		s.maxWeight = 0
-	}
-	s.maxWeight = max(s.maxWeight, s.minWeight)
-
+	s.rates = rates{maxWeight, p.computeMaxQuantum(c.Load.Low)}
 	if !p.isCountSketch {
-		s.minQuantum = c.Load.High / math.Pow(byteLimitShare*p.byteLimit/c.ByteScale, 1/byteExponent)
+		s.minQuantum = c.Load.High * math.Pow(c.ByteScale/(byteLimitShare*p.byteLimit), 1/byteExponent)
 	}
-	quantum := coarsestStep
-	if s.goal.isSet() {
-		quantum = min(quantum, p.quantumShare*s.goal.halfWidth())
+	s.narrow(rates{p.findMaxWeight(p.newGoal(p.target, c.Load.Low), s.quantum), maxWeight}, ConstraintEdgeTarget)
+	s.narrow(rates{c.Load.Expected / minSampleCount, maxWeight}, ConstraintMinSamples)
+	if p.uniformWeight > 0 {
+		s.weight = s.minWeight
 	}
-	s.quantum = max(p.limitQuantum(s.goal, s.minWeight, quantum), s.minQuantum)
-	s.weight = s.maxWeight
-	if s.quantum > s.maxWeight {
-		s.weight = min(max(p.findMaxWeight(s.goal, s.quantum), s.minWeight), s.maxWeight)
-	}
-	s.rates = p.chooseRates(&s, rates{maxWeight, s.quantum})
 	return s
+}
+
+// computeMaxQuantum returns the largest quantum that an edge's own target allows at load.
+func (p *edgePolicy) computeMaxQuantum(load float64) float64 {
+	if p.isCountSketch {
+		return 0
+	}
+	return min(p.newGoal(p.target, load).computeMaxQuantum(), load/minSampleCount)
 }
 
 func (s *stratum) raiseMinWeight(weight float64, cause Constraint) {
 	if weight > s.minWeight {
-		s.minWeight, s.minCause = weight, cause
+		s.minWeight, s.minCause = min(weight, maxWeight), cause
 	}
 }
 
-// chooseRates returns the stratum's rates under a further limit on each.
-func (m model) chooseRates(s *stratum, limit rates) rates {
-	maxWeight := max(min(s.maxWeight, limit.weight), s.minWeight)
-	quantum := max(min(s.quantum, limit.quantum), s.minQuantum)
-	if quantum <= maxWeight {
-		return rates{weight: maxWeight}
-	}
-	weight := s.weight
-	if weight < maxWeight && quantum < s.quantum {
-		// The smaller quantum leaves more of the edge's own budget to sampling.
-		weight = max(weight, m.findMaxWeight(s.goal, quantum))
-	}
-	return rates{min(weight, maxWeight), quantum}
+// limitRates returns the stratum's rates, lowered to limit as far as the budgets allow.
+func (s *stratum) limitRates(limit rates) rates {
+	return rates{max(min(s.weight, limit.weight), s.minWeight), max(min(s.quantum, limit.quantum), s.minQuantum)}
 }
 
-// narrow makes limit permanent for the stratum.
-func (m model) narrow(s *stratum, limit rates, cause Constraint) {
-	s.rates = m.chooseRates(s, limit)
-	if limit.weight < s.maxWeight {
-		s.maxWeight, s.maxCause = max(limit.weight, s.minWeight), cause
+// narrow makes limit, which cause demands, permanent.
+func (s *stratum) narrow(limit rates, cause Constraint) {
+	if limit.weight <= s.minWeight {
+		s.binding = s.minCause
+	} else if limit.weight < s.weight || s.binding == "" {
+		s.binding = cause
 	}
+	s.rates = s.limitRates(limit)
 }
 
 // applyWatchWeight lowers the stratum's weight to what the watched keys on it ask for.
 func (s *stratum) applyWatchWeight(weight float64) {
 	if weight = max(weight, s.ownMinWeight); weight < s.weight {
-		s.weight, s.minWeight, s.minCause = weight, weight, ConstraintWatch
-	}
-}
-
-// findBinding returns the constraint that sets the stratum's weight.
-func (s *stratum) findBinding() Constraint {
-	switch {
-	case s.weight <= s.minWeight:
-		return s.minCause
-	case s.weight < s.maxWeight:
-		return ConstraintEdgeTarget
-	default:
-		return s.maxCause
+		s.weight, s.binding = weight, ConstraintWatch
 	}
 }
 

@@ -130,7 +130,7 @@ func (p *watchProblem) computeError(choice watchChoice) float64 {
 		weight := part.stratum.chooseWatchWeight(part.watchClass, choice.variancePrice, min(part.stratum.weight, choice.maxWeight))
 		variance += part.Packets * min(p.goal.floor/p.packets, 1) * p.computeSlope(weight)
 	}
-	return p.goal.computeError(variance, p.computeExtraWeight(rates{weight: choice.maxWeight}))
+	return p.goal.computeError(min(p.packets, p.goal.floor), variance, p.computeExtraWeight(rates{weight: choice.maxWeight}))
 }
 
 func (p *watchProblem) computeExtraWork(choice watchChoice) float64 {
