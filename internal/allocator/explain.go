@@ -74,7 +74,6 @@ func (p *Planner) ExplainEdge(edge traffic.EdgeID, now time.Time) (EdgeExplanati
 }
 
 func (s *solution) explain() FleetExplanation {
-	s.dump() //EXP
 	e := FleetExplanation{
 		EdgeCount: int(s.countEdges()), Load: explainLoad(s.price.Load), SampleRateBudget: s.computeBudget() / epochSeconds,
 		Accuracy: s.explainAccuracy(s.listStrata(), s.policy.newGoal(s.terms.Fleet, s.price.Load.Low)),

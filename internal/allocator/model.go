@@ -26,7 +26,7 @@ const (
 )
 
 // defaultBytePrice is the cost of one summary byte, in sampled packets. journal/allocation-byte-price.md measures the trade.
-var defaultBytePrice = 2.5
+var defaultBytePrice = 3.0
 
 // rates holds an edge's two decisions.
 type rates struct {
