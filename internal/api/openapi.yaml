@@ -367,6 +367,7 @@ components:
       properties:
         edge: {type: string}
         reason: {$ref: "#/components/schemas/Reason"}
+        epoch_count: {type: integer, description: "In a range, the epochs that have this gap."}
         lost_packets: {type: integer}
         lost_samples: {type: integer}
     Result:

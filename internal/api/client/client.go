@@ -95,7 +95,7 @@ func (c *Client) SetAlerts(ctx context.Context, config alert.Config) (alert.Stat
 }
 
 func get[Reply any](ctx context.Context, c *Client, path string, parameters url.Values, timeout time.Duration) (Reply, error) {
-	return fetch[Reply](ctx, c, call{method: http.MethodGet, path: path + "?" + parameters.Encode(), headerTimeout: timeout})
+	return fetch[Reply](ctx, c, call{method: http.MethodGet, path: path + "?" + parameters.Encode(), timeout: timeout})
 }
 
 func sendJSON[Reply any](ctx context.Context, c *Client, method, path string, value any) (reply Reply, err error) {

@@ -21,13 +21,12 @@ import (
 var ErrUnreachable = errors.New("no coordinator is reachable")
 
 const (
-	// hedgeDelay is how long a read waits for one coordinator before it also asks the next.
-	hedgeDelay = 500 * time.Millisecond
+	// A read waits its timeout over hedgeDivisor for one coordinator, before it also asks the next.
+	hedgeDivisor = 10
 	// timeoutMargin lets a coordinator report its own timeout before the client's expires.
 	timeoutMargin = 2 * time.Second
 	// maxIdleConnections is per coordinator, and lets concurrent callers reuse connections.
 	maxIdleConnections = 256
-	maxProblemBytes    = 64 << 10
 )
 
 // Client is safe for concurrent use. A call that a coordinator refuses returns an
@@ -70,42 +69,58 @@ type call struct {
 	path        string // relative to api.BasePath, with its query
 	contentType string
 	body        []byte
-	// headerTimeout limits each coordinator's time to begin its response.
-	headerTimeout time.Duration
+	// timeout is how long the coordinator's handler waits for its backend.
+	timeout time.Duration
 }
 
 type attempt struct {
-	index    int
-	response *http.Response
-	err      error
+	index int
+	body  []byte
+	err   error
 }
 
-// open returns the first successful response, or the first refusal that any coordinator
-// would repeat. Reads overlap after hedgeDelay; changes go to one coordinator at a time.
-// The attempts that are still running end with ctx, which the caller must cancel.
-func (c *Client) open(ctx context.Context, call call) (*http.Response, error) {
-	attempts := make(chan attempt)
-	firstIndex := int(c.preferredIndex.Load())
+// fetch makes a call and decodes its JSON reply.
+func fetch[Reply any](ctx context.Context, c *Client, call call) (reply Reply, err error) {
+	body, err := c.sendToAny(ctx, call)
+	if err != nil {
+		return reply, err
+	}
+	if err := json.Unmarshal(body, &reply); err != nil {
+		return reply, fmt.Errorf("decode the coordinator's reply: %w", err)
+	}
+	return reply, nil
+}
+
+// sendToAny returns the first successful reply, or the first refusal that any coordinator would
+// repeat. A slow read also goes to the next coordinator; a change goes to one at a time.
+func (c *Client) sendToAny(ctx context.Context, call call) ([]byte, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	urls, firstIndex := c.config.URLs, int(c.preferredIndex.Load())
+	attempts := make(chan attempt, len(urls))
 	var failures []error
-	for startedCount := 0; len(failures) < len(c.config.URLs); {
+	for startedCount := 0; len(failures) < len(urls); startedCount++ {
 		var hedge <-chan time.Time
-		if startedCount < len(c.config.URLs) {
-			go c.runAttempt(ctx, call, (firstIndex+startedCount)%len(c.config.URLs), attempts)
-			startedCount++
+		if startedCount < len(urls) {
+			index := (firstIndex + startedCount) % len(urls)
+			go func() {
+				body, err := c.send(ctx, call, urls[index])
+				attempts <- attempt{index, body, err}
+			}()
 			if call.method == http.MethodGet {
-				hedge = time.After(hedgeDelay)
+				hedge = time.After(call.timeout / hedgeDivisor)
 			}
 		}
 		select {
 		case <-ctx.Done():
-			return nil, context.Cause(ctx)
+			return nil, ctx.Err()
 		case <-hedge:
 		case result := <-attempts:
 			if result.err == nil || isFinal(result.err) {
 				c.preferredIndex.Store(int64(result.index))
-				return result.response, result.err
+				return result.body, result.err
 			}
-			failures = append(failures, fmt.Errorf("%s: %w", c.config.URLs[result.index], result.err))
+			failures = append(failures, fmt.Errorf("%s: %w", urls[result.index], result.err))
 		}
 	}
 	err := errors.Join(failures...)
@@ -121,23 +136,9 @@ func isFinal(err error) bool {
 		(problem.Status < http.StatusInternalServerError || problem.Status == http.StatusNotImplemented)
 }
 
-func (c *Client) runAttempt(ctx context.Context, call call, index int, attempts chan<- attempt) {
-	response, err := c.send(ctx, call, c.config.URLs[index])
-	select {
-	case attempts <- attempt{index, response, err}:
-	case <-ctx.Done():
-		if err == nil {
-			response.Body.Close()
-		}
-	}
-}
-
-func (c *Client) send(ctx context.Context, call call, baseURL string) (*http.Response, error) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	timer := time.AfterFunc(call.headerTimeout+timeoutMargin, func() {
-		cancel(fmt.Errorf("no response within %s", call.headerTimeout+timeoutMargin))
-	})
-	defer timer.Stop()
+func (c *Client) send(ctx context.Context, call call, baseURL string) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, call.timeout+timeoutMargin)
+	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, call.method,
 		strings.TrimSuffix(baseURL, "/")+api.BasePath+call.path, bytes.NewReader(call.body))
 	if err != nil {
@@ -153,34 +154,17 @@ func (c *Client) send(ctx context.Context, call call, baseURL string) (*http.Res
 	if err != nil {
 		return nil, errors.Unwrap(err) // Drop *url.Error, which repeats a URL of up to 1,000 keys.
 	}
-	if response.StatusCode < http.StatusMultipleChoices {
-		return response, nil
-	}
-	defer response.Body.Close()
-	body, _ := io.ReadAll(io.LimitReader(response.Body, maxProblemBytes))
-	problem := new(api.Problem)
-	if response.Header.Get("Content-Type") != api.ProblemContentType || json.Unmarshal(body, problem) != nil {
-		return nil, fmt.Errorf("unexpected response %s: %.200q", response.Status, body)
-	}
-	return nil, problem
-}
-
-// fetch makes a call and decodes its JSON reply.
-func fetch[Reply any](ctx context.Context, c *Client, call call) (Reply, error) {
-	var reply Reply
-	ctx, cancel := context.WithTimeout(ctx, time.Duration(len(c.config.URLs)+1)*(call.headerTimeout+timeoutMargin))
-	defer cancel()
-	response, err := c.open(ctx, call)
-	if err != nil {
-		return reply, err
-	}
 	defer response.Body.Close()
 	body, err := io.ReadAll(response.Body)
-	if err == nil {
-		err = json.Unmarshal(body, &reply)
+	contentType, problem := response.Header.Get("Content-Type"), new(api.Problem)
+	switch {
+	case err != nil:
+		return nil, err
+	case contentType == "application/json" && response.StatusCode == http.StatusOK:
+		return body, nil
+	case contentType == api.ProblemContentType && json.Unmarshal(body, problem) == nil:
+		return nil, problem
+	default:
+		return nil, fmt.Errorf("unexpected response %s: %.200q", response.Status, body)
 	}
-	if err != nil {
-		return reply, fmt.Errorf("read the response of %s: %w", response.Request.URL.Host, err)
-	}
-	return reply, nil
 }

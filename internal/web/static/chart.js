@@ -1,5 +1,5 @@
 import { createBlock } from "./dom.js";
-import { formatQuantity } from "./format.js";
+import { formatQuantity, withoutPadding } from "./format.js";
 
 const HEIGHT = 200;
 const BLUE = "#3b82f6";
@@ -124,10 +124,14 @@ export function createChart(knownPoints, { unit, isExact = false, budget }) {
         y: { range: (_, _low, high) => [0, 1.1 * high || 1] },
       },
       axes: [
-        { ...AXIS, size: 28, space: 90, values: formatTimes },
-        { ...AXIS, size: 58, values: (_, values) => values.map((value) => formatQuantity(value)) },
+        { ...AXIS, size: 28, space: 70, values: formatTimes },
+        { ...AXIS, size: 58, values: (_, values) => values.map((value) => formatQuantity(value, "", withoutPadding)) },
       ],
-      hooks: { drawClear: [(self) => shadePartialPeriods(self, points)] },
+      hooks: {
+        drawClear: [(self) => shadePartialPeriods(self, points)],
+        // Without a pointer over the chart, the legend shows the newest point.
+        setLegend: [(self) => self.cursor.idx === null && self.setLegend({ idx: points.length - 1 }, false)],
+      },
     },
     data,
     container,

@@ -56,11 +56,11 @@ function createAccuracy(accuracy) {
 /**
  * @param {RegionLoad[]} timeline
  * @param {{title: string, unit: string, budget?: number}} options
- * @param {(load: RegionLoad) => number} getCount
+ * @param {(load: RegionLoad) => number} getValue
  */
-function createTimelinePanel(timeline, { title, unit, budget }, getCount) {
+function createTimelinePanel(timeline, { title, unit, budget }, getValue) {
   const points = timeline.map((load) => {
-    const rate = getCount(load) / EPOCH_SECONDS;
+    const rate = getValue(load);
     return {
       start: load.epoch * EPOCH_SECONDS,
       end: (load.epoch + 1) * EPOCH_SECONDS,
@@ -211,7 +211,7 @@ export async function loadContent(route, pendingStatus) {
         "warning",
         `Partial epoch: ${formatCoverage(total)} edges are covered, and ${total.degraded_count} of them lost packets.`,
       ),
-    shortfalls.length > 0 && createBanner("warning", "Accuracy targets gave way to budgets", ...shortfalls),
+    shortfalls.length > 0 && createBanner("neutral", "Accuracy targets gave way to budgets", ...shortfalls),
     explanation,
     createBlock(
       "cards",
@@ -231,14 +231,23 @@ export async function loadContent(route, pendingStatus) {
       createCard("Edges covered", formatCoverage(total), partial ? "Partial" : "Complete", partial),
     ),
     createBlock(
-      "columns",
-      createTimelinePanel(fleet.timeline, { title: "Load", unit: "packets/s" }, (load) => load.packets),
+      "charts",
+      createTimelinePanel(fleet.timeline, { title: "Load", unit: "packets/s" }, (load) => load.packets / EPOCH_SECONDS),
+      createTimelinePanel(
+        fleet.timeline,
+        { title: "Sampling", unit: "packets per sample" },
+        (load) => load.packets / Math.max(load.sampled_packets, 1),
+      ),
       createTimelinePanel(
         fleet.timeline,
         { title: "Edge work", unit: "samples/s", budget },
-        (load) => load.sampled_packets,
+        (load) => load.sampled_packets / EPOCH_SECONDS,
       ),
-      createTimelinePanel(fleet.timeline, { title: "Egress", unit: "bit/s" }, (load) => 8 * load.summary_bytes),
+      createTimelinePanel(
+        fleet.timeline,
+        { title: "Egress", unit: "bit/s" },
+        (load) => (8 * load.summary_bytes) / EPOCH_SECONDS,
+      ),
     ),
     route.region ? createEdgePanel(fleet) : createRegionPanel(fleet, plan),
     !route.region && plan && plan.watches.length > 0 && createWatchPanel(plan.watches),

@@ -1,14 +1,17 @@
 export const EPOCH_SECONDS = 10;
 
 const PREFIXES = ["", "k", "M", "G", "T", "P"];
-const threeDigits = new Intl.NumberFormat("en", { maximumSignificantDigits: 3 });
-const roundedDown = new Intl.NumberFormat("en", { maximumSignificantDigits: 3, roundingMode: "floor" });
-const roundedUp = new Intl.NumberFormat("en", { maximumSignificantDigits: 3, roundingMode: "ceil" });
+const THREE_DIGITS = { minimumSignificantDigits: 3, maximumSignificantDigits: 3 };
+const roundedToNearest = new Intl.NumberFormat("en", THREE_DIGITS);
+export const withoutPadding = new Intl.NumberFormat("en", { maximumSignificantDigits: 3 });
+const roundedDown = new Intl.NumberFormat("en", { ...THREE_DIGITS, roundingMode: "floor" });
+const roundedUp = new Intl.NumberFormat("en", { ...THREE_DIGITS, roundingMode: "ceil" });
 
 /** Formats 1234567 and "bit/s" as "1.23 Mbit/s". @param {number} value */
-export function formatQuantity(value, unit = "", digits = threeDigits) {
+export function formatQuantity(value, unit = "", digits = roundedToNearest) {
   const exponent = Math.max(0, Math.min(PREFIXES.length - 1, Math.floor(Math.log10(Math.abs(value)) / 3)));
-  return `${digits.format(value / 1000 ** exponent)} ${PREFIXES[exponent]}${unit}`.trimEnd();
+  const prefixedUnit = [PREFIXES[exponent], unit].filter(Boolean).join(unit === "B" || unit === "bit/s" ? "" : " ");
+  return `${value === 0 ? 0 : digits.format(value / 1000 ** exponent)} ${prefixedUnit}`.trimEnd();
 }
 
 /** Rounds outward, so that the text holds the exact interval. @param {Interval} interval */
@@ -34,7 +37,7 @@ export function formatCount(count) {
 
 /** @param {number} probability */
 export function formatSampling(probability) {
-  return probability > 0 ? `1 in ${threeDigits.format(1 / probability)}` : "–";
+  return probability > 0 ? `1 in ${withoutPadding.format(1 / probability)}` : "–";
 }
 
 /** @param {string} timestamp */

@@ -1,0 +1,126 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"github.com/rivermark/sketchmon/internal/api"
+	"github.com/rivermark/sketchmon/internal/api/apitest"
+	"github.com/rivermark/sketchmon/internal/query"
+	"github.com/rivermark/sketchmon/internal/traffic"
+)
+
+// startQueryServer points the commands at a new server, through the environment.
+func startQueryServer(t *testing.T) (*apitest.Backend, string) {
+	backend := apitest.NewBackend(t)
+	url := apitest.Serve(t, api.Options{Backend: backend, ReadToken: "read"}).URL
+	t.Setenv("SKETCHMON_CONFIG", apitest.WriteFile(t, "client.yaml", fmt.Sprintf("{urls: [%q], token: read}", url)))
+	t.Setenv("SKETCHMON_URL", "")
+	t.Setenv("SKETCHMON_TOKEN", "")
+	return backend, url
+}
+
+func executeLine(ctx context.Context, output io.Writer, line string) error {
+	root := newRootCommand()
+	root.SetArgs(strings.Split(line, " "))
+	root.SetOut(output)
+	root.SetErr(output)
+	return root.ExecuteContext(ctx)
+}
+
+// expectOutput runs a command, and looks for each of fragments in its output and error.
+func expectOutput(t *testing.T, line string, expectedCode int, fragments ...string) {
+	t.Helper()
+	var output strings.Builder
+	actualCode, err := 0, executeLine(t.Context(), &output, line)
+	if coder, ok := errors.AsType[exitCoder](err); ok {
+		actualCode = coder.ExitStatus()
+	} else if err != nil {
+		actualCode = 1
+	}
+	fmt.Fprint(&output, err)
+	for _, fragment := range fragments {
+		if actualCode != expectedCode || !strings.Contains(output.String(), fragment) {
+			t.Errorf("%q exits with %d and prints:\n%s\nexpected %d and %q", line, actualCode, &output, expectedCode, fragment)
+		}
+	}
+}
+
+func TestQueryCommands(t *testing.T) {
+	startQueryServer(t)
+	expectOutput(t, "top", 0, "Complete: 3 of 3 edges", "\n192.0.2.0/24 ")
+	expectOutput(t, "top -d customer -o csv", 0, "\nacme,", "\n'=1+")
+	expectOutput(t, "top --customer acme --prefix-length 16 --epoch 2 --measure bytes", 0, "Epoch 2:", "customer acme", "BIT/S", "192.0.0.0/16")
+	expectOutput(t, "count --dimension dst_port 443 --key 80 --expand regions", 0, "\n443 ", "\n80 ", "\n  ams ")
+	expectOutput(t, "count -d customer acne --edge fra-1 --format json", 0, `"edge":"fra-1"`, `"unknown_key":true`)
+	expectOutput(t, "series -d customer acme --start 20s -o csv", 0, "expected_count\n1970-01-01T00:00:40Z,")
+	expectOutput(t, "status", 0, "Newest epoch: 5", "Watch:        customer acme")
+	expectOutput(t, "status -o json", 0, `"leader":"simulation"`)
+	expectOutput(t, "explain fra-1", 0, "in region fra", "Constraint:")
+	expectOutput(t, "fleet list --region ams -o csv", 0, "id,edge,region,peak_packet_rate\n", ",ams-1,ams,3000000\n<nil>")
+	expectOutput(t, "fleet load", 0, "5.50 k", "2 of 2")
+	expectOutput(t, "fleet load --region fra -o csv", 0, "5,fra-1,40000,40000000,")
+	expectOutput(t, "contract show", 0, "relative_error: 0.05", "key: acme")
+	expectOutput(t, "__complete explain fra", 0, "fra-1\nfra-2\n:")
+	expectOutput(t, "__complete top --region ", 0, "ams\nfra\n:")
+}
+
+func TestExitCodesAndAdvice(t *testing.T) {
+	backend, url := startQueryServer(t)
+	expectOutput(t, "count", 1, "at least one key")
+	expectOutput(t, "top -o xml", 1, "table, json, csv")
+	expectOutput(t, "top -n many", 1, `limit "many"`)
+	expectOutput(t, "fleet delete", 1, `unknown command "delete"`)
+	expectOutput(t, "fleet remove fra-1", 1, "admin token", "--config")
+	expectOutput(t, "top --token-file "+apitest.WriteFile(t, "token", "wrong\n"), 1, "not this cluster's read token")
+	expectOutput(t, "top --config "+apitest.WriteFile(t, "client.yaml", "url: x"), 1, "client.yaml", "url")
+
+	crashed := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }))
+	defer crashed.Close()
+	t.Setenv("SKETCHMON_URL", crashed.URL)
+	expectOutput(t, "top", exitUnavailable, crashed.URL, "--url")
+	expectOutput(t, "top --url "+crashed.URL+","+url, 0, "Complete")
+	t.Setenv("SKETCHMON_URL", url)
+
+	backend.SetCondition(apitest.Condition{NewestEpoch: 5, PartialEpochs: []traffic.Epoch{5}})
+	expectOutput(t, "top", exitPartial, "PARTIAL: 2 of 3 edges", "ams-1", "192.0.2.0/24")
+	expectOutput(t, "count none -o json", exitPartial, `"partial":true`)
+	expectOutput(t, "series none", exitPartial, "PARTIAL: 2 of 3 summaries")
+	expectOutput(t, "fleet load", exitPartial, "0 of 1  PARTIAL")
+	backend.SetCondition(apitest.Condition{Err: query.ErrNoQuorum})
+	expectOutput(t, "top", exitUnavailable, "no quorum", "sketchmon status")
+}
+
+func TestWatchPrintsEachEpochAndOutlastsAnOutage(t *testing.T) {
+	backend, _ := startQueryServer(t)
+	backend.SetCondition(apitest.Condition{NewestEpoch: 1})
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	reader, writer := io.Pipe()
+	go func() { writer.CloseWithError(executeLine(ctx, writer, "top --watch -o json")) }()
+	lines := bufio.NewScanner(reader)
+	expectEpoch := func(expected traffic.Epoch) {
+		var answer query.Answer
+		if lines.Scan(); json.Unmarshal(lines.Bytes(), &answer) != nil || answer.Epoch != expected {
+			t.Fatalf("line = %q (%v), expected epoch %d", lines.Text(), lines.Err(), expected)
+		}
+	}
+	expectEpoch(1)
+	backend.SetCondition(apitest.Condition{Err: query.ErrNoQuorum})
+	if lines.Scan(); !strings.Contains(lines.Text(), "retrying") {
+		t.Fatalf("line = %q, expected a report of the outage", lines.Text())
+	}
+	backend.SetCondition(apitest.Condition{NewestEpoch: 2})
+	expectEpoch(2)
+	if cancel(); lines.Scan() || lines.Err() != nil {
+		t.Errorf("after the interrupt, line = %q and error = %v", lines.Text(), lines.Err())
+	}
+}

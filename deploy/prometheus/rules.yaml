@@ -1,0 +1,78 @@
+# Alerts about sketchmon itself, for one cluster. For alerts about traffic, see docs/alerts.md.
+groups:
+  - name: sketchmon-cluster
+    rules:
+      - alert: SketchmonUnavailable
+        expr: absent(sketchmon_answer_available == 1)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: No coordinator can answer. Edges are spooling, and traffic alerts are not evaluated. Run sketchmon status.
+      - alert: SketchmonCoordinatorDown
+        expr: up{job="sketchmon-coordinator"} == 0 or sketchmon_answer_available == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot answer. Another failure or restart in its shard stops that shard."
+      - alert: SketchmonAnswersPartial
+        expr: min(sketchmon_answer_partial) == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Answers are partial, so counts may be short and traffic alerts cannot clear. sketchmon top names the edges.
+      - alert: SketchmonCoverageLow
+        expr: max(sketchmon_answer_covered_edges / sketchmon_answer_expected_edges) < 0.95
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: Answers cover only {{ $value | humanizePercentage }} of the edges. Run sketchmon fleet load.
+      - alert: SketchmonTargetsUnmet
+        expr: max(sketchmon_plan_unmet_targets) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} accuracy targets gave way to a budget. sketchmon status says which."
+      - alert: SketchmonPlanStale
+        expr: min(sketchmon_plan_data_age_seconds) > 60
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: Sampling rates are planned from load reports that are {{ $value | humanizeDuration }} old.
+      - alert: SketchmonBacklogNotDraining
+        expr: sum(sketchmon_ingest_backlog_summaries) > 0 and sum(sketchmon_ingest_backlog_summaries) >= sum(sketchmon_ingest_backlog_summaries offset 5m)
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Edges hold {{ $value }} late summaries, and that number is not falling. They expire with the retention.
+      - alert: SketchmonSummariesRefused
+        expr: sum by (outcome) (increase(sketchmon_ingest_summaries_total{outcome=~"conflict|invalid|expired"}[10m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: Summaries were refused with the outcome {{ $labels.outcome }}. The leader's log names the edges.
+      - alert: SketchmonClockOffset
+        expr: abs(sketchmon_coordinator_clock_offset_seconds) > 0.25
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The clock of {{ $labels.instance }} is {{ $value | humanizeDuration }} from its shard's median.
+      - alert: SketchmonTrafficAlertsFailing
+        expr: max(sketchmon_alert_errors) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: A traffic alert cannot be evaluated or delivered. Run sketchmon alerts list.
+
+  # These rules apply only where edges are scraped too.
+  - name: sketchmon-edge
+    rules:
+      - alert: SketchmonEdgeLosingPackets
+        expr: increase(sketchmon_edge_lost_packets_total[5m]) + increase(sketchmon_edge_lost_samples_total[5m]) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} drops packets or samples, which widens bounds and makes answers partial."
+      - alert: SketchmonEdgeSpoolFailing
+        expr: increase(sketchmon_edge_dropped_summaries_total[10m]) + increase(sketchmon_edge_spool_errors_total[10m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: The spool of {{ $labels.instance }} is full or cannot be written, so its epochs are being lost.

@@ -1,0 +1,49 @@
+# Run with: promtool test rules rules_test.yaml
+rule_files: [rules.yaml]
+evaluation_interval: 1m
+
+tests:
+  - name: a healthy cluster with a draining backlog fires nothing
+    interval: 1m
+    input_series:
+      - {series: 'sketchmon_answer_available{instance="a"}', values: 1x20}
+      - {series: 'sketchmon_answer_partial{instance="a"}', values: 1x5 0x14}
+      - {series: 'sketchmon_ingest_backlog_summaries{instance="a"}', values: 9000-100x20}
+      - {series: 'sketchmon_ingest_summaries_total{outcome="duplicate"}', values: 0+5x20}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertstate="firing"}', eval_time: 20m, exp_samples: []}
+
+  - name: one coordinator without a quorum is not an outage, and all of them are
+    interval: 1m
+    input_series:
+      - {series: 'sketchmon_answer_available{instance="a"}', values: 0x20}
+      - {series: 'sketchmon_answer_available{instance="b"}', values: 1x10 0x9}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples: [{labels: '{alertname="SketchmonCoordinatorDown"}', value: 1}]
+      - expr: count(ALERTS{alertstate="firing", alertname="SketchmonUnavailable"})
+        eval_time: 13m
+        exp_samples: [{labels: "{}", value: 1}]
+
+  - name: every other symptom fires its alert
+    interval: 1m
+    input_series:
+      - {series: sketchmon_answer_available, values: 1x20}
+      - {series: sketchmon_answer_partial, values: 1x20}
+      - {series: sketchmon_answer_covered_edges, values: 3700x20}
+      - {series: sketchmon_answer_expected_edges, values: 4000x20}
+      - {series: sketchmon_plan_unmet_targets, values: 2x20}
+      - {series: sketchmon_plan_data_age_seconds, values: 90x20}
+      - {series: sketchmon_ingest_backlog_summaries, values: 100+10x20}
+      - {series: 'sketchmon_ingest_summaries_total{outcome="conflict"}', values: 0+1x20}
+      - {series: sketchmon_coordinator_clock_offset_seconds, values: -0.3x20}
+      - {series: sketchmon_alert_errors, values: 1x20}
+      - {series: sketchmon_edge_lost_packets_total, values: 0x20}
+      - {series: sketchmon_edge_lost_samples_total, values: 0+1x20}
+      - {series: sketchmon_edge_dropped_summaries_total, values: 0+1x20}
+      - {series: sketchmon_edge_spool_errors_total, values: 0x20}
+    promql_expr_test:
+      - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
+        eval_time: 20m
+        exp_samples: [{labels: "{}", value: 10}]

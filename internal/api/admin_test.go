@@ -1,0 +1,63 @@
+package api_test
+
+import (
+	"encoding/base64"
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/rivermark/sketchmon/internal/api"
+	"github.com/rivermark/sketchmon/internal/api/apitest"
+)
+
+// unreachedAdmin panics on any call.
+type unreachedAdmin struct{ api.Admin }
+
+func TestInvalidChangesNeverReachTheCluster(t *testing.T) {
+	options := api.Options{Backend: apitest.NewBackend(t), Admin: unreachedAdmin{}, AdminToken: "admin", ReadToken: "read"}
+	url := apitest.Serve(t, options).URL
+	admin, reader := apitest.NewCaller(t, url, "admin"), apitest.NewCaller(t, url, "read")
+	hash := base64.StdEncoding.EncodeToString(make([]byte, 32))
+	edge := func(name, extra string) string {
+		return fmt.Sprintf(`{"name": %q, "region": "fra", "token_hash": %q%s}`, name, hash, extra)
+	}
+	for _, test := range []struct {
+		request, body string
+		status        int
+		detail        string
+	}{
+		{"POST /edges", "[]", 400, "0 edges"},
+		{"POST /edges", "[" + edge("../a", "") + "]", 400, "../a"},
+		{"POST /edges", "[" + edge("a", "") + "," + edge("a", "") + "]", 400, "twice"},
+		{"POST /edges", "[" + edge("a", `, "peak_packet_rate": -1`) + "]", 400, "peak_packet_rate -1"},
+		{"POST /edges", "[" + edge("a", `, "shard": -1`) + "]", 400, "shard -1"},
+		{"POST /edges", "[" + edge("a", `, "site": 1`) + "]", 400, "site"},
+		{"POST /edges", `[{"name": "a", "region": "fra"}]`, 400, "token_hash"},
+		{"POST /edges/remove", `["a"] ["b"]`, 400, "continues"},
+		{"POST /edges/remove", `["a"` + strings.Repeat(`,"a"`, api.MaxEdgeBatchSize) + "]", 400, "5001 edges"},
+		{"PUT /contract", `{"fleet": {"relative_error": 2}}`, 400, "fleet.relative_error is 2"},
+		{"PUT /contract?dry_run=perhaps", "{}", 400, "perhaps"},
+		{"PUT /contract", strings.Repeat(" ", 8<<20+1), 413, "exceeds"},
+	} {
+		method, path, _ := strings.Cut(test.request, " ")
+		if status, body := admin.Call(t, method, api.BasePath+path, test.body); status != test.status || !strings.Contains(string(body), test.detail) {
+			t.Errorf("%s with %.80s = %d %s, expected %d and %q", test.request, test.body, status, body, test.status, test.detail)
+		}
+	}
+
+	anonymous := apitest.NewCaller(t, url, "")
+	for path, item := range admin.Specification.Paths.Map() {
+		for method, operation := range item.Operations() {
+			if status, _ := anonymous.Call(t, method, path, ""); (status == http.StatusUnauthorized) != (operation.Security == nil) {
+				t.Errorf("%s %s without a token = %d", method, path, status)
+			}
+			if method == http.MethodGet {
+				continue
+			}
+			if status, _ := reader.Call(t, method, path, ""); status != http.StatusForbidden {
+				t.Errorf("%s %s with the read token = %d, expected 403", method, path, status)
+			}
+		}
+	}
+}

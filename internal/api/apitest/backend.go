@@ -1,0 +1,148 @@
+// Package apitest supports tests of the API and of everything that calls it.
+package apitest
+
+import (
+	"context"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/rivermark/sketchmon/internal/allocator"
+	"github.com/rivermark/sketchmon/internal/api"
+	"github.com/rivermark/sketchmon/internal/contract"
+	"github.com/rivermark/sketchmon/internal/query"
+	"github.com/rivermark/sketchmon/internal/sim"
+	"github.com/rivermark/sketchmon/internal/traffic"
+	"github.com/rivermark/sketchmon/internal/workload"
+)
+
+// The backend has the epochs from 0 to LastEpoch.
+const LastEpoch = 5
+
+// MarkupCustomer is a customer whose name is also a spreadsheet formula and holds HTML.
+const MarkupCustomer = "=1+<img src=x onerror=document.title='injected'>"
+
+// trace has, per second and at 1,000 bytes each: 6,000 packets of acme from 192.0.2.0/24
+// (4,000 in region fra), 1,000 of acme from 192.0.3.0/24, and 500 of MarkupCustomer.
+const trace = `start_ms,duration_ms,edge,region,src_addr,customer,dst_port,packets,packet_bytes
+0,60000,fra-1,fra,192.0.2.1,acme,443,240000,1000
+0,60000,ams-1,ams,192.0.2.9,acme,443,120000,1000
+0,60000,fra-2,fra,192.0.3.1,acme,80,60000,1000
+0,60000,fra-2,fra,2001:db8::1,` + MarkupCustomer + `,53,30000,1000
+`
+
+// Condition is a fault that a Backend shows.
+type Condition struct {
+	// Err fails every query.
+	Err error
+	// NewestEpoch is the epoch of a query that names none.
+	NewestEpoch traffic.Epoch
+	// PartialEpochs report the edge ams-1 as missing. Their counts do not change.
+	PartialEpochs []traffic.Epoch
+}
+
+// Backend is a simulation of three edges that watches the customer acme, with injectable faults.
+type Backend struct {
+	*sim.Simulation
+	mutex     sync.Mutex
+	condition Condition
+}
+
+// NewBackend runs the simulation.
+func NewBackend(t testing.TB) *Backend {
+	t.Helper()
+	config := sim.Config{
+		EpochCount: LastEpoch + 1, Contract: contract.Default(), Policy: allocator.PolicyCoordinated,
+		Sketch: traffic.SketchKeyed, SkipsCheck: true, RetainedBytes: 1 << 20,
+	}
+	config.Contract.Watches = []contract.Watch{{Dimension: traffic.Customer, Key: "acme", RelativeError: 0.05}}
+	var err error
+	config.Workload, err = workload.Load(workload.Spec{TracePath: WriteFile(t, "trace.csv", trace), Seed: 1})
+	Check(t, err)
+	simulation, err := sim.New(config)
+	Check(t, err)
+	_, err = simulation.Run(t.Context())
+	Check(t, err)
+	return &Backend{Simulation: simulation, condition: Condition{NewestEpoch: LastEpoch}}
+}
+
+// SetCondition replaces the faults.
+func (b *Backend) SetCondition(condition Condition) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.condition = condition
+}
+
+func (b *Backend) loadCondition() Condition {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.condition
+}
+
+// Query implements api.Backend.
+func (b *Backend) Query(ctx context.Context, request query.Request) (*query.Answer, error) {
+	condition := b.loadCondition()
+	if condition.Err != nil {
+		return nil, condition.Err
+	}
+	if request.Epoch == nil && request.Start.IsZero() {
+		request.Epoch = &condition.NewestEpoch
+	}
+	answer, err := b.Simulation.Query(ctx, request)
+	if err == nil && slices.Contains(condition.PartialEpochs, answer.Epoch) {
+		answer.Partial, answer.Coverage.Missing = true, []query.Gap{{Edge: "ams-1", Reason: traffic.ReasonNoSummary}}
+		answer.Coverage.CoveredCount--
+	}
+	return answer, err
+}
+
+// Series implements api.Backend.
+func (b *Backend) Series(ctx context.Context, request api.SeriesRequest) (api.Series, error) {
+	series, err := b.Simulation.Series(ctx, request)
+	for index := range series.Points {
+		if point := &series.Points[index]; slices.Contains(b.loadCondition().PartialEpochs, traffic.EpochAt(point.Start)) {
+			point.Partial, point.CoveredCount = true, point.CoveredCount-1
+		}
+	}
+	return series, err
+}
+
+// RegionLoads implements api.Backend.
+func (b *Backend) RegionLoads(ctx context.Context, first, last traffic.Epoch) ([]api.RegionLoad, error) {
+	rows, err := b.Simulation.RegionLoads(ctx, first, last)
+	for index, row := range rows {
+		if row.Region == "ams" && slices.Contains(b.loadCondition().PartialEpochs, row.Epoch) {
+			rows[index].Load, rows[index].CoveredCount = api.Load{}, 0
+		}
+	}
+	return rows, err
+}
+
+// Serve serves the API on loopback until the test ends.
+func Serve(t testing.TB, options api.Options) *httptest.Server {
+	server := httptest.NewServer(api.NewHandler(options))
+	t.Cleanup(func() {
+		server.CloseClientConnections()
+		server.Close()
+	})
+	return server
+}
+
+// WriteFile creates a temporary file and returns its path.
+func WriteFile(t testing.TB, name, content string) string {
+	t.Helper()
+	path := filepath.Join(t.TempDir(), name)
+	Check(t, os.WriteFile(path, []byte(content), 0o600))
+	return path
+}
+
+// Check ends the test if err is not nil.
+func Check(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}

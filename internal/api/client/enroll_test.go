@@ -1,0 +1,112 @@
+package client_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/rivermark/sketchmon/internal/api"
+	"github.com/rivermark/sketchmon/internal/api/apitest"
+	"github.com/rivermark/sketchmon/internal/api/client"
+	"github.com/rivermark/sketchmon/internal/credential"
+	"github.com/rivermark/sketchmon/internal/pki"
+	"github.com/rivermark/sketchmon/internal/query"
+	"github.com/rivermark/sketchmon/internal/traffic"
+)
+
+// rosterServer enrolls edges as api.Admin specifies, and can fail after it has done so.
+type rosterServer struct {
+	api.Backend
+	api.Admin
+	mutex      sync.Mutex
+	edges      []traffic.Edge
+	hashes     [][]byte
+	losesReply bool
+}
+
+func (s *rosterServer) Roster(context.Context) ([]traffic.Edge, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.edges, nil
+}
+
+func (s *rosterServer) AddEdges(_ context.Context, edges []api.NewEdge) (enrollments []api.Enrollment, _ error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, edge := range edges {
+		index := 0
+		for index < len(s.edges) && s.edges[index].Name != edge.Name {
+			index++
+		}
+		if index == len(s.edges) {
+			s.edges, s.hashes = append(s.edges, traffic.Edge{ID: traffic.EdgeID(index + 1), Name: edge.Name, Region: edge.Region}), append(s.hashes, edge.TokenHash)
+		} else if !bytes.Equal(s.hashes[index], edge.TokenHash) {
+			return nil, api.ErrConflict
+		}
+		enrollments = append(enrollments, api.Enrollment{Edge: s.edges[index], Coordinators: []string{"c1:7710"}, Authority: "authority"})
+	}
+	if s.losesReply {
+		s.losesReply = false
+		return nil, query.ErrNoQuorum
+	}
+	return enrollments, nil
+}
+
+func startRosterServer(t *testing.T, server *rosterServer) func(directory string, names ...string) error {
+	url := apitest.Serve(t, api.Options{Backend: server, Admin: server, AdminToken: "admin"}).URL
+	c := newClient(t, client.Config{URLs: []string{url}, Token: "admin"})
+	return func(directory string, names ...string) error {
+		var edges []api.NewEdge
+		for _, name := range names {
+			edges = append(edges, api.NewEdge{Name: name, Region: "fra"})
+		}
+		_, err := c.Enroll(t.Context(), edges, directory)
+		return err
+	}
+}
+
+func TestEnrollLosesNoCredentialWithTheReply(t *testing.T) {
+	server, directory := &rosterServer{losesReply: true}, t.TempDir()
+	enroll := startRosterServer(t, server)
+	if err := enroll(directory, "a", "b"); !errors.Is(err, query.ErrNoQuorum) {
+		t.Fatalf("the first call gives %v, expected the lost reply", err)
+	}
+	apitest.Check(t, enroll(directory, "c")) // An unrelated call must keep the pending tokens.
+	apitest.Check(t, enroll(directory, "a", "b"))
+	apitest.Check(t, enroll(directory, "a", "b", "c", "d"))
+
+	entries, err := os.ReadDir(directory)
+	if err != nil || len(entries) != 4 || len(server.edges) != 4 {
+		t.Fatalf("the directory has %v (%v) for edges %v, expected 4 of each", entries, err, server.edges)
+	}
+	for index, edge := range server.edges {
+		path := client.CredentialPath(directory, edge.Name)
+		saved, err := credential.Load(path)
+		apitest.Check(t, err)
+		info, err := os.Stat(path)
+		apitest.Check(t, err)
+		if saved.EdgeID != edge.ID || !pki.VerifyToken(saved.Token, server.hashes[index]) || info.Mode().Perm() != 0o600 {
+			t.Errorf("%s has mode %s and edge ID %d, or a token that the cluster refuses", path, info.Mode(), saved.EdgeID)
+		}
+	}
+	if err := enroll(t.TempDir(), "a"); !errors.Is(err, api.ErrConflict) {
+		t.Errorf("a second credential for an edge gives %v, expected ErrConflict", err)
+	}
+}
+
+func TestEnrollOverwritesNoOtherFile(t *testing.T) {
+	server, directory := &rosterServer{}, t.TempDir()
+	apitest.Check(t, startRosterServer(t, &rosterServer{})(directory, "other-cluster"))
+	apitest.Check(t, os.WriteFile(client.CredentialPath(directory, "notes"), []byte("todo: 1\n"), 0o600))
+	enroll := startRosterServer(t, server)
+	for name, expected := range map[string]string{"other-cluster": "revoked or belongs to another cluster", "notes": "not a credential", "../a": "edge name"} {
+		if err := enroll(directory, "new", name); !strings.Contains(fmt.Sprint(err), expected) || len(server.edges) > 0 {
+			t.Errorf("enrolling %s gives %v and enrolls %v, expected %q and none", name, err, server.edges, expected)
+		}
+	}
+}

@@ -1,0 +1,62 @@
+package api_test
+
+import (
+	"fmt"
+	"net/http"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/prometheus/client_golang/prometheus/testutil/promlint"
+
+	"github.com/rivermark/sketchmon/internal/api/apitest"
+	"github.com/rivermark/sketchmon/internal/query"
+	"github.com/rivermark/sketchmon/internal/traffic"
+)
+
+// scrapeMetrics returns the value of each series, by its name and labels.
+func scrapeMetrics(t *testing.T, caller *apitest.Caller) map[string]float64 {
+	_, body := caller.Call(t, http.MethodGet, "/metrics", "")
+	if problems, err := promlint.New(strings.NewReader(string(body))).Lint(); err != nil || len(problems) > 0 {
+		t.Errorf("promlint: %v, %v", problems, err)
+	}
+	values := map[string]float64{}
+	for line := range strings.Lines(string(body)) {
+		if index := strings.LastIndexByte(line, ' '); line[0] != '#' {
+			values[strings.TrimPrefix(line[:index], "sketchmon_")], _ = strconv.ParseFloat(strings.TrimSpace(line[index:]), 64)
+		}
+	}
+	return values
+}
+
+func TestMetricsEqualTheAnswersAndVanishWithThem(t *testing.T) {
+	backend, caller := startServer(t)
+	backend.SetCondition(apitest.Condition{NewestEpoch: 4, PartialEpochs: []traffic.Epoch{4}})
+	watched := fetchReply[query.Answer](t, caller, "/count?dimension=customer&key=acme").Results[0]
+	top := fetchReply[query.Answer](t, caller, "/top?dimension=dst_port&limit=20&measure=bytes").Results[0]
+	const keySeries = `key_%s_per_second{bound=%q,dimension=%q,key=%q,selection=%q}`
+	actual := scrapeMetrics(t, caller)
+	for series, expected := range map[string]float64{
+		"answer_available": 1, "answer_partial": 1, "answer_end_timestamp_seconds": 50, "answer_covered_edges": 2, "answer_expected_edges": 3,
+		`answer_gap_edges{reason="no_summary"}`: 1, "fleet_packets_per_second": 7500, "fleet_bytes_per_second": 7.5e6,
+		`plan_samples_per_second{kind="budget"}`:                                   1e6,
+		fmt.Sprintf(keySeries, "packets", "lower", "customer", "acme", "watch"):    watched.Lower / 10,
+		fmt.Sprintf(keySeries, "packets", "estimate", "customer", "acme", "watch"): watched.Estimate / 10,
+		fmt.Sprintf(keySeries, "bytes", "upper", "dst_port", "443", "top"):         top.Upper / 10,
+	} {
+		if actual[series] != expected {
+			t.Errorf("%s = %g, expected %g", series, actual[series], expected)
+		}
+	}
+
+	backend.SetCondition(apitest.Condition{Err: query.ErrNoQuorum})
+	actual = scrapeMetrics(t, caller)
+	if value, exists := actual["answer_available"]; !exists || value != 0 {
+		t.Errorf("without a quorum, answer_available = %g (exists: %t)", value, exists)
+	}
+	for series := range actual {
+		if strings.HasPrefix(series, "key_") || strings.HasPrefix(series, "fleet_") {
+			t.Errorf("without a quorum, %s is exported", series)
+		}
+	}
+}
