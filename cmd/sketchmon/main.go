@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"runtime/debug"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -27,6 +28,9 @@ func newRootCommand() *cobra.Command {
 		Short:         "Count a fleet's traffic per key, with error bounds and named coverage",
 		SilenceUsage:  true,
 		SilenceErrors: true,
+	}
+	if build, ok := debug.ReadBuildInfo(); ok {
+		root.Version = build.Main.Version
 	}
 	for _, newCommand := range commandConstructors {
 		root.AddCommand(newCommand())

@@ -13,7 +13,6 @@ import (
 	"github.com/rivermark/sketchmon/internal/input/pcap"
 	"github.com/rivermark/sketchmon/internal/input/sflow"
 	"github.com/rivermark/sketchmon/internal/meter"
-	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
 // Run runs an edge until ctx ends, or until a replayed capture has been delivered.
@@ -40,9 +39,6 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, input.Close()) }()
-	if replay, ok := input.(*pcap.Replay); ok {
-		edgeConfig.IsLastEpoch = func(traffic.Epoch) bool { return isClosed(replay.Done()) }
-	}
 	logger.Info("edge started", "edge", edgeConfig.Credential.Edge, "coordinators", edgeConfig.Credential.Coordinators)
 	return edge.Run(ctx, edgeConfig, input)
 }
@@ -55,14 +51,5 @@ func openInput(config Config, logger *slog.Logger, registerer prometheus.Registe
 		return sflow.Open(config.SFlow, logger, registerer)
 	default:
 		return pcap.Open(config.Pcap, logger)
-	}
-}
-
-func isClosed(channel <-chan struct{}) bool {
-	select {
-	case <-channel:
-		return true
-	default:
-		return false
 	}
 }

@@ -9,9 +9,11 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	mathrand "math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -35,9 +37,6 @@ type Config struct {
 	DataDirectory string
 	// SpoolBytes limits the unacknowledged summaries.
 	SpoolBytes int64
-	// IsLastEpoch, if it returns true for an epoch just sealed, makes Run return once
-	// every summary has been answered. It is for an input that ends.
-	IsLastEpoch func(traffic.Epoch) bool
 	// Customers and Metrics may be shared by the edges of one process and cluster.
 	Customers *CustomerCache
 	Metrics   *Metrics
@@ -64,6 +63,13 @@ func (c *Config) applyDefaults() {
 	}
 }
 
+// FiniteInput is an input that ends, such as a replayed capture.
+type FiniteInput interface {
+	meter.Input
+	// Epochs returns the epochs of the first and last packet. It is valid after the first Schedule.
+	Epochs() (first, last traffic.Epoch)
+}
+
 type edge struct {
 	Config
 	input   meter.Input
@@ -77,10 +83,18 @@ type edge struct {
 	// controllerMutex protects controller, which the uplink's goroutines give plans to.
 	controllerMutex sync.Mutex
 	controller      *allocator.Controller
+
+	// startEpoch is the epoch in which Run began. A new edge is not yet enrolled in it.
+	startEpoch traffic.Epoch
+	// lossMutex protects losses: the cause of each epoch of a FiniteInput that no answer will count.
+	lossMutex sync.Mutex
+	losses    map[traffic.Epoch]string
 }
 
 // Run counts input and reports it until ctx ends, and then returns nil. Unacknowledged
-// summaries stay in the spool for the next run. The caller closes input.
+// summaries stay in the spool for the next run. With a FiniteInput it returns once every
+// summary has been answered, with an error if an epoch of the input is missing or was
+// refused. The caller closes input.
 func Run(ctx context.Context, config Config, input meter.Input) error {
 	config.applyDefaults()
 	lock, err := lockDirectory(config.DataDirectory)
@@ -93,6 +107,8 @@ func Run(ctx context.Context, config Config, input meter.Input) error {
 	e := &edge{
 		Config:     config,
 		input:      input,
+		startEpoch: traffic.EpochAt(config.Now()),
+		losses:     map[traffic.Epoch]string{},
 		random:     mathrand.New(mathrand.NewChaCha8(seed)),
 		controller: allocator.NewController(traffic.DefaultPeakPacketRate),
 	}
@@ -104,7 +120,7 @@ func Run(ctx context.Context, config Config, input meter.Input) error {
 	e.schemas = loadSchemaStore(config.DataDirectory, config.Customers, config.Logger)
 	e.uplink, err = uplink.Start(uplink.Config{
 		Credential: config.Credential, Spool: e.spool,
-		OnPlan: e.applyPlan, OnConfiguration: e.schemas.replace,
+		OnPlan: e.applyPlan, OnConfiguration: e.schemas.replace, OnRefusal: e.recordLoss,
 		Now: config.Now, Dial: config.Dial, Logger: config.Logger, Metrics: config.Metrics.uplink,
 	})
 	if err != nil {
@@ -118,7 +134,9 @@ func Run(ctx context.Context, config Config, input meter.Input) error {
 	defer cancel()
 	background.Go(func() { e.schemas.run(ctx, e.uplink) })
 	e.runEpochs(ctx)
-	e.waitForEmptySpool(ctx)
+	if finite, ok := input.(FiniteInput); ok {
+		return e.finishInput(ctx, finite)
+	}
 	return nil
 }
 
@@ -146,12 +164,35 @@ func (e *edge) applyPlan(encoded []byte) {
 	}
 }
 
-func (e *edge) waitForEmptySpool(ctx context.Context) {
-	for len(e.spool.PendingEpochs()) > 0 {
-		if !sleep(ctx, 50*time.Millisecond) {
-			return
+// recordLoss states that no answer will count epoch.
+func (e *edge) recordLoss(epoch traffic.Epoch, cause string) {
+	if epoch != e.startEpoch {
+		e.Logger.Warn("epoch is missing", "epoch", epoch, "cause", cause)
+	}
+	if _, isFinite := e.input.(FiniteInput); isFinite {
+		e.lossMutex.Lock()
+		defer e.lossMutex.Unlock()
+		e.losses[epoch] = cause
+	}
+}
+
+func (e *edge) finishInput(ctx context.Context, input FiniteInput) error {
+	for len(e.spool.PendingEpochs()) > 0 && ctx.Err() == nil {
+		sleep(ctx, 50*time.Millisecond)
+	}
+	if ctx.Err() != nil {
+		return errors.New("stopped before the whole input was delivered")
+	}
+	first, last := input.Epochs()
+	e.lossMutex.Lock()
+	defer e.lossMutex.Unlock()
+	for _, epoch := range slices.Sorted(maps.Keys(e.losses)) {
+		if first <= epoch && epoch <= last {
+			return fmt.Errorf("epoch %d of the input was not counted: %s", epoch, e.losses[epoch])
 		}
 	}
+	e.Logger.Info("the input was delivered", "first_epoch", first, "last_epoch", last)
+	return nil
 }
 
 // sleep reports whether duration passed before ctx ended.

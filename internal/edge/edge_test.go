@@ -146,3 +146,24 @@ func TestSecondEdgeInOneDirectoryIsRefused(t *testing.T) {
 		}
 	})
 }
+
+type finiteInput struct {
+	*meter.Meter
+	first, last traffic.Epoch
+}
+
+func (i finiteInput) Epochs() (first, last traffic.Epoch) { return i.first, i.last }
+
+func TestFiniteInputFailsOnlyIfOneOfItsEpochsIsMissing(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		config := f.config
+		f.stopEdge()
+		f.stopEdge = func() {}
+		requireNoError(t, edge.Run(t.Context(), config, finiteInput{meter.New(1514), f.firstEpoch + 1, f.firstEpoch + 2}))
+		f.expectReasons(started, covered, covered, noSummary)
+		err := edge.Run(t.Context(), config, finiteInput{meter.New(1514), f.firstEpoch + 3, f.firstEpoch + 4})
+		if err == nil || !strings.Contains(err.Error(), "was not counted: started_mid_epoch") {
+			t.Errorf("Run = %v, expected an error for the first epoch", err)
+		}
+	})
+}

@@ -71,8 +71,10 @@ func (e *edge) runEpochs(ctx context.Context) {
 		}
 
 		e.closeEpoch(current, epoch, disturbance)
-		if e.IsLastEpoch != nil && e.IsLastEpoch(current.epoch) {
-			return
+		if finite, ok := e.input.(FiniteInput); ok {
+			if _, last := finite.Epochs(); epoch > last {
+				return
+			}
 		}
 		current = openEpoch{epoch, disturbance, wall, monotonic}
 		// An early schedule lets the next epoch start on time even if this goroutine wakes late.

@@ -24,7 +24,7 @@ func (e *edge) sealEpoch(measurement meter.Measurement) {
 	e.Metrics.pendingSummaries.Set(float64(len(e.spool.PendingEpochs())))
 	droppedCount, err := e.spool.Add(measurement.Epoch, encoded)
 	if errors.Is(err, spool.ErrSealed) {
-		e.Logger.Warn("the clock repeated an epoch; its first summary stands", "epoch", measurement.Epoch)
+		e.recordLoss(measurement.Epoch, "the clock repeated the epoch, and its first summary stands")
 		return
 	}
 	e.uplink.NotifySealed()
@@ -36,8 +36,8 @@ func (e *edge) sealEpoch(measurement meter.Measurement) {
 		e.Metrics.droppedSummaries.Add(float64(droppedCount))
 		e.Logger.Error("the spool is full; the oldest epochs stay missing", "dropped_count", droppedCount)
 	}
-	if measurement.Missing != "" && measurement.Missing != traffic.ReasonStartedMidEpoch {
-		e.Logger.Warn("epoch is missing", "epoch", measurement.Epoch, "reason", measurement.Missing)
+	if measurement.Missing != "" {
+		e.recordLoss(measurement.Epoch, string(measurement.Missing))
 	}
 	e.Metrics.recordEpoch(measurement, len(encoded))
 }

@@ -113,7 +113,7 @@ const (
 )
 
 // DefaultSketch is the sketch of a new cluster.
-const DefaultSketch = SketchCount
+const DefaultSketch = SketchKeyed
 
 // ParseSketchKind accepts a sketch's name.
 func ParseSketchKind(name string) (SketchKind, error) {

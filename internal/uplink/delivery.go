@@ -81,7 +81,7 @@ func (u *Uplink) handleAcknowledgement(l *link, acknowledgement *ingestpb.Acknow
 	case ingestpb.Acknowledgement_OUTCOME_ACCEPTED, ingestpb.Acknowledgement_OUTCOME_DUPLICATE:
 		err = u.config.Spool.Resolve(epoch)
 	case ingestpb.Acknowledgement_OUTCOME_CONFLICT, ingestpb.Acknowledgement_OUTCOME_EXPIRED, ingestpb.Acknowledgement_OUTCOME_INVALID:
-		u.config.Logger.Error("summary refused", "epoch", epoch, "outcome", outcomeName, "detail", acknowledgement.GetDetail())
+		u.config.OnRefusal(epoch, outcomeName+": "+acknowledgement.GetDetail())
 		err = u.config.Spool.Resolve(epoch)
 	case ingestpb.Acknowledgement_OUTCOME_NOT_ENDED:
 		if epoch.End().After(u.config.Now()) {

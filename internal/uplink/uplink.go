@@ -24,6 +24,8 @@ type Config struct {
 	Spool           *spool.Spool
 	OnPlan          func(encoded []byte)
 	OnConfiguration func(*ingestpb.Configuration)
+	// OnRefusal reports a summary that will never be stored, before it leaves the spool.
+	OnRefusal func(epoch traffic.Epoch, reason string)
 	// Now reads the edge's wall clock.
 	Now     func() time.Time
 	Dial    DialFunc
