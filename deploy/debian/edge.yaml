@@ -1,0 +1,13 @@
+# The file that "sketchmon fleet add" wrote for this edge, readable by the user sketchmon only.
+credential_file: /etc/sketchmon/credential.yaml
+data_directory: /var/lib/sketchmon/edge
+
+# Set exactly one input: capture, or sflow.
+capture:
+  interface: eth0
+  direction: ingress
+# sflow:
+#   listen: 192.0.2.10:6343
+
+metrics:
+  listen: 127.0.0.1:7710
