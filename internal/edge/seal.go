@@ -7,7 +7,6 @@ import (
 	"github.com/rivermark/sketchmon/internal/meter"
 	"github.com/rivermark/sketchmon/internal/spool"
 	"github.com/rivermark/sketchmon/internal/summary"
-	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
 // sealEpoch encodes a measurement once, and spools it before the uplink may send it.
