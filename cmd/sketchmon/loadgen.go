@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -98,9 +99,9 @@ func newLoadgenCheckCommand() *cobra.Command {
 		}
 		config.Client, config.Seed = s.client.Config(), spec.Seed
 		report, err := loadgen.Check(ctx, fleet, config)
-		if err != nil {
+		if report == nil {
 			return err
 		}
-		return writeReport(command.OutOrStdout(), report)
+		return errors.Join(writeReport(command.OutOrStdout(), report), err)
 	})
 }

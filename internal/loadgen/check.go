@@ -3,6 +3,7 @@ package loadgen
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"net/url"
@@ -85,7 +86,8 @@ type observer struct {
 }
 
 // Check observes a cluster that is running w. It compares answers with the truth only
-// after the last epoch, so that those queries disturb no other figure.
+// after the last epoch, so that those queries disturb no other figure. If some epochs cannot
+// be compared, it returns the report of the others together with the error.
 func Check(ctx context.Context, w *workload.Workload, config CheckConfig) (*CheckReport, error) {
 	if config.EpochCount < 1 || config.ClientCount < 0 || config.ClientInterval < 0 {
 		return nil, fmt.Errorf("%d epochs and %d clients every %s: expected at least 1 epoch and no negative value", config.EpochCount, config.ClientCount, config.ClientInterval)
@@ -208,12 +210,11 @@ func (o *observer) checkValidity(ctx context.Context, dimensions []traffic.Dimen
 		return validity.Report{}, err
 	}
 	var tally validity.Tally
+	var errs []error
 	for index := max(o.EpochCount-maxValidityEpochCount, 0); index < o.EpochCount; index++ {
 		epochTally, err := checker.CheckEpoch(ctx, o.StartEpoch+index)
-		if err != nil {
-			return validity.Report{}, err
-		}
+		errs = append(errs, err)
 		tally.Merge(epochTally)
 	}
-	return tally.Report(), nil
+	return tally.Report(), errors.Join(errs...)
 }

@@ -249,13 +249,23 @@ func BenchmarkPacket(b *testing.B) {
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N*BatchSize), "ns/packet")
 }
 
-func BenchmarkCountFleet(b *testing.B) {
-	w := mustLoad(b, Spec{Scenario: Steady})
-	var selections []Selection
-	for _, dimension := range traffic.DefaultDimensions() {
-		selections = append(selections, Selection{Dimension: dimension, SampleSize: 1000})
-	}
-	for b.Loop() {
-		w.CountKeys(listEdges(0, len(w.Edges)), 0, selections)
+// BenchmarkCountKeys counts 50,000 random packets' keys in each dimension, as the check of a fleet does.
+func BenchmarkCountKeys(b *testing.B) {
+	for name, edgeCount := range map[string]int{Steady: 4000, "flood": 400} {
+		w := mustLoad(b, Spec{Scenario: name, EdgeCount: edgeCount})
+		var selections []Selection
+		for _, dimension := range traffic.DefaultDimensions() {
+			selection, packets := Selection{Dimension: dimension, SampleSize: 1600}, w.Packets(0, 5)
+			for index := range uint64(50_000) {
+				sample := packets.At(index)
+				selection.Keys = append(selection.Keys, sample.Key(dimension))
+			}
+			selections = append(selections, selection)
+		}
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				w.CountKeys(listEdges(0, len(w.Edges)), 5, selections)
+			}
+		})
 	}
 }

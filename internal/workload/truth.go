@@ -54,11 +54,22 @@ func (w *Workload) CountKeys(edgeIndexes []int, epoch int, selections []Selectio
 	var group sync.WaitGroup
 	for partition, counters := range partitions {
 		group.Go(func() {
-			w.source.visitFlows(edgeIndexes, epoch, partition, len(partitions), func(fields *traffic.Sample, count Count) {
+			flows := make([]flow, 0, flowBatchSize)
+			flush := func() {
 				for index := range counters {
-					counters[index].add(fields.Key(counters[index].dimension), count)
+					counters[index].addFlows(flows)
+				}
+				flows = flows[:0]
+			}
+			w.source.visitFlows(edgeIndexes, epoch, partition, len(partitions), func(fields *traffic.Sample, count Count) {
+				flows = flows[:len(flows)+1]
+				added := &flows[len(flows)-1]
+				added.fields.SrcPrefix, added.fields.Customer, added.fields.DstPort, added.count = fields.SrcPrefix, fields.Customer, fields.DstPort, count
+				if len(flows) == flowBatchSize {
+					flush()
 				}
 			})
+			flush()
 		})
 	}
 	group.Wait()
@@ -76,24 +87,38 @@ func (w *Workload) CountKeys(edgeIndexes []int, epoch int, selections []Selectio
 	return truths
 }
 
+// flowBatchSize flows are counted one dimension at a time, which keeps that dimension's filter in cache.
+const flowBatchSize = 4096
+
+type flow struct {
+	fields traffic.Sample
+	count  Count
+}
+
+const filterBits = 1 << 20
+
 // keyIndex numbers a selection's distinct keys. A lookup reuses the hash that sampling needs.
 type keyIndex struct {
 	dimension  traffic.Dimension
 	sampleSize int
 	hashKey    uint64
 	keys       []traffic.Key
-	// slots is an open-addressing table of positions in keys, from 1. It is sparse, so most lookups end at an empty slot.
+	// slots is an open-addressing table of positions in keys, from 1.
 	slots []uint32
+	// filter has a bit set for each key's hash. It spares most other keys a lookup.
+	filter [filterBits / 64]uint64
 }
 
 func newKeyIndex(selection Selection, hashKey uint64) *keyIndex {
-	const slotsPerKey = 4
+	const slotsPerKey = 2
 	index := &keyIndex{dimension: selection.Dimension, sampleSize: selection.SampleSize, hashKey: hashKey}
 	index.slots = make([]uint32, 1<<bits.Len(uint(slotsPerKey*len(selection.Keys))))
 	for _, key := range selection.Keys {
 		if slot := index.findSlot(key, index.hash(key)); *slot == 0 {
 			index.keys = append(index.keys, key)
 			*slot = uint32(len(index.keys))
+			bit := index.hash(key) % filterBits
+			index.filter[bit/64] |= 1 << (bit % 64)
 		}
 	}
 	return index
@@ -121,13 +146,24 @@ type keyCounter struct {
 	sampled   map[traffic.Key]Count
 }
 
-func (c *keyCounter) add(key traffic.Key, count Count) {
-	hash := c.hash(key)
-	if position := *c.findSlot(key, hash); position != 0 {
-		c.named[position-1] = c.named[position-1].add(count)
+func (c *keyCounter) addFlows(flows []flow) {
+	var matches [flowBatchSize]uint16
+	matchCount := 0
+	for index := range flows {
+		hash := c.hash(flows[index].fields.Key(c.dimension))
+		_, isBelowLimit := bits.Sub64(hash, c.hashLimit, 0)
+		matches[matchCount] = uint16(index)
+		matchCount += int(c.filter[hash%filterBits/64]>>(hash%64)&1 | isBelowLimit)
 	}
-	if hash < c.hashLimit {
-		c.addToSample(key, count)
+	for _, index := range matches[:matchCount] {
+		key, count := flows[index].fields.Key(c.dimension), flows[index].count
+		hash := c.hash(key)
+		if position := *c.findSlot(key, hash); position != 0 {
+			c.named[position-1] = c.named[position-1].add(count)
+		}
+		if hash < c.hashLimit {
+			c.addToSample(key, count)
+		}
 	}
 }
 
