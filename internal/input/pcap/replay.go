@@ -1,6 +1,7 @@
 package pcap
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -44,7 +45,6 @@ type Replay struct {
 	span time.Duration
 	// start is zero until the first call of Schedule.
 	start time.Time
-	done  chan struct{}
 
 	// next is the first unrecorded frame, if remainingCount is not 0. clock includes it.
 	next           Frame
@@ -70,10 +70,7 @@ func (c *captureClock) advance(timestamp time.Time) {
 
 // Open reads the whole capture once, so that an invalid file fails before any of it is replayed.
 func Open(config Config, logger *slog.Logger) (_ *Replay, err error) {
-	r := &Replay{logger: logger, speed: config.Speed, done: make(chan struct{})}
-	if r.speed == 0 {
-		r.speed = 1
-	}
+	r := &Replay{logger: logger, speed: cmp.Or(config.Speed, 1)}
 	if !(r.speed >= 1e-3) || math.IsInf(r.speed, 0) {
 		return nil, fmt.Errorf("replay speed %g is not a finite number of at least 0.001", config.Speed)
 	}
@@ -136,9 +133,6 @@ func (r *Replay) Epochs() (first, last traffic.Epoch) {
 	return traffic.EpochAt(r.start), traffic.EpochAt(r.start.Add(r.span))
 }
 
-// Done is closed when the epoch of the last frame has been collected, or when the replay has failed.
-func (r *Replay) Done() <-chan struct{} { return r.done }
-
 // Schedule implements meter.Input.
 func (r *Replay) Schedule(settings meter.Settings) {
 	if r.start.IsZero() {
@@ -178,13 +172,6 @@ func (r *Replay) Collect(epoch traffic.Epoch) meter.Measurement {
 	measurement := r.Meter.Collect(epoch)
 	if r.err != nil {
 		measurement.Missing, measurement.Tables = traffic.ReasonDeadInput, nil
-	}
-	if _, last := r.Epochs(); r.err != nil || epoch >= last {
-		select {
-		case <-r.done:
-		default:
-			close(r.done)
-		}
 	}
 	return measurement
 }

@@ -17,7 +17,7 @@ import (
 
 var discardLogger = slog.New(slog.DiscardHandler)
 
-// replayAll calls replay as an edge does, from the current epoch until the replay is done.
+// replayAll calls replay as an edge does, from the current epoch to the last of the replay.
 func replayAll(replay *Replay) (measurements []meter.Measurement) {
 	epoch := traffic.EpochAt(time.Now())
 	for replay.Schedule(inputtest.NewSettings(epoch, 1)); ; epoch++ {
@@ -27,10 +27,8 @@ func replayAll(replay *Replay) (measurements []meter.Measurement) {
 			replay.PacketCount()
 		}
 		measurements = append(measurements, replay.Collect(epoch))
-		select {
-		case <-replay.Done():
+		if _, last := replay.Epochs(); epoch == last {
 			return measurements
-		default:
 		}
 	}
 }
