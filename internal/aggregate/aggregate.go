@@ -81,10 +81,38 @@ type dimensionState struct {
 // snapshot is one dimension at one revision. It is immutable.
 type snapshot struct {
 	revision uint64
-	// merged holds the tables that the views contain, indexed like Aggregate.reports.
+	// merged holds the tables that the scopes contain, indexed like Aggregate.reports.
 	merged []*summary.Table
-	// views has the fleet and every region.
-	views map[Scope]*View
+	// scopes has the fleet and every region.
+	scopes map[Scope]*scopeState
+}
+
+// scopeState is one scope of a snapshot. Its table is summed when it is first read, so
+// a region that nobody queries during ingest is not copied for each snapshot.
+type scopeState struct {
+	coverage Coverage
+	mutex    sync.Mutex
+	// parts cover disjoint edges. The slice is replaced, never modified.
+	parts []*Table
+}
+
+func (s *scopeState) listParts() []*Table {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Clip(s.parts)
+}
+
+func (s *scopeState) sumParts() *Table {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.parts) != 1 {
+		s.parts = []*Table{Sum(s.parts...)}
+	}
+	return s.parts[0]
+}
+
+func (s *snapshot) buildView(scope Scope) *View {
+	return &View{s.scopes[scope].sumParts(), s.scopes[scope].coverage, s.revision}
 }
 
 // New returns an aggregate in which every edge is missing.
@@ -157,16 +185,18 @@ func (a *Aggregate) MemoryBytes() int64 {
 	size := a.summaryBytes.Load() + int64(a.Revision())*reportBytes
 	for _, state := range a.dimensions {
 		if current := state.snapshot.Load(); current != nil {
-			for _, view := range current.views {
-				size += int64(len(view.Entries)) * entryBytes
+			for _, scope := range current.scopes {
+				for _, part := range scope.listParts() {
+					size += int64(len(part.Entries)) * entryBytes
+				}
 			}
 		}
 	}
 	return size
 }
 
-// Merge brings the single-field dimensions up to date, so that the next query need not.
-// Its cost is that of the new summaries plus a copy of the tables that they change.
+// Merge brings the fleet's single-field dimensions up to date, so that the next query need
+// not. Its cost is that of the new summaries plus a copy of the fleet's tables.
 func (a *Aggregate) Merge() error {
 	var group errgroup.Group
 	for dimension := range a.dimensions {
@@ -192,7 +222,7 @@ func (a *Aggregate) View(scope Scope, dimension traffic.Dimension) (*View, error
 	}
 	revision := a.Revision()
 	if current := state.snapshot.Load(); current != nil && current.revision >= revision {
-		return current.views[scope], nil
+		return current.buildView(scope), nil
 	}
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
@@ -204,7 +234,7 @@ func (a *Aggregate) View(scope Scope, dimension traffic.Dimension) (*View, error
 		}
 		state.snapshot.Store(current)
 	}
-	return current.views[scope], nil
+	return current.buildView(scope), nil
 }
 
 func (a *Aggregate) buildEdgeView(edges []traffic.Edge, dimension traffic.Dimension) (view *View, err error) {
@@ -229,7 +259,7 @@ func (a *Aggregate) buildSnapshot(previous *snapshot, dimension traffic.Dimensio
 	reports, revision := slices.Clone(a.reports), a.Revision()
 	a.mutex.Unlock()
 	roster := a.config.Roster
-	next := &snapshot{revision: revision, merged: make([]*summary.Table, len(reports)), views: map[Scope]*View{}}
+	next := &snapshot{revision: revision, merged: make([]*summary.Table, len(reports)), scopes: map[Scope]*scopeState{}}
 	for index, report := range reports {
 		next.merged[index], _ = report.findTable(a.config.Schema, dimension)
 		if previous != nil && previous.merged[index] != nil && next.merged[index] == nil {
@@ -243,31 +273,34 @@ func (a *Aggregate) buildSnapshot(previous *snapshot, dimension traffic.Dimensio
 			pending[region] = append(pending[region], table)
 		}
 	}
-	buildView := func(scope Scope, additions ...*Table) *View {
-		if previous != nil {
-			additions = append(additions, previous.views[scope].Table)
-		}
-		getReport := func(edge traffic.EdgeID) report { return reports[roster.indexByID[edge]] }
-		return &View{Sum(additions...), a.buildCoverage(roster.ListEdges(scope), dimension, getReport), revision}
-	}
-
-	additions, regionViews := make([]*Table, len(roster.regionNames)), make([]*View, len(roster.regionNames))
+	additions := make([]*Table, len(roster.regionNames))
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for i, region := range roster.regionNames {
 		group.Go(func() (err error) {
-			if additions[i], err = a.mergeSummaries(pending[region]); err == nil && region != "" {
-				regionViews[i] = buildView(Scope{Region: region}, additions[i])
-			}
+			additions[i], err = a.mergeSummaries(pending[region])
 			return err
 		})
 	}
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	for i, region := range roster.regionNames {
-		next.views[Scope{Region: region}] = regionViews[i]
+	addScope := func(scope Scope, additions ...*Table) {
+		getReport := func(edge traffic.EdgeID) report { return reports[roster.indexByID[edge]] }
+		state := &scopeState{coverage: a.buildCoverage(roster.ListEdges(scope), dimension, getReport)}
+		if previous != nil {
+			state.parts = previous.scopes[scope].listParts()
+		}
+		state.parts, next.scopes[scope] = append(state.parts, additions...), state
 	}
-	next.views[Scope{}] = buildView(Scope{}, additions...)
+	for i, region := range roster.regionNames {
+		if len(pending[region]) > 0 {
+			addScope(Scope{Region: region}, additions[i])
+		} else {
+			addScope(Scope{Region: region})
+		}
+	}
+	addScope(Scope{}, additions...)
+	next.scopes[Scope{}].sumParts()
 	return next, nil
 }

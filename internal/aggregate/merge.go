@@ -3,8 +3,10 @@ package aggregate
 import (
 	"math/bits"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/rivermark/sketchmon/internal/sketch"
 	"github.com/rivermark/sketchmon/internal/summary"
@@ -109,12 +111,105 @@ func (a *accumulator) appendSorted(entries []summary.Entry) []summary.Entry {
 	return entries
 }
 
-// mergeRuns returns the sorted sum of sorted runs.
+// rangeEntryCount is the input of one step of mergeRuns. It keeps the step within the second-level cache.
+const rangeEntryCount = 16 << 10
+
+// mergeRuns returns the sorted sum of sorted runs. It merges ranges of keys in parallel. The longest
+// run, which is the previous sum when a few summaries are added, is only copied and never hashed.
 func mergeRuns(runs [][]summary.Entry) []summary.Entry {
-	accumulator := acquireAccumulator()
-	defer accumulatorPool.Put(accumulator)
-	for _, run := range runs {
-		accumulator.add(run)
+	if len(runs) == 0 {
+		return nil
 	}
-	return accumulator.appendSorted(nil)
+	slices.SortStableFunc(runs, func(a, b []summary.Entry) int { return len(b) - len(a) })
+	ranges := splitRuns(runs)
+	// others[i] is the sum of range i over all runs but the longest. Range i starts at offsets[i] in the result.
+	others, offsets := make([][]summary.Entry, len(ranges)), make([]int, len(ranges)+1)
+	runInParallel(len(ranges), func(i int) {
+		if others[i] = ranges[i][len(runs)-1]; len(runs) != 2 {
+			accumulator := acquireAccumulator()
+			defer accumulatorPool.Put(accumulator)
+			for _, run := range ranges[i][1:] {
+				accumulator.add(run)
+			}
+			others[i] = accumulator.appendSorted(nil)
+		}
+		offsets[i+1] = countUnion(ranges[i][0], others[i])
+	})
+	for i := range ranges {
+		offsets[i+1] += offsets[i]
+	}
+	sum := make([]summary.Entry, offsets[len(ranges)])
+	runInParallel(len(ranges), func(i int) { mergePair(sum[offsets[i]:offsets[i+1]], ranges[i][0], others[i]) })
+	return sum
+}
+
+// splitRuns divides the keys into ascending ranges of about rangeEntryCount entries, and returns each run's part of each range.
+func splitRuns(runs [][]summary.Entry) (ranges [][][]summary.Entry) {
+	const samplesPerRange = 32
+	const stride = rangeEntryCount / samplesPerRange
+	var samples []traffic.Key
+	index := 0
+	for _, run := range runs {
+		for ; index < len(run); index += stride {
+			samples = append(samples, run[index].Key)
+		}
+		index -= len(run)
+	}
+	slices.SortFunc(samples, traffic.Key.Compare)
+	remaining := slices.Clone(runs)
+	for end := samplesPerRange; end < len(samples); end += samplesPerRange {
+		parts := make([][]summary.Entry, len(runs))
+		for i, run := range remaining {
+			count := findIndex(run, samples[end])
+			parts[i], remaining[i] = run[:count], run[count:]
+		}
+		ranges = append(ranges, parts)
+	}
+	return append(ranges, remaining)
+}
+
+// runInParallel calls task with each index below taskCount.
+func runInParallel(taskCount int, task func(index int)) {
+	var nextIndex atomic.Int64
+	runTasks := func() {
+		for index := int(nextIndex.Add(1)) - 1; index < taskCount; index = int(nextIndex.Add(1)) - 1 {
+			task(index)
+		}
+	}
+	var workers sync.WaitGroup
+	for range min(taskCount, runtime.GOMAXPROCS(0)) - 1 {
+		workers.Go(runTasks)
+	}
+	runTasks()
+	workers.Wait()
+}
+
+// countUnion returns the number of distinct keys in two sorted runs.
+func countUnion(a, b []summary.Entry) int {
+	count, i := len(a)+len(b), 0
+	for j := range b {
+		for i < len(a) && isLess(a[i].Key, b[j].Key) {
+			i++
+		}
+		if i < len(a) && a[i].Key == b[j].Key {
+			count--
+		}
+	}
+	return count
+}
+
+// mergePair writes the sum of two sorted runs to sum, whose length is countUnion(a, b).
+func mergePair(sum, a, b []summary.Entry) {
+	i, count := 0, 0
+	for j := range b {
+		for ; i < len(a) && isLess(a[i].Key, b[j].Key); i, count = i+1, count+1 {
+			sum[count] = a[i]
+		}
+		if sum[count] = b[j]; i < len(a) && a[i].Key == b[j].Key {
+			sum[count].Counts = a[i].Add(b[j].Counts)
+			i++
+		}
+		count++
+	}
+	copy(sum[count:], a[i:])
 }
