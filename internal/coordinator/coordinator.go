@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 
+	"github.com/rivermark/sketchmon/internal/alert"
 	"github.com/rivermark/sketchmon/internal/api"
 	"github.com/rivermark/sketchmon/internal/ingest"
 	"github.com/rivermark/sketchmon/internal/query"
@@ -55,6 +56,7 @@ type coordinator struct {
 	loads     *loadCache
 	planning  *planning
 	ingest    *ingest.Server
+	alerts    *alert.Manager
 
 	// changeMu serializes this coordinator's changes to the catalog, which would otherwise retry each other.
 	changeMu sync.Mutex
@@ -107,6 +109,7 @@ func openCoordinator(config Config, options Options) (*coordinator, error) {
 		Shard: config.Shard, TLS: secrets.serverTLS, Store: c.store, Log: c.node, Planner: c.planning,
 		Now: c.members.readClock, Logger: c.logger, Registerer: c.registry,
 	})
+	c.alerts = alert.NewManager(c, c)
 	c.registerMetrics()
 	return c, nil
 }
@@ -143,7 +146,7 @@ func (c *coordinator) serve(ctx context.Context) error {
 	group.Go(func() error { return c.serveAPI(ctx, listeners[2]) })
 	for _, loop := range []func(context.Context){
 		c.pollMembers, c.planning.run, c.planning.exchangePrices, c.epochs.mergeLiveEpochs,
-		c.precomputeLoads, c.maintainCatalog, c.enforceRetention, c.recordHistory,
+		c.precomputeLoads, c.maintainCatalog, c.enforceRetention, c.recordHistory, c.evaluateAlerts,
 	} {
 		group.Go(func() error { loop(ctx); return nil })
 	}
@@ -161,6 +164,7 @@ func (c *coordinator) newPeerServer() *grpc.Server {
 	c.registerAdminMethods(&service)
 	c.registerQueryMethods(&service)
 	c.registerLoadMethods(&service)
+	c.registerAlertMethods(&service)
 	c.planning.registerMethods(&service)
 	service.Register(server)
 	return server
@@ -169,7 +173,7 @@ func (c *coordinator) newPeerServer() *grpc.Server {
 // serveAPI returns after every handler has, since handlers read the database.
 func (c *coordinator) serveAPI(ctx context.Context, listener net.Listener) error {
 	handler := api.NewHandler(api.Options{
-		Backend: c, Admin: c, ReadToken: c.secrets.readToken, AdminToken: c.secrets.adminToken,
+		Backend: c, Admin: c, Alerts: c.alerts, ReadToken: c.secrets.readToken, AdminToken: c.secrets.adminToken,
 		AnonymousReads: c.config.AnonymousReads, Registry: c.registry, Logger: c.logger,
 	})
 	var connections sync.WaitGroup

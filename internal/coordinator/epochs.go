@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,14 +25,14 @@ import (
 const (
 	// liveEpochCount is the number of highest epochs that are merged before any query, and never evicted.
 	liveEpochCount = 2
-	// Each merge copies the tables that it changes, so an incomplete epoch is merged
-	// only when its summaries pause for mergeIdleDelay, or after mergeMaxDelay.
-	mergeIdleDelay = 20 * time.Millisecond
-	mergeMaxDelay  = 150 * time.Millisecond
+	// Each merge copies the fleet's tables, so an incomplete epoch is merged only when its
+	// summaries pause for mergeIdleDelay, or once in mergeInterval. See journal/coordinator-speed.md.
+	mergeIdleDelay = 15 * time.Millisecond
+	mergeInterval  = 100 * time.Millisecond
 	// maxRebuildCount limits the older epochs that are read from the store at once.
 	maxRebuildCount = 2
 	// evictionAge frees an older epoch that nobody queries.
-	evictionAge = time.Minute
+	evictionAge = 30 * time.Second
 )
 
 // rosterCache holds indexed rosters of the newest catalog. It is safe for concurrent use.
@@ -79,16 +80,18 @@ type epochCache struct {
 
 	mu      sync.Mutex
 	entries map[traffic.Epoch]*epochEntry
+	// roundEnded is closed when mergeLiveEpochs has finished its next round.
+	roundEnded chan struct{}
 }
 
 type epochEntry struct {
 	*aggregate.Aggregate
 	// revision is the store.EpochIndex.Revision that the aggregate has reached.
 	revision atomic.Uint64
-	// usedAt is protected by epochCache.mu.
-	usedAt time.Time
-	// mergedRevision is used by mergeLiveEpochs only.
-	mergedRevision uint64
+	// hasFailed is set if a background update has failed. Queries then repeat it, and report its error.
+	hasFailed atomic.Bool
+	// queriedAt is in Unix nanoseconds.
+	queriedAt atomic.Int64
 
 	// updateMu protects added.
 	updateMu sync.Mutex
@@ -98,7 +101,7 @@ type epochEntry struct {
 func newEpochCache(config Config, source *store.Store, rosters *rosterCache, registerer prometheus.Registerer) *epochCache {
 	c := &epochCache{
 		shard: config.Shard, byteLimit: config.CacheBytes, store: source, rosters: rosters,
-		rebuildSlots: make(chan struct{}, maxRebuildCount), entries: map[traffic.Epoch]*epochEntry{},
+		rebuildSlots: make(chan struct{}, maxRebuildCount), entries: map[traffic.Epoch]*epochEntry{}, roundEnded: make(chan struct{}),
 	}
 	factory := promauto.With(registerer)
 	c.mergeSeconds = factory.NewHistogram(prometheus.HistogramOpts{
@@ -128,7 +131,6 @@ func (c *epochCache) findEntry(state *store.State, epoch traffic.Epoch) *epochEn
 			c.entries[epoch] = entry
 		}
 	}
-	entry.usedAt = time.Now()
 	return entry
 }
 
@@ -144,8 +146,17 @@ func (c *epochCache) loadAggregate(ctx context.Context, state *store.State, epoc
 		return nil, newExpiredError(epoch, state.Cutoff)
 	}
 	entry := c.findEntry(state, epoch)
-	if isLive(state, epoch) || entry.revision.Load() >= state.Epoch(epoch).Revision() {
-		return entry.Aggregate, c.updateEntry(entry, state, epoch)
+	entry.queriedAt.Store(time.Now().UnixNano())
+	// Waiting for a round keeps the number of merges independent of the number of clients.
+	for roundEnded := c.watchRound(); entry.lacks(state, epoch) && isLive(c.store.State(), epoch) && !entry.hasFailed.Load(); roundEnded = c.watchRound() {
+		select {
+		case <-roundEnded:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+	if !entry.lacks(state, epoch) {
+		return entry.Aggregate, nil
 	}
 	select {
 	case c.rebuildSlots <- struct{}{}:
@@ -161,15 +172,23 @@ func (c *epochCache) loadAggregate(ctx context.Context, state *store.State, epoc
 	return entry.Aggregate, err
 }
 
+func (c *epochCache) watchRound() <-chan struct{} {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.roundEnded
+}
+
+// lacks reports whether state has a summary or a conflict that the entry has not.
+func (e *epochEntry) lacks(state *store.State, epoch traffic.Epoch) bool {
+	return e.revision.Load() < state.Epoch(epoch).Revision()
+}
+
 func newExpiredError(epoch, cutoff traffic.Epoch) error {
 	return fmt.Errorf("%w: epoch %d is past retention, which starts at epoch %d", query.ErrNotFound, epoch, cutoff)
 }
 
 func (c *epochCache) updateEntry(entry *epochEntry, state *store.State, epoch traffic.Epoch) error {
 	index := state.Epoch(epoch)
-	if entry.revision.Load() >= index.Revision() {
-		return nil
-	}
 	entry.updateMu.Lock()
 	defer entry.updateMu.Unlock()
 	// Conflicts come first, so that a concurrent reader never counts a conflicted edge.
@@ -212,11 +231,13 @@ func (c *epochCache) evictEntries() (retainedBytes int64) {
 			older = append(older, epoch)
 		}
 	}
-	slices.SortFunc(older, func(a, b traffic.Epoch) int { return c.entries[b].usedAt.Compare(c.entries[a].usedAt) })
+	slices.SortFunc(older, func(a, b traffic.Epoch) int {
+		return cmp.Compare(c.entries[b].queriedAt.Load(), c.entries[a].queriedAt.Load())
+	})
 	for rank, epoch := range older {
 		entry := c.entries[epoch]
 		// The most recent one stays whatever its size, since its query may have further rounds.
-		if size := entry.MemoryBytes(); time.Since(entry.usedAt) < evictionAge && (rank == 0 || retainedBytes+size <= c.byteLimit) {
+		if size := entry.MemoryBytes(); time.Since(time.Unix(0, entry.queriedAt.Load())) < evictionAge && (rank == 0 || retainedBytes+size <= c.byteLimit) {
 			retainedBytes += size
 		} else {
 			delete(c.entries, epoch)
@@ -225,40 +246,45 @@ func (c *epochCache) evictEntries() (retainedBytes int64) {
 	return retainedBytes
 }
 
-// mergeLiveEpochs merges summaries as they are stored, so that an answer is ready soon
-// after the last one. It leaves failures to be reported by the queries that meet them.
+// mergeLiveEpochs merges summaries in rounds while they arrive, so that an answer is ready soon after the last one.
 func (c *epochCache) mergeLiveEpochs(ctx context.Context) {
-	var pendingSince time.Time
-	timer := time.NewTimer(0)
-	defer timer.Stop()
-	for isIdle := false; ; {
-		state := c.store.State()
-		if pendingSince.IsZero() {
-			pendingSince = time.Now()
-		}
-		isDue := isIdle || time.Since(pendingSince) > mergeMaxDelay
+	for ctx.Err() == nil {
+		state, start := c.store.State(), time.Now()
 		for epoch := state.HighestEpoch; epoch >= state.Cutoff && isLive(state, epoch); epoch-- {
-			entry := c.findEntry(state, epoch)
-			if c.updateEntry(entry, state, epoch) == nil && (isDue || entry.IsComplete()) && entry.mergedRevision != entry.Revision() {
-				start := time.Now()
-				entry.mergedRevision, _ = entry.Revision(), entry.Merge()
+			if entry := c.findEntry(state, epoch); entry.lacks(state, epoch) {
+				entry.hasFailed.Store(c.updateEntry(entry, state, epoch) != nil || entry.Merge() != nil)
 				c.mergeSeconds.Observe(time.Since(start).Seconds())
 			}
 		}
-		if timer.Reset(mergeIdleDelay); isDue {
-			c.evictEntries()
-			pendingSince = time.Time{}
-			if isIdle {
-				timer.Stop()
-			}
-		}
+		c.mu.Lock()
+		close(c.roundEnded)
+		c.roundEnded = make(chan struct{})
+		c.mu.Unlock()
+		c.evictEntries()
+		c.waitForRound(ctx, state, start.Add(mergeInterval))
+	}
+}
+
+// waitForRound returns when the store has changed since merged, and the highest epoch is
+// complete, the changes have paused, or deadline has passed.
+func (c *epochCache) waitForRound(ctx context.Context, merged *store.State, deadline time.Time) {
+	var timeout <-chan time.Time
+	for state := merged; ; timeout = time.After(mergeIdleDelay) {
 		select {
 		case <-ctx.Done():
 			return
+		case <-timeout:
+			return
 		case <-state.Superseded:
-			isIdle = false
-		case <-timer.C:
-			isIdle = true
+		}
+		if state = c.store.State(); time.Now().After(deadline) || c.isStored(state, state.HighestEpoch) {
+			return
 		}
 	}
+}
+
+// isStored reports whether every edge of this shard has a summary for epoch.
+func (c *epochCache) isStored(state *store.State, epoch traffic.Epoch) bool {
+	expected := c.rosters.loadRoster(state.Catalog, c.shard, epoch).ListEdges(aggregate.Scope{})
+	return int(state.Epoch(epoch).Stored.GetCardinality()) == len(expected)
 }

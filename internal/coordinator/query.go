@@ -57,8 +57,7 @@ func (c *coordinator) Query(ctx context.Context, request query.Request) (*query.
 	if now.Sub(lastEpoch.End()) >= ReportingDeadline {
 		return c.queryEpoch(ctx, state, lastEpoch, request)
 	}
-	expectedCount := len(c.rosters.loadRoster(state.Catalog, c.config.Shard, lastEpoch).ListEdges(aggregate.Scope{}))
-	if int(state.Epoch(lastEpoch).Stored.GetCardinality()) == expectedCount {
+	if c.epochs.isStored(state, lastEpoch) {
 		answer, err := c.queryEpoch(ctx, state, lastEpoch, request)
 		if err != nil || !slices.ContainsFunc(answer.Coverage.Missing, isAwaited) {
 			return answer, err

@@ -12,6 +12,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/api"
 	"github.com/rivermark/sketchmon/internal/catalog"
 	"github.com/rivermark/sketchmon/internal/shard"
+	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
 // allocationTimeout is how long Status waits for the first shard's leader.
@@ -28,7 +29,7 @@ func (c *coordinator) Status(ctx context.Context) (api.Status, error) {
 	status := api.Status{
 		Name:   c.config.Name,
 		Ready:  own.Replica.Leader != "" && slices.Contains([]string{"follower", "leader"}, own.Replica.State) && current.Version() > 0,
-		Sketch: schema.Sketch, Dimensions: schema.Dimensions, Customers: describeCustomerMap(schema),
+		Sketch: schema.Sketch, Dimensions: append([]traffic.Dimension{}, schema.Dimensions...), Customers: describeCustomerMap(schema),
 	}
 	for _, described := range c.listShards(current) {
 		shardStatus := c.describeShardStatus(current, described, own)
@@ -52,14 +53,14 @@ func describeCustomerMap(schema catalog.Schema) api.CustomerMap {
 }
 
 func (c *coordinator) describeShardStatus(current *catalog.Catalog, described catalog.Shard, own memberReport) api.ShardStatus {
-	status, regions := api.ShardStatus{Shard: described.Number}, map[string]bool{}
+	status, regions := api.ShardStatus{Shard: described.Number, Coordinators: []api.CoordinatorStatus{}}, map[string]bool{}
 	for _, edge := range current.Edges() {
 		if edge.Shard == described.Number && !edge.IsRemoved() {
 			status.EdgeCount++
 			regions[edge.Region] = true
 		}
 	}
-	status.Regions = slices.Sorted(maps.Keys(regions))
+	status.Regions = append([]string{}, slices.Sorted(maps.Keys(regions))...)
 	reports := map[string]memberReport{}
 	for _, member := range described.Members {
 		report, isReachable := c.members.findRecentReport(member.Name)
