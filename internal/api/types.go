@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/allocator"
+	"github.com/rivermark/sketchmon/internal/sketch"
+	"github.com/rivermark/sketchmon/internal/summary"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
@@ -92,6 +94,28 @@ type EdgeLoad struct {
 	// Reason is empty for a fully covered edge, and traffic.ReasonCountedLoss for a
 	// degraded one. Any other reason means that the edge is missing.
 	Reason traffic.Reason `json:"reason,omitempty"`
+}
+
+// NewEdgeLoad describes the summary of the named edge, in an epoch that has schema.
+func NewEdgeLoad(name string, sealed *summary.Summary, schema sketch.Schema) EdgeLoad {
+	load := EdgeLoad{
+		Edge: name, Probability: sealed.Probability, Reason: sealed.Missing,
+		Load: Load{Packets: sealed.PacketCount, Bytes: sealed.ByteCount, SampledPackets: sealed.SampledCount, SummaryBytes: uint64(sealed.EncodedSize)},
+	}
+	if load.Reason != "" {
+		return load
+	}
+	for _, dimension := range schema.Dimensions {
+		if table := sealed.FindTable(schema, dimension); table == nil && schema.IsCounted(dimension) {
+			load.Reason = traffic.ReasonConfigurationMismatch
+		} else if table != nil && !dimension.IsPair() {
+			load.Quantum = max(load.Quantum, table.Quantum())
+		}
+	}
+	if load.Reason == "" && (sealed.LostPackets > 0 || sealed.LostSamples > 0) {
+		load.Reason = traffic.ReasonCountedLoss
+	}
+	return load
 }
 
 // RegionLoad is one region's epoch. Load sums the covered edges.

@@ -75,8 +75,7 @@ func findFirstEnrollment(current *catalog.Catalog, isSelected func(*catalog.Edge
 func (c *coordinator) findFinishedEpoch(state *store.State) traffic.Epoch {
 	now := c.members.readClock()
 	epoch := traffic.EpochAt(now) - 1
-	expectedCount := len(c.rosters.loadRoster(state.Catalog, c.config.Shard, epoch).ListEdges(aggregate.Scope{}))
-	if now.Sub(epoch.End()) < ReportingDeadline && int(state.Epoch(epoch).Stored.GetCardinality()) < expectedCount {
+	if now.Sub(epoch.End()) < ReportingDeadline && !c.epochs.isStored(state, epoch) {
 		return epoch - 1
 	}
 	return epoch

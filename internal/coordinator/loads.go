@@ -15,7 +15,6 @@ import (
 	"github.com/rivermark/sketchmon/internal/api"
 	"github.com/rivermark/sketchmon/internal/query"
 	"github.com/rivermark/sketchmon/internal/shard"
-	"github.com/rivermark/sketchmon/internal/sketch"
 	"github.com/rivermark/sketchmon/internal/store"
 	"github.com/rivermark/sketchmon/internal/summary"
 	"github.com/rivermark/sketchmon/internal/traffic"
@@ -183,38 +182,10 @@ func (c *coordinator) buildEdgeLoads(state *store.State, epoch traffic.Epoch, ed
 		for edges[position].ID != edge {
 			position++
 		}
-		loads[position] = describeLoad(edges[position].Name, parsed, schema)
+		loads[position] = api.NewEdgeLoad(edges[position].Name, parsed, schema)
 		if index.Conflicts.Contains(uint32(edge)) {
 			loads[position].Reason = traffic.ReasonIdentityConflict
 		}
 		return nil
 	})
-}
-
-func describeLoad(name string, parsed *summary.Summary, schema sketch.Schema) api.EdgeLoad {
-	load := api.EdgeLoad{
-		Edge: name, Probability: parsed.Probability, Quantum: findQuantum(parsed), Reason: parsed.Missing,
-		Load: api.Load{Packets: parsed.PacketCount, Bytes: parsed.ByteCount, SampledPackets: parsed.SampledCount, SummaryBytes: uint64(parsed.EncodedSize)},
-	}
-	isMismatched := func(dimension traffic.Dimension) bool {
-		return schema.IsCounted(dimension) && parsed.FindTable(schema, dimension) == nil
-	}
-	switch {
-	case load.Reason != "":
-	case slices.ContainsFunc(schema.Dimensions, isMismatched):
-		load.Reason = traffic.ReasonConfigurationMismatch
-	case parsed.LostPackets > 0 || parsed.LostSamples > 0:
-		load.Reason = traffic.ReasonCountedLoss
-	}
-	return load
-}
-
-// findQuantum returns the largest quantum of the single-field dimensions.
-func findQuantum(parsed *summary.Summary) (quantum float64) {
-	for index := range parsed.Tables {
-		if table := &parsed.Tables[index]; !table.Dimension.IsPair() {
-			quantum = max(quantum, table.Quantum())
-		}
-	}
-	return quantum
 }

@@ -15,6 +15,7 @@ type metrics struct {
 	hints                    prometheus.Counter
 	refusedCredentials       prometheus.Counter
 	outcomes                 map[ingestpb.Acknowledgement_Outcome]prometheus.Counter
+	arrivalSeconds           prometheus.Histogram
 	queuedBytes              *prometheus.GaugeVec
 	commitSeconds            *prometheus.HistogramVec
 }
@@ -35,6 +36,10 @@ func newMetrics(registerer prometheus.Registerer, server *Server) *metrics {
 		hints:              newCounter("hints_total", "Load hints received."),
 		refusedCredentials: newCounter("refused_credentials_total", "Calls with a missing, wrong or revoked credential."),
 		outcomes:           map[ingestpb.Acknowledgement_Outcome]prometheus.Counter{},
+		arrivalSeconds: factory.NewHistogram(prometheus.HistogramOpts{
+			Name: "arrival_seconds", Help: "Time from the end of an epoch until a live summary of it arrives.",
+			Buckets: []float64{0.05, 0.1, 0.2, 0.3, 0.4, 0.5, 0.75, 1, 1.5, 2, 3, 5},
+		}),
 		queuedBytes: factory.NewGaugeVec(prometheus.GaugeOpts{
 			Name: "queued_bytes", Help: "Bytes of summaries that are waiting for their commit.",
 		}, []string{"queue"}),

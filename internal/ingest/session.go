@@ -169,6 +169,9 @@ func (s *Server) receiveSummary(session *session, message *ingestpb.EdgeMessage,
 		acknowledge(ingestpb.Acknowledgement_OUTCOME_RETRY, fmt.Sprintf("the stream exceeds %d live summaries a second", liveSummariesPerSecond))
 	default:
 		isLive := !hasCredit && header.Epoch >= traffic.EpochAt(now.Add(-traffic.ClockTolerance))-1
+		if isLive {
+			s.metrics.arrivalSeconds.Observe(now.Sub(header.Epoch.End()).Seconds())
+		}
 		s.submitSummary(candidate, isLive, acknowledge)
 	}
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/rivermark/sketchmon/internal/api"
 	"github.com/rivermark/sketchmon/internal/contract"
 	"github.com/rivermark/sketchmon/internal/query"
-	"github.com/rivermark/sketchmon/internal/summary"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
@@ -100,20 +99,9 @@ func (s *Simulation) EdgeLoads(_ context.Context, epoch traffic.Epoch, region st
 		return nil, err
 	}
 	for _, edge := range s.archive.roster.ListEdges(aggregate.Scope{Region: region}) {
-		rows = append(rows, newEdgeLoad(edge.Name, summaries[edge.ID-1]))
+		rows = append(rows, api.NewEdgeLoad(edge.Name, summaries[edge.ID-1], s.schema))
 	}
 	return rows, nil
-}
-
-func newEdgeLoad(name string, sealed *summary.Summary) api.EdgeLoad {
-	row := api.EdgeLoad{
-		Edge: name, Probability: sealed.Probability, Quantum: sealed.Tables[0].Quantum(),
-		Load: api.Load{Packets: sealed.PacketCount, Bytes: sealed.ByteCount, SampledPackets: sealed.SampledCount, SummaryBytes: uint64(sealed.EncodedSize)},
-	}
-	if sealed.LostSamples > 0 {
-		row.Reason = traffic.ReasonCountedLoss
-	}
-	return row
 }
 
 // Explain implements api.Backend.
