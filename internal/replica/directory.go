@@ -160,7 +160,7 @@ func (d *directory) open() (*disk, storedState, error) {
 	if err != nil {
 		return nil, storedState{}, err
 	}
-	stored, err := opened.recover()
+	stored, err := opened.load()
 	if err != nil {
 		return nil, storedState{}, errors.Join(err, opened.close())
 	}

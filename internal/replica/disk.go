@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"strings"
 	"time"
@@ -19,8 +18,8 @@ import (
 // never waits for the state's writes, and the state needs no write-ahead log.
 type disk struct {
 	// ctx ends, with the error as its cause, when a database fails or fail is called.
-	ctx  context.Context
-	fail context.CancelCauseFunc
+	ctx    context.Context
+	cancel context.CancelCauseFunc
 
 	fs           vfs.FS
 	snapshotPath string
@@ -34,7 +33,7 @@ func (d *directory) openDisk(name string) (*disk, error) {
 	if err := opened.removeSnapshot(); err != nil {
 		return nil, err
 	}
-	opened.ctx, opened.fail = context.WithCancelCause(context.Background())
+	opened.ctx, opened.cancel = context.WithCancelCause(context.Background())
 	logOptions, stateOptions := opened.newOptions(d.logger), opened.newOptions(d.logger)
 	logOptions.ErrorIfNotExists, stateOptions.ErrorIfNotExists = name == currentName, name == currentName
 	stateOptions.DisableWAL = true
@@ -64,7 +63,7 @@ func (d *disk) newOptions(logger *slog.Logger) *pebble.Options {
 		L0StopWritesThreshold:       100,
 		EventListener: &pebble.EventListener{
 			// Pebble would retry a failed flush forever, and stall writes meanwhile.
-			BackgroundError: d.handleBackgroundError,
+			BackgroundError: func(err error) { d.fail(fmt.Errorf("storage failed: %w", err)) },
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
 				d.fail(fmt.Errorf("file %s is corrupt: %w", info.Path, ErrReopen))
 			},
@@ -78,12 +77,25 @@ func (d *disk) newOptions(logger *slog.Logger) *pebble.Options {
 	return options
 }
 
-func (d *disk) handleBackgroundError(err error) {
-	// Pebble has no sentinel for a table that is shorter than its manifest says.
-	if pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist) || strings.Contains(err.Error(), "size mismatch") {
+func (d *disk) fail(err error) {
+	if isCorruption(err) {
 		err = fmt.Errorf("%w: %w", err, ErrReopen)
 	}
-	d.fail(fmt.Errorf("storage failed: %w", err))
+	d.cancel(err)
+}
+
+func isCorruption(err error) bool {
+	// Pebble has no sentinel for a table that is shorter than its manifest says.
+	return err != nil && (pebble.IsCorruptionError(err) || strings.Contains(err.Error(), "object size mismatch"))
+}
+
+// checkRead fails the disk if err is a sign of corruption, and returns err. Pebble
+// emits no event when a read finds a corrupt block in a blob file.
+func (d *disk) checkRead(err error) error {
+	if isCorruption(err) {
+		d.fail(err)
+	}
+	return err
 }
 
 // storedState is what a member starts from.
@@ -93,9 +105,12 @@ type storedState struct {
 	applied  *replicapb.AppliedState
 }
 
-// recover loads both databases and reconciles them. The state is ahead of the log
+// load reads both databases and reconciles them. The state is ahead of the log
 // after a crash during the installation of a snapshot.
-func (d *disk) recover() (storedState, error) {
+func (d *disk) load() (storedState, error) {
+	if err := errors.Join(verifyFiles(d.log.db), verifyFiles(d.state)); err != nil {
+		return storedState{}, err
+	}
 	identity, log, err := d.log.load()
 	if err != nil {
 		return storedState{}, err
@@ -121,6 +136,30 @@ func (d *disk) recover() (storedState, error) {
 	}
 	log.reset(applied)
 	return stored, d.log.write(&logWrite{hardState: *state, base: &applied, truncateIndex: applied.index + 1})
+}
+
+// verifyFiles reads every key, and one value from each blob file. Pebble v2.1.7
+// panics on a blob file that is missing or has a corrupt footer, which would
+// otherwise end the process after every start.
+func verifyFiles(db *pebble.DB) (err error) {
+	iterator, err := db.NewIter(nil)
+	if err != nil {
+		return err
+	}
+	defer func() {
+		if value := recover(); value != nil {
+			err = fmt.Errorf("a blob file is corrupt: %v", value)
+		}
+		err = errors.Join(err, iterator.Close())
+	}()
+	isVerified := map[uint64]bool{}
+	for iterator.First(); iterator.Valid() && err == nil; iterator.Next() {
+		if fetcher := iterator.LazyValue().Fetcher; fetcher != nil && !isVerified[uint64(fetcher.BlobFileID)] {
+			isVerified[uint64(fetcher.BlobFileID)] = true
+			_, err = iterator.ValueAndErr()
+		}
+	}
+	return err
 }
 
 // flushState makes everything applied so far durable.

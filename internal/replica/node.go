@@ -28,7 +28,7 @@ type Node struct {
 
 	// ctx ends when the node stops, with the reason as its cause.
 	ctx     context.Context
-	stop    context.CancelCauseFunc
+	stop    func(error)
 	workers sync.WaitGroup
 	writes  *queue[*logWrite]
 	applies *queue[*raftpb.Entry]
@@ -49,11 +49,7 @@ type Node struct {
 
 // Open opens the data directory and calls machine.Restore.
 func Open(config Config, machine StateMachine) (*Node, error) {
-	node, err := openNode(vfs.Default, config, machine, defaultLimits)
-	if errors.Is(err, ErrReopen) {
-		return openNode(vfs.Default, config, machine, defaultLimits)
-	}
-	return node, err
+	return openNode(vfs.Default, config, machine, defaultLimits)
 }
 
 func openNode(fileSystem vfs.FS, config Config, machine StateMachine, limits limits) (*Node, error) {
@@ -82,8 +78,11 @@ func openNode(fileSystem vfs.FS, config Config, machine StateMachine, limits lim
 	} else if err := machine.Restore(disk.state); err != nil {
 		n.stop(fmt.Errorf("restore the state machine: %w", err))
 	}
-	if n.ctx.Err() != nil {
-		return nil, errors.Join(context.Cause(n.ctx), n.Close())
+	if cause := context.Cause(n.ctx); cause != nil {
+		if err := n.Close(); err != nil || !errors.Is(cause, ErrReopen) {
+			return nil, errors.Join(cause, err)
+		}
+		return openNode(fileSystem, config, machine, limits)
 	}
 	n.metrics = newMetrics(config.Registerer, n)
 	return n, nil
@@ -278,6 +277,10 @@ func (n *Node) await(ctx context.Context, submit func(*core, func(any, error))) 
 		return nil, errStopped
 	}
 }
+
+// ReportReadError takes any error from a read of the database outside the state
+// machine's methods. If it shows corruption, Run returns ErrReopen.
+func (n *Node) ReportReadError(err error) { _ = n.disk.checkRead(err) }
 
 // Leadership returns the current view and a channel that is closed when it changes.
 func (n *Node) Leadership() (Leadership, <-chan struct{}) {

@@ -68,13 +68,14 @@ func forceGroup(fileSystem vfs.FS, path string, now time.Time) error {
 	return editData(fileSystem, path, func(d *disk, stored storedState) error { return d.startGeneration(stored, now) })
 }
 
-// startGeneration numbers the generation, and its first term, by the time. Both then
-// exceed those that the lost members reached, which clients may have seen.
+// startGeneration numbers the generation by the time, so that two overrides differ
+// and the later one wins. The term does too, so that it exceeds any term that the
+// lost members reached, which clients may have seen.
 func (d *disk) startGeneration(stored storedState, now time.Time) error {
 	identity, state := stored.identity, stored.log.hardState
-	identity.Generation = max(identity.Generation+1, state.term+1, uint64(now.Unix()))
+	identity.Generation = max(identity.Generation+1, uint64(now.UnixNano()))
 	identity.Membership, identity.SkippedNames = nil, nil
-	state.term, state.vote = identity.Generation, raft.None
+	state.term, state.vote = max(state.term+1, uint64(now.Unix())), raft.None
 	// The index supersedes every membership that is still in the log.
 	membership := proto.CloneOf(stored.applied.Membership)
 	membership.Index = stored.log.lastIndex()

@@ -133,7 +133,8 @@ func (c *core) matchReplies() (replies []*replicapb.ProbeReply, missingNames []s
 		case member.Name == c.self.Name:
 		case reply != nil:
 			replies = append(replies, reply)
-		case !slices.Contains(c.identity.GetSkippedNames(), member.Name):
+		// A skipped member still gets time to reply, in case it is up after all.
+		case c.tickCount < activeTicks || !slices.Contains(c.identity.GetSkippedNames(), member.Name):
 			missingNames = append(missingNames, member.Name)
 		}
 	}

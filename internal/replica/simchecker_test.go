@@ -28,8 +28,10 @@ type checker struct {
 	leaders      map[uint64]uint64
 	votes        map[ballot]uint64
 	commands     map[uint64]uint64
-	// membership is the newest one applied anywhere.
-	membership *replicapb.Membership
+	// membership is the newest one applied anywhere, first when
+	// membershipSerial commands had been proposed.
+	membership       *replicapb.Membership
+	membershipSerial uint64
 }
 
 func newChecker() *checker {
@@ -52,9 +54,11 @@ func (k *checker) observeReceipt(r receipt) {
 	}
 }
 
-func (k *checker) observeEntry(entry *raftpb.Entry) {
+func (k *checker) observeEntry(entry *raftpb.Entry, commandCount uint64) {
 	requireUnique(k.entryTerms, entry.GetIndex(), entry.GetTerm(), "lost data: index %d was applied with terms %d and %d")
-	k.membership = selectNewest(k.membership, decodeMembership(entry))
+	if membership := decodeMembership(entry); membership.GetIndex() > k.membership.GetIndex() {
+		k.membership, k.membershipSerial = membership, commandCount
+	}
 }
 
 func (k *checker) observeCore(c *core) {

@@ -180,9 +180,10 @@ func (s *simulation) injectImage(h *host, image diskImage) {
 		return
 	}
 	// An image from before a replacement is as good as an empty disk. The group
-	// survives that only if every member is a voter, and no other is being replaced.
+	// survives that only if every member is a voter, and knows that all are.
 	if image.id == 0 || image.id != h.process.core.id() {
-		if s.now < f.eraseTime || len(buildConfState(s.checker.membership).Learners) > 0 {
+		isBehind := func(other *host) bool { return other.appliedMembership != s.checker.membership }
+		if s.now < f.eraseTime || len(buildConfState(s.checker.membership).Learners) > 0 || slices.ContainsFunc(s.hosts, isBehind) {
 			return
 		}
 		s.statistics["empty disks"]++
@@ -202,6 +203,10 @@ func (s *simulation) replaceDisk(h *host, image diskImage) {
 
 // observeProgress is called when h applies the command with the given serial number.
 func (s *simulation) observeProgress(h *host, serial uint64) {
+	// A command that is newer than a membership was synced with that one's commit index.
+	if serial > s.checker.membershipSerial {
+		h.appliedMembership = s.checker.membership
+	}
 	if f := &s.faults; h.Name == f.damagedName && serial > f.damageSerial {
 		s.trace("%s has recovered", h.Address)
 		f.damagedName = ""

@@ -21,6 +21,8 @@ type host struct {
 	fs *vfs.MemFS
 	// images are earlier contents of fs.
 	images []diskImage
+	// appliedMembership is the newest one whose commit is durable in fs.
+	appliedMembership *replicapb.Membership
 	// process is nil while the host is down.
 	process                *process
 	writeDelay, applyDelay time.Duration
@@ -139,7 +141,7 @@ func (p *process) step(event func(*core)) {
 		p.applierJobs = append(p.applierJobs, func() func(*core) {
 			outcome, err := p.applier.apply(entry)
 			s.check(err)
-			s.checker.observeEntry(entry)
+			s.checker.observeEntry(entry, s.commandCount)
 			return func(c *core) { c.handleApplied(entry, outcome) }
 		})
 	}

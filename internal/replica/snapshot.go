@@ -34,7 +34,7 @@ func (d *disk) exportState(envelope *replicapb.Envelope, send func(*replicapb.Ch
 	for iterator.First(); iterator.Valid(); iterator.Next() {
 		value, err := iterator.ValueAndErr()
 		if err != nil {
-			return err
+			return d.checkRead(err)
 		}
 		chunk.Pairs = protowire.AppendBytes(protowire.AppendBytes(chunk.Pairs, iterator.Key()), value)
 		if len(chunk.Pairs) >= chunkBytes {

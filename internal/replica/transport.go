@@ -115,8 +115,8 @@ func (n *Node) streamMessages(client replicapb.PeerClient, messages chan outgoin
 		case err := <-ended:
 			return err
 		case message := <-messages:
-			// The entries may be compacted by now. Corruption stops the node by itself.
-			if envelope, err := encodeMessage(n.disk.log, message); err != nil || stream.Send(envelope) != nil {
+			// The entries may be compacted by now.
+			if envelope, err := encodeMessage(n.disk.log, message); n.disk.checkRead(err) != nil || stream.Send(envelope) != nil {
 				n.metrics.droppedMessages.Inc()
 			}
 		}

@@ -1,0 +1,86 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/rivermark/sketchmon/internal/coordinator"
+	"github.com/rivermark/sketchmon/internal/provision"
+)
+
+func TestRecoveryCommands(t *testing.T) {
+	requireSuccess := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	var listeners []net.Listener
+	reserve := func() coordinator.Listener {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		requireSuccess(err)
+		t.Cleanup(func() { _ = listener.Close() })
+		listeners = append(listeners, listener)
+		return coordinator.Listener{Listen: listener.Addr().String()}
+	}
+	var nodes []provision.Node
+	for _, name := range []string{"a", "b", "c"} {
+		nodes = append(nodes, provision.Node{Name: name, Ingest: reserve(), Peer: reserve(), API: reserve()})
+	}
+	cluster, err := provision.Create(provision.Options{Directory: t.TempDir(), Shards: [][]provision.Node{nodes}})
+	requireSuccess(err)
+	// Only coordinator a runs. The other ports stay reserved and never answer.
+	for _, listener := range listeners[:3] {
+		requireSuccess(listener.Close())
+	}
+	configPath, backupPath := cluster.Coordinators[0].ConfigFile, filepath.Join(t.TempDir(), "backup")
+	run := func(ctx context.Context, arguments ...string) (string, error) {
+		var output bytes.Buffer
+		root := newRootCommand()
+		root.SetOut(&output)
+		root.SetArgs(append(arguments, "--config", configPath))
+		err := root.ExecuteContext(ctx)
+		return output.String(), err
+	}
+	override := func(expectedLoss string, arguments ...string) {
+		t.Helper()
+		if output, err := run(t.Context(), arguments...); err == nil || !strings.Contains(output, expectedLoss) {
+			t.Fatalf("%v printed %q and returned %v, expected a refusal that mentions %q", arguments, output, err, expectedLoss)
+		}
+		_, err := run(t.Context(), append(arguments, "--accept-data-loss")...)
+		requireSuccess(err)
+	}
+	// A backup needs a quorum, so it shows that coordinator a leads alone.
+	backUpAlone := func() {
+		t.Helper()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		exited := make(chan error)
+		go func() { _, err := run(ctx, "coordinator"); exited <- err }()
+		_, err := run(ctx, "backup", backupPath)
+		for ; err != nil && ctx.Err() == nil; _, err = run(ctx, "backup", backupPath) {
+			time.Sleep(50 * time.Millisecond)
+		}
+		cancel()
+		requireSuccess(<-exited)
+		requireSuccess(err)
+	}
+
+	override("Whatever b and c acknowledged", "recover", "force")
+	backUpAlone()
+	if info, err := os.Stat(backupPath); err != nil || info.Mode().Perm() != 0o600 {
+		t.Errorf("the backup has %v and error %v, expected mode 0600", info, err)
+	}
+	override("only a and b, c", "recover", "skip-probe", "b", "c")
+	backUpAlone()
+	config, err := coordinator.LoadConfig(configPath)
+	requireSuccess(err)
+	requireSuccess(os.RemoveAll(config.DataDirectory))
+	override("after the backup", "restore", backupPath)
+	backUpAlone()
+}
