@@ -1,0 +1,173 @@
+// Package operator_test drives a real cluster with the command line, Alertmanager and Prometheus.
+package operator_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/rivermark/sketchmon/internal/api"
+	"github.com/rivermark/sketchmon/internal/api/apitest"
+	"github.com/rivermark/sketchmon/internal/api/client"
+	"github.com/rivermark/sketchmon/internal/credential"
+	"github.com/rivermark/sketchmon/internal/demo"
+	"github.com/rivermark/sketchmon/internal/traffic"
+	"github.com/rivermark/sketchmon/internal/workload"
+)
+
+// trace has 1,000 packets/s to port 443 throughout, and 10,000 packets/s to port 53 in the first two epochs.
+const trace = `start_ms,duration_ms,edge,region,src_addr,customer,dst_port,packets,packet_bytes
+0,600000,fra-1,fra,192.0.2.1,acme,443,600000,1000
+0,20000,ams-1,ams,198.51.100.1,acme,53,200000,100
+`
+
+type cluster struct {
+	*demo.Cluster
+	executable string
+}
+
+func startCluster(t *testing.T) cluster {
+	if testing.Short() {
+		t.Skip("takes several real epochs")
+	}
+	executable := filepath.Join(t.TempDir(), "sketchmon")
+	if output, err := exec.Command("go", "build", "-o", executable, "../../cmd/sketchmon").CombinedOutput(); err != nil {
+		t.Fatalf("go build: %v: %s", err, output)
+	}
+	started, err := demo.Start(t.Context(), demo.Options{
+		Executable: executable, Sketch: traffic.SketchKeyed, Workload: workload.Spec{TracePath: apitest.WriteFile(t, "trace.csv", trace)},
+	})
+	apitest.Check(t, err)
+	t.Cleanup(func() { apitest.Check(t, started.Stop()) })
+	return cluster{started, executable}
+}
+
+// expectOutput runs a command as the administrator, and looks for fragment in its output.
+func (c cluster) expectOutput(t *testing.T, expectedCode int, fragment string, arguments ...string) {
+	t.Helper()
+	command := exec.Command(c.executable, arguments...)
+	command.Env = []string{"SKETCHMON_CONFIG=" + c.AdminConfigFile}
+	if output, err := command.CombinedOutput(); command.ProcessState.ExitCode() != expectedCode || !strings.Contains(string(output), fragment) {
+		t.Fatalf("sketchmon %v: %v:\n%s\nexpected exit code %d and %q", arguments, err, output, expectedCode, fragment)
+	}
+}
+
+func TestAdminCommands(t *testing.T) {
+	t.Parallel()
+	c, directory := startCluster(t), t.TempDir()
+	apitest.Check(t, c.WaitForFirstAnswer(t.Context()))
+
+	contractPath := apitest.WriteFile(t, "contract.yaml", "fleet: {relative_error: 0.03}\nwatches: [{dimension: dst_port, key: 443, relative_error: 0.02}]")
+	c.expectOutput(t, 0, "dst_port 443: ±2.0%", "contract", "set", contractPath, "--dry-run")
+	c.expectOutput(t, 0, "watches: []", "contract", "show")
+	c.expectOutput(t, 0, "applies from epoch", "contract", "set", contractPath)
+	c.expectOutput(t, 0, "relative_error: 0.03\n  min_share: 0.0001", "contract", "show")
+	c.expectOutput(t, 1, "relative_eror", "contract", "set", apitest.WriteFile(t, "typo.yaml", "fleet: {relative_eror: 0.03}"))
+
+	c.expectOutput(t, 1, "line 3", "customers", "set", apitest.WriteFile(t, "conflict.csv", "prefix,customer\n10.0.0.0/8,a\n10.0.0.0/8,b\n"))
+	c.expectOutput(t, 0, "2 prefixes", "customers", "set", apitest.WriteFile(t, "customers.csv", "prefix;customer\n10.0.0.0/8;a\n10.1.0.0/16;b\n"))
+
+	fleetPath := apitest.WriteFile(t, "fleet.csv", "edge,region,peak_packet_rate\nlhr-1,lhr,5000\nlhr-2,lhr,\n")
+	for range 2 {
+		c.expectOutput(t, 0, "Enrolled 2 edges", "fleet", "import", fleetPath, "--output-directory", directory)
+	}
+	saved, err := credential.Load(client.CredentialPath(directory, "lhr-1"))
+	apitest.Check(t, err)
+	c.expectOutput(t, 0, fmt.Sprintf("\n%d,lhr-1,lhr,5000\n", saved.EdgeID), "fleet", "list", "--format", "csv")
+	c.expectOutput(t, 1, "lhr-1", "fleet", "add", "lhr-1", "--region", "lhr", "--output-directory", t.TempDir())
+	c.expectOutput(t, 1, "lhr-9", "fleet", "remove", "lhr-9")
+	c.expectOutput(t, 0, "Removed", "fleet", "remove", "lhr-1", "lhr-2")
+	c.expectOutput(t, 0, "2 edges are enrolled", "fleet", "list")
+	c.expectOutput(t, 1, "revoked", "fleet", "import", fleetPath, "--output-directory", directory)
+
+	for _, coordinator := range c.Coordinators {
+		caller := apitest.NewCaller(t, coordinator.APIURL, "")
+		for _, target := range []string{
+			"/status", "/fleet?region=fra", "/edges", "/contract", "/alerts", "/explain?edge=fra-1", "/top?dimension=customer&start=1m",
+			"/count?dimension=dst_port&key=53&measure=bytes&expand=regions&expand=edges", "/series?dimension=dst_port&key=53",
+		} {
+			if status, body := caller.Call(t, http.MethodGet, api.BasePath+target, ""); status != http.StatusOK {
+				t.Errorf("GET %s from %s = %d %s", target, coordinator.Name, status, body)
+			}
+		}
+	}
+}
+
+// startReceiver returns the URL of a webhook, and a function that lists the statuses that it was sent.
+func startReceiver(t *testing.T) (string, func() []string) {
+	var mutex sync.Mutex
+	var statuses []string
+	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		var notification struct{ Status string }
+		if err := json.NewDecoder(r.Body).Decode(&notification); err != nil {
+			t.Error(err)
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		statuses = append(statuses, notification.Status)
+	}))
+	t.Cleanup(server.Close)
+	return server.URL, func() []string {
+		mutex.Lock()
+		defer mutex.Unlock()
+		return slices.Clone(statuses)
+	}
+}
+
+// The flood ends after the leader is killed, while an enrolled edge is missing. The operator is
+// paged once, and the alert clears only when that edge is removed and answers are complete again.
+func TestAlertOutlastsFailoverAndPartialData(t *testing.T) {
+	t.Parallel()
+	receiverURL, listStatuses := startReceiver(t)
+	alertmanagerURL := apitest.StartAlertmanager(t, fmt.Sprintf(`
+route: {receiver: webhook, group_wait: 0s, group_interval: 1s}
+receivers: [{name: webhook, webhook_configs: [{url: %q}]}]`, receiverURL))
+	c := startCluster(t)
+	c.expectOutput(t, 0, "Flood", "alerts", "set", apitest.WriteFile(t, "alerts.yaml", fmt.Sprintf(`
+alertmanagers: [%q]
+rules: [{name: Flood, dimension: dst_port, above: 5e3, unit: packets/s}]`, alertmanagerURL)))
+	waitForStatuses := func(expected ...string) {
+		t.Helper()
+		apitest.WaitUntil(t, func() error {
+			if actual := listStatuses(); !slices.Equal(actual, expected) {
+				return fmt.Errorf("notifications = %v, expected %v", actual, expected)
+			}
+			return nil
+		})
+	}
+	waitForStatuses("firing")
+	c.expectOutput(t, 0, "Flood,53,", "alerts", "list", "--format", "csv")
+
+	c.expectOutput(t, 0, "Enrolled", "fleet", "add", "absent", "--region", "ams", "--output-directory", t.TempDir())
+	status, err := c.Client.Status(t.Context())
+	apitest.Check(t, err)
+	leaderIndex := slices.IndexFunc(c.Coordinators, func(coordinator demo.Coordinator) bool { return coordinator.Name == status.Leader })
+	apitest.Check(t, syscall.Kill(c.Coordinators[leaderIndex].PID, syscall.SIGKILL))
+
+	apitest.WaitUntil(t, func() error {
+		var active []struct {
+			Annotations map[string]string
+			StartsAt    time.Time
+		}
+		apitest.Check(t, apitest.GetJSON(alertmanagerURL+"/api/v2/alerts", &active))
+		if len(active) != 1 || !active[0].StartsAt.Equal(c.FirstEpoch.Start()) {
+			t.Fatalf("Alertmanager has %+v, expected the one alert since %s", active, c.FirstEpoch.Start())
+		}
+		if annotations := active[0].Annotations; annotations["estimate"] != "0" || annotations["partial"] != "true" {
+			return fmt.Errorf("annotations = %v, expected a partial epoch after the flood", annotations)
+		}
+		return nil
+	})
+	c.expectOutput(t, 3, "1 missing (no_summary): absent", "top")
+	c.expectOutput(t, 0, "Removed", "fleet", "remove", "absent")
+	waitForStatuses("firing", "resolved")
+}
