@@ -149,7 +149,7 @@ func watchQuery(ctx context.Context, s *session, parameters url.Values, errorOut
 		answer, err := s.client.QueryParameters(ctx, parameters)
 		problem, isProblem := errors.AsType[*api.Problem](err)
 		switch {
-		case ctx.Err() != nil:
+		case errors.Is(err, context.Canceled):
 			return nil
 		case isProblem && slices.Contains([]int{http.StatusBadRequest, http.StatusUnauthorized}, problem.Status):
 			return err
@@ -167,6 +167,7 @@ func watchQuery(ctx context.Context, s *session, parameters url.Values, errorOut
 		}
 		select {
 		case <-ctx.Done():
+			return nil
 		case <-time.After(interval):
 		}
 	}

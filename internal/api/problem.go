@@ -46,7 +46,7 @@ func (p *Problem) Error() string { return p.Detail }
 func (p *Problem) Is(target error) bool {
 	for _, entry := range sentinelStatuses {
 		if entry.status == p.Status {
-			return entry.sentinel == target //nolint:errorlint // Is compares one link of the chain.
+			return entry.sentinel == target
 		}
 	}
 	return false

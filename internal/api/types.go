@@ -137,7 +137,7 @@ func (r *RegionLoad) Add(edge EdgeLoad) {
 		return
 	}
 	r.CoveredCount++
-	r.Load.add(edge.Load)
+	r.add(edge.Load)
 }
 
 // IsPartial reports whether an edge is missing or degraded.

@@ -22,10 +22,11 @@ const maxListedEdgeCount = 8
 // NewAnswer describes the answer to count or top. Every CSV row carries its epoch and coverage.
 func NewAnswer(answer *query.Answer, now time.Time) *Document {
 	d := &Document{value: answer}
-	scope := strings.TrimSpace(answer.Scope + " " + answer.Region + answer.Edge)
+	scopeParts := []string{strings.TrimSpace(answer.Scope + " " + answer.Region + answer.Edge)}
 	for _, field := range slices.Sorted(maps.Keys(answer.Filters)) {
-		scope += fmt.Sprintf(", %s %s", field, answer.Filters[field])
+		scopeParts = append(scopeParts, field.String()+" "+answer.Filters[field])
 	}
+	scope := strings.Join(scopeParts, ", ")
 	d.addLine("Epoch %d: %s", answer.Epoch, formatPeriod(answer.Start, answer.End, now))
 	d.addLine("Scope: %s. Bounds hold the true count with %s confidence.", scope, formatPercent(answer.Confidence))
 	d.addCoverage(answer)

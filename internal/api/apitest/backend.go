@@ -19,7 +19,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/workload"
 )
 
-// The backend has the epochs from 0 to LastEpoch.
+// LastEpoch is the last of a Backend's epochs, which start at 0.
 const LastEpoch = 5
 
 // MarkupCustomer is a customer whose name is also a spreadsheet formula and holds HTML.

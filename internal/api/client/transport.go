@@ -112,10 +112,11 @@ func (c *Client) sendToAny(ctx context.Context, call call) ([]byte, error) {
 			}
 		}
 		select {
-		case <-ctx.Done():
-			return nil, ctx.Err()
 		case <-hedge:
 		case result := <-attempts:
+			if ctx.Err() != nil {
+				return nil, ctx.Err()
+			}
 			if result.err == nil || isFinal(result.err) {
 				c.preferredIndex.Store(int64(result.index))
 				return result.body, result.err
