@@ -2,10 +2,6 @@ package summary
 
 import (
 	"fmt"
-	"slices"
-	"sync"
-
-	"github.com/klauspost/compress/huff0"
 
 	"github.com/rivermark/sketchmon/internal/sketch"
 	"github.com/rivermark/sketchmon/internal/traffic"
@@ -62,10 +58,11 @@ func Parse(encoded []byte) (*Summary, error) {
 func (t *Table) validate() error {
 	var sum Counts
 	err := t.Scan(func(entries []Entry) {
+		var packets, bytes float64
 		for i := range entries {
-			sum.Packets.Value += entries[i].Packets.Value
-			sum.Bytes.Value += entries[i].Bytes.Value
+			packets, bytes = packets+entries[i].Packets.Value, bytes+entries[i].Bytes.Value
 		}
+		sum.Packets.Value, sum.Bytes.Value = sum.Packets.Value+packets, sum.Bytes.Value+bytes
 	})
 	if err != nil {
 		return err
@@ -83,157 +80,4 @@ func (t *Table) validate() error {
 		}
 	}
 	return nil
-}
-
-// AppendEntries appends the table's entries, sorted by key.
-func (t *Table) AppendEntries(entries []Entry) ([]Entry, error) {
-	entries = slices.Grow(entries, t.EntryCount+len(t.unrounded))
-	err := t.Scan(func(batch []Entry) { entries = append(entries, batch...) })
-	return entries, err
-}
-
-// batchEntryCount keeps a batch within the first-level cache.
-const batchEntryCount = 256
-
-// decoder holds the buffers and the position of one Scan.
-type decoder struct {
-	huffman                          huff0.Scratch
-	keySymbols, levelSymbols, fields []byte
-	models                           [directLevelCount]model
-	batch                            [batchEntryCount]Entry
-
-	keySymbolIndex int
-	bitOffset      uint
-	// next is the smallest key that the next entry can have.
-	next traffic.Key
-}
-
-var decoderPool = sync.Pool{New: func() any { return new(decoder) }}
-
-// Scan calls visit with successive batches of the table's entries, sorted by key.
-// A batch is valid only during the call. If Scan fails, the batches were incomplete.
-func (t *Table) Scan(visit func([]Entry)) error {
-	d := decoderPool.Get().(*decoder)
-	defer decoderPool.Put(d)
-	r := reader{data: t.streams}
-	d.keySymbols = r.readSymbols(d.keySymbols, t.keySymbolCount, &d.huffman)
-	d.levelSymbols = r.readSymbols(d.levelSymbols, t.EntryCount, &d.huffman)
-	if r.err != nil {
-		return r.err
-	}
-	d.fields = append(append(d.fields[:0], r.data...), make([]byte, 8)...)
-	d.keySymbolIndex, d.bitOffset, d.next = 0, 0, traffic.Key{}
-	weight := t.Header.countWeight()
-	for level := range d.models {
-		d.models[level] = t.buildLevelModel(weight, uint64(level))
-	}
-
-	unrounded := t.UnroundedEntries()
-	for levelSymbols := range slices.Chunk(d.levelSymbols, batchEntryCount) {
-		batch := d.batch[:len(levelSymbols)]
-		if !d.decodeKeys(batch, t.getKeyLimit()) || !d.decodeCounts(batch, levelSymbols, t, weight) {
-			return fmt.Errorf("%w: a key or count of %s is out of range", ErrInvalid, t.Dimension)
-		}
-		for len(unrounded) > 0 {
-			index, isFound := slices.BinarySearchFunc(batch, unrounded[0].Key, CompareEntryKey)
-			if isFound {
-				return fmt.Errorf("%w: key %d of %s has two entries", ErrInvalid, unrounded[0].Key.Value, t.Dimension)
-			}
-			if index == len(batch) {
-				break
-			}
-			visit(batch[:index])
-			visit(unrounded[:1])
-			batch, unrounded = batch[index:], unrounded[1:]
-		}
-		visit(batch)
-	}
-	visit(unrounded)
-	if d.keySymbolIndex != len(d.keySymbols) || (d.bitOffset+7)/8 != uint(len(r.data)) {
-		return fmt.Errorf("%w: the streams of %s do not end with its %d entries", ErrInvalid, t.Dimension, t.EntryCount)
-	}
-	return nil
-}
-
-// CompareEntryKey compares an entry's key with key, for a binary search.
-func CompareEntryKey(entry Entry, key traffic.Key) int { return entry.Key.Compare(key) }
-
-func (t *Table) buildLevelModel(weight float64, level uint64) model {
-	count, variance := t.decodeLevel(level)
-	if t.hasExactBytes() {
-		return t.buildModel(weight, count, variance, 0)
-	}
-	return t.buildModel(weight, count, variance, t.countSizeBits(level))
-}
-
-// UnroundedEntries returns the entries of the UnroundedKeys that were sampled, sorted. Scan lists them too.
-func (t *Table) UnroundedEntries() []Entry {
-	entries, weight := make([]Entry, len(t.unrounded)), t.Header.countWeight()
-	for i, entry := range t.unrounded {
-		m := t.buildModel(weight, float64(entry.Count), 0, 0)
-		entries[i] = Entry{entry.Key, m.computeExactCounts(float64(t.Header.MinSampledBytes), float64(entry.Bytes)*weight)}
-	}
-	return entries
-}
-
-// readNumber returns the number that has the given bit length, and the offset after its bits.
-func readNumber(fields []byte, offset, length uint) (uint64, uint) {
-	width := max(length, 1) - 1
-	return 1<<(length&63)>>1 | readBits(fields, offset, width), offset + width
-}
-
-// decodeKeys sets the keys of batch, and reports whether they are valid.
-func (d *decoder) decodeKeys(batch []Entry, limit traffic.Key) bool {
-	symbols, fields, index, offset, key := d.keySymbols, d.fields, d.keySymbolIndex, d.bitOffset, d.next
-	for i := 0; i < len(batch); index++ {
-		if index >= len(symbols) || symbols[index] > maxKeySymbol {
-			return false
-		}
-		var gap uint64
-		if symbol := uint(symbols[index]); symbol >= groupSymbolBase {
-			if gap, offset = readNumber(fields, offset, symbol-groupSymbolBase); gap >= uint64(limit.Group-key.Group) {
-				return false
-			}
-			key = traffic.Key{Group: key.Group + uint32(gap) + 1}
-		} else {
-			gap, offset = readNumber(fields, offset, symbol)
-			if key.Value += gap; key.Value > limit.Value || isUnassignedValue(key.Value, limit.Value) {
-				return false
-			}
-			batch[i].Key = key
-			key.Value++
-			i++
-		}
-	}
-	d.keySymbolIndex, d.bitOffset, d.next = index, offset, key
-	return true
-}
-
-// decodeCounts sets the counts of batch, and reports whether they are valid.
-func (d *decoder) decodeCounts(batch []Entry, symbols []byte, t *Table, weight float64) bool {
-	fields, offset, hasExactBytes := d.fields, d.bitOffset, t.hasExactBytes()
-	minSize, sizeRange := float64(t.Header.MinSampledBytes), float64(t.Header.MaxSampledBytes-t.Header.MinSampledBytes)
-	for i, symbol := range symbols {
-		m := &d.models[symbol%directLevelCount]
-		if symbol >= directLevelCount {
-			if symbol > maxLevelSymbol {
-				return false
-			}
-			var level uint64
-			level, offset = readNumber(fields, offset, uint(symbol)-directLevelCount+directLevelBits+1)
-			large := t.buildLevelModel(weight, level)
-			m = &large
-		}
-		if hasExactBytes {
-			width := countExactByteBits(m.packets.Value, sizeRange)
-			batch[i].Counts = m.computeExactCounts(minSize, m.packets.Value*minSize+float64(readBits(fields, offset, width)))
-			offset += width
-			continue
-		}
-		code := int64(readBits(fields, offset, m.sizeBits))
-		batch[i].Counts = m.computeCounts(minSize, float64(code*code)*m.sizeStep)
-		offset += m.sizeBits
-	}
-	d.bitOffset = offset
-	return true
 }

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 
+	"pgregory.net/rapid"
+
 	"github.com/rivermark/sketchmon/internal/meter"
 	"github.com/rivermark/sketchmon/internal/sketch"
 	"github.com/rivermark/sketchmon/internal/traffic"
@@ -53,10 +55,10 @@ func TestDecodeRefusesFaultySummaries(t *testing.T) {
 		{"has two entries", func(s *Summary) {
 			s.Tables[1].UnroundedKeys, s.Tables[1].unrounded = []traffic.Key{{Value: 1}}, []sketch.Entry{{Key: traffic.Key{Value: 1}, Count: 1}}
 		}},
-		{"Huffman block", func(s *Summary) { s.Tables[0].EntryCount--; s.Tables[0].keySymbolCount-- }},
-		{"do not end", func(s *Summary) { s.Tables[0].streams = append(s.Tables[0].streams, 0) }},
-		{"entries exceed the limit", func(s *Summary) { s.Tables[0].EntryCount, s.Tables[0].keySymbolCount = 1<<29, 1<<29 }},
-		{"bytes exceed the limit", func(s *Summary) { s.Tables[0].streams = make([]byte, MaxBytes) }},
+		{"truncated", func(s *Summary) { s.Tables[0].stream = s.Tables[0].stream[:100] }},
+		{"does not end", func(s *Summary) { s.Tables[0].stream = append(s.Tables[0].stream, 0) }},
+		{"entries exceed the limit", func(s *Summary) { s.Tables[0].EntryCount = 1 << 29 }},
+		{"bytes exceed the limit", func(s *Summary) { s.Tables[0].stream = make([]byte, MaxBytes) }},
 	} {
 		s := mustDecode(t, honest)
 		test.corrupt(s)
@@ -74,6 +76,22 @@ func TestDecodeRefusesFaultySummaries(t *testing.T) {
 			t.Errorf("Decode of a trailing byte or another version returned %v, expected ErrInvalid", err)
 		}
 	}
+}
+
+func TestBlocksSurviveUnchanged(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var writer bitWriter
+		start := rapid.UintRange(0, 7).Draw(t, "start")
+		expected := rapid.SliceOfN(rapid.Uint64Max(1<<rapid.IntRange(0, maxFieldBits).Draw(t, "bits")-1), 1, blockLength).Draw(t, "numbers")
+		writer.write(field{0, start})
+		writer.writeBlock(expected)
+		var w window
+		var actual [blockLength]uint64
+		length := copy(w[:], writer.finish())
+		if end := w.readBlock(start, &actual, len(expected)); !slices.Equal(actual[:len(expected)], expected) || int(end+7)/8 != length {
+			t.Fatalf("read %v from %d bits of %d bytes", actual, end, length)
+		}
+	})
 }
 
 // FuzzDecode checks that whatever Decode accepts is safe to merge.

@@ -8,7 +8,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
-const formatVersion = 1
+const formatVersion = 2
 
 // Bits of the header's flag byte.
 const (

@@ -9,13 +9,16 @@ import (
 
 // Upper bounds on parts of the encoding.
 const (
-	// tableOverheadBytes covers a table's quantum, lengths, and the code tables of its two symbol streams.
-	tableOverheadBytes    = 72
+	// tableOverheadBytes covers a table's quantum, its lengths, and the jump from IPv4 to IPv6.
+	tableOverheadBytes    = 24
 	unroundedCounterBytes = 12
-	// symbolBits is the mean length of an entry's two symbols under fixed-length codes,
-	// which Huffman codes never exceed.
-	symbolBits = 12
+	// codeBits is what the block code adds to the bit length of a number, on average over a table.
+	// It adds about 1.5 to uniformly scattered keys, and about 5 to the worst mixture of gaps.
+	codeBits = 5
 )
+
+// A sizeProfile has a bin for each count below directCountLimit, and for each bit length beyond.
+const directCountLimit = 16
 
 // fitQuantum returns the smallest quantum of a geometric sequence that starts at quantum,
 // for which a bound on the expected size of tables, plus six deviations, is within byteBudget.
@@ -53,8 +56,7 @@ func fitQuantum(tables []Table, sources []sketch.Table, quantum float64, byteBud
 
 // sizeProfile is a histogram of a table's entries by count, from which its size follows for any quantum.
 type sizeProfile struct {
-	// Counts below directLevelCount have their own bins. Larger ones are binned by bit length.
-	bins [directLevelCount + 64]struct{ entryCount, countSum, keyBits uint64 }
+	bins [directCountLimit + 64]struct{ entryCount, countSum, keyBits uint64 }
 	// valueLengths has a bit for each bit length of a Key.Value.
 	valueLengths uint64
 	groupBits    uint32
@@ -63,8 +65,8 @@ type sizeProfile struct {
 func (p *sizeProfile) addEntries(entries []sketch.Entry) {
 	for i := range entries {
 		count, valueLength := entries[i].Count, bits.Len64(entries[i].Key.Value)
-		index := directLevelCount + uint64(bits.Len64(count)) - 1
-		if count < directLevelCount {
+		index := directCountLimit + uint64(bits.Len64(count)) - 1
+		if count < directCountLimit {
 			index = count
 		}
 		bin := &p.bins[index]
@@ -89,7 +91,8 @@ func (p *sizeProfile) boundSize(table *Table, quantum float64) (expectedBits, va
 		entryCount := float64(bin.entryCount)
 		meanCount := float64(bin.countSum) / entryCount
 		level := q.drawLevel(uint64(2*meanCount), 0)
-		entryBits := float64(bin.keyBits)/entryCount + symbolBits + float64(bits.Len64(level/directLevelCount))
+		// A large level also raises the shift of its neighbours, so its bit length counts twice.
+		entryBits := float64(bin.keyBits)/entryCount + 2*codeBits + 2*float64(bits.Len64(level))
 		if hasExactBytes {
 			entryBits += float64(countExactByteBits(2*meanCount, sizeRange))
 		} else {
@@ -105,8 +108,8 @@ func (p *sizeProfile) boundSize(table *Table, quantum float64) (expectedBits, va
 	}
 	groupCount := float64(p.groupBits) + 1
 	if table.Dimension.IsPair() && survivorCount > 0 {
-		// Each entry may start a group, with a symbol and a gap.
-		expectedBits += min(survivorCount, groupCount) * (symbolBits/2 + max(math.Log2(groupCount/survivorCount), 0))
+		// Each entry may start a group, with a gap.
+		expectedBits += min(survivorCount, groupCount) * (codeBits + max(math.Log2(groupCount/survivorCount), 0))
 	}
 	// The gaps among n keys of one group and one bit length are shorter than the keys by log2(n) bits.
 	runCount := groupCount * float64(bits.OnesCount64(p.valueLengths))

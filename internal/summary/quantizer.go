@@ -32,6 +32,9 @@ func newQuantizer(quantum float64) quantizer {
 
 // drawLevel returns the level of a count that was not dropped, given a uniform variate in [0, 1).
 func (q *quantizer) drawLevel(count uint64, uniform float64) uint64 {
+	if q.step == 1 {
+		return count - 1
+	}
 	if count < q.base {
 		return (count - 1) / q.step
 	}
@@ -65,29 +68,17 @@ func computeSizeSpacing(width uint) float64 {
 	return 1 / (lastCode * lastCode)
 }
 
-// drawSizeCode rounds a fraction of the range of packet lengths to a width-bit size
+// drawSizeCode rounds a fraction, from 0 to 1, of the range of packet lengths to a width-bit size
 // code without bias, given a uniform variate in [0, 1).
 func drawSizeCode(fraction float64, width uint, uniform float64) uint64 {
 	lastCode := float64(uint32(1)<<width - 1)
-	square := min(max(fraction, 0), 1) * lastCode * lastCode
-	code := math.Floor(math.Sqrt(square))
-	return uint64(min(code+math.Floor((square-code*code)/(2*code+1)+uniform), lastCode))
+	square := fraction * lastCode * lastCode
+	code := int64(math.Sqrt(square))
+	if float64(code*code)+uniform*float64(2*code+1) < square {
+		code++
+	}
+	return min(uint64(code), 1<<width-1)
 }
-
-// Levels below directLevelCount are their own symbols. A larger level is sent as its bit
-// length, in a symbol, and the bits below its leading one, in the bit stream.
-const (
-	directLevelBits  = 4
-	directLevelCount = 1 << directLevelBits
-	maxLevelSymbol   = directLevelCount + maxFieldBits - directLevelBits - 1
-)
-
-// A key is sent as the gap from its predecessor: the gap's bit length in a symbol, and the
-// bits below its leading one in the bit stream. A change of group precedes it, coded alike.
-const (
-	groupSymbolBase = 50
-	maxKeySymbol    = groupSymbolBase + 32
-)
 
 // countExactByteBits returns the width of the bytes above count*MinSampledBytes in an exact table.
 func countExactByteBits(count float64, sizeRange float64) uint {

@@ -1,14 +1,10 @@
 package summary
 
 import (
-	"math/bits"
 	"math/rand/v2"
 	"slices"
 	"sync"
 
-	"github.com/klauspost/compress/huff0"
-
-	"github.com/rivermark/sketchmon/internal/contract"
 	"github.com/rivermark/sketchmon/internal/meter"
 	"github.com/rivermark/sketchmon/internal/sketch"
 	"github.com/rivermark/sketchmon/internal/traffic"
@@ -69,17 +65,15 @@ func Seal(options Options, measurement meter.Measurement, random *rand.Rand) []b
 }
 
 // minPairBytes is the room of the pairs in a summary too small for a quarter of it to be useful.
-const minPairBytes = contract.MinSummaryBytes / 4
+const minPairBytes = 256
 
 // encoder holds the buffers of one Seal.
 type encoder struct {
-	random                   rand.PCG
-	data, streams            []byte
-	keySymbols, levelSymbols []byte
-	fields                   bitWriter
-	survivors                []IndexedKey
-	sorter                   KeySorter
-	huffman                  huff0.Scratch
+	random    rand.PCG
+	data      []byte
+	stream    bitWriter
+	survivors []IndexedKey
+	sorter    KeySorter
 }
 
 var encoderPool = sync.Pool{New: func() any { return new(encoder) }}
@@ -122,81 +116,80 @@ func sortDistinctKeys(keys []traffic.Key) []traffic.Key {
 	return slices.Compact(slices.SortedFunc(slices.Values(keys), traffic.Key.Compare))
 }
 
-// drawUniforms returns two independent uniform variates in [0, 1).
-func (e *encoder) drawUniforms() (float64, float64) {
-	random := e.random.Uint64()
-	return float64(uint32(random)) / (1 << 32), float64(uint32(random>>32)) / (1 << 32)
+// deriveRandom returns the output at index of SplitMix64. Unlike a generator's state, it
+// does not make one entry wait for the one before.
+func deriveRandom(seed uint64, index int) uint64 {
+	random := seed + uint64(index)*0x9e3779b97f4a7c15
+	random = (random ^ random>>30) * 0xbf58476d1ce4e5b9
+	random = (random ^ random>>27) * 0x94d049bb133111eb
+	return random ^ random>>31
 }
 
 // drawSurvivors sets e.survivors to the sorted keys of the entries that rounding keeps.
 func (e *encoder) drawSurvivors(table *Table, entries []sketch.Entry) {
 	survivors, survivorCount := slices.Grow(e.survivors[:0], len(entries))[:len(entries)], 0
-	scale := table.quantum / (1 << 53)
+	seed, scale, hasUnroundedKeys := e.random.Uint64(), table.quantum/(1<<53), len(table.UnroundedKeys) > 0
 	for i := range entries {
 		entry := &entries[i]
-		if len(table.UnroundedKeys) > 0 {
+		if hasUnroundedKeys {
 			if _, isFound := slices.BinarySearchFunc(table.UnroundedKeys, entry.Key, traffic.Key.Compare); isFound {
 				table.unrounded = append(table.unrounded, *entry)
 				continue
 			}
 		}
-		// The store is unconditional, so that the unpredictable outcome needs no branch.
+		// The entry survives if draw < Count. That is unpredictable, so the store is unconditional and the sign bit counts it.
 		survivors[survivorCount] = IndexedKey{Value: entry.Key.Value, Group: entry.Key.Group, Index: uint32(i)}
-		if uint64(int64(float64(int64(e.random.Uint64()>>11))*scale)) < entry.Count {
-			survivorCount++
-		}
+		draw := int64(float64(int64(deriveRandom(seed, i)>>11)) * scale)
+		survivorCount += int(uint64(draw-int64(entry.Count)) >> 63)
 	}
 	e.survivors = survivors[:survivorCount]
 	e.sorter.Sort(e.survivors)
 }
 
-// encodeSurvivors sets the streams of table, which are valid until the next call.
+// encodeSurvivors sets the stream of table, which is valid until the next call.
 func (e *encoder) encodeSurvivors(table *Table, entries []sketch.Entry) {
-	e.keySymbols, e.levelSymbols, e.fields = e.keySymbols[:0], e.levelSymbols[:0], bitWriter{data: e.fields.data[:0]}
+	e.stream = bitWriter{data: e.stream.data[:0]}
+	hasGroups := table.getKeyLimit().Group > 0
 	var next traffic.Key
-	for batch := range slices.Chunk(e.survivors, batchEntryCount) {
-		for _, key := range batch {
+	var groupGaps, valueGaps [blockLength]uint64
+	for block := range slices.Chunk(e.survivors, blockLength) {
+		for i, key := range block {
 			if key.Group != next.Group {
-				e.keySymbols = append(e.keySymbols, groupSymbolBase+e.writeNumber(uint64(key.Group-next.Group-1)))
-				next = traffic.Key{Group: key.Group}
+				next.Value = 0
 			}
-			e.keySymbols = append(e.keySymbols, e.writeNumber(key.Value-next.Value))
-			next.Value = key.Value + 1
+			groupGaps[i], valueGaps[i] = uint64(key.Group-next.Group), key.Value-next.Value
+			next = traffic.Key{Group: key.Group, Value: key.Value + 1}
 		}
-		e.encodeCounts(table, batch, entries)
+		if hasGroups {
+			e.stream.writeBlock(groupGaps[:len(block)])
+		}
+		e.stream.writeBlock(valueGaps[:len(block)])
+		e.encodeCounts(table, block, entries)
 	}
-	e.streams = appendSymbols(e.streams[:0], e.keySymbols, &e.huffman)
-	e.streams = appendSymbols(e.streams, e.levelSymbols, &e.huffman)
-	e.streams = append(e.streams, e.fields.finish()...)
-	table.EntryCount, table.keySymbolCount, table.streams = len(e.survivors), len(e.keySymbols), e.streams
+	table.EntryCount, table.stream = len(e.survivors), e.stream.finish()
 }
 
-func (e *encoder) encodeCounts(table *Table, batch []IndexedKey, entries []sketch.Entry) {
+func (e *encoder) encodeCounts(table *Table, block []IndexedKey, entries []sketch.Entry) {
 	minSize, hasExactBytes := uint64(table.Header.MinSampledBytes), table.hasExactBytes()
 	sizeRange := float64(table.Header.MaxSampledBytes - table.Header.MinSampledBytes)
-	for _, key := range batch {
-		entry := &entries[key.Index]
-		levelUniform, sizeUniform := e.drawUniforms()
-		level := table.drawLevel(entry.Count, levelUniform)
-		symbol := byte(level)
-		if level >= directLevelCount {
-			symbol = directLevelCount + e.writeNumber(level) - directLevelBits - 1
-		}
-		e.levelSymbols = append(e.levelSymbols, symbol)
-
-		count, excessBytes := float64(int64(entry.Count)), int64(entry.Bytes-entry.Count*minSize)
-		if hasExactBytes {
-			e.fields.write(uint64(excessBytes), countExactByteBits(count, sizeRange))
+	var counts, excessBytes, levels [blockLength]uint64
+	var sizes [blockLength]field
+	// The loads have a loop of their own, so that their cache misses overlap.
+	for i, key := range block {
+		counts[i], excessBytes[i] = entries[key.Index].Count, entries[key.Index].Bytes-entries[key.Index].Count*minSize
+	}
+	seed := e.random.Uint64()
+	for i := range block {
+		random := deriveRandom(seed, i)
+		levels[i] = table.drawLevel(counts[i], float64(uint32(random))/(1<<32))
+		if count := float64(int64(counts[i])); hasExactBytes {
+			width := countExactByteBits(count, sizeRange)
+			sizes[i] = field{min(excessBytes[i], 1<<width-1), width}
 		} else if sizeRange > 0 {
-			width := table.countSizeBits(level)
-			e.fields.write(drawSizeCode(float64(excessBytes)/(count*sizeRange), width, sizeUniform), width)
+			width, fraction := table.countSizeBits(levels[i]), float64(int64(excessBytes[i]))/(count*sizeRange)
+			sizes[i] = field{drawSizeCode(fraction, width, float64(uint32(random>>32))/(1<<32)), width}
 		}
 	}
-}
-
-// writeNumber writes the bits of number below its leading one, and returns its bit length.
-func (e *encoder) writeNumber(number uint64) byte {
-	length := bits.Len64(number)
-	e.fields.write(number, uint(max(length, 1)-1))
-	return byte(length)
+	e.stream.writeBlock(levels[:len(block)])
+	e.stream.write(sizes[:len(block)]...)
 }

@@ -160,6 +160,35 @@ func TestByteLimitRaisesTheQuantumWithoutBias(t *testing.T) {
 	}
 }
 
+// TestByteLimitHoldsForClusteredKeys uses mixtures of short and long gaps, which the block code fits worst.
+func TestByteLimitHoldsForClusteredKeys(t *testing.T) {
+	schema := sketch.Schema{Kind: traffic.SketchKeyed, Dimensions: []traffic.Dimension{traffic.SrcPrefix}}
+	for _, longShare := range []float64{0.1, 0.5, 0.75, 0.9} {
+		for _, shortBits := range []int{0, 10, 20, 26} {
+			random, table, value := newRandom(6), sketch.Table{Dimension: traffic.SrcPrefix, Threshold: 1}, uint64(traffic.IPv6Base)
+			const entryCount = 4096
+			for range entryCount {
+				gap, count := 1+random.Uint64N(1<<shortBits), uint64(1)
+				if random.Float64() < longShare {
+					gap = uint64(0.9 * traffic.IPv6Base / entryCount / longShare)
+				}
+				if random.Float64() < longShare {
+					count <<= shortBits
+				}
+				value += gap
+				table.Entries = append(table.Entries, sketch.Entry{Key: traffic.Key{Value: value}, Count: count, Bytes: 100 * count})
+			}
+			measurement := meter.Measurement{Probability: 0.5, Tables: []sketch.Table{table}}
+			measurement.MinSampledBytes, measurement.MaxSampledBytes = 60, 1514
+			for byteLimit := contract.MinSummaryBytes; byteLimit < 100_000; byteLimit += byteLimit / 10 {
+				if encoded := Seal(Options{Schema: schema, ByteLimit: byteLimit}, measurement, random); len(encoded) > byteLimit {
+					t.Errorf("share %g, %d bits: summary has %d bytes, expected at most %d", longShare, shortBits, len(encoded), byteLimit)
+				}
+			}
+		}
+	}
+}
+
 func TestPairsTakeAtMostAQuarter(t *testing.T) {
 	for _, sampleCount := range []int{3000, 30_000, 300_000} {
 		encoded := Seal(Options{Schema: keyedSchema, Quantum: 22, ByteLimit: MaxBytes}, measure(keyedSchema, 0.1, sampleCount, 20, 3), newRandom(3))

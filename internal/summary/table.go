@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/rivermark/sketchmon/internal/contract"
-	"github.com/rivermark/sketchmon/internal/interval"
 	"github.com/rivermark/sketchmon/internal/sketch"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
@@ -31,9 +30,9 @@ type Table struct {
 	threshold          uint64
 	compactionVariance float64
 	// unrounded has the counters of the UnroundedKeys that were sampled.
-	unrounded      []sketch.Entry
-	keySymbolCount int
-	streams        []byte
+	unrounded []sketch.Entry
+	// stream is the bit stream of the entries.
+	stream []byte
 }
 
 // Quantum returns the smallest estimate that the table sends, in packets.
@@ -89,53 +88,6 @@ func isUnassignedValue(value, limit uint64) bool {
 	return limit >= traffic.IPv6Base && (value-1 < traffic.IPv4Base-1 || value-2*traffic.IPv4Base < traffic.IPv6Base-2*traffic.IPv4Base)
 }
 
-// model converts a rounded count and a mean packet length into Counts.
-type model struct {
-	packets interval.Estimate
-	// The variance of the bytes is byteVariance + byteVarianceSlope * (mean length - MinSampledBytes).
-	byteVariance, byteVarianceSlope float64
-	// sizeStep is the mean length above MinSampledBytes, per square of the size code.
-	sizeStep float64
-	sizeBits uint
-}
-
-// buildModel returns the model of a count, given the variance that rounding added
-// to it, and the width of its size code (0 if its bytes are not rounded).
-func (t *Table) buildModel(weight, count, roundingVariance float64, sizeBits uint) model {
-	low, high := float64(t.Header.MinSampledBytes), float64(t.Header.MaxSampledBytes)
-	packets := count * weight
-	variance := packets*(weight*float64(t.Header.ExporterRate)-1) + roundingVariance*weight*weight
-	compaction := min(t.compactionVariance, count*float64(t.threshold-1)) * weight * weight
-	m := model{packets: interval.Estimate{Value: packets, Variance: variance + compaction}}
-	if sizeBits > 0 && high > low {
-		m.sizeBits, m.sizeStep = sizeBits, (high-low)*computeSizeSpacing(sizeBits)
-	}
-	if m.sizeBits == 1 {
-		// The length is low or high, so the second moment of the estimate bounds both kinds of variance.
-		variance = max(variance, packets*packets)
-	} else {
-		m.byteVarianceSlope = packets * packets * m.sizeStep
-	}
-	// Lengths in [low, high] with mean s have a mean square of at most low^2 + (s - low)(high + low).
-	m.byteVariance = variance*low*low + compaction*high*high
-	m.byteVarianceSlope += variance * (high + low)
-	return m
-}
-
-// computeExactCounts returns the counts of an entry whose bytes were not rounded.
-func (m *model) computeExactCounts(minSize, bytes float64) Counts {
-	excessSize := max(bytes/m.packets.Value-minSize, 0)
-	return Counts{m.packets, interval.Estimate{Value: bytes, Variance: m.byteVariance + m.byteVarianceSlope*excessSize}}
-}
-
-// computeCounts returns the counts for a mean packet length of minSize + excessSize.
-func (m *model) computeCounts(minSize, excessSize float64) Counts {
-	return Counts{m.packets, interval.Estimate{
-		Value:    m.packets.Value * (minSize + excessSize),
-		Variance: m.byteVariance + m.byteVarianceSlope*excessSize,
-	}}
-}
-
 // Flags that follow the dimension in a table's first byte.
 const (
 	tableDimensionMask = 1<<3 - 1
@@ -172,8 +124,7 @@ func (t *Table) appendTo(data []byte) []byte {
 			}
 		}
 	}
-	data = appendUvarints(data, uint64(t.EntryCount), uint64(t.keySymbolCount-t.EntryCount))
-	return appendSection(data, t.streams)
+	return appendSection(appendUvarints(data, uint64(t.EntryCount)), t.stream)
 }
 
 func readTable(r *reader, header *Header) Table {
@@ -192,9 +143,8 @@ func readTable(r *reader, header *Header) Table {
 	if flags&tableFlagKeyList != 0 {
 		t.readKeyList(r)
 	}
-	t.EntryCount = int(r.readUvarint("entry count", 0, math.MaxInt32/2))
-	t.keySymbolCount = t.EntryCount + int(r.readUvarint("group count", 0, uint64(t.EntryCount)))
-	t.streams = r.readSection("table", math.MaxInt32)
+	t.EntryCount = int(r.readUvarint("entry count", 0, math.MaxInt32))
+	t.stream = r.readSection("table", math.MaxInt32)
 	return t
 }
 
