@@ -75,25 +75,23 @@ func newSketchContender(stream *keyStream, kind traffic.SketchKind, probability 
 	return contender{fmt.Sprintf("sketch.Set, %s, 1/%.3g", kind, 1/probability), func() (result, error) {
 		start, selector := readCPUTime(), sampler.New(probability, rand.Uint64())
 		set.Reset(sketch.Config{Schema: schema, Probability: probability, Seed: rand.Uint64()})
-		batch.Length = 0
-		for keys := range slices.Chunk(stream.keys, keyBatchLength) {
-			indexes := selector.Select(len(keys))
-			if batch.Length+len(indexes) > sketch.BatchCapacity {
+		for keys := range slices.Chunk(stream.keys, int(16*sketch.BatchCapacity/probability)) {
+			for indexes := range slices.Chunk(selector.Select(len(keys)), sketch.BatchCapacity) {
+				gatherKeys(batch, keys, indexes)
 				set.Add(batch)
-				batch.Length = 0
 			}
-			gatherKeys(batch.SrcPrefix[batch.Length:], keys, indexes)
-			batch.Length += len(indexes)
 		}
-		set.Add(batch)
 		table := set.Tables()[0]
 		return stream.evaluateTable(readCPUTime()-start, kind, table), nil
 	}}
 }
 
+// gatherKeys is kept out of line, where its variables fit in registers.
+//
 //go:noinline
-func gatherKeys(column []uint64, keys, indexes []uint32) {
-	column = column[:len(indexes)]
+func gatherKeys(batch *sketch.Batch, keys, indexes []uint32) {
+	batch.Length = len(indexes)
+	column := batch.SrcPrefix[:len(indexes)]
 	for i, index := range indexes {
 		column[i] = uint64(keys[index])
 	}
