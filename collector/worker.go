@@ -31,10 +31,7 @@ type Worker struct {
 // ObserveFrames counts a batch of whole Ethernet frames, without frame check sequences.
 // It reads the length of every frame and the headers of the sampled ones, and retains nothing.
 func (w *Worker) ObserveFrames(frames [][]byte) {
-	if recorder := w.meter.Begin(w.worker); recorder != nil {
-		recorder.RecordFrames(frames)
-		w.worker.End()
-	}
+	w.meter.RecordFrames(w.worker, frames)
 }
 
 // ObservePackets counts a batch of packetCount packets. It calls describe with the

@@ -1,13 +1,14 @@
+//go:build linux
+
 package main
 
 import (
 	"fmt"
 	"math/rand/v2"
 	"runtime"
-	"runtime/debug"
-	"runtime/metrics"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/meter"
@@ -20,10 +21,9 @@ const (
 	maxFrameBytes = 1514
 	// stepCount is the number of the edge's load observations in an epoch.
 	stepCount = 20
-	// The rates that the allocator gives in the steady scenario.
-	hotWeight, hotQuantum     = 53, 477
-	quietWeight, quietQuantum = 10, 22
-	summaryByteLimit          = 128 << 10
+	// The rates that the allocator gives a hot edge in the steady scenario.
+	hotWeight, hotQuantum = 53, 477
+	summaryByteLimit      = 128 << 10
 )
 
 // edgeRun plays 3 M packets/s to each of an edge's workers, as fast as they can count
@@ -32,6 +32,8 @@ type edgeRun struct {
 	frames          [][]byte
 	batchLength     int
 	weight, quantum float64
+	// onBatch, if set, wraps each call of the packet path.
+	onBatch func(record func())
 
 	settings meter.Settings
 	input    *meter.LiveMeter
@@ -41,11 +43,11 @@ type edgeRun struct {
 	position int
 }
 
-func (e edgeRun) start(kind traffic.SketchKind, workerCount int) (*edgeRun, error) {
+func (e edgeRun) start(workerCount int) (*edgeRun, error) {
 	customers, err := buildCustomers()
 	e.settings = meter.Settings{
-		Probability: 1 / e.weight, Customers: customers,
-		Schema: sketch.Schema{Kind: kind, Dimensions: traffic.DefaultDimensions(), CustomerMapDigest: customers.Digest()},
+		Customers: customers,
+		Schema:    sketch.Schema{Kind: traffic.SketchKeyed, Dimensions: traffic.DefaultDimensions(), CustomerMapDigest: customers.Digest()},
 	}
 	e.now = e.settings.Epoch.Start()
 	e.input = meter.NewLive(maxFrameBytes, func() time.Time {
@@ -55,7 +57,6 @@ func (e edgeRun) start(kind traffic.SketchKind, workerCount int) (*edgeRun, erro
 	for range workerCount {
 		e.workers = append(e.workers, e.input.NewWorker())
 	}
-	e.input.Schedule(e.settings)
 	return &e, err
 }
 
@@ -63,6 +64,8 @@ func (e edgeRun) start(kind traffic.SketchKind, workerCount int) (*edgeRun, erro
 func (e *edgeRun) runEpoch() (countingTime time.Duration, err error) {
 	const stepLength = streamLength / stepCount
 	epoch := e.settings.Epoch
+	e.settings.Probability = 1 / e.weight
+	e.input.Schedule(e.settings)
 	e.settings.Epoch++
 	e.input.Schedule(e.settings)
 	for range stepCount {
@@ -91,8 +94,11 @@ func (e *edgeRun) play(worker *meter.Worker, position, packetCount int) {
 		frames := e.frames[position%len(e.frames):]
 		frames = frames[:min(len(frames), packetCount)]
 		for batch := range slices.Chunk(frames, e.batchLength) {
-			e.input.Begin(worker).RecordFrames(batch)
-			worker.End()
+			if e.onBatch == nil {
+				e.input.RecordFrames(worker, batch)
+			} else {
+				e.onBatch(func() { e.input.RecordFrames(worker, batch) })
+			}
 		}
 		position, packetCount = position+len(frames), packetCount-len(frames)
 	}
@@ -102,53 +108,56 @@ func (e *edgeRun) play(worker *meter.Worker, position, packetCount int) {
 func (e *edgeRun) measureCoreShare() (result, error) {
 	start := readCPUTime()
 	_, err := e.runEpoch()
-	return result{cost: 100 * float64(readCPUTime()-start) / float64(traffic.EpochDuration)}, err
+	return computeCoreShare(start), err
+}
+
+func computeCoreShare(start time.Duration) result {
+	return result{cost: 100 * float64(readCPUTime()-start) / float64(traffic.EpochDuration)}
 }
 
 func runHotEdge() error {
-	frames := buildFrames(frameCount, drawSteadySource)
-	var contenders []contender
-	for _, batchLength := range []int{256, 64, 32} {
-		run, err := edgeRun{frames: frames, batchLength: batchLength, weight: hotWeight, quantum: hotQuantum}.start(traffic.SketchKeyed, 1)
-		if err != nil {
-			return err
-		}
-		contenders = append(contenders, contender{fmt.Sprintf("batches of %d", batchLength), run.measureCoreShare})
+	frames, err := buildFrames(syscall.MADV_HUGEPAGE, drawSteadySource)
+	if err != nil {
+		return err
 	}
+	smallPageFrames, err := buildFrames(syscall.MADV_NOHUGEPAGE, drawSteadySource)
+	if err != nil {
+		return err
+	}
+	var contenders []contender
+	for _, buffer := range []struct {
+		name   string
+		frames [][]byte
+	}{{"huge pages", frames}, {"4 KiB pages", smallPageFrames}} {
+		for _, batchLength := range []int{256, 64, 32} {
+			run, err := edgeRun{frames: buffer.frames, batchLength: batchLength, weight: hotWeight, quantum: hotQuantum}.start(1)
+			if err != nil {
+				return err
+			}
+			contenders = append(contenders, contender{fmt.Sprintf("%s, batches of %d", buffer.name, batchLength), run.measureCoreShare})
+		}
+	}
+	contenders = append(contenders, contender{"only reading each frame's length", func() (result, error) {
+		start, byteCount := readCPUTime(), 0
+		for position := 0; position < streamLength; position += frameCount {
+			for _, frame := range frames[:min(frameCount, streamLength-position)] {
+				byteCount += len(frame)
+			}
+		}
+		runtime.KeepAlive(byteCount)
+		return computeCoreShare(start), nil
+	}})
 	return compare(fmt.Sprintf("Raw frames at 3 M packets/s and 1/%d, sealing included", hotWeight), "% of a core", contenders...)
 }
 
-func runFlood() error {
-	frames := buildFrames(frameCount, (*rand.Rand).Uint32)
-	for _, weight := range []float64{quietWeight, 3, 1} {
-		debug.FreeOSMemory()
-		baseline := readLiveHeapBytes()
-		run, err := edgeRun{frames: frames, batchLength: 64, weight: weight, quantum: quietQuantum}.start(traffic.SketchKeyed, 1)
-		if err != nil {
-			return err
-		}
-		title := fmt.Sprintf("Random sources at 3 M packets/s and 1/%g, sealing included", weight)
-		if err := compare(title, "% of a core", contender{"batches of 64", run.measureCoreShare}); err != nil {
-			return err
-		}
-		fmt.Printf("live heap: %d MiB\n", (readLiveHeapBytes()-baseline)>>20)
-		runtime.KeepAlive(run)
-	}
-	return nil
-}
-
-func readLiveHeapBytes() uint64 {
-	runtime.GC()
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	metrics.Read(samples)
-	return samples[0].Value.Uint64()
-}
-
 func runWorkers() error {
-	frames := buildFrames(frameCount, drawSteadySource)
+	frames, err := buildFrames(syscall.MADV_HUGEPAGE, drawSteadySource)
+	if err != nil {
+		return err
+	}
 	var contenders []contender
 	for _, workerCount := range []int{1, 2, 4, 8} {
-		run, err := edgeRun{frames: frames, batchLength: 64, weight: hotWeight, quantum: hotQuantum}.start(traffic.SketchKeyed, workerCount)
+		run, err := edgeRun{frames: frames, batchLength: 64, weight: hotWeight, quantum: hotQuantum}.start(workerCount)
 		if err != nil {
 			return err
 		}

@@ -1,3 +1,5 @@
+//go:build linux
+
 package main
 
 import (
@@ -6,6 +8,8 @@ import (
 	"math"
 	"math/rand/v2"
 	"net/netip"
+	"syscall"
+	"unsafe"
 
 	"github.com/rivermark/sketchmon/internal/customer"
 )
@@ -23,8 +27,10 @@ const (
 const (
 	// frameCount distinct headers at headerStride make a buffer of 512 MiB. Frames
 	// overlap, since only their headers and lengths are read.
-	frameCount   = 1 << 22
-	headerStride = 128
+	frameCount      = 1 << 22
+	headerStride    = 128
+	bufferBytes     = frameCount*headerStride + 4096
+	descriptorBytes = frameCount * 24
 )
 
 // drawZipf draws a rank below count with probability about proportional to 1 / (rank + 1).
@@ -65,10 +71,19 @@ func drawSteadySource(random *rand.Rand) uint32 {
 	return drawZipf(random, prefixCount)
 }
 
-// buildFrames returns count UDP frames, whose source prefixes drawSource numbers.
-func buildFrames(count int, drawSource func(*rand.Rand) uint32) [][]byte {
+// buildFrames returns frameCount UDP frames, whose source prefixes drawSource numbers.
+// pageAdvice is the madvise constant that selects the buffer's page size.
+func buildFrames(pageAdvice int, drawSource func(*rand.Rand) uint32) ([][]byte, error) {
+	buffer, err := syscall.Mmap(-1, 0, bufferBytes+descriptorBytes, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_PRIVATE|syscall.MAP_ANON)
+	if err != nil {
+		return nil, fmt.Errorf("map the frame buffer: %w", err)
+	}
+	if err := syscall.Madvise(buffer, pageAdvice); err != nil {
+		return nil, fmt.Errorf("select the frame buffer's page size: %w", err)
+	}
 	random := rand.New(rand.NewPCG(rand.Uint64(), 0))
-	buffer, frames := make([]byte, count*headerStride+maxFrameBytes), make([][]byte, count)
+	// Descriptors on the heap would delay garbage collection, and so inflate the edge's memory.
+	frames := unsafe.Slice((*[]byte)(unsafe.Pointer(&buffer[bufferBytes])), frameCount)
 	for i := range frames {
 		frame := buffer[i*headerStride:][:[]int{66, 66, 590, maxFrameBytes}[random.IntN(4)]]
 		source, port := drawSource(random), []uint16{443, 443, 443, 443, 80, 80, 53, uint16(drawZipf(random, 65536))}[random.IntN(8)]
@@ -89,5 +104,5 @@ func buildFrames(count int, drawSource func(*rand.Rand) uint32) [][]byte {
 		}
 		frames[i] = frame
 	}
-	return frames
+	return frames, nil
 }

@@ -1,6 +1,8 @@
+//go:build linux
+
 // Command datapath measures the edge's packet path against its baselines.
 //
-//	go run ./bench/datapath [-rounds N] [-cpuprofile FILE] [CASE...]
+//	go run ./bench/datapath [-rounds N] [-cpuprofile FILE] [CASE]
 //
 // docs/edge-performance.md describes the cases.
 package main
@@ -12,7 +14,7 @@ import (
 	"log"
 	"maps"
 	"os"
-	"runtime"
+	"os/exec"
 	"runtime/pprof"
 	"slices"
 	"syscall"
@@ -28,43 +30,52 @@ var (
 		"hot":       runHotEdge,
 		"flood":     runFlood,
 		"workers":   runWorkers,
+		"latency":   runLatency,
 		"unsampled": runUnsampledKeys,
 	}
 )
 
 func main() {
 	flag.Parse()
-	if err := runCases(flag.Args()); err != nil {
+	run := runAllCases
+	if flag.NArg() > 0 {
+		run = func() error { return runCase(flag.Arg(0)) }
+	}
+	if err := run(); err != nil {
 		log.Fatal(err)
 	}
 }
 
-func runCases(names []string) error {
-	if *profilePath != "" {
-		file, err := os.Create(*profilePath)
-		if err != nil {
-			return err
-		}
-		defer file.Close()
-		if err := pprof.StartCPUProfile(file); err != nil {
-			return err
-		}
-		defer pprof.StopCPUProfile()
-	}
-	allNames := slices.Sorted(maps.Keys(cases))
-	if len(names) == 0 {
-		names = allNames
-	}
-	for _, name := range names {
-		run, exists := cases[name]
-		if !exists {
-			return fmt.Errorf("case %q is not one of %v", name, allNames)
-		}
-		if err := run(); err != nil {
+// runAllCases gives each case a process, so that its memory is its own.
+func runAllCases() error {
+	for _, name := range slices.Sorted(maps.Keys(cases)) {
+		child := exec.Command(os.Args[0], append(slices.Clone(os.Args[1:]), name)...)
+		child.Stdout, child.Stderr = os.Stdout, os.Stderr
+		if err := child.Run(); err != nil {
 			return fmt.Errorf("case %s: %w", name, err)
 		}
 	}
 	return nil
+}
+
+func runCase(name string) error {
+	run, exists := cases[name]
+	if !exists || *roundCount < 1 {
+		return fmt.Errorf("expected at least one round, and a case among %v", slices.Sorted(maps.Keys(cases)))
+	}
+	if *profilePath == "" {
+		return run()
+	}
+	file, err := os.Create(*profilePath)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if err := pprof.StartCPUProfile(file); err != nil {
+		return err
+	}
+	defer pprof.StopCPUProfile()
+	return run()
 }
 
 type contender struct {
@@ -84,7 +95,6 @@ func compare(title, unit string, contenders ...contender) error {
 	results := make([][]result, len(contenders))
 	for round := range 1 + *roundCount {
 		for i, c := range contenders {
-			runtime.GC()
 			outcome, err := c.run()
 			if err != nil {
 				return fmt.Errorf("%s: %w", c.name, err)
@@ -94,19 +104,27 @@ func compare(title, unit string, contenders ...contender) error {
 			}
 		}
 	}
-	fmt.Printf("\n%s\n%-44s %8s %8s %8s %7s %8s\n", title, unit, "median", "best", "worst", "ratio", "error")
+	fmt.Printf("\n%s\n%-44s %8s %8s %8s %7s\n", title, unit, "median", "best", "worst", "ratio")
 	for i, runs := range results {
 		slices.SortFunc(runs, func(a, b result) int { return cmp.Compare(a.cost, b.cost) })
 		median := runs[len(runs)/2]
-		fmt.Printf("%-44s %8.3f %8.3f %8.3f %6.2fx %7.3f%%\n", contenders[i].name, median.cost, runs[0].cost,
-			runs[len(runs)-1].cost, median.cost/results[0][len(runs)/2].cost, 100*median.relativeError)
+		fmt.Printf("%-44s %8.3f %8.3f %8.3f %6.2fx", contenders[i].name, median.cost, runs[0].cost,
+			runs[len(runs)-1].cost, median.cost/results[0][len(runs)/2].cost)
+		if median.relativeError > 0 {
+			fmt.Printf("  error %.3f%%", 100*median.relativeError)
+		}
+		fmt.Println()
 	}
 	return nil
 }
 
 // readCPUTime returns the CPU time of the process, garbage collection included.
 func readCPUTime() time.Duration {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
+	usage := readUsage()
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+func readUsage() (usage syscall.Rusage) {
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
+	return usage
 }

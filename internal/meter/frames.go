@@ -7,9 +7,14 @@ import (
 	"github.com/rivermark/sketchmon/internal/sampler"
 )
 
-// RecordFrames adds whole Ethernet frames to Totals, and samples and counts them. It
-// reads the contents of the sampled frames only.
-func (r *Recorder) RecordFrames(frames [][]byte) {
+// RecordFrames counts whole Ethernet frames in the current epoch. It reads the
+// contents of the sampled frames only.
+func (m *LiveMeter) RecordFrames(worker *Worker, frames [][]byte) {
+	r := m.Begin(worker)
+	if r == nil {
+		return
+	}
+	defer worker.End()
 	r.PacketCount += uint64(len(frames))
 	for chunk := range slices.Chunk(frames, sampler.MaxPreallocatedBatch) {
 		indexes := r.Select(len(chunk))

@@ -4,6 +4,8 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+
+	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
 // MergeTables adds the results of any number of Sets that counted different packets
@@ -14,25 +16,42 @@ func MergeTables(schema Schema, probability float64, parts [][]Table) []Table {
 		return parts[0]
 	}
 	tables := newEmptyTables(schema, probability)
-	var sums counters
 	for i := range tables {
-		sums.reset(math.MaxInt, rand.NewPCG(0, 0))
 		table := &tables[i]
+		var sums counters
+		var candidateLists [][]traffic.Key
+		// The seed keeps senders from crafting collisions. It does not affect the result.
+		sums.reset(math.MaxInt, rand.NewPCG(schema.HashSecret, 0))
 		for _, part := range parts {
-			for _, entry := range part[i].Entries {
-				sums.add(sums.hashKey(entry.Key.Group, entry.Key.Value), entry.Key.Group, entry.Key.Value, entry.Count, entry.Bytes)
-			}
+			sums.addEntries(part[i].Entries)
 			table.Threshold = max(table.Threshold, part[i].Threshold)
 			table.CompactionVariance += part[i].CompactionVariance
+			candidateLists = append(candidateLists, part[i].Candidates)
 		}
-		for rank := range MaxCandidates {
-			for _, part := range parts {
-				if keys := part[i].Candidates; rank < len(keys) && len(table.Candidates) < MaxCandidates && !slices.Contains(table.Candidates, keys[rank]) {
-					table.Candidates = append(table.Candidates, keys[rank])
-				}
-			}
-		}
-		table.Entries = sums.copyEntries()
+		table.Entries, table.Candidates = sums.entries[1:], mergeCandidates(candidateLists)
 	}
 	return tables
+}
+
+func (c *counters) addEntries(entries []Entry) {
+	u := updates{groups: new(Column), values: new(Column), counts: new(Column), bytes: new(Column)}
+	for chunk := range slices.Chunk(entries, BatchCapacity) {
+		for i, entry := range chunk {
+			u.groups[i], u.values[i], u.counts[i], u.bytes[i] = uint64(entry.Key.Group), entry.Key.Value, entry.Count, entry.Bytes
+		}
+		u.length = len(chunk)
+		c.addUpdates(&u)
+	}
+}
+
+// mergeCandidates orders keys by their best rank in any list.
+func mergeCandidates(lists [][]traffic.Key) (merged []traffic.Key) {
+	for rank := 0; rank < MaxCandidates && len(merged) < MaxCandidates; rank++ {
+		for _, keys := range lists {
+			if rank < len(keys) && !slices.Contains(merged, keys[rank]) {
+				merged = append(merged, keys[rank])
+			}
+		}
+	}
+	return merged[:min(len(merged), MaxCandidates)]
 }

@@ -1,0 +1,83 @@
+//go:build linux
+
+package main
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const quietWeight, quietQuantum = 10, 22
+
+// runFlood gives a hot edge's load, from random sources, to an edge with a quiet one's rate.
+func runFlood() error {
+	frames, err := buildFrames(syscall.MADV_NOHUGEPAGE, (*rand.Rand).Uint32)
+	if err != nil {
+		return err
+	}
+	run, err := edgeRun{frames: frames, batchLength: 64, quantum: quietQuantum}.start(1)
+	if err != nil {
+		return err
+	}
+	var contenders []contender
+	for _, weight := range []float64{quietWeight, 3, 1} {
+		contenders = append(contenders, contender{fmt.Sprintf("1/%g", weight), func() (result, error) {
+			run.weight = weight
+			return run.measureCoreShare()
+		}})
+	}
+	if err := compare("Random sources at 3 M packets/s, sealing included", "% of a core", contenders...); err != nil {
+		return err
+	}
+	fmt.Printf("peak resident memory without the frames: %d MiB\n", (readUsage().Maxrss<<10-bufferBytes-descriptorBytes)>>20)
+	return nil
+}
+
+// runLatency times every call of the packet path, in the CPU time of its thread.
+func runLatency() error {
+	runtime.LockOSThread()
+	fmt.Printf("\n%-44s %8s %8s %8s %8s\n", "Microseconds per batch of 64", "median", "p99.9", "worst", "boundary")
+	for _, load := range []struct {
+		name       string
+		weight     float64
+		drawSource func(*rand.Rand) uint32
+	}{{"steady", hotWeight, drawSteadySource}, {"random sources", quietWeight, (*rand.Rand).Uint32}} {
+		frames, err := buildFrames(syscall.MADV_HUGEPAGE, load.drawSource)
+		if err != nil {
+			return err
+		}
+		run, err := edgeRun{frames: frames, batchLength: 64, weight: load.weight, quantum: hotQuantum}.start(1)
+		if err != nil {
+			return err
+		}
+		var durations, firstDurations []float64
+		run.onBatch = func(record func()) {
+			start := readThreadTime()
+			record()
+			durations = append(durations, float64(readThreadTime()-start)/float64(time.Microsecond))
+		}
+		for range *roundCount {
+			first := len(durations)
+			if _, err := run.runEpoch(); err != nil {
+				return err
+			}
+			firstDurations = append(firstDurations, durations[first])
+		}
+		slices.Sort(durations)
+		fmt.Printf("%-44s %8.1f %8.1f %8.1f %8.1f\n", fmt.Sprintf("%s, 1/%g", load.name, load.weight),
+			durations[len(durations)/2], durations[len(durations)*999/1000], slices.Max(durations), slices.Max(firstDurations))
+	}
+	return nil
+}
+
+func readThreadTime() time.Duration {
+	var now unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &now) // It fails only for invalid arguments.
+	return time.Duration(now.Nano())
+}
