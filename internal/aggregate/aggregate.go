@@ -3,14 +3,13 @@
 package aggregate
 
 import (
+	"errors"
 	"fmt"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
 
-	"golang.org/x/sync/errgroup"
-
+	"github.com/rivermark/sketchmon/internal/parallel"
 	"github.com/rivermark/sketchmon/internal/sketch"
 	"github.com/rivermark/sketchmon/internal/summary"
 	"github.com/rivermark/sketchmon/internal/traffic"
@@ -198,16 +197,15 @@ func (a *Aggregate) MemoryBytes() int64 {
 // Merge brings the fleet's single-field dimensions up to date, so that the next query need
 // not. Its cost is that of the new summaries plus a copy of the fleet's tables.
 func (a *Aggregate) Merge() error {
-	var group errgroup.Group
-	for dimension := range a.dimensions {
-		if !dimension.IsPair() {
-			group.Go(func() error {
-				_, err := a.View(Scope{}, dimension)
-				return err
-			})
+	for _, dimension := range a.config.Schema.Dimensions {
+		if dimension.IsPair() {
+			continue
+		}
+		if _, err := a.View(Scope{}, dimension); err != nil {
+			return err
 		}
 	}
-	return group.Wait()
+	return nil
 }
 
 // View returns scope in dimension, with every change that preceded the call. It fails
@@ -273,16 +271,9 @@ func (a *Aggregate) buildSnapshot(previous *snapshot, dimension traffic.Dimensio
 			pending[region] = append(pending[region], table)
 		}
 	}
-	additions := make([]*Table, len(roster.regionNames))
-	var group errgroup.Group
-	group.SetLimit(runtime.GOMAXPROCS(0))
-	for i, region := range roster.regionNames {
-		group.Go(func() (err error) {
-			additions[i], err = a.mergeSummaries(pending[region])
-			return err
-		})
-	}
-	if err := group.Wait(); err != nil {
+	additions, errs := make([]*Table, len(roster.regionNames)), make([]error, len(roster.regionNames))
+	parallel.Run(len(additions), func(i int) { additions[i], errs[i] = a.mergeSummaries(pending[roster.regionNames[i]]) })
+	if err := errors.Join(errs...); err != nil {
 		return nil, err
 	}
 	addScope := func(scope Scope, additions ...*Table) {

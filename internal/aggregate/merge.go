@@ -3,11 +3,10 @@ package aggregate
 import (
 	"math/bits"
 	"math/rand/v2"
-	"runtime"
 	"slices"
 	"sync"
-	"sync/atomic"
 
+	"github.com/rivermark/sketchmon/internal/parallel"
 	"github.com/rivermark/sketchmon/internal/sketch"
 	"github.com/rivermark/sketchmon/internal/summary"
 	"github.com/rivermark/sketchmon/internal/traffic"
@@ -124,7 +123,7 @@ func mergeRuns(runs [][]summary.Entry) []summary.Entry {
 	ranges := splitRuns(runs)
 	// others[i] is the sum of range i over all runs but the longest. Range i starts at offsets[i] in the result.
 	others, offsets := make([][]summary.Entry, len(ranges)), make([]int, len(ranges)+1)
-	runInParallel(len(ranges), func(i int) {
+	parallel.Run(len(ranges), func(i int) {
 		if others[i] = ranges[i][len(runs)-1]; len(runs) != 2 {
 			accumulator := acquireAccumulator()
 			defer accumulatorPool.Put(accumulator)
@@ -139,7 +138,7 @@ func mergeRuns(runs [][]summary.Entry) []summary.Entry {
 		offsets[i+1] += offsets[i]
 	}
 	sum := make([]summary.Entry, offsets[len(ranges)])
-	runInParallel(len(ranges), func(i int) { mergePair(sum[offsets[i]:offsets[i+1]], ranges[i][0], others[i]) })
+	parallel.Run(len(ranges), func(i int) { mergePair(sum[offsets[i]:offsets[i+1]], ranges[i][0], others[i]) })
 	return sum
 }
 
@@ -166,22 +165,6 @@ func splitRuns(runs [][]summary.Entry) (ranges [][][]summary.Entry) {
 		ranges = append(ranges, parts)
 	}
 	return append(ranges, remaining)
-}
-
-// runInParallel calls task with each index below taskCount.
-func runInParallel(taskCount int, task func(index int)) {
-	var nextIndex atomic.Int64
-	runTasks := func() {
-		for index := int(nextIndex.Add(1)) - 1; index < taskCount; index = int(nextIndex.Add(1)) - 1 {
-			task(index)
-		}
-	}
-	var workers sync.WaitGroup
-	for range min(taskCount, runtime.GOMAXPROCS(0)) - 1 {
-		workers.Go(runTasks)
-	}
-	runTasks()
-	workers.Wait()
 }
 
 // countUnion returns the number of distinct keys in two sorted runs.

@@ -12,6 +12,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -58,6 +59,8 @@ type coordinator struct {
 	ingest    *ingest.Server
 	alerts    *alert.Manager
 
+	// fleetReadyEpoch is the last epoch that was found ready on every shard.
+	fleetReadyEpoch atomic.Int64
 	// changeMu serializes this coordinator's changes to the catalog, which would otherwise retry each other.
 	changeMu sync.Mutex
 }
@@ -98,6 +101,7 @@ func openCoordinator(config Config, options Options) (*coordinator, error) {
 	if c.node, err = replica.Open(replicaConfig, c.store); err != nil {
 		return nil, fmt.Errorf("open data_directory %s: %w", config.DataDirectory, err)
 	}
+	c.store.ReportReadError = c.node.ReportReadError
 	c.peers = shard.NewClient(grpc.WithTransportCredentials(secrets.peerCredentials), config.AddressOverrides)
 	c.members = newMemberMonitor(options.Now)
 	c.customers = &customerCache{store: c.store}

@@ -82,9 +82,13 @@ func TestDefaultEpochIsCompleteOrPastDeadline(t *testing.T) {
 	edges := node.enroll("fra-1", "fra-2")
 	expectDefault := func(expected traffic.Epoch) {
 		t.Helper()
-		if answer := must(node.client.Query(t.Context(), query.Request{Dimension: traffic.DstPort})); answer.Epoch != expected {
-			t.Errorf("the default epoch is %d, expected %d", answer.Epoch, expected)
-		}
+		// The clock stands still, so only the end of a merge can change the answer.
+		waitUntil(t, func() error {
+			if answer := must(node.client.Query(t.Context(), query.Request{Dimension: traffic.DstPort})); answer.Epoch != expected {
+				return fmt.Errorf("the default epoch is %d, expected %d", answer.Epoch, expected)
+			}
+			return nil
+		})
 	}
 	c.endEpoch(firstEpoch+1, time.Second)
 	edges[0].connect(0).submit(edges[0].seal(firstEpoch+1, 1), accepted)

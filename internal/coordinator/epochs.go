@@ -25,10 +25,6 @@ import (
 const (
 	// liveEpochCount is the number of highest epochs that are merged before any query, and never evicted.
 	liveEpochCount = 2
-	// Each merge copies the fleet's tables, so an incomplete epoch is merged only when its
-	// summaries pause for mergeIdleDelay, or once in mergeInterval. See journal/coordinator-speed.md.
-	mergeIdleDelay = 15 * time.Millisecond
-	mergeInterval  = 100 * time.Millisecond
 	// maxRebuildCount limits the older epochs that are read from the store at once.
 	maxRebuildCount = 2
 	// evictionAge frees an older epoch that nobody queries.
@@ -74,6 +70,8 @@ type epochCache struct {
 	rosters      *rosterCache
 	rebuildSlots chan struct{}
 	mergeSeconds prometheus.Observer
+	// readyEpoch is the highest epoch that is complete, merged and ranked.
+	readyEpoch atomic.Int64
 	// packetCounts holds each edge's packets in its last live summary, as a float64 by
 	// traffic.EdgeID. It estimates the traffic that a partial answer lacks.
 	packetCounts sync.Map
@@ -148,15 +146,11 @@ func (c *epochCache) loadAggregate(ctx context.Context, state *store.State, epoc
 	entry := c.findEntry(state, epoch)
 	entry.queriedAt.Store(time.Now().UnixNano())
 	// Waiting for a round keeps the number of merges independent of the number of clients.
-	for roundEnded := c.watchRound(); entry.lacks(state, epoch) && isLive(c.store.State(), epoch) && !entry.hasFailed.Load(); roundEnded = c.watchRound() {
-		select {
-		case <-roundEnded:
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		}
-	}
-	if !entry.lacks(state, epoch) {
-		return entry.Aggregate, nil
+	err := c.waitForRounds(ctx, func() bool {
+		return !entry.lacks(state, epoch) || !isLive(c.store.State(), epoch) || entry.hasFailed.Load()
+	})
+	if err != nil || !entry.lacks(state, epoch) {
+		return entry.Aggregate, err
 	}
 	select {
 	case c.rebuildSlots <- struct{}{}:
@@ -165,17 +159,11 @@ func (c *epochCache) loadAggregate(ctx context.Context, state *store.State, epoc
 		return nil, ctx.Err()
 	}
 	defer c.evictEntries()
-	err := c.updateEntry(entry, state, epoch)
+	err = c.updateEntry(entry, state, epoch)
 	if err == nil && entry.Schema().IsCounted(dimension) {
 		_, err = entry.View(aggregate.Scope{}, dimension)
 	}
 	return entry.Aggregate, err
-}
-
-func (c *epochCache) watchRound() <-chan struct{} {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.roundEnded
 }
 
 // lacks reports whether state has a summary or a conflict that the entry has not.
@@ -244,47 +232,4 @@ func (c *epochCache) evictEntries() (retainedBytes int64) {
 		}
 	}
 	return retainedBytes
-}
-
-// mergeLiveEpochs merges summaries in rounds while they arrive, so that an answer is ready soon after the last one.
-func (c *epochCache) mergeLiveEpochs(ctx context.Context) {
-	for ctx.Err() == nil {
-		state, start := c.store.State(), time.Now()
-		for epoch := state.HighestEpoch; epoch >= state.Cutoff && isLive(state, epoch); epoch-- {
-			if entry := c.findEntry(state, epoch); entry.lacks(state, epoch) {
-				entry.hasFailed.Store(c.updateEntry(entry, state, epoch) != nil || entry.Merge() != nil)
-				c.mergeSeconds.Observe(time.Since(start).Seconds())
-			}
-		}
-		c.mu.Lock()
-		close(c.roundEnded)
-		c.roundEnded = make(chan struct{})
-		c.mu.Unlock()
-		c.evictEntries()
-		c.waitForRound(ctx, state, start.Add(mergeInterval))
-	}
-}
-
-// waitForRound returns when the store has changed since merged, and the highest epoch is
-// complete, the changes have paused, or deadline has passed.
-func (c *epochCache) waitForRound(ctx context.Context, merged *store.State, deadline time.Time) {
-	var timeout <-chan time.Time
-	for state := merged; ; timeout = time.After(mergeIdleDelay) {
-		select {
-		case <-ctx.Done():
-			return
-		case <-timeout:
-			return
-		case <-state.Superseded:
-		}
-		if state = c.store.State(); time.Now().After(deadline) || c.isStored(state, state.HighestEpoch) {
-			return
-		}
-	}
-}
-
-// isStored reports whether every edge of this shard has a summary for epoch.
-func (c *epochCache) isStored(state *store.State, epoch traffic.Epoch) bool {
-	expected := c.rosters.loadRoster(state.Catalog, c.shard, epoch).ListEdges(aggregate.Scope{})
-	return int(state.Epoch(epoch).Stored.GetCardinality()) == len(expected)
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/catalog"
 	"github.com/rivermark/sketchmon/internal/contract"
 	"github.com/rivermark/sketchmon/internal/history"
+	"github.com/rivermark/sketchmon/internal/ingest"
 	"github.com/rivermark/sketchmon/internal/query"
 	"github.com/rivermark/sketchmon/internal/store"
 	"github.com/rivermark/sketchmon/internal/traffic"
@@ -37,13 +38,14 @@ func (c *coordinator) recordHistory(ctx context.Context) {
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	}
 	c.repeatTask(ctx, "record history", historyInterval, historyTimeout, func(ctx context.Context) (err error) {
-		for didWork := true; didWork && err == nil && c.isLeader(); {
+		for didWork := true; didWork && err == nil && c.isLeader() && !ingest.IsNearBoundary(c.members.readClock()); {
 			state := c.store.State()
 			progress := history.Progress{Cutoff: state.Cutoff, Revisions: state.ListRevisions()}
 			progress.First = findFirstEnrollment(state.Catalog, func(edge *catalog.Edge) bool { return edge.Shard == c.config.Shard })
 			progress.Last = c.findFinishedEpoch(state)
 			didWork, err = writer.Update(ctx, c.store.HistoryDB(), progress)
 		}
+		c.node.ReportReadError(err)
 		if errors.Is(err, history.ErrStaleCommand) {
 			return nil
 		}

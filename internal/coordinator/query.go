@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/rivermark/sketchmon/internal/aggregate"
 	"github.com/rivermark/sketchmon/internal/catalog"
 	"github.com/rivermark/sketchmon/internal/history"
@@ -22,6 +24,9 @@ const ReportingDeadline = 3 * time.Second
 // remoteTimeout is how long a call waits for another shard before the answer becomes partial.
 const remoteTimeout = 2 * time.Second
 
+// readinessTimeout is how long the choice of the default epoch waits for another shard.
+const readinessTimeout = 400 * time.Millisecond
+
 // shardMessage is a query.ShardRequest or a query.ShardReply, and its sender's catalog version.
 type shardMessage struct {
 	Shard          int
@@ -31,10 +36,14 @@ type shardMessage struct {
 	IsRange bool
 }
 
-var methodQueryShard = shard.Method[shardMessage, shardMessage]{Name: "QueryShard", HedgeDelay: 300 * time.Millisecond}
+var (
+	methodQueryShard = shard.Method[shardMessage, shardMessage]{Name: "QueryShard", HedgeDelay: 300 * time.Millisecond}
+	methodCheckReady = shard.Method[traffic.Epoch, struct{}]{Name: "CheckReady", HedgeDelay: readinessTimeout / 2}
+)
 
 func (c *coordinator) registerQueryMethods(service *shard.Service) {
 	methodQueryShard.Handle(service, c.serveShardQuery)
+	methodCheckReady.Handle(service, c.checkReady)
 }
 
 // Query implements api.Backend.
@@ -52,30 +61,49 @@ func (c *coordinator) Query(ctx context.Context, request query.Request) (*query.
 		}
 		return c.queryEpoch(ctx, state, *request.Epoch, request)
 	}
-	now := c.members.readClock()
-	lastEpoch := traffic.EpochAt(now) - 1
-	if now.Sub(lastEpoch.End()) >= ReportingDeadline {
-		return c.queryEpoch(ctx, state, lastEpoch, request)
-	}
-	if c.epochs.isStored(state, lastEpoch) {
-		answer, err := c.queryEpoch(ctx, state, lastEpoch, request)
-		if err != nil || !slices.ContainsFunc(answer.Coverage.Missing, isAwaited) {
-			return answer, err
-		}
-	}
-	return c.queryEpoch(ctx, state, lastEpoch-1, request)
+	return c.queryEpoch(ctx, state, c.chooseDefaultEpoch(ctx, state), request)
 }
+
+// chooseDefaultEpoch returns the newest epoch that is ready on every shard, or past its deadline.
+func (c *coordinator) chooseDefaultEpoch(ctx context.Context, state *store.State) traffic.Epoch {
+	now := c.members.readClock()
+	epoch := traffic.EpochAt(now) - 1
+	if now.Sub(epoch.End()) >= ReportingDeadline || c.fleetReadyEpoch.Load() == int64(epoch) {
+		return epoch
+	}
+	if !c.epochs.waitUntilReady(ctx, state, epoch) {
+		return epoch - 1
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	for _, number := range state.Catalog.ShardNumbers() {
+		group.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, readinessTimeout)
+			defer cancel()
+			_, err := readShard(ctx, c, number, methodCheckReady, c.checkReady, epoch)
+			return err
+		})
+	}
+	if group.Wait() != nil {
+		return epoch - 1
+	}
+	c.fleetReadyEpoch.Store(int64(epoch))
+	return epoch
+}
+
+func (c *coordinator) checkReady(ctx context.Context, epoch traffic.Epoch) (struct{}, error) {
+	if !c.epochs.waitUntilReady(ctx, c.store.State(), epoch) {
+		return struct{}{}, errNotReady
+	}
+	return struct{}{}, nil
+}
+
+var errNotReady = fmt.Errorf("%w: the epoch is incomplete", query.ErrNotFound)
 
 func (c *coordinator) checkEnded(epoch traffic.Epoch) error {
 	if current := traffic.EpochAt(c.members.readClock()); epoch >= current {
 		return fmt.Errorf("%w: epoch %d has not ended; the last that has is %d", query.ErrNotFound, epoch, current-1)
 	}
 	return nil
-}
-
-// isAwaited reports whether a summary may yet fill gap.
-func isAwaited(gap query.Gap) bool {
-	return gap.Reason == traffic.ReasonNoSummary || gap.Reason == traffic.ReasonShardUnreachable
 }
 
 func (c *coordinator) queryEpoch(ctx context.Context, state *store.State, epoch traffic.Epoch, request query.Request) (*query.Answer, error) {
@@ -212,7 +240,9 @@ func (c *coordinator) serveShardQuery(ctx context.Context, message shardMessage)
 func (c *coordinator) queryOwnShard(ctx context.Context, state *store.State, request *query.ShardRequest, isRange bool) (*query.ShardReply, error) {
 	if isRange {
 		roster := c.rosters.loadRoster(state.Catalog, c.config.Shard, request.Epoch)
-		return history.Shard{DB: c.store.HistoryDB(), Edges: roster}.Query(ctx, request)
+		reply, err := history.Shard{DB: c.store.HistoryDB(), Edges: roster}.Query(ctx, request)
+		c.node.ReportReadError(err)
+		return reply, err
 	}
 	merged, err := c.epochs.loadAggregate(ctx, state, request.Epoch, request.Dimension)
 	if err != nil {

@@ -17,13 +17,17 @@ const (
 	maxGrantCount = 16
 	maxGrantBytes = 256 << 10
 	// grantTimeout returns a silent edge's credits to the window. They remain valid.
-	grantTimeout  = 3 * time.Second
-	grantInterval = 20 * time.Millisecond
-	// Nothing is granted around a boundary, when the live summaries arrive.
-	pauseBeforeBoundary = 300 * time.Millisecond
-	pauseAfterBoundary  = time.Second
-	maxBacklogCount     = 1 << 20
+	grantTimeout    = 3 * time.Second
+	grantInterval   = 20 * time.Millisecond
+	maxBacklogCount = 1 << 20
 )
+
+// IsNearBoundary reports whether live summaries are arriving or about to. Backfill and
+// other work that can wait pause meanwhile.
+func IsNearBoundary(now time.Time) bool {
+	const before, after = 300 * time.Millisecond, time.Second
+	return traffic.EpochAt(now.Add(before)) != traffic.EpochAt(now.Add(-after))
+}
 
 // creditAccount is a session's backfill state. creditScheduler.mu protects it.
 type creditAccount struct {
@@ -117,8 +121,7 @@ func (c *creditScheduler) run(ctx context.Context, readClock func() time.Time) {
 			return
 		case <-ticker.C:
 		}
-		now := readClock()
-		if traffic.EpochAt(now.Add(pauseBeforeBoundary)) == traffic.EpochAt(now.Add(-pauseAfterBoundary)) {
+		if !IsNearBoundary(readClock()) {
 			c.grantCredits(time.Now())
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/rivermark/sketchmon/internal/parallel"
 	"github.com/rivermark/sketchmon/internal/store"
 	"github.com/rivermark/sketchmon/internal/summary"
 	"github.com/rivermark/sketchmon/internal/traffic"
@@ -177,7 +178,9 @@ func (s *Server) receiveSummary(session *session, message *ingestpb.EdgeMessage,
 }
 
 func (s *Server) submitSummary(candidate store.Summary, isLive bool, acknowledge acknowledgeFunc) {
-	decoded, err := summary.Decode(candidate.Data)
+	var decoded *summary.Summary
+	var err error
+	parallel.RunLimited(func() { decoded, err = summary.Decode(candidate.Data) })
 	if err != nil {
 		acknowledge(ingestpb.Acknowledgement_OUTCOME_INVALID, err.Error())
 		return

@@ -26,7 +26,10 @@ func EncodeBlob(blob Blob) ([]byte, error) {
 }
 
 // ReadBlob returns the blob with the given name.
-func (s *Store) ReadBlob(name string) (Blob, error) { return readBlob(s.db.Load(), name) }
+func (s *Store) ReadBlob(name string) (Blob, error) {
+	blob, err := readBlob(s.db.Load(), name)
+	return blob, s.checkRead(err)
+}
 
 func encodeBlobKey(name string) []byte { return append([]byte{prefixBlob}, name...) }
 

@@ -72,7 +72,7 @@ func (s *Store) ReadChanges(version uint64, byteLimit int) ([]catalog.Change, er
 		}
 		return nil
 	})
-	return changes, err
+	return changes, s.checkRead(err)
 }
 
 // customerMapChunkBytes keeps a large map from delaying the summaries behind it in the log.
@@ -118,5 +118,5 @@ func (s *Store) ReadCustomerMap(digest uint64) ([]byte, error) {
 	if encoded == nil {
 		err = errors.Join(err, fmt.Errorf("customer map %016x: %w", digest, ErrNotFound))
 	}
-	return encoded, err
+	return encoded, s.checkRead(err)
 }

@@ -54,6 +54,9 @@ type Result struct {
 
 // Store implements replica.StateMachine. Its other methods are safe for concurrent use after Restore.
 type Store struct {
+	// ReportReadError, if set before any read, receives the error, or nil, of each read outside Apply and Restore.
+	ReportReadError func(error)
+
 	shard     int
 	db        atomic.Pointer[pebble.DB]
 	published atomic.Pointer[State]
@@ -67,6 +70,13 @@ func New(shard int) *Store { return &Store{shard: shard} }
 // State returns the newest published state. The database holds everything that it lists,
 // except what retention has deleted since.
 func (s *Store) State() *State { return s.published.Load() }
+
+func (s *Store) checkRead(err error) error {
+	if s.ReportReadError != nil {
+		s.ReportReadError(err)
+	}
+	return err
+}
 
 // Restore implements replica.StateMachine.
 func (s *Store) Restore(db *pebble.DB) error {

@@ -214,7 +214,7 @@ func (s *Store) ReadSummaries(epoch traffic.Epoch, edges *roaring.Bitmap, visit 
 	if err != nil {
 		return err
 	}
-	defer func() { err = cmp.Or(iterator.Close(), err) }()
+	defer func() { err = s.checkRead(cmp.Or(iterator.Close(), err)) }()
 	for edge := range roaring.Values(edges) {
 		key := encodeSummaryKey(epoch, traffic.EdgeID(edge))
 		if !iterator.SeekGE(key) || !bytes.Equal(iterator.Key(), key) {
