@@ -25,13 +25,16 @@ const (
 )
 
 // namePattern keeps the name of an edge or region usable as a file name, a path segment and a label.
-var namePattern = regexp.MustCompile(`^[\pL\pN][\pL\pM\pN._-]{0,62}$`)
+var namePattern = regexp.MustCompile(`^[\pL\pN][\pL\pM\pN ._:@+()-]*$`)
+
+const maxNameBytes = 128
 
 // Validate checks the fields that an operator chooses.
 func (e NewEdge) Validate() error {
 	for _, field := range [][2]string{{"edge", e.Name}, {"region", e.Region}} {
-		if !namePattern.MatchString(field[1]) {
-			return fmt.Errorf("%s name %q is not 1 to 63 letters, digits, '.', '_' or '-' that start with a letter or digit", field[0], field[1])
+		if len(field[1]) > maxNameBytes || !namePattern.MatchString(field[1]) {
+			return fmt.Errorf("%s name %q must start with a letter or digit, hold only those, spaces and ._:@+()-, and have at most %d bytes",
+				field[0], field[1], maxNameBytes)
 		}
 	}
 	const maxPeakPacketRate = 1e12

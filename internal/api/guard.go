@@ -14,9 +14,10 @@ import (
 // Limits on the reads that one coordinator serves. They count only authorized requests, and
 // leave out admin calls and probes, so that an overloaded cluster can still be repaired.
 const (
-	// maxConcurrentReads includes open event streams.
+	// maxConcurrentReads includes open event streams. Further reads are refused.
 	maxConcurrentReads = 2000
-	maxReadsPerSecond  = 50_000
+	// Reads beyond maxReadsPerSecond wait, for at most 20 ms. See journal/api-limits.md.
+	maxReadsPerSecond = 100_000
 )
 
 // role is what a request may do. Each role includes those before it.
@@ -49,7 +50,7 @@ func newGuard(options Options) *guard {
 		readTokenHash:  hashToken(options.ReadToken),
 		adminTokenHash: hashToken(options.AdminToken),
 		anonymousReads: options.AnonymousReads,
-		readRate:       rate.NewLimiter(maxReadsPerSecond, maxReadsPerSecond),
+		readRate:       rate.NewLimiter(maxReadsPerSecond, maxConcurrentReads),
 		readSlots:      make(chan struct{}, maxConcurrentReads),
 	}
 }
@@ -62,12 +63,12 @@ func (g *guard) admit(r *http.Request, required role, serve func() error) error 
 	if required != roleRead {
 		return serve()
 	}
-	if !g.readRate.Allow() {
-		return newProblem(http.StatusTooManyRequests, "this coordinator serves at most %g reads a second", g.readRate.Limit())
-	}
 	select {
 	case g.readSlots <- struct{}{}:
 		defer func() { <-g.readSlots }()
+		if err := g.readRate.Wait(r.Context()); err != nil {
+			return err
+		}
 		return serve()
 	default:
 		return newProblem(http.StatusTooManyRequests, "this coordinator serves at most %d reads at once", cap(g.readSlots))

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 )
 
 func readStatus(err error) int {
@@ -73,14 +74,16 @@ func TestConcurrencyLimitSparesAdminCalls(t *testing.T) {
 	})
 }
 
-func TestRateLimit(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) { // The clock stands still.
-		g, admittedCount := newGuard(Options{AdminToken: "admin"}), 0
-		for admittedCount <= maxReadsPerSecond && admitRequest(g, roleRead, func() {}) == http.StatusOK {
-			admittedCount++
+func TestRateLimitDelaysAndRefusesNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g, startTime := newGuard(Options{AdminToken: "admin"}), time.Now()
+		for range maxConcurrentReads + maxReadsPerSecond/10 {
+			if status := admitRequest(g, roleRead, func() {}); status != http.StatusOK {
+				t.Fatalf("a read gives %d", status)
+			}
 		}
-		if admittedCount != maxReadsPerSecond {
-			t.Errorf("%d reads were admitted, expected %d", admittedCount, maxReadsPerSecond)
+		if actual := time.Since(startTime).Round(time.Millisecond); actual != 100*time.Millisecond {
+			t.Errorf("the burst and a tenth of a second's reads took %s of virtual time", actual)
 		}
 	})
 }

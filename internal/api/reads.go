@@ -126,11 +126,12 @@ func (s *server) getStatus(ctx context.Context, _ *http.Request, _ url.Values) (
 }
 
 // probeEpoch counts one key in an epoch, or in the newest if epoch is nil, to learn
-// exactly what any query would say about the epoch.
+// what a query would say about the epoch. It prefers customer, whose coverage is the
+// smallest: an edge with another customer map is missing from that dimension only.
 func (s *server) probeEpoch(ctx context.Context, epoch *traffic.Epoch) (answer *query.Answer, err error) {
 	ctx, cancel := context.WithTimeout(ctx, ReadTimeout)
 	defer cancel()
-	for _, dimension := range []traffic.Dimension{traffic.DstPort, traffic.SrcPrefix, traffic.Customer} {
+	for _, dimension := range []traffic.Dimension{traffic.Customer, traffic.DstPort, traffic.SrcPrefix} {
 		answer, err = s.Backend.Query(ctx, query.Request{Epoch: epoch, Dimension: dimension, Keys: []string{"none"}})
 		// A bad request means that the cluster does not count this dimension.
 		if !errors.Is(err, query.ErrBadRequest) {

@@ -89,9 +89,13 @@ func (d *Document) addCoverage(answer *query.Answer) {
 }
 
 func (d *Document) addGaps(kind string, gaps []query.Gap) {
-	edgesByReason := map[traffic.Reason][]string{}
+	edgesByReason, maxEpochCount := map[traffic.Reason][]string{}, 0
 	for _, gap := range gaps {
+		maxEpochCount = max(maxEpochCount, gap.EpochCount)
 		edgesByReason[gap.Reason] = append(edgesByReason[gap.Reason], gap.Edge)
+	}
+	if maxEpochCount > 0 {
+		kind += fmt.Sprintf(" in up to %s of the epochs", formatCount(maxEpochCount))
 	}
 	for _, reason := range slices.Sorted(maps.Keys(edgesByReason)) {
 		edges := edgesByReason[reason]

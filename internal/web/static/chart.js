@@ -53,8 +53,9 @@ function shadePartialPeriods(plot, points) {
  */
 export function createChart(knownPoints, { unit, isExact = false, budget }) {
   const points = markGaps(knownPoints);
+  const isWithinDay = (points.at(-1)?.end ?? 0) - (points[0]?.start ?? 0) <= 86_400;
   /** @type {PlotSeries[]} */
-  const series = [{ label: "UTC", value: "{MM}-{DD} {HH}:{mm}:{ss}" }];
+  const series = [{ label: "UTC", value: isWithinDay ? "{HH}:{mm}:{ss}" : "{MM}-{DD} {HH}:{mm}" }];
   /** @type {[number[], ...(number | null)[][]]} */
   const data = [points.map(({ start, end }) => (start + end) / 2)];
   /** @param {PlotSeries} style @param {(point: ChartPoint) => number | false | undefined} getValue */
@@ -73,7 +74,7 @@ export function createChart(knownPoints, { unit, isExact = false, budget }) {
   };
 
   addSeries(
-    { label: isExact ? "Total" : "Estimate", stroke: BLUE, width: 2, fill: isExact ? `${BLUE}1a` : undefined },
+    { label: isExact ? "Complete" : "Estimate", stroke: BLUE, width: 2, fill: isExact ? `${BLUE}1a` : undefined },
     (point) => !point.isPartial && point.rate?.estimate,
   );
   if (points.some((point) => point.isPartial)) {
@@ -102,7 +103,6 @@ export function createChart(knownPoints, { unit, isExact = false, budget }) {
   if (budget) addSeries({ label: "Budget", stroke: RED, width: 1.5, dash: [6, 4] }, () => budget);
 
   const container = createBlock("chart");
-  const isWithinDay = (points.at(-1)?.end ?? 0) - (points[0]?.start ?? 0) <= 86_400;
   /** @param {Plot} _ @param {number[]} times @param {number} _axis @param {number} _space @param {number} increment */
   const formatTimes = (_, times, _axis, _space, increment) =>
     times.map((time) =>
@@ -115,6 +115,7 @@ export function createChart(knownPoints, { unit, isExact = false, budget }) {
     {
       width: 0,
       height: HEIGHT,
+      padding: [8, 30, 0, 0],
       series,
       bands,
       tzDate: (time) => uPlot.tzDate(new Date(1000 * time), "Etc/UTC"),
