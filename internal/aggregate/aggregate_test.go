@@ -184,6 +184,25 @@ func TestSumMatchesAMap(t *testing.T) {
 	})
 }
 
+func TestLookupMatchesAScan(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		random, packets := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0)), map[traffic.Key]float64{}
+		table, expected := buildRandomTable(random, 8000, packets), 0.0
+		drawKey := func() traffic.Key {
+			return traffic.Key{Group: random.Uint32N(3), Value: traffic.IPv4Base + random.Uint64N(1<<random.IntN(20))}
+		}
+		keys := traffic.KeyRange{First: drawKey(), Last: drawKey()}
+		for key, value := range packets {
+			if keys.Contains(key) {
+				expected += value
+			}
+		}
+		if actual := table.Lookup(keys, traffic.Packets).Estimate.Value; actual != expected {
+			t.Fatalf("sum of %v is %g, expected %g", keys, actual, expected)
+		}
+	})
+}
+
 func TestRankMatchesAFullSort(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		random, packets := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0)), map[traffic.Key]float64{}

@@ -42,8 +42,9 @@ type Table struct {
 
 	// edgeTable is the summary's table, in the view of one edge.
 	edgeTable *summary.Table
-	// The caches, indexed by getMeasureIndex.
-	rankings   [2]lazy[[]Row]
+	blockSums lazy[[]summary.Counts]
+	// These caches are indexed by getMeasureIndex.
+	rankings   [2]lazy[Ranking]
 	collisions [2]lazy[float64]
 }
 
@@ -79,12 +80,36 @@ func (t *Table) Lookup(keys traffic.KeyRange, measure traffic.Measure) Row {
 		row.Estimate = t.estimateFromCells(measure, func(row int) traffic.Key { return t.Hasher.Cell(keys.First, row) })
 		row.Estimate.Value = max(row.Estimate.Value, 0)
 	} else {
-		for i := t.findIndex(keys.First); i < len(t.Entries) && !isLess(keys.Last, t.Entries[i].Key); i++ {
-			row.Estimate = row.Estimate.Add(t.Entries[i].Select(measure))
-		}
+		row.Estimate = t.sumRange(keys, measure)
 	}
 	row.Scope = t.findScope(row, measure)
 	return row
+}
+
+// sumBlockLength bounds the cost of summing a range, however short its prefix.
+const sumBlockLength = 512
+
+func (t *Table) sumRange(keys traffic.KeyRange, measure traffic.Measure) (sum interval.Estimate) {
+	isInRange := func(index int) bool { return index < len(t.Entries) && !isLess(keys.Last, t.Entries[index].Key) }
+	for i := t.findIndex(keys.First); isInRange(i); {
+		if i%sumBlockLength == 0 && isInRange(i+sumBlockLength-1) {
+			sum, i = sum.Add(t.blockSums.get(t.sumBlocks)[i/sumBlockLength].Select(measure)), i+sumBlockLength
+		} else {
+			sum, i = sum.Add(t.Entries[i].Select(measure)), i+1
+		}
+	}
+	return sum
+}
+
+func (t *Table) sumBlocks() (sums []summary.Counts) {
+	for block := range slices.Chunk(t.Entries, sumBlockLength) {
+		var sum summary.Counts
+		for i := range block {
+			sum = sum.Add(block[i].Counts)
+		}
+		sums = append(sums, sum)
+	}
+	return sums
 }
 
 // findIndex returns the index of the first entry at or after key.

@@ -62,18 +62,20 @@ const cachedRowCount = 2048
 
 // Rank returns the limit largest rows of selection whose estimates are positive and at least minValue.
 func (t *Table) Rank(selection Selection, measure traffic.Measure, limit int, minValue float64) Ranking {
-	if selection != (Selection{}) {
+	// The view of an edge is read once, so a cache would not repay its length.
+	if selection != (Selection{}) || t.edgeTable != nil {
 		return t.scanRanking(selection, measure, limit, minValue)
 	}
-	rows := t.rankings[getMeasureIndex(measure)].get(func() []Row { return t.scanRanking(selection, measure, cachedRowCount, 0).Rows })
+	ranking := t.rankings[getMeasureIndex(measure)].get(func() Ranking { return t.scanRanking(selection, measure, cachedRowCount, 0) })
+	rows := ranking.Rows
 	if len(rows) == cachedRowCount && limit > cachedRowCount && rows[len(rows)-1].Estimate.Value+1 >= minValue {
-		rows = t.scanRanking(selection, measure, limit, minValue).Rows
+		return t.scanRanking(selection, measure, limit, minValue)
 	}
 	rows = rows[:min(len(rows), limit)]
 	for len(rows) > 0 && rows[len(rows)-1].Estimate.Value < minValue {
 		rows = rows[:len(rows)-1]
 	}
-	return Ranking{rows, t.Scopes.Select(measure).Total}
+	return Ranking{rows, ranking.Total}
 }
 
 func (t *Table) scanRanking(selection Selection, measure traffic.Measure, limit int, minValue float64) Ranking {
@@ -97,7 +99,11 @@ func (t *Table) scanRanking(selection Selection, measure traffic.Measure, limit 
 	for i := range rows {
 		rows[i].Scope = t.findScope(rows[i], measure)
 	}
-	return Ranking{rows, t.Scopes.Select(measure).Bound(total).Upper}
+	scope := t.Scopes.Select(measure)
+	if selection == (Selection{}) {
+		return Ranking{rows, scope.Total + scope.Loss.Value}
+	}
+	return Ranking{rows, scope.Bound(total).Upper}
 }
 
 // scanRows calls visit for each row of selection, in key order.

@@ -46,7 +46,7 @@ type Scope struct {
 	Loss Estimate
 	// Collision bounds the error that other keys add to an estimate from a count sketch.
 	Collision float64
-	// Total is the sum over all keys, Loss included.
+	// Total is the sum over all keys. With Loss, it limits every bound.
 	Total float64
 	// IsTotalInexact forbids the use of Total as a limit.
 	IsTotalInexact bool
@@ -83,8 +83,8 @@ func (s Scope) Bound(estimate Estimate) Interval {
 		Upper: highest.Value + math.Hypot(computeGammaQuantile(highest, z)-highest.Value, s.Collision*z/Z),
 	}
 	if !s.IsTotalInexact {
-		bounds.Lower = min(bounds.Lower, s.Total)
-		bounds.Upper = max(min(bounds.Upper, s.Total), estimate.Value)
+		limit := s.Total + s.Loss.Value
+		bounds = Interval{min(bounds.Lower, limit), max(min(bounds.Upper, limit), estimate.Value)}
 	}
 	return bounds
 }

@@ -108,6 +108,29 @@ func BenchmarkMergeEpoch(b *testing.B) {
 	}
 }
 
+// BenchmarkTopAcrossShards includes the encoding of every request and reply, but no network.
+func BenchmarkTopAcrossShards(b *testing.B) {
+	const shardCount = 8
+	epoch := loadSteadyEpoch()
+	engine := epoch.engine
+	for shard := range shardCount {
+		var edges []traffic.Edge
+		for index := shard; index < len(epoch.roster.Regions()); index += shardCount {
+			edges = append(edges, epoch.roster.ListEdges(aggregate.Scope{Region: epoch.roster.Regions()[index]})...)
+		}
+		merged := aggregate.New(aggregate.Config{Schema: engine.Schema, Roster: aggregate.NewRoster(edges)})
+		for _, edge := range edges {
+			_ = merged.Add(edge.ID, epoch.summaries[edge.ID-1])
+		}
+		engine.Shards = append(engine.Shards, &remoteShard{Shard: LocalShard{merged}})
+	}
+	mustQuery(b, &engine, Request{Dimension: traffic.SrcPrefix})
+	for b.Loop() {
+		mustQuery(b, &engine, Request{Dimension: traffic.SrcPrefix})
+	}
+	b.ReportMetric(float64(engine.Shards[0].(*remoteShard).rowCount/(b.N+1)), "rows/shard")
+}
+
 func BenchmarkQuery(b *testing.B) {
 	epoch := loadSteadyEpoch()
 	engine := epoch.engine

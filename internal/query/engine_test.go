@@ -106,6 +106,7 @@ func TestBadRequestsAreRefused(t *testing.T) {
 		"limit is -1":              {Dimension: port, Limit: -1},
 		"limit is 10001":           {Dimension: port, Limit: MaxLimit + 1},
 		"1001 keys":                {Dimension: port, Keys: slices.Repeat([]string{"80"}, MaxKeyCount+1)},
+		"limit of 100":             {Dimension: port, Keys: slices.Repeat([]string{"80"}, MaxSplitKeyCount+1), SplitByRegion: true},
 		"not a port":               {Dimension: port, Keys: []string{"65536"}},
 		"is empty":                 {Dimension: name, Keys: []string{""}},
 		"expected a CIDR":          {Dimension: prefix, Keys: []string{"192.0.2"}},
@@ -326,12 +327,20 @@ func TestUnroundedKeyHasTheSmallerWeightOnlyIfEveryEdgeExemptsIt(t *testing.T) {
 	}}
 	for expected, edges := range map[string][]testEdge{
 		"acme=0[0,39] initech=0[0,3896]":  {exempt, exempt},
-		"acme=0[0,390] initech=0[0,3896]": {exempt, {region: "west", weight: 10, quantum: 100}, exempt},
+		"acme=0[0,390] initech=0[0,3896]": {exempt, {region: "west", weight: 10, quantum: 100, flows: exempt.flows}, exempt},
 	} {
 		answer := mustQuery(t, newFleet(traffic.SketchKeyed, edges...).buildEngine(t, 1, 1), Request{Dimension: traffic.Customer, Keys: []string{"acme", "initech"}})
 		if actual := formatResults(answer.Results); actual != expected {
 			t.Errorf("results are %s, expected %s", actual, expected)
 		}
+	}
+}
+
+func TestIdleEdgeAddsNoWeight(t *testing.T) {
+	fleet := newFleet(traffic.SketchKeyed, testEdge{flows: []flow{newFlow("", 1, 80, 5), newFlow("", 1, 81, 5)}}, testEdge{weight: 1000})
+	answer := mustQuery(t, fleet.buildEngine(t, 1, 1), Request{Dimension: traffic.DstPort, Keys: []string{"80"}})
+	if actual := formatResults(answer.Results); actual != "80=5" {
+		t.Errorf("results are %s, expected 80=5", actual)
 	}
 }
 

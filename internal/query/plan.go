@@ -100,8 +100,12 @@ func (e *Engine) applyFilters(p *plan, request *Request) error {
 }
 
 func (e *Engine) planCount(p *plan, request *Request) error {
-	if len(request.Keys) > MaxKeyCount && !e.IsUnlimited {
-		return newBadRequest("%d keys exceed the limit of %d", len(request.Keys), MaxKeyCount)
+	maxKeyCount := MaxKeyCount
+	if request.SplitByRegion {
+		maxKeyCount = MaxSplitKeyCount
+	}
+	if len(request.Keys) > maxKeyCount && !e.IsUnlimited {
+		return newBadRequest("%d keys exceed the limit of %d", len(request.Keys), maxKeyCount)
 	}
 	p.Keys, p.unknownKeys = make([]traffic.KeyRange, len(request.Keys)), map[int]string{}
 	selection := &p.Selection

@@ -26,6 +26,8 @@ const (
 	MaxKeyCount  = 1000
 	DefaultLimit = 100
 	MaxLimit     = 10_000
+	// MaxSplitKeyCount replaces MaxKeyCount with SplitByRegion.
+	MaxSplitKeyCount = 100
 )
 
 // Request is a count request if it has Keys, and otherwise a top request.
@@ -84,7 +86,7 @@ type Answer struct {
 	Confidence float64           `json:"confidence"`
 	// Target is nil if the contract sets none, as for bytes and pairs.
 	Target *Target `json:"target,omitempty"`
-	// Total is the traffic of the covered edges in Measure, over all keys and without Filters.
+	// Total is what the covered edges observed in Measure, over all keys and without Filters.
 	Total float64 `json:"total"`
 	// Partial is set if an edge is missing or degraded.
 	Partial  bool     `json:"partial"`

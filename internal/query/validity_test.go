@@ -195,7 +195,7 @@ func TestCountedLossWidensTheUpperBound(t *testing.T) {
 				bytes.add(mustQuery(t, engine, request).Results[0], 4000*1500)
 			}
 			packets.checkCoverage(t, name)
-			packets.checkWidth(t, name, 5900)
+			packets.checkWidth(t, name, map[traffic.SketchKind]float64{traffic.SketchKeyed: 4600, traffic.SketchCount: 7200}[kind])
 			bytes.checkCoverage(t, name+", bytes")
 		}
 	}

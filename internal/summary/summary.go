@@ -122,14 +122,16 @@ func (h *Header) ComputeScope(measure traffic.Measure, packetWeight float64) int
 	if measure == traffic.Bytes {
 		size, total, isInexact = float64(h.MaxPacketBytes), h.ByteCount, h.IsByteCountEstimated
 	}
-	lostPackets := float64(h.LostPackets) * size
+	if h.PacketCount == 0 && h.LostSamples == 0 && !h.IsPacketCountEstimated {
+		packetWeight = 0 // An idle edge hides nothing.
+	}
 	return interval.Scope{
 		Weight: packetWeight * size,
 		Loss: interval.Estimate{
-			Value:    lostPackets + lostSamples*float64(h.ExporterRate)/h.Probability*size,
+			Value:    (float64(h.LostPackets) + lostSamples*float64(h.ExporterRate)/h.Probability) * size,
 			Variance: lostSamples * sampleWeight * (sampleWeight - 1) * size * size,
 		},
-		Total:          float64(total) + lostPackets,
+		Total:          float64(total),
 		IsTotalInexact: isInexact,
 	}
 }
