@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 
 	"github.com/google/renameio/v2"
@@ -33,17 +34,14 @@ func newBenchCommand() *cobra.Command {
 			}
 			options.Cluster.Progress, options.Check.Seed = command.ErrOrStderr(), spec.Seed
 			report, err := benchmark.Run(command.Context(), options)
-			if err != nil {
+			if report == nil {
 				return err
 			}
-			if err := report.WriteText(command.OutOrStdout()); err != nil || reportPath == "" {
-				return err
+			if reportPath != "" {
+				var encoded bytes.Buffer
+				err = errors.Join(err, writeReport(&encoded, report), renameio.WriteFile(reportPath, encoded.Bytes(), 0o644))
 			}
-			var encoded bytes.Buffer
-			if err := writeReport(&encoded, report); err != nil {
-				return err
-			}
-			return renameio.WriteFile(reportPath, encoded.Bytes(), 0o644)
+			return errors.Join(err, report.WriteText(command.OutOrStdout()))
 		},
 	}
 	flags := command.Flags()

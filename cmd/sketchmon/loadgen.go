@@ -35,7 +35,8 @@ func newLoadgenCommand() *cobra.Command {
 	flags.StringVar(&config.CredentialDirectory, "credentials", "", "`directory` of credentials, from loadgen enroll")
 	flags.StringVar(&config.SpoolDirectory, "spool", "", "`directory` for the edges' spools")
 	addFirstEpochFlag(command, &config.FirstEpoch)
-	flags.IntVar(&config.Slice, "slice", 0, "host the edges whose index has this remainder, from 0")
+	flags.IntVar(&config.Slice, "slice", 0, "this process's slice, from 0: the edges whose index modulo --slices is this")
+	flags.BoolVar(&config.IsContiguous, "contiguous", false, "make each slice a block of consecutive edges, which keeps regions together")
 	flags.IntVar(&config.SliceCount, "slices", 1, "number of processes that share the fleet")
 	_ = command.MarkFlagRequired("credentials")
 	_ = command.MarkFlagRequired("spool")
@@ -75,6 +76,7 @@ func newLoadgenEnrollCommand() *cobra.Command {
 func addCheckFlags(command *cobra.Command, config *loadgen.CheckConfig) {
 	flags := command.Flags()
 	flags.IntVar(&config.EpochCount, "epochs", 6, "number of measured epochs")
+	flags.IntVar(&config.IntervalEpochCount, "interval-epochs", 30, "check the intervals of this many last epochs; totals are checked in all")
 	flags.IntVar(&config.ClientCount, "clients", 0, "number of concurrent API clients")
 	flags.DurationVar(&config.ClientInterval, "client-interval", 100*time.Millisecond, "time between one client's queries; 0 sends them back to back")
 }
@@ -90,7 +92,8 @@ func newLoadgenCheckCommand() *cobra.Command {
 	addWorkloadFlags(command, &spec)
 	addFirstEpochFlag(command, &config.FirstEpoch)
 	addCheckFlags(command, &config)
-	command.Flags().IntVar(&config.StartEpoch, "start", 0, "the workload's `epoch` at which to start, unless it is more than half over")
+	command.Flags().IntVar(&config.StartEpoch, "start", 0, "the workload's `epoch` at which to start; without --audit, no earlier than the present")
+	command.Flags().BoolVar(&config.IsAuditOnly, "audit", false, "check past epochs at once, and measure no freshness or cost")
 	command.Flags().IntVar(&config.UnreachableEdgeCount, "unreachable-edges", 0, "number of edges that are known to be cut off")
 	return setClientAction(command, false, func(ctx context.Context, s *session) error {
 		fleet, err := workload.Load(spec)

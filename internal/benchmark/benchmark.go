@@ -37,30 +37,32 @@ type Report struct {
 }
 
 // Run starts a cluster, observes it, stops it, and then measures edge CPU on the idle machine.
+// If an answer broke a promise, it returns the report together with that error.
 func Run(ctx context.Context, options Options) (*Report, error) {
 	options.Cluster.Retention = demo.DefaultRetention + time.Duration(options.Check.EpochCount)*traffic.EpochDuration
 	cluster, err := demo.Start(ctx, options.Cluster)
 	if err != nil {
 		return nil, err
 	}
-	report, cpu, loads, err := observe(ctx, cluster, options)
-	if err := errors.Join(err, cluster.Stop()); err != nil {
-		return nil, err
+	options.Check.FirstEpoch = cluster.FirstEpoch
+	for _, coordinator := range cluster.Coordinators {
+		options.Check.Client.URLs = append(options.Check.Client.URLs, coordinator.APIURL)
 	}
+	checked, checkErr := loadgen.Check(ctx, cluster.Workload, options.Check)
+	if checked == nil {
+		return nil, errors.Join(checkErr, cluster.Stop())
+	}
+	cpu, loads, err := prepareEdgeMeter(ctx, cluster, checked)
+	if err := errors.Join(err, cluster.Stop()); err != nil {
+		return nil, errors.Join(checkErr, err)
+	}
+	report := &Report{CheckReport: checked}
 	report.FleetCPUSeconds, report.MaxEdgeCPUSeconds = cpu.measureFleet(loads)
-	return report, nil
+	return report, checkErr
 }
 
-func observe(ctx context.Context, cluster *demo.Cluster, options Options) (report *Report, cpu *edgeMeter, loads []edgeLoad, err error) {
-	check := options.Check
-	check.FirstEpoch = cluster.FirstEpoch
-	for _, coordinator := range cluster.Coordinators {
-		check.Client.URLs = append(check.Client.URLs, coordinator.APIURL)
-	}
-	report = new(Report)
-	if report.CheckReport, err = loadgen.Check(ctx, cluster.Workload, check); err != nil {
-		return nil, nil, nil, err
-	}
+// prepareEdgeMeter reads the edges' rates in the epoch with the most sampled packets.
+func prepareEdgeMeter(ctx context.Context, cluster *demo.Cluster, report *loadgen.CheckReport) (cpu *edgeMeter, loads []edgeLoad, err error) {
 	busiest := report.Epochs[0]
 	for _, figures := range report.Epochs {
 		if figures.SampledPackets > busiest.SampledPackets {
@@ -69,11 +71,11 @@ func observe(ctx context.Context, cluster *demo.Cluster, options Options) (repor
 	}
 	epoch := cluster.FirstEpoch + traffic.Epoch(busiest.Epoch)
 	if loads, err = fetchEdgeLoads(ctx, cluster, epoch); err != nil {
-		return nil, nil, nil, err
+		return nil, nil, err
 	}
 	customers, err := cluster.Workload.BuildCustomerMap()
 	schema := sketch.Schema{Kind: report.Sketch, Dimensions: traffic.DefaultDimensions(), CustomerMapDigest: customers.Digest()}
-	return report, &edgeMeter{
+	return &edgeMeter{
 		workload: cluster.Workload, epoch: busiest.Epoch, byteLimit: contract.Default().Budgets.SummaryBytes,
 		settings: meter.Settings{Epoch: epoch, Schema: schema, Customers: customers},
 	}, loads, err
@@ -81,11 +83,8 @@ func observe(ctx context.Context, cluster *demo.Cluster, options Options) (repor
 
 // fetchEdgeLoads returns the edges that are fully covered in epoch.
 func fetchEdgeLoads(ctx context.Context, cluster *demo.Cluster, epoch traffic.Epoch) (loads []edgeLoad, err error) {
-	edgeIndexes, regions := map[string]int{}, map[string]bool{}
-	for index, edge := range cluster.Workload.Edges {
-		edgeIndexes[edge.Name], regions[edge.Region] = index, true
-	}
-	for region := range regions {
+	edgeIndexes := cluster.Workload.IndexEdgeNames()
+	for _, region := range cluster.Workload.ListRegions() {
 		view, err := cluster.Client.Fleet(ctx, url.Values{"epoch": {fmt.Sprint(epoch)}, "epochs": {"1"}, "region": {region}})
 		if err != nil {
 			return nil, err

@@ -25,13 +25,13 @@ func TestRunMeasuresRealCluster(t *testing.T) {
 	const edgeCount = 8
 	report, err := Run(t.Context(), Options{
 		Cluster: demo.Options{Executable: executable, Workload: workload.Spec{Scenario: workload.Steady, EdgeCount: edgeCount, Seed: 1}},
-		Check:   loadgen.CheckConfig{EpochCount: 1, ClientCount: 2, ClientInterval: time.Second},
+		Check:   loadgen.CheckConfig{EpochCount: 1, IntervalEpochCount: 1, ClientCount: 2, ClientInterval: time.Second},
 	})
 	if err != nil {
 		t.Fatal(err)
 	}
-	epoch := report.Epochs[0]
-	if !epoch.IsFresh || epoch.CoveredCount != edgeCount || epoch.Packets != epoch.TruePackets || epoch.SampledPackets == 0 || epoch.SampledPackets >= epoch.Packets {
+	epoch, truePackets := report.Epochs[0].LiveFigures, report.Epochs[0].TruePackets
+	if !epoch.IsFresh || epoch.CoveredCount != edgeCount || epoch.Packets != truePackets || epoch.SampledPackets == 0 || epoch.SampledPackets >= epoch.Packets {
 		t.Errorf("figures %+v, expected a fresh, complete epoch with the true total and some packets sampled", epoch)
 	}
 	if epoch.SummaryBytes == 0 || epoch.WireBytes <= float64(epoch.SummaryBytes) || epoch.CoordinatorMemoryBytes == 0 || report.FleetCPUSeconds <= 0 {

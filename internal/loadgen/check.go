@@ -5,12 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
-	"net/url"
-	"slices"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/rivermark/sketchmon/internal/api/client"
 	"github.com/rivermark/sketchmon/internal/query"
@@ -20,15 +15,8 @@ import (
 	"github.com/rivermark/sketchmon/internal/workload"
 )
 
-const (
-	// freshShare of the reachable edges must be covered for an answer to be fresh.
-	freshShare   = 0.999
-	pollInterval = 10 * time.Millisecond
-	// freshnessTimeout is reported as the freshness of an epoch that took longer.
-	freshnessTimeout = 2 * traffic.EpochDuration
-	// maxValidityEpochCount limits the last epochs whose answers are compared with the truth.
-	maxValidityEpochCount = 30
-)
+// ErrViolation indicates that the cluster broke a promise. The report says how.
+var ErrViolation = errors.New("an answer breaks a promise")
 
 // CheckConfig describes what Check observes.
 type CheckConfig struct {
@@ -36,8 +24,12 @@ type CheckConfig struct {
 	Client client.Config
 	// FirstEpoch is the wall-clock epoch that is the workload's epoch 0.
 	FirstEpoch traffic.Epoch
-	// Check observes EpochCount epochs, from the workload's epoch StartEpoch or from the first that is less than half over.
+	// Check covers EpochCount epochs from the workload's epoch StartEpoch. Unless IsAuditOnly
+	// is set, it follows them in real time, and starts later if StartEpoch is more than half over.
 	StartEpoch, EpochCount int
+	IsAuditOnly            bool
+	// The intervals of the last IntervalEpochCount epochs are checked, and the totals of all.
+	IntervalEpochCount int
 	// UnreachableEdgeCount edges are known to be cut off, and do not count against freshness.
 	UnreachableEdgeCount int
 	// Each of ClientCount API clients sends a query every ClientInterval, or back to back if that is 0.
@@ -51,25 +43,40 @@ type CheckReport struct {
 	Sketch    traffic.SketchKind `json:"sketch"`
 	EdgeCount int                `json:"edge_count"`
 	Epochs    []EpochFigures     `json:"epochs"`
-	Freshness Percentiles        `json:"freshness"`
+	Freshness Percentiles        `json:"freshness,omitzero"`
 	// Latency is by kind of query.
-	Latency map[string]Percentiles `json:"latency,omitempty"`
+	Latency           map[string]Percentiles `json:"latency,omitempty"`
+	AuditRefusedCount int64                  `json:"audit_refused_count"`
 	validity.Report
 }
 
-// EpochFigures is the cost and freshness of one epoch.
+// EpochFigures describes one epoch.
 type EpochFigures struct {
 	// Epoch is the workload's number for it.
 	Epoch int `json:"epoch"`
+	// TruePackets is of all edges.
+	TruePackets uint64 `json:"true_packets"`
+	// LiveFigures is nil if the epoch was only audited.
+	*LiveFigures
+	// Final is the answer after the last epoch. It is nil if the cluster refused it.
+	Final            *AnswerFigures `json:"final"`
+	IntervalCoverage *float64       `json:"interval_coverage,omitempty"`
+	Violations       []string       `json:"violations,omitempty"`
+}
+
+// LiveFigures is the freshness and cost of an epoch that was followed in real time.
+type LiveFigures struct {
 	// IsFresh is false if FreshnessSeconds is only the timeout.
 	IsFresh          bool    `json:"fresh"`
 	FreshnessSeconds float64 `json:"freshness_seconds"`
-	CoveredCount     int     `json:"covered_count"`
-	// TruePackets is of all edges. Packets, SampledPackets and SummaryBytes are of the covered ones.
-	TruePackets    uint64 `json:"true_packets"`
-	Packets        uint64 `json:"packets"`
-	SampledPackets uint64 `json:"sampled_packets"`
-	SummaryBytes   uint64 `json:"summary_bytes"`
+	RefusedCount     int     `json:"refused_count"`
+	// Live, and the sums over covered edges below, are read once the answer is fresh, and at
+	// least half an epoch after its end. They are zero if the cluster refused.
+	Live           *AnswerFigures `json:"live"`
+	CoveredCount   int            `json:"covered_count"`
+	Packets        uint64         `json:"packets"`
+	SampledPackets uint64         `json:"sampled_packets"`
+	SummaryBytes   uint64         `json:"summary_bytes"`
 	// The figures below are from the middle of the epoch to the middle of the next, and omit
 	// UnscrapedCount coordinators. Bytes are TCP payload. CPU and memory are those of the busiest coordinator.
 	WireBytes              float64 `json:"wire_bytes"`
@@ -81,13 +88,14 @@ type EpochFigures struct {
 
 type observer struct {
 	CheckConfig
-	workload *workload.Workload
-	client   *client.Client
+	workload    *workload.Workload
+	edgeIndexes map[string]int
+	client      *client.Client
 }
 
-// Check observes a cluster that is running w. It compares answers with the truth only
-// after the last epoch, so that those queries disturb no other figure. If some epochs cannot
-// be compared, it returns the report of the others together with the error.
+// Check observes a cluster whose roster is w's edges. It checks intervals only after the last
+// epoch, so that those queries disturb no other figure. If it finds a violation, or cannot
+// audit an epoch, it returns the report together with an error.
 func Check(ctx context.Context, w *workload.Workload, config CheckConfig) (*CheckReport, error) {
 	if config.EpochCount < 1 || config.ClientCount < 0 || config.ClientInterval < 0 {
 		return nil, fmt.Errorf("%d epochs and %d clients every %s: expected at least 1 epoch and no negative value", config.EpochCount, config.ClientCount, config.ClientInterval)
@@ -97,124 +105,57 @@ func Check(ctx context.Context, w *workload.Workload, config CheckConfig) (*Chec
 		return nil, err
 	}
 	defer apiClient.Close()
-	o := &observer{config, w, apiClient}
-	status, err := apiClient.Status(ctx)
-	if err != nil {
+	o := &observer{config, w, w.IndexEdgeNames(), apiClient}
+	status, statusErr := apiClient.Status(ctx)
+	current, contractErr := apiClient.Contract(ctx)
+	querier := &retryingQuerier{querier: apiClient}
+	checker, err := validity.NewChecker(validity.Config{
+		Workload: w, Querier: querier, FirstEpoch: o.FirstEpoch, Contract: current, Seed: o.Seed,
+		Schema: sketch.Schema{Kind: status.Sketch, Dimensions: status.Dimensions},
+	})
+	if err := cmp.Or(statusErr, contractErr, err); err != nil {
 		return nil, err
 	}
-	o.StartEpoch = max(o.StartEpoch, int(traffic.EpochAt(time.Now().Add(traffic.EpochDuration/2))-o.FirstEpoch))
-	report := &CheckReport{Sketch: status.Sketch, EdgeCount: len(w.Edges), Epochs: make([]EpochFigures, o.EpochCount)}
-	if err := o.observeEpochs(ctx, report); err != nil {
-		return nil, err
+	if !o.IsAuditOnly {
+		o.StartEpoch = max(o.StartEpoch, int(traffic.EpochAt(time.Now().Add(traffic.EpochDuration/2))-o.FirstEpoch))
 	}
-	schema := sketch.Schema{Kind: status.Sketch, Dimensions: status.Dimensions}
-	report.Report, err = o.checkValidity(ctx, slices.DeleteFunc(slices.Clone(status.Dimensions), func(d traffic.Dimension) bool { return !schema.IsCounted(d) }))
+	report := &CheckReport{Sketch: status.Sketch, EdgeCount: len(w.Edges)}
+	for index := range o.EpochCount {
+		report.Epochs = append(report.Epochs, EpochFigures{Epoch: o.StartEpoch + index})
+	}
+	auditors := make([]*auditor, o.EpochCount)
+	if !o.IsAuditOnly {
+		if err := o.observeEpochs(ctx, report, auditors); err != nil {
+			return nil, err
+		}
+	}
+	err = o.auditEpochs(ctx, report, auditors, checker)
+	report.AuditRefusedCount = querier.refusedCount.Load()
 	return report, err
 }
 
-func sleepUntil(ctx context.Context, deadline time.Time) error {
-	select {
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	case <-time.After(time.Until(deadline)):
-		return nil
-	}
-}
-
-func (o *observer) observeEpochs(ctx context.Context, report *CheckReport) error {
-	metrics, err := newScraper(o.Client)
-	if err != nil {
-		return err
-	}
-	start := (o.FirstEpoch + traffic.Epoch(o.StartEpoch)).Start()
-	middle := func(index int) time.Time { return start.Add(time.Duration(2*index+1) * traffic.EpochDuration / 2) }
-	snapshots := make([][]metricValues, o.EpochCount+1)
-	group, ctx := errgroup.WithContext(ctx)
-	for index := range snapshots {
-		group.Go(func() error {
-			err := sleepUntil(ctx, middle(index))
-			snapshots[index] = metrics.scrapeAll(ctx)
-			return err
-		})
-	}
-	for index := range report.Epochs {
-		report.Epochs[index].Epoch = o.StartEpoch + index
-		group.Go(func() error { return o.observeEpoch(ctx, &report.Epochs[index]) })
-	}
-	group.Go(func() (err error) {
-		report.Latency, err = o.runClients(ctx, middle(0), middle(o.EpochCount))
-		return err
-	})
-	if err := group.Wait(); err != nil {
-		return err
-	}
-	var freshness latencies
-	for index := range report.Epochs {
-		figures := &report.Epochs[index]
-		figures.addMetrics(snapshots[index], snapshots[index+1])
-		freshness.add(figures.FreshnessSeconds, figures.IsFresh)
-	}
-	report.Freshness = freshness.summarize()
-	return nil
-}
-
-func (o *observer) observeEpoch(ctx context.Context, figures *EpochFigures) error {
-	epoch := o.FirstEpoch + traffic.Epoch(figures.Epoch)
-	if err := sleepUntil(ctx, epoch.End()); err != nil {
-		return err
-	}
-	figures.IsFresh = o.waitForFreshAnswer(ctx, epoch)
-	figures.FreshnessSeconds = min(time.Since(epoch.End()), freshnessTimeout).Seconds()
-	// The rest waits until the coordinators are idle.
-	if err := sleepUntil(ctx, epoch.End().Add(traffic.EpochDuration/2)); err != nil {
-		return err
-	}
-	for index := range o.workload.Edges {
-		figures.TruePackets += o.workload.Packets(index, figures.Epoch).Count()
-	}
-	// An epoch that the cluster refuses, as in a loss of quorum, is reported with no covered edge.
-	if view, err := o.client.Fleet(ctx, url.Values{"epoch": {fmt.Sprint(epoch)}, "epochs": {"1"}}); err == nil && len(view.Timeline) == 1 {
-		total := view.Timeline[0]
-		figures.CoveredCount, figures.Packets = total.CoveredCount, total.Packets
-		figures.SampledPackets, figures.SummaryBytes = total.SampledPackets, total.SummaryBytes
-	}
-	return ctx.Err()
-}
-
-// waitForFreshAnswer polls the epoch's top source prefixes, the largest table, until they cover enough edges.
-func (o *observer) waitForFreshAnswer(ctx context.Context, epoch traffic.Epoch) bool {
-	ctx, cancel := context.WithDeadline(ctx, epoch.End().Add(freshnessTimeout))
-	defer cancel()
-	requiredCount := int(math.Ceil(freshShare * float64(len(o.workload.Edges)-o.UnreachableEdgeCount)))
-	for {
-		// Asking for the small table of ports first keeps the coordinator from ranking partial prefixes at every poll.
-		isFresh := true
-		for _, dimension := range []traffic.Dimension{traffic.DstPort, traffic.SrcPrefix} {
-			answer, err := o.client.Query(ctx, query.Request{Epoch: &epoch, Dimension: dimension, Limit: 10})
-			if isFresh = err == nil && answer.Coverage.CoveredCount >= requiredCount; !isFresh {
-				break
-			}
-		}
-		if isFresh || sleepUntil(ctx, time.Now().Add(pollInterval)) != nil {
-			return isFresh
-		}
-	}
-}
-
-func (o *observer) checkValidity(ctx context.Context, dimensions []traffic.Dimension) (validity.Report, error) {
-	current, contractErr := o.client.Contract(ctx)
-	checker, err := validity.NewChecker(validity.Config{
-		Workload: o.workload, Querier: o.client, FirstEpoch: o.FirstEpoch, Contract: current, Dimensions: dimensions, Seed: o.Seed,
-	})
-	if err := cmp.Or(contractErr, err); err != nil {
-		return validity.Report{}, err
-	}
+func (o *observer) auditEpochs(ctx context.Context, report *CheckReport, auditors []*auditor, checker *validity.Checker) error {
 	var tally validity.Tally
 	var errs []error
-	for index := max(o.EpochCount-maxValidityEpochCount, 0); index < o.EpochCount; index++ {
-		epochTally, err := checker.CheckEpoch(ctx, o.StartEpoch+index)
-		errs = append(errs, err)
-		tally.Merge(epochTally)
+	for index, a := range auditors {
+		if a == nil {
+			a = newAuditor(o.workload, o.edgeIndexes, &report.Epochs[index])
+		}
+		epoch := o.FirstEpoch + traffic.Epoch(a.figures.Epoch)
+		err := a.auditTotals(ctx, checker.Querier, epoch)
+		if err == nil && index >= o.EpochCount-o.IntervalEpochCount {
+			err = a.auditIntervals(ctx, checker, &tally)
+		}
+		if errs = append(errs, err); len(a.figures.Violations) > 0 {
+			errs = append(errs, fmt.Errorf("%w: epoch %d: %s", ErrViolation, epoch, a.figures.Violations[0]))
+		}
+		if err != nil && !errors.Is(err, query.ErrNotFound) {
+			break // the later epochs would each wait for the same timeout
+		}
 	}
-	return tally.Report(), errors.Join(errs...)
+	report.Report = tally.Report()
+	for _, group := range report.InvalidGroups {
+		errs = append(errs, fmt.Errorf("%w: intervals held for %s", ErrViolation, group))
+	}
+	return errors.Join(errs...)
 }

@@ -17,11 +17,11 @@ func TestMetricsOmitCoordinatorsThatRestartedOrDidNotAnswer(t *testing.T) {
 	scrape := func(startTime, receivedBytes, cpuSeconds float64) metricValues {
 		return metricValues{startTimeMetric: startTime, receivedBytesMetric: receivedBytes, cpuSecondsMetric: cpuSeconds}
 	}
-	var actual EpochFigures
+	var actual LiveFigures
 	actual.addMetrics(
 		[]metricValues{scrape(1, 100, 5), scrape(1, 10, 1), scrape(1, 900, 9), nil},
 		[]metricValues{scrape(1, 400, 7), scrape(1, 15, 2), scrape(2, 3, 1), scrape(1, 50, 50)})
-	if expected := (EpochFigures{WireBytes: 305, CoordinatorCPUSeconds: 2, UnscrapedCount: 2}); actual != expected {
+	if expected := (LiveFigures{WireBytes: 305, CoordinatorCPUSeconds: 2, UnscrapedCount: 2}); actual != expected {
 		t.Errorf("figures %+v, expected %+v", actual, expected)
 	}
 }

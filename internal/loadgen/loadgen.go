@@ -31,8 +31,21 @@ type HostConfig struct {
 	SpoolDirectory string
 	// FirstEpoch is the wall-clock epoch that is the workload's epoch 0.
 	FirstEpoch traffic.Epoch
-	// The process hosts the edges whose index is Slice modulo SliceCount.
+	// The process hosts the edges whose index is Slice modulo SliceCount, which spreads the load
+	// evenly. If IsContiguous is set it hosts a block of consecutive edges, which keeps regions together.
 	Slice, SliceCount int
+	IsContiguous      bool
+}
+
+func (c HostConfig) listEdgeIndexes(edgeCount int) (indexes []int) {
+	first, end, stride := c.Slice, edgeCount, c.SliceCount
+	if c.IsContiguous {
+		first, end, stride = c.Slice*edgeCount/c.SliceCount, (c.Slice+1)*edgeCount/c.SliceCount, 1
+	}
+	for index := first; index < end; index += stride {
+		indexes = append(indexes, index)
+	}
+	return indexes
 }
 
 // Host runs a slice of w's edges, each with its own credential, connections and spool,
@@ -45,7 +58,7 @@ func Host(ctx context.Context, w *workload.Workload, config HostConfig) error {
 		return fmt.Errorf("%d slices cannot host %d edges: a process hosts at most %d", config.SliceCount, len(w.Edges), MaxHostedEdgeCount)
 	}
 	credentials := map[int]credential.Credential{}
-	for index := config.Slice; index < len(w.Edges); index += config.SliceCount {
+	for _, index := range config.listEdgeIndexes(len(w.Edges)) {
 		var err error
 		if credentials[index], err = credential.Load(client.CredentialPath(config.CredentialDirectory, w.Edges[index].Name)); err != nil {
 			return err

@@ -76,7 +76,7 @@ func (s *scraper) scrape(ctx context.Context, url string) metricValues {
 }
 
 // addMetrics sets the figures that come from two scrapes, an epoch apart.
-func (e *EpochFigures) addMetrics(before, after []metricValues) {
+func (e *LiveFigures) addMetrics(before, after []metricValues) {
 	for index := range after {
 		earlier, later := before[index], after[index]
 		if earlier == nil || later == nil || earlier[startTimeMetric] != later[startTimeMetric] {

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"runtime"
-	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -92,8 +91,7 @@ func New(config Config) (*Simulation, error) {
 // Run simulates the configured epochs. Call it once.
 func (s *Simulation) Run(ctx context.Context) (*Report, error) {
 	checker, err := validity.NewChecker(validity.Config{
-		Workload: s.config.Workload, Querier: s, Contract: s.config.Contract, Seed: s.config.Seed,
-		Dimensions: slices.DeleteFunc(traffic.DefaultDimensions(), func(d traffic.Dimension) bool { return !s.schema.IsCounted(d) }),
+		Workload: s.config.Workload, Querier: s, Schema: s.schema, Contract: s.config.Contract, Seed: s.config.Seed,
 	})
 	if err != nil {
 		return nil, err

@@ -50,9 +50,9 @@ func (s *scopeCheck) run(ctx context.Context) error {
 		return err
 	}
 	drawn := s.drawPackets(coveredIndexes)
-	selections := make([]workload.Selection, len(s.Dimensions))
-	chosenKeys, topRows := make([][]traffic.Key, len(s.Dimensions)), make([][]topRow, len(s.Dimensions))
-	for index, dimension := range s.Dimensions {
+	selections := make([]workload.Selection, len(s.dimensions))
+	chosenKeys, topRows := make([][]traffic.Key, len(s.dimensions)), make([][]topRow, len(s.dimensions))
+	for index, dimension := range s.dimensions {
 		// Random packets find the large keys, and the uniform sample of keys finds the small ones.
 		chosenKeys[index] = s.listWatchedKeys(dimension)
 		for _, sample := range drawn {
@@ -67,11 +67,8 @@ func (s *scopeCheck) run(ctx context.Context) error {
 		}
 	}
 	for index, truth := range s.Workload.CountKeys(coveredIndexes, s.epoch, selections) {
-		dimension := s.Dimensions[index]
-		for _, row := range topRows[index] {
-			group := Group{Scope: s.first.Scope, Dimension: dimension, Measure: row.measure}
-			s.tally.record(topHoldsTruth, group, holds(row.Result, truth.Named[row.key].In(row.measure)))
-		}
+		dimension := s.dimensions[index]
+		s.tally.recordTopRows(s.first.Scope, dimension, topRows[index], truth)
 		// The top rows' keys depend on the samples, so they would bias the check of count requests.
 		for _, key := range chosenKeys[index] {
 			truth.Sampled[key] = truth.Named[key]
@@ -83,25 +80,17 @@ func (s *scopeCheck) run(ctx context.Context) error {
 	return nil
 }
 
-type topRow struct {
-	query.Result
-	key     traffic.Key
-	measure traffic.Measure
-}
-
 func (s *scopeCheck) queryTopRows(ctx context.Context, dimension traffic.Dimension) (rows []topRow, err error) {
 	for _, measure := range measures {
 		top, err := s.query(ctx, dimension, measure, nil)
 		if err != nil {
 			return nil, err
 		}
-		for _, result := range top.Results {
-			key, err := query.ParseKey(dimension, result.Key, s.customers)
-			if err != nil {
-				return nil, fmt.Errorf("a top row is not from the workload: %w", err)
-			}
-			rows = append(rows, topRow{result, key, measure})
+		parsed, err := s.parseTopRows(top)
+		if err != nil {
+			return nil, err
 		}
+		rows = append(rows, parsed...)
 	}
 	return rows, nil
 }
@@ -113,7 +102,7 @@ func holds(result query.Result, trueCount uint64) bool {
 // queryCoverage sets s.first, and returns the indexes of the covered edges.
 func (s *scopeCheck) queryCoverage(ctx context.Context) (coveredIndexes []int, err error) {
 	request := s.scope
-	request.Dimension, request.Limit, request.ExpandEdges = s.Dimensions[0], 1, true
+	request.Dimension, request.Limit, request.ExpandEdges = s.dimensions[0], 1, true
 	if s.first, err = s.Querier.Query(ctx, request); err != nil {
 		return nil, err
 	}

@@ -4,14 +4,21 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 
+	"github.com/rivermark/sketchmon/internal/contract"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
-// minGroupSize is the fewest intervals from which Report.Lowest takes a share.
-const minGroupSize = 100
+const (
+	// minGroupSize is the fewest intervals from which a group is judged.
+	minGroupSize = 100
+	// invalidDeviations is how many standard deviations below the promised confidence make a group invalid.
+	// Independent intervals with exactly that confidence fall so low with a probability under 0.001.
+	invalidDeviations = 4
+)
 
 // Group identifies a set of results. An empty field stands for all its values.
 type Group struct {
@@ -42,7 +49,9 @@ type Report struct {
 	// SkippedAnswerCount counts answers whose coverage changed while their scope was checked.
 	SkippedAnswerCount int `json:"skipped_answer_count,omitempty"`
 	// Lowest is the lowest of CoverageByDecade, CoverageByDimension and CoverageOfTopRows among groups of at least 100.
-	Lowest              Share   `json:"lowest_coverage,omitzero"`
+	Lowest Share `json:"lowest_coverage,omitzero"`
+	// InvalidGroups are those whose coverage is significantly below the promised confidence.
+	InvalidGroups       []Share `json:"invalid_groups,omitempty"`
 	CoverageByDecade    []Share `json:"coverage_by_decade,omitempty"`
 	CoverageByDimension []Share `json:"coverage_by_dimension,omitempty"`
 	CoverageOfTopRows   []Share `json:"coverage_of_top_rows,omitempty"`
@@ -131,8 +140,15 @@ func (t *Tally) Report() Report {
 		report.IntervalCoverage = float64(heldCount) / float64(report.IntervalCount)
 	}
 	for _, share := range slices.Concat(report.CoverageByDecade, report.CoverageByDimension, report.CoverageOfTopRows) {
-		if share.Count >= minGroupSize && (report.Lowest.Count == 0 || share.Share < report.Lowest.Share) {
+		if share.Count < minGroupSize {
+			continue
+		}
+		if report.Lowest.Count == 0 || share.Share < report.Lowest.Share {
 			report.Lowest = share
+		}
+		deviation := math.Sqrt(contract.Confidence * (1 - contract.Confidence) / float64(share.Count))
+		if share.Share < contract.Confidence-invalidDeviations*deviation {
+			report.InvalidGroups = append(report.InvalidGroups, share)
 		}
 	}
 	for _, share := range report.TargetByScope {
@@ -141,25 +157,28 @@ func (t *Tally) Report() Report {
 	return report
 }
 
-// describe names the group's fields that are set, such as "fleet packets 1e3".
-func (g Group) describe() string {
-	words := []string{g.Scope, "", string(g.Measure), g.Decade, g.Key}
-	if g.Dimension != 0 {
-		words[1] = g.Dimension.String()
+// String returns a phrase such as "97.50% of 200 (fleet packets 1e3)".
+func (s Share) String() string {
+	words := []string{s.Scope, "", string(s.Measure), s.Decade, s.Key}
+	if s.Dimension != 0 {
+		words[1] = s.Dimension.String()
 	}
-	return strings.Join(slices.DeleteFunc(words, func(word string) bool { return word == "" }), " ")
+	words = slices.DeleteFunc(words, func(word string) bool { return word == "" })
+	return fmt.Sprintf("%.2f%% of %d (%s)", 100*s.Share, s.Count, strings.Join(words, " "))
 }
 
 // Describe states the main shares in lines of text.
 func (r *Report) Describe() string {
 	var text strings.Builder
-	fmt.Fprintf(&text, "Intervals that held the true count: %.2f%% of %d", 100*r.IntervalCoverage, r.IntervalCount)
+	fmt.Fprintf(&text, "Intervals that held the true count: %.2f%% of %d\n", 100*r.IntervalCoverage, r.IntervalCount)
 	if r.Lowest.Count > 0 {
-		fmt.Fprintf(&text, "; lowest group %.2f%% of %d (%s)", 100*r.Lowest.Share, r.Lowest.Count, r.Lowest.describe())
+		fmt.Fprintf(&text, "In the lowest group: %s\n", r.Lowest)
 	}
-	text.WriteString("\n")
+	for _, share := range r.InvalidGroups {
+		fmt.Fprintf(&text, "Significantly below the promised confidence: %s\n", share)
+	}
 	for _, share := range slices.Concat(r.TargetByScope, r.TargetByWatch) {
-		fmt.Fprintf(&text, "Keys that met the target (%s): %.2f%% of %d\n", share.describe(), 100*share.Share, share.Count)
+		fmt.Fprintf(&text, "Keys that met the target: %s\n", share)
 	}
 	return text.String()
 }

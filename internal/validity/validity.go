@@ -4,7 +4,6 @@ package validity
 import (
 	"context"
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"runtime"
 	"slices"
@@ -14,6 +13,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/contract"
 	"github.com/rivermark/sketchmon/internal/customer"
 	"github.com/rivermark/sketchmon/internal/query"
+	"github.com/rivermark/sketchmon/internal/sketch"
 	"github.com/rivermark/sketchmon/internal/traffic"
 	"github.com/rivermark/sketchmon/internal/workload"
 )
@@ -36,8 +36,8 @@ type Config struct {
 	// FirstEpoch is the Querier's number for the workload's epoch 0.
 	FirstEpoch traffic.Epoch
 	Contract   contract.Contract
-	// Dimensions must all be counted by the Querier's sketch.
-	Dimensions []traffic.Dimension
+	// Schema lists the dimensions to check. Those that its sketch does not count are skipped.
+	Schema sketch.Schema
 	// Seed determines the scopes and keys that are checked.
 	Seed uint64
 }
@@ -48,18 +48,16 @@ type Checker struct {
 	Config
 	customers   *customer.Map
 	regions     []string
+	dimensions  []traffic.Dimension
 	edgeIndexes map[string]int
 }
 
 // NewChecker returns a Checker.
 func NewChecker(config Config) (*Checker, error) {
 	customers, err := config.Workload.BuildCustomerMap()
-	c := &Checker{Config: config, customers: customers, edgeIndexes: map[string]int{}}
-	regions := map[string]bool{}
-	for index, edge := range config.Workload.Edges {
-		c.edgeIndexes[edge.Name], regions[edge.Region] = index, true
-	}
-	c.regions = slices.Sorted(maps.Keys(regions))
+	c := &Checker{Config: config, customers: customers, edgeIndexes: config.Workload.IndexEdgeNames()}
+	c.regions = config.Workload.ListRegions()
+	c.dimensions = slices.DeleteFunc(slices.Clone(config.Schema.Dimensions), func(d traffic.Dimension) bool { return !config.Schema.IsCounted(d) })
 	return c, err
 }
 
@@ -89,6 +87,41 @@ func (c *Checker) CheckEpoch(ctx context.Context, epoch int) (Tally, error) {
 	return tally, nil
 }
 
+// CheckPartialTop adds to tally the rows of a top answer that was partial and covered the given edges.
+func (c *Checker) CheckPartialTop(tally *Tally, answer *query.Answer, coveredIndexes []int) error {
+	rows, err := c.parseTopRows(answer)
+	selection := workload.Selection{Dimension: answer.Dimension}
+	for _, row := range rows {
+		selection.Keys = append(selection.Keys, row.key)
+	}
+	truth := c.Workload.CountKeys(coveredIndexes, int(answer.Epoch-c.FirstEpoch), []workload.Selection{selection})[0]
+	tally.recordTopRows("partial "+answer.Scope, answer.Dimension, rows, truth)
+	return err
+}
+
+type topRow struct {
+	query.Result
+	key     traffic.Key
+	measure traffic.Measure
+}
+
+func (c *Checker) parseTopRows(top *query.Answer) (rows []topRow, err error) {
+	for _, result := range top.Results {
+		key, err := query.ParseKey(top.Dimension, result.Key, c.customers)
+		if err != nil {
+			return nil, fmt.Errorf("a top row is not from the workload: %w", err)
+		}
+		rows = append(rows, topRow{result, key, top.Measure})
+	}
+	return rows, nil
+}
+
+func (t *Tally) recordTopRows(scope string, dimension traffic.Dimension, rows []topRow, truth workload.Truth) {
+	for _, row := range rows {
+		t.record(topHoldsTruth, Group{Scope: scope, Dimension: dimension, Measure: row.measure}, holds(row.Result, truth.Named[row.key].In(row.measure)))
+	}
+}
+
 // chooseScopes returns requests in which only the scope is set.
 func (c *Checker) chooseScopes(packets []*workload.Packets, random *rand.Rand) []query.Request {
 	// A uniform choice would rarely include a hot edge or a region under a surge.
@@ -99,7 +132,7 @@ func (c *Checker) chooseScopes(packets []*workload.Packets, random *rand.Rand) [
 			busyIndex = index
 		}
 	}
-	busyRegionIndex, _ := slices.BinarySearch(c.regions, c.Workload.Edges[busyIndex].Region)
+	busyRegionIndex := slices.Index(c.regions, c.Workload.Edges[busyIndex].Region)
 	choose := func(count, chosenCount, extraIndex int) []int {
 		indexes := slices.Concat(random.Perm(count)[:min(count, chosenCount)], []int{extraIndex})
 		slices.Sort(indexes)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/rivermark/sketchmon/internal/contract"
 	"github.com/rivermark/sketchmon/internal/query"
+	"github.com/rivermark/sketchmon/internal/sketch"
 	"github.com/rivermark/sketchmon/internal/traffic"
 	"github.com/rivermark/sketchmon/internal/workload"
 )
@@ -37,7 +38,7 @@ func newExactQuerier(w *workload.Workload) *exactQuerier {
 }
 
 func (q *exactQuerier) Query(_ context.Context, request query.Request) (*query.Answer, error) {
-	answer := &query.Answer{Scope: "fleet", Measure: request.Measure}
+	answer := &query.Answer{Scope: "fleet", Dimension: request.Dimension, Measure: request.Measure}
 	if request.Edge != "" {
 		answer.Scope = "edge"
 	} else if request.Region != "" {
@@ -71,7 +72,7 @@ func TestCheckerFindsEachKindOfWrongAnswer(t *testing.T) {
 	querier := newExactQuerier(w)
 	terms := contract.Default()
 	terms.Fleet.MinPackets, terms.Region.MinPackets, terms.Edge.MinPackets = 500, 200, 100
-	checker, err := NewChecker(Config{Workload: w, Querier: querier, Contract: terms, Dimensions: []traffic.Dimension{traffic.Customer}})
+	checker, err := NewChecker(Config{Workload: w, Querier: querier, Contract: terms, Schema: sketch.Schema{Kind: traffic.SketchKeyed, Dimensions: []traffic.Dimension{traffic.Customer}}})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -90,12 +91,12 @@ func TestCheckerFindsEachKindOfWrongAnswer(t *testing.T) {
 		isExpected func(Report) bool
 	}{
 		{"exact", func(query.Request, *query.Answer) {}, func(r Report) bool {
-			return r.IntervalCoverage == 1 && r.TargetMetShare == 1 && r.IntervalCount > 5000 && len(r.TargetByScope) == 3 && r.CoverageByDecade[0].Decade == "0"
+			return r.IntervalCoverage == 1 && len(r.InvalidGroups) == 0 && r.TargetMetShare == 1 && r.IntervalCount > 5000 && len(r.TargetByScope) == 3 && r.CoverageByDecade[0].Decade == "0"
 		}},
 		{"small keys in bytes", shiftIf(func(request query.Request, result query.Result) bool {
 			return request.Measure == traffic.Bytes && request.Keys != nil && request.Region != "" && result.Estimate < 9*1514
 		}), func(r Report) bool {
-			return r.Lowest.Group == Group{Scope: "region", Measure: traffic.Bytes, Decade: "1e0"} && r.Lowest.Share == 0
+			return r.Lowest.Group == Group{Scope: "region", Measure: traffic.Bytes, Decade: "1e0"} && r.Lowest.Share == 0 && slices.Contains(r.InvalidGroups, r.Lowest)
 		}},
 		{"top rows", shiftIf(func(request query.Request, _ query.Result) bool { return request.Keys == nil }), func(r Report) bool {
 			return r.Lowest.Share == 0 && r.CoverageOfTopRows[0].Share == 0 && r.CoverageByDimension[0].Share == 1

@@ -160,7 +160,7 @@ func (b *traceBuilder) findCustomer(name string) (uint32, error) {
 	return id, err
 }
 
-// build numbers edges and customers by name, so that the order of rows has no effect.
+// build numbers edges by region and name, and customers by name, so that the order of rows has no effect.
 func (b *traceBuilder) build(seed uint64) *Workload {
 	edges := make(trace, len(b.edges))
 	workload := &Workload{
@@ -182,8 +182,8 @@ func (b *traceBuilder) build(seed uint64) *Workload {
 	}
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
-	for index, name := range slices.Sorted(maps.Keys(b.edges)) {
-		edge := b.edges[name]
+	compareEdges := func(a, b *edgeRows) int { return cmp.Or(cmp.Compare(a.Region, b.Region), cmp.Compare(a.Name, b.Name)) }
+	for index, edge := range slices.SortedFunc(maps.Values(b.edges), compareEdges) {
 		edge.ID = traffic.EdgeID(index + 1)
 		workload.Edges = append(workload.Edges, edge.Edge)
 		group.Go(func() error {

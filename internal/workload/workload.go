@@ -7,6 +7,7 @@ import (
 	"errors"
 	"math"
 	"math/bits"
+	"slices"
 	"sync"
 	"time"
 
@@ -35,7 +36,7 @@ type Spec struct {
 // Workload is the traffic of a fleet. Its epochs are numbered from 0. Before epoch
 // 0, a scenario is in its initial state and a trace is idle. It is safe for concurrent use.
 type Workload struct {
-	// Edges[i].ID is i + 1. Methods identify an edge by its index i.
+	// Edges[i].ID is i + 1. Methods identify an edge by its index i. A region's edges are consecutive.
 	Edges []traffic.Edge
 	// Customers[i] is the name of the customer whose field value is i + 1.
 	Customers []string
@@ -86,6 +87,23 @@ func Load(spec Spec) (*Workload, error) {
 	default:
 		return loadTrace(spec.TracePath, spec.Seed)
 	}
+}
+
+// ListRegions returns the regions in the order of their edges.
+func (w *Workload) ListRegions() (regions []string) {
+	for _, edge := range w.Edges {
+		regions = append(regions, edge.Region)
+	}
+	return slices.Compact(regions)
+}
+
+// IndexEdgeNames returns the index of each edge by name.
+func (w *Workload) IndexEdgeNames() map[string]int {
+	indexes := make(map[string]int, len(w.Edges))
+	for index, edge := range w.Edges {
+		indexes[edge.Name] = index
+	}
+	return indexes
 }
 
 // Packets is the packets of one edge in one epoch, indexed in order of arrival.
