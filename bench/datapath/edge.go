@@ -129,7 +129,7 @@ func runHotEdge() error {
 		name   string
 		frames [][]byte
 	}{{"huge pages", frames}, {"4 KiB pages", smallPageFrames}} {
-		for _, batchLength := range []int{256, 64, 32} {
+		for _, batchLength := range []int{256, 64, 32, 1} {
 			run, err := edgeRun{frames: buffer.frames, batchLength: batchLength, weight: hotWeight, quantum: hotQuantum}.start(1)
 			if err != nil {
 				return err

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/rivermark/sketchmon/internal/traffic"
 	"pgregory.net/rapid"
 )
 
@@ -31,4 +32,32 @@ func TestUpdateHomeEntriesMatchesPortableVersion(t *testing.T) {
 			actual.addUpdates(&u)
 		}
 	})
+}
+
+// TestStructuredKeysProbeFewSlots uses keys at regular strides, as address scans produce.
+// A random hash gives a mean displacement of 1/6 at this load factor.
+func TestStructuredKeysProbeFewSlots(t *testing.T) {
+	const keyCount = 1 << 15
+	for seed := range uint64(5) {
+		for shift := range 34 {
+			for _, groupCount := range []uint64{1, 128, keyCount} {
+				var c counters
+				c.reset(2*keyCount, rand.NewPCG(seed, uint64(shift)))
+				entries := make([]Entry, keyCount)
+				for i := range uint64(keyCount) {
+					entries[i] = Entry{Key: traffic.Key{Group: uint32(i % groupCount), Value: i / groupCount << shift}, Count: 1}
+				}
+				c.addEntries(entries)
+				mask, displacement := uint32(len(c.slots)-1), uint32(0)
+				for position, slot := range c.slots {
+					if key := c.entries[slot&mask].Key; slot != 0 {
+						displacement += (uint32(position) - c.hashKey(key.Group, key.Value)) & mask
+					}
+				}
+				if mean := float64(displacement) / keyCount; mean > 1 {
+					t.Errorf("seed %d, stride 2^%d, %d groups: mean displacement is %.2f, expected at most 1", seed, shift, groupCount, mean)
+				}
+			}
+		}
+	}
 }

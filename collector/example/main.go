@@ -1,0 +1,67 @@
+// Command example is a UDP echo server that reports its traffic to a sketchmon cluster.
+//
+//	go run ./collector/example -credential EDGE.yaml -data-directory DIRECTORY -listen 127.0.0.1:7007
+package main
+
+import (
+	"context"
+	"flag"
+	"log"
+	"net"
+	"net/netip"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/rivermark/sketchmon/collector"
+)
+
+func main() {
+	var config collector.Config
+	var address netip.AddrPort
+	flag.StringVar(&config.CredentialFile, "credential", "", "the edge's credential `file`")
+	flag.StringVar(&config.DataDirectory, "data-directory", "", "the `directory` for unacknowledged summaries")
+	flag.TextVar(&address, "listen", netip.MustParseAddrPort("127.0.0.1:7007"), "the UDP `address` to serve")
+	flag.Parse()
+	if err := run(config, address); err != nil {
+		log.Fatal(err)
+	}
+}
+
+func run(config collector.Config, address netip.AddrPort) error {
+	edge, err := collector.New(config)
+	if err != nil {
+		return err
+	}
+	socket, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(address))
+	if err != nil {
+		return err
+	}
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	go func() { log.Fatal(serveEcho(socket, address, edge.NewWorker())) }()
+	return edge.Run(ctx)
+}
+
+func serveEcho(socket *net.UDPConn, local netip.AddrPort, worker *collector.Worker) error {
+	headerBytes := 14 + 20 + 8 // Ethernet, IPv4 and UDP
+	if local.Addr().Is6() {
+		headerBytes += 20
+	}
+	payload := make([]byte, 1<<16)
+	for {
+		payloadBytes, peer, err := socket.ReadFromUDPAddrPort(payload)
+		if err != nil {
+			return err
+		}
+		worker.ObservePackets(1, func(int) collector.Packet {
+			return collector.Packet{
+				Source: peer.Addr(), Destination: local.Addr(), DestinationPort: local.Port(), HasPort: true,
+				Length: uint32(headerBytes + payloadBytes),
+			}
+		})
+		if _, err := socket.WriteToUDPAddrPort(payload[:payloadBytes], peer); err != nil {
+			log.Print(err)
+		}
+	}
+}

@@ -1,0 +1,155 @@
+package collector
+
+import (
+	"errors"
+	"io/fs"
+	"math"
+	"net/netip"
+	"path/filepath"
+	"reflect"
+	"runtime"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/rivermark/sketchmon/internal/customer"
+	"github.com/rivermark/sketchmon/internal/input/inputtest"
+	"github.com/rivermark/sketchmon/internal/meter"
+	"github.com/rivermark/sketchmon/internal/sketch"
+	"github.com/rivermark/sketchmon/internal/traffic"
+)
+
+// fixture is a Collector whose test plays the part of Run.
+type fixture struct {
+	Collector
+	*Worker
+	settings meter.Settings
+}
+
+func newFixture(t *testing.T, probability float64) *fixture {
+	customers, err := customer.ReadCSV(strings.NewReader("198.51.100.0/24,first\n2001:db8::/32,second\n"), nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	schema := sketch.Schema{Kind: traffic.SketchKeyed, Dimensions: traffic.DefaultDimensions()}
+	f := &fixture{settings: meter.Settings{Probability: probability, Schema: schema, Customers: customers}}
+	f.Collector.meter = meter.NewLive(1514, func() time.Time { return f.settings.Epoch.End().Add(-time.Second) })
+	f.Worker = f.NewWorker()
+	f.Collector.meter.Schedule(f.settings)
+	return f
+}
+
+func (f *fixture) closeEpoch() meter.Measurement {
+	f.settings.Epoch++
+	f.Collector.meter.Schedule(f.settings)
+	return f.Collector.meter.Collect(f.settings.Epoch - 1)
+}
+
+func describeDistinctSource(index int) Packet {
+	return Packet{Source: netip.AddrFrom4([4]byte{byte(index >> 16), byte(index >> 8), byte(index)}), Length: 100}
+}
+
+func TestFramesAndPacketsGiveTheSameCounts(t *testing.T) {
+	const repeatCount = 1001 // Several batches of the sampler and of the sketch.
+	frames := slices.Repeat([][]byte{
+		inputtest.BuildUDPFrame("192.0.2.1", "198.51.100.9", 0, make([]byte, 58)),
+		inputtest.BuildUDPFrame("2001:db8:1::1", "2001:db8::2", 443, make([]byte, 138)),
+		make([]byte, 5),
+	}, repeatCount)
+	packets := []Packet{
+		{Source: netip.MustParseAddr("::ffff:192.0.2.1"), Destination: netip.MustParseAddr("::ffff:198.51.100.9"), HasPort: true, Length: 100},
+		{Source: netip.MustParseAddr("2001:db8:1::1"), Destination: netip.MustParseAddr("2001:db8::2"), DestinationPort: 443, HasPort: true, Length: 200},
+		{DestinationPort: 443, Length: 5},
+	}
+	expectedSamples := []traffic.Sample{
+		{SrcPrefix: traffic.IPv4Base + 0xc00002, Customer: 1, DstPort: 1, Bytes: 100},
+		{SrcPrefix: traffic.IPv6Base + 0x20010db80001, Customer: 2, DstPort: 444, Bytes: 200},
+		{Bytes: 5},
+	}
+	f := newFixture(t, 1)
+	f.ObserveFrames(frames)
+	fromFrames := f.closeEpoch()
+	f.ObservePackets(len(frames), func(index int) Packet { return packets[index%len(packets)] })
+	for i, m := range []meter.Measurement{fromFrames, f.closeEpoch()} {
+		if m.PacketCount != 3*repeatCount || m.ByteCount != 305*repeatCount || m.IsByteCountEstimated != (i == 1) || m.LostPackets+m.LostSamples != 0 {
+			t.Errorf("epoch %d has totals %+v, expected %d packets of 305/3 bytes", i, m.Totals, 3*repeatCount)
+		}
+		for j, dimension := range traffic.DefaultDimensions() {
+			var expected []sketch.Entry
+			for _, sample := range expectedSamples {
+				expected = append(expected, sketch.Entry{Key: sample.Key(dimension), Count: repeatCount, Bytes: sample.Bytes * repeatCount})
+			}
+			if actual := m.Tables[j].Entries; !reflect.DeepEqual(actual, expected) {
+				t.Errorf("epoch %d has %v entries %v, expected %v", i, dimension, actual, expected)
+			}
+		}
+	}
+}
+
+func TestObservePacketsDescribesOnlySampledPackets(t *testing.T) {
+	const packetCount, probability = 1_000_000, 0.05
+	f := newFixture(t, probability)
+	var indexes []int
+	f.ObservePackets(packetCount, func(index int) Packet {
+		indexes = append(indexes, index)
+		return Packet{Length: 100}
+	})
+	m := f.closeEpoch()
+	// The seeds are random. The count is 7 deviations off with probability 3e-12.
+	if expected := packetCount * probability; math.Abs(float64(len(indexes))-expected) > 7*math.Sqrt(expected) || m.SampledCount != uint64(len(indexes)) {
+		t.Errorf("describe was called %d times for %d samples, expected about %g", len(indexes), m.SampledCount, expected)
+	}
+	if last := indexes[len(indexes)-1]; !slices.IsSorted(indexes) || last >= packetCount || last < packetCount-1000 {
+		t.Errorf("the indexes end at %d, expected them to ascend to just below %d", last, packetCount)
+	}
+	if expected := uint64(len(indexes)) * 100 * 20; m.PacketCount != packetCount || m.ByteCount != expected {
+		t.Errorf("totals = %+v, expected %d packets and %d bytes", m.Totals, packetCount, expected)
+	}
+}
+
+func TestDropsAndPanicsAreCountedAsLoss(t *testing.T) {
+	f := newFixture(t, 1)
+	f.ReportDrops(7)
+	func() {
+		defer func() { _ = recover() }()
+		f.ObservePackets(3000, func(index int) Packet { return make([]Packet, 1500)[index] })
+	}()
+	f.ObservePackets(1, describeDistinctSource)
+	if m := f.closeEpoch(); m.Missing != "" || m.SampledCount != 1501 || m.LostPackets+m.LostSamples != 1507 || m.PacketCount+m.LostPackets != 3008 {
+		t.Errorf("%d samples with totals %+v, expected 1501 and a loss of 1507", m.SampledCount, m.Totals)
+	}
+}
+
+// TestPacketPathDoesNotAllocate includes the first call of an epoch, table growth and compaction.
+func TestPacketPathDoesNotAllocate(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	f := newFixture(t, 0.5)
+	frames := slices.Repeat([][]byte{inputtest.BuildUDPFrame("192.0.2.1", "198.51.100.9", 53, nil)}, 5000)
+	for _, packetCount := range []int{1_000_000, 10, 10, 1_000_000} {
+		var before, after runtime.MemStats
+		runtime.GC() // A collection in progress allocates for its own workers.
+		runtime.ReadMemStats(&before)
+		f.ObserveFrames(frames)
+		f.ObservePackets(packetCount, func(index int) Packet { return describeDistinctSource(index % packetCount) })
+		f.ReportDrops(1)
+		runtime.ReadMemStats(&after)
+		m := f.closeEpoch()
+		if isCompacted := m.Tables[0].Threshold > 1; after.Mallocs != before.Mallocs || isCompacted != (packetCount > 10) {
+			t.Errorf("epoch %d made %d allocations with threshold %d, expected none", m.Epoch, after.Mallocs-before.Mallocs, m.Tables[0].Threshold)
+		}
+	}
+}
+
+func TestStartupErrorsAreReturned(t *testing.T) {
+	if _, err := New(Config{CredentialFile: filepath.Join(t.TempDir(), "absent.yaml")}); !errors.Is(err, fs.ErrNotExist) {
+		t.Errorf("New returned %v, expected a missing file", err)
+	}
+	c, err := New(Config{CredentialFile: inputtest.WriteFile(t, []byte("{edge_id: 1, token: t, authority: a, coordinators: ['127.0.0.1:1']}"))})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := c.Run(t.Context()); err == nil || !strings.Contains(err.Error(), "data directory") {
+		t.Errorf("Run returned %v, expected an error about the data directory", err)
+	}
+}
