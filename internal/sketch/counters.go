@@ -66,8 +66,9 @@ func (c *counters) resizeIndex(slotCount int) {
 	clear(c.slots)
 }
 
+// hashKey needs its second multiplication: without it, keys at some strides cluster under every seed.
 func (c *counters) hashKey(group uint32, value uint64) uint32 {
-	return uint32(foldProduct((value^c.seeds[0])+uint64(group)*c.seeds[1], hashMultiplier))
+	return uint32(foldProduct((value^c.seeds[0])+uint64(group)*c.seeds[1], hashMultiplier) * hashMultiplier >> 32)
 }
 
 // add applies one update to the key with the given hash.

@@ -34,7 +34,9 @@ hash:
 	XORQ       R11, AX
 	ADDQ       DX, AX
 	MULQ       R14
-	XORL       DX, AX
+	XORQ       DX, AX
+	IMULQ      R14, AX
+	SHRQ       $32, AX
 	MOVL       AX, scratch_hashes(DI)(BX*4)
 	ANDL       R10, AX
 	PREFETCHT0 (SI)(AX*4)

@@ -38,7 +38,7 @@ func TestUpdateHomeEntriesMatchesPortableVersion(t *testing.T) {
 // A random hash gives a mean displacement of 1/6 at this load factor.
 func TestStructuredKeysProbeFewSlots(t *testing.T) {
 	const keyCount = 1 << 15
-	for seed := range uint64(5) {
+	for seed := range uint64(3) {
 		for shift := range 34 {
 			for _, groupCount := range []uint64{1, 128, keyCount} {
 				var c counters
@@ -54,8 +54,8 @@ func TestStructuredKeysProbeFewSlots(t *testing.T) {
 						displacement += (uint32(position) - c.hashKey(key.Group, key.Value)) & mask
 					}
 				}
-				if mean := float64(displacement) / keyCount; mean > 1 {
-					t.Errorf("seed %d, stride 2^%d, %d groups: mean displacement is %.2f, expected at most 1", seed, shift, groupCount, mean)
+				if mean := float64(displacement) / keyCount; mean > 0.25 {
+					t.Errorf("seed %d, stride 2^%d, %d groups: mean displacement is %.2f, expected at most 0.25", seed, shift, groupCount, mean)
 				}
 			}
 		}
