@@ -10,4 +10,4 @@ capture:
 #   listen: 192.0.2.10:6343
 
 metrics:
-  listen: 127.0.0.1:7710
+  listen: 127.0.0.1:7709
