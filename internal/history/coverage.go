@@ -64,12 +64,18 @@ func (s gapSet) add(other gapSet) {
 	}
 }
 
-// export reports an edge as covered only if it is missing in no epoch.
-func (c *coverage) export() aggregate.Coverage {
+// export reports an edge as covered only if it is missing in none of the epochCount epochs.
+func (c *coverage) export(epochCount int) aggregate.Coverage {
 	result := aggregate.Coverage{Covered: c.covered.Clone(), CoveredPackets: c.coveredPackets, MissingPackets: c.missingPackets}
+	missingCount := 0
 	for _, id := range slices.Sorted(maps.Keys(c.missing)) {
+		missingCount += c.missing[id].EpochCount
 		result.Covered.Remove(uint32(id))
 		result.Missing = append(result.Missing, c.missing[id])
+	}
+	// An epoch with no summary at all may have had no estimate of its traffic.
+	if coveredCount := int(c.covered.GetCardinality())*epochCount - missingCount; c.missingPackets == 0 && coveredCount > 0 {
+		result.MissingPackets = c.coveredPackets * float64(missingCount) / float64(coveredCount)
 	}
 	for _, id := range slices.Sorted(maps.Keys(c.degraded)) {
 		result.Degraded = append(result.Degraded, c.degraded[id])

@@ -81,7 +81,7 @@ func (s *rangeSource) View(scope aggregate.Scope, dimension traffic.Dimension) (
 	if err != nil {
 		return nil, err
 	}
-	return sum.buildView(s.revision), nil
+	return sum.buildView(s.revision, s.request.EpochCount), nil
 }
 
 // choosePeriods covers the request's range with the longest periods that fit. A count
@@ -95,7 +95,7 @@ func (s *rangeSource) choosePeriods() error {
 	if end > traffic.Epoch(index.GetNextEpoch()) {
 		return fmt.Errorf("epoch %d: %w", s.request.Epoch, errNotRecorded)
 	}
-	start, first := end-traffic.Epoch(max(1, s.request.EpochCount)), traffic.Epoch(index.GetFirstEpoch())
+	start, first := end-traffic.Epoch(s.request.EpochCount), traffic.Epoch(index.GetFirstEpoch())
 	for epoch := max(start, first); epoch < end; {
 		l := hourLevel
 		if len(s.request.Keys) > 0 && epoch >= traffic.Epoch(index.GetHorizonEpoch()) {

@@ -40,14 +40,14 @@ func convertView(view *aggregate.View, edges []traffic.Edge) *table {
 }
 
 // buildView returns the table in the form that queries read.
-func (t *table) buildView(revision uint64) *aggregate.View {
+func (t *table) buildView(revision uint64, epochCount int) *aggregate.View {
 	result := &aggregate.Table{Entries: t.entries, Scopes: t.scopes, KeyScopes: make(map[traffic.Key]aggregate.Scopes, len(t.unroundedKeys))}
 	result.Scopes.Packets.Weight = max(t.scopes.Packets.Weight, t.threshold.packets)
 	result.Scopes.Bytes.Weight = max(t.scopes.Bytes.Weight, t.threshold.bytes)
 	for _, key := range t.unroundedKeys {
 		result.KeyScopes[key] = t.scopes
 	}
-	return &aggregate.View{Table: result, Coverage: t.coverage.export(), Revision: revision}
+	return &aggregate.View{Table: result, Coverage: t.coverage.export(epochCount), Revision: revision}
 }
 
 // sumTables adds tables of disjoint epochs.
