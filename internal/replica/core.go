@@ -181,7 +181,7 @@ func (c *core) step(envelope *replicapb.Envelope, message *raftpb.Message) {
 	case raftpb.MsgHeartbeat:
 		c.checkHeartbeat(envelope, message)
 	case raftpb.MsgApp:
-		if !c.isVoter() && !c.trimAppend(message) {
+		if !c.trimAppend(message) {
 			return
 		}
 	case raftpb.MsgReadIndex:
@@ -218,7 +218,11 @@ func (c *core) handleSnapshotSent(message *raftpb.Message, err error) {
 // handleWritten releases the messages that were waiting for write.
 func (c *core) handleWritten(write *logWrite) {
 	c.leadership.recordWritten(write)
-	for _, message := range write.responses {
+	c.deliverResponses(write.responses)
+}
+
+func (c *core) deliverResponses(responses []*raftpb.Message) {
+	for _, message := range responses {
 		if message.GetTo() == c.id() {
 			_ = c.raft.Step(message) // Fails only if this member was removed.
 		} else {
@@ -333,6 +337,11 @@ func (c *core) appendToLog(ready raft.Ready, responses []*raftpb.Message) {
 			write.truncateIndex = firstIndex
 		}
 		c.log.append(ready.Entries, c.limits.cacheBytes)
+	}
+	// A new commit index is stored with the next entries.
+	if !write.needsSync() && c.leadership.pendingWriteCount == 0 {
+		c.deliverResponses(responses)
+		return
 	}
 	c.write(write)
 }

@@ -89,15 +89,6 @@ func isCorruption(err error) bool {
 	return err != nil && (pebble.IsCorruptionError(err) || strings.Contains(err.Error(), "object size mismatch"))
 }
 
-// checkRead fails the disk if err is a sign of corruption, and returns err. Pebble
-// emits no event when a read finds a corrupt block in a blob file.
-func (d *disk) checkRead(err error) error {
-	if isCorruption(err) {
-		d.fail(err)
-	}
-	return err
-}
-
 // storedState is what a member starts from.
 type storedState struct {
 	identity *replicapb.Identity

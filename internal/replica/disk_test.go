@@ -163,28 +163,39 @@ func TestCorruptMemberRecovers(t *testing.T) {
 
 func TestCorruptionWhileRunningStopsTheMember(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 3, defaultLimits)
-	c.start(c.members...)
-	c.waitForVoters(c.members...)
-	m := c.members[0]
-	c.propose(m, 20)
-	requireNoError(t, m.node.disk.flushState(t.Context()))
-	paths, err := filepath.Glob(filepath.Join(m.config.Directory, currentName, stateName, "*.blob"))
-	requireNoError(t, err)
-	file, err := os.OpenFile(paths[0], os.O_WRONLY, 0)
-	requireNoError(t, err)
-	_, err = file.WriteAt([]byte("corrupt"), 50<<10)
-	requireNoError(t, errors.Join(err, file.Close()))
-	if err := Backup(t.Context(), m.config, io.Discard); err == nil {
-		t.Error("Backup of corrupt data succeeded")
+	for name, read := range map[string]func(*testMember) error{
+		"backup": func(m *testMember) error { return Backup(t.Context(), m.config, io.Discard) },
+		"query": func(m *testMember) error {
+			err := (&listMachine{}).Restore(m.node.disk.state)
+			m.node.ReportReadError(err)
+			return err
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 3, defaultLimits)
+			c.start(c.members...)
+			c.waitForVoters(c.members...)
+			m := c.members[0]
+			c.propose(m, 20)
+			requireNoError(t, m.node.disk.flushState(t.Context()))
+			paths, err := filepath.Glob(filepath.Join(m.config.Directory, currentName, stateName, "*.blob"))
+			requireNoError(t, err)
+			file, err := os.OpenFile(paths[0], os.O_WRONLY, 0)
+			requireNoError(t, err)
+			_, err = file.WriteAt([]byte("corrupt"), 50<<10)
+			requireNoError(t, errors.Join(err, file.Close()))
+			if read(m) == nil {
+				t.Error("a read of corrupt data succeeded")
+			}
+			if err := c.awaitExit(m); !errors.Is(err, ErrReopen) {
+				t.Errorf("Run returned %v, expected ErrReopen", err)
+			}
+			c.start(m)
+			requireSetAside(t, m)
+			c.waitForVoters(m)
+			c.verify(c.members...)
+		})
 	}
-	if err := c.awaitExit(m); !errors.Is(err, ErrReopen) {
-		t.Errorf("Run returned %v, expected ErrReopen", err)
-	}
-	c.start(m)
-	requireSetAside(t, m)
-	c.waitForVoters(m)
-	c.verify(c.members...)
 }
 
 func TestNewerFormatIsRefusedAndKept(t *testing.T) {

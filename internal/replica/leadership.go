@@ -1,17 +1,15 @@
 package replica
 
 import (
-	"slices"
-
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
-
-	"github.com/rivermark/sketchmon/proto/replicapb"
 )
 
 const (
 	// A leader whose disk completes no write for stallTicks transfers leadership.
 	stallTicks = 40
+	// campaignTurnTicks separates the members' early campaigns.
+	campaignTurnTicks = 3
 	// maxPausedTicks limits leadership.pausedTicks.
 	maxPausedTicks = 200
 )
@@ -98,8 +96,12 @@ func (c *core) updateLeadership() {
 // scheduleCampaign starts an election without waiting for the timeout. The members
 // take turns to avoid a split vote. Pre-vote makes it harmless if a leader exists.
 func (c *core) scheduleCampaign() {
-	rank := slices.IndexFunc(c.membership.GetMembers(), func(member *replicapb.Member) bool { return member.Id == c.id() })
-	c.leadership.campaignTick = c.tickCount + 2 + 3*uint64(max(rank, 0))
+	c.leadership.campaignTick = c.tickCount + 2
+	for _, member := range c.membership.GetMembers() {
+		if member.Id < c.id() && member.Id != c.leadership.leaderID {
+			c.leadership.campaignTick += campaignTurnTicks
+		}
+	}
 }
 
 // handleDisconnect reports that the stream from the member with the given ID has

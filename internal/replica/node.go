@@ -279,8 +279,13 @@ func (n *Node) await(ctx context.Context, submit func(*core, func(any, error))) 
 }
 
 // ReportReadError takes any error from a read of the database outside the state
-// machine's methods. If it shows corruption, Run returns ErrReopen.
-func (n *Node) ReportReadError(err error) { _ = n.disk.checkRead(err) }
+// machine's methods. If it shows corruption, Run returns ErrReopen. Pebble emits
+// no event when a read finds a corrupt block in a blob file.
+func (n *Node) ReportReadError(err error) {
+	if isCorruption(err) {
+		n.stop(err)
+	}
+}
 
 // Leadership returns the current view and a channel that is closed when it changes.
 func (n *Node) Leadership() (Leadership, <-chan struct{}) {

@@ -167,13 +167,22 @@ func (c *core) finishProbing() {
 	c.startRaft()
 }
 
-// trimAppend keeps uncommitted entries out of a learner's log. They could set a
-// floor that no voter reaches, and a learner cannot campaign. It returns false if
-// the reply would acknowledge nothing new, since the leader would resend at once.
+// trimAppend cuts message at the first entry that this member must not acknowledge.
+// It returns false if the reply would then acknowledge nothing new, since the
+// leader would resend at once.
 func (c *core) trimAppend(message *raftpb.Message) bool {
-	entryCount := len(message.Entries)
-	message.Entries = slices.DeleteFunc(message.Entries, func(entry *raftpb.Entry) bool { return entry.GetIndex() > message.GetCommit() })
-	return entryCount == 0 || len(message.Entries) > 0 || !c.log.contains(position{message.GetLogTerm(), message.GetIndex()})
+	isLearner := !c.isVoter()
+	count := slices.IndexFunc(message.Entries, func(entry *raftpb.Entry) bool {
+		// On a learner, which cannot campaign, an uncommitted entry could set a floor
+		// that no voter reaches. And a member discards its data once it is replaced,
+		// so the others must commit that, and every earlier entry, without it.
+		return isLearner && entry.GetIndex() > message.GetCommit() || findMember(decodeMembership(entry), c.self.Name).GetId() > c.id()
+	})
+	if count < 0 {
+		return true
+	}
+	message.Entries = message.Entries[:count]
+	return count > 0 || !c.log.contains(position{message.GetLogTerm(), message.GetIndex()})
 }
 
 // annotateHeartbeat adds the position of the last entry that the receiver has

@@ -230,7 +230,7 @@ func (s *simulation) injectDuplicate(h *host) {
 // requireRecovery heals every fault. Each member must then vote, write and read.
 func (s *simulation) requireRecovery() {
 	s.trace("heal")
-	s.faults.enabled, s.lossProbability, s.delayProbability = nil, 0, 0
+	s.faults.enabled, s.isDropped, s.lossProbability, s.delayProbability = nil, nil, 0, 0
 	clear(s.blockedLinks)
 	for _, h := range s.hosts {
 		h.writeDelay, h.applyDelay = 2*time.Millisecond, time.Millisecond

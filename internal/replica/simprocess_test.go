@@ -45,6 +45,7 @@ type process struct {
 	core      *core
 
 	pausedUntil time.Duration
+	syncedTerm  uint64
 	writes      []*logWrite
 	// applierJobs run one at a time. Each returns the event that reports its end.
 	applierJobs                      []func() func(*core)
@@ -165,6 +166,7 @@ func (p *process) runWriter() {
 	p.writes, p.isWriting = nil, true
 	p.schedule(p.s.drawDuration(p.host.writeDelay), func() {
 		p.s.check(p.disk.log.write(writes...))
+		p.syncedTerm = writes[len(writes)-1].hardState.term
 		p.schedule(p.s.drawDuration(time.Millisecond), func() {
 			p.isWriting = false
 			p.step(func(c *core) {
@@ -197,12 +199,18 @@ func (p *process) send(message outgoing) {
 	if err != nil {
 		return
 	}
+	if s.isDropped != nil && s.isDropped(p.host, message) {
+		return
+	}
 	s.defect.editEnvelope(envelope)
 	switch message.message.GetType() {
 	case raftpb.MsgSnap:
 		p.schedule(s.drawDuration(50*time.Millisecond), func() { p.sendSnapshot(message, envelope) })
 		return
 	case raftpb.MsgVote:
+		if term := message.message.GetTerm(); term > p.syncedTerm {
+			failf("%s requests votes in term %d, but has synced only term %d", p.host.Address, term, p.syncedTerm)
+		}
 		s.trigger(p.host)
 	case raftpb.MsgVoteResp:
 		if vote := message.message; !vote.GetReject() {

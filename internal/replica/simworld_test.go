@@ -49,6 +49,8 @@ type simulation struct {
 	blockedLinks                      map[[2]*host]bool
 	latency                           time.Duration
 	lossProbability, delayProbability float64
+	// isDropped, if not nil, selects further messages to lose.
+	isDropped func(from *host, message outgoing) bool
 
 	faults       faults
 	checker      *checker

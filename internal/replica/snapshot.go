@@ -34,7 +34,7 @@ func (d *disk) exportState(envelope *replicapb.Envelope, send func(*replicapb.Ch
 	for iterator.First(); iterator.Valid(); iterator.Next() {
 		value, err := iterator.ValueAndErr()
 		if err != nil {
-			return d.checkRead(err)
+			break
 		}
 		chunk.Pairs = protowire.AppendBytes(protowire.AppendBytes(chunk.Pairs, iterator.Key()), value)
 		if len(chunk.Pairs) >= chunkBytes {
@@ -45,6 +45,7 @@ func (d *disk) exportState(envelope *replicapb.Envelope, send func(*replicapb.Ch
 		}
 	}
 	if err := iterator.Error(); err != nil {
+		d.fail(fmt.Errorf("read the state: %w", err))
 		return err
 	}
 	chunk.IsLast = true

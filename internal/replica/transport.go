@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/grpc"
@@ -115,8 +116,12 @@ func (n *Node) streamMessages(client replicapb.PeerClient, messages chan outgoin
 		case err := <-ended:
 			return err
 		case message := <-messages:
-			// The entries may be compacted by now.
-			if envelope, err := encodeMessage(n.disk.log, message); n.disk.checkRead(err) != nil || stream.Send(envelope) != nil {
+			envelope, err := encodeMessage(n.disk.log, message)
+			// An entry that is not found was compacted or overwritten meanwhile.
+			if err != nil && !errors.Is(err, pebble.ErrNotFound) {
+				n.stop(err)
+			}
+			if err != nil || stream.Send(envelope) != nil {
 				n.metrics.droppedMessages.Inc()
 			}
 		}
