@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
@@ -154,8 +155,10 @@ func (s *testStream) backfill(encoded []byte, expected ingestpb.Acknowledgement_
 }
 
 // waitUntilPlanned returns once the leader of edge's shard has planned from one of its summaries.
+// It moves the clock on within the epoch, because the planner limits how often it solves.
 func (n *testNode) waitUntilPlanned(edge *testEdge) {
 	n.cluster.t.Helper()
+	n.cluster.endEpoch(traffic.EpochAt(time.Unix(0, n.cluster.unixNano.Load()))-1, 8*time.Second)
 	waitUntil(n.cluster.t, func() error {
 		explanation, err := n.client.Explain(n.cluster.t.Context(), edge.Edge)
 		if err == nil && explanation.Load.Expected == 0 {
