@@ -124,11 +124,17 @@ func BenchmarkTopAcrossShards(b *testing.B) {
 		}
 		engine.Shards = append(engine.Shards, &remoteShard{Shard: LocalShard{merged}})
 	}
-	mustQuery(b, &engine, Request{Dimension: traffic.SrcPrefix})
-	for b.Loop() {
-		mustQuery(b, &engine, Request{Dimension: traffic.SrcPrefix})
+	for _, engine.RankingCache = range []*RankingCache{nil, {}} {
+		b.Run(fmt.Sprint("cached=", engine.RankingCache != nil), func(b *testing.B) {
+			mustQuery(b, &engine, Request{Dimension: traffic.SrcPrefix})
+			shard := engine.Shards[0].(*remoteShard)
+			shard.rowCount = 0
+			for b.Loop() {
+				mustQuery(b, &engine, Request{Dimension: traffic.SrcPrefix})
+			}
+			b.ReportMetric(float64(shard.rowCount/b.N), "rows/shard")
+		})
 	}
-	b.ReportMetric(float64(engine.Shards[0].(*remoteShard).rowCount/(b.N+1)), "rows/shard")
 }
 
 func BenchmarkQuery(b *testing.B) {

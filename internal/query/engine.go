@@ -24,6 +24,8 @@ type Engine struct {
 	Customers *customer.Map
 	// Shards have disjoint rosters.
 	Shards []Shard
+	// RankingCache, if set, is shared by the engines of one cluster.
+	RankingCache *RankingCache
 	// IsUnlimited lifts MaxKeyCount and MaxLimit, and makes a Limit of 0 list every key.
 	IsUnlimited bool
 }
@@ -49,9 +51,9 @@ func (e *Engine) Query(ctx context.Context, request Request) (*Answer, error) {
 
 	var ranking aggregate.Ranking
 	if len(p.Keys) == 0 {
-		ranking, err = rankParts(ctx, parts, p.ShardRequest)
-	} else if err = queryParts(ctx, parts, &p.ShardRequest); err == nil {
-		ranking.Rows = sumRows(p.Keys, listReplies(parts))
+		ranking, err = rankParts(ctx, parts, p.ShardRequest, e.RankingCache)
+	} else {
+		ranking.Rows, err = lookUpRows(ctx, parts, p.ShardRequest, p.Keys)
 	}
 	if err != nil {
 		return nil, err

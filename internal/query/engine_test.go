@@ -285,6 +285,31 @@ func TestTopAcrossShardsShipsFewRows(t *testing.T) {
 	}
 }
 
+func TestCachedRankingLastsUntilAShardChanges(t *testing.T) {
+	fleet, request := newExactFleet(traffic.SketchKeyed), Request{Dimension: traffic.SrcPrefix, Limit: 1}
+	fleet.edges[1].isSilent = true
+	engine, roundCount := fleet.buildEngine(t, 1, 2), 0
+	var shardErr error
+	engine.RankingCache, engine.Shards[1].(*remoteShard).beforeQuery = new(RankingCache), func() error { roundCount++; return shardErr }
+	check := func(expected string, expectedRoundCount int) {
+		t.Helper()
+		roundCount = 0
+		if actual := formatResults(mustQuery(t, engine, request).Results); actual != expected || roundCount != expectedRoundCount {
+			t.Errorf("results are %s after %d rounds, expected %s after %d", actual, roundCount, expected, expectedRoundCount)
+		}
+	}
+	check("198.51.100.0/24=60", 3)
+	check("198.51.100.0/24=60", 1)
+	shardErr = errors.New("connection refused")
+	check("192.0.2.0/24=50", 1)
+	shardErr = nil
+	if err := engine.Shards[0].(LocalShard).Source.(*aggregate.Aggregate).Add(2, fleet.seal(t, 1, rand.New(rand.NewPCG(1, 1)))); err != nil {
+		t.Fatal(err)
+	}
+	check("192.0.2.0/24=85", 4)
+	check("192.0.2.0/24=85", 1)
+}
+
 func TestMeetsTarget(t *testing.T) {
 	flows := []flow{newFlow("", 1, 1, 200_000), newFlow("", 2, 2, 12_000), newFlow("", 3, 3, 50)}
 	engine := newFleet(traffic.SketchKeyed, testEdge{region: "east", weight: 20, flows: flows}).buildEngine(t, 1, 1)

@@ -1,12 +1,9 @@
 package query
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"maps"
-	"math"
 	"slices"
 	"sync"
 
@@ -72,9 +69,13 @@ func listReplies(parts []*part) (replies []*ShardReply) {
 	return replies
 }
 
-// sumRows adds the replies to a request for keys.
-func sumRows(keys []traffic.KeyRange, replies []*ShardReply) []aggregate.Row {
-	rows := make([]aggregate.Row, len(keys))
+// lookUpRows returns the sum over the shards of each of keys.
+func lookUpRows(ctx context.Context, parts []*part, request ShardRequest, keys []traffic.KeyRange) ([]aggregate.Row, error) {
+	request.Keys = keys
+	if err := queryParts(ctx, parts, &request); err != nil {
+		return nil, err
+	}
+	rows, replies := make([]aggregate.Row, len(keys)), listReplies(parts)
 	for i := range rows {
 		rows[i].Keys = keys[i]
 		for _, reply := range replies {
@@ -82,86 +83,5 @@ func sumRows(keys []traffic.KeyRange, replies []*ShardReply) []aggregate.Row {
 			rows[i].Estimate, rows[i].Scope = rows[i].Estimate.Add(row.Estimate), rows[i].Scope.Add(row.Scope)
 		}
 	}
-	return rows
-}
-
-// rankParts returns the ranking of the sum of the shards. It starts again if a shard
-// changes or fails between the rounds. If they keep changing, the rows still match the
-// coverage of the last replies, and only their selection is from an earlier revision.
-func rankParts(ctx context.Context, parts []*part, request ShardRequest) (aggregate.Ranking, error) {
-	const maxAttemptCount = 3
-	listRevisions := func() (revisions []uint64) {
-		for _, reply := range listReplies(parts) {
-			revisions = append(revisions, reply.Revision)
-		}
-		return revisions
-	}
-	for attemptCount := 1; ; attemptCount++ {
-		if err := queryParts(ctx, parts, &request); err != nil {
-			return aggregate.Ranking{}, err
-		}
-		replies, revisions := listReplies(parts), listRevisions()
-		if len(replies) == 1 {
-			return replies[0].Ranking, nil
-		}
-		ranking, err := refineRanking(ctx, parts, request)
-		if err != nil || attemptCount == maxAttemptCount || slices.Equal(revisions, listRevisions()) {
-			return ranking, err
-		}
-	}
-}
-
-// refineRanking turns the shards' own rankings into that of their sum, by the uniform
-// threshold algorithm of Cao and Wang: a key whose sum reaches the last row's is at least
-// that sum over the shard count on some shard.
-func refineRanking(ctx context.Context, parts []*part, request ShardRequest) (ranking aggregate.Ranking, err error) {
-	replies := listReplies(parts)
-	for _, reply := range replies {
-		ranking.Total += reply.Ranking.Total
-	}
-	shardCount := float64(len(replies))
-	candidates, cutoff := collectCandidates(replies, request.Limit)
-	wider := request
-	wider.Limit, wider.MinValue = math.MaxInt, cutoff/shardCount
-	if slices.ContainsFunc(replies, func(reply *ShardReply) bool { return len(reply.Ranking.Rows) == request.Limit }) {
-		if err := queryParts(ctx, parts, &wider); err != nil {
-			return ranking, err
-		}
-		candidates, cutoff = collectCandidates(listReplies(parts), request.Limit)
-	}
-	for keys, candidate := range candidates {
-		if candidate.sum+(shardCount-candidate.shardCount)*wider.MinValue >= cutoff {
-			request.Keys = append(request.Keys, keys)
-		}
-	}
-	if len(request.Keys) == 0 {
-		return ranking, nil
-	}
-	if err := queryParts(ctx, parts, &request); err != nil {
-		return ranking, err
-	}
-	rows := slices.DeleteFunc(sumRows(request.Keys, listReplies(parts)), func(row aggregate.Row) bool { return row.Estimate.Value <= 0 })
-	slices.SortFunc(rows, aggregate.CompareRows)
-	ranking.Rows = rows[:min(len(rows), request.Limit)]
-	return ranking, nil
-}
-
-// candidate is the sum of a row over the shards that have listed it.
-type candidate struct{ sum, shardCount float64 }
-
-// collectCandidates returns the rows of replies, and a value that each of the limit
-// largest sums reaches. It leaves a margin of 1 for the ties of aggregate.CompareRows.
-func collectCandidates(replies []*ShardReply, limit int) (map[traffic.KeyRange]candidate, float64) {
-	candidates := map[traffic.KeyRange]candidate{}
-	for _, reply := range replies {
-		for _, row := range reply.Ranking.Rows {
-			previous := candidates[row.Keys]
-			candidates[row.Keys] = candidate{previous.sum + row.Estimate.Value, previous.shardCount + 1}
-		}
-	}
-	if len(candidates) < limit {
-		return candidates, 0
-	}
-	sorted := slices.SortedFunc(maps.Values(candidates), func(a, b candidate) int { return cmp.Compare(b.sum, a.sum) })
-	return candidates, max(sorted[limit-1].sum-1, 0)
+	return rows, nil
 }
