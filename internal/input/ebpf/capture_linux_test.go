@@ -313,20 +313,30 @@ func TestSamplesWithoutBias(t *testing.T) {
 
 func TestCountsRingOverflow(t *testing.T) {
 	f := newFixture(t, Config{Interface: receiverName, RingBytes: minRingBytes})
-	if err := f.consumer.close(); err != nil {
-		t.Fatal(err)
-	}
 	measurement := f.measure(1, func() {
+		f.consumer.mutex.Lock()
+		defer f.consumer.mutex.Unlock()
 		f.run(t, plainFrame, 0, 10_000)
-		var err error
-		if f.consumer, err = startConsumer(f.program.Samples, packet.LinkEthernet, f.meter.NewWorker(), f.logger); err != nil {
-			t.Fatal(err)
-		}
 	})
 	const capacity = minRingBytes / (8 + sampleHeaderBytes + 64)
 	if measurement.PacketCount != 10_000 || measurement.SampledCount != capacity || measurement.LostSamples != 10_000-capacity {
 		t.Errorf("read %d samples with totals %+v, expected %d of 10000, and the rest lost", measurement.SampledCount, measurement.Totals, capacity)
 	}
+}
+
+// The epoch has twice as many samples as the ring holds.
+func TestWakeupsDrainRingWithinEpoch(t *testing.T) {
+	f := newFixture(t, Config{Interface: receiverName})
+	measurement := f.measure(1, func() {
+		for range 3 {
+			// The probability that a third of the ring includes no wake-up is 2e-7.
+			f.run(t, plainFrame, 0, 30_000)
+			for deadline := time.Now().Add(2 * time.Second); f.consumer.ring.AvailableBytes() > defaultRingBytes/3 && time.Now().Before(deadline); {
+				time.Sleep(time.Millisecond)
+			}
+		}
+	})
+	assertExact(t, measurement, portCounts{53: {Packets: 90_000, Bytes: 9_000_000}})
 }
 
 func TestPacketsCountedAfterCollectAreLostInNextEpoch(t *testing.T) {

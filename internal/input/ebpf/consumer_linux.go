@@ -4,27 +4,32 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
+	"sync"
 	"time"
 
 	"github.com/cilium/ebpf"
 	"github.com/cilium/ebpf/ringbuf"
+	"golang.org/x/sys/unix"
 
 	"github.com/rivermark/sketchmon/internal/meter"
 	"github.com/rivermark/sketchmon/internal/packet"
 )
 
-// drainTimeout limits the wait for an empty ring, which never occurs under overload.
-// Samples that are still unread then count as lost.
-const drainTimeout = 250 * time.Millisecond
-
-// consumer moves samples from the ring to a meter on its own goroutine.
+// consumer moves samples from the ring to a meter whenever the program wakes it.
 type consumer struct {
-	ring     *ringbuf.Reader
 	linkType packet.LinkType
-	worker   *meter.Worker
-	// drained receives a value when the ring is empty after a flush.
-	drained chan struct{}
+	logger   *slog.Logger
+	// wakeups is the ring's descriptor in the Go runtime's poller. Blocking in the ring
+	// reader's own epoll_wait instead keeps the runtime's monitor thread busy after each wake-up.
+	wakeups *os.File
 	stopped chan struct{}
+
+	// mutex protects the fields below.
+	mutex  sync.Mutex
+	ring   *ringbuf.Reader
+	buffer ringbuf.Record
+	worker *meter.Worker
 }
 
 func startConsumer(samples *ebpf.Map, linkType packet.LinkType, worker *meter.Worker, logger *slog.Logger) (*consumer, error) {
@@ -32,31 +37,45 @@ func startConsumer(samples *ebpf.Map, linkType packet.LinkType, worker *meter.Wo
 	if err != nil {
 		return nil, fmt.Errorf("map eBPF ring: %w", err)
 	}
-	c := &consumer{ring: ring, linkType: linkType, worker: worker, drained: make(chan struct{}, 1), stopped: make(chan struct{})}
+	ring.SetDeadline(time.Unix(1, 0)) // Reads never block.
+	descriptor, err := -1, unix.SetNonblock(samples.FD(), true)
+	if err == nil {
+		descriptor, err = unix.FcntlInt(uintptr(samples.FD()), unix.F_DUPFD_CLOEXEC, 0)
+	}
+	if err != nil {
+		ring.Close()
+		return nil, fmt.Errorf("poll eBPF ring: %w", err)
+	}
+	c := &consumer{
+		linkType: linkType, logger: logger, wakeups: os.NewFile(uintptr(descriptor), "eBPF ring"), stopped: make(chan struct{}),
+		ring: ring, worker: worker,
+	}
+	poller, _ := c.wakeups.SyscallConn() // It fails only on a nil file.
 	go func() {
 		defer close(c.stopped)
-		if err := c.run(); !errors.Is(err, ringbuf.ErrClosed) {
-			logger.Error("cannot read the eBPF ring; further samples count as lost", "error", err)
+		for isOpen := true; isOpen; {
+			// Read waits for a wake-up whenever the function returns false.
+			isOpen = poller.Read(func(uintptr) bool { return c.drain() }) == nil
 		}
 	}()
 	return c, nil
 }
 
-func (c *consumer) run() error {
-	var record ringbuf.Record
-	for {
-		switch err := c.ring.ReadInto(&record); {
-		case err == nil:
-			c.record(decodeSample(record.RawSample))
-		case errors.Is(err, ringbuf.ErrFlushed):
-			select {
-			case c.drained <- struct{}{}:
-			default:
+// drain records the samples that are in the ring. Under overload it stops after one
+// ring's worth, and returns true. Samples that are never read count as lost.
+func (c *consumer) drain() (hasMore bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for readBytes := 0; readBytes < c.ring.BufferSize(); readBytes += len(c.buffer.RawSample) {
+		if err := c.ring.ReadInto(&c.buffer); err != nil {
+			if !errors.Is(err, os.ErrDeadlineExceeded) {
+				c.logger.Error("cannot read the eBPF ring", "error", err)
 			}
-		default:
-			return err
+			return false
 		}
+		c.record(decodeSample(c.buffer.RawSample))
 	}
+	return true
 }
 
 // record adds each sampled segment separately, so that the count sketch draws its rows independently.
@@ -76,23 +95,8 @@ func (c *consumer) record(s sample) {
 	c.worker.End()
 }
 
-// drain waits until the samples that are in the ring have been recorded.
-func (c *consumer) drain() {
-	select {
-	case <-c.drained: // The reply to an earlier call that timed out.
-	default:
-	}
-	if c.ring.Flush() != nil {
-		return
-	}
-	select {
-	case <-c.drained:
-	case <-time.After(drainTimeout):
-	}
-}
-
 func (c *consumer) close() error {
-	err := c.ring.Close()
+	err := c.wakeups.Close()
 	<-c.stopped
-	return err
+	return errors.Join(err, c.ring.Close())
 }

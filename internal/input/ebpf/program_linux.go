@@ -38,10 +38,9 @@ type (
 	}
 	counters struct{ Packets, Bytes, Samples uint64 }
 	cpuState struct {
-		Random   uint64
-		_        [3]uint64
-		Counters [openEpochCount + 1]counters
-		_        [sampleHeaderBytes + 256]byte
+		Random, Jiffies, Threshold, Index uint64
+		Counters                          [openEpochCount + 1]counters
+		Sample                            [sampleHeaderBytes + 256]byte
 	}
 )
 
@@ -76,6 +75,8 @@ type program struct {
 	States   *ebpf.Map      `ebpf:"states"`
 	Samples  *ebpf.Map      `ebpf:"samples"`
 	Settings *ebpf.Variable `ebpf:"settings"`
+	// cpuStates is the buffer for States.
+	cpuStates []cpuState
 }
 
 func loadProgram(ringBytes uint32) (*program, error) {
@@ -91,11 +92,11 @@ func loadProgram(ringBytes uint32) (*program, error) {
 	if err := spec.LoadAndAssign(p, nil); err != nil {
 		return nil, classifyError("load eBPF program", err)
 	}
-	states := make([]cpuState, ebpf.MustPossibleCPU())
-	for i := range states {
-		_ = binary.Read(rand.Reader, binary.LittleEndian, &states[i].Random) // rand.Reader never fails.
+	p.cpuStates = make([]cpuState, ebpf.MustPossibleCPU())
+	for i := range p.cpuStates {
+		_ = binary.Read(rand.Reader, binary.LittleEndian, &p.cpuStates[i].Random) // rand.Reader never fails.
 	}
-	if err := p.States.Put(uint32(0), states); err != nil {
+	if err := p.States.Put(uint32(0), p.cpuStates); err != nil {
 		p.close()
 		return nil, fmt.Errorf("seed eBPF program: %w", err)
 	}
@@ -104,12 +105,11 @@ func loadProgram(ringBytes uint32) (*program, error) {
 
 // readCounters returns the sums over all CPUs. The last element is for unscheduled epochs.
 func (p *program) readCounters() (sums [openEpochCount + 1]counters, err error) {
-	var states []cpuState
-	if err := p.States.Lookup(uint32(0), &states); err != nil {
+	if err := p.States.Lookup(uint32(0), p.cpuStates); err != nil {
 		return sums, fmt.Errorf("read eBPF counters: %w", err)
 	}
-	for i := range states {
-		for index, part := range states[i].Counters {
+	for i := range p.cpuStates {
+		for index, part := range p.cpuStates[i].Counters {
 			sums[index].Packets += part.Packets
 			sums[index].Bytes += part.Bytes
 			sums[index].Samples += part.Samples
