@@ -16,12 +16,12 @@ func (s *solution) countEdges() float64 {
 // fitBudget lowers MaxMeanProbability until the work, also in a surge, fits the fleet budget.
 func (s *solution) fitBudget() {
 	budget := s.computeBudget()
-	if work, _ := s.computeWork(1); work > budget {
+	if work, _ := s.computeWork(1); work+s.reservedWork > budget {
 		s.price.BudgetCause = ConstraintFleetBudget
 	}
 	s.price.MaxMeanProbability, _ = findLargest(1.0/maxWeight, s.price.MaxMeanProbability, func(probability float64) float64 {
 		work, lowestProbability := s.computeWork(probability)
-		return budget - s.computeSurgeWork(work, lowestProbability, probability)
+		return budget - max(work+s.reservedWork, s.computeSurgeWork(work, lowestProbability, probability))
 	})
 }
 
@@ -89,7 +89,7 @@ func (s *solution) setAllowances() {
 	// An idle fleet has no work to be proportional to.
 	const maxFactor = 16
 	work, _ := s.computeWork(1)
-	spare := max(s.computeBudget()-work, 0)
+	spare := max(s.computeBudget()-work-s.reservedWork, 0)
 	s.price.AllowanceFactor = min(1+spare/2/max(work, 1), maxFactor)
 	s.price.AllowancePerEdge = max(spare-(s.price.AllowanceFactor-1)*work, 0) / max(s.countEdges(), 1)
 }

@@ -48,6 +48,8 @@ type Controller struct {
 	}
 
 	observedAt, hintedAt time.Time
+	// isSettling asks for one more hint after a change, since the last one may have come from mid-ramp.
+	isSettling bool
 	// matchedAt is the last time at which the load agreed with the plan.
 	matchedAt time.Time
 }
@@ -93,10 +95,10 @@ func (c *Controller) Observe(now time.Time, packetCount uint64) (packetRate floa
 	if !hasChanged {
 		c.matchedAt = now
 	}
-	if !hasChanged && !c.isLoadRequested || now.Sub(c.hintedAt).Abs() < minHintInterval {
+	if !hasChanged && !c.isLoadRequested && !c.isSettling || now.Sub(c.hintedAt).Abs() < minHintInterval {
 		return 0, false
 	}
-	c.hintedAt = now
+	c.hintedAt, c.isSettling = now, hasChanged
 	return level / epochSeconds, true
 }
 
@@ -126,7 +128,7 @@ func (c *Controller) chooseWeight() float64 {
 	s.applyWatchWeight(p.watchWeight)
 
 	affordableWeight := level * (1 + forecast.Margin) / p.allowance
-	if c.observedAt.Sub(c.matchedAt) < replanTimeout && p.kind == planAdaptive {
+	if p.kind == planAdaptive && forecast.HasChanged(level, p.load) && c.observedAt.Sub(c.matchedAt) < replanTimeout {
 		// The planned rates leave room for a surge, and the coordinator may be about to answer.
 		affordableWeight = min(affordableWeight, fleet.weight)
 	}

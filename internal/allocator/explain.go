@@ -44,8 +44,7 @@ func (p *Planner) Explain(now time.Time) FleetExplanation {
 // DryRun describes the plan that proposed would give at the current forecasts. It changes
 // no plan. A watch that the current contract lacks has no observed traffic yet.
 func (p *Planner) DryRun(now time.Time, proposed contract.Contract) FleetExplanation {
-	problem := problem{sketch: p.config.Sketch, terms: proposed, shards: p.listShards(p.refreshFigures(now))}
-	return problem.solveFleet(resolveWatches(p.config, proposed.Watches)).explain()
+	return p.newProblem(proposed, p.refreshFigures(now)).solveFleet(resolveWatches(p.config, proposed.Watches)).explain()
 }
 
 // ExplainEdge describes the newest plan of edge. It returns false if there is none.

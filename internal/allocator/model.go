@@ -16,10 +16,9 @@ const (
 	// maxWeight bounds every weight and quantum, also where no target does.
 	maxWeight = 1 << 24
 
-	// A summary of n packets counted in steps of s takes about scale * (n/s)^byteExponent
-	// bytes. defaultByteScale is the scale of Zipf traffic in the default dimensions.
-	byteExponent     = 0.8
-	defaultByteScale = 13
+	// A summary of n packets counted in steps of s takes about scale * (n/s)^(3/4) bytes.
+	// defaultByteScale is the scale of Zipf traffic in the default dimensions.
+	defaultByteScale = 19
 
 	// collisionShare is the count sketch's collision bound on Zipf traffic, as a share of the scope's packets.
 	collisionShare = 2.5e-6
@@ -38,7 +37,14 @@ type rates struct {
 
 // estimateBytes returns the size of a summary of load packets.
 func (r rates) estimateBytes(load, byteScale float64) float64 {
-	return byteScale * math.Pow(load/max(r.weight, r.quantum), byteExponent)
+	root := math.Sqrt(load / max(r.weight, r.quantum))
+	return byteScale * root * math.Sqrt(root)
+}
+
+// computeMinQuantum is the inverse of estimateBytes.
+func computeMinQuantum(load, byteScale, byteCount float64) float64 {
+	ratio := byteScale / byteCount
+	return load * ratio * math.Cbrt(ratio)
 }
 
 // goal is a target in packets: a key of floor packets gets bounds within relativeError.
@@ -118,9 +124,10 @@ func (m model) computeExtraWeight(r rates) float64 {
 // sampling all of the key's packets at scopeWeight, which is at least r.weight, would.
 func (r rates) computeExcess(scopeWeight float64) float64 {
 	// An estimate y below the quantum gains y(quantum - y), which peaks at half the quantum.
-	// Sampling spreads y, and a summary states y in steps of a third of a large quantum.
-	reach := max(r.quantum-scopeWeight, 0)
-	return reach*(reach+max(r.quantum/3-r.weight, 0))/4 + r.weight*min(0.4*reach, r.weight/4)
+	// Sampling spreads y, which adds the last term. A summary states y only in steps of a third
+	// of a large quantum, and assumes the worse end. TestModelBoundsStatedVariance checks the constants.
+	reach, step := max(r.quantum-scopeWeight, 0), max(r.quantum/3-r.weight, 0)
+	return reach*(reach+(1.2+1.2/r.weight)*step)/4 + r.weight*min(0.4*reach, r.weight/4)
 }
 
 // computeEdgeError returns the relative error stated for a key at the floor of an edge's

@@ -29,9 +29,6 @@ const (
 	// unknownLoad is the high forecast of an edge during the warm-up, and before the fleet's
 	// first packet: the mean load that the default fleet budget is sized for.
 	unknownLoad = 34_000 * epochSeconds
-	// priceTimeout is the age of an imported price beyond which the edges' allowances
-	// stay as they are, so that the shard keeps within its share of the fleet budget.
-	priceTimeout = 5 * time.Second
 )
 
 // Config is the replicated state from which a Planner works.
@@ -69,11 +66,7 @@ type Planner struct {
 	// figures is nil after an observation, until refreshFigures.
 	figures *figures
 
-	// The first shard has importedFigures, and every other an importedPrice.
-	importedFigures map[string]*figures
-	importedPrice   *price
-	isPriceNew      bool
-	pricedAt        time.Time
+	exchange exchange
 
 	isPlanStale bool
 	// isProvisional and isFixed give the kind of the newest plans.
@@ -93,7 +86,7 @@ type regionState struct {
 
 // NewPlanner returns a planner with no history, for a leader elected in term.
 func NewPlanner(term uint64, config Config) *Planner {
-	p := &Planner{version: Version{Term: term}, importedFigures: map[string]*figures{}, isProvisional: true}
+	p := &Planner{version: Version{Term: term}, exchange: exchange{shards: map[string]importedFigures{}}, isProvisional: true}
 	p.Configure(config)
 	return p
 }
@@ -134,9 +127,7 @@ func (p *Planner) Configure(config Config) {
 // Plan returns the plans that differ materially from those that it last returned.
 // It does almost no work if nothing was observed since the last call.
 func (p *Planner) Plan(now time.Time) []Update {
-	if p.isPriceNew {
-		p.isPriceNew, p.pricedAt = false, now
-	}
+	p.exchange.now = now
 	isUrgent := p.isProvisional || traffic.EpochAt(now.Add(urgentPeriod)) > traffic.EpochAt(now)
 	if !isUrgent && now.Sub(p.solvedAt).Abs() < minReplanInterval {
 		return nil
@@ -150,14 +141,10 @@ func (p *Planner) Plan(now time.Time) []Update {
 	p.version.Sequence++
 	p.solution, p.solvedAt = p.solve(own), now
 
-	keepsAllowances := p.importedPrice != nil && now.Sub(p.pricedAt) > priceTimeout
 	var updates []Update
 	for i, state := range p.regions {
 		for _, edge := range state.edges {
 			next := p.planEdge(edge, &p.solution.regions[i])
-			if next.allowance = edge.sentPlan.allowance; !keepsAllowances || next.allowance == 0 {
-				next.allowance = p.solution.price.chooseAllowance(edge.class.Load.High/edge.rates.weight, next.allowance)
-			}
 			if edge.encodedPlan == nil || next.differsFrom(&edge.sentPlan) {
 				edge.sentPlan, edge.encodedPlan = next, next.encode(p.version)
 				updates = append(updates, Update{edge.ID, edge.encodedPlan})
@@ -177,10 +164,10 @@ func (p *Planner) CurrentPlan(edge traffic.EdgeID) []byte {
 
 // solve returns a solution whose first regions are those of own.
 func (p *Planner) solve(own *figures) *solution {
-	problem := problem{sketch: p.config.Sketch, terms: p.config.Contract, shards: p.listShards(own)}
+	problem := p.newProblem(p.config.Contract, own)
 	switch {
-	case p.importedPrice != nil:
-		return problem.solveShard(*p.importedPrice)
+	case p.exchange.price != nil:
+		return p.exchange.solveShard(problem)
 	case p.config.Policy.isBaseline() && !p.isProvisional:
 		return problem.solveBaseline(p.config.Policy, p.regions)
 	default:
@@ -214,6 +201,7 @@ func (p *Planner) planEdge(edge *edgeState, r *region) plan {
 	planned.applyWatchWeight(next.watchWeight)
 	next.region = newPlanLimit(regionRates, s.terms.Region, r.Load.Low)
 	next.fleet = newPlanLimit(fleetRates, s.terms.Fleet, s.price.Load.Low)
+	next.allowance = s.price.chooseAllowance(load.High/planned.weight, edge.sentPlan.allowance)
 	edge.rates, edge.binding = planned.rates, planned.binding
 
 	if p.isProvisional || !p.isFixed && !edge.load.HasData() {

@@ -25,38 +25,42 @@ func (l scopeLimit) computeRates(s *stratum) rates {
 	return rates{l.Weight, min(l.Weight+l.QuantumScale*s.cubeRoot, l.MaxQuantum)}
 }
 
-// solveScope returns the cheapest limit under which strata meet g. If their budgets
-// rule that out, it returns false, and the limit that would apply without budgets, so
-// that the edges which are not held back still do their part.
-func (m model) solveScope(strata []stratum, g goal) (scopeLimit, bool) {
+// solveScope returns the cheapest limit under which strata meet g. If their budgets rule
+// that out, it returns false, and a limit under which the edges that are not held back
+// still do their part: earlier if it is set, and otherwise the one that ignores budgets.
+func (m model) solveScope(strata []stratum, g goal, earlier scopeLimit) (scopeLimit, bool) {
 	if !g.isSet() || len(strata) == 0 {
 		return noLimit, true
 	}
-	limit, isFeasible := m.findCheapestLimit(strata, g)
-	if !isFeasible {
-		relaxed := slices.Clone(strata)
-		for i := range relaxed {
-			relaxed[i].minWeight, relaxed[i].minQuantum = 1, 0
-		}
-		limit, _ = m.findCheapestLimit(relaxed, g)
+	if limit, isFeasible := m.findCheapestLimit(strata, g); isFeasible {
+		return limit, true
 	}
-	return limit, isFeasible
+	if earlier != (scopeLimit{}) {
+		return earlier, false
+	}
+	relaxed := slices.Clone(strata)
+	for i := range relaxed {
+		relaxed[i].minWeight, relaxed[i].minQuantum = 1, 0
+	}
+	limit, _ := m.findCheapestLimit(relaxed, g)
+	return limit, false
 }
 
 // findCheapestLimit searches the split of the variance budget between sampling and rounding.
 func (m model) findCheapestLimit(strata []stratum, g goal) (scopeLimit, bool) {
-	minWeight, maxCubeRoot := 1.0, 1.0
+	minWeight := 1.0
 	for i := range strata {
-		minWeight, maxCubeRoot = max(minWeight, strata[i].minWeight), max(maxCubeRoot, strata[i].cubeRoot)
+		minWeight = max(minWeight, strata[i].minWeight)
 	}
-	highestWeight := m.findMaxWeight(g, 0)
+	highestWeight, maxCubeRoot := m.findMaxWeight(g, 0), findMaxCubeRoot(strata)
 	fitLimit := func(quantumScale float64) (limit scopeLimit, cost float64) {
-		limit = scopeLimit{QuantumScale: quantumScale, MaxQuantum: g.computeMaxQuantum()}
+		newLimit := func(weight float64) scopeLimit {
+			return scopeLimit{weight, quantumScale, min(weight+quantumScale*maxCubeRoot, g.computeMaxQuantum())}
+		}
 		weight, isFeasible := findLargest(minWeight, highestWeight, func(weight float64) float64 {
-			limit.Weight = weight
-			return m.computeScopeSlack(strata, g, limit)
+			return m.computeScopeSlack(strata, g, newLimit(weight))
 		})
-		limit.Weight = weight
+		limit = newLimit(weight)
 		maxQuantum := 0.0
 		for i := range strata {
 			r := strata[i].limitRates(limit.computeRates(&strata[i]))
@@ -83,6 +87,26 @@ func (m model) findCheapestLimit(strata []stratum, g goal) (scopeLimit, bool) {
 		return rounded, true
 	}
 	return limit, true
+}
+
+// findMaxCubeRoot returns the cube root of the load beyond which the quantum should not grow.
+// The scope's largest quantum widens every interval, by as much as the rounding of about eight
+// more edges with that quantum would. The edges at the limit have to save bytes for those too.
+func findMaxCubeRoot(strata []stratum) float64 {
+	const extraEdgeCount = 8
+	for maxLoad := 1.0; ; {
+		load, count := 0.0, 0.0
+		for i := range strata {
+			if s := &strata[i]; s.Load.Expected > maxLoad {
+				load, count = load+s.Count*s.Load.Expected, count+s.Count
+			}
+		}
+		next := load / (count + extraEdgeCount)
+		if isGrowing := next > maxLoad; !isGrowing {
+			return math.Cbrt(maxLoad)
+		}
+		maxLoad = next
+	}
 }
 
 // computeScopeSlack returns the variance budget that limit leaves unused.

@@ -47,7 +47,7 @@ func findLargest(low, high float64, slack func(x float64) float64) (float64, boo
 func findCheapest(low, high float64, cost func(x float64) float64) float64 {
 	const (
 		gridStepCount   = 6
-		refinementCount = 7
+		refinementCount = 6
 	)
 	step := math.Pow(high/low, 1.0/gridStepCount)
 	best, bestCost := low, cost(low)

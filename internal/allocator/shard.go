@@ -8,7 +8,30 @@ import (
 	"reflect"
 	"slices"
 	"time"
+
+	"github.com/rivermark/sketchmon/internal/contract"
 )
+
+// exchangeTimeout is the silence after which two shards count as cut off from each other.
+// Each then keeps to the share of the fleet budget that the last price gave it.
+const exchangeTimeout = 5 * time.Second
+
+// exchange is what a planner has from other shards: figures on the first shard, and a price on any other.
+type exchange struct {
+	// now is the time of the last call to Plan, which serves as the time of an import.
+	now    time.Time
+	shards map[string]importedFigures
+
+	price    *price
+	pricedAt time.Time
+	// budget is this shard's share of the fleet budget under price, and spareWork the unused part of it.
+	budget, spareWork float64
+}
+
+type importedFigures struct {
+	*figures
+	importedAt time.Time
+}
 
 // ExportFigures returns the shard's encoded per-region figures. Every shard but the first
 // sends them to the first shard's leader, about every PlanInterval. It returns nil while
@@ -17,7 +40,9 @@ func (p *Planner) ExportFigures(now time.Time) []byte {
 	if !p.isWarm(now) {
 		return nil
 	}
-	return encodeGob(p.refreshFigures(now))
+	exported := *p.refreshFigures(now)
+	exported.SpareWork = p.exchange.spareWork
+	return encodeGob(exported)
 }
 
 // ImportFigures gives the first shard's planner the figures of another shard. They stay
@@ -37,9 +62,12 @@ func (p *Planner) ImportFigures(shard string, encoded []byte) error {
 			}
 		}
 	}
-	if !reflect.DeepEqual(imported, p.importedFigures[shard]) {
-		p.importedFigures[shard], p.isPlanStale = imported, true
+	known, isKnown := p.exchange.shards[shard]
+	if !isKnown {
+		p.solvedAt = time.Time{} // The price ignores this shard, so it must not wait for minReplanInterval.
 	}
+	p.isPlanStale = p.isPlanStale || !isKnown || !known.At.Equal(imported.At)
+	p.exchange.shards[shard] = importedFigures{imported, p.exchange.now}
 	return nil
 }
 
@@ -65,20 +93,48 @@ func (p *Planner) ImportPrice(encoded []byte) error {
 	if !(imported.MaxMeanProbability > 0 && imported.Limit.Weight >= 1 && imported.WatchMaxWeight >= 1) {
 		return fmt.Errorf("fleet price has mean probability %g and weight limit %g", imported.MaxMeanProbability, imported.Limit.Weight)
 	}
-	if !reflect.DeepEqual(imported, p.importedPrice) {
-		p.importedPrice, p.isPlanStale = imported, true
-	}
-	p.isPriceNew = true
+	p.isPlanStale = p.isPlanStale || !reflect.DeepEqual(imported, p.exchange.price)
+	p.exchange.price, p.exchange.pricedAt = imported, p.exchange.now
 	return nil
 }
 
-// listShards returns own, then the imported figures in a fixed order.
-func (p *Planner) listShards(own *figures) []*figures {
-	shards := []*figures{own}
-	for _, name := range slices.Sorted(maps.Keys(p.importedFigures)) {
-		shards = append(shards, p.importedFigures[name])
+// newProblem returns the problem of own, followed by the imported figures in a fixed order.
+func (p *Planner) newProblem(terms contract.Contract, own *figures) problem {
+	result := problem{sketch: p.config.Sketch, terms: terms, shards: []*figures{own}}
+	for _, name := range slices.Sorted(maps.Keys(p.exchange.shards)) {
+		shard := p.exchange.shards[name]
+		result.shards = append(result.shards, shard.figures)
+		if p.exchange.now.Sub(shard.importedAt) > exchangeTimeout {
+			result.reservedWork += shard.SpareWork
+		}
 	}
-	return shards
+	return result
+}
+
+// solveShard plans under the imported price. If that is out of date, the shard
+// still uses its limits, but fits the work into its own share of the budget.
+func (e *exchange) solveShard(p problem) *solution {
+	isCutOff := e.now.Sub(e.pricedAt) > exchangeTimeout && e.budget > 0
+	if isCutOff {
+		p.terms.Budgets.FleetSampleRatePerEdge, p.terms.Budgets.MinFleetSampleRate, p.terms.Budgets.SurgeShare = 0, e.budget/epochSeconds, 0
+	}
+	s := p.solveRegions(*e.price)
+	for range maxRoundCount {
+		if s.applyPrice(); isCutOff {
+			s.fitBudget()
+		}
+		if !s.raiseMinWeights() {
+			break
+		}
+	}
+	if s.applyPrice(); isCutOff {
+		s.setAllowances()
+		return s
+	}
+	work, _ := s.computeWork(1)
+	e.spareWork = (s.price.AllowanceFactor-1)*work + s.price.AllowancePerEdge*s.countEdges()
+	e.budget = work + e.spareWork
+	return s
 }
 
 func encodeGob(value any) []byte {

@@ -19,6 +19,8 @@ type problem struct {
 	sketch traffic.SketchKind
 	terms  contract.Contract
 	shards []*figures
+	// reservedWork is the part of the fleet budget that cut-off shards may use beyond their figures.
+	reservedWork float64
 	// uniformWeight, if not 0, is the weight of every edge. Only PolicyUniformRounded sets it.
 	uniformWeight float64
 }
@@ -46,8 +48,9 @@ type price struct {
 // region is one region's part of a solution.
 type region struct {
 	*regionFigures
-	// strata parallels Classes.
-	strata []stratum
+	// regionalStrata parallels Classes, and meets the targets of edges and of the region.
+	// strata is the same under the fleet price.
+	regionalStrata, strata []stratum
 	// minWeight is the least weight that the fleet budget allows.
 	minWeight  float64
 	limit      scopeLimit
@@ -121,14 +124,14 @@ func (p problem) solveFleet(watches []watch) *solution {
 func (p problem) solveWith(bytePrice float64, isEdgeTargetDropped bool, watches []watch) *solution {
 	start := price{
 		BytePrice: bytePrice, IsEdgeTargetDropped: isEdgeTargetDropped,
-		WatchMaxWeight: maxWeight, MaxMeanProbability: 1, BudgetCause: ConstraintSurgeBudget,
+		MaxMeanProbability: 1, BudgetCause: ConstraintSurgeBudget,
 	}
 	for _, shard := range p.shards {
 		start.Load = start.Load.Add(shard.Load)
 	}
 	s := p.solveRegions(start)
 	for range maxRoundCount {
-		s.price.Limit, s.isFeasible = s.policy.solveScope(s.listStrata(), s.policy.newGoal(s.terms.Fleet, s.price.Load.Low))
+		s.solveFleetTarget()
 		s.applyPrice()
 		s.priceWatches(watches)
 		s.fitBudget()
@@ -140,16 +143,6 @@ func (p problem) solveWith(bytePrice float64, isEdgeTargetDropped bool, watches 
 	}
 	s.checkWatches()
 	s.setAllowances()
-	return s
-}
-
-// solveShard plans one shard under the price that the first shard set.
-func (p problem) solveShard(fleetPrice price) *solution {
-	s := p.solveRegions(fleetPrice)
-	s.applyPrice()
-	for round := 0; round < maxRoundCount && s.raiseMinWeights(); round++ {
-		s.applyPrice()
-	}
 	return s
 }
 
@@ -174,12 +167,19 @@ func (p problem) solveRegions(fleetPrice price) *solution {
 }
 
 func (s *solution) solveRegion(r *region) {
-	r.strata = r.strata[:0]
+	r.regionalStrata = slices.Grow(r.regionalStrata[:0], len(r.Classes))
 	for _, c := range r.Classes {
-		r.strata = append(r.strata, s.policy.newStratum(c, r.minWeight, s.price.BudgetCause))
+		r.regionalStrata = append(r.regionalStrata, s.policy.newStratum(c, r.minWeight, s.price.BudgetCause))
 	}
-	r.limit, r.isFeasible = s.policy.solveScope(r.strata, s.policy.newGoal(s.terms.Region, r.Load.Low))
-	narrowAll(r.strata, r.limit, ConstraintRegionTarget)
+	r.limit, r.isFeasible = s.policy.solveScope(r.regionalStrata, s.policy.newGoal(s.terms.Region, r.Load.Low), r.limit)
+	narrowAll(r.regionalStrata, r.limit, ConstraintRegionTarget)
+}
+
+// solveFleetTarget sets the fleet's limit, and drops the watches' limit, which depends on it.
+func (s *solution) solveFleetTarget() {
+	strata := s.concatenate(func(r *region) []stratum { return r.regionalStrata })
+	s.price.Limit, s.isFeasible = s.policy.solveScope(strata, s.policy.newGoal(s.terms.Fleet, s.price.Load.Low), s.price.Limit)
+	s.price.WatchMaxWeight = maxWeight
 }
 
 // applyPrice narrows every region by the fleet's target and the watches.
@@ -188,6 +188,7 @@ func (s *solution) applyPrice() {
 	watchLimit.Weight = s.price.WatchMaxWeight
 	for i := range s.regions {
 		r := &s.regions[i]
+		r.strata = append(r.strata[:0], r.regionalStrata...)
 		narrowAll(r.strata, s.price.Limit, ConstraintFleetTarget)
 		narrowAll(r.strata, watchLimit, ConstraintWatch)
 		r.addWatchWork(s.price.WatchPrices)
@@ -195,15 +196,15 @@ func (s *solution) applyPrice() {
 }
 
 func (s *solution) listStrata() []stratum {
-	count := 0
+	return s.concatenate(func(r *region) []stratum { return r.strata })
+}
+
+func (s *solution) concatenate(selectStrata func(*region) []stratum) []stratum {
+	parts := make([][]stratum, len(s.regions))
 	for i := range s.regions {
-		count += len(s.regions[i].strata)
+		parts[i] = selectStrata(&s.regions[i])
 	}
-	strata := make([]stratum, 0, count)
-	for i := range s.regions {
-		strata = append(strata, s.regions[i].strata...)
-	}
-	return strata
+	return slices.Concat(parts...)
 }
 
 // shortfalls counts the targets that a solution misses, the most important kind first.

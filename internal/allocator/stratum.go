@@ -74,7 +74,7 @@ func (p *edgePolicy) newStratum(c class, minWeight float64, minCause Constraint)
 
 	s.rates = rates{maxWeight, p.computeMaxQuantum(c.Load.Low)}
 	if !p.isCountSketch {
-		s.minQuantum = c.Load.High * math.Pow(c.ByteScale/(byteLimitShare*p.byteLimit), 1/byteExponent)
+		s.minQuantum = computeMinQuantum(c.Load.High, c.ByteScale, byteLimitShare*p.byteLimit)
 	}
 	s.narrow(rates{p.findMaxWeight(p.newGoal(p.target, c.Load.Low), s.quantum), maxWeight}, ConstraintEdgeTarget)
 	s.narrow(rates{c.Load.Expected / minSampleCount, maxWeight}, ConstraintMinSamples)

@@ -196,6 +196,8 @@ func (s *solution) priceWatches(watches []watch) {
 	s.watches, s.price.WatchPrices = nil, map[WatchedKey]float64{}
 	for i, w := range watches {
 		p := s.newWatchProblem(w, strata)
+		// A watch whose price was paid in an earlier round, and then outgrew the budget, still counts as planned.
+		p.isPlanned = earlier != nil && earlier[i].isPlanned
 		if p.goal.floor > 0 {
 			if choice, isFeasible := p.solve(); isFeasible {
 				p.isPlanned, p.extraWork = true, p.computeExtraWork(choice)
@@ -204,10 +206,6 @@ func (s *solution) priceWatches(watches []watch) {
 			} else {
 				p.gaveWayTo, p.extraWork = findMinCause(strata), p.computePrice()
 			}
-		}
-		// The weights already include what an earlier round paid for WatchMaxWeight.
-		if earlier != nil && earlier[i].isPlanned {
-			p.isPlanned, p.extraWork = true, max(p.extraWork, earlier[i].extraWork)
 		}
 		s.watches = append(s.watches, p.watchResult)
 	}

@@ -1,0 +1,260 @@
+package allocator
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/rivermark/sketchmon/internal/contract"
+	"github.com/rivermark/sketchmon/internal/traffic"
+)
+
+// firstEpoch is the epoch at which a testFleet starts.
+const firstEpoch = traffic.Epoch(1000)
+
+// testEdge is an edge whose packets are only a number.
+type testEdge struct {
+	traffic.Edge
+	baseRate, exporterRate float64
+	// watchedRate is the packets per second of the key "1" of any watch.
+	watchedRate float64
+	controller  *Controller
+	packetCount float64
+	// The rates and packets of the last epoch that ended.
+	rates
+	packets float64
+
+	probability, nextProbability, epochPackets float64
+}
+
+// testFleet runs planners and controllers in a closed loop, in virtual time.
+type testFleet struct {
+	testing.TB
+	edges []*testEdge
+	terms contract.Contract
+	// planners has one element for each shard. Region i belongs to shard i % len(planners).
+	planners []*Planner
+	shardOf  map[string]int
+	// rate returns an edge's packets per second, at a time in seconds since the start.
+	rate func(edge *testEdge, seconds float64) float64
+	// isCutOff stops all messages of edges, and isPriceCutOff those between shards.
+	isCutOff, isPriceCutOff bool
+
+	epoch                traffic.Epoch
+	observations         []Observation
+	hintCount, planCount int
+}
+
+// newSteadyEdges returns regions of 200 edges. Every fourth has 8 hot edges, as in the steady scenario.
+func newSteadyEdges(regionCount int) []*testEdge {
+	random := rand.New(rand.NewPCG(1, 2))
+	var edges []*testEdge
+	for region := range regionCount {
+		for index := range 200 {
+			rate := 3000 * math.Exp(0.7*random.NormFloat64()-0.7*0.7/2)
+			if region%4 == 0 && index < 8 {
+				rate = 3e6
+			}
+			edges = appendEdge(edges, fmt.Sprintf("region-%03d", region), rate)
+		}
+	}
+	return edges
+}
+
+func appendEdge(edges []*testEdge, region string, rate float64) []*testEdge {
+	id := len(edges) + 1
+	return append(edges, &testEdge{Edge: traffic.Edge{ID: traffic.EdgeID(id), Name: strconv.Itoa(id), Region: region}, baseRate: rate, exporterRate: 1})
+}
+
+func newTestFleet(tb testing.TB, terms contract.Contract, edges []*testEdge, shardCount int) *testFleet {
+	f := &testFleet{
+		TB: tb, edges: edges, terms: terms, planners: make([]*Planner, shardCount), shardOf: map[string]int{}, epoch: firstEpoch,
+		rate: func(edge *testEdge, _ float64) float64 { return edge.baseRate },
+	}
+	for _, edge := range edges {
+		if _, isKnown := f.shardOf[edge.Region]; !isKnown {
+			f.shardOf[edge.Region] = len(f.shardOf) % shardCount
+		}
+		edge.controller = NewController(edge.PeakPacketRate)
+		edge.nextProbability = edge.controller.ChooseProbability(firstEpoch)
+	}
+	f.electLeaders(1, PolicyCoordinated)
+	return f
+}
+
+func (f *testFleet) buildConfig(shard int, policy Policy) Config {
+	config := Config{Contract: f.terms, Sketch: traffic.SketchKeyed, Policy: policy, ParseKey: func(_ traffic.Dimension, text string) (traffic.Key, error) {
+		value, err := strconv.ParseUint(text, 10, 64)
+		return traffic.Key{Value: value}, err
+	}}
+	for _, edge := range f.edges {
+		if f.shardOf[edge.Region] == shard {
+			config.Edges = append(config.Edges, edge.Edge)
+		}
+	}
+	return config
+}
+
+func (f *testFleet) electLeaders(term uint64, policy Policy) {
+	for shard := range f.planners {
+		f.planners[shard] = NewPlanner(term, f.buildConfig(shard, policy))
+	}
+}
+
+func (f *testFleet) findPlanner(edge *testEdge) *Planner { return f.planners[f.shardOf[edge.Region]] }
+
+func (f *testFleet) explain() FleetExplanation { return f.planners[0].Explain(f.epoch.Start()) }
+
+func (f *testFleet) explainEdge(edge *testEdge) EdgeExplanation {
+	explanation, _ := f.findPlanner(edge).ExplainEdge(edge.ID, f.epoch.Start())
+	return explanation
+}
+
+func (f *testFleet) runEpochs(count int) *testFleet {
+	for range count {
+		f.runEpoch()
+	}
+	return f
+}
+
+// runEpoch delivers the last epoch's summaries, then runs the next epoch to its seal.
+func (f *testFleet) runEpoch() {
+	f.hintCount, f.planCount = 0, 0
+	for _, observation := range f.observations {
+		if !f.isCutOff {
+			f.findPlanner(f.edges[observation.Edge-1]).ObserveSummary(observation)
+		}
+	}
+	for _, edge := range f.edges {
+		edge.probability, edge.epochPackets = edge.nextProbability, 0
+	}
+	for elapsed := ObserveInterval; elapsed <= traffic.EpochDuration; elapsed += ObserveInterval {
+		now := f.epoch.Start().Add(elapsed - 100*time.Millisecond)
+		seconds := (f.epoch.Start().Sub(firstEpoch.Start()) + elapsed - ObserveInterval/2).Seconds()
+		for _, edge := range f.edges {
+			packets := f.rate(edge, seconds) * ObserveInterval.Seconds()
+			edge.packetCount, edge.epochPackets = edge.packetCount+packets, edge.epochPackets+packets
+			if rate, shouldHint := edge.controller.Observe(now, uint64(edge.packetCount)); shouldHint && !f.isCutOff {
+				f.hintCount++
+				f.findPlanner(edge).ObserveHint(edge.ID, now, rate)
+			}
+			edge.nextProbability = edge.controller.ChooseProbability(f.epoch + 1)
+		}
+		f.exchangePlans(now)
+	}
+	f.sealEpoch()
+}
+
+func (f *testFleet) exchangePlans(now time.Time) {
+	for shard, planner := range f.planners {
+		if shard > 0 && !f.isPriceCutOff {
+			f.check(planner.ImportPrice(f.planners[0].ExportPrice()))
+			f.check(f.planners[0].ImportFigures(strconv.Itoa(shard), planner.ExportFigures(now)))
+		}
+		for _, update := range planner.Plan(now) {
+			if !f.isCutOff {
+				f.planCount++
+				f.check(f.edges[update.Edge-1].controller.ApplyPlan(update.Plan))
+			}
+		}
+	}
+}
+
+func (f *testFleet) sealEpoch() {
+	f.observations = f.observations[:0]
+	for _, edge := range f.edges {
+		rounding := edge.controller.ChooseRounding(f.epoch, uint64(edge.epochPackets), edge.probability, edge.exporterRate)
+		edge.packets, edge.rates = edge.epochPackets, rates{edge.exporterRate / edge.probability, rounding.Quantum}
+		observation := Observation{
+			Edge: edge.ID, Epoch: f.epoch, PacketCount: uint64(edge.packets), Probability: edge.probability, Quantum: edge.quantum,
+			ExporterRate: edge.exporterRate, SummaryBytes: int(edge.estimateBytes(edge.packets, defaultByteScale)),
+		}
+		if keys := rounding.WatchedKeys[traffic.Customer]; len(keys) > 0 && edge.watchedRate > 0 {
+			observation.WatchedPackets = map[WatchedKey]float64{{traffic.Customer, keys[0]}: edge.watchedRate * epochSeconds}
+		}
+		f.observations = append(f.observations, observation)
+	}
+	f.epoch++
+}
+
+func (f *testFleet) check(err error) {
+	if err != nil {
+		f.Helper()
+		f.Fatal(err)
+	}
+}
+
+// measureSampleRate returns the fleet's sampled packets per second in the last epoch.
+func (f *testFleet) measureSampleRate() float64 {
+	samples := 0.0
+	for _, edge := range f.edges {
+		samples += edge.packets / edge.weight
+	}
+	return samples / epochSeconds
+}
+
+// measureErrors returns the largest stated error of each kind of scope in the last epoch, as a
+// multiple of its target. It uses the rates that the edges applied and the packets that they got.
+func (f *testFleet) measureErrors() map[ScopeKind]float64 {
+	errors := map[ScopeKind]float64{}
+	measureScope := func(kind ScopeKind, target contract.Target, edges []*testEdge) {
+		var strata []stratum
+		packets := 0.0
+		for _, edge := range edges {
+			strata, packets = append(strata, stratum{class: class{Count: 1}, rates: edge.rates}), packets+edge.packets
+		}
+		g := model{}.newGoal(target, packets)
+		actual := model{}.computeEdgeError(g, strata[0].rates)
+		if kind != ScopeEdge {
+			actual = model{}.computeScopeError(strata, g)
+		}
+		if target.IsSet() {
+			errors[kind] = max(errors[kind], actual/target.RelativeError)
+		}
+	}
+	regions := map[string][]*testEdge{}
+	for _, edge := range f.edges {
+		measureScope(ScopeEdge, f.terms.Edge, []*testEdge{edge})
+		regions[edge.Region] = append(regions[edge.Region], edge)
+	}
+	for _, edges := range regions {
+		measureScope(ScopeRegion, f.terms.Region, edges)
+	}
+	measureScope(ScopeFleet, f.terms.Fleet, f.edges)
+	return errors
+}
+
+// checkTargets fails unless the last epoch met every target, but for the solver's grouping of edges.
+func (f *testFleet) checkTargets() {
+	f.Helper()
+	for kind, multiple := range f.measureErrors() {
+		if multiple > 1.003 {
+			f.Errorf("epoch %d: the worst %s error is %.4f times its target", f.epoch-1-firstEpoch, kind, multiple)
+		}
+	}
+}
+
+func (f *testFleet) checkBudget() {
+	f.Helper()
+	if actual, budget := f.measureSampleRate(), f.terms.Budgets.FleetSampleRate(len(f.edges)); actual > budget {
+		f.Errorf("epoch %d: %.0f samples/s, expected at most %.0f", f.epoch-1-firstEpoch, actual, budget)
+	}
+}
+
+// startFlashCrowd moves 60% of the traffic onto region-001, within 3 s from start.
+func (f *testFleet) startFlashCrowd(start float64) {
+	total := 0.0
+	for _, edge := range f.edges {
+		total += edge.baseRate
+	}
+	f.rate = func(edge *testEdge, seconds float64) float64 {
+		moved := 0.6 * min(max((seconds-start)/3, 0), 1)
+		if edge.Region == "region-001" {
+			return (1-moved)*edge.baseRate + moved*total/200
+		}
+		return (1 - moved) * edge.baseRate
+	}
+}

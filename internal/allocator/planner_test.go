@@ -1,0 +1,404 @@
+package allocator
+
+import (
+	"encoding/json"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/rivermark/sketchmon/internal/contract"
+	"github.com/rivermark/sketchmon/internal/traffic"
+)
+
+func newSteadyFleet(tb testing.TB, shardCount int) *testFleet {
+	return newTestFleet(tb, contract.Default(), newSteadyEdges(20), shardCount)
+}
+
+func TestSteadyFleetMeetsTargetsAndFallsSilent(t *testing.T) {
+	t.Parallel()
+	f := newSteadyFleet(t, 1).runEpochs(4)
+	f.checkTargets()
+	if f.hintCount != 0 || f.planCount != 0 {
+		t.Errorf("a constant load caused %d hints and %d plans in an epoch", f.hintCount, f.planCount)
+	}
+	explanation := f.explain()
+	if actual := f.measureSampleRate(); math.Abs(actual/explanation.Cost.SampleRate-1) > 0.01 || actual > explanation.Load.Expected/35 {
+		t.Errorf("%.0f samples/s, explained as %.0f, for %.0f packets/s", actual, explanation.Cost.SampleRate, explanation.Load.Expected)
+	}
+	if len(explanation.Shortfalls) > 0 || explanation.SurgeSampleRate > explanation.SampleRateBudget*1.001 {
+		t.Errorf("shortfalls %+v, surge %.0f samples/s", explanation.Shortfalls, explanation.SurgeSampleRate)
+	}
+	for index, expected := range map[int]Constraint{0: ConstraintFleetTarget, 20: ConstraintEdgeTarget, 220: ConstraintRegionTarget} {
+		actual := f.explainEdge(f.edges[index])
+		if actual.Binding != expected || math.Abs(actual.Probability/f.edges[index].probability-1) > 0.01 {
+			t.Errorf("edge %d samples at %g, and its explanation is %+v, expected %s", index, f.edges[index].probability, actual, expected)
+		}
+	}
+}
+
+func TestNoisyLoadResendsFewPlans(t *testing.T) {
+	t.Parallel()
+	f := newSteadyFleet(t, 1)
+	f.rate = func(edge *testEdge, seconds float64) float64 {
+		noise := rand.New(rand.NewPCG(uint64(edge.ID), uint64(seconds/epochSeconds))).NormFloat64()
+		return edge.baseRate * (1 + 0.02*noise)
+	}
+	f.runEpochs(5)
+	planCount := 0
+	for range 5 {
+		f.runEpoch()
+		f.checkBudget()
+		planCount += f.planCount
+	}
+	if planCount > 5*len(f.edges)/4 {
+		t.Errorf("%d plans in 5 epochs for %d edges", planCount, len(f.edges))
+	}
+}
+
+func TestFlashCrowd(t *testing.T) {
+	// The earliest start makes the surge epoch costliest. The latest ends its ramp 2 s before a boundary.
+	for _, start := range []float64{29.5, 35} {
+		for _, shardCount := range []int{1, 3} {
+			t.Run(fmt.Sprintf("start=%g/shards=%d", start, shardCount), func(t *testing.T) {
+				t.Parallel()
+				f := newSteadyFleet(t, shardCount)
+				f.startFlashCrowd(start)
+				f.runEpochs(4).checkBudget()
+				f.runEpochs(1).checkTargets()
+				first := f.measureSampleRate()
+				if settled := f.runEpochs(3).measureSampleRate(); first > 1.1*settled || settled > 3.2e6 {
+					t.Errorf("%.0f samples/s in the first epoch after the ramp, and %.0f later", first, settled)
+				}
+			})
+		}
+	}
+}
+
+func TestEdgesKeepToFleetBudgetWithoutCoordinator(t *testing.T) {
+	for name, change := range map[string]func(f *testFleet){
+		"flash crowd": func(f *testFleet) { f.startFlashCrowd(34) },
+		"100 times everywhere": func(f *testFleet) {
+			f.rate = func(edge *testEdge, seconds float64) float64 {
+				return edge.baseRate * (1 + 99*min(max(seconds-34, 0), 1))
+			}
+		},
+	} {
+		for failure, cut := range map[string]func(f *testFleet){
+			"no leader":      func(f *testFleet) { f.isCutOff = true },
+			"no first shard": func(f *testFleet) { f.isPriceCutOff = true },
+		} {
+			t.Run(name+"/"+failure, func(t *testing.T) {
+				t.Parallel()
+				f := newSteadyFleet(t, 2).runEpochs(2)
+				change(f)
+				cut(f)
+				f.runEpochs(3).checkBudget()
+				f.runEpochs(1).checkBudget()
+			})
+		}
+	}
+}
+
+func TestBuiltInPlanKeepsToBudgets(t *testing.T) {
+	t.Parallel()
+	f := newSteadyFleet(t, 1)
+	f.isCutOff = true
+	for range 2 {
+		f.runEpochs(1).checkBudget()
+	}
+}
+
+func TestNewLeaderKeepsRatesUntilItKnowsLoads(t *testing.T) {
+	t.Parallel()
+	f := newSteadyFleet(t, 1).runEpochs(3)
+	expected := f.measureSampleRate()
+	f.electLeaders(2, PolicyCoordinated)
+	// The new leader hears from one quiet edge only, and its plans reach every edge.
+	now := f.epoch.Start()
+	f.planners[0].ObserveHint(f.edges[300].ID, now, f.edges[300].baseRate)
+	f.exchangePlans(now)
+	if actual := f.edges[0].controller.ChooseProbability(f.epoch); actual != f.edges[0].nextProbability {
+		t.Errorf("a hot edge's probability changed from %g to %g", f.edges[0].nextProbability, actual)
+	}
+	f.observations = nil
+	f.runEpochs(2).checkTargets()
+	if actual := f.measureSampleRate(); math.Abs(actual/expected-1) > 0.02 || f.explain().Version.Term != 2 {
+		t.Errorf("%.0f samples/s under %+v, expected %.0f", actual, f.explain().Version, expected)
+	}
+}
+
+func TestShardsPlanAsOnePlannerDoes(t *testing.T) {
+	t.Parallel()
+	terms := contract.Default()
+	terms.Budgets.FleetSampleRatePerEdge = 2600 // The surge constraint binds.
+	single, sharded := newTestFleet(t, terms, newSteadyEdges(20), 1).runEpochs(3), newTestFleet(t, terms, newSteadyEdges(20), 4).runEpochs(3)
+	sharded.checkTargets()
+	for i, expected := range single.edges {
+		if actual := sharded.edges[i]; math.Abs(actual.weight/expected.weight-1) > 0.05 {
+			t.Fatalf("edge %d has rates %v, expected %v", i, actual.rates, expected.rates)
+		}
+	}
+	if actual := sharded.explain(); len(actual.Regions) != 20 || actual.EdgeCount != 4000 {
+		t.Errorf("the first shard explains %d regions and %d edges", len(actual.Regions), actual.EdgeCount)
+	}
+}
+
+func TestSmallFleetsMeetTargets(t *testing.T) {
+	for _, edgeCount := range []int{1, 3, 50} {
+		for _, rate := range []float64{0, 5, 3000, 100_000} {
+			var edges []*testEdge
+			for index := range edgeCount {
+				edges = appendEdge(edges, fmt.Sprint(index%2), rate/float64(1+index%5))
+			}
+			f := newTestFleet(t, contract.Default(), edges, 1).runEpochs(3)
+			f.checkTargets()
+			f.checkBudget()
+		}
+	}
+}
+
+func TestTinyEdgeCountsAsExactlyAsItsBudgetAllows(t *testing.T) {
+	edges := appendEdge(appendEdge(nil, "lab", 20), "lab", 20)
+	edges[0].PeakPacketRate = 1e6
+	newTestFleet(t, contract.Default(), edges, 1).runEpochs(3)
+	if edges[0].rates != (rates{weight: 1}) {
+		t.Errorf("an edge whose peak fits its budget has rates %v, expected exact counts", edges[0].rates)
+	}
+	if peakSamples := traffic.DefaultPeakPacketRate / edges[1].weight; peakSamples > 1e6 || peakSamples < 0.99e6 {
+		t.Errorf("a default edge would take %.0f samples/s at its peak, expected just under 1e6", peakSamples)
+	}
+}
+
+func TestRepeatedBurstsMeetTargetsWithoutOscillating(t *testing.T) {
+	t.Parallel()
+	f := newSteadyFleet(t, 1)
+	// The load halves in every other epoch, just after the edges have chosen their rates.
+	f.rate = func(edge *testEdge, seconds float64) float64 {
+		return edge.baseRate / float64(1+int(seconds/epochSeconds)%2)
+	}
+	f.runEpochs(6)
+	weight := f.edges[0].weight
+	for range 4 {
+		f.runEpochs(1).checkTargets()
+		f.checkBudget()
+		if math.Abs(f.edges[0].weight/weight-1) > 0.25 {
+			t.Errorf("a hot edge's weight went from %.1f to %.1f", weight, f.edges[0].weight)
+		}
+	}
+}
+
+func countMissedRegions(explanation FleetExplanation) int {
+	return len(slices.DeleteFunc(slices.Clone(explanation.Regions), func(r RegionExplanation) bool { return r.Accuracy.GaveWayTo == "" }))
+}
+
+func TestTargetsGiveWayInOrder(t *testing.T) {
+	t.Parallel()
+	f := newSteadyFleet(t, 1).runEpochs(2)
+	for _, surgeShare := range []float64{0, 0.6} {
+		terms := contract.Default()
+		terms.Budgets.SurgeShare, terms.Budgets.MinFleetSampleRate = surgeShare, 1
+		var stages []string
+		for perEdge := 3000.0; perEdge > 300; perEdge *= 0.95 {
+			terms.Budgets.FleetSampleRatePerEdge = perEdge
+			explanation := f.planners[0].DryRun(f.epoch.Start(), terms)
+			if explanation.SurgeSampleRate > explanation.SampleRateBudget*1.002 {
+				t.Errorf("surge of %.0f samples/s for a budget of %.0f", explanation.SurgeSampleRate, explanation.SampleRateBudget)
+			}
+			stage := ""
+			for _, shortfall := range explanation.Shortfalls {
+				stage += string(shortfall.Scope) + " "
+				if shortfall.GaveWayTo != ConstraintFleetBudget && shortfall.GaveWayTo != ConstraintSurgeBudget {
+					t.Errorf("shortfall %+v, expected a fleet budget as its cause", shortfall)
+				}
+			}
+			stages = append(stages, stage)
+			withoutEdges := terms
+			withoutEdges.Edge = contract.Target{}
+			if actual, least := countMissedRegions(explanation), countMissedRegions(f.planners[0].DryRun(f.epoch.Start(), withoutEdges)); actual > least {
+				t.Errorf("%d regions gave way, but only %d would if the edge targets did first", actual, least)
+			}
+		}
+		stages = slices.Compact(stages)
+		expected := []string{"", "edge ", "edge region ", "edge region fleet "}
+		if surgeShare > 0 {
+			// A surge bounds each region's own rates, so a region can be beyond the help of any edge.
+			stages = slices.DeleteFunc(stages, func(stage string) bool { return stage == "region " })
+		}
+		if !slices.Equal(stages, expected) {
+			t.Errorf("surge share %g: targets gave way as %q, expected %q", surgeShare, stages, expected)
+		}
+	}
+}
+
+func TestExporterRateLimitsOnlyItsOwnScopes(t *testing.T) {
+	t.Parallel()
+	f := newSteadyFleet(t, 1)
+	coarse, fine := f.edges[200], f.edges[400]
+	coarse.exporterRate, fine.exporterRate = 40, 4
+	f.runEpochs(4)
+	if coarse.probability != 1 || fine.probability > 0.5 || math.Abs(fine.weight/f.edges[401].weight-1) > 0.01 {
+		t.Errorf("probabilities %g and %g, for a weight of %g beside %g", coarse.probability, fine.probability, fine.weight, f.edges[401].weight)
+	}
+	if f.edges[201].weight > 15 {
+		t.Errorf("the coarse exporter's neighbour has weight %g, expected its region's usual one", f.edges[201].weight)
+	}
+	shortfalls := f.explain().Shortfalls
+	if len(shortfalls) != 2 || slices.ContainsFunc(shortfalls, func(s Shortfall) bool { return s.Count != 1 || s.GaveWayTo != ConstraintExporterRate }) {
+		t.Errorf("shortfalls %+v, expected one edge and one region, for the exporter's rate", shortfalls)
+	}
+}
+
+func TestByteLimitRaisesQuantumOrIsReported(t *testing.T) {
+	t.Parallel()
+	f := newSteadyFleet(t, 1).runEpochs(3)
+	for limit, expectsShortfall := range map[int]bool{96 << 10: false, 16 << 10: true} {
+		terms := contract.Default()
+		terms.Budgets.SummaryBytes = limit
+		explanation := f.planners[0].DryRun(f.epoch.Start(), terms)
+		if (explanation.Accuracy.GaveWayTo == ConstraintSummaryBytes) != expectsShortfall {
+			t.Errorf("byte limit %d: fleet accuracy %+v", limit, explanation.Accuracy)
+		}
+	}
+}
+
+func TestWatch(t *testing.T) {
+	for _, test := range []struct {
+		name                         string
+		packetRate, relativeError    float64
+		givesWay                     bool
+		minExtraShare, maxExtraShare float64
+	}{
+		{name: "met by the scopes' targets", packetRate: 20_000, relativeError: 0.1},
+		{name: "met on its own edges", packetRate: 320, relativeError: 0.1, minExtraShare: 0.0001, maxExtraShare: 0.01},
+		{name: "needs finer hot edges", packetRate: 200, relativeError: 0.1, minExtraShare: 0.1, maxExtraShare: 0.6},
+		{name: "not affordable", packetRate: 200, relativeError: 0.04, givesWay: true, minExtraShare: 1, maxExtraShare: 40},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			t.Parallel()
+			terms := contract.Default()
+			terms.Watches = []contract.Watch{{Dimension: traffic.Customer, Key: "1", RelativeError: test.relativeError}, {Dimension: traffic.Customer, Key: "unknown", RelativeError: 0.1}}
+			f := newTestFleet(t, terms, newSteadyEdges(20), 2)
+			watched := f.edges[200:220]
+			for _, edge := range watched {
+				edge.watchedRate = test.packetRate / 20
+			}
+			f.runEpochs(4).checkTargets()
+			explanation := f.explain()
+			actual := explanation.Watches[0]
+			extraShare := actual.ExtraSampleRate / newSteadyFleet(t, 1).runEpochs(2).measureSampleRate()
+			if (actual.Accuracy.GaveWayTo != "") != test.givesWay || extraShare < test.minExtraShare || extraShare > test.maxExtraShare || actual.EdgeCount != 20 {
+				t.Errorf("watch %+v, %.4f of the fleet's work", actual, extraShare)
+			}
+			variance, largestWeight := 0.0, 0.0
+			for _, edge := range f.edges {
+				variance, largestWeight = variance+edge.watchedRate*epochSeconds*(edge.weight-1), max(largestWeight, edge.weight)
+			}
+			packets := test.packetRate * epochSeconds
+			if stated := (goal{floor: packets}).computeError(packets, variance, largestWeight); (stated > test.relativeError) != test.givesWay {
+				t.Errorf("the edges' rates give an error of %g", stated)
+			}
+			if explanation.SurgeSampleRate > explanation.SampleRateBudget*1.002 {
+				t.Errorf("surge of %.0f samples/s", explanation.SurgeSampleRate)
+			}
+		})
+	}
+}
+
+func TestBaselinePolicies(t *testing.T) {
+	for _, policy := range []Policy{PolicyUniform, PolicyUniformRounded, PolicyLocal, PolicyLocalCapped, PolicyStatic} {
+		t.Run(string(policy), func(t *testing.T) {
+			t.Parallel()
+			f := newSteadyFleet(t, 1)
+			f.electLeaders(1, policy)
+			f.runEpochs(3).checkTargets()
+			// A baseline that left slack in every scope would not be the cheapest of its kind.
+			errors := f.measureErrors()
+			if tightest := max(errors[ScopeEdge], errors[ScopeRegion], errors[ScopeFleet]); tightest < 0.98 {
+				t.Errorf("errors are %v of their targets", errors)
+			}
+			hot, quiet := f.edges[0], f.edges[300]
+			before := []rates{hot.rates, quiet.rates}
+			f.startFlashCrowd(31)
+			f.runEpochs(3)
+			isExpected := map[Policy]bool{
+				PolicyUniform:        hot.rates == quiet.rates && hot.quantum == 0,
+				PolicyUniformRounded: hot.weight == quiet.weight && hot.quantum > 0,
+				PolicyLocal:          before[1].weight == 1 && math.Abs(hot.packets/hot.weight/(quiet.packets/quiet.weight)-1) < 0.02,
+				PolicyLocalCapped:    before[1].weight > 3 && before[1].weight < 3.1,
+				PolicyStatic:         slices.Equal(before, []rates{hot.rates, quiet.rates}),
+			}[policy]
+			if !isExpected {
+				t.Errorf("rates went from %v to %v and %v", before, hot.rates, quiet.rates)
+			}
+		})
+	}
+}
+
+// TestRandomFleetsKeepToBudgets also checks that every miss is explained, and that JSON accepts every explanation.
+func TestRandomFleetsKeepToBudgets(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(150) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		draw := func(low, high float64) float64 { return low * math.Pow(high/low, random.Float64()) }
+		drawOrZero := func(low, high float64) float64 { return draw(low, high) * float64(min(random.IntN(5), 1)) }
+		terms := contract.Default()
+		for _, target := range []*contract.Target{&terms.Fleet, &terms.Region, &terms.Edge} {
+			*target = contract.Target{RelativeError: drawOrZero(0.005, 1), MinShare: drawOrZero(1e-5, 1), MinPackets: draw(1, 1e6)}
+		}
+		terms.Budgets = contract.Budgets{
+			EdgeSampleRate: draw(1e3, 1e7), MinFleetSampleRate: draw(1e3, 1e8), SurgeShare: drawOrZero(0.1, 1), SummaryBytes: contract.MaxSummaryBytes,
+		}
+		terms.Watches = []contract.Watch{{Dimension: traffic.Customer, Key: "1", RelativeError: draw(0.001, 1), MinPackets: drawOrZero(1, 1e5)}}[:random.IntN(2)]
+		var edges []*testEdge
+		for range int(draw(1, 100)) {
+			edges = appendEdge(edges, fmt.Sprint(random.IntN(5)), drawOrZero(1, 1e7))
+			edge := edges[len(edges)-1]
+			edge.PeakPacketRate, edge.watchedRate = drawOrZero(1e4, 1e7), edge.baseRate*drawOrZero(1e-4, 1)
+		}
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			f := newTestFleet(t, terms, edges, 1).runEpochs(4)
+			f.checkBudget()
+			explanation := f.explain()
+			for kind, multiple := range f.measureErrors() {
+				if multiple > 1.02 && !slices.ContainsFunc(explanation.Shortfalls, func(s Shortfall) bool { return s.Scope == kind }) {
+					t.Errorf("the worst %s error is %.3f times its target, and the shortfalls are %+v", kind, multiple, explanation.Shortfalls)
+				}
+			}
+			explanations := []any{explanation}
+			for _, edge := range edges {
+				explanations = append(explanations, f.explainEdge(edge))
+				if peakSamples := max(edge.PeakPacketRate, edge.baseRate) / edge.weight; peakSamples > terms.Budgets.EdgeSampleRate {
+					t.Errorf("edge %d would take %.0f samples/s, expected at most %.0f", edge.ID, peakSamples, terms.Budgets.EdgeSampleRate)
+				}
+			}
+			_, err := json.Marshal(explanations)
+			f.check(err)
+		})
+	}
+}
+
+// BenchmarkPlan times one whole replanning: forecasts, solver, and the encoding of every edge's plan.
+func BenchmarkPlan(b *testing.B) {
+	for _, test := range []struct {
+		regionCount, shardCount int
+		loadFactor              float64
+	}{{20, 1, 1}, {20, 1, 10}, {500, 1, 1}, {500, 8, 1}, {500, 8, 10}} {
+		b.Run(fmt.Sprintf("edges=%d/shards=%d/load=%gx", 200*test.regionCount, test.shardCount, test.loadFactor), func(b *testing.B) {
+			f := newTestFleet(b, contract.Default(), newSteadyEdges(test.regionCount), test.shardCount)
+			f.rate = func(edge *testEdge, _ float64) float64 { return test.loadFactor * edge.baseRate }
+			f.runEpochs(2)
+			first := f.planners[0]
+			for b.Loop() {
+				first.figures, first.solvedAt = nil, firstEpoch.Start()
+				for _, edge := range first.edges {
+					edge.encodedPlan = nil
+				}
+				if updates := first.Plan(f.epoch.Start()); len(updates) != len(first.edges) {
+					b.Fatalf("%d plans for %d edges", len(updates), len(first.edges))
+				}
+			}
+		})
+	}
+}
