@@ -27,6 +27,9 @@ import (
 // DefaultRetention keeps the demo's disk use to a third of a default cluster's.
 const DefaultRetention = 10 * time.Minute
 
+// enrollmentTime is the usual duration of loadgen.Enroll.
+const enrollmentTime = 2 * time.Second
+
 // Options describes a demo cluster. Zero values select defaults.
 type Options struct {
 	// Executable is the sketchmon binary. The default is the running one.
@@ -118,13 +121,21 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 func (c *Cluster) startEdges(ctx context.Context, loadDuration time.Duration) error {
 	credentialDirectory := filepath.Join(c.Directory, "credentials")
 	edgeCount := len(c.Workload.Edges)
+	// Every edge must have loaded its workload and connected before the first epoch.
+	startupTime := 2*time.Second + time.Duration(edgeCount)*time.Millisecond/2 + 3*loadDuration
+	// Enrolling early in an epoch lets the edges start before their first summary is expected.
+	if remaining := time.Until(traffic.EpochAt(time.Now()).End()); remaining < startupTime+enrollmentTime {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(remaining):
+		}
+	}
 	c.printf("Enrolling %d edges.\n", edgeCount)
 	enrolledEpoch, err := loadgen.Enroll(ctx, c.Client, c.Workload, credentialDirectory)
 	if err != nil {
 		return err
 	}
-	// Every edge must have loaded its workload and connected before the first epoch.
-	startupTime := 2*time.Second + time.Duration(edgeCount)*time.Millisecond + 3*loadDuration
 	c.FirstEpoch = max(enrolledEpoch, traffic.EpochAt(time.Now().Add(startupTime))+1)
 
 	spec := c.options.Workload

@@ -17,9 +17,11 @@ const (
 	// valueScale is the denominator of a stored estimate. It is a power of two, so exact counts stay exact.
 	valueScale = 16
 
-	isUnroundedFlag = 1
-	isNewGroupFlag  = 2
-	flagBitCount    = 2
+	isRoundedFlag  = 1
+	isNewGroupFlag = 2
+	flagBitCount   = 2
+
+	maxHalvingCount = 63
 )
 
 var errCorruptBlock = errors.New("corrupt history block")
@@ -29,18 +31,24 @@ func appendBlockKey(prefix []byte, key traffic.Key) []byte {
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(prefix, key.Group), key.Value)
 }
 
-func appendBlock(block []byte, entries []summary.Entry, unrounded *keyCursor, random *rand.Rand) []byte {
+// appendBlock encodes the entries from index first up to end.
+func (t *table) appendBlock(block []byte, first, end int, random *rand.Rand) []byte {
 	var previous traffic.Key
-	for index := range entries {
-		entry, flags := &entries[index], uint64(0)
-		if unrounded.contains(entry.Key) {
-			flags = isUnroundedFlag
+	for index := first; index < end; index++ {
+		entry, applied, flags := &t.entries[index], t.getKeyThreshold(index), uint64(0)
+		if applied.packets > 0 {
+			flags = isRoundedFlag
 		}
 		if entry.Key.Group == previous.Group {
 			block = binary.AppendUvarint(block, (entry.Key.Value-previous.Value)<<flagBitCount|flags)
 		} else {
 			block = binary.AppendUvarint(block, entry.Key.Value<<flagBitCount|flags|isNewGroupFlag)
 			block = binary.AppendUvarint(block, uint64(entry.Key.Group-previous.Group))
+		}
+		if flags != 0 {
+			// The key's threshold is stored as the table's, halved as often as keeps it an upper bound.
+			ratio := min(t.threshold.packets/applied.packets, t.threshold.bytes/applied.bytes)
+			block = append(block, byte(min(math.Ilogb(ratio), maxHalvingCount)))
 		}
 		block = appendEstimate(appendEstimate(block, entry.Packets, random), entry.Bytes, random)
 		previous = entry.Key
@@ -97,12 +105,15 @@ func (t *table) decodeBlock(block []byte, keys traffic.KeyRange) (isFinished boo
 			key = traffic.Key{Group: key.Group + uint32(decoder.readUvarint())}
 		}
 		key.Value += field >> flagBitCount
+		var applied threshold
+		if field&isRoundedFlag != 0 {
+			scale := 1 / float64(uint64(1)<<min(decoder.readUvarint(), maxHalvingCount))
+			applied = threshold{t.threshold.packets * scale, t.threshold.bytes * scale}
+		}
 		counts := summary.Counts{Packets: decoder.readEstimate(), Bytes: decoder.readEstimate()}
 		if keys.Contains(key) {
 			t.entries = append(t.entries, summary.Entry{Key: key, Counts: counts})
-			if field&isUnroundedFlag != 0 {
-				t.unroundedKeys = append(t.unroundedKeys, key)
-			}
+			t.keyThresholds = append(t.keyThresholds, applied)
 		}
 		isFinished = key.Compare(keys.Last) >= 0
 	}

@@ -257,6 +257,20 @@ func TestRoundedRollUpsStayValidAndUnbiased(t *testing.T) {
 	}
 }
 
+// A key that is absent from one quiet epoch used to get the threshold of the busiest period.
+func TestQuietEpochDoesNotWidenLargeKey(t *testing.T) {
+	f := newFixture(t)
+	f.portCount, f.countPackets = 12_000, func(port int) int { return min(port, 1) }
+	f.advance(3)
+	f.countPackets = func(port int) int { return 1000 + 1_000_000/(port+1) }
+	f.probability = 0.1
+	f.advance(5)
+	result := f.requireAnswer(Range{firstEpoch + 2, firstEpoch + 7}, query.Request{Limit: 1}).Results[0]
+	if result.Key != "0" || result.Upper-result.Estimate > 1.05*2.1*math.Sqrt(9*result.Estimate) {
+		t.Errorf("top = %+v, expected port 0 with the width that sampling alone gives", result)
+	}
+}
+
 func TestLongerRangeNarrowsSparseKey(t *testing.T) {
 	f := newFixture(t)
 	f.probability, f.countPackets = 0.02, func(int) int { return 100 }
@@ -285,8 +299,8 @@ func TestListStepsOmitsExpiredResolution(t *testing.T) {
 }
 
 func FuzzDecodeBlock(f *testing.F) {
-	entries := []summary.Entry{{Key: traffic.Key{Value: 5}}, {Key: traffic.Key{Group: 2, Value: 1}}}
-	f.Add(appendBlock(nil, entries, &keyCursor{}, rand.New(rand.NewPCG(1, 2))))
+	seed := table{entries: []summary.Entry{{Key: traffic.Key{Value: 5}}, {Key: traffic.Key{Group: 2, Value: 1}}}}
+	f.Add(seed.appendBlock(nil, 0, 2, rand.New(rand.NewPCG(1, 2))))
 	f.Fuzz(func(t *testing.T, block []byte) {
 		var decoded table
 		const minEntryBytes = 7

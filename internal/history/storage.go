@@ -146,11 +146,11 @@ func writeTable(batch *pebble.Batch, p period, id tableID, t *table, random *ran
 }
 
 func (t *table) writeEntries(batch *pebble.Batch, prefix []byte, random *rand.Rand) error {
-	unrounded := keyCursor(t.unroundedKeys)
 	var block []byte
-	for entries := range slices.Chunk(t.entries, blockEntryCount) {
-		block = appendBlock(block[:0], entries, &unrounded, random)
-		if err := batch.Set(appendBlockKey(slices.Clip(prefix), entries[len(entries)-1].Key), block, nil); err != nil {
+	for first := 0; first < len(t.entries); first += blockEntryCount {
+		end := min(first+blockEntryCount, len(t.entries))
+		block = t.appendBlock(block[:0], first, end, random)
+		if err := batch.Set(appendBlockKey(slices.Clip(prefix), t.entries[end-1].Key), block, nil); err != nil {
 			return err
 		}
 	}

@@ -15,11 +15,12 @@ import (
 type table struct {
 	entries []summary.Entry
 	// scopes are the interval parameters before any rounding by this package.
-	scopes    aggregate.Scopes
+	scopes aggregate.Scopes
+	// threshold is the largest of all the roundings. It applies to a key without an entry.
 	threshold threshold
-	// unroundedKeys lists, if threshold is not zero, the sorted keys that were at or above
-	// it in every rounding. Their intervals need not allow for it.
-	unroundedKeys []traffic.Key
+	// keyThresholds has, for each entry, the largest threshold that its key was below. A key's
+	// interval need allow only for that one. It is nil if no rounding applied.
+	keyThresholds []threshold
 	// watchedKeys is sorted.
 	watchedKeys []traffic.Key
 	coverage    coverage
@@ -39,13 +40,25 @@ func convertView(view *aggregate.View, edges []traffic.Edge) *table {
 	}
 }
 
+func (t *table) getKeyThreshold(index int) threshold {
+	if t.keyThresholds == nil {
+		return threshold{}
+	}
+	return t.keyThresholds[index]
+}
+
 // buildView returns the table in the form that queries read.
 func (t *table) buildView(revision uint64, epochCount int) *aggregate.View {
-	result := &aggregate.Table{Entries: t.entries, Scopes: t.scopes, KeyScopes: make(map[traffic.Key]aggregate.Scopes, len(t.unroundedKeys))}
-	result.Scopes.Packets.Weight = max(t.scopes.Packets.Weight, t.threshold.packets)
-	result.Scopes.Bytes.Weight = max(t.scopes.Bytes.Weight, t.threshold.bytes)
-	for _, key := range t.unroundedKeys {
-		result.KeyScopes[key] = t.scopes
+	widenScopes := func(applied threshold) aggregate.Scopes {
+		scopes := t.scopes
+		scopes.Packets.Weight, scopes.Bytes.Weight = max(scopes.Packets.Weight, applied.packets), max(scopes.Bytes.Weight, applied.bytes)
+		return scopes
+	}
+	result := &aggregate.Table{Entries: t.entries, Scopes: widenScopes(t.threshold), KeyScopes: map[traffic.Key]aggregate.Scopes{}}
+	for index, applied := range t.keyThresholds {
+		if applied.packets < t.threshold.packets {
+			result.KeyScopes[t.entries[index].Key] = widenScopes(applied)
+		}
 	}
 	return &aggregate.View{Table: result, Coverage: t.coverage.export(epochCount), Revision: revision}
 }
@@ -55,42 +68,35 @@ func sumTables(tables []*table) *table {
 	sum, runs := &table{coverage: newCoverage()}, make([]*aggregate.Table, len(tables))
 	for index, t := range tables {
 		runs[index] = &aggregate.Table{Entries: t.entries}
-		sum.scopes = sum.scopes.Add(t.scopes)
+		sum.scopes, sum.threshold = sum.scopes.Add(t.scopes), sum.threshold.raise(t.threshold)
 		sum.coverage.add(t.coverage)
 		sum.watchedKeys = append(sum.watchedKeys, t.watchedKeys...)
-		if t.threshold.packets > 0 {
-			sum.unroundedKeys = sum.retainUnrounded(t.unroundedKeys)
-			sum.threshold = sum.threshold.raise(t.threshold)
-		}
 	}
-	sum.entries = aggregate.Sum(runs...).Entries
 	slices.SortFunc(sum.watchedKeys, traffic.Key.Compare)
 	sum.watchedKeys = slices.Compact(sum.watchedKeys)
+	sum.entries = aggregate.Sum(runs...).Entries
+	sum.keyThresholds = make([]threshold, len(sum.entries))
+	for _, t := range tables {
+		if t.threshold.packets > 0 {
+			sum.raiseKeyThresholds(t)
+		}
+	}
 	return sum
 }
 
-// retainUnrounded returns those of the sorted keys that t has not rounded.
-func (t *table) retainUnrounded(keys []traffic.Key) (retained []traffic.Key) {
-	if t.threshold.packets == 0 {
-		return keys
-	}
-	unrounded := keyCursor(t.unroundedKeys)
-	for _, key := range keys {
-		if unrounded.contains(key) {
-			retained = append(retained, key)
+// raiseKeyThresholds accounts for the roundings of part, all of whose keys t has.
+func (t *table) raiseKeyThresholds(part *table) {
+	partIndex := 0
+	for index := range t.entries {
+		applied := part.threshold
+		if partIndex < len(part.entries) && part.entries[partIndex].Key == t.entries[index].Key {
+			applied = part.keyThresholds[partIndex]
+			partIndex++
+		}
+		if own := &t.keyThresholds[index]; applied.packets > own.packets || applied.bytes > own.bytes {
+			*own = own.raise(applied)
 		}
 	}
-	return retained
-}
-
-// keyCursor tests ascending keys against a sorted list in linear time.
-type keyCursor []traffic.Key
-
-func (c *keyCursor) contains(key traffic.Key) bool {
-	for len(*c) > 0 && (*c)[0].Compare(key) < 0 {
-		*c = (*c)[1:]
-	}
-	return len(*c) > 0 && (*c)[0] == key
 }
 
 // round returns t, or an unbiased copy with about limit entries. An entry's size is the
@@ -105,22 +111,23 @@ func (t *table) round(limit int, random *rand.Rand) *table {
 		sizes[index] = max(t.entries[index].Packets.Value, t.entries[index].Bytes.Value/meanPacketBytes)
 	}
 	minSize := findThreshold(sizes, limit)
+	applied := threshold{minSize, minSize * meanPacketBytes}
 
 	rounded := *t
-	rounded.entries = make([]summary.Entry, 0, limit+limit/8)
-	var certainKeys []traffic.Key
-	watched := keyCursor(t.watchedKeys)
+	rounded.threshold = t.threshold.raise(applied)
+	rounded.entries, rounded.keyThresholds = make([]summary.Entry, 0, limit+limit/8), make([]threshold, 0, limit+limit/8)
 	for index, size := range sizes {
-		entry := &t.entries[index]
-		if size >= minSize || watched.contains(entry.Key) {
-			rounded.entries, certainKeys = append(rounded.entries, *entry), append(certainKeys, entry.Key)
-		} else if probability := size / minSize; random.Float64() < probability {
-			counts := summary.Counts{Packets: scaleSurvivor(entry.Packets, probability), Bytes: scaleSurvivor(entry.Bytes, probability)}
-			rounded.entries = append(rounded.entries, summary.Entry{Key: entry.Key, Counts: counts})
+		entry, keyThreshold := t.entries[index], t.getKeyThreshold(index)
+		if _, isWatched := slices.BinarySearchFunc(t.watchedKeys, entry.Key, traffic.Key.Compare); size < minSize && !isWatched {
+			probability := size / minSize
+			if random.Float64() >= probability {
+				continue
+			}
+			entry.Packets, entry.Bytes = scaleSurvivor(entry.Packets, probability), scaleSurvivor(entry.Bytes, probability)
+			keyThreshold = keyThreshold.raise(applied)
 		}
+		rounded.entries, rounded.keyThresholds = append(rounded.entries, entry), append(rounded.keyThresholds, keyThreshold)
 	}
-	rounded.unroundedKeys = t.retainUnrounded(certainKeys)
-	rounded.threshold = t.threshold.raise(threshold{minSize, minSize * meanPacketBytes})
 	return &rounded
 }
 
