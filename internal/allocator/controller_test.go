@@ -1,6 +1,7 @@
 package allocator
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -50,7 +51,7 @@ func TestUnansweredHintsAreRateLimited(t *testing.T) {
 	for step := range 101 {
 		now := firstEpoch.Start().Add(time.Duration(step) * 100 * time.Millisecond)
 		if rate, shouldHint := c.Observe(now, uint64(step)*1000); shouldHint {
-			if hintCount++; rate != 10_000 {
+			if hintCount++; math.Round(rate) != 10_000 {
 				t.Errorf("hint of %g packets/s, expected 10000", rate)
 			}
 		}

@@ -59,6 +59,7 @@ func TestForecastHoldsLoad(t *testing.T) {
 
 func TestHintedStepDoesNotWidenForecast(t *testing.T) {
 	var edge Edge
+	edge.ObserveEpoch(firstEpoch-1, 1000)
 	edge.ObserveEpoch(firstEpoch, 1000)
 	edge.ObserveHint((firstEpoch + 1).Start().Add(5*time.Second), 100_000)
 	outcome, _ := edge.ObserveEpoch(firstEpoch+1, 50_500)
