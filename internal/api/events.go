@@ -12,14 +12,14 @@ import (
 
 // The event names of the stream.
 const (
-	// EventEpoch carries an EpochStatus, when the newest epoch or its revision changes.
-	EventEpoch = "epoch"
-	// EventUnavailable carries a Problem, when queries begin to be refused.
-	EventUnavailable = "unavailable"
+	// eventEpoch carries an EpochStatus, when the newest epoch or its revision changes.
+	eventEpoch = "epoch"
+	// eventUnavailable carries a Problem, when queries begin to be refused.
+	eventUnavailable = "unavailable"
 )
 
-// HeartbeatInterval is the longest that an event stream is idle, apart from one ReadTimeout.
-const HeartbeatInterval = 5 * time.Second
+// heartbeatInterval is the longest that an event stream is idle, apart from one ReadTimeout.
+const heartbeatInterval = 5 * time.Second
 
 const eventPollInterval = 200 * time.Millisecond
 
@@ -40,9 +40,9 @@ func (s *server) pollEvent() string {
 	ctx, cancel := context.WithTimeout(context.Background(), ReadTimeout)
 	defer cancel()
 	status, err := s.fetchEpochStatus(ctx, nil)
-	name, payload := EventEpoch, any(status)
+	name, payload := eventEpoch, any(status)
 	if err != nil {
-		name, payload = EventUnavailable, convertError(err)
+		name, payload = eventUnavailable, convertError(err)
 	}
 	data, _ := json.Marshal(payload) // Both payloads always encode.
 	s.event.text = fmt.Sprintf("event: %s\ndata: %s\n\n", name, data)
@@ -60,7 +60,7 @@ func (s *server) serveEvents(w http.ResponseWriter, r *http.Request, _ url.Value
 	var sentAt time.Time
 	send := func(text string) bool {
 		sentAt = time.Now()
-		_ = controller.SetWriteDeadline(sentAt.Add(2*HeartbeatInterval + ReadTimeout))
+		_ = controller.SetWriteDeadline(sentAt.Add(writeTimeout))
 		_, err := w.Write([]byte(text))
 		return err == nil && controller.Flush() == nil
 	}
@@ -69,7 +69,7 @@ func (s *server) serveEvents(w http.ResponseWriter, r *http.Request, _ url.Value
 	for previous, isOpen := "", true; isOpen; {
 		if event := s.pollEvent(); event != previous {
 			previous, isOpen = event, send(event)
-		} else if time.Since(sentAt) >= HeartbeatInterval {
+		} else if time.Since(sentAt) >= heartbeatInterval {
 			isOpen = send(": heartbeat\n\n")
 		}
 		select {

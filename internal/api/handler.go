@@ -31,6 +31,8 @@ const (
 	AdminTimeout   = time.Minute
 )
 
+const writeTimeout = 30 * time.Second
+
 // Options configures NewHandler. Only Backend is required.
 type Options struct {
 	Backend Backend
@@ -173,6 +175,8 @@ func writeJSON(w http.ResponseWriter, status int, contentType string, value any)
 	body = append(body, '\n')
 	w.Header().Set("Content-Type", contentType)
 	w.Header().Set("Content-Length", strconv.Itoa(len(body)))
+	// The deadline keeps a client that stops reading from holding its slot.
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(writeTimeout))
 	w.WriteHeader(status)
 	_, _ = w.Write(body) // A failed write means that the client has gone.
 	return nil

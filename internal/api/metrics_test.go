@@ -9,6 +9,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/testutil/promlint"
 
+	"github.com/rivermark/sketchmon/internal/api"
 	"github.com/rivermark/sketchmon/internal/api/apitest"
 	"github.com/rivermark/sketchmon/internal/query"
 	"github.com/rivermark/sketchmon/internal/traffic"
@@ -58,5 +59,23 @@ func TestMetricsEqualTheAnswersAndVanishWithThem(t *testing.T) {
 		if strings.HasPrefix(series, "key_") || strings.HasPrefix(series, "fleet_") {
 			t.Errorf("without a quorum, %s is exported", series)
 		}
+	}
+}
+
+func TestKeySeriesAreBoundedInAFlood(t *testing.T) {
+	var rows []string
+	for index := range 2000 {
+		rows = append(rows, fmt.Sprintf("0,60000,fra-1,fra,10.%d.%d.1,customer-%d,%[3]d,600,64", index/256, index%256, index))
+	}
+	server := apitest.Serve(t, api.Options{Backend: apitest.NewBackend(t, rows...), AnonymousReads: true})
+	actual := 0
+	for series := range scrapeMetrics(t, apitest.NewCaller(t, server.URL, "")) {
+		if strings.HasPrefix(series, "key_") {
+			actual++
+		}
+	}
+	// Three dimensions of 20 keys and one watch, in two measures with three bounds.
+	if expected := (3*20 + 1) * 2 * 3; actual != expected {
+		t.Errorf("%d key series are exported, expected %d", actual, expected)
 	}
 }

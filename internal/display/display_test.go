@@ -76,7 +76,7 @@ PARTIAL: 3,999 of 4,000 edges, about 99.99% of the traffic. The true counts may 
 
 CUSTOMER     BIT/S   LOWER   UPPER  ERROR  SHARE          BYTES
 Müller      2.00 G  1.92 G  2.09 G  ±4.0%    25%  2,500,000,000
-"a\x1b[2J"       0       0  36.0 k      -     0%              0  not in the customer map
+"a\x1b[2J"       0       0  36.0 k  >100%     0%              0  not in the customer map
 `
 	if actual != expected {
 		t.Errorf("table:\n%s\nexpected:\n%s", actual, expected)

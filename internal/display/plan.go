@@ -65,8 +65,12 @@ func (d *Document) addTargets(plan *allocator.FleetExplanation) {
 		d.addLine("GAVE WAY:     %s", shortfall.Reason)
 	}
 	for _, watch := range plan.Watches {
-		d.addLine("Watch:        %s %s: %s; its price is %s samples/s", watch.Dimension, watch.Key,
-			formatAccuracy(watch.Accuracy), formatQuantity(watch.ExtraSampleRate, ""))
+		// Without observed traffic there is no plan or price, and Reason says so.
+		description := watch.Reason
+		if watch.EdgeCount > 0 {
+			description = fmt.Sprintf("%s; its price is %s samples/s", formatAccuracy(watch.Accuracy), formatQuantity(watch.ExtraSampleRate, ""))
+		}
+		d.addLine("Watch:        %s %s: %s", watch.Dimension, watch.Key, description)
 	}
 }
 

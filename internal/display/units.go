@@ -82,11 +82,11 @@ func computeRateFactor(measure traffic.Measure, start, end time.Time) float64 {
 
 // formatInterval shows an estimate and its bounds times factor. It rounds the bounds outward.
 func formatInterval(estimate, lower, upper, factor float64) []string {
-	relativeError := "-"
+	relativeError := ">100%"
 	if lower == upper {
 		relativeError = "exact"
-	} else if estimate > 0 {
-		relativeError = "±" + formatPercent(max(upper-estimate, estimate-lower)/estimate)
+	} else if halfWidth := max(upper-estimate, estimate-lower); halfWidth <= estimate {
+		relativeError = "±" + formatPercent(halfWidth/estimate)
 	}
 	return []string{
 		formatQuantity(estimate*factor, ""),

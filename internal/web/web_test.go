@@ -2,6 +2,7 @@ package web_test
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"net/http/httptest"
 	"os"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/chromedp/chromedp"
 
+	"github.com/rivermark/sketchmon/internal/alert"
 	"github.com/rivermark/sketchmon/internal/api"
 	"github.com/rivermark/sketchmon/internal/api/apitest"
 	"github.com/rivermark/sketchmon/internal/query"
@@ -164,6 +166,35 @@ func TestFleetViewShowsRegionsEdgesAndTheirPlan(t *testing.T) {
 	p.expectText(".banner", "Edge fra-2 is planned to sample 1 in")
 	p.clickLink("Show its top keys")
 	p.expectText("tbody tr:first-child", "192.0.3.0/24")
+}
+
+// fixedAlerts is an alert.Store that is only read.
+type fixedAlerts struct {
+	alert.Store
+	state alert.State
+}
+
+func (s fixedAlerts) LoadAlerts(context.Context) ([]byte, uint64, error) {
+	data, err := json.Marshal(s.state)
+	return data, 1, err
+}
+
+func TestAlertsViewLinksToTheKey(t *testing.T) {
+	state := alert.State{
+		Config:      alert.Config{Rules: []alert.Rule{{Name: "Flood", Dimension: traffic.DstPort, Unit: alert.BitsPerSecond, Above: 1e6}}},
+		Evaluations: map[string]alert.Evaluation{"Flood": {Error: "too many keys"}},
+		Alerts: []alert.Alert{{
+			Rule: "Flood", Key: "443", Labels: map[string]string{"dimension": "dst_port", "region": "ams"}, Since: time.Now(),
+			Unit: alert.BitsPerSecond, Estimate: 16e6, Lower: 15e6, Upper: 17e6, Partial: true,
+		}},
+		DeliveryError: "connection refused",
+	}
+	p := openPage(t, api.Options{AnonymousReads: true, Alerts: alert.NewManager(nil, fixedAlerts{state: state})}, "/?view=alerts")
+	p.expectText("tr", "Firing, partial data", "16.0 Mbit/s", "15.0 M – 17.0 M", "too many keys")
+	p.expectText(".banner.bad", "connection refused")
+	p.clickLink("443")
+	p.expectText(".card", "1 of 1")
+	p.expectText(".u-legend", "Mbit/s")
 }
 
 func TestPageAsksForTheToken(t *testing.T) {

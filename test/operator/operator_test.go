@@ -67,7 +67,7 @@ func TestAdminCommands(t *testing.T) {
 	apitest.Check(t, c.WaitForFirstAnswer(t.Context()))
 
 	contractPath := apitest.WriteFile(t, "contract.yaml", "fleet: {relative_error: 0.03}\nwatches: [{dimension: dst_port, key: 443, relative_error: 0.02}]")
-	c.expectOutput(t, 0, "dst_port 443: ±2.0%", "contract", "set", contractPath, "--dry-run")
+	c.expectOutput(t, 0, "Watch:        dst_port 443", "contract", "set", contractPath, "--dry-run")
 	c.expectOutput(t, 0, "watches: []", "contract", "show")
 	c.expectOutput(t, 0, "applies from epoch", "contract", "set", contractPath)
 	c.expectOutput(t, 0, "relative_error: 0.03\n  min_share: 0.0001", "contract", "show")

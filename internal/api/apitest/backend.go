@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 
@@ -51,8 +52,8 @@ type Backend struct {
 	condition Condition
 }
 
-// NewBackend runs the simulation.
-func NewBackend(t testing.TB) *Backend {
+// NewBackend runs the simulation, with extraRows appended to its trace.
+func NewBackend(t testing.TB, extraRows ...string) *Backend {
 	t.Helper()
 	config := sim.Config{
 		EpochCount: LastEpoch + 1, Contract: contract.Default(), Policy: allocator.PolicyCoordinated,
@@ -60,7 +61,7 @@ func NewBackend(t testing.TB) *Backend {
 	}
 	config.Contract.Watches = []contract.Watch{{Dimension: traffic.Customer, Key: "acme", RelativeError: 0.05}}
 	var err error
-	config.Workload, err = workload.Load(workload.Spec{TracePath: WriteFile(t, "trace.csv", trace), Seed: 1})
+	config.Workload, err = workload.Load(workload.Spec{TracePath: WriteFile(t, "trace.csv", trace+strings.Join(extraRows, "\n")), Seed: 1})
 	Check(t, err)
 	simulation, err := sim.New(config)
 	Check(t, err)

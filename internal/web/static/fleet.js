@@ -158,7 +158,11 @@ function createWatchPanel(watches) {
       ["Key", "name", ({ dimension, key }) => createLink(buildUrl({ view: "key", dimension, key }), key)],
       ["packets/s", "number", (watch) => formatQuantity(watch.packet_rate)],
       ["Target", "number", (watch) => `±${formatPercent(watch.accuracy.target_error)}`],
-      ["Planned error", "number", (watch) => createAccuracy(watch.accuracy)],
+      [
+        "Planned error",
+        "number",
+        (watch) => (watch.edge_count > 0 ? createAccuracy(watch.accuracy) : "no traffic seen"),
+      ],
       ["Price, samples/s", "number", (watch) => formatQuantity(watch.extra_sample_rate)],
     ]),
   );

@@ -22,7 +22,8 @@ export function formatInterval({ lower, upper }, unit = "") {
 /** @param {Interval} interval */
 export function formatRelativeError({ estimate, lower, upper }) {
   if (lower === upper) return "exact";
-  return estimate > 0 ? `±${formatPercent(Math.max(upper - estimate, estimate - lower) / estimate)}` : "unsampled";
+  const halfWidth = Math.max(upper - estimate, estimate - lower);
+  return halfWidth <= estimate ? `±${formatPercent(halfWidth / estimate)}` : ">100%";
 }
 
 /** @param {number} share */

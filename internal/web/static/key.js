@@ -91,7 +91,8 @@ async function loadSeriesPanel(route, dimension, key) {
 function createRegionPanel(answer) {
   if (!answer.regions) return undefined;
   /** @param {Schemas["RegionAnswer"]} region */
-  const getCounts = (region) => (region.covered_count > 0 ? region.results[0] : undefined);
+  const getCounts = ({ covered_count, results: [result] }) =>
+    covered_count > 0 || result?.estimate ? result : undefined;
   const regions = answer.regions.toSorted((a, b) => (getCounts(b)?.estimate ?? 0) - (getCounts(a)?.estimate ?? 0));
   return createPanel(
     { title: "By region", note: describeAnswer(answer), isPartial: answer.partial },
