@@ -168,6 +168,17 @@ func (c *Catalog) SelectEdges(isSelected func(*Edge) bool) []traffic.Edge {
 	return selected
 }
 
+// CountEdges returns the number of edges that are not removed, by shard.
+func (c *Catalog) CountEdges() map[int]int {
+	counts := map[int]int{}
+	for _, edge := range c.edges {
+		if !edge.IsRemoved() {
+			counts[edge.Shard]++
+		}
+	}
+	return counts
+}
+
 // RosterEpoch returns the latest epoch, up to the given one, at which the roster
 // changed, or -1. Epochs with the same result have the same roster.
 func (c *Catalog) RosterEpoch(epoch traffic.Epoch) traffic.Epoch {

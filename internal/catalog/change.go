@@ -152,12 +152,7 @@ func (c *Catalog) PrepareEnrollment(requested []Edge) ([]Edge, error) {
 
 // assignShards gives each region that is not in regionShards to the shard with the fewest edges.
 func (c *Catalog) assignShards(added []Edge, regionShards map[string]int) {
-	shardEdgeCounts, newRegionEdgeCounts := map[int]int{}, map[string]int{}
-	for _, edge := range c.edges {
-		if !edge.IsRemoved() {
-			shardEdgeCounts[edge.Shard]++
-		}
-	}
+	shardEdgeCounts, newRegionEdgeCounts := c.CountEdges(), map[string]int{}
 	for _, edge := range added {
 		if number, exists := regionShards[edge.Region]; exists {
 			shardEdgeCounts[number]++

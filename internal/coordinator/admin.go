@@ -144,12 +144,9 @@ func (c *coordinator) commitCustomers(ctx context.Context, csv []byte) (api.Cust
 
 // estimateDistributionTime returns how long the largest shard needs to distribute a map of mapBytes.
 func estimateDistributionTime(current *catalog.Catalog, mapBytes int) time.Duration {
-	edgeCounts, maxEdgeCount := map[int]int{}, 0
-	for _, edge := range current.Edges() {
-		if !edge.IsRemoved() {
-			edgeCounts[edge.Shard]++
-			maxEdgeCount = max(maxEdgeCount, edgeCounts[edge.Shard])
-		}
+	maxEdgeCount := 0
+	for _, edgeCount := range current.CountEdges() {
+		maxEdgeCount = max(maxEdgeCount, edgeCount)
 	}
 	if maxEdgeCount == 0 {
 		return 0

@@ -10,9 +10,11 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/net/netutil"
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -127,7 +129,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		server.Stop()
 		s.receivers.Wait()
 	})
-	if err := server.Serve(countingListener{listener, s.metrics}); ctx.Err() == nil {
+	if err := server.Serve(countingListener{netutil.LimitListener(listener, readConnectionLimit()), s.metrics}); ctx.Err() == nil {
 		return err
 	}
 	return nil
@@ -142,6 +144,7 @@ func (s *Server) followReplica(ctx context.Context) {
 		if state.Catalog != announced {
 			announced = state.Catalog
 			s.announceCatalog(announced, state.HighestEpoch)
+			s.checkConnectionLimit(announced)
 		}
 		s.announceLeadership(leadership)
 		select {
@@ -150,6 +153,22 @@ func (s *Server) followReplica(ctx context.Context) {
 		case <-leadershipChanged:
 		case <-state.Superseded:
 		}
+	}
+}
+
+// readConnectionLimit returns the most connections that leave the database and the API enough files.
+func readConnectionLimit() int {
+	const reservedFileCount = 1000
+	limit := syscall.Rlimit{Cur: 1024}
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // on failure, the usual default applies
+	fileCount := int(min(limit.Cur, 1<<20))
+	return max(fileCount-reservedFileCount, fileCount/2)
+}
+
+func (s *Server) checkConnectionLimit(current *catalog.Catalog) {
+	if edgeCount, limit := current.CountEdges()[s.config.Shard], readConnectionLimit(); edgeCount > limit {
+		s.config.Logger.Error("the limit on open files is too low for every edge to connect; raise it with LimitNOFILE or ulimit -n, or add a shard",
+			"edge_count", edgeCount, "connection_limit", limit)
 	}
 }
 
