@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
+	"strings"
 	"testing"
 
 	"github.com/gaissmai/bart"
@@ -67,6 +68,34 @@ func BenchmarkLookup(b *testing.B) {
 			var ids [64]uint32
 			for i := 0; i < b.N; i += len(ids) {
 				customers.LookupBatch(converted[i%addressCount:][:len(ids)], ids[:])
+			}
+		})
+	}
+}
+
+// buildCSV returns a table of consecutive /24 prefixes that belong to 20,000 customers.
+func buildCSV(rowCount int) string {
+	var text strings.Builder
+	for index := range rowCount {
+		fmt.Fprintf(&text, "%d.%d.%d.0/24,customer-%d\n", index>>16, index>>8&255, index&255, index%20_000)
+	}
+	return text.String()
+}
+
+func BenchmarkLoad(b *testing.B) {
+	for _, rowCount := range []int{40_000, 1_000_000} {
+		text := buildCSV(rowCount)
+		encoded := readMap(b, text, nil).Encode()
+		b.Run(fmt.Sprintf("%d/ReadCSV", rowCount), func(b *testing.B) {
+			for b.Loop() {
+				readMap(b, text, nil)
+			}
+		})
+		b.Run(fmt.Sprintf("%d/Decode", rowCount), func(b *testing.B) {
+			for b.Loop() {
+				if _, err := Decode(encoded); err != nil {
+					b.Fatal(err)
+				}
 			}
 		})
 	}

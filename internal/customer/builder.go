@@ -92,7 +92,7 @@ func (b *Builder) Build() *Map {
 		rows = append(rows, newRow(prefix, id))
 	}
 	slices.SortFunc(rows, compareRows)
-	return newMap(slices.Clone(b.names), maps.Clone(b.ids), rows)
+	return newMap(slices.Clone(b.names), maps.Clone(b.ids), rows, encode(b.names, rows))
 }
 
 // normalizeName makes names that look equal compare equal: it composes accents

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/rivermark/sketchmon/internal/packet"
 )
@@ -21,8 +22,8 @@ const encodingVersion = 1
 // ErrCorrupt indicates that Decode's input is not an encoded Map.
 var ErrCorrupt = errors.New("corrupt customer map")
 
-// newMap takes ownership of its arguments. rows must be ordered by compareRows.
-func newMap(names []string, ids map[string]uint32, rows []row) *Map {
+// encode requires rows ordered by compareRows.
+func encode(names []string, rows []row) []byte {
 	encoded := []byte{encodingVersion}
 	for _, name := range names {
 		encoded = append(append(encoded, byte(len(name))), name...)
@@ -36,6 +37,11 @@ func newMap(names []string, ids map[string]uint32, rows []row) *Map {
 		encoded = append(encoded, octets[:(row.length+7)/8]...)
 		encoded = binary.AppendUvarint(encoded, uint64(row.id))
 	}
+	return encoded
+}
+
+// newMap takes ownership of its arguments.
+func newMap(names []string, ids map[string]uint32, rows []row, encoded []byte) *Map {
 	hash := sha256.Sum256(encoded)
 	return &Map{
 		trie: newTrie(rows), names: names, ids: ids, prefixCount: len(rows),
@@ -51,7 +57,7 @@ func Decode(encoded []byte) (*Map, error) {
 	if encoded[0] != encodingVersion {
 		return nil, fmt.Errorf("%w: version is %d, expected %d", ErrCorrupt, encoded[0], encodingVersion)
 	}
-	dictionary := NewBuilder(nil)
+	dictionary, retained := NewBuilder(nil), slices.Clone(encoded)
 	for encoded = encoded[1:]; ; encoded = encoded[1+int(encoded[0]):] {
 		expectedID := uint32(len(dictionary.names) + 1)
 		if len(encoded) == 0 || len(encoded) <= int(encoded[0]) {
@@ -65,15 +71,33 @@ func Decode(encoded []byte) (*Map, error) {
 			return nil, fmt.Errorf("%w: name %d, %q, is invalid or repeated", ErrCorrupt, expectedID, name)
 		}
 	}
-	var rows []row
-	for encoded = encoded[1:]; len(encoded) > 0; {
-		next, size := decodeRow(encoded, len(dictionary.names))
-		if size == 0 || len(rows) == MaxPrefixCount || len(rows) > 0 && compareRows(rows[len(rows)-1], next) >= 0 {
-			return nil, fmt.Errorf("%w: row %d is invalid or out of order", ErrCorrupt, len(rows)+1)
-		}
-		rows, encoded = append(rows, next), encoded[size:]
+	rows, err := decodeRows(encoded[1:], len(dictionary.names))
+	if err != nil {
+		return nil, err
 	}
-	return newMap(dictionary.names, dictionary.ids, rows), nil
+	return newMap(dictionary.names, dictionary.ids, rows, retained), nil
+}
+
+// decodeRows counts the rows first, because growing the slice would allocate five times its size.
+func decodeRows(encoded []byte, nameCount int) ([]row, error) {
+	rowCount := 0
+	for rest := encoded; len(rest) > 0; rowCount++ {
+		_, size := decodeRow(rest, nameCount)
+		if size == 0 || rowCount == MaxPrefixCount {
+			return nil, fmt.Errorf("%w: row %d is invalid", ErrCorrupt, rowCount+1)
+		}
+		rest = rest[size:]
+	}
+	rows := make([]row, rowCount)
+	for i := range rows {
+		var size int
+		rows[i], size = decodeRow(encoded, nameCount)
+		if i > 0 && compareRows(rows[i-1], rows[i]) >= 0 {
+			return nil, fmt.Errorf("%w: row %d is out of order", ErrCorrupt, i+1)
+		}
+		encoded = encoded[size:]
+	}
+	return rows, nil
 }
 
 // decodeRow returns the row at the start of encoded and its size, which is 0 if the row is invalid.

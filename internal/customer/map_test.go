@@ -3,7 +3,6 @@ package customer
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
@@ -144,11 +143,7 @@ func TestReadCSVLoadsMillionRows(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow with the race detector")
 	}
-	var text strings.Builder
-	for index := range 1_000_000 {
-		fmt.Fprintf(&text, "%d.%d.%d.0/24,customer-%d\n", index>>16, index>>8&255, index&255, index%20_000)
-	}
-	customers := readMap(t, text.String(), nil)
+	customers := readMap(t, buildCSV(1_000_000), nil)
 	if actual := lookupName(customers, "15.66.63.9"); actual != "customer-19999" || customers.PrefixCount() != 1_000_000 {
 		t.Errorf("Lookup = %q among %d prefixes, expected customer-19999 among 1000000", actual, customers.PrefixCount())
 	}

@@ -84,6 +84,9 @@ func (t *trie) appendNode(rows []row, word int, defaultID uint32) uint32 {
 	slotCount := int((last-base)>>shift) + 1
 
 	node := len(t.cells)
+	if cellCount := nodeCellCount + slotCount; node+cellCount > cap(t.cells) {
+		t.cells = slices.Grow(t.cells, max(cellCount, node)) // Doubling leaves less garbage than append's growth.
+	}
 	slots := node + nodeCellCount
 	t.cells = append(t.cells, uint32(base), uint32(base>>32), uint32(slotCount), defaultID|uint32(shift)<<24|uint32(word)<<31)
 	for range slotCount {
