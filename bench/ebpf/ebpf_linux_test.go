@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"github.com/cilium/ebpf"
 	"github.com/cilium/ebpf/asm"
 	"github.com/cilium/ebpf/link"
+	"golang.org/x/sys/unix"
 
 	capture "github.com/rivermark/sketchmon/internal/input/ebpf"
 	"github.com/rivermark/sketchmon/internal/input/inputtest"
@@ -53,6 +55,17 @@ func openSampler(b *testing.B, probability float64) (meter.Input, *ebpf.Program)
 	return input, sampler
 }
 
+func readCPUTime(clock int32) float64 {
+	var elapsed unix.Timespec
+	_ = unix.ClockGettime(clock, &elapsed) // The CPU-time clocks always exist.
+	return float64(elapsed.Nano())
+}
+
+// readOtherThreadsTime returns the CPU time of the process without that of the calling thread.
+func readOtherThreadsTime() float64 {
+	return readCPUTime(unix.CLOCK_PROCESS_CPUTIME_ID) - readCPUTime(unix.CLOCK_THREAD_CPUTIME_ID)
+}
+
 func BenchmarkProgram(b *testing.B) {
 	inputtest.RequireNamespace(b)
 	empty, err := ebpf.NewProgram(&ebpf.ProgramSpec{Type: ebpf.SchedCLS, Instructions: asm.Instructions{asm.Mov.Imm(asm.R0, -1), asm.Return()}})
@@ -65,20 +78,24 @@ func BenchmarkProgram(b *testing.B) {
 		b.Run(fmt.Sprintf("1-in-%d", rate), func(b *testing.B) {
 			first := traffic.EpochAt(time.Now())
 			input, sampler := openSampler(b, 1/float64(rate))
-			// The kernel reports whole nanoseconds only, so the system call is timed here.
+			// The kernel reports whole nanoseconds only, so this takes the CPU time of the system call.
 			timeRun := func(program *ebpf.Program) float64 {
-				packetCount, start := samplesPerRun*min(rate, 64), time.Now()
+				packetCount, start := samplesPerRun*min(rate, 64), readCPUTime(unix.CLOCK_THREAD_CPUTIME_ID)
 				if _, err := program.Run(&ebpf.RunOptions{Data: frame, Repeat: packetCount}); err != nil {
 					b.Fatal(err)
 				}
-				return float64(time.Since(start)) / float64(packetCount)
+				return (readCPUTime(unix.CLOCK_THREAD_CPUTIME_ID) - start) / float64(packetCount)
 			}
 			var emptyTimes, addedTimes []float64
+			runtime.LockOSThread()
+			defer runtime.UnlockOSThread()
+			startTime := readOtherThreadsTime()
 			for b.Loop() {
 				emptyTime := timeRun(empty)
 				emptyTimes, addedTimes = append(emptyTimes, emptyTime), append(addedTimes, timeRun(sampler)-emptyTime)
 				time.Sleep(10 * time.Millisecond)
 			}
+			consumerTime := readOtherThreadsTime() - startTime
 			var lostCount uint64
 			for offset := range traffic.Epoch(3) {
 				lostCount += input.Collect(first + offset).LostSamples
@@ -89,6 +106,7 @@ func BenchmarkProgram(b *testing.B) {
 			b.ReportMetric(emptyTimes[b.N/2], "empty-ns/packet")
 			b.ReportMetric(addedTimes[b.N/2], "median-added-ns/packet")
 			b.ReportMetric(addedTimes[b.N*9/10], "p90-added-ns/packet")
+			b.ReportMetric(consumerTime*float64(rate)/float64(input.PacketCount()), "consumer-ns/sample")
 			b.ReportMetric(float64(lostCount), "lost-samples")
 		})
 	}

@@ -2,6 +2,7 @@ package ebpf
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -196,6 +197,19 @@ func TestCountsSegmentsOfOffloadedBuffers(t *testing.T) {
 			sendOffloadedBuffers(t, 1, inputtest.NewEthernet(layers.EthernetTypeDot1Q), &layers.Dot1Q{VLANIdentifier: 7, Type: etherType}, ip)
 		})
 		assertExact(t, measurement, portCounts{443: {Packets: 121, Bytes: 11*10_300 + 110*54 + 11*58}})
+	})
+	t.Run("equal to the kernel's segmentation", func(t *testing.T) {
+		egress, ingress := newFixture(t, Config{Interface: senderName, Direction: packet.Egress}), openFixture(t, Config{Interface: receiverName})
+		inputtest.RunIP(t, "link set %s gso_max_segs 1", senderName) // The buffers are split after the egress hook.
+		var buffers meter.Measurement
+		segments := ingress.measure(1, func() {
+			buffers = egress.measure(1, func() { sendOffloadedBuffers(t, 10, inputtest.NewEthernet(etherType), ip) })
+		})
+		statistics, err := exec.Command("ip", "-json", "-stats", "link", "show", receiverName).Output()
+		if expected := fmt.Sprintf(`"rx":{"bytes":%d,"packets":%d,`, buffers.ByteCount, buffers.PacketCount); !bytes.Contains(statistics, []byte(expected)) {
+			t.Errorf("the peer's statistics are %s, %v, expected %s", statistics, err, expected)
+		}
+		assertExact(t, buffers, inputtest.CountPorts(segments))
 	})
 	t.Run("sampled", func(t *testing.T) {
 		measurement := newFixture(t, Config{Interface: receiverName}).measure(0.3, func() {
