@@ -79,11 +79,16 @@ func NewTotals(answer *query.Answer) *Document {
 func (d *Document) addCoverage(answer *query.Answer) {
 	coverage := answer.Coverage
 	counts := fmt.Sprintf("%s of %s edges", formatCount(coverage.CoveredCount), formatCount(coverage.ExpectedCount))
+	epochCount := int(answer.End.Sub(answer.Start) / traffic.EpochDuration)
+	if epochCount > 1 {
+		counts += fmt.Sprintf(" are covered in all %s epochs", formatCount(epochCount))
+	}
 	if !answer.Partial {
 		d.addLine("Complete: %s.", counts)
 		return
 	}
-	d.addLine("PARTIAL: %s, about %g%% of the traffic. The true counts may be higher.", counts, math.Floor(coverage.EstimatedTrafficShare*1e4)/100)
+	d.addLine("PARTIAL: %s. About %g%% of the traffic is counted; the true counts may be higher.", 
+		counts, math.Floor(coverage.EstimatedTrafficShare*1e4)/100)
 	d.addGaps("missing", coverage.Missing)
 	d.addGaps("degraded", coverage.Degraded)
 }

@@ -70,7 +70,7 @@ func TestPartialAnswerTable(t *testing.T) {
 		query.Result{Key: "a\x1b[2J", Upper: 45000, IsUnknown: true}))
 	const expected = `Epoch 179937312: 2027-01-08 01:52:00 to 01:52:10 UTC, ended 3 seconds ago
 Scope: region fra. Bounds hold the true count with 95% confidence.
-PARTIAL: 3,999 of 4,000 edges, about 99.99% of the traffic. The true counts may be higher.
+PARTIAL: 3,999 of 4,000 edges. About 99.99% of the traffic is counted; the true counts may be higher.
   1 missing (no_summary): fra-017
   1 degraded (counted_loss): fra-002
 
@@ -80,6 +80,19 @@ Müller      2.00 G  1.92 G  2.09 G  ±4.0%    25%  2,500,000,000
 `
 	if actual != expected {
 		t.Errorf("table:\n%s\nexpected:\n%s", actual, expected)
+	}
+}
+
+func TestRangeSaysForHowLongEdgesAreMissing(t *testing.T) {
+	start := traffic.Epoch(0).Start()
+	actual := printDocuments(t, Table, NewAnswer(&query.Answer{Start: start, End: start.Add(5 * time.Minute), Partial: true, Coverage: query.Coverage{
+		ExpectedCount: 2, EstimatedTrafficShare: 0.93,
+		Missing: []query.Gap{{Edge: "a", Reason: traffic.ReasonPaused, EpochCount: 3}, {Edge: "b", Reason: traffic.ReasonPaused, EpochCount: 1}},
+	}}, start))
+	for _, expected := range []string{"0 of 2 edges are covered in all 30 epochs. About 93%", "2 missing in up to 3 of the epochs (paused): a, b"} {
+		if !strings.Contains(actual, expected) {
+			t.Errorf("table:\n%s\nexpected %q", actual, expected)
+		}
 	}
 }
 

@@ -3,6 +3,7 @@
 import { createBadge, createBanner, createBlock, createCard, createLink, createMuted, createParagraph } from "./dom.js";
 import {
   convertToRate,
+  countEpochs,
   formatCount,
   formatIdentifier,
   formatInterval,
@@ -25,10 +26,17 @@ export function describeAnswer({ region, edge, start, end }) {
   return `${scope}, ${formatTime(start)} to ${formatTime(end).slice(isSameDay ? 11 : 0)} UTC`;
 }
 
-/** Returns a banner for the first of answers that is partial. @param {(Answer | undefined)[]} answers */
+/** In a range, an edge counts as covered only if it is in every epoch. @param {Answer} answer */
+function describeCovered(answer) {
+  const epochCount = countEpochs(answer);
+  return epochCount > 1 ? `covered in all ${formatCount(epochCount)} epochs` : "covered";
+}
+
+/** Returns a banner for the first of answers that is partial. @param {Answer[]} answers */
 export function createPartialBanner(answers) {
-  const coverage = answers.find((answer) => answer?.partial)?.coverage;
-  if (!coverage) return undefined;
+  const answer = answers.find((candidate) => candidate.partial);
+  if (!answer) return undefined;
+  const { coverage } = answer;
   const gapsByReason = Map.groupBy([...coverage.missing, ...coverage.degraded], (gap) => gap.reason);
   const lines = [...gapsByReason].map(([reason, gaps]) => {
     const names = gaps.slice(0, MAX_LISTED_EDGE_COUNT).map((gap) => gap.edge);
@@ -40,15 +48,21 @@ export function createPartialBanner(answers) {
       `${formatCount(gaps.length)} ${kind} (${formatIdentifier(reason)}): ${names.join(", ")}${others}`,
     );
   });
-  const counts = `${formatCount(coverage.covered_count)} of ${formatCount(coverage.expected_count)} edges`;
+  const counts = `${formatCount(coverage.covered_count)} of ${formatCount(coverage.expected_count)} edges are ${describeCovered(answer)}`;
   return createBanner("warning", `Partial answer: ${counts}. The true rates may be higher than shown.`, ...lines);
 }
 
 /** @param {Answer} answer */
-export function createCoverageCard({ coverage, partial }) {
+export function createCoverageCard(answer) {
+  const { coverage, partial } = answer;
   const share = Math.floor(coverage.estimated_traffic_share * 1e4) / 100;
   const counts = `${formatCount(coverage.covered_count)} of ${formatCount(coverage.expected_count)}`;
-  return createCard("Edges covered", counts, partial ? `Partial: about ${share}% of traffic` : "Complete", partial);
+  return createCard(
+    `Edges ${describeCovered(answer)}`,
+    counts,
+    partial ? `Partial: about ${share}% of traffic` : "Complete",
+    partial,
+  );
 }
 
 /**

@@ -51,6 +51,11 @@ export function formatIdentifier(identifier) {
   return identifier.replaceAll("_", " ");
 }
 
+/** @param {{start: string, end: string}} period */
+export function countEpochs({ start, end }) {
+  return (Date.parse(end) - Date.parse(start)) / (1000 * EPOCH_SECONDS);
+}
+
 /** @type {Record<Measure, string>} */
 export const RATE_UNITS = { packets: "packets/s", bytes: "bit/s" };
 
@@ -59,7 +64,7 @@ export const RATE_UNITS = { packets: "packets/s", bytes: "bit/s" };
  * @param {Interval} counts @param {Measure} measure @param {{start: string, end: string}} period
  * @returns {Interval}
  */
-export function convertToRate({ estimate, lower, upper }, measure, { start, end }) {
-  const factor = ((measure === "bytes" ? 8 : 1) * 1000) / (Date.parse(end) - Date.parse(start));
+export function convertToRate({ estimate, lower, upper }, measure, period) {
+  const factor = (measure === "bytes" ? 8 : 1) / (countEpochs(period) * EPOCH_SECONDS);
   return { estimate: estimate * factor, lower: lower * factor, upper: upper * factor };
 }

@@ -80,7 +80,7 @@ async function loadSeriesPanel(route, dimension, key) {
   }));
   const unit = RATE_UNITS[series.measure];
   const shading = points.some((point) => point.isPartial) ? "; shaded periods are partial" : "";
-  const note = `${unit} per ${series.step_seconds} s, with the ${100 * series.confidence}% interval${shading}`;
+  const note = `${unit} in steps of ${series.step_seconds} s, with the ${100 * series.confidence}% interval${shading}`;
   return createPanel(
     { title: "Over time", note },
     points.length > 0 ? createChart(points, { unit }) : createParagraph("No data is retained."),

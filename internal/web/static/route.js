@@ -1,7 +1,7 @@
 // The URL holds all of the page's state, so every view can be shared. Controls only change the URL.
 
 import { createBlock, createElement, createLink } from "./dom.js";
-import { EPOCH_SECONDS } from "./format.js";
+import { countEpochs, EPOCH_SECONDS } from "./format.js";
 
 /** @type {Record<string, number>} */
 const WINDOW_SECONDS = {
@@ -41,7 +41,7 @@ export function selectTime({ epoch, window }) {
 
 /** Returns the API parameters that select the same time as answer. @param {Answer} answer */
 export function selectSameTime({ epoch, start, end }) {
-  return Date.parse(end) - Date.parse(start) > 1000 * EPOCH_SECONDS ? { start, end } : { epoch };
+  return countEpochs({ start, end }) > 1 ? { start, end } : { epoch };
 }
 
 /**
