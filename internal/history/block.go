@@ -94,9 +94,9 @@ func (d *blockDecoder) readEstimate() interval.Estimate {
 	return interval.Estimate{Value: value, Variance: float64(variance)}
 }
 
-// decodeBlock appends the block's entries within keys to t. It reports whether the
+// decodeBlock appends the block's entries within keys, and with a selected value, to t. It reports whether the
 // block reaches the end of keys.
-func (t *table) decodeBlock(block []byte, keys traffic.KeyRange) (isFinished bool, err error) {
+func (t *table) decodeBlock(block []byte, keys traffic.KeyRange, selection *keySelection) (isFinished bool, err error) {
 	decoder := blockDecoder{data: block}
 	var key traffic.Key
 	for len(decoder.data) > 0 && !isFinished {
@@ -111,7 +111,7 @@ func (t *table) decodeBlock(block []byte, keys traffic.KeyRange) (isFinished boo
 			applied = threshold{t.threshold.packets * scale, t.threshold.bytes * scale}
 		}
 		counts := summary.Counts{Packets: decoder.readEstimate(), Bytes: decoder.readEstimate()}
-		if keys.Contains(key) {
+		if keys.Contains(key) && selection.firstValue <= key.Value && key.Value <= selection.lastValue {
 			t.entries = append(t.entries, summary.Entry{Key: key, Counts: counts})
 			t.keyThresholds = append(t.keyThresholds, applied)
 		}

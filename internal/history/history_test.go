@@ -302,9 +302,9 @@ func FuzzDecodeBlock(f *testing.F) {
 	seed := table{entries: []summary.Entry{{Key: traffic.Key{Value: 5}}, {Key: traffic.Key{Group: 2, Value: 1}}}}
 	f.Add(seed.appendBlock(nil, 0, 2, rand.New(rand.NewPCG(1, 2))))
 	f.Fuzz(func(t *testing.T, block []byte) {
-		var decoded table
+		decoded, selection := table{}, selectAllKeys()
 		const minEntryBytes = 7
-		if _, err := decoded.decodeBlock(block, allKeys); err == nil && len(decoded.entries)*minEntryBytes > len(block) {
+		if _, err := decoded.decodeBlock(block, selection.ranges[0], &selection); err == nil && len(decoded.entries)*minEntryBytes > len(block) {
 			t.Fatalf("%d entries from %d bytes", len(decoded.entries), len(block))
 		}
 	})

@@ -20,6 +20,8 @@ import (
 const (
 	// maxHeadRowCount is the longest ranking that heads serve. Its rows are rarely rounded in a head.
 	maxHeadRowCount = headLimit / 16
+	// maxWholeTableCount limits the time and memory of an unfiltered ranking.
+	maxWholeTableCount = 8
 	// recordTimeout is how long a query waits for the leader to record an epoch that has just finished.
 	recordTimeout      = 1500 * time.Millisecond
 	recordPollInterval = 20 * time.Millisecond
@@ -77,7 +79,7 @@ func (s *rangeSource) Schema() sketch.Schema {
 func (s *rangeSource) Roster() *aggregate.Roster { return s.roster }
 
 func (s *rangeSource) View(scope aggregate.Scope, dimension traffic.Dimension) (*aggregate.View, error) {
-	sum, err := readSum(s.db, s.periods, tableID{scope.Region, dimension}, selectKeys(s.request))
+	sum, err := readSum(s.db, s.periods, tableID{scope.Region, dimension}, s.selectKeys())
 	if err != nil {
 		return nil, err
 	}
@@ -126,18 +128,22 @@ func (s *rangeSource) findRecord(maxLevel level, epoch, end, first traffic.Epoch
 	return period{}, nil, fmt.Errorf("%w: epoch %d is past retention at that resolution", query.ErrNotFound, epoch)
 }
 
-func selectKeys(request *query.ShardRequest) keySelection {
-	if len(request.Keys) > 0 {
-		return keySelection{ranges: mergeRanges(request.Keys)}
+func (s *rangeSource) selectKeys() keySelection {
+	selected, filter := selectAllKeys(), s.request.Selection
+	if len(s.request.Keys) > 0 {
+		selected.ranges = mergeRanges(s.request.Keys)
+		return selected
 	}
-	selection := request.Selection
-	if !selection.HasGroup {
-		// A sum of keys needs the small ones, and so does a filter on values.
-		isPlain := selection == aggregate.Selection{}
-		return keySelection{ranges: []traffic.KeyRange{allKeys}, prefersHead: isPlain && request.Limit <= maxHeadRowCount}
+	if filter.HasGroup {
+		selected.ranges = []traffic.KeyRange{{First: traffic.Key{Group: filter.Group}, Last: traffic.Key{Group: filter.Group, Value: math.MaxUint64}}}
 	}
-	keys := traffic.KeyRange{First: traffic.Key{Group: selection.Group}, Last: traffic.Key{Group: selection.Group, Value: math.MaxUint64}}
-	return keySelection{ranges: []traffic.KeyRange{keys}}
+	if filter.HasValues {
+		selected.firstValue, selected.lastValue = filter.FirstValue, filter.LastValue
+	}
+	// A long ranking, or one of sums of keys, is more precise from whole tables, if they are few.
+	isHeadPrecise := filter == aggregate.Selection{} && s.request.Limit <= maxHeadRowCount
+	selected.prefersHead = !filter.HasGroup && !filter.HasValues && (isHeadPrecise || len(s.periods) > maxWholeTableCount)
+	return selected
 }
 
 // mergeRanges returns sorted, disjoint ranges that hold the same keys.

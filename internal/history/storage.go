@@ -6,11 +6,14 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/rivermark/sketchmon/internal/summary"
 	"github.com/rivermark/sketchmon/internal/traffic"
 	"github.com/rivermark/sketchmon/proto/historypb"
 )
@@ -76,50 +79,70 @@ func readMarker(db pebble.Reader, p period) (*historypb.Marker, error) {
 	return marker, nil
 }
 
-var allKeys = traffic.KeyRange{Last: traffic.Key{Group: math.MaxUint32, Value: math.MaxUint64}}
-
 // keySelection chooses the entries to read.
 type keySelection struct {
 	// ranges are sorted and disjoint.
-	ranges      []traffic.KeyRange
-	prefersHead bool
+	ranges                []traffic.KeyRange
+	firstValue, lastValue uint64
+	prefersHead           bool
 }
 
-// readSum returns the sum of a table over periods. A region may be absent from some.
+func selectAllKeys() keySelection {
+	return keySelection{ranges: []traffic.KeyRange{{Last: traffic.Key{Group: math.MaxUint32, Value: math.MaxUint64}}}, lastValue: math.MaxUint64}
+}
+
+// readSum returns the sum of a table over periods.
 func readSum(db pebble.Reader, periods []period, id tableID, selection keySelection) (*table, error) {
-	var tables []*table
-	for _, p := range periods {
-		header := &historypb.Header{}
-		if exists, err := readMessage(db, p.tableKey(id, headerPart), header); err != nil {
-			return nil, err
-		} else if !exists {
-			continue
-		}
-		t, part, err := decodeHeader(header, selection.prefersHead)
-		if err == nil {
-			err = t.readEntries(db, p.tableKey(id, part), p.tableKey(id, part+1), selection.ranges)
-		}
-		if err != nil {
-			return nil, fmt.Errorf("read %s history from epoch %d: %w", id.dimension, p.first, err)
-		}
-		tables = append(tables, t)
+	if len(periods) == 1 {
+		return readTable(db, periods[0], id, selection)
+	}
+	tables := make([]*table, len(periods))
+	var group errgroup.Group
+	group.SetLimit(max(1, runtime.GOMAXPROCS(0)/2))
+	for index, p := range periods {
+		group.Go(func() (err error) {
+			tables[index], err = readTable(db, p, id, selection)
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
 	}
 	return sumTables(tables), nil
 }
 
+// readTable returns an empty table for a region that had no edges in the period.
+func readTable(db pebble.Reader, p period, id tableID, selection keySelection) (*table, error) {
+	header := &historypb.Header{}
+	if exists, err := readMessage(db, p.tableKey(id, headerPart), header); !exists || err != nil {
+		return &table{coverage: newCoverage()}, err
+	}
+	t, part, err := decodeHeader(header, selection.prefersHead)
+	if err == nil {
+		err = t.readEntries(db, p.tableKey(id, part), p.tableKey(id, part+1), selection)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read %s history from epoch %d: %w", id.dimension, p.first, err)
+	}
+	return t, nil
+}
+
 // readEntries reads from the blocks between prefix and end. Each is stored under its last key.
-func (t *table) readEntries(db pebble.Reader, prefix, end []byte, ranges []traffic.KeyRange) error {
+func (t *table) readEntries(db pebble.Reader, prefix, end []byte, selection keySelection) error {
 	iterator, err := db.NewIter(&pebble.IterOptions{LowerBound: prefix, UpperBound: end})
 	if err != nil {
 		return err
 	}
-	for _, keys := range ranges {
+	if selection.prefersHead {
+		t.entries, t.keyThresholds = make([]summary.Entry, 0, headLimit+headLimit/8), make([]threshold, 0, headLimit+headLimit/8)
+	}
+	for _, keys := range selection.ranges {
 		isValid := iterator.SeekGE(appendBlockKey(slices.Clip(prefix), keys.First))
 		for isValid {
 			block, err := iterator.ValueAndErr()
 			isFinished := false
 			if err == nil {
-				isFinished, err = t.decodeBlock(block, keys)
+				isFinished, err = t.decodeBlock(block, keys, &selection)
 			}
 			if err != nil {
 				return errors.Join(err, iterator.Close())

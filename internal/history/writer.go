@@ -156,7 +156,7 @@ func (u *update) rollUp(ctx context.Context, p period) error {
 	slices.Sort(marker.Regions)
 	marker.Regions = slices.Compact(marker.Regions)
 	err := u.writePeriod(ctx, p, marker, func(id tableID) (*table, error) {
-		return readSum(u.db, parts, id, keySelection{ranges: []traffic.KeyRange{allKeys}})
+		return readSum(u.db, parts, id, selectAllKeys())
 	})
 	if err != nil {
 		return err
