@@ -216,7 +216,8 @@ func (c *testCluster) propose(m *testMember, commandCount int) {
 	defer cancel()
 	for range commandCount {
 		group.Go(func() {
-			for c.tryPropose(ctx, m.node, 8<<10) != nil && sleep(ctx, 10*time.Millisecond) {
+			for ctx.Err() == nil && c.tryPropose(ctx, m.node, 8<<10) != nil {
+				time.Sleep(10 * time.Millisecond)
 			}
 		})
 	}

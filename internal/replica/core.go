@@ -19,6 +19,8 @@ const (
 	// A follower campaigns after one to two times electionTicks without a leader.
 	electionTicks = 24
 	probeTicks    = 4
+	// waitingLogTicks separates the warnings of a member that cannot start Raft.
+	waitingLogTicks = 400
 	// A peer is active if it sent anything within activeTicks.
 	activeTicks = 40
 )
@@ -145,6 +147,8 @@ func (c *core) tick() {
 	if c.raft != nil {
 		c.tickRaft()
 		c.requestCompaction()
+	} else if c.tickCount%waitingLogTicks == 0 {
+		c.logWaiting()
 	}
 }
 

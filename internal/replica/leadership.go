@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
 )
@@ -27,7 +29,8 @@ type leadership struct {
 
 	pendingWriteCount, pendingVoteCount int
 	// stalledTicks counts the ticks with a write pending since the last one completed.
-	stalledTicks int
+	// voteTicks is that count for the last vote: the speed of the disk when this member was elected.
+	stalledTicks, voteTicks int
 	// pausedTicks is how long the election timer still stands. It stands while this
 	// member's vote is being synced and as long again for the voters' syncs, so that
 	// an election can complete on disks that are slower than the election timeout.
@@ -43,10 +46,11 @@ func (l *leadership) recordWrite(write *logWrite) {
 
 func (l *leadership) recordWritten(write *logWrite) {
 	l.pendingWriteCount--
-	l.stalledTicks = 0
 	if write.isVoteChanged {
 		l.pendingVoteCount--
+		l.voteTicks = l.stalledTicks
 	}
+	l.stalledTicks = 0
 }
 
 // isRaftLeader, unlike Leadership.IsLeader, is true as soon as the election is won.
@@ -57,7 +61,8 @@ func (c *core) tickRaft() {
 	if l.pendingWriteCount > 0 {
 		l.stalledTicks++
 	}
-	if l.stalledTicks > stallTicks && l.stalledTicks%stallTicks == 1 && c.isRaftLeader() {
+	// A disk that was slow at the election stays, or equally slow members would take turns.
+	if l.stalledTicks > 4*l.voteTicks && l.stalledTicks%stallTicks == 0 && c.isRaftLeader() {
 		c.leaveStalledDisk()
 	}
 	switch {
@@ -144,7 +149,7 @@ func (c *core) transferLeadership(minIndex uint64) bool {
 // The leader can commit without its own disk, but cannot apply or acknowledge.
 func (c *core) leaveStalledDisk() {
 	if c.transferLeadership(c.raft.Status().Progress[c.id()].Match + 1) {
-		c.logger.Warn("transferring leadership because a log write has stalled", "duration", stallTicks*tickInterval)
+		c.logger.Warn("transferring leadership because a log write has stalled", "duration", time.Duration(c.leadership.stalledTicks)*tickInterval)
 	}
 }
 

@@ -185,6 +185,15 @@ func (c *core) trimAppend(message *raftpb.Message) bool {
 	return count > 0 || !c.log.contains(position{message.GetLogTerm(), message.GetIndex()})
 }
 
+func (c *core) logWaiting() {
+	if c.identity == nil {
+		c.logger.Warn("this member is empty and no leader has admitted it; the others need a quorum, and its predecessor must be stopped", "seeds", c.seeds)
+		return
+	}
+	_, names := c.matchReplies()
+	c.logger.Warn("waiting for a reply from every member; start them, or see `sketchmon recover --help`", "waiting_for", names)
+}
+
 // annotateHeartbeat adds the position of the last entry that the receiver has
 // acknowledged. Its term is zero if that entry is compacted.
 func (c *core) annotateHeartbeat(heartbeat *raftpb.Message) {

@@ -259,3 +259,18 @@ func TestMemberReturnsDuringItsReplacement(t *testing.T) {
 		rollBack()
 	})
 }
+
+// Each leader's disk stalls now and then while a follower is ahead. Handing over every
+// time would leave the group in elections.
+func TestUniformlyStalledDisksKeepALeader(t *testing.T) {
+	runScenario(t, 3, func(s *simulation) {
+		for _, h := range s.hosts {
+			h.writeDelay = 4 * time.Second
+		}
+		s.generateLoad(time.Second)
+		s.runFor(2 * time.Minute)
+		if count := len(s.checker.leaders); count > 3 {
+			failf("%d leaders were elected, expected at most 3", count)
+		}
+	})
+}

@@ -83,6 +83,7 @@ func runSchedule(seed uint64, defect defect) (*simulation, string) {
 func runSchedules(count int, defect defect, visit func(seed uint64, s *simulation, failure string) bool) {
 	// The live heap is so small that the default would spend a third of the time collecting.
 	defer debug.SetGCPercent(debug.SetGCPercent(1000))
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(1 << 30))
 	var nextIndex atomic.Int64
 	var mutex sync.Mutex
 	var workers sync.WaitGroup
