@@ -157,8 +157,8 @@ func (c *coordinator) maintainCatalog(ctx context.Context) {
 		if !c.isLeader() {
 			return err
 		}
-		if c.config.Shard != catalog.FirstShard {
-			err = errors.Join(err, c.copyCatalog(ctx, catalog.FirstShard))
+		if source := c.chooseCatalogSource(); source != c.config.Shard {
+			err = errors.Join(err, c.copyCatalog(ctx, source))
 		}
 		if own := c.describeOwnShard(); !slices.Equal(own.Members, c.store.State().Catalog.Shard(own.Number).Members) {
 			_, registerErr := callShard(ctx, c, catalog.FirstShard, methodRegisterShard, c.registerShard, own)
@@ -166,6 +166,22 @@ func (c *coordinator) maintainCatalog(ctx context.Context) {
 		}
 		return err
 	})
+}
+
+// chooseCatalogSource returns the shard that has reported the newest catalog, or else the
+// first. The first shard's last change so reaches every shard if it reached any, and a
+// first shard that was restored from a backup recovers its later changes.
+func (c *coordinator) chooseCatalogSource() int {
+	current := c.store.State().Catalog
+	source, newestVersion := catalog.FirstShard, current.Version()
+	for _, number := range current.ShardNumbers() {
+		for _, member := range current.Shard(number).Members {
+			if report, isRecent := c.members.findRecentReport(member.Name); isRecent && report.CatalogVersion > newestVersion {
+				source, newestVersion = number, report.CatalogVersion
+			}
+		}
+	}
+	return source
 }
 
 // copyCatalog applies to this shard the changes that the shard source has and it lacks. Any member may call it.

@@ -55,6 +55,7 @@ type coordinator struct {
 	epochs    *epochCache
 	rosters   *rosterCache
 	loads     *loadCache
+	rankings  query.RankingCache
 	planning  *planning
 	ingest    *ingest.Server
 	alerts    *alert.Manager

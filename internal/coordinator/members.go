@@ -26,6 +26,7 @@ type memberReport struct {
 	// Time is the coordinator's own wall clock.
 	Time               time.Time
 	Replica            replica.Status
+	CatalogVersion     uint64
 	ConnectedEdgeCount int
 	BacklogCount       int
 
@@ -107,7 +108,7 @@ func (m *memberMonitor) recordFailure(name string, pollStart time.Time) {
 func (c *coordinator) newReport() memberReport {
 	return memberReport{
 		Replica: c.node.Status(), ConnectedEdgeCount: c.ingest.ConnectedEdgeCount(), BacklogCount: c.ingest.BacklogCount(),
-		Time: c.members.readLocalClock(),
+		CatalogVersion: c.store.State().Catalog.Version(), Time: c.members.readLocalClock(),
 	}
 }
 

@@ -158,7 +158,10 @@ func (c *coordinator) newEngine(state *store.State, epoch traffic.Epoch, rangeCo
 	if err != nil {
 		return nil, err
 	}
-	engine := &query.Engine{Epoch: epoch, EpochCount: rangeCount, Schema: schema.SketchSchema(), Contract: state.Catalog.Contract(epoch), Customers: customers}
+	engine := &query.Engine{
+		Epoch: epoch, EpochCount: rangeCount, Schema: schema.SketchSchema(), Contract: state.Catalog.Contract(epoch),
+		Customers: customers, RankingCache: &c.rankings,
+	}
 	for _, number := range state.Catalog.ShardNumbers() {
 		if roster := c.rosters.loadRoster(state.Catalog, number, epoch); len(roster.ListEdges(aggregate.Scope{})) > 0 {
 			engine.Shards = append(engine.Shards, &shardSource{coordinator: c, state: state, number: number, roster: roster, isRange: rangeCount > 0, newer: newer})

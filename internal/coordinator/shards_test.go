@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"testing"
 
+	"github.com/rivermark/sketchmon/internal/alert"
 	"github.com/rivermark/sketchmon/internal/provision"
 	"github.com/rivermark/sketchmon/internal/query"
 	"github.com/rivermark/sketchmon/internal/traffic"
@@ -70,4 +71,38 @@ func TestShardJoinsRunningCluster(t *testing.T) {
 	}
 	c.expectCount(firstEpoch, 10)
 	c.expectCount(firstEpoch+2, 200)
+}
+
+func TestCatalogSpreadsWithoutFirstShard(t *testing.T) {
+	c := startCluster(t, 0, 1, 1, 1)
+	c.nodes[2].stop()
+	c.nodes[0].enroll("fra-1")
+	countEdges := func(node *testNode) error {
+		edges, err := node.client.Roster(t.Context())
+		if err == nil && len(edges) != 1 {
+			err = fmt.Errorf("the roster of %s is %v, expected one edge", node.config.Name, edges)
+		}
+		return err
+	}
+	waitUntil(t, func() error { return countEdges(c.nodes[1]) })
+	c.nodes[0].stop()
+	c.nodes[2].start()
+	waitUntil(t, func() error { return countEdges(c.nodes[2]) })
+}
+
+func TestAlertRulesAreSharedByAllShards(t *testing.T) {
+	c := startCluster(t, 0, 1, 1)
+	edge := c.nodes[0].enroll("fra-1")[0]
+	rule := alert.Rule{Name: "https", Dimension: traffic.DstPort, Key: "443", Unit: alert.PacketsPerSecond, Above: 10}
+	must(c.nodes[1].client.SetAlerts(t.Context(), alert.Config{Rules: []alert.Rule{rule}}))
+	c.endEpoch(firstEpoch, midEpoch)
+	edge.connect(0).submit(edge.seal(firstEpoch, 1000), accepted)
+	c.endEpoch(firstEpoch+1, midEpoch)
+	edge.connect(0).submit(edge.seal(firstEpoch+1, 1000), accepted)
+	waitUntil(t, func() error {
+		if state := must(c.nodes[1].client.Alerts(t.Context())); len(state.Alerts) != 1 {
+			return fmt.Errorf("the state is %+v, expected one alert", state)
+		}
+		return nil
+	})
 }
