@@ -27,6 +27,7 @@ Each has a script in `scenario_test.go`, or a check in the simulation. I removed
 | The floor comes from a learner's uncommitted entries. A learner cannot campaign, so nobody reaches it. | Simulation, about 800 schedules in | No leader, forever | A learner accepts only committed entries. |
 | The peer that set the floor loses its disk. | Simulation, about 1,700 in | No leader, forever | Keep probing below the floor; an empty reply overrides. |
 | A member that is being replaced returns, acknowledges its own removal, and discards its data. The leader now has the only copy of what those two committed, and one rollback loses it. | Simulation, about 23,000 in | Lost entry | A member never acknowledges the entry that replaces it. |
+| After `recover force`, the sole voter is rolled back behind a learner. It needs no vote request to win. | Review | Lost entry | A member below its floor does not run its election timer. |
 
 One more is in etcd raft itself: a sole voter answers `ReadIndex` before it has committed in its term, and after a power loss that read was stale. Reads now wait for the leader's first applied entry.
 

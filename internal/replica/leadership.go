@@ -71,6 +71,8 @@ func (c *core) tickRaft() {
 	case l.leaderID != raft.None:
 		l.leaderTick, l.campaignTick, l.pausedTicks = c.tickCount, 0, 0
 		c.raft.Tick()
+	case c.isCatchingUp():
+		// A sole voter would win without sending a request that isBelowFloor could drop.
 	case l.pendingVoteCount > 0:
 		l.campaignTick, l.pausedTicks = 0, min(l.pausedTicks+1, maxPausedTicks)
 	case l.pausedTicks > 0:

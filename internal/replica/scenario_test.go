@@ -65,7 +65,7 @@ func (s *simulation) captureImage(h *host) (rollBack func()) {
 func (s *simulation) requireNoLeader(isolated *host) {
 	s.generateLoad(100 * time.Millisecond)
 	if s.runUntil(5*time.Second, func() bool { return s.findLeader() != nil && s.findLeader() != isolated }) {
-		failf("%s leads without a reply from %s", s.findLeader().Address, isolated.Address)
+		failf("%s was elected", s.findLeader().Address)
 	}
 }
 
@@ -272,5 +272,25 @@ func TestUniformlyStalledDisksKeepALeader(t *testing.T) {
 		if count := len(s.checker.leaders); count > 3 {
 			failf("%d leaders were elected, expected at most 3", count)
 		}
+	})
+}
+
+// A sole voter needs no vote request, so the floor must stop it from campaigning.
+func TestRollbackOfASoleVoter(t *testing.T) {
+	runScenario(t, 3, func(s *simulation) {
+		a, b, c := s.hosts[0], s.hosts[1], s.hosts[2]
+		s.kill(a)
+		s.replaceDisk(b, diskImage{fs: vfs.NewCrashableMem()})
+		s.replaceDisk(c, diskImage{fs: vfs.NewCrashableMem()})
+		s.check(forceGroup(a.fs, simulatedPath, time.Unix(1000, 0)))
+		s.start(a)
+		rollBack := s.captureImage(a)
+		s.commit(a)
+		s.start(b)
+		s.waitUntil("b has the state", func() bool { return b.process.core.applied.index > 0 })
+		rollBack()
+		s.requireNoLeader(c)
+		s.kill(b)
+		s.check(forceGroup(b.fs, simulatedPath, time.Unix(2000, 0)))
 	})
 }
