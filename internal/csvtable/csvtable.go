@@ -6,7 +6,6 @@ package csvtable
 
 import (
 	"bufio"
-	"bytes"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -21,9 +20,11 @@ import (
 )
 
 const (
-	// maxLineBytes limits a line, and the part of the input that is searched for the header.
-	maxLineBytes = 64 << 10
-	gzipMagic    = "\x1f\x8b"
+	// bufferBytes is also the part of the input that is searched for the header.
+	bufferBytes = 64 << 10
+	// maxRowBytes limits the memory that an unclosed quote can take.
+	maxRowBytes = 1 << 20
+	gzipMagic   = "\x1f\x8b"
 )
 
 // Column describes a column by its header. Headers match regardless of letter case,
@@ -59,11 +60,13 @@ func (f Format) ReadFile(path string, visit func(*Row) error) error {
 // Read calls visit for each non-empty data row. It reuses the Row, but not the strings
 // that the Row returns. It stops at the first error, and adds the line number to it.
 func (f Format) Read(input io.Reader, visit func(*Row) error) error {
-	text, err := decodeText(input)
+	decoded, err := decodeText(input)
 	if err != nil {
 		return err
 	}
-	start, err := text.Peek(maxLineBytes)
+	lines := &lineReader{input: decoded}
+	text := bufio.NewReaderSize(lines, bufferBytes)
+	start, err := text.Peek(bufferBytes)
 	if err != nil && !errors.Is(err, io.EOF) {
 		return err
 	}
@@ -88,7 +91,7 @@ func (f Format) Read(input io.Reader, visit func(*Row) error) error {
 			return fmt.Errorf("after line %d: %w", row.Line, err)
 		}
 		line, _ := reader.FieldPos(0)
-		row.Line = layout.skippedLines + line
+		row.Line, lines.rowBytes = layout.skippedLines+line, 0
 		switch cellCount := len(trimCells(row.cells)); {
 		case cellCount > layout.cellCount:
 			err = fmt.Errorf("row has %d cells, but the table has %d columns; quote cells that contain %q",
@@ -102,9 +105,9 @@ func (f Format) Read(input io.Reader, visit func(*Row) error) error {
 	}
 }
 
-// decodeText returns input as UTF-8 text whose lines end in "\n".
-func decodeText(input io.Reader) (*bufio.Reader, error) {
-	buffered := bufio.NewReaderSize(input, maxLineBytes)
+// decodeText returns input as UTF-8 text.
+func decodeText(input io.Reader) (io.Reader, error) {
+	buffered := bufio.NewReaderSize(input, bufferBytes)
 	input = buffered
 	if magic, _ := buffered.Peek(len(gzipMagic)); string(magic) == gzipMagic {
 		var err error
@@ -112,15 +115,15 @@ func decodeText(input io.Reader) (*bufio.Reader, error) {
 			return nil, err
 		}
 	}
-	text := transform.NewReader(input, unicode.BOMOverride(transform.Nop))
-	return bufio.NewReaderSize(&lineReader{input: text}, maxLineBytes), nil
+	return transform.NewReader(input, unicode.BOMOverride(transform.Nop)), nil
 }
 
-// lineReader replaces "\r\n" and "\r" with "\n", and refuses lines over maxLineBytes.
+// lineReader replaces "\r\n" and "\r" with "\n", and fails when rowBytes passes maxRowBytes.
 type lineReader struct {
-	input     io.Reader
-	previous  byte
-	lineBytes int
+	input    io.Reader
+	previous byte
+	// rowBytes is the output since the last complete row, give or take one buffer.
+	rowBytes int
 }
 
 func (r *lineReader) Read(buffer []byte) (int, error) {
@@ -134,11 +137,8 @@ func (r *lineReader) Read(buffer []byte) (int, error) {
 		}
 		r.previous = character
 	}
-	if index := bytes.LastIndexByte(output, '\n'); index >= 0 {
-		r.lineBytes = -index
-	}
-	if r.lineBytes += len(output); r.lineBytes > maxLineBytes {
-		return 0, fmt.Errorf("line is longer than %d bytes", maxLineBytes)
+	if r.rowBytes += len(output); r.rowBytes > maxRowBytes {
+		return 0, fmt.Errorf("row is longer than %d bytes, or has an unclosed quote", maxRowBytes)
 	}
 	return len(output), err
 }

@@ -61,20 +61,21 @@ func TestErrorsNameLineAndCause(t *testing.T) {
 	const start = "Title\r\n\r\nname;count\r\n\"a\r\nb\";1\r\n"
 	longTable := compress("name,count\n" + strings.Repeat("a,1\n", 100_000))
 	for text, expected := range map[string]string{
-		"":                                   "table is empty",
-		"Title\nname;total\na;1\n":           `line 2: header "name;total" has no column named count`,
-		"name,count,Count\n":                 "line 1: header has two columns named count",
-		start + "c;1.000":                    `line 6: count "1.000" is ambiguous`,
-		start + "c;1,000":                    `line 6: count "1,000" is not a non-negative number`,
-		start + "c;NaN":                      `line 6: count "NaN" is not a non-negative number`,
-		start + "c;-1":                       `line 6: count "-1" is not a non-negative number`,
-		start + "c":                          `line 6: count "" is not a non-negative number`,
-		start + "c;1.5":                      `line 6: count "1.5" is not an integer in [0, 1000000]`,
-		start + "c;1000001":                  `line 6: count "1000001" is not an integer in [0, 1000000]`,
-		start + "c;1;2":                      "line 6: row has 3 cells, but the table has 2 columns",
-		start + "\"c;1\nd;2\n":               "line 6: extraneous or missing",
-		start + strings.Repeat("c", 200_000): "line is longer than 65536 bytes",
-		longTable[:len(longTable)-4]:         "unexpected EOF",
+		"":                                 "table is empty",
+		"Title\nname;total\na;1\n":         `line 2: header "name;total" has no column named count`,
+		"name,count,Count\n":               "line 1: header has two columns named count",
+		start + "c;1.000":                  `line 6: count "1.000" is ambiguous`,
+		start + "c;1,000":                  `line 6: count "1,000" is not a non-negative number`,
+		start + "c;NaN":                    `line 6: count "NaN" is not a non-negative number`,
+		start + "c;-1":                     `line 6: count "-1" is not a non-negative number`,
+		start + "c":                        `line 6: count "" is not a non-negative number`,
+		start + "c;1.5":                    `line 6: count "1.5" is not an integer in [0, 1000000]`,
+		start + "c;1000001":                `line 6: count "1000001" is not an integer in [0, 1000000]`,
+		start + "c;1;2":                    "line 6: row has 3 cells, but the table has 2 columns",
+		start + "\"c;1\nd;2\n":             "line 6: extraneous or missing",
+		start + strings.Repeat("c", 2<<20): "after line 4: row is longer than 1048576 bytes",
+		start + "\"" + strings.Repeat("c;1\n", 1<<20): "after line 4: row is longer than 1048576 bytes, or has an unclosed quote",
+		longTable[:len(longTable)-4]:                  "unexpected EOF",
 	} {
 		if _, err := readRows(strings.NewReader(text)); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("input %.60q: error is %v, expected %q", text, err, expected)

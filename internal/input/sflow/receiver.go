@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -36,7 +37,9 @@ type Receiver struct {
 	// sourceCount is the sum of the lengths of every exporter.drops.
 	sourceCount int
 	// largest covers all exporters, for loss that cannot be attributed to one.
-	largest  datagramSize
+	largest datagramSize
+	// silent is the last result of findSilentExporters.
+	silent   []netip.Addr
 	datagram datagram
 	metrics  metrics
 }
@@ -115,8 +118,13 @@ func (r *Receiver) Record(recorder *meter.Recorder, payload []byte, now time.Tim
 	}
 	e.largest.include(size)
 	e.lastSeen = now
-	if !e.accept(recorder, e.sequence.observe(g.sequence, xxhash.Sum64(payload))) {
+	arrival := e.sequence.observe(g.sequence, xxhash.Sum64(payload))
+	if !e.accept(recorder, arrival) {
 		return nil
+	}
+	// No sequence gap measures what the exporter missed between the epoch's start and its return.
+	if arrival.isFirst && slices.Contains(r.silent, g.exporter.address) {
+		recorder.Missing = traffic.ReasonDeadInput
 	}
 	e.metrics.counterSamples.Add(float64(g.counterSampleCount))
 	for i := range g.flowSamples {
@@ -221,6 +229,7 @@ func (r *Receiver) findSilentExporters(epoch traffic.Epoch) (silent []netip.Addr
 			silent = append(silent, address)
 		}
 	}
+	r.silent = silent
 	r.metrics.silentExporters.Set(float64(len(silent)))
 	return silent
 }

@@ -243,6 +243,17 @@ func TestFindsSilentExporters(t *testing.T) {
 	}
 }
 
+func TestEpochOfReturnIsMissingUnlessSequenceContinues(t *testing.T) {
+	for sequence, expected := range map[uint32]traffic.Reason{501: "", 1: traffic.ReasonDeadInput} {
+		receiver := NewReceiver(Config{}, nil)
+		_, _ = measureEpoch(receiver, 100, 1, buildDatagram(500, testSample))
+		receiver.findSilentExporters(110)
+		if measurement, _ := measureEpoch(receiver, 111, 1, buildDatagram(sequence, testSample)); measurement.Missing != expected {
+			t.Errorf("return with sequence number %d: Missing = %q, expected %q", sequence, measurement.Missing, expected)
+		}
+	}
+}
+
 func TestStateIsBoundedAndExcessIsLoss(t *testing.T) {
 	var datagrams [][]byte
 	for i := range maxExporterCount + 10 {

@@ -30,6 +30,8 @@ type arrival struct {
 	skippedCount uint32
 	// isLate is set if the datagram was in an earlier skippedCount.
 	isLate, isDuplicate bool
+	// isFirst is set if the datagram continues no earlier sequence.
+	isFirst bool
 }
 
 func (t *sequenceTracker) observe(sequence uint32, digest uint64) (result arrival) {
@@ -38,14 +40,14 @@ func (t *sequenceTracker) observe(sequence uint32, digest uint64) (result arriva
 	isInWindow := advance <= 0 && advance > -reorderWindow
 	switch {
 	case !t.isStarted:
-		t.isStarted, t.highest = true, sequence
+		t.isStarted, t.highest, result.isFirst = true, sequence, true
 	case isInWindow && entry.state != sequenceReceived:
 		result.isLate = entry.state == sequenceSkipped
 	case isInWindow && entry.digest == digest:
 		result.isDuplicate = true
 	case advance <= 0 || advance > reorderWindow && sequence < reorderWindow:
 		// The exporter restarted, and numbers its datagrams from 1 again.
-		*t = sequenceTracker{isStarted: true, highest: sequence}
+		*t, result.isFirst = sequenceTracker{isStarted: true, highest: sequence}, true
 		if sequence > 0 && sequence < reorderWindow {
 			result.skippedCount = sequence - 1
 		}
