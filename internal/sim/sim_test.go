@@ -80,6 +80,9 @@ func TestIntervalsAreValidInEveryScenario(t *testing.T) {
 }
 
 func TestEachSketchMeetsTheContractOnSteadyTraffic(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes a minute under the race detector")
+	}
 	for _, kind := range []traffic.SketchKind{traffic.SketchCount, traffic.SketchKeyed} {
 		t.Run(string(kind), func(t *testing.T) {
 			t.Parallel()
