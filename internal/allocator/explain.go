@@ -67,6 +67,7 @@ func (p *Planner) ExplainEdge(edge traffic.EdgeID, now time.Time) (EdgeExplanati
 		explanation.Quantum = planned.quantum
 	}
 	if state.sentPlan.kind == planProvisional {
+		explanation.Accuracy = Accuracy{}
 		explanation.Reason = "The load is not known yet, so the edge keeps its earlier plan if it has one. " + explanation.Reason
 	}
 	return explanation, true
@@ -99,7 +100,9 @@ func (s *solution) explain() FleetExplanation {
 			row.MinProbability = min(row.MinProbability, planned.computeProbability())
 			row.MaxProbability = max(row.MaxProbability, planned.computeProbability())
 			row.Cost = row.Cost.add(planned.explainCost())
-			e.addShortfall(ScopeEdge, int(planned.Count), s.explainEdgeAccuracy(planned))
+			if !s.shards[0].IsAssumed {
+				e.addShortfall(ScopeEdge, int(planned.Count), s.explainEdgeAccuracy(planned))
+			}
 		}
 		e.addShortfall(ScopeRegion, 1, row.Accuracy)
 		e.Regions, e.Cost, e.SurgeSampleRate = append(e.Regions, row), e.Cost.add(row.Cost), max(e.SurgeSampleRate, row.SurgeSampleRate)
@@ -130,7 +133,7 @@ func (e *FleetExplanation) addShortfall(scope ScopeKind, count int, accuracy Acc
 }
 
 func (s *solution) explainAccuracy(strata []stratum, g goal) Accuracy {
-	if !g.isSet() {
+	if !g.isSet() || s.shards[0].IsAssumed {
 		return Accuracy{}
 	}
 	return newAccuracy(g, s.policy.computeScopeError(strata, g), findMinCause(strata))

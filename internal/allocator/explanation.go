@@ -53,7 +53,7 @@ type Cost struct {
 	SummaryBytes float64 `json:"summary_bytes"`
 }
 
-// Accuracy compares a scope's plan with its target. It is zero if there is no target.
+// Accuracy compares a scope's plan with its target. It is zero if there is no target, or no load is known yet.
 type Accuracy struct {
 	// FloorPackets is the smallest key to which the target applies, at the low forecast.
 	FloorPackets float64 `json:"floor_packets"`

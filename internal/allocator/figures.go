@@ -15,6 +15,8 @@ type figures struct {
 	// ReportingEdgeCount and LoadSeconds, the sum of load times data age, are for explanations.
 	ReportingEdgeCount int
 	LoadSeconds        float64
+	// IsAssumed is set while some loads are unknownLoad. No accuracy is reported then.
+	IsAssumed bool
 	// SpareWork is the unused part of the shard's share of the fleet budget.
 	SpareWork float64
 	// At is when the loads were forecast.

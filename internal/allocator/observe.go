@@ -86,7 +86,7 @@ func (p *Planner) ObserveSummary(observation Observation) {
 	edge.class.ExporterRate = min(max(observation.ExporterRate, 1), maxWeight)
 	used := rates{edge.class.ExporterRate / observation.Probability, observation.Quantum}
 	// The header and the unavoidable keys would dominate a smaller summary.
-	if load/max(used.weight, used.quantum) > minSampleCount/2 {
+	if load/max(used.weight, used.quantum) >= minSampleCount {
 		edge.class.ByteScale = max(float64(observation.SummaryBytes)/used.estimateBytes(load, 1), 0.01)
 	}
 	edge.observeWatchedPackets(p.watchedKeys, observation.WatchedPackets)

@@ -234,7 +234,7 @@ func (p *Planner) refreshFigures(now time.Time) *figures {
 	if p.figures != nil && now.Sub(p.figures.At).Abs() < traffic.EpochDuration && isWarm != p.isProvisional {
 		return p.figures
 	}
-	own := &figures{At: now}
+	own := &figures{At: now, IsAssumed: !isWarm || !p.hasSeenTraffic}
 	for _, state := range p.regions {
 		var regionLevel forecast.Range
 		for _, edge := range state.edges {

@@ -10,7 +10,7 @@ import (
 const (
 	// minSampleCount is the number of samples, and of quanta, per epoch below which an
 	// edge saves nothing measurable. A quieter edge counts as exactly as its budgets allow.
-	minSampleCount = 256
+	minSampleCount = 128
 	// edgeBudgetMargin keeps sampling noise from exceeding the edge budget at the peak packet rate.
 	edgeBudgetMargin = 1.005
 	// byteLimitShare is the share of the byte limit that a summary is planned to fill at most.
