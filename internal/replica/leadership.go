@@ -1,14 +1,12 @@
 package replica
 
 import (
-	"time"
-
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
 )
 
 const (
-	// A leader whose disk completes no write for stallTicks transfers leadership.
+	// A leader whose disk is stallTicks behind a follower's transfers leadership.
 	stallTicks = 40
 	// campaignTurnTicks separates the members' early campaigns.
 	campaignTurnTicks = 3
@@ -28,9 +26,9 @@ type leadership struct {
 	promotionIndex uint64
 
 	pendingWriteCount, pendingVoteCount int
-	// stalledTicks counts the ticks with a write pending since the last one completed.
-	// voteTicks is that count for the last vote: the speed of the disk when this member was elected.
-	stalledTicks, voteTicks int
+	// stalledTicks counts the ticks, since the last write completed, in which a
+	// follower had synced the whole log and this leader had not.
+	stalledTicks int
 	// pausedTicks is how long the election timer still stands. It stands while this
 	// member's vote is being synced and as long again for the voters' syncs, so that
 	// an election can complete on disks that are slower than the election timeout.
@@ -48,7 +46,6 @@ func (l *leadership) recordWritten(write *logWrite) {
 	l.pendingWriteCount--
 	if write.isVoteChanged {
 		l.pendingVoteCount--
-		l.voteTicks = l.stalledTicks
 	}
 	l.stalledTicks = 0
 }
@@ -58,13 +55,7 @@ func (c *core) isRaftLeader() bool { return c.raft != nil && c.leadership.leader
 
 func (c *core) tickRaft() {
 	l := &c.leadership
-	if l.pendingWriteCount > 0 {
-		l.stalledTicks++
-	}
-	// A disk that was slow at the election stays, or equally slow members would take turns.
-	if l.stalledTicks > 4*l.voteTicks && l.stalledTicks%stallTicks == 0 && c.isRaftLeader() {
-		c.leaveStalledDisk()
-	}
+	c.leaveStalledDisk()
 	switch {
 	case l.leaderID != raft.None && !c.isActive(l.leaderID):
 		_ = c.raft.ForgetLeader() // A learner has no election timeout that would do this.
@@ -132,26 +123,36 @@ func (c *core) visitActiveFollowers(visit func(id uint64, progress tracker.Progr
 	})
 }
 
-// transferLeadership asks the active voter with the longest log to take over, if it
-// has synced at least minIndex. It reports whether there is one.
-func (c *core) transferLeadership(minIndex uint64) bool {
-	target := raft.None
+// findSuccessor returns the active voter with the longest synced log, or raft.None.
+func (c *core) findSuccessor() (successorID, matchIndex uint64) {
 	c.visitActiveFollowers(func(id uint64, progress tracker.Progress) {
-		if !progress.IsLearner && progress.Match >= minIndex {
-			target, minIndex = id, progress.Match+1
+		if !progress.IsLearner && (successorID == raft.None || progress.Match > matchIndex) {
+			successorID, matchIndex = id, progress.Match
 		}
 	})
-	if target != raft.None {
-		c.raft.TransferLeader(target)
-	}
-	return target != raft.None
+	return successorID, matchIndex
 }
 
-// leaveStalledDisk transfers leadership to a voter whose disk is ahead of this one.
-// The leader can commit without its own disk, but cannot apply or acknowledge.
+// transferLeadership reports whether this member leads and has a successor.
+func (c *core) transferLeadership() bool {
+	successorID, _ := c.findSuccessor()
+	if successorID != raft.None {
+		c.raft.TransferLeader(successorID)
+	}
+	return successorID != raft.None
+}
+
+// leaveStalledDisk hands over if only this leader's disk has stalled. The leader
+// can commit without its disk, but cannot apply or acknowledge.
 func (c *core) leaveStalledDisk() {
-	if c.transferLeadership(c.raft.Status().Progress[c.id()].Match + 1) {
-		c.logger.Warn("transferring leadership because a log write has stalled", "duration", time.Duration(c.leadership.stalledTicks)*tickInterval)
+	l := &c.leadership
+	if _, matchIndex := c.findSuccessor(); l.pendingWriteCount == 0 || matchIndex < c.log.lastIndex() || !c.isRaftLeader() {
+		return
+	}
+	if l.stalledTicks++; l.stalledTicks >= stallTicks {
+		c.logger.Warn("transferring leadership because a log write has stalled", "duration", stallTicks*tickInterval)
+		l.stalledTicks = 0
+		c.transferLeadership()
 	}
 }
 

@@ -127,7 +127,7 @@ func (n *Node) stopWorkers() {
 // resign waits for the successor's election, which may need this member's vote.
 func (n *Node) resign() {
 	var isTransferring bool
-	n.step(func(c *core) { isTransferring = c.transferLeadership(0) })
+	n.step(func(c *core) { isTransferring = c.transferLeadership() })
 	timeout := time.After(shutdownTimeout)
 	for isTransferring {
 		leadership, changed := n.Leadership()

@@ -155,7 +155,7 @@ func (s *simulation) injectSlowDisk(h *host) {
 
 func (s *simulation) injectTransfer(h *host) {
 	if p := h.process; p != nil {
-		p.schedule(0, func() { p.step(func(c *core) { c.transferLeadership(0) }) })
+		p.schedule(0, func() { p.step(func(c *core) { c.transferLeadership() }) })
 	}
 }
 
