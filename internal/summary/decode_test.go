@@ -16,7 +16,7 @@ import (
 
 // encodeSummary encodes the fields of s without checking them.
 func encodeSummary(s *Summary) []byte {
-	encoded := appendUvarints(s.Header.appendTo(nil), uint64(len(s.Tables)))
+	encoded := appendUvarints(s.appendTo(nil), uint64(len(s.Tables)))
 	for i := range s.Tables {
 		encoded = s.Tables[i].appendTo(encoded)
 	}
