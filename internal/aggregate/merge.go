@@ -12,26 +12,37 @@ import (
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
-// mergeSummaries returns the sum of the tables of distinct edges.
-func (a *Aggregate) mergeSummaries(sources []*summary.Table) (*Table, error) {
+// sumSummaryParameters is sumParameters for the tables of distinct edges.
+func (a *Aggregate) sumSummaryParameters(sources []*summary.Table) *Table {
 	var hasher *sketch.CellHasher
 	if a.config.Schema.Kind == traffic.SketchCount {
 		hasher = new(sketch.NewCellHasher(a.config.Schema.HashSecret, a.config.Epoch))
 	}
-	parameters := make([]*Table, len(sources))
-	for i, source := range sources {
-		computeScopes := func(weight float64) Scopes {
-			return Scopes{source.Header.ComputeScope(traffic.Packets, weight), source.Header.ComputeScope(traffic.Bytes, weight)}
-		}
-		parameters[i] = &Table{Scopes: computeScopes(source.Weight()), Hasher: hasher, Candidates: source.Candidates}
-		if len(source.UnroundedKeys) > 0 {
-			parameters[i].KeyScopes = make(map[traffic.Key]Scopes, len(source.UnroundedKeys))
-		}
-		for _, key := range source.UnroundedKeys {
-			parameters[i].KeyScopes[key] = computeScopes(source.UnroundedWeight())
-		}
+	computeScopes := func(header *summary.Header, weight float64) Scopes {
+		return Scopes{header.ComputeScope(traffic.Packets, weight), header.ComputeScope(traffic.Bytes, weight)}
 	}
-	sum := sumParameters(parameters)
+	// Nearly all edges exempt the same keys from rounding, so a run of them shares one map.
+	var runs []*Table
+	for len(sources) > 0 {
+		run, keys := &Table{Hasher: hasher, KeyScopes: map[traffic.Key]Scopes{}}, sources[0].UnroundedKeys
+		var unrounded Scopes
+		for ; len(sources) > 0 && slices.Equal(sources[0].UnroundedKeys, keys); sources = sources[1:] {
+			source := sources[0]
+			run.Scopes = run.Scopes.Add(computeScopes(source.Header, source.Weight()))
+			run.Candidates = append(run.Candidates, source.Candidates...)
+			unrounded = unrounded.Add(computeScopes(source.Header, source.UnroundedWeight()))
+		}
+		for _, key := range keys {
+			run.KeyScopes[key] = unrounded
+		}
+		runs = append(runs, run)
+	}
+	return sumParameters(runs)
+}
+
+// mergeSummaries returns the sum of the tables of distinct edges.
+func (a *Aggregate) mergeSummaries(sources []*summary.Table) (*Table, error) {
+	sum := a.sumSummaryParameters(sources)
 	var err error
 	if len(sources) == 1 {
 		sum.Entries, err = sources[0].AppendEntries(nil)

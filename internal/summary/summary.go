@@ -122,7 +122,7 @@ func (h *Header) ComputeScope(measure traffic.Measure, packetWeight float64) int
 	if measure == traffic.Bytes {
 		size, total, isInexact = float64(h.MaxPacketBytes), h.ByteCount, h.IsByteCountEstimated
 	}
-	if h.PacketCount == 0 && h.LostSamples == 0 && !h.IsPacketCountEstimated {
+	if h.PacketCount == 0 && h.SampledCount == 0 && h.LostSamples == 0 && !h.IsPacketCountEstimated {
 		packetWeight = 0 // An idle edge hides nothing.
 	}
 	return interval.Scope{
