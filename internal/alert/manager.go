@@ -92,7 +92,8 @@ func (m *Manager) Step(ctx context.Context, now time.Time) error {
 	}
 	_, _, err = m.update(ctx, func(current *State) {
 		current.DeliveryError = deliveryError
-		if len(current.Alerts) > 0 && slices.EqualFunc(current.Alerts, state.Alerts, func(a, b Alert) bool { return a.ResolvedAt.Equal(b.ResolvedAt) }) {
+		// A concurrent Configure can have resolved alerts that were not delivered yet.
+		if slices.EqualFunc(current.Alerts, state.Alerts, func(a, b Alert) bool { return a.ResolvedAt.Equal(b.ResolvedAt) }) {
 			current.dropResolved(now.Add(-retention))
 		}
 	})

@@ -47,12 +47,11 @@ type Options struct {
 	// Registry receives the handler's metrics, and is served at /metrics.
 	Registry *prometheus.Registry
 	Logger   *slog.Logger
-	// Version is reported by status. It defaults to the main module's version.
-	Version string
 }
 
 type server struct {
 	Options
+	version      string
 	guard        *guard
 	event        eventCache
 	historyReads *semaphore.Weighted
@@ -81,10 +80,10 @@ func NewHandler(options Options) http.Handler {
 	if options.Logger == nil {
 		options.Logger = slog.Default()
 	}
-	if build, ok := debug.ReadBuildInfo(); ok && options.Version == "" {
-		options.Version = build.Main.Version
-	}
 	s := &server{Options: options, guard: newGuard(options), historyReads: semaphore.NewWeighted(maxConcurrentHistoryReads)}
+	if build, ok := debug.ReadBuildInfo(); ok {
+		s.version = build.Main.Version
+	}
 	durations := prometheus.NewHistogramVec(prometheus.HistogramOpts{
 		Name:    "sketchmon_api_request_duration_seconds",
 		Help:    "Time to answer an HTTP request.",

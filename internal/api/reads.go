@@ -114,7 +114,7 @@ func (s *server) getStatus(ctx context.Context, _ *http.Request, _ url.Values) (
 	if err != nil {
 		return status, err
 	}
-	status.Version = s.Version
+	status.Version = s.version
 	if status.Ready {
 		ctx, cancel := context.WithTimeout(ctx, statusQueryTimeout)
 		defer cancel()

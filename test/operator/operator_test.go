@@ -84,6 +84,7 @@ func TestAdminCommands(t *testing.T) {
 	apitest.Check(t, err)
 	c.expectOutput(t, 0, fmt.Sprintf("\n%d,lhr-1,lhr,5000\n", saved.EdgeID), "fleet", "list", "--format", "csv")
 	c.expectOutput(t, 1, "lhr-1", "fleet", "add", "lhr-1", "--region", "lhr", "--output-directory", t.TempDir())
+	c.expectOutput(t, 1, "peak_packet_rate of 5000", "fleet", "add", "lhr-1", "--region", "lhr", "--output-directory", directory)
 	c.expectOutput(t, 1, "lhr-9", "fleet", "remove", "lhr-9")
 	c.expectOutput(t, 0, "Removed", "fleet", "remove", "lhr-1", "lhr-2")
 	c.expectOutput(t, 0, "2 edges are enrolled", "fleet", "list")

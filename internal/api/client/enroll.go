@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -82,7 +83,19 @@ func (c *Client) Enroll(ctx context.Context, edges []api.NewEdge, directory stri
 	for _, edge := range edges {
 		delete(tokens, edge.Name)
 	}
-	return enrollments, savePendingTokens(tokens, directory)
+	return enrollments, cmp.Or(savePendingTokens(tokens, directory), checkPeakPacketRates(edges, enrollments))
+}
+
+// checkPeakPacketRates reports an edge that was enrolled earlier with another rate, which it keeps.
+func checkPeakPacketRates(edges []api.NewEdge, enrollments []api.Enrollment) error {
+	for index, edge := range edges {
+		enrolled := cmp.Or(enrollments[index].PeakPacketRate, traffic.DefaultPeakPacketRate)
+		if requested := cmp.Or(edge.PeakPacketRate, traffic.DefaultPeakPacketRate); requested != enrolled {
+			return fmt.Errorf("every edge is enrolled, but %q keeps its earlier peak_packet_rate of %g; to make it %g, remove the edge and add it again",
+				edge.Name, enrolled, requested)
+		}
+	}
+	return nil
 }
 
 // chooseTokens returns the pending tokens, extended to all of edges. An edge keeps a token that
