@@ -87,7 +87,7 @@ func (d *Document) addCoverage(answer *query.Answer) {
 		d.addLine("Complete: %s.", counts)
 		return
 	}
-	d.addLine("PARTIAL: %s. About %g%% of the traffic is counted; the true counts may be higher.", 
+	d.addLine("PARTIAL: %s. About %g%% of the traffic is counted; the true counts may be higher.",
 		counts, math.Floor(coverage.EstimatedTrafficShare*1e4)/100)
 	d.addGaps("missing", coverage.Missing)
 	d.addGaps("degraded", coverage.Degraded)
