@@ -44,8 +44,8 @@ type Table struct {
 	edgeTable *summary.Table
 	blockSums lazy[[]summary.Counts]
 	// These caches are indexed by getMeasureIndex.
-	rankings   [2]lazy[Ranking]
-	collisions [2]lazy[float64]
+	rankings, shortRankings [2]lazy[Ranking]
+	collisions              [2]lazy[float64]
 }
 
 // lazy is a value that is computed at most once.

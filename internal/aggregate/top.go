@@ -57,8 +57,12 @@ func CompareRows(a, b Row) int {
 	return a.Keys.First.Compare(b.Keys.First)
 }
 
-// cachedRowCount is the length of the ranking that a table retains for the zero Selection.
-const cachedRowCount = 2048
+// The lengths of the two rankings that a table retains for the zero Selection. The short
+// one serves the usual request, and takes a fraction of the time to build.
+const (
+	shortCachedRowCount = 128
+	cachedRowCount      = 2048
+)
 
 // Rank returns the limit largest rows of selection whose estimates are positive and at least minValue.
 func (t *Table) Rank(selection Selection, measure traffic.Measure, limit int, minValue float64) Ranking {
@@ -66,7 +70,11 @@ func (t *Table) Rank(selection Selection, measure traffic.Measure, limit int, mi
 	if selection != (Selection{}) || t.edgeTable != nil {
 		return t.scanRanking(selection, measure, limit, minValue)
 	}
-	ranking := t.rankings[getMeasureIndex(measure)].get(func() Ranking { return t.scanRanking(selection, measure, cachedRowCount, 0) })
+	cache, rowCount := &t.rankings[getMeasureIndex(measure)], cachedRowCount
+	if limit <= shortCachedRowCount {
+		cache, rowCount = &t.shortRankings[getMeasureIndex(measure)], shortCachedRowCount
+	}
+	ranking := cache.get(func() Ranking { return t.scanRanking(selection, measure, rowCount, 0) })
 	rows := ranking.Rows
 	if len(rows) == cachedRowCount && limit > cachedRowCount && rows[len(rows)-1].Estimate.Value+1 >= minValue {
 		return t.scanRanking(selection, measure, limit, minValue)
