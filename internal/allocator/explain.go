@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/rivermark/sketchmon/internal/contract"
 	"github.com/rivermark/sketchmon/internal/forecast"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
@@ -39,12 +38,6 @@ func (p *Planner) Explain(now time.Time) FleetExplanation {
 	explanation := *p.explanation
 	explanation.DataAgeSeconds += max(now.Sub(p.solution.shards[0].At).Seconds(), 0)
 	return explanation
-}
-
-// DryRun describes the plan that proposed would give at the current forecasts. It changes
-// no plan. A watch that the current contract lacks has no observed traffic yet.
-func (p *Planner) DryRun(now time.Time, proposed contract.Contract) FleetExplanation {
-	return p.newProblem(proposed, p.refreshFigures(now)).solveFleet(resolveWatches(p.config, proposed.Watches)).explain()
 }
 
 // ExplainEdge describes the newest plan of edge. It returns false if there is none.

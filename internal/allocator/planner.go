@@ -95,12 +95,8 @@ func NewPlanner(term uint64, config Config) *Planner {
 func (p *Planner) Configure(config Config) {
 	config.Policy = cmp.Or(config.Policy, PolicyCoordinated)
 	p.config, p.figures, p.solvedAt = config, nil, time.Time{}
-	p.watches, p.watchedKeys = resolveWatches(config, config.Contract.Watches), nil
-	for _, w := range p.watches {
-		if w.err == nil && !slices.Contains(p.watchedKeys, w.key) {
-			p.watchedKeys = append(p.watchedKeys, w.key)
-		}
-	}
+	p.watches = resolveWatches(config, config.Contract.Watches)
+	p.watchedKeys = listWatchedKeys(p.watches)
 
 	regions := map[string]*regionState{}
 	for _, r := range p.regions {

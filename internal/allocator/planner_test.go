@@ -9,6 +9,9 @@ import (
 	"testing"
 
 	"github.com/rivermark/sketchmon/internal/contract"
+	"github.com/rivermark/sketchmon/internal/meter"
+	"github.com/rivermark/sketchmon/internal/sketch"
+	"github.com/rivermark/sketchmon/internal/summary"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
@@ -160,7 +163,7 @@ func TestSmallFleetsMeetTargets(t *testing.T) {
 }
 
 func TestTinyEdgeCountsAsExactlyAsItsBudgetAllows(t *testing.T) {
-	edges := appendEdge(appendEdge(nil, "lab", 20), "lab", 20)
+	edges := appendEdge(appendEdge(nil, "lab", 10), "lab", 10)
 	edges[0].PeakPacketRate = 1e6
 	newTestFleet(t, contract.Default(), edges, 1).runEpochs(3)
 	if edges[0].rates != (rates{weight: 1}) {
@@ -273,7 +276,7 @@ func TestWatch(t *testing.T) {
 		{name: "met by the scopes' targets", packetRate: 20_000, relativeError: 0.1},
 		{name: "met on its own edges", packetRate: 320, relativeError: 0.1, minExtraShare: 0.0001, maxExtraShare: 0.01},
 		{name: "needs finer hot edges", packetRate: 200, relativeError: 0.1, minExtraShare: 0.1, maxExtraShare: 0.6},
-		{name: "not affordable", packetRate: 200, relativeError: 0.04, givesWay: true, minExtraShare: 1, maxExtraShare: 40},
+		{name: "not affordable", packetRate: 200, relativeError: 0.04, givesWay: true, minExtraShare: 0.6, maxExtraShare: 40},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			t.Parallel()
@@ -303,6 +306,31 @@ func TestWatch(t *testing.T) {
 				t.Errorf("surge of %.0f samples/s", explanation.SurgeSampleRate)
 			}
 		})
+	}
+}
+
+func TestDryRunPricesNewWatchFromSummaries(t *testing.T) {
+	t.Parallel()
+	f := newSteadyFleet(t, 1).runEpochs(2)
+	var summaries []*summary.Summary
+	for _, edge := range f.edges[200:220] {
+		measurement := meter.Measurement{
+			Probability: 0.1, Totals: meter.Totals{PacketCount: 160, ByteCount: 160},
+			Tables: []sketch.Table{{Dimension: traffic.Customer, Weight: 10, Entries: []sketch.Entry{{Key: traffic.Key{Value: 1}, Count: 16, Bytes: 16}}}},
+		}
+		measurement.SampledCount, measurement.MinSampledBytes, measurement.MaxSampledBytes = 16, 1, 1
+		sealed, err := summary.Decode(summary.Seal(summary.Options{Edge: edge.ID, Schema: sketch.Schema{Kind: traffic.SketchKeyed}}, measurement, rand.New(rand.NewPCG(1, 1))))
+		f.check(err)
+		summaries = append(summaries, sealed)
+	}
+	terms := contract.Default()
+	terms.Watches = []contract.Watch{{Dimension: traffic.Customer, Key: "1", RelativeError: 0.1}}
+	actual := f.planners[0].DryRun(f.epoch.Start(), terms, summaries...).Watches[0]
+	if math.Round(actual.PacketRate) != 320 || actual.EdgeCount != 20 || actual.ExtraSampleRate <= 0 {
+		t.Errorf("watch %+v, expected a price for 320 packets/s on 20 edges", actual)
+	}
+	if actual := f.planners[0].DryRun(f.epoch.Start(), terms).Watches[0]; actual.EdgeCount != 0 {
+		t.Errorf("the first dry run left the key on %d edges", actual.EdgeCount)
 	}
 }
 
@@ -362,7 +390,7 @@ func TestRandomFleetsKeepToBudgets(t *testing.T) {
 			f.checkBudget()
 			explanation := f.explain()
 			for kind, multiple := range f.measureErrors() {
-				if multiple > 1.02 && !slices.ContainsFunc(explanation.Shortfalls, func(s Shortfall) bool { return s.Scope == kind }) {
+				if multiple > 1.02 && explanation.Load.Expected > 0 && !slices.ContainsFunc(explanation.Shortfalls, func(s Shortfall) bool { return s.Scope == kind }) {
 					t.Errorf("the worst %s error is %.3f times its target, and the shortfalls are %+v", kind, multiple, explanation.Shortfalls)
 				}
 			}

@@ -39,6 +39,17 @@ func resolveWatches(config Config, watches []contract.Watch) []watch {
 	return resolved
 }
 
+// listWatchedKeys returns the distinct keys of the watches that have one.
+func listWatchedKeys(watches []watch) []WatchedKey {
+	var keys []WatchedKey
+	for _, w := range watches {
+		if w.err == nil && !slices.Contains(keys, w.key) {
+			keys = append(keys, w.key)
+		}
+	}
+	return keys
+}
+
 // watchResult is the outcome of planning for a watch.
 type watchResult struct {
 	watch
