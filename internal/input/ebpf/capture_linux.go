@@ -21,7 +21,10 @@ const (
 	// scheduleMargin is the least time before its start at which an epoch's rate can change.
 	scheduleMargin = 5 * time.Millisecond
 	// settleDelay lets the program finish the packets that it began before a boundary.
-	settleDelay      = time.Millisecond
+	settleDelay = time.Millisecond
+	// wakeupsPerRing is the mean number of random wake-ups in one ring's worth of samples.
+	// The probability that the ring fills without one is below 1e-9.
+	wakeupsPerRing   = 32
 	minReattachDelay = 250 * time.Millisecond
 	maxReattachDelay = 4 * time.Second
 )
@@ -85,12 +88,13 @@ func openWithClock(config Config, logger *slog.Logger, registerer prometheus.Reg
 	if c.program, err = loadProgram(cmp.Or(config.RingBytes, defaultRingBytes)); err != nil {
 		return nil, err
 	}
-	if c.consumer, err = startConsumer(c.program.Samples, c.device.linkType, c.meter.NewWorker(), c.logger); err != nil {
+	if c.consumer, err = startConsumer(c.program.Samples, c.device.linkType, c.meter.NewWorker()); err != nil {
 		return nil, err
 	}
 	if c.device.linkType == packet.LinkEthernet {
 		c.settings.HasEthernetHeader = 1
 	}
+	c.settings.WakeupMask = uint64(c.program.Samples.MaxEntries()/wakeupsPerRing - 1)
 	c.settings.TAIOffset = readTAIOffset(c.now)
 	c.storeSettings()
 	if c.link, err = attach(c.program.Sampler, c.device.index, config.Direction); err != nil {

@@ -343,10 +343,12 @@ func TestWakeupsDrainRingWithinEpoch(t *testing.T) {
 	f := newFixture(t, Config{Interface: receiverName})
 	measurement := f.measure(1, func() {
 		for range 3 {
-			// The probability that a third of the ring includes no wake-up is 2e-7.
+			// A false failure needs 17,000 samples without a wake-up: a probability of 3e-5.
 			f.run(t, plainFrame, 0, 30_000)
-			for deadline := time.Now().Add(2 * time.Second); f.consumer.ring.AvailableBytes() > defaultRingBytes/3 && time.Now().Before(deadline); {
-				time.Sleep(time.Millisecond)
+			for deadline := time.Now().Add(2 * time.Second); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
+				if consumer, producer := f.consumer.ring.readPositions(); producer-consumer <= defaultRingBytes/3 {
+					break
+				}
 			}
 		}
 	})

@@ -18,7 +18,7 @@ var (
 )
 
 const (
-	// defaultRingBytes holds 47,000 samples. The process's resident size includes it twice.
+	// defaultRingBytes holds 47,000 samples.
 	defaultRingBytes = 4 << 20
 	minRingBytes     = 256 << 10
 	maxRingBytes     = 1 << 30

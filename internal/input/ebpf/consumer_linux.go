@@ -3,13 +3,10 @@ package ebpf
 import (
 	"errors"
 	"fmt"
-	"log/slog"
 	"os"
 	"sync"
-	"time"
 
 	"github.com/cilium/ebpf"
-	"github.com/cilium/ebpf/ringbuf"
 	"golang.org/x/sys/unix"
 
 	"github.com/rivermark/sketchmon/internal/meter"
@@ -19,84 +16,75 @@ import (
 // consumer moves samples from the ring to a meter whenever the program wakes it.
 type consumer struct {
 	linkType packet.LinkType
-	logger   *slog.Logger
-	// wakeups is the ring's descriptor in the Go runtime's poller. Blocking in the ring
-	// reader's own epoll_wait instead keeps the runtime's monitor thread busy after each wake-up.
+	// wakeups is the ring's descriptor in the Go runtime's poller. A goroutine that blocked
+	// in epoll_wait instead would keep the runtime's monitor thread busy after each wake-up.
 	wakeups *os.File
 	stopped chan struct{}
 
-	// mutex protects the fields below.
+	// mutex protects ring and worker.
 	mutex  sync.Mutex
-	ring   *ringbuf.Reader
-	buffer ringbuf.Record
+	ring   *ring
 	worker *meter.Worker
 }
 
-func startConsumer(samples *ebpf.Map, linkType packet.LinkType, worker *meter.Worker, logger *slog.Logger) (*consumer, error) {
-	ring, err := ringbuf.NewReader(samples)
-	if err != nil {
-		return nil, fmt.Errorf("map eBPF ring: %w", err)
-	}
-	ring.SetDeadline(time.Unix(1, 0)) // Reads never block.
-	descriptor, err := -1, unix.SetNonblock(samples.FD(), true)
-	if err == nil {
-		descriptor, err = unix.FcntlInt(uintptr(samples.FD()), unix.F_DUPFD_CLOEXEC, 0)
-	}
-	if err != nil {
-		ring.Close()
+func startConsumer(samples *ebpf.Map, linkType packet.LinkType, worker *meter.Worker) (*consumer, error) {
+	if err := unix.SetNonblock(samples.FD(), true); err != nil {
 		return nil, fmt.Errorf("poll eBPF ring: %w", err)
 	}
-	c := &consumer{
-		linkType: linkType, logger: logger, wakeups: os.NewFile(uintptr(descriptor), "eBPF ring"), stopped: make(chan struct{}),
-		ring: ring, worker: worker,
+	descriptor, err := unix.FcntlInt(uintptr(samples.FD()), unix.F_DUPFD_CLOEXEC, 0)
+	if err != nil {
+		return nil, fmt.Errorf("poll eBPF ring: %w", err)
+	}
+	c := &consumer{linkType: linkType, wakeups: os.NewFile(uintptr(descriptor), "eBPF ring"), stopped: make(chan struct{}), worker: worker}
+	if c.ring, err = mapRing(samples); err != nil {
+		c.wakeups.Close()
+		return nil, err
 	}
 	poller, _ := c.wakeups.SyscallConn() // It fails only on a nil file.
 	go func() {
 		defer close(c.stopped)
-		for isOpen := true; isOpen; {
-			// Read waits for a wake-up whenever the function returns false.
-			isOpen = poller.Read(func(uintptr) bool { return c.drain() }) == nil
-		}
+		// Read waits for a wake-up each time the function returns false, until the file is closed.
+		_ = poller.Read(func(uintptr) bool {
+			c.drain()
+			return false
+		})
 	}()
 	return c, nil
 }
 
-// drain records the samples that are in the ring. Under overload it stops after one
-// ring's worth, and returns true. Samples that are never read count as lost.
-func (c *consumer) drain() (hasMore bool) {
+// drain records the samples that are in the ring at its start.
+func (c *consumer) drain() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for readBytes := 0; readBytes < c.ring.BufferSize(); readBytes += len(c.buffer.RawSample) {
-		if err := c.ring.ReadInto(&c.buffer); err != nil {
-			if !errors.Is(err, os.ErrDeadlineExceeded) {
-				c.logger.Error("cannot read the eBPF ring", "error", err)
-			}
-			return false
+	var recorder *meter.Recorder
+	c.ring.read(func(record []byte) {
+		s := decodeSample(record)
+		if recorder != nil && recorder.Settings().Epoch != s.epoch {
+			c.worker.End()
+			recorder = nil
 		}
-		c.record(decodeSample(c.buffer.RawSample))
+		if recorder == nil {
+			if recorder = c.worker.Begin(s.epoch); recorder == nil {
+				return
+			}
+		}
+		var header packet.Header
+		header.Parse(c.linkType, s.frame)
+		// Each segment is a sample of its own, so that the count sketch draws its rows independently.
+		for range s.fullCount {
+			recorder.AddHeader(&header, 1, uint64(s.fullBytes))
+		}
+		if s.lastBytes != 0 {
+			recorder.AddHeader(&header, 1, uint64(s.lastBytes))
+		}
+	})
+	if recorder != nil {
+		c.worker.End()
 	}
-	return true
-}
-
-// record adds each sampled segment separately, so that the count sketch draws its rows independently.
-func (c *consumer) record(s sample) {
-	recorder := c.worker.Begin(s.epoch)
-	if recorder == nil {
-		return
-	}
-	var header packet.Header
-	header.Parse(c.linkType, s.frame)
-	for range s.fullCount {
-		recorder.AddHeader(&header, 1, uint64(s.fullBytes))
-	}
-	if s.lastBytes != 0 {
-		recorder.AddHeader(&header, 1, uint64(s.lastBytes))
-	}
-	c.worker.End()
 }
 
 func (c *consumer) close() error {
 	err := c.wakeups.Close()
 	<-c.stopped
-	return errors.Join(err, c.ring.Close())
+	return errors.Join(err, c.ring.close())
 }

@@ -34,6 +34,7 @@ type (
 	kernelSettings struct {
 		TAIOffset         time.Duration
 		HasEthernetHeader uint64
+		WakeupMask        uint64
 		Schedules         [openEpochCount]kernelSchedule
 	}
 	counters struct{ Packets, Bytes, Samples uint64 }

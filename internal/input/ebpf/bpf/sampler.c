@@ -13,8 +13,6 @@
 // Within this time before a boundary, every packet reads the clock. It spans 10 ticks at HZ=100.
 #define BOUNDARY_GUARD_NS 100000000ULL
 #define OPEN_EPOCH_COUNT 4
-// One sample in this many, at random, wakes the reader.
-#define WAKEUP_INTERVAL 1024
 #define VLAN_TAG_BYTES 4
 #define SHORT_SNAPSHOT_BYTES 64
 #define LONG_SNAPSHOT_BYTES 256
@@ -31,6 +29,8 @@ volatile struct {
 	// tai_offset_ns is CLOCK_TAI minus CLOCK_REALTIME.
 	__u64 tai_offset_ns;
 	__u64 has_ethernet_header;
+	// Each byte of a sample wakes the reader with probability 1 / (wakeup_mask + 1).
+	__u64 wakeup_mask;
 	// An epoch's index is its number modulo OPEN_EPOCH_COUNT.
 	struct schedule schedules[OPEN_EPOCH_COUNT];
 } settings;
@@ -185,8 +185,9 @@ static __always_inline void submit_sample(struct __sk_buff *skb, struct cpu_stat
 	if (!has_plain_headers(sample->frame))
 		length = load_snapshot(skb, sample->frame, LONG_SNAPSHOT_BYTES);
 	counters->samples += sample->full_count + (sample->last_bytes != 0);
-	bpf_ringbuf_output(&samples, sample, sizeof(*sample) - sizeof(sample->frame) + length,
-			   draw_random(state) % WAKEUP_INTERVAL ? BPF_RB_NO_WAKEUP : BPF_RB_FORCE_WAKEUP);
+	length += sizeof(*sample) - sizeof(sample->frame);
+	bpf_ringbuf_output(&samples, sample, length,
+			   (draw_random(state) & settings.wakeup_mask) < length ? BPF_RB_FORCE_WAKEUP : BPF_RB_NO_WAKEUP);
 }
 
 SEC("tc")
