@@ -177,7 +177,7 @@ static __always_inline __u64 load_snapshot(struct __sk_buff *skb, __u8 *frame, _
 }
 
 // submit_sample ignores a full ring. The reader finds the loss by comparing counters.samples with what it read.
-static __always_inline void submit_sample(struct __sk_buff *skb, struct cpu_state *state, struct counters *counters)
+static __noinline void submit_sample(struct __sk_buff *skb, struct cpu_state *state, struct counters *counters)
 {
 	struct sample *sample = &state->sample;
 	__u64 length = load_snapshot(skb, sample->frame, SHORT_SNAPSHOT_BYTES);
@@ -190,10 +190,32 @@ static __always_inline void submit_sample(struct __sk_buff *skb, struct cpu_stat
 			   (draw_random(state) & settings.wakeup_mask) < length ? BPF_RB_FORCE_WAKEUP : BPF_RB_NO_WAKEUP);
 }
 
+// measure_tag returns the length of the outer VLAN tag, which the kernel holds outside the buffer.
+static __always_inline __u32 measure_tag(struct __sk_buff *skb)
+{
+	return skb->vlan_present * VLAN_TAG_BYTES;
+}
+
+// count_full_segments counts and samples all but the last segment of an offloaded
+// buffer, and returns the length of their payloads.
+static __noinline __u32 count_full_segments(struct __sk_buff *skb, struct cpu_state *state, struct counters *counters)
+{
+	__u32 header_bytes = measure_headers(skb), payload_bytes = skb->gso_size;
+	__u32 full_count = skb->len > header_bytes ? (skb->len - header_bytes - 1) / payload_bytes : 0;
+
+	state->sample.full_bytes = measure_tag(skb) + header_bytes + payload_bytes;
+	counters->packets += full_count;
+	counters->bytes += (__u64)full_count * state->sample.full_bytes;
+	bpf_loop(full_count, draw_full_segment, &state, 0);
+	return full_count * payload_bytes;
+}
+
+// sample_packet must not write to its stack: without CAP_PERFMON the verifier adds a
+// speculation barrier of 5 ns to each such write. Hence the static key and the __noinline functions.
 SEC("tc")
 int sample_packet(struct __sk_buff *skb)
 {
-	__u32 key = 0;
+	static __u32 key;
 	struct cpu_state *state = bpf_map_lookup_elem(&states, &key);
 	if (!state)
 		return NEXT_PROGRAM;
@@ -206,22 +228,10 @@ int sample_packet(struct __sk_buff *skb)
 		return NEXT_PROGRAM;
 	struct counters *counters = &state->counters[index];
 
-	// The kernel holds the outer VLAN tag outside the buffer.
-	__u32 tag_bytes = skb->vlan_present * VLAN_TAG_BYTES;
-	__u32 last_bytes = skb->len + tag_bytes, segment_bytes = skb->gso_size;
-
+	__u32 last_bytes = skb->len + measure_tag(skb);
 	state->sample.full_count = 0;
-	if (__builtin_expect(segment_bytes != 0, 0)) {
-		__u32 header_bytes = measure_headers(skb) + tag_bytes;
-		__u32 full_count = last_bytes > header_bytes ? (last_bytes - header_bytes - 1) / segment_bytes : 0;
-		struct cpu_state *context = state;
-
-		state->sample.full_bytes = header_bytes + segment_bytes;
-		last_bytes -= full_count * segment_bytes;
-		counters->packets += full_count;
-		counters->bytes += (__u64)full_count * state->sample.full_bytes;
-		bpf_loop(full_count, draw_full_segment, &context, 0);
-	}
+	if (__builtin_expect(skb->gso_size != 0, 0))
+		last_bytes -= count_full_segments(skb, state, counters);
 	counters->packets++;
 	counters->bytes += last_bytes;
 
