@@ -28,7 +28,7 @@ func NewAlerts(state alert.State, now time.Time) *Document {
 			continue
 		}
 		d.addRecord(firing.Rule, firing.Key, firing.Since.Format(time.RFC3339), firing.Epoch, firing.Unit, firing.Estimate, firing.Lower, firing.Upper, firing.Partial)
-		row := append([]string{firing.Rule, firing.Key, formatAge(firing.Since, now), string(firing.Unit)}, formatInterval(firing.Estimate, firing.Lower, firing.Upper, 1)...)
+		row := append([]string{firing.Rule, firing.Key, formatAge(firing.Since, now), string(firing.Unit)}, formatInterval(firing.Estimate, firing.Lower, firing.Upper, 1, firing.Partial)...)
 		alertRows = append(alertRows, append(row, chooseText(firing.Partial, "PARTIAL")))
 	}
 	d.addTable([]string{"FIRING", "KEY", "SINCE", "UNIT", ">RATE", ">LOWER", ">UPPER", ">ERROR", ""}, alertRows)

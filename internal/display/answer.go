@@ -37,7 +37,7 @@ func NewAnswer(answer *query.Answer, now time.Time) *Document {
 	addResult := func(result query.Result, scope, label string, isPartial bool, coveredCount, expectedCount int, note string) {
 		d.addRecord(result.Key, result.Estimate, result.Lower, result.Upper, result.MeetsTarget, answer.Dimension, answer.Measure, scope,
 			answer.Epoch, answer.Start.Format(time.RFC3339), answer.End.Format(time.RFC3339), isPartial, coveredCount, expectedCount)
-		row := append([]string{label}, formatInterval(result.Estimate, result.Lower, result.Upper, computeRateFactor(answer.Measure, answer.Start, answer.End))...)
+		row := append([]string{label}, formatInterval(result.Estimate, result.Lower, result.Upper, computeRateFactor(answer.Measure, answer.Start, answer.End), isPartial)...)
 		rows = append(rows, append(row, formatPercent(result.Estimate/max(answer.Total, 1)), humanize.Commaf(result.Estimate), note))
 	}
 	for index, result := range answer.Results {
@@ -118,14 +118,18 @@ func NewSeries(series api.Series) *Document {
 	d.addRecord("start", "end", "estimate", "lower", "upper", "partial", "covered_count", "expected_count")
 	var rows [][]string
 	for index, point := range series.Points {
+		var estimate, lower, upper any = point.Estimate, point.Lower, point.Upper
+		if point.CoveredCount == 0 && point.Partial {
+			estimate, lower, upper = "", "", "" // A spreadsheet's chart leaves a gap at an empty cell.
+		}
 		d.addRecord(point.Start.Format(time.RFC3339), point.End.Format(time.RFC3339),
-			point.Estimate, point.Lower, point.Upper, point.Partial, point.CoveredCount, point.ExpectedCount)
+			estimate, lower, upper, point.Partial, point.CoveredCount, point.ExpectedCount)
 		if index > 0 && series.Points[index-1].End.Before(point.Start) {
 			rows = append(rows, []string{series.Points[index-1].End.Format(time.DateTime), "-", "-", "-", "-", "no data"})
 		}
 		rows = append(rows, slices.Concat(
 			[]string{point.Start.Format(time.DateTime)},
-			formatInterval(point.Estimate, point.Lower, point.Upper, computeRateFactor(series.Measure, point.Start, point.End)),
+			formatInterval(point.Estimate, point.Lower, point.Upper, computeRateFactor(series.Measure, point.Start, point.End), point.Partial),
 			[]string{chooseText(point.Partial, fmt.Sprintf("PARTIAL: %s of %s summaries", formatCount(point.CoveredCount), formatCount(point.ExpectedCount)))}))
 	}
 	d.addTable(slices.Concat([]string{"START (UTC)"}, listIntervalHeaders(series.Measure), []string{""}), rows)

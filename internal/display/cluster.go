@@ -73,8 +73,11 @@ func NewFleetView(view api.FleetView, now time.Time) *Document {
 	var rows [][]string
 	addRow := func(name string, load api.Load, details ...string) {
 		formatRate := func(count uint64) string { return formatQuantity(float64(count)/epochSeconds, "") }
-		rows = append(rows, append([]string{name, formatRate(load.Packets), formatRate(8 * load.Bytes),
-			formatRate(load.SampledPackets), formatQuantity(float64(load.SummaryBytes), "B")}, details...))
+		cells := []string{name, formatRate(load.Packets), formatRate(8 * load.Bytes), formatRate(load.SampledPackets), formatQuantity(float64(load.SummaryBytes), "B")}
+		if load == (api.Load{}) { // No summary was counted.
+			cells = []string{name, "-", "-", "-", "-"}
+		}
+		rows = append(rows, append(cells, details...))
 	}
 	if len(view.Edges) > 0 {
 		d.addRecord("epoch", "edge", "packets", "bytes", "sampled_packets", "summary_bytes", "probability", "quantum", "reason")

@@ -31,7 +31,7 @@ func TestDisplayedBoundsHoldTheExactOnes(t *testing.T) {
 	}
 	rapid.Check(t, func(t *rapid.T) {
 		count := rapid.Int64Range(0, 1e12).Draw(t, "count")
-		cells, exact := formatInterval(float64(count), float64(count), float64(count), 0.1), big.NewRat(count, 10)
+		cells, exact := formatInterval(float64(count), float64(count), float64(count), 0.1, false), big.NewRat(count, 10)
 		lower, upper := parseQuantity(cells[1]), parseQuantity(cells[2])
 		width, _ := new(big.Rat).Sub(upper, lower).Float64()
 		if lower.Cmp(exact) > 0 || upper.Cmp(exact) < 0 || width > float64(count)/1000*(1+1e-9) {
@@ -114,11 +114,16 @@ func TestSeriesTableMarksGapsAndScalesShortSteps(t *testing.T) {
 		return api.Point{Start: start.Add(offset), End: start.Add(offset + length), Estimate: count, Lower: count, Upper: count,
 			Partial: coveredCount < 6, CoveredCount: coveredCount, ExpectedCount: 6}
 	}
-	actual := printDocuments(t, Table, NewSeries(api.Series{Measure: traffic.Packets, Points: []api.Point{
-		newPoint(0, time.Minute, 300, 3), newPoint(2*time.Minute, 20*time.Second, 200, 6),
-	}}))
+	series := NewSeries(api.Series{Measure: traffic.Packets, Points: []api.Point{
+		newPoint(-time.Minute, time.Minute, 0, 0), newPoint(0, time.Minute, 300, 3), newPoint(2*time.Minute, 20*time.Second, 200, 6),
+	}})
+	if actual := printDocuments(t, CSV, series); !strings.Contains(actual, "01:00:00Z,,,,true,0,6\n") {
+		t.Errorf("CSV:\n%s\nexpected empty counts in the step without coverage", actual)
+	}
+	actual := printDocuments(t, Table, series)
 	const expected = `
-2027-01-08 01:00:00       5.00   5.00   5.00  exact  PARTIAL: 3 of 6 summaries
+2027-01-08 00:59:00          -      -      -      -  PARTIAL: 0 of 6 summaries
+2027-01-08 01:00:00       5.00   5.00   5.00      -  PARTIAL: 3 of 6 summaries
 2027-01-08 01:01:00          -      -      -      -  no data
 2027-01-08 01:02:00       10.0   10.0   10.0  exact
 `

@@ -81,9 +81,14 @@ func computeRateFactor(measure traffic.Measure, start, end time.Time) float64 {
 }
 
 // formatInterval shows an estimate and its bounds times factor. It rounds the bounds outward.
-func formatInterval(estimate, lower, upper, factor float64) []string {
+// A partial count is never called exact, and a partial count of nothing is not shown as 0.
+func formatInterval(estimate, lower, upper, factor float64, isPartial bool) []string {
 	relativeError := ">100%"
-	if lower == upper {
+	if isPartial && upper == 0 {
+		return []string{"-", "-", "-", "-"}
+	} else if isPartial && lower == upper {
+		relativeError = "-"
+	} else if lower == upper {
 		relativeError = "exact"
 	} else if halfWidth := max(upper-estimate, estimate-lower); halfWidth <= estimate {
 		relativeError = "±" + formatPercent(halfWidth/estimate)

@@ -81,7 +81,7 @@ export function listRateColumns(answer, getCounts) {
   return [
     [RATE_UNITS[answer.measure], "number", renderRate((rate) => formatQuantity(rate.estimate))],
     [`${100 * answer.confidence}% interval`, "number", renderRate((rate) => createMuted(formatInterval(rate)))],
-    ["Error", "number", renderRate((rate) => createMuted(formatRelativeError(rate)))],
+    ["Error", "number", renderRate((rate) => createMuted(formatRelativeError(rate, answer.partial)))],
   ];
 }
 

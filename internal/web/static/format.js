@@ -19,9 +19,9 @@ export function formatInterval({ lower, upper }, unit = "") {
   return `${formatQuantity(lower, unit, roundedDown)} – ${formatQuantity(upper, unit, roundedUp)}`;
 }
 
-/** @param {Interval} interval */
-export function formatRelativeError({ estimate, lower, upper }) {
-  if (lower === upper) return "exact";
+/** @param {Interval} interval @param {boolean} isPartial */
+export function formatRelativeError({ estimate, lower, upper }, isPartial) {
+  if (lower === upper) return isPartial ? "partial" : "exact";
   const halfWidth = Math.max(upper - estimate, estimate - lower);
   return halfWidth <= estimate ? `±${formatPercent(halfWidth / estimate)}` : ">100%";
 }

@@ -57,7 +57,7 @@ function createRateCard(answer) {
   if (!result) return undefined;
   const rate = convertToRate(result, answer.measure, answer);
   const label = answer.measure === "packets" ? "Packet rate" : "Bit rate";
-  const note = `${formatInterval(rate)} (${formatRelativeError(rate)})`;
+  const note = `${formatInterval(rate)} (${formatRelativeError(rate, answer.partial)})`;
   return createCard(label, formatQuantity(rate.estimate, RATE_UNITS[answer.measure]), note, answer.partial);
 }
 
