@@ -24,9 +24,9 @@ Each has a script in `scenario_test.go`, or a check in the simulation. I removed
 | A learner was promoted and committed with R, and no other member knows. "The newest configuration any peer reports" omits it. | Reasoning | Lost entry | Probe every member, learners included. |
 | With asynchronous storage, Raft sends a vote request before the term is synced. A candidate's crash then erases the only record of R's vote. | Reading `raft.send` | The invariant fails; no schedule was run on to a double vote | Hold the request until the sync. It adds one sync to an election. |
 | An empty process with a member's name replies, while the real member is only cut off. | Reasoning | Lost entry | Accept an empty reply only from the published address. |
-| The floor comes from a learner's uncommitted entries. A learner cannot campaign, so nobody reaches it. | Simulation, about 800 schedules in | No leader, forever | A learner accepts only committed entries. |
+| The floor comes from a learner's uncommitted entries. A learner cannot campaign, so nobody reaches it. | Simulation, about 800 schedules in | No leader, forever | The leader sends a learner only committed entries. |
 | The peer that set the floor loses its disk. | Simulation, about 1,700 in | No leader, forever | Keep probing below the floor; an empty reply overrides. |
-| A member that is being replaced returns, acknowledges its own removal, and discards its data. The leader now has the only copy of what those two committed, and one rollback loses it. | Simulation, about 23,000 in | Lost entry | A member never acknowledges the entry that replaces it. |
+| A member that is being replaced returns, acknowledges its own removal, and discards its data. The leader now has the only copy of what those two committed, and one rollback loses it. | Simulation, about 23,000 in | Lost entry | The same for a member that is being replaced. |
 | After `recover force`, the sole voter is rolled back behind a learner. It needs no vote request to win. | Review | Lost entry | A member below its floor does not run its election timer. |
 
 One more is in etcd raft itself: a sole voter answers `ReadIndex` before it has committed in its term, and after a power loss that read was stale. Reads now wait for the leader's first applied entry.
@@ -44,6 +44,7 @@ An empty member could likewise keep its ID. It gets a new one because its predec
 
 ## Wrong guesses
 
-- My first fix for the learner cut each append at its commit index and acknowledged the rest. An acknowledgement of nothing new made the leader resend at once, and the messages multiplied. The simulation had no bound and used over 100 GB. Such an append is now dropped, and a schedule fails after 500,000 events.
+- My first fix for the learner cut each append at its commit index and acknowledged the rest. An acknowledgement of nothing new made the leader resend at once, and the messages multiplied. The simulation had no bound and used over 100 GB. A schedule now fails after 500,000 events.
+- My second fix dropped such an append. About 21,000 schedules later there was another storm: the gaps drew rejections, and each one between two duplicate acknowledgements made the leader resend its whole tail. Refusing entries at the receiver was the mistake. The leader now holds each append until it is committed, which leaves no gap.
 - The checker first counted a candidate's vote for itself when it sent the request, and flagged a candidate that lost its disk and then voted for another. That vote can be counted only by the process that cast it. The checker now records it when that process wins.
 - The fault model first allowed a second empty disk as soon as any member had applied the promotion. The survivor then still needed the erased voter, and the group stopped with its data intact. The model, and the documented limit, now wait until every member has synced the promotion's commit.

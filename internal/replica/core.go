@@ -85,6 +85,8 @@ type core struct {
 	// peers holds the senders seen so far, by Raft ID.
 	peers     map[uint64]peer
 	tickCount uint64
+	// queuedAppends wait for releaseAppends.
+	queuedAppends []*raftpb.Message
 	// isFlushing is set while an output.compactIndex is unanswered.
 	isFlushing bool
 
@@ -184,10 +186,6 @@ func (c *core) step(envelope *replicapb.Envelope, message *raftpb.Message) {
 		}
 	case raftpb.MsgHeartbeat:
 		c.checkHeartbeat(envelope, message)
-	case raftpb.MsgApp:
-		if !c.trimAppend(message) {
-			return
-		}
 	case raftpb.MsgReadIndex:
 		if !c.leadership.view.IsLeader {
 			return // See advanceReads.
@@ -297,6 +295,7 @@ func (c *core) takeOutput() output {
 		}
 		c.handleReady(c.raft.Ready())
 	}
+	c.releaseAppends()
 	result := c.output
 	c.output = output{}
 	return result
@@ -310,6 +309,8 @@ func (c *core) handleReady(ready raft.Ready) {
 			// A vote request waits for the sync of its term. A voter that loses
 			// its disk can then recover that term from the candidate.
 			voteRequests = append(voteRequests, message)
+		case raftpb.MsgApp:
+			c.queuedAppends = append(c.queuedAppends, message)
 		case raftpb.MsgStorageAppend:
 			c.appendToLog(ready, append(voteRequests, message.Responses...))
 		case raftpb.MsgStorageApply:

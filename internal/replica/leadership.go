@@ -185,7 +185,7 @@ func (c *core) getState() string {
 		return "probing"
 	case c.isRaftLeader():
 		return "leader"
-	case !c.isVoter():
+	case !hasVoter(c.membership, c.id()):
 		return "learner"
 	case c.isCatchingUp():
 		return "catching_up"

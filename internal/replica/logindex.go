@@ -61,6 +61,16 @@ func (l *logIndex) contains(p position) bool {
 	return err == nil && term == p.term
 }
 
+// findMembership returns the last membership in the entries (low, high], or nil.
+func (l *logIndex) findMembership(low, high uint64) *replicapb.Membership {
+	for index := high; index > low; index-- {
+		if membership := decodeMembership(l.record(index).entry); membership != nil {
+			return membership
+		}
+	}
+	return nil
+}
+
 // append adds entries, which replace any records from their first index on, and
 // evicts the oldest data beyond cacheBytes.
 func (l *logIndex) append(entries []*raftpb.Entry, cacheBytes int) {

@@ -3,6 +3,7 @@ package replica
 import (
 	"fmt"
 	"maps"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
@@ -19,6 +20,10 @@ func findMember(membership *replicapb.Membership, name string) *replicapb.Member
 		}
 	}
 	return nil
+}
+
+func hasVoter(membership *replicapb.Membership, id uint64) bool {
+	return slices.ContainsFunc(membership.GetMembers(), func(member *replicapb.Member) bool { return member.Id == id && member.IsVoter })
 }
 
 func selectNewest(a, b *replicapb.Membership) *replicapb.Membership {
@@ -60,12 +65,7 @@ func decodeMembership(entry *raftpb.Entry) *replicapb.Membership {
 // committedMembership returns the newest membership known to be committed, applied or not.
 func (c *core) committedMembership() *replicapb.Membership {
 	newest := selectNewest(selectNewest(c.membership, c.identity.GetMembership()), c.probing.membership)
-	for index := c.log.hardState.commit; index > max(c.applied.index, newest.GetIndex()); index-- {
-		if membership := decodeMembership(c.log.record(index).entry); membership != nil {
-			return membership
-		}
-	}
-	return newest
+	return selectNewest(newest, c.log.findMembership(c.applied.index, c.log.hardState.commit))
 }
 
 // findPeer prefers the address in a member's messages to the published one, since a
@@ -80,12 +80,6 @@ func (c *core) findPeer(id uint64) peer {
 		}
 	}
 	return peer{}
-}
-
-// isVoter reports whether this member has applied its own promotion.
-func (c *core) isVoter() bool {
-	self := findMember(c.membership, c.self.Name)
-	return self.GetIsVoter() && self.Id == c.id()
 }
 
 func (c *core) isActive(id uint64) bool {

@@ -167,22 +167,27 @@ func (c *core) finishProbing() {
 	c.startRaft()
 }
 
-// trimAppend cuts message at the first entry that this member must not acknowledge.
-// It returns false if the reply would then acknowledge nothing new, since the
-// leader would resend at once.
-func (c *core) trimAppend(message *raftpb.Message) bool {
-	isLearner := !c.isVoter()
-	count := slices.IndexFunc(message.Entries, func(entry *raftpb.Entry) bool {
-		// On a learner, which cannot campaign, an uncommitted entry could set a floor
-		// that no voter reaches. And a member discards its data once it is replaced,
-		// so the others must commit that, and every earlier entry, without it.
-		return isLearner && entry.GetIndex() > message.GetCommit() || findMember(decodeMembership(entry), c.self.Name).GetId() > c.id()
-	})
-	if count < 0 {
-		return true
+// releaseAppends sends the leader's queued entries, but only committed ones to a
+// learner or to a member that is being replaced. On a learner, which cannot
+// campaign, others could set a floor that no voter reaches. And a replaced member
+// discards its data, so the others must commit its replacement without it.
+func (c *core) releaseAppends() {
+	if len(c.queuedAppends) == 0 {
+		return
 	}
-	message.Entries = message.Entries[:count]
-	return count > 0 || !c.log.contains(position{message.GetLogTerm(), message.GetIndex()})
+	state, proposed := c.log.hardState, selectNewest(c.membership, c.log.findMembership(c.applied.index, c.log.lastIndex()))
+	c.queuedAppends = slices.DeleteFunc(c.queuedAppends, func(message *raftpb.Message) bool {
+		if !c.isRaftLeader() || message.GetTerm() != state.term {
+			return true
+		}
+		isStableVoter := hasVoter(c.membership, message.GetTo()) && hasVoter(proposed, message.GetTo())
+		if !isStableVoter && message.GetIndex()+uint64(len(message.Entries)) > state.commit {
+			return false
+		}
+		message.Commit = &state.commit
+		c.sendRaft(message)
+		return true
+	})
 }
 
 func (c *core) logWaiting() {

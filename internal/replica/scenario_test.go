@@ -116,7 +116,7 @@ func TestRollbackBeforeAPromotion(t *testing.T) {
 		s.waitUntil("c is a learner", isLearner)
 		rollBack := s.captureImage(a)
 		s.isDropped = func(_ *host, message outgoing) bool { return message.address == b.Address && !isLearner() }
-		s.waitUntil("c is a voter", func() bool { return c.process.core.isVoter() })
+		s.waitUntil("c is a voter", func() bool { return c.process.core.getState() == "follower" })
 		s.commit(a)
 		s.isolate(c)
 		s.isDropped = nil

@@ -109,16 +109,18 @@ func TestSimulation(t *testing.T) {
 		count /= 20
 	}
 	totals := map[string]int{}
+	var maxEvents uint64
 	runSchedules(count, noDefect, func(seed uint64, s *simulation, failure string) bool {
 		if failure != "" && !t.Failed() {
 			t.Errorf("%s\n%s\nreproduce with -first-seed=%d -schedules=1", strings.Join(s.traceLines, "\n"), failure, seed)
 		}
+		maxEvents = max(maxEvents, s.sequence)
 		for name, value := range s.statistics {
 			totals[name] += value
 		}
 		return failure == ""
 	})
-	t.Logf("%d schedules: %v", count, totals)
+	t.Logf("%d schedules of up to %d events: %v", count, maxEvents, totals)
 	for _, name := range []string{
 		"acknowledgements", "reads", "rollbacks", "empty disks", "cold starts", "duplicate processes", "retirements", "snapshots", "compactions",
 	} {
