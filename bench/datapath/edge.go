@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/rivermark/sketchmon/internal/contract"
 	"github.com/rivermark/sketchmon/internal/meter"
 	"github.com/rivermark/sketchmon/internal/sketch"
 	"github.com/rivermark/sketchmon/internal/summary"
@@ -21,9 +22,8 @@ const (
 	maxFrameBytes = 1514
 	// stepCount is the number of the edge's load observations in an epoch.
 	stepCount = 20
-	// The rates that the allocator gives a hot edge in the steady scenario.
-	hotWeight, hotQuantum = 53, 477
-	summaryByteLimit      = 128 << 10
+	// hotWeight is what the allocator gives a hot edge in the steady scenario. The quantum affects only sealing.
+	hotWeight, hotQuantum = 64, 477
 )
 
 // edgeRun plays 3 M packets/s to each of an edge's workers, as fast as they can count
@@ -81,7 +81,7 @@ func (e *edgeRun) runEpoch() (countingTime time.Duration, err error) {
 		e.position, e.now = e.position+stepLength, e.now.Add(traffic.EpochDuration/stepCount)
 	}
 	measurement := e.input.Collect(epoch)
-	options := summary.Options{Schema: measurement.Schema, Quantum: e.quantum, ByteLimit: summaryByteLimit}
+	options := summary.Options{Schema: measurement.Schema, Quantum: e.quantum, ByteLimit: contract.Default().Budgets.SummaryBytes}
 	summary.Seal(options, measurement, rand.New(rand.NewChaCha8([32]byte{byte(epoch)})))
 	if expected := uint64(len(e.workers)) * streamLength; measurement.PacketCount != expected || measurement.Missing != "" {
 		err = fmt.Errorf("counted %d packets with missing reason %q, expected %d", measurement.PacketCount, measurement.Missing, expected)

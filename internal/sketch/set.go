@@ -9,7 +9,7 @@ import (
 
 // The most entries in a table. Each takes 48 bytes with its share of the index.
 const (
-	// MaxSingleFieldEntries is 1.5 times the source prefixes that a hot edge samples in an epoch.
+	// MaxSingleFieldEntries is nearly twice the source prefixes that a hot edge samples in an epoch.
 	MaxSingleFieldEntries = 1 << 17
 	// MaxPairEntries exceeds the pairs that fit in their share of a summary.
 	MaxPairEntries = 1 << 13

@@ -26,7 +26,7 @@ func (s Schema) IsCounted(dimension traffic.Dimension) bool {
 	return slices.Contains(s.Dimensions, dimension) && (s.Kind != traffic.SketchCount || !dimension.IsPair())
 }
 
-// countedDimensions is an iterator.
+// countedDimensions iterates over the distinct dimensions for which IsCounted is true.
 func (s Schema) countedDimensions(yield func(traffic.Dimension) bool) {
 	for i, dimension := range s.Dimensions {
 		isFirst := slices.Index(s.Dimensions, dimension) == i
