@@ -5,7 +5,7 @@
 A test cuts a pcap, a pcapng and their gzip forms at every length, and requires `truncated capture` unless an uncompressed file ends between two records. pcapgo v1.8.0 returns `io.EOF` for two kinds of broken file:
 
 - A pcap that ends between a frame's header and its data. This was found by reading the source.
-- A gzip stream that breaks off between two pcapng blocks. This was found only by the test: 16 of 132 cuts gave a short count and no error. The reader now retains the decompressor's own error.
+- A gzip stream that breaks off between two pcapng blocks. This was found only by the test: 16 of 132 cuts gave no error, and 3 of those lacked frames. The reader now retains the decompressor's own error.
 
 A zero-filled tail, as a crash leaves, parses as valid frames of length 0, so that length is now an error.
 

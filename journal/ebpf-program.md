@@ -46,7 +46,7 @@ Every measurement above was as root. With only `CAP_BPF` and `CAP_NET_ADMIN`, as
 | Change | Without `CAP_PERFMON` | With it |
 | --- | --- | --- |
 | Start | 23.1 | 8.7 |
-| The map key in a static variable, alone | 18.3 | 8.3 |
+| The map key in a static variable, alone (another run, which started at 24.1 and 7.9) | 18.3 | 8.3 |
 | Also the offload path in its own function | 15.5 | 9.0 |
 | Also the sample path in its own function, so no register is spilled | 9.4 | 8.4 |
 

@@ -27,7 +27,7 @@ Dropping every sequence number already seen would silently discard the first dat
 
 Traffic that stops and an exporter that stops look the same until a counter sample is overdue. A timeout alone would leave up to six epochs short, so an exporter that sent 50 datagrams in one epoch is silent after one empty epoch. The epoch in which it stopped is still counted as complete; that limit is in docs/inputs.md.
 
-Review found a second hole: a silent exporter that restarts mid-epoch has no gap to measure what it missed. That epoch is now missing.
+A later reading of the code found a second case: a silent exporter that restarts mid-epoch has no gap to measure what it missed. That epoch is now missing.
 
 ## Byte layer
 
