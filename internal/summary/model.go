@@ -49,19 +49,24 @@ func (t *Table) newModeler() modeler {
 func (p *modeler) buildForLevel(level uint64) model {
 	count, roundingVariance := p.decodeLevel(level)
 	if !p.hasExactBytes {
-		return p.build(count, roundingVariance, p.countSizeBits(level))
+		return p.build(count, roundingVariance, level < p.promotedLevelCount, p.countSizeBits(level))
 	}
-	m := p.build(count, roundingVariance, 0)
+	m := p.build(count, roundingVariance, false, 0)
 	m.sizeBits = countExactByteBits(count, p.maxSize-p.minSize)
 	return m
 }
 
 // build returns the model of a count, given the variance that rounding added to it,
 // and the width of its size code (0 if its bytes were not rounded).
-func (p *modeler) build(count, roundingVariance float64, sizeBits uint) model {
+func (p *modeler) build(count, roundingVariance float64, isPromoted bool, sizeBits uint) model {
 	packets, low, high := count*p.weight, p.minSize, p.maxSize
 	variance := packets*(p.sampleWeight-1) + roundingVariance*p.weight*p.weight
-	compaction := min(p.compactionVariance, count*p.compactionSlope) * p.weight * p.weight
+	compaction := count * p.compactionSlope
+	// A promoted entry also stands for the dropped ones, so the limit for one entry does not apply.
+	if !isPromoted {
+		compaction = min(compaction, p.compactionVariance)
+	}
+	compaction *= p.weight * p.weight
 	m := model{packets: interval.Estimate{Value: packets, Variance: variance + compaction}}
 	if sizeBits > 0 && high > low {
 		m.sizeBits, m.sizeStep = sizeBits, (high-low)*computeSizeSpacing(sizeBits)

@@ -19,7 +19,7 @@ func (t *Table) AppendEntries(entries []Entry) ([]Entry, error) {
 func (t *Table) UnroundedEntries() []Entry {
 	entries, models := make([]Entry, len(t.unrounded)), t.newModeler()
 	for i, entry := range t.unrounded {
-		m := models.build(float64(entry.Count), 0, 0)
+		m := models.build(float64(entry.Count), 0, false, 0)
 		entries[i] = Entry{entry.Key, m.computeExactCounts(models.minSize, float64(entry.Bytes)*models.weight)}
 	}
 	return entries

@@ -131,6 +131,26 @@ func TestRoundingIsUnbiasedAndStatesItsVariance(t *testing.T) {
 	}
 }
 
+// TestPromotionScalesTheCompactionVariance gives each key one packet, which compaction keeps one time in four.
+func TestPromotionScalesTheCompactionVariance(t *testing.T) {
+	const keyCount, threshold = 400_000, 4
+	table := sketch.Table{Dimension: traffic.Customer, Weight: 1, Threshold: threshold, CompactionVariance: threshold * (threshold - 1)}
+	for key := uint64(0); key < keyCount; key += threshold {
+		table.Entries = append(table.Entries, sketch.Entry{Key: traffic.Key{Value: key}, Count: threshold})
+	}
+	measurement := meter.Measurement{Probability: 1, Totals: meter.Totals{PacketCount: keyCount}, Tables: []sketch.Table{table}}
+	for _, quantum := range []float64{0, 5.9, 8.9, 30} {
+		entries := decodeEntries(t, &mustDecode(t, Seal(Options{Schema: keyedSchema, Quantum: quantum}, measurement, newRandom(1))).Tables[0])
+		statedVariance, squaredError := 0.0, float64(keyCount-len(entries))
+		for _, entry := range entries {
+			statedVariance, squaredError = statedVariance+entry.Packets.Variance, squaredError+math.Pow(entry.Packets.Value-1, 2)
+		}
+		if statedVariance < 0.98*squaredError || statedVariance > 1.3*squaredError {
+			t.Errorf("quantum %g: stated variance is %g, and the actual one %g", quantum, statedVariance, squaredError)
+		}
+	}
+}
+
 func TestByteLimitRaisesTheQuantumWithoutBias(t *testing.T) {
 	const trialCount = 40
 	countSchema := sketch.Schema{Kind: traffic.SketchCount, Dimensions: traffic.DefaultDimensions(), HashSecret: 3}
