@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -34,7 +35,7 @@ func newDemoCommand() *cobra.Command {
 					fmt.Fprintf(options.Progress, "This machine fits %d of the scenario's %d edges; --edges overrides that.\n", spec.EdgeCount, workload.DefaultEdgeCount)
 				}
 			}
-			if err = runDemo(command, options, readyPath); command.Context().Err() != nil {
+			if err = runDemo(command, options, readyPath); errors.Is(err, context.Canceled) {
 				return nil
 			}
 			return err

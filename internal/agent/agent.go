@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"runtime/debug"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -39,6 +40,7 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, input.Close()) }()
+	debug.FreeOSMemory() // loading an eBPF program parses the kernel's type information
 	logger.Info("edge started", "edge", edgeConfig.Credential.Edge, "coordinators", edgeConfig.Credential.Coordinators)
 	return edge.Run(ctx, edgeConfig, input)
 }
