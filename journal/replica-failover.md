@@ -1,0 +1,30 @@
+# How fast the leader is replaced
+
+## Problem
+
+An epoch's answer is due 3 s after its boundary even if the leader fails then, so an election may take about 1 s. A shorter timeout risks elections when a loaded member is merely late.
+
+## Choices
+
+The election timeout is 600 to 1,200 ms in 25 ms ticks. Small ticks give 24 distinct timeouts, which makes split votes rare. The ticker drops the ticks that a descheduled member misses, so its own delay never counts against the leader.
+
+| Change | Without | With | Measured by |
+| --- | --- | --- | --- |
+| Campaign, in ID order, when the leader's stream closes | Median 729, 936, 737 ms | 64, 43, 45 ms | `BenchmarkFailover/kill`, three alternating runs of 5 on a shared machine |
+| Heartbeats on their own connection | Slowest read 143, 101, 117 ms | 131, 65, 75 ms | `BenchmarkReadBarrier`, likewise; medians were equal. A slow link was not measured. |
+| The election timer stands while a vote is synced, and as long again | No leader in 60 s | A leader | Simulation with syncs of 0 to 4 s |
+| Replies that need no write skip the log worker | No leader in 60 s, for one seed of five | A leader | The same |
+
+Pre-vote makes the early campaign harmless: if only one follower lost its connection, the other refuses.
+
+## A leader with a stalled disk
+
+With asynchronous storage such a leader keeps sending heartbeats and even commits, but cannot apply or acknowledge. It must hand over by itself.
+
+| Rule | Leaders in 120 s | Acknowledgements |
+| --- | --- | --- |
+| One write takes 1 s and any follower is ahead | 4 to 6 | 47 to 80 |
+| Also four times as long as the sync of its own vote | 2 to 3 | 86 to 134 |
+| A follower has had the whole log for 1 s (chosen) | 1 to 2 | 115 to 158 |
+
+The figures are five simulated seeds in which every sync takes 0 to 4 s. The second rule looked sufficient there. On a real 4,000-edge cluster whose three members shared one overloaded disk, it handed over twice in a minute, and each election took 1 to 2 s on that same disk. With the third rule the comparison with the vote gained nothing, and I removed it.

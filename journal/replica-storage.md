@@ -1,0 +1,44 @@
+# How the replica stores and moves an epoch
+
+## Problem and roofline
+
+Every 10 s about 25 MB must be synced on a majority, and applied, in a small part of the 1 s freshness goal. The floor is one sequential write and sync of those bytes on each member. `BenchmarkBurst` alternates the two: 25 commands of 1 MiB through three members with mutual TLS, against three plain writes and syncs.
+
+All figures are from one shared 32-core virtual machine, with the three members in one process and on one disk. Other work kept its load above 30, so times are noisy; bytes written are not.
+
+## Design
+
+- **Two Pebble databases.** The log syncs. The state has no write-ahead log, because the Raft log is one. A sync of the log never waits for state writes.
+- **No I/O in the core.** Raft's asynchronous storage mode moves syncs and applies to workers, but Raft still reads old entries synchronously. Beyond the 64 MiB cache the core hands it entries without data, and the sender or applier loads them.
+- **Index, term and type are in the key.** The value is the command itself, so nothing is marshalled, and a start indexes 1 GiB of log without reading it.
+- **The snapshot is installed before Raft hears of it.** It is committed state, so this is always safe, and the two workers need no ordering between them.
+
+## Each choice by itself
+
+Three alternating runs of 25 bursts each.
+
+| Variant | Bytes written per command byte | CPU ms per member and burst | Median ms |
+| --- | --- | --- | --- |
+| Current | 2.98, 2.97, 2.97 | 296, 275, 287 | 100, 79, 72 |
+| State with a write-ahead log | 3.98, 3.97, 3.97 | 317, 278, 294 | 150, 133, 102 |
+| No value separation | 4.57, 4.69, 4.79 | 339, 349, 301 | 157, 76, 65 |
+| Snappy | 2.97, 2.98, 2.95 | 305, 257, 339 | 130, 59, 60 |
+| Plain write and sync | 1 | | 52, 54, 50 |
+
+I expected compression of random data to cost visibly. It did not, within this noise; it stays off because it saves nothing. Value separation shows in bytes written, not in latency.
+
+Half of the CPU time is in system calls and a fifth in copies, most of them inside Pebble. At one burst per 10 s that is 3% of a core.
+
+## Not built
+
+A log in plain segment files would write each byte twice instead of three times. The third write is a background flush, off the acknowledgement path, and the price would be a file format and recovery code of our own.
+
+## What Pebble v2.1.7 needed
+
+| Finding | How | Consequence |
+| --- | --- | --- |
+| An ingestion that overlaps the memtable is queued, and made durable only through the write-ahead log. | Reading `ingest.go` | Without that log an installed snapshot vanished in a crash. `DisableIngestAsFlushable` is set, and the crash-point test fails without it. |
+| A blob file with a corrupt footer panics the reader. | The corruption test | The process would have died after every start. Opening now reads one value per blob file, under `recover`. |
+| A corrupt blob block found by a read emits no `DataCorruption` event. | The corruption test | Readers pass their errors to `ReportReadError`. |
+| A failed sync in `Commit` calls `Fatalf`. | Reading `db.go` | The log uses `ApplyNoSyncWait` and `SyncWait`, which return the error. |
+| A failed flush is retried forever. | Reading `compaction.go` | The first background error stops the member. |
