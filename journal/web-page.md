@@ -8,6 +8,8 @@ The page has to be typed and linted, and the Go build must not need Node.js. A c
 
 Chromium with an empty cache, five loads for each figure, on a 32-core machine shared with other work.
 
+On the 4,000-edge demo over loopback, the medians of four views were 153 to 193 ms, and the worst load 480 ms. With the machine overloaded (load average about 500) they were 411 to 584 ms, and the worst 858 ms; one load in another script took 1.9 s at a load average of 1,100.
+
 Without a bundle, each level of imports costs a round trip. `modulepreload` hints remove that. With an emulated latency of 150 ms, alternating the two builds at a load average of about 700, the medians were:
 
 | View | Without | With |

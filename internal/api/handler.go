@@ -154,31 +154,47 @@ func parseParameters(rawQuery string, known []string) (url.Values, error) {
 }
 
 // serveJSON returns an endpoint that sends the result of answer, which has timeout to produce it.
+// The result of a GET must depend only on its parameters, since identical ones can share it.
 func serveJSON[Reply any](timeout time.Duration, answer func(context.Context, *http.Request, url.Values) (Reply, error)) endpoint {
-	return func(w http.ResponseWriter, r *http.Request, parameters url.Values) error {
-		ctx, cancel := context.WithTimeout(r.Context(), timeout)
-		defer cancel()
-		reply, err := answer(ctx, r, parameters)
-		if err != nil {
-			return err
+	batches := &batcher{newest: map[string]*batch{}}
+	return func(w http.ResponseWriter, r *http.Request, parameters url.Values) (err error) {
+		compute := func() ([]byte, error) {
+			ctx, cancel := context.WithTimeout(r.Context(), timeout)
+			defer cancel()
+			reply, err := answer(ctx, r, parameters)
+			if err != nil {
+				return nil, err
+			}
+			return encodeJSON(reply)
 		}
-		return writeJSON(w, http.StatusOK, "application/json", reply)
+		var body []byte
+		if r.Method == http.MethodGet {
+			body, err = batches.share(r.Context(), r.URL.RawQuery, compute)
+		} else {
+			body, err = compute()
+		}
+		if err == nil {
+			writeBody(w, http.StatusOK, "application/json", body)
+		}
+		return err
 	}
 }
 
-func writeJSON(w http.ResponseWriter, status int, contentType string, value any) error {
+func encodeJSON(value any) ([]byte, error) {
 	body, err := json.Marshal(value)
 	if err != nil {
-		return fmt.Errorf("encode the response: %w", err)
+		return nil, fmt.Errorf("encode the response: %w", err)
 	}
-	body = append(body, '\n')
+	return append(body, '\n'), nil
+}
+
+func writeBody(w http.ResponseWriter, status int, contentType string, body []byte) {
 	w.Header().Set("Content-Type", contentType)
 	w.Header().Set("Content-Length", strconv.Itoa(len(body)))
 	// The deadline keeps a client that stops reading from holding its slot.
 	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(writeTimeout))
 	w.WriteHeader(status)
 	_, _ = w.Write(body) // A failed write means that the client has gone.
-	return nil
 }
 
 func writeProblem(w http.ResponseWriter, problem *Problem) {
@@ -188,5 +204,6 @@ func writeProblem(w http.ResponseWriter, problem *Problem) {
 	case http.StatusTooManyRequests, http.StatusServiceUnavailable:
 		w.Header().Set("Retry-After", "1")
 	}
-	_ = writeJSON(w, problem.Status, ProblemContentType, problem) // A Problem always encodes.
+	body, _ := encodeJSON(problem) // A Problem always encodes.
+	writeBody(w, problem.Status, ProblemContentType, body)
 }

@@ -44,8 +44,7 @@ func (s *server) listRoutes() []route {
 }
 
 func serveSpecification(w http.ResponseWriter, _ *http.Request, _ url.Values) error {
-	w.Header().Set("Content-Type", "application/yaml")
-	_, _ = w.Write(specification) // A failed write means that the client has gone.
+	writeBody(w, http.StatusOK, "application/yaml", specification)
 	return nil
 }
 

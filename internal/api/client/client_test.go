@@ -85,7 +85,7 @@ func TestClientReportsWhyNoCoordinatorAnswered(t *testing.T) {
 	}
 }
 
-// barrierBackend answers queries only once all the expected ones are in progress.
+// barrierBackend answers queries only once all the expected ones are in progress. They must differ, or they would be batched.
 type barrierBackend struct {
 	api.Backend
 	arrivals *sync.WaitGroup
@@ -103,9 +103,9 @@ func TestTwoHundredConcurrentClientsAreNotThrottled(t *testing.T) {
 	arrivals.Add(clientCount)
 	server := apitest.Serve(t, api.Options{Backend: barrierBackend{apitest.NewBackend(t), &arrivals}, ReadToken: "read"})
 	c := newClient(t, client.Config{URLs: []string{server.URL}, Token: "read"})
-	for range clientCount {
+	for index := range clientCount {
 		group.Go(func() {
-			if _, err := c.Query(t.Context(), topRequest); err != nil {
+			if _, err := c.Query(t.Context(), query.Request{Dimension: traffic.Customer, Limit: index + 1}); err != nil {
 				t.Error(err)
 				arrivals.Done()
 			}
