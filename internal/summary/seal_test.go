@@ -143,7 +143,7 @@ func TestPromotionScalesTheCompactionVariance(t *testing.T) {
 		entries := decodeEntries(t, &mustDecode(t, Seal(Options{Schema: keyedSchema, Quantum: quantum}, measurement, newRandom(1))).Tables[0])
 		statedVariance, squaredError := 0.0, float64(keyCount-len(entries))
 		for _, entry := range entries {
-			statedVariance, squaredError = statedVariance+entry.Packets.Variance, squaredError+math.Pow(entry.Packets.Value-1, 2)
+			statedVariance, squaredError = statedVariance+entry.Packets.Variance, squaredError+(entry.Packets.Value-1)*(entry.Packets.Value-1)
 		}
 		if statedVariance < 0.98*squaredError || statedVariance > 1.3*squaredError {
 			t.Errorf("quantum %g: stated variance is %g, and the actual one %g", quantum, statedVariance, squaredError)

@@ -74,12 +74,6 @@ type Entry struct {
 	Counts
 }
 
-// Digest identifies an encoded summary.
-type Digest [sha256.Size]byte
-
-// ComputeDigest returns the digest of an encoded summary.
-func ComputeDigest(encoded []byte) Digest { return sha256.Sum256(encoded) }
-
 // FindTable returns the table of dimension, or nil if the edge did not count that
 // dimension in the way that schema states.
 func (s *Summary) FindTable(schema sketch.Schema, dimension traffic.Dimension) *Table {
