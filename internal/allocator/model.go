@@ -20,12 +20,14 @@ const (
 	// defaultByteScale is the scale of Zipf traffic in the default dimensions.
 	defaultByteScale = 19
 
+	// One summary byte is worth at most maxBytePrice sampled packets, and 1% of the bytes at most
+	// maxByteElasticity percent of the samples. journal/allocation-byte-price.md measures the trade.
+	maxBytePrice      = 3
+	maxByteElasticity = 3.5
+
 	// collisionShare is the count sketch's collision bound on Zipf traffic, as a share of the scope's packets.
 	collisionShare = 2.5e-6
 )
-
-// defaultBytePrice is the cost of one summary byte, in sampled packets. journal/allocation-byte-price.md measures the trade.
-var defaultBytePrice = 3.0
 
 // rates holds an edge's two decisions.
 type rates struct {
@@ -123,18 +125,20 @@ func (m model) computeExtraWeight(r rates) float64 {
 // computeExcess bounds the variance that an edge adds to any key, beyond what
 // sampling all of the key's packets at scopeWeight, which is at least r.weight, would.
 func (r rates) computeExcess(scopeWeight float64) float64 {
-	// An estimate y below the quantum gains y(quantum - y), which peaks at half the quantum.
-	// Sampling spreads y, which adds the last term. A summary states y only in steps of a third
-	// of a large quantum, and assumes the worse end. TestModelBoundsStatedVariance checks the constants.
-	reach, step := max(r.quantum-scopeWeight, 0), max(r.quantum/3-r.weight, 0)
-	return reach*(reach+(1.2+1.2/r.weight)*step)/4 + r.weight*min(0.4*reach, r.weight/4)
+	// An estimate y below half the quantum gains y(quantum + weight - 2y), which peaks at a quarter
+	// of it. Sampling spreads y, which adds the last term. A summary states y only in steps, and
+	// assumes the worse end. TestModelBoundsStatedVariance checks the constants.
+	reach := max(r.quantum-scopeWeight, 0)
+	return reach*(reach+(2.2+3.4/r.weight)*r.computeStep())/8 + r.weight*min((0.25+0.4/r.weight)*reach, 0.42*r.weight)
 }
+
+// computeStep returns about how far the resolution of a summary's estimates exceeds the weight.
+func (r rates) computeStep() float64 { return max(r.quantum/6-1.1*r.weight, 0) }
 
 // computeEdgeError returns the relative error stated for a key at the floor of an edge's
 // own scope. Such a key is above the quantum, so it is only rounded to the steps.
 func (m model) computeEdgeError(g goal, r rates) float64 {
-	step := max(r.quantum/3-r.weight, 0)
-	return g.computeError(g.floor, g.floor*m.computeSlope(r.weight)+step*r.quantum/12, m.computeExtraWeight(rates{weight: r.weight}))
+	return g.computeError(g.floor, g.floor*m.computeSlope(r.weight)+r.computeStep()*r.quantum/24, m.computeExtraWeight(rates{weight: r.weight}))
 }
 
 // findMaxWeight returns the largest weight, at least 1, at which one edge meets g with quantum.

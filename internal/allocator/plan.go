@@ -108,7 +108,7 @@ func (p *plan) listFields() [22]planField {
 
 // differsFrom reports whether an edge that holds sent should get p.
 func (p *plan) differsFrom(sent *plan) bool {
-	if p.kind != sent.kind || p.policy.model != sent.policy.model || !slices.Equal(p.watchedKeys, sent.watchedKeys) {
+	if p.kind != sent.kind || p.policy.isCountSketch != sent.policy.isCountSketch || !slices.Equal(p.watchedKeys, sent.watchedKeys) {
 		return true
 	}
 	// An edge hints until its plan names its load, so a change well below a hinted one is answered too.

@@ -95,7 +95,7 @@ func (b *baseline) chooseRates(s *stratum) rates {
 func (p problem) solveBaseline(policy Policy, regions []*regionState) *solution {
 	// A baseline ignores the fleet budget.
 	p.terms.Budgets.MinFleetSampleRate = maxPacketRate * maxWeight
-	s := p.solveWith(defaultBytePrice, false, nil)
+	s := p.solveWith(maxBytePrice, false, nil)
 	m, terms, own := s.policy.model, p.terms, p.shards[0]
 	b := &baseline{policy: policy, weight: maxWeight, sampleCount: 1}
 	fleetWeight := m.findMaxWeight(m.newGoal(terms.Fleet, own.Load.Low), 0)
@@ -114,7 +114,7 @@ func (p problem) solveBaseline(policy Policy, regions []*regionState) *solution 
 	}
 	solveAt := func(weight float64) *solution {
 		p.uniformWeight = weight
-		return p.solveWith(defaultBytePrice, false, nil)
+		return p.solveWith(maxBytePrice, false, nil)
 	}
 	if policy == PolicyUniformRounded {
 		b.weight = findCheapest(max(b.weight/2, 1), b.weight, func(weight float64) float64 {

@@ -90,10 +90,10 @@ func (m model) findCheapestLimit(strata []stratum, g goal) (scopeLimit, bool) {
 }
 
 // findMaxCubeRoot returns the cube root of the load beyond which the quantum should not grow.
-// The scope's largest quantum widens every interval, by as much as the rounding of about eight
+// The scope's largest quantum widens every interval, by as much as the rounding of about twenty
 // more edges with that quantum would. The edges at the limit have to save bytes for those too.
 func findMaxCubeRoot(strata []stratum) float64 {
-	const extraEdgeCount = 8
+	const extraEdgeCount = 20
 	for maxLoad := 1.0; ; {
 		load, count := 0.0, 0.0
 		for i := range strata {

@@ -28,7 +28,7 @@ type problem struct {
 // price is the fleet-wide part of a solution: all that a shard needs to plan its regions.
 type price struct {
 	Load forecast.Range
-	// BytePrice is defaultBytePrice, unless a target needs the samples that saving bytes would take.
+	// BytePrice is the sampled packets worth spending to save one summary byte.
 	BytePrice float64
 	// IsEdgeTargetDropped is set if giving up every edge's target saves a region's.
 	IsEdgeTargetDropped bool
@@ -77,12 +77,13 @@ type solution struct {
 // solveFleet plans all shards and sets the fleet price. If the fleet budget does not
 // cover everything, it goes to the targets first, then to the watches, then to saving bytes.
 func (p problem) solveFleet(watches []watch) *solution {
-	full := p.solveWith(defaultBytePrice, false, watches)
+	best := p.solveWith(0, false, nil)
+	bytePrice := best.chooseBytePrice()
+	full := p.solveWith(bytePrice, false, watches)
 	if !full.isBudgetBinding || full.countShortfalls() == (shortfalls{}) {
 		return full
 	}
 
-	best := p.solveWith(0, false, nil)
 	if best.countShortfalls()[regionShortfalls] > 0 && p.terms.Edge.IsSet() {
 		if dropped := p.solveWith(0, true, nil); dropped.countShortfalls().compare(best.countShortfalls()) < 0 {
 			best = dropped
@@ -111,13 +112,27 @@ func (p problem) solveFleet(watches []watch) *solution {
 	if affordableCount == len(ranked) && !best.price.IsEdgeTargetDropped && adopt(full) {
 		return full
 	}
-	for _, bytePrice := range []float64{defaultBytePrice, defaultBytePrice / 2, defaultBytePrice / 8} {
-		if adopt(p.solveWith(bytePrice, best.price.IsEdgeTargetDropped, ranked[:affordableCount])) {
+	for _, share := range []float64{1, 0.5, 0.125} {
+		if adopt(p.solveWith(share*bytePrice, best.price.IsEdgeTargetDropped, ranked[:affordableCount])) {
 			break
 		}
 	}
 	best.refuseWatches(ranked[affordableCount:], full.price.BudgetCause)
 	return best
+}
+
+// chooseBytePrice returns the price of a byte, given the solution for a price of 0. Where bytes
+// outnumber samples, a fixed price would multiply the samples to save a small share of the bytes.
+func (s *solution) chooseBytePrice() float64 {
+	sampleCount, byteCount := 0.0, 1.0
+	for i := range s.regions {
+		for j := range s.regions[i].strata {
+			planned := &s.regions[i].strata[j]
+			sampleCount += planned.Count * planned.Load.Expected / planned.weight
+			byteCount += planned.Count * planned.estimateBytes(planned.Load.Expected, defaultByteScale)
+		}
+	}
+	return min(maxBytePrice, maxByteElasticity*sampleCount/byteCount)
 }
 
 // solveWith meets the targets and watches, then raises weights until the work fits the fleet budget.

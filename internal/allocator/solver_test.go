@@ -43,7 +43,7 @@ func evaluate(s *solution) (cost, violation float64) {
 		r := &s.regions[i]
 		for j := range r.strata {
 			planned := &r.strata[j]
-			cost += planned.Count * model{bytePrice: defaultBytePrice}.estimateCost(planned.rates, planned.Load.Expected)
+			cost += planned.Count * model{bytePrice: s.price.BytePrice}.estimateCost(planned.rates, planned.Load.Expected)
 			exceed(s.explainEdgeAccuracy(planned).PlannedError, s.terms.Edge.RelativeError)
 			exceed(planned.ownMinWeight, planned.weight)
 			exceed(max(planned.weight, planned.quantum), planned.Load.Expected/minSampleCount)
@@ -102,9 +102,9 @@ func TestSolverIsNearReferenceOptimum(t *testing.T) {
 func TestModelBoundsStatedVariance(t *testing.T) {
 	const keyCount = 20_000
 	random := rand.New(rand.NewPCG(3, 4))
-	for _, r := range []rates{{1, 20}, {3, 5}, {9, 18}, {9, 29}, {13, 64}, {60, 380}, {10, 300}} {
+	for _, r := range []rates{{1, 20}, {3, 5}, {9, 18}, {9, 29}, {13, 64}, {9, 36}, {60, 450}, {3, 33}, {10, 130}, {10, 300}, {10, 1000}} {
 		largestShare := 0.0
-		for _, quantumShare := range []float64{0.1, 0.3, 0.4, 0.5, 0.6, 0.7, 1, 3} {
+		for _, quantumShare := range []float64{0.1, 0.2, 0.25, 0.3, 0.35, 0.4, 0.5, 1, 3} {
 			packets := math.Ceil(quantumShare * r.quantum)
 			table := sketch.Table{Dimension: traffic.Customer, Weight: r.weight, Threshold: 1}
 			measurement := meter.Measurement{Probability: 1 / r.weight, Totals: meter.Totals{PacketCount: uint64(packets * keyCount), ByteCount: uint64(packets * keyCount)}}

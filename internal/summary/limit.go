@@ -84,7 +84,7 @@ func (p *sizeProfile) boundSize(table *Table, quantum float64) (expectedBits, va
 	hasExactBytes := quantum == 1 && table.hasExactBytes()
 	sizeRange := float64(table.Header.MaxSampledBytes - table.Header.MinSampledBytes)
 	var survivorCount float64
-	for _, bin := range p.bins {
+	for index, bin := range p.bins {
 		if bin.entryCount == 0 {
 			continue
 		}
@@ -98,7 +98,12 @@ func (p *sizeProfile) boundSize(table *Table, quantum float64) (expectedBits, va
 		} else {
 			entryBits += float64(q.countSizeBits(level))
 		}
-		probability := min(meanCount/quantum, 1)
+		// The probability is convex in the count, so the divisor is that of the bin's largest count.
+		largestCount := uint64(index)
+		if index >= directCountLimit {
+			largestCount = uint64(2 * meanCount)
+		}
+		probability := meanCount / max(q.computePromotedCount(largestCount), meanCount)
 		survivorCount += entryCount * probability
 		expectedBits += entryCount * probability * entryBits
 		variance += entryCount * probability * max(1-meanCount/2/quantum, 0) * entryBits * entryBits

@@ -5,8 +5,8 @@ import (
 	"math/bits"
 )
 
-// stepsPerQuantum sets the resolution of counts. journal/summary-encoding.md compares other values.
-const stepsPerQuantum = 3
+// stepsPerBase sets the resolution of counts. journal/summary-encoding.md compares other values.
+const stepsPerBase = 3
 
 // maxSizeBits limits the resolution of a mean packet length.
 const maxSizeBits = 24
@@ -14,8 +14,10 @@ const maxSizeBits = 24
 // quantizer maps the counters of one table to small integers, called levels, and back.
 // Its unit is that of a sketch's counter.
 //
-// A count c below the quantum is dropped, or with probability c/quantum promoted to
-// the quantum; its level records c roughly, for the variance. A larger count is
+// A count c below base, which is about half the quantum, is dropped, or with probability
+// c/v promoted to v = quantum + 1 - c; its level records c roughly. Most entries have
+// the count 1, so at equal worst-case variance this keeps fewer of them than promoting
+// all to one threshold does (journal/allocation-tapered-rounding.md). A larger count is
 // rounded at random to base + j*step, and has the level promotedLevelCount + j.
 type quantizer struct {
 	quantum            float64
@@ -25,9 +27,20 @@ type quantizer struct {
 
 // newQuantizer returns the quantizer for a quantum, which must be at least 1.
 func newQuantizer(quantum float64) quantizer {
-	base := uint64(math.Ceil(quantum))
-	step := max(uint64(quantum)/stepsPerQuantum, 1)
+	base := uint64(math.Ceil((quantum + 1) / 2))
+	step := max(base/stepsPerBase, 1)
 	return quantizer{quantum, base, step, (base - 1 + step - 1) / step}
+}
+
+// computePromotedCount returns the count as which count is sent, or 0 if it is never dropped.
+func (q *quantizer) computePromotedCount(count uint64) float64 {
+	below := count - 1
+	if q.step > 1 {
+		below -= below % q.step
+	}
+	// The mask avoids a branch, which would be unpredictable.
+	isPromoted := (count - q.base) >> 63
+	return (q.quantum - float64(int64(below))) * float64(int64(isPromoted))
 }
 
 // drawLevel returns the level of a count that was not dropped, given a uniform variate in [0, 1).
@@ -46,7 +59,8 @@ func (q *quantizer) drawLevel(count uint64, uniform float64) uint64 {
 func (q *quantizer) decodeLevel(level uint64) (count, variance float64) {
 	step := float64(q.step)
 	if level < q.promotedLevelCount {
-		return q.quantum, q.quantum * (q.quantum - 1 - float64(level)*step)
+		count = q.quantum - float64(level)*step
+		return count, count * (count - 1 - float64(level)*step)
 	}
 	return float64(q.base) + float64(level-q.promotedLevelCount)*step, math.Floor(step * step / 4)
 }

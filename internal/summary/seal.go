@@ -16,9 +16,9 @@ type Options struct {
 	InstanceID uint64
 	// Schema is the one under which the epoch was measured.
 	Schema sketch.Schema
-	// Quantum is the smallest estimate to send, in packets. A smaller estimate y is sent as
-	// Quantum with probability y/Quantum, and otherwise dropped. A Quantum of at most one
-	// sample's weight rounds no count.
+	// Quantum is what a single sample is sent as, in packets, if it is not dropped. Estimates
+	// up to about half of it are dropped at random, and the others promoted without bias.
+	// A Quantum of at most one sample's weight rounds no count.
 	Quantum float64
 	// ByteLimit raises the quantum until the summary fits, and until the pairs are at most
 	// a quarter of it. 0 sets no limit of either kind; Decode may then refuse the summary.
@@ -128,7 +128,7 @@ func deriveRandom(seed uint64, index int) uint64 {
 // drawSurvivors sets e.survivors to the sorted keys of the entries that rounding keeps.
 func (e *encoder) drawSurvivors(table *Table, entries []sketch.Entry) {
 	survivors, survivorCount := slices.Grow(e.survivors[:0], len(entries))[:len(entries)], 0
-	seed, scale, hasUnroundedKeys := e.random.Uint64(), table.quantum/(1<<53), len(table.UnroundedKeys) > 0
+	seed, hasUnroundedKeys := e.random.Uint64(), len(table.UnroundedKeys) > 0
 	for i := range entries {
 		entry := &entries[i]
 		if hasUnroundedKeys {
@@ -139,7 +139,7 @@ func (e *encoder) drawSurvivors(table *Table, entries []sketch.Entry) {
 		}
 		// The entry survives if draw < Count. That is unpredictable, so the store is unconditional and the sign bit counts it.
 		survivors[survivorCount] = IndexedKey{Value: entry.Key.Value, Group: entry.Key.Group, Index: uint32(i)}
-		draw := int64(float64(int64(deriveRandom(seed, i)>>11)) * scale)
+		draw := int64(float64(int64(deriveRandom(seed, i)>>11)) / (1 << 53) * table.computePromotedCount(entry.Count))
 		survivorCount += int(uint64(draw-int64(entry.Count)) >> 63)
 	}
 	e.survivors = survivors[:survivorCount]

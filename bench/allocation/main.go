@@ -1,0 +1,154 @@
+// Command allocation reproduces the tables and plots of docs/allocation.md in virtual time.
+//
+//	go run ./bench/allocation [-seed N] [-seeds N] [-plots DIRECTORY] [SECTION...]
+package main
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"log"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+
+	"github.com/rivermark/sketchmon/internal/allocator"
+	"github.com/rivermark/sketchmon/internal/contract"
+	"github.com/rivermark/sketchmon/internal/sim"
+	"github.com/rivermark/sketchmon/internal/traffic"
+	"github.com/rivermark/sketchmon/internal/workload"
+)
+
+var (
+	firstSeed     = flag.Uint64("seed", rand.Uint64N(1e6), "the first seed (default: a random one)")
+	seedCount     = flag.Uint64("seeds", 3, "the number of seeds in the steady and flash-crowd sections")
+	plotDirectory = flag.String("plots", "", "write the SVG plots to this `directory`")
+)
+
+var sections = map[string]func(){
+	"steady": reportSteady, "flash-crowd": reportFlashCrowd, "scenarios": reportScenarios,
+	"watches": reportWatches, "fleet-sizes": reportFleetSizes, "error-sweep": reportErrorSweep,
+}
+
+func main() {
+	flag.Parse()
+	names := flag.Args()
+	if len(names) == 0 {
+		names = slices.Sorted(maps.Keys(sections))
+	}
+	for _, name := range names {
+		if sections[name] == nil {
+			log.Fatalf("section %q is not one of %v", name, slices.Sorted(maps.Keys(sections)))
+		}
+		fmt.Printf("\n## %s, from seed %d\n\n", name, *firstSeed)
+		sections[name]()
+	}
+}
+
+// option changes a simulation from the coordinated policy under the default contract.
+type option func(*sim.Config)
+
+func withPolicy(policy allocator.Policy) option { return func(c *sim.Config) { c.Policy = policy } }
+func withEpochs(count int) option               { return func(c *sim.Config) { c.EpochCount = count } }
+func skipCheck(c *sim.Config)                   { c.SkipsCheck = true }
+
+func simulate(spec workload.Spec, options ...option) *sim.Report {
+	fleet, err := workload.Load(spec)
+	if err != nil {
+		log.Fatal(err)
+	}
+	config := sim.Config{
+		Workload: fleet, EpochCount: fleet.EpochCount, Contract: contract.Default(),
+		Policy: allocator.PolicyCoordinated, Sketch: traffic.SketchKeyed, Seed: spec.Seed,
+	}
+	config.Contract.Watches = fleet.Watches
+	for _, apply := range options {
+		apply(&config)
+	}
+	simulation, err := sim.New(config)
+	if err != nil {
+		log.Fatal(err)
+	}
+	report, err := simulation.Run(context.Background())
+	if err != nil {
+		log.Fatal(err)
+	}
+	return report
+}
+
+// simulateSeeds runs a 4,000-edge scenario once for each seed.
+func simulateSeeds(scenario string, options ...option) (reports []*sim.Report) {
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		reports = append(reports, simulate(workload.Spec{Scenario: scenario, Seed: seed}, options...))
+	}
+	return reports
+}
+
+// A metric is a figure of one epoch, in millions.
+type metric func(sim.EpochReport) float64
+
+func getPackets(e sim.EpochReport) float64  { return float64(e.Packets) / 1e6 }
+func getSamples(e sim.EpochReport) float64  { return float64(e.SampledPackets) / 1e6 }
+func getBytes(e sim.EpochReport) float64    { return float64(e.SummaryBytes) / 1e6 }
+func getPeakRate(e sim.EpochReport) float64 { return e.PeakSampleRate / 1e6 }
+
+func mapSlice[T, U any](values []T, convert func(T) U) []U {
+	converted := make([]U, len(values))
+	for i, value := range values {
+		converted[i] = convert(value)
+	}
+	return converted
+}
+
+func computeMean(values []float64) (mean float64) {
+	for _, value := range values {
+		mean += value / float64(len(values))
+	}
+	return mean
+}
+
+// warmUpEpochCount is the number of epochs that are planned before any summary has arrived.
+const warmUpEpochCount = 2
+
+// computeSettledMean returns the mean of get over the epochs after the warm-up.
+func computeSettledMean(report *sim.Report, get metric) float64 {
+	return computeMean(mapSlice(report.Epochs[warmUpEpochCount:], get))
+}
+
+func formatRange(values []float64, precision int) string {
+	low, high := fmt.Sprintf("%.*f", precision, slices.Min(values)), fmt.Sprintf("%.*f", precision, slices.Max(values))
+	if low == high {
+		return low
+	}
+	return low + " to " + high
+}
+
+// formatAccuracy returns the lowest share of targets met, and the lowest coverage of any group, in percent.
+func formatAccuracy(reports ...*sim.Report) string {
+	if reports[0].Report == nil {
+		return "not checked | not checked"
+	}
+	metShare, coverage, invalidCount := 1.0, 1.0, 0
+	for _, report := range reports {
+		metShare, coverage = min(metShare, report.TargetMetShare), min(coverage, report.Lowest.Share)
+		invalidCount += len(report.InvalidGroups)
+	}
+	if invalidCount > 0 {
+		return fmt.Sprintf("%.1f%% | %.1f%%, %d groups invalid", 100*metShare, 100*coverage, invalidCount)
+	}
+	return fmt.Sprintf("%.1f%% | %.1f%%", 100*metShare, 100*coverage)
+}
+
+func formatShortfalls(report *sim.Report) string {
+	return strings.Join(mapSlice(report.Allocation.Shortfalls, func(s allocator.Shortfall) string {
+		return fmt.Sprintf("%d %s (%s, up to %.1f%%)", s.Count, s.Scope, s.GaveWayTo, 100*s.WorstError)
+	}), "; ")
+}
+
+func printHeader(columns ...string) {
+	printRow(columns...)
+	printRow(slices.Repeat([]string{"---"}, len(columns))...)
+}
+
+func printRow(cells ...string) { fmt.Println("|", strings.Join(cells, " | "), "|") }

@@ -1,0 +1,173 @@
+package main
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/rivermark/sketchmon/internal/allocator"
+	"github.com/rivermark/sketchmon/internal/contract"
+	"github.com/rivermark/sketchmon/internal/sim"
+	"github.com/rivermark/sketchmon/internal/traffic"
+	"github.com/rivermark/sketchmon/internal/workload"
+)
+
+type variant struct {
+	name    string
+	options []option
+}
+
+func newPolicyVariant(policy allocator.Policy, options ...option) variant {
+	return variant{string(policy), append(options, withPolicy(policy))}
+}
+
+func reportSteady() {
+	const sFlowSampleBytes = 200
+	fleetOnly := func(c *sim.Config) { c.Contract.Region, c.Contract.Edge = contract.Target{}, contract.Target{} }
+	for _, variants := range [][]variant{{
+		newPolicyVariant(allocator.PolicyCoordinated), newPolicyVariant(allocator.PolicyUniform), newPolicyVariant(allocator.PolicyLocal),
+		{"coordinated, count sketch", []option{func(c *sim.Config) { c.Sketch = traffic.SketchCount }}},
+		newPolicyVariant(allocator.PolicyOracle, skipCheck), newPolicyVariant(allocator.PolicyStatic),
+		newPolicyVariant(allocator.PolicyUniformRounded, skipCheck), newPolicyVariant(allocator.PolicyLocalCapped, skipCheck),
+	}, {
+		{"coordinated, fleet target only", []option{fleetOnly}},
+		{"uniform, fleet target only", []option{fleetOnly, withPolicy(allocator.PolicyUniform)}},
+	}} {
+		printHeader("Policy", "Samples (M)", "Times the first row", "Bytes (MB)", "Times the first row", "Targets met", "Lowest coverage")
+		var first []*sim.Report
+		for _, v := range variants {
+			reports := simulateSeeds(workload.Steady, append(v.options, withEpochs(5))...)
+			if first == nil {
+				first = reports
+			}
+			cells := []string{v.name}
+			for _, get := range []metric{getSamples, getBytes} {
+				var means, ratios []float64
+				for i, report := range reports {
+					means = append(means, computeSettledMean(report, get))
+					ratios = append(ratios, means[i]/computeSettledMean(first[i], get))
+				}
+				cells = append(cells, formatRange(means, 1), formatRange(ratios, 2))
+			}
+			printRow(append(cells, formatAccuracy(reports...))...)
+		}
+		formatRatio := func(numerator, denominator metric, factor float64) string {
+			return formatRange(mapSlice(first, func(r *sim.Report) float64 {
+				return factor * computeSettledMean(r, numerator) / computeSettledMean(r, denominator)
+			}), 1)
+		}
+		fmt.Printf("\nThe first row samples %s times fewer packets than there are, sends %s times fewer bytes than sFlow would, and gets %s bytes of plans per kB of summaries.\n\n",
+			formatRatio(getPackets, getSamples, 1), formatRatio(getSamples, getBytes, sFlowSampleBytes),
+			formatRatio(func(e sim.EpochReport) float64 { return float64(e.PlanBytes) / 1e3 }, getBytes, 1))
+	}
+}
+
+func reportFlashCrowd() {
+	// The ramp lasts from 44 s to 47 s, and the ramp back from 104 s to 107 s.
+	const surgeEpoch = 4
+	oracle := simulateSeeds(workload.FlashCrowd, withPolicy(allocator.PolicyOracle), skipCheck)
+	samples := chart{title: "Sampled packets in a flash crowd", xLabel: "epoch (traffic moves in epoch 4 and returns in epoch 10)", yLabel: "million samples/s"}
+	bytes := chart{title: "Summary bytes in a flash crowd", xLabel: samples.xLabel, yLabel: "MB per epoch"}
+	plotEpochs := func(name string, report *sim.Report) {
+		samples.addSeries(name, mapSlice(report.Epochs, func(e sim.EpochReport) point { return point{float64(e.Epoch), getSamples(e) / 10} }))
+		bytes.addSeries(name, mapSlice(report.Epochs, func(e sim.EpochReport) point { return point{float64(e.Epoch), getBytes(e)} }))
+	}
+	printHeader("Policy", "Peak (M samples/s)", "Dropped", "Surge epoch bytes, times steady", "Worst later epoch, times oracle's samples", "Targets met", "Lowest coverage")
+	for _, v := range []variant{
+		newPolicyVariant(allocator.PolicyCoordinated),
+		{"coordinators unreachable", []option{func(c *sim.Config) { c.OutageStart, c.OutageEnd = surgeEpoch-1, math.MaxInt }}},
+		newPolicyVariant(allocator.PolicyStatic, skipCheck),
+	} {
+		reports := simulateSeeds(workload.FlashCrowd, v.options...)
+		var peaks, dropped, byteRatios, oracleRatios []float64
+		for i, report := range reports {
+			epochs := report.Epochs
+			peaks = append(peaks, slices.Max(mapSlice(epochs, getPeakRate)))
+			dropped = append(dropped, slices.Max(mapSlice(epochs, func(e sim.EpochReport) float64 { return float64(e.DroppedSamples) })))
+			byteRatios = append(byteRatios, getBytes(epochs[surgeEpoch])/getBytes(epochs[surgeEpoch-1]))
+			oracleRatios = append(oracleRatios, slices.Max(mapSlice(epochs[surgeEpoch+1:], func(e sim.EpochReport) float64 {
+				return getSamples(e) / getSamples(oracle[i].Epochs[e.Epoch])
+			})))
+		}
+		printRow(v.name, formatRange(peaks, 1), formatRange(dropped, 0), formatRange(byteRatios, 2), formatRange(oracleRatios, 2), formatAccuracy(reports...))
+		plotEpochs(v.name, reports[0])
+	}
+	plotEpochs("oracle", oracle[0])
+	budget := oracle[0].Allocation.SampleRateBudget / 1e6
+	samples.addSeries("fleet budget", []point{{0, budget}, {float64(len(oracle[0].Epochs) - 1), budget}})
+	writeCharts("allocation-flash-crowd.svg", samples, bytes)
+}
+
+func printScenarioHeader(name string) {
+	printHeader(name, "Packets (M)", "Samples (M)", "Worst epoch, share of budget", "Busiest edge (M samples/s)", "Dropped", "Bytes (MB)", "Largest summary (kB)",
+		"Targets met", "Lowest coverage", "Gave way in the last plan")
+}
+
+func printScenarioRow(name string, report *sim.Report) {
+	findMax := func(get metric) float64 { return slices.Max(mapSlice(report.Epochs, get)) }
+	printRow(name,
+		fmt.Sprintf("%.4g | %.3g", computeSettledMean(report, getPackets), computeSettledMean(report, getSamples)),
+		fmt.Sprintf("%.0f%%", 100e6*findMax(getSamples)/10/report.Allocation.SampleRateBudget),
+		fmt.Sprintf("%.2f", findMax(func(e sim.EpochReport) float64 { return float64(e.MaxEdgeSampledPackets) / 10e6 })),
+		fmt.Sprintf("%.0f", findMax(func(e sim.EpochReport) float64 { return float64(e.DroppedSamples) })),
+		fmt.Sprintf("%.3g", computeSettledMean(report, getBytes)),
+		fmt.Sprintf("%.0f", findMax(func(e sim.EpochReport) float64 { return float64(e.MaxEdgeSummaryBytes) / 1e3 })),
+		formatAccuracy(report), formatShortfalls(report))
+}
+
+func reportScenarios() {
+	printScenarioHeader("Scenario")
+	for _, name := range []string{"no-hot-edges", "ten-times", "flood", "bursts", "falling", "idle-edges"} {
+		printScenarioRow(name, simulate(workload.Spec{Scenario: name, Seed: *firstSeed}))
+	}
+}
+
+func reportFleetSizes() {
+	printScenarioHeader("Edges")
+	for _, edgeCount := range []int{1, 3, 50, 200, 400, 1000} {
+		printScenarioRow(fmt.Sprint(edgeCount), simulate(workload.Spec{Scenario: workload.Steady, EdgeCount: edgeCount, Seed: *firstSeed}, withEpochs(5)))
+	}
+}
+
+func reportWatches() {
+	const epochCount = 8
+	printHeader("Scenario", "Target", "Planned error", "Extra samples", "Price (samples/s)", "Epochs that met it", "Gave way to")
+	for _, name := range []string{"sparse", "sparse-spread"} {
+		spec := workload.Spec{Scenario: name, Seed: *firstSeed}
+		unwatched := simulate(spec, withEpochs(epochCount), skipCheck, func(c *sim.Config) { c.Contract.Watches = nil })
+		for _, target := range []float64{0.14, 0.1, 0.04} {
+			report := simulate(spec, withEpochs(epochCount), func(c *sim.Config) {
+				c.Contract.Watches = slices.Clone(c.Contract.Watches)
+				c.Contract.Watches[0].RelativeError = target
+			})
+			watch := report.Allocation.Watches[0]
+			metShare := computeSettledMean(report, func(e sim.EpochReport) float64 { return e.TargetMetShare["customer="+watch.Key] })
+			printRow(name, fmt.Sprintf("%.0f%% | %.1f%% | %.1f%% | %.0f | %.0f%%", 100*target, 100*watch.Accuracy.PlannedError,
+				100*(computeSettledMean(report, getSamples)/computeSettledMean(unwatched, getSamples)-1), watch.ExtraSampleRate, 100*metShare),
+				string(watch.Accuracy.GaveWayTo))
+		}
+	}
+}
+
+// reportErrorSweep scales all three relative errors alike.
+func reportErrorSweep() {
+	samples := chart{title: "Sampled packets against error", xLabel: "fleet target in % (region 2x, edge 5x)", yLabel: "million per epoch", isLogarithmic: true}
+	bytes := chart{title: "Summary bytes against error", xLabel: samples.xLabel, yLabel: "MB per epoch", isLogarithmic: true}
+	printHeader("Policy", "Fleet target", "Samples (M)", "Bytes (MB)", "Gave way")
+	for _, policy := range []allocator.Policy{allocator.PolicyCoordinated, allocator.PolicyUniform, allocator.PolicyLocal, allocator.PolicyUniformRounded} {
+		var samplePoints, bytePoints []point
+		for _, percent := range []float64{4, 5, 7, 10, 14} {
+			report := simulate(workload.Spec{Scenario: workload.Steady, Seed: *firstSeed}, withPolicy(policy), withEpochs(warmUpEpochCount+1), skipCheck, func(c *sim.Config) {
+				for _, target := range []*contract.Target{&c.Contract.Fleet, &c.Contract.Region, &c.Contract.Edge} {
+					target.RelativeError *= percent / 5
+				}
+			})
+			sampleCount, byteCount := computeSettledMean(report, getSamples), computeSettledMean(report, getBytes)
+			samplePoints, bytePoints = append(samplePoints, point{percent, sampleCount}), append(bytePoints, point{percent, byteCount})
+			printRow(string(policy), fmt.Sprintf("%.0f%% | %.1f | %.1f", percent, sampleCount, byteCount), formatShortfalls(report))
+		}
+		samples.addSeries(string(policy), samplePoints)
+		bytes.addSeries(string(policy), bytePoints)
+	}
+	writeCharts("allocation-cost.svg", samples, bytes)
+}
