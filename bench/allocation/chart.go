@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 )
 
 // The layout of a chart, in pixels.
@@ -80,11 +81,9 @@ func (c *chart) draw(svg *bytes.Buffer) {
 	}
 	// The first series is drawn last, on top.
 	for i, s := range slices.Backward(c.series) {
-		path := "M"
-		for _, p := range s.points {
-			path += fmt.Sprintf(" %.1f %.1f", project(p.x, xTicks, plotLeft, plotRight), project(p.y, yTicks, plotBottom, plotTop))
-		}
-		drawLine(svg, path, i)
+		drawLine(svg, "M"+strings.Join(mapSlice(s.points, func(p point) string {
+			return fmt.Sprintf("%.1f %.1f", project(p.x, xTicks, plotLeft, plotRight), project(p.y, yTicks, plotBottom, plotTop))
+		}), " "), i)
 	}
 }
 
