@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"runtime"
 	"slices"
 	"time"
 
@@ -108,4 +109,18 @@ func (c *epochCache) waitForRounds(ctx context.Context, isDone func() bool) erro
 			return ctx.Err()
 		}
 	}
+}
+
+// collectGarbage runs the collector late in each epoch. Otherwise the allocations of the
+// next boundary start it, and it competes with them. See journal/coordinator-speed.md.
+func (c *coordinator) collectGarbage(ctx context.Context) {
+	const leadTime = 3 * time.Second
+	var collectedEpoch traffic.Epoch
+	c.repeatTask(ctx, "collect garbage", leadTime/6, leadTime, func(context.Context) error {
+		if epoch := traffic.EpochAt(c.members.readClock().Add(leadTime)); epoch != collectedEpoch {
+			collectedEpoch = epoch
+			runtime.GC()
+		}
+		return nil
+	})
 }

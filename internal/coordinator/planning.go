@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -125,7 +126,8 @@ func (p *planning) usePlanner(use func(planner *allocator.Planner, now time.Time
 		p.term, p.catalog = leadership.Term, state.Catalog
 		if isNewTerm {
 			p.planner = allocator.NewPlanner(p.term, config)
-			p.observeStoredEpoch(state, traffic.EpochAt(now)-1)
+			// The previous leader took these. A summary of the last epoch that has ended cannot be backfill.
+			p.observeSummaries(p.readStoredEpoch(state, traffic.EpochAt(now)-1))
 		} else {
 			p.planner.Configure(config)
 		}
@@ -148,22 +150,23 @@ func (p *planning) newPlannerConfig(current *catalog.Catalog) (allocator.Config,
 	}, err
 }
 
-// observeStoredEpoch gives a new planner the summaries that the previous leader took.
-// Those of the last epoch that has ended cannot be backfill.
-func (p *planning) observeStoredEpoch(state *store.State, epoch traffic.Epoch) {
-	// A failure costs the planner some history, and the next epoch replaces that.
+// readStoredEpoch returns the summaries of epoch, or fewer if the store fails: a plan can do without them.
+func (p *planning) readStoredEpoch(state *store.State, epoch traffic.Epoch) (summaries []*summary.Summary) {
 	_ = p.coordinator.store.ReadSummaries(epoch, state.Epoch(epoch).Stored, func(_ traffic.EdgeID, data []byte) error {
-		parsed, err := summary.Parse(data)
+		parsed, err := summary.Parse(slices.Clone(data))
 		if err == nil {
-			p.observeSummary(parsed)
+			summaries = append(summaries, parsed)
 		}
 		return err
 	})
+	return summaries
 }
 
-func (p *planning) observeSummary(live *summary.Summary) {
-	if live.Missing == "" {
-		p.planner.ObserveSummary(allocator.NewObservation(live))
+func (p *planning) observeSummaries(summaries []*summary.Summary) {
+	for _, live := range summaries {
+		if live.Missing == "" {
+			p.planner.ObserveSummary(allocator.NewObservation(live))
+		}
 	}
 }
 
@@ -185,9 +188,7 @@ func (p *planning) sendPlans(planner *allocator.Planner, now time.Time) error {
 	summaries, hints := p.summaries, p.hints
 	p.summaries, p.hints = nil, map[traffic.EdgeID]loadHint{}
 	p.inboxMu.Unlock()
-	for _, live := range summaries {
-		p.observeSummary(live)
-	}
+	p.observeSummaries(summaries)
 	for edge, hint := range hints {
 		planner.ObserveHint(edge, hint.time, hint.packetRate)
 	}
@@ -268,7 +269,12 @@ func (p *planning) compareContract(_ context.Context, proposed contract.Contract
 				return fmt.Errorf("watches[%d]: %w", index, err)
 			}
 		}
-		change = api.ContractChange{Current: planner.Explain(now), Proposed: planner.DryRun(now, proposed)}
+		var recent []*summary.Summary
+		if len(proposed.Watches) > 0 {
+			state := p.coordinator.store.State()
+			recent = p.readStoredEpoch(state, min(p.coordinator.findFinishedEpoch(state), state.HighestEpoch))
+		}
+		change = api.ContractChange{Current: planner.Explain(now), Proposed: planner.DryRun(now, proposed, recent...)}
 		return nil
 	})
 	return change, err
