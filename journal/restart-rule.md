@@ -48,3 +48,7 @@ An empty member could likewise keep its ID. It gets a new one because its predec
 - My second fix dropped such an append. About 21,000 schedules later there was another storm: the gaps drew rejections, and each one between two duplicate acknowledgements made the leader resend its whole tail. Refusing entries at the receiver was the mistake. The leader now holds each append until it is committed, which leaves no gap.
 - The checker first counted a candidate's vote for itself when it sent the request, and flagged a candidate that lost its disk and then voted for another. That vote can be counted only by the process that cast it. The checker now records it when that process wins.
 - The fault model first allowed a second empty disk as soon as any member had applied the promotion. The survivor then still needed the erased voter, and the group stopped with its data intact. The model, and the documented limit, now wait until every member has synced the promotion's commit.
+
+## Result
+
+With every fix, seeds 0 to 49,999 pass. They contain 3.2 million acknowledgements, 2.9 million reads, 93,658 rollbacks, 13,545 empty disks, 127,680 cold starts and 32,393 snapshots.

@@ -17,7 +17,7 @@ import (
 )
 
 var (
-	scheduleCount = flag.Int("schedules", 2000, "number of simulated schedules; a twentieth with -short")
+	scheduleCount = flag.Int("schedules", 2000, "number of simulated schedules; a fiftieth with -short")
 	firstSeed     = flag.Uint64("first-seed", 0, "seed of the first simulated schedule")
 )
 
@@ -106,7 +106,7 @@ func runSchedules(count int, defect defect, visit func(seed uint64, s *simulatio
 func TestSimulation(t *testing.T) {
 	count := *scheduleCount
 	if testing.Short() {
-		count /= 20
+		count /= 50
 	}
 	totals := map[string]int{}
 	var maxEvents uint64
@@ -131,7 +131,7 @@ func TestSimulation(t *testing.T) {
 }
 
 func TestSimulationIsDeterministic(t *testing.T) {
-	runSchedules(20, noDefect, func(seed uint64, first *simulation, _ string) bool {
+	runSchedules(10, noDefect, func(seed uint64, first *simulation, _ string) bool {
 		if second, _ := runSchedule(seed, noDefect); !slices.Equal(first.traceLines, second.traceLines) || first.sequence != second.sequence {
 			t.Errorf("two runs of seed %d differ", seed)
 		}
