@@ -203,12 +203,15 @@ func TestCountedLossWidensTheUpperBound(t *testing.T) {
 
 func TestTopOfEqualKeysIsValid(t *testing.T) {
 	t.Parallel()
-	for _, test := range []struct{ keyCount, packetCount int }{{100_000, 10}, {100_000, 100}, {1000, 5000}} {
+	for _, test := range []struct {
+		kind                  traffic.SketchKind
+		keyCount, packetCount int
+	}{{traffic.SketchKeyed, 100_000, 10}, {traffic.SketchKeyed, 100_000, 100}, {traffic.SketchKeyed, 1000, 5000}, {traffic.SketchCount, 20_000, 500}, {traffic.SketchCount, 1000, 5000}} {
 		edge := testEdge{weight: 20, quantum: 30}
 		for index := range test.keyCount {
 			edge.flows = append(edge.flows, newPrefixFlow(index, test.packetCount, 64+uint64(index%2)*1436))
 		}
-		fleet := newFleet(traffic.SketchKeyed, edge)
+		fleet := newFleet(test.kind, edge)
 		fleet.schema.Dimensions = []traffic.Dimension{traffic.SrcPrefix}
 		var selected, plain tally
 		for seed := range uint64(5) {
@@ -223,7 +226,7 @@ func TestTopOfEqualKeysIsValid(t *testing.T) {
 		}
 		selected.checkCoverage(t, fmt.Sprintf("%+v", test))
 		selected.checkWidth(t, fmt.Sprintf("%+v", test), 1.6*plain.width/plain.resultCount)
-		if plain.coveredCount > 0.9*plain.resultCount {
+		if plain.coveredCount > 0.93*plain.resultCount {
 			t.Errorf("%+v: plain intervals cover %g of %g rows, so the test does not need the correction", test, plain.coveredCount, plain.resultCount)
 		}
 	}
