@@ -270,13 +270,14 @@ func TestWatch(t *testing.T) {
 	for _, test := range []struct {
 		name                         string
 		packetRate, relativeError    float64
-		givesWay                     bool
+		gaveWayTo                    Constraint
 		minExtraShare, maxExtraShare float64
 	}{
 		{name: "met by the scopes' targets", packetRate: 20_000, relativeError: 0.1},
-		{name: "met on its own edges", packetRate: 320, relativeError: 0.1, minExtraShare: 0.0001, maxExtraShare: 0.01},
-		{name: "needs finer hot edges", packetRate: 200, relativeError: 0.1, minExtraShare: 0.1, maxExtraShare: 0.6},
-		{name: "not affordable", packetRate: 200, relativeError: 0.04, givesWay: true, minExtraShare: 0.6, maxExtraShare: 40},
+		{name: "met on its own edges", packetRate: 350, relativeError: 0.1, minExtraShare: 0.0001, maxExtraShare: 0.01},
+		{name: "needs finer hot edges", packetRate: 200, relativeError: 0.1, minExtraShare: 0.1, maxExtraShare: 0.8},
+		{name: "beyond the edge budget", packetRate: 200, relativeError: 0.04, gaveWayTo: ConstraintEdgeBudget, minExtraShare: 0.6, maxExtraShare: 40},
+		{name: "beyond the fleet budget", packetRate: 200, relativeError: 0.0725, gaveWayTo: ConstraintFleetBudget, minExtraShare: 2.5, maxExtraShare: 40},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			t.Parallel()
@@ -291,7 +292,7 @@ func TestWatch(t *testing.T) {
 			explanation := f.explain()
 			actual := explanation.Watches[0]
 			extraShare := actual.ExtraSampleRate / newSteadyFleet(t, 1).runEpochs(2).measureSampleRate()
-			if (actual.Accuracy.GaveWayTo != "") != test.givesWay || extraShare < test.minExtraShare || extraShare > test.maxExtraShare || actual.EdgeCount != 20 {
+			if actual.Accuracy.GaveWayTo != test.gaveWayTo || extraShare < test.minExtraShare || extraShare > test.maxExtraShare || actual.EdgeCount != 20 {
 				t.Errorf("watch %+v, %.4f of the fleet's work", actual, extraShare)
 			}
 			variance, largestWeight := 0.0, 0.0
@@ -299,7 +300,7 @@ func TestWatch(t *testing.T) {
 				variance, largestWeight = variance+edge.watchedRate*epochSeconds*(edge.weight-1), max(largestWeight, edge.weight)
 			}
 			packets := test.packetRate * epochSeconds
-			if stated := (goal{floor: packets}).computeError(packets, variance, largestWeight); (stated > test.relativeError) != test.givesWay {
+			if stated := (goal{floor: packets}).computeError(packets, variance, largestWeight); (stated > test.relativeError) != (test.gaveWayTo != "") {
 				t.Errorf("the edges' rates give an error of %g", stated)
 			}
 			if explanation.SurgeSampleRate > explanation.SampleRateBudget*1.002 {

@@ -119,8 +119,8 @@ func (s *solution) newWatchProblem(w watch, strata []stratum) *watchProblem {
 			p.packets, p.edgeCount = p.packets+c.Packets, p.edgeCount+c.Count
 		}
 	}
-	// The stated error is relative to the key's estimate, which can itself be low.
-	lowShare := 1 - forecast.Margin - w.RelativeError/2
+	// The stated error is relative to the key's estimate, which in one epoch of 20 is low by 0.8 times the target.
+	lowShare := 1 - forecast.Margin - 0.8*w.RelativeError
 	p.goal = goal{floor: max(p.packets*lowShare, w.MinPackets), relativeError: w.RelativeError}
 	return p
 }
@@ -184,18 +184,30 @@ func (p *watchProblem) solve() (watchChoice, bool) {
 	return choice, isFeasible
 }
 
-// computePrice returns the work that the goal would add if no budget held any weight up.
-func (p *watchProblem) computePrice() float64 {
+// refuse sets the work that the goal would add without the budget that it gives way to:
+// the edges' own limits if those alone rule it out, and otherwise fleetCause.
+func (p *watchProblem) refuse(fleetCause Constraint) {
 	unlimited := *p
 	unlimited.strata, unlimited.parts = slices.Clone(p.strata), slices.Clone(p.parts)
 	for i := range unlimited.strata {
-		unlimited.strata[i].minWeight = 1
+		unlimited.strata[i].minWeight = unlimited.strata[i].ownMinWeight
 	}
-	for i := range unlimited.parts {
-		unlimited.parts[i].stratum.ownMinWeight = 1
+	p.gaveWayTo = fleetCause
+	choice, isFeasible := unlimited.solve()
+	if !isFeasible {
+		p.gaveWayTo = ConstraintEdgeBudget
+		if lowest, _ := unlimited.findWeightRange(); slices.ContainsFunc(p.strata, func(s stratum) bool { return s.ExporterRate >= lowest }) {
+			p.gaveWayTo = ConstraintExporterRate
+		}
+		for i := range unlimited.strata {
+			unlimited.strata[i].minWeight = 1
+		}
+		for i := range unlimited.parts {
+			unlimited.parts[i].stratum.ownMinWeight = 1
+		}
+		choice, _ = unlimited.solve()
 	}
-	choice, _ := unlimited.solve()
-	return unlimited.computeExtraWork(choice)
+	p.extraWork = unlimited.computeExtraWork(choice)
 }
 
 // priceWatches sets the price of each watch that the edges' budgets allow, whatever the fleet's work comes to.
@@ -215,7 +227,7 @@ func (s *solution) priceWatches(watches []watch) {
 				s.price.WatchPrices[w.key] = max(s.price.WatchPrices[w.key], choice.variancePrice)
 				s.price.WatchMaxWeight = min(s.price.WatchMaxWeight, choice.maxWeight)
 			} else {
-				p.gaveWayTo, p.extraWork = findMinCause(strata), p.computePrice()
+				p.refuse(findMinCause(strata))
 			}
 		}
 		s.watches = append(s.watches, p.watchResult)
@@ -229,7 +241,7 @@ func (s *solution) refuseWatches(watches []watch, cause Constraint) {
 	for _, w := range watches {
 		p := s.newWatchProblem(w, strata)
 		if p.goal.floor > 0 {
-			p.gaveWayTo, p.extraWork = cause, p.computePrice()
+			p.refuse(cause)
 		}
 		s.watches = append(s.watches, p.watchResult)
 	}
