@@ -32,3 +32,7 @@ A later reading of the code found a second case: a silent exporter that restarts
 ## Byte layer
 
 Exporters include the frame check sequence, and the other inputs do not. A live edge subtracts it, so that its counts merge with theirs. `analyze --sflow` keeps lengths as exported, so that it matches tshark, and names that layer in its answer.
+
+## Arrival time of the first datagrams
+
+The test of a stalled listener failed on a fresh machine: the 20 datagrams sent just after `Open` were counted in the next epoch. It passed wherever another socket already used timestamps. The kernel enables receive timestamps from a work queue, and with `SO_TIMESTAMPNS` it fills in the time of the read for a datagram that arrived before that. In a probe that sent one datagram straight after `setsockopt` and read it 50 ms later, 19 of 20 carried the read time. With `SO_TIMESTAMPING` the same 19 of 20 carried no timestamp and none carried a false one, so the listener uses that option and gives such a datagram the time of `Open`. Sleeping in `Open` was rejected: the work queue has no deadline.

@@ -31,6 +31,7 @@ type Listener struct {
 	connection *net.UDPConn
 	socket     syscall.RawConn
 	stopped    chan struct{}
+	openTime   time.Time
 	// dropCount is the socket's cumulative drop count at the last Collect.
 	dropCount uint32
 	// wasSilent is set if the last epoch had a silent exporter.
@@ -52,7 +53,7 @@ func Open(config Config, logger *slog.Logger, registerer prometheus.Registerer) 
 	}
 	l := &Listener{
 		Meter: meter.New(cmp.Or(config.MaxPacketBytes, DefaultMaxPacketBytes)), logger: logger,
-		stopped: make(chan struct{}), logLimiter: rate.Sometimes{Interval: time.Minute},
+		stopped: make(chan struct{}), openTime: time.Now(), logLimiter: rate.Sometimes{Interval: time.Minute},
 	}
 	if err := l.listen(config.Listen); err != nil {
 		return nil, fmt.Errorf("listen for sFlow: %w", err)
@@ -77,7 +78,8 @@ func (l *Listener) listen(address string) error {
 	l.socket, _ = l.connection.SyscallConn() // It fails only on a nil connection.
 	var optionError error
 	err = l.socket.Control(func(socket uintptr) {
-		optionError = unix.SetsockoptInt(int(socket), unix.SOL_SOCKET, unix.SO_TIMESTAMPNS_NEW, 1)
+		optionError = unix.SetsockoptInt(int(socket), unix.SOL_SOCKET, unix.SO_TIMESTAMPING_NEW,
+			unix.SOF_TIMESTAMPING_RX_SOFTWARE|unix.SOF_TIMESTAMPING_SOFTWARE)
 	})
 	if err = errors.Join(err, optionError, l.connection.SetReadBuffer(receiveBufferBytes)); err != nil {
 		l.connection.Close()
@@ -96,9 +98,14 @@ func (l *Listener) receive(socket uintptr) time.Time {
 	if err != nil {
 		return time.Time{}
 	}
-	// The only control message is the timestamp: seconds and nanoseconds, 8 bytes each.
-	timestamp := l.control[unix.CmsgLen(0):controlLength]
-	arrival := time.Unix(int64(binary.NativeEndian.Uint64(timestamp)), int64(binary.NativeEndian.Uint64(timestamp[8:])))
+	// The kernel enables timestamps asynchronously, so a datagram that arrives just after
+	// Open has none. SO_TIMESTAMPNS would report the time of this read for it.
+	arrival := l.openTime
+	if controlLength > 0 {
+		// The only control message starts with seconds and nanoseconds, 8 bytes each.
+		timestamp := l.control[unix.CmsgLen(0):controlLength]
+		arrival = time.Unix(int64(binary.NativeEndian.Uint64(timestamp)), int64(binary.NativeEndian.Uint64(timestamp[8:])))
+	}
 	if recorder := l.worker.Begin(traffic.EpochAt(arrival)); recorder != nil {
 		err = l.receiver.Record(recorder, l.payload[:length], arrival)
 		l.worker.End()
