@@ -11,8 +11,6 @@ import (
 	"github.com/rivermark/sketchmon/internal/display"
 )
 
-func init() { commandConstructors = append(commandConstructors, newAlertsCommand) }
-
 func newAlertsCommand() *cobra.Command {
 	list := &cobra.Command{Use: "list", Short: "List the rules and the alerts that fire", Args: cobra.NoArgs}
 	setClientAction(list, true, func(ctx context.Context, s *session) error {

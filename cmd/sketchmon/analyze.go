@@ -14,8 +14,6 @@ import (
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
-func init() { commandConstructors = append(commandConstructors, newAnalyzeCommand) }
-
 func newAnalyzeCommand() *cobra.Command {
 	var (
 		options                           analyze.Options

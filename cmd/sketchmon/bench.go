@@ -14,8 +14,6 @@ import (
 	"github.com/rivermark/sketchmon/internal/workload"
 )
 
-func init() { commandConstructors = append(commandConstructors, newBenchCommand) }
-
 func newBenchCommand() *cobra.Command {
 	var options benchmark.Options
 	var sketchName, reportPath string

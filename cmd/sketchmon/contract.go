@@ -10,8 +10,6 @@ import (
 	"github.com/rivermark/sketchmon/internal/display"
 )
 
-func init() { commandConstructors = append(commandConstructors, newContractCommand) }
-
 func newContractCommand() *cobra.Command {
 	return newCommandGroup("contract", "Show or change the accuracy targets, watched keys and work budgets",
 		newContractShowCommand(), newContractSetCommand())

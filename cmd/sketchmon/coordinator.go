@@ -6,8 +6,6 @@ import (
 	"github.com/rivermark/sketchmon/internal/coordinator"
 )
 
-func init() { commandConstructors = append(commandConstructors, newCoordinatorCommand) }
-
 func newCoordinatorCommand() *cobra.Command {
 	var configPath string
 	command := &cobra.Command{

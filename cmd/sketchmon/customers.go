@@ -8,8 +8,6 @@ import (
 	"github.com/spf13/cobra"
 )
 
-func init() { commandConstructors = append(commandConstructors, newCustomersCommand) }
-
 func newCustomersCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "set FILE",

@@ -14,8 +14,6 @@ import (
 	"github.com/rivermark/sketchmon/internal/workload"
 )
 
-func init() { commandConstructors = append(commandConstructors, newDemoCommand) }
-
 func newDemoCommand() *cobra.Command {
 	var options demo.Options
 	var readyPath, sketchName string

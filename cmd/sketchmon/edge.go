@@ -10,8 +10,6 @@ import (
 	"github.com/rivermark/sketchmon/internal/agent"
 )
 
-func init() { commandConstructors = append(commandConstructors, newEdgeCommand) }
-
 func newEdgeCommand() *cobra.Command {
 	var config agent.Config
 	var configPath string

@@ -15,15 +15,6 @@ import (
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
-func init() { commandConstructors = append(commandConstructors, newFleetCommand) }
-
-// newCommandGroup returns a command that only has subcommands. An unknown one is an error.
-func newCommandGroup(name, summary string, subcommands ...*cobra.Command) *cobra.Command {
-	group := &cobra.Command{Use: name, Short: summary, Args: cobra.NoArgs, RunE: func(group *cobra.Command, _ []string) error { return group.Help() }}
-	group.AddCommand(subcommands...)
-	return group
-}
-
 func newFleetCommand() *cobra.Command {
 	return newCommandGroup("fleet", "Manage the roster and edge credentials",
 		newFleetAddCommand(), newFleetImportCommand(), newFleetRemoveCommand(), newFleetListCommand(), newFleetLoadCommand())

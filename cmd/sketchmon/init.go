@@ -15,8 +15,6 @@ import (
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
-func init() { commandConstructors = append(commandConstructors, newInitCommand) }
-
 const loopbackShard = "coordinator-1=127.0.0.1:7700,coordinator-2=127.0.0.1:7710,coordinator-3=127.0.0.1:7720"
 
 type initFlags struct {

@@ -13,8 +13,6 @@ import (
 	"github.com/rivermark/sketchmon/internal/workload"
 )
 
-func init() { commandConstructors = append(commandConstructors, newLoadgenCommand) }
-
 func newLoadgenCommand() *cobra.Command {
 	var spec workload.Spec
 	var config loadgen.HostConfig

@@ -13,9 +13,6 @@ import (
 	"github.com/spf13/cobra"
 )
 
-// commandConstructors lists the subcommands. Each command's file appends its own.
-var commandConstructors []func() *cobra.Command
-
 // exitCoder is an error that selects an exit code other than 1.
 type exitCoder interface {
 	error
@@ -32,13 +29,29 @@ func newRootCommand() *cobra.Command {
 	if build, ok := debug.ReadBuildInfo(); ok {
 		root.Version = build.Main.Version
 	}
-	for _, newCommand := range commandConstructors {
-		root.AddCommand(newCommand())
+	addSection := func(title string, commands ...*cobra.Command) {
+		root.AddGroup(&cobra.Group{ID: title, Title: title})
+		for _, command := range commands {
+			command.GroupID = title
+		}
+		root.AddCommand(commands...)
 	}
+	addSection("Try and measure:", newDemoCommand(), newAnalyzeCommand(), newSimulateCommand(), newBenchCommand(), newLoadgenCommand())
+	addSection("Query:", newTopCommand(), newCountCommand(), newSeriesCommand(), newStatusCommand(), newExplainCommand())
+	addSection("Administer:", newFleetCommand(), newContractCommand(), newCustomersCommand(), newAlertsCommand())
+	addSection("Deploy and recover:", newInitCommand(), newCoordinatorCommand(), newEdgeCommand(), newBackupCommand(), newRestoreCommand(), newRecoverCommand())
 	return root
 }
 
+// newCommandGroup returns a command that only has subcommands. An unknown one is an error.
+func newCommandGroup(name, summary string, subcommands ...*cobra.Command) *cobra.Command {
+	group := &cobra.Command{Use: name, Short: summary, Args: cobra.NoArgs, RunE: func(group *cobra.Command, _ []string) error { return group.Help() }}
+	group.AddCommand(subcommands...)
+	return group
+}
+
 func main() {
+	cobra.EnableCommandSorting = false
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := newRootCommand().ExecuteContext(ctx)
 	stop()

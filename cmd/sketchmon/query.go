@@ -20,10 +20,6 @@ import (
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
-func init() {
-	commandConstructors = append(commandConstructors, newTopCommand, newCountCommand, newSeriesCommand)
-}
-
 const (
 	watchInterval = 500 * time.Millisecond
 	exitCodeHelp  = "\n\nThe exit code is 0 for a complete answer, 3 for a partial one, 4 if the cluster\nis unreachable or has no quorum, and 1 for any other error."

@@ -16,10 +16,8 @@ import (
 	"github.com/rivermark/sketchmon/internal/replica"
 )
 
-func init() {
-	commandConstructors = append(commandConstructors, newBackupCommand, newRestoreCommand, func() *cobra.Command {
-		return newCommandGroup("recover", "Restart a shard that has lost coordinators, at a stated risk", newSkipProbeCommand(), newForceCommand())
-	})
+func newRecoverCommand() *cobra.Command {
+	return newCommandGroup("recover", "Restart a shard that has lost coordinators, at a stated risk", newSkipProbeCommand(), newForceCommand())
 }
 
 // runWithReplicaConfig makes command run with the coordinator that its --config flag names.

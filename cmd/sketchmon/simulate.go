@@ -26,8 +26,6 @@ import (
 	"github.com/rivermark/sketchmon/internal/workload"
 )
 
-func init() { commandConstructors = append(commandConstructors, newSimulateCommand) }
-
 // listenRetainedBytes limits the summaries that --listen answers from.
 const listenRetainedBytes = 2 << 30
 

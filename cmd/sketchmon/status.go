@@ -9,8 +9,6 @@ import (
 	"github.com/rivermark/sketchmon/internal/display"
 )
 
-func init() { commandConstructors = append(commandConstructors, newStatusCommand, newExplainCommand) }
-
 func newStatusCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "status",
