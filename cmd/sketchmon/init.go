@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"path/filepath"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -18,9 +19,9 @@ import (
 const loopbackShard = "coordinator-1=127.0.0.1:7700,coordinator-2=127.0.0.1:7710,coordinator-3=127.0.0.1:7720"
 
 type initFlags struct {
-	options              provision.Options
-	shards, dimensions   []string
-	addedShard, contract string
+	options                            provision.Options
+	shards, dimensions                 []string
+	addedShard, reissuedNode, contract string
 }
 
 func newInitCommand() *cobra.Command {
@@ -32,27 +33,35 @@ func newInitCommand() *cobra.Command {
 directory for each coordinator. A coordinator is NAME=HOST[:PORT]. It serves its API on
 PORT (default 7700), edges on PORT+1 and other coordinators on PORT+2.`,
 		Example: `  sketchmon init cluster --shard a=10.0.0.1,b=10.0.0.2,c=10.0.0.3
-  sketchmon init cluster --add-shard d=10.0.1.1,e=10.0.1.2,f=10.0.1.3`,
+  sketchmon init cluster --add-shard d=10.0.1.1,e=10.0.1.2,f=10.0.1.3
+  sketchmon init cluster --reissue b=10.0.0.9`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			flags.options.Directory = arguments[0]
 			cluster, err := flags.provisionCluster()
-			if err == nil {
-				printNextSteps(command.OutOrStdout(), cluster)
+			if err != nil {
+				return err
 			}
-			return err
+			if flags.reissuedNode != "" {
+				fmt.Fprintf(command.OutOrStdout(), "Wrote %s without data, and updated the client files. Copy it over the coordinator's directory,\n"+
+					"or to a new machine, where the coordinator copies the data of its shard.\n", filepath.Dir(cluster.Coordinators[0].ConfigFile))
+				return nil
+			}
+			printNextSteps(command.OutOrStdout(), cluster)
+			return nil
 		},
 	}
 	set := command.Flags()
 	set.StringArrayVar(&flags.shards, "shard", []string{loopbackShard}, "a shard's comma-separated `COORDINATORS`; repeat for more shards")
 	set.StringVar(&flags.addedShard, "add-shard", "", "add a shard of these `COORDINATORS` to the cluster in DIRECTORY")
+	set.StringVar(&flags.reissuedNode, "reissue", "", "write the directory of this `COORDINATOR` again, with a new certificate and no data; a bare NAME keeps its address")
 	set.StringVar(&flags.contract, "contract", "", "YAML `FILE` of targets and budgets that differ from the defaults")
 	set.StringVar((*string)(&flags.options.Sketch), "sketch", string(traffic.DefaultSketch), "count or keyed")
 	set.StringSliceVar(&flags.dimensions, "dimensions", nil, fmt.Sprintf("dimensions to count (default %v)", traffic.DefaultDimensions()))
 	set.DurationVar(&flags.options.Retention, "retention", coordinator.DefaultRetention, "how long each edge's summaries are stored")
 	set.BoolVar(&flags.options.AnonymousReads, "anonymous-reads", false, "serve reads without a token (loopback only)")
 	for _, name := range []string{"shard", "contract", "sketch", "dimensions", "retention", "anonymous-reads"} {
-		command.MarkFlagsMutuallyExclusive("add-shard", name)
+		command.MarkFlagsMutuallyExclusive("add-shard", "reissue", name)
 	}
 	return command
 }
@@ -65,6 +74,16 @@ func (f initFlags) provisionCluster() (provision.Cluster, error) {
 			nodes, errs = append(nodes, node), append(errs, err)
 		}
 		return nodes
+	}
+	if f.reissuedNode != "" {
+		node := provision.Node{Name: f.reissuedNode}
+		if strings.Contains(f.reissuedNode, "=") {
+			var err error
+			if node, err = provision.ParseNode(f.reissuedNode); err != nil {
+				return provision.Cluster{}, err
+			}
+		}
+		return provision.Reissue(f.options.Directory, node)
 	}
 	if f.addedShard != "" {
 		nodes := parseShard(f.addedShard)

@@ -19,8 +19,12 @@ import (
 // it instead of a host name, so a coordinator can change its address.
 const CoordinatorServerName = "coordinator.sketchmon.invalid"
 
+// noExpiry is the date by which RFC 5280 marks a certificate that does not expire. The
+// authority has it, because every edge's credential holds a copy of that certificate.
+var noExpiry = time.Date(9999, time.December, 31, 23, 59, 59, 0, time.UTC)
+
 const (
-	validity = 10 * 365 * 24 * time.Hour
+	coordinatorValidity = 10 * 365 * 24 * time.Hour
 	// backdating lets a node with a slow clock connect, so that its offset can be reported.
 	backdating = 365 * 24 * time.Hour
 )
@@ -32,6 +36,7 @@ type KeyPair struct{ Certificate, Key []byte }
 func NewAuthority() (KeyPair, error) {
 	return createKeyPair(&x509.Certificate{
 		Subject:               pkix.Name{CommonName: "sketchmon authority"},
+		NotAfter:              noExpiry,
 		KeyUsage:              x509.KeyUsageCertSign,
 		IsCA:                  true,
 		BasicConstraintsValid: true,
@@ -48,6 +53,7 @@ func IssueCoordinator(authority KeyPair, name string, hosts ...string) (KeyPair,
 	}
 	template := &x509.Certificate{
 		Subject:     pkix.Name{CommonName: name},
+		NotAfter:    time.Now().Add(coordinatorValidity),
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
 		DNSNames:    []string{CoordinatorServerName},
@@ -71,8 +77,7 @@ func createKeyPair(template *x509.Certificate, issuer *tls.Certificate) (KeyPair
 	if issuer == nil {
 		issuer = &tls.Certificate{Leaf: template, PrivateKey: key}
 	}
-	now := time.Now()
-	template.NotBefore, template.NotAfter = now.Add(-backdating), now.Add(validity)
+	template.NotBefore = time.Now().Add(-backdating)
 	certificateDER, err := x509.CreateCertificate(rand.Reader, template, issuer.Leaf, key.Public(), issuer.PrivateKey)
 	if err != nil {
 		return KeyPair{}, fmt.Errorf("create the certificate of %q: %w", template.Subject.CommonName, err)

@@ -8,10 +8,13 @@ import (
 	"path/filepath"
 	"strings"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/rivermark/sketchmon/internal/api/client"
 	"github.com/rivermark/sketchmon/internal/configfile"
 	"github.com/rivermark/sketchmon/internal/coordinator"
 	"github.com/rivermark/sketchmon/internal/pki"
+	"github.com/rivermark/sketchmon/internal/replica"
 )
 
 // The files of a cluster's directory. The first three are also in each coordinator's.
@@ -59,54 +62,82 @@ func writeSecrets(directory string) error {
 	}.writeFiles(directory)
 }
 
-func readSecrets(directory string) (fileSet, error) {
-	secrets := fileSet{}
-	for _, name := range []string{authorityFileName, authorityKeyFileName, readTokenFileName, adminTokenFileName} {
+func readFiles(directory string, names ...string) (fileSet, error) {
+	files := fileSet{}
+	for _, name := range names {
 		var err error
-		if secrets[name], err = os.ReadFile(filepath.Join(directory, name)); err != nil {
+		if files[name], err = os.ReadFile(filepath.Join(directory, name)); err != nil {
 			return nil, err
 		}
 	}
-	return secrets, nil
+	return files, nil
 }
 
-// writeCoordinator writes everything but the data directory. f is from readSecrets.
-func (f fileSet) writeCoordinator(directory string, config coordinator.Config) error {
-	host, _, _ := net.SplitHostPort(config.API.Address()) // Config.Validate has accepted it
-	identity, err := pki.IssueCoordinator(pki.KeyPair{Certificate: f[authorityFileName], Key: f[authorityKeyFileName]},
-		config.Name, host, "localhost", "127.0.0.1")
+// writeCoordinator writes a coordinator's directory, without its data, into the cluster's.
+func writeCoordinator(clusterDirectory string, config coordinator.Config) (Coordinator, error) {
+	files, err := readFiles(clusterDirectory, authorityFileName, authorityKeyFileName, readTokenFileName, adminTokenFileName)
 	if err != nil {
-		return err
+		return Coordinator{}, err
 	}
-	if err := os.Mkdir(directory, 0o700); err != nil {
-		return err
+	authority := pki.KeyPair{Certificate: files[authorityFileName], Key: files[authorityKeyFileName]}
+	delete(files, authorityKeyFileName)
+	host, _, _ := net.SplitHostPort(config.API.Address()) // Config.Validate has accepted it
+	identity, err := pki.IssueCoordinator(authority, config.Name, host, "localhost", "127.0.0.1")
+	if err != nil {
+		return Coordinator{}, err
 	}
-	err = fileSet{
-		authorityFileName: f[authorityFileName], readTokenFileName: f[readTokenFileName], adminTokenFileName: f[adminTokenFileName],
-		certificateFileName: identity.Certificate, keyFileName: identity.Key,
-	}.writeFiles(directory)
-	return errors.Join(err, configfile.Save(filepath.Join(directory, configFileName), config))
+	files[certificateFileName], files[keyFileName] = identity.Certificate, identity.Key
+
+	directory := filepath.Join(clusterDirectory, config.Name)
+	if err := os.Mkdir(directory, 0o700); errors.Is(err, os.ErrExist) {
+		return Coordinator{}, fmt.Errorf("directory %s exists, and may hold a coordinator's data; move it away first", directory)
+	} else if err != nil {
+		return Coordinator{}, err
+	}
+	written := Coordinator{Name: config.Name, Shard: config.Shard, ConfigFile: filepath.Join(directory, configFileName), APIURL: config.APIURL()}
+	return written, errors.Join(files.writeFiles(directory), configfile.Save(written.ConfigFile, config))
 }
 
-func loadLayout(directory string) (layout, error) {
-	var cluster layout
-	if err := configfile.Load(filepath.Join(directory, layoutFileName), &cluster); err != nil {
-		return cluster, fmt.Errorf("read the cluster that `sketchmon init` wrote: %w", err)
+// writeShards writes the coordinators of the shards from firstNumber onward, with their first data.
+func (l layout) writeShards(directory string, firstNumber int, writeState func(*pebble.Batch) error) (Cluster, error) {
+	var coordinators []Coordinator
+	for number := firstNumber; number < len(l.Shards); number++ {
+		var dataDirectories []string
+		for _, node := range l.Shards[number] {
+			written, err := writeCoordinator(directory, l.newConfig(number, node))
+			if err != nil {
+				return Cluster{}, err
+			}
+			coordinators = append(coordinators, written)
+			dataDirectories = append(dataDirectories, filepath.Join(directory, node.Name, dataDirectoryName))
+		}
+		if err := replica.Bootstrap(l.listMembers(number), dataDirectories, writeState); err != nil {
+			return Cluster{}, fmt.Errorf("bootstrap shard %d: %w", number, err)
+		}
 	}
-	return cluster, nil
+	return l.writeClusterFiles(directory, coordinators)
 }
 
-func (l layout) writeClusterFiles(directory string, secrets fileSet) error {
-	config := client.Config{Authority: string(secrets[authorityFileName])}
+// writeClusterFiles writes the files that list all shards. The result names coordinators.
+func (l layout) writeClusterFiles(directory string, coordinators []Coordinator) (Cluster, error) {
+	files, err := readFiles(directory, authorityFileName, readTokenFileName, adminTokenFileName)
+	if err != nil {
+		return Cluster{}, err
+	}
+	config := client.Config{Authority: string(files[authorityFileName])}
 	for number, nodes := range l.Shards {
 		for _, node := range nodes {
 			config.URLs = append(config.URLs, l.newConfig(number, node).APIURL())
 		}
 	}
-	saveClient := func(name, tokenFileName string) error {
-		config.Token = strings.TrimSpace(string(secrets[tokenFileName]))
-		return configfile.Save(filepath.Join(directory, name), config)
+	saveClient := func(path, tokenFileName string) error {
+		config.Token = strings.TrimSpace(string(files[tokenFileName]))
+		return configfile.Save(path, config)
 	}
-	return errors.Join(saveClient(adminClientFileName, adminTokenFileName), saveClient(readClientFileName, readTokenFileName),
+	cluster := Cluster{
+		AdminClientFile: filepath.Join(directory, adminClientFileName), ReadClientFile: filepath.Join(directory, readClientFileName),
+		Coordinators: coordinators,
+	}
+	return cluster, errors.Join(saveClient(cluster.AdminClientFile, adminTokenFileName), saveClient(cluster.ReadClientFile, readTokenFileName),
 		configfile.Save(filepath.Join(directory, layoutFileName), l))
 }

@@ -9,8 +9,16 @@ import (
 	"github.com/rivermark/sketchmon/internal/coordinator"
 )
 
-// DefaultPort is the API port of a coordinator. The next two are for ingest and for peers.
-const DefaultPort = 7700
+// defaultPort is the API port of a coordinator. The next two are for ingest and for peers.
+const defaultPort = 7700
+
+// Node describes one coordinator.
+type Node struct {
+	Name   string               `yaml:"name"`
+	Ingest coordinator.Listener `yaml:"ingest"`
+	Peer   coordinator.Listener `yaml:"peer"`
+	API    coordinator.Listener `yaml:"api"`
+}
 
 // ParseNode reads "NAME=HOST[:PORT]". The coordinator serves its API on PORT, edges on
 // PORT+1 and peers on PORT+2, and listens on every interface unless HOST is loopback.
@@ -18,7 +26,7 @@ func ParseNode(text string) (Node, error) {
 	name, address, hasName := strings.Cut(text, "=")
 	host, portText, err := net.SplitHostPort(address)
 	if err != nil {
-		host, portText = strings.Trim(address, "[]"), strconv.Itoa(DefaultPort)
+		host, portText = strings.Trim(address, "[]"), strconv.Itoa(defaultPort)
 	}
 	port, err := strconv.Atoi(portText)
 	if !hasName || host == "" || err != nil || port < 1 || port > 65533 {

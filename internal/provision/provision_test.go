@@ -1,12 +1,18 @@
 package provision
 
 import (
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
+	"github.com/rivermark/sketchmon/internal/api/apitest"
+	"github.com/rivermark/sketchmon/internal/api/client"
+	"github.com/rivermark/sketchmon/internal/configfile"
 	"github.com/rivermark/sketchmon/internal/coordinator"
 )
 
@@ -57,6 +63,42 @@ func TestCoordinatorDirectoryIsPrivateAndMovable(t *testing.T) {
 		}
 		if err != nil || config.APIURL() != expectedURL || (len(config.FirstShardPeers) == 3) != (name == "d") {
 			t.Errorf("coordinator %s has %+v and error %v, expected the URL %s", name, config, err, expectedURL)
+		}
+	}
+}
+
+func TestReissueKeepsTheAuthorityAndWritesNoData(t *testing.T) {
+	directory := t.TempDir()
+	created, err := Create(Options{Directory: directory, Shards: [][]Node{parseShard(t, "a=192.0.2.1,b=192.0.2.2,c=192.0.2.3")}})
+	apitest.Check(t, err)
+	var original client.Config
+	apitest.Check(t, configfile.Load(created.ReadClientFile, &original))
+	roots := x509.NewCertPool()
+	roots.AppendCertsFromPEM([]byte(original.Authority))
+
+	for expected, node := range map[string]Node{"move it away": {Name: "b"}, `no coordinator "d"`: {Name: "d"}, "both use": parseShard(t, "b=192.0.2.1")[0]} {
+		if _, err := Reissue(directory, node); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("Reissue(%+v) returned %v, expected %q", node, err, expected)
+		}
+	}
+	apitest.Check(t, configfile.WriteFile(filepath.Join(directory, readTokenFileName), []byte("rotated\n")))
+	nodeDirectory := filepath.Join(directory, "b")
+	// The second node has no address, and so keeps the first one's.
+	for _, node := range []Node{parseShard(t, "b=192.0.2.9")[0], {Name: "b"}} {
+		apitest.Check(t, os.RemoveAll(nodeDirectory))
+		reissued, err := Reissue(directory, node)
+		apitest.Check(t, err)
+		identity, err := tls.LoadX509KeyPair(filepath.Join(nodeDirectory, certificateFileName), filepath.Join(nodeDirectory, keyFileName))
+		apitest.Check(t, err)
+		_, err = identity.Leaf.Verify(x509.VerifyOptions{Roots: roots, DNSName: "192.0.2.9"})
+		apitest.Check(t, err)
+		if _, err := os.Stat(filepath.Join(nodeDirectory, dataDirectoryName)); !errors.Is(err, fs.ErrNotExist) {
+			t.Errorf("the data directory's status is %v, expected that it does not exist", err)
+		}
+		var actual client.Config
+		apitest.Check(t, configfile.Load(reissued.ReadClientFile, &actual))
+		if actual.Token != "rotated" || actual.URLs[1] != "https://192.0.2.9:7700" {
+			t.Errorf("the client file has the token %q and the URLs %v, expected the new token and address", actual.Token, actual.URLs)
 		}
 	}
 }
