@@ -5,6 +5,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -56,7 +59,11 @@ func newDemoCommand() *cobra.Command {
 }
 
 func runDemo(command *cobra.Command, options demo.Options, readyPath string) (err error) {
-	ctx := command.Context()
+	ctx, stop := command.Context(), func() {}
+	if !signal.Ignored(syscall.SIGHUP) { // Closing the terminal must also remove the data.
+		ctx, stop = signal.NotifyContext(ctx, syscall.SIGHUP)
+	}
+	defer stop()
 	cluster, err := demo.Start(ctx, options)
 	if err != nil {
 		return err
@@ -76,11 +83,12 @@ func runDemo(command *cobra.Command, options demo.Options, readyPath string) (er
 		}
 	}
 	fmt.Fprintf(options.Progress, `
-Ready: %[1]s
-  Query:       sketchmon top --url %[1]s --watch
-  Administer:  sketchmon fleet list --config %[2]s
+Ready. The web page and the API are at %[1]s
+  Query:       %[3]s top --url %[1]s --watch
+  Administer:  %[3]s fleet list --config %[2]s
 Press Ctrl-C to stop.
-`, cluster.Coordinators[0].APIURL, cluster.AdminConfigFile)
+`, cluster.Coordinators[0].APIURL, cluster.AdminConfigFile, os.Args[0])
 	<-ctx.Done()
+	fmt.Fprintln(options.Progress, "Stopping.")
 	return nil
 }

@@ -10,10 +10,8 @@ import (
 
 	"github.com/rivermark/sketchmon/internal/api/client"
 	"github.com/rivermark/sketchmon/internal/configfile"
-	"github.com/rivermark/sketchmon/internal/contract"
 	"github.com/rivermark/sketchmon/internal/coordinator"
 	"github.com/rivermark/sketchmon/internal/provision"
-	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
 const coordinatorsPerShard = 3
@@ -25,8 +23,7 @@ func (c *Cluster) startCoordinators() error {
 	}
 	files, err := provision.Create(provision.Options{
 		Directory: filepath.Join(c.Directory, "cluster"), Shards: shards,
-		Contract: *cmp.Or(c.options.Contract, new(contract.Default())),
-		Sketch:   cmp.Or(c.options.Sketch, traffic.DefaultSketch), Dimensions: traffic.DefaultDimensions(),
+		Sketch:         c.options.Sketch,
 		AnonymousReads: true, Retention: cmp.Or(c.options.Retention, DefaultRetention),
 	})
 	if err != nil {

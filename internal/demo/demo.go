@@ -17,7 +17,6 @@ import (
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/api/client"
-	"github.com/rivermark/sketchmon/internal/contract"
 	"github.com/rivermark/sketchmon/internal/loadgen"
 	"github.com/rivermark/sketchmon/internal/query"
 	"github.com/rivermark/sketchmon/internal/traffic"
@@ -37,7 +36,6 @@ type Options struct {
 	// Directory receives all files and is kept. The default is a temporary one, which Stop removes.
 	Directory  string
 	Workload   workload.Spec
-	Contract   *contract.Contract
 	Sketch     traffic.SketchKind
 	ShardCount int
 	Retention  time.Duration
@@ -122,7 +120,7 @@ func (c *Cluster) startEdges(ctx context.Context, loadDuration time.Duration) er
 	credentialDirectory := filepath.Join(c.Directory, "credentials")
 	edgeCount := len(c.Workload.Edges)
 	// Every edge must have loaded its workload and connected before the first epoch.
-	startupTime := 2*time.Second + time.Duration(edgeCount)*time.Millisecond/2 + 3*loadDuration
+	startupTime := estimateStartupTime(edgeCount) + 3*loadDuration
 	// Enrolling early in an epoch lets the edges start before their first summary is expected.
 	if remaining := time.Until(traffic.EpochAt(time.Now()).End()); remaining < startupTime+enrollmentTime {
 		select {

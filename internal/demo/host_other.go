@@ -6,4 +6,4 @@ import "syscall"
 
 func newChildAttributes() *syscall.SysProcAttr { return nil }
 
-func readMemoryBytes() uint64 { return 0 }
+func readMemoryBytes() int64 { return 0 }

@@ -3,14 +3,19 @@ package demo
 import (
 	"runtime"
 	"syscall"
+	"time"
 
 	"github.com/rivermark/sketchmon/internal/workload"
 )
 
 // What one machine can carry of simulated edges together with their three coordinators.
 const (
-	edgesPerCore = 400
-	bytesPerEdge = 4 << 20
+	edgesPerCore = 300
+	// baseEdgeCount is the cost, in edges, of the work that does not shrink with the fleet.
+	baseEdgeCount = 200
+	bytesPerEdge  = 4 << 20
+	baseBytes     = 2 << 30
+	minEdgeCount  = 100
 	// filesPerEdge covers three connections, the spool and its lock.
 	filesPerEdge       = 5
 	maxEdgesPerProcess = 1000
@@ -18,11 +23,17 @@ const (
 
 // ChooseEdgeCount returns workload.DefaultEdgeCount, or less if this machine cannot carry that many.
 func ChooseEdgeCount() int {
-	edgeCount := min(workload.DefaultEdgeCount, edgesPerCore*runtime.GOMAXPROCS(0), readFileLimit()/2)
+	edgeCount := min(workload.DefaultEdgeCount, edgesPerCore*runtime.GOMAXPROCS(0)-baseEdgeCount, readFileLimit()/2)
 	if memoryBytes := readMemoryBytes(); memoryBytes > 0 {
-		edgeCount = min(edgeCount, int(memoryBytes/bytesPerEdge))
+		edgeCount = min(edgeCount, max(minEdgeCount, int((memoryBytes-baseBytes)/bytesPerEdge)))
 	}
 	return edgeCount
+}
+
+// estimateStartupTime is how long edgeCount edges take to connect and download the customer map.
+func estimateStartupTime(edgeCount int) time.Duration {
+	const baseTime, cpuTimePerEdge = 2 * time.Second, 15 * time.Millisecond
+	return baseTime + cpuTimePerEdge*time.Duration(edgeCount/runtime.GOMAXPROCS(0))
 }
 
 func countEdgeProcesses(edgeCount int) int {
