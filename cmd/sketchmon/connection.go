@@ -17,6 +17,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/api/client"
 	"github.com/rivermark/sketchmon/internal/configfile"
 	"github.com/rivermark/sketchmon/internal/display"
+	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
 // The exit codes of the commands that call the API, besides 0 and 1.
@@ -129,11 +130,13 @@ func addAdvice(err error) error {
 	problem, isProblem := errors.AsType[*api.Problem](err)
 	switch {
 	case errors.Is(err, client.ErrUnreachable):
-		return codedError{fmt.Errorf("%w\nStart `sketchmon demo`, or select a cluster with --config or --url", err), exitUnavailable}
+		return codedError{fmt.Errorf("%w\nCheck that a coordinator or `sketchmon demo` runs there, or select a cluster with --config or --url", err), exitUnavailable}
 	case isProblem && problem.Status == http.StatusServiceUnavailable:
 		return codedError{fmt.Errorf("%w\nRun `sketchmon status` to see which coordinators are down", err), exitUnavailable}
 	case isProblem && (problem.Status == http.StatusUnauthorized || problem.Status == http.StatusForbidden):
 		return fmt.Errorf("%w\nPass the client.yaml that init or demo wrote with --config, or a token with --token-file", err)
+	case isProblem && strings.Contains(problem.Detail, " of "+traffic.SrcPrefix.String()+":"):
+		return fmt.Errorf("%w\nFor a customer or a port, add --dimension customer or --dimension dst_port", err)
 	default:
 		return err
 	}

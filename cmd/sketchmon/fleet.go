@@ -98,6 +98,9 @@ func newFleetListCommand() *cobra.Command {
 			return err
 		}
 		roster = slices.DeleteFunc(roster, func(edge traffic.Edge) bool { return *region != "" && edge.Region != *region })
+		if *region != "" && len(roster) == 0 {
+			return fmt.Errorf("region %q has no enrolled edge", *region)
+		}
 		return s.printer.Print(display.NewRoster(roster))
 	})
 }

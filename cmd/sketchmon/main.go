@@ -50,10 +50,25 @@ func newCommandGroup(name, summary string, subcommands ...*cobra.Command) *cobra
 	return group
 }
 
+// execute runs the selected command. An error in the command line itself also shows the usage line.
+func execute(ctx context.Context, root *cobra.Command) error {
+	isParsed := false
+	root.PersistentPreRunE = func(command *cobra.Command, _ []string) error {
+		err := errors.Join(command.ValidateRequiredFlags(), command.ValidateFlagGroups())
+		isParsed = err == nil
+		return err
+	}
+	command, err := root.ExecuteContextC(ctx)
+	if err != nil && !isParsed && command != root {
+		return fmt.Errorf("%w\nUsage: %s\nRun `%s --help` for the flags", err, command.UseLine(), command.CommandPath())
+	}
+	return err
+}
+
 func main() {
 	cobra.EnableCommandSorting = false
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	err := newRootCommand().ExecuteContext(ctx)
+	err := execute(ctx, newRootCommand())
 	stop()
 	if err == nil {
 		return

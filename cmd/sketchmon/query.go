@@ -53,7 +53,6 @@ func addScopeFlags(command *cobra.Command) url.Values {
 	addParameterFlag(command, parameters, "dimension", "d", "`field` to count by: src_prefix, customer, dst_port, or a pair such as customer+dst_port")
 	addParameterFlag(command, parameters, "measure", "m", "`quantity` to count: packets or bytes")
 	addParameterFlag(command, parameters, "region", "", "count only the region with this `name`")
-	addParameterFlag(command, parameters, "edge", "", "count only the edge with this `name`")
 	addParameterFlag(command, parameters, "start", "", "`time` at which the range starts: an age such as 15m or 7d, or RFC 3339")
 	addParameterFlag(command, parameters, "end", "", "`time` at which the range ends (default now)")
 	var dimensions []string
@@ -103,6 +102,7 @@ func newCountCommand() *cobra.Command {
 }
 
 func setQueryAction(command *cobra.Command, parameters url.Values) *cobra.Command {
+	addParameterFlag(command, parameters, "edge", "", "count only the edge with this `name`")
 	addParameterFlag(command, parameters, "epoch", "", "`number` of the epoch (default: the newest)")
 	addParameterFlag(command, parameters, "expand", "", "add a `detail`: edges (the covered names, in JSON) or regions (count's split)")
 	setFlagChoices(command, "expand", "edges", "regions")

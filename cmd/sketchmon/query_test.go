@@ -33,7 +33,7 @@ func executeLine(ctx context.Context, output io.Writer, line string) error {
 	root.SetArgs(strings.Split(line, " "))
 	root.SetOut(output)
 	root.SetErr(output)
-	return root.ExecuteContext(ctx)
+	return execute(ctx, root)
 }
 
 // expectOutput runs a command, and looks for each of fragments in its output and error.
@@ -76,6 +76,10 @@ func TestQueryCommands(t *testing.T) {
 func TestExitCodesAndAdvice(t *testing.T) {
 	backend, url := startQueryServer(t)
 	expectOutput(t, "count", 1, "at least one key")
+	expectOutput(t, "explain", 1, "Usage: sketchmon explain EDGE")
+	expectOutput(t, "fleet add fra-9", 1, `"region" not set`, "Usage: sketchmon fleet add NAME")
+	expectOutput(t, "count acme", 1, `key "acme" of src_prefix`, "--dimension")
+	expectOutput(t, "fleet list --region lhr", 1, `region "lhr" has no enrolled edge`)
 	expectOutput(t, "top -o xml", 1, "table, json, csv")
 	expectOutput(t, "top -n many", 1, `limit "many"`)
 	expectOutput(t, "fleet delete", 1, `unknown command "delete"`)

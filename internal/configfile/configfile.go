@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 
 	"github.com/google/renameio/v2"
 	"go.yaml.in/yaml/v4"
@@ -19,7 +20,7 @@ func Load(path string, target any) error {
 		return err
 	}
 	if err := yaml.Load(data, target, yaml.WithKnownFields()); err != nil {
-		return fmt.Errorf("%s: %w", path, err)
+		return fmt.Errorf("%s: %s", path, describeLoadError(err))
 	}
 	if validator, ok := target.(interface{ Validate() error }); ok {
 		if err := validator.Validate(); err != nil {
@@ -27,6 +28,27 @@ func Load(path string, target any) error {
 		}
 	}
 	return nil
+}
+
+// loadErrorPhrases rewrites the decoder's messages, which name Go types, in the file's terms.
+var loadErrorPhrases = []struct {
+	pattern     *regexp.Regexp
+	replacement string
+}{
+	{regexp.MustCompile(`^yaml: construct errors: `), ""},
+	{regexp.MustCompile(`<unknown position>: yaml: no documents in stream`), "the file is empty"},
+	{regexp.MustCompile(`field (\S+) not found in type [^;]+`), `unknown key "$1"`},
+	{regexp.MustCompile(`cannot construct !!\w+ ([^;]+) into (float|u?int)\d*`), "$1 is not a plain number of the required type and range"},
+	{regexp.MustCompile(`cannot construct !!\w+ ([^;]+) into time.Duration`), "$1 is not a duration such as 30m"},
+	{regexp.MustCompile(`cannot construct [^;]+ into \[\][^;]+`), "expected a list"},
+}
+
+func describeLoadError(err error) string {
+	text := err.Error()
+	for _, phrase := range loadErrorPhrases {
+		text = phrase.pattern.ReplaceAllString(text, phrase.replacement)
+	}
+	return text
 }
 
 // Save writes value as YAML with WriteFile.

@@ -27,7 +27,11 @@ func NewAnswer(answer *query.Answer, now time.Time) *Document {
 		scopeParts = append(scopeParts, field.String()+" "+answer.Filters[field])
 	}
 	scope := strings.Join(scopeParts, ", ")
-	d.addLine("Epoch %d: %s", answer.Epoch, formatPeriod(answer.Start, answer.End, now))
+	epochs := fmt.Sprint("Epoch ", answer.Epoch)
+	if first := traffic.EpochAt(answer.Start); first < answer.Epoch {
+		epochs = fmt.Sprintf("Epochs %d to %d", first, answer.Epoch)
+	}
+	d.addLine("%s: %s", epochs, formatPeriod(answer.Start, answer.End, now))
 	d.addLine("Scope: %s. Bounds hold the true count with %s confidence.", scope, formatPercent(answer.Confidence))
 	d.addCoverage(answer)
 
@@ -113,8 +117,8 @@ func (d *Document) addGaps(kind string, gaps []query.Gap) {
 // NewSeries describes one key's counts over time.
 func NewSeries(series api.Series) *Document {
 	d := &Document{value: series}
-	d.addLine("%s %s, %s scope, every %s. Bounds hold the true count with %s confidence.",
-		series.Dimension, series.Key, series.Scope, time.Duration(series.StepSeconds)*time.Second, formatPercent(series.Confidence))
+	d.addLine("%s %s, %s scope, in steps of %d s. Bounds hold the true count with %s confidence.",
+		series.Dimension, series.Key, series.Scope, series.StepSeconds, formatPercent(series.Confidence))
 	d.addRecord("start", "end", "estimate", "lower", "upper", "partial", "covered_count", "expected_count")
 	var rows [][]string
 	for index, point := range series.Points {

@@ -106,6 +106,9 @@ func (d *Document) addLine(format string, arguments ...any) {
 
 // addTable adds aligned rows to the table form. A header that starts with ">" aligns its column to the right.
 func (d *Document) addTable(headers []string, rows [][]string) {
+	if len(rows) == 0 {
+		rows = [][]string{{"(none)"}}
+	}
 	titles := make([]string, len(headers))
 	for column, header := range headers {
 		titles[column] = strings.TrimPrefix(header, ">")
