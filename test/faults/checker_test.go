@@ -1,0 +1,361 @@
+//go:build linux
+
+package faults
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/rivermark/sketchmon/internal/api"
+	"github.com/rivermark/sketchmon/internal/query"
+	"github.com/rivermark/sketchmon/internal/traffic"
+	"github.com/rivermark/sketchmon/internal/workload"
+	"github.com/rivermark/sketchmon/proto/ingestpb"
+)
+
+// promise names a section of docs/guarantees.md.
+type promise string
+
+const (
+	promiseBounds      promise = "valid bounds"
+	promiseCountedOnce promise = "counted once"
+	promiseDurable     promise = "durable"
+	promiseFixedRate   promise = "fixed rate"
+	promiseNeverShort  promise = "never silently short"
+	promiseRecovery    promise = "recovery"
+)
+
+func (c *cluster) addViolation(broken promise, format string, arguments ...any) {
+	c.violationMutex.Lock()
+	defer c.violationMutex.Unlock()
+	const maxLoggedCount = 1000
+	text := ""
+	if len(c.violations[broken]) < maxLoggedCount {
+		text = fmt.Sprintf(format, arguments...)
+		c.logf("violation of %q: %s", broken, text)
+	}
+	c.violations[broken] = append(c.violations[broken], text)
+}
+
+// summaryHistory is what the record shows about one edge's epoch.
+type summaryHistory struct {
+	id     summaryID
+	events []edgeEvent
+	// sent is by digest.
+	sent map[uint64]*sentSummary
+	// storedAt and conflictAt are the earliest times at which an edge or a client had proof of each, or zero.
+	storedAt, conflictAt time.Time
+}
+
+func (h *summaryHistory) String() string {
+	encoded, _ := json.Marshal(h.events[:min(len(h.events), 12)]) // the events were decoded from JSON
+	return fmt.Sprintf("edge %d, epoch %d, events %s", h.id.edge, h.id.epoch, encoded)
+}
+
+func lowerTime(earliest *time.Time, candidate time.Time) {
+	if earliest.IsZero() || candidate.Before(*earliest) {
+		*earliest = candidate
+	}
+}
+
+func isBefore(proof, start time.Time) bool { return !proof.IsZero() && proof.Before(start) }
+
+// checker compares a finished record with the promises, and with the workload's true counts.
+type checker struct {
+	*cluster
+	edgeIndexes map[string]int
+	histories   map[summaryID]*summaryHistory
+	// totals holds each edge's true count, by epoch.
+	totals map[traffic.Epoch][]workload.Count
+	// counts holds what was checked, by description.
+	counts map[string]int
+}
+
+func (c *cluster) newChecker() *checker {
+	return &checker{
+		cluster: c, edgeIndexes: c.workload.IndexEdgeNames(),
+		histories: map[summaryID]*summaryHistory{}, totals: map[traffic.Epoch][]workload.Count{}, counts: map[string]int{},
+	}
+}
+
+func (c *checker) checkRecord() {
+	for id, events := range c.record.events {
+		c.histories[id] = c.checkEvents(id, events)
+	}
+	// In this order, an answer is checked after every answer that ended before its request began.
+	slices.SortFunc(c.record.exchanges, func(a, b exchange) int { return a.end.Compare(b.end) })
+	for _, sent := range c.record.exchanges {
+		problem, isRefused := errors.AsType[*api.Problem](sent.err)
+		switch {
+		case isRefused:
+			c.counts["refusals with status "+strconv.Itoa(problem.Status)]++
+			if !errors.Is(problem, query.ErrNoQuorum) && !errors.Is(problem, query.ErrNotFound) {
+				c.logf("unusual refusal by %s at %s: %v", sent.coordinator, sent.end.Format(time.StampMilli), problem)
+			}
+		case sent.err != nil:
+			c.counts["requests without a response"]++
+		case sent.answer.Epoch >= c.firstEpoch:
+			c.checkAnswer(sent)
+		}
+	}
+}
+
+// checkEvents checks the measurements, sends and acknowledgements of one edge's epoch.
+func (c *checker) checkEvents(id summaryID, events []edgeEvent) *summaryHistory {
+	h := &summaryHistory{id: id, events: events, sent: map[uint64]*sentSummary{}}
+	digestsBySpool, outcomeCounts := map[string][]uint64{}, map[ingestpb.Acknowledgement_Outcome]int{}
+	var probabilities []float64
+	var acknowledgedSpools []string
+	for _, event := range events {
+		switch {
+		case event.Sent != nil:
+			c.counts["summaries sent"]++
+			h.sent[event.Sent.Digest] = event.Sent
+			digestsBySpool[event.Spool] = slices.Compact(append(digestsBySpool[event.Spool], event.Sent.Digest))
+		case event.Outcome != 0:
+			c.counts["acknowledgements "+strings.ToLower(strings.TrimPrefix(event.Outcome.String(), "OUTCOME_"))]++
+			outcomeCounts[event.Outcome]++
+		default:
+			c.counts["measurements"]++
+			if probabilities = append(probabilities, event.Probabilities...); len(event.Probabilities) > 1 {
+				c.addViolation(promiseFixedRate, "an epoch was sampled at the rates %v: %s", event.Probabilities, h)
+			}
+		}
+		if event.isStored() {
+			lowerTime(&h.storedAt, event.Time)
+			if event.Outcome == ingestpb.Acknowledgement_OUTCOME_CONFLICT {
+				lowerTime(&h.conflictAt, event.Time)
+			} else {
+				acknowledgedSpools = append(acknowledgedSpools, event.Spool)
+			}
+		}
+	}
+	if outcomeCounts[ingestpb.Acknowledgement_OUTCOME_ACCEPTED] > 1 {
+		c.addViolation(promiseCountedOnce, "a summary was accepted as new more than once: %s", h)
+	}
+	if outcomeCounts[ingestpb.Acknowledgement_OUTCOME_INVALID] > 0 {
+		c.addViolation(promiseRecovery, "a production edge's summary was refused as invalid: %s", h)
+	}
+	acknowledgedDigests := map[uint64]bool{}
+	for spool, digests := range digestsBySpool {
+		// An epoch that was refused as not ended may be sealed again.
+		if len(digests) > 1 && outcomeCounts[ingestpb.Acknowledgement_OUTCOME_NOT_ENDED] == 0 {
+			c.addViolation(promiseCountedOnce, "a retry from spool %s had other bytes: %s", spool, h)
+		}
+		if slices.Contains(acknowledgedSpools, spool) {
+			acknowledgedDigests[digests[len(digests)-1]] = true
+		}
+	}
+	if len(acknowledgedDigests) > 1 {
+		c.addViolation(promiseCountedOnce, "two different summaries were acknowledged as stored: %s", h)
+	}
+	for _, sent := range h.sent {
+		c.checkRate(h, sent, probabilities)
+	}
+	return h
+}
+
+// checkRate compares a summary's stated rate with those that its meter used, and with its number of samples.
+func (c *checker) checkRate(h *summaryHistory, sent *sentSummary, probabilities []float64) {
+	if sent.Missing != "" || sent.PacketCount == 0 {
+		return
+	}
+	if !slices.Contains(probabilities, sent.Probability) {
+		c.addViolation(promiseFixedRate, "a summary states the rate %g, and the meter used %v: %s", sent.Probability, probabilities, h)
+	}
+	// By Bernstein's inequality a binomial count is this far from its mean with a probability under 1e-13.
+	mean := float64(sent.PacketCount) * sent.Probability
+	if math.Abs(float64(sent.SampledCount)-mean) > 8*math.Sqrt(mean*(1-sent.Probability))+22 {
+		c.addViolation(promiseFixedRate, "a summary has %d samples, expected about %.0f: %s", sent.SampledCount, mean, h)
+	}
+}
+
+func (c *checker) findHistory(edgeIndex int, epoch traffic.Epoch) *summaryHistory {
+	id := summaryID{c.workload.Edges[edgeIndex].ID, epoch}
+	if c.histories[id] == nil {
+		c.histories[id] = &summaryHistory{id: id}
+	}
+	return c.histories[id]
+}
+
+func (c *checker) loadTotals(epoch traffic.Epoch) []workload.Count {
+	for index := len(c.totals[epoch]); index < len(c.workload.Edges); index++ {
+		packets := c.workload.Packets(index, int(epoch-c.firstEpoch))
+		c.totals[epoch] = append(c.totals[epoch], workload.Count{Packets: packets.Count(), Bytes: packets.ByteCount()})
+	}
+	return c.totals[epoch]
+}
+
+func (e exchange) String() string {
+	return fmt.Sprintf("the answer of %s for epoch %d, revision %d, to %s between %s and %s", e.coordinator, e.answer.Epoch, e.answer.Revision,
+		api.EncodeRequest(e.request).Encode(), e.start.Format(time.StampMicro), e.end.Format(time.StampMicro))
+}
+
+func (e exchange) isRange() bool { return !e.request.Start.IsZero() }
+
+// listCoveredIndexes parses text such as "1-16,18-4000".
+func listCoveredIndexes(coverage query.Coverage) (indexes []int) {
+	for text := range strings.SplitSeq(coverage.CoveredIDs, ",") {
+		var first, last int
+		_, _ = fmt.Sscanf(text, "%d-%d", &first, &last) // checkCoverage reports the edges that a bad range omits
+		for id := first; id > 0 && id <= max(first, last); id++ {
+			indexes = append(indexes, id-1)
+		}
+	}
+	return indexes
+}
+
+func (c *checker) checkAnswer(sent exchange) {
+	kind := map[bool]string{false: "complete", true: "partial"}[sent.answer.Partial]
+	if sent.isRange() {
+		kind += " range"
+	}
+	c.counts[kind+" answers"]++
+	coveredIndexes := listCoveredIndexes(sent.answer.Coverage)
+	c.checkLabels(sent)
+	if !c.checkCoverage(sent, coveredIndexes) {
+		return
+	}
+	c.checkTotal(sent, coveredIndexes)
+	if !sent.isRange() {
+		c.checkCoveredEdges(sent, coveredIndexes)
+		c.checkMissingEdges(sent)
+	}
+}
+
+// checkLabels checks that an answer names the requested epoch and a bound for each result.
+func (c *checker) checkLabels(sent exchange) {
+	answer := sent.answer
+	isEpochWrong := sent.request.Epoch != nil && *sent.request.Epoch != answer.Epoch || !answer.End.Equal(answer.Epoch.End())
+	isStartWrong := !answer.Start.Equal(answer.Epoch.Start())
+	if sent.isRange() {
+		isStartWrong = !answer.Start.Equal(sent.request.Start)
+	}
+	if isEpochWrong || isStartWrong || answer.Confidence < 0.95 || sent.request.Keys != nil && len(answer.Results) != len(sent.request.Keys) {
+		c.addViolation(promiseBounds, "%s is from %s to %s, with confidence %g and %d results", sent, answer.Start, answer.End, answer.Confidence, len(answer.Results))
+	}
+	for _, result := range answer.Results {
+		if result.Lower < 0 || result.Lower > result.Upper {
+			c.addViolation(promiseBounds, "%s has the result %+v", sent, result)
+		}
+	}
+}
+
+// checkCoverage reports whether each edge of the scope is either covered or missing, and no other edge is.
+func (c *checker) checkCoverage(sent exchange, coveredIndexes []int) bool {
+	coverage := sent.answer.Coverage
+	actual := slices.Clone(coveredIndexes)
+	for _, gap := range coverage.Missing {
+		actual = append(actual, c.edgeIndexes[gap.Edge])
+	}
+	slices.Sort(actual)
+	var expected []int
+	for index, edge := range c.workload.Edges {
+		if request := sent.request; (request.Region == "" || request.Region == edge.Region) && (request.Edge == "" || request.Edge == edge.Name) {
+			expected = append(expected, index)
+		}
+	}
+	if sent.answer.Partial != (len(coverage.Missing)+len(coverage.Degraded) > 0) {
+		c.addViolation(promiseNeverShort, "%s has %d missing edges, and partial is %t", sent, len(coverage.Missing), sent.answer.Partial)
+	}
+	isValid := slices.Equal(actual, expected) && coverage.ExpectedCount == len(expected) && coverage.CoveredCount == len(coveredIndexes)
+	if !isValid {
+		c.addViolation(promiseNeverShort, "%s covers %s (%d of %d) with %d missing, in a scope of %d edges",
+			sent, coverage.CoveredIDs, coverage.CoveredCount, coverage.ExpectedCount, len(coverage.Missing), len(expected))
+	}
+	return isValid
+}
+
+// checkTotal compares the total with the true one of the covered edges. A range does not say which
+// epochs of a missing edge it counts, so there the truth lies between the smallest and the largest choice.
+func (c *checker) checkTotal(sent exchange, coveredIndexes []int) {
+	answer := sent.answer
+	var lowest, highest uint64
+	var counts []uint64
+	addEdge := func(index, missingEpochCount int) {
+		counts = counts[:0]
+		for epoch := traffic.EpochAt(answer.Start); epoch <= answer.Epoch; epoch++ {
+			counts = append(counts, c.loadTotals(epoch)[index].In(answer.Measure))
+		}
+		slices.Sort(counts)
+		for rank := range len(counts) - missingEpochCount {
+			lowest, highest = lowest+counts[rank], highest+counts[len(counts)-1-rank]
+		}
+	}
+	for _, index := range coveredIndexes {
+		addEdge(index, 0)
+	}
+	for _, gap := range answer.Coverage.Missing {
+		if gap.EpochCount > 0 {
+			addEdge(c.edgeIndexes[gap.Edge], gap.EpochCount)
+		}
+	}
+	if answer.Total < float64(lowest) {
+		c.addViolation(promiseNeverShort, "%s has the total %.0f, and its covered edges had %d", sent, answer.Total, lowest)
+	} else if answer.Total > float64(highest) {
+		c.addViolation(promiseCountedOnce, "%s has the total %.0f, and its covered edges had %d", sent, answer.Total, highest)
+	}
+}
+
+// checkCoveredEdges compares the estimate of probePort with the sum over the summaries that the covered edges sent.
+func (c *checker) checkCoveredEdges(sent exchange, coveredIndexes []int) {
+	var expected float64
+	isComparable := sent.request.Keys != nil && sent.answer.Measure == traffic.Packets && len(sent.answer.Results) == 1
+	for _, index := range coveredIndexes {
+		h := c.findHistory(index, sent.answer.Epoch)
+		lowerTime(&h.storedAt, sent.end)
+		if len(h.events) == 0 || isBefore(h.conflictAt, sent.start) {
+			c.addViolation(promiseNeverShort, "%s covers an edge that had no measurement, or a known conflict: %s", sent, h)
+		}
+		isComparable = isComparable && len(h.sent) == 1
+		for _, summary := range h.sent {
+			expected += summary.ProbeEstimate
+		}
+	}
+	if !isComparable {
+		return
+	}
+	c.counts["estimates compared with the sent summaries"]++
+	if actual := sent.answer.Results[0].Estimate; math.Abs(actual-expected) > 1 {
+		broken := map[bool]promise{false: promiseNeverShort, true: promiseCountedOnce}[actual > expected]
+		c.addViolation(broken, "%s estimates %.0f, and its covered edges sent %.1f", sent, actual, expected)
+	}
+}
+
+// checkMissingEdges checks each reason against what was sent, and what was known to be stored before the request.
+func (c *checker) checkMissingEdges(sent exchange) {
+	for _, gap := range sent.answer.Coverage.Missing {
+		h := c.findHistory(c.edgeIndexes[gap.Edge], sent.answer.Epoch)
+		switch gap.Reason {
+		case traffic.ReasonShardUnreachable:
+			continue
+		case traffic.ReasonNoSummary:
+			if isBefore(h.storedAt, sent.start) {
+				c.addViolation(promiseDurable, "%s lacks a summary that was stored by %s: %s", sent, h.storedAt.Format(time.StampMicro), h)
+			}
+			continue
+		case traffic.ReasonIdentityConflict:
+			lowerTime(&h.conflictAt, sent.end)
+			if !slices.ContainsFunc(h.events, func(e edgeEvent) bool { return e.Spool != h.events[0].Spool }) {
+				c.addViolation(promiseDurable, "%s discards a summary as conflicting, and only one spool had the epoch: %s", sent, h)
+			}
+		case traffic.ReasonConfigurationMismatch:
+			if !sent.request.Dimension.HasCustomer() {
+				c.addViolation(promiseDurable, "%s discards a summary for its customer map: %s", sent, h)
+			}
+		default:
+			// A kill can fall between a send and its event, so h.sent may be empty.
+			if len(h.sent) > 0 && !slices.ContainsFunc(slices.Collect(maps.Values(h.sent)), func(s *sentSummary) bool { return s.Missing == gap.Reason }) {
+				c.addViolation(promiseDurable, "%s gives the reason %s, which the edge did not send: %s", sent, gap.Reason, h)
+			}
+		}
+		lowerTime(&h.storedAt, sent.end)
+	}
+}

@@ -1,0 +1,97 @@
+//go:build linux
+
+package faults
+
+import (
+	"context"
+	"math/rand/v2"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/rivermark/sketchmon/internal/query"
+	"github.com/rivermark/sketchmon/internal/traffic"
+)
+
+const (
+	// randomClientCount clients of each coordinator send a random request every requestInterval.
+	randomClientCount = 2
+	requestInterval   = 200 * time.Millisecond
+	// One more polls the epoch that ended last every pollInterval, until its answer is complete.
+	pollInterval = 50 * time.Millisecond
+)
+
+// sendRequest records the request and its result.
+func (c *cluster) sendRequest(m *member, request query.Request) exchange {
+	sent := exchange{coordinator: m.name, start: time.Now(), request: request}
+	sent.answer, sent.err = m.client.Query(c.t.Context(), request)
+	sent.end = time.Now()
+	c.record.addExchange(sent)
+	return sent
+}
+
+// startClients queries every coordinator, whatever its state, until the result is called.
+func (c *cluster) startClients() (stop func()) {
+	ctx, cancel := context.WithCancel(c.t.Context())
+	var clients sync.WaitGroup
+	repeat := func(interval time.Duration, action func(lastEpoch traffic.Epoch)) {
+		clients.Go(func() {
+			for ; ctx.Err() == nil; time.Sleep(interval) {
+				if lastEpoch := traffic.EpochAt(time.Now()) - 1; lastEpoch >= c.firstEpoch {
+					action(lastEpoch)
+				}
+			}
+		})
+	}
+	for memberIndex, m := range c.members {
+		var completeEpoch traffic.Epoch
+		repeat(pollInterval, func(lastEpoch traffic.Epoch) {
+			if lastEpoch > completeEpoch {
+				if sent := c.sendRequest(m, newProbeRequest(lastEpoch)); sent.err == nil && !sent.answer.Partial {
+					completeEpoch = lastEpoch
+				}
+			}
+		})
+		for index := range randomClientCount {
+			random := rand.New(rand.NewPCG(c.seed, uint64(memberIndex*randomClientCount+index)))
+			repeat(requestInterval, func(lastEpoch traffic.Epoch) { c.sendRequest(m, c.drawRequest(random, lastEpoch)) })
+		}
+	}
+	return func() {
+		cancel()
+		clients.Wait()
+	}
+}
+
+func newProbeRequest(epoch traffic.Epoch) query.Request {
+	return query.Request{Epoch: &epoch, Dimension: traffic.DstPort, Keys: []string{strconv.Itoa(probePort)}}
+}
+
+func (c *cluster) drawRequest(random *rand.Rand, lastEpoch traffic.Epoch) query.Request {
+	drawEpoch := func(maxAge traffic.Epoch) traffic.Epoch {
+		return lastEpoch - traffic.Epoch(random.Int64N(int64(min(maxAge, lastEpoch-c.firstEpoch)+1)))
+	}
+	request := newProbeRequest(drawEpoch(2))
+	if random.IntN(2) == 0 {
+		dimensions := traffic.DefaultDimensions()
+		request.Dimension, request.Keys, request.Limit = dimensions[random.IntN(len(dimensions))], nil, 20
+	}
+	if random.IntN(4) == 0 {
+		request.Measure = traffic.Bytes
+	}
+	edge := c.workload.Edges[random.IntN(len(c.workload.Edges))]
+	if random.IntN(4) == 0 {
+		request.Region = edge.Region
+	}
+	switch kind := random.IntN(20); {
+	case kind < 6:
+		request.Epoch = nil
+	case kind < 9:
+		request.Epoch, request.Start, request.End = nil, drawEpoch(12).Start(), lastEpoch.End()
+	case kind < 11:
+		request.Region, request.Edge = "", edge.Name
+	case kind < 12:
+		*request.Epoch = drawEpoch(lastEpoch)
+	}
+	return request
+}

@@ -1,0 +1,179 @@
+//go:build linux
+
+package faults
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"strconv"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/binarylog"
+	binlogpb "google.golang.org/grpc/binarylog/grpc_binarylog_v1"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rivermark/sketchmon/internal/api/client"
+	"github.com/rivermark/sketchmon/internal/credential"
+	"github.com/rivermark/sketchmon/internal/edge"
+	"github.com/rivermark/sketchmon/internal/packet"
+	"github.com/rivermark/sketchmon/internal/summary"
+	"github.com/rivermark/sketchmon/internal/traffic"
+	"github.com/rivermark/sketchmon/internal/workload"
+	"github.com/rivermark/sketchmon/proto/ingestpb"
+)
+
+// binaryLogSetting makes gRPC pass every message of every Report stream to edgeHost.Write.
+const binaryLogSetting = "GRPC_BINARY_LOG_FILTER=sketchmon.ingest.v1.Ingest/Report"
+
+// crashPoint is where an edge host kills itself, when its first edge gets there.
+type crashPoint string
+
+const (
+	crashBeforeSealing crashPoint = "before sealing"
+	crashWhileSealing  crashPoint = "while sealing"
+	crashAfterSending  crashPoint = "after sending"
+	// crashOnAcknowledgement is after its receipt, and before the spool records it.
+	crashOnAcknowledgement crashPoint = "on acknowledgement"
+)
+
+type edgeHostConfig struct {
+	Workload   workload.Spec
+	FirstEpoch traffic.Epoch
+	// The host runs the edges whose index is Slice modulo SliceCount.
+	Slice, SliceCount                   int
+	CredentialDirectory, SpoolDirectory string
+	// CoordinatorNames is by ingest address.
+	CoordinatorNames map[string]string
+}
+
+// edgeHost runs production edges, and writes their events to standard output.
+type edgeHost struct {
+	*child
+	workload *workload.Workload
+	// destinations holds an address of each of the workload's customers, by customer ID.
+	destinations []packet.Address
+	// edgesByCall maps the ID of a gRPC call to its traffic.EdgeID.
+	edgesByCall sync.Map
+	outputMutex sync.Mutex
+}
+
+func (c *child) hostEdges() error {
+	loaded, err := workload.Load(c.Edges.Workload)
+	if err != nil {
+		return err
+	}
+	h := &edgeHost{child: c, workload: loaded, destinations: make([]packet.Address, len(loaded.Customers)+1)}
+	for id := 1; id < len(h.destinations); id++ {
+		h.destinations[id] = packet.AddressFrom(workload.CustomerPrefixes(uint32(id))[0].Addr())
+	}
+	binarylog.SetSink(h)
+	customers, metrics := edge.NewCustomerCache(c.Edges.SpoolDirectory), edge.NewMetrics(nil)
+	group, ctx := errgroup.WithContext(context.Background())
+	for index := c.Edges.Slice; index < len(loaded.Edges); index += c.Edges.SliceCount {
+		group.Go(func() error {
+			expected := loaded.Edges[index]
+			actual, err := credential.Load(client.CredentialPath(c.Edges.CredentialDirectory, expected.Name))
+			if err != nil || actual.EdgeID != expected.ID {
+				return fmt.Errorf("the credential of edge %s has ID %d, expected %d: %w", expected.Name, actual.EdgeID, expected.ID, err)
+			}
+			return edge.Run(ctx, edge.Config{
+				Credential: actual, DataDirectory: filepath.Join(c.Edges.SpoolDirectory, expected.Name),
+				Customers: customers, Metrics: metrics, Now: c.readClock, Dial: h.dialCoordinator,
+			}, newInput(h, index))
+		})
+	}
+	return group.Wait()
+}
+
+func (h *edgeHost) dialCoordinator(ctx context.Context, address string) (net.Conn, error) {
+	return h.environment.dialProcess(ctx, h.Name, h.Edges.CoordinatorNames[address], address)
+}
+
+func (h *edgeHost) emitEvent(event edgeEvent) {
+	event.Time = time.Now()
+	h.outputMutex.Lock()
+	defer h.outputMutex.Unlock()
+	if err := json.NewEncoder(os.Stdout).Encode(event); err != nil {
+		panic(err)
+	}
+}
+
+// crashAt kills the process after delay, if point is its crash point.
+func (h *edgeHost) crashAt(point crashPoint, delay time.Duration) {
+	if h.readCondition().CrashPoint != point {
+		return
+	}
+	time.AfterFunc(delay, func() { _ = syscall.Kill(os.Getpid(), syscall.SIGKILL) })
+	if delay == 0 {
+		select {}
+	}
+}
+
+// Write implements binarylog.Sink. gRPC calls it after each send, and before it returns each received message.
+func (h *edgeHost) Write(entry *binlogpb.GrpcLogEntry) error {
+	stored, _ := h.edgesByCall.Load(entry.GetCallId())
+	edgeID, _ := stored.(traffic.EdgeID)
+	var err error
+	switch entry.GetType() {
+	case binlogpb.GrpcLogEntry_EVENT_TYPE_CLIENT_HEADER:
+		for _, field := range entry.GetClientHeader().GetMetadata().GetEntry() {
+			if id, err := strconv.Atoi(string(field.GetValue())); err == nil && field.GetKey() == credential.EdgeIDMetadataKey {
+				h.edgesByCall.Store(entry.GetCallId(), traffic.EdgeID(id))
+			}
+		}
+	case binlogpb.GrpcLogEntry_EVENT_TYPE_CLIENT_MESSAGE:
+		var message ingestpb.EdgeMessage
+		if err = proto.Unmarshal(entry.GetMessage().GetData(), &message); err == nil && len(message.GetSummary()) > 0 {
+			err = h.emitSummary(edgeID, message.GetSummary())
+			h.crashAt(crashAfterSending, 0)
+		}
+	case binlogpb.GrpcLogEntry_EVENT_TYPE_SERVER_MESSAGE:
+		var message ingestpb.CoordinatorMessage
+		err = proto.Unmarshal(entry.GetMessage().GetData(), &message)
+		for _, acknowledgement := range message.GetAcknowledgements() {
+			h.emitEvent(edgeEvent{Edge: edgeID, Epoch: traffic.Epoch(acknowledgement.GetEpoch()), Outcome: acknowledgement.GetOutcome()})
+			h.crashAt(crashOnAcknowledgement, 0)
+		}
+	}
+	if err != nil {
+		panic(err) // gRPC ignores the result
+	}
+	return nil
+}
+
+// Close implements binarylog.Sink.
+func (h *edgeHost) Close() error { return nil }
+
+func (h *edgeHost) emitSummary(edgeID traffic.EdgeID, encoded []byte) error {
+	parsed, err := summary.Parse(encoded)
+	if err != nil {
+		return err
+	}
+	digest := sha256.Sum256(encoded)
+	sent := &sentSummary{
+		Digest: binary.BigEndian.Uint64(digest[:]), Missing: parsed.Missing,
+		Probability: parsed.Probability, PacketCount: parsed.PacketCount, SampledCount: parsed.SampledCount,
+	}
+	for index := range parsed.Tables {
+		if table := &parsed.Tables[index]; table.Dimension == traffic.DstPort {
+			err = table.Scan(func(entries []summary.Entry) {
+				for _, entry := range entries {
+					if entry.Key.Value == uint64(traffic.EncodePort(probePort)) {
+						sent.ProbeEstimate = entry.Packets.Value
+					}
+				}
+			})
+		}
+	}
+	h.emitEvent(edgeEvent{Edge: edgeID, Epoch: parsed.Epoch, Sent: sent})
+	return err
+}

@@ -1,0 +1,116 @@
+//go:build linux
+
+package faults
+
+import (
+	"math/bits"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/rivermark/sketchmon/internal/meter"
+	"github.com/rivermark/sketchmon/internal/packet"
+	"github.com/rivermark/sketchmon/internal/traffic"
+	"github.com/rivermark/sketchmon/internal/workload"
+)
+
+// input offers one edge's packets to the production meter as its clock advances. Unlike
+// workload.Input it enforces no rule itself: it omits the packets from before its start,
+// skips or repeats packets when the clock steps, and uses whatever rate the meter gives it.
+type input struct {
+	*meter.Meter
+	host      *edgeHost
+	edgeIndex int
+	worker    *meter.Worker
+	batch     workload.Batch
+
+	clockOffset time.Duration
+	// position is the index of the next packet of packets, which are those of epoch.
+	epoch    traffic.Epoch
+	packets  *workload.Packets
+	position uint64
+	// probabilities lists the rates in use for successive batches of each epoch, without repeats.
+	probabilities map[traffic.Epoch][]float64
+}
+
+func newInput(host *edgeHost, edgeIndex int) *input {
+	in := &input{Meter: meter.New(host.workload.MaxPacketBytes), host: host, edgeIndex: edgeIndex, probabilities: map[traffic.Epoch][]float64{}}
+	in.worker, in.clockOffset = in.NewWorker(), host.readCondition().ClockOffset
+	in.seekTo(time.Now().Add(in.clockOffset))
+	return in
+}
+
+func (in *input) seekTo(now time.Time) {
+	in.epoch = traffic.EpochAt(now)
+	in.packets = in.host.workload.Packets(in.edgeIndex, int(in.epoch-in.host.Edges.FirstEpoch))
+	in.position = in.packets.CountBefore(now.Sub(in.epoch.Start()))
+}
+
+// offerArrivals offers the packets that have arrived since the last call.
+func (in *input) offerArrivals() {
+	realTime, clockOffset := time.Now(), in.host.readCondition().ClockOffset
+	isStep := (clockOffset - in.clockOffset).Abs() > traffic.ClockTolerance
+	if !isStep {
+		in.clockOffset = clockOffset
+	}
+	now := realTime.Add(in.clockOffset)
+	for in.epoch < traffic.EpochAt(now) {
+		in.offerPackets(in.packets.Count())
+		in.seekTo(in.epoch.End())
+	}
+	in.offerPackets(in.packets.CountBefore(now.Sub(in.epoch.Start())))
+	if isStep {
+		in.clockOffset = clockOffset
+		in.seekTo(realTime.Add(clockOffset))
+	}
+}
+
+// offerPackets offers the packets from in.position up to the index end.
+func (in *input) offerPackets(end uint64) {
+	start := in.position
+	if end <= start {
+		return
+	}
+	in.position = end
+	recorder := in.worker.Begin(in.epoch)
+	if recorder == nil {
+		return
+	}
+	defer in.worker.End()
+	in.probabilities[in.epoch] = slices.Compact(append(in.probabilities[in.epoch], recorder.Settings().Probability))
+	recorder.PacketCount += end - start
+	recorder.ByteCount += in.countBytesBefore(end) - in.countBytesBefore(start)
+	const maxPacketCount = 16 << 10
+	for first := start; first < end; first += maxPacketCount {
+		for offsets := range slices.Chunk(recorder.Select(int(min(end-first, maxPacketCount))), workload.BatchSize) {
+			for _, sample := range in.packets.Build(&in.batch, first, offsets) {
+				header := packet.Header{SrcPrefix: sample.SrcPrefix, DstPort: sample.DstPort, Destination: in.host.destinations[sample.Customer]}
+				recorder.AddHeader(&header, sample.Count, sample.Bytes)
+			}
+		}
+	}
+}
+
+// countBytesBefore is exact for a whole epoch, and proportional within it.
+func (in *input) countBytesBefore(position uint64) uint64 {
+	high, low := bits.Mul64(in.packets.ByteCount(), position)
+	byteCount, _ := bits.Div64(high, low, in.packets.Count())
+	return byteCount
+}
+
+// PacketCount implements meter.Input.
+func (in *input) PacketCount() uint64 {
+	in.offerArrivals()
+	return in.Meter.PacketCount()
+}
+
+// Collect implements meter.Input.
+func (in *input) Collect(epoch traffic.Epoch) meter.Measurement {
+	in.offerArrivals()
+	measurement := in.Meter.Collect(epoch)
+	in.host.emitEvent(edgeEvent{Edge: in.host.workload.Edges[in.edgeIndex].ID, Epoch: epoch, Probabilities: in.probabilities[epoch]})
+	delete(in.probabilities, epoch)
+	in.host.crashAt(crashBeforeSealing, 0)
+	in.host.crashAt(crashWhileSealing, 1+rand.N(3*time.Millisecond))
+	return measurement
+}

@@ -1,0 +1,243 @@
+//go:build linux
+
+package faults
+
+import (
+	"flag"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+)
+
+var (
+	campaignDuration = flag.Duration("campaign", 0, "run TestCampaign, and inject faults for this long")
+	seed             = flag.Uint64("seed", 1, "seed of the traffic, the requests and the faults")
+)
+
+func TestMain(m *testing.M) {
+	if config := os.Getenv(childVariable); config != "" {
+		fmt.Fprintln(os.Stderr, runChild(config))
+		os.Exit(1)
+	}
+	os.Exit(m.Run())
+}
+
+// TestFaults injects most kinds of fault once, and with -short only two.
+func TestFaults(t *testing.T) {
+	if testing.Short() {
+		runScripts(t, newOptions(t, 1, 4),
+			script{faults: findFaults(t, "kill the leader")},
+			script{faults: findFaults(t, "lose acknowledgements")},
+		).reportResult()
+		return
+	}
+	sharded, instrumented := newOptions(t, 2, 24), newOptions(t, 1, 16)
+	sharded.sketchmonBinary = buildSketchmon(t)
+	runConcurrently(t, map[string]func(*testing.T){
+		"sharded": func(t *testing.T) {
+			runScripts(t, sharded,
+				script{shard: 0, faults: findFaults(t, "kill the leader", "empty coordinator disk", "pause a coordinator", "full coordinator disk")},
+				script{shard: 1, faults: findFaults(t, "kill a follower", "kill a shard", "corrupt coordinator disk", "kill two coordinators")},
+				script{shard: 1, faults: findFaults(t, "partition a shard", "block a coordinator's input", "cut one peer link", "partition all edges")},
+				script{hostIndex: 0, faults: findFaults(t, "kill edges before sealing", "kill edges after sending", "empty spools", "pause edges")},
+				script{hostIndex: 1, faults: findFaults(t, "duplicate edge identities", "lose acknowledgements", "corrupt spools")},
+			).reportResult()
+		},
+		"instrumented": func(t *testing.T) {
+			runScripts(t, instrumented,
+				script{faults: findFaults(t, "old disk beside a lagging follower", "old coordinator disk", "slow coordinator disk")},
+				script{faults: findFaults(t, "skew one coordinator's clock", "cut the leader from its followers", "block a coordinator's output")},
+				script{hostIndex: 0, faults: findFaults(t, "kill edges while sealing", "kill edges on acknowledgement", "old spools", "kill edges")},
+				script{hostIndex: 1, faults: findFaults(t, "skew edge clocks", "full edge disk", "kill edges after spooling")},
+			).reportResult()
+		},
+	})
+}
+
+// TestCampaign injects random faults into six clusters at once.
+func TestCampaign(t *testing.T) {
+	if *campaignDuration == 0 {
+		t.Skip("the test needs -campaign")
+	}
+	sketchmonBinary, total := buildSketchmon(t), newFigures()
+	tests := map[string]func(*testing.T){}
+	for index, shape := range []struct {
+		name                  string
+		shardCount, edgeCount int
+		sketchmonBinary       string
+	}{
+		{"fleet", 1, 4000, sketchmonBinary},
+		{"sharded", 3, 200, sketchmonBinary},
+		{"small", 1, 40, sketchmonBinary},
+		{"instrumented-sharded", 2, 100, ""},
+		{"instrumented-1", 1, 40, ""},
+		{"instrumented-2", 1, 40, ""},
+	} {
+		tests[shape.name] = func(t *testing.T) {
+			options := newOptions(t, shape.shardCount, shape.edgeCount)
+			options.sketchmonBinary, options.seed = shape.sketchmonBinary, *seed<<8+uint64(index)
+			result := runScripts(t, options, listRandomScripts(options, *campaignDuration)...)
+			total.addResult(result)
+			result.reportResult()
+		}
+	}
+	runConcurrently(t, tests)
+	t.Logf("all clusters, seed %d, load average %s:\n%s", *seed, readLoadAverage(), total)
+}
+
+// script is the work of one injector: its faults in order, or shuffled and repeated for duration if that is set.
+type script struct {
+	shard, hostIndex int
+	faults           []fault
+	duration         time.Duration
+	// meanGap is the mean time without a fault after each one.
+	meanGap time.Duration
+}
+
+// listRandomScripts leaves half of the edges without faults of their own, and the coordinators available most of the time.
+func listRandomScripts(options clusterOptions, duration time.Duration) (scripts []script) {
+	conditionFaults := networkFaults
+	if options.shardCount > 1 {
+		conditionFaults = slices.Concat(conditionFaults, shardFaults)
+	}
+	if options.sketchmonBinary == "" {
+		conditionFaults = slices.Concat(conditionFaults, instrumentedFaults)
+	}
+	for shard := range options.shardCount {
+		scripts = append(scripts, script{shard: shard, faults: coordinatorFaults, duration: duration, meanGap: 2 * time.Second},
+			script{shard: shard, faults: conditionFaults, duration: duration, meanGap: 8 * time.Second})
+	}
+	for hostIndex := range hostCount / 2 {
+		scripts = append(scripts, script{hostIndex: hostIndex, faults: edgeFaults, duration: duration, meanGap: 6 * time.Second})
+	}
+	return scripts
+}
+
+// runScripts runs the scripts concurrently on a new cluster under load, and audits it.
+func runScripts(t *testing.T, options clusterOptions, scripts ...script) *checker {
+	c := startCluster(t, options)
+	stopClients := c.startClients()
+	defer stopClients()
+	start := c.firstEpoch.Start().Add(time.Second)
+	time.Sleep(time.Until(start))
+	var injectors sync.WaitGroup
+	for index, s := range scripts {
+		i := &injector{cluster: c, random: rand.New(rand.NewPCG(options.seed, uint64(index))), shard: s.shard, hostIndex: s.hostIndex}
+		injectors.Go(func() {
+			if s.duration == 0 {
+				for _, f := range s.faults {
+					i.injectFault(f)
+				}
+			}
+			for order := []int{}; time.Since(start) < s.duration; order = order[1:] {
+				if len(order) == 0 {
+					order = i.random.Perm(len(s.faults))
+				}
+				i.injectFault(s.faults[order[0]])
+				time.Sleep(min(i.drawDuration(0, 2*s.meanGap), s.duration-time.Since(start)))
+			}
+		})
+	}
+	injectors.Wait()
+	return c.auditCluster(stopClients)
+}
+
+func findFaults(t *testing.T, names ...string) (faults []fault) {
+	known := slices.Concat(coordinatorFaults, networkFaults, shardFaults, instrumentedFaults, edgeFaults)
+	for _, name := range names {
+		index := slices.IndexFunc(known, func(f fault) bool { return f.name == name })
+		if index < 0 {
+			t.Fatalf("no fault has the name %q", name)
+		}
+		faults = append(faults, known[index])
+	}
+	return faults
+}
+
+// runConcurrently runs subtests at once, which t.Parallel would limit to the number of cores.
+func runConcurrently(t *testing.T, tests map[string]func(*testing.T)) {
+	var group sync.WaitGroup
+	for name, test := range tests {
+		group.Go(func() { t.Run(name, test) })
+	}
+	group.Wait()
+}
+
+func newOptions(t *testing.T, shardCount, edgeCount int) clusterOptions {
+	executable, err := os.Executable()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return clusterOptions{shardCount: shardCount, edgeCount: edgeCount, childBinary: executable, seed: *seed}
+}
+
+func buildSketchmon(t *testing.T) string {
+	path := filepath.Join(t.TempDir(), "sketchmon")
+	runGoCommand(t, "build", "-o", path, "../../cmd/sketchmon")
+	return path
+}
+
+func runGoCommand(t *testing.T, arguments ...string) {
+	if output, err := exec.CommandContext(t.Context(), "go", arguments...).CombinedOutput(); err != nil {
+		t.Fatalf("go %s: %v\n%s", strings.Join(arguments, " "), err, output)
+	}
+}
+
+func readLoadAverage() string {
+	text, _ := os.ReadFile("/proc/loadavg") // the figure is only informative
+	return strings.Split(string(text), " ")[0]
+}
+
+// reportResult fails the test if a promise was broken, or if the record lacks what the checks need.
+func (c *checker) reportResult() {
+	result := newFigures()
+	result.addResult(c)
+	c.t.Logf("%d edges, %d shards, load average %s:\n%s", c.edgeCount, c.shardCount, readLoadAverage(), result)
+	for broken, texts := range c.violations {
+		c.t.Errorf("%d violations of %q, first:\n%s", len(texts), broken, strings.Join(texts[:min(len(texts), 3)], "\n"))
+	}
+	for _, name := range []string{"acknowledgements accepted", "estimates compared with the sent summaries", "intervals", "range intervals"} {
+		if c.counts[name] == 0 {
+			c.t.Errorf("the record has no %s", name)
+		}
+	}
+}
+
+// figures sums what was injected and checked.
+type figures struct {
+	mutex  sync.Mutex
+	counts map[string]int
+}
+
+func newFigures() *figures { return &figures{counts: map[string]int{"violations": 0}} }
+
+func (f *figures) addResult(c *checker) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for name, count := range c.counts {
+		f.counts[name] += count
+	}
+	for name, count := range c.record.faultCounts {
+		f.counts["faults"] += count
+		f.counts["faults: "+name] += count
+	}
+	for _, texts := range c.violations {
+		f.counts["violations"] += len(texts)
+	}
+}
+
+func (f *figures) String() string {
+	var text strings.Builder
+	for _, name := range slices.Sorted(maps.Keys(f.counts)) {
+		fmt.Fprintf(&text, "%9d %s\n", f.counts[name], name)
+	}
+	return text.String()
+}

@@ -1,0 +1,97 @@
+//go:build linux
+
+package faults
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/rivermark/sketchmon/internal/query"
+	"github.com/rivermark/sketchmon/internal/traffic"
+	"github.com/rivermark/sketchmon/proto/ingestpb"
+)
+
+// probePort is the key whose estimate is read from every sent summary, and compared with answers.
+const probePort = 443
+
+// edgeEvent is a sent summary if Sent is set, an acknowledgement if Outcome is set, and otherwise a measurement.
+type edgeEvent struct {
+	Time  time.Time
+	Edge  traffic.EdgeID
+	Epoch traffic.Epoch
+	// Spool names the host's spool directory. The name changes when a fault alters the directory.
+	Spool         string                           `json:",omitempty"`
+	Sent          *sentSummary                     `json:",omitempty"`
+	Outcome       ingestpb.Acknowledgement_Outcome `json:",omitempty"`
+	Probabilities []float64                        `json:",omitempty"`
+}
+
+type sentSummary struct {
+	Digest                    uint64
+	Missing                   traffic.Reason
+	Probability               float64
+	PacketCount, SampledCount uint64
+	ProbeEstimate             float64
+}
+
+// exchange is a request of an API client and its result.
+type exchange struct {
+	coordinator string
+	start, end  time.Time
+	request     query.Request
+	answer      *query.Answer
+	err         error
+}
+
+type summaryID struct {
+	edge  traffic.EdgeID
+	epoch traffic.Epoch
+}
+
+// record is everything that the edges and clients of a cluster have sent and received.
+type record struct {
+	mutex     sync.Mutex
+	events    map[summaryID][]edgeEvent
+	exchanges []exchange
+	// gapsByCoverage lets answers with the same missing edges share one list.
+	gapsByCoverage map[string][]query.Gap
+	// faultCounts is by the fault's name.
+	faultCounts map[string]int
+}
+
+func newRecord() *record {
+	return &record{events: map[summaryID][]edgeEvent{}, gapsByCoverage: map[string][]query.Gap{}, faultCounts: map[string]int{}}
+}
+
+func (r *record) addEvent(event edgeEvent) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	id := summaryID{event.Edge, event.Epoch}
+	r.events[id] = append(r.events[id], event)
+}
+
+func (r *record) addExchange(added exchange) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if added.answer != nil {
+		coverage := &added.answer.Coverage
+		if gaps := r.gapsByCoverage[coverage.CoveredIDs]; slices.Equal(gaps, coverage.Missing) {
+			coverage.Missing = gaps
+		}
+		r.gapsByCoverage[coverage.CoveredIDs] = coverage.Missing
+	}
+	r.exchanges = append(r.exchanges, added)
+}
+
+func (r *record) addFault(name string) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.faultCounts[name]++
+}
+
+// isStored reports whether the event states that a majority holds a summary of its edge and epoch.
+func (e edgeEvent) isStored() bool {
+	return e.Outcome == ingestpb.Acknowledgement_OUTCOME_ACCEPTED || e.Outcome == ingestpb.Acknowledgement_OUTCOME_DUPLICATE ||
+		e.Outcome == ingestpb.Acknowledgement_OUTCOME_CONFLICT
+}
