@@ -29,7 +29,7 @@ const (
 // edgeRun plays 3 M packets/s to each of an edge's workers, as fast as they can count
 // them. It makes the calls of collector.Worker.ObserveFrames and of the edge's epoch loop.
 type edgeRun struct {
-	frames          [][]byte
+	load
 	batchLength     int
 	weight, quantum float64
 	// onBatch, if set, wraps each call of the packet path.
@@ -43,11 +43,10 @@ type edgeRun struct {
 	position int
 }
 
-func (e edgeRun) start(workerCount int) (*edgeRun, error) {
-	customers, err := buildCustomers()
+func (e edgeRun) start(workerCount int) *edgeRun {
 	e.settings = meter.Settings{
-		Customers: customers,
-		Schema:    sketch.Schema{Kind: traffic.SketchKeyed, Dimensions: traffic.DefaultDimensions(), CustomerMapDigest: customers.Digest()},
+		Customers: e.customers,
+		Schema:    sketch.Schema{Kind: traffic.SketchKeyed, Dimensions: traffic.DefaultDimensions(), CustomerMapDigest: e.customers.Digest()},
 	}
 	e.now = e.settings.Epoch.Start()
 	e.input = meter.NewLive(maxFrameBytes, func() time.Time {
@@ -57,7 +56,7 @@ func (e edgeRun) start(workerCount int) (*edgeRun, error) {
 	for range workerCount {
 		e.workers = append(e.workers, e.input.NewWorker())
 	}
-	return &e, err
+	return &e
 }
 
 // runEpoch counts and seals an epoch, and returns the wall time that the workers took.
@@ -116,26 +115,28 @@ func computeCoreShare(start time.Duration) result {
 }
 
 func runHotEdge() error {
-	frames, err := buildFrames(syscall.MADV_HUGEPAGE, drawSteadySource)
-	if err != nil {
-		return err
-	}
-	smallPageFrames, err := buildFrames(syscall.MADV_NOHUGEPAGE, drawSteadySource)
-	if err != nil {
-		return err
-	}
+	smallPages, scattered := steadyTraffic, steadyTraffic
+	smallPages.pageAdvice, scattered.customerStride = syscall.MADV_NOHUGEPAGE, 52
 	var contenders []contender
-	for _, buffer := range []struct {
-		name   string
-		frames [][]byte
-	}{{"huge pages", frames}, {"4 KiB pages", smallPageFrames}} {
-		for _, batchLength := range []int{256, 64, 32, 1} {
-			run, err := edgeRun{frames: buffer.frames, batchLength: batchLength, weight: hotWeight, quantum: hotQuantum}.start(1)
-			if err != nil {
-				return err
-			}
-			contenders = append(contenders, contender{fmt.Sprintf("%s, batches of %d", buffer.name, batchLength), run.measureCoreShare})
+	var frames [][]byte
+	for _, variant := range []struct {
+		suffix       string
+		model        trafficModel
+		batchLengths []int
+	}{
+		{"", steadyTraffic, []int{64, 256, 32, 1}},
+		{", 4 KiB pages", smallPages, []int{64}},
+		{", scattered customers", scattered, []int{64}},
+	} {
+		input, err := variant.model.buildLoad()
+		if err != nil {
+			return err
 		}
+		for _, batchLength := range variant.batchLengths {
+			run := edgeRun{load: input, batchLength: batchLength, weight: hotWeight, quantum: hotQuantum}.start(1)
+			contenders = append(contenders, contender{fmt.Sprintf("batches of %d%s", batchLength, variant.suffix), run.measureCoreShare})
+		}
+		frames = input.frames
 	}
 	contenders = append(contenders, contender{"only reading each frame's length", func() (result, error) {
 		start, byteCount := readCPUTime(), 0
@@ -151,16 +152,13 @@ func runHotEdge() error {
 }
 
 func runWorkers() error {
-	frames, err := buildFrames(syscall.MADV_HUGEPAGE, drawSteadySource)
+	input, err := steadyTraffic.buildLoad()
 	if err != nil {
 		return err
 	}
 	var contenders []contender
 	for _, workerCount := range []int{1, 2, 4, 8} {
-		run, err := edgeRun{frames: frames, batchLength: 64, weight: hotWeight, quantum: hotQuantum}.start(workerCount)
-		if err != nil {
-			return err
-		}
+		run := edgeRun{load: input, batchLength: 64, weight: hotWeight, quantum: hotQuantum}.start(workerCount)
 		contenders = append(contenders, contender{fmt.Sprintf("%d workers", workerCount), func() (result, error) {
 			countingTime, err := run.runEpoch()
 			return result{cost: float64(countingTime) / streamLength}, err

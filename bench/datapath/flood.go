@@ -4,10 +4,8 @@ package main
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"runtime"
 	"slices"
-	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -17,14 +15,11 @@ const quietWeight, quietQuantum = 10, 22
 
 // runFlood gives a hot edge's load, from random sources, to an edge with a quiet one's rate.
 func runFlood() error {
-	frames, err := buildFrames(syscall.MADV_NOHUGEPAGE, (*rand.Rand).Uint32)
+	input, err := floodTraffic.buildLoad()
 	if err != nil {
 		return err
 	}
-	run, err := edgeRun{frames: frames, batchLength: 64, quantum: quietQuantum}.start(1)
-	if err != nil {
-		return err
-	}
+	run := edgeRun{load: input, batchLength: 64, quantum: quietQuantum}.start(1)
 	var contenders []contender
 	for _, weight := range []float64{quietWeight, 3, 1} {
 		contenders = append(contenders, contender{fmt.Sprintf("1/%g", weight), func() (result, error) {
@@ -43,19 +38,16 @@ func runFlood() error {
 func runLatency() error {
 	runtime.LockOSThread()
 	fmt.Printf("\n%-44s %8s %8s %8s %8s\n", "Microseconds per batch of 64", "median", "p99.9", "worst", "boundary")
-	for _, load := range []struct {
-		name       string
-		weight     float64
-		drawSource func(*rand.Rand) uint32
-	}{{"steady", hotWeight, drawSteadySource}, {"random sources", quietWeight, (*rand.Rand).Uint32}} {
-		frames, err := buildFrames(syscall.MADV_HUGEPAGE, load.drawSource)
+	for _, variant := range []struct {
+		name   string
+		weight float64
+		model  trafficModel
+	}{{"steady", hotWeight, steadyTraffic}, {"random sources", quietWeight, floodTraffic}} {
+		input, err := variant.model.buildLoad()
 		if err != nil {
 			return err
 		}
-		run, err := edgeRun{frames: frames, batchLength: 64, weight: load.weight, quantum: hotQuantum}.start(1)
-		if err != nil {
-			return err
-		}
+		run := edgeRun{load: input, batchLength: 64, weight: variant.weight, quantum: hotQuantum}.start(1)
 		var durations, firstDurations []float64
 		run.onBatch = func(record func()) {
 			start := readThreadTime()
@@ -70,7 +62,7 @@ func runLatency() error {
 			firstDurations = append(firstDurations, durations[first])
 		}
 		slices.Sort(durations)
-		fmt.Printf("%-44s %8.1f %8.1f %8.1f %8.1f\n", fmt.Sprintf("%s, 1/%g", load.name, load.weight),
+		fmt.Printf("%-44s %8.1f %8.1f %8.1f %8.1f\n", fmt.Sprintf("%s, 1/%g", variant.name, variant.weight),
 			durations[len(durations)/2], durations[len(durations)*999/1000], slices.Max(durations), slices.Max(firstDurations))
 	}
 	return nil
