@@ -75,12 +75,9 @@ func drawSteadySource(random *rand.Rand) uint32 {
 
 // buildFrames returns frameCount UDP frames.
 func (m trafficModel) buildFrames() ([][]byte, error) {
-	buffer, err := syscall.Mmap(-1, 0, bufferBytes+descriptorBytes, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_PRIVATE|syscall.MAP_ANON)
+	buffer, err := mapMemory(bufferBytes+descriptorBytes, m.pageAdvice)
 	if err != nil {
-		return nil, fmt.Errorf("map the frame buffer: %w", err)
-	}
-	if err := syscall.Madvise(buffer, m.pageAdvice); err != nil {
-		return nil, fmt.Errorf("select the frame buffer's page size: %w", err)
+		return nil, err
 	}
 	random := rand.New(rand.NewPCG(rand.Uint64(), 0))
 	// Descriptors on the heap would delay garbage collection, and so inflate the edge's memory.

@@ -26,6 +26,8 @@ var (
 	profilePath = flag.String("cpuprofile", "", "write a CPU profile to this file")
 
 	cases = map[string]func() error{
+		"memory":    runMemory,
+		"analyze":   runAnalyze,
 		"sampled":   runSampledKeys,
 		"hot":       runHotEdge,
 		"flood":     runFlood,

@@ -1,6 +1,5 @@
-// Package ebpf_test times the eBPF input's kernel program against an empty program. As root:
-//
-//	go test ./bench/ebpf -run - -bench . -benchtime 30x
+// Package ebpf_test times the eBPF input: its kernel program against an empty program,
+// and a whole edge process. It requires root. docs/edge-performance.md has the commands.
 package ebpf_test
 
 import (
