@@ -28,15 +28,15 @@ type Coverage struct {
 	CoveredPackets, MissingPackets float64
 }
 
-// buildCoverage returns the coverage of edges in dimension.
-func (a *Aggregate) buildCoverage(edges []traffic.Edge, dimension traffic.Dimension, getReport func(traffic.EdgeID) report) Coverage {
+// buildCoverage returns the coverage of reports in dimension.
+func (a *Aggregate) buildCoverage(reports []edgeReport, dimension traffic.Dimension) Coverage {
 	coverage := Coverage{Covered: roaring.New()}
 	var unknownLoadCount float64
-	for _, edge := range edges {
-		report := getReport(edge.ID)
+	for _, report := range reports {
+		edge := report.edge
 		if _, reason := report.findTable(a.config.Schema, dimension); reason != "" {
 			coverage.Missing = append(coverage.Missing, Gap{Edge: edge.Name, Reason: reason})
-			if packets, isKnown := a.estimatePackets(edge.ID, report); isKnown {
+			if packets, isKnown := a.estimatePackets(report); isKnown {
 				coverage.MissingPackets += packets
 			} else {
 				unknownLoadCount++
@@ -53,7 +53,7 @@ func (a *Aggregate) buildCoverage(edges []traffic.Edge, dimension traffic.Dimens
 			coverage.MissingPackets += lostPackets
 		}
 	}
-	if knownLoadCount := float64(len(edges)) - unknownLoadCount; knownLoadCount > 0 {
+	if knownLoadCount := float64(len(reports)) - unknownLoadCount; knownLoadCount > 0 {
 		coverage.MissingPackets += unknownLoadCount * (coverage.CoveredPackets + coverage.MissingPackets) / knownLoadCount
 	}
 	coverage.Covered.RunOptimize()
@@ -61,12 +61,12 @@ func (a *Aggregate) buildCoverage(edges []traffic.Edge, dimension traffic.Dimens
 }
 
 // estimatePackets returns the packets of an edge that is not covered, and whether they are known.
-func (a *Aggregate) estimatePackets(edge traffic.EdgeID, report report) (float64, bool) {
+func (a *Aggregate) estimatePackets(report edgeReport) (float64, bool) {
 	if report.summary != nil && report.summary.Missing == "" {
 		return float64(report.summary.PacketCount), true
 	}
 	if a.config.EstimatePackets == nil {
 		return 0, false
 	}
-	return a.config.EstimatePackets(edge)
+	return a.config.EstimatePackets(report.edge.ID)
 }

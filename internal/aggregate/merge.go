@@ -2,208 +2,180 @@ package aggregate
 
 import (
 	"math/bits"
-	"math/rand/v2"
 	"slices"
 	"sync"
 
 	"github.com/rivermark/sketchmon/internal/parallel"
-	"github.com/rivermark/sketchmon/internal/sketch"
 	"github.com/rivermark/sketchmon/internal/summary"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
-// sumSummaryParameters is sumParameters for the tables of distinct edges.
-func (a *Aggregate) sumSummaryParameters(sources []*summary.Table) *Table {
-	var hasher *sketch.CellHasher
-	if a.config.Schema.Kind == traffic.SketchCount {
-		hasher = new(sketch.NewCellHasher(a.config.Schema.HashSecret, a.config.Epoch))
-	}
-	computeScopes := func(header *summary.Header, weight float64) Scopes {
-		return Scopes{header.ComputeScope(traffic.Packets, weight), header.ComputeScope(traffic.Bytes, weight)}
-	}
-	// Nearly all edges exempt the same keys from rounding, so a run of them shares one map.
-	var runs []*Table
-	for len(sources) > 0 {
-		run, keys := &Table{Hasher: hasher, KeyScopes: map[traffic.Key]Scopes{}}, sources[0].UnroundedKeys
-		var unrounded Scopes
-		for ; len(sources) > 0 && slices.Equal(sources[0].UnroundedKeys, keys); sources = sources[1:] {
-			source := sources[0]
-			run.Scopes = run.Scopes.Add(computeScopes(source.Header, source.Weight()))
-			run.Candidates = append(run.Candidates, source.Candidates...)
-			unrounded = unrounded.Add(computeScopes(source.Header, source.UnroundedWeight()))
-		}
-		for _, key := range keys {
-			run.KeyScopes[key] = unrounded
-		}
-		runs = append(runs, run)
-	}
-	return sumParameters(runs)
+const (
+	// An IndexedKey.Index is the number of a segment, and an offset of segmentBits bits in it.
+	segmentBits = 16
+	// rangeEntryCount keeps the sort of one range within the second-level cache.
+	rangeEntryCount = 16 << 10
+	maxRangeCount   = 256
+)
+
+// merger is a parallel sample sort that sums equal keys. It sorts only the keys of the
+// additions, and moves each entry once, into a result of the exact size.
+type merger struct {
+	// segments holds the additions.
+	segments [][]summary.Entry
+	// splitters has the first key of each range but the first. The range count is a power of two.
+	splitters []traffic.Key
+	// rangeIndexes has the range of each addition, in the order of segments.
+	rangeIndexes []uint8
+	keys         []summary.IndexedKey
 }
 
-// mergeSummaries returns the sum of the tables of distinct edges.
-func (a *Aggregate) mergeSummaries(sources []*summary.Table) (*Table, error) {
-	sum := a.sumSummaryParameters(sources)
-	var err error
-	if len(sources) == 1 {
-		sum.Entries, err = sources[0].AppendEntries(nil)
-		return sum, err
-	}
-	accumulator := acquireAccumulator()
-	defer accumulatorPool.Put(accumulator)
-	for _, source := range sources {
-		if err := source.Scan(accumulator.add); err != nil {
-			return nil, err
-		}
-	}
-	sum.Entries = accumulator.appendSorted(nil)
-	return sum, nil
-}
+var (
+	mergerPool scratchPool[merger]
+	sorterPool = sync.Pool{New: func() any { return new(summary.KeySorter) }}
+)
 
-// accumulator sums entries by key in a hash table with linear probing.
-type accumulator struct {
-	// slots has a power-of-two length, and holds 1 + an index of entries, or 0.
-	slots   []uint32
-	entries []summary.Entry
-	// multiplier is random, because the senders of traffic choose the keys.
-	multiplier uint64
-	keys       []summary.IndexedKey
-	sorter     summary.KeySorter
-}
-
-var accumulatorPool = sync.Pool{New: func() any { return &accumulator{multiplier: rand.Uint64() | 1} }}
-
-func acquireAccumulator() *accumulator {
-	a := accumulatorPool.Get().(*accumulator)
-	a.slots, a.entries = a.slots[:0], a.entries[:0]
-	return a
-}
-
-func (a *accumulator) findSlot(key traffic.Key) *uint32 {
-	high, low := bits.Mul64(key.Value^bits.RotateLeft64(uint64(key.Group), 49)^0x9e3779b97f4a7c15, a.multiplier)
-	for index := (high ^ low) * 0x9e3779b97f4a7c15 >> 32; ; index++ {
-		if slot := &a.slots[index&uint64(len(a.slots)-1)]; *slot == 0 || a.entries[*slot-1].Key == key {
-			return slot
-		}
+// mergeEntries returns the sorted sum of base, which is sorted, and additions, which need not be.
+func mergeEntries(base []summary.Entry, additions [][]summary.Entry) []summary.Entry {
+	m := mergerPool.acquire()
+	defer func() {
+		m.segments = nil
+		mergerPool.release(m, cap(m.keys))
+	}()
+	for _, entries := range additions {
+		m.segments = slices.AppendSeq(m.segments, slices.Chunk(entries, 1<<segmentBits))
 	}
-}
+	if len(m.segments) == 0 {
+		return base
+	}
+	m.chooseSplitters(base)
+	keys := m.partitionKeys()
+	bases := make([][]summary.Entry, len(keys))
+	for i, splitter := range m.splitters {
+		count := findIndex(base, splitter)
+		bases[i], base = base[:count], base[count:]
+	}
+	bases[len(m.splitters)] = base
 
-func (a *accumulator) add(entries []summary.Entry) {
-	if neededCount := 2 * (len(a.entries) + len(entries)); neededCount > len(a.slots) {
-		slotCount := 2 << bits.Len(uint(neededCount))
-		a.slots = slices.Grow(a.slots[:0], slotCount)[:slotCount]
-		clear(a.slots)
-		for i := range a.entries {
-			*a.findSlot(a.entries[i].Key) = uint32(i + 1)
-		}
-	}
-	for i := range entries {
-		if slot := a.findSlot(entries[i].Key); *slot == 0 {
-			a.entries = append(a.entries, entries[i])
-			*slot = uint32(len(a.entries))
-		} else {
-			sum := &a.entries[*slot-1]
-			sum.Counts = sum.Add(entries[i].Counts)
-		}
-	}
-}
-
-func (a *accumulator) appendSorted(entries []summary.Entry) []summary.Entry {
-	a.keys = a.keys[:0]
-	for i := range a.entries {
-		key := a.entries[i].Key
-		a.keys = append(a.keys, summary.IndexedKey{Value: key.Value, Group: key.Group, Index: uint32(i)})
-	}
-	a.sorter.Sort(a.keys)
-	entries = slices.Grow(entries, len(a.keys))
-	for _, key := range a.keys {
-		entries = append(entries, a.entries[key.Index])
-	}
-	return entries
-}
-
-// rangeEntryCount is the input of one step of mergeRuns. It keeps the step within the second-level cache.
-const rangeEntryCount = 16 << 10
-
-// mergeRuns returns the sorted sum of sorted runs. It merges ranges of keys in parallel. The longest
-// run, which is the previous sum when a few summaries are added, is only copied and never hashed.
-func mergeRuns(runs [][]summary.Entry) []summary.Entry {
-	if len(runs) == 0 {
-		return nil
-	}
-	slices.SortStableFunc(runs, func(a, b []summary.Entry) int { return len(b) - len(a) })
-	ranges := splitRuns(runs)
-	// others[i] is the sum of range i over all runs but the longest. Range i starts at offsets[i] in the result.
-	others, offsets := make([][]summary.Entry, len(ranges)), make([]int, len(ranges)+1)
-	parallel.Run(len(ranges), func(i int) {
-		if others[i] = ranges[i][len(runs)-1]; len(runs) != 2 {
-			accumulator := acquireAccumulator()
-			defer accumulatorPool.Put(accumulator)
-			for _, run := range ranges[i][1:] {
-				accumulator.add(run)
-			}
-			others[i] = accumulator.appendSorted(nil)
-		}
-		offsets[i+1] = countUnion(ranges[i][0], others[i])
+	offsets := make([]int, len(keys)+1)
+	parallel.Run(len(keys), func(i int) {
+		sorter := sorterPool.Get().(*summary.KeySorter)
+		defer sorterPool.Put(sorter)
+		sorter.Sort(keys[i])
+		offsets[i+1] = countUnion(bases[i], keys[i])
 	})
-	for i := range ranges {
+	for i := range keys {
 		offsets[i+1] += offsets[i]
 	}
-	sum := make([]summary.Entry, offsets[len(ranges)])
-	parallel.Run(len(ranges), func(i int) { mergePair(sum[offsets[i]:offsets[i+1]], ranges[i][0], others[i]) })
+	sum := make([]summary.Entry, offsets[len(keys)])
+	parallel.Run(len(keys), func(i int) { m.mergeRange(sum[offsets[i]:offsets[i+1]], bases[i], keys[i]) })
 	return sum
 }
 
-// splitRuns divides the keys into ascending ranges of about rangeEntryCount entries, and returns each run's part of each range.
-func splitRuns(runs [][]summary.Entry) (ranges [][][]summary.Entry) {
-	const samplesPerRange = 32
+// chooseSplitters divides base and the additions into ranges of about rangeEntryCount entries.
+func (m *merger) chooseSplitters(base []summary.Entry) {
+	const samplesPerRange = 16
 	const stride = rangeEntryCount / samplesPerRange
 	var samples []traffic.Key
 	index := 0
-	for _, run := range runs {
-		for ; index < len(run); index += stride {
-			samples = append(samples, run[index].Key)
+	for _, entries := range append(m.segments, base) {
+		for ; index < len(entries); index += stride {
+			samples = append(samples, entries[index].Key)
 		}
-		index -= len(run)
+		index -= len(entries)
 	}
 	slices.SortFunc(samples, traffic.Key.Compare)
-	remaining := slices.Clone(runs)
-	for end := samplesPerRange; end < len(samples); end += samplesPerRange {
-		parts := make([][]summary.Entry, len(runs))
-		for i, run := range remaining {
-			count := findIndex(run, samples[end])
-			parts[i], remaining[i] = run[:count], run[count:]
-		}
-		ranges = append(ranges, parts)
+	rangeCount := min(1<<bits.Len(uint(len(samples)/samplesPerRange)), maxRangeCount)
+	m.splitters = m.splitters[:0]
+	for i := 1; i < rangeCount; i++ {
+		m.splitters = append(m.splitters, samples[i*len(samples)/rangeCount])
 	}
-	return append(ranges, remaining)
 }
 
-// countUnion returns the number of distinct keys in two sorted runs.
-func countUnion(a, b []summary.Entry) int {
-	count, i := len(a)+len(b), 0
-	for j := range b {
-		for i < len(a) && isLess(a[i].Key, b[j].Key) {
+// findRange is a binary search of the splitters. Its comparisons are unpredictable, so it has no branch on them.
+func findRange(splitters []traffic.Key, key traffic.Key) (index uint64) {
+	for step := uint64(len(splitters)+1) / 2; step > 0; step /= 2 {
+		splitter := &splitters[index+step-1]
+		_, borrow := bits.Sub64(key.Value, splitter.Value, 0)
+		_, borrow = bits.Sub64(uint64(key.Group), uint64(splitter.Group), borrow)
+		index += step & (borrow - 1)
+	}
+	return index
+}
+
+// partitionKeys returns the keys of the additions in each range.
+func (m *merger) partitionKeys() [][]summary.IndexedKey {
+	starts := make([]int, len(m.segments)+1)
+	for i, segment := range m.segments {
+		starts[i+1] = starts[i] + len(segment)
+	}
+	keyCount := starts[len(m.segments)]
+	m.rangeIndexes, m.keys = slices.Grow(m.rangeIndexes[:0], keyCount)[:keyCount], slices.Grow(m.keys[:0], keyCount)[:keyCount]
+	// offsets first counts the keys of each segment in each range, and then has their position in m.keys.
+	offsets := make([][maxRangeCount]int, len(m.segments))
+	parallel.Run(len(m.segments), func(i int) {
+		segment, rangeIndexes := m.segments[i], m.rangeIndexes[starts[i]:]
+		for j := range segment {
+			rangeIndexes[j] = uint8(findRange(m.splitters, segment[j].Key))
+			offsets[i][rangeIndexes[j]]++
+		}
+	})
+	keys, offset := make([][]summary.IndexedKey, len(m.splitters)+1), 0
+	for rangeIndex := range keys {
+		start := offset
+		for i := range offsets {
+			offsets[i][rangeIndex], offset = offset, offset+offsets[i][rangeIndex]
+		}
+		keys[rangeIndex] = m.keys[start:offset]
+	}
+	parallel.Run(len(m.segments), func(i int) {
+		for j, rangeIndex := range m.rangeIndexes[starts[i]:starts[i+1]] {
+			key := m.segments[i][j].Key
+			m.keys[offsets[i][rangeIndex]] = summary.IndexedKey{Value: key.Value, Group: key.Group, Index: uint32(i<<segmentBits | j)}
+			offsets[i][rangeIndex]++
+		}
+	})
+	return keys
+}
+
+// countUnion returns the number of distinct keys in base and keys, which are both sorted.
+func countUnion(base []summary.Entry, keys []summary.IndexedKey) int {
+	count, i := len(base), 0
+	for j, key := range keys {
+		if j > 0 && key.Key() == keys[j-1].Key() {
+			continue
+		}
+		for i < len(base) && isLess(base[i].Key, key.Key()) {
 			i++
 		}
-		if i < len(a) && a[i].Key == b[j].Key {
-			count--
+		if i == len(base) || base[i].Key != key.Key() {
+			count++
 		}
 	}
 	return count
 }
 
-// mergePair writes the sum of two sorted runs to sum, whose length is countUnion(a, b).
-func mergePair(sum, a, b []summary.Entry) {
+// mergeRange writes the sum of base and the entries of keys to sum, whose length is countUnion(base, keys).
+func (m *merger) mergeRange(sum, base []summary.Entry, keys []summary.IndexedKey) {
+	var buffer [64]summary.Entry
 	i, count := 0, 0
-	for j := range b {
-		for ; i < len(a) && isLess(a[i].Key, b[j].Key); i, count = i+1, count+1 {
-			sum[count] = a[i]
+	for batch := range slices.Chunk(keys, len(buffer)) {
+		// The loads have a loop of their own, so that their cache misses overlap.
+		for j, key := range batch {
+			buffer[j] = m.segments[key.Index>>segmentBits][key.Index%(1<<segmentBits)]
 		}
-		if sum[count] = b[j]; i < len(a) && a[i].Key == b[j].Key {
-			sum[count].Counts = a[i].Add(b[j].Counts)
-			i++
+		for j := range batch {
+			entry := &buffer[j]
+			for ; i < len(base) && !isLess(entry.Key, base[i].Key); i, count = i+1, count+1 {
+				sum[count] = base[i]
+			}
+			if count > 0 && sum[count-1].Key == entry.Key {
+				sum[count-1].Accumulate(&entry.Counts)
+			} else {
+				sum[count] = *entry
+				count++
+			}
 		}
-		count++
 	}
-	copy(sum[count:], a[i:])
+	copy(sum[count:], base[i:])
 }

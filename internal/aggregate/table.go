@@ -105,7 +105,7 @@ func (t *Table) sumBlocks() (sums []summary.Counts) {
 	for block := range slices.Chunk(t.Entries, sumBlockLength) {
 		var sum summary.Counts
 		for i := range block {
-			sum = sum.Add(block[i].Counts)
+			sum.Accumulate(&block[i].Counts)
 		}
 		sums = append(sums, sum)
 	}
@@ -159,7 +159,10 @@ func Sum(tables ...*Table) *Table {
 	for i, table := range tables {
 		runs[i] = table.Entries
 	}
-	sum.Entries = mergeRuns(runs)
+	if len(runs) > 0 {
+		slices.SortStableFunc(runs, func(a, b []summary.Entry) int { return len(b) - len(a) })
+		sum.Entries = mergeEntries(runs[0], runs[1:])
+	}
 	return sum
 }
 

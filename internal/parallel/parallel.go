@@ -12,6 +12,9 @@ import (
 // loadSlots leaves one processor to the caller of Run, and one to the network.
 var loadSlots = sync.OnceValue(func() chan struct{} { return make(chan struct{}, max(1, runtime.GOMAXPROCS(0)-2)) })
 
+// CountWorkers returns the most tasks that one call of Run executes at a time.
+func CountWorkers() int { return min(cap(loadSlots())+1, runtime.GOMAXPROCS(0)) }
+
 // RunLimited calls task when a processor is free for it, in the order of the calls.
 // task must not block or call RunLimited.
 func RunLimited(task func()) {
@@ -33,7 +36,7 @@ func Run(taskCount int, task func(index int)) {
 			unfinished.Done()
 		}
 	}
-	for range min(taskCount-1, cap(loadSlots())) {
+	for range min(taskCount, CountWorkers()) - 1 {
 		go RunLimited(runTasks)
 	}
 	runTasks()

@@ -301,7 +301,7 @@ func TestDecodeAcceptsACompactedFlood(t *testing.T) {
 	for i := range s.Tables {
 		var sum Counts
 		for _, entry := range decodeEntries(t, &s.Tables[i]) {
-			sum = sum.Add(entry.Counts)
+			sum.Accumulate(&entry.Counts)
 		}
 		if math.Abs(sum.Packets.Value-1e6) > 5*math.Sqrt(sum.Packets.Variance) {
 			t.Errorf("%s sums to %+v, expected 1e6", s.Tables[i].Dimension, sum.Packets)

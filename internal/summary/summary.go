@@ -55,9 +55,9 @@ type Summary struct {
 // Counts are the estimates of one key in both measures.
 type Counts struct{ Packets, Bytes interval.Estimate }
 
-// Add returns the sum of counts over disjoint sets of packets.
-func (c Counts) Add(other Counts) Counts {
-	return Counts{c.Packets.Add(other.Packets), c.Bytes.Add(other.Bytes)}
+// Accumulate adds the counts of a disjoint set of packets.
+func (c *Counts) Accumulate(other *Counts) {
+	c.Packets, c.Bytes = c.Packets.Add(other.Packets), c.Bytes.Add(other.Bytes)
 }
 
 // Select returns the estimate in measure.
