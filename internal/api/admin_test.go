@@ -37,6 +37,8 @@ func TestInvalidChangesNeverReachTheCluster(t *testing.T) {
 		{"POST /edges/remove", `["a"] ["b"]`, 400, "continues"},
 		{"POST /edges/remove", `["a"` + strings.Repeat(`,"a"`, api.MaxEdgeBatchSize) + "]", 400, "5001 edges"},
 		{"PUT /contract", `{"fleet": {"relative_error": 2}}`, 400, "fleet.relative_error is 2"},
+		{"GET /profile?kind=memory", "", 400, "memory"},
+		{"GET /profile?kind=heap", "", 200, ""},
 		{"PUT /contract?dry_run=perhaps", "{}", 400, "perhaps"},
 		{"PUT /contract", strings.Repeat(" ", 8<<20+1), 413, "exceeds"},
 	} {
@@ -52,7 +54,7 @@ func TestInvalidChangesNeverReachTheCluster(t *testing.T) {
 			if status, _ := anonymous.Call(t, method, path, ""); (status == http.StatusUnauthorized) != (operation.Security == nil) {
 				t.Errorf("%s %s without a token = %d", method, path, status)
 			}
-			if method == http.MethodGet {
+			if !strings.HasSuffix(operation.Summary, "(admin)") && method == http.MethodGet {
 				continue
 			}
 			if status, _ := reader.Call(t, method, path, ""); status != http.StatusForbidden {

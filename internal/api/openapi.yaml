@@ -221,6 +221,18 @@ paths:
           description: The new state.
           content: {application/json: {schema: {$ref: "#/components/schemas/AlertState"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /api/v1/profile:
+    get:
+      operationId: getProfile
+      summary: Profile this coordinator (admin)
+      parameters:
+        - {name: kind, in: query, required: true, schema: {type: string, enum: [cpu, heap, goroutine, trace]}}
+        - {name: seconds, in: query, description: The duration to record., schema: {type: integer, minimum: 1}}
+      responses:
+        "200":
+          description: Input for `go tool pprof`, or for `go tool trace`.
+          content: {application/octet-stream: {schema: {type: string, format: binary}}}
+        default: {$ref: "#/components/responses/Problem"}
   /api/v1/openapi.yaml:
     get:
       operationId: getSpecification

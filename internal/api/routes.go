@@ -33,6 +33,7 @@ func (s *server) listRoutes() []route {
 		{put + "/customers", roleAdmin, nil, serveJSON(AdminTimeout, s.setCustomers)},
 		{get + "/alerts", roleRead, nil, serveValue(s.getAlerts)},
 		{put + "/alerts", roleAdmin, nil, serveJSON(AdminTimeout, s.setAlerts)},
+		{get + "/profile", roleAdmin, []string{"kind", "seconds"}, serveProfile},
 		{get + "/openapi.yaml", rolePublic, nil, serveSpecification},
 		{"GET /healthz", rolePublic, nil, serveJSON(ReadTimeout, getHealth)},
 		{"GET /readyz", rolePublic, nil, serveJSON(statusQueryTimeout, s.getReadiness)},
