@@ -114,9 +114,11 @@ type Catalog struct {
 	// edgeIDs holds the newest edge that had each name.
 	edgeIDs      map[string]traffic.EdgeID
 	regionShards map[string]int
-	shards       map[int]Shard
-	contracts    timeline[contract.Contract]
-	schemas      timeline[Schema]
+	// regionEdgeCounts holds the number of edges that are not removed.
+	regionEdgeCounts map[string]int
+	shards           map[int]Shard
+	contracts        timeline[contract.Contract]
+	schemas          timeline[Schema]
 	// rosterEpochs lists, in ascending order, the epochs at which the roster changes.
 	rosterEpochs []traffic.Epoch
 }
@@ -124,11 +126,12 @@ type Catalog struct {
 // New returns the catalog of version 0, which a shard has until it has copied the first change.
 func New() *Catalog {
 	return &Catalog{
-		edgeIDs:      map[string]traffic.EdgeID{},
-		regionShards: map[string]int{},
-		shards:       map[int]Shard{},
-		contracts:    timeline[contract.Contract]{{value: contract.Default()}},
-		schemas:      timeline[Schema]{{}},
+		edgeIDs:          map[string]traffic.EdgeID{},
+		regionShards:     map[string]int{},
+		regionEdgeCounts: map[string]int{},
+		shards:           map[int]Shard{},
+		contracts:        timeline[contract.Contract]{{value: contract.Default()}},
+		schemas:          timeline[Schema]{{}},
 	}
 }
 
@@ -137,6 +140,7 @@ func (c *Catalog) Clone() *Catalog {
 	clone := *c
 	clone.edges, clone.rosterEpochs = slices.Clone(c.edges), slices.Clone(c.rosterEpochs)
 	clone.edgeIDs, clone.regionShards, clone.shards = maps.Clone(c.edgeIDs), maps.Clone(c.regionShards), maps.Clone(c.shards)
+	clone.regionEdgeCounts = maps.Clone(c.regionEdgeCounts)
 	return &clone
 }
 
@@ -171,12 +175,22 @@ func (c *Catalog) SelectEdges(isSelected func(*Edge) bool) []traffic.Edge {
 // CountEdges returns the number of edges that are not removed, by shard.
 func (c *Catalog) CountEdges() map[int]int {
 	counts := map[int]int{}
-	for _, edge := range c.edges {
-		if !edge.IsRemoved() {
-			counts[edge.Shard]++
-		}
+	for region, edgeCount := range c.regionEdgeCounts {
+		counts[c.regionShards[region]] += edgeCount
 	}
 	return counts
+}
+
+// ListRegions returns the sorted regions of the shard with the given number that have an edge that is not removed.
+func (c *Catalog) ListRegions(number int) []string {
+	regions := []string{}
+	for region, edgeCount := range c.regionEdgeCounts {
+		if edgeCount > 0 && c.regionShards[region] == number {
+			regions = append(regions, region)
+		}
+	}
+	slices.Sort(regions)
+	return regions
 }
 
 // RosterEpoch returns the latest epoch, up to the given one, at which the roster

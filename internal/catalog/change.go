@@ -75,10 +75,14 @@ func (c *Catalog) Apply(change Change) error {
 		}
 		c.edges = append(c.edges, &edge)
 		c.edgeIDs[edge.Name], c.regionShards[edge.Region] = edge.ID, edge.Shard
+		c.regionEdgeCounts[edge.Region]++
 		c.addRosterEpoch(edge.FirstEpoch)
 	}
 	for _, id := range change.RemovedEdges {
 		removed := *c.Edge(id)
+		if !removed.IsRemoved() {
+			c.regionEdgeCounts[removed.Region]--
+		}
 		removed.EndEpoch = min(removed.EndEpoch, change.selectEpoch(&removed))
 		c.edges[id-1] = &removed
 		c.addRosterEpoch(removed.EndEpoch)

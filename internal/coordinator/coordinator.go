@@ -151,7 +151,7 @@ func (c *coordinator) serve(ctx context.Context) error {
 	group.Go(func() error { return c.serveAPI(ctx, listeners[2]) })
 	for _, loop := range []func(context.Context){
 		c.pollMembers, c.planning.run, c.planning.exchangePrices, c.epochs.mergeLiveEpochs,
-		c.precomputeLoads, c.maintainCatalog, c.enforceRetention, c.recordHistory, c.evaluateAlerts, c.collectGarbage,
+		c.precomputeLoads, c.maintainCatalog, c.enforceRetention, c.recordHistory, c.evaluateAlerts, c.prepareBoundaries,
 	} {
 		group.Go(func() error { loop(ctx); return nil })
 	}

@@ -60,6 +60,32 @@ func (c *rosterCache) loadRoster(current *catalog.Catalog, number int, epoch tra
 	return roster
 }
 
+// packetCounts holds each edge's packets in its last live summary, which estimate the
+// traffic that a partial answer lacks. It is safe for concurrent use.
+type packetCounts struct {
+	mu sync.RWMutex
+	// countsPlusOne is indexed by edge ID, and holds 0 for an unknown count.
+	countsPlusOne []float64
+}
+
+func (p *packetCounts) store(edge traffic.EdgeID, packetCount uint64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if missingCount := int(edge) + 1 - len(p.countsPlusOne); missingCount > 0 {
+		p.countsPlusOne = append(p.countsPlusOne, make([]float64, missingCount)...)
+	}
+	p.countsPlusOne[edge] = float64(packetCount) + 1
+}
+
+func (p *packetCounts) load(edge traffic.EdgeID) (packetCount float64, isKnown bool) {
+	p.mu.RLock()
+	defer p.mu.RUnlock()
+	if int(edge) >= len(p.countsPlusOne) || p.countsPlusOne[edge] == 0 {
+		return 0, false
+	}
+	return p.countsPlusOne[edge] - 1, true
+}
+
 // epochCache holds the aggregates of this shard's epochs in bounded memory. An aggregate
 // is brought up to date in one way, whether it is live, evicted or completed late: by
 // reading the summaries that the store's index lists and it lacks. It is safe for concurrent use.
@@ -71,13 +97,13 @@ type epochCache struct {
 	rebuildSlots chan struct{}
 	mergeSeconds prometheus.Observer
 	// readyEpoch is the highest epoch that is complete, merged and ranked.
-	readyEpoch atomic.Int64
-	// packetCounts holds each edge's packets in its last live summary, as a float64 by
-	// traffic.EdgeID. It estimates the traffic that a partial answer lacks.
-	packetCounts sync.Map
+	readyEpoch   atomic.Int64
+	packetCounts packetCounts
 
 	mu      sync.Mutex
 	entries map[traffic.Epoch]*epochEntry
+	// queriedEpochs holds the last live epoch in which each ranking's table was queried.
+	queriedEpochs map[rankingID]traffic.Epoch
 	// roundEnded is closed when mergeLiveEpochs has finished its next round.
 	roundEnded chan struct{}
 }
@@ -100,6 +126,7 @@ func newEpochCache(config Config, source *store.Store, rosters *rosterCache, reg
 	c := &epochCache{
 		shard: config.Shard, byteLimit: config.CacheBytes, store: source, rosters: rosters,
 		rebuildSlots: make(chan struct{}, maxRebuildCount), entries: map[traffic.Epoch]*epochEntry{}, roundEnded: make(chan struct{}),
+		queriedEpochs: map[rankingID]traffic.Epoch{},
 	}
 	factory := promauto.With(registerer)
 	c.mergeSeconds = factory.NewHistogram(prometheus.HistogramOpts{
@@ -122,7 +149,7 @@ func (c *epochCache) findEntry(state *store.State, epoch traffic.Epoch) *epochEn
 	if entry == nil {
 		entry = &epochEntry{added: roaring.New(), Aggregate: aggregate.New(aggregate.Config{
 			Epoch: epoch, Schema: state.Catalog.Schema(epoch).SketchSchema(),
-			Roster: c.rosters.loadRoster(state.Catalog, c.shard, epoch), EstimatePackets: c.estimatePackets,
+			Roster: c.rosters.loadRoster(state.Catalog, c.shard, epoch), EstimatePackets: c.packetCounts.load,
 		})}
 		// The roster and schema of a higher epoch can still change.
 		if epoch <= state.HighestEpoch {
@@ -130,12 +157,6 @@ func (c *epochCache) findEntry(state *store.State, epoch traffic.Epoch) *epochEn
 		}
 	}
 	return entry
-}
-
-func (c *epochCache) estimatePackets(edge traffic.EdgeID) (float64, bool) {
-	value, _ := c.packetCounts.Load(edge)
-	packetCount, isKnown := value.(float64)
-	return packetCount, isKnown
 }
 
 // loadAggregate returns epoch with at least the summaries of state. dimension is the one that the caller will read.
@@ -191,7 +212,7 @@ func (c *epochCache) updateEntry(entry *epochEntry, state *store.State, epoch tr
 			return fmt.Errorf("the stored summary of edge %d for epoch %d: %w", edge, epoch, err)
 		}
 		if parsed.Missing == "" && epoch == state.HighestEpoch {
-			c.packetCounts.Store(edge, float64(parsed.PacketCount))
+			c.packetCounts.store(edge, parsed.PacketCount)
 		}
 		if err = entry.Add(edge, parsed); err == nil {
 			entry.added.Add(uint32(edge))

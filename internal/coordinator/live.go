@@ -2,12 +2,13 @@ package coordinator
 
 import (
 	"context"
-	"runtime"
+	"maps"
 	"slices"
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/aggregate"
 	"github.com/rivermark/sketchmon/internal/parallel"
+	"github.com/rivermark/sketchmon/internal/query"
 	"github.com/rivermark/sketchmon/internal/store"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
@@ -17,13 +18,15 @@ const (
 	// summaries pause for mergeIdleDelay, or once in mergeInterval. See journal/coordinator-speed.md.
 	mergeIdleDelay = 15 * time.Millisecond
 	mergeInterval  = 100 * time.Millisecond
+	// settleDelay is the pause in an incomplete epoch's summaries after which it is ranked.
+	settleDelay = 300 * time.Millisecond
 	// readyTimeout is how long a query without an epoch waits for the last round, before it takes the previous epoch.
 	readyTimeout = 5 * time.Millisecond
 )
 
 // mergeLiveEpochs merges summaries in rounds while they arrive, so that an answer is ready soon after the last one.
 func (c *epochCache) mergeLiveEpochs(ctx context.Context) {
-	for ctx.Err() == nil {
+	for isSettled := false; ctx.Err() == nil; {
 		state, start := c.store.State(), time.Now()
 		for epoch := state.HighestEpoch; epoch >= state.Cutoff && isLive(state, epoch); epoch-- {
 			if entry := c.findEntry(state, epoch); entry.lacks(state, epoch) {
@@ -32,13 +35,18 @@ func (c *epochCache) mergeLiveEpochs(ctx context.Context) {
 			}
 		}
 		c.endRound()
-		if epoch := state.HighestEpoch; int64(epoch) > c.readyEpoch.Load() && c.isStored(state, epoch) {
-			rankFleet(c.findEntry(state, epoch))
-			c.readyEpoch.Store(int64(epoch))
-			c.endRound()
+		if epoch := state.HighestEpoch; epoch >= state.Cutoff && int64(epoch) > c.readyEpoch.Load() {
+			isStored := c.isStored(state, epoch)
+			if isStored || isSettled {
+				c.rankTables(c.findEntry(state, epoch), epoch)
+			}
+			if isStored {
+				c.readyEpoch.Store(int64(epoch))
+				c.endRound()
+			}
 		}
 		c.evictEntries()
-		c.waitForChanges(ctx, state, start.Add(mergeInterval))
+		isSettled = !c.waitForSummaries(ctx, state, start.Add(mergeInterval))
 	}
 }
 
@@ -49,13 +57,32 @@ func (c *epochCache) endRound() {
 	c.roundEnded = make(chan struct{})
 }
 
-// rankFleet makes the tables cache the rankings that most clients ask for.
-func rankFleet(entry *epochEntry) {
-	dimensions := slices.DeleteFunc(slices.Clone(entry.Schema().Dimensions), traffic.Dimension.IsPair)
-	measures := []traffic.Measure{traffic.Packets, traffic.Bytes}
-	parallel.Run(len(dimensions)*len(measures), func(index int) {
-		if view, err := entry.View(aggregate.Scope{}, dimensions[index/len(measures)]); err == nil {
-			view.Rank(aggregate.Selection{}, measures[index%len(measures)], 1, 0)
+// rankingID names a single-field table of the fleet or of a region, and a measure.
+type rankingID struct {
+	region    string
+	dimension traffic.Dimension
+	measure   traffic.Measure
+}
+
+// recordQuery makes rankTables prepare the table of request in the next epochs.
+func (c *epochCache) recordQuery(state *store.State, request *query.ShardRequest) {
+	if isLive(state, request.Epoch) && request.Scope.Edge == "" && !request.Dimension.IsPair() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.queriedEpochs[rankingID{request.Scope.Region, request.Dimension, request.Measure}] = request.Epoch
+	}
+}
+
+// rankTables merges and ranks the tables that clients have queried lately, so that
+// they do not wait for that when epoch becomes the default one.
+func (c *epochCache) rankTables(entry *epochEntry, epoch traffic.Epoch) {
+	c.mu.Lock()
+	maps.DeleteFunc(c.queriedEpochs, func(_ rankingID, queried traffic.Epoch) bool { return queried < epoch-liveEpochCount })
+	ids := slices.Collect(maps.Keys(c.queriedEpochs))
+	c.mu.Unlock()
+	parallel.Run(len(ids), func(index int) {
+		if view, err := entry.View(aggregate.Scope{Region: ids[index].region}, ids[index].dimension); err == nil {
+			view.Rank(aggregate.Selection{}, ids[index].measure, 1, 0)
 		}
 	})
 }
@@ -70,22 +97,38 @@ func (c *epochCache) waitUntilReady(ctx context.Context, state *store.State, epo
 	return c.waitForRounds(ctx, func() bool { return epoch > state.HighestEpoch || c.readyEpoch.Load() >= int64(epoch) }) == nil
 }
 
-// waitForChanges returns when the store has changed since merged, and the highest epoch is
-// complete, the changes have paused, or deadline has passed.
-func (c *epochCache) waitForChanges(ctx context.Context, merged *store.State, deadline time.Time) {
-	var timeout <-chan time.Time
-	for state := merged; ; timeout = time.After(mergeIdleDelay) {
+// waitForSummaries returns true when a live epoch has changed since merged, and the highest epoch is
+// complete, the changes have paused, or deadline has passed. It returns false after settleDelay without a change.
+func (c *epochCache) waitForSummaries(ctx context.Context, merged *store.State, deadline time.Time) (hasChanged bool) {
+	timeout := time.NewTimer(settleDelay)
+	defer timeout.Stop()
+	for state := merged; ; {
 		select {
 		case <-ctx.Done():
-			return
-		case <-timeout:
-			return
+			return hasChanged
+		case <-timeout.C:
+			return hasChanged
 		case <-state.Superseded:
 		}
-		if state = c.store.State(); time.Now().After(deadline) || c.isStored(state, state.HighestEpoch) {
-			return
+		previous := state
+		if state = c.store.State(); hasSameLiveEpochs(previous, state) {
+			continue
+		}
+		if time.Now().After(deadline) || c.isStored(state, state.HighestEpoch) {
+			return true
+		}
+		hasChanged = true
+		timeout.Reset(mergeIdleDelay)
+	}
+}
+
+func hasSameLiveEpochs(previous, next *store.State) bool {
+	for epoch := next.HighestEpoch; isLive(next, epoch); epoch-- {
+		if previous.Epoch(epoch).Revision() != next.Epoch(epoch).Revision() {
+			return false
 		}
 	}
+	return true
 }
 
 // isStored reports whether every edge of this shard has a summary for epoch.
@@ -109,18 +152,4 @@ func (c *epochCache) waitForRounds(ctx context.Context, isDone func() bool) erro
 			return ctx.Err()
 		}
 	}
-}
-
-// collectGarbage runs the collector late in each epoch. Otherwise the allocations of the
-// next boundary start it, and it competes with them. See journal/coordinator-speed.md.
-func (c *coordinator) collectGarbage(ctx context.Context) {
-	const leadTime = 3 * time.Second
-	var collectedEpoch traffic.Epoch
-	c.repeatTask(ctx, "collect garbage", leadTime/6, leadTime, func(context.Context) error {
-		if epoch := traffic.EpochAt(c.members.readClock().Add(leadTime)); epoch != collectedEpoch {
-			collectedEpoch = epoch
-			runtime.GC()
-		}
-		return nil
-	})
 }

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -27,13 +28,31 @@ const remoteTimeout = 2 * time.Second
 // readinessTimeout is how long the choice of the default epoch waits for another shard.
 const readinessTimeout = 400 * time.Millisecond
 
-// shardMessage is a query.ShardRequest or a query.ShardReply, and its sender's catalog version.
+// shardMessage is an encoded query.ShardRequest or query.ShardReply.
 type shardMessage struct {
-	Shard          int
+	shardHeader
+	payload []byte
+}
+
+// shardHeader describes the sender of a shardMessage.
+type shardHeader struct {
+	Shard          int32
 	CatalogVersion uint64
-	Payload        []byte
 	// IsRange is set in a request that history answers.
 	IsRange bool
+}
+
+// MarshalBinary implements encoding.BinaryMarshaler.
+func (m *shardMessage) MarshalBinary() ([]byte, error) {
+	header, err := binary.Append(nil, binary.BigEndian, m.shardHeader)
+	return append(header, m.payload...), err
+}
+
+// UnmarshalBinary implements encoding.BinaryUnmarshaler. It retains data.
+func (m *shardMessage) UnmarshalBinary(data []byte) error {
+	headerBytes, err := binary.Decode(data, binary.BigEndian, &m.shardHeader)
+	m.payload = data[headerBytes:]
+	return err
 }
 
 var (
@@ -138,7 +157,7 @@ func (c *coordinator) reachCatalogVersion(ctx context.Context, message *shardMes
 	if state := c.store.State(); state.Catalog.Version() >= message.CatalogVersion {
 		return state, nil
 	}
-	source := message.Shard
+	source := int(message.Shard)
 	if len(c.listPeerAddresses(source)) == 0 {
 		source = catalog.FirstShard
 	}
@@ -194,14 +213,14 @@ func (s *shardSource) Query(ctx context.Context, request *query.ShardRequest) (*
 	if err != nil {
 		return nil, err
 	}
-	reply, err := readShard(ctx, c, s.number, methodQueryShard, c.serveShardQuery, shardMessage{c.config.Shard, version, payload, s.isRange})
+	reply, err := readShard(ctx, c, s.number, methodQueryShard, c.serveShardQuery, shardMessage{shardHeader{int32(c.config.Shard), version, s.isRange}, payload})
 	if err != nil {
 		return nil, err
 	}
 	if reply.CatalogVersion > version {
 		s.newer.Store(&reply)
 	}
-	return query.Unmarshal[query.ShardReply](reply.Payload)
+	return query.Unmarshal[query.ShardReply](reply.payload)
 }
 
 // readShard is callShard for a read that can do without the shard. It does not wait
@@ -221,7 +240,7 @@ func readShard[Request, Reply any](ctx context.Context, c *coordinator, number i
 }
 
 func (c *coordinator) serveShardQuery(ctx context.Context, message shardMessage) (shardMessage, error) {
-	request, err := query.Unmarshal[query.ShardRequest](message.Payload)
+	request, err := query.Unmarshal[query.ShardRequest](message.payload)
 	if err != nil {
 		return shardMessage{}, err
 	}
@@ -237,7 +256,7 @@ func (c *coordinator) serveShardQuery(ctx context.Context, message shardMessage)
 		return shardMessage{}, err
 	}
 	payload, err := query.Marshal(reply)
-	return shardMessage{Shard: c.config.Shard, CatalogVersion: state.Catalog.Version(), Payload: payload}, err
+	return shardMessage{shardHeader{Shard: int32(c.config.Shard), CatalogVersion: state.Catalog.Version()}, payload}, err
 }
 
 func (c *coordinator) queryOwnShard(ctx context.Context, state *store.State, request *query.ShardRequest, isRange bool) (*query.ShardReply, error) {
@@ -251,5 +270,6 @@ func (c *coordinator) queryOwnShard(ctx context.Context, state *store.State, req
 	if err != nil {
 		return nil, err
 	}
+	c.epochs.recordQuery(state, request)
 	return query.LocalShard{Source: merged}.Query(ctx, request)
 }

@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"time"
 
@@ -53,14 +52,10 @@ func describeCustomerMap(schema catalog.Schema) api.CustomerMap {
 }
 
 func (c *coordinator) describeShardStatus(current *catalog.Catalog, described catalog.Shard, own memberReport) api.ShardStatus {
-	status, regions := api.ShardStatus{Shard: described.Number, Coordinators: []api.CoordinatorStatus{}}, map[string]bool{}
-	for _, edge := range current.Edges() {
-		if edge.Shard == described.Number && !edge.IsRemoved() {
-			status.EdgeCount++
-			regions[edge.Region] = true
-		}
+	status := api.ShardStatus{
+		Shard: described.Number, EdgeCount: current.CountEdges()[described.Number], Regions: current.ListRegions(described.Number),
+		Coordinators: []api.CoordinatorStatus{},
 	}
-	status.Regions = append([]string{}, slices.Sorted(maps.Keys(regions))...)
 	reports := map[string]memberReport{}
 	for _, member := range described.Members {
 		report, isReachable := c.members.findRecentReport(member.Name)

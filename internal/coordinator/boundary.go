@@ -1,0 +1,63 @@
+package coordinator
+
+import (
+	"context"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+
+	"github.com/rivermark/sketchmon/internal/parallel"
+	"github.com/rivermark/sketchmon/internal/traffic"
+)
+
+const (
+	// preparationLeadTime is how long before a boundary the coordinator prepares for it.
+	preparationLeadTime = 3 * time.Second
+	// The heap reserve covers what the leader allocates to ingest and merge one epoch.
+	reserveBytesPerEdge = 128 << 10
+	maxReserveBytes     = 3 << 30
+)
+
+// prepareBoundaries does, late in each epoch, the work that the summaries of the next boundary
+// would otherwise start and then compete with. See journal/coordinator-speed.md.
+func (c *coordinator) prepareBoundaries(ctx context.Context) {
+	var preparedEpoch traffic.Epoch
+	var reservedBytes int
+	c.repeatTask(ctx, "prepare for the boundary", preparationLeadTime/12, preparationLeadTime, func(context.Context) error {
+		epoch := traffic.EpochAt(c.members.readClock().Add(preparationLeadTime))
+		byteCount := min(c.store.State().Catalog.CountEdges()[c.config.Shard]*reserveBytesPerEdge, maxReserveBytes)
+		// The first reserve of a large roster takes longer than preparationLeadTime, so it starts at once.
+		if epoch != preparedEpoch || byteCount > 2*reservedBytes {
+			preparedEpoch, reservedBytes = epoch, byteCount
+			reserveHeap(byteCount)
+		}
+		return nil
+	})
+}
+
+// reserveHeap lets the process allocate byteCount with neither a collection nor a page fault.
+// On a virtual machine whose host reclaims free pages, a fault costs more than 10 µs.
+func reserveHeap(byteCount int) {
+	runtime.GC()
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/free:bytes"}}
+	metrics.Read(samples)
+	liveBytes, freeBytes := int(samples[0].Value.Uint64()), int(samples[1].Value.Uint64())
+	if os.Getenv("GOGC") == "" {
+		// A collection can start at 70% of the growth that the percentage permits.
+		debug.SetGCPercent(max(100, 150*byteCount/liveBytes))
+	}
+	if freeBytes >= byteCount {
+		return
+	}
+	const chunkBytes = 4 << 20
+	chunks := make([][]byte, byteCount/chunkBytes)
+	parallel.Run(len(chunks), func(index int) {
+		chunks[index] = make([]byte, chunkBytes)
+		for offset := 0; offset < chunkBytes; offset += os.Getpagesize() {
+			chunks[index][offset] = 1
+		}
+	})
+	runtime.GC()
+}
