@@ -23,3 +23,7 @@ Choosing the rate 100 ms before the boundary uses the newest plan and load. A go
 The first version took the summary's customer map digest from the edge's newest configuration, not from the input. Had the second call come too late, the summary would have named a map that it was not counted under. `meter.Measurement` now carries the schema.
 
 A wake-up more than 2 s late across a boundary makes both epochs `paused`. The 500 ms clock tolerance was the first candidate for that limit; it is below the scheduling delay of an overloaded machine, on which the inputs still place packets correctly by their own timestamps.
+
+## A damaged file header
+
+The first version refused a file without the magic bytes, so as not to overwrite a foreign file. The fault harness truncated a spool to 4 bytes, and that edge never started again, although damage anywhere else was skipped. The data directory is the edge's own, so a foreign file was the wrong worry. Ignoring only a bad magic would have left one fatal byte, the version. The header now has a checksum, which tells a newer format from a damaged one.

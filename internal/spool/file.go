@@ -2,6 +2,7 @@ package spool
 
 import (
 	"bufio"
+	"bytes"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -31,21 +32,22 @@ func (s *Spool) loadFile() error {
 		return errors.Join(err, file.Close())
 	}
 	s.dropOverflow()
-	// The last process may have died inside a write, or before its fsync.
-	return errors.Join(file.Truncate(s.fileSize), file.Sync())
+	// The header may be damaged, and the last process may have died inside a write or before its fsync.
+	_, err = file.WriteAt(encodeFileHeader(formatVersion), 0)
+	return errors.Join(err, file.Truncate(s.fileSize), file.Sync())
 }
 
-// scanRecords applies every complete record, and skips damaged bytes between them.
+// scanRecords applies every complete record, and skips damaged bytes before and between them.
 func (s *Spool) scanRecords() error {
 	reader := bufio.NewReader(s.file)
-	header := make([]byte, len(fileHeader))
-	if _, err := io.ReadFull(reader, header); err != nil || string(header[:len(fileMagic)]) != fileMagic {
-		return errors.New("the file is not a spool; move it away to start with an empty one")
+	s.fileSize = int64(fileHeaderSize)
+	header := make([]byte, fileHeaderSize)
+	if _, err := io.ReadFull(reader, header); err != nil {
+		return ignoreEOF(err)
 	}
-	if version := header[len(fileMagic)]; version != formatVersion {
+	if version := header[len(fileMagic)]; version != formatVersion && bytes.Equal(header, encodeFileHeader(version)) {
 		return fmt.Errorf("the format version is %d, and this release reads %d", version, formatVersion)
 	}
-	s.fileSize = int64(len(fileHeader))
 	for offset := s.fileSize; ; {
 		data, err := reader.Peek(headerSize)
 		if err != nil {
@@ -68,7 +70,7 @@ func (s *Spool) scanRecords() error {
 }
 
 func ignoreEOF(err error) error {
-	if errors.Is(err, io.EOF) {
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
 		return nil
 	}
 	return err
@@ -122,8 +124,8 @@ func (s *Spool) rewriteFile() error {
 	}
 	entries := make([]entry, len(s.entries))
 	writer := bufio.NewWriter(file) // Flush reports its first error
-	_, _ = writer.WriteString(fileHeader)
-	fileSize := int64(len(fileHeader))
+	_, _ = writer.Write(encodeFileHeader(formatVersion))
+	fileSize := int64(fileHeaderSize)
 	for index, old := range s.entries {
 		kind := kindSummary
 		summary, _ := s.readSummary(old) // an unreadable summary becomes a missing epoch

@@ -9,13 +9,18 @@ import (
 
 // docs/formats/spool.md specifies these bytes.
 const (
-	fileMagic     = "SKMSPOOL"
-	formatVersion = 1
-	fileHeader    = fileMagic + string(rune(formatVersion))
-	headerSize    = 1 + 8 + 4 + 4 + 4
+	fileMagic      = "SKMSPOOL"
+	formatVersion  = 1
+	fileHeaderSize = len(fileMagic) + 1 + 4
+	headerSize     = 1 + 8 + 4 + 4 + 4
 )
 
 var checksumTable = crc32.MakeTable(crc32.Castagnoli)
+
+func encodeFileHeader(version byte) []byte {
+	header := append([]byte(fileMagic), version)
+	return binary.LittleEndian.AppendUint32(header, crc32.Checksum(header, checksumTable))
+}
 
 type recordKind byte
 

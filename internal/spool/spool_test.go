@@ -122,8 +122,8 @@ func TestDamageLosesOnlyItsOwnRecord(t *testing.T) {
 			t.Fatalf("readable epochs = %v, expected %v", actual, expected)
 		}
 	}
-	for offset := len(fileHeader); offset < len(intact); offset++ {
-		index := (offset - len(fileHeader)) / recordSize
+	for offset := fileHeaderSize; offset < len(intact); offset++ {
+		index := (offset - fileHeaderSize) / recordSize
 		checkFile(intact[:offset], []traffic.Epoch{0, 1, 2}[:index])
 		flipped := slices.Clone(intact)
 		flipped[offset] ^= 0x10
@@ -165,9 +165,29 @@ func TestWriteFailureKeepsSummaryUntilDiskRecovers(t *testing.T) {
 
 func TestOpenRefusesNewerVersion(t *testing.T) {
 	directory := t.TempDir()
-	requireNoError(t, os.WriteFile(filepath.Join(directory, "spool"), []byte(fileMagic+"\x02"), 0o600))
+	requireNoError(t, os.WriteFile(filepath.Join(directory, "spool"), encodeFileHeader(2), 0o600))
 	if _, err := Open(directory, 1); err == nil || !strings.Contains(err.Error(), "format version is 2") {
 		t.Errorf("Open = %v, expected a version error", err)
+	}
+}
+
+// A damaged or truncated file header once kept the edge from starting.
+func TestOpenRepairsFileHeader(t *testing.T) {
+	for index := range fileHeaderSize {
+		file := append(encodeFileHeader(formatVersion), encodeRecord(kindSummary, 7, []byte("seven"))...)
+		file[index] ^= 3
+		for content, expected := range map[string][]traffic.Epoch{string(file): {7, 0}, string(file[:index]): {0}} {
+			directory := t.TempDir()
+			requireNoError(t, os.WriteFile(filepath.Join(directory, "spool"), []byte(content), 0o600))
+			spool := openSpool(t, directory, 1<<20)
+			addSummaries(t, spool, 1, 10)
+			requireNoError(t, spool.Close())
+			spool = openSpool(t, directory, 1<<20)
+			if actual := spool.PendingEpochs(); !slices.Equal(actual, expected) {
+				t.Errorf("file %q: PendingEpochs() = %v, expected %v", content, actual, expected)
+			}
+			requireNoError(t, spool.Close())
+		}
 	}
 }
 
@@ -175,7 +195,7 @@ func FuzzOpen(f *testing.F) {
 	f.Add(append(encodeRecord(kindSummary, 1, []byte("one")), encodeRecord(kindResolved, 2, nil)...))
 	f.Fuzz(func(t *testing.T, records []byte) {
 		directory := t.TempDir()
-		requireNoError(t, os.WriteFile(filepath.Join(directory, "spool"), append([]byte(fileHeader), records...), 0o600))
+		requireNoError(t, os.WriteFile(filepath.Join(directory, "spool"), append(encodeFileHeader(formatVersion), records...), 0o600))
 		spool := openSpool(t, directory, 1<<20)
 		defer spool.Close()
 		for _, epoch := range spool.PendingEpochs() {
