@@ -28,6 +28,9 @@ func (c *coordinator) prepareBoundaries(ctx context.Context) {
 	c.repeatTask(ctx, "prepare for the boundary", preparationLeadTime/12, preparationLeadTime, func(context.Context) error {
 		epoch := traffic.EpochAt(c.members.readClock().Add(preparationLeadTime))
 		byteCount := min(c.store.State().Catalog.CountEdges()[c.config.Shard]*reserveBytesPerEdge, maxReserveBytes)
+		if epoch != preparedEpoch {
+			c.node.Checkpoint()
+		}
 		// The first reserve of a large roster takes longer than preparationLeadTime, so it starts at once.
 		if epoch != preparedEpoch || byteCount > 2*reservedBytes {
 			preparedEpoch, reservedBytes = epoch, byteCount

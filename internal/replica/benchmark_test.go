@@ -3,6 +3,8 @@ package replica
 import (
 	"context"
 	"errors"
+	"fmt"
+	"log/slog"
 	"net"
 	"os"
 	"path/filepath"
@@ -19,6 +21,7 @@ import (
 	"google.golang.org/grpc/credentials"
 
 	"github.com/rivermark/sketchmon/internal/pki"
+	"github.com/rivermark/sketchmon/proto/replicapb"
 )
 
 // An epoch's burst is burstCommands commands of commandBytes.
@@ -251,4 +254,41 @@ func BenchmarkReadBarrier(b *testing.B) {
 	}
 	reportPercentiles(b, durations)
 	b.ReportMetric(float64(len(durations))/b.Elapsed().Seconds(), "reads/s")
+}
+
+// BenchmarkRetention measures the state database's write and space amplification. Each
+// epoch adds short-lived values under two prefixes, and every sixth adds long-lived ones.
+func BenchmarkRetention(b *testing.B) {
+	const epochCount, retainedCount = 600, 180
+	var writtenBytes atomic.Int64
+	directory, err := lockDirectory(countingFS{vfs.Default, &writtenBytes}, b.TempDir(), slog.New(slog.DiscardHandler))
+	requireNoError(b, err)
+	disk, _, err := directory.openOrReset()
+	requireNoError(b, err)
+	encodeKey := func(prefix string, epoch, index int) []byte { return fmt.Appendf(nil, "%s%08d%08d", prefix, epoch, index) }
+	value := newCommand(1000)
+	var addedBytes, liveBytes, peakLiveBytes, peakDiskBytes int
+	for epoch := range epochCount {
+		batch := disk.state.NewBatch()
+		for prefix, valueCount := range map[string]int{"s0": 4000, "h0": 3000, "h1": 1000 * (epoch % 6 / 5)} {
+			for index := range valueCount {
+				requireNoError(b, batch.Set(encodeKey(prefix, epoch, index), value, nil))
+			}
+			addedBytes, liveBytes = addedBytes+valueCount*len(value), liveBytes+valueCount*len(value)
+			if expired := epoch - retainedCount; expired >= 0 && prefix != "h1" {
+				requireNoError(b, batch.DeleteRange(encodeKey(prefix, expired, 0), encodeKey(prefix, expired+1, 0), nil))
+				liveBytes -= valueCount * len(value)
+			}
+		}
+		requireNoError(b, errors.Join(commitState(batch, &replicapb.AppliedState{}), batch.Close(), disk.flushState(b.Context())))
+		// In production, compactions have 10 s to finish.
+		for time.Sleep(20 * time.Millisecond); disk.state.Metrics().Compact.NumInProgress > 0; {
+			peakDiskBytes = max(peakDiskBytes, int(disk.state.Metrics().DiskSpaceUsage()))
+			time.Sleep(5 * time.Millisecond)
+		}
+		peakLiveBytes, peakDiskBytes = max(peakLiveBytes, liveBytes), max(peakDiskBytes, int(disk.state.Metrics().DiskSpaceUsage()))
+	}
+	b.ReportMetric(float64(writtenBytes.Load())/float64(addedBytes), "written/added")
+	b.ReportMetric(float64(peakDiskBytes)/float64(peakLiveBytes), "peak-disk/live")
+	requireNoError(b, errors.Join(disk.close(), directory.lock.Close()))
 }

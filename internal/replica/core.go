@@ -7,7 +7,6 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-	"go.etcd.io/raft/v3/tracker"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rivermark/sketchmon/proto/replicapb"
@@ -33,8 +32,8 @@ type limits struct {
 	pendingBytes int
 	// cacheBytes of the newest entries stay in memory.
 	cacheBytes int
-	// retainedBytes of applied entries stay on disk, so that a member that was
-	// down for a few minutes needs no snapshot.
+	// retainedBytes of applied entries stay on disk while a member lacks them, so
+	// that a member that was down for a few minutes needs no snapshot.
 	retainedBytes int
 }
 
@@ -87,6 +86,8 @@ type core struct {
 	tickCount uint64
 	// queuedAppends wait for releaseAppends.
 	queuedAppends []*raftpb.Message
+	// replicatedIndex is the last result of findReplicatedIndex on a leader.
+	replicatedIndex uint64
 	// isFlushing is set while an output.compactIndex is unanswered.
 	isFlushing bool
 
@@ -186,6 +187,7 @@ func (c *core) step(envelope *replicapb.Envelope, message *raftpb.Message) {
 		}
 	case raftpb.MsgHeartbeat:
 		c.checkHeartbeat(envelope, message)
+		c.replicatedIndex = envelope.ReplicatedIndex
 	case raftpb.MsgReadIndex:
 		if !c.leadership.view.IsLeader {
 			return // See advanceReads.
@@ -245,44 +247,6 @@ func (c *core) handleApplied(entry *raftpb.Entry, outcome applyOutcome) {
 		Type: raftpb.MsgStorageApplyResp.Enum(), From: new(raft.LocalApplyThread), Entries: []*raftpb.Entry{entry},
 	})
 	c.finishProposal(outcome)
-}
-
-// requestCompaction drops a quarter of limits.retainedBytes at a time. The leader
-// keeps up to four times the limit for an active follower, so that the log still
-// continues a snapshot when its transfer ends.
-func (c *core) requestCompaction() {
-	// The overhead bounds the number of small entries, and so their memory.
-	overheadBytes := max(c.limits.retainedBytes>>17, 1)
-	excessBytes := c.log.totalBytes + overheadBytes*len(c.log.records) - c.limits.retainedBytes
-	if c.isFlushing || excessBytes < c.limits.retainedBytes/4 {
-		return
-	}
-	maxIndex := c.applied.index
-	if excessBytes < 3*c.limits.retainedBytes {
-		c.visitActiveFollowers(func(_ uint64, progress tracker.Progress) {
-			if progress.State == tracker.StateReplicate {
-				maxIndex = min(maxIndex, progress.Match)
-			} else {
-				maxIndex = min(maxIndex, max(progress.Next-1, progress.PendingSnapshot))
-			}
-		})
-	}
-	index, freedBytes := c.log.base.index, 0
-	for ; index < maxIndex && freedBytes < excessBytes; index++ {
-		freedBytes += c.log.record(index+1).size + overheadBytes
-	}
-	if freedBytes >= c.limits.retainedBytes/4 {
-		c.isFlushing, c.output.compactIndex = true, index
-	}
-}
-
-// handleFlushed compacts the log up to index, now that the state is durable there.
-func (c *core) handleFlushed(index uint64) {
-	c.isFlushing = false
-	if index > c.log.base.index {
-		c.log.compact(index)
-		c.write(&logWrite{base: new(c.log.base)})
-	}
 }
 
 // takeOutput returns the I/O that the events since the last call require.
@@ -358,6 +322,7 @@ func (c *core) write(write *logWrite) {
 }
 
 func (c *core) sendRaft(message *raftpb.Message) {
+	envelope := &replicapb.Envelope{}
 	switch message.GetType() {
 	case raftpb.MsgVote, raftpb.MsgPreVote:
 		if c.isBelowFloor(message) {
@@ -365,9 +330,10 @@ func (c *core) sendRaft(message *raftpb.Message) {
 		}
 	case raftpb.MsgHeartbeat:
 		c.annotateHeartbeat(message)
+		envelope.ReplicatedIndex = c.findReplicatedIndex()
 	}
 	if address := c.findPeer(message.GetTo()).address; address != "" {
-		c.send(address, &replicapb.Envelope{}, message)
+		c.send(address, envelope, message)
 	}
 }
 

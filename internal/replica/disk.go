@@ -58,7 +58,7 @@ func (d *disk) newOptions(logger *slog.Logger) *pebble.Options {
 		FS:                          d.fs,
 		FormatMajorVersion:          pebble.FormatValueSeparation,
 		Logger:                      libraryLogger{logger},
-		MemTableSize:                32 << 20,
+		MemTableSize:                64 << 20,
 		MemTableStopWritesThreshold: 4,
 		L0StopWritesThreshold:       100,
 		EventListener: &pebble.EventListener{

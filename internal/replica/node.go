@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -217,7 +218,12 @@ func (n *Node) writeLog(writes []*logWrite) error {
 			c.handleWritten(write)
 		}
 	})
-	return nil
+	if !slices.ContainsFunc(writes, func(write *logWrite) bool { return write.base != nil }) {
+		return nil
+	}
+	// The flush omits the entries that were compacted while they were in the memtable.
+	_, err := n.disk.log.db.AsyncFlush()
+	return err
 }
 
 func (n *Node) applyEntries(entries []*raftpb.Entry) error {
@@ -242,6 +248,10 @@ func (n *Node) compactLog(index uint64) error {
 	n.step(func(c *core) { c.handleFlushed(index) })
 	return nil
 }
+
+// Checkpoint starts to flush the state, and then drops the log entries that every member has.
+// A call between bursts of commands keeps flushes out of the bursts, and the log small.
+func (n *Node) Checkpoint() { n.step((*core).requestCheckpoint) }
 
 // Propose replicates command from any member, and returns this member's result of
 // Apply once a majority has synced it. Concurrent calls are pipelined in no fixed

@@ -121,6 +121,36 @@ func TestRestartedMemberCatchesUp(t *testing.T) {
 	}
 }
 
+func TestCheckpointRetainsOnlyWhatAMemberLacks(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	c.waitForVoters(c.members...)
+	leader, followers := c.waitForLeader()
+	checkpointUntil := func(m *testMember, isDone func(*core) bool) {
+		waitUntil(t, m.config.Self.Name+" has compacted its log", func() (result bool) {
+			m.node.Checkpoint()
+			m.node.step(func(c *core) { result = isDone(c) })
+			return result
+		})
+	}
+	c.propose(leader, 10)
+	c.verify(c.members...)
+	for _, m := range c.members {
+		checkpointUntil(m, func(c *core) bool { return c.log.totalBytes == 0 })
+	}
+	c.kill(followers[0])
+	c.propose(leader, 10)
+	c.verify(leader, followers[1])
+	for _, m := range []*testMember{leader, followers[1]} {
+		checkpointUntil(m, func(c *core) bool { return !c.isFlushing })
+	}
+	c.start(followers[0])
+	c.verify(c.members...)
+	if actual := testutil.ToFloat64(followers[0].node.metrics.installedSnapshots); actual != 0 {
+		t.Errorf("installed %g snapshots, expected to catch up from the log", actual)
+	}
+}
+
 func TestReplacementAtNewAddress(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3)

@@ -113,7 +113,11 @@ func (p *process) tick(interval time.Duration) {
 		*(*int)(state.FieldByName("randomizedElectionTimeout").Addr().UnsafePointer()) = p.electionTicks
 	}
 	p.schedule(interval, func() { p.tick(interval) })
-	p.step((*core).tick)
+	p.step(func(c *core) {
+		if c.tick(); p.s.checkpointTicks > 0 && c.tickCount%p.s.checkpointTicks == 0 {
+			c.requestCheckpoint()
+		}
+	})
 }
 
 func (p *process) step(event func(*core)) {

@@ -76,6 +76,7 @@ func runSchedule(seed uint64, defect defect) (*simulation, string) {
 		memberCount = 5
 	}
 	s := newSimulation(seed, memberCount, defect)
+	s.checkpointTicks = [...]uint64{0, 0, 0, 0, 3, 17, 60}[seed%7]
 	return s, s.execute(s.runRandomSchedule)
 }
 

@@ -42,6 +42,8 @@ type simulation struct {
 	hosts  []*host
 	seeds  []string
 	limits limits
+	// checkpointTicks, if not zero, separates each member's checkpoints.
+	checkpointTicks uint64
 	defect defect
 
 	// blockedLinks holds directed pairs of hosts. latency is the mean one-way delay,

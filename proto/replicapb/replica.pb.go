@@ -110,8 +110,10 @@ type Envelope struct {
 	ProbeReply  *ProbeReply `protobuf:"bytes,9,opt,name=probe_reply,json=probeReply,proto3" json:"probe_reply,omitempty"`
 	// The sender no longer has entries that it acknowledged in this term.
 	RolledBackTerm uint64 `protobuf:"varint,10,opt,name=rolled_back_term,json=rolledBackTerm,proto3" json:"rolled_back_term,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// In a heartbeat, the last index that every member has synced.
+	ReplicatedIndex uint64 `protobuf:"varint,11,opt,name=replicated_index,json=replicatedIndex,proto3" json:"replicated_index,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Envelope) Reset() {
@@ -210,6 +212,13 @@ func (x *Envelope) GetProbeReply() *ProbeReply {
 func (x *Envelope) GetRolledBackTerm() uint64 {
 	if x != nil {
 		return x.RolledBackTerm
+	}
+	return 0
+}
+
+func (x *Envelope) GetReplicatedIndex() uint64 {
+	if x != nil {
+		return x.ReplicatedIndex
 	}
 	return 0
 }
@@ -741,7 +750,7 @@ const file_replicapb_replica_proto_rawDesc = "" +
 	"\n" +
 	"\x17replicapb/replica.proto\x12\x14sketchmon.replica.v1\"\x06\n" +
 	"\x04Done\"\x0f\n" +
-	"\rBackupRequest\"\x80\x03\n" +
+	"\rBackupRequest\"\xab\x03\n" +
 	"\bEnvelope\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x1e\n" +
 	"\n" +
@@ -757,7 +766,8 @@ const file_replicapb_replica_proto_rawDesc = "" +
 	"\vprobe_reply\x18\t \x01(\v2 .sketchmon.replica.v1.ProbeReplyR\n" +
 	"probeReply\x12(\n" +
 	"\x10rolled_back_term\x18\n" +
-	" \x01(\x04R\x0erolledBackTerm\"\xad\x01\n" +
+	" \x01(\x04R\x0erolledBackTerm\x12)\n" +
+	"\x10replicated_index\x18\v \x01(\x04R\x0freplicatedIndex\"\xad\x01\n" +
 	"\x05Probe\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12E\n" +
 	"\bmetadata\x18\x02 \x03(\v2).sketchmon.replica.v1.Probe.MetadataEntryR\bmetadata\x1a;\n" +
