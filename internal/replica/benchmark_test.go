@@ -265,7 +265,9 @@ func BenchmarkRetention(b *testing.B) {
 	requireNoError(b, err)
 	disk, _, err := directory.openOrReset()
 	requireNoError(b, err)
-	encodeKey := func(prefix string, epoch, index int) []byte { return fmt.Appendf(nil, "%s%08d%08d", prefix, epoch, index) }
+	encodeKey := func(prefix string, epoch, index int) []byte {
+		return fmt.Appendf(nil, "%s%08d%08d", prefix, epoch, index)
+	}
 	value := newCommand(1000)
 	var addedBytes, liveBytes, peakLiveBytes, peakDiskBytes int
 	for epoch := range epochCount {

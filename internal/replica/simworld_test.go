@@ -44,7 +44,7 @@ type simulation struct {
 	limits limits
 	// checkpointTicks, if not zero, separates each member's checkpoints.
 	checkpointTicks uint64
-	defect defect
+	defect          defect
 
 	// blockedLinks holds directed pairs of hosts. latency is the mean one-way delay,
 	// and a delayed message takes up to maxMessageDelay.
