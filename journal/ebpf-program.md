@@ -52,6 +52,19 @@ Every measurement above was as root. With only `CAP_BPF` and `CAP_NET_ADMIN`, as
 
 That verifier also rejected an uninitialized buffer that root's accepts. A test now loads the program with exactly the two capabilities.
 
+## Linux 6.12 refused the program
+
+The packaged edge did not start in a Debian virtual machine with Linux 6.12. It loaded there with `CAP_PERFMON`, and on 7.3 without. The older verifier also follows mispredicted branches.
+
+| Attempt | On 6.12, with `CAP_BPF` and `CAP_NET_ADMIN` |
+| --- | --- |
+| A `for` loop over the headers | "The sequence of 8193 jumps is too complex" |
+| `#pragma unroll`; the object doubled to 36 kB | Over 1,000,000 instructions processed |
+| `bpf_loop`, with the cursor in the per-CPU map | "R7 tried to add from different maps, paths or scalars": the compiler had forwarded a constant counter index on one path |
+| Also a volatile load of that index | Loads; the package's tests pass on both kernels |
+
+Adding `CAP_PERFMON` to the unit would have worked too, but it lets the edge read kernel memory. The change's cost on the offload path was not measured.
+
 ## The consumer
 
 | Change | Effect |
@@ -63,7 +76,7 @@ The first wake-up rule was one sample in 1,024. With the smallest ring, that fil
 
 ## Offload
 
-`wire_len` would give a buffer's length on the wire, but only on egress is it sure to be set. The program measures the repeated headers itself and derives the segment count from `gso_size`, since a buffer from a virtual machine may have no `gso_segs`. A test compares the result with the kernel's own segmentation and the peer's interface counters. No physical NIC and no kernel other than 7.3 was tested.
+`wire_len` would give a buffer's length on the wire, but only on egress is it sure to be set. The program measures the repeated headers itself and derives the segment count from `gso_size`, since a buffer from a virtual machine may have no `gso_segs`. A test compares the result with the kernel's own segmentation and the peer's interface counters. No physical NIC and no kernel other than 6.12 and 7.3 was tested.
 
 ## C or the `asm` package
 

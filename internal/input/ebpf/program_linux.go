@@ -42,6 +42,7 @@ type (
 		Random, Jiffies, Threshold, Index uint64
 		Counters                          [openEpochCount + 1]counters
 		Sample                            [sampleHeaderBytes + 256]byte
+		Cursor                          [24]byte
 	}
 )
 

@@ -16,6 +16,7 @@
 #define VLAN_TAG_BYTES 4
 #define SHORT_SNAPSHOT_BYTES 64
 #define LONG_SNAPSHOT_BYTES 256
+#define MAX_HEADER_COUNT 8
 #define VXLAN_PORT 4789
 #define GENEVE_PORT 6081
 
@@ -47,6 +48,12 @@ struct sample {
 	__u8 frame[LONG_SNAPSHOT_BYTES];
 };
 
+struct header_cursor {
+	// next is an IP protocol number or an EtherType. Their ranges do not overlap.
+	__u32 offset, next;
+	__u8 header[ETH_HLEN];
+};
+
 struct cpu_state {
 	__u64 random;
 	// threshold, index and sample.epoch are valid while the kernel's tick count equals jiffies.
@@ -54,6 +61,7 @@ struct cpu_state {
 	// The last element counts the packets of epochs without a schedule.
 	struct counters counters[OPEN_EPOCH_COUNT + 1];
 	struct sample sample;
+	struct header_cursor cursor;
 };
 
 struct {
@@ -93,56 +101,75 @@ static __always_inline void update_epoch(struct cpu_state *state, __u64 jiffies)
 	state->sample.epoch = epoch;
 }
 
-// measure_headers returns the length of the headers that each segment of an offloaded buffer repeats.
-static __always_inline __u32 measure_headers(struct __sk_buff *skb)
+struct header_walk {
+	struct __sk_buff *skb;
+	struct cpu_state *state;
+};
+
+// skip_header advances the cursor past one header. It returns 1 after the last.
+static long skip_header(__u32 depth, struct header_walk *walk)
 {
-	// next is an IP protocol number or an EtherType. Their ranges do not overlap.
-	__u32 offset = 0, next = settings.has_ethernet_header ? ETH_P_TEB : bpf_ntohs(skb->protocol);
-	__u8 header[14] = {};
+	struct header_cursor *cursor = &walk->state->cursor;
+	__u32 offset = cursor->offset, next = cursor->next, is_last = 0;
+	__u8 *header = cursor->header;
 
-	for (int depth = 0; depth < 8 && !bpf_skb_load_bytes(skb, offset, header, sizeof(header)); depth++) {
-		__u32 second_word = header[2] << 8 | header[3];
+	if (bpf_skb_load_bytes(walk->skb, offset, header, sizeof(cursor->header)))
+		return 1;
+	__u32 second_word = header[2] << 8 | header[3];
 
-		switch (next) {
-		case ETH_P_TEB:
-			offset += ETH_HLEN, next = header[12] << 8 | header[13];
-			break;
-		case ETH_P_8021Q:
-		case ETH_P_8021AD:
-			offset += VLAN_TAG_BYTES, next = second_word;
-			break;
-		case ETH_P_IP:
-		case IPPROTO_IPIP:
-			offset += (header[0] & 0x0f) * 4, next = header[9];
-			break;
-		case ETH_P_IPV6:
-		case IPPROTO_IPV6:
-			offset += 40, next = header[6];
-			break;
-		case 0:  // IPv6 hop-by-hop options
-		case 43: // IPv6 routing header
-		case 60: // IPv6 destination options
-			offset += (header[1] + 1) * 8, next = header[0];
-			break;
-		case IPPROTO_GRE: // Each of the checksum, key and sequence flags adds 4 bytes.
-			offset += 4 * (1 + (header[0] >> 7) + (header[0] >> 5 & 1) + (header[0] >> 4 & 1));
-			next = second_word;
-			break;
-		case IPPROTO_UDP:
-			if (second_word == VXLAN_PORT)
-				offset += 16, next = ETH_P_TEB;
-			else if (second_word == GENEVE_PORT)
-				offset += 16 + (header[8] & 0x3f) * 4, next = header[10] << 8 | header[11];
-			else
-				return offset + 8;
-			break;
-		case IPPROTO_TCP:
-			return offset + (header[12] >> 4) * 4;
-		default:
-			return offset;
-		}
+	switch (next) {
+	case ETH_P_TEB:
+		offset += ETH_HLEN, next = header[12] << 8 | header[13];
+		break;
+	case ETH_P_8021Q:
+	case ETH_P_8021AD:
+		offset += VLAN_TAG_BYTES, next = second_word;
+		break;
+	case ETH_P_IP:
+	case IPPROTO_IPIP:
+		offset += (header[0] & 0x0f) * 4, next = header[9];
+		break;
+	case ETH_P_IPV6:
+	case IPPROTO_IPV6:
+		offset += 40, next = header[6];
+		break;
+	case 0:  // IPv6 hop-by-hop options
+	case 43: // IPv6 routing header
+	case 60: // IPv6 destination options
+		offset += (header[1] + 1) * 8, next = header[0];
+		break;
+	case IPPROTO_GRE: // Each of the checksum, key and sequence flags adds 4 bytes.
+		offset += 4 * (1 + (header[0] >> 7) + (header[0] >> 5 & 1) + (header[0] >> 4 & 1));
+		next = second_word;
+		break;
+	case IPPROTO_UDP:
+		if (second_word == VXLAN_PORT)
+			offset += 16, next = ETH_P_TEB;
+		else if (second_word == GENEVE_PORT)
+			offset += 16 + (header[8] & 0x3f) * 4, next = header[10] << 8 | header[11];
+		else
+			offset += 8, is_last = 1;
+		break;
+	case IPPROTO_TCP:
+		offset += (header[12] >> 4) * 4, is_last = 1;
+		break;
+	default:
+		is_last = 1;
 	}
-	return offset;
+	cursor->offset = offset, cursor->next = next;
+	return is_last;
+}
+
+// measure_headers returns the length of the headers that each segment of an offloaded buffer repeats.
+// It uses bpf_loop and a cursor in the map: without CAP_PERFMON, Linux 6.12 cannot verify a plain loop.
+static __always_inline __u32 measure_headers(struct __sk_buff *skb, struct cpu_state *state)
+{
+	struct header_walk walk = {skb, state};
+
+	state->cursor.offset = 0;
+	state->cursor.next = settings.has_ethernet_header ? ETH_P_TEB : bpf_ntohs(skb->protocol);
+	bpf_loop(MAX_HEADER_COUNT, skip_header, &walk, 0);
+	return state->cursor.offset;
 }
 
 static long draw_full_segment(__u32 segment_index, struct cpu_state **state)
@@ -200,7 +227,7 @@ static __always_inline __u32 measure_tag(struct __sk_buff *skb)
 // buffer, and returns the length of their payloads.
 static __noinline __u32 count_full_segments(struct __sk_buff *skb, struct cpu_state *state, struct counters *counters)
 {
-	__u32 header_bytes = measure_headers(skb), payload_bytes = skb->gso_size;
+	__u32 header_bytes = measure_headers(skb, state), payload_bytes = skb->gso_size;
 	__u32 full_count = skb->len > header_bytes ? (skb->len - header_bytes - 1) / payload_bytes : 0;
 
 	state->sample.full_bytes = measure_tag(skb) + header_bytes + payload_bytes;
@@ -223,7 +250,8 @@ int sample_packet(struct __sk_buff *skb)
 	__u64 jiffies = bpf_jiffies64();
 	if (__builtin_expect(jiffies != state->jiffies, 0))
 		update_epoch(state, jiffies);
-	__u64 index = state->index;
+	// Without CAP_PERFMON, an index must have the same range on every path. So load it on each.
+	__u64 index = *(volatile __u64 *)&state->index;
 	if (index > OPEN_EPOCH_COUNT)
 		return NEXT_PROGRAM;
 	struct counters *counters = &state->counters[index];
