@@ -25,9 +25,39 @@ Dropping every sequence number already seen would silently discard the first dat
 
 ## Silence
 
-Traffic that stops and an exporter that stops look the same until a counter sample is overdue. A timeout alone would leave up to six epochs short, so an exporter that sent 50 datagrams in one epoch is silent after one empty epoch. The epoch in which it stopped is still counted as complete; that limit is in docs/inputs.md.
+Traffic that stops and an exporter that stops look the same until a counter sample is overdue, and the brief forbids a count that is silently short.
+
+| Option | Result |
+| --- | --- |
+| A timeout of 60 s alone | Six epochs read as complete while short. |
+| The timeout, and silent after one empty epoch if the exporter sent 50 datagrams in its last | The first version. It tested the last epoch with a datagram, which is the one cut short, so an exporter of 50 samples a second still left 4.2 epochs complete. The epoch of the stop was always complete, also in a network outage, whose gap showed only when datagrams returned. |
+| Hold each summary until every exporter's next datagram proves that its sequence continued | Not built. It is exact, but one quiet exporter delays its edge by the counter interval, 20 to 30 s, so the fleet's newest answer would always be partial. |
+| A Poisson test on the datagram rate | Not built. Agents flush in bursts, which that test reads as failure. |
+| Silence beyond twice the longest recent gap, and long enough for 7 samples | Chosen. The first limit needs no model of the exporter. The second stops false alarms for a quiet one, whose few gaps say little. |
+
+`TestSilenceDetectionRates` stops 100 simulated exporters of each rate at random times. The first version's figures come from the same datagrams.
+
+| Samples a second | Complete epochs after the stop, first version | Now | Most samples that one lacks, first version | Now |
+| --- | --- | --- | --- | --- |
+| 0.03 | 5.2 | 5.2 | 0.3 | 0.3 |
+| 0.1 | 5.4 | 4.9 | 1 | 1 |
+| 0.3 | 5.7 | 2.2 | 3 | 3 |
+| 1 | 5.9 | 0.8 | 10 | 10 |
+| 3 | 5.9 | 0.4 | 30 | 16 |
+| 10 | 6.0 | 0.12 | 100 | 21 |
+| 50 | 4.2 | 0.09 | 500 | 32 |
+
+There was 1 false alarm in 7,000 live epochs. Below 0.3 samples a second nothing can be detected sooner, but an empty epoch is then an ordinary outcome, which the upper bound of about 4 samples covers.
+
+The epoch of the stop is degraded, not missing, so that its counts stay visible. Its loss assumes that the rate did not rise, as the loss of a datagram assumes that it was no larger than the others. A whole epoch of silence is missing.
+
+A mistake on the way: the rate first included the samples of an exporter's first datagram, so one sample made a rate of one a second, and a false alarm 7 s later.
 
 A later reading of the code found a second case: a silent exporter that restarts mid-epoch has no gap to measure what it missed. That epoch is now missing.
+
+## Direction
+
+An exporter that samples only on egress gave, under the default `direction: ingress`, complete answers of zero packets. Only a metric showed why. The input is now dead once 100 samples have been skipped and none has counted. With ten egress samples for each ingress one, that happens by chance at 1 start in 14,000, and ends with the first ingress sample.
 
 ## Byte layer
 

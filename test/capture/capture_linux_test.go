@@ -121,7 +121,7 @@ func (c *cluster) assertMissing(t *testing.T, edge string, epoch traffic.Epoch, 
 	}
 }
 
-// testSFlow plays an exporter that samples 1 in 16 at random, then loses datagrams, then stops.
+// testSFlow plays an exporter that samples 1 in 16 at random, then loses datagrams and stops.
 func (c *cluster) testSFlow(t *testing.T) {
 	const rate = 16
 	var ports demo.PortReservation
@@ -154,6 +154,11 @@ func (c *cluster) testSFlow(t *testing.T) {
 	}
 	complete := export(epoch, 1<<31)
 	sampledCount := sequence
+	// While its link is idle the exporter sends counters, as its silence would make the epoch partial.
+	for ; err == nil && time.Now().Before(epoch.End()); time.Sleep(time.Second) {
+		sequence++
+		_, err = connection.Write(inputtest.BuildSFlowDatagram("10.0.0.9", sequence, inputtest.EncodeSFlowElement(2, inputtest.EncodeWords(1, 1, 0))))
+	}
 	lossy := export(epoch+1, 3)
 	c.assertIntervals(t, sflowEdge, epoch, complete.truth)
 	c.assertIntervals(t, sflowEdge, epoch+1, lossy.truth)

@@ -34,8 +34,8 @@ type Listener struct {
 	openTime   time.Time
 	// dropCount is the socket's cumulative drop count at the last Collect.
 	dropCount uint32
-	// wasSilent is set if the last epoch had a silent exporter.
-	wasSilent bool
+	// wasDead is set if the last epoch was Missing with ReasonDeadInput.
+	wasDead bool
 
 	// mutex protects the fields below. It is held from a datagram's read until it is recorded.
 	mutex      sync.Mutex
@@ -133,15 +133,12 @@ func (l *Listener) Collect(epoch traffic.Epoch) meter.Measurement {
 	dropCount := l.dropCount - previousDropCount
 	l.receiver.metrics.discarded.WithLabelValues("socket_overflow").Add(float64(dropCount))
 	l.receiver.largest.addLoss(&measurement.Totals, uint64(dropCount))
+	err = errors.Join(err, dropError, l.receiver.checkExporters(&measurement))
 	l.receiver.Finish(&measurement)
-
-	silent := l.receiver.findSilentExporters(epoch)
-	isSilent := len(silent) > 0 || len(l.receiver.exporters) == 0
-	if isSilent && !l.wasSilent {
-		l.logger.Warn("epochs are missing until the sFlow exporters send datagrams", "silent_exporters", silent)
+	if err != nil && !l.wasDead {
+		l.logger.Warn("the sFlow input's epochs are missing", "cause", err)
 	}
-	l.wasSilent = isSilent
-	if isSilent || err != nil || dropError != nil {
+	if l.wasDead = err != nil; l.wasDead {
 		measurement.Missing, measurement.Tables = cmp.Or(measurement.Missing, traffic.ReasonDeadInput), nil
 	}
 	return measurement

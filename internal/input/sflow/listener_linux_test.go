@@ -28,7 +28,7 @@ func openListener(t *testing.T) (*Listener, traffic.Epoch) {
 }
 
 // sendDatagrams sends the given range of sequence numbers from a new source port.
-func sendDatagrams(t *testing.T, listener *Listener, first, last uint32) {
+func sendDatagrams(t *testing.T, listener *Listener, first, last uint32, element []byte) {
 	t.Helper()
 	connection, err := net.Dial("udp", listener.Address().String())
 	if err != nil {
@@ -36,7 +36,7 @@ func sendDatagrams(t *testing.T, listener *Listener, first, last uint32) {
 	}
 	defer connection.Close()
 	for sequence := first; sequence <= last; sequence++ {
-		if _, err := connection.Write(buildDatagram(sequence, testSample)); err != nil {
+		if _, err := connection.Write(buildDatagram(sequence, element)); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -47,13 +47,13 @@ func TestStalledListenerAssignsEpochsByArrival(t *testing.T) {
 	listener, epoch := openListener(t)
 	listener.Schedule(inputtest.NewSettings(epoch+1, 1))
 	listener.mutex.Lock()
-	sendDatagrams(t, listener, 1, 20)
+	sendDatagrams(t, listener, 1, 20, testSample)
 	time.Sleep(time.Until(epoch.End()))
-	sendDatagrams(t, listener, 21, 25)
+	sendDatagrams(t, listener, 21, 25, testSample)
 	listener.mutex.Unlock()
 	for i, expected := range []uint64{20_000, 5000} {
 		measurement := listener.Collect(epoch + traffic.Epoch(i))
-		if actual := inputtest.CountPorts(measurement)[443]; actual.Packets != expected || measurement.ByteCount != 196*expected || measurement.LostSamples != 0 {
+		if actual := inputtest.CountPorts(measurement)[443]; actual.Packets != expected || measurement.ByteCount != 196*expected {
 			t.Errorf("epoch %d has %+v with %+v, expected %d packets", i, actual, measurement.Totals, expected)
 		}
 	}
@@ -66,12 +66,14 @@ func TestSocketOverflowIsLoss(t *testing.T) {
 		t.Fatal(err)
 	}
 	listener.mutex.Lock()
-	sendDatagrams(t, listener, 1, 200)
+	// Flow samples would add the loss of an exporter that stops.
+	sendDatagrams(t, listener, 1, 200, counterSample)
 	listener.mutex.Unlock()
 	measurement := listener.Collect(epoch)
 	dropCount := testutil.ToFloat64(listener.receiver.metrics.discarded.WithLabelValues("socket_overflow"))
-	if measurement.LostSamples == 0 || measurement.SampledCount+measurement.LostSamples != 200 || dropCount != float64(measurement.LostSamples) {
-		t.Errorf("%d samples and %g drops with %+v, expected 200 in all", measurement.SampledCount, dropCount, measurement.Totals)
+	receivedCount := testutil.ToFloat64(listener.receiver.metrics.datagrams.WithLabelValues(testAgent, "0", "received"))
+	if dropCount == 0 || receivedCount+dropCount != 200 || dropCount != float64(measurement.LostSamples) {
+		t.Errorf("%g datagrams and %g drops with %+v, expected 200 in all", receivedCount, dropCount, measurement.Totals)
 	}
 }
 

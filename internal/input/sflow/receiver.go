@@ -16,15 +16,6 @@ import (
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
-const (
-	// exporterRetention is the silence after which an exporter's state is deleted.
-	// An exporter that the configuration does not list is then no longer expected.
-	exporterRetention = 10 * time.Minute
-	// busyDatagramCount is the number of datagrams in one epoch at which a whole epoch
-	// without any is evidence of failure, before Config.SilenceTimeout has passed.
-	busyDatagramCount = 50
-)
-
 // Receiver counts datagrams and tracks the loss of their exporters. It does no I/O
 // and is not safe for concurrent use.
 type Receiver struct {
@@ -38,37 +29,14 @@ type Receiver struct {
 	sourceCount int
 	// largest covers all exporters, for loss that cannot be attributed to one.
 	largest datagramSize
-	// silent is the last result of findSilentExporters.
-	silent   []netip.Addr
+	// silent lists the agents that were silent at the last call of checkExporters.
+	silent []netip.Addr
+	// otherDirectionCount samples were skipped for their direction, and hasSelectedSample is set if any was not.
+	otherDirectionCount uint64
+	hasSelectedSample   bool
+
 	datagram datagram
 	metrics  metrics
-}
-
-// datagramSize holds the largest values seen, which bound the content of a lost datagram.
-type datagramSize struct{ sampleCount, rate uint32 }
-
-// addLoss counts datagramCount lost datagrams, and returns the samples that it added to totals.
-func (s datagramSize) addLoss(totals *meter.Totals, datagramCount uint64) uint64 {
-	sampleCount := datagramCount * uint64(max(s.sampleCount, 1))
-	if sampleCount > 0 {
-		totals.LostSamples += sampleCount
-		totals.ExporterRate = max(totals.ExporterRate, s.rate)
-	}
-	return sampleCount
-}
-
-type exporter struct {
-	sequence sequenceTracker
-	largest  datagramSize
-	// drops holds the latest cumulative drop count of each data source.
-	drops    map[uint64]uint32
-	lastSeen time.Time
-	// The fields below describe epoch, in which the latest datagram was recorded.
-	epoch         traffic.Epoch
-	datagramCount int
-	// skippedCount datagrams have not arrived, and have added skippedSamples to the epoch's loss.
-	skippedCount, skippedSamples uint64
-	metrics                      exporterMetrics
 }
 
 // NewReceiver returns a Receiver for a valid config, whose Listen field it ignores. registerer may be nil.
@@ -117,53 +85,45 @@ func (r *Receiver) Record(recorder *meter.Recorder, payload []byte, now time.Tim
 		r.exporters[g.exporter] = e
 	}
 	e.largest.include(size)
-	e.lastSeen = now
 	arrival := e.sequence.observe(g.sequence, xxhash.Sum64(payload))
 	if !e.accept(recorder, arrival) {
 		return nil
 	}
-	// No sequence gap measures what the exporter missed between the epoch's start and its return.
-	if arrival.isFirst && slices.Contains(r.silent, g.exporter.address) {
-		recorder.Missing = traffic.ReasonDeadInput
+	if arrival.isFirst && !r.IsVerbatim {
+		r.recordRestart(recorder, e, now)
 	}
 	e.metrics.counterSamples.Add(float64(g.counterSampleCount))
+	sampleCount := 0
 	for i := range g.flowSamples {
-		err = cmp.Or(r.recordSample(recorder, e, &g.flowSamples[i]), err)
+		if sample := &g.flowSamples[i]; r.selectDirection(e, sample) {
+			err = cmp.Or(r.recordSample(recorder, e, sample), err)
+			sampleCount++
+		}
 	}
+	e.activity.observe(now, sampleCount, !arrival.isFirst && arrival.skippedCount == 0)
 	return err
 }
 
-func (s *datagramSize) include(other datagramSize) {
-	s.sampleCount, s.rate = max(s.sampleCount, other.sampleCount), max(s.rate, other.rate)
+// recordRestart accounts for the silence before a new sequence, which no gap measures.
+func (r *Receiver) recordRestart(recorder *meter.Recorder, e *exporter, now time.Time) {
+	recorder.LostSamples += e.activity.estimateMissedSamples(recorder.Settings().Epoch.Start(), now)
+	if slices.Contains(r.silent, r.datagram.exporter.address) {
+		recorder.Missing = traffic.ReasonDeadInput
+	}
 }
 
-// accept updates the epoch's loss for a datagram's arrival, and reports whether the datagram counts.
-func (e *exporter) accept(recorder *meter.Recorder, arrival arrival) bool {
-	if arrival.isDuplicate {
-		e.metrics.duplicateDatagrams.Inc()
-		return false
+// selectDirection reports whether sample was taken in the direction that counts.
+func (r *Receiver) selectDirection(e *exporter, sample *flowSample) bool {
+	if r.IsVerbatim || sample.direction == "" || sample.direction == cmp.Or(r.config.Direction, packet.Ingress) {
+		r.hasSelectedSample = true
+		return true
 	}
-	if epoch := recorder.Settings().Epoch; epoch != e.epoch {
-		e.epoch, e.datagramCount, e.skippedCount, e.skippedSamples = epoch, 0, 0, 0
-	}
-	e.datagramCount++
-	e.skippedCount += uint64(arrival.skippedCount)
-	e.metrics.receivedDatagrams.Inc()
-	e.metrics.skippedDatagrams.Add(float64(arrival.skippedCount))
-	if arrival.isLate {
-		e.skippedCount -= min(e.skippedCount, 1)
-		e.metrics.lateDatagrams.Inc()
-	}
-	recorder.LostSamples -= min(e.skippedSamples, recorder.LostSamples)
-	e.skippedSamples = e.largest.addLoss(&recorder.Totals, e.skippedCount)
-	return true
+	r.otherDirectionCount++
+	e.metrics.otherDirectionSamples.Inc()
+	return false
 }
 
 func (r *Receiver) recordSample(recorder *meter.Recorder, e *exporter, sample *flowSample) error {
-	if !r.IsVerbatim && sample.direction != "" && sample.direction != cmp.Or(r.config.Direction, packet.Ingress) {
-		e.metrics.otherDirectionSamples.Inc()
-		return nil
-	}
 	if sample.rate == 0 {
 		e.metrics.unscaledSamples.Inc()
 		recorder.Missing = traffic.ReasonUnknownSamplingRate
@@ -205,33 +165,6 @@ func (r *Receiver) recordSample(recorder *meter.Recorder, e *exporter, sample *f
 		recorder.AddHeader(&sample.header, sample.rate, uint64(length)*uint64(sample.rate))
 	}
 	return nil
-}
-
-// findSilentExporters returns the agents that were not active through epoch, which has
-// ended, and deletes the state of those that have been silent for exporterRetention.
-func (r *Receiver) findSilentExporters(epoch traffic.Epoch) (silent []netip.Addr) {
-	isKnown := map[netip.Addr]bool{}
-	for id, e := range r.exporters {
-		silence := epoch.End().Sub(e.lastSeen)
-		if silence > max(exporterRetention, r.config.SilenceTimeout) {
-			r.sourceCount -= len(e.drops)
-			delete(r.exporters, id)
-			r.metrics.deleteExporter(id)
-			continue
-		}
-		isKnown[id.address] = true
-		if silence > cmp.Or(r.config.SilenceTimeout, defaultSilenceTimeout) || e.epoch < epoch && e.datagramCount >= busyDatagramCount {
-			silent = append(silent, id.address)
-		}
-	}
-	for address := range r.listed {
-		if !isKnown[address] {
-			silent = append(silent, address)
-		}
-	}
-	r.silent = silent
-	r.metrics.silentExporters.Set(float64(len(silent)))
-	return silent
 }
 
 // Finish completes the measurement of an epoch that Record has counted.

@@ -8,7 +8,6 @@ import (
 	"net/netip"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
@@ -27,8 +26,9 @@ type (
 
 var (
 	// testFrame is 200 bytes long with its frame check sequence.
-	testFrame  = inputtest.BuildUDPFrame("192.0.2.1", "198.51.100.1", 443, make([]byte, 154))
-	testSample = sample{Rate: 1000, Frame: testFrame}.Encode()
+	testFrame     = inputtest.BuildUDPFrame("192.0.2.1", "198.51.100.1", 443, make([]byte, 154))
+	testSample    = sample{Rate: 1000, Frame: testFrame}.Encode()
+	counterSample = encodeElement(2, encodeWords(1, 1, 0))
 
 	encodeWords, encodeElement = inputtest.EncodeWords, inputtest.EncodeSFlowElement
 )
@@ -77,7 +77,7 @@ func TestDecodesEachSampleOnce(t *testing.T) {
 			[][]byte{encodeElement(4413<<12|1, encodeWords(1)), withRecords(encodeElement(4413<<12|3, encodeWords(1)), encodeElement(1003), rawRecord)},
 			portCounts{443: {Packets: 10, Bytes: 1960}},
 		},
-		"counter and drop samples": {[][]byte{encodeElement(2, encodeWords(1, 1, 0)), encodeElement(5, encodeWords(1, 0, 1, 0, 1, 2, 0, 1), rawRecord)}, portCounts{}},
+		"counter and drop samples": {[][]byte{counterSample, encodeElement(5, encodeWords(1, 0, 1, 0, 1, 2, 0, 1), rawRecord)}, portCounts{}},
 	} {
 		measurement, err := measure(Config{}, buildDatagram(1, test.samples...))
 		if actual := inputtest.CountPorts(measurement); err != nil || measurement.LostSamples != 0 || !maps.Equal(actual, test.expected) {
@@ -215,45 +215,6 @@ func TestCountsOneDirection(t *testing.T) {
 	}
 }
 
-func TestFindsSilentExporters(t *testing.T) {
-	address := netip.MustParseAddr(testAgent)
-	for name, test := range map[string]struct {
-		config        Config
-		datagramCount uint32
-		// The exporter sends only at the start of epoch 100, and is silent in this range of epochs.
-		firstSilent, lastSilent traffic.Epoch
-	}{
-		"quiet":   {Config{}, 1, 106, 159},
-		"busy":    {Config{}, busyDatagramCount, 101, 159},
-		"timeout": {Config{SilenceTimeout: 25 * time.Second}, 1, 102, 159},
-		"listed":  {Config{Exporters: []ExporterConfig{{Address: address}}}, 1, 106, 1000},
-	} {
-		receiver := NewReceiver(test.config, nil)
-		for sequence := range test.datagramCount {
-			_, _ = measureEpoch(receiver, 100, 1, buildDatagram(sequence, testSample))
-		}
-		for epoch := traffic.Epoch(100); epoch < 200; epoch++ {
-			if actual := receiver.findSilentExporters(epoch); slices.Contains(actual, address) != (test.firstSilent <= epoch && epoch <= test.lastSilent) {
-				t.Fatalf("%s: silent exporters in epoch %d are %v, expected one from %d to %d", name, epoch, actual, test.firstSilent, test.lastSilent)
-			}
-		}
-		if seriesCount := testutil.CollectAndCount(receiver.metrics.samples); seriesCount != 0 || receiver.sourceCount != 0 {
-			t.Errorf("%s: %d series and %d sources remain, expected none", name, seriesCount, receiver.sourceCount)
-		}
-	}
-}
-
-func TestEpochOfReturnIsMissingUnlessSequenceContinues(t *testing.T) {
-	for sequence, expected := range map[uint32]traffic.Reason{501: "", 1: traffic.ReasonDeadInput} {
-		receiver := NewReceiver(Config{}, nil)
-		_, _ = measureEpoch(receiver, 100, 1, buildDatagram(500, testSample))
-		receiver.findSilentExporters(110)
-		if measurement, _ := measureEpoch(receiver, 111, 1, buildDatagram(sequence, testSample)); measurement.Missing != expected {
-			t.Errorf("return with sequence number %d: Missing = %q, expected %q", sequence, measurement.Missing, expected)
-		}
-	}
-}
-
 func TestStateIsBoundedAndExcessIsLoss(t *testing.T) {
 	var datagrams [][]byte
 	for i := range maxExporterCount + 10 {
@@ -271,7 +232,7 @@ func TestStateIsBoundedAndExcessIsLoss(t *testing.T) {
 }
 
 func FuzzRecord(f *testing.F) {
-	f.Add(buildDatagram(1, testSample, encodeElement(2, encodeWords(1, 1, 0))))
+	f.Add(buildDatagram(1, testSample, counterSample))
 	f.Add(buildDatagram(9, encodeElement(3, encodeWords(1, 0, 7, 10, 0, 0, 0, 7, 0, 8, 1), encodeElement(3, make([]byte, 32)))))
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		measurement, err := measure(Config{}, payload)
