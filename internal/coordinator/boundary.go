@@ -16,7 +16,7 @@ const (
 	// preparationLeadTime is how long before a boundary the coordinator prepares for it.
 	preparationLeadTime = 3 * time.Second
 	// The heap reserve covers what the leader allocates to ingest and merge one epoch.
-	reserveBytesPerEdge = 128 << 10
+	reserveBytesPerEdge = 96 << 10
 	maxReserveBytes     = 3 << 30
 )
 
@@ -48,10 +48,11 @@ func reserveHeap(byteCount int) {
 	metrics.Read(samples)
 	liveBytes, freeBytes := int(samples[0].Value.Uint64()), int(samples[1].Value.Uint64())
 	if os.Getenv("GOGC") == "" {
-		// A collection can start at 70% of the growth that the percentage permits.
-		debug.SetGCPercent(max(100, 150*byteCount/liveBytes))
+		// A collection can start at 70% of the growth that the percentage permits, and a surge needs more than byteCount.
+		debug.SetGCPercent(max(100, 200*byteCount/liveBytes))
 	}
-	if freeBytes >= byteCount {
+	// The runtime releases what an epoch did not use. Renewing all of that would cost a second collection in every epoch.
+	if freeBytes >= byteCount/2 {
 		return
 	}
 	const chunkBytes = 4 << 20

@@ -41,7 +41,7 @@ func (a *applier) apply(entry *raftpb.Entry) (applyOutcome, error) {
 		return applyOutcome{}, err
 	}
 	// Commands mostly store their own bytes, and a batch that grows copies them again.
-	batch := a.disk.state.NewBatchWithSize(len(data) + len(data)/16 + 1024)
+	batch := a.disk.state.NewBatchWithSize(len(data)+len(data)/16+1024, retainBatchBuffer)
 	defer batch.Close()
 	var outcome applyOutcome
 	membership := decodeMembership(entry)

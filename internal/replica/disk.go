@@ -28,6 +28,9 @@ type disk struct {
 	stateOptions *pebble.Options
 }
 
+// retainBatchBuffer lets Pebble reuse the buffer of a closed batch. By default it drops one above 1 MiB.
+var retainBatchBuffer = pebble.WithMaxRetainedSizeBytes(16 << 20)
+
 func (d *directory) openDisk(name string) (*disk, error) {
 	opened := &disk{fs: d.fs, snapshotPath: d.join(name, snapshotName)}
 	if err := opened.removeSnapshot(); err != nil {

@@ -66,7 +66,7 @@ func (s logStore) write(writes ...*logWrite) error {
 			size += len(entry.Data) + 2*entryKeyBytes
 		}
 	}
-	batch := s.db.NewBatchWithSize(size + 1024)
+	batch := s.db.NewBatchWithSize(size+1024, retainBatchBuffer)
 	defer batch.Close()
 	// The methods of a batch that is not indexed never fail.
 	for _, write := range writes {
