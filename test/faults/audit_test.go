@@ -3,8 +3,11 @@
 package faults
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"net/url"
@@ -14,6 +17,7 @@ import (
 
 	"github.com/rivermark/sketchmon/internal/api"
 	"github.com/rivermark/sketchmon/internal/contract"
+	"github.com/rivermark/sketchmon/internal/coordinator"
 	"github.com/rivermark/sketchmon/internal/query"
 	"github.com/rivermark/sketchmon/internal/sketch"
 	"github.com/rivermark/sketchmon/internal/traffic"
@@ -22,29 +26,52 @@ import (
 	"github.com/rivermark/sketchmon/proto/ingestpb"
 )
 
-// waitForDelivery returns once every edge has delivered lastEpoch and all that it sent from its
-// present spool, and every coordinator is a voter again.
-func (c *cluster) waitForDelivery(lastEpoch traffic.Epoch) error {
-	checkEvents := func() error {
-		c.record.mutex.Lock()
-		defer c.record.mutex.Unlock()
-		for index, edge := range c.workload.Edges {
-			spool := c.hosts[index%hostCount].getSpoolName()
-			isSent := func(e edgeEvent) bool { return e.Sent != nil && e.Spool == spool }
-			isAnswered := func(e edgeEvent) bool { return e.isStored() || e.Outcome == ingestpb.Acknowledgement_OUTCOME_NOT_ENDED }
-			for epoch := c.firstEpoch; epoch <= lastEpoch; epoch++ {
-				h := &summaryHistory{id: summaryID{edge.ID, epoch}, events: c.record.events[summaryID{edge.ID, epoch}]}
-				if (epoch == lastEpoch || slices.ContainsFunc(h.events, isSent)) && !slices.ContainsFunc(h.events, isAnswered) {
-					return fmt.Errorf("a summary was not delivered: %s", h)
-				}
+// findRetainedEpoch returns the first epoch that must be retained at a time.
+func (c *cluster) findRetainedEpoch(now time.Time) traffic.Epoch {
+	return max(c.firstEpoch, traffic.EpochAt(now.Add(-cmp.Or(c.retention, coordinator.DefaultRetention)))+2)
+}
+
+// checkDelivery returns an error unless every summary up to lastEpoch that a host has sealed into its present spool was answered.
+func (c *cluster) checkDelivery(hostIndex int, lastEpoch traffic.Epoch) error {
+	c.record.mutex.Lock()
+	defer c.record.mutex.Unlock()
+	spool := c.hosts[hostIndex].getSpoolName()
+	isSent := func(e edgeEvent) bool { return e.Spool == spool && e.Sent != nil }
+	followsSeal := func(e edgeEvent) bool { return e.Spool == spool && e.IsPreviousSealed }
+	isAnswered := func(e edgeEvent) bool { return e.Outcome != 0 && e.Outcome != ingestpb.Acknowledgement_OUTCOME_RETRY }
+	for index := hostIndex; index < c.edgeCount; index += hostCount {
+		for id := (summaryID{c.workload.Edges[index].ID, c.firstEpoch}); id.epoch <= lastEpoch; id.epoch++ {
+			events := c.record.events[id]
+			isSealed := slices.ContainsFunc(events, isSent) || slices.ContainsFunc(c.record.events[summaryID{id.edge, id.epoch + 1}], followsSeal)
+			if isSealed && !slices.ContainsFunc(events, isAnswered) {
+				return fmt.Errorf("a summary was not delivered: %s", &summaryHistory{id: id, events: events})
 			}
 		}
-		return nil
 	}
-	time.Sleep(time.Until(lastEpoch.End()))
+	return nil
+}
+
+// waitForCompleteEpoch returns an epoch that ends after the call, and for which every edge is covered.
+func (c *cluster) waitForCompleteEpoch() (lastEpoch traffic.Epoch, err error) {
+	sleepUntilPhase(0)
+	err = waitUntil(func() error {
+		lastEpoch = traffic.EpochAt(time.Now()) - 1
+		answer, err := c.client.Query(c.t.Context(), query.Request{Epoch: &lastEpoch, Dimension: traffic.Customer, Limit: 1})
+		if err == nil && answer.Partial {
+			return fmt.Errorf("no epoch was complete after the faults; epoch %d lacks %.500s", lastEpoch, fmt.Sprint(answer.Coverage.Missing))
+		}
+		return err
+	})
+	return lastEpoch, err
+}
+
+// waitForDelivery returns once every spool is delivered up to lastEpoch, and every coordinator is a voter again.
+func (c *cluster) waitForDelivery(lastEpoch traffic.Epoch) error {
 	return waitUntil(func() error {
-		if err := checkEvents(); err != nil {
-			return err
+		for hostIndex := range c.hosts {
+			if err := c.checkDelivery(hostIndex, lastEpoch); err != nil {
+				return err
+			}
 		}
 		return c.checkShards(func(status api.ShardStatus) error {
 			if status.BacklogCount > 0 {
@@ -55,22 +82,24 @@ func (c *cluster) waitForDelivery(lastEpoch traffic.Epoch) error {
 	})
 }
 
-// readFinalAnswers adds to the record every coordinator's answer for every epoch, and returns the last one's.
+// readFinalAnswers adds to the record every coordinator's answer for every epoch that stays
+// retained during the audit, and returns the last coordinator's.
 func (c *cluster) readFinalAnswers(lastEpoch traffic.Epoch) (answers []*query.Answer, err error) {
-	answers = make([]*query.Answer, lastEpoch-c.firstEpoch+1)
-	for index := range answers {
+	const auditDuration = time.Minute
+	for epoch := min(lastEpoch, c.findRetainedEpoch(time.Now().Add(auditDuration))); epoch <= lastEpoch; epoch++ {
+		var sent exchange
 		for _, m := range c.members {
 			err = waitUntil(func() error {
-				sent := c.sendRequest(m, newProbeRequest(c.firstEpoch+traffic.Epoch(index)))
-				if answers[index] = sent.answer; sent.err == nil && slices.ContainsFunc(sent.answer.Coverage.Missing, isUnreachable) {
+				if sent = c.sendRequest(m, newProbeRequest(epoch)); sent.err == nil && slices.ContainsFunc(sent.answer.Coverage.Missing, isUnreachable) {
 					return fmt.Errorf("%s names an unreachable shard", sent)
 				}
 				return sent.err
 			})
 			if err != nil {
-				return nil, fmt.Errorf("%s gives no final answer for epoch %d: %w", m.name, c.firstEpoch+traffic.Epoch(index), err)
+				return nil, fmt.Errorf("%s gives no final answer for epoch %d: %w", m.name, epoch, err)
 			}
 		}
+		answers = append(answers, sent.answer)
 	}
 	return answers, nil
 }
@@ -107,10 +136,47 @@ func (c *cluster) compareHistory(m *member, answers []*query.Answer) error {
 	return nil
 }
 
+// checkWholeRange checks that the history of the run, expired epochs included, counts every summary that is known to be stored.
+func (c *checker) checkWholeRange(lastEpoch traffic.Epoch) {
+	err := waitUntil(func() error {
+		request := newProbeRequest(0)
+		request.Epoch, request.Start, request.End = nil, c.firstEpoch.Start(), lastEpoch.End()
+		answer, err := retryingQuerier{c.cluster}.Query(c.t.Context(), request)
+		if err != nil {
+			return err
+		}
+		var lowest, highest uint64
+		for epoch := c.firstEpoch; epoch <= answer.Epoch; epoch++ {
+			for index, count := range c.loadTotals(epoch) {
+				h := c.findHistory(index, epoch)
+				summaries := slices.Collect(maps.Values(h.sent))
+				isCountable := slices.ContainsFunc(summaries, func(s *sentSummary) bool { return s.Missing == "" })
+				if isCountable && h.conflictAt.IsZero() {
+					highest += count.Packets
+					if len(summaries) == 1 && !h.storedAt.IsZero() {
+						lowest += count.Packets
+					}
+				}
+			}
+		}
+		c.counts["packets of the run in history"], c.counts["packets of the run known to be stored"] = int(answer.Total), int(lowest)
+		if answer.Total < float64(lowest) || answer.Total > float64(highest) {
+			return fmt.Errorf("history from %s to %s has %.0f packets, expected %d to %d", answer.Start, answer.End, answer.Total, lowest, highest)
+		}
+		return nil
+	})
+	if err != nil {
+		c.addViolation(promiseDurable, "%v", err)
+	}
+}
+
 // auditCluster waits for a cluster without faults to recover, and then checks its final state and its whole record.
 func (c *cluster) auditCluster(stopClients func()) *checker {
-	checker, lastEpoch := c.newChecker(), traffic.EpochAt(time.Now().Add(3*time.Second))
-	err := c.waitForDelivery(lastEpoch)
+	checker := c.newChecker()
+	lastEpoch, err := c.waitForCompleteEpoch()
+	if err == nil {
+		err = c.waitForDelivery(lastEpoch)
+	}
 	stopClients()
 	c.logf("delivery has ended with epoch %d", lastEpoch)
 	// Without edges, the final answers stay as they are.
@@ -128,7 +194,12 @@ func (c *cluster) auditCluster(stopClients func()) *checker {
 	if err == nil {
 		err = checker.checkIntervals(answers)
 	}
-	if err != nil {
+	if err == nil {
+		checker.checkWholeRange(lastEpoch)
+	}
+	if errors.Is(err, query.ErrNotFound) {
+		c.addViolation(promiseDurable, "a retained epoch is unknown: %v", err)
+	} else if err != nil {
 		c.addViolation(promiseRecovery, "%v", err)
 	}
 	for _, answer := range answers {

@@ -59,6 +59,10 @@ func (h *summaryHistory) String() string {
 	return fmt.Sprintf("edge %d, epoch %d, events %s", h.id.edge, h.id.epoch, encoded)
 }
 
+func (h *summaryHistory) hasOneSpool() bool {
+	return !slices.ContainsFunc(h.events, func(e edgeEvent) bool { return e.Spool != h.events[0].Spool })
+}
+
 func lowerTime(earliest *time.Time, candidate time.Time) {
 	if earliest.IsZero() || candidate.Before(*earliest) {
 		*earliest = candidate
@@ -86,6 +90,7 @@ func (c *cluster) newChecker() *checker {
 }
 
 func (c *checker) checkRecord() {
+	c.checkContractCalls()
 	for id, events := range c.record.events {
 		c.histories[id] = c.checkEvents(id, events)
 	}
@@ -122,6 +127,9 @@ func (c *checker) checkEvents(id summaryID, events []edgeEvent) *summaryHistory 
 		case event.Outcome != 0:
 			c.counts["acknowledgements "+strings.ToLower(strings.TrimPrefix(event.Outcome.String(), "OUTCOME_"))]++
 			outcomeCounts[event.Outcome]++
+			if event.Outcome == ingestpb.Acknowledgement_OUTCOME_EXPIRED && id.epoch >= c.findRetainedEpoch(event.Time) {
+				c.addViolation(promiseDurable, "a summary was refused within the retention: %s", h)
+			}
 		default:
 			c.counts["measurements"]++
 			if probabilities = append(probabilities, event.Probabilities...); len(event.Probabilities) > 1 {
@@ -218,7 +226,12 @@ func (c *checker) checkAnswer(sent exchange) {
 		kind += " range"
 	}
 	c.counts[kind+" answers"]++
-	coveredIndexes := listCoveredIndexes(sent.answer.Coverage)
+	answer := *sent.answer
+	if coverage := answer.Coverage; answer.Partial != (len(coverage.Missing)+len(coverage.Degraded) > 0) {
+		c.addViolation(promiseNeverShort, "%s has %d missing edges, and partial is %t", sent, len(coverage.Missing), answer.Partial)
+	}
+	answer.Coverage, sent.answer = omitSpareEdges(answer.Coverage), &answer
+	coveredIndexes := listCoveredIndexes(answer.Coverage)
 	c.checkLabels(sent)
 	if !c.checkCoverage(sent, coveredIndexes) {
 		return
@@ -236,7 +249,8 @@ func (c *checker) checkLabels(sent exchange) {
 	isEpochWrong := sent.request.Epoch != nil && *sent.request.Epoch != answer.Epoch || !answer.End.Equal(answer.Epoch.End())
 	isStartWrong := !answer.Start.Equal(answer.Epoch.Start())
 	if sent.isRange() {
-		isStartWrong = !answer.Start.Equal(sent.request.Start)
+		// Past the retention, a range is widened to a whole minute.
+		isStartWrong = answer.Start.After(sent.request.Start) || c.retention == 0 && answer.Start.Before(sent.request.Start)
 	}
 	if isEpochWrong || isStartWrong || answer.Confidence < 0.95 || sent.request.Keys != nil && len(answer.Results) != len(sent.request.Keys) {
 		c.addViolation(promiseBounds, "%s is from %s to %s, with confidence %g and %d results", sent, answer.Start, answer.End, answer.Confidence, len(answer.Results))
@@ -261,9 +275,6 @@ func (c *checker) checkCoverage(sent exchange, coveredIndexes []int) bool {
 		if request := sent.request; (request.Region == "" || request.Region == edge.Region) && (request.Edge == "" || request.Edge == edge.Name) {
 			expected = append(expected, index)
 		}
-	}
-	if sent.answer.Partial != (len(coverage.Missing)+len(coverage.Degraded) > 0) {
-		c.addViolation(promiseNeverShort, "%s has %d missing edges, and partial is %t", sent, len(coverage.Missing), sent.answer.Partial)
 	}
 	isValid := slices.Equal(actual, expected) && coverage.ExpectedCount == len(expected) && coverage.CoveredCount == len(coveredIndexes)
 	if !isValid {
@@ -311,8 +322,8 @@ func (c *checker) checkCoveredEdges(sent exchange, coveredIndexes []int) {
 	for _, index := range coveredIndexes {
 		h := c.findHistory(index, sent.answer.Epoch)
 		lowerTime(&h.storedAt, sent.end)
-		if len(h.events) == 0 || isBefore(h.conflictAt, sent.start) {
-			c.addViolation(promiseNeverShort, "%s covers an edge that had no measurement, or a known conflict: %s", sent, h)
+		if len(h.sent) == 0 || isBefore(h.conflictAt, sent.start) {
+			c.addViolation(promiseNeverShort, "%s covers an edge that sent no summary, or had a known conflict: %s", sent, h)
 		}
 		isComparable = isComparable && len(h.sent) == 1
 		for _, summary := range h.sent {
@@ -343,7 +354,7 @@ func (c *checker) checkMissingEdges(sent exchange) {
 			continue
 		case traffic.ReasonIdentityConflict:
 			lowerTime(&h.conflictAt, sent.end)
-			if !slices.ContainsFunc(h.events, func(e edgeEvent) bool { return e.Spool != h.events[0].Spool }) {
+			if h.hasOneSpool() {
 				c.addViolation(promiseDurable, "%s discards a summary as conflicting, and only one spool had the epoch: %s", sent, h)
 			}
 		case traffic.ReasonConfigurationMismatch:
@@ -351,8 +362,7 @@ func (c *checker) checkMissingEdges(sent exchange) {
 				c.addViolation(promiseDurable, "%s discards a summary for its customer map: %s", sent, h)
 			}
 		default:
-			// A kill can fall between a send and its event, so h.sent may be empty.
-			if len(h.sent) > 0 && !slices.ContainsFunc(slices.Collect(maps.Values(h.sent)), func(s *sentSummary) bool { return s.Missing == gap.Reason }) {
+			if !slices.ContainsFunc(slices.Collect(maps.Values(h.sent)), func(s *sentSummary) bool { return s.Missing == gap.Reason }) {
 				c.addViolation(promiseDurable, "%s gives the reason %s, which the edge did not send: %s", sent, gap.Reason, h)
 			}
 		}

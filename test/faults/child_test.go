@@ -61,7 +61,11 @@ func runChild(encodedConfig string) error {
 
 func (c *child) readCondition() condition { return c.environment.findCondition(c.Name) }
 
-func (c *child) readClock() time.Time { return time.Now().Round(0).Add(c.readCondition().ClockOffset) }
+// readClock reads the time last, because a wait for the mutex after it would look like a clock step.
+func (c *child) readClock() time.Time {
+	offset := c.readCondition().ClockOffset
+	return time.Now().Round(0).Add(offset)
+}
 
 // volatileFS holds a file's writes in the process until it is synced or closed, so that
 // SIGKILL drops them as a power loss would.

@@ -4,6 +4,7 @@ package faults
 
 import (
 	"context"
+	"math"
 	"math/rand/v2"
 	"strconv"
 	"sync"
@@ -42,6 +43,13 @@ func (c *cluster) startClients() (stop func()) {
 				}
 			}
 		})
+	}
+	if c.changesContract {
+		random := rand.New(rand.NewPCG(c.seed, math.MaxUint64))
+		repeat(contractInterval, func(traffic.Epoch) { c.writeContract(ctx, c.members[random.IntN(len(c.members))]) })
+		for _, m := range c.listMembers(0) {
+			repeat(requestInterval, func(traffic.Epoch) { c.readContract(ctx, m) })
+		}
 	}
 	for memberIndex, m := range c.members {
 		var completeEpoch traffic.Epoch

@@ -41,6 +41,10 @@ type clusterOptions struct {
 	// sketchmonBinary runs the coordinators. If it is empty childBinary does, with a clock and a disk that can fail.
 	sketchmonBinary string
 	seed            uint64
+	// retention is 0 for the default.
+	retention time.Duration
+	// changesContract adds a client that replaces the contract, and so the rates, several times in each epoch.
+	changesContract bool
 }
 
 // member is a coordinator.
@@ -129,7 +133,7 @@ func (c *cluster) startCoordinators() map[string]string {
 		c.requireNoError(err)
 		shards[index/memberCount], names[node.Ingest.Address()] = append(shards[index/memberCount], node), node.Name
 	}
-	files, err := provision.Create(provision.Options{Directory: filepath.Join(c.directory, "cluster"), Shards: shards})
+	files, err := provision.Create(provision.Options{Directory: filepath.Join(c.directory, "cluster"), Shards: shards, Retention: c.retention})
 	c.requireNoError(err)
 	var clientConfig client.Config
 	c.requireNoError(configfile.Load(files.AdminClientFile, &clientConfig))

@@ -19,6 +19,8 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/binarylog"
 	binlogpb "google.golang.org/grpc/binarylog/grpc_binarylog_v1"
+	"google.golang.org/grpc/encoding"
+	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rivermark/sketchmon/internal/api/client"
@@ -76,6 +78,7 @@ func (c *child) hostEdges() error {
 		h.destinations[id] = packet.AddressFrom(workload.CustomerPrefixes(uint32(id))[0].Addr())
 	}
 	binarylog.SetSink(h)
+	encoding.RegisterCodecV2(recordingCodec{encoding.GetCodecV2("proto"), h})
 	customers, metrics := edge.NewCustomerCache(c.Edges.SpoolDirectory), edge.NewMetrics(nil)
 	group, ctx := errgroup.WithContext(context.Background())
 	for index := c.Edges.Slice; index < len(loaded.Edges); index += c.Edges.SliceCount {
@@ -133,7 +136,6 @@ func (h *edgeHost) Write(entry *binlogpb.GrpcLogEntry) error {
 	case binlogpb.GrpcLogEntry_EVENT_TYPE_CLIENT_MESSAGE:
 		var message ingestpb.EdgeMessage
 		if err = proto.Unmarshal(entry.GetMessage().GetData(), &message); err == nil && len(message.GetSummary()) > 0 {
-			err = h.emitSummary(edgeID, message.GetSummary())
 			h.crashAt(crashAfterSending, 0)
 		}
 	case binlogpb.GrpcLogEntry_EVENT_TYPE_SERVER_MESSAGE:
@@ -153,7 +155,22 @@ func (h *edgeHost) Write(entry *binlogpb.GrpcLogEntry) error {
 // Close implements binarylog.Sink.
 func (h *edgeHost) Close() error { return nil }
 
-func (h *edgeHost) emitSummary(edgeID traffic.EdgeID, encoded []byte) error {
+// recordingCodec records each summary before gRPC can send it, so that no kill omits one from the record.
+type recordingCodec struct {
+	encoding.CodecV2
+	host *edgeHost
+}
+
+func (c recordingCodec) Marshal(value any) (mem.BufferSlice, error) {
+	if message, _ := value.(*ingestpb.EdgeMessage); len(message.GetSummary()) > 0 {
+		if err := c.host.emitSummary(message.GetSummary()); err != nil {
+			panic(err) // the edge would only reconnect
+		}
+	}
+	return c.CodecV2.Marshal(value)
+}
+
+func (h *edgeHost) emitSummary(encoded []byte) error {
 	parsed, err := summary.Parse(encoded)
 	if err != nil {
 		return err
@@ -174,6 +191,6 @@ func (h *edgeHost) emitSummary(edgeID traffic.EdgeID, encoded []byte) error {
 			})
 		}
 	}
-	h.emitEvent(edgeEvent{Edge: edgeID, Epoch: parsed.Epoch, Sent: sent})
+	h.emitEvent(edgeEvent{Edge: parsed.Edge, Epoch: parsed.Epoch, Sent: sent})
 	return err
 }

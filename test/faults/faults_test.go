@@ -31,6 +31,14 @@ var coordinatorFaults = []fault{
 	{"kill a follower", func(i *injector) { i.killAndRestart(i.orderMembers()[1]) }},
 	{"kill two coordinators", func(i *injector) { i.killAndRestart(i.orderMembers()[:2]...) }},
 	{"kill a shard", func(i *injector) { i.killAndRestart(i.orderMembers()...) }},
+	{"kill a shard after its acknowledgements", (*injector).killAfterAcknowledgements},
+	{"lose a shard for several epochs", func(i *injector) {
+		members := i.orderMembers()
+		i.killProcesses(members...)
+		time.Sleep(i.drawDuration(15*time.Second, 30*time.Second))
+		startProcesses(members...)
+	}},
+	{"terminate a coordinator", (*injector).terminateCoordinator},
 	{"pause a coordinator", func(i *injector) { i.pauseProcess(i.chooseMember()) }},
 	{"empty coordinator disk", func(i *injector) { i.damageDisk(i.chooseMember(), i.removeData) }},
 	{"corrupt coordinator disk", func(i *injector) { i.damageDisk(i.chooseMember(), i.corruptData) }},
@@ -81,6 +89,12 @@ var instrumentedFaults = []fault{
 	{"skew one coordinator's clock", func(i *injector) { i.stepClocks(i.chooseMember()) }},
 	{"skew two coordinators' clocks", func(i *injector) { i.stepClocks(i.orderMembers()[:2]...) }},
 }
+
+// retentionFaults make summaries arrive as their epochs expire.
+var retentionFaults = []fault{{"partition edges for the retention", func(i *injector) {
+	defer i.imposeConditions(i.blockBothWays(i.host.name, "")...)()
+	time.Sleep(i.retention + i.drawDuration(-10*time.Second, 30*time.Second))
+}}}
 
 var edgeFaults = []fault{
 	{"kill edges", func(i *injector) { i.killAndRestart(i.host) }},
@@ -169,9 +183,28 @@ func (i *injector) killAndRestart(processes ...*process) {
 	i.waitForIngest()
 	i.killProcesses(processes...)
 	i.holdFault()
-	for _, p := range processes {
-		p.start()
+	startProcesses(processes...)
+}
+
+func (i *injector) killAfterAcknowledgements() {
+	members := i.orderMembers()
+	sleepUntilPhase(i.drawDuration(500*time.Millisecond, 2*time.Second))
+	i.killProcesses(members...)
+	startProcesses(members...)
+}
+
+func (i *injector) terminateCoordinator() {
+	p := i.chooseMember()
+	i.waitForIngest()
+	i.logf("  terminate %s", p.name)
+	p.isExitExpected.Store(true)
+	p.sendSignal(syscall.SIGTERM)
+	if !p.waitForExit(recoveryTimeout) {
+		i.addViolation(promiseRecovery, "%s did not exit on SIGTERM", p.name)
+		p.sendSignal(syscall.SIGQUIT) // logs its goroutines
+		<-p.exited
 	}
+	p.start()
 }
 
 func (i *injector) pauseProcess(p *process) {
@@ -268,8 +301,11 @@ func (i *injector) fillDisk(p *process) {
 		p.start()
 		return
 	}
-	// The summary is in memory until the next boundary rewrites the spool.
-	sleepUntilPhase(2 * time.Second)
+	// A summary that is only in memory must be delivered from there.
+	lastEpoch := traffic.EpochAt(time.Now()) - 1
+	if err := waitUntil(func() error { return i.checkDelivery(i.hostIndex, lastEpoch) }); err != nil {
+		i.addViolation(promiseRecovery, "after a full disk: %v", err)
+	}
 }
 
 // damageDisk restarts p with altered data, and waits for its recovery, because the fault model allows one bad disk at a time.
@@ -282,7 +318,8 @@ func (i *injector) damageDisk(p *process, alter func(*process)) {
 }
 
 // waitForRecovery returns once the shard has three voters, and each has then applied a new entry.
-func (i *injector) waitForRecovery() {
+// It returns the time of the former.
+func (i *injector) waitForRecovery() (votedAt time.Time) {
 	var highestIndex uint64
 	err := waitUntil(func() error {
 		return i.checkShard(i.shard, func(status api.ShardStatus) error {
@@ -292,6 +329,7 @@ func (i *injector) waitForRecovery() {
 			return nil
 		})
 	})
+	votedAt = time.Now()
 	if i.logf("  shard %d has three voters", i.shard); err == nil {
 		err = waitUntil(func() error {
 			return i.checkShard(i.shard, func(status api.ShardStatus) error {
@@ -305,6 +343,7 @@ func (i *injector) waitForRecovery() {
 	if err != nil {
 		i.addViolation(promiseRecovery, "shard %d did not recover from a disk fault: %v", i.shard, err)
 	}
+	return votedAt
 }
 
 func (i *injector) snapshotCoordinator(p *process) {

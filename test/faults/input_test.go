@@ -31,6 +31,8 @@ type input struct {
 	position uint64
 	// probabilities lists the rates in use for successive batches of each epoch, without repeats.
 	probabilities map[traffic.Epoch][]float64
+	// measuredEpoch is the last collected epoch that had packets.
+	measuredEpoch traffic.Epoch
 }
 
 func newInput(host *edgeHost, edgeIndex int) *input {
@@ -108,7 +110,13 @@ func (in *input) PacketCount() uint64 {
 func (in *input) Collect(epoch traffic.Epoch) meter.Measurement {
 	in.offerArrivals()
 	measurement := in.Meter.Collect(epoch)
-	in.host.emitEvent(edgeEvent{Edge: in.host.workload.Edges[in.edgeIndex].ID, Epoch: epoch, Probabilities: in.probabilities[epoch]})
+	in.host.emitEvent(edgeEvent{
+		Edge: in.host.workload.Edges[in.edgeIndex].ID, Epoch: epoch,
+		Probabilities: in.probabilities[epoch], IsPreviousSealed: in.measuredEpoch == epoch-1,
+	})
+	if measurement.PacketCount > 0 {
+		in.measuredEpoch = epoch
+	}
 	delete(in.probabilities, epoch)
 	in.host.crashAt(crashBeforeSealing, 0)
 	in.host.crashAt(crashWhileSealing, 1+rand.N(3*time.Millisecond))

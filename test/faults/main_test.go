@@ -18,8 +18,13 @@ import (
 )
 
 var (
+	seed = flag.Uint64("seed", 1, "seed of the traffic, the requests and the faults")
+
 	campaignDuration = flag.Duration("campaign", 0, "run TestCampaign, and inject faults for this long")
-	seed             = flag.Uint64("seed", 1, "seed of the traffic, the requests and the faults")
+	edgeCount        = flag.Int("edges", 4000, "edges of TestCampaign and of the timing tests")
+	shardCount       = flag.Int("shards", 1, "shards of TestCampaign")
+	isInstrumented   = flag.Bool("instrumented", false, "in TestCampaign, also inject power loss, slow disks and clock steps into coordinators")
+	retention        = flag.Duration("retention", 0, "retention of TestCampaign, at least 2m; it adds partitions of about that length")
 )
 
 func TestMain(m *testing.M) {
@@ -45,7 +50,7 @@ func TestFaults(t *testing.T) {
 		"sharded": func(t *testing.T) {
 			runScripts(t, sharded,
 				script{shard: 0, faults: findFaults(t, "kill the leader", "empty coordinator disk", "pause a coordinator", "full coordinator disk")},
-				script{shard: 1, faults: findFaults(t, "kill a follower", "kill a shard", "corrupt coordinator disk", "kill two coordinators")},
+				script{shard: 1, faults: findFaults(t, "kill a follower", "kill a shard after its acknowledgements", "corrupt coordinator disk", "kill two coordinators")},
 				script{shard: 1, faults: findFaults(t, "partition a shard", "block a coordinator's input", "cut one peer link", "partition all edges")},
 				script{hostIndex: 0, faults: findFaults(t, "kill edges before sealing", "kill edges after sending", "empty spools", "pause edges")},
 				script{hostIndex: 1, faults: findFaults(t, "duplicate edge identities", "lose acknowledgements", "corrupt spools")},
@@ -53,7 +58,7 @@ func TestFaults(t *testing.T) {
 		},
 		"instrumented": func(t *testing.T) {
 			runScripts(t, instrumented,
-				script{faults: findFaults(t, "old disk beside a lagging follower", "old coordinator disk", "slow coordinator disk")},
+				script{faults: findFaults(t, "old disk beside a lagging follower", "kill a shard after its acknowledgements", "old coordinator disk", "slow coordinator disk")},
 				script{faults: findFaults(t, "skew one coordinator's clock", "cut the leader from its followers", "block a coordinator's output")},
 				script{hostIndex: 0, faults: findFaults(t, "kill edges while sealing", "kill edges on acknowledgement", "old spools", "kill edges")},
 				script{hostIndex: 1, faults: findFaults(t, "skew edge clocks", "full edge disk", "kill edges after spooling")},
@@ -62,35 +67,17 @@ func TestFaults(t *testing.T) {
 	})
 }
 
-// TestCampaign injects random faults into six clusters at once.
+// TestCampaign injects random, overlapping faults into one cluster.
 func TestCampaign(t *testing.T) {
 	if *campaignDuration == 0 {
 		t.Skip("the test needs -campaign")
 	}
-	sketchmonBinary, total := buildSketchmon(t), newFigures()
-	tests := map[string]func(*testing.T){}
-	for index, shape := range []struct {
-		name                  string
-		shardCount, edgeCount int
-		sketchmonBinary       string
-	}{
-		{"fleet", 1, 4000, sketchmonBinary},
-		{"sharded", 3, 200, sketchmonBinary},
-		{"small", 1, 40, sketchmonBinary},
-		{"instrumented-sharded", 2, 100, ""},
-		{"instrumented-1", 1, 40, ""},
-		{"instrumented-2", 1, 40, ""},
-	} {
-		tests[shape.name] = func(t *testing.T) {
-			options := newOptions(t, shape.shardCount, shape.edgeCount)
-			options.sketchmonBinary, options.seed = shape.sketchmonBinary, *seed<<8+uint64(index)
-			result := runScripts(t, options, listRandomScripts(options, *campaignDuration)...)
-			total.addResult(result)
-			result.reportResult()
-		}
+	options := newOptions(t, *shardCount, *edgeCount)
+	options.retention, options.changesContract = *retention, true
+	if !*isInstrumented {
+		options.sketchmonBinary = buildSketchmon(t)
 	}
-	runConcurrently(t, tests)
-	t.Logf("all clusters, seed %d, load average %s:\n%s", *seed, readLoadAverage(), total)
+	runScripts(t, options, listRandomScripts(options, *campaignDuration)...).reportResult()
 }
 
 // script is the work of one injector: its faults in order, or shuffled and repeated for duration if that is set.
@@ -102,7 +89,7 @@ type script struct {
 	meanGap time.Duration
 }
 
-// listRandomScripts leaves half of the edges without faults of their own, and the coordinators available most of the time.
+// listRandomScripts leaves some edges without faults of their own, and the coordinators available most of the time.
 func listRandomScripts(options clusterOptions, duration time.Duration) (scripts []script) {
 	conditionFaults := networkFaults
 	if options.shardCount > 1 {
@@ -114,6 +101,10 @@ func listRandomScripts(options clusterOptions, duration time.Duration) (scripts 
 	for shard := range options.shardCount {
 		scripts = append(scripts, script{shard: shard, faults: coordinatorFaults, duration: duration, meanGap: 2 * time.Second},
 			script{shard: shard, faults: conditionFaults, duration: duration, meanGap: 8 * time.Second})
+	}
+	scripts = append(scripts, script{faults: catalogChanges, duration: duration, meanGap: 30 * time.Second})
+	if options.retention > 0 {
+		scripts = append(scripts, script{hostIndex: hostCount / 2, faults: retentionFaults, duration: duration, meanGap: 10 * time.Second})
 	}
 	for hostIndex := range hostCount / 2 {
 		scripts = append(scripts, script{hostIndex: hostIndex, faults: edgeFaults, duration: duration, meanGap: 6 * time.Second})
@@ -198,9 +189,19 @@ func readLoadAverage() string {
 
 // reportResult fails the test if a promise was broken, or if the record lacks what the checks need.
 func (c *checker) reportResult() {
-	result := newFigures()
-	result.addResult(c)
-	c.t.Logf("%d edges, %d shards, load average %s:\n%s", c.edgeCount, c.shardCount, readLoadAverage(), result)
+	for name, count := range c.record.faultCounts {
+		kind := "faults"
+		if slices.ContainsFunc(catalogChanges, func(f fault) bool { return f.name == name }) {
+			kind = "changes"
+		}
+		c.counts[kind] += count
+		c.counts[kind+": "+name] = count
+	}
+	var text strings.Builder
+	for _, name := range slices.Sorted(maps.Keys(c.counts)) {
+		fmt.Fprintf(&text, "%9d %s\n", c.counts[name], name)
+	}
+	c.t.Logf("%d edges, %d shards, seed %d, load average %s:\n%s", c.edgeCount, c.shardCount, c.seed, readLoadAverage(), &text)
 	for broken, texts := range c.violations {
 		c.t.Errorf("%d violations of %q, first:\n%s", len(texts), broken, strings.Join(texts[:min(len(texts), 3)], "\n"))
 	}
@@ -209,35 +210,4 @@ func (c *checker) reportResult() {
 			c.t.Errorf("the record has no %s", name)
 		}
 	}
-}
-
-// figures sums what was injected and checked.
-type figures struct {
-	mutex  sync.Mutex
-	counts map[string]int
-}
-
-func newFigures() *figures { return &figures{counts: map[string]int{"violations": 0}} }
-
-func (f *figures) addResult(c *checker) {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	for name, count := range c.counts {
-		f.counts[name] += count
-	}
-	for name, count := range c.record.faultCounts {
-		f.counts["faults"] += count
-		f.counts["faults: "+name] += count
-	}
-	for _, texts := range c.violations {
-		f.counts["violations"] += len(texts)
-	}
-}
-
-func (f *figures) String() string {
-	var text strings.Builder
-	for _, name := range slices.Sorted(maps.Keys(f.counts)) {
-		fmt.Fprintf(&text, "%9d %s\n", f.counts[name], name)
-	}
-	return text.String()
 }

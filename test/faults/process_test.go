@@ -109,6 +109,12 @@ func (p *process) sendSignal(signal syscall.Signal) {
 	_ = p.command.Process.Signal(signal) // fails only if the process has exited
 }
 
+func startProcesses(processes ...*process) {
+	for _, p := range processes {
+		p.start()
+	}
+}
+
 // killProcesses sends SIGKILL to all of processes before it waits for any.
 func killProcesses(processes ...*process) {
 	for _, p := range processes {

@@ -25,6 +25,8 @@ type edgeEvent struct {
 	Sent          *sentSummary                     `json:",omitempty"`
 	Outcome       ingestpb.Acknowledgement_Outcome `json:",omitempty"`
 	Probabilities []float64                        `json:",omitempty"`
+	// IsPreviousSealed states that this process has measured packets in the previous epoch, and has had time to spool them.
+	IsPreviousSealed bool `json:",omitempty"`
 }
 
 type sentSummary struct {
@@ -54,6 +56,8 @@ type record struct {
 	mutex     sync.Mutex
 	events    map[summaryID][]edgeEvent
 	exchanges []exchange
+	// contractWrites is indexed by the version that each call sent.
+	contractWrites, contractReads []contractCall
 	// gapsByCoverage lets answers with the same missing edges share one list.
 	gapsByCoverage map[string][]query.Gap
 	// faultCounts is by the fault's name.

@@ -1,0 +1,98 @@
+//go:build linux
+
+package faults
+
+import (
+	"cmp"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+var runsMutations = flag.Bool("mutations", false, "run TestMutations")
+
+// replacement changes text that occurs once in a file of the directory internal.
+type replacement struct{ path, original, mutated string }
+
+// mutations each remove one mechanism from the product. faults must then make the checker report broken.
+var mutations = []struct {
+	name         string
+	broken       promise
+	faults       []string
+	replacements []replacement
+}{
+	{"no deduplication in the store", promiseCountedOnce, []string{"kill edges on acknowledgement", "old spools"}, []replacement{
+		{"store/summaries.go", "if index.Stored.CheckedAdd(uint32(summary.Edge)) {", "if index.Stored.Add(uint32(summary.Edge)); true {"},
+		{"store/summaries.go", "if !index.Stored.Contains(uint32(summary.Edge)) {", "if true {"},
+	}},
+	{"no deduplication in the merge", promiseCountedOnce, []string{"kill edges after spooling"}, []replacement{
+		{"coordinator/epochs.go", "roaring.AndNot(index.Stored, entry.added)", "index.Stored"},
+		{"aggregate/aggregate.go", "if r.summary == nil {\n\t\t\tr.summary = s", "if r.summary != nil {\ns.PacketCount += r.summary.PacketCount\n}\n{\nr.summary = s"},
+	}},
+	{"no fsync before acknowledgement", promiseDurable, []string{"kill the leader", "kill a shard after its acknowledgements", "kill a shard after its acknowledgements"}, []replacement{
+		{"replica/logstore.go", "if !needsSync {", "if !needsSync || len(writes[0].entries) > 0 {"},
+	}},
+	{"no restart rule", promiseDurable, []string{"old disk beside a lagging follower"}, []replacement{
+		{"replica/restart.go", "if len(missingNames) > 0 {", "if len(missingNames) < 0 {"},
+	}},
+	{"no boundary rule", promiseFixedRate, []string{"kill the leader", "kill the leader"}, []replacement{
+		{"edge/epochs.go", "e.observeLoad(monotonic)\n", "e.scheduleEpoch(current.epoch)\ne.observeLoad(monotonic)\n"},
+		{"meter/worker.go", "w.held = lease\n", "lease.recorder.settings.Probability = lease.schedule.latest.Load().Probability\n" +
+			"lease.recorder.sampler.Reset(lease.recorder.settings.Probability, lease.seed+lease.recorder.PacketCount)\nw.held = lease\n"},
+	}},
+	{"no mark on a partly measured epoch", promiseNeverShort, []string{"kill edges", "kill edges"}, []replacement{
+		{"edge/epochs.go", "traffic.ReasonStartedMidEpoch, wall", `"", wall`},
+	}},
+	{"intervals of half the width", promiseBounds, []string{"kill the leader"}, []replacement{
+		{"interval/interval.go", "\t_, z := s.getLevel()\n", "\t_, z := s.getLevel()\nz, s.Weight = z/2, s.Weight/2\n"},
+	}},
+}
+
+// TestMutations checks the checker: it must detect each product that lacks a mechanism.
+func TestMutations(t *testing.T) {
+	if !*runsMutations {
+		t.Skip("the test needs -mutations")
+	}
+	tests := map[string]func(*testing.T){}
+	for _, m := range mutations {
+		tests[m.name] = func(t *testing.T) {
+			options := newOptions(t, 1, 16)
+			options.childBinary, options.changesContract = buildMutant(t, m.replacements), true
+			result := runScripts(t, options, script{faults: findFaults(t, m.faults...)})
+			texts := result.violations[m.broken]
+			if len(texts) == 0 {
+				t.Fatalf("the checker found no violation of %q; it found %q", m.broken, result.violations)
+			}
+			t.Logf("%d violations of %q, first: %.300s", len(texts), m.broken, texts[0])
+		}
+	}
+	runConcurrently(t, tests)
+}
+
+// buildMutant returns this test's binary, built from an overlay of the source.
+func buildMutant(t *testing.T, replacements []replacement) string {
+	directory, overlay := t.TempDir(), map[string]string{}
+	writeFile := func(name string, data []byte) string {
+		path := filepath.Join(directory, name)
+		if err := os.WriteFile(path, data, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		return path
+	}
+	for index, r := range replacements {
+		path := filepath.Join("../../internal", r.path)
+		source, err := os.ReadFile(cmp.Or(overlay[path], path))
+		if count := strings.Count(string(source), r.original); err != nil || count != 1 {
+			t.Fatalf("%s has %q %d times, expected once (error: %v); update the mutation", path, r.original, count, err)
+		}
+		overlay[path] = writeFile(fmt.Sprint(index, ".go"), []byte(strings.Replace(string(source), r.original, r.mutated, 1)))
+	}
+	encoded, _ := json.Marshal(map[string]any{"Replace": overlay}) // strings always encode
+	binary := filepath.Join(directory, "mutant")
+	runGoCommand(t, "test", "-c", "-vet=off", "-overlay", writeFile("overlay.json", encoded), "-o", binary, ".")
+	return binary
+}
