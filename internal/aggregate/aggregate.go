@@ -132,7 +132,7 @@ func (a *Aggregate) MemoryBytes() int64 {
 	size := a.summaryBytes.Load() + int64(a.Revision())*reportBytes
 	for _, cache := range a.views {
 		if current := cache.snapshot.Load(); current != nil {
-			size += int64(len(current.Entries)) * entryBytes
+			size += int64(current.Entries.Count()) * entryBytes
 		}
 	}
 	return size

@@ -58,10 +58,10 @@ func checkView(view *View, edges []exactEdge) error {
 			}
 		}
 	}
-	if !slices.EqualFunc(view.Entries, slices.SortedFunc(maps.Keys(expected), traffic.Key.Compare), func(entry summary.Entry, key traffic.Key) bool {
+	if !slices.EqualFunc(view.Entries.List(), slices.SortedFunc(maps.Keys(expected), traffic.Key.Compare), func(entry summary.Entry, key traffic.Key) bool {
 		return entry.Key == key && entry.Packets.Value == expected[key] && entry.Bytes.Value == 100*expected[key]
 	}) || view.Scopes.Packets.Total != total {
-		return fmt.Errorf("%d entries with total %g differ from the %d keys with total %g", len(view.Entries), view.Scopes.Packets.Total, len(expected), total)
+		return fmt.Errorf("%d entries with total %g differ from the %d keys with total %g", view.Entries.Count(), view.Scopes.Packets.Total, len(expected), total)
 	}
 	return nil
 }
@@ -160,13 +160,13 @@ func buildRandomTable(random *rand.Rand, maxEntryCount int, sums map[traffic.Key
 	for range random.IntN(maxEntryCount + 1) {
 		packets[traffic.Key{Group: random.Uint32N(3), Value: traffic.IPv4Base + random.Uint64N(1<<keyBits)}] = float64(1 + random.IntN(1<<random.IntN(12)))
 	}
-	table := new(Table)
+	var entries []summary.Entry
 	for _, key := range slices.SortedFunc(maps.Keys(packets), traffic.Key.Compare) {
 		entry := summary.Entry{Key: key}
 		entry.Packets.Value, entry.Bytes.Variance = packets[key], packets[key]
-		table.Entries, sums[key] = append(table.Entries, entry), sums[key]+packets[key]
+		entries, sums[key] = append(entries, entry), sums[key]+packets[key]
 	}
-	return table
+	return &Table{Entries: NewEntries(entries)}
 }
 
 func TestSumMatchesAMap(t *testing.T) {
@@ -176,7 +176,7 @@ func TestSumMatchesAMap(t *testing.T) {
 		for _, maxEntryCount := range rapid.SliceOfN(rapid.SampledFrom([]int{0, 10, 1000, 20_000}), 0, 9).Draw(t, "sizes") {
 			tables = append(tables, buildRandomTable(random, maxEntryCount, expected))
 		}
-		if !slices.EqualFunc(Sum(tables...).Entries, slices.SortedFunc(maps.Keys(expected), traffic.Key.Compare), func(entry summary.Entry, key traffic.Key) bool {
+		if !slices.EqualFunc(Sum(tables...).Entries.List(), slices.SortedFunc(maps.Keys(expected), traffic.Key.Compare), func(entry summary.Entry, key traffic.Key) bool {
 			return entry.Key == key && entry.Packets.Value == expected[key] && entry.Bytes.Variance == expected[key]
 		}) {
 			t.Fatal("the sum differs")
@@ -208,7 +208,7 @@ func TestRankMatchesAFullSort(t *testing.T) {
 		random, packets := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0)), map[traffic.Key]float64{}
 		table := buildRandomTable(random, 8000, packets)
 		selection := rapid.SampledFrom([]Selection{{}, {HasGroup: true, Group: 1}, {IPv4HostBits: 3}}).Draw(t, "selection")
-		limit, minValue := rapid.SampledFrom([]int{1, 100, cachedRowCount + 1, math.MaxInt}).Draw(t, "limit"), float64(rapid.IntRange(0, 500).Draw(t, "minValue"))
+		limit, minValue := rapid.SampledFrom([]int{1, 10, 100, cachedRowCount + 1, math.MaxInt}).Draw(t, "limit"), float64(rapid.IntRange(0, 500).Draw(t, "minValue"))
 		sums := map[traffic.Key]float64{}
 		for key, value := range packets {
 			if !selection.HasGroup || key.Group == selection.Group {

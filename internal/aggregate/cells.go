@@ -19,13 +19,15 @@ func (t *Table) estimateFromCells(measure traffic.Measure, getCell func(row int)
 			First: traffic.Key{Group: cell.Group, Value: cell.Value &^ 1},
 			Last:  traffic.Key{Group: cell.Group, Value: cell.Value | 1},
 		}
-		for i := t.findIndex(bucket.First); i < len(t.Entries) && bucket.Contains(t.Entries[i].Key); i++ {
-			estimate := t.Entries[i].Select(measure)
-			if t.Entries[i].Key != cell {
-				estimate.Value = -estimate.Value
+		for entries := range t.Entries.selectRange(bucket) {
+			for i := range entries {
+				estimate := entries[i].Select(measure)
+				if entries[i].Key != cell {
+					estimate.Value = -estimate.Value
+				}
+				values[row] += estimate.Value
+				variances[row] += estimate.Variance
 			}
-			values[row] += estimate.Value
-			variances[row] += estimate.Variance
 		}
 	}
 	return interval.Estimate{

@@ -1,181 +1,128 @@
 package aggregate
 
 import (
-	"math/bits"
+	"errors"
 	"slices"
-	"sync"
 
 	"github.com/rivermark/sketchmon/internal/parallel"
 	"github.com/rivermark/sketchmon/internal/summary"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
+// A merge is bound by memory traffic, so it divides the keys into ranges, and sums each
+// range within the processor's cache. journal/merge-speed.md compares the alternatives.
 const (
-	// An IndexedKey.Index is the number of a segment, and an offset of segmentBits bits in it.
-	segmentBits = 16
-	// rangeEntryCount keeps the sort of one range within the second-level cache.
+	// rangeEntryCount is the input of one range, up to maxRangeCount ranges.
 	rangeEntryCount = 16 << 10
 	maxRangeCount   = 256
+	// sampleSourceCount is the most summaries that are decoded to choose the ranges.
+	sampleSourceCount = 16
+	// minSpanEntryCount is the least work that repays a further worker.
+	minSpanEntryCount = 50_000
+	maxSpanCount      = 8
 )
 
-// merger is a parallel sample sort that sums equal keys. It sorts only the keys of the
-// additions, and moves each entry once, into a result of the exact size.
-type merger struct {
-	// segments holds the additions.
-	segments [][]summary.Entry
-	// splitters has the first key of each range but the first. The range count is a power of two.
-	splitters []traffic.Key
-	// rangeIndexes has the range of each addition, in the order of segments.
-	rangeIndexes []uint8
-	keys         []summary.IndexedKey
-}
-
-var (
-	mergerPool scratchPool[merger]
-	sorterPool = sync.Pool{New: func() any { return new(summary.KeySorter) }}
-)
-
-// mergeEntries returns the sorted sum of base, which is sorted, and additions, which need not be.
-func mergeEntries(base []summary.Entry, additions [][]summary.Entry) []summary.Entry {
-	m := mergerPool.acquire()
-	defer func() {
-		m.segments = nil
-		mergerPool.release(m, cap(m.keys))
-	}()
-	for _, entries := range additions {
-		m.segments = slices.AppendSeq(m.segments, slices.Chunk(entries, 1<<segmentBits))
+// mergeSummaries returns the sum of base and sources. Each worker first partitions a span of the sources.
+func mergeSummaries(base Entries, sources []*summary.Table) (Entries, error) {
+	if len(base) == 0 && len(sources) == 1 {
+		entries, err := sources[0].AppendEntries(nil)
+		return NewEntries(entries), err
 	}
-	if len(m.segments) == 0 {
-		return base
+	entryCount := 0
+	for _, source := range sources {
+		entryCount += source.EntryCount
 	}
-	m.chooseSplitters(base)
-	keys := m.partitionKeys()
-	bases := make([][]summary.Entry, len(keys))
-	for i, splitter := range m.splitters {
-		count := findIndex(base, splitter)
-		bases[i], base = base[:count], base[count:]
+	spans := splitSources(sources, entryCount)
+	partitions, errs := make([]*partition, len(spans)), make([]error, len(spans))
+	for i := range partitions {
+		partitions[i] = acquirePartition()
+		defer partitions[i].release()
 	}
-	bases[len(m.splitters)] = base
-
-	offsets := make([]int, len(keys)+1)
-	parallel.Run(len(keys), func(i int) {
-		sorter := sorterPool.Get().(*summary.KeySorter)
-		defer sorterPool.Put(sorter)
-		sorter.Sort(keys[i])
-		offsets[i+1] = countUnion(bases[i], keys[i])
-	})
-	for i := range keys {
-		offsets[i+1] += offsets[i]
+	samples, err := partitions[0].sampleKeys(sources)
+	if err != nil {
+		return nil, err
 	}
-	sum := make([]summary.Entry, offsets[len(keys)])
-	parallel.Run(len(keys), func(i int) { m.mergeRange(sum[offsets[i]:offsets[i+1]], bases[i], keys[i]) })
-	return sum
-}
-
-// chooseSplitters divides base and the additions into ranges of about rangeEntryCount entries.
-func (m *merger) chooseSplitters(base []summary.Entry) {
-	const samplesPerRange = 16
-	const stride = rangeEntryCount / samplesPerRange
-	var samples []traffic.Key
-	index := 0
-	for _, entries := range append(m.segments, base) {
-		for ; index < len(entries); index += stride {
-			samples = append(samples, entries[index].Key)
+	ranges := splitKeys(samples, base.Count()+entryCount)
+	parallel.Run(len(spans), func(i int) { errs[i] = partitions[i].fill(spans[i], ranges) })
+	if err := errors.Join(errs...); err != nil {
+		return nil, err
+	}
+	return mergeRanges(base, ranges, func(a *accumulator, rangeIndex int) {
+		keyCount := 0
+		for _, p := range partitions {
+			keyCount += len(p.keysByRange[rangeIndex])
 		}
-		index -= len(entries)
+		a.reset(keyCount)
+		for _, p := range partitions {
+			a.add(p.keysByRange[rangeIndex], p.columns.Counts)
+		}
+	}), nil
+}
+
+// splitSources divides sources, which have totalCount entries, into spans with about equal numbers of them.
+func splitSources(sources []*summary.Table, totalCount int) (spans [][]*summary.Table) {
+	spanCount := min(totalCount/minSpanEntryCount, parallel.CountWorkers(), maxSpanCount)
+	start, entryCount := 0, 0
+	for i, source := range sources {
+		if len(spans)+1 < spanCount && entryCount*spanCount >= totalCount*(len(spans)+1) {
+			spans, start = append(spans, sources[start:i]), i
+		}
+		entryCount += source.EntryCount
 	}
-	slices.SortFunc(samples, traffic.Key.Compare)
-	rangeCount := min(1<<bits.Len(uint(len(samples)/samplesPerRange)), maxRangeCount)
-	m.splitters = m.splitters[:0]
+	return append(spans, sources[start:])
+}
+
+// mergeEntries returns the sum of runs.
+func mergeEntries(runs []Entries) Entries {
+	if len(runs) == 0 {
+		return nil
+	}
+	// The longest run is only copied, and never hashed.
+	slices.SortStableFunc(runs, func(a, b Entries) int { return len(b) - len(a) })
+	var samples []summary.IndexedKey
+	entryCount := 0
+	for _, run := range runs {
+		for i := range run {
+			samples = append(samples, summary.IndexedKey{Value: run[i].lastKey.Value, Group: run[i].lastKey.Group})
+		}
+		entryCount += run.Count()
+	}
+	ranges := splitKeys(samples, entryCount)
+	return mergeRanges(runs[0], ranges, func(a *accumulator, rangeIndex int) {
+		a.input.Reset()
+		for _, run := range runs[1:] {
+			for entries := range run.selectRange(ranges[rangeIndex]) {
+				for i := range entries {
+					a.input.Append(entries[i].Key, &entries[i].Counts)
+				}
+			}
+		}
+		a.reset(len(a.input.Keys))
+		a.add(a.input.Keys, a.input.Counts)
+	})
+}
+
+// splitKeys divides all keys into ascending ranges, given samples from entryCount entries. It sorts samples.
+func splitKeys(samples []summary.IndexedKey, entryCount int) (ranges []traffic.KeyRange) {
+	rangeCount, rest := min(entryCount/rangeEntryCount+1, maxRangeCount, len(samples)), allKeys
+	new(summary.KeySorter).Sort(samples)
 	for i := 1; i < rangeCount; i++ {
-		m.splitters = append(m.splitters, samples[i*len(samples)/rangeCount])
-	}
-}
-
-// findRange is a binary search of the splitters. Its comparisons are unpredictable, so it has no branch on them.
-func findRange(splitters []traffic.Key, key traffic.Key) (index uint64) {
-	for step := uint64(len(splitters)+1) / 2; step > 0; step /= 2 {
-		splitter := &splitters[index+step-1]
-		_, borrow := bits.Sub64(key.Value, splitter.Value, 0)
-		_, borrow = bits.Sub64(uint64(key.Group), uint64(splitter.Group), borrow)
-		index += step & (borrow - 1)
-	}
-	return index
-}
-
-// partitionKeys returns the keys of the additions in each range.
-func (m *merger) partitionKeys() [][]summary.IndexedKey {
-	starts := make([]int, len(m.segments)+1)
-	for i, segment := range m.segments {
-		starts[i+1] = starts[i] + len(segment)
-	}
-	keyCount := starts[len(m.segments)]
-	m.rangeIndexes, m.keys = slices.Grow(m.rangeIndexes[:0], keyCount)[:keyCount], slices.Grow(m.keys[:0], keyCount)[:keyCount]
-	// offsets first counts the keys of each segment in each range, and then has their position in m.keys.
-	offsets := make([][maxRangeCount]int, len(m.segments))
-	parallel.Run(len(m.segments), func(i int) {
-		segment, rangeIndexes := m.segments[i], m.rangeIndexes[starts[i]:]
-		for j := range segment {
-			rangeIndexes[j] = uint8(findRange(m.splitters, segment[j].Key))
-			offsets[i][rangeIndexes[j]]++
+		if last := samples[i*len(samples)/rangeCount].Key(); !isLess(last, rest.First) {
+			ranges = append(ranges, traffic.KeyRange{First: rest.First, Last: last})
+			rest.First = traffic.Key{Group: last.Group, Value: last.Value + 1}
 		}
+	}
+	return append(ranges, rest)
+}
+
+// mergeRanges returns the sum of base and of what fill puts in an accumulator for each of ranges.
+func mergeRanges(base Entries, ranges []traffic.KeyRange, fill func(a *accumulator, rangeIndex int)) Entries {
+	sums := make([]Entries, len(ranges))
+	parallel.Run(len(ranges), func(i int) {
+		a := accumulatorPool.Get().(*accumulator)
+		defer accumulatorPool.Put(a)
+		fill(a, i)
+		sums[i] = a.mergeWith(base, ranges[i])
 	})
-	keys, offset := make([][]summary.IndexedKey, len(m.splitters)+1), 0
-	for rangeIndex := range keys {
-		start := offset
-		for i := range offsets {
-			offsets[i][rangeIndex], offset = offset, offset+offsets[i][rangeIndex]
-		}
-		keys[rangeIndex] = m.keys[start:offset]
-	}
-	parallel.Run(len(m.segments), func(i int) {
-		for j, rangeIndex := range m.rangeIndexes[starts[i]:starts[i+1]] {
-			key := m.segments[i][j].Key
-			m.keys[offsets[i][rangeIndex]] = summary.IndexedKey{Value: key.Value, Group: key.Group, Index: uint32(i<<segmentBits | j)}
-			offsets[i][rangeIndex]++
-		}
-	})
-	return keys
-}
-
-// countUnion returns the number of distinct keys in base and keys, which are both sorted.
-func countUnion(base []summary.Entry, keys []summary.IndexedKey) int {
-	count, i := len(base), 0
-	for j, key := range keys {
-		if j > 0 && key.Key() == keys[j-1].Key() {
-			continue
-		}
-		for i < len(base) && isLess(base[i].Key, key.Key()) {
-			i++
-		}
-		if i == len(base) || base[i].Key != key.Key() {
-			count++
-		}
-	}
-	return count
-}
-
-// mergeRange writes the sum of base and the entries of keys to sum, whose length is countUnion(base, keys).
-func (m *merger) mergeRange(sum, base []summary.Entry, keys []summary.IndexedKey) {
-	var buffer [64]summary.Entry
-	i, count := 0, 0
-	for batch := range slices.Chunk(keys, len(buffer)) {
-		// The loads have a loop of their own, so that their cache misses overlap.
-		for j, key := range batch {
-			buffer[j] = m.segments[key.Index>>segmentBits][key.Index%(1<<segmentBits)]
-		}
-		for j := range batch {
-			entry := &buffer[j]
-			for ; i < len(base) && !isLess(entry.Key, base[i].Key); i, count = i+1, count+1 {
-				sum[count] = base[i]
-			}
-			if count > 0 && sum[count-1].Key == entry.Key {
-				sum[count-1].Accumulate(&entry.Counts)
-			} else {
-				sum[count] = *entry
-				count++
-			}
-		}
-	}
-	copy(sum[count:], base[i:])
+	return slices.Concat(sums...)
 }

@@ -2,7 +2,6 @@ package aggregate
 
 import (
 	"slices"
-	"sort"
 	"sync"
 
 	"github.com/rivermark/sketchmon/internal/interval"
@@ -30,8 +29,8 @@ func (s Scopes) Select(measure traffic.Measure) interval.Scope {
 // Table holds the estimates of one dimension over a set of edges and epochs. Its zero
 // value is the empty set. A Table must not change once a method has been called.
 type Table struct {
-	// Entries has distinct keys, sorted. In a count sketch, they are cells.
-	Entries []summary.Entry
+	// In a count sketch, the keys of Entries are cells.
+	Entries Entries
 	Scopes  Scopes
 	// KeyScopes replaces Scopes for the keys that some edges sent unrounded. It may be
 	// dropped, which only widens their intervals.
@@ -42,7 +41,6 @@ type Table struct {
 
 	// edgeTable is the summary's table, in the view of one edge.
 	edgeTable *summary.Table
-	blockSums lazy[[]summary.Counts]
 	// These caches are indexed by getMeasureIndex.
 	rankings, shortRankings [2]lazy[Ranking]
 	collisions              [2]lazy[float64]
@@ -80,47 +78,10 @@ func (t *Table) Lookup(keys traffic.KeyRange, measure traffic.Measure) Row {
 		row.Estimate = t.estimateFromCells(measure, func(row int) traffic.Key { return t.Hasher.Cell(keys.First, row) })
 		row.Estimate.Value = max(row.Estimate.Value, 0)
 	} else {
-		row.Estimate = t.sumRange(keys, measure)
+		row.Estimate = t.Entries.sumRange(keys, measure)
 	}
 	row.Scope = t.findScope(row, measure)
 	return row
-}
-
-// sumBlockLength bounds the cost of summing a range, however short its prefix.
-const sumBlockLength = 512
-
-func (t *Table) sumRange(keys traffic.KeyRange, measure traffic.Measure) (sum interval.Estimate) {
-	isInRange := func(index int) bool { return index < len(t.Entries) && !isLess(keys.Last, t.Entries[index].Key) }
-	for i := t.findIndex(keys.First); isInRange(i); {
-		if i%sumBlockLength == 0 && isInRange(i+sumBlockLength-1) {
-			sum, i = sum.Add(t.blockSums.get(t.sumBlocks)[i/sumBlockLength].Select(measure)), i+sumBlockLength
-		} else {
-			sum, i = sum.Add(t.Entries[i].Select(measure)), i+1
-		}
-	}
-	return sum
-}
-
-func (t *Table) sumBlocks() (sums []summary.Counts) {
-	for block := range slices.Chunk(t.Entries, sumBlockLength) {
-		var sum summary.Counts
-		for i := range block {
-			sum.Accumulate(&block[i].Counts)
-		}
-		sums = append(sums, sum)
-	}
-	return sums
-}
-
-// findIndex returns the index of the first entry at or after key.
-func (t *Table) findIndex(key traffic.Key) int { return findIndex(t.Entries, key) }
-
-func findIndex(entries []summary.Entry, key traffic.Key) int {
-	return sort.Search(len(entries), func(i int) bool { return !isLess(entries[i].Key, key) })
-}
-
-func isLess(a, b traffic.Key) bool {
-	return a.Group < b.Group || a.Group == b.Group && a.Value < b.Value
 }
 
 func (t *Table) findScopes(key traffic.Key) Scopes {
@@ -155,14 +116,11 @@ func Sum(tables ...*Table) *Table {
 	if len(tables) == 1 {
 		return tables[0]
 	}
-	sum, runs := sumParameters(tables), make([][]summary.Entry, len(tables))
+	sum, runs := sumParameters(tables), make([]Entries, len(tables))
 	for i, table := range tables {
 		runs[i] = table.Entries
 	}
-	if len(runs) > 0 {
-		slices.SortStableFunc(runs, func(a, b []summary.Entry) int { return len(b) - len(a) })
-		sum.Entries = mergeEntries(runs[0], runs[1:])
-	}
+	sum.Entries = mergeEntries(runs)
 	return sum
 }
 

@@ -96,13 +96,28 @@ func (t *Table) scanRanking(selection Selection, measure traffic.Measure, limit 
 			rows, minValue = rows[:limit], max(minValue, math.Round(rows[limit-1].Estimate.Value)+0.5)
 		}
 	}
-	t.scanRows(selection, measure, func(keys traffic.KeyRange, estimate interval.Estimate) {
+	addRow := func(keys traffic.KeyRange, estimate interval.Estimate) {
 		if total = total.Add(estimate); estimate.Value >= minValue && estimate.Value > 0 {
 			if rows = append(rows, Row{Keys: keys, Estimate: estimate}); len(rows)/2 >= limit {
 				trimRows()
 			}
 		}
-	})
+	}
+	switch {
+	case t.Hasher != nil:
+		for _, key := range t.Candidates {
+			keys := traffic.KeyRange{First: key, Last: key}
+			addRow(keys, t.Lookup(keys, measure).Estimate)
+		}
+	case selection == Selection{}:
+		// The margin of 1 is for the ties of CompareRows.
+		minValue = max(minValue, t.Entries.findCutoff(measure, limit)-1)
+		for entry := range t.Entries.selectAtLeast(measure, minValue) {
+			addRow(traffic.KeyRange{First: entry.Key, Last: entry.Key}, entry.Select(measure))
+		}
+	default:
+		t.scanRows(selection, measure, addRow)
+	}
 	trimRows()
 	for i := range rows {
 		rows[i].Scope = t.findScope(rows[i], measure)
@@ -116,27 +131,29 @@ func (t *Table) scanRanking(selection Selection, measure traffic.Measure, limit 
 
 // scanRows calls visit for each row of selection, in key order.
 func (t *Table) scanRows(selection Selection, measure traffic.Measure, visit func(traffic.KeyRange, interval.Estimate)) {
-	if t.Hasher != nil {
-		for _, key := range t.Candidates {
-			keys := traffic.KeyRange{First: key, Last: key}
-			visit(keys, t.Lookup(keys, measure).Estimate)
-		}
-		return
-	}
-	entries := t.Entries
+	selected := allKeys
 	if selection.HasGroup {
-		entries = entries[t.findIndex(traffic.Key{Group: selection.Group}):t.findIndex(traffic.Key{Group: selection.Group + 1})]
+		selected.First.Group, selected.Last.Group = selection.Group, selection.Group
 	}
-	for i := 0; i < len(entries); {
-		key := entries[i].Key
-		if selection.HasValues && (key.Value < selection.FirstValue || key.Value > selection.LastValue) {
-			i++
-			continue
+	var keys traffic.KeyRange
+	var sum interval.Estimate
+	isStarted := false
+	for entries := range t.Entries.selectRange(selected) {
+		for i := range entries {
+			key := entries[i].Key
+			if selection.HasValues && (key.Value < selection.FirstValue || key.Value > selection.LastValue) {
+				continue
+			}
+			if !isStarted || isLess(keys.Last, key) {
+				if isStarted {
+					visit(keys, sum)
+				}
+				keys, sum, isStarted = selection.FindRow(key), interval.Estimate{}, true
+			}
+			sum = sum.Add(entries[i].Select(measure))
 		}
-		keys, estimate := selection.FindRow(key), entries[i].Select(measure)
-		for i++; i < len(entries) && !isLess(keys.Last, entries[i].Key); i++ {
-			estimate = estimate.Add(entries[i].Select(measure))
-		}
-		visit(keys, estimate)
+	}
+	if isStarted {
+		visit(keys, sum)
 	}
 }

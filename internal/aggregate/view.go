@@ -1,7 +1,6 @@
 package aggregate
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"sync"
@@ -67,8 +66,6 @@ func (a *Aggregate) buildView(previous *View, scope Scope, dimension traffic.Dim
 		view.Table = previous.Table
 		reports = slices.DeleteFunc(reports, func(r edgeReport) bool { return previous.Coverage.Covered.Contains(uint32(r.edge.ID)) })
 	}
-	// The edges of a region share keys, so this order keeps them in the processor's cache.
-	slices.SortStableFunc(reports, func(a, b edgeReport) int { return cmp.Compare(a.edge.Region, b.edge.Region) })
 	var sources []*summary.Table
 	for _, report := range reports {
 		if source, _ := report.findTable(a.config.Schema, dimension); source != nil {

@@ -52,13 +52,12 @@ func findEstimates(sealed *summary.Summary, keys []WatchedKey) map[WatchedKey]fl
 			continue
 		}
 		// Stored summaries were validated, and a table that fails to decode would only lower the price.
-		_ = table.Scan(func(entries []summary.Entry) {
-			for _, key := range keys {
-				if index, isFound := slices.BinarySearchFunc(entries, key.Key, compareEntryKey); isFound && key.Dimension == table.Dimension {
-					estimates[key] = entries[index].Packets.Value
-				}
+		entries, _ := table.AppendEntries(nil)
+		for _, key := range keys {
+			if index, isFound := slices.BinarySearchFunc(entries, key.Key, compareEntryKey); isFound && key.Dimension == table.Dimension {
+				estimates[key] = entries[index].Packets.Value
 			}
-		})
+		}
 	}
 	return estimates
 }

@@ -35,7 +35,7 @@ func (t threshold) raise(other threshold) threshold {
 
 func convertView(view *aggregate.View, edges []traffic.Edge) *table {
 	return &table{
-		entries: view.Entries, scopes: view.Scopes, coverage: convertCoverage(view.Coverage, edges),
+		entries: view.Entries.List(), scopes: view.Scopes, coverage: convertCoverage(view.Coverage, edges),
 		watchedKeys: slices.SortedFunc(maps.Keys(view.KeyScopes), traffic.Key.Compare),
 	}
 }
@@ -54,7 +54,7 @@ func (t *table) buildView(revision uint64, epochCount int) *aggregate.View {
 		scopes.Packets.Weight, scopes.Bytes.Weight = max(scopes.Packets.Weight, applied.packets), max(scopes.Bytes.Weight, applied.bytes)
 		return scopes
 	}
-	result := &aggregate.Table{Entries: t.entries, Scopes: widenScopes(t.threshold), KeyScopes: map[traffic.Key]aggregate.Scopes{}}
+	result := &aggregate.Table{Entries: aggregate.NewEntries(t.entries), Scopes: widenScopes(t.threshold), KeyScopes: map[traffic.Key]aggregate.Scopes{}}
 	for index, applied := range t.keyThresholds {
 		if applied.packets < t.threshold.packets {
 			result.KeyScopes[t.entries[index].Key] = widenScopes(applied)
@@ -67,14 +67,14 @@ func (t *table) buildView(revision uint64, epochCount int) *aggregate.View {
 func sumTables(tables []*table) *table {
 	sum, runs := &table{coverage: newCoverage()}, make([]*aggregate.Table, len(tables))
 	for index, t := range tables {
-		runs[index] = &aggregate.Table{Entries: t.entries}
+		runs[index] = &aggregate.Table{Entries: aggregate.NewEntries(t.entries)}
 		sum.scopes, sum.threshold = sum.scopes.Add(t.scopes), sum.threshold.raise(t.threshold)
 		sum.coverage.add(t.coverage)
 		sum.watchedKeys = append(sum.watchedKeys, t.watchedKeys...)
 	}
 	slices.SortFunc(sum.watchedKeys, traffic.Key.Compare)
 	sum.watchedKeys = slices.Compact(sum.watchedKeys)
-	sum.entries = aggregate.Sum(runs...).Entries
+	sum.entries = aggregate.Sum(runs...).Entries.List()
 	sum.keyThresholds = make([]threshold, len(sum.entries))
 	for _, t := range tables {
 		if t.threshold.packets > 0 {

@@ -24,13 +24,33 @@ const (
 )
 
 // Bucket b holds the numbers that have the bit length b after the shift: {0}, {1}, {2, 3},
-// {4, ..., 7} and so on. The bits below the leading one are sent. These lookups replace
-// a comparison with 0 that the compiler would turn into an unpredictable branch.
-var bucketOffsetBits, bucketLeadingOnes = func() (offsetBits [64]uint, leadingOnes [64]uint64) {
-	for bucket := uint(1); bucket < 64; bucket++ {
-		offsetBits[bucket], leadingOnes[bucket] = bucket-1, 1
+// {4, ..., 7} and so on. The bits below the leading one are sent.
+type bucketCode struct {
+	leadingOne, mask uint64
+	width            uint
+}
+
+func buildBucketCode(shift, bucket uint) bucketCode {
+	width := shift + max(bucket, 1) - 1
+	return bucketCode{min(uint64(bucket), 1) << width, 1<<width - 1, width}
+}
+
+// bucketCodes replaces a comparison with 0 that the compiler would turn into an unpredictable branch.
+var bucketCodes = func() (codes [maxShift + 1][escapeBucket]bucketCode) {
+	for shift := range codes {
+		for bucket := range codes[shift] {
+			codes[shift][bucket] = buildBucketCode(uint(shift), uint(bucket))
+		}
 	}
-	return offsetBits, leadingOnes
+	return codes
+}()
+
+// lowMasks has the lowest n bits set at index n.
+var lowMasks = func() (masks [64]uint64) {
+	for width := range masks {
+		masks[width] = 1<<width - 1
+	}
+	return masks
 }()
 
 // field is a value of at most width bits.
@@ -80,9 +100,11 @@ func (w *bitWriter) writeBlock(numbers []uint64) {
 	offsets, unary := offsetBuffer[:0], field{uint64(shift), shiftBits}
 	for _, number := range numbers {
 		bucket := uint(bits.Len64(number >> (shift % 64)))
-		width := bucketOffsetBits[bucket%64] + shift
+		width := shift + bucket - 1
 		if bucket >= escapeBucket {
 			offsets, bucket = append(offsets, field{uint64(bucket), shiftBits}), escapeBucket
+		} else {
+			width = bucketCodes[shift][bucket].width
 		}
 		offsets = append(offsets, field{number & (1<<(width%64) - 1), width})
 		if unary.width+escapeBucket >= maxFieldBits {
@@ -120,35 +142,49 @@ func (w *window) readBlock(offset uint, numbers *[blockLength]uint64, length int
 		}
 		return offset
 	}
-	var buckets [blockLength]uint8
 	for i := 0; i < length; {
-		word, start := w.load(offset)%(1<<maxFieldBits), 0
+		word := w.load(offset) % (1 << maxFieldBits)
 		if word == 0 {
 			return malformedOffset
 		}
-		for end := min(i+bits.OnesCount64(word), length); i < end; i++ {
-			position := bits.TrailingZeros64(word)
-			buckets[uint(i)%blockLength], start, word = uint8(position-start), position+1, word&(word-1)
-		}
-		offset += uint(start)
+		end := min(i+bits.OnesCount64(word), length)
+		offset, i = offset+readUnary(word, numbers[i:end]), end
 	}
-	return w.readOffsets(offset, shift, numbers, buckets[:length])
+	for rest := numbers[:length]; ; rest = rest[1:] {
+		if offset, rest = w.readOffsets(offset, &bucketCodes[shift], rest); len(rest) == 0 {
+			return offset
+		}
+		bucket := uint(w.load(offset)) % (1 << shiftBits)
+		if offset += shiftBits; rest[0] > escapeBucket || bucket+shift > maxFieldBits {
+			return malformedOffset
+		}
+		code := buildBucketCode(shift, bucket)
+		rest[0], offset = code.leadingOne|w.load(offset)&code.mask, offset+code.width
+	}
 }
 
-func (w *window) readOffsets(offset, shift uint, numbers *[blockLength]uint64, buckets []uint8) uint {
+// readUnary sets buckets from word, which has at least that many ones, and returns the bits that they take.
+//
+//go:noinline
+func readUnary(word uint64, buckets []uint64) uint {
+	start := 0
+	for i := range buckets {
+		position := bits.TrailingZeros64(word | 1<<63)
+		buckets[i], start, word = uint64(position-start), position+1, word&(word-1)
+	}
+	return uint(start)
+}
+
+// readOffsets replaces buckets by their numbers, up to the first escape. It returns the buckets from there on.
+//
+//go:noinline
+func (w *window) readOffsets(offset uint, codes *[escapeBucket]bucketCode, buckets []uint64) (uint, []uint64) {
 	for i, bucket := range buckets {
 		if bucket >= escapeBucket {
-			if bucket > escapeBucket {
-				return malformedOffset
-			}
-			if bucket, offset = uint8(w.load(offset))%(1<<shiftBits), offset+shiftBits; uint(bucket)+shift > maxFieldBits {
-				return malformedOffset
-			}
+			return offset, buckets[i:]
 		}
-		width := bucketOffsetBits[bucket%64] + shift
-		scale := uint64(1) << (width % 64)
-		numbers[uint(i)%blockLength] = bucketLeadingOnes[bucket%64]*scale | w.load(offset)&(scale-1)
-		offset += width
+		code := &codes[bucket]
+		buckets[i], offset = code.leadingOne|w.load(offset)&code.mask, offset+code.width
 	}
-	return offset
+	return offset, nil
 }

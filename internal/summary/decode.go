@@ -57,12 +57,13 @@ func Parse(encoded []byte) (*Summary, error) {
 // validate decodes every entry, and compares their sum with the header's totals.
 func (t *Table) validate() error {
 	var sum Counts
-	err := t.Scan(func(entries []Entry) {
+	err := t.visitColumns(func(columns *Columns) {
 		var packets, bytes float64
-		for i := range entries {
-			packets, bytes = packets+entries[i].Packets.Value, bytes+entries[i].Bytes.Value
+		for _, key := range columns.Keys {
+			counts := &columns.Counts[key.Index]
+			packets, bytes = packets+counts.Packets.Value, bytes+counts.Bytes.Value
 		}
-		sum.Packets.Value, sum.Bytes.Value = sum.Packets.Value+packets, sum.Bytes.Value+bytes
+		sum.Packets.Value, sum.Bytes.Value = packets, bytes
 	})
 	if err != nil {
 		return err

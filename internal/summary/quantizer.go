@@ -57,12 +57,12 @@ func (q *quantizer) drawLevel(count uint64, uniform float64) uint64 {
 // decodeLevel returns the estimate of a count, and an estimate of the variance that
 // rounding added, whose expectation is at least the true variance.
 func (q *quantizer) decodeLevel(level uint64) (count, variance float64) {
-	step := float64(q.step)
+	step, index := float64(int64(q.step)), float64(int64(level))
 	if level < q.promotedLevelCount {
-		count = q.quantum - float64(level)*step
-		return count, count * (count - 1 - float64(level)*step)
+		count = q.quantum - index*step
+		return count, count * (count - 1 - index*step)
 	}
-	return float64(q.base) + float64(level-q.promotedLevelCount)*step, math.Floor(step * step / 4)
+	return float64(int64(q.base)) + (index-float64(int64(q.promotedLevelCount)))*step, (step*step - float64(int64(q.step%2))) / 4
 }
 
 // countSizeBits returns the width of the mean packet length of an entry. It grows with
@@ -75,12 +75,15 @@ func (q *quantizer) countSizeBits(level uint64) uint {
 	return min(max(1+length/2, length-1), maxSizeBits)
 }
 
-// computeSizeSpacing returns 1/L^2, where the width-bit size codes j = 0..L stand
+// sizeSpacings has 1/L^2 for each width, where the size codes j = 0..L of that width stand
 // for the fractions (j/L)^2 of the range of packet lengths.
-func computeSizeSpacing(width uint) float64 {
-	lastCode := float64(uint32(1)<<width - 1)
-	return 1 / (lastCode * lastCode)
-}
+var sizeSpacings = func() (spacings [maxSizeBits + 1]float64) {
+	for width := 1; width <= maxSizeBits; width++ {
+		lastCode := float64(lowMasks[width])
+		spacings[width] = 1 / (lastCode * lastCode)
+	}
+	return spacings
+}()
 
 // drawSizeCode rounds a fraction, from 0 to 1, of the range of packet lengths to a width-bit size
 // code without bias, given a uniform variate in [0, 1).

@@ -182,13 +182,13 @@ func (h *edgeHost) emitSummary(encoded []byte) error {
 	}
 	for index := range parsed.Tables {
 		if table := &parsed.Tables[index]; table.Dimension == traffic.DstPort {
-			err = table.Scan(func(entries []summary.Entry) {
-				for _, entry := range entries {
-					if entry.Key.Value == uint64(traffic.EncodePort(probePort)) {
-						sent.ProbeEstimate = entry.Packets.Value
-					}
+			var entries []summary.Entry
+			entries, err = table.AppendEntries(nil)
+			for _, entry := range entries {
+				if entry.Key.Value == uint64(traffic.EncodePort(probePort)) {
+					sent.ProbeEstimate = entry.Packets.Value
 				}
-			})
+			}
 		}
 	}
 	h.emitEvent(edgeEvent{Edge: parsed.Edge, Epoch: parsed.Epoch, Sent: sent})
