@@ -3,9 +3,12 @@ package pcap
 import (
 	"bytes"
 	"compress/gzip"
+	"encoding/binary"
 	"errors"
 	"io"
+	"math/rand/v2"
 	"os"
+	"reflect"
 	"slices"
 	"testing"
 	"testing/iotest"
@@ -23,7 +26,7 @@ var testFrame = inputtest.BuildUDPFrame("192.0.2.1", "198.51.100.1", 53, make([]
 
 func readAll(capture []byte) (frames []Frame, err error) {
 	err = ReadFrames(bytes.NewReader(capture), func(frame *Frame) error {
-		frames = append(frames, *frame)
+		frames = append(frames, Frame{frame.Time.UTC(), frame.LinkType, slices.Clone(frame.Data), frame.Length})
 		return nil
 	})
 	return frames, err
@@ -68,6 +71,61 @@ func TestReadsLinkTypeAndOriginalLengthOfEachFrame(t *testing.T) {
 	}
 }
 
+// The frames cross many refills of the buffer, and the last is larger than it.
+func TestReadsWhatGopacketWrites(t *testing.T) {
+	var classic, pcapng bytes.Buffer
+	classicWriter := pcapgo.NewWriter(&classic)
+	pcapngWriter, err := pcapgo.NewNgWriter(&pcapng, layers.LinkTypeEthernet)
+	err = errors.Join(err, classicWriter.WriteFileHeader(96, layers.LinkTypeEthernet))
+	var expected []Frame
+	random := rand.NewChaCha8([32]byte{})
+	for i := range 1000 {
+		frame := Frame{time.UnixMicro(int64(random.Uint64() % 4e15)).UTC(), packet.LinkEthernet, make([]byte, i+i/999*3*readBytes), 1 << 19}
+		_, _ = random.Read(frame.Data)
+		info := gopacket.CaptureInfo{Timestamp: frame.Time, CaptureLength: len(frame.Data), Length: int(frame.Length)}
+		err, expected = errors.Join(err, classicWriter.WritePacket(info, frame.Data), pcapngWriter.WritePacket(info, frame.Data)), append(expected, frame)
+	}
+	if err := errors.Join(err, pcapngWriter.Flush()); err != nil {
+		t.Fatal(err)
+	}
+	for i, capture := range [][]byte{classic.Bytes(), pcapng.Bytes(), compress(classic.Bytes())} {
+		if actual, err := readAll(capture); err != nil || !reflect.DeepEqual(actual, expected) {
+			t.Errorf("capture %d has %d frames, %v, expected the %d that were written", i, len(actual), err, len(expected))
+		}
+	}
+}
+
+// gopacket writes none of these: two byte orders, time options, and the simple and obsolete packet blocks.
+func TestReadsEveryPcapngBlockType(t *testing.T) {
+	var capture []byte
+	for _, order := range []binary.ByteOrder{binary.BigEndian, binary.LittleEndian} {
+		addBlock := func(blockType uint32, fields ...any) {
+			var body []byte
+			for _, field := range fields {
+				body, _ = binary.Append(body, order, field)
+			}
+			for _, field := range []any{blockType, uint32(len(body) + 12), body, uint32(len(body) + 12)} {
+				capture, _ = binary.Append(capture, order, field)
+			}
+		}
+		addBlock(0x0a0d0d0a, uint32(0x1a2b3c4d), []uint16{1, 0}, int64(-1))
+		addBlock(1, []uint16{1, 0}, uint32(3))
+		addBlock(1, []uint16{101, 0}, uint32(0), []uint16{9, 1}, []byte{0x80 + 10, 0, 0, 0}, []uint16{14, 8}, int64(-100), uint32(0))
+		addBlock(0xbad, uint32(7))
+		addBlock(3, uint32(60), []byte("abc\x00"))
+		addBlock(2, []uint16{1, 9}, []uint32{1, 512, 2, 70}, []byte("de\x00\x00"))
+		addBlock(6, []uint32{0, 0, 1_500_000, 1, 80}, []byte("f\x00\x00\x00"), []uint16{1, 4}, []byte("note"))
+	}
+	expected := slices.Repeat([]Frame{
+		{time.Time{}, packet.LinkEthernet, []byte("abc"), 60},
+		{time.Unix(1<<22-100, 5e8).UTC(), packet.LinkRawIP, []byte("de"), 70},
+		{time.Unix(1, 5e8).UTC(), packet.LinkEthernet, []byte("f"), 80},
+	}, 2)
+	if actual, err := readAll(capture); err != nil || !reflect.DeepEqual(actual, expected) {
+		t.Errorf("frames are %v, %v, expected %v", actual, err, expected)
+	}
+}
+
 // A file that ends between two records is a valid shorter file, unless it is compressed.
 func TestEveryTruncationIsAnError(t *testing.T) {
 	classic := inputtest.BuildCapture(0, testFrame, testFrame)
@@ -107,6 +165,12 @@ func TestInvalidFilesHaveNamedErrors(t *testing.T) {
 		"gzip checksum":          {patch(compress(classic), len(compress(classic))-8, 1, 2, 3, 4), ErrCorrupt},
 		"pcapng interface":       {patch(pcapng, firstFrame+8, 9), ErrCorrupt},
 		"pcapng original length": {patch(pcapng, firstFrame+24, 1, 0), ErrCorrupt},
+		"pcap version":           {patch(classic, 4, 3), ErrUnsupportedFormat},
+		"pcapng version":         {patch(pcapng, 12, 2), ErrUnsupportedFormat},
+		"pcapng captured length": {patch(pcapng, firstFrame+20, 200), ErrCorrupt},
+		"pcapng closing length":  {patch(pcapng, len(pcapng)-4, 4), ErrCorrupt},
+		"zero-filled pcapng":     {append(slices.Clone(pcapng), make([]byte, 4096)...), ErrCorrupt},
+		"gzip data":              {patch(compress(classic), 10, 0xff), ErrCorrupt},
 		"zero-filled tail":       {append(slices.Clone(classic), make([]byte, 4096)...), ErrCorrupt},
 	} {
 		if _, err := readAll(test.capture); !errors.Is(err, test.expected) {
