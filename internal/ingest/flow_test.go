@@ -75,6 +75,30 @@ func TestSilentEdgesDoNotHoldWindow(t *testing.T) {
 	}
 }
 
+func TestPacerSpreadsAndMergesMessages(t *testing.T) {
+	for _, sessionCount := range []int{1, 1000, 100 * maxPacingIntervalCount} {
+		p, sessions := newPacer(), newBacklog(newCreditScheduler(), sessionCount, 0)
+		for range 2 {
+			for _, s := range sessions {
+				p.enqueue(s, func(message *ingestpb.CoordinatorMessage) { message.CreditCount++ })
+			}
+		}
+		const minCount = 8
+		intervalCount := 0
+		for count := minCount; count > 0; intervalCount++ {
+			count = p.wakeSessions(count)
+		}
+		if expected := min((sessionCount+minCount-1)/minCount, maxPacingIntervalCount); intervalCount != expected {
+			t.Errorf("%d sessions took %d intervals, expected %d", sessionCount, intervalCount, expected)
+		}
+		for index, s := range sessions {
+			if len(s.wakeup) != 1 || s.takeUnsent().GetCreditCount() != 2 {
+				t.Fatalf("session %d of %d was not woken with both updates", index, sessionCount)
+			}
+		}
+	}
+}
+
 // blockedLog commits nothing until release is closed, and then loses its quorum.
 type blockedLog struct {
 	Log

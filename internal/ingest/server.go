@@ -79,6 +79,7 @@ type Server struct {
 	metrics        *metrics
 	live, backfill *commitQueue
 	credits        *creditScheduler
+	pacer          *pacer
 	customerMaps   customerMapCache
 	refusalLog     rate.Sometimes
 	// receivers counts the goroutines that read streams, which outlive their handlers.
@@ -94,7 +95,7 @@ type Server struct {
 // NewServer returns a server that does nothing until Serve.
 func NewServer(config Config) *Server {
 	s := &Server{config: config, sessions: map[traffic.EdgeID][]*session{}, leadership: &ingestpb.Leadership{}, credits: newCreditScheduler()}
-	s.refusalLog.Interval = time.Second
+	s.pacer, s.refusalLog.Interval = newPacer(), time.Second
 	s.metrics = newMetrics(config.Registerer, s)
 	s.live = newCommitQueue(liveLimits, config.Log, s.metrics.newQueueMetrics("live"))
 	s.backfill = newCommitQueue(backfillLimits, config.Log, s.metrics.newQueueMetrics("backfill"))
@@ -123,6 +124,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	defer cancel()
 	workers.Go(func() { s.live.run(ctx) })
 	workers.Go(func() { s.backfill.run(ctx) })
+	workers.Go(func() { s.pacer.run(ctx) })
 	workers.Go(func() { s.credits.run(ctx, s.config.Now) })
 	workers.Go(func() {
 		s.followReplica(ctx)
@@ -193,7 +195,7 @@ func (s *Server) announceCatalog(current *catalog.Catalog, highestEpoch traffic.
 			if current.Edge(edge) != nil && current.Edge(edge).IsRemoved() {
 				session.cancel(errCredentialRefused)
 			} else if shouldSend {
-				session.enqueue(func(message *ingestpb.CoordinatorMessage) { message.Configuration = configuration })
+				s.pacer.enqueue(session, func(message *ingestpb.CoordinatorMessage) { message.Configuration = configuration })
 			}
 		}
 	}
@@ -234,7 +236,7 @@ func (s *Server) SendPlan(edge traffic.EdgeID, plan []byte) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	for _, session := range s.sessions[edge] {
-		session.enqueue(func(message *ingestpb.CoordinatorMessage) { message.Plan = plan })
+		s.pacer.enqueue(session, func(message *ingestpb.CoordinatorMessage) { message.Plan = plan })
 	}
 }
 

@@ -35,6 +35,8 @@ type session struct {
 	// The limiters are used by the receiving goroutine only.
 	messageLimiter, liveLimiter *rate.Limiter
 	credit                      creditAccount
+	// isPaced is set while the session is in the pacer's queue.
+	isPaced bool
 
 	mu sync.Mutex
 	// unsent accumulates the next message, so a slow edge costs bounded memory.
@@ -42,8 +44,13 @@ type session struct {
 	wakeup chan struct{}
 }
 
-// enqueue adds fields to the next message. It never blocks on the network.
+// enqueue adds fields to the next message, and has it sent now. It never blocks on the network.
 func (s *session) enqueue(setFields func(*ingestpb.CoordinatorMessage)) {
+	s.updateUnsent(setFields)
+	notify(s.wakeup)
+}
+
+func (s *session) updateUnsent(setFields func(*ingestpb.CoordinatorMessage)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.unsent == nil {
@@ -52,10 +59,6 @@ func (s *session) enqueue(setFields func(*ingestpb.CoordinatorMessage)) {
 	setFields(s.unsent)
 	if len(s.unsent.Acknowledgements) > maxUnsentAcknowledgements {
 		s.cancel(status.Errorf(codes.ResourceExhausted, "the edge has left %d acknowledgements unread", maxUnsentAcknowledgements))
-	}
-	select {
-	case s.wakeup <- struct{}{}:
-	default:
 	}
 }
 
@@ -145,7 +148,7 @@ func (s *Server) receiveSummary(session *session, message *ingestpb.EdgeMessage,
 				s.config.Logger.Warn("summary refused", "edge", session.edge, "epoch", header.Epoch, "detail", detail)
 			})
 		}
-		session.enqueue(func(message *ingestpb.CoordinatorMessage) {
+		s.pacer.enqueue(session, func(message *ingestpb.CoordinatorMessage) {
 			message.Acknowledgements = append(message.Acknowledgements, &ingestpb.Acknowledgement{Epoch: int64(header.Epoch), Outcome: outcome, Detail: detail})
 		})
 		if hasCredit {

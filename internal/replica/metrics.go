@@ -6,8 +6,8 @@ import (
 )
 
 type metrics struct {
-	writeSeconds, applySeconds          prometheus.Histogram
-	droppedMessages, installedSnapshots prometheus.Counter
+	writeSeconds, applySeconds, readSeconds prometheus.Histogram
+	droppedMessages, installedSnapshots     prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer, n *Node) *metrics {
@@ -35,6 +35,7 @@ func newMetrics(registerer prometheus.Registerer, n *Node) *metrics {
 	return &metrics{
 		writeSeconds:       newHistogram("log_write_seconds", "Duration of one group commit to the log."),
 		applySeconds:       newHistogram("apply_seconds", "Duration of applying one log entry."),
+		readSeconds:        newHistogram("read_barrier_seconds", "Time that a read waits for a quorum and for the entries before it."),
 		droppedMessages:    newCounter("dropped_messages_total", "Messages not sent because a peer was unreachable or slow."),
 		installedSnapshots: newCounter("installed_snapshots_total", "Snapshots received and installed."),
 	}

@@ -267,7 +267,9 @@ func (n *Node) Propose(ctx context.Context, command []byte) (any, error) {
 // ReadBarrier returns once this member has published every command that was
 // acknowledged before the call. Concurrent calls share one round trip.
 func (n *Node) ReadBarrier(ctx context.Context) error {
+	start := time.Now()
 	_, err := n.await(ctx, (*core).read)
+	n.metrics.readSeconds.Observe(time.Since(start).Seconds())
 	return err
 }
 
