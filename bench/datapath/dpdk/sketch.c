@@ -40,8 +40,8 @@ static void initialize_dpdk(char *program)
 {
 	char core_option[32];
 	snprintf(core_option, sizeof(core_option), "--lcores=0@%d", sched_getcpu());
-	char *arguments[] = {program, core_option, "--no-huge", "-m256", "--no-pci",
-			     "--no-shconf", "--no-telemetry", "--log-level=*:error"};
+	char *arguments[] = {program,    core_option,   "--no-huge",      "-m256",
+	                     "--no-pci", "--no-shconf", "--no-telemetry", "--log-level=*:error"};
 	require(rte_eal_init(RTE_DIM(arguments), arguments) >= 0, "rte_eal_init");
 }
 
@@ -68,7 +68,7 @@ int main(int argc, char **argv)
 		.prim_hash_seed = 1,
 		.sec_hash_seed = 2,
 		/* The library truncates 4 / error_rate / sample_rate to get the width. */
-		.error_rate = 4.0 / probability / (width + 0.5),
+		.error_rate = (float)(4.0 / probability / (width + 0.5)),
 		.sample_rate = probability,
 		/* Not a power of two: the library's ring of key slots would then be one short. */
 		.top_k = 100,

@@ -162,10 +162,13 @@ func (c *Capture) Collect(epoch traffic.Epoch) meter.Measurement {
 
 // PacketCount implements meter.Input.
 func (c *Capture) PacketCount() uint64 {
-	c.checkHealth()
 	var packetCount uint64
 	for _, sum := range c.readCounters() {
 		packetCount += sum.Packets
+	}
+	// While the program counts packets, the check in Collect is soon enough.
+	if packetCount == c.packetCount {
+		c.checkHealth()
 	}
 	c.packetCount = max(c.packetCount, packetCount)
 	return c.packetCount

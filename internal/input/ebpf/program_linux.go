@@ -3,13 +3,13 @@ package ebpf
 import (
 	"bytes"
 	"crypto/rand"
-	_ "embed"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
 	"os"
 	"time"
+	"unsafe"
 
 	"github.com/cilium/ebpf"
 	"github.com/cilium/ebpf/asm"
@@ -18,13 +18,6 @@ import (
 
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
-
-// The object is committed, so only a change to sampler.c needs clang, llvm and libbpf-dev.
-//go:generate clang -target bpfel -mcpu=v3 -O2 -g -Wall -Werror -fdebug-compilation-dir=. -idirafter /usr/include/x86_64-linux-gnu -idirafter /usr/include/aarch64-linux-gnu -c bpf/sampler.c -o bpf/sampler.o
-//go:generate llvm-strip --strip-debug bpf/sampler.o
-
-//go:embed bpf/sampler.o
-var samplerObject []byte
 
 const openEpochCount = 4
 
@@ -42,7 +35,7 @@ type (
 		Random, Jiffies, Threshold, Index uint64
 		Counters                          [openEpochCount + 1]counters
 		Sample                            [sampleHeaderBytes + 256]byte
-		Cursor                          [24]byte
+		Cursor                            [24]byte
 	}
 )
 
@@ -77,7 +70,8 @@ type program struct {
 	States   *ebpf.Map      `ebpf:"states"`
 	Samples  *ebpf.Map      `ebpf:"samples"`
 	Settings *ebpf.Variable `ebpf:"settings"`
-	// cpuStates is the buffer for States.
+	// stateKey and cpuStates are the buffers for States.
+	stateKey  uint32
 	cpuStates []cpuState
 }
 
@@ -98,7 +92,7 @@ func loadProgram(ringBytes uint32) (*program, error) {
 	for i := range p.cpuStates {
 		_ = binary.Read(rand.Reader, binary.LittleEndian, &p.cpuStates[i].Random) // rand.Reader never fails.
 	}
-	if err := p.States.Put(uint32(0), p.cpuStates); err != nil {
+	if err := p.States.Put(p.stateKey, p.cpuStates); err != nil {
 		p.close()
 		return nil, fmt.Errorf("seed eBPF program: %w", err)
 	}
@@ -107,8 +101,16 @@ func loadProgram(ringBytes uint32) (*program, error) {
 
 // readCounters returns the sums over all CPUs. The last element is for unscheduled epochs.
 func (p *program) readCounters() (sums [openEpochCount + 1]counters, err error) {
-	if err := p.States.Lookup(uint32(0), p.cpuStates); err != nil {
-		return sums, fmt.Errorf("read eBPF counters: %w", err)
+	// Unlike Map.Lookup, this allocates nothing and leaves the runtime's monitor thread asleep.
+	// It cannot block, and p is on the heap, where it does not move. See journal/quiet-edge.md.
+	attributes := struct {
+		descriptor, padding uint32
+		key, value          uint64
+	}{
+		descriptor: uint32(p.States.FD()), key: uint64(uintptr(unsafe.Pointer(&p.stateKey))), value: uint64(uintptr(unsafe.Pointer(&p.cpuStates[0]))),
+	}
+	if _, _, errno := unix.RawSyscall(unix.SYS_BPF, unix.BPF_MAP_LOOKUP_ELEM, uintptr(unsafe.Pointer(&attributes)), unsafe.Sizeof(attributes)); errno != 0 {
+		return sums, fmt.Errorf("read eBPF counters: %w", errno)
 	}
 	for i := range p.cpuStates {
 		for index, part := range p.cpuStates[i].Counters {

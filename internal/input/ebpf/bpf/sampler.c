@@ -107,7 +107,7 @@ struct header_walk {
 };
 
 // skip_header advances the cursor past one header. It returns 1 after the last.
-static long skip_header(__u32 depth, struct header_walk *walk)
+static long skip_header(__u32 depth __attribute__((unused)), struct header_walk *walk)
 {
 	struct header_cursor *cursor = &walk->state->cursor;
 	__u32 offset = cursor->offset, next = cursor->next, is_last = 0;
@@ -172,7 +172,7 @@ static __always_inline __u32 measure_headers(struct __sk_buff *skb, struct cpu_s
 	return state->cursor.offset;
 }
 
-static long draw_full_segment(__u32 segment_index, struct cpu_state **state)
+static long draw_full_segment(__u32 segment_index __attribute__((unused)), struct cpu_state **state)
 {
 	(*state)->sample.full_count += is_sampled(*state);
 	return 0;
@@ -214,7 +214,8 @@ static __noinline void submit_sample(struct __sk_buff *skb, struct cpu_state *st
 	counters->samples += sample->full_count + (sample->last_bytes != 0);
 	length += sizeof(*sample) - sizeof(sample->frame);
 	bpf_ringbuf_output(&samples, sample, length,
-			   (draw_random(state) & settings.wakeup_mask) < length ? BPF_RB_FORCE_WAKEUP : BPF_RB_NO_WAKEUP);
+	                   (draw_random(state) & settings.wakeup_mask) < length ? BPF_RB_FORCE_WAKEUP
+	                                                                        : BPF_RB_NO_WAKEUP);
 }
 
 // measure_tag returns the length of the outer VLAN tag, which the kernel holds outside the buffer.
