@@ -15,10 +15,19 @@ import (
 const (
 	// preparationLeadTime is how long before a boundary the coordinator prepares for it.
 	preparationLeadTime = 3 * time.Second
+	// minMergingTime after a boundary is left to the other replicas, even if this one is ready.
+	minMergingTime = time.Second
 	// The heap reserve covers what the leader allocates to ingest and merge one epoch.
 	reserveBytesPerEdge = 96 << 10
 	maxReserveBytes     = 3 << 30
 )
+
+// isMerging reports whether the last epoch's summaries are probably still arriving or being merged.
+func (c *coordinator) isMerging(now time.Time) bool {
+	epoch := traffic.EpochAt(now) - 1
+	age := now.Sub(epoch.End())
+	return age < minMergingTime || age < ReportingDeadline && c.epochs.readyEpoch.Load() < int64(epoch)
+}
 
 // prepareBoundaries does, late in each epoch, the work that the summaries of the next boundary
 // would otherwise start and then compete with. See journal/coordinator-speed.md.

@@ -38,7 +38,10 @@ func (c *coordinator) recordHistory(ctx context.Context) {
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	}
 	c.repeatTask(ctx, "record history", historyInterval, historyTimeout, func(ctx context.Context) (err error) {
-		for didWork := true; didWork && err == nil && c.isLeader() && !ingest.IsNearBoundary(c.members.readClock()); {
+		for didWork := true; didWork && err == nil && c.isLeader(); {
+			if now := c.members.readClock(); ingest.IsNearBoundary(now) || c.isMerging(now) {
+				break
+			}
 			state := c.store.State()
 			progress := history.Progress{Cutoff: state.Cutoff, Revisions: state.ListRevisions()}
 			progress.First = findFirstEnrollment(state.Catalog, func(edge *catalog.Edge) bool { return edge.Shard == c.config.Shard })

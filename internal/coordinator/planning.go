@@ -23,10 +23,6 @@ import (
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
-// planningPause leaves the start of an epoch to ingest and merging. A plan applies
-// at the next boundary only, so the pause costs nothing.
-const planningPause = time.Second
-
 // shardFigures are the encoded per-region figures of one shard's planner.
 type shardFigures struct {
 	Shard   int
@@ -180,7 +176,8 @@ func (p *planning) run(ctx context.Context) {
 }
 
 func (p *planning) sendPlans(planner *allocator.Planner, now time.Time) error {
-	if now.Sub(traffic.EpochAt(now).Start()) < planningPause {
+	// A plan applies at the next boundary only, so the pause costs nothing.
+	if p.coordinator.isMerging(now) {
 		return nil
 	}
 	start := time.Now()
