@@ -99,8 +99,7 @@ func (t *Table) findScope(row Row, measure traffic.Measure) interval.Scope {
 		scope.Collision = t.collisions[getMeasureIndex(measure)].get(func() float64 { return t.measureCollision(measure) })
 	case row.Keys.First != row.Keys.Last:
 	case t.edgeTable != nil && measure == traffic.Packets && row.Estimate.Value > 0:
-		// The only edge sent the key, so rounding hid none of its packets.
-		scope.Weight = t.edgeTable.UnroundedWeight()
+		scope.Weight = min(t.edgeTable.SentWeight(), t.findScopes(row.Keys.First).Packets.Weight)
 	default:
 		scope = t.findScopes(row.Keys.First).Select(measure)
 	}

@@ -150,6 +150,24 @@ func TestRoundedCountsAreValid(t *testing.T) {
 	}
 }
 
+// TestCoarseStepsAreValidAtEdgeScope has a step of about one deviation, and no quantum in the extra weight.
+func TestCoarseStepsAreValidAtEdgeScope(t *testing.T) {
+	t.Parallel()
+	const keyCount, packetCount = 10_000, 466
+	edge, request := testEdge{weight: 7.75, quantum: 324.6}, Request{Dimension: traffic.SrcPrefix, Edge: "edge-1"}
+	for index := range keyCount {
+		edge.flows, request.Keys = append(edge.flows, newPrefixFlow(index, packetCount, 64)), append(request.Keys, formatPrefix(index))
+	}
+	engine := newFleet(traffic.SketchKeyed, edge).buildEngine(t, 1, 1)
+	engine.IsUnlimited = true
+	var c tally
+	for _, result := range mustQuery(t, engine, request).Results {
+		c.add(result, packetCount)
+	}
+	c.checkCoverage(t, "edge scope")
+	c.checkWidth(t, "edge scope", 400)
+}
+
 // TestBytesAreValidWhenLargePacketsAreRare leaves most keys without a sample of their large packets.
 func TestBytesAreValidWhenLargePacketsAreRare(t *testing.T) {
 	t.Parallel()

@@ -62,7 +62,8 @@ func (q *quantizer) decodeLevel(level uint64) (count, variance float64) {
 		count = q.quantum - index*step
 		return count, count * (count - 1 - index*step)
 	}
-	return float64(int64(q.base)) + (index-float64(int64(q.promotedLevelCount)))*step, (step*step - float64(int64(q.step%2))) / 4
+	// The true variance is at most step^2/4. The error has only two values, so intervals need the margin.
+	return float64(int64(q.base)) + (index-float64(int64(q.promotedLevelCount)))*step, (step*step - 1) / 3
 }
 
 // countSizeBits returns the width of the mean packet length of an entry. It grows with

@@ -46,6 +46,15 @@ func (t *Table) Weight() float64 {
 	return max(t.UnroundedWeight(), t.Quantum())
 }
 
+// SentWeight is Weight for a key that this table has, in a scope without another edge. Rounding hid
+// none of the key's packets, but confines its estimate to steps, as a sample weight of one step would.
+func (t *Table) SentWeight() float64 {
+	if t.step == 1 {
+		return t.UnroundedWeight()
+	}
+	return max(t.UnroundedWeight(), float64(t.step)*t.Header.countWeight())
+}
+
 // UnroundedWeight is Weight for the UnroundedKeys.
 func (t *Table) UnroundedWeight() float64 {
 	// Compaction promotes a whole upstream sample or less, so the factors do not multiply.
