@@ -1,6 +1,8 @@
 package aggregate
 
 import (
+	"slices"
+
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/rivermark/sketchmon/internal/traffic"
@@ -31,6 +33,13 @@ type Coverage struct {
 // buildCoverage returns the coverage of reports in dimension.
 func (a *Aggregate) buildCoverage(reports []edgeReport, dimension traffic.Dimension) Coverage {
 	coverage := Coverage{Covered: roaring.New()}
+	unreportedCount := 0
+	for _, report := range reports {
+		if report.summary == nil {
+			unreportedCount++
+		}
+	}
+	coverage.Missing = slices.Grow(coverage.Missing, unreportedCount)
 	var unknownLoadCount float64
 	for _, report := range reports {
 		edge := report.edge

@@ -8,18 +8,17 @@ import (
 )
 
 // mergeCoverage returns the union of the shards' coverage. It fails if two shards cover one edge.
-func mergeCoverage(parts []*part, expandEdges bool) (Coverage, error) {
-	coverage := Coverage{Missing: []Gap{}, Degraded: []Gap{}}
-	if expandEdges {
+func mergeCoverage(parts []*part, request *Request) (Coverage, error) {
+	coverage := Coverage{Degraded: []Gap{}}
+	if request.ExpandEdges {
 		coverage.Covered = []string{}
 	}
 	covered := roaring.New()
 	var coveredPackets, missingPackets, repliedEdgeCount float64
+	missingCount := 0
 	for _, p := range parts {
 		if p.reply == nil {
-			for _, edge := range p.edges {
-				coverage.Missing = append(coverage.Missing, Gap{Edge: edge.Name, Reason: p.reason})
-			}
+			missingCount += len(p.edges)
 			continue
 		}
 		shard := &p.reply.Coverage
@@ -27,18 +26,21 @@ func mergeCoverage(parts []*part, expandEdges bool) (Coverage, error) {
 			return coverage, errors.New("two shards cover the same edge")
 		}
 		covered.Or(shard.Covered)
-		coverage.Missing = append(coverage.Missing, shard.Missing...)
+		missingCount += p.reply.MissingCount
 		coverage.Degraded = append(coverage.Degraded, shard.Degraded...)
 		coveredPackets, missingPackets = coveredPackets+shard.CoveredPackets, missingPackets+shard.MissingPackets
-		repliedEdgeCount += float64(int(shard.Covered.GetCardinality()) + len(shard.Missing))
-		for i := 0; expandEdges && i < len(p.edges); i++ {
+		repliedEdgeCount += float64(int(shard.Covered.GetCardinality()) + p.reply.MissingCount)
+		for i := 0; request.ExpandEdges && i < len(p.edges); i++ {
 			if shard.Covered.Contains(uint32(p.edges[i].ID)) {
 				coverage.Covered = append(coverage.Covered, p.edges[i].Name)
 			}
 		}
 	}
 	coverage.CoveredCount, coverage.CoveredIDs = int(covered.GetCardinality()), formatRanges(covered)
-	coverage.ExpectedCount = coverage.CoveredCount + len(coverage.Missing)
+	coverage.ExpectedCount = coverage.CoveredCount + missingCount
+	if !request.OmitMissing {
+		coverage.Missing = listMissing(parts, missingCount)
+	}
 	switch expectedCount := float64(coverage.ExpectedCount); {
 	case expectedCount == 0:
 		coverage.EstimatedTrafficShare = 1
@@ -49,6 +51,20 @@ func mergeCoverage(parts []*part, expandEdges bool) (Coverage, error) {
 		coverage.EstimatedTrafficShare = coveredPackets / (coveredPackets + missingPackets) * (repliedEdgeCount / expectedCount)
 	}
 	return coverage, nil
+}
+
+func listMissing(parts []*part, missingCount int) []Gap {
+	missing := make([]Gap, 0, missingCount)
+	for _, p := range parts {
+		if p.reply != nil {
+			missing = append(missing, p.reply.Coverage.Missing...)
+			continue
+		}
+		for _, edge := range p.edges {
+			missing = append(missing, Gap{Edge: edge.Name, Reason: p.reason})
+		}
+	}
+	return missing
 }
 
 // formatRanges returns text such as "1-16,18-4000".

@@ -72,10 +72,10 @@ func (e *Engine) Query(ctx context.Context, request Request) (*Answer, error) {
 		answer.Revision += reply.Revision
 		answer.Total += reply.Total
 	}
-	if answer.Coverage, err = mergeCoverage(parts, request.ExpandEdges); err != nil {
+	if answer.Coverage, err = mergeCoverage(parts, &request); err != nil {
 		return nil, err
 	}
-	answer.Partial = len(answer.Coverage.Missing)+len(answer.Coverage.Degraded) > 0
+	answer.Partial = answer.Coverage.CoveredCount < answer.Coverage.ExpectedCount || len(answer.Coverage.Degraded) > 0
 	answer.Target = e.findTarget(p, p.Scope, answer.Total)
 	answer.Results = e.buildResults(p, ranking, answer.Target, e.findWatches(p))
 	if p.SplitByRegion {

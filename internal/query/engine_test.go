@@ -211,6 +211,27 @@ func TestFailedShardMakesTheAnswerPartial(t *testing.T) {
 	}
 }
 
+func TestOmitMissingChangesNothingElse(t *testing.T) {
+	flows := []flow{newPrefixFlow(1, 10, 64)}
+	for _, edges := range [][]testEdge{
+		{{region: "a", flows: flows}, {region: "b", flows: flows}, {region: "b", isSilent: true}, {region: "c"}},
+		{{region: "a", isSilent: true}, {region: "b", isSilent: true}, {region: "c"}},
+	} {
+		engine := newFleet(traffic.SketchKeyed, edges...).buildEngine(t, 1, 3)
+		engine.Shards[2].(*remoteShard).beforeQuery = func() error { return ErrNoQuorum }
+		for _, keys := range [][]string{nil, {formatPrefix(1)}} {
+			expected := mustQuery(t, engine, Request{Dimension: traffic.SrcPrefix, Keys: keys})
+			if coverage := expected.Coverage; !expected.Partial || coverage.CoveredCount+len(coverage.Missing) != len(edges) {
+				t.Errorf("coverage of %d edges is %+v", len(edges), coverage)
+			}
+			expected.Coverage.Missing = nil
+			if actual := mustQuery(t, engine, Request{Dimension: traffic.SrcPrefix, Keys: keys, OmitMissing: true}); !reflect.DeepEqual(actual, expected) {
+				t.Errorf("answer is %+v, expected %+v", actual, expected)
+			}
+		}
+	}
+}
+
 func TestShardWithAnotherCustomerMapIsMismatched(t *testing.T) {
 	engine, other := newExactFleet(traffic.SketchKeyed).buildEngine(t, 1, 2), newExactFleet(traffic.SketchKeyed)
 	other.schema.CustomerMapDigest++

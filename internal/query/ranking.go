@@ -79,6 +79,13 @@ func listRevisions(parts []*part) []int64 {
 // changes or fails between the rounds. If they keep changing, the rows still match the
 // coverage of the last replies, and only their selection is from an earlier revision.
 func rankParts(ctx context.Context, parts []*part, request ShardRequest, cache *RankingCache) (aggregate.Ranking, error) {
+	if len(parts) <= 1 {
+		err := queryParts(ctx, parts, &request)
+		if replies := listReplies(parts); len(replies) == 1 {
+			return replies[0].Ranking, nil
+		}
+		return aggregate.Ranking{}, err
+	}
 	id := rankingID{request.Epoch, request.EpochCount, request.Limit, request.Scope, request.Dimension, request.Measure, request.Selection}
 	if cached := cache.load(id); len(cached.keys) > 0 {
 		rows, err := lookUpRows(ctx, parts, request, cached.keys)
@@ -86,12 +93,12 @@ func rankParts(ctx context.Context, parts []*part, request ShardRequest, cache *
 			return aggregate.Ranking{Rows: rows, Total: cached.total}, err
 		}
 	}
+	// The answer has the coverage of the last round only.
+	first := request
+	first.OmitMissing = true
 	for isRetry := false; ; isRetry = true {
-		if err := queryParts(ctx, parts, &request); err != nil {
+		if err := queryParts(ctx, parts, &first); err != nil {
 			return aggregate.Ranking{}, err
-		}
-		if replies := listReplies(parts); len(replies) == 1 {
-			return replies[0].Ranking, nil
 		}
 		revisions := listRevisions(parts)
 		ranking, err := refineRanking(ctx, parts, request)
@@ -116,7 +123,7 @@ func refineRanking(ctx context.Context, parts []*part, request ShardRequest) (ra
 	shardCount := float64(len(replies))
 	candidates, cutoff := collectCandidates(replies, request.Limit)
 	wider := request
-	wider.Limit, wider.MinValue = math.MaxInt, cutoff/shardCount
+	wider.Limit, wider.MinValue, wider.OmitMissing = math.MaxInt, cutoff/shardCount, true
 	if slices.ContainsFunc(replies, func(reply *ShardReply) bool { return len(reply.Ranking.Rows) == request.Limit }) {
 		if err := queryParts(ctx, parts, &wider); err != nil {
 			return ranking, err
@@ -130,7 +137,7 @@ func refineRanking(ctx context.Context, parts []*part, request ShardRequest) (ra
 		}
 	}
 	if len(finalists) == 0 {
-		return ranking, nil
+		return ranking, queryParts(ctx, parts, &request)
 	}
 	rows, err := lookUpRows(ctx, parts, request, finalists)
 	rows = slices.DeleteFunc(rows, func(row aggregate.Row) bool { return row.Estimate.Value <= 0 })

@@ -62,6 +62,9 @@ type Request struct {
 
 	// ExpandEdges fills Coverage.Covered.
 	ExpandEdges bool
+	// OmitMissing leaves Coverage.Missing nil, which is much cheaper while a large fleet is
+	// still reporting. The counts of edges and Answer.Partial are unchanged.
+	OmitMissing bool
 	// SplitByRegion fills Answer.Regions, in a count request on the fleet.
 	SplitByRegion bool
 }
@@ -116,8 +119,9 @@ type Coverage struct {
 	CoveredIDs string `json:"covered_ids"`
 	// EstimatedTrafficShare is the share of the scope's packets that the answer counts.
 	EstimatedTrafficShare float64 `json:"estimated_traffic_share"`
-	Missing               []Gap   `json:"missing"`
-	Degraded              []Gap   `json:"degraded"`
+	// Missing is nil if Request.OmitMissing is set.
+	Missing  []Gap `json:"missing,omitzero"`
+	Degraded []Gap `json:"degraded"`
 	// Covered lists edge names if Request.ExpandEdges is set.
 	Covered []string `json:"covered,omitzero"`
 }

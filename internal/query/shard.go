@@ -2,11 +2,13 @@ package query
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/gob"
 	"fmt"
 
 	"github.com/rivermark/sketchmon/internal/aggregate"
+	"github.com/rivermark/sketchmon/internal/parallel"
 	"github.com/rivermark/sketchmon/internal/sketch"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
@@ -30,6 +32,8 @@ type ShardRequest struct {
 	Scope             aggregate.Scope
 	Dimension         traffic.Dimension
 	Measure           traffic.Measure
+	// OmitMissing leaves Coverage.Missing out of the reply.
+	OmitMissing bool
 
 	Keys          []traffic.KeyRange
 	SplitByRegion bool
@@ -46,11 +50,13 @@ type ShardReply struct {
 	IsMismatched bool
 	Revision     uint64
 	Coverage     aggregate.Coverage
+	// MissingCount is the length of Coverage.Missing, also if that is omitted.
+	MissingCount int
 	// Total is the sum over all keys.
 	Total float64
 	// Ranking has a row for each of ShardRequest.Keys, or else is the result of aggregate.Table.Rank.
 	Ranking aggregate.Ranking
-	// Regions has a reply for each region if ShardRequest.SplitByRegion is set.
+	// Regions has a reply for each region, without Coverage.Missing, if ShardRequest.SplitByRegion is set.
 	Regions map[string]*ShardReply
 }
 
@@ -68,6 +74,7 @@ func Unmarshal[Message ShardRequest | ShardReply](encoded []byte) (*Message, err
 }
 
 // Source provides the tables of one shard. *aggregate.Aggregate implements it for one epoch.
+// It must be safe for concurrent use.
 type Source interface {
 	Schema() sketch.Schema
 	Roster() *aggregate.Roster
@@ -93,13 +100,15 @@ func (s LocalShard) Query(ctx context.Context, request *ShardRequest) (*ShardRep
 	if err != nil || !request.SplitByRegion {
 		return reply, err
 	}
+	// The first query of a region merges it.
+	regions := s.Roster().Regions()
+	replies, errs := make([]*ShardReply, len(regions)), make([]error, len(regions))
+	parallel.Run(len(regions), func(i int) { replies[i], errs[i] = s.queryScope(request, aggregate.Scope{Region: regions[i]}) })
 	reply.Regions = map[string]*ShardReply{}
-	for _, region := range s.Roster().Regions() {
-		if reply.Regions[region], err = s.queryScope(request, aggregate.Scope{Region: region}); err != nil {
-			return nil, err
-		}
+	for i, region := range regions {
+		reply.Regions[region] = replies[i]
 	}
-	return reply, nil
+	return reply, cmp.Or(errs...)
 }
 
 func (s LocalShard) queryScope(request *ShardRequest, scope aggregate.Scope) (*ShardReply, error) {
@@ -107,7 +116,13 @@ func (s LocalShard) queryScope(request *ShardRequest, scope aggregate.Scope) (*S
 	if err != nil {
 		return nil, err
 	}
-	reply := &ShardReply{Revision: view.Revision, Coverage: view.Coverage, Total: view.Scopes.Select(request.Measure).Total}
+	reply := &ShardReply{
+		Revision: view.Revision, Coverage: view.Coverage, MissingCount: len(view.Coverage.Missing),
+		Total: view.Scopes.Select(request.Measure).Total,
+	}
+	if request.OmitMissing || scope != request.Scope {
+		reply.Coverage.Missing = nil
+	}
 	if len(request.Keys) == 0 {
 		reply.Ranking = view.Rank(request.Selection, request.Measure, request.Limit, request.MinValue)
 		return reply, nil
