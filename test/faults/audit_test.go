@@ -54,11 +54,13 @@ func (c *cluster) checkDelivery(hostIndex int, lastEpoch traffic.Epoch) error {
 // waitForCompleteEpoch returns an epoch that ends after the call, and for which every edge is covered.
 func (c *cluster) waitForCompleteEpoch() (lastEpoch traffic.Epoch, err error) {
 	sleepUntilPhase(0)
+	gaps := map[traffic.Epoch][]query.Gap{}
 	err = waitUntil(func() error {
 		lastEpoch = traffic.EpochAt(time.Now()) - 1
 		answer, err := c.client.Query(c.t.Context(), query.Request{Epoch: &lastEpoch, Dimension: traffic.Customer, Limit: 1})
 		if err == nil && answer.Partial {
-			return fmt.Errorf("no epoch was complete after the faults; epoch %d lacks %.500s", lastEpoch, fmt.Sprint(answer.Coverage.Missing))
+			gaps[lastEpoch] = answer.Coverage.Missing[:min(len(answer.Coverage.Missing), 5)]
+			return fmt.Errorf("no epoch was complete after the faults; the first missing edges of each are %v", gaps)
 		}
 		return err
 	})

@@ -90,7 +90,6 @@ func (c *cluster) newChecker() *checker {
 }
 
 func (c *checker) checkRecord() {
-	c.checkContractCalls()
 	for id, events := range c.record.events {
 		c.histories[id] = c.checkEvents(id, events)
 	}
@@ -110,6 +109,7 @@ func (c *checker) checkRecord() {
 			c.checkAnswer(sent)
 		}
 	}
+	c.checkContractCalls()
 }
 
 // checkEvents checks the measurements, sends and acknowledgements of one edge's epoch.
@@ -249,8 +249,10 @@ func (c *checker) checkLabels(sent exchange) {
 	isEpochWrong := sent.request.Epoch != nil && *sent.request.Epoch != answer.Epoch || !answer.End.Equal(answer.Epoch.End())
 	isStartWrong := !answer.Start.Equal(answer.Epoch.Start())
 	if sent.isRange() {
-		// Past the retention, a range is widened to a whole minute.
-		isStartWrong = answer.Start.After(sent.request.Start) || c.retention == 0 && answer.Start.Before(sent.request.Start)
+		// Past the retention by the shard's clock, a range is widened to whole minutes.
+		mayBeWidened := c.retention > 0 || c.record.faultCounts[skewTwoClocks] > 0
+		isWidened := max(traffic.EpochAt(answer.Start), c.firstEpoch) == max(traffic.EpochAt(sent.request.Start.Truncate(time.Minute)), c.firstEpoch)
+		isStartWrong = !answer.Start.Equal(sent.request.Start) && (!mayBeWidened || !isWidened)
 	}
 	if isEpochWrong || isStartWrong || answer.Confidence < 0.95 || sent.request.Keys != nil && len(answer.Results) != len(sent.request.Keys) {
 		c.addViolation(promiseBounds, "%s is from %s to %s, with confidence %g and %d results", sent, answer.Start, answer.End, answer.Confidence, len(answer.Results))
@@ -360,6 +362,10 @@ func (c *checker) checkMissingEdges(sent exchange) {
 		case traffic.ReasonConfigurationMismatch:
 			if !sent.request.Dimension.HasCustomer() {
 				c.addViolation(promiseDurable, "%s discards a summary for its customer map: %s", sent, h)
+			}
+			// Every edge of another shard that has another map gets this reason, with or without a summary.
+			if c.shardCount > 1 {
+				continue
 			}
 		default:
 			if !slices.ContainsFunc(slices.Collect(maps.Values(h.sent)), func(s *sentSummary) bool { return s.Missing == gap.Reason }) {

@@ -81,13 +81,15 @@ var shardFaults = []fault{{"partition a shard", func(i *injector) {
 	i.holdConditions(blocks...)
 }}}
 
+const skewTwoClocks = "skew two coordinators' clocks"
+
 // instrumentedFaults need instrumented coordinators.
 var instrumentedFaults = []fault{
 	{"slow coordinator disk", func(i *injector) {
 		i.holdConditions(&condition{Process: i.chooseMember().name, SyncDelay: i.drawDuration(200*time.Millisecond, 4*time.Second)})
 	}},
 	{"skew one coordinator's clock", func(i *injector) { i.stepClocks(i.chooseMember()) }},
-	{"skew two coordinators' clocks", func(i *injector) { i.stepClocks(i.orderMembers()[:2]...) }},
+	{skewTwoClocks, func(i *injector) { i.stepClocks(i.orderMembers()[:2]...) }},
 }
 
 // retentionFaults make summaries arrive as their epochs expire.
