@@ -1,10 +1,8 @@
 package query
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"encoding/gob"
 	"fmt"
 
 	"github.com/rivermark/sketchmon/internal/aggregate"
@@ -58,19 +56,6 @@ type ShardReply struct {
 	Ranking aggregate.Ranking
 	// Regions has a reply for each region, without Coverage.Missing, if ShardRequest.SplitByRegion is set.
 	Regions map[string]*ShardReply
-}
-
-// Marshal encodes a ShardRequest or a ShardReply for another process.
-func Marshal[Message ShardRequest | ShardReply](message *Message) ([]byte, error) {
-	var buffer bytes.Buffer
-	err := gob.NewEncoder(&buffer).Encode(message)
-	return buffer.Bytes(), err
-}
-
-// Unmarshal is the inverse of Marshal.
-func Unmarshal[Message ShardRequest | ShardReply](encoded []byte) (*Message, error) {
-	message := new(Message)
-	return message, gob.NewDecoder(bytes.NewReader(encoded)).Decode(message)
 }
 
 // Source provides the tables of one shard. *aggregate.Aggregate implements it for one epoch.
