@@ -122,7 +122,7 @@ func (c clusterCollector) writeAlerts(ctx context.Context, w gaugeWriter) {
 }
 
 func (c clusterCollector) writeAnswers(ctx context.Context, w gaugeWriter, dimensions []traffic.Dimension) {
-	newest, err := c.probeEpoch(ctx, nil)
+	newest, err := c.probeEpoch(ctx, query.Request{})
 	w.write(answerAvailable, convertBool(err == nil))
 	if err != nil {
 		return
@@ -144,7 +144,9 @@ func (c clusterCollector) writeAnswers(ctx context.Context, w gaugeWriter, dimen
 				selections["watch"] = keys
 			}
 			for selection, keys := range selections {
-				answer, err := c.Backend.Query(ctx, query.Request{Epoch: &newest.Epoch, Dimension: dimension, Measure: measure, Keys: keys, Limit: exportedTopCount})
+				answer, err := c.Backend.Query(ctx, query.Request{
+					Epoch: &newest.Epoch, Dimension: dimension, Measure: measure, Keys: keys, Limit: exportedTopCount, OmitMissing: true,
+				})
 				if isPartial = isPartial || err != nil || answer.Partial; err != nil {
 					continue
 				}

@@ -27,6 +27,7 @@ paths:
         - $ref: "#/components/parameters/start"
         - $ref: "#/components/parameters/end"
         - $ref: "#/components/parameters/expand"
+        - $ref: "#/components/parameters/omit"
         - $ref: "#/components/parameters/src_prefix"
         - $ref: "#/components/parameters/customer"
         - $ref: "#/components/parameters/dst_port"
@@ -57,6 +58,7 @@ paths:
         - $ref: "#/components/parameters/start"
         - $ref: "#/components/parameters/end"
         - $ref: "#/components/parameters/expand"
+        - $ref: "#/components/parameters/omit"
         - $ref: "#/components/parameters/src_prefix"
         - $ref: "#/components/parameters/customer"
         - $ref: "#/components/parameters/dst_port"
@@ -290,6 +292,7 @@ components:
       description: RFC 3339, or an age such as `90s`, `15m` or `7d` before the end of the newest epoch. Excludes `epoch`.
       schema: {type: string}
     end: {name: end, in: query, description: As `start`. Defaults to `now`., schema: {type: string}}
+    omit: {name: omit, in: query, description: "Leaves out `coverage.missing`, which can list a whole fleet.", schema: {type: string, enum: [missing]}}
     expand:
       name: expand
       in: query
@@ -364,13 +367,13 @@ components:
     Coverage:
       description: "`covered_ids` lists ranges of edge IDs, as in 1-16,18-4000."
       type: object
-      required: [expected_count, covered_count, covered_ids, estimated_traffic_share, missing, degraded]
+      required: [expected_count, covered_count, covered_ids, estimated_traffic_share, degraded]
       properties:
         expected_count: {type: integer}
         covered_count: {type: integer}
         covered_ids: {type: string}
         estimated_traffic_share: {type: number}
-        missing: {type: array, items: {$ref: "#/components/schemas/Gap"}}
+        missing: {type: array, description: Absent only with omit=missing., items: {$ref: "#/components/schemas/Gap"}}
         degraded: {type: array, items: {$ref: "#/components/schemas/Gap"}}
         covered: {type: array, items: {type: string}}
     Gap:

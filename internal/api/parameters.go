@@ -21,7 +21,7 @@ var FilterFields = []traffic.Dimension{traffic.SrcPrefix, traffic.Customer, traf
 // The query parameters of each endpoint.
 var (
 	scopeParameters  = []string{"dimension", "measure", "region", "edge", "start", "end"}
-	queryParameters  = slices.Concat(scopeParameters, []string{"epoch", "expand", "src_prefix", "customer", "dst_port"})
+	queryParameters  = slices.Concat(scopeParameters, []string{"epoch", "expand", "omit", "src_prefix", "customer", "dst_port"})
 	countParameters  = slices.Concat(queryParameters, []string{"key"})
 	topParameters    = slices.Concat(queryParameters, []string{"limit", "prefix_length", "ipv6_prefix_length"})
 	seriesParameters = slices.Concat(scopeParameters, []string{"key", "step"})
@@ -51,6 +51,7 @@ func EncodeRequest(request query.Request) url.Values {
 	add(request.IPv6PrefixLength != 0, "ipv6_prefix_length", strconv.Itoa(request.IPv6PrefixLength))
 	add(request.ExpandEdges, "expand", "edges")
 	add(request.SplitByRegion, "expand", "regions")
+	add(request.OmitMissing, "omit", "missing")
 	for field, key := range request.Filters {
 		parameters.Set(field.String(), key)
 	}
@@ -79,6 +80,9 @@ func decodeRequest(parameters url.Values) (query.Request, error) {
 		default:
 			return request, newBadRequest("expand %q is not one of edges, regions", expansion)
 		}
+	}
+	if request.OmitMissing = parameters.Has("omit"); request.OmitMissing && parameters.Get("omit") != "missing" {
+		return request, newBadRequest("omit takes the value missing, not %q", parameters.Get("omit"))
 	}
 	for _, field := range FilterFields {
 		if values, exists := parameters[field.String()]; exists {

@@ -125,14 +125,15 @@ func (s *server) getStatus(ctx context.Context, _ *http.Request, _ url.Values) (
 	return status, nil
 }
 
-// probeEpoch counts one key in an epoch, or in the newest if epoch is nil, to learn
+// probeEpoch counts one key in the epoch of request, which needs no dimension, to learn
 // what a query would say about the epoch. It prefers customer, whose coverage is the
 // smallest: an edge with another customer map is missing from that dimension only.
-func (s *server) probeEpoch(ctx context.Context, epoch *traffic.Epoch) (answer *query.Answer, err error) {
+func (s *server) probeEpoch(ctx context.Context, request query.Request) (answer *query.Answer, err error) {
 	ctx, cancel := context.WithTimeout(ctx, ReadTimeout)
 	defer cancel()
 	for _, dimension := range []traffic.Dimension{traffic.Customer, traffic.DstPort, traffic.SrcPrefix} {
-		answer, err = s.Backend.Query(ctx, query.Request{Epoch: epoch, Dimension: dimension, Keys: []string{"none"}})
+		request.Dimension, request.Keys = dimension, []string{"none"}
+		answer, err = s.Backend.Query(ctx, request)
 		// A bad request means that the cluster does not count this dimension.
 		if !errors.Is(err, query.ErrBadRequest) {
 			break
@@ -142,7 +143,7 @@ func (s *server) probeEpoch(ctx context.Context, epoch *traffic.Epoch) (answer *
 }
 
 func (s *server) fetchEpochStatus(ctx context.Context, epoch *traffic.Epoch) (EpochStatus, error) {
-	answer, err := s.probeEpoch(ctx, epoch)
+	answer, err := s.probeEpoch(ctx, query.Request{Epoch: epoch, OmitMissing: true})
 	if err != nil {
 		return EpochStatus{}, err
 	}

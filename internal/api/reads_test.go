@@ -96,6 +96,7 @@ func TestErrorsNameTheirCause(t *testing.T) {
 		{top + "region=fra&edge=fra-1", 400, "exclude each other"},
 		{top + "region=mars", 400, `"mars"`},
 		{top + "expand=all", 400, `"all"`},
+		{top + "omit=degraded", 400, `"degraded"`},
 		{top + "region=%zz", 400, "malformed"},
 		{top + "end=now", 400, "needs start"},
 		{top + "start=1m&epoch=1", 400, "excludes epoch"},
@@ -225,7 +226,7 @@ func TestDecodeRequestInvertsEncodeRequest(t *testing.T) {
 	expected := query.Request{
 		Epoch: new(traffic.Epoch(0)), Dimension: traffic.CustomerDstPort, Measure: traffic.Bytes, Region: "r&d", Edge: "e 1",
 		Filters: map[traffic.Dimension]string{traffic.Customer: "a+b"}, Keys: []string{"a+b+80", "none"},
-		Limit: 7, PrefixLength: 8, IPv6PrefixLength: 32, ExpandEdges: true, SplitByRegion: true,
+		Limit: 7, PrefixLength: 8, IPv6PrefixLength: 32, ExpandEdges: true, OmitMissing: true, SplitByRegion: true,
 	}
 	parameters, err := url.ParseQuery(api.EncodeRequest(expected).Encode())
 	apitest.Check(t, err)

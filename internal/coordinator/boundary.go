@@ -8,6 +8,7 @@ import (
 	"runtime/metrics"
 	"time"
 
+	"github.com/rivermark/sketchmon/internal/ingest"
 	"github.com/rivermark/sketchmon/internal/parallel"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
@@ -27,6 +28,12 @@ func (c *coordinator) isMerging(now time.Time) bool {
 	epoch := traffic.EpochAt(now) - 1
 	age := now.Sub(epoch.End())
 	return age < minMergingTime || age < ReportingDeadline && c.epochs.readyEpoch.Load() < int64(epoch)
+}
+
+// shouldDeferWork reports whether bulk work that can wait would delay the newest answer.
+func (c *coordinator) shouldDeferWork() bool {
+	now := c.members.readClock()
+	return ingest.IsNearBoundary(now) || c.isMerging(now)
 }
 
 // prepareBoundaries does, late in each epoch, the work that the summaries of the next boundary

@@ -73,7 +73,15 @@ func callShard[Request, Reply any](ctx context.Context, c *coordinator, number i
 	if number == c.config.Shard {
 		return handler(ctx, request)
 	}
-	return method.CallAny(ctx, c.peers, c.listPeerAddresses(number), request)
+	return callRemoteShard(ctx, c, number, method, request)
+}
+
+func callRemoteShard[Request, Reply any](ctx context.Context, c *coordinator, number int, method shard.Method[Request, Reply], request Request) (Reply, error) {
+	reply, err := method.CallAny(ctx, c.peers, c.listPeerAddresses(number), request)
+	if errors.Is(err, query.ErrNoQuorum) {
+		err = fmt.Errorf("shard %d is unavailable: %w", number, err)
+	}
+	return reply, err
 }
 
 // callLeader is callShard for a method that only a leader serves.
@@ -83,7 +91,7 @@ func callLeader[Request, Reply any](ctx context.Context, c *coordinator, number 
 	if number == c.config.Shard && c.isLeader() {
 		return handler(ctx, request)
 	}
-	return method.CallAny(ctx, c.peers, c.listPeerAddresses(number), request)
+	return callRemoteShard(ctx, c, number, method, request)
 }
 
 // commitChange applies the change that prepare derives from the newest catalog, and
@@ -95,6 +103,12 @@ func (c *coordinator) commitChange(ctx context.Context, prepare func(*catalog.Ca
 	}
 	c.changeMu.Lock()
 	defer c.changeMu.Unlock()
+	// After a restore, another shard may hold later changes, whose versions must not be used again.
+	if source := c.chooseCatalogSource(); source != c.config.Shard {
+		if err := c.copyCatalog(ctx, source); err != nil {
+			return nil, err
+		}
+	}
 	for {
 		state, err := c.readState(ctx)
 		if err != nil {
@@ -187,8 +201,7 @@ func (c *coordinator) chooseCatalogSource() int {
 // copyCatalog applies to this shard the changes that the shard source has and it lacks. Any member may call it.
 func (c *coordinator) copyCatalog(ctx context.Context, source int) error {
 	for {
-		addresses := c.listPeerAddresses(source)
-		changes, err := methodReadChanges.CallAny(ctx, c.peers, addresses, c.store.State().Catalog.Version())
+		changes, err := callRemoteShard(ctx, c, source, methodReadChanges, c.store.State().Catalog.Version())
 		if err != nil || len(changes) == 0 {
 			return err
 		}
@@ -196,7 +209,7 @@ func (c *coordinator) copyCatalog(ctx context.Context, source int) error {
 			if change.Schema == nil || change.Schema.Customers.Digest == 0 {
 				continue
 			}
-			encoded, err := methodReadCustomerMap.CallAny(ctx, c.peers, addresses, change.Schema.Customers.Digest)
+			encoded, err := callRemoteShard(ctx, c, source, methodReadCustomerMap, change.Schema.Customers.Digest)
 			if err == nil {
 				err = c.proposeCustomerMap(ctx, change.Schema.Customers.Digest, encoded)
 			}

@@ -14,7 +14,6 @@ import (
 	"github.com/rivermark/sketchmon/internal/catalog"
 	"github.com/rivermark/sketchmon/internal/contract"
 	"github.com/rivermark/sketchmon/internal/history"
-	"github.com/rivermark/sketchmon/internal/ingest"
 	"github.com/rivermark/sketchmon/internal/query"
 	"github.com/rivermark/sketchmon/internal/store"
 	"github.com/rivermark/sketchmon/internal/traffic"
@@ -38,10 +37,7 @@ func (c *coordinator) recordHistory(ctx context.Context) {
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	}
 	c.repeatTask(ctx, "record history", historyInterval, historyTimeout, func(ctx context.Context) (err error) {
-		for didWork := true; didWork && err == nil && c.isLeader(); {
-			if now := c.members.readClock(); ingest.IsNearBoundary(now) || c.isMerging(now) {
-				break
-			}
+		for didWork := true; didWork && err == nil && c.isLeader() && !c.shouldDeferWork(); {
 			state := c.store.State()
 			progress := history.Progress{Cutoff: state.Cutoff, Revisions: state.ListRevisions()}
 			progress.First = findFirstEnrollment(state.Catalog, func(edge *catalog.Edge) bool { return edge.Shard == c.config.Shard })

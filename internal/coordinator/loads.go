@@ -124,10 +124,10 @@ func (c *coordinator) sumRegionLoads(state *store.State, epoch traffic.Epoch) ([
 
 // precomputeLoads spares the first fleet view a scan of every retained summary.
 func (c *coordinator) precomputeLoads(ctx context.Context) {
-	c.repeatTask(ctx, "sum region loads", traffic.EpochDuration, traffic.EpochDuration, func(ctx context.Context) error {
+	c.repeatTask(ctx, "sum region loads", time.Second, traffic.EpochDuration, func(ctx context.Context) error {
 		state := c.store.State()
 		for _, epoch := range state.StoredEpochs() {
-			if epoch < state.HighestEpoch && epoch > state.HighestEpoch-api.MaxLoadEpochCount && ctx.Err() == nil {
+			if epoch < state.HighestEpoch && epoch > state.HighestEpoch-api.MaxLoadEpochCount && ctx.Err() == nil && !c.shouldDeferWork() {
 				if _, err := c.sumRegionLoads(state, epoch); err != nil {
 					return err
 				}

@@ -219,7 +219,7 @@ func (p *planning) exchangePrices(ctx context.Context) {
 		}) != nil {
 			return nil //nolint:nilerr // Only a leader has figures, and run reports any other error.
 		}
-		price, err := methodExchangeFigures.CallAny(ctx, c.peers, c.listPeerAddresses(catalog.FirstShard), request)
+		price, err := callRemoteShard(ctx, c, catalog.FirstShard, methodExchangeFigures, request)
 		if err != nil || len(price) == 0 {
 			return err
 		}
