@@ -40,17 +40,11 @@ func (c *coordinator) shouldDeferWork() bool {
 // would otherwise start and then compete with. See journal/coordinator-speed.md.
 func (c *coordinator) prepareBoundaries(ctx context.Context) {
 	var preparedEpoch traffic.Epoch
-	var reservedBytes int
 	c.repeatTask(ctx, "prepare for the boundary", preparationLeadTime/12, preparationLeadTime, func(context.Context) error {
-		epoch := traffic.EpochAt(c.members.readClock().Add(preparationLeadTime))
-		byteCount := min(c.store.State().Catalog.CountEdges()[c.config.Shard]*reserveBytesPerEdge, maxReserveBytes)
-		if epoch != preparedEpoch {
+		if epoch := traffic.EpochAt(c.members.readClock().Add(preparationLeadTime)); epoch != preparedEpoch {
+			preparedEpoch = epoch
 			c.node.Checkpoint()
-		}
-		// The first reserve of a large roster takes longer than preparationLeadTime, so it starts at once.
-		if epoch != preparedEpoch || byteCount > 2*reservedBytes {
-			preparedEpoch, reservedBytes = epoch, byteCount
-			reserveHeap(byteCount)
+			reserveHeap(min(c.ingest.ConnectedEdgeCount()*reserveBytesPerEdge, maxReserveBytes))
 		}
 		return nil
 	})
