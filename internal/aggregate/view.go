@@ -117,13 +117,19 @@ func (a *Aggregate) listParameters(sources []*summary.Table) []*Table {
 	for len(sources) > 0 {
 		run, keys := &Table{Hasher: hasher, KeyScopes: map[traffic.Key]Scopes{}}, sources[0].UnroundedKeys
 		var unrounded Scopes
+		sampledWeights := map[traffic.Key]float64{}
 		for ; len(sources) > 0 && slices.Equal(sources[0].UnroundedKeys, keys); sources = sources[1:] {
 			source := sources[0]
 			run.Scopes = run.Scopes.Add(computeScopes(source.Header, source.Weight()))
 			run.Candidates = append(run.Candidates, source.Candidates...)
 			unrounded = unrounded.Add(computeScopes(source.Header, source.UnroundedWeight()))
+			for _, entry := range source.UnroundedEntries() {
+				sampledWeights[entry.Key] = max(sampledWeights[entry.Key], source.UnroundedWeight())
+			}
 		}
+		unrounded.Packets.UnsampledWeight = unrounded.Packets.Weight
 		for _, key := range keys {
+			unrounded.Packets.Weight = sampledWeights[key]
 			run.KeyScopes[key] = unrounded
 		}
 		runs = append(runs, run)

@@ -141,7 +141,7 @@ func (s *solution) explainEdgeAccuracy(planned *stratum) Accuracy {
 	if s.price.IsEdgeTargetDropped && planned.weight > planned.minWeight {
 		cause = s.price.BudgetCause
 	}
-	return newAccuracy(g, max(s.policy.computeEdgeError(g, planned.rates), g.computeError(0, 0, planned.quantum)), cause)
+	return newAccuracy(g, max(s.policy.computeEdgeError(g, planned.rates), absentKeyBound*planned.quantum/g.floor), cause)
 }
 
 // newAccuracy names cause if plannedError misses g by more than the solver's tolerance.

@@ -70,15 +70,14 @@ func (g goal) computeMaxQuantum() float64 {
 	return 0.999 * g.floor * g.relativeError / absentKeyBound
 }
 
-// computeBudget returns the variance that a key at the floor can have within the goal.
-func (g goal) computeBudget(extraWeight float64) float64 {
-	return interval.ComputeVarianceBudget(g.floor, g.relativeError, extraWeight) - g.fixedVariance
+// computeError returns the error stated for a key of at most floor packets, relative to the floor.
+func (g goal) computeError(packets, variance float64, scope *interval.Scope) float64 {
+	return (scope.ComputeUpperBound(interval.Estimate{Value: packets, Variance: variance + g.fixedVariance}) - packets) / g.floor
 }
 
-// computeError returns the error stated for a key of at most floor packets, relative to the floor.
-func (g goal) computeError(packets, variance, extraWeight float64) float64 {
-	scope := interval.Scope{Weight: extraWeight, IsTotalInexact: true}
-	return (scope.Bound(interval.Estimate{Value: packets, Variance: variance + g.fixedVariance}).Upper - packets) / g.floor
+// computeSlack is not negative if actualError meets the goal. Squaring makes it almost linear in the variance.
+func (g goal) computeSlack(actualError float64) float64 {
+	return g.relativeError*g.relativeError - actualError*actualError
 }
 
 // model gives the cost of rates, and the variance that answers state for them.
@@ -138,7 +137,7 @@ func (r rates) computeStep() float64 { return max(r.quantum/6-1.1*r.weight, 0) }
 // computeEdgeError returns the relative error stated for a key at the floor of an edge's
 // own scope. Such a key is above the quantum, so it is only rounded to the steps.
 func (m model) computeEdgeError(g goal, r rates) float64 {
-	return g.computeError(g.floor, g.floor*m.computeSlope(r.weight)+r.computeStep()*r.quantum/24, m.computeExtraWeight(rates{weight: r.weight}))
+	return g.computeError(g.floor, g.floor*m.computeSlope(r.weight)+r.computeStep()*r.quantum/24, &interval.Scope{Weight: m.computeExtraWeight(rates{weight: r.weight})})
 }
 
 // findMaxWeight returns the largest weight, at least 1, at which one edge meets g with quantum.
@@ -146,11 +145,10 @@ func (m model) findMaxWeight(g goal, quantum float64) float64 {
 	if !g.isSet() {
 		return maxWeight
 	}
-	// No interval is narrower than the normal one. Squaring makes the slack almost linear.
+	// No interval is narrower than the normal one.
 	highest := 1 + g.floor*g.relativeError*g.relativeError/(interval.Z*interval.Z)
 	weight, _ := findLargest(1, min(highest, maxWeight), func(weight float64) float64 {
-		actual := m.computeEdgeError(g, rates{weight, quantum})
-		return g.relativeError*g.relativeError - actual*actual
+		return g.computeSlack(m.computeEdgeError(g, rates{weight, quantum}))
 	})
 	return weight
 }

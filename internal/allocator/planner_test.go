@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/rivermark/sketchmon/internal/contract"
+	"github.com/rivermark/sketchmon/internal/interval"
 	"github.com/rivermark/sketchmon/internal/meter"
 	"github.com/rivermark/sketchmon/internal/sketch"
 	"github.com/rivermark/sketchmon/internal/summary"
@@ -274,10 +275,10 @@ func TestWatch(t *testing.T) {
 		minExtraShare, maxExtraShare float64
 	}{
 		{name: "met by the scopes' targets", packetRate: 20_000, relativeError: 0.1},
-		{name: "met on its own edges", packetRate: 350, relativeError: 0.1, minExtraShare: 0.0001, maxExtraShare: 0.01},
-		{name: "needs finer hot edges", packetRate: 200, relativeError: 0.1, minExtraShare: 0.1, maxExtraShare: 0.8},
+		{name: "met on its own edges", packetRate: 200, relativeError: 0.1, minExtraShare: 0.0001, maxExtraShare: 0.01},
+		{name: "needs finer hot edges", packetRate: 140, relativeError: 0.1, minExtraShare: 0.1, maxExtraShare: 0.8},
 		{name: "beyond the edge budget", packetRate: 200, relativeError: 0.04, gaveWayTo: ConstraintEdgeBudget, minExtraShare: 0.6, maxExtraShare: 40},
-		{name: "beyond the fleet budget", packetRate: 200, relativeError: 0.0725, gaveWayTo: ConstraintFleetBudget, minExtraShare: 2.5, maxExtraShare: 40},
+		{name: "beyond the fleet budget", packetRate: 20, relativeError: 0.3, gaveWayTo: ConstraintFleetBudget, minExtraShare: 2.5, maxExtraShare: 40},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			t.Parallel()
@@ -295,12 +296,15 @@ func TestWatch(t *testing.T) {
 			if actual.Accuracy.GaveWayTo != test.gaveWayTo || extraShare < test.minExtraShare || extraShare > test.maxExtraShare || actual.EdgeCount != 20 {
 				t.Errorf("watch %+v, %.4f of the fleet's work", actual, extraShare)
 			}
-			variance, largestWeight := 0.0, 0.0
+			variance, scope := 0.0, new(interval.Scope)
 			for _, edge := range f.edges {
-				variance, largestWeight = variance+edge.watchedRate*epochSeconds*(edge.weight-1), max(largestWeight, edge.weight)
+				variance, scope.UnsampledWeight = variance+edge.watchedRate*epochSeconds*(edge.weight-1), max(scope.UnsampledWeight, edge.weight)
+				if edge.watchedRate > 0 {
+					scope.Weight = max(scope.Weight, edge.weight)
+				}
 			}
 			packets := test.packetRate * epochSeconds
-			if stated := (goal{floor: packets}).computeError(packets, variance, largestWeight); (stated > test.relativeError) != (test.gaveWayTo != "") {
+			if stated := (goal{floor: packets}).computeError(packets, variance, scope); (stated > test.relativeError) != (test.gaveWayTo != "") {
 				t.Errorf("the edges' rates give an error of %g", stated)
 			}
 			if explanation.SurgeSampleRate > explanation.SampleRateBudget*1.002 {

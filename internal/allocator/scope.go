@@ -3,6 +3,8 @@ package allocator
 import (
 	"math"
 	"slices"
+
+	"github.com/rivermark/sketchmon/internal/interval"
 )
 
 // scopeLimit is what a region's or the fleet's target demands of each of its edges.
@@ -109,7 +111,7 @@ func findMaxCubeRoot(strata []stratum) float64 {
 	}
 }
 
-// computeScopeSlack returns the variance budget that limit leaves unused.
+// computeScopeSlack returns the goal's slack under limit.
 func (m model) computeScopeSlack(strata []stratum, g goal, limit scopeLimit) float64 {
 	largest := rates{weight: limit.Weight}
 	variance := g.floor * m.computeSlope(limit.Weight)
@@ -118,7 +120,7 @@ func (m model) computeScopeSlack(strata []stratum, g goal, limit scopeLimit) flo
 		variance += strata[i].Count * r.computeExcess(limit.Weight)
 		largest.quantum = max(largest.quantum, r.quantum)
 	}
-	return g.computeBudget(m.computeExtraWeight(largest)) - variance
+	return g.computeSlack(g.computeError(g.floor, variance, &interval.Scope{Weight: m.computeExtraWeight(largest)}))
 }
 
 // narrowAll makes limit permanent for strata.
@@ -144,5 +146,5 @@ func (m model) computeScopeError(strata []stratum, g goal) float64 {
 		return variance
 	}
 	variance := computeVariance(findCheapest(largest.weight, max(largest.weight, largest.quantum), computeVariance))
-	return g.computeError(g.floor, variance, m.computeExtraWeight(largest))
+	return g.computeError(g.floor, variance, &interval.Scope{Weight: m.computeExtraWeight(largest)})
 }

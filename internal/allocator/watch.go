@@ -9,6 +9,7 @@ import (
 
 	"github.com/rivermark/sketchmon/internal/contract"
 	"github.com/rivermark/sketchmon/internal/forecast"
+	"github.com/rivermark/sketchmon/internal/interval"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
@@ -119,9 +120,7 @@ func (s *solution) newWatchProblem(w watch, strata []stratum) *watchProblem {
 			p.packets, p.edgeCount = p.packets+c.Packets, p.edgeCount+c.Count
 		}
 	}
-	// The stated error is relative to the key's estimate, which in one epoch of 20 is low by 0.8 times the target.
-	lowShare := 1 - forecast.Margin - 0.8*w.RelativeError
-	p.goal = goal{floor: max(p.packets*lowShare, w.MinPackets), relativeError: w.RelativeError}
+	p.goal = goal{floor: max(p.packets*(1-forecast.Margin), w.MinPackets), relativeError: w.RelativeError}
 	return p
 }
 
@@ -134,14 +133,32 @@ func (p *watchProblem) findWeightRange() (lowest, highest float64) {
 	return lowest, highest
 }
 
-func (p *watchProblem) computeError(choice watchChoice) float64 {
-	variance := 0.0
+// computeError returns the relative error stated for the key, in all but one epoch of 20.
+// If isMonotonic is set, it ignores that a low variance can widen the interval.
+func (p *watchProblem) computeError(choice watchChoice, isMonotonic bool) float64 {
+	const (
+		lowEstimateZ = 1.645
+		// classSpread is the factor by which an edge's weight can exceed that of its watchClass.
+		classSpread = 1.5
+	)
+	variance, sampledWeight := 0.0, 1.0
 	for i := range p.parts {
 		part := &p.parts[i]
-		weight := part.stratum.chooseWatchWeight(part.watchClass, choice.variancePrice, min(part.stratum.weight, choice.maxWeight))
-		variance += part.Packets * min(p.goal.floor/p.packets, 1) * p.computeSlope(weight)
+		scopeWeight := min(part.stratum.weight, choice.maxWeight)
+		weight := part.stratum.chooseWatchWeight(part.watchClass, choice.variancePrice, scopeWeight)
+		variance += part.Packets * p.computeSlope(weight)
+		sampledWeight = max(sampledWeight, min(classSpread*computeWatchWeight(part.Load, part.Packets, choice.variancePrice), scopeWeight), weight)
 	}
-	return p.goal.computeError(min(p.packets, p.goal.floor), variance, p.computeExtraWeight(rates{weight: choice.maxWeight}))
+	// The error is relative to the key's estimate.
+	estimate := max(p.packets*(1-forecast.Margin)-lowEstimateZ*math.Sqrt(variance), p.packets/2)
+	g := goal{floor: max(estimate, p.MinPackets)}
+	variance *= estimate / max(p.packets, 1)
+	scope := &interval.Scope{Weight: p.computeExtraWeight(rates{weight: sampledWeight}), UnsampledWeight: p.computeExtraWeight(rates{weight: choice.maxWeight})}
+	actual := g.computeError(estimate, variance, scope)
+	if isMonotonic {
+		return min(actual, g.computeError(estimate, max(variance, scope.UnsampledWeight*scope.UnsampledWeight), scope))
+	}
+	return actual
 }
 
 func (p *watchProblem) computeExtraWork(choice watchChoice) float64 {
@@ -161,15 +178,16 @@ func (p *watchProblem) computeExtraWork(choice watchChoice) float64 {
 // solve returns the cheapest choice that meets the goal, or false.
 func (p *watchProblem) solve() (watchChoice, bool) {
 	lowest, highest := p.findWeightRange()
-	if free := (watchChoice{maxWeight: highest}); p.computeError(free) <= p.goal.relativeError {
+	if free := (watchChoice{maxWeight: highest}); p.computeError(free, false) <= p.goal.relativeError {
 		return watchChoice{maxWeight: maxWeight}, true
 	}
 	fitChoice := func(weightLimit float64) (watchChoice, bool) {
 		// scale is the weight of an edge that carries nothing but the key.
-		scale, isFeasible := findLargest(1e-6, weightLimit, func(scale float64) float64 {
-			return p.goal.relativeError - p.computeError(watchChoice{1 / (scale * scale), weightLimit})
+		scale, _ := findLargest(1e-6, weightLimit, func(scale float64) float64 {
+			return p.goal.relativeError - p.computeError(watchChoice{1 / (scale * scale), weightLimit}, true)
 		})
-		return watchChoice{1 / (scale * scale), weightLimit}, isFeasible
+		choice := watchChoice{1 / (scale * scale), weightLimit}
+		return choice, p.computeError(choice, false) <= p.goal.relativeError
 	}
 	choice, isFeasible := fitChoice(findCheapest(lowest, highest, func(weightLimit float64) float64 {
 		choice, isFeasible := fitChoice(weightLimit)
@@ -261,7 +279,7 @@ func (s *solution) checkWatches() {
 			continue
 		}
 		_, highest := p.findWeightRange()
-		result.plannedError = p.computeError(watchChoice{s.price.WatchPrices[p.key], highest})
+		result.plannedError = p.computeError(watchChoice{s.price.WatchPrices[p.key], highest}, false)
 		result.gaveWayTo = newAccuracy(p.goal, result.plannedError, cmp.Or(result.gaveWayTo, s.price.BudgetCause)).GaveWayTo
 	}
 	slices.SortFunc(s.watches, func(a, b watchResult) int { return a.index - b.index })

@@ -1,5 +1,5 @@
 // Package interval turns an unbiased estimate and its variance into a confidence
-// interval, and inverts that formula for planning. docs/intervals.md derives it.
+// interval. docs/intervals.md derives it.
 package interval
 
 import "math"
@@ -16,6 +16,9 @@ const (
 	strictTailProbability = 0.01
 	strictZ               = 2.3263478740408408
 )
+
+// MinUnsampledRatio is the ratio of Scope.UnsampledWeight to Scope.Weight above which the upper bound is tighter.
+const MinUnsampledRatio = 8
 
 // The count sketch estimates a key as the mean of the middle three of its five rows.
 const (
@@ -42,6 +45,9 @@ type Scope struct {
 	// Weight is the most that one random decision adds to an estimate, on any edge of
 	// the scope. It is 0 if every count is exact.
 	Weight float64
+	// UnsampledWeight replaces Weight for the edges that are known to have sampled none of
+	// the key's packets. Only a watched key has one.
+	UnsampledWeight float64
 	// Loss is the counted loss, all of which may have belonged to any one key.
 	Loss Estimate
 	// Collision bounds the error that other keys add to an estimate from a count sketch.
@@ -64,11 +70,12 @@ func (s Scope) getLevel() (tailProbability, z float64) {
 // Add returns the parameters of the union of two disjoint sets of edges or epochs.
 func (s Scope) Add(other Scope) Scope {
 	return Scope{
-		Weight:         max(s.Weight, other.Weight),
-		Loss:           s.Loss.Add(other.Loss),
-		Collision:      s.Collision + other.Collision,
-		Total:          s.Total + other.Total,
-		IsTotalInexact: s.IsTotalInexact || other.IsTotalInexact,
+		Weight:          max(s.Weight, other.Weight),
+		UnsampledWeight: max(s.UnsampledWeight, other.UnsampledWeight),
+		Loss:            s.Loss.Add(other.Loss),
+		Collision:       s.Collision + other.Collision,
+		Total:           s.Total + other.Total,
+		IsTotalInexact:  s.IsTotalInexact || other.IsTotalInexact,
 	}
 }
 
@@ -76,17 +83,38 @@ func (s Scope) Add(other Scope) Scope {
 // the gamma interval of Fay and Feuer for a weighted sum of Poisson counts.
 func (s Scope) Bound(estimate Estimate) Interval {
 	_, z := s.getLevel()
-	highest := estimate.Add(s.Loss).Add(Estimate{Variance: s.Weight * s.Weight})
-	highest.Value += computeExtraMean(s.Weight, math.Sqrt(highest.Variance))
-	bounds := Interval{
-		Lower: s.computeLowerBound(estimate, z),
-		Upper: highest.Value + math.Hypot(computeGammaQuantile(highest, z)-highest.Value, s.Collision*z/Z),
-	}
+	bounds := Interval{s.computeLowerBound(estimate, z), s.ComputeUpperBound(estimate)}
 	if !s.IsTotalInexact {
 		limit := s.Total + s.Loss.Value
 		bounds = Interval{min(bounds.Lower, limit), max(min(bounds.Upper, limit), estimate.Value)}
 	}
 	return bounds
+}
+
+// ComputeUpperBound returns the upper bound before Total limits it. It is the wider side
+// of the interval, so the allocator plans with it.
+func (s *Scope) ComputeUpperBound(estimate Estimate) float64 {
+	_, z := s.getLevel()
+	weight := max(s.Weight, s.UnsampledWeight)
+	highest := estimate.Add(s.Loss).Add(Estimate{Variance: weight * weight})
+	highest.Value += computeExtraMean(weight, math.Sqrt(highest.Variance))
+	upper := computeGammaQuantile(highest, z)
+	switch {
+	case s.Collision > 0:
+		return highest.Value + math.Hypot(upper-highest.Value, s.Collision*z/Z)
+	case s.UnsampledWeight > MinUnsampledRatio*s.Weight && s.Loss.Value == 0 && !s.IsStrict:
+		return min(upper, estimate.Value+computeUnsampledMargin(weight, math.Sqrt(estimate.Variance)))
+	}
+	return upper
+}
+
+// computeUnsampledMargin bounds the error of an estimate whose samples all have a much lower weight
+// than the edges that sampled nothing. To miss, those edges must hide h packets, with probability
+// exp(-h/weight), and the estimate's own error must not offset them. The parabola keeps the largest
+// product of the two probabilities near 3% (journal/allocation-watches.md).
+func computeUnsampledMargin(weight, deviation float64) float64 {
+	distance := deviation/weight - 0.9
+	return weight * (2.85 + 1.3*distance*distance)
 }
 
 // BoundSelected returns the interval of one of the rowCount largest estimates among
@@ -124,24 +152,6 @@ func (s Scope) computeLowerBound(estimate Estimate, z float64) float64 {
 // if estimate is below floor, within the floor's absolute error.
 func (i Interval) MeetsTarget(estimate, floor, relativeError float64) bool {
 	return max(i.Upper-estimate, estimate-i.Lower) <= relativeError*max(estimate, floor)
-}
-
-// ComputeVarianceBudget inverts Scope.Bound. It returns the largest variance at which
-// an estimate equal to floor meets relativeError in a scope whose Weight is weight.
-// It returns 0 if weight alone misses the target.
-func ComputeVarianceBudget(floor, relativeError, weight float64) float64 {
-	// The upper bound is the wider side. Its formula is a quadratic in the coefficient of variation.
-	// The extra mean falls as the deviation grows, so the iteration converges from below.
-	var deviation float64
-	for {
-		mean := floor + computeExtraMean(weight, deviation)
-		excess := max(math.Cbrt(floor*(1+relativeError)/mean)-1, 0)
-		next := mean * 1.5 * (Z - math.Sqrt(max(Z*Z-4*excess, 0)))
-		if isGrowing := next > deviation*(1+1e-5); !isGrowing {
-			return max(next*next-weight*weight, 0)
-		}
-		deviation = next
-	}
 }
 
 // computeExtraMean returns what an upper bound adds to an estimate for packets that no edge

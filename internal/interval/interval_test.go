@@ -59,6 +59,7 @@ func TestBoundSpecialCases(t *testing.T) {
 		"exact zero":        {Scope{Total: 100}, Estimate{}, Interval{}},
 		"unsampled key":     {Scope{Weight: 100, Total: 1e6}, Estimate{}, Interval{0, 390}},
 		"lost packets":      {Scope{Loss: Estimate{30, 0}, Total: 100}, Estimate{7, 0}, Interval{7, 37}},
+		"watched key":       {Scope{Weight: 3, UnsampledWeight: 100, Total: 1e6}, Estimate{4050, 8100}, Interval{3867, 4335}},
 		"exact total":       {Scope{Weight: 100, Total: 50}, Estimate{}, Interval{0, 50}},
 		"inexact total":     {Scope{Weight: 100, Total: 50, IsTotalInexact: true}, Estimate{}, Interval{0, 390}},
 		"estimate too high": {Scope{Weight: 1000, Total: 5}, Estimate{1000, 999_000}, Interval{5, 1000}},
@@ -71,18 +72,36 @@ func TestBoundSpecialCases(t *testing.T) {
 	}
 }
 
-func TestVarianceBudgetInvertsBound(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		floor, relativeError := rapid.Float64Range(100, 1e7).Draw(t, "floor"), rapid.Float64Range(0.001, 0.5).Draw(t, "relativeError")
-		scope := Scope{Weight: rapid.Float64Range(0, 0.5).Draw(t, "weightShare") * floor * relativeError, IsTotalInexact: true}
-		meetsTarget := func(variance float64) bool {
-			return scope.Bound(Estimate{floor, variance}).MeetsTarget(floor, floor, relativeError)
+// TestCoverageOfWatchedKeyIsExact sums two Poisson distributions: the samples of the edges that
+// carry the key, and those of edges with the weight 1, which may carry some of it too.
+func TestCoverageOfWatchedKeyIsExact(t *testing.T) {
+	listProbabilities := func(mean float64) (probabilities []float64) {
+		for count := 0.0; count < mean+6*math.Sqrt(mean)+6; count++ {
+			probabilities = append(probabilities, distuv.Poisson{Lambda: mean}.Prob(count))
 		}
-		budget := ComputeVarianceBudget(floor, relativeError, scope.Weight)
-		if budget > 0 && !meetsTarget(0.999*budget) || meetsTarget(1.001*budget+1e-3) {
-			t.Fatalf("the target is not met exactly up to the budget %g", budget)
+		return probabilities
+	}
+	for _, lowWeight := range []float64{0.06, 0.999 / MinUnsampledRatio} {
+		for deviation := 0.01; deviation < 2.6; deviation += 0.25 {
+			lowMean := deviation * deviation / (lowWeight * lowWeight)
+			lowProbabilities := listProbabilities(lowMean)
+			for highMean := 0.01; highMean < 6; highMean += 0.2 {
+				truth, coverage := lowMean*lowWeight+highMean, 0.0
+				for highCount, highProbability := range listProbabilities(highMean) {
+					scope := Scope{Weight: max(lowWeight, min(float64(highCount), 1)), UnsampledWeight: 1, IsTotalInexact: true}
+					for lowCount, lowProbability := range lowProbabilities {
+						low, high := float64(lowCount)*lowWeight, float64(highCount)
+						if bounds := scope.Bound(Estimate{low + high, low*lowWeight + high}); bounds.Lower <= truth && truth <= bounds.Upper {
+							coverage += lowProbability * highProbability
+						}
+					}
+				}
+				if coverage < 0.955 {
+					t.Errorf("weight %g, deviation %.2f, %.2f hidden: coverage is %.4f", lowWeight, deviation, highMean, coverage)
+				}
+			}
 		}
-	})
+	}
 }
 
 func TestBoundSelectedOnlyLowersTheLowerBound(t *testing.T) {

@@ -382,6 +382,30 @@ func TestUnroundedKeyHasTheSmallerWeightOnlyIfEveryEdgeExemptsIt(t *testing.T) {
 	}
 }
 
+func TestWatchedKeyIsTighterOnlyWhileCoarseEdgesSampleNoneOfIt(t *testing.T) {
+	exempt := func(_ *meter.Measurement, o *summary.Options) {
+		o.UnroundedKeys = map[traffic.Dimension][]traffic.Key{traffic.Customer: {{Value: 1}}}
+	}
+	fine := testEdge{weight: 3, flows: []flow{newFlow("", 1, 0, 2000)}, modify: exempt}
+	for name, test := range map[string]struct {
+		coarse               testEdge
+		minMargin, maxMargin float64
+	}{
+		"unsampled":   {testEdge{flows: []flow{newFlow("", 2, 0, 100_000)}, modify: exempt}, 165, 175},
+		"sampled":     {testEdge{flows: []flow{newFlow("", 2, 0, 100_000), newFlow("", 1, 0, 1000)}, modify: exempt}, 400, 800},
+		"not watched": {testEdge{flows: []flow{newFlow("", 2, 0, 100_000)}}, 235, 255},
+	} {
+		test.coarse.region, test.coarse.weight = "west", 60
+		for shardCount := 1; shardCount <= 2; shardCount++ {
+			engine := newFleet(traffic.SketchKeyed, fine, test.coarse).buildEngine(t, 1, shardCount)
+			result := mustQuery(t, engine, Request{Dimension: traffic.Customer, Keys: []string{"acme"}}).Results[0]
+			if margin := result.Upper - result.Estimate; margin < test.minMargin || margin > test.maxMargin {
+				t.Errorf("%s, %d shards: result is %+v, expected a margin of %g to %g", name, shardCount, result, test.minMargin, test.maxMargin)
+			}
+		}
+	}
+}
+
 func TestIdleEdgeAddsNoWeight(t *testing.T) {
 	fleet := newFleet(traffic.SketchKeyed, testEdge{flows: []flow{newFlow("", 1, 80, 5), newFlow("", 1, 81, 5)}}, testEdge{weight: 1000})
 	answer := mustQuery(t, fleet.buildEngine(t, 1, 1), Request{Dimension: traffic.DstPort, Keys: []string{"80"}})
