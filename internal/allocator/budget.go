@@ -1,5 +1,18 @@
 package allocator
 
+import (
+	"github.com/rivermark/sketchmon/internal/forecast"
+	"github.com/rivermark/sketchmon/internal/parallel"
+)
+
+// work is the fleet's sampled packets in an epoch.
+type work struct {
+	// usual is at the expected load plus forecast.Margin, and high at the high forecast.
+	usual, high float64
+	// lowestProbability is that of the edge that samples least.
+	lowestProbability float64
+}
+
 // computeBudget returns the sampled packets that the fleet may take in an epoch.
 func (s *solution) computeBudget() float64 {
 	return s.terms.Budgets.FleetSampleRate(int(s.countEdges())) * epochSeconds
@@ -16,49 +29,56 @@ func (s *solution) countEdges() float64 {
 // fitBudget lowers MaxMeanProbability until the work, also in a surge, fits the fleet budget.
 func (s *solution) fitBudget() {
 	budget := s.computeBudget()
-	if work, _ := s.computeWork(1); work+s.reservedWork > budget {
+	if s.computeWork(1).high+s.reservedWork > budget {
 		s.price.BudgetCause = ConstraintFleetBudget
 	}
 	s.price.MaxMeanProbability, _ = findLargest(1.0/maxWeight, s.price.MaxMeanProbability, func(probability float64) float64 {
-		work, lowestProbability := s.computeWork(probability)
-		return budget - max(work+s.reservedWork, s.computeSurgeWork(work, lowestProbability, probability))
+		w := s.computeWork(probability)
+		return budget - max(w.high+s.reservedWork, s.computeSurgeWork(w, probability))
 	})
 }
 
-// computeWork returns the sampled packets at the high forecast, and the lowest probability
-// of any edge, if every region kept to maxMeanProbability.
-func (s *solution) computeWork(maxMeanProbability float64) (work, lowestProbability float64) {
-	lowestProbability = 1
+// computeWork returns the work if every region kept to maxMeanProbability.
+func (s *solution) computeWork(maxMeanProbability float64) work {
+	var expected, watchWork, excessWork, excessLoad float64
+	lowestProbability := 1.0
 	for i := range s.regions {
 		r := &s.regions[i]
-		minWeight := r.findMinWeight(maxMeanProbability)
-		work += r.watchWork
+		minWeight := r.fitMinWeight(maxMeanProbability)
+		watchWork += r.watchWork
 		for j := range r.strata {
-			probability := 1 / max(r.strata[j].weight, minWeight)
-			work += r.strata[j].Count * r.strata[j].Load.High * probability
+			planned := &r.strata[j]
+			probability, excess := 1/max(planned.weight, minWeight), planned.Count*(planned.Load.High-planned.Load.Expected)
+			expected += planned.Count * planned.Load.Expected * probability
+			excessWork, excessLoad = excessWork+excess*probability, excessLoad+excess
 			lowestProbability = min(lowestProbability, probability)
 		}
 	}
-	return work, lowestProbability
+	// The edges are not all at their high forecasts at once: the fleet's own limits their sum.
+	excessWork *= min((s.price.Load.High-s.price.Load.Expected)/max(excessLoad, 1), 1)
+	usual := expected*(1+forecast.Margin) + watchWork
+	return work{usual, max(expected+excessWork+watchWork, usual), lowestProbability}
 }
 
 // computeSurgeWork returns the fleet's work after the surge has moved onto a region with
-// meanProbability. In the worst case it comes from the edges that sample least.
-func (s *solution) computeSurgeWork(work, lowestProbability, meanProbability float64) float64 {
-	return work + s.terms.Budgets.SurgeShare*s.price.Load.High*max(meanProbability-lowestProbability, 0)
+// meanProbability. In the worst case it comes from the edges that sample least. It starts from
+// the usual work: after a flash crowd, the high forecasts already hold a surge.
+func (s *solution) computeSurgeWork(w work, meanProbability float64) float64 {
+	movedLoad := s.terms.Budgets.SurgeShare * s.price.Load.Expected * (1 + forecast.Margin)
+	return w.usual + movedLoad*max(meanProbability-w.lowestProbability, 0)
 }
 
 // raiseMinWeights solves again each region that exceeds MaxMeanProbability, and reports whether there was one.
 func (s *solution) raiseMinWeights() bool {
-	isRaised := false
+	var raised []*region
 	for i := range s.regions {
 		r := &s.regions[i]
-		if minWeight := r.findMinWeight(s.price.MaxMeanProbability); minWeight > r.minWeight*1.001 {
-			r.minWeight, isRaised = minWeight, true
-			s.solveRegion(r)
+		if minWeight := r.fitMinWeight(s.price.MaxMeanProbability); minWeight > r.minWeight*1.001 {
+			r.minWeight, raised = minWeight, append(raised, r)
 		}
 	}
-	return isRaised
+	parallel.Run(len(raised), func(i int) { s.solveRegion(raised[i]) })
+	return len(raised) > 0
 }
 
 // computeMeanProbability returns the mean of 1/weight over the region's edges, if the
@@ -71,9 +91,9 @@ func (r *region) computeMeanProbability(minWeight float64) float64 {
 	return sum/r.EdgeCount + r.watchProbability
 }
 
-// findMinWeight returns the weight to which the region's lowest weights must rise
+// fitMinWeight returns the weight to which the region's lowest weights must rise
 // to bring it within maxMeanProbability, or 0 if it is within already.
-func (r *region) findMinWeight(maxMeanProbability float64) float64 {
+func (r *region) fitMinWeight(maxMeanProbability float64) float64 {
 	if r.computeMeanProbability(1) <= maxMeanProbability*(1+1e-9) {
 		return 0
 	}
@@ -88,10 +108,10 @@ func (r *region) findMinWeight(maxMeanProbability float64) float64 {
 func (s *solution) setAllowances() {
 	// An idle fleet has no work to be proportional to.
 	const maxFactor = 16
-	work, _ := s.computeWork(1)
-	spare := max(s.computeBudget()-work-s.reservedWork, 0)
-	s.price.AllowanceFactor = min(1+spare/2/max(work, 1), maxFactor)
-	s.price.AllowancePerEdge = max(spare-(s.price.AllowanceFactor-1)*work, 0) / max(s.countEdges(), 1)
+	usual := s.computeWork(1).usual
+	spare := max(s.computeBudget()-usual-s.reservedWork, 0)
+	s.price.AllowanceFactor = min(1+spare/2/max(usual, 1), maxFactor)
+	s.price.AllowancePerEdge = max(spare-(s.price.AllowanceFactor-1)*usual, 0) / max(s.countEdges(), 1)
 }
 
 // chooseAllowance returns the sample allowance of an edge. It leaves part of the edge's

@@ -79,13 +79,13 @@ func (s *solution) explain() FleetExplanation {
 	}
 	e.DataAgeSeconds /= load
 
-	work, lowestProbability := s.computeWork(1)
+	w := s.computeWork(1)
 	for i := range s.regions {
 		r := &s.regions[i]
 		row := RegionExplanation{
 			Region: r.Name, EdgeCount: int(r.EdgeCount), Load: explainLoad(r.Load), MinProbability: 1,
 			Cost:            Cost{SampleRate: r.watchWork / epochSeconds},
-			SurgeSampleRate: s.computeSurgeWork(work, lowestProbability, r.computeMeanProbability(1)) / epochSeconds,
+			SurgeSampleRate: s.computeSurgeWork(w, r.computeMeanProbability(1)) / epochSeconds,
 			Accuracy:        s.explainAccuracy(r.strata, s.policy.newGoal(s.terms.Region, r.Load.Low)),
 		}
 		for j := range r.strata {
@@ -129,7 +129,7 @@ func (s *solution) explainAccuracy(strata []stratum, g goal) Accuracy {
 	if !g.isSet() || s.shards[0].IsAssumed {
 		return Accuracy{}
 	}
-	return newAccuracy(g, s.policy.computeScopeError(strata, g), findMinCause(strata))
+	return newAccuracy(g, s.policy.computeScopeError(strata, g), s.policy.findMissCause(strata, g))
 }
 
 func (s *solution) explainEdgeAccuracy(planned *stratum) Accuracy {
@@ -137,7 +137,7 @@ func (s *solution) explainEdgeAccuracy(planned *stratum) Accuracy {
 	if !g.isSet() {
 		return Accuracy{}
 	}
-	cause := findMinCause([]stratum{*planned})
+	cause := s.policy.findMissCause([]stratum{*planned}, g)
 	if s.price.IsEdgeTargetDropped && planned.weight > planned.minWeight {
 		cause = s.price.BudgetCause
 	}

@@ -91,18 +91,27 @@ type planField struct {
 	tolerance [2]float64
 }
 
+// getTolerances returns the planField tolerances of the limit's rates. A limit that is too tight only costs
+// work. forecast.Margin absorbs one that is slightly too loose, unless the floor is at its minimum.
+func (l *planLimit) getTolerances() (weight, quantum [2]float64) {
+	if l.minShare*l.scopeLoad <= l.minPackets {
+		return [2]float64{0.999, 1.04}, [2]float64{0.999, 1.1}
+	}
+	return [2]float64{1 - forecast.Margin, 1.04}, [2]float64{0.95, 1.1}
+}
+
 // listFields returns the numbers in the order of the encoding.
 func (p *plan) listFields() [22]planField {
-	// forecast.Margin absorbs a limit that is slightly too loose, and one that is too tight only costs work.
-	exact, weight, quantum := [2]float64{1, 1}, [2]float64{1 - forecast.Margin, 1.04}, [2]float64{0.95, 1.1}
-	coarse, ignored := [2]float64{0.8, 1.25}, [2]float64{0, math.Inf(1)}
+	exact, coarse, ignored := [2]float64{1, 1}, [2]float64{0.8, 1.25}, [2]float64{0, math.Inf(1)}
+	regionWeight, regionQuantum := p.region.getTolerances()
+	fleetWeight, fleetQuantum := p.fleet.getTolerances()
 	return [...]planField{
 		{&p.policy.target.RelativeError, exact}, {&p.policy.target.MinShare, exact}, {&p.policy.target.MinPackets, exact},
 		{&p.policy.edgeSampleRate, exact}, {&p.policy.byteLimit, exact},
-		{&p.load, ignored}, {&p.lowShare, quantum}, {&p.highShare, coarse}, {&p.byteScale, coarse},
-		{&p.minWeight, [2]float64{0.96, 1 + forecast.Margin/2}}, {&p.watchWeight, weight}, {&p.allowance, exact},
-		{&p.region.weight, weight}, {&p.region.quantum, quantum}, {&p.region.minShare, exact}, {&p.region.minPackets, exact}, {&p.region.scopeLoad, coarse},
-		{&p.fleet.weight, weight}, {&p.fleet.quantum, quantum}, {&p.fleet.minShare, exact}, {&p.fleet.minPackets, exact}, {&p.fleet.scopeLoad, coarse},
+		{&p.load, ignored}, {&p.lowShare, [2]float64{0.95, 1.1}}, {&p.highShare, coarse}, {&p.byteScale, coarse},
+		{&p.minWeight, [2]float64{0.96, 1 + forecast.Margin/2}}, {&p.watchWeight, [2]float64{1 - forecast.Margin, 1.04}}, {&p.allowance, exact},
+		{&p.region.weight, regionWeight}, {&p.region.quantum, regionQuantum}, {&p.region.minShare, exact}, {&p.region.minPackets, exact}, {&p.region.scopeLoad, coarse},
+		{&p.fleet.weight, fleetWeight}, {&p.fleet.quantum, fleetQuantum}, {&p.fleet.minShare, exact}, {&p.fleet.minPackets, exact}, {&p.fleet.scopeLoad, coarse},
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"github.com/rivermark/sketchmon/internal/contract"
 	"github.com/rivermark/sketchmon/internal/forecast"
+	"github.com/rivermark/sketchmon/internal/parallel"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
@@ -137,17 +138,17 @@ func (p *Planner) Plan(now time.Time) []Update {
 	p.version.Sequence++
 	p.solution, p.solvedAt = p.solve(own), now
 
-	var updates []Update
-	for i, state := range p.regions {
-		for _, edge := range state.edges {
+	updates := make([][]Update, len(p.regions))
+	parallel.Run(len(p.regions), func(i int) {
+		for _, edge := range p.regions[i].edges {
 			next := p.planEdge(edge, &p.solution.regions[i])
 			if edge.encodedPlan == nil || next.differsFrom(&edge.sentPlan) {
 				edge.sentPlan, edge.encodedPlan = next, next.encode(p.version)
-				updates = append(updates, Update{edge.ID, edge.encodedPlan})
+				updates[i] = append(updates[i], Update{edge.ID, edge.encodedPlan})
 			}
 		}
-	}
-	return updates
+	})
+	return slices.Concat(updates...)
 }
 
 // CurrentPlan returns the plan that Plan last returned for edge, to send when its stream opens, or nil.
@@ -197,7 +198,7 @@ func (p *Planner) planEdge(edge *edgeState, r *region) plan {
 	planned.applyWatchWeight(next.watchWeight)
 	next.region = newPlanLimit(regionRates, s.terms.Region, r.Load.Low)
 	next.fleet = newPlanLimit(fleetRates, s.terms.Fleet, s.price.Load.Low)
-	next.allowance = s.price.chooseAllowance(load.High/planned.weight, edge.sentPlan.allowance)
+	next.allowance = s.price.chooseAllowance(load.Expected*(1+forecast.Margin)/planned.weight, edge.sentPlan.allowance)
 	edge.rates, edge.binding = planned.rates, planned.binding
 
 	if p.isProvisional || !p.isFixed && !edge.load.HasData() {

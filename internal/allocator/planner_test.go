@@ -193,6 +193,51 @@ func TestRepeatedBurstsMeetTargetsWithoutOscillating(t *testing.T) {
 	}
 }
 
+func TestHighForecastsAreNotSummedAgainstTheBudget(t *testing.T) {
+	for name, rate := range map[string]func(edge *testEdge, epoch int) float64{
+		"independent noise": func(edge *testEdge, epoch int) float64 {
+			return edge.baseRate * (0.7 + 0.6*rand.New(rand.NewPCG(uint64(edge.ID), uint64(epoch))).Float64())
+		},
+		"two flash crowds": func(edge *testEdge, epoch int) float64 {
+			if epoch != 2 && epoch != 5 {
+				return edge.baseRate
+			}
+			if edge.Region == "region-001" {
+				return 400_000
+			}
+			return 0.4 * edge.baseRate
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newSteadyFleet(t, 1)
+			f.rate = func(edge *testEdge, seconds float64) float64 { return rate(edge, int(seconds/epochSeconds)) }
+			for range 9 {
+				f.runEpochs(1).checkBudget()
+			}
+			if shortfalls := f.explain().Shortfalls; len(shortfalls) > 0 {
+				t.Errorf("shortfalls %+v, expected none", shortfalls)
+			}
+		})
+	}
+}
+
+func TestNoRoundingWhileSamplingAloneMissesTheTarget(t *testing.T) {
+	edges := newSteadyEdges(1)
+	for _, edge := range edges[3:8] {
+		edge.baseRate = 3000
+	}
+	f := newTestFleet(t, contract.Default(), edges, 1).runEpochs(3)
+	if actual := f.explain().Accuracy; actual.GaveWayTo != ConstraintFleetBudget {
+		t.Fatalf("fleet accuracy is %+v, expected it to give way to the fleet budget", actual)
+	}
+	for _, edge := range edges[3:] {
+		if edge.quantum > 0 {
+			t.Fatalf("edge %d has rates %v, expected no quantum", edge.ID, edge.rates)
+		}
+	}
+}
+
 func countMissedRegions(explanation FleetExplanation) int {
 	return len(slices.DeleteFunc(slices.Clone(explanation.Regions), func(r RegionExplanation) bool { return r.Accuracy.GaveWayTo == "" }))
 }
@@ -417,7 +462,7 @@ func BenchmarkPlan(b *testing.B) {
 	for _, test := range []struct {
 		regionCount, shardCount int
 		loadFactor              float64
-	}{{20, 1, 1}, {20, 1, 10}, {500, 1, 1}, {500, 8, 1}, {500, 8, 10}} {
+	}{{20, 1, 1}, {20, 1, 10}, {500, 1, 1}, {500, 1, 10}, {500, 8, 1}, {500, 8, 10}} {
 		b.Run(fmt.Sprintf("edges=%d/shards=%d/load=%gx", 200*test.regionCount, test.shardCount, test.loadFactor), func(b *testing.B) {
 			f := newTestFleet(b, contract.Default(), newSteadyEdges(test.regionCount), test.shardCount)
 			f.rate = func(edge *testEdge, _ float64) float64 { return test.loadFactor * edge.baseRate }

@@ -37,7 +37,11 @@ func (m model) solveScope(strata []stratum, g goal, earlier scopeLimit) (scopeLi
 	if limit, isFeasible := m.findCheapestLimit(strata, g); isFeasible {
 		return limit, true
 	}
-	if earlier != (scopeLimit{}) {
+	if cause := m.findMissCause(strata, g); cause == ConstraintFleetBudget || cause == ConstraintSurgeBudget {
+		// Sampling alone exceeds the variance budget, so none of it is left to save bytes with.
+		earlier.QuantumScale = 0
+	}
+	if earlier.Weight > 0 {
 		return earlier, false
 	}
 	relaxed := slices.Clone(strata)
@@ -50,10 +54,7 @@ func (m model) solveScope(strata []stratum, g goal, earlier scopeLimit) (scopeLi
 
 // findCheapestLimit searches the split of the variance budget between sampling and rounding.
 func (m model) findCheapestLimit(strata []stratum, g goal) (scopeLimit, bool) {
-	minWeight := 1.0
-	for i := range strata {
-		minWeight = max(minWeight, strata[i].minWeight)
-	}
+	minWeight, _ := findMinWeight(strata)
 	highestWeight, maxCubeRoot := m.findMaxWeight(g, 0), findMaxCubeRoot(strata)
 	fitLimit := func(quantumScale float64) (limit scopeLimit, cost float64) {
 		newLimit := func(weight float64) scopeLimit {

@@ -7,7 +7,7 @@ import "math"
 // false if slack(low) is negative. low must be positive.
 func findLargest(low, high float64, slack func(x float64) float64) (float64, bool) {
 	const (
-		tolerance         = 1e-4
+		tolerance         = 2e-4
 		maxIterationCount = 60
 	)
 	high = max(low, high)
@@ -19,24 +19,29 @@ func findLargest(low, high float64, slack func(x float64) float64) (float64, boo
 	if lowSlack < 0 {
 		return low, false
 	}
-	lastSide := 0
+	// lowValue and highValue are the slacks, but one is halved when its end of the range stays twice.
+	lowValue, highValue, lastSide := lowSlack, highSlack, 0
 	for iteration := 0; iteration < maxIterationCount && high-low > tolerance*low; iteration++ {
-		x := low + (high-low)*lowSlack/(lowSlack-highSlack)
+		x := low + (high-low)*lowValue/(lowValue-highValue)
 		if iteration%4 == 3 {
 			x = math.Sqrt(low * high) // Bounds the iterations on a flat or discontinuous function.
 		}
 		x = min(max(x, low*(1+tolerance/2)), high*(1-tolerance/2))
-		if value := slack(x); value >= 0 {
-			if lastSide < 0 {
-				highSlack /= 2
-			}
-			low, lowSlack, lastSide = x, value, -1
-		} else {
+		value := slack(x)
+		if value < 0 {
 			if lastSide > 0 {
-				lowSlack /= 2
+				lowValue /= 2
 			}
-			high, highSlack, lastSide = x, value, 1
+			high, highValue, lastSide = x, value, 1
+			continue
 		}
+		if value*(x-low) < (lowSlack-value)*tolerance*x {
+			return x, true // The secant through low and x reaches 0 within the tolerance.
+		}
+		if lastSide < 0 {
+			highValue /= 2
+		}
+		low, lowSlack, lowValue, lastSide = x, value, value, -1
 	}
 	return low, true
 }

@@ -131,9 +131,9 @@ func (e *exchange) solveShard(p problem) *solution {
 		s.setAllowances()
 		return s
 	}
-	work, _ := s.computeWork(1)
-	e.spareWork = (s.price.AllowanceFactor-1)*work + s.price.AllowancePerEdge*s.countEdges()
-	e.budget = work + e.spareWork
+	usual := s.computeWork(1).usual
+	e.spareWork = (s.price.AllowanceFactor-1)*usual + s.price.AllowancePerEdge*s.countEdges()
+	e.budget = usual + e.spareWork
 	return s
 }
 

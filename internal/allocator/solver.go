@@ -7,6 +7,7 @@ import (
 
 	"github.com/rivermark/sketchmon/internal/contract"
 	"github.com/rivermark/sketchmon/internal/forecast"
+	"github.com/rivermark/sketchmon/internal/parallel"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
@@ -109,11 +110,12 @@ func (p problem) solveFleet(watches []watch) *solution {
 		return !adopt(p.solveWith(0, best.price.IsEdgeTargetDropped, ranked[:index+1]))
 	})
 
-	if affordableCount == len(ranked) && !best.price.IsEdgeTargetDropped && adopt(full) {
-		return full
-	}
 	for _, share := range []float64{1, 0.5, 0.125} {
-		if adopt(p.solveWith(share*bytePrice, best.price.IsEdgeTargetDropped, ranked[:affordableCount])) {
+		candidate := full
+		if share < 1 || affordableCount < len(ranked) || best.price.IsEdgeTargetDropped {
+			candidate = p.solveWith(share*bytePrice, best.price.IsEdgeTargetDropped, ranked[:affordableCount])
+		}
+		if adopt(candidate) {
 			break
 		}
 	}
@@ -175,9 +177,7 @@ func (p problem) solveRegions(fleetPrice price) *solution {
 			s.regions = append(s.regions, region{regionFigures: &shard.Regions[i]})
 		}
 	}
-	for i := range s.regions {
-		s.solveRegion(&s.regions[i])
-	}
+	parallel.Run(len(s.regions), func(i int) { s.solveRegion(&s.regions[i]) })
 	return s
 }
 

@@ -38,7 +38,7 @@ func drawProblem(random *rand.Rand) problem {
 // evaluate returns the cost of s, and the sum of the shares by which it breaks each constraint.
 func evaluate(s *solution) (cost, violation float64) {
 	exceed := func(actual, limit float64) { violation += max(actual/limit-1, 0) }
-	work, lowestProbability := s.computeWork(1)
+	w := s.computeWork(1)
 	for i := range s.regions {
 		r := &s.regions[i]
 		for j := range r.strata {
@@ -49,7 +49,7 @@ func evaluate(s *solution) (cost, violation float64) {
 			exceed(max(planned.weight, planned.quantum), planned.Load.Expected/minSampleCount)
 		}
 		exceed(s.policy.computeScopeError(r.strata, s.policy.newGoal(s.terms.Region, r.Load.Low)), s.terms.Region.RelativeError)
-		exceed(s.computeSurgeWork(work, lowestProbability, r.computeMeanProbability(1)), s.computeBudget())
+		exceed(s.computeSurgeWork(w, r.computeMeanProbability(1)), s.computeBudget())
 	}
 	exceed(s.policy.computeScopeError(s.listStrata(), s.policy.newGoal(s.terms.Fleet, s.price.Load.Low)), s.terms.Fleet.RelativeError)
 	return cost, violation

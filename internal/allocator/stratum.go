@@ -2,6 +2,7 @@ package allocator
 
 import (
 	"math"
+	"slices"
 
 	"github.com/rivermark/sketchmon/internal/contract"
 	"github.com/rivermark/sketchmon/internal/forecast"
@@ -120,17 +121,22 @@ func (s *stratum) applyWatchWeight(weight float64) {
 	}
 }
 
-// findMinCause returns the budget behind the largest of the minimum weights and quanta of strata.
-func findMinCause(strata []stratum) Constraint {
-	cause, largest := ConstraintEdgeBudget, 1.0
+// findMinWeight returns the largest minimum weight of strata, and the budget behind it.
+func findMinWeight(strata []stratum) (weight float64, cause Constraint) {
+	weight, cause = 1, ConstraintEdgeBudget
 	for i := range strata {
-		s := &strata[i]
-		if s.minWeight > largest {
-			cause, largest = s.minCause, s.minWeight
+		if s := &strata[i]; s.minWeight > weight {
+			weight, cause = s.minWeight, s.minCause
 		}
-		if s.minQuantum > max(largest, s.weight) && s.quantum <= s.minQuantum {
-			cause, largest = ConstraintSummaryBytes, s.minQuantum
-		}
+	}
+	return weight, cause
+}
+
+// findMissCause returns the budget that keeps strata from meeting g.
+func (m model) findMissCause(strata []stratum, g goal) Constraint {
+	weight, cause := findMinWeight(strata)
+	if m.computeEdgeError(g, rates{weight: weight}) <= g.relativeError && slices.ContainsFunc(strata, func(s stratum) bool { return s.minQuantum > s.weight }) {
+		return ConstraintSummaryBytes
 	}
 	return cause
 }

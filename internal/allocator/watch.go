@@ -245,7 +245,8 @@ func (s *solution) priceWatches(watches []watch) {
 				s.price.WatchPrices[w.key] = max(s.price.WatchPrices[w.key], choice.variancePrice)
 				s.price.WatchMaxWeight = min(s.price.WatchMaxWeight, choice.maxWeight)
 			} else {
-				p.refuse(findMinCause(strata))
+				_, cause := findMinWeight(strata)
+				p.refuse(cause)
 			}
 		}
 		s.watches = append(s.watches, p.watchResult)

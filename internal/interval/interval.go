@@ -114,7 +114,7 @@ func (s *Scope) ComputeUpperBound(estimate Estimate) float64 {
 // product of the two probabilities near 3% (journal/allocation-watches.md).
 func computeUnsampledMargin(weight, deviation float64) float64 {
 	distance := deviation/weight - 0.9
-	return weight * (2.85 + 1.3*distance*distance)
+	return weight * (2.8 + 1.3*distance*distance)
 }
 
 // BoundSelected returns the interval of one of the rowCount largest estimates among
