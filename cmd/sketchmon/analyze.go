@@ -53,7 +53,7 @@ func newAnalyzeCommand() *cobra.Command {
 			if err != nil {
 				return fmt.Errorf("%s: %w", arguments[0], err)
 			}
-			return (&display.Printer{Output: command.OutOrStdout(), Format: *format}).Print(display.NewTotals(answer))
+			return (&display.Printer{Output: command.OutOrStdout(), Format: *format}).Print(display.NewTotals(answer, *format))
 		},
 	}
 	flags := command.Flags()

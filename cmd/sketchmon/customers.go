@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"time"
 
 	"github.com/spf13/cobra"
 )
@@ -26,8 +27,8 @@ no restart. If any row is invalid, the previous map stays in force.`,
 		if err != nil {
 			return fmt.Errorf("upload %s: %w", s.arguments[0], err)
 		}
-		_, err = fmt.Fprintf(s.printer.Output, "The map of %d prefixes and %d customers applies from epoch %d.\n",
-			customers.PrefixCount, customers.CustomerCount, customers.FirstEpoch)
+		_, err = fmt.Fprintf(s.printer.Output, "Prefixes: %d. Customers: %d. The map applies from epoch %d, at %s UTC.\n",
+			customers.PrefixCount, customers.CustomerCount, customers.FirstEpoch, customers.FirstEpoch.Start().UTC().Format(time.TimeOnly))
 		return err
 	})
 	return newCommandGroup("customers", "Manage the customer map", command)

@@ -37,10 +37,16 @@ func NewAnswer(answer *query.Answer, now time.Time) *Document {
 
 	d.addRecord("key", "estimate", "lower", "upper", "meets_target", "dimension", "measure", "scope",
 		"epoch", "start", "end", "partial", "covered_count", "expected_count")
+	addRecord := func(resultCells []any, scope string, isPartial bool, coveredCount, expectedCount int) {
+		d.addRecord(append(resultCells, answer.Dimension, answer.Measure, scope,
+			answer.Epoch, answer.Start.Format(time.RFC3339), answer.End.Format(time.RFC3339), isPartial, coveredCount, expectedCount)...)
+	}
+	if answer.Partial && len(answer.Results) == 0 { // Without a row, the gap would read as no traffic.
+		addRecord([]any{"", "", "", "", ""}, scope, true, answer.Coverage.CoveredCount, answer.Coverage.ExpectedCount)
+	}
 	var rows [][]string
 	addResult := func(result query.Result, scope, label string, isPartial bool, coveredCount, expectedCount int, note string) {
-		d.addRecord(result.Key, result.Estimate, result.Lower, result.Upper, result.MeetsTarget, answer.Dimension, answer.Measure, scope,
-			answer.Epoch, answer.Start.Format(time.RFC3339), answer.End.Format(time.RFC3339), isPartial, coveredCount, expectedCount)
+		addRecord([]any{result.Key, result.Estimate, result.Lower, result.Upper, result.MeetsTarget}, scope, isPartial, coveredCount, expectedCount)
 		row := append([]string{label}, formatInterval(result.Estimate, result.Lower, result.Upper, computeRateFactor(answer.Measure, answer.Start, answer.End), isPartial)...)
 		rows = append(rows, append(row, formatPercent(result.Estimate/max(answer.Total, 1)), humanize.Commaf(result.Estimate), note))
 	}
@@ -64,7 +70,8 @@ func NewAnswer(answer *query.Answer, now time.Time) *Document {
 }
 
 // NewTotals describes an answer that has no duration, such as one about a capture, in exact counts.
-func NewTotals(answer *query.Answer) *Document {
+// It can have millions of rows, so the document holds them only in format.
+func NewTotals(answer *query.Answer, format Format) *Document {
 	d := &Document{value: answer}
 	d.addLine("%s %s in total.%s", humanize.Commaf(answer.Total), answer.Measure, chooseText(answer.Partial, " PARTIAL: the true counts may be higher."))
 	d.addGaps("missing", answer.Coverage.Missing)
@@ -72,9 +79,12 @@ func NewTotals(answer *query.Answer) *Document {
 	d.addRecord("key", "estimate", "lower", "upper", "dimension", "measure", "partial")
 	var rows [][]string
 	for _, result := range answer.Results {
-		d.addRecord(result.Key, result.Estimate, result.Lower, result.Upper, answer.Dimension, answer.Measure, answer.Partial)
-		rows = append(rows, []string{result.Key, humanize.Commaf(result.Estimate), humanize.Commaf(result.Lower),
-			humanize.Commaf(result.Upper), formatPercent(result.Estimate / max(answer.Total, 1))})
+		if format == CSV {
+			d.addRecord(result.Key, result.Estimate, result.Lower, result.Upper, answer.Dimension, answer.Measure, answer.Partial)
+		} else if format == Table {
+			rows = append(rows, []string{result.Key, humanize.Commaf(result.Estimate), humanize.Commaf(result.Lower),
+				humanize.Commaf(result.Upper), formatPercent(result.Estimate / max(answer.Total, 1))})
+		}
 	}
 	d.addTable([]string{strings.ToUpper(answer.Dimension.String()), ">" + strings.ToUpper(string(answer.Measure)), ">LOWER", ">UPPER", ">SHARE"}, rows)
 	return d
@@ -98,19 +108,21 @@ func (d *Document) addCoverage(answer *query.Answer) {
 }
 
 func (d *Document) addGaps(kind string, gaps []query.Gap) {
-	edgesByReason, maxEpochCount := map[traffic.Reason][]string{}, 0
+	gapsByReason := map[traffic.Reason][]query.Gap{}
 	for _, gap := range gaps {
-		maxEpochCount = max(maxEpochCount, gap.EpochCount)
-		edgesByReason[gap.Reason] = append(edgesByReason[gap.Reason], gap.Edge)
+		gapsByReason[gap.Reason] = append(gapsByReason[gap.Reason], gap)
 	}
-	if maxEpochCount > 0 {
-		kind += fmt.Sprintf(" in up to %s of the epochs", formatCount(maxEpochCount))
-	}
-	for _, reason := range slices.Sorted(maps.Keys(edgesByReason)) {
-		edges := edgesByReason[reason]
+	for _, reason := range slices.Sorted(maps.Keys(gapsByReason)) {
+		var edges []string
+		maxEpochCount := 0
+		for _, gap := range gapsByReason[reason] {
+			// A gap without an epoch count spans the whole answer.
+			edges, maxEpochCount = append(edges, gap.Edge), max(maxEpochCount, cmp.Or(gap.EpochCount, math.MaxInt))
+		}
 		listed := edges[:min(len(edges), maxListedEdgeCount)]
-		d.addLine("  %s %s (%s): %s%s", formatCount(len(edges)), kind, reason, strings.Join(listed, ", "),
-			chooseText(len(listed) < len(edges), ", ... (--format json lists all)"))
+		d.addLine("  %s %s%s (%s): %s%s", formatCount(len(edges)), kind,
+			chooseText(maxEpochCount < math.MaxInt, " in up to "+formatCount(maxEpochCount)+" of the epochs"), reason,
+			strings.Join(listed, ", "), chooseText(len(listed) < len(edges), ", ... (--format json lists all)"))
 	}
 }
 

@@ -54,7 +54,7 @@ func NewStatus(status api.Status, now time.Time) *Document {
 // NewRoster describes enrolled edges. "sketchmon fleet import" accepts the CSV form.
 func NewRoster(edges []traffic.Edge) *Document {
 	d := &Document{value: edges}
-	d.addLine("%s edges are enrolled.", formatCount(len(edges)))
+	d.addLine("Enrolled edges: %s", formatCount(len(edges)))
 	d.addRecord("id", "edge", "region", "peak_packet_rate")
 	var rows [][]string
 	for _, edge := range edges {

@@ -131,3 +131,22 @@ func TestSeriesTableMarksGapsAndScalesShortSteps(t *testing.T) {
 		t.Errorf("table:\n%s\nexpected it to end with:%s", actual, expected)
 	}
 }
+
+func TestPartialAnswerWithoutKeysHasACSVRow(t *testing.T) {
+	const expected = "\n,,,,,customer,bytes,region fra,179937312,2027-01-08T01:52:00Z,2027-01-08T01:52:10Z,true,3999,4000\n"
+	if actual := printDocuments(t, CSV, newPartialAnswer()); !strings.HasSuffix(actual, expected) {
+		t.Errorf("CSV = %q, expected the suffix %q", actual, expected)
+	}
+}
+
+func TestEachReasonHasItsOwnEpochCount(t *testing.T) {
+	document := new(Document)
+	document.addGaps("missing", []query.Gap{
+		{Edge: "a", Reason: traffic.ReasonPaused, EpochCount: 4}, {Edge: "b", Reason: traffic.ReasonPaused, EpochCount: 1},
+		{Edge: "c", Reason: traffic.ReasonShardUnreachable},
+	})
+	const expected = "  2 missing in up to 4 of the epochs (paused): a, b\n  1 missing (shard_unreachable): c\n"
+	if actual := printDocuments(t, Table, document); actual != expected {
+		t.Errorf("table = %q, expected %q", actual, expected)
+	}
+}

@@ -200,6 +200,8 @@ func TestAlertsViewLinksToTheKey(t *testing.T) {
 func TestPageAsksForTheToken(t *testing.T) {
 	p := openPage(t, api.Options{ReadToken: "read"}, "/?dimension=customer")
 	p.expectText("#error", "needs a token")
+	p.run(chromedp.SendKeys(chromedp.CSS("input[name=token]"), "wrong\r"))
+	p.expectText("#error", "token was refused")
 	p.run(chromedp.SendKeys(chromedp.CSS("input[name=token]"), "read\r"))
 	p.expectText("td a", "acme")
 	p.expectText("#clock", "Live")

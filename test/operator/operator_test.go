@@ -35,7 +35,7 @@ type cluster struct {
 	executable string
 }
 
-func startCluster(t *testing.T) cluster {
+func buildExecutable(t *testing.T) string {
 	if testing.Short() {
 		t.Skip("takes several real epochs")
 	}
@@ -43,6 +43,11 @@ func startCluster(t *testing.T) cluster {
 	if output, err := exec.Command("go", "build", "-o", executable, "../../cmd/sketchmon").CombinedOutput(); err != nil {
 		t.Fatalf("go build: %v: %s", err, output)
 	}
+	return executable
+}
+
+func startCluster(t *testing.T) cluster {
+	executable := buildExecutable(t)
 	started, err := demo.Start(t.Context(), demo.Options{
 		Executable: executable, Sketch: traffic.SketchKeyed, Workload: workload.Spec{TracePath: apitest.WriteFile(t, "trace.csv", trace)},
 	})
@@ -51,14 +56,19 @@ func startCluster(t *testing.T) cluster {
 	return cluster{started, executable}
 }
 
-// expectOutput runs a command as the administrator, and looks for fragment in its output.
-func (c cluster) expectOutput(t *testing.T, expectedCode int, fragment string, arguments ...string) {
-	t.Helper()
+// checkOutput runs a command as the administrator, and looks for fragment in its output.
+func (c cluster) checkOutput(expectedCode int, fragment string, arguments ...string) error {
 	command := exec.Command(c.executable, arguments...)
 	command.Env = []string{"SKETCHMON_CONFIG=" + c.AdminConfigFile}
-	if output, err := command.CombinedOutput(); command.ProcessState.ExitCode() != expectedCode || !strings.Contains(string(output), fragment) {
-		t.Fatalf("sketchmon %v: %v:\n%s\nexpected exit code %d and %q", arguments, err, output, expectedCode, fragment)
+	if output, _ := command.CombinedOutput(); command.ProcessState.ExitCode() != expectedCode || !strings.Contains(string(output), fragment) {
+		return fmt.Errorf("sketchmon %v: %v:\n%s\nexpected exit code %d and %q", arguments, command.ProcessState, output, expectedCode, fragment)
 	}
+	return nil
+}
+
+func (c cluster) expectOutput(t *testing.T, expectedCode int, fragment string, arguments ...string) {
+	t.Helper()
+	apitest.Check(t, c.checkOutput(expectedCode, fragment, arguments...))
 }
 
 func TestAdminCommands(t *testing.T) {
@@ -74,7 +84,7 @@ func TestAdminCommands(t *testing.T) {
 	c.expectOutput(t, 1, "relative_eror", "contract", "set", apitest.WriteFile(t, "typo.yaml", "fleet: {relative_eror: 0.03}"))
 
 	c.expectOutput(t, 1, "line 3", "customers", "set", apitest.WriteFile(t, "conflict.csv", "prefix,customer\n10.0.0.0/8,a\n10.0.0.0/8,b\n"))
-	c.expectOutput(t, 0, "2 prefixes", "customers", "set", apitest.WriteFile(t, "customers.csv", "prefix;customer\n10.0.0.0/8;a\n10.1.0.0/16;b\n"))
+	c.expectOutput(t, 0, "Prefixes: 2", "customers", "set", apitest.WriteFile(t, "customers.csv", "prefix;customer\n10.0.0.0/8;a\n10.1.0.0/16;b\n"))
 
 	fleetPath := apitest.WriteFile(t, "fleet.csv", "edge,region,peak_packet_rate\nlhr-1,lhr,5000\nlhr-2,lhr,\n")
 	for range 2 {
@@ -87,7 +97,7 @@ func TestAdminCommands(t *testing.T) {
 	c.expectOutput(t, 1, "peak_packet_rate of 5000", "fleet", "add", "lhr-1", "--region", "lhr", "--output-directory", directory)
 	c.expectOutput(t, 1, "lhr-9", "fleet", "remove", "lhr-9")
 	c.expectOutput(t, 0, "Removed", "fleet", "remove", "lhr-1", "lhr-2")
-	c.expectOutput(t, 0, "2 edges are enrolled", "fleet", "list")
+	c.expectOutput(t, 0, "Enrolled edges: 2\n", "fleet", "list")
 	c.expectOutput(t, 1, "revoked", "fleet", "import", fleetPath, "--output-directory", directory)
 
 	for _, coordinator := range c.Coordinators {

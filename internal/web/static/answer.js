@@ -41,8 +41,9 @@ export function createPartialBanner(answers) {
   const lines = [...gapsByReason].map(([reason, gaps]) => {
     const names = gaps.slice(0, MAX_LISTED_EDGE_COUNT).map((gap) => gap.edge);
     const others = gaps.length > names.length ? ` and ${formatCount(gaps.length - names.length)} more` : "";
-    const epochCount = gaps.reduce((largest, gap) => Math.max(largest, gap.epoch_count ?? 0), 0);
-    const duration = epochCount > 0 ? ` in up to ${formatCount(epochCount)} of the epochs` : "";
+    // A gap without an epoch count spans the whole answer.
+    const epochCount = gaps.reduce((largest, gap) => Math.max(largest, gap.epoch_count ?? Infinity), 0);
+    const duration = epochCount < Infinity ? ` in up to ${formatCount(epochCount)} of the epochs` : "";
     const kind = (reason === "counted_loss" ? "degraded" : "missing") + duration;
     return createParagraph(
       `${formatCount(gaps.length)} ${kind} (${formatIdentifier(reason)}): ${names.join(", ")}${others}`,

@@ -17,6 +17,10 @@ export function saveToken(token) {
   sessionStorage.setItem(TOKEN_STORAGE_KEY, token);
 }
 
+export function hasToken() {
+  return sessionStorage.getItem(TOKEN_STORAGE_KEY) !== null;
+}
+
 /** @param {string} path @param {AbortSignal} signal */
 async function sendRequest(path, signal) {
   const token = sessionStorage.getItem(TOKEN_STORAGE_KEY);

@@ -1,7 +1,7 @@
 // Routes between the views, and updates the current one when the server announces an epoch.
 
 import * as alertsView from "./alerts.js";
-import { ApiError, fetchJson, followEvents, saveToken } from "./api.js";
+import { ApiError, fetchJson, followEvents, hasToken, saveToken } from "./api.js";
 import { releaseCharts } from "./chart.js";
 import { createBadge, createBanner, createElement, createLink, createParagraph, setChildren } from "./dom.js";
 import * as fleetView from "./fleet.js";
@@ -86,8 +86,11 @@ function renderError(error) {
   renderClock(false);
   if (error instanceof ApiError && error.status === 401) {
     if (container.querySelector("form")) return;
-    const advice = createParagraph("Enter the read token that sketchmon init wrote. It is kept for this tab only.");
-    setChildren(container, [createBanner("neutral", "This cluster needs a token", advice, createTokenForm())]);
+    const heading = hasToken() ? "The token was refused" : "This cluster needs a token";
+    const advice = createParagraph(
+      "Enter the content of read.token, from sketchmon init. It is kept for this tab only.",
+    );
+    setChildren(container, [createBanner("neutral", heading, advice, createTokenForm())]);
     return;
   }
   const title = error instanceof ApiError ? "No answer" : "The coordinator is unreachable";

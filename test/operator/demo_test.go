@@ -1,0 +1,54 @@
+package operator_test
+
+import (
+	"encoding/json"
+	"errors"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"testing"
+
+	"github.com/rivermark/sketchmon/internal/api/apitest"
+	"github.com/rivermark/sketchmon/internal/demo"
+)
+
+func TestDemoSurvivesAChildAndLeavesNothingBehind(t *testing.T) {
+	t.Parallel()
+	c, readyPath := cluster{new(demo.Cluster), buildExecutable(t)}, filepath.Join(t.TempDir(), "ready.json")
+	command := exec.CommandContext(t.Context(), c.executable, "demo", "--shards", "2", "--port", "0",
+		"--trace", apitest.WriteFile(t, "trace.csv", trace), "--ready-file", readyPath)
+	command.Env, command.Stdout, command.Stderr = []string{"TMPDIR=" + t.TempDir()}, t.Output(), t.Output()
+	apitest.Check(t, command.Start())
+	t.Cleanup(func() { _ = command.Wait() })
+	apitest.WaitUntil(t, func() error {
+		data, err := os.ReadFile(readyPath)
+		if err == nil {
+			apitest.Check(t, json.Unmarshal(data, c.Cluster))
+		}
+		return err
+	})
+	if len(c.Coordinators) != 6 {
+		t.Fatalf("the ready file lists %+v, expected 6 coordinators", c.Coordinators)
+	}
+
+	// The first coordinator is the one that a client tries first.
+	apitest.Check(t, syscall.Kill(c.Coordinators[0].PID, syscall.SIGKILL))
+	apitest.WaitUntil(t, func() error { return c.checkOutput(0, "Complete: 2 of 2 edges", "top") })
+
+	apitest.Check(t, command.Process.Signal(syscall.SIGTERM))
+	apitest.Check(t, command.Wait())
+	pids := slices.Clone(c.EdgePIDs)
+	for _, coordinator := range c.Coordinators {
+		pids = append(pids, coordinator.PID)
+	}
+	for _, pid := range pids {
+		if err := syscall.Kill(pid, 0); !errors.Is(err, syscall.ESRCH) {
+			t.Errorf("signal 0 to process %d returned %v, expected %v", pid, err, syscall.ESRCH)
+		}
+	}
+	if _, err := os.Stat(c.Directory); !errors.Is(err, os.ErrNotExist) {
+		t.Errorf("os.Stat(%s) returned %v, expected %v", c.Directory, err, os.ErrNotExist)
+	}
+}
