@@ -37,7 +37,7 @@ export function createPartialBanner(answers) {
   const answer = answers.find((candidate) => candidate.partial);
   if (!answer) return undefined;
   const { coverage } = answer;
-  const gapsByReason = Map.groupBy([...coverage.missing, ...coverage.degraded], (gap) => gap.reason);
+  const gapsByReason = Map.groupBy([...(coverage.missing ?? []), ...coverage.degraded], (gap) => gap.reason);
   const lines = [...gapsByReason].map(([reason, gaps]) => {
     const names = gaps.slice(0, MAX_LISTED_EDGE_COUNT).map((gap) => gap.edge);
     const others = gaps.length > names.length ? ` and ${formatCount(gaps.length - names.length)} more` : "";
