@@ -140,7 +140,9 @@ func (r rates) computeStep() float64 { return max(r.quantum/6-1.1*r.weight, 0) }
 // computeEdgeError returns the relative error stated for a key at the floor of an edge's
 // own scope. Such a key is above the quantum, so it is only rounded to the steps.
 func (m model) computeEdgeError(g goal, r rates) float64 {
-	return g.computeError(g.floor, g.floor*m.computeSlope(r.weight)+r.computeStep()*r.quantum/24, &interval.Scope{Weight: m.computeExtraWeight(rates{weight: r.weight})})
+	step := r.computeStep()
+	scope := &interval.Scope{Weight: m.computeExtraWeight(rates{r.weight, r.weight + step})}
+	return g.computeError(g.floor, g.floor*m.computeSlope(r.weight)+step*r.quantum/18, scope)
 }
 
 // findMaxWeight returns the largest weight, at least 1, at which one edge meets g with quantum.

@@ -391,8 +391,12 @@ func TestWatchedKeyIsTighterOnlyWhileCoarseEdgesSampleNoneOfIt(t *testing.T) {
 		coarse               testEdge
 		minMargin, maxMargin float64
 	}{
-		"unsampled":   {testEdge{flows: []flow{newFlow("", 2, 0, 100_000)}, modify: exempt}, 165, 175},
-		"sampled":     {testEdge{flows: []flow{newFlow("", 2, 0, 100_000), newFlow("", 1, 0, 1000)}, modify: exempt}, 400, 800},
+		"unsampled": {testEdge{flows: []flow{newFlow("", 2, 0, 100_000)}, modify: exempt}, 165, 175},
+		"sampled":   {testEdge{flows: []flow{newFlow("", 2, 0, 100_000), newFlow("", 1, 0, 1000)}, modify: exempt}, 400, 800},
+		"counted loss": {testEdge{flows: []flow{newFlow("", 2, 0, 100_000)}, modify: func(m *meter.Measurement, o *summary.Options) {
+			m.LostPackets = 1
+			exempt(m, o)
+		}}, 235, 255},
 		"not watched": {testEdge{flows: []flow{newFlow("", 2, 0, 100_000)}}, 235, 255},
 	} {
 		test.coarse.region, test.coarse.weight = "west", 60

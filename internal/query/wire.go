@@ -101,7 +101,7 @@ func encodeReply(r *ShardReply) *querypb.ShardReply {
 		wire.RowKeys, wire.RowValues[i], wire.RowVariances[i] = appendKeyRange(wire.RowKeys, row.Keys), row.Estimate.Value, row.Estimate.Variance
 		if s := row.Scope; i == 0 || s != rows[i-1].Scope {
 			wire.RowScopes = append(wire.RowScopes, &querypb.ScopeRun{
-				Weight: s.Weight, Loss: s.Loss.Value, LossVariance: s.Loss.Variance,
+				Weight: s.Weight, UnsampledWeight: s.UnsampledWeight, Loss: s.Loss.Value, LossVariance: s.Loss.Variance,
 				Collision: s.Collision, Total: s.Total, IsTotalInexact: s.IsTotalInexact,
 			})
 		}
@@ -147,7 +147,7 @@ func decodeRows(wire *querypb.ShardReply) ([]aggregate.Row, error) {
 	rows := make([]aggregate.Row, 0, rowCount)
 	for _, run := range wire.RowScopes {
 		scope := interval.Scope{
-			Weight: run.Weight, Loss: interval.Estimate{Value: run.Loss, Variance: run.LossVariance},
+			Weight: run.Weight, UnsampledWeight: run.UnsampledWeight, Loss: interval.Estimate{Value: run.Loss, Variance: run.LossVariance},
 			Collision: run.Collision, Total: run.Total, IsTotalInexact: run.IsTotalInexact,
 		}
 		for range run.RowCount {

@@ -12,6 +12,7 @@ import (
 const DefaultEdgeCount = 4000
 
 const (
+	maxScenarioEdges    = 200_000
 	regionEdgeCount     = 200
 	edgesPerHotEdge     = 100
 	hotPacketRate       = 3e6
@@ -63,8 +64,8 @@ func newScenarioWorkload(spec Spec) (*Workload, error) {
 		return nil, err
 	}
 	edgeCount := cmp.Or(spec.EdgeCount, DefaultEdgeCount)
-	if edgeCount < 1 || edgeCount > MaxEdgeCount {
-		return nil, fmt.Errorf("edge count %d is outside [1, %d]", edgeCount, MaxEdgeCount)
+	if edgeCount < 1 || edgeCount > maxScenarioEdges {
+		return nil, fmt.Errorf("edge count %d is outside [1, %d]", edgeCount, maxScenarioEdges)
 	}
 	f := newFleet(selected, edgeCount, spec.Seed)
 	workload := &Workload{EpochCount: selected.epochCount, MaxPacketBytes: maxFrameBytes, Watches: selected.watches, seed: spec.Seed, source: f}

@@ -129,7 +129,7 @@ func TestTraceErrorsNameLineAndValue(t *testing.T) {
 		}
 	}
 	var tooManyEdges strings.Builder
-	for index := range MaxEdgeCount + 1 {
+	for index := range maxTraceEdges + 1 {
 		fmt.Fprintf(&tooManyEdges, "0,0,e%d,r,,,,0,0\n", index)
 	}
 	for content, expected := range map[string]string{"": "no rows", tooManyEdges.String(): "more than 100000 edges"} {

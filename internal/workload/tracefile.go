@@ -20,6 +20,7 @@ import (
 // Limits of a trace. maxTracePackets keeps every sum of bytes below 2^63.
 const (
 	maxTraceRows         = 20_000_000
+	maxTraceEdges        = 100_000
 	maxTraceCustomers    = 1_000_000
 	maxTracePackets      = 1e14
 	maxTracePacketBytes  = math.MaxUint16
@@ -138,8 +139,8 @@ func (b *traceBuilder) findEdge(name, region string) (*edgeRows, error) {
 	switch {
 	case name == "" || region == "":
 		return nil, fmt.Errorf("edge %q and region %q must not be empty", name, region)
-	case edge == nil && len(b.edges) == MaxEdgeCount:
-		return nil, fmt.Errorf("the trace has more than %d edges", MaxEdgeCount)
+	case edge == nil && len(b.edges) == maxTraceEdges:
+		return nil, fmt.Errorf("the trace has more than %d edges", maxTraceEdges)
 	case edge == nil:
 		edge = &edgeRows{Edge: traffic.Edge{Name: strings.Clone(name), Region: strings.Clone(region)}}
 		b.edges[edge.Name] = edge

@@ -21,9 +21,6 @@ const (
 	StepCount    = int(traffic.EpochDuration / StepDuration)
 )
 
-// MaxEdgeCount limits the edges of a scenario or a trace.
-const MaxEdgeCount = 100_000
-
 // Spec selects a workload. Processes that load equal specs get equal traffic.
 type Spec struct {
 	Scenario  string
