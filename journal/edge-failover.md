@@ -23,3 +23,7 @@ The edge sends to whichever stream announced leadership in the highest term. `Te
 ## A wrong guess
 
 The first mock coordinator granted one credit per request, and the backlog test stalled after one summary. The mock was at fault, but it showed that an edge never asked twice: a coordinator that forgot a request would have stranded a backlog until the next leader. The edge now restates its backlog once per epoch.
+
+## A stored configuration that hides the leader
+
+The edge stores the last configuration, with the coordinators' addresses, and at first let it replace the credential's addresses. The fault harness inverted one byte of the file. The partly decoded message held one address, only a leader sends a new configuration, and the edge stayed silent while that coordinator was a follower. An intact but old file has the same effect, so a checksum alone is not enough. The file now has a checksum, and the edge also dials the credential's addresses until a leader has spoken. Dialling them for ever was rejected: every edge would retry a retired machine every 2 s.

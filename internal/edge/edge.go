@@ -132,7 +132,7 @@ func Run(ctx context.Context, config Config, input meter.Input) error {
 	var background sync.WaitGroup
 	defer background.Wait()
 	defer cancel()
-	background.Go(func() { e.schemas.run(ctx, e.uplink) })
+	background.Go(func() { e.schemas.run(ctx, e.uplink, config.Credential.Coordinators) })
 	e.runEpochs(ctx)
 	if finite, ok := input.(FiniteInput); ok {
 		return e.finishInput(ctx, finite)

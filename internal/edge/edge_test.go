@@ -1,6 +1,8 @@
 package edge_test
 
 import (
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -136,6 +138,32 @@ func TestCustomerMapChangesAtItsEpochAndSurvivesRestart(t *testing.T) {
 			}
 		}
 	})
+}
+
+// A stored configuration without the leader's address once silenced the edge for good.
+func TestEdgeFindsLeaderDespiteStoredConfiguration(t *testing.T) {
+	for name, isDamaged := range map[string]bool{"out of date": false, "damaged": true} {
+		t.Run(name, func(t *testing.T) {
+			runFixture(t, func(t *testing.T, f *fixture) {
+				schemas := []*ingestpb.Schema{{Sketch: "keyed", Dimensions: []uint32{uint32(traffic.DstPort)}}}
+				f.change(func() {
+					f.configuration = &ingestpb.Configuration{Schemas: schemas, CoordinatorAddresses: []string{"a:1"}}
+				})
+				f.sleepUntil(15)
+				f.stopEdge()
+				if isDamaged {
+					path := filepath.Join(f.config.DataDirectory, "configuration")
+					data, err := os.ReadFile(path)
+					requireNoError(t, err)
+					requireNoError(t, os.WriteFile(path, []byte(strings.Replace(string(data), "a:1", "x:1", 1)), 0o600))
+				}
+				f.change(func() { f.leader, f.term, f.configuration = "c:1", 2, nil })
+				f.startEdge()
+				f.sleepUntil(31)
+				f.expectReasons(started, started, covered)
+			})
+		})
+	}
 }
 
 func TestSecondEdgeInOneDirectoryIsRefused(t *testing.T) {

@@ -2,11 +2,14 @@ package edge
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
+	"hash/crc32"
 	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -33,16 +36,18 @@ type schemaStore struct {
 	mutex         sync.Mutex
 	configuration *ingestpb.Configuration
 	maps          map[uint64]*customer.Map
+	// isFromLeader is false while configuration is the stored one, which may be out of date.
+	isFromLeader bool
 }
 
 func loadSchemaStore(directory string, cache *CustomerCache, logger *slog.Logger) *schemaStore {
 	s := &schemaStore{
 		path: filepath.Join(directory, "configuration"), cache: cache, logger: logger,
-		changed: make(chan struct{}, 1), configuration: &ingestpb.Configuration{},
+		changed: make(chan struct{}, 1),
 	}
 	data, err := os.ReadFile(s.path)
 	if err == nil {
-		err = proto.Unmarshal(data, s.configuration)
+		s.configuration, err = decodeConfiguration(data)
 	}
 	if err == nil {
 		err = s.loadMaps(s.configuration, func(uint64) ([]byte, error) { return nil, fs.ErrNotExist })
@@ -53,32 +58,49 @@ func loadSchemaStore(directory string, cache *CustomerCache, logger *slog.Logger
 	return s
 }
 
+// decodeConfiguration returns nil with an error, so that no part of a damaged file is used.
+func decodeConfiguration(data []byte) (*ingestpb.Configuration, error) {
+	if len(data) < crc32.Size || binary.LittleEndian.Uint32(data) != crc32.ChecksumIEEE(data[crc32.Size:]) {
+		return nil, errors.New("checksum mismatch")
+	}
+	configuration := &ingestpb.Configuration{}
+	if err := proto.Unmarshal(data[crc32.Size:], configuration); err != nil {
+		return nil, err
+	}
+	return configuration, nil
+}
+
 func (s *schemaStore) replace(configuration *ingestpb.Configuration) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if proto.Equal(configuration, s.configuration) {
+	if s.isFromLeader && proto.Equal(configuration, s.configuration) {
 		return
 	}
-	s.configuration = configuration
+	s.configuration, s.isFromLeader = configuration, true
 	select {
 	case s.changed <- struct{}{}:
 	default:
 	}
 }
 
-// run applies each new configuration until ctx ends.
-func (s *schemaStore) run(ctx context.Context, link *uplink.Uplink) {
-	for isStored := true; ; isStored = false {
+// run applies each new configuration until ctx ends. Until a leader states the coordinators'
+// addresses, the edge dials both the stored ones and credentialAddresses.
+func (s *schemaStore) run(ctx context.Context, link *uplink.Uplink, credentialAddresses []string) {
+	for {
 		s.mutex.Lock()
-		configuration := s.configuration
+		configuration, isFromLeader := s.configuration, s.isFromLeader
 		s.mutex.Unlock()
-		link.SetAddresses(configuration.GetCoordinatorAddresses())
+		addresses := configuration.GetCoordinatorAddresses()
+		if !isFromLeader {
+			addresses = slices.Concat(addresses, credentialAddresses)
+		}
+		link.SetAddresses(addresses)
 		var retry <-chan time.Time
 		err := s.loadMaps(configuration, func(digest uint64) ([]byte, error) { return link.FetchCustomerMap(ctx, digest) })
 		if err != nil {
 			s.logger.Debug("load a customer map", "error", err)
 			retry = time.After(fetchRetryDelay)
-		} else if !isStored {
+		} else if isFromLeader {
 			s.save(configuration)
 		}
 		select {
@@ -93,7 +115,7 @@ func (s *schemaStore) run(ctx context.Context, link *uplink.Uplink) {
 func (s *schemaStore) save(configuration *ingestpb.Configuration) {
 	data, err := proto.Marshal(configuration)
 	if err == nil {
-		err = configfile.WriteFile(s.path, data)
+		err = configfile.WriteFile(s.path, append(binary.LittleEndian.AppendUint32(nil, crc32.ChecksumIEEE(data)), data...))
 	}
 	if err != nil {
 		s.logger.Warn("store the configuration", "error", err)
