@@ -20,6 +20,8 @@ const (
 	pollInterval = 10 * time.Millisecond
 	// freshnessTimeout is reported as the freshness of an epoch that took longer.
 	freshnessTimeout = 2 * traffic.EpochDuration
+	// In a fleet of more than maxListedEdgeCount, listing the missing edges at every poll would delay the answer.
+	maxListedEdgeCount = 20_000
 )
 
 func sleepUntil(ctx context.Context, deadline time.Time) error {
@@ -109,14 +111,17 @@ func (o *observer) waitForFreshAnswer(ctx context.Context, epoch traffic.Epoch, 
 	defer cancel()
 	requiredCount := int(math.Ceil(freshShare * float64(len(o.workload.Edges)-o.UnreachableEdgeCount)))
 	isCovered := func(dimension traffic.Dimension) bool {
-		answer, err := o.client.Query(ctx, query.Request{Epoch: &epoch, Dimension: dimension, Limit: 10})
+		omitMissing := dimension == traffic.DstPort && len(o.workload.Edges) > maxListedEdgeCount
+		answer, err := o.client.Query(ctx, query.Request{Epoch: &epoch, Dimension: dimension, Limit: 10, OmitMissing: omitMissing})
 		if err != nil {
 			if !errors.Is(err, query.ErrNotFound) {
 				a.figures.RefusedCount++
 			}
 			return false
 		}
-		a.inspect(answer)
+		if !omitMissing {
+			a.inspect(answer)
+		}
 		return answer.Coverage.CoveredCount >= requiredCount
 	}
 	// Asking for the small table of ports first keeps the coordinator from ranking partial prefixes at every poll.
