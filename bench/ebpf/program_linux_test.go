@@ -41,17 +41,26 @@ func openSampler(b *testing.B, probability float64) (meter.Input, *ebpf.Program)
 		settings.Schema.Dimensions = traffic.DefaultDimensions()
 		input.Schedule(settings)
 	}
+	return input, waitForSampler(b, 1)
+}
+
+// waitForSampler returns the newest program on the interface "receiver", once that has programCount.
+func waitForSampler(b *testing.B, programCount int) *ebpf.Program {
 	device, _ := net.InterfaceByName("receiver")
-	attached, err := link.QueryPrograms(link.QueryOptions{Target: device.Index, Attach: ebpf.AttachTCXIngress})
-	if err != nil {
-		b.Fatal(err)
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(10 * time.Millisecond) {
+		attached, err := link.QueryPrograms(link.QueryOptions{Target: device.Index, Attach: ebpf.AttachTCXIngress})
+		if err != nil || time.Now().After(deadline) {
+			b.Fatalf("attached programs are %+v, %v, expected %d", attached, err, programCount)
+		}
+		if len(attached.Programs) == programCount {
+			sampler, err := ebpf.NewProgramFromID(attached.Programs[0].ID)
+			if err != nil {
+				b.Fatal(err)
+			}
+			b.Cleanup(func() { sampler.Close() })
+			return sampler
+		}
 	}
-	sampler, err := ebpf.NewProgramFromID(attached.Programs[0].ID)
-	if err != nil {
-		b.Fatal(err)
-	}
-	b.Cleanup(func() { sampler.Close() })
-	return input, sampler
 }
 
 func readCPUTime(clock int32) float64 {

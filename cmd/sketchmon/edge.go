@@ -2,7 +2,6 @@ package main
 
 import (
 	"log/slog"
-	"runtime"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -26,9 +25,6 @@ func newEdgeCommand() *cobra.Command {
 					return err
 				}
 			}
-			// An edge has one goroutine that counts and one that seals. Further processors only
-			// cost memory and wake-ups on a large host.
-			runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), 2))
 			return agent.Run(command.Context(), config, slog.Default())
 		},
 	}

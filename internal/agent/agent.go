@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"runtime"
 	"runtime/debug"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -17,10 +18,12 @@ import (
 )
 
 // Run runs an edge until ctx ends, or until a replayed capture has been delivered.
+// It controls the number of processors of the whole process.
 func Run(ctx context.Context, config Config, logger *slog.Logger) (err error) {
 	if err := config.validate(); err != nil {
 		return err
 	}
+	runtime.GOMAXPROCS(1) // Each processor that runs holds memory of its own.
 	registry := prometheus.NewRegistry()
 	edgeConfig := edge.Config{
 		DataDirectory: config.DataDirectory, SpoolBytes: config.SpoolBytes, Metrics: edge.NewMetrics(registry), Logger: logger,
@@ -40,6 +43,9 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, input.Close()) }()
+	if config.Pcap.Path == "" {
+		input = &scalingInput{Input: input}
+	}
 	debug.FreeOSMemory() // loading an eBPF program parses the kernel's type information
 	logger.Info("edge started", "edge", edgeConfig.Credential.Edge, "coordinators", edgeConfig.Credential.Coordinators)
 	return edge.Run(ctx, edgeConfig, input)

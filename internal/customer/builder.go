@@ -92,7 +92,10 @@ func (b *Builder) Build() *Map {
 		rows = append(rows, newRow(prefix, id))
 	}
 	slices.SortFunc(rows, compareRows)
-	return newMap(slices.Clone(b.names), maps.Clone(b.ids), rows, encode(b.names, rows))
+	encoded := encode(b.names, rows)
+	m := newMap(rows, encoded)
+	m.names, m.ids, m.encoded = slices.Clone(b.names), maps.Clone(b.ids), encoded
+	return m
 }
 
 // normalizeName makes names that look equal compare equal: it composes accents

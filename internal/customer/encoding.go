@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/rivermark/sketchmon/internal/packet"
+	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
 // An encoded Map is empty for the nil Map, and otherwise:
@@ -40,42 +41,57 @@ func encode(names []string, rows []row) []byte {
 	return encoded
 }
 
-// newMap takes ownership of its arguments.
-func newMap(names []string, ids map[string]uint32, rows []row, encoded []byte) *Map {
+// newMap returns a Map without names.
+func newMap(rows []row, encoded []byte) *Map {
 	hash := sha256.Sum256(encoded)
-	return &Map{
-		trie: newTrie(rows), names: names, ids: ids, prefixCount: len(rows),
-		encoded: encoded, digest: max(1, binary.BigEndian.Uint64(hash[:])),
-	}
+	return &Map{trie: newTrie(rows), prefixCount: len(rows), digest: max(1, binary.BigEndian.Uint64(hash[:]))}
 }
 
 // Decode is the inverse of Map.Encode. It does not retain encoded.
 func Decode(encoded []byte) (*Map, error) {
+	dictionary := NewBuilder(nil)
+	m, err := decode(encoded, func(expectedID uint32, name []byte) bool {
+		id, err := dictionary.AddName(string(name))
+		return err == nil && id == expectedID
+	})
+	if m != nil {
+		m.names, m.ids, m.encoded = dictionary.names, dictionary.ids, slices.Clone(encoded)
+	}
+	return m, err
+}
+
+// DecodePrefixes is Decode for an edge, which needs only lookups and the digest. The
+// Map has no names and no encoding, which take most of its memory.
+func DecodePrefixes(encoded []byte) (*Map, error) {
+	return decode(encoded, func(uint32, []byte) bool { return true })
+}
+
+// decode passes each name to addName, which reports whether it is valid.
+func decode(encoded []byte, addName func(id uint32, name []byte) bool) (*Map, error) {
 	if len(encoded) == 0 {
 		return nil, nil
 	}
 	if encoded[0] != encodingVersion {
 		return nil, fmt.Errorf("%w: version is %d, expected %d", ErrCorrupt, encoded[0], encodingVersion)
 	}
-	dictionary, retained := NewBuilder(nil), slices.Clone(encoded)
-	for encoded = encoded[1:]; ; encoded = encoded[1+int(encoded[0]):] {
-		expectedID := uint32(len(dictionary.names) + 1)
-		if len(encoded) == 0 || len(encoded) <= int(encoded[0]) {
-			return nil, fmt.Errorf("%w: name %d is truncated", ErrCorrupt, expectedID)
+	rest, nameCount := encoded[1:], 0
+	for {
+		if len(rest) == 0 || len(rest) <= int(rest[0]) {
+			return nil, fmt.Errorf("%w: name %d is truncated", ErrCorrupt, nameCount+1)
 		}
-		if encoded[0] == 0 {
+		name := rest[1:][:rest[0]]
+		if rest = rest[1+len(name):]; len(name) == 0 {
 			break
 		}
-		name := string(encoded[1 : 1+int(encoded[0])])
-		if id, err := dictionary.AddName(name); err != nil || id != expectedID {
-			return nil, fmt.Errorf("%w: name %d, %q, is invalid or repeated", ErrCorrupt, expectedID, name)
+		if nameCount++; nameCount > traffic.MaxCustomerID || !addName(uint32(nameCount), name) {
+			return nil, fmt.Errorf("%w: name %d, %q, is invalid or repeated", ErrCorrupt, nameCount, name)
 		}
 	}
-	rows, err := decodeRows(encoded[1:], len(dictionary.names))
+	rows, err := decodeRows(rest, nameCount)
 	if err != nil {
 		return nil, err
 	}
-	return newMap(dictionary.names, dictionary.ids, rows, retained), nil
+	return newMap(rows, encoded), nil
 }
 
 // decodeRows counts the rows first, because growing the slice would allocate five times its size.

@@ -72,7 +72,11 @@ func TestLookupMatchesLinearSearch(t *testing.T) {
 			}
 		}
 		ids := slices.Repeat([]uint32{1}, len(batch))
-		customers.LookupBatch(batch, ids)
+		prefixes, err := DecodePrefixes(customers.Encode())
+		if err != nil || prefixes.Digest() != customers.Digest() {
+			t.Fatalf("DecodePrefixes gives digest %x, %v, expected %x", prefixes.Digest(), err, customers.Digest())
+		}
+		prefixes.LookupBatch(batch, ids)
 		for i, address := range batch {
 			if expected := customers.Lookup(address); ids[i] != expected {
 				t.Fatalf("LookupBatch gives %d for %+v, expected %d", ids[i], address, expected)

@@ -41,7 +41,7 @@ func (c *CustomerCache) load(digest uint64, fetch func(digest uint64) ([]byte, e
 		if err != nil {
 			return nil, err
 		}
-		customers, err := customer.Decode(encoded)
+		customers, err := customer.DecodePrefixes(encoded)
 		if err == nil && customers.Digest() != digest {
 			return nil, fmt.Errorf("customer map has digest %016x, expected %016x", customers.Digest(), digest)
 		}
@@ -50,11 +50,12 @@ func (c *CustomerCache) load(digest uint64, fetch func(digest uint64) ([]byte, e
 	path := filepath.Join(c.directory, name)
 	customers, err := decode(os.ReadFile(path))
 	if err != nil {
-		if customers, err = decode(fetch(digest)); err != nil {
+		encoded, err := fetch(digest)
+		if customers, err = decode(encoded, err); err != nil {
 			return nil, err
 		}
 		c.removeUnusedFiles()
-		if err := configfile.WriteFile(path, customers.Encode()); err != nil {
+		if err := configfile.WriteFile(path, encoded); err != nil {
 			slog.Warn("store the customer map", "error", err)
 		}
 	}
