@@ -11,8 +11,8 @@ import (
 const busyPacketCount = 50_000
 
 // scalingInput gives a busy edge two processors, one that counts and one that seals. A
-// quiet edge gets one, because every wake-up also wakes any idle processor: that was a
-// quarter of its CPU time. See journal/quiet-edge.md.
+// quiet edge gets one, because every wake-up also wakes any idle processor: that cost
+// up to a quarter of its CPU time. See journal/quiet-edge.md.
 type scalingInput struct {
 	meter.Input
 	packetCount uint64

@@ -55,16 +55,21 @@ func (r *Recorder) Select(packetCount int) []uint32 {
 // Add counts a sample that was drawn with the epoch's probability, by Select or by the
 // input itself. sample.Count must not be 0.
 func (r *Recorder) Add(sample traffic.Sample) {
-	if r.batch.Append(&sample); r.batch.Length == sketch.BatchCapacity {
+	if r.batch.Append(sample.SrcPrefix, sample.Customer, sample.DstPort, sample.Count, sample.Bytes) {
 		r.flush()
 	}
 }
 
 // AddHeader is Add for a sample of count packets with the given header and total length.
 func (r *Recorder) AddHeader(header *packet.Header, count uint32, bytes uint64) {
-	r.headerIndexes[r.headerCount], r.destinations[r.headerCount] = uint8(r.batch.Length), header.Destination
+	// A copy of the whole address would read 16 bytes at once, and wait for the parser's narrower writes.
+	from, to := &header.Destination, &r.destinations[r.headerCount]
+	to.Words[0], to.Words[1], to.Family = from.Words[0], from.Words[1], from.Family
+	r.headerIndexes[r.headerCount] = uint8(r.batch.Length)
 	r.headerCount++
-	r.Add(traffic.Sample{SrcPrefix: header.SrcPrefix, DstPort: header.DstPort, Bytes: bytes, Count: count})
+	if r.batch.Append(header.SrcPrefix, traffic.None, header.DstPort, count, bytes) {
+		r.flush()
+	}
 }
 
 func (r *Recorder) flush() {

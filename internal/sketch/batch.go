@@ -19,12 +19,12 @@ type Batch struct {
 	SrcPrefix, Customer, DstPort, Count, Bytes Column
 }
 
-// Append adds sample to a Batch that is not full.
-func (b *Batch) Append(sample *traffic.Sample) {
+// Append adds a sample to a Batch that is not full.
+func (b *Batch) Append(srcPrefix uint64, customer, dstPort, count uint32, bytes uint64) (isFull bool) {
 	i := uint8(b.Length)
-	b.SrcPrefix[i], b.Customer[i], b.DstPort[i] = sample.SrcPrefix, uint64(sample.Customer), uint64(sample.DstPort)
-	b.Count[i], b.Bytes[i] = uint64(sample.Count), sample.Bytes
+	b.SrcPrefix[i], b.Customer[i], b.DstPort[i], b.Count[i], b.Bytes[i] = srcPrefix, uint64(customer), uint64(dstPort), uint64(count), bytes
 	b.Length++
+	return b.Length == BatchCapacity
 }
 
 // zeroColumn is the Group of every single-field dimension.

@@ -41,7 +41,7 @@ func countSamples(set *Set, config Config, samples []traffic.Sample) []Table {
 	for chunk := range slices.Chunk(samples, BatchCapacity) {
 		var batch Batch
 		for i := range chunk {
-			batch.Append(&chunk[i])
+			appendSample(&batch, chunk[i])
 		}
 		set.Add(&batch)
 	}
@@ -225,7 +225,7 @@ func TestMemoryIsBoundedUnderDistinctKeys(t *testing.T) {
 			if i%(sampleCount/heavyCount) == 0 {
 				sample.SrcPrefix = heavyKey
 			}
-			if batch.Append(&sample); batch.Length == BatchCapacity || i == sampleCount-1 {
+			if appendSample(batch, sample) || i == sampleCount-1 {
 				set.Add(batch)
 				batch.Length = 0
 			}
@@ -247,4 +247,8 @@ func TestMemoryIsBoundedUnderDistinctKeys(t *testing.T) {
 			t.Errorf("heavy key has Count %d, expected %d", actual, heavyCount)
 		}
 	}
+}
+
+func appendSample(batch *Batch, sample traffic.Sample) (isFull bool) {
+	return batch.Append(sample.SrcPrefix, sample.Customer, sample.DstPort, sample.Count, sample.Bytes)
 }
