@@ -28,11 +28,7 @@ func mergeSummaries(base Entries, sources []*summary.Table) (Entries, error) {
 		entries, err := sources[0].AppendEntries(nil)
 		return NewEntries(entries), err
 	}
-	entryCount := 0
-	for _, source := range sources {
-		entryCount += source.EntryCount
-	}
-	spans := splitSources(sources, entryCount)
+	spans := splitSources(sources)
 	partitions, errs := make([]*partition, len(spans)), make([]error, len(spans))
 	for i := range partitions {
 		partitions[i] = acquirePartition()
@@ -42,7 +38,7 @@ func mergeSummaries(base Entries, sources []*summary.Table) (Entries, error) {
 	if err != nil {
 		return nil, err
 	}
-	ranges := splitKeys(samples, base.Count()+entryCount)
+	ranges := splitKeys(samples, base.Count()+countEntries(sources))
 	parallel.Run(len(spans), func(i int) { errs[i] = partitions[i].fill(spans[i], ranges) })
 	if err := errors.Join(errs...); err != nil {
 		return nil, err
@@ -59,8 +55,16 @@ func mergeSummaries(base Entries, sources []*summary.Table) (Entries, error) {
 	}), nil
 }
 
-// splitSources divides sources, which have totalCount entries, into spans with about equal numbers of them.
-func splitSources(sources []*summary.Table, totalCount int) (spans [][]*summary.Table) {
+func countEntries(sources []*summary.Table) (entryCount int) {
+	for _, source := range sources {
+		entryCount += source.EntryCount
+	}
+	return entryCount
+}
+
+// splitSources divides sources into spans with about equal numbers of entries.
+func splitSources(sources []*summary.Table) (spans [][]*summary.Table) {
+	totalCount := countEntries(sources)
 	spanCount := min(totalCount/minSpanEntryCount, parallel.CountWorkers(), maxSpanCount)
 	start, entryCount := 0, 0
 	for i, source := range sources {

@@ -1,6 +1,7 @@
 package aggregate
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/rivermark/sketchmon/internal/summary"
@@ -74,8 +75,10 @@ func (p *partition) sampleKeys(sources []*summary.Table) ([]summary.IndexedKey, 
 func (p *partition) fill(sources []*summary.Table, ranges []traffic.KeyRange) error {
 	p.columns.Reset()
 	p.direct = p.direct[:0]
+	// The margin for uneven ranges spares most of them a reallocation.
+	rangeKeyCount := countEntries(sources) / len(ranges) * 5 / 4
 	for i := range ranges {
-		p.keysByRange[i] = p.keysByRange[i][:0]
+		p.keysByRange[i] = slices.Grow(p.keysByRange[i][:0], rangeKeyCount)
 	}
 	for _, source := range sources {
 		retainedCount := len(p.columns.Counts)

@@ -7,7 +7,9 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/rivermark/sketchmon/internal/aggregate"
 	"github.com/rivermark/sketchmon/internal/contract"
@@ -94,18 +96,63 @@ func BenchmarkDecodeEpoch(b *testing.B) {
 	b.ReportMetric(float64(len(slices.Concat(epoch.encoded...))), "bytes")
 }
 
+// readProcessTime returns the user and system time of all threads.
+func readProcessTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for a bad argument.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
 func BenchmarkMergeEpoch(b *testing.B) {
 	epoch := loadSteadyEpoch()
 	for _, test := range []struct{ dimensionCount, batchCount int }{{3, 1}, {3, 4}, {5, 1}} {
 		b.Run(fmt.Sprintf("dimensions=%d/batches=%d", test.dimensionCount, test.batchCount), func(b *testing.B) {
 			b.ReportAllocs()
-			var merged *aggregate.Aggregate
+			dimensions := epoch.engine.Schema.Dimensions[:test.dimensionCount]
+			// The first merge of a process also allocates the buffers that the others reuse.
+			merged, start := epoch.merge(test.batchCount, dimensions...), readProcessTime()
 			for b.Loop() {
-				merged = epoch.merge(test.batchCount, epoch.engine.Schema.Dimensions[:test.dimensionCount]...)
+				merged = epoch.merge(test.batchCount, dimensions...)
 			}
+			b.ReportMetric(float64((readProcessTime()-start).Milliseconds())/float64(b.N), "cpu-ms")
 			b.ReportMetric(float64(merged.MemoryBytes()>>20), "MiB")
 		})
 	}
+}
+
+// BenchmarkMergeLastRound measures the time from the last few summaries until every ranking of the fleet is ready.
+func BenchmarkMergeLastRound(b *testing.B) {
+	const lateCount = 40
+	epoch := loadSteadyEpoch()
+	for b.Loop() {
+		b.StopTimer()
+		merged := aggregate.New(aggregate.Config{Schema: epoch.engine.Schema, Roster: epoch.roster})
+		for index, s := range epoch.summaries {
+			if index == len(epoch.summaries)-lateCount {
+				_ = merged.Merge()
+				b.StartTimer()
+			}
+			_ = merged.Add(traffic.EdgeID(index+1), s)
+		}
+		for _, dimension := range epoch.engine.Schema.Dimensions[:3] {
+			view, _ := merged.View(aggregate.Scope{}, dimension)
+			for _, measure := range measures {
+				view.Rank(aggregate.Selection{}, measure, DefaultLimit, 0)
+			}
+		}
+	}
+}
+
+// BenchmarkMergeRegion measures the first query of each region in turn.
+func BenchmarkMergeRegion(b *testing.B) {
+	epoch := loadSteadyEpoch()
+	for b.Loop() {
+		merged := epoch.merge(1)
+		for _, region := range epoch.roster.Regions() {
+			_, _ = merged.View(aggregate.Scope{Region: region}, traffic.SrcPrefix)
+		}
+	}
+	b.ReportMetric(float64(b.Elapsed().Milliseconds())/float64(b.N*len(epoch.roster.Regions())), "ms/region")
 }
 
 // BenchmarkTopAcrossShards includes the encoding of every request and reply, but no network.

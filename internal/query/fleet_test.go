@@ -53,7 +53,7 @@ func newFleet(kind traffic.SketchKind, edges ...testEdge) *testFleet {
 	return &testFleet{sketch.Schema{Kind: kind, Dimensions: traffic.DefaultDimensions(), CustomerMapDigest: customers.Digest()}, customers, edges}
 }
 
-func (f *testFleet) seal(t testing.TB, index int, random *rand.Rand) *summary.Summary {
+func (f *testFleet) encode(index int, random *rand.Rand) []byte {
 	edge, recorder := &f.edges[index], new(meter.Recorder)
 	recorder.Reset(meter.Settings{Epoch: testEpoch, Probability: 1 / max(edge.weight, 1), Schema: f.schema}, random.Uint64())
 	rate := max(edge.exporterRate, 1)
@@ -81,7 +81,11 @@ func (f *testFleet) seal(t testing.TB, index int, random *rand.Rand) *summary.Su
 	if edge.modify != nil {
 		edge.modify(&measurement, &options)
 	}
-	s, err := summary.Decode(summary.Seal(options, measurement, random))
+	return summary.Seal(options, measurement, random)
+}
+
+func (f *testFleet) seal(t testing.TB, index int, random *rand.Rand) *summary.Summary {
+	s, err := summary.Decode(f.encode(index, random))
 	if err != nil {
 		t.Fatal(err)
 	}
