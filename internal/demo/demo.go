@@ -26,9 +26,6 @@ import (
 // DefaultRetention keeps the demo's disk use to a third of a default cluster's.
 const DefaultRetention = 10 * time.Minute
 
-// enrollmentTime is the usual duration of loadgen.Enroll.
-const enrollmentTime = 2 * time.Second
-
 // Options describes a demo cluster. Zero values select defaults.
 type Options struct {
 	// Executable is the sketchmon binary. The default is the running one.
@@ -121,6 +118,7 @@ func (c *Cluster) startEdges(ctx context.Context, loadDuration time.Duration) er
 	edgeCount := len(c.Workload.Edges)
 	// Every edge must have loaded its workload and connected before the first epoch.
 	startupTime := estimateStartupTime(edgeCount) + 3*loadDuration
+	enrollmentTime := time.Second + time.Duration(edgeCount)*time.Millisecond
 	// Enrolling early in an epoch lets the edges start before their first summary is expected.
 	if remaining := time.Until(traffic.EpochAt(time.Now()).End()); remaining < startupTime+enrollmentTime {
 		select {

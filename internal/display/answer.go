@@ -79,9 +79,10 @@ func NewTotals(answer *query.Answer, format Format) *Document {
 	d.addRecord("key", "estimate", "lower", "upper", "dimension", "measure", "partial")
 	var rows [][]string
 	for _, result := range answer.Results {
-		if format == CSV {
+		switch format {
+		case CSV:
 			d.addRecord(result.Key, result.Estimate, result.Lower, result.Upper, answer.Dimension, answer.Measure, answer.Partial)
-		} else if format == Table {
+		case Table:
 			rows = append(rows, []string{result.Key, humanize.Commaf(result.Estimate), humanize.Commaf(result.Lower),
 				humanize.Commaf(result.Upper), formatPercent(result.Estimate / max(answer.Total, 1))})
 		}
