@@ -6,6 +6,7 @@ package csvtable
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -77,21 +78,20 @@ func (f Format) Read(input io.Reader, visit func(*Row) error) error {
 	if _, err := text.Discard(layout.skippedBytes); err != nil {
 		return err
 	}
-	reader := newRecordReader(text, layout.separator)
+	reader := lineSplitter{text: text, records: newRecordReader(text, layout.separator), splitLineCount: layout.skippedLines}
 	row := Row{columns: f.Columns, cellIndexes: layout.cellIndexes}
 	for {
-		row.cells, err = reader.Read()
+		cells, line, err := reader.readCells()
 		if errors.Is(err, io.EOF) {
 			return nil
 		}
 		if parseError, ok := errors.AsType[*csv.ParseError](err); ok {
-			return fmt.Errorf("line %d: %w", layout.skippedLines+parseError.StartLine, parseError.Err)
+			return fmt.Errorf("line %d: %w", reader.splitLineCount+parseError.StartLine, parseError.Err)
 		}
 		if err != nil {
 			return fmt.Errorf("after line %d: %w", row.Line, err)
 		}
-		line, _ := reader.FieldPos(0)
-		row.Line, lines.rowBytes = layout.skippedLines+line, 0
+		row.cells, row.Line, lines.rowBytes = cells, line, 0
 		switch cellCount := len(trimCells(row.cells)); {
 		case cellCount > layout.cellCount:
 			err = fmt.Errorf("row has %d cells, but the table has %d columns; quote cells that contain %q",
@@ -103,6 +103,42 @@ func (f Format) Read(input io.Reader, visit func(*Row) error) error {
 			return fmt.Errorf("line %d: %w", row.Line, err)
 		}
 	}
+}
+
+// lineSplitter splits a buffered line without quotes itself, which is faster than records.
+type lineSplitter struct {
+	text *bufio.Reader
+	// records reads text with no buffer of its own.
+	records *csv.Reader
+	cells   []string
+	// recordLineCount is the lines that records has read, and splitLineCount all others.
+	recordLineCount, splitLineCount int
+}
+
+// readCells returns the next row, and the number of its first line.
+func (s *lineSplitter) readCells() ([]string, int, error) {
+	buffered, _ := s.text.Peek(s.text.Buffered())
+	if end := bytes.IndexByte(buffered, '\n'); end >= 0 && bytes.IndexByte(buffered[:end], '"') < 0 {
+		line, start := string(buffered[:end]), 0
+		s.cells = s.cells[:0]
+		for index := range len(line) {
+			if line[index] == byte(s.records.Comma) {
+				s.cells, start = append(s.cells, line[start:index]), index+1
+			}
+		}
+		s.cells = append(s.cells, line[start:])
+		s.splitLineCount++
+		_, err := s.text.Discard(end + 1)
+		return s.cells, s.splitLineCount + s.recordLineCount, err
+	}
+	cells, err := s.records.Read()
+	if err != nil {
+		return nil, 0, err
+	}
+	firstLine, _ := s.records.FieldPos(0)
+	lastCellLine, _ := s.records.FieldPos(len(cells) - 1)
+	s.recordLineCount = lastCellLine + strings.Count(cells[len(cells)-1], "\n")
+	return cells, s.splitLineCount + firstLine, nil
 }
 
 // decodeText returns input as UTF-8 text.
@@ -128,8 +164,11 @@ type lineReader struct {
 
 func (r *lineReader) Read(buffer []byte) (int, error) {
 	readCount, err := r.input.Read(buffer)
-	output := buffer[:0]
-	for _, character := range buffer[:readCount] {
+	output, input := buffer[:0], buffer[:readCount]
+	if r.previous != '\r' && bytes.IndexByte(input, '\r') < 0 {
+		output, input = input, nil
+	}
+	for _, character := range input {
 		if character == '\r' {
 			output = append(output, '\n')
 		} else if character != '\n' || r.previous != '\r' {
