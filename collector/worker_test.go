@@ -121,23 +121,49 @@ func TestDropsAndPanicsAreCountedAsLoss(t *testing.T) {
 	}
 }
 
+// countWorkerAllocations returns the profiled allocations within the methods of Worker.
+// runtime.MemStats would include those of the runtime's own goroutines.
+func countWorkerAllocations() (allocationCount int64) {
+	runtime.GC() // The profile is as of the last collection.
+	recordCount, _ := runtime.MemProfile(nil, true)
+	records := make([]runtime.MemProfileRecord, 2*recordCount+100)
+	recordCount, _ = runtime.MemProfile(records, true)
+	for _, record := range records[:recordCount] {
+		for frames, hasMore := runtime.CallersFrames(record.Stack()), true; hasMore; {
+			var frame runtime.Frame
+			if frame, hasMore = frames.Next(); strings.Contains(frame.Function, "collector.(*Worker).") {
+				allocationCount += record.AllocObjects
+				break
+			}
+		}
+	}
+	return allocationCount
+}
+
 // TestPacketPathDoesNotAllocate includes the first call of an epoch, table growth and compaction.
 func TestPacketPathDoesNotAllocate(t *testing.T) {
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	defer func(rate int) { runtime.MemProfileRate = rate }(runtime.MemProfileRate)
+	runtime.MemProfileRate = 1
 	f := newFixture(t, 0.5)
 	frames := slices.Repeat([][]byte{inputtest.BuildUDPFrame("192.0.2.1", "198.51.100.9", 53, nil)}, 5000)
+	initialCount := countWorkerAllocations()
 	for _, packetCount := range []int{1_000_000, 10, 10, 1_000_000} {
-		var before, after runtime.MemStats
-		runtime.GC() // A collection in progress allocates for its own workers.
-		runtime.ReadMemStats(&before)
 		f.ObserveFrames(frames)
 		f.ObservePackets(packetCount, func(index int) Packet { return describeDistinctSource(index % packetCount) })
 		f.ReportDrops(1)
-		runtime.ReadMemStats(&after)
-		m := f.closeEpoch()
-		if isCompacted := m.Tables[0].Threshold > 1; after.Mallocs != before.Mallocs || isCompacted != (packetCount > 10) {
-			t.Errorf("epoch %d made %d allocations with threshold %d, expected none", m.Epoch, after.Mallocs-before.Mallocs, m.Tables[0].Threshold)
+		m, allocationCount := f.closeEpoch(), countWorkerAllocations()-initialCount
+		if isCompacted := m.Tables[0].Threshold > 1; allocationCount != 0 || isCompacted != (packetCount > 10) {
+			t.Errorf("%d allocations by epoch %d, whose threshold is %d, expected none", allocationCount, m.Epoch, m.Tables[0].Threshold)
 		}
+	}
+	// The count is valid only if it detects an allocation.
+	var retained []*Packet
+	f.ObservePackets(100, func(int) Packet {
+		retained = append(retained, new(Packet))
+		return Packet{}
+	})
+	if actual := countWorkerAllocations() - initialCount; actual < int64(len(retained)) {
+		t.Errorf("%d allocations were counted, expected at least %d", actual, len(retained))
 	}
 }
 

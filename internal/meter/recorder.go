@@ -62,10 +62,7 @@ func (r *Recorder) Add(sample traffic.Sample) {
 
 // AddHeader is Add for a sample of count packets with the given header and total length.
 func (r *Recorder) AddHeader(header *packet.Header, count uint32, bytes uint64) {
-	// A copy of the whole address would read 16 bytes at once, and wait for the parser's narrower writes.
-	from, to := &header.Destination, &r.destinations[r.headerCount]
-	to.Words[0], to.Words[1], to.Family = from.Words[0], from.Words[1], from.Family
-	r.headerIndexes[r.headerCount] = uint8(r.batch.Length)
+	r.headerIndexes[r.headerCount], r.destinations[r.headerCount] = uint8(r.batch.Length), header.Destination
 	r.headerCount++
 	if r.batch.Append(header.SrcPrefix, traffic.None, header.DstPort, count, bytes) {
 		r.flush()
