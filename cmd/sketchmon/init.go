@@ -43,8 +43,8 @@ PORT (default 7700), edges on PORT+1 and other coordinators on PORT+2.`,
 				return err
 			}
 			if flags.reissuedNode != "" {
-				fmt.Fprintf(command.OutOrStdout(), "Wrote %s without data, and updated the client files. Copy it over the coordinator's directory,\n"+
-					"or to a new machine, where the coordinator copies the data of its shard.\n", filepath.Dir(cluster.Coordinators[0].ConfigFile))
+				fmt.Fprintf(command.OutOrStdout(), "Wrote %s without data, and updated the client files. To renew the coordinator, install the\n"+
+					"certificate, key and tokens, and restart it. To replace it, start it from this directory; it copies its shard's data.\n", filepath.Dir(cluster.Coordinators[0].ConfigFile))
 				return nil
 			}
 			printNextSteps(command.OutOrStdout(), cluster)

@@ -91,7 +91,7 @@ func newRestoreCommand() *cobra.Command {
 		}
 		defer file.Close()
 		loss := "Everything that the shard acknowledged after the backup will be lost: summaries, history,\n" +
-			"enrolments, revocations and contract changes.\n" + supersededNotice
+			"enrollments, revocations and contract changes.\n" + supersededNotice
 		return confirmLoss(loss, func() error { return replica.Restore(config.Directory, config.Self.Name, file, time.Now()) })
 	})
 }
@@ -119,7 +119,7 @@ func newForceCommand() *cobra.Command {
 			return err
 		}
 		loss := fmt.Sprintf("The log of %s ends at index %d in term %d. Whatever %s acknowledged beyond it will be\n"+
-			"lost: summaries, history, enrolments, revocations and contract changes.\n%s",
+			"lost: summaries, history, enrollments, revocations and contract changes.\n%s",
 			data.Name, data.LastIndex, data.Term, strings.Join(data.OtherNames, " and "), supersededNotice)
 		return confirmLoss(loss, func() error { return replica.ForceGroup(config.Directory, time.Now()) })
 	})

@@ -2,6 +2,7 @@ package display
 
 import (
 	"fmt"
+	"strings"
 
 	"github.com/rivermark/sketchmon/internal/allocator"
 	"github.com/rivermark/sketchmon/internal/api"
@@ -44,7 +45,7 @@ func NewContractChange(change api.ContractChange, isDryRun bool) *Document {
 	var rows [][]string
 	addRow := func(quantity, title string, before, after float64) {
 		d.addRecord(quantity, before, after)
-		ratio := chooseText(before > 0, fmt.Sprintf("%+.1f%%", 100*(after/before-1)))
+		ratio := chooseText(before > 0, strings.Replace(fmt.Sprintf("%+.1f%%", 100*(after/before-1)), "-0.0", "+0.0", 1))
 		rows = append(rows, []string{title, formatQuantity(before, ""), formatQuantity(after, ""), ratio})
 	}
 	before, after := &change.Current, &change.Proposed
