@@ -7,7 +7,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"math"
 	"math/rand/v2"
 	"net/url"
@@ -150,12 +149,11 @@ func (c *checker) checkWholeRange(lastEpoch traffic.Epoch) {
 		var lowest, highest uint64
 		for epoch := c.firstEpoch; epoch <= answer.Epoch; epoch++ {
 			for index, count := range c.loadTotals(epoch) {
-				h := c.findHistory(index, epoch)
-				summaries := slices.Collect(maps.Values(h.sent))
-				isCountable := slices.ContainsFunc(summaries, func(s *sentSummary) bool { return s.Missing == "" })
+				h := &c.loadHistories(epoch)[index]
+				isCountable := slices.ContainsFunc(h.sent, func(s sentSummary) bool { return s.Missing == "" })
 				if isCountable && h.conflictAt.IsZero() {
 					highest += count.Packets
-					if len(summaries) == 1 && !h.storedAt.IsZero() {
+					if len(h.sent) == 1 && !h.storedAt.IsZero() {
 						lowest += count.Packets
 					}
 				}

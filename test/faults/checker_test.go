@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"maps"
 	"math"
 	"slices"
 	"strconv"
@@ -48,8 +47,8 @@ func (c *cluster) addViolation(broken promise, format string, arguments ...any) 
 type summaryHistory struct {
 	id     summaryID
 	events []edgeEvent
-	// sent is by digest.
-	sent map[uint64]*sentSummary
+	// sent holds the distinct summaries.
+	sent []sentSummary
 	// storedAt and conflictAt are the earliest times at which an edge or a client had proof of each, or zero.
 	storedAt, conflictAt time.Time
 }
@@ -75,7 +74,8 @@ func isBefore(proof, start time.Time) bool { return !proof.IsZero() && proof.Bef
 type checker struct {
 	*cluster
 	edgeIndexes map[string]int
-	histories   map[summaryID]*summaryHistory
+	// histories is by epoch and edge index.
+	histories map[traffic.Epoch][]summaryHistory
 	// totals holds each edge's true count, by epoch.
 	totals map[traffic.Epoch][]workload.Count
 	// counts holds what was checked, by description.
@@ -85,13 +85,15 @@ type checker struct {
 func (c *cluster) newChecker() *checker {
 	return &checker{
 		cluster: c, edgeIndexes: c.workload.IndexEdgeNames(),
-		histories: map[summaryID]*summaryHistory{}, totals: map[traffic.Epoch][]workload.Count{}, counts: map[string]int{},
+		histories: map[traffic.Epoch][]summaryHistory{}, totals: map[traffic.Epoch][]workload.Count{}, counts: map[string]int{},
 	}
 }
 
 func (c *checker) checkRecord() {
 	for id, events := range c.record.events {
-		c.histories[id] = c.checkEvents(id, events)
+		h := &c.loadHistories(id.epoch)[id.edge-1]
+		h.events = events
+		c.checkEvents(h)
 	}
 	// In this order, an answer is checked after every answer that ended before its request began.
 	slices.SortFunc(c.record.exchanges, func(a, b exchange) int { return a.end.Compare(b.end) })
@@ -113,21 +115,22 @@ func (c *checker) checkRecord() {
 }
 
 // checkEvents checks the measurements, sends and acknowledgements of one edge's epoch.
-func (c *checker) checkEvents(id summaryID, events []edgeEvent) *summaryHistory {
-	h := &summaryHistory{id: id, events: events, sent: map[uint64]*sentSummary{}}
+func (c *checker) checkEvents(h *summaryHistory) {
 	digestsBySpool, outcomeCounts := map[string][]uint64{}, map[ingestpb.Acknowledgement_Outcome]int{}
 	var probabilities []float64
 	var acknowledgedSpools []string
-	for _, event := range events {
+	for _, event := range h.events {
 		switch {
 		case event.Sent != nil:
 			c.counts["summaries sent"]++
-			h.sent[event.Sent.Digest] = event.Sent
+			if !slices.Contains(h.sent, *event.Sent) {
+				h.sent = append(h.sent, *event.Sent)
+			}
 			digestsBySpool[event.Spool] = slices.Compact(append(digestsBySpool[event.Spool], event.Sent.Digest))
 		case event.Outcome != 0:
 			c.counts["acknowledgements "+strings.ToLower(strings.TrimPrefix(event.Outcome.String(), "OUTCOME_"))]++
 			outcomeCounts[event.Outcome]++
-			if event.Outcome == ingestpb.Acknowledgement_OUTCOME_EXPIRED && id.epoch >= c.findRetainedEpoch(event.Time) {
+			if event.Outcome == ingestpb.Acknowledgement_OUTCOME_EXPIRED && h.id.epoch >= c.findRetainedEpoch(event.Time) {
 				c.addViolation(promiseDurable, "a summary was refused within the retention: %s", h)
 			}
 		default:
@@ -167,11 +170,10 @@ func (c *checker) checkEvents(id summaryID, events []edgeEvent) *summaryHistory 
 	for _, sent := range h.sent {
 		c.checkRate(h, sent, probabilities)
 	}
-	return h
 }
 
 // checkRate compares a summary's stated rate with those that its meter used, and with its number of samples.
-func (c *checker) checkRate(h *summaryHistory, sent *sentSummary, probabilities []float64) {
+func (c *checker) checkRate(h *summaryHistory, sent sentSummary, probabilities []float64) {
 	if sent.Missing != "" || sent.PacketCount == 0 {
 		return
 	}
@@ -185,12 +187,11 @@ func (c *checker) checkRate(h *summaryHistory, sent *sentSummary, probabilities 
 	}
 }
 
-func (c *checker) findHistory(edgeIndex int, epoch traffic.Epoch) *summaryHistory {
-	id := summaryID{c.workload.Edges[edgeIndex].ID, epoch}
-	if c.histories[id] == nil {
-		c.histories[id] = &summaryHistory{id: id}
+func (c *checker) loadHistories(epoch traffic.Epoch) []summaryHistory {
+	for index := len(c.histories[epoch]); index < c.edgeCount; index++ {
+		c.histories[epoch] = append(c.histories[epoch], summaryHistory{id: summaryID{c.workload.Edges[index].ID, epoch}})
 	}
-	return c.histories[id]
+	return c.histories[epoch]
 }
 
 func (c *checker) loadTotals(epoch traffic.Epoch) []workload.Count {
@@ -321,8 +322,9 @@ func (c *checker) checkTotal(sent exchange, coveredIndexes []int) {
 func (c *checker) checkCoveredEdges(sent exchange, coveredIndexes []int) {
 	var expected float64
 	isComparable := sent.request.Keys != nil && sent.answer.Measure == traffic.Packets && len(sent.answer.Results) == 1
+	histories := c.loadHistories(sent.answer.Epoch)
 	for _, index := range coveredIndexes {
-		h := c.findHistory(index, sent.answer.Epoch)
+		h := &histories[index]
 		lowerTime(&h.storedAt, sent.end)
 		if len(h.sent) == 0 || isBefore(h.conflictAt, sent.start) {
 			c.addViolation(promiseNeverShort, "%s covers an edge that sent no summary, or had a known conflict: %s", sent, h)
@@ -344,8 +346,9 @@ func (c *checker) checkCoveredEdges(sent exchange, coveredIndexes []int) {
 
 // checkMissingEdges checks each reason against what was sent, and what was known to be stored before the request.
 func (c *checker) checkMissingEdges(sent exchange) {
+	histories := c.loadHistories(sent.answer.Epoch)
 	for _, gap := range sent.answer.Coverage.Missing {
-		h := c.findHistory(c.edgeIndexes[gap.Edge], sent.answer.Epoch)
+		h := &histories[c.edgeIndexes[gap.Edge]]
 		switch gap.Reason {
 		case traffic.ReasonShardUnreachable:
 			continue
@@ -368,7 +371,7 @@ func (c *checker) checkMissingEdges(sent exchange) {
 				continue
 			}
 		default:
-			if !slices.ContainsFunc(slices.Collect(maps.Values(h.sent)), func(s *sentSummary) bool { return s.Missing == gap.Reason }) {
+			if !slices.ContainsFunc(h.sent, func(s sentSummary) bool { return s.Missing == gap.Reason }) {
 				c.addViolation(promiseDurable, "%s gives the reason %s, which the edge did not send: %s", sent, gap.Reason, h)
 			}
 		}

@@ -31,8 +31,10 @@ type input struct {
 	position uint64
 	// probabilities lists the rates in use for successive batches of each epoch, without repeats.
 	probabilities map[traffic.Epoch][]float64
-	// measuredEpoch is the last collected epoch that had packets.
-	measuredEpoch traffic.Epoch
+	// measuredEpoch is the last collected epoch that the edge must seal. It need not seal
+	// one that a clock step has skipped, which it collects right after another.
+	measuredEpoch  traffic.Epoch
+	followsCollect bool
 }
 
 func newInput(host *edgeHost, edgeIndex int) *input {
@@ -102,6 +104,7 @@ func (in *input) countBytesBefore(position uint64) uint64 {
 
 // PacketCount implements meter.Input.
 func (in *input) PacketCount() uint64 {
+	in.followsCollect = false
 	in.offerArrivals()
 	return in.Meter.PacketCount()
 }
@@ -114,9 +117,10 @@ func (in *input) Collect(epoch traffic.Epoch) meter.Measurement {
 		Edge: in.host.workload.Edges[in.edgeIndex].ID, Epoch: epoch,
 		Probabilities: in.probabilities[epoch], IsPreviousSealed: in.measuredEpoch == epoch-1,
 	})
-	if measurement.PacketCount > 0 {
+	if !in.followsCollect {
 		in.measuredEpoch = epoch
 	}
+	in.followsCollect = true
 	delete(in.probabilities, epoch)
 	in.host.crashAt(crashBeforeSealing, 0)
 	in.host.crashAt(crashWhileSealing, 1+rand.N(3*time.Millisecond))

@@ -25,7 +25,7 @@ type edgeEvent struct {
 	Sent          *sentSummary                     `json:",omitempty"`
 	Outcome       ingestpb.Acknowledgement_Outcome `json:",omitempty"`
 	Probabilities []float64                        `json:",omitempty"`
-	// IsPreviousSealed states that this process has measured packets in the previous epoch, and has had time to spool them.
+	// IsPreviousSealed states that this process has measured the previous epoch, and has had time to spool it.
 	IsPreviousSealed bool `json:",omitempty"`
 }
 
