@@ -18,8 +18,9 @@ type accumulator struct {
 	// multiplier is random, because the senders of traffic choose the keys.
 	multiplier uint64
 	sorter     summary.KeySorter
-	merged     []summary.Entry
-	input      summary.Columns
+	// input is a buffer for the caller of add, and merged one for mergeWith.
+	input  summary.Columns
+	merged []summary.Entry
 }
 
 var accumulatorPool = sync.Pool{New: func() any { return &accumulator{multiplier: rand.Uint64() | 1} }}

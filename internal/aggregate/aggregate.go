@@ -30,13 +30,12 @@ type Aggregate struct {
 	// views has the fleet and every region, in every dimension.
 	views map[viewID]*viewCache
 
-	// mutex protects reports and reportedCount, and the writes to revision.
+	// mutex protects reports, and the writes to revision.
 	mutex sync.Mutex
 	// reports is indexed like config.Roster.edges.
-	reports       []report
-	reportedCount int
-	revision      atomic.Uint64
-	summaryBytes  atomic.Int64
+	reports      []report
+	revision     atomic.Uint64
+	summaryBytes atomic.Int64
 }
 
 // report is what is known of one edge.
@@ -109,22 +108,12 @@ func (a *Aggregate) updateReport(edge traffic.EdgeID, update func(*report)) erro
 	update(&a.reports[index])
 	if a.reports[index] != previous {
 		a.revision.Add(1)
-		if previous == (report{}) {
-			a.reportedCount++
-		}
 	}
 	return nil
 }
 
 // Revision returns the number of summaries plus the number of conflicted edges.
 func (a *Aggregate) Revision() uint64 { return a.revision.Load() }
-
-// IsComplete reports whether every edge has a summary or a conflict.
-func (a *Aggregate) IsComplete() bool {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	return a.reportedCount == len(a.reports)
-}
 
 // MemoryBytes returns the approximate size of the summaries and the merged tables.
 func (a *Aggregate) MemoryBytes() int64 {

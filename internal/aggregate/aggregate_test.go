@@ -101,10 +101,6 @@ func TestViewsIgnoreOrderDuplicatesAndEarlierReads(t *testing.T) {
 				}
 			}
 		}
-		maps.Copy(added, conflicted)
-		if a.IsComplete() != (len(added) == len(edges)) {
-			t.Fatalf("IsComplete is %t with %d of %d edges", a.IsComplete(), len(added), len(edges))
-		}
 	})
 }
 

@@ -164,6 +164,7 @@ func (w *window) readBlock(offset uint, numbers *[blockLength]uint64, length int
 }
 
 // readUnary sets buckets from word, which has at least that many ones, and returns the bits that they take.
+// Inlining it or readOffsets would spill their loop variables to the stack.
 //
 //go:noinline
 func readUnary(word uint64, buckets []uint64) uint {

@@ -1,0 +1,127 @@
+package summary
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/rivermark/sketchmon/internal/traffic"
+)
+
+// The entries that have a level below sharedLevelCount and a size code of at most sharedSizeBits share their Counts.
+const (
+	sharedLevelCount = 32
+	sharedSizeBits   = 4
+)
+
+// decoder holds the buffers and the position of one AppendColumns.
+type decoder struct {
+	// stream is a copy of the table's, with room for a window at any bit offset.
+	stream                       []byte
+	offset                       uint
+	groupGaps, valueGaps, levels [blockLength]uint64
+	// next is the smallest key that the next entry can have, and limit has the largest fields.
+	next, limit traffic.Key
+	model
+	counts []Counts
+	// sharedIndexes has 1 + an index of counts for each level and size code that has occurred, and
+	// sharedWidths the width of that level's size code.
+	sharedIndexes [sharedLevelCount << sharedSizeBits]uint32
+	sharedWidths  [sharedLevelCount]uint8
+}
+
+var decoderPool = sync.Pool{New: func() any { return new(decoder) }}
+
+func (d *decoder) reset(t *Table, counts []Counts) {
+	paddedLength := len(t.stream) + len(window{})
+	stream := append(slices.Grow(d.stream[:0], paddedLength), t.stream...)[:paddedLength]
+	*d = decoder{}
+	d.stream, d.limit, d.model, d.counts = stream, t.getKeyLimit(), t.newModel(), counts
+}
+
+// decodeEntries sets keys from the stream, and reports whether they are valid.
+func (d *decoder) decodeEntries(keys []IndexedKey) bool {
+	for len(keys) > 0 {
+		block := keys[:min(len(keys), blockLength)]
+		keys = keys[len(block):]
+		w, offset := (*window)(d.stream[d.offset/8:]), d.offset%8
+		if d.limit.Group > 0 {
+			offset = w.readBlock(offset, &d.groupGaps, len(block))
+		}
+		offset = w.readBlock(offset, &d.valueGaps, len(block))
+		offset = w.readBlock(offset, &d.levels, len(block))
+		if offset >= malformedOffset || !d.decodeKeys(block) {
+			return false
+		}
+		if d.offset += d.decodeCounts(w, offset, block) - d.offset%8; d.offset > 8*uint(len(d.stream)-len(w)) {
+			return false
+		}
+	}
+	return true
+}
+
+// decodeKeys sets the keys of block, and reports whether they are valid.
+func (d *decoder) decodeKeys(block []IndexedKey) bool {
+	group, value, limit := uint64(d.next.Group), d.next.Value, d.limit.Value
+	if d.limit.Group == 0 {
+		first := value + d.valueGaps[0]
+		for i := range block {
+			value += d.valueGaps[uint(i)%blockLength]
+			block[i] = IndexedKey{Value: value}
+			value++
+		}
+		// The keys ascend, so if the first and the last have one bit length, the others need no check.
+		if last := value - 1; last <= limit && (limit < traffic.IPv6Base || first^last < first && !isUnassignedValue(last, limit)) {
+			d.next.Value = value
+			return true
+		}
+		value = d.next.Value
+	}
+	for i := range block {
+		groupGap := d.groupGaps[uint(i)%blockLength]
+		if group += groupGap; groupGap != 0 {
+			value = 0
+		}
+		if value += d.valueGaps[uint(i)%blockLength]; value > limit || isUnassignedValue(value, limit) {
+			return false
+		}
+		block[i] = IndexedKey{Group: uint32(group), Value: value}
+		value++
+	}
+	d.next = traffic.Key{Group: uint32(group), Value: value}
+	return group <= uint64(d.limit.Group)
+}
+
+// decodeCounts sets the indexes of block, and returns the offset after its size fields.
+func (d *decoder) decodeCounts(w *window, offset uint, block []IndexedKey) uint {
+	for i := 0; i < len(block); i++ {
+		// This loop has no call, so its variables stay in registers.
+		for ; i < len(block); i++ {
+			level := d.levels[uint(i)%blockLength]
+			if level >= sharedLevelCount {
+				break
+			}
+			width := uint(d.sharedWidths[level])
+			index := d.sharedIndexes[(level<<sharedSizeBits|w.load(offset)&lowMasks[width%64])%uint64(len(d.sharedIndexes))]
+			if index == 0 {
+				break
+			}
+			block[i].Index, offset = index-1, offset+width
+		}
+		if i < len(block) {
+			block[i].Index = uint32(len(d.counts))
+			offset += d.appendCounts(d.levels[i], w.load(offset))
+		}
+	}
+	return offset
+}
+
+// appendCounts decodes level and the size field at the start of word, and returns the width of that field.
+func (d *decoder) appendCounts(level, word uint64) uint {
+	width := d.countSizeFieldBits(level)
+	code := word & lowMasks[width%64]
+	d.counts = append(d.counts, d.computeCounts(level, code, width))
+	if level < sharedLevelCount && width <= sharedSizeBits {
+		d.sharedWidths[level], d.sharedIndexes[level<<sharedSizeBits|code] = uint8(width), uint32(len(d.counts))
+	}
+	return width
+}
