@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/rivermark/sketchmon/internal/interval"
 	"github.com/rivermark/sketchmon/internal/sketch"
 	"github.com/rivermark/sketchmon/internal/summary"
 	"github.com/rivermark/sketchmon/internal/traffic"
@@ -117,19 +118,20 @@ func (a *Aggregate) listParameters(sources []*summary.Table) []*Table {
 	for len(sources) > 0 {
 		run, keys := &Table{Hasher: hasher, KeyScopes: map[traffic.Key]Scopes{}}, sources[0].UnroundedKeys
 		var unrounded Scopes
-		sampledWeights := map[traffic.Key]float64{}
+		// sampled has the packet weight of the edges that sampled each key.
+		sampled := map[traffic.Key]interval.Scope{}
 		for ; len(sources) > 0 && slices.Equal(sources[0].UnroundedKeys, keys); sources = sources[1:] {
 			source := sources[0]
 			run.Scopes = run.Scopes.Add(computeScopes(source.Header, source.Weight()))
 			run.Candidates = append(run.Candidates, source.Candidates...)
 			unrounded = unrounded.Add(computeScopes(source.Header, source.UnroundedWeight()))
 			for _, entry := range source.UnroundedEntries() {
-				sampledWeights[entry.Key] = max(sampledWeights[entry.Key], source.UnroundedWeight())
+				sampled[entry.Key] = sampled[entry.Key].Add(interval.Scope{Weight: source.UnroundedWeight(), IsVarianceOverstated: source.IsVarianceOverstated()})
 			}
 		}
 		unrounded.Packets.UnsampledWeight = unrounded.Packets.Weight
 		for _, key := range keys {
-			unrounded.Packets.Weight = sampledWeights[key]
+			unrounded.Packets.Weight, unrounded.Packets.IsVarianceOverstated = sampled[key].Weight, sampled[key].IsVarianceOverstated
 			run.KeyScopes[key] = unrounded
 		}
 		runs = append(runs, run)

@@ -48,6 +48,9 @@ type Scope struct {
 	// UnsampledWeight replaces Weight for the edges that are known to have sampled none of
 	// the key's packets. Only a watched key has one.
 	UnsampledWeight float64
+	// IsVarianceOverstated is set if a watched key's variance can be far above the true one.
+	// The bound that UnsampledWeight allows would then be too low.
+	IsVarianceOverstated bool
 	// Loss is the counted loss, all of which may have belonged to any one key.
 	Loss Estimate
 	// Collision bounds the error that other keys add to an estimate from a count sketch.
@@ -70,12 +73,13 @@ func (s Scope) getLevel() (tailProbability, z float64) {
 // Add returns the parameters of the union of two disjoint sets of edges or epochs.
 func (s Scope) Add(other Scope) Scope {
 	return Scope{
-		Weight:          max(s.Weight, other.Weight),
-		UnsampledWeight: max(s.UnsampledWeight, other.UnsampledWeight),
-		Loss:            s.Loss.Add(other.Loss),
-		Collision:       s.Collision + other.Collision,
-		Total:           s.Total + other.Total,
-		IsTotalInexact:  s.IsTotalInexact || other.IsTotalInexact,
+		Weight:               max(s.Weight, other.Weight),
+		UnsampledWeight:      max(s.UnsampledWeight, other.UnsampledWeight),
+		IsVarianceOverstated: s.IsVarianceOverstated || other.IsVarianceOverstated,
+		Loss:                 s.Loss.Add(other.Loss),
+		Collision:            s.Collision + other.Collision,
+		Total:                s.Total + other.Total,
+		IsTotalInexact:       s.IsTotalInexact || other.IsTotalInexact,
 	}
 }
 
@@ -102,7 +106,7 @@ func (s *Scope) ComputeUpperBound(estimate Estimate) float64 {
 	switch {
 	case s.Collision > 0:
 		return highest.Value + math.Hypot(upper-highest.Value, s.Collision*z/Z)
-	case s.UnsampledWeight > MinUnsampledRatio*s.Weight && s.Loss.Value == 0 && !s.IsStrict:
+	case s.UnsampledWeight > MinUnsampledRatio*s.Weight && s.Loss.Value == 0 && !s.IsStrict && !s.IsVarianceOverstated:
 		return min(upper, estimate.Value+computeUnsampledMargin(weight, math.Sqrt(estimate.Variance)))
 	}
 	return upper

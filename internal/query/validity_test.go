@@ -168,6 +168,27 @@ func TestCoarseStepsAreValidAtEdgeScope(t *testing.T) {
 	c.checkWidth(t, "edge scope", 400)
 }
 
+// TestWatchedKeyIsValidIfItsVarianceIsOverstated counts the key exactly, beside an exporter whose
+// rate sets the stated variance. No error of the estimate then offsets the packets of the coarse edge.
+func TestWatchedKeyIsValidIfItsVarianceIsOverstated(t *testing.T) {
+	const coarseWeight, exporterRate = 1000, 100
+	watch := func(m *meter.Measurement, options *summary.Options) {
+		options.UnroundedKeys = map[traffic.Dimension][]traffic.Key{traffic.SrcPrefix: {{Value: traffic.IPv4Base}}}
+		if m.Probability == 1 {
+			m.ExporterRate, m.IsPacketCountEstimated = exporterRate, true
+		}
+	}
+	fleet := newFleet(traffic.SketchKeyed,
+		testEdge{flows: []flow{newPrefixFlow(0, 8000, 64)}, modify: watch},
+		testEdge{region: "west", weight: coarseWeight, flows: []flow{newPrefixFlow(1, 100_000, 64)}, modify: watch})
+	for shardCount := 1; shardCount <= 2; shardCount++ {
+		result := mustQuery(t, fleet.buildEngine(t, 1, shardCount), Request{Dimension: traffic.SrcPrefix, Keys: []string{formatPrefix(0)}}).Results[0]
+		if margin := result.Upper - result.Estimate; math.Exp(-margin/coarseWeight) > 0.05 {
+			t.Errorf("%d shards: the margin is %g packets, which all go unsampled with a probability above 5%%", shardCount, margin)
+		}
+	}
+}
+
 // TestBytesAreValidWhenLargePacketsAreRare leaves most keys without a sample of their large packets.
 func TestBytesAreValidWhenLargePacketsAreRare(t *testing.T) {
 	t.Parallel()

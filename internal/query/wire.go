@@ -102,7 +102,7 @@ func encodeReply(r *ShardReply) *querypb.ShardReply {
 		if s := row.Scope; i == 0 || s != rows[i-1].Scope {
 			wire.RowScopes = append(wire.RowScopes, &querypb.ScopeRun{
 				Weight: s.Weight, UnsampledWeight: s.UnsampledWeight, Loss: s.Loss.Value, LossVariance: s.Loss.Variance,
-				Collision: s.Collision, Total: s.Total, IsTotalInexact: s.IsTotalInexact,
+				Collision: s.Collision, Total: s.Total, IsTotalInexact: s.IsTotalInexact, IsVarianceOverstated: s.IsVarianceOverstated,
 			})
 		}
 		wire.RowScopes[len(wire.RowScopes)-1].RowCount++
@@ -148,7 +148,7 @@ func decodeRows(wire *querypb.ShardReply) ([]aggregate.Row, error) {
 	for _, run := range wire.RowScopes {
 		scope := interval.Scope{
 			Weight: run.Weight, UnsampledWeight: run.UnsampledWeight, Loss: interval.Estimate{Value: run.Loss, Variance: run.LossVariance},
-			Collision: run.Collision, Total: run.Total, IsTotalInexact: run.IsTotalInexact,
+			Collision: run.Collision, Total: run.Total, IsTotalInexact: run.IsTotalInexact, IsVarianceOverstated: run.IsVarianceOverstated,
 		}
 		for range run.RowCount {
 			i := len(rows)

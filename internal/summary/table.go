@@ -64,6 +64,10 @@ func (t *Table) UnroundedWeight() float64 {
 	return 0
 }
 
+// IsVarianceOverstated reports whether the variance of a key can be far above the true one: it assumes
+// the largest rate of several exporters, and that compaction affected every key.
+func (t *Table) IsVarianceOverstated() bool { return t.Header.ExporterRate > 1 || t.threshold > 1 }
+
 // hasExactBytes reports whether this edge neither sampled nor rounded. It then sends bytes in full.
 func (t *Table) hasExactBytes() bool {
 	return t.quantum == 1 && t.threshold == 1 && t.Header.Probability == 1

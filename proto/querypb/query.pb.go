@@ -510,17 +510,18 @@ func (x *GapRun) GetEpochCount() int64 {
 
 // ScopeRun is the interval.Scope of row_count consecutive rows.
 type ScopeRun struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	RowCount        uint32                 `protobuf:"varint,1,opt,name=row_count,json=rowCount,proto3" json:"row_count,omitempty"`
-	Weight          float64                `protobuf:"fixed64,2,opt,name=weight,proto3" json:"weight,omitempty"`
-	Loss            float64                `protobuf:"fixed64,3,opt,name=loss,proto3" json:"loss,omitempty"`
-	LossVariance    float64                `protobuf:"fixed64,4,opt,name=loss_variance,json=lossVariance,proto3" json:"loss_variance,omitempty"`
-	Collision       float64                `protobuf:"fixed64,5,opt,name=collision,proto3" json:"collision,omitempty"`
-	Total           float64                `protobuf:"fixed64,6,opt,name=total,proto3" json:"total,omitempty"`
-	IsTotalInexact  bool                   `protobuf:"varint,7,opt,name=is_total_inexact,json=isTotalInexact,proto3" json:"is_total_inexact,omitempty"`
-	UnsampledWeight float64                `protobuf:"fixed64,8,opt,name=unsampled_weight,json=unsampledWeight,proto3" json:"unsampled_weight,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	state                protoimpl.MessageState `protogen:"open.v1"`
+	RowCount             uint32                 `protobuf:"varint,1,opt,name=row_count,json=rowCount,proto3" json:"row_count,omitempty"`
+	Weight               float64                `protobuf:"fixed64,2,opt,name=weight,proto3" json:"weight,omitempty"`
+	Loss                 float64                `protobuf:"fixed64,3,opt,name=loss,proto3" json:"loss,omitempty"`
+	LossVariance         float64                `protobuf:"fixed64,4,opt,name=loss_variance,json=lossVariance,proto3" json:"loss_variance,omitempty"`
+	Collision            float64                `protobuf:"fixed64,5,opt,name=collision,proto3" json:"collision,omitempty"`
+	Total                float64                `protobuf:"fixed64,6,opt,name=total,proto3" json:"total,omitempty"`
+	IsTotalInexact       bool                   `protobuf:"varint,7,opt,name=is_total_inexact,json=isTotalInexact,proto3" json:"is_total_inexact,omitempty"`
+	UnsampledWeight      float64                `protobuf:"fixed64,8,opt,name=unsampled_weight,json=unsampledWeight,proto3" json:"unsampled_weight,omitempty"`
+	IsVarianceOverstated bool                   `protobuf:"varint,9,opt,name=is_variance_overstated,json=isVarianceOverstated,proto3" json:"is_variance_overstated,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ScopeRun) Reset() {
@@ -609,6 +610,13 @@ func (x *ScopeRun) GetUnsampledWeight() float64 {
 	return 0
 }
 
+func (x *ScopeRun) GetIsVarianceOverstated() bool {
+	if x != nil {
+		return x.IsVarianceOverstated
+	}
+	return false
+}
+
 var File_querypb_query_proto protoreflect.FileDescriptor
 
 const file_querypb_query_proto_rawDesc = "" +
@@ -673,7 +681,7 @@ const file_querypb_query_proto_rawDesc = "" +
 	"\flost_packets\x18\x03 \x01(\x04R\vlostPackets\x12!\n" +
 	"\flost_samples\x18\x04 \x01(\x04R\vlostSamples\x12\x1f\n" +
 	"\vepoch_count\x18\x05 \x01(\x03R\n" +
-	"epochCount\"\x81\x02\n" +
+	"epochCount\"\xb7\x02\n" +
 	"\bScopeRun\x12\x1b\n" +
 	"\trow_count\x18\x01 \x01(\rR\browCount\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\x01R\x06weight\x12\x12\n" +
@@ -682,7 +690,8 @@ const file_querypb_query_proto_rawDesc = "" +
 	"\tcollision\x18\x05 \x01(\x01R\tcollision\x12\x14\n" +
 	"\x05total\x18\x06 \x01(\x01R\x05total\x12(\n" +
 	"\x10is_total_inexact\x18\a \x01(\bR\x0eisTotalInexact\x12)\n" +
-	"\x10unsampled_weight\x18\b \x01(\x01R\x0funsampledWeightB.Z,github.com/rivermark/sketchmon/proto/querypbb\x06proto3"
+	"\x10unsampled_weight\x18\b \x01(\x01R\x0funsampledWeight\x124\n" +
+	"\x16is_variance_overstated\x18\t \x01(\bR\x14isVarianceOverstatedB.Z,github.com/rivermark/sketchmon/proto/querypbb\x06proto3"
 
 var (
 	file_querypb_query_proto_rawDescOnce sync.Once
