@@ -331,6 +331,23 @@ func TestCachedRankingLastsUntilAShardChanges(t *testing.T) {
 	check("192.0.2.0/24=85", 1)
 }
 
+// TestCachedRankingStaysSorted changes the estimates but not the revisions, as rolling up a range of epochs does.
+func TestCachedRankingStaysSorted(t *testing.T) {
+	edge := testEdge{weight: 10}
+	for index := range 50 {
+		edge.flows = append(edge.flows, newPrefixFlow(index, 1000, 64))
+	}
+	fleet, cache := newFleet(traffic.SketchKeyed, edge, testEdge{region: "west"}), new(RankingCache)
+	for seed := range uint64(2) {
+		engine := fleet.buildEngine(t, seed, 2)
+		engine.RankingCache = cache
+		results := mustQuery(t, engine, Request{Dimension: traffic.SrcPrefix}).Results
+		if !slices.IsSortedFunc(results, func(a, b Result) int { return int(b.Estimate - a.Estimate) }) {
+			t.Errorf("seed %d: the estimates do not descend", seed)
+		}
+	}
+}
+
 func TestMeetsTarget(t *testing.T) {
 	flows := []flow{newFlow("", 1, 1, 200_000), newFlow("", 2, 2, 12_000), newFlow("", 3, 3, 50)}
 	engine := newFleet(traffic.SketchKeyed, testEdge{region: "east", weight: 20, flows: flows}).buildEngine(t, 1, 1)

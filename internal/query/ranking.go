@@ -90,6 +90,8 @@ func rankParts(ctx context.Context, parts []*part, request ShardRequest, cache *
 	if cached := cache.load(id); len(cached.keys) > 0 {
 		rows, err := lookUpRows(ctx, parts, request, cached.keys)
 		if err != nil || slices.Equal(listRevisions(parts), cached.revisions) {
+			// A roll-up of history changes the estimates of a range, but not its revision.
+			slices.SortFunc(rows, aggregate.CompareRows)
 			return aggregate.Ranking{Rows: rows, Total: cached.total}, err
 		}
 	}
