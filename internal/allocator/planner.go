@@ -165,7 +165,7 @@ func (p *Planner) solve(own *figures) *solution {
 	switch {
 	case p.exchange.price != nil:
 		return p.exchange.solveShard(problem)
-	case p.config.Policy.isBaseline() && !p.isProvisional:
+	case p.config.Policy.isBaseline() && !own.IsAssumed:
 		return problem.solveBaseline(p.config.Policy, p.regions)
 	default:
 		return problem.solveFleet(p.watches)

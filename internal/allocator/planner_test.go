@@ -414,6 +414,19 @@ func TestBaselinePolicies(t *testing.T) {
 	}
 }
 
+func TestLocalPolicyIsNotPlannedForAnIdleFleet(t *testing.T) {
+	t.Parallel()
+	f := newSteadyFleet(t, 1)
+	f.electLeaders(1, PolicyLocal)
+	f.rate = func(edge *testEdge, seconds float64) float64 {
+		return edge.baseRate * min(math.Floor(seconds/epochSeconds), 1)
+	}
+	f.runEpochs(2).checkBudget()
+	if actual := f.explain().SampleRateBudget; actual != 12e6 {
+		t.Errorf("the explained budget is %g, expected the contract's 12e6", actual)
+	}
+}
+
 // TestRandomFleetsKeepToBudgets also checks that every miss is explained, and that JSON accepts every explanation.
 func TestRandomFleetsKeepToBudgets(t *testing.T) {
 	t.Parallel()

@@ -94,6 +94,7 @@ func (b *baseline) chooseRates(s *stratum) rates {
 // one edge can set the whole fleet's rate.
 func (p problem) solveBaseline(policy Policy, regions []*regionState) *solution {
 	// A baseline ignores the fleet budget.
+	budgets := p.terms.Budgets
 	p.terms.Budgets.MinFleetSampleRate = maxPacketRate * maxWeight
 	s := p.solveWith(maxBytePrice, false, nil)
 	m, terms, own := s.policy.model, p.terms, p.shards[0]
@@ -126,7 +127,7 @@ func (p problem) solveBaseline(policy Policy, regions []*regionState) *solution 
 		})
 		s = solveAt(b.weight)
 	}
-	s.baseline = b
+	s.baseline, s.terms.Budgets = b, budgets
 	for i := range s.regions {
 		for j := range s.regions[i].strata {
 			s.regions[i].strata[j].rates = b.chooseRates(&s.regions[i].strata[j])
