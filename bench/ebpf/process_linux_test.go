@@ -26,9 +26,10 @@ import (
 )
 
 const (
-	quietPacketRate = 3000
-	floodPacketRate = 3e6
-	warmUpDuration  = 3 * traffic.EpochDuration
+	quietPacketRate  = 3000
+	floodPacketRate  = 3e6
+	floodSenderCount = 3
+	warmUpDuration   = 3 * traffic.EpochDuration
 	// measuredDuration is the longest period of the Go runtime's garbage collections.
 	measuredDuration = 2 * time.Minute
 )
@@ -128,7 +129,9 @@ func BenchmarkFloodedEdge(b *testing.B) {
 	t.sendQuietTraffic(time.Until(first.Start()))
 	var senders sync.WaitGroup
 	for _, edge := range t.edges {
-		senders.Go(func() { t.sendFlood(edge.sampler, (first + 1).End()) })
+		for range floodSenderCount {
+			senders.Go(func() { t.sendFlood(edge.sampler, (first + 1).End()) })
+		}
 	}
 	t.measure(func() { time.Sleep(traffic.EpochDuration + time.Second/2) })
 	senders.Wait()
@@ -144,7 +147,7 @@ func (t *testbed) sendFlood(sampler *ebpf.Program, end time.Time) {
 	frame := inputtest.BuildUDPFrame("192.0.2.1", workload.CustomerPrefixes(1)[0].Addr().String(), 443, make([]byte, 18))
 	start, sentCount := time.Now(), 0
 	for ; time.Now().Before(end); time.Sleep(time.Millisecond) {
-		for dueCount := floodPacketRate * time.Since(start).Seconds(); float64(sentCount) < dueCount; sentCount += repeatCount {
+		for dueCount := floodPacketRate / floodSenderCount * time.Since(start).Seconds(); float64(sentCount) < dueCount; sentCount += repeatCount {
 			binary.BigEndian.PutUint32(frame[sourceOffset:], rand.Uint32())
 			if _, err := sampler.Run(&ebpf.RunOptions{Data: frame, Repeat: repeatCount}); err != nil {
 				t.Error(err)
