@@ -140,7 +140,8 @@ func (c *Capture) Collect(epoch traffic.Epoch) meter.Measurement {
 	// The counters are read last, so they include every sample that the meter holds.
 	sums := c.readCounters()
 	for index := range c.epochs {
-		// A CPU that stalled inside the program has counted packets in an epoch already collected.
+		// A collected epoch keeps its schedule, and gains packets if the clock steps back
+		// across the boundary, or if a CPU stalls inside the program.
 		if closed := &c.epochs[index]; !closed.isOpen {
 			measurement.LostPackets += sums[index].Packets - closed.baseline.Packets
 			closed.baseline = sums[index]
@@ -155,8 +156,6 @@ func (c *Capture) Collect(epoch traffic.Epoch) meter.Measurement {
 		measurement.Missing, measurement.Tables = state.missing, nil
 	}
 	*state = epochState{baseline: sum}
-	c.settings.Schedules[epochIndex(epoch)] = kernelSchedule{}
-	c.storeSettings()
 	return measurement
 }
 

@@ -359,9 +359,7 @@ func TestPacketsCountedAfterCollectAreLostInNextEpoch(t *testing.T) {
 	f := newFixture(t, Config{Interface: receiverName})
 	f.Schedule(inputtest.NewSettings(testEpoch+1, 1))
 	f.measure(1, func() {})
-	// Reproduce a CPU that read the clock and the schedule before the boundary.
-	f.settings.Schedules[epochIndex(testEpoch)] = newKernelSchedule(testEpoch, 1)
-	f.setClock(testEpoch.Start())
+	f.setClock(testEpoch.Start()) // The clock steps back across the boundary.
 	f.run(t, plainFrame, 0, 3)
 	f.setClock((testEpoch + 1).End())
 	if measurement := f.Collect(testEpoch + 1); measurement.LostPackets != 3 || measurement.PacketCount != 0 {
