@@ -8,6 +8,8 @@ import (
 const (
 	// A leader whose disk is stallTicks behind a follower's transfers leadership.
 	stallTicks = 40
+	// A leader does not transfer for slowDiskTicks after a sign that the other disks are no faster.
+	slowDiskTicks = 400
 	// campaignTurnTicks separates the members' early campaigns.
 	campaignTurnTicks = 3
 	// maxPausedTicks limits leadership.pausedTicks.
@@ -29,6 +31,8 @@ type leadership struct {
 	// stalledTicks counts the ticks, since the last write completed, in which a
 	// follower had synced the whole log and this leader had not.
 	stalledTicks int
+	// probeIndex was the last index at probeTick. transferTick is the first tick at which a stall causes a transfer.
+	probeIndex, probeTick, transferTick uint64
 	// pausedTicks is how long the election timer still stands. It stands while this
 	// member's vote is being synced and as long again for the voters' syncs, so that
 	// an election can complete on disks that are slower than the election timeout.
@@ -146,13 +150,26 @@ func (c *core) transferLeadership() bool {
 // can commit without its disk, but cannot apply or acknowledge.
 func (c *core) leaveStalledDisk() {
 	l := &c.leadership
-	if _, matchIndex := c.findSuccessor(); l.pendingWriteCount == 0 || matchIndex < c.log.lastIndex() || !c.isRaftLeader() {
+	_, matchIndex := c.findSuccessor()
+	c.detectSlowDisks(matchIndex)
+	if l.pendingWriteCount == 0 || matchIndex < c.log.lastIndex() || !c.isRaftLeader() || c.tickCount < l.transferTick {
 		return
 	}
 	if l.stalledTicks++; l.stalledTicks >= stallTicks {
 		c.logger.Warn("transferring leadership because a log write has stalled", "duration", stallTicks*tickInterval)
 		l.stalledTicks = 0
 		c.transferLeadership()
+	}
+}
+
+// detectSlowDisks postpones transfers if an entry takes stallTicks to reach the disk of the
+// best follower, whose match index is matchIndex. That follower would make no better leader.
+func (c *core) detectSlowDisks(matchIndex uint64) {
+	l := &c.leadership
+	if matchIndex >= l.probeIndex || !c.isRaftLeader() {
+		l.probeIndex, l.probeTick = c.log.lastIndex(), c.tickCount
+	} else if c.tickCount-l.probeTick >= stallTicks {
+		l.transferTick = c.tickCount + slowDiskTicks
 	}
 }
 
