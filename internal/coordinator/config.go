@@ -18,6 +18,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/configfile"
 	"github.com/rivermark/sketchmon/internal/pki"
 	"github.com/rivermark/sketchmon/internal/replica"
+	"github.com/rivermark/sketchmon/internal/store"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
@@ -153,6 +154,7 @@ func (c Config) LoadReplicaConfig() (replica.Config, error) {
 func (c Config) newReplicaConfig(secrets *secrets) replica.Config {
 	return replica.Config{
 		Directory: c.DataDirectory, Self: c.ReplicaMember(), Seeds: c.Peers, AddressOverrides: c.AddressOverrides,
+		RankCommand: store.RankCommand,
 		DialOptions: []grpc.DialOption{grpc.WithTransportCredentials(secrets.peerCredentials)},
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"net"
 	"net/http"
 	"sync"
@@ -210,9 +211,18 @@ func (c *coordinator) serveAPI(ctx context.Context, listener net.Listener) error
 
 // readState returns a state that holds every command acknowledged before the call.
 func (c *coordinator) readState(ctx context.Context) (*store.State, error) {
+	return c.awaitBarrier(ctx, math.MaxUint64)
+}
+
+// readEpochState is readState for a query of epoch's summaries. The state may lack later epochs, history and blobs.
+func (c *coordinator) readEpochState(ctx context.Context, epoch traffic.Epoch) (*store.State, error) {
+	return c.awaitBarrier(ctx, uint64(max(epoch, 0)))
+}
+
+func (c *coordinator) awaitBarrier(ctx context.Context, maxRank uint64) (*store.State, error) {
 	ctx, cancel := context.WithTimeout(ctx, barrierTimeout)
 	defer cancel()
-	if err := c.node.ReadBarrier(ctx); err != nil {
+	if err := c.node.ReadBarrierUpTo(ctx, maxRank); err != nil {
 		return nil, c.newQuorumError(err)
 	}
 	return c.store.State(), nil

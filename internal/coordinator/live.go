@@ -20,8 +20,6 @@ const (
 	mergeInterval  = 100 * time.Millisecond
 	// settleDelay is the pause in an incomplete epoch's summaries after which it is ranked.
 	settleDelay = 300 * time.Millisecond
-	// readyTimeout is how long a query without an epoch waits for the last round, before it takes the previous epoch.
-	readyTimeout = 5 * time.Millisecond
 )
 
 // mergeLiveEpochs merges summaries in rounds while they arrive, so that an answer is ready soon after the last one.
@@ -42,7 +40,6 @@ func (c *epochCache) mergeLiveEpochs(ctx context.Context) {
 			}
 			if isStored {
 				c.readyEpoch.Store(int64(epoch))
-				c.endRound()
 			}
 		}
 		c.evictEntries()
@@ -87,14 +84,10 @@ func (c *epochCache) rankTables(entry *epochEntry, epoch traffic.Epoch) {
 	})
 }
 
-// waitUntilReady reports whether epoch is complete in state, and merged within readyTimeout.
-func (c *epochCache) waitUntilReady(ctx context.Context, state *store.State, epoch traffic.Epoch) bool {
-	if !c.isStored(state, epoch) {
-		return false
-	}
-	ctx, cancel := context.WithTimeout(ctx, readyTimeout)
-	defer cancel()
-	return c.waitForRounds(ctx, func() bool { return epoch > state.HighestEpoch || c.readyEpoch.Load() >= int64(epoch) }) == nil
+// isReady reports whether epoch is complete and merged on this replica. That holds for any epoch in which the shard has no edges.
+func (c *epochCache) isReady(epoch traffic.Epoch) bool {
+	state := c.store.State()
+	return c.isStored(state, epoch) && (epoch > state.HighestEpoch || c.readyEpoch.Load() >= int64(epoch))
 }
 
 // waitForSummaries returns true when a live epoch has changed since merged, and the highest epoch is

@@ -70,31 +70,35 @@ func (c *coordinator) Query(ctx context.Context, request query.Request) (*query.
 	if !request.Start.IsZero() || !request.End.IsZero() {
 		return c.queryRange(ctx, request)
 	}
-	state, err := c.readState(ctx)
+	if request.Epoch == nil {
+		request.Epoch = new(c.chooseDefaultEpoch(ctx))
+	}
+	epoch := *request.Epoch
+	state, err := c.readEpochState(ctx, epoch)
 	if err != nil {
 		return nil, err
 	}
-	if request.Epoch != nil {
-		if err := c.checkEnded(*request.Epoch); err != nil {
-			return nil, err
-		}
-		return c.queryEpoch(ctx, state, *request.Epoch, request)
+	if err := c.checkEnded(epoch); err != nil {
+		return nil, err
 	}
-	return c.queryEpoch(ctx, state, c.chooseDefaultEpoch(ctx, state), request)
+	if epoch < state.Cutoff {
+		return nil, newExpiredError(epoch, state.Cutoff)
+	}
+	return c.queryShards(ctx, state, epoch, 0, request)
 }
 
 // chooseDefaultEpoch returns the newest epoch that is ready on every shard, or past its deadline.
-func (c *coordinator) chooseDefaultEpoch(ctx context.Context, state *store.State) traffic.Epoch {
+func (c *coordinator) chooseDefaultEpoch(ctx context.Context) traffic.Epoch {
 	now := c.members.readClock()
 	epoch := traffic.EpochAt(now) - 1
 	if now.Sub(epoch.End()) >= ReportingDeadline || c.fleetReadyEpoch.Load() == int64(epoch) {
 		return epoch
 	}
-	if !c.epochs.waitUntilReady(ctx, state, epoch) {
+	if !c.epochs.isReady(epoch) {
 		return epoch - 1
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	for _, number := range state.Catalog.ShardNumbers() {
+	for _, number := range c.store.State().Catalog.ShardNumbers() {
 		group.Go(func() error {
 			ctx, cancel := context.WithTimeout(ctx, readinessTimeout)
 			defer cancel()
@@ -109,8 +113,8 @@ func (c *coordinator) chooseDefaultEpoch(ctx context.Context, state *store.State
 	return epoch
 }
 
-func (c *coordinator) checkReady(ctx context.Context, epoch traffic.Epoch) (struct{}, error) {
-	if !c.epochs.waitUntilReady(ctx, c.store.State(), epoch) {
+func (c *coordinator) checkReady(_ context.Context, epoch traffic.Epoch) (struct{}, error) {
+	if !c.epochs.isReady(epoch) {
 		return struct{}{}, errNotReady
 	}
 	return struct{}{}, nil
@@ -123,13 +127,6 @@ func (c *coordinator) checkEnded(epoch traffic.Epoch) error {
 		return fmt.Errorf("%w: epoch %d has not ended; the last that has is %d", query.ErrNotFound, epoch, current-1)
 	}
 	return nil
-}
-
-func (c *coordinator) queryEpoch(ctx context.Context, state *store.State, epoch traffic.Epoch, request query.Request) (*query.Answer, error) {
-	if epoch < state.Cutoff {
-		return nil, newExpiredError(epoch, state.Cutoff)
-	}
-	return c.queryShards(ctx, state, epoch, 0, request)
 }
 
 // queryShards answers for epoch from its summaries if rangeCount is 0, and otherwise for the
@@ -244,7 +241,12 @@ func (c *coordinator) serveShardQuery(ctx context.Context, message shardMessage)
 	if err != nil {
 		return shardMessage{}, err
 	}
-	if _, err := c.readState(ctx); err != nil {
+	if message.IsRange {
+		_, err = c.readState(ctx)
+	} else {
+		_, err = c.readEpochState(ctx, request.Epoch)
+	}
+	if err != nil {
 		return shardMessage{}, err
 	}
 	state, err := c.reachCatalogVersion(ctx, &message)

@@ -72,6 +72,7 @@ type core struct {
 	incarnation uint64
 	limits      limits
 	logger      *slog.Logger
+	rankCommand func([]byte) uint64
 
 	// identity is nil until an empty member has been admitted.
 	identity *replicapb.Identity
@@ -93,18 +94,19 @@ type core struct {
 
 	probing    probing
 	leadership leadership
-	requests   requests
+	proposals  proposals
+	reads      reads
 	output     output
 }
 
 func newCore(config Config, stored storedState, incarnation uint64, limits limits) *core {
 	return &core{
-		self: config.Self, seeds: config.Seeds, incarnation: incarnation, limits: limits, logger: config.Logger,
+		self: config.Self, seeds: config.Seeds, incarnation: incarnation, limits: limits, logger: config.Logger, rankCommand: config.RankCommand,
 		identity: stored.identity, log: stored.log,
 		applied: decodePosition(stored.applied.GetPosition()), membership: stored.applied.GetMembership(),
-		peers:    map[uint64]peer{},
-		probing:  probing{replies: map[probeSource]*replicapb.ProbeReply{}},
-		requests: requests{proposals: map[uint64]*request{}},
+		peers:     map[uint64]peer{},
+		probing:   probing{replies: map[probeSource]*replicapb.ProbeReply{}},
+		proposals: proposals{pending: map[uint64]*proposal{}},
 	}
 }
 
@@ -146,7 +148,8 @@ func (c *core) tick() {
 		c.promoteLearner()
 	}
 	c.tickCount++
-	c.expireRequests()
+	c.expireProposals()
+	c.expireReads()
 	if c.raft != nil {
 		c.tickRaft()
 		c.requestCompaction()
@@ -191,6 +194,10 @@ func (c *core) step(envelope *replicapb.Envelope, message *raftpb.Message) {
 	case raftpb.MsgReadIndex:
 		if !c.leadership.view.IsLeader {
 			return // See advanceReads.
+		}
+		if c.formsQuorumWith(message.GetFrom()) && len(message.Entries) == 1 {
+			c.confirmRead(message)
+			return
 		}
 	}
 	// The errors report messages that Raft dropped, which their senders time out.
@@ -305,7 +312,7 @@ func (c *core) appendToLog(ready raft.Ready, responses []*raftpb.Message) {
 		if firstIndex := ready.Entries[0].GetIndex(); firstIndex <= c.log.lastIndex() {
 			write.truncateIndex = firstIndex
 		}
-		c.log.append(ready.Entries, c.limits.cacheBytes)
+		c.log.append(ready.Entries, c.rankEntry, c.limits.cacheBytes)
 	}
 	// A new commit index is stored with the next entries.
 	if !write.needsSync() && c.leadership.pendingWriteCount == 0 {

@@ -85,7 +85,7 @@ func (c *core) updateLeadership() {
 	if status.Lead != l.leaderID || status.GetTerm() != l.view.Term {
 		l.leaderID, l.changeTick = status.Lead, c.tickCount
 		c.failProposals()
-		c.requests.retryTick = 0
+		c.reads.retryTick = 0
 	}
 	view := Leadership{Term: status.GetTerm(), Leader: c.findPeer(status.Lead).name}
 	view.IsLeader = c.isRaftLeader() && c.applied.term == view.Term

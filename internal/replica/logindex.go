@@ -33,6 +33,8 @@ type logRecord struct {
 	entry *raftpb.Entry
 	// size is the length of the entry's data, also after eviction.
 	size int
+	// rank is the result of core.rankEntry, or 0 for an entry that was loaded at start.
+	rank uint64
 }
 
 // logIndex is the core's view of the log. It includes entries that are not synced
@@ -73,12 +75,12 @@ func (l *logIndex) findMembership(low, high uint64) *replicapb.Membership {
 
 // append adds entries, which replace any records from their first index on, and
 // evicts the oldest data beyond cacheBytes.
-func (l *logIndex) append(entries []*raftpb.Entry, cacheBytes int) {
+func (l *logIndex) append(entries []*raftpb.Entry, rankEntry func(*raftpb.Entry) uint64, cacheBytes int) {
 	keptCount := int(entries[0].GetIndex() - l.base.index - 1)
 	l.release(keptCount, len(l.records))
 	l.records, l.evictedCount = l.records[:keptCount], min(l.evictedCount, keptCount)
 	for _, entry := range entries {
-		l.records = append(l.records, logRecord{entry, len(entry.Data)})
+		l.records = append(l.records, logRecord{entry, len(entry.Data), rankEntry(entry)})
 		l.totalBytes += len(entry.Data)
 		l.cachedBytes += len(entry.Data)
 	}

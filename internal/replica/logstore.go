@@ -137,7 +137,7 @@ func (s logStore) load() (*replicapb.Identity, *logIndex, error) {
 			entry.Type, entry.Data = &entryType, append([]byte(nil), iterator.Value()...)
 		}
 		value := iterator.LazyValue()
-		log.records = append(log.records, logRecord{entry, value.Len()})
+		log.records = append(log.records, logRecord{entry: entry, size: value.Len()})
 		log.totalBytes += value.Len()
 	}
 	log.evictedCount = len(log.records)

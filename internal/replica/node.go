@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -265,10 +266,14 @@ func (n *Node) Propose(ctx context.Context, command []byte) (any, error) {
 }
 
 // ReadBarrier returns once this member has published every command that was
-// acknowledged before the call. Concurrent calls share one round trip.
-func (n *Node) ReadBarrier(ctx context.Context) error {
+// acknowledged before the call. Concurrent calls share round trips.
+func (n *Node) ReadBarrier(ctx context.Context) error { return n.ReadBarrierUpTo(ctx, math.MaxUint64) }
+
+// ReadBarrierUpTo is ReadBarrier for a read that no command with a rank above maxRank can affect.
+// It needs a quorum too, but may return before such commands have reached this member.
+func (n *Node) ReadBarrierUpTo(ctx context.Context, maxRank uint64) error {
 	start := time.Now()
-	_, err := n.await(ctx, (*core).read)
+	_, err := n.await(ctx, func(c *core, finish func(any, error)) { c.read(maxRank, finish) })
 	n.metrics.readSeconds.Observe(time.Since(start).Seconds())
 	return err
 }

@@ -70,6 +70,8 @@ type Config struct {
 	AddressOverrides map[string]string
 	// DialOptions must include the transport credentials.
 	DialOptions []grpc.DialOption
+	// RankCommand, if not nil, lets ReadBarrierUpTo skip commands. It must be fast, and the same on every member.
+	RankCommand func(command []byte) uint64
 	// Logger and Registerer may be nil.
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer

@@ -3,6 +3,7 @@ package replica
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -28,6 +29,9 @@ type checker struct {
 	leaders      map[uint64]uint64
 	votes        map[ballot]uint64
 	commands     map[uint64]uint64
+	// ranks holds the rank of each command by its number.
+	ranks     map[uint64]uint64
+	readCount uint64
 	// membership is the newest one applied anywhere, first when
 	// membershipSerial commands had been proposed.
 	membership       *replicapb.Membership
@@ -35,7 +39,10 @@ type checker struct {
 }
 
 func newChecker() *checker {
-	return &checker{entryTerms: map[uint64]uint64{}, leaders: map[uint64]uint64{}, votes: map[ballot]uint64{}, commands: map[uint64]uint64{}}
+	return &checker{
+		entryTerms: map[uint64]uint64{}, leaders: map[uint64]uint64{}, votes: map[ballot]uint64{},
+		commands: map[uint64]uint64{}, ranks: map[uint64]uint64{},
+	}
 }
 
 // requireUnique fails if key was seen with another value.
@@ -91,6 +98,7 @@ func (m *checkedMachine) Apply(command []byte, batch *pebble.Batch) (any, error)
 	serial := binary.BigEndian.Uint64(command)
 	m.s.checker.observeReceipt(m.latest.extend(command))
 	requireUnique(m.s.checker.commands, serial, m.latest.count+1, "duplicate: command %d was applied as numbers %d and %d")
+	m.s.checker.ranks[m.latest.count+1] = rankSerial(command)
 	m.s.observeProgress(m.host, serial)
 	return m.listMachine.Apply(command, batch)
 }
@@ -119,16 +127,33 @@ func (s *simulation) propose(p *process, onAcknowledged func()) {
 	})
 }
 
+// rankCount is the number of ranks that commands have in turn.
+const rankCount = 4
+
+func rankSerial(command []byte) uint64 { return binary.BigEndian.Uint64(command) % rankCount }
+
 // read checks linearizability: a read sees at least what any client saw before it began.
+// Every third one may skip the commands above some rank.
 func (s *simulation) read(p *process, onFinished func()) {
 	k, minCount, start := s.checker, s.checker.visibleCount, s.now
+	maxRank := uint64(math.MaxUint64)
+	if k.readCount++; k.readCount%3 == 0 {
+		maxRank = k.readCount % rankCount
+	}
+	for minCount > 0 && k.ranks[minCount] > maxRank {
+		minCount--
+	}
+	visibleCount := k.visibleCount
 	p.step(func(c *core) {
-		c.read(func(_ any, err error) {
+		c.read(maxRank, func(_ any, err error) {
 			if err != nil {
 				return
 			}
 			if count := p.machine.latest.count; count < minCount {
 				failf("stale read: %s shows %d commands, but %d were visible at %v", p.host.Address, count, minCount, start.Round(time.Millisecond))
+			}
+			if p.machine.latest.count < visibleCount {
+				s.statistics["reads that skipped commands"]++
 			}
 			k.visibleCount = max(k.visibleCount, p.machine.latest.count)
 			s.statistics["reads"]++

@@ -68,7 +68,7 @@ func (s *simulation) start(h *host) {
 	s.check(err)
 	h.process, p.applier = p, applier{p.disk, p.machine, stored.applied}
 	s.check(p.machine.Restore(p.disk.state))
-	p.core = newCore(Config{Self: h.Member, Seeds: s.seeds, Logger: logger}, stored, s.random.Uint64()|1, s.limits)
+	p.core = newCore(Config{Self: h.Member, Seeds: s.seeds, RankCommand: rankSerial, Logger: logger}, stored, s.random.Uint64()|1, s.limits)
 	p.tick(tickInterval + s.drawDuration(tickInterval/5) - tickInterval/10)
 }
 

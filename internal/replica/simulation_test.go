@@ -124,6 +124,7 @@ func TestSimulation(t *testing.T) {
 	t.Logf("%d schedules of up to %d events: %v", count, maxEvents, totals)
 	for _, name := range []string{
 		"acknowledgements", "reads", "rollbacks", "empty disks", "cold starts", "duplicate processes", "retirements", "snapshots", "compactions",
+		"reads that skipped commands",
 	} {
 		if count >= 100 && totals[name] == 0 {
 			t.Errorf("the schedules had no %s", name)

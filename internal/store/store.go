@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -137,6 +138,23 @@ func (s *Store) Apply(command []byte, batch *pebble.Batch) (any, error) {
 		s.applied, update.result.state = &next, &next
 	}
 	return update.result, err
+}
+
+// RankCommand is a replica.Config.RankCommand. It returns the lowest epoch whose summaries,
+// roster, contract or schema command can change.
+func RankCommand(command []byte) uint64 {
+	rank := uint64(math.MaxUint64)
+	switch command[0] {
+	case commandSummaries:
+		summaries, _ := decodeSummaries(command[1:]) // A malformed command changes nothing.
+		for _, summary := range summaries {
+			rank = min(rank, uint64(max(summary.Epoch, 0)))
+		}
+	case commandBlob, commandHistory:
+	default:
+		rank = 0
+	}
+	return rank
 }
 
 // Publish implements replica.StateMachine.

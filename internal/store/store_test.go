@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"testing"
 
@@ -268,4 +269,21 @@ func FuzzApply(f *testing.F) {
 			t.Errorf("after a restart the store holds %s, expected %s", actual, expected)
 		}
 	})
+}
+
+func TestRankIsTheLowestAffectedEpoch(t *testing.T) {
+	for name, test := range map[string]struct {
+		command  []byte
+		expected uint64
+	}{
+		"summaries":      {EncodeSummaries([]Summary{{Epoch: 9, Data: []byte("a")}, {Epoch: 7}, {Epoch: 8}}), 7},
+		"negative epoch": {EncodeSummaries([]Summary{{Epoch: -1}}), 0},
+		"changes":        {[]byte{commandChanges}, 0},
+		"cutoff":         {EncodeCutoff(5), 0},
+		"history":        {EncodeHistory(nil), math.MaxUint64},
+	} {
+		if actual := RankCommand(test.command); actual != test.expected {
+			t.Errorf("%s: the rank is %d, expected %d", name, actual, test.expected)
+		}
+	}
 }

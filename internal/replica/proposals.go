@@ -1,0 +1,97 @@
+package replica
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+)
+
+const (
+	// requestTicks limits the life of a proposal or read, since Raft drops some silently.
+	requestTicks = 400
+	// requestIDBytes is the length of an encoded requestID.
+	requestIDBytes = 16
+)
+
+// requestID identifies a proposal across members and restarts.
+type requestID struct{ incarnation, sequence uint64 }
+
+func (id requestID) encode() []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, id.incarnation), id.sequence)
+}
+
+// splitEntryData separates a normal entry's command from its trailing requestID.
+// The ID is zero for an empty entry.
+func splitEntryData(data []byte) ([]byte, requestID) {
+	length := len(data) - requestIDBytes
+	if length < 0 {
+		return nil, requestID{}
+	}
+	return data[:length:length], requestID{binary.BigEndian.Uint64(data[length:]), binary.BigEndian.Uint64(data[length+8:])}
+}
+
+// newEntryData copies command and leaves room for the requestID.
+func newEntryData(command []byte) []byte {
+	return bytes.Join([][]byte{command, make([]byte, requestIDBytes)}, nil)
+}
+
+// proposal is one call of Propose. finish is called exactly once, and must not block.
+type proposal struct {
+	finish    func(result any, err error)
+	startTick uint64
+	size      int
+}
+
+type proposals struct {
+	sequence     uint64
+	pending      map[uint64]*proposal
+	pendingBytes int
+}
+
+// propose takes ownership of data, which comes from newEntryData.
+func (c *core) propose(data []byte, finish func(any, error)) {
+	p := &c.proposals
+	if p.pendingBytes+len(data) > c.limits.pendingBytes {
+		finish(nil, fmt.Errorf("propose %d bytes with %d pending: %w", len(data), p.pendingBytes, ErrOverloaded))
+		return
+	}
+	p.sequence++
+	id := requestID{c.incarnation, p.sequence}
+	copy(data[len(data)-requestIDBytes:], id.encode())
+	if c.raft == nil || c.raft.Propose(data) != nil {
+		finish(nil, fmt.Errorf("no leader accepts proposals: %w", ErrNoQuorum))
+		return
+	}
+	p.pending[id.sequence] = &proposal{finish: finish, startTick: c.tickCount, size: len(data)}
+	p.pendingBytes += len(data)
+}
+
+func (c *core) finishProposal(outcome applyOutcome) {
+	if outcome.id.incarnation == c.incarnation {
+		c.proposals.remove(outcome.id.sequence, outcome.result, nil)
+	}
+}
+
+func (p *proposals) remove(sequence uint64, result any, err error) {
+	if removed := p.pending[sequence]; removed != nil {
+		delete(p.pending, sequence)
+		p.pendingBytes -= removed.size
+		removed.finish(result, err)
+	}
+}
+
+func (c *core) failProposals() {
+	for sequence := range c.proposals.pending {
+		c.proposals.remove(sequence, nil, fmt.Errorf("the leader changed during the proposal: %w", ErrNoQuorum))
+	}
+}
+
+var errRequestTimeout = fmt.Errorf("the request was not applied within %v: %w", requestTicks*tickInterval, ErrNoQuorum)
+
+func (c *core) expireProposals() {
+	for sequence, pending := range c.proposals.pending {
+		if c.tickCount-pending.startTick > requestTicks {
+			c.proposals.remove(sequence, nil, errRequestTimeout)
+		}
+	}
+}
