@@ -22,7 +22,7 @@ import (
 
 var (
 	firstSeed     = flag.Uint64("seed", rand.Uint64N(1e6), "the first seed (default: a random one)")
-	seedCount     = flag.Uint64("seeds", 3, "the number of seeds in the steady and flash-crowd sections")
+	seedCount     = flag.Uint64("seeds", 3, "the number of seeds, in every section but error-sweep")
 	plotDirectory = flag.String("plots", "", "write the SVG plots to this `directory`")
 )
 
@@ -51,6 +51,7 @@ type option func(*sim.Config)
 
 func withPolicy(policy allocator.Policy) option { return func(c *sim.Config) { c.Policy = policy } }
 func withEpochs(count int) option               { return func(c *sim.Config) { c.EpochCount = count } }
+func withCountSketch(c *sim.Config)             { c.Sketch = traffic.SketchCount }
 func skipCheck(c *sim.Config)                   { c.SkipsCheck = true }
 
 func simulate(spec workload.Spec, options ...option) *sim.Report {
@@ -77,10 +78,10 @@ func simulate(spec workload.Spec, options ...option) *sim.Report {
 	return report
 }
 
-// simulateSeeds runs a 4,000-edge scenario once for each seed.
-func simulateSeeds(scenario string, options ...option) (reports []*sim.Report) {
-	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
-		reports = append(reports, simulate(workload.Spec{Scenario: scenario, Seed: seed}, options...))
+// simulateSeeds runs spec once for each seed.
+func simulateSeeds(spec workload.Spec, options ...option) (reports []*sim.Report) {
+	for spec.Seed = *firstSeed; spec.Seed < *firstSeed+*seedCount; spec.Seed++ {
+		reports = append(reports, simulate(spec, options...))
 	}
 	return reports
 }
@@ -92,6 +93,10 @@ func getPackets(e sim.EpochReport) float64  { return float64(e.Packets) / 1e6 }
 func getSamples(e sim.EpochReport) float64  { return float64(e.SampledPackets) / 1e6 }
 func getBytes(e sim.EpochReport) float64    { return float64(e.SummaryBytes) / 1e6 }
 func getPeakRate(e sim.EpochReport) float64 { return e.PeakSampleRate / 1e6 }
+
+func getDropped(e sim.EpochReport) float64 { return float64(e.DroppedSamples) / 1e6 }
+
+func findMax(report *sim.Report, get metric) float64 { return slices.Max(mapSlice(report.Epochs, get)) }
 
 func mapSlice[T, U any](values []T, convert func(T) U) []U {
 	converted := make([]U, len(values))
@@ -140,6 +145,7 @@ func formatAccuracy(reports ...*sim.Report) string {
 	return fmt.Sprintf("%.1f%% | %.1f%%", 100*metShare, 100*coverage)
 }
 
+// formatShortfalls describes the targets that gave way in the last plan.
 func formatShortfalls(report *sim.Report) string {
 	return strings.Join(mapSlice(report.Allocation.Shortfalls, func(s allocator.Shortfall) string {
 		return fmt.Sprintf("%d %s (%s, up to %.1f%%)", s.Count, s.Scope, s.GaveWayTo, 100*s.WorstError)

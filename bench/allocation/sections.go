@@ -1,14 +1,16 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
 
+	"github.com/dustin/go-humanize"
+
 	"github.com/rivermark/sketchmon/internal/allocator"
 	"github.com/rivermark/sketchmon/internal/contract"
 	"github.com/rivermark/sketchmon/internal/sim"
-	"github.com/rivermark/sketchmon/internal/traffic"
 	"github.com/rivermark/sketchmon/internal/workload"
 )
 
@@ -26,7 +28,7 @@ func reportSteady() {
 	fleetOnly := func(c *sim.Config) { c.Contract.Region, c.Contract.Edge = contract.Target{}, contract.Target{} }
 	for _, variants := range [][]variant{{
 		newPolicyVariant(allocator.PolicyCoordinated), newPolicyVariant(allocator.PolicyUniform), newPolicyVariant(allocator.PolicyLocal),
-		{"coordinated, count sketch", []option{func(c *sim.Config) { c.Sketch = traffic.SketchCount }}},
+		{"coordinated, count sketch", []option{withCountSketch}},
 		newPolicyVariant(allocator.PolicyOracle, skipCheck), newPolicyVariant(allocator.PolicyStatic),
 		newPolicyVariant(allocator.PolicyUniformRounded, skipCheck), newPolicyVariant(allocator.PolicyLocalCapped, skipCheck),
 	}, {
@@ -36,7 +38,7 @@ func reportSteady() {
 		printHeader("Policy", "Samples (M)", "Times the first row", "Bytes (MB)", "Times the first row", "Targets met", "Lowest coverage")
 		var first []*sim.Report
 		for _, v := range variants {
-			reports := simulateSeeds(workload.Steady, append(v.options, withEpochs(5))...)
+			reports := simulateSeeds(workload.Spec{Scenario: workload.Steady}, append(v.options, withEpochs(5))...)
 			if first == nil {
 				first = reports
 			}
@@ -65,7 +67,7 @@ func reportSteady() {
 func reportFlashCrowd() {
 	// The ramp lasts from 44 s to 47 s, and the ramp back from 104 s to 107 s.
 	const surgeEpoch = 4
-	oracle := simulateSeeds(workload.FlashCrowd, withPolicy(allocator.PolicyOracle), skipCheck)
+	oracle := simulateSeeds(workload.Spec{Scenario: workload.FlashCrowd}, withPolicy(allocator.PolicyOracle), skipCheck)
 	samples := chart{title: "Sampled packets in a flash crowd", xLabel: "epoch (traffic moves in epoch 4 and returns in epoch 10)", yLabel: "million samples/s"}
 	bytes := chart{title: "Summary bytes in a flash crowd", xLabel: samples.xLabel, yLabel: "MB per epoch"}
 	plotEpochs := func(name string, report *sim.Report) {
@@ -76,14 +78,14 @@ func reportFlashCrowd() {
 	for _, v := range []variant{
 		newPolicyVariant(allocator.PolicyCoordinated),
 		{"coordinators unreachable", []option{func(c *sim.Config) { c.OutageStart, c.OutageEnd = surgeEpoch-1, math.MaxInt }}},
-		newPolicyVariant(allocator.PolicyStatic, skipCheck),
+		newPolicyVariant(allocator.PolicyStatic),
 	} {
-		reports := simulateSeeds(workload.FlashCrowd, v.options...)
+		reports := simulateSeeds(workload.Spec{Scenario: workload.FlashCrowd}, v.options...)
 		var peaks, dropped, byteRatios, oracleRatios []float64
 		for i, report := range reports {
 			epochs := report.Epochs
-			peaks = append(peaks, slices.Max(mapSlice(epochs, getPeakRate)))
-			dropped = append(dropped, slices.Max(mapSlice(epochs, func(e sim.EpochReport) float64 { return float64(e.DroppedSamples) })))
+			peaks = append(peaks, findMax(report, getPeakRate))
+			dropped = append(dropped, 1e6*findMax(report, getDropped))
 			byteRatios = append(byteRatios, getBytes(epochs[surgeEpoch])/getBytes(epochs[surgeEpoch-1]))
 			oracleRatios = append(oracleRatios, slices.Max(mapSlice(epochs[surgeEpoch+1:], func(e sim.EpochReport) float64 {
 				return getSamples(e) / getSamples(oracle[i].Epochs[e.Epoch])
@@ -100,52 +102,67 @@ func reportFlashCrowd() {
 
 func printScenarioHeader(name string) {
 	printHeader(name, "Packets (M)", "Samples (M)", "Worst epoch, share of budget", "Busiest edge (M samples/s)", "Dropped", "Bytes (MB)", "Largest summary (kB)",
-		"Targets met", "Lowest coverage", "Gave way in the last plan")
+		"Targets met", "Lowest coverage", "Gave way")
 }
 
-func printScenarioRow(name string, report *sim.Report) {
-	findMax := func(get metric) float64 { return slices.Max(mapSlice(report.Epochs, get)) }
+// printScenarioRow prints the worst value of each column over the seeds.
+func printScenarioRow(name string, reports []*sim.Report) {
+	findWorst := func(reduce func(*sim.Report, metric) float64, get metric) float64 {
+		return slices.Max(mapSlice(reports, func(report *sim.Report) float64 { return reduce(report, get) }))
+	}
+	leastAccurate := slices.MinFunc(reports, func(a, b *sim.Report) int { return cmp.Compare(a.TargetMetShare, b.TargetMetShare) })
 	printRow(name,
-		fmt.Sprintf("%.4g | %.3g", computeSettledMean(report, getPackets), computeSettledMean(report, getSamples)),
-		fmt.Sprintf("%.0f%%", 100e6*findMax(getSamples)/10/report.Allocation.SampleRateBudget),
-		fmt.Sprintf("%.2f", findMax(func(e sim.EpochReport) float64 { return float64(e.MaxEdgeSampledPackets) / 10e6 })),
-		fmt.Sprintf("%.0f", findMax(func(e sim.EpochReport) float64 { return float64(e.DroppedSamples) })),
-		fmt.Sprintf("%.3g", computeSettledMean(report, getBytes)),
-		fmt.Sprintf("%.0f", findMax(func(e sim.EpochReport) float64 { return float64(e.MaxEdgeSummaryBytes) / 1e3 })),
-		formatAccuracy(report), formatShortfalls(report))
+		humanize.CommafWithDigits(findWorst(computeSettledMean, getPackets), 1),
+		fmt.Sprintf("%.3g", findWorst(computeSettledMean, getSamples)),
+		fmt.Sprintf("%.0f%%", 100e6*findWorst(findMax, getSamples)/10/reports[0].Allocation.SampleRateBudget),
+		fmt.Sprintf("%.2f", findWorst(findMax, func(e sim.EpochReport) float64 { return float64(e.MaxEdgeSampledPackets) / 10e6 })),
+		fmt.Sprintf("%.0f", 1e6*findWorst(findMax, getDropped)),
+		fmt.Sprintf("%.3g", findWorst(computeSettledMean, getBytes)),
+		fmt.Sprintf("%.0f", findWorst(findMax, func(e sim.EpochReport) float64 { return float64(e.MaxEdgeSummaryBytes) / 1e3 })),
+		formatAccuracy(reports...), formatShortfalls(leastAccurate))
 }
 
 func reportScenarios() {
 	printScenarioHeader("Scenario")
 	for _, name := range []string{"no-hot-edges", "ten-times", "flood", "bursts", "falling", "idle-edges"} {
-		printScenarioRow(name, simulate(workload.Spec{Scenario: name, Seed: *firstSeed}))
+		printScenarioRow(name, simulateSeeds(workload.Spec{Scenario: name}))
 	}
 }
 
 func reportFleetSizes() {
 	printScenarioHeader("Edges")
 	for _, edgeCount := range []int{1, 3, 50, 200, 400, 1000} {
-		printScenarioRow(fmt.Sprint(edgeCount), simulate(workload.Spec{Scenario: workload.Steady, EdgeCount: edgeCount, Seed: *firstSeed}, withEpochs(5)))
+		printScenarioRow(fmt.Sprint(edgeCount), simulateSeeds(workload.Spec{Scenario: workload.Steady, EdgeCount: edgeCount}))
 	}
+	printScenarioRow("200, count sketch", simulateSeeds(workload.Spec{Scenario: workload.Steady, EdgeCount: 200}, withCountSketch))
 }
 
 func reportWatches() {
-	const epochCount = 8
-	printHeader("Scenario", "Target", "Planned error", "Extra samples", "Price (samples/s)", "Epochs that met it", "Gave way to")
-	for _, name := range []string{"sparse", "sparse-spread"} {
-		spec := workload.Spec{Scenario: name, Seed: *firstSeed}
-		unwatched := simulate(spec, withEpochs(epochCount), skipCheck, func(c *sim.Config) { c.Contract.Watches = nil })
-		for _, target := range []float64{0.14, 0.1, 0.04} {
-			report := simulate(spec, withEpochs(epochCount), func(c *sim.Config) {
-				c.Contract.Watches = slices.Clone(c.Contract.Watches)
-				c.Contract.Watches[0].RelativeError = target
-			})
-			watch := report.Allocation.Watches[0]
-			metShare := computeSettledMean(report, func(e sim.EpochReport) float64 { return e.TargetMetShare["customer="+watch.Key] })
-			printRow(name, fmt.Sprintf("%.0f%% | %.1f%% | %.1f%% | %.0f | %.0f%%", 100*target, 100*watch.Accuracy.PlannedError,
-				100*(computeSettledMean(report, getSamples)/computeSettledMean(unwatched, getSamples)-1), watch.ExtraSampleRate, 100*metShare),
-				string(watch.Accuracy.GaveWayTo))
+	printHeader("Scenario", "Target", "Planned error (%)", "Extra samples (%)", "Stated price (k samples/s)", "Epochs that met it", "Gave way to")
+	for _, test := range []struct {
+		scenario   string
+		target     float64
+		epochCount int
+	}{{"sparse", 0.1, 12}, {"sparse-spread", 0.1, 12}, {"sparse", 0.08, 4}, {"sparse", 0.04, 4}} {
+		spec := workload.Spec{Scenario: test.scenario}
+		unwatched := simulateSeeds(spec, withEpochs(test.epochCount), skipCheck, func(c *sim.Config) { c.Contract.Watches = nil })
+		reports := simulateSeeds(spec, withEpochs(test.epochCount), func(c *sim.Config) {
+			c.Contract.Watches = slices.Clone(c.Contract.Watches)
+			c.Contract.Watches[0].RelativeError = test.target
+		})
+		var plannedErrors, extraShares, prices []float64
+		var watch allocator.WatchExplanation
+		metCount, epochCount := 0.0, 0
+		for i, report := range reports {
+			watch = report.Allocation.Watches[0]
+			plannedErrors, prices = append(plannedErrors, 100*watch.Accuracy.PlannedError), append(prices, watch.ExtraSampleRate/1e3)
+			extraShares = append(extraShares, 100*(computeSettledMean(report, getSamples)/computeSettledMean(unwatched[i], getSamples)-1))
+			for _, e := range report.Epochs[warmUpEpochCount:] {
+				metCount, epochCount = metCount+e.TargetMetShare["customer="+watch.Key], epochCount+1
+			}
 		}
+		printRow(test.scenario, fmt.Sprintf("%.0f%%", 100*test.target), formatRange(plannedErrors, 1), formatRange(extraShares, 2), formatRange(prices, 0),
+			fmt.Sprintf("%.0f of %d", metCount, epochCount), string(watch.Accuracy.GaveWayTo))
 	}
 }
 

@@ -48,7 +48,7 @@ func newSimulateCommand() *cobra.Command {
 	addWorkloadFlags(command, &options.spec)
 	flags := command.Flags()
 	flags.IntVar(&options.config.EpochCount, "epochs", 0, "number of epochs (default: the whole trace, or all events of the scenario)")
-	flags.StringVar(&options.policy, "policy", string(allocator.PolicyCoordinated), "coordinated, uniform, local, static or oracle")
+	flags.StringVar(&options.policy, "policy", string(allocator.PolicyCoordinated), fmt.Sprint("one of ", allocator.Policies()))
 	flags.StringVar(&options.sketch, "sketch", string(traffic.DefaultSketch), "count or keyed")
 	flags.StringVar(&options.contractPath, "config", "", "contract YAML `file`; omitted values keep their defaults")
 	flags.IntVar(&options.config.OutageStart, "unreachable-from", math.MaxInt, "make the coordinators unreachable from this `epoch`; -1 withholds every plan")

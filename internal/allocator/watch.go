@@ -141,19 +141,20 @@ func (p *watchProblem) computeError(choice watchChoice, isMonotonic bool) float6
 		// classSpread is the factor by which an edge's weight can exceed that of its watchClass.
 		classSpread = 1.5
 	)
-	variance, sampledWeight := 0.0, 1.0
+	variance, sampledWeight, scope := 0.0, 1.0, new(interval.Scope)
 	for i := range p.parts {
 		part := &p.parts[i]
 		scopeWeight := min(part.stratum.weight, choice.maxWeight)
 		weight := part.stratum.chooseWatchWeight(part.watchClass, choice.variancePrice, scopeWeight)
 		variance += part.Packets * p.computeSlope(weight)
 		sampledWeight = max(sampledWeight, min(classSpread*computeWatchWeight(part.Load, part.Packets, choice.variancePrice), scopeWeight), weight)
+		scope.IsVarianceOverstated = scope.IsVarianceOverstated || part.stratum.ExporterRate > 1
 	}
 	// The error is relative to the key's estimate.
 	estimate := max(p.packets*(1-forecast.Margin)-lowEstimateZ*math.Sqrt(variance), p.packets/2)
 	g := goal{floor: max(estimate, p.MinPackets)}
 	variance *= estimate / max(p.packets, 1)
-	scope := &interval.Scope{Weight: p.computeExtraWeight(rates{weight: sampledWeight}), UnsampledWeight: p.computeExtraWeight(rates{weight: choice.maxWeight})}
+	scope.Weight, scope.UnsampledWeight = p.computeExtraWeight(rates{weight: sampledWeight}), p.computeExtraWeight(rates{weight: choice.maxWeight})
 	actual := g.computeError(estimate, variance, scope)
 	if isMonotonic {
 		return min(actual, g.computeError(estimate, max(variance, scope.UnsampledWeight*scope.UnsampledWeight), scope))

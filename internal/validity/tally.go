@@ -45,7 +45,9 @@ type Report struct {
 	IntervalCoverage float64 `json:"interval_coverage"`
 	// TargetMetShare is the lowest share in TargetByScope. The contract asks for 0.95.
 	TargetMetShare float64 `json:"target_met_share"`
-	IntervalCount  int     `json:"interval_count"`
+	// IntervalCount and TargetCount are the results behind the two shares. A share of none is 0.
+	IntervalCount int `json:"interval_count"`
+	TargetCount   int `json:"target_count"`
 	// SkippedAnswerCount counts answers whose coverage changed while their scope was checked.
 	SkippedAnswerCount int `json:"skipped_answer_count,omitempty"`
 	// Lowest is the lowest of CoverageByDecade, CoverageByDimension and CoverageOfTopRows among groups of at least 100.
@@ -122,11 +124,11 @@ func (t *Tally) listShares(test test, project func(Group) Group) []Share {
 	})
 }
 
-// Report summarizes the tally. A share of no results is 1.
+// Report summarizes the tally.
 func (t *Tally) Report() Report {
 	byDimension := func(g Group) Group { return Group{Scope: g.Scope, Measure: g.Measure, Dimension: g.Dimension} }
 	report := Report{
-		IntervalCoverage: 1, TargetMetShare: 1, SkippedAnswerCount: t.skippedAnswerCount,
+		SkippedAnswerCount:  t.skippedAnswerCount,
 		CoverageByDecade:    t.listShares(countHoldsTruth, func(g Group) Group { return Group{Scope: g.Scope, Measure: g.Measure, Decade: g.Decade} }),
 		CoverageByDimension: t.listShares(countHoldsTruth, byDimension),
 		CoverageOfTopRows:   t.listShares(topHoldsTruth, byDimension),
@@ -152,7 +154,10 @@ func (t *Tally) Report() Report {
 		}
 	}
 	for _, share := range report.TargetByScope {
-		report.TargetMetShare = min(report.TargetMetShare, share.Share)
+		if report.TargetCount == 0 || share.Share < report.TargetMetShare {
+			report.TargetMetShare = share.Share
+		}
+		report.TargetCount += share.Count
 	}
 	return report
 }

@@ -110,7 +110,7 @@ func TestCheckerFindsEachKindOfWrongAnswer(t *testing.T) {
 			for index := range answer.Results {
 				answer.Results[index].MeetsTarget = answer.Scope != "edge"
 			}
-		}, func(r Report) bool { return r.IntervalCoverage == 1 && r.TargetMetShare == 0 }},
+		}, func(r Report) bool { return r.IntervalCoverage == 1 && r.TargetMetShare == 0 && r.TargetCount > 0 }},
 		{"changing coverage", func(request query.Request, answer *query.Answer) {
 			answer.Coverage.CoveredIDs = fmt.Sprint(request.ExpandEdges)
 		}, func(r Report) bool { return r.IntervalCount == 0 && r.SkippedAnswerCount > 0 }},
