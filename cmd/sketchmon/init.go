@@ -4,7 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -110,9 +112,14 @@ func (f initFlags) provisionCluster() (provision.Cluster, error) {
 
 func printNextSteps(output io.Writer, cluster provision.Cluster) {
 	fmt.Fprintln(output, "Move each coordinator's directory to its machine, and start it:")
+	memberCounts := map[int]int{}
 	for _, created := range cluster.Coordinators {
+		memberCounts[created.Shard]++
 		fmt.Fprintf(output, "  sketchmon coordinator --config %s    # shard %d, %s\n", created.ConfigFile, created.Shard, created.APIURL)
 	}
 	fmt.Fprintf(output, "Then check the cluster, and enroll edges with `sketchmon fleet`:\n  sketchmon status --config %s\n", cluster.AdminClientFile)
 	fmt.Fprintf(output, "%s permits only reads. Keep the cluster's directory private: it holds the authority's key.\n", cluster.ReadClientFile)
+	if slices.Contains(slices.Collect(maps.Values(memberCounts)), 1) {
+		fmt.Fprintln(output, "WARNING: a shard of one coordinator loses its data with that machine, and cannot grow later.\nFor replication, list three in one flag: --shard a=HOST,b=HOST,c=HOST")
+	}
 }

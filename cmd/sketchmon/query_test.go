@@ -76,6 +76,7 @@ func TestQueryCommands(t *testing.T) {
 func TestExitCodesAndAdvice(t *testing.T) {
 	backend, url := startQueryServer(t)
 	expectOutput(t, "count", 1, "at least one key")
+	expectOutput(t, "init "+t.TempDir()+" --shard a=h1 --shard b=h2 --shard c=h3", 0, "WARNING: a shard of one coordinator")
 	expectOutput(t, "explain", 1, "Usage: sketchmon explain EDGE")
 	expectOutput(t, "fleet add fra-9", 1, `"region" not set`, "Usage: sketchmon fleet add NAME")
 	expectOutput(t, "count acme", 1, `key "acme" of src_prefix`, "--dimension")

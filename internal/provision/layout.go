@@ -47,6 +47,9 @@ func (l layout) validate() error {
 			if err := l.newConfig(number, node).Validate(); err != nil {
 				return fmt.Errorf("coordinator %s: %w", node.Name, err)
 			}
+			if first := l.Shards[0][0]; node.Peer.IsLoopback() != first.Peer.IsLoopback() {
+				return fmt.Errorf("only one of coordinators %s and %s is on loopback, where the other cannot reach it", first.Name, node.Name)
+			}
 			for _, unique := range []string{node.Name, node.Ingest.Address(), node.Peer.Address(), node.API.Address()} {
 				if user, exists := users[unique]; exists {
 					return fmt.Errorf("coordinators %s and %s both use %q", user, node.Name, unique)

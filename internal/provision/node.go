@@ -3,6 +3,7 @@ package provision
 import (
 	"fmt"
 	"net"
+	"regexp"
 	"strconv"
 	"strings"
 
@@ -11,6 +12,8 @@ import (
 
 // defaultPort is the API port of a coordinator. The next two are for ingest and for peers.
 const defaultPort = 7700
+
+var hostNamePattern = regexp.MustCompile(`^[\w.-]+$`)
 
 // Node describes one coordinator.
 type Node struct {
@@ -23,13 +26,14 @@ type Node struct {
 // ParseNode reads "NAME=HOST[:PORT]". The coordinator serves its API on PORT, edges on
 // PORT+1 and peers on PORT+2, and listens on every interface unless HOST is loopback.
 func ParseNode(text string) (Node, error) {
-	name, address, hasName := strings.Cut(text, "=")
+	name, address, hasName := strings.Cut(strings.TrimSpace(text), "=")
 	host, portText, err := net.SplitHostPort(address)
 	if err != nil {
 		host, portText = strings.Trim(address, "[]"), strconv.Itoa(defaultPort)
 	}
 	port, err := strconv.Atoi(portText)
-	if !hasName || host == "" || err != nil || port < 1 || port > 65533 {
+	isHost := hostNamePattern.MatchString(host) || net.ParseIP(host) != nil
+	if !hasName || !isHost || err != nil || port < 1 || port > 65533 {
 		return Node{}, fmt.Errorf("coordinator %q is not NAME=HOST or NAME=HOST:PORT with a port from 1 to 65533", text)
 	}
 	newListener := func(port int) coordinator.Listener {

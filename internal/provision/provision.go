@@ -134,6 +134,9 @@ func newFirstChange(options Options) (catalog.Change, error) {
 	schema.HashSecret = binary.BigEndian.Uint64(secret[:])
 
 	_, err := traffic.ParseSketchKind(string(schema.Sketch))
+	if !slices.ContainsFunc(schema.Dimensions, func(dimension traffic.Dimension) bool { return !dimension.IsPair() }) {
+		err = errors.Join(err, fmt.Errorf("dimensions %v lack a single-field dimension, which targets and coverage need", schema.Dimensions))
+	}
 	for _, dimension := range schema.Dimensions {
 		_, dimensionErr := traffic.ParseDimension(dimension.String())
 		err = errors.Join(err, dimensionErr)

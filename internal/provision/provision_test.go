@@ -14,6 +14,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/api/client"
 	"github.com/rivermark/sketchmon/internal/configfile"
 	"github.com/rivermark/sketchmon/internal/coordinator"
+	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
 func parseShard(t *testing.T, text string) (nodes []Node) {
@@ -33,7 +34,7 @@ func TestCoordinatorDirectoryIsPrivateAndMovable(t *testing.T) {
 	if _, err := Create(Options{Directory: directory, Shards: [][]Node{parseShard(t, "a=192.0.2.1,b=b.example:9000,c=[2001:db8::1]")}}); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := AddShard(directory, parseShard(t, "d=127.0.0.1")); err != nil {
+	if _, err := AddShard(directory, parseShard(t, "d=192.0.2.4")); err != nil {
 		t.Fatal(err)
 	}
 	err := filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
@@ -52,7 +53,7 @@ func TestCoordinatorDirectoryIsPrivateAndMovable(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for name, expectedURL := range map[string]string{"b": "https://b.example:9000", "c": "https://[2001:db8::1]:7700", "d": "http://127.0.0.1:7700"} {
+	for name, expectedURL := range map[string]string{"b": "https://b.example:9000", "c": "https://[2001:db8::1]:7700", "d": "https://192.0.2.4:7700"} {
 		moved := filepath.Join(t.TempDir(), "moved")
 		if err := os.Rename(filepath.Join(directory, name), moved); err != nil {
 			t.Fatal(err)
@@ -114,6 +115,8 @@ func TestCreateNamesInvalidOption(t *testing.T) {
 		"needs an odd number":       {Shards: [][]Node{parseShard(t, "a=h1,b=h2")}},
 		`both use "h1:7702"`:        {Shards: [][]Node{parseShard(t, "a=h1,b=h1:7701,c=h3")}},
 		`both use "a"`:              {Shards: [][]Node{parseShard(t, "a=h1"), parseShard(t, "a=h2")}},
+		"on loopback":               {Shards: [][]Node{parseShard(t, "a=localhost, b=h2, c=h3")}},
+		"single-field dimension":    {Shards: valid, Dimensions: []traffic.Dimension{traffic.CustomerDstPort}},
 		`name "../a"`:               {Shards: [][]Node{parseShard(t, "../a=h1")}},
 		"a host that clients can":   {Shards: [][]Node{parseShard(t, "a=0.0.0.0")}},
 		"anonymous_reads needs":     {Shards: valid, AnonymousReads: true},
@@ -126,7 +129,7 @@ func TestCreateNamesInvalidOption(t *testing.T) {
 			t.Errorf("Create(%+v) returned %v, expected %q", options, err, expected)
 		}
 	}
-	for _, text := range []string{"", "a", "a=", "a=h:0", "a=h:65535", "a=h:port"} {
+	for _, text := range []string{"", "a", "a=", "a=h:0", "a=h:65535", "a=h:port", "a=https://h:7700", "a=h 1"} {
 		if node, err := ParseNode(text); err == nil {
 			t.Errorf("ParseNode(%q) = %+v, expected an error", text, node)
 		}

@@ -7,11 +7,27 @@ import (
 	"os"
 	"os/exec"
 	"regexp"
+	"strconv"
 	"strings"
 	"testing"
 
 	"github.com/rivermark/sketchmon/internal/api/apitest"
+	"github.com/rivermark/sketchmon/internal/coordinator"
+	"github.com/rivermark/sketchmon/internal/demo"
+	"github.com/rivermark/sketchmon/internal/provision"
 )
+
+func waitForSeries(t *testing.T, prometheusURL, expression string) {
+	t.Helper()
+	apitest.WaitUntil(t, func() error {
+		var reply struct{ Data struct{ Result []any } }
+		apitest.Check(t, apitest.GetJSON(prometheusURL+"/api/v1/query?query="+url.QueryEscape(expression), &reply))
+		if len(reply.Data.Result) == 0 {
+			return fmt.Errorf("%s has no result", expression)
+		}
+		return nil
+	})
+}
 
 func TestPrometheusRulesAndExample(t *testing.T) {
 	promtool := apitest.FindProgram(t, "promtool")
@@ -24,30 +40,48 @@ func TestPrometheusRulesAndExample(t *testing.T) {
 	}
 }
 
+func TestExampleScrapesOverTLSWithTheReadToken(t *testing.T) {
+	t.Parallel()
+	apitest.FindProgram(t, "prometheus")
+	var ports demo.PortReservation
+	reserve := func() coordinator.Listener {
+		address, err := ports.Reserve(0)
+		apitest.Check(t, err)
+		return coordinator.Listener{Listen: address}
+	}
+	node := provision.Node{Name: "a", Ingest: reserve(), Peer: reserve(), API: reserve()}
+	ports.Release()
+	// Only an API that listens beyond loopback uses TLS.
+	node.API = coordinator.Listener{Listen: strings.TrimPrefix(node.API.Listen, "127.0.0.1"), Advertise: node.API.Listen}
+	directory := t.TempDir()
+	files, err := provision.Create(provision.Options{Directory: directory, Shards: [][]provision.Node{{node}}})
+	apitest.Check(t, err)
+	config, err := coordinator.LoadConfig(files.Coordinators[0].ConfigFile)
+	apitest.Check(t, err)
+	stopped := make(chan error)
+	go func() { stopped <- coordinator.Run(t.Context(), config, coordinator.Options{}) }()
+	t.Cleanup(func() { apitest.Check(t, <-stopped) })
+
+	example, err := os.ReadFile("../../deploy/prometheus/prometheus.yaml")
+	apitest.Check(t, err)
+	prometheusURL := apitest.StartPrometheus(t, strings.NewReplacer("/etc/prometheus/sketchmon", directory, "[rules.yaml]", "[]",
+		`"coordinator-1:7700", "coordinator-2:7700", "coordinator-3:7700"`, strconv.Quote(node.API.Advertise)).Replace(string(example)))
+	waitForSeries(t, prometheusURL, "sketchmon_replica_voters == 1")
+}
+
 func TestPrometheusServesTheDashboardAndRules(t *testing.T) {
 	t.Parallel()
 	apitest.FindProgram(t, "prometheus")
 	c := startCluster(t)
 	var targets []string
-	for _, coordinator := range c.Coordinators {
-		targets = append(targets, strings.TrimPrefix(coordinator.APIURL, "http://"))
+	for _, node := range c.Coordinators {
+		targets = append(targets, strings.TrimPrefix(node.APIURL, "http://"))
 	}
 	prometheusURL := apitest.StartPrometheus(t, fmt.Sprintf(
 		"scrape_configs: [{job_name: sketchmon-coordinator, scrape_interval: 2s, static_configs: [{targets: [%s]}]}]", `"`+strings.Join(targets, `","`)+`"`))
-	waitForSeries := func(expression string) {
-		t.Helper()
-		apitest.WaitUntil(t, func() error {
-			var reply struct{ Data struct{ Result []any } }
-			apitest.Check(t, apitest.GetJSON(prometheusURL+"/api/v1/query?query="+url.QueryEscape(expression), &reply))
-			if len(reply.Data.Result) == 0 {
-				return fmt.Errorf("%s has no result", expression)
-			}
-			return nil
-		})
-	}
 	// The trace has 1,000 packets/s to port 443. Each of the three coordinators exports its bounds.
 	const port = `sketchmon_key_packets_per_second{dimension="dst_port", key="443", bound=%q}`
-	waitForSeries(fmt.Sprintf("count(700 < "+port+" <= ignoring (bound) ("+port+" < 1300)) == 3", "lower", "upper"))
+	waitForSeries(t, prometheusURL, fmt.Sprintf("count(700 < "+port+" <= ignoring (bound) ("+port+" < 1300)) == 3", "lower", "upper"))
 	c.expectOutput(t, 0, "443", "top", "--dimension", "dst_port")
 
 	text, err := os.ReadFile("../../deploy/grafana/dashboard.json")
@@ -59,7 +93,7 @@ func TestPrometheusServesTheDashboardAndRules(t *testing.T) {
 	variables := strings.NewReplacer("$dimension", "dst_port", "$selection", "top", "$key", "443")
 	for _, panel := range dashboard.Panels {
 		for _, target := range panel.Targets {
-			waitForSeries(variables.Replace(target.Expr))
+			waitForSeries(t, prometheusURL, variables.Replace(target.Expr))
 		}
 	}
 
@@ -68,6 +102,6 @@ func TestPrometheusServesTheDashboardAndRules(t *testing.T) {
 	apitest.Check(t, err)
 	clusterRules, _, _ := strings.Cut(string(rules), "name: sketchmon-edge")
 	for _, name := range regexp.MustCompile(`sketchmon_\w+`).FindAllString(clusterRules, -1) {
-		waitForSeries(name)
+		waitForSeries(t, prometheusURL, name)
 	}
 }
