@@ -62,6 +62,18 @@ func TestEnrollmentBalancesWholeRegions(t *testing.T) {
 	}
 }
 
+func TestRemovalsLowerTheCounts(t *testing.T) {
+	c := newShardedCatalog(t)
+	enroll(t, c, 1, newEdge("fra-1", "fra", 0), newEdge("ams-1", "ams", 0), newEdge("ams-2", "ams", 0), newEdge("sin-1", "sin", 1))
+	before := c.Clone()
+	applyChange(t, c, Change{FirstEpoch: 2, RemovedEdges: []traffic.EdgeID{1, 2, 2}})
+	for catalog, expected := range map[*Catalog]string{before: "map[0:3 1:1] [ams fra]", c: "map[0:1 1:1] [ams]"} {
+		if actual := fmt.Sprint(catalog.CountEdges(), catalog.ListRegions(0)); actual != expected {
+			t.Errorf("version %d has the edge counts and regions %s, expected %s", catalog.Version(), actual, expected)
+		}
+	}
+}
+
 func TestReusedNameGetsNewIDAndLaterEpochs(t *testing.T) {
 	c := newShardedCatalog(t)
 	enroll(t, c, 10, newEdge("fra-1", "fra", AnyShard))

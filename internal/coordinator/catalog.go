@@ -52,48 +52,6 @@ func (c *coordinator) registerCatalogMethods(service *shard.Service) {
 	methodRegisterShard.Handle(service, c.registerShard)
 }
 
-// listPeerAddresses returns the peer addresses of the shard with the given number.
-func (c *coordinator) listPeerAddresses(number int) []string {
-	var addresses []string
-	for _, member := range c.store.State().Catalog.Shard(number).Members {
-		addresses = append(addresses, member.PeerAddress)
-	}
-	if number == catalog.FirstShard {
-		addresses = append(addresses, c.config.FirstShardPeers...)
-	}
-	slices.Sort(addresses)
-	return slices.Compact(addresses)
-}
-
-// callShard calls method on any member of the shard with the given number. It calls
-// handler, the method's handler, directly if this coordinator is such a member.
-func callShard[Request, Reply any](ctx context.Context, c *coordinator, number int,
-	method shard.Method[Request, Reply], handler func(context.Context, Request) (Reply, error), request Request,
-) (Reply, error) {
-	if number == c.config.Shard {
-		return handler(ctx, request)
-	}
-	return callRemoteShard(ctx, c, number, method, request)
-}
-
-func callRemoteShard[Request, Reply any](ctx context.Context, c *coordinator, number int, method shard.Method[Request, Reply], request Request) (Reply, error) {
-	reply, err := method.CallAny(ctx, c.peers, c.listPeerAddresses(number), request)
-	if errors.Is(err, query.ErrNoQuorum) {
-		err = fmt.Errorf("shard %d is unavailable: %w", number, err)
-	}
-	return reply, err
-}
-
-// callLeader is callShard for a method that only a leader serves.
-func callLeader[Request, Reply any](ctx context.Context, c *coordinator, number int,
-	method shard.Method[Request, Reply], handler func(context.Context, Request) (Reply, error), request Request,
-) (Reply, error) {
-	if number == c.config.Shard && c.isLeader() {
-		return handler(ctx, request)
-	}
-	return callRemoteShard(ctx, c, number, method, request)
-}
-
 // commitChange applies the change that prepare derives from the newest catalog, and
 // returns a catalog that includes it. prepare is called again if another change came first.
 func (c *coordinator) commitChange(ctx context.Context, prepare func(*catalog.Catalog) (catalog.Change, error)) (*catalog.Catalog, error) {
@@ -152,15 +110,6 @@ func (c *coordinator) proposeCustomerMap(ctx context.Context, digest uint64, enc
 		}
 	}
 	return nil
-}
-
-// registerShard adds described to the shard map, or updates its addresses.
-func (c *coordinator) registerShard(ctx context.Context, described catalog.Shard) (struct{}, error) {
-	_, err := c.commitChange(ctx, func(current *catalog.Catalog) (catalog.Change, error) {
-		shards, err := current.PrepareRegistration(described)
-		return catalog.Change{Shards: shards}, err
-	})
-	return struct{}{}, err
 }
 
 // maintainCatalog keeps the decoded customer map current. On the leader it also keeps

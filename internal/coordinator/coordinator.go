@@ -5,24 +5,19 @@ package coordinator
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
 	"math"
-	"net"
-	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 
 	"github.com/rivermark/sketchmon/internal/alert"
-	"github.com/rivermark/sketchmon/internal/api"
 	"github.com/rivermark/sketchmon/internal/ingest"
 	"github.com/rivermark/sketchmon/internal/query"
 	"github.com/rivermark/sketchmon/internal/replica"
@@ -118,95 +113,6 @@ func openCoordinator(config Config, options Options) (*coordinator, error) {
 	c.alerts = alert.NewManager(c, c)
 	c.registerMetrics()
 	return c, nil
-}
-
-// serve returns when nothing uses the replica any more.
-func (c *coordinator) serve(ctx context.Context) error {
-	defer c.peers.Close()
-	var listeners [3]net.Listener
-	for index, address := range []string{c.config.Peer.Listen, c.config.Ingest.Listen, c.config.API.Listen} {
-		// Ingest and peer connections are checked by gRPC pings, which cost less than TCP keepalives.
-		listener, err := (&net.ListenConfig{KeepAlive: -1}).Listen(ctx, "tcp", address)
-		if err != nil {
-			return err
-		}
-		defer listener.Close()
-		listeners[index] = listener
-	}
-	peerServer := c.newPeerServer()
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error {
-		if err := peerServer.Serve(listeners[0]); !errors.Is(err, grpc.ErrServerStopped) {
-			return err
-		}
-		return nil
-	})
-	// Edges stay connected until the replica has handed its leadership over.
-	ingestContext, stopIngest := context.WithCancel(context.WithoutCancel(ctx))
-	group.Go(func() error {
-		defer peerServer.Stop()
-		defer stopIngest()
-		return c.node.Run(ctx)
-	})
-	group.Go(func() error { return c.ingest.Serve(ingestContext, listeners[1]) })
-	group.Go(func() error { return c.serveAPI(ctx, listeners[2]) })
-	for _, loop := range []func(context.Context){
-		c.pollMembers, c.planning.run, c.planning.exchangePrices, c.epochs.mergeLiveEpochs,
-		c.precomputeLoads, c.maintainCatalog, c.enforceRetention, c.recordHistory, c.evaluateAlerts, c.prepareBoundaries,
-	} {
-		group.Go(func() error { loop(ctx); return nil })
-	}
-	c.logger.Info("serving", "shard", c.config.Shard, "api", c.config.APIURL(), "ingest", c.config.Ingest.Address(), "peer", c.config.Peer.Address())
-	return group.Wait()
-}
-
-func (c *coordinator) newPeerServer() *grpc.Server {
-	server := grpc.NewServer(append(replica.ServerOptions(),
-		grpc.Creds(c.secrets.peerCredentials), grpc.MaxRecvMsgSize(shard.MaxMessageBytes))...)
-	c.node.Register(server)
-	var service shard.Service
-	c.registerStatusMethods(&service)
-	c.registerCatalogMethods(&service)
-	c.registerAdminMethods(&service)
-	c.registerQueryMethods(&service)
-	c.registerLoadMethods(&service)
-	c.registerAlertMethods(&service)
-	c.planning.registerMethods(&service)
-	service.Register(server)
-	return server
-}
-
-// serveAPI returns after every handler has, since handlers read the database.
-func (c *coordinator) serveAPI(ctx context.Context, listener net.Listener) error {
-	handler := api.NewHandler(api.Options{
-		Backend: c, Admin: c, Alerts: c.alerts, ReadToken: c.secrets.readToken, AdminToken: c.secrets.adminToken,
-		AnonymousReads: c.config.AnonymousReads, Registry: c.registry, Logger: c.logger,
-	})
-	var connections sync.WaitGroup
-	defer connections.Wait()
-	server := &http.Server{
-		Handler: handler, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 1 << 20,
-		BaseContext: func(net.Listener) context.Context { return ctx },
-		ErrorLog:    slog.NewLogLogger(c.logger.Handler(), slog.LevelDebug),
-		// The listener negotiates HTTP/1.1 only, in which a connection outlives its handler.
-		ConnState: func(_ net.Conn, state http.ConnState) {
-			switch state {
-			case http.StateNew:
-				connections.Add(1)
-			case http.StateClosed, http.StateHijacked:
-				connections.Done()
-			}
-		},
-	}
-	if !c.config.API.IsLoopback() {
-		listener = tls.NewListener(listener, c.secrets.serverTLS)
-	}
-	defer server.Close()
-	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
-	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
-		return err
-	}
-	return nil
 }
 
 // readState returns a state that holds every command acknowledged before the call.

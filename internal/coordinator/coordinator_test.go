@@ -131,6 +131,20 @@ func TestLateSummaryCompletesOldEpoch(t *testing.T) {
 	}
 }
 
+func TestMissingEdgeIsWeightedByItsLastSummary(t *testing.T) {
+	c := startCluster(t, 0, 1)
+	edges := c.nodes[0].enroll("fra-1", "fra-2")
+	c.endEpoch(firstEpoch, midEpoch)
+	edges[1].connect(0).submit(edges[1].seal(firstEpoch, 90), accepted)
+	c.expectCount(firstEpoch, 90, newGap("fra-1", traffic.ReasonNoSummary))
+	c.endEpoch(firstEpoch+1, midEpoch)
+	edges[0].connect(0).submit(edges[0].seal(firstEpoch+1, 10), accepted)
+	answer := must(c.nodes[0].client.Query(t.Context(), query.Request{Dimension: traffic.DstPort, OmitMissing: true}))
+	if coverage := answer.Coverage; !answer.Partial || coverage.Missing != nil || coverage.ExpectedCount != 2 || coverage.EstimatedTrafficShare != 0.1 {
+		t.Errorf("partial is %t and the coverage %+v, expected a tenth of the traffic and no names", answer.Partial, coverage)
+	}
+}
+
 func TestRetentionRefusesOldSummaries(t *testing.T) {
 	c := startCluster(t, 3*traffic.EpochDuration, 1)
 	edges := c.nodes[0].enroll("fra-1", "fra-2")

@@ -2,9 +2,7 @@ package coordinator
 
 import (
 	"context"
-	"encoding/binary"
 	"fmt"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -12,7 +10,6 @@ import (
 
 	"github.com/rivermark/sketchmon/internal/aggregate"
 	"github.com/rivermark/sketchmon/internal/catalog"
-	"github.com/rivermark/sketchmon/internal/history"
 	"github.com/rivermark/sketchmon/internal/query"
 	"github.com/rivermark/sketchmon/internal/shard"
 	"github.com/rivermark/sketchmon/internal/store"
@@ -22,38 +19,8 @@ import (
 // ReportingDeadline is how long after its end an incomplete epoch becomes the default one.
 const ReportingDeadline = 3 * time.Second
 
-// remoteTimeout is how long a call waits for another shard before the answer becomes partial.
-const remoteTimeout = 2 * time.Second
-
 // readinessTimeout is how long the choice of the default epoch waits for another shard.
 const readinessTimeout = 400 * time.Millisecond
-
-// shardMessage is an encoded query.ShardRequest or query.ShardReply.
-type shardMessage struct {
-	shardHeader
-	payload []byte
-}
-
-// shardHeader describes the sender of a shardMessage.
-type shardHeader struct {
-	Shard          int32
-	CatalogVersion uint64
-	// IsRange is set in a request that history answers.
-	IsRange bool
-}
-
-// MarshalBinary implements encoding.BinaryMarshaler.
-func (m *shardMessage) MarshalBinary() ([]byte, error) {
-	header, err := binary.Append(nil, binary.BigEndian, m.shardHeader)
-	return append(header, m.payload...), err
-}
-
-// UnmarshalBinary implements encoding.BinaryUnmarshaler. It retains data.
-func (m *shardMessage) UnmarshalBinary(data []byte) error {
-	headerBytes, err := binary.Decode(data, binary.BigEndian, &m.shardHeader)
-	m.payload = data[headerBytes:]
-	return err
-}
 
 var (
 	methodQueryShard = shard.Method[shardMessage, shardMessage]{Name: "QueryShard", HedgeDelay: 300 * time.Millisecond}
@@ -187,91 +154,4 @@ func (c *coordinator) newEngine(state *store.State, epoch traffic.Epoch, rangeCo
 		return nil, fmt.Errorf("%w: no edge was enrolled in epoch %d; an edge's first epoch is the one after `sketchmon fleet add`", query.ErrNotFound, epoch)
 	}
 	return engine, nil
-}
-
-// shardSource is a query.Shard for one query.
-type shardSource struct {
-	coordinator *coordinator
-	state       *store.State
-	number      int
-	roster      *aggregate.Roster
-	isRange     bool
-	newer       *atomic.Pointer[shardMessage]
-}
-
-func (s *shardSource) Roster() *aggregate.Roster { return s.roster }
-
-func (s *shardSource) Query(ctx context.Context, request *query.ShardRequest) (*query.ShardReply, error) {
-	c, version := s.coordinator, s.state.Catalog.Version()
-	if s.number == c.config.Shard {
-		return c.queryOwnShard(ctx, s.state, request, s.isRange)
-	}
-	payload, err := query.Marshal(request)
-	if err != nil {
-		return nil, err
-	}
-	reply, err := readShard(ctx, c, s.number, methodQueryShard, c.serveShardQuery, shardMessage{shardHeader{int32(c.config.Shard), version, s.isRange}, payload})
-	if err != nil {
-		return nil, err
-	}
-	if reply.CatalogVersion > version {
-		s.newer.Store(&reply)
-	}
-	return query.Unmarshal[query.ShardReply](reply.payload)
-}
-
-// readShard is callShard for a read that can do without the shard. It does not wait
-// for a shard none of whose members answers polls.
-func readShard[Request, Reply any](ctx context.Context, c *coordinator, number int,
-	method shard.Method[Request, Reply], handler func(context.Context, Request) (Reply, error), request Request,
-) (reply Reply, err error) {
-	if number == c.config.Shard {
-		return handler(ctx, request)
-	}
-	if !slices.ContainsFunc(c.store.State().Catalog.Shard(number).Members, c.members.mayBeReachable) {
-		return reply, fmt.Errorf("%w: no coordinator of shard %d is reachable from %s", query.ErrNoQuorum, number, c.config.Name)
-	}
-	ctx, cancel := context.WithTimeout(ctx, remoteTimeout)
-	defer cancel()
-	return callShard(ctx, c, number, method, handler, request)
-}
-
-func (c *coordinator) serveShardQuery(ctx context.Context, message shardMessage) (shardMessage, error) {
-	request, err := query.Unmarshal[query.ShardRequest](message.payload)
-	if err != nil {
-		return shardMessage{}, err
-	}
-	if message.IsRange {
-		_, err = c.readState(ctx)
-	} else {
-		_, err = c.readEpochState(ctx, request.Epoch)
-	}
-	if err != nil {
-		return shardMessage{}, err
-	}
-	state, err := c.reachCatalogVersion(ctx, &message)
-	if err != nil {
-		return shardMessage{}, err
-	}
-	reply, err := c.queryOwnShard(ctx, state, request, message.IsRange)
-	if err != nil {
-		return shardMessage{}, err
-	}
-	payload, err := query.Marshal(reply)
-	return shardMessage{shardHeader{Shard: int32(c.config.Shard), CatalogVersion: state.Catalog.Version()}, payload}, err
-}
-
-func (c *coordinator) queryOwnShard(ctx context.Context, state *store.State, request *query.ShardRequest, isRange bool) (*query.ShardReply, error) {
-	if isRange {
-		roster := c.rosters.loadRoster(state.Catalog, c.config.Shard, request.Epoch)
-		reply, err := history.Shard{DB: c.store.HistoryDB(), Edges: roster}.Query(ctx, request)
-		c.node.ReportReadError(err)
-		return reply, err
-	}
-	merged, err := c.epochs.loadAggregate(ctx, state, request.Epoch, request.Dimension)
-	if err != nil {
-		return nil, err
-	}
-	c.epochs.recordQuery(state, request)
-	return query.LocalShard{Source: merged}.Query(ctx, request)
 }

@@ -1,15 +1,19 @@
 package coordinator_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"net/url"
+	"os"
 	"strconv"
 	"testing"
+	"time"
 
 	"github.com/rivermark/sketchmon/internal/alert"
 	"github.com/rivermark/sketchmon/internal/provision"
 	"github.com/rivermark/sketchmon/internal/query"
+	"github.com/rivermark/sketchmon/internal/replica"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
@@ -88,6 +92,40 @@ func TestCatalogSpreadsWithoutFirstShard(t *testing.T) {
 	c.nodes[0].stop()
 	c.nodes[2].start()
 	waitUntil(t, func() error { return countEdges(c.nodes[2]) })
+}
+
+func TestRestoredFirstShardRecoversLaterEnrollments(t *testing.T) {
+	c := startCluster(t, 0, 3, 1)
+	edges := c.nodes[0].enroll("fra-1", "ams-1")
+	c.endEpoch(firstEpoch, midEpoch)
+	for number, edge := range edges {
+		edge.connect(number).submit(edge.seal(firstEpoch, 10<<number), accepted)
+	}
+	var backup bytes.Buffer
+	if err := replica.Backup(t.Context(), must(c.nodes[1].config.LoadReplicaConfig()), &backup); err != nil {
+		t.Fatal(err)
+	}
+	edges = append(edges, c.nodes[0].enroll("ams-2")...)
+	must(c.nodes[3].client.Roster(t.Context())) // copies the catalog
+
+	for _, node := range c.nodes[:3] {
+		node.stop()
+		if err := os.RemoveAll(node.config.DataDirectory); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := replica.Restore(c.nodes[0].config.DataDirectory, c.nodes[0].config.Name, &backup, time.Now()); err != nil {
+		t.Fatal(err)
+	}
+	for _, node := range c.nodes[:3] {
+		node.start()
+	}
+	c.waitUntilReady()
+	if added := c.nodes[0].enroll("fra-2")[0]; added.EdgeID != edges[2].EdgeID+1 {
+		t.Errorf("the edge enrolled after the restore has ID %d, expected %d", added.EdgeID, edges[2].EdgeID+1)
+	}
+	c.expectCount(firstEpoch, 30)
+	edges[0].connect(0).submit(edges[0].seal(firstEpoch, 10), duplicate)
 }
 
 func TestAlertRulesAreSharedByAllShards(t *testing.T) {

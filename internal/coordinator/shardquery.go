@@ -1,0 +1,110 @@
+package coordinator
+
+import (
+	"context"
+	"encoding/binary"
+	"sync/atomic"
+
+	"github.com/rivermark/sketchmon/internal/aggregate"
+	"github.com/rivermark/sketchmon/internal/history"
+	"github.com/rivermark/sketchmon/internal/query"
+	"github.com/rivermark/sketchmon/internal/store"
+)
+
+// shardMessage is an encoded query.ShardRequest or query.ShardReply.
+type shardMessage struct {
+	shardHeader
+	payload []byte
+}
+
+// shardHeader describes the sender of a shardMessage.
+type shardHeader struct {
+	Shard          int32
+	CatalogVersion uint64
+	// IsRange is set in a request that history answers.
+	IsRange bool
+}
+
+// MarshalBinary implements encoding.BinaryMarshaler.
+func (m *shardMessage) MarshalBinary() ([]byte, error) {
+	header, err := binary.Append(nil, binary.BigEndian, m.shardHeader)
+	return append(header, m.payload...), err
+}
+
+// UnmarshalBinary implements encoding.BinaryUnmarshaler. It retains data.
+func (m *shardMessage) UnmarshalBinary(data []byte) error {
+	headerBytes, err := binary.Decode(data, binary.BigEndian, &m.shardHeader)
+	m.payload = data[headerBytes:]
+	return err
+}
+
+// shardSource is a query.Shard for one query.
+type shardSource struct {
+	coordinator *coordinator
+	state       *store.State
+	number      int
+	roster      *aggregate.Roster
+	isRange     bool
+	newer       *atomic.Pointer[shardMessage]
+}
+
+func (s *shardSource) Roster() *aggregate.Roster { return s.roster }
+
+func (s *shardSource) Query(ctx context.Context, request *query.ShardRequest) (*query.ShardReply, error) {
+	c, version := s.coordinator, s.state.Catalog.Version()
+	if s.number == c.config.Shard {
+		return c.queryOwnShard(ctx, s.state, request, s.isRange)
+	}
+	payload, err := query.Marshal(request)
+	if err != nil {
+		return nil, err
+	}
+	reply, err := readShard(ctx, c, s.number, methodQueryShard, c.serveShardQuery, shardMessage{shardHeader{int32(c.config.Shard), version, s.isRange}, payload})
+	if err != nil {
+		return nil, err
+	}
+	if reply.CatalogVersion > version {
+		s.newer.Store(&reply)
+	}
+	return query.Unmarshal[query.ShardReply](reply.payload)
+}
+
+func (c *coordinator) serveShardQuery(ctx context.Context, message shardMessage) (shardMessage, error) {
+	request, err := query.Unmarshal[query.ShardRequest](message.payload)
+	if err != nil {
+		return shardMessage{}, err
+	}
+	if message.IsRange {
+		_, err = c.readState(ctx)
+	} else {
+		_, err = c.readEpochState(ctx, request.Epoch)
+	}
+	if err != nil {
+		return shardMessage{}, err
+	}
+	state, err := c.reachCatalogVersion(ctx, &message)
+	if err != nil {
+		return shardMessage{}, err
+	}
+	reply, err := c.queryOwnShard(ctx, state, request, message.IsRange)
+	if err != nil {
+		return shardMessage{}, err
+	}
+	payload, err := query.Marshal(reply)
+	return shardMessage{shardHeader{Shard: int32(c.config.Shard), CatalogVersion: state.Catalog.Version()}, payload}, err
+}
+
+func (c *coordinator) queryOwnShard(ctx context.Context, state *store.State, request *query.ShardRequest, isRange bool) (*query.ShardReply, error) {
+	if isRange {
+		roster := c.rosters.loadRoster(state.Catalog, c.config.Shard, request.Epoch)
+		reply, err := history.Shard{DB: c.store.HistoryDB(), Edges: roster}.Query(ctx, request)
+		c.node.ReportReadError(err)
+		return reply, err
+	}
+	merged, err := c.epochs.loadAggregate(ctx, state, request.Epoch, request.Dimension)
+	if err != nil {
+		return nil, err
+	}
+	c.epochs.recordQuery(state, request)
+	return query.LocalShard{Source: merged}.Query(ctx, request)
+}
