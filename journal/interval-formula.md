@@ -28,6 +28,29 @@ Coverage was summed exactly, with no sampling error, over a grid of keys made of
 
 The guess was that mid-p would be the answer, since it is the usual way to tighten a discrete interval. It under-covers when a few samples meet a rounding decision that nearly always succeeds. The last two rows of the table are valid, but leave no room for a finite check to pass, and gain only 1% to 8% more.
 
+## Coarse steps
+
+The grid above has no key whose count is rounded to a step. A later search over 3,600 random fleets, through the production sampler, codec and queries, found 93.4% at edge scope. It mixed weights, quanta, exporter rates, loss and packet lengths, and found no bias, and nothing below 95.9% in another scope. A step needs a quantum above 9 samples, so `steady` has it only in pairs, but a byte limit or a loose contract has it everywhere.
+
+When the step is about one deviation, an estimate takes only three or four values, and a whole value falls outside the interval at once. The lowest coverage of one edge, summed exactly over weights of 1 to 60 and quanta up to 3,000, for a step of `s` counts:
+
+| Stated variance of the step | Extra weight of a key that was sent | Lowest coverage |
+| --- | --- | --- |
+| `s^2 / 4`, the true maximum | one sample (edge scope, before) | **90.5%** |
+| `s^2 / 4` | about the quantum (other scopes, before) | **94.2%** |
+| `(s^2 - 1) / 3` | one sample | **93.0%** |
+| `0.6 (s^2 - 1)` | one sample | **94.8%** |
+| `(s^2 - 1) / 3` | half a step | **94.9%** |
+| **`(s^2 - 1) / 3`** | **one step** | 95.5% |
+
+The guess was that more variance alone would do. Neither side is enough by itself: the lower bound needs the variance, and the upper bound the weight.
+
+The same search over 360 fleets of equal keys found no top row below 95.9%, for prefix roll-ups, bytes, two shards and the count sketch too.
+
+## A watched key whose variance is overstated
+
+The tighter upper bound of a watched key has a margin of only 2.8 weights, and relies on the estimate's own error to offset hidden packets. An sFlow edge states the variance of its coarsest exporter, and a compacted table a bound, so that error can be 0. The bound then misses 6.1% of the time. A minimum margin of 3 weights fixed it, but raised the fleet's extra work in the `sparse` scenario from 0.1% to 3.5%. The tighter bound is instead not used if such an edge sampled the key.
+
 ## Large keys get 98% when it is free
 
 At 96% throughout, a four-epoch run of `steady` reported 94.8% of 309 results in its lowest decade, and 17 of 21 in another. That is ordinary noise, but decades of large keys are always small, and they are the keys that people look at. Such keys are far inside their target. A key at or above the floor now gets the 98% interval if that still meets the target. The intervals are nested, so a choice that depends on the data cannot lower coverage, and planning is unchanged. Decades above the floor now measure about 98%. A hot edge's keys below its floor stay at 96%.

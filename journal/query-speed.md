@@ -1,6 +1,6 @@
 # Query speed
 
-The goal is a p99 under 20 ms with 200 clients on 4 cores, so a common query may cost about 0.3 ms of CPU. Figures are from `go test ./internal/query -bench 'Query|TopAcross|Merge'` on one epoch of the 4,000-edge `steady` scenario, on a shared 32-core AMD EPYC virtual machine under heavy load. They exclude HTTP and JSON.
+The goal is a p99 under 20 ms with 200 clients on 4 cores, so a common query may cost about 0.3 ms of CPU. Figures are from `go test ./internal/query -bench 'Query|TopAcross'` on one epoch of the 4,000-edge `steady` scenario, on a shared 32-core AMD EPYC virtual machine under heavy load. They exclude HTTP and JSON.
 
 Merged tables are sorted and immutable, so readers take no lock. A key is a binary search. A customer's pairs and a shorter prefix are contiguous.
 
@@ -16,10 +16,8 @@ Merged tables are sorted and immutable, so readers take no lock. A key is a bina
 
 The cache across shards holds keys, not values. Values are read again in each query, so they always match the coverage that the answer names.
 
-Shard messages use `encoding/gob`, which costs about 0.17 ms for a small request and reply, mostly to describe the types again. A protobuf schema would remove that for about 100 lines of conversion, and was left out.
+Shard messages first used `encoding/gob`, which describes the types again in each message. Protocol buffers, with rows in columns and gaps in runs, cost 180 lines of conversion. In three alternating runs, the cached top 100 over 8 shards went from 2.0, 2.9 and 3.1 ms to 0.44, 0.70 and 0.71 ms.
 
-## Merging
+A poll early in an epoch of a large fleet named nearly every edge as missing, in each round. Only the last round now carries the names, and `OmitMissing` leaves them out.
 
-The roofline is one cache miss for each of the 7 M single-field entries, plus about 14 ns to decode it. On one core the merge takes 0.41 to 0.48 s, or about 60 ns an entry: two fifths in the hash table, a third decoding, and a fifth sorting. That is under 5% of a core over an epoch. coordinator-speed.md covers how it is spread over cores and time.
-
-Loading each batch's slots and entries in a separate loop, so that their cache misses overlap, gained nothing: 416, 482 and 490 ms against 406, 425 and 485 ms in alternating runs. It was removed.
+merge-speed.md covers how the tables are built, and their later division into blocks.

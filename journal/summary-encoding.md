@@ -71,6 +71,22 @@ The first two rows send whole mean lengths. Huffman was the first codec. Most ta
 
 The code alone gains 2%. Together with a smaller minimum room for the pairs (256 bytes, not 1,024), the epoch went from 17.21 to 16.57 MB. Searching for the best shift would gain 1% more for several passes over each block, and was left out.
 
+## Letting a hash choose the survivors
+
+A single sample survives with probability `1 / Q`. If a hash that both ends know chose one key in each cell of `Q` keys, the summary could name the cell, which is `log2 Q` bits shorter than the key. Such entries are 45% of all, and need a list of their own. Sizes through the real block code, with the same entries:
+
+| Entries of a single sample | `coordinated`, MB | `uniform`, MB | Ratio |
+| --- | --- | --- | --- |
+| With the others (the format) | 14.41 | 37.55 | 2.61 |
+| In their own list | 14.30 | 37.34 | 2.61 |
+| In their own list, by cell | 13.55 | 37.13 | 2.74 |
+
+It was not built. For 6%, the decoder would hash 45% of the entries and merge two lists, between an epoch's end and its answer, and `Q` would have to be an integer.
+
+## Why the ratio to `uniform` stays under 3
+
+An entry takes 17.6 bits: 12.9 for the key, 3.1 for the level and 1.6 for the size. A table's levels have an entropy of 2.9 bits, so a perfect code for them saves 1.4%, and saves `uniform` 3.5%. Both policies use one codec, so the ratio follows from the entries: 6.4 M against 17.9 M. The region target fixes that number. A ratio of 4 needs 35% fewer bytes. That would take the dictionary of 11 summaries (22%), anti-correlated rounding (8%), the hash above (6%) and the 95.5% interval together, with no gain for `uniform` from any of them.
+
 ## Speed
 
 The roofline of decoding is instructions, not memory: 17 MB in, and about 100 instructions an entry for two Golomb codes, a key check and four floats. At 3.3 GHz and 3 instructions a cycle, that is 10 ns an entry.
@@ -81,7 +97,7 @@ The roofline of decoding is instructions, not memory: 17 MB in, and about 100 in
 | Golomb, first version | 20 to 29 |
 | Golomb with table lookups, a fixed-size window and small loops | 13 to 16 |
 
-The first Golomb decoder was no faster, against expectation. Go compiles `max(bucket, 1)` to a branch when it feeds a load address, and that branch is unpredictable; the loop counter also spilled to the stack. `GOAMD64=v3` gained little.
+merge-speed.md has the later decoder. The first Golomb decoder was no faster, against expectation. Go compiles `max(bucket, 1)` to a branch when it feeds a load address, and that branch is unpredictable; the loop counter also spilled to the stack. `GOAMD64=v3` gained little.
 
 Three alternating runs of `go test ./internal/query -bench 'Seal|DecodeEpoch' -cpu 1`:
 

@@ -1,7 +1,6 @@
 package aggregate
 
 import (
-	"slices"
 	"sync"
 
 	"github.com/rivermark/sketchmon/internal/interval"
@@ -104,41 +103,4 @@ func (t *Table) findScope(row Row, measure traffic.Measure) interval.Scope {
 		scope = t.findScopes(row.Keys.First).Select(measure)
 	}
 	return scope
-}
-
-// Sum returns the table of the union of tables, which must cover disjoint edges or epochs
-// in one dimension. Count sketches must share their epoch. The result may be one of tables.
-func Sum(tables ...*Table) *Table {
-	tables = slices.DeleteFunc(slices.Clone(tables), func(t *Table) bool {
-		return len(t.Entries) == 0 && t.Scopes == Scopes{} && t.Hasher == nil
-	})
-	if len(tables) == 1 {
-		return tables[0]
-	}
-	sum, runs := sumParameters(tables), make([]Entries, len(tables))
-	for i, table := range tables {
-		runs[i] = table.Entries
-	}
-	sum.Entries = mergeEntries(runs)
-	return sum
-}
-
-// sumParameters returns the sum of tables without its entries.
-func sumParameters(tables []*Table) *Table {
-	sum := &Table{KeyScopes: map[traffic.Key]Scopes{}}
-	for _, table := range tables {
-		for key := range table.KeyScopes {
-			sum.KeyScopes[key] = sum.findScopes(key)
-		}
-		for key, scopes := range sum.KeyScopes {
-			sum.KeyScopes[key] = scopes.Add(table.findScopes(key))
-		}
-		sum.Scopes = sum.Scopes.Add(table.Scopes)
-		if table.Hasher != nil {
-			sum.Hasher, sum.Candidates = table.Hasher, append(sum.Candidates, table.Candidates...)
-		}
-	}
-	slices.SortFunc(sum.Candidates, traffic.Key.Compare)
-	sum.Candidates = slices.Compact(sum.Candidates)
-	return sum
 }

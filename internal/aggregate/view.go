@@ -6,8 +6,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/rivermark/sketchmon/internal/interval"
-	"github.com/rivermark/sketchmon/internal/sketch"
 	"github.com/rivermark/sketchmon/internal/summary"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
@@ -102,39 +100,4 @@ func (a *Aggregate) listReports(edges []traffic.Edge) ([]edgeReport, uint64) {
 		reports[i] = edgeReport{&edges[i], a.reports[a.config.Roster.indexByID[edges[i].ID]]}
 	}
 	return reports, a.Revision()
-}
-
-// listParameters returns tables without entries, whose sum has the parameters of the sum of sources.
-func (a *Aggregate) listParameters(sources []*summary.Table) []*Table {
-	var hasher *sketch.CellHasher
-	if a.config.Schema.Kind == traffic.SketchCount {
-		hasher = new(sketch.NewCellHasher(a.config.Schema.HashSecret, a.config.Epoch))
-	}
-	computeScopes := func(header *summary.Header, weight float64) Scopes {
-		return Scopes{header.ComputeScope(traffic.Packets, weight), header.ComputeScope(traffic.Bytes, weight)}
-	}
-	// Nearly all edges exempt the same keys from rounding, so a run of them shares one map.
-	var runs []*Table
-	for len(sources) > 0 {
-		run, keys := &Table{Hasher: hasher, KeyScopes: map[traffic.Key]Scopes{}}, sources[0].UnroundedKeys
-		var unrounded Scopes
-		// sampled has the packet weight of the edges that sampled each key.
-		sampled := map[traffic.Key]interval.Scope{}
-		for ; len(sources) > 0 && slices.Equal(sources[0].UnroundedKeys, keys); sources = sources[1:] {
-			source := sources[0]
-			run.Scopes = run.Scopes.Add(computeScopes(source.Header, source.Weight()))
-			run.Candidates = append(run.Candidates, source.Candidates...)
-			unrounded = unrounded.Add(computeScopes(source.Header, source.UnroundedWeight()))
-			for _, entry := range source.UnroundedEntries() {
-				sampled[entry.Key] = sampled[entry.Key].Add(interval.Scope{Weight: source.UnroundedWeight(), IsVarianceOverstated: source.IsVarianceOverstated()})
-			}
-		}
-		unrounded.Packets.UnsampledWeight = unrounded.Packets.Weight
-		for _, key := range keys {
-			unrounded.Packets.Weight, unrounded.Packets.IsVarianceOverstated = sampled[key].Weight, sampled[key].IsVarianceOverstated
-			run.KeyScopes[key] = unrounded
-		}
-		runs = append(runs, run)
-	}
-	return runs
 }

@@ -1,12 +1,10 @@
 package query
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 
 	"github.com/rivermark/sketchmon/internal/aggregate"
-	"github.com/rivermark/sketchmon/internal/parallel"
 	"github.com/rivermark/sketchmon/internal/sketch"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
@@ -59,7 +57,6 @@ type ShardReply struct {
 }
 
 // Source provides the tables of one shard. *aggregate.Aggregate implements it for one epoch.
-// It must be safe for concurrent use.
 type Source interface {
 	Schema() sketch.Schema
 	Roster() *aggregate.Roster
@@ -85,15 +82,13 @@ func (s LocalShard) Query(ctx context.Context, request *ShardRequest) (*ShardRep
 	if err != nil || !request.SplitByRegion {
 		return reply, err
 	}
-	// The first query of a region merges it.
-	regions := s.Roster().Regions()
-	replies, errs := make([]*ShardReply, len(regions)), make([]error, len(regions))
-	parallel.Run(len(regions), func(i int) { replies[i], errs[i] = s.queryScope(request, aggregate.Scope{Region: regions[i]}) })
 	reply.Regions = map[string]*ShardReply{}
-	for i, region := range regions {
-		reply.Regions[region] = replies[i]
+	for _, region := range s.Roster().Regions() {
+		if reply.Regions[region], err = s.queryScope(request, aggregate.Scope{Region: region}); err != nil {
+			return nil, err
+		}
 	}
-	return reply, cmp.Or(errs...)
+	return reply, nil
 }
 
 func (s LocalShard) queryScope(request *ShardRequest, scope aggregate.Scope) (*ShardReply, error) {
