@@ -78,6 +78,31 @@ func TestDecodeRefusesFaultySummaries(t *testing.T) {
 	}
 }
 
+func TestDecodeRefusesValuesThatAreNotPrefixes(t *testing.T) {
+	const ipv4, ipv6 = traffic.IPv4Base, traffic.IPv6Base
+	for _, test := range []struct {
+		values  []uint64
+		isValid bool
+	}{
+		{[]uint64{0, ipv4, 2*ipv4 - 1, ipv6, 2*ipv6 - 1}, true},
+		{[]uint64{0, 1, ipv4}, false},
+		{[]uint64{ipv4 - 1, ipv4}, false},
+		{[]uint64{ipv4, 2 * ipv4, ipv6}, false},
+		{[]uint64{2 * ipv4, 2*ipv4 + 1}, false},
+		{[]uint64{ipv6 - 1, ipv6}, false},
+		{[]uint64{ipv6, 2 * ipv6}, false},
+	} {
+		table := sketch.Table{Dimension: traffic.SrcPrefix}
+		for _, value := range test.values {
+			table.Entries = append(table.Entries, sketch.Entry{Key: traffic.Key{Value: value}, Count: 1})
+		}
+		encoded := Seal(Options{Schema: keyedSchema}, meter.Measurement{Probability: 1, Totals: meter.Totals{PacketCount: 5}, Tables: []sketch.Table{table}}, newRandom(1))
+		if _, err := Decode(encoded); (err == nil) != test.isValid {
+			t.Errorf("Decode of the values %#x returned %v", test.values, err)
+		}
+	}
+}
+
 func TestBlocksSurviveUnchanged(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		var writer bitWriter
