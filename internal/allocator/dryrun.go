@@ -38,7 +38,7 @@ func (p *Planner) classifyWithKeys(regions []regionFigures, keys []WatchedKey, r
 				edges[j] = &edgeState{class: edge.class, watchedPackets: watchedPackets}
 			}
 		}
-		regions[i].Watches = p.classifier.classify(state.name, edges).Watches
+		regions[i].classify(edges, slices.Concat(p.watchedKeys, keys))
 	}
 	return regions
 }

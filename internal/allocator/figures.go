@@ -37,66 +37,60 @@ type watchClass struct {
 	Count, Load, Packets float64
 }
 
-// classifier groups the edges of a region into classes.
-type classifier struct {
-	classIndexes map[[4]uint16]int
-	watchIndexes map[watchClassKey]int
-}
-
-type watchClassKey struct {
-	key         WatchedKey
-	classIndex  int
-	shareBucket uint16
-}
-
 // findBucket returns a logarithm of a positive value, with 2^precision steps for each doubling.
 func findBucket(value float64, precision int) uint16 {
 	const mantissaBits = 52
 	return uint16(math.Float64bits(value) >> (mantissaBits - precision))
 }
 
-func (c *classifier) classify(name string, edges []*edgeState) regionFigures {
-	if c.classIndexes == nil {
-		c.classIndexes, c.watchIndexes = map[[4]uint16]int{}, map[watchClassKey]int{}
-	}
-	clear(c.classIndexes)
-	clear(c.watchIndexes)
-	r := regionFigures{Name: name, EdgeCount: float64(len(edges))}
-	for _, edge := range edges {
+// classify groups the region's edges into classes, which replace any earlier ones.
+func (r *regionFigures) classify(edges []*edgeState, keys []WatchedKey) {
+	classIndexes, edgeClasses := map[[4]uint16]int{}, make([]int, len(edges))
+	r.EdgeCount, r.Classes, r.Watches = float64(len(edges)), nil, map[WatchedKey][]watchClass{}
+	for i, edge := range edges {
 		one := &edge.class
 		key := [4]uint16{
 			findBucket(one.Load.Low+minSampleCount, 1), findBucket((one.Load.Expected+minSampleCount)/(one.Load.Low+minSampleCount), 0),
 			findBucket(one.PeakPacketRate, 1), findBucket(one.ExporterRate, 1),
 		}
-		index, isFound := c.classIndexes[key]
+		index, isFound := classIndexes[key]
 		if !isFound {
 			index = len(r.Classes)
-			c.classIndexes[key], r.Classes = index, append(r.Classes, class{})
+			classIndexes[key], r.Classes = index, append(r.Classes, class{})
 		}
 		sum := &r.Classes[index]
 		sum.Count++
 		sum.Load, sum.ByteScale = sum.Load.Add(one.Load), sum.ByteScale+one.ByteScale
 		sum.PeakPacketRate, sum.ExporterRate = max(sum.PeakPacketRate, one.PeakPacketRate), max(sum.ExporterRate, one.ExporterRate)
-		for key, packets := range edge.watchedPackets {
-			c.addWatchedPackets(&r, watchClassKey{key, index, findBucket(packets/(one.Load.High+1), 0)}, one.Load.High+1, packets)
-		}
+		edgeClasses[i] = index
 	}
 	for i := range r.Classes {
 		sum := &r.Classes[i]
 		sum.Load, sum.ByteScale = sum.Load.Scale(1/sum.Count), sum.ByteScale/sum.Count
 	}
-	return r
+	for _, key := range keys {
+		if classes := classifyWatch(edges, edgeClasses, key); classes != nil {
+			r.Watches[key] = classes
+		}
+	}
 }
 
-func (c *classifier) addWatchedPackets(r *regionFigures, key watchClassKey, load, packets float64) {
-	if r.Watches == nil {
-		r.Watches = map[WatchedKey][]watchClass{}
+// classifyWatch groups the edges that carry key, given the index of each edge's class.
+func classifyWatch(edges []*edgeState, edgeClasses []int, key WatchedKey) (classes []watchClass) {
+	indexes := make(map[int]int, len(edges)/2)
+	for i, edge := range edges {
+		packets, load := edge.watchedPackets[key], edge.class.Load.High+1
+		if packets == 0 {
+			continue
+		}
+		group := edgeClasses[i]<<16 | int(findBucket(packets/load, 0))
+		index, isFound := indexes[group]
+		if !isFound {
+			index = len(classes)
+			indexes[group], classes = index, append(classes, watchClass{ClassIndex: edgeClasses[i]})
+		}
+		sum := &classes[index]
+		sum.Count, sum.Load, sum.Packets = sum.Count+1, sum.Load+load, sum.Packets+packets
 	}
-	index, isFound := c.watchIndexes[key]
-	if !isFound {
-		index = len(r.Watches[key.key])
-		c.watchIndexes[key], r.Watches[key.key] = index, append(r.Watches[key.key], watchClass{ClassIndex: key.classIndex})
-	}
-	sum := &r.Watches[key.key][index]
-	sum.Count, sum.Load, sum.Packets = sum.Count+1, sum.Load+load, sum.Packets+packets
+	return classes
 }

@@ -57,9 +57,8 @@ type Planner struct {
 	watchedKeys []WatchedKey
 	edges       map[traffic.EdgeID]*edgeState
 	// regions is sorted by name.
-	regions    []*regionState
-	history    forecast.History
-	classifier classifier
+	regions []*regionState
+	history forecast.History
 
 	// firstReportAt is zero until an edge has reported its load.
 	firstReportAt  time.Time
@@ -249,10 +248,10 @@ func (p *Planner) refreshFigures(now time.Time) *figures {
 				own.ReportingEdgeCount++
 			}
 		}
-		r := p.classifier.classify(state.name, state.edges)
-		r.Load = p.widen(&state.history, regionLevel, now)
-		own.Regions, own.Load = append(own.Regions, r), own.Load.Add(regionLevel)
+		own.Regions = append(own.Regions, regionFigures{Name: state.name, Load: p.widen(&state.history, regionLevel, now)})
+		own.Load = own.Load.Add(regionLevel)
 	}
+	parallel.Run(len(p.regions), func(i int) { own.Regions[i].classify(p.regions[i].edges, p.watchedKeys) })
 	own.Load = p.widen(&p.history, own.Load, now)
 	p.figures, p.isPlanStale = own, true
 	return own

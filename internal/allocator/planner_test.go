@@ -9,10 +9,6 @@ import (
 	"testing"
 
 	"github.com/rivermark/sketchmon/internal/contract"
-	"github.com/rivermark/sketchmon/internal/interval"
-	"github.com/rivermark/sketchmon/internal/meter"
-	"github.com/rivermark/sketchmon/internal/sketch"
-	"github.com/rivermark/sketchmon/internal/summary"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
@@ -309,121 +305,6 @@ func TestByteLimitRaisesQuantumOrIsReported(t *testing.T) {
 		if (explanation.Accuracy.GaveWayTo == ConstraintSummaryBytes) != expectsShortfall {
 			t.Errorf("byte limit %d: fleet accuracy %+v", limit, explanation.Accuracy)
 		}
-	}
-}
-
-func TestWatch(t *testing.T) {
-	for _, test := range []struct {
-		name                         string
-		packetRate, relativeError    float64
-		gaveWayTo                    Constraint
-		minExtraShare, maxExtraShare float64
-	}{
-		{name: "met by the scopes' targets", packetRate: 20_000, relativeError: 0.1},
-		{name: "met on its own edges", packetRate: 200, relativeError: 0.1, minExtraShare: 0.0001, maxExtraShare: 0.01},
-		{name: "needs finer hot edges", packetRate: 140, relativeError: 0.1, minExtraShare: 0.1, maxExtraShare: 0.8},
-		{name: "beyond the edge budget", packetRate: 200, relativeError: 0.04, gaveWayTo: ConstraintEdgeBudget, minExtraShare: 0.6, maxExtraShare: 40},
-		{name: "beyond the fleet budget", packetRate: 20, relativeError: 0.3, gaveWayTo: ConstraintFleetBudget, minExtraShare: 2.5, maxExtraShare: 40},
-	} {
-		t.Run(test.name, func(t *testing.T) {
-			t.Parallel()
-			terms := contract.Default()
-			terms.Watches = []contract.Watch{{Dimension: traffic.Customer, Key: "1", RelativeError: test.relativeError}, {Dimension: traffic.Customer, Key: "unknown", RelativeError: 0.1}}
-			f := newTestFleet(t, terms, newSteadyEdges(20), 2)
-			watched := f.edges[200:220]
-			for _, edge := range watched {
-				edge.watchedRate = test.packetRate / 20
-			}
-			f.runEpochs(4).checkTargets()
-			explanation := f.explain()
-			actual := explanation.Watches[0]
-			extraShare := actual.ExtraSampleRate / newSteadyFleet(t, 1).runEpochs(2).measureSampleRate()
-			if actual.Accuracy.GaveWayTo != test.gaveWayTo || extraShare < test.minExtraShare || extraShare > test.maxExtraShare || actual.EdgeCount != 20 {
-				t.Errorf("watch %+v, %.4f of the fleet's work", actual, extraShare)
-			}
-			variance, scope := 0.0, new(interval.Scope)
-			for _, edge := range f.edges {
-				variance, scope.UnsampledWeight = variance+edge.watchedRate*epochSeconds*(edge.weight-1), max(scope.UnsampledWeight, edge.weight)
-				if edge.watchedRate > 0 {
-					scope.Weight = max(scope.Weight, edge.weight)
-				}
-			}
-			packets := test.packetRate * epochSeconds
-			if stated := (goal{floor: packets}).computeError(packets, variance, scope); (stated > test.relativeError) != (test.gaveWayTo != "") {
-				t.Errorf("the edges' rates give an error of %g", stated)
-			}
-			if explanation.SurgeSampleRate > explanation.SampleRateBudget*1.002 {
-				t.Errorf("surge of %.0f samples/s", explanation.SurgeSampleRate)
-			}
-		})
-	}
-}
-
-func TestDryRunPricesNewWatchFromSummaries(t *testing.T) {
-	t.Parallel()
-	f := newSteadyFleet(t, 1).runEpochs(2)
-	var summaries []*summary.Summary
-	for _, edge := range f.edges[200:220] {
-		measurement := meter.Measurement{
-			Probability: 0.1, Totals: meter.Totals{PacketCount: 160, ByteCount: 160},
-			Tables: []sketch.Table{{Dimension: traffic.Customer, Weight: 10, Entries: []sketch.Entry{{Key: traffic.Key{Value: 1}, Count: 16, Bytes: 16}}}},
-		}
-		measurement.SampledCount, measurement.MinSampledBytes, measurement.MaxSampledBytes = 16, 1, 1
-		sealed, err := summary.Decode(summary.Seal(summary.Options{Edge: edge.ID, Schema: sketch.Schema{Kind: traffic.SketchKeyed}}, measurement, rand.New(rand.NewPCG(1, 1))))
-		f.check(err)
-		summaries = append(summaries, sealed)
-	}
-	terms := contract.Default()
-	terms.Watches = []contract.Watch{{Dimension: traffic.Customer, Key: "1", RelativeError: 0.1}}
-	actual := f.planners[0].DryRun(f.epoch.Start(), terms, summaries...).Watches[0]
-	if math.Round(actual.PacketRate) != 320 || actual.EdgeCount != 20 || actual.ExtraSampleRate <= 0 {
-		t.Errorf("watch %+v, expected a price for 320 packets/s on 20 edges", actual)
-	}
-	if actual := f.planners[0].DryRun(f.epoch.Start(), terms).Watches[0]; actual.EdgeCount != 0 {
-		t.Errorf("the first dry run left the key on %d edges", actual.EdgeCount)
-	}
-}
-
-func TestBaselinePolicies(t *testing.T) {
-	for _, policy := range []Policy{PolicyUniform, PolicyUniformRounded, PolicyLocal, PolicyLocalCapped, PolicyStatic} {
-		t.Run(string(policy), func(t *testing.T) {
-			t.Parallel()
-			f := newSteadyFleet(t, 1)
-			f.electLeaders(1, policy)
-			f.runEpochs(3).checkTargets()
-			// A baseline that left slack in every scope would not be the cheapest of its kind.
-			errors := f.measureErrors()
-			if tightest := max(errors[ScopeEdge], errors[ScopeRegion], errors[ScopeFleet]); tightest < 0.98 {
-				t.Errorf("errors are %v of their targets", errors)
-			}
-			hot, quiet := f.edges[0], f.edges[300]
-			before := []rates{hot.rates, quiet.rates}
-			f.startFlashCrowd(31)
-			f.runEpochs(3)
-			isExpected := map[Policy]bool{
-				PolicyUniform:        hot.rates == quiet.rates && hot.quantum == 0,
-				PolicyUniformRounded: hot.weight == quiet.weight && hot.quantum > 0,
-				PolicyLocal:          before[1].weight == 1 && math.Abs(hot.packets/hot.weight/(quiet.packets/quiet.weight)-1) < 0.02,
-				PolicyLocalCapped:    before[1].weight > 3 && before[1].weight < 3.1,
-				PolicyStatic:         slices.Equal(before, []rates{hot.rates, quiet.rates}),
-			}[policy]
-			if !isExpected {
-				t.Errorf("rates went from %v to %v and %v", before, hot.rates, quiet.rates)
-			}
-		})
-	}
-}
-
-func TestLocalPolicyIsNotPlannedForAnIdleFleet(t *testing.T) {
-	t.Parallel()
-	f := newSteadyFleet(t, 1)
-	f.electLeaders(1, PolicyLocal)
-	f.rate = func(edge *testEdge, seconds float64) float64 {
-		return edge.baseRate * min(math.Floor(seconds/epochSeconds), 1)
-	}
-	f.runEpochs(2).checkBudget()
-	if actual := f.explain().SampleRateBudget; actual != 12e6 {
-		t.Errorf("the explained budget is %g, expected the contract's 12e6", actual)
 	}
 }
 

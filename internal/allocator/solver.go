@@ -2,6 +2,7 @@ package allocator
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sort"
 
@@ -75,9 +76,16 @@ type solution struct {
 	baseline *baseline
 }
 
-// solveFleet plans all shards and sets the fleet price. If the fleet budget does not
-// cover everything, it goes to the targets first, then to the watches, then to saving bytes.
+// solveFleet plans all shards and sets the fleet price.
 func (p problem) solveFleet(watches []watch) *solution {
+	s := p.spendBudget(watches)
+	s.priceMissedWatches()
+	return s
+}
+
+// spendBudget gives a fleet budget that does not cover everything to the targets first,
+// then to the watches, then to saving bytes.
+func (p problem) spendBudget(watches []watch) *solution {
 	best := p.solveWith(0, false, nil)
 	bytePrice := best.chooseBytePrice()
 	full := p.solveWith(bytePrice, false, watches)
@@ -102,7 +110,9 @@ func (p problem) solveFleet(watches []watch) *solution {
 	// Bisect for the number of watches that are affordable, the cheapest first.
 	prices := map[WatchedKey]float64{}
 	for _, result := range full.watches {
-		prices[result.key] = max(prices[result.key], result.extraWork)
+		if prices[result.key] = max(prices[result.key], result.extraWork); !result.isPlanned {
+			prices[result.key] = math.Inf(1)
+		}
 	}
 	ranked := slices.Clone(watches)
 	slices.SortStableFunc(ranked, func(a, b watch) int { return cmp.Compare(prices[a.key], prices[b.key]) })
@@ -119,7 +129,8 @@ func (p problem) solveFleet(watches []watch) *solution {
 			break
 		}
 	}
-	best.refuseWatches(ranked[affordableCount:], full.price.BudgetCause)
+	best.addWatches(ranked[affordableCount:], full.price.BudgetCause)
+	best.checkWatches()
 	return best
 }
 
@@ -201,13 +212,13 @@ func (s *solution) solveFleetTarget() {
 func (s *solution) applyPrice() {
 	watchLimit := noLimit
 	watchLimit.Weight = s.price.WatchMaxWeight
-	for i := range s.regions {
+	parallel.Run(len(s.regions), func(i int) {
 		r := &s.regions[i]
 		r.strata = append(r.strata[:0], r.regionalStrata...)
 		narrowAll(r.strata, s.price.Limit, ConstraintFleetTarget)
 		narrowAll(r.strata, watchLimit, ConstraintWatch)
 		r.addWatchWork(s.price.WatchPrices)
-	}
+	})
 }
 
 func (s *solution) listStrata() []stratum {
