@@ -43,7 +43,7 @@ When the step is about one deviation, an estimate takes only three or four value
 | `(s^2 - 1) / 3` | half a step | **94.9%** |
 | **`(s^2 - 1) / 3`** | **one step** | 95.5% |
 
-The guess was that more variance alone would do. Neither side is enough by itself: the lower bound needs the variance, and the upper bound the weight.
+After the fix, the lowest of those 3,600 fleets is 95.9%. The guess was that more variance alone would do. Neither side is enough by itself: the lower bound needs the variance, and the upper bound the weight.
 
 The same search over 360 fleets of equal keys found no top row below 95.9%, for prefix roll-ups, bytes, two shards and the count sketch too.
 

@@ -112,6 +112,9 @@ func (t *Table) scanRanking(selection Selection, measure traffic.Measure, limit 
 	case selection == Selection{}:
 		// The margin of 1 is for the ties of CompareRows.
 		minValue = max(minValue, t.Entries.findCutoff(measure, limit)-1)
+		if entryCount := t.Entries.Count(); minValue <= 0 && limit >= entryCount {
+			rows = make([]Row, 0, entryCount)
+		}
 		for entry := range t.Entries.selectAtLeast(measure, minValue) {
 			addRow(traffic.KeyRange{First: entry.Key, Last: entry.Key}, entry.Select(measure))
 		}
