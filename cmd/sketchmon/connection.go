@@ -4,39 +4,20 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io/fs"
-	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
 
 	"github.com/spf13/cobra"
 
-	"github.com/rivermark/sketchmon/internal/api"
 	"github.com/rivermark/sketchmon/internal/api/client"
 	"github.com/rivermark/sketchmon/internal/configfile"
 	"github.com/rivermark/sketchmon/internal/display"
-	"github.com/rivermark/sketchmon/internal/traffic"
-)
-
-// The exit codes of the commands that call the API, besides 0 and 1.
-const (
-	exitPartial     = 3
-	exitUnavailable = 4
 )
 
 // demoURLs are where the demo's coordinators listen if those ports are free.
 var demoURLs = []string{"http://127.0.0.1:7700", "http://127.0.0.1:7701", "http://127.0.0.1:7702"}
-
-// codedError implements exitCoder.
-type codedError struct {
-	error
-	code int
-}
-
-func (e codedError) ExitStatus() int { return e.code }
-func (e codedError) Unwrap() error   { return e.error }
 
 // addConnectionFlags adds the flags that locate a cluster, and returns a function that applies them.
 // A flag overrides its environment variable, which overrides the configuration file.
@@ -123,21 +104,4 @@ func setClientAction(command *cobra.Command, hasFormat bool, action func(context
 	}
 	addRosterCompletion(command, connect)
 	return command
-}
-
-// addAdvice says what to do about err, and selects its exit code.
-func addAdvice(err error) error {
-	problem, isProblem := errors.AsType[*api.Problem](err)
-	switch {
-	case errors.Is(err, client.ErrUnreachable):
-		return codedError{fmt.Errorf("%w\nCheck that a coordinator or `sketchmon demo` runs there, or select a cluster with --config or --url", err), exitUnavailable}
-	case isProblem && problem.Status == http.StatusServiceUnavailable:
-		return codedError{fmt.Errorf("%w\nRun `sketchmon status` to see which coordinators are down", err), exitUnavailable}
-	case isProblem && (problem.Status == http.StatusUnauthorized || problem.Status == http.StatusForbidden):
-		return fmt.Errorf("%w\nPass the client.yaml that init or demo wrote with --config, or a token with --token-file", err)
-	case isProblem && strings.Contains(problem.Detail, " of "+traffic.SrcPrefix.String()+":"):
-		return fmt.Errorf("%w\nFor a customer or a port, add --dimension customer or --dimension dst_port", err)
-	default:
-		return err
-	}
 }

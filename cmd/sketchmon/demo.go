@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -19,15 +20,12 @@ import (
 
 func newDemoCommand() *cobra.Command {
 	var options demo.Options
-	var readyPath, sketchName string
+	var readyPath string
 	command := &cobra.Command{
 		Use:   "demo",
 		Short: "Run three coordinators and a simulated fleet on this machine",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
-			if options.Sketch, err = traffic.ParseSketchKind(sketchName); err != nil {
-				return err
-			}
 			options.Progress = command.OutOrStdout()
 			if spec := &options.Workload; spec.TracePath != "" {
 				spec.Scenario = ""
@@ -42,13 +40,9 @@ func newDemoCommand() *cobra.Command {
 			return err
 		},
 	}
+	addDemoFlags(command, &options, workload.RecurringFlashCrowd)
 	flags := command.Flags()
-	flags.StringVar(&options.Workload.Scenario, "scenario", workload.RecurringFlashCrowd, fmt.Sprintf("one of %v", workload.ScenarioNames()))
 	flags.StringVar(&options.Workload.TracePath, "trace", "", "replay this flow trace `file` instead of a scenario")
-	flags.IntVar(&options.Workload.EdgeCount, "edges", 0, "scale the scenario to this many edges (default: 4000, or what fits this machine)")
-	flags.Uint64Var(&options.Workload.Seed, "seed", 1, "seed of the traffic")
-	flags.StringVar(&sketchName, "sketch", string(traffic.DefaultSketch), "count or keyed")
-	flags.IntVar(&options.ShardCount, "shards", 1, "number of shards, of three coordinators each")
 	flags.DurationVar(&options.Retention, "retention", demo.DefaultRetention, "how long per-edge summaries are stored")
 	flags.IntVar(&options.FirstAPIPort, "port", 7700, "API port of the first coordinator, if it is free")
 	flags.StringVar(&options.Directory, "directory", "", "keep data and logs in this `directory` (default: a temporary one)")
@@ -56,6 +50,17 @@ func newDemoCommand() *cobra.Command {
 	command.MarkFlagsMutuallyExclusive("scenario", "trace")
 	command.MarkFlagsMutuallyExclusive("edges", "trace")
 	return command
+}
+
+// addDemoFlags adds the flags that demo and bench share.
+func addDemoFlags(command *cobra.Command, options *demo.Options, defaultScenario string) {
+	flags := command.Flags()
+	flags.StringVar(&options.Workload.Scenario, "scenario", defaultScenario, "one of "+strings.Join(workload.ScenarioNames(), ", "))
+	flags.IntVar(&options.Workload.EdgeCount, "edges", 0, "scale the scenario to this many edges (default: 4000, or what fits this machine)")
+	flags.Uint64Var(&options.Workload.Seed, "seed", 1, "seed of the traffic and its sampling")
+	flags.StringVar((*string)(&options.Sketch), "sketch", string(traffic.DefaultSketch), "count or keyed")
+	flags.IntVar(&options.ShardCount, "shards", 1, "number of shards, of three coordinators each")
+	setFlagChoices(command, "scenario", workload.ScenarioNames()...)
 }
 
 func runDemo(command *cobra.Command, options demo.Options, readyPath string) (err error) {

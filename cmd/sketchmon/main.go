@@ -13,12 +13,6 @@ import (
 	"github.com/spf13/cobra"
 )
 
-// exitCoder is an error that selects an exit code other than 1.
-type exitCoder interface {
-	error
-	ExitStatus() int
-}
-
 func newRootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:           "sketchmon",
@@ -70,12 +64,8 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := execute(ctx, newRootCommand())
 	stop()
-	if err == nil {
-		return
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "sketchmon:", err)
 	}
-	fmt.Fprintln(os.Stderr, "sketchmon:", err)
-	if coder, ok := errors.AsType[exitCoder](err); ok {
-		os.Exit(coder.ExitStatus())
-	}
-	os.Exit(1)
+	os.Exit(selectExitCode(err))
 }

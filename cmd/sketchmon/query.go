@@ -4,65 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"net/http"
 	"net/url"
-	"os"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/term"
 
 	"github.com/rivermark/sketchmon/internal/api"
 	"github.com/rivermark/sketchmon/internal/display"
-	"github.com/rivermark/sketchmon/internal/traffic"
 )
-
-const (
-	watchInterval = 500 * time.Millisecond
-	exitCodeHelp  = "\n\nThe exit code is 0 for a complete answer, 3 for a partial one, 4 if the cluster\nis unreachable or has no quorum, and 1 for any other error."
-)
-
-var errPartial = codedError{errors.New("the answer is partial: some edges are missing or lost packets"), exitPartial}
-
-// parameterFlag is a flag that appends to the API parameter of the same name.
-type parameterFlag struct {
-	parameters url.Values
-	name       string
-}
-
-func (f parameterFlag) String() string { return f.parameters.Get(f.name) }
-func (f parameterFlag) Type() string   { return "string" }
-func (f parameterFlag) Set(value string) error {
-	if f.name != "key" && f.name != "expand" {
-		f.parameters.Del(f.name)
-	}
-	f.parameters.Add(f.name, value)
-	return nil
-}
-
-func addParameterFlag(command *cobra.Command, parameters url.Values, name, shorthand, usage string) {
-	command.Flags().VarP(parameterFlag{parameters, name}, strings.ReplaceAll(name, "_", "-"), shorthand, usage)
-}
-
-// addScopeFlags adds the flags that top, count and series share, and returns the parameters that they set.
-func addScopeFlags(command *cobra.Command) url.Values {
-	parameters := url.Values{"dimension": {traffic.SrcPrefix.String()}, "measure": {string(traffic.Packets)}}
-	addParameterFlag(command, parameters, "dimension", "d", "`field` to count by: src_prefix, customer, dst_port, or a pair such as customer+dst_port")
-	addParameterFlag(command, parameters, "measure", "m", "`quantity` to count: packets or bytes")
-	addParameterFlag(command, parameters, "region", "", "count only the region with this `name`")
-	addParameterFlag(command, parameters, "start", "", "`time` at which the range starts: an age such as 15m or 7d, or RFC 3339")
-	addParameterFlag(command, parameters, "end", "", "`time` at which the range ends (default now)")
-	var dimensions []string
-	for dimension := traffic.SrcPrefix; dimension.IsValid(); dimension++ {
-		dimensions = append(dimensions, dimension.String())
-	}
-	setFlagChoices(command, "dimension", dimensions...)
-	setFlagChoices(command, "measure", string(traffic.Packets), string(traffic.Bytes))
-	return parameters
-}
 
 func newTopCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -127,46 +77,6 @@ func (s *session) printAnswer(document *display.Document, isPartial bool) error 
 		return err
 	}
 	return errPartial
-}
-
-// watchQuery prints each new epoch, revision or coverage. It outlasts an outage of the cluster.
-func watchQuery(ctx context.Context, s *session, parameters url.Values, errorOutput io.Writer) error {
-	interval, separator := watchInterval, ""
-	if parameters.Has("start") {
-		interval = traffic.EpochDuration
-	}
-	if s.printer.Format == display.Table {
-		separator = "\n"
-		if file, ok := s.printer.Output.(*os.File); ok && term.IsTerminal(int(file.Fd())) {
-			separator = "\x1b[H\x1b[2J" // Clear the screen.
-		}
-	}
-	for previous := ""; ; {
-		answer, err := s.client.QueryParameters(ctx, parameters)
-		problem, isProblem := errors.AsType[*api.Problem](err)
-		switch {
-		case errors.Is(err, context.Canceled):
-			return nil
-		case isProblem && slices.Contains([]int{http.StatusBadRequest, http.StatusUnauthorized}, problem.Status):
-			return err
-		case err != nil && err.Error() != previous:
-			previous = err.Error()
-			fmt.Fprintf(errorOutput, "%s: no answer, retrying: %v\n", time.Now().UTC().Format(time.TimeOnly), err)
-		case err == nil:
-			if current := fmt.Sprint(answer.Epoch, answer.Revision, answer.Coverage.CoveredCount); current != previous {
-				previous = current
-				fmt.Fprint(s.printer.Output, separator)
-				if err := s.printer.Print(display.NewAnswer(answer, time.Now())); err != nil {
-					return err
-				}
-			}
-		}
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-time.After(interval):
-		}
-	}
 }
 
 func newSeriesCommand() *cobra.Command {

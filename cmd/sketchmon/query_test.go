@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -40,12 +39,8 @@ func executeLine(ctx context.Context, output io.Writer, line string) error {
 func expectOutput(t *testing.T, line string, expectedCode int, fragments ...string) {
 	t.Helper()
 	var output strings.Builder
-	actualCode, err := 0, executeLine(t.Context(), &output, line)
-	if coder, ok := errors.AsType[exitCoder](err); ok {
-		actualCode = coder.ExitStatus()
-	} else if err != nil {
-		actualCode = 1
-	}
+	err := executeLine(t.Context(), &output, line)
+	actualCode := selectExitCode(err)
 	fmt.Fprint(&output, err)
 	for _, fragment := range fragments {
 		if actualCode != expectedCode || !strings.Contains(output.String(), fragment) {

@@ -1,0 +1,47 @@
+package main
+
+import (
+	"net/url"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/rivermark/sketchmon/internal/traffic"
+)
+
+// parameterFlag is a flag that appends to the API parameter of the same name.
+type parameterFlag struct {
+	parameters url.Values
+	name       string
+}
+
+func (f parameterFlag) String() string { return f.parameters.Get(f.name) }
+func (f parameterFlag) Type() string   { return "string" }
+func (f parameterFlag) Set(value string) error {
+	if f.name != "key" && f.name != "expand" {
+		f.parameters.Del(f.name)
+	}
+	f.parameters.Add(f.name, value)
+	return nil
+}
+
+func addParameterFlag(command *cobra.Command, parameters url.Values, name, shorthand, usage string) {
+	command.Flags().VarP(parameterFlag{parameters, name}, strings.ReplaceAll(name, "_", "-"), shorthand, usage)
+}
+
+// addScopeFlags adds the flags that top, count and series share, and returns the parameters that they set.
+func addScopeFlags(command *cobra.Command) url.Values {
+	parameters := url.Values{"dimension": {traffic.SrcPrefix.String()}, "measure": {string(traffic.Packets)}}
+	addParameterFlag(command, parameters, "dimension", "d", "`field` to count by: src_prefix, customer, dst_port, or a pair such as customer+dst_port")
+	addParameterFlag(command, parameters, "measure", "m", "`quantity` to count: packets or bytes")
+	addParameterFlag(command, parameters, "region", "", "count only the region with this `name`")
+	addParameterFlag(command, parameters, "start", "", "`time` at which the range starts: an age such as 15m or 7d, or RFC 3339")
+	addParameterFlag(command, parameters, "end", "", "`time` at which the range ends (default now)")
+	var dimensions []string
+	for dimension := traffic.SrcPrefix; dimension.IsValid(); dimension++ {
+		dimensions = append(dimensions, dimension.String())
+	}
+	setFlagChoices(command, "dimension", dimensions...)
+	setFlagChoices(command, "measure", string(traffic.Packets), string(traffic.Bytes))
+	return parameters
+}
