@@ -1,5 +1,5 @@
 import { createBlock } from "./dom.js";
-import { formatQuantity, withoutPadding } from "./format.js";
+import { formatQuantity, roundedDown, roundedToNearest, roundedUp, withoutPadding } from "./format.js";
 
 const HEIGHT = 200;
 const BLUE = "#3b82f6";
@@ -59,14 +59,14 @@ export function createChart(knownPoints, { unit, isExact = false, budget }) {
   /** @type {[number[], ...(number | null)[][]]} */
   const data = [points.map(({ start, end }) => (start + end) / 2)];
   /** @param {PlotSeries} style @param {(point: ChartPoint) => number | false | undefined} getValue */
-  const addSeries = (style, getValue) => {
+  const addSeries = (style, getValue, digits = roundedToNearest) => {
     const values = points.map(getValue).map((value) => (typeof value === "number" ? value : null));
     const isIsolated = (/** @type {number} */ index) => (values[index - 1] ?? values[index + 1] ?? null) === null;
     const marker = { show: false, size: 5, fill: style.stroke, filter: () => [...values.keys()].filter(isIsolated) };
     data.push(values);
     return (
       series.push({
-        value: (_, value) => (value === null ? "–" : formatQuantity(value, unit)),
+        value: (_, value) => (value === null ? "–" : formatQuantity(value, unit, digits)),
         points: marker,
         ...style,
       }) - 1
@@ -96,6 +96,7 @@ export function createChart(knownPoints, { unit, isExact = false, budget }) {
       addSeries(
         { label, stroke: `${BLUE}66`, width: 0.5, points: { show: false } },
         (point) => !hidden.has(point) && point.rate?.[bound],
+        bound === "lower" ? roundedDown : roundedUp,
       );
     const lowerIndex = addBound("Lower", "lower");
     bands.push({ series: [addBound("Upper", "upper"), lowerIndex], fill: `${BLUE}30` });

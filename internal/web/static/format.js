@@ -2,10 +2,10 @@ export const EPOCH_SECONDS = 10;
 
 const PREFIXES = ["", "k", "M", "G", "T", "P"];
 const THREE_DIGITS = { minimumSignificantDigits: 3, maximumSignificantDigits: 3 };
-const roundedToNearest = new Intl.NumberFormat("en", THREE_DIGITS);
+export const roundedToNearest = new Intl.NumberFormat("en", THREE_DIGITS);
 export const withoutPadding = new Intl.NumberFormat("en", { maximumSignificantDigits: 3 });
-const roundedDown = new Intl.NumberFormat("en", { ...THREE_DIGITS, roundingMode: "floor" });
-const roundedUp = new Intl.NumberFormat("en", { ...THREE_DIGITS, roundingMode: "ceil" });
+export const roundedDown = new Intl.NumberFormat("en", { ...THREE_DIGITS, roundingMode: "floor" });
+export const roundedUp = new Intl.NumberFormat("en", { ...THREE_DIGITS, roundingMode: "ceil" });
 
 /** Formats 1234567 and "bit/s" as "1.23 Mbit/s". @param {number} value */
 export function formatQuantity(value, unit = "", digits = roundedToNearest) {
