@@ -89,6 +89,9 @@ func startCluster(t *testing.T, options clusterOptions) *cluster {
 	c.logger = log.New(logFile, "", log.Ltime|log.Lmicroseconds)
 	t.Cleanup(func() {
 		killProcesses(c.listProcesses()...)
+		for _, host := range slices.Concat(c.hosts, c.clones) {
+			os.RemoveAll(filepath.Dir(host.dataDirectory))
+		}
 		logFile.Close()
 	})
 	spec := workload.Spec{Scenario: workload.RecurringFlashCrowd, EdgeCount: options.edgeCount, Seed: options.seed}
@@ -116,7 +119,9 @@ func startCluster(t *testing.T, options clusterOptions) *cluster {
 }
 
 func (c *cluster) newHost(name string, config edgeHostConfig) *process {
-	config.SpoolDirectory = filepath.Join(c.directory, name)
+	parent, err := os.MkdirTemp(cmp.Or(*spoolParent, c.directory), "spools")
+	c.requireNoError(err)
+	config.SpoolDirectory = filepath.Join(parent, name)
 	return &process{
 		cluster: c, name: name, arguments: []string{c.childBinary},
 		child: &childConfig{Name: name, Edges: &config}, dataDirectory: config.SpoolDirectory,

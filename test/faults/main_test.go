@@ -18,7 +18,8 @@ import (
 )
 
 var (
-	seed = flag.Uint64("seed", 1, "seed of the traffic, the requests and the faults")
+	seed        = flag.Uint64("seed", 1, "seed of the traffic, the requests and the faults")
+	spoolParent = flag.String("spools", "", "directory for the edges' spools, such as a tmpfs, so that thousands of edges do not sync the coordinators' disk")
 
 	campaignDuration = flag.Duration("campaign", 0, "run TestCampaign, and inject faults for this long")
 	edgeCount        = flag.Int("edges", 4000, "edges of TestCampaign and of the timing tests")
