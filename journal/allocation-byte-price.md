@@ -1,0 +1,57 @@
+# Splitting the variance between sampling and rounding
+
+A scope's variance budget buys either fewer samples (a larger `w`) or fewer bytes (a larger `q`). The goals pull against each other: 3 times fewer samples than `uniform`, and 2.5 times fewer bytes, with 4 as a stretch. The solver minimizes `samples + price x bytes`, so the question was the price.
+
+Unless stated, figures are the mean of epochs 2 and 3 of `steady` at 4,000 edges, seed 41, with one constant changed. `uniform` takes 101.6 M samples and 37.6 MB there.
+
+## The price
+
+| Samples per byte | Samples (M) | MB | `uniform` takes, samples | bytes |
+| --- | --- | --- | --- | --- |
+| 0 (no rounding) | 24.2 | 25.4 | 4.20x | 1.48x |
+| 1 | 28.2 | 15.7 | 3.61x | 2.39x |
+| 2 | 30.1 | 14.7 | 3.37x | 2.55x |
+| **3** | 31.0 | 14.4 | 3.28x | 2.61x |
+| 5 | 32.3 | 14.2 | 3.14x | 2.65x |
+| 8 | 33.8 | 13.7 | 3.01x | 2.74x |
+| 8, no fleet budget | 35.8 | 13.4 | 2.84x | 2.81x |
+| 30, no fleet budget | 45.0 | 12.7 | 2.26x | 2.97x |
+| 300, no fleet budget | 79.6 | 12.3 | 1.28x | 3.06x |
+
+Rounding alone saves 43% of the bytes for 28% more samples. The price 3 was chosen because it meets both goals on the worst seed; it is not derived from a cost in money. From about there, the surge budget stops quiet regions from sampling more.
+
+A fixed price failed on `no-hot-edges`: 3 took 35.0 M samples and 29.0 MB, against 15.4 M and 33.7 MB at 0. That is 127% more samples for 14% fewer bytes. The price is now at most 3.5 times the ratio of samples to bytes at price 0, so 1% of the bytes is worth at most 3.5% of the samples. That fleet then does not round, and `steady` gets a price just under 3.
+
+The objective uses the byte model of Zipf traffic, not each edge's measured summary size. On a one-edge trace with few keys, that spent 19% more samples than `uniform` to save about 1 kB an epoch. A measured size would make the split depend on feedback from the last plan, and was not tried.
+
+## Why not 4 times
+
+No price reaches it: with the sampling variance almost gone, the ratio is 3.06. About two thirds of the bytes come from the 3,000 edges of quiet regions. There, a key at the floor has 6,000 packets over 200 edges, or 30 on each, and an edge cannot tell it from the many tail keys that have 30 packets. The region target therefore holds `q` near 29, against `uniform`'s `w` of 13, and bytes fall only as `q^(3/4)`.
+
+| Trial | Samples (M) | MB | Region keys that met the target |
+| --- | --- | --- | --- |
+| **Rounding variance of the worst placement** | 30.8 | 14.47 | 100.0% |
+| Half of it | 30.2 | 12.92 | 99.0% |
+| 0.3 of it | 29.5 | 12.22 | 93.7% |
+| 0.15 of it | 28.8 | 11.64 | 88.9% |
+
+Half would still meet the contract on this traffic, at 2.9 times fewer bytes than `uniform`. It was rejected: it depends on keys being placed as the generator places them, and an attack that is spread thinly over a region is the worst placement. The expectation was a much larger gain. It is small because the typical key at the floor is already close to the worst one.
+
+A tighter model has little left to give. `TestModelBoundsStatedVariance` seals keys of every size at 11 pairs of rates, and the largest stated variance is 0.97 to 1.04 of the model's bound.
+
+Two designs could go further, and were only reasoned about. The coordinator could publish each region's heavy keys, so that edges round all others more coarsely; a new heavy key would then miss its target until it is listed. Or a second round could fetch exact counts of candidates, which ends the rule that an epoch is sealed once. [summary-shared-state.md](summary-shared-state.md) measures key dictionaries and anti-correlated rounding.
+
+## The quantum's growth with load
+
+| `q - w` grows as the load to the power | Samples (M) | MB |
+| --- | --- | --- |
+| 0.01 | 30.83 | 14.56 |
+| 0.25 | 30.79 | 14.45 |
+| **1/3** | 30.79 | 14.47 |
+| 0.43 | 30.77 | 14.49 |
+
+The design expected this exponent to matter. It gains 0.6% of the bytes, because region and edge limits already separate hot edges from quiet ones.
+
+## When the target cannot be met
+
+At 200 edges the fleet budget is just too small for the fleet target. The solver counted missed targets, not their size, so it kept rounding in some epochs and not in others: 1.9 MB with 87% to 89% of fleet keys on target, or 2.3 to 2.6 MB with 96% to 99% (seed 77). Targets outrank bytes, so a scope that a fleet budget holds back now does not round.
