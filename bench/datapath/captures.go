@@ -20,7 +20,7 @@ import (
 	"github.com/klauspost/compress/gzip"
 )
 
-var executableList = flag.String("executables", "sketchmon", "comma-separated sketchmon binaries for the analyze case")
+var executableList = flag.String("executables", "", "comma-separated sketchmon binaries for the analyze case (default a new build)")
 
 // captureFile describes a generated capture. Its name's extensions select its format.
 type captureFile struct {
@@ -36,6 +36,14 @@ func runAnalyze() error {
 		return err
 	}
 	defer os.RemoveAll(directory)
+	if *executableList == "" {
+		*executableList = filepath.Join(directory, "sketchmon")
+		compiler := exec.Command("go", "build", "-o", *executableList, "github.com/rivermark/sketchmon/cmd/sketchmon")
+		compiler.Env = append(os.Environ(), "CGO_ENABLED=0")
+		if output, err := compiler.CombinedOutput(); err != nil {
+			return fmt.Errorf("build sketchmon: %w: %s", err, output)
+		}
+	}
 	steady, steadyError := steadyTraffic.buildFrames()
 	flood, floodError := floodTraffic.buildFrames()
 	if err := errors.Join(steadyError, floodError); err != nil {
