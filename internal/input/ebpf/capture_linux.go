@@ -24,9 +24,7 @@ const (
 	settleDelay = time.Millisecond
 	// wakeupsPerRing is the mean number of random wake-ups in one ring's worth of samples.
 	// The probability that the ring fills without one is below 1e-9.
-	wakeupsPerRing   = 32
-	minReattachDelay = 250 * time.Millisecond
-	maxReattachDelay = 4 * time.Second
+	wakeupsPerRing = 32
 )
 
 // Capture is the meter.Input of one interface. The kernel switches epochs by its own
@@ -171,73 +169,6 @@ func (c *Capture) PacketCount() uint64 {
 	}
 	c.packetCount = max(c.packetCount, packetCount)
 	return c.packetCount
-}
-
-// checkHealth marks the epochs that may have missed packets since the last check, and
-// attaches the program again if the interface has been replaced.
-func (c *Capture) checkHealth() {
-	if offset := readTAIOffset(c.now); offset != c.settings.TAIOffset {
-		c.settings.TAIOffset = offset
-		c.storeSettings()
-		c.markMissing(time.Time{}, traffic.ReasonClockStep)
-	}
-	now := c.now()
-	current, err := readDevice(c.socket, c.config.Interface)
-	if c.link != nil {
-		if err == nil && isAttached(c.link, current.index) {
-			c.verifiedAt, c.device.maxPacketBytes = now, max(c.device.maxPacketBytes, current.maxPacketBytes)
-			return
-		}
-		c.logger.Warn("interface was removed; its epochs are missing until it returns")
-		c.link.Close()
-		c.link, c.reattachAt, c.reattachDelay = nil, now, minReattachDelay
-		c.attachedGauge.Set(0)
-	}
-	if !now.Before(c.reattachAt) {
-		c.reattachAt, c.reattachDelay = now.Add(c.reattachDelay), min(2*c.reattachDelay, maxReattachDelay)
-		if err == nil {
-			c.reattach(current)
-		}
-	}
-	c.markMissing(c.verifiedAt, traffic.ReasonDeadInput)
-	if c.link != nil {
-		c.verifiedAt = c.now()
-	}
-}
-
-func (c *Capture) reattach(current device) {
-	err := fmt.Errorf("link type changed from %d to %d; restart the edge", c.device.linkType, current.linkType)
-	if current.linkType == c.device.linkType {
-		c.link, err = attach(c.program.Sampler, current.index, c.config.Direction)
-	}
-	if err != nil {
-		c.logger.Error("cannot attach to the interface", "error", err)
-		return
-	}
-	c.device = current
-	c.attachedGauge.Set(1)
-	c.logger.Info("attached to the interface again")
-}
-
-// markMissing marks the open epochs that overlap the time from since until now.
-func (c *Capture) markMissing(since time.Time, reason traffic.Reason) {
-	now := c.now()
-	for i := range c.epochs {
-		if state := &c.epochs[i]; state.isOpen && state.epoch.End().After(since) && !state.epoch.Start().After(now) {
-			state.missing = cmp.Or(state.missing, reason)
-		}
-	}
-}
-
-// failOpenEpochs handles an error after which the kernel's state is unknown.
-func (c *Capture) failOpenEpochs(err error) {
-	if err == nil {
-		return
-	}
-	c.logger.Error("eBPF map access failed", "error", err)
-	for i := range c.epochs {
-		c.epochs[i].missing = traffic.ReasonDeadInput
-	}
 }
 
 // storeSettings rewrites the running epoch's schedule with equal bytes, so the program never reads a partial update.
