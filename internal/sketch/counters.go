@@ -92,8 +92,6 @@ func (c *counters) add(hash, group uint32, value, count, bytes uint64) {
 		c.rebuildIndex(len(c.slots))
 	case len(c.entries) > len(c.slots)/slotsPerEntry+1:
 		c.rebuildIndex(2 * len(c.slots))
-		// append would copy a large table four times as often.
-		c.entries = reserve(c.entries, min(len(c.slots)/slotsPerEntry+1, c.maxEntryCount)+1)
 	}
 }
 
