@@ -22,6 +22,8 @@ The kernel inlines `bpf_jiffies64` as one load. The agent stores schedules ahead
 
 The counters are cumulative and never reset, so the kernel and the agent share no handshake. Lost samples are the kernel's sample count minus what the agent recorded, which covers a full ring and a sample in flight alike. If a CPU stalls inside the program and counts into an epoch already collected, the next epoch reports those packets as lost.
 
+A review found a silent loss. `Collect` cleared the epoch's schedule, so after a clock step back across the boundary, packets went to the counter of unscheduled epochs, which nothing reports. A step under 500 ms is not a clock step to the edge, so both epochs were complete. The test for late packets had hidden it, by restoring the schedule by hand. The schedule now stays, and those packets are lost in the next epoch.
+
 ## Each change by itself, at 1/64
 
 | Variant | Added ns | Decision |
@@ -80,4 +82,4 @@ The first wake-up rule was one sample in 1,024. With the smallest ring, that fil
 
 ## C or the `asm` package
 
-The `asm` package needs no compiler, but the header loop and the `bpf_loop` callback would be several hundred hand-allocated instructions. The program is C, and its object file is committed.
+The `asm` package needs no compiler, but the header loop and the `bpf_loop` callback would be several hundred hand-allocated instructions. The program is C, and its object file is committed. A test builds it again with the same compiler version and compares the bytes.

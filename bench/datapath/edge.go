@@ -156,13 +156,21 @@ func runWorkers() error {
 	if err != nil {
 		return err
 	}
-	var contenders []contender
+	var cpuContenders, wallContenders []contender
 	for _, workerCount := range []int{1, 2, 4, 8} {
+		name := fmt.Sprintf("%d workers", workerCount)
 		run := edgeRun{load: input, batchLength: 64, weight: hotWeight, quantum: hotQuantum}.start(workerCount)
-		contenders = append(contenders, contender{fmt.Sprintf("%d workers", workerCount), func() (result, error) {
+		cpuContenders = append(cpuContenders, contender{name, func() (result, error) {
+			share, err := run.measureCoreShare()
+			return result{cost: share.cost / float64(workerCount)}, err
+		}})
+		wallContenders = append(wallContenders, contender{name, func() (result, error) {
 			countingTime, err := run.runEpoch()
 			return result{cost: float64(countingTime) / streamLength}, err
 		}})
 	}
-	return compare("Workers with equal loads; a ratio of 1 is linear scaling", "wall ns/packet/worker", contenders...)
+	if err := compare("Workers at 3 M packets/s each, merging and sealing included", "% of a core per worker", cpuContenders...); err != nil {
+		return err
+	}
+	return compare("The same, counting only; this needs 8 idle cores", "wall ns/packet/worker", wallContenders...)
 }

@@ -23,6 +23,8 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) (err error) {
 	if err := config.validate(); err != nil {
 		return err
 	}
+	// An edge's heap has few pointers, so collecting it more often is cheap. See journal/quiet-edge.md.
+	debug.SetGCPercent(50)
 	runtime.GOMAXPROCS(1) // Each processor that runs holds memory of its own.
 	registry := prometheus.NewRegistry()
 	edgeConfig := edge.Config{
