@@ -39,6 +39,9 @@ var mutations = []struct {
 	{"no restart rule", promiseDurable, []string{"old disk beside a lagging follower"}, []replacement{
 		{"replica/restart.go", "if len(missingNames) > 0 {", "if len(missingNames) < 0 {"},
 	}},
+	{"no quorum for a read", promiseDurable, []string{"old disk beside a lagging follower"}, []replacement{
+		{"replica/reads.go", "\tr := &c.reads\n\tr.unconfirmed = append(", "\tif finish(nil, nil); true {\nreturn\n}\nr := &c.reads\nr.unconfirmed = append("},
+	}},
 	{"no boundary rule", promiseFixedRate, []string{"kill the leader", "kill the leader"}, []replacement{
 		{"edge/epochs.go", "e.observeLoad(monotonic)\n", "e.scheduleEpoch(current.epoch)\ne.observeLoad(monotonic)\n"},
 		{"meter/worker.go", "w.held = lease\n", "lease.recorder.settings.Probability = lease.schedule.latest.Load().Probability\n" +
