@@ -51,7 +51,8 @@ var mutations = []struct {
 		{"edge/epochs.go", "traffic.ReasonStartedMidEpoch, wall", `"", wall`},
 	}},
 	{"intervals of half the width", promiseBounds, []string{"kill the leader"}, []replacement{
-		{"interval/interval.go", "\t_, z := s.getLevel()\n", "\t_, z := s.getLevel()\nz, s.Weight = z/2, s.Weight/2\n"},
+		{"interval/interval.go", "\tif !s.IsTotalInexact {\n\t\tlimit :=",
+			"bounds = Interval{(bounds.Lower + estimate.Value) / 2, (bounds.Upper + estimate.Value) / 2}\nif !s.IsTotalInexact {\nlimit :="},
 	}},
 }
 
