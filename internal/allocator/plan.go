@@ -91,20 +91,23 @@ type planField struct {
 	tolerance [2]float64
 }
 
-// getTolerances returns the planField tolerances of the limit's rates. A limit that is too tight only costs
-// work. forecast.Margin absorbs one that is slightly too loose, unless the floor is at its minimum.
-func (l *planLimit) getTolerances() (weight, quantum [2]float64) {
+// computeTolerances returns the planField tolerances of the limit's rates, on an edge with load.
+func (l *planLimit) computeTolerances(load float64) (weight, quantum [2]float64) {
+	// A weight that is too low only costs work, and a new plan is worth planCost sampled packets.
+	const planCost = 1000
+	maxWeightRatio := 1 + min(max(planCost*l.weight/(load+1), 0.005), 0.04)
+	// forecast.Margin absorbs a limit that is slightly too loose, unless the floor is at its minimum.
 	if l.minShare*l.scopeLoad <= l.minPackets {
-		return [2]float64{0.999, 1.04}, [2]float64{0.999, 1.1}
+		return [2]float64{0.999, maxWeightRatio}, [2]float64{0.999, 1.1}
 	}
-	return [2]float64{1 - forecast.Margin, 1.04}, [2]float64{0.95, 1.1}
+	return [2]float64{1 - forecast.Margin, maxWeightRatio}, [2]float64{0.95, 1.1}
 }
 
 // listFields returns the numbers in the order of the encoding.
 func (p *plan) listFields() [22]planField {
 	exact, coarse, ignored := [2]float64{1, 1}, [2]float64{0.8, 1.25}, [2]float64{0, math.Inf(1)}
-	regionWeight, regionQuantum := p.region.getTolerances()
-	fleetWeight, fleetQuantum := p.fleet.getTolerances()
+	regionWeight, regionQuantum := p.region.computeTolerances(p.load)
+	fleetWeight, fleetQuantum := p.fleet.computeTolerances(p.load)
 	return [...]planField{
 		{&p.policy.target.RelativeError, exact}, {&p.policy.target.MinShare, exact}, {&p.policy.target.MinPackets, exact},
 		{&p.policy.edgeSampleRate, exact}, {&p.policy.byteLimit, exact},
