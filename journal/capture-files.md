@@ -15,7 +15,7 @@ A zero-filled tail, as a crash leaves, parses as valid frames of length 0, so th
 
 The reader now parses both formats in its read buffer, in 330 lines. It agreed with pcapgo on all 452 frames of that library's 54 pcapng test files, and both refuse the two of version 2. Tests still write their files with pcapgo.
 
-The other gap was the output. The command built the table and the CSV form of every row, also for `--format json`: 38% of the time for 3.4 M keys.
+The other gap was the output. The command built the table and the CSV form of every row, also for `--format json`: 38% of the time for millions of keys.
 
 Wall time in seconds, medians of three alternating runs at a load average near 100 on 32 cores:
 

@@ -17,6 +17,8 @@ The meter grants the leases ahead of time, with tables already cleared. `Begin` 
 
 Without any atomic operation a hot edge would be 12% cheaper. That needs a process-wide memory barrier at each boundary, and the race detector could no longer check the hand-off, so it was not built.
 
+The first scaling benchmark measured only wall time, and gave 1.2 to 3.9 for 8 workers from one run to the next: it was timing the wait for a core. In CPU time a worker costs 1.11 to 1.17 times as much as one alone.
+
 ## What can go wrong, and how it shows
 
 | Event | Effect |

@@ -17,7 +17,7 @@ The whole path took 1.70% of a core. With one part removed:
 | 16 | 1.41 |
 | The cached epoch, so a clock reading in each call ([meter.md](meter.md)) | 1.17 |
 | Prefetching the sampled headers before summing the lengths | 1.11 |
-| Customer lookups in batches | 0.93 |
+| Customer lookups in batches | 0.93, and 1.01 in 81 epochs |
 | The table logarithm ([sampler.md](sampler.md)) | 1.00 |
 | All of these, with no buffer | 3.29 |
 
@@ -42,12 +42,13 @@ So 1% is out of reach even with free tables. A call has one sample on average, a
 | Copying 64 bytes of the header and parsing later | 0.97 |
 | Unrolling the sum of the lengths | 0.99 |
 | Both | 0.92 |
+| Looking up the previous samples' customers while a header's miss is outstanding | 0.99 in 81 epochs |
 | No atomic operations, as a bound on any cheaper lease | 0.88 |
 | Copying the destination address field by field, against a store-forwarding stall | 0.93 in 15 epochs, then 1.00 in 31 |
 
 The last one was committed on the first figure, and removed on the second.
 
-Doing the table passes of earlier samples while a header's miss is outstanding was not built. The passes and the lookups are 56 of 350 ns a sample in a profile, so it could gain 16%, for a state machine across calls.
+Doing the table passes of earlier samples while a header's miss is outstanding was not built. The passes and the lookups are 56 of 350 ns a sample in a profile, so it could gain 16% at most, for a state machine across calls.
 
 ## Single packets
 

@@ -49,11 +49,11 @@ Compaction runs on the packet path. With 131,072 entries, the slowest call of a 
 
 ## Failures and wrong guesses
 
-- **One multiplication in the hash.** Keys at a stride of 2^33 probed ten times as many slots, under every seed. The hash now multiplies twice, and a test tries every stride.
-- **Doubling the entries with the index.** `memmove` was 26% of `analyze` on 3.4 M keys, so growth by a quarter looked like the cause. Doubling changed nothing (2.1 s against 2.3, within a spread of 1.6 to 2.5), and a quiet edge's tables took 540 kB instead of 458. It was removed.
+- **One multiplication in the hash.** Keys at a stride of 2^33 probed ten times as many slots, under every seed. The hash now multiplies twice, and a test tries each power of two as the stride.
+- **Doubling the entries with the index.** `memmove` was 26% of `analyze` on millions of keys, so growth by a quarter looked like the cause. Doubling changed nothing (2.1 s against 2.3, within a spread of 1.6 to 2.5), and a quiet edge's tables took 540 kB instead of 458. It was removed.
 - **Length statistics without branches.** They are a tenth of an unsampled update. A loop of conditional moves gave 11.5 ns against 11.3, and was not kept.
 - **Vector instructions** were not tried. The hash needs the high half of a 64-bit product, which AVX-512 lacks, and the whole assembly routine is 7% of a hot edge.
 
 ## The miss
 
-Unsampled, the table is 1.5 to 2.4 times as fast as datasketches-go, against a goal of 2. Of 8.8 ns in one profile, the three passes took 4.5, new and displaced keys 2.0, filling the batch 1.3, and the statistics 0.9. The library counts one measure, not two. No edge counts at such a rate unsampled, so the work stopped there.
+Unsampled, the table is 1.5 to 3.0 times as fast as datasketches-go, against a goal of 2. Of 8.8 ns in one profile, the three passes took 4.5, new and displaced keys 2.0, filling the batch 1.3, and the statistics 0.9. The library counts one measure, not two. No edge counts at such a rate unsampled, so the work stopped there.
