@@ -4,6 +4,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"flag"
 	"fmt"
@@ -13,10 +14,13 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/dustin/go-humanize"
+
 	"github.com/rivermark/sketchmon/internal/allocator"
 	"github.com/rivermark/sketchmon/internal/contract"
 	"github.com/rivermark/sketchmon/internal/sim"
 	"github.com/rivermark/sketchmon/internal/traffic"
+	"github.com/rivermark/sketchmon/internal/validity"
 	"github.com/rivermark/sketchmon/internal/workload"
 )
 
@@ -129,20 +133,31 @@ func formatRange(values []float64, precision int) string {
 	return low + " to " + high
 }
 
-// formatAccuracy returns the lowest share of targets met, and the lowest coverage of any group, in percent.
+// formatAccuracy returns the lowest share of targets met in any report, and the lowest coverage
+// of any group, over all reports together. A group with under 100 intervals is left out.
 func formatAccuracy(reports ...*sim.Report) string {
 	if reports[0].Report == nil {
 		return "not checked | not checked"
 	}
-	metShare, coverage, invalidCount := 1.0, 1.0, 0
+	type groupKey struct {
+		listIndex int
+		validity.Group
+	}
+	metShare, sums := 1.0, map[groupKey]validity.Share{}
 	for _, report := range reports {
-		metShare, coverage = min(metShare, report.TargetMetShare), min(coverage, report.Lowest.Share)
-		invalidCount += len(report.InvalidGroups)
+		metShare = min(metShare, report.TargetMetShare)
+		for listIndex, shares := range [][]validity.Share{report.CoverageByDecade, report.CoverageByDimension, report.CoverageOfTopRows} {
+			for _, share := range shares {
+				key := groupKey{listIndex, share.Group}
+				share.Count, share.PassedCount = share.Count+sums[key].Count, share.PassedCount+sums[key].PassedCount
+				share.Share = float64(share.PassedCount) / float64(share.Count)
+				sums[key] = share
+			}
+		}
 	}
-	if invalidCount > 0 {
-		return fmt.Sprintf("%.1f%% | %.1f%%, %d groups invalid", 100*metShare, 100*coverage, invalidCount)
-	}
-	return fmt.Sprintf("%.1f%% | %.1f%%", 100*metShare, 100*coverage)
+	groups := slices.DeleteFunc(slices.Collect(maps.Values(sums)), func(s validity.Share) bool { return s.Count < 100 })
+	lowest := slices.MinFunc(groups, func(a, b validity.Share) int { return cmp.Compare(a.Share, b.Share) })
+	return fmt.Sprintf("%.1f%% | %.1f%% of %s", 100*metShare, 100*lowest.Share, humanize.Comma(int64(lowest.Count)))
 }
 
 // formatShortfalls describes the targets that gave way in the last plan.

@@ -7,8 +7,8 @@ import (
 
 // work is the fleet's sampled packets in an epoch.
 type work struct {
-	// usual is at the expected load plus forecast.Margin, and high at the high forecast.
-	usual, high float64
+	// nominal is at the expected load plus forecast.Margin, and high at the high forecast.
+	nominal, high float64
 	// lowestProbability is that of the edge that samples least.
 	lowestProbability float64
 }
@@ -56,16 +56,16 @@ func (s *solution) computeWork(maxMeanProbability float64) work {
 	}
 	// The edges are not all at their high forecasts at once: the fleet's own limits their sum.
 	excessWork *= min((s.price.Load.High-s.price.Load.Expected)/max(excessLoad, 1), 1)
-	usual := expected*(1+forecast.Margin) + watchWork
-	return work{usual, max(expected+excessWork+watchWork, usual), lowestProbability}
+	nominal := expected*(1+forecast.Margin) + watchWork
+	return work{nominal, max(expected+excessWork+watchWork, nominal), lowestProbability}
 }
 
 // computeSurgeWork returns the fleet's work after the surge has moved onto a region with
 // meanProbability. In the worst case it comes from the edges that sample least. It starts from
-// the usual work: after a flash crowd, the high forecasts already hold a surge.
+// the nominal work: after a flash crowd, the high forecasts already hold a surge.
 func (s *solution) computeSurgeWork(w work, meanProbability float64) float64 {
 	movedLoad := s.terms.Budgets.SurgeShare * s.price.Load.Expected * (1 + forecast.Margin)
-	return w.usual + movedLoad*max(meanProbability-w.lowestProbability, 0)
+	return w.nominal + movedLoad*max(meanProbability-w.lowestProbability, 0)
 }
 
 // raiseMinWeights solves again each region that exceeds MaxMeanProbability, and reports whether there was one.
@@ -108,10 +108,10 @@ func (r *region) fitMinWeight(maxMeanProbability float64) float64 {
 func (s *solution) setAllowances() {
 	// An idle fleet has no work to be proportional to.
 	const maxFactor = 16
-	usual := s.computeWork(1).usual
-	spare := max(s.computeBudget()-usual-s.reservedWork, 0)
-	s.price.AllowanceFactor = min(1+spare/2/max(usual, 1), maxFactor)
-	s.price.AllowancePerEdge = max(spare-(s.price.AllowanceFactor-1)*usual, 0) / max(s.countEdges(), 1)
+	nominal := s.computeWork(1).nominal
+	spare := max(s.computeBudget()-nominal-s.reservedWork, 0)
+	s.price.AllowanceFactor = min(1+spare/2/max(nominal, 1), maxFactor)
+	s.price.AllowancePerEdge = max(spare-(s.price.AllowanceFactor-1)*nominal, 0) / max(s.countEdges(), 1)
 }
 
 // chooseAllowance returns the sample allowance of an edge. It leaves part of the edge's

@@ -127,11 +127,11 @@ func (r rates) computeExcess(scopeWeight float64) float64 {
 	// An estimate y below half the quantum gains y(quantum + weight - 2y), which peaks at a quarter
 	// of it. Sampling spreads y, which adds the last term. A summary states y only in steps, and
 	// assumes the worse end. TestModelBoundsStatedVariance checks the constants.
-	reach := r.quantum - scopeWeight
-	if reach <= 0 {
+	gap := r.quantum - scopeWeight
+	if gap <= 0 {
 		return 0
 	}
-	return reach*(reach+(2.2+3.4/r.weight)*r.computeStep())/8 + r.weight*min((0.25+0.4/r.weight)*reach, 0.42*r.weight)
+	return gap*(gap+(2.2+3.4/r.weight)*r.computeStep())/8 + r.weight*min((0.25+0.4/r.weight)*gap, 0.42*r.weight)
 }
 
 // computeStep returns about how far the resolution of a summary's estimates exceeds the weight.

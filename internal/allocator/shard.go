@@ -131,9 +131,9 @@ func (e *exchange) solveShard(p problem) *solution {
 		s.setAllowances()
 		return s
 	}
-	usual := s.computeWork(1).usual
-	e.spareWork = (s.price.AllowanceFactor-1)*usual + s.price.AllowancePerEdge*s.countEdges()
-	e.budget = usual + e.spareWork
+	nominal := s.computeWork(1).nominal
+	e.spareWork = (s.price.AllowanceFactor-1)*nominal + s.price.AllowancePerEdge*s.countEdges()
+	e.budget = nominal + e.spareWork
 	return s
 }
 

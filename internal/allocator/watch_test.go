@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/rivermark/sketchmon/internal/contract"
 	"github.com/rivermark/sketchmon/internal/interval"
@@ -86,27 +88,52 @@ func TestDryRunPricesNewWatchFromSummaries(t *testing.T) {
 	}
 }
 
+// newWatchingPlanner returns the planner of a steady fleet, and the time. The watched key k has
+// about the k-th share of a Zipf distribution on every edge, so a later watch costs more.
+func newWatchingPlanner(tb testing.TB, watchCount int, relativeError float64) (*Planner, time.Time) {
+	terms := contract.Default()
+	for index := range watchCount {
+		terms.Watches = append(terms.Watches, contract.Watch{Dimension: traffic.Customer, Key: fmt.Sprint(1 + 10*index), RelativeError: relativeError})
+	}
+	f := newTestFleet(tb, terms, newSteadyEdges(20), 1).runEpochs(1)
+	planner, random := f.planners[0], rand.New(rand.NewPCG(1, 1))
+	for _, observation := range f.observations {
+		observation.WatchedPackets = map[WatchedKey]float64{}
+		for _, key := range planner.watchedKeys {
+			observation.WatchedPackets[key] = random.ExpFloat64() * float64(observation.PacketCount) / 10 / float64(key.Key.Value)
+		}
+		planner.ObserveSummary(observation)
+	}
+	return planner, f.epoch.Start()
+}
+
+func TestCheapestWatchesAreMetFirst(t *testing.T) {
+	t.Parallel()
+	planner, now := newWatchingPlanner(t, 16, 0.005)
+	explanation := planner.DryRun(now, planner.config.Contract)
+	if len(explanation.Shortfalls) > 0 || explanation.SurgeSampleRate > explanation.SampleRateBudget*1.002 {
+		t.Errorf("shortfalls %+v, surge %.0f samples/s", explanation.Shortfalls, explanation.SurgeSampleRate)
+	}
+	isMissed := func(w WatchExplanation) bool { return w.Accuracy.GaveWayTo != "" }
+	metCount := slices.IndexFunc(explanation.Watches, isMissed)
+	if metCount < 3 {
+		t.Fatalf("the first missed watch has index %d, expected at least 3", metCount)
+	}
+	for _, w := range explanation.Watches[metCount:] {
+		if !isMissed(w) || w.ExtraSampleRate <= 0 {
+			t.Errorf("watch %+v, expected it to give way and to have a price", w)
+		}
+	}
+}
+
 // BenchmarkPlanWatches replans 4,000 edges under the most watches that a contract can have.
-// Key k has about the k-th share of a Zipf distribution on every edge.
 func BenchmarkPlanWatches(b *testing.B) {
 	for _, relativeError := range []float64{0.1, 0.02, 0.005} {
 		b.Run(fmt.Sprintf("error=%g", relativeError), func(b *testing.B) {
-			terms := contract.Default()
-			for key := range contract.MaxWatchCount {
-				terms.Watches = append(terms.Watches, contract.Watch{Dimension: traffic.Customer, Key: fmt.Sprint(1 + 10*key), RelativeError: relativeError})
-			}
-			f := newTestFleet(b, terms, newSteadyEdges(20), 1).runEpochs(1)
-			planner, random := f.planners[0], rand.New(rand.NewPCG(1, 1))
-			for _, observation := range f.observations {
-				observation.WatchedPackets = map[WatchedKey]float64{}
-				for _, key := range planner.watchedKeys {
-					observation.WatchedPackets[key] = random.ExpFloat64() * float64(observation.PacketCount) / 10 / float64(key.Key.Value)
-				}
-				planner.ObserveSummary(observation)
-			}
+			planner, now := newWatchingPlanner(b, contract.MaxWatchCount, relativeError)
 			for b.Loop() {
 				planner.figures, planner.solvedAt = nil, firstEpoch.Start()
-				planner.Plan(f.epoch.Start())
+				planner.Plan(now)
 			}
 		})
 	}

@@ -79,7 +79,8 @@ func (p *watchProblem) findWeightRange() (lowest, highest float64) {
 // If isMonotonic is set, it ignores that a low variance can widen the interval.
 func (p *watchProblem) computeError(choice watchChoice, isMonotonic bool) float64 {
 	const (
-		lowEstimateZ = 1.645
+		// lowEstimateZ is the 95% quantile, widened for the noise in the smoothed p.packets.
+		lowEstimateZ = 1.8
 		// classSpread is the factor by which an edge's weight can exceed that of its part.
 		classSpread = 1.5
 	)
@@ -91,7 +92,7 @@ func (p *watchProblem) computeError(choice watchChoice, isMonotonic bool) float6
 		sampledWeight = max(sampledWeight, min(classSpread*scale*part.root, scopeWeight), weight)
 	}
 	// The error is relative to the key's estimate.
-	estimate := max(p.packets*(1-forecast.Margin)-lowEstimateZ*math.Sqrt(variance), p.packets/2)
+	estimate := max(p.packets-math.Hypot(forecast.Margin*p.packets, lowEstimateZ*math.Sqrt(variance)), p.packets/2)
 	g := goal{floor: max(estimate, p.MinPackets)}
 	variance *= estimate / max(p.packets, 1)
 	scope := &interval.Scope{
