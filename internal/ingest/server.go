@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/net/netutil"
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -126,7 +125,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		server.Stop()
 		s.receivers.Wait()
 	})
-	if err := server.Serve(countingListener{netutil.LimitListener(listener, readConnectionLimit()), s.metrics}); ctx.Err() == nil {
+	if err := server.Serve(countingListener{limitListener(listener), s.metrics}); ctx.Err() == nil {
 		return err
 	}
 	return nil
