@@ -150,6 +150,9 @@ func TestStatisticsBoundThePacketLengths(t *testing.T) {
 // TestCompactionIsUnbiased compacts two pair tables several times and merges them. It
 // checks keys of every size, one customer's subset and the total.
 func TestCompactionIsUnbiased(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes 30 s with the race detector, and has one goroutine")
+	}
 	const trialCount, dimension = 400, traffic.CustomerSrcPrefix
 	schema, samples := Schema{Kind: traffic.SketchKeyed, Dimensions: []traffic.Dimension{dimension}}, generateSamples(5, 120_000, 1e7)
 	truth := sumSamples(samples, dimension)
