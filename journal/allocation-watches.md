@@ -38,7 +38,15 @@ The grid assumed that the stated variance is the true one. A review found 93.9% 
 
 Because a lower variance can widen this bound, the solver searches on a monotonic envelope, and then checks its choice against the real formula.
 
+## Two smaller causes
+
+With the stated price at 0.3% to 0.4%, the measured extra work was still up to 1.37% over epochs 2 to 11 of `sparse` (three seeds from 730214). The first estimates of the key rest on few samples, and a low one lowered the hot weight by 2%. Edges kept that plan, because a weight had to be 4% too low before a new one was sent. The tolerance now follows what the difference costs, down to 0.5% on a hot edge. The same runs then took at most 0.65% more.
+
+The solver also subtracted the forecast margin and the estimate's own deviation one after the other, and met the target in 60 of 60 epochs, where 95% is asked for. Combining them as independent errors met it in 58 of 60, and lowered the worst extra work from 1.76% to 1.44% (six runs, seeds from 582031).
+
 ## What remains
+
+That worst run starts from a low estimate of the key, which takes three epochs to correct.
 
 A new watch misses its target for two epochs. The first summaries that locate the key arrive after the next epoch has begun. If the watch has `min_packets`, those epochs are also planned as for an absent key, whose bound is `3.9 W`: `sparse` takes 58 M samples in each, instead of 31 M. That is within the budget, and is the right plan if the key really is absent.
 

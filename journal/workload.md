@@ -56,6 +56,8 @@ Counting at the boundary would have put a whole epoch's work into the freshness 
 
 ## Traces
 
-A trace of 20 M random rows and 100,000 edges (1 GB) was read in 38 s, which is also how long the row limit takes to refuse one. Simulating its 6 epochs took 89 s in all and 11.8 GB. In a profile of 4 M of those rows, the planner was the largest serial cost. Parsing in parallel was not tried.
+A trace of 20 M random rows and 100,000 edges (1 GB) was read in 38 s, which is also how long the row limit takes to refuse one. Simulating its 6 epochs took 89 s in all and 11.8 GB. In a profile of 4 M of those rows, the planner was the largest serial cost.
+
+Later, a file of 21 M rows (1 GB) was refused after 18 s, of which `encoding/csv` and the pass that replaces line endings took 10 s. Skipping that pass when there is no carriage return, and splitting rows in a second goroutine, gave 13 s for more CPU. The same skip, and splitting lines without quotes directly, gave 11 s on one core, and was kept. Counting line ends first would refuse sooner, but blank rows and quoted line ends make that count too high, so it could refuse a valid trace.
 
 A check with respelled copies of a trace led to one bug. The customer map equates Unicode spellings of a name, and the trace reader did not, so later customers' IDs would have shifted against the truth. The reader now numbers customers with the map's own builder.
