@@ -12,6 +12,7 @@ import (
 	"net/url"
 	"slices"
 	"strconv"
+	"testing"
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/api"
@@ -216,16 +217,20 @@ func (c *cluster) auditCluster(stopClients func()) *checker {
 // the final answers, and keys of every size in the final answers with the most and the fewest edges.
 func (c *checker) checkIntervals(finalAnswers []*query.Answer) error {
 	ctx := c.t.Context()
+	// The true counts cost time in proportion to the edges and the dimensions.
+	remainingEdgeCount, dimensions := 20_000, traffic.DefaultDimensions()
+	if testing.Short() {
+		remainingEdgeCount, dimensions = 1000, dimensions[:1]
+	}
 	validator, err := validity.NewChecker(validity.Config{
 		Workload: c.workload, Querier: retryingQuerier{c.cluster}, FirstEpoch: c.firstEpoch, Contract: contract.Default(), Seed: c.seed,
-		Schema: sketch.Schema{Kind: traffic.DefaultSketch, Dimensions: traffic.DefaultDimensions()},
+		Schema: sketch.Schema{Kind: traffic.DefaultSketch, Dimensions: dimensions},
 	})
 	if err != nil {
 		return err
 	}
 	var tally validity.Tally
-	// The true counts cost time in proportion to the edges.
-	remainingEdgeCount, isChecked := 20_000, map[string]bool{}
+	isChecked := map[string]bool{}
 	for _, index := range rand.New(rand.NewPCG(c.seed, 0)).Perm(len(c.record.exchanges)) {
 		sent := c.record.exchanges[index]
 		if sent.err != nil || sent.request.Keys != nil || sent.isRange() || sent.answer.Epoch < c.firstEpoch || remainingEdgeCount <= 0 {

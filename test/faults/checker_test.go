@@ -73,7 +73,7 @@ func isBefore(proof, start time.Time) bool { return !proof.IsZero() && proof.Bef
 // checker compares a finished record with the promises, and with the workload's true counts.
 type checker struct {
 	*cluster
-	edgeIndexes map[string]int
+	edgeIndexes, regionSizes map[string]int
 	// histories is by epoch and edge index.
 	histories map[traffic.Epoch][]summaryHistory
 	// totals holds each edge's true count, by epoch.
@@ -83,8 +83,12 @@ type checker struct {
 }
 
 func (c *cluster) newChecker() *checker {
+	regionSizes := map[string]int{}
+	for _, edge := range c.workload.Edges {
+		regionSizes[edge.Region]++
+	}
 	return &checker{
-		cluster: c, edgeIndexes: c.workload.IndexEdgeNames(),
+		cluster: c, regionSizes: regionSizes, edgeIndexes: c.workload.IndexEdgeNames(),
 		histories: map[traffic.Epoch][]summaryHistory{}, totals: map[traffic.Epoch][]workload.Count{}, counts: map[string]int{},
 	}
 }
@@ -251,7 +255,7 @@ func (c *checker) checkLabels(sent exchange) {
 	isStartWrong := !answer.Start.Equal(answer.Epoch.Start())
 	if sent.isRange() {
 		// Past the retention by the shard's clock, a range is widened to whole minutes.
-		mayBeWidened := c.retention > 0 || c.record.faultCounts[skewTwoClocks] > 0
+		mayBeWidened := traffic.EpochAt(sent.request.Start) < c.findRetainedEpoch(sent.end) || slices.ContainsFunc(c.record.faultStarts[skewTwoClocks], sent.end.After)
 		isWidened := max(traffic.EpochAt(answer.Start), c.firstEpoch) == max(traffic.EpochAt(sent.request.Start.Truncate(time.Minute)), c.firstEpoch)
 		isStartWrong = !answer.Start.Equal(sent.request.Start) && (!mayBeWidened || !isWidened)
 	}
@@ -346,7 +350,12 @@ func (c *checker) checkCoveredEdges(sent exchange, coveredIndexes []int) {
 
 // checkMissingEdges checks each reason against what was sent, and what was known to be stored before the request.
 func (c *checker) checkMissingEdges(sent exchange) {
-	histories := c.loadHistories(sent.answer.Epoch)
+	histories, mismatchCounts := c.loadHistories(sent.answer.Epoch), map[string]int{}
+	for _, gap := range sent.answer.Coverage.Missing {
+		if gap.Reason == traffic.ReasonConfigurationMismatch {
+			mismatchCounts[c.workload.Edges[c.edgeIndexes[gap.Edge]].Region]++
+		}
+	}
 	for _, gap := range sent.answer.Coverage.Missing {
 		h := &histories[c.edgeIndexes[gap.Edge]]
 		switch gap.Reason {
@@ -367,7 +376,7 @@ func (c *checker) checkMissingEdges(sent exchange) {
 				c.addViolation(promiseDurable, "%s discards a summary for its customer map: %s", sent, h)
 			}
 			// Every edge of another shard that has another map gets this reason, with or without a summary.
-			if c.shardCount > 1 {
+			if region := c.workload.Edges[h.id.edge-1].Region; c.shardCount > 1 && (sent.request.Edge != "" || mismatchCounts[region] == c.regionSizes[region]) {
 				continue
 			}
 		default:

@@ -128,9 +128,9 @@ type injector struct {
 func (i *injector) injectFault(f fault) {
 	i.host = i.hosts[i.hostIndex]
 	i.logf("begin %q: shard %d, %s", f.name, i.shard, i.host.name)
+	i.record.addFault(f.name)
 	f.inject(i)
 	i.logf("end %q", f.name)
-	i.record.addFault(f.name)
 }
 
 func (i *injector) drawDuration(low, high time.Duration) time.Duration {

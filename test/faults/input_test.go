@@ -33,8 +33,9 @@ type input struct {
 	probabilities map[traffic.Epoch][]float64
 	// measuredEpoch is the last collected epoch that the edge must seal. It need not seal
 	// one that a clock step has skipped, which it collects right after another.
-	measuredEpoch  traffic.Epoch
-	followsCollect bool
+	measuredEpoch traffic.Epoch
+	// hasStepped is about the time since the last Collect. isSkipping lasts until the next PacketCount.
+	hasStepped, isSkipping bool
 }
 
 func newInput(host *edgeHost, edgeIndex int) *input {
@@ -64,7 +65,7 @@ func (in *input) offerArrivals() {
 	}
 	in.offerPackets(in.packets.CountBefore(now.Sub(in.epoch.Start())))
 	if isStep {
-		in.clockOffset = clockOffset
+		in.clockOffset, in.hasStepped = clockOffset, true
 		in.seekTo(realTime.Add(clockOffset))
 	}
 }
@@ -104,7 +105,7 @@ func (in *input) countBytesBefore(position uint64) uint64 {
 
 // PacketCount implements meter.Input.
 func (in *input) PacketCount() uint64 {
-	in.followsCollect = false
+	in.isSkipping = false
 	in.offerArrivals()
 	return in.Meter.PacketCount()
 }
@@ -117,10 +118,10 @@ func (in *input) Collect(epoch traffic.Epoch) meter.Measurement {
 		Edge: in.host.workload.Edges[in.edgeIndex].ID, Epoch: epoch,
 		Probabilities: in.probabilities[epoch], IsPreviousSealed: in.measuredEpoch == epoch-1,
 	})
-	if !in.followsCollect {
+	if !in.isSkipping {
 		in.measuredEpoch = epoch
 	}
-	in.followsCollect = true
+	in.isSkipping, in.hasStepped = in.hasStepped, false
 	delete(in.probabilities, epoch)
 	in.host.crashAt(crashBeforeSealing, 0)
 	in.host.crashAt(crashWhileSealing, 1+rand.N(3*time.Millisecond))

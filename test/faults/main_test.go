@@ -190,13 +190,13 @@ func readLoadAverage() string {
 
 // reportResult fails the test if a promise was broken, or if the record lacks what the checks need.
 func (c *checker) reportResult() {
-	for name, count := range c.record.faultCounts {
+	for name, starts := range c.record.faultStarts {
 		kind := "faults"
 		if slices.ContainsFunc(catalogChanges, func(f fault) bool { return f.name == name }) {
 			kind = "changes"
 		}
-		c.counts[kind] += count
-		c.counts[kind+": "+name] = count
+		c.counts[kind] += len(starts)
+		c.counts[kind+": "+name] = len(starts)
 	}
 	var text strings.Builder
 	for _, name := range slices.Sorted(maps.Keys(c.counts)) {

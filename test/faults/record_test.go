@@ -60,12 +60,12 @@ type record struct {
 	contractWrites, contractReads []contractCall
 	// gapsByCoverage lets answers with the same missing edges share one list.
 	gapsByCoverage map[string][]query.Gap
-	// faultCounts is by the fault's name.
-	faultCounts map[string]int
+	// faultStarts is by the fault's name.
+	faultStarts map[string][]time.Time
 }
 
 func newRecord() *record {
-	return &record{events: map[summaryID][]edgeEvent{}, gapsByCoverage: map[string][]query.Gap{}, faultCounts: map[string]int{}}
+	return &record{events: map[summaryID][]edgeEvent{}, gapsByCoverage: map[string][]query.Gap{}, faultStarts: map[string][]time.Time{}}
 }
 
 func (r *record) addEvent(event edgeEvent) {
@@ -91,7 +91,7 @@ func (r *record) addExchange(added exchange) {
 func (r *record) addFault(name string) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.faultCounts[name]++
+	r.faultStarts[name] = append(r.faultStarts[name], time.Now())
 }
 
 // isStored reports whether the event states that a majority holds a summary of its edge and epoch.
