@@ -23,7 +23,7 @@ Each row compares builds of the same run.
 | Decode the customer map without its names | 0.100 to 0.106 | 43.1 to 39.9 | Kept |
 | `GOGC=50` | 0.124 to 0.130 | 40.2 to 38.2 | Kept |
 | A timer slack of 1 ms | 0.097 to 0.081 | | |
-| A timer slack of 5 ms | 0.097 to 0.070 | | Set in the systemd unit. The monitor thread starts before `main`, too early to inherit it from the program. |
+| A timer slack of 5 ms | 0.097 to 0.070 | | It must come from the service manager: the monitor thread starts before `main`, too early to inherit it from the program. |
 | A binary read from disk, not fresh in the page cache | | no change | |
 
 ## One processor or two
