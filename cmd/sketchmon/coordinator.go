@@ -7,21 +7,27 @@ import (
 )
 
 func newCoordinatorCommand() *cobra.Command {
-	var configPath string
 	command := &cobra.Command{
 		Use:   "coordinator --config FILE",
 		Short: "Run one coordinator",
 		Long:  "Run one coordinator from a directory that `sketchmon init` wrote. With an empty data directory, it joins its shard and copies the data.",
 		Args:  cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
-			config, err := coordinator.LoadConfig(configPath)
-			if err != nil {
-				return err
-			}
-			return coordinator.Run(command.Context(), config, coordinator.Options{})
-		},
 	}
-	command.Flags().StringVar(&configPath, "config", "", "the coordinator's YAML `FILE`")
-	_ = command.MarkFlagRequired("config") // the flag exists
+	return setCoordinatorAction(command, func(config coordinator.Config, _ []string) error {
+		return coordinator.Run(command.Context(), config, coordinator.Options{})
+	})
+}
+
+// setCoordinatorAction makes command call action with the configuration that its --config flag names.
+func setCoordinatorAction(command *cobra.Command, action func(config coordinator.Config, arguments []string) error) *cobra.Command {
+	configPath := command.Flags().String("config", "", "the coordinator's YAML `FILE`")
+	cobra.CheckErr(command.MarkFlagRequired("config"))
+	command.RunE = func(_ *cobra.Command, arguments []string) error {
+		config, err := coordinator.LoadConfig(*configPath)
+		if err != nil {
+			return err
+		}
+		return action(config, arguments)
+	}
 	return command
 }

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
-	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -54,13 +53,11 @@ func newDemoCommand() *cobra.Command {
 
 // addDemoFlags adds the flags that demo and bench share.
 func addDemoFlags(command *cobra.Command, options *demo.Options, defaultScenario string) {
+	addScenarioFlags(command, &options.Workload, defaultScenario)
 	flags := command.Flags()
-	flags.StringVar(&options.Workload.Scenario, "scenario", defaultScenario, "one of "+strings.Join(workload.ScenarioNames(), ", "))
 	flags.IntVar(&options.Workload.EdgeCount, "edges", 0, "scale the scenario to this many edges (default: 4000, or what fits this machine)")
-	flags.Uint64Var(&options.Workload.Seed, "seed", 1, "seed of the traffic and its sampling")
 	flags.StringVar((*string)(&options.Sketch), "sketch", string(traffic.DefaultSketch), "count or keyed")
 	flags.IntVar(&options.ShardCount, "shards", 1, "number of shards, of three coordinators each")
-	setFlagChoices(command, "scenario", workload.ScenarioNames()...)
 }
 
 func runDemo(command *cobra.Command, options demo.Options, readyPath string) (err error) {

@@ -36,15 +36,15 @@ func newLoadgenCommand() *cobra.Command {
 	flags.IntVar(&config.Slice, "slice", 0, "this process's slice, from 0: the edges whose index modulo --slices is this")
 	flags.BoolVar(&config.IsContiguous, "contiguous", false, "make each slice a block of consecutive edges, which keeps regions together")
 	flags.IntVar(&config.SliceCount, "slices", 1, "number of processes that share the fleet")
-	_ = command.MarkFlagRequired("credentials")
-	_ = command.MarkFlagRequired("spool")
+	cobra.CheckErr(command.MarkFlagRequired("credentials"))
+	cobra.CheckErr(command.MarkFlagRequired("spool"))
 	command.AddCommand(newLoadgenEnrollCommand(), newLoadgenCheckCommand())
 	return command
 }
 
 func addFirstEpochFlag(command *cobra.Command, firstEpoch *traffic.Epoch) {
 	command.Flags().Int64Var((*int64)(firstEpoch), "first-epoch", 0, "the `epoch` (Unix seconds / 10) that starts at the workload's time 0")
-	_ = command.MarkFlagRequired("first-epoch")
+	cobra.CheckErr(command.MarkFlagRequired("first-epoch"))
 }
 
 func newLoadgenEnrollCommand() *cobra.Command {
@@ -56,7 +56,7 @@ func newLoadgenEnrollCommand() *cobra.Command {
 	}
 	addWorkloadFlags(command, &spec)
 	directory := command.Flags().String("credentials", "", "write the edges' credentials in this `directory`")
-	_ = command.MarkFlagRequired("credentials")
+	cobra.CheckErr(command.MarkFlagRequired("credentials"))
 	return setClientAction(command, false, func(ctx context.Context, s *session) error {
 		fleet, err := workload.Load(spec)
 		if err != nil {

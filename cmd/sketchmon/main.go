@@ -44,8 +44,8 @@ func newCommandGroup(name, summary string, subcommands ...*cobra.Command) *cobra
 	return group
 }
 
-// execute runs the selected command. An error in the command line itself also shows the usage line.
-func execute(ctx context.Context, root *cobra.Command) error {
+// executeCommand runs the selected command. An error in the command line itself also shows the usage line.
+func executeCommand(ctx context.Context, root *cobra.Command) error {
 	isParsed := false
 	root.PersistentPreRunE = func(command *cobra.Command, _ []string) error {
 		err := errors.Join(command.ValidateRequiredFlags(), command.ValidateFlagGroups())
@@ -62,7 +62,7 @@ func execute(ctx context.Context, root *cobra.Command) error {
 func main() {
 	cobra.EnableCommandSorting = false
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	err := execute(ctx, newRootCommand())
+	err := executeCommand(ctx, newRootCommand())
 	stop()
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "sketchmon:", err)

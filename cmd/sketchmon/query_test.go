@@ -32,7 +32,7 @@ func executeLine(ctx context.Context, output io.Writer, line string) error {
 	root.SetArgs(strings.Split(line, " "))
 	root.SetOut(output)
 	root.SetErr(output)
-	return execute(ctx, root)
+	return executeCommand(ctx, root)
 }
 
 // expectOutput runs a command, and looks for each of fragments in its output and error.

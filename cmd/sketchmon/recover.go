@@ -3,15 +3,11 @@ package main
 import (
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 	"strings"
 	"time"
 
-	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
-	"github.com/rivermark/sketchmon/internal/configfile"
 	"github.com/rivermark/sketchmon/internal/coordinator"
 	"github.com/rivermark/sketchmon/internal/replica"
 )
@@ -20,22 +16,15 @@ func newRecoverCommand() *cobra.Command {
 	return newCommandGroup("recover", "Restart a shard that has lost coordinators, at a stated risk", newSkipProbeCommand(), newForceCommand())
 }
 
-// runWithReplicaConfig makes command run with the coordinator that its --config flag names.
-func runWithReplicaConfig(command *cobra.Command, run func(config replica.Config, arguments []string) error) *cobra.Command {
-	configPath := command.Flags().String("config", "", "the coordinator's YAML `FILE`")
-	_ = command.MarkFlagRequired("config") // the flag exists
-	command.RunE = func(_ *cobra.Command, arguments []string) error {
-		config, err := coordinator.LoadConfig(*configPath)
-		if err != nil {
-			return err
-		}
+// setReplicaAction makes command call action with the replica of the coordinator that --config names.
+func setReplicaAction(command *cobra.Command, action func(config replica.Config, arguments []string) error) *cobra.Command {
+	return setCoordinatorAction(command, func(config coordinator.Config, arguments []string) error {
 		replicaConfig, err := config.LoadReplicaConfig()
 		if err != nil {
 			return err
 		}
-		return run(replicaConfig, arguments)
-	}
-	return command
+		return action(replicaConfig, arguments)
+	})
 }
 
 // addLossFlag returns a function that prints what may be lost, and runs change only
@@ -55,46 +44,8 @@ func addLossFlag(command *cobra.Command) func(loss string, change func() error) 
 	}
 }
 
-func newBackupCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use:   "backup FILE --config FILE",
-		Short: "Copy a running coordinator's shard to a file",
-		Long:  "Copy a running coordinator's shard to FILE. The backup holds everything acknowledged before it began, and secrets: keep it private.",
-		Args:  cobra.ExactArgs(1),
-	}
-	return runWithReplicaConfig(command, func(config replica.Config, arguments []string) error {
-		file, err := renameio.NewPendingFile(arguments[0], renameio.WithPermissions(0o600), renameio.WithTempDir(filepath.Dir(arguments[0])))
-		if err != nil {
-			return err
-		}
-		defer func() { _ = file.Cleanup() }()
-		if err := replica.Backup(command.Context(), config, file); err != nil {
-			return err
-		}
-		if err := file.CloseAtomicallyReplace(); err != nil {
-			return err
-		}
-		return configfile.SyncDirectory(filepath.Dir(arguments[0]))
-	})
-}
-
 const supersededNotice = `Run this on one coordinator of the shard only. The others, running or not, set their data
 aside when they hear from it, and copy its data.`
-
-func newRestoreCommand() *cobra.Command {
-	command := &cobra.Command{Use: "restore FILE --config FILE", Short: "Restore a shard from a backup onto one stopped coordinator", Args: cobra.ExactArgs(1)}
-	confirmLoss := addLossFlag(command)
-	return runWithReplicaConfig(command, func(config replica.Config, arguments []string) error {
-		file, err := os.Open(arguments[0])
-		if err != nil {
-			return err
-		}
-		defer file.Close()
-		loss := "Everything that the shard acknowledged after the backup will be lost: summaries, history,\n" +
-			"enrollments, revocations and contract changes.\n" + supersededNotice
-		return confirmLoss(loss, func() error { return replica.Restore(config.Directory, config.Self.Name, file, time.Now()) })
-	})
-}
 
 func newSkipProbeCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -103,7 +54,7 @@ func newSkipProbeCommand() *cobra.Command {
 		Args:  cobra.MinimumNArgs(1),
 	}
 	confirmLoss := addLossFlag(command)
-	return runWithReplicaConfig(command, func(config replica.Config, names []string) error {
+	return setReplicaAction(command, func(config replica.Config, names []string) error {
 		loss := fmt.Sprintf("If the data of %s is exactly as it left it, nothing is lost. If it is an older copy, whatever\n"+
 			"was acknowledged with only %[1]s and %s holding it may be lost.", config.Self.Name, strings.Join(names, ", "))
 		return confirmLoss(loss, func() error { return replica.SkipProbe(config.Directory, names) })
@@ -113,7 +64,7 @@ func newSkipProbeCommand() *cobra.Command {
 func newForceCommand() *cobra.Command {
 	command := &cobra.Command{Use: "force --config FILE", Short: "Restart a shard from its one surviving, stopped coordinator", Args: cobra.NoArgs}
 	confirmLoss := addLossFlag(command)
-	return runWithReplicaConfig(command, func(config replica.Config, _ []string) error {
+	return setReplicaAction(command, func(config replica.Config, _ []string) error {
 		data, err := replica.Inspect(config.Directory)
 		if err != nil {
 			return err

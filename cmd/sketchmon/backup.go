@@ -1,0 +1,51 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/google/renameio/v2"
+	"github.com/spf13/cobra"
+
+	"github.com/rivermark/sketchmon/internal/configfile"
+	"github.com/rivermark/sketchmon/internal/replica"
+)
+
+func newBackupCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "backup FILE --config FILE",
+		Short: "Copy a running coordinator's shard to a file",
+		Long:  "Copy a running coordinator's shard to FILE. The backup holds everything acknowledged before it began, and secrets: keep it private.",
+		Args:  cobra.ExactArgs(1),
+	}
+	return setReplicaAction(command, func(config replica.Config, arguments []string) error {
+		file, err := renameio.NewPendingFile(arguments[0], renameio.WithPermissions(0o600), renameio.WithTempDir(filepath.Dir(arguments[0])))
+		if err != nil {
+			return err
+		}
+		defer func() { _ = file.Cleanup() }()
+		if err := replica.Backup(command.Context(), config, file); err != nil {
+			return err
+		}
+		if err := file.CloseAtomicallyReplace(); err != nil {
+			return err
+		}
+		return configfile.SyncDirectory(filepath.Dir(arguments[0]))
+	})
+}
+
+func newRestoreCommand() *cobra.Command {
+	command := &cobra.Command{Use: "restore FILE --config FILE", Short: "Restore a shard from a backup onto one stopped coordinator", Args: cobra.ExactArgs(1)}
+	confirmLoss := addLossFlag(command)
+	return setReplicaAction(command, func(config replica.Config, arguments []string) error {
+		file, err := os.Open(arguments[0])
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		loss := "Everything that the shard acknowledged after the backup will be lost: summaries, history,\n" +
+			"enrollments, revocations and contract changes.\n" + supersededNotice
+		return confirmLoss(loss, func() error { return replica.Restore(config.Directory, config.Self.Name, file, time.Now()) })
+	})
+}
