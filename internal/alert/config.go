@@ -124,4 +124,4 @@ func (r Rule) buildLabels(key string) map[string]string {
 	return labels
 }
 
-func (r Rule) clearThreshold() float64 { return cmp.Or(r.ClearBelow, r.Above) }
+func (r Rule) getClearThreshold() float64 { return cmp.Or(r.ClearBelow, r.Above) }

@@ -158,7 +158,7 @@ func (s *State) updateAlert(rule Rule, current Alert) {
 		return
 	}
 	current.Since = s.Alerts[index].Since
-	if s.Alerts[index] = current; !current.Partial && current.Upper < rule.clearThreshold() {
+	if s.Alerts[index] = current; !current.Partial && current.Upper < rule.getClearThreshold() {
 		current.ResolvedAt = current.Epoch.End()
 		s.replaceAlert(current)
 	}

@@ -49,7 +49,7 @@ func NewManager(querier Querier, store Store) *Manager {
 
 // State returns the rules and alerts, without the passwords of URLs.
 func (m *Manager) State(ctx context.Context) (State, error) {
-	state, _, err := m.load(ctx)
+	state, _, err := m.loadState(ctx)
 	for index, text := range state.Alertmanagers {
 		if parsed, err := url.Parse(text); err == nil {
 			state.Alertmanagers[index] = parsed.Redacted()
@@ -65,7 +65,7 @@ func (m *Manager) Configure(ctx context.Context, config Config) (err error) {
 	}
 	// An attempt can lose the race with Step.
 	for range maxUpdateAttempts {
-		if _, _, err = m.update(ctx, func(state *State) { state.replaceConfig(config) }); err == nil || errors.Is(err, query.ErrNoQuorum) {
+		if _, _, err = m.updateState(ctx, func(state *State) { state.replaceConfig(config) }); err == nil || errors.Is(err, query.ErrNoQuorum) {
 			break
 		}
 	}
@@ -75,7 +75,7 @@ func (m *Manager) Configure(ctx context.Context, config Config) (err error) {
 // Step evaluates every rule, stores the alerts, and only then delivers them, so the next
 // leader knows every alert that fires. It is not safe for concurrent use.
 func (m *Manager) Step(ctx context.Context, now time.Time) error {
-	state, isChanged, err := m.update(ctx, func(state *State) {
+	state, isChanged, err := m.updateState(ctx, func(state *State) {
 		for _, rule := range state.Rules {
 			if err := state.evaluateRule(ctx, m.querier, rule); err != nil {
 				state.Evaluations[rule.Name] = Evaluation{Epoch: state.Evaluations[rule.Name].Epoch, Error: err.Error()}
@@ -90,7 +90,7 @@ func (m *Manager) Step(ctx context.Context, now time.Time) error {
 	if m.deliveredAt = now; deliveryErr != nil {
 		m.deliveredAt, retention, deliveryError = time.Time{}, alertLifetime, deliveryErr.Error()
 	}
-	_, _, err = m.update(ctx, func(current *State) {
+	_, _, err = m.updateState(ctx, func(current *State) {
 		current.DeliveryError = deliveryError
 		// A concurrent Configure can have resolved alerts that were not delivered yet.
 		if slices.EqualFunc(current.Alerts, state.Alerts, func(a, b Alert) bool { return a.ResolvedAt.Equal(b.ResolvedAt) }) {
@@ -114,7 +114,7 @@ func (s *State) dropResolved(cutoff time.Time) {
 	slices.Reverse(s.Alerts)
 }
 
-func (m *Manager) load(ctx context.Context) (State, uint64, error) {
+func (m *Manager) loadState(ctx context.Context) (State, uint64, error) {
 	state := State{Evaluations: map[string]Evaluation{}, Alerts: []Alert{}}
 	data, version, err := m.store.LoadAlerts(ctx)
 	if err == nil && len(data) > 0 {
@@ -124,9 +124,9 @@ func (m *Manager) load(ctx context.Context) (State, uint64, error) {
 	return state, version, err
 }
 
-// update applies change to the stored state, and stores the result if it differs.
-func (m *Manager) update(ctx context.Context, change func(*State)) (state State, isChanged bool, err error) {
-	state, version, err := m.load(ctx)
+// updateState applies change to the stored state, and stores the result if it differs.
+func (m *Manager) updateState(ctx context.Context, change func(*State)) (state State, isChanged bool, err error) {
+	state, version, err := m.loadState(ctx)
 	if err != nil {
 		return state, false, err
 	}

@@ -72,7 +72,7 @@ func checkRunning(processes []*process) error {
 	return errors.Join(errs...)
 }
 
-// stopProcesses returns when all have exited. Signalling one that already has is harmless.
+// stopProcesses returns when all have exited. Signaling one that already has is harmless.
 func stopProcesses(processes []*process) {
 	for _, p := range processes {
 		_ = p.command.Process.Signal(syscall.SIGTERM)

@@ -80,8 +80,8 @@ const (
 
 var indexKey = []byte{KeyPrefix}
 
-// markerKey also prefixes the keys of the period's tables.
-func (p period) markerKey() []byte {
+// buildMarkerKey also prefixes the keys of the period's tables.
+func (p period) buildMarkerKey() []byte {
 	return binary.BigEndian.AppendUint64([]byte{KeyPrefix, byte(p.level)}, uint64(p.first))
 }
 
@@ -91,8 +91,8 @@ type tableID struct {
 	dimension traffic.Dimension
 }
 
-func (p period) tableKey(id tableID, part byte) []byte {
-	key := binary.AppendUvarint(append(p.markerKey(), byte(id.dimension)), uint64(len(id.region)))
+func (p period) buildTableKey(id tableID, part byte) []byte {
+	key := binary.AppendUvarint(append(p.buildMarkerKey(), byte(id.dimension)), uint64(len(id.region)))
 	return append(append(key, id.region...), part)
 }
 

@@ -73,7 +73,7 @@ func readIndex(db pebble.Reader) (*historypb.Index, error) {
 // readMarker returns nil for a period that has no complete record.
 func readMarker(db pebble.Reader, p period) (*historypb.Marker, error) {
 	marker := &historypb.Marker{}
-	if exists, err := readMessage(db, p.markerKey(), marker); !exists || err != nil {
+	if exists, err := readMessage(db, p.buildMarkerKey(), marker); !exists || err != nil {
 		return nil, err
 	}
 	return marker, nil
@@ -114,12 +114,12 @@ func readSum(db pebble.Reader, periods []period, id tableID, selection keySelect
 // readTable returns an empty table for a region that had no edges in the period.
 func readTable(db pebble.Reader, p period, id tableID, selection keySelection) (*table, error) {
 	header := &historypb.Header{}
-	if exists, err := readMessage(db, p.tableKey(id, headerPart), header); !exists || err != nil {
+	if exists, err := readMessage(db, p.buildTableKey(id, headerPart), header); !exists || err != nil {
 		return &table{coverage: newCoverage()}, err
 	}
 	t, part, err := decodeHeader(header, selection.prefersHead)
 	if err == nil {
-		err = t.readEntries(db, p.tableKey(id, part), p.tableKey(id, part+1), selection)
+		err = t.readEntries(db, p.buildTableKey(id, part), p.buildTableKey(id, part+1), selection)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("read %s history from epoch %d: %w", id.dimension, p.first, err)
@@ -161,9 +161,9 @@ func writeTable(batch *pebble.Batch, p period, id tableID, t *table, random *ran
 		head = t.round(headLimit, random)
 	}
 	header, err := encodeHeader(t, head)
-	err = errors.Join(err, batch.Set(p.tableKey(id, headerPart), header, nil), t.writeEntries(batch, p.tableKey(id, entriesPart), random))
+	err = errors.Join(err, batch.Set(p.buildTableKey(id, headerPart), header, nil), t.writeEntries(batch, p.buildTableKey(id, entriesPart), random))
 	if head != t {
-		err = errors.Join(err, head.writeEntries(batch, p.tableKey(id, headPart), random))
+		err = errors.Join(err, head.writeEntries(batch, p.buildTableKey(id, headPart), random))
 	}
 	return err
 }

@@ -45,7 +45,7 @@ type Writer struct {
 
 // Progress is the state of the store that a Writer follows.
 type Progress struct {
-	// Range runs from the shard's first enrolment to the newest epoch that is complete or past its deadline.
+	// Range runs from the shard's first enrollment to the newest epoch that is complete or past its deadline.
 	Range
 	// Revisions has the revision of each epoch that has a summary.
 	Revisions map[traffic.Epoch]uint64
@@ -121,7 +121,7 @@ func (u *update) recordEpoch(ctx context.Context, epoch traffic.Epoch) error {
 	}
 	// Without their markers, the enclosing periods are read from their parts and rolled up again.
 	for l := minuteLevel; l < levelCount; l++ {
-		if err := u.batch.Delete(findPeriod(l, epoch).markerKey(), nil); err != nil {
+		if err := u.batch.Delete(findPeriod(l, epoch).buildMarkerKey(), nil); err != nil {
 			return err
 		}
 	}
@@ -184,14 +184,14 @@ func (u *update) writePeriod(ctx context.Context, p period, marker *historypb.Ma
 			}
 		}
 	}
-	return u.setMessage(p.markerKey(), marker)
+	return u.setMessage(p.buildMarkerKey(), marker)
 }
 
 // replaceTable deletes only a table that exists, because range deletions slow reads down.
 func (u *update) replaceTable(p period, id tableID, t *table) error {
-	exists, err := readMessage(u.db, p.tableKey(id, headerPart), &historypb.Header{})
+	exists, err := readMessage(u.db, p.buildTableKey(id, headerPart), &historypb.Header{})
 	if exists && err == nil {
-		err = u.batch.DeleteRange(p.tableKey(id, headerPart), p.tableKey(id, partCount), nil)
+		err = u.batch.DeleteRange(p.buildTableKey(id, headerPart), p.buildTableKey(id, partCount), nil)
 	}
 	return errors.Join(err, writeTable(u.batch, p, id, t, u.Random))
 }
@@ -200,7 +200,7 @@ func (u *update) deleteExpired(ctx context.Context, horizon traffic.Epoch) error
 	for l := range levelCount {
 		previous, oldest := findOldestPeriod(l, traffic.Epoch(u.index.GetHorizonEpoch())), findOldestPeriod(l, horizon)
 		if oldest != previous {
-			if err := u.batch.DeleteRange(previous.markerKey(), oldest.markerKey(), nil); err != nil {
+			if err := u.batch.DeleteRange(previous.buildMarkerKey(), oldest.buildMarkerKey(), nil); err != nil {
 				return err
 			}
 		}

@@ -102,8 +102,8 @@ func (s *Spool) readSummary(e entry) ([]byte, error) {
 
 // Compact rewrites the file if most of it is resolved, or if a summary is only in memory.
 func (s *Spool) Compact() error {
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	neededBytes := s.sumPendingBytes() + int64(len(s.entries))*headerSize
 	hasUnwritten := slices.ContainsFunc(s.entries, func(e entry) bool { return e.unwritten != nil })
 	if !hasUnwritten && s.fileSize < 2*neededBytes+minGarbageBytes {

@@ -38,7 +38,7 @@ type Spool struct {
 	path       string
 	limitBytes int64
 
-	mu       sync.Mutex
+	mutex    sync.Mutex
 	file     *os.File
 	fileSize int64
 	entries  []entry // in the order of sealing
@@ -56,8 +56,8 @@ func Open(directory string, limitBytes int64) (*Spool, error) {
 
 // Close releases the file.
 func (s *Spool) Close() error {
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	return s.file.Close()
 }
 
@@ -65,8 +65,8 @@ func (s *Spool) Close() error {
 // limits it drops the oldest pending summaries, and returns their number. If the
 // disk fails, the summary is still pending and the error wraps ErrNotDurable.
 func (s *Spool) Add(epoch traffic.Epoch, summary []byte) (droppedCount int, err error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	if s.findEntry(epoch) >= 0 {
 		return 0, fmt.Errorf("spool epoch %d: %w", epoch, ErrSealed)
 	}
@@ -99,8 +99,8 @@ func (s *Spool) dropOverflow() (droppedCount int) {
 
 // PendingEpochs lists, in the order of sealing, the epochs whose summaries await an answer.
 func (s *Spool) PendingEpochs() []traffic.Epoch {
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	var epochs []traffic.Epoch
 	for _, entry := range s.entries {
 		if entry.size > 0 {
@@ -112,8 +112,8 @@ func (s *Spool) PendingEpochs() []traffic.Epoch {
 
 // Read returns the pending summary of epoch, the same bytes every time, or nil if none is pending.
 func (s *Spool) Read(epoch traffic.Epoch) ([]byte, error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	index := s.findEntry(epoch)
 	if index < 0 {
 		return nil, nil
@@ -130,8 +130,8 @@ func (s *Spool) Resolve(epoch traffic.Epoch) error { return s.remove(kindResolve
 func (s *Spool) Unseal(epoch traffic.Epoch) error { return s.remove(kindUnsealed, epoch) }
 
 func (s *Spool) remove(kind recordKind, epoch traffic.Epoch) error {
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	if s.findEntry(epoch) < 0 {
 		return nil
 	}

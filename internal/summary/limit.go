@@ -91,7 +91,7 @@ func (p *sizeProfile) boundSize(table *Table, quantum float64) (expectedBits, va
 		entryCount := float64(bin.entryCount)
 		meanCount := float64(bin.countSum) / entryCount
 		level := q.drawLevel(uint64(2*meanCount), 0)
-		// A large level also raises the shift of its neighbours, so its bit length counts twice.
+		// A large level also raises the shift of its neighbors, so its bit length counts twice.
 		entryBits := float64(bin.keyBits)/entryCount + 2*codeBits + 2*float64(bits.Len64(level))
 		if hasExactBytes {
 			entryBits += float64(countExactByteBits(2*meanCount, sizeRange))

@@ -15,7 +15,7 @@ type model struct {
 
 func (t *Table) newModel() model {
 	return model{
-		quantizer: t.quantizer, weight: t.Header.countWeight(), sampleWeight: t.Header.SampleWeight(),
+		quantizer: t.quantizer, weight: t.Header.computeCountWeight(), sampleWeight: t.Header.SampleWeight(),
 		compactionVariance: t.compactionVariance, compactionSlope: float64(t.threshold - 1),
 		minSize: float64(t.Header.MinSampledBytes), maxSize: float64(t.Header.MaxSampledBytes), hasExactBytes: t.hasExactBytes(),
 	}

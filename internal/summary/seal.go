@@ -93,7 +93,7 @@ func (e *encoder) appendTables(header *Header, sources []sketch.Table, options O
 		}
 	}
 	quantum := 1.0
-	if requested := options.Quantum / header.countWeight(); requested > minQuantum {
+	if requested := options.Quantum / header.computeCountWeight(); requested > minQuantum {
 		quantum = min(requested, maxCount)
 	}
 	if options.ByteLimit > 0 {

@@ -97,8 +97,8 @@ func computeSketchDigest(schema sketch.Schema) uint64 {
 	return binary.LittleEndian.Uint64(digest[:])
 }
 
-// countWeight returns the packets that one unit of a sketch's counter stands for.
-func (h *Header) countWeight() float64 {
+// computeCountWeight returns the packets that one unit of a sketch's counter stands for.
+func (h *Header) computeCountWeight() float64 {
 	if h.Sketch == traffic.SketchCount {
 		return 1 / sketch.RowProbability(h.Probability)
 	}
@@ -106,7 +106,7 @@ func (h *Header) countWeight() float64 {
 }
 
 // SampleWeight returns the most packets that one sample stands for, over both sampling stages.
-func (h *Header) SampleWeight() float64 { return h.countWeight() * float64(h.ExporterRate) }
+func (h *Header) SampleWeight() float64 { return h.computeCountWeight() * float64(h.ExporterRate) }
 
 // ComputeScope returns the interval parameters of this edge in measure, given a
 // table's Weight or UnroundedWeight.

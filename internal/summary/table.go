@@ -36,7 +36,7 @@ type Table struct {
 }
 
 // Quantum returns the smallest estimate that the table sends, in packets.
-func (t *Table) Quantum() float64 { return t.quantum * t.Header.countWeight() }
+func (t *Table) Quantum() float64 { return t.quantum * t.Header.computeCountWeight() }
 
 // Weight returns the most packets that one random decision adds to a key: 0 in an exact table.
 func (t *Table) Weight() float64 {
@@ -52,13 +52,13 @@ func (t *Table) SentWeight() float64 {
 	if t.step == 1 {
 		return t.UnroundedWeight()
 	}
-	return max(t.UnroundedWeight(), float64(t.step)*t.Header.countWeight())
+	return max(t.UnroundedWeight(), float64(t.step)*t.Header.computeCountWeight())
 }
 
 // UnroundedWeight is Weight for the UnroundedKeys.
 func (t *Table) UnroundedWeight() float64 {
 	// Compaction promotes a whole upstream sample or less, so the factors do not multiply.
-	if weight := max(t.Header.SampleWeight(), float64(t.threshold)*t.Header.countWeight()); weight > 1 {
+	if weight := max(t.Header.SampleWeight(), float64(t.threshold)*t.Header.computeCountWeight()); weight > 1 {
 		return weight
 	}
 	return 0

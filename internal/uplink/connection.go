@@ -3,6 +3,7 @@ package uplink
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"strconv"
@@ -70,12 +71,12 @@ func (u *Uplink) addCredential(ctx context.Context) context.Context {
 
 // FetchCustomerMap downloads the encoded customer map with digest from the leader.
 func (u *Uplink) FetchCustomerMap(ctx context.Context, digest uint64) ([]byte, error) {
-	u.mu.Lock()
+	u.mutex.Lock()
 	var connection *grpc.ClientConn
 	if u.leader != nil {
 		connection = u.leader.connection
 	}
-	u.mu.Unlock()
+	u.mutex.Unlock()
 	if connection == nil {
 		return nil, errors.New("no leader is connected")
 	}
@@ -96,5 +97,5 @@ func (u *Uplink) FetchCustomerMap(ctx context.Context, digest uint64) ([]byte, e
 		}
 		encoded = append(encoded, response.GetChunk()...)
 	}
-	return nil, errors.New("the customer map exceeds " + strconv.Itoa(maxCustomerMapBytes) + " bytes")
+	return nil, fmt.Errorf("the customer map exceeds %d bytes", maxCustomerMapBytes)
 }

@@ -12,8 +12,8 @@ import (
 const (
 	// retryDelay is the mean wait before a summary that was not accepted is sent again.
 	retryDelay = 400 * time.Millisecond
-	// suspicionDelay is how long a live summary may go unanswered before every stream is probed.
-	suspicionDelay = 1500 * time.Millisecond
+	// overdueDelay is how long a live summary may go unanswered before every stream is probed.
+	overdueDelay = 1500 * time.Millisecond
 	// resendDelay is how long any summary may go unanswered on a working stream.
 	resendDelay = 20 * time.Second
 )
@@ -27,8 +27,8 @@ type delivery struct {
 	// requestedCount is the credits that the leader still owes for the last backlog_count.
 	requestedCount int
 	hint           *ingestpb.LoadHint
-	// suspectAt is when the live summary in flight becomes overdue, or zero.
-	suspectAt time.Time
+	// overdueAt is when the live summary in flight becomes overdue, or zero.
+	overdueAt time.Time
 }
 
 // selectSummary picks the live summary, or else the oldest backfill if there is a
@@ -42,7 +42,7 @@ func (d *delivery) selectSummary(pending []traffic.Epoch, liveEpoch traffic.Epoc
 			lowerDeadline(wakeAt, resendAt)
 		case epoch == liveEpoch:
 			selected, isSelected = epoch, true
-			d.suspectAt = now.Add(suspicionDelay)
+			d.overdueAt = now.Add(overdueDelay)
 		default:
 			backlog = append(backlog, epoch)
 		}
@@ -97,12 +97,12 @@ func (u *Uplink) handleAcknowledgement(l *link, acknowledgement *ingestpb.Acknow
 		u.config.Logger.Warn("record an acknowledgement", "epoch", epoch, "error", err)
 	}
 
-	u.mu.Lock()
-	defer u.mu.Unlock()
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
 	if l != u.leader {
 		return
 	}
-	u.delivery.suspectAt = time.Time{}
+	u.delivery.overdueAt = time.Time{}
 	delete(u.delivery.resendAt, epoch)
 	if delay > 0 {
 		u.delivery.resendAt[epoch] = time.Now().Add(delay)
@@ -112,10 +112,10 @@ func (u *Uplink) handleAcknowledgement(l *link, acknowledgement *ingestpb.Acknow
 // buildMessage returns what l should send now, which may be empty, and when to call it again.
 func (u *Uplink) buildMessage(l *link) (message *ingestpb.EdgeMessage, wakeAt time.Time) {
 	message = &ingestpb.EdgeMessage{}
-	u.mu.Lock()
+	u.mutex.Lock()
 	now := time.Now()
-	if l == u.leader && !u.delivery.suspectAt.IsZero() && !now.Before(u.delivery.suspectAt) {
-		u.delivery.suspectAt = time.Time{}
+	if l == u.leader && !u.delivery.overdueAt.IsZero() && !now.Before(u.delivery.overdueAt) {
+		u.delivery.overdueAt = time.Time{}
 		u.probeLinks()
 	}
 	message.ClockProbeId = l.startProbe(now)
@@ -126,12 +126,12 @@ func (u *Uplink) buildMessage(l *link) (message *ingestpb.EdgeMessage, wakeAt ti
 		message.Hint, u.delivery.hint = u.delivery.hint, nil
 		liveEpoch := traffic.EpochAt(u.config.Now()) - 1
 		epoch, isSelected = u.delivery.selectSummary(u.config.Spool.PendingEpochs(), liveEpoch, message, &wakeAt)
-		lowerDeadline(&wakeAt, u.delivery.suspectAt)
+		lowerDeadline(&wakeAt, u.delivery.overdueAt)
 	}
 	if (isSelected || message.GetClockProbeId() != 0) && l.awaitingSince.IsZero() {
 		l.awaitingSince = now
 	}
-	u.mu.Unlock()
+	u.mutex.Unlock()
 
 	if isSelected {
 		var err error

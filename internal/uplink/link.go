@@ -26,7 +26,7 @@ const (
 
 var errSilent = errors.New("no reply within " + silenceTimeout.String())
 
-// link is the stream to one coordinator. Uplink.mu protects streamState.
+// link is the stream to one coordinator. Uplink.mutex protects streamState.
 type link struct {
 	address string
 	cancel  context.CancelFunc
@@ -87,13 +87,13 @@ func (u *Uplink) runLink(ctx context.Context, l *link) {
 	delay, isReported := minReconnectDelay, false
 	for {
 		err := u.runStream(ctx, l)
-		u.mu.Lock()
+		u.mutex.Lock()
 		if l.leadership != nil {
 			delay, isReported = minReconnectDelay, false
 		}
 		l.streamState = streamState{}
-		u.electLeader()
-		u.mu.Unlock()
+		u.selectLeader()
+		u.mutex.Unlock()
 		if ctx.Err() != nil {
 			return
 		}
@@ -131,9 +131,9 @@ func (u *Uplink) runStream(ctx context.Context, l *link) error {
 	}
 	u.config.Metrics.streams.Inc()
 	defer u.config.Metrics.streams.Dec()
-	u.mu.Lock()
+	u.mutex.Lock()
 	l.connection = connection
-	u.mu.Unlock()
+	u.mutex.Unlock()
 
 	receiverDone := make(chan struct{})
 	go func() {
@@ -158,13 +158,13 @@ func (u *Uplink) sendMessages(ctx context.Context, l *link, stream ingestpb.Inge
 	defer timer.Stop()
 	for {
 		message, wakeAt := u.buildMessage(l)
-		u.mu.Lock()
+		u.mutex.Lock()
 		if l.awaitingSince.IsZero() {
 			watchdog.Stop()
 		} else {
 			watchdog.Reset(time.Until(l.awaitingSince.Add(silenceTimeout)))
 		}
-		u.mu.Unlock()
+		u.mutex.Unlock()
 		if proto.Size(message) > 0 && stream.Send(message) != nil {
 			return
 		}

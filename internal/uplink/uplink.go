@@ -41,8 +41,8 @@ type Uplink struct {
 	cancel    context.CancelFunc
 	workers   sync.WaitGroup
 
-	// mu protects the fields below and the mutable fields of every link.
-	mu    sync.Mutex
+	// mutex protects the fields below and the mutable fields of every link.
+	mutex sync.Mutex
 	links []*link
 	// leader is the link that announced leadership in the highest term, or nil.
 	leader   *link
@@ -72,8 +72,8 @@ func (u *Uplink) SetAddresses(addresses []string) {
 	if len(addresses) == 0 {
 		addresses = u.config.Credential.Coordinators
 	}
-	u.mu.Lock()
-	defer u.mu.Unlock()
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
 	u.links = slices.DeleteFunc(u.links, func(l *link) bool {
 		isRemoved := !slices.Contains(addresses, l.address)
 		if isRemoved {
@@ -93,8 +93,8 @@ func (u *Uplink) SetAddresses(addresses []string) {
 
 // NotifySealed states that the spool has a new summary.
 func (u *Uplink) NotifySealed() {
-	u.mu.Lock()
-	defer u.mu.Unlock()
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
 	if u.leader == nil {
 		u.probeLinks()
 		return
@@ -105,8 +105,8 @@ func (u *Uplink) NotifySealed() {
 
 // SendHint reports the edge's recent packets per second to the leader, if there is one.
 func (u *Uplink) SendHint(packetRate float64) {
-	u.mu.Lock()
-	defer u.mu.Unlock()
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
 	if u.leader != nil {
 		u.delivery.hint = &ingestpb.LoadHint{PacketRate: packetRate}
 		u.leader.wake()
@@ -115,8 +115,8 @@ func (u *Uplink) SendHint(packetRate float64) {
 
 // ProbeClocks asks every coordinator for its time again.
 func (u *Uplink) ProbeClocks() {
-	u.mu.Lock()
-	defer u.mu.Unlock()
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
 	u.probeLinks()
 }
 
@@ -124,19 +124,19 @@ func (u *Uplink) ProbeClocks() {
 // the edge's clock by more than traffic.ClockTolerance. One coordinator with a wrong
 // clock is outvoted by the other two.
 func (u *Uplink) HasClockOffset() bool {
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	balance := 0
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	majorityMargin := 0
 	for _, l := range u.links {
 		switch {
 		case l.clock.receivedAt.IsZero():
 		case l.clock.computeMinOffset(u.config.Now()) > traffic.ClockTolerance:
-			balance++
+			majorityMargin++
 		default:
-			balance--
+			majorityMargin--
 		}
 	}
-	return balance > 0
+	return majorityMargin > 0
 }
 
 // probeLinks makes every stream send, which exposes those whose coordinator has restarted.
@@ -147,8 +147,8 @@ func (u *Uplink) probeLinks() {
 	}
 }
 
-// electLeader follows the highest announced term. A change restarts delivery.
-func (u *Uplink) electLeader() {
+// selectLeader follows the highest announced term. A change restarts delivery.
+func (u *Uplink) selectLeader() {
 	var leader *link
 	for _, l := range u.links {
 		if l.leadership.GetIsLeader() && (leader == nil || l.leadership.GetTerm() > leader.leadership.GetTerm()) {
@@ -166,21 +166,21 @@ func (u *Uplink) electLeader() {
 }
 
 func (u *Uplink) handleMessage(l *link, message *ingestpb.CoordinatorMessage) {
-	u.mu.Lock()
+	u.mutex.Lock()
 	l.awaitingSince = time.Time{}
 	if reply := message.GetClockReply(); reply != nil {
 		l.recordClock(reply)
 	}
 	if message.GetLeadership() != nil {
 		l.leadership = message.GetLeadership()
-		u.electLeader()
+		u.selectLeader()
 	}
 	isLeader := l == u.leader
 	if isLeader {
 		u.delivery.creditCount += int(message.GetCreditCount())
 		u.delivery.requestedCount = max(0, u.delivery.requestedCount-int(message.GetCreditCount()))
 	}
-	u.mu.Unlock()
+	u.mutex.Unlock()
 
 	// An acknowledgement from a deposed leader is still true.
 	for _, acknowledgement := range message.GetAcknowledgements() {
