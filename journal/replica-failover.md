@@ -28,3 +28,10 @@ With asynchronous storage such a leader keeps sending heartbeats and even commit
 | A follower has had the whole log for 1 s (chosen) | 1 to 2 | 115 to 158 |
 
 The figures are five simulated seeds in which every sync takes 0 to 4 s. The second rule looked sufficient there. On a real 4,000-edge cluster whose three members shared one overloaded disk, it handed over twice in a minute, and each election took 1 to 2 s on that same disk. With the third rule the comparison with the vote gained nothing, and I removed it.
+
+The five seeds flattered the third rule. An unrelated change shifted the random draws, and one of them elected five leaders. Over 100 seeds the rule did hand over between equally slow disks. The leader now also keeps its role for 10 s after any entry took 1 s to reach its best follower's disk.
+
+| Rule | Seeds with 1, 2, 3 and 4 leaders | Acknowledgements |
+| --- | --- | --- |
+| The third rule | 26, 50, 22, 2 | 13,015 |
+| And only if the followers' disks were fast (chosen) | 92, 8, 0, 0 | 15,429 |

@@ -29,9 +29,33 @@ I expected compression of random data to cost visibly. It did not, within this n
 
 Half of the CPU time is in system calls and a fifth in copies, most of them inside Pebble. At one burst per 10 s that is 3% of a core.
 
+## Checkpoints
+
+After 17 minutes at 4,000 edges the log took 1.2 GB and the state 2.7 GB, for 1.6 GB of summaries. Memtables also filled, and were flushed, during the bursts.
+
+The log kept 1 GiB in case a member needed it, although all three had nearly all of it. The coordinator now calls `Checkpoint` 3 s before each boundary. It flushes the state, drops the entries that every member has synced, and then flushes the log's memtable, which by then holds almost nothing. Heartbeats carry that index to the followers. While a member is down the log grows as before. The price is that a member with an old copy of its disk needs a snapshot.
+
+Two clusters of 4,000 edges ran side by side for 24 epochs, each adding about 25 MB of summaries and history an epoch:
+
+| Variant | Written in an epoch | Log on disk at the end |
+| --- | --- | --- |
+| Without checkpoints | 80 MB | 990 MB, and growing |
+| With them | 56 MB | 353 MB, of preallocated write-ahead files |
+
+For the state I guessed that Pebble was at fault: that it rewrote blob files once a table referred to 100 of them, and that long-lived roll-ups pinned files full of expired summaries. `BenchmarkRetention` runs 600 epochs with 180 retained, one run each:
+
+| Variant | Bytes written per byte | Peak disk per live byte |
+| --- | --- | --- |
+| Current | 1.095 | 1.15 |
+| No limit on the blob reference depth | 1.095 | 1.15 |
+| And files split where the key's prefix changes | 1.086 | 1.31 |
+| And a garbage ratio of 0.2 instead of 0.5 | 1.086 | 1.32 |
+
+Both guesses were wrong, and nothing was changed. The rest of the state is [history](history.md), at 10 to 12 MB an epoch.
+
 ## Not built
 
-A log in plain segment files would write each byte twice instead of three times. The third write is a background flush, off the acknowledgement path, and the price would be a file format and recovery code of our own.
+A log in plain segment files would have saved the third write of each byte, at the price of a file format and recovery code of our own. Checkpoints save it too.
 
 ## What Pebble v2.1.7 needed
 

@@ -1,0 +1,45 @@
+# Ingest and fan-in control
+
+## Problem
+
+Thousands of edges send at one moment. After a partition each also holds up to 30 minutes of summaries: 240,000 after ten minutes, or 60 epochs of work. Live answers must stay fresh meanwhile, memory must stay bounded, and the planner must not see old loads.
+
+The choices in this table were made by reasoning. Their alternatives were not built.
+
+| Question | Choice | Alternative, and why not |
+| --- | --- | --- |
+| When does a log entry close? | When a proposal slot is free, with whatever has arrived, up to 1 MiB. Four live entries may be in flight. | A timer adds its delay to a lone summary, and needs tuning for each disk. |
+| Who validates? | The leader, before the log. | In the state machine, all three would pay, on the apply path, and a summary that crashed the decoder would crash every replica at every start. |
+| How is backfill limited? | Credits, granted in rotation, 1,024 at a time and none near a boundary. | Refusing excess with a retry costs the bytes and the validation first, and makes a storm worse. TCP backpressure would put an edge's live summary behind its own backfill. |
+| How large is a grant? | One summary at first, then up to 16 or 256 KiB. | A fixed count lets a hot edge queue megabytes ahead of its live summary. |
+| What if a credited edge is silent? | Its credits return to the window after 3 s, and stay valid. | Without that, 1,024 dead edges would stop all backfill. |
+| What waits for a slow edge? | One message, into which later fields are merged. | A queue of messages grows without bound, or drops plans. |
+| How many streams may an edge have? | Four. | With one, two processes that share a credential would displace each other, and never reveal the conflict. |
+| Does a duplicate enter the log? | No: the leader compares it with the stored bytes. | After a failover, every unacknowledged summary would be written twice. |
+
+## Measured
+
+On three 4-core machines, all 4,000 edges were cut off for ten minutes and healed at once. The 240,000 summaries drained in 36 s, live freshness stayed at 1.0 to 1.4 s, and the largest coordinator peaked at 3.2 GB. After the work in [coordinator-speed.md](coordinator-speed.md) they drained in 35 s, with live freshness at most 0.72 s.
+
+One epoch had three times the usual wire bytes, on one machine at a load average above 600. Resends after false elections are the likely cause; it was not reproduced.
+
+## Pacing what goes to every edge
+
+A commit acknowledges hundreds of summaries, and a plan goes to every edge. Each message wakes two goroutines and costs a TLS write. In a trace of the leader under load, goroutines spent 105 s of 4 s waiting to run, three quarters of it after the `Gosched` with which gRPC's writer batches small messages. Raft's messages use the same writer and the same run queue, so every read and commit waited behind them.
+
+| Option | Outcome |
+| --- | --- |
+| Hold acknowledgements until the epoch is merged | Rejected. An edge suspects its leader after 1.5 s, and a lone acknowledgement would wait for no reason. |
+| Wake two senders for each processor in each millisecond | Chosen. A larger burst goes faster, so that it takes at most 0.5 s. |
+
+Leadership changes, clock replies and credits bypass the pacer: failover and the clock offset depend on their delay. [coordinator-speed.md](coordinator-speed.md#each-change-by-itself) has a run without the pacer, which was too noisy to show its effect.
+
+## File descriptors
+
+An edge connects to all three coordinators, so that a failover needs no handshake. Each therefore needs a descriptor for every edge. At the limit, the database would fail to open a file and the replica would stop. The listener instead leaves 1,000 descriptors unused, and surplus edges wait and are reported missing.
+
+## Connection storms
+
+When 100,000 edges started, several shards of 12,500 lost their leader for 1 to 2 s. The first guess was the heap reserve, which is first touched at that time. But the trouble began 2 s before that step, and no collector pause exceeded 0.11 s. That left the TLS handshakes, which were unlimited.
+
+A limit on concurrent handshakes would let a few slow or silent clients block all others. The listener instead accepts 400 connections a second for each processor, so 4,000 edges connect in 2.5 s on four. The kernel's queue holds the rest for a few seconds, well within an edge's timeout of 15 s. The cause is inferred: the elections could not be reproduced reliably on one machine.
