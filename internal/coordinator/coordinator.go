@@ -103,7 +103,7 @@ func openCoordinator(config Config, options Options) (*coordinator, error) {
 	c.members = newMemberMonitor(options.Now)
 	c.customers = &customerCache{store: c.store}
 	c.rosters = &rosterCache{}
-	c.epochs = newEpochCache(config, c.store, c.rosters, c.registry)
+	c.epochs = newEpochCache(config, c.store, c.rosters, c.members.readClock, c.registry)
 	c.loads = &loadCache{byEpoch: map[traffic.Epoch]epochLoads{}}
 	c.planning = newPlanning(c)
 	c.ingest = ingest.NewServer(ingest.Config{

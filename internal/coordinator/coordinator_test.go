@@ -183,3 +183,39 @@ func TestLeaderWithWrongClockIsOutvoted(t *testing.T) {
 	c.expectCount(firstEpoch+2, 0, newGap("fra-1", traffic.ReasonNoSummary))
 	c.expectCount(firstEpoch+3, 0, newGap("fra-1", traffic.ReasonNoSummary), newGap("fra-2", traffic.ReasonNoSummary))
 }
+
+// With a single member, its wrong clock is the shard's.
+func TestWrongShardClockDeletesNothingWithinRetention(t *testing.T) {
+	const retainedCount, futureEpoch = 4, firstEpoch + 360
+	c := startCluster(t, retainedCount*traffic.EpochDuration, 1)
+	node := c.nodes[0]
+	edge := node.enroll("fra-1")[0]
+	stream := edge.connect(0)
+	for _, epoch := range []traffic.Epoch{firstEpoch, firstEpoch + 1, firstEpoch + 2, firstEpoch + 3, futureEpoch} {
+		c.endEpoch(epoch, midEpoch)
+		stream.submit(edge.seal(epoch, 10), accepted)
+	}
+	// The first epoch is the fifth newest. Without the guard, the same command would delete the second too.
+	waitUntil(t, func() error {
+		if _, err := node.queryPort(firstEpoch); !errors.Is(err, query.ErrNotFound) {
+			return fmt.Errorf("the query returned %w, expected ErrNotFound", err)
+		}
+		return nil
+	})
+	c.expectCount(firstEpoch+1, 10)
+
+	// Once the clock is right again, a complete epoch is merged and becomes the default before its deadline.
+	c.endEpoch(firstEpoch+4, time.Second)
+	mergeCount := node.readMetric("sketchmon_coordinator_merge_seconds_count")
+	stream.submit(edge.seal(firstEpoch+4, 20), accepted)
+	c.expectCount(firstEpoch+4, 20)
+	waitUntil(t, func() error {
+		if actual := node.readMetric("sketchmon_coordinator_merge_seconds_count"); actual == mergeCount {
+			return errors.New("the epoch was not merged in a round")
+		}
+		if answer := must(node.client.Query(t.Context(), query.Request{Dimension: traffic.DstPort})); answer.Epoch != firstEpoch+4 {
+			return fmt.Errorf("the default epoch is %d, expected %d", answer.Epoch, firstEpoch+4)
+		}
+		return nil
+	})
+}

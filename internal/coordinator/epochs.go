@@ -38,9 +38,10 @@ type epochCache struct {
 	byteLimit    int64
 	store        *store.Store
 	rosters      *rosterCache
+	readClock    func() time.Time
 	rebuildSlots chan struct{}
 	mergeSeconds prometheus.Observer
-	// readyEpoch is the highest epoch that is complete, merged and ranked.
+	// readyEpoch is the last epoch that was found complete, merged and ranked.
 	readyEpoch   atomic.Int64
 	packetCounts packetCounts
 
@@ -66,9 +67,9 @@ type epochEntry struct {
 	added    *roaring.Bitmap
 }
 
-func newEpochCache(config Config, source *store.Store, rosters *rosterCache, registerer prometheus.Registerer) *epochCache {
+func newEpochCache(config Config, source *store.Store, rosters *rosterCache, readClock func() time.Time, registerer prometheus.Registerer) *epochCache {
 	c := &epochCache{
-		shard: config.Shard, byteLimit: config.CacheBytes, store: source, rosters: rosters,
+		shard: config.Shard, byteLimit: config.CacheBytes, store: source, rosters: rosters, readClock: readClock,
 		rebuildSlots: make(chan struct{}, maxRebuildCount), entries: map[traffic.Epoch]*epochEntry{}, roundEnded: make(chan struct{}),
 		queriedEpochs: map[rankingID]traffic.Epoch{},
 	}
@@ -82,8 +83,23 @@ func newEpochCache(config Config, source *store.Store, rosters *rosterCache, reg
 	return c
 }
 
-func isLive(state *store.State, epoch traffic.Epoch) bool {
-	return epoch > state.HighestEpoch-liveEpochCount
+// findNewestEpoch returns the highest stored epoch that has begun, or -1. A
+// majority of wrong clocks can leave summaries of epochs that are far ahead.
+func (c *epochCache) findNewestEpoch(state *store.State) traffic.Epoch {
+	current := traffic.EpochAt(c.readClock())
+	if state.HighestEpoch <= current {
+		return state.HighestEpoch
+	}
+	stored := state.StoredEpochs()
+	if index, _ := slices.BinarySearch(stored, current+1); index > 0 {
+		return stored[index-1]
+	}
+	return -1
+}
+
+// isLive reports whether mergeLiveEpochs merges epoch while newest is the result of findNewestEpoch.
+func isLive(newest, epoch traffic.Epoch) bool {
+	return newest-liveEpochCount < epoch && epoch <= newest
 }
 
 func (c *epochCache) findEntry(state *store.State, epoch traffic.Epoch) *epochEntry {
@@ -112,7 +128,7 @@ func (c *epochCache) loadAggregate(ctx context.Context, state *store.State, epoc
 	entry.queriedAt.Store(time.Now().UnixNano())
 	// Waiting for a round keeps the number of merges independent of the number of clients.
 	err := c.waitForRounds(ctx, func() bool {
-		return !entry.lacks(state, epoch) || !isLive(c.store.State(), epoch) || entry.hasFailed.Load()
+		return !entry.lacks(state, epoch) || !isLive(c.findNewestEpoch(c.store.State()), epoch) || entry.hasFailed.Load()
 	})
 	if err != nil || !entry.lacks(state, epoch) {
 		return entry.Aggregate, err
@@ -142,6 +158,7 @@ func newExpiredError(epoch, cutoff traffic.Epoch) error {
 
 func (c *epochCache) updateEntry(entry *epochEntry, state *store.State, epoch traffic.Epoch) error {
 	index := state.Epoch(epoch)
+	isNewest := epoch == c.findNewestEpoch(state)
 	entry.updateMu.Lock()
 	defer entry.updateMu.Unlock()
 	// Conflicts come first, so that a concurrent reader never counts a conflicted edge.
@@ -155,7 +172,7 @@ func (c *epochCache) updateEntry(entry *epochEntry, state *store.State, epoch tr
 		if err != nil {
 			return fmt.Errorf("the stored summary of edge %d for epoch %d: %w", edge, epoch, err)
 		}
-		if parsed.Missing == "" && epoch == state.HighestEpoch {
+		if parsed.Missing == "" && isNewest {
 			c.packetCounts.store(edge, parsed.PacketCount)
 		}
 		if err = entry.Add(edge, parsed); err == nil {
@@ -173,12 +190,13 @@ func (c *epochCache) updateEntry(entry *epochEntry, state *store.State, epoch tr
 
 // evictEntries drops the least recently used entries that exceed the limits, and returns the size of the rest.
 func (c *epochCache) evictEntries() (retainedBytes int64) {
-	state := c.store.State()
+	newest := c.findNewestEpoch(c.store.State())
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	var older []traffic.Epoch
 	for epoch := range c.entries {
-		if isLive(state, epoch) {
+		// An epoch may have become the newest since newest was read.
+		if isLive(newest, epoch) || epoch == newest+1 {
 			retainedBytes += c.entries[epoch].MemoryBytes()
 		} else {
 			older = append(older, epoch)

@@ -26,20 +26,21 @@ const (
 func (c *epochCache) mergeLiveEpochs(ctx context.Context) {
 	for isSettled := false; ctx.Err() == nil; {
 		state, start := c.store.State(), time.Now()
-		for epoch := state.HighestEpoch; epoch >= state.Cutoff && isLive(state, epoch); epoch-- {
+		newest := c.findNewestEpoch(state)
+		for epoch := newest; epoch >= state.Cutoff && isLive(newest, epoch); epoch-- {
 			if entry := c.findEntry(state, epoch); entry.lacks(state, epoch) {
 				entry.hasFailed.Store(c.updateEntry(entry, state, epoch) != nil || entry.Merge() != nil)
 				c.mergeSeconds.Observe(time.Since(start).Seconds())
 			}
 		}
 		c.endRound()
-		if epoch := state.HighestEpoch; epoch >= state.Cutoff && int64(epoch) > c.readyEpoch.Load() {
-			isStored := c.isStored(state, epoch)
+		if newest >= state.Cutoff && int64(newest) != c.readyEpoch.Load() {
+			isStored := c.isStored(state, newest)
 			if isStored || isSettled {
-				c.rankTables(c.findEntry(state, epoch), epoch)
+				c.rankTables(c.findEntry(state, newest), newest)
 			}
 			if isStored {
-				c.readyEpoch.Store(int64(epoch))
+				c.readyEpoch.Store(int64(newest))
 			}
 		}
 		c.evictEntries()
@@ -63,7 +64,7 @@ type rankingID struct {
 
 // recordQuery makes rankTables prepare the table of request in the next epochs.
 func (c *epochCache) recordQuery(state *store.State, request *query.ShardRequest) {
-	if isLive(state, request.Epoch) && request.Scope.Edge == "" && !request.Dimension.IsPair() {
+	if isLive(c.findNewestEpoch(state), request.Epoch) && request.Scope.Edge == "" && !request.Dimension.IsPair() {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		c.queriedEpochs[rankingID{request.Scope.Region, request.Dimension, request.Measure}] = request.Epoch
@@ -87,10 +88,10 @@ func (c *epochCache) rankTables(entry *epochEntry, epoch traffic.Epoch) {
 // isReady reports whether epoch is complete and merged on this replica. That holds for any epoch in which the shard has no edges.
 func (c *epochCache) isReady(epoch traffic.Epoch) bool {
 	state := c.store.State()
-	return c.isStored(state, epoch) && (epoch > state.HighestEpoch || c.readyEpoch.Load() >= int64(epoch))
+	return c.isStored(state, epoch) && (epoch > c.findNewestEpoch(state) || c.readyEpoch.Load() >= int64(epoch))
 }
 
-// waitForSummaries returns true when a live epoch has changed since merged, and the highest epoch is
+// waitForSummaries returns true when a live epoch has changed since merged, and the newest epoch is
 // complete, the changes have paused, or deadline has passed. It returns false after settleDelay without a change.
 func (c *epochCache) waitForSummaries(ctx context.Context, merged *store.State, deadline time.Time) (hasChanged bool) {
 	timeout := time.NewTimer(settleDelay)
@@ -104,10 +105,12 @@ func (c *epochCache) waitForSummaries(ctx context.Context, merged *store.State, 
 		case <-state.Superseded:
 		}
 		previous := state
-		if state = c.store.State(); hasSameLiveEpochs(previous, state) {
+		state = c.store.State()
+		newest := c.findNewestEpoch(state)
+		if hasSameLiveEpochs(previous, state, newest) {
 			continue
 		}
-		if time.Now().After(deadline) || c.isStored(state, state.HighestEpoch) {
+		if time.Now().After(deadline) || c.isStored(state, newest) {
 			return true
 		}
 		hasChanged = true
@@ -115,8 +118,8 @@ func (c *epochCache) waitForSummaries(ctx context.Context, merged *store.State, 
 	}
 }
 
-func hasSameLiveEpochs(previous, next *store.State) bool {
-	for epoch := next.HighestEpoch; isLive(next, epoch); epoch-- {
+func hasSameLiveEpochs(previous, next *store.State, newest traffic.Epoch) bool {
+	for epoch := newest; isLive(newest, epoch); epoch-- {
 		if previous.Epoch(epoch).Revision() != next.Epoch(epoch).Revision() {
 			return false
 		}

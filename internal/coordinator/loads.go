@@ -126,8 +126,9 @@ func (c *coordinator) sumRegionLoads(state *store.State, epoch traffic.Epoch) ([
 func (c *coordinator) precomputeLoads(ctx context.Context) {
 	c.repeatTask(ctx, "sum region loads", time.Second, traffic.EpochDuration, func(ctx context.Context) error {
 		state := c.store.State()
+		newest := c.epochs.findNewestEpoch(state)
 		for _, epoch := range state.StoredEpochs() {
-			if epoch < state.HighestEpoch && epoch > state.HighestEpoch-api.MaxLoadEpochCount && ctx.Err() == nil && !c.shouldDeferWork() {
+			if epoch < newest && epoch > newest-api.MaxLoadEpochCount && ctx.Err() == nil && !c.shouldDeferWork() {
 				if _, err := c.sumRegionLoads(state, epoch); err != nil {
 					return err
 				}

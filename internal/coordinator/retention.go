@@ -8,14 +8,16 @@ import (
 )
 
 // enforceRetention makes the leader propose one cutoff per epoch of the monotonic clock.
-// With the store's limits, even a majority of wrong clocks deletes at most
-// store.MaxDeletedEpochCount epochs in that time, and nothing that is within
-// Retention of the highest epoch that an edge has reported.
+// The cutoff leaves as many stored epochs as Retention has, so even a majority of wrong
+// clocks deletes an epoch only when a newer one has been stored.
 func (c *coordinator) enforceRetention(ctx context.Context) {
 	c.repeatTask(ctx, "advance the retention cutoff", traffic.EpochDuration, traffic.EpochDuration, func(ctx context.Context) error {
-		state := c.store.State()
-		endEpoch := min(traffic.EpochAt(c.members.readClock()), state.HighestEpoch+1)
-		cutoff := state.LimitCutoff(endEpoch - traffic.Epoch(c.config.Retention/traffic.EpochDuration))
+		state, retainedCount := c.store.State(), int(c.config.Retention/traffic.EpochDuration)
+		stored := state.StoredEpochs()
+		if len(stored) < retainedCount {
+			return nil
+		}
+		cutoff := state.LimitCutoff(min(traffic.EpochAt(c.members.readClock())-traffic.Epoch(retainedCount), stored[len(stored)-retainedCount]))
 		if !c.isLeader() || cutoff == state.Cutoff {
 			return nil
 		}
