@@ -77,12 +77,12 @@ func (s *server) getFleet(ctx context.Context, _ *http.Request, parameters url.V
 		view.Edges = append(view.Edges, edges...)
 		slices.SortFunc(view.Edges, func(a, b EdgeLoad) int { return cmp.Compare(a.Edge, b.Edge) })
 	}
-	view.arrange(rows, region)
+	view.arrangeRows(rows, region)
 	return view, nil
 }
 
-// arrange sets Timeline and Regions from rows, of which none is later than v.Epoch.
-func (v *FleetView) arrange(rows []RegionLoad, region string) {
+// arrangeRows sets Timeline and Regions from rows, of which none is later than v.Epoch.
+func (v *FleetView) arrangeRows(rows []RegionLoad, region string) {
 	first := v.Epoch
 	for _, row := range rows {
 		first = min(first, row.Epoch)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"net/http"
 	"net/url"
 	"slices"
 	"strconv"
@@ -61,15 +62,18 @@ func EncodeRequest(request query.Request) url.Values {
 // decodeRequest is the inverse of EncodeRequest, except that it leaves out start and end.
 func decodeRequest(parameters url.Values) (query.Request, error) {
 	request := query.Request{Region: parameters.Get("region"), Edge: parameters.Get("edge"), Keys: parameters["key"]}
-	var errs [6]error
+	var errs [5]error
 	request.Dimension, errs[0] = traffic.ParseDimension(parameters.Get("dimension"))
 	request.Measure, errs[1] = traffic.ParseMeasure(cmp.Or(parameters.Get("measure"), string(traffic.Packets)))
-	request.Epoch, errs[2] = parseEpoch(parameters)
-	request.Limit, errs[3] = parseInteger(parameters, "limit", 1, query.MaxLimit, 0)
-	request.PrefixLength, errs[4] = parseInteger(parameters, "prefix_length", 1, traffic.IPv4PrefixBits, 0)
-	request.IPv6PrefixLength, errs[5] = parseInteger(parameters, "ipv6_prefix_length", 1, traffic.IPv6PrefixBits, 0)
+	request.Limit, errs[2] = parseInteger(parameters, "limit", 1, query.MaxLimit, 0)
+	request.PrefixLength, errs[3] = parseInteger(parameters, "prefix_length", 1, traffic.IPv4PrefixBits, 0)
+	request.IPv6PrefixLength, errs[4] = parseInteger(parameters, "ipv6_prefix_length", 1, traffic.IPv6PrefixBits, 0)
 	if err := errors.Join(errs[:]...); err != nil {
 		return request, newBadRequest("%v", err)
+	}
+	var err error
+	if request.Epoch, err = parseEpoch(parameters); err != nil {
+		return request, err
 	}
 	for _, expansion := range parameters["expand"] {
 		switch expansion {
@@ -112,7 +116,9 @@ func parseEpoch(parameters url.Values) (*traffic.Epoch, error) {
 		return nil, nil
 	}
 	epoch, err := parseInteger[traffic.Epoch](parameters, "epoch", 0, math.MaxInt64, 0)
-	epoch = min(epoch, maxEpoch)
+	if epoch > maxEpoch {
+		return nil, newProblem(http.StatusNotFound, "epoch %d has not ended", epoch)
+	}
 	return &epoch, err
 }
 

@@ -103,7 +103,7 @@ func TestErrorsNameTheirCause(t *testing.T) {
 		{top + "start=yesterday", 400, `"yesterday"`},
 		{top + "start=10s&end=20s", 400, "not before end"},
 		{top + "epoch=6", 404, "epoch 6"},
-		{top + "epoch=9223372036854775807", 404, "epoch"},
+		{top + "epoch=9223372036854775807", 404, "epoch 9223372036854775807"},
 		{"/count?dimension=dst_port", 400, "not 0"},
 		{"/count?dimension=dst_port" + strings.Repeat("&key=1", 1001), 400, "not 1001"},
 		{"/count?dimension=dst_port&key=65536", 400, `"65536"`},

@@ -59,8 +59,8 @@ func (c *coordinator) commitChange(ctx context.Context, prepare func(*catalog.Ca
 		return nil, fmt.Errorf("coordinator %s belongs to shard %d, and only shard %d changes the catalog: check first_shard_peers",
 			c.config.Name, c.config.Shard, catalog.FirstShard)
 	}
-	c.changeMu.Lock()
-	defer c.changeMu.Unlock()
+	c.changeMutex.Lock()
+	defer c.changeMutex.Unlock()
 	// After a restore, another shard may hold later changes, whose versions must not be used again.
 	if source := c.chooseCatalogSource(); source != c.config.Shard {
 		if err := c.copyCatalog(ctx, source); err != nil {

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 
+	"github.com/rivermark/sketchmon/internal/api"
 	"github.com/rivermark/sketchmon/internal/configfile"
 	"github.com/rivermark/sketchmon/internal/pki"
 	"github.com/rivermark/sketchmon/internal/replica"
@@ -84,11 +85,7 @@ func (l Listener) Address() string {
 }
 
 // IsLoopback reports whether the listener accepts connections from this host only.
-func (l Listener) IsLoopback() bool {
-	host, _, _ := net.SplitHostPort(l.Listen)
-	address, err := netip.ParseAddr(host)
-	return host == "localhost" || err == nil && address.IsLoopback()
-}
+func (l Listener) IsLoopback() bool { return api.IsLoopbackHost(l.Listen) }
 
 func (l Listener) validate(name string) error {
 	if _, _, err := net.SplitHostPort(l.Listen); err != nil {

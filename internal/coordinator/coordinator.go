@@ -58,8 +58,8 @@ type coordinator struct {
 
 	// fleetReadyEpoch is the last epoch that was found ready on every shard.
 	fleetReadyEpoch atomic.Int64
-	// changeMu serializes this coordinator's changes to the catalog, which would otherwise retry each other.
-	changeMu sync.Mutex
+	// changeMutex serializes this coordinator's changes to the catalog, which would otherwise retry each other.
+	changeMutex sync.Mutex
 }
 
 // Run serves until ctx ends, and then returns nil. It returns an error if a listener

@@ -14,8 +14,8 @@ import (
 type customerCache struct {
 	store   *store.Store
 	current atomic.Pointer[customer.Map]
-	// loadMu lets one goroutine decode while the others wait for its result.
-	loadMu sync.Mutex
+	// loadMutex lets one goroutine decode while the others wait for its result.
+	loadMutex sync.Mutex
 }
 
 // loadNames returns a map that has every name of schema's. Since names are only ever
@@ -28,8 +28,8 @@ func (c *customerCache) loadNames(schema catalog.Schema) (*customer.Map, error) 
 }
 
 func (c *customerCache) loadNewest() (*customer.Map, error) {
-	c.loadMu.Lock()
-	defer c.loadMu.Unlock()
+	c.loadMutex.Lock()
+	defer c.loadMutex.Unlock()
 	digest := c.store.State().Catalog.NewestSchema().Customers.Digest
 	if current := c.current.Load(); current.Digest() == digest {
 		return current, nil

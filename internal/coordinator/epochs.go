@@ -45,7 +45,7 @@ type epochCache struct {
 	readyEpoch   atomic.Int64
 	packetCounts packetCounts
 
-	mu      sync.Mutex
+	mutex   sync.Mutex
 	entries map[traffic.Epoch]*epochEntry
 	// queriedEpochs holds the last live epoch in which each ranking's table was queried.
 	queriedEpochs map[rankingID]traffic.Epoch
@@ -62,9 +62,9 @@ type epochEntry struct {
 	// queriedAt is in Unix nanoseconds.
 	queriedAt atomic.Int64
 
-	// updateMu protects added.
-	updateMu sync.Mutex
-	added    *roaring.Bitmap
+	// updateMutex protects added.
+	updateMutex sync.Mutex
+	added       *roaring.Bitmap
 }
 
 func newEpochCache(config Config, source *store.Store, rosters *rosterCache, readClock func() time.Time, registerer prometheus.Registerer) *epochCache {
@@ -103,8 +103,8 @@ func isLive(newest, epoch traffic.Epoch) bool {
 }
 
 func (c *epochCache) findEntry(state *store.State, epoch traffic.Epoch) *epochEntry {
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	entry := c.entries[epoch]
 	if entry == nil {
 		entry = &epochEntry{added: roaring.New(), Aggregate: aggregate.New(aggregate.Config{
@@ -128,9 +128,9 @@ func (c *epochCache) loadAggregate(ctx context.Context, state *store.State, epoc
 	entry.queriedAt.Store(time.Now().UnixNano())
 	// Waiting for a round keeps the number of merges independent of the number of clients.
 	err := c.waitForRounds(ctx, func() bool {
-		return !entry.lacks(state, epoch) || !isLive(c.findNewestEpoch(c.store.State()), epoch) || entry.hasFailed.Load()
+		return !entry.lacksRevision(state, epoch) || !isLive(c.findNewestEpoch(c.store.State()), epoch) || entry.hasFailed.Load()
 	})
-	if err != nil || !entry.lacks(state, epoch) {
+	if err != nil || !entry.lacksRevision(state, epoch) {
 		return entry.Aggregate, err
 	}
 	select {
@@ -147,8 +147,8 @@ func (c *epochCache) loadAggregate(ctx context.Context, state *store.State, epoc
 	return entry.Aggregate, err
 }
 
-// lacks reports whether state has a summary or a conflict that the entry has not.
-func (e *epochEntry) lacks(state *store.State, epoch traffic.Epoch) bool {
+// lacksRevision reports whether state has a summary or a conflict that the entry has not.
+func (e *epochEntry) lacksRevision(state *store.State, epoch traffic.Epoch) bool {
 	return e.revision.Load() < state.Epoch(epoch).Revision()
 }
 
@@ -159,8 +159,8 @@ func newExpiredError(epoch, cutoff traffic.Epoch) error {
 func (c *epochCache) updateEntry(entry *epochEntry, state *store.State, epoch traffic.Epoch) error {
 	index := state.Epoch(epoch)
 	isNewest := epoch == c.findNewestEpoch(state)
-	entry.updateMu.Lock()
-	defer entry.updateMu.Unlock()
+	entry.updateMutex.Lock()
+	defer entry.updateMutex.Unlock()
 	// Conflicts come first, so that a concurrent reader never counts a conflicted edge.
 	for _, edge := range index.Conflicts.ToArray() {
 		if err := entry.MarkConflict(traffic.EdgeID(edge)); err != nil {
@@ -191,8 +191,8 @@ func (c *epochCache) updateEntry(entry *epochEntry, state *store.State, epoch tr
 // evictEntries drops the least recently used entries that exceed the limits, and returns the size of the rest.
 func (c *epochCache) evictEntries() (retainedBytes int64) {
 	newest := c.findNewestEpoch(c.store.State())
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	var older []traffic.Epoch
 	for epoch := range c.entries {
 		// An epoch may have become the newest since newest was read.

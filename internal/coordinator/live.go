@@ -28,7 +28,7 @@ func (c *epochCache) mergeLiveEpochs(ctx context.Context) {
 		state, start := c.store.State(), time.Now()
 		newest := c.findNewestEpoch(state)
 		for epoch := newest; epoch >= state.Cutoff && isLive(newest, epoch); epoch-- {
-			if entry := c.findEntry(state, epoch); entry.lacks(state, epoch) {
+			if entry := c.findEntry(state, epoch); entry.lacksRevision(state, epoch) {
 				entry.hasFailed.Store(c.updateEntry(entry, state, epoch) != nil || entry.Merge() != nil)
 				c.mergeSeconds.Observe(time.Since(start).Seconds())
 			}
@@ -49,8 +49,8 @@ func (c *epochCache) mergeLiveEpochs(ctx context.Context) {
 }
 
 func (c *epochCache) endRound() {
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	close(c.roundEnded)
 	c.roundEnded = make(chan struct{})
 }
@@ -65,8 +65,8 @@ type rankingID struct {
 // recordQuery makes rankTables prepare the table of request in the next epochs.
 func (c *epochCache) recordQuery(state *store.State, request *query.ShardRequest) {
 	if isLive(c.findNewestEpoch(state), request.Epoch) && request.Scope.Edge == "" && !request.Dimension.IsPair() {
-		c.mu.Lock()
-		defer c.mu.Unlock()
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
 		c.queriedEpochs[rankingID{request.Scope.Region, request.Dimension, request.Measure}] = request.Epoch
 	}
 }
@@ -74,10 +74,10 @@ func (c *epochCache) recordQuery(state *store.State, request *query.ShardRequest
 // rankTables merges and ranks the tables that clients have queried lately, so that
 // they do not wait for that when epoch becomes the default one.
 func (c *epochCache) rankTables(entry *epochEntry, epoch traffic.Epoch) {
-	c.mu.Lock()
+	c.mutex.Lock()
 	maps.DeleteFunc(c.queriedEpochs, func(_ rankingID, queried traffic.Epoch) bool { return queried < epoch-liveEpochCount })
 	ids := slices.Collect(maps.Keys(c.queriedEpochs))
-	c.mu.Unlock()
+	c.mutex.Unlock()
 	parallel.Run(len(ids), func(index int) {
 		if view, err := entry.View(aggregate.Scope{Region: ids[index].region}, ids[index].dimension); err == nil {
 			view.Rank(aggregate.Selection{}, ids[index].measure, 1, 0)
@@ -136,9 +136,9 @@ func (c *epochCache) isStored(state *store.State, epoch traffic.Epoch) bool {
 // waitForRounds returns when isDone, which it checks after each round of mergeLiveEpochs.
 func (c *epochCache) waitForRounds(ctx context.Context, isDone func() bool) error {
 	for {
-		c.mu.Lock()
+		c.mutex.Lock()
 		roundEnded := c.roundEnded
-		c.mu.Unlock()
+		c.mutex.Unlock()
 		if isDone() {
 			return nil
 		}

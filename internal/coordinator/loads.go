@@ -39,7 +39,7 @@ func (c *coordinator) registerLoadMethods(service *shard.Service) {
 
 // loadCache holds the per-region totals of this shard's retained epochs.
 type loadCache struct {
-	mu      sync.Mutex
+	mutex   sync.Mutex
 	byEpoch map[traffic.Epoch]epochLoads
 }
 
@@ -94,8 +94,8 @@ func (c *coordinator) readOwnRegionLoads(ctx context.Context, epochs epochRange)
 // sumRegionLoads returns nothing for an epoch that retention has deleted since state.
 func (c *coordinator) sumRegionLoads(state *store.State, epoch traffic.Epoch) ([]api.RegionLoad, error) {
 	revision := state.Epoch(epoch).Revision()
-	c.loads.mu.Lock()
-	defer c.loads.mu.Unlock()
+	c.loads.mutex.Lock()
+	defer c.loads.mutex.Unlock()
 	if cached, exists := c.loads.byEpoch[epoch]; exists && cached.revision >= revision {
 		return cached.regions, nil
 	}

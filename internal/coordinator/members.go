@@ -42,7 +42,7 @@ type memberMonitor struct {
 	// shardReports holds the reports of the other members of this shard, however old.
 	shardReports atomic.Pointer[[]memberReport]
 
-	mu      sync.Mutex
+	mutex   sync.Mutex
 	reports map[string]memberReport
 	// failingSince holds the members whose last poll failed.
 	failingSince map[string]time.Time
@@ -68,8 +68,8 @@ func (m *memberMonitor) readClock() time.Time {
 
 // recordReport stores the report of the member name. shardMembers are those of this coordinator's shard.
 func (m *memberMonitor) recordReport(name string, report memberReport, shardMembers []catalog.Member) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
 	m.reports[name] = report
 	delete(m.failingSince, name)
 	var shardReports []memberReport
@@ -82,23 +82,23 @@ func (m *memberMonitor) recordReport(name string, report memberReport, shardMemb
 }
 
 func (m *memberMonitor) findRecentReport(name string) (memberReport, bool) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
 	report, exists := m.reports[name]
 	return report, exists && time.Since(report.createdAt) < unreachableAge
 }
 
 // mayBeReachable is false once polls of member have failed for unreachableAge.
 func (m *memberMonitor) mayBeReachable(member catalog.Member) bool {
-	m.mu.Lock()
-	defer m.mu.Unlock()
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
 	failingSince, isFailing := m.failingSince[member.Name]
 	return !isFailing || time.Since(failingSince) < unreachableAge
 }
 
 func (m *memberMonitor) recordFailure(name string, pollStart time.Time) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
 	if _, isFailing := m.failingSince[name]; !isFailing {
 		m.failingSince[name] = pollStart
 	}

@@ -42,14 +42,14 @@ type planning struct {
 	coordinator *coordinator
 	planSeconds prometheus.Observer
 
-	// inboxMu protects what ingest touches, so that it never waits for the solver.
-	inboxMu   sync.Mutex
-	summaries []*summary.Summary
-	hints     map[traffic.EdgeID]loadHint
-	plans     map[traffic.EdgeID][]byte
+	// inboxMutex protects what ingest touches, so that it never waits for the solver.
+	inboxMutex sync.Mutex
+	summaries  []*summary.Summary
+	hints      map[traffic.EdgeID]loadHint
+	plans      map[traffic.EdgeID][]byte
 
-	// plannerMu protects the fields below, and is taken before inboxMu.
-	plannerMu sync.Mutex
+	// plannerMutex protects the fields below, and is taken before inboxMutex.
+	plannerMutex sync.Mutex
 	// planner is nil unless this coordinator led term when it last checked.
 	planner *allocator.Planner
 	term    uint64
@@ -79,36 +79,36 @@ func (p *planning) registerMethods(service *shard.Service) {
 }
 
 func (p *planning) ObserveSummary(live *summary.Summary) {
-	p.inboxMu.Lock()
-	defer p.inboxMu.Unlock()
+	p.inboxMutex.Lock()
+	defer p.inboxMutex.Unlock()
 	p.summaries = append(p.summaries, live)
 }
 
 func (p *planning) ObserveHint(edge traffic.EdgeID, packetRate float64) {
 	hint := loadHint{p.coordinator.members.readClock(), packetRate}
-	p.inboxMu.Lock()
-	defer p.inboxMu.Unlock()
+	p.inboxMutex.Lock()
+	defer p.inboxMutex.Unlock()
 	p.hints[edge] = hint
 }
 
 func (p *planning) CurrentPlan(edge traffic.EdgeID) []byte {
-	p.inboxMu.Lock()
-	defer p.inboxMu.Unlock()
+	p.inboxMutex.Lock()
+	defer p.inboxMutex.Unlock()
 	return p.plans[edge]
 }
 
 // usePlanner calls use with the planner of the current term and catalog. It fails with
 // query.ErrNoQuorum if this coordinator is not the leader.
 func (p *planning) usePlanner(use func(planner *allocator.Planner, now time.Time) error) error {
-	p.plannerMu.Lock()
-	defer p.plannerMu.Unlock()
+	p.plannerMutex.Lock()
+	defer p.plannerMutex.Unlock()
 	c := p.coordinator
 	leadership, _ := c.node.Leadership()
 	state, now := c.store.State(), c.members.readClock()
 	if !leadership.IsLeader || state.Catalog.Version() == 0 {
 		p.planner = nil
-		p.inboxMu.Lock()
-		defer p.inboxMu.Unlock()
+		p.inboxMutex.Lock()
+		defer p.inboxMutex.Unlock()
 		p.summaries = nil
 		clear(p.hints)
 		clear(p.plans)
@@ -181,10 +181,10 @@ func (p *planning) sendPlans(planner *allocator.Planner, now time.Time) error {
 		return nil
 	}
 	start := time.Now()
-	p.inboxMu.Lock()
+	p.inboxMutex.Lock()
 	summaries, hints := p.summaries, p.hints
 	p.summaries, p.hints = nil, map[traffic.EdgeID]loadHint{}
-	p.inboxMu.Unlock()
+	p.inboxMutex.Unlock()
 	p.observeSummaries(summaries)
 	for edge, hint := range hints {
 		planner.ObserveHint(edge, hint.time, hint.packetRate)
@@ -193,11 +193,11 @@ func (p *planning) sendPlans(planner *allocator.Planner, now time.Time) error {
 	if len(updates) > 0 {
 		p.planSeconds.Observe(time.Since(start).Seconds())
 	}
-	p.inboxMu.Lock()
+	p.inboxMutex.Lock()
 	for _, update := range updates {
 		p.plans[update.Edge] = update.Plan
 	}
-	p.inboxMu.Unlock()
+	p.inboxMutex.Unlock()
 	for _, update := range updates {
 		p.coordinator.ingest.SendPlan(update.Edge, update.Plan)
 	}

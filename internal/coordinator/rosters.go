@@ -10,7 +10,7 @@ import (
 
 // rosterCache holds indexed rosters of the newest catalog. It is safe for concurrent use.
 type rosterCache struct {
-	mu      sync.Mutex
+	mutex   sync.Mutex
 	rosters map[rosterKey]*aggregate.Roster
 }
 
@@ -23,8 +23,8 @@ type rosterKey struct {
 // loadRoster returns the edges of the shard with the given number that are enrolled in epoch.
 func (c *rosterCache) loadRoster(current *catalog.Catalog, number int, epoch traffic.Epoch) *aggregate.Roster {
 	key := rosterKey{current.Version(), number, current.RosterEpoch(epoch)}
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	roster := c.rosters[key]
 	if roster == nil {
 		const maxRostersPerShard = 4
@@ -40,14 +40,14 @@ func (c *rosterCache) loadRoster(current *catalog.Catalog, number int, epoch tra
 // packetCounts holds each edge's packets in its last live summary, which estimate the
 // traffic that a partial answer lacks. It is safe for concurrent use.
 type packetCounts struct {
-	mu sync.RWMutex
+	mutex sync.RWMutex
 	// countsPlusOne is indexed by edge ID, and holds 0 for an unknown count.
 	countsPlusOne []float64
 }
 
 func (p *packetCounts) store(edge traffic.EdgeID, packetCount uint64) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
 	if missingCount := int(edge) + 1 - len(p.countsPlusOne); missingCount > 0 {
 		p.countsPlusOne = append(p.countsPlusOne, make([]float64, missingCount)...)
 	}
@@ -55,8 +55,8 @@ func (p *packetCounts) store(edge traffic.EdgeID, packetCount uint64) {
 }
 
 func (p *packetCounts) load(edge traffic.EdgeID) (packetCount float64, isKnown bool) {
-	p.mu.RLock()
-	defer p.mu.RUnlock()
+	p.mutex.RLock()
+	defer p.mutex.RUnlock()
 	if int(edge) >= len(p.countsPlusOne) || p.countsPlusOne[edge] == 0 {
 		return 0, false
 	}

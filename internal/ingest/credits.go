@@ -29,7 +29,7 @@ func IsNearBoundary(now time.Time) bool {
 	return traffic.EpochAt(now.Add(before)) != traffic.EpochAt(now.Add(-after))
 }
 
-// creditAccount is a session's backfill state. creditScheduler.mu protects it.
+// creditAccount is a session's backfill state. creditScheduler.mutex protects it.
 type creditAccount struct {
 	// backlogCount is the summaries for which the edge asks, and creditCount those that it may send.
 	backlogCount, creditCount int
@@ -42,7 +42,7 @@ type creditAccount struct {
 
 // creditScheduler grants backfill credits to sessions in round-robin order.
 type creditScheduler struct {
-	mu    sync.Mutex
+	mutex sync.Mutex
 	queue []*session
 	// grantTimes holds the sessions that have a grant in progress.
 	grantTimes map[*session]time.Time
@@ -52,10 +52,10 @@ func newCreditScheduler() *creditScheduler {
 	return &creditScheduler{grantTimes: map[*session]time.Time{}}
 }
 
-// request replaces the session's backlog.
-func (c *creditScheduler) request(s *session, backlogCount int) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
+// requestCredits replaces the session's backlog.
+func (c *creditScheduler) requestCredits(s *session, backlogCount int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	s.credit.backlogCount = min(backlogCount, maxBacklogCount)
 	if _, isGranted := c.grantTimes[s]; !isGranted {
 		c.endGrant(s)
@@ -64,16 +64,16 @@ func (c *creditScheduler) request(s *session, backlogCount int) {
 
 // cancelRequest drops the session's backlog and credits.
 func (c *creditScheduler) cancelRequest(s *session) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	s.credit.backlogCount, s.credit.creditCount = 0, 0
 	c.endGrant(s)
 }
 
-// spend reports whether the session had a credit for a summary of summaryBytes.
-func (c *creditScheduler) spend(s *session, summaryBytes int) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
+// spendCredit reports whether the session had a credit for a summary of summaryBytes.
+func (c *creditScheduler) spendCredit(s *session, summaryBytes int) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	if s.credit.creditCount == 0 {
 		return false
 	}
@@ -82,10 +82,10 @@ func (c *creditScheduler) spend(s *session, summaryBytes int) bool {
 	return true
 }
 
-// complete records the acknowledgement of a summary that spent a credit.
-func (c *creditScheduler) complete(s *session) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
+// completeSummary records the acknowledgement of a summary that spent a credit.
+func (c *creditScheduler) completeSummary(s *session) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	if s.credit.pendingCount--; s.credit.pendingCount <= 0 {
 		c.endGrant(s)
 	}
@@ -99,9 +99,9 @@ func (c *creditScheduler) endGrant(s *session) {
 	}
 }
 
-func (c *creditScheduler) backlogCount() int {
-	c.mu.Lock()
-	defer c.mu.Unlock()
+func (c *creditScheduler) countBacklog() int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	total := 0
 	for _, s := range c.queue {
 		total += s.credit.backlogCount
@@ -129,8 +129,8 @@ func (c *creditScheduler) run(ctx context.Context, readClock func() time.Time) {
 
 // grantCredits fills the window. now is on the monotonic clock.
 func (c *creditScheduler) grantCredits(now time.Time) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	availableCount := creditWindow
 	for s, grantTime := range c.grantTimes {
 		if now.Sub(grantTime) > grantTimeout {

@@ -17,7 +17,7 @@ const customerMapChunkBytes = 32 << 10
 
 // customerMapCache lets all downloads of a map share one copy.
 type customerMapCache struct {
-	mu sync.Mutex
+	mutex sync.Mutex
 	// recent holds the map in force and the next one, newest first.
 	recent [2]struct {
 		digest  uint64
@@ -26,8 +26,8 @@ type customerMapCache struct {
 }
 
 func (c *customerMapCache) loadMap(source *store.Store, digest uint64) ([]byte, error) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	for _, entry := range c.recent {
 		if entry.digest == digest {
 			return entry.encoded, nil

@@ -17,7 +17,7 @@ import (
 func newBacklog(scheduler *creditScheduler, sessionCount, backlogCount int) (sessions []*session) {
 	for range sessionCount {
 		s := &session{wakeup: make(chan struct{}, 1)}
-		scheduler.request(s, backlogCount)
+		scheduler.requestCredits(s, backlogCount)
 		sessions = append(sessions, s)
 	}
 	return sessions
@@ -28,7 +28,7 @@ func TestCreditsDrainBacklogWithinWindow(t *testing.T) {
 	scheduler := newCreditScheduler()
 	sessions := newBacklog(scheduler, sessionCount, backlogCount)
 	sentCounts, roundCount := make([]int, sessionCount), 0
-	for ; scheduler.backlogCount() > 0; roundCount++ {
+	for ; scheduler.countBacklog() > 0; roundCount++ {
 		scheduler.grantCredits(time.Time{})
 		scheduler.grantCredits(time.Time{})
 		grantedCount := 0
@@ -41,12 +41,12 @@ func TestCreditsDrainBacklogWithinWindow(t *testing.T) {
 				}
 			}
 			for range creditCount {
-				if !scheduler.spend(s, summaryBytes) {
+				if !scheduler.spendCredit(s, summaryBytes) {
 					t.Fatal("a granted credit was refused")
 				}
-				scheduler.complete(s)
+				scheduler.completeSummary(s)
 			}
-			if scheduler.spend(s, summaryBytes) {
+			if scheduler.spendCredit(s, summaryBytes) {
 				t.Fatal("a summary without a credit was accepted")
 			}
 			grantedCount, sentCounts[index] = grantedCount+creditCount, sentCounts[index]+creditCount
@@ -142,7 +142,7 @@ func TestCommitQueueIsBoundedAndNeverAcceptsEarly(t *testing.T) {
 		limits := queueLimits{summaryCount: 100, totalBytes: 1000, entryBytes: 300, proposalCount: 2}
 		queue := newCommitQueue(limits, log, newMetrics(nil, nil).newQueueMetrics("test"))
 		go queue.run(t.Context())
-		var mu sync.Mutex
+		var mutex sync.Mutex
 		counts := map[ingestpb.Acknowledgement_Outcome]int{}
 		expectRetries := func(expected int) {
 			t.Helper()
@@ -153,8 +153,8 @@ func TestCommitQueueIsBoundedAndNeverAcceptsEarly(t *testing.T) {
 		}
 		for range 25 {
 			queue.submit(store.Summary{Data: make([]byte, 100)}, func(outcome ingestpb.Acknowledgement_Outcome, _ string) {
-				mu.Lock()
-				defer mu.Unlock()
+				mutex.Lock()
+				defer mutex.Unlock()
 				counts[outcome]++
 			})
 		}

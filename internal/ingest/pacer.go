@@ -23,8 +23,8 @@ type pacer struct {
 	// hasWork holds an element if queue may have grown.
 	hasWork chan struct{}
 
-	// mu protects queue, and isPaced of each session.
-	mu    sync.Mutex
+	// mutex protects queue, and isPaced of each session.
+	mutex sync.Mutex
 	queue []*session
 }
 
@@ -33,8 +33,8 @@ func newPacer() *pacer { return &pacer{hasWork: make(chan struct{}, 1)} }
 // enqueue is session.enqueue for fields that can wait. An earlier message carries them if there is one.
 func (p *pacer) enqueue(s *session, setFields func(*ingestpb.CoordinatorMessage)) {
 	s.updateUnsent(setFields)
-	p.mu.Lock()
-	defer p.mu.Unlock()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
 	if !s.isPaced {
 		s.isPaced, p.queue = true, append(p.queue, s)
 		notify(p.hasWork)
@@ -56,8 +56,8 @@ func (p *pacer) run(ctx context.Context) {
 
 // wakeSessions wakes at least minCount sessions, and returns the next minCount, or 0 if none remains.
 func (p *pacer) wakeSessions(minCount int) int {
-	p.mu.Lock()
-	defer p.mu.Unlock()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
 	count := min(max(minCount, len(p.queue)/maxPacingIntervalCount), len(p.queue))
 	for index, s := range p.queue[:count] {
 		s.isPaced, p.queue[index] = false, nil

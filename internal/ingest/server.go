@@ -79,8 +79,8 @@ type Server struct {
 	// receivers counts the goroutines that read streams, which outlive their handlers.
 	receivers sync.WaitGroup
 
-	// mu protects the fields below. It is taken before any session's mutex.
-	mu            sync.RWMutex
+	// mutex protects the fields below. It is taken before any session's mutex.
+	mutex         sync.RWMutex
 	sessions      map[traffic.EdgeID][]*session
 	leadership    *ingestpb.Leadership
 	configuration *ingestpb.Configuration
@@ -164,8 +164,8 @@ func (s *Server) announceCatalog(current *catalog.Catalog, highestEpoch traffic.
 		}
 		configuration.Schemas = append(configuration.Schemas, encoded)
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	shouldSend := s.leadership.GetIsLeader() && !proto.Equal(configuration, s.configuration)
 	s.configuration = configuration
 	for edge, sessions := range s.sessions {
@@ -184,8 +184,8 @@ func (s *Server) announceLeadership(leadership replica.Leadership) {
 	if leadership.IsLeader == s.leadership.GetIsLeader() && (!leadership.IsLeader || leadership.Term == s.leadership.GetTerm()) {
 		return
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	s.leadership = &ingestpb.Leadership{Term: leadership.Term, IsLeader: leadership.IsLeader}
 	for _, sessions := range s.sessions {
 		for _, session := range sessions {
@@ -195,7 +195,7 @@ func (s *Server) announceLeadership(leadership replica.Leadership) {
 	}
 }
 
-// greetSession sends what an edge needs from a new stream or a new leader. s.mu must be held.
+// greetSession sends what an edge needs from a new stream or a new leader. s.mutex must be held.
 func (s *Server) greetSession(session *session) {
 	var plan []byte
 	if s.leadership.GetIsLeader() {
@@ -211,8 +211,8 @@ func (s *Server) greetSession(session *session) {
 
 // SendPlan sends an encoded plan to the open streams of edge.
 func (s *Server) SendPlan(edge traffic.EdgeID, plan []byte) {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
 	for _, session := range s.sessions[edge] {
 		s.pacer.enqueue(session, func(message *ingestpb.CoordinatorMessage) { message.Plan = plan })
 	}
@@ -220,17 +220,17 @@ func (s *Server) SendPlan(edge traffic.EdgeID, plan []byte) {
 
 // ConnectedEdgeCount returns the number of edges that have an open stream.
 func (s *Server) ConnectedEdgeCount() int {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
 	return len(s.sessions)
 }
 
 // BacklogCount returns the number of summaries that connected edges have asked to backfill.
-func (s *Server) BacklogCount() int { return s.credits.backlogCount() }
+func (s *Server) BacklogCount() int { return s.credits.countBacklog() }
 
 func (s *Server) addSession(added *session) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	sessions := s.sessions[added.edge]
 	if len(sessions) == maxStreamsPerEdge {
 		sessions[0].cancel(status.Errorf(codes.ResourceExhausted, "edge %d has opened %d newer streams", added.edge, maxStreamsPerEdge))
@@ -241,8 +241,8 @@ func (s *Server) addSession(added *session) {
 }
 
 func (s *Server) removeSession(removed *session) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	s.sessions[removed.edge] = slices.DeleteFunc(s.sessions[removed.edge], func(other *session) bool { return other == removed })
 	if len(s.sessions[removed.edge]) == 0 {
 		delete(s.sessions, removed.edge)

@@ -33,7 +33,7 @@ type session struct {
 	// isPaced is set while the session is in the pacer's queue.
 	isPaced bool
 
-	mu sync.Mutex
+	mutex sync.Mutex
 	// unsent accumulates the next message, so a slow edge costs bounded memory.
 	unsent *ingestpb.CoordinatorMessage
 	wakeup chan struct{}
@@ -46,8 +46,8 @@ func (s *session) enqueue(setFields func(*ingestpb.CoordinatorMessage)) {
 }
 
 func (s *session) updateUnsent(setFields func(*ingestpb.CoordinatorMessage)) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	if s.unsent == nil {
 		s.unsent = &ingestpb.CoordinatorMessage{}
 	}
@@ -58,8 +58,8 @@ func (s *session) updateUnsent(setFields func(*ingestpb.CoordinatorMessage)) {
 }
 
 func (s *session) takeUnsent() *ingestpb.CoordinatorMessage {
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	message := s.unsent
 	s.unsent = nil
 	return message
@@ -108,7 +108,7 @@ func (s *Server) receiveMessages(ctx context.Context, session *session, stream i
 		if err != nil {
 			return err
 		}
-		hasCredit := message.GetIsBackfill() && len(message.GetSummary()) > 0 && s.credits.spend(session, len(message.GetSummary()))
+		hasCredit := message.GetIsBackfill() && len(message.GetSummary()) > 0 && s.credits.spendCredit(session, len(message.GetSummary()))
 		if !hasCredit {
 			_ = session.messageLimiter.Wait(ctx) // fails only if ctx has ended
 		}
@@ -124,7 +124,7 @@ func (s *Server) receiveMessages(ctx context.Context, session *session, stream i
 			s.config.Planner.ObserveHint(session.edge, hint.GetPacketRate())
 		}
 		if message.BacklogCount != nil {
-			s.credits.request(session, int(message.GetBacklogCount()))
+			s.credits.requestCredits(session, int(message.GetBacklogCount()))
 		}
 		if len(message.GetSummary()) > 0 {
 			s.receiveSummary(session, message, hasCredit)

@@ -26,7 +26,7 @@ func (s *Server) receiveSummary(session *session, message *ingestpb.EdgeMessage,
 			message.Acknowledgements = append(message.Acknowledgements, &ingestpb.Acknowledgement{Epoch: int64(header.Epoch), Outcome: outcome, Detail: detail})
 		})
 		if hasCredit {
-			s.credits.complete(session)
+			s.credits.completeSummary(session)
 		}
 	}
 	now := s.config.Now()

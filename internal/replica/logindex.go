@@ -51,7 +51,7 @@ type logIndex struct {
 
 func (l *logIndex) lastIndex() uint64 { return l.base.index + uint64(len(l.records)) }
 
-func (l *logIndex) last() position {
+func (l *logIndex) lastPosition() position {
 	term, _ := l.Term(l.lastIndex())
 	return position{term, l.lastIndex()}
 }

@@ -51,7 +51,7 @@ func (c *core) isBelowFloor(request *raftpb.Message) bool {
 	return position{request.GetLogTerm(), request.GetIndex()}.isBefore(c.computeFloor())
 }
 
-func (c *core) isCatchingUp() bool { return c.log.last().isBefore(c.computeFloor()) }
+func (c *core) isCatchingUp() bool { return c.log.lastPosition().isBefore(c.computeFloor()) }
 
 // probePeers probes while this member needs anything from a reply. It continues
 // below the floor, because the peer that set it may lose those entries.
@@ -77,7 +77,7 @@ func (c *core) probePeers() {
 
 func (c *core) replyToProbe(address string, incarnation uint64) {
 	c.send(address, &replicapb.Envelope{ProbeReply: &replicapb.ProbeReply{
-		Incarnation: incarnation, Term: c.log.hardState.term, Last: c.log.last().encode(), Membership: c.committedMembership(),
+		Incarnation: incarnation, Term: c.log.hardState.term, Last: c.log.lastPosition().encode(), Membership: c.committedMembership(),
 	}}, nil)
 }
 

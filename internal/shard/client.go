@@ -20,7 +20,7 @@ type Client struct {
 	dialOptions      []grpc.DialOption
 	addressOverrides map[string]string
 
-	mu sync.Mutex
+	mutex sync.Mutex
 	// connections is nil after Close.
 	connections map[string]*grpc.ClientConn
 	// replyOrders holds the value of replyCount at each route's last reply.
@@ -52,8 +52,8 @@ func NewClient(transportCredentials grpc.DialOption, addressOverrides map[string
 
 // Close ends every call in progress.
 func (c *Client) Close() {
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	for _, connection := range c.connections {
 		_ = connection.Close() // fails only if it is already closed
 	}
@@ -61,8 +61,8 @@ func (c *Client) Close() {
 }
 
 func (c *Client) connect(address string) (*grpc.ClientConn, error) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	if c.connections == nil {
 		return nil, fmt.Errorf("%w: this coordinator is stopping", query.ErrNoQuorum)
 	}
@@ -80,8 +80,8 @@ func (c *Client) connect(address string) (*grpc.ClientConn, error) {
 func (c *Client) orderAddresses(method string, addresses []string) []string {
 	ordered := slices.Clone(addresses)
 	rand.Shuffle(len(ordered), func(i, j int) { ordered[i], ordered[j] = ordered[j], ordered[i] })
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	slices.SortStableFunc(ordered, func(a, b string) int {
 		return cmp.Compare(c.replyOrders[route{method, b}], c.replyOrders[route{method, a}])
 	})
@@ -89,8 +89,8 @@ func (c *Client) orderAddresses(method string, addresses []string) []string {
 }
 
 func (c *Client) recordReply(method, address string) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	c.replyCount++
 	c.replyOrders[route{method, address}] = c.replyCount
 }
