@@ -14,6 +14,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/api"
 	"github.com/rivermark/sketchmon/internal/api/apitest"
 	"github.com/rivermark/sketchmon/internal/query"
+	"github.com/rivermark/sketchmon/internal/testkit"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
@@ -21,7 +22,7 @@ import (
 func startQueryServer(t *testing.T) (*apitest.Backend, string) {
 	backend := apitest.NewBackend(t)
 	url := apitest.Serve(t, api.Options{Backend: backend, ReadToken: "read"}).URL
-	t.Setenv("SKETCHMON_CONFIG", apitest.WriteFile(t, "client.yaml", fmt.Sprintf("{urls: [%q], token: read}", url)))
+	t.Setenv("SKETCHMON_CONFIG", testkit.WriteFile(t, "client.yaml", fmt.Sprintf("{urls: [%q], token: read}", url)))
 	t.Setenv("SKETCHMON_URL", "")
 	t.Setenv("SKETCHMON_TOKEN", "")
 	return backend, url
@@ -80,8 +81,8 @@ func TestExitCodesAndAdvice(t *testing.T) {
 	expectOutput(t, "top -n many", 1, `limit "many"`)
 	expectOutput(t, "fleet delete", 1, `unknown command "delete"`)
 	expectOutput(t, "fleet remove fra-1", 1, "admin token", "--config")
-	expectOutput(t, "top --token-file "+apitest.WriteFile(t, "token", "wrong\n"), 1, "not this cluster's read token")
-	expectOutput(t, "top --config "+apitest.WriteFile(t, "client.yaml", "url: x"), 1, "client.yaml", "url")
+	expectOutput(t, "top --token-file "+testkit.WriteFile(t, "token", "wrong\n"), 1, "not this cluster's read token")
+	expectOutput(t, "top --config "+testkit.WriteFile(t, "client.yaml", "url: x"), 1, "client.yaml", "url")
 
 	crashed := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }))
 	defer crashed.Close()

@@ -12,6 +12,7 @@ import (
 
 	"github.com/rivermark/sketchmon/internal/alert"
 	"github.com/rivermark/sketchmon/internal/api/apitest"
+	"github.com/rivermark/sketchmon/internal/testkit"
 )
 
 func TestFailedDeliveryIsRetriedAndHidesThePassword(t *testing.T) {
@@ -27,7 +28,7 @@ func TestFailedDeliveryIsRetriedAndHidesThePassword(t *testing.T) {
 	}))
 	defer server.Close()
 	c := newCluster(t, alert.Config{Rules: []alert.Rule{portRule}, Alertmanagers: []string{strings.Replace(server.URL, "//", "//user:secret@", 1)}})
-	apitest.Check(t, c.step(newEpoch(150, 160, false)))
+	testkit.RequireNoError(t, c.step(newEpoch(150, 160, false)))
 
 	isDown.Store(true)
 	c.epochs = append(c.epochs, epochData{})
@@ -38,7 +39,7 @@ func TestFailedDeliveryIsRetriedAndHidesThePassword(t *testing.T) {
 	}
 
 	isDown.Store(false)
-	apitest.Check(t, manager.Step(t.Context(), later))
+	testkit.RequireNoError(t, manager.Step(t.Context(), later))
 	if state := c.loadState(); !lastEnd.Load().Equal((c.firstEpoch + 1).End()) || state.DeliveryError != "" || len(state.Alerts) != 0 {
 		t.Errorf("delivered an end of %s with state %+v, expected the resolution to be delivered and then dropped", lastEnd.Load(), state)
 	}
@@ -59,12 +60,12 @@ func TestRealAlertmanagerHoldsOneAlertUntilItClears(t *testing.T) {
 		{newEpoch(0, 1, false), -1},
 		{newEpoch(150, 160, false), 3},
 	} {
-		apitest.Check(t, c.step(step.epoch))
+		testkit.RequireNoError(t, c.step(step.epoch))
 		var active []struct {
 			Labels, Annotations map[string]string
 			StartsAt, EndsAt    time.Time
 		}
-		apitest.Check(t, apitest.GetJSON(url+"/api/v2/alerts", &active))
+		testkit.RequireNoError(t, apitest.GetJSON(url+"/api/v2/alerts", &active))
 		if step.sinceIndex < 0 && len(active) == 0 {
 			continue
 		}

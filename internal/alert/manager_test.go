@@ -14,8 +14,8 @@ import (
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/alert"
-	"github.com/rivermark/sketchmon/internal/api/apitest"
 	"github.com/rivermark/sketchmon/internal/query"
+	"github.com/rivermark/sketchmon/internal/testkit"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
@@ -79,7 +79,7 @@ func (c *cluster) StoreAlerts(_ context.Context, data []byte, loadedVersion uint
 }
 
 func (c *cluster) configure(config alert.Config) {
-	apitest.Check(c, alert.NewManager(c, c).Configure(c.Context(), config))
+	testkit.RequireNoError(c, alert.NewManager(c, c).Configure(c.Context(), config))
 }
 
 // step adds epochs, and evaluates with a new manager, as after a failover.
@@ -90,7 +90,7 @@ func (c *cluster) step(epochs ...epochData) error {
 
 func (c *cluster) loadState() alert.State {
 	state, err := alert.NewManager(c, c).State(c.Context())
-	apitest.Check(c, err)
+	testkit.RequireNoError(c, err)
 	return state
 }
 
@@ -127,7 +127,7 @@ func TestFiresOnLowerBoundAndClearsOnCompleteUpperBound(t *testing.T) {
 			{"the key is absent from a partial top", epochData{isPartial: true}, true},
 			{"the key is absent from a complete top", epochData{}, false},
 		} {
-			apitest.Check(t, c.step(step.epoch))
+			testkit.RequireNoError(t, c.step(step.epoch))
 			if actual := c.listFiring(); (len(actual) == 1) != step.isFiring || len(c.loadState().Alerts) > 1 {
 				t.Errorf("rule key %q: when %s, firing = %v", key, step.name, actual)
 			}
@@ -139,7 +139,7 @@ func TestBitRuleScalesBytes(t *testing.T) {
 	rule := portRule
 	rule.Unit = alert.BitsPerSecond
 	c := newCluster(t, alert.Config{Rules: []alert.Rule{rule}})
-	apitest.Check(t, c.step(epochData{keys: map[string]bounds{"53": {12, 13}, "80": {13, 14}}}))
+	testkit.RequireNoError(t, c.step(epochData{keys: map[string]bounds{"53": {12, 13}, "80": {13, 14}}}))
 	if alerts := c.loadState().Alerts; len(alerts) != 1 || alerts[0].Key != "80" || alerts[0].Lower != 104 {
 		t.Errorf("alerts = %+v, expected only 80 with a lower bound of 104 bit/s", alerts)
 	}
@@ -147,18 +147,18 @@ func TestBitRuleScalesBytes(t *testing.T) {
 
 func TestRevisedAndSkippedEpochsAreEvaluated(t *testing.T) {
 	c := newCluster(t, alert.Config{Rules: []alert.Rule{portRule}})
-	apitest.Check(t, c.step(newEpoch(50, 60, true)))
+	testkit.RequireNoError(t, c.step(newEpoch(50, 60, true)))
 	c.epochs[0] = newEpoch(150, 160, false)
-	if apitest.Check(t, c.step()); len(c.listFiring()) != 1 {
+	if testkit.RequireNoError(t, c.step()); len(c.listFiring()) != 1 {
 		t.Error("late summaries did not fire the alert")
 	}
 	version := c.version
-	if apitest.Check(t, c.step()); c.version != version {
+	if testkit.RequireNoError(t, c.step()); c.version != version {
 		t.Error("a step without news wrote to the store")
 	}
 
 	burst := epochData{keys: map[string]bounds{"123": {500, 600}}}
-	apitest.Check(t, c.step(burst, epochData{}))
+	testkit.RequireNoError(t, c.step(burst, epochData{}))
 	alerts := c.loadState().Alerts
 	if last := alerts[len(alerts)-1]; last.Key != "123" || !last.Since.Equal((c.firstEpoch + 1).Start()) || !last.ResolvedAt.Equal((c.firstEpoch + 2).End()) {
 		t.Errorf("alerts = %+v, expected a record of the burst in the skipped epoch", alerts)
@@ -172,7 +172,7 @@ func TestRuleErrorsAreReported(t *testing.T) {
 	for port := range 1000 {
 		flood.keys[strconv.Itoa(port)] = bounds{200, 300}
 	}
-	apitest.Check(t, c.step(flood))
+	testkit.RequireNoError(t, c.step(flood))
 	evaluations := c.loadState().Evaluations
 	if len(c.listFiring()) != 50 || !strings.Contains(evaluations["Flood"].Error, "more than 50") || !strings.Contains(evaluations["Typo"].Error, "customer map") {
 		t.Errorf("%d alerts fire, and evaluations = %+v", len(c.listFiring()), evaluations)
@@ -181,11 +181,11 @@ func TestRuleErrorsAreReported(t *testing.T) {
 
 func TestConfigureResolvesOnlyTheAlertsOfReplacedRules(t *testing.T) {
 	c := newCluster(t, alert.Config{Rules: []alert.Rule{portRule}})
-	apitest.Check(t, c.step(newEpoch(150, 160, false)))
+	testkit.RequireNoError(t, c.step(newEpoch(150, 160, false)))
 	rule := portRule
 	rule.Above = 120
 	// The leader's step wins the race with the first attempt.
-	c.beforeStore = func() { apitest.Check(t, c.step(newEpoch(151, 160, false))) }
+	c.beforeStore = func() { testkit.RequireNoError(t, c.step(newEpoch(151, 160, false))) }
 	if c.configure(alert.Config{Rules: []alert.Rule{rule}}); len(c.listFiring()) != 1 || c.loadState().Rules[0].Above != 120 {
 		t.Errorf("after a new threshold, state = %+v", c.loadState())
 	}

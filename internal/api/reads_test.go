@@ -17,6 +17,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/api"
 	"github.com/rivermark/sketchmon/internal/api/apitest"
 	"github.com/rivermark/sketchmon/internal/query"
+	"github.com/rivermark/sketchmon/internal/testkit"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
@@ -31,7 +32,7 @@ func fetchReply[Reply any](t *testing.T, caller *apitest.Caller, target string) 
 	if status != http.StatusOK {
 		t.Fatalf("GET %s = %d %s", target, status, body)
 	}
-	apitest.Check(t, json.Unmarshal(body, &reply))
+	testkit.RequireNoError(t, json.Unmarshal(body, &reply))
 	return reply
 }
 
@@ -120,7 +121,7 @@ func TestErrorsNameTheirCause(t *testing.T) {
 	} {
 		status, body := caller.Call(t, http.MethodGet, api.BasePath+test.target, "")
 		var problem api.Problem
-		apitest.Check(t, json.Unmarshal(body, &problem))
+		testkit.RequireNoError(t, json.Unmarshal(body, &problem))
 		if status != test.status || problem.Status != status || !strings.Contains(problem.Detail, test.detail) {
 			t.Errorf("GET %.80s = %d %s, expected %d and %q", test.target, status, body, test.status, test.detail)
 		}
@@ -197,7 +198,7 @@ func TestEventsAnnounceEachChangeOnce(t *testing.T) {
 	backend, caller := startServer(t)
 	backend.SetCondition(apitest.Condition{NewestEpoch: 1})
 	response, err := (&http.Client{Timeout: time.Minute}).Get(caller.URL + api.BasePath + "/events")
-	apitest.Check(t, err)
+	testkit.RequireNoError(t, err)
 	defer response.Body.Close()
 	lines := bufio.NewScanner(response.Body)
 	expectEvent := func(name, data string) {
@@ -229,7 +230,7 @@ func TestDecodeRequestInvertsEncodeRequest(t *testing.T) {
 		Limit: 7, PrefixLength: 8, IPv6PrefixLength: 32, ExpandEdges: true, OmitMissing: true, SplitByRegion: true,
 	}
 	parameters, err := url.ParseQuery(api.EncodeRequest(expected).Encode())
-	apitest.Check(t, err)
+	testkit.RequireNoError(t, err)
 	if actual, err := api.DecodeRequest(parameters); err != nil || !reflect.DeepEqual(actual, expected) {
 		t.Errorf("decoded %+v, %v, expected %+v", actual, err, expected)
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/customer"
 	"github.com/rivermark/sketchmon/internal/edge"
 	"github.com/rivermark/sketchmon/internal/meter"
+	"github.com/rivermark/sketchmon/internal/testkit"
 	"github.com/rivermark/sketchmon/internal/traffic"
 	"github.com/rivermark/sketchmon/proto/ingestpb"
 )
@@ -116,7 +117,7 @@ func TestOneCoordinatorWithWrongClockIsOutvoted(t *testing.T) {
 func TestCustomerMapChangesAtItsEpochAndSurvivesRestart(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		customers, err := customer.ReadCSV(strings.NewReader("prefix,customer\n192.0.2.0/24,acme\n"), nil)
-		requireNoError(t, err)
+		testkit.RequireNoError(t, err)
 		dimensions := []uint32{uint32(traffic.Customer)}
 		f.change(func() {
 			f.customers = customers
@@ -154,8 +155,8 @@ func TestEdgeFindsLeaderDespiteStoredConfiguration(t *testing.T) {
 				if isDamaged {
 					path := filepath.Join(f.config.DataDirectory, "configuration")
 					data, err := os.ReadFile(path)
-					requireNoError(t, err)
-					requireNoError(t, os.WriteFile(path, []byte(strings.Replace(string(data), "a:1", "x:1", 1)), 0o600))
+					testkit.RequireNoError(t, err)
+					testkit.RequireNoError(t, os.WriteFile(path, []byte(strings.Replace(string(data), "a:1", "x:1", 1)), 0o600))
 				}
 				f.change(func() { f.leader, f.term, f.configuration = "c:1", 2, nil })
 				f.startEdge()
@@ -187,7 +188,7 @@ func TestFiniteInputFailsOnlyIfOneOfItsEpochsIsMissing(t *testing.T) {
 		config := f.config
 		f.stopEdge()
 		f.stopEdge = func() {}
-		requireNoError(t, edge.Run(t.Context(), config, finiteInput{meter.New(1514), f.firstEpoch + 1, f.firstEpoch + 2}))
+		testkit.RequireNoError(t, edge.Run(t.Context(), config, finiteInput{meter.New(1514), f.firstEpoch + 1, f.firstEpoch + 2}))
 		f.expectReasons(started, covered, covered, noSummary)
 		err := edge.Run(t.Context(), config, finiteInput{meter.New(1514), f.firstEpoch + 3, f.firstEpoch + 4})
 		if err == nil || !strings.Contains(err.Error(), "was not counted: started_mid_epoch") {

@@ -22,6 +22,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/meter"
 	"github.com/rivermark/sketchmon/internal/pki"
 	"github.com/rivermark/sketchmon/internal/summary"
+	"github.com/rivermark/sketchmon/internal/testkit"
 	"github.com/rivermark/sketchmon/internal/traffic"
 	"github.com/rivermark/sketchmon/proto/ingestpb"
 )
@@ -63,22 +64,15 @@ type mockCoordinator struct {
 	clockOffset time.Duration
 }
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 // runFixture starts the edge 3 s into epoch 0, with coordinator a as the leader.
 func runFixture(t *testing.T, test func(*testing.T, *fixture)) {
 	synctest.Test(t, func(t *testing.T) {
 		authority, err := pki.NewAuthority()
-		requireNoError(t, err)
+		testkit.RequireNoError(t, err)
 		identity, err := pki.IssueCoordinator(authority, "mock")
-		requireNoError(t, err)
+		testkit.RequireNoError(t, err)
 		tlsConfig, err := pki.NewServerConfig(identity)
-		requireNoError(t, err)
+		testkit.RequireNoError(t, err)
 		f := &fixture{
 			t: t, firstEpoch: traffic.EpochAt(time.Now()), leader: "a:1", term: 1,
 			coordinators: map[string]*mockCoordinator{}, stored: map[traffic.Epoch][]byte{},
@@ -130,7 +124,7 @@ func (f *fixture) startEdge() {
 	go func() { result <- edge.Run(ctx, f.config, stallingInput{meter.New(1514), f}) }()
 	f.stopEdge = func() {
 		cancel()
-		requireNoError(f.t, <-result)
+		testkit.RequireNoError(f.t, <-result)
 	}
 }
 
@@ -167,7 +161,7 @@ func (f *fixture) findHeader(epoch traffic.Epoch) summary.Header {
 		return summary.Header{Totals: meter.Totals{Missing: traffic.ReasonNoSummary}}
 	}
 	decoded, err := summary.Decode(encoded)
-	requireNoError(f.t, err)
+	testkit.RequireNoError(f.t, err)
 	return decoded.Header
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/interval"
 	"github.com/rivermark/sketchmon/internal/query"
 	"github.com/rivermark/sketchmon/internal/summary"
+	"github.com/rivermark/sketchmon/internal/testkit"
 	"github.com/rivermark/sketchmon/internal/traffic"
 	"github.com/rivermark/sketchmon/proto/historypb"
 )
@@ -48,20 +49,20 @@ func writeDay(b *testing.B, db *pebble.DB, edges []traffic.Edge) Range {
 		}
 		for p := findPeriod(l, day.First); p.end() <= day.Last+1; p.first = p.end() {
 			if l > epochLevel || p.first >= horizon || p.first < day.First+6 {
-				requireNoError(b, u.writePeriod(b.Context(), p, &historypb.Marker{DimensionMask: 1 << traffic.SrcPrefix},
+				testkit.RequireNoError(b, u.writePeriod(b.Context(), p, &historypb.Marker{DimensionMask: 1 << traffic.SrcPrefix},
 					func(tableID) (*table, error) { return variants[u.Random.IntN(len(variants))], nil }))
 			}
 		}
 	}
-	requireNoError(b, u.commit(b.Context()))
-	requireNoError(b, db.Flush())
+	testkit.RequireNoError(b, u.commit(b.Context()))
+	testkit.RequireNoError(b, db.Flush())
 	return day
 }
 
 // BenchmarkDay writes about 2 GB to a temporary directory.
 func BenchmarkDay(b *testing.B) {
 	db, err := pebble.Open(b.TempDir(), &pebble.Options{CacheSize: 128 << 20, MemTableSize: 32 << 20, DisableWAL: true})
-	requireNoError(b, err)
+	testkit.RequireNoError(b, err)
 	defer db.Close()
 	edges := make([]traffic.Edge, 4000)
 	for index := range edges {
@@ -77,7 +78,7 @@ func BenchmarkDay(b *testing.B) {
 		engine := query.Engine{Epoch: epochs.Last, EpochCount: epochs.EpochCount(), Schema: testSchema, Shards: shards}
 		engine.Schema.Dimensions = []traffic.Dimension{traffic.SrcPrefix}
 		_, err := engine.Query(b.Context(), request)
-		requireNoError(b, err)
+		testkit.RequireNoError(b, err)
 	}
 	for name, run := range map[string]func(*testing.B){
 		"top-100":       func(b *testing.B) { runQuery(b, day, query.Request{}) },

@@ -18,6 +18,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/query"
 	"github.com/rivermark/sketchmon/internal/sketch"
 	"github.com/rivermark/sketchmon/internal/summary"
+	"github.com/rivermark/sketchmon/internal/testkit"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
@@ -46,16 +47,9 @@ type fixture struct {
 	withheld []traffic.Epoch
 }
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func newFixture(t testing.TB) *fixture {
 	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem()})
-	requireNoError(t, err)
+	testkit.RequireNoError(t, err)
 	t.Cleanup(func() { db.Close() })
 	f := &fixture{
 		TB: t, db: db, probability: 1, portCount: 3, countPackets: func(port int) int { return port + 1 },
@@ -97,8 +91,8 @@ func (f *fixture) loadEpoch(_ context.Context, epoch traffic.Epoch) (Source, err
 			}
 		}
 		parsed, err := summary.Parse(summary.Seal(summary.Options{Edge: edge, Schema: testSchema}, recorder.Measure(), rand.New(rand.NewPCG(seed, 0))))
-		requireNoError(f, err)
-		requireNoError(f, result.Add(edge, parsed))
+		testkit.RequireNoError(f, err)
+		testkit.RequireNoError(f, result.Add(edge, parsed))
 	}
 	return result, nil
 }
@@ -119,7 +113,7 @@ func (f *fixture) updateHistory() {
 	}
 	for idleCount := 0; idleCount < 2; {
 		didWork, err := f.writer.Update(f.Context(), f.db, f.progress)
-		requireNoError(f, err)
+		testkit.RequireNoError(f, err)
 		if !didWork {
 			idleCount++
 		}
@@ -135,7 +129,7 @@ func (f *fixture) queryRange(epochs Range, request query.Request) (*query.Answer
 func (f *fixture) requireAnswer(epochs Range, request query.Request) *query.Answer {
 	f.Helper()
 	answer, err := f.queryRange(epochs, request)
-	requireNoError(f, err)
+	testkit.RequireNoError(f, err)
 	return answer
 }
 
@@ -148,7 +142,7 @@ func TestEveryResolvedRangeCountsEachEpochOnce(t *testing.T) {
 		first := firstEpoch + traffic.Epoch(random.IntN(810)) - 10
 		last := max(first, firstEpoch) + traffic.Epoch(random.IntN(800))
 		epochs, err := extent.Resolve(first.Start(), last.End())
-		requireNoError(t, err)
+		testkit.RequireNoError(t, err)
 		if epochs.First > max(first, firstEpoch) || epochs.First < first-5 || epochs.Last < min(last, f.progress.Last) || epochs.Last > last+5 {
 			t.Fatalf("Resolve(%d, %d) = %v", first, last, epochs)
 		}
@@ -200,9 +194,9 @@ func TestExpiredPeriodsAreDeleted(t *testing.T) {
 		{firstEpoch + 2 + 360 + 2*epochsPerDay, hourLevel, minuteLevel},
 	} {
 		index, err := readIndex(f.db)
-		requireNoError(t, err)
+		testkit.RequireNoError(t, err)
 		u := &update{Writer: f.writer, db: f.db, index: index, batch: &pebble.Batch{}}
-		requireNoError(t, u.deleteExpired(t.Context(), step.horizon))
+		testkit.RequireNoError(t, u.deleteExpired(t.Context(), step.horizon))
 		_, err = f.queryRange(Range{firstEpoch + 2, findPeriod(step.goneLevel, firstEpoch+2).end() - 1}, query.Request{})
 		if !errors.Is(err, query.ErrNotFound) {
 			t.Errorf("query at level %d = %v, expected ErrNotFound", step.goneLevel, err)

@@ -10,10 +10,10 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/rivermark/sketchmon/internal/api/apitest"
 	"github.com/rivermark/sketchmon/internal/api/client"
 	"github.com/rivermark/sketchmon/internal/configfile"
 	"github.com/rivermark/sketchmon/internal/coordinator"
+	"github.com/rivermark/sketchmon/internal/testkit"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
@@ -71,9 +71,9 @@ func TestCoordinatorDirectoryIsPrivateAndMovable(t *testing.T) {
 func TestReissueKeepsTheAuthorityAndWritesNoData(t *testing.T) {
 	directory := t.TempDir()
 	created, err := Create(Options{Directory: directory, Shards: [][]Node{parseShard(t, "a=192.0.2.1,b=192.0.2.2,c=192.0.2.3")}})
-	apitest.Check(t, err)
+	testkit.RequireNoError(t, err)
 	var original client.Config
-	apitest.Check(t, configfile.Load(created.ReadClientFile, &original))
+	testkit.RequireNoError(t, configfile.Load(created.ReadClientFile, &original))
 	roots := x509.NewCertPool()
 	roots.AppendCertsFromPEM([]byte(original.Authority))
 
@@ -82,22 +82,22 @@ func TestReissueKeepsTheAuthorityAndWritesNoData(t *testing.T) {
 			t.Errorf("Reissue(%+v) returned %v, expected %q", node, err, expected)
 		}
 	}
-	apitest.Check(t, configfile.WriteFile(filepath.Join(directory, readTokenFileName), []byte("rotated\n")))
+	testkit.RequireNoError(t, configfile.WriteFile(filepath.Join(directory, readTokenFileName), []byte("rotated\n")))
 	nodeDirectory := filepath.Join(directory, "b")
 	// The second node has no address, and so keeps the first one's.
 	for _, node := range []Node{parseShard(t, "b=192.0.2.9")[0], {Name: "b"}} {
-		apitest.Check(t, os.RemoveAll(nodeDirectory))
+		testkit.RequireNoError(t, os.RemoveAll(nodeDirectory))
 		reissued, err := Reissue(directory, node)
-		apitest.Check(t, err)
+		testkit.RequireNoError(t, err)
 		identity, err := tls.LoadX509KeyPair(filepath.Join(nodeDirectory, certificateFileName), filepath.Join(nodeDirectory, keyFileName))
-		apitest.Check(t, err)
+		testkit.RequireNoError(t, err)
 		_, err = identity.Leaf.Verify(x509.VerifyOptions{Roots: roots, DNSName: "192.0.2.9"})
-		apitest.Check(t, err)
+		testkit.RequireNoError(t, err)
 		if _, err := os.Stat(filepath.Join(nodeDirectory, dataDirectoryName)); !errors.Is(err, fs.ErrNotExist) {
 			t.Errorf("the data directory's status is %v, expected that it does not exist", err)
 		}
 		var actual client.Config
-		apitest.Check(t, configfile.Load(reissued.ReadClientFile, &actual))
+		testkit.RequireNoError(t, configfile.Load(reissued.ReadClientFile, &actual))
 		if actual.Token != "rotated" || actual.URLs[1] != "https://192.0.2.9:7700" {
 			t.Errorf("the client file has the token %q and the URLs %v, expected the new token and address", actual.Token, actual.URLs)
 		}

@@ -21,6 +21,7 @@ import (
 	"google.golang.org/grpc/credentials"
 
 	"github.com/rivermark/sketchmon/internal/pki"
+	"github.com/rivermark/sketchmon/internal/testkit"
 	"github.com/rivermark/sketchmon/proto/replicapb"
 )
 
@@ -80,11 +81,11 @@ func (c lossyConn) Write(data []byte) (int, error) {
 func startBenchmarkCluster(b *testing.B) *benchmarkCluster {
 	c := &benchmarkCluster{testCluster: newCluster(b, 3, defaultLimits), command: newCommand(commandBytes)}
 	authority, err := pki.NewAuthority()
-	requireNoError(b, err)
+	testkit.RequireNoError(b, err)
 	identity, err := pki.IssueCoordinator(authority, "member", "127.0.0.1")
-	requireNoError(b, err)
+	testkit.RequireNoError(b, err)
 	peerTLS, err := pki.NewPeerConfig(authority.Certificate, identity)
-	requireNoError(b, err)
+	testkit.RequireNoError(b, err)
 	c.serverOptions = []grpc.ServerOption{grpc.Creds(credentials.NewTLS(peerTLS))}
 	for _, m := range c.members {
 		m.fs, m.config.Logger = countingFS{vfs.Default, &c.writtenBytes}, nil
@@ -111,7 +112,7 @@ func (c *benchmarkCluster) proposeMany(leader *testMember, commandCount int) {
 	for range commandCount {
 		group.Go(func() error { _, err := leader.node.Propose(context.Background(), c.command); return err })
 	}
-	requireNoError(c.t, group.Wait())
+	testkit.RequireNoError(c.t, group.Wait())
 }
 
 func reportPercentiles(b *testing.B, durations []time.Duration) {
@@ -124,7 +125,7 @@ func reportPercentiles(b *testing.B, durations []time.Duration) {
 
 func readCPUTime(b *testing.B) time.Duration {
 	var usage syscall.Rusage
-	requireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	testkit.RequireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
@@ -154,7 +155,7 @@ func BenchmarkBurst(b *testing.B) {
 				return errors.Join(err, file.Sync(), file.Close())
 			})
 		}
-		requireNoError(b, group.Wait())
+		testkit.RequireNoError(b, group.Wait())
 		rawDurations = append(rawDurations, time.Since(start))
 	}
 	reportPercentiles(b, durations)
@@ -250,7 +251,7 @@ func BenchmarkReadBarrier(b *testing.B) {
 			})
 		}
 		c.proposeMany(leader, burstCommands)
-		requireNoError(b, group.Wait())
+		testkit.RequireNoError(b, group.Wait())
 	}
 	reportPercentiles(b, durations)
 	b.ReportMetric(float64(len(durations))/b.Elapsed().Seconds(), "reads/s")
@@ -262,9 +263,9 @@ func BenchmarkRetention(b *testing.B) {
 	const epochCount, retainedCount = 600, 180
 	var writtenBytes atomic.Int64
 	directory, err := lockDirectory(countingFS{vfs.Default, &writtenBytes}, b.TempDir(), slog.New(slog.DiscardHandler))
-	requireNoError(b, err)
+	testkit.RequireNoError(b, err)
 	disk, _, err := directory.openOrReset()
-	requireNoError(b, err)
+	testkit.RequireNoError(b, err)
 	encodeKey := func(prefix string, epoch, index int) []byte {
 		return fmt.Appendf(nil, "%s%08d%08d", prefix, epoch, index)
 	}
@@ -274,15 +275,15 @@ func BenchmarkRetention(b *testing.B) {
 		batch := disk.state.NewBatch()
 		for prefix, valueCount := range map[string]int{"s0": 4000, "h0": 3000, "h1": 1000 * (epoch % 6 / 5)} {
 			for index := range valueCount {
-				requireNoError(b, batch.Set(encodeKey(prefix, epoch, index), value, nil))
+				testkit.RequireNoError(b, batch.Set(encodeKey(prefix, epoch, index), value, nil))
 			}
 			addedBytes, liveBytes = addedBytes+valueCount*len(value), liveBytes+valueCount*len(value)
 			if expired := epoch - retainedCount; expired >= 0 && prefix != "h1" {
-				requireNoError(b, batch.DeleteRange(encodeKey(prefix, expired, 0), encodeKey(prefix, expired+1, 0), nil))
+				testkit.RequireNoError(b, batch.DeleteRange(encodeKey(prefix, expired, 0), encodeKey(prefix, expired+1, 0), nil))
 				liveBytes -= valueCount * len(value)
 			}
 		}
-		requireNoError(b, errors.Join(commitState(batch, &replicapb.AppliedState{}), batch.Close(), disk.flushState(b.Context())))
+		testkit.RequireNoError(b, errors.Join(commitState(batch, &replicapb.AppliedState{}), batch.Close(), disk.flushState(b.Context())))
 		// In production, compactions have 10 s to finish.
 		for time.Sleep(20 * time.Millisecond); disk.state.Metrics().Compact.NumInProgress > 0; {
 			peakDiskBytes = max(peakDiskBytes, int(disk.state.Metrics().DiskSpaceUsage()))
@@ -292,5 +293,5 @@ func BenchmarkRetention(b *testing.B) {
 	}
 	b.ReportMetric(float64(writtenBytes.Load())/float64(addedBytes), "written/added")
 	b.ReportMetric(float64(peakDiskBytes)/float64(peakLiveBytes), "peak-disk/live")
-	requireNoError(b, errors.Join(disk.close(), directory.lock.Close()))
+	testkit.RequireNoError(b, errors.Join(disk.close(), directory.lock.Close()))
 }

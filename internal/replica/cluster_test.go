@@ -20,6 +20,8 @@ import (
 	"go.uber.org/goleak"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
+
+	"github.com/rivermark/sketchmon/internal/testkit"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
@@ -70,7 +72,7 @@ func newCluster(t testing.TB, memberCount int, limits limits) *testCluster {
 	for _, m := range c.members {
 		m.config.Seeds = seeds
 	}
-	requireNoError(t, Bootstrap(members, directories, nil))
+	testkit.RequireNoError(t, Bootstrap(members, directories, nil))
 	t.Cleanup(func() { c.kill(c.members...) })
 	return c
 }
@@ -79,13 +81,6 @@ func startCluster(t testing.TB, memberCount int) *testCluster {
 	c := newCluster(t, memberCount, smallLimits)
 	c.start(c.members...)
 	return c
-}
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 func waitUntil(t testing.TB, description string, condition func() bool) {
@@ -99,7 +94,7 @@ func waitUntil(t testing.TB, description string, condition func() bool) {
 
 func (c *testCluster) assignAddress(m *testMember) {
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
-	requireNoError(c.t, err)
+	testkit.RequireNoError(c.t, err)
 	c.t.Cleanup(func() { _ = listener.Close() })
 	m.listener, m.config.Self.Address = listener, listener.Addr().String()
 }
@@ -108,11 +103,11 @@ func (c *testCluster) start(members ...*testMember) {
 	for _, m := range members {
 		m.machine, m.config.Registerer = &listMachine{}, prometheus.NewRegistry()
 		node, err := openNode(m.fs, m.config, m.machine, c.limits)
-		requireNoError(c.t, err)
+		testkit.RequireNoError(c.t, err)
 		file, err := m.listener.File()
-		requireNoError(c.t, err)
+		testkit.RequireNoError(c.t, err)
 		listener, err := net.FileListener(file)
-		requireNoError(c.t, errors.Join(err, file.Close()))
+		testkit.RequireNoError(c.t, errors.Join(err, file.Close()))
 		server, exited := grpc.NewServer(append(ServerOptions(), c.serverOptions...)...), make(chan error, 1)
 		node.Register(server)
 		ctx, cancel := context.WithCancel(context.Background())
@@ -136,7 +131,7 @@ func (c *testCluster) awaitExit(m *testMember) error {
 	closeErr := m.node.Close()
 	m.node = nil
 	if err == nil {
-		requireNoError(c.t, closeErr)
+		testkit.RequireNoError(c.t, closeErr)
 	}
 	return err
 }
@@ -155,7 +150,9 @@ func (c *testCluster) kill(members ...*testMember) {
 	}
 }
 
-func (c *testCluster) erase(m *testMember) { requireNoError(c.t, os.RemoveAll(m.config.Directory)) }
+func (c *testCluster) erase(m *testMember) {
+	testkit.RequireNoError(c.t, os.RemoveAll(m.config.Directory))
+}
 
 func (c *testCluster) waitForLeader() (leader *testMember, followers []*testMember) {
 	c.t.Helper()
@@ -222,7 +219,7 @@ func (c *testCluster) propose(m *testMember, commandCount int) {
 		})
 	}
 	group.Wait()
-	requireNoError(c.t, ctx.Err())
+	testkit.RequireNoError(c.t, ctx.Err())
 }
 
 // verify checks that each member, after a barrier, has every acknowledged command.

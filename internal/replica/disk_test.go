@@ -21,6 +21,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/rivermark/sketchmon/internal/testkit"
 	"github.com/rivermark/sketchmon/proto/replicapb"
 )
 
@@ -143,7 +144,7 @@ func TestCorruptMemberRecovers(t *testing.T) {
 				m := c.members[0]
 				c.propose(m, 60)
 				m.cancel()
-				requireNoError(t, c.awaitExit(m))
+				testkit.RequireNoError(t, c.awaitExit(m))
 				paths, err := fs.Glob(os.DirFS(filepath.Join(m.config.Directory, currentName)), pattern)
 				if err != nil || len(paths) == 0 {
 					t.Fatalf("no file matches: %v", err)
@@ -151,7 +152,7 @@ func TestCorruptMemberRecovers(t *testing.T) {
 				for _, path := range paths {
 					path = filepath.Join(m.config.Directory, currentName, path)
 					content, err := os.ReadFile(path)
-					requireNoError(t, errors.Join(err, damage(path, content)))
+					testkit.RequireNoError(t, errors.Join(err, damage(path, content)))
 				}
 				c.start(m)
 				c.waitForVoters(m)
@@ -177,13 +178,13 @@ func TestCorruptionWhileRunningStopsTheMember(t *testing.T) {
 			c.waitForVoters(c.members...)
 			m := c.members[0]
 			c.propose(m, 20)
-			requireNoError(t, m.node.disk.flushState(t.Context()))
+			testkit.RequireNoError(t, m.node.disk.flushState(t.Context()))
 			paths, err := filepath.Glob(filepath.Join(m.config.Directory, currentName, stateName, "*.blob"))
-			requireNoError(t, err)
+			testkit.RequireNoError(t, err)
 			file, err := os.OpenFile(paths[0], os.O_WRONLY, 0)
-			requireNoError(t, err)
+			testkit.RequireNoError(t, err)
 			_, err = file.WriteAt([]byte("corrupt"), 50<<10)
-			requireNoError(t, errors.Join(err, file.Close()))
+			testkit.RequireNoError(t, errors.Join(err, file.Close()))
 			if read(m) == nil {
 				t.Error("a read of corrupt data succeeded")
 			}
@@ -202,21 +203,21 @@ func TestNewerFormatIsRefusedAndKept(t *testing.T) {
 	t.Parallel()
 	m := newCluster(t, 1, smallLimits).members[0]
 	path := filepath.Join(m.config.Directory, currentName, formatName)
-	requireNoError(t, os.WriteFile(path, fmt.Appendf(nil, formatTemplate, formatVersion+1), 0o600))
+	testkit.RequireNoError(t, os.WriteFile(path, fmt.Appendf(nil, formatTemplate, formatVersion+1), 0o600))
 	if _, err := Open(m.config, &listMachine{}); !errors.Is(err, errUnsupportedFormat) {
 		t.Errorf("Open returned %v, expected errUnsupportedFormat", err)
 	}
 	_, err := os.Stat(path)
-	requireNoError(t, err)
+	testkit.RequireNoError(t, err)
 }
 
 // openApplier opens the data on fileSystem. It fails instead of setting any aside.
 func openApplier(t *testing.T, fileSystem vfs.FS) (*applier, storedState, *listMachine) {
 	t.Helper()
 	opened, stored, err := (&directory{fs: fileSystem, path: simulatedPath, logger: slog.New(slog.DiscardHandler)}).open()
-	requireNoError(t, err)
+	testkit.RequireNoError(t, err)
 	machine := &listMachine{}
-	requireNoError(t, machine.Restore(opened.state))
+	testkit.RequireNoError(t, machine.Restore(opened.state))
 	return &applier{opened, machine, stored.applied}, stored, machine
 }
 
@@ -226,21 +227,21 @@ func TestSnapshotInstallationIsAtomicAtEveryCrashPoint(t *testing.T) {
 		for index := uint64(2); index < 2+count; index++ {
 			entry := &raftpb.Entry{Term: new(uint64(1)), Index: &index, Data: newEntryData(newCommand(100 << 10))}
 			if isLogged {
-				requireNoError(t, a.disk.log.write(&logWrite{hardState: hardState{term: 1, commit: index}, entries: []*raftpb.Entry{entry}}))
+				testkit.RequireNoError(t, a.disk.log.write(&logWrite{hardState: hardState{term: 1, commit: index}, entries: []*raftpb.Entry{entry}}))
 			}
 			_, err := a.apply(entry)
-			requireNoError(t, err)
+			testkit.RequireNoError(t, err)
 		}
 	}
 	images := bootstrappedImages(3)
 	sender, _, expected := openApplier(t, images[0].CrashClone(vfs.CrashCloneCfg{}))
 	applyCommands(sender, 20, false)
 	var chunks []*replicapb.Chunk
-	requireNoError(t, sender.disk.exportState(nil, func(chunk *replicapb.Chunk) error {
+	testkit.RequireNoError(t, sender.disk.exportState(nil, func(chunk *replicapb.Chunk) error {
 		chunks = append(chunks, proto.CloneOf(chunk))
 		return nil
 	}))
-	requireNoError(t, sender.disk.close())
+	testkit.RequireNoError(t, sender.disk.close())
 
 	memory, random := images[1].CrashClone(vfs.CrashCloneCfg{}), rand.New(rand.NewPCG(1, 2))
 	var mutex sync.Mutex
@@ -258,10 +259,10 @@ func TestSnapshotInstallationIsAtomicAtEveryCrashPoint(t *testing.T) {
 	applyCommands(receiver, 3, true)
 	isInstalling.Store(true)
 	snapshot, err := receiver.disk.stageSnapshot(chunks[0], func() (*replicapb.Chunk, error) { chunks = chunks[1:]; return chunks[0], nil })
-	requireNoError(t, err)
-	requireNoError(t, receiver.install(t.Context(), snapshot))
+	testkit.RequireNoError(t, err)
+	testkit.RequireNoError(t, receiver.install(t.Context(), snapshot))
 	final := memory.CrashClone(vfs.CrashCloneCfg{})
-	requireNoError(t, receiver.disk.close())
+	testkit.RequireNoError(t, receiver.disk.close())
 
 	for _, crashed := range append(crashes, final) {
 		recovered, stored, actual := openApplier(t, crashed)
@@ -270,7 +271,7 @@ func TestSnapshotInstallationIsAtomicAtEveryCrashPoint(t *testing.T) {
 		if !isOld && !isNew || stored.applied.Position.Index != actual.latest.count+1 {
 			t.Errorf("recovered %d commands at applied index %d and last index %d", actual.latest.count, stored.applied.Position.Index, stored.log.lastIndex())
 		}
-		requireNoError(t, recovered.disk.close())
+		testkit.RequireNoError(t, recovered.disk.close())
 	}
 	if len(crashes) < 10 {
 		t.Errorf("only %d crash points", len(crashes))

@@ -10,6 +10,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/prometheus/client_golang/prometheus/testutil"
+
+	"github.com/rivermark/sketchmon/internal/testkit"
 )
 
 func TestEveryMemberProposesAndReads(t *testing.T) {
@@ -30,7 +32,7 @@ func TestBootstrapWritesFirstKeysOnce(t *testing.T) {
 	t.Parallel()
 	members, directories := []Member{{Name: "a", Address: "127.0.0.1:1"}}, []string{t.TempDir()}
 	writeState := func(batch *pebble.Batch) error { return batch.Set(encodeListKey(1), []byte("first"), nil) }
-	requireNoError(t, Bootstrap(members, directories, writeState))
+	testkit.RequireNoError(t, Bootstrap(members, directories, writeState))
 	if Bootstrap(members, directories, nil) == nil {
 		t.Error("a second Bootstrap succeeded")
 	}
@@ -39,14 +41,14 @@ func TestBootstrapWritesFirstKeysOnce(t *testing.T) {
 		t.Error("Open accepted another member's directory")
 	}
 	node, err := Open(Config{Directory: directories[0], Self: members[0]}, machine)
-	requireNoError(t, err)
+	testkit.RequireNoError(t, err)
 	if !machine.hasCommand(1, []byte("first")) {
 		t.Error("the first key is absent")
 	}
 	if err := SkipProbe(directories[0], nil); err == nil {
 		t.Error("SkipProbe edited a directory that is in use")
 	}
-	requireNoError(t, node.Close())
+	testkit.RequireNoError(t, node.Close())
 }
 
 func TestProposeLimitsSize(t *testing.T) {
@@ -86,7 +88,7 @@ func TestShutdownTransfersLeadership(t *testing.T) {
 	c.propose(leader, 10)
 	node := leader.node
 	leader.cancel()
-	requireNoError(t, c.awaitExit(leader))
+	testkit.RequireNoError(t, c.awaitExit(leader))
 	if name := node.Status().Leader; name == "" || name == leader.config.Self.Name {
 		t.Errorf("the leader was %q when %s exited", name, leader.config.Self.Name)
 	}
@@ -212,7 +214,7 @@ func TestRolledBackMemberCatchesUp(t *testing.T) {
 	c := newCluster(t, 3, smallLimits)
 	copies := t.TempDir()
 	for _, m := range c.members {
-		requireNoError(t, os.CopyFS(filepath.Join(copies, m.config.Self.Name), os.DirFS(m.config.Directory)))
+		testkit.RequireNoError(t, os.CopyFS(filepath.Join(copies, m.config.Self.Name), os.DirFS(m.config.Directory)))
 	}
 	c.start(c.members...)
 	leader, followers := c.waitForLeader()
@@ -221,7 +223,7 @@ func TestRolledBackMemberCatchesUp(t *testing.T) {
 	c.verify(m)
 	c.kill(m)
 	c.erase(m)
-	requireNoError(t, os.CopyFS(m.config.Directory, os.DirFS(filepath.Join(copies, m.config.Self.Name))))
+	testkit.RequireNoError(t, os.CopyFS(m.config.Directory, os.DirFS(filepath.Join(copies, m.config.Self.Name))))
 	c.start(m)
 	c.verify(c.members...)
 }

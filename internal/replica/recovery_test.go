@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/rivermark/sketchmon/internal/testkit"
 	"github.com/rivermark/sketchmon/proto/replicapb"
 )
 
@@ -36,7 +37,7 @@ func TestSkipProbeStartsOnceWithoutAMember(t *testing.T) {
 	if SkipProbe(restarted.config.Directory, []string{"unknown"}) == nil {
 		t.Error("SkipProbe accepted an unknown name")
 	}
-	requireNoError(t, SkipProbe(restarted.config.Directory, []string{down.config.Self.Name}))
+	testkit.RequireNoError(t, SkipProbe(restarted.config.Directory, []string{down.config.Self.Name}))
 	c.start(restarted)
 	c.propose(restarted, 10)
 	c.verify(survivor, restarted)
@@ -51,12 +52,12 @@ func TestForceGroupSupersedesTheLostMembers(t *testing.T) {
 	c.propose(survivor, 50)
 	c.kill(c.members...)
 	summary, err := Inspect(survivor.config.Directory)
-	requireNoError(t, err)
+	testkit.RequireNoError(t, err)
 	if summary.Name != survivor.config.Self.Name || summary.LastIndex <= 50 || len(summary.OtherNames) != 2 {
 		t.Errorf("Inspect returned %+v", summary)
 	}
 	now := time.Unix(1_800_000_000, 0)
-	requireNoError(t, ForceGroup(survivor.config.Directory, now))
+	testkit.RequireNoError(t, ForceGroup(survivor.config.Directory, now))
 	c.start(survivor)
 	c.propose(survivor, 10)
 	if term := survivor.node.Status().Term; term <= uint64(now.Unix()) {
@@ -76,7 +77,7 @@ func TestForceGroupSupersedesTheLostMembers(t *testing.T) {
 func requireSetAside(t *testing.T, m *testMember) {
 	t.Helper()
 	_, err := os.Stat(filepath.Join(m.config.Directory, "set-aside-1", "state"))
-	requireNoError(t, err)
+	testkit.RequireNoError(t, err)
 }
 
 func TestBackupRestoresAGroup(t *testing.T) {
@@ -110,7 +111,7 @@ func TestBackupRestoresAGroup(t *testing.T) {
 			t.Fatalf("Restore accepted %s", description)
 		}
 	}
-	requireNoError(t, restoreLeader(name, valid))
+	testkit.RequireNoError(t, restoreLeader(name, valid))
 	c.start(c.members...)
 	c.waitForVoters(c.members...)
 	c.propose(followers[0], 10)
@@ -127,7 +128,7 @@ func FuzzRestore(f *testing.F) {
 	f.Add([]byte("\x05k"))
 	f.Fuzz(func(t *testing.T, pairs []byte) {
 		var backup bytes.Buffer
-		requireNoError(t, writeBackup(&backup, func() (*replicapb.Chunk, error) { return &replicapb.Chunk{Pairs: pairs, IsLast: true}, nil }))
+		testkit.RequireNoError(t, writeBackup(&backup, func() (*replicapb.Chunk, error) { return &replicapb.Chunk{Pairs: pairs, IsLast: true}, nil }))
 		fileSystem := vfs.NewMem()
 		restoreErr := restore(fileSystem, "/data", "a", &backup, time.Unix(1, 0))
 		if openErr := skipProbe(fileSystem, "/data", nil); (restoreErr == nil) != (openErr == nil) {

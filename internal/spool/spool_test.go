@@ -12,25 +12,14 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/rivermark/sketchmon/internal/testkit"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
-type failer interface {
-	Helper()
-	Fatalf(format string, args ...any)
-}
-
-func requireNoError(t failer, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatalf("unexpected error: %v", err)
-	}
-}
-
-func openSpool(t failer, directory string, limitBytes int64) *Spool {
+func openSpool(t testkit.T, directory string, limitBytes int64) *Spool {
 	t.Helper()
 	spool, err := Open(directory, limitBytes)
-	requireNoError(t, err)
+	testkit.RequireNoError(t, err)
 	return spool
 }
 
@@ -42,7 +31,7 @@ func addSummaries(t *testing.T, spool *Spool, count traffic.Epoch, size int) (dr
 	t.Helper()
 	for epoch := range count {
 		dropped, err := spool.Add(epoch, makeSummary(epoch, size))
-		requireNoError(t, err)
+		testkit.RequireNoError(t, err)
 		droppedCount += dropped
 	}
 	return droppedCount
@@ -52,7 +41,7 @@ func TestSpoolMatchesModelAcrossRestarts(t *testing.T) {
 	parent := t.TempDir()
 	rapid.Check(t, func(t *rapid.T) {
 		directory, err := os.MkdirTemp(parent, "")
-		requireNoError(t, err)
+		testkit.RequireNoError(t, err)
 		spool := openSpool(t, directory, 1<<30)
 		defer func() { spool.Close() }()
 		pending, sealed := map[traffic.Epoch][]byte{}, map[traffic.Epoch]bool{}
@@ -69,25 +58,25 @@ func TestSpoolMatchesModelAcrossRestarts(t *testing.T) {
 			},
 			"resolve": func(t *rapid.T) {
 				epoch := drawEpoch(t)
-				requireNoError(t, spool.Resolve(epoch))
+				testkit.RequireNoError(t, spool.Resolve(epoch))
 				delete(pending, epoch)
 			},
 			"unseal": func(t *rapid.T) {
 				epoch := drawEpoch(t)
-				requireNoError(t, spool.Unseal(epoch))
+				testkit.RequireNoError(t, spool.Unseal(epoch))
 				delete(pending, epoch)
 				delete(sealed, epoch)
 			},
-			"compact": func(t *rapid.T) { requireNoError(t, spool.Compact()) },
+			"compact": func(t *rapid.T) { testkit.RequireNoError(t, spool.Compact()) },
 			"restart": func(t *rapid.T) {
-				requireNoError(t, spool.Close())
+				testkit.RequireNoError(t, spool.Close())
 				spool = openSpool(t, directory, 1<<30)
 			},
 			"": func(t *rapid.T) {
 				actual := map[traffic.Epoch][]byte{}
 				for _, epoch := range spool.PendingEpochs() {
 					actual[epoch], err = spool.Read(epoch)
-					requireNoError(t, err)
+					testkit.RequireNoError(t, err)
 				}
 				if !maps.EqualFunc(actual, pending, bytes.Equal) {
 					t.Fatalf("pending epochs = %v, expected %v", spool.PendingEpochs(), slices.Sorted(maps.Keys(pending)))
@@ -102,13 +91,13 @@ func TestDamageLosesOnlyItsOwnRecord(t *testing.T) {
 	directory := t.TempDir()
 	spool := openSpool(t, directory, 1<<20)
 	addSummaries(t, spool, 3, summarySize)
-	requireNoError(t, spool.Close())
+	testkit.RequireNoError(t, spool.Close())
 	intact, err := os.ReadFile(spool.path)
-	requireNoError(t, err)
+	testkit.RequireNoError(t, err)
 
 	checkFile := func(data []byte, expected []traffic.Epoch) {
 		t.Helper()
-		requireNoError(t, os.WriteFile(spool.path, data, 0o600))
+		testkit.RequireNoError(t, os.WriteFile(spool.path, data, 0o600))
 		spool := openSpool(t, directory, 1<<20)
 		defer spool.Close()
 		actual := slices.DeleteFunc(spool.PendingEpochs(), func(epoch traffic.Epoch) bool {
@@ -138,7 +127,7 @@ func TestOverflowDropsOldestAndBoundsFile(t *testing.T) {
 	if droppedCount := addSummaries(t, spool, 20, summarySize); droppedCount != 17 {
 		t.Errorf("dropped %d summaries, expected 17", droppedCount)
 	}
-	requireNoError(t, spool.Compact())
+	testkit.RequireNoError(t, spool.Compact())
 	if actual := spool.PendingEpochs(); !slices.Equal(actual, []traffic.Epoch{17, 18, 19}) || spool.fileSize > 4*summarySize {
 		t.Errorf("pending epochs = %v in %d bytes, expected 17 to 19", actual, spool.fileSize)
 	}
@@ -150,12 +139,12 @@ func TestOverflowDropsOldestAndBoundsFile(t *testing.T) {
 func TestWriteFailureKeepsSummaryUntilDiskRecovers(t *testing.T) {
 	directory := t.TempDir()
 	spool := openSpool(t, directory, 1<<20)
-	requireNoError(t, spool.file.Close())
+	testkit.RequireNoError(t, spool.file.Close())
 	if _, err := spool.Add(7, []byte("seven")); !errors.Is(err, ErrNotDurable) {
 		t.Fatalf("Add = %v, expected ErrNotDurable", err)
 	}
-	requireNoError(t, spool.Compact())
-	requireNoError(t, spool.Close())
+	testkit.RequireNoError(t, spool.Compact())
+	testkit.RequireNoError(t, spool.Close())
 	spool = openSpool(t, directory, 1<<20)
 	defer spool.Close()
 	if actual, err := spool.Read(7); string(actual) != "seven" {
@@ -165,7 +154,7 @@ func TestWriteFailureKeepsSummaryUntilDiskRecovers(t *testing.T) {
 
 func TestOpenRefusesNewerVersion(t *testing.T) {
 	directory := t.TempDir()
-	requireNoError(t, os.WriteFile(filepath.Join(directory, "spool"), encodeFileHeader(2), 0o600))
+	testkit.RequireNoError(t, os.WriteFile(filepath.Join(directory, "spool"), encodeFileHeader(2), 0o600))
 	if _, err := Open(directory, 1); err == nil || !strings.Contains(err.Error(), "format version is 2") {
 		t.Errorf("Open = %v, expected a version error", err)
 	}
@@ -178,15 +167,15 @@ func TestOpenRepairsFileHeader(t *testing.T) {
 		file[index] ^= 3
 		for content, expected := range map[string][]traffic.Epoch{string(file): {7, 0}, string(file[:index]): {0}} {
 			directory := t.TempDir()
-			requireNoError(t, os.WriteFile(filepath.Join(directory, "spool"), []byte(content), 0o600))
+			testkit.RequireNoError(t, os.WriteFile(filepath.Join(directory, "spool"), []byte(content), 0o600))
 			spool := openSpool(t, directory, 1<<20)
 			addSummaries(t, spool, 1, 10)
-			requireNoError(t, spool.Close())
+			testkit.RequireNoError(t, spool.Close())
 			spool = openSpool(t, directory, 1<<20)
 			if actual := spool.PendingEpochs(); !slices.Equal(actual, expected) {
 				t.Errorf("file %q: PendingEpochs() = %v, expected %v", content, actual, expected)
 			}
-			requireNoError(t, spool.Close())
+			testkit.RequireNoError(t, spool.Close())
 		}
 	}
 }
@@ -195,7 +184,7 @@ func FuzzOpen(f *testing.F) {
 	f.Add(append(encodeRecord(kindSummary, 1, []byte("one")), encodeRecord(kindResolved, 2, nil)...))
 	f.Fuzz(func(t *testing.T, records []byte) {
 		directory := t.TempDir()
-		requireNoError(t, os.WriteFile(filepath.Join(directory, "spool"), append(encodeFileHeader(formatVersion), records...), 0o600))
+		testkit.RequireNoError(t, os.WriteFile(filepath.Join(directory, "spool"), append(encodeFileHeader(formatVersion), records...), 0o600))
 		spool := openSpool(t, directory, 1<<20)
 		defer spool.Close()
 		for _, epoch := range spool.PendingEpochs() {

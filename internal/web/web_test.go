@@ -17,6 +17,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/api"
 	"github.com/rivermark/sketchmon/internal/api/apitest"
 	"github.com/rivermark/sketchmon/internal/query"
+	"github.com/rivermark/sketchmon/internal/testkit"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
@@ -68,13 +69,13 @@ func openPage(t *testing.T, options api.Options, target string) *page {
 
 func (p *page) run(steps ...chromedp.Action[chromedp.Void]) {
 	p.Helper()
-	apitest.Check(p, chromedp.Do(p.ctx, steps...))
+	testkit.RequireNoError(p, chromedp.Do(p.ctx, steps...))
 }
 
 // expect waits until a JavaScript expression is true.
 func (p *page) expect(expression string) {
 	p.Helper()
-	apitest.WaitUntil(p, func() error {
+	testkit.WaitUntil(p, func() error {
 		if isTrue, err := chromedp.Run(p.ctx, chromedp.Evaluate[bool]("Boolean("+expression+")")); err != nil || !isTrue {
 			text, _ := chromedp.Run(p.ctx, chromedp.Evaluate[string]("document.body.innerText"))
 			return fmt.Errorf("%s is not true (error: %w) on the page:\n%s", expression, err, text)
@@ -148,7 +149,7 @@ func TestPageFollowsPartialAnswersAndOutages(t *testing.T) {
 	p.backend.SetCondition(apitest.Condition{NewestEpoch: 5})
 	p.expect(`!document.querySelector(".stale, .banner")`)
 
-	apitest.Check(t, p.server.Listener.Close())
+	testkit.RequireNoError(t, p.server.Listener.Close())
 	p.server.CloseClientConnections()
 	p.expectText("#error", "unreachable", "out of date")
 }

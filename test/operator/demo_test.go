@@ -10,22 +10,22 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/rivermark/sketchmon/internal/api/apitest"
 	"github.com/rivermark/sketchmon/internal/demo"
+	"github.com/rivermark/sketchmon/internal/testkit"
 )
 
 func TestDemoSurvivesAChildAndLeavesNothingBehind(t *testing.T) {
 	t.Parallel()
 	c, readyPath := cluster{new(demo.Cluster), buildExecutable(t)}, filepath.Join(t.TempDir(), "ready.json")
 	command := exec.CommandContext(t.Context(), c.executable, "demo", "--shards", "2", "--port", "0",
-		"--trace", apitest.WriteFile(t, "trace.csv", trace), "--ready-file", readyPath)
+		"--trace", testkit.WriteFile(t, "trace.csv", trace), "--ready-file", readyPath)
 	command.Env, command.Stdout, command.Stderr = []string{"TMPDIR=" + t.TempDir()}, t.Output(), t.Output()
-	apitest.Check(t, command.Start())
+	testkit.RequireNoError(t, command.Start())
 	t.Cleanup(func() { _ = command.Wait() })
-	apitest.WaitUntil(t, func() error {
+	testkit.WaitUntil(t, func() error {
 		data, err := os.ReadFile(readyPath)
 		if err == nil {
-			apitest.Check(t, json.Unmarshal(data, c.Cluster))
+			testkit.RequireNoError(t, json.Unmarshal(data, c.Cluster))
 		}
 		return err
 	})
@@ -34,11 +34,11 @@ func TestDemoSurvivesAChildAndLeavesNothingBehind(t *testing.T) {
 	}
 
 	// The first coordinator is the one that a client tries first.
-	apitest.Check(t, syscall.Kill(c.Coordinators[0].PID, syscall.SIGKILL))
-	apitest.WaitUntil(t, func() error { return c.checkOutput(0, "Complete: 2 of 2 edges", "top") })
+	testkit.RequireNoError(t, syscall.Kill(c.Coordinators[0].PID, syscall.SIGKILL))
+	testkit.WaitUntil(t, func() error { return c.checkOutput(0, "Complete: 2 of 2 edges", "top") })
 
-	apitest.Check(t, command.Process.Signal(syscall.SIGTERM))
-	apitest.Check(t, command.Wait())
+	testkit.RequireNoError(t, command.Process.Signal(syscall.SIGTERM))
+	testkit.RequireNoError(t, command.Wait())
 	pids := slices.Clone(c.EdgePIDs)
 	for _, coordinator := range c.Coordinators {
 		pids = append(pids, coordinator.PID)

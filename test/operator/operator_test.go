@@ -20,6 +20,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/api/client"
 	"github.com/rivermark/sketchmon/internal/credential"
 	"github.com/rivermark/sketchmon/internal/demo"
+	"github.com/rivermark/sketchmon/internal/testkit"
 	"github.com/rivermark/sketchmon/internal/traffic"
 	"github.com/rivermark/sketchmon/internal/workload"
 )
@@ -49,10 +50,10 @@ func buildExecutable(t *testing.T) string {
 func startCluster(t *testing.T) cluster {
 	executable := buildExecutable(t)
 	started, err := demo.Start(t.Context(), demo.Options{
-		Executable: executable, Sketch: traffic.SketchKeyed, Workload: workload.Spec{TracePath: apitest.WriteFile(t, "trace.csv", trace)},
+		Executable: executable, Sketch: traffic.SketchKeyed, Workload: workload.Spec{TracePath: testkit.WriteFile(t, "trace.csv", trace)},
 	})
-	apitest.Check(t, err)
-	t.Cleanup(func() { apitest.Check(t, started.Stop()) })
+	testkit.RequireNoError(t, err)
+	t.Cleanup(func() { testkit.RequireNoError(t, started.Stop()) })
 	return cluster{started, executable}
 }
 
@@ -68,30 +69,30 @@ func (c cluster) checkOutput(expectedCode int, fragment string, arguments ...str
 
 func (c cluster) expectOutput(t *testing.T, expectedCode int, fragment string, arguments ...string) {
 	t.Helper()
-	apitest.Check(t, c.checkOutput(expectedCode, fragment, arguments...))
+	testkit.RequireNoError(t, c.checkOutput(expectedCode, fragment, arguments...))
 }
 
 func TestAdminCommands(t *testing.T) {
 	t.Parallel()
 	c, directory := startCluster(t), t.TempDir()
-	apitest.Check(t, c.WaitForFirstAnswer(t.Context()))
+	testkit.RequireNoError(t, c.WaitForFirstAnswer(t.Context()))
 
-	contractPath := apitest.WriteFile(t, "contract.yaml", "fleet: {relative_error: 0.03}\nwatches: [{dimension: dst_port, key: 443, relative_error: 0.02}]")
+	contractPath := testkit.WriteFile(t, "contract.yaml", "fleet: {relative_error: 0.03}\nwatches: [{dimension: dst_port, key: 443, relative_error: 0.02}]")
 	c.expectOutput(t, 0, "Watch:        dst_port 443", "contract", "set", contractPath, "--dry-run")
 	c.expectOutput(t, 0, "watches: []", "contract", "show")
 	c.expectOutput(t, 0, "applies from epoch", "contract", "set", contractPath)
 	c.expectOutput(t, 0, "relative_error: 0.03\n  min_share: 0.0001", "contract", "show")
-	c.expectOutput(t, 1, "relative_eror", "contract", "set", apitest.WriteFile(t, "typo.yaml", "fleet: {relative_eror: 0.03}"))
+	c.expectOutput(t, 1, "relative_eror", "contract", "set", testkit.WriteFile(t, "typo.yaml", "fleet: {relative_eror: 0.03}"))
 
-	c.expectOutput(t, 1, "line 3", "customers", "set", apitest.WriteFile(t, "conflict.csv", "prefix,customer\n10.0.0.0/8,a\n10.0.0.0/8,b\n"))
-	c.expectOutput(t, 0, "Prefixes: 2", "customers", "set", apitest.WriteFile(t, "customers.csv", "prefix;customer\n10.0.0.0/8;a\n10.1.0.0/16;b\n"))
+	c.expectOutput(t, 1, "line 3", "customers", "set", testkit.WriteFile(t, "conflict.csv", "prefix,customer\n10.0.0.0/8,a\n10.0.0.0/8,b\n"))
+	c.expectOutput(t, 0, "Prefixes: 2", "customers", "set", testkit.WriteFile(t, "customers.csv", "prefix;customer\n10.0.0.0/8;a\n10.1.0.0/16;b\n"))
 
-	fleetPath := apitest.WriteFile(t, "fleet.csv", "edge,region,peak_packet_rate\nlhr-1,lhr,5000\nlhr-2,lhr,\n")
+	fleetPath := testkit.WriteFile(t, "fleet.csv", "edge,region,peak_packet_rate\nlhr-1,lhr,5000\nlhr-2,lhr,\n")
 	for range 2 {
 		c.expectOutput(t, 0, "Enrolled 2 edges", "fleet", "import", fleetPath, "--output-directory", directory)
 	}
 	saved, err := credential.Load(client.CredentialPath(directory, "lhr-1"))
-	apitest.Check(t, err)
+	testkit.RequireNoError(t, err)
 	c.expectOutput(t, 0, fmt.Sprintf("\n%d,lhr-1,lhr,5000\n", saved.EdgeID), "fleet", "list", "--format", "csv")
 	c.expectOutput(t, 1, "lhr-1", "fleet", "add", "lhr-1", "--region", "lhr", "--output-directory", t.TempDir())
 	c.expectOutput(t, 1, "peak_packet_rate of 5000", "fleet", "add", "lhr-1", "--region", "lhr", "--output-directory", directory)
@@ -143,12 +144,12 @@ func TestAlertOutlastsFailoverAndPartialData(t *testing.T) {
 route: {receiver: webhook, group_wait: 0s, group_interval: 1s}
 receivers: [{name: webhook, webhook_configs: [{url: %q}]}]`, receiverURL))
 	c := startCluster(t)
-	c.expectOutput(t, 0, "Flood", "alerts", "set", apitest.WriteFile(t, "alerts.yaml", fmt.Sprintf(`
+	c.expectOutput(t, 0, "Flood", "alerts", "set", testkit.WriteFile(t, "alerts.yaml", fmt.Sprintf(`
 alertmanagers: [%q]
 rules: [{name: Flood, dimension: dst_port, above: 5e3, unit: packets/s}]`, alertmanagerURL)))
 	waitForStatuses := func(expected ...string) {
 		t.Helper()
-		apitest.WaitUntil(t, func() error {
+		testkit.WaitUntil(t, func() error {
 			if actual := listStatuses(); !slices.Equal(actual, expected) {
 				return fmt.Errorf("notifications = %v, expected %v", actual, expected)
 			}
@@ -160,16 +161,16 @@ rules: [{name: Flood, dimension: dst_port, above: 5e3, unit: packets/s}]`, alert
 
 	c.expectOutput(t, 0, "Enrolled", "fleet", "add", "absent", "--region", "ams", "--output-directory", t.TempDir())
 	status, err := c.Client.Status(t.Context())
-	apitest.Check(t, err)
+	testkit.RequireNoError(t, err)
 	leaderIndex := slices.IndexFunc(c.Coordinators, func(coordinator demo.Coordinator) bool { return coordinator.Name == status.Leader })
-	apitest.Check(t, syscall.Kill(c.Coordinators[leaderIndex].PID, syscall.SIGKILL))
+	testkit.RequireNoError(t, syscall.Kill(c.Coordinators[leaderIndex].PID, syscall.SIGKILL))
 
-	apitest.WaitUntil(t, func() error {
+	testkit.WaitUntil(t, func() error {
 		var active []struct {
 			Annotations map[string]string
 			StartsAt    time.Time
 		}
-		apitest.Check(t, apitest.GetJSON(alertmanagerURL+"/api/v2/alerts", &active))
+		testkit.RequireNoError(t, apitest.GetJSON(alertmanagerURL+"/api/v2/alerts", &active))
 		if len(active) != 1 || !active[0].StartsAt.Equal(c.FirstEpoch.Start()) {
 			t.Fatalf("Alertmanager has %+v, expected the one alert since %s", active, c.FirstEpoch.Start())
 		}

@@ -15,13 +15,14 @@ import (
 	"github.com/rivermark/sketchmon/internal/coordinator"
 	"github.com/rivermark/sketchmon/internal/demo"
 	"github.com/rivermark/sketchmon/internal/provision"
+	"github.com/rivermark/sketchmon/internal/testkit"
 )
 
 func waitForSeries(t *testing.T, prometheusURL, expression string) {
 	t.Helper()
-	apitest.WaitUntil(t, func() error {
+	testkit.WaitUntil(t, func() error {
 		var reply struct{ Data struct{ Result []any } }
-		apitest.Check(t, apitest.GetJSON(prometheusURL+"/api/v1/query?query="+url.QueryEscape(expression), &reply))
+		testkit.RequireNoError(t, apitest.GetJSON(prometheusURL+"/api/v1/query?query="+url.QueryEscape(expression), &reply))
 		if len(reply.Data.Result) == 0 {
 			return fmt.Errorf("%s has no result", expression)
 		}
@@ -46,7 +47,7 @@ func TestExampleScrapesOverTLSWithTheReadToken(t *testing.T) {
 	var ports demo.PortReservation
 	reserve := func() coordinator.Listener {
 		address, err := ports.Reserve(0)
-		apitest.Check(t, err)
+		testkit.RequireNoError(t, err)
 		return coordinator.Listener{Listen: address}
 	}
 	node := provision.Node{Name: "a", Ingest: reserve(), Peer: reserve(), API: reserve()}
@@ -55,15 +56,15 @@ func TestExampleScrapesOverTLSWithTheReadToken(t *testing.T) {
 	node.API = coordinator.Listener{Listen: strings.TrimPrefix(node.API.Listen, "127.0.0.1"), Advertise: node.API.Listen}
 	directory := t.TempDir()
 	files, err := provision.Create(provision.Options{Directory: directory, Shards: [][]provision.Node{{node}}})
-	apitest.Check(t, err)
+	testkit.RequireNoError(t, err)
 	config, err := coordinator.LoadConfig(files.Coordinators[0].ConfigFile)
-	apitest.Check(t, err)
+	testkit.RequireNoError(t, err)
 	stopped := make(chan error)
 	go func() { stopped <- coordinator.Run(t.Context(), config, coordinator.Options{}) }()
-	t.Cleanup(func() { apitest.Check(t, <-stopped) })
+	t.Cleanup(func() { testkit.RequireNoError(t, <-stopped) })
 
 	example, err := os.ReadFile("../../deploy/prometheus/prometheus.yaml")
-	apitest.Check(t, err)
+	testkit.RequireNoError(t, err)
 	prometheusURL := apitest.StartPrometheus(t, strings.NewReplacer("/etc/prometheus/sketchmon", directory, "[rules.yaml]", "[]",
 		`"coordinator-1:7700", "coordinator-2:7700", "coordinator-3:7700"`, strconv.Quote(node.API.Advertise)).Replace(string(example)))
 	waitForSeries(t, prometheusURL, "sketchmon_replica_voters == 1")
@@ -85,11 +86,11 @@ func TestPrometheusServesTheDashboardAndRules(t *testing.T) {
 	c.expectOutput(t, 0, "443", "top", "--dimension", "dst_port")
 
 	text, err := os.ReadFile("../../deploy/grafana/dashboard.json")
-	apitest.Check(t, err)
+	testkit.RequireNoError(t, err)
 	var dashboard struct {
 		Panels []struct{ Targets []struct{ Expr string } }
 	}
-	apitest.Check(t, json.Unmarshal(text, &dashboard))
+	testkit.RequireNoError(t, json.Unmarshal(text, &dashboard))
 	variables := strings.NewReplacer("$dimension", "dst_port", "$selection", "top", "$key", "443")
 	for _, panel := range dashboard.Panels {
 		for _, target := range panel.Targets {
@@ -99,7 +100,7 @@ func TestPrometheusServesTheDashboardAndRules(t *testing.T) {
 
 	// The demo's edges have no endpoint to scrape, so only the coordinators' rules are checked.
 	rules, err := os.ReadFile("../../deploy/prometheus/rules.yaml")
-	apitest.Check(t, err)
+	testkit.RequireNoError(t, err)
 	clusterRules, _, _ := strings.Cut(string(rules), "name: sketchmon-edge")
 	for _, name := range regexp.MustCompile(`sketchmon_\w+`).FindAllString(clusterRules, -1) {
 		waitForSeries(t, prometheusURL, name)

@@ -4,8 +4,6 @@ package apitest
 import (
 	"context"
 	"net/http/httptest"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -16,6 +14,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/contract"
 	"github.com/rivermark/sketchmon/internal/query"
 	"github.com/rivermark/sketchmon/internal/sim"
+	"github.com/rivermark/sketchmon/internal/testkit"
 	"github.com/rivermark/sketchmon/internal/traffic"
 	"github.com/rivermark/sketchmon/internal/workload"
 )
@@ -61,12 +60,12 @@ func NewBackend(t testing.TB, extraRows ...string) *Backend {
 	}
 	config.Contract.Watches = []contract.Watch{{Dimension: traffic.Customer, Key: "acme", RelativeError: 0.05}}
 	var err error
-	config.Workload, err = workload.Load(workload.Spec{TracePath: WriteFile(t, "trace.csv", trace+strings.Join(extraRows, "\n")), Seed: 1})
-	Check(t, err)
+	config.Workload, err = workload.Load(workload.Spec{TracePath: testkit.WriteFile(t, "trace.csv", trace+strings.Join(extraRows, "\n")), Seed: 1})
+	testkit.RequireNoError(t, err)
 	simulation, err := sim.New(config)
-	Check(t, err)
+	testkit.RequireNoError(t, err)
 	_, err = simulation.Run(t.Context())
-	Check(t, err)
+	testkit.RequireNoError(t, err)
 	return &Backend{Simulation: simulation, condition: Condition{NewestEpoch: LastEpoch}}
 }
 
@@ -130,20 +129,4 @@ func Serve(t testing.TB, options api.Options) *httptest.Server {
 		server.Close()
 	})
 	return server
-}
-
-// WriteFile creates a temporary file and returns its path.
-func WriteFile(t testing.TB, name, content string) string {
-	t.Helper()
-	path := filepath.Join(t.TempDir(), name)
-	Check(t, os.WriteFile(path, []byte(content), 0o600))
-	return path
-}
-
-// Check ends the test if err is not nil.
-func Check(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }

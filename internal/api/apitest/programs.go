@@ -10,10 +10,9 @@ import (
 	"os"
 	"os/exec"
 	"testing"
-	"time"
-)
 
-const waitTimeout = time.Minute
+	"github.com/rivermark/sketchmon/internal/testkit"
+)
 
 // FindProgram returns the path of the first of names that is installed. If none is, it
 // skips the test, or fails it if SKETCHMON_REQUIRE_TOOLS is 1.
@@ -29,18 +28,6 @@ func FindProgram(t testing.TB, names ...string) string {
 	}
 	t.Skipf("none of %v is installed", names)
 	return ""
-}
-
-// WaitUntil polls check until it returns nil, and ends the test after waitTimeout.
-func WaitUntil(t testing.TB, check func() error) {
-	t.Helper()
-	for deadline := time.Now().Add(waitTimeout); ; time.Sleep(50 * time.Millisecond) {
-		if err := check(); err == nil {
-			return
-		} else if time.Now().After(deadline) {
-			t.Fatalf("after %s: %v", waitTimeout, err)
-		}
-	}
 }
 
 // GetJSON decodes the response to a GET request into target, unless target is nil.
@@ -63,30 +50,30 @@ func GetJSON(url string, target any) error {
 // StartAlertmanager runs an unclustered Alertmanager on loopback, and returns its URL.
 func StartAlertmanager(t testing.TB, config string) string {
 	return startServer(t, FindProgram(t, "alertmanager", "prometheus-alertmanager"),
-		"--config.file="+WriteFile(t, "alertmanager.yaml", config), "--storage.path="+t.TempDir(), "--cluster.listen-address=")
+		"--config.file="+testkit.WriteFile(t, "alertmanager.yaml", config), "--storage.path="+t.TempDir(), "--cluster.listen-address=")
 }
 
 // StartPrometheus runs Prometheus on loopback, and returns its URL.
 func StartPrometheus(t testing.TB, config string) string {
 	return startServer(t, FindProgram(t, "prometheus"),
-		"--config.file="+WriteFile(t, "prometheus.yaml", config), "--storage.tsdb.path="+t.TempDir())
+		"--config.file="+testkit.WriteFile(t, "prometheus.yaml", config), "--storage.tsdb.path="+t.TempDir())
 }
 
 func startServer(t testing.TB, path string, arguments ...string) string {
 	t.Helper()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	Check(t, err)
-	Check(t, listener.Close())
+	testkit.RequireNoError(t, err)
+	testkit.RequireNoError(t, listener.Close())
 	var output bytes.Buffer
 	command := exec.CommandContext(t.Context(), path, append(arguments, "--web.listen-address="+listener.Addr().String())...)
 	command.Stdout, command.Stderr = &output, &output
-	Check(t, command.Start())
+	testkit.RequireNoError(t, command.Start())
 	t.Cleanup(func() {
 		if _ = command.Wait(); t.Failed() {
 			t.Logf("output of %s:\n%s", path, &output)
 		}
 	})
 	url := "http://" + listener.Addr().String()
-	WaitUntil(t, func() error { return GetJSON(url+"/-/ready", nil) })
+	testkit.WaitUntil(t, func() error { return GetJSON(url+"/-/ready", nil) })
 	return url
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/getkin/kin-openapi/routers"
 
 	"github.com/rivermark/sketchmon/internal/api"
+	"github.com/rivermark/sketchmon/internal/testkit"
 )
 
 // Caller sends requests to a server, and checks each response against the server's own OpenAPI document.
@@ -27,8 +28,8 @@ func NewCaller(t testing.TB, url, token string) *Caller {
 	_, body := caller.Call(t, http.MethodGet, api.BasePath+"/openapi.yaml", "")
 	var err error
 	caller.Specification, err = openapi3.NewLoader().LoadFromData(body)
-	Check(t, err)
-	Check(t, caller.Specification.Validate(t.Context()))
+	testkit.RequireNoError(t, err)
+	testkit.RequireNoError(t, caller.Specification.Validate(t.Context()))
 	return caller
 }
 
@@ -36,15 +37,15 @@ func NewCaller(t testing.TB, url, token string) *Caller {
 func (c *Caller) Call(t testing.TB, method, target, body string) (int, []byte) {
 	t.Helper()
 	request, err := http.NewRequestWithContext(t.Context(), method, c.URL+target, strings.NewReader(body))
-	Check(t, err)
+	testkit.RequireNoError(t, err)
 	if c.Token != "" {
 		request.Header.Set("Authorization", "Bearer "+c.Token)
 	}
 	response, err := http.DefaultClient.Do(request)
-	Check(t, err)
+	testkit.RequireNoError(t, err)
 	defer response.Body.Close()
 	reply, err := io.ReadAll(response.Body)
-	Check(t, err)
+	testkit.RequireNoError(t, err)
 	if c.Specification == nil {
 		return response.StatusCode, reply
 	}

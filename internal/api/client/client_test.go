@@ -17,6 +17,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/api/client"
 	"github.com/rivermark/sketchmon/internal/pki"
 	"github.com/rivermark/sketchmon/internal/query"
+	"github.com/rivermark/sketchmon/internal/testkit"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
@@ -24,7 +25,7 @@ var topRequest = query.Request{Dimension: traffic.Customer}
 
 func newClient(t *testing.T, config client.Config) *client.Client {
 	result, err := client.New(config)
-	apitest.Check(t, err)
+	testkit.RequireNoError(t, err)
 	t.Cleanup(result.Close)
 	return result
 }
@@ -116,14 +117,14 @@ func TestTwoHundredConcurrentClientsAreNotThrottled(t *testing.T) {
 
 func TestClientVerifiesTheAuthority(t *testing.T) {
 	authority, err := pki.NewAuthority()
-	apitest.Check(t, err)
+	testkit.RequireNoError(t, err)
 	otherAuthority, err := pki.NewAuthority()
-	apitest.Check(t, err)
+	testkit.RequireNoError(t, err)
 	identity, err := pki.IssueCoordinator(authority, "c1")
-	apitest.Check(t, err)
+	testkit.RequireNoError(t, err)
 	server := httptest.NewUnstartedServer(api.NewHandler(api.Options{Backend: apitest.NewBackend(t), ReadToken: "read"}))
 	server.TLS, err = pki.NewServerConfig(identity)
-	apitest.Check(t, err)
+	testkit.RequireNoError(t, err)
 	server.StartTLS()
 	defer server.Close()
 	for index, trusted := range []pki.KeyPair{authority, otherAuthority} {
@@ -143,8 +144,8 @@ func TestConfigRefusesUnsafeURLs(t *testing.T) {
 }
 
 func TestReadFleetFile(t *testing.T) {
-	edges, err := client.ReadFleetFile(apitest.WriteFile(t, "fleet.csv", "\ufeffFleet;;\r\n\r\nRegion;Name;Peak packet rate;Shard\r\nfra;fra-1;3E+06;1\r\nzürich;007;;\r\n;;;\r\n"))
-	apitest.Check(t, err)
+	edges, err := client.ReadFleetFile(testkit.WriteFile(t, "fleet.csv", "\ufeffFleet;;\r\n\r\nRegion;Name;Peak packet rate;Shard\r\nfra;fra-1;3E+06;1\r\nzürich;007;;\r\n;;;\r\n"))
+	testkit.RequireNoError(t, err)
 	if len(edges) != 2 || edges[0].PeakPacketRate != 3e6 || *edges[0].Shard != 1 || edges[1].Shard != nil ||
 		!slices.Equal([]string{edges[0].Name, edges[0].Region, edges[1].Name, edges[1].Region}, []string{"fra-1", "fra", "007", "zürich"}) {
 		t.Errorf("edges = %+v", edges)
@@ -157,7 +158,7 @@ func TestReadFleetFile(t *testing.T) {
 		"edge,region\na,\n":                         `region name ""`,
 		"edge,region,peak_packet_rate\na,b,3.000\n": "3.000",
 	} {
-		if _, err := client.ReadFleetFile(apitest.WriteFile(t, "fleet.csv", content)); err == nil || !strings.Contains(err.Error(), expected) {
+		if _, err := client.ReadFleetFile(testkit.WriteFile(t, "fleet.csv", content)); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("%q gives %v, expected %q", content, err, expected)
 		}
 	}

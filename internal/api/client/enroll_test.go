@@ -16,6 +16,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/credential"
 	"github.com/rivermark/sketchmon/internal/pki"
 	"github.com/rivermark/sketchmon/internal/query"
+	"github.com/rivermark/sketchmon/internal/testkit"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
@@ -76,9 +77,9 @@ func TestEnrollLosesNoCredentialWithTheReply(t *testing.T) {
 	if err := enroll(directory, "a", "b"); !errors.Is(err, query.ErrNoQuorum) {
 		t.Fatalf("the first call gives %v, expected the lost reply", err)
 	}
-	apitest.Check(t, enroll(directory, "c")) // An unrelated call must keep the pending tokens.
-	apitest.Check(t, enroll(directory, "a", "b"))
-	apitest.Check(t, enroll(directory, "a", "b", "c", "d"))
+	testkit.RequireNoError(t, enroll(directory, "c")) // An unrelated call must keep the pending tokens.
+	testkit.RequireNoError(t, enroll(directory, "a", "b"))
+	testkit.RequireNoError(t, enroll(directory, "a", "b", "c", "d"))
 
 	entries, err := os.ReadDir(directory)
 	if err != nil || len(entries) != 4 || len(server.edges) != 4 {
@@ -87,9 +88,9 @@ func TestEnrollLosesNoCredentialWithTheReply(t *testing.T) {
 	for index, edge := range server.edges {
 		path := client.CredentialPath(directory, edge.Name)
 		saved, err := credential.Load(path)
-		apitest.Check(t, err)
+		testkit.RequireNoError(t, err)
 		info, err := os.Stat(path)
-		apitest.Check(t, err)
+		testkit.RequireNoError(t, err)
 		if saved.EdgeID != edge.ID || !pki.VerifyToken(saved.Token, server.hashes[index]) || info.Mode().Perm() != 0o600 {
 			t.Errorf("%s has mode %s and edge ID %d, or a token that the cluster refuses", path, info.Mode(), saved.EdgeID)
 		}
@@ -101,8 +102,8 @@ func TestEnrollLosesNoCredentialWithTheReply(t *testing.T) {
 
 func TestEnrollOverwritesNoOtherFile(t *testing.T) {
 	server, directory := &rosterServer{}, t.TempDir()
-	apitest.Check(t, startRosterServer(t, &rosterServer{})(directory, "other-cluster"))
-	apitest.Check(t, os.WriteFile(client.CredentialPath(directory, "notes"), []byte("todo: 1\n"), 0o600))
+	testkit.RequireNoError(t, startRosterServer(t, &rosterServer{})(directory, "other-cluster"))
+	testkit.RequireNoError(t, os.WriteFile(client.CredentialPath(directory, "notes"), []byte("todo: 1\n"), 0o600))
 	enroll := startRosterServer(t, server)
 	for name, expected := range map[string]string{"other-cluster": "revoked or belongs to another cluster", "notes": "not a credential", "../a": "edge name"} {
 		if err := enroll(directory, "new", name); !strings.Contains(fmt.Sprint(err), expected) || len(server.edges) > 0 {
