@@ -19,8 +19,8 @@ const (
 	legendHeight            = 30
 )
 
-// styles tells series apart by dashes as well as by colour.
-var styles = []struct{ colour, dashes string }{{"#0072b2", "none"}, {"#d55e00", "none"}, {"#009e73", "6 3"}, {"#cc79a7", "2 3"}, {"#444444", "10 4"}}
+// styles tells series apart by dashes as well as by color.
+var styles = []struct{ color, dashes string }{{"#0072b2", "none"}, {"#d55e00", "none"}, {"#009e73", "6 3"}, {"#cc79a7", "2 3"}, {"#444444", "10 4"}}
 
 type point struct{ x, y float64 }
 
@@ -89,7 +89,7 @@ func (c *chart) draw(svg *bytes.Buffer) {
 
 func drawLine(svg *bytes.Buffer, path string, seriesIndex int) {
 	style := styles[seriesIndex]
-	fmt.Fprintf(svg, "<path d='%s' fill='none' stroke='%s' stroke-width='2' stroke-dasharray='%s'/>\n", path, style.colour, style.dashes)
+	fmt.Fprintf(svg, "<path d='%s' fill='none' stroke='%s' stroke-width='2' stroke-dasharray='%s'/>\n", path, style.color, style.dashes)
 }
 
 // writeCharts writes charts side by side, above the legend of the first, if -plots is set.

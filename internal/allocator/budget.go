@@ -15,7 +15,7 @@ type work struct {
 
 // computeBudget returns the sampled packets that the fleet may take in an epoch.
 func (s *solution) computeBudget() float64 {
-	return s.terms.Budgets.FleetSampleRate(int(s.countEdges())) * epochSeconds
+	return s.fleetContract.Budgets.FleetSampleRate(int(s.countEdges())) * epochSeconds
 }
 
 func (s *solution) countEdges() float64 {
@@ -64,7 +64,7 @@ func (s *solution) computeWork(maxMeanProbability float64) work {
 // meanProbability. In the worst case it comes from the edges that sample least. It starts from
 // the nominal work: after a flash crowd, the high forecasts already hold a surge.
 func (s *solution) computeSurgeWork(w work, meanProbability float64) float64 {
-	movedLoad := s.terms.Budgets.SurgeShare * s.price.Load.Expected * (1 + forecast.Margin)
+	movedLoad := s.fleetContract.Budgets.SurgeShare * s.price.Load.Expected * (1 + forecast.Margin)
 	return w.nominal + movedLoad*max(meanProbability-w.lowestProbability, 0)
 }
 

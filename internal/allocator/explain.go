@@ -69,7 +69,7 @@ func (p *Planner) ExplainEdge(edge traffic.EdgeID, now time.Time) (EdgeExplanati
 func (s *solution) explain() FleetExplanation {
 	e := FleetExplanation{
 		EdgeCount: int(s.countEdges()), Load: explainLoad(s.price.Load), SampleRateBudget: s.computeBudget() / epochSeconds,
-		Accuracy: s.explainAccuracy(s.listStrata(), s.policy.newGoal(s.terms.Fleet, s.price.Load.Low)),
+		Accuracy: s.explainAccuracy(s.listStrata(), s.policy.newGoal(s.fleetContract.Fleet, s.price.Load.Low)),
 		Regions:  []RegionExplanation{}, Shortfalls: []Shortfall{}, Watches: []WatchExplanation{},
 	}
 	load := 1.0
@@ -86,7 +86,7 @@ func (s *solution) explain() FleetExplanation {
 			Region: r.Name, EdgeCount: int(r.EdgeCount), Load: explainLoad(r.Load), MinProbability: 1,
 			Cost:            Cost{SampleRate: r.watchWork / epochSeconds},
 			SurgeSampleRate: s.computeSurgeWork(w, r.computeMeanProbability(1)) / epochSeconds,
-			Accuracy:        s.explainAccuracy(r.strata, s.policy.newGoal(s.terms.Region, r.Load.Low)),
+			Accuracy:        s.explainAccuracy(r.strata, s.policy.newGoal(s.fleetContract.Region, r.Load.Low)),
 		}
 		for j := range r.strata {
 			planned := &r.strata[j]
@@ -133,7 +133,7 @@ func (s *solution) explainAccuracy(strata []stratum, g goal) Accuracy {
 }
 
 func (s *solution) explainEdgeAccuracy(planned *stratum) Accuracy {
-	g := s.policy.newGoal(s.terms.Edge, planned.Load.Low)
+	g := s.policy.newGoal(s.fleetContract.Edge, planned.Load.Low)
 	if !g.isSet() {
 		return Accuracy{}
 	}

@@ -33,8 +33,8 @@ type testEdge struct {
 // testFleet runs planners and controllers in a closed loop, in virtual time.
 type testFleet struct {
 	testing.TB
-	edges []*testEdge
-	terms contract.Contract
+	edges         []*testEdge
+	fleetContract contract.Contract
 	// planners has one element for each shard. Region i belongs to shard i % len(planners).
 	planners []*Planner
 	shardOf  map[string]int
@@ -69,9 +69,9 @@ func appendEdge(edges []*testEdge, region string, rate float64) []*testEdge {
 	return append(edges, &testEdge{Edge: traffic.Edge{ID: traffic.EdgeID(id), Name: strconv.Itoa(id), Region: region}, baseRate: rate, exporterRate: 1})
 }
 
-func newTestFleet(tb testing.TB, terms contract.Contract, edges []*testEdge, shardCount int) *testFleet {
+func newTestFleet(tb testing.TB, fleetContract contract.Contract, edges []*testEdge, shardCount int) *testFleet {
 	f := &testFleet{
-		TB: tb, edges: edges, terms: terms, planners: make([]*Planner, shardCount), shardOf: map[string]int{}, epoch: firstEpoch,
+		TB: tb, edges: edges, fleetContract: fleetContract, planners: make([]*Planner, shardCount), shardOf: map[string]int{}, epoch: firstEpoch,
 		rate: func(edge *testEdge, _ float64) float64 { return edge.baseRate },
 	}
 	for _, edge := range edges {
@@ -86,7 +86,7 @@ func newTestFleet(tb testing.TB, terms contract.Contract, edges []*testEdge, sha
 }
 
 func (f *testFleet) buildConfig(shard int, policy Policy) Config {
-	config := Config{Contract: f.terms, Sketch: traffic.SketchKeyed, Policy: policy, ParseKey: func(_ traffic.Dimension, text string) (traffic.Key, error) {
+	config := Config{Contract: f.fleetContract, Sketch: traffic.SketchKeyed, Policy: policy, ParseKey: func(_ traffic.Dimension, text string) (traffic.Key, error) {
 		value, err := strconv.ParseUint(text, 10, 64)
 		return traffic.Key{Value: value}, err
 	}}
@@ -217,13 +217,13 @@ func (f *testFleet) measureErrors() map[ScopeKind]float64 {
 	}
 	regions := map[string][]*testEdge{}
 	for _, edge := range f.edges {
-		measureScope(ScopeEdge, f.terms.Edge, []*testEdge{edge})
+		measureScope(ScopeEdge, f.fleetContract.Edge, []*testEdge{edge})
 		regions[edge.Region] = append(regions[edge.Region], edge)
 	}
 	for _, edges := range regions {
-		measureScope(ScopeRegion, f.terms.Region, edges)
+		measureScope(ScopeRegion, f.fleetContract.Region, edges)
 	}
-	measureScope(ScopeFleet, f.terms.Fleet, f.edges)
+	measureScope(ScopeFleet, f.fleetContract.Fleet, f.edges)
 	return errors
 }
 
@@ -239,7 +239,7 @@ func (f *testFleet) checkTargets() {
 
 func (f *testFleet) checkBudget() {
 	f.Helper()
-	if actual, budget := f.measureSampleRate(), f.terms.Budgets.FleetSampleRate(len(f.edges)); actual > budget {
+	if actual, budget := f.measureSampleRate(), f.fleetContract.Budgets.FleetSampleRate(len(f.edges)); actual > budget {
 		f.Errorf("epoch %d: %.0f samples/s, expected at most %.0f", f.epoch-1-firstEpoch, actual, budget)
 	}
 }

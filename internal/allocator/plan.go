@@ -74,12 +74,12 @@ func (l planLimit) computeRates(loadChange float64) rates {
 // default contract's tightest edge does, within an equal share of the default fleet budget.
 var builtInPlan = func() plan {
 	const weight = 12
-	terms := contract.Default()
+	fleetContract := contract.Default()
 	limit := planLimit{rates: rates{weight: weight}, minPackets: 1}
 	return plan{
-		kind: planProvisional, policy: newEdgePolicy(model{}, terms),
+		kind: planProvisional, policy: newEdgePolicy(model{}, fleetContract),
 		load: unknownLoad, lowShare: 1 - forecast.Margin, highShare: 1 + forecast.Margin, byteScale: defaultByteScale,
-		minWeight: 1, watchWeight: maxWeight, allowance: terms.Budgets.FleetSampleRatePerEdge * epochSeconds,
+		minWeight: 1, watchWeight: maxWeight, allowance: fleetContract.Budgets.FleetSampleRatePerEdge * epochSeconds,
 		region: limit, fleet: limit,
 	}
 }()

@@ -195,8 +195,8 @@ func (p *Planner) planEdge(edge *edgeState, r *region) plan {
 	fleetRates.weight = min(fleetRates.weight, s.price.WatchMaxWeight)
 	planned.narrow(fleetRates, ConstraintWatch)
 	planned.applyWatchWeight(next.watchWeight)
-	next.region = newPlanLimit(regionRates, s.terms.Region, r.Load.Low)
-	next.fleet = newPlanLimit(fleetRates, s.terms.Fleet, s.price.Load.Low)
+	next.region = newPlanLimit(regionRates, s.fleetContract.Region, r.Load.Low)
+	next.fleet = newPlanLimit(fleetRates, s.fleetContract.Fleet, s.price.Load.Low)
 	next.allowance = s.price.chooseAllowance(load.Expected*(1+forecast.Margin)/planned.weight, edge.sentPlan.allowance)
 	edge.rates, edge.binding = planned.rates, planned.binding
 

@@ -131,9 +131,9 @@ func TestNewLeaderKeepsRatesUntilItKnowsLoads(t *testing.T) {
 
 func TestShardsPlanAsOnePlannerDoes(t *testing.T) {
 	t.Parallel()
-	terms := contract.Default()
-	terms.Budgets.FleetSampleRatePerEdge = 2600 // The surge constraint binds.
-	single, sharded := newTestFleet(t, terms, newSteadyEdges(20), 1).runEpochs(3), newTestFleet(t, terms, newSteadyEdges(20), 4).runEpochs(3)
+	fleetContract := contract.Default()
+	fleetContract.Budgets.FleetSampleRatePerEdge = 2600 // The surge constraint binds.
+	single, sharded := newTestFleet(t, fleetContract, newSteadyEdges(20), 1).runEpochs(3), newTestFleet(t, fleetContract, newSteadyEdges(20), 4).runEpochs(3)
 	sharded.checkTargets()
 	for i, expected := range single.edges {
 		if actual := sharded.edges[i]; math.Abs(actual.weight/expected.weight-1) > 0.05 {
@@ -242,12 +242,12 @@ func TestTargetsGiveWayInOrder(t *testing.T) {
 	t.Parallel()
 	f := newSteadyFleet(t, 1).runEpochs(2)
 	for _, surgeShare := range []float64{0, 0.6} {
-		terms := contract.Default()
-		terms.Budgets.SurgeShare, terms.Budgets.MinFleetSampleRate = surgeShare, 1
+		fleetContract := contract.Default()
+		fleetContract.Budgets.SurgeShare, fleetContract.Budgets.MinFleetSampleRate = surgeShare, 1
 		var stages []string
 		for perEdge := 3000.0; perEdge > 300; perEdge *= 0.95 {
-			terms.Budgets.FleetSampleRatePerEdge = perEdge
-			explanation := f.planners[0].DryRun(f.epoch.Start(), terms)
+			fleetContract.Budgets.FleetSampleRatePerEdge = perEdge
+			explanation := f.planners[0].DryRun(f.epoch.Start(), fleetContract)
 			if explanation.SurgeSampleRate > explanation.SampleRateBudget*1.002 {
 				t.Errorf("surge of %.0f samples/s for a budget of %.0f", explanation.SurgeSampleRate, explanation.SampleRateBudget)
 			}
@@ -259,7 +259,7 @@ func TestTargetsGiveWayInOrder(t *testing.T) {
 				}
 			}
 			stages = append(stages, stage)
-			withoutEdges := terms
+			withoutEdges := fleetContract
 			withoutEdges.Edge = contract.Target{}
 			if actual, least := countMissedRegions(explanation), countMissedRegions(f.planners[0].DryRun(f.epoch.Start(), withoutEdges)); actual > least {
 				t.Errorf("%d regions gave way, but only %d would if the edge targets did first", actual, least)
@@ -287,7 +287,7 @@ func TestExporterRateLimitsOnlyItsOwnScopes(t *testing.T) {
 		t.Errorf("probabilities %g and %g, for a weight of %g beside %g", coarse.probability, fine.probability, fine.weight, f.edges[401].weight)
 	}
 	if f.edges[201].weight > 15 {
-		t.Errorf("the coarse exporter's neighbour has weight %g, expected its region's usual one", f.edges[201].weight)
+		t.Errorf("the coarse exporter's neighbor has weight %g, expected its region's usual one", f.edges[201].weight)
 	}
 	shortfalls := f.explain().Shortfalls
 	if len(shortfalls) != 2 || slices.ContainsFunc(shortfalls, func(s Shortfall) bool { return s.Count != 1 || s.GaveWayTo != ConstraintExporterRate }) {
@@ -299,9 +299,9 @@ func TestByteLimitRaisesQuantumOrIsReported(t *testing.T) {
 	t.Parallel()
 	f := newSteadyFleet(t, 1).runEpochs(3)
 	for limit, expectsShortfall := range map[int]bool{96 << 10: false, 16 << 10: true} {
-		terms := contract.Default()
-		terms.Budgets.SummaryBytes = limit
-		explanation := f.planners[0].DryRun(f.epoch.Start(), terms)
+		fleetContract := contract.Default()
+		fleetContract.Budgets.SummaryBytes = limit
+		explanation := f.planners[0].DryRun(f.epoch.Start(), fleetContract)
 		if (explanation.Accuracy.GaveWayTo == ConstraintSummaryBytes) != expectsShortfall {
 			t.Errorf("byte limit %d: fleet accuracy %+v", limit, explanation.Accuracy)
 		}
@@ -315,14 +315,14 @@ func TestRandomFleetsKeepToBudgets(t *testing.T) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		draw := func(low, high float64) float64 { return low * math.Pow(high/low, random.Float64()) }
 		drawOrZero := func(low, high float64) float64 { return draw(low, high) * float64(min(random.IntN(5), 1)) }
-		terms := contract.Default()
-		for _, target := range []*contract.Target{&terms.Fleet, &terms.Region, &terms.Edge} {
+		fleetContract := contract.Default()
+		for _, target := range []*contract.Target{&fleetContract.Fleet, &fleetContract.Region, &fleetContract.Edge} {
 			*target = contract.Target{RelativeError: drawOrZero(0.005, 1), MinShare: drawOrZero(1e-5, 1), MinPackets: draw(1, 1e6)}
 		}
-		terms.Budgets = contract.Budgets{
+		fleetContract.Budgets = contract.Budgets{
 			EdgeSampleRate: draw(1e3, 1e7), MinFleetSampleRate: draw(1e3, 1e8), SurgeShare: drawOrZero(0.1, 1), SummaryBytes: contract.MaxSummaryBytes,
 		}
-		terms.Watches = []contract.Watch{{Dimension: traffic.Customer, Key: "1", RelativeError: draw(0.001, 1), MinPackets: drawOrZero(1, 1e5)}}[:random.IntN(2)]
+		fleetContract.Watches = []contract.Watch{{Dimension: traffic.Customer, Key: "1", RelativeError: draw(0.001, 1), MinPackets: drawOrZero(1, 1e5)}}[:random.IntN(2)]
 		var edges []*testEdge
 		for range int(draw(1, 100)) {
 			edges = appendEdge(edges, fmt.Sprint(random.IntN(5)), drawOrZero(1, 1e7))
@@ -330,7 +330,7 @@ func TestRandomFleetsKeepToBudgets(t *testing.T) {
 			edge.PeakPacketRate, edge.watchedRate = drawOrZero(1e4, 1e7), edge.baseRate*drawOrZero(1e-4, 1)
 		}
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			f := newTestFleet(t, terms, edges, 1).runEpochs(4)
+			f := newTestFleet(t, fleetContract, edges, 1).runEpochs(4)
 			f.checkBudget()
 			explanation := f.explain()
 			for kind, multiple := range f.measureErrors() {
@@ -341,8 +341,8 @@ func TestRandomFleetsKeepToBudgets(t *testing.T) {
 			explanations := []any{explanation}
 			for _, edge := range edges {
 				explanations = append(explanations, f.explainEdge(edge))
-				if peakSamples := max(edge.PeakPacketRate, edge.baseRate) / edge.weight; peakSamples > terms.Budgets.EdgeSampleRate {
-					t.Errorf("edge %d would take %.0f samples/s, expected at most %.0f", edge.ID, peakSamples, terms.Budgets.EdgeSampleRate)
+				if peakSamples := max(edge.PeakPacketRate, edge.baseRate) / edge.weight; peakSamples > fleetContract.Budgets.EdgeSampleRate {
+					t.Errorf("edge %d would take %.0f samples/s, expected at most %.0f", edge.ID, peakSamples, fleetContract.Budgets.EdgeSampleRate)
 				}
 			}
 			_, err := json.Marshal(explanations)

@@ -94,16 +94,16 @@ func (b *baseline) chooseRates(s *stratum) rates {
 // one edge can set the whole fleet's rate.
 func (p problem) solveBaseline(policy Policy, regions []*regionState) *solution {
 	// A baseline ignores the fleet budget.
-	budgets := p.terms.Budgets
-	p.terms.Budgets.MinFleetSampleRate = maxPacketRate * maxWeight
+	budgets := p.fleetContract.Budgets
+	p.fleetContract.Budgets.MinFleetSampleRate = maxPacketRate * maxWeight
 	s := p.solveWith(maxBytePrice, false, nil)
-	m, terms, own := s.policy.model, p.terms, p.shards[0]
+	m, fleetContract, own := s.policy.model, p.fleetContract, p.shards[0]
 	b := &baseline{policy: policy, weight: maxWeight, sampleCount: 1}
-	fleetWeight := m.findMaxWeight(m.newGoal(terms.Fleet, own.Load.Low), 0)
+	fleetWeight := m.findMaxWeight(m.newGoal(fleetContract.Fleet, own.Load.Low), 0)
 	for i, state := range regions {
-		regionWeight := min(fleetWeight, m.findMaxWeight(m.newGoal(terms.Region, own.Regions[i].Load.Low), 0))
+		regionWeight := min(fleetWeight, m.findMaxWeight(m.newGoal(fleetContract.Region, own.Regions[i].Load.Low), 0))
 		for _, edge := range state.edges {
-			weight := min(regionWeight, m.findMaxWeight(m.newGoal(terms.Edge, edge.class.Load.Low), 0))
+			weight := min(regionWeight, m.findMaxWeight(m.newGoal(fleetContract.Edge, edge.class.Load.Low), 0))
 			b.weight, b.sampleCount = min(b.weight, weight), max(b.sampleCount, edge.class.Load.Expected/weight)
 		}
 	}
@@ -127,7 +127,7 @@ func (p problem) solveBaseline(policy Policy, regions []*regionState) *solution 
 		})
 		s = solveAt(b.weight)
 	}
-	s.baseline, s.terms.Budgets = b, budgets
+	s.baseline, s.fleetContract.Budgets = b, budgets
 	for i := range s.regions {
 		for j := range s.regions[i].strata {
 			s.regions[i].strata[j].rates = b.chooseRates(&s.regions[i].strata[j])

@@ -17,7 +17,7 @@ func (p problem) solveByPriority(watches []watch) *solution {
 		return full
 	}
 
-	if best.countShortfalls()[regionShortfalls] > 0 && p.terms.Edge.IsSet() {
+	if best.countShortfalls()[regionShortfalls] > 0 && p.fleetContract.Edge.IsSet() {
 		if dropped := p.solveWith(0, true, nil); dropped.countShortfalls().compare(best.countShortfalls()) < 0 {
 			best = dropped
 		}

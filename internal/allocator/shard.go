@@ -99,8 +99,8 @@ func (p *Planner) ImportPrice(encoded []byte) error {
 }
 
 // newProblem returns the problem of own, followed by the imported figures in a fixed order.
-func (p *Planner) newProblem(terms contract.Contract, own *figures) problem {
-	result := problem{sketch: p.config.Sketch, terms: terms, shards: []*figures{own}}
+func (p *Planner) newProblem(fleetContract contract.Contract, own *figures) problem {
+	result := problem{sketch: p.config.Sketch, fleetContract: fleetContract, shards: []*figures{own}}
 	for _, name := range slices.Sorted(maps.Keys(p.exchange.shards)) {
 		shard := p.exchange.shards[name]
 		result.shards = append(result.shards, shard.figures)
@@ -116,7 +116,7 @@ func (p *Planner) newProblem(terms contract.Contract, own *figures) problem {
 func (e *exchange) solveShard(p problem) *solution {
 	isCutOff := e.now.Sub(e.pricedAt) > exchangeTimeout && e.budget > 0
 	if isCutOff {
-		p.terms.Budgets.FleetSampleRatePerEdge, p.terms.Budgets.MinFleetSampleRate, p.terms.Budgets.SurgeShare = 0, e.budget/epochSeconds, 0
+		p.fleetContract.Budgets.FleetSampleRatePerEdge, p.fleetContract.Budgets.MinFleetSampleRate, p.fleetContract.Budgets.SurgeShare = 0, e.budget/epochSeconds, 0
 	}
 	s := p.solveRegions(*e.price)
 	for range maxRoundCount {

@@ -15,9 +15,9 @@ const maxRoundCount = 3
 
 // problem is the solver's input.
 type problem struct {
-	sketch traffic.SketchKind
-	terms  contract.Contract
-	shards []*figures
+	sketch        traffic.SketchKind
+	fleetContract contract.Contract
+	shards        []*figures
 	// reservedWork is the part of the fleet budget that cut-off shards may use beyond their figures.
 	reservedWork float64
 	// uniformWeight, if not 0, is the weight of every edge. Only PolicyUniformRounded sets it.
@@ -109,11 +109,11 @@ func (p problem) solveWith(bytePrice float64, isEdgeTargetDropped bool, watches 
 // solveRegions meets the targets of edges and regions.
 func (p problem) solveRegions(fleetPrice price) *solution {
 	s := &solution{problem: p, price: fleetPrice}
-	terms := p.terms
+	fleetContract := p.fleetContract
 	if fleetPrice.IsEdgeTargetDropped {
-		terms.Edge = contract.Target{}
+		fleetContract.Edge = contract.Target{}
 	}
-	s.policy = newEdgePolicy(model{p.sketch == traffic.SketchCount, fleetPrice.BytePrice}, terms)
+	s.policy = newEdgePolicy(model{p.sketch == traffic.SketchCount, fleetPrice.BytePrice}, fleetContract)
 	s.policy.uniformWeight = p.uniformWeight
 	for _, shard := range p.shards {
 		for i := range shard.Regions {
@@ -129,14 +129,14 @@ func (s *solution) solveRegion(r *region) {
 	for _, c := range r.Classes {
 		r.regionalStrata = append(r.regionalStrata, s.policy.newStratum(c, r.minWeight, s.price.BudgetCause))
 	}
-	r.limit, r.isFeasible = s.policy.solveScope(r.regionalStrata, s.policy.newGoal(s.terms.Region, r.Load.Low), r.limit)
+	r.limit, r.isFeasible = s.policy.solveScope(r.regionalStrata, s.policy.newGoal(s.fleetContract.Region, r.Load.Low), r.limit)
 	narrowAll(r.regionalStrata, r.limit, ConstraintRegionTarget)
 }
 
 // solveFleetTarget sets the fleet's limit, and drops the watches' limit, which depends on it.
 func (s *solution) solveFleetTarget() {
 	strata := s.concatenate(func(r *region) []stratum { return r.regionalStrata })
-	s.price.Limit, s.isFeasible = s.policy.solveScope(strata, s.policy.newGoal(s.terms.Fleet, s.price.Load.Low), s.price.Limit)
+	s.price.Limit, s.isFeasible = s.policy.solveScope(strata, s.policy.newGoal(s.fleetContract.Fleet, s.price.Load.Low), s.price.Limit)
 	s.price.WatchMaxWeight = maxWeight
 }
 

@@ -30,9 +30,9 @@ func drawProblem(random *rand.Rand) problem {
 		}
 		shard.Regions, shard.Load = append(shard.Regions, r), shard.Load.Add(r.Load)
 	}
-	terms := contract.Default()
-	terms.Budgets.SummaryBytes, terms.Budgets.MinFleetSampleRate = contract.MaxSummaryBytes, draw(3e6, 3e7)
-	return problem{sketch: traffic.SketchKeyed, terms: terms, shards: []*figures{shard}}
+	fleetContract := contract.Default()
+	fleetContract.Budgets.SummaryBytes, fleetContract.Budgets.MinFleetSampleRate = contract.MaxSummaryBytes, draw(3e6, 3e7)
+	return problem{sketch: traffic.SketchKeyed, fleetContract: fleetContract, shards: []*figures{shard}}
 }
 
 // evaluate returns the cost of s, and the sum of the shares by which it breaks each constraint.
@@ -44,14 +44,14 @@ func evaluate(s *solution) (cost, violation float64) {
 		for j := range r.strata {
 			planned := &r.strata[j]
 			cost += planned.Count * model{bytePrice: s.price.BytePrice}.estimateCost(planned.rates, planned.Load.Expected)
-			exceed(s.explainEdgeAccuracy(planned).PlannedError, s.terms.Edge.RelativeError)
+			exceed(s.explainEdgeAccuracy(planned).PlannedError, s.fleetContract.Edge.RelativeError)
 			exceed(planned.ownMinWeight, planned.weight)
 			exceed(max(planned.weight, planned.quantum), planned.Load.Expected/minSampleCount)
 		}
-		exceed(s.policy.computeScopeError(r.strata, s.policy.newGoal(s.terms.Region, r.Load.Low)), s.terms.Region.RelativeError)
+		exceed(s.policy.computeScopeError(r.strata, s.policy.newGoal(s.fleetContract.Region, r.Load.Low)), s.fleetContract.Region.RelativeError)
 		exceed(s.computeSurgeWork(w, r.computeMeanProbability(1)), s.computeBudget())
 	}
-	exceed(s.policy.computeScopeError(s.listStrata(), s.policy.newGoal(s.terms.Fleet, s.price.Load.Low)), s.terms.Fleet.RelativeError)
+	exceed(s.policy.computeScopeError(s.listStrata(), s.policy.newGoal(s.fleetContract.Fleet, s.price.Load.Low)), s.fleetContract.Fleet.RelativeError)
 	return cost, violation
 }
 

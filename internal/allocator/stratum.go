@@ -38,12 +38,12 @@ type edgePolicy struct {
 	uniformWeight float64
 }
 
-func newEdgePolicy(m model, terms contract.Contract) edgePolicy {
+func newEdgePolicy(m model, fleetContract contract.Contract) edgePolicy {
 	return edgePolicy{
 		model:          m,
-		target:         terms.Edge,
-		edgeSampleRate: terms.Budgets.EdgeSampleRate,
-		byteLimit:      float64(terms.Budgets.SummaryBytes),
+		target:         fleetContract.Edge,
+		edgeSampleRate: fleetContract.Budgets.EdgeSampleRate,
+		byteLimit:      float64(fleetContract.Budgets.SummaryBytes),
 	}
 }
 

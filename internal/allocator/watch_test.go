@@ -31,9 +31,9 @@ func TestWatch(t *testing.T) {
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			t.Parallel()
-			terms := contract.Default()
-			terms.Watches = []contract.Watch{{Dimension: traffic.Customer, Key: "1", RelativeError: test.relativeError}, {Dimension: traffic.Customer, Key: "unknown", RelativeError: 0.1}}
-			f := newTestFleet(t, terms, newSteadyEdges(20), 2)
+			fleetContract := contract.Default()
+			fleetContract.Watches = []contract.Watch{{Dimension: traffic.Customer, Key: "1", RelativeError: test.relativeError}, {Dimension: traffic.Customer, Key: "unknown", RelativeError: 0.1}}
+			f := newTestFleet(t, fleetContract, newSteadyEdges(20), 2)
 			watched := f.edges[200:220]
 			for _, edge := range watched {
 				edge.watchedRate = test.packetRate / 20
@@ -77,13 +77,13 @@ func TestDryRunPricesNewWatchFromSummaries(t *testing.T) {
 		f.check(err)
 		summaries = append(summaries, sealed)
 	}
-	terms := contract.Default()
-	terms.Watches = []contract.Watch{{Dimension: traffic.Customer, Key: "1", RelativeError: 0.1}}
-	actual := f.planners[0].DryRun(f.epoch.Start(), terms, summaries...).Watches[0]
+	fleetContract := contract.Default()
+	fleetContract.Watches = []contract.Watch{{Dimension: traffic.Customer, Key: "1", RelativeError: 0.1}}
+	actual := f.planners[0].DryRun(f.epoch.Start(), fleetContract, summaries...).Watches[0]
 	if math.Round(actual.PacketRate) != 320 || actual.EdgeCount != 20 || actual.ExtraSampleRate <= 0 {
 		t.Errorf("watch %+v, expected a price for 320 packets/s on 20 edges", actual)
 	}
-	if actual := f.planners[0].DryRun(f.epoch.Start(), terms).Watches[0]; actual.EdgeCount != 0 {
+	if actual := f.planners[0].DryRun(f.epoch.Start(), fleetContract).Watches[0]; actual.EdgeCount != 0 {
 		t.Errorf("the first dry run left the key on %d edges", actual.EdgeCount)
 	}
 }
@@ -91,11 +91,11 @@ func TestDryRunPricesNewWatchFromSummaries(t *testing.T) {
 // newWatchingPlanner returns the planner of a steady fleet, and the time. The watched key k has
 // about the k-th share of a Zipf distribution on every edge, so a later watch costs more.
 func newWatchingPlanner(tb testing.TB, watchCount int, relativeError float64) (*Planner, time.Time) {
-	terms := contract.Default()
+	fleetContract := contract.Default()
 	for index := range watchCount {
-		terms.Watches = append(terms.Watches, contract.Watch{Dimension: traffic.Customer, Key: fmt.Sprint(1 + 10*index), RelativeError: relativeError})
+		fleetContract.Watches = append(fleetContract.Watches, contract.Watch{Dimension: traffic.Customer, Key: fmt.Sprint(1 + 10*index), RelativeError: relativeError})
 	}
-	f := newTestFleet(tb, terms, newSteadyEdges(20), 1).runEpochs(1)
+	f := newTestFleet(tb, fleetContract, newSteadyEdges(20), 1).runEpochs(1)
 	planner, random := f.planners[0], rand.New(rand.NewPCG(1, 1))
 	for _, observation := range f.observations {
 		observation.WatchedPackets = map[WatchedKey]float64{}

@@ -58,8 +58,8 @@ func (a *archive) append(summaries []*summary.Summary) {
 	a.merged = nil
 }
 
-// span returns the first and the last retained epoch.
-func (a *archive) span() (first, last traffic.Epoch) {
+// getEpochRange returns the first and the last retained epoch.
+func (a *archive) getEpochRange() (first, last traffic.Epoch) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	return a.firstEpoch, a.firstEpoch + traffic.Epoch(len(a.epochs)) - 1

@@ -24,7 +24,7 @@ func (s *Simulation) Query(ctx context.Context, request query.Request) (*query.A
 	if !request.Start.IsZero() || !request.End.IsZero() {
 		return nil, errRangeUnsupported
 	}
-	_, epoch := s.archive.span()
+	_, epoch := s.archive.getEpochRange()
 	if request.Epoch != nil {
 		epoch = *request.Epoch
 	}
@@ -45,7 +45,7 @@ func (s *Simulation) Series(ctx context.Context, request api.SeriesRequest) (api
 		Dimension: request.Dimension, Measure: request.Measure, Key: request.Key,
 		Confidence: contract.Confidence, StepSeconds: int(request.Step.Seconds()), Points: []api.Point{},
 	}
-	first, last := s.archive.span()
+	first, last := s.archive.getEpochRange()
 	for epoch := max(first, traffic.EpochAt(request.Start)); epoch <= last && epoch.Start().Before(request.End); epoch++ {
 		answer, err := s.Query(ctx, query.Request{
 			Epoch: &epoch, Dimension: request.Dimension, Measure: request.Measure, Keys: []string{request.Key}, Region: request.Region, Edge: request.Edge,
@@ -75,7 +75,7 @@ func (s *Simulation) Status(context.Context) (api.Status, error) {
 
 // RegionLoads implements api.Backend.
 func (s *Simulation) RegionLoads(ctx context.Context, first, last traffic.Epoch) (rows []api.RegionLoad, err error) {
-	firstRetained, lastRetained := s.archive.span()
+	firstRetained, lastRetained := s.archive.getEpochRange()
 	for epoch := max(first, firstRetained); epoch <= min(last, lastRetained); epoch++ {
 		for _, region := range s.archive.roster.Regions() {
 			edges, err := s.EdgeLoads(ctx, epoch, region)

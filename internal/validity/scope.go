@@ -95,7 +95,7 @@ func (s *scopeCheck) queryTopRows(ctx context.Context, dimension traffic.Dimensi
 	return rows, nil
 }
 
-func holds(result query.Result, trueCount uint64) bool {
+func containsCount(result query.Result, trueCount uint64) bool {
 	return result.Lower <= float64(trueCount) && float64(trueCount) <= result.Upper
 }
 
@@ -204,7 +204,7 @@ func (s *scopeCheck) checkCounts(ctx context.Context, dimension traffic.Dimensio
 			for index, result := range answer.Results {
 				key := batch[index]
 				group := Group{Scope: answer.Scope, Dimension: dimension, Measure: measure, Decade: nameDecade(truth[key].Packets)}
-				s.tally.record(countHoldsTruth, group, holds(result, truth[key].In(measure)))
+				s.tally.record(countHoldsTruth, group, containsCount(result, truth[key].In(measure)))
 				if measure == traffic.Packets && slices.Contains(watchedKeys, key) {
 					s.tally.record(meetsWatchTarget, Group{Dimension: dimension, Key: texts[index]}, result.MeetsTarget)
 				} else if measure == traffic.Packets && hasTarget(key) {

@@ -118,7 +118,7 @@ func (c *Checker) parseTopRows(top *query.Answer) (rows []topRow, err error) {
 
 func (t *Tally) recordTopRows(scope string, dimension traffic.Dimension, rows []topRow, truth workload.Truth) {
 	for _, row := range rows {
-		t.record(topHoldsTruth, Group{Scope: scope, Dimension: dimension, Measure: row.measure}, holds(row.Result, truth.Named[row.key].In(row.measure)))
+		t.record(topHoldsTruth, Group{Scope: scope, Dimension: dimension, Measure: row.measure}, containsCount(row.Result, truth.Named[row.key].In(row.measure)))
 	}
 }
 

@@ -125,14 +125,14 @@ func newFleet(selected *scenario, edgeCount int, seed uint64) *fleet {
 	return f
 }
 
-// quietRegion returns the regions without hot edges in turn, from the last one.
-func (f *fleet) quietRegion(ordinal int) int {
+// findQuietRegion returns the regions without hot edges in turn, from the last one.
+func (f *fleet) findQuietRegion(ordinal int) int {
 	regionCount := len(f.regionSizes)
 	return regionCount - 1 - ordinal%max(regionCount-f.hotRegionCount, 1)
 }
 
-// noiseFactor returns the ratio of an edge's rate in epoch to its noiseless rate.
-func (f *fleet) noiseFactor(edge *fleetEdge, epoch int) float64 {
+// drawNoiseFactor returns the ratio of an edge's rate in epoch to its noiseless rate.
+func (f *fleet) drawNoiseFactor(edge *fleetEdge, epoch int) float64 {
 	knot, fraction := math.Modf(float64(epoch+edge.index)/driftEpochCount + 1<<20)
 	drift := (1-fraction)*toNormal(hashValues(f.seed, saltDrift, edge.index, int(knot))) +
 		fraction*toNormal(hashValues(f.seed, saltDrift, edge.index, int(knot)+1))
@@ -143,13 +143,13 @@ func (f *fleet) noiseFactor(edge *fleetEdge, epoch int) float64 {
 
 func (f *fleet) buildStreams(edgeIndex, epoch int) (counts stepCounts, streams *edgeStreams) {
 	edge := &f.edges[edgeIndex]
-	noiseFactor := f.noiseFactor(edge, epoch)
+	drawNoiseFactor := f.drawNoiseFactor(edge, epoch)
 	stepHash := hashValues(f.seed, saltStepNoise, edgeIndex, epoch)
 	var ordinaryCount, eventCount float64
 	for step := range StepCount {
 		seconds := (float64(epoch*StepCount+step) + 0.5) * StepDuration.Seconds()
 		stepHash = mixBits(stepHash)
-		scale := StepDuration.Seconds() * noiseFactor * (1 + stepNoise*math.Sqrt(3)*toUniform(stepHash))
+		scale := StepDuration.Seconds() * drawNoiseFactor * (1 + stepNoise*math.Sqrt(3)*toUniform(stepHash))
 		ordinaryCount += scale * f.scenario.rate(f, edge, seconds)
 		if f.event != nil {
 			eventCount += scale * f.scenario.eventRate(f, edge, seconds)
@@ -167,7 +167,7 @@ func (f *fleet) buildStreams(edgeIndex, epoch int) (counts stepCounts, streams *
 	return counts, streams
 }
 
-func (f *fleet) edgeEpoch(edgeIndex, epoch int) (stepCounts, flowIndex) {
+func (f *fleet) buildEdgeEpoch(edgeIndex, epoch int) (stepCounts, flowIndex) {
 	return f.buildStreams(edgeIndex, epoch)
 }
 

@@ -55,21 +55,21 @@ type scenario struct {
 }
 
 var scenarios = []scenario{
-	{name: Steady, epochCount: 8, rate: steadyRate},
+	{name: Steady, epochCount: 8, rate: getSteadyRate},
 	{name: FlashCrowd, epochCount: 14, rate: func(f *fleet, edge *fleetEdge, seconds float64) float64 {
-		return f.flashCrowdRate(edge, f.quietRegion(0), seconds)
+		return f.computeFlashCrowdRate(edge, f.findQuietRegion(0), seconds)
 	}},
 	{name: RecurringFlashCrowd, epochCount: 32, rate: func(f *fleet, edge *fleetEdge, seconds float64) float64 {
 		cycle := max(int(seconds/recurrencePeriod), 0)
-		return f.flashCrowdRate(edge, f.quietRegion(cycle), seconds-float64(cycle)*recurrencePeriod)
+		return f.computeFlashCrowdRate(edge, f.findQuietRegion(cycle), seconds-float64(cycle)*recurrencePeriod)
 	}},
-	{name: "no-hot-edges", epochCount: 8, rate: steadyRate, hasNoHotEdges: true},
+	{name: "no-hot-edges", epochCount: 8, rate: getSteadyRate, hasNoHotEdges: true},
 	{name: "ten-times", epochCount: 8, rate: func(_ *fleet, edge *fleetEdge, _ float64) float64 { return 10 * edge.baseRate }},
-	{name: "bursts", epochCount: 16, rate: burstRate},
-	{name: "falling", epochCount: 14, rate: fallingRate},
-	{name: "idle-edges", epochCount: 14, rate: idleEdgeRate},
+	{name: "bursts", epochCount: 16, rate: computeBurstRate},
+	{name: "falling", epochCount: 14, rate: computeFallingRate},
+	{name: "idle-edges", epochCount: 14, rate: computeIdleEdgeRate},
 	{
-		name: "flood", epochCount: 14, rate: steadyRate, eventRate: floodRate,
+		name: "flood", epochCount: 14, rate: getSteadyRate, eventRate: computeFloodRate,
 		newEventPopulation: func(_ *fieldModel, key uint64) *population { return newFloodPopulation(key, floodedCustomer) },
 	},
 	newSparseScenario("sparse", false),
@@ -80,7 +80,7 @@ var scenarios = []scenario{
 // share a region and so its surge budget, or else are spread evenly over the regions without hot edges.
 func newSparseScenario(name string, isSpread bool) scenario {
 	return scenario{
-		name: name, epochCount: 10, rate: steadyRate,
+		name: name, epochCount: 10, rate: getSteadyRate,
 		watches: []contract.Watch{{Dimension: traffic.Customer, Key: "watched", RelativeError: 0.1, MinPackets: 1000}},
 		newEventPopulation: func(model *fieldModel, key uint64) *population {
 			return model.newCustomerPopulation(key, customerCount+1)
@@ -115,12 +115,14 @@ func findScenario(name string) (*scenario, error) {
 	return nil, fmt.Errorf("scenario %q is not one of %s", name, strings.Join(ScenarioNames(), ", "))
 }
 
-// rampUp rises from 0 to 1 in the rampDuration after start.
-func rampUp(seconds, start float64) float64 { return min(max((seconds-start)/rampDuration, 0), 1) }
+// computeRampLevel rises from 0 to 1 in the rampDuration after start.
+func computeRampLevel(seconds, start float64) float64 {
+	return min(max((seconds-start)/rampDuration, 0), 1)
+}
 
-// eventLevel is 1 from eventStart to eventEnd, with a ramp after each.
-func eventLevel(seconds float64) float64 {
-	return rampUp(seconds, eventStart) - rampUp(seconds, eventEnd)
+// computeEventLevel is 1 from eventStart to eventEnd, with a ramp after each.
+func computeEventLevel(seconds float64) float64 {
+	return computeRampLevel(seconds, eventStart) - computeRampLevel(seconds, eventEnd)
 }
 
 // spreadOverRegion returns edge's part of a share of the fleet's base rate that is spread evenly over region.
@@ -131,35 +133,35 @@ func (f *fleet) spreadOverRegion(edge *fleetEdge, region int, share float64) flo
 	return share * f.baseRate / float64(f.regionSizes[region])
 }
 
-func steadyRate(_ *fleet, edge *fleetEdge, _ float64) float64 { return edge.baseRate }
+func getSteadyRate(_ *fleet, edge *fleetEdge, _ float64) float64 { return edge.baseRate }
 
-func (f *fleet) flashCrowdRate(edge *fleetEdge, region int, seconds float64) float64 {
-	movedShare := flashCrowdShare * eventLevel(seconds)
+func (f *fleet) computeFlashCrowdRate(edge *fleetEdge, region int, seconds float64) float64 {
+	movedShare := flashCrowdShare * computeEventLevel(seconds)
 	return (1-movedShare)*edge.baseRate + f.spreadOverRegion(edge, region, movedShare)
 }
 
-// burstRate adds repeated bursts, without a ramp, to one quiet region.
-func burstRate(f *fleet, edge *fleetEdge, seconds float64) float64 {
+// computeBurstRate adds repeated bursts, without a ramp, to one quiet region.
+func computeBurstRate(f *fleet, edge *fleetEdge, seconds float64) float64 {
 	if seconds < eventStart || math.Mod(seconds-eventStart, burstPeriod) >= burstDuration {
 		return edge.baseRate
 	}
-	return edge.baseRate + f.spreadOverRegion(edge, f.quietRegion(0), burstShare)
+	return edge.baseRate + f.spreadOverRegion(edge, f.findQuietRegion(0), burstShare)
 }
 
-// fallingRate drops every edge to half within a ramp, and then by 10% an epoch to a tenth.
-func fallingRate(_ *fleet, edge *fleetEdge, seconds float64) float64 {
+// computeFallingRate drops every edge to half within a ramp, and then by 10% an epoch to a tenth.
+func computeFallingRate(_ *fleet, edge *fleetEdge, seconds float64) float64 {
 	decay := math.Pow(0.9, max(seconds-eventStart, 0)/traffic.EpochDuration.Seconds())
-	return edge.baseRate * max((1-rampUp(seconds, eventStart)/2)*decay, 0.1)
+	return edge.baseRate * max((1-computeRampLevel(seconds, eventStart)/2)*decay, 0.1)
 }
 
-// idleEdgeRate keeps a tenth of the edges idle. Another tenth receive their first packets
+// computeIdleEdgeRate keeps a tenth of the edges idle. Another tenth receive their first packets
 // at eventStart, and another tenth are idle from eventStart to eventEnd.
-func idleEdgeRate(_ *fleet, edge *fleetEdge, seconds float64) float64 {
+func computeIdleEdgeRate(_ *fleet, edge *fleetEdge, seconds float64) float64 {
 	switch edge.index % 10 {
 	case 1:
-		return edge.baseRate * rampUp(seconds, eventStart)
+		return edge.baseRate * computeRampLevel(seconds, eventStart)
 	case 2:
-		return edge.baseRate * (1 - eventLevel(seconds))
+		return edge.baseRate * (1 - computeEventLevel(seconds))
 	case 3:
 		return 0
 	default:
@@ -167,11 +169,11 @@ func idleEdgeRate(_ *fleet, edge *fleetEdge, seconds float64) float64 {
 	}
 }
 
-// floodRate spreads a flood over one quiet region, and drives one edge of another to a hot edge's rate.
-func floodRate(f *fleet, edge *fleetEdge, seconds float64) float64 {
-	rate := f.spreadOverRegion(edge, f.quietRegion(0), floodShare)
-	if edge.region == f.quietRegion(1) && edge.indexInRegion == 0 {
+// computeFloodRate spreads a flood over one quiet region, and drives one edge of another to a hot edge's rate.
+func computeFloodRate(f *fleet, edge *fleetEdge, seconds float64) float64 {
+	rate := f.spreadOverRegion(edge, f.findQuietRegion(0), floodShare)
+	if edge.region == f.findQuietRegion(1) && edge.indexInRegion == 0 {
 		rate += min(hotPacketRate, f.baseRate)
 	}
-	return rate * eventLevel(seconds)
+	return rate * computeEventLevel(seconds)
 }

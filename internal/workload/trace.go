@@ -38,8 +38,8 @@ func (r *traceRow) countBefore(milliseconds int64) uint64 {
 	return quotient + min(remainder, 1)
 }
 
-// lastTime returns the time of the last packet, in milliseconds. The row must have packets.
-func (r *traceRow) lastTime() int64 {
+// computeLastTime returns the time of the last packet, in milliseconds. The row must have packets.
+func (r *traceRow) computeLastTime() int64 {
 	high, low := bits.Mul64(r.packetCount-1, uint64(r.duration))
 	quotient, _ := bits.Div64(high, low, r.packetCount)
 	return int64(r.start) + int64(quotient)
@@ -52,7 +52,7 @@ func (r *traceRow) sample() traffic.Sample {
 // traceEdge holds one edge's rows, by ascending start.
 type traceEdge struct {
 	rows []traceRow
-	// blockLastTimes holds the largest lastTime in each block of traceBlockRows rows.
+	// blockLastTimes holds the largest computeLastTime in each block of traceBlockRows rows.
 	blockLastTimes []int64
 }
 
@@ -67,7 +67,7 @@ func newTraceEdge(rows []traceRow) traceEdge {
 	edge := traceEdge{rows: rows, blockLastTimes: make([]int64, (len(rows)+traceBlockRows-1)/traceBlockRows)}
 	for index := range rows {
 		lastTime := &edge.blockLastTimes[index/traceBlockRows]
-		*lastTime = max(*lastTime, rows[index].lastTime())
+		*lastTime = max(*lastTime, rows[index].computeLastTime())
 	}
 	return edge
 }
@@ -94,7 +94,7 @@ func (e *traceEdge) visitRows(epoch int, visit func(row *traceRow, packetCount u
 // trace is the source of a trace file, indexed by edge.
 type trace []traceEdge
 
-func (t trace) edgeEpoch(edgeIndex, epoch int) (stepCounts, flowIndex) {
+func (t trace) buildEdgeEpoch(edgeIndex, epoch int) (stepCounts, flowIndex) {
 	var counts stepCounts
 	flows := new(traceFlows)
 	start := int64(epoch) * epochMilliseconds

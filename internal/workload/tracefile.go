@@ -93,7 +93,7 @@ func (b *traceBuilder) addRow(cells *csvtable.Row) error {
 	if b.packetCount += row.packetCount; b.packetCount > maxTracePackets {
 		return fmt.Errorf("the trace has more than %g packets", float64(maxTracePackets))
 	}
-	b.lastTime, b.maxPacketBytes = max(b.lastTime, row.lastTime()), max(b.maxPacketBytes, row.packetBytes)
+	b.lastTime, b.maxPacketBytes = max(b.lastTime, row.computeLastTime()), max(b.maxPacketBytes, row.packetBytes)
 	edge.rows = append(edge.rows, row)
 	return nil
 }

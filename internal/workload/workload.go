@@ -56,8 +56,8 @@ type Workload struct {
 
 // source is a scenario or a trace.
 type source interface {
-	// edgeEpoch returns the packets before the start of each step, and their flows.
-	edgeEpoch(edgeIndex, epoch int) (stepCounts, flowIndex)
+	// buildEdgeEpoch returns the packets before the start of each step, and their flows.
+	buildEdgeEpoch(edgeIndex, epoch int) (stepCounts, flowIndex)
 	// visitFlows passes the packets of the edges to visit, grouped into flows. The
 	// partitions 0 to partitionCount-1 together visit each packet once.
 	visitFlows(edgeIndexes []int, epoch, partition, partitionCount int, visit func(fields *traffic.Sample, count Count))
@@ -117,12 +117,12 @@ const BatchSize = 64
 
 // Packets returns the packets that the edge receives in epoch.
 func (w *Workload) Packets(edgeIndex, epoch int) *Packets {
-	counts, flows := w.source.edgeEpoch(edgeIndex, epoch)
+	counts, flows := w.source.buildEdgeEpoch(edgeIndex, epoch)
 	packets := &Packets{counts: counts, flows: flows}
 	if count := packets.Count(); count > 0 {
 		packets.offset = hashValues(w.seed, saltOrder, edgeIndex, epoch) % count
 		packets.stride = uint64(float64(count) / math.Phi)
-		for greatestCommonDivisor(packets.stride, count) != 1 {
+		for computeGCD(packets.stride, count) != 1 {
 			packets.stride++
 		}
 	}
@@ -177,7 +177,7 @@ func (p *Packets) permute(index uint64) uint64 {
 	return remainder
 }
 
-func greatestCommonDivisor(a, b uint64) uint64 {
+func computeGCD(a, b uint64) uint64 {
 	for b != 0 {
 		a, b = b, a%b
 	}
