@@ -147,8 +147,11 @@ func (c *checker) checkWholeRange(lastEpoch traffic.Epoch) {
 		if err != nil {
 			return err
 		}
+		if answer.Start.After(request.Start) {
+			return fmt.Errorf("history starts at %s, expected at most %s", answer.Start, request.Start)
+		}
 		var lowest, highest uint64
-		for epoch := c.firstEpoch; epoch <= answer.Epoch; epoch++ {
+		for epoch := traffic.EpochAt(answer.Start); epoch <= answer.Epoch; epoch++ {
 			for index, count := range c.loadTotals(epoch) {
 				h := &c.loadHistories(epoch)[index]
 				isCountable := slices.ContainsFunc(h.sent, func(s sentSummary) bool { return s.Missing == "" })
