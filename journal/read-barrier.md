@@ -32,7 +32,7 @@ There were three causes. A follower's read took two round trips. A read also wai
 
 The default epoch is now chosen before the barrier, from the replica's own state. That choice was never linearizable, since each replica merges at its own pace.
 
-The simulation gives commands four ranks, and a third of its reads skip some. It fails at once if the comparison is off by one. It did not fail when I let two of five members confirm a read, so that condition rests on the argument alone.
+The simulation gives commands four ranks, and a third of its reads skip some. It fails at once if the comparison is off by one. Its random schedules did not fail when I let two of five members confirm a read, so a script covers that.
 
 ## Each change by itself
 

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -200,6 +201,24 @@ func TestForceGroupKeepsTheWholeLog(t *testing.T) {
 		s.replaceDisk(a, diskImage{fs: vfs.NewCrashableMem()})
 		s.check(forceGroup(b.fs, simulatedPath, time.Unix(1000, 0)))
 		s.cutPower(b)
+	})
+}
+
+// A deposed leader and one follower are no majority of five, so they must not confirm a read.
+func TestMinorityConfirmsNoRead(t *testing.T) {
+	runScenario(t, 5, func(s *simulation) {
+		minority, resumeTime := s.hosts[:2], s.now+10*time.Second
+		s.isDropped = func(sender *host, message outgoing) bool {
+			return slices.Contains(minority, sender) != slices.ContainsFunc(minority, func(h *host) bool { return h.Address == message.address })
+		}
+		s.runFor(100 * time.Millisecond)
+		for _, h := range minority {
+			h.process.pausedUntil = resumeTime
+		}
+		s.commit(s.hosts[2])
+		s.runFor(resumeTime - s.now)
+		s.read(minority[1].process, func() { failf("a follower of the deposed leader completed a read") })
+		s.runFor(5 * time.Second)
 	})
 }
 
