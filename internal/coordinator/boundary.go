@@ -53,16 +53,8 @@ func (c *coordinator) prepareBoundaries(ctx context.Context) {
 // reserveHeap lets the process allocate byteCount with neither a collection nor a page fault.
 // On a virtual machine whose host reclaims free pages, a fault costs more than 10 µs.
 func reserveHeap(byteCount int) {
-	runtime.GC()
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/free:bytes"}}
-	metrics.Read(samples)
-	liveBytes, freeBytes := int(samples[0].Value.Uint64()), int(samples[1].Value.Uint64())
-	if os.Getenv("GOGC") == "" {
-		// A collection can start at 70% of the growth that the percentage permits, and a surge needs more than byteCount.
-		debug.SetGCPercent(max(100, 200*byteCount/liveBytes))
-	}
 	// The runtime releases what an epoch did not use. Renewing all of that would cost a second collection in every epoch.
-	if freeBytes >= byteCount/2 {
+	if collectGarbage(byteCount) >= byteCount/2 {
 		return
 	}
 	const chunkBytes = 4 << 20
@@ -73,5 +65,18 @@ func reserveHeap(byteCount int) {
 			chunks[index][offset] = 1
 		}
 	})
+	collectGarbage(byteCount)
+}
+
+// collectGarbage runs the collector, postpones its next run by at least headroomBytes of
+// allocation, and returns the size of the free heap that is resident.
+func collectGarbage(headroomBytes int) (freeBytes int) {
 	runtime.GC()
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/free:bytes"}}
+	metrics.Read(samples)
+	if os.Getenv("GOGC") == "" {
+		// A collection can start at 70% of the growth that the percentage permits, and a surge needs more than headroomBytes.
+		debug.SetGCPercent(max(100, 200*headroomBytes/int(samples[0].Value.Uint64())))
+	}
+	return int(samples[1].Value.Uint64())
 }
