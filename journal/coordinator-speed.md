@@ -10,7 +10,7 @@ All of an epoch's summaries arrive within about 0.3 s, and the answer is due wit
 | Sync on a majority | 30 ms | A plain write and sync of 25 MB took 50 to 54 ms ([replica-storage.md](replica-storage.md)). |
 | Reading 4,000 TLS streams | 0.2 core-s | Profile |
 | Validating every entry | 0.17 core-s | Profile |
-| Merging three dimensions | 0.41 to 0.48 core-s, before the work in [query-speed.md](query-speed.md) | Benchmark |
+| Merging three dimensions | 0.41 to 0.48 core-s, before the work in [merge-speed.md](merge-speed.md) | Benchmark |
 | Writing 4,000 acknowledgements, and plans | 0.2 core-s | Profile; not needed for the answer |
 
 The leader needs about 0.8 core-s before it can answer, or 0.2 s on four cores. The steps overlap with the arrivals, so the floor is the last arrival plus one commit and one merge round: about 0.4 s. The bottleneck is CPU time, not the network or the disk. Followers skip the first two CPU steps.

@@ -23,3 +23,9 @@ These choices were made by reasoning. Their alternatives were not built.
 - `status` scanned the roster once for each shard. The catalog now counts edges by region, and `status` takes 8 ms at 100,000 edges.
 
 [replica-storage.md](replica-storage.md#checkpoints) covers write and space amplification.
+
+## Wrong guess: the highest epoch guards retention
+
+The cutoff was to stay `retention` behind both the clock and the highest accepted epoch, on the view that an edge's clock is independent of the coordinators'. A fault test stepped two coordinators and some edges an hour ahead together, as one bad time source would. One summary then moved the highest epoch, and four epochs that were under 15 minutes old were deleted. No real epoch counted as live either, so none was merged ahead.
+
+The leader now leaves as many stored epochs as `retention` has, which needs no clock, and live epochs ignore those ahead of the clock. Changes to the catalog still wait for the future epoch, because an epoch that has a summary must keep its roster.
