@@ -22,7 +22,16 @@ Rounding alone saves 43% of the bytes for 28% more samples. The price 3 was chos
 
 A fixed price failed on `no-hot-edges`: 3 took 35.0 M samples and 29.0 MB, against 15.4 M and 33.7 MB at 0. That is 127% more samples for 14% fewer bytes. The price is now at most 3.5 times the ratio of samples to bytes at price 0, so 1% of the bytes is worth at most 3.5% of the samples. That fleet then does not round, and `steady` gets a price just under 3.
 
-The objective uses the byte model of Zipf traffic, not each edge's measured summary size. On a one-edge trace with few keys, that spent 19% more samples than `uniform` to save about 1 kB an epoch. A measured size would make the split depend on feedback from the last plan, and was not tried.
+The objective uses the byte model of Zipf traffic. On traces with few keys, that paid samples for rounding that had nothing to drop, and `coordinated` was worse than `uniform` in both. The price is now multiplied by the square of the measured size over 40% of the model's, if that is below 1. Six scenarios' reports were unchanged by it. Samples per epoch, in millions; the bytes did not grow by more than 1 kB:
+
+| Trace | Before | Linear, below 25% | **Squared, below 40%** | `uniform` |
+| --- | --- | --- | --- | --- |
+| One edge | 0.088 | 0.084 | 0.077 | 0.074 |
+| 200 equal edges, 500 keys each | 9.74 | 8.86 | 7.54 | 7.35 |
+| 200 edges, flows of 50 s | 5.17 | 4.76 | 4.12 | 4.03 |
+| 1,000 edges, 60 keys on a quiet one | 20.4 | 18.9 | 18.0 | 32.0 |
+
+The linear form gained little, because even a low price buys most of the rounding.
 
 ## Why not 4 times
 

@@ -61,15 +61,19 @@ func (p problem) solveByPriority(watches []watch) *solution {
 // chooseBytePrice returns the price of a byte, given the solution for a price of 0. Where bytes
 // outnumber samples, a fixed price would multiply the samples to save a small share of the bytes.
 func (s *solution) chooseBytePrice() float64 {
-	sampleCount, byteCount := 0.0, 1.0
+	sampleCount, byteCount, measuredByteCount := 0.0, 1.0, 1.0
 	for i := range s.regions {
 		for j := range s.regions[i].strata {
 			planned := &s.regions[i].strata[j]
 			sampleCount += planned.Count * planned.Load.Expected / planned.weight
 			byteCount += planned.Count * planned.estimateBytes(planned.Load.Expected, defaultByteScale)
+			measuredByteCount += planned.explainCost().SummaryBytes
 		}
 	}
-	return min(maxBytePrice, maxByteElasticity*sampleCount/byteCount)
+	// Summaries far below the model's size hold few keys, so rounding has little to drop.
+	const minMeasuredShare = 0.4
+	discount := min(measuredByteCount/byteCount/minMeasuredShare, 1)
+	return min(maxBytePrice, maxByteElasticity*sampleCount/byteCount) * discount * discount
 }
 
 // shortfalls counts the targets that a solution misses, the most important kind first.
