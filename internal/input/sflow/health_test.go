@@ -109,7 +109,8 @@ func TestOnlyListedExportersAreExpectedForever(t *testing.T) {
 		if actual := describeEpochs(playEpochs(receiver, epochCount, datagrams)); actual != expected {
 			t.Errorf("%+v: epochs are %s, expected %s", config, actual, expected)
 		}
-		if seriesCount := testutil.CollectAndCount(receiver.metrics.datagrams); seriesCount != 4 || receiver.sourceCount != 1 {
+		seriesCount := testutil.CollectAndCount(receiver.metrics.datagrams) + testutil.CollectAndCount(receiver.metrics.samples)
+		if seriesCount != 4+6 || receiver.sourceCount != 1 {
 			t.Errorf("%d series and %d sources remain, expected those of one exporter", seriesCount, receiver.sourceCount)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
 	"github.com/rivermark/sketchmon/internal/input/inputtest"
+	"github.com/rivermark/sketchmon/internal/meter"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
@@ -28,7 +29,7 @@ func openListener(t *testing.T) (*Listener, traffic.Epoch) {
 }
 
 // sendDatagrams sends the given range of sequence numbers from a new source port.
-func sendDatagrams(t *testing.T, listener *Listener, first, last uint32, element []byte) {
+func sendDatagrams(t *testing.T, listener *Listener, first, last uint32) {
 	t.Helper()
 	connection, err := net.Dial("udp", listener.Address().String())
 	if err != nil {
@@ -36,10 +37,19 @@ func sendDatagrams(t *testing.T, listener *Listener, first, last uint32, element
 	}
 	defer connection.Close()
 	for sequence := first; sequence <= last; sequence++ {
-		if _, err := connection.Write(buildDatagram(sequence, element)); err != nil {
+		if _, err := connection.Write(buildDatagram(sequence, testSample)); err != nil {
 			t.Fatal(err)
 		}
 	}
+}
+
+// countTransportLoss returns the lost samples of measurement, less those that the silence
+// after the test's last datagram explains. health_test.go checks that estimate.
+func countTransportLoss(listener *Listener, measurement meter.Measurement) uint64 {
+	listener.mutex.Lock()
+	defer listener.mutex.Unlock()
+	activity := &listener.receiver.exporters[exporterID{address: netip.MustParseAddr(testAgent)}].activity
+	return measurement.LostSamples - activity.estimateMissedSamples(measurement.Epoch.Start(), measurement.Epoch.End())
 }
 
 func TestStalledListenerAssignsEpochsByArrival(t *testing.T) {
@@ -47,14 +57,15 @@ func TestStalledListenerAssignsEpochsByArrival(t *testing.T) {
 	listener, epoch := openListener(t)
 	listener.Schedule(inputtest.NewSettings(epoch+1, 1))
 	listener.mutex.Lock()
-	sendDatagrams(t, listener, 1, 20, testSample)
+	sendDatagrams(t, listener, 1, 20)
 	time.Sleep(time.Until(epoch.End()))
-	sendDatagrams(t, listener, 21, 25, testSample)
+	sendDatagrams(t, listener, 21, 25)
 	listener.mutex.Unlock()
 	for i, expected := range []uint64{20_000, 5000} {
 		measurement := listener.Collect(epoch + traffic.Epoch(i))
-		if actual := inputtest.CountPorts(measurement)[443]; actual.Packets != expected || measurement.ByteCount != 196*expected {
-			t.Errorf("epoch %d has %+v with %+v, expected %d packets", i, actual, measurement.Totals, expected)
+		actual, lostCount := inputtest.CountPorts(measurement)[443], countTransportLoss(listener, measurement)
+		if actual.Packets != expected || measurement.ByteCount != 196*expected || lostCount != 0 {
+			t.Errorf("epoch %d has %+v with %+v and %d lost in transport, expected %d packets and 0", i, actual, measurement.Totals, lostCount, expected)
 		}
 	}
 }
@@ -66,14 +77,13 @@ func TestSocketOverflowIsLoss(t *testing.T) {
 		t.Fatal(err)
 	}
 	listener.mutex.Lock()
-	// Flow samples would add the loss of an exporter that stops.
-	sendDatagrams(t, listener, 1, 200, counterSample)
+	sendDatagrams(t, listener, 1, 200)
 	listener.mutex.Unlock()
 	measurement := listener.Collect(epoch)
 	dropCount := testutil.ToFloat64(listener.receiver.metrics.discarded.WithLabelValues("socket_overflow"))
-	receivedCount := testutil.ToFloat64(listener.receiver.metrics.datagrams.WithLabelValues(testAgent, "0", "received"))
-	if dropCount == 0 || receivedCount+dropCount != 200 || dropCount != float64(measurement.LostSamples) {
-		t.Errorf("%g datagrams and %g drops with %+v, expected 200 in all", receivedCount, dropCount, measurement.Totals)
+	lostCount := countTransportLoss(listener, measurement)
+	if lostCount == 0 || measurement.SampledCount+lostCount != 200 || dropCount != float64(lostCount) {
+		t.Errorf("%d samples, %d lost in transport and %g drops, expected 200 in all", measurement.SampledCount, lostCount, dropCount)
 	}
 }
 
