@@ -25,7 +25,7 @@ Dropping every sequence number already seen would silently discard the first dat
 
 ## Silence
 
-Traffic that stops and an exporter that stops look the same until a counter sample is overdue, and the brief forbids a count that is silently short.
+Traffic that stops and an exporter that stops look the same until a counter sample is overdue, and a count must [never be silently short](../docs/guarantees.md#never-silently-short).
 
 | Option | Result |
 | --- | --- |

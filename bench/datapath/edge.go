@@ -72,9 +72,9 @@ func (e *edgeRun) runEpoch() (countingTime time.Duration, err error) {
 		start := time.Now()
 		var group sync.WaitGroup
 		for i, worker := range e.workers[1:] {
-			group.Go(func() { e.play(worker, e.position+(i+1)*len(e.frames)/len(e.workers), stepLength) })
+			group.Go(func() { e.recordFrames(worker, e.position+(i+1)*len(e.frames)/len(e.workers), stepLength) })
 		}
-		e.play(e.workers[0], e.position, stepLength)
+		e.recordFrames(e.workers[0], e.position, stepLength)
 		group.Wait()
 		countingTime += time.Since(start)
 		e.position, e.now = e.position+stepLength, e.now.Add(traffic.EpochDuration/stepCount)
@@ -88,7 +88,7 @@ func (e *edgeRun) runEpoch() (countingTime time.Duration, err error) {
 	return countingTime, err
 }
 
-func (e *edgeRun) play(worker *meter.Worker, position, packetCount int) {
+func (e *edgeRun) recordFrames(worker *meter.Worker, position, packetCount int) {
 	for packetCount > 0 {
 		frames := e.frames[position%len(e.frames):]
 		frames = frames[:min(len(frames), packetCount)]

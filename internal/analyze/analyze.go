@@ -114,7 +114,7 @@ func measureSFlow(input io.Reader, recorder *meter.Recorder) (meter.Measurement,
 	return measurement, err
 }
 
-// contextReader ends a long read when its context is cancelled.
+// contextReader ends a long read when its context is canceled.
 type contextReader struct {
 	ctx   context.Context
 	input io.Reader

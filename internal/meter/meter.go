@@ -29,7 +29,7 @@ type Meter struct {
 	// mutex protects the fields below. Workers never acquire it.
 	mutex   sync.Mutex
 	workers []*Worker
-	// schedules holds the open epochs, by slotIndex.
+	// schedules holds the open epochs, by computeSlotIndex.
 	schedules [openEpochCount]*schedule
 	// closedPacketCount is the number of packets in epochs that are no longer open.
 	closedPacketCount uint64
@@ -59,7 +59,7 @@ func (m *Meter) NewWorker() *Worker {
 func (m *Meter) Schedule(settings Settings) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	index := slotIndex(settings.Epoch)
+	index := computeSlotIndex(settings.Epoch)
 	if previous := m.schedules[index]; previous != nil {
 		if previous.epoch == settings.Epoch {
 			previous.latest.Store(&settings)
@@ -89,7 +89,7 @@ func (m *Meter) grantLease(worker *Worker, schedule *schedule) {
 	var seed [8]byte
 	_, _ = rand.Read(seed[:]) // Read never returns an error.
 	granted := &lease{schedule: schedule, recorder: recorder, seed: binary.LittleEndian.Uint64(seed[:])}
-	worker.slots[slotIndex(schedule.epoch)].lease.Store(granted)
+	worker.slots[computeSlotIndex(schedule.epoch)].lease.Store(granted)
 }
 
 // Collect implements Input. The epoch is Missing with ReasonPaused if it has no
@@ -99,7 +99,7 @@ func (m *Meter) Collect(epoch traffic.Epoch) Measurement {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	result := Measurement{Epoch: epoch, Totals: Totals{ExporterRate: 1, MaxPacketBytes: m.maxPacketBytes}}
-	schedule := m.schedules[slotIndex(epoch)]
+	schedule := m.schedules[computeSlotIndex(epoch)]
 	if schedule == nil || schedule.epoch != epoch {
 		result.Missing = traffic.ReasonPaused
 		return result
@@ -126,7 +126,7 @@ func (m *Meter) Collect(epoch traffic.Epoch) Measurement {
 // workers used, which are valid until the next grantLease, and whether they hold every
 // packet that the workers offered.
 func (m *Meter) closeEpoch(epoch traffic.Epoch) (recorders []*Recorder, isComplete bool) {
-	index, deadline := slotIndex(epoch), time.Now().Add(m.stallTimeout)
+	index, deadline := computeSlotIndex(epoch), time.Now().Add(m.stallTimeout)
 	m.schedules[index], isComplete = nil, true
 	for _, worker := range m.workers {
 		slot := &worker.slots[index]
@@ -166,4 +166,4 @@ func (m *Meter) PacketCount() uint64 {
 // Close implements Input. A Meter holds no resource but memory.
 func (m *Meter) Close() error { return nil }
 
-func slotIndex(epoch traffic.Epoch) uint64 { return uint64(epoch) % openEpochCount }
+func computeSlotIndex(epoch traffic.Epoch) uint64 { return uint64(epoch) % openEpochCount }

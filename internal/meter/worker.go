@@ -4,8 +4,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/rivermark/sketchmon/internal/traffic"
 	"golang.org/x/sys/cpu"
+
+	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
 // Worker is one goroutine's handle on a Meter. Its methods never block or allocate.
@@ -24,7 +25,7 @@ type Worker struct {
 // nil, and End must not be called, if the epoch has been collected or has no settings
 // yet; the latter makes the epoch Missing. The worker must not block before End.
 func (w *Worker) Begin(epoch traffic.Epoch) *Recorder {
-	slot := &w.slots[slotIndex(epoch)]
+	slot := &w.slots[computeSlotIndex(epoch)]
 	lease := slot.lease.Load()
 	if lease == nil || lease.schedule.epoch != epoch || lease.state.Add(leaseHeld)&leaseRevoked != 0 {
 		slot.refusedEpoch.Store(int64(epoch) + 1)

@@ -108,7 +108,7 @@ func openWithClock(config Config, logger *slog.Logger, registerer prometheus.Reg
 
 // Schedule implements meter.Input.
 func (c *Capture) Schedule(settings meter.Settings) {
-	index, start := epochIndex(settings.Epoch), settings.Epoch.Start()
+	index, start := computeEpochIndex(settings.Epoch), settings.Epoch.Start()
 	state := &c.epochs[index]
 	if !state.isOpen || state.epoch != settings.Epoch {
 		*state = epochState{epoch: settings.Epoch, isOpen: true}
@@ -131,7 +131,7 @@ func (c *Capture) Collect(epoch traffic.Epoch) meter.Measurement {
 	c.checkHealth()
 	c.consumer.drain()
 	measurement := c.meter.Collect(epoch)
-	state := &c.epochs[epochIndex(epoch)]
+	state := &c.epochs[computeEpochIndex(epoch)]
 	if !state.isOpen || state.epoch != epoch {
 		return measurement
 	}
@@ -145,7 +145,7 @@ func (c *Capture) Collect(epoch traffic.Epoch) meter.Measurement {
 			closed.baseline = sums[index]
 		}
 	}
-	sum := sums[epochIndex(epoch)]
+	sum := sums[computeEpochIndex(epoch)]
 	measurement.PacketCount, measurement.ByteCount = sum.Packets-state.baseline.Packets, sum.Bytes-state.baseline.Bytes
 	sampledCount := sum.Samples - state.baseline.Samples
 	measurement.LostSamples = sampledCount - min(sampledCount, measurement.SampledCount)

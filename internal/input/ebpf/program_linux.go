@@ -62,7 +62,7 @@ func newKernelSchedule(epoch traffic.Epoch, probability float64) kernelSchedule 
 	return kernelSchedule{Epoch: uint64(epoch), Threshold: uint64(math.Ldexp(probability, 63))}
 }
 
-func epochIndex(epoch traffic.Epoch) uint64 { return uint64(epoch) % openEpochCount }
+func computeEpochIndex(epoch traffic.Epoch) uint64 { return uint64(epoch) % openEpochCount }
 
 // program is the loaded sampler and its maps.
 type program struct {

@@ -34,11 +34,11 @@ func mapRing(samples *ebpf.Map) (_ *ring, err error) {
 	return r, nil
 }
 
-func positionIn(page []byte) *atomic.Uint64 { return (*atomic.Uint64)(unsafe.Pointer(&page[0])) }
+func getPosition(page []byte) *atomic.Uint64 { return (*atomic.Uint64)(unsafe.Pointer(&page[0])) }
 
 // readPositions returns the positions, in bytes since the ring's creation, between which records are unread.
 func (r *ring) readPositions() (consumer, producer uint64) {
-	return positionIn(r.consumerPage).Load(), positionIn(r.producerPages).Load()
+	return getPosition(r.consumerPage).Load(), getPosition(r.producerPages).Load()
 }
 
 // read calls visit for each record that was reserved before the call. A record is valid only during visit.
@@ -48,7 +48,7 @@ func (r *ring) read(visit func(record []byte)) {
 		headerBytes  = unix.BPF_RINGBUF_HDR_SZ
 	)
 	size := uint64(len(r.data))
-	for position, end := r.readPositions(); position < end; positionIn(r.consumerPage).Store(position) {
+	for position, end := r.readPositions(); position < end; getPosition(r.consumerPage).Store(position) {
 		for batchEnd := min(end, position+publishBytes); position < batchEnd; {
 			length := uint64((*atomic.Uint32)(unsafe.Pointer(&r.data[position&(size-1)])).Load())
 			// A producer that has reserved a record commits it without sleeping, and never discards it.

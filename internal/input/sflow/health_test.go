@@ -25,8 +25,8 @@ type timedDatagram struct {
 	payload []byte
 }
 
-// playEpochs returns the totals of the first epochCount epochs, as a Listener reports them.
-func playEpochs(receiver *Receiver, epochCount int, datagrams []timedDatagram) (totals []meter.Totals) {
+// replayEpochs returns the totals of the first epochCount epochs, as a Listener reports them.
+func replayEpochs(receiver *Receiver, epochCount int, datagrams []timedDatagram) (totals []meter.Totals) {
 	recorder := new(meter.Recorder)
 	for epoch := range traffic.Epoch(epochCount) {
 		recorder.Reset(inputtest.NewSettings(epoch, 1), 1)
@@ -87,12 +87,12 @@ func TestStoppedExporterMakesEpochsPartial(t *testing.T) {
 		"other direction":      {Config{}, buildSeries(1, 0, 30, 0.125, egressSample), "cmm"},
 		"configured direction": {Config{Direction: packet.Egress}, buildSeries(1, 0, 30, 0.125, egressSample), "ccc"},
 	} {
-		if actual := describeEpochs(playEpochs(NewReceiver(test.config, nil), len(test.expected), test.datagrams)); actual != test.expected {
+		if actual := describeEpochs(replayEpochs(NewReceiver(test.config, nil), len(test.expected), test.datagrams)); actual != test.expected {
 			t.Errorf("%s: epochs are %s, expected %s", name, actual, test.expected)
 		}
 	}
 	// The exporter would have sent 40 more samples in its last epoch.
-	if actual := playEpochs(NewReceiver(Config{}, nil), 2, busy)[1].LostSamples; actual < 40 || actual > 42 {
+	if actual := replayEpochs(NewReceiver(Config{}, nil), 2, busy)[1].LostSamples; actual < 40 || actual > 42 {
 		t.Errorf("LostSamples = %d, expected 40 to 42", actual)
 	}
 }
@@ -106,7 +106,7 @@ func TestOnlyListedExportersAreExpectedForever(t *testing.T) {
 	listed := Config{Exporters: []ExporterConfig{{Address: netip.MustParseAddr(testAgent)}, {Address: netip.MustParseAddr(otherAgent)}}}
 	for lastLetter, config := range map[string]Config{"c": {}, "m": listed} {
 		receiver, expected := NewReceiver(config, nil), "cccccc"+strings.Repeat("m", 54)+strings.Repeat(lastLetter, 10)
-		if actual := describeEpochs(playEpochs(receiver, epochCount, datagrams)); actual != expected {
+		if actual := describeEpochs(replayEpochs(receiver, epochCount, datagrams)); actual != expected {
 			t.Errorf("%+v: epochs are %s, expected %s", config, actual, expected)
 		}
 		seriesCount := testutil.CollectAndCount(receiver.metrics.datagrams) + testutil.CollectAndCount(receiver.metrics.samples)
@@ -153,7 +153,7 @@ func TestSilenceDetectionRates(t *testing.T) {
 		for range trialCount {
 			stopSeconds := (liveEpochCount + random.Float64()) * epochSeconds
 			datagrams := simulateExporter(random, sampleRate, 1, stopSeconds)
-			letters := describeEpochs(playEpochs(NewReceiver(Config{}, nil), epochCount, datagrams))
+			letters := describeEpochs(replayEpochs(NewReceiver(Config{}, nil), epochCount, datagrams))
 			falseAlarmCount += liveEpochCount - warmUpEpochCount - strings.Count(letters[warmUpEpochCount:liveEpochCount], "c")
 			for epoch := liveEpochCount; epoch < epochCount && letters[epoch] == 'c'; epoch++ {
 				shortEpochCount++
