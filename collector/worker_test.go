@@ -17,6 +17,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/input/inputtest"
 	"github.com/rivermark/sketchmon/internal/meter"
 	"github.com/rivermark/sketchmon/internal/sketch"
+	"github.com/rivermark/sketchmon/internal/testkit"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
@@ -171,7 +172,7 @@ func TestStartupErrorsAreReturned(t *testing.T) {
 	if _, err := New(Config{CredentialFile: filepath.Join(t.TempDir(), "absent.yaml")}); !errors.Is(err, fs.ErrNotExist) {
 		t.Errorf("New returned %v, expected a missing file", err)
 	}
-	c, err := New(Config{CredentialFile: inputtest.WriteFile(t, []byte("{edge_id: 1, token: t, authority: a, coordinators: ['127.0.0.1:1']}"))})
+	c, err := New(Config{CredentialFile: testkit.WriteFile(t, "credential.yaml", "{edge_id: 1, token: t, authority: a, coordinators: ['127.0.0.1:1']}")})
 	if err != nil {
 		t.Fatal(err)
 	}

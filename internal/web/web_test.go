@@ -32,7 +32,7 @@ type page struct {
 // openPage fails the test if the page throws, violates its content security policy or lacks an asset.
 func openPage(t *testing.T, options api.Options, target string) *page {
 	flags := []chromedp.ExecAllocatorOption{
-		chromedp.ExecPath(apitest.FindProgram(t, "chromium", "chromium-browser", "google-chrome")),
+		chromedp.ExecPath(testkit.FindProgram(t, "chromium", "chromium-browser", "google-chrome")),
 		chromedp.Headless, chromedp.DisableGPU, chromedp.NoFirstRun, chromedp.WindowSize(1400, 900),
 	}
 	for _, name := range []string{"disable-quic", "disable-background-networking", "disable-component-update", "disable-sync"} {

@@ -14,6 +14,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/demo"
 	"github.com/rivermark/sketchmon/internal/input/inputtest"
 	"github.com/rivermark/sketchmon/internal/query"
+	"github.com/rivermark/sketchmon/internal/testkit"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
@@ -181,7 +182,7 @@ func (c *cluster) testReplay(t *testing.T) {
 			}
 			// The replay starts at the next boundary, which must not precede the customer map.
 			time.Sleep(time.Until((c.customerEpoch - 1).Start()))
-			c.replay(t, "generated", inputtest.WriteFile(t, inputtest.BuildCapture(time.Millisecond, frames...)), s.truth)
+			c.replay(t, "generated", testkit.WriteFile(t, "capture.pcap", inputtest.BuildCapture(time.Millisecond, frames...)), s.truth)
 		},
 		"web-many-flows": func(t *testing.T) {
 			capture := inputtest.ReadSharedCaptures(t, "web-many-flows.pcap")[0]
@@ -189,7 +190,7 @@ func (c *cluster) testReplay(t *testing.T) {
 		},
 		"truncated": func(t *testing.T) {
 			capture := inputtest.BuildCapture(0, make([]byte, 60), make([]byte, 60))
-			process := c.newEdgeProcess(t, "truncated", "--pcap", inputtest.WriteFile(t, capture[:len(capture)-1]))
+			process := c.newEdgeProcess(t, "truncated", "--pcap", testkit.WriteFile(t, "capture.pcap", capture[:len(capture)-1]))
 			if output, err := process.CombinedOutput(); err == nil || !bytes.Contains(output, []byte("truncated capture")) {
 				t.Errorf("the edge printed %q, %v, expected a truncated capture", output, err)
 			}

@@ -22,6 +22,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/demo"
 	"github.com/rivermark/sketchmon/internal/input/inputtest"
 	"github.com/rivermark/sketchmon/internal/query"
+	"github.com/rivermark/sketchmon/internal/testkit"
 	"github.com/rivermark/sketchmon/internal/traffic"
 	"github.com/rivermark/sketchmon/internal/workload"
 )
@@ -69,7 +70,7 @@ type cluster struct {
 func startCluster(t *testing.T, sketch traffic.SketchKind) *cluster {
 	const trace = "start_ms,duration_ms,edge,region,src_addr,customer,dst_port,packets,packet_bytes\n0,1,idle,lab,192.0.2.1,even,1,1,64\n"
 	started, err := demo.Start(t.Context(), demo.Options{
-		Executable: os.Getenv(executableVariable), Sketch: sketch, Workload: workload.Spec{TracePath: inputtest.WriteFile(t, []byte(trace))},
+		Executable: os.Getenv(executableVariable), Sketch: sketch, Workload: workload.Spec{TracePath: testkit.WriteFile(t, "trace.csv", trace)},
 	})
 	if err != nil {
 		t.Fatal(err)

@@ -31,7 +31,7 @@ func waitForSeries(t *testing.T, prometheusURL, expression string) {
 }
 
 func TestPrometheusRulesAndExample(t *testing.T) {
-	promtool := apitest.FindProgram(t, "promtool")
+	promtool := testkit.FindProgram(t, "promtool")
 	for _, arguments := range []string{"test rules rules_test.yaml", "check config --syntax-only prometheus.yaml"} {
 		command := exec.Command(promtool, strings.Fields(arguments)...)
 		command.Dir = "../../deploy/prometheus"
@@ -43,7 +43,7 @@ func TestPrometheusRulesAndExample(t *testing.T) {
 
 func TestExampleScrapesOverTLSWithTheReadToken(t *testing.T) {
 	t.Parallel()
-	apitest.FindProgram(t, "prometheus")
+	testkit.FindProgram(t, "prometheus")
 	var ports demo.PortReservation
 	reserve := func() coordinator.Listener {
 		address, err := ports.Reserve(0)
@@ -72,7 +72,7 @@ func TestExampleScrapesOverTLSWithTheReadToken(t *testing.T) {
 
 func TestPrometheusServesTheDashboardAndRules(t *testing.T) {
 	t.Parallel()
-	apitest.FindProgram(t, "prometheus")
+	testkit.FindProgram(t, "prometheus")
 	c := startCluster(t)
 	var targets []string
 	for _, node := range c.Coordinators {

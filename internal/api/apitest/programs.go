@@ -7,28 +7,11 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"os"
 	"os/exec"
 	"testing"
 
 	"github.com/rivermark/sketchmon/internal/testkit"
 )
-
-// FindProgram returns the path of the first of names that is installed. If none is, it
-// skips the test, or fails it if SKETCHMON_REQUIRE_TOOLS is 1.
-func FindProgram(t testing.TB, names ...string) string {
-	t.Helper()
-	for _, name := range names {
-		if path, err := exec.LookPath(name); err == nil {
-			return path
-		}
-	}
-	if os.Getenv("SKETCHMON_REQUIRE_TOOLS") == "1" {
-		t.Fatalf("none of %v is installed", names)
-	}
-	t.Skipf("none of %v is installed", names)
-	return ""
-}
 
 // GetJSON decodes the response to a GET request into target, unless target is nil.
 func GetJSON(url string, target any) error {
@@ -49,13 +32,13 @@ func GetJSON(url string, target any) error {
 
 // StartAlertmanager runs an unclustered Alertmanager on loopback, and returns its URL.
 func StartAlertmanager(t testing.TB, config string) string {
-	return startServer(t, FindProgram(t, "alertmanager", "prometheus-alertmanager"),
+	return startServer(t, testkit.FindProgram(t, "alertmanager", "prometheus-alertmanager"),
 		"--config.file="+testkit.WriteFile(t, "alertmanager.yaml", config), "--storage.path="+t.TempDir(), "--cluster.listen-address=")
 }
 
 // StartPrometheus runs Prometheus on loopback, and returns its URL.
 func StartPrometheus(t testing.TB, config string) string {
-	return startServer(t, FindProgram(t, "prometheus"),
+	return startServer(t, testkit.FindProgram(t, "prometheus"),
 		"--config.file="+testkit.WriteFile(t, "prometheus.yaml", config), "--storage.tsdb.path="+t.TempDir())
 }
 

@@ -7,12 +7,12 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/rivermark/sketchmon/internal/api/apitest"
+	"github.com/rivermark/sketchmon/internal/testkit"
 )
 
 func TestObjectMatchesSource(t *testing.T) {
-	apitest.FindProgram(t, "clang-14")
-	apitest.FindProgram(t, "llvm-strip-14")
+	testkit.FindProgram(t, "clang-14")
+	testkit.FindProgram(t, "llvm-strip-14")
 	directory := t.TempDir()
 	objectPath := filepath.Join(directory, "bpf", "sampler.o")
 	if err := os.CopyFS(directory, os.DirFS(".")); err != nil {

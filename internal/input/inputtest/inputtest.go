@@ -61,16 +61,6 @@ func BuildCapture(interval time.Duration, frames ...[]byte) []byte {
 	return file.Bytes()
 }
 
-// WriteFile writes content to a temporary file and returns its path.
-func WriteFile(t testing.TB, content []byte) string {
-	t.Helper()
-	path := filepath.Join(t.TempDir(), "input")
-	if err := os.WriteFile(path, content, 0o600); err != nil {
-		t.Fatal(err)
-	}
-	return path
-}
-
 // Counts is the traffic of one key.
 type Counts struct{ Packets, Bytes uint64 }
 

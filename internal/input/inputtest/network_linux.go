@@ -11,6 +11,8 @@ import (
 	"testing"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/rivermark/sketchmon/internal/testkit"
 )
 
 // namespaceVariable is set in a test process that has its own network namespace.
@@ -34,18 +36,12 @@ func RunInNamespace(m *testing.M) int {
 	return child.ProcessState.ExitCode()
 }
 
-// RequireNamespace skips the test unless RunInNamespace created a namespace.
-// With SKETCHMON_REQUIRE_TOOLS=1 it fails the test instead.
+// RequireNamespace calls testkit.SkipUnlessRequired unless RunInNamespace created a namespace.
 func RequireNamespace(t testing.TB) {
 	t.Helper()
-	if os.Getenv(namespaceVariable) != "" {
-		return
+	if os.Getenv(namespaceVariable) == "" {
+		testkit.SkipUnlessRequired(t, "requires root and iproute2, to create a network namespace")
 	}
-	const message = "requires root and iproute2, to create a network namespace"
-	if os.Getenv("SKETCHMON_REQUIRE_TOOLS") == "1" {
-		t.Fatal(message)
-	}
-	t.Skip(message)
 }
 
 // RunIP runs the ip command with the given space-separated arguments.

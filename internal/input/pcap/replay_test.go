@@ -12,6 +12,7 @@ import (
 
 	"github.com/rivermark/sketchmon/internal/input/inputtest"
 	"github.com/rivermark/sketchmon/internal/meter"
+	"github.com/rivermark/sketchmon/internal/testkit"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
@@ -34,7 +35,7 @@ func replayAll(replay *Replay) (measurements []meter.Measurement) {
 }
 
 func TestReplayPlacesFramesByRelativeTime(t *testing.T) {
-	path := inputtest.WriteFile(t, inputtest.BuildCapture(time.Second, slices.Repeat([][]byte{testFrame}, 25)...))
+	path := testkit.WriteFile(t, "capture.pcap", inputtest.BuildCapture(time.Second, slices.Repeat([][]byte{testFrame}, 25)...))
 	for name, test := range map[string]struct {
 		config Config
 		// startOffset is the time into its epoch at which the edge starts.
@@ -71,7 +72,7 @@ func TestReplayPlacesFramesByRelativeTime(t *testing.T) {
 
 func TestReplayOfFileThatShrinksIsMissing(t *testing.T) {
 	const frameCount, recordBytes = 10_000, 16 + 100
-	path := inputtest.WriteFile(t, inputtest.BuildCapture(0, slices.Repeat([][]byte{testFrame}, frameCount)...))
+	path := testkit.WriteFile(t, "capture.pcap", inputtest.BuildCapture(0, slices.Repeat([][]byte{testFrame}, frameCount)...))
 	synctest.Test(t, func(t *testing.T) {
 		replay, err := Open(Config{Path: path}, discardLogger)
 		if err == nil {
@@ -89,11 +90,11 @@ func TestReplayOfFileThatShrinksIsMissing(t *testing.T) {
 
 func TestOpenChecksWholeFileAndSpeed(t *testing.T) {
 	capture := inputtest.BuildCapture(0, testFrame, testFrame)
-	if _, err := Open(Config{Path: inputtest.WriteFile(t, capture[:len(capture)-1])}, discardLogger); !errors.Is(err, ErrTruncated) {
+	if _, err := Open(Config{Path: testkit.WriteFile(t, "capture.pcap", capture[:len(capture)-1])}, discardLogger); !errors.Is(err, ErrTruncated) {
 		t.Errorf("error is %v, expected ErrTruncated", err)
 	}
 	for _, speed := range []float64{-1, math.NaN(), math.Inf(1)} {
-		if _, err := Open(Config{Path: inputtest.WriteFile(t, capture), Speed: speed}, discardLogger); err == nil {
+		if _, err := Open(Config{Path: testkit.WriteFile(t, "capture.pcap", capture), Speed: speed}, discardLogger); err == nil {
 			t.Errorf("speed %g was accepted", speed)
 		}
 	}
