@@ -24,20 +24,24 @@ Totals are exact, so one lost or doubled summary among 4,000 changes them. The e
 | --- | --- | --- |
 | A spool with a damaged file header stopped its edge for good. | A file truncated to 4 bytes; the edge host exited. | The header has a checksum, and a damaged one is rewritten. |
 | A damaged `configuration` file silenced its edge. The partly decoded message kept one coordinator address, a follower's, and only a leader sends a new one. An inverted byte that still decoded changed the edge's dimensions. | No epoch was complete in the 90 s after healing: 2 of 4,000 edges stayed `no_summary`. Others were `configuration_mismatch` for ports. | The file has a checksum, and the credential's addresses are dialled too until a leader speaks. |
+| Retention deleted acknowledged epochs early. Two coordinators and some edges were all an hour ahead, so a future epoch was accepted, and "the highest epoch that an edge has reported" protected nothing. One bad time server can do that. | 404 for epochs under 15 minutes old, in two campaigns. With every coordinator and a quarter of the edges an hour ahead for 30 s, it failed before the fix and passed after. | The cutoff leaves as many stored epochs as the retention has. Catalog changes still wait for the future epoch, which is documented. |
 
-Neither gave a wrong answer. The first version of the checker would have missed most cases of the second: it did not ask for a complete epoch after the faults.
+None gave a wrong count. The first version of the checker would have missed most cases of the second: it did not ask for a complete epoch after the faults.
 
 ## Where the checker was wrong
 
 | False report | Cause | Replacement |
 | --- | --- | --- |
 | "A reason that the edge did not send", 73 times at 4,000 edges | gRPC's binary log runs after the send, so a kill could leave a stored summary unrecorded. | The codec records before the send. The two allowances for unrecorded sends went, so the check is stricter. |
-| A stored summary lost, 21,461 times in one run | It took `configuration_mismatch` as proof of a stored summary. A shard that was down during a change of the customer map gives that reason for all its edges. | With several shards, that reason proves nothing. Acknowledgements and covering answers still do. |
-| A range with the wrong start | With two clocks an hour ahead, a recent range is past the retention and is widened to minutes. The answer named the range that it counted. | Widening to exactly the minute is allowed in a run with that fault or a short retention. |
+| A stored summary lost, 21,461 times in one run | It took `configuration_mismatch` as proof of a stored summary. A shard that was down during a change of the customer map gives that reason for all its edges. | With several shards, that reason proves nothing if the whole region has it. Acknowledgements and covering answers still do. |
+| A range with the wrong start | With two clocks an hour ahead, a recent range is past the retention and is widened to minutes. The answer named the range that it counted. | Widening to exactly the minute is allowed after that fault has begun, or for a start past the retention. |
 | A sealed summary never delivered, once | After a clock step during a 10 s stall, the edge discards the skipped epoch without sealing it. | Such an epoch is not taken as sealed. |
+| History 0.08% above the truth | After 30 minutes the range was widened to a minute, and included the epoch before the run's first. | The truth is summed over the range that the answer names. |
 | `clock_step` without a step | The harness's clock waited for a mutex after it read the time. | It reads the time last. |
 
-It also missed one defect. Without fsync, killing the shard lost the roster too, every query got 404, and the checker reported only a failed recovery. A 404 for a retained epoch now breaks durability, and the mutation first forces an election, whose sync saves the roster.
+A review of these replacements found the second, third and fourth wider than their causes, and they were narrowed to the forms above. One gap remains: `configuration_mismatch` in a customer dimension is accepted without proof that the edge lacked the map. Only the complete epoch at the end bounds it.
+
+The checker also missed one defect. Without fsync, killing the shard lost the roster too, every query got 404, and the checker reported only a failed recovery. A 404 for a retained epoch now breaks durability, and the mutation first forces an election, whose sync saves the roster.
 
 ## Wrong guesses
 
@@ -46,4 +50,4 @@ It also missed one defect. Without fsync, killing the shard lost the roster too,
 
 ## Cost
 
-Checking 8 minutes of 4,000 edges took 157 CPU seconds with a map of histories and a map of digests in each.
+Checking 8 minutes of 4,000 edges took 157 CPU seconds with a map of histories and a map of digests in each. With slices, and a less loaded machine, the same campaign took 27 s.
