@@ -25,6 +25,7 @@ Totals are exact, so one lost or doubled summary among 4,000 changes them. The e
 | A spool with a damaged file header stopped its edge for good. | A file truncated to 4 bytes; the edge host exited. | The header has a checksum, and a damaged one is rewritten. |
 | A damaged `configuration` file silenced its edge. The partly decoded message kept one coordinator address, a follower's, and only a leader sends a new one. An inverted byte that still decoded changed the edge's dimensions. | No epoch was complete in the 90 s after healing: 2 of 4,000 edges stayed `no_summary`. Others were `configuration_mismatch` for ports. | The file has a checksum, and the credential's addresses are dialled too until a leader speaks. |
 | Retention deleted acknowledged epochs early. Two coordinators and some edges were all an hour ahead, so a future epoch was accepted, and "the highest epoch that an edge has reported" protected nothing. One bad time server can do that. | 404 for epochs under 15 minutes old, in two campaigns. With every coordinator and a quarter of the edges an hour ahead for 30 s, it failed before the fix and passed after. | The cutoff leaves as many stored epochs as the retention has. Catalog changes still wait for the future epoch, which is documented. |
+| Open: a catalog change is dated by the shard's clock. With two clocks an hour ahead, a removed edge stays expected after they are corrected. | The final campaign with `-instrumented` found no complete epoch in 90 s. | None. The test is unchanged, so such a campaign fails whenever a removal meets that fault. |
 
 None gave a wrong count. The first version of the checker would have missed most cases of the second: it did not ask for a complete epoch after the faults.
 
@@ -47,6 +48,10 @@ The checker also missed one defect. Without fsync, killing the shard lost the ro
 
 - A change of the contract is hedged to a second coordinator after 3 s, so a delayed copy could undo a later change. The check of contract reads was written to show that, and has not.
 - Retention was expected to lose a summary that arrives as its epoch expires, before history records it. Partitions of about the retention found no such loss.
+
+## Replacement on a busy machine
+
+The first run held 25 minutes of state, and ran under `nice` at a load average near 100. The snapshots alone took 87 s and 128 s, so both replacements exceeded the harness's 90 s timeout, and starved edge processes lost 2,204 edge-epochs. The timeout stayed. The second run, on an idle machine, held only 15 minutes for lack of time, and took 9 s and 10 s. The two differ in both respects, so a full retention on an idle machine is unmeasured.
 
 ## Cost
 
