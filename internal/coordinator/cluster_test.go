@@ -150,12 +150,22 @@ func (c *testCluster) listRunningNodes() (nodes []*testNode) {
 	return nodes
 }
 
+// waitUntilReady also waits until the running nodes reach each other. Readiness covers only a
+// node's own shard, and a call to a node that was dialed before it listened fails during backoff.
 func (c *testCluster) waitUntilReady() {
 	c.t.Helper()
 	for _, node := range c.listRunningNodes() {
 		waitUntil(c.t, func() error {
 			status, err := node.client.Status(c.t.Context())
-			if err == nil && !status.Ready {
+			reachableCount := 0
+			for _, shard := range status.Shards {
+				for _, member := range shard.Coordinators {
+					if member.State != "unreachable" {
+						reachableCount++
+					}
+				}
+			}
+			if err == nil && (!status.Ready || reachableCount < len(c.listRunningNodes())) {
 				err = fmt.Errorf("%s is not ready: %+v", node.config.Name, status)
 			}
 			return err
