@@ -77,11 +77,27 @@ func (c *coordinator) commitChange(ctx context.Context, prepare func(*catalog.Ca
 			return state.Catalog, convertCatalogError(err)
 		}
 		change.Version = state.Catalog.Version() + 1
-		change.FirstEpoch = max(change.FirstEpoch, traffic.EpochAt(c.members.readClock())+1)
+		nextEpoch, err := c.findNextEpoch(state.HighestEpoch)
+		if err != nil {
+			return nil, err
+		}
+		change.FirstEpoch = max(change.FirstEpoch, nextEpoch)
 		if err := c.proposeChanges(ctx, change); !errors.Is(err, catalog.ErrVersionMismatch) {
 			return c.store.State().Catalog, err
 		}
 	}
+}
+
+// findNextEpoch returns the epoch from which a change can take effect. That date is permanent,
+// so it fails if two clocks may be ahead: one is far behind them, and no summary contradicts it.
+func (c *coordinator) findNextEpoch(highestEpoch traffic.Epoch) (traffic.Epoch, error) {
+	const maxClockSpread = time.Minute
+	earliest, median := c.members.readClocks()
+	if spread := median.Sub(earliest); spread > maxClockSpread && highestEpoch <= traffic.EpochAt(earliest) {
+		return 0, fmt.Errorf("the clocks of shard %d differ by %s, so the change cannot be dated: correct them and repeat it%.0w",
+			c.config.Shard, spread.Round(time.Second), query.ErrNoQuorum)
+	}
+	return traffic.EpochAt(median) + 1, nil
 }
 
 func convertCatalogError(err error) error {
