@@ -2,11 +2,13 @@ package alert
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"net/url"
+	"reflect"
 	"slices"
 	"time"
 
@@ -63,9 +65,16 @@ func (m *Manager) Configure(ctx context.Context, config Config) (err error) {
 	if err := config.Validate(); err != nil {
 		return fmt.Errorf("%w: %w", query.ErrBadRequest, err)
 	}
-	// An attempt can lose the race with Step.
+	// An attempt that lost the race with Step is repeated. One that lost it with another
+	// Configure counts as the earlier call, so a slow call never undoes a later one.
+	var base *Config
+	replaceBase := func(state *State) {
+		if base = cmp.Or(base, new(state.Config)); reflect.DeepEqual(state.Config, *base) {
+			state.replaceConfig(config)
+		}
+	}
 	for range maxUpdateAttempts {
-		if _, _, err = m.updateState(ctx, func(state *State) { state.replaceConfig(config) }); err == nil || errors.Is(err, query.ErrNoQuorum) {
+		if _, _, err = m.updateState(ctx, replaceBase); err == nil || errors.Is(err, query.ErrNoQuorum) {
 			break
 		}
 	}

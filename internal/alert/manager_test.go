@@ -195,6 +195,17 @@ func TestConfigureResolvesOnlyTheAlertsOfReplacedRules(t *testing.T) {
 	}
 }
 
+func TestSlowConfigureDoesNotUndoLaterOne(t *testing.T) {
+	c := newCluster(t, alert.Config{})
+	laterRule := portRule
+	laterRule.Name = "Later"
+	c.beforeStore = func() { c.configure(alert.Config{Rules: []alert.Rule{laterRule}}) }
+	c.configure(alert.Config{Rules: []alert.Rule{portRule}})
+	if rules := c.loadState().Rules; len(rules) != 1 || rules[0].Name != laterRule.Name {
+		t.Errorf("the rules are %+v, expected %s", rules, laterRule.Name)
+	}
+}
+
 func TestValidateNamesTheCause(t *testing.T) {
 	for expected, change := range map[string]func(*alert.Rule){
 		"same name":      func(r *alert.Rule) { r.Name = "First" },

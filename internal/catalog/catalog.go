@@ -26,6 +26,8 @@ type Edge struct {
 	// A summary is expected for each epoch in [FirstEpoch, EndEpoch). Apply sets both.
 	FirstEpoch traffic.Epoch `json:"-"`
 	EndEpoch   traffic.Epoch `json:"-"`
+	// version is that of the change that added or removed the edge.
+	version uint64
 }
 
 // IsEnrolled reports whether a summary is expected for epoch.
@@ -109,6 +111,8 @@ func (t timeline[T]) supersede(firstEpoch traffic.Epoch, value T) timeline[T] {
 // must not modify what its methods return.
 type Catalog struct {
 	version uint64
+	// contractVersion and schemaVersion are those of the last change of each.
+	contractVersion, schemaVersion uint64
 	// edges[id-1] is the edge with that ID. Removed edges remain.
 	edges []*Edge
 	// edgeIDs holds the newest edge that had each name.

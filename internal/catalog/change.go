@@ -68,7 +68,7 @@ func (c *Catalog) Apply(change Change) error {
 		c.shards[shard.Number] = shard
 	}
 	for _, edge := range change.AddedEdges {
-		edge.FirstEpoch, edge.EndEpoch = change.selectEpoch(&edge), noEndEpoch
+		edge.FirstEpoch, edge.EndEpoch, edge.version = change.selectEpoch(&edge), noEndEpoch, c.version
 		// Two edges with one name are never enrolled in the same epoch.
 		if previous := c.FindEdge(edge.Name); previous != nil && previous.IsRemoved() {
 			edge.FirstEpoch = max(edge.FirstEpoch, previous.EndEpoch)
@@ -83,17 +83,17 @@ func (c *Catalog) Apply(change Change) error {
 		if !removed.IsRemoved() {
 			c.regionEdgeCounts[removed.Region]--
 		}
-		removed.EndEpoch = min(removed.EndEpoch, change.selectEpoch(&removed))
+		removed.EndEpoch, removed.version = min(removed.EndEpoch, change.selectEpoch(&removed)), c.version
 		c.edges[id-1] = &removed
 		c.addRosterEpoch(removed.EndEpoch)
 	}
 	if change.Contract != nil {
-		c.contracts = c.contracts.supersede(change.selectEpoch(nil), *change.Contract)
+		c.contracts, c.contractVersion = c.contracts.supersede(change.selectEpoch(nil), *change.Contract), c.version
 	}
 	if change.Schema != nil {
 		schema := *change.Schema
 		schema.FirstEpoch = change.selectEpoch(nil)
-		c.schemas = c.schemas.supersede(schema.FirstEpoch, schema)
+		c.schemas, c.schemaVersion = c.schemas.supersede(schema.FirstEpoch, schema), c.version
 	}
 	return nil
 }
@@ -110,6 +110,33 @@ func (c *Catalog) validateChange(change Change) error {
 	for _, id := range change.RemovedEdges {
 		if c.Edge(id) == nil {
 			return fmt.Errorf("change %d removes edge %d: %w", change.Version, id, ErrUnknownEdge)
+		}
+	}
+	return nil
+}
+
+// CheckOverwrite returns ErrConflict if change modifies an edge, the contract or the
+// schema, and a change with a version above baseVersion has modified the same.
+func (c *Catalog) CheckOverwrite(change Change, baseVersion uint64) error {
+	newError := func(subject string) error {
+		return fmt.Errorf("%w: another call changed %s during this one; check the result, and repeat the call if necessary", ErrConflict, subject)
+	}
+	if change.Contract != nil && c.contractVersion > baseVersion {
+		return newError("the contract")
+	}
+	if change.Schema != nil && c.schemaVersion > baseVersion {
+		return newError("the customer map")
+	}
+	var edges []*Edge
+	for _, added := range change.AddedEdges {
+		edges = append(edges, c.FindEdge(added.Name))
+	}
+	for _, id := range change.RemovedEdges {
+		edges = append(edges, c.Edge(id))
+	}
+	for _, edge := range edges {
+		if edge != nil && edge.version > baseVersion {
+			return newError(fmt.Sprintf("edge %q", edge.Name))
 		}
 	}
 	return nil

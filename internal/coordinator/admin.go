@@ -25,27 +25,56 @@ const (
 	edgeDistributionRate   = 2e6
 )
 
-// Each admin call runs on a member of the first shard.
+// changeRequest is an admin call on its way to a member of the first shard. A hedged copy
+// can run long after the call has returned, and BaseVersion keeps it from undoing a later call.
+type changeRequest[Value any] struct {
+	// BaseVersion is the catalog's version when the call began.
+	BaseVersion uint64
+	Value       Value
+}
+
 var (
-	methodAddEdges     = shard.Method[[]api.NewEdge, []api.Enrollment]{Name: "AddEdges", HedgeDelay: 3 * time.Second}
-	methodRemoveEdges  = shard.Method[[]string, struct{}]{Name: "RemoveEdges", HedgeDelay: 3 * time.Second}
-	methodSetContract  = shard.Method[contract.Contract, traffic.Epoch]{Name: "SetContract", HedgeDelay: 3 * time.Second}
-	methodSetCustomers = shard.Method[[]byte, api.CustomerMap]{Name: "SetCustomers", HedgeDelay: 20 * time.Second}
+	methodReadVersion  = shard.Method[struct{}, uint64]{Name: "ReadCatalogVersion", HedgeDelay: 200 * time.Millisecond}
+	methodAddEdges     = shard.Method[changeRequest[[]api.NewEdge], []api.Enrollment]{Name: "AddEdges", HedgeDelay: 3 * time.Second}
+	methodRemoveEdges  = shard.Method[changeRequest[[]string], struct{}]{Name: "RemoveEdges", HedgeDelay: 3 * time.Second}
+	methodSetContract  = shard.Method[changeRequest[contract.Contract], traffic.Epoch]{Name: "SetContract", HedgeDelay: 3 * time.Second}
+	methodSetCustomers = shard.Method[changeRequest[[]byte], api.CustomerMap]{Name: "SetCustomers", HedgeDelay: 20 * time.Second}
 )
 
 func (c *coordinator) registerAdminMethods(service *shard.Service) {
+	methodReadVersion.Handle(service, c.readCatalogVersion)
 	methodAddEdges.Handle(service, c.commitEnrollment)
 	methodRemoveEdges.Handle(service, c.commitRemoval)
 	methodSetContract.Handle(service, c.commitContract)
 	methodSetCustomers.Handle(service, c.commitCustomers)
 }
 
-// AddEdges implements api.Admin.
-func (c *coordinator) AddEdges(ctx context.Context, edges []api.NewEdge) ([]api.Enrollment, error) {
-	return callShard(ctx, c, catalog.FirstShard, methodAddEdges, c.commitEnrollment, edges)
+func (c *coordinator) readCatalogVersion(ctx context.Context, _ struct{}) (uint64, error) {
+	state, err := c.readState(ctx)
+	if err != nil {
+		return 0, err
+	}
+	return state.Catalog.Version(), nil
 }
 
-func (c *coordinator) commitEnrollment(ctx context.Context, edges []api.NewEdge) ([]api.Enrollment, error) {
+// requestChange is callShard for a method that changes the catalog.
+func requestChange[Value, Reply any](ctx context.Context, c *coordinator,
+	method shard.Method[changeRequest[Value], Reply], handler func(context.Context, changeRequest[Value]) (Reply, error), value Value,
+) (reply Reply, err error) {
+	version, err := callShard(ctx, c, catalog.FirstShard, methodReadVersion, c.readCatalogVersion, struct{}{})
+	if err != nil {
+		return reply, err
+	}
+	return callShard(ctx, c, catalog.FirstShard, method, handler, changeRequest[Value]{version, value})
+}
+
+// AddEdges implements api.Admin.
+func (c *coordinator) AddEdges(ctx context.Context, edges []api.NewEdge) ([]api.Enrollment, error) {
+	return requestChange(ctx, c, methodAddEdges, c.commitEnrollment, edges)
+}
+
+func (c *coordinator) commitEnrollment(ctx context.Context, request changeRequest[[]api.NewEdge]) ([]api.Enrollment, error) {
+	edges := request.Value
 	requested := make([]catalog.Edge, len(edges))
 	for index, edge := range edges {
 		requested[index] = catalog.Edge{
@@ -56,7 +85,7 @@ func (c *coordinator) commitEnrollment(ctx context.Context, edges []api.NewEdge)
 			requested[index].Shard = *edge.Shard
 		}
 	}
-	current, err := c.commitChange(ctx, func(current *catalog.Catalog) (catalog.Change, error) {
+	current, err := c.commitChange(ctx, request.BaseVersion, func(current *catalog.Catalog) (catalog.Change, error) {
 		added, err := current.PrepareEnrollment(requested)
 		return catalog.Change{AddedEdges: added}, err
 	})
@@ -76,13 +105,13 @@ func (c *coordinator) commitEnrollment(ctx context.Context, edges []api.NewEdge)
 
 // RemoveEdges implements api.Admin.
 func (c *coordinator) RemoveEdges(ctx context.Context, names []string) error {
-	_, err := callShard(ctx, c, catalog.FirstShard, methodRemoveEdges, c.commitRemoval, names)
+	_, err := requestChange(ctx, c, methodRemoveEdges, c.commitRemoval, names)
 	return err
 }
 
-func (c *coordinator) commitRemoval(ctx context.Context, names []string) (struct{}, error) {
-	_, err := c.commitChange(ctx, func(current *catalog.Catalog) (catalog.Change, error) {
-		ids, err := current.PrepareRemoval(names)
+func (c *coordinator) commitRemoval(ctx context.Context, request changeRequest[[]string]) (struct{}, error) {
+	_, err := c.commitChange(ctx, request.BaseVersion, func(current *catalog.Catalog) (catalog.Change, error) {
+		ids, err := current.PrepareRemoval(request.Value)
 		return catalog.Change{RemovedEdges: ids}, err
 	})
 	return struct{}{}, err
@@ -92,17 +121,17 @@ func (c *coordinator) commitRemoval(ctx context.Context, names []string) (struct
 func (c *coordinator) SetContract(ctx context.Context, proposed contract.Contract, isDryRun bool) (api.ContractChange, error) {
 	change, err := callLeader(ctx, c, catalog.FirstShard, methodCompareContract, c.planning.compareContract, proposed)
 	if err == nil && !isDryRun {
-		change.FirstEpoch, err = callShard(ctx, c, catalog.FirstShard, methodSetContract, c.commitContract, proposed)
+		change.FirstEpoch, err = requestChange(ctx, c, methodSetContract, c.commitContract, proposed)
 	}
 	return change, err
 }
 
-func (c *coordinator) commitContract(ctx context.Context, proposed contract.Contract) (traffic.Epoch, error) {
-	current, err := c.commitChange(ctx, func(current *catalog.Catalog) (catalog.Change, error) {
-		if newest, _ := current.NewestContract(); reflect.DeepEqual(newest, proposed) {
+func (c *coordinator) commitContract(ctx context.Context, request changeRequest[contract.Contract]) (traffic.Epoch, error) {
+	current, err := c.commitChange(ctx, request.BaseVersion, func(current *catalog.Catalog) (catalog.Change, error) {
+		if newest, _ := current.NewestContract(); reflect.DeepEqual(newest, request.Value) {
 			return catalog.Change{}, nil
 		}
-		return catalog.Change{Contract: &proposed}, nil
+		return catalog.Change{Contract: &request.Value}, nil
 	})
 	if err != nil {
 		return 0, err
@@ -113,17 +142,17 @@ func (c *coordinator) commitContract(ctx context.Context, proposed contract.Cont
 
 // SetCustomers implements api.Admin.
 func (c *coordinator) SetCustomers(ctx context.Context, csv []byte) (api.CustomerMap, error) {
-	return callShard(ctx, c, catalog.FirstShard, methodSetCustomers, c.commitCustomers, csv)
+	return requestChange(ctx, c, methodSetCustomers, c.commitCustomers, csv)
 }
 
-func (c *coordinator) commitCustomers(ctx context.Context, csv []byte) (api.CustomerMap, error) {
-	current, err := c.commitChange(ctx, func(current *catalog.Catalog) (catalog.Change, error) {
+func (c *coordinator) commitCustomers(ctx context.Context, request changeRequest[[]byte]) (api.CustomerMap, error) {
+	current, err := c.commitChange(ctx, request.BaseVersion, func(current *catalog.Catalog) (catalog.Change, error) {
 		// If previous is newer than current, the change fails on its version and is prepared again.
 		previous, err := c.customers.loadNewest()
 		if err != nil {
 			return catalog.Change{}, err
 		}
-		next, err := customer.ReadCSV(bytes.NewReader(csv), previous)
+		next, err := customer.ReadCSV(bytes.NewReader(request.Value), previous)
 		if err != nil {
 			return catalog.Change{}, fmt.Errorf("%w: customer map: %w", query.ErrBadRequest, err)
 		}

@@ -54,7 +54,8 @@ func (c *coordinator) registerCatalogMethods(service *shard.Service) {
 
 // commitChange applies the change that prepare derives from the newest catalog, and
 // returns a catalog that includes it. prepare is called again if another change came first.
-func (c *coordinator) commitChange(ctx context.Context, prepare func(*catalog.Catalog) (catalog.Change, error)) (*catalog.Catalog, error) {
+// It fails rather than overwrite a change that follows baseVersion.
+func (c *coordinator) commitChange(ctx context.Context, baseVersion uint64, prepare func(*catalog.Catalog) (catalog.Change, error)) (*catalog.Catalog, error) {
 	if c.config.Shard != catalog.FirstShard {
 		return nil, fmt.Errorf("coordinator %s belongs to shard %d, and only shard %d changes the catalog: check first_shard_peers",
 			c.config.Name, c.config.Shard, catalog.FirstShard)
@@ -73,6 +74,9 @@ func (c *coordinator) commitChange(ctx context.Context, prepare func(*catalog.Ca
 			return nil, err
 		}
 		change, err := prepare(state.Catalog)
+		if err == nil {
+			err = state.Catalog.CheckOverwrite(change, baseVersion)
+		}
 		if err != nil || change.IsEmpty() {
 			return state.Catalog, convertCatalogError(err)
 		}

@@ -45,7 +45,8 @@ func (c *coordinator) listShards(current *catalog.Catalog) []catalog.Shard {
 
 // registerShard adds described to the shard map, or updates its addresses.
 func (c *coordinator) registerShard(ctx context.Context, described catalog.Shard) (struct{}, error) {
-	_, err := c.commitChange(ctx, func(current *catalog.Catalog) (catalog.Change, error) {
+	// A late copy of this call needs no base version, since the shard's leader corrects a stale entry.
+	_, err := c.commitChange(ctx, 0, func(current *catalog.Catalog) (catalog.Change, error) {
 		shards, err := current.PrepareRegistration(described)
 		return catalog.Change{Shards: shards}, err
 	})
