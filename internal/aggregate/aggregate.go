@@ -33,28 +33,31 @@ type Aggregate struct {
 	// mutex protects reports, and the writes to revision.
 	mutex sync.Mutex
 	// reports is indexed like config.Roster.edges.
-	reports      []report
+	reports      []Report
 	revision     atomic.Uint64
 	summaryBytes atomic.Int64
 }
 
-// report is what is known of one edge.
-type report struct {
-	summary      *summary.Summary
-	isConflicted bool
+// Report is what is known of one edge.
+type Report struct {
+	Edge traffic.EdgeID
+	// Summary may be nil.
+	Summary *summary.Summary
+	// IsConflicted makes the edge missing with traffic.ReasonIdentityConflict.
+	IsConflicted bool
 }
 
 // findTable returns the edge's table in dimension, or else the reason why it is missing.
-func (r report) findTable(schema sketch.Schema, dimension traffic.Dimension) (*summary.Table, traffic.Reason) {
+func (r Report) findTable(schema sketch.Schema, dimension traffic.Dimension) (*summary.Table, traffic.Reason) {
 	switch {
-	case r.isConflicted:
+	case r.IsConflicted:
 		return nil, traffic.ReasonIdentityConflict
-	case r.summary == nil:
+	case r.Summary == nil:
 		return nil, traffic.ReasonNoSummary
-	case r.summary.Missing != "":
-		return nil, r.summary.Missing
+	case r.Summary.Missing != "":
+		return nil, r.Summary.Missing
 	}
-	if table := r.summary.FindTable(schema, dimension); table != nil {
+	if table := r.Summary.FindTable(schema, dimension); table != nil {
 		return table, ""
 	}
 	return nil, traffic.ReasonConfigurationMismatch
@@ -62,7 +65,7 @@ func (r report) findTable(schema sketch.Schema, dimension traffic.Dimension) (*s
 
 // New returns an aggregate in which every edge is missing.
 func New(config Config) *Aggregate {
-	a := &Aggregate{config: config, views: map[viewID]*viewCache{}, reports: make([]report, len(config.Roster.edges))}
+	a := &Aggregate{config: config, views: map[viewID]*viewCache{}, reports: make([]Report, len(config.Roster.edges))}
 	for _, dimension := range config.Schema.Dimensions {
 		a.views[viewID{Scope{}, dimension}] = new(viewCache)
 		for _, region := range config.Roster.regionNames {
@@ -78,37 +81,41 @@ func (a *Aggregate) Schema() sketch.Schema { return a.config.Schema }
 // Roster returns Config.Roster.
 func (a *Aggregate) Roster() *Roster { return a.config.Roster }
 
-// Add records the summary of edge in constant time, and retains it. It ignores every
-// summary after an edge's first. It fails for another epoch, or an edge not in the roster.
+// Add is Update for one summary.
 func (a *Aggregate) Add(edge traffic.EdgeID, s *summary.Summary) error {
-	if s.Epoch != a.config.Epoch {
-		return fmt.Errorf("add a summary of epoch %d to epoch %d", s.Epoch, a.config.Epoch)
-	}
-	return a.updateReport(edge, func(r *report) {
-		if r.summary == nil {
-			r.summary = s
-			a.summaryBytes.Add(int64(s.EncodedSize))
+	return a.Update(Report{Edge: edge, Summary: s})
+}
+
+// Update records reports, each in constant time, and retains their summaries. A view has all of
+// them or none. It ignores every summary after an edge's first, and a conflict is permanent.
+// It fails, and records nothing, for another epoch or an edge that is not in the roster.
+func (a *Aggregate) Update(reports ...Report) error {
+	indexes := make([]int, len(reports))
+	for i, report := range reports {
+		if report.Summary != nil && report.Summary.Epoch != a.config.Epoch {
+			return fmt.Errorf("add a summary of epoch %d to epoch %d", report.Summary.Epoch, a.config.Epoch)
 		}
-	})
-}
-
-// MarkConflict makes edge missing with traffic.ReasonIdentityConflict, before or after Add.
-func (a *Aggregate) MarkConflict(edge traffic.EdgeID) error {
-	return a.updateReport(edge, func(r *report) { r.isConflicted = true })
-}
-
-func (a *Aggregate) updateReport(edge traffic.EdgeID, update func(*report)) error {
-	index, isListed := a.config.Roster.indexByID[edge]
-	if !isListed {
-		return fmt.Errorf("edge %d is not in the roster of epoch %d", edge, a.config.Epoch)
+		var isListed bool
+		if indexes[i], isListed = a.config.Roster.indexByID[report.Edge]; !isListed {
+			return fmt.Errorf("edge %d is not in the roster of epoch %d", report.Edge, a.config.Epoch)
+		}
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	previous := a.reports[index]
-	update(&a.reports[index])
-	if a.reports[index] != previous {
-		a.revision.Add(1)
+	var changeCount uint64
+	for i, report := range reports {
+		known := &a.reports[indexes[i]]
+		if known.Summary == nil && report.Summary != nil {
+			known.Summary = report.Summary
+			a.summaryBytes.Add(int64(report.Summary.EncodedSize))
+			changeCount++
+		}
+		if report.IsConflicted && !known.IsConflicted {
+			known.IsConflicted = true
+			changeCount++
+		}
 	}
+	a.revision.Add(changeCount)
 	return nil
 }
 

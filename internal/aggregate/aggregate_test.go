@@ -75,7 +75,7 @@ func TestViewsIgnoreOrderDuplicatesAndEarlierReads(t *testing.T) {
 			edge := edges[random.IntN(len(edges))]
 			switch operation := random.IntN(20); {
 			case operation == 0:
-				_ = a.MarkConflict(edge.ID)
+				_ = a.Update(Report{Edge: edge.ID, IsConflicted: true})
 				conflicted[edge.ID] = true
 			case operation < 14:
 				_ = a.Add(edge.ID, edge.summary)
@@ -220,4 +220,25 @@ func TestRankMatchesAFullSort(t *testing.T) {
 			t.Fatal("the ranking differs")
 		}
 	})
+}
+
+func TestViewFromMergesOnlyForALaterRevision(t *testing.T) {
+	edges, roster := buildExactEdges(rand.New(rand.NewPCG(1, 0)), 3, 100)
+	a := New(Config{Schema: testSchema, Roster: roster})
+	expectRevision := func(minRevision, expected uint64) {
+		t.Helper()
+		view, err := a.ViewFrom(minRevision, Scope{}, testDimension)
+		if err != nil || checkView(view, edges) != nil || view.Revision != expected || view.Coverage.Covered.GetCardinality() != expected {
+			t.Fatalf("ViewFrom(%d) returned %+v, %v, expected a valid view of %d edges", minRevision, view, err, expected)
+		}
+	}
+	_ = a.Add(edges[0].ID, edges[0].summary)
+	expectRevision(1, 1)
+	second, third := Report{Edge: edges[1].ID, Summary: edges[1].summary}, Report{Edge: edges[2].ID, Summary: edges[2].summary}
+	if err := a.Update(second, Report{Edge: 99, IsConflicted: true}); err == nil || a.Revision() != 1 {
+		t.Errorf("an update with an unknown edge returned %v and left revision %d, expected an error and 1", err, a.Revision())
+	}
+	_ = a.Update(second, third)
+	expectRevision(1, 1)
+	expectRevision(2, 3)
 }

@@ -35,7 +35,7 @@ func (a *Aggregate) buildCoverage(reports []edgeReport, dimension traffic.Dimens
 	coverage := Coverage{Covered: roaring.New()}
 	unreportedCount := 0
 	for _, report := range reports {
-		if report.summary == nil {
+		if report.Summary == nil {
 			unreportedCount++
 		}
 	}
@@ -52,7 +52,7 @@ func (a *Aggregate) buildCoverage(reports []edgeReport, dimension traffic.Dimens
 			}
 			continue
 		}
-		s := report.summary
+		s := report.Summary
 		coverage.Covered.Add(uint32(edge.ID))
 		coverage.CoveredPackets += float64(s.PacketCount)
 		if s.LostPackets > 0 || s.LostSamples > 0 {
@@ -71,8 +71,8 @@ func (a *Aggregate) buildCoverage(reports []edgeReport, dimension traffic.Dimens
 
 // estimatePackets returns the packets of an edge that is not covered, and whether they are known.
 func (a *Aggregate) estimatePackets(report edgeReport) (float64, bool) {
-	if report.summary != nil && report.summary.Missing == "" {
-		return float64(report.summary.PacketCount), true
+	if report.Summary != nil && report.Summary.Missing == "" {
+		return float64(report.Summary.PacketCount), true
 	}
 	if a.config.EstimatePackets == nil {
 		return 0, false

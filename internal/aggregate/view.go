@@ -32,6 +32,12 @@ type viewCache struct {
 // View returns scope in dimension, with every change that preceded the call. It fails
 // if the schema does not count dimension, or the roster has no such region or edge.
 func (a *Aggregate) View(scope Scope, dimension traffic.Dimension) (*View, error) {
+	return a.ViewFrom(a.Revision(), scope, dimension)
+}
+
+// ViewFrom is View, except that it returns the last merged view if that has reached
+// revision. It then does not wait for a merge of later changes.
+func (a *Aggregate) ViewFrom(revision uint64, scope Scope, dimension traffic.Dimension) (*View, error) {
 	edges := a.config.Roster.ListEdges(scope)
 	if !a.config.Schema.IsCounted(dimension) || len(edges) == 0 && scope != (Scope{}) {
 		return nil, fmt.Errorf("epoch %d has no table of %s for scope %+v", a.config.Epoch, dimension, scope)
@@ -39,7 +45,7 @@ func (a *Aggregate) View(scope Scope, dimension traffic.Dimension) (*View, error
 	if scope.Edge != "" {
 		return a.buildView(nil, scope, dimension)
 	}
-	cache, revision := a.views[viewID{scope, dimension}], a.Revision()
+	cache := a.views[viewID{scope, dimension}]
 	if current := cache.snapshot.Load(); current != nil && current.Revision >= revision {
 		return current, nil
 	}
@@ -88,7 +94,7 @@ func (a *Aggregate) buildView(previous *View, scope Scope, dimension traffic.Dim
 
 type edgeReport struct {
 	edge *traffic.Edge
-	report
+	Report
 }
 
 // listReports returns the reports of edges at one revision.

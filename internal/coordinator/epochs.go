@@ -49,14 +49,12 @@ type epochCache struct {
 	entries map[traffic.Epoch]*epochEntry
 	// queriedEpochs holds the last live epoch in which each ranking's table was queried.
 	queriedEpochs map[rankingID]traffic.Epoch
-	// roundEnded is closed when mergeLiveEpochs has finished its next round.
-	roundEnded chan struct{}
+	// updated is closed when mergeLiveEpochs has next updated or checked the live entries.
+	updated chan struct{}
 }
 
 type epochEntry struct {
 	*aggregate.Aggregate
-	// revision is the store.EpochIndex.Revision that the aggregate has reached.
-	revision atomic.Uint64
 	// hasFailed is set if a background update has failed. Queries then repeat it, and report its error.
 	hasFailed atomic.Bool
 	// queriedAt is in Unix nanoseconds.
@@ -70,7 +68,7 @@ type epochEntry struct {
 func newEpochCache(config Config, source *store.Store, rosters *rosterCache, readClock func() time.Time, registerer prometheus.Registerer) *epochCache {
 	c := &epochCache{
 		shard: config.Shard, byteLimit: config.CacheBytes, store: source, rosters: rosters, readClock: readClock,
-		rebuildSlots: make(chan struct{}, maxRebuildCount), entries: map[traffic.Epoch]*epochEntry{}, roundEnded: make(chan struct{}),
+		rebuildSlots: make(chan struct{}, maxRebuildCount), entries: map[traffic.Epoch]*epochEntry{}, updated: make(chan struct{}),
 		queriedEpochs: map[rankingID]traffic.Epoch{},
 	}
 	factory := promauto.With(registerer)
@@ -119,18 +117,29 @@ func (c *epochCache) findEntry(state *store.State, epoch traffic.Epoch) *epochEn
 	return entry
 }
 
-// loadAggregate returns epoch with at least the summaries of state. dimension is the one that the caller will read.
-func (c *epochCache) loadAggregate(ctx context.Context, state *store.State, epoch traffic.Epoch, dimension traffic.Dimension) (*aggregate.Aggregate, error) {
+// mergedEpoch is a query.Source whose views have at least minRevision.
+type mergedEpoch struct {
+	*aggregate.Aggregate
+	minRevision uint64
+}
+
+func (e mergedEpoch) View(scope aggregate.Scope, dimension traffic.Dimension) (*aggregate.View, error) {
+	return e.ViewFrom(e.minRevision, scope, dimension)
+}
+
+// loadAggregate returns epoch at minRevision or later. state must have reached minRevision.
+// dimension is the one that the caller will read.
+func (c *epochCache) loadAggregate(ctx context.Context, state *store.State, epoch traffic.Epoch, minRevision uint64, dimension traffic.Dimension) (*aggregate.Aggregate, error) {
 	if epoch < state.Cutoff {
 		return nil, newExpiredError(epoch, state.Cutoff)
 	}
 	entry := c.findEntry(state, epoch)
 	entry.queriedAt.Store(time.Now().UnixNano())
 	// Waiting for a round keeps the number of merges independent of the number of clients.
-	err := c.waitForRounds(ctx, func() bool {
-		return !entry.lacksRevision(state, epoch) || !isLive(c.findNewestEpoch(c.store.State()), epoch) || entry.hasFailed.Load()
+	err := c.waitForUpdates(ctx, func() bool {
+		return entry.Revision() >= minRevision || !isLive(c.findNewestEpoch(c.store.State()), epoch) || entry.hasFailed.Load()
 	})
-	if err != nil || !entry.lacksRevision(state, epoch) {
+	if err != nil || entry.Revision() >= minRevision {
 		return entry.Aggregate, err
 	}
 	select {
@@ -147,11 +156,6 @@ func (c *epochCache) loadAggregate(ctx context.Context, state *store.State, epoc
 	return entry.Aggregate, err
 }
 
-// lacksRevision reports whether state has a summary or a conflict that the entry has not.
-func (e *epochEntry) lacksRevision(state *store.State, epoch traffic.Epoch) bool {
-	return e.revision.Load() < state.Epoch(epoch).Revision()
-}
-
 func newExpiredError(epoch, cutoff traffic.Epoch) error {
 	return fmt.Errorf("%w: epoch %d is past retention, which starts at epoch %d", query.ErrNotFound, epoch, cutoff)
 }
@@ -161,11 +165,9 @@ func (c *epochCache) updateEntry(entry *epochEntry, state *store.State, epoch tr
 	isNewest := epoch == c.findNewestEpoch(state)
 	entry.updateMutex.Lock()
 	defer entry.updateMutex.Unlock()
-	// Conflicts come first, so that a concurrent reader never counts a conflicted edge.
-	for _, edge := range index.Conflicts.ToArray() {
-		if err := entry.MarkConflict(traffic.EdgeID(edge)); err != nil {
-			return err
-		}
+	var reports []aggregate.Report
+	for edge := range roaring.Values(index.Conflicts) {
+		reports = append(reports, aggregate.Report{Edge: traffic.EdgeID(edge), IsConflicted: true})
 	}
 	err := c.store.ReadSummaries(epoch, roaring.AndNot(index.Stored, entry.added), func(edge traffic.EdgeID, data []byte) error {
 		parsed, err := summary.Parse(slices.Clone(data))
@@ -175,15 +177,17 @@ func (c *epochCache) updateEntry(entry *epochEntry, state *store.State, epoch tr
 		if parsed.Missing == "" && isNewest {
 			c.packetCounts.store(edge, parsed.PacketCount)
 		}
-		if err = entry.Add(edge, parsed); err == nil {
-			entry.added.Add(uint32(edge))
-		}
-		return err
+		reports = append(reports, aggregate.Report{Edge: edge, Summary: parsed})
+		return nil
 	})
 	if errors.Is(err, store.ErrNotFound) {
 		return newExpiredError(epoch, max(c.store.State().Cutoff, epoch+1))
-	} else if err == nil {
-		entry.revision.Store(max(entry.revision.Load(), index.Revision()))
+	} else if err != nil {
+		return err
+	}
+	// With one update for each state, a view holds a prefix of the log, and its revision means the same on every replica.
+	if err = entry.Update(reports...); err == nil {
+		entry.added.Or(index.Stored)
 	}
 	return err
 }

@@ -55,7 +55,7 @@ func (c *coordinator) recordHistory(ctx context.Context) {
 func (c *coordinator) loadHistoryEpoch(ctx context.Context, epoch traffic.Epoch) (history.Source, error) {
 	state := c.store.State()
 	if epoch >= state.Cutoff {
-		return c.epochs.loadAggregate(ctx, state, epoch, traffic.SrcPrefix)
+		return c.epochs.loadAggregate(ctx, state, epoch, state.Epoch(epoch).Revision(), traffic.SrcPrefix)
 	}
 	roster := c.rosters.loadRoster(state.Catalog, c.config.Shard, epoch)
 	return aggregate.New(aggregate.Config{Epoch: epoch, Schema: state.Catalog.Schema(epoch).SketchSchema(), Roster: roster}), nil

@@ -28,12 +28,15 @@ func (c *epochCache) mergeLiveEpochs(ctx context.Context) {
 		state, start := c.store.State(), time.Now()
 		newest := c.findNewestEpoch(state)
 		for epoch := newest; epoch >= state.Cutoff && isLive(newest, epoch); epoch-- {
-			if entry := c.findEntry(state, epoch); entry.lacksRevision(state, epoch) {
-				entry.hasFailed.Store(c.updateEntry(entry, state, epoch) != nil || entry.Merge() != nil)
+			if entry := c.findEntry(state, epoch); entry.Revision() < state.Epoch(epoch).Revision() {
+				entry.hasFailed.Store(c.updateEntry(entry, state, epoch) != nil)
+				// A query then waits only for the table that it reads, and reports that table's error.
+				c.signalUpdate()
+				_ = entry.Merge()
 				c.mergeSeconds.Observe(time.Since(start).Seconds())
 			}
 		}
-		c.endRound()
+		c.signalUpdate()
 		if newest >= state.Cutoff && int64(newest) != c.readyEpoch.Load() {
 			isStored := c.isStored(state, newest)
 			if isStored || isSettled {
@@ -48,11 +51,11 @@ func (c *epochCache) mergeLiveEpochs(ctx context.Context) {
 	}
 }
 
-func (c *epochCache) endRound() {
+func (c *epochCache) signalUpdate() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	close(c.roundEnded)
-	c.roundEnded = make(chan struct{})
+	close(c.updated)
+	c.updated = make(chan struct{})
 }
 
 // rankingID names a single-field table of the fleet or of a region, and a measure.
@@ -133,17 +136,17 @@ func (c *epochCache) isStored(state *store.State, epoch traffic.Epoch) bool {
 	return int(state.Epoch(epoch).Stored.GetCardinality()) == len(expected)
 }
 
-// waitForRounds returns when isDone, which it checks after each round of mergeLiveEpochs.
-func (c *epochCache) waitForRounds(ctx context.Context, isDone func() bool) error {
+// waitForUpdates returns when isDone, which it checks in each round of mergeLiveEpochs.
+func (c *epochCache) waitForUpdates(ctx context.Context, isDone func() bool) error {
 	for {
 		c.mutex.Lock()
-		roundEnded := c.roundEnded
+		updated := c.updated
 		c.mutex.Unlock()
 		if isDone() {
 			return nil
 		}
 		select {
-		case <-roundEnded:
+		case <-updated:
 		case <-ctx.Done():
 			return ctx.Err()
 		}

@@ -22,9 +22,13 @@ const ReportingDeadline = 3 * time.Second
 // readinessTimeout is how long the choice of the default epoch waits for another shard.
 const readinessTimeout = 400 * time.Millisecond
 
+// mergingHedgeDelay applies while an epoch is being merged. A shard's replicas finish at
+// different times, its leader last, and a fleet answer waits for every shard. See journal/shards.md.
+const mergingHedgeDelay = 25 * time.Millisecond
+
 var (
 	methodQueryShard = shard.Method[shardMessage, shardMessage]{Name: "QueryShard", HedgeDelay: 300 * time.Millisecond}
-	methodCheckReady = shard.Method[traffic.Epoch, struct{}]{Name: "CheckReady", HedgeDelay: readinessTimeout / 2}
+	methodCheckReady = shard.Method[traffic.Epoch, struct{}]{Name: "CheckReady", HedgeDelay: mergingHedgeDelay}
 )
 
 func (c *coordinator) registerQueryMethods(service *shard.Service) {
@@ -87,7 +91,8 @@ func (c *coordinator) checkReady(_ context.Context, epoch traffic.Epoch) (struct
 	return struct{}{}, nil
 }
 
-var errNotReady = fmt.Errorf("%w: the epoch is incomplete", query.ErrNotFound)
+// errNotReady makes the caller ask the shard's next replica.
+var errNotReady = fmt.Errorf("%w: the epoch is incomplete", query.ErrNoQuorum)
 
 func (c *coordinator) checkEnded(epoch traffic.Epoch) error {
 	if current := traffic.EpochAt(c.members.readClock()); epoch >= current {

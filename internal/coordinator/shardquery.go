@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"sync/atomic"
@@ -23,6 +24,9 @@ type shardHeader struct {
 	CatalogVersion uint64
 	// IsRange is set in a request that history answers.
 	IsRange bool
+	// MinRevision is, in a later round of a query, the revision of the shard's last reply, and otherwise 0.
+	// The first round has confirmed that it includes everything acknowledged before the query.
+	MinRevision uint64
 }
 
 // MarshalBinary implements encoding.BinaryMarshaler.
@@ -46,6 +50,8 @@ type shardSource struct {
 	roster      *aggregate.Roster
 	isRange     bool
 	newer       *atomic.Pointer[shardMessage]
+	// revision is that of the last reply from another shard.
+	revision atomic.Uint64
 }
 
 func (s *shardSource) Roster() *aggregate.Roster { return s.roster }
@@ -53,20 +59,29 @@ func (s *shardSource) Roster() *aggregate.Roster { return s.roster }
 func (s *shardSource) Query(ctx context.Context, request *query.ShardRequest) (*query.ShardReply, error) {
 	c, version := s.coordinator, s.state.Catalog.Version()
 	if s.number == c.config.Shard {
-		return c.queryOwnShard(ctx, s.state, request, s.isRange)
+		return c.queryOwnShard(ctx, s.state, request, shardHeader{IsRange: s.isRange})
 	}
 	payload, err := query.Marshal(request)
 	if err != nil {
 		return nil, err
 	}
-	reply, err := readShard(ctx, c, s.number, methodQueryShard, c.serveShardQuery, shardMessage{shardHeader{int32(c.config.Shard), version, s.isRange}, payload})
+	method := methodQueryShard
+	if !s.isRange && !request.Dimension.IsPair() && c.members.readClock().Sub(request.Epoch.End()) < ReportingDeadline {
+		method.HedgeDelay = mergingHedgeDelay
+	}
+	header := shardHeader{int32(c.config.Shard), version, s.isRange, s.revision.Load()}
+	message, err := readShard(ctx, c, s.number, method, c.serveShardQuery, shardMessage{header, payload})
 	if err != nil {
 		return nil, err
 	}
-	if reply.CatalogVersion > version {
-		s.newer.Store(&reply)
+	if message.CatalogVersion > version {
+		s.newer.Store(&message)
 	}
-	return query.Unmarshal[query.ShardReply](reply.payload)
+	reply, err := query.Unmarshal[query.ShardReply](message.payload)
+	if err == nil {
+		s.revision.Store(reply.Revision)
+	}
+	return reply, err
 }
 
 func (c *coordinator) serveShardQuery(ctx context.Context, message shardMessage) (shardMessage, error) {
@@ -76,7 +91,7 @@ func (c *coordinator) serveShardQuery(ctx context.Context, message shardMessage)
 	}
 	if message.IsRange {
 		_, err = c.readState(ctx)
-	} else {
+	} else if message.MinRevision == 0 || c.store.State().Epoch(request.Epoch).Revision() < message.MinRevision {
 		_, err = c.readEpochState(ctx, request.Epoch)
 	}
 	if err != nil {
@@ -86,7 +101,7 @@ func (c *coordinator) serveShardQuery(ctx context.Context, message shardMessage)
 	if err != nil {
 		return shardMessage{}, err
 	}
-	reply, err := c.queryOwnShard(ctx, state, request, message.IsRange)
+	reply, err := c.queryOwnShard(ctx, state, request, message.shardHeader)
 	if err != nil {
 		return shardMessage{}, err
 	}
@@ -94,17 +109,18 @@ func (c *coordinator) serveShardQuery(ctx context.Context, message shardMessage)
 	return shardMessage{shardHeader{Shard: int32(c.config.Shard), CatalogVersion: state.Catalog.Version()}, payload}, err
 }
 
-func (c *coordinator) queryOwnShard(ctx context.Context, state *store.State, request *query.ShardRequest, isRange bool) (*query.ShardReply, error) {
-	if isRange {
+func (c *coordinator) queryOwnShard(ctx context.Context, state *store.State, request *query.ShardRequest, header shardHeader) (*query.ShardReply, error) {
+	if header.IsRange {
 		roster := c.rosters.loadRoster(state.Catalog, c.config.Shard, request.Epoch)
 		reply, err := history.Shard{DB: c.store.HistoryDB(), Edges: roster}.Query(ctx, request)
 		c.node.ReportReadError(err)
 		return reply, err
 	}
-	merged, err := c.epochs.loadAggregate(ctx, state, request.Epoch, request.Dimension)
+	minRevision := cmp.Or(header.MinRevision, state.Epoch(request.Epoch).Revision())
+	merged, err := c.epochs.loadAggregate(ctx, state, request.Epoch, minRevision, request.Dimension)
 	if err != nil {
 		return nil, err
 	}
 	c.epochs.recordQuery(state, request)
-	return query.LocalShard{Source: merged}.Query(ctx, request)
+	return query.LocalShard{Source: mergedEpoch{merged, minRevision}}.Query(ctx, request)
 }

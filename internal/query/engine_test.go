@@ -155,7 +155,7 @@ func TestCoverageNamesEveryGap(t *testing.T) {
 	fleet.edges[8].isSilent = true
 	engine := fleet.buildEngine(t, 1, 1)
 	mustQuery(t, engine, Request{Dimension: traffic.SrcPrefix})
-	if err := engine.Shards[0].(LocalShard).Source.(*aggregate.Aggregate).MarkConflict(3); err != nil {
+	if err := engine.Shards[0].(LocalShard).Source.(*aggregate.Aggregate).Update(aggregate.Report{Edge: 3, IsConflicted: true}); err != nil {
 		t.Fatal(err)
 	}
 	const commonGaps = "3:identity_conflict 4:dead_input %s8:configuration_mismatch 9:no_summary"
