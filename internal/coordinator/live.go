@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/aggregate"
+	"github.com/rivermark/sketchmon/internal/ingest"
 	"github.com/rivermark/sketchmon/internal/parallel"
 	"github.com/rivermark/sketchmon/internal/query"
 	"github.com/rivermark/sketchmon/internal/store"
@@ -104,7 +105,11 @@ func (c *epochCache) waitForSummaries(ctx context.Context, merged *store.State, 
 		case <-ctx.Done():
 			return hasChanged
 		case <-timeout.C:
-			return hasChanged
+			if !hasChanged || !c.isValidating() {
+				return hasChanged
+			}
+			timeout.Reset(mergeIdleDelay)
+			continue
 		case <-state.Superseded:
 		}
 		previous := state
@@ -113,12 +118,18 @@ func (c *epochCache) waitForSummaries(ctx context.Context, merged *store.State, 
 		if hasSameLiveEpochs(previous, state, newest) {
 			continue
 		}
-		if time.Now().After(deadline) || c.isStored(state, newest) {
+		if time.Now().After(deadline) && !c.isValidating() || c.isStored(state, newest) {
 			return true
 		}
 		hasChanged = true
 		timeout.Reset(mergeIdleDelay)
 	}
+}
+
+// isValidating reports whether live summaries wait for a processor. A merge on the leader would
+// then delay their commit, and so every replica. See journal/shards.md.
+func (c *epochCache) isValidating() bool {
+	return parallel.IsBusy() && ingest.IsNearBoundary(c.readClock())
 }
 
 func hasSameLiveEpochs(previous, next *store.State, newest traffic.Epoch) bool {
