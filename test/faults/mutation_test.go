@@ -31,7 +31,8 @@ var mutations = []struct {
 	}},
 	{"no deduplication in the merge", promiseCountedOnce, []string{"kill edges after spooling"}, []replacement{
 		{"coordinator/epochs.go", "roaring.AndNot(index.Stored, entry.added)", "index.Stored"},
-		{"aggregate/aggregate.go", "if r.summary == nil {\n\t\t\tr.summary = s", "if r.summary != nil {\ns.PacketCount += r.summary.PacketCount\n}\n{\nr.summary = s"},
+		{"aggregate/aggregate.go", "if known.Summary == nil && report.Summary != nil {",
+			"if report.Summary != nil {\nif known.Summary != nil {\nreport.Summary.PacketCount += known.Summary.PacketCount\n}"},
 	}},
 	{"no fsync before acknowledgement", promiseDurable, []string{"kill the leader", "kill a shard after its acknowledgements", "kill a shard after its acknowledgements"}, []replacement{
 		{"replica/logstore.go", "if !needsSync {", "if !needsSync || len(writes[0].entries) > 0 {"},
