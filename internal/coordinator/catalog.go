@@ -93,11 +93,11 @@ func (c *coordinator) commitChange(ctx context.Context, baseVersion uint64, prep
 }
 
 // findNextEpoch returns the epoch from which a change can take effect. That date is permanent,
-// so it fails if two clocks may be ahead: one is far behind them, and no summary contradicts it.
+// so it fails if two clocks may be ahead: one is far behind them, and no summary confirms their time.
 func (c *coordinator) findNextEpoch(highestEpoch traffic.Epoch) (traffic.Epoch, error) {
 	const maxClockSpread = time.Minute
 	earliest, median := c.members.readClocks()
-	if spread := median.Sub(earliest); spread > maxClockSpread && highestEpoch <= traffic.EpochAt(earliest) {
+	if spread := median.Sub(earliest); spread > maxClockSpread && highestEpoch < traffic.EpochAt(median.Add(-maxClockSpread)) {
 		return 0, fmt.Errorf("the clocks of shard %d differ by %s, so the change cannot be dated: correct them and repeat it%.0w",
 			c.config.Shard, spread.Round(time.Second), query.ErrNoQuorum)
 	}

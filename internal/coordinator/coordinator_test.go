@@ -242,9 +242,14 @@ func TestChangeIsRefusedWhileTwoClocksAreAhead(t *testing.T) {
 	if err := removeEdge(time.Hour); err == nil || !strings.Contains(err.Error(), "the clocks of shard 0 differ") {
 		t.Fatalf("RemoveEdges = %v, expected a clock error", err)
 	}
+	// An edge that is only 20 s ahead does not confirm the two clocks.
+	edge.connect(0).submit(edge.seal(firstEpoch+2, 4), accepted)
+	if err := removeEdge(time.Hour); err == nil {
+		t.Fatal("RemoveEdges succeeded after an early summary, expected a clock error")
+	}
 	if err := removeEdge(0); err != nil {
 		t.Fatal(err)
 	}
-	c.endEpoch(firstEpoch+2, midEpoch)
-	c.expectCount(firstEpoch+2, 0, newGap("fra-1", traffic.ReasonNoSummary))
+	c.endEpoch(firstEpoch+3, midEpoch)
+	c.expectCount(firstEpoch+3, 0, newGap("fra-1", traffic.ReasonNoSummary))
 }
