@@ -56,3 +56,20 @@ On the three machines, with all three changes:
 | Back to back | 18 to 21 ms, 53 to 57 ms; 9,500 a second | 11 to 13 ms, 33 to 37 ms; 14,700 a second |
 
 The goal of 20 ms is missed. Inside the coordinators, 97.9 to 98.7% of top queries took under 20 ms. The barrier's p90 is 1 to 8 ms for most of an epoch, and 10 to 34 ms from 0.1 to 0.4 s after the boundary. Few goroutines wait to run then, so the round trip itself has probably slowed, behind 43 MB of summaries and log entries in the same tunnels. A read that contacts a quorum cannot avoid that.
+
+## The network's share
+
+To test that guess, a probe sent an ICMP echo every 5 ms between the coordinators, beside 200 clients at 10 queries a second. These were other machines, with steal time on two of the three. A log entry's size limit alternated, for 4 epochs each.
+
+| Entry size | Echo from each follower, p99 | The same, p50 in an epoch's first 0.5 s | Top-100, p99 | Freshness |
+| --- | --- | --- | --- | --- |
+| 1 MiB | 22 and 39 ms | 8 and 20 ms | 130 ms | 0.50 to 0.70 s |
+| 128 KiB | 20 and 30 ms | 5 and 8 ms | 71 ms | 0.61 to 0.69 s |
+| 1 MiB | 26 and 50 ms | 8 and 20 ms | 89 ms | 0.50 to 0.55 s |
+| 128 KiB | 17 and 30 ms | 5 and 12 ms | 73 ms | 0.59 to 0.65 s |
+
+The kernel's own reply takes longer than the goal, so no read with a quorum can meet it there. Smaller entries put less in the tunnel's queue, but cost 0.1 s of freshness and would limit a large shard's throughput. The limit stayed at 1 MiB.
+
+Before its worst machine was replaced, that cluster gave 237 ms, 370 ms with the previous commit, and 99 ms, depending on which machine led. Freshness reached 1.3 s.
+
+On loopback, with the coordinators, edges and clients pinned to separate cores, one run had a p99 of 6 ms at 10 queries a second, and 26 to 29 ms at 36,000 queries a second back to back. A follower then used 2.3 of its 4 cores, so the 12 cores of the clients may have been the limit.

@@ -31,9 +31,11 @@ At 42f668e, 19,000 edges took 1.12 to 1.55 s on 8 cores, and 1.50 to 2.09 s with
 | 15c0244 | 125,000 | 64 | memory, `GOGC=200` | 1.85 to 2.91 s (8); 4 more epochs were partial |
 | 869e9a9 | 125,000 | 96 | memory, `GOGC=200` | 2.13 to 3.85 s (14) |
 | 05037ad | 125,000 | 96 | memory, `GOGC=200` | 1.55 to 2.37 s (8, after 2 unmeasured) |
+| 68ca538, with a switch for the variants | 125,000 | 80 | memory, `GOGC=200` | 1.72 to 4.24 s (10) |
 
 - In the first run, 1% of the summaries arrived over 1.5 s late. Restarting only the edge processes, with the same coordinators, brought every arrival under 1 s. The spool and the collector were changed together, so which one mattered is unknown. Each machine holds 1.6% of the edges, so freshness at 99.9% waits for the slowest of 64.
 - With 1,953 edges a machine, 472 and then 130 edges woke over 2 s late and reported `paused`. The answers were partial, as promised. One epoch's 110,000 intervals held 99.2% of the time.
-- Wrong guess: that the edge machines were then the only limit. With half as many again, no edge paused, but freshness was no better. The fifth run, on other machines, read every coordinator's metrics in each epoch. 99.9% of a shard's summaries arrived within 0.75 s in 63 of 64 cases. Merging took 0.5 to 1.9 s of wall time, and the slowest of the 24 replicas 1.2 to 1.9 s; leaders, which also read the streams, were slower than their followers. Untried: 8-core coordinators, and reading a remote shard from a follower by preference.
-- In the first and third runs, several shards changed leader while the edges first connected. After the limit on new connections, none did in the fourth. The 1,000-machine run had that limit and still held two elections, so it is not a proven cure.
+- Wrong guess: that the edge machines were then the only limit. With half as many again, no edge paused, but freshness was no better. The fifth run, on other machines, read every coordinator's metrics in each epoch. 99.9% of a shard's summaries arrived within 0.75 s in 63 of 64 cases. Merging took 0.5 to 1.9 s of wall time, and the slowest of the 24 replicas 1.2 to 1.9 s; leaders, which also read the streams, were slower than their followers. 8-core coordinators are untried.
+- The sixth run tested [reading from the fastest replica](shards.md#fleet-answers-while-summaries-arrive), and was the slowest. Its coordinators' steal time was 5 to 47% of their user time; the earlier runs did not record it. The leader with the most steal lost its leadership in mid-run. All 19 epochs were complete with exact totals, and 99.2% of 111,318 intervals held.
+- In the first, third and sixth runs, several shards changed leader while the edges first connected. After the limit on new connections, none did in the fourth. The 1,000-machine run had that limit and still held two elections, so it is not a proven cure.
 - A poll of an incomplete epoch listed up to 100,000 missing edges, and cost the coordinator 5 CPU-seconds an epoch in a rehearsal on one machine. The API gained `omit=missing` for it.

@@ -32,3 +32,30 @@ The last was fixed in three steps, which were measured together: a binary envelo
 | `/metrics`, after the first | 69 to 99 ms | 74 kB |
 
 A plan for those 500 regions took 42 ms on average on the first shard's leader. An idle follower used 0.11 cores.
+
+## Fleet answers while summaries arrive
+
+Eight shards were slower than one of the same size. Reading the query path showed three possible causes.
+
+1. A top query across shards takes up to seven rounds while revisions change. Each round ran a read barrier and then waited for the next merge, on the slowest shard.
+2. A coordinator kept to one replica of each shard, and hedged after 300 ms. That replica could be the leader, which has twice a follower's work.
+3. On the leader, a merge round held the processors that validate summaries. That delayed their commit, and so the followers too.
+
+| Change | Why it is safe |
+| --- | --- |
+| A later round skips the barrier, and takes the last merged view that has the first round's revision. | The first round was linearizable. An aggregate is now updated in one step for each state of the log, so a revision names the same summaries on every replica. |
+| Hedge after 25 ms, until 3 s after the epoch's end | Any replica may answer. Pairs and ranges are excluded, since every replica would compute them. |
+| No merge round starts while validation waits, in the first second of an epoch. | Backfill is paused in that second, so it cannot starve the merge. A complete epoch is merged at once. |
+
+I expected the first to be large. It was not. A temporary switch chose the variant by epoch, so that all variants shared one run. Figures are the median freshness, with the range.
+
+| Setup | Before | 1 | 1 and 2 | 1 and 3 | 2 and 3 | All |
+| --- | --- | --- | --- | --- | --- | --- |
+| 125,000 edges, 8 shards, separate machines; 3 epochs each | 2.79 (2.28 to 3.22) | 2.92 (2.39 to 3.52) | 2.55 (2.42 to 2.73) | | | |
+| 18,000 edges, 2 shards, one machine, one core for each coordinator with `GOMAXPROCS=4`; 9 epochs each | 1.44 (1.32 to 1.55) | | 1.50 (1.36 to 1.67) | 1.35 (1.26 to 3.24) | 1.33 (1.28 to 1.43) | 1.28 (1.21 to 3.24) |
+| The same, an earlier run, with no time limit on change 3 | 1.54 (1.39 to 3.40) | 1.55 (1.45 to 2.68) | 1.54 (1.31 to 2.27) | | | 1.35 (1.23 to 1.55) |
+| The same, asking a leader; 8 epochs each | 1.46 (1.40 to 2.29) | 1.51 (1.29 to 2.26) | 1.42 (1.29 to 2.14) | | | 1.40 (1.16 to 3.19) |
+
+The first two changes gain nothing that these runs resolve until the third lets a follower finish early. Together they gain 11 to 12% for a client of a follower. In the second row, the three epochs above 2 s were all at the same position in their minute, which suggests the minute's roll-up on that one core. On one shard of 4,000 edges with 200 clients, the median freshness of three alternating runs went from 0.76, 0.75 and 0.74 s to 0.65, 0.67 and 0.72 s.
+
+Two setups on one machine were limited by the edges' sealing, and resolved nothing: 32,000 edges on 4 shards, and 24,000 on 2. Deferring only the rounds that the 100 ms interval starts, and not those after a pause, gave 1.59 s in the third row. The third change has not run on separate machines.

@@ -57,3 +57,15 @@ Compaction runs on the packet path. With 131,072 entries, the slowest call of a 
 ## The miss
 
 Unsampled, the table is 1.5 to 3.0 times as fast as datasketches-go, against a goal of 2. Of 8.8 ns in one profile, the three passes took 4.5, new and displaced keys 2.0, filling the batch 1.3, and the statistics 0.9. The library counts one measure, not two. No edge counts at such a rate unsampled, so the work stopped there.
+
+An idle machine lowered the ratio to 1.3 to 1.8: the library suffers more than the table from busy memory. A second attempt alternated these variants in one process, nine times, without the statistics. 11% of updates took the ordinary probe.
+
+| Variant | ns an update: best, median |
+| --- | --- |
+| As chosen | 6.6, 8.4 |
+| A flag for each miss, collected in a fourth pass, so that no store address depends on a comparison | 7.8, 9.3 |
+| One 128-bit addition for packets and bytes | 5.8, 8.2 |
+| Both | 6.9, 8.3 |
+| The table in huge pages | 6.4, 8.3 |
+
+None is outside the noise, and none was kept. About 40% of the routine's samples fall on its two prefetches and the entry's first load, so the limit seems to be the 6 MiB table's misses in a 1 MiB cache.
