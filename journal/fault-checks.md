@@ -25,9 +25,92 @@ Totals are exact, so one lost or doubled summary among 4,000 changes them. The e
 | A spool with a damaged file header stopped its edge for good. | A file truncated to 4 bytes; the edge host exited. | The header has a checksum, and a damaged one is rewritten. |
 | A damaged `configuration` file silenced its edge. The partly decoded message kept one coordinator address, a follower's, and only a leader sends a new one. An inverted byte that still decoded changed the edge's dimensions. | No epoch was complete in the 90 s after healing: 2 of 4,000 edges stayed `no_summary`. Others were `configuration_mismatch` for ports. | The file has a checksum, and the credential's addresses are dialled too until a leader speaks. |
 | Retention deleted acknowledged epochs early. Two coordinators and some edges were all an hour ahead, so a future epoch was accepted, and "the highest epoch that an edge has reported" protected nothing. One bad time server can do that. | 404 for epochs under 15 minutes old, in two campaigns. With every coordinator and a quarter of the edges an hour ahead for 30 s, it failed before the fix and passed after. | The cutoff leaves as many stored epochs as the retention has. Catalog changes still wait for the future epoch, which is documented. |
-| Open: a catalog change is dated by the shard's clock. With two clocks an hour ahead, a removed edge stays expected after they are corrected. | The final campaign with `-instrumented` found no complete epoch in 90 s. | None. The test is unchanged, so such a campaign fails whenever a removal meets that fault. |
+| A catalog change was dated by the shard's clock. With two clocks an hour ahead, a removed edge stayed expected after they were corrected. | The campaign with seed 2 found no complete epoch in 90 s. | The change is [refused](#dating-a-change-of-the-catalog). |
+| A delayed copy of a hedged admin call could undo a later change. | By inspection. No campaign hit it. | The call [carries a version](#delayed-copies-of-a-change). |
+| Open: a clock that is behind can backdate a removal, and past answers are then complete without the edge. | In the review of the fix for clocks that are ahead. No campaign can show it. | [None](#open-a-backdated-removal). |
 
-None gave a wrong count. The first version of the checker would have missed most cases of the second: it did not ask for a complete epoch after the faults.
+Only the last gives a short count. The first version of the checker would have missed most cases of the second: it did not ask for a complete epoch after the faults.
+
+## Dating a change of the catalog
+
+| Option | Result |
+| --- | --- |
+| The median clock | The failed campaign |
+| The earliest clock | Rejected by reasoning: answers could be silently short. |
+| Refuse if the earliest clock is over a minute behind the median, unless a summary is ahead of the earliest (`8f3ca92`) | The campaign passed, but a review showed that an edge only 20 s ahead defeated the condition. |
+| The same, unless a summary is from the last minute of the median's time (`49685be`) | Chosen. `TestChangeIsRefusedWhileTwoClocksAreAhead` fails with the previous condition. |
+
+The cost is that one clock over a minute behind also blocks changes, revocations included, while the first shard has no summary from the last minute. A temporary test at `49685be` changed the contract through each of three coordinators, with the same result on each:
+
+| Clock errors | Newest summary | The change |
+| --- | --- | --- |
+| One, +1 h or -1 h | Current | On time |
+| One, -1 h | 100 s old | Refused |
+| Two, +55 s | Current | 6 epochs late |
+| Two, +65 s; or +1 h and +2 h | Current | Refused |
+| Two, +1 h | Current, 20 s ahead or 50 minutes ahead | Refused |
+| Two, +1 h | 59 minutes 40 s ahead | 360 epochs late |
+| Two, -1 h | Current; 100 s old | 1 epoch early; 11 epochs early |
+
+By inspection, two clocks that are ahead also date a change if the third has not been read.
+
+### Open: a backdated removal
+
+The last row is the case for which the earliest clock was rejected. Nothing checks for a median that is behind, and the store's only lower bound is the epoch after its newest summary. It takes just one wrong clock, because of two readings the earlier is used, and the restart rule's probe can reach a member whose clock no poll has read.
+
+1. Two edges report epoch 0. All three coordinators stop for 10 epochs.
+2. Two start, one with its clock an hour behind. The third starts 2 s later, and stops after 100 to 430 ms.
+3. The second edge is removed through the coordinator with the right clock.
+4. The clock is corrected, the third coordinator returns, and the first edge backfills epoch 5.
+
+| Clock | Trials | Removals accepted | Epoch 5 afterwards |
+| --- | --- | --- | --- |
+| An hour behind | 12 | 5 | Complete with 1 expected edge, in all 5 |
+| Right | 12 | 6 | Partial with 2 expected edges |
+
+The other removals found no quorum. One trial with two clocks an hour behind and no restart gave the same wrong answer. The harness misses both, since it removes only edges without traffic and omits them from the coverage that it checks.
+
+## Delayed copies of a change
+
+A call from another shard is hedged after 3 s, so a slow copy could restore an old contract or a revoked credential. The check of contract reads was written to show that, and never has. `TestDelayedCopyOfChangeDoesNotUndoLaterChange` reproduces it by replaying the message, and `TestSlowConfigureDoesNotUndoLaterOne` does for the alert rules.
+
+| Option | Result |
+| --- | --- |
+| A call carries the catalog version at which it began, and gets 409 if it would overwrite a later change of the same thing (`1c6fd53`) | Chosen |
+| Request IDs in the catalog | Rejected by reasoning: a call that changes nothing would have to be stored too. |
+| No hedge | Rejected by reasoning: a paused member would block revocation. |
+
+An HTTP request that its client has abandoned, and that reaches a coordinator only afterwards, can still undo a later change.
+
+## Runs
+
+The flags of each seed are in [guarantees.md](../docs/guarantees.md#campaigns). No run reported a lost, doubled or silently short count, or a rate change inside an epoch.
+
+| Commit | Seed | Faults | Acknowledged as new; as duplicates | Answers: complete; partial | Refused or unanswered | Intervals that held | Result |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `8908786` | 1 | 304 | 218,169; 16,615 | 1,811; 70,743 | 44,463 | 99.2% of 30,740 | Passed |
+| `8908786` | 2 | 231 | 13,115; 690 | 2,138; 81,982 | 27,817 | Not reached | **Failed** recovery |
+| `8908786` | 3 | 184 | 6,378; 403 | 1,344; 56,060 | 24,117 | 99.4% of 73,512 | Passed |
+| `8f3ca92` | 2 | 230 | 11,664; 778 | 1,479; 66,880 | 28,149 | 99.5% of 74,030 | Passed |
+| `49685be` | 1 | 302 | 215,708; 16,350 | 1,665; 61,168 | 45,226 | 99.2% of 74,682 | Passed |
+| `49685be` | 2 | 232 | 11,239; 864 | 1,393; 65,466 | 31,026 | 99.3% of 74,654 | Passed |
+| `49685be` | 3 | 191 | 6,517; 418 | 1,288; 55,909 | 25,240 | 99.3% of 67,430 | Passed |
+
+The failed run did not reach its checks of the final answers, history and intervals, and seed 3 was added for those. Two earlier runs at `8f3ca92` were interrupted before any result. A pass says little about the clock fix: the seed does not fix the timing, the harness does not count refused changes, and `8f3ca92` passed with its hole.
+
+`49685be` includes two changes for speed. With `68ca538`, later rounds of a cross-shard query skip the read barrier and may read an older merged view that has the revision of the shard's earlier reply, `Aggregate.Update` is atomic, and queries are hedged after 25 ms. With `d91a2c6`, the leader defers merge rounds while validation is busy.
+
+All 8 mutations were detected at `8908786` and at `49685be`. `ac51409` replaced the source pattern of "no deduplication in the merge", which `68ca538` had removed. It is as strict: both add a repeated summary's packets to the total again, and the fault and the required promise are unchanged. The checker reported 119 violations, the first a total above the truth.
+
+| Failover | Seed | Load average | No fault | Killed | Cut off |
+| --- | --- | --- | --- | --- | --- |
+| Before these fixes | 1, with all data on the tmpfs | 50 | 0.80, 1.02, 1.47 s | 1.46, 1.76, 2.48 s | 1.80, 1.87, 1.88 s |
+| | 2 | 10 | 0.25, 0.40, 0.48 s | 0.76, 0.93, 1.15 s | 0.29, 1.09, 1.18 s |
+| | 3 | 12 | 0.24, 0.42, 0.44 s | 0.67, 0.86, 0.93 s | 1.23, 1.27, 1.55 s |
+| `49685be` | 2 | 2 | 0.24, 0.37, 0.39 s | 0.21, 0.82, 0.86 s | 0.21, 1.11, 1.15 s |
+| | 3 | 4 | 0.29, 0.34, 0.38 s | 0.65, 0.71, 0.71 s | 1.17, 1.18, 1.23 s |
+
+The loads differ, so the differences cannot be attributed to those changes.
 
 ## Where the checker was wrong
 
@@ -46,7 +129,6 @@ The checker also missed one defect. Without fsync, killing the shard lost the ro
 
 ## Wrong guesses
 
-- A change of the contract is hedged to a second coordinator after 3 s, so a delayed copy could undo a later change. The check of contract reads was written to show that, and has not.
 - Retention was expected to lose a summary that arrives as its epoch expires, before history records it. Partitions of about the retention found no such loss.
 
 ## Replacement on a busy machine
