@@ -81,7 +81,7 @@ func (c *coordinator) commitChange(ctx context.Context, baseVersion uint64, prep
 			return state.Catalog, convertCatalogError(err)
 		}
 		change.Version = state.Catalog.Version() + 1
-		nextEpoch, err := c.findNextEpoch(state.HighestEpoch)
+		nextEpoch, err := c.findNextEpoch(ctx, state.HighestEpoch)
 		if err != nil {
 			return nil, err
 		}
@@ -92,16 +92,25 @@ func (c *coordinator) commitChange(ctx context.Context, baseVersion uint64, prep
 	}
 }
 
-// findNextEpoch returns the epoch from which a change can take effect. That date is permanent,
-// so it fails if two clocks may be ahead: one is far behind them, and no summary confirms their time.
-func (c *coordinator) findNextEpoch(highestEpoch traffic.Epoch) (traffic.Epoch, error) {
+// findNextEpoch returns the epoch from which a change can take effect. That date is permanent, so
+// it needs a majority's clocks, and if any clock is far from the others, a summary that confirms it.
+func (c *coordinator) findNextEpoch(ctx context.Context, highestEpoch traffic.Epoch) (traffic.Epoch, error) {
 	const maxClockSpread = time.Minute
-	earliest, median := c.members.readClocks()
-	if spread := median.Sub(earliest); spread > maxClockSpread && highestEpoch < traffic.EpochAt(median.Add(-maxClockSpread)) {
+	readings := c.members.readClocks()
+	for ; 2*len(readings) <= len(c.describeOwnShard().Members); readings = c.members.readClocks() {
+		select {
+		case <-ctx.Done():
+			return 0, fmt.Errorf("read the clocks of shard %d: %w", c.config.Shard, ctx.Err())
+		case <-time.After(pollInterval / 10):
+		}
+	}
+	// Of two readings, the later is used: an early removal would make past answers silently short.
+	now, spread := readings[len(readings)/2], readings[len(readings)-1].Sub(readings[0])
+	if spread > maxClockSpread && now.Sub(highestEpoch.End()).Abs() > maxClockSpread {
 		return 0, fmt.Errorf("the clocks of shard %d differ by %s, so the change cannot be dated: correct them and repeat it%.0w",
 			c.config.Shard, spread.Round(time.Second), query.ErrNoQuorum)
 	}
-	return traffic.EpochAt(median) + 1, nil
+	return traffic.EpochAt(now) + 1, nil
 }
 
 func convertCatalogError(err error) error {

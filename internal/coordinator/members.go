@@ -58,17 +58,18 @@ func newMemberMonitor(readLocalClock func() time.Time) *memberMonitor {
 // clock of three has no effect. A member that is down keeps its vote: its last reading
 // advances with the local monotonic clock. Of two readings, the earlier is used.
 func (m *memberMonitor) readClock() time.Time {
-	_, median := m.readClocks()
-	return median
+	readings := m.readClocks()
+	return readings[(len(readings)-1)/2]
 }
 
-func (m *memberMonitor) readClocks() (earliest, median time.Time) {
+// readClocks returns, in ascending order, the clock of each member that has ever reported.
+func (m *memberMonitor) readClocks() []time.Time {
 	readings := append(make([]time.Time, 0, 5), m.readLocalClock().Round(0))
 	for _, report := range *m.shardReports.Load() {
 		readings = append(readings, report.Time.Add(time.Since(report.createdAt)))
 	}
 	slices.SortFunc(readings, time.Time.Compare)
-	return readings[0], readings[(len(readings)-1)/2]
+	return readings
 }
 
 // recordReport stores the report of the member name. shardMembers are those of this coordinator's shard.
