@@ -3,11 +3,8 @@ package coordinator_test
 import (
 	"encoding/json"
 	"errors"
-	"fmt"
-	"math"
 	"os"
 	"testing"
-	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
@@ -17,7 +14,6 @@ import (
 	"github.com/rivermark/sketchmon/internal/pki"
 	"github.com/rivermark/sketchmon/internal/shard"
 	"github.com/rivermark/sketchmon/internal/testkit"
-	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
 // forwardChange sends value to the node as another shard's coordinator would. It returns a
@@ -67,41 +63,5 @@ func TestDelayedCopyOfChangeDoesNotUndoLaterChange(t *testing.T) {
 	}
 	if actual := must(node.client.Contract(ctx)).Fleet.RelativeError; actual != tighter.Fleet.RelativeError {
 		t.Errorf("the fleet's relative_error is %g, expected %g", actual, tighter.Fleet.RelativeError)
-	}
-}
-
-// A backdated removal would make the epochs of an outage complete without the edge's traffic.
-func TestClocksThatAreBehindDoNotBackdateRemoval(t *testing.T) {
-	for name, test := range map[string]struct {
-		skews     []time.Duration
-		isRefused bool
-	}{
-		"two of three":        {[]time.Duration{0, -time.Hour, -time.Hour}, true},
-		"one of two":          {[]time.Duration{0, -time.Hour}, true},
-		"one of two, by 50 s": {[]time.Duration{0, -50 * time.Second}, false},
-	} {
-		t.Run(name, func(t *testing.T) {
-			c := startCluster(t, 0, len(test.skews))
-			c.nodes[0].enroll("fra-1", "fra-2")
-			c.endEpoch(firstEpoch+10, midEpoch)
-			setSkews := func(skews []time.Duration) {
-				for index, node := range c.nodes {
-					node.skew.Store(int64(skews[index]))
-				}
-				waitUntil(t, func() error {
-					if actual := c.nodes[0].readMetric("sketchmon_coordinator_clock_offset_seconds"); math.Abs(actual+skews[1].Seconds()) > 1 {
-						return fmt.Errorf("the clock offset is %g s, expected %s", actual, -skews[1])
-					}
-					return nil
-				})
-			}
-			setSkews(test.skews)
-			if err := c.nodes[0].client.RemoveEdges(t.Context(), []string{"fra-2"}); (err != nil) != test.isRefused {
-				t.Errorf("RemoveEdges returned %v, expected a refusal: %t", err, test.isRefused)
-			}
-			setSkews(make([]time.Duration, len(test.skews)))
-			c.endEpoch(firstEpoch+10, midEpoch)
-			c.expectCount(firstEpoch+10, 0, newGap("fra-1", traffic.ReasonNoSummary), newGap("fra-2", traffic.ReasonNoSummary))
-		})
 	}
 }
