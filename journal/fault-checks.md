@@ -27,9 +27,10 @@ Totals are exact, so one lost or doubled summary among 4,000 changes them. The e
 | Retention deleted acknowledged epochs early. Two coordinators and some edges were all an hour ahead, so a future epoch was accepted, and "the highest epoch that an edge has reported" protected nothing. One bad time server can do that. | 404 for epochs under 15 minutes old, in two campaigns. With every coordinator and a quarter of the edges an hour ahead for 30 s, it failed before the fix and passed after. | The cutoff leaves as many stored epochs as the retention has. Catalog changes still wait for the future epoch, which is documented. |
 | A catalog change was dated by the shard's clock. With two clocks an hour ahead, a removed edge stayed expected after they were corrected. | The campaign with seed 2 found no complete epoch in 90 s. | The change is [refused](#dating-a-change-of-the-catalog). |
 | A delayed copy of a hedged admin call could undo a later change. | By inspection. No campaign hit it. | The call [carries a version](#delayed-copies-of-a-change). |
-| Open: a clock that is behind can backdate a removal, and past answers are then complete without the edge. | In the review of the fix for clocks that are ahead. No campaign can show it. | [None](#open-a-backdated-removal). |
+| A clock that is behind could backdate a removal, and past answers were then complete without the edge. | In the review of the fix for clocks that are ahead. No campaign can show it. | [The later of two readings](#a-backdated-removal), and a refusal in both directions. |
+| Open: an old clock reading can backdate a removal in the same way. | In the review of that fix. | [None](#open-old-clock-readings). |
 
-Only the last gives a short count. The first version of the checker would have missed most cases of the second: it did not ask for a complete epoch after the faults.
+Only the last two give a short count. The first version of the checker would have missed most cases of the second: it did not ask for a complete epoch after the faults.
 
 ## Dating a change of the catalog
 
@@ -38,9 +39,10 @@ Only the last gives a short count. The first version of the checker would have m
 | The median clock | The failed campaign |
 | The earliest clock | Rejected by reasoning: answers could be silently short. |
 | Refuse if the earliest clock is over a minute behind the median, unless a summary is ahead of the earliest (`8f3ca92`) | The campaign passed, but a review showed that an edge only 20 s ahead defeated the condition. |
-| The same, unless a summary is from the last minute of the median's time (`49685be`) | Chosen. `TestChangeIsRefusedWhileTwoClocksAreAhead` fails with the previous condition. |
+| The same, unless a summary is from the last minute of the median's time (`49685be`) | `TestChangeIsRefusedWhileTwoClocksAreAhead` fails with the previous condition. A clock that was behind could still backdate a removal. |
+| Wait for a majority's readings and use the later of two. Refuse if any two differ by over a minute, unless the newest summary is within a minute of the chosen time (`c05b5f2`) | Chosen. `TestChangeIsDatedCorrectlyOrRefused` is the regression test. |
 
-The cost is that one clock over a minute behind also blocks changes, revocations included, while the first shard has no summary from the last minute. A temporary test at `49685be` changed the contract through each of three coordinators, with the same result on each:
+The cost is that any one clock over a minute wrong also blocks changes, revocations included, while the first shard has no summary from the last minute. A temporary test at `49685be` changed the contract through each of three coordinators, with the same result on each:
 
 | Clock errors | Newest summary | The change |
 | --- | --- | --- |
@@ -52,11 +54,11 @@ The cost is that one clock over a minute behind also blocks changes, revocations
 | Two, +1 h | 59 minutes 40 s ahead | 360 epochs late |
 | Two, -1 h | Current; 100 s old | 1 epoch early; 11 epochs early |
 
-By inspection, two clocks that are ahead also date a change if the third has not been read.
+At `1db4143` both cases of the last row are refused, and the other rows are unchanged. By inspection, one clock that is at most a minute ahead now dates a change if the third has not been read.
 
-### Open: a backdated removal
+### A backdated removal
 
-The last row is the case for which the earliest clock was rejected. Nothing checks for a median that is behind, and the store's only lower bound is the epoch after its newest summary. It takes just one wrong clock, because of two readings the earlier is used, and the restart rule's probe can reach a member whose clock no poll has read.
+The last row is the case for which the earliest clock was rejected. At `49685be` nothing checked for a median that is behind, and the store's only lower bound is the epoch after its newest summary. It took just one wrong clock, because of two readings the earlier was used, and the restart rule's probe can reach a member whose clock no poll has read.
 
 1. Two edges report epoch 0. All three coordinators stop for 10 epochs.
 2. Two start, one with its clock an hour behind. The third starts 2 s later, and stops after 100 to 430 ms.
@@ -69,6 +71,24 @@ The last row is the case for which the earliest clock was rejected. Nothing chec
 | Right | 12 | 6 | Partial with 2 expected edges |
 
 The other removals found no quorum. One trial with two clocks an hour behind and no restart gave the same wrong answer. The harness misses both, since it removes only edges without traffic and omits them from the coverage that it checks.
+
+At `1db4143`, none of 12 trials accepted the removal: 7 were refused for the clocks, 5 found no quorum, and epoch 5 stayed partial in all. The trial with two clocks behind was refused too.
+
+### Open: old clock readings
+
+A reading of another member advances with the local monotonic clock, however old it is, so a majority of readings need not include a right clock. In each trial at `1db4143`, two edges report epoch 0 and the second edge is removed 10 epochs later. Then the clocks are corrected, and the first edge backfills epoch 9.
+
+| Before the removal | Trials | The removal | Epoch 9 afterwards |
+| --- | --- | --- | --- |
+| The coordinator that makes it has just omitted 100 s from its wall and monotonic clocks, as in a suspended machine. | 6 | Accepted | **Complete with 1 expected edge** |
+| The same, 1 s later | 2 | Refused | Partial |
+| A member stops at -50 s and is corrected. Then another steps to -50 s. | 1 | Accepted | **Complete with 1 expected edge** |
+| The same, with -1 h and -90 s | 1 | Accepted | **Complete with 1 expected edge** |
+| The same, with -1 h and -1 h | 1 | Refused | Partial |
+| A member stops with a right clock. Then another steps to -50 s; to -90 s. | 1 each | Accepted; refused | Partial |
+| A member stops at -1 h and is corrected. The others are right. | 1 | Refused | Partial |
+
+The suspension was simulated by advancing the other two clocks. Dating a change only by readings taken after its request arrived should close both cases, and has not been tried.
 
 ## Delayed copies of a change
 
