@@ -14,6 +14,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/pki"
 	"github.com/rivermark/sketchmon/internal/shard"
 	"github.com/rivermark/sketchmon/internal/testkit"
+	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
 // forwardChange sends value to the node as another shard's coordinator would. It returns a
@@ -64,4 +65,18 @@ func TestDelayedCopyOfChangeDoesNotUndoLaterChange(t *testing.T) {
 	if actual := must(node.client.Contract(ctx)).Fleet.RelativeError; actual != tighter.Fleet.RelativeError {
 		t.Errorf("the fleet's relative_error is %g, expected %g", actual, tighter.Fleet.RelativeError)
 	}
+}
+
+// A suspended machine's clocks omit that time, and so do the readings that it has of the others.
+func TestSuspendedCoordinatorDoesNotBackdateRemoval(t *testing.T) {
+	c := startCluster(t, 0, 3)
+	c.nodes[0].enroll("fra-1", "fra-2")
+	c.endEpoch(firstEpoch, midEpoch)
+	const suspension = 4 * traffic.EpochDuration
+	c.nodes[0].skew.Store(-int64(suspension))
+	c.unixNano.Add(int64(suspension))
+	testkit.RequireNoError(t, c.nodes[0].client.RemoveEdges(t.Context(), []string{"fra-2"}))
+	c.nodes[0].skew.Store(0)
+	c.endEpoch(firstEpoch+4, midEpoch)
+	c.expectCount(firstEpoch+4, 0, newGap("fra-1", traffic.ReasonNoSummary), newGap("fra-2", traffic.ReasonNoSummary))
 }

@@ -81,11 +81,11 @@ func (c *coordinator) commitChange(ctx context.Context, baseVersion uint64, prep
 			return state.Catalog, convertCatalogError(err)
 		}
 		change.Version = state.Catalog.Version() + 1
-		readings, err := c.waitForClocks(ctx)
+		readings, err := c.pollClocks(ctx)
 		if err != nil {
 			return nil, err
 		}
-		nextEpoch, err := findNextEpoch(readings, state.HighestEpoch)
+		nextEpoch, err := findNextEpoch(readings, c.members.readClocks(), state.HighestEpoch)
 		if err != nil {
 			return nil, err
 		}
@@ -94,33 +94,6 @@ func (c *coordinator) commitChange(ctx context.Context, baseVersion uint64, prep
 			return c.store.State().Catalog, err
 		}
 	}
-}
-
-// waitForClocks returns the readings of a majority of this shard's members, which a coordinator lacks just after its start.
-func (c *coordinator) waitForClocks(ctx context.Context) ([]time.Time, error) {
-	for {
-		if readings := c.members.readClocks(); 2*len(readings) > len(c.describeOwnShard().Members) {
-			return readings, nil
-		}
-		select {
-		case <-ctx.Done():
-			return nil, fmt.Errorf("read the clocks of shard %d: %w", c.config.Shard, ctx.Err())
-		case <-time.After(pollInterval / 10):
-		}
-	}
-}
-
-// findNextEpoch returns the epoch from which a change can take effect, given ascending clock readings.
-// That date is permanent, so if the clocks are far apart, the newest summary must confirm it.
-func findNextEpoch(readings []time.Time, highestEpoch traffic.Epoch) (traffic.Epoch, error) {
-	const maxClockSpread = time.Minute
-	// Of two readings, the later is used: an early removal would make past answers silently short.
-	now, spread := readings[len(readings)/2], readings[len(readings)-1].Sub(readings[0])
-	if spread > maxClockSpread && now.Sub(highestEpoch.End()).Abs() > maxClockSpread {
-		return 0, fmt.Errorf("the clocks of shard %d differ by %s, so the change cannot be dated: correct them and repeat it%.0w",
-			catalog.FirstShard, spread.Round(time.Second), query.ErrNoQuorum)
-	}
-	return traffic.EpochAt(now) + 1, nil
 }
 
 func convertCatalogError(err error) error {

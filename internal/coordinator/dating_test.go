@@ -30,7 +30,7 @@ func TestChangeIsDatedCorrectlyOrRefused(t *testing.T) {
 		for _, skew := range test.skews {
 			readings = append(readings, epoch.Start().Add(skew))
 		}
-		actual, err := findNextEpoch(readings, epoch-1-test.idleCount)
+		actual, err := findNextEpoch(readings, nil, epoch-1-test.idleCount)
 		if (err != nil) != test.isRefused || err == nil && actual != epoch+1 {
 			t.Errorf("%+v: findNextEpoch returned %d, %v; the next epoch is %d", test, actual, err, epoch+1)
 		}
