@@ -51,11 +51,12 @@ type testNode struct {
 }
 
 // nextPort hands out ports below the ephemeral range, which no outgoing connection takes while a node is stopped.
+// They are also below those of package demo, which other packages' tests use concurrently.
 var nextPort atomic.Int32
 
 func reserveListener() coordinator.Listener {
 	for {
-		address := "127.0.0.1:" + strconv.Itoa(10000+(os.Getpid()*211+int(nextPort.Add(1)))%20000)
+		address := "127.0.0.1:" + strconv.Itoa(2000+(os.Getpid()*211+int(nextPort.Add(1)))%5000)
 		if listener, err := net.Listen("tcp", address); err == nil && listener.Close() == nil {
 			return coordinator.Listener{Listen: address}
 		}
