@@ -28,7 +28,7 @@ Totals are exact, so one lost or doubled summary among 4,000 changes them. The e
 | A catalog change was dated by the shard's clock. With two clocks an hour ahead, a removed edge stayed expected after they were corrected. | The campaign with seed 2 found no complete epoch in 90 s. | The change is [refused](#dating-a-change-of-the-catalog). |
 | A delayed copy of a hedged admin call could undo a later change. | By inspection. No campaign hit it. | The call [carries a version](#delayed-copies-of-a-change). |
 | A clock that is behind could backdate a removal, and past answers were then complete without the edge. | In the review of the fix for clocks that are ahead. No campaign can show it. | [The later of two readings](#a-backdated-removal), and a refusal in both directions. |
-| Open: an old clock reading can backdate a removal in the same way. | In the review of that fix. | [None](#open-old-clock-readings). |
+| An old clock reading could backdate a removal in the same way. | In the review of that fix. | [Each change reads the clocks anew](#old-clock-readings). |
 
 Only the last two give a short count. The first version of the checker would have missed most cases of the second: it did not ask for a complete epoch after the faults.
 
@@ -40,7 +40,8 @@ Only the last two give a short count. The first version of the checker would hav
 | The earliest clock | Rejected by reasoning: answers could be silently short. |
 | Refuse if the earliest clock is over a minute behind the median, unless a summary is ahead of the earliest (`8f3ca92`) | The campaign passed, but a review showed that an edge only 20 s ahead defeated the condition. |
 | The same, unless a summary is from the last minute of the median's time (`49685be`) | `TestChangeIsRefusedWhileTwoClocksAreAhead` fails with the previous condition. A clock that was behind could still backdate a removal. |
-| Wait for a majority's readings and use the later of two. Refuse if any two differ by over a minute, unless the newest summary is within a minute of the chosen time (`c05b5f2`) | Chosen. `TestChangeIsDatedCorrectlyOrRefused` is the regression test. |
+| Wait for a majority's readings and use the later of two. Refuse if any two differ by over a minute, unless the newest summary is within a minute of the chosen time (`c05b5f2`) | `TestChangeIsDatedCorrectlyOrRefused` is the regression test. An old reading could still backdate a removal. |
+| The same, with readings taken for the change. Earlier readings count only toward the difference (`3ef3a00`) | Chosen. `TestSuspendedCoordinatorDoesNotBackdateRemoval` passes, and fails 5 of 5 times with the previous code. |
 
 The cost is that any one clock over a minute wrong also blocks changes, revocations included, while the first shard has no summary from the last minute. A temporary test at `49685be` changed the contract through each of three coordinators, with the same result on each:
 
@@ -54,7 +55,7 @@ The cost is that any one clock over a minute wrong also blocks changes, revocati
 | Two, +1 h | 59 minutes 40 s ahead | 360 epochs late |
 | Two, -1 h | Current; 100 s old | 1 epoch early; 11 epochs early |
 
-At `1db4143` both cases of the last row are refused, and the other rows are unchanged. By inspection, one clock that is at most a minute ahead now dates a change if the third has not been read.
+At `1db4143` and at `3ef3a00` both cases of the last row are refused, and the other rows are unchanged.
 
 ### A backdated removal
 
@@ -72,23 +73,39 @@ The last row is the case for which the earliest clock was rejected. At `49685be`
 
 The other removals found no quorum. One trial with two clocks an hour behind and no restart gave the same wrong answer. The harness misses both, since it removes only edges without traffic and omits them from the coverage that it checks.
 
-At `1db4143`, none of 12 trials accepted the removal: 7 were refused for the clocks, 5 found no quorum, and epoch 5 stayed partial in all. The trial with two clocks behind was refused too.
+At `1db4143`, none of 12 trials accepted the removal: 7 were refused for the clocks, 5 found no quorum, and epoch 5 stayed partial in all. The trial with two clocks behind was refused too. At `3ef3a00` the counts were 6 and 6, with the same answers.
 
-### Open: old clock readings
+### Old clock readings
 
-A reading of another member advances with the local monotonic clock, however old it is, so a majority of readings need not include a right clock. In each trial at `1db4143`, two edges report epoch 0 and the second edge is removed 10 epochs later. Then the clocks are corrected, and the first edge backfills epoch 9.
+At `1db4143` a change was dated by the periodic poll's readings. Each advances with the local monotonic clock, however old it is, so a majority of them need not include a right clock. In each trial, two edges report epoch 0 and the second edge is removed 10 epochs later. Then the clocks are corrected, and the first edge backfills epoch 9. The table gives the removal's result, and then the answer for epoch 9.
 
-| Before the removal | Trials | The removal | Epoch 9 afterwards |
+| Before the removal | Trials | `1db4143` | `3ef3a00` |
 | --- | --- | --- | --- |
-| The coordinator that makes it has just omitted 100 s from its wall and monotonic clocks, as in a suspended machine. | 6 | Accepted | **Complete with 1 expected edge** |
-| The same, 1 s later | 2 | Refused | Partial |
-| A member stops at -50 s and is corrected. Then another steps to -50 s. | 1 | Accepted | **Complete with 1 expected edge** |
-| The same, with -1 h and -90 s | 1 | Accepted | **Complete with 1 expected edge** |
-| The same, with -1 h and -1 h | 1 | Refused | Partial |
-| A member stops with a right clock. Then another steps to -50 s; to -90 s. | 1 each | Accepted; refused | Partial |
-| A member stops at -1 h and is corrected. The others are right. | 1 | Refused | Partial |
+| The coordinator that makes it has just omitted 100 s from its wall and monotonic clocks, as in a suspended machine. | 6 | Accepted; **complete with 1 expected edge** | Refused; partial |
+| The same, 1 s later | 2 | Refused; partial | The same |
+| A member stops at -50 s and is corrected. Then another steps to -50 s. | 1 | Accepted; **complete with 1 expected edge** | Accepted; partial |
+| The same, with -1 h and -90 s | 1 | Accepted; **complete with 1 expected edge** | Refused; partial |
+| The same, with -1 h and -1 h | 1 | Refused; partial | The same |
+| A member stops with a right clock. Then another steps to -50 s. | 1 | Accepted; partial | The same |
+| The same, with -90 s | 1 | Refused; partial | The same |
+| A member stops at -1 h and is corrected. The others are right. | 1 | Refused; partial | The same |
 
-The suspension was simulated by advancing the other two clocks. Dating a change only by readings taken after its request arrived should close both cases, and has not been tried.
+The suspension was simulated by advancing the other two clocks.
+
+The cost is that a stopped member no longer outvotes a clock that is ahead. A temporary test stopped one member with a right clock, and changed the contract through each of the other two, with the same result on each:
+
+| Clock errors of the two | Newest summary | `1db4143` | `3ef3a00` |
+| --- | --- | --- | --- |
+| None | Current | On time, in 4 and 8 ms | On time, in 508 and 510 ms |
+| One, +55 s | Current | On time | **6 epochs late** |
+| One, +65 s or +1 h | Current | On time | **Refused** |
+| One, -1 h | Current; 100 s old | On time; refused | The same |
+| One, -50 s | 100 s old | On time | The same |
+| Both, -50 s | 100 s old | 5 epochs early | The same |
+
+With one clock at +50 s, an enrollment was dated 5 epochs late, and those epochs were complete without the new edge. This is within the fault model. It is recorded as a limit and not as a wrong answer, because the reply to an enrollment names the first epoch in which the edge is expected.
+
+Two wrong clocks remain outside the model. With both an hour behind and the third never read, 5 of 8 trials at `3ef3a00` accepted a backdated removal, and epoch 5 was then complete with 1 expected edge. The other 3 found no quorum.
 
 ## Delayed copies of a change
 
@@ -115,12 +132,15 @@ The flags of each seed are in [guarantees.md](../docs/guarantees.md#campaigns). 
 | `49685be` | 1 | 302 | 215,708; 16,350 | 1,665; 61,168 | 45,226 | 99.2% of 74,682 | Passed |
 | `49685be` | 2 | 232 | 11,239; 864 | 1,393; 65,466 | 31,026 | 99.3% of 74,654 | Passed |
 | `49685be` | 3 | 191 | 6,517; 418 | 1,288; 55,909 | 25,240 | 99.3% of 67,430 | Passed |
+| `3ef3a00` | 1 | 299 | 215,688; 19,616 | 2,591; 60,524 | 43,447 | 99.2% of 74,580 | Passed |
+| `3ef3a00` | 2 | 233 | 11,663; 887 | 1,450; 66,768 | 24,946 | 99.4% of 75,246 | Passed |
+| `3ef3a00` | 3 | 183 | 6,700; 330 | 1,400; 55,213 | 24,410 | 99.2% of 73,022 | Passed |
 
-The failed run did not reach its checks of the final answers, history and intervals, and seed 3 was added for those. Two earlier runs at `8f3ca92` were interrupted before any result. A pass says little about the clock fix: the seed does not fix the timing, the harness does not count refused changes, and `8f3ca92` passed with its hole.
+The failed run did not reach its checks of the final answers, history and intervals, and seed 3 was added for those. Two earlier runs at `8f3ca92` were interrupted before any result, as were seeds 1 and 2 at `1db4143`, after 2 minutes. Seeds 1 and 2 at `3ef3a00` shared the machine with other tests, and the load average reached 52. A pass says little about the clock fix: the seed does not fix the timing, the harness does not count refused changes, and `8f3ca92` passed with its hole.
 
 `49685be` includes two changes for speed. With `68ca538`, later rounds of a cross-shard query skip the read barrier and may read an older merged view that has the revision of the shard's earlier reply, `Aggregate.Update` is atomic, and queries are hedged after 25 ms. With `d91a2c6`, the leader defers merge rounds while validation is busy.
 
-All 8 mutations were detected at `8908786` and at `49685be`. `ac51409` replaced the source pattern of "no deduplication in the merge", which `68ca538` had removed. It is as strict: both add a repeated summary's packets to the total again, and the fault and the required promise are unchanged. The checker reported 119 violations, the first a total above the truth.
+All 8 mutations were detected at `8908786`, `49685be` and `3ef3a00`. `ac51409` replaced the source pattern of "no deduplication in the merge", which `68ca538` had removed. It is as strict: both add a repeated summary's packets to the total again, and the fault and the required promise are unchanged. The checker reported 119 violations, the first a total above the truth.
 
 | Failover | Seed | Load average | No fault | Killed | Cut off |
 | --- | --- | --- | --- | --- | --- |
