@@ -85,7 +85,7 @@ func (c *coordinator) commitChange(ctx context.Context, baseVersion uint64, prep
 		if err != nil {
 			return nil, err
 		}
-		nextEpoch, err := findNextEpoch(readings, c.members.readClocks(), state.HighestEpoch)
+		nextEpoch, err := findNextEpoch(readings, c.members.readClocks(nil), state.HighestEpoch)
 		if err != nil {
 			return nil, err
 		}

@@ -58,13 +58,14 @@ func newMemberMonitor(readLocalClock func() time.Time) *memberMonitor {
 // clock of three has no effect. A member that is down keeps its vote: its last reading
 // advances with the local monotonic clock. Of two readings, the earlier is used.
 func (m *memberMonitor) readClock() time.Time {
-	readings := m.readClocks()
+	var buffer [5]time.Time // Every summary and query reads the clock, so this stays on the stack.
+	readings := m.readClocks(buffer[:0])
 	return readings[(len(readings)-1)/2]
 }
 
-// readClocks returns, in ascending order, the clock of each member that has ever reported.
-func (m *memberMonitor) readClocks() []time.Time {
-	readings := append(make([]time.Time, 0, 5), m.readLocalClock().Round(0))
+// readClocks returns, in ascending order, the clock of each member that has ever reported. It reuses the memory of readings, which may be nil.
+func (m *memberMonitor) readClocks(readings []time.Time) []time.Time {
+	readings = append(readings[:0], m.readLocalClock().Round(0))
 	for _, report := range *m.shardReports.Load() {
 		readings = append(readings, report.Time.Add(time.Since(report.createdAt)))
 	}
