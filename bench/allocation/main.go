@@ -134,7 +134,7 @@ func formatRange(values []float64, precision int) string {
 }
 
 // formatAccuracy returns the lowest share of targets met in any report, and the lowest coverage
-// of any group, over all reports together. A group with under 100 intervals is left out.
+// of any group, over all reports together. A group with under validity.MinGroupSize intervals is left out.
 func formatAccuracy(reports ...*sim.Report) string {
 	if reports[0].Report == nil {
 		return "not checked | not checked"
@@ -155,7 +155,7 @@ func formatAccuracy(reports ...*sim.Report) string {
 			}
 		}
 	}
-	groups := slices.DeleteFunc(slices.Collect(maps.Values(sums)), func(s validity.Share) bool { return s.Count < 100 })
+	groups := slices.DeleteFunc(slices.Collect(maps.Values(sums)), func(s validity.Share) bool { return s.Count < validity.MinGroupSize })
 	lowest := slices.MinFunc(groups, func(a, b validity.Share) int { return cmp.Compare(a.Share, b.Share) })
 	return fmt.Sprintf("%.1f%% | %.1f%% of %s", 100*metShare, 100*lowest.Share, humanize.Comma(int64(lowest.Count)))
 }

@@ -18,6 +18,8 @@ import (
 	"github.com/gopacket/gopacket/layers"
 	"github.com/gopacket/gopacket/pcapgo"
 	"github.com/klauspost/compress/gzip"
+
+	"github.com/rivermark/sketchmon/internal/testkit"
 )
 
 var executableList = flag.String("executables", "", "comma-separated sketchmon binaries for the analyze case (default a new build)")
@@ -38,10 +40,8 @@ func runAnalyze() error {
 	defer os.RemoveAll(directory)
 	if *executableList == "" {
 		*executableList = filepath.Join(directory, "sketchmon")
-		compiler := exec.Command("go", "build", "-o", *executableList, "github.com/rivermark/sketchmon/cmd/sketchmon")
-		compiler.Env = append(os.Environ(), "CGO_ENABLED=0")
-		if output, err := compiler.CombinedOutput(); err != nil {
-			return fmt.Errorf("build sketchmon: %w: %s", err, output)
+		if err := testkit.BuildExecutable(*executableList, "CGO_ENABLED=0"); err != nil {
+			return err
 		}
 	}
 	steady, steadyError := steadyTraffic.buildFrames()

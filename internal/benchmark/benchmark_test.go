@@ -2,7 +2,6 @@ package benchmark
 
 import (
 	"fmt"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -10,6 +9,7 @@ import (
 
 	"github.com/rivermark/sketchmon/internal/demo"
 	"github.com/rivermark/sketchmon/internal/loadgen"
+	"github.com/rivermark/sketchmon/internal/testkit"
 	"github.com/rivermark/sketchmon/internal/workload"
 )
 
@@ -19,9 +19,7 @@ func TestRunMeasuresRealCluster(t *testing.T) {
 		t.Skip("runs a cluster for two epochs")
 	}
 	executable := filepath.Join(t.TempDir(), "sketchmon")
-	if output, err := exec.Command("go", "build", "-o", executable, "../../cmd/sketchmon").CombinedOutput(); err != nil {
-		t.Fatalf("go build: %v\n%s", err, output)
-	}
+	testkit.RequireNoError(t, testkit.BuildExecutable(executable))
 	const edgeCount = 8
 	report, err := Run(t.Context(), Options{
 		Cluster: demo.Options{Executable: executable, Workload: workload.Spec{Scenario: workload.Steady, EdgeCount: edgeCount, Seed: 1}},

@@ -23,6 +23,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/coordinator"
 	"github.com/rivermark/sketchmon/internal/provision"
 	"github.com/rivermark/sketchmon/internal/query"
+	"github.com/rivermark/sketchmon/internal/testkit"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
@@ -128,20 +129,6 @@ func (n *testNode) start() {
 	}
 }
 
-// waitUntil calls check until it returns nil.
-func waitUntil(t *testing.T, check func() error) {
-	t.Helper()
-	for deadline := time.Now().Add(waitTimeout); ; time.Sleep(20 * time.Millisecond) {
-		err := check()
-		if err == nil {
-			return
-		}
-		if time.Now().After(deadline) {
-			t.Fatalf("after %s: %v", waitTimeout, err)
-		}
-	}
-}
-
 func (c *testCluster) listRunningNodes() (nodes []*testNode) {
 	for _, node := range c.nodes {
 		if node.stop != nil {
@@ -156,7 +143,7 @@ func (c *testCluster) listRunningNodes() (nodes []*testNode) {
 func (c *testCluster) waitUntilReady() {
 	c.t.Helper()
 	for _, node := range c.listRunningNodes() {
-		waitUntil(c.t, func() error {
+		testkit.WaitUntil(c.t, func() error {
 			status, err := node.client.Status(c.t.Context())
 			reachableCount := 0
 			for _, shard := range status.Shards {
@@ -177,7 +164,7 @@ func (c *testCluster) waitUntilReady() {
 // findLeader returns the running node that leads the shard with the given number.
 func (c *testCluster) findLeader(number int) (leader *testNode) {
 	c.t.Helper()
-	waitUntil(c.t, func() error {
+	testkit.WaitUntil(c.t, func() error {
 		for _, leader = range c.listRunningNodes() {
 			status, err := leader.client.Status(c.t.Context())
 			if err == nil && leader.config.Shard == number && len(status.Shards) > number && status.Shards[number].Leader == leader.config.Name {
@@ -194,7 +181,7 @@ func (c *testCluster) endEpoch(epoch traffic.Epoch, elapsed time.Duration) {
 	c.t.Helper()
 	c.unixNano.Store(epoch.End().Add(elapsed).UnixNano())
 	for _, node := range c.listRunningNodes() {
-		waitUntil(c.t, func() error {
+		testkit.WaitUntil(c.t, func() error {
 			expected := time.Duration(node.skew.Load()).Seconds()
 			if actual := node.readMetric("sketchmon_coordinator_clock_offset_seconds"); math.Abs(actual-expected) > 0.7 {
 				return fmt.Errorf("the clock offset of %s is %g s, expected %g s", node.config.Name, actual, expected)
@@ -228,7 +215,7 @@ func (c *testCluster) expectCount(epoch traffic.Epoch, expectedCount float64, ex
 	c.t.Helper()
 	for _, node := range c.listRunningNodes() {
 		var answer *query.Answer
-		waitUntil(c.t, func() (err error) {
+		testkit.WaitUntil(c.t, func() (err error) {
 			answer, err = node.queryPort(epoch)
 			return err
 		})

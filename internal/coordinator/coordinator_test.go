@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/query"
+	"github.com/rivermark/sketchmon/internal/testkit"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
@@ -69,7 +70,7 @@ func TestQueryIsRefusedWithoutQuorum(t *testing.T) {
 	if answer, err := survivor.queryPort(firstEpoch); !errors.Is(err, query.ErrNoQuorum) {
 		t.Errorf("query returned %+v, %v, expected ErrNoQuorum", answer, err)
 	}
-	waitUntil(t, func() error {
+	testkit.WaitUntil(t, func() error {
 		status, err := survivor.client.Status(t.Context())
 		if err == nil && (status.Ready || status.Leader != "") {
 			err = fmt.Errorf("status is %+v, expected no leader", status)
@@ -85,7 +86,7 @@ func TestDefaultEpochIsCompleteOrPastDeadline(t *testing.T) {
 	expectDefault := func(expected traffic.Epoch) {
 		t.Helper()
 		// The clock stands still, so only the end of a merge can change the answer.
-		waitUntil(t, func() error {
+		testkit.WaitUntil(t, func() error {
 			if answer := must(node.client.Query(t.Context(), query.Request{Dimension: traffic.DstPort})); answer.Epoch != expected {
 				return fmt.Errorf("the default epoch is %d, expected %d", answer.Epoch, expected)
 			}
@@ -155,7 +156,7 @@ func TestRetentionRefusesOldSummaries(t *testing.T) {
 		c.endEpoch(epoch, midEpoch)
 		stream.submit(edges[0].seal(epoch, 10), accepted)
 	}
-	waitUntil(t, func() error {
+	testkit.WaitUntil(t, func() error {
 		if _, err := c.nodes[0].queryPort(firstEpoch + 1); !errors.Is(err, query.ErrNotFound) {
 			return fmt.Errorf("the query returned %w, expected ErrNotFound", err)
 		}
@@ -198,7 +199,7 @@ func TestWrongShardClockDeletesNothingWithinRetention(t *testing.T) {
 		stream.submit(edge.seal(epoch, 10), accepted)
 	}
 	// The first epoch is the fifth newest. Without the guard, the same command would delete the second too.
-	waitUntil(t, func() error {
+	testkit.WaitUntil(t, func() error {
 		if _, err := node.queryPort(firstEpoch); !errors.Is(err, query.ErrNotFound) {
 			return fmt.Errorf("the query returned %w, expected ErrNotFound", err)
 		}
@@ -211,7 +212,7 @@ func TestWrongShardClockDeletesNothingWithinRetention(t *testing.T) {
 	mergeCount := node.readMetric("sketchmon_coordinator_merge_seconds_count")
 	stream.submit(edge.seal(firstEpoch+4, 20), accepted)
 	c.expectCount(firstEpoch+4, 20)
-	waitUntil(t, func() error {
+	testkit.WaitUntil(t, func() error {
 		if actual := node.readMetric("sketchmon_coordinator_merge_seconds_count"); actual == mergeCount {
 			return errors.New("the epoch was not merged in a round")
 		}
@@ -231,7 +232,7 @@ func TestChangeIsRefusedWhileTwoClocksAreAhead(t *testing.T) {
 	removeEdge := func(skew time.Duration) error {
 		c.nodes[1].skew.Store(int64(skew))
 		c.nodes[2].skew.Store(int64(skew))
-		waitUntil(t, func() error {
+		testkit.WaitUntil(t, func() error {
 			if actual := c.nodes[0].readMetric("sketchmon_coordinator_clock_offset_seconds"); math.Abs(actual+skew.Seconds()) > 1 {
 				return fmt.Errorf("the clock offset is %g s, expected %s", actual, -skew)
 			}

@@ -20,6 +20,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/pki"
 	"github.com/rivermark/sketchmon/internal/sketch"
 	"github.com/rivermark/sketchmon/internal/summary"
+	"github.com/rivermark/sketchmon/internal/testkit"
 	"github.com/rivermark/sketchmon/internal/traffic"
 	"github.com/rivermark/sketchmon/proto/ingestpb"
 )
@@ -49,7 +50,7 @@ func (n *testNode) enroll(names ...string) (edges []*testEdge) {
 		region, _, _ := strings.Cut(name, "-")
 		requested = append(requested, api.NewEdge{Name: name, Region: region})
 	}
-	waitUntil(t, func() error {
+	testkit.WaitUntil(t, func() error {
 		_, err := n.client.Enroll(t.Context(), requested, directory)
 		return err
 	})
@@ -105,7 +106,7 @@ func (e *testEdge) tryStream(node *testNode) (*testStream, error) {
 // connect returns a stream to the leader of the shard with the given number.
 func (e *testEdge) connect(number int) (stream *testStream) {
 	e.cluster.t.Helper()
-	waitUntil(e.cluster.t, func() (err error) {
+	testkit.WaitUntil(e.cluster.t, func() (err error) {
 		if stream, err = e.tryStream(e.cluster.findLeader(number)); err == nil && !stream.greeting.GetLeadership().GetIsLeader() {
 			err = fmt.Errorf("the greeting %v announces no leadership", stream.greeting)
 		}
@@ -159,7 +160,7 @@ func (s *testStream) backfill(encoded []byte, expected ingestpb.Acknowledgement_
 func (n *testNode) waitUntilPlanned(edge *testEdge) {
 	n.cluster.t.Helper()
 	n.cluster.endEpoch(traffic.EpochAt(time.Unix(0, n.cluster.unixNano.Load()))-1, 8*time.Second)
-	waitUntil(n.cluster.t, func() error {
+	testkit.WaitUntil(n.cluster.t, func() error {
 		explanation, err := n.client.Explain(n.cluster.t.Context(), edge.Edge)
 		if err == nil && explanation.Load.Expected == 0 {
 			err = fmt.Errorf("the plan of %s rests on no load: %+v", edge.Edge, explanation)

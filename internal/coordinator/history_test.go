@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/query"
+	"github.com/rivermark/sketchmon/internal/testkit"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
@@ -25,7 +26,7 @@ func TestHistoryOutlivesSummariesAcrossShardsAndFailover(t *testing.T) {
 	start, end := firstEpoch.Start(), (firstEpoch + epochCount).Start()
 	expectRange := func(node *testNode, expectedCount float64, expectedMissing ...query.Gap) {
 		t.Helper()
-		waitUntil(t, func() error {
+		testkit.WaitUntil(t, func() error {
 			answer, err := node.client.Query(t.Context(), query.Request{Start: start, End: end, Dimension: traffic.DstPort})
 			if err == nil && (answer.Results[0].Lower != expectedCount || fmt.Sprint(answer.Coverage.Missing) != fmt.Sprint(expectedMissing)) {
 				return fmt.Errorf("the range has %+v and missing %v, expected %g", answer.Results, answer.Coverage.Missing, expectedCount)
@@ -48,7 +49,7 @@ func TestHistoryOutlivesSummariesAcrossShardsAndFailover(t *testing.T) {
 	}
 
 	edges[1].connect(1).backfill(edges[1].seal(gapEpoch, 1), accepted)
-	waitUntil(t, func() error {
+	testkit.WaitUntil(t, func() error {
 		if _, err := c.nodes[0].queryPort(firstEpoch); !errors.Is(err, query.ErrNotFound) {
 			return fmt.Errorf("the query of the first epoch returned %w, expected ErrNotFound", err)
 		}

@@ -14,6 +14,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/provision"
 	"github.com/rivermark/sketchmon/internal/query"
 	"github.com/rivermark/sketchmon/internal/replica"
+	"github.com/rivermark/sketchmon/internal/testkit"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
@@ -62,7 +63,7 @@ func TestShardJoinsRunningCluster(t *testing.T) {
 	must(c.nodes[0].client.SetCustomers(t.Context(), []byte("10.0.0.0/8,B\n")))
 
 	c.startNodes(must(provision.AddShard(c.directory, describeShard(1, 3))))
-	waitUntil(t, func() error {
+	testkit.WaitUntil(t, func() error {
 		if status := must(c.nodes[0].client.Status(t.Context())); len(status.Shards) != 2 || status.Shards[1].Leader == "" {
 			return fmt.Errorf("shards are %+v, expected a second with a leader", status.Shards)
 		}
@@ -88,10 +89,10 @@ func TestCatalogSpreadsWithoutFirstShard(t *testing.T) {
 		}
 		return err
 	}
-	waitUntil(t, func() error { return countEdges(c.nodes[1]) })
+	testkit.WaitUntil(t, func() error { return countEdges(c.nodes[1]) })
 	c.nodes[0].stop()
 	c.nodes[2].start()
-	waitUntil(t, func() error { return countEdges(c.nodes[2]) })
+	testkit.WaitUntil(t, func() error { return countEdges(c.nodes[2]) })
 }
 
 func TestRestoredFirstShardRecoversLaterEnrollments(t *testing.T) {
@@ -137,7 +138,7 @@ func TestAlertRulesAreSharedByAllShards(t *testing.T) {
 	edge.connect(0).submit(edge.seal(firstEpoch, 1000), accepted)
 	c.endEpoch(firstEpoch+1, midEpoch)
 	edge.connect(0).submit(edge.seal(firstEpoch+1, 1000), accepted)
-	waitUntil(t, func() error {
+	testkit.WaitUntil(t, func() error {
 		if state := must(c.nodes[1].client.Alerts(t.Context())); len(state.Alerts) != 1 {
 			return fmt.Errorf("the state is %+v, expected one alert", state)
 		}

@@ -1,6 +1,7 @@
 package testkit
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"testing"
@@ -25,4 +26,14 @@ func FindProgram(t testing.TB, names ...string) string {
 	}
 	SkipUnlessRequired(t, "none of %v is installed", names)
 	return ""
+}
+
+// BuildExecutable builds the sketchmon command at path. environment lists further NAME=VALUE pairs for the compiler.
+func BuildExecutable(path string, environment ...string) error {
+	compiler := exec.Command("go", "build", "-o", path, "github.com/rivermark/sketchmon/cmd/sketchmon")
+	compiler.Env = append(os.Environ(), environment...)
+	if output, err := compiler.CombinedOutput(); err != nil {
+		return fmt.Errorf("build sketchmon: %w: %s", err, output)
+	}
+	return nil
 }

@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// minGroupSize is the fewest intervals from which a group is judged.
-	minGroupSize = 100
+	// MinGroupSize is the fewest intervals from which a group is judged.
+	MinGroupSize = 100
 	// invalidDeviations is how many standard deviations below the promised confidence make a group invalid.
 	// Independent intervals with exactly that confidence fall so low with a probability under 0.001.
 	invalidDeviations = 4
@@ -142,7 +142,7 @@ func (t *Tally) Report() Report {
 		report.IntervalCoverage = float64(heldCount) / float64(report.IntervalCount)
 	}
 	for _, share := range slices.Concat(report.CoverageByDecade, report.CoverageByDimension, report.CoverageOfTopRows) {
-		if share.Count < minGroupSize {
+		if share.Count < MinGroupSize {
 			continue
 		}
 		if report.Lowest.Count == 0 || share.Share < report.Lowest.Share {

@@ -143,13 +143,13 @@ func (f *fleet) drawNoiseFactor(edge *fleetEdge, epoch int) float64 {
 
 func (f *fleet) buildStreams(edgeIndex, epoch int) (counts stepCounts, streams *edgeStreams) {
 	edge := &f.edges[edgeIndex]
-	drawNoiseFactor := f.drawNoiseFactor(edge, epoch)
+	noiseFactor := f.drawNoiseFactor(edge, epoch)
 	stepHash := hashValues(f.seed, saltStepNoise, edgeIndex, epoch)
 	var ordinaryCount, eventCount float64
 	for step := range StepCount {
 		seconds := (float64(epoch*StepCount+step) + 0.5) * StepDuration.Seconds()
 		stepHash = mixBits(stepHash)
-		scale := StepDuration.Seconds() * drawNoiseFactor * (1 + stepNoise*math.Sqrt(3)*toUniform(stepHash))
+		scale := StepDuration.Seconds() * noiseFactor * (1 + stepNoise*math.Sqrt(3)*toUniform(stepHash))
 		ordinaryCount += scale * f.scenario.rate(f, edge, seconds)
 		if f.event != nil {
 			eventCount += scale * f.scenario.eventRate(f, edge, seconds)

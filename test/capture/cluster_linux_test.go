@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"flag"
-	"fmt"
 	"log"
 	"maps"
 	"math"
@@ -50,8 +49,8 @@ func buildAndRun(m *testing.M) (exitCode int, err error) {
 	}
 	defer os.RemoveAll(directory)
 	executable := filepath.Join(directory, "sketchmon")
-	if output, err := exec.Command("go", "build", "-o", executable, "../../cmd/sketchmon").CombinedOutput(); err != nil {
-		return 0, fmt.Errorf("go build: %w: %s", err, output)
+	if err := testkit.BuildExecutable(executable); err != nil {
+		return 0, err
 	}
 	os.Setenv(executableVariable, executable)
 	return inputtest.RunInNamespace(m), nil

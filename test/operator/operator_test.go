@@ -41,9 +41,7 @@ func buildExecutable(t *testing.T) string {
 		t.Skip("takes several real epochs")
 	}
 	executable := filepath.Join(t.TempDir(), "sketchmon")
-	if output, err := exec.Command("go", "build", "-o", executable, "../../cmd/sketchmon").CombinedOutput(); err != nil {
-		t.Fatalf("go build: %v: %s", err, output)
-	}
+	testkit.RequireNoError(t, testkit.BuildExecutable(executable))
 	return executable
 }
 
