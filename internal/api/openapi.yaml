@@ -609,7 +609,7 @@ components:
     epoch:
       name: epoch
       in: query
-      description: Unix time over 10 s. Defaults to the newest epoch that every connected edge has reported, or that is past its reporting deadline.
+      description: Unix time over 10 s. Defaults to the newest epoch that every connected edge has reported, or that ended at least 3 s ago. From 2 s after its end, 99% of the edges of each shard are enough.
       schema: {type: integer, format: int64, minimum: 0}
     at: {name: at, in: query, description: "A time, as `start`. Selects its epoch, or past the retention of epochs the shortest period of history that holds it.", schema: {type: string}}
     start:
@@ -724,14 +724,16 @@ components:
       properties:
         relative_error: {type: number}
         floor: {type: number}
+    CoveredIDs:
+      description: The edges that are counted in every epoch of the answer that expects them, as ranges of IDs such as 1-16,18-4000.
+      type: string
     Coverage:
-      description: "`covered_ids` lists ranges of edge IDs, as in 1-16,18-4000."
       type: object
       required: [expected_count, covered_count, covered_ids, expected_edge_epoch_count, covered_edge_epoch_count, edge_epoch_share, estimated_traffic_share, degraded]
       properties:
         expected_count: {type: integer}
         covered_count: {type: integer}
-        covered_ids: {type: string}
+        covered_ids: {$ref: "#/components/schemas/CoveredIDs"}
         expected_edge_epoch_count: {type: integer, description: "The expected summaries, one for each edge and epoch."}
         covered_edge_epoch_count: {type: integer}
         edge_epoch_share: {type: number}
@@ -777,8 +779,9 @@ components:
         unknown_key: {type: boolean}
     RegionAnswer:
       type: object
-      required: [region, partial, expected_count, covered_count, results, total]
+      required: [region, partial, expected_count, covered_count, covered_ids, results, total]
       properties:
+        covered_ids: {$ref: "#/components/schemas/CoveredIDs"}
         region: {type: string}
         partial: {type: boolean}
         expected_count: {type: integer}
@@ -788,8 +791,9 @@ components:
     Series:
       description: "`uncovered` lists the requested time that has no point."
       type: object
-      required: [direction, scope, dimension, measure, key, confidence, step_seconds, pulled, partial, points]
+      required: [direction, scope, dimension, measure, key, confidence, step_seconds, pulled, partial, covered_ids, points]
       properties:
+        covered_ids: {$ref: "#/components/schemas/CoveredIDs"}
         scope: {type: string}
         direction: {$ref: "#/components/schemas/Direction"}
         dimension: {$ref: "#/components/schemas/Dimension"}
@@ -880,8 +884,9 @@ components:
     Percentiles:
       description: "`gap_count` of the `step_count` samples lack an edge, have a conflict or have expired. Unless `upper_allows_for_gaps`, upper bounds hold only for the counted traffic."
       type: object
-      required: [start, end, direction, measure, confidence, percentile, rule, step_seconds, step_count, gap_count, partial, upper_allows_for_gaps, covered_share, results]
+      required: [start, end, direction, measure, confidence, percentile, rule, step_seconds, step_count, gap_count, partial, upper_allows_for_gaps, covered_ids, covered_share, results]
       properties:
+        covered_ids: {$ref: "#/components/schemas/CoveredIDs"}
         start: {$ref: "#/components/schemas/Time"}
         end: {$ref: "#/components/schemas/Time"}
         direction: {$ref: "#/components/schemas/Direction"}

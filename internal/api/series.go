@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/RoaringBitmap/roaring/v2"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/rivermark/sketchmon/internal/contract"
@@ -69,6 +70,8 @@ type Series struct {
 	CustomerMaps []coverage.CustomerMap `json:"customer_maps,omitempty"`
 	// Partial is set if a point is partial, or a part of the requested range has expired.
 	Partial bool `json:"partial"`
+	// CoveredIDs is the result of FormatCoveredIDs.
+	CoveredIDs string `json:"covered_ids"`
 	// Uncovered is the parts of the requested range that have no point.
 	Uncovered query.Periods `json:"uncovered,omitempty"`
 	// Points ascend in time.
@@ -106,6 +109,18 @@ type Point struct {
 	Results []query.Result `json:"results,omitempty"`
 	// Rows has a row for each key, or one for the total, if the request has IncludesRows.
 	Rows []aggregate.Row `json:"-"`
+	// CoveredIDs and MissingIDs are as in query.Coverage.
+	CoveredIDs, MissingIDs string `json:"-"`
+}
+
+// FormatCoveredIDs lists the edges that are counted in every point that expects them, as query.Coverage does for a range.
+func (s *Series) FormatCoveredIDs() string {
+	covered, missing := roaring.New(), roaring.New()
+	for _, point := range s.Points {
+		covered.Or(coverage.ParseIDs(point.CoveredIDs))
+		missing.Or(coverage.ParseIDs(point.MissingIDs))
+	}
+	return coverage.FormatIDs(roaring.AndNot(covered, missing))
 }
 
 // ComputeCoveredShare is as in query.Answer. A point without a share of traffic counts as covering no edge-epoch.
@@ -215,6 +230,7 @@ func (s SeriesSource) BuildSeries(ctx context.Context, request SeriesRequest) (S
 	}
 	series.Uncovered = s.Timeline.AppendUncovered(series.Uncovered, describedEnd, request.End)
 	series.Partial = series.Partial || series.Uncovered.HasExpired()
+	series.CoveredIDs = series.FormatCoveredIDs()
 	return series, nil
 }
 
@@ -307,6 +323,8 @@ func (s *Series) addPoint(answer *query.Answer, keyCount int) {
 		EstimatedTotal:        estimatedTotal,
 		Results:               results,
 		Rows:                  rows,
+		CoveredIDs:            coverage.CoveredIDs,
+		MissingIDs:            coverage.MissingIDs,
 	})
 }
 

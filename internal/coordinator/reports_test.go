@@ -1,12 +1,14 @@
 package coordinator_test
 
 import (
+	"errors"
 	"fmt"
 	"net/url"
 	"testing"
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/api/report"
+	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/testkit"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
@@ -48,5 +50,38 @@ func TestReportsSumTheShards(t *testing.T) {
 		if actual, expected := shard.Coordinators[0].APIURL, c.nodes[shard.Shard].config.APIURL(); actual != expected {
 			t.Errorf("shard %d has the API URL %q, expected %q", shard.Shard, actual, expected)
 		}
+	}
+}
+
+func TestEveryAnswerNamesItsCoveredEdges(t *testing.T) {
+	c := startCluster(t, time.Hour, 1, 1)
+	edges := c.nodes[0].enroll("fra-1", "ams-1")
+	// The second edge lacks the last epoch of the second five minutes.
+	const endEpoch = firstEpoch + 60
+	c.endEpoch(endEpoch-1, midEpoch)
+	for shard, edge := range edges {
+		stream := edge.connect(shard)
+		for epoch := firstEpoch; epoch < endEpoch-traffic.Epoch(shard); epoch++ {
+			stream.backfill(edge.seal(epoch, 1), accepted)
+		}
+	}
+	client := c.nodes[1].client
+	for end, expected := range map[traffic.Epoch]string{firstEpoch + 30: "1-2", endEpoch: "1"} {
+		period := url.Values{"start": {firstEpoch.Start().Format(time.RFC3339)}, "end": {end.Start().Format(time.RFC3339)}}
+		testkit.WaitUntil(t, func() error {
+			series, seriesErr := client.Series(t.Context(), url.Values{"dimension": {"customer"}, "start": period["start"], "end": period["end"]})
+			percentiles, percentilesErr := client.ComputePercentiles(t.Context(), period)
+			if err := errors.Join(seriesErr, percentilesErr); err != nil {
+				return err
+			}
+			if series.CoveredIDs != expected || percentiles.CoveredIDs != expected {
+				return fmt.Errorf("until epoch %d, the series covers %q and the percentile %q, expected %q", end, series.CoveredIDs, percentiles.CoveredIDs, expected)
+			}
+			return nil
+		})
+	}
+	answer := must(client.Query(t.Context(), query.Request{Epoch: new(endEpoch - 1), Dimension: traffic.DstPort, Keys: []string{"443"}, SplitByRegion: true}))
+	if regions := answer.Regions; len(regions) != 2 || regions[0].CoveredIDs != "" || regions[1].CoveredIDs != "1" {
+		t.Errorf("the regions are %+v, expected no edge in ams and edge 1 in fra", regions)
 	}
 }

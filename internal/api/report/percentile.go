@@ -43,7 +43,8 @@ type Percentiles struct {
 	// DoesUpperAllowForGaps is set if the upper bounds hold whatever traffic the gaps had. Otherwise
 	// the gaps are too many, and the upper bounds are those of the counted traffic. Lower bounds always hold.
 	DoesUpperAllowForGaps bool `json:"upper_allows_for_gaps"`
-	// CoveredShare and IsLoadUnknown are the results of the methods of api.Series.
+	// CoveredIDs, CoveredShare and IsLoadUnknown are the results of the methods of api.Series.
+	CoveredIDs    string             `json:"covered_ids"`
 	CoveredShare  float64            `json:"covered_share"`
 	IsLoadUnknown bool               `json:"load_unknown,omitempty"`
 	Uncovered     query.Periods      `json:"uncovered,omitempty"`
@@ -102,6 +103,7 @@ func ComputePercentiles(ctx context.Context, backend api.Backend, request query.
 		Rule:          PercentileRule,
 		StepSeconds:   series.StepSeconds,
 		Partial:       series.Uncovered.HasExpired() || slices.ContainsFunc(points, func(point api.Point) bool { return point.Partial }),
+		CoveredIDs:    series.FormatCoveredIDs(),
 		CoveredShare:  series.ComputeCoveredShare(),
 		IsLoadUnknown: series.IsLoadUnknown(),
 		Uncovered:     series.Uncovered,

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"slices"
-	"strconv"
-	"strings"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
@@ -18,6 +16,8 @@ type Coverage struct {
 	CoveredCount  int `json:"covered_count"`
 	// CoveredIDs lists ranges of edge IDs, as in "1-16,18-4000".
 	CoveredIDs string `json:"covered_ids"`
+	// MissingIDs lists the other expected edges in the same form, also if Options.OmitMissing is set.
+	MissingIDs string `json:"-"`
 	// An edge-epoch is one expected summary: an edge that is in the scope for one epoch.
 	ExpectedEdgeEpochCount int     `json:"expected_edge_epoch_count"`
 	CoveredEdgeEpochCount  int     `json:"covered_edge_epoch_count"`
@@ -125,7 +125,7 @@ func Decide(facts Facts, options Options) (Coverage, error) {
 	}
 	covered.AndNot(uncovered)
 	c.CoveredCount = int(covered.GetCardinality())
-	c.CoveredIDs = formatRanges(covered)
+	c.CoveredIDs, c.MissingIDs = FormatIDs(covered), FormatIDs(uncovered)
 	if options.ExpandEdges {
 		c.Covered = facts.listNames(covered)
 	}
@@ -214,29 +214,5 @@ func (f *Facts) listNames(ids *roaring.Bitmap) []string {
 	return names
 }
 
-// formatRanges returns text such as "1-16,18-4000".
-func formatRanges(ids *roaring.Bitmap) string {
-	var text []byte
-	for first, end := range ids.Ranges() {
-		if len(text) > 0 {
-			text = append(text, ',')
-		}
-		if text = strconv.AppendUint(text, uint64(first), 10); end-1 > uint64(first) {
-			text = strconv.AppendUint(append(text, '-'), end-1, 10)
-		}
-	}
-	return string(text)
-}
-
 // ListCoveredIDs returns the edges of CoveredIDs.
-func (c *Coverage) ListCoveredIDs() *roaring.Bitmap {
-	ids := roaring.New()
-	for text := range strings.SplitSeq(c.CoveredIDs, ",") {
-		firstText, lastText, _ := strings.Cut(text, "-")
-		if first, err := strconv.ParseUint(firstText, 10, 32); err == nil {
-			last, _ := strconv.ParseUint(lastText, 10, 32) // 0 for a single ID
-			ids.AddRange(first, max(first, last)+1)
-		}
-	}
-	return ids
-}
+func (c *Coverage) ListCoveredIDs() *roaring.Bitmap { return ParseIDs(c.CoveredIDs) }

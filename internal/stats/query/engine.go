@@ -192,6 +192,7 @@ func (e *Engine) splitByRegion(p *plan, parts []*part) (answers []RegionAnswer, 
 			return nil, err
 		}
 		answer.Partial, answer.ExpectedCount, answer.CoveredCount = decided.IsPartial(), decided.ExpectedCount, decided.CoveredCount
+		answer.CoveredIDs = decided.CoveredIDs
 		if len(replies) > 0 {
 			answer.Results = e.buildResults(p, aggregate.Ranking{Rows: sumRows(replies, p.Keys)}, e.findTarget(p, scope, answer.Total), nil)
 		}

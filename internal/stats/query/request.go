@@ -176,6 +176,7 @@ type RegionAnswer struct {
 	Partial       bool   `json:"partial"`
 	ExpectedCount int    `json:"expected_count"`
 	CoveredCount  int    `json:"covered_count"`
+	CoveredIDs    string `json:"covered_ids"`
 	// Total is as in Answer.
 	Total   float64  `json:"total"`
 	Results []Result `json:"results"`

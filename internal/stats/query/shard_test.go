@@ -92,8 +92,8 @@ func TestSplitByRegion(t *testing.T) {
 			return mustQuery(t, fleet.buildEngine(t, 1, shardCount), Request{Dimension: traffic.DstPort, Region: region}).Total
 		}
 		expected := []RegionAnswer{
-			{"east", true, 2, 1, findTotal("east"), []Result{{Key: "80", Estimate: 20, Lower: 20, Upper: 20, MeetsTarget: true}}},
-			{"west", false, 1, 1, findTotal("west"), []Result{{Key: "80", Estimate: 12, Lower: 12, Upper: 12, MeetsTarget: true}}},
+			{"east", true, 2, 1, "1", findTotal("east"), []Result{{Key: "80", Estimate: 20, Lower: 20, Upper: 20, MeetsTarget: true}}},
+			{"west", false, 1, 1, "3", findTotal("west"), []Result{{Key: "80", Estimate: 12, Lower: 12, Upper: 12, MeetsTarget: true}}},
 		}
 		if !reflect.DeepEqual(answer.Regions, expected) {
 			t.Errorf("%d shards: regions are %+v, expected %+v", shardCount, answer.Regions, expected)
