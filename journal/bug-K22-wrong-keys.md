@@ -16,11 +16,11 @@ Summaries hold only the prefix, so the traffic of its parts is unknown. All of i
 
 The estimate stays. The prefix is now in the upper bound of each of its values, including `none` for addresses without a record, and in no lower bound. I had expected that to need a new column in rankings across shards. It does not: each row already has its own loss and excess, and the regrouped table adds the split prefixes to those. A filter that all of a prefix's values pass, or none, changes no bound.
 
-Alert rules keep the old attribution. They fire on a lower bound, so a flood from a split prefix would have fired nothing. Signatures keep it too.
+Alert rules still fire on the old attribution. They fire on a lower bound, so a flood from a split prefix would have fired nothing.
 
 `TestBoundsAllowForEachRecordOfASplitPrefix` shows it. A key with much traffic from split prefixes can now miss its target. With a database for each field, a key of both allows for every pair of a prefix's values. A coordinator of the previous release answers with the old bounds.
 
-**testdates-1 (open).** The tester of this change showed that `top` still ranks by the estimates. It omitted a system that owns a quarter of a /24 and sent 98% of the traffic, and did not say that it may. `count` of that system has the right bound. No fix was tried. Each shard would have to state the most that an unlisted key may have, and the rounds of a merged ranking and their cache would have to carry that. `TestKnownBugRankingOmitsTheMinorityOfASplitPrefix` shows it.
+Rankings, alert rules and evidence followed [later](bug-testdates-1-split-prefix-hides-a-key.md).
 
 ## Fixed: WireGuard beside the interface that carries it
 

@@ -202,6 +202,7 @@ type Derivation struct {
 	Conditions          []*Condition           `protobuf:"bytes,2,rep,name=conditions,proto3" json:"conditions,omitempty"`
 	Builds              string                 `protobuf:"bytes,3,opt,name=builds,proto3" json:"builds,omitempty"`
 	BoundsSplitPrefixes bool                   `protobuf:"varint,4,opt,name=bounds_split_prefixes,json=boundsSplitPrefixes,proto3" json:"bounds_split_prefixes,omitempty"`
+	AddsSplitLoss       bool                   `protobuf:"varint,5,opt,name=adds_split_loss,json=addsSplitLoss,proto3" json:"adds_split_loss,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -260,6 +261,13 @@ func (x *Derivation) GetBuilds() string {
 func (x *Derivation) GetBoundsSplitPrefixes() bool {
 	if x != nil {
 		return x.BoundsSplitPrefixes
+	}
+	return false
+}
+
+func (x *Derivation) GetAddsSplitLoss() bool {
+	if x != nil {
+		return x.AddsSplitLoss
 	}
 	return false
 }
@@ -889,6 +897,8 @@ type ScopeRun struct {
 	UnlistedWeight       float64                `protobuf:"fixed64,10,opt,name=unlisted_weight,json=unlistedWeight,proto3" json:"unlisted_weight,omitempty"`
 	Undecided            float64                `protobuf:"fixed64,11,opt,name=undecided,proto3" json:"undecided,omitempty"`
 	UndecidedVariance    float64                `protobuf:"fixed64,12,opt,name=undecided_variance,json=undecidedVariance,proto3" json:"undecided_variance,omitempty"`
+	SplitLoss            float64                `protobuf:"fixed64,13,opt,name=split_loss,json=splitLoss,proto3" json:"split_loss,omitempty"`
+	SplitExcess          float64                `protobuf:"fixed64,14,opt,name=split_excess,json=splitExcess,proto3" json:"split_excess,omitempty"`
 	Excess               float64                `protobuf:"fixed64,15,opt,name=excess,proto3" json:"excess,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
@@ -1008,6 +1018,20 @@ func (x *ScopeRun) GetUndecidedVariance() float64 {
 	return 0
 }
 
+func (x *ScopeRun) GetSplitLoss() float64 {
+	if x != nil {
+		return x.SplitLoss
+	}
+	return 0
+}
+
+func (x *ScopeRun) GetSplitExcess() float64 {
+	if x != nil {
+		return x.SplitExcess
+	}
+	return 0
+}
+
 func (x *ScopeRun) GetExcess() float64 {
 	if x != nil {
 		return x.Excess
@@ -1041,7 +1065,7 @@ const file_querypb_query_proto_rawDesc = "" +
 	"\n" +
 	"derivation\x182 \x01(\v2\x1e.sketchmon.query.v1.DerivationR\n" +
 	"derivation\x12#\n" +
-	"\rranking_limit\x18P \x01(\x03R\frankingLimit\"\xb5\x01\n" +
+	"\rranking_limit\x18P \x01(\x03R\frankingLimit\"\xdd\x01\n" +
 	"\n" +
 	"Derivation\x12\x1c\n" +
 	"\tdimension\x18\x01 \x01(\rR\tdimension\x12=\n" +
@@ -1049,7 +1073,8 @@ const file_querypb_query_proto_rawDesc = "" +
 	"conditions\x18\x02 \x03(\v2\x1d.sketchmon.query.v1.ConditionR\n" +
 	"conditions\x12\x16\n" +
 	"\x06builds\x18\x03 \x01(\tR\x06builds\x122\n" +
-	"\x15bounds_split_prefixes\x18\x04 \x01(\bR\x13boundsSplitPrefixes\"K\n" +
+	"\x15bounds_split_prefixes\x18\x04 \x01(\bR\x13boundsSplitPrefixes\x12&\n" +
+	"\x0fadds_split_loss\x18\x05 \x01(\bR\raddsSplitLoss\"K\n" +
 	"\tCondition\x12\x14\n" +
 	"\x05field\x18\x01 \x01(\rR\x05field\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x04R\x05first\x12\x12\n" +
@@ -1122,7 +1147,7 @@ const file_querypb_query_proto_rawDesc = "" +
 	"\vepoch_count\x18\x05 \x01(\x03R\n" +
 	"epochCount\x12%\n" +
 	"\x0eexcess_packets\x18\x0f \x01(\x04R\rexcessPackets\x12+\n" +
-	"\x11unsampled_packets\x18\x06 \x01(\x04R\x10unsampledPackets\"\xc5\x03\n" +
+	"\x11unsampled_packets\x18\x06 \x01(\x04R\x10unsampledPackets\"\x87\x04\n" +
 	"\bScopeRun\x12\x1b\n" +
 	"\trow_count\x18\x01 \x01(\rR\browCount\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\x01R\x06weight\x12\x12\n" +
@@ -1136,7 +1161,10 @@ const file_querypb_query_proto_rawDesc = "" +
 	"\x0funlisted_weight\x18\n" +
 	" \x01(\x01R\x0eunlistedWeight\x12\x1c\n" +
 	"\tundecided\x18\v \x01(\x01R\tundecided\x12-\n" +
-	"\x12undecided_variance\x18\f \x01(\x01R\x11undecidedVariance\x12\x16\n" +
+	"\x12undecided_variance\x18\f \x01(\x01R\x11undecidedVariance\x12\x1d\n" +
+	"\n" +
+	"split_loss\x18\r \x01(\x01R\tsplitLoss\x12!\n" +
+	"\fsplit_excess\x18\x0e \x01(\x01R\vsplitExcess\x12\x16\n" +
 	"\x06excess\x18\x0f \x01(\x01R\x06excessB.Z,github.com/rivermark/sketchmon/proto/querypbb\x06proto3"
 
 var (

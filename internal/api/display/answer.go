@@ -91,7 +91,8 @@ func (d *Document) addAnswer(answer *query.Answer, filteredTotal float64, now ti
 		[]string{">SHARE", ">" + strings.ToUpper(string(answer.Measure)), ""}), rows)
 	if answer.MaxOmittedEstimate > 0 {
 		d.addLine("")
-		d.addLine("Many keys are about equal, so this list may omit some of up to %s %s.", humanize.Commaf(answer.MaxOmittedEstimate), answer.Measure)
+		d.addLine("Many keys are about equal%s, so this list may omit some of up to %s %s.",
+			chooseText(len(answer.Databases) > 0, ", or a prefix spans several systems or countries"), humanize.Commaf(answer.MaxOmittedEstimate), answer.Measure)
 	} else if answer.MayOmitKeys {
 		d.addLine("")
 		d.addLine("The count sketch ranks only its candidate keys, so this list may omit some.")

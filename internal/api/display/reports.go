@@ -51,7 +51,7 @@ func NewChanges(changes *report.Changes, now time.Time) *Document {
 	d.addTable([]string{strings.ToUpper(changes.Dimension.String()), ">BASELINE", listIntervalHeaders(changes.Measure)[0], ">CHANGE", ">LOWER", ">UPPER", ""}, rows)
 	if changes.MaxOmittedDifference > 0 {
 		d.addLine("")
-		d.addLine("Only the largest keys of each period are compared. Another may have changed by up to %s.", formatQuantity(changes.MaxOmittedDifference*factor, ""))
+		d.addLine("Not every key could be compared. Another may have changed by up to %s.", formatQuantity(changes.MaxOmittedDifference*factor, ""))
 	}
 	return d
 }

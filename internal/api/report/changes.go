@@ -78,8 +78,8 @@ type Changes struct {
 	Baseline ComparedPeriod `json:"baseline"`
 	// BaselineScale is the length of Period over that of Baseline.
 	BaselineScale float64 `json:"baseline_scale"`
-	// MaxOmittedDifference is set if a key that is among the largest of neither period could have
-	// displaced a result. Its estimated difference is at most this large.
+	// MaxOmittedDifference is set if a key that is among the largest of neither period, or that may own
+	// a split prefix, could have displaced a result. Its estimated difference is at most this large.
 	MaxOmittedDifference float64  `json:"max_omitted_difference,omitempty"`
 	Results              []Change `json:"results"`
 }
@@ -145,35 +145,44 @@ func FindChanges(ctx context.Context, backend api.Backend, request ChangesReques
 	if first.isOverlapping() {
 		return nil, query.NewBadRequest("the baseline, %s, overlaps the period, %s", formatTimes(first.baseline), formatTimes(first.period))
 	}
-	candidates := listCandidates(first)
-	if len(request.Keys) > 0 || len(candidates) == 0 {
+	if len(request.Keys) > 0 {
 		return compareCounts(first, request.Order, 0), nil
 	}
-
-	var counts answerPair
-	group, ctx := errgroup.WithContext(ctx)
-	if first.period.IsPulled || first.baseline.IsPulled {
-		group.SetLimit(1) // Under load, a client can wait for only one pull at a time.
-	}
-	group.Go(func() (err error) {
-		counts.period, err = countKeys(ctx, backend, period, first.period, candidates)
-		return err
-	})
-	group.Go(func() (err error) {
-		counts.baseline, err = countKeys(ctx, backend, baseline, first.baseline, candidates)
-		return err
-	})
-	if err := group.Wait(); err != nil {
+	counts, err := countCandidates(ctx, backend, period, baseline, first)
+	if err != nil {
 		return nil, err
 	}
 	changes := compareCounts(counts, request.Order, limit)
 	maxOmitted := max(
+		findMaxSplitDifference(counts, changes, request.Order),
 		request.Order.weigh(findMaxOmitted(first.period, counts.period, period.Limit)),
 		request.Order.weigh(-changes.BaselineScale*findMaxOmitted(first.baseline, counts.baseline, period.Limit)))
 	if len(changes.Results) < limit || maxOmitted > math.Abs(changes.Results[limit-1].Estimate) {
 		changes.MaxOmittedDifference = math.Ceil(maxOmitted)
 	}
 	return changes, nil
+}
+
+// countCandidates counts the keys of rankings, which answer period and baseline, in both of them.
+func countCandidates(ctx context.Context, backend api.Backend, period, baseline query.Request, rankings answerPair) (counts answerPair, _ error) {
+	candidates := listCandidates(rankings)
+	if len(candidates) == 0 {
+		return rankings, nil
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	if rankings.period.IsPulled || rankings.baseline.IsPulled {
+		group.SetLimit(1) // Under load, a client can wait for only one pull at a time.
+	}
+	group.Go(func() (err error) {
+		counts.period, err = countKeys(ctx, backend, period, rankings.period, candidates)
+		return err
+	})
+	group.Go(func() (err error) {
+		counts.baseline, err = countKeys(ctx, backend, baseline, rankings.baseline, candidates)
+		return err
+	})
+	err := group.Wait()
+	return counts, err
 }
 
 // queryBaseline answers baseline. If that ends by periodStart, and overlaps period only because history has

@@ -263,3 +263,33 @@ func TestSamplingGivesFewAnswersAFalseTrend(t *testing.T) {
 		}
 	}
 }
+
+// splitBackend has the systems 1 and 2, whose estimates are the same in each epoch. System 1 has all of a prefix with 500 packets, which system 2 may own.
+type splitBackend struct {
+	api.Backend
+	// isUnranked leaves the rankings without a row, as under a filter for system 2.
+	isUnranked bool
+}
+
+func (b splitBackend) Query(_ context.Context, request query.Request) (*query.Answer, error) {
+	epoch := *request.Epoch
+	answer := &query.Answer{Epoch: epoch, Start: epoch.Start(), End: epoch.End(), Total: 510}
+	if b.isUnranked {
+		answer.MayOmitKeys, answer.MaxOmittedEstimate = true, 500
+		return answer, nil
+	}
+	answer.Results = []query.Result{{Key: "1", Estimate: 500}, {Key: "2", Estimate: 10}}
+	answer.Rows = []aggregate.Row{buildExactRow(500), buildExactRow(10)}
+	answer.Rows[0].Scope.SplitExcess, answer.Rows[1].Scope.SplitLoss = 500, 500
+	return answer, nil
+}
+
+// testdates-1
+func TestChangesStateWhatASplitPrefixCanHide(t *testing.T) {
+	for _, isUnranked := range []bool{false, true} {
+		changes, err := report.FindChanges(t.Context(), splitBackend{isUnranked: isUnranked}, report.ChangesRequest{Request: query.Request{Epoch: new(traffic.Epoch(2))}})
+		if err != nil || len(changes.Results) > 0 || changes.MaxOmittedDifference != 500 {
+			t.Errorf("with isUnranked %t, the changes are %+v with error %v, expected no row and an omitted difference of 500", isUnranked, changes, err)
+		}
+	}
+}

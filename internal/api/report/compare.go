@@ -41,10 +41,27 @@ func findMaxOmitted(ranking, counts *query.Answer, limit int) float64 {
 		}
 		return max(unlisted, ranking.MaxOmittedEstimate) + unranked
 	}
-	if len(ranking.Results) < limit && !ranking.MayOmitKeys || len(ranking.Results) == 0 {
-		return unranked
+	if len(ranking.Results) < limit {
+		return ranking.MaxOmittedEstimate + unranked
 	}
 	return max(ranking.Results[len(ranking.Results)-1].Estimate, ranking.MaxOmittedEstimate) + unranked
+}
+
+// findMaxSplitDifference returns the most that a key of counts without a row in changes can weigh in order, if its split
+// prefixes are attributed in any way. It ignores a key without such a prefix, which the rows already outweigh.
+func findMaxSplitDifference(counts answerPair, changes *Changes, order Order) (maxDifference float64) {
+	isListed := map[string]bool{}
+	for _, change := range changes.Results {
+		isListed[change.Key] = true
+	}
+	for index, result := range counts.period.Results {
+		current, earlier, scale := &counts.period.Rows[index], &counts.baseline.Rows[index], changes.BaselineScale
+		above, below := current.Scope.SplitLoss+scale*earlier.Scope.SplitExcess, current.Scope.SplitExcess+scale*earlier.Scope.SplitLoss
+		if difference := current.Estimate.Value - scale*earlier.Estimate.Value; above+below > 0 && !isListed[result.Key] {
+			maxDifference = max(maxDifference, order.weigh(difference+above), order.weigh(difference-below))
+		}
+	}
+	return maxDifference
 }
 
 // compareCounts returns the limit largest differences of counts, which have the same keys. A

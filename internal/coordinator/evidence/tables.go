@@ -97,6 +97,31 @@ func (p *plan) countValues(field traffic.Dimension, samples []draw.Sample) (coun
 	return counts, isPartial
 }
 
+// countSplitPrefixes returns, for each value of field, the samples of prefixes that span several records: excess has
+// those that countValues gives to the value, and loss those that it gives to another.
+func (p *plan) countSplitPrefixes(field traffic.Dimension, samples []draw.Sample) (excess, loss map[traffic.Value]interval.Estimate) {
+	if !field.IsDerived() {
+		return nil, nil
+	}
+	excess, loss = map[traffic.Value]interval.Estimate{}, map[traffic.Value]interval.Estimate{}
+	cursor := p.databases[field].NewCursor()
+	for index := range samples {
+		sample := &samples[index]
+		majorityRank, _ := cursor.Lookup(sample.Value(traffic.SrcPrefix).Low)
+		if len(cursor.ListRanks()) == 1 || !sample.IsPrimary(traffic.SrcPrefix) || sample.IsUnpaired {
+			continue
+		}
+		for _, rank := range cursor.ListRanks() {
+			counts, value := loss, traffic.Value{Low: cursor.ListValues()[rank]}
+			if int(rank) == majorityRank {
+				counts = excess
+			}
+			counts[value] = counts[value].Add(sample.Estimate(p.Measure))
+		}
+	}
+	return excess, loss
+}
+
 func (p *plan) rankField(field traffic.Dimension, scope interval.Scope, current, baseline *signature.Traffic) Table {
 	counts, isPartial := p.countValues(field, current.Samples)
 	table := Table{Field: field.String(), Rows: []Row{}, Partial: current.IsPartial || isPartial}
@@ -107,10 +132,12 @@ func (p *plan) rankField(field traffic.Dimension, scope interval.Scope, current,
 	if baseline != nil {
 		earlierCounts, _ = p.countValues(field, baseline.Samples)
 	}
+	splitExcess, splitLoss := p.countSplitPrefixes(field, current.Samples)
 	for range min(len(counts), rowCount) {
 		value := slices.MaxFunc(slices.Collect(maps.Keys(counts)), func(a, b traffic.Value) int {
 			return cmp.Or(cmp.Compare(counts[a].Value, counts[b].Value), b.Compare(a))
 		})
+		scope.Excess, scope.Loss = splitExcess[value].Value, splitLoss[value]
 		row := p.newRow(field.Fields()[0].Format(traffic.ValueRange{First: value, Last: value}, nil), counts[value], scope)
 		if field == traffic.SrcASN {
 			row.Name = p.databases[field].FindName(value.Low)
@@ -120,6 +147,12 @@ func (p *plan) rankField(field traffic.Dimension, scope interval.Scope, current,
 		}
 		table.Rows = append(table.Rows, row)
 		delete(counts, value)
+		delete(splitLoss, value)
+	}
+	for value, loss := range splitLoss {
+		if len(table.Rows) < rowCount || p.convertToRate(counts[value].Value+loss.Value, p.Period) > table.Rows[rowCount-1].Estimate {
+			table.Partial = true
+		}
 	}
 	return table
 }

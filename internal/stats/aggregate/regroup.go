@@ -64,6 +64,17 @@ func (t *Table) Regroup(id any, mapper KeyMapper) *Table {
 	})
 }
 
+// AddPossibleLoss returns, for a result of Regroup, the table in which each key has all the entries that may belong to it.
+func (t *Table) AddPossibleLoss() *Table {
+	if len(t.possibleLoss) == 0 {
+		return t
+	}
+	return t.withPossibleLoss.get(func() *Table {
+		entries := new(Buffer).mergeWith(t.possibleLoss.List(), t.Entries, allKeys)
+		return &Table{Entries: NewEntries(entries), Scopes: t.Scopes, Dictionary: t.Dictionary}
+	})
+}
+
 // indexedSums has a sum for each index of a KeyMapper.
 type indexedSums []summary.Counts
 

@@ -45,6 +45,8 @@ type Table struct {
 	// In a regrouped table, possibleExcess is the part of Entries that may belong to other keys, and
 	// possibleLoss is what other keys have, or the table omits, that may belong to each key.
 	possibleExcess, possibleLoss Entries
+	// withPossibleLoss is the cache of AddPossibleLoss.
+	withPossibleLoss lazy[*Table]
 	// edgeTable is the summary's table, in the view of one edge.
 	edgeTable *summary.Table
 	// These caches are indexed by getMeasureIndex.
@@ -107,8 +109,10 @@ func (t *Table) Lookup(keys traffic.KeyRange, measure traffic.Measure) Row {
 // completeRow sets the Scope and the Tuple of a row that has its Keys and its Estimate.
 func (t *Table) completeRow(row *Row, measure traffic.Measure) {
 	row.Scope = t.selectEstimator().findScope(*row, measure)
-	row.Scope.Excess += t.possibleExcess.sumRange(row.Keys, measure).Value
-	row.Scope.Loss = row.Scope.Loss.Add(t.possibleLoss.sumRange(row.Keys, measure))
+	loss := t.possibleLoss.sumRange(row.Keys, measure)
+	row.Scope.SplitLoss, row.Scope.SplitExcess = loss.Value, t.possibleExcess.sumRange(row.Keys, measure).Value
+	row.Scope.Excess += row.Scope.SplitExcess
+	row.Scope.Loss = row.Scope.Loss.Add(loss)
 	if row.Keys.First.IsDigest() {
 		if tuple, isListed := t.Dictionary[row.Keys.First]; isListed {
 			row.Tuple = &tuple

@@ -66,6 +66,8 @@ type Scope struct {
 	Undecided Estimate
 	// Excess bounds what was counted and was not on the wire, all of which may have belonged to any one key.
 	Excess float64
+	// SplitLoss and SplitExcess are the parts of Loss and Excess from source prefixes that span several geolocation records.
+	SplitLoss, SplitExcess float64
 	// Collision bounds the error that other keys add to an estimate from a count sketch.
 	Collision float64
 	// Total is the sum over all keys. With Loss, it limits every bound.
@@ -102,6 +104,8 @@ func (s Scope) Add(other Scope) Scope {
 		Loss:                 s.Loss.Add(other.Loss),
 		Undecided:            s.Undecided.Add(other.Undecided),
 		Excess:               s.Excess + other.Excess,
+		SplitLoss:            s.SplitLoss + other.SplitLoss,
+		SplitExcess:          s.SplitExcess + other.SplitExcess,
 		Collision:            s.Collision + other.Collision,
 		Total:                s.Total + other.Total,
 		IsTotalInexact:       s.IsTotalInexact || other.IsTotalInexact,

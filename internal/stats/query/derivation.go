@@ -27,6 +27,8 @@ type Derivation struct {
 	Builds string
 	// BoundsSplitPrefixes makes the bounds allow for each record within a /24 or /48.
 	BoundsSplitPrefixes bool
+	// AddsSplitLoss counts such a prefix in the estimate of each of its records. It needs BoundsSplitPrefixes.
+	AddsSplitLoss bool
 }
 
 // Condition selects the keys whose value in Field is from First to Last.

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"maps"
@@ -264,14 +265,67 @@ func TestBoundsAllowForEachRecordOfASplitPrefix(t *testing.T) {
 	}
 }
 
-// testdates-1
-func TestKnownBugRankingOmitsTheMinorityOfASplitPrefix(t *testing.T) {
-	data := geotest.Build(t, geotest.Record{Network: "0.0.0.0/22", ASN: 1, Country: "DE"}, geotest.Record{Network: "0.0.1.0/26", ASN: 2, Country: "DE"})
+// buildSplitFleet returns two edges and a database in which system 2 owns a quarter of 0.0.1.0/24, whose rest is system 1's, and all of 0.0.4.0/24.
+func buildSplitFleet(t *testing.T, shardCount int) *Engine {
+	data := geotest.Build(t, geotest.Record{Network: "0.0.0.0/22", ASN: 1, Country: "DE"}, geotest.Record{Network: "0.0.1.0/26", ASN: 2, Country: "DE"},
+		geotest.Record{Network: "0.0.4.0/24", ASN: 2, Country: "DE"}, geotest.Record{Network: "0.0.5.0/24", ASN: 3, Country: "DE"},
+		geotest.Record{Network: "0.0.6.0/24", ASN: 4, Country: "DE"})
 	databases, err := geo.Files{ASNFile: "asn"}.Load(func(string) ([]byte, error) { return data, nil })
 	testkit.RequireNoError(t, err)
-	engine := newFleet(traffic.SketchKeyed, testEdge{region: "a", flows: []flow{newPrefixFlow(1, 50, 100)}}).buildEngine(t, 1, 1)
+	fleet := newFleet(traffic.SketchKeyed,
+		testEdge{region: "a", flows: []flow{newPrefixFlow(0, 100, 100), newPrefixFlow(1, 50, 100), newPrefixFlow(5, 90, 100)}},
+		testEdge{region: "b", flows: []flow{newPrefixFlow(4, 20, 100), newPrefixFlow(6, 60, 100)}})
+	fleet.schema.Dimensions = traffic.PushableDimensions()
+	engine := fleet.buildEngine(t, 1, shardCount)
+	engine.RankingCache = new(RankingCache)
 	setDatabases(engine, databases)
-	if answer := mustQuery(t, engine, Request{Dimension: traffic.SrcASN}); len(answer.Results) != 1 || answer.MayOmitKeys {
-		t.Errorf("the answer is %+v; if it lists system 2 or may omit keys, the bug is gone", answer)
+	return engine
+}
+
+// testdates-1
+func TestRankingStatesWhatASplitPrefixCanHide(t *testing.T) {
+	inSystem2 := map[traffic.Dimension]string{traffic.SrcASN: "2"}
+	for _, shardCount := range []int{1, 2} {
+		engine := buildSplitFleet(t, shardCount)
+		// The systems have 150, 20, 90 and 60 packets, and system 2 may have 70.
+		for _, test := range []struct {
+			request            Request
+			expectedMaxOmitted float64
+		}{
+			{Request{Dimension: traffic.SrcASN, Limit: 2}, 0},
+			{Request{Dimension: traffic.SrcASN, Limit: 3}, 70},
+			{Request{Dimension: traffic.SrcASN, Limit: 3, Measure: traffic.Bytes}, 7000},
+			{Request{Dimension: traffic.SrcASN}, 0},
+			{Request{Dimension: traffic.SrcASN, Region: "a"}, 50},
+			{Request{Dimension: traffic.SrcPrefix, Filters: inSystem2}, 50},
+			{Request{Dimension: traffic.DstPort, Filters: inSystem2, Region: "a"}, 50},
+		} {
+			// The third answer is from the cache.
+			for range 3 {
+				if answer := mustQuery(t, engine, test.request); answer.MaxOmittedEstimate != test.expectedMaxOmitted || answer.MayOmitKeys != (test.expectedMaxOmitted > 0) {
+					t.Errorf("%d shards, %+v: the answer is %+v, expected omitted keys of up to %g", shardCount, test.request, answer, test.expectedMaxOmitted)
+				}
+			}
+		}
+	}
+}
+
+// splitFailingShard fails the requests with AddsSplitLoss.
+type splitFailingShard struct{ Shard }
+
+func (s splitFailingShard) Query(ctx context.Context, request *ShardRequest) (*ShardReply, error) {
+	if request.Derivation.AddsSplitLoss {
+		return nil, ErrUnavailable
+	}
+	return s.Shard.Query(ctx, request)
+}
+
+func TestShardThatFailsAfterTheRankingMayHideAnyKey(t *testing.T) {
+	for _, shardCount := range []int{1, 2} {
+		engine := buildSplitFleet(t, shardCount)
+		engine.Shards[0] = splitFailingShard{engine.Shards[0]}
+		if answer := mustQuery(t, engine, Request{Dimension: traffic.SrcASN, Limit: 2}); answer.Partial || answer.MaxOmittedEstimate != answer.Total {
+			t.Errorf("%d shards: the answer is %+v, expected a complete one that may omit keys of up to its total", shardCount, answer)
+		}
 	}
 }

@@ -36,7 +36,7 @@ type fieldCursor struct {
 
 // deriveTable returns the table that the Keys and the Selection of r refer to. base is in r.Dimension.
 func (r *ShardRequest) deriveTable(base *aggregate.Table) *aggregate.Table {
-	d := &r.Derivation
+	d := r.Derivation
 	if !d.isSet() {
 		return base
 	}
@@ -55,7 +55,12 @@ func (r *ShardRequest) deriveTable(base *aggregate.Table) *aggregate.Table {
 		mapper.cursors = append(mapper.cursors, fieldCursor{field, r.Databases[field].NewCursor()})
 	}
 	mapper.isIndexedByRank = len(mapper.cursors) == 1 && mapper.cursors[0].field == d.Dimension
-	return base.Regroup(*d, mapper)
+	d.AddsSplitLoss = false // Both forms share one cached table.
+	table := base.Regroup(d, mapper)
+	if r.Derivation.AddsSplitLoss {
+		return table.AddPossibleLoss()
+	}
+	return table
 }
 
 func (m *derivingMapper) ListKeys() ([]traffic.Key, traffic.Dictionary) {

@@ -36,8 +36,8 @@ const (
 // mergedRanking is the ranking of the sum of the shards.
 type mergedRanking struct {
 	aggregate.Ranking
-	// maxOmittedValue is 0 if the rows are the largest keys. Otherwise too many keys were about
-	// equal to compare them all, and it is the largest estimate that a key without a row can have.
+	// maxOmittedValue is 0 if the rows are the largest keys. Otherwise it is the largest estimate that a key without
+	// a row can have: too many keys were about equal to compare them all, or one may own the traffic of a split prefix.
 	maxOmittedValue float64
 	isSingleRound   bool
 	// margin is what a key that was not looked up must gain to reach the last row.
@@ -128,10 +128,54 @@ func computeGain(earlier, later []*ShardReply) (gain float64) {
 	return gain
 }
 
-// rankParts returns the ranking of the sum of the shards. It starts again if a shard fails between the rounds,
+// rankParts returns the ranking of the sum of the shards, and leaves its replies in parts.
+func (e *Engine) rankParts(ctx context.Context, parts []*part, request ShardRequest) (mergedRanking, error) {
+	ranking, err := e.rankEstimates(ctx, parts, request)
+	if err == nil && request.Derivation.BoundsSplitPrefixes {
+		ranking.maxOmittedValue = max(ranking.maxOmittedValue, e.boundOmittedSplitKeys(ctx, parts, request, ranking.Rows))
+	}
+	return ranking, err
+}
+
+// boundOmittedSplitKeys returns the largest estimate of a key outside rows, were it given each split prefix that it may
+// own, or 0 if no such key would have a row. rows is the ranking of rankedParts. After a failure, it returns their total.
+func (e *Engine) boundOmittedSplitKeys(ctx context.Context, rankedParts []*part, request ShardRequest, rows []aggregate.Row) float64 {
+	var parts []*part
+	var total, lastValue float64
+	for _, ranked := range rankedParts {
+		if ranked.reply != nil {
+			parts = append(parts, &part{shard: ranked.shard})
+			total += ranked.reply.Total
+		}
+	}
+	if len(rows) == request.Limit {
+		lastValue = math.Round(rows[len(rows)-1].Estimate.Value)
+	}
+	// One further row makes this ranking reach a key outside rows.
+	request.Limit, request.RankingLimit = len(rows)+1, request.Limit
+	request.Derivation.AddsSplitLoss, request.OmitMissing = true, true
+	possible, err := e.rankEstimates(ctx, parts, request)
+	if err != nil || math.IsInf(computeGain(listReplies(rankedParts), listReplies(parts)), 1) {
+		return math.Round(total)
+	}
+	isListed := make(map[traffic.KeyRange]bool, len(rows))
+	for index := range rows {
+		isListed[rows[index].Keys] = true
+	}
+	maxValue := possible.maxOmittedValue
+	if index := slices.IndexFunc(possible.Rows, func(row aggregate.Row) bool { return !isListed[row.Keys] }); index >= 0 {
+		maxValue = max(maxValue, math.Round(possible.Rows[index].Estimate.Value))
+	}
+	if maxValue <= lastValue {
+		return 0
+	}
+	return maxValue
+}
+
+// rankEstimates returns the ranking of the sum of the shards. It starts again if a shard fails between the rounds,
 // or gains enough to change the selection. If the shards of a partial answer keep changing, the rows still
 // match the coverage of the last replies, and only their selection is from an earlier revision.
-func (e *Engine) rankParts(ctx context.Context, parts []*part, request ShardRequest) (mergedRanking, error) {
+func (e *Engine) rankEstimates(ctx context.Context, parts []*part, request ShardRequest) (mergedRanking, error) {
 	if len(parts) <= 1 {
 		err := queryParts(ctx, parts, &request)
 		if replies := listReplies(parts); len(replies) == 1 {
@@ -188,15 +232,15 @@ func refineRanking(ctx context.Context, parts []*part, request ShardRequest, fir
 	for _, reply := range replies {
 		ranking.Total += reply.Ranking.Total
 	}
-	rowBudget := math.MaxInt
-	if request.Limit <= MaxLimit {
+	rowBudget, rankingLimit := math.MaxInt, cmp.Or(request.RankingLimit, request.Limit)
+	if rankingLimit <= MaxLimit {
 		rowBudget = max(minRowBudget, 2*request.Limit*len(parts))
 	}
 	candidates := collectCandidates(replies, first)
 	if candidates.unlistedUpper > 0 && candidates.unlistedUpper >= candidates.findCutoff(request.Limit) {
 		isExact = false
 		wider := request
-		wider.Limit, wider.RankingLimit = rowBudget, request.Limit
+		wider.Limit, wider.RankingLimit = rowBudget, rankingLimit
 		wider.MinValue = candidates.findCutoff(request.Limit) / float64(len(replies))
 		wider.OmitMissing = true
 		if err := queryParts(ctx, parts, &wider); err != nil {

@@ -57,7 +57,7 @@ func EncodeShardRequest(r *ShardRequest) *querypb.ShardRequest {
 		},
 	}
 	if d := &r.Derivation; *d != (Derivation{}) {
-		wire.Derivation = &querypb.Derivation{Dimension: uint32(d.Dimension), Builds: d.Builds, BoundsSplitPrefixes: d.BoundsSplitPrefixes}
+		wire.Derivation = &querypb.Derivation{Dimension: uint32(d.Dimension), Builds: d.Builds, BoundsSplitPrefixes: d.BoundsSplitPrefixes, AddsSplitLoss: d.AddsSplitLoss}
 		for _, c := range d.Conditions {
 			wire.Derivation.Conditions = append(wire.Derivation.Conditions, &querypb.Condition{Field: uint32(c.Field), First: c.First, Last: c.Last})
 		}
@@ -97,7 +97,7 @@ func DecodeShardRequest(wire *querypb.ShardRequest) *ShardRequest {
 		},
 	}
 	d := wire.GetDerivation()
-	r.Derivation = Derivation{Dimension: traffic.Dimension(d.GetDimension()), Builds: d.GetBuilds(), BoundsSplitPrefixes: d.GetBoundsSplitPrefixes()}
+	r.Derivation = Derivation{Dimension: traffic.Dimension(d.GetDimension()), Builds: d.GetBuilds(), BoundsSplitPrefixes: d.GetBoundsSplitPrefixes(), AddsSplitLoss: d.GetAddsSplitLoss()}
 	for i, c := range d.GetConditions()[:min(len(d.GetConditions()), maxConditionCount)] {
 		r.Derivation.Conditions[i] = Condition{traffic.Dimension(c.Field), c.First, c.Last}
 	}
@@ -149,6 +149,8 @@ func EncodeShardReply(r *ShardReply) *querypb.ShardReply {
 				Undecided:            s.Undecided.Value,
 				UndecidedVariance:    s.Undecided.Variance,
 				Excess:               s.Excess,
+				SplitLoss:            s.SplitLoss,
+				SplitExcess:          s.SplitExcess,
 				Collision:            s.Collision,
 				Total:                s.Total,
 				IsTotalInexact:       s.IsTotalInexact,
@@ -248,6 +250,8 @@ func decodeRows(wire *querypb.ShardReply) ([]aggregate.Row, error) {
 			Loss:                 interval.Estimate{Value: run.Loss, Variance: run.LossVariance},
 			Undecided:            interval.Estimate{Value: run.Undecided, Variance: run.UndecidedVariance},
 			Excess:               run.Excess,
+			SplitLoss:            run.SplitLoss,
+			SplitExcess:          run.SplitExcess,
 			Collision:            run.Collision,
 			Total:                run.Total,
 			IsTotalInexact:       run.IsTotalInexact,

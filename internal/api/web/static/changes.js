@@ -73,7 +73,7 @@ export async function loadContent(context) {
       partial && createParagraph("Edges are missing, so a difference that they can explain is marked as unclear."),
       omitted !== undefined &&
         createParagraph(
-          `Only the largest keys of each period are compared. Another may have changed by up to ${formatRate(omitted, measure, period)}.`,
+          `Not every key could be compared. Another may have changed by up to ${formatRate(omitted, measure, period)}.`,
         ),
       isUnknown(period) || isUnknown(baseline)
         ? createParagraph("Unknown: no edge is covered.")
