@@ -153,32 +153,6 @@ func TestRefusesInterfacesThatCarryTheSamePackets(t *testing.T) {
 	}
 }
 
-func TestRefusesTunnelWithInterfaceThatCarriesIt(t *testing.T) {
-	for _, tunnel := range []string{"vxlan id 7 dstport 4789 dev receiver", "vxlan id 7 dstport 4789 remote 192.0.2.2", "geneve id 7 remote 192.0.2.2", "gretap remote 192.0.2.2",
-		"vxlan id 7 dstport 4789; bridge fdb append 00:00:00:00:00:00 dev overlay dst 192.0.2.2"} {
-		t.Run(tunnel, func(t *testing.T) {
-			inputtest.CreateVethPair(t, senderName, receiverName)
-			runCommands(t, "ip address add 192.0.2.1/24 dev receiver; ip link add overlay type "+tunnel)
-			if _, err := Open(Config{Interface: "receiver,overlay"}, slog.Default(), nil); !errors.Is(err, ErrInterface) || !strings.Contains(err.Error(), "count twice") {
-				t.Errorf("Open returned %v, expected an overlap", err)
-			}
-			openFixture(t, Config{Interface: "sender,overlay"})
-		})
-	}
-}
-
-// This test shows an open bug, K22: only a route's metadata names the remote of this tunnel.
-func TestKnownBugTunnelWithoutEndpointIsAcceptedBesideItsCarrier(t *testing.T) {
-	inputtest.CreateVethPair(t, senderName, receiverName)
-	runCommands(t, "ip address add 192.0.2.1/24 dev receiver; ip link add overlay up type vxlan external dstport 4789;"+
-		"ip route add 198.51.100.0/24 encap ip id 7 dst 192.0.2.2 dev overlay")
-	devices, err := readTopology(&openFixture(t, Config{Interface: receiverName}).linkCache, traffic.Egress)
-	testkit.RequireNoError(t, err)
-	if err := devices.checkOverlap([]int{inputtest.FindIndex(t, receiverName), inputtest.FindIndex(t, "overlay")}); err != nil {
-		t.Errorf("the pair is refused with %v, so the bug is gone: make this a regression test", err)
-	}
-}
-
 func TestReportsPacketsThatXDPConsumes(t *testing.T) {
 	f := newFixture(t, Config{Interface: receiverName})
 	inputtest.AttachXDP(t, receiverName, link.XDPGenericMode, &ebpf.ProgramSpec{Type: ebpf.XDP, Instructions: inputtest.BuildReturn(inputtest.XDPTX)})

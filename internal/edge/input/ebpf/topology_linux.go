@@ -3,12 +3,9 @@ package ebpf
 import (
 	"errors"
 	"fmt"
-	"net"
-	"net/netip"
 	"slices"
 
 	"github.com/vishvananda/netlink"
-	"golang.org/x/sys/unix"
 
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
@@ -27,8 +24,8 @@ type topology struct {
 	// redirectTargets holds the IFB devices that the egress filters of a device redirect to, each of
 	// which returns the packet to that device. listStack fills it.
 	redirectTargets map[int][]int
-	// remoteAddresses holds the remotes in each device's forwarding database, or nil until they are needed.
-	remoteAddresses map[int][]netip.Addr
+	// remotes holds the remotes in each VXLAN device's forwarding database, or nil until they are needed.
+	remotes map[int]*forwardingRemotes
 	// Without hasIFB no filter has such a target, so none is read.
 	hasIFB bool
 }
@@ -108,34 +105,6 @@ func (t *topology) listStack(index int) (stack []*stackedDevice) {
 	return stack
 }
 
-// findUnderlays returns the device that a tunnel is bound to, or else those of the route to its remote
-// address. It is empty if the tunnel has neither, or if its socket is in another network namespace.
-func findUnderlays(link netlink.Link) (indexes []int) {
-	if link.Attrs().NetNsID >= 0 {
-		return nil
-	}
-	var remote net.IP
-	switch tunnel := link.(type) {
-	case *netlink.Vxlan:
-		if tunnel.VtepDevIndex != 0 {
-			return []int{tunnel.VtepDevIndex}
-		}
-		remote = tunnel.Group
-	case *netlink.Geneve:
-		remote = tunnel.Remote
-	case *netlink.Gretap:
-		remote = tunnel.Remote
-	}
-	if remote == nil || remote.IsUnspecified() {
-		return nil
-	}
-	routes, _ := netlink.RouteGet(remote) // Without a route, no device carries the tunnel.
-	for _, route := range routes {
-		indexes = append(indexes, route.LinkIndex)
-	}
-	return indexes
-}
-
 // findRedirectTargets omits the filters that it cannot read. The audit reports their packets as an excess.
 func (t *topology) findRedirectTargets(link netlink.Link) []int {
 	targets, isKnown := t.redirectTargets[link.Attrs().Index]
@@ -171,84 +140,6 @@ func listActions(filter netlink.Filter) []netlink.Action {
 		return filter.Actions
 	case *netlink.FwFilter:
 		return filter.Actions
-	}
-	return nil
-}
-
-// listCarriers is listStack with the devices that take a route query for each peer of a tunnel to find.
-func (t *topology) listCarriers(index int) ([]*stackedDevice, error) {
-	stack := t.listStack(index)
-	for position := 0; position < len(stack); position++ {
-		var underlays []int
-		var err error
-		if tunnel, isVXLAN := stack[position].Link.(*netlink.Vxlan); isVXLAN && tunnel.VtepDevIndex == 0 && tunnel.NetNsID < 0 {
-			underlays, err = t.findForwardingUnderlays(tunnel.Index)
-		} else if stack[position].Type() == "wireguard" {
-			underlays, err = findWireGuardUnderlays(stack[position].Attrs().Index)
-		}
-		if err != nil {
-			return nil, fmt.Errorf("%w: find the interfaces that carry %q: %w", ErrInterface, stack[position].Attrs().Name, err)
-		}
-		for _, underlay := range underlays {
-			if !slices.ContainsFunc(stack, func(device *stackedDevice) bool { return device.Attrs().Index == underlay }) {
-				stack = append(stack, t.listStack(underlay)...)
-			}
-		}
-	}
-	return stack, nil
-}
-
-// findForwardingUnderlays returns the devices of the routes to the remotes in the forwarding database of the VXLAN device with the given index.
-func (t *topology) findForwardingUnderlays(index int) ([]int, error) {
-	if t.remoteAddresses == nil {
-		entries, err := retryDump(func() ([]netlink.Neigh, error) { return netlink.NeighList(0, unix.AF_BRIDGE) })
-		if err != nil {
-			return nil, err
-		}
-		t.remoteAddresses = map[int][]netip.Addr{}
-		for _, entry := range entries {
-			if address, isValid := netip.AddrFromSlice(entry.IP); isValid {
-				t.remoteAddresses[entry.LinkIndex] = append(t.remoteAddresses[entry.LinkIndex], address)
-			}
-		}
-	}
-	return findRouteDevices(t.remoteAddresses[index], 0)
-}
-
-// findRouteDevices returns the distinct devices of the routes to addresses, for packets with the firewall mark.
-func findRouteDevices(addresses []netip.Addr, mark uint32) (indexes []int, _ error) {
-	handle, err := netlink.NewHandle(unix.NETLINK_ROUTE)
-	if err != nil {
-		return nil, err
-	}
-	defer handle.Close()
-	for _, address := range slices.Compact(slices.SortedFunc(slices.Values(addresses), netip.Addr.Compare)) {
-		routes, _ := handle.RouteGetWithOptions(address.AsSlice(), &netlink.RouteGetOptions{Mark: mark}) // Without a route, no device carries the packets.
-		for _, route := range routes {
-			if !slices.Contains(indexes, route.LinkIndex) {
-				indexes = append(indexes, route.LinkIndex)
-			}
-		}
-	}
-	return indexes, nil
-}
-
-// checkOverlap refuses interfaces of which one carries the packets of another, such as a
-// bond and its member, or a VLAN and its parent. It takes the interfaces' indexes.
-func (t *topology) checkOverlap(indexes []int) error {
-	if len(indexes) < 2 {
-		return nil
-	}
-	for position, index := range indexes {
-		stack, err := t.listCarriers(index)
-		if err != nil {
-			return err
-		}
-		for _, device := range stack {
-			if other := slices.Index(indexes, device.Attrs().Index); other >= 0 && other != position {
-				return fmt.Errorf("%w: %q and %q carry the same packets, which would count twice", ErrInterface, stack[0].Attrs().Name, device.Attrs().Name)
-			}
-		}
 	}
 	return nil
 }

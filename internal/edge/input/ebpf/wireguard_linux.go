@@ -68,7 +68,7 @@ func findPeerRoutes(messages [][]byte) ([]int, error) {
 			}
 		}
 	}
-	return findRouteDevices(addresses, mark)
+	return findRouteDevices(addresses, nil, mark)
 }
 
 // decodeSocketAddress returns the address in a struct sockaddr_in or sockaddr_in6, or else the zero value.
