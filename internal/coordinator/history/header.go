@@ -146,13 +146,15 @@ func encodeGaps(gaps coverage.GapSet) (encoded []*historypb.Gap) {
 	for _, id := range slices.Sorted(maps.Keys(gaps)) {
 		gap := gaps[id]
 		encoded = append(encoded, &historypb.Gap{
-			EdgeId:        uint32(id),
-			Edge:          gap.Edge,
-			Reason:        string(gap.Reason),
-			EpochCount:    uint32(gap.EpochCount),
-			LostPackets:   gap.LostPackets,
-			LostSamples:   gap.LostSamples,
-			ExcessPackets: gap.ExcessPackets,
+			EdgeId:           uint32(id),
+			Edge:             gap.Edge,
+			Reason:           string(gap.Reason),
+			EpochCount:       uint32(gap.EpochCount),
+			LostPackets:      gap.LostPackets,
+			LostSamples:      gap.LostSamples,
+			ExcessPackets:    gap.ExcessPackets,
+			StatedReason:     string(gap.StatedReason),
+			StatedEpochCount: uint32(max(gap.StatedEpochCount, 0)),
 		})
 	}
 	return encoded
@@ -161,12 +163,14 @@ func encodeGaps(gaps coverage.GapSet) (encoded []*historypb.Gap) {
 func decodeGaps(gaps coverage.GapSet, encoded []*historypb.Gap) {
 	for _, gap := range encoded {
 		gaps[traffic.EdgeID(gap.GetEdgeId())] = coverage.Gap{
-			Edge:          gap.GetEdge(),
-			Reason:        traffic.Reason(gap.GetReason()),
-			EpochCount:    int(gap.GetEpochCount()),
-			LostPackets:   gap.GetLostPackets(),
-			LostSamples:   gap.GetLostSamples(),
-			ExcessPackets: gap.GetExcessPackets(),
+			Edge:             gap.GetEdge(),
+			Reason:           traffic.Reason(gap.GetReason()),
+			EpochCount:       int(gap.GetEpochCount()),
+			LostPackets:      gap.GetLostPackets(),
+			LostSamples:      gap.GetLostSamples(),
+			ExcessPackets:    gap.GetExcessPackets(),
+			StatedReason:     traffic.Reason(gap.GetStatedReason()),
+			StatedEpochCount: int(gap.GetStatedEpochCount()),
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/rivermark/sketchmon/internal/stats/aggregate"
+	"github.com/rivermark/sketchmon/internal/stats/coverage"
 	"github.com/rivermark/sketchmon/internal/traffic"
 	"github.com/rivermark/sketchmon/proto/historypb"
 )
@@ -223,13 +224,30 @@ func (s *Snapshot) addLateTables(sum *table, id tableID, selection keySelection)
 		return nil, err
 	}
 	late := sumTables(tables)
-	tally := &sum.coverage
-	for id, gap := range tally.Missing {
-		if gap.EpochCount -= int(late.lateEpochCounts[uint32(id)]); gap.EpochCount > 0 {
-			tally.Missing[id] = gap
-		} else {
-			delete(tally.Missing, id)
+	for id := range sum.coverage.Missing {
+		sum.coverage.Missing.SubtractLate(id, int(late.lateEpochCounts[uint32(id)]))
+	}
+	if id.direction == traffic.Egress && len(sum.coverage.Missing) > 0 {
+		err = s.markUncountedEgress(sum.coverage.Missing, periods, id, late)
+	}
+	return sumTables([]*table{sum, late}), err
+}
+
+// markUncountedEgress corrects only the reasons in missing, for the late summaries of the epochs in which none counted egress.
+// Those are in the late tables of ingress, and not in late, which is the sum of periods for id.
+func (s *Snapshot) markUncountedEgress(missing coverage.GapSet, periods []period, id tableID, late *table) error {
+	selection := selectAllKeys()
+	selection.ranges = []traffic.KeyRange{{First: allKeys.Last, Last: allKeys.Last}}
+	tables, err := readTables(s.db, periods, tableID{traffic.Ingress, id.region, id.dimension}, selection)
+	if err != nil {
+		return err
+	}
+	for edge, summaryCount := range sumTables(tables).lateEpochCounts {
+		gap := missing[traffic.EdgeID(edge)]
+		if epochCount := min(int(summaryCount)-int(late.lateEpochCounts[edge]), gap.EpochCount); epochCount > 0 && gap.Reason == traffic.ReasonNoSummary {
+			missing.SubtractLate(traffic.EdgeID(edge), epochCount)
+			missing.Add(traffic.EdgeID(edge), coverage.Gap{Edge: gap.Edge, Reason: traffic.ReasonDirectionNotCounted, EpochCount: epochCount})
 		}
 	}
-	return sumTables([]*table{sum, late}), nil
+	return nil
 }

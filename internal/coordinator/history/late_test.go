@@ -270,3 +270,31 @@ func TestIdleUpdateDoesNotReadAllOfHistory(t *testing.T) {
 		t.Errorf("Update() = %t, %v after %d reads, expected no work and at most 5", didWork, err, reader.readCount)
 	}
 }
+
+// testfinal-1
+func TestGapThatLateSummariesLeaveHasItsOwnReason(t *testing.T) {
+	f := newLateFixture(t)
+	// Edge b counts no egress, and lacks two summaries at the start of a minute.
+	minute := FindMinute(firstEpoch + 2)
+	f.withheld = []traffic.Epoch{minute.First, minute.First + 1}
+	for epoch := minute.First; epoch <= minute.Last; epoch++ {
+		f.egressEpochs = append(f.egressEpochs, epoch)
+	}
+	f.advance(8 + retentionCount + 1)
+	expectReason := func(expected traffic.Reason) {
+		t.Helper()
+		// A ranking reads the minute, and a count its epochs.
+		for _, request := range []query.Request{{Limit: 1}, {Keys: []string{"none"}}} {
+			request.Dimension, request.Direction = traffic.Customer, traffic.Egress
+			if missing := f.requireAnswer(minute, request).Coverage.Missing; !slices.Equal(missing, []query.Gap{{Edge: "b", Reason: expected, EpochCount: 6}}) {
+				t.Errorf("%+v: the gaps are %+v, expected 6 epochs of edge b with the reason %s", request, missing, expected)
+			}
+		}
+	}
+	for _, epoch := range f.withheld {
+		expectReason(traffic.ReasonNoSummary)
+		f.addLateSummary(epoch, 2)
+		f.updateLate(-1)
+	}
+	expectReason(traffic.ReasonDirectionNotCounted)
+}

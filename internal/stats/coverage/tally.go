@@ -1,6 +1,7 @@
 package coverage
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -22,6 +23,18 @@ type Gap struct {
 	ExcessPackets uint64 `json:"excess_packets,omitempty"`
 	// EpochCount is the number of epochs with this gap, in a range of epochs.
 	EpochCount int `json:"epoch_count,omitempty"`
+	// In a GapSet, these are the results of findStated, if only some of the epochs have a stated reason.
+	StatedReason     traffic.Reason `json:"-"`
+	StatedEpochCount int            `json:"-"`
+}
+
+// findStated returns the first reason of g that a counted summary has given, and the number of
+// epochs with any such reason. A late summary cannot fill those.
+func (g Gap) findStated() (_ traffic.Reason, epochCount int) {
+	if g.StatedReason != "" || g.Reason == traffic.ReasonNoSummary || g.Reason == traffic.ReasonNotRecorded {
+		return g.StatedReason, g.StatedEpochCount
+	}
+	return g.Reason, g.EpochCount
 }
 
 // add returns other, with the reason of g and the epochs and loss of both.
@@ -44,7 +57,24 @@ type GapSet map[traffic.EdgeID]Gap
 // Add includes a gap of the edge with the given ID in further epochs.
 func (s GapSet) Add(id traffic.EdgeID, gap Gap) {
 	if earlier, exists := s[id]; exists {
-		gap = earlier.add(gap)
+		reason, epochCount := earlier.findStated()
+		addedReason, addedEpochCount := gap.findStated()
+		if gap = earlier.add(gap); epochCount+addedEpochCount != gap.EpochCount {
+			gap.StatedReason, gap.StatedEpochCount = cmp.Or(reason, addedReason), epochCount+addedEpochCount
+		}
+	}
+	s[id] = gap
+}
+
+// SubtractLate removes epochCount epochs, for which late summaries have arrived, from the gap of the edge with the given ID.
+func (s GapSet) SubtractLate(id traffic.EdgeID, epochCount int) {
+	gap := s[id]
+	if gap.EpochCount -= epochCount; gap.EpochCount <= 0 {
+		delete(s, id)
+		return
+	}
+	if gap.EpochCount <= gap.StatedEpochCount {
+		gap.Reason = gap.StatedReason
 	}
 	s[id] = gap
 }
@@ -54,6 +84,7 @@ func (s GapSet) listGaps(isRange bool) (gaps []Gap) {
 	gaps = slices.Grow(gaps, len(s))
 	for _, id := range slices.Sorted(maps.Keys(s)) {
 		gap := s[id]
+		gap.StatedReason, gap.StatedEpochCount = "", 0
 		if !isRange {
 			gap.EpochCount = 0
 		}
