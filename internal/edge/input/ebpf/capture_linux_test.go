@@ -615,7 +615,9 @@ func TestOpenRejectsInvalidConfig(t *testing.T) {
 			t.Errorf("%+v is valid, expected an error", config)
 		}
 	}
-	if err := classifyError("attach", ebpf.ErrNotSupported); !errors.Is(err, ErrKernelFeature) {
-		t.Errorf("error is %v, expected ErrKernelFeature", err)
+	for _, cause := range []error{ebpf.ErrNotSupported, &ebpf.VerifierError{Cause: unix.EACCES}} {
+		if err := classifyError("load", cause); !errors.Is(err, ErrKernelFeature) || errors.Is(err, ErrPrivilege) {
+			t.Errorf("error is %v, expected only ErrKernelFeature", err)
+		}
 	}
 }

@@ -7,6 +7,10 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/cilium/ebpf"
+	"github.com/cilium/ebpf/asm"
+
+	"github.com/rivermark/sketchmon/internal/edge/input/inputtest"
 	"github.com/rivermark/sketchmon/internal/testkit"
 )
 
@@ -30,4 +34,28 @@ func TestObjectMatchesSource(t *testing.T) {
 	if built, err := os.ReadFile(objectPath); err != nil || !bytes.Equal(built, samplerObject) {
 		t.Errorf("bpf/sampler.o differs from a build of bpf/sampler.c (%v); run go generate ./internal/edge/input/ebpf", err)
 	}
+}
+
+// K41: without CAP_PERFMON, older verifiers refuse a narrow store to a stack slot that holds a spilled scalar.
+func TestObjectStoresOnlyWholeStackSlots(t *testing.T) {
+	spec, err := parseObject(minRingBytes)
+	testkit.RequireNoError(t, err)
+	for name, program := range spec.Programs {
+		for _, instruction := range program.Instructions {
+			if instruction.OpCode.Class().IsStore() && instruction.Dst == asm.RFP && instruction.OpCode.Size() != asm.DWord {
+				t.Errorf("%s has the store %v, expected only 64-bit stores to the stack", name, instruction)
+			}
+		}
+	}
+}
+
+// K41: this needs no TCX, so it also checks the verifiers that precede the oldest supported kernel's.
+func TestProgramsPassTheVerifier(t *testing.T) {
+	inputtest.RequireNamespace(t)
+	sampler, err := loadProgram(minRingBytes, nil)
+	testkit.RequireNoError(t, err)
+	defer sampler.close()
+	counter, err := sampler.loadDropCounter(ebpf.AttachXDP, 0)
+	testkit.RequireNoError(t, err)
+	testkit.RequireNoError(t, counter.Close())
 }

@@ -225,7 +225,10 @@ func readTAIOffset(now func() time.Time) time.Duration {
 
 // classifyError wraps ErrPrivilege or ErrKernelFeature where one of them is the cause.
 func classifyError(operation string, err error) error {
+	_, isFromVerifier := errors.AsType[*ebpf.VerifierError](err)
 	switch {
+	case isFromVerifier && errors.Is(err, unix.EACCES): // A missing capability gives EPERM.
+		return fmt.Errorf("%s: %w: the kernel's verifier refuses the program: %w", operation, ErrKernelFeature, err)
 	case errors.Is(err, os.ErrPermission):
 		return fmt.Errorf("%s: %w: %w", operation, ErrPrivilege, err)
 	case errors.Is(err, ebpf.ErrNotSupported), errors.Is(err, unix.ENOSYS):

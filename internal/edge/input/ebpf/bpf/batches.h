@@ -59,6 +59,19 @@ static __always_inline void publish_position(struct batch *batch, __u64 position
 	barrier();
 }
 
+// limit_length returns length if that is from 1 to limit, and otherwise limit.
+static __always_inline __u64 limit_length(__u64 length, __u64 limit)
+{
+	__u64 last_offset = length - 1;
+
+	// The compiler must keep this form: the verifier of Linux 6.1 derives no range from a test for 0.
+	asm volatile("" : "+r"(last_offset));
+	if (last_offset >= limit)
+		last_offset = limit - 1;
+	asm volatile("" : "+r"(last_offset));
+	return last_offset + 1;
+}
+
 // trim_snapshot shortens a snapshot to the result of measure_snapshot, and returns that. A frame
 // too short for measure_snapshot stays whole, whatever the stale bytes make it return.
 static __always_inline __u64 trim_snapshot(struct sample *sample)

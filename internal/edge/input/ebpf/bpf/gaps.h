@@ -52,6 +52,7 @@ static __always_inline int end_gap(struct cpu_state *state)
 
 	state->sampled_full_count += state->is_gap_end_sampled & is_before_last;
 	state->is_last_sampled = state->is_gap_end_sampled & ~is_before_last;
+	barrier(); // A draw that started earlier would spill registers to the stack.
 	draw_gap(state);
 	return state->gap_end > state->buffer_end;
 }

@@ -52,40 +52,42 @@ static __always_inline int ends_with_buffer(struct __sk_buff *skb, const __u8 *h
 	return stated_bytes == (actual_bytes <= MAX_STATED_BYTES ? actual_bytes : 0);
 }
 
-// find_inner_packet moves the cursor to offset if an IP packet starts there and ends with the buffer.
-static __always_inline int find_inner_packet(struct __sk_buff *skb, struct header_cursor *cursor, __u32 offset)
+// find_inner_packet advances the cursor by distance if an IP packet starts there and ends with the buffer.
+static __always_inline int find_inner_packet(struct __sk_buff *skb, struct header_cursor *cursor, __u32 distance)
 {
 	__u8 *header = cursor->header;
 
-	if (bpf_skb_load_bytes(skb, offset, header, sizeof(cursor->header)) || !ends_with_buffer(skb, header, offset))
+	if (bpf_skb_load_bytes(skb, RELOAD(cursor->offset) + distance, header, sizeof(cursor->header)) ||
+	    !ends_with_buffer(skb, header, RELOAD(cursor->offset) + distance))
 		return 0;
 	cursor->next = header[0] >> 4 == 4 ? ETH_P_IP : ETH_P_IPV6;
-	cursor->offset = offset;
+	cursor->offset += distance;
 	return 1;
 }
 
-// find_udp_tunnel recognizes a tunnel on any port by the packet in its payload, which starts at offset.
-static __always_inline int find_udp_tunnel(struct __sk_buff *skb, struct header_cursor *cursor, __u32 offset)
+// find_udp_tunnel recognizes a tunnel on any port by the packet in its payload, which starts at the cursor.
+static __always_inline int find_udp_tunnel(struct __sk_buff *skb, struct header_cursor *cursor)
 {
-	return find_inner_packet(skb, cursor, offset) ||                      // FOU
-	       find_inner_packet(skb, cursor, offset + 4) ||                  // GUE, and MPLS or GRE in UDP
-	       find_inner_packet(skb, cursor, offset + VXLAN_HEADER_BYTES) || // VXLAN-GPE
-	       find_inner_packet(skb, cursor, offset + VXLAN_HEADER_BYTES + ETH_HLEN);
+	return find_inner_packet(skb, cursor, 0) ||                  // FOU
+	       find_inner_packet(skb, cursor, 4) ||                  // GUE, and MPLS or GRE in UDP
+	       find_inner_packet(skb, cursor, VXLAN_HEADER_BYTES) || // VXLAN-GPE
+	       find_inner_packet(skb, cursor, VXLAN_HEADER_BYTES + ETH_HLEN);
 }
 
 // skip_header advances the cursor past one header. It returns 1 after the last.
 static long skip_header(__u32 depth __attribute__((unused)), struct header_walk *walk)
 {
 	struct header_cursor *cursor = &walk->state->cursor;
-	__u32 offset = cursor->offset, next = cursor->next, is_last = 0;
 	__u8 *header = cursor->header;
 
-	if (bpf_skb_load_bytes(walk->skb, offset, header, sizeof(cursor->header)))
+	if (bpf_skb_load_bytes(walk->skb, cursor->offset, header, sizeof(cursor->header)))
 		return 1;
-	__u32 second_word = header[2] << 8 | header[3];
-
-	if ((next == ETH_P_IP || next == ETH_P_IPV6) && ends_with_buffer(walk->skb, header, offset))
+	if ((cursor->next == ETH_P_IP || cursor->next == ETH_P_IPV6) &&
+	    ends_with_buffer(walk->skb, header, cursor->offset))
 		cursor->unproved_offset = 0;
+	barrier(); // The variables must not be live before this, or they would be spilled.
+	__u32 offset = cursor->offset, next = cursor->next, second_word = header[2] << 8 | header[3], is_last = 0;
+
 	switch (next) {
 	case ETH_P_TEB:
 		offset += ETH_HLEN, next = header[12] << 8 | header[13];
@@ -132,10 +134,10 @@ static long skip_header(__u32 depth __attribute__((unused)), struct header_walk 
 			offset += 8 + (header[8] & 0x3f) * 4, next = header[10] << 8 | header[11];
 		else if (second_word == IPSEC_NAT_PORT)
 			next = IPPROTO_ESP;
-		else if (find_udp_tunnel(walk->skb, cursor, offset))
-			return 0;
-		else
-			is_last = 1;
+		else {
+			cursor->offset = offset;
+			return !find_udp_tunnel(walk->skb, cursor);
+		}
 		break;
 	case IPPROTO_TCP:
 		offset += (header[12] >> 4) * 4, is_last = 1;

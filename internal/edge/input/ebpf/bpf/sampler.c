@@ -82,12 +82,10 @@ static __always_inline int is_redirected_copy(struct __sk_buff *skb)
 // load_bytes copies at most limit bytes of the packet with a helper.
 static __always_inline void load_bytes(struct __sk_buff *skb, struct sample *sample, __u64 limit)
 {
-	__u64 length = skb->len - 1;
+	__u64 length = limit_length(skb->len, limit);
 
-	length = (length < limit ? length : limit - 1) + 1;
 	sample->snapshot_bytes = length;
-	asm volatile("" : "+r"(length)); // Keeps the range of length evident to the verifier.
-	if (length < 1 || length > limit || bpf_skb_load_bytes(skb, 0, sample->snapshot, length))
+	if (bpf_skb_load_bytes(skb, 0, sample->snapshot, length))
 		sample->snapshot_bytes = 0;
 }
 

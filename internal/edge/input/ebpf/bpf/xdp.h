@@ -7,12 +7,10 @@
 
 static __noinline void load_xdp_snapshot(struct xdp_md *context, struct cpu_state *state, struct sample *sample)
 {
-	__u64 length = (__u64)state->last_bytes - 1;
+	__u64 length = limit_length(state->last_bytes, LONG_SNAPSHOT_BYTES);
 
-	length = (length < LONG_SNAPSHOT_BYTES ? length : LONG_SNAPSHOT_BYTES - 1) + 1;
 	sample->snapshot_bytes = length;
-	asm volatile("" : "+r"(length)); // Keeps the range of length evident to the verifier.
-	if (length < 1 || length > LONG_SNAPSHOT_BYTES || bpf_xdp_load_bytes(context, 0, sample->snapshot, length))
+	if (bpf_xdp_load_bytes(context, 0, sample->snapshot, length))
 		sample->snapshot_bytes = 0;
 	trim_snapshot(sample);
 }
