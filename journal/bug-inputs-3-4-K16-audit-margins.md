@@ -31,8 +31,9 @@ The loss was the fewest packets that the difference could be. It is now the most
 
 - A single burst below the margin, and the first epochs of a small steady difference. At the moment of a reading, a packet that the driver has counted and that is still queued looks like one that was dropped. Later traffic only replaces it with other queued packets, so no bound is certain without a limit on the queueing time. I considered the least difference of several readings within 50 ms, and did not build it: one descheduled virtual CPU would make a healthy host partial.
 - On ingress, a device that delivers buffers itself and also runs GRO, such as virtio with `rx-gro-hw`, can hide up to one short unseen packet for each added segment. Its counters fit both explanations. A second attempt looked for the difference in the buffer: one that virtio delivers has a `gso_segs` of 0, and one from GRO has its count. That was not built. Recent kernels fill in the field before the program runs (`qdisc_pkt_len_segs_init` in `sch_handle_ingress`), and on a veth the sender's TCP has always set it.
+- A steady difference below the margin on the egress of a bridge or VXLAN. The counters include each flooded copy, which the program sees once, and none counts the copies. The ports' received packets, less the bridge's own, would show forwarding without copies, but they also include the frames that a healthy bridge drops or consumes, such as LLDP.
 
-`TestKnownBugAuditMissesSingleBurstBelowMargin` shows the first, and `TestKnownBugSegmentsHideUnseenPacketsOnDeviceWithGRO` the second.
+`TestKnownBugAuditMissesSingleBurstBelowMargin` and `TestKnownBugAuditMissesLargeBurstWithLateCounters` show the first, `TestKnownBugSegmentsHideUnseenPacketsOnDeviceWithGRO` the second, and `TestKnownBugAuditMissesLastingDifferenceBesideFloodedCopies` the third.
 
 ## Tests and cost
 

@@ -126,13 +126,14 @@ func TestBurstDuringReadingIsNoExcess(t *testing.T) {
 // steadyLink is an egress interface whose traffic is 40,000 TCP segments in 1,000 buffers, and
 // 10,000 short packets, in each tenth of a second. Its driver counts segments.
 type steadyLink struct {
-	audit   audit
-	current reading
+	audit               audit
+	current             reading
+	countsFloodedCopies bool
 }
 
 // runEpoch returns the differences of an epoch in which the interface counts extraCount more packets than the program.
 func (l *steadyLink) runEpoch(extraCount int64) (unseenCount, excessCount int64) {
-	l.current.MaxSegmentCount, l.current.Stack = 40, &stackReading{Counting: countingRule{HasWholeTSO: true}}
+	l.current.MaxSegmentCount, l.current.Stack = 40, &stackReading{Counting: countingRule{HasWholeTSO: true}, CountsFloodedCopies: l.countsFloodedCopies}
 	l.current.Interface = l.current.Interface.add(volume{extraCount, 60 * extraCount})
 	for range 100 {
 		segments := volume{50_000, 40_000*1514 + 10_000*60}
@@ -180,5 +181,49 @@ func TestKnownBugAuditMissesSingleBurstBelowMargin(t *testing.T) {
 	link.runEpoch(0)
 	if unseenCount, _ := link.runEpoch(10_000); unseenCount != 0 {
 		t.Errorf("the loss is %d: the audit now finds this burst, so make this a regression test and update the known issues", unseenCount)
+	}
+}
+
+// This test shows an open bug, K16: the driver refreshes its counters every 2 s, and one epoch has a tenth more packets that the program does not see.
+func TestKnownBugAuditMissesLargeBurstWithLateCounters(t *testing.T) {
+	var a audit
+	current := reading{MaxSegmentCount: 1, Stack: new(stackReading)}
+	var device volume
+	for tenth := range 401 {
+		current.Time = time.UnixMilli(100 * int64(tenth))
+		current.Segments = current.Segments.add(volume{1000, 100_000})
+		current.Buffers, current.LaterBuffers = current.Segments, current.Segments
+		if device = device.add(volume{1000, 100_000}); tenth == 250 {
+			device = device.add(volume{10_000, 1_000_000})
+		}
+		if tenth%20 == 2 {
+			current.Interface = device
+		}
+		if tenth%5 == 4 || tenth%100 == 0 {
+			a.record(current, hardwareCounterDelay)
+		}
+		if tenth%100 != 0 {
+			continue
+		}
+		compared, isEnded := a.endInterval(hardwareCounterDelay, 1522, traffic.Ingress)
+		if isEnded != (tenth > 0) {
+			t.Fatalf("an interval has ended at %d s: %t, expected one at each boundary after the first", tenth/10, isEnded)
+		} else if !isEnded {
+			continue
+		}
+		if unseenCount, _ := a.findDifferences(compared, func() reading { return current }); unseenCount != 0 {
+			t.Errorf("the loss is %d: the audit now finds this burst, so make this a regression test and update the known issues", unseenCount)
+		}
+	}
+}
+
+// This test shows an open bug, K16: on the egress of a bridge or VXLAN, flooded copies explain a lasting difference.
+func TestKnownBugAuditMissesLastingDifferenceBesideFloodedCopies(t *testing.T) {
+	link := steadyLink{countsFloodedCopies: true}
+	link.runEpoch(0)
+	for range 20 {
+		if unseenCount, _ := link.runEpoch(10_000); unseenCount != 0 {
+			t.Fatalf("the loss is %d: the audit now finds this difference, so make this a regression test and update the known issues", unseenCount)
+		}
 	}
 }

@@ -25,11 +25,22 @@ type linkCache struct {
 	removedPortCounts map[int]int64
 	// initialCounters has, by interface index, the counters with which a device came from another namespace.
 	initialCounters map[int]directedVolumes
+	// departures has the ports that have left each bridge since the last call of takeDepartures, by index.
+	departures map[bridgeDirection]map[int]departure
 	// message holds an announcement. The kernel discards the rest of a longer one.
 	message [4096]byte
 }
 
 type directedVolumes [traffic.DirectionCount]volume
+
+type bridgeDirection struct {
+	index     int
+	direction traffic.Direction
+}
+
+// departure holds the counters with which a port entered and left the network namespace. Both are 0 while
+// it is there. The final received packets of a deleted veth are 0 too, because they are its peer's sent ones.
+type departure struct{ initial, final volume }
 
 // discardOutdated reads the announcements since its last call.
 func (c *linkCache) discardOutdated() (err error) {
@@ -38,6 +49,7 @@ func (c *linkCache) discardOutdated() (err error) {
 			return fmt.Errorf("watch network interfaces: %w", err)
 		}
 		c.features, c.removedPortCounts, c.initialCounters = map[int]map[string]bool{}, map[int]int64{}, map[int]directedVolumes{}
+		c.departures = map[bridgeDirection]map[int]departure{}
 	}
 	const indexOffset = unix.SizeofNlMsghdr + 4 // in struct ifinfomsg
 	for {
@@ -59,7 +71,7 @@ func (c *linkCache) discardOutdated() (err error) {
 	}
 }
 
-// recordAnnouncement updates removedPortCounts and initialCounters.
+// recordAnnouncement updates removedPortCounts, initialCounters and departures.
 func (c *linkCache) recordAnnouncement(message []byte) {
 	const typeOffset, attributesOffset = 4, unix.SizeofNlMsghdr + unix.SizeofIfInfomsg
 	if len(message) < attributesOffset {
@@ -68,21 +80,46 @@ func (c *linkCache) recordAnnouncement(message []byte) {
 	isDeletion := binary.NativeEndian.Uint16(message[typeOffset:]) == unix.RTM_DELLINK
 	header := nl.DeserializeIfInfomsg(message[unix.SizeofNlMsghdr:])
 	attributes, _ := nl.ParseRouteAttrAsMap(message[attributesOffset:])
-	switch statistics := attributes[unix.IFLA_STATS64].Value; {
+	index, counters := int(header.Index), decodeCounters(attributes[unix.IFLA_STATS64].Value)
+	switch {
 	case isDeletion && header.Family == unix.AF_BRIDGE:
 		bridgeIndex := 0
 		if len(attributes[unix.IFLA_MASTER].Value) == 4 {
 			bridgeIndex = int(binary.NativeEndian.Uint32(attributes[unix.IFLA_MASTER].Value))
 		}
 		c.removedPortCounts[bridgeIndex]++
+		for bridge, ports := range c.departures {
+			if bridge.index == bridgeIndex {
+				ports[index] = departure{}
+			}
+		}
 	case isDeletion:
-		delete(c.initialCounters, int(header.Index))
-	case header.Change == math.MaxUint32 && header.Flags&unix.IFF_UP == 0 && len(statistics) >= 4*8:
-		// The kernel announces all flags as changed when a device enters the namespace. struct rtnl_link_stats64
-		// begins with rx_packets, tx_packets, rx_bytes and tx_bytes.
-		readField := func(index int) int64 { return int64(binary.NativeEndian.Uint64(statistics[8*index:])) }
-		c.initialCounters[int(header.Index)] = directedVolumes{traffic.Ingress: {readField(0), readField(2)}, traffic.Egress: {readField(1), readField(3)}}
+		for bridge, ports := range c.departures {
+			if _, wasPort := ports[index]; wasPort {
+				ports[index] = departure{c.initialCounters[index][bridge.direction], counters[bridge.direction]}
+			}
+		}
+		delete(c.initialCounters, index)
+	case header.Change == math.MaxUint32 && header.Flags&unix.IFF_UP == 0:
+		// The kernel announces all flags as changed when a device enters the namespace.
+		c.initialCounters[index] = counters
 	}
+}
+
+// decodeCounters reads a struct rtnl_link_stats64, which begins with rx_packets, tx_packets, rx_bytes and tx_bytes.
+func decodeCounters(statistics []byte) directedVolumes {
+	if len(statistics) < 4*8 {
+		return directedVolumes{}
+	}
+	readField := func(index int) int64 { return int64(binary.NativeEndian.Uint64(statistics[8*index:])) }
+	return directedVolumes{traffic.Ingress: {readField(0), readField(2)}, traffic.Egress: {readField(1), readField(3)}}
+}
+
+// takeDepartures returns the ports that have left bridge between its previous call and the last call of list.
+func (c *linkCache) takeDepartures(bridge bridgeDirection) map[int]departure {
+	ports := c.departures[bridge]
+	c.departures[bridge] = map[int]departure{}
+	return ports
 }
 
 // countRemovedPorts returns a count that has grown, by the last call of list, if a port may have left the bridge.

@@ -103,7 +103,7 @@ func (c *Capture) recordReadings(isBoundary bool) {
 		}
 		var isListed bool
 		if a.source.kind == "bridge" {
-			readings[i].Interface, isListed = a.accumulatePorts(&c.netDev, links, c.linkCache.initialCounters)
+			readings[i].Interface, isListed = a.accumulatePorts(&c.netDev, links, &c.linkCache)
 			readings[i].RemovedPortCount = c.linkCache.countRemovedPorts(a.source.index)
 		} else {
 			readings[i].Interface, isListed = a.accumulateCounters(&c.netDev)

@@ -84,7 +84,7 @@ func TestAuditFollowsPortsThatJoinAndLeave(t *testing.T) {
 	for _, test := range []struct {
 		isForHost, hasReading bool
 		lastCommand           string
-	}{{true, false, stay}, {true, true, remove}, {true, false, remove}, {false, false, stay}, {false, true, leave}} {
+	}{{true, false, stay}, {true, true, remove}, {true, false, remove}, {false, false, stay}, {false, true, leave}, {false, false, leave}} {
 		t.Run(fmt.Sprint(test), func(t *testing.T) {
 			if measurement := measureBriefPort(t, test.isForHost, test.hasReading, test.lastCommand); test.isForHost {
 				assertComplete(t, measurement, 1000)
@@ -95,7 +95,27 @@ func TestAuditFollowsPortsThatJoinAndLeave(t *testing.T) {
 	}
 }
 
-// This test shows an open bug, testconnect-12: a deleted port's counters are gone.
+// testconnect-12: the port of a virtual machine receives 200 frames. With hasReading, the edge reads the counters after half of them.
+func TestAuditIncludesLastFramesOfDeletedTAP(t *testing.T) {
+	for _, hasReading := range []bool{false, true} {
+		t.Run(fmt.Sprint(hasReading), func(t *testing.T) {
+			runCommands(t, "ip link add bridge0 up type bridge mcast_snooping 0")
+			f := openFixture(t, Config{Interface: "bridge0"})
+			assertUnseen(t, f.measure(1, func() {
+				t.Run("the cleanup deletes the port", func(t *testing.T) {
+					sendFlood := openTAP(t)
+					inputtest.RunIP(t, "link set %s master bridge0", receiverName)
+					if sendFlood(); hasReading {
+						f.recordReadings(false)
+					}
+					sendFlood()
+				})
+			}), 200)
+		})
+	}
+}
+
+// This test shows an open bug, testconnect-12: a deleted veth's received packets are gone with its peer.
 func TestKnownBugLossOmitsLastFramesOfDeletedPort(t *testing.T) {
 	if measurement := measureBriefPort(t, false, true, "ip link delete brief"); measurement.LostPackets != 500 || measurement.Missing != "" {
 		t.Errorf("totals are %+v instead of a loss of 500 for 1,000 frames, so the bug may be gone: make this a regression test", measurement.Totals)

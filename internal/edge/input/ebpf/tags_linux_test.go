@@ -6,6 +6,7 @@ import (
 	"github.com/vishvananda/netlink"
 
 	"github.com/rivermark/sketchmon/internal/edge/input/inputtest"
+	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
 // testconnect-10. This runs on a kernel without VLANs too.
@@ -32,5 +33,23 @@ func TestMeasuresTagsOfVLANsAndTheirParents(t *testing.T) {
 func TestHiddenTagsCountInTotalsAndSamples(t *testing.T) {
 	f := newFixture(t, Config{Interface: receiverName})
 	f.consumer.tagBytes.Store(vlanTagBytes)
-	assertExact(t, f.measure(1, sendPlainFrames(t, senderName, 50)), portCounts{53: inputtest.Counts{Packets: 50, Bytes: 50 * 104}})
+	measurement := f.measure(1, func() {
+		sendPlainFrames(t, senderName, 50)()
+		f.run(t, plainFrame, 29, 1) // The buffer has two segments, of 71 bytes each.
+	})
+	assertExact(t, measurement, portCounts{53: inputtest.Counts{Packets: 52, Bytes: 50*104 + 2*75}})
+	if expected := f.device.maxPacketBytes + vlanTagBytes; measurement.MaxPacketBytes != expected {
+		t.Errorf("MaxPacketBytes = %d, expected %d", measurement.MaxPacketBytes, expected)
+	}
+}
+
+// No packet that the host sends to a bridge without ports is on the wire. The test treats the bridge as a VLAN device.
+func TestExcessOfBridgeWithoutPortsIncludesHiddenTags(t *testing.T) {
+	runCommands(t, "ip link add bridge0 up type bridge mcast_snooping 0")
+	f := openFixture(t, Config{Interface: "bridge0", Direction: traffic.EgressOnly})
+	f.consumer.tagBytes.Store(vlanTagBytes)
+	measurement := f.measure(1, func() { sendDroppableFrames(t, "bridge0", 500) })
+	if measurement.ExcessPackets != 500 || measurement.ExcessBytes != 500*104 {
+		t.Errorf("totals are %+v, expected an excess of 500 packets of 104 bytes", measurement.Totals)
+	}
 }
