@@ -61,7 +61,7 @@ func TestSFlowPartsCountOnceInAnyOrder(t *testing.T) {
 func TestSFlowPartsShowOnlyTheirGapsInAnyOrder(t *testing.T) {
 	const fileHeaderBytes = 24
 	bounds := []int{0, 70, 72, 73, 150, 170, 250}
-	for _, firstSequence := range []uint32{1, 5000} {
+	for _, firstSequence := range []uint32{1, 5000, 1<<32 - 150, 1<<32 - 71} {
 		var frames [][]byte
 		sampled := inputtest.BuildUDPFrame(caseClient, caseService, 443, nil)
 		for index := range uint32(250) {

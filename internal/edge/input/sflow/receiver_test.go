@@ -149,16 +149,17 @@ func TestSequenceNumbers(t *testing.T) {
 		restartIndex                  int
 		expectedCounted, expectedLost uint64
 	}{
-		"gap":                       {[]uint32{1, 2, 5}, 0, 3, 2},
-		"long gap":                  {[]uint32{100, 1101}, 0, 2, 1000},
-		"reordering":                {[]uint32{7, 10, 9, 8, 6}, 0, 5, 0},
-		"duplicate":                 {[]uint32{1, 3, 2, 2, 3, 1}, 0, 3, 0},
-		"wraparound":                {[]uint32{last - 1, last, 0, 1}, 0, 4, 0},
-		"gap across wraparound":     {[]uint32{last, 1}, 0, 2, 1},
-		"restart":                   {[]uint32{5000, 5001, 1, 2}, 2, 4, 0},
-		"restart after 2^31":        {[]uint32{3_000_000_000, 1, 2}, 1, 3, 0},
-		"restart within the window": {[]uint32{1, 2, 3, 1, 2, 3, 4}, 3, 7, 0},
-		"restart with a gap":        {[]uint32{5000, 3}, 1, 2, 2},
+		"gap":                        {[]uint32{1, 2, 5}, 0, 3, 2},
+		"long gap":                   {[]uint32{100, 1101}, 0, 2, 1000},
+		"reordering":                 {[]uint32{7, 10, 9, 8, 6}, 0, 5, 0},
+		"duplicate":                  {[]uint32{1, 3, 2, 2, 3, 1}, 0, 3, 0},
+		"wraparound":                 {[]uint32{last - 1, last, 0, 1}, 0, 4, 0},
+		"gap across wraparound":      {[]uint32{last, 1}, 0, 2, 1},
+		"long gap to the wraparound": {[]uint32{last - 100, 0}, 0, 2, 100},
+		"restart":                    {[]uint32{5000, 5001, 1, 2}, 2, 4, 0},
+		"restart after 2^31":         {[]uint32{3_000_000_000, 1, 2}, 1, 3, 0},
+		"restart within the window":  {[]uint32{1, 2, 3, 1, 2, 3, 4}, 3, 7, 0},
+		"restart with a gap":         {[]uint32{5000, 3}, 1, 2, 2},
 	} {
 		var datagrams [][]byte
 		for i, sequence := range test.sequences {

@@ -5,6 +5,10 @@ import "time"
 // reorderWindow is the number of datagrams by which one may be late, or be repeated.
 const reorderWindow = 64
 
+// maxWrappedGap is the longest advance to a low number that is a gap across the wraparound. A longer one is a restart.
+// A restart that close to the wraparound is rare, and to take it for a gap only widens the bounds.
+const maxWrappedGap = 1 << 20
+
 // sequenceTracker classifies one exporter's datagrams by their sequence numbers, which wrap around.
 type sequenceTracker struct {
 	isStarted bool
@@ -71,7 +75,7 @@ func (t *sequenceTracker) observe(sequence uint32, digest uint64) (result arriva
 		result.isFirst = true
 	case isInWindow && entry.state != sequenceReceived:
 		result.isLate = entry.state == sequenceSkipped
-	case advance <= 0 || advance > reorderWindow && sequence < reorderWindow:
+	case advance <= 0 || advance > maxWrappedGap && sequence < reorderWindow:
 		// The exporter restarted, and numbers its datagrams from 1 again.
 		*t = sequenceTracker{isStarted: true, highest: sequence}
 		result.isFirst = true
