@@ -48,5 +48,6 @@ A confirmed clock that drifted while the edge was cut off shifted its epochs, an
 ## What remains, and why
 
 - A drift of over 500 ppm in an outage's first 1,000 s (`TestKnownBugDriftDuringAnOutageIsUnmarked`, at 2,000 ppm). Those summaries are not held, for the reason above. The fix had deleted this test, although its case was still unmarked.
-- A drift before a reboot (`TestKnownBugDriftBeforeARebootIsUnmarked`), or one that NTP has slewed away. The reboot ends the only clock that could be compared. Marking all such epochs would lose the spool of every host that reboots in a long outage, nearly all of whose clocks are right.
+- A drift before a reboot (`TestKnownBugDriftBeforeARebootIsUnmarked`). The reboot ends the only clock that could be compared. Marking all such epochs would lose the spool of every host that reboots in a long outage, nearly all of whose clocks are right.
+- A drift that NTP has slewed away (`TestKnownBugDriftThatIsSlewedBackIsUnmarked`). Linux slews the uptime too, so the edge's return shows no offset. `CLOCK_MONOTONIC_RAW` is not slewed, but it only shows that the two rates differed for a time. A changing oscillator that NTP has followed gives the same readings as a steady one that NTP has left, so marking by it would discard right epochs. It was not built.
 - Two boots in one outage (`TestKnownBugSecondOfflineBootLosesTheEpochsOfTheFirst`). The first boot's clock met no coordinator, and nothing links it to the second's. A right clock after the second boot proves nothing: a host without a battery, or one whose first boot was set by hand, leaves the same files. The epochs are therefore missing, which is the safe answer.

@@ -37,7 +37,9 @@ A spool that had itself filled the disk could not be compacted, since that needs
 
 **Cost.** A goroutine and a timer for each write. On a disk that needs over 1 s, a summary is sent before it is durable.
 
-**What remains.** A start waits for the disk (`TestKnownBugStartWaitsForADiskThatHangs`), since the edge cannot know which epochs it has sealed. A running edge waits for the files of a new sFlow exporter, of a join, and of a new configuration or customer map. The edge is then missing, wholly or by customer.
+**Customer maps and sFlow exporters.** A running edge still waited for the files of a new customer map and of a new exporter, and was missing by customer or wholly. It now takes a map from its leader before it looks on disk, and the goroutine that stores the configuration stores the map. An epoch waits 0.5 s for the exporters' file, and not at all while that write continues. The tests are `TestCustomerMapChangesWhileAWriteHangs` and `TestCollectsWhileTheRosterWriteHangs`. An edge that crashes during the hang lacks those files, as after a failed write. A download that fails during the hang still makes the edge look on disk.
+
+**What remains.** A start waits for the disk, since the edge cannot know which epochs it has sealed. So does a join: without its stored request, a restart would enroll the host a second time, and the first edge would stay missing. `TestKnownBugStartWaitsForADiskThatHangs` shows both.
 
 ## An unreadable part lifted the size limit
 

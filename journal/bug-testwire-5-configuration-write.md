@@ -6,6 +6,6 @@ Found by the tester of the edge.
 
 **Cause.** One loop applied each configuration's addresses and then wrote it to disk.
 
-**Fix.** Another goroutine writes the newest configuration. A new customer map is still read and written in that loop, so one that arrives during the hang has the old effect.
+**Fix.** Another goroutine writes the newest configuration. It [also writes the customer maps](bug-core-6-edge-disk.md#a-disk-that-hangs).
 
 **Tests.** `TestAddressesChangeWhileAWriteHangs` and `test/finds/core/hung_disk_move.py`.

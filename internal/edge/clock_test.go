@@ -202,6 +202,30 @@ func TestKnownBugDriftDuringAnOutageIsUnmarked(t *testing.T) {
 	})
 }
 
+// K14. The clock is 500 ms off in epoch 126. NTP then slews it back, at 2,000 ppm, before the edge returns.
+func TestKnownBugDriftThatIsSlewedBackIsUnmarked(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		const epochCount, slewEpochCount = 140, 28
+		f.stopEdge()
+		start := time.Now()
+		// Linux slews the uptime with the wall clock.
+		f.config.ReadUptime = func() join.Uptime {
+			return join.Uptime{BootID: "first", Elapsed: time.Since(start) + time.Duration(f.clockOffset.Load())}
+		}
+		f.startEdge()
+		f.driftOffline(epochCount, 4*time.Millisecond)
+		for epoch := epochCount + 1; epoch <= epochCount+slewEpochCount; epoch++ {
+			f.sleepUntil(5 + 10*float64(epoch))
+			f.clockOffset.Add(int64(-20 * time.Millisecond))
+		}
+		f.setAllSilent(false)
+		f.sleepUntil(10*(epochCount+slewEpochCount) + 60)
+		if actual := f.findHeader(epochCount - 1).Missing; actual != covered {
+			t.Errorf("the shifted epoch has reason %q. For clock_offset, the bug is gone: make this a regression test", actual)
+		}
+	})
+}
+
 // K14. Both tests show what nothing can verify after a boot.
 func TestKnownBugDriftBeforeARebootIsUnmarked(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {

@@ -3,6 +3,7 @@ package edge
 import (
 	"fmt"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
 	"strings"
@@ -25,14 +26,20 @@ type CustomerCache struct {
 	// mutex is held during a download, so that edges that share the cache download once.
 	mutex sync.Mutex
 	maps  map[string]weak.Pointer[customer.Map] // by file name
+	// unsaved holds the downloads that saveFiles has yet to write, by file name.
+	unsaved map[string][]byte
+
+	// fileMutex is held during saveFiles. load never takes it, so a disk that hangs delays no map.
+	fileMutex sync.Mutex
+	writeFile func(path string, data []byte) error
 }
 
 // NewCustomerCache returns a cache whose files are in directory, which must exist.
 func NewCustomerCache(directory string) *CustomerCache {
-	return &CustomerCache{directory: directory, maps: map[string]weak.Pointer[customer.Map]{}}
+	return &CustomerCache{directory: directory, maps: map[string]weak.Pointer[customer.Map]{}, unsaved: map[string][]byte{}, writeFile: configfile.WriteFile}
 }
 
-// load returns the map with digest from memory, from disk, or else from fetch.
+// load returns the map with digest from memory, from fetch, or else from disk.
 func (c *CustomerCache) load(digest uint64, fetch func(digest uint64) ([]byte, error)) (*customer.Map, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -50,29 +57,40 @@ func (c *CustomerCache) load(digest uint64, fetch func(digest uint64) ([]byte, e
 		}
 		return customers, err
 	}
-	path := filepath.Join(c.directory, name)
-	customers, err := decode(os.ReadFile(path))
-	if err != nil {
-		encoded, err := fetch(digest)
-		if customers, err = decode(encoded, err); err != nil {
-			return nil, err
-		}
-		c.removeUnusedFiles()
-		if err := configfile.WriteFile(path, encoded); err != nil {
-			slog.Warn("store the customer map", "error", err)
-		}
+	encoded, fetchError := fetch(digest)
+	customers, fetchError := decode(encoded, fetchError)
+	if fetchError == nil {
+		maps.DeleteFunc(c.unsaved, func(name string, _ []byte) bool { return c.maps[name].Value() == nil })
+		c.unsaved[name] = encoded
+	} else if customers, _ = decode(os.ReadFile(filepath.Join(c.directory, name))); customers == nil {
+		return nil, fetchError
 	}
 	c.maps[name] = weak.Make(customers)
 	return customers, nil
 }
 
-// removeUnusedFiles ignores errors: a leftover file only takes space until the next download.
-func (c *CustomerCache) removeUnusedFiles() {
+// saveFiles writes the maps that load has fetched, in place of the files of those that no edge uses.
+func (c *CustomerCache) saveFiles() {
+	c.fileMutex.Lock()
+	defer c.fileMutex.Unlock()
+	c.mutex.Lock()
+	maps.DeleteFunc(c.maps, func(_ string, customers weak.Pointer[customer.Map]) bool { return customers.Value() == nil })
+	used, unsaved := maps.Clone(c.maps), maps.Clone(c.unsaved)
+	clear(c.unsaved)
+	c.mutex.Unlock()
+	if len(unsaved) == 0 {
+		return
+	}
+	// A leftover file only takes space until the next download, so errors are ignored.
 	files, _ := os.ReadDir(c.directory)
 	for _, file := range files {
-		if name := file.Name(); strings.HasPrefix(name, customerFilePrefix) && c.maps[name].Value() == nil {
-			delete(c.maps, name)
-			_ = os.Remove(filepath.Join(c.directory, name))
+		if _, isUsed := used[file.Name()]; strings.HasPrefix(file.Name(), customerFilePrefix) && !isUsed {
+			_ = os.Remove(filepath.Join(c.directory, file.Name()))
+		}
+	}
+	for name, encoded := range unsaved {
+		if err := c.writeFile(filepath.Join(c.directory, name), encoded); err != nil {
+			slog.Warn("store the customer map", "error", err)
 		}
 	}
 }

@@ -126,6 +126,7 @@ func (s *schemaStore) run(ctx context.Context, link schemaLink, credentialAddres
 	defer close(unsaved)
 	writer.Go(func() {
 		for configuration := range unsaved {
+			s.cache.saveFiles()
 			s.save(configuration)
 		}
 	})

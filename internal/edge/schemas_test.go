@@ -1,11 +1,16 @@
 package edge
 
 import (
+	"context"
 	"log/slog"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 
+	"github.com/rivermark/sketchmon/internal/customer"
+	"github.com/rivermark/sketchmon/internal/setup/configfile"
+	"github.com/rivermark/sketchmon/internal/testkit"
 	"github.com/rivermark/sketchmon/proto/ingestpb"
 )
 
@@ -50,8 +55,12 @@ func TestUnconfirmedConfigurationRetainsALaterCustomerMap(t *testing.T) {
 }
 
 type recordingLink struct {
-	schemaLink
 	addresses []string
+	maps      map[uint64]*customer.Map
+}
+
+func (l *recordingLink) FetchCustomerMap(_ context.Context, digest uint64) ([]byte, error) {
+	return l.maps[digest].Encode(), nil
 }
 
 func (l *recordingLink) SetAddresses(addresses []string) { l.addresses = addresses }
@@ -60,7 +69,7 @@ func (l *recordingLink) SetAddresses(addresses []string) { l.addresses = address
 func TestAddressesChangeWhileAWriteHangs(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		directory, isResponsive := t.TempDir(), make(chan struct{})
-		store, link := loadSchemaStore(directory, nil, slog.Default()), new(recordingLink)
+		store, link := loadSchemaStore(directory, NewCustomerCache(directory), slog.Default()), new(recordingLink)
 		store.writeFile = func(path string, data []byte) error {
 			<-isResponsive
 			return writeChecksummedFile(path, data)
@@ -76,6 +85,36 @@ func TestAddressesChangeWhileAWriteHangs(t *testing.T) {
 		synctest.Wait()
 		if stored := loadSchemaStore(directory, nil, slog.Default()).listAddresses(); !slices.Equal(stored, []string{"c:1"}) {
 			t.Errorf("the stored addresses are %v, expected c:1", stored)
+		}
+	})
+}
+
+// core-6: the write of a new customer map delayed its use.
+func TestCustomerMapChangesWhileAWriteHangs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		directory, isResponsive := t.TempDir(), make(chan struct{})
+		cache, link := NewCustomerCache(directory), &recordingLink{maps: map[uint64]*customer.Map{}}
+		cache.writeFile = func(path string, data []byte) error {
+			<-isResponsive
+			return configfile.WriteFile(path, data)
+		}
+		store := loadSchemaStore(directory, cache, slog.Default())
+		go store.run(t.Context(), link, nil)
+		var expected uint64
+		for _, name := range []string{"a", "b", "c"} {
+			customers, err := customer.ReadCSV(strings.NewReader("prefix,customer\n192.0.2.0/24,"+name), nil)
+			testkit.RequireNoError(t, err)
+			expected = customers.Digest()
+			link.maps[expected] = customers
+			store.replace(&ingestpb.Configuration{Schemas: []*ingestpb.Schema{{CustomerMapDigest: expected}}})
+			if synctest.Wait(); !store.isCurrent() {
+				t.Errorf("the edge lacks the map of %s", name)
+			}
+		}
+		close(isResponsive)
+		synctest.Wait()
+		if stored, _ := loadSchemaStore(directory, NewCustomerCache(directory), slog.Default()).selectSchema(0); stored.CustomerMapDigest != expected {
+			t.Errorf("the stored map has digest %x, expected %x", stored.CustomerMapDigest, expected)
 		}
 	})
 }

@@ -22,6 +22,8 @@ import (
 )
 
 const (
+	// rosterWriteTimeout is the longest that an epoch waits for the file of a changed roster.
+	rosterWriteTimeout = time.Second / 2
 	// receiveBufferBytes is the socket buffer to request. The kernel caps it at net.core.rmem_max.
 	receiveBufferBytes       = 8 << 20
 	confirmationPollInterval = 25 * time.Millisecond
@@ -197,7 +199,7 @@ func (l *Listener) Collect(epoch traffic.Epoch) meter.Measurement {
 	if err = errors.Join(err, dropError); err != nil {
 		markMissing(&measurement, traffic.ReasonDeadInput)
 	}
-	l.logCause(errors.Join(err, l.receiver.Finish(&measurement, now), l.receiver.saveExporters()))
+	l.logCause(errors.Join(err, l.receiver.Finish(&measurement, now), l.receiver.saveExportersWithin(rosterWriteTimeout)))
 	return measurement
 }
 
@@ -236,9 +238,12 @@ func readDropCount(socket uintptr) (uint32, error) {
 	return values[unix.SK_MEMINFO_DROPS], nil
 }
 
-// Close implements meter.Input.
+// Close implements meter.Input, for every direction.
 func (l *Listener) Close() error {
 	err := l.connection.Close()
 	l.reader.Wait()
-	return errors.Join(err, l.receiver.saveExporters())
+	for _, own := range l.listeners {
+		err = errors.Join(err, own.receiver.saveExporters())
+	}
+	return err
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
 	"github.com/rivermark/sketchmon/internal/edge/input/inputtest"
+	"github.com/rivermark/sketchmon/internal/testkit"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
@@ -152,5 +153,28 @@ func TestBothDirectionsShareOneSocket(t *testing.T) {
 	}
 	if ports := inputtest.CountPorts(sent); sent.PacketCount != 2000 || len(ports) != 1 || ports[443].Packets != 0 {
 		t.Errorf("egress has %v, expected 2000 packets of the frame's source port", ports)
+	}
+}
+
+// core-6: the file of a new exporter delayed its epoch, and all later ones.
+func TestCollectsWhileTheRosterWriteHangs(t *testing.T) {
+	listener, isResponsive := openListener(t), make(chan struct{})
+	config := Config{DataDirectory: t.TempDir()}
+	listener.receiver.config.DataDirectory = config.DataDirectory
+	listener.receiver.createDirectory = func(string) error {
+		<-isResponsive
+		return nil
+	}
+	listener.clockOffset = time.Until(testEpoch.Start())
+	sendDatagrams(t, listener, 1, 1)
+	testkit.RequireNoError(t, listener.socket.Read(func(socket uintptr) bool { return !listener.receive(socket).IsZero() }))
+	endEpoch(listener)
+	listener.Collect(testEpoch)
+	listener.Collect(testEpoch + 1)
+	close(isResponsive)
+	testkit.RequireNoError(t, listener.Close())
+	restarted := NewReceiver(config, nil)
+	if restarted.loadExporters(); len(restarted.exporters) != 1 {
+		t.Errorf("the file has %d exporters, expected 1", len(restarted.exporters))
 	}
 }

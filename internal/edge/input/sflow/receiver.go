@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/rivermark/sketchmon/internal/edge/meter"
+	"github.com/rivermark/sketchmon/internal/setup/configfile"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
@@ -35,6 +36,9 @@ type Receiver struct {
 	exportersByAgent map[agentID][]*exporter
 	devices          []*device
 	isRosterChanged  bool
+	// runningWrite receives the result of the write that is in progress, or is nil. createDirectory is its first step.
+	runningWrite    chan rosterWrite
+	createDirectory func(path string) error
 	// rosterError is set while the stored exporters cannot be read. Nothing counts until then.
 	rosterError error
 	// isRestored is set once the data directory has taken the shard's copy of the roster, and hasRestoredFile
@@ -63,6 +67,7 @@ func NewReceiver(config Config, registerer prometheus.Registerer) *Receiver {
 		exportersByAgent:  map[agentID][]*exporter{},
 		losses:            map[traffic.Epoch]*epochLoss{},
 		metrics:           newMetrics(registerer),
+		createDirectory:   configfile.CreateDirectory,
 	}
 	for _, listed := range config.Exporters {
 		r.listed[listed.Address] = listed

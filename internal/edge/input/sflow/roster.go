@@ -19,6 +19,7 @@ const rosterFileName = "sflow-exporters.yaml"
 
 var (
 	errUnknownExporter = errors.New("is not a known exporter; list it in sflow.exporters, or delete " + rosterFileName + " and restart the edge")
+	errSlowRosterWrite = errors.New("the disk has yet to store " + rosterFileName)
 	errExporterLimit   = fmt.Errorf("exceeds the limit of %d exporters", maxExporterCount)
 )
 
@@ -156,19 +157,72 @@ func (r *Receiver) listEntries() []rosterEntry {
 	return entries
 }
 
+// rosterWrite is the result of storing a snapshot of the exporters.
+type rosterWrite struct {
+	// Each of isRosterDue and isMarkerDue is set while its file has yet to be written.
+	isRosterDue, isMarkerDue bool
+	err                      error
+}
+
 // saveExporters stores the exporters if they have changed. After an error, the next call tries again.
 func (r *Receiver) saveExporters() error {
-	if r.config.DataDirectory == "" || !r.isRosterChanged && r.isRestored == r.hasRestoredFile {
+	if r.runningWrite != nil {
+		_ = r.finishWrite(<-r.runningWrite) // The next write repeats it.
+	}
+	if !r.startWrite() {
 		return nil
 	}
-	err := configfile.CreateDirectory(r.config.DataDirectory)
-	if err == nil && r.isRosterChanged {
-		err = configfile.Save(filepath.Join(r.config.DataDirectory, rosterFileName), r.listEntries())
-		r.isRosterChanged = err != nil
+	return r.finishWrite(<-r.runningWrite)
+}
+
+// saveExportersWithin is saveExporters for a caller that a disk must not block. A write that exceeds
+// timeout continues, and later calls return at once until it has ended.
+func (r *Receiver) saveExportersWithin(timeout time.Duration) (err error) {
+	if r.runningWrite != nil {
+		select {
+		case result := <-r.runningWrite:
+			err = r.finishWrite(result)
+		default:
+			return errSlowRosterWrite
+		}
 	}
-	if err == nil && r.isRestored && !r.hasRestoredFile {
-		err = configfile.WriteFile(filepath.Join(r.config.DataDirectory, restoredFileName), nil)
-		r.hasRestoredFile = err == nil
+	if !r.startWrite() {
+		return err
 	}
-	return err
+	select {
+	case result := <-r.runningWrite:
+		return r.finishWrite(result)
+	case <-time.After(timeout):
+		return errSlowRosterWrite
+	}
+}
+
+// startWrite sets r.runningWrite if the files are out of date, and reports whether it did.
+func (r *Receiver) startWrite() bool {
+	write := rosterWrite{isRosterDue: r.isRosterChanged, isMarkerDue: r.isRestored && !r.hasRestoredFile}
+	directory := r.config.DataDirectory
+	if directory == "" || !write.isRosterDue && !write.isMarkerDue {
+		return false
+	}
+	entries, result := r.listEntries(), make(chan rosterWrite, 1)
+	r.isRosterChanged, r.hasRestoredFile, r.runningWrite = false, r.isRestored, result
+	go func() {
+		if write.err = r.createDirectory(directory); write.err == nil && write.isRosterDue {
+			write.err = configfile.Save(filepath.Join(directory, rosterFileName), entries)
+			write.isRosterDue = write.err != nil
+		}
+		if write.err == nil && write.isMarkerDue {
+			write.err = configfile.WriteFile(filepath.Join(directory, restoredFileName), nil)
+			write.isMarkerDue = write.err != nil
+		}
+		result <- write
+	}()
+	return true
+}
+
+func (r *Receiver) finishWrite(write rosterWrite) error {
+	r.isRosterChanged = r.isRosterChanged || write.isRosterDue
+	r.hasRestoredFile = r.hasRestoredFile && !write.isMarkerDue
+	r.runningWrite = nil
+	return write.err
 }
