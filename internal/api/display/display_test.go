@@ -200,6 +200,18 @@ func TestCSVStatesOmittedKeys(t *testing.T) {
 	}
 }
 
+func TestPercentileStepsWithoutAnEdgeAreCounted(t *testing.T) {
+	atMinute := func(minute int) time.Time { return time.Date(2027, 1, 8, 1, minute, 0, 0, time.UTC) }
+	actual := printDocuments(t, Table, NewPercentiles(&report.Percentiles{Start: atMinute(5), End: atMinute(30), StepSeconds: 300, Uncovered: query.Periods{
+		{Start: atMinute(0), End: atMinute(7), Reason: query.PeriodNotEnrolled}, {Start: atMinute(10), End: atMinute(20), Reason: query.PeriodNotEnrolled},
+	}}, atMinute(30)))
+	const expected = "  Not covered: 2027-01-08 01:00:00 to 2027-01-08 01:07:00 UTC (no edge was enrolled)\n" +
+		"  Counted as 0: 2027-01-08 01:10:00 to 2027-01-08 01:20:00 UTC (no edge was enrolled)\n"
+	if !strings.Contains(actual, expected) {
+		t.Errorf("table = %q, expected it to contain %q", actual, expected)
+	}
+}
+
 // peakHeapWriter records the live heap at each 100th write.
 type peakHeapWriter struct {
 	writeCount int

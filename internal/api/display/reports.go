@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/api/report"
+	"github.com/rivermark/sketchmon/internal/stats/query"
 )
 
 // NewChanges describes the keys that differ between two periods.
@@ -79,7 +80,16 @@ func NewPercentiles(percentiles *report.Percentiles, now time.Time) *Document {
 	if percentiles.IsLoadUnknown {
 		d.addLine(unknownLoadNote, "a missing edge")
 	}
-	d.addUncovered(percentiles.Uncovered)
+	for _, period := range percentiles.Uncovered {
+		start := slices.MaxFunc([]time.Time{period.Start, percentiles.Start}, time.Time.Compare)
+		end := slices.MinFunc([]time.Time{period.End, percentiles.End}, time.Time.Compare)
+		// The time before the cluster's first edge has less than one step between Start and End.
+		if period.Reason == query.PeriodNotEnrolled && end.Sub(start) >= step {
+			d.addLine("  Counted as 0: %s to %s UTC (%s)", start.UTC().Format(time.DateTime), end.UTC().Format(time.DateTime), periodReasonTexts[period.Reason])
+		} else {
+			d.addUncovered(query.Periods{period})
+		}
+	}
 	headers := listIntervalHeaders(percentiles.Measure)
 	unit := strings.ToLower(strings.TrimPrefix(headers[0], ">"))
 	factor := computeRateFactor(percentiles.Measure, percentiles.Start, percentiles.Start.Add(step))
