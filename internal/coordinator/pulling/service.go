@@ -250,5 +250,9 @@ func (s *Service) loadSummaries(epoch traffic.Epoch, edges []traffic.EdgeID) (su
 		summaries = append(summaries, sealed)
 		return err
 	})
+	// Retention can delete epoch during the round.
+	if errors.Is(err, store.ErrNotFound) {
+		return nil, epochs.NewExpiredError(epoch, max(s.member.Store.State().Cutoff, epoch+1))
+	}
 	return summaries, err
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/coordinator/store"
 	"github.com/rivermark/sketchmon/internal/stats/aggregate"
 	"github.com/rivermark/sketchmon/internal/stats/pull"
+	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/testkit"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
@@ -44,5 +45,8 @@ func TestEpochDeletedDuringAdmissionDoesNotFailTheRange(t *testing.T) {
 	testkit.RequireNoError(t, err)
 	if !loaded[0].IsDeleted || loaded[1].IsDeleted {
 		t.Errorf("IsDeleted is %t and %t, expected true and false", loaded[0].IsDeleted, loaded[1].IsDeleted)
+	}
+	if _, err := loaded[0].LoadSummaries([]traffic.EdgeID{1}); !errors.Is(err, query.ErrNotFound) {
+		t.Errorf("the error for a deleted summary is %v, expected that of an expired epoch", err)
 	}
 }
