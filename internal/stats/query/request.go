@@ -125,8 +125,8 @@ type Answer struct {
 	Uncovered Periods `json:"uncovered,omitempty"`
 	// MayOmitKeys is set in the top of a count sketch, which ranks only its candidates, and with MaxOmittedEstimate.
 	MayOmitKeys bool `json:"may_omit_keys,omitempty"`
-	// MaxOmittedEstimate is set if several shards had too many keys of about the size of the last
-	// result to compare them all. No key without a result has a larger estimate.
+	// MaxOmittedEstimate is set if several shards had too many keys of about the size of the last result to compare them
+	// all, or a split prefix could give another key a result. No key without one has a larger estimate, even with such prefixes.
 	MaxOmittedEstimate float64 `json:"max_omitted_estimate,omitempty"`
 	// RanksCandidates is set in the top of a count sketch. A key without a result can then be larger than any with one.
 	RanksCandidates bool `json:"-"`
