@@ -46,3 +46,25 @@ func (c *Catalog) Prune(horizon traffic.Epoch) {
 
 // PrunedEpoch returns the epoch of the last snapshot or Prune, or 0. A checkpoint of an earlier release lacks it.
 func (c *Catalog) PrunedEpoch() traffic.Epoch { return c.prunedEpoch }
+
+// BoundFirstEnd returns an epoch such that a snapshot or Prune at any earlier one deletes nothing that the counts or the
+// coverage of a range depend on: no record of an edge, and no schema whose map has dropped a customer.
+func (c *Catalog) BoundFirstEnd() traffic.Epoch {
+	end := traffic.Epoch(noEndEpoch)
+	for edge := range c.scanUnarchived() {
+		if edge.FirstEpoch < edge.EndEpoch {
+			end = min(end, edge.EndEpoch)
+		}
+	}
+	for _, archived := range c.archive {
+		if firstEpoch, hasRecord := archived.firstEpochs[AnyShard]; hasRecord {
+			end = min(end, firstEpoch)
+		}
+	}
+	for index, next := range c.schemas[1:] {
+		if customers := c.schemas[index].Value.Customers; len(customers.UnmappedIDs)+len(customers.UnmappedBits) > 0 {
+			end = min(end, next.FirstEpoch)
+		}
+	}
+	return end
+}

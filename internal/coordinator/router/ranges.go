@@ -31,14 +31,11 @@ func (r *Router) readExtent(ctx context.Context, request *query.Request) (*store
 	if counted.First > counted.Last {
 		return nil, history.Extent{}, fmt.Errorf("%w: no edge was enrolled in any finished epoch%.0w", query.ErrNotFound, query.ErrEmptyScope)
 	}
-	prunedEpoch, err := r.member.Store.FindPrunedEpoch()
+	prunedEpoch, err := r.findPrunedEpoch(state)
 	if err != nil {
 		return nil, history.Extent{}, err
 	}
-	// Without the record of the first edge, the cluster may have counted any earlier time.
-	if prunedEpoch > 0 && state.Catalog.Edge(1) == nil {
-		counted.First = 0
-	}
+	counted.First = findOrigin(state.Catalog, prunedEpoch)
 	retention := r.member.FindRetention()
 	// A shard that has or had a shorter retention stores fewer epochs than this shard's retention implies.
 	storedCount := max(counted.Last+1-r.findHighestCutoff(state), 0)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -46,6 +47,8 @@ type Router struct {
 	leaderReplies replyCache
 	// delays maps a shard's number to the result of findDelay.
 	delays sync.Map
+	// firstEnd is the cache of describeUnendedSpan.
+	firstEnd atomic.Pointer[firstEnd]
 }
 
 // Config holds the dependencies of a Router.

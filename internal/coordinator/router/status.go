@@ -48,6 +48,7 @@ func (r *Router) newReport() *peerpb.Report {
 		ApiUrl:             r.apiURL,
 		FeatureVersion:     uint32(r.member.Store.State().FeatureVersion),
 		CutoffEpoch:        int64(r.member.Store.State().Cutoff),
+		UnendedSpan:        r.describeUnendedSpan(),
 		HighestEpoch:       int64(r.member.Store.State().HighestEpoch),
 		State:              node.State,
 		WaitingFor:         node.WaitingFor,
