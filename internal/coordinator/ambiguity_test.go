@@ -52,8 +52,8 @@ func TestAmbiguityWidensTheBoundsOfACompleteAnswer(t *testing.T) {
 	}
 }
 
-// This test shows an open bug, testinputs-2 and testconnect-4: customer own shares no address, and its 10 packets in each epoch are all counted.
-func TestKnownBugRangeGivesUndecidedPacketsToEveryCustomer(t *testing.T) {
+// testinputs-2: customer own shares no address, and its 10 packets in each epoch are all counted.
+func TestRangeGivesUndecidedPacketsOnlyToTheirPossibleCustomers(t *testing.T) {
 	c := startCluster(t, time.Hour, 1)
 	node := c.nodes[0]
 	edge := node.enroll("fra-1")[0]
@@ -84,7 +84,7 @@ func TestKnownBugRangeGivesUndecidedPacketsToEveryCustomer(t *testing.T) {
 	if upper := readUpperBound(query.Request{Epoch: &epoch}); upper != 10 {
 		t.Errorf("the epoch's upper bound is %g, expected 10", upper)
 	}
-	if upper := readUpperBound(query.Request{Start: epoch.Start(), End: (epoch + 1).End()}); upper != 100 {
-		t.Errorf("the upper bound of two epochs is %g; if it is 20, the bug is gone: make this a regression test", upper)
+	if upper := readUpperBound(query.Request{Start: epoch.Start(), End: (epoch + 1).End()}); upper != 20 {
+		t.Errorf("the upper bound of two epochs is %g, expected 20", upper)
 	}
 }

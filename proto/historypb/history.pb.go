@@ -478,9 +478,12 @@ type Scope struct {
 	LossVariance   float64                `protobuf:"fixed64,3,opt,name=loss_variance,json=lossVariance,proto3" json:"loss_variance,omitempty"`
 	Total          float64                `protobuf:"fixed64,4,opt,name=total,proto3" json:"total,omitempty"`
 	IsTotalInexact bool                   `protobuf:"varint,5,opt,name=is_total_inexact,json=isTotalInexact,proto3" json:"is_total_inexact,omitempty"`
-	Excess         float64                `protobuf:"fixed64,15,opt,name=excess,proto3" json:"excess,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Releases up to 2b44958 stored neither.
+	Undecided         float64 `protobuf:"fixed64,6,opt,name=undecided,proto3" json:"undecided,omitempty"`
+	UndecidedVariance float64 `protobuf:"fixed64,7,opt,name=undecided_variance,json=undecidedVariance,proto3" json:"undecided_variance,omitempty"`
+	Excess            float64 `protobuf:"fixed64,15,opt,name=excess,proto3" json:"excess,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Scope) Reset() {
@@ -546,6 +549,20 @@ func (x *Scope) GetIsTotalInexact() bool {
 		return x.IsTotalInexact
 	}
 	return false
+}
+
+func (x *Scope) GetUndecided() float64 {
+	if x != nil {
+		return x.Undecided
+	}
+	return 0
+}
+
+func (x *Scope) GetUndecidedVariance() float64 {
+	if x != nil {
+		return x.UndecidedVariance
+	}
+	return 0
 }
 
 func (x *Scope) GetExcess() float64 {
@@ -804,13 +821,15 @@ const file_historypb_history_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01B\x0f\n" +
 	"\r_lost_packetsB\x10\n" +
-	"\x0e_covered_bytes\"\xb0\x01\n" +
+	"\x0e_covered_bytes\"\xfd\x01\n" +
 	"\x05Scope\x12\x16\n" +
 	"\x06weight\x18\x01 \x01(\x01R\x06weight\x12\x12\n" +
 	"\x04loss\x18\x02 \x01(\x01R\x04loss\x12#\n" +
 	"\rloss_variance\x18\x03 \x01(\x01R\flossVariance\x12\x14\n" +
 	"\x05total\x18\x04 \x01(\x01R\x05total\x12(\n" +
-	"\x10is_total_inexact\x18\x05 \x01(\bR\x0eisTotalInexact\x12\x16\n" +
+	"\x10is_total_inexact\x18\x05 \x01(\bR\x0eisTotalInexact\x12\x1c\n" +
+	"\tundecided\x18\x06 \x01(\x01R\tundecided\x12-\n" +
+	"\x12undecided_variance\x18\a \x01(\x01R\x11undecidedVariance\x12\x16\n" +
 	"\x06excess\x18\x0f \x01(\x01R\x06excess\";\n" +
 	"\tThreshold\x12\x18\n" +
 	"\apackets\x18\x01 \x01(\x01R\apackets\x12\x14\n" +

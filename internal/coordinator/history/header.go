@@ -126,19 +126,22 @@ func divideMissingPackets(tally *coverage.Tally, header *historypb.Header) (lost
 
 func encodeScope(scope interval.Scope) *historypb.Scope {
 	return &historypb.Scope{
-		Weight:         scope.Weight,
-		Loss:           scope.Loss.Value,
-		LossVariance:   scope.Loss.Variance,
-		Excess:         scope.Excess,
-		Total:          scope.Total,
-		IsTotalInexact: scope.IsTotalInexact,
+		Weight:            scope.Weight,
+		Loss:              scope.Loss.Value,
+		LossVariance:      scope.Loss.Variance,
+		Undecided:         scope.Undecided.Value,
+		UndecidedVariance: scope.Undecided.Variance,
+		Excess:            scope.Excess,
+		Total:             scope.Total,
+		IsTotalInexact:    scope.IsTotalInexact,
 	}
 }
 
 func decodeScope(scope *historypb.Scope) interval.Scope {
 	return interval.Scope{
 		Weight: scope.GetWeight(), Loss: interval.Estimate{Value: scope.GetLoss(), Variance: scope.GetLossVariance()},
-		Excess: scope.GetExcess(), Total: scope.GetTotal(), IsTotalInexact: scope.GetIsTotalInexact(),
+		Undecided: interval.Estimate{Value: scope.GetUndecided(), Variance: scope.GetUndecidedVariance()},
+		Excess:    scope.GetExcess(), Total: scope.GetTotal(), IsTotalInexact: scope.GetIsTotalInexact(),
 	}
 }
 

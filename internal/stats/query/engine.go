@@ -131,10 +131,10 @@ func (e *Engine) answerPlan(ctx context.Context, p *plan, request *Request) (_ *
 	answer.Partial = answer.Coverage.IsPartial()
 	answer.Target = e.findTarget(p, p.Scope, answer.Total)
 	answer.Results = e.buildResults(p, ranking.Ranking, answer.Target, e.findWatches(p))
-	e.refineResults(ctx, p, parts, ranking.Ranking, answer)
 	if request.IncludesRows {
-		answer.Rows = ranking.Rows
+		answer.Rows = p.narrowRows(ranking.Rows, answer.Results)
 	}
+	e.refineResults(ctx, p, parts, ranking.Ranking, answer)
 	if p.SplitByRegion {
 		answer.Regions, err = e.splitByRegion(p, parts)
 	}

@@ -2,8 +2,10 @@ package query
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/rivermark/sketchmon/internal/customer"
+	"github.com/rivermark/sketchmon/internal/stats/aggregate"
 	"github.com/rivermark/sketchmon/internal/stats/interval"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
@@ -26,10 +28,25 @@ func NewScopeNarrower(request Request, customers *customer.Map, mapDigest uint64
 	}
 }
 
-// newScopeNarrower returns a function that changes nothing for several epochs, whose maps may differ.
+// newScopeNarrower returns a function that changes nothing unless all the epochs are known to have one map.
 func (e *Engine) newScopeNarrower(request Request) ScopeNarrower {
-	if e.EpochCount > 1 || request.Steps.EpochCount > 0 {
+	// A catalog that is pruned lists its oldest map for the epochs before it too.
+	maps := e.Catalog.CustomerMaps
+	hasOneMap := len(maps) == 1 && maps[0].FirstEpoch <= e.Epoch+1-traffic.Epoch(max(e.EpochCount, 1))
+	if request.IsTotalOnly || !hasOneMap && (e.EpochCount > 1 || request.Steps.EpochCount > 0) {
 		return func(scope interval.Scope, _ string) interval.Scope { return scope }
 	}
 	return NewScopeNarrower(request, e.Customers, e.Schema.CustomerMapDigest)
+}
+
+// narrowRows returns rows with the scopes of results, which are in the same order.
+func (p *plan) narrowRows(rows []aggregate.Row, results []Result) []aggregate.Row {
+	if !slices.ContainsFunc(rows, func(row aggregate.Row) bool { return row.Scope.Undecided.Value > 0 }) {
+		return rows
+	}
+	narrowed := slices.Clone(rows)
+	for index := range narrowed {
+		narrowed[index].Scope = p.narrowScope(rows[index].Scope, results[index].Key)
+	}
+	return narrowed
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/rivermark/sketchmon/internal/customer"
 	"github.com/rivermark/sketchmon/internal/edge/meter"
+	"github.com/rivermark/sketchmon/internal/stats/coverage"
 	"github.com/rivermark/sketchmon/internal/stats/summary"
 	"github.com/rivermark/sketchmon/internal/testkit"
 	"github.com/rivermark/sketchmon/internal/traffic"
@@ -49,6 +50,23 @@ func TestUndecidedPacketsWidenOnlyTheirPossibleCustomers(t *testing.T) {
 	engine.Customers, err = customer.ReadCSV(strings.NewReader("192.0.2.1/32,host,\n"), engine.Customers)
 	testkit.RequireNoError(t, err)
 	expectResults(t, engine, byCustomer, "guest=0[0,300] host=0[0,300] own=10[10,310]")
+}
+
+func TestRangeIsNarrowedOnlyUnderOneMap(t *testing.T) {
+	engine := newAmbiguousEngine(t, 0)
+	engine.EpochCount = 2
+	first := coverage.CustomerMap{FirstEpoch: engine.Epoch - 1}
+	later := coverage.CustomerMap{FirstEpoch: engine.Epoch}
+	for _, test := range []struct {
+		maps         []coverage.CustomerMap
+		expectedLoss float64
+	}{{[]coverage.CustomerMap{first}, 0}, {[]coverage.CustomerMap{first, later}, 300}, {[]coverage.CustomerMap{later}, 300}} {
+		engine.Catalog.CustomerMaps = test.maps
+		answer := mustQuery(t, engine, Request{Dimension: traffic.Customer, Keys: []string{"own", "host"}, IncludesRows: true})
+		if answer.Results[0].Upper != 10+test.expectedLoss || answer.Rows[0].Scope.Loss.Value != test.expectedLoss || answer.Rows[1].Scope.Loss.Value != 300 {
+			t.Errorf("under the maps %v, the answer is %+v, expected an allowance of %g for own and 300 for host", test.maps, answer, test.expectedLoss)
+		}
+	}
 }
 
 func TestLossBesideAmbiguityIsReportedAlone(t *testing.T) {
