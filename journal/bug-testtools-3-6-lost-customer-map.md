@@ -36,4 +36,18 @@ One field in the configuration and one in the report. If the operator confirms w
 
 Sending no configuration while summaries wait would also hold back new addresses, and leave a new edge without a schema. Keeping the edge's map until the catalog has it again would strand an edge that is merely behind. Dating alone marks the epochs, and loses their counts by customer.
 
-**Unmarked remainder.** The writer of the expected failures saw, in the test cluster only, that the epochs before the repetition are complete under the backup's map if no summary under the lost map reaches the restored shard. Nothing then shows that the map was in force. It was not tried on real processes.
+## No summary under the lost map
+
+The writer of the expected failures saw, in the test cluster, that the epochs before the repetition were complete under the backup's map if no summary under the lost map reached a shard. `lost_map_without_summary.py` shows it on real processes in two ways: the edge loses its data directory together with the shard, or, with `--intact`, its shard is down from before the map until after the restore. Four and five epochs billed the former customer.
+
+**Cause.** Only a summary could date a repeated map. Without one, the catalog took the repetition for the true date.
+
+**Fix.** A map that is set while the roster is unconfirmed stores the first epoch in which a lost map can have taken effect. Answers by customer have `roster_unconfirmed` from there until the map's date, and keep their counts. That epoch follows the backups' summaries, and does not precede an intact shard's cutoff, which stays put while that shard cannot reach the first. A summary that dates the map shortens the span, and a merge that has the map removes it.
+
+**Tests.** `TestRepeatedMapWithoutASummaryMarksTheEpochsSinceTheBackup`, `TestCustomerMapIsUndatedUntilAMergeHasItsDate`, and the script in both forms.
+
+**Cost.** The schema's field `undated_epoch`, of feature version 3. Before that version, a map is refused while the roster is unconfirmed, as a new region is. A map that is new, and is set before the confirmation, also leaves those epochs partial by customer.
+
+**What failed.** Dating every such map from the backup, on paper: for a new map it discards counts that are right. The first version also kept the mark over the epochs that a returning shard had counted under a lost map, which `TestMergeRetainsTheDateAndTheNamesOfACustomerMap` refused.
+
+**Limits.** A merge with lost maps ends the mark at the sender's last summary, although that shard may have missed a later map while it was cut off. That matters only if the operator repeats the later map before starting that shard. A cutoff moves again after a day or 4 GiB.

@@ -21,6 +21,9 @@ type Schema struct {
 	Dimensions []traffic.Dimension `json:"dimensions"`
 	HashSecret uint64              `json:"hash_secret"`
 	Customers  CustomerMap         `json:"customers"`
+	// UndatedEpoch is set if Customers may repeat a map that a recovery has lost. That map may
+	// have taken effect in any epoch from UndatedEpoch to FirstEpoch. It needs feature version 3.
+	UndatedEpoch *traffic.Epoch `json:"undated_epoch,omitempty"`
 	// Apply sets FirstEpoch.
 	FirstEpoch traffic.Epoch `json:"-"`
 }

@@ -119,7 +119,7 @@ func (c *Catalog) mergeWithDates(lost LostChanges, merged *Change) {
 	}
 	if lost.Dates.Schemas != nil {
 		isEqual := func(a, b Schema) bool { return a.Customers.isEqual(b.Customers) }
-		schemas := c.schemas.merge(lost.Dates.Schemas, lost.Dates.FirstEpoch, lost.FirstEpoch, c.schemaVersion > lost.BaseVersion, isEqual).prune(lost.Dates.FirstEpoch)
+		schemas := c.limitUndatedMaps(lost).merge(lost.Dates.Schemas, lost.Dates.FirstEpoch, lost.FirstEpoch, c.schemaVersion > lost.BaseVersion, isEqual).prune(lost.Dates.FirstEpoch)
 		// Schema makes the other shards copy the newest map.
 		merged.MergedDates.Schemas, merged.Schema = schemas, &schemas[len(schemas)-1].Value
 	}

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"fmt"
 	"cmp"
 	"slices"
 
@@ -138,12 +139,60 @@ func (c *Catalog) HasUndatedUpdate(region string, direction traffic.Direction, f
 	})
 }
 
-// PrepareBackdating returns the change that gives every epoch from first onward the newest schema, unless all have its customer map.
-func (c *Catalog) PrepareBackdating(first traffic.Epoch) Change {
+// PrepareCustomerMap returns the change that applies customers from firstEpoch. While the roster
+// is unconfirmed, that may repeat a lost change which has taken effect in lostEpoch or later.
+func (c *Catalog) PrepareCustomerMap(customers CustomerMap, firstEpoch, lostEpoch traffic.Epoch) (Change, error) {
+	schema := c.NewestSchema()
+	switch {
+	case schema.Customers.Digest == customers.Digest:
+		return Change{}, nil
+	case c.unconfirmedEpoch != nil && c.FeatureVersion() < ThirdFeatureVersion:
+		return Change{}, fmt.Errorf("%w: while the roster is unconfirmed, a new customer map needs feature version %d; start every coordinator of every shard with this release, and repeat the call",
+			ErrConflict, ThirdFeatureVersion)
+	case c.unconfirmedEpoch != nil:
+		schema.UndatedEpoch = &lostEpoch
+	case schema.FirstEpoch < firstEpoch: // Otherwise the new schema replaces the newest one.
+		schema.UndatedEpoch = nil
+	}
+	schema.Customers = customers
+	return Change{Schema: &schema, FirstEpoch: firstEpoch}, nil
+}
+
+// HasUndatedMap reports whether some of the epochs from first to last may have had a customer map that the catalog dates later.
+func (c *Catalog) HasUndatedMap(first, last traffic.Epoch) bool {
+	return slices.ContainsFunc(c.schemas[c.schemas.findIndex(first):], func(entry fromEpoch[Schema]) bool {
+		undatedEpoch := entry.Value.UndatedEpoch
+		return undatedEpoch != nil && c.hasOtherMap(entry.Value, max(first, *undatedEpoch), min(last, entry.FirstEpoch-1))
+	})
+}
+
+// hasOtherMap reports whether one of the epochs from first to last has another customer map than schema.
+func (c *Catalog) hasOtherMap(schema Schema, first, last traffic.Epoch) bool {
+	return first <= last && slices.ContainsFunc(c.ListSchemas(first, last), func(other Schema) bool { return other.Customers.Digest != schema.Customers.Digest })
+}
+
+// PrepareBackdating returns the change that gives every epoch from first onward the newest schema, unless
+// all have its customer map. lostEpoch is as in PrepareCustomerMap, and may have risen since that call.
+func (c *Catalog) PrepareBackdating(first, lostEpoch traffic.Epoch) Change {
 	newest := c.NewestSchema()
-	if !slices.ContainsFunc(c.SchemasFrom(first), func(schema Schema) bool { return schema.Customers.Digest != newest.Customers.Digest }) {
+	if !c.hasOtherMap(newest, first, noEndEpoch) {
 		return Change{}
+	}
+	if newest.UndatedEpoch != nil {
+		newest.UndatedEpoch = new(max(*newest.UndatedEpoch, lostEpoch))
 	}
 	// An edge compares the newest schema's date with its own, so that entry stays.
 	return Change{MergedDates: &MergedDates{Schemas: timeline[Schema]{{first, newest}, {newest.FirstEpoch, newest}}}}
+}
+
+// limitUndatedMaps returns the schemas, in which no map that was set since the recovery is undated in the epochs that
+// the sender of lost has counted. That shard has copied the lost maps, and so its answers under them stay complete.
+func (c *Catalog) limitUndatedMaps(lost LostChanges) timeline[Schema] {
+	schemas := slices.Clone(c.schemas)
+	for index, entry := range schemas {
+		if entry.Value.UndatedEpoch != nil && entry.FirstEpoch >= lost.FirstEpoch {
+			schemas[index].Value.UndatedEpoch = new(max(*entry.Value.UndatedEpoch, lost.Dates.HighestEpoch+1))
+		}
+	}
+	return schemas
 }

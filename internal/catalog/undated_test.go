@@ -74,3 +74,44 @@ func TestUpdateAfterAPostponedOneIsUndatedForADay(t *testing.T) {
 		}
 	}
 }
+
+func TestCustomerMapIsUndatedUntilAMergeHasItsDate(t *testing.T) {
+	backup := New()
+	applyChange(t, backup, Change{Shards: []Shard{{Number: 0}}, FeatureVersion: ThirdFeatureVersion})
+	setMap := func(c *Catalog, digest uint64, firstEpoch traffic.Epoch) {
+		change, err := c.PrepareCustomerMap(CustomerMap{Digest: digest}, firstEpoch, 15)
+		testkit.RequireNoError(t, err)
+		applyChange(t, c, change)
+	}
+	expectUndated := func(c *Catalog, first, end traffic.Epoch) {
+		t.Helper()
+		for epoch := range traffic.Epoch(50) {
+			if actual := c.HasUndatedMap(epoch, epoch); actual != (first <= epoch && epoch < end) {
+				t.Errorf("HasUndatedMap is %t in epoch %d, expected true only from %d and before %d", actual, epoch, first, end)
+			}
+		}
+	}
+	restored := backup.Clone()
+	applyChange(t, restored, restored.PrepareRecovery(15, 30, 100))
+	setMap(restored, 1, 31)
+	expectUndated(restored, 15, 31)
+
+	backdated := restored.Clone()
+	applyChange(t, backdated, backdated.PrepareBackdating(25, 20))
+	expectUndated(backdated, 20, 25)
+
+	// A later map replaces the pending one, or follows it.
+	for _, firstEpoch := range []traffic.Epoch{31, 40} {
+		confirmed := restored.Clone()
+		applyChange(t, confirmed, Change{ConfirmsRoster: true})
+		setMap(confirmed, 2, firstEpoch)
+		expectUndated(confirmed, 15, 31)
+	}
+	// The other shard has summaries up to epoch 20, and the repeated map or another.
+	for digest, undatedEpoch := range map[uint64]traffic.Epoch{1: 31, 2: 21} {
+		lost, merged := backup.Clone(), restored.Clone()
+		setMap(lost, digest, 18)
+		applyChange(t, merged, merged.PrepareMerge(lost.DescribeLostChanges(backup.Version(), 15, 20)))
+		expectUndated(merged, undatedEpoch, 31)
+	}
+}

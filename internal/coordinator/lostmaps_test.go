@@ -105,6 +105,39 @@ func TestRepeatedMapIsDatedByTheSummariesOfAnyShard(t *testing.T) {
 	}
 }
 
+// testtools-3: no summary dates the repeated map, and the epochs before it were complete under the backup's.
+func TestRepeatedMapWithoutASummaryMarksTheEpochsSinceTheBackup(t *testing.T) {
+	c := startCluster(t, time.Hour, 1)
+	node := c.nodes[0]
+	edge := node.enroll("fra-1")[0]
+	backupEpoch := edge.setCustomerMap(backupMapRows)
+	reverted := *edge
+	c.endEpoch(backupEpoch, midEpoch)
+	edge.connect(0).submitUntil(edge.seal(backupEpoch, 1), accepted)
+	restore := node.takeBackup()
+	lostEpoch := edge.setCustomerMap(lostMapRows)
+	c.endEpoch(lostEpoch, midEpoch)
+	restore()
+	repeatedEpoch := edge.setCustomerMap(lostMapRows)
+	must(node.client.ConfirmRoster(t.Context(), true))
+	c.endEpoch(repeatedEpoch, midEpoch)
+	edge.connect(0).submitUntil(edge.seal(repeatedEpoch, 1), accepted)
+	edge.connect(0).submitUntil(reverted.seal(lostEpoch, 1), accepted)
+	laterEpoch := edge.setCustomerMap(backupMapRows)
+	c.endEpoch(laterEpoch, midEpoch)
+	edge.connect(0).submitUntil(edge.seal(laterEpoch, 1), accepted)
+
+	c.expectCount(lostEpoch, 1)
+	for _, epoch := range []traffic.Epoch{backupEpoch, repeatedEpoch, laterEpoch} {
+		c.expectCompleteCount(newCustomerRequest(""), epoch, 1)
+	}
+	request := newCustomerRequest("")
+	request.Epoch = &lostEpoch
+	if answer := must(node.client.Query(t.Context(), request)); !answer.Partial || !answer.Coverage.IsRosterUnconfirmed {
+		t.Errorf("the answer is %+v, expected roster_unconfirmed for a count under the backup's map", answer)
+	}
+}
+
 // The second shard had copied the correction, and its refusal to take part in a move counted as a failure.
 func TestCorrectionSucceedsWhileEveryShardIsRestored(t *testing.T) {
 	c := startCluster(t, time.Hour, 1, 1)

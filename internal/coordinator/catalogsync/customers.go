@@ -98,13 +98,8 @@ func (a *Admin) commitCustomerMap(ctx context.Context, baseVersion uint64, next 
 		return nil, err
 	}
 	return a.syncer.commitChange(ctx, baseVersion, func(current *catalog.Catalog) (catalog.Change, error) {
-		schema := current.NewestSchema()
-		if schema.Customers.Digest == described.Digest {
-			return catalog.Change{}, nil
-		}
-		schema.Customers = described
 		readyTime := a.member.ReadClock().Add(estimateDistributionTime(current, len(encoded)))
-		return catalog.Change{Schema: &schema, FirstEpoch: traffic.EpochAt(readyTime) + 1}, nil
+		return current.PrepareCustomerMap(described, traffic.EpochAt(readyTime)+1, a.syncer.findLostMapEpoch(current))
 	})
 }
 

@@ -82,7 +82,7 @@ func (s *Syncer) prepareBackdating(current *catalog.Catalog) (change catalog.Cha
 	isUsedEarlier := span != nil && traffic.Epoch(span.First) < newest.FirstEpoch
 	if isUsedEarlier && s.member.Shard == catalog.FirstShard && s.member.IsLeader() && current.FeatureVersion() >= catalog.ThirdFeatureVersion {
 		if first, isKnown := s.findMapEpoch(state, current, traffic.Epoch(span.First)); isKnown && first <= traffic.Epoch(span.Last) {
-			change = current.PrepareBackdating(first)
+			change = current.PrepareBackdating(first, s.findLostMapEpoch(current))
 		}
 	}
 	if change.IsEmpty() && current == state.Catalog && !state.IsRosterUnconfirmed() {
@@ -126,6 +126,24 @@ func (s *Syncer) findMapEpoch(state *store.State, current *catalog.Catalog, used
 		return schema.Customers.Digest == current.NewestSchema().Customers.Digest
 	}
 	return max(cutoff, usedEpoch), s.hasEveryShardCopiedRecovery(current) && !slices.ContainsFunc(current.ListSchemas(0, usedEpoch), hasDigest)
+}
+
+// findLostMapEpoch returns the first epoch in which a customer map that every shard lacks can have taken effect. That follows the summaries
+// of each restored shard. It does not precede the cutoff of an intact one, which LimitCutoff holds while the first shard is unreachable.
+func (s *Syncer) findLostMapEpoch(current *catalog.Catalog) traffic.Epoch {
+	epoch, _ := current.UnconfirmedEpoch()
+	for _, number := range current.ShardNumbers() {
+		for _, member := range current.Shard(number).Members {
+			switch report, _ := s.member.FindRecentReport(member.Name); { // As in isEveryShardRestored, any age will do.
+			case number == s.member.Shard:
+			case report.GetIsRecovering():
+				epoch = max(epoch, traffic.Epoch(report.GetHighestEpoch())+1)
+			default:
+				epoch = max(epoch, traffic.Epoch(report.GetCutoffEpoch()))
+			}
+		}
+	}
+	return epoch
 }
 
 // checkBackdated fails until the change of prepareBackdating is committed, which must precede the first summary.
