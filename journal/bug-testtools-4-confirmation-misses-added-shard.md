@@ -7,4 +7,5 @@
 - **Test:** `TestConfirmationObjectsToAnAddedShardWithoutALeader`.
 - **Cost:** one more header in each call between coordinators.
 - **Rejected:** comparing the client file's URLs with the catalog's members, which would also notice a shard that is wholly down. After a forced recovery the file lists machines that are gone for good, so it would refuse the ordinary case, and teach operators to pass `--ignore-unknown`.
-- **What remains:** nothing in the cluster knows of such a shard while none of its members runs or reaches it. `TestKnownBugConfirmationMissesAnAddedShardThatIsDown` shows that.
+- **A shard that is wholly down, fixed later:** nothing in the cluster knows of it, and its edges dial only its own members. The operator's files do. `init` now writes `shard_count` into the admin's client file, and `fleet confirm` objects while the cluster lists fewer. Unlike the URLs, that number stays right after a forced recovery, because a shard is never removed. `TestConfirmationObjectsToAnAddedShardThatIsDown` and the script with `--down` show it. The cost is a key that the client of release 2b44958 refuses, and an objection to a shard that was created and never started.
+- **What remains:** a confirmation through the HTTP API, or with a client file from before the shard was added, has no source for that shard. `TestKnownBugOutdatedClientFileMissesAnAddedShardThatIsDown` shows that.

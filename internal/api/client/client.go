@@ -93,8 +93,13 @@ func (c *Client) UpdateEdges(ctx context.Context, updates []api.EdgeUpdate) (enr
 }
 
 // ConfirmRoster states that the roster is current after a recovery, and returns it. Unless
-// ignoresUnknown is set, it fails while edges that are not in the roster try to report.
+// ignoresUnknown is set, it fails while edges that are not in the roster try to report, or the cluster lacks a shard.
 func (c *Client) ConfirmRoster(ctx context.Context, ignoresUnknown bool) ([]traffic.Edge, error) {
+	if !ignoresUnknown {
+		if err := c.waitForShardCount(ctx); err != nil {
+			return nil, err
+		}
+	}
 	path := fmt.Sprintf("/edges/confirm?ignore_unknown=%t", ignoresUnknown)
 	return sendChange[[]traffic.Edge](ctx, c, call{method: http.MethodPost, path: path})
 }

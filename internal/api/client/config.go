@@ -19,6 +19,8 @@ type Config struct {
 	Authority string `yaml:"authority,omitempty"`
 	// Token is the read token or the admin token.
 	Token string `yaml:"token,omitempty"`
+	// ShardCount is the number of shards that have been created, or 0. A restore can make the cluster forget some of them.
+	ShardCount int `yaml:"shard_count,omitempty"`
 	// Dial connects to a coordinator. Nil selects TCP.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error) `yaml:"-"`
 }

@@ -204,6 +204,11 @@ func (l layout) writeClusterFiles(directory string, coordinators []Coordinator) 
 		}
 	}
 	saveClient := func(path, tokenFileName string) error {
+		config := config
+		// Only `fleet confirm` reads the key, and release 2b44958 refuses it.
+		if tokenFileName == adminTokenFileName && len(l.Shards) > 1 {
+			config.ShardCount = len(l.Shards)
+		}
 		config.Token = strings.TrimSpace(string(files[tokenFileName]))
 		return configfile.Save(path, config)
 	}

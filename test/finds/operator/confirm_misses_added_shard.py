@@ -2,7 +2,7 @@
 """`fleet confirm` passes while a shard that was added after the backup has no leader, and answers are complete without its edges.
 
 Library: test/finds/operator. Shard 1 is added after the first shard's backup, and takes e2. After the restore only d of
-shard 1 runs. --control takes the backup after shard 1 has registered, and before e2 is enrolled.
+shard 1 runs, or none of its members with --down. --control takes the backup after shard 1 has registered, and before e2 is enrolled.
 """
 from operator_cluster import *
 
@@ -27,7 +27,7 @@ def scenario(cluster):
     for member in "abc":
         shutil.rmtree(cluster.get_data_directory(member))
     cluster.restore_backup("a", "0.backup")
-    cluster.start_members("abcd")
+    cluster.start_members("abc" if "--down" in sys.argv else "abcd")
     cluster.wait_for_members("abc")
     result = cluster.run_client("fleet", "confirm", check=False)
     log_step("fleet confirm:", result.returncode, result.stdout.strip(), result.stderr.strip())
