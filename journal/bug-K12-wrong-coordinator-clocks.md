@@ -23,3 +23,6 @@ The first version bounded an enrollment by the newest summary's own epoch. One s
 **Cost.** An enrollment polls the members, which takes 0.5 s while one is down. One wrong clock can make an edge missing earlier or longer, until an operator corrects its dates.
 
 **What remains.** If every clock that the shard has read is wrong, nothing shows it. A first shard that has never had a summary dates an enrollment by the median.
+`TestKnownBugEnrollmentIsLateIfEveryClockIsAhead` and `TestKnownBugRemovalIsEarlyIfEveryClockIsBehind` show both directions.
+
+Two further witnesses were considered and not built. The shard's newest summary cannot tell a clock that is ahead from an outage or an idle fleet. The client's clock could date an enrollment earlier, but one wrong workstation would then misdate enrollments in a cluster whose clocks all agree, and it does not help a removal.

@@ -9,3 +9,4 @@
 - **Tried and rejected:** leaving the invalid epochs out of the roll-up. It is usually written during the partition, before the shard knows.
 - **Why the rest cannot be fixed:** an edge that never had the map has counted by the previous one, and its summary has no addresses from which to count again.
 - **A late change of region, fixed later:** it is recorded again from the summaries, so retention now waits while a shard cannot reach the first, for up to a day or 4 GiB (see testrecovery-6). That costs this much disk, and about as much history, in a long outage of the first shard. `TestLateChangeOfRegionAppliesAfterTheRetention` shows it.
+- **Expected failures:** `TestKnownBugLateCustomerMapCannotApply`, `TestKnownBugChangeOfRegionCannotApplyAfterADay` and `TestKnownBugRetentionDelayEndsAtTheByteLimit`.

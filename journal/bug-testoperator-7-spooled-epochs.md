@@ -18,7 +18,7 @@ The map applies only from the cutoff, because history has recorded the earlier e
 
 ## Test
 
-`TestRepeatedChangesCoverTheSpooledEpochs`, and the script. `TestRepeatedMapCoversEpochsAfterTheRetention` covers epochs that expire before their spools arrive.
+`TestRepeatedChangesCoverTheSpooledEpochs`, and the script. `TestRepeatedMapCoversEpochsAfterTheRetention` covers epochs that expire before their spools arrive. It passes without the delay of the cutoff, because a sole shard takes no summary that could move its cutoff before the confirmation. `TestSummariesUnderALostMapWaitForItsRepetition` has an intact shard that does, and fails without the delay.
 
 ## Cost
 

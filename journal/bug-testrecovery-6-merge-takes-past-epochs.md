@@ -18,7 +18,7 @@ Retention also waits until history has recorded an epoch under its present roste
 
 ## Remains
 
-The delay ends at a day or 4 GiB, and a day after the restore once the roster is confirmed. It does not apply for a shard that the backup lacks, once the roster is confirmed without it. `TestKnownBugExpiredSummaryCannotFollowAMove` shows the first case. `TestRetentionDelayEndsAtTheByteLimit` covers the limit of bytes, with a lower value.
+The delay ends at a day or 4 GiB, and a day after the restore once the roster is confirmed. It does not apply for a shard that the backup lacks, once the roster is confirmed without it. `TestKnownBugExpiredSummaryCannotFollowAMove` shows the first case, and `TestKnownBugSummaryExpiresBeforeAnAddedShardReturns` the last. `TestKnownBugRetentionDelayEndsAtTheByteLimit` covers the limit of bytes, with a lower value.
 
 ## Test
 

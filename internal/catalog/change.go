@@ -180,6 +180,9 @@ func (c *Catalog) Apply(change Change) error {
 	}
 	if change.MergedDates != nil {
 		c.applyMergedDates(*change.MergedDates)
+		if len(change.MergedDates.Edges) > 0 {
+			c.mergeVersion = c.version
+		}
 		c.lateEdges = slices.Concat(known.lateEdges, c.listDifferences(&known, c.scanUnarchived(), c.version, change.OpenEpoch))
 	}
 	if change.Rollback != nil {

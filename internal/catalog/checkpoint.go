@@ -28,6 +28,7 @@ const (
 type checkpointSettings struct {
 	Format, PartCount, FeatureVersion                        int
 	Version, ContractVersion, SchemaVersion, RecoveryVersion uint64
+	MergeVersion                                             uint64
 	NextEdgeID                                               traffic.EdgeID
 	UnconfirmedEpoch                                         *traffic.Epoch
 	Shards                                                   map[int]Shard
@@ -80,7 +81,7 @@ func (c *Catalog) EncodeCheckpoint() ([][]byte, error) {
 		Version: c.version, ContractVersion: c.contractVersion, SchemaVersion: c.schemaVersion, RecoveryVersion: c.recoveryVersion,
 		NextEdgeID: c.nextEdgeID, UnconfirmedEpoch: c.unconfirmedEpoch, Shards: c.shards, Contracts: c.contracts, Schemas: c.schemas,
 		JoinTokens: c.joinTokens, RegionShards: c.regionShards, RegionEdgeCounts: c.regionEdgeCounts, Moves: c.moves, UndatedUpdates: c.undatedUpdates,
-		Announcement: c.announcement, PrunedEpoch: c.prunedEpoch,
+		Announcement: c.announcement, PrunedEpoch: c.prunedEpoch, MergeVersion: c.mergeVersion,
 	})
 	parallel.Run(len(parts)-1, func(task int) {
 		var records checkpointRecords
@@ -126,6 +127,7 @@ func DecodeCheckpoint(parts [][]byte) (*Catalog, error) {
 	for index := range c.schemas {
 		c.schemas[index].Value.FirstEpoch = c.schemas[index].FirstEpoch
 	}
+	c.mergeVersion = settings.MergeVersion
 	c.editLog = editLog{baseVersion: c.version}
 	c.nextEdgeID, c.unconfirmedEpoch, c.recoveryVersion = settings.NextEdgeID, settings.UnconfirmedEpoch, settings.RecoveryVersion
 	c.regionShards, c.regionEdgeCounts, c.moves = settings.RegionShards, settings.RegionEdgeCounts, settings.Moves

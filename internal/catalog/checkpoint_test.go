@@ -41,6 +41,7 @@ func newFullCatalog(tb testing.TB, joinCount traffic.EdgeID) *Catalog {
 	updated := *c.Edge(joinCount)
 	updated.Directions = 2
 	apply(Change{UpdatedEdges: []Edge{updated}, AnnouncedEpoch: 1})
+	apply(Change{MergedDates: &MergedDates{Edges: []EdgeDates{c.describeDates(joinCount)}}})
 	// A move resets the list of recent edits, which a checkpoint omits.
 	apply(Change{Moves: []Move{{Region: "ams", To: 1, FirstEpoch: epoch + 1, Number: 2}}})
 	return c

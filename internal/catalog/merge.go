@@ -64,6 +64,8 @@ type LostChanges struct {
 	Dates *LostDates `json:"dates,omitempty"`
 	// RevokedTokenHashes has the hashes that rotations have replaced, for the edges of Effect. Release 2b44958 omits it.
 	RevokedTokenHashes map[traffic.EdgeID][][]byte `json:"revoked_token_hashes,omitempty"`
+	// BasePeakPacketRates has their rates at BaseVersion, or at a later enrollment. Release 2b44958 omits it.
+	BasePeakPacketRates map[traffic.EdgeID]float64 `json:"base_peak_packet_rates,omitempty"`
 }
 
 // DescribeLostChanges returns the effect of the changes that follow baseVersion. highestEpoch is the last that has a summary on this shard.
@@ -119,19 +121,27 @@ func (c *Catalog) PrepareMerge(lost LostChanges) Change {
 	} else {
 		c.mergeNewestRecords(lost, &merged)
 	}
-	c.mergeRotations(lost, &merged)
+	c.mergeReplacedValues(lost, &merged)
 	return merged
 }
 
-// mergeRotations replaces each token that lost has revoked, in the edges whose other fields take precedence over lost.
-func (c *Catalog) mergeRotations(lost LostChanges, merged *Change) {
+// mergeReplacedValues replaces each token that lost has revoked, and each peak rate that only
+// lost has changed, in the edges whose other fields take precedence over lost.
+func (c *Catalog) mergeReplacedValues(lost LostChanges, merged *Change) {
 	for _, edge := range lost.Effect.AddedEdges {
 		existing := c.Edge(edge.ID)
 		if existing == nil || existing.IsRemoved() || existing.version <= lost.BaseVersion {
 			continue
 		}
+		updated := Edge{Edge: existing.Edge, Shard: existing.Shard, TokenHash: existing.TokenHash}
 		if slices.ContainsFunc(lost.RevokedTokenHashes[edge.ID], func(hash []byte) bool { return bytes.Equal(hash, existing.TokenHash) }) {
-			merged.UpdatedEdges = append(merged.UpdatedEdges, Edge{Edge: existing.Edge, Shard: existing.Shard, TokenHash: edge.TokenHash})
+			updated.TokenHash = edge.TokenHash
+		}
+		if baseRate, exists := lost.BasePeakPacketRates[edge.ID]; exists && existing.PeakPacketRate == baseRate && existing.Name == edge.Name {
+			updated.PeakPacketRate = edge.PeakPacketRate
+		}
+		if updated.Edge != existing.Edge || !bytes.Equal(updated.TokenHash, existing.TokenHash) {
+			merged.UpdatedEdges = append(merged.UpdatedEdges, updated)
 		}
 	}
 }

@@ -1,8 +1,8 @@
 package catalog
 
 import (
-	"fmt"
 	"cmp"
+	"fmt"
 	"slices"
 
 	"github.com/rivermark/sketchmon/internal/traffic"

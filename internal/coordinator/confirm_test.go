@@ -93,8 +93,20 @@ func restoreBeforeAddedShard(t *testing.T) *testCluster {
 	return c
 }
 
-// testtools-4
-func TestKnownBugConfirmationMissesAnAddedShardThatIsDown(t *testing.T) {
+// testtools-4: the last node's client has the file that provision.AddShard wrote.
+func TestConfirmationObjectsToAnAddedShardThatIsDown(t *testing.T) {
+	c := restoreBeforeAddedShard(t)
+	c.endEpoch(firstEpoch+3, midEpoch)
+	config := c.nodes[len(c.nodes)-1].client.Config()
+	config.URLs = c.nodes[0].client.Config().URLs
+	c.nodes[0].client.Close()
+	c.nodes[0].client = must(client.New(config))
+	c.nodes[0].expectObjection("shard_count 2")
+	must(c.nodes[0].client.ConfirmRoster(t.Context(), true))
+}
+
+// testtools-4, with a client file from before the shard was added.
+func TestKnownBugOutdatedClientFileMissesAnAddedShardThatIsDown(t *testing.T) {
 	c := restoreBeforeAddedShard(t)
 	c.endEpoch(firstEpoch+3, midEpoch)
 	if _, err := c.nodes[0].client.ConfirmRoster(t.Context(), false); err != nil {
@@ -301,5 +313,28 @@ func TestMergeRepeatsTheRotationOfAChangedEdge(t *testing.T) {
 	}
 	if actual := must(first.client.Roster(ctx))[0].PeakPacketRate; actual != 2000 {
 		t.Errorf("fra-1 has the peak packet rate %g, expected 2000", actual)
+	}
+}
+
+// A merge dropped the lost peak rate of an edge that had changed in any way since the restore.
+func TestMergeRepeatsThePeakRateOfAChangedEdge(t *testing.T) {
+	c := startCluster(t, 0, 1, 1)
+	ctx, first, second := t.Context(), c.nodes[0], c.nodes[1]
+	first.enroll("fra-1", "fra-2", "fra-3")
+	updateEdges := func(updates ...api.EdgeUpdate) { must(first.client.UpdateEdges(ctx, updates)) }
+	updateEdges(api.EdgeUpdate{Name: "fra-3", PeakPacketRate: 100})
+	updateEdges(api.EdgeUpdate{Name: "fra-3", PeakPacketRate: 200})
+	restore := first.takeBackup()
+	updateEdges(api.EdgeUpdate{Name: "fra-1", PeakPacketRate: 1000}, api.EdgeUpdate{Name: "fra-2", PeakPacketRate: 1000}, api.EdgeUpdate{Name: "fra-3", PeakPacketRate: 1000})
+	must(second.client.Roster(ctx)) // copies the catalog
+	second.stop()
+	restore()
+	updateEdges(api.EdgeUpdate{Name: "fra-1", TokenHash: pki.HashToken("later")}, api.EdgeUpdate{Name: "fra-2", PeakPacketRate: 2000}, api.EdgeUpdate{Name: "fra-3", PeakPacketRate: 100})
+	c.mergeAndConfirm(second)
+	roster := must(first.client.Roster(ctx))
+	for index, expected := range []float64{1000, 2000, 100} {
+		if actual := roster[index].PeakPacketRate; actual != expected {
+			t.Errorf("%s has the peak packet rate %g, expected %g", roster[index].Name, actual, expected)
+		}
 	}
 }

@@ -8,9 +8,11 @@ import (
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/api"
+	"github.com/rivermark/sketchmon/internal/setup/provision"
 	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/testkit"
 	"github.com/rivermark/sketchmon/internal/traffic"
+	"github.com/rivermark/sketchmon/proto/ingestpb"
 )
 
 // The tests of this file return a lost or late change after the retention of its epochs.
@@ -71,18 +73,67 @@ func TestSummaryFollowsAMoveAfterTheRetention(t *testing.T) {
 	}
 }
 
-// K1, more than a day after the restore.
-func TestKnownBugExpiredSummaryCannotFollowAMove(t *testing.T) {
-	c := startCluster(t, 30*time.Second, 1, 1)
-	c.nodes[0].restoreAge = 25 * time.Hour
-	c.acknowledgeMovedEpoch().passRetention(0, firstEpoch)
+// expectExpiredSummaries lets the first epochs of edge, which has moved to the stopped second shard, expire on the first before that shard returns.
+func (c *testCluster) expectExpiredSummaries(edge *testEdge) {
+	edge.passRetention(0, firstEpoch)
 	c.endEpoch(firstEpoch+5, midEpoch)
 	c.nodes[0].waitForCutoff(firstEpoch)
 	c.mergeAndConfirm(c.nodes[1])
 	answer := c.nodes[1].countRange(traffic.DstPort, "443", firstEpoch)
 	if !answer.Partial || answer.Total >= 5 {
-		t.Fatalf("the answer is %+v; if it has the 5 packets of the minute, the bug is gone: make this a regression test", answer)
+		c.t.Fatalf("the answer is %+v; if it has the 5 packets of the minute, the bug is gone: make this a regression test", answer)
 	}
+}
+
+// K1, more than a day after the restore.
+func TestKnownBugExpiredSummaryCannotFollowAMove(t *testing.T) {
+	c := startCluster(t, 30*time.Second, 1, 1)
+	c.nodes[0].restoreAge = 25 * time.Hour
+	c.expectExpiredSummaries(c.acknowledgeMovedEpoch())
+}
+
+// K1, after a confirmation without a shard that the backup lacks.
+func TestKnownBugSummaryExpiresBeforeAnAddedShardReturns(t *testing.T) {
+	c := startCluster(t, 30*time.Second, 1)
+	first := c.nodes[0]
+	edge := first.enroll("fra-1")[0]
+	restore := first.takeBackup()
+	c.startNodes(must(provision.AddShard(c.directory, describeShard(t, 1, 1))))
+	c.waitForRoster(1)
+	first.moveRegion("fra", 1, firstEpoch)
+	c.nodes[1].stop()
+	restore()
+	must(first.client.ConfirmRoster(t.Context(), true))
+	c.endEpoch(firstEpoch, midEpoch)
+	edge.connect(0).submitUntil(edge.seal(firstEpoch, 1), accepted)
+	c.expectExpiredSummaries(edge)
+}
+
+// testoperator-7: an intact shard that lacks the map accepts the summaries under it, and so could pass the retention before the map is repeated.
+func TestSummariesUnderALostMapWaitForItsRepetition(t *testing.T) {
+	c := startCluster(t, 30*time.Second, 1, 1)
+	first, second := c.nodes[0], c.nodes[1]
+	edge := first.enroll("fra-1", "ams-1")[1]
+	c.waitForRoster(2)
+	restore := first.takeBackup()
+	second.stop()
+	epoch := edge.setCustomerMap(lostMapRows)
+	restore()
+	second.start()
+	c.waitUntilReady()
+	c.endEpoch(epoch, midEpoch)
+	edge.waitForConfiguration(1, (*ingestpb.Configuration).GetIsUnconfirmed)
+	edge.connect(1).submitUntil(edge.seal(epoch, 1), accepted)
+	edge.passRetention(1, epoch)
+	second.expectRetained(epoch)
+	edge.setCustomerMap(lostMapRows)
+	edge.waitForConfiguration(1, func(configuration *ingestpb.Configuration) bool {
+		return configuration.Schemas[0].CustomerMapDigest == edge.customerMapDigest
+	})
+	must(first.client.ConfirmRoster(t.Context(), true))
+	c.endEpoch(epoch+5, midEpoch)
+	second.waitForCutoff(epoch)
+	c.expectMinuteCount(newCustomerRequest("ams"), 5)
 }
 
 // testoperator-7.
@@ -138,24 +189,73 @@ func TestMergeRetainsTheCountsOfRenumberedCustomers(t *testing.T) {
 	c.expectMinuteCount(query.Request{Dimension: traffic.CustomerDstPort, Keys: []string{"B+443"}, Region: "fra"}, 111)
 }
 
-// K28. The second shard counts under the former region while it cannot reach the first.
-func TestLateChangeOfRegionAppliesAfterTheRetention(t *testing.T) {
-	c := startCluster(t, 30*time.Second, 1, 1)
+// countWithoutChange stops the first shard after applyChange, and makes the second, which lacks that change, accept five epochs of ams-1.
+func (c *testCluster) countWithoutChange(applyChange func(first *testNode)) {
 	first, second := c.nodes[0], c.nodes[1]
 	edge := first.enroll("fra-1", "ams-1")[1]
 	c.waitForRoster(2)
 	second.stop()
-	must(first.client.UpdateEdges(t.Context(), []api.EdgeUpdate{{Name: "ams-1", Region: "lhr"}}))
+	applyChange(first)
 	first.stop()
 	second.start()
 	c.waitUntilReady()
 	c.endEpoch(firstEpoch, midEpoch)
 	edge.connect(1).submitUntil(edge.seal(firstEpoch, 1), accepted)
 	edge.passRetention(1, firstEpoch)
+}
+
+func changeRegion(first *testNode) {
+	must(first.client.UpdateEdges(first.cluster.t.Context(), []api.EdgeUpdate{{Name: "ams-1", Region: "lhr"}}))
+}
+
+// K28. The second shard counts under the former region while it cannot reach the first.
+func TestLateChangeOfRegionAppliesAfterTheRetention(t *testing.T) {
+	c := startCluster(t, 30*time.Second, 1, 1)
+	first, second := c.nodes[0], c.nodes[1]
+	c.countWithoutChange(changeRegion)
 	second.expectRetained(firstEpoch)
 	first.start()
 	c.waitUntilReady()
 	c.endEpoch(firstEpoch+5, midEpoch)
 	second.waitForCutoff(firstEpoch)
 	c.expectMinuteCount(newRegionRequest("lhr"), 5)
+}
+
+// K28, more than a day after the change.
+func TestKnownBugChangeOfRegionCannotApplyAfterADay(t *testing.T) {
+	c := startCluster(t, 30*time.Second, 1, 1)
+	first, second := c.nodes[0], c.nodes[1]
+	c.countWithoutChange(changeRegion)
+	c.endEpoch(traffic.EpochAt((firstEpoch + 1).Start().Add(24*time.Hour)), midEpoch)
+	second.waitForCutoff(firstEpoch)
+	first.start()
+	c.waitUntilReady()
+	c.expectLateGap(newRegionRequest("lhr"))
+}
+
+// K28: the edge has counted under the former map.
+func TestKnownBugLateCustomerMapCannotApply(t *testing.T) {
+	c := startCluster(t, time.Hour, 1, 1)
+	c.countWithoutChange(func(first *testNode) { must(first.client.SetCustomers(t.Context(), []byte(backupMapRows))) })
+	c.nodes[0].start()
+	c.waitUntilReady()
+	c.expectLateGap(newCustomerRequest("ams"))
+}
+
+// expectLateGap fails if request counts all five epochs of countWithoutChange, once the second shard has the change.
+func (c *testCluster) expectLateGap(request query.Request) {
+	c.t.Helper()
+	request.Start, request.End = firstEpoch.Start(), (firstEpoch + 5).Start()
+	var answer *query.Answer
+	testkit.WaitUntil(c.t, func() (err error) {
+		if answer, err = c.nodes[0].client.Query(c.t.Context(), request); err == nil && !slices.ContainsFunc(answer.Coverage.Missing, func(gap query.Gap) bool {
+			return gap.Reason == traffic.ReasonConfigurationMismatch || gap.Reason == traffic.ReasonNotRecorded
+		}) {
+			err = fmt.Errorf("the answer is %+v; if it has the 5 packets, the bug is gone: make this a regression test", answer)
+		}
+		return err
+	})
+	if answer.Total >= 5 {
+		c.t.Errorf("the answer is %+v, expected fewer than 5 packets beside its gap", answer)
+	}
 }

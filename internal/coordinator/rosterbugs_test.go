@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/rivermark/sketchmon/internal/testkit"
 	"github.com/rivermark/sketchmon/internal/traffic"
 	"github.com/rivermark/sketchmon/proto/ingestpb"
 )
@@ -37,6 +38,21 @@ func TestKnownBugEnrollmentIsLateIfEveryClockIsAhead(t *testing.T) {
 	c.setSkews(0)
 	edge.connect(0).submit(edge.seal(firstEpoch+3, 10), accepted)
 	if answer := must(node.queryPort(firstEpoch + 3)); answer.Partial {
+		t.Fatalf("the answer is %+v; if it names fra-2, the bug is gone: make this a regression test", answer)
+	}
+}
+
+// K12, with no right clock.
+func TestKnownBugRemovalIsEarlyIfEveryClockIsBehind(t *testing.T) {
+	c := startCluster(t, time.Hour, 1)
+	node := c.nodes[0]
+	edge := node.enroll("fra-1", "fra-2")[0]
+	c.endEpoch(firstEpoch+6, midEpoch)
+	c.setSkews(-time.Minute)
+	testkit.RequireNoError(t, node.client.RemoveEdges(t.Context(), []string{"fra-2"}))
+	c.setSkews(0)
+	edge.connect(0).submitUntil(edge.seal(firstEpoch+5, 10), accepted)
+	if answer := must(node.queryPort(firstEpoch + 5)); answer.Partial {
 		t.Fatalf("the answer is %+v; if it names fra-2, the bug is gone: make this a regression test", answer)
 	}
 }

@@ -30,9 +30,10 @@ func (s *Syncer) describeOwnership(state *store.State) (current ownership) {
 		return current
 	}
 	current.number = state.Catalog.FindOwnershipNumber(s.member.Shard)
-	// A merge can also give an edge a region of another shard.
+	// A merge can also give an edge a region of another shard. This shard may copy it together with its confirmation.
+	current.amendmentVersion = state.Catalog.MergeVersion()
 	if state.IsRosterUnconfirmed() {
-		current.amendmentVersion = state.Catalog.AmendmentVersion()
+		current.amendmentVersion = max(current.amendmentVersion, state.Catalog.AmendmentVersion())
 	}
 	return current
 }

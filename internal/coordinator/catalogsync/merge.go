@@ -81,8 +81,7 @@ func (s *Syncer) sendLostChanges(ctx context.Context, current *catalog.Catalog, 
 	} else if isRecovered {
 		current.ExtendLostDates(&lost, alteredEpoch)
 	}
-	revokedHashes, err := s.member.Store.ReadRevokedTokenHashes(lost.Effect.AddedEdges)
-	lost.RevokedTokenHashes = revokedHashes
+	err = s.member.Store.DescribeReplacedValues(&lost)
 	encoded, err := peer.EncodeJSON(lost, err)
 	if err != nil {
 		return err

@@ -16,7 +16,8 @@ import (
 )
 
 // The shard has not reached the first one, so it delays its cutoff until the summaries before the target exceed maxDelayedBytes.
-func TestRetentionDelayEndsAtTheByteLimit(t *testing.T) {
+// This shows an open part of K1 and K28: a late change can no longer apply to the summaries that then expire.
+func TestKnownBugRetentionDelayEndsAtTheByteLimit(t *testing.T) {
 	const (
 		shard        = catalog.FirstShard + 1
 		firstEpoch   = traffic.Epoch(1e8)

@@ -62,22 +62,25 @@ func (s *Store) FindRecoveryAfter(baseVersion uint64) (epoch traffic.Epoch, isFo
 	return epoch, isFound, s.checkRead(err)
 }
 
-// ReadRevokedTokenHashes returns, for each of edges, the hashes other than its TokenHash that the stored changes have given it.
-func (s *Store) ReadRevokedTokenHashes(edges []catalog.Edge) (map[traffic.EdgeID][][]byte, error) {
+// DescribeReplacedValues sets the RevokedTokenHashes and the BasePeakPacketRates of lost from the stored changes.
+func (s *Store) DescribeReplacedValues(lost *catalog.LostChanges) error {
 	newestHashes := map[traffic.EdgeID][]byte{}
-	for _, edge := range edges {
+	for _, edge := range lost.Effect.AddedEdges {
 		newestHashes[edge.ID] = edge.TokenHash
 	}
-	revoked := map[traffic.EdgeID][][]byte{}
-	err := scanChanges(s.db.Load(), 0, func(change catalog.Change, _ int) error {
+	lost.RevokedTokenHashes, lost.BasePeakPacketRates = map[traffic.EdgeID][][]byte{}, map[traffic.EdgeID]float64{}
+	return s.checkRead(scanChanges(s.db.Load(), 0, func(change catalog.Change, _ int) error {
 		for _, edge := range slices.Concat(change.AddedEdges, change.UpdatedEdges) {
-			if newest, isListed := newestHashes[edge.ID]; isListed && !bytes.Equal(edge.TokenHash, newest) {
-				revoked[edge.ID] = append(revoked[edge.ID], edge.TokenHash)
+			newest, isListed := newestHashes[edge.ID]
+			if isListed && !bytes.Equal(edge.TokenHash, newest) {
+				lost.RevokedTokenHashes[edge.ID] = append(lost.RevokedTokenHashes[edge.ID], edge.TokenHash)
+			}
+			if _, hasRate := lost.BasePeakPacketRates[edge.ID]; isListed && (!hasRate || change.Version <= lost.BaseVersion) {
+				lost.BasePeakPacketRates[edge.ID] = edge.PeakPacketRate
 			}
 		}
 		return nil
-	})
-	return revoked, s.checkRead(err)
+	}))
 }
 
 // readRecovery returns the unfinished recovery of db, or nil. Package replica writes the generation.
