@@ -10,3 +10,4 @@
 - **Why the rest cannot be fixed:** an edge that never had the map has counted by the previous one, and its summary has no addresses from which to count again.
 - **A late change of region, fixed later:** it is recorded again from the summaries, so retention now waits while a shard cannot reach the first, for up to a day or 4 GiB (see testrecovery-6). That costs this much disk, and about as much history, in a long outage of the first shard. `TestLateChangeOfRegionAppliesAfterTheRetention` shows it.
 - **Expected failures:** `TestKnownBugLateCustomerMapCannotApply`, `TestKnownBugChangeOfRegionCannotApplyAfterADay` and `TestKnownBugRetentionDelayEndsAtTheByteLimit`.
+- **What failed:** the test of the day timed out in half of its loaded runs. After its jump of the clock, history recorded 8,640 new epochs before it recorded the first one again with its summary, and the cutoff waited for that. The summary now arrives before that epoch's first record.

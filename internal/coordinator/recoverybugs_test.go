@@ -199,7 +199,8 @@ func (c *testCluster) countWithoutChange(applyChange func(first *testNode)) {
 	first.stop()
 	second.start()
 	c.waitUntilReady()
-	c.endEpoch(firstEpoch, midEpoch)
+	// Before the deadline, so that history's first record has the summary. A second one would wait until history has reached the clock.
+	c.endEpoch(firstEpoch, 0)
 	edge.connect(1).submitUntil(edge.seal(firstEpoch, 1), accepted)
 	edge.passRetention(1, firstEpoch)
 }
