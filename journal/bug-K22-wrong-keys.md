@@ -30,7 +30,7 @@ Both counted each packet, since the [overlap check](bug-inputs-9-tunnel-and-unde
 
 An edge that lists WireGuard and another interface makes one route query for each peer in each epoch. The kernel's reply has the private key, which the edge overwrites and never decodes. An interface that was created in another namespace sends from there, which it does not state, so it is refused if this namespace routes a peer through a listed interface.
 
-A VXLAN device without `dev` or `remote` had the same fault. The remotes in its forwarding database are now looked up likewise, as a case of `TestRefusesTunnelWithInterfaceThatCarriesIt` shows. A tunnel in user space, or one whose endpoints come from each packet's metadata, states none, and still counts twice. `TestKnownBugUserSpaceTunnelCountsTwiceBesideItsCarrier` and `TestKnownBugTunnelWithoutEndpointIsAcceptedBesideItsCarrier` show that.
+A VXLAN device without `dev` or `remote` had the same fault. The remotes in its forwarding database are now looked up likewise, as a case of `TestRefusesTunnelWithInterfaceThatCarriesIt` shows. [Other tunnels](bug-testlast-2-tunnel-carriers.md) followed.
 
 ## Not fixed
 
@@ -40,5 +40,3 @@ A VXLAN device without `dev` or `remote` had the same fault. The remotes in its 
 | Cilium's direct server return, after the SYN | The packet does not name the service. Two services with one backend give the same bytes. Only a table of connections could tell, and an edge lacks the SYN of a connection that is older than it, or that sFlow did not sample. |
 
 `TestKnownBugTunnelKeysDependOnStateOutsideThePacket` shows them.
-
-**testlast-2 (open).** The tester of the last fixes showed that a VXLAN is still accepted beside its underlay, and counts 1,600 packets for 800, if its forwarding entries use `nhid` or `via`, or a rule selects the route by the source address. No fix was tried. `test/finds/inputs/vxlan_forwarding_database.py` is the expected failure.

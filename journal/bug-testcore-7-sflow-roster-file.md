@@ -24,9 +24,13 @@ To the edge, a lost file is a first start, or the documented way to retire an ex
 
 My first version found the input by a type assertion in `edge.Run`. Every Go test passed, and the script still failed: the agent wraps its inputs. The roster is now a field of the configuration.
 
+A shard lacked the copy if the region had moved to it since the old edge stopped. Its leader now reads the blob from the edge's former shards, the latest first, with a call that every release serves (`TestNewShardTakesExportersFromTheLatestFormerShard`). A copy on the first shard would also survive a move, but a replaced edge of any shard would then deliver nothing while the first is down. Now only one that has yet to report to its new shard waits, and only for a former one. So does an edge of a moved region at its upgrade from 2b44958.
+
 ## What stays
 
-A shard lacks the copy if the region has moved to it since the old edge stopped, or if it was restored from an earlier backup in that time. A copy on the first shard would survive a move, but a replaced edge of any shard would then deliver nothing while the first is down.
+- The copy is absent or old if the shard was restored from an earlier backup while the edge was stopped. Nothing else has it then.
+- It is old if the region has moved back to a shard in that time, and the edge had learned an exporter on the other. A blob has no date by which to choose.
+- A leader of 2b44958 has no such call, and the edge then stops holding its summaries, as `TestEdgeRestoresExportersBeforeItReplacesThem` shows. It takes the copy from the next upgraded leader. That matters only if the edges were upgraded before their coordinators, against the documented order. To keep holding would make such an edge deliver nothing under coordinators that never had a copy.
 
 ## Test and cost
 

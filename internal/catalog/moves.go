@@ -78,6 +78,16 @@ func (r *roster) ListOwners(id traffic.EdgeID, epoch traffic.Epoch) (shards []in
 	return slices.Compact(shards)
 }
 
+// ListOwnersUntil returns the shards that have a record of the edge with the given ID that starts by epoch, the latest first.
+func (r *roster) ListOwnersUntil(id traffic.EdgeID, epoch traffic.Epoch) (shards []int) {
+	for _, record := range slices.Backward(r.listRecords(id)) {
+		if record.FirstEpoch <= epoch && !slices.Contains(shards, record.Shard) {
+			shards = append(shards, record.Shard)
+		}
+	}
+	return shards
+}
+
 // ListMoves returns the committed moves by region and FirstEpoch.
 func (r *roster) ListMoves() (moves []Move) {
 	for _, region := range slices.Sorted(maps.Keys(r.moves)) {

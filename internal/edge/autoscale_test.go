@@ -267,8 +267,12 @@ func TestHostShutsDownWhileItsJoinIsPending(t *testing.T) {
 			h.change(func() { h.roster.losesReplies, h.roster.isDown = true, isDown })
 			h.start()
 			h.sleepUntil(12)
-			if err := h.stop(true); (err != nil) != isDown || !h.roster.lastJoin.GetHasEnded() {
-				t.Errorf("Run returned %v after the request %v, expected the host's end, and an error: %t", err, h.roster.lastJoin, isDown)
+			err := h.stop(true)
+			h.mutex.Lock()
+			lastJoin := h.roster.lastJoin
+			h.mutex.Unlock()
+			if (err != nil) != isDown || !lastJoin.GetHasEnded() {
+				t.Errorf("Run returned %v after the request %v, expected the host's end, and an error: %t", err, lastJoin, isDown)
 			}
 			// The next boot is another edge, and sends an end that did not arrive.
 			h.change(func() { h.roster.losesReplies, h.roster.isDown = false, false })

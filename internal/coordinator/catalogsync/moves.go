@@ -218,6 +218,12 @@ func (s *Syncer) ForwardSummary(ctx context.Context, owner int, data []byte, isL
 	return s.member.ReadShardWithin(owner, forwardTimeout).SubmitSummary(ctx, request)
 }
 
+// ReadShardBlob implements ingest.Shards.
+func (s *Syncer) ReadShardBlob(ctx context.Context, number int, name string) ([]byte, error) {
+	blob, err := s.member.ReadShard(number).ReadBlob(ctx, &peerpb.BlobName{Name: name})
+	return blob.GetData(), err
+}
+
 // CheckReported implements ingest.Shards.
 func (s *Syncer) CheckReported(ctx context.Context, id traffic.EdgeID, epoch traffic.Epoch) error {
 	state := s.member.Store.State()

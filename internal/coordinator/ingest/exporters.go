@@ -10,6 +10,7 @@ import (
 
 	"github.com/rivermark/sketchmon/internal/coordinator/edgerpc"
 	"github.com/rivermark/sketchmon/internal/coordinator/store"
+	"github.com/rivermark/sketchmon/internal/traffic"
 	"github.com/rivermark/sketchmon/proto/ingestpb"
 )
 
@@ -40,9 +41,13 @@ func (s *Server) syncExporters(ctx context.Context, request *ingestpb.SyncExport
 	switch {
 	case err != nil:
 	case request.Exporters == nil:
+		if len(blob.Data) == 0 {
+			blob.Data, err = s.readFormerCopy(ctx, edge.ID, blob.Name)
+		}
 		// A new leader may not have applied the last write. Replacing this version proves that it is the newest.
-		response.Exporters = blob.Data
-		err = s.replaceBlob(ctx, blob)
+		if response.Exporters = blob.Data; err == nil {
+			err = s.replaceBlob(ctx, blob)
+		}
 	case !bytes.Equal(request.Exporters, blob.Data):
 		blob.Data = request.Exporters
 		err = s.replaceBlob(ctx, blob)
@@ -51,6 +56,23 @@ func (s *Server) syncExporters(ctx context.Context, request *ingestpb.SyncExport
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}
 	return response, nil
+}
+
+// readFormerCopy returns the data of the named blob on the latest of an edge's former shards that has any.
+func (s *Server) readFormerCopy(ctx context.Context, id traffic.EdgeID, name string) ([]byte, error) {
+	for _, number := range s.config.Store.State().Catalog.ListOwnersUntil(id, traffic.EpochAt(s.config.Now())) {
+		if number == s.config.Shard {
+			continue
+		}
+		data, err := s.config.Shards.ReadShardBlob(ctx, number, name)
+		if err != nil {
+			return nil, fmt.Errorf("read the exporters of edge %d from its former shard %d: %w", id, number, err)
+		}
+		if len(data) > 0 {
+			return data, nil
+		}
+	}
+	return nil, nil
 }
 
 // replaceBlob commits the data of blob, unless the stored one has another version.

@@ -37,6 +37,8 @@ type Shards interface {
 	ForwardSummary(ctx context.Context, owner int, data []byte, isLive bool) (*peerpb.SummaryOutcome, error)
 	// CheckReported fails unless the owner of epoch has a summary of the edge, or had one before its retention ended.
 	CheckReported(ctx context.Context, id traffic.EdgeID, epoch traffic.Epoch) error
+	// ReadShardBlob returns the data of a blob of the shard with the given number, which is empty if it has none.
+	ReadShardBlob(ctx context.Context, number int, name string) ([]byte, error)
 	// ReachCatalogVersion returns a state whose catalog is at least as new as the sender's.
 	ReachCatalogVersion(context.Context, *peerpb.Sender) (*store.State, error)
 }

@@ -34,7 +34,7 @@ func TestKnownBugLossIsRevealedAfterItsEpoch(t *testing.T) {
 	requireBuggyEpochs(t, describeEpochs(replayEpochs(NewReceiver(Config{}, nil), 4, undersampled)), "cccd")
 }
 
-// testcore-7: the edge's region moves between the loss of its data directory and its next start, so its shard has no copy.
+// testcore-7: between the loss of the edge's data directory and its next start, its shard is restored from a backup without the copy.
 func TestKnownBugShardWithoutCopyForgetsDeadExporter(t *testing.T) {
 	healthy := buildSteadySeries(testAgent, 1, 0, 31)
 	assertEpochs(t, "with the copy", replayEpochs(startReceiver(t, Config{}, exportTwoExporters(t, otherAgent)), 3, healthy), "mmm", 20_000)
