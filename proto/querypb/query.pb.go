@@ -900,6 +900,7 @@ type ScopeRun struct {
 	SplitLoss            float64                `protobuf:"fixed64,13,opt,name=split_loss,json=splitLoss,proto3" json:"split_loss,omitempty"`
 	SplitExcess          float64                `protobuf:"fixed64,14,opt,name=split_excess,json=splitExcess,proto3" json:"split_excess,omitempty"`
 	Excess               float64                `protobuf:"fixed64,15,opt,name=excess,proto3" json:"excess,omitempty"`
+	SplitLossVariance    float64                `protobuf:"fixed64,16,opt,name=split_loss_variance,json=splitLossVariance,proto3" json:"split_loss_variance,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -1039,6 +1040,13 @@ func (x *ScopeRun) GetExcess() float64 {
 	return 0
 }
 
+func (x *ScopeRun) GetSplitLossVariance() float64 {
+	if x != nil {
+		return x.SplitLossVariance
+	}
+	return 0
+}
+
 var File_querypb_query_proto protoreflect.FileDescriptor
 
 const file_querypb_query_proto_rawDesc = "" +
@@ -1147,7 +1155,7 @@ const file_querypb_query_proto_rawDesc = "" +
 	"\vepoch_count\x18\x05 \x01(\x03R\n" +
 	"epochCount\x12%\n" +
 	"\x0eexcess_packets\x18\x0f \x01(\x04R\rexcessPackets\x12+\n" +
-	"\x11unsampled_packets\x18\x06 \x01(\x04R\x10unsampledPackets\"\x87\x04\n" +
+	"\x11unsampled_packets\x18\x06 \x01(\x04R\x10unsampledPackets\"\xb7\x04\n" +
 	"\bScopeRun\x12\x1b\n" +
 	"\trow_count\x18\x01 \x01(\rR\browCount\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\x01R\x06weight\x12\x12\n" +
@@ -1165,7 +1173,8 @@ const file_querypb_query_proto_rawDesc = "" +
 	"\n" +
 	"split_loss\x18\r \x01(\x01R\tsplitLoss\x12!\n" +
 	"\fsplit_excess\x18\x0e \x01(\x01R\vsplitExcess\x12\x16\n" +
-	"\x06excess\x18\x0f \x01(\x01R\x06excessB.Z,github.com/rivermark/sketchmon/proto/querypbb\x06proto3"
+	"\x06excess\x18\x0f \x01(\x01R\x06excess\x12.\n" +
+	"\x13split_loss_variance\x18\x10 \x01(\x01R\x11splitLossVarianceB.Z,github.com/rivermark/sketchmon/proto/querypbb\x06proto3"
 
 var (
 	file_querypb_query_proto_rawDescOnce sync.Once

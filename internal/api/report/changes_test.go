@@ -280,7 +280,7 @@ func (b splitBackend) Query(_ context.Context, request query.Request) (*query.An
 	}
 	answer.Results = []query.Result{{Key: "1", Estimate: 500}, {Key: "2", Estimate: 10}}
 	answer.Rows = []aggregate.Row{buildExactRow(500), buildExactRow(10)}
-	answer.Rows[0].Scope.SplitExcess, answer.Rows[1].Scope.SplitLoss = 500, 500
+	answer.Rows[0].Scope.SplitExcess, answer.Rows[1].Scope.SplitLoss.Value = 500, 500
 	return answer, nil
 }
 

@@ -56,7 +56,7 @@ func findMaxSplitDifference(counts answerPair, changes *Changes, order Order) (m
 	}
 	for index, result := range counts.period.Results {
 		current, earlier, scale := &counts.period.Rows[index], &counts.baseline.Rows[index], changes.BaselineScale
-		above, below := current.Scope.SplitLoss+scale*earlier.Scope.SplitExcess, current.Scope.SplitExcess+scale*earlier.Scope.SplitLoss
+		above, below := current.Scope.SplitLoss.Value+scale*earlier.Scope.SplitExcess, current.Scope.SplitExcess+scale*earlier.Scope.SplitLoss.Value
 		if difference := current.Estimate.Value - scale*earlier.Estimate.Value; above+below > 0 && !isListed[result.Key] {
 			maxDifference = max(maxDifference, order.weigh(difference+above), order.weigh(difference-below))
 		}

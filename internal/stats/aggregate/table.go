@@ -109,10 +109,9 @@ func (t *Table) Lookup(keys traffic.KeyRange, measure traffic.Measure) Row {
 // completeRow sets the Scope and the Tuple of a row that has its Keys and its Estimate.
 func (t *Table) completeRow(row *Row, measure traffic.Measure) {
 	row.Scope = t.selectEstimator().findScope(*row, measure)
-	loss := t.possibleLoss.sumRange(row.Keys, measure)
-	row.Scope.SplitLoss, row.Scope.SplitExcess = loss.Value, t.possibleExcess.sumRange(row.Keys, measure).Value
+	row.Scope.SplitLoss, row.Scope.SplitExcess = t.possibleLoss.sumRange(row.Keys, measure), t.possibleExcess.sumRange(row.Keys, measure).Value
 	row.Scope.Excess += row.Scope.SplitExcess
-	row.Scope.Loss = row.Scope.Loss.Add(loss)
+	row.Scope.Loss = row.Scope.Loss.Add(row.Scope.SplitLoss)
 	if row.Keys.First.IsDigest() {
 		if tuple, isListed := t.Dictionary[row.Keys.First]; isListed {
 			row.Tuple = &tuple

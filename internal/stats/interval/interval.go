@@ -43,6 +43,10 @@ func (e Estimate) Add(other Estimate) Estimate {
 	return Estimate{e.Value + other.Value, e.Variance + other.Variance}
 }
 
+func (e Estimate) subtractPart(part Estimate) Estimate {
+	return Estimate{max(e.Value-part.Value, 0), max(e.Variance-part.Variance, 0)}
+}
+
 // Interval bounds a count.
 type Interval struct{ Lower, Upper float64 }
 
@@ -67,7 +71,8 @@ type Scope struct {
 	// Excess bounds what was counted and was not on the wire, all of which may have belonged to any one key.
 	Excess float64
 	// SplitLoss and SplitExcess are the parts of Loss and Excess from source prefixes that span several geolocation records.
-	SplitLoss, SplitExcess float64
+	SplitLoss   Estimate
+	SplitExcess float64
 	// Collision bounds the error that other keys add to an estimate from a count sketch.
 	Collision float64
 	// Total is the sum over all keys. With Loss, it limits every bound.
@@ -104,7 +109,7 @@ func (s Scope) Add(other Scope) Scope {
 		Loss:                 s.Loss.Add(other.Loss),
 		Undecided:            s.Undecided.Add(other.Undecided),
 		Excess:               s.Excess + other.Excess,
-		SplitLoss:            s.SplitLoss + other.SplitLoss,
+		SplitLoss:            s.SplitLoss.Add(other.SplitLoss),
 		SplitExcess:          s.SplitExcess + other.SplitExcess,
 		Collision:            s.Collision + other.Collision,
 		Total:                s.Total + other.Total,
@@ -114,8 +119,14 @@ func (s Scope) Add(other Scope) Scope {
 
 // ExcludeUndecided returns the parameters of a key that can own no part of Undecided.
 func (s Scope) ExcludeUndecided() Scope {
-	s.Loss = Estimate{max(s.Loss.Value-s.Undecided.Value, 0), max(s.Loss.Variance-s.Undecided.Variance, 0)}
-	s.Undecided = Estimate{}
+	s.Loss, s.Undecided = s.Loss.subtractPart(s.Undecided), Estimate{}
+	return s
+}
+
+// ExcludeSplit returns the parameters under which a split prefix belongs to the record that has most of its addresses.
+func (s Scope) ExcludeSplit() Scope {
+	s.Loss, s.SplitLoss = s.Loss.subtractPart(s.SplitLoss), Estimate{}
+	s.Excess, s.SplitExcess = max(s.Excess-s.SplitExcess, 0), 0
 	return s
 }
 

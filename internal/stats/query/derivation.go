@@ -150,8 +150,7 @@ func (e *Engine) planDerivation(p *plan, request *Request) error {
 		return fmt.Errorf("%w: %w", ErrInvalidKey, err)
 	}
 	p.Derivation.Dimension = request.Dimension
-	// A flood from a split prefix would be in no lower bound, and so fire no alert.
-	p.Derivation.BoundsSplitPrefixes = !request.IsAlert && !request.IsTotalOnly
+	p.Derivation.BoundsSplitPrefixes = !request.IsTotalOnly
 	for i, condition := range filter {
 		if condition.Field.HasIPv6Values() {
 			return NewBadRequest("a filter on %s needs a pull", condition.Field.Name)

@@ -295,6 +295,7 @@ func TestRankingStatesWhatASplitPrefixCanHide(t *testing.T) {
 			{Request{Dimension: traffic.SrcASN, Limit: 2}, 0},
 			{Request{Dimension: traffic.SrcASN, Limit: 3}, 70},
 			{Request{Dimension: traffic.SrcASN, Limit: 3, Measure: traffic.Bytes}, 7000},
+			{Request{Dimension: traffic.SrcASN, Limit: 3, IsAlert: true}, 70},
 			{Request{Dimension: traffic.SrcASN}, 0},
 			{Request{Dimension: traffic.SrcASN, Region: "a"}, 50},
 			{Request{Dimension: traffic.SrcPrefix, Filters: inSystem2}, 50},
@@ -307,6 +308,13 @@ func TestRankingStatesWhatASplitPrefixCanHide(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+func TestAlertHasTheSplitPrefixesBesideItsBounds(t *testing.T) {
+	results := mustQuery(t, buildSplitFleet(t, 2), Request{Dimension: traffic.SrcASN, Keys: []string{"1", "2"}, IsAlert: true}).Results
+	if formatResults(results) != "1=150 2=20" || results[0].SplitExcess != 50 || results[1].SplitLoss != 50 || results[1].Uncounted != 0 {
+		t.Errorf("the results are %+v, expected the majority's bounds, and 50 packets that may move from system 1 to system 2", results)
 	}
 }
 

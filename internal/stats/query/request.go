@@ -168,6 +168,8 @@ type Result struct {
 	IsUnknown bool `json:"unknown_key,omitempty"`
 	// Uncounted is the part of Upper that stands for lost or ambiguous packets, and so does not average out over epochs.
 	Uncounted float64 `json:"-"`
+	// SplitLoss and SplitExcess are as in interval.Scope. The bounds allow for them unless Request.IsAlert is set.
+	SplitLoss, SplitExcess float64 `json:"-"`
 }
 
 // RegionAnswer is the share of one region in an Answer.

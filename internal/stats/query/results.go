@@ -45,7 +45,11 @@ func (e *Engine) buildResults(p *plan, ranking aggregate.Ranking, target *Target
 		if !isUnknown {
 			key = e.formatKey(p, row.Keys)
 		}
-		row.Scope = p.narrowScope(row.Scope, key)
+		splitLoss, splitExcess := row.Scope.SplitLoss.Value, row.Scope.SplitExcess
+		// A flood from a split prefix would be in no lower bound, and so fire no alert.
+		if row.Scope = p.narrowScope(row.Scope, key); p.isAlert {
+			row.Scope = row.Scope.ExcludeSplit()
+		}
 		row.Scope.MayBeReplaced = mayRefine && row.Scope.IsUnlisted()
 		targets := make([]Target, 0, 2)
 		if target != nil {
@@ -62,6 +66,7 @@ func (e *Engine) buildResults(p *plan, ranking aggregate.Ranking, target *Target
 			results[i] = p.boundRow(row, ranking, targets)
 		}
 		results[i].Key, results[i].IsUnknown = key, isUnknown
+		results[i].SplitLoss, results[i].SplitExcess = splitLoss, splitExcess
 		results[i].IsBelowResolution = results[i].IsBelowResolution && !isUnknown
 	}
 	return results
