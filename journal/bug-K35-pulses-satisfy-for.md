@@ -10,6 +10,10 @@
 
 **Second pass.** A `for` above a minute counted no windows, so pulses still satisfied it. It now has the query of a `for` of one minute, whose windows only show the breaks (`TestPulsesDoNotSatisfyForAboveAMinute`). The edges report such a rule's rises for up to a minute, as for a shorter one.
 
-**Open.** A short burst that rises too little on each edge still fires nothing, as `TestExpectedFailureThinBurstFiresNothing` shows. An edge cannot tell its part of such a burst from noise, so finding it needs every edge to report every key in every window.
+**Open.** A short burst fires nothing if it is spread over edges with much ordinary traffic (`TestKnownBugSpreadBurstFiresNothing`), or needs that of other edges (`TestKnownBugBurstThatNeedsTheTrafficOfOtherEdgesFiresNothing`). An edge cannot tell its part of such a burst from noise in time, or has no part in it.
 
-**testfloods-2 (open).** The tester of the fix of testrules-3 showed that pulses of 4 s in 10 satisfy `for: 30s` after 80 s, if the key has 0.3 to 0.5 times the threshold between them. Release 2b44958 fires too, after 50 s. By reading, the edge raises its baseline and stops reporting the slots between the pulses, and the leader takes that unreported traffic to fill the gaps. No fix was tried. That of testrules-3 stays, since without it a steady flood fires 70 s late, which is worse. `test/finds/alerts/pulses_over_traffic_satisfy_for.py` is the expected failure.
+I tried edges without a baseline, which report every key over 1/32 of the threshold all the time. Both bursts then fire. But one calm key on four edges causes 4,600 reports in two minutes, in place of none. The leader's 65,536 slots for a rule hold 80 s of only 82 such keys, and the reports would displace the rises that are retained for an outage. That loses other alerts, and still misses a burst over more edges, so it was not kept. Sending each epoch's table by slot would find every burst at the boundary, but multiplies a table of 4 MB by up to 10.
+
+The former expected failure, a rise from 0.95 to 1.12 times the threshold, fired nothing in that trial either: 400 samples cannot prove it. It could not have shown a fix, and was replaced.
+
+The pulses over ordinary traffic are in [testfloods-2](bug-testfloods-2-pulses-over-traffic.md).

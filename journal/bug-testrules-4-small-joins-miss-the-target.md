@@ -13,3 +13,14 @@ The tester of the fix of [testtools-7](bug-testtools-7-joins-have-no-budget.md) 
 **What remains.** Under a fixed budget, and in a fleet's first two epochs, such hosts still miss targets (`TestKnownBugSmallJoinsMissTheTargetsUnderAFixedBudget`). A host's rate is fixed before its first packet, so a small host cannot be told from a large one, and budgets take precedence over targets. Undoing the earlier fix would pass a fixed budget up to 9 times again, which is worse.
 
 **Rejected by reasoning.** Giving each shard the whole unused budget lets hosts on several shards spend it several times. It would not help twelve hosts on one shard either.
+
+## Two further attempts
+
+Each removes the guess of a host's load under a fixed budget, and neither was kept.
+
+| A host is assumed to get | Fixes | Breaks |
+| --- | --- | --- |
+| Its stated peak | The large joins of K36 | Eight small hosts in a quiet region get weight 29 for 5.7, in a fleet that uses a fifth of its budget. |
+| No more than the envelope, in a warm fleet | The small joins | Twelve hosts beside one like them take 4.2 times the budget. |
+
+The planner has the same inputs for small and large hosts, and the weight that meets the targets for the first passes the budget for the second. Only a rate that changes within an epoch could serve both, which a summary cannot state. In 24 cases with one and two shards, today's weights kept a fixed budget for joins within `surge_share` and `surge_growth`, at up to 0.98 times. A low `--peak-packet-rate` on the token tells the planner that its hosts are small.

@@ -1394,7 +1394,7 @@ components:
         alerts: {type: array, items: {$ref: "#/components/schemas/Alert"}}
         config_version: {type: integer, description: The number of changes of the configuration.}
         configured_at: {$ref: "#/components/schemas/Time"}
-        notified_epochs: {type: object, additionalProperties: {type: object, additionalProperties: {type: integer}}, description: "The last epoch of each recent alert that is no longer listed, by rule and key."}
+        notified_epochs: {type: object, additionalProperties: {type: object, additionalProperties: {type: integer}}, description: "The last epoch of each alert of the last day that is no longer listed, by rule and key."}
         delivery_error: {type: string}
         runs: {type: object, additionalProperties: {type: object, additionalProperties: {type: array, items: {type: object, required: [first, last], properties: {first: {type: integer}, last: {type: integer}}}}}, description: "For each rule with `for` and each key, the `first` and `last` of the recent consecutive epochs past the threshold."}
         revisions: {type: object, additionalProperties: {type: integer}, description: The revision of each recent epoch when the rules last evaluated it.}
@@ -1476,6 +1476,25 @@ components:
         skipped_epoch: {$ref: "#/components/schemas/Epoch", description: The last epoch that was reported too late to be evaluated. It is set for 10 minutes from `skipped_at`.}
         skipped_at: {$ref: "#/components/schemas/Time"}
         first_shardless_epoch: {$ref: "#/components/schemas/Epoch", description: The first of the consecutive epochs up to `epoch` whose answers lacked a shard.}
+        seen_summaries: {$ref: "#/components/schemas/EpochCounts"}
+        evaluated_summaries: {$ref: "#/components/schemas/EpochCounts"}
+        scan:
+          description: The epochs whose minutes the rule has yet to evaluate. It is stored, and not returned.
+          type: object
+          required: [next_epoch, last_epoch]
+          properties:
+            next_epoch: {type: integer}
+            last_epoch: {type: integer}
+            lowered_epoch: {type: integer}
+            due_at: {$ref: "#/components/schemas/Time"}
+            arrival: {type: object, required: [first_epoch, epoch, time], properties: {first_epoch: {type: integer}, epoch: {type: integer}, time: {$ref: "#/components/schemas/Time"}}}
+    EpochCounts:
+      description: The summaries that a rule has seen in each epoch, from `last_epoch` backwards. It is stored, and not returned.
+      type: object
+      required: [last_epoch, counts]
+      properties:
+        last_epoch: {type: integer}
+        counts: {type: array, items: {type: integer}}
     Alert:
       description: An alert without `resolved_at` is firing. It has either `above` and `clear_below`, or `below` and `clear_above`.
       type: object
@@ -1496,6 +1515,7 @@ components:
         filters: {type: object, additionalProperties: {type: string}, description: Those of the rule.}
         fired_epoch: {$ref: "#/components/schemas/Epoch", description: The epoch whose count or window fired the alert.}
         noticed_at: {$ref: "#/components/schemas/Time", description: "Set in a late alert: when its epoch was evaluated."}
+        minute_mean: {type: boolean, description: Set in a late alert whose rates are the means of the minute that begins with `epoch`.}
         region: {type: string}
         edge: {type: string}
         loss_edges: {type: array, description: "Set in an alert about lost packets: the edges that have lost the most.", items: {type: string}}

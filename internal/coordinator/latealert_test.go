@@ -2,11 +2,13 @@ package coordinator_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/coordinator/alert"
+	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/testkit"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
@@ -61,4 +63,51 @@ func TestSummaryThatIsTooLateGivesTheRulesOfItsEdgeAnError(t *testing.T) {
 	edges[1].connect(1).submitUntil(edges[1].seal(firstEpoch+1, 1), accepted)
 	waitForErrors(firstEpoch+200, "FleetAmsEdge")
 	advanceTo(firstEpoch + 270)
+}
+
+// K32: history has the flood, in a minute that no rule read.
+func TestFloodThatArrivesAfterTheRetentionFiresLate(t *testing.T) {
+	c := startCluster(t, 30*time.Minute, 1, 1)
+	ctx, node := t.Context(), c.nodes[0]
+	edges := append(node.enroll("fra-1"), node.enroll("ams-1")...)
+	fleet, ams, fra := httpsRule, httpsRule, httpsRule
+	fleet.Name, fleet.Key, ams.Name, ams.Region, fra.Name, fra.Region = "Fleet", "", "Ams", "ams", "Fra", "fra"
+	must(node.client.SetAlerts(ctx, alert.Config{Rules: []alert.Rule{fleet, ams, fra}}))
+	waitForRules := func(isExpected func(name string, state alert.State) bool) {
+		t.Helper()
+		testkit.WaitUntil(t, func() error {
+			state, err := node.client.Alerts(ctx)
+			if err == nil && (!isExpected("Fleet", state) || !isExpected("Ams", state) || !isExpected("Fra", state)) {
+				err = fmt.Errorf("the evaluations are %+v, and the alerts %+v", state.Evaluations, state.Alerts)
+			}
+			return err
+		})
+	}
+	advanceTo := func(epoch traffic.Epoch) {
+		t.Helper()
+		c.endEpoch(epoch, midEpoch)
+		for index, edge := range edges {
+			edge.connect(index).submitUntil(edge.seal(epoch, 1), accepted)
+		}
+		waitForRules(func(name string, state alert.State) bool { return state.Evaluations[name].Epoch == epoch })
+	}
+	for offset := range traffic.Epoch(4) {
+		advanceTo(firstEpoch + 100*offset)
+	}
+	flood := firstEpoch + 12
+	start := flood.Start().Truncate(time.Minute)
+	edges[1].connect(1).submitUntil(edges[1].seal(flood, 1200), accepted)
+	testkit.WaitUntil(t, func() error {
+		answer, err := node.client.Query(ctx, query.Request{Dimension: traffic.DstPort, Start: start, End: start.Add(time.Minute)})
+		if err == nil && answer.Total != 1200 {
+			err = fmt.Errorf("history has %g packets, expected 1200", answer.Total)
+		}
+		return err
+	})
+	advanceTo(firstEpoch + 304)
+	waitForRules(func(name string, state alert.State) bool {
+		return (name != "Fra") == slices.ContainsFunc(state.Alerts, func(fired alert.Alert) bool {
+			return fired.Rule == name && fired.IsLate() && fired.Key == "443" && fired.Since.Equal(start) && fired.Estimate == 20
+		})
+	})
 }

@@ -116,7 +116,18 @@ func (c *alertChecker) checkFiring(f audit.Firing) error {
 		return nil
 	}
 	// A restored shard may have an older region of a host.
-	if count := c.countPackets(rule, firedEpoch, len(c.losses) > 0, isCountable)[f.Key]; count <= floodThreshold {
+	countKey := func(epoch traffic.Epoch) float64 {
+		return c.countPackets(rule, epoch, len(c.losses) > 0, isCountable)[f.Key]
+	}
+	// A late alert from history states the mean of a minute.
+	const minuteEpochCount = traffic.Epoch(time.Minute / traffic.EpochDuration)
+	var minuteMean float64
+	if f.IsLate && firedEpoch%minuteEpochCount == 0 && rule.Dimension != traffic.DstAddr {
+		for offset := range minuteEpochCount {
+			minuteMean += countKey(firedEpoch+offset) / float64(minuteEpochCount)
+		}
+	}
+	if count := max(countKey(firedEpoch), minuteMean); count <= floodThreshold {
 		return fmt.Errorf("rule %s has fired for %q at %.0f packets", f.Rule, f.Key, count)
 	}
 	// A restore can erase the summary that has a missing edge's last rate.

@@ -38,6 +38,8 @@ type evaluator struct {
 	// isInterrupted reports whether the windows show a break in the epoch of an alert. It is needed only with the rule's For.
 	isInterrupted func(Alert) bool
 	rule          Rule
+	// isPulling is set if no pushed table can answer the rule.
+	isPulling bool
 }
 
 // evaluateRule applies the newest epoch, also if it was applied before, since a late summary can have revised it.
@@ -64,6 +66,7 @@ func (e evaluator) evaluateRule(ctx context.Context, now time.Time) (traffic.Epo
 		return 0, err
 	}
 	e.state.Evaluations[e.rule.Name] = last.advanceTo(candidates, now)
+	e.recordSummaries(candidates)
 	alerts, err := e.listPastThreshold(candidates)
 	for _, alert := range e.selectHeld(alerts) {
 		if index := e.state.findAlert(alert); index < 0 || !e.state.Alerts[index].IsFiring() {

@@ -1,7 +1,6 @@
 package alert_test
 
 import (
-	"context"
 	"slices"
 	"strings"
 	"testing"
@@ -10,8 +9,6 @@ import (
 	"github.com/rivermark/sketchmon/internal/catalog"
 	"github.com/rivermark/sketchmon/internal/coordinator/alert"
 	"github.com/rivermark/sketchmon/internal/customer"
-	"github.com/rivermark/sketchmon/internal/stats/pull"
-	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/stats/standing"
 	"github.com/rivermark/sketchmon/internal/testkit"
 	"github.com/rivermark/sketchmon/internal/traffic"
@@ -63,38 +60,52 @@ func TestKnownBugFloodUnderALostMapFiresForNoCustomerOrTheWrongOne(t *testing.T)
 	}
 }
 
-// failedPullQuerier reports a timeout of the pull for edge 2 wherever that edge is missing.
-type failedPullQuerier struct{ *cluster }
-
-func (q failedPullQuerier) Query(ctx context.Context, request query.Request) (*query.Answer, error) {
-	answer, err := q.cluster.Query(ctx, request)
-	if err != nil {
-		return nil, err
-	}
-	for index, gap := range answer.Coverage.Missing {
-		if gap.Edge == "2" {
-			answer.Coverage.Missing[index].Reason = pull.ReasonTimeout
+// K35: the windows of each burst have 1.8 times the threshold, and the mean of its epoch is under it.
+func TestKnownBugBurstThatNeedsTheTrafficOfOtherEdgesFiresNothing(t *testing.T) {
+	for idleFactor, isExpected := range map[float64]bool{0: true, 0.79: false} {
+		f := newDetectorFleet(t, 0, time.Second, 0)
+		f.idleEdgeCount, f.idleFactor = fleetEdgeCount-1, idleFactor
+		ordinaryFactor := 0.8 - idleFactor
+		f.sendTraffic(33*time.Second, ordinaryFactor)
+		f.sendTraffic(1500*time.Millisecond, ordinaryFactor+1)
+		if f.sendTraffic(17*time.Second, ordinaryFactor); (f.findVictim().Rule != "") != isExpected {
+			t.Errorf("with %g times the threshold on other edges the alert is %+v; if the burst has fired, the bug is gone: make this a regression test", idleFactor, f.findVictim())
 		}
 	}
-	return answer, nil
 }
 
-// K33: a restore erases the summary of edge 1, which has the flood. The alert stays firing unless the idle edge 2 fails the pull of that epoch.
-func TestKnownBugPulledAlertClearsAfterARestoreIfAnEdgeFailsThePull(t *testing.T) {
-	for idleRate, expectedFiringCount := range map[float64]int{0: 1, missing: 0} {
-		c := newCluster(t, alert.Config{Rules: []alert.Rule{portRule}})
-		c.leader = alert.NewManager(failedPullQuerier{c}, c)
-		unreachable := newEdgeEpoch(0, missing, 0)
-		unreachable.missingReason = traffic.ReasonShardUnreachable
-		if c.stepEach(newEdgeEpoch(0, 500, 0), unreachable); len(c.listFiring()) != 1 {
-			t.Fatalf("the alerts are %+v before the restore, expected one firing", c.loadState().Alerts)
+// K35: each edge takes most of the burst to tell its quarter from the noise of the key's ordinary traffic.
+func TestKnownBugSpreadBurstFiresNothing(t *testing.T) {
+	f := newDetectorFleet(t, 0, time.Second, 0)
+	f.sendTraffic(33*time.Second, 0.8)
+	f.sendTraffic(1500*time.Millisecond, 1.6)
+	if f.sendTraffic(17*time.Second, 0.8); f.findVictim().Rule != "" {
+		t.Error("a burst over four edges has fired, so the bug is gone: make this a regression test")
+	}
+}
+
+// K32: the flood is too thin for a rise, and its edge sends no table of that age.
+func TestKnownBugFloodBeyondTheReachOfAPullFiresNothing(t *testing.T) {
+	for delay, isExpected := range map[time.Duration]bool{10 * time.Minute: true, 20 * time.Minute: false} {
+		f := newPullingFleet(t)
+		f.runNewLeader(1)
+		f.hasLateSummary, f.now = true, f.now.Add(delay)
+		if f.runNewLeader(2); (len(f.listLateAlerts()) > 0) != isExpected {
+			t.Errorf("after %s the late alerts are %+v; if there is one, the bug is gone: make this a regression test", delay, f.listLateAlerts())
 		}
-		erased, later := newEdgeEpoch(0, missing, idleRate), newEdgeEpoch(0, missing, 0)
-		erased.missingReason, erased.isPulled, later.missingReason, later.isPulled = traffic.ReasonNoSummary, true, traffic.ReasonNoSummary, true
-		c.epochs[0], c.epochs[1] = erased, erased
-		if c.stepEach(later, later); len(c.listFiring()) != expectedFiringCount {
-			t.Errorf("with idleRate %g, %d alerts fire, expected %d; if the alert outlasts the failed pull, the bug is gone: make this a regression test",
-				idleRate, len(c.listFiring()), expectedFiringCount)
+	}
+}
+
+// testfloods-2: the reports cannot show that the key was under the threshold between the pulses.
+func TestKnownBugPulsesSatisfyForIfNoWindowProvesTheirGaps(t *testing.T) {
+	for name, test := range map[string]struct{ factor, idleFactor float64 }{
+		"0.9 times the threshold on their edge":  {0.9, 0},
+		"0.5 times the threshold on other edges": {0.01, 0.5},
+	} {
+		f := newDetectorFleet(t, 0, time.Second, 30*time.Second)
+		f.idleEdgeCount, f.idleFactor = fleetEdgeCount-1, test.idleFactor
+		if f.sendPulses(test.factor); f.findVictim().Rule == "" {
+			t.Errorf("pulses beside %s fire nothing, so the bug is gone: make this a regression test", name)
 		}
 	}
 }

@@ -40,7 +40,7 @@ func hasTransientGap(answer *query.Answer) bool {
 	return slices.ContainsFunc(answer.Coverage.Missing, func(gap query.Gap) bool { return pull.IsTransient(gap.Reason) })
 }
 
-// advanceTo returns the evaluation of answer, without an error.
+// advanceTo returns the evaluation of answer, without an error. The scan of skipped epochs includes a further minute, which may expire before its turn.
 func (e Evaluation) advanceTo(answer *query.Answer, now time.Time) Evaluation {
 	epoch := answer.Epoch
 	if now.Sub(e.SkippedAt) >= lateAlertDuration {
@@ -48,10 +48,14 @@ func (e Evaluation) advanceTo(answer *query.Answer, now time.Time) Evaluation {
 	}
 	if lastExpired := min(traffic.EpochAt(now)-lateEpochCount, epoch) - 1; e.Epoch != 0 && e.Epoch < lastExpired {
 		e.SkippedEpoch, e.SkippedAt = lastExpired, now
+		e.Scan.addEpochs(e.Epoch+1, lastExpired+minuteEpochCount, now)
 	}
 	// A shard that is cut off accepts its summaries on time, so it reports no LateArrival.
 	if e.FirstShardlessEpoch != 0 && IsTooLate(e.FirstShardlessEpoch, now) && epoch > e.Epoch {
 		e.SkippedEpoch, e.SkippedAt = max(e.SkippedEpoch, min(traffic.EpochAt(now)-lateEpochCount, e.Epoch)), now
+		if !answer.Coverage.LacksShard() {
+			e.Scan.addEpochs(e.FirstShardlessEpoch, e.SkippedEpoch+minuteEpochCount, now)
+		}
 	}
 	if e.FirstShardlessEpoch = cmp.Or(e.FirstShardlessEpoch, epoch); !answer.Coverage.LacksShard() {
 		e.FirstShardlessEpoch = 0
@@ -65,14 +69,16 @@ func IsTooLate(epoch traffic.Epoch, now time.Time) bool {
 	return epoch <= traffic.EpochAt(now)-lateEpochCount
 }
 
-// LateArrival has the last epoch and the last arrival of some summaries that cannot be evaluated. It is zero without any.
+// LateArrival has the first and last epoch, and the last arrival, of some summaries whose epochs cannot be evaluated. It is zero without any.
 type LateArrival struct {
-	Epoch traffic.Epoch
-	Time  time.Time
+	FirstEpoch traffic.Epoch `json:"first_epoch"`
+	Epoch      traffic.Epoch `json:"epoch"`
+	Time       time.Time     `json:"time"`
 }
 
 // Merge returns the LateArrival of the summaries of both.
 func (a LateArrival) Merge(other LateArrival) LateArrival {
+	a.FirstEpoch = min(cmp.Or(a.FirstEpoch, other.FirstEpoch), cmp.Or(other.FirstEpoch, a.FirstEpoch))
 	if a.Epoch = max(a.Epoch, other.Epoch); other.Time.After(a.Time) {
 		a.Time = other.Time
 	}
@@ -88,7 +94,8 @@ func (s *State) recordLateArrival(rule Rule, arrival LateArrival, now time.Time)
 	if arrival.IsExpired(now) || evaluation.FirstEpoch == 0 || arrival.Epoch < evaluation.FirstEpoch {
 		return
 	}
-	arrival = arrival.Merge(LateArrival{evaluation.SkippedEpoch, evaluation.SkippedAt})
+	evaluation.Scan.addArrival(arrival)
+	arrival = arrival.Merge(LateArrival{Epoch: evaluation.SkippedEpoch, Time: evaluation.SkippedAt})
 	evaluation.SkippedEpoch, evaluation.SkippedAt = arrival.Epoch, arrival.Time
 	s.Evaluations[rule.Name] = evaluation
 }
@@ -194,12 +201,18 @@ func (e evaluator) evaluateLateEpoch(ctx context.Context, epoch traffic.Epoch, n
 		return 0, err
 	} else if err != nil {
 		// The epoch is stored, so it is beyond the reach of a pull, or of the retention of the scope's shard.
-		if evaluation := e.state.Evaluations[e.rule.Name]; errors.Is(err, query.ErrNotFound) && !errors.Is(err, query.ErrEmptyScope) {
+		// Its revision counts all scopes, and the rule may have evaluated every summary of its own.
+		evaluation := e.state.Evaluations[e.rule.Name]
+		expired, isExpired := errors.AsType[expiredPullError](err)
+		isEvaluated := isExpired && expired.summaryCount <= evaluation.EvaluatedSummaries.findCount(epoch)
+		if errors.Is(err, query.ErrNotFound) && !errors.Is(err, query.ErrEmptyScope) && !isEvaluated {
 			evaluation.SkippedEpoch, evaluation.SkippedAt = max(evaluation.SkippedEpoch, epoch), now
+			evaluation.Scan.addEpochs(epoch, epoch, epoch.End())
 			e.state.Evaluations[e.rule.Name] = evaluation
 		}
 		return math.MaxUint64, err
 	}
+	e.recordSummaries(candidates)
 	if loss := e.describeLoss(candidates); !e.rule.IsBelow() && loss.Upper > loss.Above {
 		e.fireLate(loss, now)
 	}

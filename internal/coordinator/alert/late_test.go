@@ -1,6 +1,8 @@
 package alert_test
 
 import (
+	"context"
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -184,6 +186,29 @@ func TestPulsesDoNotSatisfyForAboveAMinute(t *testing.T) {
 	}
 }
 
+// sendPulses sends 5 times the threshold for 4 s of each of 12 epochs, and factor times between them.
+func (f *detectorFleet) sendPulses(factor float64) {
+	f.sendTraffic(33*time.Second, factor)
+	for range 12 {
+		f.sendTraffic(4*time.Second, 5)
+		f.sendTraffic(6*time.Second, factor)
+	}
+}
+
+// testfloods-2
+func TestPulsesOverOrdinaryTrafficDoNotSatisfyFor(t *testing.T) {
+	for _, idleEdgeCount := range []int{0, fleetEdgeCount - 1} {
+		f := newDetectorFleet(t, 0, time.Second, 30*time.Second)
+		f.idleEdgeCount = idleEdgeCount
+		if f.sendPulses(0.5); f.findVictim().Rule != "" {
+			t.Errorf("with %d idle edges, pulses over half of the threshold have fired %+v", idleEdgeCount, f.findVictim())
+		}
+		if f.sendTraffic(53*time.Second, 2.5) == 0 {
+			t.Errorf("with %d idle edges, a lasting flood after the pulses has not fired", idleEdgeCount)
+		}
+	}
+}
+
 // No window proves such a flood, so only its epochs can fire it.
 func TestFloodJustOverTheThresholdSatisfiesFor(t *testing.T) {
 	for seed := range uint64(10) {
@@ -192,31 +217,6 @@ func TestFloodJustOverTheThresholdSatisfiesFor(t *testing.T) {
 		if f.sendTraffic(43*time.Second, 1.2) == 0 {
 			t.Errorf("seed %d: four epochs at 1.2 times the threshold have not fired", seed)
 		}
-	}
-}
-
-// This test shows an open bug, K35, and fails once that is fixed.
-func TestExpectedFailureThinBurstFiresNothing(t *testing.T) {
-	f := newDetectorFleet(t, 0, time.Second, 0)
-	// On each edge, the burst is under a quarter more than the key's ordinary traffic.
-	f.sendTraffic(33*time.Second, 0.95)
-	f.sendTraffic(2*time.Second, 1.12)
-	if f.sendTraffic(17*time.Second, 0.95); f.findVictim().Rule != "" {
-		t.Error("a burst that rises little on each edge has fired, so the bug is gone: make this a regression test")
-	}
-}
-
-// K32
-func TestExpectedFailureFloodThatArrivesAfterHalfAnHourFiresNothing(t *testing.T) {
-	c := newCluster(t, alert.Config{Rules: []alert.Rule{portRule}})
-	c.stepEach(newEdgeEpoch(0), newEdgeEpoch(missing))
-	for range 200 {
-		c.elapsed += 10 * time.Second
-		c.stepEach(newEdgeEpoch(0))
-	}
-	c.backfill(1, newEdgeEpoch(500))
-	if c.stepEach(newEdgeEpoch(0)); len(c.loadState().Alerts) > 0 {
-		t.Error("the late flood has fired, so the bug is gone: make this a regression test")
 	}
 }
 
@@ -233,6 +233,60 @@ func TestShardThatIsAbsentForHalfAnHourGivesTheRuleAnError(t *testing.T) {
 		c.stepEach(newEdgeEpoch(0, 0))
 		if actual := c.loadState().Evaluations[portRule.Name]; strings.Contains(actual.Error, "too late") != expected || actual.FirstShardlessEpoch != 0 {
 			t.Errorf("after %d epochs without a shard, the evaluation is %+v; expected an error: %t", epochCount, actual, expected)
+		}
+	}
+}
+
+// pullingFleet refuses the pulls that are out of reach. Edge 4 has a flood in lateEpoch, and is missing there until hasLateSummary is set.
+type pullingFleet struct {
+	*detectorFleet
+	lateEpoch      traffic.Epoch
+	hasLateSummary bool
+}
+
+func newPullingFleet(t *testing.T) *pullingFleet {
+	f := newDetectorFleet(t, 0, 0, 0)
+	return &pullingFleet{detectorFleet: f, lateEpoch: traffic.EpochAt(f.now) - 1}
+}
+
+func (f *pullingFleet) Query(ctx context.Context, request query.Request) (*query.Answer, error) {
+	answer, err := f.detectorFleet.Query(ctx, request)
+	switch {
+	case err != nil:
+		return nil, err
+	case len(request.Filters) > 0 && f.now.Sub(answer.Start) > traffic.PullWindow:
+		return nil, query.ErrNotFound
+	case answer.Epoch != f.lateEpoch:
+		answer.Results = nil
+	case !f.hasLateSummary:
+		answer.Results, answer.Partial = nil, true
+		answer.Coverage = query.Coverage{CoveredCount: 3, CoveredIDs: "1-3", Missing: []query.Gap{{Edge: "4", Reason: traffic.ReasonNoSummary}}}
+	}
+	return answer, nil
+}
+
+// runNewLeader takes the steps of one epoch, while lateEpoch has revision.
+func (f *pullingFleet) runNewLeader(revision uint64) {
+	manager := alert.NewManager(f, f.cluster)
+	manager.Cluster = f
+	manager.ListRevisions = func(context.Context, traffic.Epoch, traffic.Epoch) map[traffic.Epoch]uint64 {
+		return map[traffic.Epoch]uint64{f.lateEpoch: revision}
+	}
+	for range traffic.EpochDuration / alert.StepInterval {
+		testkit.RequireNoError(f, errors.Join(manager.Step(f.Context(), f.now), manager.RunPull(f.Context())))
+		f.now = f.now.Add(alert.StepInterval)
+	}
+}
+
+// testlast-3: the revision of an epoch also rises with the summaries of other scopes.
+func TestEpochBeyondAPullIsAnErrorOnlyIfItsScopeHasGainedASummary(t *testing.T) {
+	for _, hasLateSummary := range []bool{false, true} {
+		f := newPullingFleet(t)
+		f.runNewLeader(1)
+		f.hasLateSummary, f.now = hasLateSummary, f.now.Add(20*time.Minute)
+		f.runNewLeader(2)
+		if state := f.readState(); state.Revisions[f.lateEpoch] != 2 || strings.Contains(state.Evaluations["Victim"].Error, "too late") != hasLateSummary {
+			t.Errorf("with hasLateSummary %t, the revisions are %v and the evaluations %+v", hasLateSummary, state.Revisions, state.Evaluations)
 		}
 	}
 }

@@ -78,11 +78,15 @@ func NewManager(querier Querier, store Store) *Manager {
 	}
 }
 
-// State returns the rules and alerts, without the secrets of URLs.
+// State returns the rules and alerts, without the secrets of URLs and the fields of an Evaluation that only Step reads.
 func (m *Manager) State(ctx context.Context) (State, error) {
 	state, _, err := m.loadState(ctx)
 	for index, text := range state.Alertmanagers {
 		state.Alertmanagers[index] = httpurl.Redact(text)
+	}
+	for name, evaluation := range state.Evaluations {
+		evaluation.SeenSummaries, evaluation.EvaluatedSummaries, evaluation.Scan = nil, nil, MinuteScan{}
+		state.Evaluations[name] = evaluation
 	}
 	if m.ReadClock != nil {
 		state.reportOldEvaluations(m.ReadClock())
@@ -242,7 +246,7 @@ func (m *Manager) evaluateRules(ctx context.Context, state *State, pushed stepQu
 		querier := ruleQuerier{m, pushed, rule, index, now, 0}
 		renewing := querier
 		renewing.generation = int64(traffic.EpochAt(now) / pullRenewalEpochCount)
-		evaluators[index] = evaluator{state, querier, renewing, m.History, querier.isInterrupted, rule}
+		evaluators[index] = evaluator{state, querier, renewing, m.History, querier.isInterrupted, rule, querier.isPulling()}
 		epoch, err := evaluators[index].evaluateRule(ctx, now)
 		evaluatedCounts[epoch]++
 		if m.FindLateArrival != nil {
@@ -252,7 +256,7 @@ func (m *Manager) evaluateRules(ctx context.Context, state *State, pushed stepQu
 		if errors.Is(err, errPullPending) && min(now.Sub(evaluation.Epoch.End()), now.Sub(m.compiledAt)) < maxPullLag {
 			continue
 		}
-		if err = cmp.Or(err, m.checkRelays(rule), m.checkCustomerMaps(rule, now), evaluation.checkSkipped()); err != nil {
+		if err = cmp.Or(err, m.checkRelays(rule, now), m.checkCustomerMaps(rule, now), evaluation.checkSkipped()); err != nil {
 			evaluation.Error = err.Error()
 			state.Evaluations[rule.Name] = evaluation
 		}
@@ -264,6 +268,7 @@ func (m *Manager) evaluateRules(ctx context.Context, state *State, pushed stepQu
 	}
 	if newest == previousEpoch {
 		state.evaluateLate(ctx, evaluators, revisions, m.lateAttempts, now)
+		scanMinutes(ctx, evaluators, m.querier, now)
 	}
 }
 

@@ -58,6 +58,8 @@ type cluster struct {
 	elapsed time.Duration
 	// leader, if set, takes every step.
 	leader *alert.Manager
+	// lateArrival is what the shards report for every rule.
+	lateArrival alert.LateArrival
 	// beforeStore, if set, runs once before the next write.
 	beforeStore func()
 }
@@ -70,7 +72,10 @@ func newCluster(t *testing.T, config alert.Config) *cluster {
 	return c
 }
 
-func (c *cluster) Query(_ context.Context, request query.Request) (*query.Answer, error) {
+func (c *cluster) Query(ctx context.Context, request query.Request) (*query.Answer, error) {
+	if request.IsRange() {
+		return c.sumRange(ctx, request)
+	}
 	epoch := *cmp.Or(request.Epoch, new(c.firstEpoch+traffic.Epoch(len(c.epochs)-1)))
 	if epoch < c.firstEpoch || request.Direction != c.direction {
 		return nil, query.ErrNotFound
@@ -152,6 +157,7 @@ func (c *cluster) step(epochs ...epochData) error {
 	c.epochs = append(c.epochs, epochs...)
 	manager := cmp.Or(c.leader, alert.NewManager(c, c))
 	manager.ListRevisions = c.listRevisions
+	manager.FindLateArrival = func(alert.Rule) alert.LateArrival { return c.lateArrival }
 	err := stepAndDeliver(c.Context(), manager, time.Now().Add(c.elapsed))
 	if err != nil {
 		// The next step stores the error of a delivery.

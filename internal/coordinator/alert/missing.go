@@ -264,12 +264,12 @@ func (e evaluator) countNewGaps(ctx context.Context, alerts []Alert, baseEpoch t
 // isBaseErased reports whether the epoch of base no longer has the traffic that one of alerts
 // had in it, and only absent summaries explain that. A restore of their shard has then lost them.
 func (e evaluator) isBaseErased(ctx context.Context, alerts []Alert, base *query.Answer) (_ bool, err error) {
-	if len(alerts) > len(base.Results) && mayBeErased(base) {
+	if len(alerts) > len(base.Results) && e.mayBeErased(base) {
 		if base, err = e.countKeys(ctx, e.rule, alerts, base.Epoch); err != nil {
 			return false, err
 		}
 	}
-	if !mayBeErased(base) {
+	if !e.mayBeErased(base) {
 		return false, nil
 	}
 	for index, alert := range alerts {
@@ -286,13 +286,15 @@ func (e evaluator) isBaseErased(ctx context.Context, alerts []Alert, base *query
 	return false, nil
 }
 
-// mayBeErased reports whether answer lacks a summary, and no other gap of it can be new since an earlier answer for its epoch.
-func mayBeErased(answer *query.Answer) bool {
+// mayBeErased reports whether answer lacks a summary, and either has fewer than an earlier answer for its epoch, or no other gap that can be new.
+func (e evaluator) mayBeErased(answer *query.Answer) bool {
 	hasReason := func(reasons ...traffic.Reason) bool {
 		return slices.ContainsFunc(answer.Coverage.Missing, func(gap query.Gap) bool { return slices.Contains(reasons, gap.Reason) })
 	}
-	return hasReason(traffic.ReasonNoSummary) && !answer.Coverage.LacksShard() && !hasReason(unreachableReasons...) &&
-		!hasReason(traffic.ReasonIdentityConflict, traffic.ReasonConfigurationMismatch, pull.ReasonLimited, pull.ReasonMismatch, pull.ReasonUnsupported)
+	hasOtherGap := hasReason(unreachableReasons...) ||
+		hasReason(traffic.ReasonIdentityConflict, traffic.ReasonConfigurationMismatch, pull.ReasonLimited, pull.ReasonMismatch, pull.ReasonUnsupported)
+	hasLostSummary := countSummaries(answer) < e.state.Evaluations[e.rule.Name].SeenSummaries.findCount(answer.Epoch)
+	return hasReason(traffic.ReasonNoSummary) && !answer.Coverage.LacksShard() && (hasLostSummary || !hasOtherGap)
 }
 
 func isDeleted(gap query.Gap) bool { return gap.Reason == traffic.ReasonNotRetained }

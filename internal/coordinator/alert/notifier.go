@@ -189,7 +189,7 @@ func (s *State) dropResolved(sent []Alert, now time.Time) {
 		isDropped[alert.buildResolutionKey()] = true
 	}
 	s.Alerts = slices.DeleteFunc(s.Alerts, func(alert Alert) bool { return isDropped[alert.buildResolutionKey()] })
-	s.rememberNotified(excess, now)
+	s.rememberNotified(slices.Concat(expired, excess), now)
 }
 
 // rememberNotified adds dropped to NotifiedEpochs, and removes the epochs that no late alert can have, or else the oldest.
@@ -207,7 +207,7 @@ func (s *State) rememberNotified(dropped []Alert, now time.Time) {
 	for _, byKey := range s.NotifiedEpochs {
 		epochs = slices.AppendSeq(epochs, maps.Values(byKey))
 	}
-	cutoff := traffic.EpochAt(now) - lateEpochCount
+	cutoff := traffic.EpochAt(now) - scanEpochCount
 	if len(epochs) > maxNotifiedCount {
 		slices.SortFunc(epochs, func(a, b traffic.Epoch) int { return cmp.Compare(b, a) })
 		cutoff = max(cutoff, epochs[maxNotifiedCount]+1)

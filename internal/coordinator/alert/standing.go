@@ -224,8 +224,18 @@ func compileRules(state *State, current *catalog.Catalog, customers *customer.Ma
 	return queries, message
 }
 
+// mayHaveEdges reports whether the scope of r may have an edge on shard.
+func (r Rule) mayHaveEdges(current *catalog.Catalog, shard int, now time.Time) bool {
+	if r.Edge != "" {
+		edge := current.FindEdge(r.Edge)
+		return edge == nil || slices.Contains(current.ListOwners(edge.ID, traffic.EpochAt(now)), shard)
+	}
+	isInScope := func(region string) bool { return r.Region == "" || r.Region == region }
+	return slices.ContainsFunc(current.ListRegions(shard), isInScope) || current.MayHaveUnknownHosts(shard, r.Region, traffic.EpochAt(now))
+}
+
 // checkRelays returns why a burst in the scope of rule could pass unreported.
-func (m *Manager) checkRelays(rule Rule) error {
+func (m *Manager) checkRelays(rule Rule, now time.Time) error {
 	if m.Cluster == nil || rule.Window == 0 {
 		return nil
 	}
@@ -242,7 +252,7 @@ func (m *Manager) checkRelays(rule Rule) error {
 	var errs []error
 	var names []string
 	for _, number := range slices.Sorted(maps.Keys(shards)) {
-		if shards[number].Err != nil {
+		if shards[number].Err != nil && rule.mayHaveEdges(current, number, now) {
 			errs = append(errs, fmt.Errorf("shard %d is unreachable, so its edges cannot report a window", number))
 		}
 		for _, id := range shards[number].UnsupportedEdges {

@@ -55,8 +55,9 @@ type detectorFleet struct {
 	firstEpoch traffic.Epoch
 	// outageEpoch, unless 0, is the first in which every edge is missing.
 	outageEpoch traffic.Epoch
-	// idleEdgeCount is the number of edges that get no traffic.
+	// idleEdgeCount is the number of edges that get none of the traffic of sendTraffic. They share idleFactor times the threshold.
 	idleEdgeCount int
+	idleFactor    float64
 }
 
 func newDetectorFleet(t *testing.T, seed uint64, window, hold time.Duration) *detectorFleet {
@@ -115,7 +116,9 @@ func (f *detectorFleet) replaceLeader() {
 // sendTraffic spreads UDP at factor times the threshold over the edges, beside as much TCP. It returns the time until an alert fired, or 0.
 func (f *detectorFleet) sendTraffic(duration time.Duration, factor float64) (delay time.Duration) {
 	sample := traffic.Sample{Count: 1, Bytes: 100, DstAddr: traffic.AddressFrom(netip.MustParseAddr("2001:db8::1"))}
-	meanGap := float64(time.Second) * float64(fleetEdgeCount-f.idleEdgeCount) / (2 * factor * fleetThreshold * fleetProbability)
+	computeMeanGap := func(edgeCount int, factor float64) float64 {
+		return float64(time.Second) * float64(edgeCount) / (2 * factor * fleetThreshold * fleetProbability)
+	}
 	for elapsed := fleetTick; elapsed <= duration; elapsed += fleetTick {
 		start, epoch, version := f.now, traffic.EpochAt(f.now), f.version
 		f.now = f.now.Add(fleetTick)
@@ -124,7 +127,11 @@ func (f *detectorFleet) sendTraffic(duration time.Duration, factor float64) (del
 			if start.Equal(epoch.Start()) {
 				tap.Reset(d, epoch, fleetProbability, nil, f.random.Uint64())
 			}
-			for offset := meanGap * f.random.ExpFloat64(); index >= f.idleEdgeCount && offset < float64(fleetTick); offset += meanGap * f.random.ExpFloat64() {
+			meanGap := computeMeanGap(fleetEdgeCount-f.idleEdgeCount, factor)
+			if index < f.idleEdgeCount {
+				meanGap = computeMeanGap(f.idleEdgeCount, f.idleFactor)
+			}
+			for offset := meanGap * f.random.ExpFloat64(); offset < float64(fleetTick); offset += meanGap * f.random.ExpFloat64() {
 				if sample.Protocol = traffic.EncodeOctet([]uint8{6, 17}[f.random.IntN(2)]); tap.Select(1, sample.Bytes) {
 					tap.Add(sample, detector.Origin{ArrivalTime: start.UnixNano() + int64(offset)})
 				}
@@ -344,11 +351,34 @@ func TestEdgeWithoutTablesCausesAPull(t *testing.T) {
 	f := newDetectorFleet(t, 0, time.Second, 0)
 	f.sendTraffic(35*time.Second, 0.1)
 	f.oldEdge, f.pullCount = 2, 0
-	f.manager.SetRelayStatus("remote", &alert.RelayStatus{Shard: 2, Err: query.ErrUnavailable})
 	f.sendTraffic(10*time.Second, 0.1)
 	state := f.readState()
-	if f.pullCount != 1 || len(state.Alerts) != 1 || !state.Alerts[0].IsFiring() || !strings.Contains(state.Evaluations["Victim"].Error, "shard 2 is unreachable") {
-		t.Errorf("after %d pulls the state is %+v, expected one pull, its alert, and an error about shard 2", f.pullCount, state)
+	if f.pullCount != 1 || len(state.Alerts) != 1 || !state.Alerts[0].IsFiring() {
+		t.Errorf("after %d pulls the state is %+v, expected one pull and its alert", f.pullCount, state)
+	}
+}
+
+func TestUnreachableShardIsAnErrorOnlyForTheWindowRulesOfItsEdges(t *testing.T) {
+	f := newDetectorFleet(t, 0, time.Second, 0)
+	testkit.RequireNoError(t, f.roster.Apply(catalog.Change{Version: 1, FirstEpoch: 1, AddedEdges: []catalog.Edge{
+		{Edge: traffic.Edge{ID: 1, Name: "fra-1", Region: "fra"}},
+		{Edge: traffic.Edge{ID: 2, Name: "ams-1", Region: "ams"}, Shard: 1},
+	}}))
+	var config alert.Config
+	for _, scope := range [][3]string{{"Fleet"}, {"Fra", "fra"}, {"Ams", "ams"}, {"Fra1", "", "fra-1"}, {"Ams1", "", "ams-1"}} {
+		rule := portRule
+		rule.Name, rule.Region, rule.Edge, rule.Window = scope[0], scope[1], scope[2], alert.Duration(time.Second)
+		config.Rules = append(config.Rules, rule)
+	}
+	f.configure(config)
+	for shard, expected := range map[int][]string{1: {"Fleet", "Ams", "Ams1"}, 2: nil} {
+		f.manager.SetRelayStatus("remote", &alert.RelayStatus{Shard: shard, Err: query.ErrUnavailable})
+		testkit.RequireNoError(t, f.manager.Step(t.Context(), f.now))
+		for name, evaluation := range f.readState().Evaluations {
+			if strings.Contains(evaluation.Error, fmt.Sprintf("shard %d is unreachable", shard)) != slices.Contains(expected, name) {
+				t.Errorf("while shard %d is unreachable, rule %s has the error %q; expected one only for %q", shard, name, evaluation.Error, expected)
+			}
+		}
 	}
 }
 

@@ -24,7 +24,7 @@ type State struct {
 	Revisions map[traffic.Epoch]uint64 `json:"revisions,omitempty"`
 	// Runs has the recent runs of each rule with For, by its name and then by key.
 	Runs map[string]map[string][]Run `json:"runs,omitempty"`
-	// NotifiedEpochs has the last epoch of each recent alert that was dropped from Alerts, by its rule's name and then by key.
+	// NotifiedEpochs has the last epoch of each alert of the last day that was dropped from Alerts, by its rule's name and then by key.
 	NotifiedEpochs map[string]map[string]traffic.Epoch `json:"notified_epochs,omitempty"`
 	// DeliveryError is why the last delivery to some Alertmanager failed.
 	DeliveryError string `json:"delivery_error,omitempty"`
@@ -53,6 +53,11 @@ type Evaluation struct {
 	SkippedAt    time.Time     `json:"skipped_at,omitzero"`
 	// FirstShardlessEpoch is the first of the consecutive epochs up to Epoch whose answers lacked a shard, or 0.
 	FirstShardlessEpoch traffic.Epoch `json:"first_shardless_epoch,omitempty"`
+	// SeenSummaries has, for a rule that pulls, the most summaries that its scope has had in an answer for each
+	// epoch. EvaluatedSummaries omits the answers that another pull may improve.
+	SeenSummaries      *EpochCounts `json:"seen_summaries,omitempty"`
+	EvaluatedSummaries *EpochCounts `json:"evaluated_summaries,omitempty"`
+	Scan               MinuteScan   `json:"scan,omitzero"`
 }
 
 // Resolution is why an alert stopped firing.
@@ -89,6 +94,8 @@ type Alert struct {
 	FiredEpoch traffic.Epoch `json:"fired_epoch,omitempty"`
 	// NoticedAt is set in a late alert, which describes an epoch before the newest. It is when that was evaluated.
 	NoticedAt time.Time `json:"noticed_at,omitzero"`
+	// IsMinuteMean is set in a late alert whose rates are the means of the minute that begins with Epoch.
+	IsMinuteMean bool `json:"minute_mean,omitempty"`
 	// ResolvedAt and Resolution are zero while the alert fires.
 	ResolvedAt time.Time  `json:"resolved_at,omitzero"`
 	Resolution Resolution `json:"resolution,omitempty"`
@@ -223,7 +230,11 @@ func (s *State) replaceConfig(config Config, now time.Time) {
 		if !slices.ContainsFunc(config.Rules, func(rule Rule) bool { return old.isSameSubject(rule) && rule.Thresholds == old.Thresholds }) {
 			delete(s.Runs, old.Name)
 		}
-		if slices.ContainsFunc(config.Rules, old.isSameSubject) {
+		if index := slices.IndexFunc(config.Rules, old.isSameSubject); index >= 0 {
+			if evaluation, exists := s.Evaluations[old.Name]; exists && config.Rules[index].Above < old.Above {
+				evaluation.Scan.LoweredEpoch = evaluation.Epoch + 1
+				s.Evaluations[old.Name] = evaluation
+			}
 			continue
 		}
 		for _, alert := range s.listFiring(old.Name) {

@@ -3,6 +3,7 @@ package alert
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -91,6 +92,12 @@ func readsCustomers(request query.Request) bool {
 	return request.Dimension.HasCustomer() || request.Filters[traffic.Customer] != ""
 }
 
+// isPulling implements evaluator.isPulling.
+func (q ruleQuerier) isPulling() bool {
+	request, cluster := q.rule.newRequest(nil), q.manager.Cluster
+	return cluster != nil && request.SelectSource(cluster.ReadCatalog().NewestSchema().SketchSchema()) == query.SourcePull
+}
+
 // querySource returns an answer that other rules may share.
 func (q ruleQuerier) querySource(ctx context.Context, request query.Request) (*query.Answer, error) {
 	m := q.manager
@@ -111,7 +118,11 @@ func (q ruleQuerier) querySource(ctx context.Context, request query.Request) (*q
 	table := m.sums.SumTables(q.ruleIndex, base.Epoch, base.Coverage.ListCoveredIDs())
 	m.standingMutex.Unlock()
 	if request.Epoch = &base.Epoch; table == nil {
-		return m.findPulledAnswer(pullRequest{request, q.generation}, base.Revision, q.now)
+		pulled, err := m.findPulledAnswer(pullRequest{request, q.generation}, base.Revision, q.now)
+		if errors.Is(err, query.ErrNotFound) {
+			err = expiredPullError{err, countSummaries(base)}
+		}
+		return pulled, err
 	}
 	answer := *base
 	answer.Dimension, answer.Filters, answer.Measure = request.Dimension, request.Filters, request.Measure

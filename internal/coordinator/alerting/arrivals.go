@@ -57,7 +57,7 @@ func (a *LateArrivals) ObserveAccepted(id traffic.EdgeID, direction traffic.Dire
 		a.prunedAt = now
 	}
 	for _, scope := range []ruleScope{{direction, "", ""}, {direction, edge.Region, ""}, {direction, "", edge.Name}} {
-		a.accepted[scope] = a.accepted[scope].Merge(alert.LateArrival{Epoch: epoch, Time: now})
+		a.accepted[scope] = a.accepted[scope].Merge(alert.LateArrival{FirstEpoch: epoch, Epoch: epoch, Time: now})
 	}
 }
 
@@ -108,7 +108,9 @@ func (a *LateArrivals) pollOnce(ctx context.Context) error {
 			a.mutex.Lock()
 			defer a.mutex.Unlock()
 			for index, arrival := range arrivals[:min(len(arrivals), len(scopes))] {
-				polled[scopes[index]] = polled[scopes[index]].Merge(arrival)
+				if !arrival.IsExpired(a.member.ReadClock()) {
+					polled[scopes[index]] = polled[scopes[index]].Merge(arrival)
+				}
 			}
 		})
 	}

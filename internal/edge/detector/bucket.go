@@ -56,6 +56,12 @@ func (b *bucket) add(query *standing.Query, h *hit, weight float64) {
 	b.risenUntil = b.updatedAt + int64(query.Window/2)
 }
 
+// isReported reports whether the keys of the bucket count as risen at h. With a Hold, they do until the end
+// of the epoch after its rise, since the leader needs the traffic between pulses to find a break.
+func (b *bucket) isReported(query *standing.Query, h *hit) bool {
+	return h.arrivalTime < b.risenUntil || query.Hold > 0 && b.risenUntil > (h.epoch-1).Start().UnixNano()
+}
+
 // computeExcessLimit returns the excess from which a bucket with baseline is risen, for hits of weight.
 func computeExcessLimit(query *standing.Query, baseline, weight float64) float64 {
 	return minExcessHitCount*weight + excessDeviationCount*math.Sqrt(baseline*query.Window.Seconds()*weight)

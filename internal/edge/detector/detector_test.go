@@ -83,7 +83,7 @@ func TestFloodAfterALargerBurstIsHeld(t *testing.T) {
 
 func TestLastingFloodStopsReportingAfterItsHold(t *testing.T) {
 	e := newEdge(t, standing.Query{Window: time.Second, Hold: 5 * time.Second, Threshold: threshold})
-	if e.sendTraffic(25*time.Second, []float64{20}); !e.isExceeded[0] || e.IsActive() {
+	if e.sendTraffic(41*time.Second, []float64{20}); !e.isExceeded[0] || e.IsActive() {
 		t.Errorf("the flood is exceeded: %t, and still reported: %t", e.isExceeded[0], e.IsActive())
 	}
 }

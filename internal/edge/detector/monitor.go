@@ -114,10 +114,10 @@ func (m *monitor) countHit(h *hit) (isRisen bool) {
 			m.separateKey(hash, *b, h)
 		}
 	}
-	if b == nil || h.arrivalTime >= b.risenUntil {
+	if b == nil || !b.isReported(&m.Query, h) {
 		return false
 	}
-	m.risenUntil = max(m.risenUntil, b.risenUntil)
+	m.risenUntil = max(m.risenUntil, b.risenUntil, h.arrivalTime+int64(m.Window/2))
 	m.setActive(true)
 	m.rises.add(counterKey{tuple, standing.SlotAt(h.arrivalTime)}, h, m.measureIndex, m.capacity, &m.random)
 	return true

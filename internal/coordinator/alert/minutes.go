@@ -1,0 +1,112 @@
+package alert
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/rivermark/sketchmon/internal/stats/query"
+	"github.com/rivermark/sketchmon/internal/traffic"
+)
+
+// This file evaluates the traffic that was reported too late for its epochs, in the minutes of history.
+// A minute's mean over the threshold proves that one of its epochs, and one of its windows, was over it.
+
+const (
+	minuteEpochCount = traffic.Epoch(time.Minute / traffic.EpochDuration)
+	// scanEpochCount is how far back minutes are evaluated. It exceeds the day for which an edge spools.
+	scanEpochCount = traffic.Epoch(25 * time.Hour / traffic.EpochDuration)
+	// scanDelay lets history record the summaries, and separates the attempts on a scope that is unavailable.
+	scanDelay = 30 * time.Second
+)
+
+// MinuteScan is the epochs whose minutes a rule has yet to evaluate. There are none once NextEpoch exceeds LastEpoch.
+type MinuteScan struct {
+	NextEpoch traffic.Epoch `json:"next_epoch"`
+	LastEpoch traffic.Epoch `json:"last_epoch"`
+	DueAt     time.Time     `json:"due_at,omitzero"`
+	// LoweredEpoch is when the rule's Above was last lowered. Earlier traffic may have been under the threshold of its time.
+	LoweredEpoch traffic.Epoch `json:"lowered_epoch,omitempty"`
+	// Arrival is the last one that was added. The shards repeat it until it expires.
+	Arrival LateArrival `json:"arrival,omitzero"`
+}
+
+func (s MinuteScan) isPending() bool { return s.LastEpoch != 0 && s.NextEpoch <= s.LastEpoch }
+
+// addEpochs includes the epochs from first to last, whose summaries were stored by storedAt.
+func (s *MinuteScan) addEpochs(first, last traffic.Epoch, storedAt time.Time) {
+	if s.isPending() {
+		first, last = min(first, s.NextEpoch), max(last, s.LastEpoch)
+	}
+	s.NextEpoch, s.LastEpoch = first-first%minuteEpochCount, last
+	if dueAt := storedAt.Add(scanDelay); dueAt.After(s.DueAt) {
+		s.DueAt = dueAt
+	}
+}
+
+// addArrival includes the epochs of arrival, unless it is a repetition.
+func (s *MinuteScan) addArrival(arrival LateArrival) {
+	if arrival.FirstEpoch != s.Arrival.FirstEpoch || arrival.Epoch != s.Arrival.Epoch || !arrival.Time.Equal(s.Arrival.Time) {
+		s.addEpochs(arrival.FirstEpoch, arrival.Epoch, arrival.Time)
+		s.Arrival = arrival
+	}
+}
+
+// minuteQuerier answers a request for an epoch with the means of the minute that begins with it.
+type minuteQuerier struct{ querier Querier }
+
+func (q minuteQuerier) Query(ctx context.Context, request query.Request) (*query.Answer, error) {
+	epoch := *request.Epoch
+	request.Epoch, request.Start, request.End, request.IsPushedOnly = nil, epoch.Start(), epoch.Start().Add(time.Minute), true
+	sums, err := q.querier.Query(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	means, scale := *sums, traffic.EpochDuration.Seconds()/sums.End.Sub(sums.Start).Seconds()
+	means.Epoch, means.Results = epoch, slices.Clone(sums.Results)
+	for index := range means.Results {
+		result := &means.Results[index]
+		result.Estimate, result.Lower, result.Upper, result.Uncounted = scale*result.Estimate, scale*result.Lower, scale*result.Upper, scale*result.Uncounted
+	}
+	return &means, nil
+}
+
+// scanMinutes evaluates the due minutes of the rules in turn, within lateTimeBudget.
+func scanMinutes(ctx context.Context, evaluators []evaluator, querier Querier, now time.Time) {
+	deadline := time.Now().Add(lateTimeBudget)
+	for hasMore := true; hasMore; {
+		hasMore = false
+		for _, e := range evaluators {
+			e.querier = minuteQuerier{querier}
+			if hasMore = e.scanNextMinute(ctx, now) || hasMore; time.Now().After(deadline) {
+				return
+			}
+		}
+	}
+}
+
+// scanNextMinute reports whether a minute was due.
+func (e evaluator) scanNextMinute(ctx context.Context, now time.Time) bool {
+	evaluation := e.state.Evaluations[e.rule.Name]
+	scan := &evaluation.Scan
+	// History has only the pushed tables of the fleet and the regions, and a minute shows neither a For nor a fall.
+	if !scan.isPending() || now.Before(scan.DueAt) || e.isPulling || e.rule.Edge != "" || e.rule.For > 0 || e.rule.IsBelow() {
+		return false
+	}
+	first := max(scan.NextEpoch, evaluation.FirstEpoch, scan.LoweredEpoch, traffic.EpochAt(now)-scanEpochCount) + minuteEpochCount - 1
+	if scan.NextEpoch = first - first%minuteEpochCount; scan.isPending() {
+		candidates, err := e.findCandidates(ctx, new(scan.NextEpoch))
+		if errors.Is(err, query.ErrUnavailable) || ctx.Err() != nil {
+			scan.DueAt = now.Add(scanDelay)
+		} else if scan.NextEpoch += minuteEpochCount; err == nil {
+			alerts, _ := e.listPastThreshold(candidates) // The newest epoch shows the rule's errors.
+			for _, alert := range alerts {
+				alert.IsMinuteMean = true
+				e.fireLate(alert, now)
+			}
+		}
+	}
+	e.state.Evaluations[e.rule.Name] = evaluation
+	return true
+}

@@ -1,0 +1,128 @@
+package alert_test
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/rivermark/sketchmon/internal/coordinator/alert"
+	"github.com/rivermark/sketchmon/internal/stats/query"
+	"github.com/rivermark/sketchmon/internal/traffic"
+)
+
+// sumRange answers for key 53 as history does.
+func (c *cluster) sumRange(ctx context.Context, request query.Request) (*query.Answer, error) {
+	if request.Edge != "" {
+		return nil, query.ErrBadRequest
+	}
+	sum := query.Result{Key: "53"}
+	for epoch := traffic.EpochAt(request.Start); epoch < traffic.EpochAt(request.End); epoch++ {
+		answer, err := c.Query(ctx, query.Request{Epoch: &epoch, Keys: []string{sum.Key}})
+		if err != nil {
+			return nil, err
+		}
+		result := answer.Results[0]
+		sum.Estimate, sum.Lower, sum.Upper = sum.Estimate+result.Estimate, sum.Lower+result.Lower, sum.Upper+result.Upper
+	}
+	return &query.Answer{Start: request.Start, End: request.End, Coverage: query.Coverage{CoveredCount: 1}, Results: []query.Result{sum}}, nil
+}
+
+// startMinuteCluster evaluates a calm minute, and then one whose epochs have data.
+func startMinuteCluster(t *testing.T, rule alert.Rule, data epochData) *cluster {
+	c := newCluster(t, alert.Config{Rules: []alert.Rule{rule}})
+	c.firstEpoch = traffic.EpochAt(time.Now().Truncate(time.Minute)) - 12
+	c.stepEach(slices.Concat(slices.Repeat([]epochData{newEdgeEpoch(0)}, 6), slices.Repeat([]epochData{data}, 6))...)
+	return c
+}
+
+// passMinutes evaluates data once in each further minute.
+func (c *cluster) passMinutes(count int, data epochData) {
+	for range count {
+		c.epochs = append(c.epochs, slices.Repeat([]epochData{data}, 5)...)
+		c.elapsed = time.Until((c.firstEpoch + traffic.Epoch(len(c.epochs))).End())
+		c.stepEach(data)
+	}
+}
+
+// deliverSecondMinute gives the first epochs of that minute rates, and the others 0, and lets the rule evaluate them.
+func (c *cluster) deliverSecondMinute(rates ...float64) {
+	for index := range 6 {
+		c.epochs[6+index] = newEdgeEpoch(append(rates, make([]float64, 6)...)[index])
+	}
+	c.lateArrival = alert.LateArrival{FirstEpoch: c.firstEpoch + 6, Epoch: c.firstEpoch + 11, Time: time.Now().Add(c.elapsed)}
+	c.passMinutes(2, newEdgeEpoch(0))
+}
+
+// K32
+func TestFloodThatArrivesAfterHalfAnHourFiresOnce(t *testing.T) {
+	c := startMinuteCluster(t, portRule, newEdgeEpoch(missing))
+	c.passMinutes(60, newEdgeEpoch(0))
+	c.deliverSecondMinute(600, 600, 600)
+	if alerts := c.loadState().Alerts; len(alerts) != 1 || !alerts[0].IsLate() || !alerts[0].IsMinuteMean || alerts[0].Lower != 300 || !alerts[0].Since.Equal((c.firstEpoch + 6).Start()) {
+		t.Fatalf("the alerts are %+v, expected a late one with the mean of the second minute", alerts)
+	}
+	c.passMinutes(60, newEdgeEpoch(0))
+	if c.deliverSecondMinute(600, 600, 600); len(c.loadState().Alerts) != 0 {
+		t.Errorf("the alerts are %+v after another summary of that minute, expected none", c.loadState().Alerts)
+	}
+}
+
+func TestLateMinuteDoesNotRepeatALiveAlert(t *testing.T) {
+	c := startMinuteCluster(t, portRule, newEdgeEpoch(500, missing))
+	c.passMinutes(60, newEdgeEpoch(0, 0))
+	if c.deliverSecondMinute(500, 500, 500); len(c.loadState().Alerts) != 0 {
+		t.Errorf("the alerts are %+v, expected none", c.loadState().Alerts)
+	}
+}
+
+func TestLateMinuteDoesNotFireUnderALaterThreshold(t *testing.T) {
+	rule := portRule
+	rule.Above = 1000
+	c := startMinuteCluster(t, rule, newEdgeEpoch(missing))
+	c.passMinutes(60, newEdgeEpoch(0))
+	c.configure(alert.Config{Rules: []alert.Rule{portRule}})
+	if c.deliverSecondMinute(600, 600, 600); len(c.loadState().Alerts) != 0 {
+		t.Errorf("the alerts are %+v, expected none", c.loadState().Alerts)
+	}
+}
+
+func TestFloodEarlyInALongOutageFiresLate(t *testing.T) {
+	cutOff := newEdgeEpoch(missing)
+	cutOff.missingReason = traffic.ReasonShardUnreachable
+	for name, outage := range map[string]epochData{"of another shard": cutOff, "of the rule's scope": {err: query.ErrNoQuorum}} {
+		c := startMinuteCluster(t, portRule, outage)
+		c.passMinutes(60, outage)
+		for index := range c.epochs {
+			c.epochs[index] = newEdgeEpoch(0)
+		}
+		c.epochs[8] = newEdgeEpoch(1200)
+		if c.passMinutes(3, newEdgeEpoch(0)); !slices.Equal(c.listFiring(), []string{"53"}) {
+			t.Errorf("after an outage %s the alerts are %+v, expected one firing", name, c.loadState().Alerts)
+		}
+	}
+}
+
+// K32. This test shows an open bug, and fails once that is fixed.
+func TestKnownBugFloodThatNoMinuteProvesFiresNothingAfterHalfAnHour(t *testing.T) {
+	heldRule, edgeRule := portRule, portRule
+	heldRule.For, edgeRule.Edge = alert.Duration(10*time.Second), "0"
+	for name, test := range map[string]struct {
+		rule  alert.Rule
+		rates []float64
+	}{
+		"a short flood":     {portRule, []float64{500}},
+		"a rule with for":   {heldRule, []float64{600, 600, 600}},
+		"a rule of an edge": {edgeRule, []float64{600, 600, 600}},
+	} {
+		c := startMinuteCluster(t, test.rule, newEdgeEpoch(missing))
+		c.passMinutes(35, newEdgeEpoch(0))
+		c.deliverSecondMinute(test.rates...)
+		if state := c.loadState(); len(state.Alerts) > 0 {
+			t.Errorf("%s has fired, so the bug is gone: make this a regression test", name)
+		} else if actual := state.Evaluations[portRule.Name].Error; !strings.Contains(actual, "too late") {
+			t.Errorf("%s has the error %q, expected one about late traffic", name, actual)
+		}
+	}
+}

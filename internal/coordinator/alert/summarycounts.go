@@ -1,0 +1,78 @@
+package alert
+
+import (
+	"slices"
+
+	"github.com/rivermark/sketchmon/internal/stats/query"
+	"github.com/rivermark/sketchmon/internal/traffic"
+)
+
+// This file records how many summaries a rule that pulls has seen in each epoch. A pull cannot
+// be repeated with the same result, so only that shows whether the scope has gained or lost one.
+
+// absentReasons mark an edge whose summary an answer does not have.
+var absentReasons = []traffic.Reason{traffic.ReasonNoSummary, traffic.ReasonShardUnreachable, traffic.ReasonShardRefused, traffic.ReasonNotRetained}
+
+// countSummaries returns the number of summaries in the scope of answer. It is the same for a pushed and a pulled answer.
+func countSummaries(answer *query.Answer) int {
+	count := answer.Coverage.CoveredCount
+	for _, gap := range answer.Coverage.Missing {
+		if !slices.Contains(absentReasons, gap.Reason) {
+			count++
+		}
+	}
+	return count
+}
+
+// EpochCounts has a count for each recent epoch. That of any other epoch is 0.
+type EpochCounts struct {
+	LastEpoch traffic.Epoch `json:"last_epoch"`
+	// Counts is indexed by the number of epochs before LastEpoch.
+	Counts []int `json:"counts"`
+}
+
+func (c *EpochCounts) findCount(epoch traffic.Epoch) int {
+	if c == nil || epoch > c.LastEpoch || int(c.LastEpoch-epoch) >= len(c.Counts) {
+		return 0
+	}
+	return c.Counts[c.LastEpoch-epoch]
+}
+
+// raiseCount returns a copy of c, which may be nil, in which epoch has at least count.
+func (c *EpochCounts) raiseCount(epoch traffic.Epoch, count int) *EpochCounts {
+	if count <= c.findCount(epoch) {
+		return c
+	}
+	raised := &EpochCounts{LastEpoch: epoch, Counts: make([]int, lateEpochCount+1)}
+	if c != nil {
+		raised.LastEpoch = max(epoch, c.LastEpoch)
+	}
+	for age := range raised.Counts {
+		raised.Counts[age] = c.findCount(raised.LastEpoch - traffic.Epoch(age))
+	}
+	if age := int(raised.LastEpoch - epoch); age < len(raised.Counts) {
+		raised.Counts[age] = count
+	}
+	return raised
+}
+
+// recordSummaries must be called once the rule has evaluated answer.
+func (e evaluator) recordSummaries(answer *query.Answer) {
+	evaluation, count := e.state.Evaluations[e.rule.Name], countSummaries(answer)
+	if !e.isPulling && !answer.IsPulled {
+		return
+	}
+	evaluation.SeenSummaries = evaluation.SeenSummaries.raiseCount(answer.Epoch, count)
+	if !hasTransientGap(answer) {
+		evaluation.EvaluatedSummaries = evaluation.EvaluatedSummaries.raiseCount(answer.Epoch, count)
+	}
+	e.state.Evaluations[e.rule.Name] = evaluation
+}
+
+// expiredPullError is the error of a pull of an epoch that is stored, with summaryCount summaries in the scope, and out of reach.
+type expiredPullError struct {
+	error
+	summaryCount int
+}
+
+func (e expiredPullError) Unwrap() error { return e.error }
