@@ -92,27 +92,6 @@ func (c *comparison) isRandom(t *term, field traffic.Dimension) bool {
 	return !c.unobserved.Contains(field) && c.findValuesWithShare(t.points, field, maxValueCount, majorityShare) == nil
 }
 
-// firstReservedClientPort is the lowest that a client of NFS or a similar service binds, to prove its privilege.
-const firstReservedClientPort = 512
-
-// hasUnusedPorts reports whether a port of t is random, and has over maxValueCount values that neither clients nor data
-// connections get. Those of privileged clients count too if they are a small part of t and several are lower, as in a uniform range.
-func (c *comparison) hasUnusedPorts(t *term) bool {
-	const minUnprivilegedShare = 0.9 // A uniform range has 0.98.
-	return slices.ContainsFunc([]traffic.Dimension{traffic.SrcPort, traffic.DstPort}, func(field traffic.Dimension) bool {
-		countPortsBelow := func(limit uint64) int {
-			gains := sumGainsByValue(t.points, field)
-			maps.DeleteFunc(gains, func(port traffic.Value, gain float64) bool { return port.Low > limit || gain <= 0 })
-			return len(gains)
-		}
-		lowCount := countPortsBelow(firstReservedClientPort)
-		isUniform := lowCount > maxValueCount/4 && countPortsBelow(firstClientPort) > maxValueCount &&
-			t.computeGainShare(func(p point) bool { return p.Value(field).Low > firstClientPort }) >= minUnprivilegedShare
-		// A NAT can give some clients low ports, but none makes them call so many.
-		return (lowCount > maxValueCount && field != c.findSenderPort() || isUniform) && c.isRandom(t, field)
-	})
-}
-
 // hasPlainReplies reports whether most packets of t are unamplified replies, and some are short, unlike those that a reflection fills to the limit.
 func (t *term) hasPlainReplies() bool {
 	return t.computeGainShare(point.isPlainReply) >= majorityShare &&

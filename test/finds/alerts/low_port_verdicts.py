@@ -1,13 +1,12 @@
 #!/usr/bin/env python3
 """Floods from low source ports must get a rule, and downloads to clients with low ports must not (P105, P106).
 
-MODE=flood or MODE=download. --control: floods use source ports 1 to 65535, and no client has a low port. Library: test/finds/alerts.
+--download sends the downloads in place of the floods. --control: floods use source ports 1 to 65535, and no client has a low port. Library: test/finds/alerts.
 """
-import os
 from harness import *
 from nftables_check import measure_drops
 
-IS_FLOOD = os.environ.get("MODE", "flood") == "flood"
+IS_FLOOD = "--download" not in sys.argv
 # The floods' last source port, or the share of clients with a port from 1 to 511.
 CASES = [1023, 5000, 9000] if IS_FLOOD else [0.05, 0.15, 0.4]
 
