@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 
 	"github.com/rivermark/sketchmon/internal/edge/packet"
 	"github.com/rivermark/sketchmon/internal/traffic"
@@ -20,6 +21,14 @@ type Packet struct {
 	IsLaterFragment, IsTagged bool
 	// IsTunneled is set if an edge sees the untagged IPv4 packet inside a balancer's IP-in-IP tunnel. BuildFrame omits the tunnel.
 	IsTunneled bool
+	// Extensions are the IPv6 extension headers of a packet that is no later fragment.
+	Extensions []Extension
+}
+
+// Extension is an IPv6 extension header without options.
+type Extension struct {
+	Protocol uint8
+	Bytes    int
 }
 
 var (
@@ -60,8 +69,9 @@ func (p Packet) BuildFrame() []byte {
 		frame = append(frame, addresses...)
 		appendWords(int(p.Protocol)<<8, fragmentOffset<<3, 0, 1)
 	default:
-		appendWords(0x86dd, 0x6000, 0, p.TransportBytes, int(p.Protocol)<<8|64)
-		frame = append(frame, addresses...)
+		extensions, protocol := p.buildExtensions()
+		appendWords(0x86dd, 0x6000, 0, len(extensions)+p.TransportBytes, int(protocol)<<8|64)
+		frame = slices.Concat(frame, addresses, extensions)
 	}
 	length := max(len(frame)+p.TransportBytes, traffic.MinFrameBytes)
 	switch {
@@ -72,6 +82,22 @@ func (p Packet) BuildFrame() []byte {
 		appendWords(int(p.SourcePort), int(p.DestinationPort), p.TransportBytes)
 	}
 	return append(frame, make([]byte, length-len(frame))...)
+}
+
+// ProtocolAuthentication is the Extension whose length is in units of 4 bytes.
+const ProtocolAuthentication = 51
+
+// buildExtensions also returns the protocol that follows the IPv6 header.
+func (p Packet) buildExtensions() (headers []byte, protocol uint8) {
+	protocol = p.Protocol
+	for _, extension := range slices.Backward(p.Extensions) {
+		header := make([]byte, extension.Bytes)
+		if header[0], header[1] = protocol, byte(extension.Bytes/8-1); extension.Protocol == ProtocolAuthentication {
+			header[1] = byte(extension.Bytes/4 - 2)
+		}
+		headers, protocol = append(header, headers...), extension.Protocol
+	}
+	return headers, protocol
 }
 
 // ParseSample returns what an edge samples of the frame, without a customer.

@@ -157,49 +157,6 @@ func formatPrefixes(prefixes []netip.Prefix) (texts []string) {
 	return texts
 }
 
-// writeNftables hooks ingress before the reassembly of fragments, which has priority -400, and egress after
-// source NAT, which has priority 100. Both then see the addresses and ports of the wire.
-func writeNftables(text *strings.Builder, rules []rule, name string, direction traffic.Direction) {
-	hook := "prerouting priority -450"
-	if direction == traffic.Egress {
-		hook = "postrouting priority 450"
-	}
-	fmt.Fprintf(text, "table inet %s {\n\tchain mitigation {\n\t\ttype filter hook %s; policy accept;\n", name, hook)
-	for _, r := range rules {
-		var words []string
-		addMatch := func(selector string, values []string) {
-			if len(values) == 1 {
-				words = append(words, selector, values[0])
-			} else if len(values) > 1 {
-				words = append(words, selector, "{ "+strings.Join(values, ", ")+" }")
-			}
-		}
-		header, family, protocolSelector := "ip", "ipv4", "ip frag-off & 0x1fff != 0 ip protocol"
-		if r.isIPv6 {
-			header, family, protocolSelector = "ip6", "ipv6", "frag frag-off != 0 frag nexthdr"
-		}
-		if !r.isLaterFragment {
-			protocolSelector = "meta l4proto"
-		}
-		if len(r.sources)+len(r.destinations) == 0 {
-			words = append(words, "meta nfproto", family)
-		}
-		addMatch(header+" saddr", formatPrefixes(r.sources))
-		addMatch(header+" daddr", formatPrefixes(r.destinations))
-		words = append(words, protocolSelector, r.formatProtocol())
-		transport := "th"
-		if r.protocol == traffic.ProtocolTCP || r.protocol == traffic.ProtocolUDP {
-			transport = r.formatProtocol()
-		}
-		addMatch(transport+" sport", formatRanges(r.sourcePorts, "%d", "%d-%d"))
-		addMatch(transport+" dport", formatRanges(r.destinationPorts, "%d", "%d-%d"))
-		addMatch("tcp flags ==", formatRanges(r.flags, "%#02x", "%#02x-%#02x"))
-		addMatch("meta length", formatRanges(r.lengths, "%d", "%d-%d"))
-		fmt.Fprintf(text, "\t\t%s counter drop\n", strings.Join(words, " "))
-	}
-	text.WriteString("\t}\n}\n")
-}
-
 // writeFlowspec writes a route for each pair of a source and a destination, since a flow specification has one of each.
 func writeFlowspec(text *strings.Builder, rules []rule, name string) {
 	text.WriteString("flow {\n")

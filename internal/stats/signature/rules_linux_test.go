@@ -209,3 +209,48 @@ func TestFlowspecOfSCTPHasPortsOnlyWithAWarning(t *testing.T) {
 		}
 	}
 }
+
+// addExtensions moves packets to IPv6, and gives them the headers that drawExtensions returns.
+func addExtensions(generate attack.Generator, drawExtensions func(*rand.Rand) []attack.Extension) attack.Generator {
+	return generate.Modify(func(p *attack.Packet, random *rand.Rand) {
+		p.Source = netip.AddrFrom16([16]byte{0x3f, 0xff, 0, byte(random.Uint32()), byte(random.Uint32()), 15: 1})
+		p.Destination, p.Extensions, p.TransportBytes = netip.MustParseAddr("2001:db8::9"), drawExtensions(random), min(p.TransportBytes, 1300)
+	})
+}
+
+const protocolDestinationOptions = 60
+
+// testconnect-11
+func TestRuleMatchesBehindAnAuthenticationHeader(t *testing.T) {
+	socket := openSender(t)
+	authenticate := func(generate attack.Generator, drawBytes func(*rand.Rand) int) attack.Generator {
+		return addExtensions(generate, func(random *rand.Rand) []attack.Extension {
+			return []attack.Extension{{Protocol: protocolDestinationOptions, Bytes: 8}, {Protocol: attack.ProtocolAuthentication, Bytes: drawBytes(random)}}[random.IntN(2):]
+		})
+	}
+	normal := authenticate(attack.Normal, func(random *rand.Rand) int { return 16 + 8*random.IntN(9) })
+	for _, name := range []string{"memcached", "two-reflectors", "carpet", "invalid-flags", "gre"} {
+		flood := authenticate(findVictimShape(name), func(random *rand.Rand) int { return 8 + 4*random.IntN(24) })
+		found := trial{normal: normal, added: flood, ratio: 3, seed: 1000}.findSignature(t)
+		rules := found.FormatRules(signature.Nftables, "sketchmon_1", traffic.Ingress)
+		if floodShare, normalShare := measureDroppedShare(t, socket, rules, flood), measureDroppedShare(t, socket, rules, normal); floodShare < 0.95 || normalShare >= 0.01 {
+			t.Errorf("%s: the rule drops %.1f%% of the flood and %.1f%% of the normal traffic, expected 95%% and under 1%%:\n%s", name, 100*floodShare, 100*normalShare, rules)
+		}
+		// Operators save their rules as a listing.
+		runNft(t, "flush ruleset\n"+runNft(t, "list ruleset"))
+	}
+}
+
+// testconnect-11
+func TestKnownBugRuleMissesAnExtensionAfterAnAuthenticationHeader(t *testing.T) {
+	flood := addExtensions(findVictimShape("memcached"), func(*rand.Rand) []attack.Extension {
+		return []attack.Extension{{Protocol: attack.ProtocolAuthentication, Bytes: 24}, {Protocol: protocolDestinationOptions, Bytes: 8}}
+	})
+	found := trial{normal: attack.Normal, added: flood, ratio: 3, seed: 1000}.findSignature(t)
+	rules := found.FormatRules(signature.Nftables, "sketchmon_1", traffic.Ingress)
+	if measureDroppedShare(t, openSender(t), rules, flood) >= 0.95 {
+		t.Error("the rule drops the flood, so the bug is gone: make this a regression test")
+	} else if !strings.Contains(rules, "another extension header") {
+		t.Errorf("the rule lacks its warning:\n%s", rules)
+	}
+}
