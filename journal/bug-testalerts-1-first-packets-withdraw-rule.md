@@ -15,3 +15,5 @@ Excusing every such baseline was rejected on paper: 50 samples of a service lack
 `restart_withholds_rule.py --flooded` then failed in one of three runs, for another cause. The first epoch after the restart had about 8 samples, so the searched 40% lacked the service, which got a term of its own beside the reflection. A harmful term is now dropped if the others are complete without it (`TestTinyBaselineAddsNoHarmfulTermToAReflection`, in which 5 of 40 searches failed before). That choice reads the samples that measure the bounds, so it can flatter them slightly; the other baselines still check the rule.
 
 **What remains.** A ramp of realistic SYNs, or of segments with ACK or RST, can be `inseparable` on a quiet victim. One such sample in 50 is as likely to be a client's, so the samples cannot decide, and the rule is withheld.
+
+[The entry of testalerts-2](bug-testalerts-2-crowd-after-service-outage.md) says why older baselines, the egress and the stored history do not settle what remains.

@@ -19,3 +19,21 @@ Two kinds of returning service looked like known vectors. A resolver's replies n
 For 130 s after an edge starts, a UDP flood of many lengths on one closed port therefore has terms but no rule.
 
 **No fix is possible** for a service that is absent from all three baselines. Its samples are those of a flood on a closed port, and the case "a new service in the last baseline" pins its unproved rule. `TestKnownBugCrowdGetsARuleOrFloodGetsNone` shows it as an expected failure, beside a crowd from two prefixes.
+
+**Other evidence** was then compared on paper for what remains of this bug, testrules-1, testsecond-3 and testalerts-1. The code is unchanged. The cases are those of `TestRuleSparesWhatAnyBaselineShows` and `TestKnownBugCrowdGetsARuleOrFloodGetsNone`.
+
+| Crowd | Flood with the same samples | Verdict of both |
+| --- | --- | --- |
+| A UDP service that no baseline shows | Plain UDP to a closed port | `attack` |
+| Clients behind two prefixes | Connections from two prefixes | `attack` |
+| A small media service after an outage | One length or random ports after a trickle | `attack`, unproved |
+| A resolver with long replies after an outage | A second pulse of DNS replies | `attack`, unproved |
+| A small QUIC service after an outage | Many lengths on one port after a trickle | `ordinary` |
+| One client's SYN in a quiet baseline | The first SYN of a realistic ramp | No rule |
+
+- **An older baseline** spares a service after a longer outage, but takes the rule from a flood whose earlier pulse or trickle lies in it. Each row recurs at the new age.
+- **The egress** shows whether the victim answers. As a veto, it takes the rule from a flood on an idle port that sends errors. As proof of a flood, it drops one-way media, and any service whose replies leave by another path.
+- **The coordinators' history** has only the pushed dimensions, without the protocol and the address.
+- **Recurring connections** would set spoofed sources apart, but not reflectors or a botnet with fixed ports. A large crowd has hardly any in a few thousand samples.
+
+Each moves the error to another input, so none was built.

@@ -17,4 +17,18 @@
 
 **Cost.** The last row: with few samples, more complete rules are withheld. With 4,000 samples, the counts of `-seeds 100` are unchanged.
 
-**Open.** No limit separates the rows, since their estimates overlap. `alert_leads.py share`, in the group `open`, had one such rule among its 9 victims.
+**Second pass.** No limit separates the rows, since their estimates overlap. But much of that noise was the draw's own: each period has a Poisson number of samples, so the ordinary traffic seemed to rise or fall by 5%. The edges already report totals from all their samples, and `CalibrateWeights` now scales the weights to those. No limit changed.
+
+The table has the rules in 100 seeds of a doubling from 10,000 packets/s, with three baselines, before and after. A shared draw has nine alerts.
+
+| True share | 1 in 10, shared | 1 in 10, alone | 1 in 100, shared | 1 in 100, alone |
+| --- | --- | --- | --- | --- |
+| 70% | 1, 0 | 0, 0 | 2, 0 | 0, 0 |
+| 80% | 15, 0 | 0, 0 | 25, 7 | 3, 3 |
+| 85% | 46, 14 | 4, 0 | 37, 24 | 24, 24 |
+| 90% | 78, 65 | 60, 54 | 79, 71 | 79, 79 |
+| 100% | 97, 99 | 100, 100 | 98, 100 | 100, 100 |
+
+The test is `TestSharedDrawGivesRulesOnlyToCompleteFloods`. The cost is two passes over the samples of a draw.
+
+**Open.** The last column is the edges' own sampling: with 1,000 earlier samples the share has a standard deviation of 5 points, which no draw reduces. Requiring a lower bound of 95% would withhold nearly every rule of a doubling. Averaging the three baselines was rejected on paper, since traffic changes in two minutes by more than it would gain. `TestKnownBugFewSamplesGiveARuleThatMissesASeventhOfTheRise` and `alert_leads.py share` show it.

@@ -13,3 +13,5 @@ Omitting every length that the samples do not need was rejected on paper. A smal
 **Cost.** A second search for such a term.
 
 **Open.** A flood from many sources needs its length, and nftables cannot read the segment size of a merged buffer. The table has a warning, and is still loaded, since it works on spoofed segments, which are not consecutive. `TestKnownBugRuleThatNeedsALengthMissesMergedSegments` shows it.
+
+**No fix is possible in nftables.** Six merged segments of 200 bytes and one client's segment of 1,200 have the same headers and length at every hook, since even the `ingress` hook follows GRO. Only the buffer's segment size differs, and no expression reads it. Listing the multiples of the length would therefore drop clients' segments, in a share that the samples cannot measure, because they do not say which segments GRO joins.

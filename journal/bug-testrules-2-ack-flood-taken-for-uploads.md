@@ -14,6 +14,6 @@ The tester suggested requiring few destination ports. That was rejected on paper
 
 **testfloods-1.** The next tester showed that this fix gave a crowd of NFS writes a rule that dropped all of them: its clients bind ports from 665 to 1023. Counting only ports below 512 fixed that, and halved the samples that count, so 9 of 16 floods lost their rule again (testfloods-4). Now all ports below 1024 count, if at least three are below 512 and together they are a small part of the term (`TestUploadsFromReservedPortsAreOrdinary`, `TestFloodOfFullSegmentsNeedsFewSamples`). That alone lost floods on ports 1 to 5000, whose privileged ports are no small part (testlast-1), so over eight ports below 512 suffice by themselves (`TestFloodOfFullSegmentsToLowPortsIsAnAttack`). That in turn gave a rule to uploads of which 15% came from low ports (testclose-2), so it applies only to the destination port (`TestUploadsOfWhichManyHaveLowPortsAreOrdinary`). Transfers of which under a tenth come from low ports still look like a uniform range, and get a rule. The same tester saw 2 of 72 floods without a rule, probably for too few samples (testclose-1), so `ack_push_floods_lose_rules.py` fails in some runs.
 
-**Cost.** Such a flood is still `ordinary` if it avoids the ports below 512, or has under about 2,000 samples, of which too few then have those ports. `TestKnownBugCrowdGetsARuleOrFloodGetsNone` shows the first.
+**Cost at that time.** Such a flood is still `ordinary` if it avoids the ports below 512, or has under about 2,000 samples, of which too few then have those ports. `TestKnownBugCrowdGetsARuleOrFloodGetsNone` shows the first.
 
-**testend-1 and testend-2 (open).** After that last change, a flood to port 443 from source ports 1 to 5000 is `ordinary` again, and downloads to clients with many ports below 512 still get a rule. Each pair of a flood and a crowd here has nearly the same samples, so five changes of this condition have only moved the error between them. The last one stays, because a rule that drops a service is worse than none. `test/finds/alerts/low_port_verdicts.py` shows the first, and with `MODE=download` the second.
+**testend-1 and testend-2.** After that last change, a flood to port 443 from source ports 1 to 5000 is `ordinary` again, and downloads to clients with many ports below 512 still get a rule. Five changes of the count had only moved the error, and the wrong conclusion was that the samples are the same. [The fix](bug-testend-1-2-ports-of-floods-and-transfers.md) reads their distribution.

@@ -15,3 +15,7 @@
 **Open: the short retention** (`TestKnownBugShortRetentionWithholdsTheRuleOfAUDPFlood`, and the script with `--retention`). With the baselines that such an edge gives, the samples are also those of a QUIC service that returns beside a web service. Undoing the fix would drop that service, which is worse than a flood that has its alert and terms but no rule.
 
 The tester suggested the oldest retained epoch. That was not tried in code. A draw does not say whether an edge lacks an epoch through its retention or a restart, so a younger baseline would also count after a reboot, and lie in the outage that follows it. A fix needs the edges to report their retention in a draw. The default retention is not affected.
+
+**The reported retention would not be a fix either** (argued, not coded). Take two edges that have run for an hour with `sample_retention: 1m`. On one, a UDP flood starts. On the other, a QUIC service returns with its crowd after 70 s. Both have the same retention and the same samples, and the second is `inconclusive` today. A younger oldest baseline gives both a rule.
+
+The coordinators' history is longer, but it has only the pushed dimensions, which lack the protocol and the address. It cannot tell QUIC from HTTPS on port 443, nor one server's port 80 from another's. Keeping older samples for draws would ignore the setting.

@@ -13,3 +13,5 @@ The tester suggested requiring a common destination port, and keeping any rule t
 **Test.** `TestRuleSparesWhatAnyBaselineShows`, and `probe_makes_flood_ordinary.py`.
 
 **Cost.** A service of one length or of random ports gets an unproved rule if it returns from an outage with 50 times its traffic. A flood of many lengths on one port is still `ordinary` after a trickle, since its samples are those of a small service and its crowd. `TestKnownBugCrowdGetsARuleOrFloodGetsNone` shows both.
+
+[The entry of testalerts-2](bug-testalerts-2-crowd-after-service-outage.md) says why older baselines, the egress and the stored history do not settle what remains.

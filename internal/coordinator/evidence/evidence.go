@@ -122,6 +122,7 @@ func (c *Collector) Collect(ctx context.Context, scope aggregate.Scope, subjects
 	for index := range reply.Results {
 		cost += len(reply.Results[index].Samples) / samplesPerCall
 		reply.Results[index].ThinSamples(query[index].SampleCount, c.Random)
+		reply.Results[index].CalibrateWeights()
 	}
 	for _, p := range plans {
 		outcomes = append(outcomes, p.buildOutcome(query, reply.Results, expectedCount, c.Random))

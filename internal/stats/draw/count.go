@@ -131,6 +131,27 @@ func (r *Result) ThinSamples(sampleCount int, random *rand.Rand) {
 	r.thinToQuantum(r.computeQuantum(sampleCount), random)
 }
 
+// CalibrateWeights scales the weights so that they sum to Total, which is from many more samples. Their number
+// is random, and would otherwise pass for a rise or fall of all the traffic. It changes nothing if a sample lacks
+// a field, since several tables then stand for the same packets.
+func (r *Result) CalibrateWeights() {
+	var sum float64
+	for index := range r.Samples {
+		if r.Samples[index].Unobserved != 0 {
+			return
+		}
+		sum += r.Samples[index].Weight
+	}
+	if sum == 0 || r.Total.Packets.Value == 0 {
+		return
+	}
+	scale := r.Total.Packets.Value / sum
+	for index := range r.Samples {
+		r.Samples[index].Weight *= scale
+	}
+	r.MaxWeight *= scale
+}
+
 func (r *Result) thinToQuantum(quantum float64, random *rand.Rand) {
 	kept := r.Samples[:0]
 	for index := range r.Samples {

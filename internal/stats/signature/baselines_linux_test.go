@@ -53,6 +53,11 @@ func (r releases) encodeReply(t *testing.T, reply draw.Reply) []byte {
 }
 
 func (l timeline) findSignature(t *testing.T, cluster releases) *signature.Signature {
+	return l.collectEvidence(t, cluster, 1)[0].Signature
+}
+
+// collectEvidence returns the outcomes of alertCount equal alerts that share one draw.
+func (l timeline) collectEvidence(t *testing.T, cluster releases, alertCount int) []evidence.Outcome {
 	fleet, err := attack.NewFleet(10, 1)
 	testkit.RequireNoError(t, err)
 	fleet.StartEpochs = l.startEpochs
@@ -70,11 +75,11 @@ func (l timeline) findSignature(t *testing.T, cluster releases) *signature.Signa
 		},
 		Random: rand.New(rand.NewPCG(1, 1)),
 	}
-	outcomes, _, err := collector.Collect(t.Context(), aggregate.Scope{}, []evidence.Subject{{
+	outcomes, _, err := collector.Collect(t.Context(), aggregate.Scope{}, slices.Repeat([]evidence.Subject{{
 		Fields: l.fields, Measure: traffic.Packets, Period: draw.NewEpochPeriod(traffic.Ingress, alertEpoch), FirstEpoch: alertEpoch,
-	}})
+	}}, alertCount))
 	testkit.RequireNoError(t, err)
-	return outcomes[0].Signature
+	return outcomes
 }
 
 func sendToPrefix(generate attack.Generator, thirdOctet byte, addressCount int) attack.Generator {
@@ -257,6 +262,41 @@ func TestRestartOfIdleEdgesDuringAnUpgradeMakesNoFloodOrdinary(t *testing.T) {
 		if actual := restart.findSignature(t, cluster); actual.Verdict != expected {
 			t.Errorf("with %+v the verdict is %s, expected %s", cluster, actual.Verdict, expected)
 		}
+	}
+}
+
+// countRulesOfDoubling returns the rules among 13 alerts whose traffic doubles from rate, floodShare of that by a reflection.
+func countRulesOfDoubling(t *testing.T, rate, floodShare float64) (ruleCount int) {
+	newLoads := func(generate attack.Generator, share float64) []attack.Load {
+		return []attack.Load{{Generate: generate, Rate: share * rate, EdgeCount: 10}}
+	}
+	web := sendToPrefix(findVictimShape("few-sources"), 7, 1)
+	doubling := timeline{loads: map[traffic.Epoch][]attack.Load{
+		13: newLoads(web, 1), 2: newLoads(web, 1), 1: newLoads(web, 1),
+		0: append(newLoads(web, 2-floodShare), newLoads(findVictimShape("memcached"), floodShare)...),
+	}}
+	for _, outcome := range doubling.collectEvidence(t, releases{}, 13) {
+		if outcome.HasVerdict(signature.Attack) {
+			ruleCount++
+		}
+	}
+	return ruleCount
+}
+
+// testconnect-13
+func TestSharedDrawGivesRulesOnlyToCompleteFloods(t *testing.T) {
+	t.Parallel()
+	for floodShare, expected := range map[float64]int{0.78: 0, 1: 13} {
+		if actual := countRulesOfDoubling(t, 30_000, floodShare); actual != expected {
+			t.Errorf("with a flood of %g of the rise, %d alerts have a rule, expected %d", floodShare, actual, expected)
+		}
+	}
+}
+
+// testconnect-13: the edges' own samples are too few to tell this share from 100%.
+func TestKnownBugFewSamplesGiveARuleThatMissesASeventhOfTheRise(t *testing.T) {
+	if countRulesOfDoubling(t, 3000, 0.85) == 0 {
+		t.Error("no alert has a rule: make this a regression test")
 	}
 }
 

@@ -12,7 +12,7 @@ import (
 
 const (
 	// firstReservedClientPort is the lowest that a client of NFS or a similar service binds, to prove its privilege.
-	// Like firstClientPort, it is a limit that a NAT keeps when it changes a port.
+	// The NAT of Linux keeps a port below this limit, or below firstClientPort, if it was.
 	firstReservedClientPort = 512
 	// A pool is in use from minPoolPortCount distinct ports.
 	minPoolPortCount = 3

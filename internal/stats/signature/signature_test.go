@@ -53,6 +53,7 @@ func (r trial) buildInput(t testing.TB) signature.Input {
 	}
 	results := fleet.Draw(query).Results
 	newTraffic := func(index int) signature.Traffic {
+		results[index].CalibrateWeights()
 		return signature.Traffic{Period: query[index].Period, Samples: results[index].Samples, MaxWeight: results[index].MaxWeight}
 	}
 	input := signature.Input{
@@ -135,9 +136,9 @@ func TestVerdictsAndBoundsMatchTrueShares(t *testing.T) {
 	}
 }
 
-// The normal traffic of this seed seems to have risen too, so the rule seems to miss 8% of the rise.
+// The normal traffic of this seed seems to have risen too, so the rule seems to miss 12% of the rise.
 func TestKnownBugSamplingNoiseWithholdsARule(t *testing.T) {
-	found := trial{normal: attack.Normal, added: attack.Shapes[2].Generate, ratio: 1, seed: 10}.findSignature(t)
+	found := trial{normal: attack.Normal, added: attack.Shapes[2].Generate, ratio: 1, seed: 28}.findSignature(t)
 	if found.Verdict == signature.Attack {
 		t.Error("the flood has a rule: make this a regression test, or select a seed that -seeds 100 still reports")
 	} else if !strings.Contains(found.Summary, "the bounds allow one") {
