@@ -29,6 +29,8 @@ The table has the rules in 100 seeds of a doubling from 10,000 packets/s, with t
 | 90% | 78, 65 | 60, 54 | 79, 71 | 79, 79 |
 | 100% | 97, 99 | 100, 100 | 98, 100 | 100, 100 |
 
-The test is `TestSharedDrawGivesRulesOnlyToCompleteFloods`. The cost is two passes over the samples of a draw.
+The test is `TestSharedDrawGivesRulesOnlyToCompleteFloods`. The cost is two passes over the samples of a draw. With `-seeds 100`, noise now withholds 19 of 1,300 rules at a doubling, not 28, and that run passes.
+
+Giving the searched part exactly 40% of the samples was tried too. It left the table as it is and withheld 16 rules, which is within chance, so it was not kept.
 
 **Open.** The last column is the edges' own sampling: with 1,000 earlier samples the share has a standard deviation of 5 points, which no draw reduces. Requiring a lower bound of 95% would withhold nearly every rule of a doubling. Averaging the three baselines was rejected on paper, since traffic changes in two minutes by more than it would gain. `TestKnownBugFewSamplesGiveARuleThatMissesASeventhOfTheRise` and `alert_leads.py share` show it.
