@@ -75,9 +75,6 @@ func newAnalyzeCommand() *cobra.Command {
 	for _, field := range traffic.Fields() {
 		fieldNames = append(fieldNames, field.Name)
 		flags.Func(strings.ReplaceAll(field.Name, "_", "-"), "count only the traffic whose "+field.Name+" is `key`", func(text string) error {
-			if previous, isSet := request.Filters[field.ID]; isSet {
-				return fmt.Errorf("the filter is already %q", previous)
-			}
 			request.Filters[field.ID] = text
 			return nil
 		})

@@ -89,6 +89,7 @@ func addPrefixesFlag(flags *pflag.FlagSet, prefixes *[]netip.Prefix, name, usage
 		}
 		return nil
 	})
+	markRepeatable(flags, name)
 }
 
 // loadUnderFlags calls load, and then restores the values that the command line set.

@@ -53,10 +53,11 @@ func newCommandGroup(name, summary string, subcommands ...*cobra.Command) *cobra
 }
 
 // executeCommand runs the selected command. An error in the command line itself also shows the usage line.
-func executeCommand(ctx context.Context, root *cobra.Command) error {
+func executeCommand(ctx context.Context, root *cobra.Command, arguments []string) error {
+	root.SetArgs(arguments)
 	isParsed := false
 	root.PersistentPreRunE = func(command *cobra.Command, _ []string) error {
-		err := errors.Join(command.ValidateRequiredFlags(), command.ValidateFlagGroups())
+		err := errors.Join(command.ValidateRequiredFlags(), command.ValidateFlagGroups(), checkRepeatedFlags(command, arguments))
 		isParsed = err == nil
 		return err
 	}
@@ -74,7 +75,7 @@ func main() {
 		os.Exit(1)
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	err := executeCommand(ctx, newRootCommand())
+	err := executeCommand(ctx, newRootCommand(), os.Args[1:])
 	stop()
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "sketchmon:", err)

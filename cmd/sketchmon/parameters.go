@@ -16,14 +16,15 @@ type parameterFlag struct {
 	name       string
 }
 
-func (f parameterFlag) String() string { return f.parameters.Get(f.name) }
-func (f parameterFlag) Type() string   { return "string" }
+func (f parameterFlag) String() string     { return f.parameters.Get(f.name) }
+func (f parameterFlag) Type() string       { return "string" }
+func (f parameterFlag) isRepeatable() bool { return f.name == "key" || f.name == "expand" }
 func (f parameterFlag) Set(value string) error {
 	// An unset shell variable would otherwise select the whole fleet, or ingress.
 	if value == "" {
 		return errors.New("the value is empty")
 	}
-	if f.name != "key" && f.name != "expand" {
+	if !f.isRepeatable() {
 		f.parameters.Del(f.name)
 	}
 	f.parameters.Add(f.name, value)
@@ -31,7 +32,11 @@ func (f parameterFlag) Set(value string) error {
 }
 
 func addParameterFlag(command *cobra.Command, parameters url.Values, name, shorthand, usage string) {
-	command.Flags().VarP(parameterFlag{parameters, name}, strings.ReplaceAll(name, "_", "-"), shorthand, usage)
+	flag := parameterFlag{parameters, name}
+	command.Flags().VarP(flag, strings.ReplaceAll(name, "_", "-"), shorthand, usage)
+	if flag.isRepeatable() {
+		markRepeatable(command.Flags(), name)
+	}
 }
 
 // addEpochFlags adds the two flags that select one epoch.

@@ -31,10 +31,9 @@ func startQueryServer(t *testing.T) (*apitest.Backend, string) {
 
 func executeLine(ctx context.Context, output io.Writer, line string) error {
 	root := newRootCommand()
-	root.SetArgs(strings.Split(line, " "))
 	root.SetOut(output)
 	root.SetErr(output)
-	return executeCommand(ctx, root)
+	return executeCommand(ctx, root, strings.Split(line, " "))
 }
 
 // expectOutput runs a command, and looks for each of fragments in its output and error.
