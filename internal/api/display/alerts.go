@@ -26,7 +26,7 @@ func NewAlerts(state alert.State, now time.Time) *Document {
 	}
 	d.addTable([]string{"RULE", "DIMENSION", "KEY", "SCOPE", ">THRESHOLD", ""}, ruleRows)
 
-	d.addRecord("rule", "key", "since", "epoch", "unit", "estimate", "lower", "upper", "partial")
+	d.addRecord("rule", "key", "since", "epoch", "unit", "estimate", "lower", "upper", "partial", "late", "loss_edges")
 	for _, firing := range state.Alerts {
 		if !firing.IsFiring() {
 			continue
@@ -36,9 +36,10 @@ func NewAlerts(state alert.State, now time.Time) *Document {
 		if firing.IsRateUnknown {
 			rates, rateCells = []any{"", "", ""}, []string{"unknown", "-", "-", "-"}
 		}
-		d.addRecord(firing.Rule, firing.Key, firing.Since.Format(time.RFC3339), firing.Epoch, firing.Unit, rates[0], rates[1], rates[2], firing.Partial)
+		d.addRecord(firing.Rule, firing.Key, firing.Since.Format(time.RFC3339), firing.Epoch, firing.Unit, rates[0], rates[1], rates[2], firing.Partial,
+			firing.IsLate(), strings.Join(firing.LossEdges, ";"))
 		row := append([]string{firing.Rule, firing.Key + markEgress(firing.Direction), formatAge(firing.Since, now), string(firing.Unit)}, rateCells...)
-		alertRows = append(alertRows, append(row, strings.TrimSpace(chooseText(firing.IsLate(), "LATE ")+chooseText(firing.Partial, "PARTIAL"))))
+		alertRows = append(alertRows, append(row, formatAlertNote(firing)))
 	}
 	d.addTable([]string{"FIRING", "KEY", "SINCE", "UNIT", ">RATE", ">LOWER", ">UPPER", ">ERROR", ""}, alertRows)
 	for _, firing := range state.Alerts {
@@ -47,6 +48,12 @@ func NewAlerts(state alert.State, now time.Time) *Document {
 		}
 	}
 	return d
+}
+
+// formatAlertNote qualifies the rates of an alert. Those of a loss alert are of lost packets, whose key is unknown.
+func formatAlertNote(firing alert.Alert) string {
+	return strings.TrimSpace(chooseText(firing.IsLate(), "LATE ") + chooseText(firing.Partial, "PARTIAL ") +
+		chooseText(firing.IsLoss(), "LOSS of any key on "+strings.Join(firing.LossEdges, ", ")))
 }
 
 func formatThreshold(thresholds alert.Thresholds) string {

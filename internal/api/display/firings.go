@@ -11,7 +11,7 @@ import (
 // NewFirings lists firings with the rates at which they fired.
 func NewFirings(firings []alert.Alert) *Document {
 	d := &Document{value: firings}
-	d.addRecord("id", "rule", "key", "since", "resolved_at", "resolution", "unit", "estimate", "lower", "upper", "partial", "verdict", "vectors")
+	d.addRecord("id", "rule", "key", "since", "resolved_at", "resolution", "unit", "estimate", "lower", "upper", "partial", "verdict", "vectors", "late", "loss_edges")
 	var rows [][]string
 	for _, firing := range firings {
 		var resolvedAt, verdict, vectors string
@@ -23,10 +23,11 @@ func NewFirings(firings []alert.Alert) *Document {
 			verdict, vectors = string(firing.Evidence.Signature.Verdict), strings.Join(firing.Evidence.Signature.ListVectors(), "; ")
 		}
 		since := firing.Since.Format(time.RFC3339)
-		d.addRecord(firing.ID, firing.Rule, firing.Key, since, resolvedAt, firing.Resolution, firing.Unit, firing.Estimate, firing.Lower, firing.Upper, firing.Partial, verdict, vectors)
+		d.addRecord(firing.ID, firing.Rule, firing.Key, since, resolvedAt, firing.Resolution, firing.Unit, firing.Estimate, firing.Lower, firing.Upper, firing.Partial, verdict, vectors,
+			firing.IsLate(), strings.Join(firing.LossEdges, ";"))
 		rows = append(rows, []string{
 			firing.ID, since, duration, firing.Rule, firing.Key + markEgress(firing.Direction), formatQuantity(firing.Estimate, "") + " " + string(firing.Unit),
-			cmp.Or(verdict, "-"), cmp.Or(vectors, "-"), chooseText(firing.Partial, "PARTIAL"),
+			cmp.Or(verdict, "-"), cmp.Or(vectors, "-"), formatAlertNote(firing),
 		})
 	}
 	if d.addTable([]string{"ID", "SINCE", ">DURATION", "RULE", "KEY", ">FIRED AT", "VERDICT", "VECTORS", ""}, rows); len(rows) == 0 {

@@ -111,6 +111,16 @@ func TestPausedAlertsViewHasAnEarlierFiringOfAKey(t *testing.T) {
 	p.Expect(webtest.FindElement(".panel", "as of this epoch") + `?.querySelector("tbody").innerText.match(/^Firing.*443.*00:00:10\s*$/s)`)
 }
 
+// testfeeds-4
+func TestHistoryMarksALossAlert(t *testing.T) {
+	loss := newFloodAlert("443", 1)
+	loss.ID, loss.ResolvedAt, loss.Resolution, loss.LossEdges = "0000000010-000000000001", traffic.Epoch(3).End(), alert.Cleared, []string{"fra-1"}
+	options := new(memoryStore).storeAlerts(t)
+	testkit.RequireNoError(t, options.Alerts.History.StoreFirings(t.Context(), []alert.Alert{loss}, 0))
+	p := openPage(t, options, "/?view=alerts")
+	p.Expect(webtest.FindElement(".panel", "lists 30 days") + `?.innerText.includes("Lost on fra-1")`)
+}
+
 func TestOpenAlertsViewShowsAnAlertBeforeTheNextEpoch(t *testing.T) {
 	store := new(memoryStore)
 	p := openPage(t, store.storeAlerts(t), "/?view=alerts")

@@ -119,6 +119,11 @@ function createRulesPanel(title, text) {
   return text && createPanel({ title, note: "review before you apply it" }, listing);
 }
 
+/** Marks an alert whose rate is that of lost packets, and not of its key. @param {Schemas["Alert"]} alert */
+function createLossBadge({ loss_edges }) {
+  return loss_edges && createBadge("warning", `Lost on ${loss_edges.join(", ")}`);
+}
+
 /** @param {Schemas["Alert"][]} firings */
 function createHistoryPanel(firings) {
   /** @param {Schemas["Alert"]} alert */
@@ -132,7 +137,7 @@ function createHistoryPanel(firings) {
     createTable(firings, [
       ["Since (UTC)", "", (alert) => createAlertLink(alert, "alerts", formatTime(alert.since))],
       ["Rule", "name", ({ rule }) => rule],
-      ["Key", "name", ({ key }) => key],
+      ["Key", "name", (alert) => createBlock("", alert.key, " ", createLossBadge(alert))],
       ["Fired at", "number optional", ({ estimate, unit }) => formatQuantity(estimate, unit)],
       ["Signature", "name", describeSignature],
       ["Resolved (UTC)", "wrapped optional", ({ resolved_at }) => resolved_at && formatTime(resolved_at)],
@@ -301,7 +306,7 @@ export async function loadContent(context) {
               "",
               createStateBadge(alert),
               " ",
-              alert.loss_edges && createBadge("warning", `Lost on ${alert.loss_edges.join(", ")}`),
+              createLossBadge(alert),
               alert.window_end && createBadge("warning", "Provisional"),
               alert.evidence && createAlertLink(alert, "alerts", "Evidence"),
             ),
