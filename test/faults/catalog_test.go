@@ -89,7 +89,7 @@ func (i *injector) abortMove() {
 	})
 }
 
-// moveRegionsAndBack lends half of the shard's regions to the next shard. It records no change, so no answer may show one.
+// moveRegionsAndBack lends half of the shard's regions to the next shard. It records no change of the roster, so no count may show one.
 func (i *injector) moveRegionsAndBack() {
 	var names []string
 	i.repeatCall(func(ctx context.Context) error {
@@ -105,6 +105,11 @@ func (i *injector) moveRegionsAndBack() {
 	if names = names[len(names)/2:]; len(names) == 0 {
 		return
 	}
+	i.record.mutex.Lock()
+	for _, name := range names {
+		i.record.regionMoves = append(i.record.regionMoves, catalogChange{value: name, start: time.Now()})
+	}
+	i.record.mutex.Unlock()
 	for _, shard := range []int{(i.shard + 1) % i.shardCount, i.shard} {
 		i.waitForIngest()
 		var firstEpoch traffic.Epoch

@@ -3,6 +3,7 @@
 package faults
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -214,12 +215,18 @@ func (c *checker) overlapsJoin(sent exchange) bool {
 	return false
 }
 
-// overlapsOutageOfEmptyShard reports whether a shard had a join token and no edges during sent, and one of its
+// overlapsOutageOfEmptyShard reports whether a shard had a join token for the scope of sent and possibly no edge in it, and one of its
 // coordinators failed a request or doubted its own roster at about that time. A host may have joined such a shard.
 func (c *checker) overlapsOutageOfEmptyShard(sent exchange) bool {
 	const margin = 5 * time.Second
+	isInScope := func(region string) bool { return region != "" && cmp.Or(sent.request.Region, region) == region }
+	// mayBeElsewhere reports whether the edges of region may be outside the scope, or on another shard, in an epoch of sent.
+	mayBeElsewhere := func(region string) bool {
+		return !isInScope(region) || slices.ContainsFunc(c.record.regionMoves, func(move catalogChange) bool { return move.value == region && move.start.Before(sent.end) })
+	}
 	isEnrolled := func(edgeIndex int) bool {
-		return !slices.ContainsFunc(c.record.regionChanges[edgeIndex], func(change catalogChange) bool { return change.value == "" && change.start.Before(sent.end) })
+		return !mayBeElsewhere(c.workload.Edges[edgeIndex].Region) &&
+			!slices.ContainsFunc(c.record.regionChanges[edgeIndex], func(change catalogChange) bool { return mayBeElsewhere(change.value) && change.start.Before(sent.end) })
 	}
 	for _, joined := range c.record.joins {
 		showsOutage := func(other exchange) bool {
@@ -227,7 +234,7 @@ func (c *checker) overlapsOutageOfEmptyShard(sent exchange) bool {
 				(other.err != nil && !errors.Is(other.err, query.ErrBadRequest) && !errors.Is(other.err, query.ErrNotFound) || other.answer != nil && other.answer.Coverage.IsRosterUnconfirmed) &&
 				slices.ContainsFunc(c.listMembers(joined.shard), func(m *member) bool { return m.Name == other.coordinator })
 		}
-		if !slices.ContainsFunc(joined.shardEdgeIndexes, isEnrolled) && slices.ContainsFunc(c.record.exchanges, showsOutage) {
+		if isInScope(joined.region) && !slices.ContainsFunc(joined.shardEdgeIndexes, isEnrolled) && slices.ContainsFunc(c.record.exchanges, showsOutage) {
 			c.counts["answers unconfirmed by an empty shard"]++
 			return true
 		}

@@ -108,6 +108,8 @@ type record struct {
 	// regionChanges and isRemoved are by edge index. isRemoved is set before the call.
 	regionChanges map[int][]catalogChange
 	isRemoved     map[int]bool
+	// regionMoves has the call of each move of a region to another shard, with the region's name as its value.
+	regionMoves []catalogChange
 	// joins is by edge index.
 	joins map[int]*joinedEdge
 
