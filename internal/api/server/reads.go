@@ -62,16 +62,16 @@ func (s *server) resolveMoment(ctx context.Context, request query.Request, param
 	if request.Epoch != nil || parameters.Has("start") || parameters.Has("end") {
 		return request, newBadRequest("at excludes epoch, start and end")
 	}
-	latest, err := s.fetchEpochStatus(ctx, nil)
+	newest, err := s.fetchNewestEpoch(ctx)
 	if err != nil {
 		return request, err
 	}
-	moment, err := parseTime("at", parameters.Get("at"), latest.End.Add(-time.Nanosecond))
+	moment, err := parseTime("at", parameters.Get("at"), newest.End().Add(-time.Nanosecond))
 	if err != nil {
 		return request, err
 	}
 	epoch := traffic.EpochAt(moment)
-	if _, err := s.fetchEpochStatus(ctx, &epoch); epoch < latest.Epoch && errors.Is(err, query.ErrNotFound) {
+	if _, err := s.fetchEpochStatus(ctx, &epoch); epoch < newest && errors.Is(err, query.ErrNotFound) {
 		request.Start, request.End = epoch.Start(), epoch.End()
 	} else {
 		request.Epoch = &epoch
@@ -82,18 +82,26 @@ func (s *server) resolveMoment(ctx context.Context, request query.Request, param
 // resolveRange parses start and end. Ages count back from now, the end of the newest epoch,
 // so they depend on no client's clock and also work in a simulation's virtual time.
 func (s *server) resolveRange(ctx context.Context, parameters url.Values) (start, end, now time.Time, err error) {
-	latest, err := s.fetchEpochStatus(ctx, nil)
-	if errors.Is(err, query.ErrEmptyScope) {
-		latest.End = traffic.EpochAt(time.Now()).Start() // Every edge has left, and their history remains.
-	} else if err != nil {
+	newest, err := s.fetchNewestEpoch(ctx)
+	if err != nil {
 		return start, end, now, err
 	}
-	start, startErr := parseTime("start", cmp.Or(parameters.Get("start"), defaultSeriesAge), latest.End)
-	end, endErr := parseTime("end", cmp.Or(parameters.Get("end"), "now"), latest.End)
+	now = newest.End()
+	start, startErr := parseTime("start", cmp.Or(parameters.Get("start"), defaultSeriesAge), now)
+	end, endErr := parseTime("end", cmp.Or(parameters.Get("end"), "now"), now)
 	if err = cmp.Or(startErr, endErr); err == nil && !start.Before(end) {
 		err = newBadRequest("start %s is not before end %s", start.Format(time.RFC3339), end.Format(time.RFC3339))
 	}
-	return start, end, latest.End, err
+	return start, end, now, err
+}
+
+// fetchNewestEpoch returns the default epoch, also if every edge has left and only their history remains.
+func (s *server) fetchNewestEpoch(ctx context.Context) (traffic.Epoch, error) {
+	latest, err := s.fetchEpochStatus(ctx, nil)
+	if errors.Is(err, query.ErrEmptyScope) {
+		return traffic.EpochAt(time.Now()) - 1, nil
+	}
+	return latest.Epoch, err
 }
 
 func (s *server) getSeries(ctx context.Context, _ *http.Request, parameters url.Values) (api.Series, error) {

@@ -67,6 +67,28 @@ func TestQueriesSelectTheRequestedTraffic(t *testing.T) {
 	}
 }
 
+// emptiedBackend has no edge in its newest epoch.
+type emptiedBackend struct{ *apitest.Backend }
+
+func (b emptiedBackend) Query(ctx context.Context, request query.Request) (*query.Answer, error) {
+	if request.Epoch == nil && !request.IsRange() {
+		return nil, fmt.Errorf("%w%.0w", query.ErrNotFound, query.ErrEmptyScope)
+	}
+	return b.Backend.Query(ctx, request)
+}
+
+// testjournal-2
+func TestEarlierTimesAreAnsweredAfterTheLastEdgeHasLeft(t *testing.T) {
+	caller := apitest.NewCaller(t, apitest.Serve(t, server.Options{Backend: emptiedBackend{apitest.NewBackend(t)}, AnonymousReads: true}).URL, "")
+	for _, target := range []string{
+		"/top?dimension=dst_port&at=1970-01-01T00:00:30Z",
+		"/changes?dimension=dst_port&epoch=3&baseline_start=1970-01-01T00:00:10Z&baseline_end=1970-01-01T00:00:20Z",
+		"/verdict?epoch=3",
+	} {
+		fetchReply[any](t, caller, target)
+	}
+}
+
 func TestExpandAddsEdgesAndRegions(t *testing.T) {
 	_, caller := startServer(t)
 	const target = "/count?dimension=dst_port&key=443"

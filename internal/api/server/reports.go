@@ -50,9 +50,9 @@ func (s *server) getChanges(ctx context.Context, _ *http.Request, parameters url
 		if !parameters.Has(name) {
 			continue
 		}
-		latest, err := s.fetchEpochStatus(ctx, nil)
+		newest, err := s.fetchNewestEpoch(ctx)
 		if err == nil {
-			*instant, err = parseTime(name, parameters.Get(name), latest.End)
+			*instant, err = parseTime(name, parameters.Get(name), newest.End())
 		}
 		if err != nil {
 			return nil, err
@@ -158,7 +158,7 @@ func (s *server) getVerdict(ctx context.Context, r *http.Request, parameters url
 	if err != nil {
 		return nil, newBadRequest("%v", err)
 	}
-	latest, err := s.fetchEpochStatus(ctx, nil)
+	newest, err := s.fetchNewestEpoch(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -167,5 +167,5 @@ func (s *server) getVerdict(ctx context.Context, r *http.Request, parameters url
 	if err != nil {
 		return nil, err
 	}
-	return report.CheckEpoch(ctx, s.Backend, fleet, direction, fleet.Epoch >= latest.Epoch)
+	return report.CheckEpoch(ctx, s.Backend, fleet, direction, fleet.Epoch >= newest)
 }
