@@ -124,11 +124,8 @@ func (e *Engine) refineTop(ctx context.Context, p *plan, request *Request, coars
 	if err != nil || answer.Coverage.CoveredEdgeEpochCount < coarse.Coverage.CoveredEdgeEpochCount {
 		return coarse
 	}
-	// Rounding chose the keys. If it alone put the last one in the list, a larger key may be absent.
-	if last := len(coarse.Results) - 1; len(coarse.Results) == p.Limit && (len(answer.Results) <= last || answer.Results[last].Upper < coarse.Results[last].Estimate) {
-		answer.MayOmitKeys = true
-		answer.MaxOmittedEstimate = max(coarse.MaxOmittedEstimate, coarse.Results[last].Estimate)
-	}
+	answer.MayOmitKeys, answer.MaxOmittedEstimate = coarse.MayOmitKeys, coarse.MaxOmittedEstimate
+	answer.markRoundedRanking(len(coarse.Results), coarse.Results[len(coarse.Results)-1].Estimate)
 	return answer
 }
 

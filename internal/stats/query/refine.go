@@ -75,6 +75,7 @@ func (e *Engine) refineResults(ctx context.Context, p *plan, pushedParts []*part
 	if err != nil || !slices.EqualFunc(parts, repliedParts, hasSameEdges) {
 		return
 	}
+	lastEstimate := answer.Results[len(answer.Results)-1].Estimate
 	for i, result := range e.buildResults(&pulled, aggregate.Ranking{Rows: rows, Total: ranking.Total}, answer.Target, e.findWatches(p)) {
 		if pushed := &answer.Results[indexes[i]]; result.Upper-result.Lower < pushed.Upper-pushed.Lower {
 			result.Key = pushed.Key
@@ -84,5 +85,14 @@ func (e *Engine) refineResults(ctx context.Context, p *plan, pushedParts []*part
 	}
 	if len(p.Keys) == 0 {
 		slices.SortStableFunc(answer.Results, compareResults)
+		answer.markRoundedRanking(len(answer.Results), lastEstimate)
+	}
+}
+
+// markRoundedRanking completes a ranking whose counts are pulled, and whose rowCount keys were chosen from rounded counts
+// of at least lastEstimate. If rounding alone put the last one in the list, a larger key may be absent.
+func (a *Answer) markRoundedRanking(rowCount int, lastEstimate float64) {
+	if len(a.Results) < rowCount || a.Results[rowCount-1].Upper < lastEstimate {
+		a.MayOmitKeys, a.MaxOmittedEstimate = true, max(a.MaxOmittedEstimate, lastEstimate)
 	}
 }

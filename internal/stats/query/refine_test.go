@@ -154,3 +154,15 @@ func TestOnlySelectedAnswersArePulled(t *testing.T) {
 		}
 	}
 }
+
+// testjournal-1
+func TestRefinedRankingOfRoundingNoiseMayOmitKeys(t *testing.T) {
+	for _, limit := range []int{20, MaxLimit} {
+		// Rounding raises a few of these keys of 50 packets to a quantum, and drops the others.
+		engine, _ := newListedEngine(t, contract.KeyListsCoarse, 4000, 2000, 50, 0, 1)
+		answer := mustQuery(t, engine, Request{Dimension: traffic.DstPort, Region: "r", Limit: limit})
+		if !answer.IsPulled || !answer.MayOmitKeys || answer.MaxOmittedEstimate < 4000 {
+			t.Errorf("with limit %d, IsPulled is %t and omitted keys have up to %g, expected a pulled list that may omit a quantum", limit, answer.IsPulled, answer.MaxOmittedEstimate)
+		}
+	}
+}

@@ -66,7 +66,7 @@ def run_steps(cluster, is_control):
         cluster.start_coordinators(members)
         cluster.wait_until_healthy()
         time.sleep(15)
-        print(cluster.run_client("fleet", "confirm"))
+        cluster.run_client_checked("fleet", "confirm")
         sleep_until((get_epoch() + 2) * 10 + 5)
         has_bug |= not is_answer_right(f"{label}-{shard}")
     return has_bug
