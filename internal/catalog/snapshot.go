@@ -50,7 +50,7 @@ func (c *Catalog) PrunedEpoch() traffic.Epoch { return c.prunedEpoch }
 // BoundFirstEnd returns an epoch such that a snapshot or Prune at any earlier one deletes nothing that the counts or the
 // coverage of a range depend on: no record of an edge, and no schema whose map has dropped a customer.
 func (c *Catalog) BoundFirstEnd() traffic.Epoch {
-	end := traffic.Epoch(noEndEpoch)
+	end := noEndEpoch
 	for edge := range c.scanUnarchived() {
 		if edge.FirstEpoch < edge.EndEpoch {
 			end = min(end, edge.EndEpoch)
