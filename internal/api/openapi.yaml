@@ -1536,6 +1536,8 @@ components:
             uncounted: {type: number}
             suspected_edges: {type: array, items: {type: string}, description: Those of `missing_rates` whose rate another edge may have carried instead.}
         uncounted: {type: number, description: The part of `upper` that stands for lost or ambiguous packets.}
+        split_loss: {type: number, description: The part of `upper` from source prefixes that mostly belong to another system or country.}
+        split_excess: {type: number, description: The part of `estimate` from source prefixes that another system or country shares. `lower` leaves it out.}
         quiet:
           description: The last epochs in which the rate was under half of `clear_below`, with the sums of their rates and of their squared margins.
           type: object

@@ -66,6 +66,7 @@ func (a Alert) buildPageLink(pageURL string) string {
 }
 
 func newPostableAlert(alert Alert, pageURL string, now time.Time) postableAlert {
+	alert.widenBounds()
 	formatRate := alert.formatRate
 	formatNumber := func(rate float64) string { return strconv.FormatFloat(rate, 'f', -1, 64) }
 	threshold := "the threshold is " + formatRate(alert.Above)
@@ -85,6 +86,9 @@ func newPostableAlert(alert Alert, pageURL string, now time.Time) postableAlert 
 		summary += fmt.Sprintf(" That counts only %s, on the edges where the key has risen, so the true rate may be higher.", alert.WindowEnd.Sub(alert.WindowStart))
 	case alert.Partial:
 		summary += " The answer is partial, so the true rate may be higher."
+	}
+	if alert.SplitExcess > 0 {
+		summary += fmt.Sprintf(" Of that, %s is from a /24 or /48 that spans several systems or countries.", formatRate(alert.SplitExcess))
 	}
 	if alert.IsLate() {
 		summary += fmt.Sprintf(" This alert is late: that was the rate at %s.", alert.Epoch.Start().UTC().Format(time.RFC3339))

@@ -112,11 +112,13 @@ func (e evaluator) listPastThreshold(candidates *query.Answer) (alerts []Alert, 
 			return nil, errors.New("the rate is below the threshold, but the answer is partial, so the rule does not fire")
 		case alert.IsBelow() && alert.Estimate < alert.Below && alert.Uncounted >= alert.Below:
 			return nil, errors.New("the counted rate is below the threshold, but lost or ambiguous packets alone could exceed it, so the rule does not fire")
+		case alert.IsBelow() && alert.Upper < alert.Below && alert.Upper+alert.SplitLoss >= alert.Below:
+			return nil, errors.New("the counted rate is below the threshold, but the key may own the traffic of a /24 or /48 that it shares, so the rule does not fire")
 		case alert.IsBelow() && alert.Upper < alert.Below, !alert.IsBelow() && alert.Lower > alert.Above:
 			alerts = append(alerts, alert)
 		}
 	}
-	return alerts, nil
+	return alerts, e.rule.checkSplitPrefixes(candidates)
 }
 
 // countSlots returns the number of alerts that one rule can fire.
@@ -270,4 +272,6 @@ func (e evaluator) setValues(alert *Alert, answer *query.Answer, result query.Re
 	alert.Lower = e.rule.convertToRate(result.Lower)
 	alert.Upper = e.rule.convertToRate(result.Upper)
 	alert.Uncounted = e.rule.convertToRate(result.Uncounted)
+	alert.SplitLoss = e.rule.convertToRate(result.SplitLoss)
+	alert.SplitExcess = e.rule.convertToRate(result.SplitExcess)
 }

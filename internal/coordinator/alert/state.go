@@ -113,7 +113,10 @@ type Alert struct {
 	Upper    float64 `json:"upper"`
 	// Uncounted is the part of Upper that stands for lost or ambiguous packets.
 	Uncounted float64 `json:"uncounted,omitempty"`
-	Partial   bool    `json:"partial"`
+	// SplitLoss and SplitExcess are as in query.Result. The stored bounds leave them out; see widenBounds.
+	SplitLoss   float64 `json:"split_loss,omitempty"`
+	SplitExcess float64 `json:"split_excess,omitempty"`
+	Partial     bool    `json:"partial"`
 	// IsRateUnknown is set if no edge was covered. The three rates are then 0, and say nothing.
 	IsRateUnknown bool `json:"rate_unknown,omitempty"`
 

@@ -1,0 +1,31 @@
+package alert
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/rivermark/sketchmon/internal/stats/query"
+)
+
+// A /24 or /48 can span several systems or countries. A rule gives all its traffic to the one with the most addresses,
+// since a flood from it would otherwise be in no lower bound. This file states what that attribution leaves uncertain.
+
+// widenBounds makes the bounds of an alert that is about to be shown hold for any attribution.
+func (a *Alert) widenBounds() {
+	a.Lower, a.Upper = max(a.Lower-a.SplitExcess, 0), a.Upper+a.SplitLoss
+}
+
+// checkSplitPrefixes returns an error if another attribution would put a key of answer past the rule's threshold.
+func (r Rule) checkSplitPrefixes(answer *query.Answer) error {
+	for _, result := range answer.Results {
+		lower, upper := r.convertToRate(result.Lower), r.convertToRate(result.Upper)
+		if r.IsBelow() && upper >= r.Below && upper-r.convertToRate(result.SplitExcess) < r.Below ||
+			!r.IsBelow() && lower <= r.Above && lower+r.convertToRate(result.SplitLoss) > r.Above {
+			return fmt.Errorf("key %q may be past the threshold, since it shares a /24 or /48 with another system or country", result.Key)
+		}
+	}
+	if r.isDerived() && r.convertToRate(answer.MaxOmittedEstimate) > r.Above {
+		return errors.New("a key without an alert may be over the threshold, since a /24 or /48 spans several systems or countries")
+	}
+	return nil
+}

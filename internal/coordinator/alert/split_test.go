@@ -1,0 +1,63 @@
+package alert_test
+
+import (
+	"context"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/rivermark/sketchmon/internal/coordinator/alert"
+	"github.com/rivermark/sketchmon/internal/stats/query"
+	"github.com/rivermark/sketchmon/internal/testkit"
+	"github.com/rivermark/sketchmon/internal/traffic"
+)
+
+// splitQuerier has 500 packets a second from a prefix that is mostly system 1's, and partly system 2's.
+type splitQuerier struct{ *cluster }
+
+func (q splitQuerier) Query(ctx context.Context, request query.Request) (*query.Answer, error) {
+	answer, err := q.cluster.Query(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	if len(request.Keys) == 0 {
+		answer.MayOmitKeys, answer.MaxOmittedEstimate = true, 5000
+	}
+	for index := range answer.Results {
+		if result := &answer.Results[index]; result.Key == "1" {
+			result.SplitExcess = 5000
+		} else if result.Key == "2" {
+			result.SplitLoss = 5000
+		}
+	}
+	return answer, nil
+}
+
+// testdates-1
+func TestRuleStatesWhatASplitPrefixLeavesUncertain(t *testing.T) {
+	for _, test := range []struct {
+		key             string
+		thresholds      alert.Thresholds
+		fires, hasError bool
+	}{
+		{"1", alert.Thresholds{Above: 100}, true, false},
+		{"2", alert.Thresholds{Above: 100}, false, true},
+		{"2", alert.Thresholds{Above: 1000}, false, false},
+		{"", alert.Thresholds{Above: 100}, true, true},
+		{"", alert.Thresholds{Above: 1000}, false, false},
+		{"1", alert.Thresholds{Below: 100}, false, true},
+		{"2", alert.Thresholds{Below: 100}, false, true},
+		{"3", alert.Thresholds{Below: 100}, true, false},
+	} {
+		rule := alert.Rule{Name: "System", Dimension: traffic.SrcASN, Key: test.key, Unit: alert.PacketsPerSecond, Thresholds: test.thresholds}
+		c := newCluster(t, alert.Config{Rules: []alert.Rule{rule}})
+		c.epochs = []epochData{{keys: map[string]bounds{"1": {500, 500}}}}
+		manager := alert.NewManager(splitQuerier{c}, c)
+		testkit.RequireNoError(t, manager.Step(t.Context(), time.Now()))
+		state, err := manager.DescribeState(t.Context())
+		testkit.RequireNoError(t, err)
+		if text := state.Evaluations[rule.Name].Error; len(state.Alerts) > 0 != test.fires || strings.Contains(text, "/24 or /48") != test.hasError {
+			t.Errorf("%+v: the alerts are %+v, and the error is %q", test, state.Alerts, text)
+		}
+	}
+}
