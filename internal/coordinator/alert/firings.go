@@ -204,7 +204,11 @@ func indexByID(alerts []Alert) map[string]*Alert {
 // DescribeState is State with the ID and the evidence of each alert.
 func (m *Manager) DescribeState(ctx context.Context) (State, error) {
 	state, err := m.State(ctx)
-	if state.Alerts = m.describeAlerts(state.Alerts); err != nil || len(state.Alerts) == 0 || m.History == nil {
+	state.Alerts = m.describeAlerts(state.Alerts)
+	for index := range state.Alerts {
+		state.Alerts[index].widenBounds()
+	}
+	if err != nil || len(state.Alerts) == 0 || m.History == nil {
 		return state, err
 	}
 	// A first shard of the last release has no history, and the alerts matter more than their evidence.
@@ -247,7 +251,11 @@ func (m *Manager) ListFirings(ctx context.Context, selection FiringQuery) ([]Ale
 			records = append(records, *alert)
 		}
 	}
-	return append([]Alert{}, records...), err
+	records = append([]Alert{}, records...)
+	for index := range records {
+		records[index].widenBounds()
+	}
+	return records, err
 }
 
 // ReadFiring returns one firing, or query.ErrNotFound.

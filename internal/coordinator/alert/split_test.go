@@ -58,6 +58,8 @@ func TestRuleStatesWhatASplitPrefixLeavesUncertain(t *testing.T) {
 		testkit.RequireNoError(t, err)
 		if text := state.Evaluations[rule.Name].Error; len(state.Alerts) > 0 != test.fires || strings.Contains(text, "/24 or /48") != test.hasError {
 			t.Errorf("%+v: the alerts are %+v, and the error is %q", test, state.Alerts, text)
+		} else if test.fires && state.Alerts[0].Lower != 0 {
+			t.Errorf("%+v: the lower bound is %g, expected 0", test, state.Alerts[0].Lower)
 		}
 	}
 }
