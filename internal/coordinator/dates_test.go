@@ -1,6 +1,7 @@
 package coordinator_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -17,6 +18,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/testkit"
 	"github.com/rivermark/sketchmon/internal/traffic"
 	"github.com/rivermark/sketchmon/proto/ingestpb"
+	"github.com/rivermark/sketchmon/proto/peerpb"
 )
 
 func (n *testNode) correctDate(name, parameter string, value time.Time) error {
@@ -125,6 +127,29 @@ func TestEarlierStartFailsUntilEveryShardHasIt(t *testing.T) {
 	expectMissing(1)
 	testkit.WaitUntil(t, func() error { return first.correctDate("fra-2", "since", (firstEpoch + 1).Start()) })
 	expectMissing(2)
+}
+
+// The other shard no longer asks the first once the announcement has expired, and so would miss the correction in a partition.
+func TestEarlierStartIsRefusedAfterItsAnnouncementHasExpired(t *testing.T) {
+	c := startCluster(t, time.Hour, 1, 1)
+	first := c.nodes[0]
+	first.enroll("fra-1", "ams-1")
+	c.endEpoch(firstEpoch+2, midEpoch)
+	first.enroll("fra-2")
+	first.interceptCalls(peerpb.Coordinator_ConfirmCatalog_FullMethodName, func(context.Context) { c.unixNano.Add(int64(3 * traffic.EpochDuration)) })
+	testkit.WaitUntil(t, func() error {
+		err := first.correctDate("fra-2", "since", (firstEpoch + 1).Start())
+		if err == nil {
+			t.Fatal("the correction has succeeded, expected an expired announcement")
+		} else if !strings.Contains(err.Error(), "has expired") {
+			return fmt.Errorf("the correction gives %w, expected an expired announcement", err)
+		}
+		return nil
+	})
+	answer := must(first.client.Query(t.Context(), query.Request{Epoch: new(firstEpoch + 1), Region: "fra", Dimension: traffic.DstPort}))
+	if answer.Coverage.ExpectedCount != 1 {
+		t.Errorf("the coverage is %+v, expected only fra-1", answer.Coverage)
+	}
 }
 
 // testledger-2. The second shard cannot tell whether it was cut off between an announcement and its correction.

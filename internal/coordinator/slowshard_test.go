@@ -1,6 +1,7 @@
 package coordinator_test
 
 import (
+	"context"
 	"fmt"
 	"net"
 	"os"
@@ -22,8 +23,13 @@ import (
 	"github.com/rivermark/sketchmon/proto/peerpb"
 )
 
-// delayQueries restarts n with a proxy to each node of another shard. A proxy holds each query for delay, and forwards other calls at once.
+// delayQueries restarts n, whose queries of other shards then take delay longer.
 func (n *testNode) delayQueries(delay time.Duration) {
+	n.interceptCalls(peerpb.Coordinator_QueryShard_FullMethodName, func(ctx context.Context) { wait.Sleep(ctx, delay) })
+}
+
+// interceptCalls restarts n with a proxy to each node of another shard. A proxy runs beforeCall before it forwards a call of interceptedMethod.
+func (n *testNode) interceptCalls(interceptedMethod string, beforeCall func(context.Context)) {
 	t := n.cluster.t
 	identity := pki.KeyPair{Certificate: must(os.ReadFile(n.config.CertificateFile)), Key: must(os.ReadFile(n.config.KeyFile))}
 	peerCredentials := credentials.NewTLS(must(pki.NewPeerConfig(must(os.ReadFile(n.config.AuthorityFile)), identity)))
@@ -41,8 +47,8 @@ func (n *testNode) delayQueries(delay time.Duration) {
 				return err
 			}
 			method, _ := grpc.MethodFromServerStream(stream)
-			if method == peerpb.Coordinator_QueryShard_FullMethodName {
-				wait.Sleep(stream.Context(), delay)
+			if method == interceptedMethod {
+				beforeCall(stream.Context())
 			}
 			headers, _ := metadata.FromIncomingContext(stream.Context())
 			if err := connection.Invoke(metadata.NewOutgoingContext(stream.Context(), headers), method, &request, &reply); err != nil {
