@@ -1395,6 +1395,7 @@ components:
         config_version: {type: integer, description: The number of changes of the configuration.}
         configured_at: {$ref: "#/components/schemas/Time"}
         notified_epochs: {type: object, additionalProperties: {type: object, additionalProperties: {type: integer}}, description: "The last epoch of each alert of the last day that is no longer listed, by rule and key."}
+        unsent_ids: {type: object, additionalProperties: {type: boolean}, description: The IDs of the firings that no Alertmanager is known to have received.}
         delivery_error: {type: string}
         runs: {type: object, additionalProperties: {type: object, additionalProperties: {type: array, items: {type: object, required: [first, last], properties: {first: {type: integer}, last: {type: integer}}}}}, description: "For each rule with `for` and each key, the `first` and `last` of the recent consecutive epochs past the threshold."}
         revisions: {type: object, additionalProperties: {type: integer}, description: The revision of each recent epoch when the rules last evaluated it.}
@@ -1514,7 +1515,7 @@ components:
         rise_epoch: {$ref: "#/components/schemas/Epoch", description: The last epoch in which a window was found over the threshold. Only a later one can clear the alert.}
         filters: {type: object, additionalProperties: {type: string}, description: Those of the rule.}
         fired_epoch: {$ref: "#/components/schemas/Epoch", description: The epoch whose count or window fired the alert.}
-        noticed_at: {$ref: "#/components/schemas/Time", description: "Set in a late alert: when its epoch was evaluated."}
+        noticed_at: {$ref: "#/components/schemas/Time", description: "Set in a late alert: when its epoch was evaluated, and then when it was first delivered."}
         minute_mean: {type: boolean, description: Set in a late alert whose rates are the means of the minute that begins with `epoch`.}
         region: {type: string}
         edge: {type: string}

@@ -91,7 +91,11 @@ func newPostableAlert(alert Alert, pageURL string, now time.Time) postableAlert 
 		summary += fmt.Sprintf(" Of that, %s is from a /24 or /48 that spans several systems or countries.", formatRate(alert.SplitExcess))
 	}
 	if alert.IsLate() {
-		summary += fmt.Sprintf(" This alert is late: that was the rate at %s.", alert.Epoch.Start().UTC().Format(time.RFC3339))
+		period := "rate at"
+		if alert.IsMinuteMean {
+			period = "mean of the minute from"
+		}
+		summary += fmt.Sprintf(" This alert is late: that was the %s %s.", period, alert.Epoch.Start().UTC().Format(time.RFC3339))
 	}
 	if alert.Resolution != "" && alert.Resolution != Cleared {
 		summary += fmt.Sprintf(" The alert ended as %s, and the rate may still be past the threshold.", alert.Resolution)

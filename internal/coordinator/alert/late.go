@@ -137,7 +137,7 @@ func (a lateAttempts) findAttempt(epoch traffic.Epoch, revision uint64) lateAtte
 // evaluateLate tries the revised epochs before the newest, within lateTimeBudget. It stops at the first repeated attempt that fails or waits.
 func (s *State) evaluateLate(ctx context.Context, evaluators []evaluator, revisions map[traffic.Epoch]uint64, attempts lateAttempts, now time.Time) {
 	for _, alert := range slices.Clone(s.Alerts) {
-		if alert.IsLate() && alert.IsFiring() && now.Sub(alert.NoticedAt) >= lateAlertDuration {
+		if alert.IsLate() && alert.IsFiring() && now.Sub(alert.NoticedAt) >= lateAlertDuration && !s.isAwaitingDelivery(alert, now) {
 			s.resolveAlert(alert, Notified, traffic.EpochAt(now)-1)
 		}
 	}
@@ -239,9 +239,13 @@ func (s *State) hasNotified(alert Alert) bool {
 
 // fireLate fires alert as a late one, unless it has been notified.
 func (e evaluator) fireLate(alert Alert, now time.Time) {
-	if e.state.hasNotified(alert) {
-		return
+	if !e.state.hasNotified(alert) {
+		e.storeLate(alert, now)
 	}
+}
+
+// storeLate fires alert as a late one, or renews the one that fires for its key.
+func (e evaluator) storeLate(alert Alert, now time.Time) {
 	alert.Labels[lateLabel] = "true"
 	alert.NoticedAt = now
 	if index := e.state.findAlert(alert); index >= 0 && e.state.Alerts[index].IsFiring() {

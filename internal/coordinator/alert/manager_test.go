@@ -159,8 +159,8 @@ func (c *cluster) step(epochs ...epochData) error {
 	manager.ListRevisions = c.listRevisions
 	manager.FindLateArrival = func(alert.Rule) alert.LateArrival { return c.lateArrival }
 	err := stepAndDeliver(c.Context(), manager, time.Now().Add(c.elapsed))
-	if err != nil {
-		// The next step stores the error of a delivery.
+	if err != nil || len(c.loadState().Alertmanagers) > 0 {
+		// The next step stores the outcome of a delivery.
 		err = errors.Join(err, manager.Step(c.Context(), time.Now().Add(c.elapsed)))
 	}
 	return err

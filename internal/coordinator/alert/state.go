@@ -26,6 +26,8 @@ type State struct {
 	Runs map[string]map[string][]Run `json:"runs,omitempty"`
 	// NotifiedEpochs has the last epoch of each alert of the last day that was dropped from Alerts, by its rule's name and then by key.
 	NotifiedEpochs map[string]map[string]traffic.Epoch `json:"notified_epochs,omitempty"`
+	// UnsentIDs has the firings that no Alertmanager is known to have received.
+	UnsentIDs map[string]bool `json:"unsent_ids,omitempty"`
 	// DeliveryError is why the last delivery to some Alertmanager failed.
 	DeliveryError string `json:"delivery_error,omitempty"`
 
@@ -92,7 +94,7 @@ type Alert struct {
 	Since time.Time `json:"since"`
 	// FiredEpoch is the epoch whose count or window fired the alert. It is 0 if an earlier release has written the alert.
 	FiredEpoch traffic.Epoch `json:"fired_epoch,omitempty"`
-	// NoticedAt is set in a late alert, which describes an epoch before the newest. It is when that was evaluated.
+	// NoticedAt is set in a late alert, which describes an epoch before the newest. It is when that was evaluated, and then when it was first delivered.
 	NoticedAt time.Time `json:"noticed_at,omitzero"`
 	// IsMinuteMean is set in a late alert whose rates are the means of the minute that begins with Epoch.
 	IsMinuteMean bool `json:"minute_mean,omitempty"`
@@ -198,6 +200,9 @@ func (s *State) replaceAlert(alert Alert) {
 		s.indexAlert(position)
 	}
 	s.Alerts[position], s.transitions = alert, append(s.transitions, position)
+	if alert.IsFiring() {
+		s.markUnsent(alert)
+	}
 }
 
 // finishChange restores the order of Alerts, and discards their positions.

@@ -1,0 +1,80 @@
+package alert
+
+import (
+	"maps"
+	"slices"
+	"time"
+)
+
+// This file repeats, as a late alert, a firing that has ended before any Alertmanager received it.
+// Alertmanager never notifies of an alert that it first receives as resolved.
+
+// markUnsent must be called for each alert that fires.
+func (s *State) markUnsent(alert Alert) {
+	if len(s.Alertmanagers) == 0 {
+		return
+	}
+	if s.UnsentIDs == nil {
+		s.UnsentIDs = map[string]bool{}
+	}
+	s.UnsentIDs[alert.computeID()] = true
+}
+
+// isAwaitingDelivery reports whether a late alert must outlast lateAlertDuration.
+func (s *State) isAwaitingDelivery(alert Alert, now time.Time) bool {
+	return s.UnsentIDs[alert.computeID()] && now.Sub(alert.NoticedAt) < alertLifetime
+}
+
+// collectSentIDs returns the firing alerts of the last delivery to each Alertmanager, if that has succeeded.
+func (n *notifier) collectSentIDs() map[string]bool {
+	isSent := map[string]bool{}
+	for index := range n.delivered {
+		if last := n.delivered[index].Load(); last != nil && last.err == nil {
+			for _, alert := range last.state.Alerts {
+				if alert.IsFiring() {
+					isSent[alert.computeID()] = true
+				}
+			}
+		}
+	}
+	return isSent
+}
+
+// updateUnsent removes the firings that were delivered or have ended from state.UnsentIDs, and repeats the latter.
+func (n *notifier) updateUnsent(state *State, now time.Time) {
+	wasUnsent := state.UnsentIDs
+	if state.UnsentIDs = nil; len(wasUnsent) == 0 {
+		return
+	}
+	isSent := n.collectSentIDs()
+	var ended []Alert
+	for position, alert := range state.Alerts {
+		switch id := alert.computeID(); {
+		case !wasUnsent[id]:
+		case isSent[id] && alert.IsLate() && alert.IsFiring():
+			state.Alerts[position].NoticedAt = now
+		case isSent[id]:
+		case alert.IsFiring():
+			state.markUnsent(alert)
+		case !alert.IsLate() && alert.Resolution != RuleChanged && alert.Resolution != Displaced:
+			ended = append(ended, alert)
+		}
+	}
+	for _, alert := range ended {
+		n.repeatFiring(state, alert, now)
+	}
+}
+
+// repeatFiring fires a late alert with the rates at which ended has fired.
+func (n *notifier) repeatFiring(state *State, ended Alert, now time.Time) {
+	n.mutex.Lock()
+	if f := n.firings[ended.computeID()]; f != nil {
+		ended = f.record
+	}
+	n.mutex.Unlock()
+	ended.Labels = maps.Clone(ended.Labels)
+	ended.ID, ended.Evidence, ended.Resolution, ended.ResolvedAt = "", nil, "", time.Time{}
+	if index := slices.IndexFunc(state.Rules, func(rule Rule) bool { return rule.Name == ended.Rule }); index >= 0 {
+		evaluator{state: state, rule: state.Rules[index]}.storeLate(ended, now)
+	}
+}

@@ -1,0 +1,66 @@
+package alert_test
+
+import (
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/rivermark/sketchmon/internal/coordinator/alert"
+	"github.com/rivermark/sketchmon/internal/testkit"
+)
+
+// stepInOutage is stepEach while a delivery may fail.
+func (c *cluster) stepInOutage(epochs ...epochData) {
+	for _, epoch := range epochs {
+		_, _ = c.step(epoch), c.step()
+	}
+}
+
+// testfeeds-1
+func TestFloodThatEndsWhileAlertmanagerIsDownIsNotifiedLate(t *testing.T) {
+	var isDown atomic.Bool
+	address, readActiveCount := startReceiver(t, &isDown)
+	c := newCluster(t, alert.Config{Rules: []alert.Rule{portRule}, Alertmanagers: []string{address}})
+	c.leader = alert.NewManager(c, c)
+	isDown.Store(true)
+	c.stepInOutage(newEdgeEpoch(500))
+	c.leader = alert.NewManager(c, c)
+	c.stepInOutage(newEdgeEpoch(0))
+	c.elapsed = 20 * time.Minute
+	c.stepInOutage(newEdgeEpoch(0))
+
+	isDown.Store(false)
+	c.stepEach(newEdgeEpoch(0))
+	c.elapsed += 9 * time.Minute
+	c.stepEach(newEdgeEpoch(0))
+	alerts := c.loadState().Alerts
+	isRepeat := func(late alert.Alert) bool {
+		return late.IsLate() && late.IsFiring() && late.Lower == 500 && late.Epoch == c.firstEpoch
+	}
+	if readActiveCount() != 1 || !slices.ContainsFunc(alerts, isRepeat) {
+		t.Fatalf("%d alerts are active of %+v, expected a late one with the flood's rate", readActiveCount(), alerts)
+	}
+	c.elapsed += 2 * time.Minute
+	if c.stepEach(newEdgeEpoch(0), newEdgeEpoch(0)); readActiveCount() != 0 || len(c.loadState().UnsentIDs) != 0 {
+		t.Errorf("%d alerts are active 11 minutes after the delivery, expected none: %+v", readActiveCount(), c.loadState())
+	}
+}
+
+func TestFiringThatOneAlertmanagerHasReceivedIsNotRepeated(t *testing.T) {
+	var isFirstDown, isSecondDown atomic.Bool
+	first, _ := startReceiver(t, &isFirstDown)
+	second, _ := startReceiver(t, &isSecondDown)
+	c := newCluster(t, alert.Config{Rules: []alert.Rule{portRule}, Alertmanagers: []string{first, second}})
+	c.leader = alert.NewManager(c, c)
+	isFirstDown.Store(true)
+	c.stepInOutage(newEdgeEpoch(500))
+	isSecondDown.Store(true)
+	c.leader = alert.NewManager(c, c)
+	c.stepInOutage(newEdgeEpoch(0))
+	isFirstDown.Store(false)
+	isSecondDown.Store(false)
+	if testkit.RequireNoError(t, c.step()); len(c.loadState().Alerts) != 1 || len(c.listFiring()) != 0 {
+		t.Errorf("the alerts are %+v, expected only the cleared one", c.loadState().Alerts)
+	}
+}
