@@ -141,18 +141,18 @@ func (d *Document) addTotals(answer *query.Answer, format Format) {
 	d.addLine("%s %s in total.%s", humanize.Commaf(answer.Total), answer.Measure, chooseText(answer.Partial, " PARTIAL: the true counts may be higher."))
 	d.addGaps("missing", answer.Coverage.Missing)
 	d.addGaps("degraded", answer.Coverage.Degraded)
-	d.addRecord("key", "estimate", "lower", "upper", "dimension", "measure", "partial")
+	d.addRecord("key", "estimate", "lower", "upper", "dimension", "measure", "partial", "unknown_key")
 	var rows [][]string
 	for _, result := range answer.Results {
 		switch format {
 		case CSV:
-			d.addRecord(result.Key, result.Estimate, result.Lower, result.Upper, answer.Dimension, answer.Measure, answer.Partial)
+			d.addRecord(result.Key, result.Estimate, result.Lower, result.Upper, answer.Dimension, answer.Measure, answer.Partial, result.IsUnknown)
 		case Table:
 			rows = append(rows, []string{result.Key, humanize.Commaf(result.Estimate), humanize.Commaf(result.Lower),
-				humanize.Commaf(result.Upper), formatShare(result, answer, answer.Total)})
+				humanize.Commaf(result.Upper), formatShare(result, answer, answer.Total), chooseText(result.IsUnknown, unknownKeyNote)})
 		}
 	}
-	d.addTable([]string{strings.ToUpper(answer.Dimension.String()), ">" + strings.ToUpper(string(answer.Measure)), ">LOWER", ">UPPER", ">SHARE"}, rows)
+	d.addTable([]string{strings.ToUpper(answer.Dimension.String()), ">" + strings.ToUpper(string(answer.Measure)), ">LOWER", ">UPPER", ">SHARE", ""}, rows)
 }
 
 func (d *Document) addCoverage(answer *query.Answer) {

@@ -186,6 +186,16 @@ func TestUnknownCustomerIsMarkedInEveryFormat(t *testing.T) {
 	}
 }
 
+// testfeeds-6
+func TestTotalsMarkAnUnknownCustomer(t *testing.T) {
+	answer := &query.Answer{Dimension: traffic.Customer, Results: []query.Result{{Key: "acmee", IsUnknown: true}}}
+	for format, expected := range map[Format]string{Table: unknownKeyNote, CSV: "unknown_key\nacmee,0,0,0,customer,,false,true\n"} {
+		if actual := printDocuments(t, format, NewTotals(answer)); !strings.Contains(actual, expected) {
+			t.Errorf("the %s form is %q, expected it to contain %q", format, actual, expected)
+		}
+	}
+}
+
 func TestCSVStatesOmittedKeys(t *testing.T) {
 	for expected, document := range map[string]*Document{
 		"may_omit_keys=true":        NewAnswer(&query.Answer{MayOmitKeys: true, Results: []query.Result{{}}}, time.Now()),

@@ -1,14 +1,10 @@
 package server
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"crypto/sha256"
-	"encoding/json"
-	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"net/url"
 	"slices"
@@ -218,33 +214,6 @@ func (s *server) setAlerts(ctx context.Context, r *http.Request, _ url.Values) (
 		return alert.State{}, err
 	}
 	return s.Alerts.DescribeState(ctx)
-}
-
-func readBody(r *http.Request, maxBytes int64) ([]byte, error) {
-	body, err := io.ReadAll(io.LimitReader(r.Body, maxBytes+1))
-	if err != nil {
-		return nil, newBadRequest("read the request body: %v", err)
-	}
-	if int64(len(body)) > maxBytes {
-		return nil, errortype.NewProblem(http.StatusRequestEntityTooLarge, "the request body exceeds %d bytes", maxBytes)
-	}
-	return body, nil
-}
-
-func decodeBody(r *http.Request, target any) error {
-	body, err := readBody(r, maxJSONBytes)
-	if err != nil {
-		return err
-	}
-	decoder := json.NewDecoder(bytes.NewReader(body))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(target); err != nil {
-		return newBadRequest("decode the JSON request body: %v", err)
-	}
-	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
-		return newBadRequest("the request body continues after its JSON value")
-	}
-	return nil
 }
 
 func decodeBatch[Element any](r *http.Request) ([]Element, error) {

@@ -2,6 +2,7 @@ package server_test
 
 import (
 	"encoding/base64"
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"strings"
@@ -10,6 +11,8 @@ import (
 	"github.com/rivermark/sketchmon/internal/api"
 	"github.com/rivermark/sketchmon/internal/api/apitest"
 	"github.com/rivermark/sketchmon/internal/api/server"
+	"github.com/rivermark/sketchmon/internal/contract"
+	"github.com/rivermark/sketchmon/internal/testkit"
 )
 
 // unreachedAdmin panics on any call.
@@ -21,6 +24,8 @@ func TestInvalidChangesNeverReachTheCluster(t *testing.T) {
 	admin := apitest.NewCaller(t, url, "admin")
 	admin.BaseVersion = "1"
 	reader := apitest.NewCaller(t, url, "read")
+	defaultContract, err := json.Marshal(contract.Default())
+	testkit.RequireNoError(t, err)
 	hash := base64.StdEncoding.EncodeToString(make([]byte, 32))
 	edge := func(name, extra string) string {
 		return fmt.Sprintf(`{"name": %q, "region": "fra", "token_hash": %q%s}`, name, hash, extra)
@@ -43,7 +48,12 @@ func TestInvalidChangesNeverReachTheCluster(t *testing.T) {
 		{"PUT /customers?confirm=perhaps", "", 400, "perhaps"},
 		{"POST /edges/remove", `["a"] ["b"]`, 400, "continues"},
 		{"POST /edges/remove", `["a"` + strings.Repeat(`,"a"`, api.MaxEdgeBatchSize) + "]", 400, "5001 edges"},
-		{"PUT /contract", `{"fleet": {"relative_error": 2}}`, 400, "fleet.relative_error is 2"},
+		{"PUT /contract", strings.Replace(string(defaultContract), "0.05", "2", 1), 400, "fleet.relative_error is 2"},
+		// testfeeds-5
+		{"PUT /contract", `{"fleet": {"relative_error": 0.1}}`, 400, "budgets, edge, fleet.min_packets, fleet.min_share, region, watches"},
+		{"PUT /contract", "null", 400, "lacks"},
+		{"POST /regions/move", `{"regions": ["fra"]}`, 400, "properties shard"},
+		{"POST /regions/move", `{"regions": ["fra"], "shard": null}`, 400, "properties shard"},
 		{"GET /profile?kind=memory", "", 400, "memory"},
 		{"GET /profile?kind=heap", "", 200, ""},
 		{"PUT /contract?dry_run=perhaps", "{}", 400, "perhaps"},
