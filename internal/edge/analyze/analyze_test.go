@@ -2,6 +2,7 @@ package analyze
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"maps"
@@ -207,5 +208,23 @@ func TestCustomerFilterAllowsForLaterFragments(t *testing.T) {
 	request := query.Request{Dimension: traffic.Protocol, Filters: map[traffic.Dimension]string{traffic.Customer: "A"}}
 	if results := run(t, inputtest.BuildCapture(0, first, later), Options{Probability: 1, Customers: customers}, request).Results; results[0].Upper != 2 {
 		t.Errorf("the results are %+v, expected an upper bound of 2", results)
+	}
+}
+
+// testfeeds-2: the snapshot length of the capture cuts off the ports.
+func TestCutOffFieldsMakeTheAnswerPartial(t *testing.T) {
+	const lengthOffset = 24 + 12 // of the first record's original length
+	capture := inputtest.BuildCapture(0, inputtest.BuildUDPFrame("2001:db8:1::1", "2001:db8::2", 443, make([]byte, 100))[:54])
+	for length, isPartial := range map[uint32]bool{54: false, 162: true} {
+		binary.LittleEndian.PutUint32(capture[lengthOffset:], length)
+		if answer := run(t, capture, Options{Probability: 1}, query.Request{Dimension: traffic.DstPort}); answer.Partial != isPartial || answer.Total != 1 {
+			t.Errorf("a frame of %d bytes gives the total %g and partial %t, expected 1 and %t", length, answer.Total, answer.Partial, isPartial)
+		}
+	}
+	header := inputtest.BuildUDPFrame("2001:db8:1::1", "2001:db8::2", 443, nil)[:56]
+	sample := inputtest.SFlowSample{Rate: 10, Records: [][]byte{inputtest.EncodeSFlowElement(1, inputtest.EncodeWords(1, 200, 4, 56), header)}}
+	capture = inputtest.BuildCapture(0, inputtest.BuildUDPFrame("192.0.2.101", "192.0.2.200", 6343, inputtest.BuildSFlowDatagram("192.0.2.1", 1, sample.Encode())))
+	if answer := run(t, capture, Options{Probability: 1, IsSFlow: true}, query.Request{Dimension: traffic.DstPort}); !answer.Partial || answer.Total != 10 {
+		t.Errorf("an sFlow header gives the total %g and partial %t, expected a partial 10", answer.Total, answer.Partial)
 	}
 }

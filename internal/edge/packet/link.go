@@ -102,7 +102,7 @@ func (h *Header) Parse(linkType LinkType, frame []byte) {
 			h.parsePPP(frame, 0)
 		}
 	case LinkNull, linkLoop:
-		if len(frame) >= 4 && isIPFamily(frame[0]|frame[3]) {
+		if len(frame) < 4 || isIPFamily(frame[0]|frame[3]) {
 			h.parseIP(frame, 4)
 		}
 	default:
@@ -131,11 +131,15 @@ func (h *Header) parseLinkPayload(frame []byte, typeOffset, offset int) {
 		}
 		length := measureTag(etherType, frame[offset:])
 		if length == 0 {
+			if offset+len(snapHeader) > len(frame) { // That is the most that measureTag reads.
+				h.truncation = truncatedField
+			}
 			return
 		}
 		offset += length
 		typeOffset = offset - 2
 	}
+	h.truncation = truncatedField
 }
 
 // measureTag returns the length of the header of type etherType at the start of data, up to the
@@ -191,6 +195,8 @@ func (h *Header) parsePPP(frame []byte, offset int) {
 		h.parseIP(frame, offset+1)
 	case hasPrefix(data, "\x02\x81"):
 		h.parseMPLS(frame, offset+2)
+	case len(data) < 2:
+		h.truncation = truncatedField
 	}
 }
 
@@ -198,6 +204,7 @@ func (h *Header) parsePPP(frame []byte, offset int) {
 func (h *Header) parseNSH(frame []byte, offset int) {
 	const nextIPv4, nextIPv6, nextEthernet = 1, 2, 3
 	if offset+4 > len(frame) {
+		h.truncation = truncatedField
 		return
 	}
 	switch end := offset + 4*int(frame[offset+1]&0x3f); frame[offset+3] {

@@ -11,8 +11,10 @@ func (h *Header) parseMPLS(frame []byte, offset int) {
 	for offset+4 < len(frame) && frame[offset+2]&1 == 0 {
 		offset += 4
 	}
-	if offset += 4; offset+20 <= len(frame) && !isPseudowire(frame[offset:]) {
+	if offset += 4; offset+20 > len(frame) || !isPseudowire(frame[offset:]) {
 		h.parseIP(frame, offset)
+	} else if version := frame[offset] >> 4; offset+40 > len(frame) && (version == 4 || version == 6) {
+		h.truncation = truncatedField // isPseudowire reads up to 40 bytes.
 	}
 }
 

@@ -17,8 +17,17 @@ const (
 	protocolDestinationOptions = 60
 )
 
+// truncation states what the parser could not read because the frame ended.
+type truncation uint8
+
+const (
+	// truncatedPayload is an IP payload without ports, which holds fields only if it is a balancer's tunnel.
+	truncatedPayload truncation = iota + 1
+	truncatedField
+)
+
 // Header holds a frame's key fields. A field that the frame lacks, or that was cut
-// off by the capture length, is zero: the key "none".
+// off by the capture length, is zero: the key "none". IsCutOff tells those apart.
 type Header struct {
 	// The exported fields are encoded as in traffic.Sample.
 	SrcPrefix          uint64
@@ -31,8 +40,17 @@ type Header struct {
 	// number. Both are 0 unless the frame holds the first 4 bytes of that payload.
 	transportOffset int32
 	protocol        uint8
+	truncation      truncation
 	// ipLength is the length that the IP header states, limited to 65,535. It is 0 without an IP header.
 	ipLength uint16
+}
+
+// IsCutOff reports whether h, parsed from the first capturedBytes of a frame of frameBytes, may lack a field or
+// a balancer's inner packet for that reason. Such a sample may belong to other keys, so it is also loss.
+func (h *Header) IsCutOff(capturedBytes, frameBytes int) bool {
+	// These may be a frame check sequence or a VLAN tag. At least as many bytes follow the last field of a valid packet.
+	const toleranceBytes = 4
+	return h.truncation == truncatedField && frameBytes-capturedBytes > toleranceBytes
 }
 
 // Sample returns the sample of count packets with this header and the given total length. It has no customer.
@@ -103,6 +121,7 @@ func (h *Header) FindStatedLength(frame []byte) int {
 // parseIP does not limit the frame by the IP length fields, which are 0 in large offloaded frames.
 func (h *Header) parseIP(frame []byte, offset int) {
 	if offset+20 > len(frame) {
+		h.truncation = truncatedField
 		return
 	}
 	header := frame[offset:]
@@ -122,6 +141,8 @@ func (h *Header) parseIP(frame []byte, offset int) {
 		h.networkOffset = int32(offset)
 		h.setIPLength(binary.BigEndian.Uint16(header[4:]), 40)
 		h.parseExtensions(frame, offset+40, header[6])
+	case version == 6:
+		h.truncation = truncatedField
 	}
 }
 
@@ -136,6 +157,7 @@ func isExtension(protocol uint8) bool {
 func (h *Header) parseExtensions(frame []byte, offset int, protocol uint8) {
 	for isExtension(protocol) {
 		if offset+4 > len(frame) {
+			h.truncation = truncatedField
 			return
 		}
 		extension := frame[offset:]
@@ -145,7 +167,11 @@ func (h *Header) parseExtensions(frame []byte, offset int, protocol uint8) {
 		case traffic.ProtocolFragment:
 			offset += 8
 			if fragmentOffset := binary.BigEndian.Uint16(extension[2:]) >> 3; fragmentOffset != 0 {
-				offset = len(frame) // A later fragment states the protocol, but has no further header.
+				// A later fragment states the protocol, but has no further header.
+				if !isExtension(extension[0]) {
+					h.Protocol = traffic.EncodeOctet(extension[0])
+				}
+				return
 			}
 		default:
 			offset += (int(extension[1]) + 1) * 8
@@ -158,6 +184,9 @@ func (h *Header) parseExtensions(frame []byte, offset int, protocol uint8) {
 
 func (h *Header) parseTransport(frame []byte, offset int, protocol uint8) {
 	if offset+4 > len(frame) {
+		if h.truncation = truncatedPayload; traffic.HasPorts(protocol) {
+			h.truncation = truncatedField
+		}
 		return
 	}
 	h.transportOffset = int32(offset)
@@ -166,7 +195,12 @@ func (h *Header) parseTransport(frame []byte, offset int, protocol uint8) {
 		h.SrcPort = traffic.EncodePort(binary.BigEndian.Uint16(frame[offset:]))
 		h.DstPort = traffic.EncodePort(binary.BigEndian.Uint16(frame[offset+2:]))
 	}
-	if flagsOffset := offset + 13; protocol == traffic.ProtocolTCP && flagsOffset < len(frame) {
+	if protocol != traffic.ProtocolTCP {
+		return
+	}
+	if flagsOffset := offset + 13; flagsOffset < len(frame) {
 		h.TCPFlags = traffic.EncodeOctet(frame[flagsOffset])
+	} else {
+		h.truncation = truncatedField
 	}
 }

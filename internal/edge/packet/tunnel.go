@@ -58,6 +58,9 @@ func (h *Header) EnterTunnel(frame []byte, balancers *Balancers, direction traff
 
 func (h *Header) enterTunnel(frame []byte, balancers *Balancers, direction traffic.Direction) {
 	if h.transportOffset == 0 {
+		if h.truncation == truncatedPayload && isTunnelProtocol(h.Protocol) && balancers.prefixes.Contains(h.readRemoteAddress(frame, direction)) {
+			h.truncation = truncatedField
+		}
 		return
 	}
 	addressOffset, _ := h.locateRemoteAddress(direction)
@@ -73,9 +76,17 @@ func (h *Header) enterTunnel(frame []byte, balancers *Balancers, direction traff
 	case traffic.ProtocolUDP:
 		inner.parseUDPTunnel(frame, offset, direction)
 	}
-	if inner.Destination.Family != 0 && balancers.prefixes.Contains(h.readRemoteAddress(frame, direction)) {
+	if inner.Destination.Family == 0 && inner.truncation != truncatedField || !balancers.prefixes.Contains(h.readRemoteAddress(frame, direction)) {
+		return
+	}
+	if h.truncation = truncatedField; inner.Destination.Family != 0 {
 		*h = inner
 	}
+}
+
+// isTunnelProtocol reports whether a value of Header.Protocol is that of a tunnel without ports.
+func isTunnelProtocol(encoded uint16) bool {
+	return encoded == traffic.EncodeOctet(protocolIPv4) || encoded == traffic.EncodeOctet(protocolIPv6) || encoded == traffic.EncodeOctet(traffic.ProtocolGRE)
 }
 
 func (h *Header) locateRemoteAddress(direction traffic.Direction) (offset, length int) {
@@ -111,6 +122,7 @@ func (h *Header) parseGRE(frame []byte, offset int) {
 func (h *Header) parseUDPTunnel(frame []byte, offset int, direction traffic.Direction) {
 	const vxlanIDFlag, vxlanPolicyFlag, vxlanNextProtocolFlag = 0x08, 0x80, 0x04
 	if offset+16 > len(frame) {
+		h.truncation = truncatedField
 		return
 	}
 	port := binary.BigEndian.Uint16(frame[offset+2:])

@@ -4,6 +4,7 @@
 Two exporters are learned. The second stops exporting, so the edge is degraded. The edge then restarts with
 a new data directory (default), or with the bytes of the file zeroed (--corrupt).
 --offline: it starts with the new data directory while every coordinator is paused, and an epoch of that outage is checked.
+--move: its region moves to another shard before it starts again.
 With --healthy, no exporter stops, and that epoch must be complete. --control: the file stays. Library: core. Takes 2 minutes.
 """
 from cluster import *
@@ -23,7 +24,8 @@ def send_samples(port: int, agent: int, is_stopping: threading.Event) -> None:
 
 
 def check_restart() -> bool:
-    with Cluster() as cluster:
+    is_moved = "--move" in sys.argv
+    with Cluster(machines="a", shard_count=2) if is_moved else Cluster() as cluster:
         def read_answer(description: str, **parameters) -> dict:
             answer = cluster.fetch_answer("a", "top", dimension="dst_port", **parameters)[1]
             log_message(description, f"partial={answer['partial']} total={answer['total']}", answer["coverage"]["missing"], answer["coverage"]["degraded"])
@@ -32,7 +34,10 @@ def check_restart() -> bool:
         cluster.start_coordinators()
         cluster.wait_until_ready()
         port, stop_events = cluster.first_port + 30, [threading.Event(), threading.Event()]
-        cluster.enroll_edge("fra-1")
+        if is_moved:
+            require_result(wait_until(lambda: cluster.run_client("fleet", "add", "fra-1", "--region", "fra", "--shard", 0).returncode == 0, 30), "fleet add failed")
+        else:
+            cluster.enroll_edge("fra-1")
         cluster.start_sflow_edge("fra-1", port)
         for agent, event in enumerate(stop_events, 1):
             threading.Thread(target=send_samples, args=(port, agent, event), daemon=True).start()
@@ -49,6 +54,9 @@ def check_restart() -> bool:
             shutil.rmtree(path.parent)
         elif not IS_CONTROL:
             path.write_bytes(bytes(path.stat().st_size))
+        if is_moved:
+            require_result(cluster.run_client("region", "move", "fra", "--shard", 1).returncode == 0, "region move failed")
+            time.sleep(35)
         for name in "abc" if is_offline else "":
             cluster.processes[name].send_signal(signal.SIGSTOP)
         edge = cluster.start_sflow_edge("fra-1", port)

@@ -1,6 +1,7 @@
 package ebpf
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -86,6 +87,10 @@ func (c *consumer) drain() {
 		var header packet.Header
 		header.Parse(c.linkType, s.frame)
 		header.Orient(s.frame, recorder.Settings().Balancers, c.direction)
+		// fullBytes is that of an earlier buffer if this one has no further segments.
+		if header.IsCutOff(len(s.frame), int(cmp.Or(s.lastBytes, s.fullBytes))) {
+			recorder.LostSamples += uint64(s.fullCount + min(s.lastBytes, 1))
+		}
 		// Each segment is a sample of its own, so that the count sketch draws its rows independently.
 		for index := range s.fullCount {
 			header.SelectSegment(s.frame, index == 0 && !s.isFirstSkipped, false)

@@ -114,3 +114,14 @@ func TestJumboOptionOfBigTCPIsInNoSegment(t *testing.T) {
 	measurement := f.measure(1, func() { _, _ = openOffloadSocket(t, senderName).Write(buffer) }) // The kernel may drop it after the program.
 	assertExact(t, measurement, portCounts{443: {Packets: 70, Bytes: 70*headerBytes + payloadBytes}})
 }
+
+// testfeeds-2: 256 bytes of destination options put the ports beyond the snapshot.
+func TestFieldsBeyondTheSnapshotAreLostSamples(t *testing.T) {
+	f := newFixture(t, Config{Interface: receiverName})
+	ip, etherType := inputtest.NewIP("2001:db8::1", "2001:db8::2", layers.IPProtocolIPv6Destination)
+	options := append(gopacket.Payload{byte(layers.IPProtocolUDP), 31}, make([]byte, 254)...)
+	frame := inputtest.Serialize(inputtest.NewEthernet(etherType), ip, options, &layers.UDP{DstPort: 443})
+	if measurement := f.measure(1, func() { f.run(t, frame, 0, 3) }); measurement.PacketCount != 3 || measurement.LostSamples != 3 {
+		t.Errorf("totals are %+v, expected 3 packets that are also lost samples", measurement.Totals)
+	}
+}

@@ -79,6 +79,9 @@ func (f *Frame) Record(recorder *meter.Recorder, selector Selector) {
 	var header packet.Header
 	header.Parse(f.LinkType, f.Data)
 	header.Orient(f.Data, recorder.Settings().Balancers, selector.Direction)
+	if header.IsCutOff(len(f.Data), int(f.Length)) {
+		recorder.LostSamples++
+	}
 	recorder.AddHeader(&header, 1, uint64(f.Length))
 }
 

@@ -20,6 +20,7 @@ var (
 	ErrNotSFlow          = errors.New("not an sFlow version 5 datagram")
 	ErrMalformed         = errors.New("truncated or malformed sFlow datagram")
 	ErrUnsupportedSample = errors.New("sFlow sample has no Ethernet, IPv4 or IPv6 header, or one that is cut short or mislabelled")
+	ErrShortHeader       = errors.New("sFlow sample's header ends before its addresses, ports or TCP flags; raise the exporter's header size")
 	ErrUnknownRate       = errors.New("sFlow sample has an unknown sampling rate")
 )
 

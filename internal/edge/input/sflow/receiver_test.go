@@ -78,7 +78,6 @@ func TestDecodesEachSampleOnce(t *testing.T) {
 		"expanded sample":          {[][]byte{encodeElement(3, encodeWords(1, 0, 7, 10, 0, 0, 0, 7, 0, 8, 1), rawRecord)}, portCounts{443: {Packets: 10, Bytes: 1960}}},
 		"header starts at IP":      {[][]byte{withRecords(encodeElement(1, encodeWords(11, 182, 0, 28), testFrame[14:42]))}, portCounts{443: {Packets: 10, Bytes: 1960}}},
 		"nothing stripped":         {[][]byte{withRecords(encodeElement(1, encodeWords(1, 196, 0, 38), testFrame[:38]))}, portCounts{443: {Packets: 10, Bytes: 1960}}},
-		"padding is no port":       {[][]byte{withRecords(encodeElement(1, encodeWords(1, 200, 4, 37), testFrame[:37]))}, portCounts{-1: {Packets: 10, Bytes: 1960}}},
 		"IPv4 record only":         {[][]byte{withRecords(ipv4Record)}, portCounts{80: {Packets: 10, Bytes: 1960}}},
 		"ICMPv6 and Ethernet":      {[][]byte{withRecords(ipv6Record, newEthernetRecord(0x86dd))}, portCounts{-1: {Packets: 10, Bytes: 2060}}},
 		"stripped link header":     {[][]byte{withRecords(encodeElement(1, encodeWords(11, 200, 18, 28), testFrame[14:42]))}, portCounts{443: {Packets: 10, Bytes: 1960}}},
@@ -281,6 +280,31 @@ func BenchmarkRecord(b *testing.B) {
 		binary.BigEndian.PutUint32(datagram[16:], sequence)
 		if err := receiver.Record(recorder, datagram, testSender, time.Unix(1, 0)); err != nil {
 			b.Fatal(err)
+		}
+	}
+}
+
+// testfeeds-2: such a sample counts under the fields that it has, and may belong to any other key.
+func TestCutOffFieldIsLoss(t *testing.T) {
+	tcpFrame := buildTCPFrame(0, 100)
+	withHeader := func(header []byte, records ...[]byte) []byte {
+		raw := slices.Concat(encodeWords(1, 200, 4, uint32(len(header))), header)
+		return sample{Rate: 1000, Records: append(records, encodeElement(1, raw))}.Encode()
+	}
+	for name, test := range map[string]struct {
+		sample       []byte
+		expectedPort int
+		expectedLoss uint64
+	}{
+		"padding is no port":   {withHeader(testFrame[:37]), -1, boundLoss(1)},
+		"flags":                {withHeader(tcpFrame[:47]), 443, boundLoss(1)},
+		"flags in a record":    {withHeader(tcpFrame[:47], encodeElement(3, encodeWords(182, 6, 0xc0000201, 0xc6336401, 50000, 443, 2, 0))), 443, 0},
+		"ends after the flags": {withHeader(tcpFrame[:48]), 443, 0},
+	} {
+		measurement, err := measure(Config{}, buildDatagram(1, test.sample))
+		counts := inputtest.CountPorts(measurement)
+		if counts[test.expectedPort].Packets != 1000 || measurement.LostPackets != test.expectedLoss || errors.Is(err, ErrShortHeader) != (test.expectedLoss > 0) {
+			t.Errorf("%s: counts are %v with %d lost, %v, expected port %d and %d lost", name, counts, measurement.LostPackets, err, test.expectedPort, test.expectedLoss)
 		}
 	}
 }

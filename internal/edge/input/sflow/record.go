@@ -34,6 +34,8 @@ type sampledPacket struct {
 	segment packet.Segment
 	// frame is the raw header that header was parsed from, or nil.
 	frame []byte
+	// isCutOff is the result of header.IsCutOff.
+	isCutOff bool
 	// linkHeaderBytes precede the outermost IP header.
 	linkHeaderBytes int
 	// linkBytes is the length in traffic.LinkLayer, and exportedBytes that in the exporter's own layer.
@@ -86,11 +88,17 @@ func (r *packetRecords) describePacket(balancers *packet.Balancers, isEgress boo
 	p.segment = p.header.FindSegment(frame)
 	p.frame = frame
 	// The agent's record has no ports for a later fragment, and may describe another layer of a tunnel.
-	if p.header.DstPort == traffic.None && r.ip.SrcPort|r.ip.DstPort != 0 {
+	lacksFlags := p.header.Protocol == traffic.EncodeOctet(traffic.ProtocolTCP) && p.header.TCPFlags == traffic.None
+	if (p.header.DstPort == traffic.None || lacksFlags) && r.ip.SrcPort|r.ip.DstPort != 0 {
 		if header := r.buildHeader(); p.header.Destination.Family == 0 || p.header.Destination == header.Destination {
 			p.header = header
 			p.frame = nil
 		}
+	}
+	if r.raw.Protocol == headerProtocolEthernet {
+		p.isCutOff = p.header.IsCutOff(len(frame), p.linkBytes)
+	} else {
+		p.isCutOff = p.header.IsCutOff(len(frame), p.linkBytes-traffic.EthernetHeaderBytes)
 	}
 	return p, true
 }

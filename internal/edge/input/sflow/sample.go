@@ -163,6 +163,13 @@ func (r *sampleReader) countSample(s *source, sample *flowSample, hasDirection b
 	if len(r.recorder.Select(1)) > 0 {
 		p.addSegments(r.recorder, sample.rate, lower, length, mtu)
 	}
+	if p.isCutOff {
+		r.loss.addSamples(lostSamples, 1, float64(packetCount))
+		// An error would end the analysis of a file.
+		if !r.IsVerbatim {
+			return packetCount, ErrShortHeader
+		}
+	}
 	return packetCount, nil
 }
 

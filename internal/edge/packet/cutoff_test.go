@@ -1,0 +1,45 @@
+package packet_test
+
+import (
+	"testing"
+
+	"github.com/gopacket/gopacket/layers"
+
+	"github.com/rivermark/sketchmon/internal/edge/input/inputtest"
+	"github.com/rivermark/sketchmon/internal/edge/packet"
+	"github.com/rivermark/sketchmon/internal/traffic"
+)
+
+// testfeeds-2: a capture that changes a field is cut off, and one with all headers is not.
+func TestEveryCaptureThatLacksAFieldIsCutOff(t *testing.T) {
+	const frameBytes = 1500
+	cases, balancers := buildCases(), newBalancers(t)
+	ip, _ := inputtest.NewIP(client, service, layers.IPProtocolTCP)
+	for _, endpoints := range [][2]string{{"10.99.0.1", "10.0.0.1"}, {"fd00::1", "fd01::1"}} {
+		for name, frame := range buildTunnels(endpoints[0], endpoints[1], inputtest.Serialize(ip, &layers.TCP{DstPort: 443, SYN: true})) {
+			cases[name+" from "+endpoints[0]] = parseCase{linkType: packet.LinkRawIP, frame: frame}
+		}
+	}
+	for name, test := range cases {
+		parseFrame := func(frame []byte) (_ traffic.Sample, isCutOff bool) {
+			var header packet.Header
+			header.Parse(test.linkType, frame)
+			header.EnterTunnel(frame, balancers, traffic.Ingress)
+			if header.IsCutOff(len(frame), len(frame)) {
+				t.Errorf("%s: a whole frame of %d bytes is cut off", name, len(frame))
+			}
+			var sample traffic.Sample
+			header.CopyFields(&sample)
+			return sample, header.IsCutOff(len(frame), frameBytes)
+		}
+		expected, _ := parseFrame(test.frame)
+		for length := range test.frame {
+			if actual, isCutOff := parseFrame(test.frame[:length:length]); actual != expected && !isCutOff {
+				t.Errorf("%s: the first %d bytes give %+v instead of %+v, and are not cut off", name, length, actual, expected)
+			}
+		}
+		if _, isCutOff := parseFrame(append(test.frame, make([]byte, 64)...)); isCutOff {
+			t.Errorf("%s: a capture with all headers is cut off", name)
+		}
+	}
+}
