@@ -33,4 +33,4 @@ The second pass had guessed that a bound for each key needs a further column in 
 
 **Fourth pass.** A range gave the allowance to every customer, because history did not store the undecided part and the engine did not know whether the range had one map. History now stores it, in two numbers for each measure of a table that has any. A range, a series, `changes` and a percentile leave it out like an epoch, if the catalog shows the newest map for all their epochs (`TestRangeGivesUndecidedPacketsOnlyToTheirPossibleCustomers`, `TestRangeIsNarrowedOnlyUnderOneMap`).
 
-**What remains.** Coordinators decode only the newest map, so time under an earlier map gives the allowance to every customer; the end of `TestUndecidedPacketsWidenOnlyTheirPossibleCustomers` shows it. sFlow's `mtu` gives its allowance to every key, although a further segment has the key of its buffer (`TestKnownBugUncountedSegmentsWidenEveryKey`). A coordinator cannot narrow that one: a summary states only the sum, and neither the keys of the buffers nor the two MTUs that would limit a key's share. It needs a further column, or a factor, in the summary, in history, in pulls and in standing queries. Those bounds are valid and wide, and a rule that they hold back has an error (`TestBelowRuleNamesTheAmbiguityThatHoldsItBack`).
+**What remains.** Coordinators decode only the newest map, so time under an earlier map gives the allowance to every customer (`TestKnownBugEarlierMapGivesUndecidedPacketsToEveryCustomer`). sFlow's `mtu` gives its allowance to every key, although a further segment has the key of its buffer (`TestKnownBugUncountedSegmentsWidenEveryKey`). A coordinator cannot narrow that one: a summary states only the sum, and neither the keys of the buffers nor the two MTUs that would limit a key's share. It needs a further column, or a factor, in the summary, in history, in pulls and in standing queries. Those bounds are valid and wide, and a rule that they hold back has an error (`TestBelowRuleNamesTheAmbiguityThatHoldsItBack`).

@@ -44,12 +44,18 @@ func TestUndecidedPacketsWidenOnlyTheirPossibleCustomers(t *testing.T) {
 	expectResults(t, engine, byCustomer, "guest=0[0,300] host=0[0,300] own=10")
 	expectResults(t, engine, Request{Dimension: traffic.DstPort, Filters: filters{traffic.Customer: "own"}}, "443=10")
 	expectResults(t, engine, Request{Dimension: traffic.DstPort, Filters: filters{traffic.Customer: "host"}, Keys: []string{"443"}}, "443=0[0,300]")
+}
 
-	// A later map says nothing of the addresses that were shared in the epoch.
+// This test shows an open bug, testinputs-2: customer own shared no address in the epoch, but only the newest map is decoded.
+func TestKnownBugEarlierMapGivesUndecidedPacketsToEveryCustomer(t *testing.T) {
+	engine := newAmbiguousEngine(t, 0)
 	var err error
 	engine.Customers, err = customer.ReadCSV(strings.NewReader("192.0.2.1/32,host,\n"), engine.Customers)
 	testkit.RequireNoError(t, err)
-	expectResults(t, engine, byCustomer, "guest=0[0,300] host=0[0,300] own=10[10,310]")
+	expectResults(t, engine, Request{Dimension: traffic.Customer, Keys: []string{"guest", "host"}}, "guest=0[0,300] host=0[0,300]")
+	if actual := formatResults(mustQuery(t, engine, Request{Dimension: traffic.Customer, Keys: []string{"own"}}).Results); actual != "own=10[10,310]" {
+		t.Errorf("the result is %q; if it is an exact 10, the bug is gone: make this a regression test", actual)
+	}
 }
 
 func TestRangeIsNarrowedOnlyUnderOneMap(t *testing.T) {
