@@ -152,7 +152,7 @@ func TestRangeCountsRemovedShardAndRegion(t *testing.T) {
 					actual += fmt.Sprint(result.Lower)
 				}
 			}
-			if expected := "41 [{ams-1 no_summary 0 0 0 0 1}] ams=1 fra=40"; actual != expected {
+			if expected := fmt.Sprintf("41 %v ams=1 fra=40", []query.Gap{{Edge: "ams-1", Reason: traffic.ReasonNoSummary, EpochCount: 1}}); actual != expected {
 				return fmt.Errorf("%s answers %q, expected %q", node.config.Name, actual, expected)
 			}
 			return nil
