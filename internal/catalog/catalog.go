@@ -5,6 +5,7 @@ package catalog
 
 import (
 	"maps"
+	"math/bits"
 	"slices"
 
 	"github.com/rivermark/sketchmon/internal/contract"
@@ -61,6 +62,15 @@ func (m CustomerMap) HasDropped(id uint32) bool {
 	}
 	_, isFound := slices.BinarySearch(m.UnmappedIDs, id)
 	return isFound
+}
+
+// CountMappedCustomers returns the number of customers that have a prefix in the map.
+func (m CustomerMap) CountMappedCustomers() int {
+	count := m.CustomerCount - len(m.UnmappedIDs)
+	for _, unmapped := range m.UnmappedBits {
+		count -= bits.OnesCount8(unmapped)
+	}
+	return count
 }
 
 // Contains reports whether id is traffic.None, or a customer with a prefix in the map.

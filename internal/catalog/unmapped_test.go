@@ -22,6 +22,9 @@ func TestManyUnmappedCustomersFitAChange(t *testing.T) {
 	if len(encoded) > customerCount/4 {
 		t.Errorf("the description has %d bytes, expected under 2 bits for each of %d customers", len(encoded), customerCount)
 	}
+	if count := compact.CountMappedCustomers(); count != customerCount/100 {
+		t.Errorf("%d customers are mapped, expected %d", count, customerCount/100)
+	}
 	for _, first := range []uint32{0, customerCount - 200} {
 		for id := first; id < first+400; id++ {
 			if actual, expected := compact.HasDropped(id), listed.HasDropped(id); actual != expected {

@@ -59,3 +59,12 @@ func TestCustomerUploadDoesNotBlockJoins(t *testing.T) {
 		t.Errorf("the upload gives %v with the edges %v, expected the host and the new map", err, current.ListCurrentEdges(0))
 	}
 }
+
+func TestCustomerCountOmitsDroppedCustomers(t *testing.T) {
+	client := startCluster(t, 0, 1).nodes[0].client
+	must(client.SetCustomers(t.Context(), []byte("10.0.0.0/8,A\n")))
+	change := must(client.SetCustomers(t.Context(), []byte("10.0.0.0/8,B\n")))
+	if status := must(client.Status(t.Context())); change.CustomerCount != 1 || status.Customers.CustomerCount != 1 {
+		t.Errorf("the upload counts %d customers and the status %d, expected 1", change.CustomerCount, status.Customers.CustomerCount)
+	}
+}

@@ -209,8 +209,8 @@ func (c clusterCollector) writeDirection(ctx context.Context, w gaugeWriter, dim
 					Limit:       exportedTopCount,
 					OmitMissing: true,
 				})
-				if isPartial = isPartial || err != nil || answer.Partial; err != nil {
-					continue
+				if isPartial = isPartial || err != nil || answer.Partial; err != nil || answer.Partial && answer.Coverage.CoveredCount == 0 {
+					continue // Without a covered edge, a rate is unknown and must not read as 0.
 				}
 				writeResults(w, description, selection, answer)
 				if total == nil || answer.Total > *total {

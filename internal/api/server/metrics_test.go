@@ -54,14 +54,16 @@ func TestMetricsEqualTheAnswersAndVanishWithThem(t *testing.T) {
 		}
 	}
 
-	backend.SetCondition(apitest.Condition{Err: query.ErrNoQuorum})
-	actual = scrapeMetrics(t, caller)
-	if value, exists := actual["answer_available"]; !exists || value != 0 {
-		t.Errorf("without a quorum, answer_available = %g (exists: %t)", value, exists)
-	}
-	for series := range actual {
-		if strings.HasPrefix(series, "key_") || strings.HasPrefix(series, "fleet_") {
-			t.Errorf("without a quorum, %s is exported", series)
+	for expected, condition := range []apitest.Condition{{Err: query.ErrNoQuorum}, {NewestEpoch: 4, AreEdgesStopped: true}} {
+		backend.SetCondition(condition)
+		actual = scrapeMetrics(t, caller)
+		if value, exists := actual["answer_available"]; !exists || value != float64(expected) {
+			t.Errorf("with %+v, answer_available = %g (exists: %t)", condition, value, exists)
+		}
+		for series := range actual {
+			if strings.HasPrefix(series, "key_") || strings.HasPrefix(series, "fleet_") {
+				t.Errorf("with %+v, %s is exported", condition, series)
+			}
 		}
 	}
 }

@@ -109,7 +109,7 @@ func describeDifference(previous, next *customer.Map) api.CustomerMapChange {
 		return append([]string{}, names[:min(len(names), api.MaxListedCustomerCount)]...)
 	}
 	return api.CustomerMapChange{
-		CustomerMap:          api.CustomerMap{PrefixCount: next.PrefixCount(), CustomerCount: next.NameCount()},
+		CustomerMap:          api.CustomerMap{PrefixCount: next.PrefixCount(), CustomerCount: next.NameCount() - len(next.ListUnmappedIDs())},
 		AddedPrefixCount:     difference.AddedPrefixCount,
 		RemovedPrefixCount:   difference.RemovedPrefixCount,
 		MovedPrefixCount:     difference.MovedPrefixCount,
@@ -199,7 +199,7 @@ func (a *Admin) ExportCustomers(ctx context.Context) ([]byte, error) {
 func DescribeCustomerMap(schema catalog.Schema) api.CustomerMap {
 	return api.CustomerMap{
 		PrefixCount:   schema.Customers.PrefixCount,
-		CustomerCount: schema.Customers.CustomerCount,
+		CustomerCount: schema.Customers.CountMappedCustomers(),
 		Digest:        coverage.FormatDigest(schema.Customers.Digest),
 		FirstEpoch:    schema.FirstEpoch,
 	}
