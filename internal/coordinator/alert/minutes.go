@@ -67,7 +67,9 @@ func (q minuteQuerier) Query(ctx context.Context, request query.Request) (*query
 	means.Epoch, means.Results = epoch, slices.Clone(sums.Results)
 	for index := range means.Results {
 		result := &means.Results[index]
-		result.Estimate, result.Lower, result.Upper, result.Uncounted = scale*result.Estimate, scale*result.Lower, scale*result.Upper, scale*result.Uncounted
+		for _, count := range []*float64{&result.Estimate, &result.Lower, &result.Upper, &result.Uncounted, &result.SplitLoss, &result.SplitExcess} {
+			*count *= scale
+		}
 	}
 	return &means, nil
 }

@@ -17,7 +17,7 @@ func (c *cluster) sumRange(ctx context.Context, request query.Request) (*query.A
 	if request.Edge != "" {
 		return nil, query.ErrBadRequest
 	}
-	sum := query.Result{Key: "53"}
+	sum := query.Result{Key: "53", SplitLoss: 60, SplitExcess: 120}
 	for epoch := traffic.EpochAt(request.Start); epoch < traffic.EpochAt(request.End); epoch++ {
 		answer, err := c.Query(ctx, query.Request{Epoch: &epoch, Keys: []string{sum.Key}})
 		if err != nil {
@@ -60,7 +60,8 @@ func TestFloodThatArrivesAfterHalfAnHourFiresOnce(t *testing.T) {
 	c := startMinuteCluster(t, portRule, newEdgeEpoch(missing))
 	c.passMinutes(60, newEdgeEpoch(0))
 	c.deliverSecondMinute(600, 600, 600)
-	if alerts := c.loadState().Alerts; len(alerts) != 1 || !alerts[0].IsLate() || !alerts[0].IsMinuteMean || alerts[0].Lower != 300 || !alerts[0].Since.Equal((c.firstEpoch + 6).Start()) {
+	if alerts := c.loadState().Alerts; len(alerts) != 1 || !alerts[0].IsLate() || !alerts[0].IsMinuteMean || alerts[0].Lower != 300 ||
+		alerts[0].SplitLoss != 1 || alerts[0].SplitExcess != 2 || !alerts[0].Since.Equal((c.firstEpoch + 6).Start()) {
 		t.Fatalf("the alerts are %+v, expected a late one with the mean of the second minute", alerts)
 	}
 	c.passMinutes(60, newEdgeEpoch(0))
