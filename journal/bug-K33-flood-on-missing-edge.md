@@ -10,6 +10,6 @@ A flood that has moved to a missing edge gives the coordinators exactly the summ
 
 Rules that pull were first left out, since two pulls of one epoch can differ. They differ beyond their bounds only if an edge fails one of them, and the answer names that edge. The same test now applies to a pull that every edge with a summary has answered, as the case "pulled" shows. If one has not, it may have been the carrier, and blaming the absent edges would hold the alert for as long as any idle edge is down.
 
-That last case is fixed too. A rule that pulls now stores how many summaries each recent epoch has had in its scope. Only a restore or a correction of the roster lowers that number, whatever the edges answer. `TestPulledAlertOutlastsARestoreIfAnEdgeFailsThePull` shows it, and that an edge which was down all along holds nothing. Treating every absent edge as a suspect was rejected on paper: each restart of a carrier would hold its alert while any idle edge is down. The cost is under 2 kB of state for each such rule.
+That last case is fixed too. A rule that pulls now stores how many summaries each recent epoch has had in its scope. Only a restore or a correction of the roster lowers that number, whatever the edges answer. `TestPulledAlertOutlastsARestoreIfAnEdgeFailsThePull` shows it, and that an edge which was down all along holds nothing. Treating every absent edge as a suspect was rejected on paper: each restart of a carrier would hold its alert while any idle edge is down. The cost is under 2 kB of state for each such rule. The model test no longer excuses a resolution after a restore, and passed 40 seeds so.
 
 **A regional alert fires (open).** A repeated `fleet update` has lost its date, so a spooled flood of that edge can be in either region. It fires the rule of the backup's region, marked as partial. The summaries do not state a region, so the inputs equal those of a flood from before the update, for which that alert is right. Withholding it would lose that flood's only alert. `TestKnownBugSpooledFloodFiresForTheRegionOfTheBackup` shows it.

@@ -130,11 +130,8 @@ func (c *alertChecker) checkFiring(f audit.Firing) error {
 	if count := max(countKey(firedEpoch), minuteMean); count <= floodThreshold {
 		return fmt.Errorf("rule %s has fired for %q at %.0f packets", f.Rule, f.Key, count)
 	}
-	// A restore can erase the summary that has a missing edge's last rate.
-	hasLastRate := func(e edgeEpoch) bool {
-		return e.isRequired && !c.mayBeLost(e.host, e.epoch-1) && !c.mayBeLost(e.host, e.epoch)
-	}
-	if count := c.countPackets(rule, f.ResolvedEpoch, false, hasLastRate)[f.Key]; count > floodThreshold && f.Resolution != "" && !f.IsLate {
+	isRequired := func(e edgeEpoch) bool { return e.isRequired }
+	if count := c.countPackets(rule, f.ResolvedEpoch, false, isRequired)[f.Key]; count > floodThreshold && f.Resolution != "" && !f.IsLate {
 		return fmt.Errorf("rule %s has resolved %q as %s at %.0f packets", f.Rule, f.Key, f.Resolution, count)
 	}
 	return nil
