@@ -182,7 +182,7 @@ func (r Rule) validate() error {
 	unlabeled.Labels = nil
 	reserved := unlabeled.buildLabels("")
 	for name, value := range r.Labels {
-		if _, isReserved := reserved[name]; isReserved {
+		if _, isReserved := reserved[name]; isReserved || value == "true" && (name == lateLabel || name == lossLabel) {
 			return fmt.Errorf("label %q is set by sketchmon", name)
 		}
 		if !labelNamePattern.MatchString(name) || value == "" || len(value) > maxTextBytes {
@@ -274,6 +274,23 @@ func (r Rule) isSameSubject(other Rule) bool {
 		maps.Equal(r.Filters, other.Filters) && maps.Equal(r.buildLabels(r.Key), other.buildLabels(other.Key))
 }
 
+// isKeyWiderThanFilter reports whether a filter selects only a part of the values that Key has in its field.
+func (r Rule) isKeyWiderThanFilter() bool {
+	if r.Key == "" || len(r.Filters) == 0 {
+		return false
+	}
+	ranges, _ := r.Dimension.ParseKey(r.Key, (*customer.Map)(nil)) // Only a customer can be unknown, and it is no range.
+	for index, field := range r.Dimension.Fields() {
+		if text, hasFilter := r.Filters[field.ID]; hasFilter {
+			values, err := field.Parse(text, (*customer.Map)(nil))
+			if err == nil && values != ranges[index] && ranges[index].Contains(values.First) && ranges[index].Contains(values.Last) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // newRequest returns the request for keys in the newest epoch, or for the top keys if there are none.
 func (r Rule) newRequest(keys []string) query.Request {
 	request := query.Request{
@@ -285,6 +302,8 @@ func (r Rule) newRequest(keys []string) query.Request {
 		Filters:   r.Filters,
 		Keys:      keys,
 		IsAlert:   true,
+		// A pushed table refuses such a key, although the edges' windows would fire it.
+		ShouldPull: r.isKeyWiderThanFilter(),
 	}
 	if len(keys) == 0 {
 		request.Limit = firstCandidateCount

@@ -73,7 +73,7 @@ func (e evaluator) evaluateRule(ctx context.Context, now time.Time) (traffic.Epo
 			e.fireAlert(alert)
 		}
 	}
-	if err = cmp.Or(err, e.checkFiring()); candidates.Coverage.LacksShard() || hasTransientGap(candidates) {
+	if err = cmp.Or(err, e.checkDirection(candidates), e.checkFiring()); candidates.Coverage.LacksShard() || hasTransientGap(candidates) {
 		return 0, err
 	}
 	return candidates.Epoch, err
@@ -130,6 +130,15 @@ func (s *State) countSlots() int {
 		}
 	}
 	return min(query.MaxKeyCount, maxFiringCount/max(anyKeyCount, 1))
+}
+
+// checkDirection fails if answer has no edge because of the rule's direction.
+func (e evaluator) checkDirection(answer *query.Answer) error {
+	isNotCounted := func(gap query.Gap) bool { return gap.Reason == traffic.ReasonDirectionNotCounted }
+	if answer.Coverage.CoveredCount == 0 && slices.ContainsFunc(answer.Coverage.Missing, isNotCounted) {
+		return fmt.Errorf("no edge of the scope counts %s, so the rule cannot fire", e.rule.Direction)
+	}
+	return nil
 }
 
 // checkFiring returns why the rule's alerts may hide a flood.

@@ -325,14 +325,30 @@ func TestValidateNamesTheCause(t *testing.T) {
 			r.Region = "fra"
 			r.Edge = "fra-1"
 		},
-		`label "key"`: func(r *alert.Rule) { r.Labels = map[string]string{"key": "a"} },
-		`label "a-b"`: func(r *alert.Rule) { r.Labels = map[string]string{"a-b": "a"} },
+		`label "key"`:  func(r *alert.Rule) { r.Labels = map[string]string{"key": "a"} },
+		`label "late"`: func(r *alert.Rule) { r.Labels = map[string]string{"late": "true"} },
+		`label "loss"`: func(r *alert.Rule) { r.Labels = map[string]string{"loss": "true"} },
+		`label "a-b"`:  func(r *alert.Rule) { r.Labels = map[string]string{"a-b": "a"} },
 	} {
 		rules := []alert.Rule{portRule, portRule}
 		rules[0].Name = "First"
 		change(&rules[1])
 		if err := (alert.Config{Rules: rules}).Validate(); !strings.Contains(fmt.Sprint(err), expected) || !strings.Contains(fmt.Sprint(err), "rules[1]") {
 			t.Errorf("Validate() = %v, expected rules[1] and %q", err, expected)
+		}
+	}
+}
+
+func TestRuleHasAnErrorIfNoEdgeCountsItsDirection(t *testing.T) {
+	for secondRate, isExpected := range map[float64]bool{missing: true, 0: false} {
+		rule := portRule
+		rule.Direction = traffic.Egress
+		c := newCluster(t, alert.Config{Rules: []alert.Rule{rule}})
+		data := newEdgeEpoch(missing, secondRate)
+		c.direction, data.missingReason = traffic.Egress, traffic.ReasonDirectionNotCounted
+		c.stepEach(data)
+		if actual := c.loadState().Evaluations[rule.Name].Error; strings.Contains(actual, "counts egress") != isExpected {
+			t.Errorf("with secondRate %g the rule's error is %q, expected one: %t", secondRate, actual, isExpected)
 		}
 	}
 }
