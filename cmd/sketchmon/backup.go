@@ -61,7 +61,8 @@ func newRestoreCommand() *cobra.Command {
 		loss := "Everything that the shard acknowledged after the backup will be lost: summaries, history,\n" +
 			"enrollments, revocations and contract changes.\n" + supersededNotice
 		if digest == 0 {
-			loss += "\nAn earlier release wrote this backup, which does not name its cluster: make sure that it is this one's."
+			loss += "\nAn earlier release wrote this backup, which does not name its cluster: make sure that it is this one's.\n" +
+				"It also lacks an edited retention or report_retention_days: repeat those in a reissued configuration before you start."
 		}
 		return confirmLoss(loss, func() error {
 			return checkAddresses(config, func() error { return replica.Restore(config.Directory, config.Self.Name, backup, time.Now()) })

@@ -55,7 +55,7 @@ func TestKnownBugRestoreAcceptsAnotherClustersEarlierBackup(t *testing.T) {
 	if err != nil {
 		t.Errorf("restore returned %v; if that names the cluster, the bug is gone", err)
 	}
-	if !strings.Contains(output, "does not name its cluster") {
-		t.Errorf("restore printed %q, expected a notice that it cannot check the cluster", output)
+	if !strings.Contains(output, "does not name its cluster") || !strings.Contains(output, "report_retention_days") {
+		t.Errorf("restore printed %q, expected a notice that it cannot check the cluster or the retention", output)
 	}
 }

@@ -1,9 +1,13 @@
 package coordinator_test
 
 import (
+	"fmt"
+	"io"
 	"net"
+	"strings"
 	"testing"
 
+	"github.com/rivermark/sketchmon/internal/coordinator/replica"
 	"github.com/rivermark/sketchmon/internal/testkit"
 )
 
@@ -35,4 +39,16 @@ func TestRestoreDrillConnectsToNoCoordinator(t *testing.T) {
 	if <-acceptErrors == nil {
 		t.Error("a drill connected to the address of a live coordinator")
 	}
+}
+
+// testadmin-7
+func TestCopyRefusesABackup(t *testing.T) {
+	drill := restoreDrill(t, startCluster(t, 0, 3).nodes[0])
+	drill.start()
+	testkit.WaitUntil(t, func() error {
+		if err := replica.Backup(t.Context(), must(drill.config.LoadReplicaConfig()), io.Discard); err == nil || !strings.Contains(err.Error(), "is a copy") {
+			return fmt.Errorf("the backup gives %w, expected a refusal", err)
+		}
+		return nil
+	})
 }

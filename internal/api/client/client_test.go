@@ -180,3 +180,17 @@ func TestUnconfirmedShardIsNotTriedOnOtherCoordinators(t *testing.T) {
 		t.Errorf("the call gives %v after %d requests, expected shard_unconfirmed after one", err, requestCount.Load())
 	}
 }
+
+// testadmin-9
+func TestStatusPrefersACoordinatorThatKnowsItsMembers(t *testing.T) {
+	var urls []string
+	for _, reply := range []string{`{"name": "a", "shards": [{}]}`, `{"name": "b", "shards": [{"coordinators": [{"name": "b"}]}]}`} {
+		urls = append(urls, startFaultyServer(t, new(atomic.Int32), func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set("Content-Type", "application/json")
+			_, _ = w.Write([]byte(reply))
+		}))
+	}
+	if status, err := newClient(t, client.Config{URLs: urls}).Status(t.Context()); err != nil || status.Name != "b" {
+		t.Errorf("the status is %+v (%v), expected that of b", status, err)
+	}
+}

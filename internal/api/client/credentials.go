@@ -36,6 +36,8 @@ type issuer struct {
 	// chooseToken is called for each name that has a credential file, with the ID that the name
 	// has in the roster, or 0. It returns the token to keep, or "" for a new one.
 	chooseToken func(index int, existing credential.Credential, enrolledID traffic.EdgeID) (string, error)
+	// isRotation forbids a pending token, which may be the one to revoke.
+	isRotation bool
 	// send gives the cluster the token hashes of the names from offset onward.
 	send func(offset int, hashes [][]byte) ([]api.Enrollment, error)
 }
@@ -58,11 +60,11 @@ func (c *Client) issueCredentials(ctx context.Context, names []string, directory
 	if err != nil {
 		return nil, err
 	}
-	tokens, err := chooseTokens(names, roster, directory, steps)
+	tokens, pending, err := chooseTokens(names, roster, directory, steps)
 	if err != nil {
 		return nil, err
 	}
-	if err := savePendingTokens(tokens, directory); err != nil {
+	if err := savePendingTokens(pending, directory); err != nil {
 		return nil, err
 	}
 	var enrollments []api.Enrollment
@@ -82,23 +84,27 @@ func (c *Client) issueCredentials(ctx context.Context, names []string, directory
 			return nil, err
 		}
 		enrollments = append(enrollments, enrolled...)
+		for _, name := range batch {
+			delete(pending, name)
+		}
+		if err := savePendingTokens(pending, directory); err != nil {
+			return nil, err
+		}
 	}
-	for _, name := range names {
-		delete(tokens, name)
-	}
-	return enrollments, savePendingTokens(tokens, directory)
+	return enrollments, nil
 }
 
-// chooseTokens returns the pending tokens, extended to all of names.
-func chooseTokens(names []string, roster []traffic.Edge, directory string, steps issuer) (map[string]string, error) {
-	tokens := map[string]string{}
+// chooseTokens returns the token of each of names, and the directory's pending tokens. The token of a credential file
+// is never pending, since the file may be moved to its edge, and the token must not be issued again.
+func chooseTokens(names []string, roster []traffic.Edge, directory string, steps issuer) (tokens, pending map[string]string, _ error) {
+	tokens, pending = map[string]string{}, map[string]string{}
 	pendingPath := filepath.Join(directory, pendingFileName)
 	data, err := os.ReadFile(pendingPath)
 	if err == nil {
-		err = json.Unmarshal(data, &tokens)
+		err = json.Unmarshal(data, &pending)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("read %s: %w", pendingPath, err)
+		return nil, nil, fmt.Errorf("read %s: %w", pendingPath, err)
 	}
 	idByName := map[string]traffic.EdgeID{}
 	for _, edge := range roster {
@@ -109,18 +115,19 @@ func chooseTokens(names []string, roster []traffic.Edge, directory string, steps
 		existing, err := credential.Load(CredentialPath(directory, name))
 		if err == nil {
 			if keptToken, err = steps.chooseToken(index, existing, idByName[name]); err != nil {
-				return nil, err
+				return nil, nil, err
 			}
 		} else if !errors.Is(err, fs.ErrNotExist) {
-			return nil, fmt.Errorf("refusing to overwrite a file that is not a credential: %w", err)
+			return nil, nil, fmt.Errorf("refusing to overwrite a file that is not a credential: %w", err)
 		}
-		// A failed enrollment leaves the file's own token pending, and a rotation must not issue that one.
-		if tokens[name] == existing.Token {
-			delete(tokens, name)
+		if steps.isRotation || keptToken != "" {
+			delete(pending, name)
 		}
-		tokens[name] = cmp.Or(keptToken, tokens[name], pki.NewToken())
+		if tokens[name] = cmp.Or(keptToken, pending[name], pki.NewToken()); keptToken == "" {
+			pending[name] = tokens[name]
+		}
 	}
-	return tokens, nil
+	return tokens, pending, nil
 }
 
 func savePendingTokens(tokens map[string]string, directory string) error {

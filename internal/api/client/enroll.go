@@ -63,6 +63,7 @@ func (c *Client) RotateCredentials(ctx context.Context, names []string, director
 		}
 	}
 	return c.issueCredentials(ctx, names, directory, issuer{
+		isRotation: true,
 		chooseToken: func(index int, existing credential.Credential, enrolledID traffic.EdgeID) (string, error) {
 			if existing.EdgeID != enrolledID {
 				return "", newForeignCredentialError(directory, names[index])

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -72,6 +74,17 @@ func (s *rosterServer) AddEdges(_ context.Context, edges []api.NewEdge) (enrollm
 	return enrollments, nil
 }
 
+func (s *rosterServer) UpdateEdges(_ context.Context, updates []api.EdgeUpdate) (enrollments []api.Enrollment, _ error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, update := range updates {
+		index := slices.IndexFunc(s.edges, func(edge traffic.Edge) bool { return edge.Name == update.Name })
+		s.hashes[index] = update.TokenHash
+		enrollments = append(enrollments, api.Enrollment{Edge: s.edges[index], Coordinators: []string{"c1:7710"}, Authority: "authority"})
+	}
+	return enrollments, nil
+}
+
 func startRosterServer(t *testing.T, server *rosterServer) func(directory string, names ...string) error {
 	url := apitest.Serve(t, apiserver.Options{Backend: server, Admin: server, AdminToken: "admin"}).URL
 	c := newClient(t, client.Config{URLs: []string{url}, Token: "admin"})
@@ -112,6 +125,33 @@ func TestEnrollLosesNoCredentialWithTheReply(t *testing.T) {
 	}
 	if err := enroll(t.TempDir(), "a"); !errors.Is(err, errortype.ErrConflict) {
 		t.Errorf("a second credential for an edge gives %v, expected ErrConflict", err)
+	}
+}
+
+// testadmin-3
+func TestTokenOfAMovedCredentialIsNeverIssuedAgain(t *testing.T) {
+	for _, isRotation := range []bool{true, false} {
+		server, directory := &rosterServer{}, t.TempDir()
+		enroll, path := startRosterServer(t, server), client.CredentialPath(directory, "a")
+		testkit.RequireNoError(t, enroll(directory, "a"))
+		server.losesReply = true
+		if err := enroll(directory, "a"); err == nil {
+			t.Fatal("the second enrollment succeeded, expected the lost reply")
+		}
+		moved, err := credential.Load(path)
+		testkit.RequireNoError(t, errors.Join(err, os.Remove(path)))
+		if isRotation {
+			// Release 2b44958 leaves the token pending.
+			testkit.RequireNoError(t, os.WriteFile(filepath.Join(directory, ".pending-tokens.json"), []byte(`{"a":"`+moved.Token+`"}`), 0o600))
+			url := apitest.Serve(t, apiserver.Options{Backend: server, Admin: server, AdminToken: "admin"}).URL
+			_, err = newClient(t, client.Config{URLs: []string{url}, Token: "admin"}).RotateCredentials(t.Context(), []string{"a"}, directory)
+		} else {
+			server.edges, server.hashes = nil, nil
+			err = enroll(directory, "a")
+		}
+		if err != nil || pki.VerifyToken(moved.Token, server.hashes[0]) {
+			t.Errorf("with isRotation=%t, the call gives %v, and the moved token is valid", isRotation, err)
+		}
 	}
 }
 

@@ -120,6 +120,9 @@ func (s peerServer) Backup(_ *replicapb.BackupRequest, stream replicapb.Peer_Bac
 	if err := s.node.ReadBarrier(stream.Context()); err != nil {
 		return err
 	}
+	if s.node.IsCopy() {
+		return errors.New("this member is a copy, and may lack acknowledged data; back up a member of the live shard")
+	}
 	envelope := &replicapb.Envelope{}
 	s.node.step(func(c *core) { c.stampEnvelope(envelope) })
 	if envelope.GroupId == 0 {

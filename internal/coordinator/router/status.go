@@ -78,14 +78,16 @@ func (r *Router) Status(ctx context.Context, options api.StatusOptions) (api.Sta
 	own := r.newReport()
 	schema := current.NewestSchema()
 	status := api.Status{
-		Name:           r.member.Name,
-		FeatureVersion: current.FeatureVersion(),
-		Ready:          own.Leader != "" && slices.Contains([]string{"follower", "leader"}, own.State) && current.Version() > 0,
-		Sketch:         schema.Sketch,
-		Dimensions:     append([]traffic.Dimension{}, schema.Dimensions...),
-		Customers:      catalogsync.DescribeCustomerMap(schema),
-		DerivedFields:  slices.Sorted(maps.Keys(r.databases)),
-		Allocation:     allocation,
+		Name:          r.member.Name,
+		Ready:         own.Leader != "" && slices.Contains([]string{"follower", "leader"}, own.State) && current.Version() > 0,
+		Sketch:        schema.Sketch,
+		Dimensions:    append([]traffic.Dimension{}, schema.Dimensions...),
+		Customers:     catalogsync.DescribeCustomerMap(schema),
+		DerivedFields: slices.Sorted(maps.Keys(r.databases)),
+		Allocation:    allocation,
+	}
+	if current.Version() > 0 { // An empty catalog says nothing of the cluster.
+		status.FeatureVersion = current.FeatureVersion()
 	}
 	if r.member.Node.IsCopy() {
 		own.State, own.WaitingFor = "copy", r.member.Node.ListOlderMembers()
