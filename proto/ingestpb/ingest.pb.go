@@ -990,7 +990,9 @@ type JoinRequest struct {
 	// With epoch_count, the ID of the host's removed edge. Epochs in which that edge is missing need no second record.
 	RemovedEdgeId uint32 `protobuf:"varint,10,opt,name=removed_edge_id,json=removedEdgeId,proto3" json:"removed_edge_id,omitempty"`
 	// With epoch_count, the largest totals of those epochs, for each direction in which the host has them.
-	Loads         []*EpochLoad `protobuf:"bytes,11,rep,name=loads,proto3" json:"loads,omitempty"`
+	Loads []*EpochLoad `protobuf:"bytes,11,rep,name=loads,proto3" json:"loads,omitempty"`
+	// The ID of an earlier join with this name and token_hash, which a recovery has lost. The edge retains it if no other has it.
+	LostEdgeId    uint32 `protobuf:"varint,12,opt,name=lost_edge_id,json=lostEdgeId,proto3" json:"lost_edge_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1100,6 +1102,13 @@ func (x *JoinRequest) GetLoads() []*EpochLoad {
 		return x.Loads
 	}
 	return nil
+}
+
+func (x *JoinRequest) GetLostEdgeId() uint32 {
+	if x != nil {
+		return x.LostEdgeId
+	}
+	return 0
 }
 
 type EpochLoad struct {
@@ -1496,7 +1505,7 @@ const file_ingestpb_ingest_proto_rawDesc = "" +
 	"\x17FetchCustomerMapRequest\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\x06R\x06digest\"0\n" +
 	"\x18FetchCustomerMapResponse\x12\x14\n" +
-	"\x05chunk\x18\x01 \x01(\fR\x05chunk\"\x82\x03\n" +
+	"\x05chunk\x18\x01 \x01(\fR\x05chunk\"\xa4\x03\n" +
 	"\vJoinRequest\x12\x1d\n" +
 	"\n" +
 	"join_token\x18\x01 \x01(\tR\tjoinToken\x12\x12\n" +
@@ -1514,7 +1523,9 @@ const file_ingestpb_ingest_proto_rawDesc = "" +
 	"epochCount\x12&\n" +
 	"\x0fremoved_edge_id\x18\n" +
 	" \x01(\rR\rremovedEdgeId\x124\n" +
-	"\x05loads\x18\v \x03(\v2\x1e.sketchmon.ingest.v1.EpochLoadR\x05loads\"j\n" +
+	"\x05loads\x18\v \x03(\v2\x1e.sketchmon.ingest.v1.EpochLoadR\x05loads\x12 \n" +
+	"\flost_edge_id\x18\f \x01(\rR\n" +
+	"lostEdgeId\"j\n" +
 	"\tEpochLoad\x12\x1b\n" +
 	"\tis_egress\x18\x01 \x01(\bR\bisEgress\x12!\n" +
 	"\fpacket_count\x18\x02 \x01(\x04R\vpacketCount\x12\x1d\n" +

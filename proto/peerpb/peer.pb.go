@@ -163,7 +163,9 @@ type Report struct {
 	// The customer maps of the summaries that the coordinator has received since a recovery, by digest.
 	HeldMaps map[uint64]*EpochSpan `protobuf:"bytes,90,rep,name=held_maps,json=heldMaps,proto3" json:"held_maps,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// Only on the first shard: its store.Store.FindPrunedEpoch, and the epoch before its catalog.Catalog.BoundFirstEnd.
-	UnendedSpan   *EpochSpan `protobuf:"bytes,100,opt,name=unended_span,json=unendedSpan,proto3" json:"unended_span,omitempty"`
+	UnendedSpan *EpochSpan `protobuf:"bytes,100,opt,name=unended_span,json=unendedSpan,proto3" json:"unended_span,omitempty"`
+	// The Unix time in nanoseconds of the shard's last restore or forced recovery, or 0.
+	Generation    uint64 `protobuf:"varint,101,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -357,6 +359,13 @@ func (x *Report) GetUnendedSpan() *EpochSpan {
 		return x.UnendedSpan
 	}
 	return nil
+}
+
+func (x *Report) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
 }
 
 // EpochSpan is the epochs from first to last.
@@ -1961,7 +1970,7 @@ const file_peerpb_peer_proto_rawDesc = "" +
 	"\x04type\x18\x01 \x01(\tR\x04type\x12\x16\n" +
 	"\x06status\x18\x02 \x01(\x05R\x06status\"\x1c\n" +
 	"\x04JSON\x12\x14\n" +
-	"\x05value\x18\x01 \x01(\fR\x05value\"\xf8\a\n" +
+	"\x05value\x18\x01 \x01(\fR\x05value\"\x98\b\n" +
 	"\x06Report\x12)\n" +
 	"\x10unix_nanoseconds\x18\x01 \x01(\x03R\x0funixNanoseconds\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x1f\n" +
@@ -1988,7 +1997,10 @@ const file_peerpb_peer_proto_rawDesc = "" +
 	"\rhighest_epoch\x18I \x01(\x03R\fhighestEpoch\x12%\n" +
 	"\x0eunknown_shards\x18P \x03(\x05R\runknownShards\x12D\n" +
 	"\theld_maps\x18Z \x03(\v2'.sketchmon.peer.v2.Report.HeldMapsEntryR\bheldMaps\x12?\n" +
-	"\funended_span\x18d \x01(\v2\x1c.sketchmon.peer.v2.EpochSpanR\vunendedSpan\x1aY\n" +
+	"\funended_span\x18d \x01(\v2\x1c.sketchmon.peer.v2.EpochSpanR\vunendedSpan\x12\x1e\n" +
+	"\n" +
+	"generation\x18e \x01(\x04R\n" +
+	"generation\x1aY\n" +
 	"\rHeldMapsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x122\n" +
 	"\x05value\x18\x02 \x01(\v2\x1c.sketchmon.peer.v2.EpochSpanR\x05value:\x028\x01\"5\n" +
