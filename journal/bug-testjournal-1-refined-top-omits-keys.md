@@ -6,3 +6,5 @@
 - **Fix:** both share one check: if the last row's upper bound is below the last rounded estimate, the answer may omit keys of up to that. It now also applies to a list that has room, from which rounding drops keys too. The second round also keeps the mark of its first, which it had lost.
 - **Tests:** `TestRefinedRankingOfRoundingNoiseMayOmitKeys`, and `test/finds/record/refined_top_omits_keys.py`.
 - **Cost:** none.
+
+The same tester saw that the pull sorted the results and not their rows, so a verdict could name the wrong key for its error. Both are now sorted together (`TestRowsFollowTheRefinedResults`).

@@ -84,8 +84,24 @@ func (e *Engine) refineResults(ctx context.Context, p *plan, pushedParts []*part
 		}
 	}
 	if len(p.Keys) == 0 {
-		slices.SortStableFunc(answer.Results, compareResults)
+		answer.sortResults()
 		answer.markRoundedRanking(len(answer.Results), lastEstimate)
+	}
+}
+
+// sortResults orders Results by descending estimate, and any Rows with them.
+func (a *Answer) sortResults() {
+	indexes := make([]int, len(a.Results))
+	for index := range indexes {
+		indexes[index] = index
+	}
+	results, rows := slices.Clone(a.Results), a.Rows
+	slices.SortStableFunc(indexes, func(i, j int) int { return compareResults(results[i], results[j]) })
+	a.Rows = slices.Clone(rows) // A shard's reply may share them.
+	for position, index := range indexes {
+		if a.Results[position] = results[index]; rows != nil {
+			a.Rows[position] = rows[index]
+		}
 	}
 }
 

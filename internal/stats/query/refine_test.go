@@ -166,3 +166,13 @@ func TestRefinedRankingOfRoundingNoiseMayOmitKeys(t *testing.T) {
 		}
 	}
 }
+
+func TestRowsFollowTheRefinedResults(t *testing.T) {
+	engine, _ := newListedEngine(t, contract.KeyListsCoarse, 200, 300, 5000, 0, 1)
+	answer := mustQuery(t, engine, Request{Dimension: traffic.DstPort, Region: "r", IncludesRows: true})
+	for index, row := range answer.Rows {
+		if key := FormatKey(traffic.DstPort, row.Keys.First, nil); key != answer.Results[index].Key || !answer.IsPulled {
+			t.Fatalf("row %d has the key %s and IsPulled is %t, expected the key %s of a pulled result", index, key, answer.IsPulled, answer.Results[index].Key)
+		}
+	}
+}
