@@ -11,6 +11,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/setup/provision"
 	"github.com/rivermark/sketchmon/internal/testkit"
 	"github.com/rivermark/sketchmon/internal/traffic"
+	"github.com/rivermark/sketchmon/proto/ingestpb"
 )
 
 func (c *testCluster) waitForCutoff(expected traffic.Epoch) {
@@ -72,6 +73,34 @@ func TestCutoffCatchesUpWithABacklog(t *testing.T) {
 	}
 	c.waitForCutoff(lastEpoch - 2)
 	c.waitForCompleteRange(lastEpoch, 63)
+}
+
+// A shard that is cut off from the first keeps its summaries past the retention, which is no lag of its history.
+func TestBacklogIsDeliveredWhileRetentionIsDelayed(t *testing.T) {
+	c := startCluster(t, 3*traffic.EpochDuration, 1, 1)
+	edge := c.nodes[0].enroll("fra-1", "ams-1")[1]
+	c.endEpoch(firstEpoch, midEpoch)
+	edge.connect(1).submit(edge.seal(firstEpoch, 1), accepted)
+	c.nodes[0].stop()
+	const backlogCount = 100
+	c.endEpoch(firstEpoch+backlogCount, midEpoch)
+	stream := edge.connect(1)
+	testkit.RequireNoError(t, stream.Send(&ingestpb.EdgeMessage{BacklogCount: new(uint32(backlogCount))}))
+	for sentCount, acceptedCount := 0, 0; acceptedCount < backlogCount; {
+		message, err := stream.Recv()
+		if err != nil {
+			t.Fatalf("after %d of %d summaries: %v", acceptedCount, backlogCount, err)
+		}
+		for range min(int(message.GetCreditCount()), backlogCount-sentCount) {
+			sentCount++
+			testkit.RequireNoError(t, stream.Send(&ingestpb.EdgeMessage{Summary: edge.seal(firstEpoch+traffic.Epoch(sentCount), 1), IsBackfill: true}))
+		}
+		for _, acknowledgement := range message.GetAcknowledgements() {
+			if acceptedCount++; acknowledgement.GetOutcome() != accepted {
+				t.Fatalf("the acknowledgement is %v, expected the outcome %v", acknowledgement, accepted)
+			}
+		}
+	}
 }
 
 // The cluster resembles one of an earlier release: cluster.yaml has a retention, and no member has published one.

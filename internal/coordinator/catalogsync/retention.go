@@ -20,7 +20,8 @@ const (
 )
 
 // LimitCutoff returns target, or an earlier epoch while a late change may need the summaries that a cutoff of target would delete.
-func (s *Syncer) LimitCutoff(state *store.State, target traffic.Epoch) (traffic.Epoch, error) {
+func (s *Syncer) LimitCutoff(state *store.State, target traffic.Epoch) (limit traffic.Epoch, _ error) {
+	defer func() { s.isRetentionDelayed.Store(limit < target) }()
 	// A refresh speaks for the catalog that it has left, which may be newer than that of state.
 	isRefreshed := s.member.Shard == catalog.FirstShard ||
 		traffic.Epoch(s.refreshedEpoch.Load()) >= target-1 && s.member.Store.State().Catalog.AmendmentVersion() == state.Catalog.AmendmentVersion()
@@ -35,6 +36,9 @@ func (s *Syncer) LimitCutoff(state *store.State, target traffic.Epoch) (traffic.
 	}
 	return state.Cutoff, nil
 }
+
+// IsRetentionDelayed reports whether the last LimitCutoff has lowered its target, which it does only within maxDelayedBytes.
+func (s *Syncer) IsRetentionDelayed() bool { return s.isRetentionDelayed.Load() }
 
 // mayRegainChanges reports whether an operator may yet repeat a lost change, or another shard hand over one that state lacks.
 func (s *Syncer) mayRegainChanges(state *store.State) bool {

@@ -53,7 +53,8 @@ type Syncer struct {
 	// slowCopies is unbuffered, and runSlowCopies receives from it.
 	slowCopies chan slowCopy
 	// maxDelayedBytes is the size of the summaries past the retention above which LimitCutoff stops delaying.
-	maxDelayedBytes uint64
+	maxDelayedBytes    uint64
+	isRetentionDelayed atomic.Bool
 }
 
 // NewSyncer returns the syncer of self's shard.

@@ -45,5 +45,8 @@ func (l backfillLimit) selectHeld(slowest traffic.Epoch) func(traffic.Epoch) boo
 }
 
 func (s *Server) readBackfillLimit() backfillLimit {
-	return newBackfillLimit(s.config.Store.State(), traffic.EpochAt(s.config.Now()), int(s.config.FindRetention()/traffic.EpochDuration))
+	limit := newBackfillLimit(s.config.Store.State(), traffic.EpochAt(s.config.Now()), int(s.config.FindRetention()/traffic.EpochDuration))
+	// A delay has its own limit on space, and can last as long as an edge spools.
+	limit.hasSurplus = limit.hasSurplus && !s.config.IsRetentionDelayed()
+	return limit
 }

@@ -70,6 +70,8 @@ type Config struct {
 	ListAddresses func() []string
 	// FindRetention returns how long the shard stores summaries.
 	FindRetention func() time.Duration
+	// IsRetentionDelayed reports whether the shard keeps summaries past the retention on purpose.
+	IsRetentionDelayed func() bool
 	// ReadClockForEdges answers the edges' probes.
 	ReadClockForEdges func() time.Time
 	// Now reads the shard's wall clock.
