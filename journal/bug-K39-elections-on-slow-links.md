@@ -29,4 +29,27 @@ The first two rows have 30 seeds, and the others 200.
 
 **Cost.** None while votes take under 0.4 s. After a slower one, a split vote is repeated after up to 16 s.
 
-**What remains.** A queue that grows by over 2 s at once still deposes a leader, and round trips above 4 s can prevent an election (`TestKnownBugRoundTripOfEightSecondsPreventsALastingLeader`). Either needs bandwidth for the peer links.
+## No new connection above a round trip of 1 s
+
+**Found by** the fixer of the replicas, who read the transport's timeouts. The simulation has no connections, and the earlier runs had opened theirs before the delay began.
+
+**Symptom.** Behind a proxy with a round trip of 1.8 s, a restarted follower was still `probing` after 60 s. A connection that a storm had closed could likewise not reopen during the storm.
+
+**Cause.** gRPC's connect timeout of 3 s was meant to restart the SYN backoff. It also covers TLS and the HTTP/2 preface, which makes three round trips.
+
+**Fix.** The dialer has the 3 s, as an edge's does, and the whole handshake has 9 s. The follower now rejoins after 5.6 s.
+
+**Tests.** `TestConnectionOpensOnSlowLink` and `restart_on_slow_links.py`. Both fail without the fix.
+
+**Cost.** A partition that begins in the middle of a handshake can hold that connection for 9 s instead of 3 s.
+
+Calls between shards keep their 2 s, and so open no connection above a round trip of 0.67 s. Their callers have timeouts of that size, and mark the shard as unreachable.
+
+## What remains
+
+| Part | Expected failure | Why it stays |
+| --- | --- | --- |
+| A delay that grows by over 2 s at once deposes the leader. | `TestKnownBugSuddenDelayDeposesTheLeader` | Until the delayed heartbeats arrive, the followers see exactly what they see of a stopped leader. Any timeout has a delay that passes it, and a longer one slows every failover from a pause. |
+| Round trips above 4 s can prevent an election. | `TestKnownBugRoundTripOfEightSecondsPreventsALastingLeader` | With that limit at 10 or 30 s, 1 of 30 seeds had a lasting leader within a minute, at a round trip of 8 s. Such a leader could confirm no read within its 2 s, and no connection opens above 3 s. |
+
+Both cost time and no data: edges spool, and reads are refused.

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
@@ -26,9 +27,9 @@ func listenTCP(address string) (net.Listener, error) {
 	return (&net.ListenConfig{KeepAlive: -1, Control: congestion.PreferBBR}).Listen(context.Background(), "tcp", address)
 }
 
-// dialTCP is the counterpart of listenTCP.
+// dialTCP is the counterpart of listenTCP. Its timeout restarts SYN backoff, which would otherwise delay recovery from a partition.
 func dialTCP(ctx context.Context, address string) (net.Conn, error) {
-	return (&net.Dialer{KeepAlive: -1, Control: congestion.PreferBBR}).DialContext(ctx, "tcp", address)
+	return (&net.Dialer{Timeout: 3 * time.Second, KeepAlive: -1, Control: congestion.PreferBBR}).DialContext(ctx, "tcp", address)
 }
 
 // serve returns when nothing uses the replica any more.

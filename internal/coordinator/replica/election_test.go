@@ -154,13 +154,17 @@ func TestLeaderThatReceivesNothingStepsDown(t *testing.T) {
 	})
 }
 
-// measureSlowElection delays every link and kills the leader. It waits a minute for a successor, which must then last for 20 s.
-func (s *simulation) measureSlowElection(linkDelay time.Duration) (duration time.Duration, isLasting bool) {
+func (s *simulation) delayLinks(linkDelay time.Duration) {
 	for _, source := range s.hosts {
 		for _, target := range s.hosts {
 			s.linkDelays[[2]*host{source, target}] = linkDelay
 		}
 	}
+}
+
+// measureSlowElection delays every link and kills the leader. It waits a minute for a successor, which must then last for 20 s.
+func (s *simulation) measureSlowElection(linkDelay time.Duration) (duration time.Duration, isLasting bool) {
+	s.delayLinks(linkDelay)
 	s.closeAndKill(s.findLeader())
 	start := s.now
 	for s.findLeader() == nil && s.now < start+time.Minute {
@@ -201,5 +205,22 @@ func TestKnownBugRoundTripOfEightSecondsPreventsALastingLeader(t *testing.T) {
 	})
 	if lastingCount == *electionSeedCount {
 		t.Error("every seed has a lasting leader, so the bug is gone: make this a regression test")
+	}
+}
+
+// K39. Until its delayed heartbeats arrive, such a leader looks like one that has stopped.
+func TestKnownBugSuddenDelayDeposesTheLeader(t *testing.T) {
+	t.Parallel()
+	const linkDelay = 2500 * time.Millisecond
+	deposedCount := 0
+	runElectionSeeds(t, false, func(s *simulation) {
+		leader := s.findLeader()
+		s.delayLinks(linkDelay)
+		if s.runUntil(4*linkDelay, func() bool { return s.findLeader() != leader }) {
+			deposedCount++
+		}
+	})
+	if deposedCount == 0 {
+		t.Error("every seed keeps its leader, so the bug is gone: make this a regression test")
 	}
 }

@@ -34,6 +34,8 @@ const (
 	// a partition ends a connection before TCP's retransmission backoff grows long.
 	keepaliveTime    = 10 * time.Second
 	keepaliveTimeout = 3 * time.Second
+	// handshakeTimeout allows TCP, TLS and HTTP/2 a round trip of keepaliveTimeout each. The dialer should limit the first by itself.
+	handshakeTimeout = 3 * keepaliveTimeout
 )
 
 // linkKey names a connection. Entries have their own, so that they never delay a heartbeat.
@@ -46,7 +48,7 @@ func dialPeer(config Config, address string) (*grpc.ClientConn, error) {
 	options := slices.Concat([]grpc.DialOption{
 		grpc.WithConnectParams(grpc.ConnectParams{
 			Backoff:           backoff.Config{BaseDelay: reconnectDelay, Multiplier: 1.5, Jitter: 0.2, MaxDelay: 5 * reconnectDelay},
-			MinConnectTimeout: keepaliveTimeout,
+			MinConnectTimeout: handshakeTimeout,
 		}),
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: keepaliveTime, Timeout: keepaliveTimeout}),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxMessageBytes), grpc.ForceCodecV2(newEnvelopeCodec())),

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"context"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -8,8 +10,13 @@ import (
 	"runtime"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/connectivity"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/test/bufconn"
 
 	"github.com/rivermark/sketchmon/internal/testkit"
 )
@@ -37,4 +44,30 @@ func TestDialIgnoresProxyInEnvironment(t *testing.T) {
 	defer connection.Close()
 	connection.Connect()
 	waitUntil(t, "the connection is ready", func() bool { return connection.GetState() == connectivity.Ready })
+}
+
+// K39. TCP, TLS and HTTP/2 each take a round trip.
+func TestConnectionOpensOnSlowLink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const handshakeDuration = 3 * 2900 * time.Millisecond
+		listener, server := bufconn.Listen(ioBufferBytes), grpc.NewServer(ServerOptions()...)
+		go func() { _ = server.Serve(listener) }()
+		defer server.Stop()
+		connection, err := dialPeer(Config{DialOptions: []grpc.DialOption{
+			grpc.WithTransportCredentials(insecure.NewCredentials()),
+			grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) {
+				if !sleep(ctx, handshakeDuration) {
+					return nil, ctx.Err()
+				}
+				return listener.DialContext(ctx)
+			}),
+		}}, "member")
+		testkit.RequireNoError(t, err)
+		defer connection.Close()
+		connection.Connect()
+		time.Sleep(handshakeDuration + time.Second)
+		if state := connection.GetState(); state != connectivity.Ready {
+			t.Errorf("the connection is %v after a handshake of %v, expected it to be ready", state, handshakeDuration)
+		}
+	})
 }
