@@ -88,6 +88,10 @@ func (a *Admin) RevokeJoinToken(ctx context.Context, name string, isLeaked bool)
 	if isLeaked {
 		return peer.DecodeJSON[api.JoinToken](a.committer.CommitJoinTokenLeak(ctx, request))
 	}
+	// The call could reach a member of release 2b44958, which erases the token's refused hosts.
+	if err := a.member.CheckClusterFeatures(catalog.ThirdFeatureVersion); err != nil && a.member.Shard != catalog.FirstShard {
+		return api.JoinToken{}, fmt.Errorf("%w, or call an upgraded coordinator of the first shard", err)
+	}
 	return peer.DecodeJSON[api.JoinToken](a.committer.CommitJoinTokenRevocation(ctx, request))
 }
 
