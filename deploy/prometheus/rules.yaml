@@ -74,7 +74,7 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $value }} hosts have a false or leaked join token or a removed edge's credential, and answers are complete without them. sketchmon status names them."
+          summary: "{{ $value }} hosts have a false or leaked join token or the credential of a removed or unknown edge, and answers do not expect them. sketchmon status names them."
       - alert: SketchmonTargetsUnmet
         expr: max(sketchmon_plan_unmet_targets) > 0
         for: 15m

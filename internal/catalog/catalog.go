@@ -119,6 +119,8 @@ type Catalog struct {
 	joinTokens   map[string]JoinToken
 	announcement Announcement
 	prunedEpoch  traffic.Epoch
+	// lostJoins has an element for each confirmed recovery, and is replaced rather than modified.
+	lostJoins []LostJoins
 }
 
 // New returns the catalog of version 0, which a shard has until it has copied the first change.

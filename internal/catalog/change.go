@@ -48,6 +48,8 @@ type Change struct {
 	// UnconfirmedEpoch sets the result of Catalog.UnconfirmedEpoch, and ConfirmsRoster clears it.
 	UnconfirmedEpoch *traffic.Epoch `json:"unconfirmed_epoch,omitempty"`
 	ConfirmsRoster   bool           `json:"confirms_roster,omitempty"`
+	// LostJoins accompanies ConfirmsRoster, and replaces those of the same recovery. It needs feature version 3.
+	LostJoins *LostJoins `json:"lost_joins,omitempty"`
 
 	// Fences start moves of regions. Moves commits them, and AbortedMoves names the regions that stay.
 	Fences       []Move   `json:"fences,omitempty"`
@@ -167,6 +169,9 @@ func (c *Catalog) Apply(change Change) error {
 	c.nextEdgeID = max(c.nextEdgeID, change.NextEdgeID)
 	if change.UnconfirmedEpoch != nil || change.ConfirmsRoster {
 		c.unconfirmedEpoch = change.UnconfirmedEpoch
+	}
+	if lost := change.LostJoins; lost != nil {
+		c.lostJoins = append(slices.DeleteFunc(slices.Clone(c.lostJoins), lost.hasSameRecovery), *lost)
 	}
 	if change.Contract != nil {
 		c.contracts = c.contracts.supersede(change.FirstEpoch, *change.Contract)

@@ -67,6 +67,12 @@ func (c *Catalog) IsPruned(id traffic.EdgeID) bool {
 	return id < c.nextEdgeID && c.Edge(id) == nil && c.recoveryVersion == 0 && c.unconfirmedEpoch == nil
 }
 
+// MayBeLost reports whether the roster lacks the edge with the given ID, although a recovery has reserved or passed that ID.
+// Either the recovery has lost its enrollment, or its records were pruned.
+func (c *Catalog) MayBeLost(id traffic.EdgeID) bool {
+	return id != 0 && id < c.nextEdgeID && c.Edge(id) == nil && c.recoveryVersion != 0
+}
+
 // FindEnrollment returns the epochs [first, end) in which the edge with the given ID is expected, in
 // any region. Both are 0 if there is none.
 func (r *roster) FindEnrollment(id traffic.EdgeID) (first, end traffic.Epoch) {

@@ -35,6 +35,8 @@ type Join struct {
 	HostID []byte `json:"host_id,omitempty"`
 	// Loads becomes Edge.StatedLoads. It needs feature version 3.
 	Loads []traffic.EpochLoad `json:"loads,omitempty"`
+	// LostEdgeID is the ID of an earlier join that a recovery has lost. The edge retains it if it is unused. It needs feature version 3.
+	LostEdgeID traffic.EdgeID `json:"lost_edge_id,omitempty"`
 }
 
 // LacksCredential reports whether the host could not store a credential, and asks only to be expected.
@@ -136,6 +138,9 @@ func (c *Catalog) PrepareJoin(request Join, now time.Time) (Change, error) {
 // prepareHost returns the change that adds edge with the dates of request and the limits of token.
 func (c *Catalog) prepareHost(request Join, token JoinToken, edge Edge) Change {
 	edge.ID = c.nextEdgeID
+	if edge.Refusal == nil && c.MayBeLost(request.LostEdgeID) {
+		edge.ID = request.LostEdgeID
+	}
 	edge.Region = token.Region
 	edge.PeakPacketRate = token.PeakPacketRate
 	edge.StatedLoads = request.Loads

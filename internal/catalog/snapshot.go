@@ -40,6 +40,7 @@ func (c *Catalog) Prune(horizon traffic.Epoch) {
 	c.editLog = editLog{baseVersion: c.version}
 	c.joinTokens = maps.Clone(c.joinTokens)
 	maps.DeleteFunc(c.joinTokens, func(_ string, token JoinToken) bool { return token.isPrunable(horizon) })
+	c.lostJoins = slices.DeleteFunc(slices.Clone(c.lostJoins), func(lost LostJoins) bool { return lost.EndEpoch <= horizon })
 	c.contracts = c.contracts.prune(horizon)
 	c.schemas = c.schemas.prune(horizon)
 }

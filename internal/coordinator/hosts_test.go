@@ -209,7 +209,7 @@ func TestRemovedEdgeIsToldSoAndListed(t *testing.T) {
 	_, joinErr := node.tryJoin(token, "host", firstEpoch)
 	for expected, errs := range map[time.Duration][]error{0: {endErr}, traffic.EpochDuration + midEpoch: {streamErr, joinErr}} {
 		for _, err := range errs {
-			if age, isRemoval := credential.ParseRemoval(status.Convert(err).Message()); !isRemoval || age != expected {
+			if removal, isRemoval := credential.ParseRemoval(status.Convert(err).Message()); !isRemoval || removal != (credential.Removal{Age: expected}) {
 				t.Errorf("the removed edge gets %v, expected a removal %s ago", err, expected)
 			}
 		}

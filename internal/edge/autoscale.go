@@ -62,6 +62,7 @@ func startLifecycle(onReady func()) lifecycle {
 
 func (c *Config) newJoinClient() join.Client {
 	client := join.Client{Directory: c.DataDirectory, ReadUptime: c.ReadUptime, Dial: c.Dial, Logger: c.Logger}
+	client.ListLearnedAddresses = func() []string { return readStoredAddresses(c.DataDirectory) }
 	if c.Join != nil {
 		client.TokenFile = c.Join.TokenFile
 	}
@@ -146,8 +147,12 @@ func Announce(ctx context.Context, config Config) error {
 	cancel() // Each request is still sent once. The service manager repeats the start.
 	firstStart := client.FindFirstStart(traffic.EpochAt(config.Now()))
 	config.recordFailedEpochs(firstStart)
-	if age, isRemoved := client.FindRemoval(context.WithoutCancel(ctx)); isRemoved {
-		endTime := time.Now().Add(-age)
+	if stated, isRemoved := client.FindRemoval(context.WithoutCancel(ctx)); isRemoved {
+		if lost, isLost := config.findLostCredential(stated); isLost {
+			_, err = config.repeatJoin(ctx, lost)
+			return err
+		}
+		endTime := time.Now().Add(-stated.Age)
 		stored, err := spool.Open(config.DataDirectory, config.SpoolBytes)
 		if err == nil {
 			defer stored.Close() // No summary is added.

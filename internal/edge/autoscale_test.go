@@ -34,6 +34,8 @@ type mockRoster struct {
 	losesReplies bool
 	// firstEndEpoch, unless 0, is the epoch from which the first edge is removed.
 	firstEndEpoch traffic.Epoch
+	// absenceAge, unless 0, is the age of the statement that the roster lacks the first edge. Its repeated join ends that.
+	absenceAge time.Duration
 }
 
 func (m *mockCoordinator) Join(_ context.Context, request *ingestpb.JoinRequest) (*ingestpb.JoinResponse, error) {
@@ -45,7 +47,9 @@ func (m *mockCoordinator) Join(_ context.Context, request *ingestpb.JoinRequest)
 	} else if err := m.fixture.checkRemoval(id, codes.PermissionDenied); err != nil {
 		return nil, err
 	}
-	roster.lastJoin = request
+	if roster.lastJoin = request; request.GetLostEdgeId() == 1 {
+		roster.absenceAge = 0
+	}
 	if request.GetHasEnded() && !roster.isDown {
 		return &ingestpb.JoinResponse{HasEnded: true}, nil
 	}

@@ -126,7 +126,7 @@ func (f *fixture) isSilent(address string) bool {
 }
 
 func (f *fixture) dial(ctx context.Context, address string) (net.Conn, error) {
-	if f.isSilent(address) {
+	if f.coordinators[address] == nil || f.isSilent(address) {
 		return nil, errors.New("unreachable")
 	}
 	return f.coordinators[address].listener.DialContext(ctx)

@@ -17,6 +17,9 @@ import (
 // leaveTimeout limits the delivery of the spool and of the leave, after the last epoch has ended.
 const leaveTimeout = 45 * time.Second
 
+// repeatedJoinTimeout limits the repetition of a lost join before that.
+const repeatedJoinTimeout = 5 * time.Second
+
 func (e *edge) shouldLeave() bool {
 	return e.Join != nil && e.Join.ShouldLeave != nil && e.Join.ShouldLeave()
 }
@@ -91,6 +94,13 @@ func Leave(ctx context.Context, config Config) error {
 		return err
 	}
 	_ = e.newJoinClient().DeleteStart() // As in beginLeave. The edge is missing in the epochs of the failed starts.
+	if stated, isRemoved := e.newJoinClient().FindRemoval(context.WithoutCancel(ctx)); isRemoved && stated.IsLoss(e.Credential.FirstEpoch, e.Now()) {
+		joinContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), repeatedJoinTimeout)
+		defer cancel()
+		if e.Credential, err = e.repeatJoin(joinContext, e.Credential); err != nil {
+			return wrapLeaveError(err)
+		}
+	}
 	ignorePull := func(*querypb.PullRequest, func(*querypb.PullReply)) {}
 	if err := e.openDelivery(ignorePull); err != nil {
 		return err

@@ -8,6 +8,7 @@ import (
 
 	"github.com/rivermark/sketchmon/internal/edge/join"
 	"github.com/rivermark/sketchmon/internal/edge/spool"
+	"github.com/rivermark/sketchmon/internal/setup/credential"
 	"github.com/rivermark/sketchmon/internal/stats/summary"
 	"github.com/rivermark/sketchmon/internal/traffic"
 	"github.com/rivermark/sketchmon/internal/wait"
@@ -23,18 +24,19 @@ const maxLostEpochGap = 30
 type removal struct {
 	edge    traffic.EdgeID
 	endTime time.Time
+	stated  credential.Removal
 }
 
 // noteRemoval passes a removal to the goroutine of startRejoining, if that is idle. The uplink repeats it.
-func (e *edge) noteRemoval(edge traffic.EdgeID, age time.Duration) {
+func (e *edge) noteRemoval(edge traffic.EdgeID, stated credential.Removal) {
 	select {
-	case e.removals <- removal{edge, time.Now().Add(-age)}:
+	case e.removals <- removal{edge, time.Now().Add(-stated.Age), stated}:
 	default:
 	}
 }
 
-// startRejoining makes a host with a join token join as a new edge whenever its edge is removed, since it
-// still carries traffic. The inputs count on meanwhile. That ends with ctx, and stop waits for it.
+// startRejoining makes a host with a join token join as a new edge whenever its edge is removed, and repeat a join that a
+// recovery has lost, since it still carries traffic. The inputs count on meanwhile. That ends with ctx, and stop waits for it.
 func (e *edge) startRejoining(ctx context.Context) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	var worker sync.WaitGroup
@@ -43,7 +45,12 @@ func (e *edge) startRejoining(ctx context.Context) (stop func()) {
 			select {
 			case <-ctx.Done():
 			case removed := <-e.removals:
-				if removed.edge == traffic.EdgeID(e.edgeID.Load()) && ctx.Err() == nil {
+				if removed.edge != traffic.EdgeID(e.edgeID.Load()) || ctx.Err() != nil {
+					continue
+				}
+				if lost, isLost := e.findLostCredential(removed.stated); isLost {
+					e.regainEnrollment(ctx, lost)
+				} else {
 					e.rejoinCluster(ctx, removed.endTime, &worker)
 				}
 			}
@@ -152,14 +159,40 @@ func (e *edge) rejoinCluster(ctx context.Context, endTime time.Time, background 
 	for {
 		joined, err := client.Join(ctx)
 		if err == nil {
-			e.edgeID.Store(uint32(joined.EdgeID))
-			e.samples.responder.SetEdge(joined.EdgeID)
-			e.uplink.SetCredential(joined)
+			e.replaceIdentity(joined)
 			return
 		}
 		if !wait.Sleep(ctx, rejoinRetryDelay) {
 			return
 		}
 		e.Logger.Error("join as a new edge", "error", err)
+	}
+}
+
+func (e *edge) replaceIdentity(joined credential.Credential) {
+	e.edgeID.Store(uint32(joined.EdgeID))
+	e.samples.responder.SetEdge(joined.EdgeID)
+	e.uplink.SetCredential(joined)
+}
+
+// findLostCredential returns the stored credential, if stated shows that a recovery has lost its join.
+func (c *Config) findLostCredential(stated credential.Removal) (_ credential.Credential, isLost bool) {
+	stored, err := c.newJoinClient().LoadCredential()
+	return stored, err == nil && stated.IsLoss(stored.FirstEpoch, c.Now())
+}
+
+// repeatJoin is join.Client.RepeatJoin from the first epoch of lost.
+func (c *Config) repeatJoin(ctx context.Context, lost credential.Credential) (credential.Credential, error) {
+	c.Logger.Warn("a recovery has lost the host's join; repeating it", "edge_id", lost.EdgeID, "first_epoch", lost.FirstEpoch)
+	client, now := c.newJoinClient(), c.Now()
+	return client.RepeatJoin(ctx, lost, client.ComputeStart(now, max(now.Sub(lost.FirstEpoch.Start()), 0)))
+}
+
+// regainEnrollment is repeatJoin for a running edge. After a failure, the uplink reports the loss again.
+func (e *edge) regainEnrollment(ctx context.Context, lost credential.Credential) {
+	if joined, err := e.repeatJoin(ctx, lost); err != nil {
+		e.Logger.Error("repeat the join", "error", err)
+	} else if joined.EdgeID != lost.EdgeID {
+		e.replaceIdentity(joined)
 	}
 }

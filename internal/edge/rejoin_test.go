@@ -35,7 +35,11 @@ func (f *fixture) checkRemoval(id string, code codes.Code) error {
 func (f *fixture) checkCaller(ctx context.Context) error {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	return f.checkRemoval(metadata.ValueFromIncomingContext(ctx, credential.EdgeIDMetadataKey)[0], codes.Unauthenticated)
+	id := metadata.ValueFromIncomingContext(ctx, credential.EdgeIDMetadataKey)[0]
+	if id == "1" && f.roster.absenceAge != 0 {
+		return status.Error(codes.Unavailable, credential.FormatAbsence(f.roster.absenceAge))
+	}
+	return f.checkRemoval(id, codes.Unauthenticated)
 }
 
 func (h *joiningHost) removeFirstEdge(endEpoch traffic.Epoch) {

@@ -21,7 +21,8 @@ import (
 )
 
 const (
-	fetchRetryDelay = time.Second
+	configurationFileName = "configuration"
+	fetchRetryDelay       = time.Second
 	// After addressChangeBurst changes of the coordinators' addresses, one is applied in each addressChangeInterval.
 	addressChangeBurst, addressChangeInterval = 4, 2 * time.Second
 )
@@ -44,7 +45,7 @@ type schemaStore struct {
 
 func loadSchemaStore(directory string, cache *CustomerCache, logger *slog.Logger) *schemaStore {
 	s := &schemaStore{
-		path:      filepath.Join(directory, "configuration"),
+		path:      filepath.Join(directory, configurationFileName),
 		cache:     cache,
 		logger:    logger,
 		changed:   make(chan struct{}, 1),
@@ -61,6 +62,16 @@ func loadSchemaStore(directory string, cache *CustomerCache, logger *slog.Logger
 		logger.Warn("the stored configuration is unreadable; waiting for a coordinator's", "error", err)
 	}
 	return s
+}
+
+// readStoredAddresses returns the coordinators' addresses in the configuration that is stored in directory, if that is readable.
+func readStoredAddresses(directory string) []string {
+	data, err := readChecksummedFile(filepath.Join(directory, configurationFileName))
+	if err != nil {
+		return nil
+	}
+	configuration, _ := decodeConfiguration(data) // loadSchemaStore logs the error.
+	return configuration.GetCoordinatorAddresses()
 }
 
 // decodeConfiguration returns nil with an error, so that no part of a damaged file is used.

@@ -18,6 +18,8 @@ type model struct {
 	// moves ascend by first epoch.
 	moves  map[string][]ownership
 	losses []loss
+	// unconfirmedSpans has the first and last epoch from the backup of each restore of the first shard until its confirmation.
+	unconfirmedSpans [][2]traffic.Epoch
 	// restartEpochs has the epoch of each restart, by shard.
 	restartEpochs [shardCount][]traffic.Epoch
 	// isHealthy is set if the shards have run and reached each other for recoveryTime.
@@ -153,9 +155,10 @@ func (m *model) mayBeOutdated(s selection, epoch traffic.Epoch) bool {
 	return false
 }
 
-// mayBeUnconfirmed reports whether an answer up to last has a cause for roster_unconfirmed.
-func (m *model) mayBeUnconfirmed(last traffic.Epoch) bool {
-	return !m.isHealthy || slices.ContainsFunc(m.hosts, func(h *host) bool {
+// mayBeUnconfirmed reports whether an answer from first to last has a cause for roster_unconfirmed.
+func (m *model) mayBeUnconfirmed(first, last traffic.Epoch) bool {
+	mayLackHosts := slices.ContainsFunc(m.unconfirmedSpans, func(span [2]traffic.Epoch) bool { return max(first, span[0]) <= min(last, span[1]) })
+	return !m.isHealthy || mayLackHosts || slices.ContainsFunc(m.hosts, func(h *host) bool {
 		mayBeJoining := m.now.Sub(h.startedAt) < recoveryTime || m.now.Sub(h.connectedAt) < recoveryTime ||
 			h.lastEpoch != never && m.now.Sub(h.lastEpoch.End()) < leaveTime
 		return h.config.Join != nil && mayBeJoining && h.earliestEpoch <= last

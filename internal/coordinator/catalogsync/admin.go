@@ -206,6 +206,7 @@ func (a *Admin) ConfirmRoster(ctx context.Context) error {
 
 // CommitConfirmation implements peerpb.CoordinatorServer.
 func (a *Admin) CommitConfirmation(ctx context.Context, request *peerpb.ChangeRequest) (*emptypb.Empty, error) {
+	a.member.RefreshReports(ctx) // They tell which shards are intact.
 	_, err := a.syncer.commitChange(ctx, 0, func(current *catalog.Catalog) (catalog.Change, error) {
 		_, isUnconfirmed := current.UnconfirmedEpoch()
 		if !isUnconfirmed || request.Value == nil { // Release 2b44958 states no base version.
@@ -215,7 +216,7 @@ func (a *Admin) CommitConfirmation(ctx context.Context, request *peerpb.ChangeRe
 		if err == nil && isOutdated {
 			err = fmt.Errorf("%w: a recovery or a merge has changed the roster during this call; check the roster, and confirm it again", catalog.ErrConflict)
 		}
-		return catalog.Change{ConfirmsRoster: true}, err
+		return catalog.Change{ConfirmsRoster: true, LostJoins: current.PrepareLostJoins(a.syncer.readCurrentEpoch(), a.syncer.isIntactSince)}, err
 	})
 	return &emptypb.Empty{}, err
 }

@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/rivermark/sketchmon/internal/catalog"
 	"github.com/rivermark/sketchmon/internal/coordinator/peer"
 	"github.com/rivermark/sketchmon/internal/coordinator/store"
+	"github.com/rivermark/sketchmon/internal/traffic"
 	"github.com/rivermark/sketchmon/proto/peerpb"
 )
 
@@ -90,6 +92,19 @@ func (s *Syncer) isFirstShardBehind() bool {
 		report, isRecent := s.member.FindRecentReport(described.Name)
 		return isRecent && report.GetState() == "leader" && report.GetCatalogVersion() < current.Version()
 	})
+}
+
+// isIntactSince reports whether the shard with the given number has replied, and has had no restore and no forced recovery from epoch onward.
+func (s *Syncer) isIntactSince(number int, epoch traffic.Epoch) (isIntact bool) {
+	for _, described := range s.member.Store.State().Catalog.Shard(number).Members {
+		report, isRecent := s.member.FindRecentReport(described.Name)
+		// A generation is on the system clock.
+		if report.GetGeneration() != 0 && time.Since(time.Unix(0, int64(report.GetGeneration()))) <= s.member.ReadClock().Sub(epoch.Start()) {
+			return false
+		}
+		isIntact = isIntact || isRecent && report.GetLeader() != ""
+	}
+	return isIntact
 }
 
 // dialShard returns a client of a shard that may be absent from the catalog.

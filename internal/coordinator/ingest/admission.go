@@ -63,8 +63,11 @@ func (s *Server) authenticateEdge(ctx context.Context) (*catalog.Edge, error) {
 	case err == nil && id != 0 && isPruned:
 		s.metrics.refusedCredentials.Inc()
 		return nil, removalError{fmt.Sprint("edge ", id), credential.FormatRemoval(catalog.MaxBackdating)}
+	case err == nil && !state.IsRosterUnconfirmed() && state.Catalog.MayBeLost(traffic.EdgeID(id)):
+		// A host with a join token then repeats its join. A merge can still return the edge, so the credential is not refused.
+		return nil, status.Error(codes.Unavailable, credential.FormatAbsence(catalog.MaxBackdating))
 	case err == nil && id != 0 && edge == nil:
-		// The enrollment may not have reached this replica yet, or a recovery has lost it.
+		// The enrollment may not have reached this replica yet, or an unconfirmed recovery has lost it.
 		return nil, status.Errorf(codes.Unavailable, "edge %d is not in this coordinator's roster", id)
 	case edge == nil || !pki.VerifyToken(tokens[0], edge.TokenHash):
 		s.metrics.refusedCredentials.Inc()

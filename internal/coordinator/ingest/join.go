@@ -48,6 +48,9 @@ func (s *Server) Join(ctx context.Context, request *ingestpb.JoinRequest) (*inge
 			join.TokenHash = join.HostID
 		}
 	}
+	if current.FeatureVersion() >= catalog.ThirdFeatureVersion {
+		join.LostEdgeID = traffic.EdgeID(request.GetLostEdgeId())
+	}
 	if len(join.TokenHash) != sha256.Size {
 		return nil, status.Errorf(codes.InvalidArgument, "token_hash has %d bytes, expected %d", len(join.TokenHash), sha256.Size)
 	}

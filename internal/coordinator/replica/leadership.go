@@ -172,6 +172,7 @@ func (c *core) getStatus() Status {
 		CommitIndex:  c.log.hardState.commit,
 		AppliedIndex: c.applied.index,
 		IsCopy:       c.isCopy(),
+		Generation:   c.identity.GetGeneration(),
 	}
 	var progress map[uint64]tracker.Progress
 	if c.raft != nil {

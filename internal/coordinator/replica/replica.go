@@ -107,6 +107,8 @@ type Status struct {
 	State string `json:"state"`
 	// WaitingFor names the voters that have not answered the restart probe.
 	WaitingFor []string `json:"waiting_for,omitempty"`
+	// Generation is the Unix time in nanoseconds of the group's last restore or forced recovery, or 0.
+	Generation uint64 `json:"generation,omitempty"`
 	// IsCopy is the result of Node.IsCopy.
 	IsCopy       bool           `json:"is_copy,omitempty"`
 	Term         uint64         `json:"term"`

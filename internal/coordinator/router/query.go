@@ -117,7 +117,8 @@ func (r *Router) queryCatalog(ctx context.Context, read ownRead, isCatalogCurren
 	engine.Catalog, unknownKeys = r.describeCustomers(&request, schemas, engine.Customers)
 	isMapUndated := len(engine.Catalog.CustomerMaps) > 0 && state.Catalog.HasUndatedMap(queried.First, epoch)
 	engine.IsRegionUnconfirmed = func(region string) bool {
-		return isCatalogUnconfirmed(state, isCatalogCurrent) || isMapUndated || state.Catalog.HasUndatedUpdate(region, request.Direction, queried.First, epoch)
+		return isCatalogUnconfirmed(state, isCatalogCurrent) || isMapUndated || state.Catalog.HasUndatedUpdate(region, request.Direction, queried.First, epoch) ||
+			request.Edge == "" && state.Catalog.MayLackHosts(region, queried.First, epoch)
 	}
 	// A split can also lack the region to which an edge has moved.
 	engine.Catalog.IsUnconfirmed = engine.IsRegionUnconfirmed(request.Region) || request.SplitByRegion && state.Catalog.HasUndatedRegion(queried.First, epoch)

@@ -52,6 +52,7 @@ func (r *Router) newReport() *peerpb.Report {
 		HighestEpoch:       int64(r.member.Store.State().HighestEpoch),
 		State:              node.State,
 		WaitingFor:         node.WaitingFor,
+		Generation:         node.Generation,
 		Term:               node.Term,
 		Leader:             node.Leader,
 		AppliedIndex:       node.AppliedIndex,
@@ -233,8 +234,8 @@ func (r *Router) registerMetrics(registerer prometheus.Registerer) {
 		func() float64 { return float64(len(r.member.Store.State().Catalog.ListRefusedHosts())) })
 	addGauge("pending_joins", "Joins that this shard has stored, and that wait for the first shard.",
 		func() float64 { return float64(len(r.member.Store.State().PendingJoins)) })
-	addGauge("ignored_hosts", "Hosts that have lately presented here a false or leaked join token, or a removed edge's credential.",
-		func() float64 { return float64(len(r.ingest.ListIgnoredHosts())) })
+	addGauge("ignored_hosts", "Hosts that have lately presented here a false or leaked join token, or the credential of a removed or unknown edge.",
+		func() float64 { return float64(len(r.ingest.ListIgnoredHosts()) + len(r.ingest.ListUnknownEdges())) })
 	addGauge("highest_epoch", "The highest epoch for which the shard has accepted a summary.",
 		func() float64 { return float64(r.member.Store.State().HighestEpoch) })
 	addGauge("cutoff_epoch", "The first epoch whose summaries are retained.",

@@ -39,8 +39,18 @@ type Client struct {
 	TokenFile string
 	// ReadUptime is ReadHostUptime, or nil for this process's monotonic clock.
 	ReadUptime func() Uptime
-	Dial       uplink.DialFunc
-	Logger     *slog.Logger
+	// ListLearnedAddresses, unless nil, returns the coordinators' addresses that an edge has stored in Directory.
+	ListLearnedAddresses func() []string
+	Dial                 uplink.DialFunc
+	Logger               *slog.Logger
+}
+
+// addLearnedAddresses returns addresses, which are from a file and may all have been replaced, together with the learned ones.
+func (c Client) addLearnedAddresses(addresses []string) []string {
+	if c.ListLearnedAddresses != nil {
+		addresses = slices.Concat(addresses, c.ListLearnedAddresses())
+	}
+	return slices.Compact(slices.Sorted(slices.Values(addresses)))
 }
 
 // request is the content of requestFileName: an enrollment that a coordinator may or may not have.
@@ -52,6 +62,8 @@ type request struct {
 	EpochCount    uint32              `yaml:"epoch_count,omitempty"`
 	RemovedEdgeID traffic.EdgeID      `yaml:"removed_edge_id,omitempty"`
 	Loads         []traffic.EpochLoad `yaml:"loads,omitempty"`
+	// lostEdgeID is set only by RepeatJoin.
+	lostEdgeID traffic.EdgeID
 }
 
 // LoadCredential returns the credential that Join has stored, or an error that wraps fs.ErrNotExist.
@@ -144,8 +156,23 @@ func (c Client) enroll(ctx context.Context, requestPath string) (credential.Cred
 	if err != nil {
 		return credential.Credential{}, err
 	}
+	return c.saveCredential(pending, reply, token)
+}
+
+// RepeatJoin enrolls the edge of lost again from start, after a recovery has lost its join. It retries until ctx ends.
+// The edge retains its ID, and so can deliver its spool, unless the result has another, which then is stored.
+func (c Client) RepeatJoin(ctx context.Context, lost credential.Credential, start Start) (credential.Credential, error) {
+	pending := request{Name: lost.Edge, Token: lost.Token, Start: start, lostEdgeID: lost.EdgeID}
+	reply, token, err := c.sendRequest(ctx, &pending, false)
+	if reply == nil || traffic.EdgeID(reply.GetEdgeId()) == lost.EdgeID {
+		return lost, err
+	}
+	return c.saveCredential(pending, reply, token)
+}
+
+func (c Client) saveCredential(pending request, reply *ingestpb.JoinResponse, token credential.JoinToken) (credential.Credential, error) {
 	c.Logger.Info("joined", "name", pending.Name, "edge_id", reply.GetEdgeId(), "region", reply.GetRegion())
-	err = credential.Credential{
+	err := credential.Credential{
 		Edge:         pending.Name,
 		EdgeID:       traffic.EdgeID(reply.GetEdgeId()),
 		Region:       reply.GetRegion(),
@@ -161,7 +188,7 @@ func (c Client) enroll(ctx context.Context, requestPath string) (credential.Cred
 }
 
 // sendRequest retries until a coordinator accepts pending or ctx ends. It returns the token that it used last.
-// It replaces the Token of pending if an earlier call has enrolled an edge that was then removed.
+// It replaces the Token of pending if an earlier call has enrolled an edge that was then removed. For RepeatJoin, the reply is then nil.
 func (c Client) sendRequest(ctx context.Context, pending *request, hasEnded bool) (reply *ingestpb.JoinResponse, token credential.JoinToken, err error) {
 	if token, err = credential.LoadJoinToken(c.TokenFile); err != nil {
 		return nil, token, err
@@ -183,6 +210,7 @@ func (c Client) sendRequest(ctx context.Context, pending *request, hasEnded bool
 			HasEnded:        hasEnded,
 			EpochCount:      pending.EpochCount,
 			RemovedEdgeId:   uint32(pending.RemovedEdgeID),
+			LostEdgeId:      uint32(pending.lostEdgeID),
 		}
 		for _, load := range pending.Loads {
 			message.Loads = append(message.Loads, &ingestpb.EpochLoad{IsEgress: load.Direction == traffic.Egress, PacketCount: load.PacketCount, ByteCount: load.ByteCount})
@@ -195,7 +223,7 @@ func (c Client) sendRequest(ctx context.Context, pending *request, hasEnded bool
 			message.TokenHash = pki.HashToken(pending.Token)
 		}
 		var isRemoved atomic.Bool
-		reply, err = callAll(callContext, c.Dial, token.Coordinators, token.Authority, func(ctx context.Context, client ingestpb.IngestClient) (*ingestpb.JoinResponse, error) {
+		reply, err = callAll(callContext, c.Dial, c.addLearnedAddresses(token.Coordinators), token.Authority, func(ctx context.Context, client ingestpb.IngestClient) (*ingestpb.JoinResponse, error) {
 			reply, err := client.Join(ctx, message)
 			if _, isRemoval := credential.ParseRemoval(status.Convert(err).Message()); isRemoval {
 				isRemoved.Store(true)
@@ -204,6 +232,9 @@ func (c Client) sendRequest(ctx context.Context, pending *request, hasEnded bool
 		})
 		callContext = ctx
 		if err != nil && isRemoved.Load() && !hasEnded {
+			if pending.lostEdgeID != 0 {
+				return nil // An outdated coordinator has reported the loss. The others report the removal, with its date.
+			}
 			renewed := request{Name: pending.Name, Token: pki.NewToken(), Start: pending.Start}
 			if err := configfile.Save(filepath.Join(c.Directory, requestFileName), renewed); err != nil {
 				return err

@@ -135,24 +135,24 @@ func attachCredential(ctx context.Context, edge credential.Credential) context.C
 }
 
 // FindRemoval makes one call with the stored credential, if there is one. If a coordinator
-// replies that its edge has left or was removed, it returns the time since the edge's end.
-func (c Client) FindRemoval(ctx context.Context) (age time.Duration, isRemoved bool) {
+// replies that its edge has left, was removed or is lost, it returns that statement.
+func (c Client) FindRemoval(ctx context.Context) (removal credential.Removal, isRemoved bool) {
 	stored, err := c.LoadCredential()
 	if err != nil {
-		return 0, false
+		return removal, false
 	}
-	age, err = callAll(attachCredential(ctx, stored), c.Dial, stored.Coordinators, stored.Authority, func(ctx context.Context, client ingestpb.IngestClient) (time.Duration, error) {
+	removal, err = callAll(attachCredential(ctx, stored), c.Dial, c.addLearnedAddresses(stored.Coordinators), stored.Authority, func(ctx context.Context, client ingestpb.IngestClient) (credential.Removal, error) {
 		// The call authenticates the edge, and has no other effect.
 		stream, err := client.FetchCustomerMap(ctx, &ingestpb.FetchCustomerMapRequest{})
 		if err == nil {
 			_, err = stream.Recv()
 		}
-		if age, isRemoval := credential.ParseRemoval(status.Convert(err).Message()); isRemoval {
-			return age, nil
+		if stated, isRemoval := credential.ParseRemoval(status.Convert(err).Message()); isRemoval {
+			return stated, nil
 		}
-		return 0, errors.New("the reply is not a removal")
+		return credential.Removal{}, errors.New("the reply is not a removal")
 	})
-	return age, err == nil
+	return removal, err == nil
 }
 
 func (c Client) sendLeave(ctx context.Context, path string, lastEpoch traffic.Epoch, addresses []string) error {
@@ -160,7 +160,7 @@ func (c Client) sendLeave(ctx context.Context, path string, lastEpoch traffic.Ep
 	if err != nil {
 		return err
 	}
-	addresses = slices.Compact(slices.Sorted(slices.Values(slices.Concat(addresses, retired.Coordinators))))
+	addresses = c.addLearnedAddresses(slices.Concat(addresses, retired.Coordinators))
 	ctx = attachCredential(ctx, retired)
 	err = c.retry(ctx, "leave", func() error {
 		_, err := callAll(ctx, c.Dial, addresses, retired.Authority, func(ctx context.Context, client ingestpb.IngestClient) (struct{}, error) {

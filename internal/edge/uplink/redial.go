@@ -57,8 +57,8 @@ func (u *Uplink) runLink(ctx context.Context, l *link) {
 		if isRefused {
 			delay, isReported = refusedReconnectDelay, isReported && delay == maxReconnectDelay
 		}
-		if age, isRemoval := credential.ParseRemoval(status.Convert(err).Message()); isRemoval && u.config.OnRemoval != nil {
-			u.config.OnRemoval(edge, age)
+		if removal, isRemoval := credential.ParseRemoval(status.Convert(err).Message()); isRemoval && u.config.OnRemoval != nil {
+			u.config.OnRemoval(edge, removal)
 		}
 		if !isReported {
 			u.config.Logger.Warn("coordinator stream ended; reconnecting", "address", l.address, "error", errors.Join(err, reloadErr))

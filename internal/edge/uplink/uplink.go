@@ -32,8 +32,8 @@ type Config struct {
 	OnStandingQueries func(*querypb.StandingQueries)
 	// OnRefusal reports a summary that will never be stored, before it leaves the spool.
 	OnRefusal func(epoch traffic.Epoch, reason string)
-	// OnRemoval, unless nil, reports each refusal of the credential of an edge that has not been expected for age.
-	OnRemoval func(edge traffic.EdgeID, age time.Duration)
+	// OnRemoval, unless nil, reports each refusal of the credential of an edge that the roster no longer has.
+	OnRemoval func(traffic.EdgeID, credential.Removal)
 	// OnPull has respond called at most once. Unlike the others, it may do that before it returns.
 	OnPull func(request *querypb.PullRequest, respond func(*querypb.PullReply))
 	// ReleaseSummaries is called while the spool holds summaries and a coordinator has stated its time. It may block.

@@ -1,0 +1,140 @@
+package coordinator_test
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc/status"
+
+	"github.com/rivermark/sketchmon/internal/setup/credential"
+	"github.com/rivermark/sketchmon/internal/stats/query"
+	"github.com/rivermark/sketchmon/internal/testkit"
+	"github.com/rivermark/sketchmon/internal/traffic"
+	"github.com/rivermark/sketchmon/proto/ingestpb"
+)
+
+// testadmin-1: the host was away during the confirmation, and was then in no answer.
+func TestLostJoinIsRepeatedAfterTheConfirmation(t *testing.T) {
+	c := startCluster(t, time.Hour, 1)
+	node := c.nodes[0]
+	edge := node.enroll("fra-1")[0]
+	token := node.createJoinToken("fra", 3)
+	restore := node.takeBackup()
+	lost := node.join(token, "fra-2", firstEpoch)
+	restore()
+	expectLoss := func(expected bool) {
+		t.Helper()
+		_, err := lost.tryStream(node)
+		if removal, _ := credential.ParseRemoval(status.Convert(err).Message()); err == nil || removal.MayBeLost != expected {
+			t.Fatalf("the lost edge gets %v, expected a refusal with MayBeLost %t", err, expected)
+		}
+	}
+	expectLoss(false)
+	must(node.client.ConfirmRoster(t.Context(), true))
+	c.endEpoch(firstEpoch+1, midEpoch)
+	expectLoss(true)
+	repeatJoin := func(name string, lostID traffic.EdgeID) traffic.EdgeID {
+		return must(node.sendJoin(token, &ingestpb.JoinRequest{Name: name, FirstEpoch: int64(firstEpoch), LostEdgeId: uint32(lostID)})).EdgeID
+	}
+	if id := repeatJoin("fra-2", lost.EdgeID); id != lost.EdgeID {
+		t.Fatalf("the repeated join has ID %d, expected %d", id, lost.EdgeID)
+	}
+	for _, edge := range []*testEdge{edge, lost} {
+		edge.connect(0).submitUntil(edge.seal(firstEpoch+1, 1), accepted)
+	}
+	c.expectCompleteCount(newRegionRequest(""), firstEpoch+1, 2)
+	if id := repeatJoin("fra-3", edge.EdgeID); id == edge.EdgeID {
+		t.Error("a join has taken the ID of an enrolled edge")
+	}
+}
+
+// expectLostHosts checks roster_unconfirmed in epoch on every running node, by region.
+func (c *testCluster) expectLostHosts(epoch traffic.Epoch, expected map[string]bool) {
+	c.t.Helper()
+	for region, isMarked := range expected {
+		request := newRegionRequest(region)
+		request.Epoch = &epoch
+		for _, node := range c.listRunningNodes() {
+			testkit.WaitUntil(c.t, func() error {
+				answer, err := node.client.Query(c.t.Context(), request)
+				if err == nil && answer.Coverage.IsRosterUnconfirmed != isMarked {
+					err = fmt.Errorf("region %q has roster_unconfirmed %t in epoch %d on %s", region, !isMarked, epoch, node.config.Name)
+				}
+				return err
+			})
+		}
+	}
+}
+
+// testadmin-2: a host had joined and left since the backup, and its epochs were complete without it.
+func TestRestoreMarksTheRegionsOfJoinTokensUntilItsConfirmation(t *testing.T) {
+	c := startCluster(t, time.Hour, 1)
+	node := c.nodes[0]
+	edges := node.enroll("fra-1", "ams-1")
+	node.createJoinToken("fra", 1)
+	c.endEpoch(firstEpoch, midEpoch)
+	edges[0].connect(0).submit(edges[0].seal(firstEpoch, 1), accepted)
+	restore := node.takeBackup()
+	c.endEpoch(firstEpoch+1, midEpoch)
+	restore()
+	must(node.client.ConfirmRoster(t.Context(), true))
+	c.endEpoch(firstEpoch+2, midEpoch)
+	node.stop()
+	node.start()
+	c.waitUntilReady()
+	c.expectLostHosts(firstEpoch, map[string]bool{"": false, "fra": false})
+	c.expectLostHosts(firstEpoch+1, map[string]bool{"": true, "fra": true, "ams": false})
+	c.expectLostHosts(firstEpoch+2, map[string]bool{"": false, "fra": false})
+	edges[0].connect(0).submitUntil(edges[0].seal(firstEpoch+1, 1), accepted)
+	c.expectCompleteCount(query.Request{Dimension: traffic.DstPort, Keys: []string{"443"}, Edge: "fra-1"}, firstEpoch+1, 1)
+}
+
+func TestOnlyAnIntactShardKnowsTheLostHostsOfItsRegions(t *testing.T) {
+	for _, isRestored := range []bool{false, true} {
+		t.Run(fmt.Sprint("restored ", isRestored), func(t *testing.T) {
+			c := startCluster(t, time.Hour, 1, 1)
+			first, second := c.nodes[0], c.nodes[1]
+			first.enroll("fra-1", "ams-1")
+			first.createJoinToken("fra", 1)
+			first.createJoinToken("ams", 1)
+			c.waitForRoster(2)
+			restoreFirst, restoreSecond := first.takeBackup(), second.takeBackup()
+			c.endEpoch(firstEpoch+1, midEpoch)
+			if isRestored {
+				second.stop()
+			}
+			if restoreFirst(); isRestored {
+				restoreSecond()
+			}
+			testkit.WaitUntil(t, func() error {
+				if must(first.client.Status(t.Context())).Shards[1].Leader == "" {
+					return errors.New("shard 1 has no leader")
+				}
+				return nil
+			})
+			must(first.client.ConfirmRoster(t.Context(), true))
+			c.expectLostHosts(firstEpoch+1, map[string]bool{"": true, "fra": true, "ams": isRestored})
+		})
+	}
+}
+
+func TestConfirmationOfAMergeMarksNoFurtherEpoch(t *testing.T) {
+	c := startCluster(t, time.Hour, 1, 1)
+	first, second := c.nodes[0], c.nodes[1]
+	first.enroll("fra-1", "ams-1")
+	first.createJoinToken("ams", 1)
+	restore := first.takeBackup()
+	first.createJoinToken("fra", 1)
+	must(second.client.Roster(t.Context())) // copies the catalog
+	second.stop()
+	c.endEpoch(firstEpoch+1, midEpoch)
+	restore()
+	must(first.client.ConfirmRoster(t.Context(), true))
+	c.expectLostHosts(firstEpoch+1, map[string]bool{"fra": false})
+	c.endEpoch(firstEpoch+3, midEpoch)
+	c.mergeAndConfirm(second)
+	c.expectLostHosts(firstEpoch+1, map[string]bool{"fra": true, "ams": false})
+	c.expectLostHosts(firstEpoch+2, map[string]bool{"": false, "fra": false, "ams": false})
+}

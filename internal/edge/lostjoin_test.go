@@ -1,0 +1,91 @@
+package edge_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/rivermark/sketchmon/internal/edge"
+	"github.com/rivermark/sketchmon/internal/setup/credential"
+	"github.com/rivermark/sketchmon/internal/testkit"
+	"github.com/rivermark/sketchmon/proto/ingestpb"
+)
+
+// loseJoin starts the host, and makes the roster lack its edge from second 14, with a statement of age.
+func (h *joiningHost) loseJoin(age time.Duration) {
+	h.start()
+	h.sleepUntil(14)
+	h.setAllSilent(true)
+	h.change(func() { h.roster.absenceAge = age })
+	h.sleepUntil(34)
+}
+
+func (h *joiningHost) expectRepeatedJoin() {
+	h.t.Helper()
+	h.expectLastJoin(0)
+	h.change(func() {
+		if join := h.roster.lastJoin; join.GetLostEdgeId() != 1 || len(h.roster.joins) != 1 {
+			h.t.Errorf("the roster is %+v, expected a repetition of the only join", h.roster)
+		}
+	})
+}
+
+// testadmin-1
+func TestHostRepeatsALostJoinAndDeliversItsSpool(t *testing.T) {
+	runHost(t, func(t *testing.T, h *joiningHost) {
+		h.loseJoin(time.Hour)
+		h.setAllSilent(false)
+		h.sleepUntil(64)
+		testkit.RequireNoError(t, h.stop(false))
+		h.expectRepeatedJoin()
+		h.expectReasons(covered, covered, covered, covered, covered)
+	})
+}
+
+func TestStoppedHostRepeatsALostJoin(t *testing.T) {
+	for name, run := range map[string]func(*testing.T, edge.Config) error{
+		"before its leave":     func(t *testing.T, config edge.Config) error { return edge.Leave(t.Context(), config) },
+		"after a failed start": func(t *testing.T, config edge.Config) error { return edge.Announce(t.Context(), config) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runHost(t, func(t *testing.T, h *joiningHost) {
+				h.loseJoin(time.Hour)
+				testkit.RequireNoError(t, h.stop(false))
+				h.setAllSilent(false)
+				config := h.config
+				config.Join = &h.join
+				testkit.RequireNoError(t, run(t, config))
+				h.expectRepeatedJoin()
+			})
+		})
+	}
+}
+
+func TestHostWhoseEdgeMayBePrunedJoinsAsANewEdge(t *testing.T) {
+	runHost(t, func(t *testing.T, h *joiningHost) {
+		h.loseJoin(time.Second)
+		h.setAllSilent(false)
+		h.sleepUntil(74)
+		testkit.RequireNoError(t, h.stop(false))
+		if header := h.findHeader(6); header.Edge < 2 || header.Missing != covered {
+			t.Errorf("epoch 6 has the header %+v, expected a whole epoch of a new edge", header)
+		}
+	})
+}
+
+// testadmin-4
+func TestJoinDialsTheLearnedAddresses(t *testing.T) {
+	runHost(t, func(t *testing.T, h *joiningHost) {
+		h.change(func() {
+			h.configuration = &ingestpb.Configuration{CoordinatorAddresses: h.config.Credential.Coordinators}
+		})
+		h.start()
+		h.sleepUntil(14)
+		testkit.RequireNoError(t, h.stop(true))
+		outdated := credential.JoinToken{Token: "join", Coordinators: []string{"replaced:1"}, Authority: h.config.Credential.Authority}
+		testkit.RequireNoError(t, outdated.Save(h.join.TokenFile))
+		h.start()
+		h.sleepUntil(34)
+		testkit.RequireNoError(t, h.stop(false))
+		h.expectRoster(2, 1)
+	})
+}
