@@ -50,4 +50,4 @@ The writer of the expected failures saw, in the test cluster, that the epochs be
 
 **What failed.** Dating every such map from the backup, on paper: for a new map it discards counts that are right. The first version also kept the mark over the epochs that a returning shard had counted under a lost map, which `TestMergeRetainsTheDateAndTheNamesOfACustomerMap` refused.
 
-**Limits.** A merge with lost maps ends the mark at the sender's last summary, although that shard may have missed a later map while it was cut off. That matters only if the operator repeats the later map before starting that shard. A cutoff moves again after a day or 4 GiB.
+**Limits.** [Three ways to lose the mark](bug-testmaps-1-marks-of-repeated-maps.md) were fixed later. A cutoff moves again after a day or 4 GiB.

@@ -121,6 +121,8 @@ type Catalog struct {
 	prunedEpoch  traffic.Epoch
 	// lostJoins has an element for each confirmed recovery, and is replaced rather than modified.
 	lostJoins []LostJoins
+	// replacedMaps is replaced rather than modified.
+	replacedMaps []ReplacedMap
 }
 
 // New returns the catalog of version 0, which a shard has until it has copied the first change.

@@ -69,6 +69,8 @@ type Change struct {
 	PostponedUpdates []traffic.Edge `json:"postponed_updates,omitempty"`
 	// AnnouncedEpoch is the earliest epoch to which Arrivals may soon date an edge back. It needs feature version 3.
 	AnnouncedEpoch traffic.Epoch `json:"announced_epoch,omitempty"`
+	// ReplacedMaps, which accompanies Schema or MergedDates, replaces those of the catalog. It needs feature version 3.
+	ReplacedMaps *[]ReplacedMap `json:"replaced_maps,omitempty"`
 	// MergedDates applies after the other fields. It needs feature version 3.
 	MergedDates *MergedDates `json:"merged_dates,omitempty"`
 
@@ -182,6 +184,9 @@ func (c *Catalog) Apply(change Change) error {
 		schema.FirstEpoch = change.FirstEpoch
 		c.schemas = c.schemas.supersede(schema.FirstEpoch, schema)
 		c.schemaVersion = c.version
+	}
+	if change.ReplacedMaps != nil {
+		c.replacedMaps = *change.ReplacedMaps
 	}
 	if change.MergedDates != nil {
 		c.applyMergedDates(*change.MergedDates)

@@ -39,6 +39,7 @@ type checkpointSettings struct {
 	Moves                                                    map[string]regionMoves
 	UndatedUpdates                                           []undatedUpdate
 	LostJoins                                                []LostJoins
+	ReplacedMaps                                             []ReplacedMap
 	Announcement                                             Announcement
 	PrunedEpoch                                              traffic.Epoch
 }
@@ -82,7 +83,7 @@ func (c *Catalog) EncodeCheckpoint() ([][]byte, error) {
 		Version: c.version, ContractVersion: c.contractVersion, SchemaVersion: c.schemaVersion, RecoveryVersion: c.recoveryVersion,
 		NextEdgeID: c.nextEdgeID, UnconfirmedEpoch: c.unconfirmedEpoch, Shards: c.shards, Contracts: c.contracts, Schemas: c.schemas,
 		JoinTokens: c.joinTokens, RegionShards: c.regionShards, RegionEdgeCounts: c.regionEdgeCounts, Moves: c.moves, UndatedUpdates: c.undatedUpdates,
-		Announcement: c.announcement, PrunedEpoch: c.prunedEpoch, MergeVersion: c.mergeVersion, LostJoins: c.lostJoins,
+		Announcement: c.announcement, PrunedEpoch: c.prunedEpoch, MergeVersion: c.mergeVersion, LostJoins: c.lostJoins, ReplacedMaps: c.replacedMaps,
 	})
 	parallel.Run(len(parts)-1, func(task int) {
 		var records checkpointRecords
@@ -128,7 +129,7 @@ func DecodeCheckpoint(parts [][]byte) (*Catalog, error) {
 	for index := range c.schemas {
 		c.schemas[index].Value.FirstEpoch = c.schemas[index].FirstEpoch
 	}
-	c.mergeVersion, c.lostJoins = settings.MergeVersion, settings.LostJoins
+	c.mergeVersion, c.lostJoins, c.replacedMaps = settings.MergeVersion, settings.LostJoins, settings.ReplacedMaps
 	c.editLog = editLog{baseVersion: c.version}
 	c.nextEdgeID, c.unconfirmedEpoch, c.recoveryVersion = settings.NextEdgeID, settings.UnconfirmedEpoch, settings.RecoveryVersion
 	c.regionShards, c.regionEdgeCounts, c.moves = settings.RegionShards, settings.RegionEdgeCounts, settings.Moves

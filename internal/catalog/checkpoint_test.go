@@ -40,7 +40,7 @@ func newFullCatalog(tb testing.TB, joinCount traffic.EdgeID) *Catalog {
 	apply(c.PrepareRecovery(0, 0, 1<<50))
 	updated := *c.Edge(joinCount)
 	updated.Directions = 2
-	apply(Change{UpdatedEdges: []Edge{updated}, AnnouncedEpoch: 1, LostJoins: &LostJoins{1, 2, 3, []string{"fra"}}})
+	apply(Change{UpdatedEdges: []Edge{updated}, AnnouncedEpoch: 1, LostJoins: &LostJoins{1, 2, 3, []string{"fra"}}, ReplacedMaps: &[]ReplacedMap{{1, 2, 3}}})
 	apply(Change{MergedDates: &MergedDates{Edges: []EdgeDates{c.describeDates(joinCount)}}})
 	// A move resets the list of recent edits, which a checkpoint omits.
 	apply(Change{Moves: []Move{{Region: "ams", To: 1, FirstEpoch: epoch + 1, Number: 2}}})

@@ -40,6 +40,8 @@ type LostDates struct {
 	RegionShards map[string]int `json:"region_shards"`
 	// HighestEpoch is the last epoch that has a summary on the shard that has sent the changes.
 	HighestEpoch traffic.Epoch `json:"highest_epoch"`
+	// UncopiedEpoch, unless 0, is the first epoch for which that shard may lack a change.
+	UncopiedEpoch traffic.Epoch `json:"uncopied_epoch,omitempty"`
 	// FirstEpoch is the first whose contract and schema the lost changes can have altered.
 	FirstEpoch traffic.Epoch `json:"first_epoch"`
 	// Contracts and Schemas are set if those have changed.
@@ -47,6 +49,8 @@ type LostDates struct {
 	Schemas   timeline[Schema]            `json:"schemas,omitempty"`
 	// UndatedUpdates are those of the lost changes that have repeated the changes of an earlier recovery.
 	UndatedUpdates []undatedUpdate `json:"undated_updates,omitempty"`
+	// ReplacedMaps are the same for customer maps.
+	ReplacedMaps []ReplacedMap `json:"replaced_maps,omitempty"`
 }
 
 // MergedDates is the part of a merge, or of a repeated change, that can apply to any epoch.
@@ -94,6 +98,7 @@ func (c *Catalog) describeLostDates(lost LostChanges, firstEpoch, highestEpoch t
 	}
 	if lost.Effect.Schema != nil {
 		described.Schemas = c.schemas.prune(firstEpoch)
+		described.ReplacedMaps = slices.DeleteFunc(slices.Clone(c.replacedMaps), func(replaced ReplacedMap) bool { return replaced.EndEpoch < firstEpoch })
 	}
 	return described
 }
@@ -122,6 +127,7 @@ func (c *Catalog) mergeWithDates(lost LostChanges, merged *Change) {
 		schemas := c.limitUndatedMaps(lost).merge(lost.Dates.Schemas, lost.Dates.FirstEpoch, lost.FirstEpoch, c.schemaVersion > lost.BaseVersion, isEqual).prune(lost.Dates.FirstEpoch)
 		// Schema makes the other shards copy the newest map.
 		merged.MergedDates.Schemas, merged.Schema = schemas, &schemas[len(schemas)-1].Value
+		merged.ReplacedMaps = c.mergeReplacedMaps(lost.Dates)
 	}
 }
 

@@ -41,6 +41,7 @@ func (c *Catalog) Prune(horizon traffic.Epoch) {
 	c.joinTokens = maps.Clone(c.joinTokens)
 	maps.DeleteFunc(c.joinTokens, func(_ string, token JoinToken) bool { return token.isPrunable(horizon) })
 	c.lostJoins = slices.DeleteFunc(slices.Clone(c.lostJoins), func(lost LostJoins) bool { return lost.EndEpoch <= horizon })
+	c.replacedMaps = slices.DeleteFunc(slices.Clone(c.replacedMaps), func(replaced ReplacedMap) bool { return replaced.EndEpoch <= horizon })
 	c.contracts = c.contracts.prune(horizon)
 	c.schemas = c.schemas.prune(horizon)
 }
@@ -49,7 +50,7 @@ func (c *Catalog) Prune(horizon traffic.Epoch) {
 func (c *Catalog) PrunedEpoch() traffic.Epoch { return c.prunedEpoch }
 
 // BoundFirstEnd returns an epoch such that a snapshot or Prune at any earlier one deletes nothing that the counts or the
-// coverage of a range depend on: no record of an edge, and no schema whose map has dropped a customer.
+// coverage of a range depend on: no record of an edge, no schema whose map has dropped a customer, and no mark of a recovery.
 func (c *Catalog) BoundFirstEnd() traffic.Epoch {
 	end := noEndEpoch
 	for edge := range c.scanUnarchived() {
@@ -63,8 +64,19 @@ func (c *Catalog) BoundFirstEnd() traffic.Epoch {
 		}
 	}
 	for index, next := range c.schemas[1:] {
-		if customers := c.schemas[index].Value.Customers; len(customers.UnmappedIDs)+len(customers.UnmappedBits) > 0 {
+		if customers := c.schemas[index].Value.Customers; len(customers.UnmappedIDs)+len(customers.UnmappedBits) > 0 || next.Value.UndatedEpoch != nil {
 			end = min(end, next.FirstEpoch)
+		}
+	}
+	for _, replaced := range c.replacedMaps {
+		end = min(end, replaced.EndEpoch)
+	}
+	for _, update := range c.undatedUpdates {
+		end = min(end, update.EndEpoch)
+	}
+	for _, lost := range c.lostJoins {
+		if len(lost.Regions) > 0 {
+			end = min(end, lost.EndEpoch)
 		}
 	}
 	return end

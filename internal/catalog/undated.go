@@ -155,43 +155,87 @@ func (c *Catalog) PrepareCustomerMap(customers CustomerMap, firstEpoch, lostEpoc
 		schema.UndatedEpoch = nil
 	}
 	schema.Customers = customers
-	return Change{Schema: &schema, FirstEpoch: firstEpoch}, nil
+	change := Change{Schema: &schema, FirstEpoch: firstEpoch}
+	for _, entry := range c.schemas {
+		if entry.FirstEpoch >= firstEpoch && entry.Value.UndatedEpoch != nil {
+			replaced := ReplacedMap{entry.Value.Customers.Digest, *entry.Value.UndatedEpoch, firstEpoch}
+			change.ReplacedMaps = new(append(slices.Clone(*cmp.Or(change.ReplacedMaps, &c.replacedMaps)), replaced))
+		}
+	}
+	return change, nil
+}
+
+// ReplacedMap is an undated map that the next one has replaced before it took effect, so that no
+// schema has it. It may have been in force in any epoch of [FirstEpoch, EndEpoch).
+type ReplacedMap struct {
+	Digest     uint64        `json:"digest"`
+	FirstEpoch traffic.Epoch `json:"first_epoch"`
+	EndEpoch   traffic.Epoch `json:"end_epoch"`
+}
+
+// mergeReplacedMaps returns the replaced maps of c and of lost, without one for each map to which lost gives a date.
+func (c *Catalog) mergeReplacedMaps(lost *LostDates) *[]ReplacedMap {
+	merged := append([]ReplacedMap{}, c.replacedMaps...)
+	for _, entry := range lost.Schemas {
+		index := slices.IndexFunc(merged, func(replaced ReplacedMap) bool {
+			return replaced.Digest == entry.Value.Customers.Digest && replaced.FirstEpoch <= entry.FirstEpoch && entry.FirstEpoch < replaced.EndEpoch
+		})
+		if index >= 0 && c.hasOtherMap(merged[index].Digest, entry.FirstEpoch, entry.FirstEpoch) {
+			merged = slices.Delete(merged, index, index+1)
+		}
+	}
+	for _, replaced := range lost.ReplacedMaps {
+		if !slices.Contains(merged, replaced) {
+			merged = append(merged, replaced)
+		}
+	}
+	return &merged
 }
 
 // HasUndatedMap reports whether some of the epochs from first to last may have had a customer map that the catalog dates later.
 func (c *Catalog) HasUndatedMap(first, last traffic.Epoch) bool {
-	return slices.ContainsFunc(c.schemas[c.schemas.findIndex(first):], func(entry fromEpoch[Schema]) bool {
+	return slices.ContainsFunc(c.replacedMaps, func(replaced ReplacedMap) bool {
+		return c.hasOtherMap(replaced.Digest, max(first, replaced.FirstEpoch), min(last, replaced.EndEpoch-1))
+	}) || slices.ContainsFunc(c.schemas[c.schemas.findIndex(first):], func(entry fromEpoch[Schema]) bool {
 		undatedEpoch := entry.Value.UndatedEpoch
-		return undatedEpoch != nil && c.hasOtherMap(entry.Value, max(first, *undatedEpoch), min(last, entry.FirstEpoch-1))
+		return undatedEpoch != nil && c.hasOtherMap(entry.Value.Customers.Digest, max(first, *undatedEpoch), min(last, entry.FirstEpoch-1))
 	})
 }
 
-// hasOtherMap reports whether one of the epochs from first to last has another customer map than schema.
-func (c *Catalog) hasOtherMap(schema Schema, first, last traffic.Epoch) bool {
-	return first <= last && slices.ContainsFunc(c.ListSchemas(first, last), func(other Schema) bool { return other.Customers.Digest != schema.Customers.Digest })
+// hasOtherMap reports whether one of the epochs from first to last has a customer map with another digest.
+func (c *Catalog) hasOtherMap(digest uint64, first, last traffic.Epoch) bool {
+	return first <= last && slices.ContainsFunc(c.ListSchemas(first, last), func(other Schema) bool { return other.Customers.Digest != digest })
 }
 
 // PrepareBackdating returns the change that gives every epoch from first onward the newest schema, unless
 // all have its customer map. lostEpoch is as in PrepareCustomerMap, and may have risen since that call.
 func (c *Catalog) PrepareBackdating(first, lostEpoch traffic.Epoch) Change {
 	newest := c.NewestSchema()
-	if !c.hasOtherMap(newest, first, noEndEpoch) {
+	if !c.hasOtherMap(newest.Customers.Digest, first, noEndEpoch) {
 		return Change{}
 	}
 	if newest.UndatedEpoch != nil {
 		newest.UndatedEpoch = new(max(*newest.UndatedEpoch, lostEpoch))
 	}
+	// The replaced maps have preceded the newest one.
+	replacedMaps := append([]ReplacedMap{}, c.replacedMaps...)
+	for index, replaced := range replacedMaps {
+		if replaced.EndEpoch > first {
+			replacedMaps[index].FirstEpoch, replacedMaps[index].EndEpoch = max(replaced.FirstEpoch, lostEpoch), first
+		}
+	}
 	// An edge compares the newest schema's date with its own, so that entry stays.
-	return Change{MergedDates: &MergedDates{Schemas: timeline[Schema]{{first, newest}, {newest.FirstEpoch, newest}}}}
+	return Change{ReplacedMaps: &replacedMaps, MergedDates: &MergedDates{Schemas: timeline[Schema]{{first, newest}, {newest.FirstEpoch, newest}}}}
 }
 
-// limitUndatedMaps returns the schemas, in which no map that was set since the recovery is undated in the epochs that
-// the sender of lost has counted. That shard has copied the lost maps, and so its answers under them stay complete.
+// limitUndatedMaps returns the schemas, in which no map that was set since the recovery is undated in the epochs for which the
+// sender of lost is known to have every map. It may have counted later ones while it was cut off, and have missed a map then.
 func (c *Catalog) limitUndatedMaps(lost LostChanges) timeline[Schema] {
 	schemas := slices.Clone(c.schemas)
+	uncopiedEpoch := max(lost.Dates.UncopiedEpoch, lost.Dates.Schemas[len(lost.Dates.Schemas)-1].FirstEpoch)
 	for index, entry := range schemas {
 		if entry.Value.UndatedEpoch != nil && entry.FirstEpoch >= lost.FirstEpoch {
-			schemas[index].Value.UndatedEpoch = new(max(*entry.Value.UndatedEpoch, lost.Dates.HighestEpoch+1))
+			schemas[index].Value.UndatedEpoch = new(max(*entry.Value.UndatedEpoch, uncopiedEpoch))
 		}
 	}
 	return schemas

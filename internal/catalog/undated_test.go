@@ -107,11 +107,49 @@ func TestCustomerMapIsUndatedUntilAMergeHasItsDate(t *testing.T) {
 		setMap(confirmed, 2, firstEpoch)
 		expectUndated(confirmed, 15, 31)
 	}
-	// The other shard has summaries up to epoch 20, and the repeated map or another.
-	for digest, undatedEpoch := range map[uint64]traffic.Epoch{1: 31, 2: 21} {
-		lost, merged := backup.Clone(), restored.Clone()
+	// mergeMap merges a shard that has one map from epoch 18, and summaries up to epoch 25.
+	mergeMap := func(c *Catalog, digest uint64, uncopiedEpoch traffic.Epoch) *Catalog {
+		lost, merged := backup.Clone(), c.Clone()
 		setMap(lost, digest, 18)
-		applyChange(t, merged, merged.PrepareMerge(lost.DescribeLostChanges(backup.Version(), 15, 20)))
-		expectUndated(merged, undatedEpoch, 31)
+		changes := lost.DescribeLostChanges(backup.Version(), 15, 25)
+		changes.Dates.UncopiedEpoch = uncopiedEpoch
+		applyChange(t, merged, merged.PrepareMerge(changes))
+		return merged
+	}
+	expectUndated(mergeMap(restored, 1, 0), 31, 31)
+	// testmaps-2: that shard may have been cut off when the repeated map was first set.
+	expectUndated(mergeMap(restored, 2, 21), 21, 31)
+	expectUndated(mergeMap(restored, 2, 0), 18, 31)
+
+	// testmaps-1: the second repetition replaces the first, and returns to the backup's map.
+	returned := restored.Clone()
+	setMap(returned, 0, 31)
+	expectUndated(returned, 15, 31)
+	// A summary dates the last of two maps, and a shard the first.
+	replaced := restored.Clone()
+	setMap(replaced, 2, 31)
+	expectUndated(mergeMap(replaced, 1, 21), 21, 31)
+	applyChange(t, replaced, replaced.PrepareBackdating(25, 20))
+	expectUndated(replaced, 20, 25)
+	// A second recovery of the same backup retains the mark.
+	again := backup.Clone()
+	applyChange(t, again, again.PrepareRecovery(15, 40, 200))
+	applyChange(t, again, again.PrepareMerge(returned.DescribeLostChanges(backup.Version(), 15, 35)))
+	expectUndated(again, 15, 31)
+}
+
+// A shard that has compacted its catalog must not take the epochs that have lost their mark for whole ones.
+func TestFirstEndIncludesTheMarksOfARecovery(t *testing.T) {
+	for name, change := range map[string]Change{
+		"undated map":  {FirstEpoch: 30, Schema: &Schema{Customers: CustomerMap{Digest: 1}, UndatedEpoch: new(traffic.Epoch(15))}},
+		"replaced map": {ReplacedMaps: &[]ReplacedMap{{1, 15, 30}}},
+		"lost joins":   {LostJoins: &LostJoins{FirstEpoch: 15, EndEpoch: 30, Regions: []string{"fra"}}},
+		"update":       {MergedDates: &MergedDates{UndatedUpdates: []undatedUpdate{{FirstEpoch: 15, EndEpoch: 30}}}},
+	} {
+		c := New()
+		applyChange(t, c, change)
+		if actual := c.BoundFirstEnd(); actual != 30 {
+			t.Errorf("%s: BoundFirstEnd is %d, expected 30", name, actual)
+		}
 	}
 }

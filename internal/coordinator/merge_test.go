@@ -123,6 +123,7 @@ func TestMergeRetainsTheDateAndTheNamesOfACustomerMap(t *testing.T) {
 	second.stop()
 	restore()
 	c.endEpoch(lostMap.FirstEpoch+2, midEpoch)
+	must(first.client.ConfirmRoster(ctx, true)) // Before that, the map could repeat one that the second shard has missed.
 	const laterMap = "prefix,customer\n10.0.0.0/8,0B\n11.0.0.0/8,A\n"
 	must(first.client.SetCustomers(ctx, []byte(laterMap)))
 	c.mergeAndConfirm(second)

@@ -81,6 +81,10 @@ func (s *Syncer) sendLostChanges(ctx context.Context, current *catalog.Catalog, 
 	} else if isRecovered {
 		current.ExtendLostDates(&lost, alteredEpoch)
 	}
+	if lost.Dates != nil {
+		// A restart erases refreshedEpoch. LimitCutoff has kept the cutoff from passing it.
+		lost.Dates.UncopiedEpoch = max(traffic.Epoch(s.refreshedEpoch.Load())+1, s.member.Store.State().Cutoff)
+	}
 	err = s.member.Store.DescribeReplacedValues(&lost)
 	encoded, err := peer.EncodeJSON(lost, err)
 	if err != nil {
