@@ -9,3 +9,5 @@
 **Fix.** A copy refuses the call, and the command leaves the earlier file in place.
 
 **Test.** `TestCopyRefusesABackup`, and `backup_of_copy_is_stale.py`.
+
+**A missed case (testfilters-4).** The tester of this fix found that a restored member still gave a backup after another shard had told it of a live leader with the earlier data. The replica does not know that, so the coordinator now gives it a check. `TestRestoredShardYieldsToALeaderThatAnotherShardReaches` and `backup_of_superseded_member.py` show it.

@@ -2,6 +2,7 @@ package coordinator_test
 
 import (
 	"fmt"
+	"io"
 	"strings"
 	"testing"
 	"time"
@@ -29,6 +30,10 @@ func TestRestoredShardYieldsToALeaderThatAnotherShardReaches(t *testing.T) {
 				}
 				return err
 			})
+			// testfilters-4
+			if err := replica.Backup(t.Context(), must(drill.config.LoadReplicaConfig()), io.Discard); !strings.Contains(fmt.Sprint(err), "earlier data") {
+				t.Errorf("the drill's backup gives %v, expected a refusal", err)
+			}
 			c.endEpoch(firstEpoch, midEpoch)
 			testkit.WaitUntil(t, func() error {
 				stream, err := edge.tryStream(drill)

@@ -24,6 +24,8 @@ import (
 const (
 	// pendingFileName holds, by edge name, the tokens that may be enrolled but have no credential file yet.
 	pendingFileName = ".pending-tokens.json"
+	// idSuffix follows a name in the pending file's key of the ID under which that name's token was enrolled. No name contains it.
+	idSuffix = "#"
 	// concurrentWriteCount lets the file system group the syncs of credential files.
 	concurrentWriteCount = 64
 )
@@ -80,12 +82,18 @@ func (c *Client) issueCredentials(ctx context.Context, names []string, directory
 		if !slices.EqualFunc(batch, enrolled, func(name string, enrollment api.Enrollment) bool { return name == enrollment.Name }) {
 			return nil, errors.New("the coordinator's reply does not list the requested edges")
 		}
+		for _, enrollment := range enrolled {
+			pending[enrollment.Name+idSuffix] = fmt.Sprint(enrollment.ID)
+		}
+		if err := savePendingTokens(pending, directory); err != nil {
+			return nil, err
+		}
 		if err := saveCredentials(enrolled, tokens, directory); err != nil {
 			return nil, err
 		}
 		enrollments = append(enrollments, enrolled...)
 		for _, name := range batch {
-			delete(pending, name)
+			deletePendingToken(pending, name)
 		}
 		if err := savePendingTokens(pending, directory); err != nil {
 			return nil, err
@@ -120,14 +128,20 @@ func chooseTokens(names []string, roster []traffic.Edge, directory string, steps
 		} else if !errors.Is(err, fs.ErrNotExist) {
 			return nil, nil, fmt.Errorf("refusing to overwrite a file that is not a credential: %w", err)
 		}
-		if steps.isRotation || keptToken != "" {
-			delete(pending, name)
+		id, wasEnrolled := pending[name+idSuffix]
+		if isRevoked := wasEnrolled && id != fmt.Sprint(idByName[name]); isRevoked || steps.isRotation || keptToken != "" {
+			deletePendingToken(pending, name)
 		}
 		if tokens[name] = cmp.Or(keptToken, pending[name], pki.NewToken()); keptToken == "" {
 			pending[name] = tokens[name]
 		}
 	}
 	return tokens, pending, nil
+}
+
+func deletePendingToken(pending map[string]string, name string) {
+	delete(pending, name)
+	delete(pending, name+idSuffix)
 }
 
 func savePendingTokens(tokens map[string]string, directory string) error {

@@ -32,6 +32,7 @@ type rosterServer struct {
 	edges      []traffic.Edge
 	hashes     [][]byte
 	losesReply bool
+	onAdd      func()
 }
 
 func (s *rosterServer) Roster(context.Context) ([]traffic.Edge, error) {
@@ -66,6 +67,9 @@ func (s *rosterServer) AddEdges(_ context.Context, edges []api.NewEdge) (enrollm
 			return nil, errortype.ErrConflict
 		}
 		enrollments = append(enrollments, api.Enrollment{Edge: s.edges[index], Coordinators: []string{"c1:7710"}, Authority: "authority"})
+	}
+	if s.onAdd != nil {
+		s.onAdd()
 	}
 	if s.losesReply {
 		s.losesReply = false
@@ -152,6 +156,24 @@ func TestTokenOfAMovedCredentialIsNeverIssuedAgain(t *testing.T) {
 		if err != nil || pki.VerifyToken(moved.Token, server.hashes[0]) {
 			t.Errorf("with isRotation=%t, the call gives %v, and the moved token is valid", isRotation, err)
 		}
+	}
+}
+
+// testfilters-5
+func TestInterruptedEnrollmentRevivesNoTokenOfARemovedEdge(t *testing.T) {
+	directory := t.TempDir()
+	// The directory appears after the call has looked for a file, and fails the write of that credential.
+	blocked := client.CredentialPath(directory, "b")
+	server := &rosterServer{onAdd: func() { _ = os.Mkdir(blocked, 0o700) }}
+	enroll, path := startRosterServer(t, server), client.CredentialPath(directory, "a")
+	if err := enroll(directory, "a", "b"); err == nil {
+		t.Fatal("the enrollment succeeded, expected a failed write")
+	}
+	moved, err := credential.Load(path)
+	testkit.RequireNoError(t, errors.Join(err, os.Remove(path)))
+	server.edges, server.hashes = nil, nil
+	if err := enroll(directory, "a"); err != nil || pki.VerifyToken(moved.Token, server.hashes[0]) {
+		t.Errorf("the second enrollment gives %v, and the revoked token is valid", err)
 	}
 }
 

@@ -69,7 +69,7 @@ func (s *Syncer) recordCopy(err error) {
 
 // DescribeCopyFailure returns why this leader has been unable to copy the first shard's catalog for minFailureDuration, or "".
 func (s *Syncer) DescribeCopyFailure() string {
-	if err := s.findSuccessionError(); err != nil {
+	if err := s.FindSuccessionError(); err != nil {
 		return err.Error()
 	}
 	if failure := s.copyFailure.Load(); failure != nil && s.member.ReadLocalClock().Sub(failure.start) >= minFailureDuration {

@@ -43,7 +43,7 @@ func (s *Syncer) checkSuccession(ctx context.Context) error {
 	if state.Recovery == nil {
 		return nil
 	}
-	if err := s.findSuccessionError(); err != nil {
+	if err := s.FindSuccessionError(); err != nil {
 		return err
 	}
 	numbers := []int{catalog.FirstShard}
@@ -77,11 +77,11 @@ func (s *Syncer) checkSuccession(ctx context.Context) error {
 		return err
 	}
 	s.liveLeaderAddress.Store(&address)
-	return s.findSuccessionError()
+	return s.FindSuccessionError()
 }
 
-// findSuccessionError returns the lasting failure of checkSuccession, or nil.
-func (s *Syncer) findSuccessionError() error {
+// FindSuccessionError returns the lasting failure of checkSuccession, or nil.
+func (s *Syncer) FindSuccessionError() error {
 	if address := s.liveLeaderAddress.Load(); address != nil && s.member.Store.State().Recovery != nil {
 		return fmt.Errorf("%w: coordinator %s was restored or forced, and shard %d has a leader with the earlier data at %s; to replace that data, stop those coordinators and restart this one",
 			errortype.ErrNotReady, s.member.Name, s.member.Shard, *address)

@@ -114,7 +114,7 @@ func (c *testCluster) start(members ...*testMember) {
 		testkit.RequireNoError(c.t, errors.Join(err, file.Close()))
 		server := grpc.NewServer(append(ServerOptions(), c.serverOptions...)...)
 		exited := make(chan error, 1)
-		node.Register(server)
+		node.Register(server, func() error { return nil })
 		ctx, cancel := context.WithCancel(context.Background())
 		m.node = node
 		m.server = server

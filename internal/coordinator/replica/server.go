@@ -27,13 +27,15 @@ func ServerOptions() []grpc.ServerOption {
 
 // Register adds the peer service to server, which must authenticate its clients.
 // Stop the server with Stop, not GracefulStop, after Run has returned.
-func (n *Node) Register(server grpc.ServiceRegistrar) {
-	replicapb.RegisterPeerServer(server, peerServer{node: n})
+// checkBackup returns an error if the application knows that this group's data is not the live one.
+func (n *Node) Register(server grpc.ServiceRegistrar, checkBackup func() error) {
+	replicapb.RegisterPeerServer(server, peerServer{node: n, checkBackup: checkBackup})
 }
 
 type peerServer struct {
 	replicapb.UnimplementedPeerServer
-	node *Node
+	node        *Node
+	checkBackup func() error
 }
 
 func (s peerServer) Send(stream replicapb.Peer_SendServer) error {
@@ -122,6 +124,9 @@ func (s peerServer) Backup(_ *replicapb.BackupRequest, stream replicapb.Peer_Bac
 	}
 	if s.node.IsCopy() {
 		return errors.New("this member is a copy, and may lack acknowledged data; back up a member of the live shard")
+	}
+	if err := s.checkBackup(); err != nil {
+		return err
 	}
 	envelope := &replicapb.Envelope{}
 	s.node.step(func(c *core) { c.stampEnvelope(envelope) })

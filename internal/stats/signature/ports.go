@@ -20,23 +20,26 @@ const (
 	criticalDistance = 2
 	// With under minUniformPortCount ports, that test accepts nearly any distribution.
 	minUniformPortCount = 64
+	// minPrivilegedShare of a rise between random ports must go to privileged ones, unless those are uniform.
+	minPrivilegedShare = 0.1
 )
 
-// hasUnusedPorts reports whether t has random ports that no transfers explain. Clients do not mostly call many
-// privileged ports, and their own are uniform across the pools only if those of their earlier packets are too.
+// hasUnusedPorts reports whether t has random ports that no transfers explain. Clients do not begin to call many
+// low ports, and their own are uniform across the pools only if those of their earlier packets are too.
 func (c *comparison) hasUnusedPorts(t *term) bool {
 	return slices.ContainsFunc([]traffic.Dimension{traffic.SrcPort, traffic.DstPort}, func(field traffic.Dimension) bool {
 		ports := c.listPorts(field, func(p point) bool { return !p.isEarlier && t.matches(p, 0) })
 		lowCount, privilegedCount := countPortsBelow(ports, firstReservedClientPort), countPortsBelow(ports, firstClientPort)
 		isPrivileged := func(p point) bool { return p.Value(field).Low <= firstClientPort }
+		earlierPorts := c.listPorts(field, func(p point) bool { return p.isEarlier && t.matches(p, traffic.PacketLength) && !t.matches(p, 0) })
 		switch {
 		case privilegedCount <= maxValueCount || !c.isRandom(t, field):
 			return false
-		case field != c.findSenderPort() && c.isRandom(t, c.findSenderPort()) && t.computeGainShare(isPrivileged) >= majorityShare:
+		case field != c.findSenderPort() && c.isRandom(t, c.findSenderPort()) && lowCount > maxValueCount &&
+			countPortsBelow(earlierPorts, firstReservedClientPort) <= maxValueCount && t.computeGainShare(isPrivileged) >= minPrivilegedShare:
 			return true
 		}
-		earlierPorts := c.listPorts(field, func(p point) bool { return p.isEarlier && t.matches(p, traffic.PacketLength) && !t.matches(p, 0) })
-		return min(lowCount, privilegedCount-lowCount) >= minPoolPortCount && isUniform(ports) &&
+		return min(lowCount, privilegedCount-lowCount) >= minPoolPortCount && isUniform(ports) && hasDensePrivilegedPorts(ports) &&
 			(countPortsBelow(earlierPorts, firstClientPort) < minPoolPortCount || !isUniform(earlierPorts))
 	})
 }
@@ -72,4 +75,11 @@ func isUniform(ports []uint64) bool {
 		}
 	}
 	return true
+}
+
+// hasDensePrivilegedPorts reports whether the privileged ports have at least half of the density of all ports.
+func hasDensePrivilegedPorts(ports []uint64) bool {
+	first, last := ports[0], ports[len(ports)-1]
+	expectedCount := float64(len(ports)) * float64(min(last, firstClientPort)-first) / float64(last-first)
+	return float64(countPortsBelow(ports, firstClientPort)) >= expectedCount/2
 }

@@ -78,6 +78,7 @@ func checkRuleCounts(t *testing.T, expected uint64, cases map[string]portCase) {
 func TestFullSegmentsOnGeneratedPortsHaveARule(t *testing.T) {
 	checkRuleCounts(t, *seedCount, map[string]portCase{
 		"to 200 services":                   {source: ephemeralPorts, destination: mixPorts(0.6, drawPorts(1, 100), drawPorts(900, 999))},
+		"to two ranges (testfilters-3)":     {source: ephemeralPorts, destination: mixPorts(0.4, drawPorts(1, 1023), drawPorts(8000, 8999))},
 		"from 80 to all ports":              {source: drawPorts(80, 80), destination: allPorts},
 		"to all ports":                      {source: ephemeralPorts, destination: allPorts},
 		"from and to all ports":             {source: allPorts, destination: allPorts},
@@ -102,14 +103,15 @@ func TestTransfersOnClientPortsHaveNoRule(t *testing.T) {
 		return [...]uint16{20, 21, 22, 23, 25, 53, 80, 81, 110, 123, 143, 443, 465, 993, 995}[random.IntN(15)]
 	}
 	checkRuleCounts(t, 0, map[string]portCase{
-		"uploads":                                   {source: ephemeralPorts, destination: httpsPort},
-		"uploads, 1% below 512 (testclose-2)":       {source: mixPorts(0.01, lowPorts, ephemeralPorts), destination: httpsPort},
-		"uploads, 15% below 512":                    {source: mixPorts(0.15, lowPorts, ephemeralPorts), destination: httpsPort},
-		"uploads, 15% below 1024":                   {source: mixPorts(0.15, drawPorts(1, 1023), unprivilegedPorts), destination: httpsPort},
-		"uploads, 1% below 512, rest unprivileged":  {source: mixPorts(0.01, lowPorts, unprivilegedPorts), destination: httpsPort},
-		"uploads, 40% from all ports":               {source: mixPorts(0.4, allPorts, ephemeralPorts), destination: httpsPort},
-		"uploads of earlier clients on all ports":   {source: allPorts, destination: httpsPort, hasEarlierClients: true},
-		"uploads of earlier clients on low ports":   {source: drawPorts(1, 5000), destination: httpsPort, hasEarlierClients: true},
+		"uploads":                                                  {source: ephemeralPorts, destination: httpsPort},
+		"uploads, 1% below 512 (testclose-2)":                      {source: mixPorts(0.01, lowPorts, ephemeralPorts), destination: httpsPort},
+		"uploads, 15% below 512":                                   {source: mixPorts(0.15, lowPorts, ephemeralPorts), destination: httpsPort},
+		"uploads, 15% below 1024":                                  {source: mixPorts(0.15, drawPorts(1, 1023), unprivilegedPorts), destination: httpsPort},
+		"uploads, 1% below 512, rest unprivileged":                 {source: mixPorts(0.01, lowPorts, unprivilegedPorts), destination: httpsPort},
+		"uploads, 40% from all ports":                              {source: mixPorts(0.4, allPorts, ephemeralPorts), destination: httpsPort},
+		"uploads of earlier clients on all ports":                  {source: allPorts, destination: httpsPort, hasEarlierClients: true},
+		"uploads of earlier clients on low ports":                  {source: drawPorts(1, 5000), destination: httpsPort, hasEarlierClients: true},
+		"writes of earlier clients to 30 services (testfilters-1)": {source: ephemeralPorts, destination: drawPorts(600, 629), hasEarlierClients: true},
 		"NFS writes":                                {source: reservedPorts, destination: nfsPort},
 		"NFS writes, 5% below 512":                  {source: mixPorts(0.05, lowPorts, reservedPorts), destination: nfsPort},
 		"NFS writes, 40% below 512":                 {source: mixPorts(0.4, lowPorts, reservedPorts), destination: nfsPort},
@@ -129,6 +131,22 @@ func TestFloodOfFullSegmentsHasARuleInASharedDraw(t *testing.T) {
 	const trialCount = 12
 	if ruleCount := (portCase{source: ephemeralPorts, destination: allPorts}).countRules(t, sharedSampleCount, trialCount); ruleCount != trialCount {
 		t.Errorf("%d of %d trials have a rule, expected all", ruleCount, trialCount)
+	}
+}
+
+// testfilters-2
+func TestUploadsWithRarePrivilegedPortsHaveNoRule(t *testing.T) {
+	t.Parallel()
+	uploads := portCase{source: mixPorts(0.0025, drawPorts(1, 1023), unprivilegedPorts), destination: httpsPort}
+	if ruleCount := uploads.countRules(t, 3*sharedSampleCount, 3); ruleCount > 0 {
+		t.Errorf("%d trials have a rule, expected none", ruleCount)
+	}
+}
+
+// testfilters-3: the ports of a sweep that wraps are not uniform on one range, and few are privileged.
+func TestKnownBugFloodOfFullSegmentsOnAWrappedRangeHasNoRule(t *testing.T) {
+	if (portCase{source: ephemeralPorts, destination: drawPorts(50000, 79999)}).countRules(t, sharedSampleCount, 1) > 0 {
+		t.Error("the flood has a rule: make this a regression test")
 	}
 }
 
