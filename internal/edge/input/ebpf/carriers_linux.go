@@ -6,10 +6,13 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"time"
 
 	"github.com/vishvananda/netlink"
 	"github.com/vishvananda/netlink/nl"
 	"golang.org/x/sys/unix"
+
+	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
 // tunnelKinds are the link types of the kernel's tunnels that can be captured, apart from WireGuard.
@@ -90,7 +93,7 @@ func hasUnknownCarrier(link netlink.Link) bool {
 		return false
 	}
 	if tunnel, isVXLAN := link.(*netlink.Vxlan); isVXLAN {
-		return tunnel.FlowBased && tunnel.VtepDevIndex == 0
+		return tunnel.FlowBased // The kernel ignores dev in that mode.
 	}
 	_, remote := getEndpoints(link)
 	return !remote.IsValid()
@@ -151,6 +154,8 @@ type forwardingRemotes struct {
 	// addresses are those of the entries that name no device. deviceIndexes are those of the others.
 	addresses     []netip.Addr
 	deviceIndexes []int
+	// idleAddresses replaces addresses for the entries that isIdleEntry selects.
+	idleAddresses []netip.Addr
 	hasNexthop    bool
 }
 
@@ -165,13 +170,18 @@ func (t *topology) findForwardingUnderlays(tunnel *netlink.Vxlan) (_ []int, err 
 	if remotes == nil {
 		return nil, nil
 	}
+	addresses := remotes.addresses
+	// Without learning, a packet that arrives does not refresh its entry.
+	if !tunnel.Learning {
+		addresses = slices.Concat(addresses, remotes.idleAddresses)
+	}
 	var gateways []netip.Addr
 	if remotes.hasNexthop {
 		if gateways, err = listForwardingGateways(); err != nil {
 			return nil, err
 		}
 	}
-	indexes, err := findRouteDevices(slices.Concat(remotes.addresses, gateways), tunnel.SrcAddr, 0)
+	indexes, err := findRouteDevices(slices.Concat(addresses, gateways), tunnel.SrcAddr, 0)
 	return append(indexes, remotes.deviceIndexes...), err
 }
 
@@ -199,10 +209,28 @@ func readForwardingRemotes() (map[int]*forwardingRemotes, error) {
 		if device := attributes[netlink.NDA_IFINDEX].Value; len(device) == 4 {
 			remotes.deviceIndexes = append(remotes.deviceIndexes, int(binary.NativeEndian.Uint32(device)))
 		} else if address, isValid := netip.AddrFromSlice(attributes[netlink.NDA_DST].Value); isValid && !address.IsUnspecified() {
-			remotes.addresses = append(remotes.addresses, address)
+			if isIdleEntry(message, attributes[netlink.NDA_CACHEINFO].Value) {
+				remotes.idleAddresses = append(remotes.idleAddresses, address)
+			} else {
+				remotes.addresses = append(remotes.addresses, address)
+			}
 		}
 	}
 	return result, nil
+}
+
+// entryIdleTimeout covers the epoch before a reading of the forwarding databases, and a delay of that reading. Only tests change it.
+var entryIdleTimeout = 2 * traffic.EpochDuration
+
+// isIdleEntry reports whether a forwarding entry is learned, and no packet has used it in either direction within entryIdleTimeout.
+// Such an entry, as from a stray packet, lasts for minutes. header is its struct ndmsg, and cacheInfo its struct nda_cacheinfo.
+func isIdleEntry(header, cacheInfo []byte) bool {
+	const stateOffset, flagsOffset, usedOffset, updatedOffset, tickDuration = 8, 10, 4, 8, 10 * time.Millisecond
+	if len(cacheInfo) < updatedOffset+4 || binary.NativeEndian.Uint16(header[stateOffset:]) != unix.NUD_REACHABLE || header[flagsOffset]&unix.NTF_EXT_LEARNED != 0 {
+		return false
+	}
+	tickCount := min(binary.NativeEndian.Uint32(cacheInfo[usedOffset:]), binary.NativeEndian.Uint32(cacheInfo[updatedOffset:]))
+	return time.Duration(tickCount)*tickDuration > entryIdleTimeout
 }
 
 // listForwardingGateways returns the addresses of all nexthops that a forwarding entry can use.

@@ -9,11 +9,13 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/gopacket/gopacket"
 
 	"github.com/rivermark/sketchmon/internal/edge/input/inputtest"
 	"github.com/rivermark/sketchmon/internal/testkit"
+	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
 // createUnderlays gives receiverName the address 192.0.2.1, and routes 198.51.100.0/24 through senderName, except in table 9.
@@ -80,7 +82,7 @@ func TestAcceptsTunnelWithAnEntryForALocalAddress(t *testing.T) {
 
 // K22: only a packet's metadata names the remote of these tunnels.
 func TestRefusesTunnelWithoutEndpointBesideAnyPossibleCarrier(t *testing.T) {
-	for _, tunnel := range []string{"vxlan external dstport 4789", "geneve external", "gretap external"} {
+	for _, tunnel := range []string{"vxlan external dstport 4789", "vxlan external dev sender dstport 4789", "geneve external", "gretap external"} {
 		t.Run(tunnel, func(t *testing.T) {
 			createBridge(t)
 			runCommands(t, "ip link add overlay type "+tunnel+"; ip link add second master bridge0 type vxlan external dstport 4790")
@@ -92,12 +94,42 @@ func TestRefusesTunnelWithoutEndpointBesideAnyPossibleCarrier(t *testing.T) {
 	}
 }
 
-// This test shows an open bug, K22: the edge follows the route to a remote, which the remote's packets need not take.
-func TestKnownBugTunnelIsAcceptedBesideAnInterfaceThatOnlyReceivesIt(t *testing.T) {
-	createUnderlays(t)
+// prepareTunnelFrame returns a VXLAN packet of network 7 from 192.0.2.2, and gives receiverName its destination MAC address.
+func prepareTunnelFrame(t *testing.T) []byte {
 	frame := inputtest.BuildUDPFrame("192.0.2.2", "192.0.2.1", 4789, slices.Concat([]byte{8, 0, 0, 0, 0, 0, 7, 0}, plainFrame))
 	binary.BigEndian.PutUint16(frame[24:], gopacket.FoldChecksum(gopacket.ComputeChecksum(frame[14:34], 0)))
 	inputtest.RunIP(t, "link set receiver address %s", net.HardwareAddr(frame[:6]))
+	return frame
+}
+
+// testcapture-4: the kernel keeps the entry that it learns from a stray packet for minutes.
+func TestLearnedEntryShowsACarrierOnlyWhileItIsUsed(t *testing.T) {
+	createUnderlays(t)
+	frame, socket := prepareTunnelFrame(t), inputtest.OpenPacketSocket(t, senderName)
+	runCommands(t, "ip link add overlay up type vxlan id 7 dstport 4789 dev sender remote 198.51.100.2")
+	defer func(timeout time.Duration) { entryIdleTimeout = timeout }(entryIdleTimeout)
+	entryIdleTimeout = 300 * time.Millisecond
+	checkOverlap := func() error {
+		devices, err := readTopology(new(linkCache), traffic.Ingress)
+		testkit.RequireNoError(t, err)
+		return devices.checkOverlap([]int{inputtest.FindIndex(t, receiverName), inputtest.FindIndex(t, "overlay")})
+	}
+	// In the second round, the packets only refresh the entry.
+	for range 2 {
+		testkit.WaitUntil(t, func() error {
+			if inputtest.SendFrames(t, socket, frame, 1); checkOverlap() == nil {
+				return errors.New("the interface that receives the tunnel's packets is accepted beside it")
+			}
+			return nil
+		})
+		testkit.WaitUntil(t, checkOverlap)
+	}
+}
+
+// This test shows an open bug, K22: the edge follows the route to a remote, which the remote's packets need not take.
+func TestKnownBugTunnelIsAcceptedBesideAnInterfaceThatOnlyReceivesIt(t *testing.T) {
+	createUnderlays(t)
+	frame := prepareTunnelFrame(t)
 	runCommands(t, "ip link add overlay up type vxlan id 7 dstport 4789 remote 198.51.100.2 nolearning")
 	measurement := openFixture(t, Config{Interface: "receiver,overlay"}).measure(1, func() {
 		inputtest.SendFrames(t, inputtest.OpenPacketSocket(t, senderName), frame, 50)
