@@ -48,6 +48,7 @@ func TestAmbiguityIsSealedOnlyOnceCoordinatorsAcceptIt(t *testing.T) {
 			f.change(func() { f.configuration = &ingestpb.Configuration{AcceptsAmbiguity: isAccepted} })
 			recorder := worker.Begin(epoch)
 			recorder.PacketCount, recorder.LostPackets, recorder.AmbiguousPackets = 100, 18, 18
+			recorder.CutOffSamples[1] = 7
 			worker.End()
 			f.sleepUntil(float64(22 + 10*index))
 
@@ -55,6 +56,8 @@ func TestAmbiguityIsSealedOnlyOnceCoordinatorsAcceptIt(t *testing.T) {
 			testkit.RequireNoError(t, err)
 			if actual := decoded.SelectDirection(traffic.Egress); actual.LostPackets != 18 || actual.IsDegraded() == isAccepted {
 				t.Errorf("epoch %d has egress %+v, expected 18 lost packets, and them to be ambiguous: %t", index+1, actual.Totals, isAccepted)
+			} else if actual.CutOffSamples[1]+actual.LostSamples != 7 || actual.HasCutOffSamples() != isAccepted {
+				t.Errorf("epoch %d has egress %+v, expected 7 samples, and them to be cut off instead of lost: %t", index+1, actual.Totals, isAccepted)
 			}
 		}
 	})

@@ -51,7 +51,7 @@ func (e *edge) encodeSummary(epoch traffic.Epoch, measurements []meter.Measureme
 		measurement.Missing = cmp.Or(missing, measurement.Missing)
 		configuration := e.schemas.getConfiguration()
 		if !configuration.GetAcceptsAmbiguity() {
-			measurement.AmbiguousPackets, measurement.AmbiguousSamples = 0, 0
+			measurement.ConvertAmbiguityToLoss()
 		}
 		if measurement.ExcessPackets > 0 && !configuration.GetAcceptsExcess() {
 			measurement.Missing = cmp.Or(measurement.Missing, excessReasons[measurement.Direction])

@@ -464,6 +464,7 @@ type ShardReply struct {
 	// row_tuples has aggregate.Row.Tuple of the rows that have one, by the row's index.
 	RowTuples     map[uint32]*Tuple `protobuf:"bytes,30,rep,name=row_tuples,json=rowTuples,proto3" json:"row_tuples,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	UnknownHosts  []*UnknownHost    `protobuf:"bytes,70,rep,name=unknown_hosts,json=unknownHosts,proto3" json:"unknown_hosts,omitempty"`
+	CutOff        float64           `protobuf:"fixed64,90,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -657,6 +658,13 @@ func (x *ShardReply) GetUnknownHosts() []*UnknownHost {
 		return x.UnknownHosts
 	}
 	return nil
+}
+
+func (x *ShardReply) GetCutOff() float64 {
+	if x != nil {
+		return x.CutOff
+	}
+	return 0
 }
 
 // UnknownHost is coverage.UnknownHost.
@@ -901,6 +909,8 @@ type ScopeRun struct {
 	SplitExcess          float64                `protobuf:"fixed64,14,opt,name=split_excess,json=splitExcess,proto3" json:"split_excess,omitempty"`
 	Excess               float64                `protobuf:"fixed64,15,opt,name=excess,proto3" json:"excess,omitempty"`
 	SplitLossVariance    float64                `protobuf:"fixed64,16,opt,name=split_loss_variance,json=splitLossVariance,proto3" json:"split_loss_variance,omitempty"`
+	CutOff               float64                `protobuf:"fixed64,17,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
+	CutOffVariance       float64                `protobuf:"fixed64,18,opt,name=cut_off_variance,json=cutOffVariance,proto3" json:"cut_off_variance,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -1047,6 +1057,20 @@ func (x *ScopeRun) GetSplitLossVariance() float64 {
 	return 0
 }
 
+func (x *ScopeRun) GetCutOff() float64 {
+	if x != nil {
+		return x.CutOff
+	}
+	return 0
+}
+
+func (x *ScopeRun) GetCutOffVariance() float64 {
+	if x != nil {
+		return x.CutOffVariance
+	}
+	return 0
+}
+
 var File_querypb_query_proto protoreflect.FileDescriptor
 
 const file_querypb_query_proto_rawDesc = "" +
@@ -1098,7 +1122,7 @@ const file_querypb_query_proto_rawDesc = "" +
 	"last_value\x18\x05 \x01(\x04R\tlastValue\x12'\n" +
 	"\x10is_row_per_group\x18\x06 \x01(\bR\risRowPerGroup\x12$\n" +
 	"\x0eipv4_host_bits\x18\a \x01(\rR\fipv4HostBits\x12$\n" +
-	"\x0eipv6_host_bits\x18\b \x01(\rR\fipv6HostBits\"\xb6\t\n" +
+	"\x0eipv6_host_bits\x18\b \x01(\rR\fipv6HostBits\"\xcf\t\n" +
 	"\n" +
 	"ShardReply\x12#\n" +
 	"\ris_mismatched\x18\x01 \x01(\bR\fisMismatched\x12\x1d\n" +
@@ -1129,7 +1153,8 @@ const file_querypb_query_proto_rawDesc = "" +
 	"\aregions\x18\x0f \x03(\v2+.sketchmon.query.v1.ShardReply.RegionsEntryR\aregions\x12L\n" +
 	"\n" +
 	"row_tuples\x18\x1e \x03(\v2-.sketchmon.query.v1.ShardReply.RowTuplesEntryR\trowTuples\x12D\n" +
-	"\runknown_hosts\x18F \x03(\v2\x1f.sketchmon.query.v1.UnknownHostR\funknownHosts\x1aZ\n" +
+	"\runknown_hosts\x18F \x03(\v2\x1f.sketchmon.query.v1.UnknownHostR\funknownHosts\x12\x17\n" +
+	"\acut_off\x18Z \x01(\x01R\x06cutOff\x1aZ\n" +
 	"\fRegionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x124\n" +
 	"\x05value\x18\x02 \x01(\v2\x1e.sketchmon.query.v1.ShardReplyR\x05value:\x028\x01\x1aW\n" +
@@ -1155,7 +1180,7 @@ const file_querypb_query_proto_rawDesc = "" +
 	"\vepoch_count\x18\x05 \x01(\x03R\n" +
 	"epochCount\x12%\n" +
 	"\x0eexcess_packets\x18\x0f \x01(\x04R\rexcessPackets\x12+\n" +
-	"\x11unsampled_packets\x18\x06 \x01(\x04R\x10unsampledPackets\"\xb7\x04\n" +
+	"\x11unsampled_packets\x18\x06 \x01(\x04R\x10unsampledPackets\"\xfa\x04\n" +
 	"\bScopeRun\x12\x1b\n" +
 	"\trow_count\x18\x01 \x01(\rR\browCount\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\x01R\x06weight\x12\x12\n" +
@@ -1174,7 +1199,9 @@ const file_querypb_query_proto_rawDesc = "" +
 	"split_loss\x18\r \x01(\x01R\tsplitLoss\x12!\n" +
 	"\fsplit_excess\x18\x0e \x01(\x01R\vsplitExcess\x12\x16\n" +
 	"\x06excess\x18\x0f \x01(\x01R\x06excess\x12.\n" +
-	"\x13split_loss_variance\x18\x10 \x01(\x01R\x11splitLossVarianceB.Z,github.com/rivermark/sketchmon/proto/querypbb\x06proto3"
+	"\x13split_loss_variance\x18\x10 \x01(\x01R\x11splitLossVariance\x12\x17\n" +
+	"\acut_off\x18\x11 \x01(\x01R\x06cutOff\x12(\n" +
+	"\x10cut_off_variance\x18\x12 \x01(\x01R\x0ecutOffVarianceB.Z,github.com/rivermark/sketchmon/proto/querypbb\x06proto3"
 
 var (
 	file_querypb_query_proto_rawDescOnce sync.Once

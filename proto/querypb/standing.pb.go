@@ -406,7 +406,9 @@ type StandingBounds struct {
 	LossDispersion uint64 `protobuf:"varint,3,opt,name=loss_dispersion,json=lossDispersion,proto3" json:"loss_dispersion,omitempty"`
 	Excess         uint64 `protobuf:"varint,4,opt,name=excess,proto3" json:"excess,omitempty"`
 	// The part of loss that is interval.Scope.Undecided.
-	Undecided     uint64 `protobuf:"varint,5,opt,name=undecided,proto3" json:"undecided,omitempty"`
+	Undecided uint64 `protobuf:"varint,5,opt,name=undecided,proto3" json:"undecided,omitempty"`
+	// The part of loss that is interval.Scope.CutOff.
+	CutOff        uint64 `protobuf:"varint,6,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -476,6 +478,13 @@ func (x *StandingBounds) GetUndecided() uint64 {
 	return 0
 }
 
+func (x *StandingBounds) GetCutOff() uint64 {
+	if x != nil {
+		return x.CutOff
+	}
+	return 0
+}
+
 var File_querypb_standing_proto protoreflect.FileDescriptor
 
 const file_querypb_standing_proto_rawDesc = "" +
@@ -518,13 +527,14 @@ const file_querypb_standing_proto_rawDesc = "" +
 	"dispersion\x18\x04 \x01(\x04R\n" +
 	"dispersion\x12\x12\n" +
 	"\x04slot\x18\x05 \x01(\x03R\x04slot\x12:\n" +
-	"\x06bounds\x18\x06 \x01(\v2\".sketchmon.query.v1.StandingBoundsR\x06bounds\"\x9b\x01\n" +
+	"\x06bounds\x18\x06 \x01(\v2\".sketchmon.query.v1.StandingBoundsR\x06bounds\"\xb4\x01\n" +
 	"\x0eStandingBounds\x12\x16\n" +
 	"\x06weight\x18\x01 \x01(\x04R\x06weight\x12\x12\n" +
 	"\x04loss\x18\x02 \x01(\x04R\x04loss\x12'\n" +
 	"\x0floss_dispersion\x18\x03 \x01(\x04R\x0elossDispersion\x12\x16\n" +
 	"\x06excess\x18\x04 \x01(\x04R\x06excess\x12\x1c\n" +
-	"\tundecided\x18\x05 \x01(\x04R\tundecidedB.Z,github.com/rivermark/sketchmon/proto/querypbb\x06proto3"
+	"\tundecided\x18\x05 \x01(\x04R\tundecided\x12\x17\n" +
+	"\acut_off\x18\x06 \x01(\x04R\x06cutOffB.Z,github.com/rivermark/sketchmon/proto/querypbb\x06proto3"
 
 var (
 	file_querypb_standing_proto_rawDescOnce sync.Once

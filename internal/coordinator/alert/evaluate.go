@@ -73,7 +73,7 @@ func (e evaluator) evaluateRule(ctx context.Context, now time.Time) (traffic.Epo
 			e.fireAlert(alert)
 		}
 	}
-	if err = cmp.Or(err, e.checkDirection(candidates), e.checkFiring()); candidates.Coverage.LacksShard() || hasTransientGap(candidates) {
+	if err = cmp.Or(err, e.checkDirection(candidates), e.checkFiring(), e.rule.checkCutOff(candidates)); candidates.Coverage.LacksShard() || hasTransientGap(candidates) {
 		return 0, err
 	}
 	return candidates.Epoch, err
@@ -139,6 +139,21 @@ func (e evaluator) checkDirection(answer *query.Answer) error {
 		return fmt.Errorf("no edge of the scope counts %s, so the rule cannot fire", e.rule.Direction)
 	}
 	return nil
+}
+
+// checkCutOff fails if a flood may be among the packets of answer whose copies lack a field that the rule reads.
+func (r Rule) checkCutOff(answer *query.Answer) error {
+	count := answer.CutOff
+	if r.Key != "" && len(answer.Results) == 1 {
+		if r.convertToRate(answer.Results[0].Lower) > r.Above {
+			return nil
+		}
+		count = min(count, answer.Results[0].Uncounted)
+	}
+	if r.IsBelow() || r.convertToRate(count) <= r.Above {
+		return nil
+	}
+	return errors.New("packets whose protocol, ports or TCP flags were cut off could alone exceed the threshold, and do not fire the rule")
 }
 
 // checkFiring returns why the rule's alerts may hide a flood.

@@ -126,6 +126,7 @@ func (q ruleQuerier) querySource(ctx context.Context, request query.Request) (*q
 	}
 	answer := *base
 	answer.Dimension, answer.Filters, answer.Measure = request.Dimension, request.Filters, request.Measure
+	answer.CutOff = table.Scope.CutOff.Value
 	if len(request.Keys) > 0 {
 		answer.Results = q.rule.countTableKeys(table, request.Keys, customers, query.NewScopeNarrower(request, customers, schema.CustomerMapDigest))
 	} else {

@@ -66,3 +66,22 @@ func TestUndecidedPacketsOfATableHoldBackOnlyTheirPossibleCustomers(t *testing.T
 		t.Errorf("the state is %+v, expected an alert for own and an error for guest", state)
 	}
 }
+
+// testfeeds-2 and testcapture-1: a flood whose copies lack a field gives the rules on that field an error, and no loss alert.
+func TestAboveRuleNamesTheCutOffPacketsThatMayHideAFlood(t *testing.T) {
+	for _, cutOffCount := range []uint64{1, 1e6} {
+		f := newDetectorFleet(t, 0, 0, 0)
+		f.configure(alert.Config{Rules: []alert.Rule{victimRule}})
+		f.replaceLeader()
+		for index := range fleetEdgeCount {
+			f.relayReport(index, &querypb.StandingReport{
+				Version: f.manager.StandingQueries().GetVersion(), Epoch: int64(traffic.EpochAt(f.now) - 1), RuleMask: 1,
+				Counts: []*querypb.StandingCount{{Bounds: &querypb.StandingBounds{Loss: cutOffCount, CutOff: cutOffCount}}},
+			})
+		}
+		testkit.RequireNoError(t, f.manager.Step(t.Context(), f.now))
+		if state := f.readState(); len(state.Alerts) != 0 || strings.Contains(state.Evaluations[victimRule.Name].Error, "cut off") != (cutOffCount > 1) {
+			t.Errorf("with %d cut-off packets on each edge the state is %+v, expected no alert, and an error only over the threshold", cutOffCount, state)
+		}
+	}
+}

@@ -98,7 +98,7 @@ func Run(ctx context.Context, input io.Reader, options Options, request query.Re
 	if err != nil {
 		return nil, err
 	}
-	_, sealed.HasCustomerFilter = sampleFilters[traffic.Customer]
+	sealed.FilterFields = filter.ListFields(dimension)
 	if err := merged.Add(edge.ID, sealed); err != nil {
 		return nil, err
 	}
@@ -119,6 +119,9 @@ func Run(ctx context.Context, input io.Reader, options Options, request query.Re
 	answer.Filters = request.Filters
 	if options.IsSFlow && answer.ByteLayer != "" {
 		answer.ByteLayer = exportedLayer
+	}
+	if answer.CutOff > 0 {
+		options.warn("the protocol, ports or TCP flags of some packets were cut off, so they count as none and raise the upper bounds")
 	}
 	if mayCountTwice {
 		options.allowForRepeats(answer)

@@ -211,20 +211,65 @@ func TestCustomerFilterAllowsForLaterFragments(t *testing.T) {
 	}
 }
 
-// testfeeds-2: the snapshot length of the capture cuts off the ports.
-func TestCutOffFieldsMakeTheAnswerPartial(t *testing.T) {
+// buildCutCapture returns a capture of the first capturedBytes of one frame of frameBytes.
+func buildCutCapture(frame []byte, capturedBytes int, frameBytes uint32) []byte {
 	const lengthOffset = 24 + 12 // of the first record's original length
-	capture := inputtest.BuildCapture(0, inputtest.BuildUDPFrame("2001:db8:1::1", "2001:db8::2", 443, make([]byte, 100))[:54])
-	for length, isPartial := range map[uint32]bool{54: false, 162: true} {
-		binary.LittleEndian.PutUint32(capture[lengthOffset:], length)
-		if answer := run(t, capture, Options{Probability: 1}, query.Request{Dimension: traffic.DstPort}); answer.Partial != isPartial || answer.Total != 1 {
-			t.Errorf("a frame of %d bytes gives the total %g and partial %t, expected 1 and %t", length, answer.Total, answer.Partial, isPartial)
+	capture := inputtest.BuildCapture(0, frame[:capturedBytes])
+	binary.LittleEndian.PutUint32(capture[lengthOffset:], frameBytes)
+	return capture
+}
+
+func buildCutSFlowCapture(header []byte, records ...[]byte) []byte {
+	sample := inputtest.SFlowSample{Rate: 10, Records: append(records, inputtest.EncodeSFlowElement(1, inputtest.EncodeWords(1, 200, 4, uint32(len(header))), header))}
+	return inputtest.BuildCapture(0, inputtest.BuildUDPFrame("192.0.2.101", "192.0.2.200", 6343, inputtest.BuildSFlowDatagram("192.0.2.1", 1, sample.Encode())))
+}
+
+// testfeeds-2 and testcapture-1: the snapshot length of the capture cuts off the ports.
+func TestCutOffFieldsWidenOnlyTheCountsThatReadThem(t *testing.T) {
+	frame := inputtest.BuildUDPFrame("2001:db8:1::1", "2001:db8::2", 443, make([]byte, 100))
+	byPort, byPrefix := query.Request{Dimension: traffic.DstPort, Keys: []string{"443"}}, query.Request{Dimension: traffic.SrcPrefix, Keys: []string{"10.0.0.0/24"}}
+	filtered := query.Request{Dimension: traffic.SrcPrefix, Keys: []string{"2001:db8:1::/48"}, Filters: map[traffic.Dimension]string{traffic.SrcPort: "53"}}
+	for name, test := range map[string]struct {
+		request       query.Request
+		frameBytes    uint32
+		expectedUpper float64
+	}{
+		"whole frame":   {byPort, 54, 0},
+		"port":          {byPort, 162, 1},
+		"port filter":   {filtered, 162, 1},
+		"prefix":        {byPrefix, 162, 0},
+		"flags for UDP": {query.Request{Dimension: traffic.TCPFlags, Keys: []string{"syn"}}, 162, 0},
+	} {
+		if answer := run(t, buildCutCapture(frame, 54, test.frameBytes), Options{Probability: 1}, test.request); answer.Partial || answer.Results[0].Upper != test.expectedUpper {
+			t.Errorf("%s: the results are %+v with partial %t, expected a complete upper bound of %g", name, answer.Results, answer.Partial, test.expectedUpper)
 		}
 	}
-	header := inputtest.BuildUDPFrame("2001:db8:1::1", "2001:db8::2", 443, nil)[:56]
-	sample := inputtest.SFlowSample{Rate: 10, Records: [][]byte{inputtest.EncodeSFlowElement(1, inputtest.EncodeWords(1, 200, 4, 56), header)}}
-	capture = inputtest.BuildCapture(0, inputtest.BuildUDPFrame("192.0.2.101", "192.0.2.200", 6343, inputtest.BuildSFlowDatagram("192.0.2.1", 1, sample.Encode())))
-	if answer := run(t, capture, Options{Probability: 1, IsSFlow: true}, query.Request{Dimension: traffic.DstPort}); !answer.Partial || answer.Total != 10 {
-		t.Errorf("an sFlow header gives the total %g and partial %t, expected a partial 10", answer.Total, answer.Partial)
+	if answer := run(t, buildCutSFlowCapture(frame[:56]), Options{Probability: 1, IsSFlow: true}, byPort); answer.Partial || answer.CutOff != 10 || answer.Results[0].Uncounted != 10 {
+		t.Errorf("an sFlow header gives %+v, expected a complete answer with an allowance of 10", answer)
+	}
+}
+
+// testcapture-5: without its addresses, a packet may have any key and either direction.
+func TestCutOffAddressesAreLoss(t *testing.T) {
+	capture := buildCutCapture(inputtest.BuildUDPFrame("2001:db8:1::1", "2001:db8::2", 443, make([]byte, 100)), 50, 162)
+	for _, localPrefixes := range [][]netip.Prefix{nil, {netip.MustParsePrefix("2001:db8:1::/48")}} {
+		for _, direction := range []traffic.Direction{traffic.Ingress, traffic.Egress} {
+			request := query.Request{Direction: direction, Dimension: traffic.SrcPrefix, Keys: []string{"2001:db8::/48"}}
+			if answer := run(t, capture, Options{Probability: 1, LocalPrefixes: localPrefixes}, request); !answer.Partial || answer.Results[0].Upper != 1 {
+				t.Errorf("%s with the local prefixes %v gives %+v and partial %t, expected a partial upper bound of 1", direction, localPrefixes, answer.Results, answer.Partial)
+			}
+		}
+	}
+}
+
+// testcapture-2: the header ends before the tunnel's inner addresses, and an IP record has only the outer ones.
+func TestCutOffTunnelIsLoss(t *testing.T) {
+	frame := inputtest.BuildUDPFrame("10.99.0.1", "10.0.0.1", 6081, make([]byte, 154))
+	record := inputtest.EncodeSFlowElement(3, inputtest.EncodeWords(182, 17, 0x0a630001, 0x0a000001, 50000, 6081, 0, 0))
+	options := Options{Probability: 1, IsSFlow: true, Balancers: []netip.Prefix{netip.MustParsePrefix("10.99.0.0/24")}}
+	for _, length := range []int{36, 44} {
+		if answer := run(t, buildCutSFlowCapture(frame[:length], record), options, query.Request{Dimension: traffic.SrcPrefix}); !answer.Partial {
+			t.Errorf("a header of %d bytes gives the complete results %+v, expected partial ones", length, answer.Results)
+		}
 	}
 }

@@ -126,8 +126,15 @@ func (d *Detector) countHits(hits []hit) {
 	for index := range hits {
 		h := &hits[index]
 		var risenProbability float64
+		absentFields := h.sample.ListAbsentFields()
 		for _, m := range d.monitors {
-			if h.priorities[m.measureIndex] < m.minQuantum || !m.Filter.Matches(&h.sample) {
+			if h.priorities[m.measureIndex] < m.minQuantum {
+				continue
+			}
+			if absentFields&m.fields != 0 {
+				m.countCandidate(h, absentFields)
+			}
+			if !m.Filter.Matches(&h.sample) {
 				continue
 			}
 			wasActive := m.isActive
@@ -178,13 +185,13 @@ func (d *Detector) TakeTables(measurement *sketch.Measurement) *querypb.Standing
 	d.reportMutex.Lock()
 	defer d.reportMutex.Unlock()
 	d.mutex.Lock()
-	tables := make([]counter, len(d.monitors))
+	tables := make([]epochTable, len(d.monitors))
 	hasTable, isWhole := false, measurement.Missing == "" && d.configuredAt.Before(measurement.Epoch.Start())
 	for index, m := range d.monitors {
 		if m.TableQuantum > 0 {
 			table := m.findTable(measurement.Epoch)
 			hasTable, isWhole = true, isWhole && !table.isIncomplete
-			tables[index] = table.counter
+			tables[index] = *table
 			table.counts, table.isIncomplete = nil, true
 		}
 	}

@@ -170,3 +170,31 @@ func TestRiseContinuesWhenItsBaselineIsRaised(t *testing.T) {
 		}
 	}
 }
+
+// testcapture-1: the copies of 40 packets to port 443 lack the flags, and those of 5 more lack the ports too.
+func TestTableAllowsOnlyForCutOffSamplesThatMayMatch(t *testing.T) {
+	for expected, texts := range map[uint64]map[traffic.Dimension]string{
+		0:  {traffic.SrcPrefix: "192.0.2.0/24", traffic.TCPFlags: "syn"},
+		5:  {traffic.DstPort: "80", traffic.TCPFlags: "syn"},
+		45: {traffic.DstPort: "443", traffic.TCPFlags: "syn"},
+	} {
+		filter, err := traffic.ParseFilter(texts, nil)
+		testkit.RequireNoError(t, err)
+		e := newEdge(t, standing.Query{Dimension: traffic.SrcPrefix, Filter: filter, TableQuantum: 1})
+		e.tap.Reset(e.Detector, firstEpoch, 1, nil, 1)
+		for port, count := range map[uint32]uint32{traffic.EncodePort(443): 40, traffic.None: 5} {
+			if e.tap.Select(count, 100) {
+				e.tap.Add(traffic.Sample{DstPort: port, Protocol: traffic.EncodeOctet(traffic.ProtocolTCP), Count: count, Bytes: 100}, detector.Origin{})
+			}
+		}
+		e.tap.Flush(0)
+		report := e.TakeTables(&sketch.Measurement{Epoch: firstEpoch, Probability: 1, Totals: sketch.Totals{ExporterRate: 1, CutOffSamples: [4]uint64{50, 0, 5}}})
+		var bounds *querypb.StandingBounds
+		for _, count := range report.GetCounts() {
+			bounds = count.GetBounds()
+		}
+		if report == nil || bounds.GetLoss() != expected || bounds.GetCutOff() != expected {
+			t.Errorf("the filter %v gives %v, expected an allowance of %d", texts, report, expected)
+		}
+	}
+}

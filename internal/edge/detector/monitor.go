@@ -61,6 +61,8 @@ type epochTable struct {
 	// newestEpoch is the latest that this table has held.
 	epoch, newestEpoch traffic.Epoch
 	isIncomplete       bool
+	// candidateCount estimates the traffic that lacks a field of the query, and meets the conditions on its other fields.
+	candidateCount float64
 }
 
 func newMonitor(query standing.Query, capacity int, seed uint64) *monitor {
@@ -123,6 +125,13 @@ func (m *monitor) countHit(h *hit) (isRisen bool) {
 	return true
 }
 
+// countCandidate adds a hit that lacks absentFields to its table's candidateCount, if it may match the filter.
+func (m *monitor) countCandidate(h *hit, absentFields traffic.FieldSet) {
+	if quantum := m.TableQuantum / tableHitCount; m.TableQuantum > 0 && h.priorities[m.measureIndex] >= quantum && m.Filter.MayMatch(&h.sample, absentFields) {
+		m.findTable(h.epoch).candidateCount += max(h.weights[m.measureIndex], quantum)
+	}
+}
+
 // separateKey gives the key of h a copy of its shared bucket, unless too many large keys have their own.
 func (m *monitor) separateKey(hash uint64, shared bucket, h *hit) {
 	if len(m.keyBuckets) >= maxKeyBucketCount && m.prunedEpoch != h.epoch {
@@ -142,7 +151,7 @@ func (m *monitor) findTable(epoch traffic.Epoch) *epochTable {
 		if newestEpoch-epoch > maxSealDelay {
 			newestEpoch = epoch
 		}
-		*table = epochTable{counter{quantum: m.TableQuantum / tableHitCount}, epoch, newestEpoch, epoch <= table.newestEpoch}
+		*table = epochTable{counter{quantum: m.TableQuantum / tableHitCount}, epoch, newestEpoch, epoch <= table.newestEpoch, 0}
 	}
 	return table
 }
@@ -184,7 +193,7 @@ func (m *monitor) selectRises(rises counter, now int64, random *rand.Rand) (coun
 }
 
 // encodeTable returns the rounded counts of table, and its bounds unless they are the default.
-func (m *monitor) encodeTable(table counter, measurement *sketch.Measurement, random *rand.Rand) (counts []*querypb.StandingCount) {
+func (m *monitor) encodeTable(table epochTable, measurement *sketch.Measurement, random *rand.Rand) (counts []*querypb.StandingCount) {
 	table.round(m.TableQuantum, new(sampler.Random(random.Uint64())))
 	for key, estimate := range table.counts {
 		counts = append(counts, m.EncodeCount(key.tuple, estimate, random.Float64()))
@@ -202,6 +211,11 @@ func (m *monitor) encodeTable(table counter, measurement *sketch.Measurement, ra
 	if bounds.Loss = uint64(math.Ceil(lost + sampleWeight*float64(lostSamples))); lostSamples > 0 {
 		bounds.LossDispersion = uint64(math.Ceil(sampleWeight))
 		bounds.Undecided = uint64(sampleWeight * float64(lostSamples-measurement.CountLostSamples(false)))
+	}
+	if cutOff := min(sampleWeight*float64(measurement.CountCutOffSamples(m.fields)), table.candidateCount); cutOff > 0 {
+		bounds.CutOff = uint64(math.Ceil(cutOff))
+		bounds.Loss += bounds.CutOff
+		bounds.LossDispersion = uint64(math.Ceil(max(sampleWeight, m.TableQuantum/tableHitCount)))
 	}
 	if bounds.Weight+bounds.Loss+bounds.Excess > 0 {
 		counts = append(counts, &querypb.StandingCount{RuleIndex: uint32(m.RuleIndex), Bounds: bounds})

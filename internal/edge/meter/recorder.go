@@ -3,6 +3,7 @@ package meter
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/rivermark/sketchmon/internal/edge/detector"
 	"github.com/rivermark/sketchmon/internal/edge/packet"
@@ -117,6 +118,18 @@ func (r *Recorder) AddHeader(header *packet.Header, count uint32, bytes uint64) 
 	}
 	if r.batch.Append(header.SrcPrefix, traffic.None, header.DstPort, count, bytes) {
 		r.flush()
+	}
+}
+
+// AddCutOff notes that sampleCount of the samples for AddHeader have a header that IsCutOff.
+// They are loss only if their addresses are unknown, since they may then belong to any key.
+func (r *Recorder) AddCutOff(header *packet.Header, sampleCount uint64) {
+	var sample traffic.Sample
+	header.CopyFields(&sample)
+	if index := slices.Index(traffic.CutOffSets[:], sample.ListAbsentFields()); index < 0 || header.LacksAddresses() {
+		r.LostSamples += sampleCount
+	} else {
+		r.CutOffSamples[index] += sampleCount
 	}
 }
 

@@ -21,6 +21,7 @@ func TestEveryCaptureThatLacksAFieldIsCutOff(t *testing.T) {
 		}
 	}
 	for name, test := range cases {
+		var partialSamples []traffic.Sample
 		parseFrame := func(frame []byte) (_ traffic.Sample, isCutOff bool) {
 			var header packet.Header
 			header.Parse(test.linkType, frame)
@@ -30,12 +31,22 @@ func TestEveryCaptureThatLacksAFieldIsCutOff(t *testing.T) {
 			}
 			var sample traffic.Sample
 			header.CopyFields(&sample)
-			return sample, header.IsCutOff(len(frame), frameBytes)
+			if sample.Count, isCutOff = 1, header.IsCutOff(len(frame), frameBytes); isCutOff && !header.LacksAddresses() {
+				partialSamples = append(partialSamples, sample)
+			}
+			return sample, isCutOff
 		}
 		expected, _ := parseFrame(test.frame)
 		for length := range test.frame {
 			if actual, isCutOff := parseFrame(test.frame[:length:length]); actual != expected && !isCutOff {
 				t.Errorf("%s: the first %d bytes give %+v instead of %+v, and are not cut off", name, length, actual, expected)
+			}
+		}
+		for _, sample := range partialSamples {
+			for _, field := range traffic.Fields() {
+				if field.Read(&sample) != field.Read(&expected) && !sample.ListAbsentFields().Contains(field.ID) {
+					t.Errorf("%s: %+v has another %s than %+v, and does not list that field as absent", name, sample, field.Name, expected)
+				}
 			}
 		}
 		if _, isCutOff := parseFrame(append(test.frame, make([]byte, 64)...)); isCutOff {

@@ -24,6 +24,8 @@ const (
 	// truncatedPayload is an IP payload without ports, which holds fields only if it is a balancer's tunnel.
 	truncatedPayload truncation = iota + 1
 	truncatedField
+	// truncatedTunnel is a packet of a balancer that may hold an inner IP header.
+	truncatedTunnel
 )
 
 // Header holds a frame's key fields. A field that the frame lacks, or that was cut
@@ -46,11 +48,16 @@ type Header struct {
 }
 
 // IsCutOff reports whether h, parsed from the first capturedBytes of a frame of frameBytes, may lack a field or
-// a balancer's inner packet for that reason. Such a sample may belong to other keys, so it is also loss.
+// a balancer's inner packet for that reason. Such a sample may belong to other keys.
 func (h *Header) IsCutOff(capturedBytes, frameBytes int) bool {
 	// These may be a frame check sequence or a VLAN tag. At least as many bytes follow the last field of a valid packet.
 	const toleranceBytes = 4
-	return h.truncation == truncatedField && frameBytes-capturedBytes > toleranceBytes
+	return h.truncation >= truncatedField && frameBytes-capturedBytes > toleranceBytes
+}
+
+// LacksAddresses reports whether even the addresses of a header that IsCutOff are unknown.
+func (h *Header) LacksAddresses() bool {
+	return h.Destination.Family == 0 || h.truncation == truncatedTunnel
 }
 
 // Sample returns the sample of count packets with this header and the given total length. It has no customer.

@@ -46,6 +46,11 @@ func NewBalancers(prefixes []netip.Prefix) (*Balancers, error) {
 	return b, nil
 }
 
+// Contains reports whether address is that of a balancer.
+func (b *Balancers) Contains(address netip.Addr) bool {
+	return b != nil && b.prefixes.Contains(address)
+}
+
 // EnterTunnel replaces h, which Parse has filled from frame, with the fields of the packet
 // inside an IP-in-IP, GRE, FOU, GUE, VXLAN or Geneve tunnel. It does so only if the frame's remote
 // address is one of balancers: its source, or its destination on Egress. It enters one
@@ -58,8 +63,8 @@ func (h *Header) EnterTunnel(frame []byte, balancers *Balancers, direction traff
 
 func (h *Header) enterTunnel(frame []byte, balancers *Balancers, direction traffic.Direction) {
 	if h.transportOffset == 0 {
-		if h.truncation == truncatedPayload && isTunnelProtocol(h.Protocol) && balancers.prefixes.Contains(h.readRemoteAddress(frame, direction)) {
-			h.truncation = truncatedField
+		if h.truncation != 0 && h.Destination.Family != 0 && mayBeTunnel(h.Protocol) && balancers.prefixes.Contains(h.readRemoteAddress(frame, direction)) {
+			h.truncation = truncatedTunnel
 		}
 		return
 	}
@@ -79,14 +84,15 @@ func (h *Header) enterTunnel(frame []byte, balancers *Balancers, direction traff
 	if inner.Destination.Family == 0 && inner.truncation != truncatedField || !balancers.prefixes.Contains(h.readRemoteAddress(frame, direction)) {
 		return
 	}
-	if h.truncation = truncatedField; inner.Destination.Family != 0 {
+	if h.truncation = truncatedTunnel; inner.Destination.Family != 0 {
 		*h = inner
 	}
 }
 
-// isTunnelProtocol reports whether a value of Header.Protocol is that of a tunnel without ports.
-func isTunnelProtocol(encoded uint16) bool {
-	return encoded == traffic.EncodeOctet(protocolIPv4) || encoded == traffic.EncodeOctet(protocolIPv6) || encoded == traffic.EncodeOctet(traffic.ProtocolGRE)
+// mayBeTunnel reports whether a value of Header.Protocol is unknown, or can be that of a tunnel.
+func mayBeTunnel(encoded uint16) bool {
+	protocol := uint8(encoded - 1)
+	return encoded == traffic.None || protocol == protocolIPv4 || protocol == protocolIPv6 || protocol == traffic.ProtocolGRE || protocol == traffic.ProtocolUDP
 }
 
 func (h *Header) locateRemoteAddress(direction traffic.Direction) (offset, length int) {

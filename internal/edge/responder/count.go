@@ -4,6 +4,7 @@ import (
 	"math"
 	"math/bits"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/rivermark/sketchmon/internal/edge/samples"
 	"github.com/rivermark/sketchmon/internal/stats/pull"
@@ -79,6 +80,9 @@ func measureEpochs(epochs []*samples.Epoch, query *pull.Query, byteLimit int, ra
 	base := sketch.Measurement{Epoch: query.Last(), Direction: query.Direction}
 	matchSample := query.NewMatcher()
 	var lostSamples, ambiguousSamples float64
+	// The cut-off samples that may match are at most all of them, and at most the matching samples that lack the same fields.
+	var cutOffSamples, candidateCounts [len(traffic.CutOffSets)]float64
+	fields := query.ListFields()
 	var selected [1]traffic.Sample
 	for index, epoch := range epochs {
 		if epoch == nil {
@@ -87,7 +91,16 @@ func measureEpochs(epochs []*samples.Epoch, query *pull.Query, byteLimit int, ra
 		base.AddTotals(sketch.Measurement{Totals: epoch.Totals})
 		lostSamples += float64(epoch.Totals.CountLostSamples(false)) * (probability / epoch.Probability)
 		ambiguousSamples += float64(epoch.Totals.AmbiguousSamples) * (probability / epoch.Probability)
+		for set, sampleCount := range epoch.Totals.CutOffSamples {
+			cutOffSamples[set] += float64(sampleCount) * (probability / epoch.Probability)
+		}
+		readsCutOffField := epoch.Totals.CountCutOffSamples(fields) > 0
 		for sample := range epoch.DrawSamples(probability, random.Uint64()) {
+			if readsCutOffField {
+				if absentFields := sample.ListAbsentFields(); absentFields != 0 && query.MayMatch(sample, absentFields) {
+					candidateCounts[slices.Index(traffic.CutOffSets[:], absentFields)]++
+				}
+			}
 			keyIndex, isMatch := matchSample(sample)
 			if !isMatch {
 				continue
@@ -100,5 +113,8 @@ func measureEpochs(epochs []*samples.Epoch, query *pull.Query, byteLimit int, ra
 	}
 	base.AmbiguousSamples = uint64(math.Ceil(ambiguousSamples))
 	base.LostSamples = uint64(math.Ceil(lostSamples)) + base.AmbiguousSamples
+	for set, sampleCount := range cutOffSamples {
+		base.CutOffSamples[set] = uint64(min(math.Ceil(sampleCount), candidateCounts[set]))
+	}
 	return counter.Measure(base)
 }

@@ -104,3 +104,41 @@ func TestThinnedRangeKeepsItsLossBesideAmbiguity(t *testing.T) {
 		t.Errorf("the totals are %+v, expected a loss", sealed.Totals)
 	}
 }
+
+// testcapture-1: the copies of 30 UDP packets of customer 1 lack the ports. 9 later fragments of customer 1 have none either.
+func TestPullAllowsOnlyForCutOffSamplesThatMayMatch(t *testing.T) {
+	memory, err := samples.NewMemory(samples.Config{}, 1, 1)
+	testkit.RequireNoError(t, err)
+	var recorder meter.Recorder
+	recorder.Reset(meter.Settings{Probability: 1, Schema: (&pull.Query{Dimension: traffic.DstPort}).Schema(), Samples: memory}, 1)
+	recorder.PacketCount, recorder.CutOffSamples[1] = 39, 30
+	for range 39 {
+		recorder.Add(traffic.Sample{Customer: 1, Protocol: traffic.EncodeOctet(traffic.ProtocolUDP), Count: 1, Bytes: 400})
+	}
+	memory.Commit(recorder.Measure(), 1)
+	newCondition := func(field traffic.Dimension, value uint64) traffic.Condition {
+		return traffic.Condition{Field: field.Fields()[0], Values: traffic.ValueRange{First: traffic.Value{Low: value}, Last: traffic.Value{Low: value}}}
+	}
+	for name, test := range map[string]struct {
+		filter   traffic.Filter
+		expected float64
+	}{
+		"no filter":        {nil, 0},
+		"port":             {traffic.Filter{newCondition(traffic.SrcPort, 54)}, 30},
+		"flags":            {traffic.Filter{newCondition(traffic.TCPFlags, 3)}, 0},
+		"another protocol": {traffic.Filter{newCondition(traffic.Protocol, 7), newCondition(traffic.SrcPort, 54)}, 0},
+	} {
+		if actual := pullFromMemory(t, memory, test.filter, 1000).Lookup(traffic.KeyRange{}, traffic.Packets).Scope.Loss.Value; actual != test.expected {
+			t.Errorf("%s: the allowance is %g, expected %g", name, actual, test.expected)
+		}
+	}
+	for customer, expected := range map[uint32]uint64{1: 30, 2: 0} {
+		key := traffic.Key{Group: customer, Value: 444}
+		query := &pull.Query{EpochCount: 1, Dimension: traffic.CustomerDstPort, Keys: []traffic.KeyRange{{First: key, Last: key}}}
+		reply, _ := Count(memory, 1, query, &querypb.PullRequest{ByteLimit: 1000}, rand.New(rand.NewPCG(1, 1)))
+		sealed, err := summary.Decode(reply.GetSummary())
+		if testkit.RequireNoError(t, err); sealed.CutOffSamples[1] != expected {
+			t.Errorf("a key of customer %d gives the totals %+v, expected %d cut-off samples", customer, sealed.Totals, expected)
+		}
+	}
+}

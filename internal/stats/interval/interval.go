@@ -68,6 +68,8 @@ type Scope struct {
 	Loss Estimate
 	// Undecided is a part of Loss that only the customers of shared addresses can own. It may be understated.
 	Undecided Estimate
+	// CutOff is another part of Loss: counted packets whose copies lack a field that is read. It may be understated.
+	CutOff Estimate
 	// Excess bounds what was counted and was not on the wire, all of which may have belonged to any one key.
 	Excess float64
 	// SplitLoss and SplitExcess are the parts of Loss and Excess from source prefixes that span several geolocation records.
@@ -108,6 +110,7 @@ func (s Scope) Add(other Scope) Scope {
 		IsVarianceOverstated: s.IsVarianceOverstated || other.IsVarianceOverstated,
 		Loss:                 s.Loss.Add(other.Loss),
 		Undecided:            s.Undecided.Add(other.Undecided),
+		CutOff:               s.CutOff.Add(other.CutOff),
 		Excess:               s.Excess + other.Excess,
 		SplitLoss:            s.SplitLoss.Add(other.SplitLoss),
 		SplitExcess:          s.SplitExcess + other.SplitExcess,
@@ -120,6 +123,18 @@ func (s Scope) Add(other Scope) Scope {
 // ExcludeUndecided returns the parameters of a key that can own no part of Undecided.
 func (s Scope) ExcludeUndecided() Scope {
 	s.Loss, s.Undecided = s.Loss.subtractPart(s.Undecided), Estimate{}
+	return s
+}
+
+// LimitCutOff returns the parameters of a key that can own only those packets of CutOff that another key of the
+// same table has counted. holder is that key's estimate, and holderScope its parameters.
+func (s Scope) LimitCutOff(holder Estimate, holderScope Scope) Scope {
+	if holder.Value = max(holder.Value, 0); holder.Value >= s.CutOff.Value {
+		return s
+	}
+	s.Loss, s.CutOff = s.Loss.subtractPart(s.CutOff).Add(holder), holder
+	s.Weight = max(s.Weight, holderScope.Weight, holderScope.UnsampledWeight)
+	s.Collision += holderScope.Collision
 	return s
 }
 

@@ -152,6 +152,17 @@ func (q *Query) NewMatcher() func(*traffic.Sample) (keyIndex int, isMatch bool) 
 	}
 }
 
+// MayMatch reports whether the query could count sample with other values in unknownFields, which lack the customer.
+func (q *Query) MayMatch(sample *traffic.Sample, unknownFields traffic.FieldSet) bool {
+	if len(q.Keys) > 0 && q.Dimension == traffic.CustomerDstPort {
+		index, _ := slices.BinarySearchFunc(q.Keys, traffic.Key{Group: sample.Customer}, func(keys traffic.KeyRange, key traffic.Key) int { return keys.Last.Compare(key) })
+		if index == len(q.Keys) || q.Keys[index].First.Group > sample.Customer {
+			return false
+		}
+	}
+	return q.Filter.MayMatch(sample, unknownFields)
+}
+
 // Encode returns a querypb.PullQuery. Equal queries have equal encodings.
 func (q *Query) Encode() []byte {
 	message := &querypb.PullQuery{

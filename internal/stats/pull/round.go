@@ -227,7 +227,7 @@ func (e *edgeState) acceptReply(query *Query, reply *querypb.PullReply) {
 	sealed, err := summary.Decode(reply.GetSummary())
 	if err == nil && digest == reply.GetDigest() && sealed.Edge == e.ID && sealed.Epoch == query.Last() &&
 		sealed.Direction == query.Direction && sealed.Missing == "" && sealed.FindTable(schema, schema.Dimensions[0]) != nil {
-		sealed.HasCustomerFilter = query.ListFields().Contains(traffic.Customer)
+		sealed.FilterFields = query.ListFields()
 		e.summary = sealed
 		return
 	}

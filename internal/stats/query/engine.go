@@ -117,6 +117,7 @@ func (e *Engine) answerPlan(ctx context.Context, p *plan, request *Request) (_ *
 	}
 	for _, reply := range listReplies(parts) {
 		answer.Revision += reply.Revision
+		answer.CutOff += reply.CutOff
 		answer.Total += reply.Total
 		answer.IsRounded = answer.IsRounded || reply.IsRounded
 	}

@@ -135,6 +135,8 @@ type Answer struct {
 	Regions []RegionAnswer `json:"regions,omitempty"`
 	// Rows has the estimate and the interval parameters of each of Results, if Request.IncludesRows is set.
 	Rows []aggregate.Row `json:"-"`
+	// CutOff is the sum of ShardReply.CutOff.
+	CutOff float64 `json:"-"`
 	// IsRounded is set if a shard's reply has it.
 	IsRounded bool `json:"-"`
 }

@@ -66,6 +66,8 @@ type ShardReply struct {
 	IsRounded bool
 	// Total is the sum over all keys.
 	Total float64
+	// CutOff estimates the counted traffic that may belong to a selected key, because its copies lack a field that is read.
+	CutOff float64
 	// Ranking has a row for each of ShardRequest.Keys, or else is the result of aggregate.Table.Rank.
 	Ranking aggregate.Ranking
 	// Regions has a reply for each region, without Coverage.Missing, if ShardRequest.SplitByRegion is set.
@@ -150,11 +152,16 @@ func (s LocalShard) queryScope(request *ShardRequest, scope aggregate.Scope) (*S
 	table := request.deriveTable(view.Table)
 	if len(request.Keys) == 0 {
 		reply.Ranking = table.Rank(request.Selection, request.Measure, request.Limit, request.MinValue)
-		return reply, nil
+	} else {
+		reply.Ranking.Rows = make([]aggregate.Row, len(request.Keys))
+		for i, keys := range request.Keys {
+			reply.Ranking.Rows[i] = table.Lookup(keys, request.Measure)
+		}
 	}
-	reply.Ranking.Rows = make([]aggregate.Row, len(request.Keys))
-	for i, keys := range request.Keys {
-		reply.Ranking.Rows[i] = table.Lookup(keys, request.Measure)
+	reply.CutOff = view.Scopes.Select(request.Measure).CutOff.Value
+	// The tables of other sources may lack keys.
+	if merged, isMerged := s.Source.(MergedEpoch); isMerged && reply.CutOff > 0 && request.Dimension == traffic.CustomerDstPort {
+		return reply, merged.narrowCutOff(reply, scope)
 	}
 	return reply, nil
 }

@@ -23,6 +23,9 @@ type Totals struct {
 	// AmbiguousPackets and AmbiguousSamples are the parts of those two that are no loss, and only widen the bounds: the
 	// further segments that a counted buffer may have had, and counted samples that may belong to another customer.
 	AmbiguousPackets, AmbiguousSamples uint64
+	// CutOffSamples were counted from a copy that lacks the fields at the same index of traffic.CutOffSets. They
+	// are no part of LostSamples, and widen only the bounds of a count that reads one of those fields.
+	CutOffSamples [len(traffic.CutOffSets)]uint64
 	// ExcessPackets and ExcessBytes bound the part of PacketCount and ByteCount that was not on the
 	// wire: packets that were dropped after they were counted, or that were counted twice.
 	ExcessPackets, ExcessBytes uint64
@@ -46,6 +49,26 @@ func (t *Totals) CountLostSamples(readsCustomers bool) uint64 {
 		return t.LostSamples
 	}
 	return t.LostSamples - t.AmbiguousSamples
+}
+
+// CountCutOffSamples returns the CutOffSamples that lack any of fields.
+func (t *Totals) CountCutOffSamples(fields traffic.FieldSet) (sampleCount uint64) {
+	for index, absentFields := range traffic.CutOffSets {
+		if absentFields&fields != 0 {
+			sampleCount += t.CutOffSamples[index]
+		}
+	}
+	return sampleCount
+}
+
+// HasCutOffSamples reports whether any of CutOffSamples is positive.
+func (t *Totals) HasCutOffSamples() bool { return t.CutOffSamples != Totals{}.CutOffSamples }
+
+// ConvertAmbiguityToLoss makes t valid for a coordinator that accepts neither ambiguous nor cut-off samples.
+func (t *Totals) ConvertAmbiguityToLoss() {
+	t.LostSamples += t.CountCutOffSamples(^traffic.FieldSet(0))
+	t.AmbiguousPackets, t.AmbiguousSamples = 0, 0
+	clear(t.CutOffSamples[:])
 }
 
 // BoundLostBytes returns the most that LostPackets add. A further segment of a counted buffer adds only its headers.
@@ -84,6 +107,9 @@ func (m *Measurement) AddTotals(other Measurement) {
 	m.LostSamples += other.LostSamples
 	m.AmbiguousPackets += other.AmbiguousPackets
 	m.AmbiguousSamples += other.AmbiguousSamples
+	for index, sampleCount := range other.CutOffSamples {
+		m.CutOffSamples[index] += sampleCount
+	}
 	m.ExcessPackets += other.ExcessPackets
 	m.ExcessBytes += other.ExcessBytes
 	m.ExporterRate = max(m.ExporterRate, other.ExporterRate)

@@ -52,6 +52,7 @@ func (t *edgeTables) addCount(edge traffic.EdgeID, dimension traffic.Dimension, 
 			Weight:    float64(bounds.GetWeight()),
 			Loss:      decodeEstimate(bounds.GetLoss(), bounds.GetLossDispersion()),
 			Undecided: decodeEstimate(bounds.GetUndecided(), bounds.GetLossDispersion()),
+			CutOff:    decodeEstimate(bounds.GetCutOff(), bounds.GetLossDispersion()),
 			Excess:    float64(bounds.GetExcess()),
 		})
 		return

@@ -27,8 +27,9 @@ const (
 	flagKeyList
 	// flagExcess is refused by a coordinator that has not announced ingestpb.Configuration.AcceptsExcess.
 	flagExcess
-	// flagAmbiguity is likewise refused without AcceptsAmbiguity.
+	// flagAmbiguity and flagCutOff are likewise refused without AcceptsAmbiguity.
 	flagAmbiguity
+	flagCutOff
 	flagLimit
 )
 
@@ -60,6 +61,7 @@ func (h *Header) appendDirection(data []byte) []byte {
 	setFlag(flagMissing, h.Missing != "")
 	setFlag(flagLoss, h.LostPackets != 0 || h.LostSamples != 0)
 	setFlag(flagAmbiguity, h.AmbiguousPackets != 0 || h.AmbiguousSamples != 0)
+	setFlag(flagCutOff, h.HasCutOffSamples())
 	setFlag(flagCustomerMap, h.CustomerMapDigest != 0)
 	setFlag(flagKeyList, h.KeyList.Digest != 0)
 	setFlag(flagExcess, h.ExcessPackets != 0 && h.Missing == "")
@@ -72,6 +74,9 @@ func (h *Header) appendDirection(data []byte) []byte {
 	}
 	if flags&flagAmbiguity != 0 {
 		data = appendUvarints(data, h.AmbiguousPackets, h.AmbiguousSamples)
+	}
+	if flags&flagCutOff != 0 {
+		data = appendUvarints(data, h.CutOffSamples[:]...)
 	}
 	if flags&flagMissing != 0 {
 		return appendSection(data, []byte(h.Missing))
@@ -140,6 +145,11 @@ func readDirection(r *reader, h Header) Header {
 	if flags&flagAmbiguity != 0 {
 		h.AmbiguousPackets = r.readUvarint("ambiguous packets", 0, h.LostPackets)
 		h.AmbiguousSamples = r.readUvarint("ambiguous samples", 0, h.LostSamples)
+	}
+	if flags&flagCutOff != 0 {
+		for index := range h.CutOffSamples {
+			h.CutOffSamples[index] = r.readUvarint("cut-off samples", 0, maxTotal)
+		}
 	}
 	if flags&flagMissing != 0 {
 		// Any identifier is accepted, so that a newer edge can state a new reason.

@@ -43,8 +43,8 @@ type Header struct {
 	KeyList           ListReference
 	// MinSampledBytes and MaxSampledBytes bound the length of every sampled packet.
 	MinSampledBytes, MaxSampledBytes uint32
-	// HasCustomerFilter is not encoded. It is set on the reply to a pull that reads customers, whose table may lack their field.
-	HasCustomerFilter bool
+	// FilterFields is not encoded. On the reply to a pull, it has the fields that the pull reads, which its table may lack.
+	FilterFields traffic.FieldSet
 }
 
 // Summary is one direction of a parsed summary. Parse and Decode return the first one that
@@ -120,7 +120,11 @@ func (h *Header) SampleWeight() float64 { return h.computeCountWeight() * float6
 // table's dimension and its Weight or UnroundedWeight.
 func (h *Header) ComputeScope(measure traffic.Measure, dimension traffic.Dimension, packetWeight float64) interval.Scope {
 	sampleWeight := h.SampleWeight()
-	lostSamples := h.CountLostSamples(h.AmbiguousSamples > 0 && (h.HasCustomerFilter || dimension.HasCustomer()))
+	var fields traffic.FieldSet
+	if h.AmbiguousSamples > 0 || h.HasCutOffSamples() {
+		fields = h.FilterFields | traffic.Filter{}.ListFields(dimension)
+	}
+	lostSamples := h.CountLostSamples(fields.Contains(traffic.Customer))
 	size, lost := 1.0, float64(h.LostPackets)
 	total, excess := h.PacketCount, h.ExcessPackets
 	isInexact := h.IsPacketCountEstimated
@@ -136,9 +140,11 @@ func (h *Header) ComputeScope(measure traffic.Measure, dimension traffic.Dimensi
 		count := float64(sampleCount)
 		return interval.Estimate{Value: count * float64(h.ExporterRate) / h.Probability * size, Variance: count * sampleWeight * (sampleWeight - 1) * size * size}
 	}
+	cutOff := estimateSamples(h.CountCutOffSamples(fields))
 	return interval.Scope{
 		Weight:         packetWeight * size,
-		Loss:           estimateSamples(lostSamples).Add(interval.Estimate{Value: lost}),
+		Loss:           estimateSamples(lostSamples).Add(interval.Estimate{Value: lost}).Add(cutOff),
+		CutOff:         cutOff,
 		Undecided:      estimateSamples(lostSamples - h.CountLostSamples(false)),
 		Excess:         float64(excess),
 		Total:          float64(total),

@@ -89,7 +89,7 @@ func (c *consumer) drain() {
 		header.Orient(s.frame, recorder.Settings().Balancers, c.direction)
 		// fullBytes is that of an earlier buffer if this one has no further segments.
 		if header.IsCutOff(len(s.frame), int(cmp.Or(s.lastBytes, s.fullBytes))) {
-			recorder.LostSamples += uint64(s.fullCount + min(s.lastBytes, 1))
+			recorder.AddCutOff(&header, uint64(s.fullCount+min(s.lastBytes, 1)))
 		}
 		// Each segment is a sample of its own, so that the count sketch draws its rows independently.
 		for index := range s.fullCount {

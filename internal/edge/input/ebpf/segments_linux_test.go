@@ -116,12 +116,12 @@ func TestJumboOptionOfBigTCPIsInNoSegment(t *testing.T) {
 }
 
 // testfeeds-2: 256 bytes of destination options put the ports beyond the snapshot.
-func TestFieldsBeyondTheSnapshotAreLostSamples(t *testing.T) {
+func TestFieldsBeyondTheSnapshotAreCutOffSamples(t *testing.T) {
 	f := newFixture(t, Config{Interface: receiverName})
 	ip, etherType := inputtest.NewIP("2001:db8::1", "2001:db8::2", layers.IPProtocolIPv6Destination)
 	options := append(gopacket.Payload{byte(layers.IPProtocolUDP), 31}, make([]byte, 254)...)
 	frame := inputtest.Serialize(inputtest.NewEthernet(etherType), ip, options, &layers.UDP{DstPort: 443})
-	if measurement := f.measure(1, func() { f.run(t, frame, 0, 3) }); measurement.PacketCount != 3 || measurement.LostSamples != 3 {
-		t.Errorf("totals are %+v, expected 3 packets that are also lost samples", measurement.Totals)
+	if measurement := f.measure(1, func() { f.run(t, frame, 0, 3) }); measurement.PacketCount != 3 || measurement.HasLoss() || measurement.CutOffSamples != [4]uint64{1: 3} {
+		t.Errorf("totals are %+v, expected 3 packets whose ports are cut off, and no loss", measurement.Totals)
 	}
 }

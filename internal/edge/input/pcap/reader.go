@@ -54,20 +54,25 @@ type Selector struct {
 	LocalPrefixes []netip.Prefix
 }
 
-func (s Selector) isSelected(f *Frame) bool {
+// matchFrame reports whether f has the selector's direction. That is unknown if its addresses are cut off.
+func (s Selector) matchFrame(f *Frame) (isSelected, isKnown bool) {
 	if len(s.LocalPrefixes) == 0 {
-		return true
+		return true, true
 	}
 	var header packet.Header
 	header.Parse(f.LinkType, f.Data)
 	isLocal := header.Destination.Family != 0 &&
 		slices.ContainsFunc(s.LocalPrefixes, func(prefix netip.Prefix) bool { return prefix.Contains(header.FindSource(f.Data)) })
-	return isLocal == (s.Direction == traffic.Egress)
+	return isLocal == (s.Direction == traffic.Egress), !header.LacksAddresses() || !header.IsCutOff(len(f.Data), int(f.Length))
 }
 
-// Record counts the frame in recorder as one packet, if selector chooses it.
+// Record counts the frame in recorder as one packet, if selector chooses it. A frame of unknown direction is loss.
 func (f *Frame) Record(recorder *meter.Recorder, selector Selector) {
-	if !selector.isSelected(f) {
+	if isSelected, isKnown := selector.matchFrame(f); !isKnown {
+		recorder.LostPackets++
+		recorder.MaxPacketBytes = max(recorder.MaxPacketBytes, f.Length)
+		return
+	} else if !isSelected {
 		return
 	}
 	recorder.PacketCount++
@@ -80,7 +85,7 @@ func (f *Frame) Record(recorder *meter.Recorder, selector Selector) {
 	header.Parse(f.LinkType, f.Data)
 	header.Orient(f.Data, recorder.Settings().Balancers, selector.Direction)
 	if header.IsCutOff(len(f.Data), int(f.Length)) {
-		recorder.LostSamples++
+		recorder.AddCutOff(&header, 1)
 	}
 	recorder.AddHeader(&header, 1, uint64(f.Length))
 }

@@ -65,6 +65,7 @@ func measure(config Config, datagrams ...[]byte) (meter.Measurement, error) {
 
 func TestDecodesEachSampleOnce(t *testing.T) {
 	ipv4Record := encodeElement(3, encodeWords(182, 6, 0xc0000201, 0xc6336401, 1234, 80, 0, 0))
+	udpRecord := encodeElement(3, encodeWords(182, 17, 0xc0000201, 0xc6336401, 1234, 80, 0, 0))
 	ipv6Record := encodeElement(4, encodeWords(182, 58), make([]byte, 32), encodeWords(0, 80, 0, 0))
 	newEthernetRecord := func(etherType uint32) []byte { return encodeElement(2, encodeWords(210, 0, 0, 0, 0, etherType)) }
 	rawRecord := encodeElement(1, encodeWords(1, 200, 4, 38), testFrame[:38])
@@ -83,7 +84,7 @@ func TestDecodesEachSampleOnce(t *testing.T) {
 		"stripped link header":     {[][]byte{withRecords(encodeElement(1, encodeWords(11, 200, 18, 28), testFrame[14:42]))}, portCounts{443: {Packets: 10, Bytes: 1960}}},
 		"length of the cut header": {[][]byte{withRecords(encodeElement(1, encodeWords(1, 132, 4, 128), testFrame[:128]))}, portCounts{443: {Packets: 10, Bytes: 1960}}},
 		"false IP length":          {[][]byte{withRecords(encodeElement(1, encodeWords(1, 64, 4, 60), testFrame[:60]))}, portCounts{443: {Packets: 10, Bytes: 600}}},
-		"cut before the ports":     {[][]byte{withRecords(encodeElement(1, encodeWords(1, 200, 4, 36), testFrame[:36]), ipv4Record)}, portCounts{80: {Packets: 10, Bytes: 1960}}},
+		"cut before the ports":     {[][]byte{withRecords(encodeElement(1, encodeWords(1, 200, 4, 36), testFrame[:36]), udpRecord)}, portCounts{80: {Packets: 10, Bytes: 1960}}},
 		"cut inside IP":            {[][]byte{withRecords(encodeElement(1, encodeWords(1, 200, 4, 20), testFrame[:20]), ipv4Record)}, portCounts{80: {Packets: 10, Bytes: 1960}}},
 		"raw ARP":                  {[][]byte{sample{Rate: 10, Frame: slices.Concat(testFrame[:12], []byte{8, 6}, make([]byte, 46))}.Encode()}, portCounts{-1: {Packets: 10, Bytes: 600}}},
 		"ARP":                      {[][]byte{withRecords(newEthernetRecord(0x0806))}, portCounts{-1: {Packets: 10, Bytes: 2060}}},
@@ -284,27 +285,36 @@ func BenchmarkRecord(b *testing.B) {
 	}
 }
 
-// testfeeds-2: such a sample counts under the fields that it has, and may belong to any other key.
-func TestCutOffFieldIsLoss(t *testing.T) {
+// testfeeds-2 and testcapture-1: such a sample counts under the fields that it has, and may have any value in the others.
+func TestCutOffFieldIsCountedAndIsNoLoss(t *testing.T) {
 	tcpFrame := buildTCPFrame(0, 100)
+	ports := binary.BigEndian.Uint32(tcpFrame[34:])
 	withHeader := func(header []byte, records ...[]byte) []byte {
 		raw := slices.Concat(encodeWords(1, 200, 4, uint32(len(header))), header)
 		return sample{Rate: 1000, Records: append(records, encodeElement(1, raw))}.Encode()
 	}
+	encodeRecord := func(source, protocol, port uint32) []byte {
+		return encodeElement(3, encodeWords(182, protocol, source, 0xc6336401, ports>>16, port, 2, 0))
+	}
 	for name, test := range map[string]struct {
-		sample       []byte
-		expectedPort int
-		expectedLoss uint64
+		sample         []byte
+		expectedPort   int
+		expectedCounts [4]uint64
 	}{
-		"padding is no port":   {withHeader(testFrame[:37]), -1, boundLoss(1)},
-		"flags":                {withHeader(tcpFrame[:47]), 443, boundLoss(1)},
-		"flags in a record":    {withHeader(tcpFrame[:47], encodeElement(3, encodeWords(182, 6, 0xc0000201, 0xc6336401, 50000, 443, 2, 0))), 443, 0},
-		"ends after the flags": {withHeader(tcpFrame[:48]), 443, 0},
+		"padding is no port":   {withHeader(testFrame[:37]), -1, [4]uint64{1: 1}},
+		"ports and flags":      {withHeader(tcpFrame[:37]), -1, [4]uint64{2: 1}},
+		"flags":                {withHeader(tcpFrame[:47]), 443, [4]uint64{1}},
+		"flags in a record":    {withHeader(tcpFrame[:47], encodeRecord(0xc0000201, 6, 443)), 443, [4]uint64{}},
+		"ends after the flags": {withHeader(tcpFrame[:48]), 443, [4]uint64{}},
+		// testcapture-2: each of these records describes another layer of a tunnel.
+		"record of another source":   {withHeader(tcpFrame[:47], encodeRecord(0x0a630001, 6, 443)), 443, [4]uint64{1}},
+		"record of another protocol": {withHeader(tcpFrame[:37], encodeRecord(0xc0000201, 17, 6081)), -1, [4]uint64{2: 1}},
+		"record of another port":     {withHeader(tcpFrame[:47], encodeRecord(0xc0000201, 6, 6081)), 443, [4]uint64{1}},
 	} {
 		measurement, err := measure(Config{}, buildDatagram(1, test.sample))
 		counts := inputtest.CountPorts(measurement)
-		if counts[test.expectedPort].Packets != 1000 || measurement.LostPackets != test.expectedLoss || errors.Is(err, ErrShortHeader) != (test.expectedLoss > 0) {
-			t.Errorf("%s: counts are %v with %d lost, %v, expected port %d and %d lost", name, counts, measurement.LostPackets, err, test.expectedPort, test.expectedLoss)
+		if counts[test.expectedPort].Packets != 1000 || measurement.HasLoss() || measurement.CutOffSamples != test.expectedCounts || errors.Is(err, ErrShortHeader) != measurement.HasCutOffSamples() {
+			t.Errorf("%s: counts are %v with %+v, %v, expected port %d and the cut-off samples %v", name, counts, measurement.Totals, err, test.expectedPort, test.expectedCounts)
 		}
 	}
 }

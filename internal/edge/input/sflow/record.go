@@ -87,10 +87,10 @@ func (r *packetRecords) describePacket(balancers *packet.Balancers, isEgress boo
 	p.header.Orient(frame, balancers, direction)
 	p.segment = p.header.FindSegment(frame)
 	p.frame = frame
-	// The agent's record has no ports for a later fragment, and may describe another layer of a tunnel.
+	// The agent's record has no ports for a later fragment.
 	lacksFlags := p.header.Protocol == traffic.EncodeOctet(traffic.ProtocolTCP) && p.header.TCPFlags == traffic.None
 	if (p.header.DstPort == traffic.None || lacksFlags) && r.ip.SrcPort|r.ip.DstPort != 0 {
-		if header := r.buildHeader(); p.header.Destination.Family == 0 || p.header.Destination == header.Destination {
+		if header := r.buildHeader(); p.header.Destination.Family == 0 || isSameLayer(&p.header, &header) && !r.mayDescribeTunnel(balancers) {
 			p.header = header
 			p.frame = nil
 		}
@@ -101,6 +101,19 @@ func (r *packetRecords) describePacket(balancers *packet.Balancers, isEgress boo
 		p.isCutOff = p.header.IsCutOff(len(frame), p.linkBytes-traffic.EthernetHeaderBytes)
 	}
 	return p, true
+}
+
+// isSameLayer reports whether an IP record agrees with each field of a parsed header. It may describe another layer of a tunnel.
+func isSameLayer(parsed, record *packet.Header) bool {
+	return parsed.SrcPrefix == record.SrcPrefix && parsed.Destination == record.Destination &&
+		(parsed.Protocol == traffic.None || parsed.Protocol == record.Protocol) &&
+		(parsed.DstPort == traffic.None || parsed.SrcPort == record.SrcPort && parsed.DstPort == record.DstPort)
+}
+
+// mayDescribeTunnel reports whether the oriented IP record is that of a balancer's UDP datagram.
+func (r *packetRecords) mayDescribeTunnel(balancers *packet.Balancers) bool {
+	remote, _ := netip.AddrFromSlice(r.ip.SrcIP)
+	return r.ip.Protocol == traffic.ProtocolUDP && balancers.Contains(remote)
 }
 
 func (r *packetRecords) parseRawHeader(frame []byte, maxFrameBytes int) (p sampledPacket, isUsable bool) {

@@ -162,13 +162,16 @@ func (r *sampleReader) countSample(s *source, sample *flowSample, hasDirection b
 	r.recorder.PacketCount += rate * uint64(lower)
 	if len(r.recorder.Select(1)) > 0 {
 		p.addSegments(r.recorder, sample.rate, lower, length, mtu)
-	}
-	if p.isCutOff {
-		r.loss.addSamples(lostSamples, 1, float64(packetCount))
-		// An error would end the analysis of a file.
-		if !r.IsVerbatim {
-			return packetCount, ErrShortHeader
+		if p.isCutOff && !p.header.LacksAddresses() {
+			r.recorder.AddCutOff(&p.header, 1) // ExporterRate includes the segments of a buffer.
 		}
+	}
+	if p.isCutOff && p.header.LacksAddresses() {
+		r.loss.addSamples(lostSamples, 1, float64(packetCount))
+	}
+	// An error would end the analysis of a file.
+	if p.isCutOff && !r.IsVerbatim {
+		return packetCount, ErrShortHeader
 	}
 	return packetCount, nil
 }
