@@ -17,6 +17,8 @@ import (
 type Backend interface {
 	// Query answers count and top. The caller does not modify the answer.
 	Query(ctx context.Context, request query.Request) (*query.Answer, error)
+	// ChooseDefaultEpoch returns the epoch of a query that names no time. It needs no edge and no shard.
+	ChooseDefaultEpoch() traffic.Epoch
 	// Series returns the counts of keys, or the total, over time.
 	Series(ctx context.Context, request SeriesRequest) (Series, error)
 	// Status reports what this node knows. It must return promptly without a quorum.

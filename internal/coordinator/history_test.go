@@ -170,6 +170,24 @@ func TestRangeCountsRemovedShardAndRegion(t *testing.T) {
 	}
 }
 
+// model-31128
+func TestRangeIsAnsweredWhileTheNewestEpochHasOnlyUnreachableEdges(t *testing.T) {
+	c := startCluster(t, 0, 1, 1)
+	node := c.nodes[0]
+	edge := node.enroll("fra-1", "ams-1")[0]
+	c.endEpoch(firstEpoch, midEpoch)
+	edge.connect(0).submit(edge.seal(firstEpoch, 10), accepted)
+	testkit.RequireNoError(t, node.client.RemoveEdges(t.Context(), []string{"fra-1"}))
+	c.endEpoch(firstEpoch+3, midEpoch)
+	c.nodes[1].stop()
+	if answer := node.queryRange(firstEpoch, firstEpoch, query.Request{Region: "fra"}); answer.Partial || answer.Results[0].Lower != 10 {
+		t.Errorf("the answer is %+v, expected a complete count of 10", answer)
+	}
+	if actual, expected := node.describeSeries(firstEpoch, firstEpoch, url.Values{"region": {"fra"}, "step": {"10s"}}), "10s: 10 false 1/1; "; actual != expected {
+		t.Errorf("the series is %q, expected %q", actual, expected)
+	}
+}
+
 // Just after a boundary, leaders defer their history.
 func TestRangeEndsInUnrecordedEpoch(t *testing.T) {
 	c := startCluster(t, 0, 1, 1)

@@ -144,6 +144,9 @@ func (b *Backend) Query(ctx context.Context, request query.Request) (*query.Answ
 	return answer, nil
 }
 
+// ChooseDefaultEpoch implements api.Backend.
+func (b *Backend) ChooseDefaultEpoch() traffic.Epoch { return b.loadCondition().NewestEpoch }
+
 // Series implements api.Backend.
 func (b *Backend) Series(ctx context.Context, request api.SeriesRequest) (api.Series, error) {
 	series, err := b.Simulation.Series(ctx, request)

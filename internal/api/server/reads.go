@@ -52,7 +52,7 @@ func (s *server) resolveRequest(ctx context.Context, parameters url.Values) (que
 	if request.Epoch != nil || !parameters.Has("start") {
 		return request, newBadRequest("a range needs start, and excludes epoch")
 	}
-	request.Start, request.End, _, err = s.resolveRange(ctx, parameters)
+	request.Start, request.End, _, err = s.resolveRange(parameters)
 	return request, err
 }
 
@@ -62,10 +62,7 @@ func (s *server) resolveMoment(ctx context.Context, request query.Request, param
 	if request.Epoch != nil || parameters.Has("start") || parameters.Has("end") {
 		return request, newBadRequest("at excludes epoch, start and end")
 	}
-	newest, err := s.fetchNewestEpoch(ctx)
-	if err != nil {
-		return request, err
-	}
+	newest := s.Backend.ChooseDefaultEpoch()
 	moment, err := parseTime("at", parameters.Get("at"), newest.End().Add(-time.Nanosecond))
 	if err != nil {
 		return request, err
@@ -81,27 +78,14 @@ func (s *server) resolveMoment(ctx context.Context, request query.Request, param
 
 // resolveRange parses start and end. Ages count back from now, the end of the newest epoch,
 // so they depend on no client's clock and also work in a simulation's virtual time.
-func (s *server) resolveRange(ctx context.Context, parameters url.Values) (start, end, now time.Time, err error) {
-	newest, err := s.fetchNewestEpoch(ctx)
-	if err != nil {
-		return start, end, now, err
-	}
-	now = newest.End()
+func (s *server) resolveRange(parameters url.Values) (start, end, now time.Time, err error) {
+	now = s.Backend.ChooseDefaultEpoch().End()
 	start, startErr := parseTime("start", cmp.Or(parameters.Get("start"), defaultSeriesAge), now)
 	end, endErr := parseTime("end", cmp.Or(parameters.Get("end"), "now"), now)
 	if err = cmp.Or(startErr, endErr); err == nil && !start.Before(end) {
 		err = newBadRequest("start %s is not before end %s", start.Format(time.RFC3339), end.Format(time.RFC3339))
 	}
 	return start, end, now, err
-}
-
-// fetchNewestEpoch returns the default epoch, also if every edge has left and only their history remains.
-func (s *server) fetchNewestEpoch(ctx context.Context) (traffic.Epoch, error) {
-	latest, err := s.fetchEpochStatus(ctx, nil)
-	if errors.Is(err, query.ErrEmptyScope) {
-		return traffic.EpochAt(time.Now()) - 1, nil
-	}
-	return latest.Epoch, err
 }
 
 func (s *server) getSeries(ctx context.Context, _ *http.Request, parameters url.Values) (api.Series, error) {
@@ -117,7 +101,7 @@ func (s *server) getSeries(ctx context.Context, _ *http.Request, parameters url.
 	}
 	request := api.SeriesRequest{Request: selection, IsStepDefault: parameters.Get("step") == ""}
 	var now time.Time
-	if request.Start, request.End, now, err = s.resolveRange(ctx, parameters); err != nil {
+	if request.Start, request.End, now, err = s.resolveRange(parameters); err != nil {
 		return api.Series{}, err
 	}
 	if request.Step, err = selectStep(parameters.Get("step"), now.Sub(request.Start)); err != nil {

@@ -50,11 +50,7 @@ func (s *server) getChanges(ctx context.Context, _ *http.Request, parameters url
 		if !parameters.Has(name) {
 			continue
 		}
-		newest, err := s.fetchNewestEpoch(ctx)
-		if err == nil {
-			*instant, err = parseTime(name, parameters.Get(name), newest.End())
-		}
-		if err != nil {
+		if *instant, err = parseTime(name, parameters.Get(name), s.Backend.ChooseDefaultEpoch().End()); err != nil {
 			return nil, err
 		}
 	}
@@ -158,10 +154,7 @@ func (s *server) getVerdict(ctx context.Context, r *http.Request, parameters url
 	if err != nil {
 		return nil, newBadRequest("%v", err)
 	}
-	newest, err := s.fetchNewestEpoch(ctx)
-	if err != nil {
-		return nil, err
-	}
+	newest := s.Backend.ChooseDefaultEpoch()
 	parameters.Set("epochs", "1")
 	fleet, err := s.getFleet(ctx, r, parameters)
 	if err != nil {

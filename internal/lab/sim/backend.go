@@ -34,9 +34,15 @@ func (s *Simulation) Query(ctx context.Context, request query.Request) (*query.A
 	}
 }
 
+// ChooseDefaultEpoch implements api.Backend.
+func (s *Simulation) ChooseDefaultEpoch() traffic.Epoch {
+	_, last := s.archive.getEpochRange()
+	return last
+}
+
 // queryEpoch answers from the summaries. refiner, unless nil, pulls the keys that a list rounded too coarsely.
 func (s *Simulation) queryEpoch(ctx context.Context, request query.Request, refiner *puller) (*query.Answer, error) {
-	_, epoch := s.archive.getEpochRange()
+	epoch := s.ChooseDefaultEpoch()
 	if request.Epoch != nil {
 		epoch = *request.Epoch
 	}
