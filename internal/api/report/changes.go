@@ -153,11 +153,11 @@ func FindChanges(ctx context.Context, backend api.Backend, request ChangesReques
 		return nil, err
 	}
 	changes := compareCounts(counts, request.Order, limit)
-	maxOmitted := max(
-		findMaxSplitDifference(counts, changes, request.Order),
+	minListed, maxOmitted := boundWeights(counts, changes, request.Order)
+	maxOmitted = max(maxOmitted,
 		request.Order.weigh(findMaxOmitted(first.period, counts.period, period.Limit)),
 		request.Order.weigh(-changes.BaselineScale*findMaxOmitted(first.baseline, counts.baseline, period.Limit)))
-	if len(changes.Results) < limit || maxOmitted > math.Abs(changes.Results[limit-1].Estimate) {
+	if len(changes.Results) < limit || maxOmitted > minListed {
 		changes.MaxOmittedDifference = math.Ceil(maxOmitted)
 	}
 	return changes, nil

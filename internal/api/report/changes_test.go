@@ -293,3 +293,22 @@ func TestChangesStateWhatASplitPrefixCanHide(t *testing.T) {
 		}
 	}
 }
+
+// splitFloodBackend is a splitBackend whose first epoch has no traffic.
+type splitFloodBackend struct{ splitBackend }
+
+func (b splitFloodBackend) Query(ctx context.Context, request query.Request) (*query.Answer, error) {
+	answer, err := b.splitBackend.Query(ctx, request)
+	if answer.Results[1].Estimate, answer.Rows[1].Estimate.Value = 0, 0; answer.Epoch == 1 {
+		answer.Results[0].Estimate, answer.Rows = 0, []aggregate.Row{buildExactRow(0), buildExactRow(0)}
+	}
+	return answer, err
+}
+
+// testranks-2
+func TestFullChangesStateThatASplitPrefixCanReplaceTheirRow(t *testing.T) {
+	changes, err := report.FindChanges(t.Context(), splitFloodBackend{}, report.ChangesRequest{Request: query.Request{Epoch: new(traffic.Epoch(2)), Limit: 1}})
+	if err != nil || len(changes.Results) != 1 || changes.MaxOmittedDifference != 500 {
+		t.Errorf("the changes are %+v with error %v, expected one row and an omitted difference of 500", changes, err)
+	}
+}

@@ -47,21 +47,27 @@ func findMaxOmitted(ranking, counts *query.Answer, limit int) float64 {
 	return max(ranking.Results[len(ranking.Results)-1].Estimate, ranking.MaxOmittedEstimate) + unranked
 }
 
-// findMaxSplitDifference returns the most that a key of counts without a row in changes can weigh in order, if its split
-// prefixes are attributed in any way. It ignores a key without such a prefix, which the rows already outweigh.
-func findMaxSplitDifference(counts answerPair, changes *Changes, order Order) (maxDifference float64) {
+// boundWeights returns the least that a row of changes can weigh in order, and the most that another key of
+// counts can, if their split prefixes are attributed in any way. Neither is negative.
+func boundWeights(counts answerPair, changes *Changes, order Order) (minListed, maxUnlisted float64) {
 	isListed := map[string]bool{}
 	for _, change := range changes.Results {
 		isListed[change.Key] = true
 	}
+	minListed = math.Inf(1)
 	for index, result := range counts.period.Results {
 		current, earlier, scale := &counts.period.Rows[index], &counts.baseline.Rows[index], changes.BaselineScale
-		above, below := current.Scope.SplitLoss.Value+scale*earlier.Scope.SplitExcess, current.Scope.SplitExcess+scale*earlier.Scope.SplitLoss.Value
-		if difference := current.Estimate.Value - scale*earlier.Estimate.Value; above+below > 0 && !isListed[result.Key] {
-			maxDifference = max(maxDifference, order.weigh(difference+above), order.weigh(difference-below))
+		difference := current.Estimate.Value - scale*earlier.Estimate.Value
+		lowest := math.Round(difference - current.Scope.SplitExcess - scale*earlier.Scope.SplitLoss.Value)
+		highest := math.Round(difference + current.Scope.SplitLoss.Value + scale*earlier.Scope.SplitExcess)
+		if isListed[result.Key] {
+			// A row has a positive weight, which is least at the difference nearest to 0.
+			minListed = min(minListed, math.Abs(min(max(lowest, 0), highest)))
+		} else {
+			maxUnlisted = max(maxUnlisted, order.weigh(lowest), order.weigh(highest))
 		}
 	}
-	return maxDifference
+	return minListed, maxUnlisted
 }
 
 // compareCounts returns the limit largest differences of counts, which have the same keys. A

@@ -267,14 +267,19 @@ func TestBoundsAllowForEachRecordOfASplitPrefix(t *testing.T) {
 
 // buildSplitFleet returns two edges and a database in which system 2 owns a quarter of 0.0.1.0/24, whose rest is system 1's, and all of 0.0.4.0/24.
 func buildSplitFleet(t *testing.T, shardCount int) *Engine {
+	return buildSplitEngine(t, shardCount,
+		testEdge{region: "a", flows: []flow{newPrefixFlow(0, 100, 100), newPrefixFlow(1, 50, 100), newPrefixFlow(5, 90, 100)}},
+		testEdge{region: "b", flows: []flow{newPrefixFlow(4, 20, 100), newPrefixFlow(6, 60, 100)}})
+}
+
+// buildSplitEngine is buildSplitFleet with other edges.
+func buildSplitEngine(t *testing.T, shardCount int, edges ...testEdge) *Engine {
 	data := geotest.Build(t, geotest.Record{Network: "0.0.0.0/22", ASN: 1, Country: "DE"}, geotest.Record{Network: "0.0.1.0/26", ASN: 2, Country: "DE"},
 		geotest.Record{Network: "0.0.4.0/24", ASN: 2, Country: "DE"}, geotest.Record{Network: "0.0.5.0/24", ASN: 3, Country: "DE"},
 		geotest.Record{Network: "0.0.6.0/24", ASN: 4, Country: "DE"})
 	databases, err := geo.Files{ASNFile: "asn"}.Load(func(string) ([]byte, error) { return data, nil })
 	testkit.RequireNoError(t, err)
-	fleet := newFleet(traffic.SketchKeyed,
-		testEdge{region: "a", flows: []flow{newPrefixFlow(0, 100, 100), newPrefixFlow(1, 50, 100), newPrefixFlow(5, 90, 100)}},
-		testEdge{region: "b", flows: []flow{newPrefixFlow(4, 20, 100), newPrefixFlow(6, 60, 100)}})
+	fleet := newFleet(traffic.SketchKeyed, edges...)
 	fleet.schema.Dimensions = traffic.PushableDimensions()
 	engine := fleet.buildEngine(t, 1, shardCount)
 	engine.RankingCache = new(RankingCache)
@@ -315,6 +320,28 @@ func TestAlertHasTheSplitPrefixesBesideItsBounds(t *testing.T) {
 	results := mustQuery(t, buildSplitFleet(t, 2), Request{Dimension: traffic.SrcASN, Keys: []string{"1", "2"}, IsAlert: true}).Results
 	if formatResults(results) != "1=150 2=20" || results[0].SplitExcess != 50 || results[1].SplitLoss != 50 || results[1].Uncounted != 0 {
 		t.Errorf("the results are %+v, expected the majority's bounds, and 50 packets that may move from system 1 to system 2", results)
+	}
+}
+
+// testranks-2
+func TestFullRankingStatesThatASplitPrefixCanReplaceItsRow(t *testing.T) {
+	for _, shardCount := range []int{1, 2} {
+		engine := buildSplitEngine(t, shardCount,
+			testEdge{region: "a", flows: []flow{newPrefixFlow(1, 500, 100)}}, testEdge{region: "b", flows: []flow{newPrefixFlow(5, 10, 100)}})
+		if answer := mustQuery(t, engine, Request{Dimension: traffic.SrcASN, Limit: 1}); !answer.MayOmitKeys || answer.MaxOmittedEstimate != 500 {
+			t.Errorf("%d shards: the answer is %+v, expected omitted keys of up to 500", shardCount, answer)
+		}
+	}
+}
+
+// testranks-1
+func TestAlertAllowsForTheSamplingOfASplitPrefix(t *testing.T) {
+	engine := buildSplitEngine(t, 1, testEdge{region: "a", weight: 100, flows: []flow{newPrefixFlow(1, 20_000, 100), newPrefixFlow(4, 1000, 100), newPrefixFlow(5, 50_000, 100)}})
+	request := Request{Dimension: traffic.SrcASN, Keys: []string{"2"}}
+	expected := mustQuery(t, engine, request).Results[0].Upper
+	request.IsAlert = true
+	if result := mustQuery(t, engine, request).Results[0]; result.Upper >= expected || result.Upper+result.SplitLoss != expected {
+		t.Errorf("the result is %+v, expected Upper and SplitLoss to sum to a count's upper bound of %g", result, expected)
 	}
 }
 

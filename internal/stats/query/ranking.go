@@ -141,7 +141,7 @@ func (e *Engine) rankParts(ctx context.Context, parts []*part, request ShardRequ
 // own, or 0 if no such key would have a row. rows is the ranking of rankedParts. After a failure, it returns their total.
 func (e *Engine) boundOmittedSplitKeys(ctx context.Context, rankedParts []*part, request ShardRequest, rows []aggregate.Row) float64 {
 	var parts []*part
-	var total, lastValue float64
+	var total, minListedValue float64
 	for _, ranked := range rankedParts {
 		if ranked.reply != nil {
 			parts = append(parts, &part{shard: ranked.shard})
@@ -149,7 +149,11 @@ func (e *Engine) boundOmittedSplitKeys(ctx context.Context, rankedParts []*part,
 		}
 	}
 	if len(rows) == request.Limit {
-		lastValue = math.Round(rows[len(rows)-1].Estimate.Value)
+		// The attribution that raises an omitted key can lower a row.
+		minListedValue = math.Inf(1)
+		for index := range rows {
+			minListedValue = min(minListedValue, max(math.Round(rows[index].Estimate.Value-rows[index].Scope.SplitExcess), 0))
+		}
 	}
 	// One further row makes this ranking reach a key outside rows.
 	request.Limit, request.RankingLimit = len(rows)+1, request.Limit
@@ -166,7 +170,7 @@ func (e *Engine) boundOmittedSplitKeys(ctx context.Context, rankedParts []*part,
 	if index := slices.IndexFunc(possible.Rows, func(row aggregate.Row) bool { return !isListed[row.Keys] }); index >= 0 {
 		maxValue = max(maxValue, math.Round(possible.Rows[index].Estimate.Value))
 	}
-	if maxValue <= lastValue {
+	if maxValue <= minListedValue {
 		return 0
 	}
 	return maxValue

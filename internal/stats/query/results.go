@@ -45,9 +45,10 @@ func (e *Engine) buildResults(p *plan, ranking aggregate.Ranking, target *Target
 		if !isUnknown {
 			key = e.formatKey(p, row.Keys)
 		}
-		splitLoss, splitExcess := row.Scope.SplitLoss.Value, row.Scope.SplitExcess
+		row.Scope = p.narrowScope(row.Scope, key)
+		splitRow := row
 		// A flood from a split prefix would be in no lower bound, and so fire no alert.
-		if row.Scope = p.narrowScope(row.Scope, key); p.isAlert {
+		if p.isAlert {
 			row.Scope = row.Scope.ExcludeSplit()
 		}
 		row.Scope.MayBeReplaced = mayRefine && row.Scope.IsUnlisted()
@@ -66,7 +67,12 @@ func (e *Engine) buildResults(p *plan, ranking aggregate.Ranking, target *Target
 			results[i] = p.boundRow(row, ranking, targets)
 		}
 		results[i].Key, results[i].IsUnknown = key, isUnknown
-		results[i].SplitLoss, results[i].SplitExcess = splitLoss, splitExcess
+		results[i].SplitLoss, results[i].SplitExcess = splitRow.Scope.SplitLoss.Value, splitRow.Scope.SplitExcess
+		// The traffic of a split prefix is sampled too, so its estimate alone does not make an upper bound.
+		if p.isAlert && results[i].SplitLoss > 0 {
+			splitRow.Scope.IsStrict, splitRow.Scope.MayBeReplaced = row.Scope.IsStrict, row.Scope.MayBeReplaced
+			results[i].SplitLoss = max(p.boundRow(splitRow, ranking, nil).Upper-results[i].Upper, results[i].SplitLoss)
+		}
 		results[i].IsBelowResolution = results[i].IsBelowResolution && !isUnknown
 	}
 	return results
