@@ -1476,6 +1476,8 @@ components:
         error: {type: string}
         skipped_epoch: {$ref: "#/components/schemas/Epoch", description: The last epoch that was reported too late to be evaluated. It is set for 10 minutes from `skipped_at`.}
         skipped_at: {$ref: "#/components/schemas/Time"}
+        split_epoch: {$ref: "#/components/schemas/Epoch", description: The last late epoch in which a /24 or /48 that spans several systems or countries may have hidden an alert. It is set for 10 minutes from `split_at`.}
+        split_at: {$ref: "#/components/schemas/Time"}
         first_shardless_epoch: {$ref: "#/components/schemas/Epoch", description: The first of the consecutive epochs up to `epoch` whose answers lacked a shard.}
         seen_summaries: {$ref: "#/components/schemas/EpochCounts"}
         evaluated_summaries: {$ref: "#/components/schemas/EpochCounts"}

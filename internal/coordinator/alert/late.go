@@ -46,6 +46,9 @@ func (e Evaluation) advanceTo(answer *query.Answer, now time.Time) Evaluation {
 	if now.Sub(e.SkippedAt) >= lateAlertDuration {
 		e.SkippedEpoch, e.SkippedAt = 0, time.Time{}
 	}
+	if now.Sub(e.SplitAt) >= lateAlertDuration {
+		e.SplitEpoch, e.SplitAt = 0, time.Time{}
+	}
 	if lastExpired := min(traffic.EpochAt(now)-lateEpochCount, epoch) - 1; e.Epoch != 0 && e.Epoch < lastExpired {
 		e.SkippedEpoch, e.SkippedAt = lastExpired, now
 		e.Scan.addEpochs(e.Epoch+1, lastExpired+minuteEpochCount, now)
@@ -216,7 +219,8 @@ func (e evaluator) evaluateLateEpoch(ctx context.Context, epoch traffic.Epoch, n
 	if loss := e.describeLoss(candidates); !e.rule.IsBelow() && loss.Upper > loss.Above {
 		e.fireLate(loss, now)
 	}
-	alerts, _ := e.listPastThreshold(candidates) // The newest epoch shows the rule's errors.
+	e.state.Evaluations[e.rule.Name] = e.state.Evaluations[e.rule.Name].recordLateSplit(e.rule, candidates, now)
+	alerts, _ := e.listPastThreshold(candidates) // The newest epoch shows the rule's other errors.
 	for _, alert := range e.selectHeld(alerts) {
 		e.fireLate(alert, now)
 	}

@@ -256,7 +256,7 @@ func (m *Manager) evaluateRules(ctx context.Context, state *State, pushed stepQu
 		if errors.Is(err, errPullPending) && min(now.Sub(evaluation.Epoch.End()), now.Sub(m.compiledAt)) < maxPullLag {
 			continue
 		}
-		if err = cmp.Or(err, m.checkRelays(rule, now), m.checkCustomerMaps(rule, now), evaluation.checkSkipped()); err != nil {
+		if err = cmp.Or(err, m.checkRelays(rule, now), m.checkCustomerMaps(rule, now), evaluation.checkSkipped(), evaluation.checkLateSplit()); err != nil {
 			evaluation.Error = err.Error()
 			state.Evaluations[rule.Name] = evaluation
 		}

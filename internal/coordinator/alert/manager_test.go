@@ -41,6 +41,8 @@ type epochData struct {
 	lostSampleCount uint64
 	// ambiguousRate is added to each upper bound, and leaves the answer complete.
 	ambiguousRate float64
+	// omittedRate is the answer's MaxOmittedEstimate, per second.
+	omittedRate float64
 	// err fails every query.
 	err error
 }
@@ -88,6 +90,7 @@ func (c *cluster) Query(ctx context.Context, request query.Request) (*query.Answ
 	answer := &query.Answer{Epoch: epoch, Start: epoch.Start(), End: epoch.End(), Measure: request.Measure, Partial: data.isPartial || data.isRosterUnconfirmed}
 	answer.Coverage.IsRosterUnconfirmed = data.isRosterUnconfirmed
 	answer.IsPulled = data.isPulled
+	answer.MaxOmittedEstimate = data.omittedRate * traffic.EpochDuration.Seconds()
 	if data.lostPacketCount+data.lostSampleCount > 0 {
 		tally := coverage.NewTally()
 		loss := coverage.Loss{Reason: traffic.ReasonCountedLoss, LostPackets: data.lostPacketCount, LostSamples: data.lostSampleCount, UnsampledPackets: 100 * float64(data.lostSampleCount)}

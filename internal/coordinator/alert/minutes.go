@@ -65,6 +65,7 @@ func (q minuteQuerier) Query(ctx context.Context, request query.Request) (*query
 	}
 	means, scale := *sums, traffic.EpochDuration.Seconds()/sums.End.Sub(sums.Start).Seconds()
 	means.Epoch, means.Results = epoch, slices.Clone(sums.Results)
+	means.MaxOmittedEstimate *= scale
 	for index := range means.Results {
 		result := &means.Results[index]
 		for _, count := range []*float64{&result.Estimate, &result.Lower, &result.Upper, &result.Uncounted, &result.SplitLoss, &result.SplitExcess} {
@@ -102,7 +103,8 @@ func (e evaluator) scanNextMinute(ctx context.Context, now time.Time) bool {
 		if errors.Is(err, query.ErrUnavailable) || ctx.Err() != nil {
 			scan.DueAt = now.Add(scanDelay)
 		} else if scan.NextEpoch += minuteEpochCount; err == nil {
-			alerts, _ := e.listPastThreshold(candidates) // The newest epoch shows the rule's errors.
+			evaluation = evaluation.recordLateSplit(e.rule, candidates, now)
+			alerts, _ := e.listPastThreshold(candidates) // The newest epoch shows the rule's other errors.
 			for _, alert := range alerts {
 				alert.IsMinuteMean = true
 				e.fireLate(alert, now)

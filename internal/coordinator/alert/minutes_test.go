@@ -18,15 +18,17 @@ func (c *cluster) sumRange(ctx context.Context, request query.Request) (*query.A
 		return nil, query.ErrBadRequest
 	}
 	sum := query.Result{Key: "53", SplitLoss: 60, SplitExcess: 120}
+	maxOmitted := 0.0
 	for epoch := traffic.EpochAt(request.Start); epoch < traffic.EpochAt(request.End); epoch++ {
 		answer, err := c.Query(ctx, query.Request{Epoch: &epoch, Keys: []string{sum.Key}})
 		if err != nil {
 			return nil, err
 		}
 		result := answer.Results[0]
+		maxOmitted += answer.MaxOmittedEstimate
 		sum.Estimate, sum.Lower, sum.Upper = sum.Estimate+result.Estimate, sum.Lower+result.Lower, sum.Upper+result.Upper
 	}
-	return &query.Answer{Start: request.Start, End: request.End, Coverage: query.Coverage{CoveredCount: 1}, Results: []query.Result{sum}}, nil
+	return &query.Answer{Start: request.Start, End: request.End, Coverage: query.Coverage{CoveredCount: 1}, Results: []query.Result{sum}, MaxOmittedEstimate: maxOmitted}, nil
 }
 
 // startMinuteCluster evaluates a calm minute, and then one whose epochs have data.

@@ -3,8 +3,10 @@ package alert
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/rivermark/sketchmon/internal/stats/query"
+	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
 // A /24 or /48 can span several systems or countries. A rule gives all its traffic to the one with the most addresses,
@@ -28,4 +30,20 @@ func (r Rule) checkSplitPrefixes(answer *query.Answer) error {
 		return errors.New("a key without an alert may be over the threshold, since a /24 or /48 spans several systems or countries")
 	}
 	return nil
+}
+
+// recordLateSplit returns e with the time of answer, which is evaluated late, if that fails rule's checkSplitPrefixes.
+func (e Evaluation) recordLateSplit(rule Rule, answer *query.Answer, now time.Time) Evaluation {
+	// A backlog arrives in parts, whose low rates say nothing.
+	if (!rule.IsBelow() || hasUpperBound(answer)) && rule.checkSplitPrefixes(answer) != nil {
+		e.SplitEpoch, e.SplitAt = max(e.SplitEpoch, traffic.EpochAt(answer.End)-1), now
+	}
+	return e
+}
+
+func (e Evaluation) checkLateSplit() error {
+	if e.SplitEpoch == 0 {
+		return nil
+	}
+	return fmt.Errorf("a key may have been past the threshold in late traffic up to %s, since a /24 or /48 spans several systems or countries", e.SplitEpoch.End().UTC().Format(time.RFC3339))
 }

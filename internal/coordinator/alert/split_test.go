@@ -2,6 +2,7 @@ package alert_test
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -60,6 +61,41 @@ func TestRuleStatesWhatASplitPrefixLeavesUncertain(t *testing.T) {
 			t.Errorf("%+v: the alerts are %+v, and the error is %q", test, state.Alerts, text)
 		} else if test.fires && state.Alerts[0].Lower != 0 {
 			t.Errorf("%+v: the lower bound is %g, expected 0", test, state.Alerts[0].Lower)
+		}
+	}
+}
+
+// testranks-3
+func TestLateFloodFromASplitPrefixGivesItsRuleAnError(t *testing.T) {
+	rule := alert.Rule{Name: "System", Dimension: traffic.SrcASN, Unit: alert.PacketsPerSecond, Thresholds: alert.Thresholds{Above: 100}}
+	for name, deliver := range map[string]func(epochData) *cluster{
+		"an epoch": func(data epochData) *cluster {
+			c := newCluster(t, alert.Config{Rules: []alert.Rule{rule}})
+			c.stepEach(epochData{}, epochData{})
+			c.backfill(0, data)
+			return c
+		},
+		"a minute": func(data epochData) *cluster {
+			c := startMinuteCluster(t, rule, newEdgeEpoch(missing))
+			c.passMinutes(60, epochData{})
+			copy(c.epochs[6:], slices.Repeat([]epochData{data}, 6))
+			c.lateArrival = alert.LateArrival{FirstEpoch: c.firstEpoch + 6, Epoch: c.firstEpoch + 11, Time: time.Now().Add(c.elapsed)}
+			c.passMinutes(2, epochData{})
+			c.lateArrival = alert.LateArrival{}
+			c.passMinutes(8, epochData{})
+			c.elapsed += 30 * time.Second // The error of the arrival, which has precedence, has expired.
+			return c
+		},
+	} {
+		for _, rate := range []float64{50, 250} {
+			c := deliver(epochData{omittedRate: rate})
+			for _, isExpected := range []bool{rate > rule.Above, false} {
+				c.stepEach(epochData{})
+				if actual := c.loadState().Evaluations[rule.Name].Error; strings.Contains(actual, "/24 or /48") != isExpected {
+					t.Errorf("after %s with the rate %g, the rule's error is %q, expected one: %t", name, rate, actual, isExpected)
+				}
+				c.elapsed += 11 * time.Minute
+			}
 		}
 	}
 }

@@ -53,6 +53,9 @@ type Evaluation struct {
 	// SkippedEpoch is the last that was found too old to be evaluated. It is set for lateAlertDuration from SkippedAt.
 	SkippedEpoch traffic.Epoch `json:"skipped_epoch,omitempty"`
 	SkippedAt    time.Time     `json:"skipped_at,omitzero"`
+	// SplitEpoch is the last late one in which a split prefix may have hidden an alert. It is set for lateAlertDuration from SplitAt.
+	SplitEpoch traffic.Epoch `json:"split_epoch,omitempty"`
+	SplitAt    time.Time     `json:"split_at,omitzero"`
 	// FirstShardlessEpoch is the first of the consecutive epochs up to Epoch whose answers lacked a shard, or 0.
 	FirstShardlessEpoch traffic.Epoch `json:"first_shardless_epoch,omitempty"`
 	// SeenSummaries has, for a rule that pulls, the most summaries that its scope has had in an answer for each
