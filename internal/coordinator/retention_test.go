@@ -86,10 +86,16 @@ func TestBacklogIsDeliveredWhileRetentionIsDelayed(t *testing.T) {
 	c.endEpoch(firstEpoch+backlogCount, midEpoch)
 	stream := edge.connect(1)
 	testkit.RequireNoError(t, stream.Send(&ingestpb.EdgeMessage{BacklogCount: new(uint32(backlogCount))}))
+	acceptedAt := time.Now()
 	for sentCount, acceptedCount := 0, 0; acceptedCount < backlogCount; {
+		// A shard that grants no credit still sends heartbeats.
 		message, err := stream.Recv()
 		if err != nil {
 			t.Fatalf("after %d of %d summaries: %v", acceptedCount, backlogCount, err)
+		} else if len(message.GetAcknowledgements()) > 0 {
+			acceptedAt = time.Now()
+		} else if time.Since(acceptedAt) > testkit.WaitTimeout {
+			t.Fatalf("after %d of %d summaries, the shard has acknowledged none for %s", acceptedCount, backlogCount, testkit.WaitTimeout)
 		}
 		for range min(int(message.GetCreditCount()), backlogCount-sentCount) {
 			sentCount++
