@@ -71,6 +71,8 @@ type Change struct {
 	AnnouncedEpoch traffic.Epoch `json:"announced_epoch,omitempty"`
 	// ReplacedMaps, which accompanies Schema or MergedDates, replaces those of the catalog. It needs feature version 3.
 	ReplacedMaps *[]ReplacedMap `json:"replaced_maps,omitempty"`
+	// DelayedEnds raise the ends of removed edges to those that a Delay has given them on their shards. It needs feature version 3.
+	DelayedEnds []Departure `json:"delayed_ends,omitempty"`
 	// MergedDates applies after the other fields. It needs feature version 3.
 	MergedDates *MergedDates `json:"merged_dates,omitempty"`
 
@@ -108,7 +110,7 @@ func (c Change) IsBranchBefore(version uint64) bool {
 
 // IsEmpty reports whether the change would only raise the version.
 func (c Change) IsEmpty() bool {
-	return len(c.AddedEdges)+len(c.UpdatedEdges)+len(c.RemovedEdges)+len(c.RedatedEdges)+len(c.Departures)+len(c.Arrivals) == 0 &&
+	return len(c.AddedEdges)+len(c.UpdatedEdges)+len(c.RemovedEdges)+len(c.RedatedEdges)+len(c.Departures)+len(c.Arrivals)+len(c.DelayedEnds) == 0 &&
 		len(c.Shards)+len(c.JoinTokens) == 0 && c.Contract == nil && c.Schema == nil && c.UnconfirmedEpoch == nil && !c.ConfirmsRoster &&
 		c.MergedDates == nil && c.AnnouncedEpoch == 0 && c.FeatureVersion == 0 && len(c.Fences)+len(c.Moves)+len(c.AbortedMoves)+len(c.PostponedUpdates) == 0
 }
@@ -168,6 +170,8 @@ func (c *Catalog) Apply(change Change) error {
 	if len(change.RedatedEdges) > 0 {
 		c.redateEdges(change)
 	}
+	c.recordDelayedEnds(change)
+	c.applyDelayedEnds(change)
 	c.nextEdgeID = max(c.nextEdgeID, change.NextEdgeID)
 	if change.UnconfirmedEpoch != nil || change.ConfirmsRoster {
 		c.unconfirmedEpoch = change.UnconfirmedEpoch

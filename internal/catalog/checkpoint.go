@@ -49,6 +49,7 @@ type checkpointRecords struct {
 	Records, LateRecords []versionedRecord
 	EdgeIDs, RefusedIDs  map[string]traffic.EdgeID
 	RosterEpochs         []traffic.Epoch
+	DelayedIDs           []traffic.EdgeID
 }
 
 type versionedRecord struct {
@@ -102,7 +103,7 @@ func (c *Catalog) EncodeCheckpoint() ([][]byte, error) {
 func (r *roster) describeUnarchived() checkpointRecords {
 	records := checkpointRecords{
 		Records: addVersions(slices.Collect(r.scanUnarchived())), EdgeIDs: maps.Collect(r.edgeIDs.Scan),
-		RefusedIDs: r.refusedIDs, RosterEpochs: r.rosterEpochs.Keys(),
+		RefusedIDs: r.refusedIDs, RosterEpochs: r.rosterEpochs.Keys(), DelayedIDs: r.delayedIDs,
 	}
 	for _, edge := range r.lateEdges {
 		records.LateRecords = append(records.LateRecords, versionedRecord{edge, edge.version})
@@ -163,6 +164,7 @@ func (r *roster) restoreUnarchived(records checkpointRecords) {
 		r.edgeIDs.Set(name, id)
 	}
 	maps.Copy(r.refusedIDs, records.RefusedIDs)
+	r.delayedIDs = records.DelayedIDs
 	for _, epoch := range records.RosterEpochs {
 		r.rosterEpochs.Load(epoch)
 	}

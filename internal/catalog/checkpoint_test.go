@@ -42,6 +42,7 @@ func newFullCatalog(tb testing.TB, joinCount traffic.EdgeID) *Catalog {
 	updated.Directions = 2
 	apply(Change{UpdatedEdges: []Edge{updated}, AnnouncedEpoch: 1, LostJoins: &LostJoins{1, 2, 3, []string{"fra"}}, ReplacedMaps: &[]ReplacedMap{{1, 2, 3}}})
 	apply(Change{MergedDates: &MergedDates{Edges: []EdgeDates{c.describeDates(joinCount)}}})
+	apply(Change{RemovedEdges: []traffic.EdgeID{joinCount}, Delay: &Delay{Shard: 1, FirstEpoch: epoch + 3}})
 	// A move resets the list of recent edits, which a checkpoint omits.
 	apply(Change{Moves: []Move{{Region: "ams", To: 1, FirstEpoch: epoch + 1, Number: 2}}})
 	return c

@@ -67,6 +67,8 @@ type roster struct {
 	// lateEdges holds, by ascending version, the epochs that had closed on this shard when
 	// a change added the edge to their roster or moved it.
 	lateEdges []Edge
+	// delayedIDs holds the edges whose end only this shard has delayed. It is replaced rather than modified.
+	delayedIDs []traffic.EdgeID
 	// unconfirmedEpoch is the first epoch whose roster a recovery may have lost, or nil.
 	unconfirmedEpoch *traffic.Epoch
 	// undatedUpdates is replaced rather than modified.

@@ -237,6 +237,43 @@ func TestRemovalsThatAShardCopiesLate(t *testing.T) {
 	c.expectCount(firstEpoch+3, 111)
 }
 
+// A coordinator asks only the shards that have an edge of the scope in its own catalog.
+func TestEveryShardCountsTheSummariesThatHaveDelayedARemoval(t *testing.T) {
+	c := startCluster(t, time.Hour, 1, 1)
+	first, second := c.nodes[0], c.nodes[1]
+	edges := first.enroll("ams-1", "fra-1")
+	c.waitForRoster(2)
+	c.endEpoch(firstEpoch-1, midEpoch)
+	second.stop()
+	testkit.RequireNoError(t, first.client.RemoveEdges(t.Context(), []string{"fra-1"}))
+	epoch := firstEpoch + 3
+	c.endEpoch(epoch+1, midEpoch)
+	edges[0].connect(0).backfill(edges[0].seal(epoch, 1), accepted)
+	first.stop()
+	second.start()
+	edges[1].connect(1).backfill(edges[1].seal(epoch, 10), accepted)
+	first.start()
+	c.waitUntilReady()
+	c.waitForRoster(1)
+
+	for expected, request := range map[float64]query.Request{11: {}, 10: {Region: "fra"}} {
+		request.Dimension, request.Keys = traffic.DstPort, []string{"443"}
+		inRange := request
+		request.Epoch, inRange.Start, inRange.End = &epoch, epoch.Start(), epoch.End()
+		for _, node := range c.nodes {
+			for _, request := range []query.Request{request, inRange} {
+				testkit.WaitUntil(t, func() error {
+					answer, err := node.client.Query(t.Context(), request)
+					if err == nil && (answer.Partial || answer.Total != expected) {
+						err = fmt.Errorf("%s has the total %g and partial %t, expected a complete %g", node.config.Name, answer.Total, answer.Partial, expected)
+					}
+					return err
+				})
+			}
+		}
+	}
+}
+
 // K12, K13. The third member has the only right clock, or had a wrong one when it stopped.
 func TestTwoWrongClocksDateNoEnrollmentLateAndNoRemovalEarly(t *testing.T) {
 	for name, skews := range map[string][]time.Duration{"enrollment": {time.Hour, 0, time.Hour}, "removal": {-time.Hour, -time.Hour, 0}} {

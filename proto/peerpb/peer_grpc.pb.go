@@ -39,6 +39,7 @@ const (
 	Coordinator_CommitJoinTokenLeak_FullMethodName       = "/sketchmon.peer.v2.Coordinator/CommitJoinTokenLeak"
 	Coordinator_CommitJoin_FullMethodName                = "/sketchmon.peer.v2.Coordinator/CommitJoin"
 	Coordinator_CommitDepartures_FullMethodName          = "/sketchmon.peer.v2.Coordinator/CommitDepartures"
+	Coordinator_CommitDelayedEnds_FullMethodName         = "/sketchmon.peer.v2.Coordinator/CommitDelayedEnds"
 	Coordinator_CommitMove_FullMethodName                = "/sketchmon.peer.v2.Coordinator/CommitMove"
 	Coordinator_MergeLostChanges_FullMethodName          = "/sketchmon.peer.v2.Coordinator/MergeLostChanges"
 	Coordinator_CommitContract_FullMethodName            = "/sketchmon.peer.v2.Coordinator/CommitContract"
@@ -114,6 +115,8 @@ type CoordinatorClient interface {
 	CommitJoin(ctx context.Context, in *JSON, opts ...grpc.CallOption) (*JSON, error)
 	// CommitDepartures takes []catalog.Departure.
 	CommitDepartures(ctx context.Context, in *JSON, opts ...grpc.CallOption) (*emptypb.Empty, error)
+	// CommitDelayedEnds takes a catalog.DelayedEnds. It needs feature version 3.
+	CommitDelayedEnds(ctx context.Context, in *JSON, opts ...grpc.CallOption) (*emptypb.Empty, error)
 	// CommitMove takes an api.RegionMove, and returns []api.Region.
 	CommitMove(ctx context.Context, in *ChangeRequest, opts ...grpc.CallOption) (*JSON, error)
 	// MergeLostChanges repeats the changes that a recovery of the first shard lost and the caller has.
@@ -360,6 +363,16 @@ func (c *coordinatorClient) CommitDepartures(ctx context.Context, in *JSON, opts
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(emptypb.Empty)
 	err := c.cc.Invoke(ctx, Coordinator_CommitDepartures_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *coordinatorClient) CommitDelayedEnds(ctx context.Context, in *JSON, opts ...grpc.CallOption) (*emptypb.Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(emptypb.Empty)
+	err := c.cc.Invoke(ctx, Coordinator_CommitDelayedEnds_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -682,6 +695,8 @@ type CoordinatorServer interface {
 	CommitJoin(context.Context, *JSON) (*JSON, error)
 	// CommitDepartures takes []catalog.Departure.
 	CommitDepartures(context.Context, *JSON) (*emptypb.Empty, error)
+	// CommitDelayedEnds takes a catalog.DelayedEnds. It needs feature version 3.
+	CommitDelayedEnds(context.Context, *JSON) (*emptypb.Empty, error)
 	// CommitMove takes an api.RegionMove, and returns []api.Region.
 	CommitMove(context.Context, *ChangeRequest) (*JSON, error)
 	// MergeLostChanges repeats the changes that a recovery of the first shard lost and the caller has.
@@ -800,6 +815,9 @@ func (UnimplementedCoordinatorServer) CommitJoin(context.Context, *JSON) (*JSON,
 }
 func (UnimplementedCoordinatorServer) CommitDepartures(context.Context, *JSON) (*emptypb.Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method CommitDepartures not implemented")
+}
+func (UnimplementedCoordinatorServer) CommitDelayedEnds(context.Context, *JSON) (*emptypb.Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method CommitDelayedEnds not implemented")
 }
 func (UnimplementedCoordinatorServer) CommitMove(context.Context, *ChangeRequest) (*JSON, error) {
 	return nil, status.Error(codes.Unimplemented, "method CommitMove not implemented")
@@ -1241,6 +1259,24 @@ func _Coordinator_CommitDepartures_Handler(srv interface{}, ctx context.Context,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(CoordinatorServer).CommitDepartures(ctx, req.(*JSON))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Coordinator_CommitDelayedEnds_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(JSON)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CoordinatorServer).CommitDelayedEnds(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Coordinator_CommitDelayedEnds_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CoordinatorServer).CommitDelayedEnds(ctx, req.(*JSON))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1813,6 +1849,10 @@ var Coordinator_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "CommitDepartures",
 			Handler:    _Coordinator_CommitDepartures_Handler,
+		},
+		{
+			MethodName: "CommitDelayedEnds",
+			Handler:    _Coordinator_CommitDelayedEnds_Handler,
 		},
 		{
 			MethodName: "CommitMove",

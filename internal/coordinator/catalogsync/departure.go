@@ -60,7 +60,7 @@ func (s *Syncer) addPendingDeparture(ctx context.Context, departure catalog.Depa
 	}
 }
 
-// ForwardRosterChanges makes the leader send the pending departures and joins to the first shard, until ctx ends.
+// ForwardRosterChanges makes the leader send the pending departures, joins and delayed ends to the first shard, until ctx ends.
 // A departure goes first, because it may free the name of a join.
 func (s *Syncer) ForwardRosterChanges(ctx context.Context) {
 	s.member.RepeatOnChange(ctx, "forward departures and joins", copyInterval, copyTimeout, func(ctx context.Context) error {
@@ -70,7 +70,7 @@ func (s *Syncer) ForwardRosterChanges(ctx context.Context) {
 		if err := s.forwardDepartures(ctx); err != nil {
 			return err
 		}
-		return s.forwardJoins(ctx)
+		return errors.Join(s.forwardJoins(ctx), s.forwardDelayedEnds(ctx))
 	})
 }
 
@@ -95,5 +95,28 @@ func (s *Syncer) CommitDepartures(ctx context.Context, request *peerpb.JSON) (*e
 	_, err = s.commitChange(ctx, anyVersion, func(current *catalog.Catalog) (catalog.Change, error) {
 		return catalog.Change{Departures: current.PrepareDepartures(departures)}, nil
 	})
+	return &emptypb.Empty{}, err
+}
+
+func (s *Syncer) forwardDelayedEnds(ctx context.Context) error {
+	delayed := s.member.Store.State().Catalog.ListDelayedEnds()
+	if len(delayed.Ends) == 0 {
+		return nil
+	}
+	request, err := peer.EncodeJSON(delayed, nil)
+	if err == nil {
+		_, err = s.member.CallShard(catalog.FirstShard).CommitDelayedEnds(ctx, request)
+	}
+	return err
+}
+
+// CommitDelayedEnds implements peerpb.CoordinatorServer.
+func (s *Syncer) CommitDelayedEnds(ctx context.Context, request *peerpb.JSON) (*emptypb.Empty, error) {
+	delayed, err := peer.DecodeJSON[catalog.DelayedEnds](request, nil)
+	if err == nil {
+		_, err = s.commitChange(ctx, anyVersion, func(current *catalog.Catalog) (catalog.Change, error) {
+			return current.PrepareDelayedEnds(delayed), nil
+		})
+	}
 	return &emptypb.Empty{}, err
 }

@@ -1,0 +1,62 @@
+package catalog
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/rivermark/sketchmon/internal/testkit"
+	"github.com/rivermark/sketchmon/internal/traffic"
+)
+
+// The first shard removes an edge from epoch 20, and its own shard from epoch 30.
+func TestDelayedEndReachesEveryShard(t *testing.T) {
+	for name, test := range map[string]struct {
+		// updateEpoch, unless 0, is when the edge changes its region. concurrent precedes the first shard's receipt of the end.
+		updateEpoch traffic.Epoch
+		concurrent  Change
+		expectedEnd traffic.Epoch
+	}{
+		"one record":                   {expectedEnd: 30},
+		"an update before the removal": {updateEpoch: 15, expectedEnd: 30},
+		"an update during the delay":   {updateEpoch: 25, expectedEnd: 30},
+		"an update after the delay":    {updateEpoch: 35, expectedEnd: 30},
+		"an earlier correction":        {concurrent: Change{Departures: []Departure{{Edge: 1, EndEpoch: 15}}}, expectedEnd: 15},
+		"a correction in the delay":    {concurrent: Change{Departures: []Departure{{Edge: 1, EndEpoch: 25}}}, expectedEnd: 25},
+		"a later start":                {updateEpoch: 15, concurrent: Change{Arrivals: []Arrival{{Edge: 1, FirstEpoch: 17}}}, expectedEnd: 30},
+	} {
+		t.Run(name, func(t *testing.T) {
+			first := New()
+			applyChange(t, first, Change{Shards: []Shard{{Number: 0}}, FeatureVersion: ThirdFeatureVersion})
+			enroll(t, first, 10, newEdge("a", "fra", 0))
+			if test.updateEpoch != 0 {
+				updated, err := first.PrepareUpdate([]Update{{Name: "a", Region: "ams"}})
+				testkit.RequireNoError(t, err)
+				applyChange(t, first, Change{FirstEpoch: test.updateEpoch, UpdatedEdges: updated})
+			}
+			own := first.Clone()
+			applyChange(t, first, Change{FirstEpoch: 20, RemovedEdges: []traffic.EdgeID{1}})
+			applyChange(t, own, Change{FirstEpoch: 20, RemovedEdges: []traffic.EdgeID{1}, Delay: &Delay{FirstEpoch: 30}})
+			request := own.ListDelayedEnds()
+			applyToBoth := func(change Change) {
+				applyChange(t, first, change)
+				applyChange(t, own, change)
+			}
+			applyToBoth(test.concurrent)
+			versionBefore := first.Edge(1).version
+			applyToBoth(first.PrepareDelayedEnds(request))
+			applyToBoth(first.PrepareDelayedEnds(own.ListDelayedEnds()))
+
+			if _, end := first.FindEnrollment(1); end != test.expectedEnd || first.Edge(1).version != versionBefore {
+				t.Errorf("the edge has the end %d and the version %d, expected %d and %d", end, first.Edge(1).version, test.expectedEnd, versionBefore)
+			}
+			for epoch := range traffic.Epoch(40) {
+				if actual, expected := first.ListEdges(AnyShard, epoch), own.ListEdges(AnyShard, epoch); !slices.Equal(actual, expected) {
+					t.Errorf("the first shard expects %v in epoch %d, and the edge's shard %v", actual, epoch, expected)
+				}
+			}
+			if remaining := own.ListDelayedEnds().Ends; len(remaining) > 0 {
+				t.Errorf("the ends %v are still to be sent", remaining)
+			}
+		})
+	}
+}
