@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -16,6 +17,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/api/client"
 	"github.com/rivermark/sketchmon/internal/lab/audit"
 	"github.com/rivermark/sketchmon/internal/lab/workload"
+	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
@@ -29,6 +31,12 @@ type catalogChange struct {
 	firstEpoch, lastEpoch traffic.Epoch
 	// start is when the call began, and copiedAt when every shard was known to have the change.
 	start, copiedAt time.Time
+}
+
+// regionMove states that region was on another shard in the epochs [firstEpoch, endEpoch).
+type regionMove struct {
+	region               string
+	firstEpoch, endEpoch traffic.Epoch
 }
 
 // listValues returns the values that an answer may use for an epoch. An answer that
@@ -105,11 +113,7 @@ func (i *injector) moveRegionsAndBack() {
 	if names = names[len(names)/2:]; len(names) == 0 {
 		return
 	}
-	i.record.mutex.Lock()
-	for _, name := range names {
-		i.record.regionMoves = append(i.record.regionMoves, catalogChange{value: name, start: time.Now()})
-	}
-	i.record.mutex.Unlock()
+	var firstEpochs []traffic.Epoch
 	for _, shard := range []int{(i.shard + 1) % i.shardCount, i.shard} {
 		i.waitForIngest()
 		var firstEpoch traffic.Epoch
@@ -121,7 +125,13 @@ func (i *injector) moveRegionsAndBack() {
 			return err
 		})
 		i.logf("  the regions %q are on shard %d from epoch %d on", names, shard, firstEpoch)
+		firstEpochs = append(firstEpochs, firstEpoch)
 		time.Sleep(time.Until(firstEpoch.End().Add(2 * time.Second)))
+	}
+	i.record.mutex.Lock()
+	defer i.record.mutex.Unlock()
+	for _, name := range names {
+		i.record.regionMoves = append(i.record.regionMoves, regionMove{name, firstEpochs[0], firstEpochs[1]})
 	}
 }
 
@@ -313,4 +323,51 @@ func (i *injector) removeRegion() {
 	for _, index := range removed {
 		i.recordRegion(index, change)
 	}
+	if i.waitForDelayedEnd(removed[0], change.firstEpoch) {
+		i.record.mutex.Lock()
+		defer i.record.mutex.Unlock()
+		for _, index := range removed {
+			i.record.sharedEndTimes[index] = time.Now()
+		}
+	}
+}
+
+// waitForDelayedEnd reports whether the shard of a removed edge expects it in an ended epoch from firstEpoch onward.
+// It then returns only once every shard expects the edge in the last such epoch.
+func (i *injector) waitForDelayedEnd(edgeIndex int, firstEpoch traffic.Epoch) bool {
+	request := newProbeRequest(traffic.EpochAt(time.Now()) - 1)
+	request.Edge = i.workload.Edges[edgeIndex].Name
+	readExpectation := func(ctx context.Context, shard int) (isExpected bool, err error) {
+		for _, m := range i.listMembers(shard) {
+			var answer *query.Answer
+			if answer, err = m.client.Query(ctx, request); err == nil {
+				return answer.Coverage.ExpectedCount > 0, nil
+			} else if errors.Is(err, query.ErrBadRequest) || errors.Is(err, query.ErrNotFound) {
+				return false, nil
+			}
+		}
+		return false, err
+	}
+	for ; *request.Epoch >= firstEpoch && i.shardCount > 1; *request.Epoch-- {
+		var isExpected bool
+		i.repeatCall(func(ctx context.Context) (err error) {
+			isExpected, err = readExpectation(ctx, i.findShard(edgeIndex))
+			return err
+		})
+		if !isExpected {
+			continue
+		}
+		for shard := range i.shardCount {
+			i.repeatCall(func(ctx context.Context) error {
+				isShared, err := readExpectation(ctx, shard)
+				if err == nil && !isShared && *request.Epoch >= i.findRetainedEpoch(time.Now()) {
+					return fmt.Errorf("shard %d does not expect edge %d in epoch %d, although the edge's shard does", shard, edgeIndex+1, *request.Epoch)
+				}
+				return err
+			})
+		}
+		i.logf("  every shard expects edge %d in epoch %d", edgeIndex+1, *request.Epoch)
+		return true
+	}
+	return false
 }

@@ -83,6 +83,8 @@ type checker struct {
 	pulledResults []pulledResults
 	// answerStart and answerEnd are the times by which listValues judges the answer that is being checked.
 	answerStart, answerEnd time.Time
+	// selected is the exchange of that answer.
+	selected exchange
 	// histories is by epoch and edge index.
 	histories map[traffic.Epoch][]summaryHistory
 	// counts holds what was checked, by description.
@@ -102,7 +104,7 @@ func (c *harness) newChecker(direction traffic.Direction) *checker {
 
 // selectAnswer makes listRegions and listCustomerMaps return what the answer to sent may use.
 func (c *checker) selectAnswer(sent exchange, isRosterUnconfirmed bool) {
-	c.answerStart, c.answerEnd = sent.start, sent.end
+	c.selected, c.answerStart, c.answerEnd = sent, sent.start, sent.end
 	if isRosterUnconfirmed {
 		c.answerStart = time.Time{}
 	}
@@ -111,10 +113,16 @@ func (c *checker) selectAnswer(sent exchange, isRosterUnconfirmed bool) {
 func (c *checker) listRegions(edgeIndex int, epoch traffic.Epoch) []string {
 	regions := listValues(c.getInitialRegion(edgeIndex), c.record.regionChanges[edgeIndex], epoch, c.answerStart, c.answerEnd)
 	// A removal never hides a summary that was stored.
-	if last := len(regions) - 1; last > 0 && regions[last] == "" && !c.loadHistories(epoch)[edgeIndex].storedAt.IsZero() {
+	if last := len(regions) - 1; last > 0 && regions[last] == "" && !c.loadHistories(epoch)[edgeIndex].storedAt.IsZero() && !c.mayLackDelayedEnd(edgeIndex) {
 		return regions[:last]
 	}
 	return regions
+}
+
+// mayLackDelayedEnd reports whether the selected answer is from another shard than the edge's, before that had passed on the edge's end.
+func (c *checker) mayLackDelayedEnd(edgeIndex int) bool {
+	return c.selected.start.Before(c.record.sharedEndTimes[edgeIndex]) &&
+		!slices.ContainsFunc(c.listMembers(c.findShard(edgeIndex)), func(m *member) bool { return m.Name == c.selected.coordinator })
 }
 
 func (c *checker) listCustomerMaps(epoch traffic.Epoch) []string {
@@ -137,11 +145,11 @@ func (c *checker) isDurable(h *summaryHistory, start, end time.Time) bool {
 // settlingDuration is how long after a fault or a confirmation a coordinator may still show its effect.
 const settlingDuration = traffic.EpochDuration
 
-// mayBeUnconfirmed reports whether an answer may doubt its roster: during a recovery, around a join,
+// mayBeUnconfirmed reports whether an answer for the epochs from first to last may doubt its roster: during a recovery, around a join,
 // at a shard that may not reach the first, or while an empty shard is unreachable.
-func (c *checker) mayBeUnconfirmed(sent exchange) bool {
+func (c *checker) mayBeUnconfirmed(sent exchange, first, last traffic.Epoch) bool {
 	isAtFirstShard := slices.IndexFunc(c.members, func(m *member) bool { return m.Name == sent.coordinator }) < memberCount
-	return c.overlapsRollback(sent) || c.overlapsJoin(sent) || !isAtFirstShard && c.mayLackFirstShard(sent) || c.overlapsOutageOfEmptyShard(sent)
+	return c.overlapsRollback(sent) || c.overlapsJoin(sent) || !isAtFirstShard && c.mayLackFirstShard(sent) || c.overlapsOutageOfEmptyShard(sent, first, last)
 }
 
 func (c *checker) overlapsRollback(sent exchange) bool {
@@ -384,7 +392,7 @@ func (c *checker) checkAnswer(sent exchange) {
 	c.counts[kind+" answers"]++
 	if sent.answer.Coverage.IsRosterUnconfirmed {
 		c.counts["answers with an unconfirmed roster"]++
-		if !c.mayBeUnconfirmed(sent) {
+		if !c.mayBeUnconfirmed(sent, traffic.EpochAt(sent.answer.Start), sent.answer.Epoch) {
 			c.addViolation(audit.Recovery, "%s has an unconfirmed roster without a recovery, a join or an unreachable shard", sent)
 		}
 	}

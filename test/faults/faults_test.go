@@ -281,8 +281,15 @@ func (i *injector) stepClocks(processes ...*process) {
 		conditions = append(conditions, &condition{Process: p.Name, ClockOffset: offset})
 	}
 	sleepUntilPhase(traffic.EpochDuration / 2)
-	defer i.imposeConditions(conditions...)()
+	start := time.Now()
+	lift := i.imposeConditions(conditions...)
 	time.Sleep(time.Duration(1+i.random.IntN(2)) * traffic.EpochDuration)
+	lift()
+	if len(processes) > 1 && offset > traffic.ClockTolerance {
+		i.record.mutex.Lock()
+		defer i.record.mutex.Unlock()
+		i.record.clockLeads = append(i.record.clockLeads, [2]time.Time{start, time.Now()})
+	}
 }
 
 func (i *injector) crashEdges(point crashPoint) {

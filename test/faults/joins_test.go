@@ -215,14 +215,16 @@ func (c *checker) overlapsJoin(sent exchange) bool {
 	return false
 }
 
-// overlapsOutageOfEmptyShard reports whether a shard had a join token for the scope of sent and possibly no edge in it, and one of its
-// coordinators failed a request or doubted its own roster at about that time. A host may have joined such a shard.
-func (c *checker) overlapsOutageOfEmptyShard(sent exchange) bool {
+// overlapsOutageOfEmptyShard reports whether a shard had a join token for the scope of sent and possibly no edge in it from first to last,
+// and one of its coordinators failed a request or doubted its own roster at about that time. A host may have joined such a shard.
+func (c *checker) overlapsOutageOfEmptyShard(sent exchange, first, last traffic.Epoch) bool {
 	const margin = 5 * time.Second
 	isInScope := func(region string) bool { return region != "" && cmp.Or(sent.request.Region, region) == region }
-	// mayBeElsewhere reports whether the edges of region may be outside the scope, or on another shard, in an epoch of sent.
+	// mayBeElsewhere reports whether the edges of region may be outside the scope, or on another shard, in one of those epochs.
 	mayBeElsewhere := func(region string) bool {
-		return !isInScope(region) || slices.ContainsFunc(c.record.regionMoves, func(move catalogChange) bool { return move.value == region && move.start.Before(sent.end) })
+		return !isInScope(region) || slices.ContainsFunc(c.record.regionMoves, func(move regionMove) bool {
+			return move.region == region && move.firstEpoch <= last && first < move.endEpoch
+		})
 	}
 	isEnrolled := func(edgeIndex int) bool {
 		return !mayBeElsewhere(c.workload.Edges[edgeIndex].Region) &&

@@ -105,7 +105,7 @@ func (c *checker) checkSeries(sent exchange) {
 
 func (c *checker) checkPoint(sent exchange, point api.Point) {
 	// A point does not say why it is partial, so one that may have had an unconfirmed roster is held to no roster.
-	mayBeUnconfirmed := point.Partial && point.EstimatedTrafficShare == 0 && c.mayBeUnconfirmed(sent)
+	mayBeUnconfirmed := point.Partial && point.EstimatedTrafficShare == 0 && c.mayBeUnconfirmed(sent, traffic.EpochAt(point.Start), traffic.EpochAt(point.End)-1)
 	c.selectAnswer(sent, mayBeUnconfirmed)
 	var certainCount, possibleCount, lossCount int
 	var lows, highs, totals []float64

@@ -108,8 +108,11 @@ type record struct {
 	// regionChanges and isRemoved are by edge index. isRemoved is set before the call.
 	regionChanges map[int][]catalogChange
 	isRemoved     map[int]bool
-	// regionMoves has the call of each move of a region to another shard, with the region's name as its value.
-	regionMoves []catalogChange
+	regionMoves   []regionMove
+	// sharedEndTimes has, by edge index, when every shard was known to have the end of a removal that the edge's shard may have delayed.
+	sharedEndTimes map[int]time.Time
+	// clockLeads has the start and end of each time in which two clocks of a shard were ahead.
+	clockLeads [][2]time.Time
 	// joins is by edge index.
 	joins map[int]*joinedEdge
 
@@ -125,6 +128,7 @@ func newRecord() *record {
 	return &record{
 		events: map[summaryID][]edgeEvent{}, gapsByCoverage: map[string][]query.Gap{}, faultStarts: map[string][]time.Time{},
 		edgeIndexes: map[traffic.EdgeID]int{}, regionChanges: map[int][]catalogChange{}, isRemoved: map[int]bool{}, joins: map[int]*joinedEdge{},
+		sharedEndTimes: map[int]time.Time{},
 	}
 }
 
