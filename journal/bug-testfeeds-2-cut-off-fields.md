@@ -13,6 +13,8 @@ Found by the tester of the feeds.
 | State `tcp_flags` as unobserved | One packet with long extension headers would take the edge out of every rule on flags for the epoch. Loss is in proportion. |
 | Count the sample only as lost | Its customer and prefix are usually known, and a flood of such packets would fire no rule on those. |
 
-**Tests.** `TestEveryCaptureThatLacksAFieldIsCutOff` cuts each frame of the parser's tests at every length. `TestCutOffFieldIsLoss`, `TestCutOffFieldsMakeTheAnswerPartial`, `TestFieldsBeyondTheSnapshotAreLostSamples` and `test/finds/inputs/sflow_cut_header.py` cover the inputs. A case of `TestDecodesEachSampleOnce` had expected no loss for cut ports, and has moved to the first of those.
+That was too broad: [such a sample is now loss only without its addresses](bug-testcapture-1-cut-off-fields-as-loss.md).
 
-**Cost.** One comparison for each sample. Answers with such samples are partial for every field, also for those that the copies hold. Their lower bounds for `none`, or for a tunnel's outer keys, include those samples.
+**Tests.** `TestEveryCaptureThatLacksAFieldIsCutOff` cuts each frame of the parser's tests at every length. `TestCutOffFieldIsCountedAndIsNoLoss`, `TestCutOffFieldsWidenOnlyTheCountsThatReadThem`, `TestFieldsBeyondTheSnapshotAreCutOffSamples` and `test/finds/inputs/sflow_cut_header.py` cover the inputs. A case of `TestDecodesEachSampleOnce` had expected no loss for cut ports, and has moved to the first of those.
+
+**Cost of this first fix.** One comparison for each sample. Answers with such samples are partial for every field, also for those that the copies hold. Their lower bounds for `none`, or for a tunnel's outer keys, include those samples.
