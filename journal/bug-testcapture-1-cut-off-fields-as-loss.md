@@ -15,7 +15,7 @@ That alone would still block a rule on another customer's port, so each source n
 | A pull or a standing query | Its samples that lack those fields and match the filter on the others. No marker is stored: later fragments are candidates too, so the smaller of the two counts applies. |
 | The pushed pair of customer and port | That customer's count of the port `none`, with its variance and weight. It takes a second view, because running sums copy only the requested keys. |
 
-Without loss, a SYN flood with cut-off flags would again leave its rule silent. An answer therefore carries this part of its allowance, and an `above` rule has an error while that part alone is over its threshold.
+Without loss, a SYN flood with cut-off flags would again leave its rule silent. An answer therefore carries this part of its allowance, and an `above` rule has an error while that part alone is over its threshold. An alert's evidence reads every field, so it is partial if such a sample may belong to it (`TestCutOffSampleDegradesOnlyTheSelectionsThatItMayMatch`).
 
 | Option | Why not |
 | --- | --- |

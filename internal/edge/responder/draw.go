@@ -29,9 +29,10 @@ func (r *Responder) drawSamples(query draw.Query) (_ *querypb.PullReply, readByt
 
 func newPopulation(epoch *samples.Epoch, seed uint64) draw.Population {
 	return draw.Population{
-		MaxWeight:  float64(max(epoch.Totals.ExporterRate, 1)) / epoch.RetainedProbability,
-		Unobserved: epoch.Unobserved,
-		IsDegraded: epoch.Totals.IsDegraded(),
+		MaxWeight:        float64(max(epoch.Totals.ExporterRate, 1)) / epoch.RetainedProbability,
+		Unobserved:       epoch.Unobserved,
+		IsDegraded:       epoch.Totals.IsDegraded(),
+		HasCutOffSamples: epoch.Totals.HasCutOffSamples(),
 		Samples: func(yield func(*traffic.Sample, float64) bool) {
 			for sample := range epoch.DrawSamples(epoch.RetainedProbability, seed) {
 				if !yield(sample, epoch.RetainedProbability) {

@@ -18,6 +18,8 @@ type Population struct {
 	MaxWeight  float64
 	Unobserved traffic.FieldSet
 	IsDegraded bool
+	// HasCutOffSamples is set if the copy of any packet ended before a field.
+	HasCutOffSamples bool
 }
 
 // Source calls visit with the population of period, unless the edge does not retain it.
@@ -43,6 +45,9 @@ func AnswerQuery(query Query, source Source, random *rand.Rand) Reply {
 
 func fillReservoirs(reservoirs []reservoir, population Population, random *rand.Rand) {
 	for sample, probability := range population.Samples {
+		if population.HasCutOffSamples {
+			markCutOffSample(reservoirs, sample)
+		}
 		// The selections of one rule begin with a condition on the same field, which is then read once.
 		var field *traffic.Field
 		var value traffic.Value
@@ -62,6 +67,19 @@ func fillReservoirs(reservoirs []reservoir, population Population, random *rand.
 	}
 	for index := range reservoirs {
 		reservoirs[index].finishResult(population)
+	}
+}
+
+// markCutOffSample degrades each result that sample may belong to, if that is an IP packet that lacks a field.
+func markCutOffSample(reservoirs []reservoir, sample *traffic.Sample) {
+	absentFields := sample.ListAbsentFields()
+	if absentFields == 0 || sample.DstAddr.Family == 0 {
+		return
+	}
+	for index := range reservoirs {
+		if r := &reservoirs[index]; r.Filter.MayMatch(sample, absentFields) {
+			r.result.IsDegraded = true
+		}
 	}
 }
 
@@ -108,7 +126,7 @@ func (r *reservoir) finishResult(population Population) {
 	}
 	r.pruneCandidates()
 	quantum := result.computeQuantum(r.SampleCount)
-	result.EdgeCount, result.IsDegraded, result.MaxWeight = 1, population.IsDegraded, max(result.MaxWeight, population.MaxWeight, quantum)
+	result.EdgeCount, result.IsDegraded, result.MaxWeight = 1, result.IsDegraded || population.IsDegraded, max(result.MaxWeight, population.MaxWeight, quantum)
 	for _, c := range r.candidates {
 		sample := Sample{Weight: max(c.weight, quantum), Unobserved: population.Unobserved, IPLength: c.sample.ComputeIPLength()}
 		for _, field := range definitions {

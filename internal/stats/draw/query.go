@@ -70,7 +70,7 @@ type Reply struct {
 // Result describes one Selection on the edges that retain its period.
 type Result struct {
 	EdgeCount int
-	// IsDegraded is set if one of those edges has lost packets or samples.
+	// IsDegraded is set if one of those edges has lost packets or samples, or has cut off a field of packets that may be selected.
 	IsDegraded bool
 	// Total is from all the samples of the edges, drawn or not.
 	Total summary.Counts
