@@ -24,14 +24,8 @@ var mutations = map[string][]testkit.Replacement{
 	"a pulled series joins overlapping keys": {
 		{"stats/pull/query.go", "if start != rest.First && rest.Contains(start) {", "if false {"},
 	},
-	"a pull ignores the load of missing edges": {
-		{"coordinator/pulling/service.go", "loaded.EstimateLoad = s.epochs.NewLoadEstimator(epoch)", ""},
-	},
 	"an answer names no customer map": {
 		{"stats/coverage/decide.go", "facts.Catalog.CustomerMaps,", "nil,"},
-	},
-	"a name selects one of its edges": {
-		{"stats/aggregate/roster.go", "return names.repeated[scope.Edge]", "return names.repeated[scope.Edge][max(len(names.repeated[scope.Edge])-1, 0):]"},
 	},
 	"a percentile omits the first step": {
 		{"api/report/percentile.go", "point.End.After(point.End.Truncate(percentileStep))", "point.End.Sub(point.Start) < percentileStep"},
@@ -50,9 +44,6 @@ var mutations = map[string][]testkit.Replacement{
 	},
 	"a host's clock dates its join": {
 		{"catalog/join.go", "if start.Epoch < traffic.EpochAt(earliest) ||", "if earliest.IsZero() ||"},
-	},
-	"a host with a stopped edge does not leave": {
-		{"edge/leave.go", "return e.finishLeave(ctx, join.UnknownEpoch)", "return nil"},
 	},
 	"a removal ignores its date": {
 		{"coordinator/catalogsync/dates.go", "endEpoch := max(first, traffic.EpochAt(correction.AsOf.", "endEpoch := max(first, traffic.EpochAt(now."},
@@ -82,6 +73,15 @@ var mutations = map[string][]testkit.Replacement{
 
 // rosterMutations each revert the fix that one of rosterSteps tests.
 var rosterMutations = map[string][]testkit.Replacement{
+	"a pull ignores the load of missing edges": {
+		{"coordinator/pulling/service.go", "loaded.EstimateLoad = s.epochs.NewLoadEstimator(epoch)", ""},
+	},
+	"a name selects one of its edges": {
+		{"stats/aggregate/roster.go", "return names.repeated[scope.Edge]", "return names.repeated[scope.Edge][max(len(names.repeated[scope.Edge])-1, 0):]"},
+	},
+	"a host with a stopped edge does not leave": {
+		{"edge/leave.go", "return e.finishLeave(ctx, join.UnknownEpoch)", "return nil"},
+	},
 	"a join starts at the end of its name's previous edge": {
 		{"catalog/change.go", "&& c.FeatureVersion() < ThirdFeatureVersion {", `&& change.UsedJoinToken != "" {`},
 	},

@@ -20,6 +20,7 @@ var rosterSteps = []func(*world){
 	(*world).updateAfterTwoMoves,
 	(*world).joinNewRegionWithoutFirstShard,
 	(*world).restartRemovedHost,
+	(*world).leaveWithStoppedEdge,
 }
 
 func TestRosterMatchesModel(t *testing.T) {
@@ -133,4 +134,21 @@ func (w *world) restartRemovedHost() {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.id = joined.EdgeID
+}
+
+// leaveWithStoppedEdge stops the edge of a busy host, which then is missing for some epochs and shuts down.
+func (w *world) leaveWithStoppedEdge() {
+	h := w.addJoiningHost(pick(w.random, regions...))
+	h.scale = 40
+	w.startJoiningHost(h)
+	// Late in an epoch, the last one that is due is recent enough to predict the gap.
+	time.Sleep(time.Until((traffic.EpochAt(time.Now()) + 6).Start().Add(7 * time.Second)))
+	w.updateModel()
+	h.stopEdge()
+	w.recordStep("stop the edge of %s", h.name)
+	for range 3 {
+		time.Sleep(traffic.EpochDuration)
+		w.checkState()
+	}
+	w.shutDown(h)
 }
