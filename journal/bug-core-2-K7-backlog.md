@@ -10,7 +10,7 @@
 
 That alone would have turned a full disk into lost data. Once the cutoff has caught up, the rest of the backlog is late, and above 8 GiB the store closes the oldest minutes (K7). Edges with small summaries get 16 credits at a time and run ahead, so they would close minutes that the others have yet to send. From 6 GiB after the slowest edge's epoch, the others therefore wait for it. An edge that gets only retries for a minute stops counting as the slowest.
 
-**Tests.** `TestCutoffCatchesUpWithABacklog`, `TestBackfillWaitsForSpace`. No run has reached 6 GiB.
+**Tests.** `TestCutoffCatchesUpWithABacklog`, `TestBackfillWaitsForSpace`. No run has made an edge wait at 6 GiB.
 
 **Cost.** A lowered `retention` now takes effect within seconds.
 
@@ -26,6 +26,15 @@ An edge that was not connected while over 8 GiB of later late summaries were sto
 | Copy at the deletion | The state machine would copy tables for every minute, although most get no further summary. |
 | Refuse new late summaries for a time instead | The store would stay full for a day, while spools overflow. |
 
-**Tests.** `TestFullLateStoreAcceptsAnEdgeWithinTheDay` and `TestCompactedLateSummariesAreCountedOnce`. No run has reached 8 GiB. With that limit set to 0, a scenario for the model cut seven hosts off for five minutes, and reconnected them one at a time among random steps. Of 34 seeds, with 842 copies, 33 passed, and the other passed once the model had its [correction for restores](bug-K31-checker-allowances.md).
+**Tests.** `TestFullLateStoreAcceptsAnEdgeWithinTheDay` and `TestCompactedLateSummariesAreCountedOnce`. With the limit of 8 GiB set to 0, a scenario for the model cut seven hosts off for five minutes, and reconnected them one at a time among random steps. Of 34 seeds, with 842 copies, 33 passed, and the other passed once the model had its [correction for restores](bug-K31-checker-allowances.md).
+
+**At the real limit.** In `late_summaries_past_limit.py`, eight real edges deliver 8.5 GiB of prepared spools to one coordinator. A ninth then delivers the oldest ten minutes, and one of the eight repeats them.
+
+| Coordinator | The ninth edge's 60 summaries | The 60 repeated ones | Counts |
+| --- | --- | --- | --- |
+| Release 2b44958 | Expired | Expired | 420 packets short |
+| With the fix | Accepted | Duplicates | Exact, also after SIGKILL |
+
+The disk had 8.7 GiB. The script's cluster counts only ports. With source prefixes, history recorded at most 2.4 epochs of 960,000 entries a second on a loaded machine, and that run was ended early. Its first version also had no live edge, so the cutoff had not passed the first spools, and they were not late.
 
 **Cost.** 8 bytes for each late summary. A minute that gets a summary after its compaction has its late tables twice, and is rounded once more for each compaction. A second host's other bytes no longer withdraw a compacted summary; ranges name the edge as degraded.
