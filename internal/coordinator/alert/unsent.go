@@ -9,7 +9,10 @@ import (
 // This file repeats, as a late alert, a firing that has ended before any Alertmanager received it.
 // Alertmanager never notifies of an alert that it first receives as resolved.
 
-// markUnsent must be called for each alert that fires.
+// repeatLabel has the ID of the repeated firing, if Alertmanager may have notified of the late alert's other labels.
+const repeatLabel = "repeat_of"
+
+// markUnsent must be called for each alert that fires, and for each late one that is renewed.
 func (s *State) markUnsent(alert Alert) {
 	if len(s.Alertmanagers) == 0 {
 		return
@@ -72,9 +75,24 @@ func (n *notifier) repeatFiring(state *State, ended Alert, now time.Time) {
 		ended = f.record
 	}
 	n.mutex.Unlock()
-	ended.Labels = maps.Clone(ended.Labels)
+	ended.Labels = state.chooseRepeatLabels(ended)
 	ended.ID, ended.Evidence, ended.Resolution, ended.ResolvedAt = "", nil, "", time.Time{}
 	if index := slices.IndexFunc(state.Rules, func(rule Rule) bool { return rule.Name == ended.Rule }); index >= 0 {
 		evaluator{state: state, rule: state.Rules[index]}.storeLate(ended, now)
 	}
+}
+
+// chooseRepeatLabels returns the labels of the key's late alert that awaits its delivery, or else labels that none of its late alerts has.
+func (s *State) chooseRepeatLabels(ended Alert) map[string]string {
+	labels := maps.Clone(ended.Labels)
+	for _, position := range s.findIndex(ended.Rule).byKey[ended.Key] {
+		switch other := s.Alerts[position]; {
+		case !other.IsLate() || other.IsLoss() != ended.IsLoss():
+		case other.IsFiring() && s.UnsentIDs[other.computeID()]:
+			return maps.Clone(other.Labels)
+		default:
+			labels[repeatLabel] = ended.computeID()
+		}
+	}
+	return labels
 }

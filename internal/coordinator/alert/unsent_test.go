@@ -1,6 +1,7 @@
 package alert_test
 
 import (
+	"maps"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -62,5 +63,37 @@ func TestFiringThatOneAlertmanagerHasReceivedIsNotRepeated(t *testing.T) {
 	isSecondDown.Store(false)
 	if testkit.RequireNoError(t, c.step()); len(c.loadState().Alerts) != 1 || len(c.listFiring()) != 0 {
 		t.Errorf("the alerts are %+v, expected only the cleared one", c.loadState().Alerts)
+	}
+}
+
+// startNotifiedCluster returns a cluster whose key has a delivered late alert, and whose Alertmanager has just failed.
+func startNotifiedCluster(t *testing.T) (c *cluster, isDown *atomic.Bool, readActiveCount func() int) {
+	isDown = new(atomic.Bool)
+	address, readActiveCount := startReceiver(t, isDown)
+	c = newCluster(t, alert.Config{Rules: []alert.Rule{portRule}, Alertmanagers: []string{address}})
+	c.leader = alert.NewManager(c, c)
+	c.stepEach(newEdgeEpoch(missing), newEdgeEpoch(missing), newEdgeEpoch(0))
+	c.backfill(0, newEdgeEpoch(500))
+	c.stepEach(newEdgeEpoch(0))
+	c.expectLateAlert(0, 0)
+	isDown.Store(true)
+	return c, isDown, readActiveCount
+}
+
+// testlate-1: Alertmanager notifies only of labels that it has not notified as firing.
+func TestFloodsInAnOutageGetOneAlertBesideADeliveredLateOne(t *testing.T) {
+	c, isDown, readActiveCount := startNotifiedCluster(t)
+	deliveredLabels := c.loadState().Alerts[0].Labels
+	c.stepInOutage(newEdgeEpoch(700), newEdgeEpoch(0), newEdgeEpoch(900), newEdgeEpoch(0))
+	c.elapsed = 20 * time.Minute
+	c.stepInOutage(newEdgeEpoch(0))
+	isDown.Store(false)
+	c.stepEach(newEdgeEpoch(0))
+	alerts := c.loadState().Alerts
+	isRepeat := func(late alert.Alert) bool {
+		return late.IsLate() && late.IsFiring() && late.Lower == 900 && !maps.Equal(late.Labels, deliveredLabels)
+	}
+	if readActiveCount() != 1 || !slices.ContainsFunc(alerts, isRepeat) {
+		t.Errorf("%d alerts are active of %+v, expected one with new labels and the last flood's rate", readActiveCount(), alerts)
 	}
 }
