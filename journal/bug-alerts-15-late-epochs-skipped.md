@@ -32,7 +32,7 @@ The model test refused the first version, whose alert gave the mean as the rate 
 
 **Tests.** `TestFloodThatArrivesAfterHalfAnHourFiresOnce`, `TestFloodEarlyInALongOutageFiresLate`, `TestLateMinuteDoesNotRepeatALiveAlert`, `TestLateMinuteDoesNotFireUnderALaterThreshold`, `TestFloodThatArrivesAfterTheRetentionFiresLate` on two shards, and `test/finds/alerts/flood_after_retention.py`.
 
-**Cost.** One range query for each rule and late minute, for 100 ms of each step. The state has one entry for each key that fired in the last day, up to 25,600. A late alert can repeat one that is beyond that limit, or that a leader of release 2b44958 has dropped.
+**Cost.** One range query for each rule and late minute, for 100 ms of each step. The state has one entry for each key that fired in the last day, up to 25,600. A late alert can repeat one that is beyond that limit. [Later finds](bug-testlate-3-minute-scan.md) concern restores, upgrades and absent shards.
 
 **What remains.** The rule's error marks both cases.
 

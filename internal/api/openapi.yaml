@@ -1489,6 +1489,7 @@ components:
             next_epoch: {type: integer}
             last_epoch: {type: integer}
             lowered_epoch: {type: integer}
+            shardless_epoch: {type: integer}
             due_at: {$ref: "#/components/schemas/Time"}
             arrival: {type: object, required: [first_epoch, epoch, time], properties: {first_epoch: {type: integer}, epoch: {type: integer}, time: {$ref: "#/components/schemas/Time"}}}
     EpochCounts:

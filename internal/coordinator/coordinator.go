@@ -172,6 +172,7 @@ func openCoordinator(config Config, options Options) (*coordinator, error) {
 	alerts.PageURL = config.APIURL()
 	alerts.Cluster = alerting.Cluster{Member: self, CustomerCache: customers}
 	alerts.ListRevisions = alertStore.ListRevisions
+	alerts.IsRestored = func() bool { return self.Store.State().IsRosterUnconfirmed() }
 	alerts.FindLateArrival = lateArrivals.FindLateArrival
 	parts := handlers{
 		Router:       reads,

@@ -40,6 +40,8 @@ type evaluator struct {
 	rule          Rule
 	// isPulling is set if no pushed table can answer the rule.
 	isPulling bool
+	// isRestored is the result of Manager.IsRestored.
+	isRestored bool
 }
 
 // evaluateRule applies the newest epoch, also if it was applied before, since a late summary can have revised it.
@@ -65,7 +67,7 @@ func (e evaluator) evaluateRule(ctx context.Context, now time.Time) (traffic.Epo
 	if err := e.updateAlerts(ctx, candidates.Epoch); err != nil {
 		return 0, err
 	}
-	e.state.Evaluations[e.rule.Name] = last.advanceTo(candidates, now)
+	e.state.Evaluations[e.rule.Name] = last.advanceTo(candidates, e.isRestored, now)
 	e.recordSummaries(candidates)
 	alerts, err := e.listPastThreshold(candidates)
 	for _, alert := range e.selectHeld(alerts) {
@@ -134,11 +136,16 @@ func (s *State) countSlots() int {
 
 // checkDirection fails if answer has no edge because of the rule's direction.
 func (e evaluator) checkDirection(answer *query.Answer) error {
+	gaps := answer.Coverage.Missing
 	isNotCounted := func(gap query.Gap) bool { return gap.Reason == traffic.ReasonDirectionNotCounted }
-	if answer.Coverage.CoveredCount == 0 && slices.ContainsFunc(answer.Coverage.Missing, isNotCounted) {
-		return fmt.Errorf("no edge of the scope counts %s, so the rule cannot fire", e.rule.Direction)
+	if answer.Coverage.CoveredCount > 0 || !slices.ContainsFunc(gaps, isNotCounted) {
+		return nil
 	}
-	return nil
+	// Only a summary shows whether its edge counts a direction.
+	if index := slices.IndexFunc(gaps, func(gap query.Gap) bool { return !isNotCounted(gap) }); index >= 0 {
+		return fmt.Errorf("the rule cannot fire, since each edge of the scope either does not count %s or is missing, as %s is (%s)", e.rule.Direction, gaps[index].Edge, gaps[index].Reason)
+	}
+	return fmt.Errorf("no edge of the scope counts %s, so the rule cannot fire", e.rule.Direction)
 }
 
 // checkCutOff fails if a flood may be among the packets of answer whose copies lack a field that the rule reads.

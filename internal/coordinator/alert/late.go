@@ -41,8 +41,10 @@ func hasTransientGap(answer *query.Answer) bool {
 }
 
 // advanceTo returns the evaluation of answer, without an error. The scan of skipped epochs includes a further minute, which may expire before its turn.
-func (e Evaluation) advanceTo(answer *query.Answer, now time.Time) Evaluation {
+func (e Evaluation) advanceTo(answer *query.Answer, isRestored bool, now time.Time) Evaluation {
 	epoch := answer.Epoch
+	// The previous release drops Scan and NotifiedEpochs, so only its alerts of the last resolvedRetention are known.
+	e.Scan.LoweredEpoch = cmp.Or(e.Scan.LoweredEpoch, min(e.Epoch+1, traffic.EpochAt(now)-lateEpochCount))
 	if now.Sub(e.SkippedAt) >= lateAlertDuration {
 		e.SkippedEpoch, e.SkippedAt = 0, time.Time{}
 	}
@@ -51,7 +53,10 @@ func (e Evaluation) advanceTo(answer *query.Answer, now time.Time) Evaluation {
 	}
 	if lastExpired := min(traffic.EpochAt(now)-lateEpochCount, epoch) - 1; e.Epoch != 0 && e.Epoch < lastExpired {
 		e.SkippedEpoch, e.SkippedAt = lastExpired, now
-		e.Scan.addEpochs(e.Epoch+1, lastExpired+minuteEpochCount, now)
+		// After a restore, e.Epoch is the backup's, and the lost state has notified of later floods. The spools show the real outage.
+		if !isRestored {
+			e.Scan.addEpochs(e.Epoch+1, lastExpired+minuteEpochCount, now)
+		}
 	}
 	// A shard that is cut off accepts its summaries on time, so it reports no LateArrival.
 	if e.FirstShardlessEpoch != 0 && IsTooLate(e.FirstShardlessEpoch, now) && epoch > e.Epoch {
@@ -62,6 +67,7 @@ func (e Evaluation) advanceTo(answer *query.Answer, now time.Time) Evaluation {
 	}
 	if e.FirstShardlessEpoch = cmp.Or(e.FirstShardlessEpoch, epoch); !answer.Coverage.LacksShard() {
 		e.FirstShardlessEpoch = 0
+		e.Scan.retryShardless(now)
 	}
 	e.Epoch, e.FirstEpoch, e.Error = epoch, cmp.Or(e.FirstEpoch, epoch), ""
 	return e
@@ -255,6 +261,7 @@ func (e evaluator) storeLate(alert Alert, now time.Time) {
 	if index := e.state.findAlert(alert); index >= 0 && e.state.Alerts[index].IsFiring() {
 		alert.Since, alert.FiredEpoch = e.state.Alerts[index].Since, e.state.Alerts[index].FiredEpoch
 		e.state.Alerts[index] = alert
+		e.state.markUnsent(alert)
 	} else {
 		e.fireAlert(alert)
 	}

@@ -1,6 +1,7 @@
 package alert
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -27,7 +28,10 @@ type MinuteScan struct {
 	LastEpoch traffic.Epoch `json:"last_epoch"`
 	DueAt     time.Time     `json:"due_at,omitzero"`
 	// LoweredEpoch is when the rule's Above was last lowered. Earlier traffic may have been under the threshold of its time.
+	// It is at least the first epoch for which the state has the rule's alerts, and 0 until this release has evaluated the rule.
 	LoweredEpoch traffic.Epoch `json:"lowered_epoch,omitempty"`
+	// ShardlessEpoch begins the first minute whose answer lacked a shard, or is 0.
+	ShardlessEpoch traffic.Epoch `json:"shardless_epoch,omitempty"`
 	// Arrival is the last one that was added. The shards repeat it until it expires.
 	Arrival LateArrival `json:"arrival,omitzero"`
 }
@@ -37,11 +41,22 @@ func (s MinuteScan) isPending() bool { return s.LastEpoch != 0 && s.NextEpoch <=
 // addEpochs includes the epochs from first to last, whose summaries were stored by storedAt.
 func (s *MinuteScan) addEpochs(first, last traffic.Epoch, storedAt time.Time) {
 	if s.isPending() {
-		first, last = min(first, s.NextEpoch), max(last, s.LastEpoch)
+		first = min(first, s.NextEpoch)
+	}
+	if s.isPending() || s.ShardlessEpoch != 0 {
+		last = max(last, s.LastEpoch)
 	}
 	s.NextEpoch, s.LastEpoch = first-first%minuteEpochCount, last
 	if dueAt := storedAt.Add(scanDelay); dueAt.After(s.DueAt) {
 		s.DueAt = dueAt
+	}
+}
+
+// retryShardless repeats a finished scan from ShardlessEpoch. The scan does not wait for a shard, since the others may have a flood.
+func (s *MinuteScan) retryShardless(now time.Time) {
+	if s.ShardlessEpoch != 0 && !s.isPending() {
+		s.addEpochs(s.ShardlessEpoch, s.LastEpoch, now)
+		s.ShardlessEpoch = 0
 	}
 }
 
@@ -94,7 +109,7 @@ func (e evaluator) scanNextMinute(ctx context.Context, now time.Time) bool {
 	evaluation := e.state.Evaluations[e.rule.Name]
 	scan := &evaluation.Scan
 	// History has only the pushed tables of the fleet and the regions, and a minute shows neither a For nor a fall.
-	if !scan.isPending() || now.Before(scan.DueAt) || e.isPulling || e.rule.Edge != "" || e.rule.For > 0 || e.rule.IsBelow() {
+	if !scan.isPending() || scan.LoweredEpoch == 0 || now.Before(scan.DueAt) || e.isPulling || e.rule.Edge != "" || e.rule.For > 0 || e.rule.IsBelow() {
 		return false
 	}
 	first := max(scan.NextEpoch, evaluation.FirstEpoch, scan.LoweredEpoch, traffic.EpochAt(now)-scanEpochCount) + minuteEpochCount - 1
@@ -103,10 +118,14 @@ func (e evaluator) scanNextMinute(ctx context.Context, now time.Time) bool {
 		if errors.Is(err, query.ErrUnavailable) || ctx.Err() != nil {
 			scan.DueAt = now.Add(scanDelay)
 		} else if scan.NextEpoch += minuteEpochCount; err == nil {
+			if candidates.Coverage.LacksShard() {
+				scan.ShardlessEpoch = min(cmp.Or(scan.ShardlessEpoch, candidates.Epoch), candidates.Epoch)
+			}
 			evaluation = evaluation.recordLateSplit(e.rule, candidates, now)
 			alerts, _ := e.listPastThreshold(candidates) // The newest epoch shows the rule's other errors.
 			for _, alert := range alerts {
-				alert.IsMinuteMean = true
+				// An edge that covers only a part of the minute is not in CoveredCount.
+				alert.IsMinuteMean, alert.IsRateUnknown = true, false
 				e.fireLate(alert, now)
 			}
 		}

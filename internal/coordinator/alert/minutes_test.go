@@ -2,6 +2,8 @@ package alert_test
 
 import (
 	"context"
+	"encoding/json"
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -9,6 +11,7 @@ import (
 
 	"github.com/rivermark/sketchmon/internal/coordinator/alert"
 	"github.com/rivermark/sketchmon/internal/stats/query"
+	"github.com/rivermark/sketchmon/internal/testkit"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
@@ -17,6 +20,7 @@ func (c *cluster) sumRange(ctx context.Context, request query.Request) (*query.A
 	if request.Edge != "" {
 		return nil, query.ErrBadRequest
 	}
+	coverage := query.Coverage{CoveredCount: 1}
 	sum := query.Result{Key: "53", SplitLoss: 60, SplitExcess: 120}
 	maxOmitted := 0.0
 	for epoch := traffic.EpochAt(request.Start); epoch < traffic.EpochAt(request.End); epoch++ {
@@ -25,10 +29,11 @@ func (c *cluster) sumRange(ctx context.Context, request query.Request) (*query.A
 			return nil, err
 		}
 		result := answer.Results[0]
+		coverage.CoveredCount, coverage.Missing = min(coverage.CoveredCount, answer.Coverage.CoveredCount), append(coverage.Missing, answer.Coverage.Missing...)
 		maxOmitted += answer.MaxOmittedEstimate
 		sum.Estimate, sum.Lower, sum.Upper = sum.Estimate+result.Estimate, sum.Lower+result.Lower, sum.Upper+result.Upper
 	}
-	return &query.Answer{Start: request.Start, End: request.End, Coverage: query.Coverage{CoveredCount: 1}, Results: []query.Result{sum}, MaxOmittedEstimate: maxOmitted}, nil
+	return &query.Answer{Start: request.Start, End: request.End, Coverage: coverage, Partial: len(coverage.Missing) > 0, Results: []query.Result{sum}, MaxOmittedEstimate: maxOmitted}, nil
 }
 
 // startMinuteCluster evaluates a calm minute, and then one whose epochs have data.
@@ -104,6 +109,62 @@ func TestFloodEarlyInALongOutageFiresLate(t *testing.T) {
 		if c.passMinutes(3, newEdgeEpoch(0)); !slices.Equal(c.listFiring(), []string{"53"}) {
 			t.Errorf("after an outage %s the alerts are %+v, expected one firing", name, c.loadState().Alerts)
 		}
+	}
+}
+
+func TestLateMinuteIsEvaluatedAgainWhenItsShardIsBack(t *testing.T) {
+	c := startMinuteCluster(t, portRule, newEdgeEpoch(missing))
+	c.passMinutes(60, newEdgeEpoch(0))
+	cutOff := newEdgeEpoch(0, missing)
+	cutOff.missingReason = traffic.ReasonShardUnreachable
+	copy(c.epochs[6:], slices.Repeat([]epochData{cutOff}, 6))
+	c.lateArrival = alert.LateArrival{FirstEpoch: c.firstEpoch + 6, Epoch: c.firstEpoch + 11, Time: time.Now().Add(c.elapsed)}
+	c.passMinutes(3, cutOff)
+	copy(c.epochs[6:], slices.Repeat([]epochData{newEdgeEpoch(0, 500)}, 6))
+	if c.passMinutes(2, newEdgeEpoch(0, 0)); !slices.Equal(c.listFiring(), []string{"53"}) {
+		t.Errorf("the alerts are %+v, expected one firing", c.loadState().Alerts)
+	}
+}
+
+func TestLateMinuteHasARateIfNoEdgeCoversAllOfIt(t *testing.T) {
+	c := startMinuteCluster(t, portRule, newEdgeEpoch(missing))
+	c.passMinutes(60, newEdgeEpoch(0))
+	c.deliverSecondMinute(missing, 600, 600, 600)
+	if alerts := c.loadState().Alerts; len(alerts) != 1 || !alerts[0].Partial || alerts[0].IsRateUnknown || alerts[0].Lower != 300 {
+		t.Errorf("the alerts are %+v, expected a partial one with the minute's mean", alerts)
+	}
+}
+
+// forgetAlerts replaces the state with one that has only the rules and the epochs of the given evaluation.
+func (c *cluster) forgetAlerts(evaluation alert.Evaluation) {
+	state := alert.State{Config: c.loadState().Config, Evaluations: map[string]alert.Evaluation{portRule.Name: evaluation}}
+	data, err := json.Marshal(state)
+	testkit.RequireNoError(c, err)
+	_, version, err := c.LoadAlerts(c.Context())
+	testkit.RequireNoError(c, errors.Join(err, c.StoreAlerts(c.Context(), data, version)))
+}
+
+func TestLateMinuteDoesNotRepeatAnAlertOfThePreviousRelease(t *testing.T) {
+	c := startMinuteCluster(t, portRule, newEdgeEpoch(500, missing))
+	c.passMinutes(60, newEdgeEpoch(0, 0))
+	c.forgetAlerts(alert.Evaluation{FirstEpoch: c.firstEpoch, Epoch: c.loadState().Evaluations[portRule.Name].Epoch})
+	if c.deliverSecondMinute(500, 500, 500); len(c.loadState().Alerts) != 0 {
+		t.Errorf("the alerts are %+v, expected none", c.loadState().Alerts)
+	}
+}
+
+func TestRestoreRepeatsNoOldAlertAndEvaluatesSpooledMinutes(t *testing.T) {
+	c := startMinuteCluster(t, portRule, newEdgeEpoch(500))
+	c.passMinutes(60, newEdgeEpoch(0))
+	c.forgetAlerts(alert.Evaluation{FirstEpoch: c.firstEpoch, Epoch: c.firstEpoch + 5, Scan: alert.MinuteScan{LoweredEpoch: 1}})
+	c.leader = alert.NewManager(c, c)
+	c.leader.IsRestored = func() bool { return true }
+	c.passMinutes(3, newEdgeEpoch(0))
+	if state := c.loadState(); len(state.Alerts) != 0 || !strings.Contains(state.Evaluations[portRule.Name].Error, "too late") {
+		t.Fatalf("the state is %+v, expected no alert, and an error about late traffic", state)
+	}
+	if c.deliverSecondMinute(500, 500, 500); len(c.listFiring()) != 1 {
+		t.Errorf("the alerts are %+v after a spooled flood, expected one firing", c.loadState().Alerts)
 	}
 }
 

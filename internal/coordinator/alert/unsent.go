@@ -28,14 +28,24 @@ func (s *State) isAwaitingDelivery(alert Alert, now time.Time) bool {
 	return s.UnsentIDs[alert.computeID()] && now.Sub(alert.NoticedAt) < alertLifetime
 }
 
-// collectSentIDs returns the firing alerts of the last delivery to each Alertmanager, if that has succeeded.
-func (n *notifier) collectSentIDs() map[string]bool {
-	isSent := map[string]bool{}
+// firingVersion identifies a firing, and the renewal of a late one.
+type firingVersion struct {
+	id        string
+	noticedAt time.Time
+}
+
+func (a Alert) buildFiringVersion() firingVersion {
+	return firingVersion{a.computeID(), a.NoticedAt.UTC()}
+}
+
+// collectSent returns the firing alerts of the last delivery to each Alertmanager, if that has succeeded.
+func (n *notifier) collectSent() map[firingVersion]bool {
+	isSent := map[firingVersion]bool{}
 	for index := range n.delivered {
 		if last := n.delivered[index].Load(); last != nil && last.err == nil {
 			for _, alert := range last.state.Alerts {
 				if alert.IsFiring() {
-					isSent[alert.computeID()] = true
+					isSent[alert.buildFiringVersion()] = true
 				}
 			}
 		}
@@ -49,14 +59,14 @@ func (n *notifier) updateUnsent(state *State, now time.Time) {
 	if state.UnsentIDs = nil; len(wasUnsent) == 0 {
 		return
 	}
-	isSent := n.collectSentIDs()
+	isSent := n.collectSent()
 	var ended []Alert
 	for position, alert := range state.Alerts {
-		switch id := alert.computeID(); {
-		case !wasUnsent[id]:
-		case isSent[id] && alert.IsLate() && alert.IsFiring():
+		switch version := alert.buildFiringVersion(); {
+		case !wasUnsent[version.id]:
+		case isSent[version] && alert.IsLate() && alert.IsFiring():
 			state.Alerts[position].NoticedAt = now
-		case isSent[id]:
+		case isSent[version]:
 		case alert.IsFiring():
 			state.markUnsent(alert)
 		case !alert.IsLate() && alert.Resolution != RuleChanged && alert.Resolution != Displaced:

@@ -97,3 +97,20 @@ func TestFloodsInAnOutageGetOneAlertBesideADeliveredLateOne(t *testing.T) {
 		t.Errorf("%d alerts are active of %+v, expected one with new labels and the last flood's rate", readActiveCount(), alerts)
 	}
 }
+
+func TestLateAlertThatIsRenewedInAnOutageAwaitsItsDelivery(t *testing.T) {
+	c, isDown, readActiveCount := startNotifiedCluster(t)
+	c.epochs[1] = newEdgeEpoch(500)
+	c.epochs[1].lateSummaryCount = 1
+	// The second step reads the delivery that preceded the renewal, as it does while a post hangs.
+	for range 2 {
+		testkit.RequireNoError(t, c.leader.Step(t.Context(), time.Now()))
+	}
+	c.elapsed = 20 * time.Minute
+	c.stepInOutage(newEdgeEpoch(0))
+	isDown.Store(false)
+	c.stepEach(newEdgeEpoch(0))
+	if c.expectLateAlert(0, 1); readActiveCount() != 1 {
+		t.Errorf("%d alerts are active, expected 1", readActiveCount())
+	}
+}

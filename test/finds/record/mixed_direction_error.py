@@ -3,7 +3,7 @@
 
 fra-1 counts egress, and fra-2 does not. fra-1 is down for 35 s. --control: fra-1 stays up. Library: record.
 """
-from cluster import run_scenario, wait_until
+from cluster import run_scenario
 from scan_support import *
 
 
