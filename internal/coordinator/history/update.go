@@ -28,6 +28,39 @@ type update struct {
 // recordEpoch writes or replaces the tables of epoch. Epochs are recorded without holes, so
 // epoch must be within the index or adjacent to it.
 func (u *update) recordEpoch(ctx context.Context, epoch traffic.Epoch) error {
+	if err := u.writeEpoch(ctx, epoch); err != nil {
+		return err
+	}
+	return u.commit(ctx)
+}
+
+// recordNewEpochs is recordEpoch for first, the index's next epoch. If that has no summary, the following epochs without
+// any share its command, since all must be recorded before a range can count the first epoch after an outage.
+func (u *update) recordNewEpochs(ctx context.Context, first traffic.Epoch, progress Progress) error {
+	end := first + 1
+	for progress.Revisions[first] == 0 && progress.Revisions[end] == 0 && end <= progress.Last && end-first < maxEmptyEpochCount {
+		end++
+	}
+	for epoch := first; epoch < end; epoch++ {
+		if err := u.writeEpoch(ctx, epoch); err != nil {
+			return err
+		}
+	}
+	err := u.commit(ctx)
+	// writeEpoch could not read the records of its own command.
+	for epoch := first; epoch < end-1 && err == nil; epoch++ {
+		if err = u.recordFirstLoads(epoch); err == nil && len(u.command.data) > commandBytes {
+			err = u.commit(ctx)
+		}
+	}
+	if err != nil || u.command.recordCount == 0 {
+		return err
+	}
+	return u.commit(ctx)
+}
+
+// writeEpoch is recordEpoch, but leaves the marker in the command.
+func (u *update) writeEpoch(ctx context.Context, epoch traffic.Epoch) error {
 	source, err := u.LoadEpoch(ctx, epoch)
 	if err != nil {
 		return err
@@ -49,7 +82,7 @@ func (u *update) recordEpoch(ctx context.Context, epoch traffic.Epoch) error {
 	u.rolledUpEpoch = min(u.rolledUpEpoch, epoch)
 	u.index.FirstEpoch = min(u.index.GetFirstEpoch(), int64(epoch))
 	u.index.NextEpoch = max(u.index.GetNextEpoch(), int64(epoch)+1)
-	return u.commit(ctx)
+	return nil
 }
 
 // describeEpoch returns the marker of source. It must precede buildTable, so that the tables hold at least what it states.

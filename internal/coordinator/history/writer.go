@@ -20,6 +20,8 @@ import (
 const (
 	// commandBytes is the size past which the next table starts another command.
 	commandBytes = 1 << 20
+	// maxEmptyEpochCount limits the epochs without a summary that one Update records.
+	maxEmptyEpochCount = 60
 	// horizonSlack keeps tables a little past the cutoff, for shards whose cutoffs differ.
 	horizonSlack = 30
 )
@@ -133,7 +135,7 @@ func (w *Writer) Update(ctx context.Context, db pebble.Reader, progress Progress
 	first := traffic.Epoch(u.index.GetFirstEpoch())
 	next := traffic.Epoch(u.index.GetNextEpoch())
 	if next <= progress.Last {
-		return true, u.recordEpoch(ctx, next)
+		return true, u.recordNewEpochs(ctx, next, progress)
 	}
 	if first == next {
 		return false, nil
