@@ -6,5 +6,5 @@
 - **Fix, in part:** up to 60 successive epochs without a summary share a command. With one edge, the script's first range, 44 s after the start, is complete. The manual states the wait.
 - **Test:** `TestEpochsWithoutSummariesShareACommand`, and `old_backup_stalls_ranges.py`.
 - **Cost:** none in a shard whose epochs have summaries.
-- **What failed:** I expected the commands to be the whole cost. With 21 regions, the same change cut the commands to about a sixth, and the range was still partial after 400 s on a heavily loaded machine. Each empty epoch has a table for each region and dimension, which names every missing edge, and building those dominates.
+- **What failed:** I expected the commands to be the whole cost. With 21 regions, the range was still partial after 589 s and 1,500 commands, on a machine with about twice the load of the first run, so no gain is shown there. Each empty epoch has a table for each region and dimension, which names every missing edge. Those probably dominate; I took no profile.
 - **What remains:** that wait, which is marked. Recording new epochs first needs an index with holes, which the reader, the roll-ups and the replicated limit on the cutoff all exclude. `TestKnownBugNewEpochWaitsForTheTablesOfAnOutage` shows it.

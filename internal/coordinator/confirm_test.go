@@ -245,9 +245,15 @@ func TestConfirmationObjectsToAShardWithoutQuorum(t *testing.T) {
 		if shard := must(first.client.Status(t.Context())).Shards[1]; shard.IsStarting {
 			return fmt.Errorf("shard 1 is %+v, expected a member that has run for 30 s", shard)
 		}
+		// The shard is unreachable until a poll has succeeded, and whenever one times out.
+		_, err := first.client.ConfirmRoster(t.Context(), false)
+		if !errors.Is(err, errortype.ErrConflict) {
+			t.Fatalf("the confirmation returned %v, expected a conflict", err)
+		} else if !strings.Contains(err.Error(), "shard 1 has no leader") {
+			return err
+		}
 		return nil
 	})
-	first.expectObjection("shard 1 has no leader")
 }
 
 // testrecovery-2: the map was dated from the first shard's backup, over an epoch that the second shard's later backup has.
