@@ -179,6 +179,13 @@ func TestRangeIsAnsweredWhileTheNewestEpochHasOnlyUnreachableEdges(t *testing.T)
 	edge.connect(0).submit(edge.seal(firstEpoch, 10), accepted)
 	testkit.RequireNoError(t, node.client.RemoveEdges(t.Context(), []string{"fra-1"}))
 	c.endEpoch(firstEpoch+3, midEpoch)
+	// History may have recorded the epoch before its summary.
+	testkit.WaitUntil(t, func() error {
+		if answer := node.queryRange(firstEpoch, firstEpoch, query.Request{Region: "fra"}); answer.Partial {
+			return fmt.Errorf("the answer %+v is partial", answer)
+		}
+		return nil
+	})
 	c.nodes[1].stop()
 	if answer := node.queryRange(firstEpoch, firstEpoch, query.Request{Region: "fra"}); answer.Partial || answer.Results[0].Lower != 10 {
 		t.Errorf("the answer is %+v, expected a complete count of 10", answer)

@@ -86,22 +86,20 @@ func TestBacklogIsDeliveredWhileRetentionIsDelayed(t *testing.T) {
 	c.endEpoch(firstEpoch+backlogCount, midEpoch)
 	stream := edge.connect(1)
 	testkit.RequireNoError(t, stream.Send(&ingestpb.EdgeMessage{BacklogCount: new(uint32(backlogCount))}))
-	acceptedAt := time.Now()
+	// A shard that grants no credit sends nothing, so only the end of the stream ends Recv.
+	timer := time.AfterFunc(testkit.WaitTimeout, func() { _ = stream.CloseSend() })
+	defer timer.Stop()
 	for sentCount, acceptedCount := 0, 0; acceptedCount < backlogCount; {
-		// A shard that grants no credit still sends heartbeats.
 		message, err := stream.Recv()
 		if err != nil {
-			t.Fatalf("after %d of %d summaries: %v", acceptedCount, backlogCount, err)
-		} else if len(message.GetAcknowledgements()) > 0 {
-			acceptedAt = time.Now()
-		} else if time.Since(acceptedAt) > testkit.WaitTimeout {
-			t.Fatalf("after %d of %d summaries, the shard has acknowledged none for %s", acceptedCount, backlogCount, testkit.WaitTimeout)
+			t.Fatalf("after %d of %d summaries, the delivery has failed or stalled for %s: %v", acceptedCount, backlogCount, testkit.WaitTimeout, err)
 		}
 		for range min(int(message.GetCreditCount()), backlogCount-sentCount) {
 			sentCount++
 			testkit.RequireNoError(t, stream.Send(&ingestpb.EdgeMessage{Summary: edge.seal(firstEpoch+traffic.Epoch(sentCount), 1), IsBackfill: true}))
 		}
 		for _, acknowledgement := range message.GetAcknowledgements() {
+			timer.Reset(testkit.WaitTimeout)
 			if acceptedCount++; acknowledgement.GetOutcome() != accepted {
 				t.Fatalf("the acknowledgement is %v, expected the outcome %v", acknowledgement, accepted)
 			}
