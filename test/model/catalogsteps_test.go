@@ -17,7 +17,7 @@ import (
 // canChangeCatalog reports whether an admin call must succeed. The model then has every move.
 func (w *world) canChangeCatalog() bool {
 	isUp := w.isUp(0, 5*time.Second)
-	if isUp && w.hasUndecidedMove {
+	if isUp && w.undecidedMove != nil {
 		w.readMoves()
 	}
 	return isUp

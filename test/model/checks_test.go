@@ -266,7 +266,9 @@ func (w *world) checkRefusalOfShard(shard int, r *read, err error) error {
 		// A step or a part of a range is refused if it has only the other shard's edges, so the host must span them all.
 		// The shard may not know a later assignment, and a region that has moved needs both shards.
 		return h.firstEpoch > w.hosts[0].firstEpoch || h.lastEpoch != never || h.isRemoved || h.deliveredEpoch <= h.assignments[len(h.assignments)-1].firstEpoch ||
-			slices.ContainsFunc(h.assignments, func(a assignment) bool { return shardsByRegion[a.region] != shard || len(w.moves[a.region]) > 0 })
+			slices.ContainsFunc(h.assignments, func(a assignment) bool {
+				return shardsByRegion[a.region] != shard || len(w.moves[a.region]) > 0 || w.undecidedMove.mayApply(a.region, r.last)
+			})
 	})
 	return local.checkRefusalOfCounts(r, err, isDue)
 }

@@ -17,6 +17,17 @@ type ownership struct {
 	shard      int
 }
 
+// regionMove is a move of region that applies from firstEpoch at the earliest.
+type regionMove struct {
+	region     string
+	firstEpoch traffic.Epoch
+}
+
+// mayApply reports whether move, which may be nil, can have given region to the other shard by epoch.
+func (move *regionMove) mayApply(region string, epoch traffic.Epoch) bool {
+	return move != nil && move.region == region && move.firstEpoch <= epoch
+}
+
 // loss is the epochs whose acknowledged summaries a restore of shard may have lost.
 type loss struct {
 	shard       int
@@ -49,7 +60,7 @@ func (w *world) readMoves() {
 		}
 		w.recordOwner(region.Name, ownership{region.FirstEpoch, region.Shard})
 	}
-	w.hasUndecidedMove = false
+	w.undecidedMove = nil
 }
 
 func (w *world) recordOwner(region string, owner ownership) {
@@ -89,12 +100,12 @@ func (w *world) interruptMove() bool {
 		return false
 	}
 	region, shard := h.findAssignment(never).region, 1-w.findShard(h)
+	w.undecidedMove = &regionMove{region, traffic.EpochAt(time.Now()) + 1}
 	w.togglePartition()
 	ctx, cancel := context.WithTimeout(w.t.Context(), 300*time.Millisecond)
 	defer cancel()
 	_, err := w.getAdmin().MoveRegions(ctx, []string{region}, shard)
 	w.recordStep("start to move %s to shard %d: %v", region, shard, err)
-	w.hasUndecidedMove = true
 	w.stopNodes(0, true)
 	w.togglePartition()
 	if w.random.IntN(2) == 0 {

@@ -322,8 +322,8 @@ func (m *model) checkPercentiles(r *read, answer *report.Percentiles) error {
 		return fmt.Errorf("the covered share of %.4f lacks load_unknown, although a host does not count egress", answer.CoveredShare)
 	}
 	dueShare := min(float64(len(due))/float64(len(all)), m.sumKey(r.selection, due, "")/max(estimatedTotal, 1))
-	// A host that has joined may have left, before the model is certain of it.
-	crashed := filter(ended, func(e edgeEpoch) bool { return e.host.config.Join == nil && e.host.latestEpoch == never })
+	// A host that has joined may have left, before the model is certain of it. Only a shard that lacks a removal still expects that host.
+	crashed := filter(ended, func(e edgeEpoch) bool { return e.host.config.Join == nil && !e.host.isRemoved })
 	if maxShare := total / max(total+m.sumKey(r.selection, crashed, ""), 1); total > 0 && !answer.IsLoadUnknown && answer.CoveredShare > maxShare+maxShareError {
 		return fmt.Errorf("the covered share is %.4f, and the crashed hosts leave at most %.4f", answer.CoveredShare, maxShare)
 	}

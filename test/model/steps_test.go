@@ -83,7 +83,7 @@ func (w *world) healAll() {
 	w.recordStep("heal everything")
 	for range 4 {
 		time.Sleep(recoveryTime)
-		if w.hasUndecidedMove {
+		if w.undecidedMove != nil {
 			w.readMoves()
 		}
 		for hasRemoved := true; hasRemoved; {

@@ -41,8 +41,8 @@ type world struct {
 
 	revokedTokens map[string]bool
 	isPartitioned bool
-	// hasUndecidedMove is set while the outcome of a move is unknown.
-	hasUndecidedMove bool
+	// undecidedMove is set while the outcome of a move is unknown.
+	undecidedMove *regionMove
 	// startedAt is when each shard started, or zero while it is down.
 	startedAt [shardCount]time.Time
 	healedAt  time.Time

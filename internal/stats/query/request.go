@@ -171,6 +171,7 @@ type Result struct {
 	// Uncounted is the part of Upper that stands for lost or ambiguous packets, and so does not average out over epochs.
 	Uncounted float64 `json:"-"`
 	// SplitLoss and SplitExcess are as in interval.Scope. The bounds allow for them unless Request.IsAlert is set.
+	// SplitLoss then also has its sampling error, so that its sum with Upper is a bound.
 	SplitLoss, SplitExcess float64 `json:"-"`
 }
 
