@@ -111,3 +111,42 @@ func TestFloodThatArrivesAfterTheRetentionFiresLate(t *testing.T) {
 		})
 	})
 }
+
+// testlate-6: the sum of the epoch's revisions loses on the first shard what it gains on the second.
+func TestFloodThatArrivesBetweenTwoShardsCutoffsGivesTheRuleAnError(t *testing.T) {
+	c := startCluster(t, time.Minute, 1, 1)
+	ctx, node := t.Context(), c.nodes[0]
+	edges := append(node.enroll("fra-1"), node.enroll("ams-1")...)
+	c.nodes[1].stop()
+	c.nodes[1].retentionInterval = time.Hour
+	c.nodes[1].start()
+	c.waitUntilReady()
+	must(node.client.SetAlerts(ctx, alert.Config{Rules: []alert.Rule{httpsRule}}))
+	waitForState := func(isExpected func(alert.State) bool) {
+		t.Helper()
+		testkit.WaitUntil(t, func() error {
+			state, err := node.client.Alerts(ctx)
+			if err == nil && !isExpected(state) {
+				err = fmt.Errorf("the evaluations are %+v, and the alerts %+v", state.Evaluations, state.Alerts)
+			}
+			return err
+		})
+	}
+	advanceTo := func(epoch traffic.Epoch) {
+		t.Helper()
+		c.endEpoch(epoch, midEpoch)
+		edges[0].connect(0).submitUntil(edges[0].seal(epoch, 1), accepted)
+		waitForState(func(state alert.State) bool {
+			return state.Evaluations[httpsRule.Name].Epoch == epoch && state.Revisions[epoch] > 0
+		})
+	}
+	const flood = firstEpoch + 12
+	advanceTo(firstEpoch)
+	// A cutoff moves only as far as newer epochs are stored.
+	for epoch := flood; epoch <= flood+7; epoch++ {
+		advanceTo(epoch)
+	}
+	c.waitForCutoff(flood + 2)
+	edges[1].connect(1).submitUntil(edges[1].seal(flood, 1200), accepted)
+	waitForState(func(state alert.State) bool { return state.Evaluations[httpsRule.Name].SkippedEpoch == flood })
+}

@@ -46,7 +46,9 @@ func NewLateArrivals(self *member.Member) *LateArrivals {
 // ObserveAccepted implements ingest.Config.ObserveAccepted.
 func (a *LateArrivals) ObserveAccepted(id traffic.EdgeID, direction traffic.Direction, epoch traffic.Epoch) {
 	state, now := a.member.Store.State(), a.member.ReadClock()
-	if epoch >= state.Cutoff && !alert.IsTooLate(epoch, now) {
+	// This shard's cutoff can lag. Once another shard has deleted the epoch, the sum of ListRevisions need not grow.
+	mayBeDeleted := len(state.Catalog.ShardNumbers()) > 1 && epoch <= traffic.EpochAt(now.Add(-a.member.FindRetention().Summaries))
+	if epoch >= state.Cutoff && !mayBeDeleted && !alert.IsTooLate(epoch, now) {
 		return
 	}
 	edge := state.Catalog.FindRecord(a.member.Shard, id, epoch)
