@@ -455,3 +455,21 @@ These stay **open**:
 - Reads 9167: after a restore, a partial percentile stated a covered share of 0.02, where 0.28 was due. Whether `a9b19e8` contributes was not tested.
 - Alerts 9195: virtual time stopped until the timeout of 5 minutes, and 2.4 million goroutines were created. Only one edge's `schemaStore.run`, a new link of it and two ingest listeners were active. Probably two shards each sent the edge to the other, and `SetAddresses` dials a new address without a delay. A real edge would then reconnect continuously until the shards agree. The seed then passed 26 times, so that cause is unconfirmed. Two mocks that redirect to each other did cause such a loop. After four changes, an edge now changes its addresses every 2 s at most.
 - By the code, `a322201` derives its amendments when the catalog is replayed, under feature version 2. History that an earlier build of that version recorded after a late correction would be amended twice. Releases `b89c8a0` and `b365764` have version 1. This was not tested.
+
+## After the last fixes
+
+The machine had 32 cores and a load average of 90 to 290.
+
+| Run | Result |
+| --- | --- |
+| `-campaign 8m -edges 200 -shards 3 -retention 2m -seed 3101` | Passed |
+| `-campaign 7m -edges 100 -shards 2 -instrumented -seed 3102` | **Failed** for [a delayed removal and an inferred seal](bug-campaign-delayed-removal.md). Passed after the fix, but without a delayed removal. |
+| Two removals during a partition, in a temporary script | Passed with the fix. Without the forwarding of ends, the checker reported it. |
+| `-campaign 7m -edges 120 -seed 3103` | Passed |
+| `-campaign 7m -edges 120 -shards 2 -shards-per-group 2 -seed 3104` | Passed |
+| `-campaign 7m -edges 100 -shards 2 -key-lists coarse -seed 3105` | Passed |
+| `-run LateSummaries -retention 2m`, and `-recoveries -edges 40` with one and two shards | Passed |
+| `-mutations` | **Missed two** of 23 |
+
+- "A join from the next epoch" was outdated, and was missed again by itself. A pending join now corrects a late first epoch. The mutation also disables that, and is found. It has no effect if both hosts' traffic starts in the epoch after their start, as it did in the first of these runs.
+- "A refined result in another key's row" was found when it ran beside one other cluster, with 79 of 105 intervals. The cause of its miss is unknown, since the run logged no counts. A miss now logs them.

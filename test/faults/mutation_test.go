@@ -101,6 +101,7 @@ var mutations = []struct {
 	}},
 	{"a join from the next epoch", audit.NeverShort, "covers or names edge|is complete without edge", []string{"join and leave", "join and leave"}, []replacement{
 		{"catalog/join.go", "edge.FirstEpoch = request.FirstEpoch\n", "edge.FirstEpoch = request.FirstEpoch + 1\n"},
+		{"catalog/join.go", "if request.FirstEpoch < first &&", "if request.FirstEpoch+1 < first &&"},
 	}},
 	{"a leave before the last epoch", audit.NeverShort, "covers or names edge|is complete without edge", []string{"join and leave"}, []replacement{
 		{"coordinator/ingest/join.go", "EndEpoch: lastEpoch + 1}", "EndEpoch: lastEpoch}"},
@@ -136,7 +137,7 @@ func TestMutations(t *testing.T) {
 			result := runScripts(t, options, script{faults: faults})
 			texts := slices.DeleteFunc(slices.Clone(result.violations[m.broken]), func(text string) bool { return !regexp.MustCompile(m.evidence).MatchString(text) })
 			if len(texts) == 0 {
-				t.Fatalf("the checker found no violation of %q that matches %q; it found %.300q", m.broken, m.evidence, result.violations)
+				t.Fatalf("the checker found no violation of %q that matches %q; it found %.300q, and checked %v", m.broken, m.evidence, result.violations, result.counts)
 			}
 			t.Logf("%d violations of %q, first: %.300s", len(texts), m.broken, texts[0])
 		}
