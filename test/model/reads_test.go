@@ -282,6 +282,8 @@ func (m *model) checkPercentiles(r *read, answer *report.Percentiles) error {
 			all = append(all, edgeEpochs...)
 		} else if len(edgeEpochs) > 0 {
 			optionalCount++
+		} else if first > m.hosts[0].firstEpoch {
+			samples = append(samples, 0) // The fleet has had edges, and has none in this step.
 		}
 	}
 	samples = append(samples, make([]float64, min(max(answer.StepCount-len(samples), 0), optionalCount))...)
