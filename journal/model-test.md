@@ -60,6 +60,8 @@ Hiding pending joins only from answers was not found in 16 seeds either, probabl
 
 Later steps changed the sequences again, and 20 seeds then missed three mutations: the name, the leave of a stopped edge, and the load in a pull. They moved to `TestRosterMatchesModel`, which got a step for the last two, and finds them with seeds 1, 1 and 3. The step stops its edge late in an epoch, since the model predicts a gap's share only from an epoch that was due within the three before it.
 
+Those 20 seeds also missed the first mutation of the table, and no step finds it yet. `TestMapThatIsSetDuringPartitionInvalidatesMergedEpochs` fails with it.
+
 A false alarm of the model once made five mutations look found. Check that the seeds pass without a mutation, and read the reported reply.
 
 The test cannot find these known faults: customers that a region's table drops, which needs thousands of them; a raised `retention`; a cluster without the `customer` dimension; the reason given for a shard's refusal; the cost of idle history; an upload that blocks joins; a late interface; leaves that are lost on busy cores; and a refused host's absence from `status`.
