@@ -13,3 +13,5 @@
 **Cost.** By reading, new downloads from peers get a rule again if over a tenth of them go to low ports.
 
 **Open.** A sweep that wraps around port 65535, and a flood on all ports of a proxy whose own ports are uniform, are still `ordinary` (`TestKnownBugFloodOfFullSegmentsOnAWrappedRangeHasNoRule`, and the script's `--floods`). The fix of testend-1 was kept, because the crowds that it spares lost their service to a rule, and these floods only lack one.
+
+**testcuts-6**, open. The tester of this change found that a scan of low ports in the baseline now takes the rule from a flood on ports 1 to 500, since any nine earlier ports count, whatever their share. It was not tuned again: seven versions have each moved the error. `scan_hides_low_port_flood.py` is its expected failure.

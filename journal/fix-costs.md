@@ -33,6 +33,24 @@ No run of `bench` had a missing edge, and 99.25% to 99.29% of its intervals held
 | Coordinators' mean cores | 0.20 to 0.48 | 0.22 to 0.28 |
 | Their largest memory | 0.93 to 1.09 GB | 0.83 to 1.01 GB |
 
-sFlow was slower in all three pairs, by 10%, 62% and 13%. The candidate had no missing edge; the release's most delayed run had up to 369. The eBPF consumer's addition of a VLAN tag, and the fixes after 7f00f1af, were not timed.
+sFlow was slower in all three pairs, by 10%, 62% and 13%. The candidate had no missing edge; the release's most delayed run had up to 369.
+
+**The later fixes.** 58e39f58 also has the VLAN tag, the eBPF programs without stack spills and the allowance for cut-off fields. It ran in the same way, on a host that delayed the processors by 2 to 22 s in each run.
+
+| Measure | 2b44958 | 58e39f58 |
+| --- | --- | --- |
+| Parsing a frame | 12 to 17 ns | 11 to 15 ns |
+| A sampled frame, keyed sketch | 48 to 77 ns | 47 to 58 ns |
+| The `Record` benchmark of sFlow | 3.4 to 3.9 µs, 672 bytes | 3.5 to 5.2 µs, 727 to 747 bytes |
+| eBPF, added to each packet at 1 in 64 | 5.5 to 6.9 ns | 5.0 to 5.5 ns |
+| eBPF at 1 in 1 | 68 to 93 ns | 56 to 69 ns |
+| Its consumer, for each sample at 1 in 1 | 76 to 100 ns | 89 to 121 ns |
+| An XDP drop at 1 in 64 | 25 to 36 ns | 26 to 35 ns |
+| An XDP drop at 1 in 1,000 | 24 to 31 ns | 25 to 34 ns |
+| Median freshness | 0.66 to 0.96 s | 0.70 to 0.82 s |
+| Coordinators' mean cores | 0.17 to 0.23 | 0.19 to 0.20 |
+| Their largest memory | 0.87 to 0.93 GB | 0.88 to 0.95 GB |
+
+sFlow was slower in all three pairs, by 34%, 3% and 25%, and so was the eBPF consumer, by 21%, 17% and 48%. No run had a missing edge. The fixes after 58e39f58 were not timed.
 
 **A wasted run.** An earlier `bench` shared its machine with the whole test suite, at a load average above 800, and had 2,161 missing edges on average. It measured the machine.

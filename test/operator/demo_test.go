@@ -3,6 +3,7 @@ package operator_test
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -11,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/rivermark/sketchmon/internal/lab/cluster"
+	"github.com/rivermark/sketchmon/internal/lab/workload"
 	"github.com/rivermark/sketchmon/internal/testkit"
 )
 
@@ -54,4 +56,16 @@ func TestDemoSurvivesAChildAndLeavesNothingBehind(t *testing.T) {
 	if _, err := os.Stat(c.Directory); !errors.Is(err, os.ErrNotExist) {
 		t.Errorf("os.Stat(%s) returned %v, expected %v", c.Directory, err, os.ErrNotExist)
 	}
+}
+
+func TestDemoWaitsForCoordinatorsThatStartSlowly(t *testing.T) {
+	t.Parallel()
+	// Only the first coordinator starts at once. The delay exceeds the wait for an epoch and the retries of an upload.
+	script := fmt.Sprintf("#!/bin/sh\nif [ \"$1\" = coordinator ] && ! mkdir %q 2>/dev/null; then sleep 25; fi\nexec %q \"$@\"\n",
+		filepath.Join(t.TempDir(), "started"), buildExecutable(t))
+	wrapper := testkit.WriteFile(t, "sketchmon", script)
+	testkit.RequireNoError(t, os.Chmod(wrapper, 0o700))
+	started, err := cluster.Start(t.Context(), cluster.Options{Executable: wrapper, Workload: workload.Spec{TracePath: testkit.WriteFile(t, "trace.csv", trace)}})
+	testkit.RequireNoError(t, err)
+	testkit.RequireNoError(t, started.Stop())
 }

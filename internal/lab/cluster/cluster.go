@@ -14,6 +14,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/rivermark/sketchmon/internal/api"
 	"github.com/rivermark/sketchmon/internal/api/client"
 	"github.com/rivermark/sketchmon/internal/lab/loadgen"
 	"github.com/rivermark/sketchmon/internal/lab/workload"
@@ -105,7 +106,11 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 		return err
 	}
 	err = c.waitUntil(ctx, "a leader", func() error {
-		_, err := c.Client.Status(ctx)
+		// A coordinator reports its status without a quorum too.
+		status, err := c.Client.Status(ctx)
+		if err == nil && (!status.Ready || slices.ContainsFunc(status.Shards, func(shard api.ShardStatus) bool { return shard.Leader == "" })) {
+			return errors.New("a shard has no leader")
+		}
 		return err
 	})
 	if err != nil {
