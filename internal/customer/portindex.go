@@ -169,17 +169,16 @@ func (x *portIndex) dependsOnProtocol(table *portTable, port uint32, general int
 // lookup returns the customer of the deciding restricted row, or else defaultID. It returns traffic.None
 // and false if the decision needs a port or a protocol that the packet has, but does not show.
 func (x *portIndex) lookup(address *traffic.Address, port uint32, protocol uint16, defaultID uint32) (id uint32, isDecided bool) {
-	isPortHidden := port == traffic.None && isStatedProtocol(protocol) && traffic.HasPorts(uint8(protocol-1))
+	isPortHidden := port == traffic.None && (!isStatedProtocol(protocol) || traffic.HasPorts(uint8(protocol-1)))
 	for index := x.trie.lookup(address); index != 0; index = x.tables[index].parent {
 		table := &x.tables[index]
-		if isPortHidden && (x.hasPortRule(table, traffic.None) || x.hasPortRule(table, protocol)) {
+		if isPortHidden && (!isStatedProtocol(protocol) || x.hasPortRule(table, traffic.None) || x.hasPortRule(table, protocol)) {
 			return traffic.None, false
 		}
 		rule := x.findRule(table, newRuleKey(traffic.None, port))
 		if hasProtocolRule := x.rules[table.endRule-1].first > maxPortValue; hasProtocolRule {
 			if !isStatedProtocol(protocol) {
-				// Without a protocol, an absent port may be a hidden one.
-				if port == traffic.None || x.dependsOnProtocol(table, port, rule) {
+				if x.dependsOnProtocol(table, port, rule) {
 					return traffic.None, false
 				}
 			} else if own := x.findProtocolRule(table, port, protocol, rule); own >= 0 {

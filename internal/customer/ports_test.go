@@ -80,7 +80,7 @@ func TestLookupMatchesLinearScanOfPortRows(t *testing.T) {
 					}
 					// Without its protocol, a packet is undecided or has the same customer.
 					undecidedCount := customers.LookupBatch([]traffic.Address{traffic.AddressFrom(address)}, func(int) (uint32, uint16) { return port, traffic.None }, ids[:])
-					if port != traffic.None && undecidedCount == 0 && ids[0] != expectedID {
+					if undecidedCount == 0 && ids[0] != expectedID {
 						t.Fatalf("%s, port value %d: no protocol gives %d, and the protocol value %d gives %d", address, port, ids[0], protocol, expectedID)
 					}
 				}
@@ -172,6 +172,19 @@ func TestInvalidPortRowsAreRefused(t *testing.T) {
 	} {
 		if _, err := ReadCSV(strings.NewReader(text), nil); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("input %.40q: error is %v, expected %q", text, err, expected)
+		}
+	}
+}
+
+// testcuts-1: the copy ends before the protocol, and the map has no row with a protocol.
+func TestPacketWithoutProtocolAndPortIsUndecidedAtSharedAddress(t *testing.T) {
+	customers := readMap(t, "2001:db8:aa::/48,host\n2001:db8:aa::1/128,web,443", nil)
+	addresses := []traffic.Address{traffic.AddressFrom(netip.MustParseAddr("2001:db8:aa::1")), traffic.AddressFrom(netip.MustParseAddr("2001:db8:aa::2"))}
+	for _, protocol := range []uint16{traffic.None, traffic.EncodeOctet(0)} {
+		var ids [2]uint32
+		undecidedCount := customers.LookupBatch(addresses, func(int) (uint32, uint16) { return traffic.None, protocol }, ids[:])
+		if undecidedCount != 1 || ids[0] != traffic.None || ids[1] == traffic.None {
+			t.Errorf("the protocol value %d gives the IDs %v with %d undecided, expected only the first to be undecided", protocol, ids, undecidedCount)
 		}
 	}
 }
