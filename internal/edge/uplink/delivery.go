@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rivermark/sketchmon/internal/edge/spool"
+	"github.com/rivermark/sketchmon/internal/stats/summary"
 	"github.com/rivermark/sketchmon/internal/traffic"
 	"github.com/rivermark/sketchmon/proto/ingestpb"
 )
@@ -107,10 +108,13 @@ func (u *Uplink) handleAcknowledgement(l *link, acknowledgement *ingestpb.Acknow
 	var delay time.Duration
 	switch outcome {
 	case ingestpb.Acknowledgement_OUTCOME_ACCEPTED, ingestpb.Acknowledgement_OUTCOME_DUPLICATE:
-		err = u.config.Spool.Resolve(epoch)
+		err = u.resolveEpoch(epoch)
 	case ingestpb.Acknowledgement_OUTCOME_CONFLICT, ingestpb.Acknowledgement_OUTCOME_EXPIRED, ingestpb.Acknowledgement_OUTCOME_INVALID:
+		if outcome == ingestpb.Acknowledgement_OUTCOME_INVALID && u.startConversion(epoch) {
+			break
+		}
 		u.config.OnRefusal(epoch, outcomeName+": "+acknowledgement.GetDetail())
-		err = u.config.Spool.Resolve(epoch)
+		err = u.resolveEpoch(epoch)
 	case ingestpb.Acknowledgement_OUTCOME_NOT_ENDED:
 		if epoch.End().After(u.config.Now()) {
 			// Both clocks agree that the epoch was sealed early, before the edge's clock was corrected.
@@ -135,6 +139,21 @@ func (u *Uplink) handleAcknowledgement(l *link, acknowledgement *ingestpb.Acknow
 	if delay > 0 {
 		u.delivery.resendAt[epoch] = time.Now().Add(delay)
 	}
+}
+
+func (u *Uplink) resolveEpoch(epoch traffic.Epoch) error {
+	defer u.convertedEpochs.Delete(epoch)
+	return u.config.Spool.Resolve(epoch)
+}
+
+// startConversion reports whether the invalid summary of epoch gets a second attempt, without the flags that a
+// coordinator refuses after a rollback. A conversion before any refusal could conflict with a stored original.
+func (u *Uplink) startConversion(epoch traffic.Epoch) bool {
+	if data, _ := u.config.Spool.Read(epoch); summary.ConvertAmbiguityToLoss(data) == nil {
+		return false
+	}
+	_, isConverted := u.convertedEpochs.LoadOrStore(epoch, true)
+	return !isConverted
 }
 
 // handleStoredSummary acknowledges the pending summary that has the digest of stored. One with other
@@ -194,6 +213,10 @@ func (u *Uplink) buildMessage(l *link) (message *ingestpb.EdgeMessage, wakeAt ti
 			_ = u.config.Spool.Resolve(epoch) // on failure, the next start reaches the same result
 		} else if err != nil {
 			u.config.Logger.Error("the summary stays in the spool until it can be read", "error", err)
+		} else if _, isConverted := u.convertedEpochs.Load(epoch); isConverted {
+			if converted := summary.ConvertAmbiguityToLoss(message.GetSummary()); converted != nil {
+				message.Summary = converted
+			}
 		}
 		wakeAt = now
 	}

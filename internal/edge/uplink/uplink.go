@@ -58,6 +58,8 @@ type Uplink struct {
 	credential atomic.Pointer[credential.Credential]
 	// dialPhase is the time after a boundary at which the edge makes the dials that can wait.
 	dialPhase time.Duration
+	// convertedEpochs has each pending epoch whose summary is sent as summary.ConvertAmbiguityToLoss returns it.
+	convertedEpochs sync.Map
 
 	// mutex protects the fields below and the mutable fields of every link.
 	mutex sync.Mutex
