@@ -54,3 +54,18 @@ func TestCutOffPortsWidenOnlyThePortsOfTheirCustomer(t *testing.T) {
 func TestKnownBugRangeGivesCutOffPortsToEveryCustomer(t *testing.T) {
 	expectResults(t, newCutOffEngine(t), Request{Dimension: traffic.DstPort, Filters: filters{traffic.Customer: "initech"}}, "443=10[10,310]")
 }
+
+// testcuts-4: a cut-off sample of a summary's header has the largest packet length.
+func TestAllowanceOfPortIsAtMostTheCountOfNone(t *testing.T) {
+	engine := newCutOffEngine(t)
+	engine.Shards[0] = &remoteShard{Shard: mergedShard{engine.Shards[0].(LocalShard).Source.(*aggregate.Aggregate)}}
+	for dimension, keys := range map[traffic.Dimension][]string{traffic.DstPort: {"443", "none"}, traffic.CustomerDstPort: {"acme+443", "acme+none"}} {
+		answer, err := engine.Query(t.Context(), Request{Dimension: dimension, Measure: traffic.Bytes, Keys: keys})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if expected := answer.Results[1].Estimate; expected == 0 || answer.Results[0].Uncounted != expected || answer.CutOff != expected {
+			t.Errorf("%s has the allowance %g and the cut-off count %g, expected %g", dimension, answer.Results[0].Uncounted, answer.CutOff, expected)
+		}
+	}
+}

@@ -160,7 +160,7 @@ func (s LocalShard) queryScope(request *ShardRequest, scope aggregate.Scope) (*S
 	}
 	reply.CutOff = view.Scopes.Select(request.Measure).CutOff.Value
 	// The tables of other sources may lack keys.
-	if merged, isMerged := s.Source.(MergedEpoch); isMerged && reply.CutOff > 0 && request.Dimension == traffic.CustomerDstPort {
+	if merged, isMerged := s.Source.(MergedEpoch); isMerged && reply.CutOff > 0 && request.Dimension.IsPushable() {
 		return reply, merged.narrowCutOff(reply, scope)
 	}
 	return reply, nil
