@@ -233,19 +233,20 @@ func TestCutOffFieldsWidenOnlyTheCountsThatReadThem(t *testing.T) {
 		request       query.Request
 		frameBytes    uint32
 		expectedUpper float64
+		expectedTotal float64
 	}{
-		"whole frame":   {byPort, 54, 0},
-		"port":          {byPort, 162, 1},
-		"port filter":   {filtered, 162, 1},
-		"prefix":        {byPrefix, 162, 0},
-		"flags for UDP": {query.Request{Dimension: traffic.TCPFlags, Keys: []string{"syn"}}, 162, 0},
+		"whole frame":   {byPort, 54, 0, 1},
+		"port":          {byPort, 162, 1, 1},
+		"port filter":   {filtered, 162, 1, 1},
+		"prefix":        {byPrefix, 162, 0, 1},
+		"flags for UDP": {query.Request{Dimension: traffic.TCPFlags, Keys: []string{"syn"}}, 162, 0, 1},
 	} {
-		if answer := run(t, buildCutCapture(frame, 54, test.frameBytes), Options{Probability: 1}, test.request); answer.Partial || answer.Results[0].Upper != test.expectedUpper {
-			t.Errorf("%s: the results are %+v with partial %t, expected a complete upper bound of %g", name, answer.Results, answer.Partial, test.expectedUpper)
+		if answer := run(t, buildCutCapture(frame, 54, test.frameBytes), Options{Probability: 1}, test.request); answer.Partial || answer.Total != test.expectedTotal || answer.Results[0].Upper != test.expectedUpper {
+			t.Errorf("%s: the results are %+v with partial %t and the total %g, expected the total %g and a complete upper bound of %g", name, answer.Results, answer.Partial, answer.Total, test.expectedTotal, test.expectedUpper)
 		}
 	}
-	if answer := run(t, buildCutSFlowCapture(frame[:56]), Options{Probability: 1, IsSFlow: true}, byPort); answer.Partial || answer.CutOff != 10 || answer.Results[0].Uncounted != 10 {
-		t.Errorf("an sFlow header gives %+v, expected a complete answer with an allowance of 10", answer)
+	if answer := run(t, buildCutSFlowCapture(frame[:56]), Options{Probability: 1, IsSFlow: true}, byPort); answer.Partial || answer.Total != 10 || answer.CutOff != 10 || answer.Results[0].Uncounted != 10 {
+		t.Errorf("an sFlow header gives %+v, expected a complete answer with a total and an allowance of 10", answer)
 	}
 }
 
