@@ -24,6 +24,16 @@ func (s *Sample) ListAbsentFields() (fields FieldSet) {
 	return fields
 }
 
+// ClearCutOffFields returns tuple, which belongs to d, with none in each field that the copy of a packet can lack.
+func (d Dimension) ClearCutOffFields(tuple Tuple) Tuple {
+	for index, field := range d.Fields() {
+		if CutOffSets[len(CutOffSets)-1].Contains(field.ID) {
+			tuple[index] = Value{}
+		}
+	}
+	return tuple
+}
+
 // MayMatch reports whether sample meets every condition that is not on one of unknownFields.
 func (f Filter) MayMatch(sample *Sample, unknownFields FieldSet) bool {
 	for i := range f {

@@ -318,7 +318,8 @@ type StandingCount struct {
 	Dispersion uint64 `protobuf:"varint,4,opt,name=dispersion,proto3" json:"dispersion,omitempty"`
 	// In a report of risen keys, the standing.Slot in which the packets arrived.
 	Slot int64 `protobuf:"varint,5,opt,name=slot,proto3" json:"slot,omitempty"`
-	// In a report of tables, it replaces key and count.
+	// In a report of tables, it replaces count. Without key, it describes the table. With key, it has only cut_off and
+	// loss_dispersion, which limit the table's cut_off for the keys that differ from key only in protocol, ports or flags.
 	Bounds        *StandingBounds `protobuf:"bytes,6,opt,name=bounds,proto3" json:"bounds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

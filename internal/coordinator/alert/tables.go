@@ -71,7 +71,8 @@ func (q ruleQuerier) Query(ctx context.Context, request query.Request) (*query.A
 	if err != nil {
 		return nil, err
 	}
-	epochMap := cluster.DescribeMap(cluster.ReadCatalog().Schema(shared.Epoch))
+	schema := cluster.ReadCatalog().Schema(shared.Epoch)
+	epochMap := cluster.DescribeMap(schema)
 	isUnmapped := func(dimension traffic.Dimension, key string) bool {
 		return !epochMap.Contains(query.ParseCustomerID(dimension, key, customers))
 	}
@@ -85,7 +86,25 @@ func (q ruleQuerier) Query(ctx context.Context, request query.Request) (*query.A
 	if isFilterUnmapped && len(answer.Results) == 0 {
 		answer.Results = []query.Result{{IsUnknown: true}}
 	}
+	id := cmp.Or(query.ParseCustomerID(request.Dimension, q.rule.Key, customers), query.ParseCustomerID(traffic.Customer, request.Filters[traffic.Customer], customers))
+	if id != traffic.None && customers.MayOwnUndecided(id) && !q.rule.IsBelow() && schema.SketchSchema().IsCounted(traffic.CustomerDstPort) {
+		answer.CutOff = max(answer.CutOff, q.countUndecidedCutOff(ctx, request, answer.Epoch))
+	}
 	return &answer, nil
+}
+
+// countUndecidedCutOff estimates the traffic in the scope of request that has no customer because its ports
+// were cut off. It returns 0 if the query fails, since that must not keep the rule from firing.
+func (q ruleQuerier) countUndecidedCutOff(ctx context.Context, request query.Request, epoch traffic.Epoch) float64 {
+	answer, err := q.pushed.Query(ctx, query.Request{
+		Epoch: &epoch, Direction: request.Direction, Region: request.Region, Edge: request.Edge, Measure: request.Measure,
+		Dimension: traffic.CustomerDstPort, Keys: []string{traffic.NoneName + traffic.FieldSeparator + traffic.NoneName},
+	})
+	if err != nil || len(answer.Results) == 0 {
+		return 0
+	}
+	// Such packets are part of each: the key's count, its undecided packets, and the cut-off packets.
+	return min(answer.Results[0].Estimate, answer.Results[0].Uncounted, answer.CutOff)
 }
 
 func readsCustomers(request query.Request) bool {
@@ -176,6 +195,9 @@ func (r Rule) countTableKeys(table *standing.Table, keys []string, customers *cu
 	results := make([]query.Result, len(keys))
 	for index, key := range keys {
 		estimate, scope := estimates[tuples[index]], narrowScope(table.Scope, key)
+		if r.Key == "" {
+			scope = scope.LimitCutOff(table.CutOffs[r.Dimension.ClearCutOffFields(tuples[index])], interval.Scope{})
+		}
 		results[index] = newResult(key, estimate, scope.Bound(estimate), scope)
 		results[index].IsUnknown = !isKnown[index]
 	}

@@ -192,7 +192,7 @@ func (d *Detector) TakeTables(measurement *sketch.Measurement) *querypb.Standing
 			table := m.findTable(measurement.Epoch)
 			hasTable, isWhole = true, isWhole && !table.isIncomplete
 			tables[index] = *table
-			table.counts, table.isIncomplete = nil, true
+			table.counts, table.candidates.counts, table.isIncomplete = nil, nil, true
 		}
 	}
 	d.risenSamples.dropBefore(measurement.Epoch.End().Add(-sampleRetention))

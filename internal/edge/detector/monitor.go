@@ -61,8 +61,9 @@ type epochTable struct {
 	// newestEpoch is the latest that this table has held.
 	epoch, newestEpoch traffic.Epoch
 	isIncomplete       bool
-	// candidateCount estimates the traffic that lacks a field of the query, and meets the conditions on its other fields.
-	candidateCount float64
+	// candidates has the traffic that lacks a field of the query, and meets the conditions on
+	// its other fields. Its tuples are results of ClearCutOffFields.
+	candidates counter
 }
 
 func newMonitor(query standing.Query, capacity int, seed uint64) *monitor {
@@ -125,10 +126,11 @@ func (m *monitor) countHit(h *hit) (isRisen bool) {
 	return true
 }
 
-// countCandidate adds a hit that lacks absentFields to its table's candidateCount, if it may match the filter.
+// countCandidate adds a hit that lacks absentFields to its table's candidates, if it may match the filter.
 func (m *monitor) countCandidate(h *hit, absentFields traffic.FieldSet) {
-	if quantum := m.TableQuantum / tableHitCount; m.TableQuantum > 0 && h.priorities[m.measureIndex] >= quantum && m.Filter.MayMatch(&h.sample, absentFields) {
-		m.findTable(h.epoch).candidateCount += max(h.weights[m.measureIndex], quantum)
+	if m.TableQuantum > 0 && m.Filter.MayMatch(&h.sample, absentFields) {
+		key := counterKey{tuple: m.Dimension.ClearCutOffFields(h.sample.Tuple(m.Dimension))}
+		m.findTable(h.epoch).candidates.add(key, h, m.measureIndex, m.capacity, &m.random)
 	}
 }
 
@@ -151,7 +153,8 @@ func (m *monitor) findTable(epoch traffic.Epoch) *epochTable {
 		if newestEpoch-epoch > maxSealDelay {
 			newestEpoch = epoch
 		}
-		*table = epochTable{counter{quantum: m.TableQuantum / tableHitCount}, epoch, newestEpoch, epoch <= table.newestEpoch, 0}
+		empty := counter{quantum: m.TableQuantum / tableHitCount}
+		*table = epochTable{empty, epoch, newestEpoch, epoch <= table.newestEpoch, empty}
 	}
 	return table
 }
@@ -204,21 +207,42 @@ func (m *monitor) encodeTable(table epochTable, measurement *sketch.Measurement,
 	}
 	sampleWeight := size * float64(measurement.ExporterRate) / measurement.Probability
 	bounds := &querypb.StandingBounds{Excess: excess}
-	if weight := max(sampleWeight, table.quantum); weight > m.TableQuantum {
-		bounds.Weight = uint64(math.Ceil(weight))
-	}
+	weight := max(sampleWeight, table.quantum)
 	lostSamples := measurement.CountLostSamples(m.fields.Contains(traffic.Customer))
 	if bounds.Loss = uint64(math.Ceil(lost + sampleWeight*float64(lostSamples))); lostSamples > 0 {
 		bounds.LossDispersion = uint64(math.Ceil(sampleWeight))
 		bounds.Undecided = uint64(sampleWeight * float64(lostSamples-measurement.CountLostSamples(false)))
 	}
-	if cutOff := min(sampleWeight*float64(measurement.CountCutOffSamples(m.fields)), table.candidateCount); cutOff > 0 {
+	var candidateCount float64
+	for _, estimate := range table.candidates.counts {
+		candidateCount += estimate.Value
+	}
+	if cutOff := min(sampleWeight*float64(measurement.CountCutOffSamples(m.fields)), candidateCount); cutOff > 0 {
 		bounds.CutOff = uint64(math.Ceil(cutOff))
 		bounds.Loss += bounds.CutOff
-		bounds.LossDispersion = uint64(math.Ceil(max(sampleWeight, m.TableQuantum/tableHitCount)))
+		bounds.LossDispersion = uint64(math.Ceil(max(sampleWeight, table.candidates.quantum)))
+		weight = max(weight, table.candidates.quantum)
+		counts = append(counts, m.encodeCandidates(table.candidates, random)...)
+	}
+	if weight > m.TableQuantum {
+		bounds.Weight = uint64(math.Ceil(weight))
 	}
 	if bounds.Weight+bounds.Loss+bounds.Excess > 0 {
 		counts = append(counts, &querypb.StandingCount{RuleIndex: uint32(m.RuleIndex), Bounds: bounds})
+	}
+	return counts
+}
+
+// encodeCandidates returns the rounded counts of candidates as bounds with a key, unless the query has no dimension.
+func (m *monitor) encodeCandidates(candidates counter, random *rand.Rand) (counts []*querypb.StandingCount) {
+	if m.Dimension == 0 {
+		return nil
+	}
+	candidates.round(m.TableQuantum, new(sampler.Random(random.Uint64())))
+	for key, estimate := range candidates.counts {
+		count := m.EncodeCount(key.tuple, estimate, random.Float64())
+		bounds := &querypb.StandingBounds{CutOff: count.GetCount(), LossDispersion: count.GetDispersion()}
+		counts = append(counts, &querypb.StandingCount{RuleIndex: count.GetRuleIndex(), Key: count.GetKey(), Bounds: bounds})
 	}
 	return counts
 }

@@ -15,6 +15,8 @@ type Table struct {
 	Tuples []traffic.Tuple
 	// Estimates is indexed like Tuples.
 	Estimates []interval.Estimate
+	// CutOffs limits Scope.CutOff for each result of ClearCutOffFields. It is empty for a query without a dimension.
+	CutOffs map[traffic.Tuple]interval.Estimate
 }
 
 // edgeTables has each edge's table for one query and epoch. It numbers the keys as they arrive,
@@ -27,9 +29,10 @@ type edgeTables struct {
 }
 
 type edgeTable struct {
-	edge   traffic.EdgeID
-	counts []keyCount
-	scope  interval.Scope
+	edge    traffic.EdgeID
+	counts  []keyCount
+	cutOffs []keyCount
+	scope   interval.Scope
 	// isInvalid is set if a key could not be decoded.
 	isInvalid bool
 }
@@ -47,7 +50,8 @@ func (t *edgeTables) addCount(edge traffic.EdgeID, dimension traffic.Dimension, 
 		t.tables = append(t.tables, edgeTable{edge: edge})
 	}
 	table := &t.tables[len(t.tables)-1]
-	if bounds := count.GetBounds(); bounds != nil {
+	bounds := count.GetBounds()
+	if bounds != nil && len(count.GetKey()) == 0 {
 		table.scope = table.scope.Add(interval.Scope{
 			Weight:    float64(bounds.GetWeight()),
 			Loss:      decodeEstimate(bounds.GetLoss(), bounds.GetLossDispersion()),
@@ -67,6 +71,10 @@ func (t *edgeTables) addCount(edge traffic.EdgeID, dimension traffic.Dimension, 
 		index, t.tuples = len(t.tuples), append(t.tuples, tuple)
 		t.keyIndexes[string(count.GetKey())] = index
 	}
+	if bounds != nil {
+		table.cutOffs = append(table.cutOffs, keyCount{index, decodeEstimate(bounds.GetCutOff(), bounds.GetLossDispersion())})
+		return
+	}
 	estimate := decodeEstimate(count.GetCount(), count.GetDispersion())
 	table.counts = append(table.counts, keyCount{index, estimate})
 	table.scope.Total += estimate.Value
@@ -75,6 +83,7 @@ func (t *edgeTables) addCount(edge traffic.EdgeID, dimension traffic.Dimension, 
 // sum returns nil if the table of one of edges is invalid.
 func (t *edgeTables) sum(edges *roaring.Bitmap, quantum float64) *Table {
 	sum := &Table{Scope: interval.Scope{Weight: quantum, IsTotalInexact: true}, Tuples: t.tuples, Estimates: make([]interval.Estimate, len(t.tuples))}
+	sum.CutOffs = map[traffic.Tuple]interval.Estimate{}
 	for _, table := range t.tables {
 		if !edges.Contains(uint32(table.edge)) {
 			continue
@@ -83,6 +92,10 @@ func (t *edgeTables) sum(edges *roaring.Bitmap, quantum float64) *Table {
 			return nil
 		}
 		sum.Scope = sum.Scope.Add(table.scope)
+		for _, count := range table.cutOffs {
+			tuple := t.tuples[count.keyIndex]
+			sum.CutOffs[tuple] = sum.CutOffs[tuple].Add(count.estimate)
+		}
 		for _, count := range table.counts {
 			sum.Estimates[count.keyIndex] = sum.Estimates[count.keyIndex].Add(count.estimate)
 		}

@@ -1,0 +1,13 @@
+# testcuts-3: a flood with cut-off ports to a shared address gave its customer's rules no error
+
+Found by the tester of cut-off headers.
+
+**How it showed.** The rules on the customer had neither an alert nor an error at twice their threshold.
+
+**Cause.** Such packets have the customer `none`, so they were undecided, but no part of the cut-off count that a rule checks.
+
+**Fix.** For a rule on a customer that shares an address, the coordinator also reads the pushed key `none+none` of `customer+dst_port`, and takes the least of its count, its uncounted packets and the cut-off packets. Using all undecided packets was rejected: later fragments at the largest packet length would give healthy rules a lasting error.
+
+**Tests.** `TestCutOffFloodToSharedAddressGivesOnlyItsCustomersAnError` and `test/finds/inputs/shared_address_flood_silent.py`.
+
+**Cost.** One more query of a key for each scope and step. The error goes to every customer that shares an address, whatever the rule's other filters, and needs `customer+dst_port` among the pushed dimensions, as by default.
