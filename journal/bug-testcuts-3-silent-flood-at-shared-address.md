@@ -11,3 +11,5 @@ Found by the tester of cut-off headers.
 **Tests.** `TestCutOffFloodToSharedAddressGivesOnlyItsCustomersAnError` and `test/finds/inputs/shared_address_flood_silent.py`.
 
 **Cost.** One more query of a key for each scope and step. The error goes to every customer that shares an address, whatever the rule's other filters, and needs `customer+dst_port` among the pushed dimensions, as by default.
+
+**What stays.** Without that dimension the rule is still silent (`TestKnownBugCutOffFloodToSharedAddressIsSilentWithoutPushedPair`). The table `customer` cannot tell cut-off packets from later fragments and unmapped addresses.

@@ -53,7 +53,6 @@ func TestCutOffPacketsKeepOnlyTheAlertOfTheirKeyFiring(t *testing.T) {
 type undecidedQuerier struct{ *detectorFleet }
 
 func (q undecidedQuerier) Query(ctx context.Context, request query.Request) (*query.Answer, error) {
-	request.Filters = nil
 	answer, err := q.detectorFleet.Query(ctx, request)
 	if err == nil && len(request.Keys) == 1 && request.Keys[0] == "none+none" {
 		answer.CutOff, answer.Results = 1e6, []query.Result{{Key: request.Keys[0], Estimate: 1e6, Uncounted: 1e6}}
@@ -61,26 +60,37 @@ func (q undecidedQuerier) Query(ctx context.Context, request query.Request) (*qu
 	return answer, err
 }
 
-// testcuts-3
-func TestCutOffFloodToSharedAddressGivesOnlyItsCustomersAnError(t *testing.T) {
+// evaluateUndecidedFlood returns the state of a rule for guest, which shares an address, and one for own. dimensions are pushed.
+func evaluateUndecidedFlood(t *testing.T, dimensions []traffic.Dimension) alert.State {
 	f := newDetectorFleet(t, 0, 0, 0)
 	var err error
 	f.customers, err = customer.ReadCSV(strings.NewReader("192.0.2.1/32,guest,8080\n192.0.2.2/32,own,\n"), nil)
 	testkit.RequireNoError(t, err)
 	schema := f.roster.NewestSchema()
-	schema.Dimensions = traffic.DefaultDimensions()
+	schema.Dimensions = dimensions
 	schema.Customers = catalog.CustomerMap{Digest: f.customers.Digest(), CustomerCount: f.customers.NameCount()}
 	testkit.RequireNoError(t, f.roster.Apply(catalog.Change{Version: 1, FirstEpoch: 1, Schema: &schema}))
 	var config alert.Config
 	for _, name := range f.customers.ListNames() {
-		filters := map[traffic.Dimension]string{traffic.Customer: name}
-		config.Rules = append(config.Rules, alert.Rule{Name: name, Dimension: traffic.DstPort, Filters: filters, Unit: alert.PacketsPerSecond, Thresholds: victimRule.Thresholds})
+		config.Rules = append(config.Rules, alert.Rule{Name: name, Dimension: traffic.Customer, Key: name, Unit: alert.PacketsPerSecond, Thresholds: victimRule.Thresholds})
 	}
 	f.configure(config)
 	f.manager = alert.NewManager(undecidedQuerier{f}, f.cluster)
 	f.manager.Cluster = f
 	testkit.RequireNoError(t, f.manager.Step(t.Context(), f.now))
-	if state := f.readState(); len(state.Alerts) != 0 || state.Evaluations["own"].Error != "" || !strings.Contains(state.Evaluations["guest"].Error, "cut off") {
+	return f.readState()
+}
+
+// testcuts-3
+func TestCutOffFloodToSharedAddressGivesOnlyItsCustomersAnError(t *testing.T) {
+	if state := evaluateUndecidedFlood(t, traffic.DefaultDimensions()); len(state.Alerts) != 0 || state.Evaluations["own"].Error != "" || !strings.Contains(state.Evaluations["guest"].Error, "cut off") {
 		t.Errorf("the state is %+v, expected no alert, and an error only for guest", state)
+	}
+}
+
+// This test shows an open bug, testcuts-3: the error needs the pushed pair of customer and port.
+func TestKnownBugCutOffFloodToSharedAddressIsSilentWithoutPushedPair(t *testing.T) {
+	if actual := evaluateUndecidedFlood(t, []traffic.Dimension{traffic.Customer}).Evaluations["guest"].Error; actual != "" {
+		t.Errorf("the error is %q; if the bug is fixed, remove this test and its known issue", actual)
 	}
 }
