@@ -11,3 +11,5 @@ Found by the tester of cut-off headers.
 **Tests.** `TestPacketWithoutProtocolAndPortIsUndecidedAtSharedAddress` and `test/finds/inputs/shared_address_cut_protocol.py`. `TestLookupMatchesLinearScanOfPortRows` had exempted exactly this case, and no longer does.
 
 **Cost.** None.
+
+The script's live mode once gave an upper bound of 1,961 for 2,000 packets. It sampled about one packet in seven, and six further runs showed the bound to be the ordinary 95% one of the undecided count. The script now sets a contract that samples every packet, with the same check.

@@ -13,6 +13,8 @@ def check_customers(testbed):
     set_file(testbed, "customers", "prefix,customer,ports\n2001:db8:aa::/48,host,\n2001:db8:aa::1/128,web,443\n")
     set_file(testbed, "alerts", "rules:\n- {name: WebFlood, dimension: customer, key: web, above: 100, unit: packets/s}\n"
         "- {name: WebDown, dimension: customer, key: web, below: 50, unit: packets/s}\n- {name: HostFlood, dimension: customer, key: host, above: 100, unit: packets/s}\n")
+    # Every packet must be sampled, since a 95% interval of a sampled count misses it in some runs.
+    set_file(testbed, "contract", "edge: {relative_error: 0.01, min_share: 0.001, min_packets: 10}\nbudgets: {edge_sample_rate: 100000000}\n")
     length = 208 if IS_LIVE else 80
     frame = build_frame("2001:db8:aa::1", protocol=17, option_lengths=(length,) if IS_CONTROL else (length, 8))
     epoch = get_current_epoch() + 3
