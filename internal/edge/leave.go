@@ -10,7 +10,6 @@ import (
 
 	"github.com/rivermark/sketchmon/internal/edge/join"
 	"github.com/rivermark/sketchmon/internal/traffic"
-	"github.com/rivermark/sketchmon/internal/wait"
 	"github.com/rivermark/sketchmon/proto/querypb"
 )
 
@@ -45,7 +44,15 @@ func (e *edge) finishLeave(ctx context.Context, lastEpoch traffic.Epoch) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), leaveTimeout)
 	defer cancel()
 	for len(e.spool.PendingEpochs()) > 0 && ctx.Err() == nil {
-		wait.Sleep(ctx, pollInterval)
+		select {
+		case <-ctx.Done():
+		case <-time.After(pollInterval):
+		case removed := <-e.removals:
+			// The cluster accepts neither the spool nor the leave of an edge whose join a recovery has lost.
+			if lost, isLost := e.findLostCredential(removed.stated); isLost && removed.edge == lost.EdgeID {
+				e.regainEnrollment(ctx, lost)
+			}
+		}
 	}
 	if pendingCount := len(e.spool.PendingEpochs()); pendingCount > 0 {
 		return wrapLeaveError(fmt.Errorf("%d summaries are undelivered after %s", pendingCount, leaveTimeout))

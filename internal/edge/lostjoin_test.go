@@ -41,6 +41,17 @@ func TestHostRepeatsALostJoinAndDeliversItsSpool(t *testing.T) {
 	})
 }
 
+// testrejoin-1
+func TestLeavingHostRepeatsALostJoin(t *testing.T) {
+	runHost(t, func(t *testing.T, h *joiningHost) {
+		h.loseJoin(time.Hour)
+		time.AfterFunc(time.Second, func() { h.setAllSilent(false) })
+		testkit.RequireNoError(t, h.stop(true))
+		h.expectRepeatedJoin()
+		h.expectRoster(1, 3)
+	})
+}
+
 func TestStoppedHostRepeatsALostJoin(t *testing.T) {
 	for name, run := range map[string]func(*testing.T, edge.Config) error{
 		"before its leave":     func(t *testing.T, config edge.Config) error { return edge.Leave(t.Context(), config) },

@@ -27,7 +27,7 @@ type removal struct {
 	stated  credential.Removal
 }
 
-// noteRemoval passes a removal to the goroutine of startRejoining, if that is idle. The uplink repeats it.
+// noteRemoval passes a removal to the goroutine of startRejoining or to finishLeave, if that is idle. The uplink repeats it.
 func (e *edge) noteRemoval(edge traffic.EdgeID, stated credential.Removal) {
 	select {
 	case e.removals <- removal{edge, time.Now().Add(-stated.Age), stated}:
