@@ -88,7 +88,7 @@ func (c *Client) issueCredentials(ctx context.Context, names []string, directory
 		if err := savePendingTokens(pending, directory); err != nil {
 			return nil, err
 		}
-		if err := saveCredentials(enrolled, tokens, directory); err != nil {
+		if err := saveCredentials(enrolled, tokens, directory, steps.isRotation); err != nil {
 			return nil, err
 		}
 		enrollments = append(enrollments, enrolled...)
@@ -156,19 +156,24 @@ func savePendingTokens(tokens map[string]string, directory string) error {
 	return configfile.WriteFile(path, data)
 }
 
-func saveCredentials(enrollments []api.Enrollment, tokens map[string]string, directory string) error {
+// saveCredentials writes the first epochs too if isRotation, since the file may replace that of a host that has joined.
+func saveCredentials(enrollments []api.Enrollment, tokens map[string]string, directory string, isRotation bool) error {
 	var group errgroup.Group
 	group.SetLimit(concurrentWriteCount)
 	for _, enrollment := range enrollments {
 		group.Go(func() error {
-			return credential.Credential{
+			issued := credential.Credential{
 				Edge:         enrollment.Name,
 				EdgeID:       enrollment.ID,
 				Region:       enrollment.Region,
 				Token:        tokens[enrollment.Name],
 				Coordinators: enrollment.Coordinators,
 				Authority:    enrollment.Authority,
-			}.Save(CredentialPath(directory, enrollment.Name))
+			}
+			if isRotation {
+				issued.FirstEpoch = enrollment.FirstEpoch
+			}
+			return issued.Save(CredentialPath(directory, enrollment.Name))
 		})
 	}
 	return group.Wait()

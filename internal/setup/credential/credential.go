@@ -35,8 +35,8 @@ type Credential struct {
 	Coordinators []string `json:"coordinators" yaml:"coordinators"`
 	// Authority is the PEM certificate that signs the coordinators' certificates.
 	Authority string `json:"authority" yaml:"authority"`
-	// FirstEpoch is when a host that has joined first tried to, by its own clock. It dates an enrollment that a recovery has lost.
-	// The file has it in a comment, since earlier releases refuse an unknown key.
+	// FirstEpoch is when a host that has joined first tried to, by its own clock, or after a rotation the roster's first epoch.
+	// It dates an enrollment that a recovery has lost. The file has it in a comment, since earlier releases refuse an unknown key.
 	FirstEpoch traffic.Epoch `json:"first_epoch,omitempty" yaml:"-"`
 
 	// path is the file that Load read, or empty.
@@ -53,7 +53,7 @@ func Load(path string) (Credential, error) {
 	credential.path = path
 	if file, err := os.Open(path); err == nil {
 		defer file.Close()
-		_, _ = fmt.Fscanf(file, firstEpochFormat, &credential.FirstEpoch) // Only a host that has joined has that line.
+		_, _ = fmt.Fscanf(file, firstEpochFormat, &credential.FirstEpoch) // Only a join and a rotation write that line.
 	}
 	return credential, err
 }
