@@ -245,6 +245,7 @@ func (c *Catalog) addEdge(change Change, edge Edge, isKnown bool) {
 		edge.FirstEpoch = max(edge.FirstEpoch, previous.EndEpoch)
 		clusterEpoch = max(clusterEpoch, previous.EndEpoch)
 	}
+	c.noteRepeatedJoin(change, edge)
 	c.addRecord(edge)
 	if !isKnown {
 		c.addLateEdge(edge, clusterEpoch, openEpoch)

@@ -23,18 +23,19 @@ func (c *Catalog) PrepareLostJoins(currentEpoch traffic.Epoch, isIntactSince fun
 	if c.unconfirmedEpoch == nil || c.FeatureVersion() < ThirdFeatureVersion {
 		return nil
 	}
-	lost := LostJoins{RecoveryVersion: c.recoveryVersion, FirstEpoch: *c.unconfirmedEpoch, EndEpoch: currentEpoch}
+	lost := LostJoins{RecoveryVersion: c.recoveryVersion, FirstEpoch: *c.unconfirmedEpoch, EndEpoch: currentEpoch + 1}
 	// The confirmation of a merge can have further tokens and intact shards, and no further epochs.
 	if index := slices.IndexFunc(c.lostJoins, lost.hasSameRecovery); index >= 0 {
 		lost.FirstEpoch, lost.EndEpoch = c.lostJoins[index].FirstEpoch, c.lostJoins[index].EndEpoch
 	}
+	lastEpoch := lost.EndEpoch - 1
 	for _, token := range c.joinTokens {
 		mayHaveLostHosts := func(epoch traffic.Epoch) bool {
 			owner := c.FindRegionShard(token.Region, epoch)
 			return owner == FirstShard || !isIntactSince(owner, lost.FirstEpoch)
 		}
 		// A token that was created before the confirmation may replace a lost one. An expired one has refused hosts.
-		if token.FirstEpoch <= lost.EndEpoch && !token.isPrunable(lost.FirstEpoch) && (mayHaveLostHosts(lost.FirstEpoch) || mayHaveLostHosts(lost.EndEpoch)) {
+		if token.FirstEpoch <= lastEpoch && !token.isPrunable(lost.FirstEpoch) && (mayHaveLostHosts(lost.FirstEpoch) || mayHaveLostHosts(lastEpoch)) {
 			lost.Regions = append(lost.Regions, token.Region)
 		}
 	}
@@ -47,9 +48,11 @@ func (l LostJoins) hasSameRecovery(other LostJoins) bool {
 }
 
 // MayLackHosts reports whether a recovery may have lost a host of region, which is "" for the fleet, in some of the epochs from first to last.
-func (c *Catalog) MayLackHosts(region string, first, last traffic.Epoch) bool {
+// isExempt, unless nil, reports whether no lost host matters in the epochs between its arguments.
+func (c *Catalog) MayLackHosts(region string, first, last traffic.Epoch, isExempt func(first, last traffic.Epoch) bool) bool {
 	return slices.ContainsFunc(c.lostJoins, func(lost LostJoins) bool {
 		isInScope := slices.Contains(lost.Regions, region) || region == "" && len(lost.Regions) > 0
-		return isInScope && max(first, lost.FirstEpoch) <= min(last, lost.EndEpoch-1)
+		first, last := max(first, lost.FirstEpoch), min(last, lost.EndEpoch-1)
+		return isInScope && first <= last && (isExempt == nil || !isExempt(first, last))
 	})
 }

@@ -122,7 +122,23 @@ func (c *Catalog) PrepareMerge(lost LostChanges) Change {
 		c.mergeNewestRecords(lost, &merged)
 	}
 	c.mergeReplacedValues(lost, &merged)
+	c.eraseRepeatedRefusals(lost, &merged)
 	return merged
+}
+
+// eraseRepeatedRefusals erases the refusal of each repeated join whose edge merged adds without an end.
+func (c *Catalog) eraseRepeatedRefusals(lost LostChanges, merged *Change) {
+	for _, edge := range merged.AddedEdges {
+		refused := c.findRefusedHost(edge.TokenHash)
+		if refused == nil || refused.version <= lost.BaseVersion {
+			continue
+		}
+		hasEnd := slices.ContainsFunc(lost.Effect.Departures, func(departure Departure) bool { return departure.Edge == edge.ID }) ||
+			merged.MergedDates != nil && !slices.Contains(merged.MergedDates.NamedEdges, edge.ID)
+		if !hasEnd {
+			c.endRefusal(refused, 0, merged)
+		}
+	}
 }
 
 // mergeReplacedValues replaces each token that lost has revoked, and each peak rate that only

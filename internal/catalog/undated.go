@@ -19,7 +19,7 @@ type undatedUpdate struct {
 	FirstEpoch, EndEpoch traffic.Epoch
 	// IsPostponed is set until the update is applied.
 	IsPostponed bool
-	// RefusalEpoch is when the update was postponed, or 0.
+	// RefusalEpoch is when the update was postponed, or when the edge repeated its join, or 0.
 	RefusalEpoch traffic.Epoch
 }
 
@@ -49,6 +49,15 @@ func (c *Catalog) addUndatedUpdate(change Change, previous, updated Edge) {
 		c.undatedUpdates = append(slices.Clip(c.undatedUpdates), update)
 	} else {
 		c.appendUndatedUpdate(update)
+	}
+}
+
+// noteRepeatedJoin makes the updates of the next maxPostponedEpochCount epochs undated if change adds edge with an ID
+// that a recovery has lost. Its lost updates could not be repeated before the confirmation. The entry itself marks no epoch.
+func (c *Catalog) noteRepeatedJoin(change Change, edge Edge) {
+	if !change.IsSnapshot && change.UsedJoinToken != "" && c.MayBeLost(edge.ID) && c.FeatureVersion() >= ThirdFeatureVersion {
+		update := undatedUpdate{Previous: edge.Edge, Updated: edge.Edge, FirstEpoch: edge.FirstEpoch, EndEpoch: edge.FirstEpoch, RefusalEpoch: change.FirstEpoch}
+		c.undatedUpdates = append(slices.Clip(c.undatedUpdates), update)
 	}
 }
 

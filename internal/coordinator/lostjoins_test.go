@@ -8,6 +8,8 @@ import (
 
 	"google.golang.org/grpc/status"
 
+	"github.com/rivermark/sketchmon/internal/api"
+	"github.com/rivermark/sketchmon/internal/api/client"
 	"github.com/rivermark/sketchmon/internal/setup/credential"
 	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/testkit"
@@ -80,13 +82,15 @@ func TestRestoreMarksTheRegionsOfJoinTokensUntilItsConfirmation(t *testing.T) {
 	c.endEpoch(firstEpoch+1, midEpoch)
 	restore()
 	must(node.client.ConfirmRoster(t.Context(), true))
-	c.endEpoch(firstEpoch+2, midEpoch)
+	c.endEpoch(firstEpoch+3, midEpoch)
 	node.stop()
 	node.start()
 	c.waitUntilReady()
 	c.expectLostHosts(firstEpoch, map[string]bool{"": false, "fra": false})
 	c.expectLostHosts(firstEpoch+1, map[string]bool{"": true, "fra": true, "ams": false})
-	c.expectLostHosts(firstEpoch+2, map[string]bool{"": false, "fra": false})
+	// testrejoin-2: a host can have ended earlier in the epoch of the confirmation.
+	c.expectLostHosts(firstEpoch+2, map[string]bool{"": true, "fra": true, "ams": false})
+	c.expectLostHosts(firstEpoch+3, map[string]bool{"": false, "fra": false})
 	edges[0].connect(0).submitUntil(edges[0].seal(firstEpoch+1, 1), accepted)
 	c.expectCompleteCount(query.Request{Dimension: traffic.DstPort, Keys: []string{"443"}, Edge: "fra-1"}, firstEpoch+1, 1)
 }
@@ -136,5 +140,126 @@ func TestConfirmationOfAMergeMarksNoFurtherEpoch(t *testing.T) {
 	c.endEpoch(firstEpoch+3, midEpoch)
 	c.mergeAndConfirm(second)
 	c.expectLostHosts(firstEpoch+1, map[string]bool{"fra": true, "ams": false})
-	c.expectLostHosts(firstEpoch+2, map[string]bool{"": false, "fra": false, "ams": false})
+	c.expectLostHosts(firstEpoch+3, map[string]bool{"": false, "fra": false, "ams": false})
+}
+
+// testrejoin-3
+func TestEdgeScopeIsMarkedWhereALostHostMayHaveHadItsName(t *testing.T) {
+	c := startCluster(t, time.Hour, 1)
+	node := c.nodes[0]
+	node.enroll("fra-1")
+	token := node.createJoinToken("fra", 2)
+	restore := node.takeBackup()
+	c.endEpoch(firstEpoch+1, midEpoch)
+	restore()
+	must(node.client.ConfirmRoster(t.Context(), true))
+	node.join(token, "fra-2", firstEpoch+2)
+	c.endEpoch(firstEpoch+3, midEpoch)
+	for first, isMarked := range map[traffic.Epoch]bool{firstEpoch + 1: true, firstEpoch + 2: false} {
+		request := query.Request{Dimension: traffic.DstPort, Keys: []string{"443"}, Edge: "fra-2", Start: first.Start(), End: (firstEpoch + 2).End()}
+		testkit.WaitUntil(t, func() error {
+			answer, err := node.client.Query(t.Context(), request)
+			if err == nil && answer.Coverage.IsRosterUnconfirmed != isMarked {
+				err = fmt.Errorf("the range from epoch %d has roster_unconfirmed %t", first, !isMarked)
+			}
+			return err
+		})
+	}
+}
+
+// repeatJoin sends the request by which lost repeats its join from firstEpoch.
+func (n *testNode) repeatJoin(token credential.JoinToken, lost *testEdge) (*testEdge, error) {
+	return n.sendJoin(token, &ingestpb.JoinRequest{Name: lost.Edge, FirstEpoch: int64(firstEpoch), LostEdgeId: uint32(lost.EdgeID)})
+}
+
+// testrejoin-4
+func TestUpdateAfterARepeatedJoinIsUndated(t *testing.T) {
+	c := startCluster(t, time.Hour, 1)
+	node := c.nodes[0]
+	node.enroll("fra-1", "ams-1", "lhr-1")
+	token := node.createJoinToken("fra", 2)
+	restore := node.takeBackup()
+	lost := node.join(token, "fra-2", firstEpoch)
+	c.endEpoch(firstEpoch, midEpoch)
+	restore()
+	must(node.client.ConfirmRoster(t.Context(), true))
+	must(node.repeatJoin(token, lost))
+	node.join(token, "fra-3", firstEpoch)
+	c.expectLostHosts(firstEpoch, map[string]bool{"ams": false})
+	must(node.client.UpdateEdges(t.Context(), []api.EdgeUpdate{{Name: "fra-2", Region: "ams"}, {Name: "fra-3", Region: "lhr"}}))
+	c.endEpoch(firstEpoch+2, midEpoch)
+	c.expectLostHosts(firstEpoch, map[string]bool{"ams": true, "lhr": false})
+	c.expectLostHosts(firstEpoch+2, map[string]bool{"": false, "ams": false})
+}
+
+// testrejoin-5
+func TestMergeErasesTheRefusalOfARepeatedJoin(t *testing.T) {
+	c := startCluster(t, time.Hour, 1, 1)
+	first, second := c.nodes[0], c.nodes[1]
+	first.enroll("fra-1", "ams-1")
+	token := first.createJoinToken("fra", 1)
+	restore := first.takeBackup()
+	lost := first.join(token, "fra-2", firstEpoch)
+	must(second.client.Roster(t.Context())) // copies the catalog
+	second.stop()
+	restore()
+	must(first.client.RevokeJoinToken(t.Context(), "fra", false))
+	must(first.client.ConfirmRoster(t.Context(), true))
+	if _, err := first.repeatJoin(token, lost); err == nil {
+		t.Fatal("a revoked token has repeated a join")
+	}
+	c.endEpoch(firstEpoch, midEpoch)
+	expectMissingCount := func(expected int) {
+		t.Helper()
+		request := newRegionRequest("fra")
+		request.Epoch = new(firstEpoch)
+		testkit.WaitUntil(t, func() error {
+			answer, err := first.client.Query(t.Context(), request)
+			if err == nil && len(answer.Coverage.Missing) != expected {
+				err = fmt.Errorf("the answer lacks %v, expected %d edges", answer.Coverage.Missing, expected)
+			}
+			return err
+		})
+	}
+	expectMissingCount(2)
+	c.mergeAndConfirm(second)
+	c.waitForRoster(3)
+	expectMissingCount(2)
+}
+
+// testrejoin-6: without that epoch, a host takes the loss of its join for a pruned removal, and discards its spool.
+func TestRotatedCredentialHasTheFirstEpoch(t *testing.T) {
+	c := startCluster(t, time.Hour, 1)
+	node := c.nodes[0]
+	c.endEpoch(firstEpoch+1, midEpoch)
+	node.join(node.createJoinToken("fra", 1), "fra-1", firstEpoch)
+	directory := t.TempDir()
+	must(node.client.RotateCredentials(t.Context(), []string{"fra-1"}, directory))
+	if actual := must(credential.Load(client.CredentialPath(directory, "fra-1"))).FirstEpoch; actual != firstEpoch {
+		t.Errorf("the file has the first epoch %d, expected %d", actual, firstEpoch)
+	}
+}
+
+// testrejoin-7. An operator who enrolls the rotated credential before the confirmation avoids it.
+func TestKnownBugRepeatedJoinEnrollsARotatedToken(t *testing.T) {
+	for _, isEnrolled := range []bool{false, true} {
+		t.Run(fmt.Sprint("enrolled ", isEnrolled), func(t *testing.T) {
+			node, directory := startCluster(t, time.Hour, 1).nodes[0], t.TempDir()
+			token := node.createJoinToken("fra", 1)
+			restore := node.takeBackup()
+			lost := node.join(token, "fra-1", firstEpoch)
+			must(node.client.RotateCredentials(t.Context(), []string{"fra-1"}, directory))
+			restore()
+			if isEnrolled {
+				must(node.client.Enroll(t.Context(), []api.NewEdge{{Name: "fra-1", Region: "fra"}}, directory))
+			}
+			must(node.client.ConfirmRoster(t.Context(), true))
+			switch _, err := node.repeatJoin(token, lost); {
+			case isEnrolled && err == nil:
+				t.Error("the revoked token has joined, although the rotated one is enrolled")
+			case !isEnrolled && err != nil:
+				t.Errorf("the join gives %v; if it refuses the revoked token, the bug is gone: make this a regression test", err)
+			}
+		})
+	}
 }

@@ -44,7 +44,7 @@ func (w *world) confirmRoster() {
 	first := must(w.getAdmin().Status(w.t.Context())).UnconfirmedEpoch
 	must(w.getAdmin().ConfirmRoster(w.t.Context(), true))
 	if first != nil {
-		w.unconfirmedSpans = append(w.unconfirmedSpans, [2]traffic.Epoch{*first, traffic.EpochAt(time.Now()) - 1})
+		w.unconfirmedSpans = append(w.unconfirmedSpans, [2]traffic.Epoch{*first, traffic.EpochAt(time.Now())})
 	}
 	w.healedAt = time.Now()
 	w.recordStep("confirm the roster")

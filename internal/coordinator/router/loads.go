@@ -56,7 +56,7 @@ func (r *Router) RegionLoads(ctx context.Context, direction traffic.Direction, f
 	isUnconfirmed := map[traffic.Epoch]bool{}
 	for epoch := first; epoch <= last; epoch++ {
 		facts := coverage.Facts{First: epoch, Last: epoch, Shards: shards}
-		facts.Catalog.IsUnconfirmed = isCatalogUnconfirmed(state, isCatalogCurrent) || state.Catalog.MayLackHosts("", epoch, epoch)
+		facts.Catalog.IsUnconfirmed = isCatalogUnconfirmed(state, isCatalogCurrent) || state.Catalog.MayLackHosts("", epoch, epoch, nil)
 		isUnconfirmed[epoch] = facts.IsRosterUnconfirmed()
 	}
 	for index, row := range rows {

@@ -116,9 +116,13 @@ func (r *Router) queryCatalog(ctx context.Context, read ownRead, isCatalogCurren
 	schemas := state.Catalog.ListSchemas(queried.First, epoch)
 	engine.Catalog, unknownKeys = r.describeCustomers(&request, schemas, engine.Customers)
 	isMapUndated := len(engine.Catalog.CustomerMaps) > 0 && state.Catalog.HasUndatedMap(queried.First, epoch)
+	// A lost host can have had the name of an edge scope only in an epoch in which no edge has it.
+	isNameEnrolled := func(first, last traffic.Epoch) bool {
+		return request.Edge != "" && r.isEdgeEnrolled(state.Catalog, request.Edge, history.NewRange(last, int(last-first)+1))
+	}
 	engine.IsRegionUnconfirmed = func(region string) bool {
 		return isCatalogUnconfirmed(state, isCatalogCurrent) || isMapUndated || state.Catalog.HasUndatedUpdate(region, request.Direction, queried.First, epoch) ||
-			request.Edge == "" && state.Catalog.MayLackHosts(region, queried.First, epoch)
+			state.Catalog.MayLackHosts(region, queried.First, epoch, isNameEnrolled)
 	}
 	// A split can also lack the region to which an edge has moved.
 	engine.Catalog.IsUnconfirmed = engine.IsRegionUnconfirmed(request.Region) || request.SplitByRegion && state.Catalog.HasUndatedRegion(queried.First, epoch)
@@ -165,6 +169,15 @@ func (r *Router) queryCatalog(ctx context.Context, read ownRead, isCatalogCurren
 		return nil, err
 	}
 	return answer, nil
+}
+
+// isEdgeEnrolled reports whether current expects an edge with name in each of epochs.
+func (r *Router) isEdgeEnrolled(current *catalog.Catalog, name string, epochs history.Range) bool {
+	epochCount := 0
+	for _, number := range current.ShardNumbers() {
+		epochCount += r.epochs.LoadRangeRoster(current, number, epochs).CountEdgeEpochs(aggregate.Scope{Edge: name})
+	}
+	return epochCount >= epochs.EpochCount()
 }
 
 // newEngine returns the engine of epoch, with a shard for each of the catalog's. newer is as in queryCatalog.
