@@ -213,7 +213,10 @@ func TestConcurrentReadsCopyACustomerMapOnce(t *testing.T) {
 	for range readerCount {
 		readers.Go(func() (err error) {
 			for err == nil && !isCopied.Load() {
-				_, err = second.client.Roster(t.Context())
+				// A list waits for the copy only until its timeout, and is then refused.
+				if _, err = second.client.Roster(t.Context()); strings.Contains(fmt.Sprint(err), "the copy of a customer map or a recovery is in progress") {
+					err = nil
+				}
 			}
 			return err
 		})
@@ -227,6 +230,7 @@ func TestConcurrentReadsCopyACustomerMapOnce(t *testing.T) {
 	})
 	isCopied.Store(true)
 	testkit.RequireNoError(t, readers.Wait())
+	must(second.client.Roster(t.Context()))
 	// Other commands, such as those of the cutoff, are few.
 	if actual, stored := readAppliedIndex(second)-secondIndex, readAppliedIndex(first)-firstIndex; actual > 2*stored {
 		t.Errorf("the copy has taken %d log entries, and the upload %d", actual, stored)

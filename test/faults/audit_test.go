@@ -50,14 +50,21 @@ func (c *harness) checkDelivery(host *process, lastEpoch traffic.Epoch) error {
 	isSent := func(e edgeEvent) bool { return e.Spool == spool && e.Sent != nil }
 	followsSeal := func(e edgeEvent) bool { return e.Spool == spool && e.IsPreviousSealed }
 	// An edge seals nothing for an epoch that, by most of its coordinators' clocks, had ended before its start. It reads them again after that boundary.
-	mayPrecedeRun := func(epoch traffic.Epoch) bool {
-		return slices.ContainsFunc(c.record.clockLeads, func(times [2]time.Time) bool { return epoch.End().After(times[0]) && epoch.Start().Before(times[1]) })
+	mayPrecedeRun := func(id summaryID) bool {
+		// A run's first epoch follows no seal, so the run has begun before the end of firstEpoch.
+		firstEpoch := id.epoch
+		for slices.ContainsFunc(c.record.events[summaryID{id.edge, firstEpoch}], followsSeal) {
+			firstEpoch--
+		}
+		return slices.ContainsFunc(c.record.clockLeads, func(lead clockLead) bool {
+			return id.epoch.End().After(lead.start) && id.epoch.Start().Before(lead.end) && id.epoch.End().Sub(firstEpoch.End()) < lead.offset
+		})
 	}
 	isAnswered := func(e edgeEvent) bool { return e.Outcome != 0 && e.Outcome != ingestpb.Acknowledgement_OUTCOME_RETRY }
 	for index := config.Slice; index < config.EndIndex; index += config.SliceCount {
 		for id := (summaryID{c.workload.Edges[index].ID, c.firstEpoch}); id.epoch <= lastEpoch && !c.record.isRemoved[index]; id.epoch++ {
 			events := c.record.events[id]
-			isSealed := slices.ContainsFunc(events, isSent) || slices.ContainsFunc(c.record.events[summaryID{id.edge, id.epoch + 1}], followsSeal) && !mayPrecedeRun(id.epoch)
+			isSealed := slices.ContainsFunc(events, isSent) || slices.ContainsFunc(c.record.events[summaryID{id.edge, id.epoch + 1}], followsSeal) && !mayPrecedeRun(id)
 			if isSealed && !slices.ContainsFunc(events, isAnswered) {
 				return fmt.Errorf("a summary was not delivered: %s", &summaryHistory{id: id, events: events})
 			}

@@ -288,7 +288,7 @@ func (i *injector) stepClocks(processes ...*process) {
 	if len(processes) > 1 && offset > traffic.ClockTolerance {
 		i.record.mutex.Lock()
 		defer i.record.mutex.Unlock()
-		i.record.clockLeads = append(i.record.clockLeads, [2]time.Time{start, time.Now()})
+		i.record.clockLeads = append(i.record.clockLeads, clockLead{start, time.Now(), offset})
 	}
 }
 

@@ -90,6 +90,12 @@ type summaryID struct {
 	epoch traffic.Epoch
 }
 
+// clockLead states that two clocks of a shard were ahead by offset from start to end.
+type clockLead struct {
+	start, end time.Time
+	offset     time.Duration
+}
+
 // record is everything that the edges and clients of a cluster have sent and received.
 type record struct {
 	mutex     sync.Mutex
@@ -111,8 +117,7 @@ type record struct {
 	regionMoves   []regionMove
 	// sharedEndTimes has, by edge index, when every shard was known to have the end of a removal that the edge's shard may have delayed.
 	sharedEndTimes map[int]time.Time
-	// clockLeads has the start and end of each time in which two clocks of a shard were ahead.
-	clockLeads [][2]time.Time
+	clockLeads     []clockLead
 	// joins is by edge index.
 	joins map[int]*joinedEdge
 

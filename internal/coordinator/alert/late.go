@@ -151,6 +151,12 @@ func (s *State) evaluateLate(ctx context.Context, evaluators []evaluator, revisi
 		}
 	}
 	maps.DeleteFunc(s.Revisions, func(epoch traffic.Epoch, _ uint64) bool { return epoch < traffic.EpochAt(now)-lateEpochCount })
+	// A sum falls when a shard is restored, is unreachable or deletes the epoch. The other shards' later summaries must still exceed it.
+	for epoch, evaluated := range s.Revisions {
+		if revisions != nil && revisions[epoch] < evaluated {
+			s.Revisions[epoch] = revisions[epoch]
+		}
+	}
 	maps.DeleteFunc(attempts, func(epoch traffic.Epoch, _ lateAttempt) bool { return revisions[epoch] <= s.Revisions[epoch] })
 	deadline := time.Now().Add(lateTimeBudget)
 	for hasMore := true; hasMore; {

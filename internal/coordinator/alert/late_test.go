@@ -59,6 +59,19 @@ func TestFloodDuringAPartitionIsNotifiedLate(t *testing.T) {
 	}
 }
 
+// testfollow-3: the first late summary stands for that of another shard, which a restore then loses.
+func TestFloodIsNotifiedLateAfterItsEpochHasLostSummaries(t *testing.T) {
+	c := newCluster(t, alert.Config{Rules: []alert.Rule{portRule}})
+	calm, cutOff := newEdgeEpoch(0, 0), newEdgeEpoch(0, missing)
+	c.stepEach(calm, cutOff, calm)
+	c.backfill(1, cutOff)
+	c.epochs[1].lateSummaryCount = 0
+	c.stepEach(calm)
+	c.backfill(1, newEdgeEpoch(0, 500))
+	c.stepEach(calm)
+	c.expectLateAlert(1, 1)
+}
+
 func TestFloodInASkippedEpochIsNotifiedLate(t *testing.T) {
 	c := newCluster(t, alert.Config{Rules: []alert.Rule{portRule}})
 	c.stepEach(newEdgeEpoch(0))
