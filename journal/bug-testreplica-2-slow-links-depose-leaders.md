@@ -13,3 +13,5 @@
 **Tests.** `TestLeaderWaitsForALargeEntryOnSlowLinks`, `test/finds/operator/slow_link_deposes_leaders.py`. The first version of the Go test proposed more than the simulator's limit of pending bytes, so no entry existed; its check that the leader does give way in the end showed that.
 
 **Cost.** Behind an MTU black hole, a leader with 1 MiB of uncommitted entries gives way after 31 s, and with larger ones after up to a minute. A message that needs longer than its timeout still causes an election.
+
+**Open again.** A run of all scripts showed that the fix holds only mostly. With 24 copies of the script at once on a busy machine, 5 failed at 400de945 and 6 at 20de742e. In the log that was read, the leader first lost contact with its quorum, and then gave up after 5 s, so its first uncommitted entry was small. The guess is that small messages wait behind large ones on the same connection. No fix was tried. The script is now an expected failure, which shows the bug in about one run of four.

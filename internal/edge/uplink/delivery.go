@@ -110,7 +110,7 @@ func (u *Uplink) handleAcknowledgement(l *link, acknowledgement *ingestpb.Acknow
 	case ingestpb.Acknowledgement_OUTCOME_ACCEPTED, ingestpb.Acknowledgement_OUTCOME_DUPLICATE:
 		err = u.resolveEpoch(epoch)
 	case ingestpb.Acknowledgement_OUTCOME_CONFLICT, ingestpb.Acknowledgement_OUTCOME_EXPIRED, ingestpb.Acknowledgement_OUTCOME_INVALID:
-		if outcome == ingestpb.Acknowledgement_OUTCOME_INVALID && u.startConversion(epoch) {
+		if outcome == ingestpb.Acknowledgement_OUTCOME_INVALID && u.startConversion(l, epoch) {
 			break
 		}
 		u.config.OnRefusal(epoch, outcomeName+": "+acknowledgement.GetDetail())
@@ -148,12 +148,13 @@ func (u *Uplink) resolveEpoch(epoch traffic.Epoch) error {
 
 // startConversion reports whether the invalid summary of epoch gets a second attempt, without the flags that a
 // coordinator refuses after a rollback. A conversion before any refusal could conflict with a stored original.
-func (u *Uplink) startConversion(epoch traffic.Epoch) bool {
+// The refusal is final only if l has sent the converted summary, since another link may still answer the original.
+func (u *Uplink) startConversion(l *link, epoch traffic.Epoch) bool {
 	if data, _ := u.config.Spool.Read(epoch); summary.ConvertAmbiguityToLoss(data) == nil {
 		return false
 	}
-	_, isConverted := u.convertedEpochs.LoadOrStore(epoch, true)
-	return !isConverted
+	sender, _ := u.convertedEpochs.LoadOrStore(epoch, nil)
+	return sender != l
 }
 
 // handleStoredSummary acknowledges the pending summary that has the digest of stored. One with other
@@ -216,6 +217,7 @@ func (u *Uplink) buildMessage(l *link) (message *ingestpb.EdgeMessage, wakeAt ti
 		} else if _, isConverted := u.convertedEpochs.Load(epoch); isConverted {
 			if converted := summary.ConvertAmbiguityToLoss(message.GetSummary()); converted != nil {
 				message.Summary = converted
+				u.convertedEpochs.Store(epoch, l)
 			}
 		}
 		wakeAt = now

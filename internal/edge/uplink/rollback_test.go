@@ -23,6 +23,9 @@ func TestInvalidSummaryIsSentOnceMoreWithoutAmbiguity(t *testing.T) {
 		f.acknowledge(f.a, 1, ingestpb.Acknowledgement_OUTCOME_INVALID)
 		f.expectEvents()
 		f.expectSummaries(f.a, summary.ConvertAmbiguityToLoss(original)...)
+		// testresend-2: a former leader's refusal is of the original.
+		f.acknowledge(f.b, 1, ingestpb.Acknowledgement_OUTCOME_INVALID)
+		f.expectEvents()
 		f.acknowledge(f.a, 1, ingestpb.Acknowledgement_OUTCOME_INVALID)
 		f.expectEvents("invalid: detail")
 		f.expectSummaries(f.a)

@@ -59,6 +59,7 @@ type Uplink struct {
 	// dialPhase is the time after a boundary at which the edge makes the dials that can wait.
 	dialPhase time.Duration
 	// convertedEpochs has each pending epoch whose summary is sent as summary.ConvertAmbiguityToLoss returns it.
+	// The value is the link that last sent that form, or nil.
 	convertedEpochs sync.Map
 
 	// mutex protects the fields below and the mutable fields of every link.

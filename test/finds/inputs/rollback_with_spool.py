@@ -6,13 +6,6 @@ import shutil
 from cut_traffic import *
 
 
-def build_old_release():
-    if path := os.environ.get("SKETCHMON_2b44958"):
-        return path
-    run_shell('git clone -q "$CHECKOUT" release && cd release && git checkout -q 2b44958 && go build -o ../sketchmon-2b44958 ./cmd/sketchmon')
-    return os.path.abspath("sketchmon-2b44958")
-
-
 def check_rollback(testbed):
     old_binary = build_old_release()
     configuration = "cluster/a/coordinator.yaml"

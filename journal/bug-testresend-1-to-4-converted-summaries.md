@@ -1,0 +1,11 @@
+# testresend-1 to -4: gaps in the resend of converted summaries
+
+**Found by** the tester of the fixes for cut-off packets, who also proposed both changes. The first three need a rollback to 2b44958, after which an edge resends a refused summary with its cut-off packets as loss.
+
+**testresend-1.** The old coordinator stored the converted summary, and the edge crashed before the acknowledgement. After the next upgrade it sent the original, and the counted epoch became an `identity_conflict`. The edge remembers a conversion only in memory. The store now takes the original of a stored, converted summary for a duplicate. That precedes the proposal, so no replicated command changes. It does not apply once retention has deleted the stored bytes. `TestOriginalOfAConvertedSummaryIsADuplicate` and `rollback_resend.py --conflict` show it.
+
+**testresend-2.** In a failover, both leaders refused the original, and the second refusal discarded the summary before its conversion was sent. A refusal is now final only from the link that sent the converted form. `TestInvalidSummaryIsSentOnceMoreWithoutAmbiguity` and `--second-refusal` show it.
+
+**testresend-3**, open and untried. During a second upgrade, a new leader accepts a spooled summary with the new flags at feature version 2. An old member cannot read it, and refuses that single epoch while it leads. The tester suggests a retry until feature version 3. `--mixed` is the expected failure.
+
+**testresend-4**, open. A rule in bit/s on an idle customer gets the error about cut-off packets from such packets to an unmapped address, if its shared address gets later fragments. The error's amount is the least of three unrelated ones, and no small exact form was seen. `false_shared_address_error.py` is the expected failure.
