@@ -1,4 +1,4 @@
-# testfilters-1, -2 and -3: the test of ports had new wrong verdicts
+# testfilters-1, testfilters-2 and testfilters-3: the test of ports had new wrong verdicts
 
 **Found by** the tester of the [fix of testend-1](bug-testend-1-2-ports-of-floods-and-transfers.md), who also proposed the change. All three were regressions of that fix.
 
