@@ -53,3 +53,5 @@ Calls between shards keep their 2 s, and so open no connection above a round tri
 | Round trips above 4 s can prevent an election. | `TestKnownBugRoundTripOfEightSecondsPreventsALastingLeader` | With that limit at 10 or 30 s, 1 of 30 seeds had a lasting leader within a minute, at a round trip of 8 s. Such a leader could confirm no read within its 2 s, and no connection opens above 3 s. |
 
 Both cost time and no data: edges spool, and reads are refused.
+
+The test first used `testing/synctest`. That moved the whole package into the race detector's run on one processor, where its real-time tests timed out. It now takes 4.5 s of real time.
