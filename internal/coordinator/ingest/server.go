@@ -179,7 +179,7 @@ func (s *Server) announceCatalog(state *store.State, addresses []string, announc
 	configuration := &ingestpb.Configuration{
 		CoordinatorAddresses: addresses,
 		AcceptsExcess:        current.FeatureVersion() >= catalog.SecondFeatureVersion,
-		AcceptsAmbiguity:     current.FeatureVersion() >= catalog.ThirdFeatureVersion,
+		AcceptsAmbiguity:     acceptsAmbiguity(current),
 		IsUnconfirmed:        state.IsRosterUnconfirmed(),
 	}
 	// A shard without recent summaries may never have got the maps of earlier schemas, which the first shard deletes.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/rivermark/sketchmon/internal/catalog"
 	"github.com/rivermark/sketchmon/internal/coordinator/store"
 	"github.com/rivermark/sketchmon/internal/parallel"
 	"github.com/rivermark/sketchmon/internal/stats/summary"
@@ -68,6 +69,11 @@ func (s *Server) isEnrollmentEpoch(edge traffic.EdgeID, epoch traffic.Epoch) boo
 	return !current.IsExpected(s.config.Shard, edge, epoch) && current.IsExpected(s.config.Shard, edge, epoch+1)
 }
 
+// acceptsAmbiguity reports whether every coordinator can read summaries with ambiguous or cut-off samples.
+func acceptsAmbiguity(current *catalog.Catalog) bool {
+	return current.FeatureVersion() >= catalog.ThirdFeatureVersion
+}
+
 func (s *Server) submitSummary(candidate store.Summary, isLive bool, acknowledge acknowledgeFunc) {
 	err := s.config.Shards.CheckMovesKnown()
 	if err != nil || s.config.Store.State().IsRosterUnconfirmed() {
@@ -80,7 +86,15 @@ func (s *Server) submitSummary(candidate store.Summary, isLive bool, acknowledge
 		return
 	}
 	var decoded *summary.Summary
-	parallel.RunLimited(func() { decoded, err = summary.Decode(candidate.Data) })
+	parallel.RunLimited(func() {
+		// After a rollback, an edge may have spooled flags that a coordinator of an earlier release cannot read.
+		if !acceptsAmbiguity(s.config.Store.State().Catalog) {
+			if converted := summary.ConvertAmbiguityToLoss(candidate.Data); converted != nil && s.config.Store.FindOutcome(candidate) != store.Duplicate {
+				candidate.Data = converted
+			}
+		}
+		decoded, err = summary.Decode(candidate.Data)
+	})
 	if err != nil {
 		acknowledge(ingestpb.Acknowledgement_OUTCOME_INVALID, err.Error())
 		return
