@@ -60,6 +60,42 @@ func (*Done) Descriptor() ([]byte, []int) {
 	return file_replicapb_replica_proto_rawDescGZIP(), []int{0}
 }
 
+type KeepAliveRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeepAliveRequest) Reset() {
+	*x = KeepAliveRequest{}
+	mi := &file_replicapb_replica_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeepAliveRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeepAliveRequest) ProtoMessage() {}
+
+func (x *KeepAliveRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_replicapb_replica_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeepAliveRequest.ProtoReflect.Descriptor instead.
+func (*KeepAliveRequest) Descriptor() ([]byte, []int) {
+	return file_replicapb_replica_proto_rawDescGZIP(), []int{1}
+}
+
 type BackupRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -68,7 +104,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_replicapb_replica_proto_msgTypes[1]
+	mi := &file_replicapb_replica_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -80,7 +116,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replicapb_replica_proto_msgTypes[1]
+	mi := &file_replicapb_replica_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -93,7 +129,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_replicapb_replica_proto_rawDescGZIP(), []int{1}
+	return file_replicapb_replica_proto_rawDescGZIP(), []int{2}
 }
 
 // Envelope carries one of raft_message, probe, probe_reply and rolled_back_term.
@@ -129,7 +165,7 @@ type Envelope struct {
 
 func (x *Envelope) Reset() {
 	*x = Envelope{}
-	mi := &file_replicapb_replica_proto_msgTypes[2]
+	mi := &file_replicapb_replica_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -141,7 +177,7 @@ func (x *Envelope) String() string {
 func (*Envelope) ProtoMessage() {}
 
 func (x *Envelope) ProtoReflect() protoreflect.Message {
-	mi := &file_replicapb_replica_proto_msgTypes[2]
+	mi := &file_replicapb_replica_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -154,7 +190,7 @@ func (x *Envelope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Envelope.ProtoReflect.Descriptor instead.
 func (*Envelope) Descriptor() ([]byte, []int) {
-	return file_replicapb_replica_proto_rawDescGZIP(), []int{2}
+	return file_replicapb_replica_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Envelope) GetGroupId() uint64 {
@@ -277,7 +313,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_replicapb_replica_proto_msgTypes[3]
+	mi := &file_replicapb_replica_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -289,7 +325,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_replicapb_replica_proto_msgTypes[3]
+	mi := &file_replicapb_replica_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -302,7 +338,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_replicapb_replica_proto_rawDescGZIP(), []int{3}
+	return file_replicapb_replica_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Probe) GetIncarnation() uint64 {
@@ -345,7 +381,7 @@ type ProbeReply struct {
 
 func (x *ProbeReply) Reset() {
 	*x = ProbeReply{}
-	mi := &file_replicapb_replica_proto_msgTypes[4]
+	mi := &file_replicapb_replica_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -357,7 +393,7 @@ func (x *ProbeReply) String() string {
 func (*ProbeReply) ProtoMessage() {}
 
 func (x *ProbeReply) ProtoReflect() protoreflect.Message {
-	mi := &file_replicapb_replica_proto_msgTypes[4]
+	mi := &file_replicapb_replica_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -370,7 +406,7 @@ func (x *ProbeReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeReply.ProtoReflect.Descriptor instead.
 func (*ProbeReply) Descriptor() ([]byte, []int) {
-	return file_replicapb_replica_proto_rawDescGZIP(), []int{4}
+	return file_replicapb_replica_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ProbeReply) GetIncarnation() uint64 {
@@ -425,7 +461,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_replicapb_replica_proto_msgTypes[5]
+	mi := &file_replicapb_replica_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -437,7 +473,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_replicapb_replica_proto_msgTypes[5]
+	mi := &file_replicapb_replica_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -450,7 +486,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_replicapb_replica_proto_rawDescGZIP(), []int{5}
+	return file_replicapb_replica_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Position) GetTerm() uint64 {
@@ -484,7 +520,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_replicapb_replica_proto_msgTypes[6]
+	mi := &file_replicapb_replica_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -496,7 +532,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_replicapb_replica_proto_msgTypes[6]
+	mi := &file_replicapb_replica_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -509,7 +545,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_replicapb_replica_proto_rawDescGZIP(), []int{6}
+	return file_replicapb_replica_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Membership) GetIndex() uint64 {
@@ -556,7 +592,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_replicapb_replica_proto_msgTypes[7]
+	mi := &file_replicapb_replica_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -568,7 +604,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_replicapb_replica_proto_msgTypes[7]
+	mi := &file_replicapb_replica_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -581,7 +617,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_replicapb_replica_proto_rawDescGZIP(), []int{7}
+	return file_replicapb_replica_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Member) GetName() string {
@@ -646,7 +682,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_replicapb_replica_proto_msgTypes[8]
+	mi := &file_replicapb_replica_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -658,7 +694,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_replicapb_replica_proto_msgTypes[8]
+	mi := &file_replicapb_replica_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -671,7 +707,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_replicapb_replica_proto_rawDescGZIP(), []int{8}
+	return file_replicapb_replica_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Identity) GetGroupId() uint64 {
@@ -734,7 +770,7 @@ type AppliedState struct {
 
 func (x *AppliedState) Reset() {
 	*x = AppliedState{}
-	mi := &file_replicapb_replica_proto_msgTypes[9]
+	mi := &file_replicapb_replica_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -746,7 +782,7 @@ func (x *AppliedState) String() string {
 func (*AppliedState) ProtoMessage() {}
 
 func (x *AppliedState) ProtoReflect() protoreflect.Message {
-	mi := &file_replicapb_replica_proto_msgTypes[9]
+	mi := &file_replicapb_replica_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -759,7 +795,7 @@ func (x *AppliedState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppliedState.ProtoReflect.Descriptor instead.
 func (*AppliedState) Descriptor() ([]byte, []int) {
-	return file_replicapb_replica_proto_rawDescGZIP(), []int{9}
+	return file_replicapb_replica_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AppliedState) GetPosition() *Position {
@@ -793,7 +829,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_replicapb_replica_proto_msgTypes[10]
+	mi := &file_replicapb_replica_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -805,7 +841,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_replicapb_replica_proto_msgTypes[10]
+	mi := &file_replicapb_replica_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -818,7 +854,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_replicapb_replica_proto_rawDescGZIP(), []int{10}
+	return file_replicapb_replica_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Chunk) GetEnvelope() *Envelope {
@@ -861,7 +897,8 @@ var File_replicapb_replica_proto protoreflect.FileDescriptor
 const file_replicapb_replica_proto_rawDesc = "" +
 	"\n" +
 	"\x17replicapb/replica.proto\x12\x14sketchmon.replica.v2\"\x06\n" +
-	"\x04Done\"\x0f\n" +
+	"\x04Done\"\x12\n" +
+	"\x10KeepAliveRequest\"\x0f\n" +
 	"\rBackupRequest\"\xda\x04\n" +
 	"\bEnvelope\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x1e\n" +
@@ -945,11 +982,12 @@ const file_replicapb_replica_proto_rawDesc = "" +
 	"\ais_last\x18\x03 \x01(\bR\x06isLast\x12)\n" +
 	"\x10authority_digest\x18\x04 \x01(\x06R\x0fauthorityDigest\x12\x1f\n" +
 	"\vstate_bytes\x18\x05 \x01(\x04R\n" +
-	"stateBytes2\xe8\x01\n" +
+	"stateBytes2\xbb\x02\n" +
 	"\x04Peer\x12D\n" +
 	"\x04Send\x12\x1e.sketchmon.replica.v2.Envelope\x1a\x1a.sketchmon.replica.v2.Done(\x01\x12L\n" +
 	"\x0fInstallSnapshot\x12\x1b.sketchmon.replica.v2.Chunk\x1a\x1a.sketchmon.replica.v2.Done(\x01\x12L\n" +
-	"\x06Backup\x12#.sketchmon.replica.v2.BackupRequest\x1a\x1b.sketchmon.replica.v2.Chunk0\x01B0Z.github.com/rivermark/sketchmon/proto/replicapbb\x06proto3"
+	"\x06Backup\x12#.sketchmon.replica.v2.BackupRequest\x1a\x1b.sketchmon.replica.v2.Chunk0\x01\x12Q\n" +
+	"\tKeepAlive\x12&.sketchmon.replica.v2.KeepAliveRequest\x1a\x1a.sketchmon.replica.v2.Done0\x01B0Z.github.com/rivermark/sketchmon/proto/replicapbb\x06proto3"
 
 var (
 	file_replicapb_replica_proto_rawDescOnce sync.Once
@@ -963,43 +1001,46 @@ func file_replicapb_replica_proto_rawDescGZIP() []byte {
 	return file_replicapb_replica_proto_rawDescData
 }
 
-var file_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_replicapb_replica_proto_goTypes = []any{
-	(*Done)(nil),          // 0: sketchmon.replica.v2.Done
-	(*BackupRequest)(nil), // 1: sketchmon.replica.v2.BackupRequest
-	(*Envelope)(nil),      // 2: sketchmon.replica.v2.Envelope
-	(*Probe)(nil),         // 3: sketchmon.replica.v2.Probe
-	(*ProbeReply)(nil),    // 4: sketchmon.replica.v2.ProbeReply
-	(*Position)(nil),      // 5: sketchmon.replica.v2.Position
-	(*Membership)(nil),    // 6: sketchmon.replica.v2.Membership
-	(*Member)(nil),        // 7: sketchmon.replica.v2.Member
-	(*Identity)(nil),      // 8: sketchmon.replica.v2.Identity
-	(*AppliedState)(nil),  // 9: sketchmon.replica.v2.AppliedState
-	(*Chunk)(nil),         // 10: sketchmon.replica.v2.Chunk
-	nil,                   // 11: sketchmon.replica.v2.Probe.MetadataEntry
-	nil,                   // 12: sketchmon.replica.v2.Member.MetadataEntry
+	(*Done)(nil),             // 0: sketchmon.replica.v2.Done
+	(*KeepAliveRequest)(nil), // 1: sketchmon.replica.v2.KeepAliveRequest
+	(*BackupRequest)(nil),    // 2: sketchmon.replica.v2.BackupRequest
+	(*Envelope)(nil),         // 3: sketchmon.replica.v2.Envelope
+	(*Probe)(nil),            // 4: sketchmon.replica.v2.Probe
+	(*ProbeReply)(nil),       // 5: sketchmon.replica.v2.ProbeReply
+	(*Position)(nil),         // 6: sketchmon.replica.v2.Position
+	(*Membership)(nil),       // 7: sketchmon.replica.v2.Membership
+	(*Member)(nil),           // 8: sketchmon.replica.v2.Member
+	(*Identity)(nil),         // 9: sketchmon.replica.v2.Identity
+	(*AppliedState)(nil),     // 10: sketchmon.replica.v2.AppliedState
+	(*Chunk)(nil),            // 11: sketchmon.replica.v2.Chunk
+	nil,                      // 12: sketchmon.replica.v2.Probe.MetadataEntry
+	nil,                      // 13: sketchmon.replica.v2.Member.MetadataEntry
 }
 var file_replicapb_replica_proto_depIdxs = []int32{
-	3,  // 0: sketchmon.replica.v2.Envelope.probe:type_name -> sketchmon.replica.v2.Probe
-	4,  // 1: sketchmon.replica.v2.Envelope.probe_reply:type_name -> sketchmon.replica.v2.ProbeReply
-	5,  // 2: sketchmon.replica.v2.Envelope.last:type_name -> sketchmon.replica.v2.Position
-	11, // 3: sketchmon.replica.v2.Probe.metadata:type_name -> sketchmon.replica.v2.Probe.MetadataEntry
-	5,  // 4: sketchmon.replica.v2.ProbeReply.last:type_name -> sketchmon.replica.v2.Position
-	6,  // 5: sketchmon.replica.v2.ProbeReply.membership:type_name -> sketchmon.replica.v2.Membership
-	7,  // 6: sketchmon.replica.v2.Membership.members:type_name -> sketchmon.replica.v2.Member
-	12, // 7: sketchmon.replica.v2.Member.metadata:type_name -> sketchmon.replica.v2.Member.MetadataEntry
-	6,  // 8: sketchmon.replica.v2.Identity.membership:type_name -> sketchmon.replica.v2.Membership
-	5,  // 9: sketchmon.replica.v2.AppliedState.position:type_name -> sketchmon.replica.v2.Position
-	6,  // 10: sketchmon.replica.v2.AppliedState.membership:type_name -> sketchmon.replica.v2.Membership
-	2,  // 11: sketchmon.replica.v2.Chunk.envelope:type_name -> sketchmon.replica.v2.Envelope
-	2,  // 12: sketchmon.replica.v2.Peer.Send:input_type -> sketchmon.replica.v2.Envelope
-	10, // 13: sketchmon.replica.v2.Peer.InstallSnapshot:input_type -> sketchmon.replica.v2.Chunk
-	1,  // 14: sketchmon.replica.v2.Peer.Backup:input_type -> sketchmon.replica.v2.BackupRequest
-	0,  // 15: sketchmon.replica.v2.Peer.Send:output_type -> sketchmon.replica.v2.Done
-	0,  // 16: sketchmon.replica.v2.Peer.InstallSnapshot:output_type -> sketchmon.replica.v2.Done
-	10, // 17: sketchmon.replica.v2.Peer.Backup:output_type -> sketchmon.replica.v2.Chunk
-	15, // [15:18] is the sub-list for method output_type
-	12, // [12:15] is the sub-list for method input_type
+	4,  // 0: sketchmon.replica.v2.Envelope.probe:type_name -> sketchmon.replica.v2.Probe
+	5,  // 1: sketchmon.replica.v2.Envelope.probe_reply:type_name -> sketchmon.replica.v2.ProbeReply
+	6,  // 2: sketchmon.replica.v2.Envelope.last:type_name -> sketchmon.replica.v2.Position
+	12, // 3: sketchmon.replica.v2.Probe.metadata:type_name -> sketchmon.replica.v2.Probe.MetadataEntry
+	6,  // 4: sketchmon.replica.v2.ProbeReply.last:type_name -> sketchmon.replica.v2.Position
+	7,  // 5: sketchmon.replica.v2.ProbeReply.membership:type_name -> sketchmon.replica.v2.Membership
+	8,  // 6: sketchmon.replica.v2.Membership.members:type_name -> sketchmon.replica.v2.Member
+	13, // 7: sketchmon.replica.v2.Member.metadata:type_name -> sketchmon.replica.v2.Member.MetadataEntry
+	7,  // 8: sketchmon.replica.v2.Identity.membership:type_name -> sketchmon.replica.v2.Membership
+	6,  // 9: sketchmon.replica.v2.AppliedState.position:type_name -> sketchmon.replica.v2.Position
+	7,  // 10: sketchmon.replica.v2.AppliedState.membership:type_name -> sketchmon.replica.v2.Membership
+	3,  // 11: sketchmon.replica.v2.Chunk.envelope:type_name -> sketchmon.replica.v2.Envelope
+	3,  // 12: sketchmon.replica.v2.Peer.Send:input_type -> sketchmon.replica.v2.Envelope
+	11, // 13: sketchmon.replica.v2.Peer.InstallSnapshot:input_type -> sketchmon.replica.v2.Chunk
+	2,  // 14: sketchmon.replica.v2.Peer.Backup:input_type -> sketchmon.replica.v2.BackupRequest
+	1,  // 15: sketchmon.replica.v2.Peer.KeepAlive:input_type -> sketchmon.replica.v2.KeepAliveRequest
+	0,  // 16: sketchmon.replica.v2.Peer.Send:output_type -> sketchmon.replica.v2.Done
+	0,  // 17: sketchmon.replica.v2.Peer.InstallSnapshot:output_type -> sketchmon.replica.v2.Done
+	11, // 18: sketchmon.replica.v2.Peer.Backup:output_type -> sketchmon.replica.v2.Chunk
+	0,  // 19: sketchmon.replica.v2.Peer.KeepAlive:output_type -> sketchmon.replica.v2.Done
+	16, // [16:20] is the sub-list for method output_type
+	12, // [12:16] is the sub-list for method input_type
 	12, // [12:12] is the sub-list for extension type_name
 	12, // [12:12] is the sub-list for extension extendee
 	0,  // [0:12] is the sub-list for field type_name
@@ -1016,7 +1057,7 @@ func file_replicapb_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replicapb_replica_proto_rawDesc), len(file_replicapb_replica_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -25,6 +25,7 @@ const (
 	Peer_Send_FullMethodName            = "/sketchmon.replica.v2.Peer/Send"
 	Peer_InstallSnapshot_FullMethodName = "/sketchmon.replica.v2.Peer/InstallSnapshot"
 	Peer_Backup_FullMethodName          = "/sketchmon.replica.v2.Peer/Backup"
+	Peer_KeepAlive_FullMethodName       = "/sketchmon.replica.v2.Peer/KeepAlive"
 )
 
 // PeerClient is the client API for Peer service.
@@ -39,6 +40,9 @@ type PeerClient interface {
 	InstallSnapshot(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[Chunk, Done], error)
 	// Backup streams a state that includes every acknowledged command.
 	Backup(ctx context.Context, in *BackupRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Chunk], error)
+	// KeepAlive sends a message every few seconds, so that a caller with much queued data hears
+	// from the receiver. An earlier release lacks it.
+	KeepAlive(ctx context.Context, in *KeepAliveRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Done], error)
 }
 
 type peerClient struct {
@@ -94,6 +98,25 @@ func (c *peerClient) Backup(ctx context.Context, in *BackupRequest, opts ...grpc
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Peer_BackupClient = grpc.ServerStreamingClient[Chunk]
 
+func (c *peerClient) KeepAlive(ctx context.Context, in *KeepAliveRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Done], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Peer_ServiceDesc.Streams[3], Peer_KeepAlive_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[KeepAliveRequest, Done]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Peer_KeepAliveClient = grpc.ServerStreamingClient[Done]
+
 // PeerServer is the server API for Peer service.
 // All implementations must embed UnimplementedPeerServer
 // for forward compatibility.
@@ -106,6 +129,9 @@ type PeerServer interface {
 	InstallSnapshot(grpc.ClientStreamingServer[Chunk, Done]) error
 	// Backup streams a state that includes every acknowledged command.
 	Backup(*BackupRequest, grpc.ServerStreamingServer[Chunk]) error
+	// KeepAlive sends a message every few seconds, so that a caller with much queued data hears
+	// from the receiver. An earlier release lacks it.
+	KeepAlive(*KeepAliveRequest, grpc.ServerStreamingServer[Done]) error
 	mustEmbedUnimplementedPeerServer()
 }
 
@@ -124,6 +150,9 @@ func (UnimplementedPeerServer) InstallSnapshot(grpc.ClientStreamingServer[Chunk,
 }
 func (UnimplementedPeerServer) Backup(*BackupRequest, grpc.ServerStreamingServer[Chunk]) error {
 	return status.Error(codes.Unimplemented, "method Backup not implemented")
+}
+func (UnimplementedPeerServer) KeepAlive(*KeepAliveRequest, grpc.ServerStreamingServer[Done]) error {
+	return status.Error(codes.Unimplemented, "method KeepAlive not implemented")
 }
 func (UnimplementedPeerServer) mustEmbedUnimplementedPeerServer() {}
 func (UnimplementedPeerServer) testEmbeddedByValue()              {}
@@ -171,6 +200,17 @@ func _Peer_Backup_Handler(srv interface{}, stream grpc.ServerStream) error {
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Peer_BackupServer = grpc.ServerStreamingServer[Chunk]
 
+func _Peer_KeepAlive_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(KeepAliveRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(PeerServer).KeepAlive(m, &grpc.GenericServerStream[KeepAliveRequest, Done]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Peer_KeepAliveServer = grpc.ServerStreamingServer[Done]
+
 // Peer_ServiceDesc is the grpc.ServiceDesc for Peer service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -192,6 +232,11 @@ var Peer_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "Backup",
 			Handler:       _Peer_Backup_Handler,
+			ServerStreams: true,
+		},
+		{
+			StreamName:    "KeepAlive",
+			Handler:       _Peer_KeepAlive_Handler,
 			ServerStreams: true,
 		},
 	},

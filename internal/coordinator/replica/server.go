@@ -65,6 +65,15 @@ func (s peerServer) Send(stream replicapb.Peer_SendServer) error {
 	return errStopped
 }
 
+func (peerServer) KeepAlive(_ *replicapb.KeepAliveRequest, stream replicapb.Peer_KeepAliveServer) error {
+	for sleep(stream.Context(), keepaliveMessageInterval) {
+		if err := stream.Send(&replicapb.Done{}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // InstallSnapshot receives one snapshot at a time, and removes its staged files whether or not it is installed.
 func (s peerServer) InstallSnapshot(stream replicapb.Peer_InstallSnapshotServer) error {
 	n := s.node

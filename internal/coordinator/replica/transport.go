@@ -34,6 +34,8 @@ const (
 	// a partition ends a connection before TCP's retransmission backoff grows long.
 	keepaliveTime    = 10 * time.Second
 	keepaliveTimeout = 3 * time.Second
+	// keepaliveMessageInterval separates the messages of the call KeepAlive.
+	keepaliveMessageInterval = keepaliveTime / 2
 	// handshakeTimeout allows TCP, TLS and HTTP/2 a round trip of keepaliveTimeout each. The dialer should limit the first by itself.
 	handshakeTimeout = 3 * keepaliveTimeout
 )
@@ -103,7 +105,7 @@ func (n *Node) runLink(key linkKey, messages chan outgoing) error {
 	defer connection.Close()
 	var lastLogged time.Time
 	for {
-		err := n.streamMessages(replicapb.NewPeerClient(connection), messages)
+		err := n.streamMessages(replicapb.NewPeerClient(connection), key.isBulk, messages)
 		if !sleep(n.ctx, reconnectDelay) {
 			return nil
 		}
@@ -118,12 +120,15 @@ func (n *Node) runLink(key linkKey, messages chan outgoing) error {
 	}
 }
 
-func (n *Node) streamMessages(client replicapb.PeerClient, messages chan outgoing) error {
+func (n *Node) streamMessages(client replicapb.PeerClient, isBulk bool, messages chan outgoing) error {
 	ctx, cancel := context.WithCancel(n.ctx)
 	defer cancel()
 	stream, err := client.Send(ctx)
 	if err != nil {
 		return err
+	}
+	if isBulk {
+		n.startKeepalive(ctx, client)
 	}
 	// Without this, an idle stream would learn of its end only by losing a message.
 	ended := make(chan error, 1)
@@ -143,6 +148,18 @@ func (n *Node) streamMessages(client replicapb.PeerClient, messages chan outgoin
 			}
 		}
 	}
+}
+
+// startKeepalive makes the receiver send messages on the connection of client until ctx ends. gRPC would otherwise
+// send a ping behind the queued data, and close a connection that needs over keepaliveTimeout to deliver that data.
+// Errors are ignored: an earlier release lacks the call, and the other stream reports a failed connection.
+func (n *Node) startKeepalive(ctx context.Context, client replicapb.PeerClient) {
+	stream, err := client.KeepAlive(ctx, &replicapb.KeepAliveRequest{})
+	n.workers.Go(func() {
+		for err == nil {
+			_, err = stream.Recv()
+		}
+	})
 }
 
 // sendSnapshot abandons the transfer when leadership changes.
@@ -175,10 +192,12 @@ func (n *Node) streamSnapshot(ctx context.Context, message outgoing) error {
 		return err
 	}
 	defer connection.Close()
-	stream, err := replicapb.NewPeerClient(connection).InstallSnapshot(ctx)
+	client := replicapb.NewPeerClient(connection)
+	stream, err := client.InstallSnapshot(ctx)
 	if err != nil {
 		return err
 	}
+	n.startKeepalive(ctx, client)
 	// Send returns io.EOF if the receiver failed, and CloseAndRecv returns the reason.
 	if err := n.disk.exportState(envelope, stream.Send); err != nil && !errors.Is(err, io.EOF) {
 		return err

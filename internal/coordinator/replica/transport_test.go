@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -9,6 +10,7 @@ import (
 	"os/exec"
 	"runtime"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -18,6 +20,7 @@ import (
 	"google.golang.org/grpc/test/bufconn"
 
 	"github.com/rivermark/sketchmon/internal/testkit"
+	"github.com/rivermark/sketchmon/proto/replicapb"
 )
 
 func TestDialIgnoresProxyInEnvironment(t *testing.T) {
@@ -66,4 +69,83 @@ func TestConnectionOpensOnSlowLink(t *testing.T) {
 	defer connection.Close()
 	connection.Connect()
 	waitUntil(t, "the connection is ready", func() bool { return connection.GetState() == connectivity.Ready })
+}
+
+// transferServer reports the arrival of the first message of each stream, and leaves the stream open.
+type transferServer struct {
+	peerServer
+	results chan error
+}
+
+func (s transferServer) Send(stream replicapb.Peer_SendServer) error {
+	_, err := stream.Recv()
+	s.results <- err
+	<-stream.Context().Done()
+	return err
+}
+
+func (s transferServer) InstallSnapshot(stream replicapb.Peer_InstallSnapshotServer) error {
+	_, err := stream.Recv()
+	s.results <- err
+	<-stream.Context().Done()
+	return err
+}
+
+// slowListener accepts connections that read 32 kB/s.
+type slowListener struct{ net.Listener }
+
+func (l slowListener) Accept() (net.Conn, error) {
+	connection, err := l.Listener.Accept()
+	return slowConnection{connection}, err
+}
+
+type slowConnection struct{ net.Conn }
+
+func (c slowConnection) Read(data []byte) (int, error) {
+	size, err := c.Conn.Read(data[:min(len(data), 8<<10)])
+	time.Sleep(time.Duration(size) * time.Second / (32 << 10))
+	return size, err
+}
+
+type observedConnection struct {
+	net.Conn
+	closeCount *atomic.Int64
+}
+
+func (c observedConnection) Close() error {
+	c.closeCount.Add(1)
+	return c.Conn.Close()
+}
+
+// testreplica-2. An append and a snapshot each take 15 s, which exceeds keepaliveTime plus keepaliveTimeout.
+func TestSlowTransferOutlastsTheKeepaliveTimeout(t *testing.T) {
+	t.Parallel()
+	const byteCount = 15 * 32 << 10
+	results := make(chan error, 8)
+	listener, server := bufconn.Listen(2*byteCount), grpc.NewServer(ServerOptions()...)
+	replicapb.RegisterPeerServer(server, transferServer{results: results})
+	go func() { _ = server.Serve(slowListener{listener}) }()
+	t.Cleanup(server.Stop)
+	c := newCluster(t, 1, smallLimits)
+	sender := c.members[0]
+	var closeCount atomic.Int64
+	sender.config.DialOptions = append(sender.config.DialOptions, grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
+		if address != "receiver" {
+			return (&net.Dialer{}).DialContext(ctx, "tcp", address)
+		}
+		connection, err := listener.DialContext(ctx)
+		return observedConnection{connection, &closeCount}, err
+	}))
+	c.start(sender)
+	c.waitForLeader()
+	newMessage := func() outgoing {
+		return outgoing{address: "receiver", envelope: &replicapb.Envelope{EntryData: [][]byte{make([]byte, byteCount)}}}
+	}
+	node, messages := sender.node, make(chan outgoing, 1)
+	messages <- newMessage()
+	node.startWorker(func() error { return node.runLink(linkKey{"receiver", true}, messages) })
+	node.workers.Go(func() { _ = node.streamSnapshot(node.ctx, newMessage()) })
+	if err := errors.Join(<-results, <-results); err != nil || closeCount.Load() > 0 {
+		t.Errorf("the transfers ended with %v, and the sender called Close %d times, expected no error and no call", err, closeCount.Load())
+	}
 }
