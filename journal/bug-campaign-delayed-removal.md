@@ -18,7 +18,21 @@
 
 **Cost.** One more change for each delayed removal. An answer for those epochs can turn from complete to partial, if the edge had stopped. `remove --as-of` corrects that, as it did for the edge's own shard.
 
-**What remains.** Until the two shards are connected, the others end the edge where the operator removed it, and cannot know more. A shard also raises the date of a leave or of `--as-of` above a summary that has arrived after the date was checked. That end stays local.
+**What remains.** Until the two shards are connected, the others end the edge where the operator removed it, and cannot know more.
+
+## Dates that a shard widens to its summaries
+
+**Found by** reading, and then reproduced in the test cluster: the second shard stored a leave and then a later summary while the first was down. The first shard's coordinator afterwards omitted that summary for good.
+
+**Cause.** A shard widens the date of a copied leave, `--as-of`, `--since` or merge to its stored summaries, and only a delayed removal was passed on.
+
+**Fix.** The shard's copy of the change lists those edges, and they take the same path, which now carries both dates. Two more faults were on that path. It extended only the records that end with the newest, which suits a removal, but a departure ends each record at its own start. And a shard forgot its end when that of another owner of a moved edge returned, even an earlier one.
+
+**Tests.** `TestEveryShardCountsTheSummaryThatHasDelayedALeave`, which fails without the fix, `TestShardListsTheCopiedDatesThatItHasWidened` and `TestWidenedDatesReachEveryShard`.
+
+**Cost.** One more change for each widened date. As for a removal, the other shards learn of it only once the owner reaches the first.
+
+**Rejected.** Sending the edge's records whole, as a merge does. Shards prune at different times, so the receiver would need to unite two timelines.
 
 ## The checker
 

@@ -71,8 +71,8 @@ type Change struct {
 	AnnouncedEpoch traffic.Epoch `json:"announced_epoch,omitempty"`
 	// ReplacedMaps, which accompanies Schema or MergedDates, replaces those of the catalog. It needs feature version 3.
 	ReplacedMaps *[]ReplacedMap `json:"replaced_maps,omitempty"`
-	// DelayedEnds raise the ends of removed edges to those that a Delay has given them on their shards. It needs feature version 3.
-	DelayedEnds []Departure `json:"delayed_ends,omitempty"`
+	// DelayedEnds widen the dates of edges to those that a Delay or a summary has given them on their shards. It needs feature version 3.
+	DelayedEnds []DelayedEnd `json:"delayed_ends,omitempty"`
 	// MergedDates applies after the other fields. It needs feature version 3.
 	MergedDates *MergedDates `json:"merged_dates,omitempty"`
 
@@ -83,6 +83,8 @@ type Change struct {
 	OpenEpoch traffic.Epoch `json:"open_epoch,omitempty"`
 	// Delay is set if the shard had already accepted a summary for FirstEpoch.
 	Delay *Delay `json:"delay,omitempty"`
+	// WidenedEdges lists the edges whose dates in a copied change the shard has widened to its summaries. It needs feature version 3.
+	WidenedEdges []traffic.EdgeID `json:"widened_edges,omitempty"`
 	// Rollback is set in the last of the changes that have replaced the shard's lost ones. It needs the shard's feature version 3.
 	Rollback *Rollback `json:"rollback,omitempty"`
 }

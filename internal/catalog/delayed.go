@@ -6,18 +6,30 @@ import (
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
-// A shard that copies a removal late gives its edges a later end; see Delay. A coordinator asks only the shards that
-// have an edge of the scope in its own catalog, so the first shard passes that end on to all. This needs feature version 3.
+// A shard that copies a removal late gives its edges a later end; see Delay. It also widens the dates of a copied change to its
+// summaries; see Change.WidenedEdges. A coordinator asks only the shards that have an edge of the scope in its own catalog,
+// so the first shard passes those dates on to all. This needs feature version 3.
+
+// DelayedEnd is the epochs [FirstEpoch, EndEpoch) in which a shard expects an edge.
+type DelayedEnd struct {
+	Edge       traffic.EdgeID `json:"edge"`
+	FirstEpoch traffic.Epoch  `json:"first_epoch"`
+	EndEpoch   traffic.Epoch  `json:"end_epoch"`
+}
 
 // DelayedEnds is a shard's request for a change with its Ends. Version is that of its catalog.
 type DelayedEnds struct {
-	Version uint64      `json:"version"`
-	Ends    []Departure `json:"ends"`
+	Version uint64       `json:"version"`
+	Ends    []DelayedEnd `json:"ends"`
 }
 
 // recordDelayedEnds follows the application of change.
 func (c *Catalog) recordDelayedEnds(change Change) {
-	if change.Delay == nil || c.FeatureVersion() < ThirdFeatureVersion {
+	if c.FeatureVersion() < ThirdFeatureVersion {
+		return
+	}
+	c.delayedIDs = append(slices.Clip(c.delayedIDs), change.WidenedEdges...)
+	if change.Delay == nil {
 		return
 	}
 	for _, id := range slices.Concat(change.RemovedEdges, change.RedatedEdges) {
@@ -27,57 +39,94 @@ func (c *Catalog) recordDelayedEnds(change Change) {
 	}
 }
 
-// ListDelayedEnds returns the ends that only this shard's copy of the catalog has.
+// ListDelayedEnds returns the dates that only this shard's copy of the catalog has.
 func (c *Catalog) ListDelayedEnds() DelayedEnds {
 	delayed := DelayedEnds{Version: c.version}
 	for _, id := range c.delayedIDs {
-		_, end := c.FindEnrollment(id)
-		delayed.Ends = append(delayed.Ends, Departure{Edge: id, EndEpoch: end})
+		first, end := c.FindEnrollment(id)
+		delayed.Ends = append(delayed.Ends, DelayedEnd{Edge: id, FirstEpoch: first, EndEpoch: end})
 	}
 	return delayed
 }
 
 // PrepareDelayedEnds omits the ends that a correction or a recovery may have outdated. Their shard repeats them once it has copied that.
 func (c *Catalog) PrepareDelayedEnds(request DelayedEnds) Change {
-	return Change{DelayedEnds: slices.DeleteFunc(slices.Clone(request.Ends), func(end Departure) bool {
+	return Change{DelayedEnds: slices.DeleteFunc(slices.Clone(request.Ends), func(end DelayedEnd) bool {
 		edge := c.Edge(end.Edge)
 		return request.Version < c.recoveryVersion || request.Version > c.version || edge != nil && edge.version > request.Version
 	})}
 }
 
-// applyDelayedEnds retains the versions of the records, so that no operator's call conflicts with change.
 func (c *Catalog) applyDelayedEnds(change Change) {
 	if len(change.DelayedEnds) == 0 {
 		return
 	}
 	isApplied := map[traffic.EdgeID]bool{}
-	for _, end := range change.DelayedEnds {
-		isApplied[end.Edge] = true
-		if edge := c.Edge(end.Edge); edge != nil && edge.EndEpoch < end.EndEpoch {
-			c.raiseEnd(end, edge.EndEpoch, change.OpenEpoch)
+	for _, sent := range change.DelayedEnds {
+		// After a move, this shard can have wider dates than the sender, and must still send them.
+		first, end := c.FindEnrollment(sent.Edge)
+		isApplied[sent.Edge] = first == end || sent.FirstEpoch <= first && end <= sent.EndEpoch
+		if c.Edge(sent.Edge) == nil || sent.FirstEpoch >= sent.EndEpoch {
+			continue
 		}
+		if end < sent.EndEpoch && sent.EndEpoch != noEndEpoch {
+			c.raiseEnd(sent, change.OpenEpoch)
+		}
+		// This shard may have pruned earlier records that the sender still has.
+		c.lowerStart(sent.Edge, max(sent.FirstEpoch, traffic.EpochAt(change.FirstEpoch.Start().Add(-MaxBackdating))), change.OpenEpoch)
 	}
 	c.delayedIDs = slices.DeleteFunc(slices.Clone(c.delayedIDs), func(id traffic.EdgeID) bool { return isApplied[id] })
 }
 
-// raiseEnd extends each record that a removal has ended at removalEpoch, up to end or to the next record.
-func (c *Catalog) raiseEnd(end Departure, removalEpoch, openEpoch traffic.Epoch) {
-	c.unarchiveEdge(end.Edge)
-	records := slices.Clone(c.listRecords(end.Edge))
+// raiseEnd extends each record that a removal or a departure has shortened, up to the end of sent or to the next record.
+func (c *Catalog) raiseEnd(sent DelayedEnd, openEpoch traffic.Epoch) {
+	c.unarchiveEdge(sent.Edge)
+	records := slices.Clone(c.listRecords(sent.Edge))
 	for index, previous := range records {
-		edge := *previous
-		edge.EndEpoch, edge.version = end.EndEpoch, c.version
+		end := sent.EndEpoch
 		if index+1 < len(records) {
-			edge.EndEpoch = min(edge.EndEpoch, records[index+1].FirstEpoch)
+			end = min(end, records[index+1].FirstEpoch)
 		}
-		if previous.EndEpoch == removalEpoch && edge.EndEpoch > removalEpoch {
-			c.addLateEdge(edge, max(edge.FirstEpoch, removalEpoch), min(edge.EndEpoch, openEpoch))
-			c.addEdit(previous, &edge)
-			c.rosterEpochs.Insert(edge.EndEpoch)
-			edge.version = previous.version
-			records[index] = &edge
+		// A record that an arrival has emptied stays empty.
+		if end > max(previous.EndEpoch, sent.FirstEpoch) {
+			records[index] = c.widenRecord(previous, previous.FirstEpoch, end, openEpoch)
 		}
 	}
-	c.edges.Set(end.Edge, records)
-	c.splitRecords(end.Edge)
+	c.edges.Set(sent.Edge, records)
+	c.splitRecords(sent.Edge)
+}
+
+// lowerStart extends the records that an arrival has shortened, back to firstEpoch or to the previous record.
+func (c *Catalog) lowerStart(id traffic.EdgeID, firstEpoch, openEpoch traffic.Epoch) {
+	formerEpoch, _ := c.FindEnrollment(id)
+	if formerEpoch <= firstEpoch {
+		return
+	}
+	c.unarchiveEdge(id)
+	records := slices.Clone(c.listRecords(id))
+	index := slices.IndexFunc(records, func(record *Edge) bool { return record.FirstEpoch < record.EndEpoch })
+	for ; formerEpoch > firstEpoch; index-- {
+		start := firstEpoch
+		if index > 0 && records[index-1].EndEpoch <= formerEpoch {
+			start = max(start, records[index-1].EndEpoch)
+		}
+		records[index], formerEpoch = c.widenRecord(records[index], start, records[index].EndEpoch, openEpoch), start
+	}
+	c.edges.Set(id, records)
+	c.splitRecords(id)
+}
+
+// widenRecord returns previous with the epochs [first, end). It retains the version, so that no operator's call conflicts with the change.
+func (c *Catalog) widenRecord(previous *Edge, first, end, openEpoch traffic.Epoch) *Edge {
+	edge := *previous
+	edge.FirstEpoch, edge.EndEpoch, edge.version = first, end, c.version
+	c.addLateEdge(edge, first, min(previous.FirstEpoch, openEpoch))
+	c.addLateEdge(edge, max(previous.FirstEpoch, previous.EndEpoch), min(end, openEpoch))
+	c.addEdit(previous, &edge)
+	c.rosterEpochs.Insert(first)
+	if edge.IsRemoved() {
+		c.rosterEpochs.Insert(end)
+	}
+	edge.version = previous.version
+	return &edge
 }

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"reflect"
 	"slices"
 	"testing"
 
@@ -58,5 +59,49 @@ func TestDelayedEndReachesEveryShard(t *testing.T) {
 				t.Errorf("the ends %v are still to be sent", remaining)
 			}
 		})
+	}
+}
+
+// The edge has the region fra from epoch 10, ams from 20 and lhr from 30. Each of its shards widens a date of one change.
+func TestWidenedDatesReachEveryShard(t *testing.T) {
+	newDeparture := func(epoch traffic.Epoch) Change { return Change{Departures: []Departure{{Edge: 1, EndEpoch: epoch}}} }
+	newArrival := func(epoch traffic.Epoch) Change { return Change{Arrivals: []Arrival{{Edge: 1, FirstEpoch: epoch}}} }
+	for name, newChange := range map[string]func(traffic.Epoch) Change{"departure": newDeparture, "arrival": newArrival} {
+		epochs := []traffic.Epoch{5, 10, 15, 20, 25, 30, 35, 38}
+		if name == "arrival" {
+			slices.Reverse(epochs)
+		}
+		for index, statedEpoch := range epochs {
+			for widenedIndex := max(index+1, 2); widenedIndex < len(epochs); widenedIndex++ {
+				first := New()
+				applyChange(t, first, Change{Shards: []Shard{{Number: 0}}, FeatureVersion: ThirdFeatureVersion})
+				enroll(t, first, 10, newEdge("a", "fra", 0))
+				for position, region := range []string{"ams", "lhr"} {
+					updated, err := first.PrepareUpdate([]Update{{Name: "a", Region: region}})
+					testkit.RequireNoError(t, err)
+					applyChange(t, first, Change{FirstEpoch: traffic.Epoch(20 + 10*position), UpdatedEdges: updated})
+				}
+				shards := []*Catalog{first, first.Clone(), first.Clone()}
+				applyChange(t, first, newChange(statedEpoch))
+				for number, epoch := range epochs[widenedIndex-1 : widenedIndex+1] {
+					widened := newChange(epoch)
+					widened.WidenedEdges = []traffic.EdgeID{1}
+					applyChange(t, shards[1+number], widened)
+				}
+				expected := shards[2].Clone()
+				for _, sender := range shards[1:] {
+					change := first.PrepareDelayedEnds(sender.ListDelayedEnds())
+					for _, shard := range shards {
+						applyChange(t, shard, change)
+					}
+				}
+				for number, shard := range shards {
+					actualDates, expectedDates := shard.describeDates(1), expected.describeDates(1)
+					if remaining := shard.ListDelayedEnds().Ends; !reflect.DeepEqual(actualDates, expectedDates) || len(remaining) > 0 {
+						t.Errorf("after the %s at %d, shard %d has the dates %v and must still send %v, expected %v", name, statedEpoch, number, actualDates, remaining, expectedDates)
+					}
+				}
+			}
+		}
 	}
 }

@@ -255,8 +255,32 @@ func TestEveryShardCountsTheSummariesThatHaveDelayedARemoval(t *testing.T) {
 	first.start()
 	c.waitUntilReady()
 	c.waitForRoster(1)
+	c.waitForTotals(epoch, 11, 10)
+}
 
-	for expected, request := range map[float64]query.Request{11: {}, 10: {Region: "fra"}} {
+// The second shard stores the leave, and then a later summary, before it reaches the first.
+func TestEveryShardCountsTheSummaryThatHasDelayedALeave(t *testing.T) {
+	c := startCluster(t, time.Hour, 1, 1)
+	first, second := c.nodes[0], c.nodes[1]
+	edges := first.enroll("ams-1", "fra-1")
+	c.waitForRoster(2)
+	epoch := firstEpoch + 1
+	c.endEpoch(epoch+1, midEpoch)
+	edges[0].connect(0).backfill(edges[0].seal(epoch, 1), accepted)
+	edges[1].connect(1).backfill(edges[1].seal(firstEpoch, 5), accepted)
+	first.stop()
+	testkit.RequireNoError(t, edges[1].tryLeave(second, firstEpoch))
+	edges[1].connect(1).backfill(edges[1].seal(epoch, 10), accepted)
+	first.start()
+	c.waitUntilReady()
+	c.waitForRoster(1)
+	c.waitForTotals(epoch, 11, 10)
+}
+
+// waitForTotals waits until every node has complete totals of the fleet and of the region fra, for epoch and for its range.
+func (c *testCluster) waitForTotals(epoch traffic.Epoch, fleetTotal, regionTotal float64) {
+	t := c.t
+	for expected, request := range map[float64]query.Request{fleetTotal: {}, regionTotal: {Region: "fra"}} {
 		request.Dimension, request.Keys = traffic.DstPort, []string{"443"}
 		inRange := request
 		request.Epoch, inRange.Start, inRange.End = &epoch, epoch.Start(), epoch.End()

@@ -98,7 +98,7 @@ func (u *update) applyChanges(payload []byte, isCopy bool, rollbackVersion uint6
 	}
 	for index := range changes {
 		change := &changes[index]
-		change.Delay, change.Rollback = nil, nil
+		change.Delay, change.Rollback, change.WidenedEdges = nil, nil, nil
 		if !isCopy {
 			change.FirstEpoch = max(change.FirstEpoch, firstEmptyEpoch)
 		} else if change.FirstEpoch < firstEmptyEpoch {
@@ -107,7 +107,10 @@ func (u *update) applyChanges(payload []byte, isCopy bool, rollbackVersion uint6
 		if change.OpenEpoch != 0 {
 			change.OpenEpoch = max(change.OpenEpoch, firstEmptyEpoch)
 		}
-		u.state.retainSummaries(change)
+		// Every shard copies the dates of a new change.
+		if widened := u.state.retainSummaries(change); isCopy && u.state.Catalog.FeatureVersion() >= catalog.ThirdFeatureVersion {
+			change.WidenedEdges = widened
+		}
 		if err := u.state.Catalog.Apply(*change); err != nil {
 			return u.refuse(err)
 		}
@@ -198,23 +201,28 @@ func replayChanges(db *pebble.DB, lastVersion uint64) (*catalog.Catalog, error) 
 
 // retainSummaries moves the dates of change's departures and arrivals beyond the edges' stored summaries,
 // which so stay counted. Such a summary has arrived after the date was checked, or is from a second process.
-func (s *State) retainSummaries(change *catalog.Change) {
+// It returns the edges whose dates it has moved.
+func (s *State) retainSummaries(change *catalog.Change) (widened []traffic.EdgeID) {
 	for index, departure := range change.Departures {
-		if _, last, exists := s.FindSummaryEpochs(departure.Edge); exists {
-			change.Departures[index].EndEpoch = max(departure.EndEpoch, last+1)
+		if _, last, exists := s.FindSummaryEpochs(departure.Edge); exists && departure.EndEpoch <= last {
+			change.Departures[index].EndEpoch = last + 1
+			widened = append(widened, departure.Edge)
 		}
 	}
 	for index, arrival := range change.Arrivals {
-		if first, _, exists := s.FindSummaryEpochs(arrival.Edge); exists {
-			change.Arrivals[index].FirstEpoch = min(arrival.FirstEpoch, first)
+		if first, _, exists := s.FindSummaryEpochs(arrival.Edge); exists && first < arrival.FirstEpoch {
+			change.Arrivals[index].FirstEpoch = first
+			widened = append(widened, arrival.Edge)
 		}
 	}
 	for index := 0; change.MergedDates != nil && index < len(change.MergedDates.Edges); index++ {
 		dates := &change.MergedDates.Edges[index]
-		if first, last, exists := s.FindSummaryEpochs(dates.Edge); exists {
+		if first, last, exists := s.FindSummaryEpochs(dates.Edge); exists && (first < dates.Assignments[0].FirstEpoch || dates.EndEpoch <= last) {
 			dates.Include(first, last)
+			widened = append(widened, dates.Edge)
 		}
 	}
+	return widened
 }
 
 // FindSummaryEpochs returns the first and the last retained epoch that has a summary of edge.

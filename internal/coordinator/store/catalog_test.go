@@ -66,6 +66,29 @@ func TestLateRemovalAmendsClosedEpochs(t *testing.T) {
 	}
 }
 
+func TestShardListsTheCopiedDatesThatItHasWidened(t *testing.T) {
+	for shard, expected := range []string{"[]", "[{1 1 11} {2 10 20} {3 1 11}]"} {
+		s := newTestStore(t, shard)
+		s.execute(EncodeFeatureVersion(catalog.FeatureVersion))
+		s.change(catalog.Change{FeatureVersion: catalog.FeatureVersion})
+		s.enroll(1, shard, shard, shard, shard)
+		for edge := range traffic.EdgeID(4) {
+			s.submit(10, 1+edge)
+		}
+		s.change(catalog.Change{
+			Departures: []catalog.Departure{{Edge: 1, EndEpoch: 10}, {Edge: 2, EndEpoch: 20}, {Edge: 4, EndEpoch: 11}},
+			Arrivals:   []catalog.Arrival{{Edge: 2, FirstEpoch: 11}, {Edge: 4, FirstEpoch: 10}},
+		})
+		dates := s.State().Catalog.DescribeLostChanges(0, 0, 0).Dates.Edges[2]
+		dates.EndEpoch = 5
+		s.change(catalog.Change{MergedDates: &catalog.MergedDates{Edges: []catalog.EdgeDates{dates}}})
+		s.restart()
+		if actual := fmt.Sprint(s.State().Catalog.ListDelayedEnds().Ends); actual != expected {
+			t.Errorf("shard %d has the delayed ends %s, expected %s", shard, actual, expected)
+		}
+	}
+}
+
 // Release b89c8a0 refused these summaries, and a replay of its log must reach the same state.
 func TestReleasedCommandDelaysEnrollment(t *testing.T) {
 	s := newTestStore(t, 1)
