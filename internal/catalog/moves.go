@@ -78,14 +78,14 @@ func (r *roster) ListOwners(id traffic.EdgeID, epoch traffic.Epoch) (shards []in
 	return slices.Compact(shards)
 }
 
-// ListOwnersUntil returns the shards that have a record of the edge with the given ID that starts by epoch, the latest first.
-func (r *roster) ListOwnersUntil(id traffic.EdgeID, epoch traffic.Epoch) (shards []int) {
+// ListRecordsUntil returns the records of the edge with the given ID that start by epoch, the latest first.
+func (r *roster) ListRecordsUntil(id traffic.EdgeID, epoch traffic.Epoch) (records []*Edge) {
 	for _, record := range slices.Backward(r.listRecords(id)) {
-		if record.FirstEpoch <= epoch && !slices.Contains(shards, record.Shard) {
-			shards = append(shards, record.Shard)
+		if record.FirstEpoch <= epoch {
+			records = append(records, record)
 		}
 	}
-	return shards
+	return records
 }
 
 // ListMoves returns the committed moves by region and FirstEpoch.

@@ -68,3 +68,31 @@ func TestNewShardTakesExportersFromTheLatestFormerShard(t *testing.T) {
 		t.Errorf("the error without the former shard is %v, expected %s", err, codes.Unavailable)
 	}
 }
+
+// testcore-7: the first shard's copy is from before the region's move to the second. The third edge states it again after the return.
+func TestShardTakesNewerExportersAfterARegionReturns(t *testing.T) {
+	c := startCluster(t, time.Hour, 1, 1)
+	edges := c.findLeader(0).enroll("ams-1", "ams-2", "ams-3")
+	c.endEpoch(firstEpoch, midEpoch)
+	for _, edge := range edges {
+		edge.syncExporters(0, []byte("first"))
+	}
+	c.findLeader(0).moveRegion("ams", 1, firstEpoch+2)
+	c.endEpoch(firstEpoch+2, midEpoch)
+	edges[1].syncExporters(1, []byte("second"))
+	edges[2].syncExporters(1, []byte("second"))
+	c.findLeader(0).moveRegion("ams", 0, firstEpoch+4)
+	c.endEpoch(firstEpoch+4, midEpoch)
+	edges[2].syncExporters(0, []byte("first"))
+	expectCopies := func() {
+		t.Helper()
+		for index, expected := range []string{"first", "second", "first"} {
+			if actual := edges[index].syncExporters(0, nil); actual != expected {
+				t.Errorf("the copy of %s is %q, expected %q", edges[index].Edge, actual, expected)
+			}
+		}
+	}
+	expectCopies()
+	c.findLeader(1).stop()
+	expectCopies()
+}

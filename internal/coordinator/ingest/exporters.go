@@ -3,11 +3,13 @@ package ingest
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"fmt"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/rivermark/sketchmon/internal/catalog"
 	"github.com/rivermark/sketchmon/internal/coordinator/edgerpc"
 	"github.com/rivermark/sketchmon/internal/coordinator/store"
 	"github.com/rivermark/sketchmon/internal/traffic"
@@ -33,23 +35,25 @@ func (s *Server) syncExporters(ctx context.Context, request *ingestpb.SyncExport
 	if err != nil {
 		return nil, err
 	}
-	if leadership, _ := s.config.Log.Leadership(); !leadership.IsLeader || s.findRoute(s.config.Store.State().Catalog, edge.ID, s.config.Now()).isGuest {
+	current, now := s.config.Store.State().Catalog, s.config.Now()
+	if leadership, _ := s.config.Log.Leadership(); !leadership.IsLeader || s.findRoute(current, edge.ID, now).isGuest {
 		return nil, status.Errorf(codes.Unavailable, "this coordinator does not lead the shard of edge %d", edge.ID)
 	}
-	blob, err := s.config.Store.ReadBlob(fmt.Sprint("exporters/", edge.ID))
+	records := current.ListRecordsUntil(edge.ID, traffic.EpochAt(now.Add(-switchDelay)))
+	next := exporterCopy{exporters: request.Exporters}
+	if len(records) > 0 {
+		next.epoch = records[0].FirstEpoch
+	}
+	blob, err := s.config.Store.ReadBlob(fmt.Sprint("dated-exporters/", edge.ID))
 	response := &ingestpb.SyncExportersResponse{}
-	switch {
-	case err != nil:
-	case request.Exporters == nil:
-		if len(blob.Data) == 0 {
-			blob.Data, err = s.readFormerCopy(ctx, edge.ID, blob.Name)
-		}
-		// A new leader may not have applied the last write. Replacing this version proves that it is the newest.
-		if response.Exporters = blob.Data; err == nil {
-			err = s.replaceBlob(ctx, blob)
-		}
-	case !bytes.Equal(request.Exporters, blob.Data):
-		blob.Data = request.Exporters
+	isRead := request.Exporters == nil
+	if err == nil && isRead {
+		next.exporters, err = s.readNewestCopy(ctx, records, blob)
+		response.Exporters = next.exporters
+	}
+	// A new leader may not have applied the last write. After a read, replacing this version proves that it is the newest.
+	if data := next.encode(); err == nil && (isRead || !bytes.Equal(data, blob.Data)) {
+		blob.Data = data
 		err = s.replaceBlob(ctx, blob)
 	}
 	if err != nil {
@@ -58,21 +62,43 @@ func (s *Server) syncExporters(ctx context.Context, request *ingestpb.SyncExport
 	return response, nil
 }
 
-// readFormerCopy returns the data of the named blob on the latest of an edge's former shards that has any.
-func (s *Server) readFormerCopy(ctx context.Context, id traffic.EdgeID, name string) ([]byte, error) {
-	for _, number := range s.config.Store.State().Catalog.ListOwnersUntil(id, traffic.EpochAt(s.config.Now())) {
-		if number == s.config.Shard {
+// exporterCopy is the data of a blob. epoch is the first of the edge's record under which
+// it was stored, and so orders the copies of several shards without a clock.
+type exporterCopy struct {
+	epoch     traffic.Epoch
+	exporters []byte
+}
+
+func (c exporterCopy) encode() []byte {
+	return append(binary.BigEndian.AppendUint64(nil, uint64(c.epoch)), c.exporters...)
+}
+
+// decodeExporterCopy returns a copy that precedes every record if data has no exporters.
+func decodeExporterCopy(data []byte) exporterCopy {
+	const epochBytes = 8
+	if len(data) <= epochBytes {
+		return exporterCopy{epoch: -1}
+	}
+	return exporterCopy{traffic.Epoch(binary.BigEndian.Uint64(data)), data[epochBytes:]}
+}
+
+// readNewestCopy returns the exporters of own, or those of a newer copy on the shard of one of records, which are the latest first.
+func (s *Server) readNewestCopy(ctx context.Context, records []*catalog.Edge, own store.Blob) ([]byte, error) {
+	newest, isRead := decodeExporterCopy(own.Data), map[int]bool{s.config.Shard: true}
+	for _, record := range records {
+		if isRead[record.Shard] || record.FirstEpoch <= newest.epoch {
 			continue
 		}
-		data, err := s.config.Shards.ReadShardBlob(ctx, number, name)
+		isRead[record.Shard] = true
+		data, err := s.config.Shards.ReadShardBlob(ctx, record.Shard, own.Name)
 		if err != nil {
-			return nil, fmt.Errorf("read the exporters of edge %d from its former shard %d: %w", id, number, err)
+			return nil, fmt.Errorf("read the exporters of edge %d from its former shard %d: %w", record.ID, record.Shard, err)
 		}
-		if len(data) > 0 {
-			return data, nil
+		if former := decodeExporterCopy(data); former.epoch > newest.epoch {
+			newest = former
 		}
 	}
-	return nil, nil
+	return newest.exporters, nil
 }
 
 // replaceBlob commits the data of blob, unless the stored one has another version.
