@@ -36,12 +36,18 @@ type mockRoster struct {
 	firstEndEpoch traffic.Epoch
 	// absenceAge, unless 0, is the age of the statement that the roster lacks the first edge. Its repeated join ends that.
 	absenceAge time.Duration
+	// refusesJoins refuses every join of a host that has not ended.
+	refusesJoins bool
 }
 
 func (m *mockCoordinator) Join(_ context.Context, request *ingestpb.JoinRequest) (*ingestpb.JoinResponse, error) {
 	m.fixture.mutex.Lock()
 	defer m.fixture.mutex.Unlock()
 	roster := &m.fixture.roster
+	if roster.refusesJoins && !request.GetHasEnded() {
+		roster.lastJoin = request
+		return nil, status.Error(codes.PermissionDenied, "the token has expired")
+	}
 	if id := m.fixture.formatJoinID(request.GetTokenHash()); id == "" {
 		roster.joins = append(roster.joins, request)
 	} else if err := m.fixture.checkRemoval(id, codes.PermissionDenied); err != nil {

@@ -7,6 +7,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/edge"
 	"github.com/rivermark/sketchmon/internal/setup/credential"
 	"github.com/rivermark/sketchmon/internal/testkit"
+	"github.com/rivermark/sketchmon/internal/traffic"
 	"github.com/rivermark/sketchmon/proto/ingestpb"
 )
 
@@ -49,6 +50,31 @@ func TestLeavingHostRepeatsALostJoin(t *testing.T) {
 		testkit.RequireNoError(t, h.stop(true))
 		h.expectRepeatedJoin()
 		h.expectRoster(1, 3)
+	})
+}
+
+// Nothing ends the record of the refused host. In return, its next start can deliver the spool.
+func TestKnownBugHostStaysMissingAfterItsRepeatedJoinIsRefused(t *testing.T) {
+	runHost(t, func(t *testing.T, h *joiningHost) {
+		h.loseJoin(time.Hour)
+		h.change(func() { h.roster.refusesJoins = true })
+		h.setAllSilent(false)
+		h.sleepUntil(44)
+		err := h.stop(true)
+		h.expectRepeatedJoin()
+		h.change(func() {
+			if h.roster.refusesJoins = false; err == nil || h.roster.lastJoin.GetHasEnded() {
+				t.Errorf("the leave returns %v after the request %v; if that has ended the host, the bug is gone", err, h.roster.lastJoin)
+			}
+		})
+		h.start()
+		h.sleepUntil(124)
+		testkit.RequireNoError(t, h.stop(false))
+		for _, index := range []traffic.Epoch{1, 2, 3, 4} {
+			if header := h.findHeader(index); header.Edge != 1 || header.Missing != covered {
+				t.Errorf("epoch %d has the header %+v, expected a whole epoch of the first edge", index, header)
+			}
+		}
 	})
 }
 
