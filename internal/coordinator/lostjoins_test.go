@@ -140,6 +140,7 @@ func TestConfirmationOfAMergeMarksNoFurtherEpoch(t *testing.T) {
 	c.endEpoch(firstEpoch+3, midEpoch)
 	c.mergeAndConfirm(second)
 	c.expectLostHosts(firstEpoch+1, map[string]bool{"fra": true, "ams": false})
+	c.expectLostHosts(firstEpoch+2, map[string]bool{"": true, "fra": true, "ams": false})
 	c.expectLostHosts(firstEpoch+3, map[string]bool{"": false, "fra": false, "ams": false})
 }
 

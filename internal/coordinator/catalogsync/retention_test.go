@@ -15,6 +15,21 @@ import (
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
+// openTestStore returns an empty store in memory.
+func openTestStore(t *testing.T, shard int) (_ *store.Store, _ *pebble.DB, applyCommand func([]byte)) {
+	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem()})
+	testkit.RequireNoError(t, err)
+	t.Cleanup(func() { _ = db.Close() })
+	shardStore := store.New(shard)
+	testkit.RequireNoError(t, shardStore.Restore(db))
+	return shardStore, db, func(command []byte) {
+		batch := db.NewBatch()
+		result, err := shardStore.Apply(command, batch)
+		testkit.RequireNoError(t, errors.Join(err, batch.Commit(pebble.NoSync), batch.Close()))
+		shardStore.Publish(result)
+	}
+}
+
 // The shard has not reached the first one, so it delays its cutoff until the summaries before the target exceed maxDelayedBytes.
 // This shows an open part of K1 and K28: a late change can no longer apply to the summaries that then expire.
 func TestKnownBugRetentionDelayEndsAtTheByteLimit(t *testing.T) {
@@ -24,17 +39,7 @@ func TestKnownBugRetentionDelayEndsAtTheByteLimit(t *testing.T) {
 		epochCount   = 6
 		summaryBytes = 100_000
 	)
-	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem()})
-	testkit.RequireNoError(t, err)
-	defer db.Close()
-	shardStore := store.New(shard)
-	testkit.RequireNoError(t, shardStore.Restore(db))
-	applyCommand := func(command []byte) {
-		batch := db.NewBatch()
-		result, err := shardStore.Apply(command, batch)
-		testkit.RequireNoError(t, errors.Join(err, batch.Commit(pebble.NoSync), batch.Close()))
-		shardStore.Publish(result)
-	}
+	shardStore, db, applyCommand := openTestStore(t, shard)
 	edge := catalog.Edge{Edge: traffic.Edge{ID: 1, Name: "ams-1"}, Shard: shard}
 	enrollment, err := store.EncodeCopiedChanges([]catalog.Change{{Version: 1, FirstEpoch: firstEpoch, AddedEdges: []catalog.Edge{edge}}}, 0)
 	testkit.RequireNoError(t, err)
