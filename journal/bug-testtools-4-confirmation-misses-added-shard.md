@@ -9,3 +9,7 @@
 - **Rejected:** comparing the client file's URLs with the catalog's members, which would also notice a shard that is wholly down. After a forced recovery the file lists machines that are gone for good, so it would refuse the ordinary case, and teach operators to pass `--ignore-unknown`.
 - **A shard that is wholly down, fixed later:** nothing in the cluster knows of it, and its edges dial only its own members. The operator's files do. `init` now writes `shard_count` into the admin's client file, and `fleet confirm` objects while the cluster lists fewer. Unlike the URLs, that number stays right after a forced recovery, because a shard is never removed. `TestConfirmationObjectsToAnAddedShardThatIsDown` and the script with `--down` show it. The cost is a key that the client of release 2b44958 refuses, and an objection to a shard that was created and never started.
 - **What remains:** a confirmation through the HTTP API, or with a client file from before the shard was added, has no source for that shard. `TestKnownBugOutdatedClientFileMissesAnAddedShardThatIsDown` shows that.
+- **Why that has no fix:** the restored shard has the same backup, files and callers as in a cluster that never had the added shard, and there the confirmation must pass. Three further witnesses were designed and not built:
+  - A `shard_count` in each reissued coordinator's file is absent from a machine that has kept its file, and release 2b44958 would refuse to start with it after a rollback.
+  - A required parameter of the API breaks the released callers, and an outdated file would still state the outdated number.
+  - Giving an added shard no edges until the first has a new backup does not keep anyone from restoring an older one.
