@@ -20,7 +20,7 @@ The returning shard also sends the token hashes that its changes have replaced. 
 
 ## Cost
 
-A merge reads the returning shard's stored changes once more. A shard of release 2b44958 sends no hashes.
+A merge reads the returning shard's stored changes once more. A shard of release 2b44958 sends no hashes, and the first shard then [takes those of its backup](bug-lead-merge-from-earlier-release.md).
 
 ## What failed
 

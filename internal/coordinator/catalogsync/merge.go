@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 
 	"google.golang.org/protobuf/types/known/emptypb"
@@ -85,7 +86,7 @@ func (s *Syncer) sendLostChanges(ctx context.Context, current *catalog.Catalog, 
 		// A restart erases refreshedEpoch. LimitCutoff has kept the cutoff from passing it.
 		lost.Dates.UncopiedEpoch = max(traffic.Epoch(s.refreshedEpoch.Load())+1, s.member.Store.State().Cutoff)
 	}
-	err = s.member.Store.DescribeReplacedValues(&lost)
+	err = s.member.Store.DescribeReplacedValues(&lost, math.MaxUint64)
 	encoded, err := peer.EncodeJSON(lost, err)
 	if err != nil {
 		return err
@@ -110,6 +111,12 @@ func (s *Syncer) sendLostChanges(ctx context.Context, current *catalog.Catalog, 
 // MergeLostChanges implements peerpb.CoordinatorServer.
 func (s *Syncer) MergeLostChanges(ctx context.Context, request *peerpb.LostChanges) (*emptypb.Empty, error) {
 	lost, err := peer.DecodeJSON[catalog.LostChanges](request.Changes, nil)
+	// Release 2b44958 omits the replaced values. This shard has those of the backup, since it has committed the recovery.
+	if err == nil && lost.BasePeakPacketRates == nil {
+		if _, err = s.readBaseCatalog(ctx); err == nil {
+			err = s.member.Store.DescribeReplacedValues(&lost, lost.BaseVersion)
+		}
+	}
 	if err == nil && lost.Dates != nil {
 		_, err = s.commitChange(ctx, anyVersion, func(current *catalog.Catalog) (catalog.Change, error) {
 			return s.prepareMerge(ctx, current, lost, int(request.Shard))

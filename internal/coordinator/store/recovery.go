@@ -62,25 +62,36 @@ func (s *Store) FindRecoveryAfter(baseVersion uint64) (epoch traffic.Epoch, isFo
 	return epoch, isFound, s.checkRead(err)
 }
 
-// DescribeReplacedValues sets the RevokedTokenHashes and the BasePeakPacketRates of lost from the stored changes.
-func (s *Store) DescribeReplacedValues(lost *catalog.LostChanges) error {
+// DescribeReplacedValues sets the RevokedTokenHashes and the BasePeakPacketRates of lost from the stored changes up to lastVersion.
+func (s *Store) DescribeReplacedValues(lost *catalog.LostChanges, lastVersion uint64) error {
 	newestHashes := map[traffic.EdgeID][]byte{}
 	for _, edge := range lost.Effect.AddedEdges {
 		newestHashes[edge.ID] = edge.TokenHash
 	}
 	lost.RevokedTokenHashes, lost.BasePeakPacketRates = map[traffic.EdgeID][][]byte{}, map[traffic.EdgeID]float64{}
-	return s.checkRead(scanChanges(s.db.Load(), 0, func(change catalog.Change, _ int) error {
+	// replacedCounts has the number of hashes that precede each newest one, if a change has that.
+	replacedCounts := map[traffic.EdgeID]int{}
+	err := scanChanges(s.db.Load(), 0, func(change catalog.Change, _ int) error {
+		if change.Version > lastVersion {
+			return errStopScan
+		}
 		for _, edge := range slices.Concat(change.AddedEdges, change.UpdatedEdges) {
 			newest, isListed := newestHashes[edge.ID]
 			if isListed && !bytes.Equal(edge.TokenHash, newest) {
 				lost.RevokedTokenHashes[edge.ID] = append(lost.RevokedTokenHashes[edge.ID], edge.TokenHash)
+			} else if isListed {
+				replacedCounts[edge.ID] = len(lost.RevokedTokenHashes[edge.ID])
 			}
 			if _, hasRate := lost.BasePeakPacketRates[edge.ID]; isListed && (!hasRate || change.Version <= lost.BaseVersion) {
 				lost.BasePeakPacketRates[edge.ID] = edge.PeakPacketRate
 			}
 		}
 		return nil
-	}))
+	})
+	for id, count := range replacedCounts {
+		lost.RevokedTokenHashes[id] = lost.RevokedTokenHashes[id][:count]
+	}
+	return s.checkRead(err)
 }
 
 // readRecovery returns the unfinished recovery of db, or nil. Package replica writes the generation.
