@@ -18,7 +18,7 @@
 
 **Cost.** One more change for each delayed removal. An answer for those epochs can turn from complete to partial, if the edge had stopped. `remove --as-of` corrects that, as it did for the edge's own shard.
 
-**What remains.** Until the two shards are connected, the others end the edge where the operator removed it, and cannot know more.
+**What remains.** Until the two shards are connected, the others end the edge where the operator removed it, and cannot know more. `TestKnownBugSummaryAfterARemovalIsOmittedUntilItsShardReturns` shows that.
 
 ## Dates that a shard widens to its summaries
 

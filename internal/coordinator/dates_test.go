@@ -239,23 +239,45 @@ func TestRemovalsThatAShardCopiesLate(t *testing.T) {
 
 // A coordinator asks only the shards that have an edge of the scope in its own catalog.
 func TestEveryShardCountsTheSummariesThatHaveDelayedARemoval(t *testing.T) {
-	c := startCluster(t, time.Hour, 1, 1)
+	c, epoch := acceptSummaryAfterRemoval(t)
+	c.nodes[0].start()
+	c.waitUntilReady()
+	c.waitForRoster(1)
+	c.waitForTotals(epoch, 11, 10)
+}
+
+// The first shard has the same inputs as after the removal of a dead shard's last edge, which must make answers complete.
+func TestKnownBugSummaryAfterARemovalIsOmittedUntilItsShardReturns(t *testing.T) {
+	c, epoch := acceptSummaryAfterRemoval(t)
+	c.nodes[1].stop()
+	c.nodes[0].start()
+	var answer *query.Answer
+	testkit.WaitUntil(t, func() (err error) {
+		answer, err = c.nodes[0].queryPort(epoch)
+		return err
+	})
+	if answer.Partial || answer.Total != 1 {
+		t.Errorf("the answer has the total %g and partial %t; if it is partial, the bug is gone", answer.Total, answer.Partial)
+	}
+}
+
+// acceptSummaryAfterRemoval returns a cluster whose first shard is stopped, and has 1 packet in epoch.
+// The second shard has 10, from an edge whose earlier removal it has not copied.
+func acceptSummaryAfterRemoval(t *testing.T) (c *testCluster, epoch traffic.Epoch) {
+	c = startCluster(t, time.Hour, 1, 1)
 	first, second := c.nodes[0], c.nodes[1]
 	edges := first.enroll("ams-1", "fra-1")
 	c.waitForRoster(2)
 	c.endEpoch(firstEpoch-1, midEpoch)
 	second.stop()
 	testkit.RequireNoError(t, first.client.RemoveEdges(t.Context(), []string{"fra-1"}))
-	epoch := firstEpoch + 3
+	epoch = firstEpoch + 3
 	c.endEpoch(epoch+1, midEpoch)
 	edges[0].connect(0).backfill(edges[0].seal(epoch, 1), accepted)
 	first.stop()
 	second.start()
 	edges[1].connect(1).backfill(edges[1].seal(epoch, 10), accepted)
-	first.start()
-	c.waitUntilReady()
-	c.waitForRoster(1)
-	c.waitForTotals(epoch, 11, 10)
+	return c, epoch
 }
 
 // The second shard stores the leave, and then a later summary, before it reaches the first.
