@@ -203,3 +203,22 @@ func TestEnrollReportsDirectionsThatAnEdgeKeeps(t *testing.T) {
 		t.Errorf("enrolling an ingress edge for both directions gives %v, expected an error that names them", err)
 	}
 }
+
+func TestCommandsRemoveTheTemporaryFilesOfAKilledCall(t *testing.T) {
+	directory := t.TempDir()
+	const suffix = "1234567890123456789"
+	temporaryNames := []string{".b.yaml" + suffix, "..pending-tokens.json" + suffix, ".token" + suffix}
+	for _, name := range append(temporaryNames, "token") {
+		testkit.RequireNoError(t, os.WriteFile(filepath.Join(directory, name), nil, 0o600))
+	}
+	testkit.RequireNoError(t, startRosterServer(t, &rosterServer{})(directory, "a"))
+	// The killed call has also left the file that reserves the path, so no request is sent.
+	if _, err := new(client.Client).CreateJoinToken(t.Context(), api.JoinTokenLimits{}, filepath.Join(directory, "token")); err == nil {
+		t.Error("CreateJoinToken has overwritten a file")
+	}
+	for _, name := range temporaryNames {
+		if _, err := os.Stat(filepath.Join(directory, name)); !os.IsNotExist(err) {
+			t.Errorf("Stat of %s returned %v, expected that it does not exist", name, err)
+		}
+	}
+}
