@@ -10,4 +10,4 @@
 
 **Test.** `TestDemoWaitsForCoordinatorsThatStartSlowly` delays all coordinators but one.
 
-In the same run, the case "shared machines" of `TestFaults` saw no transfer of leadership, which it requires. It reported no violation, and was not changed.
+In the same run, the case "shared machines" of `TestFaults` saw no transfer of leadership, which it requires. See [its entry](bug-shared-machines-without-a-transfer.md).

@@ -64,6 +64,26 @@ var leaderReturn = fault{"wait for the preferred leaders", func(i *injector) {
 	}
 }}
 
+// leaderDisplacement follows leaderReturn, and leaves another member as the leader. A fault of a fixed duration may end
+// before an election does, or hit a leader that is not preferred, and then no transfer is due.
+var leaderDisplacement = fault{"replace the preferred leader", func(i *injector) {
+	preferred := i.orderMembers()[0]
+	i.waitForIngest()
+	i.killProcesses(preferred)
+	defer startProcesses(preferred)
+	err := waitUntil(func() error {
+		for _, m := range i.listMembers(i.shard) {
+			if status, _ := m.readShardStatus(i.t.Context(), i.shard); status.Leader == m.Name { // a member that fails names no leader
+				return nil
+			}
+		}
+		return fmt.Errorf("no member leads shard %d", i.shard)
+	})
+	if err != nil {
+		i.addViolation(audit.Recovery, "%s has no successor: %v", preferred.Name, err)
+	}
+}}
+
 // chooseMachine returns the coordinators on the machine of the shard's leader.
 func (i *injector) chooseMachine() []*process {
 	machine := catalog.FindMachine(i.orderMembers()[0].Name)

@@ -95,7 +95,8 @@ func TestFaults(t *testing.T) {
 		"shared machines": func(t *testing.T) {
 			options := sharded
 			options.shardsPerGroup, options.edgeCount = 2, 8
-			runScripts(t, options, script{faults: append(findFaults(t, "isolate a machine", "kill a machine"), leaderReturn)}).reportResult(transferCountName)
+			faults := append(findFaults(t, "isolate a machine", "kill a machine"), leaderReturn, leaderDisplacement, leaderReturn)
+			runScripts(t, options, script{faults: faults}).reportResult(transferCountName)
 		},
 		"instrumented": func(t *testing.T) {
 			runScripts(t, instrumented,
