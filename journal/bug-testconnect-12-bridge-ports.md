@@ -14,9 +14,20 @@ A deleted port has no such reading. The counters then prove no excess in that in
 
 A later pass took a deleted port's last counters from the kernel's announcement. That is exact for a TAP device, for a port that moves to another namespace, and on egress. It also found that a port which joined and left between two readings did not count at all.
 
+## A veth whose peer is in the same namespace
+
+A veth's received packets are its peer's sent ones, and the peer is detached before the announcement: a port with 500 announced 0. I had assumed that the peer is always in the container's namespace. By its source, Docker first moves it back to the host. The edge now pairs the ends that are both in its namespace, and adds the peer's announced sent packets. Docker itself was not run; the script repeats its steps.
+
+Reading the counters every millisecond during 60 deletions showed two races, each of which made a port's lifetime packets one epoch's loss:
+
+| Race | Before | Fix | After |
+| --- | --- | --- | --- |
+| The dump of the links waits for a deletion, whose announcement is read only in the next reading. The port then counts as a new one. The earlier pass had this fault for TAP devices. | 20 of 60 | Read the announcements again after the dump. | 0 of 60 |
+| A reading sees a veth that is detached and still listed, and takes 0 for its baseline. The pairing would have added this fault. | 2 of 60 | Add no final counters after a decrease. That interval is not compared, as before. | 0 of 240 |
+
 ## What stays
 
-The frames that a deleted veth received and the bridge forwarded, after its last reading, are in no bound. A veth's received packets are its peer's sent ones, and the peer is gone by then: a port with 500 announced 0.
+If the peer is deleted in another namespace, the frames that a veth received and the bridge forwarded, after its last reading, are in no bound.
 
 | Option | Why not |
 | --- | --- |
@@ -28,4 +39,4 @@ Capturing the ports avoids it.
 
 ## Test and cost
 
-`TestAuditFollowsPortsThatJoinAndLeave`, `TestAuditIncludesLastFramesOfDeletedTAP` and `test/finds/inputs/bridge_port_changes.py`. `TestKnownBugLossOmitsLastFramesOfDeletedPort` shows the open part. A device that carries other traffic just before it joins, or just after it leaves, adds that to one epoch's loss. The first interval after an upgrade is not compared.
+`TestAuditFollowsPortsThatJoinAndLeave`, `TestAuditIncludesLastFramesOfDeletedTAP`, `TestAuditIncludesLastFramesOfVethWhosePeerHasReturned`, `TestAuditIncludesLastFramesOfVethThatPrecedesTheEdge`, `TestAuditCountsPortThatIsDeletedDuringAReadingOnce`, `TestAuditTakesNoBaselineFromVethThatIsBeingDeleted` and `test/finds/inputs/bridge_port_changes.py`, with `--no-deletion` or `--return-peer`. `TestKnownBugLossOmitsLastFramesOfDeletedPort` shows the open part. A device that carries other traffic just before it joins, or just after it leaves, adds that to one epoch's loss. The first interval after an upgrade is not compared.

@@ -3,7 +3,7 @@
 
 In each epoch, a port joins each of two bridges and gets 3,000 frames. In every second epoch, it is then deleted.
 The bridge "forwards" passes them to another port, so its program sees none. The bridge "receives" delivers them to the host.
-With --no-deletion, every port stays. In the control, the ports exist from the start, and stay.
+With --no-deletion, every port stays. With --return-peer, its peer first returns to the host, as with Docker. In the control, the ports exist from the start, and stay.
 """
 from testbed import *
 
@@ -38,6 +38,8 @@ def run_test(testbed):
         senders = [testbed.open_peer_packet_socket(index) for index in indexes]
         send_evenly(lambda: [sender.send(frame) for sender in senders], first_epoch + offset, PACKET_COUNT, 2, 6)
         for index in indexes if offset % 2 and not IS_CONTROL and "--no-deletion" not in sys.argv else ():
+            if "--return-peer" in sys.argv:
+                testbed.run_on_peer(f"ip link set peer{index} netns {os.getpid()}")
             run_shell(f"ip link delete wire{index}")
     has_bug = False
     for bridge in bridges:

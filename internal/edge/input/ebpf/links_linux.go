@@ -27,6 +27,10 @@ type linkCache struct {
 	initialCounters map[int]directedVolumes
 	// departures has the ports that have left each bridge since the last call of takeDepartures, by index.
 	departures map[bridgeDirection]map[int]departure
+	// peerIndexes pairs the ends of each veth that has both in this namespace.
+	peerIndexes map[int]int
+	// sentByPeer has, by the index of a veth's end whose deletion is yet to be announced, what the other end had sent.
+	sentByPeer map[int]volume
 	// message holds an announcement. The kernel discards the rest of a longer one.
 	message [4096]byte
 }
@@ -39,7 +43,7 @@ type bridgeDirection struct {
 }
 
 // departure holds the counters with which a port entered and left the network namespace. Both are 0 while
-// it is there. The final received packets of a deleted veth are 0 too, because they are its peer's sent ones.
+// it is there. A deleted veth's received packets are its peer's sent ones, and are unknown if that is in another namespace.
 type departure struct{ initial, final volume }
 
 // discardOutdated reads the announcements since its last call.
@@ -49,7 +53,7 @@ func (c *linkCache) discardOutdated() (err error) {
 			return fmt.Errorf("watch network interfaces: %w", err)
 		}
 		c.features, c.removedPortCounts, c.initialCounters = map[int]map[string]bool{}, map[int]int64{}, map[int]directedVolumes{}
-		c.departures = map[bridgeDirection]map[int]departure{}
+		c.departures, c.peerIndexes, c.sentByPeer = map[bridgeDirection]map[int]departure{}, map[int]int{}, map[int]volume{}
 	}
 	const indexOffset = unix.SizeofNlMsghdr + 4 // in struct ifinfomsg
 	for {
@@ -62,6 +66,8 @@ func (c *linkCache) discardOutdated() (err error) {
 			c.removedPortCounts[0]++
 			// ENOBUFS reports announcements that did not fit.
 			clear(c.initialCounters)
+			clear(c.peerIndexes)
+			clear(c.sentByPeer)
 			if clear(c.features); !errors.Is(err, unix.ENOBUFS) {
 				return nil
 			}
@@ -71,7 +77,7 @@ func (c *linkCache) discardOutdated() (err error) {
 	}
 }
 
-// recordAnnouncement updates removedPortCounts, initialCounters and departures.
+// recordAnnouncement updates removedPortCounts, initialCounters, departures and the veth pairs.
 func (c *linkCache) recordAnnouncement(message []byte) {
 	const typeOffset, attributesOffset = 4, unix.SizeofNlMsghdr + unix.SizeofIfInfomsg
 	if len(message) < attributesOffset {
@@ -94,6 +100,8 @@ func (c *linkCache) recordAnnouncement(message []byte) {
 			}
 		}
 	case isDeletion:
+		counters[traffic.Ingress] = counters[traffic.Ingress].add(c.sentByPeer[index])
+		c.removePeer(index, counters[traffic.Egress], attributes[unix.IFLA_NEW_IFINDEX].Value != nil)
 		for bridge, ports := range c.departures {
 			if _, wasPort := ports[index]; wasPort {
 				ports[index] = departure{c.initialCounters[index][bridge.direction], counters[bridge.direction]}
@@ -103,6 +111,38 @@ func (c *linkCache) recordAnnouncement(message []byte) {
 	case header.Change == math.MaxUint32 && header.Flags&unix.IFF_UP == 0:
 		// The kernel announces all flags as changed when a device enters the namespace.
 		c.initialCounters[index] = counters
+	}
+	if !isDeletion && header.Family == unix.AF_UNSPEC && len(attributes[unix.IFLA_LINK].Value) == 4 && attributes[unix.IFLA_LINK_NETNSID].Value == nil {
+		information, _ := nl.ParseRouteAttrAsMap(attributes[unix.IFLA_LINKINFO].Value)
+		c.addPeer(unix.ByteSliceToString(information[unix.IFLA_INFO_KIND].Value), index, int(binary.NativeEndian.Uint32(attributes[unix.IFLA_LINK].Value)))
+	}
+}
+
+// addPeer takes a device whose IFLA_LINK, linkIndex, is in this namespace. A veth's is 0 during its creation and deletion.
+func (c *linkCache) addPeer(kind string, index, linkIndex int) {
+	if kind == "veth" && linkIndex != 0 {
+		c.peerIndexes[index], c.peerIndexes[linkIndex] = linkIndex, index
+	}
+}
+
+// removePeer gives the packets that a deleted end of a veth has sent to the other end, whose deletion the kernel
+// announces just before or after. With isMoved, the device has only left the namespace.
+func (c *linkCache) removePeer(index int, sent volume, isMoved bool) {
+	peerIndex, isPaired := c.peerIndexes[index]
+	delete(c.peerIndexes, index)
+	delete(c.sentByPeer, index)
+	switch {
+	case !isPaired:
+	case isMoved:
+		delete(c.peerIndexes, peerIndex)
+	case c.peerIndexes[peerIndex] == index:
+		c.sentByPeer[peerIndex] = sent
+	default:
+		for bridge, ports := range c.departures {
+			if port, wasPort := ports[peerIndex]; wasPort && bridge.direction == traffic.Ingress {
+				ports[peerIndex] = departure{port.initial, port.final.add(sent)}
+			}
+		}
 	}
 }
 
@@ -127,17 +167,29 @@ func (c *linkCache) countRemovedPorts(bridgeIndex int) int64 {
 	return c.removedPortCounts[bridgeIndex] + c.removedPortCounts[0]
 }
 
-func (c *linkCache) list() (_ []netlink.Link, err error) {
+// dumpLinks is replaced only by tests.
+var dumpLinks = netlink.LinkList
+
+func (c *linkCache) list() ([]netlink.Link, error) {
 	if err := c.discardOutdated(); err != nil {
 		return nil, err
 	}
-	if c.links == nil {
-		if c.links, err = retryDump(netlink.LinkList); err != nil {
-			c.links = nil
-			return nil, fmt.Errorf("list network interfaces: %w", err)
+	if c.links != nil {
+		return c.links, nil
+	}
+	links, err := retryDump(dumpLinks)
+	if err != nil {
+		return nil, fmt.Errorf("list network interfaces: %w", err)
+	}
+	for _, link := range links {
+		if attributes := link.Attrs(); attributes.NetNsID < 0 {
+			c.addPeer(link.Type(), attributes.Index, attributes.ParentIndex)
 		}
 	}
-	return c.links, nil
+	// The dump waits for a deletion that is under way. A port that links lacks must be in departures
+	// already, since a later reading would take it for a new one, and count all its packets again.
+	c.links = links
+	return links, c.discardOutdated()
 }
 
 // findFeatures returns the result of readFeatures, or nil if that fails.

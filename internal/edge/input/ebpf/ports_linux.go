@@ -6,6 +6,8 @@ import "github.com/vishvananda/netlink"
 type linkCounters struct {
 	Counted volume
 	IsPort  bool
+	// HasFallen is set if the last change of Counted was a decrease, as for a veth whose deletion is under way.
+	HasFallen bool
 }
 
 // accumulatePorts is accumulateCounters for a bridge. Its own counters omit what it forwards, as its program does,
@@ -35,7 +37,7 @@ func (a *attachment) accumulatePorts(statistics *netDevFile, links []netlink.Lin
 			total = total.add(a.Audit.measureGrowth(last.Counted, counted))
 		}
 		if isListed {
-			current[attributes.Index] = linkCounters{counted, isPort}
+			current[attributes.Index] = linkCounters{counted, isPort, counted.Packets < last.Counted.Packets || last.HasFallen && counted == last.Counted}
 		}
 	}
 	for index, deleted := range departures {
@@ -43,7 +45,7 @@ func (a *attachment) accumulatePorts(statistics *netDevFile, links []netlink.Lin
 		if !isKnown {
 			last.Counted = deleted.initial
 		}
-		if previous != nil && deleted.final.Packets > last.Counted.Packets {
+		if previous != nil && !last.HasFallen && deleted.final.Packets > last.Counted.Packets {
 			total = total.add(deleted.final.subtract(last.Counted))
 		}
 	}

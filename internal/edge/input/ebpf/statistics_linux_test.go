@@ -14,6 +14,7 @@ import (
 
 	"github.com/cilium/ebpf"
 	"github.com/cilium/ebpf/link"
+	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 
 	"github.com/rivermark/sketchmon/internal/edge/input/inputtest"
@@ -84,7 +85,8 @@ func TestAuditFollowsPortsThatJoinAndLeave(t *testing.T) {
 	for _, test := range []struct {
 		isForHost, hasReading bool
 		lastCommand           string
-	}{{true, false, stay}, {true, true, remove}, {true, false, remove}, {false, false, stay}, {false, true, leave}, {false, false, leave}} {
+	}{{true, false, stay}, {true, true, remove}, {true, false, remove}, {false, false, stay}, {false, true, leave}, {false, false, leave},
+		{false, true, remove}, {false, false, remove}, {false, true, "ip link delete guest"}} {
 		t.Run(fmt.Sprint(test), func(t *testing.T) {
 			if measurement := measureBriefPort(t, test.isForHost, test.hasReading, test.lastCommand); test.isForHost {
 				assertComplete(t, measurement, 1000)
@@ -115,9 +117,72 @@ func TestAuditIncludesLastFramesOfDeletedTAP(t *testing.T) {
 	}
 }
 
-// This test shows an open bug, testconnect-12: a deleted veth's received packets are gone with its peer.
+// createNamespace returns the name of a second network namespace.
+func createNamespace(t *testing.T) string {
+	inputtest.RequireNamespace(t)
+	namespace := fmt.Sprint("sketchmon-test-", os.Getpid())
+	inputtest.RunIP(t, "netns add %s", namespace)
+	t.Cleanup(func() { inputtest.RunIP(t, "netns delete %s", namespace) })
+	return namespace
+}
+
+// testconnect-12: Docker moves a container's end of the veth back to the host, and then deletes the pair.
+func TestAuditIncludesLastFramesOfVethWhosePeerHasReturned(t *testing.T) {
+	namespace := createNamespace(t)
+	commands := fmt.Sprintf("ip link set guest netns %[1]s; ip -n %[1]s link set guest netns %d; ip link delete guest", namespace, os.Getpid())
+	assertUnseen(t, measureBriefPort(t, false, true, commands), 1000)
+}
+
+func TestAuditIncludesLastFramesOfVethThatPrecedesTheEdge(t *testing.T) {
+	createBridge(t)
+	inputtest.CreateVethPair(t, "brief", "guest")
+	inputtest.RunIP(t, "link set brief master bridge0")
+	sendPlainFrames(t, "guest", 700)()
+	assertUnseen(t, openFixture(t, Config{Interface: "bridge0"}).measure(1, func() {
+		sendPlainFrames(t, "guest", 500)()
+		runCommands(t, "ip link delete brief")
+	}), 500)
+}
+
+// The port's deletion ends between the reading of the announcements and the dump of the links.
+func TestAuditCountsPortThatIsDeletedDuringAReadingOnce(t *testing.T) {
+	createBridge(t)
+	inputtest.CreateVethPair(t, "brief", "guest")
+	inputtest.RunIP(t, "link set brief master bridge0")
+	sendPlainFrames(t, "guest", 700)()
+	f := openFixture(t, Config{Interface: "bridge0"})
+	assertUnseen(t, f.measure(1, func() {
+		sendPlainFrames(t, "guest", 500)()
+		runCommands(t, "ip link set brief down")
+		f.linkCache.links = nil
+		defer func() { dumpLinks = netlink.LinkList }()
+		dumpLinks = func() ([]netlink.Link, error) {
+			dumpLinks = netlink.LinkList
+			runCommands(t, "ip link delete brief")
+			return netlink.LinkList()
+		}
+		f.recordReadings(false)
+	}), 500)
+}
+
+// Early in its deletion, a veth is still listed, and has lost its received packets.
+func TestAuditTakesNoBaselineFromVethThatIsBeingDeleted(t *testing.T) {
+	bridge := bridgeDirection{1, traffic.Ingress}
+	a := &attachment{direction: bridge.direction, source: counterSource{index: bridge.index}}
+	cache := &linkCache{departures: map[bridgeDirection]map[int]departure{}}
+	links := []netlink.Link{&netlink.Veth{LinkAttrs: netlink.LinkAttrs{Index: 2, Name: "brief", MasterIndex: bridge.index}}}
+	for _, packetCount := range []int{700, 0, 0} {
+		a.accumulatePorts(&netDevFile{content: fmt.Appendf(nil, "brief: %d %d%s", 100*packetCount, packetCount, strings.Repeat(" 0", 14))}, links, cache)
+	}
+	cache.departures[bridge][2] = departure{final: volume{700, 70_000}}
+	if total, _ := a.accumulatePorts(new(netDevFile), nil, cache); total != (volume{}) {
+		t.Errorf("the deletion adds %+v, expected nothing", total)
+	}
+}
+
+// This test shows an open bug, testconnect-12: a deleted veth's received packets are gone with a peer in another namespace.
 func TestKnownBugLossOmitsLastFramesOfDeletedPort(t *testing.T) {
-	if measurement := measureBriefPort(t, false, true, "ip link delete brief"); measurement.LostPackets != 500 || measurement.Missing != "" {
+	if measurement := measureBriefPort(t, false, true, "ip link set guest netns "+createNamespace(t)+"; ip link delete brief"); measurement.LostPackets != 500 || measurement.Missing != "" {
 		t.Errorf("totals are %+v instead of a loss of 500 for 1,000 frames, so the bug may be gone: make this a regression test", measurement.Totals)
 	}
 }
@@ -143,9 +208,7 @@ func TestAuditOmitsEarlierPacketsOfMovedPort(t *testing.T) {
 	createBridge(t)
 	inputtest.CreateVethPair(t, "guest", "moved")
 	sendPlainFrames(t, "guest", 700)()
-	namespace := fmt.Sprint("sketchmon-test-", os.Getpid())
-	inputtest.RunIP(t, "netns add %s", namespace)
-	t.Cleanup(func() { inputtest.RunIP(t, "netns delete %s", namespace) })
+	namespace := createNamespace(t)
 	inputtest.RunIP(t, "link set moved netns %s", namespace)
 	assertUnseen(t, openFixture(t, Config{Interface: "bridge0"}).measure(1, func() {
 		inputtest.RunIP(t, "-n %s link set moved netns %d", namespace, os.Getpid())
