@@ -28,3 +28,14 @@ Without loss, a SYN flood with cut-off flags would again leave its rule silent. 
 **Cost.** Four numbers under a new flag of the summary, which needs feature version 3; until then these samples are loss. A few comparisons for each hit of a standing query. A flood that hides its ports fires the rules on its customer, but gives a rule on its port only the error.
 
 **What stays.** History does not store the allowance apart from loss, so its counts by customer and port allow for every customer's packets (`TestKnownBugRangeGivesCutOffPortsToEveryCustomer`). Those bounds are valid. An extension header that claims more bytes than its frame has still adds its one packet to the allowance.
+
+**During an upgrade.** The testers of the later fixes saw that an alert does not clear while a new edge reports to coordinators of 2b44958. I reproduced it with one sFlow edge, and 200 cut-off packets/s to another customer:
+
+| Coordinator | Edge | Five epochs after the flood |
+| --- | --- | --- |
+| 2b44958 | 2b44958 | cleared |
+| new | 2b44958 | cleared |
+| new | new | cleared |
+| 2b44958 | new | firing, marked partial, with `counted_loss`; cleared once the coordinator was upgraded |
+
+The documented order, which upgrades the edges after `Upgrade: UNFINISHED` has gone, passes only through the first three rows. The code stays: loss is the only allowance that an old coordinator reads, and without it the upper bounds would be too low again.

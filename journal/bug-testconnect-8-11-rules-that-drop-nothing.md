@@ -10,4 +10,16 @@
 
 The fix needs neither. A second chain repeats each IPv6 rule with raw offsets for the nine lengths from 16 to 80 bytes, so it also works with the samples of older edges. Linux accepts only a multiple of 8 bytes (`ah6_input`), so any other length is dropped without a test of its ports. The first version used `ah nexthdr`, on which nft 1.0.6 aborts with a failed assertion. The tests are `TestRuleMatchesBehindAnAuthenticationHeader` and `rule_shapes.py`. The cost is up to ten more lines for each IPv6 rule, and one more comparison for each packet that passes.
 
+That Go test was first seen to fail in a later pass, under each of seven mutations of `nftables.go`:
+
+| Mutation | First failure |
+| --- | --- |
+| No second chain, as before the fix | memcached: 0.0% of the flood dropped |
+| Ports read 4 bytes later | memcached: 62.1% |
+| No rule for invalid lengths | memcached: 37.9% |
+| The length field is too high by 1 | memcached: 62.7%, and 24.5% of the normal traffic |
+| No test of ports or flags | memcached: 24.5% of the normal traffic dropped |
+| Flags read one byte earlier | invalid flags: 62.1% |
+| No rule for a protocol without ports | GRE: 0.0% |
+
 **Open, and marked in the table:** another extension header after the authentication header. Two variable lengths are too many to list. Dropping all such packets was rejected, since destination options there are valid. `TestKnownBugRuleMissesAnExtensionAfterAnAuthenticationHeader` shows it.

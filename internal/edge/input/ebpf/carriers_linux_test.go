@@ -138,3 +138,17 @@ func TestKnownBugTunnelIsAcceptedBesideAnInterfaceThatOnlyReceivesIt(t *testing.
 		t.Errorf("totals are %+v instead of a complete 100 for 50 packets, so the bug may be gone: make this a regression test", measurement.Totals)
 	}
 }
+
+// This test shows an open bug, testcapture-4: each packet of a stray sender counts twice, and refreshes the entry that reveals it.
+func TestKnownBugSteadyStrayTunnelSenderKeepsTheEdgeMissing(t *testing.T) {
+	createUnderlays(t)
+	frame, socket := prepareTunnelFrame(t), inputtest.OpenPacketSocket(t, senderName)
+	runCommands(t, "ip link add overlay up type vxlan id 7 dstport 4789 dev sender remote 198.51.100.2")
+	f := openFixture(t, Config{Interface: "receiver,overlay"})
+	for offset := range traffic.Epoch(3) {
+		measurement := f.measureEpoch(testEpoch+2*offset, 1, func() { inputtest.SendFrames(t, socket, frame, 1) })
+		if measurement.Missing != traffic.ReasonDeadInput {
+			t.Errorf("totals of round %d are %+v instead of dead_input, so the bug may be gone: make this a regression test", offset, measurement.Totals)
+		}
+	}
+}
