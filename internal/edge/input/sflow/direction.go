@@ -107,12 +107,12 @@ func (d *device) identifyPort(evidence *directionEvidence, sample *flowSample) i
 // compareInterfaces returns the direction that a sample's interfaces show at port, which may be 0,
 // of a source that is known to sample in the directions proven.
 func (d *device) compareInterfaces(sample *flowSample, port interfaceID, proven directions) directions {
-	switch isInput, isOutput := port != 0 && port == sample.input, port != 0 && port == sample.output; {
-	case isInput && isOutput: // a one-armed router
+	switch {
+	case sample.input == sample.output: // a one-armed router, or an agent that states no interface
 		return 0
-	case isInput:
+	case port != 0 && port == sample.input:
 		return ingress
-	case isOutput:
+	case port != 0 && port == sample.output:
 		return egress
 	case sample.output.isMultiple(): // A flooded frame that entered elsewhere is leaving.
 		if port != 0 && sample.input != 0 {

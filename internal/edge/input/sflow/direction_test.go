@@ -1,6 +1,7 @@
 package sflow
 
 import (
+	"fmt"
 	"net/netip"
 	"slices"
 	"testing"
@@ -81,6 +82,25 @@ func TestCountsEachPacketOnceInOneDirection(t *testing.T) {
 		assertEpochs(t, name, totals, test.expected, test.expectedPackets)
 		if test.expected == "d" && totals[0].LostPackets < 100_000 {
 			t.Errorf("%s: LostPackets = %d, expected at least the 100000 packets that were not counted", name, totals[0].LostPackets)
+		}
+	}
+}
+
+// testwire-6: pmacct samples both directions, and states the device itself at both ends.
+func TestSampleWithoutInterfacesShowsNoDirection(t *testing.T) {
+	for _, end := range []uint32{internal, 0} {
+		replay := func(direction, sampledDirection directions) meter.Totals {
+			config := listExporter(ExporterConfig{SampledDirection: sampledDirection})
+			config.Direction = direction
+			return replayEpochs(NewReceiver(config, nil), 2, buildSeries(1, 0, 21, 0.1, buildSample(1, end, end)))[1]
+		}
+		for _, direction := range []directions{ingress, egress} {
+			name := fmt.Sprintf("%v with interface %#x", direction, end)
+			assertEpochs(t, name+", sampled", []meter.Totals{replay(direction, direction)}, "c", 100_000)
+			assertEpochs(t, name+", not sampled", []meter.Totals{replay(direction, (ingress|egress)&^direction)}, "m", 0)
+			if totals := replay(direction, 0); totals.PacketCount != 0 || totals.LostPackets < 100_000 {
+				t.Errorf("%s: totals are %+v, expected only a loss of at least 100000 packets", name, totals)
+			}
 		}
 	}
 }
