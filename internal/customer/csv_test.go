@@ -57,6 +57,28 @@ func TestColumnsThatChangeTheMeaningApplyOrAreRefused(t *testing.T) {
 	}
 }
 
+// testwire-7
+func TestColumnThatAddsOrExcludesPrefixesIsRefused(t *testing.T) {
+	for isValid, cells := range map[bool]map[string]string{
+		false: {
+			"Excluded Prefix": "10.1.9.0/24", "Exclude Subnets": "10.1.8.0/24 10.1.9.0/24", "Exclusions": "10.1.9.1-10.1.9.9", "Exceptions": "10.1.9.1",
+			"IPv6": "2001:db8::/48", "IPv6 Address": "2001:db8::1", "IPv6 Block": "2001:db8::/48", "Netblock": "10.2.0.0/16",
+			"IPv6 Prefix": "2001:db8::/48, 2001:db9::/48", "Additional Prefixes": "10.1.0.0/24; 10.3.0.0/24", "Second Subnet": "10.2.0.0/16 (new)",
+		},
+		true: {
+			"Exclusions": "none", "Exclude From Billing": "yes", "IPv6": "no", "IPv6 Gateway": "2001:db8::1", "IPv4 Gateway": "10.1.0.1/16", "Parent Block": "10.0.0.0/8",
+			"DHCP Range": "10.1.0.10 - 10.1.0.99", "Network Text": "10.1.0.0 255.255.0.0", "Subnet Notes": "moved from 10.9.0.0/16", "Blocked": "n/a",
+		},
+	} {
+		for header, cell := range cells {
+			_, err := ReadCSV(strings.NewReader("prefix,customer,"+header+"\n10.1.0.0/16,a,\""+cell+"\""), nil)
+			if (err == nil) != isValid || !isValid && !strings.Contains(err.Error(), header) {
+				t.Errorf("%q under %s gives the error %v, expected it to be valid: %t", cell, header, err, isValid)
+			}
+		}
+	}
+}
+
 func TestSecondColumnOfOneMeaningIsRefusedIfItDiffers(t *testing.T) {
 	for text, isValid := range map[string]bool{
 		"prefix,customer,Port,Port Range\n10.0.0.0/8,a,,80-90":       false,

@@ -3,7 +3,9 @@ package customer
 import (
 	"net/netip"
 	"regexp"
+	"slices"
 	"strings"
+	"unicode"
 
 	"github.com/rivermark/sketchmon/internal/setup/csvtable"
 	"github.com/rivermark/sketchmon/internal/traffic"
@@ -14,9 +16,10 @@ const (
 	endpointPattern = `(ip|addr|address|prefix|cidr|network|subnet|port|ports)`
 	limitPattern    = `(first|last|start|end|from|to|min|max)`
 	everyRowApplies = "every row applies from the upload until the next one"
+	rowHasOnePrefix = "a row has one prefix"
 )
 
-// unsupportedColumns would change what a row matches. The last four are judged by their cells too,
+// unsupportedColumns would change what a row matches. The last six are judged by their cells too,
 // because an inventory has such headers for other things, as in a switch port or a parent prefix.
 var unsupportedColumns = []csvtable.UnsupportedColumn{
 	{
@@ -51,14 +54,39 @@ var unsupportedColumns = []csvtable.UnsupportedColumn{
 		Reason: "only the column prefix_length gives a bare address its length",
 	},
 	{
-		Header: regexp.MustCompile(`prefix|cidr|subnet|network|range`),
-		IsNeutral: func(row *csvtable.Row, cell string) bool {
-			other, otherErr := parsePrefix(cell)
-			own, ownErr := parsePrefix(readPrefixText(row))
-			return otherErr != nil || ownErr != nil || own.Overlaps(other) || maskPattern.MatchString(cell)
-		},
-		Reason: "a row has one prefix",
+		Header:    regexp.MustCompile(`exclud|exclusion|except`),
+		IsNeutral: func(_ *csvtable.Row, cell string) bool { return len(listPrefixes(cell)) == 0 },
+		Reason:    "a row matches its whole prefix",
 	},
+	{Header: regexp.MustCompile(`prefix|cidr|subnet|network|range|^(ip)?v[46](addr|address|addresses)?$`), IsNeutral: addsNoPrefix, Reason: rowHasOnePrefix},
+	{
+		// A bare address under such a header can be that of a gateway.
+		Header: regexp.MustCompile(`v[46]|block`),
+		IsNeutral: func(row *csvtable.Row, cell string) bool {
+			return !strings.Contains(cell, "/") || addsNoPrefix(row, cell)
+		},
+		Reason: rowHasOnePrefix,
+	},
+}
+
+// listPrefixes returns the prefixes and addresses in cell, without masks. Text that starts with another word has none.
+func listPrefixes(cell string) (prefixes []netip.Prefix) {
+	for word := range strings.FieldsFuncSeq(cell, func(character rune) bool {
+		return unicode.IsSpace(character) || strings.ContainsRune(",;|-–", character)
+	}) {
+		if prefix, err := parsePrefix(word); err != nil && prefixes == nil {
+			break
+		} else if err == nil && !maskPattern.MatchString(word) {
+			prefixes = append(prefixes, prefix)
+		}
+	}
+	return prefixes
+}
+
+// addsNoPrefix reports whether each prefix in cell overlaps that of row, as its parent or its gateway does.
+func addsNoPrefix(row *csvtable.Row, cell string) bool {
+	own, err := parsePrefix(readPrefixText(row))
+	return err != nil || !slices.ContainsFunc(listPrefixes(cell), func(other netip.Prefix) bool { return !own.Overlaps(other) })
 }
 
 var (
