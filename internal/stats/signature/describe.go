@@ -195,8 +195,11 @@ func (t *term) isBulkTransfer() bool {
 	return pushed+unpushed >= majorityShare && min(pushed, unpushed) > 1-commonShare
 }
 
-// mayBeMerged reports whether most packets of t are TCP segments with a payload, which receive offload joins before nftables sees them.
+// mayBeMerged reports whether most packets of t are UDP datagrams, or TCP segments with a payload, which receive offload joins before nftables sees them.
 func (t *term) mayBeMerged() bool {
+	if t.getProtocol() == traffic.ProtocolUDP {
+		return t.computeGainShare(func(p point) bool { return p.Value(traffic.DstPort).Low != 0 }) >= majorityShare // A later fragment has no port.
+	}
 	return t.getProtocol() == traffic.ProtocolTCP &&
 		t.computeGainShare(func(p point) bool { return p.isDataSegment() && p.IPLength > maxEmptySegmentBytes }) >= majorityShare
 }

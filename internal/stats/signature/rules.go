@@ -48,7 +48,7 @@ func (s *Signature) FormatRules(format Format, name string, direction traffic.Di
 		}
 	default:
 		if slices.ContainsFunc(rules, rule.dependsOnMerging) {
-			text.WriteString("# This table tests the lengths of TCP segments, so it misses consecutive ones that receive offload has merged.\n" +
+			text.WriteString("# This table tests lengths, so it misses the consecutive TCP segments or UDP datagrams that receive offload has merged.\n" +
 				"# If its counters stay low, use the Flowspec form, or run ethtool -K INTERFACE gro off lro off.\n")
 		}
 		writeNftables(&text, rules, name, direction)
@@ -71,8 +71,11 @@ func (r rule) dependsOnSplitting() bool {
 	return r.isLaterFragment || r.lengths != nil && mayHavePayload
 }
 
-// dependsOnMerging reports whether r can match TCP segments, and not the buffer that receive offload makes of them.
+// dependsOnMerging reports whether r can match TCP segments or UDP datagrams, and not the buffer that receive offload makes of them.
 func (r rule) dependsOnMerging() bool {
+	if r.protocol == traffic.ProtocolUDP {
+		return r.lengths != nil && !r.isLaterFragment
+	}
 	return r.protocol == traffic.ProtocolTCP && r.dependsOnSplitting() && slices.ContainsFunc(r.lengths, func(lengths [2]uint64) bool { return lengths[1] > maxEmptySegmentBytes })
 }
 

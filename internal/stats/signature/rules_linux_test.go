@@ -146,11 +146,14 @@ func TestEgressRuleThatNeedsSplitPacketsIsNotLoaded(t *testing.T) {
 	}
 }
 
-// measureMergedShare returns what the rule of a flood of long ACK segments drops of buffers that have six of them, and the rule.
-func measureMergedShare(t *testing.T, editSource func(*attack.Packet, *rand.Rand)) (float64, string) {
+// mergedFloods has the shapes of long ACK segments and of UDP datagrams, with the size of their transport header.
+var mergedFloods = map[string]int{"ack-with-payload": 20, "own-port": 8}
+
+// measureMergedShare returns what the rule of one of mergedFloods drops of buffers that have six of its packets, and the rule.
+func measureMergedShare(t *testing.T, shape string, editSource func(*attack.Packet, *rand.Rand)) (float64, string) {
 	socket := openSender(t)
 	setPayload := func(payloadBytes int) attack.Generator {
-		return findVictimShape("ack-with-payload").Modify(editSource).Modify(func(p *attack.Packet, _ *rand.Rand) { p.TransportBytes = 20 + payloadBytes })
+		return findVictimShape(shape).Modify(editSource).Modify(func(p *attack.Packet, _ *rand.Rand) { p.TransportBytes = mergedFloods[shape] + payloadBytes })
 	}
 	found := trial{normal: attack.Normal, added: setPayload(200), ratio: 3, seed: 1000}.findSignature(t)
 	rules := found.FormatRules(signature.Nftables, "sketchmon_1", traffic.Ingress)
@@ -162,21 +165,29 @@ func measureMergedShare(t *testing.T, editSource func(*attack.Packet, *rand.Rand
 
 // testconnect-6
 func TestRuleForFewSourcesDropsMergedSegments(t *testing.T) {
-	share, rules := measureMergedShare(t, func(p *attack.Packet, random *rand.Rand) {
-		p.Source = netip.AddrFrom4([4]byte{198, 51, 100, byte(random.Uint32())})
-	})
-	if share < 0.95 || strings.Contains(rules, "offload") {
-		t.Errorf("the rule drops %.1f%% of the merged segments, expected 95%% and no warning:\n%s", 100*share, rules)
+	for shape := range mergedFloods {
+		t.Run(shape, func(t *testing.T) {
+			share, rules := measureMergedShare(t, shape, func(p *attack.Packet, random *rand.Rand) {
+				p.Source = netip.AddrFrom4([4]byte{198, 51, 100, byte(random.Uint32())})
+			})
+			if share < 0.95 || strings.Contains(rules, "offload") {
+				t.Errorf("the rule drops %.1f%% of the merged segments, expected 95%% and no warning:\n%s", 100*share, rules)
+			}
+		})
 	}
 }
 
 // testconnect-6
 func TestKnownBugRuleThatNeedsALengthMissesMergedSegments(t *testing.T) {
-	share, rules := measureMergedShare(t, func(*attack.Packet, *rand.Rand) {})
-	if share >= 0.95 {
-		t.Error("the rule drops merged segments, so the bug is gone: make this a regression test")
-	} else if !strings.Contains(rules, "receive offload") {
-		t.Errorf("the rule lacks its warning:\n%s", rules)
+	for shape := range mergedFloods {
+		t.Run(shape, func(t *testing.T) {
+			share, rules := measureMergedShare(t, shape, func(*attack.Packet, *rand.Rand) {})
+			if share >= 0.95 {
+				t.Error("the rule drops merged segments, so the bug is gone: make this a regression test")
+			} else if !strings.Contains(rules, "receive offload") {
+				t.Errorf("the rule lacks its warning:\n%s", rules)
+			}
+		})
 	}
 }
 

@@ -1,0 +1,89 @@
+#!/usr/bin/env python3
+"""The printed nftables rule of an ingress UDP flood tests a length, and nftables sees the buffers that UDP GRO has merged. Library: inputs.
+
+A server has a socket with UDP_GRO on port 443, as QUIC servers do. Clients send 2,000 datagrams a second of varied lengths.
+The flood is bursts of 16 datagrams of 1,400 bytes from each of 100 hosts of one prefix.
+--control leaves UDP_GRO off. --forwarding has no socket, and sets rx-udp-gro-forwarding, as on a router or a balancer.
+"""
+import random
+from testbed import *
+
+UDP_GRO = 104
+
+
+def compute_checksum(data):
+    total = sum(struct.unpack(f">{len(data) // 2}H", data))
+    total = (total & 0xFFFF) + (total >> 16)
+    return struct.pack(">H", ~((total & 0xFFFF) + (total >> 16)) & 0xFFFF)
+
+
+def build_datagram(source, source_port, index, payload_bytes):
+    addresses = socket.inet_aton(source) + socket.inet_aton("10.1.0.1")
+    ip_header = struct.pack(">BBHHHBBH", 0x45, 0, 28 + payload_bytes, index, 0x4000, 64, 17, 0) + addresses
+    datagram = struct.pack(">HHHH", source_port, 443, 8 + payload_bytes, 0) + bytes(payload_bytes)
+    checksum = compute_checksum(addresses + struct.pack(">HH", 17, len(datagram)) + datagram)
+    return bytes.fromhex("0200000000010200000000020800") + ip_header[:10] + compute_checksum(ip_header) + ip_header[12:] + datagram[:6] + checksum + datagram[8:]
+
+
+def count_passed_bytes():
+    listing = json.loads(run_shell("nft -j list table inet probe"))["nftables"]
+    return sum(part["counter"]["bytes"] for item in listing if "rule" in item for part in item["rule"]["expr"] if "counter" in part)
+
+
+def run_test(testbed):
+    testbed.start_cluster()
+    testbed.create_link()
+    testbed.run_on_peer("ethtool -K peer0 tso off")
+    # A veth polls for each frame. The timeout gives it the batches that a NIC's interrupt moderation does.
+    run_shell("ethtool -K wire0 gro on && mount -t sysfs sysfs /mnt && echo 100000 >/mnt/class/net/wire0/gro_flush_timeout")
+    run_shell("nft 'add table inet probe; add chain inet probe passed { type filter hook prerouting priority -440; }; add rule inet probe passed udp dport 443 counter drop'")
+    server = socket.socket(type=socket.SOCK_DGRAM)
+    if "--forwarding" in sys.argv:
+        run_shell(f"ethtool -K wire0 rx-udp-gro-forwarding {'off' if IS_CONTROL else 'on'}")
+    else:
+        server.bind(("10.1.0.1", 443))
+        server.setsockopt(socket.IPPROTO_UDP, UDP_GRO, int(not IS_CONTROL))
+    testbed.start_edge("edge", "--interface", "wire0")
+    sender, state = testbed.open_peer_packet_socket(), {"is_running": True, "is_flooding": False}
+    clients = [build_datagram(f"{random.randrange(11, 99)}.{random.randrange(256)}.{random.randrange(256)}.9", random.randrange(1024, 65535), 0,
+                              2 * random.randrange(15, 625)) for _ in range(3000)]
+    bursts = [[build_datagram(f"198.51.100.{host}", 20000 + 7 * host, index, 1400) for index in range(16)] for host in range(1, 101)]
+
+    def send_traffic():
+        while state["is_running"]:
+            for frame in random.sample(clients, 20) + sum(random.sample(bursts, 8 * state["is_flooding"]), []):
+                sender.send(frame)
+            time.sleep(0.01)
+
+    thread = start_thread(send_traffic)
+    pathlib.Path("alerts.yaml").write_text("rules: [{name: Flood, dimension: dst_addr, above: 5000, unit: packets/s}]\n")
+    if (result := testbed.run_client("alerts", "set", "alerts.yaml")).returncode != 0:
+        raise SetupError(result.stderr)
+    sleep_until(get_current_epoch() + 4)
+    state["is_flooding"] = True
+    sleep_until(get_current_epoch() + 2, 6)
+    alerts = json.loads(testbed.run_client("alerts", "list", "--format", "json").stdout)["alerts"]
+    state["is_running"] = False
+    thread.join()
+    if not alerts or not alerts[0].get("evidence") or alerts[0]["evidence"]["signature"]["verdict"] != "attack":
+        raise SetupError(f"no alert has the verdict attack: {alerts}")
+    rule_set = testbed.run_client("alerts", "show", alerts[0]["id"], "--format", "nftables").stdout
+    print(rule_set)
+
+    def measure_passed_bytes(frames):
+        before = count_passed_bytes()
+        for frame in frames:
+            sender.send(frame)
+        time.sleep(0.2)
+        return count_passed_bytes() - before
+
+    groups = {"flood": sum(bursts, []), "clients": clients}
+    unfiltered = {name: measure_passed_bytes(frames) for name, frames in groups.items()}
+    pathlib.Path("mitigation.nft").write_text(rule_set)
+    run_shell("nft -f mitigation.nft")
+    shares = {name: 1 - measure_passed_bytes(frames) / unfiltered[name] for name, frames in groups.items()}
+    print("bytes without the rule:", unfiltered, "dropped shares:", shares)
+    return "receive offload" not in rule_set and (shares["flood"] < 0.9 or shares["clients"] > 0.05)
+
+
+run_scenario(run_test)
