@@ -22,7 +22,7 @@ Debian's 6.1.197 has no TCX, so I expected it to show only the start-up error. B
 
 The first was also reported as `missing privilege`. The verifier's `EACCES` is now `missing kernel feature`.
 
-On 6.1.197, both programs now load with only `CAP_BPF` and `CAP_NET_ADMIN`, and the edge fails at the attachment with `tcx not supported (requires >= v6.6)`. `TestObjectStoresOnlyWholeStackSlots` shows the first fault on any kernel. `TestProgramsPassTheVerifier` can show the second only on an old one. No cost is expected, since the programs spill less; they were not timed. No kernel from 6.2 to 6.11 has run them.
+On 6.1.197, both programs now load with only `CAP_BPF` and `CAP_NET_ADMIN`, and the edge fails at the attachment with `tcx not supported (requires >= v6.6)`. `TestObjectStoresOnlyWholeStackSlots` shows the first fault on any kernel. `TestProgramsPassTheVerifier` can show the second only on an old one. No cost is expected, since the programs spill less; they were not timed. No kernel from 6.2 to 6.11 has run them. A last search of Debian 12's packages again showed only 6.1 and 6.12.
 
 ## A lead about IPsec
 
