@@ -150,3 +150,13 @@ esac`
 		t.Errorf("nginx had stopped: %t, and the leave file exists: %t, expected both", hasFile(root, "inactive"), hasFile(root, "leave"))
 	}
 }
+
+// testops-1: systemd fails a start if it cannot create such a directory, or if a command without "-" fails.
+func TestUnwritableDiskDoesNotPreventTheStartOfAnEdge(t *testing.T) {
+	writesToDisk := regexp.MustCompile(`^((State|Cache|Logs|Configuration)Directory=|PrivateDevices=|Exec(Condition|StartPre)=[^-].*(/etc/|/var/|STATE_DIRECTORY)|(ReadWrite|Bind.*)Paths=[^-])`)
+	for line := range strings.Lines(readText(t, "systemd/sketchmon-edge.service")) {
+		if writesToDisk.MatchString(line) {
+			t.Errorf("this line fails on a full or read-only disk: %s", line)
+		}
+	}
+}

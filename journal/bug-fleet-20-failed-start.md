@@ -6,7 +6,7 @@
 
 **Cause.** A join was sent only after its credential was stored, and only the agent recorded a first attempt.
 
-**Fix.** A host that can store no request sends a `host_id` instead, a hash of its boot ID, host name and data directory. It is recorded as a refused host, which has no credential, so the value need not be secret. Its later join ends that record after the join's first epoch, because the edge does not know that its declared start is void. `Run` and `collector.New` record a failed attempt.
+**Fix.** A host that can store no request sends a `host_id` instead, a hash of its boot ID, host name and data directory. It is recorded as a refused host, which has no credential, so the value need not be secret. Its later join ends that record after the join's first two epochs (see testops-1), because the edge does not know that its declared start is void. `Run` and `collector.New` record a failed attempt.
 
 | Option | Why not |
 | --- | --- |

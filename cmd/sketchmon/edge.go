@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"log/slog"
 	"net/netip"
 	"strings"
@@ -26,11 +27,9 @@ func newEdgeCommand() *cobra.Command {
   sketchmon edge --credential fra-001.yaml --data-directory fra-001 --pcap capture.pcap`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			var loadErr error
 			if configPath != "" {
-				if err := loadUnderFlags(command.Flags(), func() error { return agent.LoadConfig(configPath, &config) }); err != nil {
-					agent.RecordStart(config)
-					return err
-				}
+				loadErr = loadUnderFlags(command.Flags(), func() error { return agent.LoadConfig(configPath, &config) })
 			}
 			if len(balancers) > 0 {
 				config.Balancers = balancers
@@ -44,7 +43,11 @@ func newEdgeCommand() *cobra.Command {
 				config.Pcap.Direction = directions
 			}
 			if isLeaving {
-				return agent.Leave(command.Context(), config, slog.Default())
+				return errors.Join(loadErr, agent.Leave(command.Context(), config, slog.Default()))
+			}
+			if loadErr != nil {
+				agent.ReportFailedStart(command.Context(), config, slog.Default())
+				return loadErr
 			}
 			return agent.Run(command.Context(), config, slog.Default())
 		},
@@ -92,17 +95,13 @@ func addPrefixesFlag(flags *pflag.FlagSet, prefixes *[]netip.Prefix, name, usage
 	markRepeatable(flags, name)
 }
 
-// loadUnderFlags calls load, and then restores the values that the command line set.
+// loadUnderFlags calls load, and then restores the values that the command line set, also after an error.
 func loadUnderFlags(flags *pflag.FlagSet, load func() error) error {
 	values := map[string]string{}
 	flags.Visit(func(flag *pflag.Flag) { values[flag.Name] = flag.Value.String() })
-	if err := load(); err != nil {
-		return err
-	}
+	err := load()
 	for name, value := range values {
-		if err := flags.Set(name, value); err != nil {
-			return err
-		}
+		err = errors.Join(err, flags.Set(name, value))
 	}
-	return nil
+	return err
 }

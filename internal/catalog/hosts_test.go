@@ -144,7 +144,7 @@ func TestHostWithoutCredentialIsMissingUntilItsJoinEpochHasEnded(t *testing.T) {
 		request.HostID = []byte("boot")
 		c.join(request)
 	}
-	c.expectEdges(map[traffic.Epoch][]traffic.EdgeID{109: nil, 110: {1}, 120: {1, 2}, 121: {2}})
+	c.expectEdges(map[traffic.Epoch][]traffic.EdgeID{109: nil, 110: {1}, 120: {1, 2}, 121: {1, 2}, 122: {2}})
 	if token := c.joinTokens["hosts"]; c.Edge(1).TokenHash != nil || token.JoinCount != 1 || token.RefusalCount != 0 {
 		t.Errorf("the first record is %+v and the token %+v, expected no credential, one join and no refusal", c.Edge(1), token)
 	}
@@ -261,5 +261,5 @@ func TestHostThatLacksACredentialAgainGetsAnotherRecord(t *testing.T) {
 	request := newJoin("web", "second", 150, 0)
 	request.HostID = []byte("boot")
 	c.join(request)
-	c.expectEdges(map[traffic.Epoch][]traffic.EdgeID{110: {1}, 121: {2}, 139: nil, 140: {3}, 150: {3, 4}, 151: {4}})
+	c.expectEdges(map[traffic.Epoch][]traffic.EdgeID{110: {1}, 121: {2}, 139: nil, 140: {3}, 151: {3, 4}, 152: {4}})
 }

@@ -128,9 +128,10 @@ func (c *Catalog) PrepareJoin(request Join, now time.Time) (Change, error) {
 	change := c.prepareHost(request, token, Edge{Edge: traffic.Edge{Name: request.Name}, TokenHash: request.TokenHash})
 	change.UsedJoinToken = token.Name
 	c.replaceRefusal(request, &change)
-	// The edge does not know of the failed starts, and may declare that the host had no traffic earlier in its first epoch.
+	// The edge does not know of the failed starts, and may declare that the host had no traffic
+	// before it counts. A declared start takes at most 5 s, and so can end in the epoch after its first.
 	if failed := c.findRefusedHost(request.HostID); failed != nil && !failed.IsRemoved() {
-		c.endRefusal(failed, request.FirstEpoch+1, &change)
+		c.endRefusal(failed, request.FirstEpoch+2, &change)
 	}
 	return change, nil
 }

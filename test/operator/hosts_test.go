@@ -44,3 +44,24 @@ func TestHostWhoseEdgeCannotStartIsMissing(t *testing.T) {
 	c.expectOutput(t, 0, "Removed", "fleet", "remove", "late", "surplus", "--as-of", "1h")
 	testkit.WaitUntil(t, func() error { return c.checkOutput(0, "complete: 2 of 2 edges", "status") })
 }
+
+// testops-2
+func TestHostWhoseConfigurationIsRefusedIsMissingUntilItLeaves(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	testkit.RequireNoError(t, c.WaitForFirstAnswer(t.Context()))
+	tokenPath := filepath.Join(t.TempDir(), "token.yaml")
+	c.expectOutput(t, 0, "Created", "fleet", "token", "create", "fra", "--region", "fra", "--count", "9", "--expires-in", "1h", "--output-file", tokenPath)
+	for name, fault := range map[string]struct{ line, message string }{
+		"empty-value":     {"balancers:", "has no value"},
+		"unknown-key":     {"spool_size: 1", "unknown key"},
+		"small-spool":     {"spool_bytes: 1", "less than the largest summary"},
+		"lost-credential": {"credential_file: absent.yaml", "set one of credential_file"},
+	} {
+		const template = "%s\ndata_directory: data\ncapture: {interface: absent0}\njoin: {token_file: %q, name: %s, leave_file: leave}\n"
+		configPath := testkit.WriteFile(t, "edge.yaml", fmt.Sprintf(template, fault.line, tokenPath, name))
+		c.expectOutput(t, 1, fault.message, "edge", "--config", configPath)
+		testkit.WaitUntil(t, func() error { return c.checkOutput(0, name, "fleet", "list") })
+		c.expectOutput(t, 1, "left", "edge", "--config", configPath, "--leave", "--leave-file", testkit.WriteFile(t, "leave", ""))
+	}
+}

@@ -24,7 +24,13 @@ import (
 // Run runs an edge until ctx ends, or until a replayed capture has been delivered.
 // It controls the number of processors and the timer slack of the whole process.
 func Run(ctx context.Context, config Config, logger *slog.Logger) (err error) {
-	RecordStart(config)
+	recordStart(config)
+	isStarted := false
+	defer func() {
+		if !isStarted {
+			announceHost(ctx, config, logger)
+		}
+	}()
 	if err := config.validate(); err != nil {
 		return err
 	}
@@ -40,14 +46,6 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) (err error) {
 		Logger:        logger,
 		Samples:       samples.Config{Bytes: config.SampleMemoryBytes, Retention: config.SampleRetention},
 	}
-	isStarted := false
-	defer func() {
-		if !isStarted && edgeConfig.Join != nil && config.Pcap.Path == "" {
-			if err := edge.Announce(ctx, edgeConfig); err != nil {
-				logger.Warn("the edge cannot start, and the cluster may not know this host", "error", err)
-			}
-		}
-	}()
 	if err := edgeConfig.Samples.Validate(); err != nil {
 		return fmt.Errorf("sample_memory_bytes or sample_retention: %w", err)
 	}

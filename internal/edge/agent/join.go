@@ -14,6 +14,9 @@ import (
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
+// unlimitedSpoolBytes exceeds the size of any spool.
+const unlimitedSpoolBytes = 1 << 50
+
 // JoinConfig makes the edge enroll itself, in place of Config.CredentialFile.
 type JoinConfig struct {
 	// TokenFile is the file that "sketchmon fleet token create" wrote.
@@ -55,10 +58,24 @@ func (c JoinConfig) newEdgeConfig() *edge.JoinConfig {
 	}
 }
 
-// RecordStart dates a later join from this start, should it fail. config may be invalid or partly loaded.
-func RecordStart(config Config) {
-	// systemd sets STATE_DIRECTORY to the packaged data directory. See systemd.exec(5).
-	client := join.Client{Directory: cmp.Or(config.DataDirectory, os.Getenv("STATE_DIRECTORY")), ReadUptime: join.ReadHostUptime}
+// findDataDirectory also applies to a Config that is partly loaded. The packaged unit sets STATE_DIRECTORY.
+func (c Config) findDataDirectory() string {
+	return cmp.Or(c.DataDirectory, os.Getenv("STATE_DIRECTORY"))
+}
+
+// newHostConfig returns what edge.Announce and edge.Leave need of c, which may be invalid or partly loaded.
+// isJoining is false if c does not describe a host that enrolls itself.
+func (c Config) newHostConfig(logger *slog.Logger) (_ edge.Config, isJoining bool) {
+	// Neither function adds a summary, and a wrong spool_bytes must not drop any.
+	host := edge.Config{DataDirectory: c.findDataDirectory(), SpoolBytes: unlimitedSpoolBytes, Join: c.Join.newEdgeConfig(), Logger: logger}
+	// The packaged file names a credential_file, which an operator can leave beside join.token_file.
+	_, credentialErr := os.Stat(c.CredentialFile)
+	return host, host.Join != nil && host.DataDirectory != "" && credentialErr != nil
+}
+
+// recordStart dates a later join from this start, should it fail. config may be invalid or partly loaded.
+func recordStart(config Config) {
+	client := join.Client{Directory: config.findDataDirectory(), ReadUptime: join.ReadHostUptime}
 	if client.Directory != "" && config.Pcap.Path == "" {
 		now := time.Now()
 		// An edge that joins reports an unusable directory next.
@@ -68,16 +85,32 @@ func RecordStart(config Config) {
 	}
 }
 
+// announceHost makes the cluster expect a joining host whose edge cannot start.
+func announceHost(ctx context.Context, config Config, logger *slog.Logger) {
+	if host, isJoining := config.newHostConfig(logger); isJoining && config.Pcap.Path == "" {
+		if err := edge.Announce(ctx, host); err != nil {
+			logger.Warn("the edge cannot start, and the cluster may not know this host", "error", err)
+		}
+	}
+}
+
+// ReportFailedStart replaces Run for a config that LoadConfig has refused, and so has loaded in part.
+func ReportFailedStart(ctx context.Context, config Config, logger *slog.Logger) {
+	recordStart(config)
+	announceHost(ctx, config, logger)
+}
+
 // Leave ends the coverage of a host whose edge is stopped, if its leave file exists. Otherwise it does nothing.
+// An error in config does not prevent the leave, since it has not prevented the host's announcement.
 func Leave(ctx context.Context, config Config, logger *slog.Logger) error {
-	if err := config.validate(); err != nil {
-		return err
-	}
-	if !config.Join.hasLeaveFile() {
+	host, isJoining := config.newHostConfig(logger)
+	switch {
+	case !config.Join.hasLeaveFile():
 		logger.Info("not leaving: join.leave_file is not set or does not exist", "leave_file", config.Join.LeaveFile)
-		return nil
+	case isJoining && config.SFlow.Listen == "" && config.Pcap.Path == "":
+		return errors.Join(config.validate(), edge.Leave(ctx, host))
 	}
-	return edge.Leave(ctx, edge.Config{DataDirectory: config.DataDirectory, SpoolBytes: config.SpoolBytes, Join: config.Join.newEdgeConfig(), Logger: logger})
+	return config.validate()
 }
 
 // notifyReady tells the service manager, if it has asked, that the edge has started. See sd_notify(3).

@@ -1,0 +1,21 @@
+# testops-1: the packaged unit did not run the edge on a full or read-only disk
+
+**Found by** the tester of the operator's tools, with the package and systemd 252 in an emulated guest.
+
+**Symptoms.** An autoscaled host that booted with a full or read-only disk was in no answer: `Complete, 1 of 1`, with none of its 96 packets an epoch. After the repair the edge declared that there had been no earlier traffic, so those epochs stayed complete.
+
+**Cause.** fleet-20's fix is inside the edge, and its tests ran the binary without its unit. Under the unit, systemd failed before it executed the edge, at three places:
+
+- `StateDirectory=` could not create the data directory.
+- The `chown` of the token failed on a read-only disk.
+- `PrivateDevices=` builds its `/dev` in a temporary directory under `/tmp`. This one also stopped a restart of any edge or coordinator on a full root disk.
+
+**Fix.** A command whose failure is ignored creates the directory. If the token's owner cannot be changed, the unit binds a copy under `/run` over its path. All units have `DevicePolicy=closed` instead of `PrivateDevices=`.
+
+The guest then showed a second bug. The record of a host without a credential ended with its join's first epoch, but a declared start can take 5 s and so end in the next. That epoch was complete with 77 of 94 packets. The record now ends one epoch later.
+
+**Wrong guesses.** The tester and I both saw only the first two causes; the third appeared as `226/NAMESPACE` once they were gone. `BindReadOnlyPaths=-` makes its target read-only even if the source is absent, also for `+` commands, so the `chown` failed on a healthy disk. `BindPaths=-` does not.
+
+**Tests.** `TestUnwritableDiskDoesNotPreventTheStartOfAnEdge` only reads the unit. `TestHostWithoutCredentialIsMissingUntilItsJoinEpochHasEnded` has the second bug. `test/finds/operator/unit_hides_failed_start.py` runs the guest; it needs QEMU and `build_guest.sh`, so it is not in `cases.txt`.
+
+**Cost.** One more partial epoch after such a join. The services see the host's `/dev`, although they can open only its pseudo-devices. An edge with a credential whose directory could not be created now runs, but keeps its spool in memory until a restart.

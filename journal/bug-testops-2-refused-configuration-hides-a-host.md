@@ -1,0 +1,15 @@
+# testops-2: a host whose `edge.yaml` was refused was in no answer
+
+**Found by** the tester of the operator's tools.
+
+**Symptoms.** A machine image had `balancers:` without a value, which 2b44958 accepts and this release refuses. Each new host was absent from `status`, and answers were complete with 0 of its 750 packets. `--leave` failed on the same error.
+
+**Cause.** The edge announced a failed start only after the file had been loaded and validated.
+
+**Fix.** Every failed start is announced if the decoded part of the file, with the flags, names a join token and a data directory. `--leave` needs only those and the leave file, and still exits with the file's error. Both open the spool without a limit, since a wrong `spool_bytes` would drop summaries. A `credential_file` that does not exist, as the packaged file names, does not prevent the announcement.
+
+**Remains.** A file that is no YAML, or that misspells `token_file`, names no cluster. That host is K11's: it is in no answer until it arrives, and those epochs then become partial.
+
+**Tests.** `TestHostWhoseConfigurationIsRefusedIsMissingUntilItLeaves`, and `invalid_config_hides_host.py`.
+
+**Cost.** A trial run with a wrong file and a real token enrolls a missing edge, as one with a wrong interface already did.
