@@ -61,7 +61,7 @@ func startLifecycle(onReady func()) lifecycle {
 }
 
 func (c *Config) newJoinClient() join.Client {
-	client := join.Client{Directory: c.DataDirectory, ReadUptime: c.ReadUptime, Dial: c.Dial, Logger: c.Logger}
+	client := join.Client{Directory: c.DataDirectory, RuntimeDirectory: c.RuntimeDirectory, ReadUptime: c.ReadUptime, Dial: c.Dial, Logger: c.Logger}
 	client.ListLearnedAddresses = func() []string { return readStoredAddresses(c.DataDirectory) }
 	if c.Join != nil {
 		client.TokenFile = c.Join.TokenFile

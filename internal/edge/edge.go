@@ -41,6 +41,8 @@ type Config struct {
 	Credential credential.Credential
 	// DataDirectory holds the spool and the last configuration. Run creates and locks it.
 	DataDirectory string
+	// RuntimeDirectory is optional; see join.Client.
+	RuntimeDirectory string
 	// SpoolBytes limits the unacknowledged summaries.
 	SpoolBytes int64
 	// Samples limits the memory from which pulls are answered.

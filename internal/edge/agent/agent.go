@@ -39,12 +39,13 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) (err error) {
 	runtime.GOMAXPROCS(1) // Each processor that runs holds memory of its own.
 	registry := prometheus.NewRegistry()
 	edgeConfig := edge.Config{
-		DataDirectory: config.DataDirectory,
-		SpoolBytes:    config.SpoolBytes,
-		Metrics:       edge.NewMetrics(registry),
-		Join:          config.Join.newEdgeConfig(),
-		Logger:        logger,
-		Samples:       samples.Config{Bytes: config.SampleMemoryBytes, Retention: config.SampleRetention},
+		DataDirectory:    config.DataDirectory,
+		RuntimeDirectory: config.RuntimeDirectory,
+		SpoolBytes:       config.SpoolBytes,
+		Metrics:          edge.NewMetrics(registry),
+		Join:             config.Join.newEdgeConfig(),
+		Logger:           logger,
+		Samples:          samples.Config{Bytes: config.SampleMemoryBytes, Retention: config.SampleRetention},
 	}
 	if err := edgeConfig.Samples.Validate(); err != nil {
 		return fmt.Errorf("sample_memory_bytes or sample_retention: %w", err)

@@ -22,6 +22,8 @@ type Config struct {
 	CredentialFile string     `yaml:"credential_file"`
 	Join           JoinConfig `yaml:"join"`
 	DataDirectory  string     `yaml:"data_directory"`
+	// RuntimeDirectory is set only by a flag, since it must be known if the file is refused. See join.Client.
+	RuntimeDirectory string `yaml:"-"`
 	// SpoolBytes limits the unacknowledged summaries. Zero selects edge.DefaultSpoolBytes.
 	SpoolBytes int64 `yaml:"spool_bytes"`
 	// SampleMemoryBytes and SampleRetention limit the samples that answer pulls. Zero selects 64 MiB and 15 minutes.

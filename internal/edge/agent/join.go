@@ -67,7 +67,7 @@ func (c Config) findDataDirectory() string {
 // isJoining is false if c does not describe a host that enrolls itself.
 func (c Config) newHostConfig(logger *slog.Logger) (_ edge.Config, isJoining bool) {
 	// Neither function adds a summary, and a wrong spool_bytes must not drop any.
-	host := edge.Config{DataDirectory: c.findDataDirectory(), SpoolBytes: unlimitedSpoolBytes, Join: c.Join.newEdgeConfig(), Logger: logger}
+	host := edge.Config{DataDirectory: c.findDataDirectory(), RuntimeDirectory: c.RuntimeDirectory, SpoolBytes: unlimitedSpoolBytes, Join: c.Join.newEdgeConfig(), Logger: logger}
 	// The packaged file names a credential_file, which an operator can leave beside join.token_file.
 	_, credentialErr := os.Stat(c.CredentialFile)
 	return host, host.Join != nil && host.DataDirectory != "" && credentialErr != nil
@@ -75,7 +75,7 @@ func (c Config) newHostConfig(logger *slog.Logger) (_ edge.Config, isJoining boo
 
 // recordStart dates a later join from this start, should it fail. config may be invalid or partly loaded.
 func recordStart(config Config) {
-	client := join.Client{Directory: config.findDataDirectory(), ReadUptime: join.ReadHostUptime}
+	client := join.Client{Directory: config.findDataDirectory(), RuntimeDirectory: config.RuntimeDirectory, ReadUptime: join.ReadHostUptime}
 	if client.Directory != "" && config.Pcap.Path == "" {
 		now := time.Now()
 		// An edge that joins reports an unusable directory next.

@@ -35,6 +35,8 @@ const (
 type Client struct {
 	// Directory is the edge's data directory.
 	Directory string
+	// RuntimeDirectory, unless empty, holds the first start of this boot if Directory cannot.
+	RuntimeDirectory string
 	// TokenFile is read only while the edge has no credential.
 	TokenFile string
 	// ReadUptime is ReadHostUptime, or nil for this process's monotonic clock.
@@ -138,7 +140,7 @@ func (c Client) Join(ctx context.Context) (credential.Credential, error) {
 	if err != nil {
 		return stored, err
 	}
-	return stored, os.RemoveAll(path)
+	return stored, deleteFile(path)
 }
 
 // generateName returns a name that no earlier host with the same host name has.

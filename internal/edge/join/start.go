@@ -97,11 +97,25 @@ func (c Client) FindFirstStart(currentEpoch traffic.Epoch) Start {
 	return Start{currentEpoch, c.readUptime()}
 }
 
-func (c Client) saveStart(start recordedStart) error {
-	if err := configfile.CreateDirectory(c.Directory); err != nil {
-		return err
+// listStartPaths returns the files that may hold the recordedStart, in order of preference.
+func (c Client) listStartPaths() []string {
+	paths := []string{filepath.Join(c.Directory, startFileName)}
+	if c.RuntimeDirectory != "" {
+		paths = append(paths, filepath.Join(c.RuntimeDirectory, startFileName))
 	}
-	return configfile.Save(filepath.Join(c.Directory, startFileName), start)
+	return paths
+}
+
+func (c Client) saveStart(start recordedStart) (err error) {
+	for _, path := range c.listStartPaths() {
+		if err = configfile.CreateDirectory(filepath.Dir(path)); err == nil {
+			err = configfile.Save(path, start)
+		}
+		if err == nil {
+			break
+		}
+	}
+	return err
 }
 
 // computeHostID returns the host_id of this data directory during this boot. Containers share a boot ID.
@@ -113,15 +127,28 @@ func (c Client) computeHostID() []byte {
 }
 
 // loadStart ignores a start of another boot, as in a machine image.
-func (c Client) loadStart() (start recordedStart, exists bool) {
-	err := configfile.Load(filepath.Join(c.Directory, startFileName), &start)
-	return start, err == nil && start.BootID == c.readUptime().BootID
+func (c Client) loadStart() (_ recordedStart, exists bool) {
+	for _, path := range c.listStartPaths() {
+		var start recordedStart
+		if configfile.Load(path, &start) == nil && start.BootID == c.readUptime().BootID {
+			return start, true
+		}
+	}
+	return recordedStart{}, false
 }
 
 // DeleteStart deletes what RecordStart has stored, once the edge has an identity.
-func (c Client) DeleteStart() error {
-	if err := os.Remove(filepath.Join(c.Directory, startFileName)); !errors.Is(err, fs.ErrNotExist) {
-		return err
+func (c Client) DeleteStart() (err error) {
+	for _, path := range c.listStartPaths() {
+		err = errors.Join(err, deleteFile(path))
 	}
-	return nil
+	return err
+}
+
+// deleteFile succeeds for an absent file, for which unlink(2) fails with EROFS on a read-only disk.
+func deleteFile(path string) error {
+	if _, err := os.Lstat(path); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return os.RemoveAll(path)
 }

@@ -1,6 +1,8 @@
 package join
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -36,5 +38,22 @@ func TestJoinIsDatedFromTheFirstStartOfTheBoot(t *testing.T) {
 func TestAgeAfterRebootIsLowerBound(t *testing.T) {
 	if age, isExact := (Start{Uptime: Uptime{"earlier", time.Hour}}).computeAge(Uptime{"this", time.Minute}); age != time.Minute || isExact {
 		t.Errorf("the age is %s, exact: %t; expected at least the uptime", age, isExact)
+	}
+}
+
+// testops-1
+func TestRuntimeDirectoryDatesAJoinAfterAnUnwritableDataDirectory(t *testing.T) {
+	obstacle := testkit.WriteFile(t, "file", "")
+	client := Client{Directory: filepath.Join(obstacle, "data"), RuntimeDirectory: t.TempDir()}
+	client.RecordFailedStart(100)
+	testkit.RequireNoError(t, os.Remove(obstacle))
+	testkit.RequireNoError(t, os.MkdirAll(client.Directory, 0o700))
+	testkit.RequireNoError(t, client.RecordStart(103))
+	if epoch, isFirstAttempt, err := client.Begin("", 104); err != nil || epoch != 100 || isFirstAttempt {
+		t.Errorf("Begin returns %d, %t, %v; expected epoch 100 of an earlier attempt", epoch, isFirstAttempt, err)
+	}
+	testkit.RequireNoError(t, client.DeleteStart())
+	if client.HasFailedStart() {
+		t.Error("the failed start remains after DeleteStart")
 	}
 }
