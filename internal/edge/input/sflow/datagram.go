@@ -51,6 +51,9 @@ type interfaceID uint64
 // internalInterface is the input of a packet that the device has created, and the output of one that it has consumed.
 const internalInterface interfaceID = 1<<30 - 1
 
+// unexplainedDiscard is the output of a packet that is discarded for an unknown reason.
+const unexplainedDiscard interfaceID = 1<<32 | 256
+
 // isInterface reports whether i is the ifIndex of one interface: neither unknown (0) nor the device itself.
 func (i interfaceID) isInterface() bool {
 	return i > 0 && i <= math.MaxInt32 && i != internalInterface

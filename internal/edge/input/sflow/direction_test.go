@@ -31,7 +31,7 @@ func listExporter(exporter ExporterConfig) Config {
 
 // Each case sends its samples 10 times a second, and checks the second epoch.
 func TestCountsEachPacketOnceInOneDirection(t *testing.T) {
-	const bridge, largeIndex = 2<<24 | 1000, 0x4b000800
+	const bridge, largeIndex, unexplained = 2<<24 | 1000, 0x4b000800, 1<<30 | 256
 	onEgress := Config{Direction: egress}
 	listedOnEgress := listExporter(ExporterConfig{Interfaces: []uint32{4}})
 	listedOnEgress.Direction = egress
@@ -71,6 +71,12 @@ func TestCountsEachPacketOnceInOneDirection(t *testing.T) {
 		"bridge consumes":             {onEgress, samples{buildSample(bridge, internal, 4), buildSample(bridge, 3, internal), buildSample(bridge, 3, internal)}, "c", 100_000},
 		"bridge creates":              {Config{}, samples{buildSample(bridge, internal, 4), buildSample(bridge, 3, internal), buildSample(bridge, 3, internal)}, "c", 200_000},
 		"bridge floods a listed port": {listedOnEgress, samples{buildSample(bridge, 3, 4), buildSample(bridge, 3, flooded)}, "d", 100_000},
+		// testwire-9
+		"bridge recirculates":               {onEgress, samples{buildSample(bridge, 3, 4), buildSample(bridge, 3, unexplained)}, "d", 100_000},
+		"bridge recirculates all":           {onEgress, samples{buildSample(bridge, 3, unexplained)}, "d", 0},
+		"bridge recirculates, with a list":  {listedOnEgress, samples{buildSample(bridge, 3, 4), buildSample(bridge, 3, unexplained)}, "d", 100_000},
+		"bridge receives recirculated ones": {Config{}, samples{buildSample(bridge, 3, 4), buildSample(bridge, 3, unexplained)}, "c", 200_000},
+		"port discards without a reason":    {onEgress, samples{buildSample(3, 3, 4), buildSample(4, 3, 4), buildSample(4, 3, unexplained)}, "c", 100_000},
 		// inputs-15
 		"output port discards":         {Config{}, samples{buildSample(3, 3, 4), buildSample(4, 3, discarded)}, "c", 100_000},
 		"output port does not send":    {onEgress, samples{buildSample(3, 3, 4), buildSample(4, 3, 4), buildSample(4, 3, discarded)}, "c", 100_000},
@@ -83,6 +89,14 @@ func TestCountsEachPacketOnceInOneDirection(t *testing.T) {
 		if test.expected == "d" && totals[0].LostPackets < 100_000 {
 			t.Errorf("%s: LostPackets = %d, expected at least the 100000 packets that were not counted", name, totals[0].LostPackets)
 		}
+	}
+}
+
+// This test shows an open bug, testwire-9: a packet that Open vSwitch drops has the same sample as one that it recirculates and sends.
+func TestKnownBugDropsOfABridgeDegradeItsEgress(t *testing.T) {
+	dropped := buildSample(2<<24|1000, 3, 1<<30|256)
+	if totals := replayEpochs(NewReceiver(Config{Direction: egress}, nil), 2, buildSeries(1, 0, 21, 0.1, dropped))[1]; totals.LostPackets < 100_000 {
+		t.Errorf("totals are %+v instead of a loss of 100000 packets, so the bug may be gone: make this a regression test", totals)
 	}
 }
 

@@ -56,10 +56,16 @@ func (r *sampleReader) readFlowSample(sample *flowSample) error {
 	}
 	isOtherDirection := direction != 0 && direction&r.direction == 0
 	ignoresDirection := r.IsVerbatim && !r.isDirectionStated
-	isUnsent := r.direction == egress && sample.output.isDiscard()
+	// Open vSwitch states this output for a packet that it recirculates, as for connection tracking, and may then send.
+	mayBeSent := r.direction == egress && sample.output == unexplainedDiscard && !own.isInterface()
+	isUnsent := r.direction == egress && sample.output.isDiscard() && !mayBeSent
 	switch {
 	case !isIncluded:
 		r.excludeSample(sample, !isOtherDirection && !isUnsent)
+		return nil
+	case mayBeSent:
+		s.setRate(sample.rate, r.now)
+		r.excludeSample(sample, true)
 		return nil
 	case isOtherDirection && !ignoresDirection && own.isInterface():
 		r.skipOtherDirection(s, sample)
