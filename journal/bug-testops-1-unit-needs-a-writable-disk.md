@@ -16,7 +16,7 @@ The guest then showed a second bug. The record of a host without a credential en
 
 A third showed on an overloaded machine, where the first attempt's call did not arrive. With no place to store its time, the host was dated from the second attempt, and one epoch was complete and short. The unit now passes `--runtime-directory`, which holds that time if the data directory cannot. Deleting an absent file fails with EROFS on a read-only disk, so the edge now looks first.
 
-**Wrong guesses.** I first left out the tester's suggestion of a record under `/run`, as covered by the announcement. The tester and I both saw only the first two causes; the third appeared as `226/NAMESPACE` once they were gone. `BindReadOnlyPaths=-` makes its target read-only even if the source is absent, also for `+` commands, so the `chown` failed on a healthy disk. `BindPaths=-` does not.
+**Wrong guesses.** I first left out the tester's suggestion of a record under `/run`, as covered by the announcement. The tester and I both saw only the first two causes; the third appeared as `226/NAMESPACE` once they were gone. `BindReadOnlyPaths=-` makes its target read-only even if the source is absent, also for `+` commands, so the `chown` failed on a healthy disk. `BindPaths=-` does not. The unit's `UMask=` made a missing parent directory unreadable for the edge; the package creates that parent, so only `systemd_shutdown.py` showed it.
 
 **Tests.** `TestUnwritableDiskDoesNotPreventTheStartOfAnEdge` only reads the unit. `TestHostWithoutCredentialIsMissingUntilItsJoinEpochHasEnded` has the second bug, and `TestRuntimeDirectoryDatesAJoinAfterAnUnwritableDataDirectory` the third. `test/finds/operator/unit_hides_failed_start.py` runs the guest; it needs QEMU and `build_guest.sh`, so it is not in `cases.txt`.
 
