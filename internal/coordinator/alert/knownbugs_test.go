@@ -88,9 +88,9 @@ func TestKnownBugSpreadBurstFiresNothing(t *testing.T) {
 func TestKnownBugFloodBeyondTheReachOfAPullFiresNothing(t *testing.T) {
 	for delay, isExpected := range map[time.Duration]bool{10 * time.Minute: true, 20 * time.Minute: false} {
 		f := newPullingFleet(t)
-		f.runNewLeader(1)
+		f.runNewLeader(alert.ShardRevisions{0: 1})
 		f.hasLateSummary, f.now = true, f.now.Add(delay)
-		if f.runNewLeader(2); (len(f.listLateAlerts()) > 0) != isExpected {
+		if f.runNewLeader(alert.ShardRevisions{0: 2}); (len(f.listLateAlerts()) > 0) != isExpected {
 			t.Errorf("after %s the late alerts are %+v; if there is one, the bug is gone: make this a regression test", delay, f.listLateAlerts())
 		}
 	}

@@ -45,6 +45,7 @@ func (e Evaluation) advanceTo(answer *query.Answer, isRestored bool, now time.Ti
 	epoch := answer.Epoch
 	// The previous release drops Scan and NotifiedEpochs, so only its alerts of the last resolvedRetention are known.
 	e.Scan.LoweredEpoch = cmp.Or(e.Scan.LoweredEpoch, min(e.Epoch+1, traffic.EpochAt(now)-lateEpochCount))
+	e.FirstCountedEpoch = cmp.Or(e.FirstCountedEpoch, epoch)
 	if now.Sub(e.SkippedAt) >= lateAlertDuration {
 		e.SkippedEpoch, e.SkippedAt = 0, time.Time{}
 	}
@@ -144,20 +145,15 @@ func (a lateAttempts) findAttempt(epoch traffic.Epoch, revision uint64) lateAtte
 }
 
 // evaluateLate tries the revised epochs before the newest, within lateTimeBudget. It stops at the first repeated attempt that fails or waits.
-func (s *State) evaluateLate(ctx context.Context, evaluators []evaluator, revisions map[traffic.Epoch]uint64, attempts lateAttempts, now time.Time) {
+func (s *State) evaluateLate(ctx context.Context, evaluators []evaluator, revisions map[traffic.Epoch]ShardRevisions, attempts lateAttempts, now time.Time) {
 	for _, alert := range slices.Clone(s.Alerts) {
 		if alert.IsLate() && alert.IsFiring() && now.Sub(alert.NoticedAt) >= lateAlertDuration && !s.isAwaitingDelivery(alert, now) {
 			s.resolveAlert(alert, Notified, traffic.EpochAt(now)-1)
 		}
 	}
-	maps.DeleteFunc(s.Revisions, func(epoch traffic.Epoch, _ uint64) bool { return epoch < traffic.EpochAt(now)-lateEpochCount })
-	// A sum falls when a shard is restored, is unreachable or deletes the epoch. The other shards' later summaries must still exceed it.
-	for epoch, evaluated := range s.Revisions {
-		if revisions != nil && revisions[epoch] < evaluated {
-			s.Revisions[epoch] = revisions[epoch]
-		}
-	}
-	maps.DeleteFunc(attempts, func(epoch traffic.Epoch, _ lateAttempt) bool { return revisions[epoch] <= s.Revisions[epoch] })
+	maps.DeleteFunc(attempts, func(epoch traffic.Epoch, _ lateAttempt) bool {
+		return revisions[epoch].sumRevisions() <= s.Revisions[epoch]
+	})
 	deadline := time.Now().Add(lateTimeBudget)
 	for hasMore := true; hasMore; {
 		hasMore = s.evaluateNextLate(ctx, evaluators, revisions, attempts, now) && time.Now().Before(deadline)
@@ -166,7 +162,7 @@ func (s *State) evaluateLate(ctx context.Context, evaluators []evaluator, revisi
 
 // evaluateNextLate evaluates, of the epochs with the fewest attempts, the one that has gained the most
 // summaries. It reports whether there was one, and this was its first or its last attempt.
-func (s *State) evaluateNextLate(ctx context.Context, evaluators []evaluator, revisions map[traffic.Epoch]uint64, attempts lateAttempts, now time.Time) bool {
+func (s *State) evaluateNextLate(ctx context.Context, evaluators []evaluator, revisions map[traffic.Epoch]ShardRevisions, attempts lateAttempts, now time.Time) bool {
 	newest := s.findNewestEpoch()
 	var revised traffic.Epoch
 	var maxGain uint64
@@ -175,11 +171,12 @@ func (s *State) evaluateNextLate(ctx context.Context, evaluators []evaluator, re
 		firstEpoch = min(firstEpoch, cmp.Or(evaluation.FirstEpoch, newest))
 	}
 	for _, epoch := range slices.Sorted(maps.Keys(revisions)) {
-		attempt := attempts.findAttempt(epoch, revisions[epoch])
-		if epoch < firstEpoch || epoch >= newest || revisions[epoch] <= s.Revisions[epoch] || now.Before(attempt.retryAt) {
+		sum := revisions[epoch].sumRevisions()
+		attempt := attempts.findAttempt(epoch, sum)
+		if epoch < firstEpoch || epoch >= newest || sum <= s.Revisions[epoch] || now.Before(attempt.retryAt) {
 			continue
 		}
-		count, gain := attempt.count, revisions[epoch]-s.Revisions[epoch]
+		count, gain := attempt.count, sum-s.Revisions[epoch]
 		if count < minCount || count == minCount && gain > maxGain {
 			revised, minCount, maxGain = epoch, count, gain
 		}
@@ -187,15 +184,16 @@ func (s *State) evaluateNextLate(ctx context.Context, evaluators []evaluator, re
 	if maxGain == 0 {
 		return false
 	}
-	evaluated := revisions[revised]
+	listed := revisions[revised]
+	evaluated, isRevised := listed.sumRevisions(), s.isRevised(revised, listed)
 	var errs error
 	for _, e := range evaluators {
 		if first := s.Evaluations[e.rule.Name].FirstEpoch; first != 0 && first <= revised {
-			revision, err := e.evaluateLateEpoch(ctx, revised, now)
+			revision, err := e.evaluateLateEpoch(ctx, revised, isRevised, now)
 			evaluated, errs = min(evaluated, revision), errors.Join(errs, err)
 		}
 	}
-	attempt, isPending := attempts.findAttempt(revised, revisions[revised]), errors.Is(errs, errPullPending)
+	attempt, isPending := attempts.findAttempt(revised, listed.sumRevisions()), errors.Is(errs, errPullPending)
 	// After its first attempt, an epoch keeps its turn until its pulls have ended.
 	if minCount == 0 || !isPending {
 		attempt.count++
@@ -205,12 +203,13 @@ func (s *State) evaluateNextLate(ctx context.Context, evaluators []evaluator, re
 		attempt.incompleteCount++
 	}
 	attempts[revised] = attempt
-	s.Revisions[revised] = max(s.Revisions[revised], evaluated)
-	return minCount == 0 || evaluated >= revisions[revised]
+	s.raiseRevision(revised, listed, evaluated)
+	return minCount == 0 || evaluated >= listed.sumRevisions()
 }
 
 // evaluateLateEpoch returns the highest revision for which another attempt would give the same result, and the error of its query.
-func (e evaluator) evaluateLateEpoch(ctx context.Context, epoch traffic.Epoch, now time.Time) (uint64, error) {
+// isRevised is false if a shard has only returned, with the revision that was evaluated.
+func (e evaluator) evaluateLateEpoch(ctx context.Context, epoch traffic.Epoch, isRevised bool, now time.Time) (uint64, error) {
 	candidates, err := e.findCandidates(ctx, &epoch)
 	if errors.Is(err, query.ErrUnavailable) || ctx.Err() != nil {
 		return 0, err
@@ -218,8 +217,10 @@ func (e evaluator) evaluateLateEpoch(ctx context.Context, epoch traffic.Epoch, n
 		// The epoch is stored, so it is beyond the reach of a pull, or of the retention of the scope's shard.
 		// Its revision counts all scopes, and the rule may have evaluated every summary of its own.
 		evaluation := e.state.Evaluations[e.rule.Name]
-		expired, isExpired := errors.AsType[expiredPullError](err)
-		isEvaluated := isExpired && expired.summaryCount <= evaluation.EvaluatedSummaries.findCount(epoch)
+		isEvaluated := !isRevised
+		if expired, isExpired := errors.AsType[expiredPullError](err); isExpired {
+			isEvaluated = expired.summaryCount <= evaluation.EvaluatedSummaries.findCount(epoch) || !isRevised && epoch < evaluation.FirstCountedEpoch
+		}
 		if errors.Is(err, query.ErrNotFound) && !errors.Is(err, query.ErrEmptyScope) && !isEvaluated {
 			evaluation.SkippedEpoch, evaluation.SkippedAt = max(evaluation.SkippedEpoch, epoch), now
 			evaluation.Scan.addEpochs(epoch, epoch, epoch.End())

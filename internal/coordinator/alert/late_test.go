@@ -278,12 +278,12 @@ func (f *pullingFleet) Query(ctx context.Context, request query.Request) (*query
 	return answer, nil
 }
 
-// runNewLeader takes the steps of one epoch, while lateEpoch has revision.
-func (f *pullingFleet) runNewLeader(revision uint64) {
+// runNewLeader takes the steps of one epoch, while lateEpoch has revisions.
+func (f *pullingFleet) runNewLeader(revisions alert.ShardRevisions) {
 	manager := alert.NewManager(f, f.cluster)
 	manager.Cluster = f
-	manager.ListRevisions = func(context.Context, traffic.Epoch, traffic.Epoch) map[traffic.Epoch]uint64 {
-		return map[traffic.Epoch]uint64{f.lateEpoch: revision}
+	manager.ListRevisions = func(context.Context, traffic.Epoch, traffic.Epoch) map[traffic.Epoch]alert.ShardRevisions {
+		return map[traffic.Epoch]alert.ShardRevisions{f.lateEpoch: revisions}
 	}
 	for range traffic.EpochDuration / alert.StepInterval {
 		testkit.RequireNoError(f, errors.Join(manager.Step(f.Context(), f.now), manager.RunPull(f.Context())))
@@ -295,9 +295,9 @@ func (f *pullingFleet) runNewLeader(revision uint64) {
 func TestEpochBeyondAPullIsAnErrorOnlyIfItsScopeHasGainedASummary(t *testing.T) {
 	for _, hasLateSummary := range []bool{false, true} {
 		f := newPullingFleet(t)
-		f.runNewLeader(1)
+		f.runNewLeader(alert.ShardRevisions{0: 1})
 		f.hasLateSummary, f.now = hasLateSummary, f.now.Add(20*time.Minute)
-		f.runNewLeader(2)
+		f.runNewLeader(alert.ShardRevisions{0: 2})
 		if state := f.readState(); state.Revisions[f.lateEpoch] != 2 || strings.Contains(state.Evaluations["Victim"].Error, "too late") != hasLateSummary {
 			t.Errorf("with hasLateSummary %t, the revisions are %v and the evaluations %+v", hasLateSummary, state.Revisions, state.Evaluations)
 		}

@@ -43,7 +43,7 @@ type Manager struct {
 	// PageURL is the base of the links that Alertmanager gets. It must be set before the first Step.
 	PageURL string
 	// ListRevisions returns the revisions of the epochs from first to last. Without it, no alert is late.
-	ListRevisions func(ctx context.Context, first, last traffic.Epoch) map[traffic.Epoch]uint64
+	ListRevisions func(ctx context.Context, first, last traffic.Epoch) map[traffic.Epoch]ShardRevisions
 	// FindLateArrival, if set, describes the summaries in the scope of a rule that arrived too late for it.
 	FindLateArrival func(Rule) LateArrival
 	// IsRestored, if set, reports whether the first shard has had a recovery that is not confirmed yet, so that the state may be a backup's.
@@ -80,16 +80,17 @@ func NewManager(querier Querier, store Store) *Manager {
 	}
 }
 
-// State returns the rules and alerts, without the secrets of URLs and the fields of an Evaluation that only Step reads.
+// State returns the rules and alerts, without the secrets of URLs and the fields that only Step reads.
 func (m *Manager) State(ctx context.Context) (State, error) {
 	state, _, err := m.loadState(ctx)
 	for index, text := range state.Alertmanagers {
 		state.Alertmanagers[index] = httpurl.Redact(text)
 	}
 	for name, evaluation := range state.Evaluations {
-		evaluation.SeenSummaries, evaluation.EvaluatedSummaries, evaluation.Scan = nil, nil, MinuteScan{}
+		evaluation.SeenSummaries, evaluation.EvaluatedSummaries, evaluation.FirstCountedEpoch, evaluation.Scan = nil, nil, 0, MinuteScan{}
 		state.Evaluations[name] = evaluation
 	}
+	state.ShardRevisions = nil
 	if m.ReadClock != nil {
 		state.reportOldEvaluations(m.ReadClock())
 	}
@@ -192,7 +193,7 @@ func (c Config) isEqual(other Config) bool {
 func (m *Manager) Step(ctx context.Context, now time.Time) error {
 	m.dropUnusedPulls(now)
 	pushed := stepQuerier{m.querier, map[string]queryResult{}}
-	listRevisions := sync.OnceValue(func() map[traffic.Epoch]uint64 {
+	listRevisions := sync.OnceValue(func() map[traffic.Epoch]ShardRevisions {
 		return m.ListRevisions(ctx, traffic.EpochAt(now)-lateEpochCount, traffic.EpochAt(now))
 	})
 	var queriesErr error
@@ -201,7 +202,7 @@ func (m *Manager) Step(ctx context.Context, now time.Time) error {
 		if queriesErr = m.updateQueries(state, now); queriesErr != nil {
 			return
 		}
-		var revisions map[traffic.Epoch]uint64
+		var revisions map[traffic.Epoch]ShardRevisions
 		if m.ListRevisions != nil && len(state.Rules) > 0 {
 			revisions = listRevisions()
 		}
@@ -240,7 +241,7 @@ func (m *Manager) tryUpdate(ctx context.Context, change func(*State)) error {
 }
 
 // evaluateRules evaluates the newest epoch, and then an earlier one unless the newest has just changed.
-func (m *Manager) evaluateRules(ctx context.Context, state *State, pushed stepQuerier, revisions map[traffic.Epoch]uint64, now time.Time) {
+func (m *Manager) evaluateRules(ctx context.Context, state *State, pushed stepQuerier, revisions map[traffic.Epoch]ShardRevisions, now time.Time) {
 	evaluatedCounts := map[traffic.Epoch]int{}
 	previousEpoch := state.findNewestEpoch()
 	isRestored := m.IsRestored != nil && m.IsRestored()
@@ -266,8 +267,9 @@ func (m *Manager) evaluateRules(ctx context.Context, state *State, pushed stepQu
 	}
 	state.dropRuns(now)
 	newest := state.findNewestEpoch()
-	if evaluatedCounts[newest] == len(state.Rules) && revisions[newest] > state.Revisions[newest] {
-		state.Revisions[newest] = revisions[newest]
+	state.lowerRevisions(revisions, traffic.EpochAt(now)-lateEpochCount)
+	if sum := revisions[newest].sumRevisions(); evaluatedCounts[newest] == len(state.Rules) && sum > state.Revisions[newest] {
+		state.raiseRevision(newest, revisions[newest], sum)
 	}
 	if newest == previousEpoch {
 		state.evaluateLate(ctx, evaluators, revisions, m.lateAttempts, now)
@@ -276,7 +278,10 @@ func (m *Manager) evaluateRules(ctx context.Context, state *State, pushed stepQu
 }
 
 func (m *Manager) loadState(ctx context.Context) (State, uint64, error) {
-	state := State{Evaluations: map[string]Evaluation{}, Revisions: map[traffic.Epoch]uint64{}, Runs: map[string]map[string][]Run{}, Alerts: []Alert{}}
+	state := State{
+		Evaluations: map[string]Evaluation{}, Revisions: map[traffic.Epoch]uint64{}, ShardRevisions: map[traffic.Epoch]ShardRevisions{},
+		Runs: map[string]map[string][]Run{}, Alerts: []Alert{},
+	}
 	data, version, err := m.store.LoadAlerts(ctx)
 	if err == nil && len(data) > 0 {
 		err = json.Unmarshal(data, &state)

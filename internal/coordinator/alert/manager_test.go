@@ -35,6 +35,8 @@ type epochData struct {
 	missingReason    traffic.Reason
 	unknownKey       string
 	lateSummaryCount uint64
+	// revisions, if set, replaces the revision that follows from lateSummaryCount.
+	revisions alert.ShardRevisions
 	// lostPacketCount is the loss of an edge named lossy.
 	lostPacketCount uint64
 	// lostSampleCount is that edge's further loss, at a probability of 1%.
@@ -173,11 +175,14 @@ func stepAndDeliver(ctx context.Context, manager *alert.Manager, now time.Time) 
 	return errors.Join(manager.Step(ctx, now), manager.DeliverTo(ctx, 0, now), manager.DeliverTo(ctx, 1, now))
 }
 
-func (c *cluster) listRevisions(_ context.Context, first, last traffic.Epoch) map[traffic.Epoch]uint64 {
-	revisions := map[traffic.Epoch]uint64{}
+func (c *cluster) listRevisions(_ context.Context, first, last traffic.Epoch) map[traffic.Epoch]alert.ShardRevisions {
+	revisions := map[traffic.Epoch]alert.ShardRevisions{}
 	for index, data := range c.epochs {
 		if epoch := c.firstEpoch + traffic.Epoch(index); first <= epoch && epoch <= last {
-			revisions[epoch] = 1 + data.lateSummaryCount
+			revisions[epoch] = alert.ShardRevisions{0: 1 + data.lateSummaryCount}
+			if data.revisions != nil {
+				revisions[epoch] = data.revisions
+			}
 		}
 	}
 	return revisions

@@ -324,11 +324,13 @@ func TestBacklogIsPulledAtOneEpochInEachStep(t *testing.T) {
 	const epochCount = 60
 	f := newDetectorFleet(t, 0, time.Second, 0)
 	f.sendTraffic(35*time.Second, 0.1)
-	revisions := map[traffic.Epoch]uint64{}
+	revisions := map[traffic.Epoch]alert.ShardRevisions{}
 	for offset := range traffic.Epoch(epochCount) {
-		revisions[traffic.EpochAt(f.now)+offset] = 1
+		revisions[traffic.EpochAt(f.now)+offset] = alert.ShardRevisions{0: 1}
 	}
-	f.manager.ListRevisions = func(context.Context, traffic.Epoch, traffic.Epoch) map[traffic.Epoch]uint64 { return revisions }
+	f.manager.ListRevisions = func(context.Context, traffic.Epoch, traffic.Epoch) map[traffic.Epoch]alert.ShardRevisions {
+		return revisions
+	}
 	f.now = f.now.Add((epochCount + 1) * traffic.EpochDuration)
 	// The first steps, and one in each epoch, evaluate only the newest.
 	for range epochCount * 5 / 4 {
@@ -342,7 +344,7 @@ func TestBacklogIsPulledAtOneEpochInEachStep(t *testing.T) {
 			t.Fatalf("a step caused %d pulls, expected at most one of the newest epoch and one of the backlog", f.pullCount)
 		}
 	}
-	if evaluated := f.readState().Revisions; !maps.Equal(evaluated, revisions) {
+	if evaluated := f.readState().Revisions; !maps.EqualFunc(evaluated, revisions, func(sum uint64, listed alert.ShardRevisions) bool { return sum == listed[0] }) {
 		t.Errorf("the evaluated revisions are %v, expected 1 for each of %d epochs", evaluated, epochCount)
 	}
 }

@@ -22,6 +22,8 @@ type State struct {
 	Alerts []Alert `json:"alerts"`
 	// Revisions holds the revision of each recent epoch when the rules last evaluated it.
 	Revisions map[traffic.Epoch]uint64 `json:"revisions,omitempty"`
+	// ShardRevisions holds the parts of the last such revision that every rule has evaluated. It keeps that of a shard that is absent since.
+	ShardRevisions map[traffic.Epoch]ShardRevisions `json:"shard_revisions,omitempty"`
 	// Runs has the recent runs of each rule with For, by its name and then by key.
 	Runs map[string]map[string][]Run `json:"runs,omitempty"`
 	// NotifiedEpochs has the last epoch of each alert of the last day that was dropped from Alerts, by its rule's name and then by key.
@@ -62,7 +64,9 @@ type Evaluation struct {
 	// epoch. EvaluatedSummaries omits the answers that another pull may improve.
 	SeenSummaries      *EpochCounts `json:"seen_summaries,omitempty"`
 	EvaluatedSummaries *EpochCounts `json:"evaluated_summaries,omitempty"`
-	Scan               MinuteScan   `json:"scan,omitzero"`
+	// FirstCountedEpoch is the first that this release has evaluated. The previous one stores neither of those counts.
+	FirstCountedEpoch traffic.Epoch `json:"first_counted_epoch,omitempty"`
+	Scan              MinuteScan    `json:"scan,omitzero"`
 }
 
 // Resolution is why an alert stopped firing.

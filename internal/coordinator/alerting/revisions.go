@@ -4,15 +4,15 @@ import (
 	"context"
 	"sync"
 
+	"github.com/rivermark/sketchmon/internal/coordinator/alert"
 	"github.com/rivermark/sketchmon/internal/coordinator/peer"
 	"github.com/rivermark/sketchmon/internal/traffic"
 	"github.com/rivermark/sketchmon/proto/peerpb"
 )
 
-// ListRevisions returns, for each epoch from first to last that has a summary, the sum of its
-// revisions on the reachable shards.
-func (s *Store) ListRevisions(ctx context.Context, first, last traffic.Epoch) map[traffic.Epoch]uint64 {
-	sums := map[traffic.Epoch]uint64{}
+// ListRevisions returns, for each epoch from first to last that has a summary, its revisions on the reachable shards.
+func (s *Store) ListRevisions(ctx context.Context, first, last traffic.Epoch) map[traffic.Epoch]alert.ShardRevisions {
+	listed := map[traffic.Epoch]alert.ShardRevisions{}
 	var mutex sync.Mutex
 	var calls sync.WaitGroup
 	for _, number := range s.member.Store.State().Catalog.ShardNumbers() {
@@ -24,12 +24,15 @@ func (s *Store) ListRevisions(ctx context.Context, first, last traffic.Epoch) ma
 			mutex.Lock()
 			defer mutex.Unlock()
 			for epoch, revision := range revisions {
-				sums[epoch] += revision
+				if listed[epoch] == nil {
+					listed[epoch] = alert.ShardRevisions{}
+				}
+				listed[epoch][number] = revision
 			}
 		})
 	}
 	calls.Wait()
-	return sums
+	return listed
 }
 
 // ReadRevisions implements peerpb.CoordinatorServer. It needs no quorum, since a revision that

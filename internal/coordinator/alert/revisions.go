@@ -1,0 +1,59 @@
+package alert
+
+import (
+	"maps"
+
+	"github.com/rivermark/sketchmon/internal/traffic"
+)
+
+// This file tracks which epochs have changed since the rules evaluated them.
+
+// ShardRevisions has the revision of one epoch on each reachable shard that stores it, by shard number.
+type ShardRevisions map[int]uint64
+
+func (r ShardRevisions) sumRevisions() (sum uint64) {
+	for _, revision := range r {
+		sum += revision
+	}
+	return sum
+}
+
+// isRevised reports whether some shard of listed has another revision of epoch than the rules have evaluated.
+func (s *State) isRevised(epoch traffic.Epoch, listed ShardRevisions) bool {
+	for shard, revision := range listed {
+		if revision != s.ShardRevisions[epoch][shard] {
+			return true
+		}
+	}
+	return false
+}
+
+// raiseRevision records that the rules have evaluated epoch up to the sum evaluated, which is at most that of listed.
+func (s *State) raiseRevision(epoch traffic.Epoch, listed ShardRevisions, evaluated uint64) {
+	s.Revisions[epoch] = max(s.Revisions[epoch], evaluated)
+	if evaluated == listed.sumRevisions() && s.isRevised(epoch, listed) {
+		s.ShardRevisions[epoch] = listed
+	}
+}
+
+// lowerRevisions makes Revisions less than the listed sum of each epoch that is revised, and at most that of any other.
+// A sum falls when a shard is restored, is unreachable or deletes the epoch, which must not cancel another shard's gain.
+func (s *State) lowerRevisions(revisions map[traffic.Epoch]ShardRevisions, firstEpoch traffic.Epoch) {
+	maps.DeleteFunc(s.Revisions, func(epoch traffic.Epoch, _ uint64) bool { return epoch < firstEpoch })
+	maps.DeleteFunc(s.ShardRevisions, func(epoch traffic.Epoch, _ ShardRevisions) bool { return epoch < firstEpoch })
+	if revisions == nil {
+		return
+	}
+	for epoch, evaluated := range s.Revisions {
+		listed := revisions[epoch]
+		sum := listed.sumRevisions()
+		// The previous release stores only the sums.
+		if s.ShardRevisions[epoch] == nil && sum > 0 && evaluated >= sum {
+			s.ShardRevisions[epoch] = listed
+		}
+		if sum > 0 && s.isRevised(epoch, listed) {
+			sum--
+		}
+		s.Revisions[epoch] = min(evaluated, sum)
+	}
+}

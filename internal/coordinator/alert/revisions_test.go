@@ -1,0 +1,72 @@
+package alert_test
+
+import (
+	"encoding/json"
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/rivermark/sketchmon/internal/coordinator/alert"
+	"github.com/rivermark/sketchmon/internal/stats/query"
+	"github.com/rivermark/sketchmon/internal/testkit"
+)
+
+func setRevisions(data epochData, revisions alert.ShardRevisions) epochData {
+	data.revisions = revisions
+	return data
+}
+
+// testfollow-3: the sum of the revisions is the same before and after the flood's arrival.
+func TestFloodIsNotifiedLateIfAnotherShardStopsInTheSameStep(t *testing.T) {
+	c := newCluster(t, alert.Config{Rules: []alert.Rule{portRule}})
+	calm := newEdgeEpoch(0, 0)
+	c.stepEach(calm, setRevisions(newEdgeEpoch(missing, 0), alert.ShardRevisions{1: 1}), calm)
+	c.backfill(1, setRevisions(newEdgeEpoch(500, missing), alert.ShardRevisions{0: 1}))
+	c.expectLateAlert(1, 1)
+}
+
+// testtail-1: shard 0 deletes the epoch while the shards 1 and 2 are down. They return one after the other.
+func TestExpiredEpochOfAReturningShardIsAnErrorOnlyIfItHasGainedASummary(t *testing.T) {
+	for revision, isExpected := range map[uint64]bool{1: false, 2: true} {
+		c := newCluster(t, alert.Config{Rules: []alert.Rule{portRule}})
+		c.stepEach(epochData{revisions: alert.ShardRevisions{0: 5, 1: 1, 2: 1}}, epochData{})
+		for _, revisions := range []alert.ShardRevisions{{0: 5}, {}, {1: 1}, {1: 1, 2: revision}} {
+			c.backfill(0, epochData{revisions: revisions, err: query.ErrNotFound})
+		}
+		c.stepEach(epochData{})
+		if actual := c.loadState().Evaluations[portRule.Name].Error; strings.Contains(actual, "too late") != isExpected {
+			t.Errorf("with the revision %d on shard 2, the rule's error is %q, expected one: %t", revision, actual, isExpected)
+		}
+	}
+}
+
+// The previous release stores neither the revisions by shard nor the counts of summaries.
+func TestEpochBeforeAnUpgradeIsAnErrorOnlyIfAReturningShardHasGainedASummary(t *testing.T) {
+	for revision, isExpected := range map[uint64]bool{1: false, 2: true} {
+		f := newPullingFleet(t)
+		f.runNewLeader(alert.ShardRevisions{0: 1, 1: 1})
+		data, err := json.Marshal(f.readState())
+		testkit.RequireNoError(t, errors.Join(err, f.StoreAlerts(t.Context(), data, f.version)))
+		f.now = f.now.Add(20 * time.Minute)
+		for _, revisions := range []alert.ShardRevisions{{0: 1, 1: 1}, {0: 1}, {0: 1, 1: revision}} {
+			f.runNewLeader(revisions)
+		}
+		if actual := f.readState().Evaluations["Victim"].Error; strings.Contains(actual, "too late") != isExpected {
+			t.Errorf("with the revision %d on shard 1, the rule's error is %q, expected one: %t", revision, actual, isExpected)
+		}
+	}
+}
+
+// A restored shard can regain its revision with other summaries, which only the count in the rule's scope shows.
+func TestEpochBeyondAPullIsAnErrorIfItsScopeHasGainedASummaryAtTheSameRevision(t *testing.T) {
+	f := newPullingFleet(t)
+	f.runNewLeader(alert.ShardRevisions{0: 1, 1: 1})
+	f.now = f.now.Add(20 * time.Minute)
+	f.runNewLeader(alert.ShardRevisions{0: 1})
+	f.hasLateSummary = true
+	f.runNewLeader(alert.ShardRevisions{0: 1, 1: 1})
+	if actual := f.readState().Evaluations["Victim"].Error; !strings.Contains(actual, "too late") {
+		t.Errorf("the rule's error is %q, expected one about late traffic", actual)
+	}
+}
