@@ -150,3 +150,59 @@ func TestFloodThatArrivesBetweenTwoShardsCutoffsGivesTheRuleAnError(t *testing.T
 	edges[1].connect(1).submitUntil(edges[1].seal(flood, 1200), accepted)
 	waitForState(func(state alert.State) bool { return state.Evaluations[httpsRule.Name].SkippedEpoch == flood })
 }
+
+// testfollow-2: the second shard accepts the flood on time, and the backup does not show when the outage began.
+func TestFloodOnAnotherShardFiresLateIfARestoreEndsTheOutage(t *testing.T) {
+	c := startCluster(t, 30*time.Minute, 1, 1)
+	ctx, node := t.Context(), c.nodes[0]
+	node.enroll("fra-1")
+	edge := node.enroll("ams-1")[0]
+	rule := httpsRule
+	rule.Region = "ams"
+	must(node.client.SetAlerts(ctx, alert.Config{Rules: []alert.Rule{rule}}))
+	submitSummary := func(epoch traffic.Epoch, packetCount int) {
+		c.endEpoch(epoch, midEpoch)
+		edge.connect(1).submitUntil(edge.seal(epoch, packetCount), accepted)
+	}
+	waitForState := func(isExpected func(alert.State) bool) {
+		t.Helper()
+		testkit.WaitUntil(t, func() error {
+			state, err := node.client.Alerts(ctx)
+			if err == nil && !isExpected(state) {
+				err = fmt.Errorf("the evaluations are %+v, and the alerts %+v", state.Evaluations, state.Alerts)
+			}
+			return err
+		})
+	}
+	advanceTo := func(epoch traffic.Epoch) {
+		t.Helper()
+		submitSummary(epoch, 1)
+		waitForState(func(state alert.State) bool { return state.Evaluations[rule.Name].Epoch == epoch })
+	}
+	advanceTo(firstEpoch)
+	restore := node.takeBackup()
+	advanceTo(firstEpoch + 100)
+	advanceTo(firstEpoch + 200)
+	// This flood precedes the outage, so the restore must not fire it. Its error proves that the second shard has been polled.
+	const earlierFlood, flood, lastEpoch = firstEpoch + 12, firstEpoch + 216, firstEpoch + 500
+	edge.connect(1).submitUntil(edge.seal(earlierFlood, 1200), accepted)
+	waitForState(func(state alert.State) bool { return state.Evaluations[rule.Name].SkippedEpoch == earlierFlood })
+	node.stop()
+	submitSummary(flood, 1200)
+	submitSummary(lastEpoch, 1)
+	restore()
+	// Only the second shard's report includes a further minute.
+	waitForState(func(state alert.State) bool { return state.Evaluations[rule.Name].SkippedEpoch > lastEpoch-175 })
+	start := flood.Start().Truncate(time.Minute)
+	testkit.WaitUntil(t, func() error {
+		answer, err := node.client.Query(ctx, query.Request{Dimension: traffic.DstPort, Region: "ams", Start: start, End: start.Add(time.Minute)})
+		if err == nil && answer.Total != 1200 {
+			err = fmt.Errorf("history has %g packets, expected 1200", answer.Total)
+		}
+		return err
+	})
+	advanceTo(lastEpoch + 4)
+	waitForState(func(state alert.State) bool {
+		return len(state.Alerts) == 1 && state.Alerts[0].IsMinuteMean && state.Alerts[0].Since.Equal(start)
+	})
+}

@@ -54,7 +54,7 @@ func (e Evaluation) advanceTo(answer *query.Answer, isRestored bool, now time.Ti
 	}
 	if lastExpired := min(traffic.EpochAt(now)-lateEpochCount, epoch) - 1; e.Epoch != 0 && e.Epoch < lastExpired {
 		e.SkippedEpoch, e.SkippedAt = lastExpired, now
-		// After a restore, e.Epoch is the backup's, and the lost state has notified of later floods. The spools show the real outage.
+		// After a restore, e.Epoch is the backup's, and the lost state has notified of later floods. The shards report the real outage.
 		if !isRestored {
 			e.Scan.addEpochs(e.Epoch+1, lastExpired+minuteEpochCount, now)
 		}
@@ -84,6 +84,15 @@ type LateArrival struct {
 	FirstEpoch traffic.Epoch `json:"first_epoch"`
 	Epoch      traffic.Epoch `json:"epoch"`
 	Time       time.Time     `json:"time"`
+}
+
+// DescribeOutage returns the LateArrival of the summaries that no rule has read from start until now, or zero if their
+// epochs can still be evaluated. It includes a further minute, which may expire before its turn.
+func DescribeOutage(start, now time.Time) LateArrival {
+	if !IsTooLate(traffic.EpochAt(start), now) {
+		return LateArrival{}
+	}
+	return LateArrival{FirstEpoch: traffic.EpochAt(start), Epoch: traffic.EpochAt(now) - lateEpochCount + minuteEpochCount, Time: now}
 }
 
 // Merge returns the LateArrival of the summaries of both.

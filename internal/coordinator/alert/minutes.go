@@ -20,6 +20,8 @@ const (
 	scanEpochCount = traffic.Epoch(25 * time.Hour / traffic.EpochDuration)
 	// scanDelay lets history record the summaries, and separates the attempts on a scope that is unavailable.
 	scanDelay = 30 * time.Second
+	// recordingTimeout is how long a scan is repeated for history to catch up. Some minutes are never recorded.
+	recordingTimeout = time.Hour
 )
 
 // MinuteScan is the epochs whose minutes a rule has yet to evaluate. There are none once NextEpoch exceeds LastEpoch.
@@ -27,10 +29,12 @@ type MinuteScan struct {
 	NextEpoch traffic.Epoch `json:"next_epoch"`
 	LastEpoch traffic.Epoch `json:"last_epoch"`
 	DueAt     time.Time     `json:"due_at,omitzero"`
+	// RecordingDeadline is recordingTimeout after the last of the summaries was stored.
+	RecordingDeadline time.Time `json:"recording_deadline,omitzero"`
 	// LoweredEpoch is when the rule's Above was last lowered. Earlier traffic may have been under the threshold of its time.
 	// It is at least the first epoch for which the state has the rule's alerts, and 0 until this release has evaluated the rule.
 	LoweredEpoch traffic.Epoch `json:"lowered_epoch,omitempty"`
-	// ShardlessEpoch begins the first minute whose answer lacked a shard, or is 0.
+	// ShardlessEpoch begins the first minute whose answer lacked a shard, or its record before RecordingDeadline, or is 0.
 	ShardlessEpoch traffic.Epoch `json:"shardless_epoch,omitempty"`
 	// Arrival is the last one that was added. The shards repeat it until it expires.
 	Arrival LateArrival `json:"arrival,omitzero"`
@@ -50,13 +54,15 @@ func (s *MinuteScan) addEpochs(first, last traffic.Epoch, storedAt time.Time) {
 	if dueAt := storedAt.Add(scanDelay); dueAt.After(s.DueAt) {
 		s.DueAt = dueAt
 	}
+	if deadline := storedAt.Add(recordingTimeout); deadline.After(s.RecordingDeadline) {
+		s.RecordingDeadline = deadline
+	}
 }
 
 // retryShardless repeats a finished scan from ShardlessEpoch. The scan does not wait for a shard, since the others may have a flood.
 func (s *MinuteScan) retryShardless(now time.Time) {
 	if s.ShardlessEpoch != 0 && !s.isPending() {
-		s.addEpochs(s.ShardlessEpoch, s.LastEpoch, now)
-		s.ShardlessEpoch = 0
+		s.NextEpoch, s.DueAt, s.ShardlessEpoch = s.ShardlessEpoch, now.Add(scanDelay), 0
 	}
 }
 
@@ -118,7 +124,8 @@ func (e evaluator) scanNextMinute(ctx context.Context, now time.Time) bool {
 		if errors.Is(err, query.ErrUnavailable) || ctx.Err() != nil {
 			scan.DueAt = now.Add(scanDelay)
 		} else if scan.NextEpoch += minuteEpochCount; err == nil {
-			if candidates.Coverage.LacksShard() {
+			isUnrecorded := slices.ContainsFunc(candidates.Coverage.Missing, func(gap query.Gap) bool { return gap.Reason == traffic.ReasonNotRecorded })
+			if candidates.Coverage.LacksShard() || isUnrecorded && now.Before(scan.RecordingDeadline) {
 				scan.ShardlessEpoch = min(cmp.Or(scan.ShardlessEpoch, candidates.Epoch), candidates.Epoch)
 			}
 			evaluation = evaluation.recordLateSplit(e.rule, candidates, now)

@@ -126,6 +126,23 @@ func TestLateMinuteIsEvaluatedAgainWhenItsShardIsBack(t *testing.T) {
 	}
 }
 
+// History takes minutes to catch up after the restore of an old backup, and never records a region that an edge has since moved into.
+func TestUnrecordedLateMinuteIsEvaluatedAgainForAnHour(t *testing.T) {
+	for minuteCount, expectedFiringCount := range map[int]int{15: 1, 65: 0} {
+		c := startMinuteCluster(t, portRule, newEdgeEpoch(missing))
+		c.passMinutes(60, newEdgeEpoch(0))
+		unrecorded := newEdgeEpoch(missing)
+		unrecorded.missingReason = traffic.ReasonNotRecorded
+		copy(c.epochs[6:], slices.Repeat([]epochData{unrecorded}, 6))
+		c.lateArrival = alert.LateArrival{FirstEpoch: c.firstEpoch + 6, Epoch: c.firstEpoch + 11, Time: time.Now().Add(c.elapsed)}
+		c.passMinutes(minuteCount, newEdgeEpoch(0))
+		copy(c.epochs[6:], slices.Repeat([]epochData{newEdgeEpoch(500)}, 6))
+		if c.passMinutes(3, newEdgeEpoch(0)); len(c.listFiring()) != expectedFiringCount {
+			t.Errorf("with a record after %d minutes the alerts are %+v, expected %d firing", minuteCount, c.loadState().Alerts, expectedFiringCount)
+		}
+	}
+}
+
 func TestLateMinuteHasARateIfNoEdgeCoversAllOfIt(t *testing.T) {
 	c := startMinuteCluster(t, portRule, newEdgeEpoch(missing))
 	c.passMinutes(60, newEdgeEpoch(0))
@@ -165,6 +182,23 @@ func TestRestoreRepeatsNoOldAlertAndEvaluatesSpooledMinutes(t *testing.T) {
 	}
 	if c.deliverSecondMinute(500, 500, 500); len(c.listFiring()) != 1 {
 		t.Errorf("the alerts are %+v after a spooled flood, expected one firing", c.loadState().Alerts)
+	}
+}
+
+// testlate-3. This test shows an open bug, and fails once that is fixed.
+func TestKnownBugRestoreRepeatsAnAlertSinceTheBackup(t *testing.T) {
+	c := newCluster(t, alert.Config{Rules: []alert.Rule{portRule}})
+	calm := newEdgeEpoch(0)
+	c.stepEach(calm)
+	backup := c.data
+	c.stepEach(newEdgeEpoch(500), calm)
+	if alerts := c.loadState().Alerts; len(alerts) != 1 || alerts[0].Resolution != alert.Cleared {
+		t.Fatalf("the alerts are %+v before the restore, expected a cleared one", alerts)
+	}
+	c.data, c.leader = backup, alert.NewManager(c, c)
+	c.leader.IsRestored = func() bool { return true }
+	if c.stepEach(calm); len(c.listFiring()) == 0 {
+		t.Error("the alert has not fired again, so the bug is gone: make this a regression test, and remove its known issue")
 	}
 }
 

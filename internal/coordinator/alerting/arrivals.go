@@ -1,6 +1,7 @@
 package alerting
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -25,6 +26,17 @@ type ruleScope struct {
 	Region, Edge string
 }
 
+func (s ruleScope) containsEdge(edge traffic.Edge) bool {
+	return (s.Region == "" || s.Region == edge.Region) && (s.Edge == "" || s.Edge == edge.Name)
+}
+
+// scopeRequest is an element of the request of ReadLateArrivals.
+type scopeRequest struct {
+	ruleScope
+	// IsRestored asks for the summaries of the first shard's outage too, since a backup's state does not show when that began.
+	IsRestored bool `json:",omitempty"`
+}
+
 // LateArrivals tells the first shard's leader about the summaries that each shard's leader has accepted too late for the rules.
 type LateArrivals struct {
 	member *member.Member
@@ -33,6 +45,11 @@ type LateArrivals struct {
 	// accepted describes this coordinator's own summaries. It was last pruned at prunedAt.
 	accepted map[ruleScope]alert.LateArrival
 	prunedAt time.Time
+	// This coordinator has led its shard in term, and had no call of ReadLateArrivals, from idleSince on.
+	term      uint64
+	idleSince time.Time
+	// outage describes the last such time that was too long for the rules.
+	outage alert.LateArrival
 	// requested has the scopes that the rules have asked for since the last poll, and polled the result of that.
 	requested map[ruleScope]bool
 	polled    map[ruleScope]alert.LateArrival
@@ -68,14 +85,32 @@ func (a *LateArrivals) ReadLateArrivals(_ context.Context, request *peerpb.JSON)
 	if !a.member.IsLeader() {
 		return nil, fmt.Errorf("%w of shard %d", errortype.ErrNotLeader, a.member.Shard)
 	}
-	scopes, err := peer.DecodeJSON[[]ruleScope](request, nil)
-	arrivals := make([]alert.LateArrival, len(scopes))
+	scopes, err := peer.DecodeJSON[[]scopeRequest](request, nil)
+	arrivals, now := make([]alert.LateArrival, len(scopes)), a.member.ReadClock()
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
+	a.observeTerm(now)
+	a.outage, a.idleSince = cmp.Or(alert.DescribeOutage(a.idleSince, now), a.outage), now
+	listOutageEdges := sync.OnceValue(func() []traffic.Edge {
+		current := a.member.Store.State().Catalog
+		return slices.Concat(current.ListEdges(a.member.Shard, a.outage.FirstEpoch), current.ListEdges(a.member.Shard, a.outage.Epoch))
+	})
 	for index, scope := range scopes {
-		arrivals[index] = a.accepted[scope]
+		if accepted := a.accepted[scope.ruleScope]; !accepted.IsExpired(now) {
+			arrivals[index] = accepted
+		}
+		if scope.IsRestored && !a.outage.IsExpired(now) && slices.ContainsFunc(listOutageEdges(), scope.containsEdge) {
+			arrivals[index] = arrivals[index].Merge(a.outage)
+		}
 	}
 	return peer.EncodeJSON(arrivals, err)
+}
+
+// observeTerm resets idleSince in a new term, since the polls may have reached another leader. It needs mutex.
+func (a *LateArrivals) observeTerm(now time.Time) {
+	if leadership, _ := a.member.Node.Leadership(); leadership.Term != a.term {
+		a.term, a.idleSince = leadership.Term, now
+	}
 }
 
 // FindLateArrival implements alert.Manager.FindLateArrival. It returns the result of the last poll, so it never waits for a shard.
@@ -93,8 +128,13 @@ func (a *LateArrivals) PollShards(ctx context.Context) {
 }
 
 func (a *LateArrivals) pollOnce(ctx context.Context) error {
+	var scopes []scopeRequest
+	isRestored, now := a.member.Store.State().IsRosterUnconfirmed(), a.member.ReadClock()
 	a.mutex.Lock()
-	scopes := slices.Collect(maps.Keys(a.requested))
+	a.observeTerm(now)
+	for scope := range a.requested {
+		scopes = append(scopes, scopeRequest{scope, isRestored})
+	}
 	clear(a.requested)
 	a.mutex.Unlock()
 	request, err := peer.EncodeJSON(scopes, nil)
@@ -110,8 +150,8 @@ func (a *LateArrivals) pollOnce(ctx context.Context) error {
 			a.mutex.Lock()
 			defer a.mutex.Unlock()
 			for index, arrival := range arrivals[:min(len(arrivals), len(scopes))] {
-				if !arrival.IsExpired(a.member.ReadClock()) {
-					polled[scopes[index]] = polled[scopes[index]].Merge(arrival)
+				if scope := scopes[index].ruleScope; !arrival.IsExpired(a.member.ReadClock()) {
+					polled[scope] = polled[scope].Merge(arrival)
 				}
 			}
 		})
