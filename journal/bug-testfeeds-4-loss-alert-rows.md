@@ -9,3 +9,5 @@
 **Fix.** All three tables share one note, which names the loss and its edges. Both CSV forms end with `late` and `loss_edges`, and the page's history has the same badge as its rules.
 
 **Test.** `TestEveryFormMarksTheRateOfALossAlert`, `TestHistoryMarksALossAlert` and `loss_alert_reads_as_key_rate.py`.
+
+`TestHistoryMarksALossAlert` was later seen to fail with the badge removed from the history's rows in `alerts.js`, and to pass with it.

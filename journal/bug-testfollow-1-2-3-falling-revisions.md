@@ -12,8 +12,28 @@
 
 **Cost.** By reading, a shard that returns, or one failed reading of its revisions, has up to 180 epochs evaluated again.
 
-**Open.** A spool that arrives just as the other shard stops is still missed until that shard returns, presumably because the loss and the gain cancel within one step. A revision for each shard would be exact, but an answer states only the sum. It was not tried. The script's `--down` is the expected failure.
+## A loss and a gain in one step (testfollow-3), and false errors (testtail-1)
 
-testfollow-2 is the cost of undoing the scan after a restore (testlate-3). If a restore ends an outage of the first shard of over 30 minutes, the other shards accepted their summaries on time, so nothing starts a scan for the rules of their regions. Those rules have an error. `restore_skips_outage_flood.py` is the expected failure.
+**Symptom.** A spool that arrived just as another shard stopped was still missed, since the sum stayed equal. And the tester of the fix above found a regression: with a `retention` of a minute, a shard that returned after 25 s listed epochs that the other had deleted. They looked revised, so every rule said for 10 minutes that traffic was reported too late. After an upgrade, a rule that pulls did so with any retention, since release 2b44958 stores no counts of summaries (a lead, shown only in a Go test).
 
-**testtail-1**, open and untried, is a regression that the tester of this fix found. With a `retention` of a minute, a shard that returns after 25 s still lists epochs that the other has deleted. They look revised, so every rule falsely says for 10 minutes that traffic was reported too late. It did not show with the default retention. The fix stays, because a missed alert without an error is worse. The tester suggests keeping each epoch's highest evaluated sum too, and giving the error only above it. `flapping_shard_alerts.py` is the expected failure.
+**Fix.** The state also has each shard's revision as of the epoch's last evaluation, and keeps that of an absent shard. An epoch is revised if a reachable shard has another one. A revised epoch is evaluated whatever the sum is, and an expired epoch gives the error only if it is revised. A rule that pulls goes by its own counts where it has them, because a restored shard can regain its revision with other summaries.
+
+**Rejected on paper.** The tester's highest evaluated sum as the limit for the error: after a restore or a deletion, real gains stay below it, as in testfollow-1. Replacing the sums altogether: an answer that lacks a shard states only its sum, and the previous release reads them.
+
+**Tests.** `TestFloodIsNotifiedLateIfAnotherShardStopsInTheSameStep`, `TestExpiredEpochOfAReturningShardIsAnErrorOnlyIfItHasGainedASummary`, `TestEpochBeforeAnUpgradeIsAnErrorOnlyIfAReturningShardHasGainedASummary`, `TestEpochBeyondAPullIsAnErrorIfItsScopeHasGainedASummaryAtTheSameRevision`, `spooled_flood_after_shard_restore.py --down` and `flapping_shard_alerts.py`.
+
+**Cost.** By calculation, the state grows by about 3 kB, and 2 kB for each shard. If a shard is unreachable in the first step after an upgrade, its earlier revisions are unknown, so its return can still give a rule that pulls the error.
+
+## A restore that ends a long outage (testfollow-2)
+
+**Symptom.** If a restore ended an outage of the first shard of over 30 minutes, a flood on another shard fired no rule of its region. The rule had an error.
+
+**Cause.** A backup does not show when the outage began, so the gap since it starts no scan (testlate-3). The other shards had accepted their summaries on time, and reported no late arrival.
+
+**Fix.** The first shard's leader polls each shard's leader every 2 s, so that one knows the outage: it is the time without a poll, within its own term. Until the restore is confirmed, it reports a time of over 30 minutes as a late arrival for the scopes of its edges.
+
+**Rejected on paper.** The tester suggested scanning the fleet's late arrivals for every rule. One idle edge's backlog would then repeat the lost alerts of all regions, and a first shard without edges would start no scan.
+
+**Tests.** `TestFloodOnAnotherShardFiresLateIfARestoreEndsTheOutage` and `restore_skips_outage_flood.py`. My first version of the test moved the clock before the second shard's leader had noted its term.
+
+**What remains.** That time is in memory. If the other shard changes its leader during the outage, the minutes before are not evaluated, and the rule has only the error (`TestKnownBugRestoreSkipsTheOutageBeforeAnotherShardsNewTerm`). Replicating it would cost a write every few seconds on each shard, and a new command.

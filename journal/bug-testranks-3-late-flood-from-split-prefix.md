@@ -6,3 +6,5 @@
 - **Fix:** the evaluation keeps the epoch, and the rule has the error for 10 minutes, as long as a late alert fires. The same holds for a minute of history, whose `max_omitted_estimate` is now scaled to the mean as its rows are.
 - **Tests:** `TestLateFloodFromASplitPrefixGivesItsRuleAnError`, and `test/finds/queries/late_split_flood_has_no_error.py`.
 - **Cost:** two fields in a rule's evaluation, `split_epoch` and `split_at`.
+
+**Lead, not reproduced.** A summary that arrives between the two rankings of a derived rule can give this error without a split prefix, if it brings a new key over the threshold. That key then fires in the next step. Skipping the second ranking's keys without a split loss was rejected on paper: it has only one further row, so a key that does own a split prefix could lose its error.

@@ -153,6 +153,21 @@ func TestFloodThatArrivesBetweenTwoShardsCutoffsGivesTheRuleAnError(t *testing.T
 
 // testfollow-2: the second shard accepts the flood on time, and the backup does not show when the outage began.
 func TestFloodOnAnotherShardFiresLateIfARestoreEndsTheOutage(t *testing.T) {
+	if !checkOutageFloodFires(t, false) {
+		t.Error("the late alert does not begin with the flood in the outage")
+	}
+}
+
+// testfollow-2. This test shows an open bug, and fails once that is fixed.
+func TestKnownBugRestoreSkipsTheOutageBeforeAnotherShardsNewTerm(t *testing.T) {
+	if checkOutageFloodFires(t, true) {
+		t.Error("the flood has fired, so the bug is gone: make this a regression test, and remove its known issue")
+	}
+}
+
+// checkOutageFloodFires reports whether the only late alert after a restore begins with a flood of the outage.
+// If restartsSecondShard is set, a spooled flood follows that one, so that some alert fires.
+func checkOutageFloodFires(t *testing.T, restartsSecondShard bool) (hasFired bool) {
 	c := startCluster(t, 30*time.Minute, 1, 1)
 	ctx, node := t.Context(), c.nodes[0]
 	node.enroll("fra-1")
@@ -190,10 +205,20 @@ func TestFloodOnAnotherShardFiresLateIfARestoreEndsTheOutage(t *testing.T) {
 	node.stop()
 	submitSummary(flood, 1200)
 	submitSummary(lastEpoch, 1)
+	if restartsSecondShard {
+		c.nodes[1].stop()
+		c.nodes[1].start()
+	}
 	restore()
-	// Only the second shard's report includes a further minute.
-	waitForState(func(state alert.State) bool { return state.Evaluations[rule.Name].SkippedEpoch > lastEpoch-175 })
-	start := flood.Start().Truncate(time.Minute)
+	lastFlood := flood
+	if restartsSecondShard {
+		lastFlood += 12
+		edge.connect(1).submitUntil(edge.seal(lastFlood, 1200), accepted)
+	} else {
+		// Only the second shard's report includes a further minute.
+		waitForState(func(state alert.State) bool { return state.Evaluations[rule.Name].SkippedEpoch > lastEpoch-175 })
+	}
+	start := lastFlood.Start().Truncate(time.Minute)
 	testkit.WaitUntil(t, func() error {
 		answer, err := node.client.Query(ctx, query.Request{Dimension: traffic.DstPort, Region: "ams", Start: start, End: start.Add(time.Minute)})
 		if err == nil && answer.Total != 1200 {
@@ -203,6 +228,9 @@ func TestFloodOnAnotherShardFiresLateIfARestoreEndsTheOutage(t *testing.T) {
 	})
 	advanceTo(lastEpoch + 4)
 	waitForState(func(state alert.State) bool {
-		return len(state.Alerts) == 1 && state.Alerts[0].IsMinuteMean && state.Alerts[0].Since.Equal(start)
+		hasAlert := len(state.Alerts) == 1 && state.Alerts[0].IsMinuteMean
+		hasFired = hasAlert && state.Alerts[0].Since.Equal(flood.Start().Truncate(time.Minute))
+		return hasAlert
 	})
+	return hasFired
 }
