@@ -1399,6 +1399,7 @@ components:
         delivery_error: {type: string}
         runs: {type: object, additionalProperties: {type: object, additionalProperties: {type: array, items: {type: object, required: [first, last], properties: {first: {type: integer}, last: {type: integer}}}}}, description: "For each rule with `for` and each key, the `first` and `last` of the recent consecutive epochs past the threshold."}
         revisions: {type: object, additionalProperties: {type: integer}, description: The revision of each recent epoch when the rules last evaluated it.}
+        shard_revisions: {type: object, additionalProperties: {type: object, additionalProperties: {type: integer}}, description: "The same by shard. It is stored, and not returned."}
     FiringReport:
       description: The rules are only a comment unless the verdict is `attack`.
       allOf: [{$ref: "#/components/schemas/Alert"}]
@@ -1481,6 +1482,7 @@ components:
         first_shardless_epoch: {$ref: "#/components/schemas/Epoch", description: The first of the consecutive epochs up to `epoch` whose answers lacked a shard.}
         seen_summaries: {$ref: "#/components/schemas/EpochCounts"}
         evaluated_summaries: {$ref: "#/components/schemas/EpochCounts"}
+        first_counted_epoch: {type: integer, description: "The first epoch that this release has evaluated. It is stored, and not returned."}
         scan:
           description: The epochs whose minutes the rule has yet to evaluate. It is stored, and not returned.
           type: object
@@ -1491,6 +1493,7 @@ components:
             lowered_epoch: {type: integer}
             shardless_epoch: {type: integer}
             due_at: {$ref: "#/components/schemas/Time"}
+            recording_deadline: {$ref: "#/components/schemas/Time"}
             arrival: {type: object, required: [first_epoch, epoch, time], properties: {first_epoch: {type: integer}, epoch: {type: integer}, time: {$ref: "#/components/schemas/Time"}}}
     EpochCounts:
       description: The summaries that a rule has seen in each epoch, from `last_epoch` backwards. It is stored, and not returned.
