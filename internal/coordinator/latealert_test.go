@@ -8,9 +8,11 @@ import (
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/coordinator/alert"
+	"github.com/rivermark/sketchmon/internal/coordinator/peer"
 	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/testkit"
 	"github.com/rivermark/sketchmon/internal/traffic"
+	"github.com/rivermark/sketchmon/proto/peerpb"
 )
 
 // K32: such a summary was not evaluated, and no rule said so.
@@ -233,4 +235,49 @@ func checkOutageFloodFires(t *testing.T, restartsSecondShard bool) (hasFired boo
 		return hasAlert
 	})
 	return hasFired
+}
+
+// testbook-1: a follower that lagged answered at once, and so hid its shard's late summaries.
+func TestOnlyTheLeaderListsRevisions(t *testing.T) {
+	c := startCluster(t, 0, 3)
+	pool := c.nodes[0].dialPeers()
+	testkit.WaitUntil(t, func() error {
+		leader := c.findLeader(0)
+		for _, node := range c.nodes {
+			_, err := peer.NewClient(pool.NewTransport(node.config.Peer.Listen)).ReadRevisions(t.Context(), &peerpb.EpochRange{})
+			if (err == nil) != (node == leader) {
+				return fmt.Errorf("%s returned the error %w, and the leader is %s", node.config.Name, err, leader.config.Name)
+			}
+		}
+		return nil
+	})
+}
+
+// testbook-3: the arrival is older than lateAlertDuration at the first poll, and the outage is too short to start a scan.
+func TestSummaryThatIsTooLateInAnOutageGivesTheRuleAnError(t *testing.T) {
+	c := startCluster(t, time.Hour, 1, 1)
+	ctx, node := t.Context(), c.nodes[0]
+	node.enroll("fra-1")
+	edge := node.enroll("ams-1")[0]
+	must(node.client.SetAlerts(ctx, alert.Config{Rules: []alert.Rule{httpsRule}}))
+	waitForEvaluation := func(epoch, skippedEpoch traffic.Epoch) {
+		t.Helper()
+		testkit.WaitUntil(t, func() error {
+			state, err := node.client.Alerts(ctx)
+			if actual := state.Evaluations[httpsRule.Name]; err == nil && (actual.Epoch != epoch || actual.SkippedEpoch != skippedEpoch) {
+				err = fmt.Errorf("the evaluation is %+v, expected epoch %d and the skipped epoch %d", actual, epoch, skippedEpoch)
+			}
+			return err
+		})
+	}
+	for epoch := firstEpoch; epoch <= firstEpoch+200; epoch += 100 {
+		c.endEpoch(epoch, midEpoch)
+		edge.connect(1).submitUntil(edge.seal(epoch, 1), accepted)
+		waitForEvaluation(epoch, 0)
+	}
+	node.stop()
+	edge.connect(1).submitUntil(edge.seal(firstEpoch+1, 1), accepted)
+	c.endEpoch(firstEpoch+272, midEpoch)
+	node.start()
+	waitForEvaluation(firstEpoch+272, firstEpoch+1)
 }

@@ -195,19 +195,21 @@ func (s *State) evaluateNextLate(ctx context.Context, evaluators []evaluator, re
 	}
 	listed := revisions[revised]
 	evaluated, isRevised := listed.sumRevisions(), s.isRevised(revised, listed)
+	attempt := attempts.findAttempt(revised, listed.sumRevisions())
+	isLastPull := attempt.incompleteCount == len(pullRetryDelays)
 	var errs error
 	for _, e := range evaluators {
 		if first := s.Evaluations[e.rule.Name].FirstEpoch; first != 0 && first <= revised {
-			revision, err := e.evaluateLateEpoch(ctx, revised, isRevised, now)
+			revision, err := e.evaluateLateEpoch(ctx, revised, isRevised, isLastPull, now)
 			evaluated, errs = min(evaluated, revision), errors.Join(errs, err)
 		}
 	}
-	attempt, isPending := attempts.findAttempt(revised, listed.sumRevisions()), errors.Is(errs, errPullPending)
+	isPending := errors.Is(errs, errPullPending)
 	// After its first attempt, an epoch keeps its turn until its pulls have ended.
 	if minCount == 0 || !isPending {
 		attempt.count++
 	}
-	if !isPending && errors.Is(errs, errPullIncomplete) && attempt.incompleteCount < len(pullRetryDelays) {
+	if !isPending && errors.Is(errs, errPullIncomplete) && !isLastPull {
 		evaluated, attempt.retryAt = 0, now.Add(pullRetryDelays[attempt.incompleteCount])
 		attempt.incompleteCount++
 	}
@@ -218,7 +220,7 @@ func (s *State) evaluateNextLate(ctx context.Context, evaluators []evaluator, re
 
 // evaluateLateEpoch returns the highest revision for which another attempt would give the same result, and the error of its query.
 // isRevised is false if a shard has only returned, with the revision that was evaluated.
-func (e evaluator) evaluateLateEpoch(ctx context.Context, epoch traffic.Epoch, isRevised bool, now time.Time) (uint64, error) {
+func (e evaluator) evaluateLateEpoch(ctx context.Context, epoch traffic.Epoch, isRevised, isLastPull bool, now time.Time) (uint64, error) {
 	candidates, err := e.findCandidates(ctx, &epoch)
 	if errors.Is(err, query.ErrUnavailable) || ctx.Err() != nil {
 		return 0, err
@@ -236,6 +238,11 @@ func (e evaluator) evaluateLateEpoch(ctx context.Context, epoch traffic.Epoch, i
 			e.state.Evaluations[e.rule.Name] = evaluation
 		}
 		return math.MaxUint64, err
+	}
+	if isRevised && e.mayLackFlood(ctx, candidates, isLastPull) {
+		evaluation := e.state.Evaluations[e.rule.Name]
+		evaluation.SkippedEpoch, evaluation.SkippedAt = max(evaluation.SkippedEpoch, epoch), now
+		e.state.Evaluations[e.rule.Name] = evaluation
 	}
 	e.recordSummaries(candidates)
 	if loss := e.describeLoss(candidates); !e.rule.IsBelow() && loss.Upper > loss.Above {

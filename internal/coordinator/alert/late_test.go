@@ -280,12 +280,15 @@ func (f *pullingFleet) Query(ctx context.Context, request query.Request) (*query
 
 // runNewLeader takes the steps of one epoch, while lateEpoch has revisions.
 func (f *pullingFleet) runNewLeader(revisions alert.ShardRevisions) {
-	manager := alert.NewManager(f, f.cluster)
+	f.runLeader(alert.NewManager(f, f.cluster), revisions, int(traffic.EpochDuration/alert.StepInterval))
+}
+
+func (f *pullingFleet) runLeader(manager *alert.Manager, revisions alert.ShardRevisions, stepCount int) {
 	manager.Cluster = f
 	manager.ListRevisions = func(context.Context, traffic.Epoch, traffic.Epoch) map[traffic.Epoch]alert.ShardRevisions {
 		return map[traffic.Epoch]alert.ShardRevisions{f.lateEpoch: revisions}
 	}
-	for range traffic.EpochDuration / alert.StepInterval {
+	for range stepCount {
 		testkit.RequireNoError(f, errors.Join(manager.Step(f.Context(), f.now), manager.RunPull(f.Context())))
 		f.now = f.now.Add(alert.StepInterval)
 	}

@@ -198,6 +198,7 @@ func (m *Manager) Step(ctx context.Context, now time.Time) error {
 	})
 	var queriesErr error
 	evaluate := func(state *State) {
+		m.updateUnsent(state, now)
 		m.applyDelivery(state, now)
 		if queriesErr = m.updateQueries(state, now); queriesErr != nil {
 			return
@@ -250,7 +251,7 @@ func (m *Manager) evaluateRules(ctx context.Context, state *State, pushed stepQu
 		querier := ruleQuerier{m, pushed, rule, index, now, 0}
 		renewing := querier
 		renewing.generation = int64(traffic.EpochAt(now) / pullRenewalEpochCount)
-		evaluators[index] = evaluator{state, querier, renewing, m.History, querier.isInterrupted, rule, querier.isPulling(), isRestored}
+		evaluators[index] = evaluator{state, querier, renewing, m.History, querier.isInterrupted, querier.readEdgeTotal, rule, querier.isPulling(), isRestored}
 		epoch, err := evaluators[index].evaluateRule(ctx, now)
 		evaluatedCounts[epoch]++
 		if m.FindLateArrival != nil {

@@ -130,7 +130,6 @@ func (m *Manager) loadInherited(ctx context.Context) {
 
 // applyDelivery copies the outcomes of the last deliveries to state, and drops the resolved alerts that need no further one.
 func (n *notifier) applyDelivery(state *State, now time.Time) {
-	n.updateUnsent(state, now)
 	var errs []error
 	oldest := state
 	for index, address := range state.Alertmanagers {

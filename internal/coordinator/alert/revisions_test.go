@@ -1,6 +1,7 @@
 package alert_test
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"strings"
@@ -8,8 +9,10 @@ import (
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/coordinator/alert"
+	"github.com/rivermark/sketchmon/internal/stats/pull"
 	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/testkit"
+	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
 func setRevisions(data epochData, revisions alert.ShardRevisions) epochData {
@@ -68,5 +71,41 @@ func TestEpochBeyondAPullIsAnErrorIfItsScopeHasGainedASummaryAtTheSameRevision(t
 	f.runNewLeader(alert.ShardRevisions{0: 1, 1: 1})
 	if actual := f.readState().Evaluations["Victim"].Error; !strings.Contains(actual, "too late") {
 		t.Errorf("the rule's error is %q, expected one about late traffic", actual)
+	}
+}
+
+// samplelessFleet gives the late edge a gap with reason in each pull, and the pushed total of rate.
+type samplelessFleet struct {
+	*pullingFleet
+	reason traffic.Reason
+	rate   float64
+}
+
+func (f samplelessFleet) Query(ctx context.Context, request query.Request) (*query.Answer, error) {
+	answer, err := f.pullingFleet.Query(ctx, request)
+	switch {
+	case err != nil || !f.hasLateSummary || answer.Epoch != f.lateEpoch:
+	case len(request.Filters) > 0:
+		answer.Results, answer.Partial = nil, true
+		answer.Coverage = query.Coverage{CoveredCount: 3, CoveredIDs: "1-3", Missing: []query.Gap{{Edge: "4", Reason: f.reason}}}
+	case request.Edge == "4":
+		answer.Total = f.rate * traffic.EpochDuration.Seconds()
+	}
+	return answer, err
+}
+
+// testbook-2: the edge has restarted or left after it delivered its spool.
+func TestLateEdgeWithoutSamplesIsAnErrorOnlyIfItsTotalCouldFireTheRule(t *testing.T) {
+	for reason, stepCount := range map[traffic.Reason]int{pull.ReasonNotRetained: 10, pull.ReasonUnreachable: 13 * 60} {
+		for _, factor := range []float64{0.5, 2} {
+			f := newPullingFleet(t)
+			f.runNewLeader(alert.ShardRevisions{0: 1})
+			f.hasLateSummary = true
+			manager := alert.NewManager(samplelessFleet{f, reason, factor * fleetThreshold}, f.cluster)
+			f.runLeader(manager, alert.ShardRevisions{0: 2}, stepCount)
+			if actual := f.readState().Evaluations["Victim"].Error; strings.Contains(actual, "too late") != (factor > 1) {
+				t.Errorf("with the reason %s and %g times the threshold, the rule's error is %q", reason, factor, actual)
+			}
+		}
 	}
 }

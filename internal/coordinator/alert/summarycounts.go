@@ -1,14 +1,19 @@
 package alert
 
 import (
+	"context"
 	"slices"
 
+	"github.com/rivermark/sketchmon/internal/stats/pull"
 	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
 // This file records how many summaries a rule that pulls has seen in each epoch. A pull cannot
 // be repeated with the same result, so only that shows whether the scope has gained or lost one.
+
+// maxEdgeTotalCount limits the queries of mayLackFlood, for which a step waits.
+const maxEdgeTotalCount = 4
 
 // absentReasons mark an edge whose summary an answer does not have.
 var absentReasons = []traffic.Reason{traffic.ReasonNoSummary, traffic.ReasonShardUnreachable, traffic.ReasonShardRefused, traffic.ReasonNotRetained}
@@ -67,6 +72,35 @@ func (e evaluator) recordSummaries(answer *query.Answer) {
 		evaluation.EvaluatedSummaries = evaluation.EvaluatedSummaries.raiseCount(answer.Epoch, count)
 	}
 	e.state.Evaluations[e.rule.Name] = evaluation
+}
+
+// mayLackFlood reports whether a late answer has new summaries, and lacks the samples of edges whose pushed totals could put a
+// key over the threshold. An edge that has not answered counts only if isLastPull. It must be called before recordSummaries.
+func (e evaluator) mayLackFlood(ctx context.Context, answer *query.Answer, isLastPull bool) bool {
+	gaps := slices.DeleteFunc(slices.Clone(answer.Coverage.Missing), func(gap query.Gap) bool {
+		return gap.Reason != pull.ReasonNotRetained && (!isLastPull || !pull.IsTransient(gap.Reason))
+	})
+	if len(gaps) == 0 || e.rule.IsBelow() || countSummaries(answer) <= e.state.Evaluations[e.rule.Name].EvaluatedSummaries.findCount(answer.Epoch) {
+		return false
+	}
+	var count float64
+	for _, result := range answer.Results {
+		if e.rule.convertToRate(result.Lower) <= e.rule.Above {
+			count = max(count, result.Lower)
+		} else if e.rule.Key != "" {
+			return false
+		}
+	}
+	if len(gaps) > maxEdgeTotalCount {
+		return true
+	}
+	for _, gap := range gaps {
+		total, err := e.readEdgeTotal(ctx, gap.Edge, answer.Epoch)
+		if count += total; err != nil || e.rule.convertToRate(count) > e.rule.Above {
+			return true
+		}
+	}
+	return false
 }
 
 // expiredPullError is the error of a pull of an epoch that is stored, with summaryCount summaries in the scope, and out of reach.

@@ -111,6 +111,21 @@ func readsCustomers(request query.Request) bool {
 	return request.Dimension.HasCustomer() || request.Filters[traffic.Customer] != ""
 }
 
+// readEdgeTotal implements evaluator.readEdgeTotal.
+func (q ruleQuerier) readEdgeTotal(ctx context.Context, edge string, epoch traffic.Epoch) (float64, error) {
+	request := q.rule.newRequest(nil)
+	edgeRequest := query.Request{Epoch: &epoch, Direction: request.Direction, Edge: edge}
+	if cluster := q.manager.Cluster; cluster != nil {
+		edgeRequest = newCoverageRequest(edgeRequest, cluster.ReadCatalog().Schema(epoch).SketchSchema())
+	}
+	edgeRequest.Measure = request.Measure
+	answer, err := q.pushed.Query(ctx, edgeRequest)
+	if err != nil {
+		return 0, err
+	}
+	return answer.Total, nil
+}
+
 // isPulling implements evaluator.isPulling.
 func (q ruleQuerier) isPulling() bool {
 	request, cluster := q.rule.newRequest(nil), q.manager.Cluster

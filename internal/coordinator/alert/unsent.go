@@ -54,12 +54,12 @@ func (n *notifier) collectSent() map[firingVersion]bool {
 }
 
 // updateUnsent removes the firings that were delivered or have ended from state.UnsentIDs, and repeats the latter.
-func (n *notifier) updateUnsent(state *State, now time.Time) {
+func (m *Manager) updateUnsent(state *State, now time.Time) {
 	wasUnsent := state.UnsentIDs
 	if state.UnsentIDs = nil; len(wasUnsent) == 0 {
 		return
 	}
-	isSent := n.collectSent()
+	isSent := m.collectSent()
 	var ended []Alert
 	for position, alert := range state.Alerts {
 		switch version := alert.buildFiringVersion(); {
@@ -67,15 +67,22 @@ func (n *notifier) updateUnsent(state *State, now time.Time) {
 		case isSent[version] && alert.IsLate() && alert.IsFiring():
 			state.Alerts[position].NoticedAt = now
 		case isSent[version]:
-		case alert.IsFiring():
+		case alert.IsFiring(), m.isAwaitingRecord(version.id):
 			state.markUnsent(alert)
 		case !alert.IsLate() && alert.Resolution != RuleChanged && alert.Resolution != Displaced:
 			ended = append(ended, alert)
 		}
 	}
 	for _, alert := range ended {
-		n.repeatFiring(state, alert, now)
+		m.repeatFiring(state, alert, now)
 	}
+}
+
+// isAwaitingRecord reports whether a new leader has yet to try to load the rates at which the firing with id has fired.
+func (m *Manager) isAwaitingRecord(id string) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.History != nil && m.firings[id] != nil && m.firings[id].isInherited
 }
 
 // repeatFiring fires a late alert with the rates at which ended has fired.

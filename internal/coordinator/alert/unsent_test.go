@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/rivermark/sketchmon/internal/api/apitest"
 	"github.com/rivermark/sketchmon/internal/coordinator/alert"
 	"github.com/rivermark/sketchmon/internal/testkit"
 )
@@ -112,5 +113,25 @@ func TestLateAlertThatIsRenewedInAnOutageAwaitsItsDelivery(t *testing.T) {
 	c.stepEach(newEdgeEpoch(0))
 	if c.expectLateAlert(0, 1); readActiveCount() != 1 {
 		t.Errorf("%d alerts are active, expected 1", readActiveCount())
+	}
+}
+
+// testbook-4: the leader changes between the step that clears the alert and the one that repeats it.
+func TestNewLeaderRepeatsAnUnsentAlertWithTheRateAtWhichItFired(t *testing.T) {
+	var isDown atomic.Bool
+	address, _ := startReceiver(t, &isDown)
+	c, history := newCluster(t, alert.Config{Rules: []alert.Rule{portRule}, Alertmanagers: []string{address}}), new(apitest.History)
+	c.leader = alert.NewManager(c, c)
+	c.leader.History = history
+	isDown.Store(true)
+	c.stepInOutage(newEdgeEpoch(500))
+	testkit.RequireNoError(t, c.leader.RecordFirings(t.Context()))
+	c.epochs = append(c.epochs, newEdgeEpoch(5))
+	testkit.RequireNoError(t, c.leader.Step(t.Context(), time.Now()))
+	c.leader = alert.NewManager(c, c)
+	c.leader.History = history
+	c.stepInOutage(newEdgeEpoch(5))
+	if alerts := c.loadState().Alerts; !slices.ContainsFunc(alerts, func(late alert.Alert) bool { return late.IsLate() && late.IsFiring() && late.Lower == 500 }) {
+		t.Errorf("the alerts are %+v, expected a late one with the flood's rate", alerts)
 	}
 }

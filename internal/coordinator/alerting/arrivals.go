@@ -17,8 +17,13 @@ import (
 	"github.com/rivermark/sketchmon/proto/peerpb"
 )
 
-// arrivalPollInterval is also the timeout of a poll.
-const arrivalPollInterval = 2 * time.Second
+const (
+	// arrivalPollInterval is also the timeout of a poll.
+	arrivalPollInterval = 2 * time.Second
+	// An arrival that has waited maxPollDelay for its first poll takes the time of that, so that it does not expire unread.
+	// Without a poll it is kept for unpolledRetention, since history is scanned no further back.
+	maxPollDelay, unpolledRetention = 5 * time.Minute, 25 * time.Hour
+)
 
 // ruleScope is the edges and the direction of a rule. At most one of Region and Edge is set.
 type ruleScope struct {
@@ -45,6 +50,8 @@ type LateArrivals struct {
 	// accepted describes this coordinator's own summaries. It was last pruned at prunedAt.
 	accepted map[ruleScope]alert.LateArrival
 	prunedAt time.Time
+	// unpolled has the scopes of accepted that have changed since the last call of ReadLateArrivals.
+	unpolled map[ruleScope]bool
 	// This coordinator has led its shard in term, and had no call of ReadLateArrivals, from idleSince on.
 	term      uint64
 	idleSince time.Time
@@ -57,7 +64,7 @@ type LateArrivals struct {
 
 // NewLateArrivals returns the handler of self.
 func NewLateArrivals(self *member.Member) *LateArrivals {
-	return &LateArrivals{member: self, accepted: map[ruleScope]alert.LateArrival{}, requested: map[ruleScope]bool{}}
+	return &LateArrivals{member: self, accepted: map[ruleScope]alert.LateArrival{}, unpolled: map[ruleScope]bool{}, requested: map[ruleScope]bool{}}
 }
 
 // ObserveAccepted implements ingest.Config.ObserveAccepted.
@@ -72,11 +79,15 @@ func (a *LateArrivals) ObserveAccepted(id traffic.EdgeID, direction traffic.Dire
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if now.Sub(a.prunedAt).Abs() >= time.Minute {
-		maps.DeleteFunc(a.accepted, func(_ ruleScope, arrival alert.LateArrival) bool { return arrival.IsExpired(now) })
+		maps.DeleteFunc(a.unpolled, func(scope ruleScope, _ bool) bool { return now.Sub(a.accepted[scope].Time) >= unpolledRetention })
+		maps.DeleteFunc(a.accepted, func(scope ruleScope, arrival alert.LateArrival) bool {
+			return arrival.IsExpired(now) && !a.unpolled[scope]
+		})
 		a.prunedAt = now
 	}
 	for _, scope := range []ruleScope{{direction, "", ""}, {direction, edge.Region, ""}, {direction, "", edge.Name}} {
 		a.accepted[scope] = a.accepted[scope].Merge(alert.LateArrival{FirstEpoch: epoch, Epoch: epoch, Time: now})
+		a.unpolled[scope] = true
 	}
 }
 
@@ -91,6 +102,12 @@ func (a *LateArrivals) ReadLateArrivals(_ context.Context, request *peerpb.JSON)
 	defer a.mutex.Unlock()
 	a.observeTerm(now)
 	a.outage, a.idleSince = cmp.Or(alert.DescribeOutage(a.idleSince, now), a.outage), now
+	for scope := range a.unpolled {
+		if now.Sub(a.accepted[scope].Time) >= maxPollDelay {
+			a.accepted[scope] = a.accepted[scope].Merge(alert.LateArrival{Time: now})
+		}
+	}
+	clear(a.unpolled)
 	listOutageEdges := sync.OnceValue(func() []traffic.Edge {
 		current := a.member.Store.State().Catalog
 		return slices.Concat(current.ListEdges(a.member.Shard, a.outage.FirstEpoch), current.ListEdges(a.member.Shard, a.outage.Epoch))

@@ -2,10 +2,12 @@ package alerting
 
 import (
 	"context"
+	"fmt"
 	"sync"
 
 	"github.com/rivermark/sketchmon/internal/coordinator/alert"
 	"github.com/rivermark/sketchmon/internal/coordinator/peer"
+	"github.com/rivermark/sketchmon/internal/errortype"
 	"github.com/rivermark/sketchmon/internal/traffic"
 	"github.com/rivermark/sketchmon/proto/peerpb"
 )
@@ -35,9 +37,12 @@ func (s *Store) ListRevisions(ctx context.Context, first, last traffic.Epoch) ma
 	return listed
 }
 
-// ReadRevisions implements peerpb.CoordinatorServer. It needs no quorum, since a revision that
-// is too low only causes another evaluation.
+// ReadRevisions implements peerpb.CoordinatorServer. Only the leader serves it: a follower that lags would hide
+// the late summaries, and a barrier on a slow link could take longer than revisionsTimeout.
 func (s *Store) ReadRevisions(_ context.Context, request *peerpb.EpochRange) (*peerpb.JSON, error) {
+	if !s.member.IsLeader() {
+		return nil, fmt.Errorf("%w of shard %d", errortype.ErrNotLeader, s.member.Shard)
+	}
 	state := s.member.Store.State()
 	revisions := map[traffic.Epoch]uint64{}
 	for _, epoch := range state.StoredEpochs() {
