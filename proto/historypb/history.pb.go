@@ -163,9 +163,11 @@ type Marker struct {
 	DimensionMask uint32   `protobuf:"varint,2,opt,name=dimension_mask,json=dimensionMask,proto3" json:"dimension_mask,omitempty"`
 	Regions       []string `protobuf:"bytes,3,rep,name=regions,proto3" json:"regions,omitempty"`
 	// In ascending order. Epochs that an earlier version recorded are in no run.
-	Runs          []*EpochRun `protobuf:"bytes,4,rep,name=runs,proto3" json:"runs,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Runs []*EpochRun `protobuf:"bytes,4,rep,name=runs,proto3" json:"runs,omitempty"`
+	// Replaces revision for an epoch that is recorded provisionally, at or after Index.next_epoch.
+	ProvisionalRevision uint64 `protobuf:"varint,5,opt,name=provisional_revision,json=provisionalRevision,proto3" json:"provisional_revision,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Marker) Reset() {
@@ -224,6 +226,13 @@ func (x *Marker) GetRuns() []*EpochRun {
 		return x.Runs
 	}
 	return nil
+}
+
+func (x *Marker) GetProvisionalRevision() uint64 {
+	if x != nil {
+		return x.ProvisionalRevision
+	}
+	return 0
 }
 
 // EpochRun is consecutive epochs whose tables were summed under one configuration.
@@ -783,12 +792,13 @@ const file_historypb_history_proto_rawDesc = "" +
 	"\x06Period\x12\x14\n" +
 	"\x05level\x18\x01 \x01(\rR\x05level\x12\x1f\n" +
 	"\vfirst_epoch\x18\x02 \x01(\x03R\n" +
-	"firstEpoch\"\x99\x01\n" +
+	"firstEpoch\"\xcc\x01\n" +
 	"\x06Marker\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12%\n" +
 	"\x0edimension_mask\x18\x02 \x01(\rR\rdimensionMask\x12\x18\n" +
 	"\aregions\x18\x03 \x03(\tR\aregions\x122\n" +
-	"\x04runs\x18\x04 \x03(\v2\x1e.sketchmon.history.v1.EpochRunR\x04runs\"\xc6\x01\n" +
+	"\x04runs\x18\x04 \x03(\v2\x1e.sketchmon.history.v1.EpochRunR\x04runs\x121\n" +
+	"\x14provisional_revision\x18\x05 \x01(\x04R\x13provisionalRevision\"\xc6\x01\n" +
 	"\bEpochRun\x12\x1f\n" +
 	"\vfirst_epoch\x18\x01 \x01(\x03R\n" +
 	"firstEpoch\x12\x1d\n" +

@@ -97,57 +97,42 @@ func (r *Reader) partitionRange(ctx context.Context, s *Snapshot) error {
 		first = end - maxLiveEpochCount
 		next = first
 	}
-	skipUntil := func(gapEnd traffic.Epoch, reason traffic.Reason) {
-		if epoch < gapEnd {
-			s.gaps = append(s.gaps, rangeGap{r.LoadRoster(Range{epoch, gapEnd - 1}), reason})
-			epoch = gapEnd
-		}
+	skipUntil := func(gapEnd traffic.Epoch) {
+		r.addGap(s, Range{epoch, gapEnd - 1}, traffic.ReasonNotRecorded)
+		epoch = max(epoch, gapEnd)
 	}
-	if s.staleEpochs, err = r.Stored.findStaleEpochs(s.db, Range{max(first, epoch), min(next, end) - 1}); err != nil {
+	if s.staleEpochs, err = r.Stored.findStaleEpochs(s.db, Range{max(first, epoch), end - 1}); err != nil {
 		return err
 	}
-	skipUntil(min(first, end), traffic.ReasonNotRecorded)
+	skipUntil(min(first, end))
 	for epoch < min(next, end) {
 		p, marker, err := r.choosePeriod(s, epoch, index)
-		switch {
-		case err != nil:
+		if err == nil {
+			err = r.addPeriod(ctx, s, p, Range{epoch, p.end() - 1}, marker)
+		}
+		if err != nil {
 			return err
-		case marker.GetDimensionMask()&(1<<s.request.Dimension) == 0:
-			return ErrNotCounted
-		case r.isMismatched(s, p, marker):
-			skipUntil(p.end(), traffic.ReasonConfigurationMismatch)
-		case s.hasStaleConflict(p) && len(s.liveEpochs) >= maxRereadEpochCount:
-			skipUntil(p.end(), traffic.ReasonNotRecorded)
-		case s.hasStaleConflict(p) || p.level == epochLevel && r.shouldReread(s, p, marker):
-			if err := r.addLiveEpoch(ctx, s, epoch); err != nil {
-				return err
-			}
-		default:
-			held := Range{epoch, p.end() - 1}
-			if s.request.Direction == traffic.Egress {
-				for _, run := range marker.GetRuns() {
-					if run.GetHasEgress() {
-						skipUntil(convertRun(run).First, traffic.ReasonDirectionNotCounted)
-						epoch = convertRun(run).Last + 1
-					}
-				}
-				skipUntil(p.end(), traffic.ReasonDirectionNotCounted)
-			}
-			// An epoch that is being recorded again can have egress tables before its marker says so.
-			if s.request.Direction == traffic.Ingress || slices.ContainsFunc(marker.GetRuns(), (*historypb.EpochRun).GetHasEgress) {
-				s.periods = append(s.periods, p)
-				s.records[p] = r.describePeriod(held, marker, s.request.Direction)
-			}
-			s.revision += marker.GetRevision()
-			r.addLateEdges(s, p, held, marker)
-			if err := r.addLatePeriod(s, p); err != nil {
-				return err
-			}
 		}
 		epoch = p.end()
 	}
 	if end-next > maxLiveEpochCount {
-		skipUntil(end, traffic.ReasonNotRecorded)
+		// The live epochs can follow a provisional record that precedes the request.
+		for candidate := max(next, min(epoch, end-maxLiveEpochCount-1), r.Stored.Cutoff); candidate < end; candidate++ {
+			marker, err := r.Stored.readProvisionalMarker(s.db, candidate)
+			if marker != nil {
+				next = candidate + 1
+			}
+			if marker != nil && candidate >= epoch {
+				skipUntil(candidate)
+				epoch, err = next, r.addPeriod(ctx, s, period{epochLevel, candidate}, Range{candidate, candidate}, marker)
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	if end-next > maxLiveEpochCount {
+		skipUntil(end)
 	}
 	for ; epoch < end; epoch++ {
 		if err := r.addLiveEpoch(ctx, s, epoch); err != nil {
@@ -155,6 +140,47 @@ func (r *Reader) partitionRange(ctx context.Context, s *Snapshot) error {
 		}
 	}
 	return nil
+}
+
+// addGap makes every edge missing in epochs, which may be empty.
+func (r *Reader) addGap(s *Snapshot, epochs Range, reason traffic.Reason) {
+	if epochs.EpochCount() > 0 {
+		s.gaps = append(s.gaps, rangeGap{r.LoadRoster(epochs), reason})
+	}
+}
+
+// addPeriod assigns held, the epochs of s that p has, to p, a live epoch or a gap.
+func (r *Reader) addPeriod(ctx context.Context, s *Snapshot, p period, held Range, marker *historypb.Marker) error {
+	switch {
+	case marker.GetDimensionMask()&(1<<s.request.Dimension) == 0:
+		return ErrNotCounted
+	case r.isMismatched(s, p, marker):
+		r.addGap(s, held, traffic.ReasonConfigurationMismatch)
+		return nil
+	case s.hasStaleConflict(p) && len(s.liveEpochs) >= maxRereadEpochCount:
+		r.addGap(s, held, traffic.ReasonNotRecorded)
+		return nil
+	case s.hasStaleConflict(p) || p.level == epochLevel && r.shouldReread(s, p, marker):
+		return r.addLiveEpoch(ctx, s, held.First)
+	}
+	if s.request.Direction == traffic.Egress {
+		first := held.First
+		for _, run := range marker.GetRuns() {
+			if run.GetHasEgress() {
+				r.addGap(s, Range{first, convertRun(run).First - 1}, traffic.ReasonDirectionNotCounted)
+				first = convertRun(run).Last + 1
+			}
+		}
+		r.addGap(s, Range{first, held.Last}, traffic.ReasonDirectionNotCounted)
+	}
+	// An epoch that is being recorded again can have egress tables before its marker says so.
+	if s.request.Direction == traffic.Ingress || slices.ContainsFunc(marker.GetRuns(), (*historypb.EpochRun).GetHasEgress) {
+		s.periods = append(s.periods, p)
+		s.records[p] = r.describePeriod(held, marker, s.request.Direction)
+	}
+	s.revision += marker.GetRevision()
+	r.addLateEdges(s, p, held, marker)
+	return r.addLatePeriod(s, p)
 }
 
 // addLiveEpoch makes s read epoch from its summaries.
@@ -166,7 +192,7 @@ func (r *Reader) addLiveEpoch(ctx context.Context, s *Snapshot, epoch traffic.Ep
 	case computeDimensionMask(source.Schema())&(1<<s.request.Dimension) == 0:
 		return ErrNotCounted
 	case s.request.Dimension.HasCustomer() && !r.HasCustomerMap(Range{epoch, epoch}, source.Schema().CustomerMapDigest):
-		s.gaps = append(s.gaps, rangeGap{r.LoadRoster(Range{epoch, epoch}), traffic.ReasonConfigurationMismatch})
+		r.addGap(s, Range{epoch, epoch}, traffic.ReasonConfigurationMismatch)
 	default:
 		s.liveEpochs = append(s.liveEpochs, source)
 		s.revision += source.Revision()

@@ -32,7 +32,7 @@ func (s StoredSummaries) findStaleEpochs(db pebble.Reader, recorded Range) (map[
 			marker, err := readMarker(db, period{epochLevel, epoch})
 			if err != nil {
 				return nil, err
-			} else if marker.GetRevision() < stored.Revision {
+			} else if max(marker.GetRevision(), marker.GetProvisionalRevision()) < stored.Revision {
 				stale[epoch] = stored
 			}
 		}

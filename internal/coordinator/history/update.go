@@ -69,10 +69,7 @@ func (u *update) writeEpoch(ctx context.Context, epoch traffic.Epoch) error {
 	if err := u.deleteRollUps(epoch); err != nil {
 		return err
 	}
-	err = u.writePeriod(ctx, period{epochLevel, epoch}, marker, func(id tableID) (*table, error) {
-		return u.buildTable(&u.rounded, source, id)
-	})
-	if err == nil {
+	if err = u.writeEpochTables(ctx, epoch, marker, source); err == nil {
 		err = u.recordFirstLoads(epoch - 1)
 	}
 	if err != nil {
@@ -83,6 +80,13 @@ func (u *update) writeEpoch(ctx context.Context, epoch traffic.Epoch) error {
 	u.index.FirstEpoch = min(u.index.GetFirstEpoch(), int64(epoch))
 	u.index.NextEpoch = max(u.index.GetNextEpoch(), int64(epoch)+1)
 	return nil
+}
+
+// writeEpochTables is writePeriod for an epoch and its source.
+func (u *update) writeEpochTables(ctx context.Context, epoch traffic.Epoch, marker *historypb.Marker, source Source) error {
+	return u.writePeriod(ctx, period{epochLevel, epoch}, marker, func(id tableID) (*table, error) {
+		return u.buildTable(&u.rounded, source, id)
+	})
 }
 
 // describeEpoch returns the marker of source. It must precede buildTable, so that the tables hold at least what it states.

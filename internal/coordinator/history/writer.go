@@ -135,6 +135,11 @@ func (w *Writer) Update(ctx context.Context, db pebble.Reader, progress Progress
 	first := traffic.Epoch(u.index.GetFirstEpoch())
 	next := traffic.Epoch(u.index.GetNextEpoch())
 	if next <= progress.Last {
+		if epoch, isFound, err := u.findProvisionalEpoch(progress, previousRevisions); err != nil {
+			return false, err
+		} else if isFound {
+			return true, u.recordProvisionally(ctx, epoch)
+		}
 		return true, u.recordNewEpochs(ctx, next, progress)
 	}
 	if first == next {
