@@ -214,7 +214,9 @@ func TestConcurrentReadsCopyACustomerMapOnce(t *testing.T) {
 		readers.Go(func() (err error) {
 			for err == nil && !isCopied.Load() {
 				// A list waits for the copy only until its timeout, and is then refused.
-				if _, err = second.client.Roster(t.Context()); strings.Contains(fmt.Sprint(err), "the copy of a customer map or a recovery is in progress") {
+				start := time.Now()
+				_, err = second.client.Roster(t.Context())
+				if time.Since(start) >= api.ReadTimeout && strings.Contains(fmt.Sprint(err), "the copy of a customer map or a recovery is in progress") {
 					err = nil
 				}
 			}
