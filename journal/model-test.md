@@ -60,7 +60,9 @@ Hiding pending joins only from answers was not found in 16 seeds either, probabl
 
 Later steps changed the sequences again, and 20 seeds then missed three mutations: the name, the leave of a stopped edge, and the load in a pull. They moved to `TestRosterMatchesModel`, which got a step for the last two, and finds them with seeds 1, 1 and 3. The step stops its edge late in an epoch, since the model predicts a gap's share only from an epoch that was due within the three before it.
 
-Those 20 seeds also missed the first mutation of the table, and no step finds it yet. `TestMapThatIsSetDuringPartitionInvalidatesMergedEpochs` fails with it.
+Those 20 seeds also missed the first mutation of the table, and two trial steps seemed to time out under load. The mutant had hung: its leader recorded the outdated epoch again and again, so virtual time stopped. The mutation now removes that check too. `TestRosterMatchesModel` ends with a step that reads the map's first epoch by customer, and finds it with seed 1.
+
+Reviewers found two allowances too wide. `mayBeUnconfirmed` excused every scope after a restore or during any join; it now excuses only the regions and names that can have such a host. Any late alert at the start of a minute passed if that epoch or the minute's mean was over the threshold; it must now be the one that its notification states.
 
 A false alarm of the model once made five mutations look found. Check that the seeds pass without a mutation, and read the reported reply.
 

@@ -119,15 +119,18 @@ func (c *alertChecker) checkFiring(f audit.Firing) error {
 	countKey := func(epoch traffic.Epoch) float64 {
 		return c.countPackets(rule, epoch, len(c.losses) > 0, isCountable)[f.Key]
 	}
-	// A late alert from history states the mean of a minute.
-	const minuteEpochCount = traffic.Epoch(time.Minute / traffic.EpochDuration)
-	var minuteMean float64
-	if f.IsLate && firedEpoch%minuteEpochCount == 0 && rule.Dimension != traffic.DstAddr {
-		for offset := range minuteEpochCount {
-			minuteMean += countKey(firedEpoch+offset) / float64(minuteEpochCount)
+	count := countKey(firedEpoch)
+	if f.IsMinuteMean {
+		const minuteEpochCount = traffic.Epoch(time.Minute / traffic.EpochDuration)
+		if !f.IsLate || firedEpoch%minuteEpochCount != 0 || rule.Dimension == traffic.DstAddr {
+			return fmt.Errorf("rule %s has fired for %q by a mean that history cannot have", f.Rule, f.Key)
 		}
+		for offset := traffic.Epoch(1); offset < minuteEpochCount; offset++ {
+			count += countKey(firedEpoch + offset)
+		}
+		count /= float64(minuteEpochCount)
 	}
-	if count := max(countKey(firedEpoch), minuteMean); count <= floodThreshold {
+	if count <= floodThreshold {
 		return fmt.Errorf("rule %s has fired for %q at %.0f packets", f.Rule, f.Key, count)
 	}
 	isRequired := func(e edgeEpoch) bool { return e.isRequired }
@@ -152,7 +155,7 @@ func (c *alertChecker) checkFinalState() {
 		if slices.ContainsFunc(c.losses, func(l loss) bool { return l.shard == 0 && l.first <= notifiedEpoch && notifiedEpoch <= l.last }) {
 			continue // A restore has erased the firing.
 		}
-		if c.answerCounts[fmt.Sprintf("firings of %s, late %t", f.Rule, f.IsLate)]++; !slices.ContainsFunc(kept, func(a alert.Alert) bool { return a.ID == f.ID }) {
+		if c.answerCounts[fmt.Sprintf("firings of %s, late %t, by the minute %t", f.Rule, f.IsLate, f.IsMinuteMean)]++; !slices.ContainsFunc(kept, func(a alert.Alert) bool { return a.ID == f.ID }) {
 			c.reportFailure("alert", fmt.Errorf("history lacks a firing of rule %s", f.Rule), "%+v", f)
 		}
 		if f.IsActive && !f.IsLate && f.Rule != "Idle" && !mayStayActive[f.ID] {

@@ -29,7 +29,7 @@ func (m *model) checkAnswer(s selection, keys []string, answer *query.Answer) er
 		return fmt.Errorf("partial is %t, and the answer names a cause: %t", answer.Partial, hasCause)
 	}
 	first, last := traffic.EpochAt(answer.Start), traffic.EpochAt(answer.End)-1
-	if coverage.IsRosterUnconfirmed && !m.mayBeUnconfirmed(first, last) {
+	if coverage.IsRosterUnconfirmed && !m.mayBeUnconfirmed(s, first, last) {
 		return errors.New("the roster is unconfirmed without a cause")
 	}
 	if coverage.IsRosterUnconfirmed {
@@ -307,13 +307,13 @@ func (m *model) checkRefusalOfCounts(r *read, err error, isCounted func(edgeEpoc
 // checkUnnamedCoverage checks a count that states only how many edge-epochs it covers.
 func (m *model) checkUnnamedCoverage(s selection, first, last traffic.Epoch, isPartial bool, expectedCount, coveredCount int) ([]draw, error) {
 	edgeEpochs := m.listEdgeEpochs(s, first, last, false)
-	if dueCount := len(filter(edgeEpochs, isDue)); !s.isPulled && !m.mayBeUnconfirmed(first, last) {
+	if dueCount := len(filter(edgeEpochs, isDue)); !s.isPulled && !m.mayBeUnconfirmed(s, first, last) {
 		if coveredCount < dueCount || isPartial && dueCount == len(edgeEpochs) {
 			return nil, fmt.Errorf("partial is %t with %d edge-epochs covered, and %d of %d are due", isPartial, coveredCount, dueCount, len(edgeEpochs))
 		}
 	}
 	if isPartial {
-		return newSingleDraw(filter(m.listEdgeEpochs(s, first, last, m.mayBeUnconfirmed(first, last)), isCountable), coveredCount)
+		return newSingleDraw(filter(m.listEdgeEpochs(s, first, last, m.mayBeUnconfirmed(s, first, last)), isCountable), coveredCount)
 	}
 	required := filter(edgeEpochs, isRequired)
 	for _, e := range required {

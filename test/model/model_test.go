@@ -18,14 +18,20 @@ type model struct {
 	// moves ascend by first epoch.
 	moves  map[string][]ownership
 	losses []loss
-	// unconfirmedSpans has the first and last epoch from the backup of each restore of the first shard until its confirmation.
-	unconfirmedSpans [][2]traffic.Epoch
+	// unconfirmedSpans has an element for each confirmed restore of the first shard.
+	unconfirmedSpans []unconfirmedSpan
 	// restartEpochs has the epoch of each restart, by shard.
 	restartEpochs [shardCount][]traffic.Epoch
 	// isHealthy is set if the shards have run and reached each other for recoveryTime.
 	isHealthy bool
 	// now is the time at which the reads under check began.
 	now time.Time
+}
+
+// unconfirmedSpan is the epochs from a backup of the first shard until the confirmation of its restore, and the regions that may have lost a host.
+type unconfirmedSpan struct {
+	first, last traffic.Epoch
+	regions     []string
 }
 
 // catalogChange is a new customer map, or a host's new region or directions.
@@ -155,13 +161,25 @@ func (m *model) mayBeOutdated(s selection, epoch traffic.Epoch) bool {
 	return false
 }
 
-// mayBeUnconfirmed reports whether an answer from first to last has a cause for roster_unconfirmed.
-func (m *model) mayBeUnconfirmed(first, last traffic.Epoch) bool {
-	mayLackHosts := slices.ContainsFunc(m.unconfirmedSpans, func(span [2]traffic.Epoch) bool { return max(first, span[0]) <= min(last, span[1]) })
+// mayBeUnconfirmed reports whether an answer for s from first to last has a cause for roster_unconfirmed.
+func (m *model) mayBeUnconfirmed(s selection, first, last traffic.Epoch) bool {
+	mayLackHosts := slices.ContainsFunc(m.unconfirmedSpans, func(span unconfirmedSpan) bool {
+		for epoch := max(first, span.first); epoch <= min(last, span.last); epoch++ {
+			// No lost host can have had the name of an enrolled one.
+			isNameTaken := slices.ContainsFunc(m.hosts, func(h *host) bool {
+				return h.name == s.edge && h.id != 0 && !h.wasRefused && h.firstEpoch <= epoch && epoch <= h.lastEpoch
+			})
+			if !isNameTaken && (s.region == "" && len(span.regions) > 0 || slices.Contains(span.regions, s.region)) {
+				return true
+			}
+		}
+		return false
+	})
 	return !m.isHealthy || mayLackHosts || slices.ContainsFunc(m.hosts, func(h *host) bool {
 		mayBeJoining := m.now.Sub(h.startedAt) < recoveryTime || m.now.Sub(h.connectedAt) < recoveryTime ||
 			h.lastEpoch != never && m.now.Sub(h.lastEpoch.End()) < leaveTime
-		return h.config.Join != nil && mayBeJoining && h.earliestEpoch <= last
+		isInScope := (s.region == "" || s.region == h.assignments[0].region) && (s.edge == "" || s.edge == h.name)
+		return h.config.Join != nil && mayBeJoining && isInScope && h.earliestEpoch <= last
 	})
 }
 

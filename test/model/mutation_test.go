@@ -14,10 +14,6 @@ var mutationSeedCount = flag.Uint64("mutations", 0, "run TestMutations, with up 
 
 // mutations each revert the fix of a wrong answer.
 var mutations = map[string][]testkit.Replacement{
-	"a merged epoch outlives a late customer map": {
-		{"catalog/closed.go", "max(c.AmendmentVersion(), c.schemaVersion)", "c.AmendmentVersion()"},
-		{"coordinator/history/reader.go", "case s.request.Dimension.HasCustomer() && !r.HasCustomerMap(", "case false && !r.HasCustomerMap("},
-	},
 	"history ignores a late change of directions": {
 		{"coordinator/history/reader.go", "if former.HasTraffic(direction) != late[0].HasTraffic(direction) {", "if false {"},
 	},
@@ -71,8 +67,14 @@ var mutations = map[string][]testkit.Replacement{
 	},
 }
 
-// rosterMutations each revert the fix that one of rosterSteps tests.
+// rosterMutations each revert the fix that a step of TestRosterMatchesModel tests.
 var rosterMutations = map[string][]testkit.Replacement{
+	"a merged epoch outlives a late customer map": {
+		{"catalog/closed.go", "max(c.AmendmentVersion(), c.schemaVersion)", "c.AmendmentVersion()"},
+		{"coordinator/history/reader.go", "case s.request.Dimension.HasCustomer() && !r.HasCustomerMap(", "case false && !r.HasCustomerMap("},
+		// The leader would otherwise record that epoch again without a pause, and virtual time would stop.
+		{"coordinator/history/writer.go", "return p.HasCustomerMap != nil &&", "return false &&"},
+	},
 	"a pull ignores the load of missing edges": {
 		{"coordinator/pulling/service.go", "loaded.EstimateLoad = s.epochs.NewLoadEstimator(epoch)", ""},
 	},

@@ -288,7 +288,7 @@ func (m *model) checkPercentiles(r *read, answer *report.Percentiles) error {
 	}
 	samples = append(samples, make([]float64, min(max(answer.StepCount-len(samples), 0), optionalCount))...)
 	if answer.StepCount != len(samples) {
-		if answer.Partial && m.mayBeUnconfirmed(r.first-r.first%percentileStep, end) {
+		if answer.Partial && m.mayBeUnconfirmed(r.selection, r.first-r.first%percentileStep, end) {
 			return nil
 		}
 		return fmt.Errorf("%d steps, expected %d", answer.StepCount, len(samples))
@@ -329,7 +329,7 @@ func (m *model) checkPercentiles(r *read, answer *report.Percentiles) error {
 	if maxShare := total / max(total+m.sumKey(r.selection, crashed, ""), 1); total > 0 && !answer.IsLoadUnknown && answer.CoveredShare > maxShare+maxShareError {
 		return fmt.Errorf("the covered share is %.4f, and the crashed hosts leave at most %.4f", answer.CoveredShare, maxShare)
 	}
-	if !m.mayBeUnconfirmed(r.first-r.first%percentileStep, end) && (answer.Partial && len(due) == len(all) && optionalCount == 0 || answer.CoveredShare < dueShare/2 && optionalCount == 0 && !m.hasCorrectedEnd(end)) {
+	if !m.mayBeUnconfirmed(r.selection, r.first-r.first%percentileStep, end) && (answer.Partial && len(due) == len(all) && optionalCount == 0 || answer.CoveredShare < dueShare/2 && optionalCount == 0 && !m.hasCorrectedEnd(end)) {
 		return fmt.Errorf("partial is %t with a covered share of %.4f, and a share of %.4f is due", answer.Partial, answer.CoveredShare, dueShare)
 	}
 	return nil

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -44,7 +45,13 @@ func (w *world) confirmRoster() {
 	first := must(w.getAdmin().Status(w.t.Context())).UnconfirmedEpoch
 	must(w.getAdmin().ConfirmRoster(w.t.Context(), true))
 	if first != nil {
-		w.unconfirmedSpans = append(w.unconfirmedSpans, [2]traffic.Epoch{*first, traffic.EpochAt(time.Now())})
+		span := unconfirmedSpan{first: *first, last: traffic.EpochAt(time.Now())}
+		// The second shard has handed over the hosts of its regions, unless it has lost those epochs too.
+		isSecondIntact := !slices.ContainsFunc(w.losses, func(l loss) bool { return l.shard == 1 && l.last >= span.first })
+		span.regions = filter(regions, func(region string) bool {
+			return !isSecondIntact || w.findRegionShard(region, span.first) == 0 || w.findRegionShard(region, span.last) == 0
+		})
+		w.unconfirmedSpans = append(w.unconfirmedSpans, span)
 	}
 	w.healedAt = time.Now()
 	w.recordStep("confirm the roster")

@@ -2,6 +2,7 @@ package model
 
 import (
 	"fmt"
+	"net/url"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -36,6 +37,7 @@ func TestRosterMatchesModel(t *testing.T) {
 			w.checkState()
 		}
 		w.healAll()
+		w.setCustomersDuringPartition()
 	})
 }
 
@@ -151,4 +153,35 @@ func (w *world) leaveWithStoppedEdge() {
 		w.checkState()
 	}
 	w.shutDown(h)
+}
+
+// setCustomersDuringPartition ends a run. The second shard merges an epoch under the old map, and cannot record it
+// before it copies the new one, since an edge is cut off. Random reads seldom ask for that epoch by customer.
+func (w *world) setCustomersDuringPartition() {
+	region := pick(w.random, filter(regions, func(region string) bool { return w.findRegionShard(region, never) == 1 })...)
+	w.enrollInRegion(region)
+	w.enrollInRegion(region)
+	time.Sleep(recoveryTime)
+	w.togglePartition()
+	w.setCustomers()
+	epoch := w.customerMaps[len(w.customerMaps)-1].firstEpoch
+	listReads := func() (reads []*read) {
+		for _, kind := range readKinds[:2] {
+			r := &read{kind: kind, first: epoch, last: epoch, keys: keysByDimension[traffic.Customer], parameters: url.Values{}}
+			r.selection = selection{region: region, dimension: traffic.Customer, measure: traffic.Packets, lifetime: retention}
+			if kind.prepare(r, w.readRandom) {
+				reads = append(reads, r)
+			}
+		}
+		return reads
+	}
+	time.Sleep(time.Until(epoch.Start().Add(time.Second)))
+	w.setEdgeNetwork(w.hosts[len(w.hosts)-1], true)
+	time.Sleep(time.Until(epoch.End().Add(500 * time.Millisecond)))
+	w.checkListedReads(listReads)
+	w.togglePartition()
+	for _, delay := range []time.Duration{0, time.Second, recoveryTime} {
+		time.Sleep(delay)
+		w.checkListedReads(listReads)
+	}
 }

@@ -141,8 +141,10 @@ func (w *world) listReads() (reads []*read) {
 	return reads
 }
 
-// checkReads sends all reads at one instant, to a coordinator of each running shard.
-func (w *world) checkReads() {
+func (w *world) checkReads() { w.checkListedReads(w.listReads) }
+
+// checkListedReads sends the reads of listReads at one instant, to a coordinator of each running shard.
+func (w *world) checkListedReads(listReads func() []*read) {
 	w.updateModel()
 	type exchange struct {
 		*read
@@ -154,7 +156,7 @@ func (w *world) checkReads() {
 	var group sync.WaitGroup
 	for _, nodes := range w.shards {
 		n := pick(w.readRandom, nodes...)
-		for _, r := range w.listReads() {
+		for _, r := range listReads() {
 			if e := (&exchange{read: r, node: n}); n.stop != nil {
 				exchanges = append(exchanges, e)
 				group.Go(func() { e.reply, e.err = r.kind.send(w.t.Context(), n.client, r.encodeParameters()) })

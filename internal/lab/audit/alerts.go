@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -14,6 +15,8 @@ import (
 type Firing struct {
 	ID, Rule, Key  string
 	IsLate, IsLoss bool
+	// IsMinuteMean is set if the first post states the mean of the minute from Since.
+	IsMinuteMean bool
 	// Since is when the key passed the threshold, and NotifiedAt when the first post arrived.
 	Since, NotifiedAt time.Time
 	// LastEpoch is the highest epoch of any post.
@@ -38,9 +41,9 @@ type postedAlert struct {
 		Key, Late, Loss string
 	}
 	Annotations struct {
-		ID, Resolution string
-		Since          time.Time
-		Epoch          traffic.Epoch `json:",string"`
+		ID, Resolution, Summary string
+		Since                   time.Time
+		Epoch                   traffic.Epoch `json:",string"`
 	}
 }
 
@@ -60,6 +63,7 @@ func (r *AlertReceiver) ServeHTTP(response http.ResponseWriter, request *http.Re
 func (r *AlertReceiver) recordAlert(posted postedAlert) {
 	labels, values := posted.Labels, posted.Annotations
 	added := Firing{ID: values.ID, Rule: labels.Rule, Key: labels.Key, IsLate: labels.Late != "", IsLoss: labels.Loss != "", Since: values.Since, NotifiedAt: time.Now()}
+	added.IsMinuteMean = strings.Contains(values.Summary, "the mean of the minute")
 	if !slices.ContainsFunc(r.firings, func(f Firing) bool { return f.ID == added.ID }) {
 		r.firings = append(r.firings, added)
 	}
