@@ -75,6 +75,15 @@ func CreateVethPair(t testing.TB, name, peer string) {
 	t.Cleanup(func() { _ = exec.Command("ip", "link", "delete", name).Run() }) // The test may have deleted it.
 	RunIP(t, "link set %s up", name)
 	RunIP(t, "link set %s up", peer)
+	// The first end drops its frames until the kernel's link watcher has noticed the carrier. A request for one link runs that at once.
+	RunIP(t, "link show %s", name)
+	testkit.WaitUntil(t, func() error {
+		device, err := net.InterfaceByName(name)
+		if err == nil && device.Flags&net.FlagRunning == 0 {
+			err = fmt.Errorf("interface %s has the flags %s, expected running", name, device.Flags)
+		}
+		return err
+	})
 }
 
 // OpenPacketSocket returns a socket that sends each written frame out of the named interface.
