@@ -23,6 +23,7 @@ func writeNftables(text *strings.Builder, rules []rule, name string, direction t
 		hook = "postrouting priority 450"
 	}
 	fmt.Fprintf(text, "table inet %s {\n\tchain mitigation {\n\t\ttype filter hook %s; policy accept;\n", name, hook)
+	text.WriteString("\t\t# This chain sees the frames that a bridge forwards only with the module br_netfilter.\n")
 	for _, r := range rules {
 		protocolSelector, transport := "meta l4proto", "th"
 		switch {
