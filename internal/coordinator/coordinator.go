@@ -76,6 +76,7 @@ type handlers struct {
 	*alerting.Store
 	*alerting.Configurer
 	*alerting.LateArrivals
+	alerting.PollForwarder
 	ingest.Forwarded
 	*ingest.Relay
 }
@@ -175,15 +176,16 @@ func openCoordinator(config Config, options Options) (*coordinator, error) {
 	alerts.IsRestored = func() bool { return self.Store.State().IsRosterUnconfirmed() }
 	alerts.FindLateArrival = lateArrivals.FindLateArrival
 	parts := handlers{
-		Router:       reads,
-		Loads:        loads,
-		Service:      planner,
-		Syncer:       syncer,
-		Store:        alertStore,
-		Configurer:   alerting.NewConfigurer(self, alerts),
-		LateArrivals: lateArrivals,
-		Relay:        edges.Relay,
-		Forwarded:    ingest.NewForwarded(edges),
+		Router:        reads,
+		Loads:         loads,
+		Service:       planner,
+		Syncer:        syncer,
+		Store:         alertStore,
+		Configurer:    alerting.NewConfigurer(self, alerts),
+		LateArrivals:  lateArrivals,
+		Relay:         edges.Relay,
+		PollForwarder: alerting.PollForwarder{Member: self},
+		Forwarded:     ingest.NewForwarded(edges),
 		Admin: catalogsync.NewAdmin(syncer, catalogsync.AdminDependencies{
 			Authority: string(secrets.authority), Query: reads.Query, ReadAlerts: alerts.State,
 		}),

@@ -6,10 +6,15 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/grpc/metadata"
+
 	"github.com/rivermark/sketchmon/internal/coordinator/alert"
+	"github.com/rivermark/sketchmon/internal/setup/credential"
+	"github.com/rivermark/sketchmon/internal/stats/standing"
 	"github.com/rivermark/sketchmon/internal/testkit"
 	"github.com/rivermark/sketchmon/internal/traffic"
 	"github.com/rivermark/sketchmon/proto/ingestpb"
+	"github.com/rivermark/sketchmon/proto/querypb"
 )
 
 // The edge announces what those of release b365764 do: it answers pulls, and counts no standing query.
@@ -45,5 +50,65 @@ func TestWindowRuleNamesAReleasedEdgeAndPullsItsEpochs(t *testing.T) {
 			return fmt.Errorf("the evaluations are %+v, expected only an error that names fra-1", state.Evaluations)
 		}
 		return nil
+	})
+}
+
+var burstConfig = alert.Config{Rules: []alert.Rule{{
+	Name: "burst", Dimension: traffic.DstPort, Key: "443", Window: alert.Duration(time.Second), Unit: alert.PacketsPerSecond, Thresholds: alert.Thresholds{Above: 10},
+}}}
+
+// openStandingStream returns a stream to node as from an edge that counts standing queries, and its first message.
+func (e *testEdge) openStandingStream(node *testNode) (ingestpb.Ingest_ReportClient, *ingestpb.CoordinatorMessage, error) {
+	ctx, ingest := e.dial(node)
+	stream, err := ingest.Report(metadata.AppendToOutgoingContext(ctx, credential.PullsMetadataKey, credential.StandingPullsValue))
+	if err != nil {
+		return nil, nil, err
+	}
+	message, err := stream.Recv()
+	return stream, message, err
+}
+
+// testbook-5
+func TestWindowRuleFiresWhileTwoLeadersCannotReachEachOther(t *testing.T) {
+	c := startCluster(t, 0, 1, 3)
+	first := c.nodes[0]
+	edge := first.enroll("fra-1", "ams-1")[1]
+	edge.connect(1)
+	c.endEpoch(firstEpoch, midEpoch)
+	first.stop()
+	first.config.AddressOverrides = map[string]string{c.findLeader(1).config.Peer.Address(): testkit.ReserveAddress(t)}
+	first.start()
+	testkit.WaitUntil(t, func() error {
+		_, err := first.client.SetAlerts(t.Context(), burstConfig)
+		return err
+	})
+	testkit.WaitUntil(t, func() error {
+		if state, err := first.client.Alerts(t.Context()); err != nil || len(state.Alerts) > 0 {
+			return err
+		}
+		stream, message, err := edge.openStandingStream(c.findLeader(1))
+		if err != nil || message.GetStandingQueries() == nil {
+			return fmt.Errorf("the leader of shard 1 sends %v and the error %v, expected the queries", message, err)
+		}
+		count := &querypb.StandingCount{Count: 1e6, Dispersion: 1, Slot: int64(standing.SlotAt(c.unixNano.Load() - int64(time.Second)))}
+		report := &querypb.StandingReport{Version: message.GetStandingQueries().GetVersion(), RiseId: 1, Counts: []*querypb.StandingCount{count}}
+		return fmt.Errorf("no alert fires; sending the rise returns %v", stream.Send(&ingestpb.EdgeMessage{StandingReports: []*querypb.StandingReport{report}}))
+	})
+}
+
+func TestWindowRuleHasAnErrorWhileOnlyAFollowerOfItsShardReplies(t *testing.T) {
+	c := startCluster(t, 0, 1, 3)
+	first := c.nodes[0]
+	first.enroll("fra-1", "ams-1")[1].connect(1)
+	c.endEpoch(firstEpoch, midEpoch)
+	must(first.client.SetAlerts(t.Context(), burstConfig))
+	c.nodes[1].stop()
+	c.nodes[2].stop()
+	testkit.WaitUntil(t, func() error {
+		state, err := first.client.Alerts(t.Context())
+		if actual := state.Evaluations["burst"].Error; err == nil && !strings.Contains(actual, "shard 1 has no reachable leader") {
+			return fmt.Errorf("the rule's error is %q, expected one about the leader of shard 1", actual)
+		}
+		return err
 	})
 }

@@ -22,6 +22,7 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	Coordinator_ReportStatus_FullMethodName              = "/sketchmon.peer.v2.Coordinator/ReportStatus"
 	Coordinator_PollStanding_FullMethodName              = "/sketchmon.peer.v2.Coordinator/PollStanding"
+	Coordinator_ForwardStandingPoll_FullMethodName       = "/sketchmon.peer.v2.Coordinator/ForwardStandingPoll"
 	Coordinator_ReadCatalogVersion_FullMethodName        = "/sketchmon.peer.v2.Coordinator/ReadCatalogVersion"
 	Coordinator_WaitForCatalog_FullMethodName            = "/sketchmon.peer.v2.Coordinator/WaitForCatalog"
 	Coordinator_ReadChanges_FullMethodName               = "/sketchmon.peer.v2.Coordinator/ReadChanges"
@@ -81,6 +82,8 @@ type CoordinatorClient interface {
 	// PollStanding gives the standing queries to the edges of the coordinator that is called, and waits
 	// for their reports. It needs no quorum.
 	PollStanding(ctx context.Context, in *StandingPoll, opts ...grpc.CallOption) (*StandingBatch, error)
+	// ForwardStandingPoll calls PollStanding on another member of the shard, for a caller that cannot reach it. It needs no quorum.
+	ForwardStandingPoll(ctx context.Context, in *ForwardedStandingPoll, opts ...grpc.CallOption) (*StandingBatch, error)
 	// ReadCatalogVersion returns the version that a change request names as its base.
 	ReadCatalogVersion(ctx context.Context, in *emptypb.Empty, opts ...grpc.CallOption) (*CatalogVersion, error)
 	// WaitForCatalog returns once the replica's catalog is newer than the version. It needs no quorum.
@@ -193,6 +196,16 @@ func (c *coordinatorClient) PollStanding(ctx context.Context, in *StandingPoll, 
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(StandingBatch)
 	err := c.cc.Invoke(ctx, Coordinator_PollStanding_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *coordinatorClient) ForwardStandingPoll(ctx context.Context, in *ForwardedStandingPoll, opts ...grpc.CallOption) (*StandingBatch, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(StandingBatch)
+	err := c.cc.Invoke(ctx, Coordinator_ForwardStandingPoll_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -661,6 +674,8 @@ type CoordinatorServer interface {
 	// PollStanding gives the standing queries to the edges of the coordinator that is called, and waits
 	// for their reports. It needs no quorum.
 	PollStanding(context.Context, *StandingPoll) (*StandingBatch, error)
+	// ForwardStandingPoll calls PollStanding on another member of the shard, for a caller that cannot reach it. It needs no quorum.
+	ForwardStandingPoll(context.Context, *ForwardedStandingPoll) (*StandingBatch, error)
 	// ReadCatalogVersion returns the version that a change request names as its base.
 	ReadCatalogVersion(context.Context, *emptypb.Empty) (*CatalogVersion, error)
 	// WaitForCatalog returns once the replica's catalog is newer than the version. It needs no quorum.
@@ -764,6 +779,9 @@ func (UnimplementedCoordinatorServer) ReportStatus(context.Context, *emptypb.Emp
 }
 func (UnimplementedCoordinatorServer) PollStanding(context.Context, *StandingPoll) (*StandingBatch, error) {
 	return nil, status.Error(codes.Unimplemented, "method PollStanding not implemented")
+}
+func (UnimplementedCoordinatorServer) ForwardStandingPoll(context.Context, *ForwardedStandingPoll) (*StandingBatch, error) {
+	return nil, status.Error(codes.Unimplemented, "method ForwardStandingPoll not implemented")
 }
 func (UnimplementedCoordinatorServer) ReadCatalogVersion(context.Context, *emptypb.Empty) (*CatalogVersion, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReadCatalogVersion not implemented")
@@ -953,6 +971,24 @@ func _Coordinator_PollStanding_Handler(srv interface{}, ctx context.Context, dec
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(CoordinatorServer).PollStanding(ctx, req.(*StandingPoll))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Coordinator_ForwardStandingPoll_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ForwardedStandingPoll)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CoordinatorServer).ForwardStandingPoll(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Coordinator_ForwardStandingPoll_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CoordinatorServer).ForwardStandingPoll(ctx, req.(*ForwardedStandingPoll))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1781,6 +1817,10 @@ var Coordinator_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "PollStanding",
 			Handler:    _Coordinator_PollStanding_Handler,
+		},
+		{
+			MethodName: "ForwardStandingPoll",
+			Handler:    _Coordinator_ForwardStandingPoll_Handler,
 		},
 		{
 			MethodName: "ReadCatalogVersion",

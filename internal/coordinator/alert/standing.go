@@ -101,6 +101,8 @@ type queryInputs struct{ configVersion, catalogVersion uint64 }
 type RelayStatus struct {
 	Shard int
 	Err   error
+	// MayLead is set with Err if the coordinator's shard has lately named no other leader.
+	MayLead bool
 	// UnsupportedEdges are connected to the coordinator, and count no standing query.
 	UnsupportedEdges []uint32
 }
@@ -242,9 +244,10 @@ func (m *Manager) checkRelays(rule Rule, now time.Time) error {
 	current := m.Cluster.ReadCatalog()
 	m.standingMutex.Lock()
 	defer m.standingMutex.Unlock()
-	// Every member of a shard has a stream to each of its edges, so one stands for all.
-	shards := map[int]RelayStatus{}
+	// Every member of a shard has a stream to each of its edges, so one lists them for all. Only the leader gets their reports.
+	shards, lacksLeader := map[int]RelayStatus{}, map[int]bool{}
 	for _, status := range m.relays {
+		lacksLeader[status.Shard] = lacksLeader[status.Shard] || status.MayLead
 		if other, exists := shards[status.Shard]; !exists || other.Err != nil || len(status.UnsupportedEdges) > len(other.UnsupportedEdges) {
 			shards[status.Shard] = status
 		}
@@ -254,6 +257,8 @@ func (m *Manager) checkRelays(rule Rule, now time.Time) error {
 	for _, number := range slices.Sorted(maps.Keys(shards)) {
 		if shards[number].Err != nil && rule.mayHaveEdges(current, number, now) {
 			errs = append(errs, fmt.Errorf("shard %d is unreachable, so its edges cannot report a window", number))
+		} else if lacksLeader[number] && rule.mayHaveEdges(current, number, now) {
+			errs = append(errs, fmt.Errorf("shard %d has no reachable leader, so its edges cannot report a window", number))
 		}
 		for _, id := range shards[number].UnsupportedEdges {
 			if edge := current.Edge(traffic.EdgeID(id)); edge != nil && standing.IsInScope(edge.Edge, rule.Region, rule.Edge) && edge.HasTraffic(rule.Direction) {

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/types/known/emptypb"
+
 	"github.com/rivermark/sketchmon/internal/catalog"
 	"github.com/rivermark/sketchmon/internal/coordinator/alert"
 	"github.com/rivermark/sketchmon/internal/coordinator/catalogsync"
@@ -22,6 +24,8 @@ const (
 	minPollInterval = 20 * time.Millisecond
 	pollRetryDelay  = 200 * time.Millisecond
 	pollTimeout     = ingest.MaxPollWait + 2*member.RemoteTimeout
+	// leaderTimeout outlasts an election, and a direct poll that hangs before a forwarded one succeeds.
+	leaderTimeout = 2 * pollTimeout
 	// statusInterval is how often a poll lists the unsupported edges, and shardMapInterval how often the coordinators are listed.
 	statusInterval, shardMapInterval = 5 * time.Second, time.Second
 )
@@ -59,7 +63,7 @@ func pollRelays(ctx context.Context, self *member.Member, manager *alert.Manager
 			for _, shard := range shards {
 				for _, relay := range shard.Members {
 					poll := &peerpb.StandingPoll{Term: leadership.Term, Queries: queries}
-					pollers.Go(func() { pollRelay(pollContext, self, manager, shard.Number, relay, poll) })
+					pollers.Go(func() { pollRelay(pollContext, self, manager, shard, relay, poll) })
 				}
 			}
 			if term, hadQueries = leadership.Term, queries != nil; hadQueries {
@@ -90,34 +94,79 @@ func listShards(self *member.Member) (shards []catalog.Shard) {
 }
 
 // pollRelay repeats poll until ctx ends, or, if it has no query, until it has succeeded.
-func pollRelay(ctx context.Context, self *member.Member, manager *alert.Manager, shard int, relay catalog.Member, poll *peerpb.StandingPoll) {
+// While a relay of another shard is unreachable, the other members of that shard forward the poll.
+func pollRelay(ctx context.Context, self *member.Member, manager *alert.Manager, shard catalog.Shard, relay catalog.Member, poll *peerpb.StandingPoll) {
 	defer manager.SetRelayStatus(relay.Name, nil)
-	ctx = member.RequireShard(ctx, shard)
+	ctx = member.RequireShard(ctx, shard.Number)
 	client := peer.NewClient(self.NewTransport(relay.PeerAddress))
 	if relay.Name == self.Name {
 		client = peer.NewClient(self.Local)
 	}
+	var forwarderAddresses []string
+	for _, other := range shard.Members {
+		if other.Name != relay.Name && shard.Number != self.Shard {
+			forwarderAddresses = append(forwarderAddresses, other.PeerAddress)
+		}
+	}
+	forwarders := peer.NewClient(self.NewTransport(forwarderAddresses...))
+	// confirmedAt is when relay last replied, or a forwarder last named another leader.
+	isForwarded, confirmedAt := false, time.Now()
 	for listedAt := (time.Time{}); ctx.Err() == nil; {
 		start := time.Now()
 		request := &peerpb.StandingPoll{Term: poll.Term, Queries: poll.Queries, Cursor: poll.Cursor, ListsUnsupported: start.Sub(listedAt) >= statusInterval}
 		callContext, cancel := context.WithTimeout(ctx, pollTimeout)
-		batch, err := client.PollStanding(callContext, request)
+		var batch *peerpb.StandingBatch
+		var err error
+		if isForwarded {
+			batch, err = forwarders.ForwardStandingPoll(callContext, &peerpb.ForwardedStandingPoll{Member: relay.Name, Poll: request})
+		} else {
+			batch, err = client.PollStanding(callContext, request)
+		}
 		cancel()
 		if err != nil {
-			manager.SetRelayStatus(relay.Name, &alert.RelayStatus{Shard: shard, Err: err})
-			listedAt = time.Time{}
+			if isForwarded && hasOtherLeader(ctx, forwarders, relay.Name) {
+				confirmedAt = time.Now()
+			}
+			canForward := len(forwarderAddresses) > 0
+			manager.SetRelayStatus(relay.Name, &alert.RelayStatus{Shard: shard.Number, Err: err, MayLead: canForward && time.Since(confirmedAt) > leaderTimeout})
+			listedAt, isForwarded = time.Time{}, canForward && !isForwarded
 			wait.Sleep(ctx, pollRetryDelay)
 			continue
 		}
+		isForwarded, confirmedAt = isForwarded && !self.MayBeReachable(relay), time.Now()
 		if poll.Queries == nil {
 			return
 		}
 		if request.ListsUnsupported {
-			manager.SetRelayStatus(relay.Name, &alert.RelayStatus{Shard: shard, UnsupportedEdges: batch.GetUnsupportedEdgeIds()})
+			manager.SetRelayStatus(relay.Name, &alert.RelayStatus{Shard: shard.Number, UnsupportedEdges: batch.GetUnsupportedEdgeIds()})
 			listedAt = start
 		}
 		poll.Cursor = batch.GetCursor()
 		manager.AddReports(batch.GetReports(), self.ReadClock())
 		wait.Sleep(ctx, minPollInterval-time.Since(start))
 	}
+}
+
+// hasOtherLeader reports whether the first of members to reply names a leader other than name.
+func hasOtherLeader(ctx context.Context, members peerpb.CoordinatorClient, name string) bool {
+	ctx, cancel := context.WithTimeout(ctx, member.RemoteTimeout)
+	defer cancel()
+	report, err := members.ReportStatus(ctx, &emptypb.Empty{})
+	return err == nil && report.GetLeader() != "" && report.GetLeader() != name
+}
+
+// PollForwarder passes polls of standing queries to the other members of its shard.
+type PollForwarder struct {
+	Member *member.Member
+}
+
+// ForwardStandingPoll implements peerpb.CoordinatorServer.
+func (f PollForwarder) ForwardStandingPoll(ctx context.Context, request *peerpb.ForwardedStandingPoll) (*peerpb.StandingBatch, error) {
+	var addresses []string
+	for _, relay := range f.Member.DescribeOwnShard().Members {
+		if relay.Name == request.GetMember() {
+			addresses = append(addresses, relay.PeerAddress)
+		}
+	}
+	return peer.NewClient(f.Member.NewTransport(addresses...)).PollStanding(member.RequireShard(ctx, f.Member.Shard), request.GetPoll())
 }

@@ -88,7 +88,7 @@ func (m *Member) ReadShardWithin(number int, timeout time.Duration) peerpb.Coord
 func (m *Member) newReadTransport(number int, timeout time.Duration) peer.Transport {
 	return func(ctx context.Context, method string, request, reply proto.Message, options ...grpc.CallOption) error {
 		mayBeReachable := func() bool {
-			return slices.ContainsFunc(m.Store.State().Catalog.Shard(number).Members, m.mayBeReachable)
+			return slices.ContainsFunc(m.Store.State().Catalog.Shard(number).Members, m.MayBeReachable)
 		}
 		if !mayBeReachable() {
 			return fmt.Errorf("no coordinator of shard %d is reachable from %s%.0w", number, m.Name, errortype.ErrPeerUnreachable)

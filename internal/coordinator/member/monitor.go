@@ -156,8 +156,8 @@ func (m *Monitor) FindRecentReport(name string) (Report, bool) {
 	return report, report.Report != nil && time.Since(report.createdAt) < unreachableAge
 }
 
-// mayBeReachable is false once polls of member have failed for unreachableAge.
-func (m *Monitor) mayBeReachable(member catalog.Member) bool {
+// MayBeReachable is false once polls of member have failed for unreachableAge.
+func (m *Monitor) MayBeReachable(member catalog.Member) bool {
 	failingSince := m.findRecord(member.Name).failingSince
 	return failingSince.IsZero() || time.Since(failingSince) < unreachableAge
 }
@@ -166,7 +166,7 @@ func (m *Monitor) mayBeReachable(member catalog.Member) bool {
 func (m *Monitor) mayHaveQuorum(shard catalog.Shard) bool {
 	reachableCount := 0
 	for _, member := range shard.Members {
-		if m.mayBeReachable(member) {
+		if m.MayBeReachable(member) {
 			if reachableCount++; 2*reachableCount > len(shard.Members) || m.findRecord(member.Name).report.GetLeader() != "" {
 				return true
 			}
