@@ -40,3 +40,18 @@ func TestKnownBugShardWithoutCopyForgetsDeadExporter(t *testing.T) {
 	assertEpochs(t, "with the copy", replayEpochs(startReceiver(t, Config{}, exportTwoExporters(t, otherAgent)), 3, healthy), "mmm", 20_000)
 	requireBuggyEpochs(t, describeEpochs(replayEpochs(startReceiver(t, Config{}, nil), 3, healthy)), "ccc")
 }
+
+// testwire-10: two processes have one identity and the same datagram numbers. The second stops after 25 s.
+func TestKnownBugStopOfAStreamWithTheNumbersOfAnotherIsUnmarked(t *testing.T) {
+	second := generateSeries(testAgent, 5000, 0.1, 25, 0.5, repeatSamples(buildSample(1, 1, 2)))
+	totals := replayEpochs(NewReceiver(Config{}, nil), 12, sendFrom(testSender, 1e5, buildSteadySeries(testAgent, 5000, 0, 121)), sendFrom(testSender, 1e5, second))
+	requireBuggyEpochs(t, describeEpochs(totals[3:]), "ccccccccc")
+}
+
+// Without mtu, a buffer of four segments has the same sample as a jumbo frame.
+func TestKnownBugShortBufferCountsAsAJumboFrame(t *testing.T) {
+	totals := replayEpochs(NewReceiver(Config{}, nil), 2, buildSeries(1, 0, 21, 1, sample{Rate: 1000, Frame: buildTCPFrame(0, 4*segmentBytes)}.Encode()))[1]
+	if totals.PacketCount != 10_000 || totals.LostPackets != 0 || totals.Missing != "" {
+		t.Errorf("totals are %+v instead of a complete 10000 for 40000 packets, so the bug may be gone: make this a regression test", totals)
+	}
+}
