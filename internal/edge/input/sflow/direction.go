@@ -108,6 +108,8 @@ func (d *device) identifyPort(evidence *directionEvidence, sample *flowSample) i
 // of a source that is known to sample in the directions proven.
 func (d *device) compareInterfaces(sample *flowSample, port interfaceID, proven directions) directions {
 	switch {
+	case sample.input == 0 && sample.output == 0 && d.config.SampledDirection == 0: // hsflowd states this for a received frame that is not to its address.
+		return ingress
 	case sample.input == sample.output: // a one-armed router, or an agent that states no interface
 		return 0
 	case port != 0 && port == sample.input:

@@ -200,7 +200,7 @@ func TestRisingDropsAreLoss(t *testing.T) {
 	for _, d := range []struct{ sequence, source, drops uint32 }{
 		{100, 1, 500}, {101, 2, 0}, {103, 1, 507}, {102, 1, 503}, {104, 1, 507}, {1, 1, 0}, {2, 1, 2},
 	} {
-		datagrams = append(datagrams, buildDatagram(d.sequence, sample{Source: d.source, Input: d.source, Rate: 1000, Drops: d.drops, Frame: testFrame}.Encode()))
+		datagrams = append(datagrams, buildDatagram(d.sequence, sample{Source: d.source, Rate: 1000, Drops: d.drops, Frame: testFrame}.Encode()))
 	}
 	if measurement, _ := measure(Config{}, datagrams...); measurement.LostPackets != boundLoss(9) || measurement.PacketCount != 7000 {
 		t.Errorf("totals are %+v, expected 7000 packets and 9 lost samples", measurement.Totals)
