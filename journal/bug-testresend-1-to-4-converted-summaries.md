@@ -10,4 +10,4 @@
 
 The tester suggested a retry until feature version 3. That would keep the bounds exact, but leave the epoch missing for as long as one old member remains, and lose it when the spool expires. The conversion costs a second parse of each summary during an upgrade. After the restore of a backup from before the upgrade, spooled ambiguity is also marked as loss until the version has risen again, like that of new epochs.
 
-**testresend-4**, open. A rule in bit/s on an idle customer gets the error about cut-off packets from such packets to an unmapped address, if its shared address gets later fragments. The error's amount is the least of three unrelated ones, and no small exact form was seen. `false_shared_address_error.py` is the expected failure.
+**testresend-4**, open. A rule in bit/s on an idle customer gets the error about cut-off packets from such packets to an unmapped address, if its shared address gets later fragments. The error's amount is the least of three unrelated ones, and no small exact form was seen. No summary counts the packets that are both undecided and cut off, so the exact amount needs a new field. `false_shared_address_error.py` is the expected failure.
