@@ -54,43 +54,53 @@ var unsupportedColumns = []csvtable.UnsupportedColumn{
 		Reason: "only the column prefix_length gives a bare address its length",
 	},
 	{
-		Header:    regexp.MustCompile(`exclud|exclusion|except`),
-		IsNeutral: func(_ *csvtable.Row, cell string) bool { return len(listPrefixes(cell)) == 0 },
+		Header:    regexp.MustCompile(`\bexcl\b|exclud|exclusion|except`),
+		IsNeutral: func(_ *csvtable.Row, cell string) bool { return !addressPattern.MatchString(cell) },
 		Reason:    "a row matches its whole prefix",
 	},
-	{Header: regexp.MustCompile(`prefix|cidr|subnet|network|range|^(ip)?v[46](addr|address|addresses)?$`), IsNeutral: addsNoPrefix, Reason: rowHasOnePrefix},
 	{
-		// A bare address under such a header can be that of a gateway.
-		Header: regexp.MustCompile(`v[46]|block`),
+		Header: regexp.MustCompile(`prefix|cidr|subnet|network|range|^(ip)?v[46](addr|address|addresses)?$`),
 		IsNeutral: func(row *csvtable.Row, cell string) bool {
-			return !strings.Contains(cell, "/") || addsNoPrefix(row, cell)
+			if other, err := parsePrefix(cell); err == nil {
+				return overlapsEach(row, other) || maskPattern.MatchString(cell)
+			}
+			return overlapsEach(row, listNetworks(cell)...)
 		},
 		Reason: rowHasOnePrefix,
 	},
+	{
+		// A host's address under such a header can be that of a gateway.
+		Header:    regexp.MustCompile(`v[46]|block`),
+		IsNeutral: func(row *csvtable.Row, cell string) bool { return overlapsEach(row, listNetworks(cell)...) },
+		Reason:    rowHasOnePrefix,
+	},
 }
 
-// listPrefixes returns the prefixes and addresses in cell, without masks. Text that starts with another word has none.
-func listPrefixes(cell string) (prefixes []netip.Prefix) {
-	for word := range strings.FieldsFuncSeq(cell, func(character rune) bool {
-		return unicode.IsSpace(character) || strings.ContainsRune(",;|-–", character)
-	}) {
-		if prefix, err := parsePrefix(word); err != nil && prefixes == nil {
+// listNetworks returns the prefixes without host bits of a cell that starts with a prefix, as a list does.
+func listNetworks(cell string) (networks []netip.Prefix) {
+	isSeparator := func(character rune) bool {
+		return unicode.IsSpace(character) || strings.ContainsRune(`,;|[]{}"'`, character)
+	}
+	for index, word := range strings.FieldsFunc(cell, isSeparator) {
+		if prefix, err := netip.ParsePrefix(word); err != nil && index == 0 {
 			break
-		} else if err == nil && !maskPattern.MatchString(word) {
-			prefixes = append(prefixes, prefix)
+		} else if err == nil && prefix == prefix.Masked() {
+			networks = append(networks, prefix)
 		}
 	}
-	return prefixes
+	return networks
 }
 
-// addsNoPrefix reports whether each prefix in cell overlaps that of row, as its parent or its gateway does.
-func addsNoPrefix(row *csvtable.Row, cell string) bool {
+// overlapsEach reports whether the prefix of row overlaps each of others, as it does its parent and its gateway.
+func overlapsEach(row *csvtable.Row, others ...netip.Prefix) bool {
 	own, err := parsePrefix(readPrefixText(row))
-	return err != nil || !slices.ContainsFunc(listPrefixes(cell), func(other netip.Prefix) bool { return !own.Overlaps(other) })
+	return err != nil || !slices.ContainsFunc(others, func(other netip.Prefix) bool { return !own.Overlaps(other) })
 }
 
 var (
 	portListPattern = regexp.MustCompile(`(?i)^(((tcp|udp)[/: ]?)?\d{1,5}(\.0)?(/(tcp|udp))?([-–,;:| ]+|$))+$`)
+	// addressPattern matches text that has an address, also one such as 10.1.9.*.
+	addressPattern = regexp.MustCompile(`\d(\.(\d+|\*)){3}|::|(:[[:xdigit:]]+){7}`)
 	// maskPattern matches a length, a netmask or a wildcard mask.
 	maskPattern = regexp.MustCompile(`^(/?\d{1,3}(\.0)?|(255|0)(\.\d+){3})$`)
 )
