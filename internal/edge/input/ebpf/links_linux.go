@@ -31,9 +31,14 @@ type linkCache struct {
 	peerIndexes map[int]int
 	// sentByPeer has, by the index of a veth's end whose deletion is yet to be announced, what the other end had sent.
 	sentByPeer map[int]volume
+	// hasOverflowed is set when announcements are lost. Its reader clears it.
+	hasOverflowed bool
 	// message holds an announcement. The kernel discards the rest of a longer one.
 	message [4096]byte
 }
+
+// announcementBufferBytes, which the kernel doubles, holds the announcements of about 500 containers that stop.
+const announcementBufferBytes = 8 << 20
 
 type directedVolumes [traffic.DirectionCount]volume
 
@@ -52,6 +57,7 @@ func (c *linkCache) discardOutdated() (err error) {
 		if c.announcements, err = nl.Subscribe(unix.NETLINK_ROUTE, unix.RTNLGRP_LINK); err != nil {
 			return fmt.Errorf("watch network interfaces: %w", err)
 		}
+		_ = c.announcements.SetReceiveBufferSize(announcementBufferBytes, true) // An overflow of a smaller buffer is reported too.
 		c.features, c.removedPortCounts, c.initialCounters = map[int]map[string]bool{}, map[int]int64{}, map[int]directedVolumes{}
 		c.departures, c.peerIndexes, c.sentByPeer = map[bridgeDirection]map[int]departure{}, map[int]int{}, map[int]volume{}
 	}
@@ -64,6 +70,7 @@ func (c *linkCache) discardOutdated() (err error) {
 		c.links = nil
 		if delete(c.features, int(binary.NativeEndian.Uint32(c.message[indexOffset:]))); err != nil {
 			c.removedPortCounts[0]++
+			c.hasOverflowed = c.hasOverflowed || errors.Is(err, unix.ENOBUFS)
 			// ENOBUFS reports announcements that did not fit.
 			clear(c.initialCounters)
 			clear(c.peerIndexes)

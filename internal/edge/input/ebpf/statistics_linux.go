@@ -91,7 +91,11 @@ func (c *Capture) recordReadings(isBoundary bool) {
 		var links []netlink.Link
 		err := readError
 		if err == nil && a.source.kind == "bridge" {
-			links, err = c.linkCache.list()
+			if links, err = c.linkCache.list(); c.linkCache.hasOverflowed {
+				c.linkCache.hasOverflowed = false
+				a.logger.Warn("too many interfaces have changed at once; the last packets of the bridge's deleted ports are unknown")
+				c.markMissing(time.Time{}, traffic.ReasonDeadInput)
+			}
 		}
 		if err != nil {
 			c.counterWarning.Do(func() { a.logger.Warn("cannot read the interface's counters; totals are not checked", "error", err) })

@@ -165,6 +165,32 @@ func TestAuditCountsPortThatIsDeletedDuringAReadingOnce(t *testing.T) {
 	}), 500)
 }
 
+// testlinks-2: the announcements of 200 changes precede that of the deletion, and exceed a socket's default buffer.
+func TestAuditIncludesDeletedPortAfterManyAnnouncements(t *testing.T) {
+	var changes strings.Builder
+	for index := range 200 {
+		fmt.Fprintf(&changes, "link set sender mtu %d\n", 1300+index)
+	}
+	commands := "ip -batch " + testkit.WriteFile(t, "changes", changes.String()) + "; ip link delete brief"
+	assertUnseen(t, measureBriefPort(t, false, true, commands), 1000)
+}
+
+func TestBridgeIsMissingAfterLostAnnouncements(t *testing.T) {
+	createBridge(t)
+	f := openFixture(t, Config{Interface: "bridge0"})
+	measurement := f.measure(1, func() {
+		testkit.RequireNoError(t, f.linkCache.announcements.SetReceiveBufferSize(0, false))
+		for mtu := range 5 {
+			inputtest.RunIP(t, "link set sender mtu %d", 1400+mtu)
+		}
+		testkit.RequireNoError(t, f.linkCache.announcements.SetReceiveBufferSize(announcementBufferBytes, true))
+	})
+	if measurement.Missing != traffic.ReasonDeadInput {
+		t.Errorf("totals are %+v, expected dead_input", measurement.Totals)
+	}
+	assertComplete(t, f.measureEpoch(testEpoch+3, 1, func() {}), 0)
+}
+
 // Early in its deletion, a veth is still listed, and has lost its received packets.
 func TestAuditTakesNoBaselineFromVethThatIsBeingDeleted(t *testing.T) {
 	bridge := bridgeDirection{1, traffic.Ingress}
