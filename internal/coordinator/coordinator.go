@@ -219,6 +219,7 @@ func openCoordinator(config Config, options Options) (*coordinator, error) {
 				epochs.EnforceRetention(ctx, self, options.RetentionInterval, syncer.LimitCutoff)
 			},
 			func(ctx context.Context) { epochs.PrepareBoundaries(ctx, self) },
+			func(ctx context.Context) { alerting.PersistQueries(ctx, self, edges.Relay) },
 			func(ctx context.Context) { alerting.EvaluateRules(ctx, self, alerts, reads.WaitForDefaultEpoch) },
 			lateArrivals.PollShards,
 		},

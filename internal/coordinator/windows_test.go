@@ -9,11 +9,13 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	"github.com/rivermark/sketchmon/internal/coordinator/alert"
+	"github.com/rivermark/sketchmon/internal/coordinator/peer"
 	"github.com/rivermark/sketchmon/internal/setup/credential"
 	"github.com/rivermark/sketchmon/internal/stats/standing"
 	"github.com/rivermark/sketchmon/internal/testkit"
 	"github.com/rivermark/sketchmon/internal/traffic"
 	"github.com/rivermark/sketchmon/proto/ingestpb"
+	"github.com/rivermark/sketchmon/proto/peerpb"
 	"github.com/rivermark/sketchmon/proto/querypb"
 )
 
@@ -111,4 +113,38 @@ func TestWindowRuleHasAnErrorWhileOnlyAFollowerOfItsShardReplies(t *testing.T) {
 		}
 		return err
 	})
+}
+
+// testbook-6
+func TestQueriesOutlastARestartWithoutTheFirstShardUntilTheirRemoval(t *testing.T) {
+	c := startCluster(t, 0, 1, 1)
+	first, second := c.nodes[0], c.nodes[1]
+	edge := first.enroll("fra-1", "ams-1")[1]
+	edge.connect(1)
+	waitForQueryCount := func(expected int) {
+		t.Helper()
+		testkit.WaitUntil(t, func() error {
+			_, message, err := edge.openStandingStream(second)
+			if actual := len(message.GetStandingQueries().GetQueries()); err == nil && actual != expected {
+				return fmt.Errorf("the edge gets %d queries, expected %d", actual, expected)
+			}
+			return err
+		})
+	}
+	must(first.client.SetAlerts(t.Context(), burstConfig))
+	secondClient := peer.NewClient(first.dialPeers().NewTransport(second.config.Peer.Address()))
+	testkit.WaitUntil(t, func() error {
+		blob, err := secondClient.ReadBlob(t.Context(), &peerpb.BlobName{Name: "standing-queries"})
+		if err == nil && len(blob.GetData()) == 0 {
+			return fmt.Errorf("shard 1 has the blob %v, expected the queries", blob)
+		}
+		return err
+	})
+	second.stop()
+	must(first.client.SetAlerts(t.Context(), alert.Config{}))
+	first.stop()
+	second.start()
+	waitForQueryCount(1)
+	first.start()
+	waitForQueryCount(0)
 }

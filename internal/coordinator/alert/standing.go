@@ -76,7 +76,7 @@ func (r Rule) BuildQuery(ruleIndex int, isPushed bool, customers *customer.Map) 
 
 // standingRules is the part of a Manager that holds the standing queries and their reports.
 type standingRules struct {
-	// QueriesChanged receives a value when the result of StandingQueries has changed.
+	// QueriesChanged receives a value when the result of StandingQueries or HasCompiledRules has changed.
 	QueriesChanged chan struct{}
 	// RisesDue receives a value whenever FireRises may have work.
 	RisesDue chan struct{}
@@ -86,6 +86,7 @@ type standingRules struct {
 	// compiled names the inputs of queries, and compiledAt is when the rules last changed. Only Step writes them.
 	compiled   queryInputs
 	compiledAt time.Time
+	isCompiled bool
 	queries    *querypb.StandingQueries
 	sums       *standing.Sums
 	prunedAt   time.Time
@@ -114,11 +115,27 @@ func (s *standingRules) StandingQueries() *querypb.StandingQueries {
 	return s.queries
 }
 
+// HasCompiledRules reports whether a Step has read the rules since ResetQueries. Until then, StandingQueries is nil whatever they need.
+func (s *standingRules) HasCompiledRules() bool {
+	s.standingMutex.Lock()
+	defer s.standingMutex.Unlock()
+	return s.isCompiled
+}
+
+// markCompiled requires standingMutex.
+func (s *standingRules) markCompiled() {
+	if !s.isCompiled {
+		s.isCompiled = true
+		wait.SendSignal(s.QueriesChanged)
+	}
+}
+
 // ResetQueries discards the queries and their reports, which another leader may outdate. It must not run during a Step.
 func (s *standingRules) ResetQueries() {
 	s.standingMutex.Lock()
 	defer s.standingMutex.Unlock()
 	s.compiled, s.queries, s.sums, s.unstored = queryInputs{}, nil, standing.NewSums(0, nil), nil
+	s.isCompiled = false
 }
 
 // AddReports includes reports that a coordinator has relayed. It ignores copies.
@@ -158,6 +175,7 @@ func (m *Manager) updateQueries(state *State, now time.Time) error {
 		wait.SendSignal(m.RisesDue)
 	}
 	if inputs == m.compiled || len(state.Rules) == 0 && m.queries == nil {
+		m.markCompiled()
 		return nil
 	}
 	customers, err := m.Cluster.LoadCustomers()
@@ -174,6 +192,7 @@ func (m *Manager) updateQueries(state *State, now time.Time) error {
 		m.sums.CountSharedCustomers = m.countSharedCustomers
 		wait.SendSignal(m.QueriesChanged)
 	}
+	m.markCompiled()
 	return nil
 }
 

@@ -24,6 +24,8 @@ const (
 	minPollInterval = 20 * time.Millisecond
 	pollRetryDelay  = 200 * time.Millisecond
 	pollTimeout     = ingest.MaxPollWait + 2*member.RemoteTimeout
+	// A poll without queries removes any that a coordinator still has, which cost work but change no alert.
+	removalInterval, removalRetryDelay = 10 * time.Minute, 10 * time.Second
 	// leaderTimeout outlasts an election, and a direct poll that hangs before a forwarded one succeeds.
 	leaderTimeout = 2 * pollTimeout
 	// statusInterval is how often a poll lists the unsupported edges, and shardMapInterval how often the coordinators are listed.
@@ -49,26 +51,24 @@ func (c Cluster) CheckFeatures() error {
 	return c.Member.CheckClusterFeatures(catalog.SecondFeatureVersion)
 }
 
-// pollRelays exchanges standing queries for reports with every coordinator, while self leads and a rule has a query.
+// pollRelays exchanges standing queries for reports with every coordinator, while self leads.
 func pollRelays(ctx context.Context, self *member.Member, manager *alert.Manager) {
-	var term uint64
-	for hadQueries := false; ctx.Err() == nil; {
+	for ctx.Err() == nil {
 		leadership, leadershipChanged := self.Node.Leadership()
+		isCompiled := manager.HasCompiledRules()
 		queries := manager.StandingQueries()
 		shards := listShards(self)
 		pollContext, cancel := context.WithCancel(ctx)
 		var pollers sync.WaitGroup
 		var shardMapDue <-chan time.Time
-		if hadQueries = hadQueries && leadership.IsLeader && leadership.Term == term; leadership.IsLeader && (queries != nil || hadQueries) {
+		if leadership.IsLeader && isCompiled {
 			for _, shard := range shards {
 				for _, relay := range shard.Members {
 					poll := &peerpb.StandingPoll{Term: leadership.Term, Queries: queries}
 					pollers.Go(func() { pollRelay(pollContext, self, manager, shard, relay, poll) })
 				}
 			}
-			if term, hadQueries = leadership.Term, queries != nil; hadQueries {
-				shardMapDue = time.Tick(shardMapInterval)
-			}
+			shardMapDue = time.Tick(shardMapInterval)
 		}
 		for isCurrent := true; isCurrent; {
 			isCurrent = false
@@ -93,7 +93,7 @@ func listShards(self *member.Member) (shards []catalog.Shard) {
 	return shards
 }
 
-// pollRelay repeats poll until ctx ends, or, if it has no query, until it has succeeded.
+// pollRelay repeats poll until ctx ends.
 // While a relay of another shard is unreachable, the other members of that shard forward the poll.
 func pollRelay(ctx context.Context, self *member.Member, manager *alert.Manager, shard catalog.Shard, relay catalog.Member, poll *peerpb.StandingPoll) {
 	defer manager.SetRelayStatus(relay.Name, nil)
@@ -109,6 +109,10 @@ func pollRelay(ctx context.Context, self *member.Member, manager *alert.Manager,
 		}
 	}
 	forwarders := peer.NewClient(self.NewTransport(forwarderAddresses...))
+	retryDelay := pollRetryDelay
+	if poll.Queries == nil {
+		retryDelay = removalRetryDelay
+	}
 	// confirmedAt is when relay last replied, or a forwarder last named another leader.
 	isForwarded, confirmedAt := false, time.Now()
 	for listedAt := (time.Time{}); ctx.Err() == nil; {
@@ -130,12 +134,13 @@ func pollRelay(ctx context.Context, self *member.Member, manager *alert.Manager,
 			canForward := len(forwarderAddresses) > 0
 			manager.SetRelayStatus(relay.Name, &alert.RelayStatus{Shard: shard.Number, Err: err, MayLead: canForward && time.Since(confirmedAt) > leaderTimeout})
 			listedAt, isForwarded = time.Time{}, canForward && !isForwarded
-			wait.Sleep(ctx, pollRetryDelay)
+			wait.Sleep(ctx, retryDelay)
 			continue
 		}
 		isForwarded, confirmedAt = isForwarded && !self.MayBeReachable(relay), time.Now()
 		if poll.Queries == nil {
-			return
+			wait.Sleep(ctx, removalInterval)
+			continue
 		}
 		if request.ListsUnsupported {
 			manager.SetRelayStatus(relay.Name, &alert.RelayStatus{Shard: shard.Number, UnsupportedEdges: batch.GetUnsupportedEdgeIds()})

@@ -16,24 +16,21 @@ import (
 const (
 	// MaxPollWait is how long PollStanding waits for a report.
 	MaxPollWait = 2 * time.Second
-	// queryLease ends the queries on a coordinator that has missed their removal.
-	queryLease = 10 * time.Minute
 	// termLease lets a first shard whose terms have restarted, as after a restore, replace the queries.
 	termLease                             = 2 * MaxPollWait
 	maxRetainedReportBytes, maxBatchBytes = 8 << 20, 8 << 20
 )
 
 // Relay gives the standing queries to this coordinator's edges, and retains their reports for the
-// first shard's leader. It does nothing until that polls it. It is safe for concurrent use.
+// first shard's leader. The queries last until a poll replaces them. It is safe for concurrent use.
 type Relay struct {
 	server *Server
 
 	// pollMutex protects the fields below. It is acquired before Server.mutex.
-	pollMutex  sync.Mutex
-	term       uint64
-	polledAt   time.Time
-	catalog    *catalog.Catalog
-	leaseTimer *time.Timer
+	pollMutex sync.Mutex
+	term      uint64
+	polledAt  time.Time
+	catalog   *catalog.Catalog
 	// queries is written with both pollMutex and Server.mutex.
 	queries *querypb.StandingQueries
 
@@ -98,7 +95,6 @@ func (r *Relay) appendReports(sender *session, reports []*querypb.StandingReport
 	}
 }
 
-// applyPoll sends the queries to the edges for which they, or the edge's region, have changed.
 func (r *Relay) applyPoll(poll *peerpb.StandingPoll) {
 	r.pollMutex.Lock()
 	defer r.pollMutex.Unlock()
@@ -106,19 +102,28 @@ func (r *Relay) applyPoll(poll *peerpb.StandingPoll) {
 		return
 	}
 	r.term, r.polledAt = poll.GetTerm(), time.Now()
-	if r.leaseTimer != nil {
-		r.leaseTimer.Stop()
+	r.setQueries(poll.GetQueries())
+}
+
+// RestoreQueries applies stored, unless this process has been polled. It returns the queries that apply.
+func (r *Relay) RestoreQueries(stored *querypb.StandingQueries) *querypb.StandingQueries {
+	r.pollMutex.Lock()
+	defer r.pollMutex.Unlock()
+	if r.polledAt.IsZero() {
+		r.setQueries(stored)
 	}
-	if len(poll.GetQueries().GetQueries()) > 0 {
-		r.leaseTimer = time.AfterFunc(queryLease, func() { r.applyPoll(nil) })
-	}
+	return r.queries
+}
+
+// setQueries sends queries to the edges for which they, or the edge's region, have changed. pollMutex must be held.
+func (r *Relay) setQueries(queries *querypb.StandingQueries) {
 	current := r.server.config.Store.State().Catalog
-	if poll.GetQueries().GetVersion() == r.queries.GetVersion() && current == r.catalog {
+	if queries.GetVersion() == r.queries.GetVersion() && current == r.catalog {
 		return
 	}
 	r.server.mutex.Lock()
 	defer r.server.mutex.Unlock()
-	r.queries, r.catalog = poll.GetQueries(), current
+	r.queries, r.catalog = queries, current
 	for _, sessions := range r.server.sessions {
 		for _, session := range sessions {
 			if setQueries := r.selectQueries(session); setQueries != nil {

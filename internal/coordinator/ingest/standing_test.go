@@ -1,0 +1,24 @@
+package ingest
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/rivermark/sketchmon/internal/coordinator/store"
+	"github.com/rivermark/sketchmon/proto/peerpb"
+	"github.com/rivermark/sketchmon/proto/querypb"
+)
+
+// testbook-6
+func TestPolledQueriesOutlastAnOutageAndOverrideStoredOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		relay := newRelay(&Server{config: Config{Store: store.New(1)}})
+		polled := &querypb.StandingQueries{Version: 2, Queries: []*querypb.StandingQuery{{}}}
+		relay.applyPoll(&peerpb.StandingPoll{Term: 1, Queries: polled})
+		time.Sleep(24 * time.Hour)
+		if actual := relay.RestoreQueries(&querypb.StandingQueries{Version: 1}); actual != polled {
+			t.Errorf("a day after the last poll the queries are %v, expected %v", actual, polled)
+		}
+	})
+}
