@@ -1,6 +1,7 @@
 package coordinator_test
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -90,11 +91,11 @@ func TestWindowRuleFiresWhileTwoLeadersCannotReachEachOther(t *testing.T) {
 		}
 		stream, message, err := edge.openStandingStream(c.findLeader(1))
 		if err != nil || message.GetStandingQueries() == nil {
-			return fmt.Errorf("the leader of shard 1 sends %v and the error %v, expected the queries", message, err)
+			return errors.Join(err, errors.New("the leader of shard 1 sends no queries"))
 		}
 		count := &querypb.StandingCount{Count: 1e6, Dispersion: 1, Slot: int64(standing.SlotAt(c.unixNano.Load() - int64(time.Second)))}
 		report := &querypb.StandingReport{Version: message.GetStandingQueries().GetVersion(), RiseId: 1, Counts: []*querypb.StandingCount{count}}
-		return fmt.Errorf("no alert fires; sending the rise returns %v", stream.Send(&ingestpb.EdgeMessage{StandingReports: []*querypb.StandingReport{report}}))
+		return errors.Join(errors.New("no alert fires"), stream.Send(&ingestpb.EdgeMessage{StandingReports: []*querypb.StandingReport{report}}))
 	})
 }
 
