@@ -5,15 +5,24 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/rivermark/sketchmon/internal/coordinator/store"
+	"github.com/rivermark/sketchmon/internal/testkit"
 	"github.com/rivermark/sketchmon/proto/peerpb"
 	"github.com/rivermark/sketchmon/proto/querypb"
 )
 
 // testbook-6
 func TestPolledQueriesOutlastAnOutageAndOverrideStoredOnes(t *testing.T) {
+	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem()})
+	testkit.RequireNoError(t, err)
+	defer db.Close()
+	machine := store.New(1)
+	testkit.RequireNoError(t, machine.Restore(db))
 	synctest.Test(t, func(t *testing.T) {
-		relay := newRelay(&Server{config: Config{Store: store.New(1)}})
+		relay := newRelay(&Server{config: Config{Store: machine}})
 		polled := &querypb.StandingQueries{Version: 2, Queries: []*querypb.StandingQuery{{}}}
 		relay.applyPoll(&peerpb.StandingPoll{Term: 1, Queries: polled})
 		time.Sleep(24 * time.Hour)
