@@ -1,6 +1,7 @@
 package coordinator_test
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -35,6 +36,8 @@ type pulledEdge struct {
 	requestCount atomic.Int64
 	// lacksDraws makes the edge answer as those of release b365764 do.
 	lacksDraws bool
+	// ignoresFollowers makes the edge answer only the pulls of a leader.
+	ignoresFollowers bool
 	// alterReply, if set, returns the messages to send in place of a reply.
 	alterReply func(*querypb.PullReply) []*querypb.PullReply
 	// onMessage, if set, gets every message of the streams of servePulls.
@@ -80,15 +83,20 @@ func (e *pulledEdge) servePulls() {
 			continue
 		}
 		var stream ingestpb.Ingest_ReportClient
+		var firstMessage *ingestpb.CoordinatorMessage
 		testkit.WaitUntil(e.cluster.t, func() (err error) {
 			ctx, ingest := e.dial(node)
 			if stream, err = ingest.Report(metadata.AppendToOutgoingContext(ctx, credential.PullsMetadataKey, "1")); err == nil {
-				_, err = stream.Recv()
+				firstMessage, err = stream.Recv()
 			}
 			return err
 		})
 		group.Go(func() {
+			leadership := firstMessage.GetLeadership()
 			for message, err := stream.Recv(); err == nil; message, err = stream.Recv() {
+				if leadership = cmp.Or(message.GetLeadership(), leadership); e.ignoresFollowers && !leadership.GetIsLeader() {
+					continue
+				}
 				if e.onMessage != nil {
 					e.onMessage(message)
 				}
@@ -287,4 +295,54 @@ func TestEqualPullsAreCoalescedAndDistinctOnesLimited(t *testing.T) {
 	if _, err := node.client.Query(t.Context(), request); !errors.Is(err, query.ErrNotFound) {
 		t.Errorf("the error for an epoch beyond the window is %v, expected %v", err, query.ErrNotFound)
 	}
+}
+
+// startShardWithUnreachedFollowers returns a cluster whose second shard has an edge that answers only its leader.
+func startShardWithUnreachedFollowers(t *testing.T) *testCluster {
+	c := startCluster(t, 0, 1, 3)
+	edge := newPulledEdges(c.nodes[0].enroll("fra-1", "syd-1"))[1]
+	edge.shard, edge.ignoresFollowers = 1, true
+	c.endEpoch(firstEpoch, midEpoch)
+	edge.report(firstEpoch, 4)
+	edge.servePulls()
+	return c
+}
+
+// waitForPull repeats a pull of the region syd through each of nodes in turn, until its Partial is isPartial. Each has another filter, so none is cached.
+func (c *testCluster) waitForPull(isPartial bool, nodes ...*testNode) {
+	c.t.Helper()
+	request, maxLength := buildPullRequest(firstEpoch, firstEpoch), 100
+	request.Region = "syd"
+	testkit.WaitUntil(c.t, func() error {
+		n := nodes[maxLength%len(nodes)]
+		// A status polls the leaders, which the stopped clock otherwise prevents.
+		if _, err := n.client.Status(c.t.Context()); err != nil {
+			return err
+		}
+		maxLength++
+		request.Filters = map[traffic.Dimension]string{traffic.PacketLength: fmt.Sprint("100-", maxLength)}
+		answer, err := n.client.Query(c.t.Context(), request)
+		if err == nil && answer.Partial != isPartial {
+			return fmt.Errorf("the coverage of %s is %+v, expected partial %t", n.config.Name, answer.Coverage, isPartial)
+		}
+		return err
+	})
+}
+
+// testbook-7
+func TestAdminPullsAnotherShardThroughItsLeader(t *testing.T) {
+	c := startShardWithUnreachedFollowers(t)
+	first := c.nodes[0]
+	// A restart forgets the member that last replied.
+	for range 3 {
+		c.waitForPull(false, first)
+		first.stop()
+		first.start()
+	}
+}
+
+// testbook-7: once the pull is complete, the bug is gone; make this a regression test.
+func TestKnownBugFollowerPullsOnlyTheEdgesThatReachIt(t *testing.T) {
+	c := startShardWithUnreachedFollowers(t)
+	c.waitForPull(true, c.nodes[1:]...)
 }

@@ -34,17 +34,22 @@ func (m *Member) OrderByDelay(number int) peer.OrderOption {
 	})
 }
 
-// ReadLeader is ReadShard for a method that any member serves, and the leader with the least work.
-func (m *Member) ReadLeader(number int) peerpb.CoordinatorClient {
-	if number == m.Shard && (m.IsLeader() || m.Node.IsCopy()) {
-		return peer.NewClient(m.Local)
-	}
-	order := m.orderMembers(number, func(_ peerRecord, isLeader bool) time.Duration {
+// OrderLeaderFirst returns the option with which a call to the shard with the given number starts with its leader.
+func (m *Member) OrderLeaderFirst(number int) peer.OrderOption {
+	return m.orderMembers(number, func(_ peerRecord, isLeader bool) time.Duration {
 		if isLeader {
 			return 0
 		}
 		return 1
 	})
+}
+
+// ReadLeader is ReadShard for a method that any member serves, and the leader with the least work.
+func (m *Member) ReadLeader(number int) peerpb.CoordinatorClient {
+	if number == m.Shard && (m.IsLeader() || m.Node.IsCopy()) {
+		return peer.NewClient(m.Local)
+	}
+	order := m.OrderLeaderFirst(number)
 	return peer.NewClient(func(ctx context.Context, method string, request, reply proto.Message, options ...grpc.CallOption) error {
 		return m.newReadTransport(number, RemoteTimeout)(ctx, method, request, reply, append(options, order)...)
 	})

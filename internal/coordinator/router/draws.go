@@ -30,7 +30,7 @@ func (r *Router) Draw(ctx context.Context, scope aggregate.Scope, query draw.Que
 			continue
 		}
 		calls.Go(func() {
-			encoded, err := r.member.ReadShardWithin(number, drawTimeout).DrawSamples(ctx, request)
+			encoded, err := r.member.ReadShardWithin(number, drawTimeout).DrawSamples(ctx, request, r.member.OrderLeaderFirst(number))
 			var reply draw.Reply
 			if err == nil {
 				reply, err = draw.DecodeReply(encoded.Reply, len(query))

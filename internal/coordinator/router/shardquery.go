@@ -64,6 +64,10 @@ func (s *shardSource) queryRemoteShard(ctx context.Context, request *query.Shard
 		_, pullTimeout := pulling.FindTimeouts(request.Pull)
 		timeout += pullTimeout
 		options = append(options, peer.HedgeOption{Delay: timeout / 2})
+		// Every edge that reports reaches the leader. Other callers stay spread over the members, each of which has its own rate limit.
+		if caller.IsPrivileged {
+			options = append(options, r.member.OrderLeaderFirst(s.number))
+		}
 	case s.isRange:
 		timeout = findRangeTimeout(ctx)
 		options = append(options, peer.HedgeOption{Delay: member.RemoteTimeout})
