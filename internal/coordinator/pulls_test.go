@@ -2,6 +2,7 @@ package coordinator_test
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc/metadata"
+	grpcpeer "google.golang.org/grpc/peer"
 
 	"github.com/rivermark/sketchmon/internal/edge/meter"
 	"github.com/rivermark/sketchmon/internal/edge/responder"
@@ -24,7 +26,9 @@ import (
 	"github.com/rivermark/sketchmon/internal/stats/summary"
 	"github.com/rivermark/sketchmon/internal/testkit"
 	"github.com/rivermark/sketchmon/internal/traffic"
+	"github.com/rivermark/sketchmon/internal/wait"
 	"github.com/rivermark/sketchmon/proto/ingestpb"
+	"github.com/rivermark/sketchmon/proto/peerpb"
 	"github.com/rivermark/sketchmon/proto/querypb"
 )
 
@@ -36,8 +40,8 @@ type pulledEdge struct {
 	requestCount atomic.Int64
 	// lacksDraws makes the edge answer as those of release b365764 do.
 	lacksDraws bool
-	// ignoresFollowers makes the edge answer only the pulls of a leader.
-	ignoresFollowers bool
+	// refusesFollowers makes the edge unreachable for the pulls of all but a leader.
+	refusesFollowers bool
 	// alterReply, if set, returns the messages to send in place of a reply.
 	alterReply func(*querypb.PullReply) []*querypb.PullReply
 	// onMessage, if set, gets every message of the streams of servePulls.
@@ -94,14 +98,16 @@ func (e *pulledEdge) servePulls() {
 		group.Go(func() {
 			leadership := firstMessage.GetLeadership()
 			for message, err := stream.Recv(); err == nil; message, err = stream.Recv() {
-				if leadership = cmp.Or(message.GetLeadership(), leadership); e.ignoresFollowers && !leadership.GetIsLeader() {
-					continue
-				}
+				leadership = cmp.Or(message.GetLeadership(), leadership)
 				if e.onMessage != nil {
 					e.onMessage(message)
 				}
 				for _, request := range message.GetPulls() {
 					for _, reply := range e.answerPull(request) {
+						if e.refusesFollowers && !leadership.GetIsLeader() {
+							reply = pull.BuildRefusal(pull.ReasonUnreachable)
+							reply.Id = request.GetId()
+						}
 						_ = stream.Send(&ingestpb.EdgeMessage{PullReply: reply}) // Recv reports a failure.
 					}
 				}
@@ -301,7 +307,7 @@ func TestEqualPullsAreCoalescedAndDistinctOnesLimited(t *testing.T) {
 func startShardWithUnreachedFollowers(t *testing.T) *testCluster {
 	c := startCluster(t, 0, 1, 3)
 	edge := newPulledEdges(c.nodes[0].enroll("fra-1", "syd-1"))[1]
-	edge.shard, edge.ignoresFollowers = 1, true
+	edge.shard, edge.refusesFollowers = 1, true
 	c.endEpoch(firstEpoch, midEpoch)
 	edge.report(firstEpoch, 4)
 	edge.servePulls()
@@ -332,13 +338,14 @@ func (c *testCluster) waitForPull(isPartial bool, nodes ...*testNode) {
 // testbook-7
 func TestAdminPullsAnotherShardThroughItsLeader(t *testing.T) {
 	c := startShardWithUnreachedFollowers(t)
-	first := c.nodes[0]
-	// A restart forgets the member that last replied.
-	for range 3 {
-		c.waitForPull(false, first)
-		first.stop()
-		first.start()
-	}
+	first, leaderAddress := c.nodes[0], c.findLeader(1).config.Peer.Address()
+	// The leader seems distant, so that other reads make a follower the member that last replied.
+	first.interceptCalls(peerpb.Coordinator_ReportStatus_FullMethodName, func(ctx context.Context) {
+		if caller, _ := grpcpeer.FromContext(ctx); caller.LocalAddr.String() == first.config.AddressOverrides[leaderAddress] {
+			wait.Sleep(ctx, 50*time.Millisecond)
+		}
+	})
+	c.waitForPull(false, first)
 }
 
 // testbook-7: once the pull is complete, the bug is gone; make this a regression test.
