@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"time"
 
+	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
 	"github.com/rivermark/sketchmon/internal/coordinator/replica"
@@ -21,7 +23,18 @@ func newBackupCommand() *cobra.Command {
 		Args:  cobra.ExactArgs(1),
 	}
 	return setReplicaAction(command, func(config replica.Config, arguments []string) error {
-		return configfile.WriteStream(arguments[0], func(file *os.File) error { return replica.Backup(command.Context(), config, file) })
+		file, err := renameio.NewPendingFile(arguments[0], renameio.WithPermissions(0o600), renameio.WithTempDir(filepath.Dir(arguments[0])))
+		if err != nil {
+			return err
+		}
+		defer func() { _ = file.Cleanup() }()
+		if err := replica.Backup(command.Context(), config, file); err != nil {
+			return err
+		}
+		if err := file.CloseAtomicallyReplace(); err != nil {
+			return err
+		}
+		return configfile.SyncDirectory(filepath.Dir(arguments[0]))
 	})
 }
 

@@ -63,7 +63,12 @@ func TestRecoveryCommands(t *testing.T) {
 	}
 
 	override("Whatever b and c acknowledged", "recover", "force")
+	// testlinks-3. This name has the form of the backup's temporary file, and the backup must keep it.
+	userPath := filepath.Join(filepath.Dir(backupPath), ".backup202701092200")
+	requireSuccess(os.WriteFile(userPath, nil, 0o600))
 	backUpAlone()
+	_, err = os.Stat(userPath)
+	requireSuccess(err)
 	if info, err := os.Stat(backupPath); err != nil || info.Mode().Perm() != 0o600 {
 		t.Errorf("the backup has %v and error %v, expected mode 0600", info, err)
 	}

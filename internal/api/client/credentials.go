@@ -57,7 +57,6 @@ func (c *Client) issueCredentials(ctx context.Context, names []string, directory
 		return nil, fmt.Errorf("another process is writing credentials in %s", directory)
 	}
 	defer lock.Close()
-	configfile.RemoveAbandonedFiles(directory, func(name string) bool { return name == pendingFileName || filepath.Ext(name) == ".yaml" })
 
 	roster, err := c.Roster(ctx)
 	if err != nil {

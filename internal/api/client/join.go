@@ -12,7 +12,6 @@ import (
 	"strings"
 
 	"github.com/rivermark/sketchmon/internal/api"
-	"github.com/rivermark/sketchmon/internal/setup/configfile"
 	"github.com/rivermark/sketchmon/internal/setup/credential"
 	"github.com/rivermark/sketchmon/internal/setup/pki"
 )
@@ -20,7 +19,6 @@ import (
 // CreateJoinToken generates a join token, gives the cluster its hash, and writes the token's
 // file at path, which must not exist. After a failure nobody holds the token.
 func (c *Client) CreateJoinToken(ctx context.Context, limits api.JoinTokenLimits, path string) (api.JoinToken, error) {
-	configfile.RemoveAbandonedFilesOf(path)
 	reserved, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if errors.Is(err, fs.ErrExist) {
 		return api.JoinToken{}, fmt.Errorf("refusing to overwrite %s with a new join token", path)
