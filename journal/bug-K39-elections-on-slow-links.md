@@ -54,4 +54,4 @@ Calls between shards keep their 2 s, and so open no connection above a round tri
 
 Both cost time and no data: edges spool, and reads are refused.
 
-The test first used `testing/synctest`. That moved the whole package into the race detector's run on one processor, where its real-time tests timed out. It now takes 4.5 s of real time.
+The test first used `testing/synctest`. That moved the whole package into the race detector's run on one processor, where its real-time tests timed out. It now runs in real time. Its first such version shortened the handshake to 4.5 s, and so passed with a `handshakeTimeout` of 5 s, as a tester found. It has its 8.7 s again. That leaves 0.3 s of the timeout, but the test accepts any of six attempts.

@@ -52,7 +52,8 @@ func TestDialIgnoresProxyInEnvironment(t *testing.T) {
 // virtual time one processor under the race detector, which is too little for this one.
 func TestConnectionOpensOnSlowLink(t *testing.T) {
 	t.Parallel()
-	const handshakeDuration = 3 * 1500 * time.Millisecond
+	// If a stalled process misses handshakeTimeout, gRPC dials again. Six attempts fit in testTimeout.
+	const handshakeDuration = 3 * 2900 * time.Millisecond
 	listener, server := bufconn.Listen(ioBufferBytes), grpc.NewServer(ServerOptions()...)
 	go func() { _ = server.Serve(listener) }()
 	defer server.Stop()
