@@ -127,7 +127,7 @@ func readStopScript(t *testing.T, unit string) string {
 func TestOnlyShutdownCreatesLeaveFile(t *testing.T) {
 	for _, unit := range []string{"sketchmon-edge.service", "sketchmon-edge-leave.service"} {
 		for _, state := range []string{"running", "degraded", "starting", "stopping", ""} {
-			root, _ := runScript(t, map[string]string{"bin/systemctl": "#!/bin/sh\necho " + state + "\nexit 1"}, "-c", readStopScript(t, unit))
+			root, _ := runScript(t, map[string]string{"bin/systemctl": "#!/bin/sh\n[ $1 = show ] || echo " + state + "\nexit 1"}, "-c", readStopScript(t, unit))
 			if expected := state == "stopping"; hasFile(root, "leave") != expected {
 				t.Errorf("in state %q, %s creates the leave file: %t, expected %t", state, unit, !expected, expected)
 			}
@@ -135,25 +135,37 @@ func TestOnlyShutdownCreatesLeaveFile(t *testing.T) {
 	}
 }
 
+// testops-5
 func TestStoppedEdgeLeavesAfterTheServicesThatCarryTraffic(t *testing.T) {
 	const systemctl = `#!/bin/sh
 case "$*" in
 is-system-running) echo stopping ;;
-show*) echo multi-user.target nginx.service ;;
-"is-active nginx.service")
+show*) echo shutdown.target UNIT ;;
+"is-active UNIT")
   for state in active deactivating inactive; do mkdir "$DPKG_ROOT/$state" 2>/dev/null && break; done
   echo $state ;;
-*) echo active ;;
+*) echo inactive ;;
 esac`
-	root, _ := runScript(t, map[string]string{"bin/systemctl": systemctl}, "-c", readStopScript(t, "sketchmon-edge-leave.service"))
-	if !hasFile(root, "inactive") || !hasFile(root, "leave") {
-		t.Errorf("nginx had stopped: %t, and the leave file exists: %t, expected both", hasFile(root, "inactive"), hasFile(root, "leave"))
+	for _, unit := range []string{"nginx.service", "serving.target"} {
+		files := map[string]string{"bin/systemctl": strings.ReplaceAll(systemctl, "UNIT", unit)}
+		root, _ := runScript(t, files, "-c", readStopScript(t, "sketchmon-edge-leave.service"))
+		if !hasFile(root, "inactive") || !hasFile(root, "leave") {
+			t.Errorf("%s had stopped: %t, and the leave file exists: %t, expected both", unit, hasFile(root, "inactive"), hasFile(root, "leave"))
+		}
+	}
+}
+
+// testunits-4
+func TestLeaveHasTheDefaultDataDirectoryOfTheEdge(t *testing.T) {
+	setting := regexp.MustCompile(`(?m)^Environment=STATE_DIRECTORY=.+$`).FindString(readText(t, "systemd/sketchmon-edge.service"))
+	if setting == "" || !strings.Contains(readText(t, "systemd/sketchmon-edge-leave.service"), setting+"\n") {
+		t.Errorf("the leave unit lacks the edge's setting %q", setting)
 	}
 }
 
 // testops-1: systemd fails a start if it cannot create such a directory, or if a command without "-" fails.
 func TestUnwritableDiskDoesNotPreventTheStartOfAnEdge(t *testing.T) {
-	writesToDisk := regexp.MustCompile(`^((State|Cache|Logs|Configuration)Directory=|PrivateDevices=|Exec(Condition|StartPre)=[^-].*(/etc/|/var/|STATE_DIRECTORY)|(ReadWrite|Bind.*)Paths=[^-])`)
+	writesToDisk := regexp.MustCompile(`^((State|Cache|Logs|Configuration)Directory=|PrivateDevices=|RequiresMountsFor=|Exec(Condition|StartPre)=[^-].*(/etc/|/var/|STATE_DIRECTORY)|(ReadWrite|Bind.*)Paths=[^-])`)
 	for line := range strings.Lines(readText(t, "systemd/sketchmon-edge.service")) {
 		if writesToDisk.MatchString(line) {
 			t.Errorf("this line fails on a full or read-only disk: %s", line)

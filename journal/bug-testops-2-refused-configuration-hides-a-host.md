@@ -1,4 +1,4 @@
-# testops-2: a host whose `edge.yaml` was refused was in no answer
+# testops-2, testunits-3 to 5: a host whose `edge.yaml` was refused was in no answer
 
 **Found by** the tester of the operator's tools.
 
@@ -8,8 +8,10 @@
 
 **Fix.** Every failed start is announced if the decoded part of the file, with the flags, names a join token and a data directory. `--leave` needs only those and the leave file, and still exits with the file's error. Both open the spool without a limit, since a wrong `spool_bytes` would drop summaries. A `credential_file` that does not exist, as the packaged file names, does not prevent the announcement.
 
+The tester of this fix found three more cases. The decoder skips a whole mapping that has a repeated key, so a refused file is now decoded again without that check (testunits-3). The leave unit lacked the default data directory (testunits-4). A data directory that the edge could not search was assumed to hold an identity, so nothing was announced (testunits-5); if it does hold one, the operator now has a refused host to remove.
+
 **Remains.** A file that is no YAML, or that misspells `token_file`, names no cluster. That host is K11's: it is in no answer until it arrives, and those epochs then become partial.
 
-**Tests.** `TestHostWhoseConfigurationIsRefusedIsMissingUntilItLeaves`, and `invalid_config_hides_host.py`.
+**Tests.** `TestHostWhoseConfigurationIsRefusedIsMissingUntilItLeaves`, `TestLeaveHasTheDefaultDataDirectoryOfTheEdge` and `TestInaccessibleDirectoryGivesNoIdentity`. Each ID has a script in `cases.txt`.
 
 **Cost.** A trial run with a wrong file and a real token enrolls a missing edge, as one with a wrong interface already did.

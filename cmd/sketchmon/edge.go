@@ -61,7 +61,7 @@ func newEdgeCommand() *cobra.Command {
 	flags.StringVar(&config.Join.LeaveFile, "leave-file", "", "leave the fleet if this `file` exists when the edge is stopped")
 	flags.BoolVar(&isLeaving, "leave", false, "count nothing: if the leave file exists, deliver the stopped edge's spool and leave the fleet")
 	flags.StringVar(&config.DataDirectory, "data-directory", "", "`directory` for the spool")
-	flags.StringVar(&config.RuntimeDirectory, "runtime-directory", "", "`directory` in memory that dates a join if the data directory cannot be written")
+	flags.StringVar(&config.RuntimeDirectory, "runtime-directory", "", "`directory` in memory that dates a join from a start that could not use the data directory")
 	flags.StringVar(&config.Metrics.Listen, "metrics-listen", "", "loopback `address` of /metrics")
 	flags.StringVar(&config.Capture.Interface, "interface", "", "count these comma-separated network `interfaces` with eBPF")
 	flags.StringVar(&config.Capture.XDPDropMap, "xdp-drop-map", "", "`path` of the pinned map through which an XDP program passes its drops to --interface")

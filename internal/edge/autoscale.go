@@ -86,9 +86,8 @@ func (e *edge) joinCluster(ctx context.Context, background *sync.WaitGroup) erro
 	if e.firstStart = client.FindFirstStart(e.startEpoch); client.HasFailedStart() {
 		e.recordFailedEpochs(e.firstStart)
 	}
-	if err = client.DeleteStart(); err == nil {
-		e.Credential, err = client.Join(ctx)
-	}
+	_ = client.DeleteStart() // After an error, as on a read-only disk, a later join of this boot is dated early.
+	e.Credential, err = client.Join(ctx)
 	return err
 }
 

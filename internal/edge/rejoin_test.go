@@ -360,3 +360,14 @@ func (f *fixture) formatJoinID(tokenHash []byte) string {
 	}
 	return ""
 }
+
+// testops-3. A directory with a file stands for a file on a read-only disk, since neither can be deleted.
+func TestJoinedEdgeStartsIfItCannotDeleteAFile(t *testing.T) {
+	runHost(t, func(t *testing.T, h *joiningHost) {
+		testkit.RequireNoError(t, os.MkdirAll(filepath.Join(h.config.DataDirectory, "start.yaml", "file"), 0o700))
+		h.start()
+		h.sleepUntil(14)
+		testkit.RequireNoError(t, h.stop(false))
+		h.expectRoster(1)
+	})
+}

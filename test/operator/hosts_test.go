@@ -55,6 +55,7 @@ func TestHostWhoseConfigurationIsRefusedIsMissingUntilItLeaves(t *testing.T) {
 	for name, fault := range map[string]struct{ line, message string }{
 		"empty-value":     {"balancers:", "has no value"},
 		"unknown-key":     {"spool_size: 1", "unknown key"},
+		"repeated-key":    {"data_directory: data", "already defined"},
 		"small-spool":     {"spool_bytes: 1", "less than the largest summary"},
 		"lost-credential": {"credential_file: absent.yaml", "set one of credential_file"},
 	} {

@@ -49,8 +49,12 @@ type MetricsConfig struct {
 }
 
 // LoadConfig reads the file at path into config. Run validates the result.
+// After an error config has the valid keys, which ReportFailedStart and Leave need.
 func LoadConfig(path string, config *Config) error {
 	err := configfile.Load(path, config)
+	if err != nil {
+		configfile.LoadValidKeys(path, config)
+	}
 	configfile.ResolvePaths(path, &config.CredentialFile, &config.DataDirectory, &config.Pcap.Path,
 		&config.Join.TokenFile, &config.Join.LeaveFile, &config.Metrics.CertificateFile, &config.Metrics.KeyFile)
 	return err

@@ -76,10 +76,10 @@ func (c Config) newHostConfig(logger *slog.Logger) (_ edge.Config, isJoining boo
 // recordStart dates a later join from this start, should it fail. config may be invalid or partly loaded.
 func recordStart(config Config) {
 	client := join.Client{Directory: config.findDataDirectory(), RuntimeDirectory: config.RuntimeDirectory, ReadUptime: join.ReadHostUptime}
-	if client.Directory != "" && config.Pcap.Path == "" {
+	if cmp.Or(client.Directory, client.RuntimeDirectory) != "" && config.Pcap.Path == "" {
 		now := time.Now()
 		// An edge that joins reports an unusable directory next.
-		if _ = client.RecordStart(traffic.EpochAt(now)); client.HasFailedStart() {
+		if _ = client.RecordStart(traffic.EpochAt(now)); client.HasFailedStart() && client.Directory != "" {
 			_ = client.RecordFailedEpochs(client.FindFirstStart(traffic.EpochAt(now)), now)
 		}
 	}

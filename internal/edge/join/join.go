@@ -35,7 +35,7 @@ const (
 type Client struct {
 	// Directory is the edge's data directory.
 	Directory string
-	// RuntimeDirectory, unless empty, holds the first start of this boot if Directory cannot.
+	// RuntimeDirectory, unless empty, is in memory, and holds a copy of the first start of this boot.
 	RuntimeDirectory string
 	// TokenFile is read only while the edge has no credential.
 	TokenFile string
@@ -112,11 +112,11 @@ func (c Client) Renew(name string, start Start) error {
 	return errors.Join(os.RemoveAll(filepath.Join(c.Directory, credentialFileName)), configfile.SyncDirectory(c.Directory))
 }
 
-// MayHaveIdentity is false if the data directory certainly has neither a credential nor a request.
+// MayHaveIdentity is false if the data directory has neither a credential nor a request, or if this user cannot open it.
 func (c Client) MayHaveIdentity() bool {
 	return slices.ContainsFunc([]string{credentialFileName, requestFileName}, func(name string) bool {
 		_, err := os.Stat(filepath.Join(c.Directory, name))
-		return !errors.Is(err, fs.ErrNotExist)
+		return !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrPermission)
 	})
 }
 

@@ -97,25 +97,24 @@ func (c Client) FindFirstStart(currentEpoch traffic.Epoch) Start {
 	return Start{currentEpoch, c.readUptime()}
 }
 
-// listStartPaths returns the files that may hold the recordedStart, in order of preference.
+// listStartPaths returns the files that hold the recordedStart. The first has priority.
 func (c Client) listStartPaths() []string {
-	paths := []string{filepath.Join(c.Directory, startFileName)}
-	if c.RuntimeDirectory != "" {
-		paths = append(paths, filepath.Join(c.RuntimeDirectory, startFileName))
+	var paths []string
+	for _, directory := range []string{c.RuntimeDirectory, c.Directory} {
+		if directory != "" {
+			paths = append(paths, filepath.Join(directory, startFileName))
+		}
 	}
 	return paths
 }
 
-func (c Client) saveStart(start recordedStart) (err error) {
+// saveStart writes every copy, since the next start may have another Directory, or a disk that is still full.
+func (c Client) saveStart(start recordedStart) error {
+	var errs []error
 	for _, path := range c.listStartPaths() {
-		if err = configfile.CreateDirectory(filepath.Dir(path)); err == nil {
-			err = configfile.Save(path, start)
-		}
-		if err == nil {
-			break
-		}
+		errs = append(errs, configfile.CreateDirectory(filepath.Dir(path)), configfile.Save(path, start))
 	}
-	return err
+	return errors.Join(errs...)
 }
 
 // computeHostID returns the host_id of this data directory during this boot. Containers share a boot ID.
@@ -150,5 +149,5 @@ func deleteFile(path string) error {
 	if _, err := os.Lstat(path); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	return os.RemoveAll(path)
+	return os.Remove(path)
 }

@@ -57,3 +57,13 @@ func TestRuntimeDirectoryDatesAJoinAfterAnUnwritableDataDirectory(t *testing.T) 
 		t.Error("the failed start remains after DeleteStart")
 	}
 }
+
+// testops-6
+func TestRuntimeDirectoryDatesAJoinFromAStartWithAnotherDataDirectory(t *testing.T) {
+	client := Client{Directory: t.TempDir(), RuntimeDirectory: t.TempDir()}
+	client.RecordFailedStart(100)
+	client.Directory = t.TempDir()
+	if start := client.FindFirstStart(103); start.Epoch != 100 {
+		t.Errorf("the first start is in epoch %d, expected 100", start.Epoch)
+	}
+}

@@ -34,6 +34,12 @@ func Load(path string, target any) error {
 	return nil
 }
 
+// LoadValidKeys decodes what it can of a file that Load has refused. The last value of a repeated key applies.
+func LoadValidKeys(path string, target any) {
+	data, _ := os.ReadFile(path) // Load has returned both errors.
+	_ = yaml.Load(data, target, yaml.WithUniqueKeys(false))
+}
+
 // loadErrorPhrases rewrites the decoder's messages, which name Go types, in the file's terms.
 var loadErrorPhrases = []struct {
 	pattern     *regexp.Regexp
