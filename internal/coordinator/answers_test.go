@@ -197,6 +197,27 @@ func TestFollowerWeighsAMissingEdgeByItsLastLoad(t *testing.T) {
 	}
 }
 
+// testbook-8: ams-1 is idle on shard 0, and has its last summary on shard 1.
+func TestFollowerWeighsAMissingEdgeByItsLoadOnAnotherShard(t *testing.T) {
+	c := startCluster(t, 360*traffic.EpochDuration, 3, 1)
+	edges := c.nodes[0].enroll("fra-1", "ams-1")
+	c.endEpoch(firstEpoch, midEpoch)
+	c.nodes[0].moveRegion("ams", 0, firstEpoch+2)
+	c.endEpoch(firstEpoch+2, midEpoch)
+	edges[1].connect(0).submitUntil(edges[1].seal(firstEpoch+2, 10), accepted)
+	c.nodes[0].moveRegion("ams", 1, firstEpoch+4)
+	c.endEpoch(firstEpoch+4, midEpoch)
+	edges[1].connect(1).submitUntil(edges[1].seal(firstEpoch+4, 990), accepted)
+	c.nodes[0].moveRegion("ams", 0, firstEpoch+6)
+	for epoch := firstEpoch + 5; epoch <= firstEpoch+12; epoch++ {
+		c.endEpoch(epoch, midEpoch)
+		edges[0].connect(0).submitUntil(edges[0].seal(epoch, 10), accepted)
+	}
+	for _, node := range c.nodes {
+		node.expectOnePercent(query.Request{Epoch: new(firstEpoch + 8)})
+	}
+}
+
 // testqueries-3: fra-2 is missing in the last epoch of a minute, reports in the next minute, and is removed.
 func TestLaterLoadOfARemovedEdgeOutlastsItsSummariesAndARestart(t *testing.T) {
 	c := startCluster(t, 3*traffic.EpochDuration, 1)

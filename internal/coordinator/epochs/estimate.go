@@ -70,7 +70,11 @@ func (e *Estimates) newLoadFinder(epoch traffic.Epoch) func(traffic.EdgeID) edge
 		}
 		switch earlier := read.(edgeLoad); {
 		case earlier.isUsable() && (load.Epoch <= earlier.Epoch || load.Epoch >= epoch):
-			return earlier
+			// The other shard may have a later summary, whose load the leader has adopted and recorded.
+			if !e.hasMovedAway(id, earlier.Epoch, epoch) {
+				return earlier
+			}
+			load = earlier
 		case earlier.isUsable() || load.Epoch >= epoch:
 			return load
 		}
@@ -87,6 +91,22 @@ func (e *Estimates) newLoadFinder(epoch traffic.Epoch) func(traffic.EdgeID) edge
 		}
 		return load
 	}
+}
+
+// hasMovedAway reports whether the edge has moved from this shard to another after the epoch first and before end.
+func (e *Estimates) hasMovedAway(id traffic.EdgeID, first, end traffic.Epoch) bool {
+	current := e.store.State().Catalog
+	if len(current.ListOwners(id, first)) < 2 {
+		return false
+	}
+	for epoch, wasOwned := first, false; epoch < end; epoch++ {
+		if owner, _ := current.FindOwner(id, epoch); owner == e.member.Shard {
+			wasOwned = true
+		} else if wasOwned {
+			return true
+		}
+	}
+	return false
 }
 
 // findStatedLoad returns the catalog's StatedLoads of an edge, which no summary can replace.
