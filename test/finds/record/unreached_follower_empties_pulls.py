@@ -3,7 +3,7 @@
 
 --control: the follower is killed instead. Libraries: record and known. Takes 3 minutes.
 """
-from cluster import run_scenario, wait_until
+from cluster import run_scenario
 from scan_support import *
 
 
