@@ -29,7 +29,7 @@ def scenario(cluster):
     cluster.create_cluster(["a"]); cluster.start_members("a"); cluster.wait_for_members("a")
     cluster.add_edge("e1", "r1")
     cluster.run_client("fleet", "token", "create", "autoscaling", "--region", "r1", "--count", 50, "--expires-in", "24h")
-    host = CaptureHost(cluster)
+    CaptureHost(cluster)
     files = {"unknown-key": FILES["unknown-key"]} if IS_CONTROL else FILES
     list_names = lambda: {edge["name"] for edge in cluster.fetch_json("fleet", "list")}
     for name, text in files.items():
