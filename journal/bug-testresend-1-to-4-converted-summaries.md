@@ -2,7 +2,7 @@
 
 **Found by** the tester of the fixes for cut-off packets, who also proposed both changes. The first three need a rollback to 2b44958, after which an edge resends a refused summary with its cut-off packets as loss.
 
-**testresend-1.** The old coordinator stored the converted summary, and the edge crashed before the acknowledgement. After the next upgrade it sent the original, and the counted epoch became an `identity_conflict`. The edge remembers a conversion only in memory. The store now takes the original of a stored, converted summary for a duplicate. That precedes the proposal, so no replicated command changes. It does not apply once retention has deleted the stored bytes. `TestOriginalOfAConvertedSummaryIsADuplicate` and `rollback_resend.py --conflict` show it.
+**testresend-1.** The old coordinator stored the converted summary, and the edge crashed before the acknowledgement. After the next upgrade it sent the original, and the counted epoch became an `identity_conflict`. The edge remembers a conversion only in memory. The store now takes the original of a stored, converted summary for a duplicate. That precedes the proposal, so no replicated command changes. [Another fix](bug-testlinks-6-converted-summary-after-retention.md) extends it past the retention. `TestOriginalOfAConvertedSummaryIsADuplicate` and `rollback_resend.py --conflict` show it.
 
 **testresend-2.** In a failover, both leaders refused the original, and the second refusal discarded the summary before its conversion was sent. A refusal is now final only from the link that sent the converted form. `TestInvalidSummaryIsSentOnceMoreWithoutAmbiguity` and `--second-refusal` show it.
 

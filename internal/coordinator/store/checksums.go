@@ -5,7 +5,10 @@ import (
 	"errors"
 	"hash/crc32"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/rivermark/sketchmon/internal/catalog"
+	"github.com/rivermark/sketchmon/internal/stats/summary"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
@@ -40,21 +43,32 @@ func (u *update) writeChecksums(lists checksumLists) (err error) {
 // deleted. One that was accepted in the first feature version has no checksum. It is taken to be equal
 // only before the third, which can record the conflict.
 func (u *update) compareWithDeleted(summary Summary) (Outcome, error) {
-	outcome := Duplicate
-	if u.state.FeatureVersion >= catalog.ThirdFeatureVersion {
-		outcome = RecordedConflict
+	checksum, exists, err := readChecksum(u.db, summary.Epoch, summary.Edge)
+	if exists && checksum != crc32.Checksum(summary.Data, castagnoliTable) || !exists && u.state.FeatureVersion >= catalog.ThirdFeatureVersion {
+		return RecordedConflict, err
 	}
-	err := scanRange(u.db, encodeKey(prefixChecksums, uint64(summary.Epoch)), encodeKey(prefixChecksums, uint64(summary.Epoch+1)), func(_, entries []byte) error {
+	return Duplicate, err
+}
+
+// matchesDeleted is isSameSummary for a first summary that retention has deleted.
+func (s *Store) matchesDeleted(sent Summary) bool {
+	checksum, exists, err := readChecksum(s.db.Load(), sent.Epoch, sent.Edge)
+	if err != nil || !exists {
+		return false
+	}
+	matches := func(data []byte) bool { return data != nil && crc32.Checksum(data, castagnoliTable) == checksum }
+	return matches(sent.Data) || matches(summary.ConvertAmbiguityToLoss(sent.Data))
+}
+
+func readChecksum(db *pebble.DB, epoch traffic.Epoch, edge traffic.EdgeID) (checksum uint32, exists bool, err error) {
+	err = scanRange(db, encodeKey(prefixChecksums, uint64(epoch)), encodeKey(prefixChecksums, uint64(epoch+1)), func(_, entries []byte) error {
 		for ; len(entries) >= checksumEntryBytes; entries = entries[checksumEntryBytes:] {
-			if traffic.EdgeID(binary.BigEndian.Uint32(entries)) != summary.Edge {
-				continue
+			if traffic.EdgeID(binary.BigEndian.Uint32(entries)) == edge {
+				checksum, exists = binary.BigEndian.Uint32(entries[4:]), true
+				return errStopScan
 			}
-			if outcome = Duplicate; binary.BigEndian.Uint32(entries[4:]) != crc32.Checksum(summary.Data, castagnoliTable) {
-				outcome = RecordedConflict
-			}
-			return errStopScan
 		}
 		return nil
 	})
-	return outcome, err
+	return checksum, exists, err
 }

@@ -263,10 +263,13 @@ func (s *Store) FindOutcome(summary Summary) Outcome {
 	}
 	index := state.FindIndex(summary.Epoch)
 	if !index.Stored.Contains(uint32(summary.Edge)) {
+		if summary.Epoch < state.Cutoff && s.matchesDeleted(summary) {
+			return Duplicate
+		}
 		return 0
 	}
 	switch stored, err := readValue(s.db.Load(), encodeSummaryKey(summary.Epoch, summary.Edge)); {
-	case err == nil && isSameSummary(stored, summary.Data):
+	case err == nil && isSameSummary(stored, summary.Data), errors.Is(err, ErrNotFound) && s.matchesDeleted(summary):
 		return Duplicate
 	case err == nil && index.Conflicts.Contains(uint32(summary.Edge)):
 		return Conflict
