@@ -32,6 +32,8 @@
 
 **Cost.** One more change for each widened date. As for a removal, the other shards learn of it only once the owner reaches the first.
 
+**Before feature version 3** nothing is listed; [a comparison](bug-testunits-6-dates-widened-during-upgrade.md) passes those dates on.
+
 **Rejected.** Sending the edge's records whole, as a merge does. Shards prune at different times, so the receiver would need to unite two timelines.
 
 ## The checker

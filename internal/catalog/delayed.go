@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/rivermark/sketchmon/internal/traffic"
@@ -21,6 +22,8 @@ type DelayedEnd struct {
 type DelayedEnds struct {
 	Version uint64       `json:"version"`
 	Ends    []DelayedEnd `json:"ends"`
+	// IsComparison is set if the shard does not know which of Ends differ from the first shard's dates.
+	IsComparison bool `json:"is_comparison,omitempty"`
 }
 
 // recordDelayedEnds follows the application of change.
@@ -40,9 +43,12 @@ func (c *Catalog) recordDelayedEnds(change Change) {
 }
 
 // ListDelayedEnds returns the dates that only this shard's copy of the catalog has.
-func (c *Catalog) ListDelayedEnds() DelayedEnds {
+func (c *Catalog) ListDelayedEnds() DelayedEnds { return c.DescribeEnrollments(c.delayedIDs) }
+
+// DescribeEnrollments returns the dates of the edges with the given IDs.
+func (c *Catalog) DescribeEnrollments(ids []traffic.EdgeID) DelayedEnds {
 	delayed := DelayedEnds{Version: c.version}
-	for _, id := range c.delayedIDs {
+	for _, id := range ids {
 		first, end := c.FindEnrollment(id)
 		delayed.Ends = append(delayed.Ends, DelayedEnd{Edge: id, FirstEpoch: first, EndEpoch: end})
 	}
@@ -57,6 +63,38 @@ func (c *Catalog) PrepareDelayedEnds(request DelayedEnds) Change {
 	})}
 }
 
+// ListEdgeIDs returns the edges that shard expects in any epoch.
+func (c *Catalog) ListEdgeIDs(shard int) (ids []traffic.EdgeID) {
+	for record := range c.ScanRecords(shard, -noEndEpoch, noEndEpoch-1) {
+		ids = append(ids, record.ID)
+	}
+	return slices.Compact(ids)
+}
+
+// PrepareWiderEnds is PrepareDelayedEnds for those of request.Ends that exceed the dates in c at currentEpoch.
+// It fails with ErrVersionMismatch if one of those is outdated, so that their shard repeats the request.
+func (c *Catalog) PrepareWiderEnds(request DelayedEnds, currentEpoch traffic.Epoch) (Change, error) {
+	request.Ends = slices.DeleteFunc(slices.Clone(request.Ends), func(sent DelayedEnd) bool {
+		first, end := c.FindEnrollment(sent.Edge)
+		isWider := sent.raisesEnd(end) || sent.limitFirstEpoch(currentEpoch) < first
+		return c.Edge(sent.Edge) == nil || sent.FirstEpoch >= sent.EndEpoch || !isWider
+	})
+	change := c.PrepareDelayedEnds(request)
+	if len(change.DelayedEnds) < len(request.Ends) {
+		return Change{}, fmt.Errorf("compare the edges' dates of version %d with version %d: %w", request.Version, c.version, ErrVersionMismatch)
+	}
+	return change, nil
+}
+
+func (d DelayedEnd) raisesEnd(end traffic.Epoch) bool {
+	return end < d.EndEpoch && d.EndEpoch != noEndEpoch
+}
+
+// limitFirstEpoch limits FirstEpoch to MaxBackdating before epoch, since the receiver may have pruned earlier records that the sender still has.
+func (d DelayedEnd) limitFirstEpoch(epoch traffic.Epoch) traffic.Epoch {
+	return max(d.FirstEpoch, traffic.EpochAt(epoch.Start().Add(-MaxBackdating)))
+}
+
 func (c *Catalog) applyDelayedEnds(change Change) {
 	if len(change.DelayedEnds) == 0 {
 		return
@@ -69,11 +107,10 @@ func (c *Catalog) applyDelayedEnds(change Change) {
 		if c.Edge(sent.Edge) == nil || sent.FirstEpoch >= sent.EndEpoch {
 			continue
 		}
-		if end < sent.EndEpoch && sent.EndEpoch != noEndEpoch {
+		if sent.raisesEnd(end) {
 			c.raiseEnd(sent, change.OpenEpoch)
 		}
-		// This shard may have pruned earlier records that the sender still has.
-		c.lowerStart(sent.Edge, max(sent.FirstEpoch, traffic.EpochAt(change.FirstEpoch.Start().Add(-MaxBackdating))), change.OpenEpoch)
+		c.lowerStart(sent.Edge, sent.limitFirstEpoch(change.FirstEpoch), change.OpenEpoch)
 	}
 	c.delayedIDs = slices.DeleteFunc(slices.Clone(c.delayedIDs), func(id traffic.EdgeID) bool { return isApplied[id] })
 }
