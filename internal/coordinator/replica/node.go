@@ -219,7 +219,7 @@ func (n *Node) Checkpoint() { n.step((*core).requestCheckpoint) }
 
 // Propose replicates command from any member, and returns this member's result of
 // Apply once a majority has synced it. Concurrent calls are pipelined in no fixed
-// order. Propose does not retain command.
+// order. Propose does not retain command. A command that times out may still be applied.
 func (n *Node) Propose(ctx context.Context, command []byte) (any, error) {
 	if len(command) > MaxCommandBytes {
 		return nil, fmt.Errorf("command of %d bytes exceeds the limit of %d", len(command), MaxCommandBytes)

@@ -53,6 +53,10 @@ func (c *core) estimateTransferTicks() uint64 {
 	for index := c.log.hardState.commit + 1; index <= c.log.lastIndex() && byteCount < c.limits.messageBytes; index++ {
 		byteCount += c.log.record(index).size
 	}
+	return calculateTransferTicks(byteCount)
+}
+
+func calculateTransferTicks(byteCount int) uint64 {
 	return min(uint64(byteCount/minBytesPerTick), maxTransferTicks)
 }
 

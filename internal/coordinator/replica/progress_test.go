@@ -2,6 +2,7 @@ package replica
 
 import (
 	"encoding/binary"
+	"errors"
 	"testing"
 	"time"
 
@@ -41,6 +42,45 @@ func TestFollowerWithAStalledDiskIsLagging(t *testing.T) {
 		}
 		s.cutPower(c)
 	})
+}
+
+// testlinks-5. A link of 40 kB/s needs 26 s for a command of 1 MiB. A follower's command crosses it twice.
+func TestProposalTimeoutGrowsWithTheCommand(t *testing.T) {
+	t.Parallel()
+	t.Run("leader", func(t *testing.T) {
+		runScenario(t, 3, func(s *simulation) { s.checkDelayedProposals(s.hosts[0], 26*time.Second) })
+	})
+	t.Run("follower", func(t *testing.T) {
+		runScenario(t, 3, func(s *simulation) { s.checkDelayedProposals(s.hosts[1], 52*time.Second) })
+	})
+}
+
+// checkDelayedProposals proposes a large and a small command through proposer, and drops its appends for delay.
+func (s *simulation) checkDelayedProposals(proposer *host, delay time.Duration) {
+	s.runFor(time.Second)
+	for _, h := range s.hosts {
+		h.process.core.limits = defaultLimits
+	}
+	s.isDropped = func(sender *host, message outgoing) bool {
+		return message.message.GetType() == raftpb.MsgApp && (sender == proposer || message.address == proposer.Address)
+	}
+	const largeSize, smallSize = 1 << 20, 10
+	errorBySize := map[int]error{}
+	for _, size := range []int{largeSize, smallSize} {
+		s.commandCount++
+		command := append(binary.BigEndian.AppendUint64(nil, s.commandCount), make([]byte, size)...)
+		proposer.process.step(func(c *core) {
+			c.propose(appendEntryData(nil, command), func(_ any, err error) { errorBySize[size] = err })
+		})
+	}
+	s.runFor(delay)
+	s.isDropped = nil
+	if !s.runUntil(5*time.Second, func() bool { return len(errorBySize) == 2 }) || errorBySize[largeSize] != nil {
+		failf("the proposals returned %v, expected the large one to succeed", errorBySize)
+	}
+	if err := errorBySize[smallSize]; err == nil || errors.Is(err, ErrNoQuorum) {
+		failf("the small proposal returned %v, expected a timeout that reports no loss of the leader", err)
+	}
 }
 
 // A link of 40 kB/s delivers nothing of a message of 1 MiB for 26 s.

@@ -4,10 +4,11 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"time"
 )
 
 const (
-	// requestTicks limits the life of a proposal or read, since Raft drops some silently.
+	// requestTicks limits the life of a proposal or read, since Raft drops some silently. A proposal also gets the time of its transfer.
 	requestTicks = 400
 	// requestIDBytes is the length of an encoded requestID.
 	requestIDBytes = 16
@@ -38,9 +39,10 @@ func appendEntryData(buffer, command []byte) []byte {
 
 // proposal is one call of Propose. finish is called exactly once, and must not block.
 type proposal struct {
-	finish    func(result any, err error)
-	startTick uint64
-	size      int
+	finish       func(result any, err error)
+	startTick    uint64
+	timeoutTicks uint64
+	size         int
 }
 
 // proposals holds this process's unfinished proposals, by requestID.sequence. pendingBytes is the
@@ -68,7 +70,12 @@ func (c *core) propose(data []byte, finish func(any, error)) {
 		finish(nil, fmt.Errorf("no leader accepts proposals: %w", ErrNoQuorum))
 		return
 	}
-	p.pending[id.sequence] = &proposal{finish: finish, startTick: c.tickCount, size: len(data)}
+	transferredBytes := len(data)
+	if !c.isRaftLeader() {
+		transferredBytes *= 2 // to the leader and back
+	}
+	timeoutTicks := requestTicks + calculateTransferTicks(transferredBytes)
+	p.pending[id.sequence] = &proposal{finish: finish, startTick: c.tickCount, timeoutTicks: timeoutTicks, size: len(data)}
 	p.pendingBytes += len(data)
 }
 
@@ -92,12 +99,11 @@ func (c *core) failProposals() {
 	}
 }
 
-var errRequestTimeout = fmt.Errorf("the request was not applied within %v: %w", requestTicks*tickInterval, ErrNoQuorum)
-
 func (c *core) expireProposals() {
 	for sequence, pending := range c.proposals.pending {
-		if c.tickCount-pending.startTick > requestTicks {
-			c.proposals.remove(sequence, nil, errRequestTimeout)
+		if c.tickCount-pending.startTick > pending.timeoutTicks {
+			timeout := time.Duration(pending.timeoutTicks) * tickInterval
+			c.proposals.remove(sequence, nil, fmt.Errorf("a command of %d bytes was not applied within %v; check the peer links and the disks", pending.size, timeout))
 		}
 	}
 }

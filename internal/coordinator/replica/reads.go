@@ -148,6 +148,8 @@ func (c *core) handleReadState(state raft.ReadState) {
 	})
 }
 
+var errRequestTimeout = fmt.Errorf("the request was not applied within %v: %w", requestTicks*tickInterval, ErrNoQuorum)
+
 var errQuorumTimeout = fmt.Errorf("no leader confirmed the read within %v: %w", QuorumTimeout, ErrNoQuorum)
 
 func (c *core) expireReads() {

@@ -2,7 +2,7 @@
 """On slow peer links, a customer map deposes one leader after another and is never stored.
 
 Each peer connection passes a proxy that limits it to --rate=BYTES_PER_SECOND (default 160000), as loss on a long path does.
---old runs 2b44958. --control sets no limit.
+--old runs 2b44958. --control sets no limit. --follower sends the map to a follower only.
 """
 import random
 from operator_cluster import *
@@ -55,9 +55,12 @@ def scenario(cluster):
     generator = random.Random(1)
     rows = {f"{generator.randrange(11, 100)}.{generator.randrange(256)}.{generator.randrange(256)}.0/24": f"{generator.getrandbits(64):016x}" for _ in range(55000)}
     (cluster.directory / "customers.csv").write_text("prefix,customer\n" + "".join(f"{prefix},{name}\n" for prefix, name in rows.items()))
+    flags = []
+    if "--follower" in sys.argv:
+        flags = ["--url", cluster.get_url(next(member for member, state in cluster.list_states().items() if state == "follower"))]
     for _ in range(3):
         start = time.time()
-        result = cluster.run_client("customers", "set", "customers.csv", check=False, timeout=200)
+        result = cluster.run_client("customers", "set", "customers.csv", *flags, check=False, timeout=200)
         log_step(f"customers set after {time.time() - start:.0f} s:", result.returncode, result.stdout.strip(), result.stderr.strip())
         if result.returncode == 0:
             break
