@@ -130,15 +130,6 @@ func (a *audit) getInterfaceTotal() volume {
 	return a.History[len(a.History)-1].Interface
 }
 
-// measureGrowth returns the growth of a device's counters. After a reset it ends the interval, since the packets just before that are unknown.
-func (a *audit) measureGrowth(previous, current volume) volume {
-	if current.Packets < previous.Packets {
-		a.Start = nil
-		return volume{}
-	}
-	return current.subtract(previous)
-}
-
 // record adds a reading. counterDelay is the longest that the interface's counters stay out of date.
 func (a *audit) record(current reading, counterDelay time.Duration) {
 	if len(a.History) > 0 {

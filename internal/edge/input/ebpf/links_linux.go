@@ -169,6 +169,13 @@ func (c *linkCache) takeDepartures(bridge bridgeDirection) map[int]departure {
 	return ports
 }
 
+// recordPendingDeletion treats a port whose deletion is under way as removed, so that the next
+// call of takeDepartures has its final counters if they are announced by then.
+func (c *linkCache) recordPendingDeletion(bridge bridgeDirection, portIndex int) {
+	c.removedPortCounts[bridge.index]++
+	c.departures[bridge][portIndex] = departure{}
+}
+
 // countRemovedPorts returns a count that has grown, by the last call of list, if a port may have left the bridge.
 func (c *linkCache) countRemovedPorts(bridgeIndex int) int64 {
 	return c.removedPortCounts[bridgeIndex] + c.removedPortCounts[0]

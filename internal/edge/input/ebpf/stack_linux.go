@@ -61,7 +61,7 @@ func (d *stackedDevice) isBridgePort() bool {
 	return d.upper != nil && d.upper.upper == nil && d.upper.Type() == "bridge"
 }
 
-// readStack returns the reading of the interface with the given index.
+// readStack returns the reading of the interface with the given index. A device that was deleted after t was listed is no error.
 func (t *topology) readStack(interfaceIndex int) (_ *stackReading, err error) {
 	r := &stackReading{EarlyDrops: deviceCounts{}, LateDrops: deviceCounts{}, InactiveMemberPackets: deviceCounts{}}
 	for _, device := range t.listStack(interfaceIndex) {
@@ -70,7 +70,9 @@ func (t *topology) readStack(interfaceIndex int) (_ *stackReading, err error) {
 		if !device.isBeforeCounters() {
 			if t.direction == traffic.Egress {
 				current, err := netlink.LinkByIndex(attributes.Index)
-				if err != nil {
+				if isLinkNotFound(err) {
+					continue
+				} else if err != nil {
 					return nil, fmt.Errorf("read the statistics of %q: %w", attributes.Name, err)
 				}
 				r.LateDrops[attributes.Index] = int64(queue.Drops) + int64(cmp.Or(current.Attrs().Statistics, new(netlink.LinkStatistics)).TxDropped)
@@ -83,7 +85,7 @@ func (t *topology) readStack(interfaceIndex int) (_ *stackReading, err error) {
 			r.CountsFloodedCopies = true
 		}
 		if device.Type() == "bridge" {
-			if hasSTP, err := readSTPState(attributes.Index); err != nil {
+			if hasSTP, err := readSTPState(attributes.Index); err != nil && !isLinkNotFound(err) {
 				return nil, fmt.Errorf("read the STP state of %q: %w", attributes.Name, err)
 			} else if hasSTP {
 				r.ControlFrameRate += portFrameRate * float64(len(t.lowerIndexes[attributes.Index]))
@@ -99,7 +101,7 @@ func (t *topology) readStack(interfaceIndex int) (_ *stackReading, err error) {
 		}
 		r.ControlFrameRate += frameRate * float64(len(t.lowerIndexes[attributes.Index]))
 		if t.direction == traffic.Ingress {
-			if r.InactiveMemberPackets[attributes.Index], err = readUnhandledCount(attributes.Index); err != nil {
+			if r.InactiveMemberPackets[attributes.Index], err = readUnhandledCount(attributes.Index); err != nil && !isLinkNotFound(err) {
 				return nil, fmt.Errorf("read the statistics of %q: %w", attributes.Name, err)
 			}
 		}

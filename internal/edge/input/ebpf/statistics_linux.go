@@ -88,35 +88,23 @@ func (c *Capture) recordReadings(isBoundary bool) {
 	}
 	readError := cmp.Or(stackError, c.netDev.read())
 	for i, a := range c.attachments {
-		var links []netlink.Link
-		err := readError
-		if err == nil && a.source.kind == "bridge" {
-			if links, err = c.linkCache.list(); c.linkCache.hasOverflowed {
-				c.linkCache.hasOverflowed = false
-				a.logger.Warn("too many interfaces have changed at once; the last packets of the bridge's deleted ports are unknown")
-				c.markMissing(time.Time{}, traffic.ReasonDeadInput)
-			}
-		}
-		if err != nil {
-			c.counterWarning.Do(func() { a.logger.Warn("cannot read the interface's counters; totals are not checked", "error", err) })
-		}
-		// WireGuard's counters include handshakes and keepalives.
-		if err != nil || a.source.kind == "wireguard" || a.link == nil {
+		// WireGuard's counters include handshakes and keepalives. checkLink marks the epochs of a detached program.
+		if a.source.kind == "wireguard" || a.link == nil {
 			a.Audit = audit{}
 			continue
 		}
-		var isListed bool
-		if a.source.kind == "bridge" {
-			readings[i].Interface, isListed = a.accumulatePorts(&c.netDev, links, &c.linkCache)
-			readings[i].RemovedPortCount = c.linkCache.countRemovedPorts(a.source.index)
-		} else {
-			readings[i].Interface, isListed = a.accumulateCounters(&c.netDev)
+		if readError != nil && !isBoundary {
+			continue // The counters are cumulative, so the next reading includes this one.
 		}
-		if !isListed {
-			// The interface may have a new name.
-			if source, err := findCounterSource(a.device.index); err == nil {
-				a.source = source
-			}
+		err := readError
+		if err == nil {
+			err = c.readInterface(a, &readings[i])
+		}
+		if err != nil {
+			c.counterWarning.Do(func() {
+				a.logger.Warn("cannot compare the interface's counters; the open epochs are missing", "error", err)
+			})
+			c.markMissing(time.Time{}, traffic.ReasonDeadInput)
 			a.Audit = audit{}
 			continue
 		}
@@ -124,6 +112,26 @@ func (c *Capture) recordReadings(isBoundary bool) {
 		readings[i].LaterBuffers, readings[i].LaterAdded = later.Buffers, later.Added
 		a.Audit.record(readings[i], a.source.selectDelay())
 	}
+}
+
+// readInterface sets Interface and RemovedPortCount of current, from the last content of netDev.
+func (c *Capture) readInterface(a *attachment, current *reading) (err error) {
+	if a.source.kind != "bridge" {
+		current.Interface, err = a.accumulateCounters(&c.netDev)
+		return err
+	}
+	links, err := c.linkCache.list()
+	if c.linkCache.hasOverflowed {
+		c.linkCache.hasOverflowed = false
+		a.logger.Warn("too many interfaces have changed at once; the last packets of the bridge's deleted ports are unknown")
+		c.markMissing(time.Time{}, traffic.ReasonDeadInput)
+	}
+	if err != nil {
+		return err
+	}
+	current.Interface, err = a.accumulatePorts(&c.netDev, links, &c.linkCache)
+	current.RemovedPortCount = c.linkCache.countRemovedPorts(a.source.index)
+	return err
 }
 
 // inspectStacks returns the stackReading of each attachment. It also tells the programs which packets
@@ -176,18 +184,46 @@ func (c *Capture) detectIPsec() {
 	}
 }
 
-// accumulateCounters returns a total that never falls, although drivers reset their counters. It fails if statistics lacks the interface.
-func (a *attachment) accumulateCounters(statistics *netDevFile) (total volume, isListed bool) {
+// errCounterReset means that the packets between the last reading and a driver's reset of its counters are unknown.
+var errCounterReset = errors.New("the packet counter has decreased")
+
+// accumulateCounters returns the interface's traffic since the start of the audit.
+func (a *attachment) accumulateCounters(statistics *netDevFile) (total volume, err error) {
+	previous, isKnown := a.InterfaceCounters[a.source.name]
 	current, isListed := statistics.findCounters(a.source.name, a.direction)
 	if !isListed {
-		return volume{}, false
-	}
-	total = a.Audit.getInterfaceTotal()
-	if previous, isKnown := a.InterfaceCounters[a.source.name]; isKnown {
-		total = total.add(a.Audit.measureGrowth(previous, current))
+		var source counterSource
+		if current, source, err = a.queryCounters(a.source.index); err != nil {
+			return volume{}, err
+		}
+		a.source = source
 	}
 	a.InterfaceCounters = map[string]volume{a.source.name: current}
-	return total, true
+	if total = a.Audit.getInterfaceTotal(); !isKnown || len(a.Audit.History) == 0 {
+		return total, nil
+	}
+	if current.Packets < previous.Packets {
+		return volume{}, errCounterReset
+	}
+	return total.add(current.subtract(previous)), nil
+}
+
+// queryCounters asks rtnetlink for a device that /proc/net/dev lacks, as it does after a rename.
+func (a *attachment) queryCounters(index int) (volume, counterSource, error) {
+	link, err := netlink.LinkByIndex(index)
+	if err != nil {
+		return volume{}, counterSource{}, fmt.Errorf("read the statistics of interface %d: %w", index, err)
+	}
+	counters := cmp.Or(link.Attrs().Statistics, new(netlink.LinkStatistics))
+	return directedVolumes{
+		traffic.Ingress: {int64(counters.RxPackets), int64(counters.RxBytes)},
+		traffic.Egress:  {int64(counters.TxPackets), int64(counters.TxBytes)},
+	}[a.direction], newCounterSource(link), nil
+}
+
+// isLinkNotFound reports whether err is the result of a query for a deleted device.
+func isLinkNotFound(err error) bool {
+	return errors.As(err, new(netlink.LinkNotFoundError)) || errors.Is(err, unix.ENODEV)
 }
 
 // reportOversized adds the offloaded buffers that XDP has dropped since the last call to the loss of the open epochs up to now.

@@ -154,14 +154,10 @@ func TestAuditCountsPortThatIsDeletedDuringAReadingOnce(t *testing.T) {
 	assertUnseen(t, f.measure(1, func() {
 		sendPlainFrames(t, "guest", 500)()
 		runCommands(t, "ip link set brief down")
-		f.linkCache.links = nil
-		defer func() { dumpLinks = netlink.LinkList }()
-		dumpLinks = func() ([]netlink.Link, error) {
-			dumpLinks = netlink.LinkList
+		f.recordInterruptedReading(func() ([]netlink.Link, error) {
 			runCommands(t, "ip link delete brief")
 			return netlink.LinkList()
-		}
-		f.recordReadings(false)
+		})
 	}), 500)
 }
 
@@ -195,10 +191,11 @@ func TestBridgeIsMissingAfterLostAnnouncements(t *testing.T) {
 func TestAuditTakesNoBaselineFromVethThatIsBeingDeleted(t *testing.T) {
 	bridge := bridgeDirection{1, traffic.Ingress}
 	a := &attachment{direction: bridge.direction, source: counterSource{index: bridge.index}}
-	cache := &linkCache{departures: map[bridgeDirection]map[int]departure{}}
+	cache := &linkCache{departures: map[bridgeDirection]map[int]departure{}, removedPortCounts: map[int]int64{}}
 	links := []netlink.Link{&netlink.Veth{LinkAttrs: netlink.LinkAttrs{Index: 2, Name: "brief", MasterIndex: bridge.index}}}
 	for _, packetCount := range []int{700, 0, 0} {
-		a.accumulatePorts(&netDevFile{content: fmt.Appendf(nil, "brief: %d %d%s", 100*packetCount, packetCount, strings.Repeat(" 0", 14))}, links, cache)
+		_, err := a.accumulatePorts(&netDevFile{content: fmt.Appendf(nil, "brief: %d %d%s", 100*packetCount, packetCount, strings.Repeat(" 0", 14))}, links, cache)
+		testkit.RequireNoError(t, err)
 	}
 	cache.departures[bridge][2] = departure{final: volume{700, 70_000}}
 	if total, _ := a.accumulatePorts(new(netDevFile), nil, cache); total != (volume{}) {
