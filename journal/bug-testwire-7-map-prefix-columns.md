@@ -10,7 +10,7 @@
 
 The tester suggested refusing every prefix that does not contain the row's. That would refuse inventories with a `DHCP Range` or a `Subnet Gateway`, which change nothing.
 
-The tester of this change (testlinks-4, `map_column_forms.py`) found my first version wrong in both directions. It missed lists in brackets and exclusions after a word, and it took each bare address in a list for a prefix, which refused a parent's range and a list of resolvers. In a list, only prefixes without host bits now count.
+The tester of this change (testlinks-4, `map_column_forms.py`) found my first version wrong in both directions. It missed lists in brackets and exclusions after a word, and it took each bare address in a list for a prefix, which refused a parent's range and a list of resolvers. I then counted only a list's prefixes without host bits; [testcatch-2](bug-testcatch-2-map-lists.md) corrected that.
 
 **Tests.** `TestColumnThatAddsOrExcludesPrefixesIsRefused` and `test/finds/inputs/map_ignores_prefix_columns.py`.
 

@@ -65,11 +65,13 @@ func TestColumnThatAddsOrExcludesPrefixesIsRefused(t *testing.T) {
 			"IPv6": "2001:db8::/48", "IPv6 Address": "2001:db8::1", "IPv6 Block": "2001:db8::/48", "Netblock": "10.2.0.0/16",
 			"IPv6 Prefix": "2001:db8::/48, 2001:db9::/48", "Additional Prefixes": "10.1.0.0/24; 10.3.0.0/24", "Second Subnet": "10.2.0.0/16 (new)",
 			"Excluded Prefixes": `[""10.1.9.0/24""]`, "Excl. Subnet": "DMZ: 10.1.9.*", "Excluded IPs": "{2001:db8::1}", "More Prefixes": `[""10.2.0.0/24""]`,
+			"Other Prefixes": "10.2.0.1, 10.3.0.0/24", "Secondary Subnets": "10.2.0.1/24, 10.3.0.1/24",
 		},
 		true: {
 			"Exclusions": "none", "Exclude From Billing": "yes", "IPv6": "no", "IPv6 Gateway": "2001:db8::1", "IPv4 Gateway": "10.1.0.1/16", "Parent Block": "10.0.0.0/8",
 			"DHCP Range": "10.1.0.10 - 10.1.0.99", "Network Text": "10.1.0.0 255.255.0.0", "Subnet Notes": "moved from 10.9.0.0/16", "Blocked": "n/a",
 			"Parent Range": "10.0.0.0 - 10.255.255.255", "Parent Network": "10.0.0.0 255.0.0.0", "IPv6 Router": "fe80::1/64", "Network DNS": "192.0.2.1, 192.0.2.2",
+			"Subnet Gateways": "10.1.0.1/16, 10.1.0.2/16", "IPv6 Routers": "fe80::1/64, fe80::2/64",
 		},
 	} {
 		for header, cell := range cells {

@@ -64,31 +64,34 @@ var unsupportedColumns = []csvtable.UnsupportedColumn{
 			if other, err := parsePrefix(cell); err == nil {
 				return overlapsEach(row, other) || maskPattern.MatchString(cell)
 			}
-			return overlapsEach(row, listNetworks(cell)...)
+			return overlapsEach(row, listPrefixes(cell)...)
 		},
 		Reason: rowHasOnePrefix,
 	},
 	{
 		// A host's address under such a header can be that of a gateway.
-		Header:    regexp.MustCompile(`v[46]|block`),
-		IsNeutral: func(row *csvtable.Row, cell string) bool { return overlapsEach(row, listNetworks(cell)...) },
-		Reason:    rowHasOnePrefix,
+		Header: regexp.MustCompile(`v[46]|block`),
+		IsNeutral: func(row *csvtable.Row, cell string) bool {
+			hasHostBits := func(prefix netip.Prefix) bool { return prefix != prefix.Masked() }
+			return overlapsEach(row, slices.DeleteFunc(listPrefixes(cell), hasHostBits)...)
+		},
+		Reason: rowHasOnePrefix,
 	},
 }
 
-// listNetworks returns the prefixes without host bits of a cell that starts with a prefix, as a list does.
-func listNetworks(cell string) (networks []netip.Prefix) {
+// listPrefixes returns the prefixes of a cell that starts with a prefix or an address, as a list does. It omits bare addresses.
+func listPrefixes(cell string) (prefixes []netip.Prefix) {
 	isSeparator := func(character rune) bool {
 		return unicode.IsSpace(character) || strings.ContainsRune(`,;|[]{}"'`, character)
 	}
 	for index, word := range strings.FieldsFunc(cell, isSeparator) {
-		if prefix, err := netip.ParsePrefix(word); err != nil && index == 0 {
+		if prefix, err := netip.ParsePrefix(word); err == nil {
+			prefixes = append(prefixes, prefix)
+		} else if _, err := netip.ParseAddr(word); err != nil && index == 0 {
 			break
-		} else if err == nil && prefix == prefix.Masked() {
-			networks = append(networks, prefix)
 		}
 	}
-	return networks
+	return prefixes
 }
 
 // overlapsEach reports whether the prefix of row overlaps each of others, as it does its parent and its gateway.
