@@ -22,3 +22,5 @@ I considered keeping the interval across a reset. The packets since the previous
 **Tests.** `TestAuditSurvivesPortChangeDuringAReading`, `TestAuditSurvivesDeletionThatIsUnderWay`, `TestAuditSurvivesRenameOfTheInterface`, `TestStackOmitsDeviceThatIsDeletedAfterTheDump`, `TestFailedComparisonMarksTheEpoch` and `test/finds/inputs/bridge_starting_ports.py`. The reset is simulated; no physical NIC was tested.
 
 **Cost.** A reset of a NIC's counters makes one or two epochs missing. An edge that cannot read `/proc/self/net/dev` is always missing; it used to run unchecked, with a warning. A reading makes one more netlink request for each renamed or vanished port.
+
+**What stays.** Without options, the script adds and deletes about 1,000 ports in an epoch. That exceeds the buffer of [testlinks-2](bug-testlinks-2-lost-announcements.md), so a healthy bridge is missing with `dead_input`, before and after this fix. With 120 ports in an epoch, the loss was exact and the healthy bridge complete.
