@@ -207,7 +207,11 @@ func (c *checker) checkPulledIntervals() error {
 		needsLengths := pulled.sent.request.Filters[traffic.PacketLength] != "" || slices.Contains(pulled.sent.request.Dimension.Fields(), traffic.PacketLength.Fields()[0])
 		// Answers from the same samples of the same keys would repeat the same errors.
 		table := fmt.Sprint(pulled.last, pulled.sent.request.Dimension, pulled.sent.request.Filters)
-		if isChecked[table] || t.cost > c.pulledTruthBudget || needsLengths && pulled.sent.request.Edge == "" {
+		budget := c.pulledTruthBudget
+		if pulled.group == "series" {
+			budget *= 10 // A point has one interval, and other answers have up to 30.
+		}
+		if isChecked[table] || t.cost > budget || needsLengths && pulled.sent.request.Edge == "" {
 			continue
 		}
 		isChecked[table] = true
