@@ -104,6 +104,17 @@ func TestKnownBugDropsOfABridgeDegradeItsEgress(t *testing.T) {
 	}
 }
 
+// This test shows an open bug, testcatch-3: a host's sent frame that states no interface has the same sample as a received one.
+func TestKnownBugSentFrameWithoutInterfacesCountsAsIngress(t *testing.T) {
+	received, sent, sentWithoutInterfaces := buildSample(2, 2, internal), buildSample(2, internal, 2), buildSample(2, 0, 0)
+	for direction, actualPackets := range map[directions]uint64{ingress: 200_000, egress: 100_000} {
+		totals := replayEpochs(NewReceiver(Config{Direction: direction}, nil), 2, generateSeries(testAgent, 1, 0, 21, 0.1, repeatSamples(received, sent, sentWithoutInterfaces)))[1]
+		if totals.PacketCount != actualPackets || totals.LostPackets != 0 || totals.Missing != "" {
+			t.Errorf("%v: totals are %+v instead of a complete %d, for 100000 received and 200000 sent packets, so the bug may be gone: make this a regression test", direction, totals, actualPackets)
+		}
+	}
+}
+
 // testwire-6: pmacct samples both directions, and states the device itself at both ends.
 func TestSampleWithoutInterfacesShowsNoDirection(t *testing.T) {
 	for _, end := range []uint32{internal, 0} {
