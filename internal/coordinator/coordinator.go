@@ -142,7 +142,7 @@ func openCoordinator(config Config, options Options) (*coordinator, error) {
 		Store:              self.Store,
 		Log:                self.Node,
 		Planner:            planner,
-		ObserveAccepted:    lateArrivals.ObserveAccepted,
+		BackfillObserver:   lateArrivals,
 		Roster:             syncer,
 		Shards:             syncer,
 		ReadClockForEdges:  self.ReadClockForEdges,
@@ -222,6 +222,7 @@ func openCoordinator(config Config, options Options) (*coordinator, error) {
 			func(ctx context.Context) { alerting.PersistQueries(ctx, self, edges.Relay) },
 			func(ctx context.Context) { alerting.EvaluateRules(ctx, self, alerts, reads.WaitForDefaultEpoch) },
 			lateArrivals.PollShards,
+			lateArrivals.PersistPending,
 		},
 	}, nil
 }

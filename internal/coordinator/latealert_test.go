@@ -255,29 +255,61 @@ func TestOnlyTheLeaderListsRevisions(t *testing.T) {
 
 // testbook-3: the arrival is older than lateAlertDuration at the first poll, and the outage is too short to start a scan.
 func TestSummaryThatIsTooLateInAnOutageGivesTheRuleAnError(t *testing.T) {
+	c := submitLateSummaryInOutage(t)
+	c.nodes[0].start()
+	c.waitForSkippedEpoch(firstEpoch+272, firstEpoch+1)
+}
+
+// testbook-3: the leader that has accepted the summary stops before any poll.
+func TestNewLeaderReportsASummaryThatWasTooLate(t *testing.T) {
+	c := submitLateSummaryInOutage(t)
+	c.nodes[1].stop()
+	c.nodes[1].start()
+	c.nodes[0].start()
+	// The stored range includes 30 further epochs.
+	c.waitForSkippedEpoch(firstEpoch+272, firstEpoch+31)
+
+	// The blob is emptied after the polls, so a further leader does not repeat the error.
+	c.endEpoch(firstEpoch+272+7, midEpoch)
+	second := peer.NewClient(c.nodes[0].dialPeers().NewTransport(c.nodes[1].config.Peer.Listen))
+	testkit.WaitUntil(t, func() error {
+		blob, err := second.ReadBlob(t.Context(), &peerpb.BlobName{Name: "late-arrivals"})
+		if err == nil && !strings.Contains(string(blob.Data), `"last_epoch":0`) {
+			err = fmt.Errorf("the blob is %s, expected no epochs", blob.Data)
+		}
+		return err
+	})
+}
+
+// waitForSkippedEpoch waits until httpsRule has evaluated epoch and has skippedEpoch, and the rule of the first shard's region has none.
+func (c *testCluster) waitForSkippedEpoch(epoch, skippedEpoch traffic.Epoch) {
+	c.t.Helper()
+	testkit.WaitUntil(c.t, func() error {
+		state, err := c.nodes[0].client.Alerts(c.t.Context())
+		actual, other := state.Evaluations[httpsRule.Name], state.Evaluations["Fra"]
+		if err == nil && (actual.Epoch != epoch || actual.SkippedEpoch != skippedEpoch || other.Epoch != epoch || other.SkippedEpoch != 0) {
+			err = fmt.Errorf("the evaluations are %+v, expected epoch %d and the skipped epoch %d", state.Evaluations, epoch, skippedEpoch)
+		}
+		return err
+	})
+}
+
+// submitLateSummaryInOutage returns a cluster whose second shard has accepted firstEpoch+1 too late, 12 minutes ago, after the first had stopped.
+func submitLateSummaryInOutage(t *testing.T) *testCluster {
 	c := startCluster(t, time.Hour, 1, 1)
-	ctx, node := t.Context(), c.nodes[0]
+	node := c.nodes[0]
 	node.enroll("fra-1")
 	edge := node.enroll("ams-1")[0]
-	must(node.client.SetAlerts(ctx, alert.Config{Rules: []alert.Rule{httpsRule}}))
-	waitForEvaluation := func(epoch, skippedEpoch traffic.Epoch) {
-		t.Helper()
-		testkit.WaitUntil(t, func() error {
-			state, err := node.client.Alerts(ctx)
-			if actual := state.Evaluations[httpsRule.Name]; err == nil && (actual.Epoch != epoch || actual.SkippedEpoch != skippedEpoch) {
-				err = fmt.Errorf("the evaluation is %+v, expected epoch %d and the skipped epoch %d", actual, epoch, skippedEpoch)
-			}
-			return err
-		})
-	}
+	fra := httpsRule
+	fra.Name, fra.Region = "Fra", "fra"
+	must(node.client.SetAlerts(t.Context(), alert.Config{Rules: []alert.Rule{httpsRule, fra}}))
 	for epoch := firstEpoch; epoch <= firstEpoch+200; epoch += 100 {
 		c.endEpoch(epoch, midEpoch)
 		edge.connect(1).submitUntil(edge.seal(epoch, 1), accepted)
-		waitForEvaluation(epoch, 0)
+		c.waitForSkippedEpoch(epoch, 0)
 	}
 	node.stop()
 	edge.connect(1).submitUntil(edge.seal(firstEpoch+1, 1), accepted)
 	c.endEpoch(firstEpoch+272, midEpoch)
-	node.start()
-	waitForEvaluation(firstEpoch+272, firstEpoch+1)
+	return c
 }

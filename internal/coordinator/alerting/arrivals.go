@@ -47,7 +47,7 @@ type LateArrivals struct {
 	member *member.Member
 
 	mutex sync.Mutex
-	// accepted describes this coordinator's own summaries. It was last pruned at prunedAt.
+	// accepted describes the summaries that this coordinator has accepted, or found pending in a new term. It was last pruned at prunedAt.
 	accepted map[ruleScope]alert.LateArrival
 	prunedAt time.Time
 	// unpolled has the scopes of accepted that have changed since the last call of ReadLateArrivals.
@@ -60,6 +60,14 @@ type LateArrivals struct {
 	// requested has the scopes that the rules have asked for since the last poll, and polled the result of that.
 	requested map[ruleScope]bool
 	polled    map[ruleScope]alert.LateArrival
+	// pending has had changeCount changes, of which the blob has storedChangeCount. Its arrivals were last new, or unpolled, at activeAt.
+	pending                        pendingArrivals
+	changeCount, storedChangeCount uint64
+	activeAt                       time.Time
+
+	// blobMutex precedes mutex. The blob was read in loadedTerm, and has blobVersion.
+	blobMutex               sync.Mutex
+	loadedTerm, blobVersion uint64
 }
 
 // NewLateArrivals returns the handler of self.
@@ -67,15 +75,21 @@ func NewLateArrivals(self *member.Member) *LateArrivals {
 	return &LateArrivals{member: self, accepted: map[ruleScope]alert.LateArrival{}, unpolled: map[ruleScope]bool{}, requested: map[ruleScope]bool{}}
 }
 
-// ObserveAccepted implements ingest.Config.ObserveAccepted.
-func (a *LateArrivals) ObserveAccepted(id traffic.EdgeID, direction traffic.Direction, epoch traffic.Epoch) {
-	state, now := a.member.Store.State(), a.member.ReadClock()
+// isTooLate reports whether the rules may not evaluate a summary of epoch that this shard accepts now.
+func (a *LateArrivals) isTooLate(epoch traffic.Epoch, now time.Time) bool {
+	state := a.member.Store.State()
 	// This shard's cutoff can lag. Once another shard has deleted the epoch, the sum of ListRevisions need not grow.
 	mayBeDeleted := len(state.Catalog.ShardNumbers()) > 1 && epoch <= traffic.EpochAt(now.Add(-a.member.FindRetention().Summaries))
-	if epoch >= state.Cutoff && !mayBeDeleted && !alert.IsTooLate(epoch, now) {
+	return epoch < state.Cutoff || mayBeDeleted || alert.IsTooLate(epoch, now)
+}
+
+// ObserveAccepted implements ingest.BackfillObserver.
+func (a *LateArrivals) ObserveAccepted(id traffic.EdgeID, direction traffic.Direction, epoch traffic.Epoch) {
+	now := a.member.ReadClock()
+	if !a.isTooLate(epoch, now) {
 		return
 	}
-	edge := state.Catalog.FindRecord(a.member.Shard, id, epoch)
+	edge := a.member.Store.State().Catalog.FindRecord(a.member.Shard, id, epoch)
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if now.Sub(a.prunedAt).Abs() >= time.Minute {
@@ -85,8 +99,15 @@ func (a *LateArrivals) ObserveAccepted(id traffic.EdgeID, direction traffic.Dire
 		})
 		a.prunedAt = now
 	}
-	for _, scope := range []ruleScope{{direction, "", ""}, {direction, edge.Region, ""}, {direction, "", edge.Name}} {
-		a.accepted[scope] = a.accepted[scope].Merge(alert.LateArrival{FirstEpoch: epoch, Epoch: epoch, Time: now})
+	// The summary may have become too late since its submission.
+	a.addPending(id, direction, epoch, now)
+	a.addArrival(edge.Region, edge.Name, direction, alert.LateArrival{FirstEpoch: epoch, Epoch: epoch, Time: now})
+}
+
+// addArrival gives arrival to each scope of an edge. It needs mutex.
+func (a *LateArrivals) addArrival(region, edgeName string, direction traffic.Direction, arrival alert.LateArrival) {
+	for _, scope := range []ruleScope{{direction, "", ""}, {direction, region, ""}, {direction, "", edgeName}} {
+		a.accepted[scope] = a.accepted[scope].Merge(arrival)
 		a.unpolled[scope] = true
 	}
 }
@@ -107,6 +128,7 @@ func (a *LateArrivals) ReadLateArrivals(_ context.Context, request *peerpb.JSON)
 			a.accepted[scope] = a.accepted[scope].Merge(alert.LateArrival{Time: now})
 		}
 	}
+	a.releasePending(now)
 	clear(a.unpolled)
 	listOutageEdges := sync.OnceValue(func() []traffic.Edge {
 		current := a.member.Store.State().Catalog

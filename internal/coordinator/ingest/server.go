@@ -54,6 +54,15 @@ type Planner interface {
 	CurrentPlan(edge traffic.EdgeID, direction traffic.Direction) []byte
 }
 
+// BackfillObserver receives each direction with counts of each summary that is not live.
+type BackfillObserver interface {
+	// ObserveSubmitted is called before the summary is queued, and ObserveAccepted before its acceptance is acknowledged.
+	ObserveSubmitted(traffic.EdgeID, traffic.Direction, traffic.Epoch)
+	ObserveAccepted(traffic.EdgeID, traffic.Direction, traffic.Epoch)
+	// PrepareCommit precedes the proposal of each batch. After an error, the edges send its summaries again.
+	PrepareCommit(context.Context) error
+}
+
 // Config holds a Server's dependencies.
 type Config struct {
 	Shard   int
@@ -63,8 +72,8 @@ type Config struct {
 	Planner Planner
 	Roster  Roster
 	Shards  Shards
-	// ObserveAccepted, if set, receives each direction with counts of each summary that has been accepted, and was not live.
-	ObserveAccepted func(traffic.EdgeID, traffic.Direction, traffic.Epoch)
+	// BackfillObserver may be nil.
+	BackfillObserver BackfillObserver
 	// ListAddresses returns the ingest addresses of the shard's members. The catalog lacks a new
 	// one while the first shard is down.
 	ListAddresses func() []string
@@ -118,6 +127,9 @@ func NewServer(config Config) *Server {
 	s.live = newCommitQueue(liveLimits, config.Log, s.metrics.newQueueMetrics("live"))
 	s.live.countAwaited = s.countAwaitedSummaries
 	s.backfill = newCommitQueue(backfillLimits, config.Log, s.metrics.newQueueMetrics("backfill"))
+	if config.BackfillObserver != nil {
+		s.backfill.prepareCommit = config.BackfillObserver.PrepareCommit
+	}
 	return s
 }
 

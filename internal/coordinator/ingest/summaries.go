@@ -106,7 +106,7 @@ func (s *Server) submitSummary(candidate store.Summary, isLive bool, acknowledge
 	} else if isLive {
 		s.live.submit(candidate, acknowledge)
 	} else {
-		s.backfill.submit(candidate, s.observeAcceptance(decoded, acknowledge))
+		s.backfill.submit(candidate, s.observeBackfill(decoded, acknowledge))
 	}
 	if isLive {
 		s.config.Planner.ObserveSummary(decoded)
@@ -115,18 +115,23 @@ func (s *Server) submitSummary(candidate store.Summary, isLive bool, acknowledge
 	}
 }
 
-// observeAcceptance returns acknowledge with the calls of Config.ObserveAccepted. The result does not retain decoded.
-func (s *Server) observeAcceptance(decoded *summary.Summary, acknowledge acknowledgeFunc) acknowledgeFunc {
-	edge, epoch := decoded.Edge, decoded.Epoch
+// observeBackfill calls ObserveSubmitted, and returns acknowledge with the calls of ObserveAccepted. The result does not retain decoded.
+func (s *Server) observeBackfill(decoded *summary.Summary, acknowledge acknowledgeFunc) acknowledgeFunc {
+	observer, edge, epoch := s.config.BackfillObserver, decoded.Edge, decoded.Epoch
+	if observer == nil {
+		return acknowledge
+	}
 	var hasCounts [traffic.DirectionCount]bool
 	for direction := range hasCounts {
 		part := decoded.SelectDirection(traffic.Direction(direction))
-		hasCounts[direction] = part != nil && part.Missing == ""
+		if hasCounts[direction] = part != nil && part.Missing == ""; hasCounts[direction] {
+			observer.ObserveSubmitted(edge, traffic.Direction(direction), epoch)
+		}
 	}
 	return func(outcome ingestpb.Acknowledgement_Outcome, detail string) {
 		for direction := range hasCounts {
-			if hasCounts[direction] && outcome == ingestpb.Acknowledgement_OUTCOME_ACCEPTED && s.config.ObserveAccepted != nil {
-				s.config.ObserveAccepted(edge, traffic.Direction(direction), epoch)
+			if hasCounts[direction] && outcome == ingestpb.Acknowledgement_OUTCOME_ACCEPTED {
+				observer.ObserveAccepted(edge, traffic.Direction(direction), epoch)
 			}
 		}
 		acknowledge(outcome, detail)
