@@ -1,17 +1,25 @@
 package coordinator_test
 
 import (
+	"context"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	grpcpeer "google.golang.org/grpc/peer"
+
 	"github.com/rivermark/sketchmon/internal/coordinator/alert"
 	"github.com/rivermark/sketchmon/internal/coordinator/peer"
+	"github.com/rivermark/sketchmon/internal/errortype"
 	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/testkit"
 	"github.com/rivermark/sketchmon/internal/traffic"
+	"github.com/rivermark/sketchmon/internal/wait"
 	"github.com/rivermark/sketchmon/proto/peerpb"
 )
 
@@ -124,21 +132,11 @@ func TestFloodThatArrivesBetweenTwoShardsCutoffsGivesTheRuleAnError(t *testing.T
 	c.nodes[1].start()
 	c.waitUntilReady()
 	must(node.client.SetAlerts(ctx, alert.Config{Rules: []alert.Rule{httpsRule}}))
-	waitForState := func(isExpected func(alert.State) bool) {
-		t.Helper()
-		testkit.WaitUntil(t, func() error {
-			state, err := node.client.Alerts(ctx)
-			if err == nil && !isExpected(state) {
-				err = fmt.Errorf("the evaluations are %+v, and the alerts %+v", state.Evaluations, state.Alerts)
-			}
-			return err
-		})
-	}
 	advanceTo := func(epoch traffic.Epoch) {
 		t.Helper()
 		c.endEpoch(epoch, midEpoch)
 		edges[0].connect(0).submitUntil(edges[0].seal(epoch, 1), accepted)
-		waitForState(func(state alert.State) bool {
+		c.waitForAlertState(func(state alert.State) bool {
 			return state.Evaluations[httpsRule.Name].Epoch == epoch && state.Revisions[epoch] > 0
 		})
 	}
@@ -150,7 +148,7 @@ func TestFloodThatArrivesBetweenTwoShardsCutoffsGivesTheRuleAnError(t *testing.T
 	}
 	c.waitForCutoff(flood + 2)
 	edges[1].connect(1).submitUntil(edges[1].seal(flood, 1200), accepted)
-	waitForState(func(state alert.State) bool { return state.Evaluations[httpsRule.Name].SkippedEpoch == flood })
+	c.waitForAlertState(func(state alert.State) bool { return state.Evaluations[httpsRule.Name].SkippedEpoch == flood })
 }
 
 // testfollow-2: the second shard accepts the flood on time, and the backup does not show when the outage began.
@@ -181,20 +179,10 @@ func checkOutageFloodFires(t *testing.T, restartsSecondShard bool) (hasFired boo
 		c.endEpoch(epoch, midEpoch)
 		edge.connect(1).submitUntil(edge.seal(epoch, packetCount), accepted)
 	}
-	waitForState := func(isExpected func(alert.State) bool) {
-		t.Helper()
-		testkit.WaitUntil(t, func() error {
-			state, err := node.client.Alerts(ctx)
-			if err == nil && !isExpected(state) {
-				err = fmt.Errorf("the evaluations are %+v, and the alerts %+v", state.Evaluations, state.Alerts)
-			}
-			return err
-		})
-	}
 	advanceTo := func(epoch traffic.Epoch) {
 		t.Helper()
 		submitSummary(epoch, 1)
-		waitForState(func(state alert.State) bool { return state.Evaluations[rule.Name].Epoch == epoch })
+		c.waitForAlertState(func(state alert.State) bool { return state.Evaluations[rule.Name].Epoch == epoch })
 	}
 	advanceTo(firstEpoch)
 	restore := node.takeBackup()
@@ -203,7 +191,7 @@ func checkOutageFloodFires(t *testing.T, restartsSecondShard bool) (hasFired boo
 	// This flood precedes the outage, so the restore must not fire it. Its error proves that the second shard has been polled.
 	const earlierFlood, flood, lastEpoch = firstEpoch + 12, firstEpoch + 216, firstEpoch + 500
 	edge.connect(1).submitUntil(edge.seal(earlierFlood, 1200), accepted)
-	waitForState(func(state alert.State) bool { return state.Evaluations[rule.Name].SkippedEpoch == earlierFlood })
+	c.waitForAlertState(func(state alert.State) bool { return state.Evaluations[rule.Name].SkippedEpoch == earlierFlood })
 	node.stop()
 	submitSummary(flood, 1200)
 	submitSummary(lastEpoch, 1)
@@ -218,7 +206,7 @@ func checkOutageFloodFires(t *testing.T, restartsSecondShard bool) (hasFired boo
 		edge.connect(1).submitUntil(edge.seal(lastFlood, 1200), accepted)
 	} else {
 		// Only the second shard's report includes a further minute.
-		waitForState(func(state alert.State) bool { return state.Evaluations[rule.Name].SkippedEpoch > lastEpoch-175 })
+		c.waitForAlertState(func(state alert.State) bool { return state.Evaluations[rule.Name].SkippedEpoch > lastEpoch-175 })
 	}
 	start := lastFlood.Start().Truncate(time.Minute)
 	testkit.WaitUntil(t, func() error {
@@ -229,7 +217,7 @@ func checkOutageFloodFires(t *testing.T, restartsSecondShard bool) (hasFired boo
 		return err
 	})
 	advanceTo(lastEpoch + 4)
-	waitForState(func(state alert.State) bool {
+	c.waitForAlertState(func(state alert.State) bool {
 		hasAlert := len(state.Alerts) == 1 && state.Alerts[0].IsMinuteMean
 		hasFired = hasAlert && state.Alerts[0].Since.Equal(flood.Start().Truncate(time.Minute))
 		return hasAlert
@@ -241,16 +229,147 @@ func checkOutageFloodFires(t *testing.T, restartsSecondShard bool) (hasFired boo
 func TestOnlyTheLeaderListsRevisions(t *testing.T) {
 	c := startCluster(t, 0, 3)
 	pool := c.nodes[0].dialPeers()
+	for _, node := range c.nodes[1:] {
+		node.stop()
+	}
 	testkit.WaitUntil(t, func() error {
-		leader := c.findLeader(0)
-		for _, node := range c.nodes {
-			_, err := peer.NewClient(pool.NewTransport(node.config.Peer.Listen)).ReadRevisions(t.Context(), &peerpb.EpochRange{})
-			if (err == nil) != (node == leader) {
-				return fmt.Errorf("%s returned the error %w, and the leader is %s", node.config.Name, err, leader.config.Name)
-			}
+		_, err := peer.NewClient(pool.NewTransport(c.nodes[0].config.Peer.Listen)).ReadRevisions(t.Context(), &peerpb.EpochRange{})
+		if err == nil || !strings.Contains(err.Error(), errortype.ErrNotLeader.Error()) {
+			return fmt.Errorf("a member without a leader returned the error %w, expected %w", err, errortype.ErrNotLeader)
 		}
 		return nil
 	})
+}
+
+// waitForRevision ends epoch, in which only edge of the second shard reports, and waits until the rules have listed its summary.
+func (c *testCluster) waitForRevision(edge *testEdge, epoch traffic.Epoch) {
+	c.t.Helper()
+	c.endEpoch(epoch, midEpoch)
+	edge.connect(1).submitUntil(edge.seal(epoch, 1), accepted)
+	c.waitForAlertState(func(state alert.State) bool { return state.Revisions[epoch] > 0 })
+}
+
+func (c *testCluster) waitForAlertState(isExpected func(alert.State) bool) {
+	c.t.Helper()
+	testkit.WaitUntil(c.t, func() error {
+		state, err := c.nodes[0].client.Alerts(c.t.Context())
+		if err == nil && !isExpected(state) {
+			err = fmt.Errorf("the evaluations are %+v, the revisions %v and the alerts %+v", state.Evaluations, state.Revisions, state.Alerts)
+		}
+		return err
+	})
+}
+
+// testscans-1
+func TestLateSummariesAreNoticedWhileTwoLeadersCannotReachEachOther(t *testing.T) {
+	c := startCluster(t, time.Hour, 1, 3)
+	first := c.nodes[0]
+	edge := first.enroll("fra-1", "ams-1")[1]
+	must(first.client.SetAlerts(t.Context(), alert.Config{Rules: []alert.Rule{httpsRule}}))
+	c.waitForRevision(edge, firstEpoch)
+	first.stop()
+	first.config.AddressOverrides = map[string]string{c.findLeader(1).config.Peer.Address(): testkit.ReserveAddress(t)}
+	first.start()
+	c.findLeader(0)
+	c.waitForRevision(edge, firstEpoch+100)
+	c.waitForRevision(edge, firstEpoch+200)
+	edge.connect(1).submitUntil(edge.seal(firstEpoch+1, 1), accepted)
+	c.waitForAlertState(func(state alert.State) bool { return state.Evaluations[httpsRule.Name].SkippedEpoch != 0 })
+}
+
+// The former leader has replied last, and the hedge to the new one would outlast the call's timeout.
+func TestRevisionsOfADistantShardAreListedAfterItsLeaderChanges(t *testing.T) {
+	c := startCluster(t, 0, 1, 3)
+	first := c.nodes[0]
+	edge := first.enroll("fra-1", "ams-1")[1]
+	must(first.client.SetAlerts(t.Context(), alert.Config{Rules: []alert.Rule{httpsRule}}))
+	// While leaderProxy is set, only that replies.
+	var leaderProxy atomic.Value
+	first.interceptCalls(peerpb.Coordinator_ReadRevisions_FullMethodName, func(ctx context.Context) {
+		caller, _ := grpcpeer.FromContext(ctx)
+		if address := leaderProxy.Load(); address == "" {
+			wait.Sleep(ctx, 310*time.Millisecond)
+		} else if address != caller.LocalAddr.String() {
+			<-ctx.Done()
+		}
+	})
+	leader := c.findLeader(1)
+	leaderProxy.Store(first.config.AddressOverrides[leader.config.Peer.Address()])
+	c.waitForRevision(edge, firstEpoch)
+	leader.stop()
+	leaderProxy.Store("")
+	c.waitForRevision(edge, firstEpoch+1)
+}
+
+func TestLateFloodFiresIfHistoryRecordsItAfterTheScan(t *testing.T) {
+	c, isRenewed := recordFloodAfterScan(t, time.Minute)
+	if !isRenewed {
+		t.Fatal("the arrival keeps its time after history has recorded the flood")
+	}
+	c.endEpoch(firstEpoch+309, midEpoch)
+	c.waitForAlertState(func(state alert.State) bool { return len(state.Alerts) == 1 && state.Alerts[0].IsMinuteMean })
+}
+
+// K32: the flood's epoch is within the retention, so it has no late tables. This test shows an open bug, and fails once that is fixed.
+func TestKnownBugScanIsNotRepeatedForAStoredEpochThatHistoryRecordsLater(t *testing.T) {
+	if _, isRenewed := recordFloodAfterScan(t, time.Hour); isRenewed {
+		t.Error("the arrival is renewed, so the bug is gone: make this a regression test, and remove its known issue")
+	}
+}
+
+// recordFloodAfterScan lets the rule scan a late flood's minute before history has it, and reports whether the arrival then gets a later time.
+// The writer of history pauses in the last second of each epoch, where the clock stays until the scan has ended.
+func recordFloodAfterScan(t *testing.T, retention time.Duration) (c *testCluster, isRenewed bool) {
+	const flood, pausedOffset = firstEpoch + 12, traffic.EpochDuration - 500*time.Millisecond
+	c = startCluster(t, retention, 1)
+	node := c.nodes[0]
+	edge := node.enroll("fra-1")[0]
+	must(node.client.SetAlerts(t.Context(), alert.Config{Rules: []alert.Rule{httpsRule}}))
+	for _, offset := range []traffic.Epoch{0, 100, 200, 293, 294, 295, 296, 297, 298, 299, 300} {
+		c.endEpoch(firstEpoch+offset, midEpoch)
+		edge.connect(0).submitUntil(edge.seal(firstEpoch+offset, 1), accepted)
+		if offset%100 == 0 {
+			c.waitForAlertState(func(state alert.State) bool { return state.Evaluations[httpsRule.Name].Epoch == firstEpoch+offset })
+		}
+	}
+	if retention == time.Minute {
+		node.waitForCutoff(flood + 6)
+	}
+	start := flood.Start().Truncate(time.Minute)
+	waitForTotal := func(expected float64) {
+		t.Helper()
+		testkit.WaitUntil(t, func() error {
+			answer, err := node.client.Query(t.Context(), query.Request{Dimension: traffic.DstPort, Start: start, End: start.Add(time.Minute)})
+			if err == nil && (answer.Total != expected || slices.ContainsFunc(answer.Coverage.Missing, func(gap query.Gap) bool { return gap.Reason == traffic.ReasonNotRecorded })) {
+				err = fmt.Errorf("history has %g packets and the coverage %+v, expected a record of %g", answer.Total, answer.Coverage, expected)
+			}
+			return err
+		})
+	}
+	waitForTotal(0)
+	node.stop()
+	c.endEpoch(firstEpoch+300, pausedOffset)
+	node.start()
+	edge.connect(0).submitUntil(edge.seal(flood, 1200), accepted)
+	c.endEpoch(firstEpoch+304, pausedOffset)
+	client := peer.NewClient(node.dialPeers().NewTransport(node.config.Peer.Listen))
+	testkit.WaitUntil(t, func() error {
+		blob, err := client.ReadBlob(t.Context(), &peerpb.BlobName{Name: "alerts"})
+		var state alert.State
+		if err = errors.Join(err, json.Unmarshal(blob.GetData(), &state)); err == nil && state.Evaluations[httpsRule.Name].Scan.NextEpoch <= flood {
+			err = fmt.Errorf("the evaluations are %+v, expected a scan past epoch %d", state.Evaluations, flood)
+		}
+		return err
+	})
+	// Each call stands for the poll that would follow within 2 s.
+	readArrivalTime := func() time.Time {
+		return must(peer.DecodeJSON[[]alert.LateArrival](client.ReadLateArrivals(t.Context(), must(peer.EncodeJSON([]struct{}{{}}, nil)))))[0].Time
+	}
+	arrivalTime := readArrivalTime()
+	c.waitForAlertState(func(state alert.State) bool { return len(state.Alerts) == 0 })
+	c.endEpoch(firstEpoch+305, midEpoch)
+	waitForTotal(1200)
+	return c, readArrivalTime().After(arrivalTime)
 }
 
 // testbook-3: the arrival is older than lateAlertDuration at the first poll, and the outage is too short to start a scan.
@@ -284,13 +403,9 @@ func TestNewLeaderReportsASummaryThatWasTooLate(t *testing.T) {
 // waitForSkippedEpoch waits until httpsRule has evaluated epoch and has skippedEpoch, and the rule of the first shard's region has none.
 func (c *testCluster) waitForSkippedEpoch(epoch, skippedEpoch traffic.Epoch) {
 	c.t.Helper()
-	testkit.WaitUntil(c.t, func() error {
-		state, err := c.nodes[0].client.Alerts(c.t.Context())
+	c.waitForAlertState(func(state alert.State) bool {
 		actual, other := state.Evaluations[httpsRule.Name], state.Evaluations["Fra"]
-		if err == nil && (actual.Epoch != epoch || actual.SkippedEpoch != skippedEpoch || other.Epoch != epoch || other.SkippedEpoch != 0) {
-			err = fmt.Errorf("the evaluations are %+v, expected epoch %d and the skipped epoch %d", state.Evaluations, epoch, skippedEpoch)
-		}
-		return err
+		return actual.Epoch == epoch && actual.SkippedEpoch == skippedEpoch && other.Epoch == epoch && other.SkippedEpoch == 0
 	})
 }
 

@@ -52,10 +52,15 @@ func (e evaluator) evaluateRule(ctx context.Context, now time.Time) (traffic.Epo
 	last := e.state.Evaluations[e.rule.Name]
 	candidates, err := e.findCandidates(ctx, nil)
 	if err != nil {
+		// A rule that is set while its scope is unavailable evaluates the epochs of that outage late.
+		if last.Epoch == 0 && last.FirstEpoch == 0 && errors.Is(err, query.ErrUnavailable) && !errors.Is(err, errPullPending) {
+			last.FirstEpoch = traffic.EpochAt(now)
+			e.state.Evaluations[e.rule.Name] = last
+		}
 		if errors.Is(err, query.ErrEmptyScope) && (errors.Is(err, query.ErrBadRequest) || now.Sub(last.Epoch.End()) > emptyFleetTimeout) {
 			for _, alert := range e.state.listFiring(e.rule.Name) {
-				// A new scope can fire inside its first epoch, before any answer has it.
-				if traffic.EpochAt(now) > alert.RiseEpoch+1 {
+				// A new scope can fire inside its first epoch, before any answer has it. A late alert must last until it is notified.
+				if traffic.EpochAt(now) > alert.RiseEpoch+1 && !alert.IsLate() {
 					e.state.resolveAlert(alert, ScopeRemoved, traffic.EpochAt(now)-1)
 				}
 			}
@@ -70,6 +75,9 @@ func (e evaluator) evaluateRule(ctx context.Context, now time.Time) (traffic.Epo
 		return 0, err
 	}
 	e.state.Evaluations[e.rule.Name] = last.advanceTo(candidates, e.isRestored, now)
+	if e.mayLackFlood(ctx, candidates, false) {
+		e.recordSkipped(candidates.Epoch, now)
+	}
 	e.recordSummaries(candidates)
 	alerts, err := e.listPastThreshold(candidates)
 	for _, alert := range e.selectHeld(alerts) {

@@ -52,11 +52,15 @@ func (e Evaluation) advanceTo(answer *query.Answer, isRestored bool, now time.Ti
 	if now.Sub(e.SplitAt) >= lateAlertDuration {
 		e.SplitEpoch, e.SplitAt = 0, time.Time{}
 	}
-	if lastExpired := min(traffic.EpochAt(now)-lateEpochCount, epoch) - 1; e.Epoch != 0 && e.Epoch < lastExpired {
+	nextEpoch := e.FirstEpoch
+	if e.Epoch != 0 {
+		nextEpoch = e.Epoch + 1
+	}
+	if lastExpired := min(traffic.EpochAt(now)-lateEpochCount, epoch) - 1; nextEpoch != 0 && nextEpoch <= lastExpired {
 		e.SkippedEpoch, e.SkippedAt = lastExpired, now
 		// After a restore, e.Epoch is the backup's, and the lost state has notified of later floods. The shards report the real outage.
 		if !isRestored {
-			e.Scan.addEpochs(e.Epoch+1, lastExpired+minuteEpochCount, now)
+			e.Scan.addEpochs(nextEpoch, lastExpired+minuteEpochCount, now)
 		}
 	}
 	// A shard that is cut off accepts its summaries on time, so it reports no LateArrival.
@@ -70,7 +74,7 @@ func (e Evaluation) advanceTo(answer *query.Answer, isRestored bool, now time.Ti
 		e.FirstShardlessEpoch = 0
 		e.Scan.retryShardless(now)
 	}
-	e.Epoch, e.FirstEpoch, e.Error = epoch, cmp.Or(e.FirstEpoch, epoch), ""
+	e.Epoch, e.FirstEpoch, e.Error = epoch, min(cmp.Or(e.FirstEpoch, epoch), epoch), ""
 	return e
 }
 
@@ -119,6 +123,13 @@ func (s *State) recordLateArrival(rule Rule, arrival LateArrival, now time.Time)
 	s.Evaluations[rule.Name] = evaluation
 }
 
+// recordSkipped gives the rule the error of checkSkipped.
+func (e evaluator) recordSkipped(epoch traffic.Epoch, now time.Time) {
+	evaluation := e.state.Evaluations[e.rule.Name]
+	evaluation.SkippedEpoch, evaluation.SkippedAt = max(evaluation.SkippedEpoch, epoch), now
+	e.state.Evaluations[e.rule.Name] = evaluation
+}
+
 func (e Evaluation) checkSkipped() error {
 	if e.SkippedEpoch == 0 {
 		return nil
@@ -153,8 +164,8 @@ func (a lateAttempts) findAttempt(epoch traffic.Epoch, revision uint64) lateAtte
 	return a[epoch]
 }
 
-// evaluateLate tries the revised epochs before the newest, within lateTimeBudget. It stops at the first repeated attempt that fails or waits.
-func (s *State) evaluateLate(ctx context.Context, evaluators []evaluator, revisions map[traffic.Epoch]ShardRevisions, attempts lateAttempts, now time.Time) {
+// evaluateLate tries the revised epochs before newest, within lateTimeBudget. It stops at the first repeated attempt that fails or waits.
+func (s *State) evaluateLate(ctx context.Context, evaluators []evaluator, newest traffic.Epoch, revisions map[traffic.Epoch]ShardRevisions, attempts lateAttempts, now time.Time) {
 	for _, alert := range slices.Clone(s.Alerts) {
 		if alert.IsLate() && alert.IsFiring() && now.Sub(alert.NoticedAt) >= lateAlertDuration && !s.isAwaitingDelivery(alert, now) {
 			s.resolveAlert(alert, Notified, traffic.EpochAt(now)-1)
@@ -165,14 +176,13 @@ func (s *State) evaluateLate(ctx context.Context, evaluators []evaluator, revisi
 	})
 	deadline := time.Now().Add(lateTimeBudget)
 	for hasMore := true; hasMore; {
-		hasMore = s.evaluateNextLate(ctx, evaluators, revisions, attempts, now) && time.Now().Before(deadline)
+		hasMore = s.evaluateNextLate(ctx, evaluators, newest, revisions, attempts, now) && time.Now().Before(deadline)
 	}
 }
 
 // evaluateNextLate evaluates, of the epochs with the fewest attempts, the one that has gained the most
 // summaries. It reports whether there was one, and this was its first or its last attempt.
-func (s *State) evaluateNextLate(ctx context.Context, evaluators []evaluator, revisions map[traffic.Epoch]ShardRevisions, attempts lateAttempts, now time.Time) bool {
-	newest := s.findNewestEpoch()
+func (s *State) evaluateNextLate(ctx context.Context, evaluators []evaluator, newest traffic.Epoch, revisions map[traffic.Epoch]ShardRevisions, attempts lateAttempts, now time.Time) bool {
 	var revised traffic.Epoch
 	var maxGain uint64
 	firstEpoch, minCount := newest, math.MaxInt
@@ -240,9 +250,7 @@ func (e evaluator) evaluateLateEpoch(ctx context.Context, epoch traffic.Epoch, i
 		return math.MaxUint64, err
 	}
 	if isRevised && e.mayLackFlood(ctx, candidates, isLastPull) {
-		evaluation := e.state.Evaluations[e.rule.Name]
-		evaluation.SkippedEpoch, evaluation.SkippedAt = max(evaluation.SkippedEpoch, epoch), now
-		e.state.Evaluations[e.rule.Name] = evaluation
+		e.recordSkipped(epoch, now)
 	}
 	e.recordSummaries(candidates)
 	if loss := e.describeLoss(candidates); !e.rule.IsBelow() && loss.Upper > loss.Above {

@@ -306,3 +306,28 @@ func TestEpochBeyondAPullIsAnErrorOnlyIfItsScopeHasGainedASummary(t *testing.T) 
 		}
 	}
 }
+
+func TestRuleThatIsSetInAnOutageOfItsScopeEvaluatesTheOutageLate(t *testing.T) {
+	for _, minuteCount := range []int{3, 60} {
+		c := newCluster(t, alert.Config{Rules: []alert.Rule{portRule}})
+		outage := epochData{err: query.ErrNoQuorum}
+		c.firstEpoch = traffic.EpochAt(time.Now().Truncate(time.Minute))
+		c.passMinutes(minuteCount, outage)
+		for index := range c.epochs {
+			c.epochs[index] = newEdgeEpoch(0)
+		}
+		// The first flood precedes the rule's first step.
+		c.epochs[2], c.epochs[14] = epochData{keys: map[string]bounds{"123": {1200, 1200}}}, newEdgeEpoch(1200)
+		if c.passMinutes(3, newEdgeEpoch(0)); !slices.Equal(c.listFiring(), []string{"53"}) {
+			t.Errorf("after an outage of %d minutes the alerts are %+v, expected one for 53", minuteCount, c.loadState().Alerts)
+		}
+	}
+}
+
+func TestSkippedEpochIsEvaluatedAfterTheLastEdgeHasLeft(t *testing.T) {
+	c := newCluster(t, alert.Config{Rules: []alert.Rule{portRule}})
+	c.stepEach(newEdgeEpoch(0))
+	c.epochs = append(c.epochs, newEdgeEpoch(500))
+	c.stepEach(epochData{err: errors.Join(query.ErrNotFound, query.ErrEmptyScope)})
+	c.expectLateAlert(1, 1)
+}

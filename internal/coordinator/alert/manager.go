@@ -244,7 +244,7 @@ func (m *Manager) tryUpdate(ctx context.Context, change func(*State)) error {
 // evaluateRules evaluates the newest epoch, and then an earlier one unless the newest has just changed.
 func (m *Manager) evaluateRules(ctx context.Context, state *State, pushed stepQuerier, revisions map[traffic.Epoch]ShardRevisions, now time.Time) {
 	evaluatedCounts := map[traffic.Epoch]int{}
-	previousEpoch := state.findNewestEpoch()
+	previousEpoch, hasEdges := state.findNewestEpoch(), false
 	isRestored := m.IsRestored != nil && m.IsRestored()
 	evaluators := make([]evaluator, len(state.Rules))
 	for index, rule := range state.Rules {
@@ -254,6 +254,7 @@ func (m *Manager) evaluateRules(ctx context.Context, state *State, pushed stepQu
 		evaluators[index] = evaluator{state, querier, renewing, m.History, querier.isInterrupted, querier.readEdgeTotal, rule, querier.isPulling(), isRestored}
 		epoch, err := evaluators[index].evaluateRule(ctx, now)
 		evaluatedCounts[epoch]++
+		hasEdges = hasEdges || !errors.Is(err, query.ErrEmptyScope)
 		if m.FindLateArrival != nil {
 			state.recordLateArrival(rule, m.FindLateArrival(rule), now)
 		}
@@ -273,7 +274,11 @@ func (m *Manager) evaluateRules(ctx context.Context, state *State, pushed stepQu
 		state.raiseRevision(newest, revisions[newest], sum)
 	}
 	if newest == previousEpoch {
-		state.evaluateLate(ctx, evaluators, revisions, m.lateAttempts, now)
+		// While no rule has an edge, none evaluates a newer epoch, but the last edges may have left some unevaluated.
+		if !hasEdges {
+			newest = max(newest, traffic.EpochAt(now.Add(-emptyFleetTimeout)))
+		}
+		state.evaluateLate(ctx, evaluators, newest, revisions, m.lateAttempts, now)
 		scanMinutes(ctx, evaluators, m.querier, now)
 	}
 }

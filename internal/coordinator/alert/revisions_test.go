@@ -109,3 +109,15 @@ func TestLateEdgeWithoutSamplesIsAnErrorOnlyIfItsTotalCouldFireTheRule(t *testin
 		}
 	}
 }
+
+// testbook-2: the edge has restarted between its summary and its table.
+func TestEdgeWithoutSamplesInTheNewestEpochIsAnErrorOnlyIfItsTotalCouldFireTheRule(t *testing.T) {
+	for _, factor := range []float64{0.5, 2} {
+		f := newPullingFleet(t)
+		f.hasLateSummary = true
+		f.runLeader(alert.NewManager(samplelessFleet{f, pull.ReasonNotRetained, factor * fleetThreshold}, f.cluster), alert.ShardRevisions{0: 1}, 3)
+		if actual := f.readState().Evaluations["Victim"]; actual.Epoch != f.lateEpoch || strings.Contains(actual.Error, "too late") != (factor > 1) {
+			t.Errorf("with %g times the threshold, the evaluation is %+v", factor, actual)
+		}
+	}
+}

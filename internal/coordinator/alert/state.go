@@ -48,7 +48,7 @@ type ruleIndex struct {
 
 // Evaluation is the last attempt to evaluate a rule.
 type Evaluation struct {
-	// Epoch is the last epoch that was evaluated, and FirstEpoch the first.
+	// Epoch is the last epoch that was evaluated, and FirstEpoch the first, or that in which the rule first found its scope unavailable.
 	Epoch      traffic.Epoch `json:"epoch"`
 	FirstEpoch traffic.Epoch `json:"first_epoch,omitempty"`
 	Error      string        `json:"error,omitempty"`

@@ -3,7 +3,6 @@ package alerting
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -12,7 +11,6 @@ import (
 	"github.com/rivermark/sketchmon/internal/coordinator/alert"
 	"github.com/rivermark/sketchmon/internal/coordinator/member"
 	"github.com/rivermark/sketchmon/internal/coordinator/peer"
-	"github.com/rivermark/sketchmon/internal/errortype"
 	"github.com/rivermark/sketchmon/internal/traffic"
 	"github.com/rivermark/sketchmon/proto/peerpb"
 )
@@ -52,6 +50,8 @@ type LateArrivals struct {
 	prunedAt time.Time
 	// unpolled has the scopes of accepted that have changed since the last call of ReadLateArrivals.
 	unpolled map[ruleScope]bool
+	// unrecorded has the scopes of accepted whose minutes history has lacked for maxRecordingDelay.
+	unrecorded map[ruleScope]bool
 	// This coordinator has led its shard in term, and had no call of ReadLateArrivals, from idleSince on.
 	term      uint64
 	idleSince time.Time
@@ -72,7 +72,9 @@ type LateArrivals struct {
 
 // NewLateArrivals returns the handler of self.
 func NewLateArrivals(self *member.Member) *LateArrivals {
-	return &LateArrivals{member: self, accepted: map[ruleScope]alert.LateArrival{}, unpolled: map[ruleScope]bool{}, requested: map[ruleScope]bool{}}
+	return &LateArrivals{
+		member: self, accepted: map[ruleScope]alert.LateArrival{}, unpolled: map[ruleScope]bool{}, unrecorded: map[ruleScope]bool{}, requested: map[ruleScope]bool{},
+	}
 }
 
 // isTooLate reports whether the rules may not evaluate a summary of epoch that this shard accepts now.
@@ -95,7 +97,7 @@ func (a *LateArrivals) ObserveAccepted(id traffic.EdgeID, direction traffic.Dire
 	if now.Sub(a.prunedAt).Abs() >= time.Minute {
 		maps.DeleteFunc(a.unpolled, func(scope ruleScope, _ bool) bool { return now.Sub(a.accepted[scope].Time) >= unpolledRetention })
 		maps.DeleteFunc(a.accepted, func(scope ruleScope, arrival alert.LateArrival) bool {
-			return arrival.IsExpired(now) && !a.unpolled[scope]
+			return arrival.IsExpired(now) && !a.unpolled[scope] && !a.unrecorded[scope]
 		})
 		a.prunedAt = now
 	}
@@ -113,11 +115,12 @@ func (a *LateArrivals) addArrival(region, edgeName string, direction traffic.Dir
 }
 
 // ReadLateArrivals implements peerpb.CoordinatorServer.
-func (a *LateArrivals) ReadLateArrivals(_ context.Context, request *peerpb.JSON) (*peerpb.JSON, error) {
+func (a *LateArrivals) ReadLateArrivals(ctx context.Context, request *peerpb.JSON) (*peerpb.JSON, error) {
 	if !a.member.IsLeader() {
-		return nil, fmt.Errorf("%w of shard %d", errortype.ErrNotLeader, a.member.Shard)
+		return callOwnLeader(a.member).ReadLateArrivals(ctx, request)
 	}
 	scopes, err := peer.DecodeJSON[[]scopeRequest](request, nil)
+	unrecordedMinutes := a.listUnrecordedMinutes()
 	arrivals, now := make([]alert.LateArrival, len(scopes)), a.member.ReadClock()
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
@@ -128,6 +131,7 @@ func (a *LateArrivals) ReadLateArrivals(_ context.Context, request *peerpb.JSON)
 			a.accepted[scope] = a.accepted[scope].Merge(alert.LateArrival{Time: now})
 		}
 	}
+	a.renewRecorded(unrecordedMinutes, now)
 	a.releasePending(now)
 	clear(a.unpolled)
 	listOutageEdges := sync.OnceValue(func() []traffic.Edge {

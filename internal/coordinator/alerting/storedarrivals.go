@@ -85,9 +85,9 @@ func (a *LateArrivals) addPending(id traffic.EdgeID, direction traffic.Direction
 	}
 }
 
-// releasePending empties pending once the polls have had its arrivals for pendingRetention. A poll calls it with mutex.
+// releasePending empties pending once the polls and history have had its arrivals for pendingRetention. A poll calls it with mutex.
 func (a *LateArrivals) releasePending(now time.Time) {
-	if len(a.unpolled) > 0 {
+	if len(a.unpolled)+len(a.unrecorded) > 0 {
 		a.activeAt = now
 	} else if a.pending.LastEpoch != 0 && now.Sub(a.activeAt) >= pendingRetention {
 		a.pending = pendingArrivals{}
