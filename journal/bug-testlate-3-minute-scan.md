@@ -17,4 +17,8 @@ The scripts are `restore_repeats_alerts.py` and `upgrade_repeats_alerts.py` in `
 
 **Open: a restore repeats alerts.** An alert that fired after the backup fires again as a late one, if its epoch is in the last 30 minutes or in a minute that is scanned (`TestKnownBugRestoreRepeatsAnAlertSinceTheBackup`). Only the first shard records alerts, so the restored state is the same whether the lost one had notified of a flood or had failed just before. Skipping those epochs would lose the only alert in the second case. Alertmanager cannot tell either, since it forgets a resolved alert.
 
-**Unrecorded minutes (fixed).** This was a lead, and is shown only in a Go test. After the restore of an old backup, history takes minutes to catch up, and a minute that was `not_recorded` counted as evaluated. Such a minute is now repeated like one that lacks a shard (`TestUnrecordedLateMinuteIsEvaluatedAgainForAnHour`). Some are never recorded, as in a region that an edge has since moved into, so that ends after an hour. Until then the scan is repeated every 30 s, within its 100 ms of each step. A summary from below the retention cutoff that history has yet to record reads as `no_summary`, and still has only the 30 s.
+**Unrecorded minutes (fixed).** This was a lead, and is shown only in a Go test. After the restore of an old backup, history takes minutes to catch up, and a minute that was `not_recorded` counted as evaluated. Such a minute is now repeated like one that lacks a shard (`TestUnrecordedLateMinuteIsEvaluatedAgainForAnHour`). Some are never recorded, as in a region that an edge has since moved into, so that ends after an hour. Until then the scan is repeated every 30 s, within its 100 ms of each step.
+
+**Late tables that follow the scan (fixed below the cutoff).** A summary that history has yet to record reads as `no_summary`, so the scan cannot tell it from an absent one. The shard's leader can: each poll compares the late revisions with history's markers. An arrival whose minutes were still unrecorded after 20 s gets a new time once they are recorded, which repeats its scan and renews the rule's error. Postponing the scan was rejected on paper, since one shard's history would then block the floods of the others. `TestLateFloodFiresIfHistoryRecordsItAfterTheScan` shows it; no script does. A poll reads up to one marker for each late minute, while arrivals are pending.
+
+**Open.** With a retention of over 30 minutes, an epoch that is still stored has no late tables, and is recorded again instead. The poll does not track that, and the rule has only the error. `TestKnownBugScanIsNotRepeatedForAStoredEpochThatHistoryRecordsLater` is the expected failure.
