@@ -317,7 +317,7 @@ func TestRuleThatIsSetInAnOutageOfItsScopeEvaluatesTheOutageLate(t *testing.T) {
 			c.epochs[index] = newEdgeEpoch(0)
 		}
 		// The first flood precedes the rule's first step.
-		c.epochs[2], c.epochs[14] = epochData{keys: map[string]bounds{"123": {1200, 1200}}}, newEdgeEpoch(1200)
+		c.epochs[2], c.epochs[6] = epochData{keys: map[string]bounds{"123": {1200, 1200}}}, newEdgeEpoch(1200)
 		if c.passMinutes(3, newEdgeEpoch(0)); !slices.Equal(c.listFiring(), []string{"53"}) {
 			t.Errorf("after an outage of %d minutes the alerts are %+v, expected one for 53", minuteCount, c.loadState().Alerts)
 		}
