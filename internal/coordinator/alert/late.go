@@ -253,6 +253,10 @@ func (e evaluator) evaluateLateEpoch(ctx context.Context, epoch traffic.Epoch, i
 		e.recordSkipped(epoch, now)
 	}
 	e.recordSummaries(candidates)
+	// The rules of its time have evaluated these summaries, and a later threshold does not apply to them.
+	if !isRevised && epoch.End().Before(e.state.ConfiguredAt) {
+		return math.MaxUint64, nil
+	}
 	if loss := e.describeLoss(candidates); !e.rule.IsBelow() && loss.Upper > loss.Above {
 		e.fireLate(loss, now)
 	}

@@ -121,3 +121,21 @@ func TestEdgeWithoutSamplesInTheNewestEpochIsAnErrorOnlyIfItsTotalCouldFireTheRu
 		}
 	}
 }
+
+// testscans-2: shard 1 misses one step, as in an election.
+func TestReturningShardAppliesALoweredThresholdOnlyIfItHasGainedASummary(t *testing.T) {
+	for revision, expectedFiringCount := range map[uint64]int{1: 0, 2: 1} {
+		rule := portRule
+		rule.Above = 1000
+		c := newCluster(t, alert.Config{Rules: []alert.Rule{rule}})
+		busy := newEdgeEpoch(0, 500)
+		c.stepEach(setRevisions(busy, alert.ShardRevisions{0: 1, 1: 1}), newEdgeEpoch(0, 0))
+		manager := alert.NewManager(c, c)
+		manager.ReadClock = time.Now
+		testkit.RequireNoError(t, manager.Configure(t.Context(), alert.Config{Rules: []alert.Rule{portRule}}))
+		c.backfill(0, setRevisions(busy, alert.ShardRevisions{0: 1}))
+		if c.backfill(0, setRevisions(busy, alert.ShardRevisions{0: 1, 1: revision})); len(c.listFiring()) != expectedFiringCount {
+			t.Errorf("with the revision %d on shard 1, the alerts are %+v, expected %d firing", revision, c.loadState().Alerts, expectedFiringCount)
+		}
+	}
+}
