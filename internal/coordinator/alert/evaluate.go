@@ -37,8 +37,8 @@ type evaluator struct {
 	history History
 	// isInterrupted reports whether the windows show a break in the epoch of an alert. It is needed only with the rule's For.
 	isInterrupted func(Alert) bool
-	// readEdgeTotal returns the pushed count of all traffic of an edge, in the rule's direction and measure.
-	readEdgeTotal func(ctx context.Context, edge string, epoch traffic.Epoch) (float64, error)
+	// readEdgeLimit returns the most that an edge adds to a key: the largest count in its table, or without one its pushed total.
+	readEdgeLimit func(ctx context.Context, edge string, epoch traffic.Epoch) (float64, error)
 	rule          Rule
 	// isPulling is set if no pushed table can answer the rule.
 	isPulling bool

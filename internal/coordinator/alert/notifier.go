@@ -64,6 +64,8 @@ type delivery struct {
 	evidenceVersion uint64
 	time            time.Time
 	err             error
+	// sent has the firings that this or an earlier attempt has delivered, at least while they are in UnsentIDs.
+	sent map[firingVersion]bool
 }
 
 func newNotifier() notifier {
@@ -115,7 +117,7 @@ func (m *Manager) DeliverTo(ctx context.Context, index int, now time.Time) error
 	if err != nil {
 		err = fmt.Errorf("alertmanagers[%d] %w", index, err)
 	}
-	m.delivered[index].Store(&delivery{state, evidenceVersion, now, err})
+	m.delivered[index].Store(&delivery{state, evidenceVersion, now, err, last.extendSent(state, err == nil)})
 	return err
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/testkit"
 	"github.com/rivermark/sketchmon/internal/traffic"
+	"github.com/rivermark/sketchmon/proto/querypb"
 )
 
 func setRevisions(data epochData, revisions alert.ShardRevisions) epochData {
@@ -137,5 +138,19 @@ func TestReturningShardAppliesALoweredThresholdOnlyIfItHasGainedASummary(t *test
 		if c.backfill(0, setRevisions(busy, alert.ShardRevisions{0: 1, 1: revision})); len(c.listFiring()) != expectedFiringCount {
 			t.Errorf("with the revision %d on shard 1, the alerts are %+v, expected %d firing", revision, c.loadState().Alerts, expectedFiringCount)
 		}
+	}
+}
+
+// testscans-5: the edge has restarted after it sent its table, which has no key of the rule.
+func TestEdgeWithoutSamplesIsNoErrorIfItsTableIsCalm(t *testing.T) {
+	f := newPullingFleet(t)
+	f.runNewLeader(alert.ShardRevisions{0: 1})
+	manager := alert.NewManager(samplelessFleet{f, pull.ReasonNotRetained, 2 * fleetThreshold}, f.cluster)
+	f.runLeader(manager, alert.ShardRevisions{0: 1}, 1)
+	manager.AddReports([]*querypb.StandingReport{{Version: manager.StandingQueries().GetVersion(), EdgeId: 4, Epoch: int64(f.lateEpoch), RuleMask: 1}}, f.now)
+	f.hasLateSummary = true
+	f.runLeader(manager, alert.ShardRevisions{0: 2}, 10)
+	if state := f.readState(); state.Revisions[f.lateEpoch] != 2 || state.Evaluations["Victim"].SkippedEpoch != 0 {
+		t.Errorf("the revisions are %v and the evaluations %+v, expected revision 2 and no skipped epoch", state.Revisions, state.Evaluations)
 	}
 }

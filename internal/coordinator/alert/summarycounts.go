@@ -74,7 +74,7 @@ func (e evaluator) recordSummaries(answer *query.Answer) {
 	e.state.Evaluations[e.rule.Name] = evaluation
 }
 
-// mayLackFlood reports whether an answer has new summaries, and lacks the samples of edges whose pushed totals could put a
+// mayLackFlood reports whether an answer has new summaries, and lacks the samples of edges whose tables or totals could put a
 // key over the threshold. An edge that has not answered counts only if isLastPull. It must be called before recordSummaries.
 func (e evaluator) mayLackFlood(ctx context.Context, answer *query.Answer, isLastPull bool) bool {
 	gaps := slices.DeleteFunc(slices.Clone(answer.Coverage.Missing), func(gap query.Gap) bool {
@@ -95,7 +95,7 @@ func (e evaluator) mayLackFlood(ctx context.Context, answer *query.Answer, isLas
 		return true
 	}
 	for _, gap := range gaps {
-		total, err := e.readEdgeTotal(ctx, gap.Edge, answer.Epoch)
+		total, err := e.readEdgeLimit(ctx, gap.Edge, answer.Epoch)
 		if count += total; err != nil || e.rule.convertToRate(count) > e.rule.Above {
 			return true
 		}

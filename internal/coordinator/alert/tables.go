@@ -111,8 +111,8 @@ func readsCustomers(request query.Request) bool {
 	return request.Dimension.HasCustomer() || request.Filters[traffic.Customer] != ""
 }
 
-// readEdgeTotal implements evaluator.readEdgeTotal.
-func (q ruleQuerier) readEdgeTotal(ctx context.Context, edge string, epoch traffic.Epoch) (float64, error) {
+// readEdgeLimit implements evaluator.readEdgeLimit.
+func (q ruleQuerier) readEdgeLimit(ctx context.Context, edge string, epoch traffic.Epoch) (float64, error) {
 	request := q.rule.newRequest(nil)
 	edgeRequest := query.Request{Epoch: &epoch, Direction: request.Direction, Edge: edge}
 	if cluster := q.manager.Cluster; cluster != nil {
@@ -123,7 +123,20 @@ func (q ruleQuerier) readEdgeTotal(ctx context.Context, edge string, epoch traff
 	if err != nil {
 		return 0, err
 	}
-	return answer.Total, nil
+	q.manager.standingMutex.Lock()
+	defer q.manager.standingMutex.Unlock()
+	if q.manager.Cluster == nil || answer.Coverage.CoveredCount == 0 {
+		return answer.Total, nil
+	}
+	table := q.manager.sums.SumTables(q.ruleIndex, epoch, answer.Coverage.ListCoveredIDs())
+	if table == nil {
+		return answer.Total, nil
+	}
+	var count float64
+	for _, estimate := range table.Estimates {
+		count = max(count, estimate.Value)
+	}
+	return count, nil
 }
 
 // isPulling implements evaluator.isPulling.

@@ -38,16 +38,30 @@ func (a Alert) buildFiringVersion() firingVersion {
 	return firingVersion{a.computeID(), a.NoticedAt.UTC()}
 }
 
-// collectSent returns the firing alerts of the last delivery to each Alertmanager, if that has succeeded.
+// extendSent returns the field sent of the attempt to deliver state that follows d, which may be nil.
+func (d *delivery) extendSent(state *State, isDelivered bool) map[firingVersion]bool {
+	sent := map[firingVersion]bool{}
+	if d != nil {
+		for version := range d.sent {
+			if state.UnsentIDs[version.id] {
+				sent[version] = true
+			}
+		}
+	}
+	for _, alert := range state.Alerts {
+		if isDelivered && alert.IsFiring() {
+			sent[alert.buildFiringVersion()] = true
+		}
+	}
+	return sent
+}
+
+// collectSent returns the firings that some Alertmanager has received.
 func (n *notifier) collectSent() map[firingVersion]bool {
 	isSent := map[firingVersion]bool{}
 	for index := range n.delivered {
-		if last := n.delivered[index].Load(); last != nil && last.err == nil {
-			for _, alert := range last.state.Alerts {
-				if alert.IsFiring() {
-					isSent[alert.buildFiringVersion()] = true
-				}
-			}
+		if last := n.delivered[index].Load(); last != nil {
+			maps.Copy(isSent, last.sent)
 		}
 	}
 	return isSent

@@ -135,3 +135,19 @@ func TestNewLeaderRepeatsAnUnsentAlertWithTheRateAtWhichItFired(t *testing.T) {
 		t.Errorf("the alerts are %+v, expected a late one with the flood's rate", alerts)
 	}
 }
+
+// testscans-3: no step reads the outcome of the first post before the second fails.
+func TestDeliveredFiringIsNotRepeatedIfTheNextPostFails(t *testing.T) {
+	var isDown atomic.Bool
+	address, _ := startReceiver(t, &isDown)
+	c := newCluster(t, alert.Config{Rules: []alert.Rule{portRule}, Alertmanagers: []string{address}})
+	c.leader, c.epochs = alert.NewManager(c, c), []epochData{newEdgeEpoch(500)}
+	testkit.RequireNoError(t, stepAndDeliver(t.Context(), c.leader, time.Now()))
+	isDown.Store(true)
+	if c.leader.DeliverTo(t.Context(), 0, time.Now().Add(time.Minute)) == nil {
+		t.Fatal("the second post has succeeded")
+	}
+	if c.stepInOutage(newEdgeEpoch(0), newEdgeEpoch(0)); len(c.loadState().Alerts) != 1 || len(c.listFiring()) != 0 {
+		t.Errorf("the alerts are %+v, expected only the cleared one", c.loadState().Alerts)
+	}
+}
