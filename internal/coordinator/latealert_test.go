@@ -262,6 +262,9 @@ func (c *testCluster) waitForAlertState(isExpected func(alert.State) bool) {
 
 // testscans-1
 func TestLateSummariesAreNoticedWhileTwoLeadersCannotReachEachOther(t *testing.T) {
+	if testing.Short() {
+		t.Skip("history takes most of a minute for 200 epochs under the race detector")
+	}
 	c := startCluster(t, time.Hour, 1, 3)
 	first := c.nodes[0]
 	edge := first.enroll("fra-1", "ams-1")[1]
@@ -320,6 +323,9 @@ func TestKnownBugScanIsNotRepeatedForAStoredEpochThatHistoryRecordsLater(t *test
 // recordFloodAfterScan lets the rule scan a late flood's minute before history has it, and reports whether the arrival then gets a later time.
 // The writer of history pauses in the last second of each epoch, where the clock stays until the scan has ended.
 func recordFloodAfterScan(t *testing.T, retention time.Duration) (c *testCluster, isRenewed bool) {
+	if testing.Short() {
+		t.Skip("history takes most of a minute for 300 epochs under the race detector")
+	}
 	const flood, pausedOffset = firstEpoch + 12, traffic.EpochDuration - 500*time.Millisecond
 	c = startCluster(t, retention, 1)
 	node := c.nodes[0]

@@ -119,9 +119,10 @@ func (s *server) nameMissingEdges(ctx context.Context, view *api.FleetView) {
 
 // arrangeRows sets Timeline and Regions from rows, of which none is later than v.Epoch.
 func arrangeRows(v *api.FleetView, rows []api.RegionLoad, region string) {
-	first := v.Epoch
+	first, isUnconfirmed := v.Epoch, false
 	for _, row := range rows {
 		first = min(first, row.Epoch)
+		isUnconfirmed = isUnconfirmed || row.Epoch == v.Epoch && row.IsRosterUnconfirmed
 	}
 	for epoch := first; epoch <= v.Epoch; epoch++ {
 		v.Timeline = append(v.Timeline, api.RegionLoad{Epoch: epoch, Region: region})
@@ -140,6 +141,8 @@ func arrangeRows(v *api.FleetView, rows []api.RegionLoad, region string) {
 		view, isKnown := regions[row.Region]
 		if !isKnown {
 			view = api.RegionView{RegionLoad: api.RegionLoad{Epoch: v.Epoch, Region: row.Region}, RecentPackets: make([]*uint64, len(v.Timeline))}
+			// This stands if the region has no row in v.Epoch. An unconfirmed roster may lack its edges.
+			view.IsRosterUnconfirmed, view.Partial = isUnconfirmed, isUnconfirmed
 		}
 		if row.Epoch == v.Epoch {
 			view.RegionLoad = row
