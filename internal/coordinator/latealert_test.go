@@ -304,30 +304,13 @@ func TestRevisionsOfADistantShardAreListedAfterItsLeaderChanges(t *testing.T) {
 	c.waitForRevision(edge, firstEpoch+1)
 }
 
-func TestLateFloodFiresIfHistoryRecordsItAfterTheScan(t *testing.T) {
-	c, isRenewed := recordFloodAfterScan(t, time.Minute)
-	if !isRenewed {
-		t.Fatal("the arrival keeps its time after history has recorded the flood")
-	}
-	c.endEpoch(firstEpoch+309, midEpoch)
-	c.waitForAlertState(func(state alert.State) bool { return len(state.Alerts) == 1 && state.Alerts[0].IsMinuteMean })
-}
-
-// K32: the flood's epoch is within the retention, so it has no late tables. This test shows an open bug, and fails once that is fixed.
-func TestKnownBugScanIsNotRepeatedForAStoredEpochThatHistoryRecordsLater(t *testing.T) {
-	if _, isRenewed := recordFloodAfterScan(t, time.Hour); isRenewed {
-		t.Error("the arrival is renewed, so the bug is gone: make this a regression test, and remove its known issue")
-	}
-}
-
-// recordFloodAfterScan lets the rule scan a late flood's minute before history has it, and reports whether the arrival then gets a later time.
 // The writer of history pauses in the last second of each epoch, where the clock stays until the scan has ended.
-func recordFloodAfterScan(t *testing.T, retention time.Duration) (c *testCluster, isRenewed bool) {
+func TestLateFloodFiresIfHistoryRecordsItAfterTheScan(t *testing.T) {
 	if testing.Short() {
 		t.Skip("history takes most of a minute for 300 epochs under the race detector")
 	}
 	const flood, pausedOffset = firstEpoch + 12, traffic.EpochDuration - 500*time.Millisecond
-	c = startCluster(t, retention, 1)
+	c := startCluster(t, time.Minute, 1)
 	node := c.nodes[0]
 	edge := node.enroll("fra-1")[0]
 	must(node.client.SetAlerts(t.Context(), alert.Config{Rules: []alert.Rule{httpsRule}}))
@@ -338,9 +321,7 @@ func recordFloodAfterScan(t *testing.T, retention time.Duration) (c *testCluster
 			c.waitForAlertState(func(state alert.State) bool { return state.Evaluations[httpsRule.Name].Epoch == firstEpoch+offset })
 		}
 	}
-	if retention == time.Minute {
-		node.waitForCutoff(flood + 6)
-	}
+	node.waitForCutoff(flood + 6)
 	start := flood.Start().Truncate(time.Minute)
 	waitForTotal := func(expected float64) {
 		t.Helper()
@@ -362,7 +343,9 @@ func recordFloodAfterScan(t *testing.T, retention time.Duration) (c *testCluster
 	testkit.WaitUntil(t, func() error {
 		blob, err := client.ReadBlob(t.Context(), &peerpb.BlobName{Name: "alerts"})
 		var state alert.State
-		if err = errors.Join(err, json.Unmarshal(blob.GetData(), &state)); err == nil && state.Evaluations[httpsRule.Name].Scan.NextEpoch <= flood {
+		err = errors.Join(err, json.Unmarshal(blob.GetData(), &state))
+		// A scan whose query has failed is due later instead.
+		if scan := state.Evaluations[httpsRule.Name].Scan; err == nil && scan.NextEpoch <= flood && !scan.DueAt.After((firstEpoch + 305).End()) {
 			err = fmt.Errorf("the evaluations are %+v, expected a scan past epoch %d", state.Evaluations, flood)
 		}
 		return err
@@ -375,7 +358,14 @@ func recordFloodAfterScan(t *testing.T, retention time.Duration) (c *testCluster
 	c.waitForAlertState(func(state alert.State) bool { return len(state.Alerts) == 0 })
 	c.endEpoch(firstEpoch+305, midEpoch)
 	waitForTotal(1200)
-	return c, readArrivalTime().After(arrivalTime)
+	testkit.WaitUntil(t, func() error {
+		if !readArrivalTime().After(arrivalTime) {
+			return errors.New("the arrival keeps its time after history has recorded the flood")
+		}
+		return nil
+	})
+	c.endEpoch(firstEpoch+309, midEpoch)
+	c.waitForAlertState(func(state alert.State) bool { return len(state.Alerts) == 1 && state.Alerts[0].IsMinuteMean })
 }
 
 // testbook-3: the arrival is older than lateAlertDuration at the first poll, and the outage is too short to start a scan.

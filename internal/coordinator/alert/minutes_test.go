@@ -143,6 +143,20 @@ func TestUnrecordedLateMinuteIsEvaluatedAgainForAnHour(t *testing.T) {
 	}
 }
 
+// K32: no shard repeats the arrival of a summary whose epoch it still stores. This test shows an open bug, and fails once the scan is repeated.
+func TestKnownBugScanIsNotRepeatedForAStoredEpochThatHistoryRecordsLater(t *testing.T) {
+	c := startMinuteCluster(t, portRule, newEdgeEpoch(missing))
+	c.passMinutes(60, newEdgeEpoch(0))
+	c.deliverSecondMinute(missing, missing, missing, missing, missing, missing)
+	copy(c.epochs[6:], slices.Repeat([]epochData{newEdgeEpoch(500)}, 6))
+	c.passMinutes(3, newEdgeEpoch(0))
+	if state := c.loadState(); len(state.Alerts) > 0 {
+		t.Error("the flood has fired, so the bug is gone: make this a regression test, and remove its known issue")
+	} else if actual := state.Evaluations[portRule.Name].Error; !strings.Contains(actual, "too late") {
+		t.Errorf("the rule has the error %q, expected one about late traffic", actual)
+	}
+}
+
 func TestLateMinuteHasARateIfNoEdgeCoversAllOfIt(t *testing.T) {
 	c := startMinuteCluster(t, portRule, newEdgeEpoch(missing))
 	c.passMinutes(60, newEdgeEpoch(0))
