@@ -1,4 +1,4 @@
-# A merge during an upgrade applies a lost change of region from its own epoch
+# testmerge-upgrade: A merge during an upgrade applies a lost change of region from its own epoch
 
 Found by reading, and shown on real processes. It is open, and unmarked. It is the rest of [operator-2](bug-operator-2-merge-loses-dates.md).
 

@@ -83,6 +83,17 @@ func TestColumnThatAddsOrExcludesPrefixesIsRefused(t *testing.T) {
 	}
 }
 
+// testwire-7
+func TestKnownBugFurtherPrefixesAreIgnoredInSomeColumns(t *testing.T) {
+	for header, cell := range map[string]string{
+		"Routes": "10.2.0.0/16", "Additional Prefixes": "10.2.0.1, 10.3.0.1", "Second Range": "10.2.0.0 - 10.2.0.255", "Second Network": "10.2.0.0 255.255.0.0",
+	} {
+		if _, err := ReadCSV(strings.NewReader("prefix,customer,"+header+"\n10.1.0.0/16,a,\""+cell+"\""), nil); err != nil {
+			t.Errorf("%q under %s is refused with %v, so the bug is gone: make this a regression test", cell, header, err)
+		}
+	}
+}
+
 func TestSecondColumnOfOneMeaningIsRefusedIfItDiffers(t *testing.T) {
 	for text, isValid := range map[string]bool{
 		"prefix,customer,Port,Port Range\n10.0.0.0/8,a,,80-90":       false,
