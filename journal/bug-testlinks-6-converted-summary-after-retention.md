@@ -12,4 +12,4 @@
 
 **Tests.** `TestOriginalOfADeletedSummaryIsADuplicate`, which fails without the fix, and `converted_summary_repeat.py --mixed --late`.
 
-**Cost.** The leader reads the epoch's checksums, 8 bytes an edge, for each late summary. Live summaries are not affected.
+**Cost.** The leader reads the epoch's index for each late summary, and its checksums only for a repeated one. The first version read the checksums each time, which the tester of this change measured at up to 0.5 ms among 4,000 edges, ten times the cost of applying the summary. Live summaries are not affected.

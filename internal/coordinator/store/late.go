@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/RoaringBitmap/roaring/v2"
+	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/rivermark/sketchmon/internal/catalog"
 	"github.com/rivermark/sketchmon/internal/coordinator/history"
@@ -73,8 +74,8 @@ func (s *State) ListCompactedRevisions() map[traffic.Epoch]uint64 {
 }
 
 // readEpochIndex returns the index of the edges whose summaries of epoch are deleted. epoch must precede the cutoff.
-func (u *update) readEpochIndex(epoch traffic.Epoch) (EpochIndex, error) {
-	encoded, err := readValue(u.db, encodeKey(prefixEpochIndex, uint64(epoch)))
+func readEpochIndex(db *pebble.DB, epoch traffic.Epoch) (EpochIndex, error) {
+	encoded, err := readValue(db, encodeKey(prefixEpochIndex, uint64(epoch)))
 	if errors.Is(err, ErrNotFound) {
 		return emptyEpochIndex, nil
 	} else if err != nil {
@@ -85,7 +86,7 @@ func (u *update) readEpochIndex(epoch traffic.Epoch) (EpochIndex, error) {
 
 // checkLate returns the outcome of a late summary that must not be written, or 0.
 func (u *update) checkLate(summary Summary, hasSpace func() bool) (Outcome, error) {
-	index, err := u.readEpochIndex(summary.Epoch)
+	index, err := readEpochIndex(u.db, summary.Epoch)
 	switch edge := uint32(summary.Edge); {
 	case err != nil:
 		return 0, err
@@ -182,7 +183,7 @@ func (u *update) compactLateEpoch(epoch traffic.Epoch) error {
 	if !exists {
 		return nil
 	}
-	own, err := u.readEpochIndex(epoch)
+	own, err := readEpochIndex(u.db, epoch)
 	if err != nil {
 		return err
 	}

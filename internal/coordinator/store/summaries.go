@@ -263,7 +263,12 @@ func (s *Store) FindOutcome(summary Summary) Outcome {
 	}
 	index := state.FindIndex(summary.Epoch)
 	if !index.Stored.Contains(uint32(summary.Edge)) {
-		if summary.Epoch < state.Cutoff && s.matchesDeleted(summary) {
+		if summary.Epoch >= state.Cutoff {
+			return 0
+		}
+		// The index spares a new late summary the scan of every edge's checksum.
+		deleted, err := readEpochIndex(s.db.Load(), summary.Epoch)
+		if err == nil && deleted.Stored.Contains(uint32(summary.Edge)) && s.matchesDeleted(summary) {
 			return Duplicate
 		}
 		return 0
