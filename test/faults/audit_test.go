@@ -328,9 +328,9 @@ func (c *checker) checkRangeIntervals(answers []*query.Answer) error {
 func (c *checker) checkIntervalGroup(name string, count, heldCount int) {
 	c.counts[name+" intervals"] += count
 	c.counts[name+" intervals that held"] += heldCount
-	// Intervals with exactly 95% coverage fail this with a probability under 0.001. The normal
-	// approximation of package audit alone would fail a group of 4 with a probability of 0.014.
-	isImprobable := count == 0 || distuv.Binomial{N: float64(count), P: 0.95}.CDF(float64(heldCount)) < 0.001
+	// A large group with exactly 95% coverage fails the normal approximation of package audit with a probability
+	// under 0.001, and a group of 4 with one of 0.014. Series have few points, so they also get the exact probability.
+	isImprobable := count == 0 || name != "series" || distuv.Binomial{N: float64(count), P: 0.95}.CDF(float64(heldCount)) < 0.001
 	if isImprobable && float64(heldCount) <= 0.95*float64(count)-4*math.Sqrt(0.95*0.05*float64(count)) {
 		c.addViolation(audit.ValidBounds, "%d of %d %s intervals of %s held", heldCount, count, name, c.direction)
 	}
