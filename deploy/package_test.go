@@ -155,11 +155,13 @@ esac`
 	}
 }
 
-// testunits-4
-func TestLeaveHasTheDefaultDataDirectoryOfTheEdge(t *testing.T) {
-	setting := regexp.MustCompile(`(?m)^Environment=STATE_DIRECTORY=.+$`).FindString(readText(t, "systemd/sketchmon-edge.service"))
-	if setting == "" || !strings.Contains(readText(t, "systemd/sketchmon-edge-leave.service"), setting+"\n") {
-		t.Errorf("the leave unit lacks the edge's setting %q", setting)
+// testunits-4, testboot-2
+func TestLeaveHasTheDirectoriesOfTheEdge(t *testing.T) {
+	for _, pattern := range []string{`Environment=STATE_DIRECTORY=\S+`, `--runtime-directory \S+`} {
+		setting := regexp.MustCompile(pattern).FindString(readText(t, "systemd/sketchmon-edge.service"))
+		if setting == "" || !strings.Contains(readText(t, "systemd/sketchmon-edge-leave.service"), setting) {
+			t.Errorf("the leave unit lacks the edge's setting %q", setting)
+		}
 	}
 }
 

@@ -12,6 +12,6 @@ The tester of this fix found three more cases. The decoder skips a whole mapping
 
 **Remains.** A file that is no YAML, or that misspells `token_file`, names no cluster. That host is K11's: it is in no answer until it arrives, and those epochs then become partial.
 
-**Tests.** `TestHostWhoseConfigurationIsRefusedIsMissingUntilItLeaves`, `TestLeaveHasTheDefaultDataDirectoryOfTheEdge` and `TestInaccessibleDirectoryGivesNoIdentity`. Each ID has a script in `cases.txt`.
+**Tests.** `TestHostWhoseConfigurationIsRefusedIsMissingUntilItLeaves`, `TestLeaveHasTheDirectoriesOfTheEdge` and `TestInaccessibleDirectoryGivesNoIdentity`. Each ID has a script in `cases.txt`.
 
-**Cost.** A trial run with a wrong file and a real token enrolls a missing edge, as one with a wrong interface already did.
+**Cost.** A trial run with a wrong file and a real token enrolls a missing edge, as one with a wrong interface already did. So does a run by another user on a healthy host, if that user can read the token but not the data directory (testboot-1, found by the next tester). That is a regression of testunits-5's fix. I kept the fix, since the edge cannot tell the two apart, and a named refused host is better than a complete answer without a real one. `unprivileged_run_enrolls_healthy_host.py` is the expected failure.

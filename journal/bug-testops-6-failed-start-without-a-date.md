@@ -6,7 +6,7 @@
 
 **Cause.** The time of the first start was only in the data directory, which was unknown or unwritable.
 
-**Fix.** `--runtime-directory` holds a copy, which has priority. It is a flag and no key, since the file may be unreadable. The packaged unit passes it.
+**Fix.** `--runtime-directory` holds a copy, which has priority. It is a flag and no key, since the file may be unreadable. The packaged units pass it. I forgot the leave unit at first, so a failed start outlived the leave, and a second join in that boot made complete epochs partial (testboot-2, found by the tester of this change; `TestLeaveHasTheDirectoriesOfTheEdge` and `leave_unit_keeps_runtime_start.py`).
 
 **Remains.** Under another supervisor the operator must pass the flag. The edge cannot choose such a directory itself: a container or an unprivileged user may have none, and several edges of one machine would share it.
 

@@ -51,6 +51,19 @@ sFlow was slower in all three pairs, by 10%, 62% and 13%. The candidate had no m
 | Coordinators' mean cores | 0.17 to 0.23 | 0.19 to 0.20 |
 | Their largest memory | 0.87 to 0.93 GB | 0.88 to 0.95 GB |
 
-sFlow was slower in all three pairs, by 34%, 3% and 25%, and so was the eBPF consumer, by 21%, 17% and 48%. No run had a missing edge. The fixes after 58e39f58 were not timed.
+sFlow was slower in all three pairs, by 34%, 3% and 25%, and so was the eBPF consumer, by 21%, 17% and 48%. No run had a missing edge.
+
+**The last fixes.** e1742909 ran in the same way, on a host that delayed the processors by 4 to 177 s in each run.
+
+| Measure | 2b44958 | e1742909 |
+| --- | --- | --- |
+| A sampled frame, keyed sketch | 51 to 75 ns | 51 to 75 ns |
+| A sampled frame, count sketch | 151 to 208 ns | 176 to 226 ns |
+| The `Record` benchmark of sFlow | 3.4 to 4.6 µs, 672 bytes | 4.3 to 5.1 µs, 738 to 747 bytes |
+| Median freshness | 0.81 to 1.01 s | 0.69 to 0.94 s |
+| Coordinators' mean cores | 0.21 to 0.24 | 0.20 to 0.21 |
+| Their largest memory | 0.82 to 0.86 GB | 0.83 to 0.92 GB |
+
+sFlow took 27%, -1% and 27% more time in the three pairs. No run had a missing edge, every run counted the same number of packets, and 99.24% to 99.29% of the intervals held. The path of late summaries, and the eBPF programs since 58e39f58, were not timed.
 
 **A wasted run.** An earlier `bench` shared its machine with the whole test suite, at a load average above 800, and had 2,161 missing edges on average. It measured the machine.
