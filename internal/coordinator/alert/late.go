@@ -134,7 +134,7 @@ func (e Evaluation) checkSkipped() error {
 	if e.SkippedEpoch == 0 {
 		return nil
 	}
-	return fmt.Errorf("traffic up to %s was reported too late for this rule, so a flood may have fired no alert", e.SkippedEpoch.End().UTC().Format(time.RFC3339))
+	return fmt.Errorf("traffic up to %s was reported too late for this rule, or without the samples that it needs, as after the restart of an edge, so a flood may have fired no alert", e.SkippedEpoch.End().UTC().Format(time.RFC3339))
 }
 
 // findNewestEpoch returns the last epoch that any rule has evaluated.
