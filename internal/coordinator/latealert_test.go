@@ -19,7 +19,6 @@ import (
 	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/testkit"
 	"github.com/rivermark/sketchmon/internal/traffic"
-	"github.com/rivermark/sketchmon/internal/wait"
 	"github.com/rivermark/sketchmon/proto/peerpb"
 )
 
@@ -241,6 +240,27 @@ func TestOnlyTheLeaderListsRevisions(t *testing.T) {
 	})
 }
 
+func TestFollowerForwardsRevisionsToItsLeader(t *testing.T) {
+	c := startCluster(t, 0, 3)
+	follower := c.nodes[(slices.Index(c.nodes, c.findLeader(0))+1)%len(c.nodes)]
+	request := &peerpb.EpochRange{}
+	var isForwarded atomic.Bool
+	follower.interceptCallsTo(func(target *testNode) bool { return target != follower }, peerpb.Coordinator_ReadRevisions_FullMethodName, func(context.Context) { isForwarded.Store(true) })
+	client := peer.NewClient(c.nodes[0].dialPeers().NewTransport(follower.config.Peer.Listen))
+	testkit.WaitUntil(t, func() error {
+		// An election during the restart can have made it the leader.
+		if c.findLeader(0) == follower {
+			follower.stop()
+			follower.start()
+		}
+		_, err := client.ReadRevisions(t.Context(), request)
+		if err == nil && !isForwarded.Load() {
+			err = errors.New("the follower listed its own revisions, expected a call to its leader")
+		}
+		return err
+	})
+}
+
 // waitForRevision ends epoch, in which only edge of the second shard reports, and waits until the rules have listed its summary.
 func (c *testCluster) waitForRevision(edge *testEdge, epoch traffic.Epoch) {
 	c.t.Helper()
@@ -286,13 +306,18 @@ func TestRevisionsOfADistantShardAreListedAfterItsLeaderChanges(t *testing.T) {
 	first := c.nodes[0]
 	edge := first.enroll("fra-1", "ams-1")[1]
 	must(first.client.SetAlerts(t.Context(), alert.Config{Rules: []alert.Rule{httpsRule}}))
-	// While leaderProxy is set, only that replies.
+	// Only leaderProxy replies until the leader stops. Then it hangs, and so does each hedge of a call to it.
 	var leaderProxy atomic.Value
+	var isStopped atomic.Bool
+	var pendingCount atomic.Int32
 	first.interceptCalls(peerpb.Coordinator_ReadRevisions_FullMethodName, func(ctx context.Context) {
 		caller, _ := grpcpeer.FromContext(ctx)
-		if address := leaderProxy.Load(); address == "" {
-			wait.Sleep(ctx, 310*time.Millisecond)
-		} else if address != caller.LocalAddr.String() {
+		isLeaderProxy := leaderProxy.Load() == caller.LocalAddr.String()
+		if isLeaderProxy && isStopped.Load() {
+			pendingCount.Add(1)
+			defer pendingCount.Add(-1)
+			<-ctx.Done()
+		} else if !isLeaderProxy && (!isStopped.Load() || pendingCount.Load() > 0) {
 			<-ctx.Done()
 		}
 	})
@@ -300,7 +325,7 @@ func TestRevisionsOfADistantShardAreListedAfterItsLeaderChanges(t *testing.T) {
 	leaderProxy.Store(first.config.AddressOverrides[leader.config.Peer.Address()])
 	c.waitForRevision(edge, firstEpoch)
 	leader.stop()
-	leaderProxy.Store("")
+	isStopped.Store(true)
 	c.waitForRevision(edge, firstEpoch+1)
 }
 

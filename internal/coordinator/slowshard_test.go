@@ -30,13 +30,18 @@ func (n *testNode) delayQueries(delay time.Duration) {
 
 // interceptCalls restarts n with a proxy to each node of another shard. A proxy runs beforeCall before it forwards a call of interceptedMethod.
 func (n *testNode) interceptCalls(interceptedMethod string, beforeCall func(context.Context)) {
+	n.interceptCallsTo(func(target *testNode) bool { return target.config.Shard != n.config.Shard }, interceptedMethod, beforeCall)
+}
+
+// interceptCallsTo is interceptCalls with a proxy to each node that isTarget selects.
+func (n *testNode) interceptCallsTo(isTarget func(*testNode) bool, interceptedMethod string, beforeCall func(context.Context)) {
 	t := n.cluster.t
 	identity := pki.KeyPair{Certificate: must(os.ReadFile(n.config.CertificateFile)), Key: must(os.ReadFile(n.config.KeyFile))}
 	peerCredentials := credentials.NewTLS(must(pki.NewPeerConfig(must(os.ReadFile(n.config.AuthorityFile)), identity)))
 	n.stop()
 	n.config.AddressOverrides = map[string]string{}
 	for _, target := range n.cluster.nodes {
-		if target.config.Shard == n.config.Shard {
+		if !isTarget(target) {
 			continue
 		}
 		connection := must(grpc.NewClient(target.config.Peer.Address(), grpc.WithTransportCredentials(peerCredentials)))
