@@ -154,3 +154,14 @@ func TestEdgeWithoutSamplesIsNoErrorIfItsTableIsCalm(t *testing.T) {
 		t.Errorf("the revisions are %v and the evaluations %+v, expected revision 2 and no skipped epoch", state.Revisions, state.Evaluations)
 	}
 }
+
+// testrecheck-2: the edge has left, so no pull can reach it, but the error waits for the last retry.
+func TestKnownBugErrorForAnEdgeThatHasLeftIsDelayed(t *testing.T) {
+	f := newPullingFleet(t)
+	f.runNewLeader(alert.ShardRevisions{0: 1})
+	f.hasLateSummary = true
+	f.runLeader(alert.NewManager(samplelessFleet{f, pull.ReasonUnreachable, 2 * fleetThreshold}, f.cluster), alert.ShardRevisions{0: 2}, 150)
+	if actual := f.readState().Evaluations["Victim"].Error; actual != "" {
+		t.Errorf("after 150 s the rule has the error %q, so the bug is gone: make this a regression test", actual)
+	}
+}
