@@ -159,9 +159,14 @@ func TestFloodOnAnotherShardFiresLateIfARestoreEndsTheOutage(t *testing.T) {
 
 // testfollow-2. This test shows an open bug, and fails once that is fixed.
 func TestKnownBugRestoreSkipsTheOutageBeforeAnotherShardsNewTerm(t *testing.T) {
-	if checkOutageFloodFires(t, true) {
-		t.Error("the flood has fired, so the bug is gone: make this a regression test, and remove its known issue")
+	// The flood can fire in a single run although the bug remains.
+	const attemptCount = 4
+	for range attemptCount {
+		if !checkOutageFloodFires(t, true) {
+			return
+		}
 	}
+	t.Errorf("the flood has fired in %d runs, so the bug is gone: make this a regression test, and remove its known issue", attemptCount)
 }
 
 // checkOutageFloodFires reports whether the only late alert after a restore begins with a flood of the outage.
