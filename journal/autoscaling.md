@@ -18,7 +18,7 @@ A host that reaches no coordinator cannot mark any answer. Its enrollment is dat
 
 The edge's own shard stores the leave in a blob and forwards it. Forwarding at once was simpler, but a host cannot outwait a partition of the first shard. The credential is renamed before the leave is sent. Otherwise a lost reply and a reboot would leave a host that carries traffic with a revoked credential, while answers read as complete. For the same reason, only an edge with a join token can leave.
 
-systemd sends the same SIGTERM for a restart and a shutdown. `ExecStop` asks `systemctl is-system-running` and creates a file under /run. A second signal would race with SIGTERM, and the sandboxed edge may be unable to ask systemd itself. The command is tested against a stub, and the unit [in a container](bug-K42-shutdown-by-systemd.md).
+systemd sends the same SIGTERM for a restart and a shutdown. `ExecStop` asks `systemctl is-system-running` and creates a file under /run. A second signal would race with SIGTERM, and the sandboxed edge may be unable to ask systemd itself. The command is tested against a stub, and the unit [in a container](bugs/K42-shutdown-by-systemd.md).
 
 ## A month of churn
 

@@ -34,4 +34,4 @@ A merged contract, customer map or move applies from the merge, and not from its
 
 ## Later changes
 
-Tests of these choices found wrong answers, and each has its own entry. A merge now retains dates (`bug-operator-2-merge-loses-dates.md`), and starts from the newest common version (`bug-K4-second-restore.md`). Without an intact shard, summaries wait for the confirmation after all (`bug-K45-restored-shard-acknowledges-early.md`).
+Tests of these choices found wrong answers, and each has its own entry. A merge now retains dates (`bugs/operator-2-merge-loses-dates.md`), and starts from the newest common version (`bugs/K4-second-restore.md`). Without an intact shard, summaries wait for the confirmation after all (`bugs/K45-restored-shard-acknowledges-early.md`).

@@ -463,7 +463,7 @@ The machine had 32 cores and a load average of 90 to 290.
 | Run | Result |
 | --- | --- |
 | `-campaign 8m -edges 200 -shards 3 -retention 2m -seed 3101` | Passed |
-| `-campaign 7m -edges 100 -shards 2 -instrumented -seed 3102` | **Failed** for [a delayed removal and an inferred seal](bug-campaign-delayed-removal.md). Passed after the fix, but without a delayed removal. |
+| `-campaign 7m -edges 100 -shards 2 -instrumented -seed 3102` | **Failed** for [a delayed removal and an inferred seal](bugs/campaign-delayed-removal.md). Passed after the fix, but without a delayed removal. |
 | Two removals during a partition, in a temporary script | Passed with the fix. Without the forwarding of ends, the checker reported it. |
 | `-campaign 7m -edges 120 -seed 3103` | Passed |
 | `-campaign 7m -edges 120 -shards 2 -shards-per-group 2 -seed 3104` | Passed |

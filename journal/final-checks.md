@@ -2,7 +2,7 @@
 
 They ran together at 4970241b, at load averages of 100 to 170, unless another commit is named.
 
-**A record against the promises.** A tester who wrote none of the code made twelve runs of 5 or 6 minutes, with kills, pauses, partitions, bad disks, restores and rolling upgrades: 130,270 reads, 113 faults of coordinators and 3,201 alerts. No acknowledged summary was lost or counted twice. One run failed, with [testrecheck-2](bug-testrecheck-2-delayed-error.md), and with wrong percentiles before its last coordinator of 2b44958 was upgraded. The check omits signatures, budgets, the inputs, edges' clocks, the page and security.
+**A record against the promises.** A tester who wrote none of the code made twelve runs of 5 or 6 minutes, with kills, pauses, partitions, bad disks, restores and rolling upgrades: 130,270 reads, 113 faults of coordinators and 3,201 alerts. No acknowledged summary was lost or counted twice. One run failed, with [testrecheck-2](bugs/testrecheck-2-delayed-error.md), and with wrong percentiles before its last coordinator of 2b44958 was upgraded. The check omits signatures, budgets, the inputs, edges' clocks, the page and security.
 
 **Fault tests.** Two campaigns of 7 minutes (seeds 4101, and 4102 with a retention of 2 minutes) and the recoveries passed. So did seeds 50000 to 50199 of each model test, at e1742909.
 

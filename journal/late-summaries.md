@@ -34,7 +34,7 @@ The second summary is refused as a conflict, but the first stays counted, since 
 
 ## Bounds
 
-A rebuild needs all late summaries of its minute, so they stay until the minute stops accepting more. A whole fleet that is cut off for a day would bring back 127 GB. Edges deliver their oldest first, so closing the oldest minutes above 8 GiB makes a window that slides with them. An edge that returned after its minutes had closed lost those, so they are [now compacted instead](bug-core-2-K7-backlog.md#an-edge-that-returns-later).
+A rebuild needs all late summaries of its minute, so they stay until the minute stops accepting more. A whole fleet that is cut off for a day would bring back 127 GB. Edges deliver their oldest first, so closing the oldest minutes above 8 GiB makes a window that slides with them. An edge that returned after its minutes had closed lost those, so they are [now compacted instead](bugs/core-2-K7-backlog.md#an-edge-that-returns-later).
 
 Summaries of many edges in an unlucky order could rebuild one minute once for each. Waiting for the revision to settle does not bound that, and a limit of half the writer's time does: more arrives during each pause.
 

@@ -55,4 +55,4 @@ Each coordinator holds a connection to every edge of its shard, so nine with 20,
 - The probe explains only some of the elections. One shard kept electing for a minute, probably because each election makes 18,000 edges resend to a new leader. A timeout that grows after each election might break that cycle, and is untried.
 - The runs were too short to show whether the current version settles, and its audit was interrupted. No run was without leader changes, so that goal is missed at this size. At 4,000 edges, 62 runs had none.
 
-[bug-K39-elections-on-slow-links.md](bug-K39-elections-on-slow-links.md) has the cause of the repeated elections.
+[bug-K39-elections-on-slow-links.md](bugs/K39-elections-on-slow-links.md) has the cause of the repeated elections.

@@ -1,6 +1,6 @@
 # sFlow
 
-Later fixes replaced the rules below for [assumed load](bug-K20-sflow-assumed-load.md), [`mtu`](bug-inputs-7-sflow-short-segments.md) and [`analyze`](bug-K24-analyze-sflow-doubles.md).
+Later fixes replaced the rules below for [assumed load](bugs/K20-sflow-assumed-load.md), [`mtu`](bugs/inputs-7-sflow-short-segments.md) and [`analyze`](bugs/K24-analyze-sflow-doubles.md).
 
 ## Decoding
 

@@ -15,7 +15,7 @@ import (
 )
 
 // A restored shard probes only the addresses of its backup, and may be cut off from those. Another shard
-// has its present addresses, and other links. See journal/bug-testreplica-3-4-restore-addresses.md.
+// has its present addresses, and other links. See journal/bugs/testreplica-3-4-restore-addresses.md.
 
 // FindLiveLeader implements peerpb.CoordinatorServer.
 func (s *Syncer) FindLiveLeader(ctx context.Context, sender *peerpb.Sender) (*peerpb.JSON, error) {

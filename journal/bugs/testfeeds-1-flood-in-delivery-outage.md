@@ -1,0 +1,13 @@
+# testfeeds-1: a flood that ended while Alertmanager was unreachable notified nobody
+
+**Found by** the tester of the feeds, with Alertmanager 0.25 down for 45 s. The webhook got nothing, and no error remained.
+
+**Cause.** A delivery posts only the newest state, and Alertmanager never notifies of an alert that it first receives as resolved. [Late alerts](../late-alerts.md) covered that for the other outages only.
+
+**Fix.** The replicated state lists the firings that no Alertmanager has received. One that ends in that list fires a late alert, with the rates at which it had fired. The 10 minutes of any late alert now start with its first delivery, for which it waits up to 24 hours. A firing that was displaced, or whose rule has changed, is not repeated.
+
+Withholding the resolution instead was rejected on paper: the alert would read as a flood that goes on, and would hide the key's next one.
+
+**Tests.** `TestFloodThatEndsWhileAlertmanagerIsDownIsNotifiedLate`, `TestFiringThatOneAlertmanagerHasReceivedIsNotRepeated`, and `test/finds/queries/flood_in_delivery_outage.py`. The scripted cluster of the unit tests replaced its leader right after each delivery. It now lets the leader store the outcome first.
+
+**Cost.** One more write of the state after a firing. If the leader fails within a second of a first delivery, and the flood ends before the next leader's, it is notified twice. Repeating only after a failed delivery would avoid that, and lose the firing of a leader that fails before its delivery. A receiver behind only one of several Alertmanagers still misses a flood that another has received.
