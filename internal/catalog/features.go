@@ -9,10 +9,12 @@ const (
 	FirstFeatureVersion = 1
 	// SecondFeatureVersion is that of release 2b44958.
 	SecondFeatureVersion = 2
-	// ThirdFeatureVersion is that of this release.
+	// ThirdFeatureVersion is that of release 94e35a2e.
 	ThirdFeatureVersion = 3
+	// FourthFeatureVersion is that of this release.
+	FourthFeatureVersion = 4
 	// FeatureVersion is the highest that this release supports. A check for one feature names that feature's version instead.
-	FeatureVersion = ThirdFeatureVersion
+	FeatureVersion = FourthFeatureVersion
 )
 
 // FeatureVersion returns a version that every shard has reached.

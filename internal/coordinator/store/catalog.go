@@ -54,9 +54,6 @@ func WriteChange(batch *pebble.Batch, change catalog.Change) error {
 	return batch.Set(encodeKey(prefixChange, change.Version), encoded, nil)
 }
 
-// commandRollback needs feature version 3.
-const commandRollback = 31
-
 func (u *update) applyRollback(payload []byte) error {
 	const headerBytes = 16
 	if len(payload) < headerBytes {

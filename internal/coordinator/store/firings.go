@@ -9,9 +9,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// commandFirings needs feature version 2.
-const commandFirings = 60
-
 const prefixFiring, prefixFiringBytes = 'f', 'F'
 
 // FiringBatch is one change of the history of alerts.

@@ -13,9 +13,6 @@ import (
 	"github.com/rivermark/sketchmon/internal/catalog"
 )
 
-// commandPendingJoin needs feature version 2.
-const commandPendingJoin = 20
-
 // maxPendingJoinCount limits what the holders of tokens can store while the first shard is unreachable.
 const maxPendingJoinCount = 10_000
 

@@ -18,20 +18,6 @@ import (
 // ErrNotFound indicates a value that was never stored, or was deleted.
 var ErrNotFound = errors.New("not in the store")
 
-// The first byte of each command.
-const (
-	commandSummaries = iota + 1
-	commandChanges
-	commandCustomerMapChunk
-	commandCutoff
-	commandBlob
-	commandHistory
-	commandCopiedChanges
-	commandRecoveryEnd
-	// The following need feature version 2.
-	commandFeatureVersion
-)
-
 // State is an immutable view of the store after some command.
 type State struct {
 	Catalog *catalog.Catalog
