@@ -68,11 +68,11 @@ func setQueryAction(command *cobra.Command, parameters url.Values) *cobra.Comman
 	})
 }
 
-// describeAnswer also counts the filtered traffic, if a table shows shares of it. Without that count it shows none.
+// describeAnswer also counts the filtered traffic, if a table shows shares of it. Without a count of the same edges it shows none.
 func (s *session) describeAnswer(ctx context.Context, answer *query.Answer) *display.Document {
 	var filteredTotal float64
 	if request, exists := report.BuildTotalRequest(answer); exists && s.printer.Format == display.Table && len(answer.Results) > 0 {
-		if total, err := s.client.Query(ctx, request); err == nil {
+		if total, err := s.client.Query(ctx, request); err == nil && total.Coverage.HasSameEdges(&answer.Coverage) {
 			filteredTotal = total.Results[0].Estimate
 		}
 	}

@@ -144,3 +144,14 @@ func TestWatchPrintsEachEpochAndOutlastsAnOutage(t *testing.T) {
 		t.Errorf("after the interrupt, line = %q and error = %v", lines.Text(), lines.Err())
 	}
 }
+
+func TestSharesNeedATotalOfTheSameEdges(t *testing.T) {
+	backend, _ := startQueryServer(t)
+	expectOutput(t, "top --customer acme", 0, " 86% ")
+	backend.SetCondition(apitest.Condition{NewestEpoch: apitest.LastEpoch, EditAnswer: func(answer *query.Answer) {
+		if answer.Dimension == traffic.Customer {
+			answer.Coverage.CoveredIDs = "1-2"
+		}
+	}})
+	expectOutput(t, "top --customer acme", 0, " -  ")
+}

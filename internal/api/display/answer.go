@@ -91,7 +91,7 @@ func (d *Document) addAnswer(answer *query.Answer, filteredTotal float64, now ti
 		[]string{">SHARE", ">" + strings.ToUpper(string(answer.Measure)), ""}), rows)
 	if answer.MaxOmittedEstimate > 0 {
 		d.addLine("")
-		d.addLine("Many keys are about equal%s, so this list may omit some of up to %s %s.",
+		d.addLine("Many keys are about equal%s, or the counts changed during the query, so this list may omit some of up to %s %s.",
 			chooseText(len(answer.Databases) > 0, ", or a prefix spans several systems or countries"), humanize.Commaf(answer.MaxOmittedEstimate), answer.Measure)
 	} else if answer.MayOmitKeys {
 		d.addLine("")

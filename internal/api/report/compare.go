@@ -33,6 +33,11 @@ func listCandidates(rankings answerPair) (keys []string) {
 // list. counts is the later answer, and all the traffic that only it covers may be that key's.
 func findMaxOmitted(ranking, counts *query.Answer, limit int) float64 {
 	unranked := max(counts.Total-ranking.Total, 0)
+	// The traffic of an edge that counts has lost hides that of one which it has added.
+	ranked, counted := ranking.Coverage.ListCoveredIDs(), counts.Coverage.ListCoveredIDs()
+	if ranked.AndCardinality(counted) < min(ranked.GetCardinality(), counted.GetCardinality()) {
+		unranked = counts.Total
+	}
 	if ranking.RanksCandidates {
 		// A key that is spread over many edges can be a candidate of none, and have all the unlisted traffic.
 		unlisted := ranking.Total

@@ -21,3 +21,12 @@ func TestKeyThatIsNoCandidateCanHaveAllUnlistedTraffic(t *testing.T) {
 		t.Errorf("an omitted key has at most %g, expected 65", actual)
 	}
 }
+
+func TestLostEdgeDoesNotHideTheTrafficOfAnAddedOne(t *testing.T) {
+	ranking := &query.Answer{Total: 30, Results: []query.Result{{Estimate: 20}, {Estimate: 10}}, Coverage: query.Coverage{CoveredIDs: "1-2"}}
+	for coveredIDs, expected := range map[string]float64{"1": 10, "1,3": 35} {
+		if actual := findMaxOmitted(ranking, &query.Answer{Total: 25, Coverage: query.Coverage{CoveredIDs: coveredIDs}}, 2); actual != expected {
+			t.Errorf("in counts of the edges %s, an omitted key has at most %g, expected %g", coveredIDs, actual, expected)
+		}
+	}
+}

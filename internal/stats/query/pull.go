@@ -109,7 +109,7 @@ func (e *Engine) queryPulled(ctx context.Context, request Request) (*Answer, err
 
 // refineTop pulls the keys of coarse again, without the others, if one that may be above the floor
 // misses its target. The replies then have room for those keys with little or no rounding. It
-// returns coarse if the second pull fails or covers less.
+// returns coarse unless the second pull covers the same edges: an edge that only it covers may have a larger key.
 func (e *Engine) refineTop(ctx context.Context, p *plan, request *Request, coarse *Answer) *Answer {
 	missesTarget := func(result Result) bool { return !result.MeetsTarget && result.Upper >= coarse.Target.Floor }
 	if coarse.Target == nil || len(coarse.Results) > pull.MaxKeyCount || !slices.ContainsFunc(coarse.Results, missesTarget) {
@@ -121,7 +121,7 @@ func (e *Engine) refineTop(ctx context.Context, p *plan, request *Request, coars
 	refined.Pull = &query
 	refined.dictionary = maps.Clone(p.dictionary)
 	answer, err := e.answerPlan(ctx, &refined, request)
-	if err != nil || answer.Coverage.CoveredEdgeEpochCount < coarse.Coverage.CoveredEdgeEpochCount {
+	if err != nil || !answer.Coverage.HasSameEdges(&coarse.Coverage) {
 		return coarse
 	}
 	answer.MayOmitKeys, answer.MaxOmittedEstimate = coarse.MayOmitKeys, coarse.MaxOmittedEstimate

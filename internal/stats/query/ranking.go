@@ -37,7 +37,8 @@ const (
 type mergedRanking struct {
 	aggregate.Ranking
 	// maxOmittedValue is 0 if the rows are the largest keys. Otherwise it is the largest estimate that a key without
-	// a row can have: too many keys were about equal to compare them all, or one may own the traffic of a split prefix.
+	// a row can have: too many keys were about equal to compare them all, one may own the traffic of a split prefix,
+	// or summaries have arrived since the keys were selected.
 	maxOmittedValue float64
 	isSingleRound   bool
 	// margin is what a key that was not looked up must gain to reach the last row.
@@ -177,8 +178,8 @@ func (e *Engine) boundOmittedSplitKeys(ctx context.Context, rankedParts []*part,
 }
 
 // rankEstimates returns the ranking of the sum of the shards. It starts again if a shard fails between the rounds,
-// or gains enough to change the selection. If the shards of a partial answer keep changing, the rows still
-// match the coverage of the last replies, and only their selection is from an earlier revision.
+// or gains enough to change the selection. If the shards keep changing, the rows still match the coverage of the
+// last replies. Their selection is then from an earlier revision, and maxOmittedValue allows for what has changed since.
 func (e *Engine) rankEstimates(ctx context.Context, parts []*part, request ShardRequest) (mergedRanking, error) {
 	if len(parts) <= 1 {
 		err := queryParts(ctx, parts, &request)
@@ -212,15 +213,35 @@ func (e *Engine) rankEstimates(ctx context.Context, parts []*part, request Shard
 		ranking, err := refineRanking(ctx, parts, request, &first, isExact)
 		switch gain := computeGain(replies, listReplies(parts)); {
 		case err != nil:
-		case slices.Equal(listRevisions(parts), revisions):
+		// The revision of a pull is its number of edge-epochs, which two rounds with different edges can share.
+		case slices.Equal(listRevisions(parts), revisions) && !math.IsInf(gain, 1):
 			e.RankingCache.store(id, ranking, revisions)
 		case isExact && gain < ranking.margin:
 			ranking.Total += gain
 		case attempt == 1, attempt < maxAttemptCount && !slices.ContainsFunc(parts, func(p *part) bool { return p.reply == nil || p.reply.Coverage.MissingCount > 0 }):
 			continue
+		default:
+			ranking.allowForGain(gain, request.Limit, listReplies(parts))
 		}
 		return ranking, err
 	}
+}
+
+// allowForGain widens the bounds of a ranking of up to limit rows, whose keys were selected before
+// computeGain added gain. No key can exceed the total of replies, which are the last ones.
+func (r *mergedRanking) allowForGain(gain float64, limit int, replies []*ShardReply) {
+	var total float64
+	for _, reply := range replies {
+		total += reply.Total
+	}
+	r.Total = max(r.Total, min(r.Total+gain, total))
+	if gain == 0 {
+		return
+	}
+	if len(r.Rows) == limit {
+		r.maxOmittedValue = max(r.maxOmittedValue, r.Rows[limit-1].Estimate.Value)
+	}
+	r.maxOmittedValue = math.Round(min(r.maxOmittedValue+gain, total))
 }
 
 // refineRanking turns the shards' own rankings into that of their sum, by the uniform
