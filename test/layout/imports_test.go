@@ -88,8 +88,8 @@ var rules = []struct {
 	},
 	{
 		importers:       patterns{wholeModule},
-		exemptImporters: patterns{"/cmd", "/bench", "/test", "/lab", "/api/apitest"},
-		forbidden:       patterns{"/lab"},
+		exemptImporters: patterns{"/cmd", "/bench", "/test", "/lab", "/api/apitest", "/testcluster"},
+		forbidden:       patterns{"/lab", "/testcluster"},
 		reason:          "the product must not depend on the code that simulates and measures it",
 	},
 }

@@ -30,7 +30,7 @@ func TestAlertsMatchModel(t *testing.T) {
 		http.DefaultTransport = checker // Each seed has its own process.
 		w.checkState, w.floodEndEpoch = checker.checkAlerts, never
 		w.setUp()
-		must(w.getAdmin().SetAlerts(w.t.Context(), alert.Config{Alertmanagers: []string{"http://alertmanager.invalid"}, Rules: alertRules}))
+		must(w.Admin().SetAlerts(w.t.Context(), alert.Config{Alertmanagers: []string{"http://alertmanager.invalid"}, Rules: alertRules}))
 		checker.firstEpoch = traffic.EpochAt(time.Now()) + 1
 		time.Sleep(recoveryTime)
 		w.runSteps()
@@ -69,7 +69,7 @@ func (c *alertChecker) countPackets(rule alert.Rule, epoch traffic.Epoch, isStal
 			continue
 		}
 		for _, f := range e.host.listFloods(epoch) {
-			counts[f.formatKey(rule.Dimension)] += float64(f.packets)
+			counts[formatFloodKey(f, rule.Dimension)] += float64(f.Packets)
 		}
 	}
 	return counts
@@ -110,7 +110,7 @@ func (c *alertChecker) checkFiring(f audit.Firing) error {
 	firedEpoch := traffic.EpochAt(f.Since)
 	if rule.IsBelow() {
 		// A host that joins may have been unknown at that time.
-		if count := c.countPackets(rule, firedEpoch, false, func(e edgeEpoch) bool { return e.host.config.Join == nil })[f.Key]; count > 0 {
+		if count := c.countPackets(rule, firedEpoch, false, func(e edgeEpoch) bool { return e.host.Config.Join == nil })[f.Key]; count > 0 {
 			return fmt.Errorf("rule %s has fired at %.0f packets", f.Rule, count)
 		}
 		return nil
@@ -142,11 +142,11 @@ func (c *alertChecker) checkFiring(f audit.Firing) error {
 
 // checkFinalState requires that history has every firing, and that the floods' alerts have resolved.
 func (c *alertChecker) checkFinalState() {
-	kept := must(c.getAdmin().ListFirings(c.t.Context(), alert.FiringQuery{Limit: alert.MaxFiringLimit}))
-	latest, err := c.getAdmin().Query(c.t.Context(), query.Request{Dimension: traffic.DstPort})
+	kept := must(c.Admin().ListFirings(c.t.Context(), alert.FiringQuery{Limit: alert.MaxFiringLimit}))
+	latest, err := c.Admin().Query(c.t.Context(), query.Request{Dimension: traffic.DstPort})
 	// An alert fires while the roster is unconfirmed, or it names a missing edge that may have carried its key.
 	mayStayActive := map[string]bool{}
-	for _, a := range must(c.getAdmin().Alerts(c.t.Context())).Alerts {
+	for _, a := range must(c.Admin().Alerts(c.t.Context())).Alerts {
 		mayStayActive[a.ID] = err == nil && a.IsFiring() && (latest.Coverage.IsRosterUnconfirmed ||
 			slices.ContainsFunc(latest.Coverage.Missing, func(gap query.Gap) bool { return a.MissingRates[gap.Edge] > 0 }))
 	}
@@ -159,7 +159,7 @@ func (c *alertChecker) checkFinalState() {
 			c.reportFailure("alert", fmt.Errorf("history lacks a firing of rule %s", f.Rule), "%+v", f)
 		}
 		if f.IsActive && !f.IsLate && f.Rule != "Idle" && !mayStayActive[f.ID] {
-			c.reportFailure("alert", fmt.Errorf("rule %s fires for %q after the last flood", f.Rule, f.Key), "%+v\n\t%s", f, encodeJSON(must(c.getAdmin().ReadFiring(c.t.Context(), f.ID)).Alert))
+			c.reportFailure("alert", fmt.Errorf("rule %s fires for %q after the last flood", f.Rule, f.Key), "%+v\n\t%s", f, encodeJSON(must(c.Admin().ReadFiring(c.t.Context(), f.ID)).Alert))
 		}
 	}
 }

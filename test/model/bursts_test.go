@@ -39,7 +39,7 @@ func newBurstChecker(w *world) *burstChecker {
 		rule.Name, rule.Region = region, region
 		config.Rules = append(config.Rules, rule)
 	}
-	must(w.getAdmin().SetAlerts(w.t.Context(), config))
+	must(w.Admin().SetAlerts(w.t.Context(), config))
 	time.Sleep(recoveryTime)
 	w.waitBriefly()
 	return c
@@ -49,7 +49,7 @@ func newBurstChecker(w *world) *burstChecker {
 func (c *burstChecker) sendBurst(h *host) string {
 	const interval = 50 * time.Millisecond
 	c.lastAddress = c.lastAddress.Next()
-	c.recordStep("send a burst for %s to %s", c.lastAddress, h.name)
+	c.recordStep("send a burst for %s to %s", c.lastAddress, h.Name)
 	sample := traffic.Sample{DstAddr: traffic.AddressFrom(c.lastAddress), Count: uint32(2.5 * burstThreshold * interval.Seconds())}
 	for range burstDuration / interval {
 		var tap detector.Tap
@@ -83,7 +83,7 @@ func TestBurstsFireAcrossMovesOfTheirRegion(t *testing.T) {
 		c := newBurstChecker(w)
 		var keys []string
 		for _, shard := range []int{1, 0} {
-			must(w.getAdmin().MoveRegions(w.t.Context(), []string{"ams"}, shard))
+			must(w.Admin().MoveRegions(w.t.Context(), []string{"ams"}, shard))
 			w.recordStep("move ams to shard %d", shard)
 			for range 4 * traffic.EpochDuration / burstDuration {
 				key := c.sendBurst(w.hosts[0])
@@ -107,7 +107,7 @@ func TestBurstFiresOnlyForTheRegionOfItsTime(t *testing.T) {
 		h := w.hosts[0]
 		w.setEdgeNetwork(h, true)
 		before := c.sendBurst(h)
-		must(w.getAdmin().UpdateEdges(w.t.Context(), []api.EdgeUpdate{{Name: h.name, Region: "fra"}}))
+		must(w.Admin().UpdateEdges(w.t.Context(), []api.EdgeUpdate{{Name: h.Name, Region: "fra"}}))
 		time.Sleep(2 * traffic.EpochDuration)
 		after := c.sendBurst(h)
 		w.setEdgeNetwork(h, false)

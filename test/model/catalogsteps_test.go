@@ -2,14 +2,10 @@ package model
 
 import (
 	"fmt"
-	"path/filepath"
 	"slices"
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/api"
-	"github.com/rivermark/sketchmon/internal/api/client"
-	"github.com/rivermark/sketchmon/internal/edge"
-	"github.com/rivermark/sketchmon/internal/setup/credential"
 	"github.com/rivermark/sketchmon/internal/testkit"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
@@ -22,8 +18,6 @@ func (w *world) canChangeCatalog() bool {
 	}
 	return isUp
 }
-
-func (w *world) getAdmin() *client.Client { return w.shards[0][0].client }
 
 // pickHost returns a random host that has traffic and satisfies isEligible, or nil.
 func (w *world) pickHost(isEligible func(*host) bool) *host {
@@ -48,7 +42,7 @@ func (w *world) setCustomers() bool {
 	for index := range customers.names {
 		customers.names[index] = pick(w.random, append([]string{""}, customerNames...)...)
 	}
-	change, err := w.getAdmin().ChangeCustomers(w.t.Context(), customers.encodeCSV(), api.CustomerMapOptions{IsConfirmed: true})
+	change, err := w.Admin().ChangeCustomers(w.t.Context(), customers.encodeCSV(), api.CustomerMapOptions{IsConfirmed: true})
 	testkit.RequireNoError(w.t, err)
 	customers.firstEpoch, customers.digest = change.FirstEpoch, change.Digest
 	w.customerMaps = append(w.customerMaps, customers)
@@ -60,10 +54,8 @@ func (w *world) setCustomers() bool {
 // addHost returns a host whose traffic begins in firstEpoch. It may have the name of one that is gone.
 func (w *world) addHost(region string, firstEpoch traffic.Epoch) *host {
 	h := &host{
-		index:         len(w.hosts),
-		name:          fmt.Sprint("host-", len(w.hosts)),
+		Host:          w.NewHost(fmt.Sprint("host-", len(w.hosts))),
 		scale:         pick[uint64](w.random, 1, 1, 2, 40),
-		countsEgress:  w.random.IntN(3) > 0,
 		earliestEpoch: firstEpoch,
 		firstEpoch:    firstEpoch,
 		lastEpoch:     never,
@@ -72,22 +64,19 @@ func (w *world) addHost(region string, firstEpoch traffic.Epoch) *host {
 		assignments:   []assignment{{region: region}},
 		measured:      map[traffic.Epoch]int{},
 	}
+	h.CountsEgress = w.random.IntN(3) > 0
 	mayReuseName := w.random.IntN(3) > 0
 	for _, earlier := range w.hosts {
 		earlier.mutex.Lock()
-		isReused := slices.ContainsFunc(w.hosts[earlier.index+1:], func(later *host) bool { return later.name == earlier.name })
+		isReused := slices.ContainsFunc(w.hosts[earlier.Index+1:], func(later *host) bool { return later.Name == earlier.Name })
 		if mayReuseName && earlier.hasLeft && earlier.id != 0 && !isReused && w.isHealthy && earlier.findAssignment(never).region == region {
-			h.name = earlier.name
+			h.Name = earlier.Name
 			// A name that was removed lately may be expected from that removal.
 			h.earliestEpoch = min(earlier.lastEpoch+1, firstEpoch)
 		}
 		earlier.mutex.Unlock()
 	}
-	h.config = edge.Config{
-		DataDirectory: filepath.Join(w.directory, fmt.Sprint(h.index)),
-		Dial:          w.network.newDialer(fmt.Sprint(h.index)),
-		Logger:        w.logger.With("host", h.name),
-	}
+	h.observeEdge()
 	w.hosts = append(w.hosts, h)
 	return h
 }
@@ -102,23 +91,21 @@ func (w *world) enrollHost() bool {
 
 func (w *world) enrollInRegion(region string) {
 	h := w.addHost(region, traffic.EpochAt(time.Now())+1)
-	h.assignments[0].isIngressOnly = !h.countsEgress && w.random.IntN(4) > 0
+	h.assignments[0].isIngressOnly = !h.CountsEgress && w.random.IntN(4) > 0
 	w.enrollNewHost(h)
 }
 
 func (w *world) enrollNewHost(h *host) {
 	region := h.assignments[0].region
-	request := api.NewEdge{Name: h.name, Region: region, Shard: new(w.findRegionShard(region, never))}
+	request := api.NewEdge{Region: region, Shard: new(w.findRegionShard(region, never))}
 	if h.assignments[0].isIngressOnly {
 		request.Directions = request.Directions.With(traffic.Ingress)
 	}
-	_, err := w.getAdmin().Enroll(w.t.Context(), []api.NewEdge{request}, h.config.DataDirectory)
-	testkit.RequireNoError(w.t, err)
-	h.config.Credential = must(credential.Load(client.CredentialPath(h.config.DataDirectory, h.name)))
-	h.id = h.config.Credential.EdgeID
+	testkit.RequireNoError(w.t, h.Enroll(request))
+	h.id = h.ReadID()
 	h.isKnown = true
 	h.startEdge()
-	w.recordStep("enroll %s in %s: scale %d, counts egress %t, ingress only %t", h.name, region, h.scale, h.countsEgress, h.assignments[0].isIngressOnly)
+	w.recordStep("enroll %s in %s: scale %d, counts egress %t, ingress only %t", h.Name, region, h.scale, h.CountsEgress, h.assignments[0].isIngressOnly)
 }
 
 // assignHost changes a host's region or directions from the next epoch.
@@ -128,17 +115,17 @@ func (w *world) assignHost(h *host, edit func(*assignment, *api.EdgeUpdate)) boo
 	}
 	next := h.findAssignment(never)
 	next.firstEpoch = traffic.EpochAt(time.Now()) + 1
-	update := api.EdgeUpdate{Name: h.name}
+	update := api.EdgeUpdate{Name: h.Name}
 	edit(&next, &update)
 	// An update follows the moves of both regions.
 	for _, moved := range slices.Concat(w.moves[next.region], w.moves[h.findAssignment(never).region]) {
 		next.firstEpoch = max(next.firstEpoch, moved.firstEpoch)
 	}
-	_, err := w.getAdmin().UpdateEdges(w.t.Context(), []api.EdgeUpdate{update})
+	_, err := w.Admin().UpdateEdges(w.t.Context(), []api.EdgeUpdate{update})
 	testkit.RequireNoError(w.t, err)
 	h.assignments = append(h.assignments, next)
 	w.changes = append(w.changes, &catalogChange{madeAt: time.Now(), firstEpoch: next.firstEpoch, copiedEpoch: never})
-	w.recordStep("update %s: region %s, ingress only %t", h.name, next.region, next.isIngressOnly)
+	w.recordStep("update %s: region %s, ingress only %t", h.Name, next.region, next.isIngressOnly)
 	return true
 }
 
@@ -157,7 +144,7 @@ func (w *world) moveHost() bool {
 }
 
 func (w *world) declareDirections() bool {
-	return w.toggleDirections(w.pickHost(func(h *host) bool { return isEnrolled(h) && !h.countsEgress }))
+	return w.toggleDirections(w.pickHost(func(h *host) bool { return isEnrolled(h) && !h.CountsEgress }))
 }
 
 func (w *world) toggleDirections(h *host) bool {
@@ -190,9 +177,9 @@ func (w *world) removeHost() bool {
 func (w *world) remove(h *host) {
 	h.endTraffic(false)
 	h.isRemoved = true
-	if h.config.Join != nil {
+	if h.Config.Join != nil {
 		h.stopEdge() // It would join again.
 	}
-	testkit.RequireNoError(w.t, w.getAdmin().RemoveEdges(w.t.Context(), []string{h.name}))
-	w.recordStep("remove %s", h.name)
+	testkit.RequireNoError(w.t, w.Admin().RemoveEdges(w.t.Context(), []string{h.Name}))
+	w.recordStep("remove %s", h.Name)
 }

@@ -82,13 +82,13 @@ func (m *model) checkCoverage(s selection, first, last traffic.Epoch, coverage *
 	edgeEpochs := m.listEdgeEpochs(s, first, last, coverage.IsRosterUnconfirmed)
 	if coverage.IsRosterUnconfirmed {
 		candidates := filter(edgeEpochs, func(e edgeEpoch) bool {
-			return e.isCountable && (slices.Contains(coverage.Covered, e.host.name) || first < last && missingCounts[e.host.name] > 0)
+			return e.isCountable && (slices.Contains(coverage.Covered, e.host.Name) || first < last && missingCounts[e.host.Name] > 0)
 		})
 		return newSingleDraw(candidates, coverage.CoveredEdgeEpochCount)
 	}
 	// An answer cannot name the hosts that have joined a shard that it names as unreachable.
 	for index, e := range edgeEpochs {
-		if !m.isHealthy && e.host.config.Join != nil && m.isShardMissing(shardsByRegion[e.host.assignments[0].region], coverage) {
+		if !m.isHealthy && e.host.Config.Join != nil && m.isShardMissing(shardsByRegion[e.host.assignments[0].region], coverage) {
 			edgeEpochs[index].isRequired = false
 		}
 	}
@@ -100,10 +100,10 @@ func (m *model) checkCoverage(s selection, first, last traffic.Epoch, coverage *
 		byName[name] = nil
 	}
 	for _, e := range edgeEpochs {
-		if _, isNamed := byName[e.host.name]; isNamed {
-			byName[e.host.name] = append(byName[e.host.name], e)
+		if _, isNamed := byName[e.host.Name]; isNamed {
+			byName[e.host.Name] = append(byName[e.host.Name], e)
 		} else if e.isRequired {
-			return nil, fmt.Errorf("%s is neither covered nor missing in epoch %d", e.host.name, e.epoch)
+			return nil, fmt.Errorf("%s is neither covered nor missing in epoch %d", e.host.Name, e.epoch)
 		}
 	}
 	var minCount, maxCount int
@@ -132,7 +132,7 @@ func (m *model) checkCoverage(s selection, first, last traffic.Epoch, coverage *
 func (m *model) isShardMissing(shard int, coverage *query.Coverage) bool {
 	return slices.ContainsFunc(coverage.Missing, func(gap query.Gap) bool {
 		isOfShard := func(h *host) bool {
-			return h.name == getHostName(gap) && slices.ContainsFunc(h.assignments, func(a assignment) bool {
+			return h.Name == getHostName(gap) && slices.ContainsFunc(h.assignments, func(a assignment) bool {
 				return shardsByRegion[a.region] == shard || len(m.moves[a.region]) > 0
 			})
 		}
@@ -318,7 +318,7 @@ func (m *model) checkUnnamedCoverage(s selection, first, last traffic.Epoch, isP
 	required := filter(edgeEpochs, isRequired)
 	for _, e := range required {
 		if !e.isCountable {
-			return nil, fmt.Errorf("complete without %s in epoch %d", e.host.name, e.epoch)
+			return nil, fmt.Errorf("complete without %s in epoch %d", e.host.Name, e.epoch)
 		}
 	}
 	optional := filter(edgeEpochs, func(e edgeEpoch) bool { return e.isCountable && !e.isRequired })

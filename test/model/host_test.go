@@ -1,33 +1,23 @@
 package model
 
 import (
-	"context"
 	"math"
-	"net/netip"
-	"path/filepath"
 	"sync"
 	"time"
 
-	"github.com/rivermark/sketchmon/internal/edge"
 	"github.com/rivermark/sketchmon/internal/edge/detector"
 	"github.com/rivermark/sketchmon/internal/edge/meter"
-	"github.com/rivermark/sketchmon/internal/edge/packet"
-	"github.com/rivermark/sketchmon/internal/edge/samples"
-	"github.com/rivermark/sketchmon/internal/setup/credential"
+	"github.com/rivermark/sketchmon/internal/testcluster"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
 // never is the epoch of an event that has not happened.
 const never traffic.Epoch = math.MaxInt32
 
-// host is a machine with traffic. A production edge counts it, from an input that samples every packet.
+// host is a machine with traffic, and what the model knows about it.
 type host struct {
-	index        int
-	name         string
-	scale        uint64
-	countsEgress bool
-	clockOffset  time.Duration
-	config       edge.Config
+	*testcluster.Host
+	scale uint64
 
 	// The host has traffic from firstEpoch to lastEpoch. Answers may also expect it, without
 	// traffic, from earliestEpoch to latestEpoch.
@@ -50,9 +40,6 @@ type host struct {
 	startedAt time.Time
 	// connectedAt is the time of the edge's start or of its network's return. It is zero while either is down.
 	connectedAt time.Time
-	isCutOff    bool
-	cancel      context.CancelFunc
-	done        chan struct{}
 
 	// mutex protects the fields below, which the edge's goroutines use.
 	mutex sync.Mutex
@@ -91,127 +78,67 @@ func (h *host) listFlows(epoch traffic.Epoch, direction traffic.Direction) []flo
 	if epoch < h.firstEpoch || epoch > h.lastEpoch {
 		return nil
 	}
-	return generateFlows(h.index, h.scale, epoch, direction)
-}
-
-func (h *host) readClock() time.Time { return time.Now().Add(h.clockOffset) }
-
-func (h *host) isRunning() bool {
-	select {
-	case <-h.done:
-		return false
-	default:
-		return h.done != nil
+	var flows []flow
+	for index, generated := range testcluster.GenerateFlows(h.Index, h.scale, epoch, direction) {
+		flows = append(flows, flow{generated, index})
 	}
+	return flows
 }
 
-func (h *host) startEdge() {
-	ingress := h.newInput(traffic.Ingress)
-	h.startProcess(func(ctx context.Context, config edge.Config) error {
-		if h.countsEgress {
-			config.EgressInput = h.newInput(traffic.Egress)
+// observeEdge gives the edge its traffic, and records what it does.
+func (h *host) observeEdge() {
+	h.ListFlows = func(epoch traffic.Epoch, direction traffic.Direction) (flows []testcluster.Flow) {
+		h.mutex.Lock()
+		defer h.mutex.Unlock()
+		for _, f := range h.listFlows(epoch, direction) {
+			flows = append(flows, f.Flow)
 		}
-		return edge.Run(ctx, config, ingress)
-	})
-}
-
-// startProcess calls run, which is edge.Run or edge.Leave, in the background.
-func (h *host) startProcess(run func(context.Context, edge.Config) error) {
-	ctx, cancel := context.WithCancel(context.Background())
-	h.cancel = cancel
-	h.done = make(chan struct{})
-	h.startedAt = time.Now()
-	if !h.isCutOff {
-		h.connectedAt = h.startedAt
+		if direction == traffic.Ingress {
+			flows = append(flows, h.listFloods(epoch)...)
+		}
+		return flows
 	}
-	config := h.config
-	config.Now = h.readClock
-	config.Samples = samples.Config{Bytes: samples.MinBytes}
-	go func() {
-		defer close(h.done)
-		err := run(ctx, config)
+	h.OnSchedule = func(direction traffic.Direction, settings meter.Settings) {
+		h.mutex.Lock()
+		defer h.mutex.Unlock()
+		if direction == traffic.Ingress {
+			h.detector = settings.Detector
+		}
+		if h.id == 0 {
+			h.id = h.ReadID()
+		}
+	}
+	h.OnMeasure = func(settings meter.Settings) {
+		h.mutex.Lock()
+		defer h.mutex.Unlock()
+		h.measured[settings.Epoch] = settings.Customers.PrefixCount()
+	}
+	h.OnExit = func(err error) {
 		h.mutex.Lock()
 		defer h.mutex.Unlock()
 		h.hasLeft = h.shouldLeave && err == nil
 		// A coordinator dates the leave of a host that has no clock to prove, by the time of its arrival.
 		h.departureEpoch = max(h.departureEpoch, h.lastEpoch)
-		if h.clockOffset != 0 || h.id == 0 || h.departureEpoch > h.lastEpoch {
+		if h.ClockOffset != 0 || h.id == 0 || h.departureEpoch > h.lastEpoch {
 			h.departureEpoch = traffic.EpochAt(time.Now().Add(traffic.ClockTolerance))
 		}
-	}()
+	}
+}
+
+func (h *host) startEdge() {
+	h.recordStart()
+	h.Start()
+}
+
+func (h *host) recordStart() {
+	h.startedAt = time.Now()
+	if !h.IsCutOff() {
+		h.connectedAt = h.startedAt
+	}
 }
 
 // stopEdge does not end the host's traffic.
 func (h *host) stopEdge() {
-	if h.isRunning() {
-		h.cancel()
-		<-h.done
-	}
+	h.Stop()
 	h.connectedAt = time.Time{}
 }
-
-// input implements meter.Input. It counts an epoch's flows when the epoch is collected.
-type input struct {
-	host      *host
-	direction traffic.Direction
-	openedAt  time.Time
-	settings  map[traffic.Epoch]meter.Settings
-	recorder  meter.Recorder
-}
-
-func (h *host) newInput(direction traffic.Direction) *input {
-	return &input{host: h, direction: direction, openedAt: time.Now(), settings: map[traffic.Epoch]meter.Settings{}}
-}
-
-func (i *input) Schedule(settings meter.Settings) {
-	const maxDeclaredDelay = 4 * time.Second
-	_, isScheduled := i.settings[settings.Epoch]
-	isDeclared := settings.HasNoEarlierTraffic && !isScheduled && time.Since(i.openedAt) < maxDeclaredDelay
-	if isDeclared || settings.Epoch > traffic.EpochAt(i.host.readClock()) {
-		i.settings[settings.Epoch] = settings
-	}
-	i.host.mutex.Lock()
-	defer i.host.mutex.Unlock()
-	if i.direction == traffic.Ingress {
-		i.host.detector = settings.Detector
-	}
-	if i.host.id == 0 {
-		i.host.id = must(credential.Load(filepath.Join(i.host.config.DataDirectory, "credential.yaml"))).EdgeID
-	}
-}
-
-func (i *input) Collect(epoch traffic.Epoch) meter.Measurement {
-	settings, isScheduled := i.settings[epoch]
-	if !isScheduled {
-		return meter.Measurement{Epoch: epoch, Totals: meter.Totals{Missing: traffic.ReasonStartedMidEpoch}}
-	}
-	delete(i.settings, epoch)
-	settings.Probability = 1
-	i.recorder.Reset(settings, 1)
-	i.host.mutex.Lock()
-	defer i.host.mutex.Unlock()
-	for _, f := range i.host.listFlows(epoch, i.direction) {
-		i.recorder.AddHeader(&packet.Header{
-			SrcPrefix:   traffic.EncodePrefix(netip.MustParsePrefix(sources[f.index]).Addr()),
-			Destination: traffic.AddressFrom(f.getDestination()),
-			DstPort:     traffic.EncodePort(servicePorts[f.index]),
-			SrcPort:     traffic.EncodePort(clientPorts[f.index]),
-		}, uint32(f.packets), f.bytes)
-		i.recorder.PacketCount += f.packets
-		i.recorder.ByteCount += f.bytes
-	}
-	for _, f := range i.host.listFloods(epoch) {
-		if i.direction == traffic.Ingress {
-			const packetBytes = 64
-			i.recorder.AddHeader(f.buildHeader(), f.packets, packetBytes*uint64(f.packets))
-			i.recorder.PacketCount += uint64(f.packets)
-			i.recorder.ByteCount += packetBytes * uint64(f.packets)
-		}
-	}
-	i.host.measured[epoch] = settings.Customers.PrefixCount()
-	return i.recorder.Measure()
-}
-
-func (i *input) PacketCount() uint64 { return 0 }
-
-func (i *input) Close() error { return nil }

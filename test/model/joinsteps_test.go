@@ -3,14 +3,10 @@ package model
 import (
 	"errors"
 	"net/url"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"time"
 
-	"github.com/rivermark/sketchmon/internal/api"
-	"github.com/rivermark/sketchmon/internal/edge"
 	"github.com/rivermark/sketchmon/internal/errortype"
 	"github.com/rivermark/sketchmon/internal/testkit"
 	"github.com/rivermark/sketchmon/internal/traffic"
@@ -21,7 +17,7 @@ const expiredSuffix = "-expired"
 
 func (w *world) installToken(h *host, name string) {
 	h.tokenName = name
-	testkit.RequireNoError(w.t, os.WriteFile(h.config.Join.TokenFile, must(os.ReadFile(filepath.Join(w.directory, name))), 0o600))
+	h.UseJoinToken(name)
 }
 
 func isRefused(h *host) bool { return strings.HasSuffix(h.tokenName, expiredSuffix) }
@@ -37,10 +33,10 @@ func (w *world) resolveRefusal() bool {
 		if !h.connectedAt.IsZero() {
 			h.connectedAt = time.Now()
 		}
-		w.recordStep("give %s a valid token", h.name)
+		w.recordStep("give %s a valid token", h.Name)
 		return true
 	}
-	must(w.getAdmin().RevokeJoinToken(w.t.Context(), h.tokenName, true))
+	must(w.Admin().RevokeJoinToken(w.t.Context(), h.tokenName, true))
 	w.revokedTokens[h.tokenName] = true
 	for _, other := range w.hosts {
 		other.isKnown = other.isKnown && (other.tokenName != h.tokenName)
@@ -50,25 +46,19 @@ func (w *world) resolveRefusal() bool {
 }
 
 func (w *world) createToken(name, region string, lifetime time.Duration) {
-	limits := api.JoinTokenLimits{Name: name, Region: region, MaxJoinCount: 1000, ExpiresAt: time.Now().Add(lifetime)}
-	_, err := w.getAdmin().CreateJoinToken(w.t.Context(), limits, filepath.Join(w.directory, name))
-	testkit.RequireNoError(w.t, err)
+	testkit.RequireNoError(w.t, w.CreateJoinToken(name, region, lifetime))
 }
 
 // addJoiningHost returns a host that has the valid token of region, and whose edge has yet to start.
 func (w *world) addJoiningHost(region string) *host {
 	h := w.addHost(region, traffic.EpochAt(time.Now()))
-	h.config.Join = &edge.JoinConfig{
-		TokenFile:           h.config.DataDirectory + ".token",
-		Name:                h.name,
-		HasNoEarlierTraffic: w.random.IntN(4) > 0,
-		ShouldLeave: func() bool {
-			h.mutex.Lock()
-			defer h.mutex.Unlock()
-			return h.shouldLeave
-		},
-	}
 	w.installToken(h, region)
+	h.Config.Join.HasNoEarlierTraffic = w.random.IntN(4) > 0
+	h.Config.Join.ShouldLeave = func() bool {
+		h.mutex.Lock()
+		defer h.mutex.Unlock()
+		return h.shouldLeave
+	}
 	return h
 }
 
@@ -82,19 +72,19 @@ func (w *world) joinHost() bool {
 	case 0:
 		w.setEdgeNetwork(h, true)
 	case 1:
-		h.clockOffset = pick(w.random, -time.Since(time.Unix(3600, 0)), -time.Minute, time.Hour)
+		h.ClockOffset = pick(w.random, -time.Since(time.Unix(3600, 0)), -time.Minute, time.Hour)
 		h.earliestEpoch = min(h.earliestEpoch, traffic.EpochAt(time.Now().Add(-traffic.ClockTolerance)))
 	}
 	h.startEdge()
 	w.recordStep("join %s with the token %s: scale %d, counts egress %t, declared %t, cut off %t, clock offset %s",
-		h.name, h.tokenName, h.scale, h.countsEgress, h.config.Join.HasNoEarlierTraffic, h.isCutOff, h.clockOffset)
+		h.Name, h.tokenName, h.scale, h.CountsEgress, h.Config.Join.HasNoEarlierTraffic, h.IsCutOff(), h.ClockOffset)
 	time.Sleep(10 * time.Millisecond)
-	h.isKnown = !h.isCutOff && w.canRecordHost(h)
+	h.isKnown = !h.IsCutOff() && w.canRecordHost(h)
 	return true
 }
 
 func (w *world) shutDownHost() bool {
-	h := w.pickHost(func(h *host) bool { return h.config.Join != nil })
+	h := w.pickHost(func(h *host) bool { return h.Config.Join != nil })
 	if h != nil {
 		w.shutDown(h)
 	}
@@ -104,12 +94,13 @@ func (w *world) shutDownHost() bool {
 // shutDown does not wait for the leave, which may fail.
 func (w *world) shutDown(h *host) {
 	h.endTraffic(true)
-	w.recordStep("shut %s down, with a running edge: %t", h.name, h.isRunning())
-	if h.isRunning() {
-		h.cancel()
+	w.recordStep("shut %s down, with a running edge: %t", h.Name, h.IsRunning())
+	if h.IsRunning() {
+		h.Interrupt()
 	} else {
 		h.departureEpoch = never
-		h.startProcess(edge.Leave)
+		h.recordStart()
+		h.StartLeave()
 	}
 	h.connectedAt = time.Time{}
 }
@@ -120,7 +111,7 @@ func (w *world) crashHost() bool {
 	if h != nil {
 		h.endTraffic(false)
 		h.stopEdge()
-		w.recordStep("crash %s", h.name)
+		w.recordStep("crash %s", h.Name)
 	}
 	return h != nil
 }
@@ -129,29 +120,29 @@ func (w *world) crashHost() bool {
 func (w *world) removeHostAsOf() bool {
 	w.updateModel()
 	index := slices.IndexFunc(w.hosts, func(h *host) bool {
-		return !h.isRunning() && h.id != 0 && !h.hasLeft && !h.isRemoved && h.lastEpoch < traffic.EpochAt(time.Now())
+		return !h.IsRunning() && h.id != 0 && !h.hasLeft && !h.isRemoved && h.lastEpoch < traffic.EpochAt(time.Now())
 	})
 	if index < 0 || !w.isHealthy {
 		return false
 	}
 	h := w.hosts[index]
-	testkit.RequireNoError(w.t, w.getAdmin().CorrectDates(w.t.Context(), []string{h.name}, url.Values{"as_of": {h.lastEpoch.End().UTC().Format(time.RFC3339)}}))
+	testkit.RequireNoError(w.t, w.Admin().CorrectDates(w.t.Context(), []string{h.Name}, url.Values{"as_of": {h.lastEpoch.End().UTC().Format(time.RFC3339)}}))
 	h.isRemoved, h.isEndCorrected = true, true
 	h.latestEpoch = max(h.lastEpoch, h.firstEpoch-1)
-	w.recordStep("remove %s as of the end of epoch %d", h.name, h.lastEpoch)
+	w.recordStep("remove %s as of the end of epoch %d", h.Name, h.lastEpoch)
 	return true
 }
 
 // correctStart states that a host's traffic began earlier or later than it joined.
 func (w *world) correctStart() bool {
 	w.updateModel()
-	h := w.pickHost(func(h *host) bool { return isEnrolled(h) && h.config.Join != nil && h.earliestEpoch == h.firstEpoch })
+	h := w.pickHost(func(h *host) bool { return isEnrolled(h) && h.Config.Join != nil && h.earliestEpoch == h.firstEpoch })
 	if h == nil || !w.isHealthy {
 		return false
 	}
 	firstEpoch := min(h.firstEpoch+pick[traffic.Epoch](w.random, -7, -1, 1, 2), traffic.EpochAt(time.Now()))
-	err := w.getAdmin().CorrectDates(w.t.Context(), []string{h.name}, url.Values{"since": {firstEpoch.Start().UTC().Format(time.RFC3339)}})
-	w.recordStep("update %s since epoch %d: %v", h.name, firstEpoch, err)
+	err := w.Admin().CorrectDates(w.t.Context(), []string{h.Name}, url.Values{"since": {firstEpoch.Start().UTC().Format(time.RFC3339)}})
+	w.recordStep("update %s since epoch %d: %v", h.Name, firstEpoch, err)
 	if firstEpoch > h.firstEpoch && errors.Is(err, errortype.ErrConflict) {
 		return true // The cluster has a summary of an earlier epoch.
 	}
@@ -172,7 +163,7 @@ func (w *world) drainShard() bool {
 		switch {
 		case h == nil:
 			return true
-		case h.config.Join != nil:
+		case h.Config.Join != nil:
 			w.shutDown(h)
 		default:
 			w.remove(h)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/stats/coverage"
+	"github.com/rivermark/sketchmon/internal/testcluster"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
@@ -98,7 +99,7 @@ func (m *model) listEdgeEpochs(s selection, first, last traffic.Epoch, isStale b
 	for _, h := range m.hosts {
 		wasInRegion := isStale && slices.ContainsFunc(h.assignments, func(a assignment) bool { return a.region == s.region })
 		for epoch := max(first, h.earliestEpoch); epoch <= last && (epoch <= h.latestEpoch || isStale); epoch++ {
-			if (s.edge == "" || s.edge == h.name) && (s.region == "" || s.region == h.findAssignment(epoch).region || wasInRegion) {
+			if (s.edge == "" || s.edge == h.Name) && (s.region == "" || s.region == h.findAssignment(epoch).region || wasInRegion) {
 				edgeEpochs = append(edgeEpochs, m.describeEdgeEpoch(s, h, epoch, isStale))
 			}
 		}
@@ -112,7 +113,7 @@ func (m *model) describeEdgeEpoch(s selection, h *host, epoch traffic.Epoch, isS
 	if s.edge != "" && h.mayBeRefused {
 		e.isRequired = false // A refused host is listed under another name.
 	}
-	if s.direction == traffic.Egress && !h.countsEgress {
+	if s.direction == traffic.Egress && !h.CountsEgress {
 		if e.isCountable = h.findAssignment(epoch).isIngressOnly || isStale; !e.isCountable {
 			e.flows = h.listFlows(epoch, s.direction)
 		}
@@ -167,7 +168,7 @@ func (m *model) mayBeUnconfirmed(s selection, first, last traffic.Epoch) bool {
 		for epoch := max(first, span.first); epoch <= min(last, span.last); epoch++ {
 			// No lost host can have had the name of an enrolled one.
 			isNameTaken := slices.ContainsFunc(m.hosts, func(h *host) bool {
-				return h.name == s.edge && h.id != 0 && !h.wasRefused && h.firstEpoch <= epoch && epoch <= h.lastEpoch
+				return h.Name == s.edge && h.id != 0 && !h.wasRefused && h.firstEpoch <= epoch && epoch <= h.lastEpoch
 			})
 			if !isNameTaken && (s.region == "" && len(span.regions) > 0 || slices.Contains(span.regions, s.region)) {
 				return true
@@ -178,8 +179,8 @@ func (m *model) mayBeUnconfirmed(s selection, first, last traffic.Epoch) bool {
 	return !m.isHealthy || mayLackHosts || slices.ContainsFunc(m.hosts, func(h *host) bool {
 		mayBeJoining := m.now.Sub(h.startedAt) < recoveryTime || m.now.Sub(h.connectedAt) < recoveryTime ||
 			h.lastEpoch != never && m.now.Sub(h.lastEpoch.End()) < leaveTime
-		isInScope := (s.region == "" || s.region == h.assignments[0].region) && (s.edge == "" || s.edge == h.name)
-		return h.config.Join != nil && mayBeJoining && isInScope && h.earliestEpoch <= last
+		isInScope := (s.region == "" || s.region == h.assignments[0].region) && (s.edge == "" || s.edge == h.Name)
+		return h.Config.Join != nil && mayBeJoining && isInScope && h.earliestEpoch <= last
 	})
 }
 
@@ -198,9 +199,9 @@ func (m *model) isDropped(name string, epoch traffic.Epoch) bool {
 
 // listKeys returns every key that can have traffic, some of them repeatedly.
 func (m *model) listKeys(dimension traffic.Dimension) (keys []string) {
-	for index := range flowCount {
+	for index, f := range testcluster.StandardFlows {
 		for _, customers := range m.customerMaps {
-			keys = append(keys, flow{index: index}.formatKey(dimension, customers))
+			keys = append(keys, flow{f, index}.formatKey(dimension, customers))
 		}
 	}
 	return keys
@@ -213,9 +214,9 @@ func (m *model) countKey(s selection, e edgeEpoch, key string) (count float64) {
 		switch {
 		case !f.hasKey(s.dimension, key, customers):
 		case s.measure == traffic.Bytes:
-			count += float64(f.bytes)
+			count += float64(f.Bytes)
 		default:
-			count += float64(f.packets)
+			count += float64(f.Packets)
 		}
 	}
 	return count

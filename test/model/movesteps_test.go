@@ -53,7 +53,7 @@ func (m *model) mayBeLost(h *host, epoch traffic.Epoch) bool {
 
 // readMoves records the outcome of the last move, which the first shard must have decided by now.
 func (w *world) readMoves() {
-	for _, region := range must(w.getAdmin().ListRegions(w.t.Context())) {
+	for _, region := range must(w.Admin().ListRegions(w.t.Context())) {
 		if region.MovingTo != nil {
 			w.recordStep("WRONG move: region %s is still fenced", region.Name)
 			w.t.Fail()
@@ -82,7 +82,7 @@ func (w *world) moveRegions() bool {
 
 func (w *world) moveRegionsTo(names []string, shard int) {
 	w.updateModel()
-	moved, err := w.getAdmin().MoveRegions(w.t.Context(), names, shard)
+	moved, err := w.Admin().MoveRegions(w.t.Context(), names, shard)
 	w.recordStep("move %v to shard %d: %v", names, shard, err)
 	if w.isHealthy {
 		testkit.RequireNoError(w.t, err)
@@ -104,7 +104,7 @@ func (w *world) interruptMove() bool {
 	w.togglePartition()
 	ctx, cancel := context.WithTimeout(w.t.Context(), 300*time.Millisecond)
 	defer cancel()
-	_, err := w.getAdmin().MoveRegions(ctx, []string{region}, shard)
+	_, err := w.Admin().MoveRegions(ctx, []string{region}, shard)
 	w.recordStep("start to move %s to shard %d: %v", region, shard, err)
 	w.stopNodes(0, true)
 	w.togglePartition()
@@ -132,11 +132,11 @@ func (w *world) restoreAcrossMove() bool {
 	w.startShards()
 	// These edges have only the addresses of their credentials, which are the old shard's.
 	for _, h := range w.hosts {
-		if h.isRunning() && h.lastEpoch == never && h.id != 0 && w.random.IntN(2) == 0 {
+		if h.IsRunning() && h.lastEpoch == never && h.id != 0 && w.random.IntN(2) == 0 {
 			h.stopEdge()
-			testkit.RequireNoError(w.t, os.RemoveAll(filepath.Join(h.config.DataDirectory, "configuration")))
+			testkit.RequireNoError(w.t, os.RemoveAll(filepath.Join(h.Config.DataDirectory, "configuration")))
 			h.startEdge()
-			w.recordStep("restart the edge of %s without its configuration", h.name)
+			w.recordStep("restart the edge of %s without its configuration", h.Name)
 		}
 	}
 	time.Sleep(pick(w.random, 5*time.Second, 45*time.Second))

@@ -2,11 +2,13 @@ package model
 
 import (
 	"flag"
+	"fmt"
 	"os/exec"
 	"path/filepath"
 	"regexp"
 	"testing"
 
+	"github.com/rivermark/sketchmon/internal/testcluster"
 	"github.com/rivermark/sketchmon/internal/testkit"
 )
 
@@ -137,7 +139,8 @@ func runMutations(t *testing.T, testName string, replacementsByName map[string][
 				t.Fatalf("build the mutant: %v\n%s", err, output)
 			}
 			for seed := *firstSeed; seed < *firstSeed+*mutationSeedCount; seed++ {
-				output, _ := runSeedProcess(t, binary, testName, seed) // The output shows a failure.
+				process := testcluster.NewProcess(t, binary, testName, fmt.Sprint("-seed=", seed), fmt.Sprint("-steps=", *stepCount))
+				output, _ := process.CombinedOutput() // The output shows a failure.
 				if failure := regexp.MustCompile(`WRONG .*`).Find(output); failure != nil {
 					t.Logf("seed %d: %s", seed, failure)
 					return

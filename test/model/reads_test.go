@@ -171,7 +171,7 @@ func (m *model) checkQuery(r *read, answer *query.Answer) error {
 func (m *model) nameCoveredEdges(coverage *query.Coverage) {
 	for _, h := range m.hosts {
 		if hasID(coverage.CoveredIDs, h.id) {
-			coverage.Covered = append(coverage.Covered, h.name)
+			coverage.Covered = append(coverage.Covered, h.Name)
 		}
 	}
 }
@@ -304,7 +304,7 @@ func (m *model) checkPercentiles(r *read, answer *report.Percentiles) error {
 	// No coordinator can know that a host which is still expected has no traffic, so it weighs as much as its last epoch.
 	var ended []edgeEpoch
 	for _, e := range all {
-		if e.epoch > e.host.lastEpoch && (r.direction == traffic.Ingress || e.host.countsEgress) {
+		if e.epoch > e.host.lastEpoch && (r.direction == traffic.Ingress || e.host.CountsEgress) {
 			e.flows = e.host.listFlows(e.host.lastEpoch, r.direction)
 			ended = append(ended, e)
 		}
@@ -313,10 +313,10 @@ func (m *model) checkPercentiles(r *read, answer *report.Percentiles) error {
 	estimatedTotal := total + m.sumKey(r.selection, ended, "")
 	// No coordinator can know the egress of a host that does not count it. The answer must say so, and takes
 	// that host to be as busy as the mean of some others, which is at most the busiest.
-	uncounted := filter(all, func(e edgeEpoch) bool { return r.direction == traffic.Egress && !e.host.countsEgress && !e.isCountable })
+	uncounted := filter(all, func(e edgeEpoch) bool { return r.direction == traffic.Egress && !e.host.CountsEgress && !e.isCountable })
 	if answer.IsLoadUnknown {
 		maxLoad := 0.0
-		for _, e := range filter(slices.Concat(all, ended), func(e edgeEpoch) bool { return e.host.countsEgress }) {
+		for _, e := range filter(slices.Concat(all, ended), func(e edgeEpoch) bool { return e.host.CountsEgress }) {
 			maxLoad = max(maxLoad, m.sumKey(r.selection, []edgeEpoch{e}, ""))
 		}
 		estimatedTotal += max(maxLoad*float64(len(uncounted))-m.sumKey(r.selection, uncounted, ""), 0)
@@ -325,7 +325,7 @@ func (m *model) checkPercentiles(r *read, answer *report.Percentiles) error {
 	}
 	dueShare := min(float64(len(due))/float64(len(all)), m.sumKey(r.selection, due, "")/max(estimatedTotal, 1))
 	// A host that has joined may have left, before the model is certain of it. Only a shard that lacks a removal still expects that host.
-	crashed := filter(ended, func(e edgeEpoch) bool { return e.host.config.Join == nil && !e.host.isRemoved })
+	crashed := filter(ended, func(e edgeEpoch) bool { return e.host.Config.Join == nil && !e.host.isRemoved })
 	if maxShare := total / max(total+m.sumKey(r.selection, crashed, ""), 1); total > 0 && !answer.IsLoadUnknown && answer.CoveredShare > maxShare+maxShareError {
 		return fmt.Errorf("the covered share is %.4f, and the crashed hosts leave at most %.4f", answer.CoveredShare, maxShare)
 	}

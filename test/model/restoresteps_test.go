@@ -1,18 +1,10 @@
 package model
 
 import (
-	"bytes"
-	"os"
-	"path/filepath"
 	"slices"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-	"google.golang.org/grpc"
-
 	"github.com/rivermark/sketchmon/internal/api"
-	"github.com/rivermark/sketchmon/internal/api/client"
-	"github.com/rivermark/sketchmon/internal/coordinator/replica"
 	"github.com/rivermark/sketchmon/internal/testkit"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
@@ -20,30 +12,21 @@ import (
 // takeBackup backs up shard. The result stops the shard and restores it, but does not start it.
 func (w *world) takeBackup(shard int) (restore func()) {
 	time.Sleep(leaveTime) // The backup then has every backfill and leave that has begun.
-	source := w.shards[shard][0]
-	config := must(source.config.LoadReplicaConfig())
-	config.DialOptions = append(config.DialOptions, grpc.WithContextDialer(w.network.newDialer("client")))
-	var backup bytes.Buffer
-	testkit.RequireNoError(w.t, replica.Backup(w.t.Context(), config, &backup))
+	backup := must(w.Shards[shard][0].TakeBackup())
 	lost := loss{shard: shard, first: traffic.EpochAt(time.Now()) - 1}
 	w.recordStep("back up shard %d", shard)
 	return func() {
 		w.stopNodes(shard, false)
 		lost.last = traffic.EpochAt(time.Now())
 		w.losses = append(w.losses, lost)
-		for _, n := range w.shards[shard] {
-			testkit.RequireNoError(w.t, os.RemoveAll(n.config.DataDirectory))
-			n.fileSystem = vfs.NewCrashableMem()
-		}
-		testkit.RequireNoError(w.t, replica.Restore(source.config.DataDirectory, source.config.Name, &backup, time.Now()))
-		source.loadDataDirectory()
+		testkit.RequireNoError(w.t, w.RestoreShard(backup))
 		w.recordStep("restore shard %d", shard)
 	}
 }
 
 func (w *world) confirmRoster() {
-	first := must(w.getAdmin().Status(w.t.Context())).UnconfirmedEpoch
-	must(w.getAdmin().ConfirmRoster(w.t.Context(), true))
+	first := must(w.Admin().Status(w.t.Context())).UnconfirmedEpoch
+	must(w.Admin().ConfirmRoster(w.t.Context(), true))
 	if first != nil {
 		span := unconfirmedSpan{first: *first, last: traffic.EpochAt(time.Now())}
 		// The second shard has handed over the hosts of its regions, unless it has lost those epochs too.
@@ -67,7 +50,7 @@ func (w *world) restoreAcrossLateJoin() bool {
 	h := w.addJoiningHost(region)
 	w.setEdgeNetwork(h, true)
 	h.startEdge()
-	w.recordStep("start %s, which is cut off", h.name)
+	w.recordStep("start %s, which is cut off", h.Name)
 	restore := w.takeBackup(0)
 	w.togglePartition()
 	w.setEdgeNetwork(h, false)
@@ -80,11 +63,8 @@ func (w *world) restoreAcrossLateJoin() bool {
 	w.checkState()
 
 	// A repeated enrollment is expected from the end of the backup's summaries, which is earlier if the shard's edges were silent.
-	h.earliestEpoch = min(h.earliestEpoch, *must(w.getAdmin().Status(w.t.Context())).UnconfirmedEpoch)
-	directory := w.t.TempDir()
-	joined := must(os.ReadFile(filepath.Join(h.config.DataDirectory, "credential.yaml")))
-	testkit.RequireNoError(w.t, os.WriteFile(client.CredentialPath(directory, h.name), joined, 0o600))
-	must(w.getAdmin().Enroll(w.t.Context(), []api.NewEdge{{Name: h.name, Region: region}}, directory))
+	h.earliestEpoch = min(h.earliestEpoch, *must(w.Admin().Status(w.t.Context())).UnconfirmedEpoch)
+	testkit.RequireNoError(w.t, h.Enroll(api.NewEdge{Region: region}))
 	w.confirmRoster()
 	return true
 }

@@ -3,14 +3,11 @@ package model
 import (
 	"fmt"
 	"net/url"
-	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/api"
-	"github.com/rivermark/sketchmon/internal/setup/credential"
-	"github.com/rivermark/sketchmon/internal/testkit"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
@@ -44,7 +41,7 @@ func TestRosterMatchesModel(t *testing.T) {
 // startJoiningHost starts the edge of h, and waits until it has reported some epochs if it can join.
 func (w *world) startJoiningHost(h *host) {
 	h.startEdge()
-	w.recordStep("join %s with the token %s", h.name, h.tokenName)
+	w.recordStep("join %s with the token %s", h.Name, h.tokenName)
 	time.Sleep(recoveryTime + traffic.EpochDuration)
 	w.checkState()
 }
@@ -55,7 +52,7 @@ func (w *world) joinUnderTakenName() {
 	replaced := w.addJoiningHost(region)
 	w.startJoiningHost(replaced)
 	h := w.addJoiningHost(region)
-	h.name, h.config.Join.Name, h.wasRefused = replaced.name, replaced.name, true
+	h.Name, h.Config.Join.Name, h.wasRefused = replaced.Name, replaced.Name, true
 	w.startJoiningHost(h)
 	w.shutDown(replaced)
 	h.connectedAt = replaced.lastEpoch.End()
@@ -70,7 +67,7 @@ func (w *world) reenrollDuringPartition() {
 	w.togglePartition()
 	w.remove(replaced)
 	h := w.addHost(region, traffic.EpochAt(time.Now())+1)
-	h.name, h.earliestEpoch = replaced.name, replaced.lastEpoch+1
+	h.Name, h.earliestEpoch = replaced.Name, replaced.lastEpoch+1
 	w.enrollNewHost(h)
 	time.Sleep(pick[time.Duration](w.random, 3, 5, 15) * traffic.EpochDuration)
 	w.checkState()
@@ -105,12 +102,12 @@ func (w *world) joinNewRegionWithoutFirstShard() {
 	h := w.addJoiningHost(region)
 	w.startJoiningHost(h)
 	w.shutDown(h)
-	<-h.done
+	h.WaitForExit()
 	w.startShards()
 }
 
 func (w *world) countEdges(shard int) (edgeCount int) {
-	for _, region := range must(w.getAdmin().ListRegions(w.t.Context())) {
+	for _, region := range must(w.Admin().ListRegions(w.t.Context())) {
 		if region.Shard == shard {
 			edgeCount += region.EdgeCount
 		}
@@ -126,16 +123,14 @@ func (w *world) restartRemovedHost() {
 	w.remove(crashed)
 	time.Sleep(recoveryTime)
 	h := w.addJoiningHost(region)
-	h.name, h.config.Join.Name, h.config.DataDirectory = crashed.name, crashed.name, crashed.config.DataDirectory
+	h.Name, h.Config.Join.Name, h.Config.DataDirectory = crashed.Name, crashed.Name, crashed.Config.DataDirectory
 	h.id = crashed.id // The input would read the credential while the edge replaces it.
 	h.startEdge()
-	w.recordStep("start the removed %s again", h.name)
+	w.recordStep("start the removed %s again", h.Name)
 	time.Sleep(time.Second)
-	joined, err := credential.Load(filepath.Join(h.config.DataDirectory, "credential.yaml"))
-	testkit.RequireNoError(w.t, err)
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.id = joined.EdgeID
+	h.id = h.ReadID()
 }
 
 // leaveWithStoppedEdge stops the edge of a busy host, which then is missing for some epochs and shuts down.
@@ -147,7 +142,7 @@ func (w *world) leaveWithStoppedEdge() {
 	time.Sleep(time.Until((traffic.EpochAt(time.Now()) + 6).Start().Add(7 * time.Second)))
 	w.updateModel()
 	h.stopEdge()
-	w.recordStep("stop the edge of %s", h.name)
+	w.recordStep("stop the edge of %s", h.Name)
 	for range 3 {
 		time.Sleep(traffic.EpochDuration)
 		w.checkState()

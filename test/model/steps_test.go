@@ -1,7 +1,6 @@
 package model
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
@@ -57,7 +56,6 @@ func (w *world) runSteps() {
 }
 
 func (w *world) setUp() {
-	time.Sleep(5 * time.Second)
 	w.setCustomers()
 	for _, region := range regions {
 		w.enrollInRegion(region)
@@ -76,7 +74,7 @@ func (w *world) healAll() {
 	}
 	for _, h := range w.hosts {
 		w.setEdgeNetwork(h, false)
-		if h.lastEpoch == never && !h.isRunning() {
+		if h.lastEpoch == never && !h.IsRunning() {
 			h.startEdge()
 		}
 	}
@@ -111,7 +109,7 @@ func (w *world) waitLong() bool {
 func (w *world) togglePartition() bool {
 	w.isPartitioned = !w.isPartitioned
 	w.healedAt = time.Now()
-	w.setPartitioned(w.isPartitioned)
+	w.SetShardIsolated(1, w.isPartitioned)
 	w.recordStep("partition the shards: %t", w.isPartitioned)
 	return true
 }
@@ -136,7 +134,7 @@ func (w *world) declareEgressDuringPartition() {
 		return
 	}
 	h := w.addHost(regions[index], traffic.EpochAt(time.Now())+1)
-	h.countsEgress, h.assignments[0].isIngressOnly = false, true
+	h.CountsEgress, h.assignments[0].isIngressOnly = false, true
 	w.enrollNewHost(h)
 	time.Sleep(traffic.EpochDuration)
 	w.togglePartition()
@@ -161,21 +159,17 @@ func (w *world) stopNodes(shard int, isPowerLoss bool) {
 	w.updateModel()
 	w.recordStep("stop shard %d, by a power loss: %t", shard, isPowerLoss)
 	w.startedAt[shard] = time.Time{}
-	for _, n := range w.shards[shard] {
-		if isPowerLoss {
-			w.cutPower(n)
-		} else {
-			n.stop()
-		}
+	if isPowerLoss {
+		w.CutShardPower(shard)
+	} else {
+		w.StopShard(shard)
 	}
 }
 
 func (w *world) startShards() (hasStarted bool) {
-	for shard, nodes := range w.shards {
+	for shard := range w.Shards {
 		if !w.isUp(shard, 0) {
-			for _, n := range nodes {
-				w.startNode(n)
-			}
+			w.StartShard(shard)
 			time.Sleep(pick(w.random, time.Millisecond, 2*time.Second))
 			w.recordStep("start shard %d", shard)
 			w.startedAt[shard] = time.Now()
@@ -187,7 +181,7 @@ func (w *world) startShards() (hasStarted bool) {
 }
 
 func (w *world) toggleEdgeProcess() bool {
-	h := w.pickHost(func(h *host) bool { return !h.isRunning() })
+	h := w.pickHost(func(h *host) bool { return !h.IsRunning() })
 	if h != nil {
 		h.startEdge()
 	} else if h = w.pickHost(func(*host) bool { return true }); h != nil {
@@ -195,31 +189,30 @@ func (w *world) toggleEdgeProcess() bool {
 	} else {
 		return false
 	}
-	w.recordStep("run the edge of %s: %t", h.name, h.isRunning())
+	w.recordStep("run the edge of %s: %t", h.Name, h.IsRunning())
 	return true
 }
 
 func (w *world) toggleEdgeNetwork() bool {
-	h := w.pickHost(func(h *host) bool { return h.isCutOff })
+	h := w.pickHost(func(h *host) bool { return h.IsCutOff() })
 	if h == nil {
 		h = w.pickHost(func(*host) bool { return true })
 	}
 	if h == nil {
 		return false
 	}
-	w.setEdgeNetwork(h, !h.isCutOff)
-	w.recordStep("cut %s off: %t", h.name, h.isCutOff)
+	w.setEdgeNetwork(h, !h.IsCutOff())
+	w.recordStep("cut %s off: %t", h.Name, h.IsCutOff())
 	return true
 }
 
 func (w *world) setEdgeNetwork(h *host, isCutOff bool) {
-	if h.isCutOff == isCutOff {
+	if h.IsCutOff() == isCutOff {
 		return
 	}
-	h.isCutOff = isCutOff
 	h.connectedAt = time.Time{}
-	if !isCutOff && h.isRunning() && h.lastEpoch == never {
+	if !isCutOff && h.IsRunning() && h.lastEpoch == never {
 		h.connectedAt = time.Now()
 	}
-	w.setCutOff(fmt.Sprint(h.index), isCutOff)
+	h.SetCutOff(isCutOff)
 }

@@ -7,50 +7,37 @@ import (
 	"net/netip"
 	"strconv"
 
+	"github.com/rivermark/sketchmon/internal/testcluster"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
-const flowCount = 4
+const flowCount = len(testcluster.StandardFlows)
 
-var (
-	sources       = [flowCount]string{"10.0.0.0/24", "10.1.0.0/24", "10.1.1.0/24", "172.16.0.0/24"}
-	servicePorts  = [flowCount]uint16{443, 443, 53, 80}
-	clientPorts   = [flowCount]uint16{123, 1900, 1900, 11211}
-	customerNames = []string{"acme", "bolt", "cask", "dune", "echo"}
-)
+var customerNames = []string{"acme", "bolt", "cask", "dune", "echo"}
 
-// flow is one of a host's flows in one epoch and direction. index selects its fields.
+// flow is one of a host's flows in one epoch and direction. It has the headers of testcluster.StandardFlows[index].
 type flow struct {
-	index          int
-	packets, bytes uint64
+	testcluster.Flow
+	index int
 }
 
 func newRandom(seed uint64) *rand.Rand { return rand.New(rand.NewPCG(seed, 0)) }
 
-// generateFlows returns traffic that differs in every epoch, by at most a tenth.
-func generateFlows(hostIndex int, scale uint64, epoch traffic.Epoch, direction traffic.Direction) (flows []flow) {
-	random := rand.NewPCG(uint64(epoch), uint64(2*hostIndex)+uint64(direction))
-	for index := range flowCount {
-		base := scale * uint64(100*(index+1)+10*hostIndex)
-		packets := base + random.Uint64()%(base/10)
-		flows = append(flows, flow{index, packets, packets * uint64(100+index)})
-	}
-	return flows
+func getSourcePrefix(f testcluster.Flow) netip.Prefix {
+	return netip.PrefixFrom(f.Source, traffic.IPv4PrefixBits)
 }
-
-func (f flow) getDestination() netip.Addr { return netip.AddrFrom4([4]byte{192, 0, 2, byte(f.index)}) }
 
 // formatKey returns the flow's key in a single-field dimension.
 func (f flow) formatKey(dimension traffic.Dimension, customers *customerMap) string {
 	switch dimension {
 	case traffic.SrcPrefix:
-		return sources[f.index]
+		return getSourcePrefix(f.Flow).String()
 	case traffic.Customer:
 		return cmp.Or(customers.names[f.index], "none")
 	case traffic.DstPort:
-		return strconv.Itoa(int(servicePorts[f.index]))
+		return strconv.Itoa(int(f.DstPort))
 	default:
-		return strconv.Itoa(int(clientPorts[f.index]))
+		return strconv.Itoa(int(f.SrcPort))
 	}
 }
 
@@ -58,7 +45,7 @@ func (f flow) formatKey(dimension traffic.Dimension, customers *customerMap) str
 func (f flow) hasKey(dimension traffic.Dimension, key string, customers *customerMap) bool {
 	if key != "" && dimension == traffic.SrcPrefix {
 		prefix, err := netip.ParsePrefix(key)
-		return err == nil && prefix.Overlaps(netip.MustParsePrefix(sources[f.index]))
+		return err == nil && prefix.Overlaps(getSourcePrefix(f.Flow))
 	}
 	return key == "" || key == f.formatKey(dimension, customers)
 }
@@ -78,7 +65,7 @@ func (m *customerMap) encodeCSV() []byte {
 	rowCount := 0
 	for index, name := range m.names {
 		if name != "" {
-			text = fmt.Appendf(text, "%s/32,%s\n", flow{index: index}.getDestination(), name)
+			text = fmt.Appendf(text, "%s/32,%s\n", testcluster.StandardFlows[index].Destination, name)
 			rowCount++
 		}
 	}

@@ -11,10 +11,14 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/rivermark/sketchmon/internal/testcluster"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
 const (
+	shardCount = 2
+	// retention is short, so that summaries expire and arrive after it within a run.
+	retention = 2 * time.Minute
 	// recoveryTime is how long after a fault the cluster and its edges may take to catch up.
 	recoveryTime = 25 * time.Second
 	// leaveTime is how long after its last epoch a leave may take to apply.
@@ -28,11 +32,11 @@ var regions = []string{"ams", "fra", "sin", "syd"}
 
 // world is one run: the cluster, the model of it, and the faults in force.
 type world struct {
-	*cluster
+	*testcluster.Cluster
+	t *testing.T
 	model
 	// random draws the steps, and readRandom the reads, so that a change of either leaves the other.
 	random, readRandom *rand.Rand
-	directory          string
 	history            []string
 	// checkState compares the cluster with the model, after every step.
 	checkState func()
@@ -55,15 +59,13 @@ func newWorld(t *testing.T, seed uint64) *world {
 	random := newRandom(seed)
 	// A run starts in the first ten minutes of an hour, or crosses the next one.
 	time.Sleep(time.Until(time.Date(2027, 1, 1, 0, pick(random, 0, 50)+random.IntN(10), random.IntN(60), 0, time.UTC)))
-	w := &world{cluster: startCluster(t), random: random, readRandom: newRandom(^seed), directory: t.TempDir(), answerCounts: map[string]int{}, failures: map[string]bool{}}
+	w := &world{t: t, random: random, readRandom: newRandom(^seed), answerCounts: map[string]int{}, failures: map[string]bool{}}
+	w.startedAt = [shardCount]time.Time{time.Now(), time.Now()}
+	w.Cluster = testcluster.Start(t, testcluster.Options{ShardCount: shardCount, MemberCount: *memberCount, Retention: retention})
 	w.revokedTokens = map[string]bool{}
 	w.customerMaps = []*customerMap{{}}
 	w.moves = map[string][]ownership{}
-	w.startedAt = [shardCount]time.Time{time.Now(), time.Now()}
 	t.Cleanup(func() {
-		for _, h := range w.hosts {
-			h.stopEdge()
-		}
 		if t.Failed() || testing.Verbose() {
 			t.Logf("seed %d answered %v after these steps:\n%s", seed, w.answerCounts, strings.Join(w.history, "\n"))
 		}
@@ -107,12 +109,12 @@ func (w *world) updateModel() {
 		isConnected := !h.connectedAt.IsZero() && time.Since(h.connectedAt) >= recoveryTime
 		h.mayBeRefused = h.wasRefused && h.id == 0
 		h.isKnown = h.isKnown || h.id != 0 || isConnected && w.canRecordHost(h)
-		if w.isHealthy && isConnected && h.id != 0 && h.clockOffset == 0 && h.lastEpoch == never {
+		if w.isHealthy && isConnected && h.id != 0 && h.ClockOffset == 0 && h.lastEpoch == never {
 			h.deliveredEpoch = traffic.EpochAt(w.now.Add(-recoveryTime)) - 1
 		}
 		if w.isHealthy && h.hasLeft && time.Since(h.lastEpoch.End()) > leaveTime {
 			h.latestEpoch = min(h.latestEpoch, h.departureEpoch)
-			if h.clockOffset == 0 && !h.isRemoved {
+			if h.ClockOffset == 0 && !h.isRemoved {
 				h.deliveredEpoch = h.lastEpoch
 			}
 		}
@@ -125,7 +127,7 @@ func (w *world) updateModel() {
 
 // listReads returns a read of each kind, for the fleet, each region and two edges, in each direction.
 func (w *world) listReads() (reads []*read) {
-	scopes := []selection{{}, {edge: pick(w.readRandom, w.hosts...).name}, {edge: w.hosts[len(w.hosts)-1].name}}
+	scopes := []selection{{}, {edge: pick(w.readRandom, w.hosts...).Name}, {edge: w.hosts[len(w.hosts)-1].Name}}
 	for _, region := range regions {
 		scopes = append(scopes, selection{region: region})
 	}
@@ -148,18 +150,18 @@ func (w *world) checkListedReads(listReads func() []*read) {
 	w.updateModel()
 	type exchange struct {
 		*read
-		node  *node
+		node  *testcluster.Node
 		reply any
 		err   error
 	}
 	var exchanges []*exchange
 	var group sync.WaitGroup
-	for _, nodes := range w.shards {
+	for _, nodes := range w.Shards {
 		n := pick(w.readRandom, nodes...)
 		for _, r := range listReads() {
-			if e := (&exchange{read: r, node: n}); n.stop != nil {
+			if e := (&exchange{read: r, node: n}); n.IsRunning() {
 				exchanges = append(exchanges, e)
-				group.Go(func() { e.reply, e.err = r.kind.send(w.t.Context(), n.client, r.encodeParameters()) })
+				group.Go(func() { e.reply, e.err = r.kind.send(w.t.Context(), n.Client, r.encodeParameters()) })
 			}
 		}
 	}
@@ -169,13 +171,13 @@ func (w *world) checkListedReads(listReads func() []*read) {
 	for _, e := range exchanges {
 		err := e.err
 		if err != nil {
-			err = w.checkRefusalOfShard(e.node.config.Shard, e.read, err)
+			err = w.checkRefusalOfShard(e.node.Config.Shard, e.read, err)
 		} else {
 			w.answerCounts[e.kind.name]++
 			err = e.kind.check(&w.model, e.read, e.reply)
 		}
 		if err != nil {
-			w.reportFailure(e.kind.name, err, "on %s, for epochs %d to %d: %s\n\t%.2000s", e.node.config.Name, e.first, e.last, e.encodeParameters().Encode(), encodeJSON(e.reply))
+			w.reportFailure(e.kind.name, err, "on %s, for epochs %d to %d: %s\n\t%.2000s", e.node.Config.Name, e.first, e.last, e.encodeParameters().Encode(), encodeJSON(e.reply))
 		}
 	}
 }
