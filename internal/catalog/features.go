@@ -13,6 +13,9 @@ const (
 	ThirdFeatureVersion = 3
 	// FourthFeatureVersion is that of this release.
 	FourthFeatureVersion = 4
+	// OldestServedFeatureVersion is the lowest at which a shard or a catalog takes any command but the one that raises it.
+	// Only code that applies a stored command or change checks for a lower one.
+	OldestServedFeatureVersion = ThirdFeatureVersion
 	// FeatureVersion is the highest that this release supports. A check for one feature names that feature's version instead.
 	FeatureVersion = FourthFeatureVersion
 )

@@ -218,7 +218,8 @@ func TestTokenPlacesItsRegion(t *testing.T) {
 
 // record-7
 func TestTokenOfEarlierReleaseMayListTheFirstShard(t *testing.T) {
-	c := newHostCatalog(t, SecondFeatureVersion)
+	c := hostCatalog{newShardedCatalog(t), t}
+	c.apply(Change{JoinTokens: []JoinToken{{Name: "scaling", Region: "fra"}}})
 	enroll(t, c.Catalog, 110, newEdge("a", "fra", 1))
 	if !c.MayHaveUnknownHosts(FirstShard, "fra", 110) {
 		t.Error("the first shard cannot have a host of fra, expected that it can")

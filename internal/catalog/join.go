@@ -31,11 +31,11 @@ type Join struct {
 	// EndEpoch, unless 0, is the first epoch after the host's traffic: it has shut down before it could join.
 	EndEpoch traffic.Epoch `json:"end_epoch,omitempty"`
 	// HostID is not secret, and identifies the host during one boot. A host that cannot store a credential
-	// has it as its TokenHash too, and is refused. It needs feature version 3.
+	// has it as its TokenHash too, and is refused.
 	HostID []byte `json:"host_id,omitempty"`
-	// Loads becomes Edge.StatedLoads. It needs feature version 3.
+	// Loads becomes Edge.StatedLoads.
 	Loads []traffic.EpochLoad `json:"loads,omitempty"`
-	// LostEdgeID is the ID of an earlier join that a recovery has lost. The edge retains it if it is unused. It needs feature version 3.
+	// LostEdgeID is the ID of an earlier join that a recovery has lost. The edge retains it if it is unused.
 	LostEdgeID traffic.EdgeID `json:"lost_edge_id,omitempty"`
 }
 
@@ -86,6 +86,7 @@ func (c *Catalog) LacksJoin(request Join) bool {
 func (c *Catalog) prepareRepetition(request Join, edge *Edge) Change {
 	change := Change{Departures: request.listDepartures(edge)}
 	first, _ := c.FindEnrollment(edge.ID)
+	// The store resolves pending joins with LacksJoin, so a log of an earlier feature version must replay without the arrival.
 	if request.FirstEpoch < first && (!edge.IsRemoved() || request.EndEpoch != 0) && c.FeatureVersion() >= ThirdFeatureVersion {
 		change.Arrivals = []Arrival{{Edge: edge.ID, FirstEpoch: request.FirstEpoch}}
 	}

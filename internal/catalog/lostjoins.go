@@ -20,7 +20,7 @@ type LostJoins struct {
 // PrepareLostJoins returns the LostJoins of a confirmation in currentEpoch, or nil. isIntactSince reports whether
 // a shard is known to have lost nothing from an epoch onward. Such a shard has handed over all hosts of its regions.
 func (c *Catalog) PrepareLostJoins(currentEpoch traffic.Epoch, isIntactSince func(shard int, epoch traffic.Epoch) bool) *LostJoins {
-	if c.unconfirmedEpoch == nil || c.FeatureVersion() < ThirdFeatureVersion {
+	if c.unconfirmedEpoch == nil {
 		return nil
 	}
 	lost := LostJoins{RecoveryVersion: c.recoveryVersion, FirstEpoch: *c.unconfirmedEpoch, EndEpoch: currentEpoch + 1}

@@ -165,25 +165,3 @@ func TestSecondRestoreSkipsTheIDsOfTheFirst(t *testing.T) {
 		t.Errorf("the restores continue with the IDs %d and %d", first, second)
 	}
 }
-
-// testrecovery-3: a catalog of feature version 2 took a repeated update, and did not record that its date is unknown.
-func TestUpdateOfAnUnconfirmedRosterNeedsTheThirdFeatureVersion(t *testing.T) {
-	c := New()
-	applyChange(t, c, Change{Shards: []Shard{{Number: 0}}, FeatureVersion: SecondFeatureVersion})
-	enroll(t, c, 10, newEdge("a", "fra", 0))
-	applyChange(t, c, c.PrepareRecovery(15, 20, 0))
-	for _, update := range []Update{{Name: "a", Region: "ams"}, {Name: "a", Directions: traffic.BothDirections}} {
-		if _, err := c.PrepareUpdate([]Update{update}); !errors.Is(err, ErrConflict) {
-			t.Errorf("the update %+v returned %v, expected a conflict", update, err)
-		}
-	}
-	if _, err := c.PrepareUpdate([]Update{{Name: "a", PeakPacketRate: 5, TokenHash: []byte("rotated")}}); err != nil {
-		t.Errorf("an update without a date returned %v", err)
-	}
-	applyChange(t, c, Change{FeatureVersion: ThirdFeatureVersion})
-	updated, err := c.PrepareUpdate([]Update{{Name: "a", Region: "ams"}})
-	applyChange(t, c, Change{FirstEpoch: 21, UpdatedEdges: updated})
-	if err != nil || !c.HasUndatedUpdate("ams", traffic.Ingress, 15, 15) {
-		t.Errorf("the update returned %v, expected an undated update of ams", err)
-	}
-}

@@ -150,11 +150,6 @@ func (c *Catalog) PrepareUpdate(requested []Update) ([]Edge, error) {
 		if edge.Region != existing.Region && (c.moves[edge.Region].Fence != nil || c.moves[existing.Region].Fence != nil) {
 			return nil, fmt.Errorf("%w: region %q or %q is moving to another shard; repeat the call once `sketchmon region list` shows no move", ErrConflict, existing.Region, edge.Region)
 		}
-		// addUndatedUpdate would record nothing, and answers since the backup would be complete under the former assignment.
-		if (edge.Region != existing.Region || edge.Directions != existing.Directions) && c.unconfirmedEpoch != nil && c.FeatureVersion() < ThirdFeatureVersion {
-			return nil, fmt.Errorf("%w: while the roster is unconfirmed, a change of the region or the directions of edge %q needs feature version %d; start every coordinator of every shard with this release, and repeat the call",
-				ErrConflict, edge.Name, ThirdFeatureVersion)
-		}
 		regionShards[edge.Region] = edge.Shard
 		if edge.Edge != existing.Edge || !bytes.Equal(edge.TokenHash, existing.TokenHash) {
 			updated = append(updated, edge)

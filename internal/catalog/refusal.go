@@ -83,7 +83,7 @@ func (c *Catalog) PrepareRefusal(request Join, token JoinToken, cause string) Ch
 	if token.RefusalCount >= maxRefusalCount && refused == nil {
 		request = Join{Name: "further hosts", TokenHash: token.TokenHash, FirstEpoch: request.FirstEpoch}
 		refused = c.findRefusedHost(request.TokenHash)
-		// A removal of this record does not apply to the hosts that start after it.
+		// A removal of this record does not apply to the hosts that start after it. See prepareRepetition for the version.
 		if refused != nil && refused.EndEpoch <= request.FirstEpoch && c.FeatureVersion() >= ThirdFeatureVersion {
 			refused = nil
 		}

@@ -31,7 +31,8 @@ type JoinToken struct {
 	TokenHash []byte `json:"token_hash"`
 	// PeakPacketRate is that of every edge that joins.
 	PeakPacketRate float64 `json:"peak_packet_rate,omitempty"`
-	// Shard is the shard whose addresses the token's file lists. It takes Region if that is new. It needs feature version 3.
+	// Shard is the shard whose addresses the token's file lists. It takes Region if that is new.
+	// A token from before feature version 3 has none.
 	Shard *int `json:"shard,omitempty"`
 	// FirstEpoch is the epoch of the token's creation.
 	FirstEpoch traffic.Epoch `json:"first_epoch"`
@@ -40,7 +41,7 @@ type JoinToken struct {
 	JoinCount    int  `json:"join_count,omitempty"`
 	MaxJoinCount int  `json:"max_join_count"`
 	IsRevoked    bool `json:"is_revoked,omitempty"`
-	// RecordsHosts makes a revoked token still record its hosts as refused. It needs feature version 3.
+	// RecordsHosts makes a revoked token still record its hosts as refused.
 	RecordsHosts bool `json:"records_hosts,omitempty"`
 	// RefusalCount is the number of hosts that were refused with this token and have not joined since.
 	RefusalCount int `json:"refusal_count,omitempty"`
@@ -115,11 +116,9 @@ func (c *Catalog) PrepareJoinToken(requested JoinToken, now time.Time) ([]JoinTo
 		return nil, fmt.Errorf("%w: the cluster has its limit of %d usable join tokens; revoke one", ErrConflict, maxJoinTokenCount)
 	}
 	requested.FirstEpoch = traffic.EpochAt(now)
-	if c.FeatureVersion() >= ThirdFeatureVersion {
-		hosts := []Edge{{Edge: traffic.Edge{Region: requested.Region}}}
-		c.assignShards(hosts, maps.Clone(c.regionShards))
-		requested.Shard = &hosts[0].Shard
-	}
+	hosts := []Edge{{Edge: traffic.Edge{Region: requested.Region}}}
+	c.assignShards(hosts, maps.Clone(c.regionShards))
+	requested.Shard = &hosts[0].Shard
 	return []JoinToken{requested}, nil
 }
 
@@ -189,9 +188,8 @@ func (c *Catalog) MayEnrollHosts(shard int) bool {
 }
 
 // PrepareRevocation returns the change that revokes token. If isLeaked, it erases the token's refused hosts that have no end.
-// Before feature version 3, a revoked token records no further host in either case.
 func (c *Catalog) PrepareRevocation(token JoinToken, isLeaked bool) (change Change) {
-	if revoked := token.revoke(isLeaked || c.FeatureVersion() < ThirdFeatureVersion); !token.IsRevoked || revoked.RecordsHosts != token.RecordsHosts {
+	if revoked := token.revoke(isLeaked); !token.IsRevoked || revoked.RecordsHosts != token.RecordsHosts {
 		change.JoinTokens = []JoinToken{revoked}
 	}
 	for _, edge := range c.ListRefusedHosts() {

@@ -18,6 +18,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/rivermark/sketchmon/internal/catalog"
 	"github.com/rivermark/sketchmon/internal/coordinator"
 	"github.com/rivermark/sketchmon/internal/coordinator/replica"
 	"github.com/rivermark/sketchmon/internal/edge/spool"
@@ -97,6 +98,13 @@ func startReleasedCluster(t *testing.T, fixture string, install func(directory s
 		t.Fatal(err)
 	}
 	c.startNodes(files)
+	testkit.WaitUntil(t, func() error {
+		status, err := c.nodes[0].client.Status(t.Context())
+		if err == nil && status.FeatureVersion != catalog.FeatureVersion {
+			err = fmt.Errorf("the feature version is %d, expected %d", status.FeatureVersion, catalog.FeatureVersion)
+		}
+		return err
+	})
 	return c.nodes[0]
 }
 

@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"github.com/rivermark/sketchmon/internal/traffic"
 	"github.com/rivermark/sketchmon/internal/wait"
@@ -65,16 +63,11 @@ func (e *edge) exchangeExporters(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, exporterSyncTimeout)
 	defer cancel()
 	response, err := e.uplink.SyncExporters(ctx, encoded)
-	switch {
-	case status.Code(err) == codes.Unimplemented: // An earlier release has no copy.
-		err = nil
-	case response == nil || encoded != nil:
+	if response == nil || encoded != nil {
 		return err
-	default:
-		var firstEpoch traffic.Epoch
-		firstEpoch, err = e.Exporters.RestoreExporters(response.GetExporters())
-		e.discardHeldSummaries(firstEpoch)
 	}
+	firstEpoch, err := e.Exporters.RestoreExporters(response.GetExporters())
+	e.discardHeldSummaries(firstEpoch)
 	if e.awaitsExporters.Swap(false) {
 		e.uplink.NotifySealed()
 	}

@@ -52,11 +52,11 @@ func (m *mockCoordinator) SyncExporters(_ context.Context, request *ingestpb.Syn
 	return &ingestpb.SyncExportersResponse{Exporters: exporters.stored}, nil
 }
 
-// testcore-7: a is of an earlier release, and b fails at first.
+// The call to a fails, and that to b succeeds.
 func TestEdgeRestoresExportersBeforeItReplacesThem(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		f.stopEdge()
-		exporters := &mockExporters{stored: []byte("stored"), errors: map[string]codes.Code{"a:1": codes.Unimplemented, "b:1": codes.Unavailable}}
+		exporters := &mockExporters{stored: []byte("stored"), errors: map[string]codes.Code{"a:1": codes.Unavailable}}
 		f.exporters, f.config.Exporters = exporters, mockExporterRoster{f}
 		// Each new stream makes every mock announce itself again, and each announcement causes a call.
 		f.change(func() { f.leader = "" })
@@ -73,12 +73,10 @@ func TestEdgeRestoresExportersBeforeItReplacesThem(t *testing.T) {
 			}
 			exporters.calls = nil
 		}
-		expectState(20.5, "stored", "a:1")
-		f.expectReasons(traffic.ReasonStartedMidEpoch, covered)
+		expectState(4, "stored", "a:1")
 		f.change(func() { f.leader, f.term = "b:1", 2 })
-		expectState(40.5, "stored", "b:1", "b:1")
-		f.change(func() { clear(exporters.errors) })
-		expectState(80.5, "stored and learned", "b:1", "b:1")
+		expectState(20.5, "stored and learned", "b:1", "b:1")
+		f.expectReasons(traffic.ReasonStartedMidEpoch, covered)
 		// A shard that was restored, or that the edge has moved to, gets the copy again.
 		f.change(func() { f.leader, f.term, exporters.stored = "c:1", 3, nil })
 		expectState(100.5, "stored and learned", "c:1")

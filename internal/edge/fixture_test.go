@@ -228,7 +228,7 @@ func (m *mockCoordinator) announce() {
 		})
 		return
 	}
-	m.send(&ingestpb.CoordinatorMessage{Leadership: &ingestpb.Leadership{Term: f.term, IsLeader: f.leader == m.name}, Configuration: f.configuration})
+	m.send(&ingestpb.CoordinatorMessage{Leadership: &ingestpb.Leadership{Term: f.term, ShardTerm: f.term, IsLeader: f.leader == m.name}, Configuration: f.configuration})
 }
 
 func (m *mockCoordinator) Report(stream ingestpb.Ingest_ReportServer) error {

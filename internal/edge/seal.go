@@ -11,10 +11,6 @@ import (
 	"github.com/rivermark/sketchmon/internal/wait"
 )
 
-// excessReasons make a direction with an excess missing, while a coordinator would refuse the
-// summary or report its counts as lower bounds.
-var excessReasons = [...]traffic.Reason{traffic.Ingress: traffic.ReasonConfigurationMismatch, traffic.Egress: traffic.ReasonEgressDrops}
-
 // encodeDirection returns the summary of one direction, within an equal share of the byte limit.
 func (e *edge) encodeDirection(measurement meter.Measurement) []byte {
 	e.controllerMutex.Lock()
@@ -49,13 +45,6 @@ func (e *edge) encodeSummary(epoch traffic.Epoch, measurements []meter.Measureme
 		measurement.Epoch = epoch
 		measurement.Direction = e.inputs[index].direction
 		measurement.Missing = cmp.Or(missing, measurement.Missing)
-		configuration := e.schemas.getConfiguration()
-		if !configuration.GetAcceptsAmbiguity() {
-			measurement.ConvertAmbiguityToLoss()
-		}
-		if measurement.ExcessPackets > 0 && !configuration.GetAcceptsExcess() {
-			measurement.Missing = cmp.Or(measurement.Missing, excessReasons[measurement.Direction])
-		}
 	}
 	encoded = e.encodeDirection(measurements[0])
 	for _, measurement := range measurements[1:] {

@@ -430,7 +430,7 @@ type CatalogVersion struct {
 	MayLackMoves bool `protobuf:"varint,3,opt,name=may_lack_moves,json=mayLackMoves,proto3" json:"may_lack_moves,omitempty"`
 	// With is_recovering, the version of the change that will end the recovery.
 	RecoveryVersion uint64 `protobuf:"varint,4,opt,name=recovery_version,json=recoveryVersion,proto3" json:"recovery_version,omitempty"`
-	// As in Report. Release 2b44958 omits it in a reply. A shard cannot copy a catalog of a later feature version.
+	// As in Report. A shard cannot copy a catalog of a later feature version.
 	FeatureVersion uint32 `protobuf:"varint,21,opt,name=feature_version,json=featureVersion,proto3" json:"feature_version,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -619,9 +619,9 @@ func (x *CustomerMapRequest) GetChunkIndex() uint64 {
 
 type CustomerMap struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The result of customer.Map.Encode, or one chunk of it. It is empty if a later change has superseded the map, or after the last chunk.
+	// One chunk of the result of customer.Map.Encode. It is empty if a later change has superseded the map, or after the last chunk.
 	Encoded []byte `protobuf:"bytes,1,opt,name=encoded,proto3" json:"encoded,omitempty"`
-	// Release 2b44958 ignores chunk_index, and does not set this.
+	// Always set. Release 94e35a2e otherwise takes encoded for the whole map.
 	IsChunk       bool `protobuf:"varint,2,opt,name=is_chunk,json=isChunk,proto3" json:"is_chunk,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2168,7 +2168,7 @@ const file_peerpb_peer_proto_rawDesc = "" +
 	"\rStandingBatch\x12<\n" +
 	"\areports\x18\x01 \x03(\v2\".sketchmon.query.v1.StandingReportR\areports\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\x120\n" +
-	"\x14unsupported_edge_ids\x18\x03 \x03(\rR\x12unsupportedEdgeIds2\xc0\x1e\n" +
+	"\x14unsupported_edge_ids\x18\x03 \x03(\rR\x12unsupportedEdgeIds2\xfa\x1d\n" +
 	"\vCoordinator\x12A\n" +
 	"\fReportStatus\x12\x16.google.protobuf.Empty\x1a\x19.sketchmon.peer.v2.Report\x12Q\n" +
 	"\fPollStanding\x12\x1f.sketchmon.peer.v2.StandingPoll\x1a .sketchmon.peer.v2.StandingBatch\x12h\n" +
@@ -2211,9 +2211,7 @@ const file_peerpb_peer_proto_rawDesc = "" +
 	"\n" +
 	"QueryShard\x12\x1f.sketchmon.peer.v2.QueryRequest\x1a\x1d.sketchmon.peer.v2.QueryReply\"\x05\x88\xb5\x18\xac\x02\x12U\n" +
 	"\vDrawSamples\x12\x1e.sketchmon.peer.v2.DrawRequest\x1a\x1f.sketchmon.peer.v2.DrawResponse\"\x05\x88\xb5\x18\xd0\x0f\x12S\n" +
-	"\x10ReadUnknownHosts\x12\x19.sketchmon.peer.v2.Sender\x1a\x1d.sketchmon.peer.v2.QueryReply\"\x05\x88\xb5\x18\xac\x02\x12D\n" +
-	"\n" +
-	"CheckReady\x12\x18.sketchmon.peer.v2.Epoch\x1a\x16.google.protobuf.Empty\"\x04\x88\xb5\x18\x19\x12@\n" +
+	"\x10ReadUnknownHosts\x12\x19.sketchmon.peer.v2.Sender\x1a\x1d.sketchmon.peer.v2.QueryReply\"\x05\x88\xb5\x18\xac\x02\x12@\n" +
 	"\fWaitForEpoch\x12\x18.sketchmon.peer.v2.Epoch\x1a\x16.google.protobuf.Empty\x12N\n" +
 	"\rReadRevisions\x12\x1d.sketchmon.peer.v2.EpochRange\x1a\x17.sketchmon.peer.v2.JSON\"\x05\x88\xb5\x18\xc8\x01\x12K\n" +
 	"\x10ReadLateArrivals\x12\x17.sketchmon.peer.v2.JSON\x1a\x17.sketchmon.peer.v2.JSON\"\x05\x88\xb5\x18\xf4\x03\x12L\n" +
@@ -2332,65 +2330,63 @@ var file_peerpb_peer_proto_depIdxs = []int32{
 	20, // 52: sketchmon.peer.v2.Coordinator.QueryShard:input_type -> sketchmon.peer.v2.QueryRequest
 	21, // 53: sketchmon.peer.v2.Coordinator.DrawSamples:input_type -> sketchmon.peer.v2.DrawRequest
 	15, // 54: sketchmon.peer.v2.Coordinator.ReadUnknownHosts:input_type -> sketchmon.peer.v2.Sender
-	24, // 55: sketchmon.peer.v2.Coordinator.CheckReady:input_type -> sketchmon.peer.v2.Epoch
-	24, // 56: sketchmon.peer.v2.Coordinator.WaitForEpoch:input_type -> sketchmon.peer.v2.Epoch
-	25, // 57: sketchmon.peer.v2.Coordinator.ReadRevisions:input_type -> sketchmon.peer.v2.EpochRange
-	1,  // 58: sketchmon.peer.v2.Coordinator.ReadLateArrivals:input_type -> sketchmon.peer.v2.JSON
-	1,  // 59: sketchmon.peer.v2.Coordinator.ReadSummaryEpochs:input_type -> sketchmon.peer.v2.JSON
-	17, // 60: sketchmon.peer.v2.Coordinator.ReadStoredLoads:input_type -> sketchmon.peer.v2.StoredLoadsRequest
-	1,  // 61: sketchmon.peer.v2.Coordinator.ReadLastLoads:input_type -> sketchmon.peer.v2.JSON
-	25, // 62: sketchmon.peer.v2.Coordinator.ReadRegionLoads:input_type -> sketchmon.peer.v2.EpochRange
-	26, // 63: sketchmon.peer.v2.Coordinator.ReadEdgeLoads:input_type -> sketchmon.peer.v2.RegionEpoch
-	2,  // 64: sketchmon.peer.v2.Coordinator.ReportStatus:output_type -> sketchmon.peer.v2.Report
-	29, // 65: sketchmon.peer.v2.Coordinator.PollStanding:output_type -> sketchmon.peer.v2.StandingBatch
-	29, // 66: sketchmon.peer.v2.Coordinator.ForwardStandingPoll:output_type -> sketchmon.peer.v2.StandingBatch
-	4,  // 67: sketchmon.peer.v2.Coordinator.ReadCatalogVersion:output_type -> sketchmon.peer.v2.CatalogVersion
-	36, // 68: sketchmon.peer.v2.Coordinator.WaitForCatalog:output_type -> google.protobuf.Empty
-	1,  // 69: sketchmon.peer.v2.Coordinator.ReadChanges:output_type -> sketchmon.peer.v2.JSON
-	7,  // 70: sketchmon.peer.v2.Coordinator.ReadCustomerMap:output_type -> sketchmon.peer.v2.CustomerMap
-	24, // 71: sketchmon.peer.v2.Coordinator.ConfirmCatalog:output_type -> sketchmon.peer.v2.Epoch
-	1,  // 72: sketchmon.peer.v2.Coordinator.FindLiveLeader:output_type -> sketchmon.peer.v2.JSON
-	36, // 73: sketchmon.peer.v2.Coordinator.RegisterShard:output_type -> google.protobuf.Empty
-	1,  // 74: sketchmon.peer.v2.Coordinator.CommitEnrollment:output_type -> sketchmon.peer.v2.JSON
-	1,  // 75: sketchmon.peer.v2.Coordinator.CommitUpdate:output_type -> sketchmon.peer.v2.JSON
-	36, // 76: sketchmon.peer.v2.Coordinator.CommitConfirmation:output_type -> google.protobuf.Empty
-	36, // 77: sketchmon.peer.v2.Coordinator.CommitRemoval:output_type -> google.protobuf.Empty
-	36, // 78: sketchmon.peer.v2.Coordinator.CommitDates:output_type -> google.protobuf.Empty
-	1,  // 79: sketchmon.peer.v2.Coordinator.CommitJoinToken:output_type -> sketchmon.peer.v2.JSON
-	1,  // 80: sketchmon.peer.v2.Coordinator.CommitJoinTokenRevocation:output_type -> sketchmon.peer.v2.JSON
-	1,  // 81: sketchmon.peer.v2.Coordinator.CommitJoinTokenLeak:output_type -> sketchmon.peer.v2.JSON
-	1,  // 82: sketchmon.peer.v2.Coordinator.CommitJoin:output_type -> sketchmon.peer.v2.JSON
-	36, // 83: sketchmon.peer.v2.Coordinator.CommitDepartures:output_type -> google.protobuf.Empty
-	36, // 84: sketchmon.peer.v2.Coordinator.CommitDelayedEnds:output_type -> google.protobuf.Empty
-	1,  // 85: sketchmon.peer.v2.Coordinator.CommitMove:output_type -> sketchmon.peer.v2.JSON
-	36, // 86: sketchmon.peer.v2.Coordinator.MergeLostChanges:output_type -> google.protobuf.Empty
-	24, // 87: sketchmon.peer.v2.Coordinator.CommitContract:output_type -> sketchmon.peer.v2.Epoch
-	1,  // 88: sketchmon.peer.v2.Coordinator.CommitCustomers:output_type -> sketchmon.peer.v2.JSON
-	36, // 89: sketchmon.peer.v2.Coordinator.ConfigureAlerts:output_type -> google.protobuf.Empty
-	1,  // 90: sketchmon.peer.v2.Coordinator.ListFirings:output_type -> sketchmon.peer.v2.JSON
-	11, // 91: sketchmon.peer.v2.Coordinator.ReadBlob:output_type -> sketchmon.peer.v2.Blob
-	36, // 92: sketchmon.peer.v2.Coordinator.WriteBlob:output_type -> google.protobuf.Empty
-	19, // 93: sketchmon.peer.v2.Coordinator.SubmitSummary:output_type -> sketchmon.peer.v2.SummaryOutcome
-	1,  // 94: sketchmon.peer.v2.Coordinator.ListDatabases:output_type -> sketchmon.peer.v2.JSON
-	1,  // 95: sketchmon.peer.v2.Coordinator.ExplainFleet:output_type -> sketchmon.peer.v2.JSON
-	1,  // 96: sketchmon.peer.v2.Coordinator.ExplainEdge:output_type -> sketchmon.peer.v2.JSON
-	1,  // 97: sketchmon.peer.v2.Coordinator.CompareContract:output_type -> sketchmon.peer.v2.JSON
-	13, // 98: sketchmon.peer.v2.Coordinator.ReadProposedStatistics:output_type -> sketchmon.peer.v2.ShardStatistics
-	14, // 99: sketchmon.peer.v2.Coordinator.ExchangeStatistics:output_type -> sketchmon.peer.v2.FleetSolution
-	23, // 100: sketchmon.peer.v2.Coordinator.QueryShard:output_type -> sketchmon.peer.v2.QueryReply
-	22, // 101: sketchmon.peer.v2.Coordinator.DrawSamples:output_type -> sketchmon.peer.v2.DrawResponse
-	23, // 102: sketchmon.peer.v2.Coordinator.ReadUnknownHosts:output_type -> sketchmon.peer.v2.QueryReply
-	36, // 103: sketchmon.peer.v2.Coordinator.CheckReady:output_type -> google.protobuf.Empty
-	36, // 104: sketchmon.peer.v2.Coordinator.WaitForEpoch:output_type -> google.protobuf.Empty
-	1,  // 105: sketchmon.peer.v2.Coordinator.ReadRevisions:output_type -> sketchmon.peer.v2.JSON
-	1,  // 106: sketchmon.peer.v2.Coordinator.ReadLateArrivals:output_type -> sketchmon.peer.v2.JSON
-	1,  // 107: sketchmon.peer.v2.Coordinator.ReadSummaryEpochs:output_type -> sketchmon.peer.v2.JSON
-	18, // 108: sketchmon.peer.v2.Coordinator.ReadStoredLoads:output_type -> sketchmon.peer.v2.StoredLoads
-	1,  // 109: sketchmon.peer.v2.Coordinator.ReadLastLoads:output_type -> sketchmon.peer.v2.JSON
-	1,  // 110: sketchmon.peer.v2.Coordinator.ReadRegionLoads:output_type -> sketchmon.peer.v2.JSON
-	1,  // 111: sketchmon.peer.v2.Coordinator.ReadEdgeLoads:output_type -> sketchmon.peer.v2.JSON
-	64, // [64:112] is the sub-list for method output_type
-	16, // [16:64] is the sub-list for method input_type
+	24, // 55: sketchmon.peer.v2.Coordinator.WaitForEpoch:input_type -> sketchmon.peer.v2.Epoch
+	25, // 56: sketchmon.peer.v2.Coordinator.ReadRevisions:input_type -> sketchmon.peer.v2.EpochRange
+	1,  // 57: sketchmon.peer.v2.Coordinator.ReadLateArrivals:input_type -> sketchmon.peer.v2.JSON
+	1,  // 58: sketchmon.peer.v2.Coordinator.ReadSummaryEpochs:input_type -> sketchmon.peer.v2.JSON
+	17, // 59: sketchmon.peer.v2.Coordinator.ReadStoredLoads:input_type -> sketchmon.peer.v2.StoredLoadsRequest
+	1,  // 60: sketchmon.peer.v2.Coordinator.ReadLastLoads:input_type -> sketchmon.peer.v2.JSON
+	25, // 61: sketchmon.peer.v2.Coordinator.ReadRegionLoads:input_type -> sketchmon.peer.v2.EpochRange
+	26, // 62: sketchmon.peer.v2.Coordinator.ReadEdgeLoads:input_type -> sketchmon.peer.v2.RegionEpoch
+	2,  // 63: sketchmon.peer.v2.Coordinator.ReportStatus:output_type -> sketchmon.peer.v2.Report
+	29, // 64: sketchmon.peer.v2.Coordinator.PollStanding:output_type -> sketchmon.peer.v2.StandingBatch
+	29, // 65: sketchmon.peer.v2.Coordinator.ForwardStandingPoll:output_type -> sketchmon.peer.v2.StandingBatch
+	4,  // 66: sketchmon.peer.v2.Coordinator.ReadCatalogVersion:output_type -> sketchmon.peer.v2.CatalogVersion
+	36, // 67: sketchmon.peer.v2.Coordinator.WaitForCatalog:output_type -> google.protobuf.Empty
+	1,  // 68: sketchmon.peer.v2.Coordinator.ReadChanges:output_type -> sketchmon.peer.v2.JSON
+	7,  // 69: sketchmon.peer.v2.Coordinator.ReadCustomerMap:output_type -> sketchmon.peer.v2.CustomerMap
+	24, // 70: sketchmon.peer.v2.Coordinator.ConfirmCatalog:output_type -> sketchmon.peer.v2.Epoch
+	1,  // 71: sketchmon.peer.v2.Coordinator.FindLiveLeader:output_type -> sketchmon.peer.v2.JSON
+	36, // 72: sketchmon.peer.v2.Coordinator.RegisterShard:output_type -> google.protobuf.Empty
+	1,  // 73: sketchmon.peer.v2.Coordinator.CommitEnrollment:output_type -> sketchmon.peer.v2.JSON
+	1,  // 74: sketchmon.peer.v2.Coordinator.CommitUpdate:output_type -> sketchmon.peer.v2.JSON
+	36, // 75: sketchmon.peer.v2.Coordinator.CommitConfirmation:output_type -> google.protobuf.Empty
+	36, // 76: sketchmon.peer.v2.Coordinator.CommitRemoval:output_type -> google.protobuf.Empty
+	36, // 77: sketchmon.peer.v2.Coordinator.CommitDates:output_type -> google.protobuf.Empty
+	1,  // 78: sketchmon.peer.v2.Coordinator.CommitJoinToken:output_type -> sketchmon.peer.v2.JSON
+	1,  // 79: sketchmon.peer.v2.Coordinator.CommitJoinTokenRevocation:output_type -> sketchmon.peer.v2.JSON
+	1,  // 80: sketchmon.peer.v2.Coordinator.CommitJoinTokenLeak:output_type -> sketchmon.peer.v2.JSON
+	1,  // 81: sketchmon.peer.v2.Coordinator.CommitJoin:output_type -> sketchmon.peer.v2.JSON
+	36, // 82: sketchmon.peer.v2.Coordinator.CommitDepartures:output_type -> google.protobuf.Empty
+	36, // 83: sketchmon.peer.v2.Coordinator.CommitDelayedEnds:output_type -> google.protobuf.Empty
+	1,  // 84: sketchmon.peer.v2.Coordinator.CommitMove:output_type -> sketchmon.peer.v2.JSON
+	36, // 85: sketchmon.peer.v2.Coordinator.MergeLostChanges:output_type -> google.protobuf.Empty
+	24, // 86: sketchmon.peer.v2.Coordinator.CommitContract:output_type -> sketchmon.peer.v2.Epoch
+	1,  // 87: sketchmon.peer.v2.Coordinator.CommitCustomers:output_type -> sketchmon.peer.v2.JSON
+	36, // 88: sketchmon.peer.v2.Coordinator.ConfigureAlerts:output_type -> google.protobuf.Empty
+	1,  // 89: sketchmon.peer.v2.Coordinator.ListFirings:output_type -> sketchmon.peer.v2.JSON
+	11, // 90: sketchmon.peer.v2.Coordinator.ReadBlob:output_type -> sketchmon.peer.v2.Blob
+	36, // 91: sketchmon.peer.v2.Coordinator.WriteBlob:output_type -> google.protobuf.Empty
+	19, // 92: sketchmon.peer.v2.Coordinator.SubmitSummary:output_type -> sketchmon.peer.v2.SummaryOutcome
+	1,  // 93: sketchmon.peer.v2.Coordinator.ListDatabases:output_type -> sketchmon.peer.v2.JSON
+	1,  // 94: sketchmon.peer.v2.Coordinator.ExplainFleet:output_type -> sketchmon.peer.v2.JSON
+	1,  // 95: sketchmon.peer.v2.Coordinator.ExplainEdge:output_type -> sketchmon.peer.v2.JSON
+	1,  // 96: sketchmon.peer.v2.Coordinator.CompareContract:output_type -> sketchmon.peer.v2.JSON
+	13, // 97: sketchmon.peer.v2.Coordinator.ReadProposedStatistics:output_type -> sketchmon.peer.v2.ShardStatistics
+	14, // 98: sketchmon.peer.v2.Coordinator.ExchangeStatistics:output_type -> sketchmon.peer.v2.FleetSolution
+	23, // 99: sketchmon.peer.v2.Coordinator.QueryShard:output_type -> sketchmon.peer.v2.QueryReply
+	22, // 100: sketchmon.peer.v2.Coordinator.DrawSamples:output_type -> sketchmon.peer.v2.DrawResponse
+	23, // 101: sketchmon.peer.v2.Coordinator.ReadUnknownHosts:output_type -> sketchmon.peer.v2.QueryReply
+	36, // 102: sketchmon.peer.v2.Coordinator.WaitForEpoch:output_type -> google.protobuf.Empty
+	1,  // 103: sketchmon.peer.v2.Coordinator.ReadRevisions:output_type -> sketchmon.peer.v2.JSON
+	1,  // 104: sketchmon.peer.v2.Coordinator.ReadLateArrivals:output_type -> sketchmon.peer.v2.JSON
+	1,  // 105: sketchmon.peer.v2.Coordinator.ReadSummaryEpochs:output_type -> sketchmon.peer.v2.JSON
+	18, // 106: sketchmon.peer.v2.Coordinator.ReadStoredLoads:output_type -> sketchmon.peer.v2.StoredLoads
+	1,  // 107: sketchmon.peer.v2.Coordinator.ReadLastLoads:output_type -> sketchmon.peer.v2.JSON
+	1,  // 108: sketchmon.peer.v2.Coordinator.ReadRegionLoads:output_type -> sketchmon.peer.v2.JSON
+	1,  // 109: sketchmon.peer.v2.Coordinator.ReadEdgeLoads:output_type -> sketchmon.peer.v2.JSON
+	63, // [63:110] is the sub-list for method output_type
+	16, // [16:63] is the sub-list for method input_type
 	16, // [16:16] is the sub-list for extension type_name
 	15, // [15:16] is the sub-list for extension extendee
 	0,  // [0:15] is the sub-list for field type_name

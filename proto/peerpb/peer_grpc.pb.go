@@ -59,7 +59,6 @@ const (
 	Coordinator_QueryShard_FullMethodName                = "/sketchmon.peer.v2.Coordinator/QueryShard"
 	Coordinator_DrawSamples_FullMethodName               = "/sketchmon.peer.v2.Coordinator/DrawSamples"
 	Coordinator_ReadUnknownHosts_FullMethodName          = "/sketchmon.peer.v2.Coordinator/ReadUnknownHosts"
-	Coordinator_CheckReady_FullMethodName                = "/sketchmon.peer.v2.Coordinator/CheckReady"
 	Coordinator_WaitForEpoch_FullMethodName              = "/sketchmon.peer.v2.Coordinator/WaitForEpoch"
 	Coordinator_ReadRevisions_FullMethodName             = "/sketchmon.peer.v2.Coordinator/ReadRevisions"
 	Coordinator_ReadLateArrivals_FullMethodName          = "/sketchmon.peer.v2.Coordinator/ReadLateArrivals"
@@ -102,7 +101,7 @@ type CoordinatorClient interface {
 	CommitEnrollment(ctx context.Context, in *ChangeRequest, opts ...grpc.CallOption) (*JSON, error)
 	// CommitUpdate takes []api.EdgeUpdate, and returns []api.Enrollment.
 	CommitUpdate(ctx context.Context, in *ChangeRequest, opts ...grpc.CallOption) (*JSON, error)
-	// CommitConfirmation states that the roster is current after a recovery. Release 2b44958 sends an empty request.
+	// CommitConfirmation states that the roster is current after a recovery.
 	CommitConfirmation(ctx context.Context, in *ChangeRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
 	// CommitRemoval takes the names of edges as []string.
 	CommitRemoval(ctx context.Context, in *ChangeRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
@@ -154,9 +153,7 @@ type CoordinatorClient interface {
 	DrawSamples(ctx context.Context, in *DrawRequest, opts ...grpc.CallOption) (*DrawResponse, error)
 	// ReadUnknownHosts returns only the unknown hosts of a reply, for an answer that needs no counts from the shard.
 	ReadUnknownHosts(ctx context.Context, in *Sender, opts ...grpc.CallOption) (*QueryReply, error)
-	// CheckReady fails unless the member that is called leads, and has merged the summaries that the epoch waits for.
-	CheckReady(ctx context.Context, in *Epoch, opts ...grpc.CallOption) (*emptypb.Empty, error)
-	// WaitForEpoch returns once CheckReady would succeed.
+	// WaitForEpoch returns once the member that is called leads, and has merged the summaries that the epoch waits for.
 	WaitForEpoch(ctx context.Context, in *Epoch, opts ...grpc.CallOption) (*emptypb.Empty, error)
 	// ReadRevisions returns the map[traffic.Epoch]uint64 of the epochs that have a summary.
 	ReadRevisions(ctx context.Context, in *EpochRange, opts ...grpc.CallOption) (*JSON, error)
@@ -572,16 +569,6 @@ func (c *coordinatorClient) ReadUnknownHosts(ctx context.Context, in *Sender, op
 	return out, nil
 }
 
-func (c *coordinatorClient) CheckReady(ctx context.Context, in *Epoch, opts ...grpc.CallOption) (*emptypb.Empty, error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(emptypb.Empty)
-	err := c.cc.Invoke(ctx, Coordinator_CheckReady_FullMethodName, in, out, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	return out, nil
-}
-
 func (c *coordinatorClient) WaitForEpoch(ctx context.Context, in *Epoch, opts ...grpc.CallOption) (*emptypb.Empty, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(emptypb.Empty)
@@ -694,7 +681,7 @@ type CoordinatorServer interface {
 	CommitEnrollment(context.Context, *ChangeRequest) (*JSON, error)
 	// CommitUpdate takes []api.EdgeUpdate, and returns []api.Enrollment.
 	CommitUpdate(context.Context, *ChangeRequest) (*JSON, error)
-	// CommitConfirmation states that the roster is current after a recovery. Release 2b44958 sends an empty request.
+	// CommitConfirmation states that the roster is current after a recovery.
 	CommitConfirmation(context.Context, *ChangeRequest) (*emptypb.Empty, error)
 	// CommitRemoval takes the names of edges as []string.
 	CommitRemoval(context.Context, *ChangeRequest) (*emptypb.Empty, error)
@@ -746,9 +733,7 @@ type CoordinatorServer interface {
 	DrawSamples(context.Context, *DrawRequest) (*DrawResponse, error)
 	// ReadUnknownHosts returns only the unknown hosts of a reply, for an answer that needs no counts from the shard.
 	ReadUnknownHosts(context.Context, *Sender) (*QueryReply, error)
-	// CheckReady fails unless the member that is called leads, and has merged the summaries that the epoch waits for.
-	CheckReady(context.Context, *Epoch) (*emptypb.Empty, error)
-	// WaitForEpoch returns once CheckReady would succeed.
+	// WaitForEpoch returns once the member that is called leads, and has merged the summaries that the epoch waits for.
 	WaitForEpoch(context.Context, *Epoch) (*emptypb.Empty, error)
 	// ReadRevisions returns the map[traffic.Epoch]uint64 of the epochs that have a summary.
 	ReadRevisions(context.Context, *EpochRange) (*JSON, error)
@@ -890,9 +875,6 @@ func (UnimplementedCoordinatorServer) DrawSamples(context.Context, *DrawRequest)
 }
 func (UnimplementedCoordinatorServer) ReadUnknownHosts(context.Context, *Sender) (*QueryReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReadUnknownHosts not implemented")
-}
-func (UnimplementedCoordinatorServer) CheckReady(context.Context, *Epoch) (*emptypb.Empty, error) {
-	return nil, status.Error(codes.Unimplemented, "method CheckReady not implemented")
 }
 func (UnimplementedCoordinatorServer) WaitForEpoch(context.Context, *Epoch) (*emptypb.Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method WaitForEpoch not implemented")
@@ -1641,24 +1623,6 @@ func _Coordinator_ReadUnknownHosts_Handler(srv interface{}, ctx context.Context,
 	return interceptor(ctx, in, info, handler)
 }
 
-func _Coordinator_CheckReady_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(Epoch)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(CoordinatorServer).CheckReady(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: Coordinator_CheckReady_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(CoordinatorServer).CheckReady(ctx, req.(*Epoch))
-	}
-	return interceptor(ctx, in, info, handler)
-}
-
 func _Coordinator_WaitForEpoch_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(Epoch)
 	if err := dec(in); err != nil {
@@ -1965,10 +1929,6 @@ var Coordinator_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ReadUnknownHosts",
 			Handler:    _Coordinator_ReadUnknownHosts_Handler,
-		},
-		{
-			MethodName: "CheckReady",
-			Handler:    _Coordinator_CheckReady_Handler,
 		},
 		{
 			MethodName: "WaitForEpoch",

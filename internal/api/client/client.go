@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -207,11 +206,10 @@ func sendJSON[Reply any](ctx context.Context, c *Client, method, path string, va
 func sendChange[Reply any](ctx context.Context, c *Client, change call) (reply Reply, _ error) {
 	if change.baseVersion == "" {
 		version, err := get[uint64](ctx, c, "/catalog-version", nil, api.ReadTimeout)
-		if err == nil {
-			change.baseVersion = fmt.Sprint(version)
-		} else if !errors.Is(err, query.ErrNotFound) { // An earlier release has no such endpoint.
+		if err != nil {
 			return reply, err
 		}
+		change.baseVersion = fmt.Sprint(version)
 	}
 	change.timeout = api.AdminTimeout
 	return fetch[Reply](ctx, c, change)

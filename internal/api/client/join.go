@@ -9,7 +9,6 @@ import (
 	"net/url"
 	"os"
 	"strconv"
-	"strings"
 
 	"github.com/rivermark/sketchmon/internal/api"
 	"github.com/rivermark/sketchmon/internal/setup/credential"
@@ -44,11 +43,7 @@ func (c *Client) ListJoinTokens(ctx context.Context) ([]api.JoinToken, error) {
 
 // RevokeJoinToken makes the named token enroll no further edge. Its edges stay enrolled. Its other hosts are missing, unless isLeaked.
 func (c *Client) RevokeJoinToken(ctx context.Context, name string, isLeaked bool) (api.JoinToken, error) {
-	// Release 2b44958 erases the refused hosts of any token that it revokes. It refuses the parameter leaked, also if that is false.
 	parameters := url.Values{"name": {name}, "leaked": {strconv.FormatBool(isLeaked)}}
-	token, err := fetch[api.JoinToken](ctx, c, call{method: http.MethodPost, path: "/join-tokens/revoke?" + parameters.Encode(), timeout: api.AdminTimeout})
-	if err != nil && strings.Contains(err.Error(), `parameter "leaked" is unknown`) {
-		err = fmt.Errorf("the token is not revoked, since the coordinator runs an earlier release; select an upgraded one with --url: %w", err)
-	}
-	return token, err
+	path := "/join-tokens/revoke?" + parameters.Encode()
+	return fetch[api.JoinToken](ctx, c, call{method: http.MethodPost, path: path, timeout: api.AdminTimeout})
 }

@@ -239,11 +239,6 @@ func FormatFilters(filters map[traffic.Dimension]string) (text string) {
 
 func (r Rule) isDerived() bool { return new(r.newRequest(nil)).IsDerived() }
 
-// needsFeatures reports whether a coordinator of the first feature version would misread r.
-func (r Rule) needsFeatures() bool {
-	return len(r.Filters) > 0 || r.Window != 0 || r.For != 0 || !r.Dimension.IsPushable() && !r.Dimension.IsDerivedFromPushable()
-}
-
 func (r Rule) computeWindow() time.Duration {
 	return cmp.Or(time.Duration(r.Window), traffic.EpochDuration)
 }

@@ -7,7 +7,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
@@ -124,11 +123,6 @@ func (m *Manager) Configure(ctx context.Context, config Config) error {
 	if err := config.Validate(); err != nil {
 		return fmt.Errorf("%w: %w", query.ErrBadRequest, err)
 	}
-	if m.Cluster != nil && slices.ContainsFunc(config.Rules, Rule.needsFeatures) {
-		if err := m.Cluster.CheckFeatures(); err != nil {
-			return fmt.Errorf("a rule has filters, window, for, or a dimension that cannot be pushed: %w", err)
-		}
-	}
 	config = config.cloneConfig()
 	for index, rule := range config.Rules {
 		config.Rules[index].Key = query.NormalizeKey(rule.Dimension, rule.Key)
@@ -141,7 +135,7 @@ func (m *Manager) Configure(ctx context.Context, config Config) error {
 	change := ConfigChange{config, state.ConfigVersion, api.FindBaseVersion(ctx)}
 	// Under many alerts the leader writes without a pause, so only a writer that shares its mutex is sure of a turn.
 	if m.SendToLeader != nil {
-		// A leader of the previous release lacks the call. ReadVersion makes a repeat harmless.
+		// The leader may be unreachable from this member. ReadVersion makes a repeat harmless.
 		if err := m.SendToLeader(ctx, change); !errors.Is(err, query.ErrUnavailable) {
 			return err
 		}

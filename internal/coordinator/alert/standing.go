@@ -38,8 +38,6 @@ type Cluster interface {
 	LoadCustomers() (*customer.Map, error)
 	// DescribeMap is as in catalogsync.CustomerCache.
 	DescribeMap(schema catalog.Schema) catalog.CustomerMap
-	// CheckFeatures fails until every coordinator knows this release's rules.
-	CheckFeatures() error
 }
 
 // BuildQuery returns what r asks of the edges, with a table unless isPushed is set. It reports

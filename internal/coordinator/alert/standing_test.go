@@ -74,7 +74,6 @@ func newDetectorFleet(t *testing.T, seed uint64, window, hold time.Duration) *de
 
 func (f *detectorFleet) ReadCatalog() *catalog.Catalog         { return f.roster }
 func (f *detectorFleet) LoadCustomers() (*customer.Map, error) { return f.customers, nil }
-func (f *detectorFleet) CheckFeatures() error                  { return nil }
 
 func (f *detectorFleet) DescribeMap(schema catalog.Schema) catalog.CustomerMap {
 	return schema.Customers

@@ -32,10 +32,7 @@ func (s *Store) findFirstID() string {
 
 // StoreFirings implements alert.History, on the leader of the first shard.
 func (s *Store) StoreFirings(ctx context.Context, alerts []alert.Alert, version uint64) error {
-	err := s.member.CheckShardFeatures(catalog.SecondFeatureVersion)
-	if err != nil {
-		return err
-	}
+	var err error
 	batch := store.FiringBatch{Records: map[string]store.FiringRecord{}, FirstKey: s.findFirstID(), MaxBytes: maxHistoryBytes}
 	addRecord := func(key string, value any, version uint64) {
 		data, encodeErr := json.Marshal(value)

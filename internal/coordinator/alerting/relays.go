@@ -46,11 +46,6 @@ func (c Cluster) LoadCustomers() (*customer.Map, error) {
 	return c.LoadNames(c.ReadCatalog().NewestSchema())
 }
 
-// CheckFeatures implements alert.Cluster.
-func (c Cluster) CheckFeatures() error {
-	return c.Member.CheckClusterFeatures(catalog.SecondFeatureVersion)
-}
-
 // pollRelays exchanges standing queries for reports with every coordinator, while self leads.
 func pollRelays(ctx context.Context, self *member.Member, manager *alert.Manager) {
 	for ctx.Err() == nil {

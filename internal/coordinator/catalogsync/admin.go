@@ -209,8 +209,8 @@ func (a *Admin) CommitConfirmation(ctx context.Context, request *peerpb.ChangeRe
 	a.member.RefreshReports(ctx) // They tell which shards are intact.
 	_, err := a.syncer.commitChange(ctx, 0, func(current *catalog.Catalog) (catalog.Change, error) {
 		_, isUnconfirmed := current.UnconfirmedEpoch()
-		if !isUnconfirmed || request.Value == nil { // Release 2b44958 states no base version.
-			return catalog.Change{ConfirmsRoster: isUnconfirmed}, nil
+		if !isUnconfirmed {
+			return catalog.Change{}, nil
 		}
 		_, isOutdated, err := a.member.Store.FindRecoveryAfter(request.BaseVersion)
 		if err == nil && isOutdated {

@@ -127,8 +127,6 @@ func (s *Syncer) copyCustomerMap(ctx context.Context, source peerpb.CoordinatorC
 		reply, err := source.ReadCustomerMap(ctx, &peerpb.CustomerMapRequest{Digest: digest, ChunkIndex: &index})
 		if err != nil || len(reply.Encoded) == 0 {
 			return err
-		} else if !reply.IsChunk {
-			return s.proposeCustomerMap(ctx, digest, reply.Encoded)
 		}
 		if err := s.member.ProposeCommand(ctx, store.EncodeCustomerMapChunk(digest, index, reply.Encoded)); err != nil {
 			return err

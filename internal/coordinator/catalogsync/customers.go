@@ -62,11 +62,6 @@ func (a *Admin) CommitCustomers(ctx context.Context, request *peerpb.CustomersRe
 	if err != nil {
 		return nil, fmt.Errorf("%w: customer map: %w", query.ErrBadRequest, err)
 	}
-	if next.HasProtocols() {
-		if err := a.member.CheckClusterFeatures(catalog.SecondFeatureVersion); err != nil {
-			return nil, fmt.Errorf("the customer map has protocols: %w", err)
-		}
-	}
 	reply := describeDifference(previous, next)
 	if request.IsDryRun || !request.IsConfirmed {
 		reply.ConfirmationReason, err = a.findConfirmationReason(ctx, current, reply, previous)
@@ -89,10 +84,7 @@ func (a *Admin) CommitCustomers(ctx context.Context, request *peerpb.CustomersRe
 // commitCustomerMap stores next, while other changes proceed, and then makes a schema name it.
 // Only a change of schema deletes a stored map, and such a change makes this one a conflict.
 func (a *Admin) commitCustomerMap(ctx context.Context, baseVersion uint64, next *customer.Map) (*catalog.Catalog, error) {
-	described := describeMap(next)
-	if a.member.CheckClusterFeatures(catalog.ThirdFeatureVersion) == nil {
-		described = described.Compact()
-	}
+	described := describeMap(next).Compact()
 	encoded := next.Encode()
 	if err := a.syncer.proposeCustomerMap(ctx, described.Digest, encoded); err != nil {
 		return nil, err

@@ -38,7 +38,7 @@ type summaryEpochs struct {
 	Cutoff traffic.Epoch `json:"cutoff"`
 	// Spans bounds the summaries, from Cutoff onward, of each edge that has any.
 	Spans map[traffic.EdgeID]epochSpan `json:"spans"`
-	// EndEpochs has each edge's end in this shard's copy of the catalog. Release 2b44958 omits it.
+	// EndEpochs has each edge's end in this shard's copy of the catalog.
 	EndEpochs map[traffic.EdgeID]traffic.Epoch `json:"end_epochs"`
 }
 
@@ -61,9 +61,6 @@ func (a *Admin) CorrectDates(ctx context.Context, correction api.DateCorrection)
 		*stated = a.member.ReadClock().Add(-time.Since(origin) - origin.Sub(*stated))
 	}
 	request, err := a.newChangeRequest(ctx, correction)
-	if err == nil {
-		err = a.member.CheckClusterFeatures(catalog.SecondFeatureVersion)
-	}
 	if err == nil {
 		_, err = a.committer.CommitDates(ctx, request)
 	}

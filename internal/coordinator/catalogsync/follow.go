@@ -34,8 +34,7 @@ func (s *Syncer) FollowFirstShard(ctx context.Context) {
 		}
 		err := s.copyCatalog(ctx, first)
 		s.recordCopy(err)
-		// A member of an older release cannot notify, so the copies then follow each other at copyInterval.
-		if err != nil || s.member.CheckClusterFeatures(catalog.SecondFeatureVersion) != nil {
+		if err != nil {
 			return err
 		}
 		ctx, cancel := context.WithTimeout(ctx, followTimeout)

@@ -62,21 +62,16 @@ func (s *Syncer) announceArrivals(ctx context.Context, current *catalog.Catalog,
 			change.AnnouncedEpoch = min(cmp.Or(change.AnnouncedEpoch, arrival.FirstEpoch), arrival.FirstEpoch)
 		}
 	}
-	lastChangeEpoch = math.MaxInt64
 	if change.IsEmpty() || len(current.ShardNumbers()) < 2 {
-		return lastChangeEpoch, nil
+		return math.MaxInt64, nil
 	}
-	// During an upgrade, the call only checks that every shard is reachable.
-	if current.FeatureVersion() >= catalog.ThirdFeatureVersion {
-		if current, err = s.commitChange(ctx, anyVersion, func(*catalog.Catalog) (catalog.Change, error) { return change, nil }); err != nil {
-			return 0, err
-		}
-		lastChangeEpoch = current.Announcement().LastChangeEpoch
+	if current, err = s.commitChange(ctx, anyVersion, func(*catalog.Catalog) (catalog.Change, error) { return change, nil }); err != nil {
+		return 0, err
 	}
 	if err := s.waitForCopies(ctx, current.Version(), current.ShardNumbers()); err != nil {
 		return 0, fmt.Errorf("an earlier start needs every shard, and %w%.0w", err, errortype.ErrShardUnconfirmed)
 	}
-	return lastChangeEpoch, nil
+	return current.Announcement().LastChangeEpoch, nil
 }
 
 // reachNewestCatalog returns the first shard's version once this replica has it.

@@ -22,10 +22,6 @@ func (s *Syncer) StoreJoin(ctx context.Context, request catalog.Join) error {
 	if !s.member.Store.State().LacksJoin(request) {
 		return nil
 	}
-	if err := s.member.CheckShardFeatures(catalog.SecondFeatureVersion); err != nil {
-		s.member.Store.RememberJoin(request)
-		return err
-	}
 	command, err := store.EncodePendingJoin(request)
 	if err != nil {
 		return err
@@ -100,7 +96,7 @@ func (a *Admin) CommitJoin(ctx context.Context, encoded *peerpb.JSON) (*peerpb.J
 		} else if refusal == nil {
 			return change, nil
 		}
-		if token, err := current.FindJoinToken(request.JoinTokenHash); err == nil && a.member.CheckClusterFeatures(catalog.SecondFeatureVersion) == nil {
+		if token, err := current.FindJoinToken(request.JoinTokenHash); err == nil {
 			change = current.PrepareRefusal(request, token, refusal.Error())
 		}
 		return change, nil

@@ -55,9 +55,6 @@ func describeRegions(current *catalog.Catalog, names []string) []api.Region {
 // MoveRegions implements api.Admin.
 func (a *Admin) MoveRegions(ctx context.Context, move api.RegionMove) ([]api.Region, error) {
 	request, err := a.newChangeRequest(ctx, move)
-	if err == nil {
-		err = a.member.CheckClusterFeatures(catalog.SecondFeatureVersion)
-	}
 	if err != nil {
 		return nil, err
 	}

@@ -79,15 +79,10 @@ func (s *Syncer) ReadChanges(ctx context.Context, request *peerpb.CatalogVersion
 	if _, err := s.member.ReadState(ctx); err != nil {
 		return nil, err
 	}
-	changes, err := s.member.Store.ReadChanges(request.Version, copyPageBytes)
-	// A caller of release 2b44958 that discards its lost changes reads one page, which must have their merge.
-	if err == nil && len(changes) > 0 && changes[0].IsBranchBefore(request.Version) && request.FeatureVersion < catalog.ThirdFeatureVersion {
-		changes, err = s.member.Store.ReadChanges(request.Version, peer.MaxMessageBytes/2)
-	}
 	if required := s.member.Store.State().Catalog.FeatureVersion(); required > max(int(request.FeatureVersion), catalog.FirstFeatureVersion) {
 		return nil, fmt.Errorf("the catalog has feature version %d: upgrade every coordinator of the calling shard%.0w", required, errortype.ErrConflict)
 	}
-	return peer.EncodeJSON(changes, err)
+	return peer.EncodeJSON(s.member.Store.ReadChanges(request.Version, copyPageBytes))
 }
 
 // ReadCustomerMap implements peerpb.CoordinatorServer.
@@ -95,15 +90,8 @@ func (s *Syncer) ReadCustomerMap(ctx context.Context, request *peerpb.CustomerMa
 	if _, err := s.member.ReadState(ctx); err != nil {
 		return nil, err
 	}
-	if request.ChunkIndex != nil {
-		chunk, err := s.member.Store.ReadCustomerMapChunk(request.Digest, *request.ChunkIndex)
-		return &peerpb.CustomerMap{Encoded: chunk, IsChunk: true}, err
-	}
-	encoded, err := s.member.Store.ReadCustomerMap(request.Digest)
-	if errors.Is(err, store.ErrNotFound) {
-		return &peerpb.CustomerMap{}, nil // a later change has superseded the map
-	}
-	return &peerpb.CustomerMap{Encoded: encoded}, err
+	chunk, err := s.member.Store.ReadCustomerMapChunk(request.Digest, request.GetChunkIndex())
+	return &peerpb.CustomerMap{Encoded: chunk, IsChunk: true}, err
 }
 
 // RegisterShard implements peerpb.CoordinatorServer.
@@ -154,6 +142,10 @@ func (s *Syncer) commitChange(ctx context.Context, baseVersion uint64, prepare f
 		}
 		if err != nil || change.IsEmpty() {
 			return state.Catalog, convertCatalogError(err)
+		}
+		// The catalog's version rises only once every shard is registered at an address that replies.
+		if err := state.CheckServed(); err != nil && change.FeatureVersion == 0 && len(change.Shards) == 0 {
+			return state.Catalog, err
 		}
 		change.Version = state.Catalog.Version() + 1
 		if err := s.proposeChange(ctx, change); !errors.Is(err, catalog.ErrVersionMismatch) {

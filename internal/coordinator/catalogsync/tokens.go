@@ -60,7 +60,7 @@ func (a *Admin) CommitJoinToken(ctx context.Context, request *peerpb.JSON) (*pee
 		return nil, err
 	}
 	token, err := current.FindJoinToken(requested.TokenHash)
-	number, _ := current.RegionShard(token.Region) // Before feature version 3, a new region selects the first shard.
+	number, _ := current.RegionShard(token.Region)
 	return peer.EncodeJSON(api.CreatedJoinToken{
 		JoinToken: describeJoinToken(token), Coordinators: current.Shard(number).IngestAddresses(), Authority: a.dependencies.Authority,
 	}, err)
@@ -87,10 +87,6 @@ func (a *Admin) RevokeJoinToken(ctx context.Context, name string, isLeaked bool)
 	}
 	if isLeaked {
 		return peer.DecodeJSON[api.JoinToken](a.committer.CommitJoinTokenLeak(ctx, request))
-	}
-	// The call could reach a member of release 2b44958, which erases the token's refused hosts.
-	if err := a.member.CheckClusterFeatures(catalog.ThirdFeatureVersion); err != nil && a.member.Shard != catalog.FirstShard {
-		return api.JoinToken{}, fmt.Errorf("%w, or call an upgraded coordinator of the first shard", err)
 	}
 	return peer.DecodeJSON[api.JoinToken](a.committer.CommitJoinTokenRevocation(ctx, request))
 }

@@ -11,7 +11,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/rivermark/sketchmon/internal/catalog"
-	"github.com/rivermark/sketchmon/internal/errortype"
 	"github.com/rivermark/sketchmon/internal/setup/pki"
 	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/traffic"
@@ -42,14 +41,12 @@ func (s *Server) Join(ctx context.Context, request *ingestpb.JoinRequest) (*inge
 		JoinTokenHash: pki.HashToken(request.GetJoinToken()),
 		Name:          fmt.Sprintf("%.*s", catalog.MaxNameBytes+1, request.GetName()), // A longer name stays invalid.
 		TokenHash:     request.GetTokenHash(),
+		LostEdgeID:    traffic.EdgeID(request.GetLostEdgeId()),
 	}
-	if len(request.GetHostId()) == sha256.Size && current.FeatureVersion() >= catalog.ThirdFeatureVersion {
+	if len(request.GetHostId()) == sha256.Size {
 		if join.HostID = request.GetHostId(); len(join.TokenHash) == 0 {
 			join.TokenHash = join.HostID
 		}
-	}
-	if current.FeatureVersion() >= catalog.ThirdFeatureVersion {
-		join.LostEdgeID = traffic.EdgeID(request.GetLostEdgeId())
 	}
 	if len(join.TokenHash) != sha256.Size {
 		return nil, status.Errorf(codes.InvalidArgument, "token_hash has %d bytes, expected %d", len(join.TokenHash), sha256.Size)
@@ -67,9 +64,7 @@ func (s *Server) Join(ctx context.Context, request *ingestpb.JoinRequest) (*inge
 				epochCount += 2 // DateJoin has dated the start early, and the host's epochs are not aligned with the cluster's.
 			}
 			join.EndEpoch = min(join.EndEpoch, join.FirstEpoch+epochCount)
-			if current.FeatureVersion() >= catalog.ThirdFeatureVersion {
-				join.Loads = convertLoads(request.GetLoads())
-			}
+			join.Loads = convertLoads(request.GetLoads())
 			if tokenErr == nil && s.trimMissingEpochs(&join, traffic.EdgeID(request.GetRemovedEdgeId())) {
 				return &ingestpb.JoinResponse{HasEnded: true}, nil
 			}
@@ -88,7 +83,7 @@ func (s *Server) Join(ctx context.Context, request *ingestpb.JoinRequest) (*inge
 	defer cancel()
 	storeErr := s.config.Roster.StoreJoin(storeContext, join)
 	switch {
-	case storeErr != nil && (request.GetHasEnded() || !errors.Is(storeErr, errortype.ErrConflict)): // A conflict is an unfinished upgrade.
+	case storeErr != nil:
 		return nil, status.Error(codes.Unavailable, storeErr.Error())
 	case request.GetHasEnded():
 		return &ingestpb.JoinResponse{HasEnded: true}, nil

@@ -190,9 +190,10 @@ func (s *Server) announceCatalog(state *store.State, addresses []string, announc
 	current := state.Catalog
 	configuration := &ingestpb.Configuration{
 		CoordinatorAddresses: addresses,
-		AcceptsExcess:        current.FeatureVersion() >= catalog.SecondFeatureVersion,
-		AcceptsAmbiguity:     acceptsAmbiguity(current),
 		IsUnconfirmed:        state.IsRosterUnconfirmed(),
+		// An edge of release 94e35a2e states an excess or an ambiguity only with these.
+		AcceptsExcess:    true,
+		AcceptsAmbiguity: true,
 	}
 	// A shard without recent summaries may never have got the maps of earlier schemas, which the first shard deletes.
 	for _, schema := range current.SchemasFrom(max(state.HighestEpoch, traffic.EpochAt(s.config.Now())-1)) {

@@ -1,10 +1,10 @@
 package ingest
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
-	"github.com/rivermark/sketchmon/internal/catalog"
 	"github.com/rivermark/sketchmon/internal/coordinator/store"
 	"github.com/rivermark/sketchmon/internal/parallel"
 	"github.com/rivermark/sketchmon/internal/stats/summary"
@@ -69,13 +69,8 @@ func (s *Server) isEnrollmentEpoch(edge traffic.EdgeID, epoch traffic.Epoch) boo
 	return !current.IsExpected(s.config.Shard, edge, epoch) && current.IsExpected(s.config.Shard, edge, epoch+1)
 }
 
-// acceptsAmbiguity reports whether every coordinator can read summaries with ambiguous or cut-off samples.
-func acceptsAmbiguity(current *catalog.Catalog) bool {
-	return current.FeatureVersion() >= catalog.ThirdFeatureVersion
-}
-
 func (s *Server) submitSummary(candidate store.Summary, isLive bool, acknowledge acknowledgeFunc) {
-	err := s.config.Shards.CheckMovesKnown()
+	err := cmp.Or(s.config.Store.State().CheckServed(), s.config.Shards.CheckMovesKnown())
 	if err != nil || s.config.Store.State().IsRosterUnconfirmed() {
 		if header, err := summary.ParseHeader(candidate.Data); err == nil {
 			s.config.Shards.ObserveHeldSummary(header.Epoch, header.CustomerMapDigest)
@@ -86,15 +81,7 @@ func (s *Server) submitSummary(candidate store.Summary, isLive bool, acknowledge
 		return
 	}
 	var decoded *summary.Summary
-	parallel.RunLimited(func() {
-		// After a rollback, an edge may have spooled flags that a coordinator of an earlier release cannot read.
-		if !acceptsAmbiguity(s.config.Store.State().Catalog) {
-			if converted := summary.ConvertAmbiguityToLoss(candidate.Data); converted != nil && s.config.Store.FindOutcome(candidate) != store.Duplicate {
-				candidate.Data = converted
-			}
-		}
-		decoded, err = summary.Decode(candidate.Data)
-	})
+	parallel.RunLimited(func() { decoded, err = summary.Decode(candidate.Data) })
 	if err != nil {
 		acknowledge(ingestpb.Acknowledgement_OUTCOME_INVALID, err.Error())
 		return

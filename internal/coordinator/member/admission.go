@@ -18,7 +18,7 @@ import (
 )
 
 // The gRPC metadata with which a caller states whom it means. An address and a certificate do not
-// prove that: addresses are reused, and a backup can be another cluster's. Earlier releases send neither.
+// prove that: addresses are reused, and a backup can be another cluster's.
 const (
 	clusterMetadataKey = "cluster-id"
 	shardMetadataKey   = "shard"

@@ -123,6 +123,9 @@ func (m *Member) NewTransport(addresses ...string) peer.Transport {
 
 func (m *Member) newShardTransport(number int) peer.Transport {
 	return func(ctx context.Context, method string, request, reply proto.Message, options ...grpc.CallOption) error {
+		if err := m.checkShardServed(number); err != nil {
+			return err
+		}
 		err := m.NewTransport(m.ListPeerAddresses(number)...)(RequireShard(ctx, number), method, request, reply, options...)
 		if errors.Is(err, errortype.ErrPeerUnreachable) {
 			m.suspectShard(number)

@@ -37,12 +37,12 @@ func (m *Member) RaiseFeatureVersion(ctx context.Context) error {
 	}
 	supported := []int{catalog.FeatureVersion}
 	for _, member := range m.Node.Status().Members {
-		version, _ := strconv.Atoi(member.Metadata[FeatureVersionKey]) // An older release publishes none.
+		version, _ := strconv.Atoi(member.Metadata[FeatureVersionKey]) // A release of the first feature version publishes none.
 		supported = append(supported, version)
 	}
 	// A member that has no membership yet would otherwise decide alone.
 	if version := slices.Min(supported); len(supported) > 1 && version > m.Store.State().FeatureVersion {
-		return m.ProposeCommand(ctx, store.EncodeFeatureVersion(version))
+		return m.proposeAtAnyVersion(ctx, store.EncodeFeatureVersion(version))
 	}
 	return nil
 }
@@ -54,12 +54,35 @@ func (m *Member) FindCommonFeatureVersion(current *catalog.Catalog) int {
 		if shard.Number == m.Shard {
 			continue
 		}
-		reached := catalog.FirstFeatureVersion
-		for _, member := range shard.Members {
-			report, _ := m.FindRecentReport(member.Name) // A version never falls, so any age will do.
-			reached = max(reached, int(report.GetFeatureVersion()))
-		}
+		reached, _ := m.findReportedFeatureVersion(shard)
 		common = min(common, reached)
 	}
 	return common
+}
+
+// findReportedFeatureVersion returns the highest version that a member of shard has reported, and whether any has replied.
+func (m *Member) findReportedFeatureVersion(shard catalog.Shard) (version int, hasReport bool) {
+	version = catalog.FirstFeatureVersion
+	for _, member := range shard.Members {
+		report, _ := m.FindRecentReport(member.Name) // A version never falls, so any age will do.
+		version, hasReport = max(version, int(report.GetFeatureVersion())), hasReport || report.Report != nil
+	}
+	return version, hasReport
+}
+
+// checkShardServed fails if the shard with the given number is known to be below catalog.OldestServedFeatureVersion.
+// A member of it may then run a release whose replies this one would misread.
+func (m *Member) checkShardServed(number int) error {
+	state := m.Store.State()
+	if state.Catalog.FeatureVersion() >= catalog.OldestServedFeatureVersion {
+		return nil
+	}
+	version, isKnown := state.FeatureVersion, true
+	if number != m.Shard {
+		version, isKnown = m.findReportedFeatureVersion(state.Catalog.Shard(number))
+	}
+	if isKnown && version < catalog.OldestServedFeatureVersion {
+		return store.NewUnservedError(fmt.Sprint("shard ", number), version)
+	}
+	return nil
 }

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/rivermark/sketchmon/internal/catalog"
 	"github.com/rivermark/sketchmon/internal/coordinator/peer"
 	"github.com/rivermark/sketchmon/internal/coordinator/replica"
 	"github.com/rivermark/sketchmon/internal/coordinator/store"
@@ -62,6 +63,13 @@ func (m *Member) awaitBarrier(ctx context.Context, maxRank uint64) (*store.State
 
 // ProposeCommand returns the store's reason for refusing command, or an error that wraps query.ErrUnavailable.
 func (m *Member) ProposeCommand(ctx context.Context, command []byte) error {
+	if version := m.Store.State().FeatureVersion; version < catalog.OldestServedFeatureVersion {
+		return store.NewUnservedError(fmt.Sprint("shard ", m.Shard), version)
+	}
+	return m.proposeAtAnyVersion(ctx, command)
+}
+
+func (m *Member) proposeAtAnyVersion(ctx context.Context, command []byte) error {
 	if names := m.Node.ListOlderMembers(); len(names) > 0 {
 		return fmt.Errorf("%w: coordinator %s is a restored copy of shard %d, and changes nothing while %s may work with the earlier data",
 			query.ErrUnavailable, m.Name, m.Shard, strings.Join(names, " and "))

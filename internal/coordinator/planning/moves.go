@@ -20,9 +20,6 @@ import (
 // term than its own, and the Raft terms of two shards cannot be compared, so the last change of owners ranks first.
 func computePlanTerm(current *catalog.Catalog, shard int, raftTerm uint64) uint64 {
 	const raftTermBits = 32 // A recovery raises the Raft term to the Unix time in seconds.
-	if current.FeatureVersion() == catalog.FirstFeatureVersion {
-		return raftTerm // The next leader may run the previous release.
-	}
 	return current.FindOwnershipNumber(shard)<<raftTermBits + raftTerm
 }
 

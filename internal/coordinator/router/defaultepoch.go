@@ -2,20 +2,17 @@ package router
 
 import (
 	"context"
-	"fmt"
 	"sync"
 	"time"
 
 	"google.golang.org/protobuf/types/known/emptypb"
 
-	"github.com/rivermark/sketchmon/internal/catalog"
 	"github.com/rivermark/sketchmon/internal/coordinator/epochs"
-	"github.com/rivermark/sketchmon/internal/errortype"
 	"github.com/rivermark/sketchmon/internal/traffic"
 	"github.com/rivermark/sketchmon/proto/peerpb"
 )
 
-// readinessRetryDelay follows a failed call, and separates the checks of a shard that may have members of an older release.
+// readinessRetryDelay follows a failed call.
 const readinessRetryDelay = 40 * time.Millisecond
 
 // remoteRevisionInterval is how soon an open event stream notices a late summary on another shard.
@@ -90,27 +87,12 @@ func (r *Router) waitForShards(ctx context.Context, epoch traffic.Epoch) {
 }
 
 // waitForShard asks every member, so that whichever leads by then replies.
-func (r *Router) waitForShard(ctx context.Context, number int, epoch traffic.Epoch) (err error) {
-	request := &peerpb.Epoch{Epoch: int64(epoch)}
-	if r.member.CheckClusterFeatures(catalog.SecondFeatureVersion) == nil {
-		_, err = r.member.CallMembers(number).WaitForEpoch(ctx, request)
-		return err
-	}
-	ctx, cancel := context.WithTimeout(ctx, 10*readinessRetryDelay)
-	defer cancel()
-	_, err = r.member.CallMembers(number).CheckReady(ctx, request)
+func (r *Router) waitForShard(ctx context.Context, number int, epoch traffic.Epoch) error {
+	_, err := r.member.CallMembers(number).WaitForEpoch(ctx, &peerpb.Epoch{Epoch: int64(epoch)})
 	return err
 }
 
 // WaitForEpoch implements peerpb.CoordinatorServer.
 func (r *Router) WaitForEpoch(ctx context.Context, request *peerpb.Epoch) (*emptypb.Empty, error) {
 	return &emptypb.Empty{}, r.epochs.WaitUntilReady(ctx, traffic.Epoch(request.Epoch))
-}
-
-// CheckReady implements peerpb.CoordinatorServer.
-func (r *Router) CheckReady(_ context.Context, request *peerpb.Epoch) (*emptypb.Empty, error) {
-	if !r.member.IsLeader() || !r.epochs.IsReady(traffic.Epoch(request.Epoch)) {
-		return nil, fmt.Errorf("%w: coordinator %s does not lead, or epoch %d is incomplete or not merged", errortype.ErrNotReady, r.member.Name, request.Epoch)
-	}
-	return &emptypb.Empty{}, nil
 }

@@ -3,14 +3,11 @@ package router
 import (
 	"cmp"
 	"context"
-	"errors"
 	"math"
 	"sync"
 	"sync/atomic"
 
-	"github.com/rivermark/sketchmon/internal/catalog"
 	"github.com/rivermark/sketchmon/internal/coordinator/store"
-	"github.com/rivermark/sketchmon/internal/errortype"
 	"github.com/rivermark/sketchmon/internal/stats/coverage"
 	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/traffic"
@@ -52,10 +49,7 @@ func (r *Router) confirmShard(ctx context.Context, state *store.State, number in
 		return state.Catalog.MayHaveUnknownHosts(number, region, last)
 	}}
 	message, err := r.member.ReadShard(number).ReadUnknownHosts(ctx, r.describeSender(state))
-	// The previous release has no such call, and stores no host that its roster lacks.
-	if errors.Is(err, errortype.ErrVersionMismatch) && r.member.CheckClusterFeatures(catalog.SecondFeatureVersion) != nil {
-		shard.Confirmation = &coverage.Confirmation{}
-	} else if err == nil {
+	if err == nil {
 		noteSender(newer, message.Sender, state)
 		shard.Confirmation = &coverage.Confirmation{UnknownHosts: query.DecodeUnknownHosts(message.Reply)}
 	}

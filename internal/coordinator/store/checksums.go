@@ -8,7 +8,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/rivermark/sketchmon/internal/catalog"
-	"github.com/rivermark/sketchmon/internal/stats/summary"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
@@ -50,14 +49,10 @@ func (u *update) compareWithDeleted(summary Summary) (Outcome, error) {
 	return Duplicate, err
 }
 
-// matchesDeleted is isSameSummary for a first summary that retention has deleted.
+// matchesDeleted reports whether sent has the checksum of the first summary of its edge and epoch, which retention has deleted.
 func (s *Store) matchesDeleted(sent Summary) bool {
 	checksum, exists, err := readChecksum(s.db.Load(), sent.Epoch, sent.Edge)
-	if err != nil || !exists {
-		return false
-	}
-	matches := func(data []byte) bool { return data != nil && crc32.Checksum(data, castagnoliTable) == checksum }
-	return matches(sent.Data) || matches(summary.ConvertAmbiguityToLoss(sent.Data))
+	return err == nil && exists && crc32.Checksum(sent.Data, castagnoliTable) == checksum
 }
 
 func readChecksum(db *pebble.DB, epoch traffic.Epoch, edge traffic.EdgeID) (checksum uint32, exists bool, err error) {

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/rivermark/sketchmon/internal/catalog"
+	"github.com/rivermark/sketchmon/internal/errortype"
 )
 
 // featureVersionKey follows every change. Releases without a feature version fail to decode it as
@@ -33,6 +34,24 @@ func readFeatureVersion(db *pebble.DB) (int, error) {
 	}
 	version, err := strconv.Atoi(string(value))
 	return version, errors.Join(err, checkSupported(version))
+}
+
+// CheckServed fails while the shard or its catalog is below catalog.OldestServedFeatureVersion, as data from a release
+// before 94e35a2e is until every member has started with this one. Until then, commands would apply as in that release.
+func (s *State) CheckServed() error {
+	if s.FeatureVersion < catalog.OldestServedFeatureVersion {
+		return NewUnservedError("the shard", s.FeatureVersion)
+	}
+	if version := s.Catalog.FeatureVersion(); version < catalog.OldestServedFeatureVersion && s.Catalog.Version() != 0 {
+		return NewUnservedError("the catalog", version)
+	}
+	return nil
+}
+
+// NewUnservedError returns the error of CheckServed for subject, which has the given feature version.
+func NewUnservedError(subject string, version int) error {
+	return fmt.Errorf("%w: %s has feature version %d, and this release runs beside none before 94e35a2e: "+
+		"start every coordinator with this release", errortype.ErrNotReady, subject, version)
 }
 
 func checkSupported(version int) error {

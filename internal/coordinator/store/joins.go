@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -44,41 +43,9 @@ type PendingJoin struct {
 	JoinToken, Region string
 }
 
-// unstoredJoins holds, by TokenHash, the joins that this member has seen while its shard could not store them.
-type unstoredJoins struct {
-	mutex sync.Mutex
-	joins map[string]catalog.Join
-}
-
-// RememberJoin makes join pending on this member alone, and only until it restarts. It serves until the shard has feature version 2.
-func (s *Store) RememberJoin(join catalog.Join) {
-	s.unstored.mutex.Lock()
-	defer s.unstored.mutex.Unlock()
-	if earlier, exists := s.unstored.joins[string(join.TokenHash)]; exists {
-		join.FirstEpoch = min(join.FirstEpoch, earlier.FirstEpoch)
-	} else if len(s.unstored.joins) >= maxPendingJoinCount {
-		return
-	}
-	s.unstored.joins[string(join.TokenHash)] = join
-}
-
-// listJoins returns the joins that state lacks, and deletes those that its catalog has.
-func (u *unstoredJoins) listJoins(state *State) (joins []catalog.Join) {
-	u.mutex.Lock()
-	defer u.mutex.Unlock()
-	for key, join := range u.joins {
-		if state.LacksJoin(join) {
-			joins = append(joins, join)
-		} else if _, err := state.Catalog.FindJoinToken(join.JoinTokenHash); err == nil && !state.Catalog.LacksJoin(join) {
-			delete(u.joins, key)
-		}
-	}
-	return joins
-}
-
-// ListPendingJoins returns PendingJoins and those of RememberJoin, with their tokens. The roster may lack each host from its FirstEpoch onward.
+// ListPendingJoins returns PendingJoins with their tokens. The roster may lack each host from its FirstEpoch onward.
 func (s *State) ListPendingJoins() (joins []PendingJoin) {
-	for _, join := range append(s.unstored.listJoins(s), s.PendingJoins...) {
+	for _, join := range s.PendingJoins {
 		token, _ := s.Catalog.FindJoinToken(join.JoinTokenHash) // A join is pending only while its token is listed.
 		joins = append(joins, PendingJoin{join, token.Name, token.Region})
 	}

@@ -36,8 +36,6 @@ type State struct {
 	// Superseded is closed when a newer State is published.
 	Superseded chan struct{}
 
-	// unstored is that of the Store, and is not replicated.
-	unstored *unstoredJoins
 	// epochs indexes the summaries from Cutoff on, and lateEpochs the late ones.
 	epochs, lateEpochs map[traffic.Epoch]EpochIndex
 }
@@ -60,7 +58,6 @@ type Store struct {
 	shard     int
 	db        atomic.Pointer[pebble.DB]
 	published atomic.Pointer[State]
-	unstored  unstoredJoins
 	// firstChange is the cache of FindPrunedEpoch.
 	firstChange atomic.Pointer[firstChange]
 	// applied is used by the state machine's methods only.
@@ -69,7 +66,7 @@ type Store struct {
 
 // New returns the store of the shard with the given number.
 func New(shard int) *Store {
-	return &Store{shard: shard, unstored: unstoredJoins{joins: map[string]catalog.Join{}}}
+	return &Store{shard: shard}
 }
 
 // State returns the newest published state. The database holds everything that it lists,
@@ -85,7 +82,7 @@ func (s *Store) checkRead(err error) error {
 
 // Restore implements replica.StateMachine.
 func (s *Store) Restore(db *pebble.DB) error {
-	state := &State{unstored: &s.unstored, HighestEpoch: -1}
+	state := &State{HighestEpoch: -1}
 	var err error
 	if state.FeatureVersion, err = readFeatureVersion(db); err == nil {
 		state.Catalog, err = replayChanges(db, math.MaxUint64)

@@ -14,7 +14,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/rivermark/sketchmon/internal/catalog"
-	"github.com/rivermark/sketchmon/internal/stats/summary"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
@@ -274,18 +273,13 @@ func (s *Store) FindOutcome(summary Summary) Outcome {
 		return 0
 	}
 	switch stored, err := readValue(s.db.Load(), encodeSummaryKey(summary.Epoch, summary.Edge)); {
-	case err == nil && isSameSummary(stored, summary.Data), errors.Is(err, ErrNotFound) && s.matchesDeleted(summary):
+	case err == nil && bytes.Equal(stored, summary.Data), errors.Is(err, ErrNotFound) && s.matchesDeleted(summary):
 		return Duplicate
 	case err == nil && index.Conflicts.Contains(uint32(summary.Edge)):
 		return Conflict
 	default:
 		return 0
 	}
-}
-
-// isSameSummary reports whether stored is sent, or the form in which its edge has resent it to an earlier release.
-func isSameSummary(stored, sent []byte) bool {
-	return bytes.Equal(stored, sent) || len(stored) > 0 && bytes.Equal(stored, summary.ConvertAmbiguityToLoss(sent))
 }
 
 // ReadSummaries visits the summaries of edges in epoch, by ascending ID. data is valid

@@ -11,7 +11,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rivermark/sketchmon/internal/edge/spool"
-	"github.com/rivermark/sketchmon/internal/stats/summary"
 	"github.com/rivermark/sketchmon/internal/traffic"
 	"github.com/rivermark/sketchmon/proto/ingestpb"
 )
@@ -108,13 +107,10 @@ func (u *Uplink) handleAcknowledgement(l *link, acknowledgement *ingestpb.Acknow
 	var delay time.Duration
 	switch outcome {
 	case ingestpb.Acknowledgement_OUTCOME_ACCEPTED, ingestpb.Acknowledgement_OUTCOME_DUPLICATE:
-		err = u.resolveEpoch(epoch)
+		err = u.config.Spool.Resolve(epoch)
 	case ingestpb.Acknowledgement_OUTCOME_CONFLICT, ingestpb.Acknowledgement_OUTCOME_EXPIRED, ingestpb.Acknowledgement_OUTCOME_INVALID:
-		if outcome == ingestpb.Acknowledgement_OUTCOME_INVALID && u.startConversion(l, epoch) {
-			break
-		}
 		u.config.OnRefusal(epoch, outcomeName+": "+acknowledgement.GetDetail())
-		err = u.resolveEpoch(epoch)
+		err = u.config.Spool.Resolve(epoch)
 	case ingestpb.Acknowledgement_OUTCOME_NOT_ENDED:
 		if epoch.End().After(u.config.Now()) {
 			// Both clocks agree that the epoch was sealed early, before the edge's clock was corrected.
@@ -139,22 +135,6 @@ func (u *Uplink) handleAcknowledgement(l *link, acknowledgement *ingestpb.Acknow
 	if delay > 0 {
 		u.delivery.resendAt[epoch] = time.Now().Add(delay)
 	}
-}
-
-func (u *Uplink) resolveEpoch(epoch traffic.Epoch) error {
-	defer u.convertedEpochs.Delete(epoch)
-	return u.config.Spool.Resolve(epoch)
-}
-
-// startConversion reports whether the invalid summary of epoch gets a second attempt, without the flags that a
-// coordinator refuses after a rollback. A conversion before any refusal could conflict with a stored original.
-// The refusal is final only if l has sent the converted summary, since another link may still answer the original.
-func (u *Uplink) startConversion(l *link, epoch traffic.Epoch) bool {
-	if data, _ := u.config.Spool.Read(epoch); summary.ConvertAmbiguityToLoss(data) == nil {
-		return false
-	}
-	sender, _ := u.convertedEpochs.LoadOrStore(epoch, nil)
-	return sender != l
 }
 
 // handleStoredSummary acknowledges the pending summary that has the digest of stored. One with other
@@ -214,11 +194,6 @@ func (u *Uplink) buildMessage(l *link) (message *ingestpb.EdgeMessage, wakeAt ti
 			_ = u.config.Spool.Resolve(epoch) // on failure, the next start reaches the same result
 		} else if err != nil {
 			u.config.Logger.Error("the summary stays in the spool until it can be read", "error", err)
-		} else if _, isConverted := u.convertedEpochs.Load(epoch); isConverted {
-			if converted := summary.ConvertAmbiguityToLoss(message.GetSummary()); converted != nil {
-				message.Summary = converted
-				u.convertedEpochs.Store(epoch, l)
-			}
 		}
 		wakeAt = now
 	}

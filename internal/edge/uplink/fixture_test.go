@@ -177,7 +177,7 @@ func (c *scriptedCoordinator) send(message *ingestpb.CoordinatorMessage) {
 }
 
 func (c *scriptedCoordinator) announce(term uint64) {
-	c.send(&ingestpb.CoordinatorMessage{Leadership: &ingestpb.Leadership{Term: term, IsLeader: true}})
+	c.send(&ingestpb.CoordinatorMessage{Leadership: &ingestpb.Leadership{Term: term, ShardTerm: term, IsLeader: true}})
 }
 
 func (c *scriptedCoordinator) resign() {

@@ -19,7 +19,7 @@ func TestNewLeaderGetsOnlyASummaryThatItLacks(t *testing.T) {
 				f.seal(1)
 				f.expectSummaries(f.a, 1)
 				f.b.send(&ingestpb.CoordinatorMessage{
-					Leadership:    &ingestpb.Leadership{Term: 2, IsLeader: true},
+					Leadership:    &ingestpb.Leadership{Term: 2, ShardTerm: 2, IsLeader: true},
 					StoredSummary: &ingestpb.StoredSummary{Epoch: int64(f.startEpoch) - int64(test.age), Digest: xxhash.Sum64([]byte{test.data})},
 				})
 				f.expectSummaries(f.b, test.expectedAges...)

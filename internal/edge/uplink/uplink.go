@@ -58,9 +58,6 @@ type Uplink struct {
 	credential atomic.Pointer[credential.Credential]
 	// dialPhase is the time after a boundary at which the edge makes the dials that can wait.
 	dialPhase time.Duration
-	// convertedEpochs has each pending epoch whose summary is sent as summary.ConvertAmbiguityToLoss returns it.
-	// The value is the link that last sent that form, or nil.
-	convertedEpochs sync.Map
 
 	// mutex protects the fields below and the mutable fields of every link.
 	mutex sync.Mutex
@@ -229,6 +226,11 @@ func (u *Uplink) selectLeader() {
 // handleMessage accepts credits, configurations, plans and key lists from the leader only. It
 // calls Config's callbacks without u.mutex.
 func (u *Uplink) handleMessage(l *link, message *ingestpb.CoordinatorMessage) {
+	// Such a coordinator would refuse some valid summaries, and the edge would then delete them.
+	if leadership := message.GetLeadership(); leadership.GetTerm() > 0 && leadership.GetShardTerm() == 0 {
+		u.config.Logger.Error("the coordinator runs a release before 94e35a2e; summaries stay spooled until it is upgraded", "address", l.address)
+		message.Leadership = &ingestpb.Leadership{}
+	}
 	// This precedes the change of leader, which would send the summary again.
 	if stored := message.GetStoredSummary(); stored != nil {
 		u.handleStoredSummary(l, stored)

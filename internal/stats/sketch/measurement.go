@@ -64,13 +64,6 @@ func (t *Totals) CountCutOffSamples(fields traffic.FieldSet) (sampleCount uint64
 // HasCutOffSamples reports whether any of CutOffSamples is positive.
 func (t *Totals) HasCutOffSamples() bool { return t.CutOffSamples != Totals{}.CutOffSamples }
 
-// ConvertAmbiguityToLoss makes t valid for a coordinator that accepts neither ambiguous nor cut-off samples.
-func (t *Totals) ConvertAmbiguityToLoss() {
-	t.LostSamples += t.CountCutOffSamples(^traffic.FieldSet(0))
-	t.AmbiguousPackets, t.AmbiguousSamples = 0, 0
-	clear(t.CutOffSamples[:])
-}
-
 // BoundLostBytes returns the most that LostPackets add. A further segment of a counted buffer adds only its headers.
 func (t *Totals) BoundLostBytes() float64 {
 	const maxHeaderBytes = 256
