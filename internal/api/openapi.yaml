@@ -184,6 +184,7 @@ paths:
     get:
       operationId: getExport
       summary: Count every customer
+      description: A `start` or `end` that is a time, and not an age, is never widened. If history cannot be cut there, the status is 404.
       parameters:
         - {name: format, in: query, schema: {type: string, enum: [json, csv], default: json}}
         - $ref: "#/components/parameters/measure"
@@ -1220,6 +1221,9 @@ components:
           description: Whether edges round small keys more coarsely than listed ones. Absent means `none`.
           type: string
           enum: [none, precise, coarse]
+        billing_time_zone:
+          description: The IANA name of the zone whose midnights cut the regions' daily customer tables. Absent means `UTC`.
+          type: string
     Target:
       description: A `relative_error` of 0 sets no target.
       type: object

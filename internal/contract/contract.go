@@ -45,6 +45,8 @@ type Contract struct {
 	// on traffic of client sessions, and a key that no list predicts needs a pull to meet its target. Turn it
 	// on if the uplink is the main cost, and a simulation of the fleet shows a gain (journal/key-lists.md).
 	KeyLists KeyLists `json:"key_lists,omitempty" yaml:"key_lists,omitempty"`
+	// BillingTimeZone is the IANA name of the zone whose midnights cut the regions' daily customer tables. Empty means UTC.
+	BillingTimeZone string `json:"billing_time_zone,omitempty" yaml:"billing_time_zone,omitempty"`
 }
 
 // KeyLists selects whether edges round the keys that are far below the floor more coarsely than the others.
@@ -187,6 +189,9 @@ func (c Contract) Validate() error {
 	}
 	if c.KeyLists != "" && c.KeyLists != KeyListsNone && c.KeyLists.ErrorFactor() == 0 {
 		errs = append(errs, fmt.Errorf("key_lists is %q, expected %s, %s or %s", c.KeyLists, KeyListsNone, KeyListsPrecise, KeyListsCoarse))
+	}
+	if _, err := c.LoadBillingZone(); err != nil {
+		errs = append(errs, err)
 	}
 	checkRange("budgets.edge_sample_rate", c.Budgets.EdgeSampleRate, 1, maxCount)
 	if c.Budgets.FleetSampleRatePerEdge != Automatic {

@@ -31,10 +31,14 @@ type Index struct {
 	NextEpoch  int64 `protobuf:"varint,3,opt,name=next_epoch,json=nextEpoch,proto3" json:"next_epoch,omitempty"`
 	// The tables of single epochs before this one are deleted. It starts a minute.
 	HorizonEpoch int64 `protobuf:"varint,4,opt,name=horizon_epoch,json=horizonEpoch,proto3" json:"horizon_epoch,omitempty"`
-	// The late five-minute periods and hours that lack a change of one of their late minutes.
+	// The late five-minute periods, hours and days that lack a change of one of their late minutes.
 	StaleLatePeriods []*Period `protobuf:"bytes,5,rep,name=stale_late_periods,json=staleLatePeriods,proto3" json:"stale_late_periods,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The end of the last recorded day, or 0.
+	NextDayEpoch int64 `protobuf:"varint,6,opt,name=next_day_epoch,json=nextDayEpoch,proto3" json:"next_day_epoch,omitempty"`
+	// The IANA name of the time zone whose midnights cut the days that are recorded next.
+	DayZone       string `protobuf:"bytes,7,opt,name=day_zone,json=dayZone,proto3" json:"day_zone,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Index) Reset() {
@@ -102,10 +106,26 @@ func (x *Index) GetStaleLatePeriods() []*Period {
 	return nil
 }
 
+func (x *Index) GetNextDayEpoch() int64 {
+	if x != nil {
+		return x.NextDayEpoch
+	}
+	return 0
+}
+
+func (x *Index) GetDayZone() string {
+	if x != nil {
+		return x.DayZone
+	}
+	return ""
+}
+
 type Period struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Level         uint32                 `protobuf:"varint,1,opt,name=level,proto3" json:"level,omitempty"`
-	FirstEpoch    int64                  `protobuf:"varint,2,opt,name=first_epoch,json=firstEpoch,proto3" json:"first_epoch,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Level      uint32                 `protobuf:"varint,1,opt,name=level,proto3" json:"level,omitempty"`
+	FirstEpoch int64                  `protobuf:"varint,2,opt,name=first_epoch,json=firstEpoch,proto3" json:"first_epoch,omitempty"`
+	// The length of a day. The other levels have fixed lengths.
+	DayEpochCount uint32 `protobuf:"varint,3,opt,name=day_epoch_count,json=dayEpochCount,proto3" json:"day_epoch_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -154,6 +174,13 @@ func (x *Period) GetFirstEpoch() int64 {
 	return 0
 }
 
+func (x *Period) GetDayEpochCount() uint32 {
+	if x != nil {
+		return x.DayEpochCount
+	}
+	return 0
+}
+
 // Marker exists for a period whose tables are all written.
 type Marker struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -166,8 +193,10 @@ type Marker struct {
 	Runs []*EpochRun `protobuf:"bytes,4,rep,name=runs,proto3" json:"runs,omitempty"`
 	// Replaces revision for an epoch that is recorded provisionally, at or after Index.next_epoch.
 	ProvisionalRevision uint64 `protobuf:"varint,5,opt,name=provisional_revision,json=provisionalRevision,proto3" json:"provisional_revision,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The epoch after a day. It is unset in the other levels.
+	EndEpoch      int64 `protobuf:"varint,6,opt,name=end_epoch,json=endEpoch,proto3" json:"end_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Marker) Reset() {
@@ -231,6 +260,13 @@ func (x *Marker) GetRuns() []*EpochRun {
 func (x *Marker) GetProvisionalRevision() uint64 {
 	if x != nil {
 		return x.ProvisionalRevision
+	}
+	return 0
+}
+
+func (x *Marker) GetEndEpoch() int64 {
+	if x != nil {
+		return x.EndEpoch
 	}
 	return 0
 }
@@ -780,7 +816,7 @@ var File_historypb_history_proto protoreflect.FileDescriptor
 
 const file_historypb_history_proto_rawDesc = "" +
 	"\n" +
-	"\x17historypb/history.proto\x12\x14sketchmon.history.v1\"\xd4\x01\n" +
+	"\x17historypb/history.proto\x12\x14sketchmon.history.v1\"\x95\x02\n" +
 	"\x05Index\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1f\n" +
 	"\vfirst_epoch\x18\x02 \x01(\x03R\n" +
@@ -788,17 +824,21 @@ const file_historypb_history_proto_rawDesc = "" +
 	"\n" +
 	"next_epoch\x18\x03 \x01(\x03R\tnextEpoch\x12#\n" +
 	"\rhorizon_epoch\x18\x04 \x01(\x03R\fhorizonEpoch\x12J\n" +
-	"\x12stale_late_periods\x18\x05 \x03(\v2\x1c.sketchmon.history.v1.PeriodR\x10staleLatePeriods\"?\n" +
+	"\x12stale_late_periods\x18\x05 \x03(\v2\x1c.sketchmon.history.v1.PeriodR\x10staleLatePeriods\x12$\n" +
+	"\x0enext_day_epoch\x18\x06 \x01(\x03R\fnextDayEpoch\x12\x19\n" +
+	"\bday_zone\x18\a \x01(\tR\adayZone\"g\n" +
 	"\x06Period\x12\x14\n" +
 	"\x05level\x18\x01 \x01(\rR\x05level\x12\x1f\n" +
 	"\vfirst_epoch\x18\x02 \x01(\x03R\n" +
-	"firstEpoch\"\xcc\x01\n" +
+	"firstEpoch\x12&\n" +
+	"\x0fday_epoch_count\x18\x03 \x01(\rR\rdayEpochCount\"\xe9\x01\n" +
 	"\x06Marker\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12%\n" +
 	"\x0edimension_mask\x18\x02 \x01(\rR\rdimensionMask\x12\x18\n" +
 	"\aregions\x18\x03 \x03(\tR\aregions\x122\n" +
 	"\x04runs\x18\x04 \x03(\v2\x1e.sketchmon.history.v1.EpochRunR\x04runs\x121\n" +
-	"\x14provisional_revision\x18\x05 \x01(\x04R\x13provisionalRevision\"\xc6\x01\n" +
+	"\x14provisional_revision\x18\x05 \x01(\x04R\x13provisionalRevision\x12\x1b\n" +
+	"\tend_epoch\x18\x06 \x01(\x03R\bendEpoch\"\xc6\x01\n" +
 	"\bEpochRun\x12\x1f\n" +
 	"\vfirst_epoch\x18\x01 \x01(\x03R\n" +
 	"firstEpoch\x12\x1d\n" +

@@ -12,10 +12,35 @@ import (
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
+// ExportRequest selects the time and scope of an export.
+type ExportRequest struct {
+	query.Request
+	// IsStartExact and IsEndExact forbid counting any traffic before Start, and from End on.
+	// So two exports that meet at a stated time never count the same packet.
+	IsStartExact, IsEndExact bool
+}
+
+// checkTimes returns an error if answer was widened past an exact time of r.
+func (r ExportRequest) checkTimes(answer *query.Answer) error {
+	name, stated, nearest := "start", r.Start, answer.Start
+	if !r.IsStartExact || !nearest.Before(stated) {
+		if name, stated, nearest = "end", r.End, answer.End; !r.IsEndExact || !nearest.After(stated) {
+			return nil
+		}
+	}
+	remedy := ""
+	if r.Region != "" {
+		remedy = ", or a midnight of the contract's billing_time_zone"
+	}
+	return fmt.Errorf("%w: %s %s is within a period that history stores only whole, so the export would overlap an adjacent one; use %s%s",
+		query.ErrNotFound, name, stated.Format(time.RFC3339Nano), nearest.In(stated.Location()).Format(time.RFC3339), remedy)
+}
+
 // ExportCustomers counts every customer, and the traffic without one, in the time and scope of
-// request. The results descend. A dropped customer is listed only if it had traffic, and then
+// export. The results descend. A dropped customer is listed only if it had traffic, and then
 // makes the answer partial. It refuses a time for which history has dropped customers at random.
-func ExportCustomers(ctx context.Context, backend api.Backend, request query.Request) (*query.Answer, error) {
+func ExportCustomers(ctx context.Context, backend api.Backend, export ExportRequest) (*query.Answer, error) {
+	request := export.Request
 	names, err := backend.ListCustomers(ctx)
 	if err != nil {
 		return nil, err
@@ -24,6 +49,9 @@ func ExportCustomers(ctx context.Context, backend api.Backend, request query.Req
 	request.Keys = append(slices.Clone(names), "none")
 	request.IncludesRows = true
 	answer, err := backend.Query(ctx, request)
+	if err == nil {
+		err = export.checkTimes(answer)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -36,7 +64,10 @@ func ExportCustomers(ctx context.Context, backend api.Backend, request query.Req
 		for _, result := range slices.DeleteFunc(slices.Clone(answer.Results), isIdle) {
 			request.Keys = append(request.Keys, result.Key)
 		}
-		if answer, err = countKeys(ctx, backend, request, answer, request.Keys); err != nil {
+		if answer, err = countKeys(ctx, backend, request, answer, request.Keys); err == nil {
+			err = export.checkTimes(answer)
+		}
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -121,7 +121,12 @@ func (s *server) exportCustomerCounts(ctx context.Context, parameters url.Values
 		return errortype.NewProblem(http.StatusTooManyRequests, "this coordinator exports at most %d customers at once", maxExportedCustomerCount)
 	}
 	defer s.exportedCustomers.Release(customerCount)
-	answer, err := report.ExportCustomers(ctx, s.Backend, request)
+	// An age states no instant at which another export could start or end.
+	isExact := func(name string) bool {
+		_, isAge := parseOffset(parameters.Get(name))
+		return parameters.Has(name) && !isAge
+	}
+	answer, err := report.ExportCustomers(ctx, s.Backend, report.ExportRequest{Request: request, IsStartExact: isExact("start"), IsEndExact: isExact("end")})
 	if err == nil {
 		write(answer)
 	}

@@ -250,6 +250,10 @@ func (a *Admin) CommitRemoval(ctx context.Context, request *peerpb.ChangeRequest
 
 // SetContract implements api.Admin.
 func (a *Admin) SetContract(ctx context.Context, proposed contract.Contract, options api.ContractOptions) (api.ContractChange, error) {
+	// An earlier release would store the contract without this key.
+	if err := a.member.CheckClusterFeatures(catalog.FourthFeatureVersion); err != nil && proposed.BillingTimeZone != "" {
+		return api.ContractChange{}, fmt.Errorf("billing_time_zone: %w", err)
+	}
 	encoded, err := peer.EncodeJSON(proposed, nil)
 	if err != nil {
 		return api.ContractChange{}, err

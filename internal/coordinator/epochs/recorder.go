@@ -78,6 +78,9 @@ func (r *Recorder) Run(ctx context.Context) {
 			progress.CompactedRevisions = state.ListCompactedRevisions()
 			progress.First = state.Catalog.FindFirstEpoch(r.member.Shard)
 			progress.Last = r.progress.findRecordableEpoch(state)
+			if progress.BillingZone, err = FindBillingZone(state); err != nil {
+				break
+			}
 			didWork, err = writer.Update(ctx, r.member.Store.HistoryDB(), progress)
 			if start := time.Now(); !didWork && err == nil && lateWorkTime.Sub(start) < historyInterval {
 				didWork, err = writer.UpdateLate(ctx, r.member.Store.HistoryDB(), progress)

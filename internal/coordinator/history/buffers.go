@@ -15,8 +15,8 @@ type buffers struct {
 	rounder
 	merge            aggregate.Buffer
 	rounded, reduced table
-	// cursorItems has room for the cursors of an hour.
-	cursorItems [2 * 60 * (1 + blockEntryCount)]item
+	// cursorItems has room for the cursors of an hour, and of a day: up to 25 hours and 60 minutes.
+	cursorItems [2 * 85 * (1 + blockEntryCount)]item
 	block       blockBuffer
 	command     commandBuffer
 }
@@ -55,7 +55,7 @@ func (b *buffers) sumRecords(db pebble.Reader, periods []period, id tableID, lim
 // writeTable adds t, which is rounded to the limit of its level, to the command.
 func (b *buffers) writeTable(p period, id tableID, t *table, random *rand.Rand) error {
 	reduced := t
-	if len(t.entries) > 2*reducedLimit && p.level.base() != reportLevel && id.region == "" {
+	if len(t.entries) > 2*reducedLimit && !p.level.isCustomersOnly() && id.region == "" {
 		reduced = b.round(&b.reduced, t, reducedLimit, random)
 	}
 	header, err := encodeHeader(t, reduced)

@@ -25,7 +25,7 @@ func (u *update) copyCompactedMinute(ctx context.Context, minute period, revisio
 		return fmt.Errorf("the late minute from epoch %d has revision %d, and was compacted at %d", minute.first, marker.GetRevision(), revision)
 	}
 	for epoch := minute.first; epoch < minute.end(); epoch++ {
-		if err := u.copyLatePeriod(ctx, period{epochLevel, epoch}.late()); err != nil {
+		if err := u.copyLatePeriod(ctx, period{level: epochLevel, first: epoch}.late()); err != nil {
 			return err
 		}
 	}
@@ -41,7 +41,7 @@ func (u *update) copyLatePeriod(ctx context.Context, p period) (err error) {
 	if marker == nil {
 		return err
 	}
-	next := period{p.level, p.end()}
+	next := period{level: p.level, first: p.end()}
 	u.command.deleteRange(p.compacted().buildMarkerKey(), next.compacted().buildMarkerKey())
 	iterator, err := u.db.NewIter(&pebble.IterOptions{LowerBound: append(p.buildMarkerKey(), 0), UpperBound: next.buildMarkerKey()})
 	if err != nil {

@@ -18,7 +18,7 @@ func (u *update) deleteExpired(ctx context.Context, horizon traffic.Epoch, progr
 	oldestReport := findOldestReport(horizon, cmp.Or(u.ReportRetention, DefaultReportRetention))
 	for l := range levelCount {
 		oldest := oldestReport
-		if l != reportLevel {
+		if !l.isCustomersOnly() {
 			oldest = findOldestPeriod(l, horizon)
 		}
 		expired := []Range{{0, oldest.first - 1}}
@@ -39,7 +39,7 @@ func (u *update) deleteExpired(ctx context.Context, horizon traffic.Epoch, progr
 			}
 			for _, epochs := range expired {
 				if epochs.First = max(epochs.First, first); epochs.First <= epochs.Last {
-					u.command.deleteRange(period{storedLevel, epochs.First}.buildMarkerKey(), period{storedLevel, epochs.Last + 1}.buildMarkerKey())
+					u.command.deleteRange(period{level: storedLevel, first: epochs.First}.buildMarkerKey(), period{level: storedLevel, first: epochs.Last + 1}.buildMarkerKey())
 				}
 			}
 		}

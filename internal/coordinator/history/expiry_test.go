@@ -14,11 +14,11 @@ import (
 )
 
 // expireUntil deletes what is past retention at horizon, and returns the number of periods of each level that remain.
-func (f *fixture) expireUntil(horizon traffic.Epoch) (periodCounts [levelCount]int) {
+func (f *fixture) expireUntil(horizon traffic.Epoch) (periodCounts [dayLevel]int) {
 	u, err := f.writer.startUpdate(f.db, f.progress)
 	testkit.RequireNoError(f, err)
 	testkit.RequireNoError(f, u.deleteExpired(f.Context(), horizon, f.progress))
-	for l := range levelCount {
+	for l := range dayLevel {
 		for p := findPeriod(l, firstEpoch); p.first <= f.progress.Last; p.first = p.end() {
 			if marker, _ := readMarker(f.db, p); marker != nil {
 				periodCounts[l]++
@@ -54,8 +54,8 @@ func TestGapOfALateChangeDoesNotGrowWithExpiry(t *testing.T) {
 		f.advance(400)
 		for _, step := range []struct {
 			ageDays        traffic.Epoch
-			expectedCounts [levelCount]int
-		}{{3, [...]int{12, 60, 2, 15}}, {40, [...]int{12, 60, 0, 15}}, {70, [levelCount]int{}}} {
+			expectedCounts [dayLevel]int
+		}{{3, [...]int{12, 60, 2, 15}}, {40, [...]int{12, 60, 0, 15}}, {70, [dayLevel]int{}}} {
 			if actual := f.expireUntil(firstHour + step.ageDays*epochsPerDay); actual != step.expectedCounts {
 				t.Errorf("%+v: after %d days, the levels have %v periods, expected %v", request, step.ageDays, actual, step.expectedCounts)
 			}
@@ -71,7 +71,7 @@ func TestGapOfALateChangeDoesNotGrowWithExpiry(t *testing.T) {
 func TestDelayedMapOfARecordWithoutADigestIsMismatched(t *testing.T) {
 	f := newCustomerFixture(t)
 	f.advance(8)
-	for _, p := range []period{{epochLevel, firstHour + 1}, {minuteLevel, firstHour}} {
+	for _, p := range []period{{level: epochLevel, first: firstHour + 1}, {level: minuteLevel, first: firstHour}} {
 		marker, err := readMarker(f.db, p)
 		testkit.RequireNoError(t, err)
 		marker.Runs = nil

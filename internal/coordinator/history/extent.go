@@ -19,6 +19,8 @@ type Extent struct {
 	horizon traffic.Epoch
 	// firstReport is the epoch from which five-minute periods can answer, or math.MaxInt64.
 	firstReport traffic.Epoch
+	// dayZone is the time zone of the days that can answer, or nil.
+	dayZone *time.Location
 }
 
 // NewExtent returns the extent of a cluster that has counted the given epochs, and that
@@ -48,6 +50,14 @@ func (e Extent) IncludeReports(db pebble.Reader, retention time.Duration) (Exten
 	}
 	e.First = max(e.Origin, min(e.First, e.firstReport))
 	return e, nil
+}
+
+// IncludeDays returns the extent of a region's customers, which are also stored by the days of zone for retention.
+func (e Extent) IncludeDays(zone *time.Location, retention time.Duration) Extent {
+	e.dayZone = zone
+	firstDay := findCalendarDay(zone, max(0, findOldestReport(e.horizon, retention).first-1)).Last + 1
+	e.First = max(e.Origin, min(e.First, firstDay))
+	return e
 }
 
 // ExcludeBefore returns the extent without the five-minute periods that start before epoch.
@@ -81,8 +91,21 @@ func convertTimes(start, end time.Time) Range {
 
 func (e Extent) clamp(r Range) Range { return Range{max(r.First, e.First), min(r.Last, e.Last)} }
 
+// widen returns the shortest range of retained periods that holds r.
 func (e Extent) widen(r Range) Range {
-	return e.clamp(Range{e.findShortestPeriod(r.First).first, e.findShortestPeriod(r.Last).end() - 1})
+	widened := e.clamp(Range{e.findShortestPeriod(r.First).first, e.findShortestPeriod(r.Last).end() - 1})
+	if e.dayZone == nil || r.First >= findOldestPeriod(minuteLevel, e.horizon).first {
+		return widened
+	}
+	byDays, lastDay := Range{findCalendarDay(e.dayZone, r.First).First, widened.Last}, findCalendarDay(e.dayZone, r.Last)
+	// Shorter periods can follow whole days only if they can be cut at midnight.
+	if findRetainedCut(lastDay.First, e.horizon) != lastDay.First {
+		byDays.Last = lastDay.Last
+	}
+	if byDays = e.clamp(byDays); byDays.EpochCount() < widened.EpochCount() || r.First < findOldestPeriod(hourLevel, e.horizon).first {
+		return byDays
+	}
+	return widened
 }
 
 func (e Extent) findShortestPeriod(epoch traffic.Epoch) period {

@@ -66,7 +66,7 @@ func TestUnknownLoadIsTheMeanOfEdgesWithTraffic(t *testing.T) {
 		f.egressEpochs = append(f.egressEpochs, firstHour+offset)
 	}
 	f.advance(10)
-	for _, p := range []period{{epochLevel, firstHour}, {minuteLevel, firstHour}} {
+	for _, p := range []period{{level: epochLevel, first: firstHour}, {level: minuteLevel, first: firstHour}} {
 		epochs := Range{p.first, p.end() - 1}
 		if share := f.requireAnswer(epochs, query.Request{Direction: traffic.Egress}).Coverage.EstimatedTrafficShare; share != 0.5 {
 			t.Errorf("the estimated traffic share of %v is %g, expected 0.5", epochs, share)

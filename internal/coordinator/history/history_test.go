@@ -57,6 +57,8 @@ type fixture struct {
 	roster, queriedRoster *aggregate.Roster
 	// queriedFirst is the first epoch that has queriedRoster. Earlier ones have no edge.
 	queriedFirst traffic.Epoch
+	// queriedLast, unless it is 0, is the last one.
+	queriedLast traffic.Epoch
 	// These three are as in Reader.
 	hasDelayedMap   func(Range) bool
 	stored          StoredSummaries
@@ -202,10 +204,14 @@ func (f *fixture) queryRange(epochs Range, request query.Request) (*query.Answer
 	shard.LoadEpoch, shard.Stored, shard.HasDelayedMap = f.loadEpoch, f.stored, f.hasDelayedMap
 	shard.ListLateEdges, shard.RecoveryVersion = f.progress.ListLateEdges, f.recoveryVersion
 	shard.LoadRoster = func(epochs Range) *aggregate.Roster {
+		epochs.Last = min(epochs.Last, cmp.Or(f.queriedLast, epochs.Last))
 		if epochs.First = max(epochs.First, f.queriedFirst); epochs.EpochCount() < 1 {
 			return aggregate.NewRoster(nil)
 		}
 		return f.queriedRoster.Repeat(epochs.EpochCount())
+	}
+	if f.queriedLast != 0 {
+		shard.roster = shard.LoadRoster(epochs)
 	}
 	engine := query.Engine{Epoch: epochs.Last, EpochCount: epochs.EpochCount(), Schema: f.findSchema(epochs.Last), Shards: []query.Shard{shard}}
 	return engine.Query(f.Context(), request)
@@ -428,7 +434,7 @@ func TestRecordingAgainDeletesTheTablesThatItLacks(t *testing.T) {
 	f.roster = aggregate.NewRoster([]traffic.Edge{{ID: 1, Name: "a", Region: "east"}, {ID: 2, Name: "b", Region: "east"}})
 	f.amendEdgeB()
 	f.updateHistory()
-	for _, p := range []period{{epochLevel, firstEpoch + 3}, findPeriod(minuteLevel, firstEpoch+3)} {
+	for _, p := range []period{{level: epochLevel, first: firstEpoch + 3}, findPeriod(minuteLevel, firstEpoch+3)} {
 		for _, id := range []tableID{{traffic.Egress, "", traffic.DstPort}, {traffic.Ingress, "west", traffic.DstPort}} {
 			stale, err := readTable(f.db, p, id, selectAllKeys())
 			if err != nil || len(stale.coverage.Missing) > 0 || !stale.coverage.Covered.IsEmpty() {

@@ -38,7 +38,7 @@ func FindFirstLateEpoch(db pebble.Reader, cutoff traffic.Epoch) (traffic.Epoch, 
 // IsLateRecorded reports whether history holds the late summaries of the minute that starts with
 // first, up to revision. Until then, the store must not delete them.
 func IsLateRecorded(db pebble.Reader, first traffic.Epoch, revision uint64) (bool, error) {
-	marker, err := readMarker(db, period{minuteLevel, first}.late())
+	marker, err := readMarker(db, period{level: minuteLevel, first: first}.late())
 	return marker.GetRevision() >= revision, err
 }
 
@@ -57,7 +57,7 @@ func (w *Writer) UpdateLate(ctx context.Context, db pebble.Reader, progress Prog
 			if isRecorded, err := IsLateRecorded(db, first, revision); err != nil {
 				return false, err
 			} else if !isRecorded {
-				minute := period{minuteLevel, first}.late()
+				minute := period{level: minuteLevel, first: first}.late()
 				if err := u.copyCompactedMinute(ctx, minute, progress.CompactedRevisions[first]); err != nil {
 					return true, err
 				}
@@ -69,13 +69,30 @@ func (w *Writer) UpdateLate(ctx context.Context, db pebble.Reader, progress Prog
 	if len(u.index.GetStaleLatePeriods()) == 0 {
 		return false, nil
 	}
-	stale := u.index.GetStaleLatePeriods()[0]
-	if err := u.rollUp(ctx, period{level(stale.GetLevel()), traffic.Epoch(stale.GetFirstEpoch())}); err != nil {
+	stale := convertPeriod(u.index.GetStaleLatePeriods()[0])
+	if err := u.writeRollUp(ctx, stale); err != nil {
 		return true, err
 	}
-	// A roll-up can take several commands, so its period is unlisted after the last.
+	// A roll-up can take several commands, so its period is unlisted in the last.
 	u.index.StaleLatePeriods = u.index.GetStaleLatePeriods()[1:]
+	if stale.level.base() == hourLevel {
+		if err := u.markLateDaysStale(stale); err != nil {
+			return true, err
+		}
+	}
 	return true, u.commit(ctx)
+}
+
+// markStale appends p, a late period, to Index.stale_late_periods unless it is there.
+func (u *update) markStale(p period) {
+	if !slices.ContainsFunc(u.index.GetStaleLatePeriods(), func(stale *historypb.Period) bool { return convertPeriod(stale) == p }) {
+		u.index.StaleLatePeriods = append(u.index.StaleLatePeriods,
+			&historypb.Period{Level: uint32(p.level), FirstEpoch: int64(p.first), DayEpochCount: uint32(p.dayEpochCount)})
+	}
+}
+
+func convertPeriod(p *historypb.Period) period {
+	return period{level(p.GetLevel()), traffic.Epoch(p.GetFirstEpoch()), traffic.Epoch(p.GetDayEpochCount())}
 }
 
 // recordLateMinute replaces the tables of minute, and those of its epochs unless they have expired.
@@ -103,10 +120,10 @@ func (u *update) recordLateMinute(ctx context.Context, minute period, revision u
 			tables[id], parts[id] = []*table{t}, append(parts[id], t)
 		}
 		// An epoch can be kept past the horizon, and a reader then prefers it to its minute.
-		if own, err := readMarker(u.db, period{epochLevel, epoch}); err != nil {
+		if own, err := readMarker(u.db, period{level: epochLevel, first: epoch}); err != nil {
 			return err
 		} else if own != nil || epoch >= traffic.Epoch(u.index.GetHorizonEpoch()) {
-			err = u.writeLatePeriod(ctx, period{epochLevel, epoch}.late(), marker, tables)
+			err = u.writeLatePeriod(ctx, period{level: epochLevel, first: epoch}.late(), marker, tables)
 			if err != nil {
 				return err
 			}
@@ -123,12 +140,7 @@ func (u *update) recordLateMinute(ctx context.Context, minute period, revision u
 		return err
 	}
 	for _, l := range []level{reportLevel, hourLevel} {
-		enclosing := &historypb.Period{Level: uint32(l | lateFlag), FirstEpoch: int64(findPeriod(l, minute.first).first)}
-		if !slices.ContainsFunc(u.index.GetStaleLatePeriods(), func(p *historypb.Period) bool {
-			return p.GetLevel() == enclosing.GetLevel() && p.GetFirstEpoch() == enclosing.GetFirstEpoch()
-		}) {
-			u.index.StaleLatePeriods = append(u.index.StaleLatePeriods, enclosing)
-		}
+		u.markStale(findPeriod(l, minute.first).late())
 	}
 	return u.commit(ctx)
 }
@@ -168,15 +180,20 @@ func (t *table) addLateEpochCounts(counts map[uint32]uint32) {
 }
 
 // limitHorizon lowers horizon so that it deletes no late minute from which a period may yet be rolled up.
-func (u *update) limitHorizon(horizon traffic.Epoch, progress Progress) traffic.Epoch {
-	retention := levels[minuteLevel].retention
+func (u *update) limitHorizon(horizon traffic.Epoch, progress Progress) (traffic.Epoch, error) {
+	oldest := max(0, progress.Cutoff-lateEpochCount)
 	for first := range progress.LateRevisions {
-		horizon = min(horizon, first+retention)
+		oldest = min(oldest, first)
 	}
 	for _, stale := range u.index.GetStaleLatePeriods() {
-		horizon = min(horizon, traffic.Epoch(stale.GetFirstEpoch())+retention)
+		oldest = min(oldest, traffic.Epoch(stale.GetFirstEpoch()))
 	}
-	return horizon
+	// A late day can start with minutes. Only a day of over 24 hours holds the horizon back without late summaries.
+	days, err := listDays(u.db, Range{oldest, oldest})
+	if len(days) > 0 {
+		oldest = days[0].first
+	}
+	return min(horizon, oldest+levels[minuteLevel].retention), err
 }
 
 // latePeriod is a period of a snapshot that has late tables.

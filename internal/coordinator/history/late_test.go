@@ -234,11 +234,13 @@ func TestLateTablesExpireWithTheirPeriods(t *testing.T) {
 	f.updateLate(-1)
 	u, err := f.writer.startUpdate(f.db, f.progress)
 	testkit.RequireNoError(t, err)
-	if actual, expected := u.limitHorizon(firstHour+90*epochsPerDay, f.progress), firstHour+66+2*epochsPerDay; actual != expected {
+	f.progress.Cutoff = firstHour + 90*epochsPerDay
+	actual, err := u.limitHorizon(f.progress.Cutoff, f.progress)
+	if expected := firstHour + 66 + 2*epochsPerDay; actual != expected || err != nil {
 		t.Errorf("while the late summary is stored, the horizon can reach %d, expected %d", actual, expected)
 	}
 	for step, isStored := range []bool{true, false} {
-		for l := range levelCount {
+		for l := range dayLevel {
 			if first, err := findFirstStored(f.db, l|lateFlag); err != nil || first <= firstHour+70 != isStored {
 				t.Errorf("in step %d, the first late period of level %d is %d, with the error %v", step, l, first, err)
 			}

@@ -19,7 +19,7 @@ import (
 // mean, unless the previous minute has no packets: the traffic may then have begun within it. Otherwise it returns zeros.
 func ReadShardLoad(db pebble.Reader, epoch traffic.Epoch, direction traffic.Direction, dimension traffic.Dimension) (packets float64, edgeCount int, err error) {
 	id := tableID{direction: direction, dimension: dimension}
-	if packets, edgeCount, err = readMeanLoad(db, period{epochLevel, epoch}, id); err != nil || edgeCount > 0 {
+	if packets, edgeCount, err = readMeanLoad(db, period{level: epochLevel, first: epoch}, id); err != nil || edgeCount > 0 {
 		return packets, edgeCount, err
 	}
 	index, err := readIndex(db)
@@ -52,7 +52,7 @@ func ReadMissingLoads(db pebble.Reader, epoch traffic.Epoch, direction traffic.D
 		return nil, err
 	}
 	header := &historypb.Header{}
-	p := period{epochLevel, min(epoch, traffic.Epoch(index.GetNextEpoch())-1)}
+	p := period{level: epochLevel, first: min(epoch, traffic.Epoch(index.GetNextEpoch())-1)}
 	if _, err := pebbleread.ReadMessage(db, p.buildTableKey(tableID{direction: direction, dimension: dimension}, headerPart), header); err != nil {
 		return nil, err
 	}
@@ -81,7 +81,7 @@ func ReadFirstLoad(db pebble.Reader, id traffic.EdgeID, direction traffic.Direct
 // recordFirstLoads adds to the command the loads that are known by now of the edges that epoch's record lacks with none.
 // It must follow the tables of the next epoch, which may be the first to have such a load.
 func (u *update) recordFirstLoads(epoch traffic.Epoch) error {
-	p := period{epochLevel, epoch}
+	p := period{level: epochLevel, first: epoch}
 	marker, err := readMarker(u.db, p)
 	if err != nil || u.EstimateLoad == nil {
 		return err

@@ -1,6 +1,7 @@
 // Package history stores each epoch's fleet and region tables, rolls them up by the
-// minute and by the hour, and customers also by five minutes, and answers for ranges of epochs. A shard's leader computes
-// the tables and replicates them as commands. docs/internals/queries.md describes the method.
+// minute and by the hour, and customers also by five minutes and by the day, and answers for ranges of
+// epochs. A shard's leader computes the tables and replicates them as commands.
+// docs/internals/queries.md describes the method.
 package history
 
 import (
@@ -24,6 +25,8 @@ const (
 	// reportLevel holds only the fleet's customer tables, for five minutes each. It
 	// is rolled up from minutes, and no other level is rolled up from it. Its retention is configured.
 	reportLevel
+	// dayLevel holds only customer tables, and has the retention of reportLevel. Its periods differ in length: see days.go.
+	dayLevel
 	levelCount
 
 	// lateFlag is added to the level of a period whose tables hold only the late summaries of its epochs.
@@ -34,6 +37,9 @@ const (
 
 // base returns l without its flags.
 func (l level) base() level { return l &^ (lateFlag | compactedFlag) }
+
+// isCustomersOnly reports whether l has only customer tables, without reduced copies, and a configured retention.
+func (l level) isCustomersOnly() bool { return l.base() >= reportLevel }
 
 const epochsPerDay = 8640
 
@@ -76,36 +82,43 @@ func NewRange(last traffic.Epoch, epochCount int) Range {
 // EpochCount returns the number of epochs, which is not positive in an empty range.
 func (r Range) EpochCount() int { return int(r.Last - r.First + 1) }
 
-// period is the epochs of one record. first is a multiple of the level's length.
+// period is the epochs of one record. first is a multiple of the level's length, except in dayLevel.
 type period struct {
 	level level
 	first traffic.Epoch
+	// dayEpochCount is the length of a period of dayLevel, and otherwise 0.
+	dayEpochCount traffic.Epoch
 }
 
+// findPeriod returns the period of l that holds epoch. l is not dayLevel.
 func findPeriod(l level, epoch traffic.Epoch) period {
-	return period{l, epoch - epoch%levels[l.base()].epochCount}
+	return period{level: l, first: epoch - epoch%levels[l.base()].epochCount}
 }
 
 // end returns the epoch after the period.
-func (p period) end() traffic.Epoch { return p.first + levels[p.level.base()].epochCount }
+func (p period) end() traffic.Epoch {
+	return p.first + levels[p.level.base()].epochCount + p.dayEpochCount
+}
 
 // late returns the period with the late summaries of p's epochs.
-func (p period) late() period { return period{p.level | lateFlag, p.first} }
+func (p period) late() period { return period{p.level | lateFlag, p.first, p.dayEpochCount} }
 
 // compacted returns the period with the late summaries of p's epochs that the store has deleted.
-func (p period) compacted() period { return period{p.level | lateFlag | compactedFlag, p.first} }
+func (p period) compacted() period {
+	return period{level: p.level | lateFlag | compactedFlag, first: p.first}
+}
 
-// findOldestPeriod returns the oldest period of a level that is retained at a horizon. l is not reportLevel.
+// findOldestPeriod returns the oldest period of a level that is retained at a horizon. l is at most hourLevel.
 func findOldestPeriod(l level, horizon traffic.Epoch) period {
 	if l == epochLevel {
-		return period{l, horizon}
+		return period{level: l, first: horizon}
 	}
-	return period{l, findPeriod(hourLevel, max(0, horizon-levels[l].retention)).first}
+	return period{level: l, first: findPeriod(hourLevel, max(0, horizon-levels[l].retention)).first}
 }
 
 // findOldestReport is findOldestPeriod for reportLevel.
 func findOldestReport(horizon traffic.Epoch, retention time.Duration) period {
-	return period{reportLevel, findPeriod(hourLevel, max(0, horizon-traffic.Epoch(retention/traffic.EpochDuration))).first}
+	return period{level: reportLevel, first: findPeriod(hourLevel, max(0, horizon-traffic.Epoch(retention/traffic.EpochDuration))).first}
 }
 
 // The last byte of a table's key prefix selects one of its parts.

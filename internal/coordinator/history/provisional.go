@@ -28,7 +28,7 @@ func (u *update) findProvisionalEpoch(progress Progress, previousRevisions map[t
 		if revision == 0 {
 			continue
 		}
-		marker, err := readMarker(u.db, period{epochLevel, epoch})
+		marker, err := readMarker(u.db, period{level: epochLevel, first: epoch})
 		// As in findChangedEpoch, a changed revision must settle first.
 		if err != nil || marker == nil || marker.GetProvisionalRevision() < revision && revision == previousRevisions[epoch] {
 			return epoch, err == nil, err
@@ -56,7 +56,7 @@ func (s StoredSummaries) readProvisionalMarker(db pebble.Reader, epoch traffic.E
 	if s.FindEpoch == nil || s.FindEpoch(epoch).Revision == 0 {
 		return nil, nil
 	}
-	marker, err := readMarker(db, period{epochLevel, epoch})
+	marker, err := readMarker(db, period{level: epochLevel, first: epoch})
 	if marker != nil {
 		marker.Revision = marker.GetProvisionalRevision()
 	}

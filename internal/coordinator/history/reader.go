@@ -104,9 +104,20 @@ func (r *Reader) partitionRange(ctx context.Context, s *Snapshot) error {
 	if s.staleEpochs, err = r.Stored.findStaleEpochs(s.db, Range{max(first, epoch), end - 1}); err != nil {
 		return err
 	}
+	readsDays := s.request.Dimension == traffic.Customer && !s.request.IsFleetOnly
+	if readsDays {
+		if s.days, err = selectDays(s.db, s.request.Range, first); err != nil {
+			return err
+		}
+	}
 	skipUntil(min(first, end))
 	for epoch < min(next, end) {
 		p, marker, err := r.choosePeriod(s, epoch, index)
+		// The caller expects days in today's zone for their whole retention. This shard can have fewer, or those of another zone.
+		if horizon := traffic.Epoch(index.GetHorizonEpoch()); readsDays && errors.Is(err, ErrExpired) && epoch < findOldestPeriod(minuteLevel, horizon).first {
+			skipUntil(min(findResumption(s.days, epoch, horizon), next, end))
+			continue
+		}
 		if err == nil {
 			err = r.addPeriod(ctx, s, p, Range{epoch, p.end() - 1}, marker)
 		}
@@ -124,7 +135,7 @@ func (r *Reader) partitionRange(ctx context.Context, s *Snapshot) error {
 			}
 			if marker != nil && candidate >= epoch {
 				skipUntil(candidate)
-				epoch, err = next, r.addPeriod(ctx, s, period{epochLevel, candidate}, Range{candidate, candidate}, marker)
+				epoch, err = next, r.addPeriod(ctx, s, period{level: epochLevel, first: candidate}, Range{candidate, candidate}, marker)
 			}
 			if err != nil {
 				return err
@@ -306,11 +317,23 @@ func (r *Reader) canEnter(s *Snapshot, p period, epoch traffic.Epoch, index *his
 	return first == epoch || epoch == s.request.First && len(r.LoadRoster(Range{first, epoch - 1}).ListEdges(aggregate.Scope{})) == 0
 }
 
+// findCandidate returns the period of l that holds epoch. Only a day may not exist.
+func (s *Snapshot) findCandidate(l level, epoch traffic.Epoch) (_ period, exists bool) {
+	if l != dayLevel {
+		return findPeriod(l, epoch), true
+	}
+	index := slices.IndexFunc(s.days, func(day period) bool { return day.first <= epoch && epoch < day.end() })
+	if index < 0 {
+		return period{}, false
+	}
+	return s.days[index], true
+}
+
 // choosePeriod returns a recorded period that starts at epoch and ends within the request.
 // It is the longest one that has no epoch to leave out or to read again, or else the shortest. A count uses
 // single epochs while they are retained, because they are rounded least.
 func (r *Reader) choosePeriod(s *Snapshot, epoch traffic.Epoch, index *historypb.Index) (chosen period, chosenMarker *historypb.Marker, err error) {
-	candidates := []level{hourLevel, reportLevel, minuteLevel, epochLevel}
+	candidates := []level{dayLevel, hourLevel, reportLevel, minuteLevel, epochLevel}
 	if len(s.request.Keys) > 0 && s.request.Limit == 0 && epoch >= traffic.Epoch(index.GetHorizonEpoch()) {
 		candidates = []level{epochLevel}
 	}
@@ -318,8 +341,8 @@ func (r *Reader) choosePeriod(s *Snapshot, epoch traffic.Epoch, index *historypb
 		if l == reportLevel && (s.request.Dimension != traffic.Customer || !s.request.IsFleetOnly) {
 			continue
 		}
-		p := findPeriod(l, epoch)
-		if p.end() > s.request.Last+1 || !r.canEnter(s, p, epoch, index) {
+		p, exists := s.findCandidate(l, epoch)
+		if !exists || p.end() > s.request.Last+1 || !r.canEnter(s, p, epoch, index) {
 			continue
 		}
 		marker, err := readMarker(s.db, p)

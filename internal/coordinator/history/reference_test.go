@@ -86,12 +86,12 @@ func TestSumsEqualTheReference(t *testing.T) {
 		var periods []period
 		for index := range tableCount {
 			tables = append(tables, makeRandomTable(random, random.IntN(1<<random.IntN(13))))
-			periods = append(periods, period{epochLevel, traffic.Epoch(index)})
+			periods = append(periods, period{level: epochLevel, first: traffic.Epoch(index)})
 			testkit.RequireNoError(t, u.replaceTable(periods[index], id, tables[index]))
 		}
 		testkit.RequireNoError(t, u.commit(t.Context()))
 		// The last period has no such table.
-		stored, err := u.sumRecords(f.db, append(periods, period{minuteLevel, 0}), id, math.MaxInt, f.writer.Random)
+		stored, err := u.sumRecords(f.db, append(periods, period{level: minuteLevel, first: 0}), id, math.MaxInt, f.writer.Random)
 		testkit.RequireNoError(t, err)
 		expected := sumWithMaps(tables)
 		for name, actual := range map[string]*table{"sumTables": sumTables(tables), "sumRecords": stored} {

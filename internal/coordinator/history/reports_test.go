@@ -123,8 +123,8 @@ func TestRegionKeepsEveryCustomer(t *testing.T) {
 		testkit.RequireNoError(t, err)
 		return view.Entries.Count(), snapshot.IsRounded()
 	}
-	minute := period{minuteLevel, firstHour}
-	for _, p := range []period{minute, {hourLevel, firstHour}} {
+	minute := period{level: minuteLevel, first: firstHour}
+	for _, p := range []period{minute, {level: hourLevel, first: firstHour}} {
 		if actual, isRounded := countCustomers(Range{p.first, p.end() - 1}); actual != 9000 || isRounded {
 			t.Errorf("period %+v has %d of 9000 customers, and IsRounded() = %t", p, actual, isRounded)
 		}

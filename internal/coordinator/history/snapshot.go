@@ -36,6 +36,8 @@ type Snapshot struct {
 	request    Request
 	roster     *aggregate.Roster
 	loadRoster func(Range) *aggregate.Roster
+	// days are the candidates for periods in dayLevel.
+	days       []period
 	periods    []period
 	liveEpochs []Source
 	gaps       []rangeGap
@@ -180,7 +182,7 @@ func (s *Snapshot) selectKeys() keySelection {
 	var periodCounts [levelCount]int
 	longest := epochLevel
 	for _, p := range s.periods {
-		if p.level != reportLevel { // That level has no reduced copies.
+		if !p.level.isCustomersOnly() {
 			periodCounts[p.level]++
 			longest = max(longest, p.level)
 		}

@@ -29,7 +29,7 @@ func (s StoredSummaries) findStaleEpochs(db pebble.Reader, recorded Range) (map[
 	stale := map[traffic.Epoch]StoredEpoch{}
 	for epoch := max(recorded.First, s.Cutoff); s.FindEpoch != nil && epoch <= recorded.Last; epoch++ {
 		if stored := s.FindEpoch(epoch); stored.Revision > 0 {
-			marker, err := readMarker(db, period{epochLevel, epoch})
+			marker, err := readMarker(db, period{level: epochLevel, first: epoch})
 			if err != nil {
 				return nil, err
 			} else if max(marker.GetRevision(), marker.GetProvisionalRevision()) < stored.Revision {

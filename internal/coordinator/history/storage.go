@@ -21,7 +21,7 @@ import (
 // IsRecorded reports whether history holds epoch at revision. Until then, the store
 // must not delete the epoch's summaries.
 func IsRecorded(db pebble.Reader, epoch traffic.Epoch, revision uint64) (bool, error) {
-	marker, err := readMarker(db, period{epochLevel, epoch})
+	marker, err := readMarker(db, period{level: epochLevel, first: epoch})
 	return marker != nil && marker.GetRevision() == revision, err
 }
 

@@ -31,7 +31,7 @@ func FuzzApply(f *testing.F) {
 		func(batch *pebble.Batch) error { return batch.Set([]byte("other"), nil, nil) },
 		func(batch *pebble.Batch) error { return batch.Set(indexKey, []byte{0xff}, nil) },
 		func(batch *pebble.Batch) error {
-			return batch.Set(period{epochLevel, firstEpoch}.buildMarkerKey(), []byte{0xff}, nil)
+			return batch.Set(period{level: epochLevel, first: firstEpoch}.buildMarkerKey(), []byte{0xff}, nil)
 		},
 		func(batch *pebble.Batch) error { return batch.DeleteRange([]byte("h0"), []byte("z"), nil) },
 	} {
@@ -49,7 +49,7 @@ func FuzzApply(f *testing.F) {
 		}
 		testkit.RequireNoError(t, batch.Commit(pebble.NoSync))
 		_, indexErr := readIndex(db)
-		_, markerErr := readMarker(db, period{epochLevel, firstEpoch})
+		_, markerErr := readMarker(db, period{level: epochLevel, first: firstEpoch})
 		value, closer, err := db.Get([]byte("other"))
 		testkit.RequireNoError(t, errors.Join(indexErr, markerErr, err))
 		defer closer.Close()

@@ -84,7 +84,7 @@ func (u *update) writeEpoch(ctx context.Context, epoch traffic.Epoch) error {
 
 // writeEpochTables is writePeriod for an epoch and its source.
 func (u *update) writeEpochTables(ctx context.Context, epoch traffic.Epoch, marker *historypb.Marker, source Source) error {
-	return u.writePeriod(ctx, period{epochLevel, epoch}, marker, func(id tableID) (*table, error) {
+	return u.writePeriod(ctx, period{level: epochLevel, first: epoch}, marker, func(id tableID) (*table, error) {
 		return u.buildTable(&u.rounded, source, id)
 	})
 }
@@ -115,16 +115,16 @@ func (u *update) buildTable(output *table, source Source, id tableID) (*table, e
 
 // deleteRollUps deletes the periods that enclose epoch, which are then read from their parts and rolled up again.
 func (u *update) deleteRollUps(epoch traffic.Epoch) error {
-	for l := minuteLevel; l < levelCount; l++ {
+	for l := minuteLevel; l < dayLevel; l++ {
 		p := findPeriod(l, epoch)
 		marker, err := readMarker(u.db, p)
 		if err != nil {
 			return err
 		} else if marker != nil {
-			u.command.deleteRange(p.buildMarkerKey(), period{l, p.end()}.buildMarkerKey())
+			u.command.deleteRange(p.buildMarkerKey(), period{level: l, first: p.end()}.buildMarkerKey())
 		}
 	}
-	return nil
+	return u.deleteEnclosingDay(epoch)
 }
 
 // deleteUnlistedTables deletes the tables of p's stored marker that marker, its replacement, lacks.
@@ -154,37 +154,64 @@ func computeDimensionMask(schema sketch.Schema) (mask uint32) {
 
 // rollUp writes the tables of p from its parts, which must all be recorded unless p is late.
 func (u *update) rollUp(ctx context.Context, p period) error {
-	var parts []period
-	var markers []*historypb.Marker
-	partLevel := p.level - 1
-	if p.level.base() == reportLevel {
-		partLevel = minuteLevel | p.level&lateFlag
+	if err := u.writeRollUp(ctx, p); err != nil {
+		return err
 	}
-	for part := findPeriod(partLevel, max(p.first, traffic.Epoch(u.index.GetFirstEpoch()))); part.first < p.end(); part.first = part.end() {
-		marker, err := readMarker(u.db, part)
-		if err != nil {
-			return err
-		}
-		if marker != nil || p != p.late() {
-			parts, markers = append(parts, part), append(markers, marker)
-		}
+	return u.commit(ctx)
+}
+
+// writeRollUp is rollUp, but leaves the marker in the command.
+func (u *update) writeRollUp(ctx context.Context, p period) error {
+	parts, markers, err := u.readParts(p)
+	if err != nil {
+		return err
 	}
 	marker := joinMarkers(markers)
-	if p.level.base() == reportLevel {
+	if p.level.isCustomersOnly() {
 		marker.DimensionMask &= 1 << traffic.Customer
-		marker.Regions = nil
 	}
-	err := u.writePeriod(ctx, p, marker, func(id tableID) (*table, error) {
+	switch p.level.base() {
+	case reportLevel:
+		marker.Regions = nil
+	case dayLevel:
+		marker.EndEpoch = int64(p.end())
+	}
+	return u.writePeriod(ctx, p, marker, func(id tableID) (*table, error) {
 		sum, err := u.sumRecords(u.db, parts, id, id.computeLimit(p.level), u.Random)
 		if err == nil && u.EstimateLoad != nil {
 			sum.coverage.EstimateUnknownLoads(u.EstimateLoad, id.direction)
 		}
 		return sum, err
 	})
-	if err != nil {
-		return err
+}
+
+// readParts returns the periods from which p is rolled up, and their markers. If p is late, those are only the stored ones.
+func (u *update) readParts(p period) (parts []period, markers []*historypb.Marker, _ error) {
+	for _, part := range listParts(p, traffic.Epoch(u.index.GetFirstEpoch())) {
+		marker, err := readMarker(u.db, part)
+		if err != nil {
+			return nil, nil, err
+		}
+		if marker != nil || p != p.late() {
+			parts, markers = append(parts, part), append(markers, marker)
+		}
 	}
-	return u.commit(ctx)
+	return parts, markers, nil
+}
+
+// listParts returns the shorter periods that make up p, from the one that holds firstEpoch on.
+func listParts(p period, firstEpoch traffic.Epoch) (parts []period) {
+	partLevel := p.level - 1
+	switch p.level.base() {
+	case reportLevel:
+		partLevel = minuteLevel | p.level&lateFlag
+	case dayLevel:
+		return listDayParts(p, firstEpoch)
+	}
+	for part := findPeriod(partLevel, max(p.first, firstEpoch)); part.first < p.end(); part.first = part.end() {
+		parts = append(parts, part)
+	}
+	return parts
 }
 
 // joinMarkers returns the marker of a period with the given parts, whose runs it takes. It has only the dimensions that every part has.

@@ -101,6 +101,8 @@ type Progress struct {
 	AmendmentVersion uint64
 	// ClosedEpochVersion also rises with each customer map.
 	ClosedEpochVersion uint64
+	// BillingZone is the time zone whose midnights cut days. While it is nil, no day is recorded.
+	BillingZone *time.Location
 	// ListLateEdges and HasCustomerMap are as in Reader. Either may be nil.
 	ListLateEdges  func(epochs Range, amendmentVersion uint64) []aggregate.Membership
 	HasCustomerMap func(epochs Range, digest uint64) bool
@@ -119,8 +121,8 @@ func (p *Progress) findFirstNeededEpoch() traffic.Epoch {
 }
 
 // Update does the most urgent unit of work, and reports whether there was any: it records
-// a new epoch, records again one that late summaries or a late enrollment have changed, rolls up a minute or
-// an hour, or deletes what is past retention. After an error it can be called again.
+// a new epoch, records again one that late summaries or a late enrollment have changed, rolls up a
+// period, or deletes what is past retention. After an error it can be called again.
 func (w *Writer) Update(ctx context.Context, db pebble.Reader, progress Progress) (didWork bool, err error) {
 	previousRevisions := w.previousRevisions
 	w.previousRevisions, w.isSettling = progress.Revisions, false
@@ -155,7 +157,7 @@ func (w *Writer) Update(ctx context.Context, db pebble.Reader, progress Progress
 	if first > max(progress.findFirstNeededEpoch(), horizon) {
 		return true, u.recordEpoch(ctx, first-1)
 	}
-	for l := minuteLevel; l < levelCount; l++ {
+	for l := minuteLevel; l < dayLevel; l++ {
 		oldest := horizon
 		if l == reportLevel {
 			// A store from before this level gains it for all the minutes that it retains.
@@ -170,7 +172,16 @@ func (w *Writer) Update(ctx context.Context, db pebble.Reader, progress Progress
 		}
 	}
 	w.rolledUpEpoch = next
-	limit := u.limitHorizon(min(progress.Cutoff, next)-horizonSlack, progress)
+	// No epoch before limit is recorded again, and the parts of a day must not expire before it is rolled up.
+	limit := min(progress.Cutoff, next) - horizonSlack
+	if progress.BillingZone != nil {
+		if didWork, err := u.updateDays(ctx, progress.BillingZone, limit); didWork || err != nil {
+			return didWork, err
+		}
+	}
+	if limit, err = u.limitHorizon(limit, progress); err != nil {
+		return false, err
+	}
 	if newHorizon := findPeriod(minuteLevel, max(0, limit)).first; newHorizon > horizon {
 		return true, u.deleteExpired(ctx, newHorizon, progress)
 	}
@@ -228,7 +239,7 @@ func (p *Progress) FindOutdatedEpoch(db pebble.Reader, first, end traffic.Epoch)
 		return p.HasCustomerMap != nil && !p.HasCustomerMap(convertRun(run), run.GetCustomerMapDigest())
 	}
 	for epoch := max(first, traffic.Epoch(index.GetFirstEpoch())); epoch < min(end, traffic.Epoch(index.GetNextEpoch())); epoch++ {
-		recorded := period{epochLevel, epoch}
+		recorded := period{level: epochLevel, first: epoch}
 		marker, err := readMarker(db, recorded)
 		if err != nil || len(listLateEdges(p.ListLateEdges, recorded, marker)) > 0 || slices.ContainsFunc(marker.GetRuns(), isMismatched) {
 			return epoch, err

@@ -9,6 +9,7 @@ import (
 
 	"github.com/rivermark/sketchmon/internal/api"
 	"github.com/rivermark/sketchmon/internal/catalog"
+	"github.com/rivermark/sketchmon/internal/coordinator/epochs"
 	"github.com/rivermark/sketchmon/internal/coordinator/history"
 	"github.com/rivermark/sketchmon/internal/coordinator/store"
 	"github.com/rivermark/sketchmon/internal/stats/query"
@@ -40,9 +41,16 @@ func (r *Router) readExtent(ctx context.Context, request *query.Request) (*store
 	// A shard that has or had a shorter retention stores fewer epochs than this shard's retention implies.
 	storedCount := max(counted.Last+1-r.findHighestCutoff(state), 0)
 	extent := history.NewExtent(counted, time.Duration(min(storedCount, traffic.Epoch(retention.Summaries/traffic.EpochDuration)))*traffic.EpochDuration)
-	if request.Dimension == traffic.Customer && len(request.Filters) == 0 && request.Region == "" && !request.SplitByRegion {
+	switch {
+	case request.Dimension != traffic.Customer || len(request.Filters) > 0:
+	case request.Region == "" && !request.SplitByRegion:
 		extent, err = extent.IncludeReports(r.member.Store.HistoryDB(), retention.Reports)
 		r.member.Node.ReportReadError(err)
+	case state.Catalog.FeatureVersion() >= catalog.FourthFeatureVersion:
+		var zone *time.Location
+		if zone, err = epochs.FindBillingZone(state); zone != nil {
+			extent = extent.IncludeDays(zone, retention.Reports)
+		}
 	}
 	// Another shard may retain earlier periods, but this roster lacks their edges.
 	return state, extent.ExcludeBefore(prunedEpoch), err

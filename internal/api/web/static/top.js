@@ -18,7 +18,7 @@ import { createBlock, createCard, createElement, createPanel, createParagraph } 
 import { countEpochs, formatPercent, formatRate } from "./format.js";
 import { readRoute, selectTraffic } from "./route.js";
 import { loadKeySeries, loadTotalSeries } from "./series.js";
-import { selectBaseline, selectSameTime, selectTime } from "./time.js";
+import { findSpan, selectBaseline, selectSameTime, selectSpan, selectTime } from "./time.js";
 
 const ROW_COUNT = 50;
 const CHARTED_KEY_COUNT = 5;
@@ -57,11 +57,19 @@ function createOmissionNote(answer) {
   return createParagraph(`This list may omit keys of up to ${formatRate(limit, measure, answer)}.`);
 }
 
-/** The export asks for the selected time, so that it names what is not counted. @param {Context} context */
-function createExportButton(context) {
+/**
+ * The export asks for the selected time, so that it names what is not counted. It refuses to widen a range, so that is widened as shown was.
+ * @param {Context} context @param {Schemas["Answer"]} shown
+ */
+function createExportButton(context, shown) {
+  const { start, end } = findSpan(context.route, context.epoch);
+  const widened = {
+    start: Math.min(start, Date.parse(shown.start) / 1000),
+    end: Math.max(end, Date.parse(shown.end) / 1000),
+  };
   const button = createElement("button", {}, "Export every customer as CSV");
   // An update keeps the button and its handler, so the selection is in an attribute.
-  button.dataset.time = JSON.stringify(selectTime(context));
+  button.dataset.time = JSON.stringify(context.route.window ? selectSpan(widened) : selectTime(context));
   button.onclick = () => {
     const { measure, direction, region } = readRoute();
     const parameters = { measure, direction, region, ...JSON.parse(button.dataset.time ?? ""), format: "csv" };
@@ -135,7 +143,7 @@ export async function loadContent(context) {
     createPanel(
       { title: "Top keys", note: describeAnswer(ranked), isPartial: ranked.partial },
       createOmissionNote(ranked),
-      canExport && createExportButton(context),
+      canExport && createExportButton(context, ranked),
       ...createResultTable(ranked, columns),
     ),
   ];

@@ -1,0 +1,201 @@
+package history
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rivermark/sketchmon/internal/traffic"
+	"github.com/rivermark/sketchmon/proto/historypb"
+)
+
+// A day holds every customer of every region between two midnights of the billing time zone, so that a regional
+// bill can start and end there after the minutes and hours have expired. Each stored day starts where the
+// previous one ends, and states its own end. So days never overlap, whatever the zone was when they were cut.
+// See journal/billing-days.md.
+
+// midnightStep divides every UTC offset and every transition of the time zones in use.
+const midnightStep = traffic.Epoch(15 * time.Minute / traffic.EpochDuration)
+
+// findCalendarDay returns the epochs that have the same date in zone as epoch. It compares dates, because a
+// transition can skip or repeat 00:00. For example, America/Santiago has a day that starts at 01:00.
+func findCalendarDay(zone *time.Location, epoch traffic.Epoch) Range {
+	findDate := func(epoch traffic.Epoch) int { return epoch.Start().In(zone).YearDay() }
+	date, first := findDate(epoch), epoch-epoch%midnightStep
+	end := first
+	for first > 0 && findDate(first-midnightStep) == date {
+		first -= midnightStep
+	}
+	for findDate(end) == date {
+		end += midnightStep
+	}
+	return Range{first, end - 1}
+}
+
+func newDay(first, end traffic.Epoch) period {
+	return period{level: dayLevel, first: first, dayEpochCount: end - first}
+}
+
+// listDays returns the stored days that overlap epochs, in ascending order.
+func listDays(db pebble.Reader, epochs Range) (days []period, err error) {
+	// No day is twice as long as an ordinary one.
+	lowest := period{level: dayLevel, first: max(0, epochs.First-2*epochsPerDay)}
+	iterator, err := db.NewIter(&pebble.IterOptions{LowerBound: []byte{KeyPrefix, byte(dayLevel)}, UpperBound: []byte{KeyPrefix, byte(dayLevel) + 1}})
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, iterator.Close()) }()
+	for ; iterator.SeekGE(lowest.buildMarkerKey()); lowest.first++ {
+		if lowest.first = traffic.Epoch(binary.BigEndian.Uint64(iterator.Key()[2:])); lowest.first > epochs.Last {
+			break
+		}
+		if len(iterator.Key()) > markerKeyBytes {
+			continue // The day's marker is not written yet.
+		}
+		marker := &historypb.Marker{}
+		if err := proto.Unmarshal(iterator.Value(), marker); err != nil {
+			return nil, err
+		}
+		if day := newDay(lowest.first, traffic.Epoch(marker.GetEndEpoch())); day.end() > epochs.First {
+			days = append(days, day)
+		}
+	}
+	return days, nil
+}
+
+// listDayParts returns the hours of day, and its minutes that are in no such hour, from the one that holds firstEpoch on.
+func listDayParts(day period, firstEpoch traffic.Epoch) (parts []period) {
+	for epoch := day.first; epoch < day.end(); {
+		part := findPeriod(hourLevel|day.level&lateFlag, epoch)
+		if part.first < epoch || part.end() > day.end() {
+			part = findPeriod(minuteLevel|day.level&lateFlag, epoch)
+		}
+		if epoch = part.end(); epoch > firstEpoch {
+			parts = append(parts, part)
+		}
+	}
+	return parts
+}
+
+// findRetainedCut returns the latest epoch up to epoch, which starts a minute, at which the minutes and hours that are
+// retained at horizon can be cut. The result is later than epoch only if that has expired.
+func findRetainedCut(epoch, horizon traffic.Epoch) traffic.Epoch {
+	if epoch >= findOldestPeriod(minuteLevel, horizon).first {
+		return epoch
+	}
+	return max(findPeriod(hourLevel, epoch).first, findOldestPeriod(hourLevel, horizon).first)
+}
+
+// updateDays records the next day that ends by limit, and reports whether there was work. Every minute and hour
+// before limit must be rolled up. After a change of zone, it first deletes the days that can be cut again.
+func (u *update) updateDays(ctx context.Context, zone *time.Location, limit traffic.Epoch) (didWork bool, _ error) {
+	horizon := traffic.Epoch(u.index.GetHorizonEpoch())
+	if u.index.GetDayZone() != zone.String() {
+		days, err := listDays(u.db, Range{0, traffic.Epoch(u.index.GetNextDayEpoch())})
+		if err != nil {
+			return false, err
+		}
+		// This also deletes the tables of an interrupted roll-up, which may reach past the new midnight.
+		first := traffic.Epoch(u.index.GetNextDayEpoch())
+		if index := slices.IndexFunc(days, func(day period) bool { return findRetainedCut(day.first, horizon) == day.first }); index >= 0 {
+			first = days[index].first
+		}
+		u.deleteDays(first)
+		u.index.DayZone = zone.String()
+		return true, u.commit(ctx)
+	}
+	first := traffic.Epoch(u.index.GetNextDayEpoch())
+	if first == 0 {
+		first = findRetainedCut(findCalendarDay(zone, traffic.Epoch(u.index.GetFirstEpoch())).First, horizon)
+	}
+	// A day whose midnight is within an hour that has lost its minutes ends where that hour starts.
+	first = max(first, findOldestPeriod(hourLevel, horizon).first)
+	end := first
+	for midnight := first; end <= first; end = findRetainedCut(midnight, horizon) {
+		midnight = findCalendarDay(zone, midnight).Last + 1
+	}
+	if end > limit {
+		return false, nil
+	}
+	day := newDay(first, end)
+	if err := u.writeRollUp(ctx, day); err != nil {
+		return true, err
+	}
+	u.index.NextDayEpoch = int64(end)
+	if parts, _, err := u.readParts(day.late()); err != nil {
+		return true, err
+	} else if len(parts) > 0 {
+		u.markStale(day.late())
+	}
+	return true, u.commit(ctx)
+}
+
+// deleteDays deletes the days from first on, which updateDays then records again. first is 0, or starts a day.
+func (u *update) deleteDays(first traffic.Epoch) {
+	for _, l := range []level{dayLevel, dayLevel | lateFlag} {
+		u.command.deleteRange(period{level: l, first: first}.buildMarkerKey(), []byte{KeyPrefix, byte(l) + 1})
+	}
+	u.index.NextDayEpoch = int64(first)
+	u.index.StaleLatePeriods = slices.DeleteFunc(u.index.GetStaleLatePeriods(), func(stale *historypb.Period) bool {
+		return level(stale.GetLevel()).base() == dayLevel && traffic.Epoch(stale.GetFirstEpoch()) >= first
+	})
+}
+
+// deleteEnclosingDay is deleteDays from the day of epoch, whose record changes.
+func (u *update) deleteEnclosingDay(epoch traffic.Epoch) error {
+	if epoch >= traffic.Epoch(u.index.GetNextDayEpoch()) {
+		return nil
+	}
+	days, err := listDays(u.db, Range{epoch, epoch})
+	var first traffic.Epoch
+	if len(days) > 0 {
+		first = days[0].first
+	}
+	u.deleteDays(first)
+	return err
+}
+
+// markLateDaysStale lists the stored days that overlap hour, a late period that has been rolled up.
+func (u *update) markLateDaysStale(hour period) error {
+	days, err := listDays(u.db, Range{hour.first, hour.end() - 1})
+	for _, day := range days {
+		u.markStale(day.late())
+	}
+	return err
+}
+
+// selectDays returns the stored days that a range of a region's customers reads. If no shorter period continues from the
+// end of the last one, it leaves out the days from the last start at which one does. firstEpoch is the first recorded one.
+func selectDays(db pebble.Reader, epochs Range, firstEpoch traffic.Epoch) ([]period, error) {
+	days, err := listDays(db, epochs)
+	days = slices.DeleteFunc(days, func(day period) bool { return day.end() > epochs.Last+1 })
+	if len(days) == 0 || days[len(days)-1].end() == epochs.Last+1 {
+		return days, err
+	}
+	for count := len(days); count >= 0; count-- {
+		cut := max(days[0].first, epochs.First, firstEpoch)
+		if count > 0 {
+			cut = days[count-1].end()
+		}
+		for _, shorter := range []period{findPeriod(hourLevel, cut), findPeriod(minuteLevel, cut)} {
+			if marker, err := readMarker(db, shorter); err != nil || marker != nil && (shorter.first == cut || cut <= firstEpoch) {
+				return days[:count], err
+			}
+		}
+	}
+	return days, nil
+}
+
+// findResumption returns the first epoch after epoch at which one of days, or a retained hour, starts.
+func findResumption(days []period, epoch, horizon traffic.Epoch) traffic.Epoch {
+	resumption := max(findPeriod(hourLevel, epoch).end(), findOldestPeriod(hourLevel, horizon).first)
+	if index := slices.IndexFunc(days, func(day period) bool { return day.first > epoch }); index >= 0 {
+		return min(resumption, days[index].first)
+	}
+	return resumption
+}
