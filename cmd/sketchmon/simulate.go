@@ -22,6 +22,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/lab/policy"
 	"github.com/rivermark/sketchmon/internal/lab/sim"
 	"github.com/rivermark/sketchmon/internal/lab/workload"
+	"github.com/rivermark/sketchmon/internal/network"
 	"github.com/rivermark/sketchmon/internal/setup/configfile"
 	"github.com/rivermark/sketchmon/internal/stats/geo"
 	"github.com/rivermark/sketchmon/internal/traffic"
@@ -107,7 +108,7 @@ func (o *simulateOptions) run(command *cobra.Command) error {
 	defer func() { _ = reportFile.Cleanup() }()
 	var listener net.Listener
 	if o.listenAddress != "" {
-		if listener, err = net.Listen("tcp", o.listenAddress); err != nil {
+		if listener, err = network.ListenTCP(o.listenAddress); err != nil {
 			return err
 		}
 		defer listener.Close()

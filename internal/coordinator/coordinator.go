@@ -31,6 +31,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/coordinator/replica"
 	"github.com/rivermark/sketchmon/internal/coordinator/router"
 	"github.com/rivermark/sketchmon/internal/coordinator/store"
+	"github.com/rivermark/sketchmon/internal/network"
 	"github.com/rivermark/sketchmon/internal/traffic"
 	"github.com/rivermark/sketchmon/proto/peerpb"
 )
@@ -94,10 +95,10 @@ func Run(ctx context.Context, config Config, options Options) error {
 		options.Now = time.Now
 	}
 	if options.Listen == nil {
-		options.Listen = listenTCP
+		options.Listen = network.ListenTCP
 	}
 	if options.Dial == nil {
-		options.Dial = dialTCP
+		options.Dial = network.DialTCP
 	}
 	for {
 		c, err := openCoordinator(config, options)

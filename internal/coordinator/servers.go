@@ -8,29 +8,18 @@ import (
 	"net"
 	"net/http"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 
 	apiserver "github.com/rivermark/sketchmon/internal/api/server"
-	"github.com/rivermark/sketchmon/internal/congestion"
 	"github.com/rivermark/sketchmon/internal/connlimit"
 	"github.com/rivermark/sketchmon/internal/coordinator/peer"
 	"github.com/rivermark/sketchmon/internal/coordinator/replica"
+	"github.com/rivermark/sketchmon/internal/setup/pki"
 	"github.com/rivermark/sketchmon/proto/peerpb"
 )
-
-// listenTCP disables TCP keepalives. Ingest and peer connections are checked by gRPC pings, which cost less, and those of the API by timeouts.
-func listenTCP(address string) (net.Listener, error) {
-	return (&net.ListenConfig{KeepAlive: -1, Control: congestion.PreferBBR}).Listen(context.Background(), "tcp", address)
-}
-
-// dialTCP is the counterpart of listenTCP. Its timeout restarts SYN backoff, which would otherwise delay recovery from a partition.
-func dialTCP(ctx context.Context, address string) (net.Conn, error) {
-	return (&net.Dialer{Timeout: 3 * time.Second, KeepAlive: -1, Control: congestion.PreferBBR}).DialContext(ctx, "tcp", address)
-}
 
 // serve returns when nothing uses the replica any more.
 func (c *coordinator) serve(ctx context.Context, listen func(address string) (net.Listener, error)) error {
@@ -134,7 +123,7 @@ func (c *coordinator) serveAPI(ctx context.Context, limited *connlimit.Listener)
 	}
 	var listener net.Listener = limited
 	if !c.config.API.IsLoopback() {
-		listener = tls.NewListener(listener, c.secrets.serverTLS)
+		listener = tls.NewListener(listener, pki.AllowTLS12(c.secrets.serverTLS))
 	}
 	defer server.Close()
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()

@@ -26,6 +26,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/edge/samples"
 	"github.com/rivermark/sketchmon/internal/edge/spool"
 	"github.com/rivermark/sketchmon/internal/edge/uplink"
+	"github.com/rivermark/sketchmon/internal/network"
 	"github.com/rivermark/sketchmon/internal/setup/configfile"
 	"github.com/rivermark/sketchmon/internal/setup/credential"
 	"github.com/rivermark/sketchmon/internal/traffic"
@@ -100,7 +101,7 @@ func (c *Config) applyDefaults() {
 		c.Wake = func() {}
 	}
 	if c.Dial == nil {
-		c.Dial = uplink.DialTCP
+		c.Dial = network.DialTCP
 	}
 }
 

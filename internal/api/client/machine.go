@@ -7,15 +7,11 @@ import (
 	"net/http"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/rivermark/sketchmon/internal/api"
 	"github.com/rivermark/sketchmon/internal/catalog"
 	"github.com/rivermark/sketchmon/internal/errortype"
 )
-
-// memberTimeout limits the wait for one coordinator's own status.
-const memberTimeout = 5 * time.Second
 
 // MachineHealth holds the shards of one machine, with the state that each member reports of itself.
 type MachineHealth struct {
@@ -93,8 +89,6 @@ func (c *Client) readStatusAt(ctx context.Context, url string) (api.Status, erro
 		return api.Status{}, err
 	}
 	defer direct.Close()
-	ctx, cancel := context.WithTimeout(ctx, memberTimeout)
-	defer cancel()
 	return direct.Status(ctx)
 }
 

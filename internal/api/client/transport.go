@@ -8,7 +8,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"mime"
 	"net/http"
+	"net/http/httptrace"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -50,14 +52,17 @@ func New(config Config) (*Client, error) {
 		DialContext:         config.Dial,
 		MaxIdleConnsPerHost: maxIdleConnections,
 		IdleConnTimeout:     time.Minute,
+		Protocols:           new(http.Protocols),
 	}
+	// In HTTP/1.1, a request that times out closes its connection. HTTP/2 would reuse a dead one.
+	transport.Protocols.SetHTTP1(true)
 	if config.Authority != "" {
 		var err error
 		if transport.TLSClientConfig, err = pki.NewClientConfig([]byte(config.Authority)); err != nil {
 			return nil, err
 		}
 	}
-	return &Client{config: config, http: &http.Client{Transport: transport}}, nil
+	return &Client{config: config, http: &http.Client{Transport: transport, CheckRedirect: httpurl.CheckRedirect}}, nil
 }
 
 // Config returns the configuration with which the client was made.
@@ -143,8 +148,21 @@ func isFinal(err error) bool {
 		(problem.Status < http.StatusInternalServerError || problem.Status == http.StatusNotImplemented || errors.Is(problem, errortype.ErrShardUnconfirmed))
 }
 
+// limitPhases returns a context for one request, in which the handshakes and the reply each have timeout. The name
+// lookup has the limits of the system's resolver, which waits 5 s for each silent name server and search domain.
+func limitPhases(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	timer := time.AfterFunc(timeout, func() { cancel(context.DeadlineExceeded) })
+	trace := &httptrace.ClientTrace{
+		DNSStart: func(httptrace.DNSStartInfo) { timer.Stop() },
+		DNSDone:  func(httptrace.DNSDoneInfo) { timer.Reset(timeout) },
+		GotConn:  func(httptrace.GotConnInfo) { timer.Reset(timeout) },
+	}
+	return httptrace.WithClientTrace(ctx, trace), func() { timer.Stop(); cancel(nil) }
+}
+
 func (c *Client) send(ctx context.Context, call call, baseURL string) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, call.timeout+timeoutMargin)
+	ctx, cancel := limitPhases(ctx, call.timeout+timeoutMargin)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, call.method,
 		strings.TrimSuffix(baseURL, "/")+api.BasePath+call.path, bytes.NewReader(call.body))
@@ -166,16 +184,17 @@ func (c *Client) send(ctx context.Context, call call, baseURL string) ([]byte, e
 	}
 	defer response.Body.Close()
 	body, err := io.ReadAll(response.Body)
-	contentType := response.Header.Get("Content-Type")
+	// A proxy can add parameters, such as charset. A malformed header gives no media type.
+	contentType, _, _ := mime.ParseMediaType(response.Header.Get("Content-Type"))
 	problem := new(errortype.Problem)
 	switch {
 	case err != nil:
 		return nil, err
 	case (contentType == "application/json" || contentType == "text/csv") && response.StatusCode == http.StatusOK:
 		return body, nil
-	case contentType == errortype.ProblemContentType && json.Unmarshal(body, problem) == nil:
+	case contentType == errortype.ProblemContentType && json.Unmarshal(body, problem) == nil && problem.Status == response.StatusCode:
 		return nil, problem
 	default:
-		return nil, fmt.Errorf("unexpected response %s: %.200q", response.Status, body)
+		return nil, fmt.Errorf("the response %s is not a coordinator's, and may be a proxy's: %.200q", response.Status, body)
 	}
 }

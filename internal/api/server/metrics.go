@@ -35,7 +35,7 @@ var (
 	answerMetrics = [traffic.DirectionCount]directionMetrics{traffic.Ingress: newDirectionMetrics(""), traffic.Egress: newDirectionMetrics("egress_")}
 
 	planSampleRate = newDescription("plan_samples_per_second", "Sampled packets of the fleet: planned, planned for a surge, and the budget.", "kind")
-	planBytes      = newDescription("plan_summary_bytes", "Planned size of one epoch's summaries.")
+	planBytes      = newDescription("plan_uplink_bytes", "Planned size of one epoch's summaries.")
 	planDataAge    = newDescription("plan_data_age_seconds", "Mean age of the load reports behind the plan, weighted by load.")
 	planShortfalls = newDescription("plan_unmet_targets", "Scopes and watches whose accuracy target is unmet, limited by a budget or by the last epoch's load.")
 

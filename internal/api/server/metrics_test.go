@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"regexp"
 	"strconv"
 	"strings"
 	"testing"
@@ -23,6 +24,10 @@ func scrapeMetrics(t *testing.T, caller *apitest.Caller) map[string]float64 {
 	_, body := caller.Call(t, http.MethodGet, "/metrics", "")
 	if problems, err := promlint.New(strings.NewReader(string(body))).Lint(); err != nil || len(problems) > 0 {
 		t.Errorf("promlint: %v, %v", problems, err)
+	}
+	// Older releases of promtool refuse the name of any type of metric, and not only that of the metric's own.
+	if match := regexp.MustCompile(`# TYPE \w+_(counter|gauge|histogram|summary)[_ ]`).Find(body); match != nil {
+		t.Errorf("%q has a type of metric in its name", match)
 	}
 	values := map[string]float64{}
 	for line := range strings.Lines(string(body)) {

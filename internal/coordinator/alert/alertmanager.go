@@ -1,14 +1,10 @@
 package alert
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
-	"io"
-	"net/http"
 	"net/url"
 	"strconv"
 	"strings"
@@ -16,17 +12,12 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"github.com/rivermark/sketchmon/internal/setup/httpurl"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
-const (
-	deliveryTimeout  = 3 * time.Second
-	maxRedirectCount = 10
-	// alertLifetime is how long Alertmanager keeps an alert firing with no news of it. It is
-	// long so that the loss of a quorum, which is a loss of data, does not clear an alert.
-	alertLifetime = 24 * time.Hour
-)
+// alertLifetime is how long Alertmanager keeps an alert firing with no news of it. It is
+// long so that the loss of a quorum, which is a loss of data, does not clear an alert.
+const alertLifetime = 24 * time.Hour
 
 // postableAlert is an element of the body of Alertmanager's POST /api/v2/alerts.
 type postableAlert struct {
@@ -123,70 +114,20 @@ func newPostableAlert(alert Alert, pageURL string, now time.Time) postableAlert 
 	}
 }
 
-// deliverAlerts sends alerts to the Alertmanager at baseURL.
-func deliverAlerts(ctx context.Context, baseURL string, alerts []Alert, pageURL string, now time.Time) error {
-	if len(alerts) == 0 {
-		return nil
-	}
-	postable := make([]postableAlert, len(alerts))
-	for index, alert := range alerts {
-		postable[index] = newPostableAlert(alert, pageURL, now)
-	}
-	body, err := json.Marshal(postable)
-	if err != nil {
-		return err
-	}
-	ctx, cancel := context.WithTimeout(ctx, deliveryTimeout)
-	defer cancel()
-	return postAlerts(ctx, baseURL, body)
-}
-
-// deliveryClient follows only a redirect that repeats the POST. After 301, 302 or 303 it
-// would send a GET, which Alertmanager answers with 200 and its list of alerts.
-var deliveryClient = &http.Client{CheckRedirect: func(request *http.Request, earlier []*http.Request) error {
-	if request.Method != http.MethodPost || len(earlier) > maxRedirectCount {
-		return fmt.Errorf("status %s redirects to %s; list the final URL in alertmanagers", request.Response.Status, httpurl.Redact(request.URL.String()))
-	}
-	return nil
-}}
-
-// postAlerts returns an error that has none of the secrets in baseURL.
-func postAlerts(ctx context.Context, baseURL string, body []byte) error {
-	base, err := httpurl.Parse(baseURL)
-	if err != nil {
-		return err
-	}
-	err = postJSON(ctx, base.JoinPath("api/v2/alerts").String(), body, !httpurl.HasSecrets(base))
-	if urlError, ok := errors.AsType[*url.Error](err); ok {
-		err = urlError.Err // Its own text has the URL.
-	}
-	if err != nil {
-		return fmt.Errorf("%s: %s", httpurl.Redact(baseURL), httpurl.RemoveSecrets(err.Error(), base))
-	}
-	return nil
-}
-
-// postJSON quotes an error page only if mayQuote is set, since a page can repeat the request in any encoding.
-func postJSON(ctx context.Context, address string, body []byte, mayQuote bool) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, address, bytes.NewReader(body))
-	if err != nil {
-		return err
-	}
-	request.Header.Set("Content-Type", "application/json")
-	response, err := deliveryClient.Do(request)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		if !mayQuote {
-			return fmt.Errorf("status %d %s", response.StatusCode, http.StatusText(response.StatusCode))
+// deliverAlerts sends alerts to the Alertmanager at baseURL, and returns those that it has accepted. It begins with
+// the last, whose transitions are the newest, so that a slow link delays only the repeats.
+func deliverAlerts(ctx context.Context, baseURL string, alerts []Alert, pageURL string, now time.Time) (accepted []Alert, err error) {
+	encoded := make([][]byte, len(alerts))
+	for index := range encoded {
+		if encoded[index], err = json.Marshal(newPostableAlert(alerts[len(alerts)-1-index], pageURL, now)); err != nil {
+			return nil, err
 		}
-		detail, _ := io.ReadAll(io.LimitReader(response.Body, maxTextBytes))
-		return fmt.Errorf("status %s: %s", response.Status, bytes.TrimSpace(detail))
 	}
-	if strings.HasPrefix(response.Header.Get("Content-Type"), "text/html") {
-		return errors.New("the reply is a web page, such as a proxy's login form, and not from Alertmanager")
+	isAccepted, err := postAlerts(ctx, baseURL, encoded)
+	for index := range isAccepted {
+		if isAccepted[index] {
+			accepted = append(accepted, alerts[len(alerts)-1-index])
+		}
 	}
-	return nil
+	return accepted, err
 }

@@ -113,11 +113,11 @@ func (m *Manager) DeliverTo(ctx context.Context, index int, now time.Time) error
 		last.evidenceVersion == evidenceVersion && now.Sub(last.time).Abs() < resendInterval {
 		return nil
 	}
-	err := deliverAlerts(ctx, state.Alertmanagers[index], m.describeAlerts(state.Alerts), m.PageURL, now)
+	accepted, err := deliverAlerts(ctx, state.Alertmanagers[index], m.describeAlerts(state.Alerts), m.PageURL, now)
 	if err != nil {
 		err = fmt.Errorf("alertmanagers[%d] %w", index, err)
 	}
-	m.delivered[index].Store(&delivery{state, evidenceVersion, now, err, last.extendSent(state, err == nil)})
+	m.delivered[index].Store(&delivery{state, evidenceVersion, now, err, last.extendSent(state, accepted)})
 	return err
 }
 

@@ -39,7 +39,7 @@ func (a Alert) buildFiringVersion() firingVersion {
 }
 
 // extendSent returns the field sent of the attempt to deliver state that follows d, which may be nil.
-func (d *delivery) extendSent(state *State, isDelivered bool) map[firingVersion]bool {
+func (d *delivery) extendSent(state *State, accepted []Alert) map[firingVersion]bool {
 	sent := map[firingVersion]bool{}
 	if d != nil {
 		for version := range d.sent {
@@ -48,8 +48,8 @@ func (d *delivery) extendSent(state *State, isDelivered bool) map[firingVersion]
 			}
 		}
 	}
-	for _, alert := range state.Alerts {
-		if isDelivered && alert.IsFiring() {
+	for _, alert := range accepted {
+		if alert.IsFiring() {
 			sent[alert.buildFiringVersion()] = true
 		}
 	}

@@ -15,6 +15,13 @@ import (
 	"github.com/rivermark/sketchmon/internal/stats/query"
 )
 
+const (
+	// maxRoundTrip is the longest round trip that a connection survives.
+	maxRoundTrip = 3 * time.Second
+	// handshakeTimeout allows TCP, TLS and HTTP/2 a round trip each.
+	handshakeTimeout = 3 * maxRoundTrip
+)
+
 // Pool holds a connection to each coordinator that was called. It is safe for concurrent use.
 type Pool struct {
 	dialOptions      []grpc.DialOption
@@ -40,10 +47,10 @@ func NewPool(dialOptions []grpc.DialOption, addressOverrides map[string]string) 
 			grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(MaxMessageBytes)),
 			grpc.WithConnectParams(grpc.ConnectParams{
 				Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: 500 * time.Millisecond},
-				MinConnectTimeout: 2 * time.Second,
+				MinConnectTimeout: handshakeTimeout,
 			}),
 			// Without pings, TCP's retransmission backoff would outlast a healed partition by minutes.
-			grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Second, Timeout: 3 * time.Second}),
+			grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Second, Timeout: maxRoundTrip}),
 		}, dialOptions...),
 		addressOverrides: addressOverrides,
 		connections:      map[string]*grpc.ClientConn{},

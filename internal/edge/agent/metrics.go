@@ -11,6 +11,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/rivermark/sketchmon/internal/connlimit"
+	"github.com/rivermark/sketchmon/internal/network"
+	"github.com/rivermark/sketchmon/internal/setup/pki"
 )
 
 // maxMetricsConnectionCount leaves the files of the process to the spool and the uplink.
@@ -29,13 +31,13 @@ func serveMetrics(config MetricsConfig, registry *prometheus.Registry) (*http.Se
 			return nil, fmt.Errorf("metrics.listen %q needs TLS from metrics.certificate_file and metrics.key_file: %w", config.Listen, err)
 		}
 	}
-	listener, err := net.Listen("tcp", address.String())
+	listener, err := network.ListenTCP(address.String())
 	if err != nil {
 		return nil, fmt.Errorf("metrics.listen: %w", err)
 	}
 	listener = connlimit.NewListener(listener, func(int) int { return maxMetricsConnectionCount })
 	if usesTLS {
-		listener = tls.NewListener(listener, &tls.Config{MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{certificate}})
+		listener = tls.NewListener(listener, pki.AllowTLS12(&tls.Config{Certificates: []tls.Certificate{certificate}}))
 	}
 	registry.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	mux := http.NewServeMux()

@@ -8,21 +8,17 @@ import (
 	"net"
 	"strconv"
 	"sync/atomic"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/metadata"
 
-	"github.com/rivermark/sketchmon/internal/congestion"
 	"github.com/rivermark/sketchmon/internal/setup/credential"
 	"github.com/rivermark/sketchmon/proto/ingestpb"
 )
 
 const (
-	// dialTimeout restarts SYN backoff, which would otherwise delay recovery from a partition.
-	dialTimeout = 3 * time.Second
 	// windowBytes is static, which also turns off gRPC's bandwidth probes and their egress.
 	windowBytes         = 1 << 20
 	maxCustomerMapBytes = 512 << 20
@@ -30,12 +26,6 @@ const (
 
 // DialFunc opens a connection to a coordinator's ingest address.
 type DialFunc func(ctx context.Context, address string) (net.Conn, error)
-
-// DialTCP is the DialFunc of a real network. Clock probes replace TCP keepalives.
-func DialTCP(ctx context.Context, address string) (net.Conn, error) {
-	dialer := net.Dialer{Timeout: dialTimeout, KeepAlive: -1, Control: congestion.PreferBBR}
-	return dialer.DialContext(ctx, "tcp", address)
-}
 
 // newConnection returns a connection that uses socket, and never dials another.
 func (u *Uplink) newConnection(address string, socket net.Conn) (*grpc.ClientConn, error) {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"net"
 	"net/http"
 	"slices"
 	"sync"
@@ -13,8 +12,10 @@ import (
 	"gonum.org/v1/gonum/stat"
 
 	"github.com/rivermark/sketchmon/internal/api/client"
+	"github.com/rivermark/sketchmon/internal/connlimit"
 	"github.com/rivermark/sketchmon/internal/coordinator/alert"
 	"github.com/rivermark/sketchmon/internal/lab/workload"
+	"github.com/rivermark/sketchmon/internal/network"
 	"github.com/rivermark/sketchmon/internal/stats/signature"
 	"github.com/rivermark/sketchmon/internal/traffic"
 	"github.com/rivermark/sketchmon/internal/wait"
@@ -79,14 +80,14 @@ func MeasureAlerts(ctx context.Context, admin *client.Client, w *workload.Worklo
 	if config.FloodInterval <= 0 {
 		return nil, fmt.Errorf("the flood interval is %s, expected the positive one of the hosts", config.FloodInterval)
 	}
-	listener, err := net.Listen("tcp", config.ListenAddress)
+	listener, err := network.ListenTCP(config.ListenAddress)
 	if err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	webhook := &webhookReceiver{timeSignature: func(id string) time.Duration { return timeSignature(ctx, admin, id) }}
-	server := &http.Server{Handler: webhook, ReadHeaderTimeout: alertTimeout}
+	server := connlimit.NewHTTPServer(webhook)
 	defer server.Close()
 	go func() { _ = server.Serve(listener) }() // It fails only by Close, or else every flood is missed.
 	if _, err := admin.SetAlerts(ctx, alert.Config{Alertmanagers: []string{config.AlertmanagerURL}, Rules: []alert.Rule{burstRule, floodRule}}); err != nil {

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"cmp"
 	"context"
+	"net"
 	"net/http"
 	"strconv"
 	"strings"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/rivermark/sketchmon/internal/api"
 	"github.com/rivermark/sketchmon/internal/api/client"
+	"github.com/rivermark/sketchmon/internal/network"
 	"github.com/rivermark/sketchmon/internal/setup/pki"
 )
 
@@ -40,7 +42,10 @@ type scraper struct {
 }
 
 func newScraper(config client.Config) (s *scraper, err error) {
-	transport := &http.Transport{DisableKeepAlives: true}
+	transport := &http.Transport{
+		DisableKeepAlives: true,
+		DialContext:       func(ctx context.Context, _, address string) (net.Conn, error) { return network.DialTCP(ctx, address) },
+	}
 	if config.Authority != "" {
 		transport.TLSClientConfig, err = pki.NewClientConfig([]byte(config.Authority))
 	}
@@ -101,7 +106,7 @@ func (s *scraper) scrape(ctx context.Context, url string) metricValues {
 			values[name] = value
 		}
 	}
-	if response.StatusCode != http.StatusOK || lines.Err() != nil {
+	if response.StatusCode != http.StatusOK || lines.Err() != nil || len(values) == 0 {
 		return nil
 	}
 	return values

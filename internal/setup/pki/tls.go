@@ -34,6 +34,19 @@ func NewServerConfig(identity KeyPair) (*tls.Config, error) {
 	}, nil
 }
 
+// AllowTLS12 returns a copy of a server's config for an HTTP listener, whose clients include reverse proxies that offer
+// at most TLS 1.2. It permits only the suites with forward secrecy and authenticated encryption.
+func AllowTLS12(config *tls.Config) *tls.Config {
+	config = config.Clone()
+	config.MinVersion = tls.VersionTLS12
+	config.CipherSuites = []uint16{
+		tls.TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256, tls.TLS_ECDHE_RSA_WITH_AES_128_GCM_SHA256,
+		tls.TLS_ECDHE_ECDSA_WITH_AES_256_GCM_SHA384, tls.TLS_ECDHE_RSA_WITH_AES_256_GCM_SHA384,
+		tls.TLS_ECDHE_ECDSA_WITH_CHACHA20_POLY1305_SHA256, tls.TLS_ECDHE_RSA_WITH_CHACHA20_POLY1305_SHA256,
+	}
+	return config
+}
+
 // NewPeerConfig serves both ends of a link between coordinators, with mutual authentication.
 func NewPeerConfig(authorityPEM []byte, identity KeyPair) (*tls.Config, error) {
 	client, err := NewClientConfig(authorityPEM)

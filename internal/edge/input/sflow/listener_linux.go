@@ -18,6 +18,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/rivermark/sketchmon/internal/edge/meter"
+	"github.com/rivermark/sketchmon/internal/network"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
@@ -104,7 +105,7 @@ func newListener(config Config, logger *slog.Logger, registerer prometheus.Regis
 }
 
 func (l *Listener) listen(address string) error {
-	connection, err := net.ListenPacket("udp", address)
+	connection, err := network.ListenUDP(address)
 	if err != nil {
 		return err
 	}

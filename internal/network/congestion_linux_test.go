@@ -1,4 +1,4 @@
-package congestion
+package network
 
 import (
 	"net"
@@ -20,7 +20,7 @@ func TestPreferBBRReplacesTheAlgorithm(t *testing.T) {
 	config := net.ListenConfig{Control: func(network, address string, connection syscall.RawConn) error {
 		return connection.Control(func(socket uintptr) {
 			testkit.RequireNoError(t, unix.SetsockoptString(int(socket), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno"))
-			testkit.RequireNoError(t, PreferBBR(network, address, connection))
+			testkit.RequireNoError(t, preferBBR(network, address, connection))
 			actual, _ = unix.GetsockoptString(int(socket), unix.IPPROTO_TCP, unix.TCP_CONGESTION)
 		})
 	}}

@@ -1,0 +1,9 @@
+//go:build !linux
+
+package network
+
+import "errors"
+
+func selectBBR(uintptr) {}
+
+func acceptIPv4(uintptr) error { return errors.ErrUnsupported }
