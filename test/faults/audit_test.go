@@ -32,14 +32,9 @@ func (c *harness) findRetainedEpoch(now time.Time) traffic.Epoch {
 	return max(c.firstEpoch, traffic.EpochAt(now.Add(-cmp.Or(c.retention, coordinator.DefaultRetention)))+2)
 }
 
-// findAcceptedEpoch returns the first epoch that must accept summaries at a time. An epoch whose
-// retention ended before an upgrade accepts none.
+// findAcceptedEpoch returns the first epoch that must accept summaries at a time.
 func (c *checker) findAcceptedEpoch(now time.Time) traffic.Epoch {
-	accepted := c.findRetainedEpoch(now.Add(-24 * time.Hour))
-	if c.record.upgradedAt.IsZero() {
-		return accepted
-	}
-	return max(accepted, min(c.findRetainedEpoch(now), c.findRetainedEpoch(c.record.upgradedAt)))
+	return c.findRetainedEpoch(now.Add(-24 * time.Hour))
 }
 
 // checkDelivery returns an error unless every summary up to lastEpoch that a host has sealed into its present spool was answered.

@@ -130,7 +130,7 @@ func (c *checker) listCustomerMaps(epoch traffic.Epoch) []string {
 }
 
 // mayHaveClusterMap reports whether an edge's epoch was measured with a map that the answer may use. An edge
-// without packets, or of the released version, records no map.
+// without packets records no map.
 func (c *checker) mayHaveClusterMap(h *summaryHistory) bool {
 	return len(h.customerMaps) == 0 || slices.ContainsFunc(c.listCustomerMaps(h.id.epoch), func(m string) bool { return slices.Contains(h.customerMaps, m) })
 }
@@ -169,9 +169,6 @@ func (e exchange) overlaps(start, end time.Time) bool {
 	return e.end.After(start) && e.start.Before(end)
 }
 
-// isReleased reports whether the coordinators had the released version at a time.
-func (c *checker) isReleased(at time.Time) bool { return at.Before(c.record.upgradedAt) }
-
 func (c *checker) checkRecord() {
 	c.answerStart, c.answerEnd = time.Now(), time.Now()
 	c.subtractAbsentTraffic()
@@ -193,8 +190,6 @@ func (c *checker) checkRecord() {
 			c.checkRefusal(sent, problem)
 		case sent.err != nil:
 			c.counts["requests without a response"]++
-		case c.isReleased(sent.start):
-			c.checkReleasedAnswer(sent)
 		case sent.series != nil:
 			c.checkSeries(sent)
 		case sent.answer.Epoch >= c.firstEpoch:
@@ -222,19 +217,6 @@ func (c *checker) checkRefusal(sent exchange, problem *errortype.Problem) {
 	}
 }
 
-// checkReleasedAnswer checks an answer for one epoch. The released version counts no edge-epochs.
-func (c *checker) checkReleasedAnswer(sent exchange) {
-	if sent.isRange() || sent.answer.Epoch < c.firstEpoch {
-		return
-	}
-	if !sent.answer.Partial {
-		c.counts["complete answers of released coordinators"]++
-	}
-	coverage := &sent.answer.Coverage
-	coverage.ExpectedEdgeEpochCount, coverage.CoveredEdgeEpochCount = coverage.ExpectedCount, coverage.CoveredCount
-	c.checkAnswer(sent)
-}
-
 // checkEvents checks the measurements, sends and acknowledgements of one edge's epoch.
 func (c *checker) checkEvents(h *summaryHistory) {
 	digestsBySpool, outcomeCounts := map[string][]uint64{}, map[ingestpb.Acknowledgement_Outcome]int{}
@@ -252,9 +234,6 @@ func (c *checker) checkEvents(h *summaryHistory) {
 				h.sent = append(h.sent, *event.Sent)
 			}
 			digestsBySpool[event.Spool] = slices.Compact(append(digestsBySpool[event.Spool], event.Sent.Digest))
-		case event.Outcome == ingestpb.Acknowledgement_OUTCOME_INVALID && c.isReleased(event.Time):
-			// The refusal cannot name its epoch, so checkDelivery still requires an answer for the summary.
-			c.counts["summaries refused by released coordinators"]++
 		case event.Outcome != 0:
 			c.counts["acknowledgements "+strings.ToLower(strings.TrimPrefix(event.Outcome.String(), "OUTCOME_"))]++
 			outcomeCounts[event.Outcome]++

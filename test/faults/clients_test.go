@@ -23,7 +23,7 @@ const (
 	pollInterval = 50 * time.Millisecond
 	// One more asks for a series every seriesInterval.
 	seriesInterval = time.Second
-	// Two more ask for egress and for a pull every newRequestInterval. The released version has neither.
+	// Two more ask for egress and for a pull every newRequestInterval.
 	newRequestInterval = 400 * time.Millisecond
 )
 
@@ -89,23 +89,17 @@ func (c *harness) startClients() (stop func()) {
 		}
 		egressRandom := rand.New(rand.NewPCG(c.seed+1<<32, uint64(memberIndex)))
 		repeat(newRequestInterval, func(lastEpoch traffic.Epoch) {
-			switch request := c.drawRequest(egressRandom, lastEpoch); {
-			case m.isReleased.Load():
-			case egressRandom.IntN(5) == 0:
-				request = newProbeRequest(0)
-				request.Direction = traffic.Egress
-				c.sendRandomSeries(m, egressRandom, request, lastEpoch)
-			default:
+			if request := c.drawRequest(egressRandom, lastEpoch); egressRandom.IntN(5) != 0 {
 				request.Direction = traffic.Egress
 				c.sendRequest(m, request)
+				return
 			}
+			request := newProbeRequest(0)
+			request.Direction = traffic.Egress
+			c.sendRandomSeries(m, egressRandom, request, lastEpoch)
 		})
 		pullRandom := rand.New(rand.NewPCG(c.seed+2<<32, uint64(memberIndex)))
-		repeat(newRequestInterval, func(lastEpoch traffic.Epoch) {
-			if !m.isReleased.Load() {
-				c.sendRandomPull(m, pullRandom, lastEpoch)
-			}
-		})
+		repeat(newRequestInterval, func(lastEpoch traffic.Epoch) { c.sendRandomPull(m, pullRandom, lastEpoch) })
 	}
 	return func() {
 		cancel()

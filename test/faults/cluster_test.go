@@ -12,7 +12,6 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -74,8 +73,6 @@ type member struct {
 	*process
 	// client calls only this coordinator.
 	client *client.Client
-	// isReleased is set while it runs the first release.
-	isReleased atomic.Bool
 }
 
 // harness is a running set of coordinators and edge hosts, and its record.
@@ -274,7 +271,6 @@ func (c *harness) startCoordinators() map[string]string {
 		}
 		clientConfig.URLs = []string{config.APIURL()}
 		c.members = append(c.members, &member{process: p, client: c.newClient(clientConfig)})
-		c.members[index].isReleased.Store(c.release.isFirst())
 		p.start()
 	}
 	return names

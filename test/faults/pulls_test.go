@@ -98,14 +98,8 @@ func (c *harness) formatTuple(dimension traffic.Dimension, tuple traffic.Tuple) 
 	return dimension.FormatKey(traffic.NewTupleRange(tuple, tuple), c.customers)
 }
 
-// isReleasedEdge reports whether an edge runs the first release at the end of the run.
-func (c *harness) isReleasedEdge(edgeIndex int) bool {
-	return c.release.isFirst() && c.hosts[edgeIndex%hostCount].Arguments[0] == c.release.childBinary
-}
-
 // waitForCompletePulls returns once every coordinator has pulled both directions of an epoch from every edge that can reply.
 func (c *harness) waitForCompletePulls(epoch traffic.Epoch) (err error) {
-	edgeIndexes := c.workload.IndexEdgeNames()
 	for index := 0; index < len(c.members)*traffic.DirectionCount && err == nil; index++ {
 		err = waitUntil(func() error {
 			request := newPulledProbeRequest(epoch)
@@ -115,7 +109,7 @@ func (c *harness) waitForCompletePulls(epoch traffic.Epoch) (err error) {
 				return fmt.Errorf("%s: %w", sent, sent.err)
 			}
 			for _, gap := range sent.answer.Coverage.Missing {
-				if gap.Reason != traffic.ReasonDirectionNotCounted && (gap.Reason != pull.ReasonUnsupported || !c.isReleasedEdge(edgeIndexes[gap.Edge])) {
+				if gap.Reason != traffic.ReasonDirectionNotCounted {
 					return fmt.Errorf("after the faults, %s has the gap %+v", sent, gap)
 				}
 			}
@@ -136,7 +130,7 @@ func (c *checker) checkPullGap(sent exchange, h *summaryHistory, reason traffic.
 	isPossible := len(h.sent) > 0 && !sent.keepsPushed()
 	switch reason {
 	case pull.ReasonUnsupported:
-		isPossible = isPossible && c.release.isFirst()
+		isPossible = false
 	case pull.ReasonMismatch:
 		isPossible = isPossible && (len(h.sent) > 1 || !h.hasOneSpool())
 	}

@@ -125,8 +125,6 @@ type record struct {
 
 	mapChanges []catalogChange
 	rollbacks  []rollback
-	// upgradedAt is when the last released coordinator stopped, or zero.
-	upgradedAt time.Time
 }
 
 func newRecord() *record {

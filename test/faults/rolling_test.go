@@ -13,33 +13,21 @@ import (
 
 	"github.com/rivermark/sketchmon/internal/api"
 	"github.com/rivermark/sketchmon/internal/catalog"
-	"github.com/rivermark/sketchmon/internal/errortype"
 	"github.com/rivermark/sketchmon/internal/lab/audit"
 	"github.com/rivermark/sketchmon/internal/lab/cluster"
 )
 
-// TestRollingUpgrade upgrades one coordinator at a time from each release that permits it, under load.
-// Half of the edges keep that release.
+// TestRollingUpgrade upgrades one coordinator at a time from the previous release, under load. One host's edges are
+// upgraded first and one's last, and half of the edges keep that release.
 func TestRollingUpgrade(t *testing.T) {
-	t.Parallel()
-	t.Run(secondReleaseCommit, func(t *testing.T) { runRollingUpgrade(t, secondReleaseCommit, catalog.FirstFeatureVersion) })
-	t.Run(lastReleaseCommit, func(t *testing.T) { runRollingUpgrade(t, lastReleaseCommit, catalog.SecondFeatureVersion) })
-}
-
-func runRollingUpgrade(t *testing.T, commit string, releasedVersion int) {
-	options := newUpgradeOptions(t, commit)
-	// A release keeps its own features throughout, and gets those of later ones only at the end.
-	var secondVersionErr error
-	if releasedVersion < catalog.SecondFeatureVersion {
-		secondVersionErr = errortype.ErrConflict
-	}
+	const releasedVersion = catalog.ThirdFeatureVersion
+	options := newUpgradeOptions(t, previousReleaseCommit)
 	result := runScripts(t, options, script{faults: slices.Concat(
 		[]fault{{"upgrade a minority", func(i *injector) {
 			i.upgradeHost(i.hosts[0])
 			i.upgradeMembers(0, memberCount)
 			i.runEpochWithLeaders(false)
 			i.runEpochWithLeaders(true)
-			i.expectProtocolMap(secondVersionErr)
 		}}},
 		findFaults(t, "replace the customer map"),
 		[]fault{{"upgrade one shard", func(i *injector) {
@@ -50,29 +38,25 @@ func runRollingUpgrade(t *testing.T, commit string, releasedVersion int) {
 		[]fault{{"finish the upgrade", func(i *injector) {
 			sleepAcrossBoundary()
 			i.expectFeatureVersions(releasedVersion, catalog.FeatureVersion)
-			if secondVersionErr == nil {
-				i.moveRegionsAndBack()
-			} else if _, err := i.members[0].client.MoveRegions(i.t.Context(), []string{i.workload.Edges[0].Region}, 1); !errors.Is(err, errortype.ErrConflict) {
-				i.addViolation(audit.Recovery, "a move during the upgrade gives the error %v, expected a conflict", err)
-			}
+			i.moveRegionsAndBack()
 			i.upgradeMembers(2)
 			i.expectFeatureVersions(catalog.FeatureVersion, catalog.FeatureVersion)
-			i.expectProtocolMap(nil)
 			i.moveRegionsAndBack()
 			i.upgradeHost(i.hosts[1])
 			i.expectRefusedDowngrade(i.members[0])
 		}}},
+		findFaults(t, "move an edge", "replace the customer map"),
 	)})
 	result.reportResult()
 }
 
-// TestLateSummariesOfReleasedEdges cuts edges of the last release off for longer than the retention.
+// TestLateSummariesOfReleasedEdges cuts edges of the previous release off for longer than the retention.
 // A coordinator of each shard then gets their late summaries in a snapshot.
 func TestLateSummariesOfReleasedEdges(t *testing.T) {
 	if *retention == 0 {
 		t.Skip("the test needs -retention")
 	}
-	options := newUpgradeOptions(t, lastReleaseCommit)
+	options := newUpgradeOptions(t, previousReleaseCommit)
 	options.retention = *retention
 	runScripts(t, options, script{faults: []fault{{"send late summaries", func(i *injector) {
 		i.upgradeMembers(0, 1, 2, 3, 4, 5)
@@ -142,14 +126,6 @@ func (i *injector) expectFeatureVersions(expected ...int) {
 	})
 	if err != nil {
 		i.addViolation(audit.Recovery, "%v", err)
-	}
-}
-
-// expectProtocolMap checks the result of a dry run of a customer map that the released version cannot decode.
-func (i *injector) expectProtocolMap(expected error) {
-	_, err := i.members[0].client.ChangeCustomers(i.t.Context(), []byte("192.0.2.1,a,443,udp"), api.CustomerMapOptions{IsDryRun: true})
-	if !errors.Is(err, expected) {
-		i.addViolation(audit.Recovery, "a customer map with a protocol gives the error %v, expected %v", err, expected)
 	}
 }
 

@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/rivermark/sketchmon/internal/api"
+	"github.com/rivermark/sketchmon/internal/catalog"
 	"github.com/rivermark/sketchmon/internal/lab/audit"
 	"github.com/rivermark/sketchmon/internal/lab/cluster"
 	"github.com/rivermark/sketchmon/internal/loopback"
@@ -20,17 +22,14 @@ import (
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
-// An upgrade from each release must lose nothing. The first has neither pulls nor egress.
+// This build runs beside the previous release, and opens the data of an older one.
 const (
-	firstReleaseCommit  = "b89c8a0"
-	secondReleaseCommit = "b365764"
-	lastReleaseCommit   = "2b44958"
+	olderReleaseCommit    = "2b44958"
+	previousReleaseCommit = "94e35a2e"
 )
 
 // release is the binaries of a commit. Its test binary hosts released edges for this harness.
 type release struct{ commit, sketchmonBinary, childBinary string }
-
-func (r *release) isFirst() bool { return r != nil && r.commit == firstReleaseCommit }
 
 func newUpgradeOptions(t *testing.T, commit string) clusterOptions {
 	if testing.Short() {
@@ -44,30 +43,32 @@ func newUpgradeOptions(t *testing.T, commit string) clusterOptions {
 	return options
 }
 
-// TestUpgrade follows the changelog's steps from the first release, under load. One host's edges are upgraded too early.
-func TestUpgrade(t *testing.T) {
-	options := newUpgradeOptions(t, firstReleaseCommit)
-	result := runScripts(t, options, script{faults: []fault{
-		{"upgrade edges before the coordinators", func(i *injector) {
-			sleepUntilPhase(2 * time.Second)
-			i.upgradeHost(i.hosts[0])
-			time.Sleep(2 * traffic.EpochDuration)
-		}},
-		{"upgrade the coordinators", (*injector).upgradeCoordinators},
-		{"upgrade edges with full spools", func(i *injector) {
-			sleepUntilPhase(-time.Second)
-			// The last host keeps its version.
-			hosts := i.hosts[1 : hostCount-1]
-			lift := i.imposeConditions(&condition{From: hosts[0].Name, IsLossy: true}, &condition{From: hosts[1].Name, IsLossy: true})
-			time.Sleep(3 * time.Second)
-			for _, host := range hosts {
-				i.upgradeHost(host)
+// TestUpgradeOfAnOlderRelease stops all coordinators across a boundary, so that the edges spool, and upgrades every process.
+// The cluster takes no change while one coordinator still runs the older release.
+func TestUpgradeOfAnOlderRelease(t *testing.T) {
+	result := runScripts(t, newUpgradeOptions(t, olderReleaseCommit), script{faults: []fault{{"upgrade everything", func(i *injector) {
+		sleepUntilPhase(-time.Second)
+		cluster.Stop(unwrapProcesses(listProcesses(i.members))...)
+		sleepUntilPhase(2 * time.Second)
+		for _, host := range i.hosts {
+			i.upgradeHost(host)
+		}
+		lastIndex := len(i.members) - 1
+		for index, m := range i.members {
+			if index != lastIndex {
+				m.Arguments[0] = i.sketchmonBinary
 			}
-			lift()
-		}},
-	}})
-	result.reportResult("complete answers of released coordinators", "summaries refused by released coordinators",
-		"pulled gaps pull_unsupported", "egress: final edge-epochs direction_not_counted")
+			m.start()
+		}
+		i.expectFeatureVersions(catalog.FeatureVersion, catalog.SecondFeatureVersion)
+		_, err := i.members[0].client.ChangeCustomers(t.Context(), []byte("192.0.2.1,a"), api.CustomerMapOptions{IsConfirmed: true})
+		if err == nil || !strings.Contains(err.Error(), "start every coordinator with this release") {
+			i.addViolation(audit.Recovery, "a change beside the older release gives the error %v, expected a refusal", err)
+		}
+		i.upgradeMembers(lastIndex)
+		i.expectFeatureVersions(catalog.FeatureVersion, catalog.FeatureVersion)
+	}}}})
+	result.reportResult()
 	if count := result.counts["final edge-epochs no_summary"]; count > 0 {
 		t.Errorf("%d edge-epochs have no summary", count)
 	}
@@ -77,23 +78,6 @@ func (i *injector) upgradeHost(host *process) {
 	i.killProcesses(host)
 	host.Arguments[0] = i.childBinary
 	host.start()
-}
-
-// upgradeCoordinators stops all of them across a boundary, so that the edges spool.
-func (i *injector) upgradeCoordinators() {
-	processes := listProcesses(i.members)
-	sleepUntilPhase(-time.Second)
-	cluster.Stop(unwrapProcesses(processes)...)
-	i.record.upgradedAt = time.Now()
-	sleepUntilPhase(2 * time.Second)
-	for _, m := range i.members {
-		m.Arguments[0] = i.sketchmonBinary
-		m.start()
-		m.isReleased.Store(false)
-	}
-	if _, err := i.waitForCompleteEpoch(); err != nil {
-		i.addViolation(audit.Recovery, "with released edges: %v", err)
-	}
 }
 
 func buildRelease(t *testing.T, commit string) *release {
@@ -113,8 +97,8 @@ func buildRelease(t *testing.T, commit string) *release {
 // provisionRelease runs the released init, which gives each coordinator three consecutive ports.
 func (c *harness) provisionRelease(directory string) (files provision.Cluster) {
 	arguments := []string{"init", directory}
-	// The upgrades from all releases run at once, on one address.
-	firstPort := map[string]int{firstReleaseCommit: 9500, secondReleaseCommit: 9400, lastReleaseCommit: 9600}[c.release.commit]
+	// The upgrades from both releases run at once, on one address.
+	firstPort := map[string]int{olderReleaseCommit: 9500, previousReleaseCommit: 9600}[c.release.commit]
 	for shard := range c.shardCount {
 		var nodes []string
 		for index := shard * memberCount; index < (shard+1)*memberCount; index++ {
