@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -22,6 +23,7 @@ func newAnalyzeCommand() *cobra.Command {
 		databaseFiles                     geo.Files
 		request                           query.Request
 		dimension, measure, customersPath string
+		ignoredColumns                    []string
 		format                            *display.Format
 	)
 	command := &cobra.Command{
@@ -39,9 +41,11 @@ func newAnalyzeCommand() *cobra.Command {
 				return err
 			}
 			if customersPath != "" {
-				if options.Customers, err = customer.ReadCSVFile(customersPath, nil); err != nil {
+				if options.Customers, err = customer.ReadCSVFile(customersPath, nil, ignoredColumns...); err != nil {
 					return err
 				}
+			} else if len(ignoredColumns) > 0 {
+				return errors.New("--ignore-columns needs --customers")
 			} else if request.Dimension.HasCustomer() {
 				command.PrintErrln("sketchmon: without --customers FILE, all traffic has the customer", customer.NoneName)
 			}
@@ -87,6 +91,7 @@ func newAnalyzeCommand() *cobra.Command {
 	flags.Uint64Var(&options.Seed, "seed", 0, "seed of the sampler (default random)")
 	flags.BoolVar(&options.IsSFlow, "sflow", false, "read the capture's UDP payloads as sFlow version 5")
 	flags.StringVar(&customersPath, "customers", "", "CSV `file` of destination prefixes and their customers")
+	addIgnoreColumnsFlag(command, &ignoredColumns, "the file of --customers")
 	flags.TextVar(&request.Direction, "direction", traffic.Ingress, "`direction` to count: ingress or egress; without --local-prefixes every frame has it")
 	addPrefixesFlag(flags, &options.LocalPrefixes, "local-prefixes", localPrefixesUsage)
 	addPrefixesFlag(flags, &options.Balancers, "balancers", balancersUsage)

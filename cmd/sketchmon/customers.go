@@ -32,6 +32,7 @@ has a watch, an alert rule or recent traffic.`,
 	var options api.CustomerMapOptions
 	command.Flags().BoolVar(&options.IsDryRun, "dry-run", false, "show the difference from the current map and change nothing")
 	command.Flags().BoolVar(&options.IsConfirmed, "confirm", false, "accept a map that drops customers in use or many prefixes")
+	addIgnoreColumnsFlag(command, &options.IgnoredColumns, "the map, since they carry no rule")
 	return setClientAction(command, true, func(ctx context.Context, s *session) error {
 		csv, err := os.ReadFile(s.arguments[0])
 		if err != nil {

@@ -32,3 +32,8 @@ func checkRepeatedFlags(command *cobra.Command, arguments []string) error {
 		return nil
 	})
 }
+
+// addIgnoreColumnsFlag adds the flag that declares which columns of a CSV file do not affect its rows.
+func addIgnoreColumnsFlag(command *cobra.Command, names *[]string, fileDescription string) {
+	command.Flags().StringSliceVar(names, "ignore-columns", nil, "`headers` of the columns to skip in "+fileDescription+"; any other unknown column is refused")
+}

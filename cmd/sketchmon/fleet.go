@@ -57,7 +57,9 @@ After a failure, or after adding rows, run the same command again: edges that ar
 already enrolled keep their credentials.`,
 		Args: cobra.ExactArgs(1),
 	}
-	return setEnrollAction(command, func(paths []string) ([]api.NewEdge, error) { return client.ReadFleetFile(paths[0]) })
+	var ignoredColumns []string
+	addIgnoreColumnsFlag(command, &ignoredColumns, "the file")
+	return setEnrollAction(command, func(paths []string) ([]api.NewEdge, error) { return client.ReadFleetFile(paths[0], ignoredColumns...) })
 }
 
 func addDirectoryFlag(command *cobra.Command) *string {

@@ -44,6 +44,9 @@ type CustomerMapOptions struct {
 	IsDryRun bool
 	// IsConfirmed accepts a map that has a ConfirmationReason.
 	IsConfirmed bool
+	// IgnoredColumns has the headers of the columns that carry no rule. Any other unknown column is refused.
+	// Headers match without their punctuation, and must be given without commas.
+	IgnoredColumns []string
 }
 
 // MaxListedCustomerCount limits each list of a CustomerMapChange.

@@ -475,7 +475,7 @@ paths:
       summary: Export the customer map (admin)
       responses:
         "200":
-          description: The newest accepted map, as the table that PUT takes.
+          description: The newest accepted map, as the table that PUT takes. It has a byte order mark unless it is ASCII.
           content: {text/csv: {schema: {type: string}}}
         default: {$ref: "#/components/responses/Problem"}
     put:
@@ -484,6 +484,7 @@ paths:
       parameters:
         - {name: dry_run, in: query, description: Changes nothing., schema: {type: boolean, default: false}}
         - {name: confirm, in: query, description: Accepts a map that drops a customer in use or many prefixes. Such a map is otherwise a conflict., schema: {type: boolean, default: false}}
+        - {name: ignore_columns, in: query, description: "The headers of the columns that carry no rule, separated by commas. Any other unknown column is refused.", schema: {type: string}}
         - {$ref: "#/components/parameters/base_version"}
       requestBody:
         required: true
@@ -906,7 +907,7 @@ components:
         uncovered: {type: array, items: {$ref: "#/components/schemas/Period"}}
         results: {type: array, items: {$ref: "#/components/schemas/PercentileResult"}}
     PercentileResult:
-      description: "A count over one step. `key` is empty for the total, and `at` is the start of the step that gave the estimate."
+      description: "A count over one step. `key` is empty for the total, and `at` is the start of the step at the rank. With `below_resolution`, a step's sampling error is over 5% of the estimate."
       type: object
       required: [key, estimate, lower, upper]
       properties:
@@ -914,6 +915,7 @@ components:
         estimate: {type: number}
         lower: {type: number}
         upper: {type: number}
+        below_resolution: {type: boolean}
         at: {$ref: "#/components/schemas/Time"}
     Suggestions:
       type: object

@@ -48,3 +48,18 @@ func TestShardWithoutSummariesAnnouncesNoEarlierCustomerMap(t *testing.T) {
 		t.Errorf("the configuration has the schemas %v, expected only that from epoch %d", schemas, newest.FirstEpoch)
 	}
 }
+
+func TestUploadNeedsItsUnknownColumnsIgnored(t *testing.T) {
+	c := startCluster(t, 0, 1, 1)
+	csv := []byte("Name,Subnet,Mask,Tenant,VLAN\nweb-lan,10.0.0.0,24,Müller,7\n")
+	for _, node := range c.nodes {
+		_, err := node.client.ChangeCustomers(t.Context(), csv, api.CustomerMapOptions{IgnoredColumns: []string{"VLAN"}})
+		if err == nil || !strings.Contains(err.Error(), `unknown column "Name"`) {
+			t.Errorf("the error is %v, expected it to name the column Name", err)
+		}
+		must(node.client.ChangeCustomers(t.Context(), csv, api.CustomerMapOptions{IgnoredColumns: []string{"Name", "VLAN"}}))
+		if actual, expected := string(must(node.client.ExportCustomers(t.Context()))), "\ufeffprefix,customer\n10.0.0.0/24,Müller\n"; actual != expected {
+			t.Errorf("the export is %q, expected %q", actual, expected)
+		}
+	}
+}

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/rivermark/sketchmon/internal/setup/csvtable"
 	"github.com/rivermark/sketchmon/internal/traffic"
@@ -29,12 +30,11 @@ const noPrefix = "none"
 var csvFormat = csvtable.Format{
 	Columns: []csvtable.Column{
 		prefixColumn:   {Name: "prefix", Aliases: []string{"dst_prefix", "destination_prefix", "ip_prefix", "cidr", "network", "subnet"}},
-		nameColumn:     {Name: "customer", Aliases: []string{"customer_name", "name"}},
+		nameColumn:     {Name: "customer", Aliases: []string{"customer_name", "customer_id", "tenant", "name"}},
 		portColumn:     {Name: "port", Aliases: []string{"ports", "port_range", "dst_port", "dst_ports", "destination_port", "destination_ports", "port_number", "service_port"}, Optional: true},
 		protocolColumn: {Name: "protocol", Aliases: []string{"protocols", "proto", "ip_protocol", "l4_protocol", "transport", "transport_protocol"}, Optional: true},
 		maskColumn:     {Name: "prefix_length", Aliases: []string{"prefix_len", "length", "mask", "netmask", "subnet_mask", "mask_length", "mask_len", "mask_bits"}, Optional: true},
 	},
-	Unsupported: unsupportedColumns,
 	IsFirstCell: func(cell string) bool {
 		_, err := parsePrefix(cell)
 		return err == nil || strings.EqualFold(cell, noPrefix)
@@ -42,25 +42,29 @@ var csvFormat = csvtable.Format{
 }
 
 // ReadCSV builds a Map from a table with the columns prefix, customer and optionally port and protocol, whose
-// header is optional. The Map retains the IDs of previous, which may be nil.
-func ReadCSV(input io.Reader, previous *Map) (*Map, error) {
+// header is optional. Any other column must be in ignoredColumns. The Map retains the IDs of previous, which may be nil.
+func ReadCSV(input io.Reader, previous *Map, ignoredColumns ...string) (*Map, error) {
 	builder := NewBuilder(previous)
-	if err := csvFormat.Read(input, builder.addRow); err != nil {
+	if err := csvFormat.IgnoreColumns(ignoredColumns).Read(input, builder.addRow); err != nil {
 		return nil, err
 	}
 	return builder.Build(), nil
 }
 
 // ReadCSVFile is ReadCSV for the file at path.
-func ReadCSVFile(path string, previous *Map) (*Map, error) {
+func ReadCSVFile(path string, previous *Map, ignoredColumns ...string) (*Map, error) {
 	builder := NewBuilder(previous)
-	if err := csvFormat.ReadFile(path, builder.addRow); err != nil {
+	if err := csvFormat.IgnoreColumns(ignoredColumns).ReadFile(path, builder.addRow); err != nil {
 		return nil, err
 	}
 	return builder.Build(), nil
 }
 
 func (b *Builder) addRow(row *csvtable.Row) error {
+	name, err := row.Name(nameColumn)
+	if err != nil {
+		return err
+	}
 	ports, err := parsePorts(row.Text(portColumn))
 	if err != nil {
 		return err
@@ -77,7 +81,7 @@ func (b *Builder) addRow(row *csvtable.Row) error {
 		case protocols[0] != traffic.None:
 			return fmt.Errorf("protocol %s %s", row.Text(protocolColumn), advice)
 		}
-		return b.listCustomer(row.Text(nameColumn))
+		return b.listCustomer(name)
 	}
 	text := readPrefixText(row)
 	prefix, err := parsePrefix(text)
@@ -88,7 +92,7 @@ func (b *Builder) addRow(row *csvtable.Row) error {
 		if ports.isSet && protocol != traffic.None && !traffic.HasPorts(uint8(protocol-1)) {
 			return fmt.Errorf("protocol %s has no ports, so port %s would match nothing", formatProtocol(protocol), ports)
 		}
-		if err := b.addPrefixRow(prefix, ports, protocol, row.Text(nameColumn)); err != nil {
+		if err := b.addPrefixRow(prefix, ports, protocol, name); err != nil {
 			return err
 		}
 	}
@@ -131,6 +135,7 @@ func parsePrefix(text string) (netip.Prefix, error) {
 }
 
 // WriteCSV writes the table from which ReadCSV builds the same rows. It omits the last columns if no row needs them.
+// A table that is not ASCII starts with a byte order mark, without which Excel decodes it in the system's code page.
 func (m *Map) WriteCSV(output io.Writer) error {
 	rows := m.listRows()
 	lastColumn := nameColumn
@@ -138,6 +143,11 @@ func (m *Map) WriteCSV(output io.Writer) error {
 		lastColumn = protocolColumn
 	} else if slices.ContainsFunc(rows, row.isRestricted) {
 		lastColumn = portColumn
+	}
+	if slices.ContainsFunc(rows, m.hasNonASCIIName) {
+		if _, err := io.WriteString(output, "\ufeff"); err != nil {
+			return err
+		}
 	}
 	writer := csv.NewWriter(output)
 	_ = writer.Write([]string{"prefix", "customer", "port", "protocol"}[:lastColumn+1]) // writer.Error reports any failure.
@@ -151,4 +161,9 @@ func (m *Map) WriteCSV(output io.Writer) error {
 	}
 	writer.Flush()
 	return writer.Error()
+}
+
+func (m *Map) hasNonASCIIName(r row) bool {
+	name, _ := m.Name(r.id)
+	return utf8.RuneCountInString(name) < len(name)
 }

@@ -2,9 +2,12 @@ package customer
 
 import (
 	"encoding/csv"
+	"errors"
+	"strconv"
 	"strings"
 	"testing"
 
+	"github.com/rivermark/sketchmon/internal/setup/csvtable"
 	"github.com/rivermark/sketchmon/internal/testkit"
 )
 
@@ -33,76 +36,81 @@ func TestExportEscapesFormulasReversibly(t *testing.T) {
 	}
 }
 
-func TestColumnsThatChangeTheMeaningApplyOrAreRefused(t *testing.T) {
+func TestOtherSpellingsOfColumnsApply(t *testing.T) {
 	for text, expected := range map[string]string{
-		"Proto;CIDR;Name;Port\nTCP/UDP;192.0.2.9;a;443\n41;::/0;a\n":                                                                                         "192.0.2.9/32,a,443,tcp\n192.0.2.9/32,a,443,udp\n::/0,a,,41\n",
-		"network,netmask,customer\n10.0.0.0,255.0.0.0,a\n10.1.0.0,/16,b\n10.2.0.0/16,16,b\n10.3.0.0,1.6E+01,b\n":                                             "10.0.0.0/8,a\n10.1.0.0/16,b\n10.2.0.0/16,b\n10.3.0.0/16,b\n",
-		"prefix,customer,Source Port,active,source,vlan\n10.0.0.0/8,a,any,Yes,crm,7\n":                                                                       "10.0.0.0/8,a\n",
-		"prefix,customer,Support,Switch Port,Size,Parent Prefix,Network Mask,Routing Protocol\n10.0.0.0/24,a,24,Gi0/1,256,10.0.0.0/8,255.255.255.0,static\n": "10.0.0.0/24,a\n",
+		"Proto;CIDR;Name;Port\nTCP/UDP;192.0.2.9;a;443\n41;::/0;a\n":                                             "192.0.2.9/32,a,443,tcp\n192.0.2.9/32,a,443,udp\n::/0,a,,41\n",
+		"network,netmask,customer\n10.0.0.0,255.0.0.0,a\n10.1.0.0,/16,b\n10.2.0.0/16,16,b\n10.3.0.0,1.6E+01,b\n": "10.0.0.0/8,a\n10.1.0.0/16,b\n10.2.0.0/16,b\n10.3.0.0/16,b\n",
 	} {
 		if _, actual, _ := strings.Cut(exportMap(t, readMap(t, text, nil)), "\n"); actual != expected {
 			t.Errorf("%q has the rows %q, expected %q", text, actual, expected)
 		}
 	}
+}
+
+func TestUnknownColumnIsRefusedUnlessItIsIgnored(t *testing.T) {
 	for header, cell := range map[string]string{
-		"src_port": "53", "Source Prefix": "192.0.2.0/24", "last_ip": "10.0.0.9", "port_to": "90", "udp_port": "53",
-		"direction": "egress", "enabled": "false", "disabled": "1", "valid_until": "2027-01-31", "mask": "255.0.255.0",
-		"dport": "443", "Dest Port": "80-90", "ListenPort": "443", "TCP/UDP Port": "53", "Port No": "443", "sport": "53", "L4 Proto": "udp",
-		"VipPort": "443", "Ports Open": "tcp/80 tcp/443", "Wildcard Mask": "0.0.0.255", "Network Mask": "255.255.0.0", "Bits": "16", "CIDR Length": "/16", "Prefix Size": "16", "Range End": "10.1.0.9", "IPv6 Prefix": "2001:db8::/32",
+		"src_port": "53", "Routes": "10.2.0.0/16", "Exclusions": "10.1.9.*", "Bits": "16", "enabled": "false", "Notes": "", "CIDR": "10.2.0.0/16", "Name": "web-lan", "#": "1",
 	} {
-		_, err := ReadCSV(strings.NewReader("prefix,customer,"+header+"\n10.0.0.0,a,\n10.1.0.0,b,"+cell), nil)
-		if err == nil || !strings.HasPrefix(err.Error(), "line 3: ") || !strings.Contains(err.Error(), cell) {
-			t.Errorf("column %s: error is %v, expected it to name line 3 and %q", header, err, cell)
+		text := "prefix,customer," + header + "\n10.1.0.0/16,a," + cell
+		if _, err := ReadCSV(strings.NewReader(text), nil, "other"); !errors.Is(err, csvtable.ErrUnknownColumn) || !strings.Contains(err.Error(), strconv.Quote(header)) {
+			t.Errorf("column %s: the error is %v, expected ErrUnknownColumn with the header", header, err)
+		}
+		m, err := ReadCSV(strings.NewReader(text), nil, "other", strings.ToUpper(header))
+		testkit.RequireNoError(t, err)
+		if actual := exportMap(t, m); actual != "prefix,customer\n10.1.0.0/16,a\n" {
+			t.Errorf("without column %s the map is %q, expected one row", header, actual)
 		}
 	}
 }
 
-// testwire-7 and testlinks-4
-func TestColumnThatAddsOrExcludesPrefixesIsRefused(t *testing.T) {
-	for isValid, cells := range map[bool]map[string]string{
-		false: {
-			"Excluded Prefix": "10.1.9.0/24", "Exclude Subnets": "10.1.8.0/24 10.1.9.0/24", "Exclusions": "10.1.9.1-10.1.9.9", "Exceptions": "10.1.9.1",
-			"IPv6": "2001:db8::/48", "IPv6 Address": "2001:db8::1", "IPv6 Block": "2001:db8::/48", "Netblock": "10.2.0.0/16",
-			"IPv6 Prefix": "2001:db8::/48, 2001:db9::/48", "Additional Prefixes": "10.1.0.0/24; 10.3.0.0/24", "Second Subnet": "10.2.0.0/16 (new)",
-			"Excluded Prefixes": `[""10.1.9.0/24""]`, "Excl. Subnet": "DMZ: 10.1.9.*", "Excluded IPs": "{2001:db8::1}", "More Prefixes": `[""10.2.0.0/24""]`,
-			"Other Prefixes": "10.2.0.1, 10.3.0.0/24", "Secondary Subnets": "10.2.0.1/24, 10.3.0.1/24",
-		},
-		true: {
-			"Exclusions": "none", "Exclude From Billing": "yes", "IPv6": "no", "IPv6 Gateway": "2001:db8::1", "IPv4 Gateway": "10.1.0.1/16", "Parent Block": "10.0.0.0/8",
-			"DHCP Range": "10.1.0.10 - 10.1.0.99", "Network Text": "10.1.0.0 255.255.0.0", "Subnet Notes": "moved from 10.9.0.0/16", "Blocked": "n/a",
-			"Parent Range": "10.0.0.0 - 10.255.255.255", "Parent Network": "10.0.0.0 255.0.0.0", "IPv6 Router": "fe80::1/64", "Network DNS": "192.0.2.1, 192.0.2.2",
-			"Subnet Gateways": "10.1.0.1/16, 10.1.0.2/16", "IPv6 Routers": "fe80::1/64, fe80::2/64",
-		},
+func TestIgnoredColumnIsNotReadUnderAKnownName(t *testing.T) {
+	for _, test := range []struct{ text, ignoredColumn, expectedRows string }{
+		{"Name,Subnet,Mask,Tenant\nweb-lan,10.0.0.0,24,Acme\n", "Name", "10.0.0.0/24,Acme\n"},
+		{"Name,Network,Customer ID\nweb-lan,10.0.0.0/24,C1\n", "Name", "10.0.0.0/24,C1\n"},
+		{"Name,Network,Customer ID\nAcme,10.0.0.0/24,C1\n", "customer_id", "10.0.0.0/24,Acme\n"},
+		{"prefix,customer,Port,Port Range\n10.0.0.0/8,a,24,80-90\n", "Port", "10.0.0.0/8,a,80-90\n"},
+		{",prefix,customer\n0,10.0.0.0/8,a\n", "1", "10.0.0.0/8,a\n"},
 	} {
-		for header, cell := range cells {
-			_, err := ReadCSV(strings.NewReader("prefix,customer,"+header+"\n10.1.0.0/16,a,\""+cell+"\""), nil)
-			if (err == nil) != isValid || !isValid && !strings.Contains(err.Error(), header) {
-				t.Errorf("%q under %s gives the error %v, expected it to be valid: %t", cell, header, err, isValid)
-			}
+		if _, err := ReadCSV(strings.NewReader(test.text), nil); !errors.Is(err, csvtable.ErrUnknownColumn) {
+			t.Errorf("%q gives the error %v, expected ErrUnknownColumn", test.text, err)
+		}
+		m, err := ReadCSV(strings.NewReader(test.text), nil, test.ignoredColumn)
+		testkit.RequireNoError(t, err)
+		if _, actual, _ := strings.Cut(exportMap(t, m), "\n"); actual != test.expectedRows {
+			t.Errorf("%q without %s has the rows %q, expected %q", test.text, test.ignoredColumn, actual, test.expectedRows)
+		}
+	}
+	if _, err := ReadCSV(strings.NewReader("10.0.0.0/8,a,80\n"), nil, "port"); err == nil {
+		t.Error("a table without a header was read with an ignored column, expected an error")
+	}
+}
+
+func TestValueThatASpreadsheetHasReplacedIsNoName(t *testing.T) {
+	for cell, expected := range map[string]string{
+		"#N/A": "error value", "#REF!": "error value", "#NAME?": "error value", "#DIV/0!": "error value", "#NV": "error value", "#¡VALOR!": "error value",
+		"########": "error value", "Err:502": "error value", "1.23457E+11": "shortened", "1,23457E+11": "shortened", "1E+15": "shortened",
+	} {
+		if _, err := ReadCSV(strings.NewReader("prefix;customer\n10.0.0.0/8;"+cell), nil); err == nil ||
+			!strings.HasPrefix(err.Error(), "line 2: customer "+strconv.Quote(cell)) || !strings.Contains(err.Error(), expected) {
+			t.Errorf("%s gives the error %v, expected it to name line 2, the cell and %q", cell, err, expected)
+		}
+		// exportMap reads the export again, so a stored map with such a name stays usable.
+		m := readMap(t, "prefix;customer\n10.0.0.0/8;'"+cell, nil)
+		if _, exists := m.ID(cell); !exists || !strings.Contains(exportMap(t, m), "'"+cell) {
+			t.Errorf("'%s gives the map %q, expected the customer %s", cell, exportMap(t, m), cell)
+		}
+	}
+	for _, name := range []string{"#1 Hosting", "#ACME", "123456789012", "1E5", "3E+Partners"} {
+		if _, exists := readMap(t, "10.0.0.0/8,"+name, nil).ID(name); !exists {
+			t.Errorf("the map lacks the customer %q", name)
 		}
 	}
 }
 
-// testwire-7
-func TestKnownBugFurtherPrefixesAreIgnoredInSomeColumns(t *testing.T) {
-	for header, cell := range map[string]string{
-		"Routes": "10.2.0.0/16", "Additional Prefixes": "10.2.0.1, 10.3.0.1", "Second Range": "10.2.0.0 - 10.2.0.255", "Second Network": "10.2.0.0 255.255.0.0",
-	} {
-		if _, err := ReadCSV(strings.NewReader("prefix,customer,"+header+"\n10.1.0.0/16,a,\""+cell+"\""), nil); err != nil {
-			t.Errorf("%q under %s is refused with %v, so the bug is gone: make this a regression test", cell, header, err)
-		}
-	}
-}
-
-func TestSecondColumnOfOneMeaningIsRefusedIfItDiffers(t *testing.T) {
-	for text, isValid := range map[string]bool{
-		"prefix,customer,Port,Port Range\n10.0.0.0/8,a,,80-90":       false,
-		"prefix,customer,Port,Port Range\n10.0.0.0/8,a,80,80":        true,
-		"prefix,customer,Prefix Length,Mask\n10.0.0.0,a,,255.0.0.0":  false,
-		"prefix,customer,Prefix Length,Mask\n10.0.0.0,a,8,255.0.0.0": true,
-	} {
-		if _, err := ReadCSV(strings.NewReader(text), nil); (err == nil) != isValid {
-			t.Errorf("%q gives the error %v, expected it to be valid: %t", text, err, isValid)
+func TestExportHasAByteOrderMarkUnlessItIsASCII(t *testing.T) {
+	for name, expected := range map[string]string{"Müller": "\ufeffprefix,customer\n10.0.0.0/8,Müller\n", "Miller": "prefix,customer\n10.0.0.0/8,Miller\n"} {
+		if actual := exportMap(t, readMap(t, "10.0.0.0/8,"+name, nil)); actual != expected {
+			t.Errorf("the export is %q, expected %q", actual, expected)
 		}
 	}
 }

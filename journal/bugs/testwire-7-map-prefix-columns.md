@@ -15,3 +15,5 @@ The tester of this change (testlinks-4, `map_column_forms.py`) found my first ve
 **Tests.** `TestColumnThatAddsOrExcludesPrefixesIsRefused` and `test/finds/inputs/map_ignores_prefix_columns.py`.
 
 **Cost.** A transfer network under a header such as `Peer IPv4` is refused too, with a message that says to rename the column. The rule stays a list of English words, so a column under another header, such as `Routes`, is still ignored. So is a second range, a second network with a netmask, or a list of bare addresses, since an inventory has the same for parents and resolvers. `TestKnownBugFurtherPrefixesAreIgnoredInSomeColumns` shows these.
+
+**Later.** The list of words is gone, with those tests: [every unknown column is refused](map-from-spreadsheet.md) unless it is declared.

@@ -742,10 +742,11 @@ type CustomersRequest struct {
 	// It may be gzip-compressed.
 	Csv []byte `protobuf:"bytes,2,opt,name=csv,proto3" json:"csv,omitempty"`
 	// As in api.CustomerMapOptions.
-	IsDryRun      bool `protobuf:"varint,3,opt,name=is_dry_run,json=isDryRun,proto3" json:"is_dry_run,omitempty"`
-	IsConfirmed   bool `protobuf:"varint,4,opt,name=is_confirmed,json=isConfirmed,proto3" json:"is_confirmed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsDryRun       bool     `protobuf:"varint,3,opt,name=is_dry_run,json=isDryRun,proto3" json:"is_dry_run,omitempty"`
+	IsConfirmed    bool     `protobuf:"varint,4,opt,name=is_confirmed,json=isConfirmed,proto3" json:"is_confirmed,omitempty"`
+	IgnoredColumns []string `protobuf:"bytes,5,rep,name=ignored_columns,json=ignoredColumns,proto3" json:"ignored_columns,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CustomersRequest) Reset() {
@@ -804,6 +805,13 @@ func (x *CustomersRequest) GetIsConfirmed() bool {
 		return x.IsConfirmed
 	}
 	return false
+}
+
+func (x *CustomersRequest) GetIgnoredColumns() []string {
+	if x != nil {
+		return x.IgnoredColumns
+	}
+	return nil
 }
 
 type BlobName struct {
@@ -2082,13 +2090,14 @@ const file_peerpb_peer_proto_rawDesc = "" +
 	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x12-\n" +
 	"\x05value\x18\x02 \x01(\v2\x17.sketchmon.peer.v2.JSONR\x05value\x12\x1f\n" +
 	"\vbase_digest\x18\x03 \x01(\tR\n" +
-	"baseDigest\"\x88\x01\n" +
+	"baseDigest\"\xb1\x01\n" +
 	"\x10CustomersRequest\x12!\n" +
 	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x12\x10\n" +
 	"\x03csv\x18\x02 \x01(\fR\x03csv\x12\x1c\n" +
 	"\n" +
 	"is_dry_run\x18\x03 \x01(\bR\bisDryRun\x12!\n" +
-	"\fis_confirmed\x18\x04 \x01(\bR\visConfirmed\"\x1e\n" +
+	"\fis_confirmed\x18\x04 \x01(\bR\visConfirmed\x12'\n" +
+	"\x0fignored_columns\x18\x05 \x03(\tR\x0eignoredColumns\"\x1e\n" +
 	"\bBlobName\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"H\n" +
 	"\x04Blob\x12\x12\n" +

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/api"
@@ -151,6 +152,9 @@ func (c *Client) SetCustomers(ctx context.Context, csv []byte) (api.CustomerMap,
 // ChangeCustomers replaces the customer map with the one in csv, which may be gzip-compressed.
 func (c *Client) ChangeCustomers(ctx context.Context, csv []byte, options api.CustomerMapOptions) (api.CustomerMapChange, error) {
 	path := fmt.Sprintf("/customers?dry_run=%t&confirm=%t", options.IsDryRun, options.IsConfirmed)
+	if len(options.IgnoredColumns) > 0 {
+		path += "&ignore_columns=" + url.QueryEscape(strings.Join(options.IgnoredColumns, ","))
+	}
 	return sendChange[api.CustomerMapChange](ctx, c, call{method: http.MethodPut, path: path, contentType: "text/csv", body: csv})
 }
 

@@ -25,12 +25,18 @@ var fleetFormat = csvtable.Format{Columns: []csvtable.Column{
 }}
 
 // ReadFleetFile reads a CSV file with the columns edge and region, and optionally
-// peak_packet_rate, shard and directions. It refuses the whole file if any row is invalid.
-func ReadFleetFile(path string) ([]api.NewEdge, error) {
+// peak_packet_rate, shard and directions. It refuses the whole file if any row is invalid, or another column is not in ignoredColumns.
+func ReadFleetFile(path string, ignoredColumns ...string) ([]api.NewEdge, error) {
 	var edges []api.NewEdge
 	lineByName := map[string]int{}
-	err := fleetFormat.ReadFile(path, func(row *csvtable.Row) (err error) {
-		edge := api.NewEdge{Name: row.Text(nameColumn), Region: row.Text(regionColumn)}
+	err := fleetFormat.IgnoreColumns(ignoredColumns).ReadFile(path, func(row *csvtable.Row) (err error) {
+		var edge api.NewEdge
+		if edge.Name, err = row.Name(nameColumn); err != nil {
+			return err
+		}
+		if edge.Region, err = row.Name(regionColumn); err != nil {
+			return err
+		}
 		if row.Text(peakPacketRateColumn) != "" {
 			if edge.PeakPacketRate, err = row.Float(peakPacketRateColumn); err != nil {
 				return err

@@ -3,6 +3,7 @@ package client_test
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/rivermark/sketchmon/internal/api/client"
@@ -20,5 +21,20 @@ func TestConcatenatedFleetFilesEnrollNoHeader(t *testing.T) {
 	testkit.RequireNoError(t, os.WriteFile(path, []byte("edge,region,direction\nfra-1,fra,ingress\nedge,region\nams-1,ams\n"), 0o600))
 	if edges, err := client.ReadFleetFile(path); err == nil {
 		t.Errorf("with two different headers the edges are %+v, expected an error", edges)
+	}
+}
+
+func TestFleetFileRefusesUnknownColumnsAndReplacedNames(t *testing.T) {
+	path := testkit.WriteFile(t, "fleet.csv", "edge,region,Peak Rate,Rack\nfra-1,fra,9000000,7\n")
+	if _, err := client.ReadFleetFile(path, "rack"); err == nil || !strings.Contains(err.Error(), `unknown column "Peak Rate", beside`) {
+		t.Errorf("the error is %v, expected it to name only the column Peak Rate", err)
+	}
+	if edges, err := client.ReadFleetFile(path, "rack", "peak rate"); err != nil || len(edges) != 1 {
+		t.Errorf("with both columns ignored the edges are %+v with the error %v, expected one", edges, err)
+	}
+	for _, row := range []string{"1.23457E+11,fra", "fra-1,Err:502"} {
+		if _, err := client.ReadFleetFile(testkit.WriteFile(t, "fleet.csv", "edge,region\n"+row)); err == nil || !strings.Contains(err.Error(), "spreadsheet") {
+			t.Errorf("the row %s gives the error %v, expected it to name the spreadsheet", row, err)
+		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/api"
@@ -180,7 +181,11 @@ func (s *server) setCustomers(ctx context.Context, r *http.Request, parameters u
 	if err != nil {
 		return api.CustomerMapChange{}, err
 	}
-	return s.Admin.SetCustomers(ctx, csv, api.CustomerMapOptions{IsDryRun: isDryRun, IsConfirmed: isConfirmed})
+	options := api.CustomerMapOptions{IsDryRun: isDryRun, IsConfirmed: isConfirmed}
+	if parameters.Has("ignore_columns") {
+		options.IgnoredColumns = strings.Split(parameters.Get("ignore_columns"), ",")
+	}
+	return s.Admin.SetCustomers(ctx, csv, options)
 }
 
 func (s *server) exportCustomers(w http.ResponseWriter, r *http.Request, _ url.Values) error {

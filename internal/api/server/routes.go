@@ -46,7 +46,7 @@ func (s *server) listRoutes() []route {
 		{get + "/contract", roleRead, nil, s.requireNewestCatalog(serveValue(s.Backend.Contract))},
 		{put + "/contract", roleAdmin, []string{"dry_run", "base_digest"}, serveJSON(api.AdminTimeout, s.setContract)},
 		{get + "/customers", roleAdmin, nil, s.requireNewestCatalog(s.exportCustomers)},
-		{put + "/customers", roleAdmin, []string{"dry_run", "confirm"}, serveJSON(api.AdminTimeout, s.setCustomers)},
+		{put + "/customers", roleAdmin, []string{"dry_run", "confirm", "ignore_columns"}, serveJSON(api.AdminTimeout, s.setCustomers)},
 		{get + "/alerts", roleRead, nil, serveValue(s.getAlerts)},
 		{get + "/alerts/history", roleRead, []string{"rule", "key", "before", "limit"}, serveJSON(api.ReadTimeout, s.listFirings)},
 		{get + "/alerts/firing", roleRead, []string{"id"}, serveJSON(api.ReadTimeout, s.getFiring)},

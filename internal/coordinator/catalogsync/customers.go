@@ -37,11 +37,19 @@ const (
 
 // SetCustomers implements api.Admin.
 func (a *Admin) SetCustomers(ctx context.Context, csv []byte, options api.CustomerMapOptions) (api.CustomerMapChange, error) {
+	// Another shard forwards the map, and a coordinator of an earlier release would read the ignored columns.
+	if len(options.IgnoredColumns) > 0 && a.member.Shard != catalog.FirstShard {
+		if err := a.member.CheckClusterFeatures(catalog.FourthFeatureVersion); err != nil {
+			return api.CustomerMapChange{}, fmt.Errorf("ignore_columns outside shard %d: %w", catalog.FirstShard, err)
+		}
+	}
 	version, err := a.readBaseVersion(ctx)
 	if err != nil {
 		return api.CustomerMapChange{}, err
 	}
-	request := &peerpb.CustomersRequest{BaseVersion: version, Csv: csv, IsDryRun: options.IsDryRun, IsConfirmed: options.IsConfirmed}
+	request := &peerpb.CustomersRequest{
+		BaseVersion: version, Csv: csv, IsDryRun: options.IsDryRun, IsConfirmed: options.IsConfirmed, IgnoredColumns: options.IgnoredColumns,
+	}
 	return peer.DecodeJSON[api.CustomerMapChange](a.committer.CommitCustomers(ctx, request))
 }
 
@@ -58,7 +66,7 @@ func (a *Admin) CommitCustomers(ctx context.Context, request *peerpb.CustomersRe
 	if err != nil {
 		return nil, err
 	}
-	next, err := customer.ReadCSV(bytes.NewReader(request.Csv), previous)
+	next, err := customer.ReadCSV(bytes.NewReader(request.Csv), previous, request.IgnoredColumns...)
 	if err != nil {
 		return nil, fmt.Errorf("%w: customer map: %w", query.ErrBadRequest, err)
 	}

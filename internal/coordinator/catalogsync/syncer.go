@@ -186,7 +186,11 @@ func (s *Syncer) proposeChange(ctx context.Context, change catalog.Change) error
 }
 
 func (s *Syncer) proposeCustomerMap(ctx context.Context, digest uint64, encoded []byte) error {
-	for _, command := range store.EncodeCustomerMap(digest, encoded) {
+	commands, err := s.member.Store.EncodeAbsentChunks(digest, encoded)
+	if err != nil {
+		return err
+	}
+	for _, command := range commands {
 		if err := s.member.ProposeCommand(ctx, command); err != nil {
 			return err
 		}

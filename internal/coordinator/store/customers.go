@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -19,6 +20,20 @@ func EncodeCustomerMap(digest uint64, encoded []byte) [][]byte {
 		commands = append(commands, EncodeCustomerMapChunk(digest, uint64(len(commands)), chunk))
 	}
 	return commands
+}
+
+// EncodeAbsentChunks is EncodeCustomerMap without the chunks that s has, so that a repeated upload continues an interrupted one.
+func (s *Store) EncodeAbsentChunks(digest uint64, encoded []byte) (commands [][]byte, _ error) {
+	for index, command := range EncodeCustomerMap(digest, encoded) {
+		stored, err := s.ReadCustomerMapChunk(digest, uint64(index))
+		if err != nil {
+			return nil, err
+		}
+		if !bytes.Equal(command, EncodeCustomerMapChunk(digest, uint64(index), stored)) {
+			commands = append(commands, command)
+		}
+	}
+	return commands, nil
 }
 
 // EncodeCustomerMapChunk returns the element of EncodeCustomerMap with the given index.

@@ -44,7 +44,7 @@ const (
 	columnDirection
 )
 
-var traceFormat = csvtable.Format{Columns: []csvtable.Column{
+var traceFormat = csvtable.Format{IgnoresUnknownColumns: true, Columns: []csvtable.Column{
 	{Name: "start_ms"}, {Name: "duration_ms"}, {Name: "edge"}, {Name: "region"}, {Name: "src_addr"},
 	{Name: "customer"}, {Name: "dst_port"}, {Name: "packets"}, {Name: "packet_bytes"},
 	{Name: "protocol", Optional: true}, {Name: "src_port", Optional: true}, {Name: "dst_addr", Optional: true}, {Name: "tcp_flags", Optional: true},

@@ -11,7 +11,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"regexp"
 	"slices"
 	"strings"
 )
@@ -33,24 +32,17 @@ type Column struct {
 	Optional bool
 }
 
-// UnsupportedColumn describes columns that would change the meaning of a row, and so must not be ignored.
-type UnsupportedColumn struct {
-	// Header matches the letters and digits of a header in lower case, either joined or with a space between words.
-	// It does not apply to a column that the Format reads.
-	Header *regexp.Regexp
-	// IsNeutral reports whether cell changes nothing in row, as an empty cell does.
-	IsNeutral func(row *Row, cell string) bool
-	// Reason completes the error for any other cell.
-	Reason string
-}
-
-// Format describes a table. Columns that it does not list are ignored.
+// Format describes a table. A column that it does not list is an ErrUnknownColumn, unless IgnoreColumns has named it.
 type Format struct {
-	Columns     []Column
-	Unsupported []UnsupportedColumn
+	Columns []Column
+	// IgnoresUnknownColumns accepts any further column. It is for tables that change no stored state.
+	IgnoresUnknownColumns bool
 	// IsFirstCell, if set, permits a table without a header, with its cells in the order
 	// of Columns. It reports whether cell is a value of the first column.
 	IsFirstCell func(cell string) bool
+
+	// ignoredHeaders has the foldHeader of each name of IgnoreColumns.
+	ignoredHeaders map[string]bool
 }
 
 // ReadFile calls Read on the file at path, and adds path to its error.
@@ -118,7 +110,7 @@ func (f Format) Read(input io.Reader, visit func(*Row) error) error {
 		case cellCount > 0 && layout.isOtherHeader(f.Columns, row.cells):
 			err = errors.New("row is a second header, with other columns than the first")
 		case cellCount > 0:
-			if err = layout.checkUnsupported(&row); err == nil {
+			if err = layout.checkUnnamedCells(row.cells); err == nil {
 				err = visit(&row)
 			}
 		}

@@ -13,7 +13,7 @@ import (
 	"golang.org/x/text/encoding/unicode"
 )
 
-var testFormat = Format{Columns: []Column{{Name: "edge_name", Aliases: []string{"name"}}, {Name: "count"}, {Name: "note", Optional: true}}}
+var testFormat = Format{IgnoresUnknownColumns: true, Columns: []Column{{Name: "edge_name", Aliases: []string{"name"}}, {Name: "count"}, {Name: "note", Optional: true}}}
 
 func readRows(input io.Reader) (rows []string, err error) {
 	err = testFormat.Read(input, func(row *Row) error {

@@ -1,9 +1,9 @@
 package csvtable
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -20,17 +20,11 @@ type layout struct {
 	// skippedBytes and skippedLines measure the text before the first data row.
 	skippedBytes, skippedLines int
 	// titleBytes measures the text above the header.
-	titleBytes  int
-	unsupported []unsupportedCell
+	titleBytes int
+	// unnamedIndexes has the unknown columns whose header is empty.
+	unnamedIndexes []int
 	// headers is empty in a table without one.
 	headers []string
-}
-
-// unsupportedCell locates an UnsupportedColumn in one input.
-type unsupportedCell struct {
-	UnsupportedColumn
-	index  int
-	header string
 }
 
 // findLayout finds the header, or the first row of a table without one, in the start of an input.
@@ -50,19 +44,22 @@ func (f Format) findLayout(start string) (layout, error) {
 			cells = trimCells(cells)
 			if isFirstRow && f.IsFirstCell != nil && len(cells) > 0 && f.IsFirstCell(cells[0]) {
 				result.cellIndexes = nil
+				if len(f.ignoredHeaders) > 0 {
+					return layout{}, errors.New("the table has no header, which ignored columns need")
+				}
 				result.cellCount = len(f.Columns)
 				for index := range f.Columns {
 					result.cellIndexes = append(result.cellIndexes, index)
 				}
 				return result, nil
 			}
-			missing, err := result.matchHeader(f.Columns, cells)
+			missing, err := result.matchHeader(f, cells)
 			if len(missing) == 0 {
 				if index := slices.IndexFunc(cells, f.endsWithFirstCell); index >= 0 {
 					err = fmt.Errorf("line %d: the header has the cell %.100q, which looks like data; check that the line breaks have arrived, as with curl --data-binary", result.skippedLines+1, cells[index])
 				}
 				result.titleBytes, result.headers = result.skippedBytes, cells
-				result.findUnsupported(f.Unsupported, cells)
+				err = cmp.Or(err, f.checkHeaders(&result))
 				result.skip(line)
 				return result, err
 			}
@@ -111,13 +108,16 @@ func (l *layout) skip(line string) {
 
 // matchHeader sets cellIndexes from a header's cells, and returns the names of the
 // required columns that it lacks. It returns an error if two cells name one column.
-func (l *layout) matchHeader(columns []Column, cells []string) (missing []string, err error) {
+func (l *layout) matchHeader(f Format, cells []string) (missing []string, err error) {
 	l.cellIndexes = nil
 	l.cellCount = len(cells)
-	for _, column := range columns {
+	for _, column := range f.Columns {
 		index := -1
 		// A column's name takes precedence over its aliases.
 		for _, name := range append([]string{column.Name}, column.Aliases...) {
+			if f.ignoredHeaders[foldHeader(name)] {
+				continue
+			}
 			isMatch := func(cell string) bool { return foldHeader(cell) == foldHeader(name) }
 			if index = slices.IndexFunc(cells, isMatch); index < 0 {
 				continue
@@ -133,31 +133,6 @@ func (l *layout) matchHeader(columns []Column, cells []string) (missing []string
 		l.cellIndexes = append(l.cellIndexes, index)
 	}
 	return missing, err
-}
-
-// wordBoundary matches punctuation, or the two letters between which a word starts, as in VipPort.
-var wordBoundary = regexp.MustCompile(`(\p{Ll})(\p{Lu})|[^\pL\pN]+`)
-
-func (l *layout) findUnsupported(columns []UnsupportedColumn, headers []string) {
-	for index, header := range headers {
-		words := strings.ToLower(wordBoundary.ReplaceAllString(header, "$1 $2"))
-		for _, column := range columns {
-			if !slices.Contains(l.cellIndexes, index) && (column.Header.MatchString(foldHeader(header)) || column.Header.MatchString(words)) {
-				l.unsupported = append(l.unsupported, unsupportedCell{column, index, header})
-			}
-		}
-	}
-}
-
-// checkUnsupported fails if a row, whose cells are trimmed, depends on an unsupported column.
-func (l *layout) checkUnsupported(row *Row) error {
-	cells := row.cells
-	for _, column := range l.unsupported {
-		if index := column.index; index < len(cells) && cells[index] != "" && !column.IsNeutral(row, cells[index]) {
-			return fmt.Errorf("column %q is %.100q, but %s; remove the row, or remove or rename the column", column.header, cells[index], column.Reason)
-		}
-	}
-	return nil
 }
 
 // foldHeader returns the letters and digits of header, in lower case.

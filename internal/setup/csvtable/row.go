@@ -18,9 +18,19 @@ type Row struct {
 }
 
 // Text returns the cell without surrounding space or the apostrophe of EscapeFormula. It is empty if the row has no such cell.
-func (r *Row) Text(column int) string {
+func (r *Row) Text(column int) string { return unescapeFormula(r.findCell(column)) }
+
+// Name is Text for a cell that identifies something. It refuses what a spreadsheet saves in place of a value.
+func (r *Row) Name(column int) (string, error) {
+	if err := checkName(r.findCell(column)); err != nil {
+		return "", fmt.Errorf("%s %w", r.columns[column].Name, err)
+	}
+	return r.Text(column), nil
+}
+
+func (r *Row) findCell(column int) string {
 	if index := r.cellIndexes[column]; index >= 0 && index < len(r.cells) {
-		return unescapeFormula(r.cells[index])
+		return r.cells[index]
 	}
 	return ""
 }

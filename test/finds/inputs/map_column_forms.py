@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A customer map is accepted without a column that excludes or adds prefixes, if its cell does not begin with a bare prefix. Library: inputs.
 
---control has the same prefixes without brackets or words. --harmless checks that columns which change nothing are accepted.
+--control has the same prefixes without brackets or words. --harmless checks that columns which change nothing are accepted under --ignore-columns.
 """
 from capturefile import *
 
@@ -20,7 +20,7 @@ def run_test():
     has_bug = False
     for header, cell, expected in CASES:
         text = 'Customer,Prefix,%s\nAcme,10.1.0.0/16,"%s"\n' % (header, cell.replace('"', '""'))
-        exit_code, answer, error_text = run_analyze(CAPTURE, "--dimension", "customer", customers=text)
+        exit_code, answer, error_text = run_analyze(CAPTURE, "--dimension", "customer", *(["--ignore-columns", header] if IS_HARMLESS else []), customers=text)
         count = list_counts(answer).get("Acme", 0) if answer else None
         print(f"{header} = {cell}: exit code {exit_code}, Acme {count}, expected {expected} {error_text.strip()}")
         has_bug |= count != expected and (IS_HARMLESS or exit_code == 0)
