@@ -94,16 +94,17 @@ func NewPercentiles(percentiles *report.Percentiles, now time.Time) *Document {
 	unit := strings.ToLower(strings.TrimPrefix(headers[0], ">"))
 	factor := computeRateFactor(percentiles.Measure, percentiles.Start, percentiles.Start.Add(step))
 	d.addRecord("key", "estimate", "lower", "upper", "unit", "percentile", "direction", "start", "end",
-		"step_count", "gap_count", "partial", "upper_allows_for_gaps", "covered_share", "uncovered", "load_unknown")
+		"step_count", "gap_count", "partial", "upper_allows_for_gaps", "covered_share", "uncovered", "load_unknown", "below_resolution")
 	var rows [][]string
 	for _, result := range percentiles.Results {
 		d.addRecord(result.Key, result.Estimate*factor, result.Lower*factor, result.Upper*factor, unit, percentiles.Percentile, percentiles.Direction,
 			percentiles.Start.Format(time.RFC3339), percentiles.End.Format(time.RFC3339), percentiles.StepCount, percentiles.GapCount,
-			percentiles.Partial, percentiles.DoesUpperAllowForGaps, percentiles.CoveredShare, formatPeriods(percentiles.Uncovered), percentiles.IsLoadUnknown)
+			percentiles.Partial, percentiles.DoesUpperAllowForGaps, percentiles.CoveredShare, formatPeriods(percentiles.Uncovered), percentiles.IsLoadUnknown,
+			result.IsBelowResolution)
 		rows = append(rows, slices.Concat([]string{cmp.Or(result.Key, "(all traffic)")},
 			formatInterval(result.Estimate, result.Lower, result.Upper, factor, percentiles.Partial),
-			[]string{chooseText(!result.At.IsZero(), result.At.Format(time.DateTime))}))
+			[]string{chooseText(!result.At.IsZero(), result.At.Format(time.DateTime)), chooseText(result.IsBelowResolution, "peaks "+noiseNote)}))
 	}
-	d.addTable(slices.Concat([]string{"CUSTOMER"}, headers, []string{"AT (UTC)"}), rows)
+	d.addTable(slices.Concat([]string{"CUSTOMER"}, headers, []string{"AT (UTC)", ""}), rows)
 	return d
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -20,6 +21,8 @@ const (
 	percentileStep = 5 * time.Minute
 	// maxPercentileSampleCount limits the steps times the keys of one request. It admits 100 keys for 31 days.
 	maxPercentileSampleCount = 900_000
+	// maxResolvedError is a relative deviation. The bias of interval.EstimateRanked is up to 0.6 deviations.
+	maxResolvedError = 0.05
 	// PercentileRule names the definition: of n samples in ascending order, the one at ceil(n * percentile / 100).
 	PercentileRule = "nearest_rank"
 )
@@ -57,7 +60,10 @@ type Percentiles struct {
 type PercentileResult struct {
 	Key string `json:"key"`
 	Bounded
-	// At is the start of the sample that gave the estimate. It is zero if that sample has expired or has no edge.
+	// IsBelowResolution is set if the sampling error of the sample at the rank exceeds maxResolvedError of the
+	// estimate. The peaks of the key cannot then be told from that error.
+	IsBelowResolution bool `json:"below_resolution,omitempty"`
+	// At is the start of the sample at the rank. It is zero if that sample has expired or has no edge.
 	At time.Time `json:"at,omitzero"`
 }
 
@@ -166,7 +172,7 @@ func scaleRows(rows []aggregate.Row, factor float64) {
 	}
 }
 
-// rankSamples returns the rank-th largest sample of one key. The samples that isUnbounded has beyond points count 0.
+// rankSamples estimates the rank-th largest true sample of one key. The samples that isUnbounded has beyond points count 0.
 func rankSamples(points []api.Point, keyIndex int, isUnbounded []bool, rank int) (result PercentileResult) {
 	counts := make([]interval.Count, len(isUnbounded))
 	indexes := make([]int, len(isUnbounded))
@@ -180,7 +186,10 @@ func rankSamples(points []api.Point, keyIndex int, isUnbounded []bool, rank int)
 		return cmp.Or(cmp.Compare(counts[b].Estimate.Value, counts[a].Estimate.Value), cmp.Compare(a, b))
 	})
 	selected := indexes[rank-1]
-	result.Bounded = roundBounded(counts[selected].Estimate.Value, interval.BoundRanked(counts, isUnbounded, rank))
+	sample, bounds := counts[selected], interval.BoundRanked(counts, isUnbounded, rank)
+	estimate := min(max(interval.EstimateRanked(counts, sample.Estimate), bounds.Lower), bounds.Upper)
+	result.Bounded = roundBounded(estimate, bounds)
+	result.IsBelowResolution = math.Sqrt(sample.Estimate.Variance) > maxResolvedError*estimate || estimate == 0 && sample.Scope.Weight > 0
 	if selected < len(points) {
 		result.At = points[selected].Start.Truncate(percentileStep)
 	}
