@@ -40,12 +40,13 @@ func newAnalyzeCommand() *cobra.Command {
 			if request.Measure, err = traffic.ParseMeasure(measure); err != nil {
 				return err
 			}
+			if len(ignoredColumns) > 0 && customersPath == "" {
+				return errors.New("--ignore-columns needs --customers")
+			}
 			if customersPath != "" {
 				if options.Customers, err = customer.ReadCSVFile(customersPath, nil, ignoredColumns...); err != nil {
 					return err
 				}
-			} else if len(ignoredColumns) > 0 {
-				return errors.New("--ignore-columns needs --customers")
 			} else if request.Dimension.HasCustomer() {
 				command.PrintErrln("sketchmon: without --customers FILE, all traffic has the customer", customer.NoneName)
 			}
@@ -96,6 +97,7 @@ func newAnalyzeCommand() *cobra.Command {
 	addPrefixesFlag(flags, &options.LocalPrefixes, "local-prefixes", localPrefixesUsage)
 	addPrefixesFlag(flags, &options.Balancers, "balancers", balancersUsage)
 	command.MarkFlagsMutuallyExclusive("sflow", "local-prefixes")
+	command.MarkFlagsMutuallyExclusive("key", "limit")
 	addDatabaseFlags(flags, &databaseFiles)
 	format = addFormatFlag(command)
 	return command
