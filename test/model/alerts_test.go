@@ -25,7 +25,7 @@ var alertRules = []alert.Rule{
 
 // TestAlertsMatchModel takes the steps of TestReadsMatchModel, with floods and alert rules instead of reads.
 func TestAlertsMatchModel(t *testing.T) {
-	runSeeds(t, func(w *world) {
+	runSeeds(t, layouts, func(w *world) {
 		checker := &alertChecker{world: w}
 		http.DefaultTransport = checker // Each seed has its own process.
 		w.checkState, w.floodEndEpoch = checker.checkAlerts, never
@@ -101,7 +101,7 @@ func (c *alertChecker) checkAlerts() {
 // takes a step for the pushed rules, and three for its pull.
 func (c *alertChecker) hasTimeForPulls(h *host) bool {
 	const duration = recoveryTime + 4*alert.StepInterval*(retention/traffic.EpochDuration)
-	return c.isHealthy && time.Since(c.healedAt) >= duration && c.isUp(0, duration) && c.isUp(1, duration) && time.Since(h.connectedAt) >= duration
+	return time.Since(c.findFaultEnd(c.listShards())) >= duration && time.Since(h.connectedAt) >= duration
 }
 
 // checkFiring compares the epochs in which f fired and cleared with the truth.

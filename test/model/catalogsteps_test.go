@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/api"
-	"github.com/rivermark/sketchmon/internal/testkit"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
@@ -43,7 +42,7 @@ func (w *world) setCustomers() bool {
 		customers.names[index] = pick(w.random, append([]string{""}, customerNames...)...)
 	}
 	change, err := w.Admin().ChangeCustomers(w.t.Context(), customers.encodeCSV(), api.CustomerMapOptions{IsConfirmed: true})
-	testkit.RequireNoError(w.t, err)
+	w.requireNoError(err)
 	customers.firstEpoch, customers.digest = change.FirstEpoch, change.Digest
 	w.customerMaps = append(w.customerMaps, customers)
 	w.changes = append(w.changes, &catalogChange{madeAt: time.Now(), firstEpoch: change.FirstEpoch, copiedEpoch: never, isCustomerMap: true})
@@ -101,7 +100,7 @@ func (w *world) enrollNewHost(h *host) {
 	if h.assignments[0].isIngressOnly {
 		request.Directions = request.Directions.With(traffic.Ingress)
 	}
-	testkit.RequireNoError(w.t, h.Enroll(request))
+	w.requireNoError(h.Enroll(request))
 	h.id = h.ReadID()
 	h.isKnown = true
 	h.startEdge()
@@ -122,7 +121,7 @@ func (w *world) assignHost(h *host, edit func(*assignment, *api.EdgeUpdate)) boo
 		next.firstEpoch = max(next.firstEpoch, moved.firstEpoch)
 	}
 	_, err := w.Admin().UpdateEdges(w.t.Context(), []api.EdgeUpdate{update})
-	testkit.RequireNoError(w.t, err)
+	w.requireNoError(err)
 	h.assignments = append(h.assignments, next)
 	w.changes = append(w.changes, &catalogChange{madeAt: time.Now(), firstEpoch: next.firstEpoch, copiedEpoch: never})
 	w.recordStep("update %s: region %s, ingress only %t", h.Name, next.region, next.isIngressOnly)
@@ -180,6 +179,26 @@ func (w *world) remove(h *host) {
 	if h.Config.Join != nil {
 		h.stopEdge() // It would join again.
 	}
-	testkit.RequireNoError(w.t, w.Admin().RemoveEdges(w.t.Context(), []string{h.Name}))
+	w.requireNoError(w.Admin().RemoveEdges(w.t.Context(), []string{h.Name}))
 	w.recordStep("remove %s", h.Name)
+}
+
+// rotateCredential restarts a running edge with its new credential.
+func (w *world) rotateCredential() bool {
+	h := w.pickHost(func(h *host) bool { return h.Config.Join == nil })
+	if h == nil || !w.canChangeCatalog() {
+		return false
+	}
+	w.rotate(h)
+	return true
+}
+
+func (w *world) rotate(h *host) {
+	wasRunning := h.IsRunning()
+	h.stopEdge()
+	w.requireNoError(h.Rotate())
+	if wasRunning {
+		h.startEdge()
+	}
+	w.recordStep("rotate the credential of %s", h.Name)
 }

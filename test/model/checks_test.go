@@ -88,7 +88,7 @@ func (m *model) checkCoverage(s selection, first, last traffic.Epoch, coverage *
 	}
 	// An answer cannot name the hosts that have joined a shard that it names as unreachable.
 	for index, e := range edgeEpochs {
-		if !m.isHealthy && e.host.Config.Join != nil && m.isShardMissing(shardsByRegion[e.host.assignments[0].region], coverage) {
+		if !m.isHealthy && e.host.Config.Join != nil && m.isShardMissing(m.initialShards[e.host.assignments[0].region], coverage) {
 			edgeEpochs[index].isRequired = false
 		}
 	}
@@ -133,7 +133,7 @@ func (m *model) isShardMissing(shard int, coverage *query.Coverage) bool {
 	return slices.ContainsFunc(coverage.Missing, func(gap query.Gap) bool {
 		isOfShard := func(h *host) bool {
 			return h.Name == getHostName(gap) && slices.ContainsFunc(h.assignments, func(a assignment) bool {
-				return shardsByRegion[a.region] == shard || len(m.moves[a.region]) > 0
+				return m.initialShards[a.region] == shard || len(m.moves[a.region]) > 0
 			})
 		}
 		return (&query.Coverage{Missing: []query.Gap{gap}, IsShardLoadUnknown: coverage.IsShardLoadUnknown}).LacksShard() && slices.ContainsFunc(m.hosts, isOfShard)
@@ -211,7 +211,7 @@ func (m *model) mayForgetLoad(s selection, own []edgeEpoch) bool {
 	return slices.ContainsFunc(own, func(e edgeEpoch) bool {
 		region := e.host.findAssignment(e.epoch).region
 		isMoved := slices.ContainsFunc(m.moves[region], func(moved ownership) bool { return moved.firstEpoch == e.epoch })
-		return (isMoved || slices.Contains(m.restartEpochs[m.findRegionShard(region, e.epoch)], e.epoch)) &&
+		return (isMoved || slices.Contains(m.faults[m.findRegionShard(region, e.epoch)].restartEpochs, e.epoch)) &&
 			!slices.ContainsFunc(m.listEdgeEpochs(s, e.epoch-traffic.Epoch(retention/traffic.EpochDuration), e.epoch-1, false), func(earlier edgeEpoch) bool {
 				return earlier.isCountable && earlier.epoch <= e.host.deliveredEpoch
 			})
@@ -253,21 +253,21 @@ func hasStatus(err error, status int) bool {
 	return isProblem && problem.Status == status
 }
 
-// checkRefusalOfShard checks a refusal by a coordinator of shard. While the other shard is down or cut off,
+// checkRefusalOfShard checks a refusal by a coordinator of shard. While another shard is down or cut off,
 // a shard that is up must still answer a read that has counts of its own edges.
-func (w *world) checkRefusalOfShard(shard int, r *read, err error) error {
+func (m *model) checkRefusalOfShard(shard int, r *read, err error) error {
 	// Reads that wait for the other shard can fill the coordinator's queue.
-	if w.isHealthy || !w.isUp(shard, recoveryTime) || hasStatus(err, http.StatusTooManyRequests) {
-		return w.checkRefusal(r, err)
+	if m.isHealthy || !m.isUp(shard, recoveryTime) || hasStatus(err, http.StatusTooManyRequests) {
+		return m.checkRefusal(r, err)
 	}
-	local := w.model
+	local := *m
 	local.isHealthy = true
-	local.hosts = slices.DeleteFunc(slices.Clone(w.hosts), func(h *host) bool {
+	local.hosts = slices.DeleteFunc(slices.Clone(m.hosts), func(h *host) bool {
 		// A step or a part of a range is refused if it has only the other shard's edges, so the host must span them all.
 		// The shard may not know a later assignment, and a region that has moved needs both shards.
-		return h.firstEpoch > w.hosts[0].firstEpoch || h.lastEpoch != never || h.isRemoved || h.deliveredEpoch <= h.assignments[len(h.assignments)-1].firstEpoch ||
+		return h.firstEpoch > m.hosts[0].firstEpoch || h.lastEpoch != never || h.isRemoved || h.deliveredEpoch <= h.assignments[len(h.assignments)-1].firstEpoch ||
 			slices.ContainsFunc(h.assignments, func(a assignment) bool {
-				return shardsByRegion[a.region] != shard || len(w.moves[a.region]) > 0 || w.undecidedMove.mayApply(a.region, r.last)
+				return m.initialShards[a.region] != shard || len(m.moves[a.region]) > 0 || m.undecidedMove.mayApply(a.region, r.last)
 			})
 	})
 	return local.checkRefusalOfCounts(r, err, isDue)

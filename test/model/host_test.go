@@ -2,6 +2,7 @@ package model
 
 import (
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -141,4 +142,8 @@ func (h *host) recordStart() {
 func (h *host) stopEdge() {
 	h.Stop()
 	h.connectedAt = time.Time{}
+}
+
+func (h *host) wasInRegion(region string) bool {
+	return slices.ContainsFunc(h.assignments, func(a assignment) bool { return a.region == region })
 }

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/errortype"
-	"github.com/rivermark/sketchmon/internal/testkit"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
@@ -46,7 +45,7 @@ func (w *world) resolveRefusal() bool {
 }
 
 func (w *world) createToken(name, region string, lifetime time.Duration) {
-	testkit.RequireNoError(w.t, w.CreateJoinToken(name, region, lifetime))
+	w.requireNoError(w.CreateJoinToken(name, region, lifetime))
 }
 
 // addJoiningHost returns a host that has the valid token of region, and whose edge has yet to start.
@@ -126,7 +125,7 @@ func (w *world) removeHostAsOf() bool {
 		return false
 	}
 	h := w.hosts[index]
-	testkit.RequireNoError(w.t, w.Admin().CorrectDates(w.t.Context(), []string{h.Name}, url.Values{"as_of": {h.lastEpoch.End().UTC().Format(time.RFC3339)}}))
+	w.requireNoError(w.Admin().CorrectDates(w.t.Context(), []string{h.Name}, url.Values{"as_of": {h.lastEpoch.End().UTC().Format(time.RFC3339)}}))
 	h.isRemoved, h.isEndCorrected = true, true
 	h.latestEpoch = max(h.lastEpoch, h.firstEpoch-1)
 	w.recordStep("remove %s as of the end of epoch %d", h.Name, h.lastEpoch)
@@ -146,20 +145,20 @@ func (w *world) correctStart() bool {
 	if firstEpoch > h.firstEpoch && errors.Is(err, errortype.ErrConflict) {
 		return true // The cluster has a summary of an earlier epoch.
 	}
-	testkit.RequireNoError(w.t, err)
+	w.requireNoError(err)
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.earliestEpoch, h.firstEpoch = firstEpoch, firstEpoch
 	return true
 }
 
-// drainShard ends every host of the second shard.
+// drainShard ends every host of the last shard.
 func (w *world) drainShard() bool {
-	if !w.canChangeCatalog() {
+	if len(w.Shards) == 1 || !w.canChangeCatalog() {
 		return false
 	}
 	for {
-		h := w.pickHost(func(h *host) bool { return isEnrolled(h) && w.findShard(h) == 1 })
+		h := w.pickHost(func(h *host) bool { return isEnrolled(h) && w.findShard(h) == len(w.Shards)-1 })
 		switch {
 		case h == nil:
 			return true

@@ -17,13 +17,20 @@ type model struct {
 	customerMaps []*customerMap
 	changes      []*catalogChange
 	// moves ascend by first epoch.
-	moves  map[string][]ownership
-	losses []loss
+	moves map[string][]ownership
+	// initialShards has the shard of each region whose addresses its join tokens have, and moveTargets that of each attempted move.
+	initialShards map[string]int
+	moveTargets   map[string][]int
+	// undecidedMove is set while the outcome of a move is unknown.
+	undecidedMove *regionMove
+	losses        []loss
 	// unconfirmedSpans has an element for each confirmed restore of the first shard.
 	unconfirmedSpans []unconfirmedSpan
-	// restartEpochs has the epoch of each restart, by shard.
-	restartEpochs [shardCount][]traffic.Epoch
-	// isHealthy is set if the shards have run and reached each other for recoveryTime.
+	// faults is indexed by shard.
+	faults []shardFaults
+	// confirmedAt is the last time at which the roster was unconfirmed.
+	confirmedAt time.Time
+	// isHealthy is the result of areHealthy for all shards, or while a read is checked, for those that it needs.
 	isHealthy bool
 	// now is the time at which the reads under check began.
 	now time.Time
@@ -97,7 +104,7 @@ func (m *model) findNamedMaps(names []coverage.CustomerMap) []*customerMap {
 // a shard with an older catalog could take to be in s.
 func (m *model) listEdgeEpochs(s selection, first, last traffic.Epoch, isStale bool) (edgeEpochs []edgeEpoch) {
 	for _, h := range m.hosts {
-		wasInRegion := isStale && slices.ContainsFunc(h.assignments, func(a assignment) bool { return a.region == s.region })
+		wasInRegion := isStale && h.wasInRegion(s.region)
 		for epoch := max(first, h.earliestEpoch); epoch <= last && (epoch <= h.latestEpoch || isStale); epoch++ {
 			if (s.edge == "" || s.edge == h.Name) && (s.region == "" || s.region == h.findAssignment(epoch).region || wasInRegion) {
 				edgeEpochs = append(edgeEpochs, m.describeEdgeEpoch(s, h, epoch, isStale))

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/rivermark/sketchmon/internal/testkit"
+	"github.com/rivermark/sketchmon/internal/api"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
@@ -36,7 +36,7 @@ type loss struct {
 
 // findRegionShard returns the shard that owns region in epoch.
 func (m *model) findRegionShard(region string, epoch traffic.Epoch) int {
-	shard := shardsByRegion[region]
+	shard := m.initialShards[region]
 	for _, moved := range m.moves[region] {
 		if moved.firstEpoch <= epoch {
 			shard = moved.shard
@@ -73,19 +73,19 @@ func (w *world) recordOwner(region string, owner ownership) {
 // moveRegions moves one or two regions that have an edge. Only a fault may abort that.
 func (w *world) moveRegions() bool {
 	h, other := w.pickHost(isEnrolled), w.pickHost(isEnrolled)
-	if h == nil || !w.canChangeCatalog() {
+	if h == nil || len(w.Shards) == 1 || !w.canChangeCatalog() {
 		return false
 	}
-	w.moveRegionsTo([]string{h.findAssignment(never).region, other.findAssignment(never).region}, 1-w.findShard(h))
+	w.moveRegionsTo([]string{h.findAssignment(never).region, other.findAssignment(never).region}, w.pickOtherShard(w.findShard(h)))
 	return true
 }
 
 func (w *world) moveRegionsTo(names []string, shard int) {
 	w.updateModel()
-	moved, err := w.Admin().MoveRegions(w.t.Context(), names, shard)
+	moved, err := w.requestMove(w.t.Context(), names, shard)
 	w.recordStep("move %v to shard %d: %v", names, shard, err)
 	if w.isHealthy {
-		testkit.RequireNoError(w.t, err)
+		w.requireNoError(err)
 	}
 	for _, region := range moved {
 		w.recordOwner(region.Name, ownership{region.FirstEpoch, region.Shard})
@@ -96,18 +96,18 @@ func (w *world) moveRegionsTo(names []string, shard int) {
 // interruptMove cuts the first shard's power between a fence and its decision.
 func (w *world) interruptMove() bool {
 	h := w.pickHost(isEnrolled)
-	if w.updateModel(); h == nil || !w.isHealthy {
+	if w.updateModel(); h == nil || len(w.Shards) == 1 || !w.isHealthy {
 		return false
 	}
-	region, shard := h.findAssignment(never).region, 1-w.findShard(h)
+	region, shard := h.findAssignment(never).region, w.pickOtherShard(w.findShard(h))
 	w.undecidedMove = &regionMove{region, traffic.EpochAt(time.Now()) + 1}
-	w.togglePartition()
+	w.setIsolated(0, true)
 	ctx, cancel := context.WithTimeout(w.t.Context(), 300*time.Millisecond)
 	defer cancel()
-	_, err := w.Admin().MoveRegions(ctx, []string{region}, shard)
+	_, err := w.requestMove(ctx, []string{region}, shard)
 	w.recordStep("start to move %s to shard %d: %v", region, shard, err)
 	w.stopNodes(0, true)
-	w.togglePartition()
+	w.setIsolated(0, false)
 	if w.random.IntN(2) == 0 {
 		w.startShards()
 	}
@@ -116,36 +116,43 @@ func (w *world) interruptMove() bool {
 
 // restoreAcrossMove restores a shard from a backup that predates a move, perhaps while the other shard is cut off.
 func (w *world) restoreAcrossMove() bool {
-	if w.updateModel(); !w.isHealthy || w.pickHost(isEnrolled) == nil {
+	if w.updateModel(); !w.isHealthy || len(w.Shards) != 2 || w.pickHost(isEnrolled) == nil {
 		return false
 	}
-	restore := w.takeBackup(w.random.IntN(shardCount))
+	restore := w.takeBackup(w.random.IntN(len(w.Shards)))
 	for range pick(w.random, 1, 1, 2) {
 		w.moveRegions()
 		time.Sleep(pick(w.random, time.Second, 15*time.Second, 35*time.Second))
 	}
 	restore()
 	isCutOff := w.random.IntN(3) > 0
-	if isCutOff {
-		w.togglePartition()
-	}
+	w.setIsolated(0, isCutOff)
 	w.startShards()
 	// These edges have only the addresses of their credentials, which are the old shard's.
 	for _, h := range w.hosts {
 		if h.IsRunning() && h.lastEpoch == never && h.id != 0 && w.random.IntN(2) == 0 {
 			h.stopEdge()
-			testkit.RequireNoError(w.t, os.RemoveAll(filepath.Join(h.Config.DataDirectory, "configuration")))
+			w.requireNoError(os.RemoveAll(filepath.Join(h.Config.DataDirectory, "configuration")))
 			h.startEdge()
 			w.recordStep("restart the edge of %s without its configuration", h.Name)
 		}
 	}
 	time.Sleep(pick(w.random, 5*time.Second, 45*time.Second))
-	w.healedAt = time.Now() // The roster may be unconfirmed.
+	w.confirmedAt = time.Now() // The roster may be unconfirmed.
 	w.checkState()
-	if isCutOff {
-		w.togglePartition()
-	}
+	w.setIsolated(0, false)
 	time.Sleep(recoveryTime)
 	w.confirmRoster()
 	return true
+}
+
+func (w *world) requestMove(ctx context.Context, names []string, shard int) ([]api.Region, error) {
+	for _, region := range names {
+		w.moveTargets[region] = append(w.moveTargets[region], shard)
+	}
+	return w.Admin().MoveRegions(ctx, names, shard)
+}
+
+func (w *world) pickOtherShard(shard int) int {
+	return pick(w.random, filter(w.listShards(), func(other int) bool { return other != shard })...)
 }

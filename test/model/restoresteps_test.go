@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/api"
-	"github.com/rivermark/sketchmon/internal/testkit"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
@@ -19,7 +18,7 @@ func (w *world) takeBackup(shard int) (restore func()) {
 		w.stopNodes(shard, false)
 		lost.last = traffic.EpochAt(time.Now())
 		w.losses = append(w.losses, lost)
-		testkit.RequireNoError(w.t, w.RestoreShard(backup))
+		w.requireNoError(w.RestoreShard(backup))
 		w.recordStep("restore shard %d", shard)
 	}
 }
@@ -36,7 +35,7 @@ func (w *world) confirmRoster() {
 		})
 		w.unconfirmedSpans = append(w.unconfirmedSpans, span)
 	}
-	w.healedAt = time.Now()
+	w.confirmedAt = time.Now()
 	w.recordStep("confirm the roster")
 }
 
@@ -44,7 +43,7 @@ func (w *world) confirmRoster() {
 // The other shard never learns of the join. The step then enrolls the host again as docs/operate.md says.
 func (w *world) restoreAcrossLateJoin() bool {
 	region := pick(w.random, "ams", "fra")
-	if w.updateModel(); !w.isHealthy || w.findRegionShard(region, never) != 0 {
+	if w.updateModel(); !w.isHealthy || len(w.Shards) != 2 || w.findRegionShard(region, never) != 0 {
 		return false
 	}
 	h := w.addJoiningHost(region)
@@ -52,19 +51,19 @@ func (w *world) restoreAcrossLateJoin() bool {
 	h.startEdge()
 	w.recordStep("start %s, which is cut off", h.Name)
 	restore := w.takeBackup(0)
-	w.togglePartition()
+	w.setIsolated(0, true)
 	w.setEdgeNetwork(h, false)
 	time.Sleep(recoveryTime)
 	restore()
-	w.togglePartition()
+	w.setIsolated(0, false)
 	w.startShards()
 	time.Sleep(pick(w.random, 5*time.Second, 45*time.Second))
-	w.healedAt = time.Now() // The roster is unconfirmed.
+	w.confirmedAt = time.Now() // The roster is unconfirmed.
 	w.checkState()
 
 	// A repeated enrollment is expected from the end of the backup's summaries, which is earlier if the shard's edges were silent.
 	h.earliestEpoch = min(h.earliestEpoch, *must(w.Admin().Status(w.t.Context())).UnconfirmedEpoch)
-	testkit.RequireNoError(w.t, h.Enroll(api.NewEdge{Region: region}))
+	w.requireNoError(h.Enroll(api.NewEdge{Region: region}))
 	w.confirmRoster()
 	return true
 }

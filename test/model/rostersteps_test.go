@@ -22,7 +22,7 @@ var rosterSteps = []func(*world){
 }
 
 func TestRosterMatchesModel(t *testing.T) {
-	runSeeds(t, func(w *world) {
+	runSeeds(t, twoShardLayouts, func(w *world) {
 		w.checkState = w.checkReads
 		w.setUp()
 		// Each takes about as long as five random steps.
@@ -64,14 +64,14 @@ func (w *world) reenrollDuringPartition() {
 	replaced := w.addHost(region, traffic.EpochAt(time.Now())+1)
 	w.enrollNewHost(replaced)
 	time.Sleep(recoveryTime)
-	w.togglePartition()
+	w.setIsolated(1, true)
 	w.remove(replaced)
 	h := w.addHost(region, traffic.EpochAt(time.Now())+1)
 	h.Name, h.earliestEpoch = replaced.Name, replaced.lastEpoch+1
 	w.enrollNewHost(h)
 	time.Sleep(pick[time.Duration](w.random, 3, 5, 15) * traffic.EpochDuration)
 	w.checkState()
-	w.togglePartition()
+	w.setIsolated(1, false)
 }
 
 // updateAfterTwoMoves moves a region there and back within one epoch, and then moves a host into it or out of it.
@@ -95,7 +95,7 @@ func (w *world) joinNewRegionWithoutFirstShard() {
 		w.enrollInRegion(regions[slices.IndexFunc(regions, func(region string) bool { return w.findRegionShard(region, never) == 0 })])
 	}
 	region := fmt.Sprint("region-", len(w.hosts))
-	shardsByRegion[region] = 1 // Each seed has its own process.
+	w.initialShards[region] = 1
 	w.createToken(region, region, 24*time.Hour)
 	w.startJoiningHost(w.addJoiningHost(region))
 	w.stopNodes(0, false)
@@ -157,7 +157,7 @@ func (w *world) setCustomersDuringPartition() {
 	w.enrollInRegion(region)
 	w.enrollInRegion(region)
 	time.Sleep(recoveryTime)
-	w.togglePartition()
+	w.setIsolated(1, true)
 	w.setCustomers()
 	epoch := w.customerMaps[len(w.customerMaps)-1].firstEpoch
 	listReads := func() (reads []*read) {
@@ -174,7 +174,7 @@ func (w *world) setCustomersDuringPartition() {
 	w.setEdgeNetwork(w.hosts[len(w.hosts)-1], true)
 	time.Sleep(time.Until(epoch.End().Add(500 * time.Millisecond)))
 	w.checkListedReads(listReads)
-	w.togglePartition()
+	w.setIsolated(1, false)
 	for _, delay := range []time.Duration{0, time.Second, recoveryTime} {
 		time.Sleep(delay)
 		w.checkListedReads(listReads)

@@ -13,46 +13,32 @@ type step struct {
 	run    func(*world) bool
 }
 
-var steps = []step{
-	{5, (*world).togglePartition},
-	{3, (*world).changeDuringPartition},
-	{1, (*world).stopShard},
-	{8, (*world).startShards},
-	{3, (*world).setCustomers},
-	{2, (*world).enrollHost},
-	{2, (*world).moveHost},
-	{4, (*world).moveRegions},
-	{1, (*world).interruptMove},
-	{2, (*world).restoreAcrossMove},
-	{2, (*world).restoreAcrossLateJoin},
-	{3, (*world).declareDirections},
-	{1, (*world).removeHost},
-	{4, (*world).joinHost},
-	{2, (*world).resolveRefusal},
-	{3, (*world).shutDownHost},
-	{1, (*world).crashHost},
-	{3, (*world).removeHostAsOf},
-	{1, (*world).correctStart},
-	{1, (*world).drainShard},
-	{2, (*world).toggleEdgeProcess},
-	{3, (*world).toggleEdgeNetwork},
-	{2, (*world).waitLong},
-}
-
-// runSteps calls checkState after each step.
-func (w *world) runSteps() {
-	var weighted []step
-	for _, s := range steps {
-		// Each seed has its own mix, so that some seeds repeat a step often.
-		weighted = append(weighted, slices.Repeat([]step{s}, s.weight*pick(w.random, 1, 1, 3))...)
-	}
-	for doneCount := 0; doneCount < *stepCount; {
-		if pick(w.random, weighted...).run(w) {
-			doneCount++
-			w.checkState()
-			w.waitBriefly()
-		}
-	}
+var steps = map[string]step{
+	"togglePartition":       {5, (*world).togglePartition},
+	"changeDuringPartition": {3, (*world).changeDuringPartition},
+	"stopShard":             {1, (*world).stopShard},
+	"startShards":           {8, (*world).startShards},
+	"setCustomers":          {3, (*world).setCustomers},
+	"enrollHost":            {2, (*world).enrollHost},
+	"moveHost":              {2, (*world).moveHost},
+	"moveRegions":           {4, (*world).moveRegions},
+	"interruptMove":         {1, (*world).interruptMove},
+	"restoreAcrossMove":     {2, (*world).restoreAcrossMove},
+	"restoreAcrossLateJoin": {2, (*world).restoreAcrossLateJoin},
+	"declareDirections":     {3, (*world).declareDirections},
+	"rotateCredential":      {1, (*world).rotateCredential},
+	"toggleClock":           {3, (*world).toggleClock},
+	"removeHost":            {1, (*world).removeHost},
+	"joinHost":              {4, (*world).joinHost},
+	"resolveRefusal":        {2, (*world).resolveRefusal},
+	"shutDownHost":          {3, (*world).shutDownHost},
+	"crashHost":             {1, (*world).crashHost},
+	"removeHostAsOf":        {3, (*world).removeHostAsOf},
+	"correctStart":          {1, (*world).correctStart},
+	"drainShard":            {1, (*world).drainShard},
+	"toggleEdgeProcess":     {2, (*world).toggleEdgeProcess},
+	"toggleEdgeNetwork":     {3, (*world).toggleEdgeNetwork},
+	"waitLong":              {2, (*world).waitLong},
 }
 
 func (w *world) setUp() {
@@ -69,8 +55,8 @@ func (w *world) setUp() {
 // healAll ends every fault, and then requires a complete answer.
 func (w *world) healAll() {
 	w.startShards()
-	if w.isPartitioned {
-		w.togglePartition()
+	for shard := range w.Shards {
+		w.setIsolated(shard, false)
 	}
 	for _, h := range w.hosts {
 		w.setEdgeNetwork(h, false)
@@ -106,24 +92,38 @@ func (w *world) waitLong() bool {
 	return true
 }
 
+// togglePartition heals an isolated shard, or less often isolates a further one.
 func (w *world) togglePartition() bool {
-	w.isPartitioned = !w.isPartitioned
-	w.healedAt = time.Now()
-	w.SetShardIsolated(1, w.isPartitioned)
-	w.recordStep("partition the shards: %t", w.isPartitioned)
-	return true
+	shard := w.random.IntN(len(w.Shards))
+	if isolated := filter(w.listShards(), w.IsShardIsolated); len(isolated) > 0 && w.random.IntN(6) > 0 {
+		shard = pick(w.random, isolated...)
+	}
+	if len(w.Shards) > 1 {
+		w.setIsolated(shard, !w.IsShardIsolated(shard))
+	}
+	return len(w.Shards) > 1
 }
 
-// changeDuringPartition heals just after an epoch that the second shard has closed without the change.
+func (w *world) setIsolated(shard int, isIsolated bool) {
+	if faults := &w.faults[shard]; faults.isIsolated != isIsolated {
+		faults.isIsolated, faults.healedAt = isIsolated, time.Now()
+		w.SetShardIsolated(shard, isIsolated)
+		w.recordStep("isolate shard %d: %t", shard, isIsolated)
+	}
+}
+
+// changeDuringPartition heals just after an epoch that a further shard has closed without the change.
 func (w *world) changeDuringPartition() bool {
-	if w.isPartitioned || !w.canChangeCatalog() {
+	shard := w.random.IntN(len(w.Shards))
+	if len(w.Shards) == 1 || w.IsShardIsolated(shard) || !w.canChangeCatalog() {
 		return false
 	}
-	w.togglePartition()
+	w.setIsolated(shard, true)
 	pick(w.random, w.setCustomers, w.setCustomers, w.declareDirections, w.moveHost, w.joinHost)()
 	epoch := traffic.EpochAt(time.Now()) + pick[traffic.Epoch](w.random, 1, 2, 3)
 	time.Sleep(time.Until(epoch.End().Add(pick(w.random, 20*time.Millisecond, 500*time.Millisecond, 4*time.Second))))
-	return w.togglePartition()
+	w.setIsolated(shard, false)
+	return true
 }
 
 // declareEgressDuringPartition ends a run. History has recorded an edge as exempt from egress when its shard learns
@@ -137,16 +137,16 @@ func (w *world) declareEgressDuringPartition() {
 	h.CountsEgress, h.assignments[0].isIngressOnly = false, true
 	w.enrollNewHost(h)
 	time.Sleep(traffic.EpochDuration)
-	w.togglePartition()
+	w.setIsolated(1, true)
 	w.toggleDirections(h)
 	time.Sleep(retention + 3*traffic.EpochDuration)
-	w.togglePartition()
+	w.setIsolated(1, false)
 	time.Sleep(recoveryTime)
 	w.checkState()
 }
 
 func (w *world) stopShard() bool {
-	shard := w.random.IntN(shardCount)
+	shard := w.random.IntN(len(w.Shards))
 	isPowerLoss := pick(w.random, false, true)
 	if !w.isUp(shard, 0) {
 		return false
@@ -158,7 +158,7 @@ func (w *world) stopShard() bool {
 func (w *world) stopNodes(shard int, isPowerLoss bool) {
 	w.updateModel()
 	w.recordStep("stop shard %d, by a power loss: %t", shard, isPowerLoss)
-	w.startedAt[shard] = time.Time{}
+	w.faults[shard].startedAt = time.Time{}
 	if isPowerLoss {
 		w.CutShardPower(shard)
 	} else {
@@ -172,8 +172,8 @@ func (w *world) startShards() (hasStarted bool) {
 			w.StartShard(shard)
 			time.Sleep(pick(w.random, time.Millisecond, 2*time.Second))
 			w.recordStep("start shard %d", shard)
-			w.startedAt[shard] = time.Now()
-			w.restartEpochs[shard] = append(w.restartEpochs[shard], traffic.EpochAt(time.Now()))
+			w.faults[shard].startedAt = time.Now()
+			w.faults[shard].restartEpochs = append(w.faults[shard].restartEpochs, traffic.EpochAt(time.Now()))
 			hasStarted = true
 		}
 	}
@@ -215,4 +215,25 @@ func (w *world) setEdgeNetwork(h *host, isCutOff bool) {
 		h.connectedAt = time.Now()
 	}
 	h.SetCutOff(isCutOff)
+}
+
+// toggleClock steps the clock of one of a shard's three coordinators, or corrects it.
+func (w *world) toggleClock() bool {
+	nodes := pick(w.random, w.Shards...)
+	if len(nodes) < 3 {
+		return false
+	}
+	n, offset := pick(w.random, nodes...), pick(w.random, -time.Hour, -time.Minute, -2*time.Second, 2*time.Second, time.Minute, time.Hour)
+	for _, other := range nodes {
+		if !other.ReadClock().Equal(time.Now()) {
+			n, offset = other, 0
+		}
+	}
+	n.SetClockOffset(offset)
+	w.recordStep("offset the clock of %s by %s", n.Config.Name, offset)
+	// The coordinator needs a poll of the others to notice the step.
+	if faults := &w.faults[n.Config.Shard]; !faults.startedAt.IsZero() {
+		faults.startedAt = time.Now()
+	}
+	return true
 }

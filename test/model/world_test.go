@@ -1,9 +1,12 @@
 package model
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
+	"path/filepath"
 	"regexp"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -16,7 +19,6 @@ import (
 )
 
 const (
-	shardCount = 2
 	// retention is short, so that summaries expire and arrive after it within a run.
 	retention = 2 * time.Minute
 	// recoveryTime is how long after a fault the cluster and its edges may take to catch up.
@@ -25,15 +27,23 @@ const (
 	leaveTime = time.Minute + recoveryTime
 )
 
-// shardsByRegion is the initial shard of each region, whose addresses its join tokens have.
-var shardsByRegion = map[string]int{"ams": 0, "fra": 0, "sin": 1, "syd": 1}
+// layout has the initial shard of each of regions. The highest is the last shard.
+type layout [4]int
+
+var (
+	layouts         = []layout{{0, 0, 0, 0}, {0, 0, 1, 1}, {0, 1, 2, 2}, {0, 0, 1, 1}}
+	twoShardLayouts = []layout{{0, 0, 1, 1}}
+)
 
 var regions = []string{"ams", "fra", "sin", "syd"}
 
 // world is one run: the cluster, the model of it, and the faults in force.
 type world struct {
 	*testcluster.Cluster
-	t *testing.T
+	t    *testing.T
+	seed uint64
+	// plan lists the steps that runSteps has taken.
+	plan []string
 	model
 	// random draws the steps, and readRandom the reads, so that a change of either leaves the other.
 	random, readRandom *rand.Rand
@@ -44,30 +54,32 @@ type world struct {
 	floodEndEpoch traffic.Epoch
 
 	revokedTokens map[string]bool
-	isPartitioned bool
-	// undecidedMove is set while the outcome of a move is unknown.
-	undecidedMove *regionMove
-	// startedAt is when each shard started, or zero while it is down.
-	startedAt [shardCount]time.Time
-	healedAt  time.Time
 	// answerCounts counts the checked reads by kind, for those that were answered.
 	answerCounts map[string]int
 	failures     map[string]bool
 }
 
-func newWorld(t *testing.T, seed uint64) *world {
+func newWorld(t *testing.T, seed uint64, shards layout) *world {
 	random := newRandom(seed)
 	// A run starts in the first ten minutes of an hour, or crosses the next one.
 	time.Sleep(time.Until(time.Date(2027, 1, 1, 0, pick(random, 0, 50)+random.IntN(10), random.IntN(60), 0, time.UTC)))
-	w := &world{t: t, random: random, readRandom: newRandom(^seed), answerCounts: map[string]int{}, failures: map[string]bool{}}
-	w.startedAt = [shardCount]time.Time{time.Now(), time.Now()}
-	w.Cluster = testcluster.Start(t, testcluster.Options{ShardCount: shardCount, MemberCount: *memberCount, Retention: retention})
+	w := &world{t: t, seed: seed, random: random, readRandom: newRandom(^seed), answerCounts: map[string]int{}, failures: map[string]bool{}}
+	w.initialShards, w.moveTargets = map[string]int{}, map[string][]int{}
+	for index, region := range regions {
+		w.initialShards[region] = shards[index]
+	}
+	w.faults = slices.Repeat([]shardFaults{{startedAt: time.Now()}}, slices.Max(shards[:])+1)
+	// Three members take three times as long.
+	members := cmp.Or(*memberCount, pick(random, 1, 1, 1, 1, 1, 1, 1, 3))
+	w.Cluster = testcluster.Start(t, testcluster.Options{ShardCount: len(w.faults), MemberCount: members, Retention: retention})
+	w.recordStep("start %d coordinators in each shard, with the regions %v", members, w.initialShards)
 	w.revokedTokens = map[string]bool{}
 	w.customerMaps = []*customerMap{{}}
 	w.moves = map[string][]ownership{}
 	t.Cleanup(func() {
 		if t.Failed() || testing.Verbose() {
-			t.Logf("seed %d answered %v after these steps:\n%s", seed, w.answerCounts, strings.Join(w.history, "\n"))
+			t.Logf("%s -plan=%s\nanswered %v after these steps:\n%s",
+				strings.Join(formatSeedFlags(seed), " "), formatPlan(w.plan), w.answerCounts, strings.Join(w.history, "\n"))
 		}
 	})
 	return w
@@ -79,11 +91,6 @@ func (w *world) recordStep(format string, arguments ...any) {
 	w.history = append(w.history, fmt.Sprintf("%d +%.2fs  %s", epoch, now.Sub(epoch.Start()).Seconds(), fmt.Sprintf(format, arguments...)))
 }
 
-// isUp reports whether shard has run for at least duration.
-func (w *world) isUp(shard int, duration time.Duration) bool {
-	return !w.startedAt[shard].IsZero() && time.Since(w.startedAt[shard]) >= duration
-}
-
 // findShard returns the shard to which h reports.
 func (w *world) findShard(h *host) int {
 	return w.findRegionShard(h.findAssignment(never).region, never)
@@ -91,17 +98,16 @@ func (w *world) findShard(h *host) int {
 
 // canRecordHost reports whether a join request of h makes it known.
 func (w *world) canRecordHost(h *host) bool {
-	return !h.isRemoved && !w.revokedTokens[h.tokenName] && w.isUp(shardsByRegion[h.assignments[0].region], recoveryTime)
+	return !h.isRemoved && !w.revokedTokens[h.tokenName] && w.isUp(w.initialShards[h.assignments[0].region], recoveryTime)
 }
 
 // updateModel raises what the model demands, by the time that has passed without a fault.
 func (w *world) updateModel() {
 	w.now = time.Now()
-	w.isHealthy = !w.isPartitioned && time.Since(w.healedAt) >= recoveryTime && w.isUp(0, recoveryTime) && w.isUp(1, recoveryTime)
+	w.isHealthy = w.areHealthy(w.listShards())
 	for _, change := range w.changes {
 		if w.isHealthy && change.copiedEpoch == never && change.madeAt.Before(w.now) {
-			recoveredAt := slices.MaxFunc(append(w.startedAt[:], w.healedAt), time.Time.Compare).Add(recoveryTime)
-			change.copiedEpoch = traffic.EpochAt(recoveredAt)
+			change.copiedEpoch = traffic.EpochAt(w.findFaultEnd(w.listShards()).Add(recoveryTime))
 		}
 	}
 	for _, h := range w.hosts {
@@ -109,7 +115,7 @@ func (w *world) updateModel() {
 		isConnected := !h.connectedAt.IsZero() && time.Since(h.connectedAt) >= recoveryTime
 		h.mayBeRefused = h.wasRefused && h.id == 0
 		h.isKnown = h.isKnown || h.id != 0 || isConnected && w.canRecordHost(h)
-		if w.isHealthy && isConnected && h.id != 0 && h.ClockOffset == 0 && h.lastEpoch == never {
+		if w.areHealthy(w.listShardsOfHost(h)) && isConnected && h.id != 0 && h.ClockOffset == 0 && h.lastEpoch == never {
 			h.deliveredEpoch = traffic.EpochAt(w.now.Add(-recoveryTime)) - 1
 		}
 		if w.isHealthy && h.hasLeft && time.Since(h.lastEpoch.End()) > leaveTime {
@@ -169,12 +175,13 @@ func (w *world) checkListedReads(listReads func() []*read) {
 	synctest.Wait()
 	defer w.lockHosts()()
 	for _, e := range exchanges {
-		err := e.err
+		view, err := w.model, e.err
+		view.isHealthy = w.areHealthy(w.listShardsOfRead(e.node.Config.Shard, e.selection))
 		if err != nil {
-			err = w.checkRefusalOfShard(e.node.Config.Shard, e.read, err)
+			err = view.checkRefusalOfShard(e.node.Config.Shard, e.read, err)
 		} else {
 			w.answerCounts[e.kind.name]++
-			err = e.kind.check(&w.model, e.read, e.reply)
+			err = e.kind.check(&view, e.read, e.reply)
 		}
 		if err != nil {
 			w.reportFailure(e.kind.name, err, "on %s, for epochs %d to %d: %s\n\t%.2000s", e.node.Config.Name, e.first, e.last, e.encodeParameters().Encode(), encodeJSON(e.reply))
@@ -214,4 +221,13 @@ func hasID(text string, id traffic.EdgeID) bool {
 		}
 	}
 	return false
+}
+
+// requireNoError ends the run if a call that no fault excuses has failed.
+func (w *world) requireNoError(err error) {
+	if err != nil {
+		_, file, line, _ := runtime.Caller(1)
+		w.reportFailure("call", err, "at %s:%d", filepath.Base(file), line)
+		w.t.FailNow()
+	}
 }
