@@ -121,7 +121,6 @@ func (c *alertChecker) checkFiring(f audit.Firing) error {
 	}
 	count := countKey(firedEpoch)
 	if f.IsMinuteMean {
-		const minuteEpochCount = traffic.Epoch(time.Minute / traffic.EpochDuration)
 		if !f.IsLate || firedEpoch%minuteEpochCount != 0 || rule.Dimension == traffic.DstAddr {
 			return fmt.Errorf("rule %s has fired for %q by a mean that history cannot have", f.Rule, f.Key)
 		}

@@ -79,7 +79,7 @@ func (c *burstChecker) expectFirings(key string, expected ...string) {
 }
 
 func TestBurstsFireAcrossMovesOfTheirRegion(t *testing.T) {
-	runSeeds(t, twoShardLayouts, func(w *world) {
+	runSeeds(t, []layout{twoShards}, func(w *world) {
 		c := newBurstChecker(w)
 		var keys []string
 		for _, shard := range []int{1, 0} {
@@ -102,7 +102,7 @@ func TestBurstsFireAcrossMovesOfTheirRegion(t *testing.T) {
 
 // An edge that is cut off keeps the queries of its previous region.
 func TestBurstFiresOnlyForTheRegionOfItsTime(t *testing.T) {
-	runSeeds(t, twoShardLayouts, func(w *world) {
+	runSeeds(t, []layout{twoShards}, func(w *world) {
 		c := newBurstChecker(w)
 		h := w.hosts[0]
 		w.setEdgeNetwork(h, true)

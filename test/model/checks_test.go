@@ -295,6 +295,8 @@ func (m *model) checkRefusalOfCounts(r *read, err error, isCounted func(edgeEpoc
 	switch r.kind.name {
 	case "changes":
 		isAnswerable = isAnswerable && r.last <= m.findLastEpoch() && hasCounts(2*r.first-r.last-1, r.first-1)
+	case "export":
+		isAnswerable = isAnswerable && !splitsStoredMinute(r.first) && !splitsStoredMinute(r.last+1)
 	case "percentile":
 		isAnswerable = hasCounts(r.first, min(r.last, (m.findLastEpoch()+1)/percentileStep*percentileStep-1))
 	}

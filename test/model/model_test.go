@@ -139,7 +139,7 @@ func (m *model) describeEdgeEpoch(s selection, h *host, epoch traffic.Epoch, isS
 // if they used a wrong customer map, or if their shard copied a new region or direction only after the summaries
 // had expired. The gap takes the whole minute if the epoch's own tables had expired too, and five minutes for a direction.
 func (m *model) mayBeOutdated(s selection, epoch traffic.Epoch) bool {
-	const minuteEpochCount, tableSlackEpochCount = 6, 30
+	const tableSlackEpochCount = 30
 	for _, change := range m.changes {
 		first, last := epoch, epoch
 		if change.copiedEpoch-change.firstEpoch >= tableSlackEpochCount {

@@ -20,8 +20,11 @@ import (
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
-// percentileStep is five minutes, in epochs.
-const percentileStep = 30
+const (
+	minuteEpochCount = 6
+	// percentileStep is five minutes, in epochs.
+	percentileStep = 30
+)
 
 // read is one request, for the epochs from first to last.
 type read struct {
@@ -142,9 +145,23 @@ func prepareChanges(r *read, random *rand.Rand) bool {
 	return random.IntN(2) == 0 || preparePull(r, random)
 }
 
-func prepareExport(r *read, _ *rand.Rand) bool {
+// prepareExport mostly asks for whole minutes, since history keeps no single epochs beyond the retention.
+func prepareExport(r *read, random *rand.Rand) bool {
 	r.dimension = traffic.Customer
+	if random.IntN(4) > 0 {
+		r.first -= r.first % minuteEpochCount
+		if end := r.last + 1; hasLeftRetention(end - end%minuteEpochCount) {
+			r.last = max(end-end%minuteEpochCount, r.first+minuteEpochCount) - 1
+		}
+	}
 	return r.edge == ""
+}
+
+func hasLeftRetention(epoch traffic.Epoch) bool { return time.Since(epoch.Start()) > retention }
+
+// splitsStoredMinute reports whether a range that starts or ends at boundary needs an epoch that history has only in its minute.
+func splitsStoredMinute(boundary traffic.Epoch) bool {
+	return boundary%minuteEpochCount != 0 && hasLeftRetention(boundary-boundary%minuteEpochCount)
 }
 
 func preparePercentile(r *read, random *rand.Rand) bool {
@@ -177,6 +194,9 @@ func (m *model) nameCoveredEdges(coverage *query.Coverage) {
 }
 
 func (m *model) checkExport(r *read, answer *query.Answer) error {
+	if answer.Start.Before(r.first.Start()) || answer.End.After(r.last.End()) {
+		return fmt.Errorf("the export from %s to %s overlaps an adjacent one", answer.Start, answer.End)
+	}
 	m.nameCoveredEdges(&answer.Coverage)
 	return m.checkQuery(r, answer)
 }

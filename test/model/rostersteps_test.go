@@ -22,7 +22,7 @@ var rosterSteps = []func(*world){
 }
 
 func TestRosterMatchesModel(t *testing.T) {
-	runSeeds(t, twoShardLayouts, func(w *world) {
+	runSeeds(t, []layout{twoShards}, func(w *world) {
 		w.checkState = w.checkReads
 		w.setUp()
 		// Each takes about as long as five random steps.

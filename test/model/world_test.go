@@ -27,13 +27,27 @@ const (
 	leaveTime = time.Minute + recoveryTime
 )
 
-// layout has the initial shard of each of regions. The highest is the last shard.
-type layout [4]int
+// layout is the shape of a cluster.
+type layout struct {
+	// regionShards has the initial shard of each of regions. The highest is the last shard.
+	regionShards [4]int
+	// memberCount is the number of coordinators in each shard. Three take three times as long as one.
+	memberCount int
+}
 
-var (
-	layouts         = []layout{{0, 0, 0, 0}, {0, 0, 1, 1}, {0, 1, 2, 2}, {0, 0, 1, 1}}
-	twoShardLayouts = []layout{{0, 0, 1, 1}}
-)
+var twoShards = layout{[4]int{0, 0, 1, 1}, 1}
+
+// layouts is indexed by a seed's remainder.
+var layouts = []layout{
+	{[4]int{0, 0, 1, 1}, 3},
+	{[4]int{0, 0, 0, 0}, 1},
+	twoShards,
+	{[4]int{0, 1, 2, 2}, 1},
+	{[4]int{0, 0, 0, 0}, 3},
+	twoShards,
+	{[4]int{0, 1, 2, 2}, 1},
+	twoShards,
+}
 
 var regions = []string{"ams", "fra", "sin", "syd"}
 
@@ -59,18 +73,17 @@ type world struct {
 	failures     map[string]bool
 }
 
-func newWorld(t *testing.T, seed uint64, shards layout) *world {
+func newWorld(t *testing.T, seed uint64, shape layout) *world {
 	random := newRandom(seed)
 	// A run starts in the first ten minutes of an hour, or crosses the next one.
 	time.Sleep(time.Until(time.Date(2027, 1, 1, 0, pick(random, 0, 50)+random.IntN(10), random.IntN(60), 0, time.UTC)))
 	w := &world{t: t, seed: seed, random: random, readRandom: newRandom(^seed), answerCounts: map[string]int{}, failures: map[string]bool{}}
 	w.initialShards, w.moveTargets = map[string]int{}, map[string][]int{}
 	for index, region := range regions {
-		w.initialShards[region] = shards[index]
+		w.initialShards[region] = shape.regionShards[index]
 	}
-	w.faults = slices.Repeat([]shardFaults{{startedAt: time.Now()}}, slices.Max(shards[:])+1)
-	// Three members take three times as long.
-	members := cmp.Or(*memberCount, pick(random, 1, 1, 1, 1, 1, 1, 1, 3))
+	w.faults = slices.Repeat([]shardFaults{{startedAt: time.Now()}}, slices.Max(shape.regionShards[:])+1)
+	members := cmp.Or(*memberCount, shape.memberCount)
 	w.Cluster = testcluster.Start(t, testcluster.Options{ShardCount: len(w.faults), MemberCount: members, Retention: retention})
 	w.recordStep("start %d coordinators in each shard, with the regions %v", members, w.initialShards)
 	w.revokedTokens = map[string]bool{}
@@ -132,6 +145,7 @@ func (w *world) updateModel() {
 }
 
 // listReads returns a read of each kind, for the fleet, each region and two edges, in each direction.
+// With several shards it omits some, so that the cluster gets as many in total.
 func (w *world) listReads() (reads []*read) {
 	scopes := []selection{{}, {edge: pick(w.readRandom, w.hosts...).Name}, {edge: w.hosts[len(w.hosts)-1].Name}}
 	for _, region := range regions {
@@ -140,7 +154,7 @@ func (w *world) listReads() (reads []*read) {
 	for _, kind := range readKinds {
 		for _, scope := range scopes {
 			for _, scope.direction = range []traffic.Direction{traffic.Ingress, traffic.Egress} {
-				if r := newRead(kind, scope, w.readRandom); r != nil {
+				if r := newRead(kind, scope, w.readRandom); r != nil && w.readRandom.IntN(len(w.Shards)) == 0 {
 					reads = append(reads, r)
 				}
 			}
