@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"log/slog"
+	"net/http"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -164,3 +165,12 @@ func (c *Cluster) SetShardIsolated(shard int, isIsolated bool) {
 
 // IsShardIsolated returns what SetShardIsolated has last set for shard.
 func (c *Cluster) IsShardIsolated(shard int) bool { return c.isolatedShards[shard] }
+
+// StartHTTPServer serves handler at address, a host:port of the cluster's network, until the test ends. It can be an Alertmanager.
+func (c *Cluster) StartHTTPServer(address string, handler http.Handler) {
+	listener, err := c.network.listen(address)
+	testkit.RequireNoError(c.t, err)
+	server := &http.Server{Handler: handler}
+	go func() { _ = server.Serve(listener) }() // It fails only after Close.
+	c.t.Cleanup(func() { _ = server.Close() })
+}

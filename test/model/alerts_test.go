@@ -2,8 +2,6 @@ package model
 
 import (
 	"fmt"
-	"net/http"
-	"net/http/httptest"
 	"slices"
 	"testing"
 	"time"
@@ -13,6 +11,8 @@ import (
 	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
+
+const alertmanagerAddress = "127.2.0.1:9093"
 
 var floodThresholds = alert.Thresholds{Above: floodThreshold / traffic.EpochDuration.Seconds()}
 
@@ -27,10 +27,10 @@ var alertRules = []alert.Rule{
 func TestAlertsMatchModel(t *testing.T) {
 	runSeeds(t, layouts, func(w *world) {
 		checker := &alertChecker{world: w}
-		http.DefaultTransport = checker // Each seed has its own process.
+		w.StartHTTPServer(alertmanagerAddress, checker)
 		w.checkState, w.floodEndEpoch = checker.checkAlerts, never
 		w.setUp()
-		must(w.Admin().SetAlerts(w.t.Context(), alert.Config{Alertmanagers: []string{"http://alertmanager.invalid"}, Rules: alertRules}))
+		must(w.Admin().SetAlerts(w.t.Context(), alert.Config{Alertmanagers: []string{"http://" + alertmanagerAddress}, Rules: alertRules}))
 		checker.firstEpoch = traffic.EpochAt(time.Now()) + 1
 		time.Sleep(recoveryTime)
 		w.runSteps()
@@ -50,13 +50,6 @@ type alertChecker struct {
 	audit.AlertReceiver
 	// firstEpoch is the first that the rules must evaluate, or 0 before they are set.
 	firstEpoch traffic.Epoch
-}
-
-// RoundTrip implements http.RoundTripper without a network.
-func (c *alertChecker) RoundTrip(request *http.Request) (*http.Response, error) {
-	recorder := httptest.NewRecorder()
-	c.ServeHTTP(recorder, request)
-	return recorder.Result(), request.Body.Close()
 }
 
 // countPackets returns the true packets by key, of the edge-epochs in the rule's scope that isSelected accepts.

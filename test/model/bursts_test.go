@@ -2,7 +2,6 @@ package model
 
 import (
 	"fmt"
-	"net/http"
 	"net/netip"
 	"slices"
 	"testing"
@@ -29,10 +28,10 @@ type burstChecker struct {
 // newBurstChecker sets a rule for the fleet and for each region, named after its scope.
 func newBurstChecker(w *world) *burstChecker {
 	c := &burstChecker{alertChecker: alertChecker{world: w}, lastAddress: netip.MustParseAddr("203.0.0.0")}
-	http.DefaultTransport = c // Each seed has its own process.
+	w.StartHTTPServer(alertmanagerAddress, c)
 	w.checkState = func() {}
 	w.setUp()
-	config := alert.Config{Alertmanagers: []string{"http://alertmanager.invalid"}}
+	config := alert.Config{Alertmanagers: []string{"http://" + alertmanagerAddress}}
 	rule := alert.Rule{Name: "fleet", Dimension: traffic.DstAddr, Window: alert.Duration(time.Second), Unit: alert.PacketsPerSecond, Thresholds: alert.Thresholds{Above: burstThreshold}}
 	config.Rules = append(config.Rules, rule)
 	for _, region := range regions {

@@ -2,7 +2,6 @@ package model
 
 import (
 	"flag"
-	"fmt"
 	"os/exec"
 	"path/filepath"
 	"regexp"
@@ -47,7 +46,7 @@ var mutations = map[string][]testkit.Replacement{
 		{"coordinator/catalogsync/dates.go", "endEpoch := max(first, traffic.EpochAt(correction.AsOf.", "endEpoch := max(first, traffic.EpochAt(now."},
 	},
 	"a restored shard does not wait to learn the moves": {
-		{"coordinator/ingest/summaries.go", "err := s.config.Shards.CheckMovesKnown()", "var err error"},
+		{"coordinator/ingest/summaries.go", ", s.config.Shards.CheckMovesKnown())", ")"},
 	},
 	"epochs before the backup are complete while the roster is unconfirmed": {
 		{"coordinator/router/query.go", "isCatalogUnconfirmed(state, isCatalogCurrent) ||",
@@ -139,7 +138,7 @@ func runMutations(t *testing.T, testName string, replacementsByName map[string][
 				t.Fatalf("build the mutant: %v\n%s", err, output)
 			}
 			for seed := *firstSeed; seed < *firstSeed+*mutationSeedCount; seed++ {
-				process := testcluster.NewProcess(t, binary, testName, fmt.Sprint("-seed=", seed), fmt.Sprint("-steps=", *stepCount))
+				process := testcluster.NewProcess(t, binary, testName, formatSeedFlags(seed)...)
 				output, _ := process.CombinedOutput() // The output shows a failure.
 				if failure := regexp.MustCompile(`WRONG .*`).Find(output); failure != nil {
 					t.Logf("seed %d: %s", seed, failure)
