@@ -4,12 +4,12 @@ import (
 	"errors"
 	"log/slog"
 	"net/netip"
-	"strings"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
 	"github.com/rivermark/sketchmon/internal/edge/agent"
+	"github.com/rivermark/sketchmon/internal/edge/input/sflow"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
@@ -19,11 +19,13 @@ func newEdgeCommand() *cobra.Command {
 	var isLeaving bool
 	var balancers, localPrefixes []netip.Prefix
 	var directions traffic.DirectionSet
+	var exporters exporterFlags
 	command := &cobra.Command{
 		Use:   "edge",
 		Short: "Run one edge: sample an input and report a summary every epoch",
 		Example: `  sketchmon edge --config /etc/sketchmon/edge.yaml
   sketchmon edge --credential fra-001.yaml --data-directory fra-001 --interface eth0 --direction both
+  sketchmon edge --credential fra-001.yaml --data-directory fra-001 --sflow :6343 --exporters 192.0.2.0/24 --wire-frames
   sketchmon edge --credential fra-001.yaml --data-directory fra-001 --pcap capture.pcap`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -41,6 +43,16 @@ func newEdgeCommand() *cobra.Command {
 				config.Capture.Direction = directions
 				config.SFlow.Direction = directions
 				config.Pcap.Direction = directions
+			}
+			loadErr = errors.Join(loadErr, exporters.apply(&config.SFlow))
+			if configPath != "" {
+				config.LoadSFlow = func() (sflow.Config, error) {
+					var reloaded agent.Config
+					err := agent.LoadConfig(configPath, &reloaded)
+					reloaded.SFlow.Listen = config.SFlow.Listen
+					err = errors.Join(err, exporters.apply(&reloaded.SFlow))
+					return reloaded.SFlow, err
+				}
 			}
 			if isLeaving {
 				return errors.Join(loadErr, agent.Leave(command.Context(), config, slog.Default()))
@@ -68,6 +80,7 @@ func newEdgeCommand() *cobra.Command {
 	flags.StringVar(&config.Capture.PinDirectory, "pin-directory", "", "`directory` on a BPF file system that keeps --interface counting during a restart")
 	flags.TextVar(&directions, "direction", directions, "`directions` to count: ingress (default), egress or both")
 	flags.StringVar(&config.SFlow.Listen, "sflow", "", "receive sFlow version 5 on this UDP `address`")
+	exporters.register(flags)
 	flags.StringVar(&config.Pcap.Path, "pcap", "", "replay this capture `file` from the next epoch, then exit")
 	flags.Float64Var(&config.Pcap.Speed, "speed", 1, "replay speed `factor`")
 	flags.BoolVar(&config.Pcap.SingleEpoch, "single-epoch", false, "replay the whole capture within one epoch")
@@ -83,17 +96,11 @@ const (
 
 // addPrefixesFlag adds a flag that appends to prefixes.
 func addPrefixesFlag(flags *pflag.FlagSet, prefixes *[]netip.Prefix, name, usage string) {
-	flags.Func(name, usage, func(list string) error {
-		for text := range strings.FieldsSeq(strings.ReplaceAll(list, ",", " ")) {
-			prefix, err := netip.ParsePrefix(text)
-			if err != nil {
-				return err
-			}
-			*prefixes = append(*prefixes, prefix)
-		}
-		return nil
+	addListFlag(flags, name, usage, func(text string) error {
+		prefix, err := netip.ParsePrefix(text)
+		*prefixes = append(*prefixes, prefix)
+		return err
 	})
-	markRepeatable(flags, name)
 }
 
 // loadUnderFlags calls load, and then restores the values that the command line set, also after an error.

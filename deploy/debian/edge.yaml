@@ -15,6 +15,8 @@ capture:
   direction: both
 # sflow:
 #   listen: 192.0.2.10:6343
+#   exporters:
+#     - {address: 192.0.2.0/24, wire_frames: true}
 
 # Count the tunnels of these load balancers by their inner headers.
 # balancers: [192.0.2.0/28]

@@ -17,3 +17,7 @@ None exists within the released configuration. A stray sender and a wanted one c
 ## Test and cost
 
 `TestKnownBugSenderCannotBeVerified`.
+
+## Fixed later, by a declaration
+
+See [sFlow declarations](../sflow-declarations.md). `TestNewSwitchCountsOrDegradesUnlessItIsIgnored` replaces the expected failure.

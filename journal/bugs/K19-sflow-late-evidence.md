@@ -23,4 +23,6 @@ Marking the epoch afterwards was considered, and not built. It cannot correct an
 
 ## Test and cost
 
-`TestKnownBugLossIsRevealedAfterItsEpoch`.
+`TestLimitLossIsRevealedAfterItsEpoch`.
+
+What stays is inherent, and is now under "Limits" in `docs/sflow.md`.

@@ -16,3 +16,7 @@
 An exporter that samples in one direction and has `sampled_direction` is not affected, and neither is live capture.
 
 **Test.** `TestKnownBugSentFrameWithoutInterfacesCountsAsIngress` is the expected failure.
+
+## Fixed later, by a declaration
+
+See [sFlow declarations](../sflow-declarations.md). `TestUnicastWithoutInterfacesHasNoDirection` replaces the expected failure.

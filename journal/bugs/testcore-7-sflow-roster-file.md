@@ -35,6 +35,8 @@ A region that had moved back found its shard's outdated copy, since a blob had n
 
 ## Test and cost
 
-`TestDamagedRosterMakesEpochsMissing`, `TestNewDataDirectoryExpectsExportersOfTheShard`, `TestRestoredExporterIsExpectedUntilTheFileIsDeleted`, `TestEdgeRestoresExportersBeforeItReplacesThem`, `TestEdgeHoldsSummariesUntilItHasItsExporters` and `TestShardKeepsExportersOfEachEdge`. `TestKnownBugShardWithoutCopyForgetsDeadExporter` shows the open part.
+`TestDamagedRosterMakesEpochsMissing`, `TestNewDataDirectoryExpectsExportersOfTheShard`, `TestRestoredExporterIsExpectedUntilTheFileIsDeleted`, `TestEdgeRestoresExportersBeforeItReplacesThem`, `TestEdgeHoldsSummariesUntilItHasItsExporters` and `TestShardKeepsExportersOfEachEdge`. `TestLimitShardWithoutCopyForgetsDeadExporter` shows the open part.
 
 Each sFlow edge costs two log entries at its first start, one for each change, and a call for each new leader. Its blob, about 150 bytes for each exporter, stays after its removal.
+
+What stays is inherent, and is now under "Limits" in `docs/sflow.md`.

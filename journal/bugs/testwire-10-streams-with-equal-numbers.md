@@ -21,3 +21,7 @@ Marking every edge that sees reused numbers was not built. It would degrade such
 **Test.** `TestKnownBugStopOfAStreamWithTheNumbersOfAnotherIsUnmarked`. With a sub-agent ID for each process, the tester saw the stop marked, with a valid bound.
 
 **A lead of the same tester** is no bug of the edge. With `pcap_interfaces_map` naming one interface in both directions, ingress was doubled. I decoded the datagrams without an edge: at a rate of 1, pmacct 1.7.7 exported 296 of 300 received packets twice, from one source with the same interfaces, and no sent packet.
+
+## Fixed later, by a declaration
+
+See [sFlow declarations](../sflow-declarations.md). `TestSharedSubAgentDegradesUntilTheOperatorClearsIt` replaces the expected failure.

@@ -16,4 +16,6 @@
 
 **Tests.** The cases about recirculation in `TestCountsEachPacketOnceInOneDirection`, and `test/finds/inputs/ovs_conntrack_egress.py`.
 
-**Cost.** The egress of a bridge that really drops packets is degraded too, and a dropped flood can fire the loss alert of an egress rule. The two kinds of sample are the same bytes, so no fix is possible. `TestKnownBugDropsOfABridgeDegradeItsEgress` shows it.
+**Cost.** The egress of a bridge that really drops packets is degraded too, and a dropped flood can fire the loss alert of an egress rule. The two kinds of sample are the same bytes, so no fix is possible. `TestLimitDropsOfABridgeDegradeItsEgress` shows it.
+
+What stays is inherent, and is now under "Limits" in `docs/sflow.md`.

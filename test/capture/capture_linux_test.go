@@ -41,6 +41,7 @@ func TestInputsReachCluster(t *testing.T) {
 			c := startCluster(t, sketch)
 			runConcurrently(t, map[string]func(*testing.T){
 				"live": c.testLiveCapture, "drops": c.testEgressDrops, "xdp": c.testXDPDrops, "sflow": c.testSFlow, "replay": c.testReplay, "embedded": c.testEmbedded,
+				"reload": c.testExporterReload,
 			})
 		}
 	}
@@ -136,7 +137,7 @@ func (c *fixture) assertMissing(t *testing.T, edge string, epoch traffic.Epoch, 
 func (c *fixture) testSFlow(t *testing.T) {
 	const rate = 16
 	address := loopback.GetProcessHost() + map[traffic.SketchKind]string{traffic.SketchKeyed: ":16343", traffic.SketchCount: ":16344"}[c.sketch]
-	_, epoch := c.startEdge(t, sflowEdge, "--sflow", address)
+	_, epoch := c.startEdge(t, sflowEdge, "--sflow", address, "--exporters", "10.0.0.0/24")
 	connection, err := net.Dial("udp", address)
 	if err != nil {
 		t.Fatal(err)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os/signal"
 	"runtime"
 	"runtime/debug"
 
@@ -24,6 +25,8 @@ import (
 // Run runs an edge until ctx ends, or until a replayed capture has been delivered.
 // It controls the number of processors and the timer slack of the whole process.
 func Run(ctx context.Context, config Config, logger *slog.Logger) (err error) {
+	reloads := subscribeToReloads(config)
+	defer signal.Stop(reloads)
 	recordStart(config)
 	isStarted := false
 	defer func() {
@@ -78,6 +81,7 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) (err error) {
 		edgeConfig.Handover = capture
 		edgeConfig.LoadWatcher = capture
 	}
+	defer startReloader(ctx, reloads, config, input, logger)()
 	edgeConfig.Exporters, _ = input.(edge.ExporterRoster)
 	inputs := []meter.Input{input.SelectDirection(traffic.Ingress), input.SelectDirection(traffic.Egress)}
 	if config.Pcap.Path == "" {

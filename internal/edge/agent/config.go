@@ -37,6 +37,9 @@ type Config struct {
 	Capture ebpf.Config  `yaml:"capture"`
 	SFlow   sflow.Config `yaml:"sflow"`
 	Pcap    pcap.Config  `yaml:"pcap"`
+
+	// LoadSFlow, unless nil, returns the present value of SFlow in the file. Run calls it at each SIGHUP.
+	LoadSFlow func() (sflow.Config, error) `yaml:"-"`
 }
 
 // MetricsConfig describes the listener of /metrics and /healthz.

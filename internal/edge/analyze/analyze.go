@@ -13,6 +13,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/contract"
 	"github.com/rivermark/sketchmon/internal/customer"
 	"github.com/rivermark/sketchmon/internal/edge/input/pcap"
+	"github.com/rivermark/sketchmon/internal/edge/input/sflow"
 	"github.com/rivermark/sketchmon/internal/edge/meter"
 	"github.com/rivermark/sketchmon/internal/edge/packet"
 	"github.com/rivermark/sketchmon/internal/stats/aggregate"
@@ -46,6 +47,8 @@ type Options struct {
 	LocalPrefixes []netip.Prefix
 	// IsSFlow counts the sFlow samples in the capture's UDP payloads instead of its frames.
 	IsSFlow bool
+	// Exporter has the settings of every sFlow agent in the capture. Its Address is not used.
+	Exporter sflow.ExporterConfig
 	// Warn, if set, receives a sentence that explains an answer's wide bounds, or its choice of samples.
 	Warn func(message string)
 

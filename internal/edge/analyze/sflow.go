@@ -20,19 +20,22 @@ type sflowCounter struct {
 	receiver *sflow.Receiver
 }
 
-func newSFlowCounter(c *counter, direction traffic.DirectionSet) sflowCounter {
+func (o Options) newSFlowCounter(c *counter, direction traffic.DirectionSet) sflowCounter {
 	c.recorder.MaxPacketBytes = sflow.DefaultMaxPacketBytes
-	receiver := sflow.NewReceiver(sflow.Config{Direction: direction}, nil)
+	receiver := sflow.NewReceiver(sflow.Config{Direction: direction, Exporters: sflow.ListAllAgents(o.Exporter)}, nil)
 	receiver.IsVerbatim = true
 	return sflowCounter{c, receiver}
 }
 
 // measureSFlow ignores frames that are not sFlow, and fails on an sFlow sample that it cannot count.
 func (o Options) measureSFlow(input io.Reader, direction traffic.Direction, createCounter func() *counter) (_ meter.Measurement, mayCountTwice bool, _ error) {
+	if err := o.Exporter.Validate(); err != nil {
+		return meter.Measurement{}, false, err
+	}
 	// Only the whole input shows whether all samples may count, and it can be read only once.
-	counters := []sflowCounter{newSFlowCounter(createCounter(), traffic.DirectionSet(0).With(direction))}
+	counters := []sflowCounter{o.newSFlowCounter(createCounter(), traffic.DirectionSet(0).With(direction))}
 	if !o.IsDirectionStated {
-		counters = append(counters, newSFlowCounter(createCounter(), 0))
+		counters = append(counters, o.newSFlowCounter(createCounter(), 0))
 	}
 	hasDatagram := false
 	// The datagrams' numbers show which of the capture's drops matter.
@@ -63,7 +66,9 @@ func (o Options) measureSFlow(input io.Reader, direction traffic.Direction, crea
 		o.warn("an exporter samples packets as they enter and again as they leave, so only " + direction.String() + " samples count; --direction selects the others")
 	}
 	measurement := chosen.recorder.Measure()
-	_ = chosen.receiver.Finish(&measurement, time.Time{}) // The answer's coverage shows the loss.
+	if err := chosen.receiver.Finish(&measurement, time.Time{}); err != nil {
+		o.warn(err.Error()) // The answer's coverage shows the loss.
+	}
 	return chosen.completeMeasurement(measurement, direction), chosen.receiver.MayCountTwice, nil
 }
 

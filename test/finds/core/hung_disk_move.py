@@ -21,7 +21,7 @@ def check_moves() -> bool:
         subprocess.run("truncate -s 64M image && mkfs.ext4 -q image && mount -o loop image mount", shell=True, cwd=cluster.directory, check=True)
         cluster.mount_points.append(mount_point)
         require_result(wait_until(lambda: cluster.run_client("fleet", "add", "e", "--region", "fra", "--shard", 0).returncode == 0, 30), "fleet add failed")
-        cluster.start_process("e", BINARY, "edge", "--credential", "credentials/e.yaml", "--data-directory", "mount/data", "--sflow", f"127.0.0.1:{port}")
+        cluster.start_process("e", BINARY, "edge", "--credential", "credentials/e.yaml", "--data-directory", "mount/data", "--exporters", "0.0.0.0/0", "--sflow", f"127.0.0.1:{port}")
         start_sflow_sender([port])
         time.sleep(33)
         require_result(not is_partial("before:"), "the edge is not counted")

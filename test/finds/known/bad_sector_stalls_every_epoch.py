@@ -60,7 +60,7 @@ def run_bad_sector(cluster):
     parent, child = socket.socketpair()
     with open(cluster.directory / "e1.log", "a") as output:
         cluster.processes["e1"] = subprocess.Popen(
-            [cluster.binary, "edge", "--data-directory", "data-e1", "--sflow", f"127.0.0.1:{edge.port}", "--credential", "credentials/e1.yaml"],
+            [cluster.binary, "edge", "--data-directory", "data-e1", "--exporters", "0.0.0.0/0", "--sflow", f"127.0.0.1:{edge.port}", "--credential", "credentials/e1.yaml"],
             cwd=cluster.directory, stdout=output, stderr=output, preexec_fn=lambda: install_filter(child))
     threading.Thread(target=answer_reads, args=(socket.recv_fds(parent, 1, 1)[1][0], spool_path.stat().st_ino, failure_times), daemon=True).start()
     first_epoch, partial_count = get_epoch() + 4, 0

@@ -23,7 +23,7 @@ def run_restart(cluster):
     spool_path = cluster.directory / "data-e1/spool"
     log_step("spool bytes:", spool_path.stat().st_size)
     cluster.start_process("e1", "-c", 'sleep 1; exec "$@"', "sh", cluster.binary, "edge", "--data-directory", spool_path.parent,
-                          "--sflow", f"127.0.0.1:{edge.port}", "--credential", "credentials/e1.yaml", binary="sh")
+                          "--exporters", "0.0.0.0/0", "--sflow", f"127.0.0.1:{edge.port}", "--credential", "credentials/e1.yaml", binary="sh")
     injection = [] if IS_CONTROL else ["-e", f"inject={SYSCALL}:error=EIO"]
     cluster.start_process("strace", "-f", "-qq", "-p", cluster.processes["e1"].pid, "-P", spool_path, "-e", f"trace={SYSCALL}", *injection, binary="strace")
     time.sleep(3)

@@ -16,7 +16,7 @@ def scenario(cluster):
     cluster.wait_for_complete_epoch()
     cluster.create_backup("a", "shard.backup")
     host = cluster.edges["host"] = Edge("host", 2, cluster.first_port + 82)
-    arguments = ("edge", "--join-token", "join-token.yaml", "--data-directory", "data-host", "--sflow", f"127.0.0.1:{host.port}")
+    arguments = ("edge", "--join-token", "join-token.yaml", "--data-directory", "data-host", "--exporters", "0.0.0.0/0", "--sflow", f"127.0.0.1:{host.port}")
     cluster.start_process("host", *arguments)
     wait_until((cluster.directory / "data-host/credential.yaml").exists, 20, "the host joins")
     if IS_CONTROL:

@@ -23,7 +23,7 @@ def scenario(cluster):
     cluster.start_members("abc")
     cluster.wait_for_members("abc")
     host = cluster.edges["e2"] = Edge("e2", 2, cluster.first_port + 82)
-    (cluster.directory / "e2.yaml").write_text(f"data_directory: data-e2\njoin:\n  token_file: join-token.yaml\n  name: e2\nsflow:\n  listen: 127.0.0.1:{host.port}\n")
+    (cluster.directory / "e2.yaml").write_text(f"data_directory: data-e2\njoin:\n  token_file: join-token.yaml\n  name: e2\nsflow:\n  exporters: [0.0.0.0/0]\n  listen: 127.0.0.1:{host.port}\n")
     cluster.start_process("e2", "edge", "--config", "e2.yaml")
     time.sleep(20)
     log_step("hosts in status:", cluster.fetch_json("status").get("unenrolled_hosts"))

@@ -27,7 +27,7 @@ def scenario(cluster):
     # docs/deploy.md: "Move credentials/fra-001.yaml to the edge".
     (root / "credentials/e1.yaml").rename(root / "installed.yaml")
     edge = cluster.edges["e1"] = Edge("e1", 1, cluster.first_port + 81)
-    arguments = ("edge", "--credential", "installed.yaml", "--data-directory", "data-e1", "--sflow", f"127.0.0.1:{edge.port}")
+    arguments = ("edge", "--credential", "installed.yaml", "--data-directory", "data-e1", "--exporters", "0.0.0.0/0", "--sflow", f"127.0.0.1:{edge.port}")
     cluster.start_process("e1", *arguments)
     cluster.wait_for_complete_epoch()
     result = cluster.run_client("fleet", "rotate", "e1")

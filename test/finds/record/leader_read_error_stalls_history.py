@@ -30,7 +30,7 @@ def run_steps(cluster, is_control):
     port = cluster.first_port + 71
     cluster.enroll_edge("sin-1", "sin", 0)
     cluster.start_process("sin-1", [cluster.binary, "edge", "--credential", cluster.directory / "credentials-sin-1/sin-1.yaml",
-                                    "--data-directory", cluster.directory / "data-sin-1", "--sflow", f"127.0.0.1:{port}"])
+                                    "--data-directory", cluster.directory / "data-sin-1", "--exporters", "0.0.0.0/0", "--sflow", f"127.0.0.1:{port}"])
     threading.Thread(target=send_samples, args=(port,), daemon=True).start()
     cluster.enroll_edge("fra-1", "fra", 0)
     edge = cluster.start_edge("fra-1", 1, 1000)

@@ -23,7 +23,7 @@ func TestCasesHoldTrueCounts(t *testing.T) {
 		"short frame length":        {100_000, 151_400_000},
 		"cut header with IP record": {100_000, 102_200_000},
 	} {
-		actual := replayEpochs(NewReceiver(Config{}, nil), 1, buildCase(name))[0]
+		actual := replayEpochs(newTestReceiver(Config{}), 1, buildCase(name))[0]
 		if actual.Missing != "" || actual.PacketCount > expected.packets || actual.PacketCount+actual.LostPackets < expected.packets ||
 			(actual.LostPackets > 0) != (expected.bytes == 0) || expected.bytes > 0 && actual.ByteCount != expected.bytes {
 			t.Errorf("%s: totals are %+v, expected %+v", name, actual, expected)
@@ -43,7 +43,7 @@ func buildCase(name string) (datagrams []timedDatagram) {
 func TestCasesBoundTheirEgress(t *testing.T) {
 	// Each has 100,000 packets that were sampled on egress, and no proof that those are all.
 	for _, name := range []string{"one exporter egress only", "both directions of LAGs"} {
-		actual := replayEpochs(NewReceiver(Config{Direction: egress}, nil), 1, buildCase(name))[0]
+		actual := replayEpochs(newTestReceiver(Config{Direction: egress}), 1, buildCase(name))[0]
 		if actual.Missing != "" || actual.PacketCount > 100_000 || actual.PacketCount+actual.LostPackets < 100_000 || actual.LostPackets == 0 {
 			t.Errorf("%s: totals are %+v, expected a degraded epoch whose bounds hold 100000 packets", name, actual)
 		}

@@ -6,7 +6,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"net/netip"
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/traffic"
@@ -32,9 +31,12 @@ type Config struct {
 	Listen string `yaml:"listen"`
 	// Direction selects samples by where the exporter took them. It is ingress if empty.
 	Direction traffic.DirectionSet `yaml:"direction,omitempty"`
-	// Exporters, if not empty, are the only agents that count. If it is empty, the agents
-	// that send within SilenceTimeout of the first one are learned. Each one must be active.
+	// Exporters are the agents that count. One that is listed by its address is expected from the
+	// start, and one within a prefix from its first datagram.
 	Exporters []ExporterConfig `yaml:"exporters,omitempty"`
+	// Ignore has the agents and source addresses whose datagrams are no loss if they do not count.
+	// An agent is left out of a prefix of Exporters by a longer one here.
+	Ignore []AddressRange `yaml:"ignore,omitempty"`
 	// SilenceTimeout is the time without a datagram after which an exporter is dead. Zero selects one minute.
 	SilenceTimeout time.Duration `yaml:"silence_timeout,omitempty"`
 	// MaxPacketBytes is the largest frame on the sampled links. Zero selects DefaultMaxPacketBytes.
@@ -43,10 +45,10 @@ type Config struct {
 	DataDirectory string `yaml:"-"`
 }
 
-// ExporterConfig describes one agent.
+// ExporterConfig describes one agent, or each within a prefix.
 type ExporterConfig struct {
 	// Address is the agent address inside the datagrams, which may differ from their source address.
-	Address netip.Addr `yaml:"address"`
+	Address AddressRange `yaml:"address"`
 	// DefaultRate applies to samples that state a rate of 0.
 	DefaultRate uint32 `yaml:"default_rate,omitempty"`
 	// OverrideRate replaces the rate of every sample.
@@ -58,6 +60,9 @@ type ExporterConfig struct {
 	SampledDirection traffic.DirectionSet `yaml:"sampled_direction,omitempty"`
 	// MTU is that of the sampled links, by which offloaded buffers are divided into packets.
 	MTU uint32 `yaml:"mtu,omitempty"`
+	// HasWireFrames states that each sample is one frame of the wire, as a switch's is. Without it or MTU, a
+	// frame above maxEthernetFrameBytes may be an offloaded buffer, whose further segments are loss.
+	HasWireFrames bool `yaml:"wire_frames,omitempty"`
 	// MinMTU is the smallest IP length of a buffer's full segments. Zero selects minSegmentMTU, or MTU if that is less.
 	MinMTU uint32 `yaml:"min_mtu,omitempty"`
 	// IgnoresCounters disables the comparison of the samples with sample numbers, sample
@@ -72,28 +77,41 @@ func (c Config) validate() error {
 	if c.SilenceTimeout < 0 || c.MaxPacketBytes > maxPacketBytes {
 		return fmt.Errorf("silence_timeout %s is negative, or max_packet_bytes %d exceeds %d", c.SilenceTimeout, c.MaxPacketBytes, maxPacketBytes)
 	}
-	if len(c.Exporters) > maxExporterCount {
-		return fmt.Errorf("%d exporters exceed the limit of %d", len(c.Exporters), maxExporterCount)
+	if len(c.Exporters) == 0 {
+		return errors.New(`sflow.exporters is required; list the agent addresses that count, or their prefixes, ` +
+			`as in "exporters: [192.0.2.1, 198.51.100.0/24]" or --exporters 192.0.2.1,198.51.100.0/24`)
 	}
-	isListed := map[netip.Addr]bool{}
+	if count := max(len(c.Exporters), len(c.Ignore)); count > maxExporterCount {
+		return fmt.Errorf("%d entries of exporters or ignore exceed the limit of %d", count, maxExporterCount)
+	}
+	isListed := map[AddressRange]bool{}
 	for i, exporter := range c.Exporters {
 		if !exporter.Address.IsValid() || isListed[exporter.Address] {
 			return fmt.Errorf("exporters[%d]: address %s is absent or repeated", i, exporter.Address)
 		}
-		if err := exporter.validate(); err != nil {
+		if err := exporter.Validate(); err != nil {
 			return fmt.Errorf("exporters[%d]: %w", i, err)
 		}
 		isListed[exporter.Address] = true
 	}
+	for i, ignored := range c.Ignore {
+		if isListed[ignored] {
+			return fmt.Errorf("ignore[%d]: %s is also in exporters", i, ignored)
+		}
+	}
 	return nil
 }
 
-func (c ExporterConfig) validate() error {
+// Validate checks the settings other than Address.
+func (c ExporterConfig) Validate() error {
 	if rate := max(c.DefaultRate, c.OverrideRate); rate > maxRate {
 		return fmt.Errorf("rate %d exceeds %d", rate, maxRate)
 	}
 	if c.MTU != 0 && (c.MTU < minMTU || c.MTU > maxPacketBytes) {
 		return fmt.Errorf("mtu %d is outside [%d, %d]", c.MTU, minMTU, maxPacketBytes)
+	}
+	if c.MTU != 0 && c.HasWireFrames {
+		return errors.New("mtu and wire_frames are both set; set mtu for a host that samples offloaded buffers, and wire_frames for a switch")
 	}
 	if c.MinMTU != 0 && (c.MinMTU < minMTU || c.MinMTU > c.MTU) {
 		return fmt.Errorf("min_mtu %d is below %d or above mtu, which is %d", c.MinMTU, minMTU, c.MTU)

@@ -80,6 +80,32 @@ func (d *device) classifySample(s *source, sample *flowSample) (direction direct
 	}
 }
 
+// maxAssumedIngressCount is the most unicast samples without interfaces that count as ingress in an epoch. A healthy
+// host has a few, from frames that its switch floods, and every upper bound allows for more unseen samples.
+const maxAssumedIngressCount = allowedSampleCount - 1
+
+// exceedsAssumedIngress counts a port's unicast sample that states no interface, and reports whether its direction is
+// unknown. hsflowd states that for a mirror port's received frames, and for those that a host sends for bridged guests.
+func (r *sampleReader) exceedsAssumedIngress(sample *flowSample) bool {
+	if sample.input != 0 || sample.output != 0 || !interfaceID(sample.source).isInterface() ||
+		r.exporter.device.config.SampledDirection != 0 || sample.isMulticast() {
+		return false
+	}
+	if r.loss.assumedIngressCount++; r.loss.assumedIngressCount == maxAssumedIngressCount+1 && r.direction == egress {
+		r.loss.addSamples(unknownDirection, maxAssumedIngressCount, float64(sample.rate)) // The earlier ones may have been sent too.
+	}
+	return r.loss.assumedIngressCount > maxAssumedIngressCount
+}
+
+// isMulticast reports whether the packet's Ethernet destination is known to be a group.
+func (r *packetRecords) isMulticast() bool {
+	destination := []byte(r.ethernet.DstMac)
+	if r.raw.Protocol == headerProtocolEthernet {
+		destination = r.raw.HeaderData
+	}
+	return len(destination) > 0 && destination[0]&1 != 0
+}
+
 // identifyPort returns the ID under which samples name the source's port, or 0 if it is unknown.
 func (d *device) identifyPort(evidence *directionEvidence, sample *flowSample) interfaceID {
 	own := interfaceID(sample.source)

@@ -2,7 +2,6 @@ package sflow
 
 import (
 	"fmt"
-	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -13,6 +12,9 @@ import (
 
 // The compact encodings of a packet that is flooded to 5 ports, is discarded, or belongs to the device.
 const flooded, discarded, internal = 2<<30 | 5, 1<<30 | 1, 1<<30 - 1
+
+// multicastSample states no interface, as hsflowd's does.
+var multicastSample = sample{Source: 2, Rate: 1000, Frame: slices.Concat([]byte{1}, testFrame[1:])}.Encode()
 
 func buildSample(source, input, output uint32) []byte {
 	return sample{Source: source, Input: input, Output: output, Rate: 1000, Frame: testFrame}.Encode()
@@ -25,7 +27,7 @@ func buildExpandedSample(source, input, output uint32) []byte {
 }
 
 func listExporter(exporter ExporterConfig) Config {
-	exporter.Address = netip.MustParseAddr(testAgent)
+	exporter.Address = parseRange(testAgent)
 	return Config{Exporters: []ExporterConfig{exporter}}
 }
 
@@ -78,9 +80,9 @@ func TestCountsEachPacketOnceInOneDirection(t *testing.T) {
 		"bridge receives recirculated ones": {Config{}, samples{buildSample(bridge, 3, 4), buildSample(bridge, 3, unexplained)}, "c", 200_000},
 		"port discards without a reason":    {onEgress, samples{buildSample(3, 3, 4), buildSample(4, 3, 4), buildSample(4, 3, unexplained)}, "c", 100_000},
 		// testlinks-1
-		"host receives multicast": {Config{}, samples{buildSample(2, 0, 0), buildSample(2, 2, internal), buildSample(2, internal, 2)}, "c", 200_000},
-		"host sends no multicast": {onEgress, samples{buildSample(2, 0, 0), buildSample(2, 2, internal), buildSample(2, internal, 2)}, "c", 100_000},
-		"host on a mirror port":   {Config{}, samples{buildSample(2, 0, 0)}, "c", 100_000},
+		"host receives multicast": {Config{}, samples{multicastSample, buildSample(2, 2, internal), buildSample(2, internal, 2)}, "c", 200_000},
+		"host sends no multicast": {onEgress, samples{multicastSample, buildSample(2, 2, internal), buildSample(2, internal, 2)}, "c", 100_000},
+		"host on a mirror port":   {listExporter(ExporterConfig{SampledDirection: ingress}), samples{buildSample(2, 0, 0)}, "c", 100_000},
 		// inputs-15
 		"output port discards":         {Config{}, samples{buildSample(3, 3, 4), buildSample(4, 3, discarded)}, "c", 100_000},
 		"output port does not send":    {onEgress, samples{buildSample(3, 3, 4), buildSample(4, 3, 4), buildSample(4, 3, discarded)}, "c", 100_000},
@@ -88,7 +90,7 @@ func TestCountsEachPacketOnceInOneDirection(t *testing.T) {
 		"discard from an unknown port": {Config{}, samples{buildSample(4, 4, 3), buildSample(4, 3, 4), buildSample(4, 1001, discarded)}, "d", 100_000},
 		"occasional hairpin":           {Config{}, samples{buildSample(1, 1, 2), buildSample(1, 1, 3), buildSample(1, 1, 1)}, "c", 300_000},
 	} {
-		totals := replayEpochs(NewReceiver(test.config, nil), 2, generateSeries(testAgent, 1, 0, 21, 0.1, repeatSamples(test.samples...)))[1:]
+		totals := replayEpochs(newTestReceiver(test.config), 2, generateSeries(testAgent, 1, 0, 21, 0.1, repeatSamples(test.samples...)))[1:]
 		assertEpochs(t, name, totals, test.expected, test.expectedPackets)
 		if test.expected == "d" && totals[0].LostPackets < 100_000 {
 			t.Errorf("%s: LostPackets = %d, expected at least the 100000 packets that were not counted", name, totals[0].LostPackets)
@@ -96,22 +98,11 @@ func TestCountsEachPacketOnceInOneDirection(t *testing.T) {
 	}
 }
 
-// This test shows an open bug, testwire-9: a packet that Open vSwitch drops has the same sample as one that it recirculates and sends.
-func TestKnownBugDropsOfABridgeDegradeItsEgress(t *testing.T) {
+// A packet that Open vSwitch drops has the same sample as one that it recirculates and sends.
+func TestLimitDropsOfABridgeDegradeItsEgress(t *testing.T) {
 	dropped := buildSample(2<<24|1000, 3, 1<<30|256)
-	if totals := replayEpochs(NewReceiver(Config{Direction: egress}, nil), 2, buildSeries(1, 0, 21, 0.1, dropped))[1]; totals.LostPackets < 100_000 {
-		t.Errorf("totals are %+v instead of a loss of 100000 packets, so the bug may be gone: make this a regression test", totals)
-	}
-}
-
-// This test shows an open bug, testcatch-3: a host's sent frame that states no interface has the same sample as a received one.
-func TestKnownBugSentFrameWithoutInterfacesCountsAsIngress(t *testing.T) {
-	received, sent, sentWithoutInterfaces := buildSample(2, 2, internal), buildSample(2, internal, 2), buildSample(2, 0, 0)
-	for direction, actualPackets := range map[directions]uint64{ingress: 200_000, egress: 100_000} {
-		totals := replayEpochs(NewReceiver(Config{Direction: direction}, nil), 2, generateSeries(testAgent, 1, 0, 21, 0.1, repeatSamples(received, sent, sentWithoutInterfaces)))[1]
-		if totals.PacketCount != actualPackets || totals.LostPackets != 0 || totals.Missing != "" {
-			t.Errorf("%v: totals are %+v instead of a complete %d, for 100000 received and 200000 sent packets, so the bug may be gone: make this a regression test", direction, totals, actualPackets)
-		}
+	if totals := replayEpochs(newTestReceiver(Config{Direction: egress}), 2, buildSeries(1, 0, 21, 0.1, dropped))[1]; totals.LostPackets < 100_000 {
+		t.Errorf("totals are %+v instead of a loss of 100000 packets, so the documented limit may be gone", totals)
 	}
 }
 
@@ -121,7 +112,7 @@ func TestSampleWithoutInterfacesShowsNoDirection(t *testing.T) {
 		replay := func(direction, sampledDirection directions) meter.Totals {
 			config := listExporter(ExporterConfig{SampledDirection: sampledDirection})
 			config.Direction = direction
-			return replayEpochs(NewReceiver(config, nil), 2, buildSeries(1, 0, 21, 0.1, buildSample(1, end, end)))[1]
+			return replayEpochs(newTestReceiver(config), 2, buildSeries(1, 0, 21, 0.1, buildSample(1, end, end)))[1]
 		}
 		for _, direction := range []directions{ingress, egress} {
 			name := fmt.Sprintf("%v with interface %#x", direction, end)
@@ -145,7 +136,7 @@ func TestEgressOnlyExporterIsNeverCompleteOnIngress(t *testing.T) {
 	} {
 		for _, period := range []uint32{1000, 5} {
 			replay := func(config Config) []meter.Totals {
-				return replayEpochs(NewReceiver(config, nil), 3, generateSeries(testAgent, 1, 0, 31, 0.1, func(index uint32) [][]byte {
+				return replayEpochs(newTestReceiver(config), 3, generateSeries(testAgent, 1, 0, 31, 0.1, func(index uint32) [][]byte {
 					if index%period == 0 {
 						return [][]byte{odd}
 					}
@@ -165,7 +156,7 @@ func TestEgressOnlyExporterIsNeverCompleteOnIngress(t *testing.T) {
 }
 
 func TestDirectionGuardIsPerExporter(t *testing.T) {
-	totals := replayEpochs(NewReceiver(Config{}, nil), 1,
+	totals := replayEpochs(newTestReceiver(Config{}), 1,
 		buildSeries(1, 0, 11, 0.1, buildSample(1, 1, 2)), generateSeries(otherAgent, 1, 0, 11, 0.1, repeatSamples(buildSample(2, 1, 2))))
 	if totals[0].PacketCount != 100_000 || totals[0].LostPackets != boundLoss(100) {
 		t.Errorf("totals are %+v, expected 100000 packets and 100 lost samples", totals[0])
@@ -182,7 +173,7 @@ func TestVerbatimReceiverDetectsRepeatedSampling(t *testing.T) {
 		"one port in both ways": {[2][]byte{buildSample(1, 1, 2), buildSample(1, 2, 1)}, false},
 		"ingress of two ports":  {[2][]byte{buildSample(1, 1, 2), buildSample(2, 2, 1)}, false},
 	} {
-		receiver := NewReceiver(Config{}, nil)
+		receiver := newTestReceiver(Config{})
 		recorder := &meter.Recorder{}
 		receiver.IsVerbatim = true
 		recorder.Reset(meter.Settings{Probability: 1}, 1)

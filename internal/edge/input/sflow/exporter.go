@@ -32,6 +32,7 @@ type exporter struct {
 	gapTime      time.Time
 	// mayBeSuccessor is set until it is known whether it continues another exporter. See succession.go.
 	mayBeSuccessor bool
+	conflict       identityConflict
 	// datagramSamples and sampleWeight bound the flow samples of a lost datagram, and the packets of each.
 	datagramSamples, sampleWeight recentMax
 

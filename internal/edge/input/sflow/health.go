@@ -42,7 +42,8 @@ func (r *Receiver) Finish(measurement *meter.Measurement, now time.Time) error {
 	var errs []error
 	if !r.IsVerbatim {
 		r.replacePredecessors(loss, measurement.Epoch, now)
-		errs = append(errs, r.checkExporters(measurement, loss, now), r.checkDevices(measurement, loss), checkUnknownSender(loss))
+		errs = append(errs, r.checkExporters(measurement, loss, now), r.checkDevices(measurement, loss),
+			checkUnknownSender(loss, measurement.ExporterRate), r.checkConflicts(loss))
 	}
 	if loss.missing != "" {
 		markMissing(measurement, loss.missing)
@@ -53,7 +54,7 @@ func (r *Receiver) Finish(measurement *meter.Measurement, now time.Time) error {
 	for cause, packets := range loss.packets {
 		if packets > 0 {
 			r.metrics.lossEpochs.WithLabelValues(lossCauseNames[cause]).Inc()
-			errs = append(errs, fmt.Errorf("loss by %s", lossCauseNames[cause]))
+			errs = append(errs, fmt.Errorf("loss by %s%s", lossCauseNames[cause], lossRemedies[cause]))
 		}
 	}
 	return errors.Join(errs...)
@@ -107,12 +108,12 @@ func (r *Receiver) addSourceLoss(loss *epochLoss, end time.Time) {
 }
 
 // checkUnknownSender completes the loss of a sender that does not count. ExporterRate does not allow for its unsampled keys.
-func checkUnknownSender(loss *epochLoss) error {
-	if !loss.unknownSender.IsValid() {
-		return nil
+func checkUnknownSender(loss *epochLoss, exporterRate uint32) error {
+	if loss.unknownSenderError != nil {
+		// A sender without a flow sample has shown no rate, and is assumed to have that of the others.
+		loss.packets[unknownExporter] += allowedSampleCount * cmp.Or(loss.unknownWeight, float64(max(exporterRate, 1)))
 	}
-	loss.packets[unknownExporter] += allowedSampleCount * loss.unknownWeight
-	return fmt.Errorf("sender %s %w", loss.unknownSender, errUnknownExporter)
+	return loss.unknownSenderError
 }
 
 // isStopped reports whether e has stopped before end, given its datagrams until now.
@@ -145,7 +146,7 @@ func (r *Receiver) checkExporters(measurement *meter.Measurement, loss *epochLos
 		if !e.learnedTime.Before(end) && !e.wasAwaited {
 			continue
 		}
-		isExpected[e.agent.address] = true
+		isExpected[e.selectAddress()] = true
 		s := e.activity.measureSilence()
 		isStopped := r.isStopped(e, end, now)
 		switch {
@@ -160,7 +161,7 @@ func (r *Receiver) checkExporters(measurement *meter.Measurement, loss *epochLos
 		isSilent := isStopped && s.start.Before(start)
 		e.isSilent = isSilent && e.activity.lastSeen.Before(end)
 		if isSilent {
-			silent = append(silent, e.agent.address)
+			silent = append(silent, e.selectAddress())
 		} else {
 			hasActiveExporter = true
 		}
@@ -171,8 +172,8 @@ func (r *Receiver) checkExporters(measurement *meter.Measurement, loss *epochLos
 		loss.markUnbounded(silentExporter, traffic.ReasonDeadInput)
 	}
 	for _, listed := range r.config.Exporters {
-		if !isExpected[listed.Address] {
-			silent = append(silent, listed.Address)
+		if address := listed.Address.Addr(); listed.Address.IsSingleIP() && !isExpected[address] {
+			silent = append(silent, address)
 			loss.markUnbounded(silentExporter, traffic.ReasonDeadInput)
 		}
 	}
@@ -183,7 +184,7 @@ func (r *Receiver) checkExporters(measurement *meter.Measurement, loss *epochLos
 	}
 	switch {
 	case len(silent) > 0:
-		return fmt.Errorf("exporters %v are silent; to retire one, remove it from sflow.exporters or %s and restart the edge", silent, rosterFileName)
+		return fmt.Errorf("exporters %v are silent; to retire one, remove it from sflow.exporters or add it to sflow.ignore, and reload the edge", silent)
 	case !hasActiveExporter:
 		return errors.New("no exporter has sent a datagram")
 	}

@@ -94,8 +94,8 @@ func assertEpochs(t *testing.T, name string, totals []meter.Totals, expectedLett
 func TestStoppedExporterMakesEpochsPartial(t *testing.T) {
 	egressSample := sample{Source: 4, Input: 3, Output: 4, Rate: 10, Frame: testFrame}.Encode()
 	busy := buildSeries(1000, 0, 15, 0.125, testSample)
-	listed := Config{Exporters: []ExporterConfig{{Address: netip.MustParseAddr(testAgent)}}}
-	idle := Config{Exporters: []ExporterConfig{{Address: netip.MustParseAddr(testAgent), DefaultRate: 1000}}}
+	listed := Config{Exporters: []ExporterConfig{{Address: parseRange(testAgent)}}}
+	idle := Config{Exporters: []ExporterConfig{{Address: parseRange(testAgent), DefaultRate: 1000}}}
 	idleBriefly := idle
 	idleBriefly.SilenceTimeout = 25 * time.Second
 	for name, test := range map[string]struct {
@@ -122,12 +122,12 @@ func TestStoppedExporterMakesEpochsPartial(t *testing.T) {
 		"other direction":             {Config{}, buildSeries(1, 0, 30, 0.125, egressSample), "mmm"},
 		"configured direction":        {Config{Direction: traffic.EgressOnly}, buildSeries(1, 0, 30, 0.125, egressSample), "ccc"},
 	} {
-		if actual := describeEpochs(replayEpochs(NewReceiver(test.config, nil), len(test.expected), test.datagrams)); actual != test.expected {
+		if actual := describeEpochs(replayEpochs(newTestReceiver(test.config), len(test.expected), test.datagrams)); actual != test.expected {
 			t.Errorf("%s: epochs are %s, expected %s", name, actual, test.expected)
 		}
 	}
 	// The exporter would have sent 40 more samples in its last epoch.
-	if actual := replayEpochs(NewReceiver(Config{}, nil), 2, busy)[1]; actual.PacketCount != 40_000 || actual.LostPackets < boundLoss(40) || actual.LostPackets > boundLoss(42) {
+	if actual := replayEpochs(newTestReceiver(Config{}), 2, busy)[1]; actual.PacketCount != 40_000 || actual.LostPackets < boundLoss(40) || actual.LostPackets > boundLoss(42) {
 		t.Errorf("totals are %+v, expected 40000 packets and 40 to 42 lost samples", actual)
 	}
 }
@@ -166,7 +166,7 @@ func simulateExporter(random *rand.Rand, sampleRate, flushSeconds, stopSeconds f
 // after a stop must lack few samples, and few epochs before a stop may be partial.
 func TestSilenceDetectionRates(t *testing.T) {
 	const trialCount, warmUpEpochCount, liveEpochCount, epochCount = 100, 6, 16, 24
-	config := Config{Exporters: []ExporterConfig{{Address: netip.MustParseAddr(testAgent), DefaultRate: 1000}}}
+	config := Config{Exporters: []ExporterConfig{{Address: parseRange(testAgent), DefaultRate: 1000}}}
 	random := rand.New(rand.NewPCG(1, 2))
 	for _, sampleRate := range []float64{0.03, 0.1, 0.3, 1, 3, 10, 50} {
 		var falseAlarmCount, shortEpochCount int
@@ -174,7 +174,7 @@ func TestSilenceDetectionRates(t *testing.T) {
 		for range trialCount {
 			stopSeconds := (liveEpochCount + random.Float64()) * epochSeconds
 			datagrams := simulateExporter(random, sampleRate, 1, stopSeconds)
-			letters := describeEpochs(replayEpochs(NewReceiver(config, nil), epochCount, datagrams))
+			letters := describeEpochs(replayEpochs(newTestReceiver(config), epochCount, datagrams))
 			falseAlarmCount += liveEpochCount - warmUpEpochCount - strings.Count(letters[warmUpEpochCount:liveEpochCount], "c")
 			for epoch := liveEpochCount; epoch < epochCount && letters[epoch] == 'c'; epoch++ {
 				shortEpochCount++

@@ -15,7 +15,7 @@ func TestListedLAGIsBoundedUntilItsMembersAreKnown(t *testing.T) {
 		"LAG is not polled":     {0, "dddcccccc"},
 		"a member is unsampled": {8000, "ddddddddd"},
 	} {
-		totals := replayEpochs(NewReceiver(listExporter(ExporterConfig{Interfaces: []uint32{testLAG}}), nil), 9,
+		totals := replayEpochs(newTestReceiver(listExporter(ExporterConfig{Interfaces: []uint32{testLAG}})), 9,
 			generateSeries(testAgent, 1, 0, 91, 0.1, func(i uint32) (samples [][]byte) {
 				// Port 5 is no member.
 				for port := uint32(1); port <= 5; port++ {
@@ -41,7 +41,7 @@ func TestListedLAGIsBoundedUntilItsMembersAreKnown(t *testing.T) {
 }
 
 func TestUnpolledPortIsNoMemberAfterTimeout(t *testing.T) {
-	totals := replayEpochs(NewReceiver(listExporter(ExporterConfig{Interfaces: []uint32{testLAG}}), nil), 8,
+	totals := replayEpochs(newTestReceiver(listExporter(ExporterConfig{Interfaces: []uint32{testLAG}})), 8,
 		generateSeries(testAgent, 1, 0, 81, 0.1, func(i uint32) [][]byte {
 			return [][]byte{buildCounters(1, 1000*i, 0, testLAG), buildSample(1, 1, testUplink), buildSample(2, 2, testUplink)}
 		}))
@@ -67,7 +67,7 @@ func TestPortCountsOnlyWhileItIsAMember(t *testing.T) {
 			return [][]byte{encodeLAGSample(testLAG), buildCounters(2, count, 0, 0)}
 		}, 200_000},
 	} {
-		totals := replayEpochs(NewReceiver(listExporter(ExporterConfig{Interfaces: []uint32{testLAG}}), nil), 5,
+		totals := replayEpochs(newTestReceiver(listExporter(ExporterConfig{Interfaces: []uint32{testLAG}})), 5,
 			generateSeries(testAgent, 1, 0, 51, 0.1, func(i uint32) [][]byte {
 				samples := [][]byte{buildSample(1, testLAG, testUplink), buildSample(2, 2, testUplink)}
 				if i%50 == 0 {

@@ -132,6 +132,19 @@ func (l *Listener) SelectDirection(direction traffic.Direction) meter.Input {
 	return nil
 }
 
+// Reconfigure applies the Exporters and Ignore of config, in every direction. After an error, nothing has changed.
+func (l *Listener) Reconfigure(config Config) error {
+	if err := config.validate(); err != nil {
+		return err
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, own := range l.listeners {
+		own.receiver.reconfigure(config)
+	}
+	return nil
+}
+
 // Address returns the socket's local address.
 func (l *Listener) Address() net.Addr { return l.connection.LocalAddr() }
 

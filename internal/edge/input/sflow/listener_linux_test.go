@@ -3,7 +3,6 @@ package sflow
 import (
 	"log/slog"
 	"net"
-	"net/netip"
 	"testing"
 	"time"
 
@@ -20,7 +19,7 @@ const testEpoch = traffic.Epoch(100)
 // openListener returns a listener that reads only in Collect, and never sleeps.
 func openListener(t *testing.T) *Listener {
 	t.Helper()
-	listener, err := newListener(Config{Listen: "127.0.0.1:0"}, slog.New(slog.DiscardHandler), nil)
+	listener, err := newListener(Config{Exporters: ListAllAgents(ExporterConfig{}), Listen: "127.0.0.1:0"}, slog.New(slog.DiscardHandler), nil)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -110,9 +109,13 @@ func TestListenerWithoutExporterIsMissing(t *testing.T) {
 
 func TestOpenRejectsInvalidConfig(t *testing.T) {
 	const listen = "127.0.0.1:0"
-	exporter := ExporterConfig{Address: netip.MustParseAddr(testAgent)}
+	exporter := ExporterConfig{Address: parseRange(testAgent)}
 	for _, config := range []Config{
-		{}, {Listen: "127.0.0.1:99999"}, {Listen: listen, Exporters: []ExporterConfig{{Address: netip.IPv6Loopback(), SampledDirection: traffic.BothDirections}}}, {Listen: listen, SilenceTimeout: -1},
+		{}, {Listen: listen}, {Listen: "127.0.0.1:99999", Exporters: []ExporterConfig{exporter}},
+		{Listen: listen, Exporters: []ExporterConfig{exporter}, Ignore: []AddressRange{exporter.Address}},
+		{Listen: listen, Exporters: []ExporterConfig{{Address: exporter.Address, MTU: 1500, HasWireFrames: true}}},
+		{Listen: listen, Exporters: []ExporterConfig{{Address: exporter.Address, SampledDirection: traffic.BothDirections}}},
+		{Listen: listen, Exporters: []ExporterConfig{exporter}, SilenceTimeout: -1},
 		{Listen: listen, Exporters: []ExporterConfig{{}}}, {Listen: listen, Exporters: []ExporterConfig{exporter, exporter}},
 		{Listen: listen, Exporters: []ExporterConfig{{Address: exporter.Address, MTU: 100}}},
 		{Listen: listen, Exporters: []ExporterConfig{{Address: exporter.Address, MTU: 1400, MinMTU: 1500}}},
@@ -125,7 +128,7 @@ func TestOpenRejectsInvalidConfig(t *testing.T) {
 }
 
 func TestBothDirectionsShareOneSocket(t *testing.T) {
-	config := Config{Listen: "127.0.0.1:0", Direction: traffic.BothDirections}
+	config := Config{Exporters: ListAllAgents(ExporterConfig{}), Listen: "127.0.0.1:0", Direction: traffic.BothDirections}
 	listener, err := newListener(config, slog.New(slog.DiscardHandler), prometheus.NewRegistry())
 	if err != nil {
 		t.Fatal(err)
@@ -173,7 +176,7 @@ func TestCollectsWhileTheRosterWriteHangs(t *testing.T) {
 	listener.Collect(testEpoch + 1)
 	close(isResponsive)
 	testkit.RequireNoError(t, listener.Close())
-	restarted := NewReceiver(config, nil)
+	restarted := newTestReceiver(config)
 	if restarted.loadExporters(); len(restarted.exporters) != 1 {
 		t.Errorf("the file has %d exporters, expected 1", len(restarted.exporters))
 	}

@@ -3,7 +3,6 @@ package sflow
 import (
 	"cmp"
 	"math"
-	"net/netip"
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/stats/interval"
@@ -25,12 +24,19 @@ const (
 	silentExporter
 	unsampledExporter
 	unknownExporter
+	sharedSubAgent
 	lossCauseCount
 )
 
 var lossCauseNames = [lossCauseCount]string{
 	"lost_datagrams", "lost_samples", "sample_pool", "interface_counters", "offloaded_buffers", "unknown_interface",
-	"unknown_direction", "unobserved_direction", "silent_exporter", "no_samples", "unknown_exporter",
+	"unknown_direction", "unobserved_direction", "silent_exporter", "no_samples", "unknown_exporter", "shared_sub_agent",
+}
+
+// lossRemedies continues the message of each cause that a declaration ends.
+var lossRemedies = [lossCauseCount]string{
+	offloadedBuffers: `; set the exporter's "mtu: 1500" (--exporter-mtu) if it is a host, or "wire_frames: true" (--wire-frames) if it is a switch`,
+	unknownDirection: `; sample in one direction, and set the exporter's "sampled_direction" (--sampled-direction)`,
 }
 
 // epochLoss collects the evidence of loss in an epoch that is not finished.
@@ -49,10 +55,12 @@ type epochLoss struct {
 	missing traffic.Reason
 	// lateStarts has the time at which each expected exporter of unknown load began to send.
 	lateStarts map[*exporter]time.Time
-	// unknownSender is the last sender whose flow samples did not count, unless the configuration
-	// omits its agent. One sample of such a sender stood for at most unknownWeight packets.
-	unknownSender netip.Addr
-	unknownWeight float64
+	// unknownSenderError describes the first sender that neither counts nor is ignored. One
+	// sample of such a sender stood for at most unknownWeight packets.
+	unknownSenderError error
+	unknownWeight      float64
+	// assumedIngressCount is the number of samples that exceedsAssumedIngress has counted.
+	assumedIngressCount int
 	// shortfalls sums the counter intervals that ended in the epoch.
 	shortfalls map[*port]float64
 	exclusions map[exclusionKey]exclusion

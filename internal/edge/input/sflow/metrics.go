@@ -63,3 +63,8 @@ func (m metrics) addExporter(id agentID) exporterMetrics {
 		droppedSamples:        samples.WithLabelValues("dropped"),
 	}
 }
+
+func (m metrics) deleteExporter(id agentID) {
+	m.datagrams.DeletePartialMatch(id.labels())
+	m.samples.DeletePartialMatch(id.labels())
+}

@@ -12,6 +12,8 @@ import (
 // exports a buffer as one long frame, and Open vSwitch as one sample for each segment.
 const (
 	ethernetMTU = 1500
+	// maxEthernetFrameBytes is a full frame of that MTU with a VLAN tag and a frame check sequence.
+	maxEthernetFrameBytes = 1522
 	// minSegmentMTU is the smallest MTU of IPv6, less the room that QUIC leaves in it.
 	minSegmentMTU = 1228
 	// maxRunLength is the number of such segments in a buffer of 64 KiB.
@@ -42,8 +44,9 @@ func (d *device) chooseMTU(maxFrameBytes int) int {
 // Unless hasLengths is set, addSegments may give the segments other lengths than they had.
 func (d *device) divideBuffer(p *sampledPacket, mtu int) (lower, upper int, hasLengths bool) {
 	lower = p.countSegments(mtu)
-	// A configured MTU, or a frame that is too long for any link, shows that the shorter frames may be buffers too.
-	d.samplesBuffers = d.samplesBuffers || d.config.MTU != 0 || lower > 1
+	// A configured MTU, or a frame that is longer than the declared links allow, shows that the shorter frames may be buffers too.
+	isUndeclaredJumbo := !d.config.HasWireFrames && p.linkBytes > maxEthernetFrameBytes && p.countSegments(ethernetMTU) > 1
+	d.samplesBuffers = d.samplesBuffers || d.config.MTU != 0 || lower > 1 || isUndeclaredJumbo
 	if payloadBytes, segmentBytes := p.splitPayload(min(mtu, ethernetMTU)); !d.samplesBuffers || payloadBytes == segmentBytes {
 		return 1, 1, true
 	}

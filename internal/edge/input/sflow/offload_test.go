@@ -40,7 +40,7 @@ func TestOffloadedBufferCountsAsItsSegments(t *testing.T) {
 	if bounded.PacketCount != 10_000 || bounded.LostPackets != lostCount {
 		t.Errorf("without the MTU, totals are %+v, expected 10000 packets and a loss of %d", bounded.Totals, lostCount)
 	}
-	if jumbo, _ := measure(Config{}, buildDatagram(1, build(6))); jumbo.PacketCount != 1000 || jumbo.LostPackets != 0 {
+	if jumbo, _ := measure(Config{Exporters: ListAllAgents(ExporterConfig{HasWireFrames: true})}, buildDatagram(1, build(6))); jumbo.PacketCount != 1000 || jumbo.LostPackets != 0 {
 		t.Errorf("a jumbo frame gives %+v, expected 1000 packets", jumbo.Totals)
 	}
 }
@@ -59,7 +59,7 @@ func TestBoundsHoldSegmentsBelowMTU(t *testing.T) {
 		"stated to be far below": {600, 572, 300, false},
 	} {
 		frame := inputtest.BuildUDPFrame("192.0.2.1", "198.51.100.1", 443, make([]byte, 40*test.segmentBytes+test.lastBytes))
-		totals := replayEpochs(NewReceiver(listExporter(ExporterConfig{MTU: 1500, MinMTU: test.minMTU}), nil), 2, buildSeries(1, 0, 21, 1, sample{Rate: 1000, Frame: frame}.Encode()))
+		totals := replayEpochs(newTestReceiver(listExporter(ExporterConfig{MTU: 1500, MinMTU: test.minMTU})), 2, buildSeries(1, 0, 21, 1, sample{Rate: 1000, Frame: frame}.Encode()))
 		actual := totals[1]
 		furtherCount := 410_000 - float64(actual.PacketCount) // from 10 samples
 		lostCount := math.Ceil(furtherCount * (1 + interval.Z*math.Sqrt(0.999/10)))
@@ -88,7 +88,7 @@ func TestBoundsHoldSegmentsOfShortBuffers(t *testing.T) {
 		build := func(payloadBytes int) []byte {
 			return sample{Rate: 1, Frame: inputtest.BuildUDPFrame("192.0.2.1", "198.51.100.1", 443, make([]byte, payloadBytes))}.Encode()
 		}
-		actual := replayEpochs(NewReceiver(listExporter(test.config), nil), 2,
+		actual := replayEpochs(newTestReceiver(listExporter(test.config)), 2,
 			buildSeries(1, 0, 10, 1, build(test.earlierBytes)), buildSeries(11, 10, 21, 1, build(test.payloadBytes)))[1]
 		if actual.PacketCount != 10 || actual.PacketCount+actual.LostPackets != 10*test.segmentCount || actual.IsDegraded() {
 			t.Errorf("%s: totals are %+v, expected 10 to %d packets and no degradation", name, actual, 10*test.segmentCount)
@@ -112,7 +112,7 @@ func TestPacketLengthIsUnobservedIfSegmentSizeIsUnknown(t *testing.T) {
 		var recorder meter.Recorder
 		recorder.Reset(inputtest.NewSettings(1, 1), 1)
 		datagram := buildDatagram(1, sample{Rate: 10, Frame: inputtest.BuildUDPFrame("192.0.2.1", "198.51.100.1", 443, make([]byte, test.payloadBytes))}.Encode())
-		err := NewReceiver(listExporter(ExporterConfig{MTU: 1500, MinMTU: test.minMTU}), nil).Record(&recorder, datagram, testSender, convertSeconds(10))
+		err := newTestReceiver(listExporter(ExporterConfig{MTU: 1500, MinMTU: test.minMTU})).Record(&recorder, datagram, testSender, convertSeconds(10))
 		if err != nil || recorder.Unobserved.Contains(traffic.PacketLength) == test.isObserved {
 			t.Errorf("%s: the unobserved fields are %b, %v, expected packet_length to be observed: %t", name, recorder.Unobserved, err, test.isObserved)
 		}
@@ -157,7 +157,7 @@ func TestSegmentsHaveTheirOwnTCPFlags(t *testing.T) {
 		}
 	}}
 	recorder.Reset(inputtest.NewSettings(1, 1), 1)
-	err := NewReceiver(listExporter(ExporterConfig{MTU: 1500}), nil).Record(recorder, buildDatagram(1, sample{Rate: 10, Frame: frame}.Encode()), testSender, convertSeconds(10))
+	err := newTestReceiver(listExporter(ExporterConfig{MTU: 1500})).Record(recorder, buildDatagram(1, sample{Rate: 10, Frame: frame}.Encode()), testSender, convertSeconds(10))
 	recorder.Measure()
 	expected := map[uint16]inputtest.Counts{
 		traffic.EncodeOctet(cwr | ack): {Packets: 10, Bytes: 15_140},
@@ -206,7 +206,7 @@ func TestCountsInnerKeysOfBalancerTunnel(t *testing.T) {
 	recorder := new(meter.Recorder)
 	recorder.Reset(settings, 1)
 	tunnel := inputtest.BuildUDPFrame("10.99.0.1", "10.0.0.1", 6080, testFrame[traffic.EthernetHeaderBytes:])
-	err := NewReceiver(Config{}, nil).Record(recorder, buildDatagram(1, sample{Rate: 10, Frame: tunnel}.Encode()), testSender, settings.Epoch.Start())
+	err := newTestReceiver(Config{}).Record(recorder, buildDatagram(1, sample{Rate: 10, Frame: tunnel}.Encode()), testSender, settings.Epoch.Start())
 	if actual, expected := inputtest.CountPorts(recorder.Measure())[443], (inputtest.Counts{Packets: 10, Bytes: 2240}); err != nil || actual != expected {
 		t.Errorf("port 443 has %+v, %v, expected %+v", actual, err, expected)
 	}

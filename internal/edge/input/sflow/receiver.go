@@ -26,7 +26,6 @@ type Receiver struct {
 	MayCountTwice bool
 
 	config Config
-	listed map[netip.Addr]ExporterConfig
 	// direction is the one that counts.
 	direction         directions
 	isDirectionStated bool
@@ -59,9 +58,8 @@ type Receiver struct {
 func NewReceiver(config Config, registerer prometheus.Registerer) *Receiver {
 	isDirectionStated := config.Direction != 0
 	config.applyDefaults()
-	r := &Receiver{
+	return &Receiver{
 		config:            config,
-		listed:            map[netip.Addr]ExporterConfig{},
 		direction:         config.Direction,
 		isDirectionStated: isDirectionStated,
 		exportersByAgent:  map[agentID][]*exporter{},
@@ -69,14 +67,10 @@ func NewReceiver(config Config, registerer prometheus.Registerer) *Receiver {
 		metrics:           newMetrics(registerer),
 		createDirectory:   configfile.CreateDirectory,
 	}
-	for _, listed := range config.Exporters {
-		r.listed[listed.Address] = listed
-	}
-	return r
 }
 
 // Record counts a UDP payload that arrived from sender at now. An error describes traffic
-// that it could not count. Finish reports that as loss, unless Config.Exporters omits its agent.
+// that it could not count. Finish reports that as loss, unless Config.Ignore has its sender.
 func (r *Receiver) Record(recorder *meter.Recorder, payload []byte, sender netip.Addr, now time.Time) error {
 	if r.rosterError != nil {
 		recorder.Missing = traffic.ReasonDeadInput
@@ -87,8 +81,9 @@ func (r *Receiver) Record(recorder *meter.Recorder, payload []byte, sender netip
 	g := &r.datagram
 	if err := g.decode(payload); err != nil {
 		r.metrics.discarded.WithLabelValues("undecodable").Inc()
-		// A relay may also forward agents that do not count.
-		if r.isKnownSender(sender) && (!g.agent.address.IsValid() || r.isAdmitted(g.agent.address, sender, now)) {
+		// A relay may also forward agents that are ignored.
+		if r.isKnownSender(sender) && (!g.agent.address.IsValid() || r.checkAdmission(g.agent.address, sender, now) == nil ||
+			!r.config.isIgnored(g.agent.address, sender)) {
 			r.findLoss(epoch).discardedDatagrams++
 		}
 		return err
@@ -109,6 +104,9 @@ func (r *Receiver) Record(recorder *meter.Recorder, payload []byte, sender netip
 	// A datagram from before the window counts, but says nothing about the exporter's present state.
 	var arrival arrival
 	if fit != matchContinued || !e.sequence.isBeforeWindow(g.sequence) {
+		if fit == matchContinued && e.sequence.isUsed(g.sequence) {
+			e.conflict.observeReuse(g.sequence)
+		}
 		arrival = e.sequence.observe(g.sequence, digest)
 		e.uptime = g.uptime
 		if sender != e.sender {
@@ -120,6 +118,7 @@ func (r *Receiver) Record(recorder *meter.Recorder, payload []byte, sender netip
 		e.parts.observe(g.sequence, now)
 	}
 	r.recordArrival(e, arrival, epoch, now)
+	r.trackConflict(e, epoch)
 	if len(g.flowSamples) > 0 {
 		e.datagramSamples.include(epoch, uint32(len(g.flowSamples)))
 	}
@@ -144,36 +143,46 @@ func (r *Receiver) Record(recorder *meter.Recorder, payload []byte, sender netip
 
 // refuseDatagram accounts for r.datagram, for which findExporter returned cause.
 func (r *Receiver) refuseDatagram(epoch traffic.Epoch, sender netip.Addr, cause error) error {
-	if errors.Is(cause, errExporterLimit) {
-		r.metrics.discarded.WithLabelValues("exporter_limit").Inc()
-		r.addRefusedSamples(r.findLoss(epoch), lostSamples)
-	} else {
-		r.metrics.discarded.WithLabelValues("unlisted_exporter").Inc()
-		// A new switch cannot be told from a stray sender, so the upper bounds grow, and no count changes.
-		if r.mayCount(r.datagram.agent.address) && len(r.datagram.flowSamples) > 0 {
-			loss := r.findLoss(epoch)
-			loss.unknownSender = sender
-			loss.unknownWeight = max(loss.unknownWeight, r.addRefusedSamples(loss, unknownExporter))
-		}
+	agent := r.datagram.agent.address
+	isLimited := errors.Is(cause, errExporterLimit)
+	if !isLimited && r.config.isIgnored(agent, sender) {
+		r.metrics.discarded.WithLabelValues("ignored").Inc()
+		return nil
 	}
-	return fmt.Errorf("agent %s, sent from %s, %w", r.datagram.agent.address, sender, cause)
+	err := fmt.Errorf("agent %s, sent from %s, %w", agent, sender, cause)
+	settings, _ := r.config.findExporter(selectAddress(agent, sender))
+	if loss := r.findLoss(epoch); isLimited {
+		r.metrics.discarded.WithLabelValues("exporter_limit").Inc()
+		r.addRefusedSamples(loss, lostSamples, settings)
+	} else {
+		// A new switch cannot be told from a stray sender, so the upper bounds grow, and no count changes.
+		r.metrics.discarded.WithLabelValues("unlisted_exporter").Inc()
+		loss.unknownSenderError = cmp.Or(loss.unknownSenderError, err)
+		loss.unknownWeight = max(loss.unknownWeight, r.addRefusedSamples(loss, unknownExporter, settings))
+	}
+	return err
 }
 
 // addRefusedSamples adds the flow samples of r.datagram to loss, and returns the most packets that one stands for.
-func (r *Receiver) addRefusedSamples(loss *epochLoss, cause lossCause) (maxWeight float64) {
+func (r *Receiver) addRefusedSamples(loss *epochLoss, cause lossCause, settings ExporterConfig) (maxWeight float64) {
 	for i := range r.datagram.flowSamples {
-		sample := &r.datagram.flowSamples[i]
-		weight := float64(r.listed[r.datagram.agent.address].chooseRate(sample.rate))
+		weight := float64(r.boundSamplePackets(&r.datagram.flowSamples[i], settings))
 		if weight == 0 {
 			loss.markUnbounded(cause, traffic.ReasonUnknownSamplingRate)
-		}
-		if p, _ := sample.describePacket(nil, false, int(r.config.MaxPacketBytes)); p.countSegments(ethernetMTU) > 1 {
-			weight *= float64(p.countSegments(minSegmentMTU))
 		}
 		loss.addSamples(cause, 1, weight)
 		maxWeight = max(maxWeight, weight)
 	}
 	return maxWeight
+}
+
+// boundSamplePackets returns the most packets that an unread sample stands for, or 0 if its rate is unknown.
+func (r *Receiver) boundSamplePackets(sample *flowSample, settings ExporterConfig) uint64 {
+	packetCount := uint64(settings.chooseRate(sample.rate))
+	if p, _ := sample.describePacket(nil, false, int(r.config.MaxPacketBytes)); p.countSegments(ethernetMTU) > 1 {
+		packetCount *= uint64(p.countSegments(minSegmentMTU))
+	}
+	return packetCount
 }
 
 // recordArrival accounts for what a new datagram of e reveals about the time before it.
@@ -206,7 +215,7 @@ func (r *Receiver) recordArrival(e *exporter, arrival arrival, epoch traffic.Epo
 		r.findLoss(earlier).addPackets(silentExporter, s.estimatePackets(earlier.Start(), earlier.End()), weight)
 	}
 	// No gap measures the silence before a restart.
-	if arrival.isFirst && (e.isSilent || s.isOverdue(now) || e.activity.firstSeen.IsZero() && len(r.listed) > 0 && !e.mayBeSuccessor) {
+	if arrival.isFirst && (e.isSilent || s.isOverdue(now) || e.activity.firstSeen.IsZero() && e.device.config.Address.IsSingleIP() && !e.mayBeSuccessor) {
 		loss.addPackets(silentExporter, s.estimatePackets(epoch.Start(), now), weight)
 		if s.packetRate == 0 {
 			loss.lateStarts[e] = now

@@ -37,6 +37,21 @@ var (
 	encodeWords, encodeElement = inputtest.EncodeWords, inputtest.EncodeSFlowElement
 )
 
+// newTestReceiver lists every agent if config lists none.
+func newTestReceiver(config Config) *Receiver {
+	if config.Exporters == nil {
+		config.Exporters = ListAllAgents(ExporterConfig{})
+	}
+	return NewReceiver(config, nil)
+}
+
+func parseRange(text string) (parsed AddressRange) {
+	if err := parsed.UnmarshalText([]byte(text)); err != nil {
+		panic(err)
+	}
+	return parsed
+}
+
 func buildDatagram(sequence uint32, samples ...[]byte) []byte {
 	return inputtest.BuildSFlowDatagram(testAgent, sequence, samples...)
 }
@@ -60,7 +75,7 @@ func boundLoss(sampleCount uint64) uint64 {
 }
 
 func measure(config Config, datagrams ...[]byte) (meter.Measurement, error) {
-	return measureEpoch(NewReceiver(config, nil), 1, 1, datagrams...)
+	return measureEpoch(newTestReceiver(config), 1, 1, datagrams...)
 }
 
 func TestDecodesEachSampleOnce(t *testing.T) {
@@ -178,7 +193,7 @@ func TestSequenceNumbers(t *testing.T) {
 }
 
 func TestTracksLossPerExporterBehindOneRelay(t *testing.T) {
-	receiver := NewReceiver(Config{}, nil)
+	receiver := newTestReceiver(Config{})
 	otherSubAgent := slices.Concat(encodeWords(5, 1, 0x0a000009, 1, 900, 0, 1), testSample)
 	measurement, _ := measureEpoch(receiver, 1, 1, buildDatagram(1, testSample), inputtest.BuildSFlowDatagram("2001:db8::9", 50, testSample),
 		otherSubAgent, buildDatagram(2, testSample), inputtest.BuildSFlowDatagram("2001:db8::9", 54, testSample))
@@ -200,7 +215,7 @@ func TestRisingDropsAreLoss(t *testing.T) {
 	for _, d := range []struct{ sequence, source, drops uint32 }{
 		{100, 1, 500}, {101, 2, 0}, {103, 1, 507}, {102, 1, 503}, {104, 1, 507}, {1, 1, 0}, {2, 1, 2},
 	} {
-		datagrams = append(datagrams, buildDatagram(d.sequence, sample{Source: d.source, Rate: 1000, Drops: d.drops, Frame: testFrame}.Encode()))
+		datagrams = append(datagrams, buildDatagram(d.sequence, sample{Source: d.source, Input: d.source, Rate: 1000, Drops: d.drops, Frame: testFrame}.Encode()))
 	}
 	if measurement, _ := measure(Config{}, datagrams...); measurement.LostPackets != boundLoss(9) || measurement.PacketCount != 7000 {
 		t.Errorf("totals are %+v, expected 7000 packets and 9 lost samples", measurement.Totals)
@@ -213,7 +228,7 @@ func TestSecondSamplingStageKeepsExporterRate(t *testing.T) {
 	for sequence := range uint32(10_000) {
 		datagrams = append(datagrams, buildDatagram(sequence, testSample))
 	}
-	measurement, _ := measureEpoch(NewReceiver(Config{}, nil), 1, 0.1, append(datagrams, buildDatagram(10_050, testSample))...)
+	measurement, _ := measureEpoch(newTestReceiver(Config{}), 1, 0.1, append(datagrams, buildDatagram(10_050, testSample))...)
 	if math.Abs(float64(measurement.SampledCount)-1000) > 180 || inputtest.CountPorts(measurement)[443].Packets != 1000*measurement.SampledCount ||
 		measurement.ExporterRate != 1000 || measurement.Tables[0].Weight != 10 || measurement.LostPackets != boundLoss(50) || !measurement.IsPacketCountEstimated {
 		t.Errorf("%d samples with %+v, expected about 1000 samples of 1000 packets at weight 10, and 50 lost", measurement.SampledCount, measurement.Totals)
@@ -222,15 +237,15 @@ func TestSecondSamplingStageKeepsExporterRate(t *testing.T) {
 
 func TestUnknownRateIsMissingUnlessConfigured(t *testing.T) {
 	datagram := buildDatagram(1, sample{Frame: testFrame}.Encode(), testSample)
-	address := netip.MustParseAddr(testAgent)
-	receiver := NewReceiver(Config{}, nil)
+	address := parseRange(testAgent)
+	receiver := newTestReceiver(Config{})
 	measurement, err := measureEpoch(receiver, 1, 1, datagram)
 	unscaledCount := testutil.ToFloat64(receiver.metrics.samples.WithLabelValues(testAgent, "0", "unknown_rate"))
 	if !errors.Is(err, ErrUnknownRate) || measurement.Missing != traffic.ReasonUnknownSamplingRate || unscaledCount != 1 {
 		t.Errorf("Missing = %q with %g unscaled samples, %v, expected unknown_sampling_rate and 1", measurement.Missing, unscaledCount, err)
 	}
 	for expected, exporter := range map[uint64]ExporterConfig{
-		1050: {Address: address, DefaultRate: 50}, 14: {Address: address, DefaultRate: 50, OverrideRate: 7}, 0: {Address: address.Next()},
+		1050: {Address: address, DefaultRate: 50}, 14: {Address: address, DefaultRate: 50, OverrideRate: 7}, 0: {Address: parseRange(otherAgent)},
 	} {
 		if measurement, err := measure(Config{Exporters: []ExporterConfig{exporter}}, datagram); (err != nil) != (expected == 0) || measurement.PacketCount != expected {
 			t.Errorf("%+v: PacketCount = %d, %v, expected %d", exporter, measurement.PacketCount, err, expected)
@@ -246,7 +261,7 @@ func TestStateIsBoundedAndExcessIsLoss(t *testing.T) {
 	for source := range uint32(maxSourceCount) {
 		datagrams = append(datagrams, buildDatagram(2+source, sample{Source: 1<<24 + source, Rate: 1000, Frame: testFrame}.Encode()))
 	}
-	receiver := NewReceiver(Config{}, nil)
+	receiver := newTestReceiver(Config{})
 	measurement, _ := measureEpoch(receiver, 1, 1, datagrams...)
 	if measurement.SampledCount != maxSourceCount || measurement.LostPackets != boundLoss(uint64(len(datagrams)-maxSourceCount)) ||
 		testutil.CollectAndCount(receiver.metrics.datagrams) != 4*maxExporterCount {
@@ -273,7 +288,7 @@ func FuzzRecord(f *testing.F) {
 // BenchmarkRecord measures a datagram of 7 samples.
 func BenchmarkRecord(b *testing.B) {
 	datagram := buildDatagram(0, slices.Repeat([][]byte{sample{Source: 1, Input: 1, Output: 2, Rate: 1000, Frame: testFrame}.Encode()}, 7)...)
-	receiver := NewReceiver(Config{}, nil)
+	receiver := newTestReceiver(Config{})
 	recorder := new(meter.Recorder)
 	recorder.Reset(inputtest.NewSettings(0, 1), 1)
 	b.ReportAllocs()

@@ -59,7 +59,7 @@ func TestCumulativeCountsRevealLoss(t *testing.T) {
 		"listed but not sampled": {listExporter(ExporterConfig{Interfaces: []uint32{1, 2}}), withCounters(2, 3000), "dcddd", 400_000},
 		"counters are ignored":   {listExporter(ExporterConfig{IgnoresCounters: true}), func(i uint32) [][]byte { return build(1, 3*i, 9000*i) }, "dcccc", 100_000},
 	} {
-		totals := replayEpochs(NewReceiver(test.config, nil), 5, generateSeries(testAgent, 1, 0, 51, 0.1, test.build))
+		totals := replayEpochs(newTestReceiver(test.config), 5, generateSeries(testAgent, 1, 0, 51, 0.1, test.build))
 		assertEpochs(t, name, totals, test.expected, 100_000)
 		if last := totals[4]; last.PacketCount+last.LostPackets < test.truePackets {
 			t.Errorf("%s: totals are %+v, expected a loss that holds %d packets", name, last, test.truePackets)
@@ -93,7 +93,7 @@ func TestRandomSamplingRevealsNoLoss(t *testing.T) {
 			}
 			datagrams = append(datagrams, timedDatagram{seconds: pool / packetRate, payload: buildDatagram(sequence, elements...)})
 		}
-		letters := describeEpochs(replayEpochs(NewReceiver(Config{}, nil), epochCount, datagrams))[recentEpochCount:]
+		letters := describeEpochs(replayEpochs(newTestReceiver(Config{}), epochCount, datagrams))[recentEpochCount:]
 		if partialCount := len(letters) - strings.Count(letters, "c"); partialCount > epochCount/100 {
 			t.Errorf("%g packets/s: %d of %d epochs are partial, expected at most 1%%", packetRate, partialCount, len(letters))
 		}
@@ -115,7 +115,7 @@ func TestHighRateLastsAsLongAsItsSource(t *testing.T) {
 		"only egress, so far": {2, 1, 2, epochCount, epochCount},
 		"port is removed":     {2, 2, 9, 2, 7},
 	} {
-		totals := replayEpochs(NewReceiver(Config{}, nil), epochCount, generateSeries(testAgent, 1, 0, 121, 0.5, func(i uint32) [][]byte {
+		totals := replayEpochs(newTestReceiver(Config{}), epochCount, generateSeries(testAgent, 1, 0, 121, 0.5, func(i uint32) [][]byte {
 			if i == 5 {
 				return [][]byte{sample{Source: test.source, Input: test.input, Output: test.output, Rate: 65_536, Frame: testFrame}.Encode()}
 			}
@@ -134,7 +134,7 @@ func TestHighRateLastsAsLongAsItsSource(t *testing.T) {
 
 // A counter that is cleared above 2^31 looks as if it had wrapped around. Only its sample's number shows the difference.
 func TestClearedCountersAreNoLoss(t *testing.T) {
-	totals := replayEpochs(NewReceiver(Config{}, nil), 4, generateSeries(testAgent, 1, 0, 41, 0.1, func(i uint32) [][]byte {
+	totals := replayEpochs(newTestReceiver(Config{}), 4, generateSeries(testAgent, 1, 0, 41, 0.1, func(i uint32) [][]byte {
 		if i%100 != 50 {
 			return [][]byte{buildSample(1, 1, 9)}
 		}

@@ -34,7 +34,7 @@ func (r *Receiver) restoreRoster(encoded []byte) (firstEpoch traffic.Epoch, _ er
 			return 0, fmt.Errorf("decode the shard's copy of %s: %w", rosterFileName, err)
 		}
 	}
-	r.awaited = slices.DeleteFunc(entries, func(entry rosterEntry) bool { return !r.mayCount(entry.Address) })
+	r.awaited = slices.DeleteFunc(entries, func(entry rosterEntry) bool { return !r.isExpected(entry) })
 	for _, e := range r.exporters {
 		if !r.deleteAwaited(e) {
 			continue
@@ -65,6 +65,8 @@ func (r *Receiver) deleteAwaited(e *exporter) bool {
 		index = slices.IndexFunc(r.awaited, hasAgent)
 	}
 	if index >= 0 {
+		e.conflict.boundPackets = max(e.conflict.boundPackets, r.awaited[index].SharedPackets)
+		r.isRosterChanged = r.isRosterChanged || e.conflict.boundPackets > 0
 		r.awaited = slices.Delete(r.awaited, index, index+1)
 	}
 	return index >= 0

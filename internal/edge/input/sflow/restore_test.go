@@ -17,7 +17,7 @@ import (
 // startReceiver returns the Receiver of an edge that has started with config, and whose shard has the copy encoded.
 func startReceiver(t *testing.T, config Config, encoded []byte) *Receiver {
 	t.Helper()
-	receiver := NewReceiver(config, nil)
+	receiver := newTestReceiver(config)
 	receiver.loadExporters()
 	own, err := receiver.exportRoster()
 	if testkit.RequireNoError(t, err); own == nil {
@@ -95,7 +95,7 @@ func TestEntryWithoutLearnedTimeEnforcesItsSender(t *testing.T) {
 // The edge reaches its shard after 4 epochs. Two devices have one agent address.
 func TestLateRestorationNamesTheEpochsThatLackAnExporter(t *testing.T) {
 	for startSeconds, expected := range map[float64]traffic.Epoch{0: 1, 25: 3, 200: math.MaxInt64} {
-		receiver := NewReceiver(Config{}, nil)
+		receiver := newTestReceiver(Config{})
 		replayEpochs(receiver, 4, sendFrom(otherSender, 5e4, buildSteadySeries(testAgent, 5000, 0, 41)), sendFrom(testSender, 1e5, buildSteadySeries(testAgent, 1, startSeconds, 41)))
 		actual, err := receiver.restoreRoster(exportTwoExporters(t, testAgent))
 		if err != nil || actual != expected || len(receiver.awaited) > 0 && receiver.awaited[0].Sender != testSender {
@@ -106,7 +106,7 @@ func TestLateRestorationNamesTheEpochsThatLackAnExporter(t *testing.T) {
 
 // testwire-1: the epoch in which an exporter returned was complete if the copy arrived after its first datagram.
 func TestRestorationMarksTheOpenEpochOfAReturningExporter(t *testing.T) {
-	receiver := NewReceiver(Config{}, nil)
+	receiver := newTestReceiver(Config{})
 	totals := replayEpochs(receiver, 2, sendFrom(testSender, 1e5, buildSteadySeries(testAgent, 1, 0, 20)))
 	recorder := new(meter.Recorder)
 	recorder.Reset(inputtest.NewSettings(2, 1), 1)

@@ -18,7 +18,8 @@ import (
 const rosterFileName = "sflow-exporters.yaml"
 
 var (
-	errUnknownExporter = errors.New("is not a known exporter; list it in sflow.exporters, or delete " + rosterFileName + " and restart the edge")
+	errUnknownExporter = errors.New("is not in sflow.exporters; add it there to count it, or to sflow.ignore, and reload the edge")
+	errUnknownSender   = errors.New("is known from another source address; add this one to sflow.ignore, or retire the agent if its device was replaced")
 	errSlowRosterWrite = errors.New("the disk has yet to store " + rosterFileName)
 	errExporterLimit   = fmt.Errorf("exceeds the limit of %d exporters", maxExporterCount)
 )
@@ -31,6 +32,8 @@ type rosterEntry struct {
 	// Sender and LearnedTime are both zero for an awaited exporter, which may send from any address.
 	Sender      netip.Addr `json:"sender" yaml:"sender"`
 	LearnedTime time.Time  `json:"learned_time" yaml:"learned_time"`
+	// SharedPackets is identityConflict.boundPackets.
+	SharedPackets uint64 `json:"shared_sub_agent_packets,omitempty" yaml:"shared_sub_agent_packets,omitempty"`
 }
 
 // findExporter returns the exporter of r.datagram. It adds one if the sender may introduce it.
@@ -44,39 +47,41 @@ func (r *Receiver) findExporter(digest uint64, sender netip.Addr, now time.Time)
 			bestMatch = fit
 		}
 	}
-	switch {
+	if best != nil && r.datagram.agent.address.IsValid() {
+		return best, bestMatch, nil
+	}
+	switch err := r.checkAdmission(r.datagram.agent.address, sender, now); {
+	case err != nil:
+		return nil, matchNone, err
 	case best != nil:
 		return best, bestMatch, nil
-	case !r.isAdmitted(r.datagram.agent.address, sender, now):
-		return nil, matchNone, errUnknownExporter
 	case len(r.exporters) == maxExporterCount:
 		return nil, matchNone, errExporterLimit
 	}
 	r.isRosterChanged = true
-	e := r.addExporter(rosterEntry{r.datagram.agent.address, r.datagram.agent.subAgent, sender, now})
+	e := r.addExporter(rosterEntry{Address: r.datagram.agent.address, SubAgent: r.datagram.agent.subAgent, Sender: sender, LearnedTime: now})
 	e.wasAwaited = r.deleteAwaited(e)
 	e.isSilent = e.wasAwaited
 	e.mayBeSuccessor = !e.wasAwaited && r.findPredecessor(e) != nil
 	return e, matchNone, nil
 }
 
-// mayCount reports whether the configuration lists the agent address, or lists none.
-func (r *Receiver) mayCount(address netip.Addr) bool {
-	_, isListed := r.listed[address]
-	return isListed || len(r.listed) == 0
-}
-
-// isAdmitted reports whether sender may add an exporter with the agent address. An awaited agent may, and
-// a known device may add sub-agents. Any other sender must come within SilenceTimeout of the first
-// one ever: the first of that agent if agents are listed, and otherwise the first of all.
-func (r *Receiver) isAdmitted(address, sender netip.Addr, now time.Time) bool {
-	_, isListed := r.listed[address]
-	if len(r.listed) > 0 && !isListed {
-		return false
+// checkAdmission returns nil if sender may add an exporter with the agent address, which must be listed. An awaited agent
+// may, and a known device may add sub-agents. Any other sender must come within SilenceTimeout of the agent's first.
+func (r *Receiver) checkAdmission(agent, sender netip.Addr, now time.Time) error {
+	if r.IsVerbatim {
+		return nil
 	}
-	return r.IsVerbatim || r.isAwaited(address) || r.findDevice(address, sender) != nil || !slices.ContainsFunc(r.exporters, func(e *exporter) bool {
-		return (!isListed || e.agent.address == address) && now.Sub(e.learnedTime) > r.config.SilenceTimeout
-	})
+	address := selectAddress(agent, sender)
+	if _, isListed := r.config.findExporter(address); !isListed {
+		return errUnknownExporter
+	}
+	if !r.isAwaited(agent) && r.findDevice(agent, sender) == nil && slices.ContainsFunc(r.exporters, func(e *exporter) bool {
+		return e.selectAddress() == address && now.Sub(e.learnedTime) > r.config.SilenceTimeout
+	}) {
+		return errUnknownSender
+	}
+	return nil
 }
 
 func (r *Receiver) findDevice(address, sender netip.Addr) *device {
@@ -100,11 +105,13 @@ func (r *Receiver) addExporter(entry rosterEntry) *exporter {
 		learnedTime: entry.LearnedTime,
 		device:      r.findDevice(entry.Address, entry.Sender),
 		sources:     map[sourceID]*source{},
+		conflict:    identityConflict{boundPackets: entry.SharedPackets},
 		metrics:     r.metrics.addExporter(agent),
 	}
 	// Two streams of one sub-agent come from two devices behind a relay.
 	if e.device == nil || slices.ContainsFunc(r.exportersByAgent[agent], func(other *exporter) bool { return other.device == e.device }) {
-		e.device = newDevice(r.listed[entry.Address])
+		settings, _ := r.config.findExporter(e.selectAddress())
+		e.device = newDevice(settings)
 		r.devices = append(r.devices, e.device)
 	}
 	r.exporters = append(r.exporters, e)
@@ -112,7 +119,7 @@ func (r *Receiver) addExporter(entry rosterEntry) *exporter {
 	return e
 }
 
-// loadExporters expects the stored exporters, except those that a list in the configuration omits.
+// loadExporters expects the stored exporters, except those that the configuration omits.
 // If it cannot read them, it sets r.rosterError, and may be called again.
 func (r *Receiver) loadExporters() {
 	if r.config.DataDirectory == "" {
@@ -133,7 +140,7 @@ func (r *Receiver) loadExporters() {
 	r.isRestored, r.hasRestoredFile = err == nil, err == nil
 	for _, entry := range entries {
 		switch {
-		case !r.mayCount(entry.Address):
+		case !r.isExpected(entry):
 			r.isRosterChanged = true
 		case !entry.Sender.IsValid() && entry.LearnedTime.IsZero():
 			r.awaited = append(r.awaited, entry)
@@ -143,16 +150,20 @@ func (r *Receiver) loadExporters() {
 	}
 }
 
+func (e *exporter) buildEntry() rosterEntry {
+	return rosterEntry{e.agent.address, e.agent.subAgent, e.sender, e.learnedTime.UTC(), e.conflict.boundPackets}
+}
+
 // listEntries returns the expected exporters. The result is not nil.
 func (r *Receiver) listEntries() []rosterEntry {
 	entries := []rosterEntry{}
 	for _, e := range r.exporters {
 		if !e.mayBeSuccessor {
-			entries = append(entries, rosterEntry{e.agent.address, e.agent.subAgent, e.sender, e.learnedTime.UTC()})
+			entries = append(entries, e.buildEntry())
 		}
 	}
 	for _, entry := range r.awaited {
-		entries = append(entries, rosterEntry{Address: entry.Address, SubAgent: entry.SubAgent})
+		entries = append(entries, rosterEntry{Address: entry.Address, SubAgent: entry.SubAgent, SharedPackets: entry.SharedPackets})
 	}
 	return entries
 }

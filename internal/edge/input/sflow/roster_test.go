@@ -48,7 +48,7 @@ func TestSeparatesDevicesThatShareAnAgentAddress(t *testing.T) {
 		"two threads":             {testSender, 1e5, 4900},
 	} {
 		second := generateSeries(testAgent, test.sequence, 0.1, 21, 0.5, repeatSamples(buildSample(1, 1, 2)))
-		totals := replayEpochs(NewReceiver(Config{}, nil), 2,
+		totals := replayEpochs(newTestReceiver(Config{}), 2,
 			sendFrom(testSender, 1e5, buildSteadySeries(testAgent, 5000, 0, 21)), sendFrom(test.sender, test.bootSeconds, second))
 		assertEpochs(t, name, totals, "cc", 40_000)
 	}
@@ -58,7 +58,7 @@ func TestSeparatesDevicesThatShareAnAgentAddress(t *testing.T) {
 func TestTracksLossOfEachStreamOfOneIdentity(t *testing.T) {
 	for _, sequence := range []uint32{900, 9000} {
 		second := sendFrom(testSender, 1e5-2, generateSeries(testAgent, sequence, 0.1, 51, 0.5, repeatSamples(buildSample(1, 1, 2))))
-		totals := replayEpochs(NewReceiver(Config{}, nil), 5, sendFrom(testSender, 1e5, buildSteadySeries(testAgent, 5000, 0, 51)), slices.Delete(second, 70, 71))
+		totals := replayEpochs(newTestReceiver(Config{}), 5, sendFrom(testSender, 1e5, buildSteadySeries(testAgent, 5000, 0, 51)), slices.Delete(second, 70, 71))
 		assertEpochs(t, fmt.Sprint(sequence), totals[1:], "ccdc", 40_000)
 		if totals[0].PacketCount != 40_000 || totals[3].LostPackets != boundLoss(1) {
 			t.Errorf("%d: totals are %+v, expected 40000 packets in epoch 0, and 1 lost sample in epoch 3", sequence, totals)
@@ -69,7 +69,7 @@ func TestTracksLossOfEachStreamOfOneIdentity(t *testing.T) {
 func TestDatagramBeyondReorderWindowCounts(t *testing.T) {
 	datagrams := sendFrom(testSender, 1e5, buildSeries(1000, 0, 41, 1.0/256, testSample))
 	datagrams[256*22].seconds += 2
-	totals := replayEpochs(NewReceiver(Config{}, nil), 4, datagrams)
+	totals := replayEpochs(newTestReceiver(Config{}), 4, datagrams)
 	if assertEpochs(t, "late", totals, "ccdc", 2_560_000); totals[2].PacketCount != 2_560_000 {
 		t.Errorf("epoch 2 has %+v, expected 2560000 packets", totals[2])
 	}
@@ -86,14 +86,14 @@ func TestSuccessorReplacesStoppedExporter(t *testing.T) {
 		"after an outage":     {35, "cdmdcccc"},
 		"after a long outage": {95, "cdmmmmmmmdcc"},
 	} {
-		config := Config{DataDirectory: t.TempDir()}
-		receiver := NewReceiver(config, nil)
+		config := Config{DataDirectory: t.TempDir(), Ignore: []AddressRange{parseRange(otherSender.String())}}
+		receiver := newTestReceiver(config)
 		totals := replayEpochs(receiver, len(test.expected),
 			sendFrom(testSender, 1e5, buildSteadySeries(testAgent, 5000, 0, 15)), sendFrom(testSender, 5e4, buildSteadySeries(testAgent, 1, test.resumeSeconds, 121)),
-			sendFrom(otherSender, 5, generateSeries(otherAgent, 1, 65, 66, 1, repeatSamples(emptyCounters)))) // The successor admits no further sender.
+			sendFrom(otherSender, 5, generateSeries(testAgent, 900, 65, 66, 1, repeatSamples(emptyCounters)))) // The successor admits no further sender.
 		assertEpochs(t, name, totals, test.expected, 20_000)
 		testkit.RequireNoError(t, receiver.saveExporters())
-		restarted := NewReceiver(config, nil)
+		restarted := newTestReceiver(config)
 		if restarted.loadExporters(); len(restarted.exporters) != 1 || !restarted.exporters[0].learnedTime.Equal(convertSeconds(0)) {
 			t.Errorf("%s: %d exporters are stored, expected the first entry only", name, len(restarted.exporters))
 		}
@@ -102,11 +102,11 @@ func TestSuccessorReplacesStoppedExporter(t *testing.T) {
 
 func TestSecondDeviceBehindRelayReplacesNone(t *testing.T) {
 	config := Config{DataDirectory: t.TempDir()}
-	receiver := NewReceiver(config, nil)
+	receiver := newTestReceiver(config)
 	totals := replayEpochs(receiver, 5, sendFrom(testSender, 1e5, buildSteadySeries(testAgent, 5000, 0, 25)), sendFrom(testSender, 5e4, buildSteadySeries(testAgent, 1, 15, 51)))
 	assertEpochs(t, "overlap", totals, "ccddd", 20_000)
 	testkit.RequireNoError(t, receiver.saveExporters())
-	restarted := NewReceiver(config, nil)
+	restarted := newTestReceiver(config)
 	if restarted.loadExporters(); len(restarted.exporters) != 2 {
 		t.Errorf("%d exporters are stored, expected 2", len(restarted.exporters))
 	}
@@ -118,7 +118,7 @@ func TestFollowsExporterThatMovesOrReboots(t *testing.T) {
 		"two relays": slices.Concat(sendFrom(testSender, 1e5, buildSteadySeries(testAgent, 1150, 75, 91)), sendFrom(otherSender, 1e5, buildSteadySeries(testAgent, 1150, 75, 91))),
 		"reboot":     sendFrom(testSender, -74.8, buildSteadySeries(testAgent, 1, 75, 91)),
 	} {
-		totals := replayEpochs(NewReceiver(Config{}, nil), 9, sendFrom(testSender, 1e5, buildSteadySeries(testAgent, 1000, 0, 75)), later)
+		totals := replayEpochs(newTestReceiver(Config{}), 9, sendFrom(testSender, 1e5, buildSteadySeries(testAgent, 1000, 0, 75)), later)
 		assertEpochs(t, name, totals, "ccccccccc", 20_000)
 	}
 }
@@ -131,36 +131,39 @@ func TestCopyBeyondReorderWindowCountsOnce(t *testing.T) {
 			copies[i].sender = relay
 			copies[i].seconds += min(float64(i)/1000, 2) // The relay falls 512 datagrams behind.
 		}
-		assertEpochs(t, relay.String(), replayEpochs(NewReceiver(Config{}, nil), 2, original, copies), "cc", 2_560_000)
+		assertEpochs(t, relay.String(), replayEpochs(newTestReceiver(Config{}), 2, original, copies), "cc", 2_560_000)
 	}
 }
 
-// The epoch is degraded while a sender may be a new switch, which a list of exporters can rule out.
+// The epoch is degraded while a sender may be a new switch, unless it is ignored.
 func TestUnknownSenderAltersNoCount(t *testing.T) {
 	const complete, marked = "cccccccc", "cccccddc"
 	for name, test := range map[string]struct {
 		datagrams []timedDatagram
-		// expected has the states of epochs 1 to 8, without and with a list.
+		// expected has the states of epochs 1 to 8, without and with Config.Ignore.
 		expected [2]string
 		// statedPackets is what the sender's samples stand for in epoch 6.
 		statedPackets uint64
 	}{
 		"new agent":           {sendFrom(otherSender, 5, buildSteadySeries(otherAgent, 1, 65, 75)), [2]string{marked, complete}, 10_000},
 		"new agent by relay":  {sendFrom(testSender, 5, buildSteadySeries(otherAgent, 1, 65, 75)), [2]string{marked, complete}, 10_000},
-		"known agent address": {sendFrom(otherSender, 5, buildSteadySeries(testAgent, 130, 65, 75)), [2]string{marked, marked}, 10_000},
+		"known agent address": {sendFrom(otherSender, 5, buildSteadySeries(testAgent, 130, 65, 75)), [2]string{marked, complete}, 10_000},
 		"rate of 0": {
 			sendFrom(otherSender, 5, generateSeries(otherAgent, 1, 65, 75, 1, repeatSamples(sample{Frame: testFrame}.Encode()))), [2]string{"cccccmmc", complete}, 0,
 		},
 		"high rate": {
 			sendFrom(otherSender, 5, generateSeries(otherAgent, 1, 65, 75, 1, repeatSamples(sample{Rate: 1 << 20, Frame: testFrame}.Encode()))), [2]string{marked, complete}, 5 << 20,
 		},
+		"only counters": {sendFrom(otherSender, 5, generateSeries(otherAgent, 1, 65, 75, 1, repeatSamples(emptyCounters))), [2]string{marked, complete}, 2000},
 		"undecodable": {
 			[]timedDatagram{{seconds: 5, payload: []byte("text"), sender: otherSender}, {seconds: 65, payload: buildDatagram(1, testSample)[:50], sender: otherSender}},
 			[2]string{complete, complete}, 0,
 		},
 	} {
-		for index, config := range []Config{{}, listExporter(ExporterConfig{})} {
-			totals := replayEpochs(NewReceiver(config, nil), 9, sendFrom(testSender, 1e5, buildSteadySeries(testAgent, 1, 0, 91)), test.datagrams)[1:]
+		for index, ignored := range [][]AddressRange{nil, {parseRange(otherAgent), parseRange(otherSender.String())}} {
+			config := listExporter(ExporterConfig{})
+			config.Ignore = ignored
+			totals := replayEpochs(newTestReceiver(config), 9, sendFrom(testSender, 1e5, buildSteadySeries(testAgent, 1, 0, 91)), test.datagrams)[1:]
 			assertEpochs(t, name, totals, test.expected[index], 20_000)
 			for _, total := range totals {
 				// K20: the loss holds what the sender has stated.
@@ -180,7 +183,7 @@ func TestOnlyOperatorForgetsDeadExporter(t *testing.T) {
 	// runEdge stands for one process.
 	runEdge := func(name string, config Config, expected string, series ...[]timedDatagram) {
 		t.Helper()
-		receiver := NewReceiver(config, nil)
+		receiver := newTestReceiver(config)
 		receiver.loadExporters()
 		totals := replayEpochs(receiver, len(expected), series...)
 		assertEpochs(t, name, totals, expected, 20_000)
@@ -205,7 +208,7 @@ func TestDamagedRosterMakesEpochsMissing(t *testing.T) {
 		config := Config{DataDirectory: t.TempDir()}
 		path := filepath.Join(config.DataDirectory, rosterFileName)
 		testkit.RequireNoError(t, os.WriteFile(path, []byte(content), 0o600))
-		receiver := NewReceiver(config, nil)
+		receiver := newTestReceiver(config)
 		receiver.loadExporters()
 		var totals []meter.Totals
 		for epoch := range traffic.Epoch(4) {
@@ -240,9 +243,9 @@ func TestUnmeasuredExporterIsMissingOrBounded(t *testing.T) {
 		"starts at the end":  {ExporterConfig{}, generateSeries(otherAgent, 1, 39.9, 41, 0.025, repeatSamples(testSample)), "mmmm"},
 	} {
 		config := listExporter(ExporterConfig{})
-		test.second.Address = netip.MustParseAddr(otherAgent)
+		test.second.Address = parseRange(otherAgent)
 		config.Exporters = append(config.Exporters, test.second)
-		totals := replayEpochs(NewReceiver(config, nil), 4, buildSteadySeries(testAgent, 1, 0, 41), test.datagrams)
+		totals := replayEpochs(newTestReceiver(config), 4, buildSteadySeries(testAgent, 1, 0, 41), test.datagrams)
 		if actual := describeEpochs(totals); actual != test.expected {
 			t.Errorf("%s: epochs are %s, expected %s", name, actual, test.expected)
 		}

@@ -47,7 +47,11 @@ func (r *sampleReader) readFlowSample(sample *flowSample) error {
 	if isIncluded || !own.isInterface() || s.rate > 0 {
 		r.addProgress(s, sample, progress)
 	}
-	direction, isShown := d.classifySample(s, sample)
+	var direction directions
+	var isShown bool
+	if !isIncluded || !r.exceedsAssumedIngress(sample) {
+		direction, isShown = d.classifySample(s, sample)
+	}
 	if own == sample.input || own == sample.output {
 		if p := r.findPort(own); p != nil {
 			p.isNamed = true

@@ -46,6 +46,11 @@ func (t *sequenceTracker) isDuplicate(sequence uint32, digest uint64) bool {
 	return entry.state == sequenceReceived && entry.digest == digest
 }
 
+// isUsed reports whether the window has a datagram with that number.
+func (t *sequenceTracker) isUsed(sequence uint32) bool {
+	return t.highest-sequence < reorderWindow && t.window[sequence%reorderWindow].state == sequenceReceived
+}
+
 // isBeforeWindow reports whether sequence precedes the window, and is too high to follow a restart.
 func (t *sequenceTracker) isBeforeWindow(sequence uint32) bool {
 	return t.isStarted && int32(sequence-t.highest) <= -reorderWindow && sequence >= reorderWindow

@@ -57,6 +57,7 @@ func (r *Receiver) replaceExporter(predecessor, successor *exporter) {
 	r.exportersByAgent[successor.agent] = slices.DeleteFunc(r.exportersByAgent[successor.agent], isPredecessor)
 	r.entryCount -= len(predecessor.sources)
 	successor.learnedTime = predecessor.learnedTime
+	successor.conflict.boundPackets = max(successor.conflict.boundPackets, predecessor.conflict.boundPackets)
 	successor.mayBeSuccessor = predecessor.mayBeSuccessor
 
 	temporary, kept := successor.device, predecessor.device
@@ -66,12 +67,5 @@ func (r *Receiver) replaceExporter(predecessor, successor *exporter) {
 	if temporary.rate != 0 {
 		kept.rate = temporary.rate
 	}
-	if !slices.ContainsFunc(r.exporters, func(e *exporter) bool { return e.device == temporary }) {
-		r.devices = slices.DeleteFunc(r.devices, func(d *device) bool { return d == temporary })
-		for _, p := range temporary.ports {
-			if !p.isListed {
-				r.entryCount--
-			}
-		}
-	}
+	r.deleteUnusedDevice(temporary)
 }

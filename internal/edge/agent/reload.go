@@ -1,0 +1,59 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"os"
+	"os/signal"
+	"sync"
+	"syscall"
+
+	"github.com/rivermark/sketchmon/internal/edge/input/sflow"
+	"github.com/rivermark/sketchmon/internal/edge/meter"
+)
+
+// subscribeToReloads returns the channel of SIGHUP. Without a configuration file, that signal keeps its default action.
+func subscribeToReloads(config Config) chan os.Signal {
+	signals := make(chan os.Signal, 1)
+	if config.LoadSFlow != nil {
+		signal.Notify(signals, syscall.SIGHUP)
+	}
+	return signals
+}
+
+// startReloader applies the file's exporters to input at each signal, until stop is called.
+func startReloader(ctx context.Context, signals <-chan os.Signal, config Config, input meter.Duplex, logger *slog.Logger) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var reloader sync.WaitGroup
+	reloader.Go(func() {
+		for {
+			select {
+			case <-ctx.Done():
+				return
+			case <-signals:
+			}
+			if err := reloadExporters(config, input); err != nil {
+				logger.Error("the reload has changed nothing", "error", err)
+			} else {
+				logger.Info("reloaded sflow.exporters and sflow.ignore; other keys apply at the next start")
+			}
+		}
+	})
+	return func() {
+		cancel()
+		reloader.Wait()
+	}
+}
+
+func reloadExporters(config Config, input meter.Duplex) error {
+	listener, isSFlow := input.(interface{ Reconfigure(sflow.Config) error })
+	if !isSFlow {
+		return errors.New("only sflow.exporters and sflow.ignore can be reloaded; restart the edge")
+	}
+	reloaded, err := config.LoadSFlow()
+	if err != nil {
+		return err
+	}
+	return listener.Reconfigure(reloaded)
+}
