@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/stats/aggregate"
@@ -124,8 +125,8 @@ type EdgeLoad struct {
 	Load
 	Probability float64 `json:"probability"`
 	Quantum     float64 `json:"quantum"`
-	// Reason is empty for a fully covered edge, and traffic.ReasonCountedLoss for a
-	// degraded one. Any other reason means that the edge is missing.
+	// Reason is empty for a fully covered edge, and a degradation for a degraded one.
+	// Any other reason means that the edge is missing.
 	Reason traffic.Reason `json:"reason,omitempty"`
 }
 
@@ -151,9 +152,7 @@ func NewEdgeLoad(edge *traffic.Edge, report aggregate.Report, direction traffic.
 		}
 	}
 	status := coverage.Classify(edge, direction, report.Describe(direction), matchesSchema)
-	if load.Reason = status.Missing; status.Loss.Reason != "" {
-		load.Reason = traffic.ReasonCountedLoss
-	}
+	load.Reason = cmp.Or(status.Missing, status.Loss.Reason)
 	return load
 }
 
@@ -174,7 +173,7 @@ type RegionLoad struct {
 // Add counts an edge of the region.
 func (r *RegionLoad) Add(edge EdgeLoad) {
 	r.ExpectedCount++
-	if edge.Reason == traffic.ReasonCountedLoss {
+	if edge.Reason.IsDegradation() {
 		r.DegradedCount++
 	} else if edge.Reason != "" {
 		return

@@ -70,7 +70,9 @@ type Config struct {
 	Now func() time.Time
 	// ReadUptime reads a monotonic clock that outlasts a run. It defaults to the host's if Now is nil, and otherwise to the process's.
 	ReadUptime func() join.Uptime
-	Dial       uplink.DialFunc
+	// ReadSlew returns the sum of the gradual corrections of both clocks. It defaults to the host's if Now is nil, and otherwise to none.
+	ReadSlew func() time.Duration
+	Dial     uplink.DialFunc
 	// Sleep times the epoch loop, and returns false once ctx has ended. It may return early. With a
 	// LoadWatcher it must do so when the wall clock is set, and after a call of Wake from any goroutine.
 	Sleep func(ctx context.Context, duration time.Duration) bool
@@ -90,6 +92,11 @@ func (c *Config) applyDefaults() {
 		c.ReadUptime = join.ReadHostUptime
 	} else if c.ReadUptime == nil {
 		c.ReadUptime = join.ReadProcessUptime
+	}
+	if c.ReadSlew == nil && c.Now == nil {
+		c.ReadSlew = join.ReadHostSlew
+	} else if c.ReadSlew == nil {
+		c.ReadSlew = func() time.Duration { return 0 }
 	}
 	if c.Now == nil {
 		c.Now = time.Now

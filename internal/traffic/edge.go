@@ -50,5 +50,13 @@ const (
 	ReasonNotRecorded           Reason = "not_recorded"
 )
 
-// ReasonCountedLoss marks a degraded edge: it is covered, and upper bounds grow by its loss.
-const ReasonCountedLoss Reason = "counted_loss"
+// Reasons for which an edge is degraded: it is covered, and the answer is partial.
+const (
+	// ReasonCountedLoss makes upper bounds grow by the edge's loss.
+	ReasonCountedLoss Reason = "counted_loss"
+	// ReasonClockUnverified states that some of the edge's counts may belong to the adjacent epochs. No bound allows for that.
+	ReasonClockUnverified Reason = "clock_unverified"
+)
+
+// IsDegradation reports whether an edge that has r in a single epoch is counted.
+func (r Reason) IsDegradation() bool { return r == ReasonCountedLoss || r == ReasonClockUnverified }

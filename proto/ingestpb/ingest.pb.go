@@ -680,8 +680,10 @@ type Configuration struct {
 	// Set while a recovery may have lost a change of the schemas. They then apply only from the
 	// first_epoch of the edge's newest schema, so that the edge does not return to an earlier map.
 	IsUnconfirmed bool `protobuf:"varint,17,opt,name=is_unconfirmed,json=isUnconfirmed,proto3" json:"is_unconfirmed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Set once every coordinator of the shard reads a summary's mark for an unverified clock.
+	AcceptsUnverifiedClock bool `protobuf:"varint,18,opt,name=accepts_unverified_clock,json=acceptsUnverifiedClock,proto3" json:"accepts_unverified_clock,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *Configuration) Reset() {
@@ -745,6 +747,13 @@ func (x *Configuration) GetAcceptsAmbiguity() bool {
 func (x *Configuration) GetIsUnconfirmed() bool {
 	if x != nil {
 		return x.IsUnconfirmed
+	}
+	return false
+}
+
+func (x *Configuration) GetAcceptsUnverifiedClock() bool {
+	if x != nil {
+		return x.AcceptsUnverifiedClock
 	}
 	return false
 }
@@ -832,8 +841,10 @@ type ClockReply struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	ProbeId         uint64                 `protobuf:"fixed64,1,opt,name=probe_id,json=probeId,proto3" json:"probe_id,omitempty"`
 	UnixNanoseconds int64                  `protobuf:"varint,2,opt,name=unix_nanoseconds,json=unixNanoseconds,proto3" json:"unix_nanoseconds,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Set if no other member's clock agrees with that time.
+	IsUncorroborated bool `protobuf:"varint,3,opt,name=is_uncorroborated,json=isUncorroborated,proto3" json:"is_uncorroborated,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ClockReply) Reset() {
@@ -878,6 +889,13 @@ func (x *ClockReply) GetUnixNanoseconds() int64 {
 		return x.UnixNanoseconds
 	}
 	return 0
+}
+
+func (x *ClockReply) GetIsUncorroborated() bool {
+	if x != nil {
+		return x.IsUncorroborated
+	}
+	return false
 }
 
 type FetchCustomerMapRequest struct {
@@ -1481,13 +1499,14 @@ const file_ingestpb_ingest_proto_rawDesc = "" +
 	"\x0fOUTCOME_EXPIRED\x10\x04\x12\x13\n" +
 	"\x0fOUTCOME_INVALID\x10\x05\x12\x15\n" +
 	"\x11OUTCOME_NOT_ENDED\x10\x06\x12\x11\n" +
-	"\rOUTCOME_RETRY\x10\a\"\xf6\x01\n" +
+	"\rOUTCOME_RETRY\x10\a\"\xb0\x02\n" +
 	"\rConfiguration\x125\n" +
 	"\aschemas\x18\x01 \x03(\v2\x1b.sketchmon.ingest.v1.SchemaR\aschemas\x123\n" +
 	"\x15coordinator_addresses\x18\x02 \x03(\tR\x14coordinatorAddresses\x12%\n" +
 	"\x0eaccepts_excess\x18\x0f \x01(\bR\racceptsExcess\x12+\n" +
 	"\x11accepts_ambiguity\x18\x10 \x01(\bR\x10acceptsAmbiguity\x12%\n" +
-	"\x0eis_unconfirmed\x18\x11 \x01(\bR\risUnconfirmed\"\xb2\x01\n" +
+	"\x0eis_unconfirmed\x18\x11 \x01(\bR\risUnconfirmed\x128\n" +
+	"\x18accepts_unverified_clock\x18\x12 \x01(\bR\x16acceptsUnverifiedClock\"\xb2\x01\n" +
 	"\x06Schema\x12\x1f\n" +
 	"\vfirst_epoch\x18\x01 \x01(\x03R\n" +
 	"firstEpoch\x12\x16\n" +
@@ -1497,11 +1516,12 @@ const file_ingestpb_ingest_proto_rawDesc = "" +
 	"dimensions\x12.\n" +
 	"\x13customer_map_digest\x18\x04 \x01(\x06R\x11customerMapDigest\x12\x1f\n" +
 	"\vhash_secret\x18\x05 \x01(\x06R\n" +
-	"hashSecret\"R\n" +
+	"hashSecret\"\x7f\n" +
 	"\n" +
 	"ClockReply\x12\x19\n" +
 	"\bprobe_id\x18\x01 \x01(\x06R\aprobeId\x12)\n" +
-	"\x10unix_nanoseconds\x18\x02 \x01(\x03R\x0funixNanoseconds\"1\n" +
+	"\x10unix_nanoseconds\x18\x02 \x01(\x03R\x0funixNanoseconds\x12+\n" +
+	"\x11is_uncorroborated\x18\x03 \x01(\bR\x10isUncorroborated\"1\n" +
 	"\x17FetchCustomerMapRequest\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\x06R\x06digest\"0\n" +
 	"\x18FetchCustomerMapResponse\x12\x14\n" +

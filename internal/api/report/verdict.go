@@ -203,7 +203,7 @@ func (t targetChecker) checkEdges(ctx context.Context, check *Check, target cont
 		return err
 	}
 	edges := slices.DeleteFunc(slices.Concat(loads...), func(edge api.EdgeLoad) bool {
-		return edge.Packets == 0 || edge.Reason != "" && edge.Reason != traffic.ReasonCountedLoss
+		return edge.Packets == 0 || edge.Reason != "" && !edge.Reason.IsDegradation()
 	})
 	// An edge's error grows with the packets that one sample or one rounded count stands for.
 	computeCoarseness := func(edge api.EdgeLoad) float64 {

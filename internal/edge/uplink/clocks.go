@@ -12,7 +12,8 @@ type Clocks struct {
 	readings []clockReading
 	// minOffsetCount is how many readings must show an offset to prove it.
 	minOffsetCount int
-	// awaitsSecondReading is set if the only reading is that of one coordinator of several, unless that has led for secondReadingTimeout.
+	// awaitsSecondReading is set if the only reading is that of one coordinator of several, unless that has
+	// led for secondReadingTimeout and another coordinator's clock agrees with its own.
 	awaitsSecondReading bool
 }
 
@@ -41,7 +42,8 @@ func (u *Uplink) ReadClocks() Clocks {
 	for _, l := range u.links {
 		if !l.clock.receivedAt.IsZero() {
 			clocks.readings = append(clocks.readings, l.clock)
-			clocks.awaitsSecondReading = len(clocks.readings) < clocks.minOffsetCount && (l != u.leader || time.Since(u.ledSince) < secondReadingTimeout)
+			isSufficient := l == u.leader && time.Since(u.ledSince) >= secondReadingTimeout && !l.clock.isUncorroborated
+			clocks.awaitsSecondReading = len(clocks.readings) < clocks.minOffsetCount && !isSufficient
 		}
 	}
 	return clocks

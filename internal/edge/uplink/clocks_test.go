@@ -39,12 +39,13 @@ func TestOnlyALeaderOrAMajorityOfReadingsConfirmsAClock(t *testing.T) {
 		leaderAge time.Duration
 		expected  ClockState
 	}{
-		"one without a quorum": {[3]clockReading{right}, 0, ClockPlausible},
-		"only the leader":      {[3]clockReading{right}, time.Minute, ClockRight},
-		"only a new leader":    {[3]clockReading{right}, time.Second, ClockPlausible},
-		"a tie":                {[3]clockReading{right, ahead}, time.Minute, ClockPlausible},
-		"two without a leader": {[3]clockReading{right, right}, 0, ClockRight},
-		"two of three":         {[3]clockReading{ahead, right, right}, time.Minute, ClockRight},
+		"one without a quorum":                     {[3]clockReading{right}, 0, ClockPlausible},
+		"only the leader":                          {[3]clockReading{right}, time.Minute, ClockRight},
+		"a leader that no other clock agrees with": {[3]clockReading{{coordinatorTime: now, receivedAt: now, isUncorroborated: true}}, time.Minute, ClockPlausible},
+		"only a new leader":                        {[3]clockReading{right}, time.Second, ClockPlausible},
+		"a tie":                                    {[3]clockReading{right, ahead}, time.Minute, ClockPlausible},
+		"two without a leader":                     {[3]clockReading{right, right}, 0, ClockRight},
+		"two of three":                             {[3]clockReading{ahead, right, right}, time.Minute, ClockRight},
 	} {
 		var u Uplink
 		for _, reading := range test.readings {

@@ -63,6 +63,8 @@ type clockReading struct {
 	coordinatorTime time.Time
 	receivedAt      time.Time
 	roundTrip       time.Duration
+	// isUncorroborated is set if no other coordinator's clock agreed with coordinatorTime.
+	isUncorroborated bool
 }
 
 // estimateTime returns what the coordinator's clock shows now.
@@ -101,7 +103,7 @@ func (l *link) recordClock(reply *ingestpb.ClockReply) {
 		l.slowProbeCount++
 		l.isProbeRequested = true
 	default:
-		l.clock = clockReading{time.Unix(0, reply.GetUnixNanoseconds()), time.Now(), roundTrip}
+		l.clock = clockReading{time.Unix(0, reply.GetUnixNanoseconds()), time.Now(), roundTrip, reply.GetIsUncorroborated()}
 		l.slowProbeCount = 0
 	}
 }

@@ -131,7 +131,7 @@ func Decide(facts Facts, options Options) (Coverage, error) {
 	}
 	c.IsShardLoadUnknown = unknownLoadCount > 0
 	c.IsLoadUnknown = c.IsLoadUnknown || c.IsShardLoadUnknown ||
-		slices.ContainsFunc(c.Degraded, func(gap Gap) bool { return gap.Reason == traffic.ReasonIdentityConflict })
+		slices.ContainsFunc(c.Degraded, func(gap Gap) bool { return gap.Reason != traffic.ReasonCountedLoss })
 	c.EdgeEpochShare, c.EstimatedTrafficShare = 1, 1
 	if expectedCount := float64(c.ExpectedEdgeEpochCount); expectedCount > 0 {
 		c.EdgeEpochShare = float64(c.CoveredEdgeEpochCount) / expectedCount

@@ -39,7 +39,7 @@ func (g Gap) findStated() (_ traffic.Reason, epochCount int) {
 
 // add returns other, with the reason of g and the epochs and loss of both.
 func (g Gap) add(other Gap) Gap {
-	// A conflict has no bound, so counted loss must not hide it.
+	// A conflict or an unverified clock has no bound, so counted loss must not hide it.
 	if g.Reason != traffic.ReasonCountedLoss {
 		other.Reason = g.Reason
 	}

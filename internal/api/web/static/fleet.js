@@ -140,7 +140,7 @@ function createRegionPanel({ regions }, plan) {
 /** @param {Schemas["FleetView"]} fleet */
 function createEdgePanel({ direction, edges, edge_sample_rate_budget, summary_bytes_limit }) {
   /** @param {Schemas["EdgeLoad"]} row */
-  const isMissing = ({ reason }) => reason !== undefined && reason !== "counted_loss";
+  const isMissing = ({ reason }) => ![undefined, "counted_loss", "clock_unverified"].includes(reason);
   /** @type {Column<Schemas["EdgeLoad"]>[]} */
   const columns = [
     ...LOAD_COLUMNS.filter(([title]) => title !== "Sampling"),
@@ -306,7 +306,7 @@ export async function loadContent(context) {
     total.partial &&
       createBanner(
         "warning",
-        `Partial epoch: ${formatCoverage(total)} edges are covered, and ${total.degraded_count} of them lost packets.`,
+        `Partial epoch: ${formatCoverage(total)} edges are covered, and ${total.degraded_count} of them are degraded.`,
       ),
     shortfalls.length > 0 && createBanner("neutral", "The next epoch's plan leaves targets unmet", ...shortfalls),
     createLoadCards(fleet, total, describeBudgetShare(verdict, total)),
