@@ -116,14 +116,16 @@ func newPostableAlert(alert Alert, pageURL string, now time.Time) postableAlert 
 
 // deliverAlerts sends alerts to the Alertmanager at baseURL, and returns those that it has accepted. It begins with
 // the last, whose transitions are the newest, so that a slow link delays only the repeats.
-func deliverAlerts(ctx context.Context, baseURL string, alerts []Alert, pageURL string, now time.Time) (accepted []Alert, err error) {
+func deliverAlerts(
+	ctx context.Context, dial DialFunc, baseURL string, alerts []Alert, pageURL string, now time.Time,
+) (accepted []Alert, err error) {
 	encoded := make([][]byte, len(alerts))
 	for index := range encoded {
 		if encoded[index], err = json.Marshal(newPostableAlert(alerts[len(alerts)-1-index], pageURL, now)); err != nil {
 			return nil, err
 		}
 	}
-	isAccepted, err := postAlerts(ctx, baseURL, encoded)
+	isAccepted, err := postAlerts(ctx, dial, baseURL, encoded)
 	for index := range isAccepted {
 		if isAccepted[index] {
 			accepted = append(accepted, alerts[len(alerts)-1-index])

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/rivermark/sketchmon/internal/coordinator/evidence"
+	"github.com/rivermark/sketchmon/internal/network"
 	"github.com/rivermark/sketchmon/internal/traffic"
 	"github.com/rivermark/sketchmon/internal/wait"
 )
@@ -37,6 +38,8 @@ type notifier struct {
 	// History and Collector must be set before RecordFirings and CollectEvidence are called.
 	History   History
 	Collector *evidence.Collector
+	// Dial is TCP, unless it is replaced before DeliverTo is called.
+	Dial DialFunc
 	// Each of these receives a value whenever RecordFirings, CollectEvidence or DeliverTo with its index may have work.
 	RecordDue, EvidenceDue chan struct{}
 	DeliveryDue            [maxAlertmanagerCount]chan struct{}
@@ -74,7 +77,7 @@ func newNotifier() notifier {
 		deliveryDue[index] = make(chan struct{}, 1)
 	}
 	return notifier{
-		DeliveryDue: deliveryDue, RecordDue: make(chan struct{}, 1), EvidenceDue: make(chan struct{}, 1),
+		Dial: network.DialTCP, DeliveryDue: deliveryDue, RecordDue: make(chan struct{}, 1), EvidenceDue: make(chan struct{}, 1),
 		evidenceBudget: rate.NewLimiter(evidenceCostPerSecond, evidenceCostBurst), firings: map[string]*firing{},
 	}
 }
@@ -113,7 +116,7 @@ func (m *Manager) DeliverTo(ctx context.Context, index int, now time.Time) error
 		last.evidenceVersion == evidenceVersion && now.Sub(last.time).Abs() < resendInterval {
 		return nil
 	}
-	accepted, err := deliverAlerts(ctx, state.Alertmanagers[index], m.describeAlerts(state.Alerts), m.PageURL, now)
+	accepted, err := deliverAlerts(ctx, m.Dial, state.Alertmanagers[index], m.describeAlerts(state.Alerts), m.PageURL, now)
 	if err != nil {
 		err = fmt.Errorf("alertmanagers[%d] %w", index, err)
 	}

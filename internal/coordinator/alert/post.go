@@ -13,7 +13,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/rivermark/sketchmon/internal/network"
 	"github.com/rivermark/sketchmon/internal/setup/httpurl"
 )
 
@@ -23,6 +22,9 @@ const (
 	// maxBatchBytes is half of the default limit of nginx on a request's body.
 	maxBatchBytes = 512 << 10
 )
+
+// DialFunc connects to an Alertmanager, or to its proxy.
+type DialFunc func(ctx context.Context, address string) (net.Conn, error)
 
 // statusError is a reply with a status other than 200.
 type statusError struct {
@@ -43,14 +45,14 @@ type poster struct {
 
 // postAlerts posts encoded alerts to the Alertmanager at baseURL, and reports which of them it has accepted.
 // The error has none of the secrets in baseURL.
-func postAlerts(ctx context.Context, baseURL string, alerts [][]byte) (isAccepted []bool, _ error) {
+func postAlerts(ctx context.Context, dial DialFunc, baseURL string, alerts [][]byte) (isAccepted []bool, _ error) {
 	base, err := httpurl.Parse(baseURL)
 	if err != nil {
 		return nil, err
 	}
 	transport := &http.Transport{
 		Proxy:       http.ProxyFromEnvironment,
-		DialContext: func(ctx context.Context, _, address string) (net.Conn, error) { return network.DialTCP(ctx, address) },
+		DialContext: func(ctx context.Context, _, address string) (net.Conn, error) { return dial(ctx, address) },
 	}
 	defer transport.CloseIdleConnections()
 	client := &http.Client{Transport: transport, Timeout: postTimeout, CheckRedirect: httpurl.CheckRedirect}
