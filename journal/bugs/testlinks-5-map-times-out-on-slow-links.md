@@ -14,4 +14,4 @@ The first version extended only the leader's proposals, on the wrong guess that 
 
 **Cost.** If a forwarded command is lost while the leader stays, its proposer learns that after up to 65 s instead of 10. Each 16 kB adds a second.
 
-**What remains.** An upload has one minute, and a repeat starts from the first chunk. That map fails through a follower at 45 kB/s, with "context deadline exceeded", and through any member at 20 kB/s, where two also report no leader. The script with `--rate=40000 --follower` is the expected failure. A repeat could skip the stored chunks; that was not tried.
+**The repeat.** An upload has one minute, and a repeat started from the first chunk, so that map always failed through a follower at 45 kB/s. A repeat now skips each chunk that is stored with the same bytes (`TestRepeatedUploadSkipsTheStoredChunks`). With `--rate=40000 --follower`, the first upload times out after 60 s and the second succeeds in 16 s. A stored chunk is deleted only by a change of schema, which makes the upload a conflict, so a skipped chunk cannot be lost. Links below 32 kB/s, at which one chunk outlasts its proposal, were not tested again.
