@@ -172,6 +172,7 @@ func openCoordinator(config Config, options Options) (*coordinator, error) {
 		Draw: reads.Draw, LoadCustomers: customers.LoadNewest, Databases: databases, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	}
 	alerts.PageURL = config.APIURL()
+	alerts.Dial = options.Dial
 	alerts.Cluster = alerting.Cluster{Member: self, CustomerCache: customers}
 	alerts.ListRevisions = alertStore.ListRevisions
 	alerts.IsRestored = func() bool { return self.Store.State().IsRosterUnconfirmed() }
