@@ -82,7 +82,7 @@ type Config struct {
 	// IsRetentionDelayed reports whether the shard keeps summaries past the retention on purpose.
 	IsRetentionDelayed func() bool
 	// ReadClockForEdges answers the edges' probes.
-	ReadClockForEdges func() time.Time
+	ReadClockForEdges func() (now time.Time, isCorroborated bool)
 	// Now reads the shard's wall clock.
 	Now        func() time.Time
 	Logger     *slog.Logger
@@ -194,6 +194,8 @@ func (s *Server) announceCatalog(state *store.State, addresses []string, announc
 		// An edge of release 94e35a2e states an excess or an ambiguity only with these.
 		AcceptsExcess:    true,
 		AcceptsAmbiguity: true,
+
+		AcceptsUnverifiedClock: current.FeatureVersion() >= catalog.FourthFeatureVersion,
 	}
 	// A shard without recent summaries may never have got the maps of earlier schemas, which the first shard deletes.
 	for _, schema := range current.SchemasFrom(max(state.HighestEpoch, traffic.EpochAt(s.config.Now())-1)) {

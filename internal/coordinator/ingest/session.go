@@ -172,7 +172,8 @@ func (s *Server) handleMessage(session *session, message *ingestpb.EdgeMessage) 
 		}
 	}
 	if id := message.GetClockProbeId(); id != 0 {
-		reply := &ingestpb.ClockReply{ProbeId: id, UnixNanoseconds: s.config.ReadClockForEdges().UnixNano()}
+		now, isCorroborated := s.config.ReadClockForEdges()
+		reply := &ingestpb.ClockReply{ProbeId: id, UnixNanoseconds: now.UnixNano(), IsUncorroborated: !isCorroborated}
 		session.sendNow(func(message *ingestpb.CoordinatorMessage) { message.ClockReply = reply })
 	}
 	for direction, hint := range [...]*ingestpb.LoadHint{traffic.Ingress: message.GetHint(), traffic.Egress: message.GetEgressHint()} {

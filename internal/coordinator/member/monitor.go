@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/catalog"
+	"github.com/rivermark/sketchmon/internal/traffic"
 	"github.com/rivermark/sketchmon/proto/peerpb"
 )
 
@@ -75,14 +76,16 @@ func (m *Monitor) ReadClock() time.Time {
 
 // ReadClockForEdges is ReadClock, except that of two middle readings it takes the one nearer to this machine's.
 // Two members then do not both state the wrong clock of one, for which edges would discard their counts.
-func (m *Monitor) ReadClockForEdges() time.Time {
+// isCorroborated is set if another member's clock agrees with the result.
+func (m *Monitor) ReadClockForEdges() (now time.Time, isCorroborated bool) {
 	var buffer [5]time.Time
 	readings := m.sortReadings(buffer[:0])
-	lower, upper := readings[(len(readings)-1)/2], readings[len(readings)/2]
-	if local := m.ReadLocalClock(); local.Sub(lower) > upper.Sub(local) {
-		return upper
+	now, upper := readings[(len(readings)-1)/2], readings[len(readings)/2]
+	if local := m.ReadLocalClock(); local.Sub(now) > upper.Sub(local) {
+		now = upper
 	}
-	return lower
+	agreeing := slices.DeleteFunc(readings, func(reading time.Time) bool { return reading.Sub(now).Abs() > traffic.ClockTolerance })
+	return now, len(agreeing) >= 2
 }
 
 // ReadClockRange returns the earliest and the latest of the readings of ReadClock. One right clock puts the true time between them.

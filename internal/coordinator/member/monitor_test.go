@@ -17,8 +17,9 @@ func TestOnlyAMajorityChangesTheClockForEdges(t *testing.T) {
 			reports = append(reports, Report{&peerpb.Report{UnixNanoseconds: now.Add(offset).UnixNano()}, time.Now()})
 		}
 		m.shardReports.Store(&reports)
-		if actual := m.ReadClockForEdges().Sub(now).Round(time.Hour); actual != expected {
-			t.Errorf("beside clocks that are off by %v, the clock is off by %s, expected %s", offsets, actual, expected)
+		stated, isCorroborated := m.ReadClockForEdges()
+		if actual := stated.Sub(now).Round(time.Hour); actual != expected || isCorroborated != (len(offsets) == 2) {
+			t.Errorf("beside clocks that are off by %v, the clock is off by %s, expected %s; corroborated: %t", offsets, actual, expected, isCorroborated)
 		}
 	}
 }

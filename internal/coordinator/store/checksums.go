@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
@@ -8,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/rivermark/sketchmon/internal/catalog"
+	"github.com/rivermark/sketchmon/internal/stats/summary"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
@@ -19,12 +21,22 @@ const checksumEntryBytes = 4 + 4
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
+// isCopyOf reports whether s and the encoded summary other were sealed as the same bytes.
+func (s Summary) isCopyOf(other []byte) bool {
+	return bytes.Equal(summary.RemoveClockMark(s.Data), summary.RemoveClockMark(other))
+}
+
+// computeChecksum returns the same value for each copy of s.
+func (s Summary) computeChecksum() uint32 {
+	return crc32.Checksum(summary.RemoveClockMark(s.Data), castagnoliTable)
+}
+
 // checksumLists holds the entries of the summaries that one command has accepted.
 type checksumLists map[traffic.Epoch][]byte
 
 func (l checksumLists) addSummary(summary Summary) {
 	entries := binary.BigEndian.AppendUint32(l[summary.Epoch], uint32(summary.Edge))
-	l[summary.Epoch] = binary.BigEndian.AppendUint32(entries, crc32.Checksum(summary.Data, castagnoliTable))
+	l[summary.Epoch] = binary.BigEndian.AppendUint32(entries, summary.computeChecksum())
 }
 
 // writeChecksums names each list by its first edge, which no other command can accept for that epoch.
@@ -43,7 +55,7 @@ func (u *update) writeChecksums(lists checksumLists) (err error) {
 // only before the third, which can record the conflict.
 func (u *update) compareWithDeleted(summary Summary) (Outcome, error) {
 	checksum, exists, err := readChecksum(u.db, summary.Epoch, summary.Edge)
-	if exists && checksum != crc32.Checksum(summary.Data, castagnoliTable) || !exists && u.state.FeatureVersion >= catalog.ThirdFeatureVersion {
+	if exists && checksum != summary.computeChecksum() || !exists && u.state.FeatureVersion >= catalog.ThirdFeatureVersion {
 		return RecordedConflict, err
 	}
 	return Duplicate, err
@@ -52,7 +64,7 @@ func (u *update) compareWithDeleted(summary Summary) (Outcome, error) {
 // matchesDeleted reports whether sent has the checksum of the first summary of its edge and epoch, which retention has deleted.
 func (s *Store) matchesDeleted(sent Summary) bool {
 	checksum, exists, err := readChecksum(s.db.Load(), sent.Epoch, sent.Edge)
-	return err == nil && exists && crc32.Checksum(sent.Data, castagnoliTable) == checksum
+	return err == nil && exists && sent.computeChecksum() == checksum
 }
 
 func readChecksum(db *pebble.DB, epoch traffic.Epoch, edge traffic.EdgeID) (checksum uint32, exists bool, err error) {

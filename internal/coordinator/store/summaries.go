@@ -211,7 +211,7 @@ func (u *update) compareWithFirst(summary Summary, summaries []Summary) (Outcome
 	} else if err != nil {
 		return 0, fmt.Errorf("read the summary of edge %d for epoch %d: %w", summary.Edge, summary.Epoch, err)
 	}
-	if bytes.Equal(first, summary.Data) {
+	if summary.isCopyOf(first) {
 		return Duplicate, nil
 	}
 	return Conflict, nil
@@ -273,7 +273,7 @@ func (s *Store) FindOutcome(summary Summary) Outcome {
 		return 0
 	}
 	switch stored, err := readValue(s.db.Load(), encodeSummaryKey(summary.Epoch, summary.Edge)); {
-	case err == nil && bytes.Equal(stored, summary.Data), errors.Is(err, ErrNotFound) && s.matchesDeleted(summary):
+	case err == nil && summary.isCopyOf(stored), errors.Is(err, ErrNotFound) && s.matchesDeleted(summary):
 		return Duplicate
 	case err == nil && index.Conflicts.Contains(uint32(summary.Edge)):
 		return Conflict
