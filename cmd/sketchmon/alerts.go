@@ -74,9 +74,13 @@ func newShowAlertCommand() *cobra.Command {
 	formats := []string{"table", "json", "csv", string(signature.Nftables), string(signature.Flowspec)}
 	format := command.Flags().StringP("format", "o", formats[0], "output format: "+strings.Join(formats, ", "))
 	setFlagChoices(command, "format", formats...)
+	acceptsUnproved := command.Flags().Bool("unproved", false, "also print a rule that could drop a service, which is otherwise commented out")
 	return setClientAction(command, false, func(ctx context.Context, s *session) error {
 		if !slices.Contains(formats, *format) {
 			return fmt.Errorf("format %q is not one of %s", *format, strings.Join(formats, ", "))
+		}
+		if *acceptsUnproved && *format != string(signature.Nftables) && *format != string(signature.Flowspec) {
+			return fmt.Errorf("--unproved needs --format %s or %s, not %s", signature.Nftables, signature.Flowspec, *format)
 		}
 		report, err := s.client.ReadFiring(ctx, s.arguments[0])
 		if err != nil {
@@ -85,7 +89,7 @@ func newShowAlertCommand() *cobra.Command {
 		if s.printer.Format.Set(*format) == nil {
 			return s.printer.Print(display.NewFiring(report))
 		}
-		_, err = fmt.Fprint(s.printer.Output, report.FormatRules(signature.Format(*format)))
+		_, err = fmt.Fprint(s.printer.Output, report.FormatRules(signature.Format(*format), *acceptsUnproved))
 		return err
 	})
 }

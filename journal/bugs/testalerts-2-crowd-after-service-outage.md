@@ -37,3 +37,5 @@ For 130 s after an edge starts, a UDP flood of many lengths on one closed port t
 - **Recurring connections** would set spoofed sources apart, but not reflectors or a botnet with fixed ports. A large crowd has hardly any in a few thousand samples.
 
 Each moves the error to another input, so none was built.
+
+**Fixed** without telling the two apart: every rule that a service could meet now has the verdict `unproved`, and is printed commented out. See [unproved rules](../unproved-rules.md). `TestRuleThatCouldDropAServiceIsCommentedOut` replaces the expected failure.

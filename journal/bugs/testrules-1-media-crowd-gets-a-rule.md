@@ -13,3 +13,5 @@
 **Cost.** A plain UDP flood is `ordinary` after a trickle on an otherwise quiet victim. For 130 s after an edge starts, it is `inconclusive` on such a victim, or if it began in a baseline. A media service can still get an unproved rule if it was under a tenth of its host's traffic and returns with 50 times its own. `TestKnownBugCrowdGetsARuleOrFloodGetsNone` shows that.
 
 [The entry of testalerts-2](testalerts-2-crowd-after-service-outage.md) says why older baselines, the egress and the stored history do not settle what remains.
+
+That rule is now [printed commented out](../unproved-rules.md), and `TestRuleThatCouldDropAServiceIsCommentedOut` replaces the expected failure.

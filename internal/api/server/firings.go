@@ -30,5 +30,5 @@ func (s *server) getFiring(ctx context.Context, _ *http.Request, parameters url.
 		return alert.FiringReport{}, newBadRequest("this endpoint needs the parameter id")
 	}
 	firing, err := s.Alerts.ReadFiring(ctx, parameters.Get("id"))
-	return alert.FiringReport{Alert: firing, Nftables: firing.FormatRules(signature.Nftables), Flowspec: firing.FormatRules(signature.Flowspec)}, err
+	return alert.FiringReport{Alert: firing, Nftables: firing.FormatRules(signature.Nftables, false), Flowspec: firing.FormatRules(signature.Flowspec, false)}, err
 }

@@ -78,7 +78,7 @@ func (c *collection) updateSubject(alert Alert, rules []Rule) {
 // risen, so it gives way to a whole epoch. Its rule stays unless an epoch is over the threshold, since one dilutes a burst.
 func (f *firing) hasFinalEvidence() bool {
 	isEpochOverThreshold := f.subject.WindowEnd.IsZero() && f.subject.Lower > f.subject.Above
-	return f.record.Evidence.IsEpoch() && !f.record.Evidence.IsProvisional() || f.record.Evidence.HasVerdict(signature.Attack) && !isEpochOverThreshold
+	return f.record.Evidence.IsEpoch() && !f.record.Evidence.IsProvisional() || f.record.Evidence.HasRule() && !isEpochOverThreshold
 }
 
 // choosePeriod returns the period of the next draw, and whether one is due.
@@ -186,7 +186,7 @@ func (f *firing) acceptOutcome(outcome evidence.Outcome, period draw.Period, isF
 		f.attemptCount++
 	}
 	if isShort && (f.attemptCount < maxAttemptCount || f.record.Evidence != nil) ||
-		(outcome.HasVerdict(signature.Inconclusive) || outcome.IsProvisional()) && f.record.Evidence.HasVerdict(signature.Attack) {
+		(outcome.HasVerdict(signature.Inconclusive) || outcome.IsProvisional()) && f.record.Evidence.HasRule() {
 		return false
 	}
 	f.record.Evidence, f.isDirty = outcome.Evidence, true
@@ -202,11 +202,16 @@ func (a Alert) FormatSignature() string {
 }
 
 // FormatRules returns the signature of an alert that has an ID as filter rules, or a comment on why there are none.
-func (a Alert) FormatRules(format signature.Format) string {
+// An unproved rule is commented out, unless acceptsUnproved is set.
+func (a Alert) FormatRules(format signature.Format, acceptsUnproved bool) string {
 	if a.FormatSignature() == "" {
 		return "# No rule is known: this firing has no signature.\n"
 	}
-	return a.Evidence.Signature.FormatRules(format, "sketchmon_"+strings.ReplaceAll(a.ID, "-", "_"), a.Direction)
+	found := a.Evidence.Signature
+	if acceptsUnproved {
+		found = found.AcceptUnproved()
+	}
+	return found.FormatRules(format, "sketchmon_"+strings.ReplaceAll(a.ID, "-", "_"), a.Direction)
 }
 
 // FormatEvidence returns a line for each table of the alert's evidence.

@@ -51,6 +51,9 @@ func (e *Evidence) HasVerdict(verdict signature.Verdict) bool {
 	return e != nil && e.Signature != nil && e.Signature.Verdict == verdict
 }
 
+// HasRule reports whether e, which may be nil, has a signature with a rule, proved or not.
+func (e *Evidence) HasRule() bool { return e != nil && e.Signature != nil && e.Signature.HasRule() }
+
 // Table holds the largest values of one field, by descending rate.
 type Table struct {
 	Field   string `json:"field"`

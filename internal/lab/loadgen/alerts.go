@@ -16,7 +16,6 @@ import (
 	"github.com/rivermark/sketchmon/internal/coordinator/alert"
 	"github.com/rivermark/sketchmon/internal/lab/workload"
 	"github.com/rivermark/sketchmon/internal/network"
-	"github.com/rivermark/sketchmon/internal/stats/signature"
 	"github.com/rivermark/sketchmon/internal/traffic"
 	"github.com/rivermark/sketchmon/internal/wait"
 )
@@ -122,7 +121,7 @@ func MeasureAlerts(ctx context.Context, admin *client.Client, w *workload.Worklo
 // timeSignature returns the time until a firing has the verdict attack, or at least alertTimeout.
 func timeSignature(ctx context.Context, admin *client.Client, id string) time.Duration {
 	for start := time.Now(); time.Since(start) < alertTimeout && wait.Sleep(ctx, signaturePollInterval); {
-		if firing, err := admin.ReadFiring(ctx, id); err == nil && firing.Evidence.HasVerdict(signature.Attack) {
+		if firing, err := admin.ReadFiring(ctx, id); err == nil && firing.Evidence.HasRule() {
 			return time.Since(start)
 		}
 	}

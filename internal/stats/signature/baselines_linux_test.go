@@ -52,8 +52,9 @@ func (r releases) encodeReply(t *testing.T, reply draw.Reply) []byte {
 	return encoded
 }
 
+// findSignature accepts an unproved rule, as trial.findSignature does.
 func (l timeline) findSignature(t *testing.T, cluster releases) *signature.Signature {
-	return l.collectEvidence(t, cluster, 1)[0].Signature
+	return l.collectEvidence(t, cluster, 1)[0].Signature.AcceptUnproved()
 }
 
 // collectEvidence returns the outcomes of alertCount equal alerts that share one draw.
@@ -127,7 +128,7 @@ func TestRuleSparesWhatAnyBaselineShows(t *testing.T) {
 		timeline
 		// flood is nil if no rule may be printed.
 		flood, spared attack.Generator
-		isUnproved    bool
+		isDisputed    bool
 	}{
 		"a flash crowd on a restarted edge": {timeline: timeline{victim, loads{13: {service}, 2: {service}, 1: {service}, 0: {newLoad(quic, 60_000, 1)}}, restart}, spared: quic},
 		"a crowd beside a restarted edge":   {timeline: timeline{victim, loads{13: {service}, 2: {service}, 1: {service}, 0: {service, newLoad(quic, 90_000, 10)}}, restart}, spared: quic},
@@ -150,14 +151,14 @@ func TestRuleSparesWhatAnyBaselineShows(t *testing.T) {
 		},
 		"a flood that grows on a quiet victim": {
 			timeline: timeline{fields: victim, loads: loads{13: nil, 2: {newLoad(quic, 5000, 10)}, 1: {newLoad(quic, 9000, 10)}, 0: {newLoad(quic, 60_000, 10)}}},
-			flood:    quic, spared: syn, isUnproved: true,
+			flood:    quic, spared: syn, isDisputed: true,
 		},
 		// testalerts-2
 		"a crowd after an outage of its service": {timeline: timeline{fields: victim, loads: loads{13: {service}, 2: nil, 1: {service}, 0: {crowd}}}, spared: quic},
 		"a crowd after an outage of one of two services": {
 			timeline: timeline{fields: victim, loads: loads{13: {replies, service}, 2: {replies}, 1: {replies, service}, 0: {replies, crowd}}}, spared: quic,
 		},
-		"a new service in the last baseline":    {timeline: timeline{fields: victim, loads: loads{13: nil, 2: nil, 1: {service}, 0: {crowd}}}, flood: quic, spared: syn, isUnproved: true},
+		"a new service in the last baseline":    {timeline: timeline{fields: victim, loads: loads{13: nil, 2: nil, 1: {service}, 0: {crowd}}}, flood: quic, spared: syn, isDisputed: true},
 		"a service that returns after a reboot": {timeline: timeline{fields: victim, loads: loads{2: nil, 1: {service}, 0: {crowd}}}, spared: quic},
 		"a service that returns with its crowd after the reboot of its edge": {
 			timeline: timeline{victim, loads{13: {service}, 2: nil, 1: nil, 0: {crowd}}, restart}, spared: quic,
@@ -170,13 +171,13 @@ func TestRuleSparesWhatAnyBaselineShows(t *testing.T) {
 			timeline: timeline{fields: victim, loads: loads{13: {web}, 2: nil, 1: nil, 0: {newLoad(syn, 60_000, 10)}}}, spared: syn,
 		},
 		"a second pulse of SYNs to a closed port": {
-			timeline: timeline{fields: victim, loads: loads{13: {newLoad(syn, 60_000, 10)}, 2: nil, 1: nil, 0: {newLoad(syn, 60_000, 10)}}}, flood: syn, spared: quic, isUnproved: true,
+			timeline: timeline{fields: victim, loads: loads{13: {newLoad(syn, 60_000, 10)}, 2: nil, 1: nil, 0: {newLoad(syn, 60_000, 10)}}}, flood: syn, spared: quic, isDisputed: true,
 		},
 		// testsecond-3
-		"random ports after a trickle": {timeline: followTrickle(randomUDP, newLoad(randomUDP, 50_000, 10)), flood: randomUDP, spared: web.Generate, isUnproved: true},
-		"one length after a trickle":   {timeline: followTrickle(fixedUDP, newLoad(fixedUDP, 50_000, 10)), flood: fixedUDP, spared: web.Generate, isUnproved: true},
+		"random ports after a trickle": {timeline: followTrickle(randomUDP, newLoad(randomUDP, 50_000, 10)), flood: randomUDP, spared: web.Generate, isDisputed: true},
+		"one length after a trickle":   {timeline: followTrickle(fixedUDP, newLoad(fixedUDP, 50_000, 10)), flood: fixedUDP, spared: web.Generate, isDisputed: true},
 		"two vectors after a trickle": {
-			timeline: followTrickle(fixedUDP, newLoad(fixedUDP, 5000, 10), newLoad(reflection, 45_000, 10)), flood: reflection, spared: web.Generate, isUnproved: true,
+			timeline: followTrickle(fixedUDP, newLoad(fixedUDP, 5000, 10), newLoad(reflection, 45_000, 10)), flood: reflection, spared: web.Generate, isDisputed: true,
 		},
 		"a crowd after an outage of a small service": {timeline: followTrickle(quic, crowd), spared: quic},
 		"a crowd after an outage of a service with many ports": {
@@ -197,19 +198,19 @@ func TestRuleSparesWhatAnyBaselineShows(t *testing.T) {
 		},
 		"a second pulse of DNS replies that fill 512 bytes": {
 			timeline: timeline{fields: victim, loads: loads{13: {web, fullReplies}, 2: {web}, 1: {web}, 0: {web, fullReplies}}},
-			flood:    fullReplies.Generate, spared: web.Generate, isUnproved: true,
+			flood:    fullReplies.Generate, spared: web.Generate, isDisputed: true,
 		},
 		"a reflection beside a service that returns": {timeline: followTrickle(fixedUDP, newLoad(fixedUDP, 1000, 10), newLoad(reflection, 20_000, 10)), spared: fixedUDP},
 		"a second pulse of a reflection": {
 			timeline: timeline{fields: victim, loads: loads{13: {normal, newLoad(reflection, 60_000, 10)}, 2: {normal}, 0: {normal, newLoad(reflection, 60_000, 10)}}},
-			flood:    reflection, spared: normal.Generate, isUnproved: true,
+			flood:    reflection, spared: normal.Generate, isDisputed: true,
 		},
 		// testalerts-1
 		"a ramp with a few samples in a baseline": {
 			timeline: timeline{fields: victim, loads: loads{13: {sparse}, 2: {sparse, newLoad(reflection, 20, 10)}, 1: {sparse, newLoad(reflection, 20, 10)}, 0: {sparse, newLoad(reflection, 60_000, 10)}}},
-			flood:    reflection, spared: normal.Generate, isUnproved: true,
+			flood:    reflection, spared: normal.Generate, isDisputed: true,
 		},
-		"a ramp of SYNs without options": {timeline: rampUp(bareSYN), flood: bareSYN, spared: syn, isUnproved: true},
+		"a ramp of SYNs without options": {timeline: rampUp(bareSYN), flood: bareSYN, spared: syn, isDisputed: true},
 		"a ramp of realistic SYNs":       {timeline: rampUp(syn), spared: syn},
 		// testalerts-3
 		"a flood beside restarted idle edges": {
@@ -235,8 +236,8 @@ func TestRuleSparesWhatAnyBaselineShows(t *testing.T) {
 		if strings.HasPrefix(name, "a crowd after") && found.Verdict != signature.Ordinary {
 			t.Errorf("%s: the verdict is %s, expected ordinary", name, found.Verdict)
 		}
-		if test.flood != nil && (measureDroppedShare(t, socket, rules, test.flood) < 0.95 || strings.Contains(found.Summary, "unproved") != test.isUnproved) {
-			t.Errorf("%s: expected a rule that drops the flood, and is unproved: %t, got:\n%s", name, test.isUnproved, rules)
+		if test.flood != nil && (measureDroppedShare(t, socket, rules, test.flood) < 0.95 || strings.Contains(found.Summary, "takes for a part of the attack") != test.isDisputed) {
+			t.Errorf("%s: expected a rule that drops the flood, and that a baseline disputes: %t, got:\n%s", name, test.isDisputed, rules)
 		}
 	}
 }
@@ -276,7 +277,7 @@ func countRulesOfDoubling(t *testing.T, rate, floodShare float64) (ruleCount int
 		0: append(newLoads(web, 2-floodShare), newLoads(findVictimShape("memcached"), floodShare)...),
 	}}
 	for _, outcome := range doubling.collectEvidence(t, releases{}, 13) {
-		if outcome.HasVerdict(signature.Attack) {
+		if outcome.HasRule() {
 			ruleCount++
 		}
 	}
@@ -315,8 +316,9 @@ func TestKnownBugShortRetentionWithholdsTheRuleOfAUDPFlood(t *testing.T) {
 	}
 }
 
-// This test shows open bugs: in each case the samples fit both a flood and the flash crowd of a service.
-func TestKnownBugCrowdGetsARuleOrFloodGetsNone(t *testing.T) {
+// In all but the last cases, the samples fit both a flood and the flash crowd of a service.
+func TestRuleThatCouldDropAServiceIsCommentedOut(t *testing.T) {
+	socket := openSender(t)
 	newLoad := func(generate attack.Generator, rate float64) attack.Load {
 		return attack.Load{Generate: generate, Rate: rate, EdgeCount: 10}
 	}
@@ -331,24 +333,44 @@ func TestKnownBugCrowdGetsARuleOrFloodGetsNone(t *testing.T) {
 			p.Flags |= traffic.FlagPSH
 		}
 	})
+	resolver := findVictimShape("memcached").Modify(func(p *attack.Packet, random *rand.Rand) {
+		p.SourcePort, p.TransportBytes = 53, 380+random.IntN(140)
+	})
+	lowPorts := segments.Modify(func(p *attack.Packet, random *rand.Rand) { p.DestinationPort = uint16(random.Uint32()) })
+	reflection, realisticSYN := findVictimShape("memcached"), findVictimShape("realistic-syn").Modify(func(p *attack.Packet, _ *rand.Rand) { p.DestinationPort = 8080 })
 	for name, test := range map[string]struct {
 		// oldest is added to the oldest baseline, and rise to the alert's epoch.
-		oldest  []attack.Load
-		rise    attack.Generator
-		isCrowd bool
+		oldest   []attack.Load
+		rise     attack.Generator
+		expected signature.Verdict
 	}{
-		"testalerts-2, the crowd of a service that no baseline shows": {nil, quic, true},
-		"testalerts-2, a crowd from two prefixes":                     {nil, fewClients, true},
-		"testrules-1, the return of a small media service":            {[]attack.Load{newLoad(media, 250)}, media, true},
-		"testsecond-3, a plain UDP flood after a trickle":             {[]attack.Load{newLoad(quic, 250)}, quic, false},
-		"testrules-2, a flood of full segments to unprivileged ports": {nil, segments, false},
+		"a service that no baseline shows":     {nil, quic, signature.Unproved},
+		"a crowd from two prefixes":            {nil, fewClients, signature.Unproved},
+		"the return of a small media service":  {[]attack.Load{newLoad(media, 250)}, media, signature.Unproved},
+		"the return of a resolver":             {[]attack.Load{newLoad(resolver, 10_000)}, resolver, signature.Unproved},
+		"full segments on all ports":           {nil, lowPorts, signature.Unproved},
+		"clients that retry a closed port":     {[]attack.Load{newLoad(realisticSYN, 60_000)}, realisticSYN, signature.Unproved},
+		"plain UDP after a trickle":            {[]attack.Load{newLoad(quic, 250)}, quic, signature.Ordinary},
+		"full segments to unprivileged ports":  {nil, segments, signature.Ordinary},
+		"a reflection":                         {nil, reflection, signature.Attack},
+		"the second pulse of a reflection":     {[]attack.Load{newLoad(reflection, 60_000)}, reflection, signature.Attack},
+		"SYNs without the options of a client": {nil, findVictimShape("syn"), signature.Attack},
 	} {
 		found := timeline{
 			fields: map[traffic.Dimension]string{traffic.DstAddr: attack.Victim.String()},
 			loads:  map[traffic.Epoch][]attack.Load{13: append(test.oldest, web), 2: {web}, 1: {web}, 0: {web, newLoad(test.rise, 60_000)}},
-		}.findSignature(t, releases{})
-		if hasRule := found.Verdict == signature.Attack; hasRule != test.isCrowd {
-			t.Errorf("%s: the verdict is %s, so the bug may be gone: make this a regression test", name, found.Verdict)
+		}.collectEvidence(t, releases{}, 1)[0].Signature
+		if found.Verdict != test.expected || strings.Contains(found.Summary, "unproved") != (test.expected == signature.Unproved) {
+			t.Errorf("%s: the verdict is %s, expected %s: %s", name, found.Verdict, test.expected, found.Summary)
+		}
+		for printed, isActive := range map[*signature.Signature]bool{found: test.expected == signature.Attack, found.AcceptUnproved(): found.HasRule()} {
+			rules := printed.FormatRules(signature.Nftables, "sketchmon_1", traffic.Ingress)
+			if share := measureDroppedShare(t, socket, rules, test.rise); isActive && share < 0.95 || !isActive && share > 0 {
+				t.Errorf("%s: the rules drop %.1f%% of the rise, expected them to be active: %t\n%s", name, 100*share, isActive, rules)
+			}
+			if routes := printed.FormatRules(signature.Flowspec, "sketchmon_1", traffic.Ingress); strings.Contains(routes, "\nflow {") != isActive {
+				t.Errorf("%s: expected the routes to be active: %t\n%s", name, isActive, routes)
+			}
 		}
 	}
 }

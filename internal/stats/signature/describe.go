@@ -63,8 +63,10 @@ func (c *comparison) describeTerm(t *term, base *conjunction, classGain float64)
 		narrowField(traffic.PacketLength, 1)
 	}
 	t.absentPorts = c.findAbsentPorts(t, traffic.DstPort)
+	t.vector = c.nameKnownVector(t, protocol)
+	t.isAbnormal = t.vector != "" && (protocol != traffic.ProtocolUDP || t.computeGainShare(point.isPlainReply) < majorityShare)
 	// New connections that replace others rise by themselves, but their protocol does not.
-	if t.vector = c.nameKnownVector(t, protocol); t.vector == "" && classGain >= sumGains(t.points)/2 {
+	if t.vector == "" && classGain >= sumGains(t.points)/2 {
 		t.vector = c.nameOtherFlood(t, protocol, isSeparated)
 		t.mayBeService = !isSeparated || t.absentPorts != nil
 	} else if protocol == traffic.ProtocolUDP && t.hasPlainReplies() {

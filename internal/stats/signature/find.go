@@ -71,6 +71,9 @@ func Find(input Input, random *rand.Rand) Signature {
 	if best.lacksOldestBaseline = best.lacksOldestBaseline && best.Verdict == Attack; best.lacksOldestBaseline {
 		best.Verdict = Inconclusive
 	}
+	if best.Verdict == Attack && best.mayDropService {
+		best.Verdict = Unproved
+	}
 	best.Terms = append([]Term{}, best.Terms...)
 	best.Summary = best.buildSummary()
 	return best
@@ -205,6 +208,8 @@ func (c *comparison) findSignature(random *rand.Rand) Signature {
 	}
 	for _, term := range terms {
 		result.Terms = append(result.Terms, c.exportTerm(term))
+		// The SYNs or RSTs of another baseline may be those of a service's clients.
+		result.mayDropService = result.mayDropService || !term.isAbnormal || result.disputingEpoch != 0 && term.mayBeClientTCP()
 	}
 	return result
 }

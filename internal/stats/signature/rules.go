@@ -20,14 +20,30 @@ const (
 	Flowspec Format = "flowspec"
 )
 
-// FormatRules returns the summary as a comment and, only if the verdict is Attack, rules
-// that drop the packets of the terms. name identifies them, and has only letters, digits and underscores.
+// FormatRules returns the summary as a comment and, if the verdict is Attack, rules that drop the packets of the
+// terms. Those of Unproved are commented out. name identifies them, and has only letters, digits and underscores.
 func (s *Signature) FormatRules(format Format, name string, direction traffic.Direction) string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "# %s\n", s.Summary)
-	if s.Verdict != Attack {
-		return text.String()
+	switch s.Verdict {
+	case Attack:
+		s.writeRules(&text, format, name, direction)
+	case Unproved:
+		var rules strings.Builder
+		s.writeRules(&rules, format, name, direction)
+		text.WriteString("# If the destination offers no such service, print the rule with sketchmon alerts show --unproved.\n")
+		writeComment(&text, rules.String())
 	}
+	return text.String()
+}
+
+func writeComment(text *strings.Builder, lines string) {
+	for line := range strings.Lines(lines) {
+		text.WriteString("# " + line)
+	}
+}
+
+func (s *Signature) writeRules(text *strings.Builder, format Format, name string, direction traffic.Direction) {
 	var rules []rule
 	for _, term := range s.Terms {
 		rules = append(rules, term.listRules(direction)...)
@@ -37,23 +53,20 @@ func (s *Signature) FormatRules(format Format, name string, direction traffic.Di
 		if slices.ContainsFunc(rules, rule.needsOtherPorts) {
 			text.WriteString("# A flow specification matches only the ports of TCP and UDP, so a route with SCTP ports may drop nothing. Use the nftables form.\n")
 		}
-		writeFlowspec(&text, rules, name)
+		writeFlowspec(text, rules, name)
 	case direction == traffic.Egress && slices.ContainsFunc(rules, rule.dependsOnSplitting):
 		var table strings.Builder
 		writeNftables(&table, rules, name, direction)
 		text.WriteString("# No nftables rule is known to match: it tests lengths or fragments, and nftables sees an outgoing packet before the kernel\n" +
 			"# segments or fragments it. Use the Flowspec form, or the table below if this host sends these packets one by one.\n")
-		for line := range strings.Lines(table.String()) {
-			text.WriteString("# " + line)
-		}
+		writeComment(text, table.String())
 	default:
 		if slices.ContainsFunc(rules, rule.dependsOnMerging) {
 			text.WriteString("# This table tests lengths, so it misses the consecutive TCP segments or UDP datagrams that receive offload has merged.\n" +
 				"# If its counters stay low, use the Flowspec form, or run ethtool -K INTERFACE gro off lro off.\n")
 		}
-		writeNftables(&text, rules, name, direction)
+		writeNftables(text, rules, name, direction)
 	}
-	return text.String()
 }
 
 // rule is the part of a Term in one address family, by the packets' real sources and destinations.

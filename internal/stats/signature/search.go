@@ -52,6 +52,8 @@ func (c *conjunction) matches(p point, ignoredField traffic.Dimension) bool {
 type term struct {
 	conjunction
 	vector string
+	// isAbnormal is set if no service has such packets in bulk: a known vector, other than unamplified replies.
+	isAbnormal bool
 	// mayBeService is set if a service can have only such packets, and the baseline has none on its ports from which it could differ.
 	mayBeService bool
 	// looksGenerated is set with mayBeService if its packets have one length or random ports, as those of few services do.

@@ -18,10 +18,12 @@ const minRiseShare, maxCollateralShare = 0.95, 0.01
 // Verdict is what a Signature says about a rise.
 type Verdict string
 
-// The verdicts. The first two have terms, and so does Inconclusive if only the IP lengths or the oldest baseline are missing.
+// The verdicts. The first three have terms, and so does Inconclusive if only the IP lengths or the oldest baseline are missing.
 const (
 	// Attack means that the terms are a rule.
 	Attack Verdict = "attack"
+	// Unproved means that the terms are a rule, but the flash crowd of a service can have the same samples.
+	Unproved Verdict = "unproved"
 	// Inseparable means that most of the rise is a known vector, but the terms miss one of the two limits of a rule.
 	Inseparable Verdict = "inseparable"
 	// Ordinary means that the rise resembles the earlier traffic.
@@ -32,7 +34,7 @@ const (
 	Inconclusive Verdict = "inconclusive"
 )
 
-// verdictOrder begins with the most informative.
+// verdictOrder begins with the most informative. Find sets Unproved only after the search.
 var verdictOrder = []Verdict{Attack, Inseparable, Ordinary, NoRise, Inconclusive}
 
 // Signature describes the traffic that was added since BaselineEpoch.
@@ -53,6 +55,20 @@ type Signature struct {
 	disputingEpoch traffic.Epoch
 	// lacksOldestBaseline is set if a term may be a service whose outage fills the baselines that its edges have.
 	lacksOldestBaseline bool
+	// mayDropService is set if a term can match the clients of a service that the searched baseline lacks.
+	mayDropService bool
+}
+
+// HasRule reports whether the terms are a rule, proved or not.
+func (s *Signature) HasRule() bool { return s.Verdict == Attack || s.Verdict == Unproved }
+
+// AcceptUnproved returns a copy of s whose rule is printed as that of an Attack, also if it is Unproved.
+func (s *Signature) AcceptUnproved() *Signature {
+	accepted := *s
+	if s.HasRule() {
+		accepted.Verdict = Attack
+	}
+	return &accepted
 }
 
 // Share is a number in [0, 1], with its bounds.
@@ -120,13 +136,16 @@ func (s *Signature) buildSummary() (summary string) {
 		case s.Verdict == Inconclusive:
 			summary += " No rule is known: it needs the IP length, which edges and coordinators of an earlier release do not report."
 		case s.disputingEpoch != 0:
-			summary += fmt.Sprintf(" The rule is unproved: it matches %g%% or more of the traffic at %s, which it takes for a part of the attack.",
+			summary += fmt.Sprintf(" The rule matches %g%% or more of the traffic at %s, which it takes for a part of the attack.",
 				100*maxCollateralShare, s.disputingEpoch.Start().UTC().Format(time.RFC3339))
 		case s.CollateralShare.Upper >= maxCollateralShare:
 			summary += fmt.Sprintf(" The earlier traffic has too few samples to prove that the rule drops under %g%% of it.", 100*maxCollateralShare)
 		}
-		if s.Verdict == Attack && s.RiseShare.Estimate < minRiseShare {
+		if s.HasRule() && s.RiseShare.Estimate < minRiseShare {
 			summary += fmt.Sprintf(" The samples are too few to prove that the rule drops %g%% of the rise.", 100*minRiseShare)
+		}
+		if s.Verdict == Unproved {
+			summary += " The rule is unproved: the clients of a new or returning service can send the same packets."
 		}
 	case s.Verdict == Ordinary:
 		summary = "No rule exists: the added packets resemble normal traffic, as those of a flash crowd do."

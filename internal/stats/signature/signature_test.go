@@ -35,8 +35,10 @@ type trial struct {
 	refuse      func(traffic.EdgeID) traffic.Reason
 }
 
+// findSignature has the verdict Attack for any rule, so that a test which expects none also refuses an unproved one.
 func (r trial) findSignature(t testing.TB) signature.Signature {
-	return signature.Find(r.buildInput(t), rand.New(rand.NewPCG(r.seed, 1)))
+	found := signature.Find(r.buildInput(t), rand.New(rand.NewPCG(r.seed, 1)))
+	return *found.AcceptUnproved()
 }
 
 func (r trial) buildInput(t testing.TB) signature.Input {
@@ -202,7 +204,7 @@ func TestTinyBaselineAddsNoHarmfulTermToAReflection(t *testing.T) {
 			baseline.Samples[index].Weight = baseline.MaxWeight
 		}
 		for partition := range uint64(4) {
-			if found := signature.Find(input, rand.New(rand.NewPCG(seed, partition))); found.Verdict != signature.Attack || len(found.Terms) != 1 {
+			if found := signature.Find(input, rand.New(rand.NewPCG(seed, partition))); !found.HasRule() || len(found.Terms) != 1 {
 				t.Errorf("seed %d, partition %d: %s", seed, partition, found.Summary)
 			}
 		}

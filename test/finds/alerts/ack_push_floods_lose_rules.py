@@ -20,7 +20,7 @@ def run(cluster):
     sleep_until(start + 24)
     verdicts = [wait_for_epoch_signature(cluster, victim)["evidence"]["signature"]["verdict"] for victim in victims]
     log(verdicts)
-    return set(verdicts) != {"attack"}
+    return not verdicts or not set(verdicts) <= {"attack", "unproved"}
 
 
 run_scenario(run)

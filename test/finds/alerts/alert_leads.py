@@ -67,7 +67,7 @@ def try_rise_share(cluster, manager):
     signatures = {victim: wait_for_epoch_signature(cluster, victim)["evidence"]["signature"] for victim in shares}
     for victim, signature in signatures.items():
         log(shares[victim], signature["verdict"], signature["summary"].partition("] ")[2])
-    return any(signature["verdict"] == "attack" for signature in signatures.values())
+    return any(signature["verdict"] in ("attack", "unproved") for signature in signatures.values())
 
 
 def run(cluster):

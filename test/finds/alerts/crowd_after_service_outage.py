@@ -31,7 +31,7 @@ def run(cluster):
     alert = wait_for_epoch_signature(cluster, SERVICE)
     signature = alert["evidence"]["signature"]
     log(f"verdict {signature['verdict']}, partial {signature['partial']}")
-    rule_set = cluster.run_client("alerts", "show", alert["id"], "--format", "nftables", check=True).stdout
+    rule_set = cluster.run_client("alerts", "show", alert["id"], "--format", "nftables", "--unproved", check=True).stdout
     print(rule_set)
     shares = measure_drops(rule_set, {"clients": frames[:1000]})
     log("dropped shares:", shares)

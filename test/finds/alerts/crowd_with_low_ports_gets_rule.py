@@ -30,8 +30,8 @@ def run(cluster):
         alert = wait_for_epoch_signature(cluster, server)
         signature = alert["evidence"]["signature"]
         log(case, signature["verdict"], signature["summary"])
-        if signature["verdict"] == "attack":
-            rules = cluster.run_client("alerts", "show", alert["id"], "--format", "nftables", check=True).stdout
+        if signature["verdict"] in ("attack", "unproved"):
+            rules = cluster.run_client("alerts", "show", alert["id"], "--format", "nftables", "--unproved", check=True).stdout
             log("dropped shares:", measure_drops(rules, {"writes": writes[:300]}))
             has_rule = True
     return has_rule

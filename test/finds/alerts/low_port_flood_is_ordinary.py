@@ -23,7 +23,7 @@ def run(cluster):
     signatures = [wait_for_epoch_signature(cluster, victim)["evidence"]["signature"] for victim in victims]
     for max_port, signature in zip(MAX_PORTS, signatures):
         log(max_port, signature["verdict"], signature["summary"])
-    return any(signature["verdict"] != "attack" for signature in signatures)
+    return any(signature["verdict"] not in ("attack", "unproved") for signature in signatures)
 
 
 run_scenario(run)

@@ -38,10 +38,10 @@ def run(cluster):
         alert = wait_for_epoch_signature(cluster, victim)
         signature = alert["evidence"]["signature"]
         log(case, signature["verdict"], signature["summary"])
-        if signature["verdict"] == "attack":
-            rules = cluster.run_client("alerts", "show", alert["id"], "--format", "nftables", check=True).stdout
+        if signature["verdict"] in ("attack", "unproved"):
+            rules = cluster.run_client("alerts", "show", alert["id"], "--format", "nftables", "--unproved", check=True).stdout
             log("dropped shares:", measure_drops(rules, {"added": added[:300]}))
-        has_bug |= (signature["verdict"] == "attack") != IS_FLOOD
+        has_bug |= (signature["verdict"] in ("attack", "unproved")) != IS_FLOOD
     return has_bug
 
 

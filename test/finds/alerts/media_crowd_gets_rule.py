@@ -37,7 +37,7 @@ def run(cluster):
     clients.rate = 61000
     alert = wait_for_epoch_signature(cluster, SERVICE)
     log(alert["evidence"]["signature"]["verdict"], alert["evidence"]["signature"]["summary"])
-    shares = measure_drops(cluster.run_client("alerts", "show", alert["id"], "--format", "nftables", check=True).stdout, {"clients": frames[:1000]})
+    shares = measure_drops(cluster.run_client("alerts", "show", alert["id"], "--format", "nftables", "--unproved", check=True).stdout, {"clients": frames[:1000]})
     log("dropped shares:", shares)
     return shares["clients"] >= 0.01
 

@@ -25,7 +25,7 @@ def run(cluster):
     sleep_until(start)
     signature = wait_for_epoch_signature(cluster, VICTIM)["evidence"]["signature"]
     log(signature["verdict"], signature["summary"])
-    return signature["verdict"] != "attack"
+    return signature["verdict"] not in ("attack", "unproved")
 
 
 run_scenario(run)

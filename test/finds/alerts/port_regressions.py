@@ -59,9 +59,9 @@ def run(cluster):
         alert = wait_for_epoch_signature(cluster, victim)
         signature = alert["evidence"]["signature"]
         log(f"{name}:", signature["verdict"], signature["summary"][:130])
-        if signature["verdict"] == "attack":
-            log("dropped shares:", measure_drops(cluster.run_client("alerts", "show", alert["id"], "--format", "nftables", check=True).stdout, {"added": frames[:300]}))
-        has_bug |= (signature["verdict"] == "attack") != IS_FLOOD
+        if signature["verdict"] in ("attack", "unproved"):
+            log("dropped shares:", measure_drops(cluster.run_client("alerts", "show", alert["id"], "--format", "nftables", "--unproved", check=True).stdout, {"added": frames[:300]}))
+        has_bug |= (signature["verdict"] in ("attack", "unproved")) != IS_FLOOD
     return has_bug
 
 

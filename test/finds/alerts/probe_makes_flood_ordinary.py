@@ -45,7 +45,7 @@ def run_floods(cluster):
         signature = wait_for_epoch_signature(cluster, victim)["evidence"]["signature"]
         log(build_flood.__name__, signature["verdict"], signature["summary"][:150])
         verdicts.append(signature["verdict"])
-    return set(verdicts) != {"attack"}
+    return not verdicts or not set(verdicts) <= {"attack", "unproved"}
 
 
 run_scenario(run_floods)

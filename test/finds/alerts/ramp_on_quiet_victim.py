@@ -27,7 +27,7 @@ def run(cluster):
     records = history["firings"] if isinstance(history, dict) else history
     if len(records) != VICTIM_COUNT:
         raise SetupError(f"{len(records)} firings for {VICTIM_COUNT} floods")
-    refused = [record for record in records if record["evidence"]["signature"]["verdict"] != "attack"]
+    refused = [record for record in records if record["evidence"]["signature"]["verdict"] not in ("attack", "unproved")]
     for record in refused:
         log(f"offset {offsets[record['key']]} s:", record["evidence"]["signature"]["summary"])
     log(f"{len(refused)} of {len(records)} floods have no rule")

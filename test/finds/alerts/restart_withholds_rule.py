@@ -28,7 +28,7 @@ def run(cluster):
     print(cluster.run_client("count", "--dimension", "dst_addr", "--epoch", boundary // EPOCH_SECONDS - 2, VICTIM).stdout)
     signature = wait_for_epoch_signature(cluster, VICTIM)["evidence"]["signature"]
     log(f"verdict {signature['verdict']}, baseline {boundary // EPOCH_SECONDS - signature.get('baseline_epoch', 0)}: {signature['summary']}")
-    return signature["verdict"] != "attack"
+    return signature["verdict"] not in ("attack", "unproved")
 
 
 run_scenario(run)

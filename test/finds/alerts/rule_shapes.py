@@ -88,9 +88,9 @@ def run(cluster):
     sender.bind(("outside", 0))
     time.sleep(3)
     for victim, alert in alerts.items():
-        rule_set, flow = (cluster.run_client("alerts", "show", alert["id"], "--format", form, check=True).stdout for form in ("nftables", "flowspec"))
+        rule_set, flow = (cluster.run_client("alerts", "show", alert["id"], "--format", form, "--unproved", check=True).stdout for form in ("nftables", "flowspec"))
         print(rule_set.splitlines()[0], *(line for line in rule_set.splitlines() if "drop" in line[-5:]), sep="\n")
-        if alert["evidence"]["signature"]["verdict"] != "attack":
+        if alert["evidence"]["signature"]["verdict"] not in ("attack", "unproved"):
             continue
         unfiltered = {name: measure_passed_count(sender, frames) for name, frames in groups[victim].items()}
         run_shell("nft -f -", rule_set)

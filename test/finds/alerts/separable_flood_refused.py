@@ -42,9 +42,9 @@ def run(cluster):
     alert = wait_for_epoch_signature(cluster, VICTIM)
     signature = alert["evidence"]["signature"]
     log(f"verdict {signature['verdict']}, partial {signature['partial']}: {signature['summary']}")
-    rule_set = cluster.run_client("alerts", "show", alert["id"], "--format", "nftables", check=True).stdout
+    rule_set = cluster.run_client("alerts", "show", alert["id"], "--format", "nftables", "--unproved", check=True).stdout
     log("dropped shares:", measure_drops(rule_set, {name: frames[:1000] for name, frames in groups.items()}))
-    return signature["verdict"] == "ordinary" if "--old-edge" in sys.argv else signature["verdict"] != "attack"
+    return signature["verdict"] == "ordinary" if "--old-edge" in sys.argv else signature["verdict"] not in ("attack", "unproved")
 
 
 run_scenario(run)

@@ -28,7 +28,7 @@ def run(cluster):
     sleep_until(start)
     alert = wait_for_epoch_signature(cluster, SERVER)
     log(alert["evidence"]["signature"]["verdict"], alert["evidence"]["signature"]["summary"])
-    rules = cluster.run_client("alerts", "show", alert["id"], "--format", "nftables", check=True).stdout
+    rules = cluster.run_client("alerts", "show", alert["id"], "--format", "nftables", "--unproved", check=True).stdout
     shares = measure_drops(rules, {"requests": requests[:300], "writes": writes[:300]})
     log("dropped shares:", shares)
     return max(shares.values()) >= 0.01

@@ -55,9 +55,9 @@ def run_test(testbed):
     alerts = json.loads(testbed.run_client("alerts", "list", "--format", "json").stdout)["alerts"]
     state["is_running"] = False
     thread.join()
-    if not alerts or not alerts[0].get("evidence") or alerts[0]["evidence"]["signature"]["verdict"] != "attack":
+    if not alerts or not alerts[0].get("evidence") or alerts[0]["evidence"]["signature"]["verdict"] not in ("attack", "unproved"):
         raise SetupError(f"no alert has the verdict attack: {alerts}")
-    rule_set = testbed.run_client("alerts", "show", alerts[0]["id"], "--format", "nftables").stdout
+    rule_set = testbed.run_client("alerts", "show", alerts[0]["id"], "--format", "nftables", "--unproved").stdout
     print(rule_set)
 
     def measure_sent_packets(clients):

@@ -44,7 +44,7 @@ def run_test(testbed):
     alerts = json.loads(testbed.run_client("alerts", "list", "--format", "json").stdout)["alerts"]
     state["is_running"] = False
     thread.join()
-    rule_set = testbed.run_client("alerts", "show", alerts[0]["id"], "--format", "nftables").stdout
+    rule_set = testbed.run_client("alerts", "show", alerts[0]["id"], "--format", "nftables", "--unproved").stdout
     print(rule_set)
 
     def measure_delivered():

@@ -172,7 +172,7 @@ function describeEvidence(alert) {
       evidence?.signature && createParagraph(evidence.signature.summary),
       createAlertLink(alert, "key", "Show the key at that time"),
     ),
-    evidence?.signature?.verdict === "attack" &&
+    ["attack", "unproved"].includes(evidence?.signature?.verdict ?? "") &&
       createBlock(
         "columns",
         createRulesPanel("nftables", alert.nftables),
