@@ -74,9 +74,9 @@ type JoinConfig struct {
 // Collector is one edge. Its methods are safe for concurrent use.
 type Collector struct {
 	config edge.Config
-	meter  *meter.LiveMeter
+	meter  *watchedMeter
 	// egressMeter is nil without Config.CountsEgress.
-	egressMeter *meter.LiveMeter
+	egressMeter *watchedMeter
 	// unobserved has the fields that the caller leaves out of a Packet.
 	unobserved traffic.FieldSet
 	unknown    unknownName
@@ -119,10 +119,11 @@ func New(config Config) (_ *Collector, err error) {
 			Logger:        config.Logger,
 			Metrics:       edge.NewMetrics(config.Registerer),
 		},
-		meter: meter.NewLive(cmp.Or(config.MaxPacketBytes, DefaultMaxPacketBytes), time.Now),
 	}
+	maxPacketBytes := cmp.Or(config.MaxPacketBytes, DefaultMaxPacketBytes)
+	c.meter = c.newMeter(meter.NewLive(maxPacketBytes, time.Now))
 	if config.CountsEgress {
-		c.egressMeter = meter.NewLive(cmp.Or(config.MaxPacketBytes, DefaultMaxPacketBytes), time.Now)
+		c.egressMeter = c.newMeter(meter.NewLive(maxPacketBytes, time.Now))
 		c.egressMeter.Direction = traffic.Egress
 		c.config.EgressInput = c.egressMeter
 	}
@@ -189,6 +190,8 @@ func (c *Collector) NewEgressWorker() *Worker {
 	return c.newWorker(c.egressMeter)
 }
 
-func (c *Collector) newWorker(own *meter.LiveMeter) *Worker {
-	return &Worker{meter: own, worker: own.NewWorker(), unobserved: c.unobserved, unknown: &c.unknown}
+func (c *Collector) newWorker(own *watchedMeter) *Worker {
+	worker := &Worker{meter: own.LiveMeter, worker: own.NewWorker(), unobserved: c.unobserved, unknown: &c.unknown}
+	own.addWorker(worker)
+	return worker
 }

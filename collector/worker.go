@@ -2,6 +2,7 @@ package collector
 
 import (
 	"net/netip"
+	"sync/atomic"
 
 	"github.com/rivermark/sketchmon/internal/edge/meter"
 	"github.com/rivermark/sketchmon/internal/edge/packet"
@@ -32,25 +33,32 @@ type Packet struct {
 }
 
 // Worker counts the packets of one goroutine, in the epoch of each call. Its methods
-// wait for no lock, and allocate only to grow the tables of alert rules. An idle Worker needs
-// no call. A Worker is not safe for concurrent use.
+// wait for no lock, and allocate only to grow the tables of alert rules. A Worker is not safe for concurrent use.
+//
+// Each Worker needs a call in every epoch, for which an empty batch suffices. Without one, its loop may
+// have hung, so answers list the edge as degraded. See AllowSilence.
 type Worker struct {
 	meter      *meter.LiveMeter
 	worker     *meter.Worker
 	unobserved traffic.FieldSet
 	unknown    *unknownName
+	// emptyCallEpoch is that of the last call that counted no packet. The meter shows the other calls.
+	emptyCallEpoch atomic.Int64
+	allowsSilence  atomic.Bool
 }
 
 // ObserveFrames counts a batch of whole Ethernet frames, without frame check sequences.
 // It reads the length of every frame and the headers of the sampled ones, and retains nothing.
 func (w *Worker) ObserveFrames(frames [][]byte) {
-	w.meter.RecordFrames(w.worker, frames)
+	w.ObserveCustomerFrames("", frames)
 }
 
 // ObserveCustomerFrames is ObserveFrames for frames of one customer, such as those of one
 // connection. customerName is as Packet.Customer.
 func (w *Worker) ObserveCustomerFrames(customerName string, frames [][]byte) {
-	if w.meter.RecordNamedFrames(w.worker, customerName, frames) {
+	if len(frames) == 0 {
+		w.recordEmptyCall()
+	} else if w.meter.RecordNamedFrames(w.worker, customerName, frames) {
 		w.unknown.record(customerName)
 	}
 }
@@ -60,6 +68,7 @@ func (w *Worker) ObserveCustomerFrames(customerName string, frames [][]byte) {
 // blocks for 250 ms past the end of the epoch, answers list the edge as missing.
 func (w *Worker) ObservePackets(packetCount int, describe func(index int) Packet) {
 	if packetCount <= 0 {
+		w.recordEmptyCall()
 		return // A refused Begin would make the epoch Missing.
 	}
 	recorder := w.meter.Begin(w.worker)
@@ -112,7 +121,7 @@ func (w *Worker) addPacket(recorder *meter.Recorder, p Packet) {
 // those of a full receive ring. Answers then list the edge as degraded, and widen their
 // upper bounds.
 func (w *Worker) ReportDrops(packetCount uint64) {
-	if packetCount == 0 {
+	if w.recordEmptyCall(); packetCount == 0 {
 		return
 	}
 	if recorder := w.meter.Begin(w.worker); recorder != nil {
@@ -122,10 +131,24 @@ func (w *Worker) ReportDrops(packetCount uint64) {
 }
 
 // ReportStop states that the Worker's packet loop has ended although its packets may still arrive.
-// Answers list the edge as missing from this epoch until ReportRestart. Without this call, the
-// Worker passes for an idle one. Do not call it for a loop that has handled its last packet.
+// Answers list the edge as missing from this epoch until ReportRestart. Call AllowSilence
+// instead for a loop that has handled its last packet.
 func (w *Worker) ReportStop() { w.meter.StopWorker(w.worker) }
 
-// ReportRestart states that a loop observes the Worker's packets again after ReportStop, or that
-// other Workers get them. The next epoch is complete. It has no effect on a Worker that is not stopped.
-func (w *Worker) ReportRestart() { w.meter.RestartWorker(w.worker) }
+// ReportRestart states that a loop observes the Worker's packets again after ReportStop. If other
+// Workers get them, also call AllowSilence. The next epoch is complete.
+func (w *Worker) ReportRestart() {
+	w.recordEmptyCall()
+	w.meter.RestartWorker(w.worker)
+}
+
+// AllowSilence declares, for good, that an epoch without a call had no packet for this Worker. Call it for a
+// loop that blocks without a timeout, or that has handled its last packet. If such a loop hangs, it counts as 0.
+func (w *Worker) AllowSilence() { w.allowsSilence.Store(true) }
+
+func (w *Worker) recordEmptyCall() {
+	// A load is cheaper than a store for a loop that polls.
+	if epoch := int64(w.meter.CurrentEpoch()); w.emptyCallEpoch.Load() != epoch {
+		w.emptyCallEpoch.Store(epoch)
+	}
+}

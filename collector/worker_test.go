@@ -38,7 +38,7 @@ func newFixture(t *testing.T, probability float64) *fixture {
 	f := &fixture{settings: meter.Settings{Probability: probability, Schema: schema, Customers: customers}}
 	f.settings.Samples, err = samples.NewMemory(samples.Config{}, 1, 1)
 	testkit.RequireNoError(t, err)
-	f.Collector.meter = meter.NewLive(1514, func() time.Time { return f.settings.Epoch.End().Add(-time.Second) })
+	f.Collector.meter = f.newMeter(meter.NewLive(1514, func() time.Time { return f.settings.Epoch.End().Add(-time.Second) }))
 	f.Worker = f.NewWorker()
 	f.Collector.meter.Schedule(f.settings)
 	return f
@@ -94,7 +94,7 @@ func TestFramesAndPacketsGiveTheSameCounts(t *testing.T) {
 func TestEgressWorkerFeedsTheEgressInput(t *testing.T) {
 	c, err := New(Config{DataDirectory: t.TempDir(), Join: JoinConfig{TokenFile: "token.yaml"}, CountsEgress: true})
 	testkit.RequireNoError(t, err)
-	if own := c.NewEgressWorker().meter; c.config.EgressInput != own || own.Direction != traffic.Egress {
+	if own := c.NewEgressWorker().meter; c.config.EgressInput != c.egressMeter || own != c.egressMeter.LiveMeter || own.Direction != traffic.Egress {
 		t.Errorf("the egress worker counts %v in a meter that is not the edge's egress input", own.Direction)
 	}
 	if direction := c.NewWorker().meter.Direction; direction != traffic.Ingress {
@@ -293,24 +293,42 @@ func TestStoppedWorkerMakesEpochsMissingUntilRestart(t *testing.T) {
 	}
 }
 
-// This test shows an open bug, K23: a loop that hangs in its own receive call makes the same calls as an idle one.
-func TestKnownBugHungWorkerReadsAsZero(t *testing.T) {
-	f := newFixture(t, 1)
-	queue, isHung := make(chan int, 1), make(chan struct{})
-	go func() {
-		f.ObservePackets(<-queue, describeDistinctSource)
-		close(isHung)
-		<-t.Context().Done()
-	}()
-	queue <- 100
-	<-isHung
-	if m := f.closeEpoch(); m.PacketCount != 100 {
-		t.Fatalf("the running loop has counted %d packets, expected 100", m.PacketCount)
+// One worker counts 10 packets in every epoch. The other counts 100, and then makes only the call of the case.
+func TestSilentWorkerDegradesTheEdgeAndKeepsOtherCounts(t *testing.T) {
+	for name, test := range map[string]struct {
+		call         func(*fixture, *Worker)
+		expectedLoss uint64
+	}{
+		"hung":                 {func(*fixture, *Worker) {}, 100},
+		"empty frames":         {func(_ *fixture, w *Worker) { w.ObserveFrames(nil) }, 0},
+		"empty packets":        {func(_ *fixture, w *Worker) { w.ObservePackets(0, nil) }, 0},
+		"no drops":             {func(_ *fixture, w *Worker) { w.ReportDrops(0) }, 0},
+		"declared to block":    {func(_ *fixture, w *Worker) { w.AllowSilence() }, 0},
+		"after a declared end": {func(f *fixture, _ *Worker) { f.isLeaving.Store(true) }, 0},
+	} {
+		f := newFixture(t, 1)
+		other := f.NewWorker()
+		other.ObservePackets(100, describeDistinctSource)
+		f.closeEpoch()
+		for range 2 * recentEpochCount {
+			f.ObservePackets(10, describeDistinctSource)
+			test.call(f, other)
+			if m := f.closeEpoch(); m.Missing != "" || m.Tables == nil || m.PacketCount != 10 || m.LostPackets != test.expectedLoss {
+				t.Fatalf("%s: totals are %+v, expected 10 packets and a loss of %d", name, m.Totals, test.expectedLoss)
+			}
+		}
 	}
-	queue <- 100 // Nothing receives these packets.
-	for range 10 {
-		if m := f.closeEpoch(); m.Missing != "" || m.PacketCount+m.LostPackets > 0 {
-			t.Fatalf("totals are %+v instead of a complete 0, so the bug is gone: make this a regression test", m.Totals)
+}
+
+func TestWorkerThatNeverCallsDegradesTheEdgeUntilItDoes(t *testing.T) {
+	f := newFixture(t, 1)
+	f.closeEpoch()
+	for _, packetCount := range []int{0, 0, 5} {
+		if packetCount > 0 {
+			f.ObservePackets(packetCount, describeDistinctSource)
+		}
+		if m := f.closeEpoch(); m.HasLoss() != (packetCount == 0) {
+			t.Errorf("totals are %+v after %d packets, expected a loss only without a call", m.Totals, packetCount)
 		}
 	}
 }

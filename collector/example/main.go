@@ -5,6 +5,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"log"
 	"net"
@@ -62,8 +63,14 @@ func serveEcho(socket *net.UDPConn, local netip.AddrPort, worker *collector.Work
 	}
 	payload := make([]byte, 1<<16)
 	for {
+		if err := socket.SetReadDeadline(time.Now().Add(time.Second)); err != nil {
+			return err
+		}
 		payloadBytes, peer, err := socket.ReadFromUDPAddrPort(payload)
-		if err != nil {
+		if errors.Is(err, os.ErrDeadlineExceeded) {
+			worker.ObserveFrames(nil) // An empty batch shows that the loop is idle, and has not hung.
+			continue
+		} else if err != nil {
 			return err
 		}
 		worker.ObservePackets(1, func(int) collector.Packet {

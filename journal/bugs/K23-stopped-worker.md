@@ -17,3 +17,17 @@ A loop that hangs in its own receive call, or ends without the report, makes the
 `TestStoppedWorkerMakesEpochsMissingUntilRestart`. The reproduction's program now reports its end. The packet path is unchanged.
 
 `TestKnownBugHungWorkerReadsAsZero` shows the loop that hangs.
+
+## Fixed later: a worker must call in every epoch
+
+The heartbeat that was rejected above is now the default, because a wrong 0 is worse than one line for a blocking loop: `Worker.AllowSilence`.
+
+| Question | Choice |
+| --- | --- |
+| Missing, or degraded? | Degraded. `dead_input` would discard the counts of 15 healthy queues for one that hangs. The bound is an assumption, as for a silent sFlow exporter: the worker's peak in its last six active epochs, or the busiest worker's count. |
+| A call in each epoch, or in its last seconds? | Each epoch. The stricter rule would also mark the epoch of the hang, but would need timeouts of about a second from every program. |
+| A flag that `Collect` clears? | No. It covers the time between two collections, so a late one would mark a worker that called early in the next epoch. Calls are dated by their epoch. |
+
+A batch with packets costs one more comparison, since the meter already has each worker's count. An empty one reads the cached epoch, or the clock near a boundary. The first epoch of a run and those after `DeclareEnd` are not checked: either can be too short for a call.
+
+`TestSilentWorkerDegradesTheEdgeAndKeepsOtherCounts` replaces the expected failure.

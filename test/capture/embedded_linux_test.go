@@ -14,7 +14,7 @@ import (
 )
 
 // testEmbedded spreads two epochs of frames over the workers of a collector, which are
-// idle at each boundary.
+// idle at each boundary. Two further workers have no packet: one passes empty batches, and the other blocks.
 func (c *fixture) testEmbedded(t *testing.T) {
 	const name, startupTime, margin = "embedded", 3 * time.Second, 300 * time.Millisecond
 	directory := t.TempDir()
@@ -38,11 +38,14 @@ func (c *fixture) testEmbedded(t *testing.T) {
 	})
 
 	workers := []*collector.Worker{edge.NewWorker(), edge.NewWorker(), edge.NewWorker()}
+	idle := edge.NewWorker()
+	edge.NewWorker().AllowSilence()
 	senders := []*sender{newSender(0), newSender(1)}
 	firstEpoch := max(c.customerEpoch, traffic.EpochAt(time.Now().Add(startupTime))+1)
 	for i, s := range senders {
 		epoch := firstEpoch + traffic.Epoch(i)
 		sendUntil(epoch.Start().Add(margin), epoch.End().Add(-margin), func() {
+			idle.ObserveFrames(nil)
 			workers[s.random.IntN(len(workers))].ObserveFrames([][]byte{s.drawFrame(), s.drawFrame()})
 		})
 	}
