@@ -13,6 +13,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -20,6 +21,7 @@ import (
 
 	"github.com/rivermark/sketchmon/internal/catalog"
 	"github.com/rivermark/sketchmon/internal/coordinator"
+	"github.com/rivermark/sketchmon/internal/coordinator/alert"
 	"github.com/rivermark/sketchmon/internal/coordinator/replica"
 	"github.com/rivermark/sketchmon/internal/edge/spool"
 	"github.com/rivermark/sketchmon/internal/setup/configfile"
@@ -38,6 +40,10 @@ func TestReleasedDataOpensWhole(t *testing.T) {
 		t.Fatal("testdata/released has no archive")
 	}
 	for _, archive := range archives {
+		if strings.HasSuffix(archive, "-late.tar.gz") {
+			t.Run(filepath.Base(archive), func(t *testing.T) { checkLateArchive(t, archive) })
+			continue
+		}
 		t.Run(filepath.Base(archive)+"/replica and spools", func(t *testing.T) {
 			fixture := extractArchive(t, archive)
 			node := startReleasedCluster(t, fixture, func(directory string, _ time.Time) error {
@@ -58,6 +64,34 @@ func TestReleasedDataOpensWhole(t *testing.T) {
 			node.expectRecordedAnswers(filepath.Join(fixture, "answers"))
 		})
 	}
+}
+
+// checkLateArchive expects history to record the archive's late summaries, and its alert to go on firing.
+func checkLateArchive(t *testing.T, archive string) {
+	fixture := extractArchive(t, archive)
+	node := startReleasedCluster(t, fixture, func(directory string, _ time.Time) error {
+		return os.Rename(filepath.Join(fixture, "replica"), directory)
+	})
+	var expected alert.State
+	testkit.RequireNoError(t, json.Unmarshal(must(os.ReadFile(filepath.Join(fixture, "alerts"))), &expected))
+	isSameFiring := func(a, b alert.Alert) bool {
+		return a.ID == b.ID && a.Since.Equal(b.Since) && a.ResolvedAt.Equal(b.ResolvedAt)
+	}
+	actual := must(node.client.Alerts(t.Context()))
+	if len(expected.Alerts) == 0 || !reflect.DeepEqual(actual.Config, expected.Config) || !slices.EqualFunc(actual.Alerts, expected.Alerts, isSameFiring) {
+		t.Errorf("the state of alerting is %+v, expected %+v", actual, expected)
+	}
+	lines := strings.SplitN(string(must(os.ReadFile(filepath.Join(fixture, "answers")))), "\n", 3)
+	var recorded query.Answer
+	testkit.RequireNoError(t, json.Unmarshal([]byte(lines[1]), &recorded))
+	testkit.WaitUntil(t, func() error {
+		answer, err := node.client.Query(t.Context(), query.Request{Dimension: recorded.Dimension, Start: recorded.Start, End: recorded.End, Limit: 1})
+		if err == nil && answer.Total != recorded.Total {
+			err = fmt.Errorf("the total is %g, expected %g", answer.Total, recorded.Total)
+		}
+		return err
+	})
+	node.expectRecordedAnswers(filepath.Join(fixture, "answers"))
 }
 
 func extractArchive(t *testing.T, path string) (directory string) {

@@ -34,10 +34,3 @@ def run_checked(testbed, *arguments):
 def set_file(testbed, kind, text):
     pathlib.Path(f"{kind}.txt").write_text(text)
     run_checked(testbed, kind, "set", f"{kind}.txt")
-
-
-def build_old_release():
-    if path := os.environ.get("SKETCHMON_2b44958"):
-        return path
-    run_shell('git clone -q "$CHECKOUT" release && cd release && git checkout -q 2b44958 && go build -o ../sketchmon-2b44958 ./cmd/sketchmon')
-    return os.path.abspath("sketchmon-2b44958")

@@ -1,14 +1,12 @@
 """A host leaves on shard 1 while the first is down, and a clone of its credential reports on. All coordinators must agree afterwards.
 
---upgrade runs the third shard on 2b44958 until the first has returned. --control starts no clone. Library: operator.
+--control starts no clone. Library: operator.
 """
 from capture_host import *
 
 
 def scenario(cluster):
-    released = cluster.build_release("2b44958") if "--upgrade" in sys.argv else None
-    cluster.binary = released or BINARY; cluster.create_cluster(["a", "d", "g"]); cluster.binary = BINARY
-    cluster.start_members("ad"); cluster.start_members("g", released); cluster.wait_for_members("adg")
+    cluster.create_cluster(["a", "d", "g"]); cluster.start_members("adg"); cluster.wait_for_members("adg")
     cluster.add_edge("e1", "r0", "--shard", 0); cluster.add_edge("e2", "r2", "--shard", 2)
     cluster.run_client("fleet", "token", "create", "hosts", "--region", "r1", "--count", 3, "--expires-in", "1h", "--peak-packet-rate", 1000)
     host = CaptureHost(cluster); host.start_edge(); cluster.wait_for_complete_epoch(90)
@@ -20,8 +18,6 @@ def scenario(cluster):
     if not IS_CONTROL:
         cluster.start_edge("clone")
     sleep_until(first_epoch + 3, 4); cluster.start_members("a"); cluster.wait_for_members("adg"); time.sleep(12)
-    if released:
-        cluster.stop_members("g"); cluster.start_members("g"); cluster.wait_for_members("adg"); time.sleep(15)
     is_wrong = False
     for epoch in range(first_epoch, first_epoch + 4):
         answers = [cluster.count_edges("--epoch", epoch, "--url", cluster.get_url(member)) for member in "adg"]

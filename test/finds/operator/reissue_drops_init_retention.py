@@ -1,8 +1,7 @@
 #!/usr/bin/env python3
 """A cluster from `init --retention 24h` of 2b44958 deletes summaries after 30 minutes once `init --reissue` has written a file.
 
-Default: all machines are lost, and the backup from before the upgrade is restored onto reissued ones.
---one-machine: only `a` is replaced, with this release, while b and c still run 2b44958. Leaders restart until `a` leads.
+All machines are lost, and the backup from before the upgrade is restored onto reissued ones.
 --control: 2b44958 reissues the directories, and this release still runs in them.
 The set-up ages the cluster: a first minute with a short retention gives it a cutoff, as any cluster has that
 is older than its retention, and the restarted coordinators have clocks that are 40 minutes later.
@@ -33,18 +32,16 @@ def scenario(cluster):
     log_step("before:", describe_answer(cluster.count_edges("--epoch", epoch, "--edge", "e1")))
     cluster.stop_members(["e1", *"abc"])
 
-    replaced = "a" if "--one-machine" in sys.argv else "abc"
     cluster.binary = BINARY
-    for machine in replaced:
+    for machine in "abc":
         shutil.rmtree(cluster.directory / "machines" / machine)
         cluster.run_command("init", "cluster", "--reissue", machine, binary=old if IS_CONTROL else BINARY)
         cluster.install_machine(machine)
         log_step(machine, "has", re.findall("retention.*", cluster.get_config(machine).read_text()))
-    if replaced == "abc":
-        cluster.restore_backup("a", "shard.backup")
+    cluster.restore_backup("a", "shard.backup")
 
     def start_member(member):
-        start_with_clock(cluster, member, "coordinator", "--config", cluster.get_config(member), binary=BINARY if member in replaced else old, offset_seconds=2400)
+        start_with_clock(cluster, member, "coordinator", "--config", cluster.get_config(member), binary=BINARY, offset_seconds=2400)
 
     for member in "abc":
         start_member(member)

@@ -1,7 +1,7 @@
 """--as-of and --since race with spooled summaries on a shard that is cut off from the first. Every coordinator must then be exact or partial.
 
 --move moves the region while the edges spool, --update changes their region, --failover kills that shard's leader before it returns.
---upgrade runs the third shard on 2b44958 until the partition has ended. --restore restores the first shard to before the widening.
+--restore restores the first shard to before the widening.
 --both also cuts off the third shard. --control omits both corrections. Library: operator.
 """
 from operator_cluster import *
@@ -28,11 +28,8 @@ def scenario(cluster):
         log_step(*arguments, "->", result.returncode, result.stdout.strip(), result.stderr.strip()[:200])
 
     cluster.start_process = start_process
-    released = cluster.build_release("2b44958") if "--upgrade" in sys.argv else None
-    cluster.binary = released or BINARY
     cluster.create_cluster(["abc", "def", "ghi"])
-    cluster.binary = BINARY
-    cluster.start_members("abcdef"); cluster.start_members("ghi", released)
+    cluster.start_members("abcdefghi")
     cluster.wait_for_members("abcdefghi")
     cluster.add_edge("e1", "r0", "--shard", 0)
     cluster.add_edge("e4", "r2", "--shard", 2)
@@ -67,10 +64,6 @@ def scenario(cluster):
         cluster.stop_members(leader, signal.SIGKILL); cluster.start_members(leader)
     unblock_ports("shard")
     time.sleep(12)
-    if released:
-        for member in "ghi":
-            cluster.stop_members(member); cluster.start_members(member); cluster.wait_for_members("abcdefghi")
-        time.sleep(12)
     if "--restore" in sys.argv:
         cluster.stop_members("abc", signal.SIGKILL); cluster.restore_backup("a", "shard.backup")
         cluster.start_members("abc"); cluster.wait_for_members("abcdefghi"); time.sleep(8)
@@ -85,8 +78,6 @@ def scenario(cluster):
             if any(results.values()):
                 print("DIFFERENT" if is_different else "", scope, flags[:2], results)
     print({edge.name: [edge.sent_counts[epoch] for epoch in range(first_epoch + 1, end_epoch + 1)] for edge in cluster.edges.values()})
-    if released and not IS_CONTROL:
-        run_logged("fleet", "remove", "e2", "--as-of", format_time(first_epoch + 1))
     print("exited:", [name for name, process in cluster.processes.items() if process.poll() is not None])
     return is_wrong
 

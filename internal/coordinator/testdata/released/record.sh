@@ -1,9 +1,10 @@
 #!/usr/bin/env bash
-# Usage: unshare -n record.sh RELEASED_BINARY keyed|count OUTPUT_ARCHIVE
+# Usage: unshare -n record.sh RELEASED_BINARY keyed|count|late OUTPUT_ARCHIVE
 #
 # Runs a coordinator and two edges of a released binary for about four minutes, and archives
 # their stored data with that binary's answers. It needs python3 and curl, and its own
-# network namespace, because it uses the default ports.
+# network namespace, because it uses the default ports. With `late`, the data has a firing
+# alert, and late summaries that history has yet to record.
 set -euo pipefail
 binary=$(realpath "$1") sketch=$2 archive=$(realpath "$3")
 ip link set lo up
@@ -31,7 +32,9 @@ printf 'prefix,customer\n203.0.113.1/32,acme\n203.0.113.2/32,b+c\n2001:db8:ff::/
 
 url=http://127.0.0.1:7700/api/v1
 admin=(--config cluster/client.yaml)
-"$binary" init cluster --shard a=127.0.0.1 --sketch "$sketch" --anonymous-reads
+options=(--sketch "$sketch")
+if [[ $sketch == late ]]; then options=(--retention 30s); fi
+"$binary" init cluster --shard a=127.0.0.1 "${options[@]}" --anonymous-reads
 config=$(find cluster -name coordinator.yaml)
 start_coordinator() {
 	"$binary" coordinator --config "$config" 2>>coordinator.log &
@@ -40,7 +43,7 @@ start_coordinator() {
 }
 start_edges() {
 	edges=()
-	for name in fra-1 syd-1; do
+	for name; do
 		"$binary" edge --credential "credentials/$name.yaml" --data-directory "$name" --pcap "$name.pcap" 2>>"$name.log" &
 		edges+=($!)
 	done
@@ -57,12 +60,54 @@ record_epoch() {
 		record "$1" "top?epoch=$2&$parameters"
 	done
 }
+# A crash leaves the newest writes in the write-ahead log.
+crash_coordinator() {
+	kill -KILL $coordinator
+	wait $coordinator || true
+	date -u +%FT%TZ >output/time
+	cp -r "$(dirname "$config")/data" output/replica
+}
+write_archive() { tar -C output --owner=0 --group=0 --sort=name -czf "$archive" .; }
+record_late_summaries() {
+	echo 'rules: [{name: AcmeTraffic, dimension: customer, key: acme, above: 1, unit: packets/s}]' >alerts.yaml
+	"$binary" alerts set alerts.yaml "${admin[@]}"
+	first=$(($(get_epoch) + 4))
+	wait_for_epoch $first 2
+	stop $coordinator
+	wait_for_epoch $((first + 3)) 2
+	stop "${edges[@]}"
+	start_coordinator
+	start_edges fra-1
+	# The spooled epochs of syd-1 pass the retention.
+	wait_for_epoch $((first + 10)) 5
+	curl -sS "$url/alerts" >output/alerts
+	times="start=$(format_epoch $first)&end=$(format_epoch $((first + 3)))"
+	stop "${edges[@]}"
+	count_accepted() { curl -sS "${url%/api/v1}/metrics" | awk '/summaries_total.outcome="accepted"/ { print $2 }'; }
+	expected_count=$(($(count_accepted) + 3))
+	start_edges syd-1
+	# History records an epoch only once it has been stable for 250 ms.
+	until (($(count_accepted) >= expected_count)); do :; done
+	crash_coordinator
+	stop "${edges[@]}"
+	start_coordinator
+	sleep 15
+	for parameters in dimension={src_prefix,customer}\&measure={packets,bytes} 'dimension=dst_port&region=syd'; do
+		record answers "top?$times&$parameters"
+	done
+	stop $coordinator
+}
 
 start_coordinator
 "$binary" customers set customers.csv "${admin[@]}"
 "$binary" fleet add fra-1 --region fra "${admin[@]}"
 "$binary" fleet add syd-1 syd-2 --region syd "${admin[@]}"
-start_edges
+start_edges fra-1 syd-1
+if [[ $sketch == late ]]; then
+	record_late_summaries
+	write_archive
+	exit
+fi
 # The stored epochs include a whole minute, which history has rolled up.
 minute=$((($(get_epoch) + 2 + 5) / 6 * 6))
 wait_for_epoch $((minute + 9)) 7
@@ -75,11 +120,7 @@ for range in "$minute $((minute + 6))" "$((minute + 2)) $((minute + 8))"; do
 	done
 done
 "$binary" backup output/backup --config "$config"
-# A crash leaves the newest writes in the write-ahead log.
-kill -KILL $coordinator
-wait $coordinator || true
-date -u +%FT%TZ >output/time
-cp -r "$(dirname "$config")/data" output/replica
+crash_coordinator
 
 # The edges spool two epochs. The answers about those come from delivering the spools.
 wait_for_epoch $((minute + 11)) 3
@@ -90,8 +131,8 @@ for name in fra-1 syd-1; do
 	grep -E '^(edge_id|token):' "credentials/$name.yaml" >"output/$name/credential.yaml"
 done
 start_coordinator
-start_edges
+start_edges fra-1 syd-1
 wait_for_epoch $((minute + 13)) 0
 for epoch in $((minute + 9)) $((minute + 10)); do record_epoch spool-answers $epoch; done
 stop "${edges[@]}" $coordinator
-tar -C output --owner=0 --group=0 --sort=name -czf "$archive" .
+write_archive
