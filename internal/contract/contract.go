@@ -107,6 +107,9 @@ type Budgets struct {
 	SurgeGrowth float64 `json:"surge_growth,omitempty" yaml:"surge_growth"`
 	// SummaryBytes limits the encoded size of one summary.
 	SummaryBytes int `json:"summary_bytes" yaml:"summary_bytes"`
+	// FleetSummaryBytes limits the sum of the fleet's summaries in one epoch. With 0, the default, or Automatic, it
+	// is 1.5 times the usual sum, and limits only the edges that receive a flood of random keys.
+	FleetSummaryBytes int64 `json:"-" yaml:"-"`
 }
 
 // Default returns the contract of a new cluster.
@@ -203,5 +206,8 @@ func (c Contract) Validate() error {
 	checkRange("budgets.surge_share", c.Budgets.SurgeShare, 0, 1)
 	checkRange("budgets.surge_growth", c.Budgets.SurgeGrowth, 0, 1000)
 	checkRange("budgets.summary_bytes", float64(c.Budgets.SummaryBytes), MinSummaryBytes, MaxSummaryBytes)
+	if bytes := c.Budgets.FleetSummaryBytes; bytes != 0 && bytes != Automatic {
+		checkRange("budgets.fleet_summary_bytes", float64(bytes), MinSummaryBytes, maxCount)
+	}
 	return errors.Join(errs...)
 }

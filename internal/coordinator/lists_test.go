@@ -12,10 +12,10 @@ import (
 	"github.com/rivermark/sketchmon/internal/contract"
 	"github.com/rivermark/sketchmon/internal/edge/controller"
 	"github.com/rivermark/sketchmon/internal/edge/meter"
+	"github.com/rivermark/sketchmon/internal/stats/keylist"
 	"github.com/rivermark/sketchmon/internal/stats/pull"
 	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/stats/sketch"
-	"github.com/rivermark/sketchmon/internal/stats/summary"
 	"github.com/rivermark/sketchmon/internal/testkit"
 	"github.com/rivermark/sketchmon/internal/traffic"
 	"github.com/rivermark/sketchmon/proto/ingestpb"
@@ -87,8 +87,7 @@ func (e *listedEdge) submitEpoch(epoch traffic.Epoch, newPortPackets float64) fl
 	recorder.PacketCount = listedEdgePackets
 	recorder.ByteCount = 100 * listedEdgePackets
 	measurement := recorder.Measure()
-	options := summary.Options{Edge: e.EdgeID, Schema: schema, Quantum: rounding.Quantum, ByteLimit: rounding.ByteLimit, Listing: rounding.Listing}
-	encoded := summary.Seal(options, measurement, random)
+	encoded, _ := rounding.Seal(e.EdgeID, 0, measurement, random)
 	e.memory.Commit(measurement, pull.ComputeDigest(encoded))
 	e.stream.submit(encoded, accepted)
 	return float64(newPortSamples) / probability
@@ -96,7 +95,7 @@ func (e *listedEdge) submitEpoch(epoch traffic.Epoch, newPortPackets float64) fl
 
 func checkLists(edges []*listedEdge, epoch traffic.Epoch) error {
 	for _, edge := range edges {
-		if _, rounding := edge.chooseRounding(epoch); rounding.Listing == nil {
+		if _, rounding := edge.chooseRounding(epoch); rounding.Listing == nil || rounding.Listing.IsStandby {
 			return fmt.Errorf("%s has no list for epoch %d", edge.Edge, epoch)
 		}
 	}
@@ -170,7 +169,7 @@ func TestKeyListsWorkAcrossShardsAndAFailover(t *testing.T) {
 	for _, edge := range edges[:3] {
 		_, rounding := edge.chooseRounding(epoch)
 		edge.mutex.Lock()
-		if edge.updateBytes >= len(rounding.Listing.List.Encode()) {
+		if edge.updateBytes >= len(rounding.Listing.Lists[keylist.RegionList].Encode())+len(rounding.Listing.Lists[keylist.ShardList].Encode()) {
 			t.Errorf("%s got an update of %d bytes for %+v, expected a difference", edge.Edge, edge.updateBytes, rounding.Listing)
 		}
 		edge.mutex.Unlock()

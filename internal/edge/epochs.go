@@ -159,6 +159,7 @@ func (e *edge) selectSettings(epoch traffic.Epoch, direction traffic.Direction) 
 	e.mapDigests[uint64(epoch)%mapDigestCount].Store(settings.Schema.CustomerMapDigest)
 	e.controllerMutex.Lock()
 	settings.Probability = e.findController(direction).ChooseProbability(epoch)
+	settings.ExemptKeys = e.findController(direction).ChooseExemptKeys(epoch)
 	e.controllerMutex.Unlock()
 	return settings
 }

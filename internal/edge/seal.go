@@ -20,17 +20,13 @@ func (e *edge) encodeDirection(measurement meter.Measurement) []byte {
 	}
 	rounding := own.ChooseRounding(measurement.Epoch, measurement.PacketCount, measurement.Probability, float64(measurement.ExporterRate))
 	e.controllerMutex.Unlock()
+	rounding.ByteLimit /= len(e.inputs)
+	encoded, profile := rounding.Seal(traffic.EdgeID(e.edgeID.Load()), e.instanceID, measurement, e.random)
+	e.controllerMutex.Lock()
+	own.ObserveProfile(profile)
+	e.controllerMutex.Unlock()
 	wait.SendSignal(e.planChanges)
-	options := summary.Options{
-		Edge:          traffic.EdgeID(e.edgeID.Load()),
-		InstanceID:    e.instanceID,
-		Schema:        measurement.Schema,
-		Quantum:       rounding.Quantum,
-		ByteLimit:     rounding.ByteLimit / len(e.inputs),
-		UnroundedKeys: rounding.WatchedKeys,
-		Listing:       rounding.Listing,
-	}
-	return summary.Seal(options, measurement, e.random)
+	return encoded
 }
 
 func (e *edge) newEmptyMeasurements() []meter.Measurement {

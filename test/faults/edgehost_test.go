@@ -266,7 +266,7 @@ func (h *edgeHost) emitSummary(encoded []byte) error {
 func (h *edgeHost) describeSummary(parsed *summary.Summary, digest uint64) (sent *sentSummary, err error) {
 	h.sentRates.Store(findCountedEpoch(parsed), parsed.Probability)
 	sent = &sentSummary{
-		Digest: digest, Missing: parsed.Missing, HasKeyList: parsed.KeyList.Digest != 0,
+		Digest: digest, Missing: parsed.Missing, HasKeyList: parsed.KeyList.PlainBytes > 0,
 		Probability: parsed.Probability, PacketCount: parsed.PacketCount, SampledCount: parsed.SampledCount,
 	}
 	for index := range parsed.Tables {

@@ -56,8 +56,10 @@ func (p *Service) planDirectionLists(ctx context.Context, state *listState, dire
 	}
 	var limits *allocator.ListLimits
 	err := p.usePlanner(func(planner *allocator.Duplex, _ time.Time) error {
-		if limits = planner.Select(direction).ComputeListLimits(); limits == nil || state.owner != planner {
+		if limits = planner.Select(direction).ComputeListLimits(); state.owner != planner {
 			*state = listState{owner: planner}
+		}
+		if limits == nil {
 			planner.Select(direction).SetListBytes(nil)
 		}
 		return nil
@@ -65,22 +67,27 @@ func (p *Service) planDirectionLists(ctx context.Context, state *listState, dire
 	if err != nil || limits == nil {
 		return nil, err
 	}
-	first := epoch - 1
-	if state.plannedEpoch == 0 {
-		// An election can leave one epoch without lists. The one before it still shows which lists the edges hold.
-		first--
-	}
+	isFirst := state.plannedEpoch == 0
 	state.plannedEpoch = epoch
 	stored := p.member.Store.State()
-	var result listplanner.Result
-	for observed := max(first, stored.Cutoff); observed < epoch; observed++ {
-		merged, err := p.epochs.LoadAggregate(ctx, stored, observed)
+	if epoch-1 < stored.Cutoff {
+		return nil, nil
+	}
+	// An election can leave the last epoch without the summaries that include a list.
+	if isFirst && epoch-2 >= stored.Cutoff {
+		earlier, err := p.epochs.LoadAggregate(ctx, stored, epoch-2)
 		if err != nil {
 			return nil, err
 		}
-		if result, err = state.Plan(merged.SelectDirection(direction), limits, observed+1); err != nil {
-			return nil, err
-		}
+		state.AdoptLists(earlier.SelectDirection(direction))
+	}
+	merged, err := p.epochs.LoadAggregate(ctx, stored, epoch-1)
+	if err != nil {
+		return nil, err
+	}
+	result, err := state.Plan(merged.SelectDirection(direction), limits, epoch)
+	if err != nil {
+		return nil, err
 	}
 	return result.Updates, p.usePlanner(func(planner *allocator.Duplex, _ time.Time) error {
 		planner.Select(direction).SetListBytes(result.ListBytes)

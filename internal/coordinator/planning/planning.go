@@ -210,8 +210,9 @@ func (p *Service) newPlannerConfig(current *catalog.Catalog, contractEpoch traff
 	}
 	return allocator.Config{
 		Contract: current.Contract(contractEpoch), Sketch: schema.Sketch,
-		Edges:           current.ListCurrentEdges(p.member.Shard),
-		OtherEdgeCounts: otherEdgeCounts, NeedsLimits: p.member.Shard != catalog.FirstShard,
+		Edges:             current.ListCurrentEdges(p.member.Shard),
+		LacksUplinkBudget: current.FeatureVersion() < catalog.FourthFeatureVersion,
+		OtherEdgeCounts:   otherEdgeCounts, NeedsLimits: p.member.Shard != catalog.FirstShard,
 		ParseKey: func(dimension traffic.Dimension, text string) (traffic.Key, error) {
 			return query.ParseKey(dimension, text, customers)
 		},

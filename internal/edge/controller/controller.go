@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/stats/allocator"
+	"github.com/rivermark/sketchmon/internal/stats/bytebudget"
 	"github.com/rivermark/sketchmon/internal/stats/forecast"
 	"github.com/rivermark/sketchmon/internal/stats/keylist"
-	"github.com/rivermark/sketchmon/internal/stats/summary"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
@@ -29,17 +29,6 @@ const (
 	// before it counts the coordinators as unreachable and keeps to its allowance.
 	replanTimeout = 2 * time.Second
 )
-
-// Rounding holds the arguments for sealing an epoch.
-type Rounding struct {
-	// Quantum is 0 for no rounding.
-	Quantum   float64
-	ByteLimit int
-	// WatchedKeys are sent as counted: they are summary.Options.UnroundedKeys.
-	WatchedKeys map[traffic.Dimension][]traffic.Key
-	// Listing is nil unless the coordinator sent a key list for the epoch.
-	Listing *summary.Listing
-}
 
 // Controller holds the state behind one edge's rates. Until a plan arrives it follows a built-in one.
 type Controller struct {
@@ -63,6 +52,12 @@ type Controller struct {
 	// chosenPlans holds the plan behind the probability of each recent epoch, by the epoch's low bits.
 	chosenPlans [4]chosenPlan
 	lists       keylist.Receiver
+	exemption   exemption
+	// share is from the newest plan whose sender knew the fleet's usual bytes.
+	share    bytebudget.Share
+	profiles bytebudget.Window
+	// storedProfile follows the usual profile in steps, so that State seldom changes.
+	storedProfile bytebudget.Profile
 
 	observedAt, hintedAt time.Time
 	// isSettling allows one more hint after a change, for a smaller difference, since the last one may have come from mid-ramp.
@@ -95,6 +90,9 @@ func (c *Controller) ApplyPlan(encoded []byte) error {
 	}
 	c.version = version
 	c.isLoadRequested = received.IsProvisional
+	if isKnown := received.Uplink.OwnFactor > 0 && !received.IsProvisional; isKnown || received.Uplink.Mode != c.share.Mode || c.share.OwnFactor == 0 {
+		c.share = received.Uplink
+	}
 	if !received.IsProvisional {
 		c.plan, c.encodedPlan = received, encoded
 		c.matchedAt = c.observedAt
@@ -113,7 +111,7 @@ func (c *Controller) ObserveEpoch(epoch traffic.Epoch, packetCount uint64) {
 	c.peak.Observe(epoch, float64(packetCount))
 }
 
-// ApplyListUpdate adopts an encoded key list update for the epoch that it names.
+// ApplyListUpdate adopts an encoded key list update from the epoch that it names.
 func (c *Controller) ApplyListUpdate(encoded []byte) error { return c.lists.ApplyUpdate(encoded) }
 
 // Observe records the edge's cumulative packet count. If shouldHint is true, the load has
@@ -204,49 +202,4 @@ func (c *Controller) ChooseProbability(epoch traffic.Epoch) float64 {
 		weight = max(weight, load/c.plan.Allowance)
 	}
 	return min(c.exporterRate/min(weight, allocator.MaxWeight), 1)
-}
-
-// ChooseRounding returns the arguments for sealing an epoch that has ended, given its
-// measured packet count and the probability and exporter rate really used. The quantum
-// follows the epoch's real load, which is independent of what was sampled.
-func (c *Controller) ChooseRounding(epoch traffic.Epoch, packetCount uint64, probability, exporterRate float64) Rounding {
-	c.exporterRate = max(exporterRate, 1)
-	load := float64(packetCount)
-	if c.isPlanCurrent() {
-		// The epoch's summary tells a coordinator its load. Observing nothing lets an old peak expire.
-		c.unplannedPeak.Observe(epoch, 0)
-	} else {
-		c.unplannedPeak.Observe(epoch, load)
-	}
-
-	plan := c.plan
-	if chosen := c.chosenPlans[epoch&3]; chosen.epoch == epoch && chosen.plan != nil {
-		plan = chosen.plan
-	}
-	// A quantum of at most one sample's weight would save nothing.
-	omitSmall := func(quantum float64) float64 {
-		if quantum*probability <= c.exporterRate {
-			return 0
-		}
-		return quantum
-	}
-	rounding := Rounding{Quantum: omitSmall(plan.ComputeQuantum(load)), ByteLimit: int(plan.ByteLimit)}
-	if assigned := c.lists.FindAssignment(epoch); assigned != nil {
-		base, coarse := plan.ComputeListQuanta(assigned.Instruction, load)
-		rounding.Listing = &summary.Listing{
-			List:          assigned.List,
-			ListedQuantum: rounding.Quantum,
-			CoarseQuantum: omitSmall(coarse),
-			IncludesList:  assigned.IncludesList,
-		}
-		rounding.Quantum = omitSmall(base)
-	}
-	// A new watch needs no boundary, so it comes from the newest plan.
-	for _, watched := range c.plan.WatchedKeys {
-		if rounding.WatchedKeys == nil {
-			rounding.WatchedKeys = map[traffic.Dimension][]traffic.Key{}
-		}
-		rounding.WatchedKeys[watched.Dimension] = append(rounding.WatchedKeys[watched.Dimension], watched.Key)
-	}
-	return rounding
 }

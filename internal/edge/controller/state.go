@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/rivermark/sketchmon/internal/stats/allocator"
+	"github.com/rivermark/sketchmon/internal/stats/bytebudget"
 	"github.com/rivermark/sketchmon/internal/stats/forecast"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
@@ -15,6 +16,8 @@ type State struct {
 	// Peak and UnplannedPeak have only the loads that can raise the weight.
 	Peak          []forecast.PeakLoad `json:"peak,omitempty"`
 	UnplannedPeak []forecast.PeakLoad `json:"unplanned_peak,omitempty"`
+	// Usual lets an edge that restarts during a flood recognize it.
+	Usual bytebudget.Profile `json:"usual,omitzero"`
 }
 
 // ExportState returns the zero value until a coordinator has sent a plan for the edge's load.
@@ -26,6 +29,7 @@ func (c *Controller) ExportState() State {
 		Plan:          c.encodedPlan,
 		Peak:          c.ListPeaks(),
 		UnplannedPeak: c.unplannedPeak.ListAbove(c.plan.Allowance),
+		Usual:         c.storedProfile,
 	}
 }
 
@@ -45,6 +49,8 @@ func (c *Controller) RestoreState(state State) error {
 		return fmt.Errorf("restore plan: %w", err)
 	}
 	c.plan, c.encodedPlan = plan, state.Plan
+	c.share = plan.Uplink
+	c.ObserveProfile(state.Usual)
 	c.peak.Restore(state.Peak)
 	c.unplannedPeak.Restore(state.UnplannedPeak)
 	return nil

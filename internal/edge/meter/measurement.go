@@ -36,6 +36,8 @@ type Settings struct {
 	// Probability is that with which each packet is sampled, in (0, 1].
 	Probability float64
 	Schema      sketch.Schema
+	// ExemptKeys may be nil.
+	ExemptKeys *sketch.ExemptKeys
 	// Customers is the map with Schema.CustomerMapDigest.
 	Customers *customer.Map
 	// Balancers selects the tunnels whose inner headers give the keys. It may be nil.

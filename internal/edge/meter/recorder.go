@@ -20,6 +20,8 @@ type Recorder struct {
 	Totals
 	// IsUnbounded, set before Reset, disables compaction. See sketch.Config.
 	IsUnbounded bool
+	// MaxEntryCount, set before Reset, is as in sketch.Config.
+	MaxEntryCount int
 	// ObserveSamples, if set before Reset, receives every sample with all its fields, in batches.
 	// It runs on the packet path, and must not retain the slice.
 	ObserveSamples func([]traffic.Sample)
@@ -62,11 +64,13 @@ func (r *Recorder) Reset(settings Settings, seed uint64) {
 	}
 	r.sampler.Reset(settings.Probability, seeds.Uint64())
 	r.set.Reset(sketch.Config{
-		Schema:      settings.Schema,
-		Epoch:       settings.Epoch,
-		Probability: settings.Probability,
-		Seed:        seeds.Uint64(),
-		IsUnbounded: r.IsUnbounded,
+		Schema:        settings.Schema,
+		Epoch:         settings.Epoch,
+		Probability:   settings.Probability,
+		Seed:          seeds.Uint64(),
+		IsUnbounded:   r.IsUnbounded,
+		MaxEntryCount: r.MaxEntryCount,
+		ExemptKeys:    settings.ExemptKeys,
 	})
 	r.writer.Reset(settings.Samples, settings.Epoch, seeds.Uint64())
 	r.tap.Reset(settings.Detector, settings.Epoch, settings.Probability, settings.Customers, seeds.Uint64())

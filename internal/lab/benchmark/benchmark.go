@@ -155,6 +155,7 @@ func (r *Report) WriteText(output io.Writer) error {
 	addLine("target_met_share", r.TargetMetShare)
 	addLine("freshness_seconds_p50", r.Freshness.P50Seconds)
 	addLine("freshness_seconds_p99", r.Freshness.P99Seconds)
+	addLine("election_count", float64(r.ElectionCount))
 	for _, kind := range slices.Sorted(maps.Keys(r.Latency)) {
 		addLine(kind+"_failure_count", float64(r.Latency[kind].FailureCount))
 		addLine(kind+"_latency_seconds_p99", r.Latency[kind].P99Seconds)

@@ -44,6 +44,8 @@ type CheckReport struct {
 	EdgeCount int                `json:"edge_count"`
 	Epochs    []EpochStatistics  `json:"epochs"`
 	Freshness Percentiles        `json:"freshness,omitzero"`
+	// ElectionCount is the rise of the shards' Raft terms while the epochs were followed.
+	ElectionCount uint64 `json:"election_count"`
 	// Latency is by kind of query.
 	Latency           map[string]Percentiles `json:"latency,omitempty"`
 	AuditRefusedCount int64                  `json:"audit_refused_count"`

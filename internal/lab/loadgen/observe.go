@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/rivermark/sketchmon/internal/api"
 	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/traffic"
 	"github.com/rivermark/sketchmon/internal/wait"
@@ -43,6 +44,7 @@ func (o *observer) observeEpochs(ctx context.Context, report *CheckReport, audit
 	snapshots := make([]map[target]metricValues, o.EpochCount+1)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
+		terms := map[int]uint64{}
 		for index := range snapshots {
 			if err := sleepUntil(ctx, middle(index).Add(-statusTimeout)); err != nil {
 				return err
@@ -51,6 +53,7 @@ func (o *observer) observeEpochs(ctx context.Context, report *CheckReport, audit
 			status, _ := o.client.Status(statusContext) // An empty one changes no target.
 			cancel()
 			metrics.updateTargets(status)
+			report.ElectionCount += countElections(terms, status.Shards)
 			if err := sleepUntil(ctx, middle(index)); err != nil {
 				return err
 			}
@@ -82,6 +85,18 @@ func (o *observer) observeEpochs(ctx context.Context, report *CheckReport, audit
 	}
 	report.Freshness = freshness.summarize()
 	return nil
+}
+
+// countElections raises terms, which is by shard, to those of shards, and returns the sum of the rises of the known ones.
+func countElections(terms map[int]uint64, shards []api.ShardStatus) (electionCount uint64) {
+	for _, shard := range shards {
+		if known := terms[shard.Shard]; shard.Term > known {
+			if terms[shard.Shard] = shard.Term; known > 0 {
+				electionCount += shard.Term - known
+			}
+		}
+	}
+	return electionCount
 }
 
 // observeEpoch counts a refused query and carries on, so that it outlasts a fault.

@@ -115,6 +115,7 @@ func (s *Simulation) chooseProbabilities(epoch int) {
 	for index := range s.edges {
 		edge := &s.edges[index]
 		edge.nextProbability = edge.controller.ChooseProbability(traffic.Epoch(epoch + allocatorEpochOffset))
+		edge.nextExemptKeys = edge.controller.ChooseExemptKeys(traffic.Epoch(epoch + allocatorEpochOffset))
 		if rates, isDecided := c.next[edge.direction].Rates[edge.id]; isDecided {
 			edge.nextProbability = 1 / rates.Weight
 		}

@@ -13,7 +13,9 @@ import (
 	"github.com/rivermark/sketchmon/internal/edge/controller"
 	"github.com/rivermark/sketchmon/internal/edge/meter"
 	"github.com/rivermark/sketchmon/internal/lab/workload"
+	"github.com/rivermark/sketchmon/internal/stats/bytebudget"
 	"github.com/rivermark/sketchmon/internal/stats/pull"
+	"github.com/rivermark/sketchmon/internal/stats/sketch"
 	"github.com/rivermark/sketchmon/internal/stats/summary"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
@@ -29,6 +31,7 @@ type simulatedEdge struct {
 	controller                   *controller.Controller
 	packets, nextPackets         *workload.Packets
 	probability, nextProbability float64
+	exemptKeys, nextExemptKeys   *sketch.ExemptKeys
 	// earlierPacketCount is the packets before the current epoch.
 	earlierPacketCount uint64
 	queuedSamples      float64
@@ -49,7 +52,7 @@ func (e *simulatedEdge) startEpoch(nextPackets *workload.Packets) {
 	}
 	e.packets = e.nextPackets
 	e.nextPackets = nextPackets
-	e.probability = e.nextProbability
+	e.probability, e.exemptKeys = e.nextProbability, e.nextExemptKeys
 }
 
 // sealEdges counts and seals the epoch that has just ended, and returns the summaries by edge index.
@@ -99,21 +102,17 @@ func (s *Simulation) sealEdge(recorder *meter.Recorder, index, epoch int, record
 }
 
 func (s *Simulation) sealDirection(recorder *meter.Recorder, edge *simulatedEdge, index, epoch int) []byte {
-	settings := meter.Settings{Epoch: traffic.Epoch(epoch), Probability: edge.probability, Schema: s.schema, Customers: s.customers}
+	settings := meter.Settings{Epoch: traffic.Epoch(epoch), Probability: edge.probability, Schema: s.schema, Customers: s.customers, ExemptKeys: edge.exemptKeys}
 	measurement := s.measureEdge(recorder, edge, index, settings)
+	defer measurement.ReleaseTables()
 	rounding := edge.controller.ChooseRounding(settings.Epoch+allocatorEpochOffset, measurement.PacketCount, measurement.Probability, float64(measurement.ExporterRate))
 	if rates, isDecided := s.control.current[edge.direction].Rates[edge.id]; isDecided {
-		rounding.Quantum = rates.Quantum
+		rounding.Quantum, rounding.Share = rates.Quantum, bytebudget.Share{}
 	}
-	options := summary.Options{
-		Edge:          edge.id,
-		Schema:        s.schema,
-		ByteLimit:     rounding.ByteLimit / len(s.workloads),
-		Quantum:       rounding.Quantum,
-		UnroundedKeys: rounding.WatchedKeys,
-		Listing:       rounding.Listing,
-	}
-	encoded := summary.Seal(options, measurement, rand.New(rand.NewPCG(s.config.Seed, uint64(edge.direction)<<63|uint64(epoch)<<32|uint64(edge.id))))
+	rounding.ByteLimit /= len(s.workloads)
+	random := rand.New(rand.NewPCG(s.config.Seed, uint64(edge.direction)<<63|uint64(epoch)<<32|uint64(edge.id)))
+	encoded, profile := rounding.Seal(edge.id, 0, measurement, random)
+	edge.controller.ObserveProfile(profile)
 	edge.summaryBytes = len(encoded)
 	return encoded
 }

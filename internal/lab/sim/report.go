@@ -41,6 +41,8 @@ type EpochReport struct {
 	DroppedSamples        uint64 `json:"dropped_samples"`
 	SummaryBytes          uint64 `json:"summary_bytes"`
 	MaxEdgeSummaryBytes   uint64 `json:"max_edge_summary_bytes"`
+	// LimitedEdgeCount is the number of summaries, in each direction, that the fleet's uplink budget has limited.
+	LimitedEdgeCount int `json:"limited_edge_count"`
 	// These are the part of egress in Packets, SampledPackets and SummaryBytes.
 	EgressPackets        uint64 `json:"egress_packets,omitempty"`
 	EgressSampledPackets uint64 `json:"egress_sampled_packets,omitempty"`
@@ -100,6 +102,9 @@ func (s *Simulation) reportEpoch(epoch int, summaries []*summary.Summary) EpochR
 			r.Packets += own.PacketCount
 			sampledCount += own.SampledCount + own.LostSamples
 			r.DroppedSamples += own.LostSamples
+			if own.IsLimited() {
+				r.LimitedEdgeCount++
+			}
 			for step, sampleCount := range edge.stepSamples {
 				stepSamples[step] += sampleCount
 			}

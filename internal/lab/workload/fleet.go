@@ -114,6 +114,10 @@ func newScenarioWorkload(spec Spec) (*Workload, error) {
 	for _, watch := range selected.watches {
 		workload.Customers = append(workload.Customers, watch.Key)
 	}
+	workload.isFloodedEverywhere = selected.name == FloodAll || selected.name == FloodAllKeys
+	if selected.hasPrefixWatches {
+		workload.Watches = f.listPrefixWatches()
+	}
 	if spec.HasEgress && selected.hasEgress {
 		workload.addEgress(sessionReplies{f})
 	}

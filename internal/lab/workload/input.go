@@ -121,6 +121,7 @@ func (w *Workload) NewInput(edgeIndex int, firstEpoch traffic.Epoch, now func() 
 		now:        now,
 		scheduled:  map[traffic.Epoch]meter.Settings{},
 	}
+	input.recorder.MaxEntryCount = w.chooseMaxEntryCount(edgeIndex)
 	input.earlierCount -= input.PacketCount()
 	return input
 }

@@ -19,6 +19,9 @@ const (
 	Outage              = "outage"
 	Pulses              = "pulses"
 	Reflection          = "reflection"
+	FloodAll            = "flood-all"
+	// FloodAllKeys adds watched prefixes and new ones to FloodAll.
+	FloodAllKeys = "flood-all-keys"
 	// Random draws the fleet and its events from the seed.
 	Random = "random"
 )
@@ -62,6 +65,8 @@ type scenario struct {
 	newEventPopulation func(model *fieldModel, key uint64) *population
 	// watches name customers that follow the ordinary ones.
 	watches []contract.Watch
+	// hasPrefixWatches adds the result of listPrefixWatches.
+	hasPrefixWatches bool
 }
 
 // clientsShape has the mean load of the other scenarios, on edges of every size.
@@ -86,6 +91,11 @@ var scenarios = []scenario{
 	{name: "falling", epochCount: 14, rate: computeFallingRate},
 	{name: "idle-edges", epochCount: 14, rate: computeIdleEdgeRate},
 	{name: "flood", epochCount: 14, rate: getSteadyRate, eventRate: computeFloodRate, newEventPopulation: newFloodPopulation},
+	{name: FloodAll, epochCount: 10, rate: getSteadyRate, eventRate: computeFloodAllRate, newEventPopulation: newFloodPopulation},
+	{
+		name: FloodAllKeys, epochCount: 10, rate: getSteadyRate, eventRate: computeFloodAllRate,
+		newEventPopulation: newFloodKeysPopulation, hasPrefixWatches: true,
+	},
 	{name: Reflection, epochCount: 8, rate: getSteadyRate, eventRate: computeReflectionRate, newEventPopulation: newReflectionPopulation},
 	{
 		name: Random, epochCount: randomEpochCount, newEventPopulation: newFloodPopulation,

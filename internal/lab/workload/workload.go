@@ -50,6 +50,8 @@ type Workload struct {
 
 	seed   uint64
 	source source
+	// isFloodedEverywhere is set in FloodAll and FloodAllKeys.
+	isFloodedEverywhere bool
 	// translation caches the result of translateCustomers.
 	translation struct {
 		sync.Mutex

@@ -7,38 +7,44 @@ import (
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
-// listGroup holds the extra weights of the edges that rounded with one key list, or with none.
+// listGroup holds the extra weights of the edges that rounded with the same key lists, or with none.
 type listGroup struct {
-	// listedValues is empty if no summary of the epoch includes the list. All keys then get the wider, unlisted weight.
-	listedValues     []uint64
+	// listedValues lacks a list that no summary of the epoch includes. Its keys then get the wider, unlisted weight.
+	listedValues     keylist.Selection
 	listed, unlisted Scopes
 }
 
-// listWeights holds the weights of the covered edges by the digest of their key list, which is 0 for none.
-type listWeights map[keylist.Digest]listGroup
+// listWeights holds the weights of the covered edges by the digests of their key lists, which are 0 if they rounded all keys alike.
+type listWeights map[listDigests]listGroup
+
+type listDigests = [keylist.ListCount]keylist.Digest
 
 func (w listWeights) addTable(table *summary.Table) {
 	unlisted := computeScopes(table, table.Weight())
 	listed := computeScopes(table, table.ListedWeight())
+	var digests listDigests
 	if table.Weight() > table.ListedWeight() {
+		digests = table.Header.KeyList.Digests
 		unlisted.Packets.UnlistedWeight = unlisted.Packets.Weight
 		// Such a table rounds every mean length, also that of a listed key whose packets are exact.
 		listed.Bytes.Weight = max(listed.Bytes.Weight, float64(table.Header.MaxSampledBytes-table.Header.MinSampledBytes))
 	}
-	group := w[table.Header.KeyList.Digest]
+	group := w[digests]
 	group.listed = group.listed.Add(listed)
 	group.unlisted = group.unlisted.Add(unlisted)
-	w[table.Header.KeyList.Digest] = group
+	w[digests] = group
 }
 
 // listGroups returns weights with the values of their lists, or nil if no edge used a list.
 func (a *Aggregate) listGroups(weights listWeights, dimension traffic.Dimension) (groups []listGroup) {
-	if _, hasPlainEdge := weights[0]; hasPlainEdge && len(weights) == 1 {
+	if _, hasPlainEdge := weights[listDigests{}]; hasPlainEdge && len(weights) == 1 {
 		return nil
 	}
-	for digest, group := range weights {
-		if list, isIncluded := a.keyLists.Load(digest); isIncluded {
-			group.listedValues = list.(*keylist.List).SelectValues(dimension)
+	for digests, group := range weights {
+		for index, digest := range digests {
+			if list, isIncluded := a.keyLists.Load(digest); isIncluded {
+				group.listedValues[index] = list.(*keylist.List).SelectValues(dimension)
+			}
 		}
 		groups = append(groups, group)
 	}
@@ -58,7 +64,7 @@ func (t *Table) applyLists(scope interval.Scope, keys traffic.KeyRange, measure 
 	for i := range t.listGroups {
 		group := &t.listGroups[i]
 		weights := &group.unlisted
-		if keys.First == keys.Last && keylist.ContainsValue(group.listedValues, keys.First.Value) {
+		if keys.First == keys.Last && group.listedValues.Contains(keys.First.Value) {
 			weights = &group.listed
 		}
 		scope.Weight = max(scope.Weight, weights.Select(measure).Weight)
@@ -70,11 +76,18 @@ func (t *Table) applyLists(scope interval.Scope, keys traffic.KeyRange, measure 
 // recordKeyLists retains the lists that any direction of sealed includes.
 func (a *Aggregate) recordKeyLists(sealed *summary.Summary) {
 	for direction := range traffic.Direction(traffic.DirectionCount) {
-		if part := sealed.SelectDirection(direction); part != nil && part.KeyList.Content != nil {
-			a.keyLists.Store(part.KeyList.Digest, part.KeyList.Content)
+		if part := sealed.SelectDirection(direction); part != nil {
+			for _, list := range part.KeyList.Contents {
+				if list != nil {
+					a.keyLists.Store(list.Digest(), list)
+				}
+			}
 		}
 	}
 }
+
+// Direction returns the direction of the aggregate's views.
+func (a *Aggregate) Direction() traffic.Direction { return a.direction }
 
 // CollectSummaries returns the aggregate's direction of the summaries of scope that are not in conflict.
 func (a *Aggregate) CollectSummaries(scope Scope) map[traffic.EdgeID]*summary.Summary {

@@ -33,7 +33,10 @@ func TestKeyHasFineWeightOnlyIfEveryListIsKnownAndHasIt(t *testing.T) {
 	} {
 		options := summary.Options{Edge: edges[index].ID, Schema: schema, Quantum: plain}
 		if step.list != nil {
-			options.Listing = &summary.Listing{List: step.list, ListedQuantum: fine, CoarseQuantum: coarse, IncludesList: step.includesList}
+			options.Listing = &summary.Listing{Holding: keylist.Holding{Lists: keylist.Lists{step.list}}, ListedQuantum: fine, CoarseQuantum: coarse}
+			if step.includesList {
+				options.Listing.Inclusions[keylist.RegionList] = keylist.IncludeIfUsed
+			}
 		}
 		measurement := sketch.Measurement{Probability: 0.125, Totals: sketch.Totals{PacketCount: 10_000}, Tables: []sketch.Table{{Dimension: traffic.DstPort}}}
 		sealed, err := summary.Decode(summary.Seal(options, measurement, rand.New(rand.NewPCG(1, 1))))
@@ -59,7 +62,8 @@ func TestOnlyCoarselyPromotedKeysOfAnEdgeAreUnlisted(t *testing.T) {
 	for value := range uint64(50) {
 		table.Entries = append(table.Entries, sketch.Entry{Key: traffic.Key{Value: 10 + value}, Count: 15})
 	}
-	listing := &summary.Listing{List: keylist.New(keylist.Values{2: {1}}), CoarseQuantum: 256, IncludesList: true}
+	listing := &summary.Listing{CoarseQuantum: 256}
+	listing.Lists[keylist.RegionList], listing.Inclusions[keylist.RegionList] = keylist.New(keylist.Values{2: {1}}), keylist.IncludeIfUsed
 	measurement := sketch.Measurement{Probability: 0.125, Totals: sketch.Totals{PacketCount: 10_000}, Tables: []sketch.Table{table}}
 	sealed, err := summary.Decode(summary.Seal(summary.Options{Edge: 1, Schema: schema, Listing: listing}, measurement, rand.New(rand.NewPCG(1, 1))))
 	testkit.RequireNoError(t, err)

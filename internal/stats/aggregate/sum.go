@@ -116,9 +116,9 @@ func (a *Aggregate) listParameters(sources []*summary.Table) []*Table {
 			run.Scopes = run.Scopes.Add(computeScopes(source, source.Weight()))
 			run.Candidates = append(run.Candidates, source.Candidates...)
 			maps.Copy(run.Dictionary, source.Dictionary)
-			unrounded = unrounded.Add(computeScopes(source, source.UnroundedWeight()))
+			unrounded = unrounded.Add(computeScopes(source, source.WatchedWeight()))
 			for _, entry := range source.UnroundedEntries() {
-				sampled[entry.Key] = sampled[entry.Key].Add(interval.Scope{Weight: source.UnroundedWeight(), IsVarianceOverstated: source.IsVarianceOverstated()})
+				sampled[entry.Key] = sampled[entry.Key].Add(interval.Scope{Weight: source.WatchedWeight(), IsVarianceOverstated: source.IsVarianceOverstated()})
 			}
 		}
 		unrounded.Packets.UnsampledWeight = unrounded.Packets.Weight

@@ -13,21 +13,22 @@ import (
 
 // reasons completes the sentence "The rate is set by ..." or "The target is unmet, limited by ...".
 var reasons = map[Constraint]string{
-	ConstraintEdgeTarget:    "the edge's own accuracy target",
-	ConstraintRegionTarget:  "its region's accuracy target",
-	ConstraintFleetTarget:   "the fleet's accuracy target",
-	ConstraintWatch:         "the target of a watched key",
-	ConstraintMinSamples:    "the edge's low load, at which a lower rate would save nothing",
-	ConstraintEdgeBudget:    "the edge budget, which must hold at the edge's peak packet rate (budgets.edge_sample_rate)",
-	ConstraintFleetBudget:   "the fleet's budget of sampled packets (budgets.fleet_sample_rate_per_edge)",
-	ConstraintSurgeBudget:   "the fleet budget, which must also hold in a surge, in growth and in a repeat of a recent rise (budgets.surge_share, budgets.surge_growth)",
-	ConstraintSurgeEnd:      "a budget that keeps it during the present surge, but not when the surge ends (budgets.fleet_sample_rate_per_edge, budgets.edge_sample_rate)",
-	ConstraintUnknownLoad:   "the fleet budget, which must hold for an assumed load until the first packet of the fleet or of a joining host",
-	ConstraintUnplannedLoad: "traffic that changed after the rates were fixed, or an edge without a current plan",
-	ConstraintSummaryBytes:  "the byte limit of a summary (budgets.summary_bytes)",
-	ConstraintDistinctKeys:  "an edge that samples more distinct keys than its tables hold, as in a flood from random sources",
-	ConstraintExporterRate:  "the sampling rate of an upstream sFlow exporter",
-	ConstraintPolicy:        "the comparison policy",
+	ConstraintEdgeTarget:        "the edge's own accuracy target",
+	ConstraintRegionTarget:      "its region's accuracy target",
+	ConstraintFleetTarget:       "the fleet's accuracy target",
+	ConstraintWatch:             "the target of a watched key",
+	ConstraintMinSamples:        "the edge's low load, at which a lower rate would save nothing",
+	ConstraintEdgeBudget:        "the edge budget, which must hold at the edge's peak packet rate (budgets.edge_sample_rate)",
+	ConstraintFleetBudget:       "the fleet's budget of sampled packets (budgets.fleet_sample_rate_per_edge)",
+	ConstraintSurgeBudget:       "the fleet budget, which must also hold in a surge, in growth and in a repeat of a recent rise (budgets.surge_share, budgets.surge_growth)",
+	ConstraintSurgeEnd:          "a budget that keeps it during the present surge, but not when the surge ends (budgets.fleet_sample_rate_per_edge, budgets.edge_sample_rate)",
+	ConstraintUnknownLoad:       "the fleet budget, which must hold for an assumed load until the first packet of the fleet or of a joining host",
+	ConstraintUnplannedLoad:     "traffic that changed after the rates were fixed, or an edge without a current plan",
+	ConstraintSummaryBytes:      "the byte limit of a summary (budgets.summary_bytes)",
+	ConstraintDistinctKeys:      "an edge that samples more distinct keys than its tables hold, as in a flood from random sources",
+	ConstraintExporterRate:      "the sampling rate of an upstream sFlow exporter",
+	ConstraintFleetSummaryBytes: "the fleet's uplink budget (budgets.fleet_summary_bytes)",
+	ConstraintPolicy:            "the comparison policy",
 }
 
 // Explain describes the newest plan. On the first shard it covers the whole fleet, and on
@@ -132,6 +133,7 @@ func (s *solution) explain() FleetExplanation {
 		e.Cost = e.Cost.add(row.Cost)
 	}
 	e.addShortfall(ScopeFleet, 1, e.Accuracy)
+	s.explainUplink(&e)
 	scopeOrder := []ScopeKind{ScopeEdge, ScopeRegion, ScopeFleet}
 	slices.SortStableFunc(e.Shortfalls, func(a, b Shortfall) int {
 		return cmp.Compare(slices.Index(scopeOrder, a.Scope), slices.Index(scopeOrder, b.Scope))

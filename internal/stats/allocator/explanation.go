@@ -26,6 +26,8 @@ const (
 	ConstraintSurgeBudget  Constraint = "surge_budget"
 	ConstraintSummaryBytes Constraint = "summary_bytes"
 	ConstraintExporterRate Constraint = "exporter_rate"
+	// ConstraintFleetSummaryBytes marks the edges whose newest summary kept to their share of the fleet's uplink budget.
+	ConstraintFleetSummaryBytes Constraint = "fleet_summary_bytes"
 	// ConstraintDistinctKeys applies to an edge that samples more distinct keys than its tables have entries.
 	ConstraintDistinctKeys Constraint = "distinct_keys"
 	// ConstraintSurgeEnd is the fleet or edge budget, if it meets a target during a surge but not at the load before it.
@@ -156,6 +158,8 @@ type FleetExplanation struct {
 	Cost           Cost         `json:"cost"`
 	// SampleRateBudget limits Cost.SampleRate and SurgeSampleRate. It follows the load unless the contract fixes it.
 	SampleRateBudget float64 `json:"sample_rate_budget"`
+	// SummaryBytesBudget is the fleet's uplink budget for one epoch, or 0 while the usual bytes are unknown.
+	SummaryBytesBudget float64 `json:"-"`
 	// SurgeSampleRate is the work in the costliest case of the envelope: a surge, growth or a recurring rise.
 	SurgeSampleRate float64             `json:"surge_sample_rate"`
 	Accuracy        Accuracy            `json:"accuracy"`
@@ -171,6 +175,7 @@ func (e FleetExplanation) SumDirections() FleetExplanation {
 	if egress := e.Egress; egress != nil {
 		e.Cost = e.Cost.add(egress.Cost)
 		e.SampleRateBudget += egress.SampleRateBudget
+		e.SummaryBytesBudget += egress.SummaryBytesBudget
 		e.SurgeSampleRate += egress.SurgeSampleRate
 		e.Watches = slices.Concat(e.Watches, egress.Watches)
 		e.Shortfalls = slices.Clip(e.Shortfalls)

@@ -18,6 +18,9 @@ import (
 // A smaller value lengthens the lists and coarsens the other keys.
 const sizePerErrorFactor = 1.0 / 8
 
+// standbyUnlistedSize is the largest unlisted key, in floors, of lists that serve only the uplink budget.
+const standbyUnlistedSize = 0.5
+
 // fleetListLimits is the part of fleetLimits that a contract with key lists adds.
 type fleetListLimits struct {
 	// Plain holds the limits of the solution in which no edge has a list. It is nil if none has.
@@ -32,7 +35,11 @@ type ListLimits struct {
 	MaxUnlistedSize float64
 	// IsCoarse is set if an unlisted key needs a pull to get the floor's absolute error.
 	IsCoarse bool
-	Regions  []RegionListLimits
+	// IsStandby is set if the contract has no key_lists. Edges then use their lists only under the uplink budget, and have no Quanta.
+	IsStandby bool
+	// NeedsShardCustomers is set if the base quanta add variance to a key at the fleet's floor, so that the shard's list must have such customers.
+	NeedsShardCustomers bool
+	Regions             []RegionListLimits
 
 	region, fleet contract.Target
 	fleetLoad     float64
@@ -40,17 +47,14 @@ type ListLimits struct {
 
 // RegionListLimits is one region's part of ListLimits.
 type RegionListLimits struct {
-	Name string
-	// NeedsShardKeys is set if the coarse quanta add variance to a key at the fleet's floor, so that the
-	// list must have such prefixes and ports too. NeedsShardCustomers is the same for the base quanta.
-	NeedsShardKeys, NeedsShardCustomers bool
-	Edges                               []EdgeListLimits
+	Name  string
+	Edges []EdgeListLimits
 }
 
-// EdgeListLimits holds the fields of one edge's keylist.Instruction.
+// EdgeListLimits holds the quanta with which one edge would use its lists. They are zero if it has none.
 type EdgeListLimits struct {
-	ID                               traffic.EdgeID
-	Load, BaseQuantum, CoarseQuantum float64
+	ID traffic.EdgeID
+	keylist.Quanta
 }
 
 // FindRegionFloor returns the floor of a region with the given packets, or infinity if regions have no target.
@@ -82,36 +86,51 @@ func (p *Planner) SetListBytes(listBytes map[traffic.EdgeID]float64) {
 	}
 }
 
-// ComputeListLimits returns the limits under the newest plan. It returns nil if the contract or
-// the sketch has no key lists, or the planner does not know the loads yet.
+// ComputeListLimits returns the limits under the newest plan. It returns nil if the sketch or the
+// cluster has no key lists, or the planner does not know the loads yet.
 func (p *Planner) ComputeListLimits() *ListLimits {
 	s := p.solution
-	if s == nil || p.isProvisional || !s.usesLists() || s.limits.Lists.Coarse == (scopeLimit{}) {
+	if s == nil || p.isProvisional || p.config.LacksUplinkBudget || s.model.isCountSketch {
 		return nil
 	}
-	plain := s
+	limits := &ListLimits{
+		MaxUnlistedSize: standbyUnlistedSize,
+		IsStandby:       !s.usesLists() || s.limits.Lists.Coarse == scopeLimit{},
+		region:          s.fleetContract.Region,
+		fleet:           s.fleetContract.Fleet,
+		fleetLoad:       s.limits.Load.Expected,
+	}
+	for _, state := range p.regions {
+		edges := make([]EdgeListLimits, len(state.edges))
+		for i, edge := range state.edges {
+			edges[i].ID = edge.ID
+		}
+		limits.Regions = append(limits.Regions, RegionListLimits{state.name, edges})
+	}
+	if !limits.IsStandby {
+		p.addListQuanta(limits)
+	}
+	return limits
+}
+
+// addListQuanta completes limits for a contract with key_lists.
+func (p *Planner) addListQuanta(limits *ListLimits) {
+	s, plain := p.solution, p.solution
 	if plainLimits := s.limits.Lists.Plain; plainLimits != nil {
 		own := s.problem
 		own.shards = own.shards[:1]
 		own.ignoresLists = true
 		plain = (&exchange{limits: plainLimits}).solveShard(own)
 	}
-	limits := &ListLimits{
-		MaxUnlistedSize: s.computeMaxUnlistedSize(),
-		IsCoarse:        s.fleetContract.KeyLists.ErrorFactor() > 1,
-		region:          s.fleetContract.Region,
-		fleet:           s.fleetContract.Fleet,
-		fleetLoad:       s.limits.Load.Expected,
-	}
+	limits.MaxUnlistedSize, limits.IsCoarse = s.computeMaxUnlistedSize(), s.fleetContract.KeyLists.ErrorFactor() > 1
 	for i := range s.shards[0].Regions {
 		r := &s.regions[i]
 		index := slices.IndexFunc(p.regions, func(state *regionState) bool { return state.name == r.Name })
 		if index < 0 {
 			continue
 		}
-		regionLimits := RegionListLimits{Name: r.Name}
 		_, regionCoarse := s.solveRegionCoarse(r)
-		for _, edge := range p.regions[index].edges {
+		for j, edge := range p.regions[index].edges {
 			if !edge.load.HasData() || edge.planned.Count == 0 {
 				continue
 			}
@@ -119,18 +138,15 @@ func (p *Planner) ComputeListLimits() *ListLimits {
 			coarse.narrowQuantum(regionCoarse)
 			coarse.narrowQuantum(s.limits.Lists.Coarse)
 			base := plain.planStratum(edge.planned.edgeGroup, &plain.regions[i])
-			regionLimits.Edges = append(regionLimits.Edges, EdgeListLimits{edge.ID, base.Load.Expected, base.quantum, max(coarse.quantum, base.quantum)})
-			regionLimits.NeedsShardKeys = regionLimits.NeedsShardKeys || max(coarse.quantum, base.quantum) > s.limits.Scope.Rounding.Weight
-			regionLimits.NeedsShardCustomers = regionLimits.NeedsShardCustomers || base.quantum > s.limits.Scope.Rounding.Weight
+			limits.Regions[index].Edges[j].Quanta = keylist.Quanta{Load: base.Load.Expected, BaseQuantum: base.quantum, CoarseQuantum: max(coarse.quantum, base.quantum)}
+			limits.NeedsShardCustomers = limits.NeedsShardCustomers || base.quantum > s.limits.Scope.Rounding.Weight
 		}
-		limits.Regions = append(limits.Regions, regionLimits)
 	}
-	return limits
 }
 
 // ComputeListQuanta returns the quanta of instruction for an epoch in which the edge received load
 // packets. They follow the load as the plan's own quantum does, and are never below it.
-func (p *Plan) ComputeListQuanta(instruction keylist.Instruction, load float64) (base, coarse float64) {
+func (p *Plan) ComputeListQuanta(instruction keylist.Quanta, load float64) (base, coarse float64) {
 	listed := p.ComputeQuantum(load)
 	planned := p.ComputeQuantum(instruction.Load)
 	if planned == 0 || instruction.BaseQuantum == 0 {

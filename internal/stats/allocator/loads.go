@@ -4,6 +4,7 @@ import (
 	"maps"
 	"time"
 
+	"github.com/rivermark/sketchmon/internal/stats/bytebudget"
 	"github.com/rivermark/sketchmon/internal/stats/forecast"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
@@ -31,6 +32,7 @@ type Loads struct {
 	rosterCount        int
 	reportingEdgeCount int
 	loadSeconds        float64
+	uplink             bytebudget.Usage
 }
 
 // RegionLoad is the forecast of a region and its edges.
@@ -120,6 +122,7 @@ func (p *Planner) ForecastLoads(now time.Time) *Loads {
 			if edge.load.IsStarting() && isReporting {
 				region.Edges[i].StartWeight = edge.startWeight
 			}
+			loads.uplink = loads.uplink.Add(edge.describeUplink(now))
 			loads.loadSeconds += level.Expected * edge.load.Age(now).Seconds()
 			if isReporting {
 				loads.reportingEdgeCount++

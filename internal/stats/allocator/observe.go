@@ -27,6 +27,7 @@ type Observation struct {
 	ForcedWeight float64
 	// UsedList is set if a key list makes SummaryBytes unrelated to Quantum.
 	UsedList bool
+	Budget   summary.Budget
 	// WatchedPackets holds the edge's nonzero estimates for the watched keys.
 	WatchedPackets map[WatchedKey]float64
 }
@@ -39,8 +40,9 @@ func NewObservation(live *summary.Summary) Observation {
 		PacketCount:  live.PacketCount,
 		Probability:  live.Probability,
 		ExporterRate: float64(live.ExporterRate),
-		SummaryBytes: live.EncodedSize,
-		UsedList:     live.KeyList.Digest != 0,
+		SummaryBytes: live.EncodedSize - live.KeyList.CountContentBytes(),
+		UsedList:     live.UsesLists(),
+		Budget:       live.Budget,
 	}
 	for i := range live.Tables {
 		table := &live.Tables[i]
@@ -50,7 +52,10 @@ func NewObservation(live *summary.Summary) Observation {
 		if sketch.FindKind(live.Sketch).ListsKeys() {
 			observation.Quantum = table.Quantum()
 		}
-		observation.ForcedWeight = max(observation.ForcedWeight, table.ForcedWeight())
+		// Under a limit, compaction exempts the keys that meet their targets, and a finer rate would help no other.
+		if !live.IsLimited() {
+			observation.ForcedWeight = max(observation.ForcedWeight, table.ForcedWeight())
+		}
 		for _, entry := range table.UnroundedEntries() {
 			if observation.WatchedPackets == nil {
 				observation.WatchedPackets = map[WatchedKey]float64{}
@@ -70,8 +75,10 @@ type edgeState struct {
 	exporterRate, byteScale float64
 	// forcedShare is the newest summary's ForcedWeight divided by its packets.
 	forcedShare float64
-	// usage is that of the newest summary.
-	usage usage
+	// usage, budget and summaryBytes are those of the newest summary.
+	usage        usage
+	budget       summary.Budget
+	summaryBytes int
 	// listBytes is from SetListBytes.
 	listBytes float64
 	// directionCount is the number of directions that share the edge's own budget.
@@ -125,6 +132,7 @@ func (p *Planner) ObserveSummary(observation Observation) {
 	if observation.UsedList {
 		edge.usage.Quantum = 0 // It does not apply to the keys near the floor.
 	}
+	edge.budget, edge.summaryBytes = observation.Budget, observation.SummaryBytes
 	edge.observeWatchedPackets(p.watchedKeys, observation.WatchedPackets)
 	p.recordReport(observation.Epoch.End(), load)
 	// The epochs before the fleet's first packet say nothing about its usual load.

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/rivermark/sketchmon/internal/contract"
+	"github.com/rivermark/sketchmon/internal/stats/bytebudget"
 	"github.com/rivermark/sketchmon/internal/stats/forecast"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
@@ -38,6 +39,8 @@ type Plan struct {
 	// EdgeSampleRate and ByteLimit are the contract's budgets.
 	EdgeSampleRate, ByteLimit float64
 	WatchedKeys               []WatchedKey
+	// Uplink is the edge's share of the fleet's uplink budget.
+	Uplink bytebudget.Share
 
 	isCountSketch bool
 	edgeTarget    contract.Target
@@ -131,7 +134,7 @@ func (p *Plan) differsFrom(sent *Plan, weightTolerance tolerance) bool {
 	canRegionBind := min(p.region.quantum, sent.region.quantum) < max(p.fleet.quantum, sent.fleet.quantum)
 	return p.IsProvisional != sent.IsProvisional || p.isCountSketch != sent.isCountSketch || p.edgeTarget != sent.edgeTarget ||
 		p.EdgeSampleRate != sent.EdgeSampleRate || p.ByteLimit != sent.ByteLimit || p.Allowance != sent.Allowance ||
-		!slices.Equal(p.WatchedKeys, sent.WatchedKeys) || weightTolerance.isExceeded(p.Weight, sent.Weight) ||
+		isShareChanged(p.Uplink, sent.Uplink) || !slices.Equal(p.WatchedKeys, sent.WatchedKeys) || weightTolerance.isExceeded(p.Weight, sent.Weight) ||
 		canRegionBind && p.region.differsFrom(sent.region) || p.fleet.differsFrom(sent.fleet)
 }
 
@@ -140,14 +143,12 @@ func (p *Plan) differsFrom(sent *Plan, weightTolerance tolerance) bool {
 // watched key as the uvarints of its dimension and value.
 const planFormat = 1
 
-// listFields returns the numbers in the order of the encoding. The format has three factors of
-// the load, and four limits from which an edge of the first release derives its weight. Factors
-// of 1 and equal limits make such an edge use Weight too.
-func (p *Plan) listFields() [22]*float64 {
-	factor := 1.0
+// listFields returns the numbers in the order of the encoding. mode stands for 1 + Uplink.Mode. Release 94e35a2e sends 1
+// for it, and ignores it and the other numbers of Uplink. Weight is repeated, and its last value counts.
+func (p *Plan) listFields(mode *float64) [22]*float64 {
 	return [...]*float64{
 		&p.edgeTarget.RelativeError, &p.edgeTarget.MinShare, &p.edgeTarget.MinPackets, &p.EdgeSampleRate, &p.ByteLimit,
-		&p.Load, &factor, &factor, &factor, &p.Weight, &p.Weight, &p.Allowance,
+		&p.Load, mode, &p.Uplink.OwnFactor, &p.Uplink.EqualBytes, &p.Uplink.AssumedBytes, &p.Weight, &p.Allowance,
 		&p.Weight, &p.region.quantum, &p.region.minShare, &p.region.minPackets, &p.region.scopeLoad,
 		&p.Weight, &p.fleet.quantum, &p.fleet.minShare, &p.fleet.minPackets, &p.fleet.scopeLoad,
 	}
@@ -163,7 +164,7 @@ func (p *Plan) Encode(version Version) []byte {
 		data[2] = 1
 	}
 	data = binary.AppendUvarint(binary.AppendUvarint(data, version.Term), version.Sequence)
-	for _, field := range p.listFields() {
+	for _, field := range p.listFields(new(1 + float64(p.Uplink.Mode))) {
 		data = binary.LittleEndian.AppendUint32(data, math.Float32bits(float32(*field)))
 	}
 	for _, watched := range p.WatchedKeys {
@@ -193,7 +194,8 @@ func DecodePlan(data []byte) (*Plan, Version, error) {
 		return value
 	}
 	version := Version{Term: readUvarint(), Sequence: readUvarint()}
-	for i, field := range p.listFields() {
+	var mode float64
+	for i, field := range p.listFields(&mode) {
 		if len(data) < 4 {
 			return nil, Version{}, errTruncatedPlan
 		}
@@ -202,6 +204,11 @@ func DecodePlan(data []byte) (*Plan, Version, error) {
 		if !(*field >= 0 && *field <= math.MaxFloat32) {
 			return nil, Version{}, fmt.Errorf("plan field %d is %g", i, *field)
 		}
+	}
+	if mode == 1+float64(bytebudget.ModeAutomatic) || mode == 1+float64(bytebudget.ModeFixed) {
+		p.Uplink.Mode = bytebudget.Mode(mode - 1)
+	} else {
+		p.Uplink = bytebudget.Share{}
 	}
 	for len(data) > 0 {
 		p.WatchedKeys = append(p.WatchedKeys, WatchedKey{traffic.Dimension(readUvarint()), traffic.Key{Value: readUvarint()}})

@@ -38,7 +38,9 @@ type Config struct {
 	OtherEdgeCounts map[string]int
 	// NeedsLimits is set on every shard but the first.
 	NeedsLimits bool
-	Sketch      traffic.SketchKind
+	// LacksUplinkBudget is set until every coordinator reads summary.Budget. Edges then get no share and no key list.
+	LacksUplinkBudget bool
+	Sketch            traffic.SketchKind
 	// ParseKey resolves the text of a watched key. A watch that it refuses is reported and not planned for.
 	ParseKey func(dimension traffic.Dimension, text string) (traffic.Key, error)
 }
@@ -244,6 +246,7 @@ func (p *Planner) buildPlan(edge *edgeState, r *region) Plan {
 		EdgeSampleRate: s.fleetContract.Budgets.EdgeSampleRate / edge.directionCount,
 		ByteLimit:      float64(s.fleetContract.Budgets.SummaryBytes),
 		WatchedKeys:    p.watchedKeys,
+		Uplink:         p.chooseShare(edge),
 		isCountSketch:  s.model.isCountSketch,
 		edgeTarget:     s.fleetContract.Edge,
 		region:         newQuantumLimit(max(regionQuantum, planned.minQuantum), s.fleetContract.Region, r.scope.RoundingLoad),

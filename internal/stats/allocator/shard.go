@@ -211,6 +211,9 @@ func (p *Planner) ImportLimits(encoded []byte) error {
 func (p *Planner) newProblem(fleetContract contract.Contract, own *loadStatistics) problem {
 	result := problem{sketch: p.config.Sketch, fleetContract: fleetContract, budgetShare: p.budgetShare, shards: []*loadStatistics{own}}
 	result.unknownEdgeCount = p.countUnknownEdges()
+	if p.opposite != nil && p.opposite.solution != nil {
+		result.oppositeUplink = p.opposite.solution.limits.Uplink.Usage
+	}
 	result.silentGrants = map[*loadStatistics]grant{}
 	for _, name := range slices.Sorted(maps.Keys(p.exchange.shards)) {
 		shard := p.exchange.shards[name]

@@ -5,6 +5,7 @@ import (
 
 	"github.com/rivermark/sketchmon/internal/contract"
 	"github.com/rivermark/sketchmon/internal/parallel"
+	"github.com/rivermark/sketchmon/internal/stats/bytebudget"
 	"github.com/rivermark/sketchmon/internal/stats/forecast"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
@@ -20,6 +21,8 @@ type problem struct {
 	silentGrants map[*loadStatistics]grant
 	// unknownEdgeCount is the number of edges on the shards of which the planner has neither statistics nor limits.
 	unknownEdgeCount int
+	// oppositeUplink is the usage of the other direction.
+	oppositeUplink bytebudget.Usage
 	// skipsRounding spends all variance on sampling. Only Evaluate's callers set it.
 	skipsRounding bool
 	// ignoresBaseline plans for the low forecast alone. Only Evaluate sets it.
@@ -37,8 +40,9 @@ type fleetLimits struct {
 	// SamplesPerByte is the sampled packets worth spending to save one summary byte.
 	SamplesPerByte float64
 	// Scope holds the demands of the fleet's target.
-	Scope scopePlan
-	Lists fleetListLimits
+	Scope  scopePlan
+	Lists  fleetListLimits
+	Uplink uplinkLimits
 	// Relaxation fits the envelope into Budget. BudgetCause names the case that made it necessary.
 	Relaxation  relaxation
 	BudgetCause Constraint
@@ -113,6 +117,7 @@ func (p problem) solveFleet(watches []watch) *solution {
 			limits.MaxEdgeLoad = max(limits.MaxEdgeLoad, shard.Regions[i].findMaxEdgeLoad())
 		}
 	}
+	limits.Uplink = p.divideUplink()
 	limits.Envelope = p.newEnvelope()
 	limits.Load = limits.Envelope.Baseline.applyTo(limits.Load)
 	s := p.newSolution(limits)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/parallel"
+	"github.com/rivermark/sketchmon/internal/stats/bytebudget"
 	"github.com/rivermark/sketchmon/internal/stats/forecast"
 )
 
@@ -14,6 +15,7 @@ type loadStatistics struct {
 	Load    forecast.Range
 	Regions []regionStatistics
 	Memory  forecast.Memory
+	Uplink  bytebudget.Usage
 	// RosterCount also counts the edges that have only the other direction.
 	RosterCount int
 	// ReportingEdgeCount and LoadSeconds, the sum of load times data age, are for explanations.
@@ -83,6 +85,7 @@ func (l *Loads) summarize(keys []WatchedKey) *loadStatistics {
 		Load:               l.Fleet,
 		Regions:            make([]regionStatistics, len(l.Regions)),
 		Memory:             l.memory,
+		Uplink:             l.uplink,
 		RosterCount:        l.rosterCount,
 		ReportingEdgeCount: l.reportingEdgeCount,
 		LoadSeconds:        l.loadSeconds,

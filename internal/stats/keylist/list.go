@@ -3,6 +3,7 @@
 package keylist
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
@@ -26,12 +27,14 @@ type Values [len(Dimensions)][]uint64
 // Digest identifies the content of a List. That of the empty list is 0.
 type Digest uint64
 
-// List is an immutable set of keys. The zero value is the empty list.
+// List is an immutable set of keys. The zero value and nil are the empty list.
 type List struct {
 	values  Values
 	encoded []byte
 	digest  Digest
 }
+
+var emptyList = new(List)
 
 // New returns the list of values, and retains them.
 func New(values Values) *List {
@@ -82,15 +85,15 @@ func Decode(encoded []byte) (*List, error) {
 
 // Encode returns, for each of Dimensions, the number of keys and the gaps between them, as uvarints.
 // The empty list has no bytes. The caller must not modify the result.
-func (l *List) Encode() []byte { return l.encoded }
+func (l *List) Encode() []byte { return cmp.Or(l, emptyList).encoded }
 
 // Digest returns the first 8 bytes of the SHA-256 of the encoding.
-func (l *List) Digest() Digest { return l.digest }
+func (l *List) Digest() Digest { return cmp.Or(l, emptyList).digest }
 
 // SelectValues returns the listed values of dimension, in ascending order. The caller must not modify them.
 func (l *List) SelectValues(dimension traffic.Dimension) []uint64 {
 	if index := slices.Index(Dimensions[:], dimension); index >= 0 {
-		return l.values[index]
+		return cmp.Or(l, emptyList).values[index]
 	}
 	return nil
 }
@@ -104,6 +107,11 @@ func ContainsValue(sorted []uint64, value uint64) bool {
 // ComputeDifference returns the keys that are in exactly one of the two lists. The
 // difference between either list and the result is the other list.
 func (l *List) ComputeDifference(other *List) *List {
+	if l.Digest() == 0 {
+		return cmp.Or(other, emptyList)
+	} else if other.Digest() == 0 {
+		return l
+	}
 	var values Values
 	for index := range values {
 		all := slices.Concat(l.values[index], other.values[index])

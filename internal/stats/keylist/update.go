@@ -3,72 +3,149 @@ package keylist
 import (
 	"encoding/binary"
 	"fmt"
+	"hash/crc32"
 	"math"
 	"slices"
 
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
-// Instruction tells one edge how to round one epoch with a list. It expires with that epoch, so all
-// edges of a region use the same list or none, and an edge without coordinators uses none.
-type Instruction struct {
-	// Epoch follows every epoch from which the list was chosen, so that rounding stays unbiased.
-	Epoch traffic.Epoch
+// The indexes of Lists. A key is listed on an edge if either list has it.
+const (
+	// RegionList has the keys that are large in the edge's region.
+	RegionList = iota
+	// ShardList has the keys that are large in the fleet. All regions of a shard share it, so few summaries need to include it.
+	ShardList
+	ListCount
+)
+
+// Lists are the lists of one edge. An element is nil if the edge has none.
+type Lists [ListCount]*List
+
+// Digests returns the digest of each list, which is 0 for nil.
+func (l Lists) Digests() (digests [ListCount]Digest) {
+	for index, list := range l {
+		digests[index] = list.Digest()
+	}
+	return digests
+}
+
+// Selection has the values of one dimension in each of Lists.
+type Selection [ListCount][]uint64
+
+// Select returns the listed values of dimension. The caller must not modify them.
+func (l Lists) Select(dimension traffic.Dimension) Selection {
+	return Selection{l[RegionList].SelectValues(dimension), l[ShardList].SelectValues(dimension)}
+}
+
+// Contains reports whether either list has value.
+func (s *Selection) Contains(value uint64) bool {
+	return ContainsValue(s[RegionList], value) || ContainsValue(s[ShardList], value)
+}
+
+// Inclusion states when an edge's summary includes the content of a list, from which coordinators learn it.
+type Inclusion uint8
+
+// The values of Inclusion.
+const (
+	IncludeNever Inclusion = iota
+	// IncludeIfUsed applies if the edge itself rounds unlisted keys coarsely.
+	IncludeIfUsed
+	// IncludeAlways also serves a flood that reaches only other edges.
+	IncludeAlways
+)
+
+// Holding is what an edge keeps from one update until the next.
+type Holding struct {
+	Lists      Lists
+	Inclusions [ListCount]Inclusion
+}
+
+// inclusionBits of a checksum hold each of Holding.Inclusions. Its other bits are a hash of the digests.
+const inclusionBits = 2
+
+// ComputeChecksum returns the value by which a summary names h.
+func (h Holding) ComputeChecksum() uint32 {
+	var encoded []byte
+	for _, digest := range h.Lists.Digests() {
+		encoded = binary.LittleEndian.AppendUint64(encoded, uint64(digest))
+	}
+	checksum := crc32.ChecksumIEEE(encoded)
+	for _, inclusion := range h.Inclusions {
+		checksum = checksum<<inclusionBits | uint32(inclusion)
+	}
+	return checksum
+}
+
+// MatchesChecksum reports whether checksum names a Holding with the lists l.
+func (l Lists) MatchesChecksum(checksum uint32) bool {
+	return (Holding{Lists: l}.ComputeChecksum()^checksum)>>(ListCount*inclusionBits) == 0
+}
+
+// Quanta make an edge round unlisted keys coarsely in one epoch although no budget binds. The zero value does not.
+type Quanta struct {
 	// Load is the edge's packets per epoch for which the quanta were planned.
 	Load float64
 	// BaseQuantum is the edge's quantum if no edge had a list. Pairs and unlisted customers keep it.
 	BaseQuantum float64
 	// CoarseQuantum is that of unlisted prefixes and ports.
 	CoarseQuantum float64
-	// IncludesList makes the summary carry the list's content, from which coordinators learn it.
-	IncludesList bool
 }
 
-// An encoded update is an updateHeader, little-endian, and then the encoded difference between the
-// list that BaseDigest names and the list to use.
+// Assignment is the content of an update.
+type Assignment struct {
+	// Epoch is the first epoch of Holding, and the only one of Quanta. It follows
+	// every epoch from which the lists were chosen, so that rounding stays unbiased.
+	Epoch traffic.Epoch
+	Holding
+	Quanta
+}
+
+// An encoded update is an updateHeader, little-endian. Then come, for each list, the length as a uvarint and the
+// encoding of the difference between the list that BaseDigests names and the list to use.
 type updateHeader struct {
-	Format       uint8
-	IncludesList bool
+	Format     uint8
+	Inclusions [ListCount]Inclusion
 	// Epoch has the low 32 bits, which repeat after 1,360 years.
 	Epoch                            uint32
 	Load, BaseQuantum, CoarseQuantum float32
-	BaseDigest                       Digest
+	BaseDigests                      [ListCount]Digest
 }
 
-const updateFormat = 1
+const updateFormat = 2
 
-// UpdateOverhead is the length in bytes of an update whose list is unchanged.
-var UpdateOverhead = binary.Size(updateHeader{})
+// UpdateOverhead is the length in bytes of an update whose lists are unchanged.
+var UpdateOverhead = binary.Size(updateHeader{}) + ListCount
 
-// EncodeUpdate returns the message that gives instruction to an edge that holds the list named by
-// base. difference is between that list and the one to use.
-func EncodeUpdate(instruction Instruction, base Digest, difference *List) []byte {
+// EncodeUpdate returns the message that gives assigned to an edge that holds base. differences are
+// between base and assigned.Lists.
+func EncodeUpdate(assigned Assignment, base, differences Lists) []byte {
 	encoded, _ := binary.Append(nil, binary.LittleEndian, updateHeader{ // The header has a fixed size, so this cannot fail.
-		updateFormat, instruction.IncludesList, uint32(instruction.Epoch),
-		float32(instruction.Load), float32(instruction.BaseQuantum), float32(instruction.CoarseQuantum), base,
+		updateFormat, assigned.Inclusions, uint32(assigned.Epoch),
+		float32(assigned.Load), float32(assigned.BaseQuantum), float32(assigned.CoarseQuantum), base.Digests(),
 	})
-	return append(encoded, difference.Encode()...)
-}
-
-// Assignment is an Instruction with its list.
-type Assignment struct {
-	Instruction
-	List *List
+	for _, difference := range differences {
+		encoded = append(binary.AppendUvarint(encoded, uint64(len(difference.Encode()))), difference.Encode()...)
+	}
+	return encoded
 }
 
 // Receiver is an edge's end of the updates. The zero value holds no list. It is not safe for concurrent use.
 type Receiver struct {
-	// recent has the newest assignment first. The second one is still needed if an update arrives
-	// before the previous epoch is sealed, or if the first one came too late for its epoch.
-	recent [2]Assignment
+	// recent has the newest assignment first. An older one may be in force for an epoch that is not sealed yet,
+	// and is the base of an update until a summary has confirmed a newer one.
+	recent [3]Assignment
 }
 
-// ApplyUpdate records a result of EncodeUpdate. It ignores one whose base list it does not hold: the
-// edge's next summaries then name no list, and the coordinator sends the whole list.
+// ApplyUpdate records a result of EncodeUpdate. It ignores one whose base lists it does not hold, and one of format 1,
+// which a coordinator of release 94e35a2e sends. The edge's next summary tells the coordinator what it holds.
 func (r *Receiver) ApplyUpdate(encoded []byte) error {
+	if len(encoded) > 0 && encoded[0] == 1 {
+		return nil
+	}
 	var header updateHeader
 	length, err := binary.Decode(encoded, binary.LittleEndian, &header)
-	if err != nil || header.Format != updateFormat {
+	if err != nil || header.Format != updateFormat || slices.Max(header.Inclusions[:]) > IncludeAlways {
 		return fmt.Errorf("key list update of %d bytes is truncated, or is not in format %d", len(encoded), updateFormat)
 	}
 	for _, number := range []float32{header.Load, header.BaseQuantum, header.CoarseQuantum} {
@@ -76,33 +153,50 @@ func (r *Receiver) ApplyUpdate(encoded []byte) error {
 			return fmt.Errorf("key list update has a load or quantum of %g", number)
 		}
 	}
-	list, err := Decode(encoded[length:])
-	if err != nil {
-		return err
+	assigned := Assignment{
+		Epoch:   traffic.Epoch(header.Epoch),
+		Holding: Holding{Inclusions: header.Inclusions},
+		Quanta:  Quanta{float64(header.Load), float64(header.BaseQuantum), float64(header.CoarseQuantum)},
 	}
-	if header.BaseDigest != 0 {
-		index := slices.IndexFunc(r.recent[:], func(held Assignment) bool { return held.List != nil && held.List.digest == header.BaseDigest })
-		if index < 0 {
-			return nil
+	encoded = encoded[length:]
+	for index, baseDigest := range header.BaseDigests {
+		byteCount, length := binary.Uvarint(encoded)
+		if length <= 0 || byteCount > uint64(len(encoded)-length) {
+			return fmt.Errorf("difference %d of a key list update is truncated", index)
 		}
-		list = r.recent[index].List.ComputeDifference(list)
+		difference, err := Decode(encoded[length:][:byteCount])
+		if err != nil {
+			return err
+		}
+		encoded = encoded[length:][byteCount:]
+		var base *List
+		if baseDigest != 0 {
+			position := slices.IndexFunc(r.recent[:], func(held Assignment) bool { return held.Lists[index].Digest() == baseDigest })
+			if position < 0 {
+				return nil
+			}
+			base = r.recent[position].Lists[index]
+		}
+		list := base.ComputeDifference(difference)
+		if list.digest == 0 || slices.ContainsFunc(list.values[:], func(values []uint64) bool { return len(values) > MaxKeyCount }) {
+			return fmt.Errorf("key list update gives an empty list, or more than %d keys of one dimension", MaxKeyCount)
+		}
+		assigned.Lists[index] = list
 	}
-	if list.digest == 0 || slices.ContainsFunc(list.values[:], func(values []uint64) bool { return len(values) > MaxKeyCount }) {
-		return fmt.Errorf("key list update gives an empty list, or more than %d keys of one dimension", MaxKeyCount)
-	}
-	r.recent[1] = r.recent[0]
-	r.recent[0] = Assignment{Instruction{
-		traffic.Epoch(header.Epoch), float64(header.Load), float64(header.BaseQuantum), float64(header.CoarseQuantum), header.IncludesList,
-	}, list}
+	copy(r.recent[1:], r.recent[:])
+	r.recent[0] = assigned
 	return nil
 }
 
-// FindAssignment returns the assignment for epoch, or nil.
-func (r *Receiver) FindAssignment(epoch traffic.Epoch) *Assignment {
+// FindAssignment returns the newest assignment that is in force in epoch, or the zero value.
+func (r *Receiver) FindAssignment(epoch traffic.Epoch) Assignment {
 	for _, held := range r.recent {
-		if held.List != nil && uint32(held.Epoch) == uint32(epoch) {
-			return &held
+		if age := int32(uint32(epoch) - uint32(held.Epoch)); age >= 0 && held.Holding != (Holding{}) {
+			if age > 0 {
+				held.Quanta = Quanta{}
+			}
+			return held
 		}
 	}
-	return nil
+	return Assignment{}
 }

@@ -1,7 +1,6 @@
 package keylist
 
 import (
-	"bytes"
 	"slices"
 	"testing"
 
@@ -19,48 +18,60 @@ func drawList(t *rapid.T) *List {
 	return New(values)
 }
 
-// TestReceiverHoldsTheSentListOrNone sends differences against any earlier list, and loses some of them.
-func TestReceiverHoldsTheSentListOrNone(t *testing.T) {
+// TestReceiverHoldsTheNewestAppliedLists sends differences against any earlier lists, and loses some of them.
+func TestReceiverHoldsTheNewestAppliedLists(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		var receiver Receiver
-		sent := []*List{new(List)}
-		applied := []*List{}
+		var expected Assignment
+		sent := []Lists{{}}
+		var applied []Lists
 		for epoch := range traffic.Epoch(12) {
-			list := drawList(t)
+			assigned := Assignment{
+				epoch, Holding{Lists{drawList(t), drawList(t)}, [ListCount]Inclusion{Inclusion(epoch % 3), Inclusion(epoch % 2)}},
+				Quanta{Load: 30_000, BaseQuantum: 45, CoarseQuantum: 250},
+			}
 			base := rapid.SampledFrom(sent).Draw(t, "base")
-			sent = append(sent, list)
-			instruction := Instruction{Epoch: epoch, Load: 30_000, BaseQuantum: 45, CoarseQuantum: 250, IncludesList: epoch%2 == 0}
-			isExpected := false
+			sent = append(sent, assigned.Lists)
+			previous := receiver.FindAssignment(epoch - 1)
+			expected.Quanta = Quanta{}
 			if rapid.Bool().Draw(t, "isDelivered") {
-				if err := receiver.ApplyUpdate(EncodeUpdate(instruction, base.Digest(), base.ComputeDifference(list))); err != nil {
+				differences := Lists{base[0].ComputeDifference(assigned.Lists[0]), base[1].ComputeDifference(assigned.Lists[1])}
+				if err := receiver.ApplyUpdate(EncodeUpdate(assigned, base, differences)); err != nil {
 					t.Fatal(err)
 				}
-				isExpected = base.Digest() == 0 || slices.ContainsFunc(applied[max(len(applied)-2, 0):], func(held *List) bool { return held.Digest() == base.Digest() })
+				isHeld := func(index int) bool {
+					return slices.ContainsFunc(applied[max(len(applied)-3, 0):], func(held Lists) bool { return held[index].Digest() == base[index].Digest() })
+				}
+				if base == (Lists{}) || isHeld(RegionList) && isHeld(ShardList) {
+					expected, applied = assigned, append(applied, assigned.Lists)
+				}
 			}
 			actual := receiver.FindAssignment(epoch)
-			if isExpected != (actual != nil) || isExpected && (actual.Instruction != instruction || !bytes.Equal(actual.List.Encode(), list.Encode())) {
-				t.Fatalf("epoch %d has assignment %+v; expected one: %t", epoch, actual, isExpected)
+			if actual.Quanta != expected.Quanta || actual.Inclusions != expected.Inclusions || actual.Lists.Digests() != expected.Lists.Digests() {
+				t.Fatalf("epoch %d has assignment %+v, expected %+v", epoch, actual, expected)
 			}
-			if isExpected {
-				applied = append(applied, list)
+			if actual := receiver.FindAssignment(epoch - 1); actual != previous {
+				t.Fatalf("the update for epoch %d changed the previous epoch's assignment from %+v to %+v", epoch, previous, actual)
 			}
 		}
 	})
 }
 
 func FuzzApplyUpdate(f *testing.F) {
-	held := New(Values{{traffic.IPv4Base + 7, traffic.IPv6Base + 9}, {1, 2}, {0, 444}})
-	f.Add(EncodeUpdate(Instruction{Epoch: 1, CoarseQuantum: 64}, 0, held))
-	f.Add(EncodeUpdate(Instruction{Epoch: 1}, held.Digest(), New(Values{2: {54, 444}})))
+	list := New(Values{{traffic.IPv4Base + 7, traffic.IPv6Base + 9}, {1, 2}, {0, 444}})
+	held := Lists{list, list}
+	f.Add(EncodeUpdate(Assignment{Epoch: 1, Quanta: Quanta{CoarseQuantum: 64}}, Lists{}, held))
+	f.Add(EncodeUpdate(Assignment{Epoch: 1}, held, Lists{New(Values{2: {54, 444}}), nil}))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		var receiver Receiver
-		if err := receiver.ApplyUpdate(EncodeUpdate(Instruction{}, 0, held)); err != nil {
+		if err := receiver.ApplyUpdate(EncodeUpdate(Assignment{}, Lists{}, held)); err != nil {
 			t.Fatal(err)
 		}
-		_ = receiver.ApplyUpdate(encoded) // A refused update must leave a valid list too.
-		list := receiver.recent[0].List
-		if decoded, err := Decode(list.Encode()); err != nil || decoded.Digest() != list.Digest() {
-			t.Fatalf("the held list does not survive its encoding: %v", err)
+		_ = receiver.ApplyUpdate(encoded) // A refused update must leave valid lists too.
+		for _, list := range receiver.recent[0].Lists {
+			if decoded, err := Decode(list.Encode()); err != nil || decoded.Digest() != list.Digest() {
+				t.Fatalf("a held list does not survive its encoding: %v", err)
+			}
 		}
 	})
 }

@@ -1,12 +1,11 @@
-// Package listplanner chooses each region's key list from merged epochs, decides from measured costs
-// which edges round with it, and encodes their updates. It runs on a shard's leader, does no I/O,
-// and is not safe for concurrent use. docs/internals/key-lists.md describes the method.
+// Package listplanner chooses the key lists of a shard and of its regions from merged epochs, decides from measured
+// costs which edges use them while no budget binds, and encodes the edges' updates. It runs on a shard's leader, does no
+// I/O, and is not safe for concurrent use. docs/internals/key-lists.md describes the method.
 package listplanner
 
 import (
 	"cmp"
 	"errors"
-	"slices"
 
 	"github.com/rivermark/sketchmon/internal/parallel"
 	"github.com/rivermark/sketchmon/internal/stats/aggregate"
@@ -15,12 +14,8 @@ import (
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
-// The whole lists that edges receive in one epoch take at most the bytes that lists save in it, plus
-// minRolloutShare of the uplink so that the first edge can start, and at most maxRolloutShare of the uplink.
-const (
-	minRolloutShare = 0.02
-	maxRolloutShare = 0.08
-)
+// maxRolloutShare limits the whole lists that edges receive in one epoch, relative to the uplink.
+const maxRolloutShare = 2
 
 // pullBytesPerEdge is what coarse lists must save in each epoch, for each edge of the shard: about the
 // requests and replies of two fleet-wide counts of a small key, which only such lists make necessary.
@@ -39,51 +34,98 @@ type Result struct {
 	ListBytes map[traffic.EdgeID]float64
 }
 
-// Planner plans the lists of one shard. The zero value is ready for use, also after an
-// election: it learns from the summaries which lists the edges hold.
+// Planner plans the lists of one shard in one direction. The zero value is ready for use, also after an
+// election: it learns from the summaries which lists the edges hold. It must not be copied after its first use.
 type Planner struct {
-	shard   tracker
+	shard   plannedList
 	regions map[string]*region
 }
 
-// Plan returns the updates for nextEpoch, which must follow the epoch of merged. Call it once for each
-// epoch, when most summaries have arrived. An edge without an update rounds all keys as its plan says.
-func (p *Planner) Plan(merged *aggregate.Aggregate, limits *allocator.ListLimits, nextEpoch traffic.Epoch) (Result, error) {
+func (p *Planner) loadRegion(name string) *region {
+	if p.regions == nil {
+		p.regions = map[string]*region{}
+	}
+	if p.regions[name] == nil {
+		p.regions[name] = &region{shard: &p.shard}
+	}
+	return p.regions[name]
+}
+
+// AdoptLists takes the lists of an earlier leader from the summaries of merged, where the planner has yet to choose its own.
+func (p *Planner) AdoptLists(merged *aggregate.Aggregate) {
+	for _, name := range merged.Roster().Regions() {
+		r := p.loadRegion(name)
+		if r.epochCount > 0 {
+			continue
+		}
+		for _, edge := range merged.Roster().ListEdges(aggregate.Scope{Region: name}) {
+			sealed := merged.FindSummary(edge.ID).SelectDirection(merged.Direction())
+			if sealed == nil || !sealed.Budget.IsSet {
+				continue
+			}
+			r.list = cmp.Or(sealed.KeyList.Contents[keylist.RegionList], r.list)
+			if p.shard.epochCount == 0 {
+				p.shard.list = cmp.Or(sealed.KeyList.Contents[keylist.ShardList], p.shard.list)
+			}
+		}
+	}
+}
+
+// Plan returns the updates to send in openEpoch, which must follow the epoch of merged. Call it once for each epoch, when
+// most summaries have arrived. An edge keeps its lists until its next update. A nil limits changes nothing.
+func (p *Planner) Plan(merged *aggregate.Aggregate, limits *allocator.ListLimits, openEpoch traffic.Epoch) (Result, error) {
 	if limits == nil {
-		*p = Planner{}
 		return Result{}, nil
 	}
-	if err := p.shard.observeEpoch(merged, aggregate.Scope{}, limits.FindShardFloor, limits.MaxUnlistedSize); err != nil {
-		return Result{}, err
-	}
+	p.AdoptLists(merged)
 	var regions []*region
+	var edges []*edge
 	known := p.regions
 	p.regions = map[string]*region{}
 	for i := range limits.Regions {
 		if name := limits.Regions[i].Name; len(merged.Roster().ListEdges(aggregate.Scope{Region: name})) > 0 {
-			r := cmp.Or(known[name], &region{list: new(keylist.List)})
-			r.limits = &limits.Regions[i]
-			p.regions[name] = r
-			regions = append(regions, r)
+			r := known[name]
+			r.limits, r.observedEpoch, p.regions[name] = &limits.Regions[i], openEpoch-1, r
+			r.observeSummaries(merged)
+			regions, edges = append(regions, r), append(edges, r.edges...)
 		}
 	}
+	// The summaries are not retained until the next epoch.
+	defer func() {
+		for _, e := range edges {
+			e.newest = nil
+		}
+	}()
+	if p.shard.setEdges(edges); p.shard.uplinkBytes == 0 {
+		return Result{}, nil
+	}
+	selected := selection{aggregate.Scope{}, limits.FindShardFloor, limits.MaxUnlistedSize, limits.NeedsShardCustomers, p.shard.isLimited}
+	if err := p.shard.observeEpoch(merged, selected); err != nil {
+		return Result{}, err
+	}
+	p.shard.chooseNext(limits.IsStandby)
 	errs := make([]error, len(regions))
-	parallel.Run(len(regions), func(i int) { errs[i] = regions[i].observeEpoch(merged, limits, &p.shard) })
+	parallel.Run(len(regions), func(i int) { errs[i] = regions[i].planList(merged, limits, i) })
 	if err := errors.Join(errs...); err != nil {
 		return Result{}, err
 	}
 	if limits.IsCoarse {
 		chargePulls(regions)
 	}
-	limitRollout(regions)
-	result := Result{ListBytes: map[traffic.EdgeID]float64{}}
+	p.limitRollout()
+	p.shard.chooseCarriers(keylist.ShardList)
 	for _, r := range regions {
-		r.appendUpdates(&result, nextEpoch)
+		r.chooseCarriers(keylist.RegionList)
 	}
-	return result, nil
+	// Compaction exempts the keys that were listed when the epoch began, so a flood needs the lists before the boundary.
+	firstEpoch := openEpoch
+	if limits.IsStandby || p.shard.isLimited {
+		firstEpoch++
+	}
+	return p.encodeUpdates(firstEpoch), nil
 }
 
-// chargePulls declines all lists unless their savings exceed pullBytesPerEdge.
+// chargePulls declines all coarse quanta unless their savings exceed pullBytesPerEdge.
 func chargePulls(regions []*region) {
 	var netSavedBytes float64
 	for _, r := range regions {
@@ -91,33 +133,49 @@ func chargePulls(regions []*region) {
 	}
 	if netSavedBytes <= 0 {
 		for _, r := range regions {
-			r.declineList()
+			r.declineQuanta()
 		}
 	}
 }
 
-// limitRollout postpones the edges that need a whole list, but for those that repay it soonest.
-func limitRollout(regions []*region) {
-	var newcomers []*edge
-	var uplinkBytes, netSavedBytes float64
-	for _, r := range regions {
-		uplinkBytes += r.uplinkBytes
-		for _, e := range r.edges {
-			if e.isProfitable && e.held == nil {
-				newcomers = append(newcomers, e)
-			} else if e.isProfitable {
-				netSavedBytes += e.computeNetSavedBytes()
-			}
-		}
-	}
-	slices.SortFunc(newcomers, func(a, b *edge) int {
-		return cmp.Or(cmp.Compare(b.savedBytes/b.region.countListBytes(), a.savedBytes/a.region.countListBytes()), cmp.Compare(a.limits.ID, b.limits.ID))
-	})
+// limitRollout postpones the edges whose whole lists exceed maxRolloutShare.
+func (p *Planner) limitRollout() {
 	var sentBytes float64
-	for _, e := range newcomers {
-		if e.isProfitable = sentBytes < min(netSavedBytes+minRolloutShare*uplinkBytes, maxRolloutShare*uplinkBytes); e.isProfitable {
-			sentBytes += e.region.countListBytes()
-			netSavedBytes += e.computeNetSavedBytes()
+	for _, e := range p.shard.edges {
+		if e.needsWholeLists() {
+			e.isPostponed = sentBytes >= maxRolloutShare*p.shard.uplinkBytes
+			sentBytes += e.region.countBytes() + p.shard.countBytes()
 		}
 	}
+}
+
+// encodeUpdates returns an update from firstEpoch on for each edge that needs one.
+func (p *Planner) encodeUpdates(firstEpoch traffic.Epoch) Result {
+	result := Result{ListBytes: map[traffic.EdgeID]float64{}}
+	cachedDifferences := map[[2]*keylist.List]*keylist.List{}
+	for _, e := range p.shard.edges {
+		assigned, needsUpdate := e.chooseAssignment(firstEpoch)
+		if !needsUpdate {
+			continue
+		}
+		base := e.held
+		if base == (keylist.Lists{}) && e.isUnconfirmed() {
+			base = e.sent[0].Lists // If that update was lost, the next summary shows it.
+		}
+		var differences keylist.Lists
+		for index, list := range assigned.Lists {
+			pair := [2]*keylist.List{base[index], list}
+			if cachedDifferences[pair] == nil {
+				cachedDifferences[pair] = base[index].ComputeDifference(list)
+			}
+			differences[index] = cachedDifferences[pair]
+		}
+		e.sent = [2]keylist.Assignment{assigned, e.sent[0]}
+		result.Updates = append(result.Updates, Update{e.limits.ID, keylist.EncodeUpdate(assigned, base, differences)})
+		// The weights rise only for an edge that has shown that it uses its lists.
+		if e.isProfitable && e.newest.UsesLists() {
+			result.ListBytes[e.limits.ID] = e.region.countBytes() + p.shard.countBytes()
+		}
+	}
+	return result
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/edge/meter"
 	"github.com/rivermark/sketchmon/internal/stats/aggregate"
 	"github.com/rivermark/sketchmon/internal/stats/allocator"
+	"github.com/rivermark/sketchmon/internal/stats/bytebudget"
 	"github.com/rivermark/sketchmon/internal/stats/sketch"
 	"github.com/rivermark/sketchmon/internal/stats/summary"
 	"github.com/rivermark/sketchmon/internal/testkit"
@@ -30,7 +31,7 @@ type testFleet struct {
 	epoch       traffic.Epoch
 	// prefixOffset shifts every prefix, and so replaces the heavy keys.
 	prefixOffset uint64
-	// The edge releasedEdge writes summary format 2, and deafEdge receives no list update.
+	// The edge releasedEdge states no budget, as in release 94e35a2e, and deafEdge receives no list update.
 	releasedEdge, deafEdge traffic.EdgeID
 }
 
@@ -75,11 +76,13 @@ func (f *testFleet) runEpochs(epochCount int) (listedEdges []traffic.EdgeID, res
 			recorder.PacketCount = edgePackets
 			recorder.ByteCount = 100 * edgePackets
 			rounding := f.controllers[index].ChooseRounding(f.epoch, edgePackets, probability, 1)
-			options := summary.Options{Edge: edge.ID, Schema: schema, Quantum: rounding.Quantum, Listing: rounding.Listing}
-			sealed, err := summary.Decode(summary.Seal(options, recorder.Measure(), random))
+			if edge.ID == f.releasedEdge {
+				rounding.Share = bytebudget.Share{}
+			}
+			encoded, _ := rounding.Seal(edge.ID, 0, recorder.Measure(), random)
+			sealed, err := summary.Decode(encoded)
 			testkit.RequireNoError(f.t, err)
-			sealed.SupportsKeyLists = edge.ID != f.releasedEdge
-			if sealed.KeyList.Digest != 0 {
+			if sealed.UsesLists() {
 				listedEdges = append(listedEdges, edge.ID)
 			}
 			testkit.RequireNoError(f.t, merged.Add(edge.ID, sealed))

@@ -1,10 +1,15 @@
 package listplanner
 
 import (
+	"cmp"
+	"maps"
+	"math"
 	"slices"
+	"sync"
 
 	"github.com/rivermark/sketchmon/internal/stats/aggregate"
 	"github.com/rivermark/sketchmon/internal/stats/keylist"
+	"github.com/rivermark/sketchmon/internal/stats/summary"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
@@ -18,6 +23,9 @@ const (
 	leaveShare = 0.5
 )
 
+// Under the uplink budget, rounding can promote one spoofed packet to a region's floor. A size then counts less limitedDeviations.
+const limitedDeviations = 2.5
+
 // size is a key's packets in an epoch, in units of its scope's floor.
 type size struct {
 	newest, smoothed float64
@@ -27,47 +35,69 @@ type size struct {
 
 // tracker follows the large keys of one region, or of the shard.
 type tracker struct {
-	// sizes is indexed like keylist.Dimensions, and then by traffic.Key.Value. It is nil before the first epoch.
-	sizes []map[uint64]size
+	// sizes is indexed like keylist.Dimensions, and then by traffic.Key.Value.
+	sizes      [len(keylist.Dimensions)]map[uint64]size
+	epochCount int
 	// maxUnlistedSize is the largest size at which an unlisted key still gets its planned error.
 	maxUnlistedSize float64
 }
 
-// observeEpoch adds scope in merged. findFloor returns the floor, given the scope's packets.
-func (t *tracker) observeEpoch(merged *aggregate.Aggregate, scope aggregate.Scope, findFloor func(packets float64) float64, maxUnlistedSize float64) error {
-	t.maxUnlistedSize = maxUnlistedSize
+// selection is the keys that a tracker follows.
+type selection struct {
+	scope aggregate.Scope
+	// findFloor returns the floor, given the scope's packets.
+	findFloor       func(packets float64) float64
+	maxUnlistedSize float64
+	hasCustomers    bool
+	// isLimited is set if the uplink budget has limited a summary of the scope.
+	isLimited bool
+}
+
+var bufferPool = sync.Pool{New: func() any { return new(aggregate.Buffer) }}
+
+// observeEpoch adds the selected keys of merged. It retains no table, and sorts none.
+func (t *tracker) observeEpoch(merged *aggregate.Aggregate, selected selection) error {
+	t.maxUnlistedSize = selected.maxUnlistedSize
 	weight := newShare
-	if t.sizes == nil {
-		t.sizes = make([]map[uint64]size, len(keylist.Dimensions))
+	if t.epochCount++; t.epochCount == 1 {
 		weight = 1
 	}
-	advanceSize := func(old size, newest float64) size {
-		return size{newest, old.smoothed + weight*(newest-old.smoothed), t.isLarge(old)}
-	}
-	minSize := leaveShare * maxUnlistedSize
+	buffer := bufferPool.Get().(*aggregate.Buffer)
+	defer bufferPool.Put(buffer)
+	// A smaller size counts as 0.
+	minSize := leaveShare * t.maxUnlistedSize / 2
 	for index, dimension := range keylist.Dimensions {
-		if !merged.Schema().IsCounted(dimension) {
-			t.sizes[index] = nil
+		previous := t.sizes[index]
+		t.sizes[index] = make(map[uint64]size, len(previous))
+		if !merged.Schema().IsCounted(dimension) || dimension == traffic.Customer && !selected.hasCustomers {
 			continue
 		}
-		view, err := merged.View(scope, dimension)
+		advanceSize := func(value uint64, newest float64) {
+			old := previous[value]
+			t.sizes[index][value] = size{newest, old.smoothed + weight*(newest-old.smoothed), t.isLarge(old)}
+		}
+		for value, old := range previous {
+			if old.smoothed >= minSize {
+				advanceSize(value, 0)
+			}
+		}
+		err := merged.ScanTable(merged.Direction(), selected.scope, dimension, buffer, func(parameters *aggregate.View, blocks [][]summary.Entry) {
+			floor := selected.findFloor(parameters.Scopes.Packets.Total)
+			for _, entries := range blocks {
+				for i := range entries {
+					packets := entries[i].Packets
+					if selected.isLimited && packets.Value >= minSize*floor {
+						packets.Value -= limitedDeviations * math.Sqrt(packets.Variance)
+					}
+					if packets.Value >= minSize*floor {
+						advanceSize(entries[i].Key.Value, packets.Value/floor)
+					}
+				}
+			}
+		})
 		if err != nil {
 			return err
 		}
-		floor := findFloor(view.Scopes.Packets.Total)
-		sizes := make(map[uint64]size, len(t.sizes[index]))
-		for entry := range view.Entries.SelectAtLeast(traffic.Packets, minSize*floor) {
-			newest := entry.Packets.Value / floor
-			sizes[entry.Key.Value] = advanceSize(t.sizes[index][entry.Key.Value], newest)
-		}
-		for value, old := range t.sizes[index] {
-			if _, isKnown := sizes[value]; !isKnown && old.smoothed >= minSize {
-				key := traffic.Key{Value: value}
-				newest := view.Lookup(traffic.KeyRange{First: key, Last: key}, traffic.Packets).Estimate.Value / floor
-				sizes[value] = advanceSize(old, newest)
-			}
-		}
-		t.sizes[index] = sizes
 	}
 	return nil
 }
@@ -76,44 +106,51 @@ func (t *tracker) isLarge(s size) bool {
 	return s.newest >= joinFactor*t.maxUnlistedSize || s.smoothed >= t.maxUnlistedSize
 }
 
-// chooseList returns the list that follows previous, or the empty list if it would be too long.
-func chooseList(previous *keylist.List, selectTrackers func(traffic.Dimension) []*tracker) *keylist.List {
+// chooseList returns the list that follows previous. It returns previous unless an unlisted key joins that has had
+// minChangeSize. While isLimited, a key joins at once and none leaves: the flood has raised the floor, and
+// the keys that were large before it would lose their precision.
+func (t *tracker) chooseList(previous *keylist.List, minChangeSize float64, isLimited bool) *keylist.List {
 	var values keylist.Values
-	hasNewKey := false
+	isChanged := previous == nil
 	for index, dimension := range keylist.Dimensions {
-		listed := previous.SelectValues(dimension)
-		for _, t := range selectTrackers(dimension) {
-			for value, s := range t.sizes[index] {
-				isListed := keylist.ContainsValue(listed, value)
-				if t.isLarge(s) || isListed && s.smoothed >= leaveShare*t.maxUnlistedSize {
-					values[index] = append(values[index], value)
-					hasNewKey = hasNewKey || !isListed
-				}
+		listed, sizes := previous.SelectValues(dimension), t.sizes[index]
+		// With the key none, no list is empty.
+		chosen := map[uint64]bool{traffic.None: true}
+		for value, s := range sizes {
+			isListed := keylist.ContainsValue(listed, value)
+			if t.isLarge(s) || isListed && s.smoothed >= leaveShare*t.maxUnlistedSize || isLimited && s.newest >= t.maxUnlistedSize {
+				chosen[value] = true
+				isChanged = isChanged || !isListed && max(s.newest, s.smoothed) >= minChangeSize
 			}
 		}
-		slices.Sort(values[index])
-		if values[index] = slices.Compact(values[index]); len(values[index]) > keylist.MaxKeyCount {
-			return new(keylist.List)
+		for i := 0; isLimited && i < len(listed); i++ {
+			chosen[listed[i]] = true
+		}
+		values[index] = slices.Sorted(maps.Keys(chosen))
+		if len(chosen) > keylist.MaxKeyCount {
+			slices.SortStableFunc(values[index], func(a, b uint64) int { return cmp.Compare(sizes[b].smoothed, sizes[a].smoothed) })
+			values[index] = values[index][:keylist.MaxKeyCount]
+			slices.Sort(values[index])
 		}
 	}
-	if !hasNewKey && previous.Digest() != 0 {
+	if !isChanged {
 		return previous
 	}
 	return keylist.New(values)
 }
 
-// isPredicted reports whether list, or the earlier epochs, foresaw nearly all keys at or above a floor in the newest epoch.
-func isPredicted(list *keylist.List, selectTrackers func(traffic.Dimension) []*tracker) bool {
+// isPredicted reports whether lists, or the earlier epochs, foresaw nearly all keys at or above a floor in the newest epoch.
+func isPredicted(lists keylist.Lists, trackers ...*tracker) bool {
 	var keyCount, unlistedCount float64
 	for index, dimension := range keylist.Dimensions {
-		listed := list.SelectValues(dimension)
-		for _, t := range selectTrackers(dimension) {
+		listed := lists.Select(dimension)
+		for _, t := range trackers {
 			for value, s := range t.sizes[index] {
 				if s.newest < 1 {
 					continue
 				}
 				keyCount++
-				if !s.wasLarge && !keylist.ContainsValue(listed, value) {
+				if !s.wasLarge && !listed.Contains(value) {
 					unlistedCount++
 				}
 			}

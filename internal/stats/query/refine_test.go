@@ -44,7 +44,8 @@ func newListedEngine(t *testing.T, lists contract.KeyLists, coarseQuantum float6
 	pushed := aggregate.New(config)
 	pulled := aggregate.New(config)
 	random := rand.New(rand.NewPCG(seed, uint64(packetCount)))
-	listing := &summary.Listing{List: keylist.New(keylist.Values{2: {60_000}}), CoarseQuantum: coarseQuantum, IncludesList: true}
+	listing := &summary.Listing{CoarseQuantum: coarseQuantum}
+	listing.Lists[keylist.RegionList], listing.Inclusions[keylist.RegionList] = keylist.New(keylist.Values{2: {60_000}}), keylist.IncludeIfUsed
 	for index, edge := range edges {
 		table := sketch.Table{Dimension: traffic.DstPort}
 		for port := range keyCount {

@@ -348,7 +348,8 @@ func TestEachClassOfKeyIsValid(t *testing.T) {
 	for index := range uint64(keyCount) {
 		listedValues = append(listedValues, traffic.IPv4Base+index)
 	}
-	listing := &summary.Listing{List: keylist.New(keylist.Values{listedValues}), CoarseQuantum: 50, IncludesList: true}
+	listing := &summary.Listing{CoarseQuantum: 50}
+	listing.Lists[keylist.RegionList], listing.Inclusions[keylist.RegionList] = keylist.New(keylist.Values{listedValues}), keylist.IncludeIfUsed
 	for _, edge := range []testEdge{
 		{weight: 1, quantum: 1}, {weight: 1, quantum: 3}, {weight: 1, quantum: 20}, {weight: 1, quantum: 300},
 		{weight: 3, quantum: 1000}, {weight: 30, quantum: 300}, {weight: 8, quantum: 8},

@@ -32,10 +32,14 @@ type counters struct {
 	maxEntryCount int
 	// isPreallocated keeps reset from releasing memory.
 	isPreallocated bool
-	// threshold is a power of two that never falls between resets. No entry's Count is below it.
+	// threshold is a power of two that never falls between resets. Only a pinned entry's Count can be below it.
 	threshold uint64
-	seeds     [2]uint64
-	random    sampler.Random
+	// exemptValues is the table's part of Config.ExemptKeys. From the first compaction on, those keys
+	// have the pinnedCount entries after element 0.
+	exemptValues []uint64
+	pinnedCount  int
+	seeds        [2]uint64
+	random       sampler.Random
 }
 
 // reset empties c. It retains memory that suits the previous contents, which saves
@@ -52,6 +56,7 @@ func (c *counters) reset(maxEntryCount int, seeds *rand.PCG) {
 	}
 	c.maxEntryCount = maxEntryCount
 	c.threshold = 1
+	c.exemptValues, c.pinnedCount = nil, 0
 	c.seeds = [2]uint64{seeds.Uint64(), seeds.Uint64()}
 	c.random = sampler.Random(seeds.Uint64())
 }
@@ -127,12 +132,21 @@ func (c *counters) resample(count, bytes uint64) (newCount, newBytes uint64) {
 	return c.threshold, newBytes
 }
 
-// compact doubles the threshold until an entry is free. It invalidates the index.
+// compact frees at least one entry. It invalidates the index.
 func (c *counters) compact() {
-	for len(c.entries) > c.maxEntryCount {
+	if c.pinnedCount < len(c.exemptValues) {
+		c.pinExemptKeys()
+	} else {
+		c.resampleEntries(c.maxEntryCount)
+	}
+}
+
+// resampleEntries doubles the threshold until len(c.entries) is at most maxLength, which must exceed 1 + c.pinnedCount.
+func (c *counters) resampleEntries(maxLength int) {
+	for len(c.entries) > maxLength {
 		c.threshold *= 2
-		kept := c.entries[:1]
-		for _, entry := range c.entries[1:] {
+		kept := c.entries[:1+c.pinnedCount]
+		for _, entry := range c.entries[1+c.pinnedCount:] {
 			if entry.Count, entry.Bytes = c.resample(entry.Count, entry.Bytes); entry.Count != 0 {
 				kept = append(kept, entry)
 			}
@@ -161,6 +175,10 @@ func (c *counters) copyEntries() []Entry { return slices.Clone(c.entries[1:]) }
 // fillTable sets the entries of table, to a copy, and its parameters of compaction.
 func (c *counters) fillTable(table *Table) {
 	table.Entries = append(takeEntryBuffer(table.Dimension), c.entries[1:]...)
+	if c.pinnedCount > 0 {
+		table.Entries = slices.DeleteFunc(table.Entries, func(entry Entry) bool { return entry.Count == 0 })
+		table.ExemptValues = c.exemptValues
+	}
 	table.Threshold = c.threshold
 	table.CompactionVariance = float64(c.threshold) * float64(c.threshold-1)
 }

@@ -1,6 +1,7 @@
 package sketch
 
 import (
+	"cmp"
 	"math"
 	"math/rand/v2"
 
@@ -29,14 +30,17 @@ func (s *keyedSketch) reset(config Config) {
 	s.dimensions = config.Schema.appendPushedDimensions(s.dimensions[:0])
 	seeds := rand.NewPCG(config.Seed, config.Seed)
 	for _, dimension := range s.dimensions {
-		maxEntryCount := MaxSingleFieldEntries
+		maxEntryCount := cmp.Or(config.MaxEntryCount, MaxSingleFieldEntries)
 		switch {
 		case config.IsUnbounded:
 			maxEntryCount = math.MaxInt
 		case dimension.IsPair():
-			maxEntryCount = MaxPairEntries
+			maxEntryCount /= MaxSingleFieldEntries / MaxPairEntries
 		}
 		s.tables[dimension].reset(maxEntryCount, seeds)
+		if exempt := config.ExemptKeys; exempt != nil && len(exempt[dimension]) <= maxEntryCount/2 {
+			s.tables[dimension].exemptValues = exempt[dimension]
+		}
 	}
 }
 

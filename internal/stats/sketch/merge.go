@@ -24,6 +24,7 @@ func MergeTables(schema Schema, probability float64, parts [][]Table) []Table {
 		sums.reset(math.MaxInt, rand.NewPCG(schema.HashSecret, 0))
 		for _, part := range parts {
 			sums.addEntries(part[i].Entries)
+			table.mergeExemptValues(&part[i])
 			table.Threshold = max(table.Threshold, part[i].Threshold)
 			table.CompactionVariance += part[i].CompactionVariance
 			candidateLists = append(candidateLists, part[i].Candidates)

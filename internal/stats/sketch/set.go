@@ -26,6 +26,11 @@ type Config struct {
 	// IsUnbounded disables compaction in the keyed sketch, so that memory grows with
 	// the number of keys.
 	IsUnbounded bool
+	// MaxEntryCount, unless 0, replaces MaxSingleFieldEntries in the keyed sketch. The limit of the pairs
+	// changes in proportion. It must be a power of two from 1,024 up.
+	MaxEntryCount int
+	// ExemptKeys may be nil. The count sketch ignores it.
+	ExemptKeys *ExemptKeys
 }
 
 // Set counts one epoch's samples in every pushable dimension of a schema. Its memory grows

@@ -64,6 +64,9 @@ type Table struct {
 	// any key set, its expectation is at least the true variance. It is
 	// Threshold * (Threshold - 1), summed over the tables that were merged.
 	CompactionVariance float64
+	// ExemptValues is nil if Threshold is 1. Otherwise it has the ascending Key.Value of the keys whose Count
+	// compaction has not changed. It is shared, and read-only.
+	ExemptValues []uint64
 	// Entries has distinct keys, in no particular order.
 	Entries []Entry
 	// Candidates lists at most MaxCandidates heavy keys of a count table, the heaviest

@@ -30,6 +30,8 @@ const (
 	// flagAmbiguity and flagCutOff are likewise refused without AcceptsAmbiguity.
 	flagAmbiguity
 	flagCutOff
+	// flagBudget is refused by a coordinator below feature version 4, whose plans have no uplink budget.
+	flagBudget
 	flagLimit
 )
 
@@ -63,7 +65,8 @@ func (h *Header) appendDirection(data []byte) []byte {
 	setFlag(flagAmbiguity, h.AmbiguousPackets != 0 || h.AmbiguousSamples != 0)
 	setFlag(flagCutOff, h.HasCutOffSamples())
 	setFlag(flagCustomerMap, h.CustomerMapDigest != 0)
-	setFlag(flagKeyList, h.KeyList.Digest != 0)
+	setFlag(flagKeyList, h.KeyList.IsSet())
+	setFlag(flagBudget, h.Budget.IsSet && h.Missing == "")
 	setFlag(flagExcess, h.ExcessPackets != 0 && h.Missing == "")
 
 	data = appendUvarints(data, flags)
@@ -90,8 +93,11 @@ func (h *Header) appendDirection(data []byte) []byte {
 	if flags&flagCustomerMap != 0 {
 		data = binary.LittleEndian.AppendUint64(data, h.CustomerMapDigest)
 	}
+	if flags&flagBudget != 0 {
+		data = h.Budget.appendTo(data)
+	}
 	if flags&flagKeyList != 0 {
-		data = h.KeyList.appendTo(data)
+		data = h.KeyList.appendTo(data, h.Budget.IsSet)
 	}
 	return appendUvarints(data, uint64(h.MinSampledBytes), uint64(h.MaxSampledBytes))
 }
@@ -172,8 +178,11 @@ func readDirection(r *reader, h Header) Header {
 	if flags&flagCustomerMap != 0 {
 		h.CustomerMapDigest = r.readFixed64()
 	}
+	if flags&flagBudget != 0 {
+		h.Budget = readBudget(r)
+	}
 	if flags&flagKeyList != 0 {
-		h.KeyList = readListReference(r)
+		h.KeyList = readListReference(r, h.Budget.IsSet)
 	}
 	h.MinSampledBytes = uint32(r.readUvarint("smallest sampled length", 0, uint64(h.MaxPacketBytes)))
 	h.MaxSampledBytes = uint32(r.readUvarint("largest sampled length", uint64(h.MinSampledBytes), uint64(h.MaxPacketBytes)))

@@ -14,6 +14,12 @@ import (
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
+func holdList(list *keylist.List) keylist.Holding { return keylist.Holding{Lists: keylist.Lists{list}} }
+
+func includeList(list *keylist.List) keylist.Holding {
+	return keylist.Holding{Lists: keylist.Lists{list}, Inclusions: [keylist.ListCount]keylist.Inclusion{keylist.IncludeIfUsed}}
+}
+
 // listHeavyKeys returns the keys that an independent epoch of measure sampled at least 5 times.
 func listHeavyKeys(sampleCount int, rankBits float64) *keylist.List {
 	var values keylist.Values
@@ -49,7 +55,7 @@ func TestListedAndUnlistedKeysAreUnbiased(t *testing.T) {
 			for value := range uint64(2 * keyCount) {
 				measurement.Tables[0].Entries = append(measurement.Tables[0].Entries, sketch.Entry{Key: traffic.Key{Value: value}, Count: count, Bytes: count * size})
 			}
-			listing := &Listing{List: list, ListedQuantum: quanta[0], CoarseQuantum: quanta[1]}
+			listing := &Listing{Holding: holdList(list), ListedQuantum: quanta[0], CoarseQuantum: quanta[1]}
 			table := &mustDecode(t, Seal(Options{Schema: schema, Quantum: quanta[0], Listing: listing}, measurement, newRandom(count))).Tables[0]
 			for parity, weight := range []float64{table.ListedWeight(), table.Weight()} {
 				entries := slices.DeleteFunc(decodeEntries(t, table), func(entry Entry) bool { return int(entry.Key.Value%2) != parity })
@@ -79,7 +85,7 @@ func TestListKeepsTheQuantaOfPairsAndCustomers(t *testing.T) {
 	measurement := measure(keyedSchema, 0.1, 30_000, 20, 3)
 	options := Options{Schema: keyedSchema, Quantum: 45, ByteLimit: MaxBytes}
 	plain := mustDecode(t, Seal(options, measurement, newRandom(3)))
-	options.Listing = &Listing{List: listHeavyKeys(30_000, 20), ListedQuantum: 20, CoarseQuantum: 250}
+	options.Listing = &Listing{Holding: holdList(listHeavyKeys(30_000, 20)), ListedQuantum: 20, CoarseQuantum: 250}
 	listed := mustDecode(t, Seal(options, measurement, newRandom(3)))
 	for i := range plain.Tables {
 		if dimension := plain.Tables[i].Dimension; dimension.HasCustomer() && listed.Tables[i].Weight() != plain.Tables[i].Weight() {
@@ -97,9 +103,9 @@ func TestByteLimitHoldsWithAList(t *testing.T) {
 	list := listHeavyKeys(100_000, 20)
 	for byteLimit := contract.MinSummaryBytes; byteLimit < 300_000; byteLimit *= 2 {
 		for _, coarseQuantum := range []float64{15, 100, 5000} {
-			listing := &Listing{List: list, CoarseQuantum: coarseQuantum, IncludesList: true}
+			listing := &Listing{Holding: includeList(list), CoarseQuantum: coarseQuantum}
 			encoded := Seal(Options{Schema: keyedSchema, Quantum: 15, ByteLimit: byteLimit, Listing: listing}, measurement, newRandom(4))
-			hasContent := mustDecode(t, encoded).KeyList.Content != nil
+			hasContent := mustDecode(t, encoded).KeyList.CountContentBytes() > 0
 			if len(encoded) > byteLimit || hasContent != (len(list.Encode()) <= byteLimit/4) {
 				t.Errorf("limit %d, quantum %g: summary has %d bytes, and includes the list of %d bytes: %t", byteLimit, coarseQuantum, len(encoded), len(list.Encode()), hasContent)
 			}
@@ -109,8 +115,8 @@ func TestByteLimitHoldsWithAList(t *testing.T) {
 
 func TestDecodeRefusesAListThatDiffersFromItsDigest(t *testing.T) {
 	list := keylist.New(keylist.Values{2: {53, 81, 444}})
-	encoded := Seal(Options{Schema: keyedSchema, Listing: &Listing{List: list, IncludesList: true}}, measure(keyedSchema, 1, 30, 8, 1), newRandom(1))
-	if actual := mustDecode(t, encoded).KeyList.Content.Digest(); actual != list.Digest() {
+	encoded := Seal(Options{Schema: keyedSchema, Listing: &Listing{Holding: includeList(list)}}, measure(keyedSchema, 1, 30, 8, 1), newRandom(1))
+	if actual := mustDecode(t, encoded).KeyList.Contents[keylist.RegionList].Digest(); actual != list.Digest() {
 		t.Fatalf("the included list has digest %x, expected %x", actual, list.Digest())
 	}
 	altered := bytes.Replace(encoded, list.Encode(), keylist.New(keylist.Values{2: {54, 81, 444}}).Encode(), 1)
@@ -126,7 +132,7 @@ func BenchmarkSealWithList(b *testing.B) {
 		weight, base, coarse float64
 	}{{"quiet", 3000, 10, 40, 200}, {"hot", 400_000, 75, 425, 2900}} {
 		measurement := measure(keyedSchema, 1/edge.weight, edge.sampleCount, 20, 1)
-		for name, listing := range map[string]*Listing{"plain": nil, "listed": {List: listHeavyKeys(100_000, 20), CoarseQuantum: edge.coarse}} {
+		for name, listing := range map[string]*Listing{"plain": nil, "listed": {Holding: holdList(listHeavyKeys(100_000, 20)), CoarseQuantum: edge.coarse}} {
 			b.Run(edge.name+"/"+name, func(b *testing.B) {
 				random := newRandom(1)
 				for b.Loop() {

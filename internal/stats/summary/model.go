@@ -11,7 +11,7 @@ type model struct {
 	// Compaction added to a count c a variance of at most compactionVariance and c * compactionSlope.
 	compactionVariance, compactionSlope float64
 	minSize, maxSize                    float64
-	hasExactBytes                       bool
+	hasExactBytes, hasExemptKeys        bool
 }
 
 func (t *Table) newModel() model {
@@ -25,6 +25,7 @@ func (t *Table) newModel() model {
 		minSize:            float64(t.Header.MinSampledBytes),
 		maxSize:            float64(t.Header.MaxSampledBytes),
 		hasExactBytes:      t.hasExactBytes(),
+		hasExemptKeys:      t.hasExemptKeys,
 	}
 }
 
@@ -60,6 +61,11 @@ func (m *model) computeCounts(level, code uint64, width uint) Counts {
 	sizeStep := (m.maxSize - m.minSize) * sizeSpacings[width]
 	variance := packets*(m.sampleWeight-1) + roundingVariance*m.weight*m.weight
 	compaction := m.computeCompactionVariance(count, level < q.promotedLevelCount)
+	// An unlisted key has a level of m.quantizer only from the base of m.unlisted on, which rounding lowers by less than a step.
+	isListed := q == &m.quantizer && m.unlisted.quantum > 1 && (level < q.promotedLevelCount || count+float64(q.step) <= float64(m.unlisted.base))
+	if isListed && m.hasExemptKeys {
+		compaction = 0
+	}
 	excessSize := float64(int64(code*code)) * sizeStep
 	bytes := interval.Estimate{Value: packets * (m.minSize + excessSize)}
 	if width == 1 {
@@ -75,7 +81,10 @@ func (m *model) computeCounts(level, code uint64, width uint) Counts {
 func (m *model) computeUnroundedCounts(count, bytes float64) Counts {
 	packets := count * m.weight
 	variance := packets * (m.sampleWeight - 1)
-	compaction := m.computeCompactionVariance(count, false)
+	var compaction float64
+	if !m.hasExemptKeys {
+		compaction = m.computeCompactionVariance(count, false)
+	}
 	return Counts{
 		interval.Estimate{Value: packets, Variance: variance + compaction},
 		interval.Estimate{Value: bytes * m.weight, Variance: m.computeByteVariance(variance, compaction, max(bytes/count-m.minSize, 0))},

@@ -41,7 +41,7 @@ func Parse(encoded []byte) (first *Summary, err error) {
 		if !identity.Directions.Contains(identity.Direction) {
 			continue
 		}
-		s := &Summary{Header: readDirection(&r, identity), EncodedSize: len(encoded), SupportsKeyLists: r.version != version2}
+		s := &Summary{Header: readDirection(&r, identity), EncodedSize: len(encoded)}
 		if s.Missing == "" {
 			s.readTables(&r)
 		}

@@ -131,7 +131,7 @@ func FuzzDecode(f *testing.F) {
 	f.Add(Seal(Options{Schema: keyedSchema, Quantum: 70, UnroundedKeys: unrounded}, measure(keyedSchema, 0.1, 400, 8, 1), newRandom(1)))
 	f.Add(Seal(Options{Schema: countSchema}, measure(countSchema, 0.5, 100, 8, 1), newRandom(1)))
 	f.Add(Seal(Options{}, meter.Measurement{Totals: meter.Totals{Missing: traffic.ReasonPaused}}, newRandom(1)))
-	listing := &Listing{List: listHeavyKeys(400, 8), ListedQuantum: 20, CoarseQuantum: 200, IncludesList: true}
+	listing := &Listing{Holding: includeList(listHeavyKeys(400, 8)), ListedQuantum: 20, CoarseQuantum: 200}
 	f.Add(Seal(Options{Schema: keyedSchema, Quantum: 70, Listing: listing}, measure(keyedSchema, 0.1, 400, 8, 1), newRandom(1)))
 	ingress, egress := sealDirections("")
 	f.Add(mustJoin(f, ingress, egress))

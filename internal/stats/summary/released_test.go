@@ -3,12 +3,14 @@ package summary
 import (
 	"compress/gzip"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math"
 	"os"
 	"slices"
 	"testing"
 
+	"github.com/rivermark/sketchmon/internal/stats/keylist"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
@@ -43,9 +45,17 @@ func readRecordedSummaries(t testing.TB, version byte) (summaries []recordedSumm
 	}
 	for decoder := json.NewDecoder(content); decoder.More(); {
 		var recorded recordedSummary
-		if err := decoder.Decode(&recorded); err != nil || recorded.Encoded[0] != version {
+		// Those releases had one key list, and so one digest.
+		var released struct {
+			Header struct {
+				KeyList struct{ Digest keylist.Digest }
+			}
+		}
+		var line json.RawMessage
+		if err := errors.Join(decoder.Decode(&line), json.Unmarshal(line, &recorded), json.Unmarshal(line, &released)); err != nil || recorded.Encoded[0] != version {
 			t.Fatalf("summary %d is not of version %d, or has the error %v", len(summaries), version, err)
 		}
+		recorded.Header.KeyList.Digests[keylist.RegionList] = released.Header.KeyList.Digest
 		if version == version2 {
 			recorded.Header.Directions = 1 << traffic.Ingress
 		}

@@ -31,11 +31,20 @@ type Options struct {
 	UnroundedKeys map[traffic.Dimension][]traffic.Key
 	// Listing, unless nil, gives single-field keys quanta of their own. The count sketch ignores it.
 	Listing *Listing
+	// Budget is stated in the header. The size that its limit allows varies by a few percent, unlike ByteLimit.
+	Budget Budget
 }
 
 // Seal rounds a measurement and encodes it, as a summary of one direction. It does not modify the
 // measurement. Call it once per epoch and direction: a choice between two results would bias the counts.
 func Seal(options Options, measurement sketch.Measurement, random *rand.Rand) []byte {
+	encoded, _ := SealAndMeasure(options, measurement, random)
+	return encoded
+}
+
+// SealAndMeasure is Seal. unlimitedBytes is the size that the summary has without Budget.LimitBytes and without
+// the content of key lists. It is 0 for a missing epoch.
+func SealAndMeasure(options Options, measurement sketch.Measurement, random *rand.Rand) (encoded []byte, unlimitedBytes int) {
 	header := Header{
 		Edge: options.Edge, Epoch: measurement.Epoch, InstanceID: options.InstanceID,
 		Directions: traffic.DirectionSet(0).With(measurement.Direction), Direction: measurement.Direction,
@@ -47,13 +56,12 @@ func Seal(options Options, measurement sketch.Measurement, random *rand.Rand) []
 	header.ExporterRate = max(header.ExporterRate, 1)
 	header.MaxPacketBytes = max(header.MaxPacketBytes, header.MaxSampledBytes)
 	if header.Missing != "" {
-		return header.appendDirection(header.appendIdentity(nil))
+		return header.appendDirection(header.appendIdentity(nil)), 0
 	}
 
 	e := encoderPool.Get().(*encoder)
 	defer encoderPool.Put(e)
 	e.random.Seed(random.Uint64(), random.Uint64())
-	e.startSummary(&header, len(measurement.Tables))
 	var singles, pairs []sketch.Table
 	for _, table := range measurement.Tables {
 		if table.Dimension.IsPair() {
@@ -62,25 +70,52 @@ func Seal(options Options, measurement sketch.Measurement, random *rand.Rand) []
 			singles = append(singles, table)
 		}
 	}
-	byteLimit := min(options.ByteLimit, MaxBytes)
 	if len(singles) == 0 {
 		// The pairs of a one-off summary need not leave room for other tables.
 		singles, pairs = pairs, nil
 	}
+	header.Budget, header.Budget.LimitBytes = options.Budget, 0
+	unlimitedBytes = e.encodeUnlimited(&header, singles, pairs, options)
+	switch limit := options.Budget.LimitBytes; {
+	case limit == 0:
+	case unlimitedBytes <= limit:
+		// To keep an encoding because it fits would bias the counts.
+		e.encodeUnlimited(&header, singles, pairs, options)
+	default:
+		header.Budget.LimitBytes = limit
+		e.encodeLimited(&header, singles, pairs, options)
+	}
+	return slices.Clone(e.data), unlimitedBytes
+}
+
+// encodeUnlimited sets e.data to the summary without Budget.LimitBytes, and returns its size without the content of key lists.
+func (e *encoder) encodeUnlimited(header *Header, singles, pairs []sketch.Table, options Options) (byteCount int) {
+	listing, tableCount, byteLimit := options.Listing, len(singles)+len(pairs), computeSingleByteLimit(options, pairs)
+	hasLists := listing != nil && header.findKind().ListsKeys()
+	if header.KeyList = (ListReference{}); hasLists && listing.IsStandby {
+		header.KeyList = listing.newReference(0, false, options.ByteLimit)
+	}
+	e.startSummary(header, tableCount)
+	plain := options
+	plain.Listing = nil
+	entryBytes := e.appendTables(header, singles, plain, byteLimit-len(e.data))
+	// The pairs' room follows from the encoding without a list, so that a list costs them no precision.
+	pairBytes := max((len(e.data)-header.KeyList.CountContentBytes())/3, minPairBytes)
+	if hasLists && !listing.IsStandby {
+		e.replaceWithListed(header, tableCount, singles, options, byteLimit, entryBytes)
+	}
+	plain.SkipsTrials = true
+	e.appendTables(header, pairs, plain, pairBytes)
+	return len(e.data) - header.KeyList.CountContentBytes()
+}
+
+// computeSingleByteLimit returns the part of options.ByteLimit that is for the header and the single fields.
+func computeSingleByteLimit(options Options, pairs []sketch.Table) int {
+	byteLimit := min(options.ByteLimit, MaxBytes)
 	if len(pairs) > 0 {
 		byteLimit -= byteLimit / 4
 	}
-	plain := options
-	plain.Listing = nil
-	entryBytes := e.appendTables(&header, singles, plain, byteLimit-len(e.data))
-	// The pairs' room follows from the encoding without a list, so that a list costs them no precision.
-	pairBytes := max(len(e.data)/3, minPairBytes)
-	if options.Listing != nil && header.findKind().ListsKeys() {
-		e.replaceWithListed(&header, len(measurement.Tables), singles, options, byteLimit, entryBytes)
-	}
-	plain.SkipsTrials = true
-	e.appendTables(&header, pairs, plain, pairBytes)
-	return slices.Clone(e.data)
+	return byteLimit
 }
 
 // Join returns one summary with the directions of first and then those of second, which
@@ -147,8 +182,9 @@ func (e *encoder) appendTables(header *Header, sources []sketch.Table, options O
 			tables[i].UnroundedKeys = sortDistinctKeys(options.UnroundedKeys[source.Dimension])
 			if options.Listing != nil {
 				tables[i].unlisted = newQuantizer(float64(float32(header.convertQuantum(options.findUnlistedQuantum(source.Dimension)))))
-				tables[i].listedValues = options.Listing.List.SelectValues(source.Dimension)
+				tables[i].listed = newListFilter(options.Listing.Lists.Select(source.Dimension))
 			}
+			tables[i].hasExemptKeys = header.Budget.IsSet && source.Threshold > 1 && tables[i].isExempt(&source)
 		}
 	}
 	if options.ByteLimit > 0 {
@@ -165,8 +201,13 @@ func (e *encoder) appendTables(header *Header, sources []sketch.Table, options O
 func (e *encoder) encodeTables(tables []Table, sources []sketch.Table, quantum float64) (entryBytes int) {
 	for i := range tables {
 		table := &tables[i]
-		// No count is below the threshold, so this only coarsens the counts of a compacted table.
-		table.quantizer = newQuantizer(float64(float32(max(quantum, float64(table.threshold)))))
+		// Only an exempt key has a count below the threshold, so a quantum up to that drops no other entry.
+		if threshold := float64(table.threshold); table.hasExemptKeys && table.listed != nil {
+			table.quantizer = newQuantizer(float64(float32(quantum)))
+			table.unlisted = newQuantizer(float64(float32(max(table.unlisted.quantum, threshold))))
+		} else {
+			table.quantizer = newQuantizer(float64(float32(max(quantum, threshold))))
+		}
 		if table.unlisted.quantum <= table.quantum*minQuantum {
 			table.unlisted = newQuantizer(1)
 		}

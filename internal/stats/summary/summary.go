@@ -40,6 +40,7 @@ type Header struct {
 	// SketchDigest identifies the hash secret of a count sketch. It is 0 for a keyed one.
 	SketchDigest      uint64
 	CustomerMapDigest uint64
+	Budget            Budget
 	KeyList           ListReference
 	// MinSampledBytes and MaxSampledBytes bound the length of every sampled packet.
 	MinSampledBytes, MaxSampledBytes uint32
@@ -55,8 +56,6 @@ type Summary struct {
 	Tables []Table
 	// EncodedSize is the length of the encoding of all directions, in bytes.
 	EncodedSize int
-	// SupportsKeyLists is false if the format version shows that the edge cannot round with a key list.
-	SupportsKeyLists bool
 
 	// next is the following direction, or nil.
 	next *Summary

@@ -35,11 +35,14 @@ type Table struct {
 	// unlisted rounds the counts below its base of the keys that the summary's key list lacks. Its promoted
 	// levels precede all those of quantizer. It has none, and a quantum of 1, if no key is rounded coarsely.
 	unlisted quantizer
-	// listedValues is the list's part for this table, while it is being sealed.
-	listedValues []uint64
+	// listed is the lists' part for this table, while it is being sealed with a Listing.
+	listed *listFilter
 	// threshold and compactionVariance are those of the sketch.Table.
 	threshold          uint64
 	compactionVariance float64
+	// hasExemptKeys is set if compaction has changed no count of UnroundedKeys, nor, if
+	// unlisted rounds any count, of the keys of the summary's key lists.
+	hasExemptKeys bool
 	// unrounded has the counters of the UnroundedKeys that were sampled.
 	unrounded []sketch.Entry
 	// stream is the bit stream of the entries.
@@ -54,17 +57,32 @@ func (t *Table) Quantum() float64 { return t.quantum * t.Header.computeCountWeig
 // Weight returns the most packets that one random decision adds to a key: 0 in an exact table.
 func (t *Table) Weight() float64 {
 	if t.unlisted.quantum > 1 {
-		return max(t.ListedWeight(), t.unlisted.quantum*t.Header.computeCountWeight())
+		return max(t.UnroundedWeight(), t.unlisted.quantum*t.Header.computeCountWeight())
 	}
 	return t.ListedWeight()
 }
 
 // ListedWeight is Weight for the keys of the summary's key list.
 func (t *Table) ListedWeight() float64 {
+	weight := t.UnroundedWeight()
+	if t.unlisted.quantum > 1 {
+		weight = t.WatchedWeight()
+	}
 	if t.quantum == 1 {
+		return weight
+	}
+	return max(weight, t.Quantum())
+}
+
+// WatchedWeight is Weight for the UnroundedKeys.
+func (t *Table) WatchedWeight() float64 {
+	if !t.hasExemptKeys {
 		return t.UnroundedWeight()
 	}
-	return max(t.UnroundedWeight(), t.Quantum())
+	if weight := t.Header.SampleWeight(); weight > 1 {
+		return weight
+	}
+	return 0
 }
 
 // SentWeight is Weight for a key that this table has, in a scope without another edge. Rounding hid
@@ -87,7 +105,7 @@ func (t *Table) ComputeSizeStepBytes(packetCount float64) float64 {
 	return packetCount * float64(t.Header.MaxSampledBytes-t.Header.MinSampledBytes) * sizeSpacings[width]
 }
 
-// UnroundedWeight is Weight for the UnroundedKeys.
+// UnroundedWeight is Weight without the quanta: that of sampling and compaction.
 func (t *Table) UnroundedWeight() float64 {
 	// Compaction promotes a whole upstream sample or less, so the factors do not multiply.
 	if weight := max(t.Header.SampleWeight(), float64(t.threshold)*t.Header.computeCountWeight()); weight > 1 {
@@ -109,9 +127,11 @@ func (t *Table) ForcedWeight() float64 {
 	return count * t.Header.computeCountWeight()
 }
 
-// IsVarianceOverstated reports whether the variance of a key can be far above the true one: it assumes
+// IsVarianceOverstated reports whether the variance of a watched key can be far above the true one: it assumes
 // the largest rate of several exporters, and that compaction affected every key.
-func (t *Table) IsVarianceOverstated() bool { return t.Header.ExporterRate > 1 || t.threshold > 1 }
+func (t *Table) IsVarianceOverstated() bool {
+	return t.Header.ExporterRate > 1 || t.threshold > 1 && !t.hasExemptKeys
+}
 
 // hasExactBytes reports whether this edge neither sampled nor rounded. It then sends bytes in full.
 func (t *Table) hasExactBytes() bool {
@@ -140,6 +160,7 @@ const (
 	tableFlagNamedKeys
 	tableFlagDictionary
 	tableFlagUnlistedQuantum
+	tableFlagExemptKeys
 	tableFlagLimit
 )
 
@@ -164,6 +185,9 @@ func (t *Table) appendTo(data []byte) []byte {
 	if t.threshold > 1 {
 		data[flagIndex] |= tableFlagCompacted
 		data = appendFloat32(appendUvarints(data, t.threshold), t.compactionVariance)
+	}
+	if t.hasExemptKeys {
+		data[flagIndex] |= tableFlagExemptKeys
 	}
 	if keys := slices.Concat(t.Candidates, t.UnroundedKeys); len(keys) > 0 {
 		data[flagIndex] |= tableFlagNamedKeys
@@ -209,7 +233,7 @@ func canListKeys(dimension traffic.Dimension) bool {
 func readTable(r *reader, header *Header) Table {
 	dimension, flags := readTableFlags(r)
 	t := Table{Dimension: dimension, Header: header, quantizer: newQuantizer(1), unlisted: newQuantizer(1), threshold: 1}
-	needsSingleField := flags&(tableFlagNamedKeys|tableFlagUnlistedQuantum) != 0 || !header.findKind().ListsKeys()
+	needsSingleField := flags&(tableFlagNamedKeys|tableFlagUnlistedQuantum|tableFlagExemptKeys) != 0 || !header.findKind().ListsKeys()
 	if !dimension.IsValid() || needsSingleField && !canListKeys(dimension) {
 		r.fail("a %s sketch has no table of %s with flags %#x", header.Sketch, t.Dimension, flags)
 		return t
@@ -218,14 +242,17 @@ func readTable(r *reader, header *Header) Table {
 		t.quantizer = newQuantizer(r.readFloat32("quantum", 1, maxCount))
 	}
 	if flags&tableFlagUnlistedQuantum != 0 {
-		if header.KeyList.Digest == 0 || !header.findKind().ListsKeys() {
-			r.fail("%s has an unlisted quantum, but the summary has no key list or is a count sketch", t.Dimension)
+		if !header.KeyList.IsSet() && !header.IsLimited() || !header.findKind().ListsKeys() {
+			r.fail("%s has an unlisted quantum, but the summary has neither a key list nor a limit, or is a count sketch", t.Dimension)
 		}
 		t.unlisted = newQuantizer(r.readFloat32("unlisted quantum", t.quantum, maxCount))
 	}
 	if flags&tableFlagCompacted != 0 {
 		t.threshold = r.readUvarint("compaction threshold", 2, maxCount)
 		t.compactionVariance = r.readFloat32("compaction variance", 1, math.MaxFloat32)
+	}
+	if t.hasExemptKeys = flags&tableFlagExemptKeys != 0; t.hasExemptKeys && (!header.Budget.IsSet || t.threshold == 1) {
+		r.fail("%s has keys that are exempt from compaction, but no compaction or no budget", t.Dimension)
 	}
 	if flags&tableFlagNamedKeys != 0 {
 		t.readNamedKeys(r)

@@ -71,6 +71,12 @@ func (r *reader) readFixed64() uint64 {
 	return binary.LittleEndian.Uint64(field[:])
 }
 
+func (r *reader) readFixed32() uint32 {
+	var field [4]byte
+	copy(field[:], r.readBytes("a 32-bit field", len(field)))
+	return binary.LittleEndian.Uint32(field[:])
+}
+
 func (r *reader) readFloat32(name string, low, high float64) float64 {
 	var field [4]byte
 	copy(field[:], r.readBytes(name, len(field)))

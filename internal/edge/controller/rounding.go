@@ -1,0 +1,144 @@
+package controller
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	"github.com/rivermark/sketchmon/internal/stats/allocator"
+	"github.com/rivermark/sketchmon/internal/stats/bytebudget"
+	"github.com/rivermark/sketchmon/internal/stats/keylist"
+	"github.com/rivermark/sketchmon/internal/stats/sketch"
+	"github.com/rivermark/sketchmon/internal/stats/summary"
+	"github.com/rivermark/sketchmon/internal/traffic"
+)
+
+// Rounding holds the arguments for sealing an epoch. It shares no mutable state with its Controller.
+type Rounding struct {
+	// Quantum is 0 for no rounding.
+	Quantum   float64
+	ByteLimit int
+	// WatchedKeys are sent as counted: they are summary.Options.UnroundedKeys.
+	WatchedKeys map[traffic.Dimension][]traffic.Key
+	// Listing is nil unless the edge holds key lists.
+	Listing *summary.Listing
+	// Share is the edge's part of the fleet's uplink budget.
+	Share bytebudget.Share
+
+	usual bytebudget.Profile
+	// isPlanned is false if the rates are not those of a coordinator's plan for the edge's load.
+	isPlanned bool
+}
+
+// ChooseRounding returns the arguments for sealing an epoch that has ended, given its
+// measured packet count and the probability and exporter rate really used. The quantum
+// follows the epoch's real load, which is independent of what was sampled.
+func (c *Controller) ChooseRounding(epoch traffic.Epoch, packetCount uint64, probability, exporterRate float64) Rounding {
+	c.exporterRate = max(exporterRate, 1)
+	load := float64(packetCount)
+	if c.isPlanCurrent() {
+		// The epoch's summary tells a coordinator its load. Observing nothing lets an old peak expire.
+		c.unplannedPeak.Observe(epoch, 0)
+	} else {
+		c.unplannedPeak.Observe(epoch, load)
+	}
+
+	plan := c.plan
+	if chosen := c.chosenPlans[epoch&3]; chosen.epoch == epoch && chosen.plan != nil {
+		plan = chosen.plan
+	}
+	// A quantum of at most one sample's weight would save nothing.
+	omitSmall := func(quantum float64) float64 {
+		if quantum*probability <= c.exporterRate {
+			return 0
+		}
+		return quantum
+	}
+	// A new share and a new watch need no boundary, so they come from the newest plan.
+	rounding := Rounding{
+		Quantum: omitSmall(plan.ComputeQuantum(load)), ByteLimit: int(plan.ByteLimit),
+		Share: c.share, usual: c.profiles.Usual(), isPlanned: !plan.IsProvisional,
+	}
+	for _, watched := range c.plan.WatchedKeys {
+		if rounding.WatchedKeys == nil {
+			rounding.WatchedKeys = map[traffic.Dimension][]traffic.Key{}
+		}
+		rounding.WatchedKeys[watched.Dimension] = append(rounding.WatchedKeys[watched.Dimension], watched.Key)
+	}
+	assigned := c.lists.FindAssignment(epoch)
+	if assigned.Holding == (keylist.Holding{}) || c.share.Mode == bytebudget.ModeNone {
+		return rounding
+	}
+	rounding.Listing = &summary.Listing{Holding: assigned.Holding, ListedQuantum: rounding.Quantum, IsStandby: assigned.Quanta == keylist.Quanta{}}
+	if !rounding.Listing.IsStandby {
+		base, coarse := plan.ComputeListQuanta(assigned.Quanta, load)
+		rounding.Quantum, rounding.Listing.CoarseQuantum = omitSmall(base), omitSmall(coarse)
+	}
+	return rounding
+}
+
+// Seal returns the summary of measurement. The caller passes profile to Controller.ObserveProfile.
+func (r *Rounding) Seal(edge traffic.EdgeID, instanceID uint64, measurement sketch.Measurement, random *rand.Rand) (encoded []byte, profile bytebudget.Profile) {
+	options := summary.Options{
+		Edge: edge, InstanceID: instanceID, Schema: measurement.Schema,
+		Quantum: r.Quantum, ByteLimit: r.ByteLimit, UnroundedKeys: r.WatchedKeys, Listing: r.Listing,
+	}
+	if r.Share.Mode == bytebudget.ModeNone {
+		return summary.Seal(options, measurement, random), bytebudget.Profile{}
+	}
+	keys := bytebudget.CountKeys(&measurement)
+	options.Budget = summary.Budget{IsSet: true, UsualBytes: int(r.usual.Bytes), LimitBytes: r.Share.ComputeLimit(r.usual, keys)}
+	if r.Listing != nil {
+		options.Budget.ListChecksum = r.Listing.ComputeChecksum()
+	}
+	encoded, unlimitedBytes := summary.SealAndMeasure(options, measurement, random)
+	isLimited := options.Budget.LimitBytes > 0 && unlimitedBytes > options.Budget.LimitBytes
+	// A fixed budget can limit an edge from its first epoch on, and that edge needs usual bytes too.
+	isFlood := keys.IsFlood(r.usual.KeyCounts) && (r.usual.Bytes > 0 || r.Share.Mode == bytebudget.ModeAutomatic)
+	if isLimited && isFlood || !r.isPlanned || measurement.PacketCount == 0 {
+		return encoded, bytebudget.Profile{}
+	}
+	return encoded, bytebudget.Profile{Bytes: float64(unlimitedBytes), KeyCounts: keys}
+}
+
+// ObserveProfile records a result of Rounding.Seal. It ignores one without bytes.
+func (c *Controller) ObserveProfile(profile bytebudget.Profile) {
+	if profile.Bytes == 0 {
+		return
+	}
+	c.profiles.Add(profile)
+	const tolerance = 1.1
+	usual, stored := c.profiles.Usual(), c.storedProfile
+	isClose := func(a, b float64) bool { return max(a, b) <= tolerance*min(a, b) }
+	if !isClose(usual.Bytes, stored.Bytes) || !isClose(usual.Distinct, stored.Distinct) {
+		c.storedProfile = usual
+	}
+}
+
+// exemption is the last result of ChooseExemptKeys, with its sources.
+type exemption struct {
+	lists   keylist.Lists
+	watched []allocator.WatchedKey
+	keys    *sketch.ExemptKeys
+}
+
+// ChooseExemptKeys returns the listed and the watched keys of an epoch that has not started, or nil if there are none.
+func (c *Controller) ChooseExemptKeys(epoch traffic.Epoch) *sketch.ExemptKeys {
+	lists := c.lists.FindAssignment(epoch).Lists
+	if lists == c.exemption.lists && slices.Equal(c.plan.WatchedKeys, c.exemption.watched) {
+		return c.exemption.keys
+	}
+	keys := new(sketch.ExemptKeys)
+	for _, dimension := range keylist.Dimensions {
+		listed := lists.Select(dimension)
+		values := slices.Concat(listed[:]...)
+		for _, watched := range c.plan.WatchedKeys {
+			if watched.Dimension == dimension {
+				values = append(values, watched.Key.Value)
+			}
+		}
+		slices.Sort(values)
+		keys[dimension] = slices.Compact(values)
+	}
+	c.exemption = exemption{lists, c.plan.WatchedKeys, keys}
+	return keys
+}

@@ -1,0 +1,60 @@
+package bytebudget
+
+import (
+	"math"
+
+	"github.com/rivermark/sketchmon/internal/stats/sketch"
+	"github.com/rivermark/sketchmon/internal/traffic"
+)
+
+// KeyCounts describes the source prefixes and the ports that an edge sampled in one epoch.
+type KeyCounts struct {
+	// Distinct estimates the number of sampled keys. Heavy counts those far above the median count of their table.
+	Distinct float64 `json:"distinct"`
+	Heavy    float64 `json:"heavy"`
+}
+
+// New traffic from real clients is skewed, so it adds heavy keys together with light ones. Random keys add none.
+// A flood has more distinct keys than distinctTolerance times the usual ones, plus minFloodKeyCount, plus
+// distinctPerHeavyKey for each added heavy key. journal/flood-budget.md has the margins in each scenario.
+const (
+	distinctTolerance   = 1.25
+	minFloodKeyCount    = 256
+	distinctPerHeavyKey = 128
+)
+
+// IsFlood reports whether k has more light keys than a change from usual to other skewed traffic explains.
+func (k KeyCounts) IsFlood(usual KeyCounts) bool {
+	return k.Distinct > distinctTolerance*usual.Distinct+minFloodKeyCount+distinctPerHeavyKey*max(k.Heavy-usual.Heavy, 0)
+}
+
+// CountKeys returns the counts of a measurement. They are zero for a count sketch, whose entries are not keys.
+func CountKeys(measurement *sketch.Measurement) (keys KeyCounts) {
+	for i := range measurement.Tables {
+		table := &measurement.Tables[i]
+		if measurement.Schema.ListsKeys() && (table.Dimension == traffic.SrcPrefix || table.Dimension == traffic.DstPort) {
+			keys.addTable(table)
+		}
+	}
+	return keys
+}
+
+func (k *KeyCounts) addTable(table *sketch.Table) {
+	// Compaction has raised the lowest count from 1 to the threshold, so the histogram starts there.
+	threshold := max(table.Threshold, 1)
+	var histogram [1024]int
+	for i := range table.Entries {
+		histogram[min(max(table.Entries[i].Count, threshold)-threshold, uint64(len(histogram)-1))]++
+	}
+	// An entry at the threshold stands for 1 to threshold keys.
+	k.Distinct += float64(len(table.Entries)) + float64(histogram[0])*float64(threshold-1)/2
+	median := 0
+	for lowerCount := histogram[0]; 2*lowerCount < len(table.Entries); lowerCount += histogram[median] {
+		median++
+	}
+	// Equally likely keys have Poisson counts, which stay within six deviations.
+	mean := float64(median + 1)
+	for _, entryCount := range histogram[min(int(mean+6*math.Sqrt(mean))+2, len(histogram)-1):] {
+		k.Heavy += float64(entryCount)
+	}
+}

@@ -1,0 +1,92 @@
+package listplanner
+
+import (
+	"slices"
+
+	"github.com/rivermark/sketchmon/internal/stats/keylist"
+)
+
+const (
+	// The updates of one list take at most calmChangeShare of the uplink of its edges, or
+	// limitedChangeShare while the uplink budget binds. creditEpochCount epochs of that can accumulate.
+	calmChangeShare    = 0.01
+	limitedChangeShare = 0.25
+	creditEpochCount   = 6
+	// calmChangeSize, in floors, is the size at which an unlisted key is worth an update of a list that no edge uses.
+	calmChangeSize = 0.75
+	// carrierCount edges include a list in their summaries. Coordinators need one of them.
+	carrierCount = 3
+	// maxCarrierShare of the edges' uplink may go to copies of a list that no edge uses.
+	maxCarrierShare = 0.02
+)
+
+// plannedList is the list of one region, or of the shard.
+type plannedList struct {
+	tracker
+	// list is nil before the first epoch. previous is its value before the last call of chooseNext.
+	list, previous *keylist.List
+	// edges are those that get the list, in the order of the roster.
+	edges []*edge
+	// uplinkBytes is of the newest epoch, and isLimited is set if the uplink budget has limited one of its summaries.
+	uplinkBytes           float64
+	isLimited, wasLimited bool
+	// creditBytes is negative until the uplink has paid for the last change.
+	creditBytes float64
+	// changeBytes is the smoothed length of the difference between consecutive lists.
+	changeBytes float64
+}
+
+func (l *plannedList) countBytes() float64 { return float64(len(l.list.Encode())) }
+
+// setEdges records the edges, which have observed the newest epoch.
+func (l *plannedList) setEdges(edges []*edge) {
+	l.edges, l.uplinkBytes, l.wasLimited, l.isLimited = edges, 0, l.isLimited, false
+	for _, e := range edges {
+		if e.newest != nil {
+			l.uplinkBytes += float64(e.newest.EncodedSize)
+			l.isLimited = l.isLimited || e.newest.IsLimited()
+		}
+	}
+}
+
+// chooseNext replaces the list if the tracker has new keys. With isStandby, the change must also be within its share of the uplink.
+func (l *plannedList) chooseNext(isStandby bool) {
+	share, minChangeSize := limitedChangeShare, 0.0
+	if isStandby && !l.isLimited {
+		share, minChangeSize = calmChangeShare, calmChangeSize
+	}
+	if !isStandby || l.isLimited && !l.wasLimited {
+		l.creditBytes = 0
+	}
+	l.creditBytes = min(l.creditBytes+share*l.uplinkBytes, creditEpochCount*share*l.uplinkBytes)
+	if l.previous = l.list; l.creditBytes >= 0 {
+		l.list = l.chooseList(l.previous, minChangeSize, l.isLimited)
+	}
+	var differenceBytes int
+	if l.previous != nil && l.list != l.previous {
+		differenceBytes = len(l.previous.ComputeDifference(l.list).Encode())
+		l.creditBytes -= float64(len(l.edges) * (keylist.UpdateOverhead + differenceBytes))
+	}
+	l.changeBytes += newShare * (float64(differenceBytes) - l.changeBytes)
+}
+
+// chooseCarriers sets the inclusion of the list at index on each edge. If the uplink cannot pay for
+// copies in every epoch, the carriers are edges that use the list, as far as there are any.
+func (l *plannedList) chooseCarriers(index int) {
+	var users, others []*edge
+	isAffordable := carrierCount*l.countBytes() <= maxCarrierShare*l.uplinkBytes
+	for _, e := range l.edges {
+		switch e.inclusions[index] = keylist.IncludeNever; {
+		case e.newest == nil || e.isPostponed:
+		case isAffordable || e.isProfitable || e.newest.IsLimited():
+			users = append(users, e)
+		default:
+			others = append(others, e)
+		}
+	}
+	for _, e := range slices.Concat(users, others)[:min(len(users)+len(others), carrierCount)] {
+		if e.inclusions[index] = keylist.IncludeIfUsed; isAffordable {
+			e.inclusions[index] = keylist.IncludeAlways
+		}
+	}
+}
