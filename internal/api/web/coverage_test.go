@@ -75,13 +75,15 @@ func TestChangesViewStatesThatSmallerKeysWereNotCompared(t *testing.T) {
 	w.expectFigures("the largest omitted change", text, fetchReply[report.Changes](w, "/changes", w.selection).MaxOmittedDifference/10)
 }
 
-func TestChangesChartHasTheFigureOfItsOnlyRow(t *testing.T) {
+// The row of /changes is no reference: it is from another pull, and its bounds have a stricter level.
+func TestChangesChartHasTheCountOfItsFilteredTotal(t *testing.T) {
 	p := openDuplexPage(t, "/", func(config *sim.Config) { config.Samples.Bytes = samples.MinBytes })
-	const selection = "dimension=protocol&customer=acme&src_port=123&measure=bytes&epoch=5"
-	w := p.readView(t, selection+"&view=changes", selection)
-	changes := fetchReply[report.Changes](w, "/changes", w.selection)
+	const filters = "src_port=123&measure=bytes&epoch=5"
+	w := p.readView(t, filters+"&dimension=protocol&customer=acme&view=changes", filters+"&dimension=customer&key=acme")
+	count := fetchReply[query.Answer](w, "/count", w.selection)
+	total := count.Results[0]
 	w.expectFigures("the chart", strings.Join(w.screen.Legends["Filtered traffic"], " | "),
-		convertToRates(traffic.Bytes, changes.Period.Start, changes.Period.End, changes.Results[0].Period.Estimate, changes.Results[0].Period.Lower)...)
+		convertToRates(traffic.Bytes, count.Start, count.End, total.Estimate, total.Lower, total.Upper)...)
 }
 
 func TestLinkStatesThatItsBaselineWasWidened(t *testing.T) {
