@@ -332,3 +332,13 @@ func TestWorkerThatNeverCallsDegradesTheEdgeUntilItDoes(t *testing.T) {
 		}
 	}
 }
+
+// The source address spells a VLAN tag and an IPv4 header, so the MPLS payload is also an Ethernet frame.
+func TestFrameWithTwoReadingsIsLoss(t *testing.T) {
+	plain := inputtest.BuildUDPFrame("2001:db8:8100:7:800:4500::1", "2001:db8::2", 443, make([]byte, 200))
+	f := newFixture(t, 1)
+	f.ObserveFrames([][]byte{plain, slices.Concat(plain[:12], []byte{0x88, 0x47, 0, 1, 1, 64}, plain[14:])})
+	if m := f.closeEpoch(); m.PacketCount != 2 || m.LostSamples != 1 {
+		t.Errorf("totals are %+v, expected 2 packets and 1 lost sample", m.Totals)
+	}
+}

@@ -91,6 +91,7 @@ func newAnalyzeCommand() *cobra.Command {
 	flags.Float64Var(&options.Probability, "probability", 1, "probability with which each packet is sampled; 1 is exact")
 	flags.Uint64Var(&options.Seed, "seed", 0, "seed of the sampler (default random)")
 	flags.BoolVar(&options.IsSFlow, "sflow", false, "read the capture's UDP payloads as sFlow version 5")
+	addExporterFlags(flags, &options.Exporter, "--sflow")
 	flags.StringVar(&customersPath, "customers", "", "CSV `file` of destination prefixes and their customers")
 	addIgnoreColumnsFlag(command, &ignoredColumns, "the file of --customers")
 	flags.TextVar(&request.Direction, "direction", traffic.Ingress, "`direction` to count: ingress or egress; without --local-prefixes every frame has it")

@@ -16,8 +16,10 @@ Making every epoch with an XDP program missing would have been simpler, and woul
 
 Only veth and TAP were available, so the list of drivers and the names of other drivers' counters were not run. A program that is attached and removed between two boundaries is still missed. With `xdp_drop_map`, the edge takes the operator's word that every drop makes the tail call.
 
-Neither has a fix on a driver without a counter. The drop leaves no trace, and the kernel sends no notification when a program is attached through a link, so polling only shortens the first window. Whether a program makes the tail call for every drop is a property of its code, which only `CAP_SYS_ADMIN` may read. Treating every program as unproved would make the documented set-up missing for good. `TestKnownBugDriverHidesDropsOfBriefOrBypassingProgram` shows both on a TAP device.
+Neither has a fix on a driver without a counter. The drop leaves no trace, and the kernel sends no notification when a program is attached through a link, so polling only shortens the first window. Whether a program makes the tail call for every drop is a property of its code, which only `CAP_SYS_ADMIN` may read. Treating every program as unproved would make the documented set-up missing for good. `TestLimitDriverHidesDropsOfBriefOrBypassingProgram` shows both on a TAP device.
 
 ## Tests and cost
 
 `TestEpochsAreMissingWhileDriverHidesXDPDrops` and `TestReportsXDPDropsFromDriverStatistics`. A physical interface costs one netlink query at each boundary. A host whose driver has neither kind of counter is missing until its program makes the tail call.
+
+What stays is inherent, and is now under "Limits of live capture" in `docs/inputs.md`.

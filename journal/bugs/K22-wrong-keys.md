@@ -39,4 +39,10 @@ A VXLAN device without `dev` or `remote` had the same fault. The remotes in its 
 | Plain UDP from a balancer that looks like a tunnel | A client's own tunnel that the balancer forwards, and the balancer's tunnel, can be the same bytes from the same address. No function of the packet is right for both. |
 | Cilium's direct server return, after the SYN | The packet does not name the service. Two services with one backend give the same bytes. Only a table of connections could tell, and an edge lacks the SYN of a connection that is older than it, or that sFlow did not sample. |
 
-`TestKnownBugTunnelKeysDependOnStateOutsideThePacket` shows them.
+`TestLimitTunnelKeysDependOnStateOutsideThePacket` shows them.
+
+## Fixed later: the rest of IPv6 over MPLS
+
+The IPv6 header states the frame's length, and a pseudowire has that length only by chance. My first version read a whole frame of that length as IPv6. The existing tests refuted it: the last two bytes of a virtual MAC address are small, so a pseudowire got an invented prefix, and a cut copy other keys than its frame. The sample now keeps the key `none`, and is loss if the whole frame has that length. A stated payload below 8 bytes is no IPv6 packet, unless it has no next header. The cost is false loss for one frame length of a pseudowire without a control word, if its destination MAC address starts with 6 and ends below the MTU. `TestIPv6OverMPLSThatSpellsAPseudowireIsLoss` shows it.
+
+Tunnels beside their carriers now need [a declaration](../distinct-interfaces.md). The two wrong keys are inherent, and are in `docs/inputs.md`.

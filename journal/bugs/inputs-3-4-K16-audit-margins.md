@@ -33,7 +33,7 @@ The loss was the fewest packets that the difference could be. It is now the most
 - On ingress, a device that delivers buffers itself and also runs GRO, such as virtio with `rx-gro-hw`, can hide up to one short unseen packet for each added segment. Its counters fit both explanations. A second attempt looked for the difference in the buffer: one that virtio delivers has a `gso_segs` of 0, and one from GRO has its count. That was not built. Recent kernels fill in the field before the program runs (`qdisc_pkt_len_segs_init` in `sch_handle_ingress`), and on a veth the sender's TCP has always set it.
 - A steady difference below the margin on the egress of a bridge or VXLAN. The counters include each flooded copy, which the program sees once, and none counts the copies. The ports' received packets, less the bridge's own, would show forwarding without copies, but they also include the frames that a healthy bridge drops or consumes, such as LLDP.
 
-`TestKnownBugAuditMissesSingleBurstBelowMargin` and `TestKnownBugAuditMissesLargeBurstWithLateCounters` show the first, `TestKnownBugSegmentsHideUnseenPacketsOnDeviceWithGRO` the second, and `TestKnownBugAuditMissesLastingDifferenceBesideFloodedCopies` the third.
+`TestLimitAuditMissesSingleBurstBelowMargin` and `TestLimitAuditMissesLargeBurstWithLateCounters` show the first, `TestKnownBugSegmentsHideUnseenPacketsOnDeviceWithGRO` the second, and `TestLimitAuditMissesLastingDifferenceBesideFloodedCopies` the third.
 
 ## Tests and cost
 
@@ -42,3 +42,7 @@ The loss was the fewest packets that the difference could be. It is now the most
 An epoch after a stall is sealed 50 ms later. The program has one more addition for each offloaded buffer. Loss on a virtual device with offloads can be overstated about 30 times, for full-size frames. The maps keep their layout, so an upgrade still continues the open epoch.
 
 The same change stops a false loss after an interface had another name during a reading: its counters read as 0, and then grew by their whole value (`TestRenameDuringReadingIsNoDifference`).
+
+## Fixed later: packets that segments hide
+
+The counters fit both explanations, so the bounds now hold both. The interface's packets beyond the program's buffers, up to the added segments, are ambiguous packets: 2,000 for 2,000 dropped ones in `TestBoundsAllowForPacketsThatSegmentsHide`. As loss they would degrade every virtio host with an XDP program. They are added only while something can take packets first: a bridge, an XDP program or an earlier TCX program, at this boundary or at the last one with such a difference. Adding them always would widen the bounds of every healthy virtio host. The margins are inherent, and are now under "Limits of live capture" in `docs/inputs.md`.

@@ -20,3 +20,5 @@ Skipping every learned entry was the other option. It would count a real remote'
 | --- | --- |
 | Report an excess instead of a missing epoch | The entry has no counter. The only bound is the tunnel's whole count, which makes the lower bounds useless, and the answer is still partial. |
 | Skip the tunnel's outer packets on the other interface | Those that the kernel drops later, as in a firewall, would then be in no count. A flood to that port could hide. |
+
+**Replaced later** by [a declaration](../distinct-interfaces.md). The edge no longer reads forwarding databases.

@@ -40,3 +40,11 @@ Capturing the ports avoids it.
 ## Test and cost
 
 `TestAuditFollowsPortsThatJoinAndLeave`, `TestAuditIncludesLastFramesOfDeletedTAP`, `TestAuditIncludesLastFramesOfVethWhosePeerHasReturned`, `TestAuditIncludesLastFramesOfVethThatPrecedesTheEdge`, `TestAuditCountsPortThatIsDeletedDuringAReadingOnce`, `TestAuditTakesNoBaselineFromVethThatIsBeingDeleted` and `test/finds/inputs/bridge_port_changes.py`, with `--no-deletion` or `--return-peer`. `TestKnownBugLossOmitsLastFramesOfDeletedPort` shows the open part. A device that carries other traffic just before it joins, or just after it leaves, adds that to one epoch's loss. The first interval after an upgrade is not compared.
+
+## Fixed later: the deletion is marked
+
+An epoch in which a veth port is deleted without its peer's counters now has a loss, on ingress. Refusing such a bridge was rejected, since `cni0` and `docker0` have no uplink port to name instead. A missing epoch would discard the bridge's counts whenever a container ends.
+
+The other ports' sent packets prove nothing, as the table says, but they do bound what was forwarded, and the mark no longer depends on them. I expected that bound to hold every frame of the test. It gave 1 for 1,000, because the bridge dropped those frames instead of forwarding them. No counter has those, so they are a documented limit of a marked epoch.
+
+`TestLossHoldsLastFramesOfVethWithPeerInAnotherNamespace` and `TestDeletedVethMarksOnlyItsEpoch` replace the expected failure.

@@ -19,3 +19,5 @@ The tester of the last fixes found testlast-2. `external` mode was known.
 **Cost.** An `external` tunnel beside a routed interface that does not carry it is refused too, and needs an edge of its own. An edge that lists any VXLAN with another interface reads the forwarding databases in each epoch. With `nhid`, it takes the forwarding nexthops of all VXLAN devices for each one's.
 
 **What stays.** A tunnel in user space (`TestKnownBugUserSpaceTunnelCountsTwiceBesideItsCarrier`). Packets that take another path than the route to the remote: a rule can select by each packet's mark or port, and the network decides where packets arrive (`TestKnownBugTunnelIsAcceptedBesideAnInterfaceThatOnlyReceivesIt`). Only refusing every tunnel beside every routed interface would cover those, and with them every router that lists its LAN port and a tunnel.
+
+**Replaced later** by [a declaration](../distinct-interfaces.md). The edge no longer reads forwarding databases.

@@ -41,6 +41,9 @@ func (m *LiveMeter) RecordNamedFrames(worker *Worker, customerName string, frame
 			var header packet.Header
 			header.Parse(packet.LinkEthernet, chunk[index])
 			header.Orient(chunk[index], r.settings.Balancers, m.Direction)
+			if header.IsCutOff(len(chunk[index]), len(chunk[index])) {
+				r.AddCutOff(&header, 1)
+			}
 			if customerName == "" {
 				r.AddHeader(&header, 1, uint64(len(chunk[index])))
 			} else {

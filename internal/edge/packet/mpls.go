@@ -2,6 +2,7 @@ package packet
 
 import (
 	"encoding/binary"
+	"math"
 
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
@@ -13,8 +14,16 @@ func (h *Header) parseMPLS(frame []byte, offset int) {
 	}
 	if offset += 4; offset+20 > len(frame) || !isPseudowire(frame[offset:]) {
 		h.parseIP(frame, offset)
-	} else if version := frame[offset] >> 4; offset+40 > len(frame) && (version == 4 || version == 6) {
+		return
+	}
+	version := frame[offset] >> 4
+	if offset+40 > len(frame) && (version == 4 || version == 6) {
 		h.truncation = truncatedField // isPseudowire reads up to 40 bytes.
+	}
+	// An IPv6 source address can spell any Ethernet header. Only the frame's whole length rules that out.
+	const protocolNone, minPayloadBytes = 59, 8
+	if payloadBytes := int(binary.BigEndian.Uint16(frame[offset+4:])); version == 6 && (payloadBytes >= minPayloadBytes || frame[offset+6] == protocolNone) {
+		h.rejectedIPv6End = uint16(min(offset+40+payloadBytes, math.MaxUint16))
 	}
 }
 

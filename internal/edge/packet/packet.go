@@ -45,14 +45,18 @@ type Header struct {
 	truncation      truncation
 	// ipLength is the length that the IP header states, limited to 65,535. It is 0 without an IP header.
 	ipLength uint16
+	// rejectedIPv6End is the frame length at which an MPLS payload that was read as Ethernet may be IPv6 instead, or 0.
+	rejectedIPv6End uint16
 }
 
 // IsCutOff reports whether h, parsed from the first capturedBytes of a frame of frameBytes, may lack a field or
-// a balancer's inner packet for that reason. Such a sample may belong to other keys.
+// a balancer's inner packet for that reason, or is of a frame that has two valid readings. Such a sample may belong to other keys.
 func (h *Header) IsCutOff(capturedBytes, frameBytes int) bool {
 	// These may be a frame check sequence or a VLAN tag. At least as many bytes follow the last field of a valid packet.
 	const toleranceBytes = 4
-	return h.truncation >= truncatedField && frameBytes-capturedBytes > toleranceBytes
+	extraBytes := frameBytes - int(h.rejectedIPv6End)
+	mayBeIPv6 := h.rejectedIPv6End != 0 && (extraBytes == 0 || extraBytes == toleranceBytes)
+	return mayBeIPv6 || h.truncation >= truncatedField && frameBytes-capturedBytes > toleranceBytes
 }
 
 // LacksAddresses reports whether even the addresses of a header that IsCutOff are unknown.

@@ -183,8 +183,8 @@ func BenchmarkEnterTunnel(b *testing.B) {
 	}
 }
 
-// This test shows an open bug, K22: the right keys of these frames are not in their bytes.
-func TestKnownBugTunnelKeysDependOnStateOutsideThePacket(t *testing.T) {
+// This is a documented limit: the right keys of these frames are not in their bytes.
+func TestLimitTunnelKeysDependOnStateOutsideThePacket(t *testing.T) {
 	const balancer, backend = "10.99.0.1", "10.244.1.7"
 	for name, test := range map[string]struct {
 		frame    []byte

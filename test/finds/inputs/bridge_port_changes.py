@@ -46,8 +46,9 @@ def run_test(testbed):
         for offset in range(EPOCH_COUNT):
             answer = testbed.fetch_count(bridge, first_epoch + offset, [443])
             print(f"{bridge} {offset}: expected {PACKET_COUNT}; {describe_answer(answer)}")
+            is_unaccounted = offset % 2 == 1 and not IS_CONTROL and not {"--no-deletion", "--return-peer"} & set(sys.argv)
             has_bug |= bridge == "forwards" and not answer["coverage"]["missing"] and answer["results"][0]["upper"] < PACKET_COUNT
-            has_bug |= bridge == "receives" and answer["partial"]
+            has_bug |= bridge == "receives" and (answer["partial"] != is_unaccounted or answer["total"] < PACKET_COUNT)
     return has_bug
 
 

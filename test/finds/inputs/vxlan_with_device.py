@@ -17,7 +17,7 @@ def run_test(testbed):
     run_shell(f"ip link add overlay address 02:00:00:00:ff:01 type vxlan {options} dstport 4789 && ip address add 10.2.0.1/32 dev overlay && ip link set overlay up")
     if MODE == "external":
         run_shell("ip route add 10.2.0.0/24 encap ip id 7 dst 10.1.0.2 dev overlay && ip neighbor add 10.2.0.2 lladdr 02:00:00:00:ff:02 dev overlay")
-    edge = testbed.start_edge("edge", "--interface", "wire0,overlay", "--direction", "egress" if MODE == "external" else "ingress")
+    edge = testbed.start_edge("edge", "--interface", "wire0,overlay", "--direction", "egress" if MODE == "external" else "ingress", *["--distinct-interfaces"] * (MODE == "stray"))
     with testbed.enter_peer():
         remote = socket.socket(type=socket.SOCK_DGRAM)
     local, epoch = socket.socket(type=socket.SOCK_DGRAM), get_current_epoch() + 2

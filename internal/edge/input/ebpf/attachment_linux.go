@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/cilium/ebpf"
@@ -61,6 +62,12 @@ type attachmentState struct {
 	DriverDrops       driverDrops
 	// ReportedOversized is the part of programCounters.Oversized that is in the loss of an epoch.
 	ReportedOversized volume
+	// HasEarlierConsumer is the last result of hasEarlierConsumer.
+	HasEarlierConsumer bool
+	// PortsSent has what each port of a bridge had sent at the last two readings on ingress, the older first.
+	PortsSent [2]map[int]volume
+	// DeletedPortBound is the most packets that deleted ports have received unseen since the last boundary.
+	DeletedPortBound int64
 }
 
 // load creates the program and its idle consumer. existingMaps is as in loadProgram.
@@ -130,6 +137,11 @@ func (a *attachment) isPreceded() bool {
 	info, infoError := a.link.Info()
 	chain, err := link.QueryPrograms(link.QueryOptions{Target: int(a.device.index), Attach: a.selectAttachType()})
 	return infoError == nil && err == nil && len(chain.Programs) > 0 && chain.Programs[0].ID != info.Program
+}
+
+// hasEarlierConsumer reports whether a bridge, an XDP program or another TCX program can take packets before this one.
+func (a *attachment) hasEarlierConsumer() bool {
+	return a.source.kind == "bridge" || slices.ContainsFunc(a.xdpIndexes, mayRunXDP) || a.isPreceded()
 }
 
 // close releases whatever has been opened. It may be called again.

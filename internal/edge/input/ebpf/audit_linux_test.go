@@ -175,8 +175,8 @@ func TestAuditReportsLastingDifferenceBelowMargin(t *testing.T) {
 	}
 }
 
-// This test shows an open bug, K16: one burst below the margin cannot be told from packets in flight.
-func TestKnownBugAuditMissesSingleBurstBelowMargin(t *testing.T) {
+// This is a documented limit: one burst below the margin cannot be told from packets in flight.
+func TestLimitAuditMissesSingleBurstBelowMargin(t *testing.T) {
 	var link steadyLink
 	link.runEpoch(0)
 	if unseenCount, _ := link.runEpoch(10_000); unseenCount != 0 {
@@ -184,8 +184,8 @@ func TestKnownBugAuditMissesSingleBurstBelowMargin(t *testing.T) {
 	}
 }
 
-// This test shows an open bug, K16: the driver refreshes its counters every 2 s, and one epoch has a tenth more packets that the program does not see.
-func TestKnownBugAuditMissesLargeBurstWithLateCounters(t *testing.T) {
+// This is a documented limit: the driver refreshes its counters every 2 s, and one epoch has a tenth more packets that the program does not see.
+func TestLimitAuditMissesLargeBurstWithLateCounters(t *testing.T) {
 	var a audit
 	current := reading{MaxSegmentCount: 1, Stack: new(stackReading)}
 	var device volume
@@ -217,8 +217,8 @@ func TestKnownBugAuditMissesLargeBurstWithLateCounters(t *testing.T) {
 	}
 }
 
-// This test shows an open bug, K16: on the egress of a bridge or VXLAN, flooded copies explain a lasting difference.
-func TestKnownBugAuditMissesLastingDifferenceBesideFloodedCopies(t *testing.T) {
+// This is a documented limit: on the egress of a bridge or VXLAN, flooded copies explain a lasting difference.
+func TestLimitAuditMissesLastingDifferenceBesideFloodedCopies(t *testing.T) {
 	link := steadyLink{countsFloodedCopies: true}
 	link.runEpoch(0)
 	for range 20 {

@@ -37,7 +37,7 @@ type Capture struct {
 	// isIPsecUnsupported is set once the kernel has refused to list IPsec policies.
 	isIPsecUnsupported bool
 
-	counterWarning, differenceWarning, overlapWarning, driverWarning rate.Sometimes
+	counterWarning, differenceWarning, overlapWarning, driverWarning, portWarning rate.Sometimes
 }
 
 // epochState is handed to the next process.
@@ -49,6 +49,8 @@ type epochState struct {
 	Missing     traffic.Reason
 	// UnseenCount is the packets that the interfaces counted and the programs did not.
 	UnseenCount uint64
+	// HiddenCount bounds the unseen packets that the segments of offloaded buffers may hide. It is no loss.
+	HiddenCount uint64
 	// Excess bounds the traffic that the programs counted and that was not on the wire.
 	Excess volume
 	// EarlierPart holds the samples that earlier processes recorded, or is nil.
@@ -60,12 +62,15 @@ func (c *Capture) open() error {
 	c.counterWarning.Interval = warningInterval
 	c.differenceWarning.Interval = warningInterval
 	c.overlapWarning.Interval = warningInterval
+	c.portWarning.Interval = warningInterval
 	c.driverWarning.Interval = warningInterval
 	c.dropMap.warning.Interval = warningInterval
 	if err := c.findInterfaces(); err != nil {
 		return err
 	}
-	c.takeDropMaps()
+	if err := c.takeDropMaps(); err != nil {
+		return err
+	}
 	if !c.takeHandover() {
 		if err := c.attachPrograms(); err != nil {
 			return err
@@ -97,7 +102,7 @@ func (c *Capture) findInterfaces() error {
 	for _, a := range c.attachments {
 		a.xdpIndexes = devices.listXDPIndexes(int(a.device.index))
 	}
-	return devices.checkOverlap(c.listIndexes())
+	return devices.checkOverlap(c.listIndexes(), c.config.HasDistinctInterfaces)
 }
 
 // listIndexes returns the interface index of each attachment.
@@ -138,6 +143,7 @@ func (c *Capture) Collect(epoch traffic.Epoch) meter.Measurement {
 	for _, a := range c.attachments {
 		c.checkDriverDrops(a, traffic.ClockTolerance)
 		c.reportOversized(a)
+		c.reportDeletedPorts(a)
 		c.finishAudit(a, readAt)
 		a.consumer.drain()
 	}
@@ -170,7 +176,8 @@ func (c *Capture) Collect(epoch traffic.Epoch) meter.Measurement {
 		}
 		measurement.MaxPacketBytes = max(measurement.MaxPacketBytes, a.device.maxPacketBytes+uint32(tagBytes))
 	}
-	measurement.LostPackets += state.UnseenCount
+	measurement.LostPackets += state.UnseenCount + state.HiddenCount
+	measurement.AmbiguousPackets += state.HiddenCount
 	measurement.ExcessPackets, measurement.ExcessBytes = uint64(state.Excess.Packets), uint64(state.Excess.Bytes)
 	measurement.LostSamples += sampledCount - min(sampledCount, measurement.SampledCount)
 	if state.Missing != "" {

@@ -70,6 +70,18 @@ func (c comparison) boundUnseen() int64 {
 	return unseen.boundSegments()
 }
 
+// boundHidden returns the most unseen packets that isProgramShort can have taken for segments, on the ingress of
+// an interface that may count a buffer once or as its segments.
+func (c comparison) boundHidden() int64 {
+	if c.direction != traffic.Ingress || c.rule.CountsBuffers || c.rule.CountsSegments {
+		return 0
+	}
+	start, end := &c.start.Current, &c.end.Current
+	leastCount := c.rule.countLeast(end).subtract(c.rule.countLeast(start)).Packets
+	mostCount := c.rule.countMost(end).subtract(c.rule.countMost(start)).Packets
+	return max(min(c.countInterface().Packets, mostCount)-leastCount, 0)
+}
+
 // isInterfaceShort reports whether the program certainly counted packets that the interface did not and will not.
 func (c comparison) isInterfaceShort() bool {
 	start, end := &c.start.Current, &c.end.Current

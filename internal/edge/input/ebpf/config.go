@@ -14,7 +14,7 @@ import (
 // The errors of Open that an operator can correct.
 var (
 	ErrPrivilege     = errors.New("missing privilege (live capture requires CAP_BPF and CAP_NET_ADMIN, or root)")
-	ErrKernelFeature = errors.New("missing kernel feature (live capture requires Linux 6.6 or later, with TCX)")
+	ErrKernelFeature = errors.New("missing kernel feature (live capture requires the TCX of Linux 6.6, and is tested from 6.12)")
 	ErrInterface     = errors.New("unusable interface")
 )
 
@@ -31,6 +31,9 @@ const (
 type Config struct {
 	// Interface is a comma-separated list of names. None may carry the packets of another.
 	Interface string `yaml:"interface"`
+	// HasDistinctInterfaces declares that no listed interface carries the packets of a listed tunnel, which the
+	// edge cannot verify. Without it, a tunnel is refused beside any other interface.
+	HasDistinctInterfaces bool `yaml:"distinct_interfaces,omitempty"`
 	// Direction is ingress if empty.
 	Direction traffic.DirectionSet `yaml:"direction,omitempty"`
 	// XDPDropMap is the pin of a program array that the operator's XDP program tail-calls to drop a packet, which

@@ -27,7 +27,7 @@ const handoverVersion = 2
 
 // compatibleFormatDigest is the SHA-256 of describeFormat in the last release. Its maps have today's layout, and
 // the zero value is right for each field that its handover lacks. Delete this when either stops being true.
-const compatibleFormatDigest = "3b8cd72587b8aea4a0c05dc62d354a36ab4ad4ef7c9870925eac0f69d26691d8"
+const compatibleFormatDigest = "7ab244d9e08b005b533644611d2532966680ff92e3b9efb34221d834687c8e58"
 
 // handover is what a stopping process knows beyond the kernel's maps. See journal/ebpf-handover.md.
 type handover struct {
@@ -115,13 +115,6 @@ func (c *Capture) storeHandover() error {
 		}
 		state.Attachments = append(state.Attachments, a.attachmentState)
 	}
-	for i, held := range c.dropMap.listMaps() {
-		// Pin would move the operator's pin of held itself.
-		clone, cloneError := held.Clone()
-		if err = errors.Join(err, cloneError); cloneError == nil {
-			err = errors.Join(err, clone.Pin(c.buildPinPath(i, dropMapName)), clone.Close())
-		}
-	}
 	for i, epoch := range c.epochs {
 		if epoch.IsOpen {
 			// An epoch without samples may still change its rate and schema.
@@ -142,17 +135,6 @@ func (c *Capture) storeHandover() error {
 	c.logger.Warn("the eBPF program stays attached for the next process, until its pins are deleted or unmounted",
 		"pins", c.pins.buildPath("*"), "resume_before", state.findLastEpoch().End())
 	return nil
-}
-
-// takeDropMaps keeps the kernel from emptying the drop maps that the previous process held, even if its epochs are discarded.
-func (c *Capture) takeDropMaps() {
-	for c.pins != nil && c.hasDropMapPath() {
-		held, err := ebpf.LoadPinnedMap(c.buildPinPath(len(c.dropMap.replaced), dropMapName), nil)
-		if err != nil {
-			return
-		}
-		c.dropMap.replaced = append(c.dropMap.replaced, held)
-	}
 }
 
 // takeHandover continues with the previous process's links and maps, if it left any that
@@ -198,6 +180,7 @@ func (c *Capture) decodeHandover(encoded []byte) (state handover, err error) {
 	if err := decoder.Decode(&state); err != nil {
 		return state, err
 	}
+	state.Config.HasDistinctInterfaces = c.config.HasDistinctInterfaces // It changes no count.
 	epoch := traffic.EpochAt(c.now())
 	clockStep := c.readBootTime().Sub(state.BootTime)
 	switch {

@@ -68,7 +68,7 @@ func openWithClock(config Config, logger *slog.Logger, registerer prometheus.Reg
 	return in, nil
 }
 
-// openCaptures leaves no pin, whatever its result, so that no handover is used twice.
+// openCaptures leaves no pin of a handover, whatever its result, so that no handover is used twice.
 func (in *Input) openCaptures() (err error) {
 	if in.config.PinDirectory != "" {
 		if in.pins, err = openPinDirectory(in.config.PinDirectory); err != nil {
@@ -80,6 +80,9 @@ func (in *Input) openCaptures() (err error) {
 		if err := c.open(); err != nil {
 			return err
 		}
+	}
+	if !in.hasDropMapPath() {
+		return in.pinDropMaps() // This removes those of an earlier configuration.
 	}
 	return nil
 }

@@ -49,7 +49,13 @@ type bridgeDirection struct {
 
 // departure holds the counters with which a port entered and left the network namespace. Both are 0 while
 // it is there. A deleted veth's received packets are its peer's sent ones, and are unknown if that is in another namespace.
-type departure struct{ initial, final volume }
+type departure struct {
+	initial, final volume
+	// sent is what the port had sent when it left the namespace.
+	sent volume
+	// isUnaccounted is set for a deleted veth whose received packets are unknown.
+	isUnaccounted bool
+}
 
 // discardOutdated reads the announcements since its last call.
 func (c *linkCache) discardOutdated() (err error) {
@@ -108,10 +114,13 @@ func (c *linkCache) recordAnnouncement(message []byte) {
 		}
 	case isDeletion:
 		counters[traffic.Ingress] = counters[traffic.Ingress].add(c.sentByPeer[index])
-		c.removePeer(index, counters[traffic.Egress], attributes[unix.IFLA_NEW_IFINDEX].Value != nil)
+		isMoved := attributes[unix.IFLA_NEW_IFINDEX].Value != nil
+		_, isPaired := c.peerIndexes[index]
+		isUnaccounted := !isMoved && !isPaired && decodeKind(attributes[unix.IFLA_LINKINFO].Value) == "veth"
+		c.removePeer(index, counters[traffic.Egress], isMoved)
 		for bridge, ports := range c.departures {
 			if _, wasPort := ports[index]; wasPort {
-				ports[index] = departure{c.initialCounters[index][bridge.direction], counters[bridge.direction]}
+				ports[index] = departure{c.initialCounters[index][bridge.direction], counters[bridge.direction], counters[traffic.Egress], isUnaccounted}
 			}
 		}
 		delete(c.initialCounters, index)
@@ -120,9 +129,14 @@ func (c *linkCache) recordAnnouncement(message []byte) {
 		c.initialCounters[index] = counters
 	}
 	if !isDeletion && header.Family == unix.AF_UNSPEC && len(attributes[unix.IFLA_LINK].Value) == 4 && attributes[unix.IFLA_LINK_NETNSID].Value == nil {
-		information, _ := nl.ParseRouteAttrAsMap(attributes[unix.IFLA_LINKINFO].Value)
-		c.addPeer(unix.ByteSliceToString(information[unix.IFLA_INFO_KIND].Value), index, int(binary.NativeEndian.Uint32(attributes[unix.IFLA_LINK].Value)))
+		c.addPeer(decodeKind(attributes[unix.IFLA_LINKINFO].Value), index, int(binary.NativeEndian.Uint32(attributes[unix.IFLA_LINK].Value)))
 	}
+}
+
+// decodeKind returns the link type in the value of IFLA_LINKINFO.
+func decodeKind(linkInfo []byte) string {
+	information, _ := nl.ParseRouteAttrAsMap(linkInfo)
+	return unix.ByteSliceToString(information[unix.IFLA_INFO_KIND].Value)
 }
 
 // addPeer takes a device whose IFLA_LINK, linkIndex, is in this namespace. A veth's is 0 during its creation and deletion.
@@ -147,7 +161,8 @@ func (c *linkCache) removePeer(index int, sent volume, isMoved bool) {
 	default:
 		for bridge, ports := range c.departures {
 			if port, wasPort := ports[peerIndex]; wasPort && bridge.direction == traffic.Ingress {
-				ports[peerIndex] = departure{port.initial, port.final.add(sent)}
+				port.final = port.final.add(sent)
+				ports[peerIndex] = port
 			}
 		}
 	}

@@ -173,18 +173,21 @@ func TestOffloadedTrafficHidesNoExcess(t *testing.T) {
 	}
 }
 
-// This test shows an open bug, inputs-4: with GRO, the interface's 2,100 packets could all be segments of the 100 buffers.
-func TestKnownBugSegmentsHideUnseenPacketsOnDeviceWithGRO(t *testing.T) {
+// With GRO, the interface's 2,100 packets could all be segments of the 100 buffers.
+func TestBoundsAllowForPacketsThatSegmentsHide(t *testing.T) {
 	testkit.FindProgram(t, "ethtool")
 	f := newFixture(t, Config{Interface: receiverName})
 	runCommands(t, "ethtool -K receiver gro on")
+	f.measureEpoch(testEpoch-6, 1, func() {})
+	sendBuffers := func() { sendUDPBuffers(t, 443, 1400) }
+	assertComplete(t, f.measureEpoch(testEpoch-4, 1, sendBuffers), 4000)
 	attachFloodFilter(t)
 	f.measureEpoch(testEpoch-2, 1, func() {})
 	measurement := f.measure(1, func() {
-		sendUDPBuffers(t, 443, 1400)
+		sendBuffers()
 		inputtest.SendFrames(t, inputtest.OpenPacketSocket(t, senderName), inputtest.BuildUDPFrame("192.0.2.1", "198.51.100.1", inputtest.FloodPort, nil), 2000)
 	})
-	if measurement.PacketCount != 4000 || measurement.LostPackets != 0 || measurement.Missing != "" {
-		t.Errorf("totals are %+v instead of 4,000 packets without loss, so the bug may be gone: make this a regression test", measurement.Totals)
+	if measurement.PacketCount != 4000 || measurement.LostPackets != 2000 || measurement.IsDegraded() || measurement.Missing != "" {
+		t.Errorf("totals are %+v, expected 4,000 packets and 2,000 ambiguous ones", measurement.Totals)
 	}
 }

@@ -14,8 +14,8 @@ import (
 // pinPrefix starts the name of every pin, so that other programs' pins are left alone.
 const pinPrefix = "sketchmon-"
 
-// pinDirectory is a directory on a BPF file system, which this process has locked. It holds
-// pins only between two processes, so a crash detaches the programs and leaves no state.
+// pinDirectory is a directory on a BPF file system, which this process has locked. Apart from the
+// drop maps, it holds pins only between two processes, so a crash detaches the programs.
 type pinDirectory struct{ file *os.File }
 
 func openPinDirectory(path string) (*pinDirectory, error) {
@@ -68,11 +68,11 @@ func (d *pinDirectory) loadBytes(name string) ([]byte, error) {
 	return container.LookupBytes(uint32(0))
 }
 
-// clear removes every pin. The kernel frees those objects that no process holds.
+// clear removes every pin but those of the drop maps. The kernel frees those objects that no process holds.
 func (d *pinDirectory) clear() error {
 	entries, err := os.ReadDir(d.file.Name())
 	for _, entry := range entries {
-		if strings.HasPrefix(entry.Name(), pinPrefix) && !entry.IsDir() {
+		if strings.HasPrefix(entry.Name(), pinPrefix) && !strings.HasSuffix(entry.Name(), dropMapName) && !entry.IsDir() {
 			err = errors.Join(err, os.Remove(filepath.Join(d.file.Name(), entry.Name())))
 		}
 	}

@@ -2,8 +2,11 @@ package ebpf
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/vishvananda/netlink"
+
+	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
 // linkCounters holds the counters of one device of the network namespace, at a reading of a bridge.
@@ -21,6 +24,9 @@ func (a *attachment) accumulatePorts(statistics *netDevFile, links []netlink.Lin
 	total = a.Audit.getInterfaceTotal()
 	bridge := bridgeDirection{a.source.index, a.direction}
 	departures := cache.takeDepartures(bridge)
+	if a.direction == traffic.Ingress {
+		a.boundDeletedPorts(statistics, links, departures)
+	}
 	previous, current := a.LinkCounters, make(map[int]linkCounters, len(links))
 	if a.LinkCounters = nil; previous == nil {
 		a.Audit.Start = nil // The handover of an earlier release has an interval, and no such counters.
@@ -81,4 +87,47 @@ func (a *attachment) accumulatePorts(statistics *netDevFile, links []netlink.Lin
 	}
 	a.LinkCounters = current
 	return total, nil
+}
+
+// boundDeletedPorts adds to a.DeletedPortBound if a veth's last received packets are unknown. Those that the bridge has
+// forwarded are among the packets that its ports have sent. The bound starts at the reading before the last, since
+// the last may have seen the deletion under way.
+func (a *attachment) boundDeletedPorts(statistics *netDevFile, links []netlink.Link, departures map[int]departure) {
+	sent, isUnaccounted := map[int]volume{}, false
+	for index, port := range departures {
+		sent[index] = port.sent
+		isUnaccounted = isUnaccounted || port.isUnaccounted
+	}
+	for _, link := range links {
+		attributes := link.Attrs()
+		if _, hasLeft := departures[attributes.Index]; hasLeft || attributes.MasterIndex == a.source.index {
+			if counted, isListed := statistics.findCounters(attributes.Name, traffic.Egress); isListed {
+				sent[attributes.Index] = counted
+			}
+		}
+	}
+	if isUnaccounted {
+		baseline := a.PortsSent[0]
+		if baseline == nil {
+			baseline = a.PortsSent[1]
+		}
+		var growth volume
+		for index, counted := range sent {
+			growth = growth.add(counted.subtract(baseline[index].limit(counted)))
+		}
+		a.DeletedPortBound += max(growth.boundSegments(), 1)
+	}
+	a.PortsSent = [2]map[int]volume{a.PortsSent[1], sent}
+}
+
+// reportDeletedPorts adds a.DeletedPortBound to the loss of the open epochs up to now.
+func (c *Capture) reportDeletedPorts(a *attachment) {
+	if a.DeletedPortBound == 0 {
+		return
+	}
+	c.portWarning.Do(func() {
+		a.logger.Warn("the last packets of a deleted veth port are unknown, and are loss; to avoid that, capture the host's uplink instead of the bridge")
+	})
+	c.visitEpochs(time.Time{}, c.now().Add(-traffic.ClockTolerance), func(state *epochState) { state.UnseenCount += uint64(a.DeletedPortBound) })
+	a.DeletedPortBound = 0
 }

@@ -147,8 +147,10 @@ func (c *Capture) inspectStacks() ([]*stackReading, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := devices.checkOverlap(c.listIndexes()); err != nil {
-		c.overlapWarning.Do(func() { c.logger.Error("epochs are missing while two of the interfaces are stacked", "error", err) })
+	if err := devices.checkOverlap(c.listIndexes(), c.config.HasDistinctInterfaces); err != nil {
+		c.overlapWarning.Do(func() {
+			c.logger.Error("epochs are missing while two of the interfaces may count the same packets", "error", err)
+		})
 		// They may stay stacked for a part of the epoch that is open now.
 		c.markMissing(time.Time{}, traffic.ReasonDeadInput)
 	}
@@ -251,6 +253,13 @@ func (c *Capture) finishAudit(a *attachment, readAt time.Time) {
 		}
 		return later
 	})
+	if hiddenCount := compared.boundHidden(); unseenCount == 0 && hiddenCount > 0 {
+		// The program may have been attached for the earlier part of the interval only.
+		hadConsumer := a.HasEarlierConsumer
+		if a.HasEarlierConsumer = a.hasEarlierConsumer(); hadConsumer || a.HasEarlierConsumer {
+			c.visitEpochs(start.Current.Time, end.Current.Time.Add(-traffic.ClockTolerance), func(state *epochState) { state.HiddenCount += uint64(hiddenCount) })
+		}
+	}
 	if unseenCount == 0 && excess.Packets == 0 {
 		return
 	}

@@ -52,13 +52,17 @@ func TestReportsFramesThatBridgeForwards(t *testing.T) {
 // measureBriefPort measures an epoch in which a new port receives 1,000 frames before lastCommand.
 // With hasReading, the edge reads the counters after half of them.
 func measureBriefPort(t *testing.T, isForHost, hasReading bool, lastCommand string) meter.Measurement {
-	createBridge(t)
-	f := openFixture(t, Config{Interface: "bridge0"})
 	frame := plainFrame
 	if isForHost {
 		// This is a broadcast of an experimental EtherType, which no filter of the bridge drops.
 		frame = slices.Concat(bytes.Repeat([]byte{0xff}, 6), plainFrame[6:12], []byte{0x88, 0xb5}, plainFrame[14:])
 	}
+	return measureBriefPortWithFrame(t, frame, hasReading, lastCommand)
+}
+
+func measureBriefPortWithFrame(t *testing.T, frame []byte, hasReading bool, lastCommand string) meter.Measurement {
+	createBridge(t)
+	f := openFixture(t, Config{Interface: "bridge0"})
 	return f.measure(1, func() {
 		runCommands(t, "ip link add guest type veth peer name brief; ip link set brief master bridge0 up; ip link set guest up")
 		t.Cleanup(func() { _ = exec.Command("ip", "link", "delete", "brief").Run() }) // lastCommand may have deleted it.
@@ -203,11 +207,30 @@ func TestAuditTakesNoBaselineFromVethThatIsBeingDeleted(t *testing.T) {
 	}
 }
 
-// This test shows an open bug, testconnect-12: a deleted veth's received packets are gone with a peer in another namespace.
-func TestKnownBugLossOmitsLastFramesOfDeletedPort(t *testing.T) {
-	if measurement := measureBriefPort(t, false, true, "ip link set guest netns "+createNamespace(t)+"; ip link delete brief"); measurement.LostPackets != 500 || measurement.Missing != "" {
-		t.Errorf("totals are %+v instead of a loss of 500 for 1,000 frames, so the bug may be gone: make this a regression test", measurement.Totals)
+// A deleted veth's received packets are gone with a peer in another namespace.
+func TestLossHoldsLastFramesOfVethWithPeerInAnotherNamespace(t *testing.T) {
+	for _, hasReading := range []bool{false, true} {
+		t.Run(fmt.Sprint(hasReading), func(t *testing.T) {
+			forwarded := slices.Concat(plainFrame[:12], []byte{0x88, 0xb5}, plainFrame[14:])
+			measurement := measureBriefPortWithFrame(t, forwarded, hasReading, "ip link set guest netns "+createNamespace(t)+"; ip link delete brief")
+			if measurement.LostPackets < 1000 || !measurement.HasLoss() || measurement.Missing != "" {
+				t.Errorf("totals are %+v, expected a loss of at least the 1,000 frames", measurement.Totals)
+			}
+		})
 	}
+}
+
+// As on a Kubernetes node, the peer is deleted in the container's namespace.
+func TestDeletedVethMarksOnlyItsEpoch(t *testing.T) {
+	createBridge(t)
+	namespace := createNamespace(t)
+	runCommands(t, "ip link add brief up master bridge0 type veth peer name guest netns "+namespace)
+	f := openFixture(t, Config{Interface: "bridge0"})
+	assertComplete(t, f.measureEpoch(testEpoch-2, 1, func() {}), 0)
+	if measurement := f.measure(1, func() { inputtest.RunIP(t, "-n %s link delete guest", namespace) }); !measurement.HasLoss() || measurement.Missing != "" {
+		t.Errorf("totals are %+v, expected a loss", measurement.Totals)
+	}
+	assertComplete(t, f.measureEpoch(testEpoch+2, 1, func() {}), 0)
 }
 
 // testwire-2: a bridge was not audited in an epoch that started or ended without a port.

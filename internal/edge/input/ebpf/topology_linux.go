@@ -24,8 +24,6 @@ type topology struct {
 	// redirectTargets holds the IFB devices that the egress filters of a device redirect to, each of
 	// which returns the packet to that device. listStack fills it.
 	redirectTargets map[int][]int
-	// remotes holds the remotes in each VXLAN device's forwarding database, or nil until they are needed.
-	remotes map[int]*forwardingRemotes
 	// Without hasIFB no filter has such a target, so none is read.
 	hasIFB bool
 }

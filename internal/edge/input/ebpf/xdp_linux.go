@@ -33,6 +33,8 @@ type dropMap struct {
 	// replaced holds the earlier such maps, the oldest first. Some interface's program may still use
 	// one, and only CAP_SYS_ADMIN could tell which.
 	replaced []*ebpf.Map
+	// pinnedID is entriesID at the last success of pinDropMaps, or nil.
+	pinnedID *ebpf.MapID
 	// lastError stays in effect for maxReattachDelay after openedAt, because each attempt can load programs.
 	lastError error
 	openedAt  time.Time
@@ -61,6 +63,9 @@ func (c *Capture) checkDropMap() error {
 	d, now := &c.dropMap, c.now()
 	if d.lastError == nil || now.Sub(d.openedAt).Abs() >= maxReattachDelay {
 		d.lastError = d.open(c.config.XDPDropMap)
+		if d.lastError == nil && (d.pinnedID == nil || *d.pinnedID != d.entriesID) {
+			d.lastError = c.pinDropMaps()
+		}
 		d.openedAt = now
 	}
 	for _, a := range c.attachments {

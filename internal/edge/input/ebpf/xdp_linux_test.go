@@ -396,8 +396,19 @@ func TestCountsDropsOfProgramThatUsesReplacedMap(t *testing.T) {
 		f.restart(t)
 		sendToBoth()
 	}), countPairs(50))
+	// Without a handover, Close releases what a crash does.
+	testkit.RequireNoError(t, f.Close())
+	time.Sleep(100 * time.Millisecond)
+	f.open(t, h.config)
+	assertExact(t, f.measureEpoch(testEpoch+3, 1, sendToBoth), countPairs(50))
 	if _, err := os.Stat(h.config.XDPDropMap); err != nil {
 		t.Errorf("the operator's pin is gone: %v", err)
+	}
+	testkit.RequireNoError(t, f.Close())
+	h.config.XDPDropMap = ""
+	f.open(t, h.config)
+	if paths, err := f.listDropMapPins(); err != nil || len(paths) > 0 {
+		t.Errorf("without xdp_drop_map, the pins are %v, %v, expected none", paths, err)
 	}
 }
 
