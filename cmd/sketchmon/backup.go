@@ -2,6 +2,8 @@ package main
 
 import (
 	"bytes"
+	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -10,19 +12,33 @@ import (
 
 	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
+	"golang.org/x/term"
 
+	"github.com/rivermark/sketchmon/internal/coordinator"
+	"github.com/rivermark/sketchmon/internal/coordinator/history"
+	"github.com/rivermark/sketchmon/internal/coordinator/member"
 	"github.com/rivermark/sketchmon/internal/coordinator/replica"
 	"github.com/rivermark/sketchmon/internal/setup/configfile"
 )
+
+// standardStreamName in place of a file selects standard input or output.
+const standardStreamName = "-"
 
 func newBackupCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "backup FILE --config FILE",
 		Short: "Copy a running coordinator's shard to a file",
-		Long:  "Copy a running coordinator's shard to FILE. The backup holds everything acknowledged before it began, and secrets: keep it private.",
-		Args:  cobra.ExactArgs(1),
+		Long: `Copy a running coordinator's shard to FILE, or to standard output if FILE is -. The backup
+holds everything acknowledged before it began, and secrets: keep it private.`,
+		Args: cobra.ExactArgs(1),
 	}
 	return setReplicaAction(command, func(config replica.Config, arguments []string) error {
+		if arguments[0] == standardStreamName {
+			if file, isFile := command.OutOrStdout().(*os.File); isFile && term.IsTerminal(int(file.Fd())) {
+				return errors.New("standard output is a terminal; redirect it, or name a file")
+			}
+			return replica.Backup(command.Context(), config, command.OutOrStdout())
+		}
 		file, err := renameio.NewPendingFile(arguments[0], renameio.WithPermissions(0o600), renameio.WithTempDir(filepath.Dir(arguments[0])))
 		if err != nil {
 			return err
@@ -39,33 +55,50 @@ func newBackupCommand() *cobra.Command {
 }
 
 func newRestoreCommand() *cobra.Command {
-	command := &cobra.Command{Use: "restore FILE --config FILE", Short: "Restore a shard from a backup onto one stopped coordinator", Args: cobra.ExactArgs(1)}
-	confirmLoss, checkAddresses := addLossFlag(command), addNewAddressesFlag(command)
-	isAuthorityNew := command.Flags().Bool("new-authority", false, "the cluster's certificate authority was replaced after the backup")
-	return setReplicaAction(command, func(config replica.Config, arguments []string) error {
-		file, err := os.Open(arguments[0])
-		if err != nil {
+	command := &cobra.Command{
+		Use:   "restore FILE --config FILE",
+		Short: "Restore a shard from a backup onto one stopped coordinator",
+		Long:  "Restore a shard from FILE, or from standard input if FILE is -, onto one stopped coordinator.",
+		Args:  cobra.ExactArgs(1),
+	}
+	confirmLoss, flags := addLossFlag(command), command.Flags()
+	isAuthorityNew := flags.Bool("new-authority", false, "the cluster's certificate authority was replaced after the backup")
+	retention := flags.Duration("retention", 0, "the shard's retention, which a backup that names no cluster lacks")
+	reportDays := flags.Int("report-retention-days", 0, "the shard's report_retention_days, which such a backup lacks too")
+	return setCoordinatorAction(command, func(config coordinator.Config, arguments []string) error {
+		config.Retention, config.ReportRetentionDays = cmp.Or(*retention, config.Retention), cmp.Or(*reportDays, config.ReportRetentionDays)
+		replicaConfig, err := config.LoadReplicaConfig()
+		if err = cmp.Or(config.Validate(), err); err != nil {
 			return err
 		}
-		defer file.Close()
-		// The file may be a pipe, so its start is kept for the second read.
+		input := command.InOrStdin()
+		if arguments[0] != standardStreamName {
+			file, err := os.Open(arguments[0])
+			if err != nil {
+				return err
+			}
+			defer file.Close()
+			input = file
+		}
+		// The input may be a pipe, so its start is kept for the second read.
 		var start bytes.Buffer
-		digest, err := replica.ReadAuthorityDigest(io.TeeReader(file, &start))
-		backup := io.MultiReader(&start, file)
-		if err != nil {
+		digest, err := replica.ReadAuthorityDigest(io.TeeReader(input, &start))
+		loss := "Everything that the shard acknowledged after the backup will be lost: summaries, history,\n" +
+			"enrollments, revocations and contract changes.\n" + copyNotice
+		switch {
+		case err != nil:
 			return err
-		}
-		if digest != 0 && digest != config.AuthorityDigest && !*isAuthorityNew {
+		case digest == 0 && (*retention == 0 || *reportDays == 0):
+			return fmt.Errorf("%s is from an earlier release, and lacks the shard's retention settings; state them with --retention and "+
+				"--report-retention-days, whose defaults were %s and %d", arguments[0], coordinator.DefaultRetention, history.DefaultReportRetention/(24*time.Hour))
+		case digest == 0:
+			loss += "\nAn earlier release wrote this backup, which does not name its cluster: make sure that it is this one's."
+		case digest != replicaConfig.AuthorityDigest && !*isAuthorityNew:
 			return fmt.Errorf("%s is from a cluster with another certificate authority; if this cluster's was replaced after the backup, pass --new-authority", arguments[0])
 		}
-		loss := "Everything that the shard acknowledged after the backup will be lost: summaries, history,\n" +
-			"enrollments, revocations and contract changes.\n" + supersededNotice
-		if digest == 0 {
-			loss += "\nAn earlier release wrote this backup, which does not name its cluster: make sure that it is this one's.\n" +
-				"It also lacks an edited retention or report_retention_days: repeat those in a reissued configuration before you start."
-		}
+		stated := member.Retention{Summaries: *retention, Reports: time.Duration(*reportDays) * 24 * time.Hour}
 		return confirmLoss(loss, func() error {
-			return checkAddresses(config, func() error { return replica.Restore(config.Directory, config.Self.Name, backup, time.Now()) })
+			return replica.RestoreWithMetadata(config.DataDirectory, config.Name, io.MultiReader(&start, input), time.Now(), stated.AddToMetadata(map[string]string{}))
 		})
 	})
 }

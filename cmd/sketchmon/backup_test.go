@@ -51,11 +51,15 @@ func TestKnownBugRestoreAcceptsAnotherClustersEarlierBackup(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "backup")
 	testkit.RequireNoError(t, os.WriteFile(path, backup.Bytes(), 0o600))
 	testkit.RequireNoError(t, os.RemoveAll(target.DataDirectory))
-	output, err := runCommand(t.Context(), "restore", path, "--config", target.ConfigFile, "--accept-data-loss")
+	arguments := []string{"restore", path, "--config", target.ConfigFile, "--accept-data-loss"}
+	if _, err := runCommand(t.Context(), arguments...); err == nil || !strings.Contains(err.Error(), "--retention") {
+		t.Errorf("restore returned %v, expected a request for --retention", err)
+	}
+	output, err := runCommand(t.Context(), append(arguments, "--retention", "2h", "--report-retention-days", "90")...)
 	if err != nil {
 		t.Errorf("restore returned %v; if that names the cluster, the bug is gone", err)
 	}
-	if !strings.Contains(output, "does not name its cluster") || !strings.Contains(output, "report_retention_days") {
-		t.Errorf("restore printed %q, expected a notice that it cannot check the cluster or the retention", output)
+	if !strings.Contains(output, "does not name its cluster") {
+		t.Errorf("restore printed %q, expected a notice that it cannot check the cluster", output)
 	}
 }

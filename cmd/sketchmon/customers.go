@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -33,6 +34,8 @@ has a watch, an alert rule or recent traffic.`,
 	command.Flags().BoolVar(&options.IsDryRun, "dry-run", false, "show the difference from the current map and change nothing")
 	command.Flags().BoolVar(&options.IsConfirmed, "confirm", false, "accept a map that drops customers in use or many prefixes")
 	addIgnoreColumnsFlag(command, &options.IgnoredColumns, "the map, since they carry no rule")
+	command.Flags().TimeVar(&options.Since, "since", time.Time{}, []string{time.RFC3339},
+		"`time`, such as 2027-01-08T01:52:00Z, from which the map had applied before a recovery lost it")
 	return setClientAction(command, true, func(ctx context.Context, s *session) error {
 		csv, err := os.ReadFile(s.arguments[0])
 		if err != nil {

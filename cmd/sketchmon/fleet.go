@@ -164,13 +164,17 @@ func newFleetConfirmCommand() *cobra.Command {
 be complete again. First repeat, in their order, the changes since the backup that the cluster
 lacks. A repeated fleet add or fleet import needs the credential files that it wrote.
 
-The command waits until every shard has run for 30 s, and fails if a shard is down, or if an
-unknown edge or a host with an unknown join token has called in that time.`,
+The command needs every shard. It waits until each has run for 30 s, and fails if an unknown
+edge or a host with an unknown join token has called in that time. Answers about the epochs in
+which changes may be lost stay partial, unless you pass --nothing-lost.`,
 		Args: cobra.NoArgs,
 	}
-	ignoresUnknown := command.Flags().Bool("ignore-unknown", false, "confirm at once, although unknown edges or hosts may call, or a shard is down")
+	var options api.ConfirmationOptions
+	command.Flags().BoolVar(&options.IgnoresUnknown, "ignore-unknown", false, "confirm at once, although unknown edges or hosts may call")
+	command.Flags().BoolVar(&options.IsNothingLost, "nothing-lost", false,
+		"state that the recovery has lost no change, join or leave; if that is false, answers can be wrong and unmarked")
 	return setClientAction(command, false, func(ctx context.Context, s *session) error {
-		roster, err := s.client.ConfirmRoster(ctx, *ignoresUnknown)
+		roster, err := s.client.ConfirmRosterWithOptions(ctx, options)
 		if err != nil {
 			return err
 		}

@@ -1,20 +1,22 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/rivermark/sketchmon/internal/api/display"
 	"github.com/rivermark/sketchmon/internal/coordinator"
 	"github.com/rivermark/sketchmon/internal/coordinator/replica"
 )
 
 func newRecoverCommand() *cobra.Command {
-	return newCommandGroup("recover", "Restart a shard that has lost coordinators, at a stated risk", newSkipProbeCommand(), newForceCommand())
+	return newCommandGroup("recover", "Restart a shard that has lost coordinators, at a stated risk",
+		newSkipProbeCommand(), newForceCommand(), newEmptyCommand(), newActivateCommand())
 }
 
 // setReplicaAction makes command call action with the replica of the coordinator that --config names.
@@ -45,29 +47,9 @@ func addLossFlag(command *cobra.Command) func(loss string, change func() error) 
 	}
 }
 
-// addNewAddressesFlag returns a function that runs startGeneration, and then states whether the result is a copy.
-func addNewAddressesFlag(command *cobra.Command) func(config replica.Config, startGeneration func() error) error {
-	hasMoved := command.Flags().Bool("new-addresses", false, "every coordinator of the shard has a new address, and none runs at an old one")
-	return func(config replica.Config, startGeneration func() error) error {
-		if err := startGeneration(); err != nil {
-			return err
-		}
-		if *hasMoved {
-			return replica.AcceptNewAddresses(config.Directory)
-		}
-		data, err := replica.Inspect(config.Directory)
-		if err == nil && !slices.Contains(data.OriginalAddresses, config.Self.Address) {
-			command.Printf("The data is from coordinators at %s. At %s, this one is a COPY, as in a drill:\n"+
-				"it takes no summary and sends no alert until another joins it from one of those addresses.\n"+
-				"If the whole shard has moved, run `sketchmon recover force --new-addresses` before you start it.\n",
-				strings.Join(data.OriginalAddresses, ", "), config.Self.Address)
-		}
-		return err
-	}
-}
-
-const supersededNotice = `Run this on one coordinator of the shard only. Stop all the others, and start them after
-it: they then set their data aside and copy its data. A working quorum keeps its data.`
+const copyNotice = `Run this on one coordinator of the shard only. It becomes a read-only copy. Stop the shard's
+other coordinators, start this one and then them, and run "sketchmon recover activate".
+They then set their data aside, and copy its data.`
 
 func newSkipProbeCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -85,7 +67,7 @@ func newSkipProbeCommand() *cobra.Command {
 
 func newForceCommand() *cobra.Command {
 	command := &cobra.Command{Use: "force --config FILE", Short: "Restart a shard from its one surviving, stopped coordinator", Args: cobra.NoArgs}
-	confirmLoss, checkAddresses := addLossFlag(command), addNewAddressesFlag(command)
+	confirmLoss := addLossFlag(command)
 	return setReplicaAction(command, func(config replica.Config, _ []string) error {
 		data, err := replica.Inspect(config.Directory)
 		if err != nil {
@@ -93,9 +75,42 @@ func newForceCommand() *cobra.Command {
 		}
 		loss := fmt.Sprintf("The log of %s ends at index %d in term %d. Whatever %s acknowledged beyond it will be\n"+
 			"lost: summaries, history, enrollments, revocations and contract changes.\n%s",
-			data.Name, data.LastIndex, data.Term, strings.Join(data.OtherNames, " and "), supersededNotice)
+			data.Name, data.LastIndex, data.Term, strings.Join(data.OtherNames, " and "), copyNotice)
+		return confirmLoss(loss, func() error { return replica.ForceGroup(config.Directory, time.Now()) })
+	})
+}
+
+func newEmptyCommand() *cobra.Command {
+	command := &cobra.Command{Use: "empty --config FILE", Short: "Restart a shard that has lost all data and has no backup", Args: cobra.NoArgs}
+	confirmLoss := addLossFlag(command)
+	peers := command.Flags().StringSlice("peer", nil, "peer `addresses` of running coordinators of other shards (default: first_shard_peers)")
+	return setCoordinatorAction(command, func(config coordinator.Config, _ []string) error {
+		loss := fmt.Sprintf("Everything that only shard %d had will be lost: its summaries and history, and on shard 0 the alert rules.\n"+
+			"Move any data directory of its other coordinators away.\n%s", config.Shard, copyNotice)
 		return confirmLoss(loss, func() error {
-			return checkAddresses(config, func() error { return replica.ForceGroup(config.Directory, time.Now()) })
+			return coordinator.CreateEmptyShard(command.Context(), config, *peers, coordinator.Options{})
 		})
+	})
+}
+
+func newActivateCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "activate --shards N",
+		Short: "Make the restored, forced or empty shards replace their earlier data",
+		Long: `Make the restored, forced or empty shards replace their earlier data. Until then, each is a
+read-only copy. This command takes the client's configuration, and can be repeated.
+
+It fails while any coordinator reaches a leader with the earlier data. Shard 0 needs every
+other shard, and adopts the changes that they have. A further shard needs only shard 0.`,
+		Args: cobra.NoArgs,
+	}
+	shardCount := command.Flags().Int("shards", 0, "`number` of shards in the cluster, including those that were added after a backup")
+	cobra.CheckErr(command.MarkFlagRequired("shards"))
+	return setClientAction(command, true, func(ctx context.Context, s *session) error {
+		activation, err := s.client.Activate(ctx, *shardCount)
+		if err != nil {
+			return err
+		}
+		return s.printer.Print(display.NewActivation(activation))
 	})
 }

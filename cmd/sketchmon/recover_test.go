@@ -5,6 +5,7 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -35,7 +36,11 @@ func TestRecoveryCommands(t *testing.T) {
 		var output bytes.Buffer
 		root := newRootCommand()
 		root.SetOut(&output)
-		root.SetArgs(append(arguments, "--config", configPath))
+		if slices.Contains(arguments, "activate") {
+			root.SetArgs(append(arguments, "--config", cluster.AdminClientFile))
+		} else {
+			root.SetArgs(append(arguments, "--config", configPath))
+		}
 		err := root.ExecuteContext(ctx)
 		return output.String(), err
 	}
@@ -47,12 +52,15 @@ func TestRecoveryCommands(t *testing.T) {
 		_, err := run(t.Context(), append(arguments, "--accept-data-loss")...)
 		requireSuccess(err)
 	}
-	// A backup needs a quorum, so it shows that coordinator a leads alone.
+	// A backup needs a quorum and no copy, so it shows that coordinator a leads alone, and is activated.
 	backUpAlone := func() {
 		t.Helper()
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		exited := make(chan error)
 		go func() { _, err := run(ctx, "coordinator"); exited <- err }()
+		if output, err := run(ctx, "recover", "activate", "--shards", "1"); err != nil || !strings.Contains(output, "Shard 0: activ") {
+			t.Errorf("the activation printed %q and returned %v", output, err)
+		}
 		_, err := run(ctx, "backup", backupPath)
 		for ; err != nil && ctx.Err() == nil; _, err = run(ctx, "backup", backupPath) {
 			time.Sleep(50 * time.Millisecond)
@@ -87,14 +95,11 @@ func TestRecoveryCommands(t *testing.T) {
 	other, err := provision.Create(provision.Options{Directory: t.TempDir(), Shards: [][]provision.Node{nodes}})
 	requireSuccess(err)
 	configPath = other.Coordinators[0].ConfigFile
-	for _, test := range []struct {
-		flags              []string
-		isRefused, isDrill bool
-	}{{nil, true, false}, {[]string{"--new-authority"}, false, true}, {[]string{"--new-authority", "--new-addresses"}, false, false}} {
+	for flag, isRefused := range map[string]bool{"--new-authority=false": true, "--new-authority": false} {
 		requireSuccess(os.RemoveAll(other.Coordinators[0].DataDirectory))
-		output, err := run(t.Context(), append([]string{"restore", backupPath, "--accept-data-loss"}, test.flags...)...)
-		if (err != nil && strings.Contains(err.Error(), "another certificate authority")) != test.isRefused || strings.Contains(output, "COPY") != test.isDrill {
-			t.Errorf("restore with %v printed %q and returned %v", test.flags, output, err)
+		output, err := run(t.Context(), "restore", backupPath, "--accept-data-loss", flag)
+		if (err != nil) != isRefused || isRefused && !strings.Contains(err.Error(), "another certificate authority") {
+			t.Errorf("restore with %s printed %q and returned %v", flag, output, err)
 		}
 	}
 }

@@ -76,8 +76,11 @@ type Admin interface {
 	// RevokeJoinToken makes the named token enroll no further edge. isLeaked also erases its refused hosts, and
 	// ignores later ones. An unknown name is query.ErrNotFound.
 	RevokeJoinToken(ctx context.Context, name string, isLeaked bool) (JoinToken, error)
+	// ActivateShards makes every restored, forced or empty shard replace its earlier data, unless isDryRun.
+	// An activation that could fork the catalog is errortype.ErrConflict.
+	ActivateShards(ctx context.Context, request ActivationRequest, isDryRun bool) (Activation, error)
 	// ConfirmRoster states that the roster is current after a recovery. Otherwise it does nothing.
-	ConfirmRoster(ctx context.Context) error
+	ConfirmRoster(ctx context.Context, options ConfirmationOptions) error
 	// SetContract returns the cost of a validated contract, and adopts it unless in a dry run.
 	SetContract(ctx context.Context, proposed contract.Contract, options ContractOptions) (ContractChange, error)
 	// SetCustomers replaces the customer map with the one in csv, which may be gzip-compressed.

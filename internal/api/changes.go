@@ -44,6 +44,8 @@ type CustomerMapOptions struct {
 	IsDryRun bool
 	// IsConfirmed accepts a map that has a ConfirmationReason.
 	IsConfirmed bool
+	// Since, unless zero, is the time from which the map had applied before a recovery lost it.
+	Since time.Time
 	// IgnoredColumns has the headers of the columns that carry no rule. Any other unknown column is refused.
 	// Headers match without their punctuation, and must be given without commas.
 	IgnoredColumns []string

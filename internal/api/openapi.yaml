@@ -339,11 +339,27 @@ paths:
       summary: State that the roster is current after a recovery (admin)
       parameters:
         - {$ref: "#/components/parameters/base_version"}
-        - {name: ignore_unknown, in: query, description: "Confirms at once. Otherwise the call waits while a shard is starting, and fails if one is unreachable, or if the status lists unknown_shards, unknown_edge_ids or a host with an unknown token.", schema: {type: boolean, default: false}}
+        - {name: ignore_unknown, in: query, description: "Confirms at once. Otherwise the call waits while a shard is starting, and fails if the status lists unknown_shards, unknown_edge_ids or a host with an unknown token. Either way it needs every shard.", schema: {type: boolean, default: false}}
+        - {name: nothing_lost, in: query, description: "States that the recovery has lost no change. Otherwise the epochs from unconfirmed_epoch through the current one stay roster_unconfirmed.", schema: {type: boolean, default: false}}
       responses:
         "200":
           description: The roster.
           content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Edge"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /api/v1/activation:
+    post:
+      operationId: activateShards
+      summary: Make the restored, forced or empty shards replace their earlier data (admin)
+      description: Call it as a dry run first, and then with the generations from that. Repeat both after a 503. A 409 names what would fork the catalog.
+      parameters:
+        - {name: dry_run, in: query, description: Only checks and describes the shards., schema: {type: boolean, default: false}}
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/ActivationRequest"}}}
+      responses:
+        "200":
+          description: Each shard.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Activation"}}}
         default: {$ref: "#/components/responses/Problem"}
   /api/v1/edges/remove:
     post:
@@ -483,6 +499,7 @@ paths:
       summary: Replace the customer map (admin)
       parameters:
         - {name: dry_run, in: query, description: Changes nothing., schema: {type: boolean, default: false}}
+        - {name: since, in: query, description: "The time from which the map had applied before a recovery lost it. Only while the roster is unconfirmed.", schema: {type: string, format: date-time}}
         - {name: confirm, in: query, description: Accepts a map that drops a customer in use or many prefixes. Such a map is otherwise a conflict., schema: {type: boolean, default: false}}
         - {name: ignore_columns, in: query, description: "The headers of the columns that carry no rule, separated by commas. Any other unknown column is refused.", schema: {type: string}}
         - {$ref: "#/components/parameters/base_version"}
@@ -993,6 +1010,8 @@ components:
         shards: {type: array, items: {$ref: "#/components/schemas/ShardStatus"}}
         unconfirmed_epoch: {type: integer, description: "A recovery may have lost the changes since this epoch. All answers are partial until the roster is confirmed."}
         unknown_shards: {type: array, description: "Shards that call the cluster and have yet to register, which takes a leader.", items: {type: integer}}
+        uncertain_spans: {type: array, items: {$ref: "#/components/schemas/UncertainSpan"}}
+        copy_reason: {type: string, description: Why this coordinator is a read-only copy of its shard.}
         unknown_edge_ids: {type: array, description: Edges that try to report with credentials that the roster lacks., items: {type: integer}}
         unenrolled_hosts: {type: array, description: Up to 20 hosts of each state., items: {$ref: "#/components/schemas/UnenrolledHost"}}
         allocation: {$ref: "#/components/schemas/FleetExplanation"}
@@ -1185,6 +1204,37 @@ components:
         edge_count: {type: integer}
         first_epoch: {type: integer, description: The first epoch that the shard owns. Absent if the region has never moved.}
         moving_to: {type: integer, description: The shard of a move that is neither committed nor aborted.}
+    ActivationRequest:
+      type: object
+      required: [shard_count]
+      properties:
+        shard_count: {type: integer, minimum: 1, maximum: 1000, description: It includes the shards that were added after a backup.}
+        peer_addresses: {type: array, maxItems: 5000, items: {type: string}, description: "Coordinators that no catalog or configuration lists, as host:port."}
+        generations: {type: array, items: {type: string}, description: The generation of each copy in a dry run.}
+    Activation:
+      type: object
+      required: [shards]
+      properties:
+        shards: {type: array, items: {$ref: "#/components/schemas/ActivatedShard"}}
+        unconfirmed_epoch: {$ref: "#/components/schemas/Epoch"}
+    ActivatedShard:
+      type: object
+      required: [shard, state, catalog_version]
+      properties:
+        shard: {type: integer}
+        state: {type: string, enum: [copy, activated, active, unavailable]}
+        leader: {type: string}
+        generation: {type: string}
+        catalog_version: {type: integer, description: From before the activation.}
+    UncertainSpan:
+      description: Epochs whose answers a recovery has left with `roster_unconfirmed`. Without `regions`, it applies to all.
+      type: object
+      required: [first_epoch, last_epoch, reason]
+      properties:
+        first_epoch: {$ref: "#/components/schemas/Epoch"}
+        last_epoch: {$ref: "#/components/schemas/Epoch"}
+        regions: {type: array, items: {type: string}}
+        reason: {type: string, enum: [lost_changes, lost_joins, undated_update, undated_map]}
     RegionMove:
       type: object
       required: [regions, shard]

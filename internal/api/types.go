@@ -29,6 +29,10 @@ type Status struct {
 	FeatureVersion int `json:"feature_version,omitempty"`
 	// UnconfirmedEpoch is set after a recovery, which may have lost the changes since that epoch. All answers are partial until the roster is confirmed.
 	UnconfirmedEpoch *traffic.Epoch `json:"unconfirmed_epoch,omitempty"`
+	// UncertainSpans are the lasting marks of recoveries.
+	UncertainSpans []UncertainSpan `json:"uncertain_spans,omitempty"`
+	// CopyReason is why this coordinator is a read-only copy of its shard, or empty.
+	CopyReason string `json:"copy_reason,omitempty"`
 	// UnknownEdgeIDs have tried to connect lately, with credentials that the roster lacks.
 	UnknownEdgeIDs []traffic.EdgeID `json:"unknown_edge_ids,omitempty"`
 	// UnknownShards have called lately, and are not in Shards.

@@ -23,7 +23,7 @@ type Schema struct {
 	HashSecret uint64              `json:"hash_secret"`
 	Customers  CustomerMap         `json:"customers"`
 	// UndatedEpoch is set if Customers may repeat a map that a recovery has lost. That map may
-	// have taken effect in any epoch from UndatedEpoch to FirstEpoch. It needs feature version 3.
+	// have taken effect in any epoch from UndatedEpoch to FirstEpoch. Only feature version 3 has set it.
 	UndatedEpoch *traffic.Epoch `json:"undated_epoch,omitempty"`
 	// Apply sets FirstEpoch.
 	FirstEpoch traffic.Epoch `json:"-"`
@@ -38,7 +38,7 @@ type CustomerMap struct {
 	UnmappedIDs []uint32 `json:"unmapped_ids,omitempty"`
 	// UnmappedBits replaces UnmappedIDs where it is shorter, from feature version 3. It has bit id%8 of byte id/8 for each.
 	UnmappedBits []byte `json:"unmapped_bits,omitempty"`
-	// Renumberings lists the maps that have this one's prefixes and other IDs. It needs feature version 3.
+	// Renumberings lists the maps that have this one's prefixes and other IDs. Only a merge in feature version 3 has set it.
 	Renumberings []Renumbering `json:"renumberings,omitempty"`
 }
 
@@ -119,7 +119,8 @@ type Catalog struct {
 	joinTokens   map[string]JoinToken
 	announcement Announcement
 	prunedEpoch  traffic.Epoch
-	// lostJoins has an element for each confirmed recovery, and is replaced rather than modified.
+	recoveries   Recoveries
+	// lostJoins has an element for each recovery that was confirmed in feature version 3, and is replaced rather than modified.
 	lostJoins []LostJoins
 	// replacedMaps is replaced rather than modified.
 	replacedMaps []ReplacedMap

@@ -202,7 +202,7 @@ func TestLateCopyOfCorrectedDatesAmendsClosedEpochs(t *testing.T) {
 func TestLostIDIsAcceptedOnlyUntilConfirmation(t *testing.T) {
 	c := newShardedCatalog(t)
 	enroll(t, c, 10, newEdge("a", "fra", 0))
-	applyChange(t, c, c.PrepareRecovery(15, 15, 0))
+	applyChange(t, c, prepareRecovery(t, c, 15, 15, 0))
 	newLostEdge := func(name string, id traffic.EdgeID) Edge {
 		edge := newEdge(name, "fra", AnyShard)
 		edge.ID = id
@@ -218,7 +218,7 @@ func TestLostIDIsAcceptedOnlyUntilConfirmation(t *testing.T) {
 	expectRosters(t, c, map[traffic.Epoch]string{14: "1@fra ", 15: "1@fra 2@fra ", 30: "1@fra 2@fra 100002@fra "})
 	expectRefusal(newLostEdge("other", 1))
 	expectRefusal(newLostEdge("b", 3), newLostEdge("c", 3))
-	applyChange(t, c, Change{ConfirmsRoster: true})
+	applyChange(t, c, Change{Confirmation: &Confirmation{}})
 	expectRefusal(newLostEdge("b", 3))
 }
 

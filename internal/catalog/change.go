@@ -45,11 +45,14 @@ type Change struct {
 	RedatedEdges []traffic.EdgeID `json:"redated_edges,omitempty"`
 	// NextEdgeID reserves all lower IDs.
 	NextEdgeID traffic.EdgeID `json:"next_edge_id,omitempty"`
-	// UnconfirmedEpoch sets the result of Catalog.UnconfirmedEpoch, and ConfirmsRoster clears it.
+	// UnconfirmedEpoch sets the result of Catalog.UnconfirmedEpoch.
 	UnconfirmedEpoch *traffic.Epoch `json:"unconfirmed_epoch,omitempty"`
-	ConfirmsRoster   bool           `json:"confirms_roster,omitempty"`
-	// LostJoins accompanies ConfirmsRoster, and replaces those of the same recovery. It needs feature version 3.
-	LostJoins *LostJoins `json:"lost_joins,omitempty"`
+
+	Activation   *Activation   `json:"activation,omitempty"`
+	Confirmation *Confirmation `json:"confirmation,omitempty"`
+	Backdating   *Backdating   `json:"backdating,omitempty"`
+	// Recoveries is set in a snapshot, from feature version 4.
+	Recoveries *Recoveries `json:"recoveries,omitempty"`
 
 	// Fences start moves of regions. Moves commits them, and AbortedMoves names the regions that stay.
 	Fences       []Move   `json:"fences,omitempty"`
@@ -65,15 +68,22 @@ type Change struct {
 	Shards   []Shard            `json:"shards,omitempty"`
 	// FeatureVersion raises the result of Catalog.FeatureVersion.
 	FeatureVersion int `json:"feature_version,omitempty"`
-	// PostponedUpdates were refused while the roster was unconfirmed, and may repeat lost ones. It needs feature version 3.
-	PostponedUpdates []traffic.Edge `json:"postponed_updates,omitempty"`
 	// AnnouncedEpoch is the earliest epoch to which Arrivals may soon date an edge back. It needs feature version 3.
 	AnnouncedEpoch traffic.Epoch `json:"announced_epoch,omitempty"`
-	// ReplacedMaps, which accompanies Schema or MergedDates, replaces those of the catalog. It needs feature version 3.
-	ReplacedMaps *[]ReplacedMap `json:"replaced_maps,omitempty"`
 	// DelayedEnds widen the dates of edges to those that a Delay or a summary has given them on their shards. It needs feature version 3.
 	DelayedEnds []DelayedEnd `json:"delayed_ends,omitempty"`
-	// MergedDates applies after the other fields. It needs feature version 3.
+
+	// Only stored changes from before feature version 4 have the next five fields; see replaymerge.go.
+
+	// ConfirmsRoster clears the result of Catalog.UnconfirmedEpoch.
+	ConfirmsRoster bool `json:"confirms_roster,omitempty"`
+	// LostJoins accompanies ConfirmsRoster, and replaces those of the same recovery.
+	LostJoins *LostJoins `json:"lost_joins,omitempty"`
+	// PostponedUpdates were refused while the roster was unconfirmed, and may repeat lost ones.
+	PostponedUpdates []traffic.Edge `json:"postponed_updates,omitempty"`
+	// ReplacedMaps, which accompanies Schema or MergedDates, replaces those of the catalog.
+	ReplacedMaps *[]ReplacedMap `json:"replaced_maps,omitempty"`
+	// MergedDates applies after the other fields.
 	MergedDates *MergedDates `json:"merged_dates,omitempty"`
 
 	// The fields below describe one shard's copy of the change, and differ between shards.
@@ -113,8 +123,8 @@ func (c Change) IsBranchBefore(version uint64) bool {
 // IsEmpty reports whether the change would only raise the version.
 func (c Change) IsEmpty() bool {
 	return len(c.AddedEdges)+len(c.UpdatedEdges)+len(c.RemovedEdges)+len(c.RedatedEdges)+len(c.Departures)+len(c.Arrivals)+len(c.DelayedEnds) == 0 &&
-		len(c.Shards)+len(c.JoinTokens) == 0 && c.Contract == nil && c.Schema == nil && c.UnconfirmedEpoch == nil && !c.ConfirmsRoster &&
-		c.MergedDates == nil && c.AnnouncedEpoch == 0 && c.FeatureVersion == 0 && len(c.Fences)+len(c.Moves)+len(c.AbortedMoves)+len(c.PostponedUpdates) == 0
+		len(c.Shards)+len(c.JoinTokens) == 0 && c.Contract == nil && c.Schema == nil && c.Activation == nil && c.Confirmation == nil &&
+		c.AnnouncedEpoch == 0 && c.FeatureVersion == 0 && len(c.Fences)+len(c.Moves)+len(c.AbortedMoves) == 0
 }
 
 // Apply modifies the catalog. It changes nothing if it returns an error.
@@ -133,9 +143,6 @@ func (c *Catalog) Apply(change Change) error {
 	}
 	c.version = change.Version
 	c.featureVersion = max(c.featureVersion, change.FeatureVersion)
-	if change.BaseVersion != 0 {
-		c.recoveryVersion = c.version
-	}
 	if change.IsSnapshot || change.BaseVersion != 0 || len(change.Moves) > 0 || change.MergedDates != nil {
 		c.editLog = editLog{baseVersion: c.version}
 	}
@@ -175,9 +182,10 @@ func (c *Catalog) Apply(change Change) error {
 	c.recordDelayedEnds(change)
 	c.applyDelayedEnds(change)
 	c.nextEdgeID = max(c.nextEdgeID, change.NextEdgeID)
-	if change.UnconfirmedEpoch != nil || change.ConfirmsRoster {
-		c.unconfirmedEpoch = change.UnconfirmedEpoch
+	if change.ConfirmsRoster {
+		c.unconfirmedEpoch = nil
 	}
+	c.applyRecovery(change)
 	if lost := change.LostJoins; lost != nil {
 		c.lostJoins = append(slices.DeleteFunc(slices.Clone(c.lostJoins), lost.hasSameRecovery), *lost)
 	}
@@ -186,19 +194,13 @@ func (c *Catalog) Apply(change Change) error {
 		c.contractVersion = c.version
 	}
 	if change.Schema != nil {
-		schema := *change.Schema
-		schema.FirstEpoch = change.FirstEpoch
-		c.schemas = c.schemas.supersede(schema.FirstEpoch, schema)
-		c.schemaVersion = c.version
+		c.applySchema(change)
 	}
 	if change.ReplacedMaps != nil {
 		c.replacedMaps = *change.ReplacedMaps
 	}
 	if change.MergedDates != nil {
 		c.applyMergedDates(*change.MergedDates)
-		if len(change.MergedDates.Edges) > 0 {
-			c.mergeVersion = c.version
-		}
 		c.lateEdges = slices.Concat(known.lateEdges, c.listDifferences(&known, c.scanUnarchived(), c.version, change.OpenEpoch))
 	}
 	if change.Rollback != nil {

@@ -28,7 +28,7 @@ const (
 type checkpointSettings struct {
 	Format, PartCount, FeatureVersion                        int
 	Version, ContractVersion, SchemaVersion, RecoveryVersion uint64
-	MergeVersion                                             uint64
+	Recoveries                                               Recoveries `json:",omitzero"`
 	NextEdgeID                                               traffic.EdgeID
 	UnconfirmedEpoch                                         *traffic.Epoch
 	Shards                                                   map[int]Shard
@@ -84,7 +84,7 @@ func (c *Catalog) EncodeCheckpoint() ([][]byte, error) {
 		Version: c.version, ContractVersion: c.contractVersion, SchemaVersion: c.schemaVersion, RecoveryVersion: c.recoveryVersion,
 		NextEdgeID: c.nextEdgeID, UnconfirmedEpoch: c.unconfirmedEpoch, Shards: c.shards, Contracts: c.contracts, Schemas: c.schemas,
 		JoinTokens: c.joinTokens, RegionShards: c.regionShards, RegionEdgeCounts: c.regionEdgeCounts, Moves: c.moves, UndatedUpdates: c.undatedUpdates,
-		Announcement: c.announcement, PrunedEpoch: c.prunedEpoch, MergeVersion: c.mergeVersion, LostJoins: c.lostJoins, ReplacedMaps: c.replacedMaps,
+		Announcement: c.announcement, PrunedEpoch: c.prunedEpoch, Recoveries: c.recoveries, LostJoins: c.lostJoins, ReplacedMaps: c.replacedMaps,
 	})
 	parallel.Run(len(parts)-1, func(task int) {
 		var records checkpointRecords
@@ -123,6 +123,9 @@ func DecodeCheckpoint(parts [][]byte) (*Catalog, error) {
 	if settings.Format != checkpointFormat || settings.PartCount != len(parts) {
 		return nil, fmt.Errorf("the checkpoint has format %d and %d of %d parts, expected format %d", settings.Format, len(parts), settings.PartCount, checkpointFormat)
 	}
+	if settings.RecoveryVersion != 0 && len(settings.Recoveries.Branches) == 0 {
+		return nil, errors.New("the checkpoint is from an earlier release, and lacks the branches of its recoveries")
+	}
 	c := &Catalog{
 		version: settings.Version, contractVersion: settings.ContractVersion, schemaVersion: settings.SchemaVersion, featureVersion: settings.FeatureVersion,
 		roster: newRoster(), shards: settings.Shards, contracts: settings.Contracts, schemas: settings.Schemas, joinTokens: settings.JoinTokens,
@@ -130,7 +133,7 @@ func DecodeCheckpoint(parts [][]byte) (*Catalog, error) {
 	for index := range c.schemas {
 		c.schemas[index].Value.FirstEpoch = c.schemas[index].FirstEpoch
 	}
-	c.mergeVersion, c.lostJoins, c.replacedMaps = settings.MergeVersion, settings.LostJoins, settings.ReplacedMaps
+	c.recoveries, c.lostJoins, c.replacedMaps = settings.Recoveries, settings.LostJoins, settings.ReplacedMaps
 	c.editLog = editLog{baseVersion: c.version}
 	c.nextEdgeID, c.unconfirmedEpoch, c.recoveryVersion = settings.NextEdgeID, settings.UnconfirmedEpoch, settings.RecoveryVersion
 	c.regionShards, c.regionEdgeCounts, c.moves = settings.RegionShards, settings.RegionEdgeCounts, settings.Moves

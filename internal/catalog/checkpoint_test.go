@@ -37,11 +37,11 @@ func newFullCatalog(tb testing.TB, joinCount traffic.EdgeID) *Catalog {
 	}
 	apply(Change{Moves: []Move{{Region: "fra", To: 1, FirstEpoch: epoch + 1, Number: 1}}, Fences: []Move{{Region: "fra", From: 1, FirstEpoch: epoch + 2}}})
 	c.Prune(1)
-	apply(c.PrepareRecovery(0, 0, 1<<50))
+	apply(prepareRecovery(tb, c, 0, 0, 1<<50))
 	updated := *c.Edge(joinCount)
 	updated.Directions = 2
 	apply(Change{UpdatedEdges: []Edge{updated}, AnnouncedEpoch: 1, LostJoins: &LostJoins{1, 2, 3, []string{"fra"}}, ReplacedMaps: &[]ReplacedMap{{1, 2, 3}}})
-	apply(Change{MergedDates: &MergedDates{Edges: []EdgeDates{c.describeDates(joinCount)}}})
+	apply(Change{MergedDates: &MergedDates{Edges: []EdgeDates{c.describeDates(joinCount)}, UndatedUpdates: []undatedUpdate{{EndEpoch: 2}}}})
 	apply(Change{RemovedEdges: []traffic.EdgeID{joinCount}, Delay: &Delay{Shard: 1, FirstEpoch: epoch + 3}})
 	// A move resets the list of recent edits, which a checkpoint omits.
 	apply(Change{Moves: []Move{{Region: "ams", To: 1, FirstEpoch: epoch + 1, Number: 2}}})

@@ -168,8 +168,6 @@ func (c *Catalog) PrepareFences(regions []string, shard int, firstEpoch traffic.
 		case fence != nil && fence.To != shard:
 			return Change{}, fmt.Errorf("%w: region %q is moving to shard %d", ErrConflict, region, fence.To)
 		case fence != nil || owner == shard:
-		case c.unconfirmedEpoch != nil:
-			return Change{}, fmt.Errorf("%w: the roster is unconfirmed after a recovery; run `sketchmon fleet confirm` first", ErrConflict)
 		default:
 			change.Fences = append(change.Fences, Move{Region: region, From: owner, To: shard, FirstEpoch: max(firstEpoch, c.FindLastMove(region).FirstEpoch+1)})
 		}
@@ -183,7 +181,7 @@ func (c *Catalog) PrepareDecision(isReady map[Fence]bool) (change Change) {
 	number := c.FindOwnershipNumber(AnyShard) + 1
 	for _, fence := range c.ListFences() {
 		shouldCommit, isDecided := isReady[fence]
-		// A merge can restore a fence that a later move has superseded.
+		// A merge of an earlier release can have restored a fence that a later move has superseded.
 		if shouldCommit && fence.From == c.regionShards[fence.Region] && fence.FirstEpoch > c.FindLastMove(fence.Region).FirstEpoch {
 			fence.Number = number
 			change.Moves = append(change.Moves, fence.Move)
@@ -193,23 +191,6 @@ func (c *Catalog) PrepareDecision(isReady map[Fence]bool) (change Change) {
 		}
 	}
 	return change
-}
-
-// mergeMoves adds to merged the moves and fences of lost that the catalog lacks. Of two fences, the earlier stays.
-func (c *Catalog) mergeMoves(lost Change, merged *Change) {
-	merged.Moves = slices.DeleteFunc(slices.Clone(lost.Moves), func(move Move) bool {
-		_, exists := c.moves[move.Region].findMove(move.FirstEpoch)
-		return exists
-	})
-	for index := range merged.Moves {
-		merged.Moves[index].Number = c.FindOwnershipNumber(AnyShard) + 1
-	}
-	merged.Fences = slices.DeleteFunc(slices.Clone(lost.Fences), func(fence Move) bool {
-		return fence.FirstEpoch <= c.FindLastMove(fence.Region).FirstEpoch
-	})
-	if len(merged.Moves)+len(merged.Fences) > 0 {
-		merged.FeatureVersion = SecondFeatureVersion
-	}
 }
 
 // applyMoves must precede the change's other effects on the roster.

@@ -39,8 +39,6 @@ func TestEachEpochHasTheOwnerOfItsRegion(t *testing.T) {
 		apply(current, catalog.Change{Shards: []catalog.Shard{{Number: 0}, {Number: 1}, {Number: 2}}})
 		enroll(0, 5)
 		enroll(1, 5)
-		backup := current.Clone()
-		hasArrival := false
 		for range rapid.IntRange(1, 12).Draw(t, "steps") {
 			now += traffic.Epoch(rapid.IntRange(0, 2).Draw(t, "elapsed"))
 			region, past := rapid.IntRange(0, 1).Draw(t, "region"), traffic.Epoch(rapid.Int64Range(1, int64(now)).Draw(t, "past"))
@@ -53,7 +51,7 @@ func TestEachEpochHasTheOwnerOfItsRegion(t *testing.T) {
 				apply(current, catalog.Change{Departures: []catalog.Departure{{Edge: traffic.EdgeID(index + 1), EndEpoch: past}}})
 			case 2:
 				if past < h.end && h.first < h.end {
-					h.first, hasArrival = past, true
+					h.first = past
 					apply(current, catalog.Change{Arrivals: []catalog.Arrival{{Edge: traffic.EdgeID(index + 1), FirstEpoch: past}}})
 				}
 			default:
@@ -106,20 +104,6 @@ func TestEachEpochHasTheOwnerOfItsRegion(t *testing.T) {
 		copied := catalog.New()
 		apply(copied, current.Snapshot(epochCount-5))
 		check("a snapshot", copied, epochCount-5)
-
-		recovery := backup.PrepareRecovery(10, 10, 1000)
-		apply(backup, recovery)
-		// A merge numbers the lost moves anew.
-		for index, move := range expectedMoves {
-			if !slices.Contains(backup.ListMoves(), move) {
-				expectedMoves[index].Number = backup.FindOwnershipNumber(catalog.AnyShard) + 1
-			}
-		}
-		for range 2 {
-			apply(backup, backup.PrepareMerge(current.DescribeLostChanges(recovery.BaseVersion, 10, now)))
-		}
-		// Before feature version 3, a merge repeats no correction of a first epoch.
-		check("a merge", backup, map[bool]traffic.Epoch{true: now}[hasArrival])
 	})
 }
 

@@ -75,8 +75,6 @@ type roster struct {
 	undatedUpdates []undatedUpdate
 	// recoveryVersion is that of the last recovery's change, which may have replaced others.
 	recoveryVersion uint64
-	// mergeVersion is that of the last merge with dates. No effect of a change depends on it.
-	mergeVersion uint64
 }
 
 func newRoster() roster {
@@ -179,11 +177,8 @@ func (r *roster) UnconfirmedEpoch() (epoch traffic.Epoch, exists bool) {
 	return *r.unconfirmedEpoch, true
 }
 
-// RecoveryVersion returns the version of the last recovery's change, or 0. A shard that has reached it has handed over its lost changes.
+// RecoveryVersion returns the version of the last recovery's change, or 0.
 func (r *roster) RecoveryVersion() uint64 { return r.recoveryVersion }
-
-// MergeVersion returns the version of the last merge that can have given an edge's past epochs to another shard, or 0.
-func (r *roster) MergeVersion() uint64 { return r.mergeVersion }
 
 // AmendmentVersion returns the version of the last change that added or moved an edge in an epoch
 // that had closed, or followed a recovery, or 0. What was derived from an earlier catalog's rosters is stale.

@@ -20,6 +20,9 @@ func (c *Catalog) Snapshot(epoch traffic.Epoch) Change {
 		Contract:         new(c.Contract(epoch)),
 		Schema:           new(c.Schema(epoch)),
 	}
+	if c.FeatureVersion() >= FourthFeatureVersion && len(c.recoveries.Branches)+len(c.recoveries.Activations)+len(c.recoveries.BlindSpans) > 0 {
+		snapshot.Recoveries = new(c.recoveries.prune(epoch))
+	}
 	for edge := range c.scanUnarchived() {
 		if !edge.IsRemoved() {
 			snapshot.AddedEdges = append(snapshot.AddedEdges, *edge)
@@ -42,6 +45,7 @@ func (c *Catalog) Prune(horizon traffic.Epoch) {
 	maps.DeleteFunc(c.joinTokens, func(_ string, token JoinToken) bool { return token.isPrunable(horizon) })
 	c.lostJoins = slices.DeleteFunc(slices.Clone(c.lostJoins), func(lost LostJoins) bool { return lost.EndEpoch <= horizon })
 	c.replacedMaps = slices.DeleteFunc(slices.Clone(c.replacedMaps), func(replaced ReplacedMap) bool { return replaced.EndEpoch <= horizon })
+	c.recoveries = c.recoveries.prune(horizon)
 	c.contracts = c.contracts.prune(horizon)
 	c.schemas = c.schemas.prune(horizon)
 }
@@ -73,6 +77,9 @@ func (c *Catalog) BoundFirstEnd() traffic.Epoch {
 	}
 	for _, update := range c.undatedUpdates {
 		end = min(end, update.EndEpoch)
+	}
+	for _, span := range c.recoveries.BlindSpans {
+		end = min(end, span.EndEpoch)
 	}
 	for _, lost := range c.lostJoins {
 		if len(lost.Regions) > 0 {

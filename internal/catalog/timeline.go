@@ -31,24 +31,3 @@ func (t timeline[T]) supersede(firstEpoch traffic.Epoch, value T) timeline[T] {
 func (t timeline[T]) prune(horizon traffic.Epoch) timeline[T] {
 	return slices.Clone(t[t.findIndex(horizon):])
 }
-
-// merge returns t with the values that lost has from lostEpoch onward. If isChanged, t has changed since a
-// recovery, and its first entry from firstEpoch onward that contradicts lost takes precedence, with all later ones.
-func (t timeline[T]) merge(lost timeline[T], lostEpoch, firstEpoch traffic.Epoch, isChanged bool, isEqual func(a, b T) bool) timeline[T] {
-	merged := t
-	for _, entry := range lost.prune(lostEpoch) {
-		merged = merged.supersede(max(entry.FirstEpoch, lostEpoch), entry.Value)
-	}
-	index := slices.IndexFunc(t[1:], func(entry fromEpoch[T]) bool {
-		return isChanged && entry.FirstEpoch >= firstEpoch && !isEqual(entry.Value, lost[lost.findIndex(entry.FirstEpoch)].Value)
-	})
-	if index >= 0 {
-		merged = merged.supersedeAll(t[1+index:])
-	}
-	return slices.CompactFunc(merged, func(a, b fromEpoch[T]) bool { return isEqual(a.Value, b.Value) })
-}
-
-// supersedeAll returns t with later in force from its first entry onward.
-func (t timeline[T]) supersedeAll(later timeline[T]) timeline[T] {
-	return append(t.supersede(later[0].FirstEpoch, later[0].Value), later[1:]...)
-}

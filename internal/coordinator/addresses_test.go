@@ -55,10 +55,10 @@ func TestRestoredLeaderAnnouncesItsCurrentAddress(t *testing.T) {
 	restored := c.nodes[1]
 	edge.connect(1)
 	restore := restored.takeBackup()
-	c.nodes[0].stop()
 	restored.stop()
 	restored.config.Ingest.Listen = testkit.ReserveAddress(t)
 	restore()
+	c.activate()
 	if actual := edge.connect(1).firstMessage.GetConfiguration().GetCoordinatorAddresses(); !slices.Equal(actual, []string{restored.config.Ingest.Address()}) {
 		t.Errorf("the edge is sent to %v, expected %s", actual, restored.config.Ingest.Address())
 	}

@@ -48,8 +48,6 @@ type testNode struct {
 	retentionInterval time.Duration
 	// stop is nil while the node is stopped.
 	stop func()
-	// restoreAge dates the restores of takeBackup back.
-	restoreAge time.Duration
 }
 
 func describeShard(t *testing.T, number, memberCount int) (nodes []provision.Node) {

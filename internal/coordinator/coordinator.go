@@ -51,6 +51,22 @@ type Options struct {
 	FileSystem vfs.FS
 }
 
+// applyDefaults returns o with a value for each dependency but FileSystem.
+func (o Options) applyDefaults() Options {
+	o.Logger = cmp.Or(o.Logger, slog.Default())
+	o.RetentionInterval = cmp.Or(o.RetentionInterval, traffic.EpochDuration)
+	if o.Now == nil {
+		o.Now = time.Now
+	}
+	if o.Listen == nil {
+		o.Listen = network.ListenTCP
+	}
+	if o.Dial == nil {
+		o.Dial = network.DialTCP
+	}
+	return o
+}
+
 // coordinator holds the parts of one process, from the opening of its replica until it is closed.
 type coordinator struct {
 	config   Config
@@ -89,17 +105,8 @@ func Run(ctx context.Context, config Config, options Options) error {
 		return err
 	}
 	config.CacheBytes = cmp.Or(config.CacheBytes, DefaultCacheBytes)
-	options.Logger = cmp.Or(options.Logger, slog.Default()).With("coordinator", config.Name)
-	options.RetentionInterval = cmp.Or(options.RetentionInterval, traffic.EpochDuration)
-	if options.Now == nil {
-		options.Now = time.Now
-	}
-	if options.Listen == nil {
-		options.Listen = network.ListenTCP
-	}
-	if options.Dial == nil {
-		options.Dial = network.DialTCP
-	}
+	options = options.applyDefaults()
+	options.Logger = options.Logger.With("coordinator", config.Name)
 	for {
 		c, err := openCoordinator(config, options)
 		if err != nil {
@@ -150,9 +157,9 @@ func openCoordinator(config Config, options Options) (*coordinator, error) {
 		Now:                self.ReadClock,
 		Logger:             self.Logger,
 		Registerer:         registry,
+		IsRetentionDelayed: func() bool { return syncer.CheckAcceptsSummaries() != nil },
 		ListAddresses:      self.ListIngestAddresses,
 		FindRetention:      func() time.Duration { return self.FindRetention().Summaries },
-		IsRetentionDelayed: syncer.IsRetentionDelayed,
 	})
 	reads := router.New(router.Config{
 		Member:     self,
@@ -236,22 +243,23 @@ func openMember(config Config, options Options, secrets *secrets, registerer pro
 	replicaConfig.Registerer = registerer
 	replicaConfig.FileSystem = options.FileSystem
 	replicaConfig.DialOptions = append(replicaConfig.DialOptions, grpc.WithContextDialer(options.Dial))
-	machine := store.New(config.Shard)
-	node, err := replica.Open(replicaConfig, machine)
-	if err != nil {
-		return nil, fmt.Errorf("open data_directory %s: %w", config.DataDirectory, err)
-	}
-	machine.ReportReadError = node.ReportReadError
-	return &member.Member{
+	self := &member.Member{
 		Name:                config.Name,
 		Shard:               config.Shard,
 		IngestAddress:       config.Ingest.Address(),
 		FirstShardPeers:     config.FirstShardPeers,
 		ConfiguredRetention: config.describeRetention(),
-		Store:               machine,
-		Node:                node,
+		Seeds:               config.Peers,
+		Store:               store.New(config.Shard),
 		Monitor:             member.NewMonitor(options.Now),
 		Logger:              options.Logger,
 		Peers:               peer.NewPool(replicaConfig.DialOptions, config.AddressOverrides),
-	}, nil
+	}
+	replicaConfig.IsInactive = func() bool { return self.IsRetired() || self.Store.State().IsInactive() }
+	node, err := replica.Open(replicaConfig, self.Store)
+	if err != nil {
+		return nil, fmt.Errorf("open data_directory %s: %w", config.DataDirectory, err)
+	}
+	self.Node, self.Store.ReportReadError = node, node.ReportReadError
+	return self, nil
 }

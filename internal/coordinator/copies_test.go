@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/rivermark/sketchmon/internal/coordinator/replica"
+	"github.com/rivermark/sketchmon/internal/errortype"
 	"github.com/rivermark/sketchmon/internal/setup/provision"
 	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/testkit"
@@ -24,12 +25,12 @@ func TestForcedMemberBesideAQuorumConfirmsNothing(t *testing.T) {
 	edge := forced.enroll("fra-1")[0]
 	c.endEpoch(firstEpoch, midEpoch)
 	forced.stop()
-	testkit.RequireNoError(t, replica.ForceGroup(forced.config.DataDirectory, time.Now()))
+	testkit.RequireNoError(t, replica.ForceGroup(forced.config.DataDirectory, c.readRestoreTime()))
 	forced.start()
 	testkit.WaitUntil(t, func() error {
 		actual, err := forced.client.Status(t.Context())
-		if err == nil && (actual.Leader != forced.config.Name || actual.Ready || actual.Shards[0].Coordinators[0].State != "copy") {
-			return fmt.Errorf("the status is %+v, expected a copy that leads and is not ready", actual)
+		if err == nil && (actual.Leader != forced.config.Name || actual.Shards[0].Coordinators[0].State != "copy") {
+			return fmt.Errorf("the status is %+v, expected a copy that leads", actual)
 		}
 		return err
 	})
@@ -44,6 +45,9 @@ func TestForcedMemberBesideAQuorumConfirmsNothing(t *testing.T) {
 	}
 	if err := forced.client.RemoveEdges(t.Context(), []string{edge.Edge}); !errors.Is(err, query.ErrUnavailable) {
 		t.Errorf("a removal at the copy returned %v, expected ErrUnavailable", err)
+	}
+	if _, err := forced.client.Activate(t.Context(), 1); !errors.Is(err, errortype.ErrConflict) {
+		t.Errorf("an activation beside the quorum returned %v, expected ErrConflict", err)
 	}
 }
 

@@ -200,6 +200,7 @@ func checkOutageFloodFires(t *testing.T, restartsSecondShard bool) (hasFired boo
 		c.nodes[1].start()
 	}
 	restore()
+	c.activate()
 	lastFlood := flood
 	if restartsSecondShard {
 		lastFlood += 12

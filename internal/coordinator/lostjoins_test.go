@@ -1,7 +1,6 @@
 package coordinator_test
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -26,6 +25,7 @@ func TestLostJoinIsRepeatedAfterTheConfirmation(t *testing.T) {
 	restore := node.takeBackup()
 	lost := node.join(token, "fra-2", firstEpoch)
 	restore()
+	c.activate()
 	expectLoss := func(expected bool) {
 		t.Helper()
 		_, err := lost.tryStream(node)
@@ -34,7 +34,7 @@ func TestLostJoinIsRepeatedAfterTheConfirmation(t *testing.T) {
 		}
 	}
 	expectLoss(false)
-	must(node.client.ConfirmRoster(t.Context(), true))
+	must(node.client.ConfirmRosterWithOptions(t.Context(), nothingLost))
 	c.endEpoch(firstEpoch+1, midEpoch)
 	expectLoss(true)
 	repeatJoin := func(name string, lostID traffic.EdgeID) traffic.EdgeID {
@@ -70,78 +70,28 @@ func (c *testCluster) expectLostHosts(epoch traffic.Epoch, expected map[string]b
 	}
 }
 
-// testadmin-2: a host had joined and left since the backup, and its epochs were complete without it.
-func TestRestoreMarksTheRegionsOfJoinTokensUntilItsConfirmation(t *testing.T) {
+// A host can have joined and left since the backup, even with a token that is lost too.
+func TestBlindSpanMarksEveryScopeFromTheBackupThroughTheConfirmation(t *testing.T) {
 	c := startCluster(t, time.Hour, 1)
 	node := c.nodes[0]
-	edges := node.enroll("fra-1", "ams-1")
-	node.createJoinToken("fra", 1)
+	node.enroll("fra-1", "ams-1")
 	c.endEpoch(firstEpoch, midEpoch)
-	edges[0].connect(0).submit(edges[0].seal(firstEpoch, 1), accepted)
 	restore := node.takeBackup()
 	c.endEpoch(firstEpoch+1, midEpoch)
 	restore()
-	must(node.client.ConfirmRoster(t.Context(), true))
+	c.activate()
+	must(node.client.ConfirmRosterWithOptions(t.Context(), somethingLost))
 	c.endEpoch(firstEpoch+3, midEpoch)
 	node.stop()
 	node.start()
 	c.waitUntilReady()
-	c.expectLostHosts(firstEpoch, map[string]bool{"": false, "fra": false})
-	c.expectLostHosts(firstEpoch+1, map[string]bool{"": true, "fra": true, "ams": false})
-	// testrejoin-2: a host can have ended earlier in the epoch of the confirmation.
-	c.expectLostHosts(firstEpoch+2, map[string]bool{"": true, "fra": true, "ams": false})
-	c.expectLostHosts(firstEpoch+3, map[string]bool{"": false, "fra": false})
-	edges[0].connect(0).submitUntil(edges[0].seal(firstEpoch+1, 1), accepted)
-	c.expectCompleteCount(query.Request{Dimension: traffic.DstPort, Keys: []string{"443"}, Edge: "fra-1"}, firstEpoch+1, 1)
-}
-
-func TestOnlyAnIntactShardKnowsTheLostHostsOfItsRegions(t *testing.T) {
-	for _, isRestored := range []bool{false, true} {
-		t.Run(fmt.Sprint("restored ", isRestored), func(t *testing.T) {
-			c := startCluster(t, time.Hour, 1, 1)
-			first, second := c.nodes[0], c.nodes[1]
-			first.enroll("fra-1", "ams-1")
-			first.createJoinToken("fra", 1)
-			first.createJoinToken("ams", 1)
-			c.waitForRoster(2)
-			restoreFirst, restoreSecond := first.takeBackup(), second.takeBackup()
-			c.endEpoch(firstEpoch+1, midEpoch)
-			if isRestored {
-				second.stop()
-			}
-			if restoreFirst(); isRestored {
-				restoreSecond()
-			}
-			testkit.WaitUntil(t, func() error {
-				if must(first.client.Status(t.Context())).Shards[1].Leader == "" {
-					return errors.New("shard 1 has no leader")
-				}
-				return nil
-			})
-			must(first.client.ConfirmRoster(t.Context(), true))
-			c.expectLostHosts(firstEpoch+1, map[string]bool{"": true, "fra": true, "ams": isRestored})
-		})
+	for offset, isMarked := range []bool{false, true, true, false} {
+		c.expectLostHosts(firstEpoch+traffic.Epoch(offset), map[string]bool{"": isMarked, "fra": isMarked, "ams": isMarked})
 	}
-}
-
-func TestConfirmationOfAMergeMarksNoFurtherEpoch(t *testing.T) {
-	c := startCluster(t, time.Hour, 1, 1)
-	first, second := c.nodes[0], c.nodes[1]
-	first.enroll("fra-1", "ams-1")
-	first.createJoinToken("ams", 1)
-	restore := first.takeBackup()
-	first.createJoinToken("fra", 1)
-	must(second.client.Roster(t.Context())) // copies the catalog
-	second.stop()
-	c.endEpoch(firstEpoch+1, midEpoch)
-	restore()
-	must(first.client.ConfirmRoster(t.Context(), true))
-	c.expectLostHosts(firstEpoch+1, map[string]bool{"fra": false})
-	c.endEpoch(firstEpoch+3, midEpoch)
-	c.mergeAndConfirm(second)
-	c.expectLostHosts(firstEpoch+1, map[string]bool{"fra": true, "ams": false})
-	c.expectLostHosts(firstEpoch+2, map[string]bool{"": true, "fra": true, "ams": false})
-	c.expectLostHosts(firstEpoch+3, map[string]bool{"": false, "fra": false, "ams": false})
+	expected := []api.UncertainSpan{{FirstEpoch: firstEpoch + 1, LastEpoch: firstEpoch + 2, Reason: "lost_changes"}}
+	if actual := must(node.client.Status(t.Context())).UncertainSpans; fmt.Sprint(actual) != fmt.Sprint(expected) {
+		t.Errorf("the status has the spans %v, expected %v", actual, expected)
+	}
 }
 
 // testrejoin-3
@@ -153,11 +103,12 @@ func TestEdgeScopeIsMarkedWhereALostHostMayHaveHadItsName(t *testing.T) {
 	restore := node.takeBackup()
 	c.endEpoch(firstEpoch+1, midEpoch)
 	restore()
-	must(node.client.ConfirmRoster(t.Context(), true))
+	c.activate()
+	must(node.client.ConfirmRosterWithOptions(t.Context(), somethingLost))
 	node.join(token, "fra-2", firstEpoch+2)
 	c.endEpoch(firstEpoch+3, midEpoch)
-	for first, isMarked := range map[traffic.Epoch]bool{firstEpoch + 1: true, firstEpoch + 2: false} {
-		request := query.Request{Dimension: traffic.DstPort, Keys: []string{"443"}, Edge: "fra-2", Start: first.Start(), End: (firstEpoch + 2).End()}
+	for first, isMarked := range map[traffic.Epoch]bool{firstEpoch + 1: true, firstEpoch + 3: false} {
+		request := query.Request{Dimension: traffic.DstPort, Keys: []string{"443"}, Edge: "fra-2", Start: first.Start(), End: (firstEpoch + 3).End()}
 		testkit.WaitUntil(t, func() error {
 			answer, err := node.client.Query(t.Context(), request)
 			if err == nil && answer.Coverage.IsRosterUnconfirmed != isMarked {
@@ -171,61 +122,6 @@ func TestEdgeScopeIsMarkedWhereALostHostMayHaveHadItsName(t *testing.T) {
 // repeatJoin sends the request by which lost repeats its join from firstEpoch.
 func (n *testNode) repeatJoin(token credential.JoinToken, lost *testEdge) (*testEdge, error) {
 	return n.sendJoin(token, &ingestpb.JoinRequest{Name: lost.Edge, FirstEpoch: int64(firstEpoch), LostEdgeId: uint32(lost.EdgeID)})
-}
-
-// testrejoin-4
-func TestUpdateAfterARepeatedJoinIsUndated(t *testing.T) {
-	c := startCluster(t, time.Hour, 1)
-	node := c.nodes[0]
-	node.enroll("fra-1", "ams-1", "lhr-1")
-	token := node.createJoinToken("fra", 2)
-	restore := node.takeBackup()
-	lost := node.join(token, "fra-2", firstEpoch)
-	c.endEpoch(firstEpoch, midEpoch)
-	restore()
-	must(node.client.ConfirmRoster(t.Context(), true))
-	must(node.repeatJoin(token, lost))
-	node.join(token, "fra-3", firstEpoch)
-	c.expectLostHosts(firstEpoch, map[string]bool{"ams": false})
-	must(node.client.UpdateEdges(t.Context(), []api.EdgeUpdate{{Name: "fra-2", Region: "ams"}, {Name: "fra-3", Region: "lhr"}}))
-	c.endEpoch(firstEpoch+2, midEpoch)
-	c.expectLostHosts(firstEpoch, map[string]bool{"ams": true, "lhr": false})
-	c.expectLostHosts(firstEpoch+2, map[string]bool{"": false, "ams": false})
-}
-
-// testrejoin-5
-func TestMergeErasesTheRefusalOfARepeatedJoin(t *testing.T) {
-	c := startCluster(t, time.Hour, 1, 1)
-	first, second := c.nodes[0], c.nodes[1]
-	first.enroll("fra-1", "ams-1")
-	token := first.createJoinToken("fra", 1)
-	restore := first.takeBackup()
-	lost := first.join(token, "fra-2", firstEpoch)
-	must(second.client.Roster(t.Context())) // copies the catalog
-	second.stop()
-	restore()
-	must(first.client.RevokeJoinToken(t.Context(), "fra", false))
-	must(first.client.ConfirmRoster(t.Context(), true))
-	if _, err := first.repeatJoin(token, lost); err == nil {
-		t.Fatal("a revoked token has repeated a join")
-	}
-	c.endEpoch(firstEpoch, midEpoch)
-	expectMissingCount := func(expected int) {
-		t.Helper()
-		request := newRegionRequest("fra")
-		request.Epoch = new(firstEpoch)
-		testkit.WaitUntil(t, func() error {
-			answer, err := first.client.Query(t.Context(), request)
-			if err == nil && len(answer.Coverage.Missing) != expected {
-				err = fmt.Errorf("the answer lacks %v, expected %d edges", answer.Coverage.Missing, expected)
-			}
-			return err
-		})
-	}
-	expectMissingCount(2)
-	c.mergeAndConfirm(second)
-	c.waitForRoster(3)
-	expectMissingCount(2)
 }
 
 // testrejoin-6: without that epoch, a host takes the loss of its join for a pruned removal, and discards its spool.
@@ -245,16 +141,18 @@ func TestRotatedCredentialHasTheFirstEpoch(t *testing.T) {
 func TestKnownBugRepeatedJoinEnrollsARotatedToken(t *testing.T) {
 	for _, isEnrolled := range []bool{false, true} {
 		t.Run(fmt.Sprint("enrolled ", isEnrolled), func(t *testing.T) {
-			node, directory := startCluster(t, time.Hour, 1).nodes[0], t.TempDir()
+			c := startCluster(t, time.Hour, 1)
+			node, directory := c.nodes[0], t.TempDir()
 			token := node.createJoinToken("fra", 1)
 			restore := node.takeBackup()
 			lost := node.join(token, "fra-1", firstEpoch)
 			must(node.client.RotateCredentials(t.Context(), []string{"fra-1"}, directory))
 			restore()
+			c.activate()
 			if isEnrolled {
 				must(node.client.Enroll(t.Context(), []api.NewEdge{{Name: "fra-1", Region: "fra"}}, directory))
 			}
-			must(node.client.ConfirmRoster(t.Context(), true))
+			must(node.client.ConfirmRosterWithOptions(t.Context(), nothingLost))
 			switch _, err := node.repeatJoin(token, lost); {
 			case isEnrolled && err == nil:
 				t.Error("the revoked token has joined, although the rotated one is enrolled")

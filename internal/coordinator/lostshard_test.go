@@ -7,18 +7,12 @@ import (
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/coordinator"
-	"github.com/rivermark/sketchmon/internal/coordinator/replica"
-	"github.com/rivermark/sketchmon/internal/setup/provision"
 	"github.com/rivermark/sketchmon/internal/testkit"
 )
 
-// The manual replaces a further shard that has no backup by the forced data of an added one. The lost epoch is past the retention.
+// The lost epoch is past the retention.
 func TestShardWithoutABackupMarksItsLostHistory(t *testing.T) {
-	c := startCluster(t, time.Minute, 1)
-	files, emptyDirectory := must(provision.AddShard(c.directory, describeShard(t, 1, 1))), t.TempDir()
-	dataDirectory := must(coordinator.LoadConfig(files.Coordinators[0].ConfigFile)).DataDirectory
-	testkit.RequireNoError(t, os.CopyFS(emptyDirectory, os.DirFS(dataDirectory)))
-	c.startNodes(files)
+	c := startCluster(t, time.Minute, 1, 1)
 	first, second := c.nodes[0], c.nodes[1]
 	testkit.WaitUntil(t, func() error {
 		if count := len(must(first.client.Status(t.Context())).Shards); count != 2 {
@@ -35,11 +29,10 @@ func TestShardWithoutABackupMarksItsLostHistory(t *testing.T) {
 	second.stop()
 	epoch := firstEpoch + 20
 	c.endEpoch(epoch, midEpoch)
-	testkit.RequireNoError(t, os.RemoveAll(dataDirectory))
-	testkit.RequireNoError(t, os.Rename(emptyDirectory, dataDirectory))
-	testkit.RequireNoError(t, replica.ForceGroup(dataDirectory, time.Now()))
+	testkit.RequireNoError(t, os.RemoveAll(second.config.DataDirectory))
+	testkit.RequireNoError(t, coordinator.CreateEmptyShard(t.Context(), second.config, nil, coordinator.Options{Now: c.readRestoreTime}))
 	second.start()
-	c.waitUntilReady()
+	c.activate()
 	c.waitForRoster(2)
 	for number, edge := range edges {
 		edge.connect(number).submitUntil(edge.seal(epoch, 1), accepted)

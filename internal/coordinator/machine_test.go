@@ -5,7 +5,6 @@ import (
 	"os"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/rivermark/sketchmon/internal/coordinator/replica"
 	"github.com/rivermark/sketchmon/internal/testkit"
@@ -16,13 +15,14 @@ func TestRestartNeedsEveryMemberBesideALearner(t *testing.T) {
 	for _, node := range c.nodes {
 		node.stop()
 	}
-	testkit.RequireNoError(t, replica.ForceGroup(c.nodes[0].config.DataDirectory, time.Now()))
+	testkit.RequireNoError(t, replica.ForceGroup(c.nodes[0].config.DataDirectory, c.readRestoreTime()))
 	for _, node := range c.nodes[1:] {
 		testkit.RequireNoError(t, os.RemoveAll(node.config.DataDirectory))
 	}
 	for _, node := range c.nodes[:4] {
 		node.start()
 	}
+	c.activate()
 	expectCheck := func(expected string) {
 		t.Helper()
 		c.waitUntilReady()

@@ -127,19 +127,15 @@ func TestRestoredShardAcknowledgesNothingUntilItKnowsTheMoves(t *testing.T) {
 			other.stop()
 			restore()
 
-			// A change makes a first shard start its own branch of the catalog.
-			if restored == 0 {
-				old.createJoinToken("lhr", 1)
-			}
-			stream := edge.connect(restored)
+			stream := must(edge.tryStream(old))
 			for range 8 {
 				stream.submit(edge.seal(firstEpoch, 1), retry)
 				time.Sleep(500 * time.Millisecond)
 			}
 			other.start()
-			c.waitUntilReady()
+			c.activate()
+			must(old.client.ConfirmRosterWithOptions(t.Context(), nothingLost))
 			stream.submitUntil(edge.seal(firstEpoch, 1), duplicate)
-			must(old.client.ConfirmRoster(t.Context(), true))
 			c.waitForCompleteRange(firstEpoch, 1)
 		})
 	}
@@ -163,8 +159,8 @@ func TestRestoredShardWaitsForAShardThatItCannotCopyFrom(t *testing.T) {
 	testkit.RequireNoError(t, replica.Restore(first.config.DataDirectory, first.config.Name, &backup, time.Now()))
 	first.config.AddressOverrides = map[string]string{c.nodes[1].config.Peer.Address(): describeShard(t, 2, 1)[0].Peer.Address()}
 	first.start()
-	c.findLeader(0)
-	stream := edge.connect(0)
+	first.waitUntilCopy()
+	stream := must(edge.tryStream(first))
 	for range 10 {
 		stream.submit(edge.seal(firstEpoch, 1), retry)
 		time.Sleep(500 * time.Millisecond)
@@ -197,12 +193,13 @@ func TestMoveThatEveryShardHasLostStaysLost(t *testing.T) {
 	}
 	restoreFirst()
 	restoreSecond()
+	c.activate()
 	c.endEpoch(firstEpoch, midEpoch)
 	// K45: no shard knows the revocations since the backups.
 	for stream, start := edge.connect(0), time.Now(); time.Since(start) < 3*time.Second; time.Sleep(500 * time.Millisecond) {
 		stream.submit(edge.seal(firstEpoch, 1), retry)
 	}
-	must(node.client.ConfirmRoster(t.Context(), true))
+	must(node.client.ConfirmRosterWithOptions(t.Context(), nothingLost))
 	edge.connect(0).submitUntil(edge.seal(firstEpoch, 1), accepted)
 
 	c.nodes[2].start()

@@ -18,7 +18,50 @@ import (
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
-// takeBackup backs up a shard of one node. The result stops the node, restores it and starts it.
+var (
+	// nothingLost confirms at once, and leaves no blind span to hide a wrong count.
+	nothingLost = api.ConfirmationOptions{IgnoresUnknown: true, IsNothingLost: true}
+	// somethingLost confirms at once.
+	somethingLost = api.ConfirmationOptions{IgnoresUnknown: true}
+	processStart  = time.Now()
+)
+
+// readRestoreTime returns a time near the cluster's clock, which rises although that may be stopped.
+func (c *testCluster) readRestoreTime() time.Time {
+	return time.Unix(0, c.unixNano.Load()).Add(time.Since(processStart) / 100)
+}
+
+// newAdminClient returns a client of nodes.
+func (c *testCluster) newAdminClient(nodes ...*testNode) *client.Client {
+	config := c.nodes[0].client.Config()
+	config.URLs, config.ShardCount = nil, 0
+	for _, node := range nodes {
+		config.URLs = append(config.URLs, node.config.APIURL())
+	}
+	admin := must(client.New(config))
+	c.t.Cleanup(admin.Close)
+	return admin
+}
+
+// activate runs `recover activate` for all the cluster's shards, and waits until the running nodes reach each other.
+func (c *testCluster) activate() {
+	c.t.Helper()
+	must(c.newAdminClient(c.listRunningNodes()...).Activate(c.t.Context(), c.nodes[len(c.nodes)-1].config.Shard+1))
+	c.waitUntilReady()
+}
+
+// waitUntilCopy waits until n leads a copy of its shard.
+func (n *testNode) waitUntilCopy() {
+	testkit.WaitUntil(n.cluster.t, func() error {
+		status, err := n.client.Status(n.cluster.t.Context())
+		if err == nil && (!status.Ready || status.CopyReason == "") {
+			err = fmt.Errorf("the status is %+v, expected a ready copy", status)
+		}
+		return err
+	})
+}
+
+// takeBackup backs up a shard of one node. The result stops the node, restores it and starts it as a copy.
 func (n *testNode) takeBackup() (restore func()) {
 	t := n.cluster.t
 	var backup bytes.Buffer
@@ -28,9 +71,9 @@ func (n *testNode) takeBackup() (restore func()) {
 			n.stop()
 		}
 		testkit.RequireNoError(t, os.RemoveAll(n.config.DataDirectory))
-		testkit.RequireNoError(t, replica.Restore(n.config.DataDirectory, n.config.Name, &backup, time.Now().Add(-n.restoreAge)))
+		testkit.RequireNoError(t, replica.Restore(n.config.DataDirectory, n.config.Name, &backup, n.cluster.readRestoreTime()))
 		n.start()
-		n.cluster.waitUntilReady()
+		n.waitUntilCopy()
 	}
 }
 
@@ -65,6 +108,7 @@ func TestRestoreKeepsAnswersPartialUntilTheRosterIsConfirmed(t *testing.T) {
 	lost := node.enroll("fra-3")[0]
 	testkit.RequireNoError(t, node.client.RemoveEdges(ctx, []string{"fra-2"}))
 	restore()
+	c.activate()
 
 	c.endEpoch(firstEpoch+2, midEpoch)
 	c.expectUnconfirmed(firstEpoch) // record-11: a lost join can apply to an epoch before the backup.
@@ -78,7 +122,7 @@ func TestRestoreKeepsAnswersPartialUntilTheRosterIsConfirmed(t *testing.T) {
 	if ids := must(node.client.Status(ctx)).UnknownEdgeIDs; len(ids) != 1 || ids[0] != lost.EdgeID {
 		t.Errorf("the status names the unknown edges %v, expected %d", ids, lost.EdgeID)
 	}
-	if _, err := node.client.ConfirmRoster(ctx, false); !errors.Is(err, errortype.ErrConflict) {
+	if _, err := node.client.ConfirmRosterWithOptions(ctx, api.ConfirmationOptions{}); !errors.Is(err, errortype.ErrConflict) {
 		t.Errorf("a confirmation without the lost edge returned %v, expected ErrConflict", err)
 	}
 
@@ -86,7 +130,7 @@ func TestRestoreKeepsAnswersPartialUntilTheRosterIsConfirmed(t *testing.T) {
 	testkit.RequireNoError(t, lost.Save(client.CredentialPath(directory, lost.Edge)))
 	must(node.client.Enroll(ctx, []api.NewEdge{{Name: lost.Edge, Region: lost.Region}}, directory))
 	c.endEpoch(firstEpoch+3, midEpoch)
-	must(node.client.ConfirmRoster(ctx, false))
+	must(node.client.ConfirmRosterWithOptions(ctx, api.ConfirmationOptions{IsNothingLost: true}))
 	for _, edge := range edges {
 		edge.connect(0).backfill(edge.seal(firstEpoch+2, 1), accepted)
 	}
@@ -102,17 +146,17 @@ func TestForcedRecoveryLeavesTheRosterUnconfirmed(t *testing.T) {
 	for _, node := range c.nodes {
 		node.stop()
 	}
-	testkit.RequireNoError(t, replica.ForceGroup(c.nodes[0].config.DataDirectory, time.Now()))
+	testkit.RequireNoError(t, replica.ForceGroup(c.nodes[0].config.DataDirectory, c.readRestoreTime()))
 	for _, node := range c.nodes {
 		if node != c.nodes[0] {
 			testkit.RequireNoError(t, os.RemoveAll(node.config.DataDirectory))
 		}
 		node.start()
 	}
-	c.waitUntilReady()
+	c.activate()
 	c.endEpoch(firstEpoch, midEpoch)
 	c.expectUnconfirmed(firstEpoch)
-	must(c.nodes[1].client.ConfirmRoster(t.Context(), true))
+	must(c.nodes[1].client.ConfirmRosterWithOptions(t.Context(), nothingLost))
 	edge.connect(0).submitUntil(edge.seal(firstEpoch, 1), accepted)
 	c.expectCount(firstEpoch, 1)
 }
@@ -129,6 +173,7 @@ func TestRestoredShardsCopyLostChangesFromEachOther(t *testing.T) {
 	edges = append(edges, first.enroll("ams-1")...)
 
 	restoreSecond()
+	c.activate()
 	c.endEpoch(firstEpoch, midEpoch)
 	for number, edge := range edges {
 		edge.connect(number).submitUntil(edge.seal(firstEpoch, 1), accepted)
@@ -143,75 +188,10 @@ func TestRestoredShardsCopyLostChangesFromEachOther(t *testing.T) {
 
 	// The backup of the first shard predates the second shard.
 	restoreFirst()
+	c.activate()
 	c.expectUnconfirmed(firstEpoch)
-	must(second.client.ConfirmRoster(ctx, true))
+	must(second.client.ConfirmRosterWithOptions(ctx, nothingLost))
 	c.expectCount(firstEpoch, 1, newGap("fra-1", traffic.ReasonNoSummary))
-}
-
-// The second shard is down from before the restore until the first shard has made other changes.
-func TestRestoredFirstShardTakesChangesAloneAndMergesTheLostOnes(t *testing.T) {
-	for _, isShardInBackup := range []bool{true, false} {
-		t.Run(fmt.Sprint("shard in backup ", isShardInBackup), func(t *testing.T) {
-			c := startCluster(t, 0, 1)
-			ctx := t.Context()
-			first := c.nodes[0]
-			edges := first.enroll("fra-1", "fra-2", "fra-3")
-			restore := first.takeBackup()
-			c.startNodes(must(provision.AddShard(c.directory, describeShard(t, 1, 1))))
-			second := c.nodes[1]
-			testkit.WaitUntil(t, func() error {
-				if shards := must(first.client.Status(ctx)).Shards; len(shards) < 2 {
-					return errors.New("the second shard is not registered")
-				}
-				return nil
-			})
-			if isShardInBackup {
-				restore = first.takeBackup()
-			}
-			const customers = "prefix,customer\n10.0.0.0/8,Acme\n"
-			must(first.client.SetCustomers(ctx, []byte(customers)))
-			lost := first.enroll("ams-1", "ams-2")
-			testkit.RequireNoError(t, first.client.RemoveEdges(ctx, []string{"fra-3"}))
-			must(second.client.Roster(ctx)) // copies the catalog
-			c.endEpoch(firstEpoch, midEpoch)
-			for _, edge := range lost {
-				edge.connect(1).submit(edge.seal(firstEpoch, 10), accepted)
-			}
-			second.stop()
-			restore()
-
-			testkit.RequireNoError(t, first.client.RemoveEdges(ctx, []string{"fra-2"}))
-			if _, err := edges[1].tryStream(first); err == nil {
-				t.Error("the removed edge opened a stream")
-			}
-			// This enrollment contradicts a lost one, whose summary the second shard has.
-			must(first.client.Enroll(ctx, []api.NewEdge{{Name: "ams-2", Region: "fra"}}, t.TempDir()))
-			must(first.client.ConfirmRoster(ctx, true))
-			second.start()
-			for _, node := range c.nodes {
-				testkit.WaitUntil(t, func() error {
-					var actual string
-					for _, edge := range must(node.client.Roster(ctx)) {
-						actual += edge.Name + "/" + edge.Region + " "
-					}
-					if expected := "fra-1/fra ams-1/ams ams-2/fra "; actual != expected {
-						return fmt.Errorf("%s has the roster %q, expected %q", node.config.Name, actual, expected)
-					}
-					return nil
-				})
-				if actual := string(must(node.client.ExportCustomers(ctx))); actual != customers {
-					t.Errorf("%s has the customer map %q, expected %q", node.config.Name, actual, customers)
-				}
-			}
-			second.stop()
-			second.start()
-			c.waitUntilReady()
-			c.expectUnconfirmed(firstEpoch)
-			must(second.client.ConfirmRoster(ctx, true))
-			edges[0].connect(0).backfill(edges[0].seal(firstEpoch, 1), accepted)
-			c.expectCount(firstEpoch, 21, newGap("fra-2", traffic.ReasonNoSummary))
-		})
-	}
 }
 
 // The restored shard waits for the third, which alone has an enrollment of the second's.
@@ -230,7 +210,7 @@ func TestOtherShardIsUnconfirmedWhileTheFirstRecovers(t *testing.T) {
 	third.stop()
 	restore()
 	second.start()
-	c.waitUntilReady()
+	c.findLeader(1)
 	c.endEpoch(firstEpoch, midEpoch)
 	edge.connect(1).submit(edge.seal(firstEpoch, 1), accepted)
 	if answer := must(second.client.Query(ctx, query.Request{Dimension: traffic.DstPort, Region: "ams"})); !answer.Coverage.IsRosterUnconfirmed {

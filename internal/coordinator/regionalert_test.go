@@ -23,8 +23,9 @@ func TestKnownBugSpooledFloodFiresForTheRegionOfTheBackup(t *testing.T) {
 	must(node.client.UpdateEdges(ctx, update))
 	c.endEpoch(firstEpoch, midEpoch)
 	restore()
+	c.activate()
 	must(node.client.UpdateEdges(ctx, update))
-	must(node.client.ConfirmRoster(ctx, true))
+	must(node.client.ConfirmRosterWithOptions(ctx, somethingLost))
 	edge.connect(0).submitUntil(edge.seal(firstEpoch, 1000), accepted)
 	testkit.WaitUntil(t, func() error {
 		state, err := node.client.Alerts(ctx)

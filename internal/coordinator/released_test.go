@@ -60,7 +60,7 @@ func TestReleasedDataOpensWhole(t *testing.T) {
 			node := startReleasedCluster(t, fixture, func(directory string, now time.Time) error {
 				return replica.Restore(directory, "a", bytes.NewReader(must(os.ReadFile(filepath.Join(fixture, "backup")))), now)
 			})
-			must(node.client.ConfirmRoster(t.Context(), true))
+			must(node.client.ConfirmRosterWithOptions(t.Context(), nothingLost))
 			node.expectRecordedAnswers(filepath.Join(fixture, "answers"))
 		})
 	}
@@ -132,6 +132,9 @@ func startReleasedCluster(t *testing.T, fixture string, install func(directory s
 		t.Fatal(err)
 	}
 	c.startNodes(files)
+	if must(c.nodes[0].client.Status(t.Context())).CopyReason != "" {
+		c.activate()
+	}
 	testkit.WaitUntil(t, func() error {
 		status, err := c.nodes[0].client.Status(t.Context())
 		if err == nil && status.FeatureVersion != catalog.FeatureVersion {

@@ -3,6 +3,7 @@ package coordinator_test
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -17,6 +18,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/api/client"
 	"github.com/rivermark/sketchmon/internal/coordinator/alert"
 	"github.com/rivermark/sketchmon/internal/coordinator/replica"
+	"github.com/rivermark/sketchmon/internal/errortype"
 	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/testkit"
 	"github.com/rivermark/sketchmon/internal/traffic"
@@ -84,7 +86,9 @@ func TestRestoreDrillReachesNeitherShardsNorAlertmanager(t *testing.T) {
 
 	c.endEpoch(firstEpoch+1, midEpoch)
 	runDrill(t, drills[0], "fra")
-	must(drills[0].client.ConfirmRoster(t.Context(), true))
+	if _, err := drills[0].client.ConfirmRosterWithOptions(t.Context(), nothingLost); !errors.Is(err, errortype.ErrNotReady) {
+		t.Errorf("a confirmation on the drill returned %v, expected ErrNotReady", err)
+	}
 	must(edges[0].tryStream(drills[0])).submit(edges[0].seal(firstEpoch+1, 1000), retry)
 	runDrill(t, drills[1], "ams")
 

@@ -86,7 +86,7 @@ func (c *coordinator) newPeerServer() *grpc.Server {
 	server := grpc.NewServer(append(replica.ServerOptions(),
 		grpc.Creds(pinningCredentials{c.secrets.peerCredentials}), grpc.MaxRecvMsgSize(peer.MaxMessageBytes),
 		grpc.ChainUnaryInterceptor(peer.EncodeErrors, c.member.AdmitCall), grpc.UnknownServiceHandler(peer.RefuseUnknownService))...)
-	c.member.Node.Register(server, c.handlers.FindSuccessionError)
+	c.member.Node.Register(server, c.member.ReadClock)
 	peerpb.RegisterCoordinatorServer(server, c.handlers)
 	return server
 }

@@ -8,7 +8,6 @@ import (
 	"os"
 	"strconv"
 	"testing"
-	"time"
 
 	"github.com/rivermark/sketchmon/internal/coordinator/alert"
 	"github.com/rivermark/sketchmon/internal/coordinator/replica"
@@ -115,18 +114,18 @@ func TestRestoredFirstShardRecoversLaterEnrollments(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	if err := replica.Restore(c.nodes[0].config.DataDirectory, c.nodes[0].config.Name, &backup, time.Now()); err != nil {
+	if err := replica.Restore(c.nodes[0].config.DataDirectory, c.nodes[0].config.Name, &backup, c.readRestoreTime()); err != nil {
 		t.Fatal(err)
 	}
 	for _, node := range c.nodes[:3] {
 		node.start()
 	}
-	c.waitUntilReady()
+	c.activate()
 	if added := c.nodes[0].enroll("fra-2")[0]; added.EdgeID != edges[2].EdgeID+1+reservedIDCount {
 		t.Errorf("the edge enrolled after the restore has ID %d, expected %d", added.EdgeID, edges[2].EdgeID+1+reservedIDCount)
 	}
 	edges[2].connect(1) // The enrollment after the backup is still valid.
-	must(c.nodes[0].client.ConfirmRoster(t.Context(), true))
+	must(c.nodes[0].client.ConfirmRosterWithOptions(t.Context(), nothingLost))
 	c.expectCount(firstEpoch, 30)
 	edges[0].connect(0).submitUntil(edges[0].seal(firstEpoch, 10), duplicate)
 }

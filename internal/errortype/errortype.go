@@ -24,6 +24,8 @@ var (
 	ErrNotReady = newUnavailableError("not ready")
 	// ErrShardUnconfirmed indicates a change that needs every shard, of which one has not copied the catalog. Any coordinator would repeat it.
 	ErrShardUnconfirmed = newUnavailableError("a shard has not confirmed the catalog")
+	// ErrSuperseded indicates a call from a generation of a shard that an activation has replaced.
+	ErrSuperseded = newUnavailableError("superseded")
 	// ErrVersionMismatch indicates coordinators whose peer protocols differ.
 	ErrVersionMismatch = newUnavailableError("peer protocol mismatch")
 )
@@ -61,6 +63,7 @@ var problemTypes = []struct {
 	{ErrPeerUnreachable, http.StatusServiceUnavailable, problemTypePrefix + "peer_unreachable"},
 	{ErrNotLeader, http.StatusServiceUnavailable, problemTypePrefix + "not_leader"},
 	{ErrNotReady, http.StatusServiceUnavailable, problemTypePrefix + "not_ready"},
+	{ErrSuperseded, http.StatusServiceUnavailable, problemTypePrefix + "superseded"},
 	{ErrVersionMismatch, http.StatusServiceUnavailable, problemTypePrefix + "version_mismatch"},
 	{query.ErrDatabaseMismatch, http.StatusServiceUnavailable, problemTypePrefix + "database_mismatch"},
 	{query.ErrUnavailable, http.StatusServiceUnavailable, blankProblemType},

@@ -154,14 +154,10 @@ type Report struct {
 	IsStarting bool `protobuf:"varint,70,opt,name=is_starting,json=isStarting,proto3" json:"is_starting,omitempty"`
 	// Why the leader has lately been unable to copy the first shard's catalog, or empty.
 	CatalogError string `protobuf:"bytes,71,opt,name=catalog_error,json=catalogError,proto3" json:"catalog_error,omitempty"`
-	// As in CatalogVersion.
-	IsRecovering bool `protobuf:"varint,72,opt,name=is_recovering,json=isRecovering,proto3" json:"is_recovering,omitempty"`
 	// The store.State.HighestEpoch of the shard, or 0 from a release that does not report it.
 	HighestEpoch int64 `protobuf:"varint,73,opt,name=highest_epoch,json=highestEpoch,proto3" json:"highest_epoch,omitempty"`
 	// The shards that are not in the catalog, and have called lately.
 	UnknownShards []int32 `protobuf:"varint,80,rep,packed,name=unknown_shards,json=unknownShards,proto3" json:"unknown_shards,omitempty"`
-	// The customer maps of the summaries that the coordinator has received since a recovery, by digest.
-	HeldMaps map[uint64]*EpochSpan `protobuf:"bytes,90,rep,name=held_maps,json=heldMaps,proto3" json:"held_maps,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// Only on the first shard: its store.Store.FindPrunedEpoch, and the epoch before its catalog.Catalog.BoundFirstEnd.
 	UnendedSpan *EpochSpan `protobuf:"bytes,100,opt,name=unended_span,json=unendedSpan,proto3" json:"unended_span,omitempty"`
 	// The Unix time in nanoseconds of the shard's last restore or forced recovery, or 0.
@@ -326,13 +322,6 @@ func (x *Report) GetCatalogError() string {
 	return ""
 }
 
-func (x *Report) GetIsRecovering() bool {
-	if x != nil {
-		return x.IsRecovering
-	}
-	return false
-}
-
 func (x *Report) GetHighestEpoch() int64 {
 	if x != nil {
 		return x.HighestEpoch
@@ -343,13 +332,6 @@ func (x *Report) GetHighestEpoch() int64 {
 func (x *Report) GetUnknownShards() []int32 {
 	if x != nil {
 		return x.UnknownShards
-	}
-	return nil
-}
-
-func (x *Report) GetHeldMaps() map[uint64]*EpochSpan {
-	if x != nil {
-		return x.HeldMaps
 	}
 	return nil
 }
@@ -424,12 +406,6 @@ func (x *EpochSpan) GetLast() int64 {
 type CatalogVersion struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	// In a reply, the shard was restored, and its catalog does not say so yet.
-	IsRecovering bool `protobuf:"varint,2,opt,name=is_recovering,json=isRecovering,proto3" json:"is_recovering,omitempty"`
-	// In a reply, a recovery may have lost moves of regions that another shard has yet to hand over.
-	MayLackMoves bool `protobuf:"varint,3,opt,name=may_lack_moves,json=mayLackMoves,proto3" json:"may_lack_moves,omitempty"`
-	// With is_recovering, the version of the change that will end the recovery.
-	RecoveryVersion uint64 `protobuf:"varint,4,opt,name=recovery_version,json=recoveryVersion,proto3" json:"recovery_version,omitempty"`
 	// As in Report. A shard cannot copy a catalog of a later feature version.
 	FeatureVersion uint32 `protobuf:"varint,21,opt,name=feature_version,json=featureVersion,proto3" json:"feature_version,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -473,27 +449,6 @@ func (x *CatalogVersion) GetVersion() uint64 {
 	return 0
 }
 
-func (x *CatalogVersion) GetIsRecovering() bool {
-	if x != nil {
-		return x.IsRecovering
-	}
-	return false
-}
-
-func (x *CatalogVersion) GetMayLackMoves() bool {
-	if x != nil {
-		return x.MayLackMoves
-	}
-	return false
-}
-
-func (x *CatalogVersion) GetRecoveryVersion() uint64 {
-	if x != nil {
-		return x.RecoveryVersion
-	}
-	return 0
-}
-
 func (x *CatalogVersion) GetFeatureVersion() uint32 {
 	if x != nil {
 		return x.FeatureVersion
@@ -501,32 +456,53 @@ func (x *CatalogVersion) GetFeatureVersion() uint32 {
 	return 0
 }
 
-type LostChanges struct {
+type MemberState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// A catalog.LostChanges.
-	Changes *JSON `protobuf:"bytes,1,opt,name=changes,proto3" json:"changes,omitempty"`
-	// Before feature version 3, the result of customer.Map.Encode, if the changes include a customer map.
-	CustomerMap []byte `protobuf:"bytes,2,opt,name=customer_map,json=customerMap,proto3" json:"customer_map,omitempty"`
-	// From feature version 3, the first shard reads that map from this shard.
-	Shard         int32 `protobuf:"varint,3,opt,name=shard,proto3" json:"shard,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Shard int32                  `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
+	// The peer address at which the caller has reached the coordinator. The caller sets it.
+	Address string `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
+	// It is empty without a catalog.
+	ClusterId string `protobuf:"bytes,4,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// As in Report.
+	Generation uint64 `protobuf:"varint,5,opt,name=generation,proto3" json:"generation,omitempty"`
+	IsLeader   bool   `protobuf:"varint,6,opt,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`
+	// The generation waits for its activation, and lost_epoch is its store.Recovery.FirstEpoch.
+	IsRestored bool  `protobuf:"varint,7,opt,name=is_restored,json=isRestored,proto3" json:"is_restored,omitempty"`
+	LostEpoch  int64 `protobuf:"varint,8,opt,name=lost_epoch,json=lostEpoch,proto3" json:"lost_epoch,omitempty"`
+	// Why the generation is a copy that cannot be activated, or empty.
+	Retirement string `protobuf:"bytes,9,opt,name=retirement,proto3" json:"retirement,omitempty"`
+	// These two are fields of store.State.
+	FeatureVersion        uint32 `protobuf:"varint,10,opt,name=feature_version,json=featureVersion,proto3" json:"feature_version,omitempty"`
+	Seal                  uint64 `protobuf:"varint,11,opt,name=seal,proto3" json:"seal,omitempty"`
+	CatalogVersion        uint64 `protobuf:"varint,12,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`
+	CatalogFeatureVersion uint32 `protobuf:"varint,13,opt,name=catalog_feature_version,json=catalogFeatureVersion,proto3" json:"catalog_feature_version,omitempty"`
+	// The []catalog.Shard, with the coordinator's own shard as its Raft group knows it.
+	ShardMap *JSON `protobuf:"bytes,14,opt,name=shard_map,json=shardMap,proto3" json:"shard_map,omitempty"`
+	// The catalog.Recoveries.
+	Recoveries *JSON `protobuf:"bytes,15,opt,name=recoveries,proto3" json:"recoveries,omitempty"`
+	// An epoch up to which the coordinator of an active shard has the first shard's changes, or 0.
+	RefreshedEpoch int64 `protobuf:"varint,16,opt,name=refreshed_epoch,json=refreshedEpoch,proto3" json:"refreshed_epoch,omitempty"`
+	// Every peer address in the coordinator's catalog, Raft group and configuration.
+	KnownAddresses []string `protobuf:"bytes,17,rep,name=known_addresses,json=knownAddresses,proto3" json:"known_addresses,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
-func (x *LostChanges) Reset() {
-	*x = LostChanges{}
+func (x *MemberState) Reset() {
+	*x = MemberState{}
 	mi := &file_peerpb_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *LostChanges) String() string {
+func (x *MemberState) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*LostChanges) ProtoMessage() {}
+func (*MemberState) ProtoMessage() {}
 
-func (x *LostChanges) ProtoReflect() protoreflect.Message {
+func (x *MemberState) ProtoReflect() protoreflect.Message {
 	mi := &file_peerpb_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -538,30 +514,376 @@ func (x *LostChanges) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use LostChanges.ProtoReflect.Descriptor instead.
-func (*LostChanges) Descriptor() ([]byte, []int) {
+// Deprecated: Use MemberState.ProtoReflect.Descriptor instead.
+func (*MemberState) Descriptor() ([]byte, []int) {
 	return file_peerpb_peer_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *LostChanges) GetChanges() *JSON {
+func (x *MemberState) GetName() string {
 	if x != nil {
-		return x.Changes
+		return x.Name
 	}
-	return nil
+	return ""
 }
 
-func (x *LostChanges) GetCustomerMap() []byte {
-	if x != nil {
-		return x.CustomerMap
-	}
-	return nil
-}
-
-func (x *LostChanges) GetShard() int32 {
+func (x *MemberState) GetShard() int32 {
 	if x != nil {
 		return x.Shard
 	}
 	return 0
+}
+
+func (x *MemberState) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *MemberState) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
+}
+
+func (x *MemberState) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *MemberState) GetIsLeader() bool {
+	if x != nil {
+		return x.IsLeader
+	}
+	return false
+}
+
+func (x *MemberState) GetIsRestored() bool {
+	if x != nil {
+		return x.IsRestored
+	}
+	return false
+}
+
+func (x *MemberState) GetLostEpoch() int64 {
+	if x != nil {
+		return x.LostEpoch
+	}
+	return 0
+}
+
+func (x *MemberState) GetRetirement() string {
+	if x != nil {
+		return x.Retirement
+	}
+	return ""
+}
+
+func (x *MemberState) GetFeatureVersion() uint32 {
+	if x != nil {
+		return x.FeatureVersion
+	}
+	return 0
+}
+
+func (x *MemberState) GetSeal() uint64 {
+	if x != nil {
+		return x.Seal
+	}
+	return 0
+}
+
+func (x *MemberState) GetCatalogVersion() uint64 {
+	if x != nil {
+		return x.CatalogVersion
+	}
+	return 0
+}
+
+func (x *MemberState) GetCatalogFeatureVersion() uint32 {
+	if x != nil {
+		return x.CatalogFeatureVersion
+	}
+	return 0
+}
+
+func (x *MemberState) GetShardMap() *JSON {
+	if x != nil {
+		return x.ShardMap
+	}
+	return nil
+}
+
+func (x *MemberState) GetRecoveries() *JSON {
+	if x != nil {
+		return x.Recoveries
+	}
+	return nil
+}
+
+func (x *MemberState) GetRefreshedEpoch() int64 {
+	if x != nil {
+		return x.RefreshedEpoch
+	}
+	return 0
+}
+
+func (x *MemberState) GetKnownAddresses() []string {
+	if x != nil {
+		return x.KnownAddresses
+	}
+	return nil
+}
+
+type MemberStates struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	States        []*MemberState         `protobuf:"bytes,1,rep,name=states,proto3" json:"states,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MemberStates) Reset() {
+	*x = MemberStates{}
+	mi := &file_peerpb_peer_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MemberStates) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MemberStates) ProtoMessage() {}
+
+func (x *MemberStates) ProtoReflect() protoreflect.Message {
+	mi := &file_peerpb_peer_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MemberStates.ProtoReflect.Descriptor instead.
+func (*MemberStates) Descriptor() ([]byte, []int) {
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *MemberStates) GetStates() []*MemberState {
+	if x != nil {
+		return x.States
+	}
+	return nil
+}
+
+type Addresses struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Addresses     []string               `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Addresses) Reset() {
+	*x = Addresses{}
+	mi := &file_peerpb_peer_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Addresses) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Addresses) ProtoMessage() {}
+
+func (x *Addresses) ProtoReflect() protoreflect.Message {
+	mi := &file_peerpb_peer_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Addresses.ProtoReflect.Descriptor instead.
+func (*Addresses) Descriptor() ([]byte, []int) {
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Addresses) GetAddresses() []string {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
+}
+
+type Seal struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// That of the restored first shard, or 0 to leave the seal as it is.
+	Generation    uint64 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Seal) Reset() {
+	*x = Seal{}
+	mi := &file_peerpb_peer_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Seal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Seal) ProtoMessage() {}
+
+func (x *Seal) ProtoReflect() protoreflect.Message {
+	mi := &file_peerpb_peer_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Seal.ProtoReflect.Descriptor instead.
+func (*Seal) Descriptor() ([]byte, []int) {
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Seal) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+type Adoption struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The peer address and the generation of a coordinator that has the catalog of version.
+	Address       string `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	Generation    uint64 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	Version       uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Adoption) Reset() {
+	*x = Adoption{}
+	mi := &file_peerpb_peer_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Adoption) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Adoption) ProtoMessage() {}
+
+func (x *Adoption) ProtoReflect() protoreflect.Message {
+	mi := &file_peerpb_peer_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Adoption.ProtoReflect.Descriptor instead.
+func (*Adoption) Descriptor() ([]byte, []int) {
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Adoption) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *Adoption) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *Adoption) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+type ActivationReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// That of the catalog after the activation.
+	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// It is absent if the roster is confirmed.
+	UnconfirmedEpoch *Epoch `protobuf:"bytes,2,opt,name=unconfirmed_epoch,json=unconfirmedEpoch,proto3" json:"unconfirmed_epoch,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *ActivationReply) Reset() {
+	*x = ActivationReply{}
+	mi := &file_peerpb_peer_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ActivationReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ActivationReply) ProtoMessage() {}
+
+func (x *ActivationReply) ProtoReflect() protoreflect.Message {
+	mi := &file_peerpb_peer_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ActivationReply.ProtoReflect.Descriptor instead.
+func (*ActivationReply) Descriptor() ([]byte, []int) {
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ActivationReply) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *ActivationReply) GetUnconfirmedEpoch() *Epoch {
+	if x != nil {
+		return x.UnconfirmedEpoch
+	}
+	return nil
 }
 
 type CustomerMapRequest struct {
@@ -575,7 +897,7 @@ type CustomerMapRequest struct {
 
 func (x *CustomerMapRequest) Reset() {
 	*x = CustomerMapRequest{}
-	mi := &file_peerpb_peer_proto_msgTypes[6]
+	mi := &file_peerpb_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -587,7 +909,7 @@ func (x *CustomerMapRequest) String() string {
 func (*CustomerMapRequest) ProtoMessage() {}
 
 func (x *CustomerMapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[6]
+	mi := &file_peerpb_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -600,7 +922,7 @@ func (x *CustomerMapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CustomerMapRequest.ProtoReflect.Descriptor instead.
 func (*CustomerMapRequest) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{6}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CustomerMapRequest) GetDigest() uint64 {
@@ -629,7 +951,7 @@ type CustomerMap struct {
 
 func (x *CustomerMap) Reset() {
 	*x = CustomerMap{}
-	mi := &file_peerpb_peer_proto_msgTypes[7]
+	mi := &file_peerpb_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -641,7 +963,7 @@ func (x *CustomerMap) String() string {
 func (*CustomerMap) ProtoMessage() {}
 
 func (x *CustomerMap) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[7]
+	mi := &file_peerpb_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -654,7 +976,7 @@ func (x *CustomerMap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CustomerMap.ProtoReflect.Descriptor instead.
 func (*CustomerMap) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{7}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CustomerMap) GetEncoded() []byte {
@@ -686,7 +1008,7 @@ type ChangeRequest struct {
 
 func (x *ChangeRequest) Reset() {
 	*x = ChangeRequest{}
-	mi := &file_peerpb_peer_proto_msgTypes[8]
+	mi := &file_peerpb_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -698,7 +1020,7 @@ func (x *ChangeRequest) String() string {
 func (*ChangeRequest) ProtoMessage() {}
 
 func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[8]
+	mi := &file_peerpb_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -711,7 +1033,7 @@ func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRequest.ProtoReflect.Descriptor instead.
 func (*ChangeRequest) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{8}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ChangeRequest) GetBaseVersion() uint64 {
@@ -745,13 +1067,15 @@ type CustomersRequest struct {
 	IsDryRun       bool     `protobuf:"varint,3,opt,name=is_dry_run,json=isDryRun,proto3" json:"is_dry_run,omitempty"`
 	IsConfirmed    bool     `protobuf:"varint,4,opt,name=is_confirmed,json=isConfirmed,proto3" json:"is_confirmed,omitempty"`
 	IgnoredColumns []string `protobuf:"bytes,5,rep,name=ignored_columns,json=ignoredColumns,proto3" json:"ignored_columns,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The epoch of api.CustomerMapOptions.Since, if that is set. It needs feature version 4.
+	FirstEpoch    *int64 `protobuf:"varint,6,opt,name=first_epoch,json=firstEpoch,proto3,oneof" json:"first_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CustomersRequest) Reset() {
 	*x = CustomersRequest{}
-	mi := &file_peerpb_peer_proto_msgTypes[9]
+	mi := &file_peerpb_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -763,7 +1087,7 @@ func (x *CustomersRequest) String() string {
 func (*CustomersRequest) ProtoMessage() {}
 
 func (x *CustomersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[9]
+	mi := &file_peerpb_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -776,7 +1100,7 @@ func (x *CustomersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CustomersRequest.ProtoReflect.Descriptor instead.
 func (*CustomersRequest) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{9}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CustomersRequest) GetBaseVersion() uint64 {
@@ -814,6 +1138,13 @@ func (x *CustomersRequest) GetIgnoredColumns() []string {
 	return nil
 }
 
+func (x *CustomersRequest) GetFirstEpoch() int64 {
+	if x != nil && x.FirstEpoch != nil {
+		return *x.FirstEpoch
+	}
+	return 0
+}
+
 type BlobName struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -823,7 +1154,7 @@ type BlobName struct {
 
 func (x *BlobName) Reset() {
 	*x = BlobName{}
-	mi := &file_peerpb_peer_proto_msgTypes[10]
+	mi := &file_peerpb_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -835,7 +1166,7 @@ func (x *BlobName) String() string {
 func (*BlobName) ProtoMessage() {}
 
 func (x *BlobName) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[10]
+	mi := &file_peerpb_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -848,7 +1179,7 @@ func (x *BlobName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlobName.ProtoReflect.Descriptor instead.
 func (*BlobName) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{10}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *BlobName) GetName() string {
@@ -870,7 +1201,7 @@ type Blob struct {
 
 func (x *Blob) Reset() {
 	*x = Blob{}
-	mi := &file_peerpb_peer_proto_msgTypes[11]
+	mi := &file_peerpb_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -882,7 +1213,7 @@ func (x *Blob) String() string {
 func (*Blob) ProtoMessage() {}
 
 func (x *Blob) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[11]
+	mi := &file_peerpb_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -895,7 +1226,7 @@ func (x *Blob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Blob.ProtoReflect.Descriptor instead.
 func (*Blob) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{11}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Blob) GetName() string {
@@ -930,7 +1261,7 @@ type EdgeDirection struct {
 
 func (x *EdgeDirection) Reset() {
 	*x = EdgeDirection{}
-	mi := &file_peerpb_peer_proto_msgTypes[12]
+	mi := &file_peerpb_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -942,7 +1273,7 @@ func (x *EdgeDirection) String() string {
 func (*EdgeDirection) ProtoMessage() {}
 
 func (x *EdgeDirection) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[12]
+	mi := &file_peerpb_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -955,7 +1286,7 @@ func (x *EdgeDirection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EdgeDirection.ProtoReflect.Descriptor instead.
 func (*EdgeDirection) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{12}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *EdgeDirection) GetId() uint32 {
@@ -985,7 +1316,7 @@ type ShardStatistics struct {
 
 func (x *ShardStatistics) Reset() {
 	*x = ShardStatistics{}
-	mi := &file_peerpb_peer_proto_msgTypes[13]
+	mi := &file_peerpb_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -997,7 +1328,7 @@ func (x *ShardStatistics) String() string {
 func (*ShardStatistics) ProtoMessage() {}
 
 func (x *ShardStatistics) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[13]
+	mi := &file_peerpb_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1010,7 +1341,7 @@ func (x *ShardStatistics) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatistics.ProtoReflect.Descriptor instead.
 func (*ShardStatistics) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{13}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ShardStatistics) GetShard() int32 {
@@ -1046,7 +1377,7 @@ type FleetSolution struct {
 
 func (x *FleetSolution) Reset() {
 	*x = FleetSolution{}
-	mi := &file_peerpb_peer_proto_msgTypes[14]
+	mi := &file_peerpb_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1058,7 +1389,7 @@ func (x *FleetSolution) String() string {
 func (*FleetSolution) ProtoMessage() {}
 
 func (x *FleetSolution) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[14]
+	mi := &file_peerpb_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1071,7 +1402,7 @@ func (x *FleetSolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FleetSolution.ProtoReflect.Descriptor instead.
 func (*FleetSolution) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{14}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *FleetSolution) GetEncoded() []byte {
@@ -1100,7 +1431,7 @@ type Sender struct {
 
 func (x *Sender) Reset() {
 	*x = Sender{}
-	mi := &file_peerpb_peer_proto_msgTypes[15]
+	mi := &file_peerpb_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1112,7 +1443,7 @@ func (x *Sender) String() string {
 func (*Sender) ProtoMessage() {}
 
 func (x *Sender) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[15]
+	mi := &file_peerpb_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1125,7 +1456,7 @@ func (x *Sender) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sender.ProtoReflect.Descriptor instead.
 func (*Sender) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{15}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Sender) GetShard() int32 {
@@ -1154,7 +1485,7 @@ type ForwardedSummary struct {
 
 func (x *ForwardedSummary) Reset() {
 	*x = ForwardedSummary{}
-	mi := &file_peerpb_peer_proto_msgTypes[16]
+	mi := &file_peerpb_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1166,7 +1497,7 @@ func (x *ForwardedSummary) String() string {
 func (*ForwardedSummary) ProtoMessage() {}
 
 func (x *ForwardedSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[16]
+	mi := &file_peerpb_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1179,7 +1510,7 @@ func (x *ForwardedSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardedSummary.ProtoReflect.Descriptor instead.
 func (*ForwardedSummary) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{16}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ForwardedSummary) GetSender() *Sender {
@@ -1212,7 +1543,7 @@ type StoredLoadsRequest struct {
 
 func (x *StoredLoadsRequest) Reset() {
 	*x = StoredLoadsRequest{}
-	mi := &file_peerpb_peer_proto_msgTypes[17]
+	mi := &file_peerpb_peer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1224,7 +1555,7 @@ func (x *StoredLoadsRequest) String() string {
 func (*StoredLoadsRequest) ProtoMessage() {}
 
 func (x *StoredLoadsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[17]
+	mi := &file_peerpb_peer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1237,7 +1568,7 @@ func (x *StoredLoadsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredLoadsRequest.ProtoReflect.Descriptor instead.
 func (*StoredLoadsRequest) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{17}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *StoredLoadsRequest) GetEdgeIds() []uint32 {
@@ -1262,7 +1593,7 @@ type StoredLoads struct {
 
 func (x *StoredLoads) Reset() {
 	*x = StoredLoads{}
-	mi := &file_peerpb_peer_proto_msgTypes[18]
+	mi := &file_peerpb_peer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1274,7 +1605,7 @@ func (x *StoredLoads) String() string {
 func (*StoredLoads) ProtoMessage() {}
 
 func (x *StoredLoads) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[18]
+	mi := &file_peerpb_peer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1287,7 +1618,7 @@ func (x *StoredLoads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredLoads.ProtoReflect.Descriptor instead.
 func (*StoredLoads) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{18}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *StoredLoads) GetDirections() []uint32 {
@@ -1336,7 +1667,7 @@ type SummaryOutcome struct {
 
 func (x *SummaryOutcome) Reset() {
 	*x = SummaryOutcome{}
-	mi := &file_peerpb_peer_proto_msgTypes[19]
+	mi := &file_peerpb_peer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1348,7 +1679,7 @@ func (x *SummaryOutcome) String() string {
 func (*SummaryOutcome) ProtoMessage() {}
 
 func (x *SummaryOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[19]
+	mi := &file_peerpb_peer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1361,7 +1692,7 @@ func (x *SummaryOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SummaryOutcome.ProtoReflect.Descriptor instead.
 func (*SummaryOutcome) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{19}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SummaryOutcome) GetOutcome() int32 {
@@ -1401,7 +1732,7 @@ type QueryRequest struct {
 
 func (x *QueryRequest) Reset() {
 	*x = QueryRequest{}
-	mi := &file_peerpb_peer_proto_msgTypes[20]
+	mi := &file_peerpb_peer_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1413,7 +1744,7 @@ func (x *QueryRequest) String() string {
 func (*QueryRequest) ProtoMessage() {}
 
 func (x *QueryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[20]
+	mi := &file_peerpb_peer_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1426,7 +1757,7 @@ func (x *QueryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryRequest.ProtoReflect.Descriptor instead.
 func (*QueryRequest) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{20}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *QueryRequest) GetSender() *Sender {
@@ -1499,7 +1830,7 @@ type DrawRequest struct {
 
 func (x *DrawRequest) Reset() {
 	*x = DrawRequest{}
-	mi := &file_peerpb_peer_proto_msgTypes[21]
+	mi := &file_peerpb_peer_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1511,7 +1842,7 @@ func (x *DrawRequest) String() string {
 func (*DrawRequest) ProtoMessage() {}
 
 func (x *DrawRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[21]
+	mi := &file_peerpb_peer_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1524,7 +1855,7 @@ func (x *DrawRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrawRequest.ProtoReflect.Descriptor instead.
 func (*DrawRequest) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{21}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *DrawRequest) GetSender() *Sender {
@@ -1565,7 +1896,7 @@ type DrawResponse struct {
 
 func (x *DrawResponse) Reset() {
 	*x = DrawResponse{}
-	mi := &file_peerpb_peer_proto_msgTypes[22]
+	mi := &file_peerpb_peer_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1577,7 +1908,7 @@ func (x *DrawResponse) String() string {
 func (*DrawResponse) ProtoMessage() {}
 
 func (x *DrawResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[22]
+	mi := &file_peerpb_peer_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1590,7 +1921,7 @@ func (x *DrawResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrawResponse.ProtoReflect.Descriptor instead.
 func (*DrawResponse) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{22}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *DrawResponse) GetReply() []byte {
@@ -1610,7 +1941,7 @@ type QueryReply struct {
 
 func (x *QueryReply) Reset() {
 	*x = QueryReply{}
-	mi := &file_peerpb_peer_proto_msgTypes[23]
+	mi := &file_peerpb_peer_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1622,7 +1953,7 @@ func (x *QueryReply) String() string {
 func (*QueryReply) ProtoMessage() {}
 
 func (x *QueryReply) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[23]
+	mi := &file_peerpb_peer_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1635,7 +1966,7 @@ func (x *QueryReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryReply.ProtoReflect.Descriptor instead.
 func (*QueryReply) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{23}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *QueryReply) GetSender() *Sender {
@@ -1661,7 +1992,7 @@ type Epoch struct {
 
 func (x *Epoch) Reset() {
 	*x = Epoch{}
-	mi := &file_peerpb_peer_proto_msgTypes[24]
+	mi := &file_peerpb_peer_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1673,7 +2004,7 @@ func (x *Epoch) String() string {
 func (*Epoch) ProtoMessage() {}
 
 func (x *Epoch) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[24]
+	mi := &file_peerpb_peer_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1686,7 +2017,7 @@ func (x *Epoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoch.ProtoReflect.Descriptor instead.
 func (*Epoch) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{24}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Epoch) GetEpoch() int64 {
@@ -1708,7 +2039,7 @@ type EpochRange struct {
 
 func (x *EpochRange) Reset() {
 	*x = EpochRange{}
-	mi := &file_peerpb_peer_proto_msgTypes[25]
+	mi := &file_peerpb_peer_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1720,7 +2051,7 @@ func (x *EpochRange) String() string {
 func (*EpochRange) ProtoMessage() {}
 
 func (x *EpochRange) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[25]
+	mi := &file_peerpb_peer_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1733,7 +2064,7 @@ func (x *EpochRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochRange.ProtoReflect.Descriptor instead.
 func (*EpochRange) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{25}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *EpochRange) GetFirst() int64 {
@@ -1768,7 +2099,7 @@ type RegionEpoch struct {
 
 func (x *RegionEpoch) Reset() {
 	*x = RegionEpoch{}
-	mi := &file_peerpb_peer_proto_msgTypes[26]
+	mi := &file_peerpb_peer_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1780,7 +2111,7 @@ func (x *RegionEpoch) String() string {
 func (*RegionEpoch) ProtoMessage() {}
 
 func (x *RegionEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[26]
+	mi := &file_peerpb_peer_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1793,7 +2124,7 @@ func (x *RegionEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionEpoch.ProtoReflect.Descriptor instead.
 func (*RegionEpoch) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{26}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RegionEpoch) GetRegion() string {
@@ -1831,7 +2162,7 @@ type StandingPoll struct {
 
 func (x *StandingPoll) Reset() {
 	*x = StandingPoll{}
-	mi := &file_peerpb_peer_proto_msgTypes[27]
+	mi := &file_peerpb_peer_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1843,7 +2174,7 @@ func (x *StandingPoll) String() string {
 func (*StandingPoll) ProtoMessage() {}
 
 func (x *StandingPoll) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[27]
+	mi := &file_peerpb_peer_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1856,7 +2187,7 @@ func (x *StandingPoll) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StandingPoll.ProtoReflect.Descriptor instead.
 func (*StandingPoll) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{27}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *StandingPoll) GetTerm() uint64 {
@@ -1898,7 +2229,7 @@ type ForwardedStandingPoll struct {
 
 func (x *ForwardedStandingPoll) Reset() {
 	*x = ForwardedStandingPoll{}
-	mi := &file_peerpb_peer_proto_msgTypes[28]
+	mi := &file_peerpb_peer_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1910,7 +2241,7 @@ func (x *ForwardedStandingPoll) String() string {
 func (*ForwardedStandingPoll) ProtoMessage() {}
 
 func (x *ForwardedStandingPoll) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[28]
+	mi := &file_peerpb_peer_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1923,7 +2254,7 @@ func (x *ForwardedStandingPoll) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardedStandingPoll.ProtoReflect.Descriptor instead.
 func (*ForwardedStandingPoll) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{28}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ForwardedStandingPoll) GetMember() string {
@@ -1952,7 +2283,7 @@ type StandingBatch struct {
 
 func (x *StandingBatch) Reset() {
 	*x = StandingBatch{}
-	mi := &file_peerpb_peer_proto_msgTypes[29]
+	mi := &file_peerpb_peer_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1964,7 +2295,7 @@ func (x *StandingBatch) String() string {
 func (*StandingBatch) ProtoMessage() {}
 
 func (x *StandingBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[29]
+	mi := &file_peerpb_peer_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1977,7 +2308,7 @@ func (x *StandingBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StandingBatch.ProtoReflect.Descriptor instead.
 func (*StandingBatch) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{29}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *StandingBatch) GetReports() []*querypb.StandingReport {
@@ -2031,7 +2362,7 @@ const file_peerpb_peer_proto_rawDesc = "" +
 	"\x04type\x18\x01 \x01(\tR\x04type\x12\x16\n" +
 	"\x06status\x18\x02 \x01(\x05R\x06status\"\x1c\n" +
 	"\x04JSON\x12\x14\n" +
-	"\x05value\x18\x01 \x01(\fR\x05value\"\x98\b\n" +
+	"\x05value\x18\x01 \x01(\fR\x05value\"\xde\x06\n" +
 	"\x06Report\x12)\n" +
 	"\x10unix_nanoseconds\x18\x01 \x01(\x03R\x0funixNanoseconds\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x1f\n" +
@@ -2054,30 +2385,63 @@ const file_peerpb_peer_proto_rawDesc = "" +
 	"\vis_starting\x18F \x01(\bR\n" +
 	"isStarting\x12#\n" +
 	"\rcatalog_error\x18G \x01(\tR\fcatalogError\x12#\n" +
-	"\ris_recovering\x18H \x01(\bR\fisRecovering\x12#\n" +
 	"\rhighest_epoch\x18I \x01(\x03R\fhighestEpoch\x12%\n" +
-	"\x0eunknown_shards\x18P \x03(\x05R\runknownShards\x12D\n" +
-	"\theld_maps\x18Z \x03(\v2'.sketchmon.peer.v2.Report.HeldMapsEntryR\bheldMaps\x12?\n" +
+	"\x0eunknown_shards\x18P \x03(\x05R\runknownShards\x12?\n" +
 	"\funended_span\x18d \x01(\v2\x1c.sketchmon.peer.v2.EpochSpanR\vunendedSpan\x12\x1e\n" +
 	"\n" +
 	"generation\x18e \x01(\x04R\n" +
-	"generation\x1aY\n" +
-	"\rHeldMapsEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\x06R\x03key\x122\n" +
-	"\x05value\x18\x02 \x01(\v2\x1c.sketchmon.peer.v2.EpochSpanR\x05value:\x028\x01\"5\n" +
+	"generationJ\x04\bH\x10IJ\x04\bZ\x10[\"5\n" +
 	"\tEpochSpan\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x03R\x05first\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\x03R\x04last\"\xc9\x01\n" +
+	"\x04last\x18\x02 \x01(\x03R\x04last\"e\n" +
 	"\x0eCatalogVersion\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\x04R\aversion\x12#\n" +
-	"\ris_recovering\x18\x02 \x01(\bR\fisRecovering\x12$\n" +
-	"\x0emay_lack_moves\x18\x03 \x01(\bR\fmayLackMoves\x12)\n" +
-	"\x10recovery_version\x18\x04 \x01(\x04R\x0frecoveryVersion\x12'\n" +
-	"\x0ffeature_version\x18\x15 \x01(\rR\x0efeatureVersion\"y\n" +
-	"\vLostChanges\x121\n" +
-	"\achanges\x18\x01 \x01(\v2\x17.sketchmon.peer.v2.JSONR\achanges\x12!\n" +
-	"\fcustomer_map\x18\x02 \x01(\fR\vcustomerMap\x12\x14\n" +
-	"\x05shard\x18\x03 \x01(\x05R\x05shard\"b\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12'\n" +
+	"\x0ffeature_version\x18\x15 \x01(\rR\x0efeatureVersionJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\xec\x04\n" +
+	"\vMemberState\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05shard\x18\x02 \x01(\x05R\x05shard\x12\x18\n" +
+	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x04 \x01(\tR\tclusterId\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x05 \x01(\x04R\n" +
+	"generation\x12\x1b\n" +
+	"\tis_leader\x18\x06 \x01(\bR\bisLeader\x12\x1f\n" +
+	"\vis_restored\x18\a \x01(\bR\n" +
+	"isRestored\x12\x1d\n" +
+	"\n" +
+	"lost_epoch\x18\b \x01(\x03R\tlostEpoch\x12\x1e\n" +
+	"\n" +
+	"retirement\x18\t \x01(\tR\n" +
+	"retirement\x12'\n" +
+	"\x0ffeature_version\x18\n" +
+	" \x01(\rR\x0efeatureVersion\x12\x12\n" +
+	"\x04seal\x18\v \x01(\x04R\x04seal\x12'\n" +
+	"\x0fcatalog_version\x18\f \x01(\x04R\x0ecatalogVersion\x126\n" +
+	"\x17catalog_feature_version\x18\r \x01(\rR\x15catalogFeatureVersion\x124\n" +
+	"\tshard_map\x18\x0e \x01(\v2\x17.sketchmon.peer.v2.JSONR\bshardMap\x127\n" +
+	"\n" +
+	"recoveries\x18\x0f \x01(\v2\x17.sketchmon.peer.v2.JSONR\n" +
+	"recoveries\x12'\n" +
+	"\x0frefreshed_epoch\x18\x10 \x01(\x03R\x0erefreshedEpoch\x12'\n" +
+	"\x0fknown_addresses\x18\x11 \x03(\tR\x0eknownAddresses\"F\n" +
+	"\fMemberStates\x126\n" +
+	"\x06states\x18\x01 \x03(\v2\x1e.sketchmon.peer.v2.MemberStateR\x06states\")\n" +
+	"\tAddresses\x12\x1c\n" +
+	"\taddresses\x18\x01 \x03(\tR\taddresses\"&\n" +
+	"\x04Seal\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\x04R\n" +
+	"generation\"^\n" +
+	"\bAdoption\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\x04R\n" +
+	"generation\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\"r\n" +
+	"\x0fActivationReply\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12E\n" +
+	"\x11unconfirmed_epoch\x18\x02 \x01(\v2\x18.sketchmon.peer.v2.EpochR\x10unconfirmedEpoch\"b\n" +
 	"\x12CustomerMapRequest\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\x06R\x06digest\x12$\n" +
 	"\vchunk_index\x18\x02 \x01(\x04H\x00R\n" +
@@ -2090,14 +2454,17 @@ const file_peerpb_peer_proto_rawDesc = "" +
 	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x12-\n" +
 	"\x05value\x18\x02 \x01(\v2\x17.sketchmon.peer.v2.JSONR\x05value\x12\x1f\n" +
 	"\vbase_digest\x18\x03 \x01(\tR\n" +
-	"baseDigest\"\xb1\x01\n" +
+	"baseDigest\"\xe7\x01\n" +
 	"\x10CustomersRequest\x12!\n" +
 	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x12\x10\n" +
 	"\x03csv\x18\x02 \x01(\fR\x03csv\x12\x1c\n" +
 	"\n" +
 	"is_dry_run\x18\x03 \x01(\bR\bisDryRun\x12!\n" +
 	"\fis_confirmed\x18\x04 \x01(\bR\visConfirmed\x12'\n" +
-	"\x0fignored_columns\x18\x05 \x03(\tR\x0eignoredColumns\"\x1e\n" +
+	"\x0fignored_columns\x18\x05 \x03(\tR\x0eignoredColumns\x12$\n" +
+	"\vfirst_epoch\x18\x06 \x01(\x03H\x00R\n" +
+	"firstEpoch\x88\x01\x01B\x0e\n" +
+	"\f_first_epoch\"\x1e\n" +
 	"\bBlobName\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"H\n" +
 	"\x04Blob\x12\x12\n" +
@@ -2177,7 +2544,7 @@ const file_peerpb_peer_proto_rawDesc = "" +
 	"\rStandingBatch\x12<\n" +
 	"\areports\x18\x01 \x03(\v2\".sketchmon.query.v1.StandingReportR\areports\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\x120\n" +
-	"\x14unsupported_edge_ids\x18\x03 \x03(\rR\x12unsupportedEdgeIds2\xfa\x1d\n" +
+	"\x14unsupported_edge_ids\x18\x03 \x03(\rR\x12unsupportedEdgeIds2\xcf\x1f\n" +
 	"\vCoordinator\x12A\n" +
 	"\fReportStatus\x12\x16.google.protobuf.Empty\x1a\x19.sketchmon.peer.v2.Report\x12Q\n" +
 	"\fPollStanding\x12\x1f.sketchmon.peer.v2.StandingPoll\x1a .sketchmon.peer.v2.StandingBatch\x12h\n" +
@@ -2186,8 +2553,12 @@ const file_peerpb_peer_proto_rawDesc = "" +
 	"\x0eWaitForCatalog\x12!.sketchmon.peer.v2.CatalogVersion\x1a\x16.google.protobuf.Empty\x12P\n" +
 	"\vReadChanges\x12!.sketchmon.peer.v2.CatalogVersion\x1a\x17.sketchmon.peer.v2.JSON\"\x05\x88\xb5\x18\xc8\x01\x12_\n" +
 	"\x0fReadCustomerMap\x12%.sketchmon.peer.v2.CustomerMapRequest\x1a\x1e.sketchmon.peer.v2.CustomerMap\"\x05\x88\xb5\x18\x88'\x12L\n" +
-	"\x0eConfirmCatalog\x12\x19.sketchmon.peer.v2.Sender\x1a\x18.sketchmon.peer.v2.Epoch\"\x05\x88\xb5\x18\xf4\x03\x12K\n" +
-	"\x0eFindLiveLeader\x12\x19.sketchmon.peer.v2.Sender\x1a\x17.sketchmon.peer.v2.JSON\"\x05\x88\xb5\x18\xe8\a\x12G\n" +
+	"\x0eConfirmCatalog\x12\x19.sketchmon.peer.v2.Sender\x1a\x18.sketchmon.peer.v2.Epoch\"\x05\x88\xb5\x18\xf4\x03\x12H\n" +
+	"\x0eDescribeMember\x12\x16.google.protobuf.Empty\x1a\x1e.sketchmon.peer.v2.MemberState\x12N\n" +
+	"\rSurveyMembers\x12\x1c.sketchmon.peer.v2.Addresses\x1a\x1f.sketchmon.peer.v2.MemberStates\x12D\n" +
+	"\tSealShard\x12\x17.sketchmon.peer.v2.Seal\x1a\x1e.sketchmon.peer.v2.MemberState\x12C\n" +
+	"\fAdoptCatalog\x12\x1b.sketchmon.peer.v2.Adoption\x1a\x16.google.protobuf.Empty\x12O\n" +
+	"\x10CommitActivation\x12\x17.sketchmon.peer.v2.JSON\x1a\".sketchmon.peer.v2.ActivationReply\x12G\n" +
 	"\rRegisterShard\x12\x17.sketchmon.peer.v2.JSON\x1a\x16.google.protobuf.Empty\"\x05\x88\xb5\x18\xe8\a\x12T\n" +
 	"\x10CommitEnrollment\x12 .sketchmon.peer.v2.ChangeRequest\x1a\x17.sketchmon.peer.v2.JSON\"\x05\x88\xb5\x18\xb8\x17\x12P\n" +
 	"\fCommitUpdate\x12 .sketchmon.peer.v2.ChangeRequest\x1a\x17.sketchmon.peer.v2.JSON\"\x05\x88\xb5\x18\xb8\x17\x12U\n" +
@@ -2202,8 +2573,7 @@ const file_peerpb_peer_proto_rawDesc = "" +
 	"\x10CommitDepartures\x12\x17.sketchmon.peer.v2.JSON\x1a\x16.google.protobuf.Empty\"\x05\x88\xb5\x18\xe8\a\x12K\n" +
 	"\x11CommitDelayedEnds\x12\x17.sketchmon.peer.v2.JSON\x1a\x16.google.protobuf.Empty\"\x05\x88\xb5\x18\xe8\a\x12N\n" +
 	"\n" +
-	"CommitMove\x12 .sketchmon.peer.v2.ChangeRequest\x1a\x17.sketchmon.peer.v2.JSON\"\x05\x88\xb5\x18\x88'\x12R\n" +
-	"\x10MergeLostChanges\x12\x1e.sketchmon.peer.v2.LostChanges\x1a\x16.google.protobuf.Empty\"\x06\x88\xb5\x18\xa0\x9c\x01\x12S\n" +
+	"CommitMove\x12 .sketchmon.peer.v2.ChangeRequest\x1a\x17.sketchmon.peer.v2.JSON\"\x05\x88\xb5\x18\x88'\x12S\n" +
 	"\x0eCommitContract\x12 .sketchmon.peer.v2.ChangeRequest\x1a\x18.sketchmon.peer.v2.Epoch\"\x05\x88\xb5\x18\xb8\x17\x12W\n" +
 	"\x0fCommitCustomers\x12#.sketchmon.peer.v2.CustomersRequest\x1a\x17.sketchmon.peer.v2.JSON\"\x06\x88\xb5\x18\xa0\x9c\x01\x12I\n" +
 	"\x0fConfigureAlerts\x12\x17.sketchmon.peer.v2.JSON\x1a\x16.google.protobuf.Empty\"\x05\x88\xb5\x18\xb8\x17\x12F\n" +
@@ -2243,162 +2613,173 @@ func file_peerpb_peer_proto_rawDescGZIP() []byte {
 	return file_peerpb_peer_proto_rawDescData
 }
 
-var file_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_peerpb_peer_proto_goTypes = []any{
 	(*Failure)(nil),                    // 0: sketchmon.peer.v2.Failure
 	(*JSON)(nil),                       // 1: sketchmon.peer.v2.JSON
 	(*Report)(nil),                     // 2: sketchmon.peer.v2.Report
 	(*EpochSpan)(nil),                  // 3: sketchmon.peer.v2.EpochSpan
 	(*CatalogVersion)(nil),             // 4: sketchmon.peer.v2.CatalogVersion
-	(*LostChanges)(nil),                // 5: sketchmon.peer.v2.LostChanges
-	(*CustomerMapRequest)(nil),         // 6: sketchmon.peer.v2.CustomerMapRequest
-	(*CustomerMap)(nil),                // 7: sketchmon.peer.v2.CustomerMap
-	(*ChangeRequest)(nil),              // 8: sketchmon.peer.v2.ChangeRequest
-	(*CustomersRequest)(nil),           // 9: sketchmon.peer.v2.CustomersRequest
-	(*BlobName)(nil),                   // 10: sketchmon.peer.v2.BlobName
-	(*Blob)(nil),                       // 11: sketchmon.peer.v2.Blob
-	(*EdgeDirection)(nil),              // 12: sketchmon.peer.v2.EdgeDirection
-	(*ShardStatistics)(nil),            // 13: sketchmon.peer.v2.ShardStatistics
-	(*FleetSolution)(nil),              // 14: sketchmon.peer.v2.FleetSolution
-	(*Sender)(nil),                     // 15: sketchmon.peer.v2.Sender
-	(*ForwardedSummary)(nil),           // 16: sketchmon.peer.v2.ForwardedSummary
-	(*StoredLoadsRequest)(nil),         // 17: sketchmon.peer.v2.StoredLoadsRequest
-	(*StoredLoads)(nil),                // 18: sketchmon.peer.v2.StoredLoads
-	(*SummaryOutcome)(nil),             // 19: sketchmon.peer.v2.SummaryOutcome
-	(*QueryRequest)(nil),               // 20: sketchmon.peer.v2.QueryRequest
-	(*DrawRequest)(nil),                // 21: sketchmon.peer.v2.DrawRequest
-	(*DrawResponse)(nil),               // 22: sketchmon.peer.v2.DrawResponse
-	(*QueryReply)(nil),                 // 23: sketchmon.peer.v2.QueryReply
-	(*Epoch)(nil),                      // 24: sketchmon.peer.v2.Epoch
-	(*EpochRange)(nil),                 // 25: sketchmon.peer.v2.EpochRange
-	(*RegionEpoch)(nil),                // 26: sketchmon.peer.v2.RegionEpoch
-	(*StandingPoll)(nil),               // 27: sketchmon.peer.v2.StandingPoll
-	(*ForwardedStandingPoll)(nil),      // 28: sketchmon.peer.v2.ForwardedStandingPoll
-	(*StandingBatch)(nil),              // 29: sketchmon.peer.v2.StandingBatch
-	nil,                                // 30: sketchmon.peer.v2.Report.HeldMapsEntry
-	(*querypb.ShardRequest)(nil),       // 31: sketchmon.query.v1.ShardRequest
-	(*querypb.ShardReply)(nil),         // 32: sketchmon.query.v1.ShardReply
-	(*querypb.StandingQueries)(nil),    // 33: sketchmon.query.v1.StandingQueries
-	(*querypb.StandingReport)(nil),     // 34: sketchmon.query.v1.StandingReport
-	(*descriptorpb.MethodOptions)(nil), // 35: google.protobuf.MethodOptions
-	(*emptypb.Empty)(nil),              // 36: google.protobuf.Empty
+	(*MemberState)(nil),                // 5: sketchmon.peer.v2.MemberState
+	(*MemberStates)(nil),               // 6: sketchmon.peer.v2.MemberStates
+	(*Addresses)(nil),                  // 7: sketchmon.peer.v2.Addresses
+	(*Seal)(nil),                       // 8: sketchmon.peer.v2.Seal
+	(*Adoption)(nil),                   // 9: sketchmon.peer.v2.Adoption
+	(*ActivationReply)(nil),            // 10: sketchmon.peer.v2.ActivationReply
+	(*CustomerMapRequest)(nil),         // 11: sketchmon.peer.v2.CustomerMapRequest
+	(*CustomerMap)(nil),                // 12: sketchmon.peer.v2.CustomerMap
+	(*ChangeRequest)(nil),              // 13: sketchmon.peer.v2.ChangeRequest
+	(*CustomersRequest)(nil),           // 14: sketchmon.peer.v2.CustomersRequest
+	(*BlobName)(nil),                   // 15: sketchmon.peer.v2.BlobName
+	(*Blob)(nil),                       // 16: sketchmon.peer.v2.Blob
+	(*EdgeDirection)(nil),              // 17: sketchmon.peer.v2.EdgeDirection
+	(*ShardStatistics)(nil),            // 18: sketchmon.peer.v2.ShardStatistics
+	(*FleetSolution)(nil),              // 19: sketchmon.peer.v2.FleetSolution
+	(*Sender)(nil),                     // 20: sketchmon.peer.v2.Sender
+	(*ForwardedSummary)(nil),           // 21: sketchmon.peer.v2.ForwardedSummary
+	(*StoredLoadsRequest)(nil),         // 22: sketchmon.peer.v2.StoredLoadsRequest
+	(*StoredLoads)(nil),                // 23: sketchmon.peer.v2.StoredLoads
+	(*SummaryOutcome)(nil),             // 24: sketchmon.peer.v2.SummaryOutcome
+	(*QueryRequest)(nil),               // 25: sketchmon.peer.v2.QueryRequest
+	(*DrawRequest)(nil),                // 26: sketchmon.peer.v2.DrawRequest
+	(*DrawResponse)(nil),               // 27: sketchmon.peer.v2.DrawResponse
+	(*QueryReply)(nil),                 // 28: sketchmon.peer.v2.QueryReply
+	(*Epoch)(nil),                      // 29: sketchmon.peer.v2.Epoch
+	(*EpochRange)(nil),                 // 30: sketchmon.peer.v2.EpochRange
+	(*RegionEpoch)(nil),                // 31: sketchmon.peer.v2.RegionEpoch
+	(*StandingPoll)(nil),               // 32: sketchmon.peer.v2.StandingPoll
+	(*ForwardedStandingPoll)(nil),      // 33: sketchmon.peer.v2.ForwardedStandingPoll
+	(*StandingBatch)(nil),              // 34: sketchmon.peer.v2.StandingBatch
+	(*querypb.ShardRequest)(nil),       // 35: sketchmon.query.v1.ShardRequest
+	(*querypb.ShardReply)(nil),         // 36: sketchmon.query.v1.ShardReply
+	(*querypb.StandingQueries)(nil),    // 37: sketchmon.query.v1.StandingQueries
+	(*querypb.StandingReport)(nil),     // 38: sketchmon.query.v1.StandingReport
+	(*descriptorpb.MethodOptions)(nil), // 39: google.protobuf.MethodOptions
+	(*emptypb.Empty)(nil),              // 40: google.protobuf.Empty
 }
 var file_peerpb_peer_proto_depIdxs = []int32{
 	1,  // 0: sketchmon.peer.v2.Report.unenrolled_hosts:type_name -> sketchmon.peer.v2.JSON
-	30, // 1: sketchmon.peer.v2.Report.held_maps:type_name -> sketchmon.peer.v2.Report.HeldMapsEntry
-	3,  // 2: sketchmon.peer.v2.Report.unended_span:type_name -> sketchmon.peer.v2.EpochSpan
-	1,  // 3: sketchmon.peer.v2.LostChanges.changes:type_name -> sketchmon.peer.v2.JSON
-	1,  // 4: sketchmon.peer.v2.ChangeRequest.value:type_name -> sketchmon.peer.v2.JSON
-	15, // 5: sketchmon.peer.v2.ForwardedSummary.sender:type_name -> sketchmon.peer.v2.Sender
-	15, // 6: sketchmon.peer.v2.QueryRequest.sender:type_name -> sketchmon.peer.v2.Sender
-	31, // 7: sketchmon.peer.v2.QueryRequest.query:type_name -> sketchmon.query.v1.ShardRequest
-	15, // 8: sketchmon.peer.v2.DrawRequest.sender:type_name -> sketchmon.peer.v2.Sender
-	15, // 9: sketchmon.peer.v2.QueryReply.sender:type_name -> sketchmon.peer.v2.Sender
-	32, // 10: sketchmon.peer.v2.QueryReply.reply:type_name -> sketchmon.query.v1.ShardReply
-	33, // 11: sketchmon.peer.v2.StandingPoll.queries:type_name -> sketchmon.query.v1.StandingQueries
-	27, // 12: sketchmon.peer.v2.ForwardedStandingPoll.poll:type_name -> sketchmon.peer.v2.StandingPoll
-	34, // 13: sketchmon.peer.v2.StandingBatch.reports:type_name -> sketchmon.query.v1.StandingReport
-	3,  // 14: sketchmon.peer.v2.Report.HeldMapsEntry.value:type_name -> sketchmon.peer.v2.EpochSpan
-	35, // 15: sketchmon.peer.v2.hedge_delay_ms:extendee -> google.protobuf.MethodOptions
-	36, // 16: sketchmon.peer.v2.Coordinator.ReportStatus:input_type -> google.protobuf.Empty
-	27, // 17: sketchmon.peer.v2.Coordinator.PollStanding:input_type -> sketchmon.peer.v2.StandingPoll
-	28, // 18: sketchmon.peer.v2.Coordinator.ForwardStandingPoll:input_type -> sketchmon.peer.v2.ForwardedStandingPoll
-	36, // 19: sketchmon.peer.v2.Coordinator.ReadCatalogVersion:input_type -> google.protobuf.Empty
-	4,  // 20: sketchmon.peer.v2.Coordinator.WaitForCatalog:input_type -> sketchmon.peer.v2.CatalogVersion
-	4,  // 21: sketchmon.peer.v2.Coordinator.ReadChanges:input_type -> sketchmon.peer.v2.CatalogVersion
-	6,  // 22: sketchmon.peer.v2.Coordinator.ReadCustomerMap:input_type -> sketchmon.peer.v2.CustomerMapRequest
-	15, // 23: sketchmon.peer.v2.Coordinator.ConfirmCatalog:input_type -> sketchmon.peer.v2.Sender
-	15, // 24: sketchmon.peer.v2.Coordinator.FindLiveLeader:input_type -> sketchmon.peer.v2.Sender
-	1,  // 25: sketchmon.peer.v2.Coordinator.RegisterShard:input_type -> sketchmon.peer.v2.JSON
-	8,  // 26: sketchmon.peer.v2.Coordinator.CommitEnrollment:input_type -> sketchmon.peer.v2.ChangeRequest
-	8,  // 27: sketchmon.peer.v2.Coordinator.CommitUpdate:input_type -> sketchmon.peer.v2.ChangeRequest
-	8,  // 28: sketchmon.peer.v2.Coordinator.CommitConfirmation:input_type -> sketchmon.peer.v2.ChangeRequest
-	8,  // 29: sketchmon.peer.v2.Coordinator.CommitRemoval:input_type -> sketchmon.peer.v2.ChangeRequest
-	8,  // 30: sketchmon.peer.v2.Coordinator.CommitDates:input_type -> sketchmon.peer.v2.ChangeRequest
-	1,  // 31: sketchmon.peer.v2.Coordinator.CommitJoinToken:input_type -> sketchmon.peer.v2.JSON
-	1,  // 32: sketchmon.peer.v2.Coordinator.CommitJoinTokenRevocation:input_type -> sketchmon.peer.v2.JSON
-	1,  // 33: sketchmon.peer.v2.Coordinator.CommitJoinTokenLeak:input_type -> sketchmon.peer.v2.JSON
-	1,  // 34: sketchmon.peer.v2.Coordinator.CommitJoin:input_type -> sketchmon.peer.v2.JSON
-	1,  // 35: sketchmon.peer.v2.Coordinator.CommitDepartures:input_type -> sketchmon.peer.v2.JSON
-	1,  // 36: sketchmon.peer.v2.Coordinator.CommitDelayedEnds:input_type -> sketchmon.peer.v2.JSON
-	8,  // 37: sketchmon.peer.v2.Coordinator.CommitMove:input_type -> sketchmon.peer.v2.ChangeRequest
-	5,  // 38: sketchmon.peer.v2.Coordinator.MergeLostChanges:input_type -> sketchmon.peer.v2.LostChanges
-	8,  // 39: sketchmon.peer.v2.Coordinator.CommitContract:input_type -> sketchmon.peer.v2.ChangeRequest
-	9,  // 40: sketchmon.peer.v2.Coordinator.CommitCustomers:input_type -> sketchmon.peer.v2.CustomersRequest
-	1,  // 41: sketchmon.peer.v2.Coordinator.ConfigureAlerts:input_type -> sketchmon.peer.v2.JSON
-	1,  // 42: sketchmon.peer.v2.Coordinator.ListFirings:input_type -> sketchmon.peer.v2.JSON
-	10, // 43: sketchmon.peer.v2.Coordinator.ReadBlob:input_type -> sketchmon.peer.v2.BlobName
-	11, // 44: sketchmon.peer.v2.Coordinator.WriteBlob:input_type -> sketchmon.peer.v2.Blob
-	16, // 45: sketchmon.peer.v2.Coordinator.SubmitSummary:input_type -> sketchmon.peer.v2.ForwardedSummary
-	36, // 46: sketchmon.peer.v2.Coordinator.ListDatabases:input_type -> google.protobuf.Empty
-	36, // 47: sketchmon.peer.v2.Coordinator.ExplainFleet:input_type -> google.protobuf.Empty
-	12, // 48: sketchmon.peer.v2.Coordinator.ExplainEdge:input_type -> sketchmon.peer.v2.EdgeDirection
-	1,  // 49: sketchmon.peer.v2.Coordinator.CompareContract:input_type -> sketchmon.peer.v2.JSON
-	1,  // 50: sketchmon.peer.v2.Coordinator.ReadProposedStatistics:input_type -> sketchmon.peer.v2.JSON
-	13, // 51: sketchmon.peer.v2.Coordinator.ExchangeStatistics:input_type -> sketchmon.peer.v2.ShardStatistics
-	20, // 52: sketchmon.peer.v2.Coordinator.QueryShard:input_type -> sketchmon.peer.v2.QueryRequest
-	21, // 53: sketchmon.peer.v2.Coordinator.DrawSamples:input_type -> sketchmon.peer.v2.DrawRequest
-	15, // 54: sketchmon.peer.v2.Coordinator.ReadUnknownHosts:input_type -> sketchmon.peer.v2.Sender
-	24, // 55: sketchmon.peer.v2.Coordinator.WaitForEpoch:input_type -> sketchmon.peer.v2.Epoch
-	25, // 56: sketchmon.peer.v2.Coordinator.ReadRevisions:input_type -> sketchmon.peer.v2.EpochRange
-	1,  // 57: sketchmon.peer.v2.Coordinator.ReadLateArrivals:input_type -> sketchmon.peer.v2.JSON
-	1,  // 58: sketchmon.peer.v2.Coordinator.ReadSummaryEpochs:input_type -> sketchmon.peer.v2.JSON
-	17, // 59: sketchmon.peer.v2.Coordinator.ReadStoredLoads:input_type -> sketchmon.peer.v2.StoredLoadsRequest
-	1,  // 60: sketchmon.peer.v2.Coordinator.ReadLastLoads:input_type -> sketchmon.peer.v2.JSON
-	25, // 61: sketchmon.peer.v2.Coordinator.ReadRegionLoads:input_type -> sketchmon.peer.v2.EpochRange
-	26, // 62: sketchmon.peer.v2.Coordinator.ReadEdgeLoads:input_type -> sketchmon.peer.v2.RegionEpoch
-	2,  // 63: sketchmon.peer.v2.Coordinator.ReportStatus:output_type -> sketchmon.peer.v2.Report
-	29, // 64: sketchmon.peer.v2.Coordinator.PollStanding:output_type -> sketchmon.peer.v2.StandingBatch
-	29, // 65: sketchmon.peer.v2.Coordinator.ForwardStandingPoll:output_type -> sketchmon.peer.v2.StandingBatch
-	4,  // 66: sketchmon.peer.v2.Coordinator.ReadCatalogVersion:output_type -> sketchmon.peer.v2.CatalogVersion
-	36, // 67: sketchmon.peer.v2.Coordinator.WaitForCatalog:output_type -> google.protobuf.Empty
-	1,  // 68: sketchmon.peer.v2.Coordinator.ReadChanges:output_type -> sketchmon.peer.v2.JSON
-	7,  // 69: sketchmon.peer.v2.Coordinator.ReadCustomerMap:output_type -> sketchmon.peer.v2.CustomerMap
-	24, // 70: sketchmon.peer.v2.Coordinator.ConfirmCatalog:output_type -> sketchmon.peer.v2.Epoch
-	1,  // 71: sketchmon.peer.v2.Coordinator.FindLiveLeader:output_type -> sketchmon.peer.v2.JSON
-	36, // 72: sketchmon.peer.v2.Coordinator.RegisterShard:output_type -> google.protobuf.Empty
-	1,  // 73: sketchmon.peer.v2.Coordinator.CommitEnrollment:output_type -> sketchmon.peer.v2.JSON
-	1,  // 74: sketchmon.peer.v2.Coordinator.CommitUpdate:output_type -> sketchmon.peer.v2.JSON
-	36, // 75: sketchmon.peer.v2.Coordinator.CommitConfirmation:output_type -> google.protobuf.Empty
-	36, // 76: sketchmon.peer.v2.Coordinator.CommitRemoval:output_type -> google.protobuf.Empty
-	36, // 77: sketchmon.peer.v2.Coordinator.CommitDates:output_type -> google.protobuf.Empty
-	1,  // 78: sketchmon.peer.v2.Coordinator.CommitJoinToken:output_type -> sketchmon.peer.v2.JSON
-	1,  // 79: sketchmon.peer.v2.Coordinator.CommitJoinTokenRevocation:output_type -> sketchmon.peer.v2.JSON
-	1,  // 80: sketchmon.peer.v2.Coordinator.CommitJoinTokenLeak:output_type -> sketchmon.peer.v2.JSON
-	1,  // 81: sketchmon.peer.v2.Coordinator.CommitJoin:output_type -> sketchmon.peer.v2.JSON
-	36, // 82: sketchmon.peer.v2.Coordinator.CommitDepartures:output_type -> google.protobuf.Empty
-	36, // 83: sketchmon.peer.v2.Coordinator.CommitDelayedEnds:output_type -> google.protobuf.Empty
-	1,  // 84: sketchmon.peer.v2.Coordinator.CommitMove:output_type -> sketchmon.peer.v2.JSON
-	36, // 85: sketchmon.peer.v2.Coordinator.MergeLostChanges:output_type -> google.protobuf.Empty
-	24, // 86: sketchmon.peer.v2.Coordinator.CommitContract:output_type -> sketchmon.peer.v2.Epoch
-	1,  // 87: sketchmon.peer.v2.Coordinator.CommitCustomers:output_type -> sketchmon.peer.v2.JSON
-	36, // 88: sketchmon.peer.v2.Coordinator.ConfigureAlerts:output_type -> google.protobuf.Empty
-	1,  // 89: sketchmon.peer.v2.Coordinator.ListFirings:output_type -> sketchmon.peer.v2.JSON
-	11, // 90: sketchmon.peer.v2.Coordinator.ReadBlob:output_type -> sketchmon.peer.v2.Blob
-	36, // 91: sketchmon.peer.v2.Coordinator.WriteBlob:output_type -> google.protobuf.Empty
-	19, // 92: sketchmon.peer.v2.Coordinator.SubmitSummary:output_type -> sketchmon.peer.v2.SummaryOutcome
-	1,  // 93: sketchmon.peer.v2.Coordinator.ListDatabases:output_type -> sketchmon.peer.v2.JSON
-	1,  // 94: sketchmon.peer.v2.Coordinator.ExplainFleet:output_type -> sketchmon.peer.v2.JSON
-	1,  // 95: sketchmon.peer.v2.Coordinator.ExplainEdge:output_type -> sketchmon.peer.v2.JSON
-	1,  // 96: sketchmon.peer.v2.Coordinator.CompareContract:output_type -> sketchmon.peer.v2.JSON
-	13, // 97: sketchmon.peer.v2.Coordinator.ReadProposedStatistics:output_type -> sketchmon.peer.v2.ShardStatistics
-	14, // 98: sketchmon.peer.v2.Coordinator.ExchangeStatistics:output_type -> sketchmon.peer.v2.FleetSolution
-	23, // 99: sketchmon.peer.v2.Coordinator.QueryShard:output_type -> sketchmon.peer.v2.QueryReply
-	22, // 100: sketchmon.peer.v2.Coordinator.DrawSamples:output_type -> sketchmon.peer.v2.DrawResponse
-	23, // 101: sketchmon.peer.v2.Coordinator.ReadUnknownHosts:output_type -> sketchmon.peer.v2.QueryReply
-	36, // 102: sketchmon.peer.v2.Coordinator.WaitForEpoch:output_type -> google.protobuf.Empty
-	1,  // 103: sketchmon.peer.v2.Coordinator.ReadRevisions:output_type -> sketchmon.peer.v2.JSON
-	1,  // 104: sketchmon.peer.v2.Coordinator.ReadLateArrivals:output_type -> sketchmon.peer.v2.JSON
-	1,  // 105: sketchmon.peer.v2.Coordinator.ReadSummaryEpochs:output_type -> sketchmon.peer.v2.JSON
-	18, // 106: sketchmon.peer.v2.Coordinator.ReadStoredLoads:output_type -> sketchmon.peer.v2.StoredLoads
-	1,  // 107: sketchmon.peer.v2.Coordinator.ReadLastLoads:output_type -> sketchmon.peer.v2.JSON
-	1,  // 108: sketchmon.peer.v2.Coordinator.ReadRegionLoads:output_type -> sketchmon.peer.v2.JSON
-	1,  // 109: sketchmon.peer.v2.Coordinator.ReadEdgeLoads:output_type -> sketchmon.peer.v2.JSON
-	63, // [63:110] is the sub-list for method output_type
-	16, // [16:63] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	15, // [15:16] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	3,  // 1: sketchmon.peer.v2.Report.unended_span:type_name -> sketchmon.peer.v2.EpochSpan
+	1,  // 2: sketchmon.peer.v2.MemberState.shard_map:type_name -> sketchmon.peer.v2.JSON
+	1,  // 3: sketchmon.peer.v2.MemberState.recoveries:type_name -> sketchmon.peer.v2.JSON
+	5,  // 4: sketchmon.peer.v2.MemberStates.states:type_name -> sketchmon.peer.v2.MemberState
+	29, // 5: sketchmon.peer.v2.ActivationReply.unconfirmed_epoch:type_name -> sketchmon.peer.v2.Epoch
+	1,  // 6: sketchmon.peer.v2.ChangeRequest.value:type_name -> sketchmon.peer.v2.JSON
+	20, // 7: sketchmon.peer.v2.ForwardedSummary.sender:type_name -> sketchmon.peer.v2.Sender
+	20, // 8: sketchmon.peer.v2.QueryRequest.sender:type_name -> sketchmon.peer.v2.Sender
+	35, // 9: sketchmon.peer.v2.QueryRequest.query:type_name -> sketchmon.query.v1.ShardRequest
+	20, // 10: sketchmon.peer.v2.DrawRequest.sender:type_name -> sketchmon.peer.v2.Sender
+	20, // 11: sketchmon.peer.v2.QueryReply.sender:type_name -> sketchmon.peer.v2.Sender
+	36, // 12: sketchmon.peer.v2.QueryReply.reply:type_name -> sketchmon.query.v1.ShardReply
+	37, // 13: sketchmon.peer.v2.StandingPoll.queries:type_name -> sketchmon.query.v1.StandingQueries
+	32, // 14: sketchmon.peer.v2.ForwardedStandingPoll.poll:type_name -> sketchmon.peer.v2.StandingPoll
+	38, // 15: sketchmon.peer.v2.StandingBatch.reports:type_name -> sketchmon.query.v1.StandingReport
+	39, // 16: sketchmon.peer.v2.hedge_delay_ms:extendee -> google.protobuf.MethodOptions
+	40, // 17: sketchmon.peer.v2.Coordinator.ReportStatus:input_type -> google.protobuf.Empty
+	32, // 18: sketchmon.peer.v2.Coordinator.PollStanding:input_type -> sketchmon.peer.v2.StandingPoll
+	33, // 19: sketchmon.peer.v2.Coordinator.ForwardStandingPoll:input_type -> sketchmon.peer.v2.ForwardedStandingPoll
+	40, // 20: sketchmon.peer.v2.Coordinator.ReadCatalogVersion:input_type -> google.protobuf.Empty
+	4,  // 21: sketchmon.peer.v2.Coordinator.WaitForCatalog:input_type -> sketchmon.peer.v2.CatalogVersion
+	4,  // 22: sketchmon.peer.v2.Coordinator.ReadChanges:input_type -> sketchmon.peer.v2.CatalogVersion
+	11, // 23: sketchmon.peer.v2.Coordinator.ReadCustomerMap:input_type -> sketchmon.peer.v2.CustomerMapRequest
+	20, // 24: sketchmon.peer.v2.Coordinator.ConfirmCatalog:input_type -> sketchmon.peer.v2.Sender
+	40, // 25: sketchmon.peer.v2.Coordinator.DescribeMember:input_type -> google.protobuf.Empty
+	7,  // 26: sketchmon.peer.v2.Coordinator.SurveyMembers:input_type -> sketchmon.peer.v2.Addresses
+	8,  // 27: sketchmon.peer.v2.Coordinator.SealShard:input_type -> sketchmon.peer.v2.Seal
+	9,  // 28: sketchmon.peer.v2.Coordinator.AdoptCatalog:input_type -> sketchmon.peer.v2.Adoption
+	1,  // 29: sketchmon.peer.v2.Coordinator.CommitActivation:input_type -> sketchmon.peer.v2.JSON
+	1,  // 30: sketchmon.peer.v2.Coordinator.RegisterShard:input_type -> sketchmon.peer.v2.JSON
+	13, // 31: sketchmon.peer.v2.Coordinator.CommitEnrollment:input_type -> sketchmon.peer.v2.ChangeRequest
+	13, // 32: sketchmon.peer.v2.Coordinator.CommitUpdate:input_type -> sketchmon.peer.v2.ChangeRequest
+	13, // 33: sketchmon.peer.v2.Coordinator.CommitConfirmation:input_type -> sketchmon.peer.v2.ChangeRequest
+	13, // 34: sketchmon.peer.v2.Coordinator.CommitRemoval:input_type -> sketchmon.peer.v2.ChangeRequest
+	13, // 35: sketchmon.peer.v2.Coordinator.CommitDates:input_type -> sketchmon.peer.v2.ChangeRequest
+	1,  // 36: sketchmon.peer.v2.Coordinator.CommitJoinToken:input_type -> sketchmon.peer.v2.JSON
+	1,  // 37: sketchmon.peer.v2.Coordinator.CommitJoinTokenRevocation:input_type -> sketchmon.peer.v2.JSON
+	1,  // 38: sketchmon.peer.v2.Coordinator.CommitJoinTokenLeak:input_type -> sketchmon.peer.v2.JSON
+	1,  // 39: sketchmon.peer.v2.Coordinator.CommitJoin:input_type -> sketchmon.peer.v2.JSON
+	1,  // 40: sketchmon.peer.v2.Coordinator.CommitDepartures:input_type -> sketchmon.peer.v2.JSON
+	1,  // 41: sketchmon.peer.v2.Coordinator.CommitDelayedEnds:input_type -> sketchmon.peer.v2.JSON
+	13, // 42: sketchmon.peer.v2.Coordinator.CommitMove:input_type -> sketchmon.peer.v2.ChangeRequest
+	13, // 43: sketchmon.peer.v2.Coordinator.CommitContract:input_type -> sketchmon.peer.v2.ChangeRequest
+	14, // 44: sketchmon.peer.v2.Coordinator.CommitCustomers:input_type -> sketchmon.peer.v2.CustomersRequest
+	1,  // 45: sketchmon.peer.v2.Coordinator.ConfigureAlerts:input_type -> sketchmon.peer.v2.JSON
+	1,  // 46: sketchmon.peer.v2.Coordinator.ListFirings:input_type -> sketchmon.peer.v2.JSON
+	15, // 47: sketchmon.peer.v2.Coordinator.ReadBlob:input_type -> sketchmon.peer.v2.BlobName
+	16, // 48: sketchmon.peer.v2.Coordinator.WriteBlob:input_type -> sketchmon.peer.v2.Blob
+	21, // 49: sketchmon.peer.v2.Coordinator.SubmitSummary:input_type -> sketchmon.peer.v2.ForwardedSummary
+	40, // 50: sketchmon.peer.v2.Coordinator.ListDatabases:input_type -> google.protobuf.Empty
+	40, // 51: sketchmon.peer.v2.Coordinator.ExplainFleet:input_type -> google.protobuf.Empty
+	17, // 52: sketchmon.peer.v2.Coordinator.ExplainEdge:input_type -> sketchmon.peer.v2.EdgeDirection
+	1,  // 53: sketchmon.peer.v2.Coordinator.CompareContract:input_type -> sketchmon.peer.v2.JSON
+	1,  // 54: sketchmon.peer.v2.Coordinator.ReadProposedStatistics:input_type -> sketchmon.peer.v2.JSON
+	18, // 55: sketchmon.peer.v2.Coordinator.ExchangeStatistics:input_type -> sketchmon.peer.v2.ShardStatistics
+	25, // 56: sketchmon.peer.v2.Coordinator.QueryShard:input_type -> sketchmon.peer.v2.QueryRequest
+	26, // 57: sketchmon.peer.v2.Coordinator.DrawSamples:input_type -> sketchmon.peer.v2.DrawRequest
+	20, // 58: sketchmon.peer.v2.Coordinator.ReadUnknownHosts:input_type -> sketchmon.peer.v2.Sender
+	29, // 59: sketchmon.peer.v2.Coordinator.WaitForEpoch:input_type -> sketchmon.peer.v2.Epoch
+	30, // 60: sketchmon.peer.v2.Coordinator.ReadRevisions:input_type -> sketchmon.peer.v2.EpochRange
+	1,  // 61: sketchmon.peer.v2.Coordinator.ReadLateArrivals:input_type -> sketchmon.peer.v2.JSON
+	1,  // 62: sketchmon.peer.v2.Coordinator.ReadSummaryEpochs:input_type -> sketchmon.peer.v2.JSON
+	22, // 63: sketchmon.peer.v2.Coordinator.ReadStoredLoads:input_type -> sketchmon.peer.v2.StoredLoadsRequest
+	1,  // 64: sketchmon.peer.v2.Coordinator.ReadLastLoads:input_type -> sketchmon.peer.v2.JSON
+	30, // 65: sketchmon.peer.v2.Coordinator.ReadRegionLoads:input_type -> sketchmon.peer.v2.EpochRange
+	31, // 66: sketchmon.peer.v2.Coordinator.ReadEdgeLoads:input_type -> sketchmon.peer.v2.RegionEpoch
+	2,  // 67: sketchmon.peer.v2.Coordinator.ReportStatus:output_type -> sketchmon.peer.v2.Report
+	34, // 68: sketchmon.peer.v2.Coordinator.PollStanding:output_type -> sketchmon.peer.v2.StandingBatch
+	34, // 69: sketchmon.peer.v2.Coordinator.ForwardStandingPoll:output_type -> sketchmon.peer.v2.StandingBatch
+	4,  // 70: sketchmon.peer.v2.Coordinator.ReadCatalogVersion:output_type -> sketchmon.peer.v2.CatalogVersion
+	40, // 71: sketchmon.peer.v2.Coordinator.WaitForCatalog:output_type -> google.protobuf.Empty
+	1,  // 72: sketchmon.peer.v2.Coordinator.ReadChanges:output_type -> sketchmon.peer.v2.JSON
+	12, // 73: sketchmon.peer.v2.Coordinator.ReadCustomerMap:output_type -> sketchmon.peer.v2.CustomerMap
+	29, // 74: sketchmon.peer.v2.Coordinator.ConfirmCatalog:output_type -> sketchmon.peer.v2.Epoch
+	5,  // 75: sketchmon.peer.v2.Coordinator.DescribeMember:output_type -> sketchmon.peer.v2.MemberState
+	6,  // 76: sketchmon.peer.v2.Coordinator.SurveyMembers:output_type -> sketchmon.peer.v2.MemberStates
+	5,  // 77: sketchmon.peer.v2.Coordinator.SealShard:output_type -> sketchmon.peer.v2.MemberState
+	40, // 78: sketchmon.peer.v2.Coordinator.AdoptCatalog:output_type -> google.protobuf.Empty
+	10, // 79: sketchmon.peer.v2.Coordinator.CommitActivation:output_type -> sketchmon.peer.v2.ActivationReply
+	40, // 80: sketchmon.peer.v2.Coordinator.RegisterShard:output_type -> google.protobuf.Empty
+	1,  // 81: sketchmon.peer.v2.Coordinator.CommitEnrollment:output_type -> sketchmon.peer.v2.JSON
+	1,  // 82: sketchmon.peer.v2.Coordinator.CommitUpdate:output_type -> sketchmon.peer.v2.JSON
+	40, // 83: sketchmon.peer.v2.Coordinator.CommitConfirmation:output_type -> google.protobuf.Empty
+	40, // 84: sketchmon.peer.v2.Coordinator.CommitRemoval:output_type -> google.protobuf.Empty
+	40, // 85: sketchmon.peer.v2.Coordinator.CommitDates:output_type -> google.protobuf.Empty
+	1,  // 86: sketchmon.peer.v2.Coordinator.CommitJoinToken:output_type -> sketchmon.peer.v2.JSON
+	1,  // 87: sketchmon.peer.v2.Coordinator.CommitJoinTokenRevocation:output_type -> sketchmon.peer.v2.JSON
+	1,  // 88: sketchmon.peer.v2.Coordinator.CommitJoinTokenLeak:output_type -> sketchmon.peer.v2.JSON
+	1,  // 89: sketchmon.peer.v2.Coordinator.CommitJoin:output_type -> sketchmon.peer.v2.JSON
+	40, // 90: sketchmon.peer.v2.Coordinator.CommitDepartures:output_type -> google.protobuf.Empty
+	40, // 91: sketchmon.peer.v2.Coordinator.CommitDelayedEnds:output_type -> google.protobuf.Empty
+	1,  // 92: sketchmon.peer.v2.Coordinator.CommitMove:output_type -> sketchmon.peer.v2.JSON
+	29, // 93: sketchmon.peer.v2.Coordinator.CommitContract:output_type -> sketchmon.peer.v2.Epoch
+	1,  // 94: sketchmon.peer.v2.Coordinator.CommitCustomers:output_type -> sketchmon.peer.v2.JSON
+	40, // 95: sketchmon.peer.v2.Coordinator.ConfigureAlerts:output_type -> google.protobuf.Empty
+	1,  // 96: sketchmon.peer.v2.Coordinator.ListFirings:output_type -> sketchmon.peer.v2.JSON
+	16, // 97: sketchmon.peer.v2.Coordinator.ReadBlob:output_type -> sketchmon.peer.v2.Blob
+	40, // 98: sketchmon.peer.v2.Coordinator.WriteBlob:output_type -> google.protobuf.Empty
+	24, // 99: sketchmon.peer.v2.Coordinator.SubmitSummary:output_type -> sketchmon.peer.v2.SummaryOutcome
+	1,  // 100: sketchmon.peer.v2.Coordinator.ListDatabases:output_type -> sketchmon.peer.v2.JSON
+	1,  // 101: sketchmon.peer.v2.Coordinator.ExplainFleet:output_type -> sketchmon.peer.v2.JSON
+	1,  // 102: sketchmon.peer.v2.Coordinator.ExplainEdge:output_type -> sketchmon.peer.v2.JSON
+	1,  // 103: sketchmon.peer.v2.Coordinator.CompareContract:output_type -> sketchmon.peer.v2.JSON
+	18, // 104: sketchmon.peer.v2.Coordinator.ReadProposedStatistics:output_type -> sketchmon.peer.v2.ShardStatistics
+	19, // 105: sketchmon.peer.v2.Coordinator.ExchangeStatistics:output_type -> sketchmon.peer.v2.FleetSolution
+	28, // 106: sketchmon.peer.v2.Coordinator.QueryShard:output_type -> sketchmon.peer.v2.QueryReply
+	27, // 107: sketchmon.peer.v2.Coordinator.DrawSamples:output_type -> sketchmon.peer.v2.DrawResponse
+	28, // 108: sketchmon.peer.v2.Coordinator.ReadUnknownHosts:output_type -> sketchmon.peer.v2.QueryReply
+	40, // 109: sketchmon.peer.v2.Coordinator.WaitForEpoch:output_type -> google.protobuf.Empty
+	1,  // 110: sketchmon.peer.v2.Coordinator.ReadRevisions:output_type -> sketchmon.peer.v2.JSON
+	1,  // 111: sketchmon.peer.v2.Coordinator.ReadLateArrivals:output_type -> sketchmon.peer.v2.JSON
+	1,  // 112: sketchmon.peer.v2.Coordinator.ReadSummaryEpochs:output_type -> sketchmon.peer.v2.JSON
+	23, // 113: sketchmon.peer.v2.Coordinator.ReadStoredLoads:output_type -> sketchmon.peer.v2.StoredLoads
+	1,  // 114: sketchmon.peer.v2.Coordinator.ReadLastLoads:output_type -> sketchmon.peer.v2.JSON
+	1,  // 115: sketchmon.peer.v2.Coordinator.ReadRegionLoads:output_type -> sketchmon.peer.v2.JSON
+	1,  // 116: sketchmon.peer.v2.Coordinator.ReadEdgeLoads:output_type -> sketchmon.peer.v2.JSON
+	67, // [67:117] is the sub-list for method output_type
+	17, // [17:67] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	16, // [16:17] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_peerpb_peer_proto_init() }
@@ -2406,14 +2787,15 @@ func file_peerpb_peer_proto_init() {
 	if File_peerpb_peer_proto != nil {
 		return
 	}
-	file_peerpb_peer_proto_msgTypes[6].OneofWrappers = []any{}
+	file_peerpb_peer_proto_msgTypes[11].OneofWrappers = []any{}
+	file_peerpb_peer_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peerpb_peer_proto_rawDesc), len(file_peerpb_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   31,
+			NumMessages:   35,
 			NumExtensions: 1,
 			NumServices:   1,
 		},

@@ -28,7 +28,11 @@ const (
 	Coordinator_ReadChanges_FullMethodName               = "/sketchmon.peer.v2.Coordinator/ReadChanges"
 	Coordinator_ReadCustomerMap_FullMethodName           = "/sketchmon.peer.v2.Coordinator/ReadCustomerMap"
 	Coordinator_ConfirmCatalog_FullMethodName            = "/sketchmon.peer.v2.Coordinator/ConfirmCatalog"
-	Coordinator_FindLiveLeader_FullMethodName            = "/sketchmon.peer.v2.Coordinator/FindLiveLeader"
+	Coordinator_DescribeMember_FullMethodName            = "/sketchmon.peer.v2.Coordinator/DescribeMember"
+	Coordinator_SurveyMembers_FullMethodName             = "/sketchmon.peer.v2.Coordinator/SurveyMembers"
+	Coordinator_SealShard_FullMethodName                 = "/sketchmon.peer.v2.Coordinator/SealShard"
+	Coordinator_AdoptCatalog_FullMethodName              = "/sketchmon.peer.v2.Coordinator/AdoptCatalog"
+	Coordinator_CommitActivation_FullMethodName          = "/sketchmon.peer.v2.Coordinator/CommitActivation"
 	Coordinator_RegisterShard_FullMethodName             = "/sketchmon.peer.v2.Coordinator/RegisterShard"
 	Coordinator_CommitEnrollment_FullMethodName          = "/sketchmon.peer.v2.Coordinator/CommitEnrollment"
 	Coordinator_CommitUpdate_FullMethodName              = "/sketchmon.peer.v2.Coordinator/CommitUpdate"
@@ -42,7 +46,6 @@ const (
 	Coordinator_CommitDepartures_FullMethodName          = "/sketchmon.peer.v2.Coordinator/CommitDepartures"
 	Coordinator_CommitDelayedEnds_FullMethodName         = "/sketchmon.peer.v2.Coordinator/CommitDelayedEnds"
 	Coordinator_CommitMove_FullMethodName                = "/sketchmon.peer.v2.Coordinator/CommitMove"
-	Coordinator_MergeLostChanges_FullMethodName          = "/sketchmon.peer.v2.Coordinator/MergeLostChanges"
 	Coordinator_CommitContract_FullMethodName            = "/sketchmon.peer.v2.Coordinator/CommitContract"
 	Coordinator_CommitCustomers_FullMethodName           = "/sketchmon.peer.v2.Coordinator/CommitCustomers"
 	Coordinator_ConfigureAlerts_FullMethodName           = "/sketchmon.peer.v2.Coordinator/ConfigureAlerts"
@@ -92,16 +95,23 @@ type CoordinatorClient interface {
 	ReadCustomerMap(ctx context.Context, in *CustomerMapRequest, opts ...grpc.CallOption) (*CustomerMap, error)
 	// ConfirmCatalog returns the shard's highest epoch with a summary, once it has the sender's catalog and so its fences.
 	ConfirmCatalog(ctx context.Context, in *Sender, opts ...grpc.CallOption) (*Epoch, error)
-	// FindLiveLeader polls the addresses that the catalog has for the sender's shard. It returns, as a string, that of
-	// a leader whose shard is not recovering, or "". It needs no quorum.
-	FindLiveLeader(ctx context.Context, in *Sender, opts ...grpc.CallOption) (*JSON, error)
+	// DescribeMember describes the coordinator that is called. It needs no quorum.
+	DescribeMember(ctx context.Context, in *emptypb.Empty, opts ...grpc.CallOption) (*MemberState, error)
+	// SurveyMembers returns the replies to DescribeMember at the addresses. It needs no quorum.
+	SurveyMembers(ctx context.Context, in *Addresses, opts ...grpc.CallOption) (*MemberStates, error)
+	// SealShard makes the shard refuse the earlier generations of the first shard, and then describes it.
+	SealShard(ctx context.Context, in *Seal, opts ...grpc.CallOption) (*MemberState, error)
+	// AdoptCatalog copies the changes that another shard has.
+	AdoptCatalog(ctx context.Context, in *Adoption, opts ...grpc.CallOption) (*emptypb.Empty, error)
+	// CommitActivation takes a catalogsync.activationCommit. Only the first shard serves it.
+	CommitActivation(ctx context.Context, in *JSON, opts ...grpc.CallOption) (*ActivationReply, error)
 	// RegisterShard adds a catalog.Shard to the shard map, or updates its addresses.
 	RegisterShard(ctx context.Context, in *JSON, opts ...grpc.CallOption) (*emptypb.Empty, error)
 	// CommitEnrollment takes []api.NewEdge, and returns []api.Enrollment.
 	CommitEnrollment(ctx context.Context, in *ChangeRequest, opts ...grpc.CallOption) (*JSON, error)
 	// CommitUpdate takes []api.EdgeUpdate, and returns []api.Enrollment.
 	CommitUpdate(ctx context.Context, in *ChangeRequest, opts ...grpc.CallOption) (*JSON, error)
-	// CommitConfirmation states that the roster is current after a recovery.
+	// CommitConfirmation states that the roster is current after a recovery. It takes an api.ConfirmationOptions.
 	CommitConfirmation(ctx context.Context, in *ChangeRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
 	// CommitRemoval takes the names of edges as []string.
 	CommitRemoval(ctx context.Context, in *ChangeRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
@@ -121,8 +131,6 @@ type CoordinatorClient interface {
 	CommitDelayedEnds(ctx context.Context, in *JSON, opts ...grpc.CallOption) (*emptypb.Empty, error)
 	// CommitMove takes an api.RegionMove, and returns []api.Region.
 	CommitMove(ctx context.Context, in *ChangeRequest, opts ...grpc.CallOption) (*JSON, error)
-	// MergeLostChanges repeats the changes that a recovery of the first shard lost and the caller has.
-	MergeLostChanges(ctx context.Context, in *LostChanges, opts ...grpc.CallOption) (*emptypb.Empty, error)
 	// CommitContract takes a contract.Contract, and returns its first epoch.
 	CommitContract(ctx context.Context, in *ChangeRequest, opts ...grpc.CallOption) (*Epoch, error)
 	// CommitCustomers returns an api.CustomerMapChange.
@@ -259,10 +267,50 @@ func (c *coordinatorClient) ConfirmCatalog(ctx context.Context, in *Sender, opts
 	return out, nil
 }
 
-func (c *coordinatorClient) FindLiveLeader(ctx context.Context, in *Sender, opts ...grpc.CallOption) (*JSON, error) {
+func (c *coordinatorClient) DescribeMember(ctx context.Context, in *emptypb.Empty, opts ...grpc.CallOption) (*MemberState, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(JSON)
-	err := c.cc.Invoke(ctx, Coordinator_FindLiveLeader_FullMethodName, in, out, cOpts...)
+	out := new(MemberState)
+	err := c.cc.Invoke(ctx, Coordinator_DescribeMember_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *coordinatorClient) SurveyMembers(ctx context.Context, in *Addresses, opts ...grpc.CallOption) (*MemberStates, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(MemberStates)
+	err := c.cc.Invoke(ctx, Coordinator_SurveyMembers_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *coordinatorClient) SealShard(ctx context.Context, in *Seal, opts ...grpc.CallOption) (*MemberState, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(MemberState)
+	err := c.cc.Invoke(ctx, Coordinator_SealShard_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *coordinatorClient) AdoptCatalog(ctx context.Context, in *Adoption, opts ...grpc.CallOption) (*emptypb.Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(emptypb.Empty)
+	err := c.cc.Invoke(ctx, Coordinator_AdoptCatalog_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *coordinatorClient) CommitActivation(ctx context.Context, in *JSON, opts ...grpc.CallOption) (*ActivationReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ActivationReply)
+	err := c.cc.Invoke(ctx, Coordinator_CommitActivation_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -393,16 +441,6 @@ func (c *coordinatorClient) CommitMove(ctx context.Context, in *ChangeRequest, o
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(JSON)
 	err := c.cc.Invoke(ctx, Coordinator_CommitMove_FullMethodName, in, out, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	return out, nil
-}
-
-func (c *coordinatorClient) MergeLostChanges(ctx context.Context, in *LostChanges, opts ...grpc.CallOption) (*emptypb.Empty, error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(emptypb.Empty)
-	err := c.cc.Invoke(ctx, Coordinator_MergeLostChanges_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -672,16 +710,23 @@ type CoordinatorServer interface {
 	ReadCustomerMap(context.Context, *CustomerMapRequest) (*CustomerMap, error)
 	// ConfirmCatalog returns the shard's highest epoch with a summary, once it has the sender's catalog and so its fences.
 	ConfirmCatalog(context.Context, *Sender) (*Epoch, error)
-	// FindLiveLeader polls the addresses that the catalog has for the sender's shard. It returns, as a string, that of
-	// a leader whose shard is not recovering, or "". It needs no quorum.
-	FindLiveLeader(context.Context, *Sender) (*JSON, error)
+	// DescribeMember describes the coordinator that is called. It needs no quorum.
+	DescribeMember(context.Context, *emptypb.Empty) (*MemberState, error)
+	// SurveyMembers returns the replies to DescribeMember at the addresses. It needs no quorum.
+	SurveyMembers(context.Context, *Addresses) (*MemberStates, error)
+	// SealShard makes the shard refuse the earlier generations of the first shard, and then describes it.
+	SealShard(context.Context, *Seal) (*MemberState, error)
+	// AdoptCatalog copies the changes that another shard has.
+	AdoptCatalog(context.Context, *Adoption) (*emptypb.Empty, error)
+	// CommitActivation takes a catalogsync.activationCommit. Only the first shard serves it.
+	CommitActivation(context.Context, *JSON) (*ActivationReply, error)
 	// RegisterShard adds a catalog.Shard to the shard map, or updates its addresses.
 	RegisterShard(context.Context, *JSON) (*emptypb.Empty, error)
 	// CommitEnrollment takes []api.NewEdge, and returns []api.Enrollment.
 	CommitEnrollment(context.Context, *ChangeRequest) (*JSON, error)
 	// CommitUpdate takes []api.EdgeUpdate, and returns []api.Enrollment.
 	CommitUpdate(context.Context, *ChangeRequest) (*JSON, error)
-	// CommitConfirmation states that the roster is current after a recovery.
+	// CommitConfirmation states that the roster is current after a recovery. It takes an api.ConfirmationOptions.
 	CommitConfirmation(context.Context, *ChangeRequest) (*emptypb.Empty, error)
 	// CommitRemoval takes the names of edges as []string.
 	CommitRemoval(context.Context, *ChangeRequest) (*emptypb.Empty, error)
@@ -701,8 +746,6 @@ type CoordinatorServer interface {
 	CommitDelayedEnds(context.Context, *JSON) (*emptypb.Empty, error)
 	// CommitMove takes an api.RegionMove, and returns []api.Region.
 	CommitMove(context.Context, *ChangeRequest) (*JSON, error)
-	// MergeLostChanges repeats the changes that a recovery of the first shard lost and the caller has.
-	MergeLostChanges(context.Context, *LostChanges) (*emptypb.Empty, error)
 	// CommitContract takes a contract.Contract, and returns its first epoch.
 	CommitContract(context.Context, *ChangeRequest) (*Epoch, error)
 	// CommitCustomers returns an api.CustomerMapChange.
@@ -783,8 +826,20 @@ func (UnimplementedCoordinatorServer) ReadCustomerMap(context.Context, *Customer
 func (UnimplementedCoordinatorServer) ConfirmCatalog(context.Context, *Sender) (*Epoch, error) {
 	return nil, status.Error(codes.Unimplemented, "method ConfirmCatalog not implemented")
 }
-func (UnimplementedCoordinatorServer) FindLiveLeader(context.Context, *Sender) (*JSON, error) {
-	return nil, status.Error(codes.Unimplemented, "method FindLiveLeader not implemented")
+func (UnimplementedCoordinatorServer) DescribeMember(context.Context, *emptypb.Empty) (*MemberState, error) {
+	return nil, status.Error(codes.Unimplemented, "method DescribeMember not implemented")
+}
+func (UnimplementedCoordinatorServer) SurveyMembers(context.Context, *Addresses) (*MemberStates, error) {
+	return nil, status.Error(codes.Unimplemented, "method SurveyMembers not implemented")
+}
+func (UnimplementedCoordinatorServer) SealShard(context.Context, *Seal) (*MemberState, error) {
+	return nil, status.Error(codes.Unimplemented, "method SealShard not implemented")
+}
+func (UnimplementedCoordinatorServer) AdoptCatalog(context.Context, *Adoption) (*emptypb.Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method AdoptCatalog not implemented")
+}
+func (UnimplementedCoordinatorServer) CommitActivation(context.Context, *JSON) (*ActivationReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method CommitActivation not implemented")
 }
 func (UnimplementedCoordinatorServer) RegisterShard(context.Context, *JSON) (*emptypb.Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method RegisterShard not implemented")
@@ -824,9 +879,6 @@ func (UnimplementedCoordinatorServer) CommitDelayedEnds(context.Context, *JSON) 
 }
 func (UnimplementedCoordinatorServer) CommitMove(context.Context, *ChangeRequest) (*JSON, error) {
 	return nil, status.Error(codes.Unimplemented, "method CommitMove not implemented")
-}
-func (UnimplementedCoordinatorServer) MergeLostChanges(context.Context, *LostChanges) (*emptypb.Empty, error) {
-	return nil, status.Error(codes.Unimplemented, "method MergeLostChanges not implemented")
 }
 func (UnimplementedCoordinatorServer) CommitContract(context.Context, *ChangeRequest) (*Epoch, error) {
 	return nil, status.Error(codes.Unimplemented, "method CommitContract not implemented")
@@ -1065,20 +1117,92 @@ func _Coordinator_ConfirmCatalog_Handler(srv interface{}, ctx context.Context, d
 	return interceptor(ctx, in, info, handler)
 }
 
-func _Coordinator_FindLiveLeader_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(Sender)
+func _Coordinator_DescribeMember_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(emptypb.Empty)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
 	if interceptor == nil {
-		return srv.(CoordinatorServer).FindLiveLeader(ctx, in)
+		return srv.(CoordinatorServer).DescribeMember(ctx, in)
 	}
 	info := &grpc.UnaryServerInfo{
 		Server:     srv,
-		FullMethod: Coordinator_FindLiveLeader_FullMethodName,
+		FullMethod: Coordinator_DescribeMember_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(CoordinatorServer).FindLiveLeader(ctx, req.(*Sender))
+		return srv.(CoordinatorServer).DescribeMember(ctx, req.(*emptypb.Empty))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Coordinator_SurveyMembers_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Addresses)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CoordinatorServer).SurveyMembers(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Coordinator_SurveyMembers_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CoordinatorServer).SurveyMembers(ctx, req.(*Addresses))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Coordinator_SealShard_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Seal)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CoordinatorServer).SealShard(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Coordinator_SealShard_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CoordinatorServer).SealShard(ctx, req.(*Seal))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Coordinator_AdoptCatalog_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Adoption)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CoordinatorServer).AdoptCatalog(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Coordinator_AdoptCatalog_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CoordinatorServer).AdoptCatalog(ctx, req.(*Adoption))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Coordinator_CommitActivation_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(JSON)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CoordinatorServer).CommitActivation(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Coordinator_CommitActivation_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CoordinatorServer).CommitActivation(ctx, req.(*JSON))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1313,24 +1437,6 @@ func _Coordinator_CommitMove_Handler(srv interface{}, ctx context.Context, dec f
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(CoordinatorServer).CommitMove(ctx, req.(*ChangeRequest))
-	}
-	return interceptor(ctx, in, info, handler)
-}
-
-func _Coordinator_MergeLostChanges_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(LostChanges)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(CoordinatorServer).MergeLostChanges(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: Coordinator_MergeLostChanges_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(CoordinatorServer).MergeLostChanges(ctx, req.(*LostChanges))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1807,8 +1913,24 @@ var Coordinator_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Coordinator_ConfirmCatalog_Handler,
 		},
 		{
-			MethodName: "FindLiveLeader",
-			Handler:    _Coordinator_FindLiveLeader_Handler,
+			MethodName: "DescribeMember",
+			Handler:    _Coordinator_DescribeMember_Handler,
+		},
+		{
+			MethodName: "SurveyMembers",
+			Handler:    _Coordinator_SurveyMembers_Handler,
+		},
+		{
+			MethodName: "SealShard",
+			Handler:    _Coordinator_SealShard_Handler,
+		},
+		{
+			MethodName: "AdoptCatalog",
+			Handler:    _Coordinator_AdoptCatalog_Handler,
+		},
+		{
+			MethodName: "CommitActivation",
+			Handler:    _Coordinator_CommitActivation_Handler,
 		},
 		{
 			MethodName: "RegisterShard",
@@ -1861,10 +1983,6 @@ var Coordinator_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "CommitMove",
 			Handler:    _Coordinator_CommitMove_Handler,
-		},
-		{
-			MethodName: "MergeLostChanges",
-			Handler:    _Coordinator_MergeLostChanges_Handler,
 		},
 		{
 			MethodName: "CommitContract",

@@ -158,7 +158,9 @@ type Envelope struct {
 	// In a heartbeat, the leader's commit index. Raft's own is at most what the receiver has synced.
 	CommitIndex uint64 `protobuf:"varint,14,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
 	// In the response to a heartbeat, the sender's last log entry, synced or not.
-	Last          *Position `protobuf:"bytes,15,opt,name=last,proto3" json:"last,omitempty"`
+	Last *Position `protobuf:"bytes,15,opt,name=last,proto3" json:"last,omitempty"`
+	// The sender's generation is not activated, or is retired. No member adopts it, or yields to it.
+	IsInactive    bool `protobuf:"varint,16,opt,name=is_inactive,json=isInactive,proto3" json:"is_inactive,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -296,6 +298,13 @@ func (x *Envelope) GetLast() *Position {
 		return x.Last
 	}
 	return nil
+}
+
+func (x *Envelope) GetIsInactive() bool {
+	if x != nil {
+		return x.IsInactive
+	}
+	return false
 }
 
 // Probe asks for a ProbeReply. It also asks the leader to admit an empty sender,
@@ -509,10 +518,7 @@ type Membership struct {
 	// The log index from which it is in effect.
 	Index   uint64    `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
 	Members []*Member `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
-	// The members' addresses when this generation began. The previous one may still run there.
-	OriginalAddresses []string `protobuf:"bytes,3,rep,name=original_addresses,json=originalAddresses,proto3" json:"original_addresses,omitempty"`
-	// No member of this generation has had one of original_addresses, and the operator has not
-	// stated that the group has moved.
+	// Release 94e35a2e has set this in a restored copy. Such a generation is inactive.
 	IsDrill       bool `protobuf:"varint,4,opt,name=is_drill,json=isDrill,proto3" json:"is_drill,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -558,13 +564,6 @@ func (x *Membership) GetIndex() uint64 {
 func (x *Membership) GetMembers() []*Member {
 	if x != nil {
 		return x.Members
-	}
-	return nil
-}
-
-func (x *Membership) GetOriginalAddresses() []string {
-	if x != nil {
-		return x.OriginalAddresses
 	}
 	return nil
 }
@@ -822,9 +821,11 @@ type Chunk struct {
 	// In the first chunk of a backup file, the digest of the cluster's certificate authority, or zero.
 	AuthorityDigest uint64 `protobuf:"fixed64,4,opt,name=authority_digest,json=authorityDigest,proto3" json:"authority_digest,omitempty"`
 	// In the first chunk, the disk space of the sender's state, or zero.
-	StateBytes    uint64 `protobuf:"varint,5,opt,name=state_bytes,json=stateBytes,proto3" json:"state_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StateBytes uint64 `protobuf:"varint,5,opt,name=state_bytes,json=stateBytes,proto3" json:"state_bytes,omitempty"`
+	// In the first chunk of a backup, a time on the group's clock before which it lacks no acknowledged command, or zero.
+	UnixNanoseconds int64 `protobuf:"varint,6,opt,name=unix_nanoseconds,json=unixNanoseconds,proto3" json:"unix_nanoseconds,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Chunk) Reset() {
@@ -892,6 +893,13 @@ func (x *Chunk) GetStateBytes() uint64 {
 	return 0
 }
 
+func (x *Chunk) GetUnixNanoseconds() int64 {
+	if x != nil {
+		return x.UnixNanoseconds
+	}
+	return 0
+}
+
 var File_replicapb_replica_proto protoreflect.FileDescriptor
 
 const file_replicapb_replica_proto_rawDesc = "" +
@@ -899,7 +907,7 @@ const file_replicapb_replica_proto_rawDesc = "" +
 	"\x17replicapb/replica.proto\x12\x14sketchmon.replica.v2\"\x06\n" +
 	"\x04Done\"\x12\n" +
 	"\x10KeepAliveRequest\"\x0f\n" +
-	"\rBackupRequest\"\xda\x04\n" +
+	"\rBackupRequest\"\xfb\x04\n" +
 	"\bEnvelope\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x1e\n" +
 	"\n" +
@@ -920,7 +928,9 @@ const file_replicapb_replica_proto_rawDesc = "" +
 	"\x14silence_milliseconds\x18\f \x01(\rR\x13silenceMilliseconds\x12#\n" +
 	"\rapplied_index\x18\r \x01(\x04R\fappliedIndex\x12!\n" +
 	"\fcommit_index\x18\x0e \x01(\x04R\vcommitIndex\x122\n" +
-	"\x04last\x18\x0f \x01(\v2\x1e.sketchmon.replica.v2.PositionR\x04last\"\xcc\x01\n" +
+	"\x04last\x18\x0f \x01(\v2\x1e.sketchmon.replica.v2.PositionR\x04last\x12\x1f\n" +
+	"\vis_inactive\x18\x10 \x01(\bR\n" +
+	"isInactive\"\xcc\x01\n" +
 	"\x05Probe\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12E\n" +
 	"\bmetadata\x18\x02 \x03(\v2).sketchmon.replica.v2.Probe.MetadataEntryR\bmetadata\x12\x1d\n" +
@@ -942,13 +952,12 @@ const file_replicapb_replica_proto_rawDesc = "" +
 	"syncedTerm\"4\n" +
 	"\bPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xa4\x01\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"{\n" +
 	"\n" +
 	"Membership\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x126\n" +
-	"\amembers\x18\x02 \x03(\v2\x1c.sketchmon.replica.v2.MemberR\amembers\x12-\n" +
-	"\x12original_addresses\x18\x03 \x03(\tR\x11originalAddresses\x12\x19\n" +
-	"\bis_drill\x18\x04 \x01(\bR\aisDrill\"\x88\x02\n" +
+	"\amembers\x18\x02 \x03(\v2\x1c.sketchmon.replica.v2.MemberR\amembers\x12\x19\n" +
+	"\bis_drill\x18\x04 \x01(\bR\aisDrillJ\x04\b\x03\x10\x04\"\x88\x02\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x19\n" +
@@ -975,14 +984,15 @@ const file_replicapb_replica_proto_rawDesc = "" +
 	"\bposition\x18\x01 \x01(\v2\x1e.sketchmon.replica.v2.PositionR\bposition\x12@\n" +
 	"\n" +
 	"membership\x18\x02 \x01(\v2 .sketchmon.replica.v2.MembershipR\n" +
-	"membership\"\xbe\x01\n" +
+	"membership\"\xe9\x01\n" +
 	"\x05Chunk\x12:\n" +
 	"\benvelope\x18\x01 \x01(\v2\x1e.sketchmon.replica.v2.EnvelopeR\benvelope\x12\x14\n" +
 	"\x05pairs\x18\x02 \x01(\fR\x05pairs\x12\x17\n" +
 	"\ais_last\x18\x03 \x01(\bR\x06isLast\x12)\n" +
 	"\x10authority_digest\x18\x04 \x01(\x06R\x0fauthorityDigest\x12\x1f\n" +
 	"\vstate_bytes\x18\x05 \x01(\x04R\n" +
-	"stateBytes2\xbb\x02\n" +
+	"stateBytes\x12)\n" +
+	"\x10unix_nanoseconds\x18\x06 \x01(\x03R\x0funixNanoseconds2\xbb\x02\n" +
 	"\x04Peer\x12D\n" +
 	"\x04Send\x12\x1e.sketchmon.replica.v2.Envelope\x1a\x1a.sketchmon.replica.v2.Done(\x01\x12L\n" +
 	"\x0fInstallSnapshot\x12\x1b.sketchmon.replica.v2.Chunk\x1a\x1a.sketchmon.replica.v2.Done(\x01\x12L\n" +

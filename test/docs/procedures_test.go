@@ -10,21 +10,33 @@ import (
 
 // A procedure that omits one of these edits leaves a host or a coordinator unable to connect.
 func TestProceduresNameEachFileToEdit(t *testing.T) {
-	page, err := os.ReadFile("../../docs/operate.md")
-	testkit.RequireNoError(t, err)
 	for _, test := range []struct {
-		start    string
-		expected []string
+		page, start string
+		expected    []string
 	}{
-		{"### Replace the authority", []string{"credential file", "`join-token.yaml`", "`credential.yaml`", "`browser-authority.crt`"}},
-		{"sketchmon restore /var/lib/sketchmon/shard.backup", []string{"`peers` of every other coordinator"}},
+		{"operate.md", "### Replace the authority", []string{"credential file", "`join-token.yaml`", "`credential.yaml`", "`browser-authority.crt`"}},
+		{"recovery.md", "sketchmon restore FILE", []string{"`peers` of every other coordinator"}},
 	} {
-		_, procedure, _ := strings.Cut(string(page), test.start)
+		_, procedure, _ := strings.Cut(readPage(t, test.page), test.start)
 		procedure, _, _ = strings.Cut(procedure, "\n#")
 		for _, expected := range test.expected {
 			if !strings.Contains(procedure, expected) {
 				t.Errorf("the procedure after %q does not name %s", test.start, expected)
 			}
 		}
+	}
+}
+
+func readPage(t *testing.T, name string) string {
+	page, err := os.ReadFile("../../docs/" + name)
+	testkit.RequireNoError(t, err)
+	return string(page)
+}
+
+// An operator reads this page during an outage.
+func TestRecoveryPageIsShort(t *testing.T) {
+	const maxWordCount = 700
+	if actual := len(strings.Fields(strings.NewReplacer("|", " ", "---", " ").Replace(readPage(t, "recovery.md")))); actual > maxWordCount {
+		t.Errorf("recovery.md has %d words, expected at most %d", actual, maxWordCount)
 	}
 }

@@ -57,7 +57,7 @@ var mutations = []struct {
 		{"stats/summary/header.go", "data = appendUvarints(data, h.LostPackets, h.LostSamples)", "data = appendUvarints(data, 1, h.LostSamples)"},
 	}},
 	{"no mark on an unconfirmed roster", audit.NeverShort, "", []string{"restore a backup"}, []replacement{
-		{"coordinator/router/hosts.go", "|| state.IsRosterUnconfirmed()", ""},
+		{"coordinator/router/uncertain.go", "if state.IsRosterUnconfirmed() {", "if false {"},
 	}},
 	{"no check of history's customer map", audit.NeverShort, "", []string{"replace the customer map across a partition"}, []replacement{
 		{"coordinator/epochs/history.go", "if schema.Customers.Digest != digest {", "if false {"},

@@ -71,7 +71,7 @@ func (i *injector) forceLaggingMember() {
 }
 
 // rollBackShard enrolls a late edge and lets it report, stops members, calls recoverFirst, and then follows
-// docs/operate.md. The enrollment is lost with the first shard's data, and the edge spools until it is repeated.
+// docs/recovery.md. The enrollment is lost with the first shard's data, and the edge spools until it is repeated.
 func (i *injector) rollBackShard(lossStart time.Time, members []*process, recoverFirst func()) {
 	if i.shardCount > 1 {
 		i.moveRegionsAndBack() // The rollback erases the shard's record of both moves.
@@ -102,13 +102,17 @@ func (i *injector) rollBackShard(lossStart time.Time, members []*process, recove
 	lost.restartedAt = time.Now().Add(time.Second) // an acknowledgement may still be on its way
 	i.record.rollbacks = append(i.record.rollbacks, lost)
 	startProcesses(members...)
+	if _, err := i.client.Activate(i.t.Context(), i.shardCount); err != nil {
+		i.addViolation(audit.Recovery, "shard %d was not activated: %v", i.shard, err)
+	}
 	i.waitForRecovery()
 	sleepUntilPhase(2 * time.Second)
 	if repeated := enroll(); repeated.ID != enrollment.ID {
 		i.addViolation(audit.Recovery, "edge %s had the ID %d before the recovery, and has %d", edge.Name, enrollment.ID, repeated.ID)
 	}
 	i.repeatCall(func(ctx context.Context) error {
-		_, err := i.client.ConfirmRoster(ctx, false)
+		// The lost enrollment is repeated with its date. Without a blind span, the checker can expect every earlier answer again.
+		_, err := i.client.ConfirmRosterWithOptions(ctx, api.ConfirmationOptions{IsNothingLost: true})
 		return err
 	})
 	i.record.rollbacks[len(i.record.rollbacks)-1].confirmedAt = time.Now()

@@ -46,11 +46,11 @@ var mutations = map[string][]testkit.Replacement{
 		{"coordinator/catalogsync/dates.go", "endEpoch := max(first, traffic.EpochAt(correction.AsOf.", "endEpoch := max(first, traffic.EpochAt(now."},
 	},
 	"a restored shard does not wait to learn the moves": {
-		{"coordinator/ingest/summaries.go", ", s.config.Shards.CheckMovesKnown())", ")"},
+		{"coordinator/ingest/summaries.go", ", s.config.Shards.CheckAcceptsSummaries())", ")"},
 	},
 	"epochs before the backup are complete while the roster is unconfirmed": {
-		{"coordinator/router/query.go", "isCatalogUnconfirmed(state, isCatalogCurrent) ||",
-			"!isCatalogCurrent || func() bool { first, exists := state.FindUnconfirmedEpoch(); return exists && epoch >= first }() ||"},
+		{"coordinator/router/uncertain.go", "catalog.NewUnboundedSpan(catalog.ReasonUnconfirmed)",
+			"func() catalog.UncertainSpan { first, _ := state.FindUnconfirmedEpoch(); return catalog.UncertainSpan{FirstEpoch: first, EndEpoch: 1 << 62} }()"},
 	},
 	"a lost join is enrolled again from the backup": {
 		{"api/client/enroll.go", "existing.EdgeID, existing.FirstEpoch", "existing.EdgeID, 0"},

@@ -103,15 +103,17 @@ func (c *Client) UpdateEdges(ctx context.Context, updates []api.EdgeUpdate) (enr
 	return enrollments, nil
 }
 
-// ConfirmRoster states that the roster is current after a recovery, and returns it. Unless
-// ignoresUnknown is set, it fails while edges that are not in the roster try to report, or the cluster lacks a shard.
+// ConfirmRoster is ConfirmRosterWithOptions with only IgnoresUnknown.
 func (c *Client) ConfirmRoster(ctx context.Context, ignoresUnknown bool) ([]traffic.Edge, error) {
-	if !ignoresUnknown {
-		if err := c.waitForShardCount(ctx); err != nil {
-			return nil, err
-		}
+	return c.ConfirmRosterWithOptions(ctx, api.ConfirmationOptions{IgnoresUnknown: ignoresUnknown})
+}
+
+// ConfirmRosterWithOptions states that the roster is current after a recovery, and returns it.
+func (c *Client) ConfirmRosterWithOptions(ctx context.Context, options api.ConfirmationOptions) ([]traffic.Edge, error) {
+	path := fmt.Sprintf("/edges/confirm?ignore_unknown=%t", options.IgnoresUnknown)
+	if options.IsNothingLost {
+		path += "&nothing_lost=true"
 	}
-	path := fmt.Sprintf("/edges/confirm?ignore_unknown=%t", ignoresUnknown)
 	return sendChange[[]traffic.Edge](ctx, c, call{method: http.MethodPost, path: path})
 }
 
@@ -154,6 +156,9 @@ func (c *Client) ChangeCustomers(ctx context.Context, csv []byte, options api.Cu
 	path := fmt.Sprintf("/customers?dry_run=%t&confirm=%t", options.IsDryRun, options.IsConfirmed)
 	if len(options.IgnoredColumns) > 0 {
 		path += "&ignore_columns=" + url.QueryEscape(strings.Join(options.IgnoredColumns, ","))
+	}
+	if !options.Since.IsZero() {
+		path += "&since=" + options.Since.UTC().Format(time.RFC3339Nano)
 	}
 	return sendChange[api.CustomerMapChange](ctx, c, call{method: http.MethodPut, path: path, contentType: "text/csv", body: csv})
 }

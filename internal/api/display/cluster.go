@@ -24,7 +24,9 @@ func NewStatus(status api.Status, now time.Time) *Document {
 	} else {
 		d.addLine("Newest epoch: none can be answered")
 	}
-	if epoch := status.UnconfirmedEpoch; epoch != nil {
+	if status.CopyReason != "" {
+		d.addLine("Copy:         this coordinator is a READ-ONLY COPY of its shard: %s", status.CopyReason)
+	} else if epoch := status.UnconfirmedEpoch; epoch != nil {
 		d.addLine("Roster:       UNCONFIRMED after a recovery, so all answers are partial. Changes since epoch %d may be lost.", *epoch)
 		d.addLine("              Repeat them, then run `sketchmon fleet confirm`. Until then, edges may have to spool.")
 	}

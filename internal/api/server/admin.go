@@ -72,8 +72,9 @@ func addName(isListed map[string]bool, name string) error {
 }
 
 func (s *server) confirmRoster(ctx context.Context, _ *http.Request, parameters url.Values) ([]traffic.Edge, error) {
-	ignoresUnknown, err := parseFlag(parameters, "ignore_unknown")
-	if err != nil {
+	ignoresUnknown, unknownErr := parseFlag(parameters, "ignore_unknown")
+	isNothingLost, lostErr := parseFlag(parameters, "nothing_lost")
+	if err := cmp.Or(unknownErr, lostErr); err != nil {
 		return nil, err
 	}
 	if !ignoresUnknown {
@@ -81,7 +82,7 @@ func (s *server) confirmRoster(ctx context.Context, _ *http.Request, parameters 
 			return nil, err
 		}
 	}
-	if err := s.Admin.ConfirmRoster(ctx); err != nil {
+	if err := s.Admin.ConfirmRoster(ctx, api.ConfirmationOptions{IgnoresUnknown: ignoresUnknown, IsNothingLost: isNothingLost}); err != nil {
 		return nil, err
 	}
 	return s.Backend.Roster(ctx)
@@ -132,7 +133,8 @@ func (s *server) getCatalogVersion(ctx context.Context, _ *http.Request, _ url.V
 }
 
 // unversionedChanges cannot undo a later change. A join token's name is never reused, and its revocation is final.
-var unversionedChanges = []string{api.BasePath + "/join-tokens", api.BasePath + "/join-tokens/revoke"}
+// An activation names its generations.
+var unversionedChanges = []string{api.BasePath + "/join-tokens", api.BasePath + "/join-tokens/revoke", api.BasePath + "/activation"}
 
 // attachBaseVersion returns r with the value of api.BaseVersionHeader in its context. A change that could overwrite
 // another needs the header, because a delayed request has the same bytes as a new one.
@@ -184,6 +186,10 @@ func (s *server) setCustomers(ctx context.Context, r *http.Request, parameters u
 	options := api.CustomerMapOptions{IsDryRun: isDryRun, IsConfirmed: isConfirmed}
 	if parameters.Has("ignore_columns") {
 		options.IgnoredColumns = strings.Split(parameters.Get("ignore_columns"), ",")
+	}
+	// A repetition of an age would give another epoch.
+	if options.Since, err = time.Parse(time.RFC3339, strings.ReplaceAll(parameters.Get("since"), " ", "+")); err != nil && parameters.Has("since") {
+		return api.CustomerMapChange{}, newBadRequest("since %q is not a time such as 2027-01-08T01:52:00Z", parameters.Get("since"))
 	}
 	return s.Admin.SetCustomers(ctx, csv, options)
 }

@@ -37,7 +37,7 @@ func (c *Configurer) ConfigureAlerts(ctx context.Context, request *peerpb.JSON) 
 	if c.member.Shard != catalog.FirstShard || !c.member.IsLeader() {
 		return nil, fmt.Errorf("%w of the first shard", errortype.ErrNotLeader)
 	}
-	change, err := peer.DecodeJSON[alert.ConfigChange](request, nil)
+	change, err := peer.DecodeJSON[alert.ConfigChange](request, c.member.CheckActive())
 	if err == nil {
 		err = c.manager.ApplyConfig(ctx, change)
 	}

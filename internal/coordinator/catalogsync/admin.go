@@ -1,7 +1,6 @@
 package catalogsync
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"reflect"
@@ -51,8 +50,7 @@ func NewAdmin(syncer *Syncer, dependencies AdminDependencies) *Admin {
 // CatalogVersion implements api.Admin.
 func (a *Admin) CatalogVersion(ctx context.Context) (uint64, error) {
 	reply, err := a.member.CallShard(catalog.FirstShard).ReadCatalogVersion(ctx, &emptypb.Empty{})
-	// Two restores of one backup have the same version until their first change, and a confirmation must tell them apart.
-	return max(reply.GetVersion(), reply.GetRecoveryVersion()), err
+	return reply.GetVersion(), err
 }
 
 // readBaseVersion returns the catalog's version at the start of an admin call, on its client if that has stated it.
@@ -172,20 +170,14 @@ func (a *Admin) CommitUpdate(ctx context.Context, request *peerpb.ChangeRequest)
 	if err != nil {
 		return nil, err
 	}
-	var refusal error
 	current, err := a.syncer.commitChange(ctx, request.BaseVersion, func(current *catalog.Catalog) (catalog.Change, error) {
 		updated, err := current.PrepareUpdate(convertUpdates(updates))
-		refusal = nil
-		if postponed := current.PreparePostponedUpdates(convertUpdates(updates)); postponed != nil {
-			refusal = fmt.Errorf("%w, after `sketchmon fleet confirm`, and repeat this call within a day; until then, both regions are partial since the backup", err)
-			return catalog.Change{PostponedUpdates: postponed}, nil
-		}
 		if epoch := current.FindUpdateEpoch(updated); epoch > a.syncer.readCurrentEpoch()+1 {
 			err = fmt.Errorf("%w: a move of the edge's region starts after the next epoch; repeat the call after %s", catalog.ErrConflict, (epoch - 1).Start().Format(time.RFC3339))
 		}
 		return catalog.Change{UpdatedEdges: updated}, err
 	})
-	if err = cmp.Or(err, convertCatalogError(refusal)); err != nil {
+	if err != nil {
 		return nil, err
 	}
 	enrollments := make([]api.Enrollment, len(updates))
@@ -193,32 +185,6 @@ func (a *Admin) CommitUpdate(ctx context.Context, request *peerpb.ChangeRequest)
 		enrollments[index] = a.describeEnrollment(current, update.Name)
 	}
 	return peer.EncodeJSON(enrollments, nil)
-}
-
-// ConfirmRoster implements api.Admin.
-func (a *Admin) ConfirmRoster(ctx context.Context) error {
-	request, err := a.newChangeRequest(ctx, nil)
-	if err == nil {
-		_, err = a.committer.CommitConfirmation(ctx, request)
-	}
-	return err
-}
-
-// CommitConfirmation implements peerpb.CoordinatorServer.
-func (a *Admin) CommitConfirmation(ctx context.Context, request *peerpb.ChangeRequest) (*emptypb.Empty, error) {
-	a.member.RefreshReports(ctx) // They tell which shards are intact.
-	_, err := a.syncer.commitChange(ctx, 0, func(current *catalog.Catalog) (catalog.Change, error) {
-		_, isUnconfirmed := current.UnconfirmedEpoch()
-		if !isUnconfirmed {
-			return catalog.Change{}, nil
-		}
-		_, isOutdated, err := a.member.Store.FindRecoveryAfter(request.BaseVersion)
-		if err == nil && isOutdated {
-			err = fmt.Errorf("%w: a recovery or a merge has changed the roster during this call; check the roster, and confirm it again", catalog.ErrConflict)
-		}
-		return catalog.Change{ConfirmsRoster: true, LostJoins: current.PrepareLostJoins(a.syncer.readCurrentEpoch(), a.syncer.isIntactSince)}, err
-	})
-	return &emptypb.Empty{}, err
 }
 
 // RemoveEdges implements api.Admin.

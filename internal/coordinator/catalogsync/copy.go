@@ -13,8 +13,8 @@ import (
 	"github.com/rivermark/sketchmon/proto/peerpb"
 )
 
-// errSlowCopy indicates changes that need a customer map or a rollback.
-var errSlowCopy = errors.New("the copy of a customer map or a recovery is in progress")
+// errSlowCopy indicates changes that need a customer map.
+var errSlowCopy = errors.New("the copy of a customer map is in progress")
 
 // slowCopy is a request to runSlowCopies.
 type slowCopy struct {
@@ -57,28 +57,21 @@ func (s *Syncer) runSlowCopies(ctx context.Context) {
 // copyChanges returns errSlowCopy in place of a slow copy, unless mayBeSlow is set.
 func (s *Syncer) copyChanges(ctx context.Context, source peerpb.CoordinatorClient, mayBeSlow bool) error {
 	for {
-		current := s.member.Store.State().Catalog
+		// The seal is read first, so the source is of a generation that it admits.
+		state := s.member.Store.State()
+		current := state.Catalog
 		changes, err := s.fetchChanges(ctx, source, current.Version())
 		if err != nil || len(changes) == 0 {
 			return err
 		}
-		isBranch := changes[0].BaseVersion != 0
-		if !mayBeSlow && (isBranch || slices.ContainsFunc(changes, hasCustomerMap)) {
+		if changes[0].Excludes(current.Version()) {
+			return s.retireForeignLog(current.Version())
+		}
+		if !mayBeSlow && slices.ContainsFunc(changes, hasCustomerMap) {
 			return errSlowCopy
 		}
-		if isBranch {
-			// This member may have yet to apply changes that the recovery lost. Or its own shard was restored, and it still has its
-			// old data. A move from that data would take epochs from a shard that has acknowledged their summaries since.
-			if state, err := s.member.ReadState(ctx); err != nil {
-				return err
-			} else if state.Catalog.Version() != current.Version() {
-				continue
-			}
-		}
-		if changes[0].IsBranchBefore(current.Version()) {
-			err = s.replaceLostChanges(ctx, source, current, changes[0])
-		} else if err = s.copyCustomerMaps(ctx, source, changes); err == nil {
-			err = s.proposeCopy(ctx, changes)
+		if err = s.copyCustomerMaps(ctx, source, changes); err == nil {
+			err = s.proposeCopy(ctx, state.Seal, changes)
 		}
 		// A mismatch is expected only if another member has copied changes meanwhile.
 		if err != nil && (!errors.Is(err, catalog.ErrVersionMismatch) || s.member.Store.State().Catalog.Version() == current.Version()) {
@@ -93,12 +86,19 @@ func (s *Syncer) fetchChanges(ctx context.Context, source peerpb.CoordinatorClie
 	return peer.DecodeJSON[[]catalog.Change](source.ReadChanges(ctx, request))
 }
 
-func (s *Syncer) proposeCopy(ctx context.Context, changes []catalog.Change) error {
+func (s *Syncer) proposeCopy(ctx context.Context, seal uint64, changes []catalog.Change) error {
 	command, err := store.EncodeCopiedChanges(changes, s.readCurrentEpoch())
 	if err != nil {
 		return err
 	}
-	return s.member.ProposeCommand(ctx, command)
+	return s.member.ProposeCommand(ctx, store.GuardCommand(seal, command))
+}
+
+// retireForeignLog makes this shard a copy, because the cluster's log lacks its version of the catalog. It returns that reason.
+func (s *Syncer) retireForeignLog(version uint64) error {
+	reason := fmt.Sprintf("shard %d has version %d of the catalog, which a recovery of the first shard has discarded", s.member.Shard, version)
+	s.member.Retire(reason)
+	return fmt.Errorf("%w: %s", query.ErrUnavailable, reason)
 }
 
 func hasCustomerMap(change catalog.Change) bool {

@@ -50,6 +50,16 @@ func (a *Admin) SetCustomers(ctx context.Context, csv []byte, options api.Custom
 	request := &peerpb.CustomersRequest{
 		BaseVersion: version, Csv: csv, IsDryRun: options.IsDryRun, IsConfirmed: options.IsConfirmed, IgnoredColumns: options.IgnoredColumns,
 	}
+	if !options.Since.IsZero() {
+		// A coordinator of an earlier release would ignore the date.
+		if err := a.member.CheckClusterFeatures(catalog.FourthFeatureVersion); err != nil {
+			return api.CustomerMapChange{}, fmt.Errorf("since: %w", err)
+		}
+		if now := a.member.ReadClock(); options.Since.After(now.Add(traffic.ClockTolerance)) {
+			return api.CustomerMapChange{}, fmt.Errorf("%w: since is in the future; the cluster's clock reads %s", query.ErrBadRequest, now.UTC().Format(time.RFC3339))
+		}
+		request.FirstEpoch = new(int64(traffic.EpochAt(options.Since)))
+	}
 	return peer.DecodeJSON[api.CustomerMapChange](a.committer.CommitCustomers(ctx, request))
 }
 
@@ -80,8 +90,8 @@ func (a *Admin) CommitCustomers(ctx context.Context, request *peerpb.CustomersRe
 	if reply.ConfirmationReason != "" {
 		return nil, fmt.Errorf("%w: the map %s; check it with a dry run, and confirm it if that is intended", errortype.ErrConflict, reply.ConfirmationReason)
 	}
-	if next.Digest() != current.NewestSchema().Customers.Digest {
-		if current, err = a.commitCustomerMap(ctx, request.BaseVersion, next); err != nil {
+	if next.Digest() != current.NewestSchema().Customers.Digest || request.FirstEpoch != nil {
+		if current, err = a.commitCustomerMap(ctx, request, next); err != nil {
 			return nil, err
 		}
 	}
@@ -91,15 +101,18 @@ func (a *Admin) CommitCustomers(ctx context.Context, request *peerpb.CustomersRe
 
 // commitCustomerMap stores next, while other changes proceed, and then makes a schema name it.
 // Only a change of schema deletes a stored map, and such a change makes this one a conflict.
-func (a *Admin) commitCustomerMap(ctx context.Context, baseVersion uint64, next *customer.Map) (*catalog.Catalog, error) {
+func (a *Admin) commitCustomerMap(ctx context.Context, request *peerpb.CustomersRequest, next *customer.Map) (*catalog.Catalog, error) {
 	described := describeMap(next).Compact()
 	encoded := next.Encode()
 	if err := a.syncer.proposeCustomerMap(ctx, described.Digest, encoded); err != nil {
 		return nil, err
 	}
-	return a.syncer.commitChange(ctx, baseVersion, func(current *catalog.Catalog) (catalog.Change, error) {
+	return a.syncer.commitChange(ctx, request.BaseVersion, func(current *catalog.Catalog) (catalog.Change, error) {
+		if request.FirstEpoch != nil {
+			return current.PrepareBackdatedMap(described, traffic.Epoch(*request.FirstEpoch))
+		}
 		readyTime := a.member.ReadClock().Add(estimateDistributionTime(current, len(encoded)))
-		return current.PrepareCustomerMap(described, traffic.EpochAt(readyTime)+1, a.syncer.findLostMapEpoch(current))
+		return current.PrepareCustomerMap(described, traffic.EpochAt(readyTime)+1), nil
 	})
 }
 

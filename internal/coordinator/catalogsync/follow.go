@@ -2,7 +2,6 @@ package catalogsync
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -13,7 +12,6 @@ import (
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/rivermark/sketchmon/internal/catalog"
-	"github.com/rivermark/sketchmon/internal/errortype"
 	"github.com/rivermark/sketchmon/proto/peerpb"
 )
 
@@ -28,7 +26,7 @@ func (s *Syncer) FollowFirstShard(ctx context.Context) {
 	}
 	first := s.member.CallShard(catalog.FirstShard)
 	s.member.RepeatAsLeader(ctx, "copy the catalog", copyInterval, copyTimeout, func(ctx context.Context) error {
-		if !s.member.IsLeader() {
+		if !s.member.IsLeader() || s.member.Node.IsCopy() {
 			s.recordCopy(nil)
 			return nil
 		}
@@ -68,9 +66,6 @@ func (s *Syncer) recordCopy(err error) {
 
 // DescribeCopyFailure returns why this leader has been unable to copy the first shard's catalog for minFailureDuration, or "".
 func (s *Syncer) DescribeCopyFailure() string {
-	if err := s.FindSuccessionError(); err != nil {
-		return err.Error()
-	}
 	if failure := s.copyFailure.Load(); failure != nil && s.member.ReadLocalClock().Sub(failure.start) >= minFailureDuration {
 		return failure.err.Error()
 	}
@@ -120,14 +115,7 @@ func (s *Syncer) waitForCopies(ctx context.Context, version uint64, numbers []in
 			continue
 		}
 		calls.Go(func() error {
-			_, err := s.member.ReadShard(number).ConfirmCatalog(ctx, sender)
-			if errors.Is(err, errortype.ErrNotReady) {
-				// A restored shard copies the catalog, and then refuses because it may lack moves.
-				if reply, readErr := s.member.ReadShard(number).ReadCatalogVersion(ctx, &emptypb.Empty{}); readErr == nil && reply.Version >= version {
-					return nil
-				}
-			}
-			if err != nil {
+			if _, err := s.member.ReadShard(number).ConfirmCatalog(ctx, sender); err != nil {
 				return fmt.Errorf("shard %d has not confirmed version %d of the catalog: %w", number, version, err)
 			}
 			return nil

@@ -22,11 +22,11 @@ import (
 const commitMargin = 5 * time.Second
 
 // RefreshCatalog returns state or a later one, and whether its catalog is known to have the changes
-// that are dated up to epoch. That is so unless the first shard has been unreachable or recovering since epoch began,
+// that are dated up to epoch. That is so unless the first shard has been unreachable since epoch began,
 // or since a time at which an enrollment could still be dated back to epoch. It calls the first shard only if no earlier call has established the result.
 func (s *Syncer) RefreshCatalog(ctx context.Context, state *store.State, epoch traffic.Epoch) (_ *store.State, isCurrent bool) {
-	if s.member.Shard == catalog.FirstShard {
-		return state, true
+	if isCopy := s.member.Node.IsCopy(); isCopy || s.member.Shard == catalog.FirstShard {
+		return state, !isCopy
 	}
 	datedEpoch, refreshedEpoch := s.readDatedEpoch(), traffic.Epoch(s.refreshedEpoch.Load())
 	if refreshedEpoch > datedEpoch { // It is from a clock that was ahead.
@@ -40,8 +40,7 @@ func (s *Syncer) RefreshCatalog(ctx context.Context, state *store.State, epoch t
 	if !isCurrent {
 		ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
 		defer cancel()
-		reply, err := s.reachNewestCatalog(ctx)
-		isCurrent = err == nil && !reply.IsRecovering
+		isCurrent = s.reachNewestCatalog(ctx) == nil
 		// A concurrent call may have stored a later epoch.
 		for isCurrent && refreshedEpoch < datedEpoch && !s.refreshedEpoch.CompareAndSwap(int64(refreshedEpoch), int64(datedEpoch)) {
 			refreshedEpoch = traffic.Epoch(s.refreshedEpoch.Load())
@@ -74,13 +73,13 @@ func (s *Syncer) announceArrivals(ctx context.Context, current *catalog.Catalog,
 	return current.Announcement().LastChangeEpoch, nil
 }
 
-// reachNewestCatalog returns the first shard's version once this replica has it.
-func (s *Syncer) reachNewestCatalog(ctx context.Context) (*peerpb.CatalogVersion, error) {
+// reachNewestCatalog returns once this replica has the first shard's version.
+func (s *Syncer) reachNewestCatalog(ctx context.Context) error {
 	reply, err := s.member.ReadShard(catalog.FirstShard).ReadCatalogVersion(ctx, &emptypb.Empty{})
 	if err == nil {
 		_, err = s.ReachCatalogVersion(ctx, &peerpb.Sender{Shard: catalog.FirstShard, CatalogVersion: reply.Version})
 	}
-	return reply, err
+	return err
 }
 
 // AwaitCatalog implements api.Admin.
@@ -89,7 +88,7 @@ func (a *Admin) AwaitCatalog(ctx context.Context) error {
 	if a.member.Shard == catalog.FirstShard || a.member.Node.IsCopy() {
 		return nil
 	}
-	if _, err := a.syncer.reachNewestCatalog(ctx); err != nil {
+	if err := a.syncer.reachNewestCatalog(ctx); err != nil {
 		return fmt.Errorf("%w: the copy on shard %d may be outdated: %s", query.ErrUnavailable, a.member.Shard, err.Error())
 	}
 	return nil

@@ -92,7 +92,7 @@ func (a *Admin) CommitJoin(ctx context.Context, encoded *peerpb.JSON) (*peerpb.J
 	var refusal error
 	current, err := a.syncer.commitChange(ctx, anyVersion, func(current *catalog.Catalog) (change catalog.Change, _ error) {
 		if change, refusal = current.PrepareJoin(request, a.member.ReadClock()); refusal == nil && len(change.AddedEdges) > 0 {
-			return change, a.syncer.CheckMovesKnown() // A recovery may have lost the token's revocation. The join stays pending.
+			return change, a.syncer.CheckAcceptsSummaries() // A recovery may have lost the token's revocation. The join stays pending.
 		} else if refusal == nil {
 			return change, nil
 		}

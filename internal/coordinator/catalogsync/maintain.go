@@ -10,11 +10,8 @@ import (
 	"github.com/rivermark/sketchmon/internal/coordinator/peer"
 )
 
-// With these errors, MaintainCatalog tries again without a change.
-var (
-	errCatalogUnconfirmed = errors.New("the first shard has not confirmed this shard's copy of the catalog")
-	errRecoveryUnfinished = errors.New("the shard was restored, and has yet to compare its catalog with the other shards'")
-)
+// With errCatalogUnconfirmed, MaintainCatalog tries again without a change.
+var errCatalogUnconfirmed = errors.New("the first shard has not confirmed this shard's copy of the catalog")
 
 // MaintainCatalog keeps the decoded customer map current. On the leader it also keeps
 // the shard's copy of the catalog, and the shard's entry in it, current.
@@ -22,42 +19,39 @@ func (s *Syncer) MaintainCatalog(ctx context.Context) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	tasks.Go(func() { s.runSlowCopies(ctx) })
-	tasks.Go(func() { s.forwardLostSummaries(ctx) })
 	s.member.RepeatOnChange(ctx, "maintain the catalog", copyInterval, copyTimeout, func(ctx context.Context) error {
 		_, err := s.customers.LoadNewest()
+		if s.member.Node.IsCopy() {
+			return errors.Join(err, s.member.PersistRetirement(ctx))
+		}
 		// Queries then need no call.
 		if _, isCurrent := s.RefreshCatalog(ctx, s.member.Store.State(), s.readDatedEpoch()); !isCurrent {
 			err = errors.Join(err, errCatalogUnconfirmed)
 		}
-		// Every coordinator forgets its held maps in this call, once the roster is confirmed.
-		if err = errors.Join(err, s.backdateCustomerMap(ctx)); !s.member.IsLeader() {
+		if !s.member.IsLeader() {
 			return err
 		}
-		if source := s.chooseCatalogSource(); source != s.member.Shard {
+		if source := s.chooseCatalogSource(); source != s.member.Shard && s.member.Shard != catalog.FirstShard {
 			err = errors.Join(err, s.copyCatalog(ctx, s.member.CallShard(source)))
 		}
-		err = errors.Join(err, s.raiseFeatureVersions(ctx), s.advanceRecovery(ctx))
+		err = errors.Join(err, s.raiseFeatureVersions(ctx))
 		if s.member.Shard == catalog.FirstShard {
 			err = errors.Join(err, s.correctDates(ctx), s.resumeMoves(ctx))
 		}
 		own := s.member.DescribeOwnShard()
-		if !slices.Equal(own.Members, s.member.Store.State().Catalog.Shard(own.Number).Members) || s.isFirstShardBehind() {
-			request, registerErr := peer.EncodeJSON(own, s.checkSuccession(ctx))
+		if !slices.Equal(own.Members, s.member.Store.State().Catalog.Shard(own.Number).Members) {
+			request, registerErr := peer.EncodeJSON(own, nil)
 			if registerErr == nil {
 				_, registerErr = s.member.CallShard(catalog.FirstShard).RegisterShard(ctx, request)
 			}
 			err = errors.Join(err, registerErr)
-		}
-		if err == nil && s.member.Store.State().Recovery != nil {
-			return errRecoveryUnfinished
 		}
 		return err
 	}, commitMargin)
 }
 
 // chooseCatalogSource returns the shard that has reported the newest catalog, or else this
-// one. The first shard's last change so reaches every shard if it reached any, and a
-// first shard that was restored from a backup recovers its later changes.
+// one. The first shard's last change so reaches every shard if it reached any.
 func (s *Syncer) chooseCatalogSource() int {
 	current := s.member.Store.State().Catalog
 	source := s.member.Shard

@@ -9,8 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"google.golang.org/protobuf/types/known/emptypb"
-
 	"github.com/rivermark/sketchmon/internal/api"
 	"github.com/rivermark/sketchmon/internal/catalog"
 	"github.com/rivermark/sketchmon/internal/coordinator/peer"
@@ -68,11 +66,7 @@ func (a *Admin) CommitMove(ctx context.Context, request *peerpb.ChangeRequest) (
 		return nil, err
 	}
 	current, err := a.syncer.commitChange(ctx, request.BaseVersion, func(current *catalog.Catalog) (catalog.Change, error) {
-		change, err := current.PrepareFences(move.Regions, move.Shard, a.syncer.readCurrentEpoch()+1)
-		if err == nil && len(change.AbortedMoves) > 0 {
-			err = a.syncer.CheckMovesKnown()
-		}
-		return change, err
+		return current.PrepareFences(move.Regions, move.Shard, a.syncer.readCurrentEpoch()+1)
 	})
 	if err != nil {
 		return nil, err
@@ -109,8 +103,8 @@ func (s *Syncer) resumeMoves(ctx context.Context) error {
 // epoch waits for a shard that is down. It returns a catalog without those fences, and why each region was aborted.
 func (s *Syncer) decideMoves(ctx context.Context, fenced *catalog.Catalog) (_ *catalog.Catalog, causes map[string]error, _ error) {
 	fences := fenced.ListFences()
-	if err := s.CheckMovesKnown(); err != nil || len(fences) == 0 {
-		return fenced, nil, err // A recovery may have lost the commit of a fence.
+	if len(fences) == 0 {
+		return fenced, nil, nil
 	}
 	confirmations := map[int]func() (*peerpb.Epoch, error){}
 	for _, fence := range fences {
@@ -154,59 +148,7 @@ func (s *Syncer) ConfirmCatalog(ctx context.Context, sender *peerpb.Sender) (*pe
 	if err != nil {
 		return nil, err
 	}
-	return &peerpb.Epoch{Epoch: int64(state.HighestEpoch)}, s.CheckMovesKnown()
-}
-
-// CheckMovesKnown implements ingest.Shards. It fails while a recovery may have erased a revocation, or a fence or a move of this shard.
-// The first shard learns them from all the others, or from an operator who confirms the roster. Another learns them from the first.
-func (s *Syncer) CheckMovesKnown() error {
-	state := s.member.Store.State()
-	current := state.Catalog
-	_, isUnconfirmed := current.UnconfirmedEpoch()
-	switch isFirst := s.member.Shard == catalog.FirstShard; {
-	case state.Recovery == nil && (!isFirst || !isUnconfirmed):
-		return s.checkBackdated(current)
-	case !isFirst:
-		return fmt.Errorf("%w: shard %d was restored, and has yet to learn from the first shard which regions have moved", errortype.ErrNotReady, s.member.Shard)
-	}
-	if state.Recovery != nil || s.isEveryShardRestored(current) || !s.hasEveryShardCopiedRecovery(current) {
-		return fmt.Errorf("%w: the first shard was restored, and may lack revocations and moves of regions; start every other shard, and run `sketchmon fleet confirm`", errortype.ErrNotReady)
-	}
-	return nil
-}
-
-// hasEveryShardCopiedRecovery reports whether every other shard of current has the last recovery, and so has handed over its lost changes.
-func (s *Syncer) hasEveryShardCopiedRecovery(current *catalog.Catalog) bool {
-	return !slices.ContainsFunc(current.ShardNumbers(), func(number int) bool {
-		return number != s.member.Shard && !slices.ContainsFunc(current.Shard(number).Members, func(member catalog.Member) bool {
-			report, _ := s.member.FindRecentReport(member.Name) // A version never falls, except by a recovery, so any age will do.
-			return report.GetCatalogVersion() >= current.RecoveryVersion()
-		})
-	})
-}
-
-// isEveryShardRestored reports whether every other shard of current, if there is any, waits for this restored
-// first shard. Only an operator then knows the changes since the backups.
-func (s *Syncer) isEveryShardRestored(current *catalog.Catalog) bool {
-	return !slices.ContainsFunc(current.ShardNumbers(), func(number int) bool {
-		return number != s.member.Shard && !slices.ContainsFunc(current.Shard(number).Members, func(member catalog.Member) bool {
-			report, _ := s.member.FindRecentReport(member.Name) // The shard recovers only after this one, so any age will do.
-			return report.GetIsRecovering()
-		})
-	})
-}
-
-// copyCatalogWithMoves copies the catalog of the first shard, and fails if that may itself lack a move.
-func (s *Syncer) copyCatalogWithMoves(ctx context.Context) error {
-	first := s.member.CallShard(catalog.FirstShard)
-	reply, err := first.ReadCatalogVersion(ctx, &emptypb.Empty{})
-	if err != nil {
-		return err
-	}
-	if reply.MayLackMoves {
-		return fmt.Errorf("%w: the first shard was restored too, and waits for another shard or for `sketchmon fleet confirm`", errortype.ErrNotReady)
-	}
-	return s.copyCatalog(ctx, first)
+	return &peerpb.Epoch{Epoch: int64(state.HighestEpoch)}, nil
 }
 
 // ForwardSummary implements ingest.Shards.

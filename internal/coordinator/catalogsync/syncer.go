@@ -45,21 +45,13 @@ type Syncer struct {
 	refreshedEpoch atomic.Int64
 	// copyFailure is nil unless the last copy of FollowFirstShard has failed.
 	copyFailure atomic.Pointer[copyFailure]
-	heldMaps    heldMaps
-	// liveLeaderAddress is set by checkSuccession.
-	liveLeaderAddress atomic.Pointer[string]
-	// forwarded is the last ownership under which forwardLostSummaries has finished, or nil.
-	forwarded atomic.Pointer[ownership]
 	// slowCopies is unbuffered, and runSlowCopies receives from it.
 	slowCopies chan slowCopy
-	// maxDelayedBytes is the size of the summaries past the retention above which LimitCutoff stops delaying.
-	maxDelayedBytes    uint64
-	isRetentionDelayed atomic.Bool
 }
 
 // NewSyncer returns the syncer of self's shard.
 func NewSyncer(self *member.Member, customers *CustomerCache) *Syncer {
-	return &Syncer{member: self, customers: customers, slowCopies: make(chan slowCopy), maxDelayedBytes: defaultMaxDelayedBytes}
+	return &Syncer{member: self, customers: customers, slowCopies: make(chan slowCopy)}
 }
 
 // ReadCatalogVersion implements peerpb.CoordinatorServer.
@@ -68,10 +60,7 @@ func (s *Syncer) ReadCatalogVersion(ctx context.Context, _ *emptypb.Empty) (*pee
 	if err != nil {
 		return nil, err
 	}
-	return &peerpb.CatalogVersion{
-		Version: state.Catalog.Version(), FeatureVersion: uint32(state.FeatureVersion),
-		IsRecovering: state.Recovery != nil, RecoveryVersion: state.Recovery.GetVersion(), MayLackMoves: s.CheckMovesKnown() != nil,
-	}, nil
+	return &peerpb.CatalogVersion{Version: state.Catalog.Version(), FeatureVersion: uint32(state.FeatureVersion)}, nil
 }
 
 // ReadChanges implements peerpb.CoordinatorServer.
@@ -100,16 +89,6 @@ func (s *Syncer) RegisterShard(ctx context.Context, request *peerpb.JSON) (*empt
 	if err != nil {
 		return nil, err
 	}
-	// The shard may have joined after the backup, and then has changes that this one has lost.
-	if s.member.Store.State().Recovery != nil && described.Number != s.member.Shard {
-		if !s.member.IsLeader() {
-			return nil, fmt.Errorf("%w of the restored shard %d", errortype.ErrNotLeader, s.member.Shard)
-		}
-		// The copy fails for as long as the backup's feature version is below the catalog's.
-		if err := s.copyCatalog(ctx, s.dialShard(described)); err != nil {
-			return nil, err
-		}
-	}
 	// A late copy of this call needs no base version, since the shard's leader corrects a stale entry.
 	_, err = s.commitChange(ctx, 0, func(current *catalog.Catalog) (catalog.Change, error) {
 		shards, err := current.PrepareRegistration(described)
@@ -122,32 +101,40 @@ func (s *Syncer) RegisterShard(ctx context.Context, request *peerpb.JSON) (*empt
 // returns a catalog that includes it. prepare is called again if another change came first.
 // It fails rather than overwrite a change that follows baseVersion. Joins wait while prepare runs.
 func (s *Syncer) commitChange(ctx context.Context, baseVersion uint64, prepare func(*catalog.Catalog) (catalog.Change, error)) (*catalog.Catalog, error) {
+	return s.commitVersionedChange(ctx, func(state *store.State) (catalog.Change, error) {
+		if err := s.member.CheckActive(); err != nil {
+			return catalog.Change{}, err
+		}
+		change, err := prepare(state.Catalog)
+		if err == nil {
+			err = state.Catalog.CheckOverwrite(change, baseVersion)
+		}
+		// The catalog's version rises only once every shard is registered at an address that replies.
+		if err == nil && !change.IsEmpty() && change.FeatureVersion == 0 && len(change.Shards) == 0 {
+			err = state.CheckServed()
+		}
+		change.Version = state.Catalog.Version() + 1
+		return change, err
+	})
+}
+
+// commitVersionedChange is commitChange for a change that has its Version, and that a copy may make.
+func (s *Syncer) commitVersionedChange(ctx context.Context, prepare func(*store.State) (catalog.Change, error)) (*catalog.Catalog, error) {
 	if s.member.Shard != catalog.FirstShard {
 		return nil, fmt.Errorf("coordinator %s belongs to shard %d, and only shard %d changes the catalog: check first_shard_peers",
 			s.member.Name, s.member.Shard, catalog.FirstShard)
 	}
 	s.changeMutex.Lock()
 	defer s.changeMutex.Unlock()
-	if err := s.finishRecovery(ctx); err != nil {
-		return nil, err
-	}
 	for {
 		state, err := s.member.ReadState(ctx)
 		if err != nil {
 			return nil, err
 		}
-		change, err := prepare(state.Catalog)
-		if err == nil {
-			err = state.Catalog.CheckOverwrite(change, baseVersion)
-		}
+		change, err := prepare(state)
 		if err != nil || change.IsEmpty() {
 			return state.Catalog, convertCatalogError(err)
 		}
-		// The catalog's version rises only once every shard is registered at an address that replies.
-		if err := state.CheckServed(); err != nil && change.FeatureVersion == 0 && len(change.Shards) == 0 {
-			return state.Catalog, err
-		}
-		change.Version = state.Catalog.Version() + 1
 		if err := s.proposeChange(ctx, change); !errors.Is(err, catalog.ErrVersionMismatch) {
 			return s.member.Store.State().Catalog, err
 		}
@@ -215,6 +202,13 @@ func (s *Syncer) ReadCatalog(ctx context.Context) (*catalog.Catalog, error) {
 func (s *Syncer) ReachCatalogVersion(ctx context.Context, sender *peerpb.Sender) (*store.State, error) {
 	if state := s.member.Store.State(); state.Catalog.Version() >= sender.GetCatalogVersion() {
 		return state, nil
+	}
+	if s.member.Shard == catalog.FirstShard { // It has every change, and copies none.
+		state, err := s.member.ReadState(ctx)
+		if err == nil && state.Catalog.Version() < sender.GetCatalogVersion() {
+			err = fmt.Errorf("%w: the first shard lacks version %d of the catalog, which shard %d has", errortype.ErrNotReady, sender.GetCatalogVersion(), sender.GetShard())
+		}
+		return state, err
 	}
 	source := int(sender.GetShard())
 	if len(s.member.ListPeerAddresses(source)) == 0 {

@@ -29,10 +29,8 @@ const (
 
 // Shards is what a Server needs from the other shards.
 type Shards interface {
-	// CheckMovesKnown fails while a recovery may have erased a move. The shard then decides no summary.
-	CheckMovesKnown() error
-	// ObserveHeldSummary receives the epoch and the customer map of each summary that waits for CheckMovesKnown, or arrives while the roster is unconfirmed.
-	ObserveHeldSummary(epoch traffic.Epoch, customerMapDigest uint64)
+	// CheckAcceptsSummaries fails while the shard is a copy, or waits for the confirmation of a recovery.
+	CheckAcceptsSummaries() error
 	// ForwardSummary returns what the leader of the shard owner has done with an encoded summary.
 	ForwardSummary(ctx context.Context, owner int, data []byte, isLive bool) (*peerpb.SummaryOutcome, error)
 	// CheckReported fails unless the owner of epoch has a summary of the edge, or had one before its retention ended.

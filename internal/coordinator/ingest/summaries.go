@@ -70,12 +70,7 @@ func (s *Server) isEnrollmentEpoch(edge traffic.EdgeID, epoch traffic.Epoch) boo
 }
 
 func (s *Server) submitSummary(candidate store.Summary, isLive bool, acknowledge acknowledgeFunc) {
-	err := cmp.Or(s.config.Store.State().CheckServed(), s.config.Shards.CheckMovesKnown())
-	if err != nil || s.config.Store.State().IsRosterUnconfirmed() {
-		if header, err := summary.ParseHeader(candidate.Data); err == nil {
-			s.config.Shards.ObserveHeldSummary(header.Epoch, header.CustomerMapDigest)
-		}
-	}
+	err := cmp.Or(s.config.Store.State().CheckServed(), s.config.Shards.CheckAcceptsSummaries())
 	if err != nil {
 		acknowledge(ingestpb.Acknowledgement_OUTCOME_RETRY, err.Error())
 		return

@@ -24,9 +24,7 @@ func (idlePlanner) ObserveSummary(*summary.Summary) {}
 
 type knownShards struct{ Shards }
 
-func (knownShards) CheckMovesKnown() error { return nil }
-
-func (knownShards) ObserveHeldSummary(traffic.Epoch, uint64) {}
+func (knownShards) CheckAcceptsSummaries() error { return nil }
 
 func TestSummaryWaitsUntilTheShardAndTheCatalogHaveAServedVersion(t *testing.T) {
 	totals := sketch.Totals{ExporterRate: 1, CutOffSamples: [4]uint64{5}, Missing: traffic.ReasonDeadInput}

@@ -30,8 +30,8 @@ const callerShardMetadataKey = "caller-shard"
 // recentCallAge exceeds the interval of a coordinator's routine polls.
 const recentCallAge = 3 * traffic.EpochDuration
 
-// computeClusterID returns a digest of the hash secret, which never changes, or "" without a catalog.
-func (m *Member) computeClusterID() string {
+// ClusterID returns a digest of the hash secret, which never changes, or "" without a catalog.
+func (m *Member) ClusterID() string {
 	current := m.Store.State().Catalog
 	if current.Version() == 0 {
 		return ""
@@ -47,19 +47,14 @@ func RequireShard(ctx context.Context, number int) context.Context {
 
 // AdmitCall is the server interceptor that refuses a call which this coordinator cannot stand for. The caller tries the next address.
 func (m *Member) AdmitCall(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
-	if m.Node.IsCopy() {
-		return nil, fmt.Errorf("coordinator %s is a restored copy of shard %d%.0w", m.Name, m.Shard, errortype.ErrPeerUnreachable)
-	}
-	for _, own := range [...][2]string{{clusterMetadataKey, m.computeClusterID()}, {shardMetadataKey, strconv.Itoa(m.Shard)}} {
+	for _, own := range [...][2]string{{clusterMetadataKey, m.ClusterID()}, {shardMetadataKey, strconv.Itoa(m.Shard)}} {
 		key, actual := own[0], own[1]
 		if expected := metadata.ValueFromIncomingContext(ctx, key); len(expected) > 0 && expected[0] != "" && actual != "" && expected[0] != actual {
 			return nil, fmt.Errorf("coordinator %s has the %s %s, and the caller expects %s%.0w", m.Name, key, actual, expected[0], errortype.ErrPeerUnreachable)
 		}
 	}
-	for _, text := range metadata.ValueFromIncomingContext(ctx, callerShardMetadataKey) {
-		if number, err := strconv.Atoi(text); err == nil {
-			m.shardCallTimes.Store(number, time.Now())
-		}
+	if err := m.admitSender(ctx); err != nil {
+		return nil, err
 	}
 	return handler(ctx, request)
 }

@@ -114,10 +114,13 @@ func (m *Member) newReadTransport(number int, timeout time.Duration) peer.Transp
 func (m *Member) NewTransport(addresses ...string) peer.Transport {
 	return func(ctx context.Context, method string, request, reply proto.Message, options ...grpc.CallOption) error {
 		if m.Node.IsCopy() {
-			return fmt.Errorf("coordinator %s is a restored copy of shard %d, and calls no other coordinator%.0w", m.Name, m.Shard, errortype.ErrPeerUnreachable)
+			return fmt.Errorf("coordinator %s is a copy of shard %d, and calls no other coordinator%.0w", m.Name, m.Shard, errortype.ErrPeerUnreachable)
 		}
-		ctx = metadata.AppendToOutgoingContext(ctx, clusterMetadataKey, m.computeClusterID(), callerShardMetadataKey, strconv.Itoa(m.Shard))
-		return m.Peers.NewTransport(addresses...)(ctx, method, request, reply, options...)
+		ctx = metadata.AppendToOutgoingContext(ctx, clusterMetadataKey, m.ClusterID(), callerShardMetadataKey, strconv.Itoa(m.Shard))
+		if generation := m.Node.Generation(); generation > 0 {
+			ctx = metadata.AppendToOutgoingContext(ctx, callerGenerationMetadataKey, strconv.FormatUint(generation, 10))
+		}
+		return m.retireIfSuperseded(m.Peers.NewTransport(addresses...)(ctx, method, request, reply, options...))
 	}
 }
 
@@ -126,7 +129,7 @@ func (m *Member) newShardTransport(number int) peer.Transport {
 		if err := m.checkShardServed(number); err != nil {
 			return err
 		}
-		err := m.NewTransport(m.ListPeerAddresses(number)...)(RequireShard(ctx, number), method, request, reply, options...)
+		err := m.NewTransport(m.ListPeerAddresses(number)...)(m.requireActiveShard(ctx, number), method, request, reply, options...)
 		if errors.Is(err, errortype.ErrPeerUnreachable) {
 			m.suspectShard(number)
 		}

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"math"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/catalog"
@@ -31,6 +32,8 @@ type Member struct {
 	IngestAddress   string
 	Shard           int
 	FirstShardPeers []string
+	// Seeds is the key peers of that configuration.
+	Seeds []string
 	// ConfiguredRetention is this coordinator's own. FindRetention returns the one that applies.
 	ConfiguredRetention Retention
 
@@ -40,6 +43,9 @@ type Member struct {
 	// Local calls this coordinator's own handlers.
 	Local  peer.Transport
 	Logger *slog.Logger
+
+	// retirement is the reason of the first call of Retire, or nil.
+	retirement atomic.Pointer[string]
 }
 
 // ReadState returns a state that holds every command acknowledged before the call.

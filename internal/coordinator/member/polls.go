@@ -68,7 +68,7 @@ func (m *Member) PollMembers(ctx context.Context) {
 func (m *Member) isUnsettled() bool {
 	state := m.Store.State()
 	_, isUnconfirmed := state.FindUnconfirmedEpoch()
-	return m.CheckClusterFeatures(catalog.FeatureVersion) != nil || state.Recovery != nil || isUnconfirmed || m.hasClockOffset() || m.isSilent(state.Catalog.Shard(catalog.FirstShard))
+	return m.CheckClusterFeatures(catalog.FeatureVersion) != nil || isUnconfirmed || m.hasClockOffset() || m.isSilent(state.Catalog.Shard(catalog.FirstShard))
 }
 
 // RefreshReports polls the members whose reports would otherwise be too old for FindRecentReport. It takes at most PollTimeout.
@@ -110,7 +110,7 @@ func (m *Member) pollShards(ctx context.Context, shards []catalog.Shard, isSelec
 func (m *Member) pollMember(ctx context.Context, shardNumber int, member catalog.Member, shardMembers []catalog.Member) {
 	previous := m.findRecord(member.Name)
 	start := time.Now()
-	report, err := m.FetchReport(RequireShard(ctx, shardNumber), member.PeerAddress)
+	report, err := m.FetchReport(m.requireActiveShard(ctx, shardNumber), member.PeerAddress)
 	m.recordPoll(member.Name, start, report, shardMembers)
 	for _, number := range report.GetSilentShards() {
 		m.suspectShard(int(number))

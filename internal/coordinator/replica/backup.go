@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"maps"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -89,7 +90,12 @@ func (r *backupReader) readChunk() (*replicapb.Chunk, error) {
 // with the given name. It has the consequences of ForceGroup: every command that
 // is not in the backup is lost.
 func Restore(directory, name string, backup io.Reader, now time.Time) error {
-	return restore(vfs.Default, directory, name, backup, now)
+	return RestoreWithMetadata(directory, name, backup, now, nil)
+}
+
+// RestoreWithMetadata is Restore that also sets the keys of metadata in that of every member.
+func RestoreWithMetadata(directory, name string, backup io.Reader, now time.Time, metadata map[string]string) error {
+	return restore(vfs.Default, directory, name, backup, now, metadata)
 }
 
 // ReadAuthorityDigest reads the start of backup, and returns its Config.AuthorityDigest, or 0 for an earlier release.
@@ -106,7 +112,7 @@ func (r *backupReader) readFirstChunk() (*replicapb.Chunk, error) {
 	return r.readChunk()
 }
 
-func restore(fileSystem vfs.FS, path, name string, backup io.Reader, now time.Time) error {
+func restore(fileSystem vfs.FS, path, name string, backup io.Reader, now time.Time, metadata map[string]string) error {
 	reader := backupReader{reader: backup}
 	first, err := reader.readFirstChunk()
 	if err != nil {
@@ -123,12 +129,13 @@ func restore(fileSystem vfs.FS, path, name string, backup io.Reader, now time.Ti
 		if err := d.ingest(d.ctx, snapshot); err != nil {
 			return err
 		}
-		at := decodePosition(snapshot.applied.Position)
-		identity := &replicapb.Identity{GroupId: first.Envelope.GetGroupId(), Generation: first.Envelope.GetGeneration(), Name: name}
-		log := &logIndex{base: at, hardState: hardState{term: at.term, commit: at.index}}
-		if err := d.log.write(&logWrite{hardState: log.hardState, base: &at}); err != nil {
-			return err
+		for _, member := range snapshot.applied.Membership.Members {
+			merged := map[string]string{}
+			maps.Copy(merged, member.Metadata)
+			maps.Copy(merged, inheritMetadata(member, metadata))
+			member.Metadata = merged
 		}
-		return d.startGeneration(storedState{identity, log, snapshot.applied}, now)
+		identity := &replicapb.Identity{GroupId: first.Envelope.GetGroupId(), Generation: first.Envelope.GetGeneration(), Name: name}
+		return d.startFirstGeneration(identity, snapshot.applied, now, first.UnixNanoseconds)
 	})
 }

@@ -22,19 +22,11 @@ func bootstrap(fileSystem vfs.FS, members []Member, directories []string, writeS
 	if len(members) == 0 || len(members) != len(directories) {
 		return fmt.Errorf("bootstrap %d members into %d directories", len(members), len(directories))
 	}
-	// The log starts after index 1, so an empty member always gets the first keys in a snapshot.
-	applied := &replicapb.AppliedState{Position: position{1, 1}.encode(), Membership: &replicapb.Membership{Index: 1}}
-	for i, member := range members {
-		if member.Name == "" || member.Address == "" || findMember(applied.Membership, member.Name) != nil {
+	applied := &replicapb.AppliedState{Position: firstPosition.encode(), Membership: newMembership(members)}
+	for _, member := range applied.Membership.Members {
+		if member.Name == "" || member.Address == "" || findMember(applied.Membership, member.Name) != member {
 			return fmt.Errorf("member %q at %q needs a unique name and an address", member.Name, member.Address)
 		}
-		applied.Membership.Members = append(applied.Membership.Members, &replicapb.Member{
-			Name:     member.Name,
-			Id:       uint64(i + 1),
-			IsVoter:  true,
-			Address:  member.Address,
-			Metadata: member.Metadata,
-		})
 	}
 	firstKeys := &pebble.Batch{}
 	if writeState != nil {
@@ -42,7 +34,7 @@ func bootstrap(fileSystem vfs.FS, members []Member, directories []string, writeS
 			return err
 		}
 	}
-	groupID := rand.Uint64() | 1
+	groupID := newGroupID()
 	for i, member := range applied.Membership.Members {
 		err := createData(fileSystem, directories[i], func(d *disk) error {
 			batch := d.state.NewBatch()
@@ -56,6 +48,26 @@ func bootstrap(fileSystem vfs.FS, members []Member, directories []string, writeS
 		}
 	}
 	return nil
+}
+
+// firstPosition is that of a new group's state. Its log starts after it, so an empty member always gets the first keys in a snapshot.
+var firstPosition = position{1, 1}
+
+func newGroupID() uint64 { return rand.Uint64() | 1 }
+
+// newMembership returns the first membership of a group, in which every member votes.
+func newMembership(members []Member) *replicapb.Membership {
+	membership := &replicapb.Membership{Index: firstPosition.index}
+	for i, member := range members {
+		membership.Members = append(membership.Members, &replicapb.Member{
+			Name:     member.Name,
+			Id:       uint64(i + 1),
+			IsVoter:  true,
+			Address:  member.Address,
+			Metadata: member.Metadata,
+		})
+	}
+	return membership
 }
 
 // createData fills a directory that has no data yet.

@@ -42,6 +42,8 @@ type testMember struct {
 	exited  chan error
 	// listener holds the port while the member is stopped.
 	listener *net.TCPListener
+	// isInactive is the result of Config.IsInactive.
+	isInactive atomic.Bool
 }
 
 type testCluster struct {
@@ -105,6 +107,7 @@ func (c *testCluster) assignAddress(m *testMember) {
 func (c *testCluster) start(members ...*testMember) {
 	for _, m := range members {
 		m.machine = &listMachine{}
+		m.config.IsInactive = m.isInactive.Load
 		m.config.Registerer = prometheus.NewRegistry()
 		node, err := openNode(m.fs, m.config, m.machine, c.limits)
 		testkit.RequireNoError(c.t, err)
@@ -114,7 +117,7 @@ func (c *testCluster) start(members ...*testMember) {
 		testkit.RequireNoError(c.t, errors.Join(err, file.Close()))
 		server := grpc.NewServer(append(ServerOptions(), c.serverOptions...)...)
 		exited := make(chan error, 1)
-		node.Register(server, func() error { return nil })
+		node.Register(server, time.Now)
 		ctx, cancel := context.WithCancel(context.Background())
 		m.node = node
 		m.server = server

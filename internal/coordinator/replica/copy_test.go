@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -38,61 +39,73 @@ func TestCopyEndsOnlyWhenTheSilentOlderMemberIsReplaced(t *testing.T) {
 	waitUntil(t, "the forced member is no copy", func() bool { return !forced.node.IsCopy() })
 }
 
-func TestGenerationAtOtherAddressesIsACopyWithoutAnyReply(t *testing.T) {
+func TestStoppedGroupAdoptsAGenerationOnlyOnceThatIsActive(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 1)
-	m := c.members[0]
-	moveAndForce := func() {
-		c.kill(m)
-		c.assignAddress(m)
-		m.config.Seeds = []string{m.config.Self.Address}
-		testkit.RequireNoError(t, ForceGroup(m.config.Directory, time.Now()))
-	}
-	expectCopy := func(description string, expected bool) {
-		t.Helper()
-		c.start(m)
-		c.propose(m, 1)
-		waitForCore(t, m, "its address is published", func(c *core) bool {
-			return c.membership.Members[0].Address == c.self.Address && !c.mustEndDrill()
+	c := startCluster(t, 3)
+	c.waitForVoters(c.members...)
+	forced, others := c.members[0], c.members[1:]
+	c.kill(forced)
+	testkit.RequireNoError(t, ForceGroup(forced.config.Directory, time.Now()))
+	forced.isInactive.Store(true)
+	c.start(forced)
+	// Work beside an inactive generation neither prevents its adoption nor makes it wait for those members.
+	for _, m := range others {
+		waitForCore(t, m, "it has had a leader beside the forced member", func(c *core) bool {
+			return c.leadership.leaderID != 0 && c.tickCount > 2*outlivedTicks
 		})
-		if actual := m.node.IsCopy(); actual != expected {
-			t.Errorf("%s, IsCopy is %t", description, actual)
-		}
-		m.cancel()
-		testkit.RequireNoError(t, c.awaitExit(m))
 	}
-	c.kill(m)
-	testkit.RequireNoError(t, ForceGroup(m.config.Directory, time.Now()))
-	expectCopy("at its own address", false)
-	c.assignAddress(m)
-	expectCopy("after a later move", false)
-	moveAndForce()
-	expectCopy("forced at a new address", true)
-	testkit.RequireNoError(t, ForceGroup(m.config.Directory, time.Now()))
-	expectCopy("forced there again", true)
-	moveAndForce()
-	testkit.RequireNoError(t, AcceptNewAddresses(m.config.Directory))
-	expectCopy("with the new addresses accepted", false)
+	c.kill(others...)
+	c.start(others...)
+	for _, m := range others {
+		waitForProbes(t, m)
+		if len(m.exited) > 0 {
+			t.Fatalf("%s has adopted an inactive generation", m.config.Self.Name)
+		}
+	}
+	if !forced.node.IsCopy() {
+		t.Error("an inactive member is no copy")
+	}
+	forced.isInactive.Store(false)
+	for _, m := range others {
+		if err := c.awaitExit(m); !errors.Is(err, ErrReopen) {
+			t.Fatalf("%s exited with %v, expected ErrReopen", m.config.Self.Name, err)
+		}
+		c.start(m)
+	}
+	c.waitForVoters(c.members...)
+	if forced.node.IsCopy() {
+		t.Error("the active member is a copy")
+	}
 }
 
-func TestMemberAtAnOriginalAddressEndsADrill(t *testing.T) {
+func TestActiveGenerationStopsYieldingToARetiredOne(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	c.waitForVoters(c.members...)
+	forced := c.members[0]
+	c.kill(forced)
+	testkit.RequireNoError(t, ForceGroup(forced.config.Directory, time.Now()))
+	c.start(forced)
+	waitUntil(t, "the forced member yields", forced.node.IsCopy)
+	for _, m := range c.members[1:] {
+		m.isInactive.Store(true)
+	}
+	waitUntil(t, "the forced member is no copy", func() bool { return !forced.node.IsCopy() })
+}
+
+func TestEmptyGenerationAdmitsEmptyMembers(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, smallLimits)
-	moved, joining := c.members[0], c.members[1]
-	testkit.RequireNoError(t, ForceGroup(moved.config.Directory, time.Now()))
-	c.assignAddress(moved)
-	c.start(moved)
-	c.propose(moved, 1)
-	if !moved.node.IsCopy() {
-		t.Error("a member alone at a new address is no copy")
+	var members []Member
+	for _, m := range c.members {
+		c.erase(m)
+		members = append(members, m.config.Self)
 	}
-	c.erase(joining)
-	joining.config.Seeds = []string{moved.config.Self.Address}
-	c.start(joining)
-	c.waitForVoters(joining)
-	if moved.node.IsCopy() || joining.node.IsCopy() {
-		t.Error("the generation is still a copy")
-	}
+	testkit.RequireNoError(t, CreateGeneration(c.members[1].config, members, time.Now()))
+	c.start(c.members...)
+	c.waitForVoters(c.members...)
+	c.propose(c.members[0], 1)
+	c.verify(c.members...)
 }
 
 func TestMemberWithAnotherSharedValueStopsBeforeItJoins(t *testing.T) {

@@ -79,6 +79,7 @@ type core struct {
 	limits            limits
 	logger            *slog.Logger
 	rankCommand       func([]byte) uint64
+	isStateInactive   func() bool
 	leaderPreference  []string
 
 	// identity is nil until an empty member has been admitted.
@@ -111,6 +112,9 @@ type core struct {
 }
 
 func newCore(config Config, stored storedState, incarnation uint64, limits limits) *core {
+	if config.IsInactive == nil {
+		config.IsInactive = func() bool { return false }
+	}
 	return &core{
 		self:        config.Self,
 		sharedKeys:  config.SharedKeys,
@@ -128,6 +132,8 @@ func newCore(config Config, stored storedState, incarnation uint64, limits limit
 		probing:     probing{replies: map[probeSource]*replicapb.ProbeReply{}},
 		generations: generations{established: map[string]establishedMember{}, firstHeardTicks: map[uint64]uint64{}},
 		proposals:   proposals{pending: map[uint64]*proposal{}},
+
+		isStateInactive: config.IsInactive,
 	}
 }
 

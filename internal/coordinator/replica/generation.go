@@ -12,9 +12,8 @@ import (
 
 // This file holds what a member does about another generation of its group. A restore or a
 // forced recovery starts a generation, but so does a restore drill next to the live group.
-// A member therefore adopts a newer generation only if that replies to its own probe, and so is
-// at one of the group's addresses, if its own generation has never worked beside that one, and
-// if its own has stopped working:
+// A member therefore adopts a newer generation only if that is active and replies to its own probe,
+// if its own generation has never worked beside that active one, and if its own has stopped working:
 //
 //   - Either it has had no leader since it started, and no other member has replied that it has.
 //   - Or it has had no leader for leaderlessTicks, and a majority has joined the newer generation.
@@ -39,8 +38,6 @@ type generations struct {
 	firstHeardTicks map[uint64]uint64
 	// established holds, by address, each member that has had a leader.
 	established map[string]establishedMember
-	// originalProbeCount counts the rounds of probes to the original addresses.
-	originalProbeCount int
 	// nextLogTick limits the rate of log messages.
 	nextLogTick uint64
 }
@@ -60,14 +57,17 @@ func (c *core) recordGeneration(envelope *replicapb.Envelope) {
 	if c.identity == nil || reply == nil || reply.Incarnation != c.incarnation || envelope.FromId != 0 && envelope.GroupId != c.identity.GroupId {
 		return
 	}
-	// A member of an older generation that merely restarts keeps its entry.
+	// A member of an older generation that merely restarts keeps its entry. Entries of older generations begin at the
+	// activation, by which the operator has accepted the loss of their earlier work.
 	_, isKnown := g.established[envelope.FromAddress]
-	if reply.IsEstablished || isKnown && envelope.FromId != 0 && envelope.Generation < c.identity.Generation {
+	isOlder := envelope.FromId != 0 && envelope.Generation < c.identity.Generation
+	isIgnored := isOlder && (envelope.IsInactive || c.mayBeInactive())
+	if !isIgnored && (reply.IsEstablished || isKnown && isOlder) {
 		g.established[envelope.FromAddress] = establishedMember{envelope.FromName, envelope.Generation, c.tickCount}
 	} else {
 		delete(g.established, envelope.FromAddress)
 	}
-	if envelope.Generation > c.identity.Generation {
+	if envelope.Generation > c.identity.Generation && !envelope.IsInactive {
 		g.newerReply = envelope
 		g.newerReplyTick = c.tickCount
 	}
@@ -79,7 +79,7 @@ func (c *core) handleOtherGeneration(envelope *replicapb.Envelope) {
 		c.replyToProbe(envelope.FromAddress, envelope.Probe.Incarnation)
 	}
 	isNewer := envelope.Generation > c.identity.Generation
-	if isNewer {
+	if isNewer && !envelope.IsInactive {
 		c.recordNewerGeneration(envelope.Generation)
 	}
 	g := &c.generations
@@ -91,11 +91,12 @@ func (c *core) handleOtherGeneration(envelope *replicapb.Envelope) {
 	if isNewer {
 		message = "a member was restored or forced, and this member keeps its own data"
 	}
-	c.logger.Warn(message+"; to keep the earlier data, replace the restored or forced member; to discard it, stop all members and repeat the restore or forced recovery",
+	c.logger.Warn(message+"; to keep the earlier data, replace the restored or forced member; "+
+		"to discard it, stop the members that have it and run `sketchmon recover activate`",
 		"member", envelope.FromName, "address", envelope.FromAddress)
 }
 
-// recordNewerGeneration stores that this generation works beside a newer one. What it acknowledges
+// recordNewerGeneration stores that this generation works beside a newer, active one. What it acknowledges
 // from then on is not among the losses that the operator accepted, so no restart may discard it.
 func (c *core) recordNewerGeneration(generation uint64) {
 	firstTick, isKnown := c.generations.firstHeardTicks[generation]

@@ -26,6 +26,7 @@ func (c *testCluster) startDrill(isOnlySeed bool) *testMember {
 		drill.config.Seeds = []string{drill.config.Self.Address}
 	}
 	testkit.RequireNoError(c.t, Restore(drill.config.Directory, drill.config.Self.Name, &backup, time.Now()))
+	drill.isInactive.Store(true)
 	c.start(drill)
 	c.t.Cleanup(func() { c.kill(drill) })
 	return drill
@@ -154,6 +155,7 @@ func TestEveryMemberOfADrillStaysACopy(t *testing.T) {
 		drill := newCluster(t, memberCount, smallLimits)
 		for _, m := range drill.members {
 			drill.erase(m)
+			m.isInactive.Store(true)
 		}
 		drill.members[0].config.Directory = restored.config.Directory
 		if memberCount > 1 {

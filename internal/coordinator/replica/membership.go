@@ -168,7 +168,7 @@ func (c *core) updateMember(envelope *replicapb.Envelope) {
 	updated.Address = envelope.FromAddress
 	updated.Metadata = inheritMetadata(member, probe.Metadata)
 	switch {
-	case envelope.FromId == member.Id && (!isPublished(member, updated.Address, updated.Metadata) || c.mustEndDrill()):
+	case envelope.FromId == member.Id && !isPublished(member, updated.Address, updated.Metadata):
 	case envelope.FromId == 0 && probe.Incarnation != member.Incarnation && c.isReplaceable(member):
 		for _, other := range c.membership.Members {
 			updated.Id = max(updated.Id, other.Id+1)
@@ -218,9 +218,6 @@ func (c *core) proposeMember(updated *replicapb.Member) {
 		if member.Name == updated.Name {
 			membership.Members[i] = updated
 		}
-	}
-	if c.hasOriginalAddress() || slices.Contains(membership.OriginalAddresses, updated.Address) {
-		membership.IsDrill = false
 	}
 	_ = c.raft.ProposeConfChange(&raftpb.ConfChange{Type: raftpb.ConfChangeUpdateNode.Enum(), Context: mustMarshal(membership)})
 }

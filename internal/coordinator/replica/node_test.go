@@ -177,7 +177,7 @@ func TestReplacementAtNewAddress(t *testing.T) {
 	m, others := c.waitForLeader()
 	c.propose(m, 200)
 	c.kill(m)
-	retired := *m
+	retired := testMember{config: m.config, fs: m.fs, listener: m.listener}
 	m.config.Directory = filepath.Join(t.TempDir(), "new")
 	m.config.Self.Metadata = map[string]string{"api": "new"}
 	t.Cleanup(func() { c.kill(&retired, m) })

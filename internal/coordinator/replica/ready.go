@@ -122,6 +122,7 @@ func (c *core) send(address string, envelope *replicapb.Envelope, message *raftp
 func (c *core) stampEnvelope(envelope *replicapb.Envelope) *replicapb.Envelope {
 	envelope.GroupId = c.identity.GetGroupId()
 	envelope.Generation = c.identity.GetGeneration()
+	envelope.IsInactive = c.mayBeInactive()
 	envelope.FromId = c.id()
 	envelope.FromName = c.self.Name
 	envelope.FromAddress = c.self.Address

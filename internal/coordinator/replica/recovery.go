@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -23,17 +24,12 @@ type DataSummary struct {
 	Term, LastIndex uint64
 	// OtherNames lists the other members.
 	OtherNames []string
-	// OriginalAddresses is set after a restore or a forced recovery, while the member is a copy at any other address.
-	OriginalAddresses []string
 }
 
 // Inspect reads the data in directory.
 func Inspect(directory string) (summary DataSummary, err error) {
 	err = editData(vfs.Default, directory, func(_ *disk, stored storedState) error {
 		summary = DataSummary{Name: stored.identity.Name, Term: stored.log.hardState.term, LastIndex: stored.log.lastIndex()}
-		if stored.applied.Membership.IsDrill {
-			summary.OriginalAddresses = stored.applied.Membership.OriginalAddresses
-		}
 		for _, member := range stored.applied.Membership.Members {
 			if member.Name != summary.Name {
 				summary.OtherNames = append(summary.OtherNames, member.Name)
@@ -64,38 +60,46 @@ func skipProbe(fileSystem vfs.FS, path string, names []string) error {
 }
 
 // ForceGroup makes the member in directory the only voter of a new generation of its
-// group. Every command that is not in its log is lost. Once the other members are all
-// stopped, each sets its data aside at its next start, and rejoins as an empty one.
+// group. Every command that is not in its log is lost. Once that generation is active and the other
+// members have all stopped, each sets its data aside, and rejoins as an empty one.
 func ForceGroup(directory string, now time.Time) error {
 	return forceGroup(vfs.Default, directory, now)
 }
 
 func forceGroup(fileSystem vfs.FS, path string, now time.Time) error {
-	return editData(fileSystem, path, func(d *disk, stored storedState) error { return d.startGeneration(stored, now) })
+	return editData(fileSystem, path, func(d *disk, stored storedState) error { return d.startGeneration(stored, now, 0) })
 }
 
-// AcceptNewAddresses states that the generation which Restore or ForceGroup has just started in
-// directory replaces the previous one, even if no member has one of that one's addresses.
-func AcceptNewAddresses(directory string) error {
-	return editData(vfs.Default, directory, func(d *disk, stored storedState) error {
-		stored.applied.Membership.IsDrill = false
-		batch := d.state.NewBatch()
-		defer batch.Close()
-		if err := commitState(batch, stored.applied); err != nil {
-			return err
-		}
-		return d.flushState(d.ctx)
+// CreateGeneration is Restore for a state without keys. It starts a new group of members, which no member with earlier data joins.
+func CreateGeneration(config Config, members []Member, now time.Time) error {
+	membership := newMembership(members)
+	if findMember(membership, config.Self.Name) == nil {
+		return fmt.Errorf("the group has no member %q", config.Self.Name)
+	}
+	return createData(cmp.Or(config.FileSystem, vfs.Default), config.Directory, func(d *disk) error {
+		identity := &replicapb.Identity{GroupId: newGroupID(), Name: config.Self.Name}
+		return d.startFirstGeneration(identity, &replicapb.AppliedState{Position: firstPosition.encode(), Membership: membership}, now, 0)
 	})
 }
 
-// recoveryKey holds the new generation in the state database. It tells the state machine, which
-// may delete it, that commands may have been lost.
+// startFirstGeneration is startGeneration for a disk that has the state applied, and no log.
+func (d *disk) startFirstGeneration(identity *replicapb.Identity, applied *replicapb.AppliedState, now time.Time, backupNanoseconds int64) error {
+	at := decodePosition(applied.Position)
+	log := &logIndex{base: at, hardState: hardState{term: at.term, commit: at.index}}
+	if err := d.log.write(&logWrite{hardState: log.hardState, base: &at}); err != nil {
+		return err
+	}
+	return d.startGeneration(storedState{identity, log, applied}, now, backupNanoseconds)
+}
+
+// recoveryKey holds, in the state database, the new generation and the backup's Unix time in nanoseconds or 0.
+// It tells the state machine, which may delete it, that commands may have been lost.
 var recoveryKey = []byte("g")
 
 // startGeneration numbers the generation by the time, so that two overrides differ
 // and the later one wins. The term does too, so that it exceeds any term that the
 // lost members reached, which clients may have seen.
-func (d *disk) startGeneration(stored storedState, now time.Time) error {
+func (d *disk) startGeneration(stored storedState, now time.Time, backupNanoseconds int64) error {
 	identity := stored.identity
 	state := stored.log.hardState
 	identity.Generation = max(identity.Generation+1, uint64(now.UnixNano()))
@@ -107,13 +111,7 @@ func (d *disk) startGeneration(stored storedState, now time.Time) error {
 	// The index supersedes every membership that is still in the log.
 	membership := proto.CloneOf(stored.applied.Membership)
 	membership.Index = stored.log.lastIndex()
-	// The addresses of a drill are not those of the group.
-	if !membership.IsDrill {
-		membership.IsDrill, membership.OriginalAddresses = true, nil
-		for _, member := range membership.Members {
-			membership.OriginalAddresses = append(membership.OriginalAddresses, member.Address)
-		}
-	}
+	membership.IsDrill = false
 	for i, member := range membership.Members {
 		member.Id = uint64(i + 1)
 		member.IsVoter = member.Name == identity.Name
@@ -130,7 +128,8 @@ func (d *disk) startGeneration(stored storedState, now time.Time) error {
 	}
 	batch := d.state.NewBatch()
 	defer batch.Close()
-	if err := batch.Set(recoveryKey, binary.BigEndian.AppendUint64(nil, identity.Generation), nil); err != nil {
+	value := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, identity.Generation), uint64(backupNanoseconds))
+	if err := batch.Set(recoveryKey, value, nil); err != nil {
 		return err
 	}
 	if err := commitState(batch, &replicapb.AppliedState{Position: stored.applied.Position, Membership: membership}); err != nil {

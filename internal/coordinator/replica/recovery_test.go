@@ -133,7 +133,7 @@ func FuzzRestore(f *testing.F) {
 		var backup bytes.Buffer
 		testkit.RequireNoError(t, writeBackup(&backup, 0, func() (*replicapb.Chunk, error) { return &replicapb.Chunk{Pairs: pairs, IsLast: true}, nil }))
 		fileSystem := vfs.NewMem()
-		restoreErr := restore(fileSystem, "/data", "a", &backup, time.Unix(1, 0))
+		restoreErr := restore(fileSystem, "/data", "a", &backup, time.Unix(1, 0), nil)
 		if openErr := skipProbe(fileSystem, "/data", nil); (restoreErr == nil) != (openErr == nil) {
 			t.Fatalf("restore returned %v, but opening its result returned %v", restoreErr, openErr)
 		}

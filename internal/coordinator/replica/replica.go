@@ -83,6 +83,9 @@ type Config struct {
 	AuthorityDigest uint64
 	// RankCommand, if not nil, lets ReadBarrierUpTo skip commands. It must be fast, and the same on every member.
 	RankCommand func(command []byte) uint64
+	// IsInactive, if not nil, reports whether the application does not let this generation stand for the group. It must
+	// be fast, and must not call the Node.
+	IsInactive func() bool
 	// Logger and Registerer may be nil.
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer

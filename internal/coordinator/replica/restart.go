@@ -63,8 +63,7 @@ func (c *core) isCatchingUp() bool { return c.log.lastPosition().isBefore(c.comp
 // needsProbes reports whether this member needs anything from a reply. That includes
 // being below the floor, because the peer that set it may lose those entries.
 func (c *core) needsProbes() bool {
-	return c.raft == nil || c.isCatchingUp() || c.isLeaderless() || len(c.listOlderMembers())+len(c.listOriginalAddresses()) > 0 ||
-		c.isWatchingAbsentMembers() || c.mustEndDrill() ||
+	return c.raft == nil || c.isCatchingUp() || c.isLeaderless() || len(c.listOlderMembers()) > 0 || c.isWatchingAbsentMembers() ||
 		!isPublished(findMember(c.committedMembership(), c.self.Name), c.self.Address, c.self.Metadata)
 }
 
@@ -76,11 +75,7 @@ func (c *core) probePeers() {
 		return
 	}
 	membership := c.committedMembership()
-	olderAddresses := slices.AppendSeq(c.listOriginalAddresses(), maps.Keys(c.listOlderMembers()))
-	if len(olderAddresses) > 0 {
-		c.generations.originalProbeCount++
-	}
-	addresses := slices.Concat(c.seeds, olderAddresses)
+	addresses := slices.AppendSeq(slices.Clone(c.seeds), maps.Keys(c.listOlderMembers()))
 	for _, member := range membership.GetMembers() {
 		addresses = append(addresses, member.Address, cmp.Or(c.peers[member.Id].address, member.Address))
 	}
@@ -177,7 +172,7 @@ func (c *core) finishProbing() {
 		return
 	}
 	replies, missingNames := c.matchReplies()
-	if len(missingNames) > 0 && !c.advanceFence(replies) || c.isAwaitingOriginal() {
+	if len(missingNames) > 0 && !c.advanceFence(replies) {
 		return
 	}
 	if err := c.checkSharedKeys(c.committedMembership(), c.self.Name, c.self.Metadata); err != nil {

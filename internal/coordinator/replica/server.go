@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/grpc"
@@ -27,15 +28,15 @@ func ServerOptions() []grpc.ServerOption {
 
 // Register adds the peer service to server, which must authenticate its clients.
 // Stop the server with Stop, not GracefulStop, after Run has returned.
-// checkBackup returns an error if the application knows that this group's data is not the live one.
-func (n *Node) Register(server grpc.ServiceRegistrar, checkBackup func() error) {
-	replicapb.RegisterPeerServer(server, peerServer{node: n, checkBackup: checkBackup})
+// readClock dates backups.
+func (n *Node) Register(server grpc.ServiceRegistrar, readClock func() time.Time) {
+	replicapb.RegisterPeerServer(server, peerServer{node: n, readClock: readClock})
 }
 
 type peerServer struct {
 	replicapb.UnimplementedPeerServer
-	node        *Node
-	checkBackup func() error
+	node      *Node
+	readClock func() time.Time
 }
 
 func (s peerServer) Send(stream replicapb.Peer_SendServer) error {
@@ -128,19 +129,22 @@ func (n *Node) installSnapshot(envelope *replicapb.Envelope, message *raftpb.Mes
 }
 
 func (s peerServer) Backup(_ *replicapb.BackupRequest, stream replicapb.Peer_BackupServer) error {
+	start := s.readClock()
 	if err := s.node.ReadBarrier(stream.Context()); err != nil {
 		return err
 	}
 	if s.node.IsCopy() {
 		return errors.New("this member is a copy, and may lack acknowledged data; back up a member of the live shard")
 	}
-	if err := s.checkBackup(); err != nil {
-		return err
-	}
 	envelope := &replicapb.Envelope{}
 	s.node.step(func(c *core) { c.stampEnvelope(envelope) })
 	if envelope.GroupId == 0 {
 		return errStopped
 	}
-	return s.node.disk.exportState(envelope, stream.Send)
+	return s.node.disk.exportState(envelope, func(chunk *replicapb.Chunk) error {
+		if chunk.Envelope != nil {
+			chunk.UnixNanoseconds = start.UnixNano()
+		}
+		return stream.Send(chunk)
+	})
 }

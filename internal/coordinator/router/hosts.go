@@ -23,11 +23,6 @@ func listUnknownHosts(state *store.State) (hosts []coverage.UnknownHost) {
 	return hosts
 }
 
-// isCatalogUnconfirmed reports whether the catalog of state may lack a change. isCurrent is from Syncer.RefreshCatalog.
-func isCatalogUnconfirmed(state *store.State, isCurrent bool) bool {
-	return !isCurrent || state.IsRosterUnconfirmed()
-}
-
 // confirmEmptyShards returns the facts of the shards with the given numbers, which have no edge in
 // an answer's scope. It asks those that a host of region can have joined by last. newer is as in confirmShard.
 func (r *Router) confirmEmptyShards(ctx context.Context, state *store.State, numbers []int, region string, last traffic.Epoch, newer *atomic.Pointer[peerpb.Sender]) []coverage.Shard {
@@ -62,9 +57,6 @@ func (r *Router) ReadUnknownHosts(ctx context.Context, sender *peerpb.Sender) (*
 		return nil, err
 	}
 	state, err := r.syncer.ReachCatalogVersion(ctx, sender)
-	if err == nil {
-		err = r.checkRecovered(state)
-	}
 	if err != nil {
 		return nil, err
 	}

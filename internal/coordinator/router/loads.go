@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"github.com/rivermark/sketchmon/internal/api"
+	"github.com/rivermark/sketchmon/internal/catalog"
 	"github.com/rivermark/sketchmon/internal/contract"
 	"github.com/rivermark/sketchmon/internal/coordinator/peer"
 	"github.com/rivermark/sketchmon/internal/coordinator/planning"
@@ -53,14 +54,15 @@ func (r *Router) RegionLoads(ctx context.Context, direction traffic.Direction, f
 	calls.Wait()
 	rows := slices.Concat(loads...)
 	// Every row of an epoch has the fleet's flag, since the region of an unknown host may have no row.
-	isUnconfirmed := map[traffic.Epoch]bool{}
+	isUnconfirmed, uncertainSpans := map[traffic.Epoch]bool{}, listUncertainSpans(state, isCatalogCurrent)
 	for epoch := first; epoch <= last; epoch++ {
 		facts := coverage.Facts{First: epoch, Last: epoch, Shards: shards}
-		facts.Catalog.IsUnconfirmed = isCatalogUnconfirmed(state, isCatalogCurrent) || state.Catalog.MayLackHosts("", epoch, epoch, nil)
+		facts.Catalog.IsUnconfirmed = uncertainSpans.Affects(catalog.Subject{Direction: direction, First: epoch, Last: epoch})
 		isUnconfirmed[epoch] = facts.IsRosterUnconfirmed()
 	}
 	for index, row := range rows {
-		rows[index].IsRosterUnconfirmed = isUnconfirmed[row.Epoch] || state.Catalog.HasUndatedUpdate(row.Region, direction, row.Epoch, row.Epoch)
+		subject := catalog.Subject{Region: row.Region, Direction: direction, First: row.Epoch, Last: row.Epoch}
+		rows[index].IsRosterUnconfirmed = isUnconfirmed[row.Epoch] || uncertainSpans.Affects(subject)
 	}
 	return rows, nil
 }

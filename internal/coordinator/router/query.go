@@ -115,17 +115,22 @@ func (r *Router) queryCatalog(ctx context.Context, read ownRead, isCatalogCurren
 	var unknownKeys []int
 	schemas := state.Catalog.ListSchemas(queried.First, epoch)
 	engine.Catalog, unknownKeys = r.describeCustomers(&request, schemas, engine.Customers)
-	isMapUndated := len(engine.Catalog.CustomerMaps) > 0 && state.Catalog.HasUndatedMap(queried.First, epoch)
-	// A lost host can have had the name of an edge scope only in an epoch in which no edge has it.
-	isNameEnrolled := func(first, last traffic.Epoch) bool {
-		return request.Edge != "" && r.isEdgeEnrolled(state.Catalog, request.Edge, history.NewRange(last, int(last-first)+1))
+	uncertainSpans := listUncertainSpans(state, isCatalogCurrent)
+	subject := catalog.Subject{
+		Region: request.Region, Direction: request.Direction, First: queried.First, Last: epoch,
+		IsSplit: request.SplitByRegion, IsByCustomer: len(engine.Catalog.CustomerMaps) > 0,
 	}
+	if request.Edge != "" {
+		subject.IsEdgeEnrolled = func(first, last traffic.Epoch) bool {
+			return r.isEdgeEnrolled(state.Catalog, request.Edge, history.NewRange(last, int(last-first)+1))
+		}
+	}
+	engine.Catalog.IsUnconfirmed = uncertainSpans.Affects(subject)
 	engine.IsRegionUnconfirmed = func(region string) bool {
-		return isCatalogUnconfirmed(state, isCatalogCurrent) || isMapUndated || state.Catalog.HasUndatedUpdate(region, request.Direction, queried.First, epoch) ||
-			state.Catalog.MayLackHosts(region, queried.First, epoch, isNameEnrolled)
+		part := subject
+		part.Region = region
+		return uncertainSpans.Affects(part)
 	}
-	// A split can also lack the region to which an edge has moved.
-	engine.Catalog.IsUnconfirmed = engine.IsRegionUnconfirmed(request.Region) || request.SplitByRegion && state.Catalog.HasUndatedRegion(queried.First, epoch)
 	engine.Catalog.FindName = func(id traffic.EdgeID) string {
 		if edge := state.Catalog.Edge(id); edge != nil {
 			return edge.Name

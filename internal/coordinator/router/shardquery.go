@@ -2,7 +2,6 @@ package router
 
 import (
 	"context"
-	"fmt"
 	"sync/atomic"
 	"time"
 
@@ -13,7 +12,6 @@ import (
 	"github.com/rivermark/sketchmon/internal/coordinator/peer"
 	"github.com/rivermark/sketchmon/internal/coordinator/pulling"
 	"github.com/rivermark/sketchmon/internal/coordinator/store"
-	"github.com/rivermark/sketchmon/internal/errortype"
 	"github.com/rivermark/sketchmon/internal/stats/aggregate"
 	"github.com/rivermark/sketchmon/internal/stats/pull"
 	"github.com/rivermark/sketchmon/internal/stats/query"
@@ -159,17 +157,6 @@ func (r *Router) QueryShard(ctx context.Context, message *peerpb.QueryRequest) (
 			return nil, err
 		}
 	}
-	// A follower's own answer says that the roster is unconfirmed.
-	if !isFromFollower {
-		confirm := read.confirm
-		read.confirm = func() (*store.State, error) {
-			state, err := confirm()
-			if err == nil {
-				err = r.checkRecovered(state)
-			}
-			return state, err
-		}
-	}
 	read.isForPeer = true
 	reply, err := r.queryOwnShard(ctx, read, request, message.IsRange, !isFromFollower, minRevision)
 	if err != nil {
@@ -177,13 +164,4 @@ func (r *Router) QueryShard(ctx context.Context, message *peerpb.QueryRequest) (
 	}
 	sender := &peerpb.Sender{Shard: int32(r.member.Shard), CatalogVersion: reply.catalogVersion}
 	return &peerpb.QueryReply{Sender: sender, Reply: query.EncodeShardReply(reply.ShardReply)}, nil
-}
-
-// checkRecovered refuses another shard's read during a recovery, in which the sender's
-// catalog does not say that the roster is unconfirmed.
-func (r *Router) checkRecovered(state *store.State) error {
-	if state.Recovery != nil {
-		return fmt.Errorf("%w: shard %d was restored, and has yet to compare its catalog with the other shards'", errortype.ErrNotReady, r.member.Shard)
-	}
-	return nil
 }

@@ -42,8 +42,6 @@ func (r *Router) newReport() *peerpb.Report {
 		UnknownShards:      r.member.ListUnknownShards(),
 		UnknownEdgeIds:     unknownEdgeIDs,
 		IsStarting:         r.member.ReadLocalClock().Sub(r.startedAt) < ingest.RecentCallerAge,
-		IsRecovering:       r.member.Store.State().Recovery != nil,
-		HeldMaps:           r.syncer.ListHeldMaps(),
 		CatalogError:       r.syncer.DescribeCopyFailure(),
 		ApiUrl:             r.apiURL,
 		FeatureVersion:     uint32(r.member.Store.State().FeatureVersion),
@@ -86,14 +84,16 @@ func (r *Router) Status(ctx context.Context, options api.StatusOptions) (api.Sta
 		Customers:     catalogsync.DescribeCustomerMap(schema),
 		DerivedFields: slices.Sorted(maps.Keys(r.databases)),
 		Allocation:    allocation,
+
+		UncertainSpans: describeUncertainSpans(current),
 	}
 	if current.Version() > 0 { // An empty catalog says nothing of the cluster.
 		status.FeatureVersion = current.FeatureVersion()
 	}
-	if r.member.Node.IsCopy() {
+	if status.CopyReason = r.member.DescribeCopy(); status.CopyReason != "" {
 		own.State, own.WaitingFor = "copy", r.member.Node.ListOlderMembers()
-		// A drill is ready for queries. Beside the live shard, a client should ask that one.
-		status.Ready = status.Ready && len(own.WaitingFor) == 0
+		// A drill is ready for queries. Beside the live shard, or after its retirement, a client should ask another coordinator.
+		status.Ready = status.Ready && r.member.Store.State().Recovery != nil
 	}
 	if epoch, exists := r.member.Store.State().FindUnconfirmedEpoch(); exists {
 		status.UnconfirmedEpoch = &epoch

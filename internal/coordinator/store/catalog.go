@@ -1,7 +1,6 @@
 package store
 
 import (
-	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -30,13 +29,6 @@ func EncodeCopiedChanges(changes []catalog.Change, currentEpoch traffic.Epoch) (
 	return encodeChanges(commandCopiedChanges, slices.Clone(changes), currentEpoch)
 }
 
-// EncodeRollback is EncodeCopiedChanges for changes that follow baseVersion, and replace those up to lostVersion. The store
-// refuses it at any other version, whose changes the first shard may not have merged. It needs the shard's feature version 3.
-func EncodeRollback(changes []catalog.Change, baseVersion, lostVersion uint64, currentEpoch traffic.Epoch) ([]byte, error) {
-	command, err := EncodeCopiedChanges(changes, currentEpoch)
-	return append(encodeKey(commandRollback, baseVersion, lostVersion), command[1:]...), err
-}
-
 func encodeChanges(kind byte, changes []catalog.Change, currentEpoch traffic.Epoch) ([]byte, error) {
 	for index := range changes {
 		changes[index].OpenEpoch = max(currentEpoch, 1)
@@ -54,18 +46,6 @@ func WriteChange(batch *pebble.Batch, change catalog.Change) error {
 	return batch.Set(encodeKey(prefixChange, change.Version), encoded, nil)
 }
 
-func (u *update) applyRollback(payload []byte) error {
-	const headerBytes = 16
-	if len(payload) < headerBytes {
-		return u.refuse(errMalformedCommand)
-	}
-	baseVersion, lostVersion := binary.BigEndian.Uint64(payload), binary.BigEndian.Uint64(payload[8:])
-	if version := u.state.Catalog.Version(); version != lostVersion {
-		return u.refuse(fmt.Errorf("discard the changes up to %d at version %d: %w", lostVersion, version, catalog.ErrVersionMismatch))
-	}
-	return u.applyChanges(payload[headerBytes:], true, baseVersion)
-}
-
 // applyChanges applies all the changes or refuses them all. None takes effect in an epoch that
 // already has a summary: a new change is dated later, and a copy from another shard gets a Delay.
 // A rollbackVersion other than 0 is the last version that the shard retains before it applies them.
@@ -73,6 +53,9 @@ func (u *update) applyChanges(payload []byte, isCopy bool, rollbackVersion uint6
 	var changes []catalog.Change
 	if err := json.Unmarshal(payload, &changes); err != nil {
 		return u.refuse(fmt.Errorf("%w: %w", errMalformedCommand, err))
+	}
+	if err := u.checkSeal(); err != nil {
+		return u.refuse(err)
 	}
 	previous, previousVersion := u.state.Catalog, u.state.Catalog.Version()
 	firstEmptyEpoch := u.state.HighestEpoch + 1
@@ -122,7 +105,7 @@ func (u *update) applyChanges(payload []byte, isCopy bool, rollbackVersion uint6
 			return err
 		}
 	}
-	if err := u.deleteResolvedJoins(); err != nil {
+	if err := errors.Join(u.completeActivation(), u.deleteResolvedJoins()); err != nil {
 		return err
 	}
 	if slices.ContainsFunc(changes, func(change catalog.Change) bool { return change.Schema != nil }) {
@@ -140,25 +123,6 @@ func (u *update) applyChanges(payload []byte, isCopy bool, rollbackVersion uint6
 		return u.compactChanges()
 	}
 	return nil
-}
-
-// discardChanges deletes the changes that have led from baseVersion to lost. last is the last of those that replace them.
-func (u *update) discardChanges(lost *catalog.Catalog, baseVersion uint64, last *catalog.Change) error {
-	if u.state.FeatureVersion >= catalog.ThirdFeatureVersion {
-		retainedVersion := baseVersion
-		err := scanChanges(u.db, baseVersion, func(change catalog.Change, _ int) error {
-			if change.Rollback != nil {
-				retainedVersion = min(retainedVersion, change.Rollback.RetainedVersion)
-			}
-			return nil
-		})
-		if err != nil {
-			return err
-		}
-		last.Rollback = u.state.Catalog.PrepareRollback(lost, retainedVersion, last.OpenEpoch)
-		u.state.Catalog.ApplyRollback(*last.Rollback)
-	}
-	return u.batch.DeleteRange(encodeKey(prefixChange, baseVersion+1), encodeKey(prefixChange, lost.Version()+1), nil)
 }
 
 // replayChanges returns the result of the stored changes up to lastVersion. It starts from

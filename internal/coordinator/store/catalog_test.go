@@ -2,6 +2,7 @@ package store
 
 import (
 	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"math"
@@ -79,8 +80,8 @@ func TestShardListsTheCopiedDatesThatItHasWidened(t *testing.T) {
 			Departures: []catalog.Departure{{Edge: 1, EndEpoch: 10}, {Edge: 2, EndEpoch: 20}, {Edge: 4, EndEpoch: 11}},
 			Arrivals:   []catalog.Arrival{{Edge: 2, FirstEpoch: 11}, {Edge: 4, FirstEpoch: 10}},
 		})
-		dates := s.State().Catalog.DescribeLostChanges(0, 0, 0).Dates.Edges[2]
-		dates.EndEpoch = 5
+		var dates catalog.EdgeDates
+		s.check(json.Unmarshal([]byte(`{"edge":3,"assignments":[{"FirstEpoch":1}],"end_epoch":5}`), &dates))
 		s.change(catalog.Change{MergedDates: &catalog.MergedDates{Edges: []catalog.EdgeDates{dates}}})
 		s.restart()
 		if actual := fmt.Sprint(s.State().Catalog.ListDelayedEnds().Ends); actual != expected {
@@ -183,7 +184,7 @@ func TestRecoverySurvivesSummariesAndRestarts(t *testing.T) {
 	s.submit(10, 1)
 	s.check(s.db.Load().Set([]byte{prefixRecoveryGeneration}, binary.BigEndian.AppendUint64(nil, 7), pebble.NoSync))
 	var actual []string
-	for _, command := range [][]byte{EncodeSummaries([]Summary{{Epoch: 20, Edge: 1}}), EncodeRecoveryEnd(6), EncodeRecoveryEnd(7)} {
+	for _, command := range [][]byte{EncodeSummaries([]Summary{{Epoch: 20, Edge: 1}}), encodeKey(commandRecoveryEnd, 6), encodeKey(commandRecoveryEnd, 7)} {
 		s.restart()
 		s.execute(command)
 		s.restart()
@@ -192,6 +193,12 @@ func TestRecoverySurvivesSummariesAndRestarts(t *testing.T) {
 	if expected := []string{"11 true", "11 true", "0 false"}; !slices.Equal(actual, expected) {
 		t.Errorf("the unconfirmed epochs are %q, expected %q", actual, expected)
 	}
+}
+
+// encodeRollback returns the command with which release 94e35a2e replaced the changes up to lostVersion by those that follow baseVersion.
+func encodeRollback(changes []catalog.Change, baseVersion, lostVersion uint64, currentEpoch traffic.Epoch) ([]byte, error) {
+	command, err := EncodeCopiedChanges(changes, currentEpoch)
+	return append(encodeKey(commandRollback, baseVersion, lostVersion), command[1:]...), err
 }
 
 // operator-9: a member that was behind proposed the recovery's change, and the store discarded changes that nobody had handed over.
@@ -203,8 +210,8 @@ func TestRollbackDiscardsOnlyTheVersionThatWasHandedOver(t *testing.T) {
 	}
 	branch := []catalog.Change{{Version: 100, BaseVersion: 1}}
 	copied, copyErr := EncodeCopiedChanges(branch, 10)
-	stale, staleErr := EncodeRollback(branch, 1, 2, 10)
-	current, err := EncodeRollback(branch, 1, 3, 10)
+	stale, staleErr := encodeRollback(branch, 1, 2, 10)
+	current, err := encodeRollback(branch, 1, 3, 10)
 	s.check(errors.Join(copyErr, staleErr, err))
 	for _, command := range [][]byte{copied, stale} {
 		if err := s.execute(command).Err; !errors.Is(err, catalog.ErrVersionMismatch) {

@@ -64,7 +64,7 @@ func TestStartFromCheckpointEqualsReplay(t *testing.T) {
 		}
 	}
 	copyChange := func(change catalog.Change) {
-		command, err := EncodeRollback([]catalog.Change{change}, change.BaseVersion, s.State().Catalog.Version(), 0)
+		command, err := encodeRollback([]catalog.Change{change}, change.BaseVersion, s.State().Catalog.Version(), 0)
 		s.check(errors.Join(err, s.execute(command).Err))
 	}
 	s.enroll(1, 1)

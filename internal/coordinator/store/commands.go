@@ -18,4 +18,9 @@ const (
 
 	// This needs feature version 3.
 	commandRollback = 31
+
+	// These need feature version 4.
+	commandSeal       = 10
+	commandGuard      = 11
+	commandRetirement = 12
 )

@@ -26,6 +26,8 @@ const (
 
 	prefixRecoveryGeneration = 'g'
 	prefixRecoveryEpoch      = 'u'
+	prefixRetirement         = 'q'
+	prefixSeal               = 'z'
 )
 
 // encodeKey returns prefix followed by each field in big-endian order, so that keys sort by their fields.

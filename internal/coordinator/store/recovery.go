@@ -1,36 +1,26 @@
 package store
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/rivermark/sketchmon/internal/catalog"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
-// Recovery states that `restore` or `recover force` may have lost changes of the shard's
-// catalog, and that the shard has not yet compared it with those of the other shards.
+// Recovery states that `restore`, `recover force` or `recover empty` has made the shard a copy that no change has activated yet.
 type Recovery struct {
 	// Generation is that of the Raft group after the recovery.
 	Generation uint64
-	// FirstEpoch follows the highest epoch that had a summary, or else is that of the first
-	// enrollment, or 0. A lost change was not made earlier, but it can state an earlier date.
+	// FirstEpoch is that of the backup's time. Without one, it follows the highest epoch that had a summary, or else is
+	// that of the first enrollment, or 0. A lost command was not acknowledged earlier, but it can state an earlier date.
 	FirstEpoch traffic.Epoch
 }
 
-// GetVersion returns the catalog's version after the recovery of a first shard, or 0 if r is nil. A generation is a Unix time
-// in nanoseconds, and changes are less frequent than microseconds. In that unit, a version is exact in a float64 metric.
-func (r *Recovery) GetVersion() uint64 {
-	if r == nil {
-		return 0
-	}
-	return r.Generation / uint64(time.Microsecond)
-}
+// IsInactive reports whether the shard is a copy that waits for its activation, or is retired.
+func (s *State) IsInactive() bool { return s.Recovery != nil || s.Retirement != "" }
 
 // FindUnconfirmedEpoch returns the first epoch in which a change may have been made that a recovery lost.
 func (s *State) FindUnconfirmedEpoch() (epoch traffic.Epoch, exists bool) {
@@ -47,64 +37,20 @@ func (s *State) IsRosterUnconfirmed() bool {
 	return exists
 }
 
-// FindRecoveryAfter returns the first epoch that is altered by the changes after baseVersion that have made the roster unconfirmed.
-func (s *Store) FindRecoveryAfter(baseVersion uint64) (epoch traffic.Epoch, isFound bool, _ error) {
-	err := scanChanges(s.db.Load(), baseVersion, func(change catalog.Change, _ int) error {
-		if change.UnconfirmedEpoch != nil && (!isFound || *change.UnconfirmedEpoch < epoch) {
-			epoch, isFound = *change.UnconfirmedEpoch, true
-		}
-		// A merge that repeats an earlier merge has schemas from before its UnconfirmedEpoch.
-		if change.UnconfirmedEpoch != nil && change.MergedDates != nil && len(change.MergedDates.Schemas) > 0 {
-			epoch = min(epoch, change.MergedDates.Schemas[0].FirstEpoch)
-		}
-		return nil
-	})
-	return epoch, isFound, s.checkRead(err)
-}
-
-// DescribeReplacedValues sets the RevokedTokenHashes and the BasePeakPacketRates of lost from the stored changes up to lastVersion.
-func (s *Store) DescribeReplacedValues(lost *catalog.LostChanges, lastVersion uint64) error {
-	newestHashes := map[traffic.EdgeID][]byte{}
-	for _, edge := range lost.Effect.AddedEdges {
-		newestHashes[edge.ID] = edge.TokenHash
-	}
-	lost.RevokedTokenHashes, lost.BasePeakPacketRates = map[traffic.EdgeID][][]byte{}, map[traffic.EdgeID]float64{}
-	// replacedCounts has the number of hashes that precede each newest one, if a change has that.
-	replacedCounts := map[traffic.EdgeID]int{}
-	err := scanChanges(s.db.Load(), 0, func(change catalog.Change, _ int) error {
-		if change.Version > lastVersion {
-			return errStopScan
-		}
-		for _, edge := range slices.Concat(change.AddedEdges, change.UpdatedEdges) {
-			newest, isListed := newestHashes[edge.ID]
-			if isListed && !bytes.Equal(edge.TokenHash, newest) {
-				lost.RevokedTokenHashes[edge.ID] = append(lost.RevokedTokenHashes[edge.ID], edge.TokenHash)
-			} else if isListed {
-				replacedCounts[edge.ID] = len(lost.RevokedTokenHashes[edge.ID])
-			}
-			if _, hasRate := lost.BasePeakPacketRates[edge.ID]; isListed && (!hasRate || change.Version <= lost.BaseVersion) {
-				lost.BasePeakPacketRates[edge.ID] = edge.PeakPacketRate
-			}
-		}
-		return nil
-	})
-	for id, count := range replacedCounts {
-		lost.RevokedTokenHashes[id] = lost.RevokedTokenHashes[id][:count]
-	}
-	return s.checkRead(err)
-}
-
-// readRecovery returns the unfinished recovery of db, or nil. Package replica writes the generation.
+// readRecovery returns the unfinished recovery of db, or nil. Package replica writes the generation and the backup's time.
 func readRecovery(db *pebble.DB, state *State) (*Recovery, error) {
-	generation, err := readValue(db, []byte{prefixRecoveryGeneration})
+	value, err := readValue(db, []byte{prefixRecoveryGeneration})
 	if errors.Is(err, ErrNotFound) {
 		return nil, nil
 	} else if err != nil {
 		return nil, err
 	}
-	recovery := &Recovery{Generation: binary.BigEndian.Uint64(generation), FirstEpoch: state.HighestEpoch + 1}
+	recovery := &Recovery{Generation: binary.BigEndian.Uint64(value), FirstEpoch: state.HighestEpoch + 1}
 	if edges := state.Catalog.Edges(); state.HighestEpoch < 0 && len(edges) > 0 {
 		recovery.FirstEpoch = edges[0].FirstEpoch
+	}
+	if len(value) >= 16 && binary.BigEndian.Uint64(value[8:]) != 0 {
+		recovery.FirstEpoch = traffic.EpochAt(time.Unix(0, int64(binary.BigEndian.Uint64(value[8:]))))
 	}
 	return recovery, scanPrefix(db, prefixRecoveryEpoch, func(_, value []byte) error {
 		recovery.FirstEpoch = traffic.Epoch(binary.BigEndian.Uint64(value))
@@ -120,9 +66,24 @@ func (u *update) saveRecoveryEpoch() error {
 	return u.batch.Set([]byte{prefixRecoveryEpoch}, binary.BigEndian.AppendUint64(nil, uint64(u.state.Recovery.FirstEpoch)), nil)
 }
 
-// EncodeRecoveryEnd returns the command that clears State.Recovery if it has the given generation.
-func EncodeRecoveryEnd(generation uint64) []byte { return encodeKey(commandRecoveryEnd, generation) }
+// completeActivation ends the recovery if the catalog has activated its generation.
+func (u *update) completeActivation() error {
+	if u.state.Recovery == nil || u.state.Recovery.Generation != u.state.Catalog.Recoveries().FindActivation(u.shard).Generation {
+		return nil
+	}
+	return u.clearRecovery()
+}
 
+func (u *update) clearRecovery() error {
+	u.state.Recovery, u.state.Retirement = nil, ""
+	return errors.Join(
+		u.batch.Delete([]byte{prefixRecoveryGeneration}, nil),
+		u.batch.Delete([]byte{prefixRecoveryEpoch}, nil),
+		u.batch.Delete([]byte{prefixRetirement}, nil),
+	)
+}
+
+// endRecovery replays commandRecoveryEnd, with which a recovery ended before feature version 4.
 func (u *update) endRecovery(payload []byte) error {
 	if len(payload) != 8 {
 		return u.refuse(errMalformedCommand)
@@ -130,6 +91,5 @@ func (u *update) endRecovery(payload []byte) error {
 	if u.state.Recovery == nil || u.state.Recovery.Generation != binary.BigEndian.Uint64(payload) {
 		return nil
 	}
-	u.state.Recovery = nil
-	return errors.Join(u.batch.Delete([]byte{prefixRecoveryGeneration}, nil), u.batch.Delete([]byte{prefixRecoveryEpoch}, nil))
+	return u.clearRecovery()
 }

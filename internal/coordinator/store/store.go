@@ -29,8 +29,12 @@ type State struct {
 	LateCutoff traffic.Epoch
 	// HighestEpoch is the highest epoch for which a summary was accepted, or -1.
 	HighestEpoch traffic.Epoch
-	// Recovery is nil unless a recovery is unfinished.
+	// Recovery is nil unless the shard waits for its activation.
 	Recovery *Recovery
+	// Seal is the highest generation of the first shard whose activation this further shard has taken part in, or 0.
+	Seal uint64
+	// Retirement, unless empty, is why this generation has become a copy for good.
+	Retirement string
 	// PendingJoins holds the joins that this shard has seen and its catalog lacks, by ascending TokenHash.
 	PendingJoins []catalog.Join
 	// Superseded is closed when a newer State is published.
@@ -93,6 +97,7 @@ func (s *Store) Restore(db *pebble.DB) error {
 	err = errors.Join(
 		state.restoreIndexes(db),
 		readPendingJoins(db, state),
+		state.restoreFences(db),
 	)
 	if err == nil {
 		state.Recovery, err = readRecovery(db, state)
@@ -108,11 +113,12 @@ func (s *Store) Restore(db *pebble.DB) error {
 
 // Apply implements replica.StateMachine. The result is a Result.
 func (s *Store) Apply(command []byte, batch *pebble.Batch) (any, error) {
+	guard, command := splitGuard(command)
 	if len(command) == 0 {
 		return Result{Err: errMalformedCommand}, nil
 	}
 	next := *s.applied
-	update := &update{shard: s.shard, db: s.db.Load(), batch: batch, state: &next}
+	update := &update{shard: s.shard, db: s.db.Load(), batch: batch, guard: guard, state: &next}
 	var err error
 	switch kind, payload := command[0], command[1:]; kind {
 	case commandSummaries:
@@ -126,6 +132,10 @@ func (s *Store) Apply(command []byte, batch *pebble.Batch) (any, error) {
 		err = update.applyRollback(payload)
 	case commandRecoveryEnd:
 		err = update.endRecovery(payload)
+	case commandSeal:
+		err = update.applySeal(payload)
+	case commandRetirement:
+		err = update.applyRetirement(payload)
 	case commandCustomerMapChunk:
 		err = update.addCustomerMapChunk(payload)
 	case commandPendingJoin:
@@ -187,6 +197,8 @@ type update struct {
 	shard int
 	db    *pebble.DB
 	batch *pebble.Batch
+	// guard is the seal of GuardCommand, or 0.
+	guard uint64
 	// state is a shallow copy: a method clones what it modifies.
 	state  *State
 	result Result

@@ -7,8 +7,8 @@ import (
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
-// A shard's history was recorded under the changes that a rollback discards. The late edges of the
-// changes that replace them are relative to the backup, so the shard derives its own.
+// FROZEN; see replaymerge.go. A shard's history was recorded under the changes that a rollback discards.
+// The late edges of the changes that replace them are relative to the backup, so the shard derives its own.
 
 // Rollback replaces the late edges whose version exceeds RetainedVersion.
 type Rollback struct {

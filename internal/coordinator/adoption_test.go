@@ -36,22 +36,6 @@ func (n *testNode) callAPI(method, path, baseVersion string) (int, string) {
 	return response.StatusCode, string(must(io.ReadAll(response.Body)))
 }
 
-// mergeAndConfirm starts second, waits until it has the restored first shard's catalog, and confirms the roster.
-func (c *testCluster) mergeAndConfirm(second *testNode) {
-	c.t.Helper()
-	const versionMetric = "sketchmon_coordinator_catalog_version"
-	restoredVersion := c.nodes[0].readMetric(versionMetric)
-	second.start()
-	c.waitUntilReady()
-	testkit.WaitUntil(c.t, func() error {
-		if version := second.readMetric(versionMetric); version <= restoredVersion {
-			return fmt.Errorf("the second shard has version %.0f of the catalog, expected a merge after %.0f", version, restoredVersion)
-		}
-		_, err := second.client.ConfirmRoster(c.t.Context(), true)
-		return err
-	})
-}
-
 // expectCompleteCount waits until every node has a complete answer of expected for the one key of request in epoch, also as a range.
 func (c *testCluster) expectCompleteCount(request query.Request, epoch traffic.Epoch, expected float64) {
 	c.t.Helper()
@@ -74,10 +58,10 @@ func newRegionRequest(region string) query.Request {
 	return query.Request{Dimension: traffic.DstPort, Keys: []string{"443"}, Region: region}
 }
 
-// operator-2 and K5. The first shard repeats the lost changes while the second is down, and so contradicts their dates and shards.
-func TestMergeRetainsTheAnswersOfAnIntactShard(t *testing.T) {
+// The operator repeats changes that the activation has adopted, which must not date them anew.
+func TestAdoptionRetainsTheAnswersOfAnIntactShard(t *testing.T) {
 	c := startCluster(t, time.Hour, 1, 1)
-	ctx, first, second := t.Context(), c.nodes[0], c.nodes[1]
+	ctx, first := t.Context(), c.nodes[0]
 	edges := first.enroll("fra-1", "ams-1", "ams-2")[1:]
 	c.waitForRoster(3)
 	restore := first.takeBackup()
@@ -98,17 +82,17 @@ func TestMergeRetainsTheAnswersOfAnIntactShard(t *testing.T) {
 		}
 	}
 	expectAnswers()
-	second.stop()
 	restore()
+	c.activate()
 	c.endEpoch(firstEpoch+2, midEpoch)
 	must(first.client.UpdateEdges(ctx, update))
 	must(first.client.Enroll(ctx, []api.NewEdge{{Name: "sin-1", Region: "sin", Shard: new(0)}}, directory))
-	c.mergeAndConfirm(second)
+	must(first.client.ConfirmRosterWithOptions(ctx, nothingLost))
 	expectAnswers()
 }
 
-// testoperator-2. The map that is set after the restore gives the lost map's ID to another customer.
-func TestMergeRetainsTheDateAndTheNamesOfACustomerMap(t *testing.T) {
+// Without the adopted map, the later one would give its ID to another customer.
+func TestAdoptionRetainsTheDateAndTheNamesOfACustomerMap(t *testing.T) {
 	c := startCluster(t, time.Hour, 1, 1)
 	ctx, first, second := t.Context(), c.nodes[0], c.nodes[1]
 	edge := first.enroll("fra-1", "ams-1")[1]
@@ -120,58 +104,16 @@ func TestMergeRetainsTheDateAndTheNamesOfACustomerMap(t *testing.T) {
 	edge.connect(1).submit(edge.seal(lostMap.FirstEpoch, 10), accepted)
 	request := query.Request{Dimension: traffic.Customer, Keys: []string{"A"}, Region: "ams"}
 	c.expectCompleteCount(request, lostMap.FirstEpoch, 10)
-	second.stop()
 	restore()
+	c.activate()
 	c.endEpoch(lostMap.FirstEpoch+2, midEpoch)
-	must(first.client.ConfirmRoster(ctx, true)) // Before that, the map could repeat one that the second shard has missed.
+	must(first.client.ConfirmRosterWithOptions(ctx, nothingLost))
 	const laterMap = "prefix,customer\n10.0.0.0/8,0B\n11.0.0.0/8,A\n"
 	must(first.client.SetCustomers(ctx, []byte(laterMap)))
-	c.mergeAndConfirm(second)
 	c.expectCompleteCount(request, lostMap.FirstEpoch, 10)
 	if actual := string(must(second.client.ExportCustomers(ctx))); actual != laterMap {
 		t.Errorf("the customer map is %q, expected %q", actual, laterMap)
 	}
-}
-
-// K4: the second backup has a change that the first restore made the second shard discard.
-func TestShardMergesFromTheNewestCommonVersion(t *testing.T) {
-	c := startCluster(t, time.Hour, 1, 1)
-	first, second := c.nodes[0], c.nodes[1]
-	first.enroll("fra-1", "ams-1")
-	restoreOlder := first.takeBackup()
-	first.enroll("ams-2")
-	c.waitForRoster(3)
-	for index, restore := range []func(){restoreOlder, first.takeBackup()} {
-		second.stop()
-		restore()
-		c.endEpoch(firstEpoch+traffic.Epoch(2*index), midEpoch)
-		first.enroll(fmt.Sprint("ams-", 3+index))
-		c.mergeAndConfirm(second)
-		c.waitForRoster(4 + index)
-	}
-}
-
-// acknowledgeMovedEpoch makes the restored first shard accept one packet in firstEpoch, from a region that has moved to the stopped second.
-func (c *testCluster) acknowledgeMovedEpoch() *testEdge {
-	first, second := c.nodes[0], c.nodes[1]
-	edge := first.enroll("fra-1")[0]
-	c.waitForRoster(1)
-	restore := first.takeBackup()
-	first.moveRegion("fra", 1, firstEpoch)
-	second.stop()
-	restore()
-	must(first.client.ConfirmRoster(c.t.Context(), true))
-	c.endEpoch(firstEpoch, midEpoch)
-	edge.connect(0).submitUntil(edge.seal(firstEpoch, 1), accepted)
-	return edge
-}
-
-// K1: the summary was lost when the move returned.
-func TestSummaryFollowsAMoveThatReturnsLater(t *testing.T) {
-	c := startCluster(t, time.Hour, 1, 1)
-	c.acknowledgeMovedEpoch()
-	c.mergeAndConfirm(c.nodes[1])
-	c.expectCompleteCount(newRegionRequest(""), firstEpoch, 1)
 }
 
 // operator-11, record-10: a delayed request confirmed a later recovery.
@@ -183,6 +125,7 @@ func TestConfirmationAppliesToOneRecovery(t *testing.T) {
 	var baseVersions []string
 	for _, restore := range restores {
 		restore()
+		c.activate()
 		_, version := node.callAPI(http.MethodGet, "/catalog-version", "")
 		baseVersions = append(baseVersions, strings.TrimSpace(version))
 	}
@@ -216,7 +159,7 @@ func TestConcurrentReadsCopyACustomerMapOnce(t *testing.T) {
 				// A list waits for the copy only until its timeout, and is then refused.
 				start := time.Now()
 				_, err = second.client.Roster(t.Context())
-				if time.Since(start) >= api.ReadTimeout && strings.Contains(fmt.Sprint(err), "the copy of a customer map or a recovery is in progress") {
+				if time.Since(start) >= api.ReadTimeout && strings.Contains(fmt.Sprint(err), "the copy of a customer map is in progress") {
 					err = nil
 				}
 			}

@@ -1,0 +1,209 @@
+package catalogsync
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/types/known/emptypb"
+
+	"github.com/rivermark/sketchmon/internal/api"
+	"github.com/rivermark/sketchmon/internal/catalog"
+	"github.com/rivermark/sketchmon/internal/coordinator/peer"
+	"github.com/rivermark/sketchmon/internal/coordinator/store"
+	"github.com/rivermark/sketchmon/internal/errortype"
+	"github.com/rivermark/sketchmon/internal/traffic"
+	"github.com/rivermark/sketchmon/proto/peerpb"
+)
+
+// This file turns copies into active shards: seal, adopt, commit. Any coordinator can drive
+// those steps, and each can be repeated after a failure. See journal/activation.md.
+
+// activationCommit is the request of CommitActivation.
+type activationCommit struct {
+	Restored []catalog.RestoredShard `json:"restored"`
+	// Shards has the present addresses of every shard.
+	Shards []catalog.Shard `json:"shards"`
+	// AdoptedVersion is that of the longest log.
+	AdoptedVersion uint64 `json:"adopted_version"`
+}
+
+// ActivateShards implements api.Admin.
+func (a *Admin) ActivateShards(ctx context.Context, request api.ActivationRequest, isDryRun bool) (api.Activation, error) {
+	surveyed, err := a.syncer.surveyCluster(ctx, request.PeerAddresses)
+	if err != nil {
+		return api.Activation{}, err
+	}
+	plan, err := planActivation(surveyed, request.ShardCount)
+	if err != nil {
+		return api.Activation{}, err
+	}
+	if isDryRun {
+		return plan.describe(api.ShardCopy), nil
+	}
+	if err := plan.checkGenerations(request.Generations); err != nil {
+		return api.Activation{}, err
+	}
+	activation := plan.describe(api.ShardActivated)
+	committed, err := a.syncer.executePlan(ctx, plan)
+	if committed.GetUnconfirmedEpoch() != nil {
+		activation.UnconfirmedEpoch = new(traffic.Epoch(committed.UnconfirmedEpoch.Epoch))
+	}
+	return activation, err
+}
+
+func (s *Syncer) executePlan(ctx context.Context, plan activationPlan) (*peerpb.ActivationReply, error) {
+	plan, err := s.sealShards(ctx, plan)
+	if err != nil {
+		return nil, err
+	}
+	first, source := plan[catalog.FirstShard], plan.findSource()
+	if err := s.adoptLog(ctx, first, source, source.CatalogVersion); err != nil {
+		return nil, err
+	}
+	commit := activationCommit{Restored: plan.describeRestored(), AdoptedVersion: source.CatalogVersion}
+	for _, leader := range plan.listLeaders() {
+		commit.Shards = append(commit.Shards, leader.ownShard())
+	}
+	request, err := peer.EncodeJSON(commit, nil)
+	if err != nil {
+		return nil, err
+	}
+	committed, err := s.callMember(first).CommitActivation(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	// The change activates each copy that applies it, and tells the other shards of the new addresses.
+	var calls errgroup.Group
+	for _, leader := range plan.listLeaders() {
+		calls.Go(func() error { return s.adoptLog(ctx, leader, first, committed.Version) })
+	}
+	return committed, calls.Wait()
+}
+
+// sealShards returns plan with the states that follow the seals. If the first shard is active, it only prepares the copies.
+func (s *Syncer) sealShards(ctx context.Context, plan activationPlan) (activationPlan, error) {
+	first, sealed := plan[catalog.FirstShard], slices.Clone(plan)
+	var calls errgroup.Group
+	for _, leader := range plan.listLeaders() {
+		request := &peerpb.Seal{}
+		if first.IsRestored && leader.Shard != catalog.FirstShard {
+			request.Generation = first.Generation
+		}
+		calls.Go(func() error {
+			state, err := s.callMember(leader).SealShard(ctx, request)
+			if err != nil {
+				return fmt.Errorf("seal shard %d: %w", leader.Shard, err)
+			} else if state.Retirement != "" {
+				return newConflict("shard %d is a read-only copy: %s", leader.Shard, state.Retirement)
+			}
+			state.Address = leader.Address
+			sealed[leader.Shard], err = decodeMember(state)
+			return err
+		})
+	}
+	if err := calls.Wait(); err != nil {
+		return nil, err
+	}
+	return sealed, sealed.check()
+}
+
+// adoptLog returns once the shard of leader has the log of source up to version.
+func (s *Syncer) adoptLog(ctx context.Context, leader, source surveyedMember, version uint64) error {
+	if leader.Shard == source.Shard {
+		return nil
+	}
+	request := &peerpb.Adoption{Address: source.Address, Generation: source.Generation, Version: version}
+	if _, err := s.callMember(leader).AdoptCatalog(ctx, request); err != nil {
+		return fmt.Errorf("copy the catalog of shard %d to shard %d: %w", source.Shard, leader.Shard, err)
+	}
+	return nil
+}
+
+// SealShard implements peerpb.CoordinatorServer.
+func (s *Syncer) SealShard(ctx context.Context, request *peerpb.Seal) (*peerpb.MemberState, error) {
+	if err := s.member.RaiseCopyFeatureVersion(ctx); err != nil {
+		return nil, err
+	}
+	if request.Generation != 0 {
+		if err := s.member.CheckShardFeatures(catalog.FourthFeatureVersion); err != nil {
+			return nil, err
+		}
+		if err := s.member.ProposeCommand(ctx, store.EncodeSeal(request.Generation)); err != nil {
+			return nil, convertCatalogError(err)
+		}
+	}
+	state, err := s.member.ReadState(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return s.describeMember(state)
+}
+
+// AdoptCatalog implements peerpb.CoordinatorServer.
+func (s *Syncer) AdoptCatalog(ctx context.Context, request *peerpb.Adoption) (*emptypb.Empty, error) {
+	state, err := s.member.ReadState(ctx)
+	switch {
+	case err != nil || state.Catalog.HasVersion(request.Version):
+		return &emptypb.Empty{}, err
+	case s.member.Shard != catalog.FirstShard && request.Generation < state.Seal:
+		return nil, newConflict("shard %d is sealed for a later generation of the first shard", s.member.Shard)
+	case s.member.Shard == catalog.FirstShard && state.Recovery == nil:
+		return nil, newConflict("the first shard is active, and lacks version %d of the catalog", request.Version)
+	}
+	if err := s.copyChanges(ctx, s.member.CallForActivation(request.Address, &request.Generation), true); err != nil {
+		return nil, err
+	}
+	if current := s.member.Store.State().Catalog; !current.HasVersion(request.Version) {
+		return nil, newConflict("shard %d has version %d of the catalog, which lacks version %d", s.member.Shard, current.Version(), request.Version)
+	}
+	return &emptypb.Empty{}, nil
+}
+
+// CommitActivation implements peerpb.CoordinatorServer.
+func (s *Syncer) CommitActivation(ctx context.Context, request *peerpb.JSON) (*peerpb.ActivationReply, error) {
+	commit, err := peer.DecodeJSON[activationCommit](request, nil)
+	if err != nil {
+		return nil, err
+	}
+	current, err := s.commitVersionedChange(ctx, func(state *store.State) (catalog.Change, error) { return s.prepareActivation(state, commit) })
+	if err != nil {
+		return nil, err
+	}
+	reply := &peerpb.ActivationReply{Version: current.Version()}
+	if epoch, isUnconfirmed := current.UnconfirmedEpoch(); isUnconfirmed {
+		reply.UnconfirmedEpoch = &peerpb.Epoch{Epoch: int64(epoch)}
+	}
+	return reply, nil
+}
+
+func (s *Syncer) prepareActivation(state *store.State, commit activationCommit) (catalog.Change, error) {
+	current, restored := state.Catalog, slices.Clone(commit.Restored)
+	if state.Recovery == nil {
+		if err := s.member.CheckActive(); err != nil {
+			return catalog.Change{}, err
+		}
+	} else if len(restored) == 0 || restored[0].Generation != state.Recovery.Generation || current.Version() != commit.AdoptedVersion {
+		return catalog.Change{}, fmt.Errorf("%w: the first shard has changed during the activation", errortype.ErrNotReady)
+	}
+	for index, shard := range restored {
+		// A join that was pending before this contact has reached the catalog.
+		if contact := s.member.FindLastContact(current.Shard(shard.Shard), hasForwardedJoins); shard.Shard != catalog.FirstShard && !contact.IsZero() {
+			restored[index].BlindEpoch = max(shard.BlindEpoch, traffic.EpochAt(contact))
+		}
+	}
+	change, err := current.PrepareActivation(restored, s.readCurrentEpoch())
+	for index := 0; err == nil && change.Activation != nil && index < len(commit.Shards); index++ {
+		var shards []catalog.Shard
+		shards, err = current.PrepareRegistration(commit.Shards[index])
+		change.Shards = append(change.Shards, shards...)
+	}
+	return change, err
+}
+
+// hasForwardedJoins reports whether report is from a leader whose shard has no pending join.
+func hasForwardedJoins(report *peerpb.Report) bool {
+	hosts, err := peer.DecodeJSON[[]api.UnenrolledHost](report.UnenrolledHosts, nil)
+	return err == nil && report.State == "leader" && !slices.ContainsFunc(hosts, func(host api.UnenrolledHost) bool { return host.State == api.HostPending })
+}

@@ -1,0 +1,182 @@
+package catalogsync
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"google.golang.org/protobuf/types/known/emptypb"
+
+	"github.com/rivermark/sketchmon/internal/catalog"
+	"github.com/rivermark/sketchmon/internal/coordinator/member"
+	"github.com/rivermark/sketchmon/internal/coordinator/peer"
+	"github.com/rivermark/sketchmon/internal/coordinator/store"
+	"github.com/rivermark/sketchmon/internal/errortype"
+	"github.com/rivermark/sketchmon/proto/peerpb"
+)
+
+// This file finds the coordinators of every generation, for an activation.
+
+// surveyedMember is a peerpb.MemberState with its catalog decoded.
+type surveyedMember struct {
+	*peerpb.MemberState
+	shardMap   []catalog.Shard
+	recoveries catalog.Recoveries
+}
+
+func decodeMember(state *peerpb.MemberState) (surveyedMember, error) {
+	shardMap, err := peer.DecodeJSON[[]catalog.Shard](state.ShardMap, nil)
+	recoveries, err := peer.DecodeJSON[catalog.Recoveries](state.Recoveries, err)
+	return surveyedMember{state, shardMap, recoveries}, err
+}
+
+func (m surveyedMember) String() string { return fmt.Sprintf("%s at %s", m.Name, m.Address) }
+
+// ownShard returns the member's shard as its Raft group knows it.
+func (m surveyedMember) ownShard() (own catalog.Shard) {
+	for _, shard := range m.shardMap {
+		if shard.Number == int(m.Shard) {
+			own = shard
+		}
+	}
+	return own
+}
+
+// survey is what the coordinators of a cluster have replied.
+type survey struct {
+	// members has those that the surveying coordinator reaches, and witnessed those that the leaders among them reach.
+	members, witnessed []surveyedMember
+	// failures has the error of each address that has not replied.
+	failures map[string]error
+}
+
+// DescribeMember implements peerpb.CoordinatorServer.
+func (s *Syncer) DescribeMember(context.Context, *emptypb.Empty) (*peerpb.MemberState, error) {
+	return s.describeMember(s.member.Store.State())
+}
+
+func (s *Syncer) describeMember(state *store.State) (*peerpb.MemberState, error) {
+	shardMap, err := peer.EncodeJSON(s.member.ListShards(state.Catalog), nil)
+	recoveries, err := peer.EncodeJSON(state.Catalog.Recoveries(), err)
+	described := &peerpb.MemberState{
+		Name: s.member.Name, Shard: int32(s.member.Shard), ClusterId: s.member.ClusterID(), Generation: s.member.Node.Generation(),
+		IsLeader: s.member.IsLeader(), FeatureVersion: uint32(state.FeatureVersion), Seal: state.Seal,
+		CatalogVersion: state.Catalog.Version(), CatalogFeatureVersion: uint32(state.Catalog.FeatureVersion()),
+		ShardMap: shardMap, Recoveries: recoveries, KnownAddresses: s.listKnownAddresses(),
+	}
+	switch refreshedEpoch := s.refreshedEpoch.Load(); {
+	case state.Recovery != nil:
+		described.IsRestored, described.LostEpoch = true, int64(state.Recovery.FirstEpoch)
+	case s.member.Node.IsInactive():
+		described.Retirement = s.member.DescribeCopy()
+	case refreshedEpoch <= int64(s.readDatedEpoch()): // A later one is from a clock that was ahead.
+		described.RefreshedEpoch = refreshedEpoch
+	}
+	return described, err
+}
+
+// listKnownAddresses returns every peer address in this coordinator's catalog, Raft group and configuration.
+func (s *Syncer) listKnownAddresses() []string {
+	addresses := slices.Concat(s.member.FirstShardPeers, s.member.Seeds)
+	for _, number := range s.member.Store.State().Catalog.ShardNumbers() {
+		addresses = append(addresses, s.member.ListPeerAddresses(number)...)
+	}
+	for _, described := range s.member.DescribeOwnShard().Members {
+		addresses = append(addresses, described.PeerAddress)
+	}
+	slices.Sort(addresses)
+	return slices.Compact(addresses)
+}
+
+// SurveyMembers implements peerpb.CoordinatorServer.
+func (s *Syncer) SurveyMembers(ctx context.Context, request *peerpb.Addresses) (*peerpb.MemberStates, error) {
+	states, _ := s.describeAddresses(ctx, request.Addresses)
+	return &peerpb.MemberStates{States: states}, nil
+}
+
+// describeAddresses calls DescribeMember at each of addresses. It takes at most member.RemoteTimeout.
+func (s *Syncer) describeAddresses(ctx context.Context, addresses []string) (states []*peerpb.MemberState, failures map[string]error) {
+	ctx, cancel := context.WithTimeout(ctx, member.RemoteTimeout)
+	defer cancel()
+	replies, errs := make([]*peerpb.MemberState, len(addresses)), make([]error, len(addresses))
+	var calls sync.WaitGroup
+	for index, address := range addresses {
+		calls.Go(func() {
+			replies[index], errs[index] = s.member.CallForActivation(address, nil).DescribeMember(ctx, &emptypb.Empty{})
+		})
+	}
+	calls.Wait()
+	failures = map[string]error{}
+	for index, address := range addresses {
+		if errs[index] != nil {
+			failures[address] = errs[index]
+			continue
+		}
+		replies[index].Address = address
+		states = append(states, replies[index])
+	}
+	return states, failures
+}
+
+// surveyCluster asks the coordinators at hints, and all that those and this one know.
+// Every leader then asks them too, since it may reach a coordinator that this one does not.
+func (s *Syncer) surveyCluster(ctx context.Context, hints []string) (survey, error) {
+	result := survey{failures: map[string]error{}}
+	var asked []string
+	for pending := append(s.listKnownAddresses(), hints...); len(pending) > 0; {
+		pending = slices.Compact(slices.Sorted(slices.Values(pending)))
+		asked = append(asked, pending...)
+		states, failures := s.describeAddresses(ctx, pending)
+		pending = nil
+		for _, state := range states {
+			decoded, err := decodeMember(state)
+			if err != nil {
+				return result, err
+			}
+			result.members = append(result.members, decoded)
+			pending = append(pending, state.KnownAddresses...)
+		}
+		pending = slices.DeleteFunc(pending, func(address string) bool { return slices.Contains(asked, address) })
+		for address, err := range failures {
+			if result.failures[address] = err; errors.Is(err, errortype.ErrVersionMismatch) {
+				return result, fmt.Errorf("%w: the coordinator at %s runs an earlier release; upgrade it or stop it", errortype.ErrConflict, address)
+			}
+		}
+	}
+	var err error
+	result.witnessed, err = s.collectWitnessed(ctx, result)
+	return result, err
+}
+
+// collectWitnessed returns the coordinators that the leaders of direct reach among its failures.
+func (s *Syncer) collectWitnessed(ctx context.Context, direct survey) (witnessed []surveyedMember, _ error) {
+	request := &peerpb.Addresses{}
+	for address := range direct.failures {
+		request.Addresses = append(request.Addresses, address)
+	}
+	ctx, cancel := context.WithTimeout(ctx, 2*member.RemoteTimeout)
+	defer cancel()
+	replies, errs := make([]*peerpb.MemberStates, len(direct.members)), make([]error, len(direct.members))
+	var calls sync.WaitGroup
+	for index, surveyed := range direct.members {
+		if surveyed.IsLeader && len(request.Addresses) > 0 {
+			calls.Go(func() { replies[index], errs[index] = s.callMember(surveyed).SurveyMembers(ctx, request) })
+		}
+	}
+	calls.Wait()
+	for _, reply := range replies {
+		for _, state := range reply.GetStates() {
+			decoded, err := decodeMember(state)
+			witnessed, errs = append(witnessed, decoded), append(errs, err)
+		}
+	}
+	return witnessed, cmp.Or(errs...)
+}
+
+// callMember returns a client of surveyed, which fails once that has another generation.
+func (s *Syncer) callMember(surveyed surveyedMember) peerpb.CoordinatorClient {
+	return s.member.CallForActivation(surveyed.Address, &surveyed.Generation)
+}
