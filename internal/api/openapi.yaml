@@ -532,6 +532,7 @@ paths:
       summary: Get one firing, with its signature as nftables rules and as BGP Flowspec
       parameters:
         - {name: id, in: query, required: true, schema: {type: string}}
+        - {name: unproved, in: query, description: Does not comment out the rules of the verdict `unproved`., schema: {type: boolean, default: false}}
       responses:
         "200":
           description: The firing.
@@ -1452,12 +1453,13 @@ components:
         configured_at: {$ref: "#/components/schemas/Time"}
         notified_epochs: {type: object, additionalProperties: {type: object, additionalProperties: {type: integer}}, description: "The last epoch of each alert of the last day that is no longer listed, by rule and key."}
         unsent_ids: {type: object, additionalProperties: {type: boolean}, description: The IDs of the firings that no Alertmanager is known to have received.}
+        missed_ids: {type: object, additionalProperties: {type: object, additionalProperties: {type: boolean}}, description: "The firings that only some Alertmanagers lack. It is stored, and not returned."}
         delivery_error: {type: string}
         runs: {type: object, additionalProperties: {type: object, additionalProperties: {type: array, items: {type: object, required: [first, last], properties: {first: {type: integer}, last: {type: integer}}}}}, description: "For each rule with `for` and each key, the `first` and `last` of the recent consecutive epochs past the threshold."}
         revisions: {type: object, additionalProperties: {type: integer}, description: The revision of each recent epoch when the rules last evaluated it.}
         shard_revisions: {type: object, additionalProperties: {type: object, additionalProperties: {type: integer}}, description: "The same by shard. It is stored, and not returned."}
     FiringReport:
-      description: The rules are only a comment unless the verdict is `attack`.
+      description: The rules are only a comment unless the verdict is `attack`, or `unproved` with that parameter.
       allOf: [{$ref: "#/components/schemas/Alert"}]
       type: object
       required: [nftables, flowspec]
@@ -1469,7 +1471,7 @@ components:
       type: object
       required: [verdict, summary, terms, partial]
       properties:
-        verdict: {type: string, enum: [attack, inseparable, ordinary, no_rise, inconclusive]}
+        verdict: {type: string, enum: [attack, unproved, inseparable, ordinary, no_rise, inconclusive]}
         summary: {type: string}
         terms: {type: array, items: {$ref: "#/components/schemas/SignatureTerm"}}
         rise_share: {$ref: "#/components/schemas/Share"}
@@ -1531,6 +1533,7 @@ components:
         epoch: {$ref: "#/components/schemas/Epoch"}
         first_epoch: {$ref: "#/components/schemas/Epoch"}
         error: {type: string}
+        empty_epoch: {$ref: "#/components/schemas/Epoch", description: "The scope has had no edge since `epoch`, up to this one. It is stored, and not returned."}
         skipped_epoch: {$ref: "#/components/schemas/Epoch", description: The last epoch that was reported too late to be evaluated. It is set for 10 minutes from `skipped_at`.}
         skipped_at: {$ref: "#/components/schemas/Time"}
         split_epoch: {$ref: "#/components/schemas/Epoch", description: The last late epoch in which a /24 or /48 that spans several systems or countries may have hidden an alert. It is set for 10 minutes from `split_at`.}

@@ -29,6 +29,12 @@ func (s *server) getFiring(ctx context.Context, _ *http.Request, parameters url.
 	if parameters.Get("id") == "" {
 		return alert.FiringReport{}, newBadRequest("this endpoint needs the parameter id")
 	}
+	acceptsUnproved, err := parseFlag(parameters, "unproved")
+	if err != nil {
+		return alert.FiringReport{}, err
+	}
 	firing, err := s.Alerts.ReadFiring(ctx, parameters.Get("id"))
-	return alert.FiringReport{Alert: firing, Nftables: firing.FormatRules(signature.Nftables, false), Flowspec: firing.FormatRules(signature.Flowspec, false)}, err
+	return alert.FiringReport{
+		Alert: firing, Nftables: firing.FormatRules(signature.Nftables, acceptsUnproved), Flowspec: firing.FormatRules(signature.Flowspec, acceptsUnproved),
+	}, err
 }

@@ -50,7 +50,7 @@ func (s *server) listRoutes() []route {
 		{put + "/customers", roleAdmin, []string{"dry_run", "confirm", "since", "ignore_columns"}, serveJSON(api.AdminTimeout, s.setCustomers)},
 		{get + "/alerts", roleRead, nil, serveValue(s.getAlerts)},
 		{get + "/alerts/history", roleRead, []string{"rule", "key", "before", "limit"}, serveJSON(api.ReadTimeout, s.listFirings)},
-		{get + "/alerts/firing", roleRead, []string{"id"}, serveJSON(api.ReadTimeout, s.getFiring)},
+		{get + "/alerts/firing", roleRead, []string{"id", "unproved"}, serveJSON(api.ReadTimeout, s.getFiring)},
 		{put + "/alerts", roleAdmin, nil, serveJSON(api.AdminTimeout, s.setAlerts)},
 		{get + "/profile", roleAdmin, []string{"kind", "seconds"}, serveProfile},
 		{get + "/openapi.yaml", rolePublic, nil, serveSpecification},
