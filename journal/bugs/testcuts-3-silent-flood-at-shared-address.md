@@ -12,4 +12,4 @@ Found by the tester of cut-off headers.
 
 **Cost.** One more query of a key for each scope and step. The error goes to every customer that shares an address, whatever the rule's other filters, and needs `customer+dst_port` among the pushed dimensions, as by default.
 
-**What stays.** Without that dimension the rule is still silent (`TestKnownBugCutOffFloodToSharedAddressIsSilentWithoutPushedPair`). The table `customer` cannot tell cut-off packets from later fragments and unmapped addresses.
+**Without that dimension** the table `customer` cannot tell cut-off packets from later fragments and unmapped addresses, and the rule stayed silent. It now has a standing error that names the dimension (`TestRuleOnASharedAddressHasAnErrorWhileThePairIsNotPushed`). Refusing the rule would not do, since a later map or contract can create the case.

@@ -6,6 +6,6 @@
 
 **Cause,** by reading. A pull treats an edge that has left like one that is unreachable for now, and the error waits for the last retry, after 12 min 15 s.
 
-**Open, untried.** The retries could end once the roster shows that the edge has ended.
+**Fix.** `markEndedEdges` makes the gap of an edge that has ended in the catalog `samples_not_retained`, which is final. The rule has its error with the first pull, and no retry follows. No alert is possible, since the samples have left with the host.
 
-**Test.** `TestKnownBugErrorForAnEdgeThatHasLeftIsDelayed`, with a mock of the fleet.
+**Test.** `TestRetriesOfAPullEndOnceItsEdgeHasLeft`.

@@ -1,6 +1,6 @@
 # testrelay-1 and testrelay-2: "reported too late" without late traffic
 
-The tester of the last fixes to late alerts found both. Both are open: their scripts are expected failures in `test/finds/cases.txt`.
+The tester of the last fixes to late alerts found both. The first is a stated limit, and the second is fixed.
 
 ## testrelay-1: the restart of an eBPF edge with pins
 
@@ -18,6 +18,6 @@ The tester of the last fixes to late alerts found both. Both are open: their scr
 
 **Cause.** `advanceTo` takes every gap since the rule's last evaluated epoch for skipped epochs, also those that ended with `ErrEmptyScope`.
 
-**Change.** None was tried, for lack of time. A fix would store the last epoch with an empty scope, and count the gap from there.
+**Fix.** `Evaluation.EmptyEpoch` follows the time while the scope is empty, and the gap counts from there. Counting every `ErrEmptyScope` as evaluated, the first idea, would hide an outage of over 30 minutes in which the last edges left. So it advances only while the rule has no such gap.
 
-**Test.** `test/finds/record/emptied_region_gives_rule_error.py`.
+**Tests.** `TestScopeThatGainsAnEdgeHasAnErrorOnlyAfterAnOutage` and `test/finds/record/emptied_region_gives_rule_error.py`.

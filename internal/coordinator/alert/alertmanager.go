@@ -92,7 +92,9 @@ func newPostableAlert(alert Alert, pageURL string, now time.Time) postableAlert 
 		summary += fmt.Sprintf(" The alert ended as %s, and the rate may still be past the threshold.", alert.Resolution)
 	}
 	startsAt, endsAt := alert.Since, alert.ResolvedAt
-	if alert.IsFiring() {
+	if alert.isDuplicate {
+		endsAt = now.Add(lateAlertDuration)
+	} else if alert.IsFiring() {
 		endsAt = now.Add(alertLifetime)
 		// Alertmanager measures group_wait from startsAt, and Since is at least an epoch old. It keeps the earliest
 		// startsAt of an alert's posts, so the wait runs from the first post, and the post with evidence restores Since.

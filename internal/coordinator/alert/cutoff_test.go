@@ -88,9 +88,9 @@ func TestCutOffFloodToSharedAddressGivesOnlyItsCustomersAnError(t *testing.T) {
 	}
 }
 
-// This test shows an open bug, testcuts-3: the error needs the pushed pair of customer and port.
-func TestKnownBugCutOffFloodToSharedAddressIsSilentWithoutPushedPair(t *testing.T) {
-	if actual := evaluateUndecidedFlood(t, []traffic.Dimension{traffic.Customer}).Evaluations["guest"].Error; actual != "" {
-		t.Errorf("the error is %q; if the bug is fixed, remove this test and its known issue", actual)
+func TestRuleOnASharedAddressHasAnErrorWhileThePairIsNotPushed(t *testing.T) {
+	evaluations := evaluateUndecidedFlood(t, []traffic.Dimension{traffic.Customer}).Evaluations
+	if evaluations["own"].Error != "" || !strings.Contains(evaluations["guest"].Error, "add customer+dst_port") {
+		t.Errorf("the evaluations are %+v, expected only guest to have an error, which names the dimension", evaluations)
 	}
 }

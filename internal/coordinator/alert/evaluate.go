@@ -57,6 +57,9 @@ func (e evaluator) evaluateRule(ctx context.Context, now time.Time) (traffic.Epo
 			last.FirstEpoch = traffic.EpochAt(now)
 			e.state.Evaluations[e.rule.Name] = last
 		}
+		if errors.Is(err, query.ErrEmptyScope) {
+			e.recordEmptyScope(now)
+		}
 		if errors.Is(err, query.ErrEmptyScope) && (errors.Is(err, query.ErrBadRequest) || now.Sub(last.Epoch.End()) > emptyFleetTimeout) {
 			for _, alert := range e.state.listFiring(e.rule.Name) {
 				// A new scope can fire inside its first epoch, before any answer has it. A late alert must last until it is notified.

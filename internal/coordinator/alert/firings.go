@@ -86,7 +86,7 @@ func (n *notifier) trackFirings(state *State, isRead bool) {
 		alert.ID = alert.computeID()
 		f := n.firings[alert.ID]
 		if f == nil {
-			f = &firing{record: alert, isDirty: true, isInherited: isRead && state.UnsentIDs[alert.ID]}
+			f = &firing{record: alert, isDirty: true, isInherited: isRead && state.isUndelivered(alert.ID)}
 			f.record.MissingRates = nil
 			n.firings[alert.ID] = f
 		}

@@ -40,6 +40,25 @@ func hasTransientGap(answer *query.Answer) bool {
 	return slices.ContainsFunc(answer.Coverage.Missing, func(gap query.Gap) bool { return pull.IsTransient(gap.Reason) })
 }
 
+// findNextEpoch returns the first epoch that the rule has yet to evaluate, or 0 if it has not begun.
+func (e Evaluation) findNextEpoch() traffic.Epoch {
+	if last := max(e.Epoch, e.EmptyEpoch); last != 0 {
+		return max(last+1, e.FirstEpoch)
+	}
+	return e.FirstEpoch
+}
+
+// recordEmptyScope counts the epochs of a scope without edges as evaluated. It does not after an outage, in which the scope may have had some.
+func (e evaluator) recordEmptyScope(now time.Time) {
+	evaluation := e.state.Evaluations[e.rule.Name]
+	if next := evaluation.findNextEpoch(); next != 0 && !IsTooLate(next, now) {
+		// Whole minutes, so that a fleet without edges stores its state only that often.
+		epoch := traffic.EpochAt(now.Add(-emptyFleetTimeout))
+		evaluation.EmptyEpoch = epoch - epoch%minuteEpochCount
+		e.state.Evaluations[e.rule.Name] = evaluation
+	}
+}
+
 // advanceTo returns the evaluation of answer, without an error. The scan of skipped epochs includes a further minute, which may expire before its turn.
 func (e Evaluation) advanceTo(answer *query.Answer, isRestored bool, now time.Time) Evaluation {
 	epoch := answer.Epoch
@@ -52,10 +71,7 @@ func (e Evaluation) advanceTo(answer *query.Answer, isRestored bool, now time.Ti
 	if now.Sub(e.SplitAt) >= lateAlertDuration {
 		e.SplitEpoch, e.SplitAt = 0, time.Time{}
 	}
-	nextEpoch := e.FirstEpoch
-	if e.Epoch != 0 {
-		nextEpoch = e.Epoch + 1
-	}
+	nextEpoch := e.findNextEpoch()
 	if lastExpired := min(traffic.EpochAt(now)-lateEpochCount, epoch) - 1; nextEpoch != 0 && nextEpoch <= lastExpired {
 		e.SkippedEpoch, e.SkippedAt = lastExpired, now
 		// After a restore, e.Epoch is the backup's, and the lost state has notified of later floods. The shards report the real outage.
@@ -74,7 +90,7 @@ func (e Evaluation) advanceTo(answer *query.Answer, isRestored bool, now time.Ti
 		e.FirstShardlessEpoch = 0
 		e.Scan.retryShardless(now)
 	}
-	e.Epoch, e.FirstEpoch, e.Error = epoch, min(cmp.Or(e.FirstEpoch, epoch), epoch), ""
+	e.Epoch, e.FirstEpoch, e.EmptyEpoch, e.Error = epoch, min(cmp.Or(e.FirstEpoch, epoch), epoch), 0, ""
 	return e
 }
 

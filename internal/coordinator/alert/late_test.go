@@ -331,3 +331,19 @@ func TestSkippedEpochIsEvaluatedAfterTheLastEdgeHasLeft(t *testing.T) {
 	c.stepEach(epochData{err: errors.Join(query.ErrNotFound, query.ErrEmptyScope)})
 	c.expectLateAlert(1, 1)
 }
+
+func TestScopeThatGainsAnEdgeHasAnErrorOnlyAfterAnOutage(t *testing.T) {
+	for stepInterval, isExpected := range map[time.Duration]bool{10 * time.Minute: false, 40 * time.Minute: true} {
+		c := newCluster(t, alert.Config{Rules: []alert.Rule{portRule}})
+		c.stepEach(newEdgeEpoch(0))
+		empty := epochData{err: errors.Join(query.ErrBadRequest, query.ErrEmptyScope)}
+		for c.elapsed < 40*time.Minute {
+			c.elapsed += stepInterval
+			testkit.RequireNoError(t, c.step(slices.Repeat([]epochData{empty}, int(stepInterval/traffic.EpochDuration))...))
+		}
+		c.stepEach(newEdgeEpoch(0))
+		if actual := c.loadState().Evaluations[portRule.Name].Error; strings.Contains(actual, "too late") != isExpected {
+			t.Errorf("with a step every %s, the rule's error is %q, expected one: %t", stepInterval, actual, isExpected)
+		}
+	}
+}

@@ -87,9 +87,10 @@ func (m *Manager) State(ctx context.Context) (State, error) {
 	}
 	for name, evaluation := range state.Evaluations {
 		evaluation.SeenSummaries, evaluation.EvaluatedSummaries, evaluation.FirstCountedEpoch, evaluation.Scan = nil, nil, 0, MinuteScan{}
+		evaluation.EmptyEpoch = 0
 		state.Evaluations[name] = evaluation
 	}
-	state.ShardRevisions = nil
+	state.ShardRevisions, state.MissedIDs = nil, nil
 	if m.ReadClock != nil {
 		state.reportOldEvaluations(m.ReadClock())
 	}
@@ -192,7 +193,7 @@ func (m *Manager) Step(ctx context.Context, now time.Time) error {
 	})
 	var queriesErr error
 	evaluate := func(state *State) {
-		m.updateUnsent(state, now)
+		m.updateMissed(state, m.updateUnsent(state, now))
 		m.applyDelivery(state, now)
 		if queriesErr = m.updateQueries(state, now); queriesErr != nil {
 			return
@@ -256,7 +257,8 @@ func (m *Manager) evaluateRules(ctx context.Context, state *State, pushed stepQu
 		if errors.Is(err, errPullPending) && min(now.Sub(evaluation.Epoch.End()), now.Sub(m.compiledAt)) < maxPullLag {
 			continue
 		}
-		if err = cmp.Or(err, m.checkRelays(rule, now), m.checkCustomerMaps(rule, now), evaluation.checkSkipped(), evaluation.checkLateSplit()); err != nil {
+		if err = cmp.Or(err, m.checkRelays(rule, now), m.checkCustomerMaps(rule, now), querier.checkSharedAddress(),
+			evaluation.checkSkipped(), evaluation.checkLateSplit()); err != nil {
 			evaluation.Error = err.Error()
 			state.Evaluations[rule.Name] = evaluation
 		}

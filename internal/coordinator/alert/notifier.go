@@ -67,7 +67,7 @@ type delivery struct {
 	evidenceVersion uint64
 	time            time.Time
 	err             error
-	// sent has the firings that this or an earlier attempt has delivered, at least while they are in UnsentIDs.
+	// sent has the firings that this or an earlier attempt has delivered, at least while they are in UnsentIDs or MissedIDs.
 	sent map[firingVersion]bool
 }
 
@@ -116,7 +116,9 @@ func (m *Manager) DeliverTo(ctx context.Context, index int, now time.Time) error
 		last.evidenceVersion == evidenceVersion && now.Sub(last.time).Abs() < resendInterval {
 		return nil
 	}
-	accepted, err := deliverAlerts(ctx, m.Dial, state.Alertmanagers[index], m.describeAlerts(state.Alerts), m.PageURL, now)
+	alerts := m.describeAlerts(state.Alerts)
+	alerts = append(m.listDuplicates(state, index, alerts, now), alerts...)
+	accepted, err := deliverAlerts(ctx, m.Dial, state.Alertmanagers[index], alerts, m.PageURL, now)
 	if err != nil {
 		err = fmt.Errorf("alertmanagers[%d] %w", index, err)
 	}

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/rivermark/sketchmon/internal/catalog"
 	"github.com/rivermark/sketchmon/internal/coordinator/alert"
 	"github.com/rivermark/sketchmon/internal/stats/pull"
 	"github.com/rivermark/sketchmon/internal/stats/query"
@@ -155,13 +156,19 @@ func TestEdgeWithoutSamplesIsNoErrorIfItsTableIsCalm(t *testing.T) {
 	}
 }
 
-// testrecheck-2: the edge has left, so no pull can reach it, but the error waits for the last retry.
-func TestKnownBugErrorForAnEdgeThatHasLeftIsDelayed(t *testing.T) {
-	f := newPullingFleet(t)
-	f.runNewLeader(alert.ShardRevisions{0: 1})
-	f.hasLateSummary = true
-	f.runLeader(alert.NewManager(samplelessFleet{f, pull.ReasonUnreachable, 2 * fleetThreshold}, f.cluster), alert.ShardRevisions{0: 2}, 150)
-	if actual := f.readState().Evaluations["Victim"].Error; actual != "" {
-		t.Errorf("after 150 s the rule has the error %q, so the bug is gone: make this a regression test", actual)
+func TestRetriesOfAPullEndOnceItsEdgeHasLeft(t *testing.T) {
+	for _, hasLeft := range []bool{false, true} {
+		f := newPullingFleet(t)
+		if hasLeft {
+			edge := catalog.Edge{Edge: traffic.Edge{ID: 4, Name: "4", Region: "fra"}}
+			testkit.RequireNoError(t, f.roster.Apply(catalog.Change{Version: 1, FirstEpoch: 1, AddedEdges: []catalog.Edge{edge}}))
+			testkit.RequireNoError(t, f.roster.Apply(catalog.Change{Version: 2, FirstEpoch: f.lateEpoch + 1, RemovedEdges: []traffic.EdgeID{4}}))
+		}
+		f.runNewLeader(alert.ShardRevisions{0: 1})
+		f.hasLateSummary = true
+		f.runLeader(alert.NewManager(samplelessFleet{f, pull.ReasonUnreachable, 2 * fleetThreshold}, f.cluster), alert.ShardRevisions{0: 2}, 10)
+		if actual := f.readState().Evaluations["Victim"].Error; strings.Contains(actual, "too late") != hasLeft {
+			t.Errorf("with hasLeft %t, the rule's error after 10 s is %q", hasLeft, actual)
+		}
 	}
 }

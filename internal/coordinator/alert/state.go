@@ -30,6 +30,8 @@ type State struct {
 	NotifiedEpochs map[string]map[string]traffic.Epoch `json:"notified_epochs,omitempty"`
 	// UnsentIDs has the firings that no Alertmanager is known to have received.
 	UnsentIDs map[string]bool `json:"unsent_ids,omitempty"`
+	// MissedIDs has the firings that one Alertmanager has missed and another has received, by the former's computeReceiverKey.
+	MissedIDs map[string]map[string]bool `json:"missed_ids,omitempty"`
 	// DeliveryError is why the last delivery to some Alertmanager failed.
 	DeliveryError string `json:"delivery_error,omitempty"`
 
@@ -52,6 +54,8 @@ type Evaluation struct {
 	Epoch      traffic.Epoch `json:"epoch"`
 	FirstEpoch traffic.Epoch `json:"first_epoch,omitempty"`
 	Error      string        `json:"error,omitempty"`
+	// EmptyEpoch, if after Epoch, ends a span from Epoch in which the scope had no edge, so that no epoch was skipped.
+	EmptyEpoch traffic.Epoch `json:"empty_epoch,omitempty"`
 	// SkippedEpoch is the last that was found too old to be evaluated. It is set for lateAlertDuration from SkippedAt.
 	SkippedEpoch traffic.Epoch `json:"skipped_epoch,omitempty"`
 	SkippedAt    time.Time     `json:"skipped_at,omitzero"`
@@ -152,6 +156,8 @@ type Alert struct {
 
 	// windowRate caches the result of computeRankedRate.
 	windowRate float64
+	// isDuplicate is set in a result of listDuplicates, whose ID is that of the firing that it repeats.
+	isDuplicate bool
 }
 
 // IsFiring reports whether the alert is unresolved.

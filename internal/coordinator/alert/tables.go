@@ -12,6 +12,7 @@ import (
 
 	"github.com/rivermark/sketchmon/internal/customer"
 	"github.com/rivermark/sketchmon/internal/stats/interval"
+	"github.com/rivermark/sketchmon/internal/stats/pull"
 	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/stats/sketch"
 	"github.com/rivermark/sketchmon/internal/stats/standing"
@@ -86,11 +87,29 @@ func (q ruleQuerier) Query(ctx context.Context, request query.Request) (*query.A
 	if isFilterUnmapped && len(answer.Results) == 0 {
 		answer.Results = []query.Result{{IsUnknown: true}}
 	}
-	id := cmp.Or(query.ParseCustomerID(request.Dimension, q.rule.Key, customers), query.ParseCustomerID(traffic.Customer, request.Filters[traffic.Customer], customers))
-	if id != traffic.None && customers.MayOwnUndecided(id) && !q.rule.IsBelow() && schema.SketchSchema().IsCounted(traffic.CustomerDstPort) {
+	if q.rule.mayOwnUndecided(customers) && schema.SketchSchema().IsCounted(traffic.CustomerDstPort) {
 		answer.CutOff = max(answer.CutOff, q.countUndecidedCutOff(ctx, request, answer.Epoch))
 	}
 	return &answer, nil
+}
+
+// mayOwnUndecided reports whether r watches for a flood of one customer, who shares an address.
+func (r Rule) mayOwnUndecided(customers *customer.Map) bool {
+	id := cmp.Or(query.ParseCustomerID(r.Dimension, r.Key, customers), query.ParseCustomerID(traffic.Customer, r.Filters[traffic.Customer], customers))
+	return id != traffic.None && customers.MayOwnUndecided(id) && !r.IsBelow()
+}
+
+// checkSharedAddress fails if the rule needs countUndecidedCutOff, and that lacks its table.
+func (q ruleQuerier) checkSharedAddress() error {
+	cluster := q.manager.Cluster
+	if cluster == nil || !readsCustomers(q.rule.newRequest(nil)) || cluster.ReadCatalog().NewestSchema().SketchSchema().IsCounted(traffic.CustomerDstPort) {
+		return nil
+	}
+	customers, err := cluster.LoadCustomers()
+	if err == nil && q.rule.mayOwnUndecided(customers) {
+		err = fmt.Errorf("the customer shares an address, where a flood with cut-off ports would go unnoticed; add %s to the contract's dimensions", traffic.CustomerDstPort)
+	}
+	return err
 }
 
 // countUndecidedCutOff estimates the traffic in the scope of request that has no customer because its ports
@@ -145,6 +164,21 @@ func (q ruleQuerier) isPulling() bool {
 	return cluster != nil && request.SelectSource(cluster.ReadCatalog().NewestSchema().SketchSchema()) == query.SourcePull
 }
 
+// markEndedEdges returns a copy of pulled in which the gap of an edge that has left or was removed is final, since no retry can reach it.
+func (q ruleQuerier) markEndedEdges(pulled *query.Answer) *query.Answer {
+	answer, current := *pulled, q.manager.Cluster.ReadCatalog()
+	answer.Coverage.Missing = slices.Clone(pulled.Coverage.Missing)
+	for index, gap := range answer.Coverage.Missing {
+		if !pull.IsTransient(gap.Reason) {
+			continue
+		}
+		if edge := current.FindEdge(gap.Edge); edge != nil && edge.EndEpoch <= traffic.EpochAt(q.now) {
+			answer.Coverage.Missing[index].Reason = pull.ReasonNotRetained
+		}
+	}
+	return &answer
+}
+
 // querySource returns an answer that other rules may share.
 func (q ruleQuerier) querySource(ctx context.Context, request query.Request) (*query.Answer, error) {
 	m := q.manager
@@ -169,7 +203,10 @@ func (q ruleQuerier) querySource(ctx context.Context, request query.Request) (*q
 		if errors.Is(err, query.ErrNotFound) {
 			err = expiredPullError{err, countSummaries(base)}
 		}
-		return pulled, err
+		if err != nil {
+			return nil, err
+		}
+		return q.markEndedEdges(pulled), nil
 	}
 	answer := *base
 	answer.Dimension, answer.Filters, answer.Measure = request.Dimension, request.Filters, request.Measure

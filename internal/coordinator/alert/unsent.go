@@ -35,6 +35,9 @@ type firingVersion struct {
 }
 
 func (a Alert) buildFiringVersion() firingVersion {
+	if a.isDuplicate {
+		return firingVersion{id: a.ID}
+	}
 	return firingVersion{a.computeID(), a.NoticedAt.UTC()}
 }
 
@@ -43,7 +46,7 @@ func (d *delivery) extendSent(state *State, accepted []Alert) map[firingVersion]
 	sent := map[firingVersion]bool{}
 	if d != nil {
 		for version := range d.sent {
-			if state.UnsentIDs[version.id] {
+			if state.isUndelivered(version.id) {
 				sent[version] = true
 			}
 		}
@@ -68,19 +71,21 @@ func (n *notifier) collectSent() map[firingVersion]bool {
 }
 
 // updateUnsent removes the firings that were delivered or have ended from state.UnsentIDs, and repeats the latter.
-func (m *Manager) updateUnsent(state *State, now time.Time) {
+// It returns the IDs of the former.
+func (m *Manager) updateUnsent(state *State, now time.Time) (deliveredIDs []string) {
 	wasUnsent := state.UnsentIDs
 	if state.UnsentIDs = nil; len(wasUnsent) == 0 {
-		return
+		return nil
 	}
 	isSent := m.collectSent()
 	var ended []Alert
 	for position, alert := range state.Alerts {
 		switch version := alert.buildFiringVersion(); {
 		case !wasUnsent[version.id]:
-		case isSent[version] && alert.IsLate() && alert.IsFiring():
-			state.Alerts[position].NoticedAt = now
 		case isSent[version]:
+			if deliveredIDs = append(deliveredIDs, version.id); alert.IsLate() && alert.IsFiring() {
+				state.Alerts[position].NoticedAt = now
+			}
 		case alert.IsFiring(), m.isAwaitingRecord(version.id):
 			state.markUnsent(alert)
 		case !alert.IsLate() && alert.Resolution != RuleChanged && alert.Resolution != Displaced:
@@ -90,6 +95,7 @@ func (m *Manager) updateUnsent(state *State, now time.Time) {
 	for _, alert := range ended {
 		m.repeatFiring(state, alert, now)
 	}
+	return deliveredIDs
 }
 
 // isAwaitingRecord reports whether a new leader has yet to try to load the rates at which the firing with id has fired.

@@ -1,7 +1,10 @@
 package alert_test
 
 import (
+	"encoding/json"
 	"maps"
+	"net/http"
+	"net/http/httptest"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -49,7 +52,52 @@ func TestFloodThatEndsWhileAlertmanagerIsDownIsNotifiedLate(t *testing.T) {
 	}
 }
 
-func TestFiringThatOneAlertmanagerHasReceivedIsNotRepeated(t *testing.T) {
+func TestAlertmanagerThatMissedAFloodGetsOneDuplicate(t *testing.T) {
+	type post struct {
+		Labels, Annotations map[string]string
+		EndsAt              time.Time
+	}
+	var isFirstDown atomic.Bool
+	var duplicates [2][]post
+	var addresses []string
+	for index := range duplicates {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			var posts []post
+			if index == 0 && isFirstDown.Load() || json.NewDecoder(r.Body).Decode(&posts) != nil {
+				w.WriteHeader(http.StatusServiceUnavailable)
+			}
+			duplicates[index] = append(duplicates[index], slices.DeleteFunc(posts, func(p post) bool { return p.Labels["duplicate_of"] == "" })...)
+		}))
+		defer server.Close()
+		addresses = append(addresses, server.URL)
+	}
+	c, history := newCluster(t, alert.Config{Rules: []alert.Rule{portRule}, Alertmanagers: addresses}), new(apitest.History)
+	replaceLeader := func() {
+		c.leader = alert.NewManager(c, c)
+		c.leader.History = history
+	}
+	replaceLeader()
+	c.stepEach(newEdgeEpoch(300), newEdgeEpoch(5))
+	isFirstDown.Store(true)
+	c.stepInOutage(newEdgeEpoch(500))
+	testkit.RequireNoError(t, c.leader.RecordFirings(t.Context()))
+	c.stepInOutage(newEdgeEpoch(5))
+	replaceLeader()
+	isFirstDown.Store(false)
+	c.stepEach(newEdgeEpoch(5), newEdgeEpoch(5))
+	replaceLeader()
+	c.stepEach(newEdgeEpoch(5))
+	if len(duplicates[0]) != 1 || len(duplicates[1]) != 0 {
+		t.Fatalf("the duplicates are %+v, expected one at the first Alertmanager", duplicates)
+	}
+	actual := duplicates[0][0]
+	if lifetime := time.Until(actual.EndsAt); actual.Annotations["lower"] != "500" || actual.Labels["late"] != "true" ||
+		actual.Labels["duplicate_of"] != actual.Annotations["id"] || lifetime < 5*time.Minute || lifetime > 10*time.Minute {
+		t.Errorf("the duplicate is %+v, expected a late alert for 10 minutes, with the flood's rate and ID", actual)
+	}
+}
+
+func TestFiringThatOneAlertmanagerHasReceivedIsNoLateAlertForAll(t *testing.T) {
 	var isFirstDown, isSecondDown atomic.Bool
 	first, _ := startReceiver(t, &isFirstDown)
 	second, _ := startReceiver(t, &isSecondDown)
