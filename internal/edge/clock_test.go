@@ -8,6 +8,7 @@ import (
 
 	"github.com/rivermark/sketchmon/internal/edge/join"
 	"github.com/rivermark/sketchmon/internal/traffic"
+	"github.com/rivermark/sketchmon/proto/ingestpb"
 )
 
 // restartOffline starts the edge again in epoch 0, with a clock that is off by offset and without a coordinator.
@@ -146,7 +147,7 @@ func (f *fixture) driftOffline(epochCount int, drift time.Duration) {
 	}
 }
 
-// K14. At 400 ppm, the clock is 500 ms off in epoch 126.
+// At 400 ppm, the clock is 500 ms off in epoch 126.
 func TestDriftDuringAnOutageMarksOnlyTheShiftedEpochs(t *testing.T) {
 	const epochCount = 140
 	for name, test := range map[string]struct {
@@ -162,6 +163,7 @@ func TestDriftDuringAnOutageMarksOnlyTheShiftedEpochs(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runFixture(t, func(t *testing.T, f *fixture) {
 				f.stopEdge()
+				f.announceClockMark(true)
 				start, bootID := time.Now(), "first"
 				f.config.ReadUptime = func() join.Uptime {
 					return join.Uptime{BootID: bootID, Elapsed: time.Since(start)}
@@ -187,31 +189,35 @@ func TestDriftDuringAnOutageMarksOnlyTheShiftedEpochs(t *testing.T) {
 	}
 }
 
-// K14. At 2,000 ppm the clock gains 0.6 s while its confirmation lasts, in steps that are each too small to be noticed.
-func TestKnownBugDriftDuringAnOutageIsUnmarked(t *testing.T) {
-	runFixture(t, func(t *testing.T, f *fixture) {
-		const epochCount = 31
-		f.driftOffline(epochCount, 20*time.Millisecond)
-		f.sleepUntil(15 + 10*epochCount)
-		f.setAllSilent(false)
-		f.sleepUntil(80 + 10*epochCount)
-		f.expectReasons(append([]traffic.Reason{started}, slices.Repeat([]traffic.Reason{covered}, epochCount)...)...)
-		if t.Failed() {
-			t.Log("if the last epochs are missing for clock_offset, the bug is gone: make this a regression test")
-		}
+func (f *fixture) announceClockMark(isAccepted bool) {
+	f.change(func() {
+		f.configuration = &ingestpb.Configuration{CoordinatorAddresses: f.config.Credential.Coordinators, AcceptsUnverifiedClock: isAccepted}
 	})
 }
 
-// K14. The clock is 500 ms off in epoch 126. NTP then slews it back, at 2,000 ppm, before the edge returns.
-func TestKnownBugDriftThatIsSlewedBackIsUnmarked(t *testing.T) {
-	runFixture(t, func(t *testing.T, f *fixture) {
+// expectUnverified checks that exactly the epochs from first to last, of the first epochCount, are counted with the mark for that.
+func (f *fixture) expectUnverified(epochCount, first, last traffic.Epoch) {
+	f.t.Helper()
+	for epoch := traffic.Epoch(1); epoch < epochCount; epoch++ {
+		if header := f.findHeader(epoch); header.Missing != covered || header.IsClockUnverified != (first <= epoch && epoch <= last) {
+			f.t.Errorf("epoch %d has reason %q and IsClockUnverified %t, expected the mark from %d to %d", epoch, header.Missing, header.IsClockUnverified, first, last)
+		}
+	}
+}
+
+// The clock gains 4 ms in each epoch up to 140. NTP then slews it back, by 20 ms in each, before the edge returns.
+// It is at least 500 ms off from epoch 126 to 142. NTP also corrects a slow oscillator by 400 ppm throughout, which is no error.
+func TestDriftThatIsSlewedBackMarksTheShiftedEpochs(t *testing.T) {
+	runFixture(t, func(_ *testing.T, f *fixture) {
 		const epochCount, slewEpochCount = 140, 28
 		f.stopEdge()
+		f.announceClockMark(true)
 		start := time.Now()
 		// Linux slews the uptime with the wall clock.
 		f.config.ReadUptime = func() join.Uptime {
 			return join.Uptime{BootID: "first", Elapsed: time.Since(start) + time.Duration(f.clockOffset.Load())}
 		}
+		f.config.ReadSlew = func() time.Duration { return time.Since(start)/2500 + time.Duration(f.clockOffset.Load()) }
 		f.startEdge()
 		f.driftOffline(epochCount, 4*time.Millisecond)
 		for epoch := epochCount + 1; epoch <= epochCount+slewEpochCount; epoch++ {
@@ -220,30 +226,38 @@ func TestKnownBugDriftThatIsSlewedBackIsUnmarked(t *testing.T) {
 		}
 		f.setAllSilent(false)
 		f.sleepUntil(10*(epochCount+slewEpochCount) + 60)
-		if actual := f.findHeader(epochCount - 1).Missing; actual != covered {
-			t.Errorf("the shifted epoch has reason %q. For clock_offset, the bug is gone: make this a regression test", actual)
-		}
+		f.expectUnverified(epochCount+slewEpochCount, 126, 142)
 	})
 }
 
-// K14. Both tests show what nothing can verify after a boot.
-func TestKnownBugDriftBeforeARebootIsUnmarked(t *testing.T) {
-	runFixture(t, func(t *testing.T, f *fixture) {
-		const epochCount = 140
-		f.driftOffline(epochCount, 4*time.Millisecond)
-		f.stopEdge()
-		f.config.ReadUptime = func() join.Uptime { return join.Uptime{BootID: "second"} }
-		f.clockOffset.Store(0)
-		f.startEdge()
-		f.setAllSilent(false)
-		f.sleepUntil(10*epochCount + 60)
-		if actual := f.findHeader(epochCount - 1).Missing; actual != covered {
-			t.Errorf("the shifted epoch has reason %q. For clock_offset, the bug is gone: make this a regression test", actual)
-		}
-	})
+// The last confirmation is at the end of epoch 0, and lasts for 100 epochs.
+func TestRebootMarksTheEpochsThatMayHaveDrifted(t *testing.T) {
+	for _, isAccepted := range []bool{true, false} {
+		runFixture(t, func(t *testing.T, f *fixture) {
+			const epochCount = 140
+			f.stopEdge()
+			f.announceClockMark(isAccepted)
+			start := time.Now()
+			f.config.ReadUptime = func() join.Uptime { return join.Uptime{BootID: "first", Elapsed: time.Since(start)} }
+			f.startEdge()
+			f.driftOffline(epochCount, 4*time.Millisecond)
+			f.stopEdge()
+			f.config.ReadUptime = func() join.Uptime { return join.Uptime{BootID: "second"} }
+			f.clockOffset.Store(0)
+			f.startEdge()
+			f.setAllSilent(false)
+			f.sleepUntil(10*epochCount + 60)
+			if isAccepted {
+				f.expectUnverified(epochCount, 103, epochCount)
+			} else if actual := f.findHeader(epochCount - 1).Missing; actual != noSummary {
+				t.Errorf("a shard that cannot read the mark has got an epoch with reason %q", actual)
+			}
+		})
+	}
 }
 
-func TestKnownBugSecondOfflineBootLosesTheEpochsOfTheFirst(t *testing.T) {
+// No clock links the first boot to the second, so its epochs could be any.
+func TestSecondOfflineBootLeavesTheEpochsOfTheFirstMissing(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		f.restartOffline(0)
 		f.sleepUntil(25)
@@ -253,7 +267,7 @@ func TestKnownBugSecondOfflineBootLosesTheEpochsOfTheFirst(t *testing.T) {
 		f.setAllSilent(false)
 		f.sleepUntil(70)
 		if actual := f.findHeader(1).Missing; actual != noSummary {
-			t.Errorf("epoch 1 has reason %q. If it is covered, the bug is gone: make this a regression test", actual)
+			t.Errorf("epoch 1 has reason %q, expected %q", actual, noSummary)
 		}
 	})
 }

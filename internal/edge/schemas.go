@@ -64,6 +64,13 @@ func loadSchemaStore(directory string, cache *CustomerCache, logger *slog.Logger
 	return s
 }
 
+// acceptsUnverifiedClock reports whether the newest configuration states that the shard reads summary.MarkClockUnverified.
+func (s *schemaStore) acceptsUnverifiedClock() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.configuration.GetAcceptsUnverifiedClock()
+}
+
 // readStoredAddresses returns the coordinators' addresses in the configuration that is stored in directory, if that is readable.
 func readStoredAddresses(directory string) []string {
 	data, err := readChecksummedFile(filepath.Join(directory, configurationFileName))

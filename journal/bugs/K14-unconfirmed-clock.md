@@ -51,3 +51,19 @@ A confirmed clock that drifted while the edge was cut off shifted its epochs, an
 - A drift before a reboot (`TestKnownBugDriftBeforeARebootIsUnmarked`). The reboot ends the only clock that could be compared. Marking all such epochs would lose the spool of every host that reboots in a long outage, nearly all of whose clocks are right.
 - A drift that NTP has slewed away (`TestKnownBugDriftThatIsSlewedBackIsUnmarked`). Linux slews the uptime too, so the edge's return shows no offset. `CLOCK_MONOTONIC_RAW` is not slewed, but it only shows that the two rates differed for a time. A changing oscillator that NTP has followed gives the same readings as a steady one that NTP has left, so marking by it would discard right epochs. It was not built.
 - Two boots in one outage (`TestKnownBugSecondOfflineBootLosesTheEpochsOfTheFirst`). The first boot's clock met no coordinator, and nothing links it to the second's. A right clock after the second boot proves nothing: a host without a battery, or one whose first boot was set by hand, leaves the same files. The epochs are therefore missing, which is the safe answer.
+
+## Marking what cannot be verified
+
+The second and third of those cases, and the leader of the third pass, are fixed. I had seen only two outcomes for a summary, complete or missing, and both were too costly. There is a third: keep the counts, and degrade the edge as `clock_unverified`.
+
+- **A reboot.** The held epochs from 1,000 s after the last confirmation get the mark. An outage of under 1,000 s, or one without a reboot, marks nothing.
+- **A slew.** Marking every slew of over 500 ms, as first proposed, would mark healthy hosts: NTP corrects an ordinary oscillator by 30 ppm, which is 500 ms after 4.6 hours. Only the slew's distance from a straight line between the confirmation and the edge's return counts. That is the clock's offset if the oscillator was steady. If it was not, a right epoch is degraded: by calculation that needs its rate to change by 23 ppm in the middle of a day's outage.
+- **A lone leader** now says whether another member's clock agrees with its own. Without that, it confirms no clock.
+
+| Option for the mark | Why not |
+| --- | --- |
+| State the epoch's packets as counted loss | It needs no new format, but names the wrong cause, and suggests bounds that a shift does not have. |
+| A flag of each direction's header | Those are varints, so the mark would change the summary's length, and removing it would need a parse. |
+| Compare marked and unmarked bytes as they are | A summary can be sent before its release is durable. After a power loss its marked copy would conflict with it, and withdraw an acknowledged summary. The store therefore compares without the mark. |
+
+**Tests.** `TestDriftThatIsSlewedBackMarksTheShiftedEpochs`, `TestRebootMarksTheEpochsThatMayHaveDrifted` and `TestMarkedSummaryIsADuplicateOfTheUnmarkedOne`. A drift of over 500 ppm and two boots in one outage are now limits of the fault model. The first has no test, since it asserted only that limit.

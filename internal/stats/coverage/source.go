@@ -61,6 +61,9 @@ func Describe(whole *summary.Summary, direction traffic.Direction) Source {
 			source.Loss.MeanPacketBytes = float64(sealed.ByteCount) / float64(sealed.PacketCount)
 		}
 	}
+	if sealed.Missing == "" && sealed.IsClockUnverified {
+		source.Loss.Reason = traffic.ReasonClockUnverified
+	}
 	return source
 }
 

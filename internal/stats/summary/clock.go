@@ -1,12 +1,16 @@
 package summary
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/rivermark/sketchmon/internal/traffic"
+)
 
 // An edge learns only after the seal that it cannot verify a summary's clock. The mark for that is therefore one bit
 // of the encoding, which can be set and cleared without decoding: the bit above the directions in their byte.
 const (
 	directionsOffset   = 1
-	unverifiedClockBit = 1 << 2
+	unverifiedClockBit = 1 << traffic.DirectionCount
 )
 
 // MarkClockUnverified returns a copy of encoded whose Header.IsClockUnverified is set. encoded has the current format version.

@@ -117,7 +117,11 @@ func readIdentity(r *reader) (h Header) {
 		h.Directions = h.Directions.With(traffic.Ingress)
 		r.version2Flags = r.readUvarint("flags", 0, flagKeyList-1)
 	} else {
-		h.Directions = traffic.DirectionSet(r.readUvarint("directions", 1, 1<<traffic.DirectionCount-1))
+		directions := r.readUvarint("directions", 1, 2*unverifiedClockBit-1)
+		h.Directions, h.IsClockUnverified = traffic.DirectionSet(directions&^unverifiedClockBit), directions&unverifiedClockBit != 0
+		if h.Directions == 0 {
+			r.fail("directions is %d, which names none", directions)
+		}
 	}
 	h.Direction = traffic.Direction(bits.TrailingZeros8(uint8(h.Directions)))
 	h.Edge = traffic.EdgeID(r.readUvarint("edge", 0, math.MaxUint32))

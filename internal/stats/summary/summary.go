@@ -27,6 +27,8 @@ type Header struct {
 	Epoch traffic.Epoch
 	// InstanceID identifies the process that sealed the summary.
 	InstanceID uint64
+	// IsClockUnverified is set if some of the counts may belong to the adjacent epochs. See MarkClockUnverified.
+	IsClockUnverified bool
 	// Directions has the directions of the whole summary. The fields below it describe Direction alone.
 	Directions traffic.DirectionSet
 	Direction  traffic.Direction
