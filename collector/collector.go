@@ -69,6 +69,9 @@ type JoinConfig struct {
 	// HasNoEarlierTraffic declares that the program handles no traffic until Collector.Ready
 	// is closed. The edge's first epoch is then complete.
 	HasNoEarlierTraffic bool
+	// RuntimeDirectory is in memory, and outlasts the process. It dates the join from a start that
+	// could not write to DataDirectory. The default is a directory under /dev/shm.
+	RuntimeDirectory string
 }
 
 // Collector is one edge. Its methods are safe for concurrent use.
@@ -86,10 +89,14 @@ type Collector struct {
 
 // New reads the credential, and returns a Collector that counts nothing until Run.
 func New(config Config) (_ *Collector, err error) {
+	runtimeDirectory, runtimeErr := config.Join.RuntimeDirectory, error(nil)
+	if runtimeDirectory == "" && config.Join.TokenFile != "" {
+		runtimeDirectory, runtimeErr = join.FindRuntimeDirectory(config.DataDirectory)
+	}
 	defer func() {
 		// The program may serve all the same, so a later join is dated from now.
 		if err != nil && config.Join.TokenFile != "" && config.DataDirectory != "" {
-			client, now := join.Client{Directory: config.DataDirectory, ReadUptime: join.ReadHostUptime}, time.Now()
+			client, now := join.Client{Directory: config.DataDirectory, RuntimeDirectory: runtimeDirectory, ReadUptime: join.ReadHostUptime}, time.Now()
 			_ = client.RecordFailedEpochs(client.RecordFailedStart(traffic.EpochAt(now)), now) // New returns the start's own error.
 		}
 	}()
@@ -135,7 +142,10 @@ func New(config Config) (_ *Collector, err error) {
 		}
 	case config.Join.TokenFile == "" || config.CredentialFile != "":
 		return nil, errors.New("collector: Join needs a TokenFile, and excludes CredentialFile")
+	case runtimeErr != nil:
+		return nil, fmt.Errorf("collector: set Join.RuntimeDirectory to a directory in memory: %w", runtimeErr)
 	default:
+		c.config.RuntimeDirectory = runtimeDirectory
 		c.config.Join = &edge.JoinConfig{
 			TokenFile:           config.Join.TokenFile,
 			Name:                config.Join.Name,

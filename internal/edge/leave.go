@@ -72,8 +72,13 @@ func (c *Config) leaveUnjoined(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), leaveTimeout)
 	defer cancel()
 	client := c.newJoinClient()
+	hasRequest := client.MayHaveIdentity()
 	if err := client.RetireRequest(); err != nil {
 		return wrapLeaveError(err)
+	}
+	// Without a request, the recorded start is the only record of the host's traffic, and must date its next join.
+	if hasRequest {
+		_ = client.DeleteStart() // After an error, that join is dated early.
 	}
 	return wrapLeaveError(client.SendLeaves(ctx, nil))
 }

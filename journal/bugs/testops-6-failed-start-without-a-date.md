@@ -13,3 +13,7 @@
 **Tests.** `TestRuntimeDirectoryDatesAJoinFromAStartWithAnotherDataDirectory`, and `unrecorded_start_is_forgotten.py`, to which I added the unit's flag. With `--without-runtime-directory` it is the tester's script, and the expected failure.
 
 **Cost.** One small file for each start.
+
+## A default directory
+
+Without the flag, the bug remained. Requiring the flag would not have reached the start that matters, whose `edge.yaml` is unreadable and so shows no join, and would have stopped working hosts. The default is `/dev/shm/sketchmon-UID/HASH`, where the hash is that of the configuration file's path, or else of the data directory's. `/run` needs root, and `XDG_RUNTIME_DIR` exists only in a login session. A join is refused if that directory belongs to someone else or cannot be created. The test is `TestStartWithAnUnreadableFileIsRecordedWithoutAnyFlag`.

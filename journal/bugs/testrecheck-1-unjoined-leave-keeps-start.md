@@ -6,6 +6,6 @@
 
 **Cause.** `Leave` returns for a host without a credential before it deletes `start.yaml`.
 
-**Open, untried.** Deleting the file first is not enough. If no request was stored either, that file is the only record of the host's earlier traffic, and answers would be complete without it. It may be deleted only once the leave has retired a request.
+**Fix.** Deleting the file first is not enough. If no request was stored either, that file is the only record of the host's earlier traffic, and answers would be complete without it. It is deleted only once the leave has retired a request.
 
-**Test.** `unjoined_leave_keeps_start.py` is the expected failure.
+**Test.** `TestLeaveBeforeTheFirstJoinForgetsOnlyAStartThatItReports`.

@@ -37,13 +37,17 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) (err error) {
 	if err := config.validate(); err != nil {
 		return err
 	}
+	runtimeDirectory, err := config.findRuntimeDirectory()
+	if err != nil && config.Join.TokenFile != "" {
+		return fmt.Errorf("a join needs a directory in memory; pass one as --runtime-directory: %w", err)
+	}
 	// An edge's heap has few pointers, so collecting it more often is cheap. See journal/quiet-edge.md.
 	debug.SetGCPercent(50)
 	runtime.GOMAXPROCS(1) // Each processor that runs holds memory of its own.
 	registry := prometheus.NewRegistry()
 	edgeConfig := edge.Config{
 		DataDirectory:    config.DataDirectory,
-		RuntimeDirectory: config.RuntimeDirectory,
+		RuntimeDirectory: runtimeDirectory,
 		SpoolBytes:       config.SpoolBytes,
 		Metrics:          edge.NewMetrics(registry),
 		Join:             config.Join.newEdgeConfig(),

@@ -24,6 +24,8 @@ type Config struct {
 	DataDirectory  string     `yaml:"data_directory"`
 	// RuntimeDirectory is set only by a flag, since it must be known if the file is refused. See join.Client.
 	RuntimeDirectory string `yaml:"-"`
+	// path is that of LoadConfig, or empty.
+	path string
 	// SpoolBytes limits the unacknowledged summaries. Zero selects edge.DefaultSpoolBytes.
 	SpoolBytes int64 `yaml:"spool_bytes"`
 	// SampleMemoryBytes and SampleRetention limit the samples that answer pulls. Zero selects 64 MiB and 15 minutes.
@@ -58,6 +60,7 @@ func LoadConfig(path string, config *Config) error {
 	if err != nil {
 		configfile.LoadValidKeys(path, config)
 	}
+	config.path = path
 	configfile.ResolvePaths(path, &config.CredentialFile, &config.DataDirectory, &config.Pcap.Path,
 		&config.Join.TokenFile, &config.Join.LeaveFile, &config.Metrics.CertificateFile, &config.Metrics.KeyFile)
 	return err

@@ -63,11 +63,21 @@ func (c Config) findDataDirectory() string {
 	return cmp.Or(c.DataDirectory, os.Getenv("STATE_DIRECTORY"))
 }
 
+// findRuntimeDirectory also applies to a Config that is partly loaded. After an error the result is empty.
+func (c Config) findRuntimeDirectory() (string, error) {
+	identityPath := cmp.Or(c.path, c.findDataDirectory())
+	if c.RuntimeDirectory != "" || identityPath == "" {
+		return c.RuntimeDirectory, nil
+	}
+	return join.FindRuntimeDirectory(identityPath)
+}
+
 // newHostConfig returns what edge.Announce and edge.Leave need of c, which may be invalid or partly loaded.
 // isJoining is false if c does not describe a host that enrolls itself.
 func (c Config) newHostConfig(logger *slog.Logger) (_ edge.Config, isJoining bool) {
 	// Neither function adds a summary, and a wrong spool_bytes must not drop any.
-	host := edge.Config{DataDirectory: c.findDataDirectory(), RuntimeDirectory: c.RuntimeDirectory, SpoolBytes: unlimitedSpoolBytes, Join: c.Join.newEdgeConfig(), Logger: logger}
+	host := edge.Config{DataDirectory: c.findDataDirectory(), SpoolBytes: unlimitedSpoolBytes, Join: c.Join.newEdgeConfig(), Logger: logger}
+	host.RuntimeDirectory, _ = c.findRuntimeDirectory() // Run reports the error.
 	// The packaged file names a credential_file, which an operator can leave beside join.token_file.
 	_, credentialErr := os.Stat(c.CredentialFile)
 	return host, host.Join != nil && host.DataDirectory != "" && credentialErr != nil
@@ -75,7 +85,8 @@ func (c Config) newHostConfig(logger *slog.Logger) (_ edge.Config, isJoining boo
 
 // recordStart dates a later join from this start, should it fail. config may be invalid or partly loaded.
 func recordStart(config Config) {
-	client := join.Client{Directory: config.findDataDirectory(), RuntimeDirectory: config.RuntimeDirectory, ReadUptime: join.ReadHostUptime}
+	client := join.Client{Directory: config.findDataDirectory(), ReadUptime: join.ReadHostUptime}
+	client.RuntimeDirectory, _ = config.findRuntimeDirectory() // Run reports the error.
 	if cmp.Or(client.Directory, client.RuntimeDirectory) != "" && config.Pcap.Path == "" {
 		now := time.Now()
 		// An edge that joins reports an unusable directory next.
