@@ -18,7 +18,7 @@ const (
 
 const exitCodeHelp = "\n\nThe exit code is 0 for a complete answer, 3 for a partial one, 4 if the cluster\nis unreachable or has no quorum, and 1 for any other error."
 
-var errPartial = errors.New("the answer is partial: some edges are missing or lost packets")
+var errPartial = errors.New("the answer is partial; its coverage states what is not counted")
 
 func selectExitCode(err error) int {
 	switch {

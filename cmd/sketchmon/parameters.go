@@ -42,7 +42,7 @@ func addParameterFlag(command *cobra.Command, parameters url.Values, name, short
 // addEpochFlags adds the two flags that select one epoch.
 func addEpochFlags(command *cobra.Command, parameters url.Values) {
 	addParameterFlag(command, parameters, "epoch", "", "`number` of the epoch (default: the newest)")
-	addParameterFlag(command, parameters, "at", "", "`time` whose epoch to show, or its minute or hour if only that is retained: an age such as 5m, or RFC 3339")
+	addParameterFlag(command, parameters, "at", "", "`time` whose epoch to show, or its minute or hour if only that is retained: an age such as 5m, a date, or RFC 3339")
 }
 
 // addScopeFlags adds the flags that top, count and series share, and returns the parameters that they set.
@@ -52,7 +52,7 @@ func addScopeFlags(command *cobra.Command) url.Values {
 	addQuantityFlags(command, parameters)
 	addParameterFlag(command, parameters, "region", "", "count only the region with this `name`")
 	addParameterFlag(command, parameters, "edge", "", "count only the edge with this `name`")
-	command.Flags().BoolFunc("pull", "count from the edges' samples even if a pushed table can answer", func(value string) error {
+	command.Flags().BoolFunc("pull", "count from the edges' samples even if a pushed table can answer; --pull=false asks no edge", func(value string) error {
 		return parameterFlag{parameters, "pull"}.Set(value)
 	})
 	var dimensions []string
@@ -79,13 +79,13 @@ func addQuantityFlags(command *cobra.Command, parameters url.Values) {
 	addParameterFlag(command, parameters, "measure", "m", "`quantity` to count: packets or bytes")
 	setFlagChoices(command, "measure", string(traffic.Packets), string(traffic.Bytes))
 	addDirectionFlag(command, parameters)
-	addParameterFlag(command, parameters, "start", "", "`time` at which the range starts: an age such as 15m or 7d, or RFC 3339")
+	addParameterFlag(command, parameters, "start", "", "`time` at which the range starts: an age such as 15m or 7d, RFC 3339, or a date for its midnight in the contract's billing_time_zone")
 	addParameterFlag(command, parameters, "end", "", "`time` at which the range ends (default now)")
 }
 
 func addRankingFlags(command *cobra.Command, parameters url.Values) {
 	parameters.Set("limit", "20")
 	addParameterFlag(command, parameters, "limit", "n", "`number` of keys to list")
-	addParameterFlag(command, parameters, "prefix_length", "", "rank IPv4 prefixes of this `length` (default 24)")
-	addParameterFlag(command, parameters, "ipv6_prefix_length", "", "rank IPv6 prefixes of this `length` (default 48)")
+	addParameterFlag(command, parameters, "prefix_length", "", "rank IPv4 source prefixes of this `length` (default 24)")
+	addParameterFlag(command, parameters, "ipv6_prefix_length", "", "rank IPv6 source prefixes of this `length` (default 48)")
 }

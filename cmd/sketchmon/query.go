@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/url"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -50,13 +51,16 @@ func newCountCommand() *cobra.Command {
 
 func setQueryAction(command *cobra.Command, parameters url.Values) *cobra.Command {
 	addEpochFlags(command, parameters)
-	addParameterFlag(command, parameters, "expand", "", "add a `detail`: edges (the covered names, in JSON) or regions (count's split)")
+	addParameterFlag(command, parameters, "expand", "", "add a `detail`: edges (the covered names, except in CSV) or regions (count's split)")
 	setFlagChoices(command, "expand", "edges", "regions")
 	isWatching := command.Flags().BoolP("watch", "w", false, "print each new answer until interrupted")
 	minCoverage := addCoverageFlag(command)
 	command.MarkFlagsMutuallyExclusive("watch", "min-coverage")
 	command.MarkFlagsMutuallyExclusive("watch", "at")
 	return setClientAction(command, true, func(ctx context.Context, s *session) error {
+		if slices.Contains(parameters["expand"], "edges") && s.printer.Format == display.CSV {
+			return errors.New("--expand edges needs --format table or json")
+		}
 		if *isWatching {
 			return watchQuery(ctx, s, parameters, command.ErrOrStderr())
 		}

@@ -155,3 +155,21 @@ func TestSharesNeedATotalOfTheSameEdges(t *testing.T) {
 	}})
 	expectOutput(t, "top --customer acme", 0, " -  ")
 }
+
+func TestFlagsApplyOrAreRefused(t *testing.T) {
+	startQueryServer(t)
+	expectOutput(t, "top -d dst_addr --prefix-length 24", 1, "needs dimension src_prefix")
+	expectOutput(t, "top --expand edges", 0, "Covered: ams-1, fra-1, fra-2")
+	expectOutput(t, "top --expand edges -o csv", 1, "needs --format")
+	expectOutput(t, "changes -d dst_port 80 443 -n 1", 1, "limit is 1")
+	expectOutput(t, "changes -d dst_port"+strings.Repeat(" 80", 21), 0, "\n80 ")
+	expectOutput(t, "analyze capture.pcap --key none --limit 5", 1, "[key limit]")
+}
+
+func TestExpiredTimeIsNotBlamedOnEdges(t *testing.T) {
+	backend, _ := startQueryServer(t)
+	backend.SetCondition(apitest.Condition{NewestEpoch: apitest.LastEpoch, EditAnswer: func(answer *query.Answer) {
+		answer.Partial, answer.Uncovered = true, query.Periods{{Start: traffic.Epoch(0).Start(), End: answer.Start, Reason: query.PeriodExpired}}
+	}})
+	expectOutput(t, "top -d protocol", 3, "PARTIAL: a part of the requested time has expired", "its coverage states what is not counted")
+}

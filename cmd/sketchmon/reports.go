@@ -29,7 +29,9 @@ func newChangesCommand() *cobra.Command {
 	setFlagChoices(command, "order", "change", "rise", "fall")
 	minCoverage := addCoverageFlag(command)
 	return setClientAction(command, true, func(ctx context.Context, s *session) error {
-		parameters["key"] = s.arguments
+		if parameters["key"] = s.arguments; len(s.arguments) > 0 && !command.Flags().Changed("limit") {
+			parameters.Del("limit")
+		}
 		changes, err := s.client.FindChanges(ctx, parameters)
 		if err != nil {
 			return err
@@ -55,7 +57,7 @@ func newPercentileCommand() *cobra.Command {
 		Short: "Compute customers' 95th percentile of five-minute rates",
 		Long: "Compute a percentile, by nearest rank, of the five-minute average rates of up to 100 customers. " +
 			"Without a customer, compute that of the total." + exitCodeHelp,
-		Example: "  sketchmon percentile --start 2027-01-01T00:00:00Z --end 2027-02-01T00:00:00Z --direction egress acme",
+		Example: "  sketchmon percentile --start 2027-01-01 --end 2027-02-01 --direction egress acme",
 	}
 	parameters := addBillingFlags(command)
 	parameters.Set("start", "30d")

@@ -32,7 +32,7 @@ func EncodeRequest(request query.Request) url.Values {
 	add(request.ExpandEdges, "expand", "edges")
 	add(request.SplitByRegion, "expand", "regions")
 	add(request.OmitMissing, "omit", "missing")
-	add(request.ShouldPull, "pull", "true")
+	add(request.ShouldPull || request.IsPushedOnly, "pull", strconv.FormatBool(request.ShouldPull))
 	for field, key := range request.Filters {
 		parameters.Set(field.String(), key)
 	}

@@ -167,6 +167,8 @@ func (d *Document) addCoverage(answer *query.Answer) {
 		d.addLine("Complete for this period, which is only a part of the requested time: %s.", counts)
 	case !answer.Partial:
 		d.addLine("Complete: %s.", counts)
+	case answer.Uncovered.HasExpired() && !coverage.IsPartial():
+		d.addLine("PARTIAL: a part of the requested time has expired. The period above is complete: %s.", counts)
 	case epochCount > 1:
 		d.addLine("PARTIAL: %s. About %s of the traffic and %s of the edge-epochs in this period are counted; the true counts may be higher.",
 			counts, formatCoveredShare(coverage.EstimatedTrafficShare), formatCoveredShare(coverage.EdgeEpochShare))
@@ -185,6 +187,9 @@ func (d *Document) addCoverage(answer *query.Answer) {
 	}
 	if names := coverage.UnmappedCustomers; len(names) > 0 {
 		d.addLine("Dropped from the customer map, and not counted since: %s", strings.Join(names, ", "))
+	}
+	if len(coverage.Covered) > 0 {
+		d.addLine("  Covered: %s", strings.Join(coverage.Covered, ", "))
 	}
 	d.addGaps("missing", coverage.Missing)
 	d.addGaps("degraded", coverage.Degraded)

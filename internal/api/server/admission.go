@@ -51,14 +51,21 @@ func newReadQueue(name string, maxRunningCount int, maxWait time.Duration) *read
 	return &readQueue{name: name, maxWait: maxWait, open: make(chan struct{}, maxOpenReadCount), running: make(chan struct{}, maxRunningCount)}
 }
 
-type readQueueKey struct{}
+type queuedReadKey struct{}
+
+// queuedRead is the state of one request in its queue. Only the request's goroutine uses it.
+type queuedRead struct {
+	*readQueue
+	// isRunning is set while the request holds an element of running.
+	isRunning bool
+}
 
 // admit calls serve unless the queue is full. The context of serve's request names the queue for runInQueue.
 func (q *readQueue) admit(r *http.Request, serve func(*http.Request) error) error {
 	select {
 	case q.open <- struct{}{}:
 		defer func() { <-q.open }()
-		return serve(r.WithContext(context.WithValue(r.Context(), readQueueKey{}, q)))
+		return serve(r.WithContext(context.WithValue(r.Context(), queuedReadKey{}, &queuedRead{readQueue: q})))
 	default:
 		return errortype.NewProblem(http.StatusTooManyRequests, "this coordinator serves at most %d %s at once", cap(q.open), q.name)
 	}
@@ -67,10 +74,11 @@ func (q *readQueue) admit(r *http.Request, serve func(*http.Request) error) erro
 // runInQueue calls compute when the queue that admitted the request of ctx has capacity, in
 // the order of the calls. A request without a queue, such as an admin call, does not wait.
 func runInQueue(ctx context.Context, compute func()) error {
-	if q, isQueued := ctx.Value(readQueueKey{}).(*readQueue); isQueued {
+	if q, isQueued := ctx.Value(queuedReadKey{}).(*queuedRead); isQueued {
 		select {
 		case q.running <- struct{}{}:
-			defer func() { <-q.running }()
+			q.isRunning = true
+			defer leaveQueue(ctx)
 		case <-time.After(q.maxWait):
 			return errortype.NewProblem(http.StatusTooManyRequests, "this coordinator runs %d %s at once, and this one waited for %s", cap(q.running), q.name, q.maxWait)
 		case <-ctx.Done():
@@ -79,6 +87,14 @@ func runInQueue(ctx context.Context, compute func()) error {
 	}
 	compute()
 	return nil
+}
+
+// leaveQueue lets another read run in place of the request of ctx, which only waits from now on.
+func leaveQueue(ctx context.Context) {
+	if q, isQueued := ctx.Value(queuedReadKey{}).(*queuedRead); isQueued && q.isRunning {
+		q.isRunning = false
+		<-q.running
+	}
 }
 
 // queryQueues are shared by the endpoints that read traffic.
@@ -126,7 +142,7 @@ var defaultSchema = sketch.Schema{Kind: traffic.DefaultSketch, Dimensions: traff
 
 // smallQueryParameters select rows of a table that is already merged and ranked. Any other
 // parameter, such as a filter or prefix_length, can make a query scan a table.
-var smallQueryParameters = []string{"dimension", "measure", "region", "edge", "epoch", "omit", "key", "limit"}
+var smallQueryParameters = []string{"dimension", "measure", "region", "edge", "epoch", "omit", "key", "limit", "pull"}
 
 // isSmallQuery reports whether a query of one epoch reads few rows. For invalid parameters, either result will do.
 func isSmallQuery(parameters url.Values) bool {

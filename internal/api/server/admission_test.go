@@ -99,7 +99,7 @@ func TestFullQueueExcludesNoOtherRequest(t *testing.T) {
 
 func TestReadIsRefusedAfterMaxWait(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		ctx := context.WithValue(t.Context(), readQueueKey{}, newReadQueue("reads", 1, time.Second))
+		ctx := context.WithValue(t.Context(), queuedReadKey{}, &queuedRead{readQueue: newReadQueue("reads", 1, time.Second)})
 		_ = runInQueue(ctx, func() {
 			start := time.Now()
 			err := runInQueue(ctx, func() { t.Error("a second read ran beside the first") })

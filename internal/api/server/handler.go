@@ -53,6 +53,8 @@ type server struct {
 	queries queryQueues
 	// exportedCustomers has the size maxExportedCustomerCount.
 	exportedCustomers *semaphore.Weighted
+	// optionalPulls limits the queries that have left their queue for a pull, to maxPulledReadCount.
+	optionalPulls *semaphore.Weighted
 }
 
 // route is one endpoint.
@@ -78,7 +80,10 @@ func NewHandler(options Options) http.Handler {
 	if options.Logger == nil {
 		options.Logger = slog.Default()
 	}
-	s := &server{Options: options, guard: newGuard(options), queries: newQueryQueues(), exportedCustomers: semaphore.NewWeighted(maxExportedCustomerCount)}
+	s := &server{
+		Options: options, guard: newGuard(options), queries: newQueryQueues(),
+		exportedCustomers: semaphore.NewWeighted(maxExportedCustomerCount), optionalPulls: semaphore.NewWeighted(maxPulledReadCount),
+	}
 	if build, ok := debug.ReadBuildInfo(); ok {
 		s.version = build.Main.Version
 	}

@@ -40,6 +40,12 @@ const maxEpoch = 25_340_230_078
 // decodeRequest is the inverse of EncodeRequest, except that it leaves out start and end.
 func decodeRequest(parameters url.Values) (query.Request, error) {
 	request := query.Request{Region: parameters.Get("region"), Edge: parameters.Get("edge"), Keys: parameters["key"]}
+	for name, values := range parameters {
+		// An unset variable of a script would otherwise select the whole fleet, ingress or the default time.
+		if values[0] == "" && name != "key" {
+			return request, newBadRequest(`%s "" is empty; give a value, or leave the parameter out`, name)
+		}
+	}
 	var errs [6]error
 	request.Dimension, errs[0] = traffic.ParseDimension(parameters.Get("dimension"))
 	request.Measure, errs[1] = traffic.ParseMeasure(cmp.Or(parameters.Get("measure"), string(traffic.Packets)))
@@ -49,6 +55,10 @@ func decodeRequest(parameters url.Values) (query.Request, error) {
 	request.Direction, errs[5] = traffic.ParseDirection(parameters.Get("direction"))
 	if err := errors.Join(errs[:]...); err != nil {
 		return request, newBadRequest("%v", err)
+	}
+	isPrefix := func(field *traffic.Field) bool { return field.ID == traffic.SrcPrefix }
+	if request.PrefixLength+request.IPv6PrefixLength > 0 && !slices.ContainsFunc(request.Dimension.Fields(), isPrefix) {
+		return request, newBadRequest("a prefix length needs dimension %s, not %s", traffic.SrcPrefix, request.Dimension)
 	}
 	var err error
 	if request.Epoch, err = parseEpoch(parameters); err != nil {
@@ -67,8 +77,9 @@ func decodeRequest(parameters url.Values) (query.Request, error) {
 	if request.OmitMissing = parameters.Has("omit"); request.OmitMissing && parameters.Get("omit") != "missing" {
 		return request, newBadRequest("omit takes the value missing, not %q", parameters.Get("omit"))
 	}
-	if request.ShouldPull = parameters.Has("pull"); request.ShouldPull && parameters.Get("pull") != "true" {
-		return request, newBadRequest("pull takes the value true, not %q", parameters.Get("pull"))
+	request.ShouldPull, request.IsPushedOnly = parameters.Get("pull") == "true", parameters.Get("pull") == "false"
+	if parameters.Has("pull") && !request.ShouldPull && !request.IsPushedOnly {
+		return request, newBadRequest("pull takes the value true or false, not %q", parameters.Get("pull"))
 	}
 	for _, field := range traffic.Fields() {
 		if values, exists := parameters[field.Name]; exists {

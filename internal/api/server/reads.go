@@ -37,7 +37,7 @@ func (s *server) getAnswer(ctx context.Context, _ *http.Request, parameters url.
 		ctx, cancel = context.WithTimeout(ctx, api.ReadTimeout)
 		defer cancel()
 	}
-	return s.Backend.Query(ctx, request)
+	return s.queryNarrowerSource(ctx, request)
 }
 
 // resolveRequest is decodeRequest with the time that at, or start and end, select.
@@ -52,8 +52,16 @@ func (s *server) resolveRequest(ctx context.Context, parameters url.Values) (que
 	if request.Epoch != nil || !parameters.Has("start") {
 		return request, newBadRequest("a range needs start, and excludes epoch")
 	}
-	request.Start, request.End, _, err = s.resolveRange(parameters)
-	return request, err
+	request.Start, request.End, _, err = s.resolveRange(ctx, parameters)
+	return request, cmp.Or(err, checkRangeSource(request))
+}
+
+// checkRangeSource refuses a range that only a pull can answer, if the request excludes one. History has no single edges.
+func checkRangeSource(request query.Request) error {
+	if request.IsPushedOnly && request.Edge != "" && request.IsRange() {
+		return newBadRequest("edge %q needs a pull for a range, a series or an expired epoch, and pull is false", request.Edge)
+	}
+	return nil
 }
 
 // resolveMoment selects the epoch that holds the parameter at. If that epoch is past retention,
@@ -63,7 +71,7 @@ func (s *server) resolveMoment(ctx context.Context, request query.Request, param
 		return request, newBadRequest("at excludes epoch, start and end")
 	}
 	newest := s.Backend.ChooseDefaultEpoch()
-	moment, err := parseTime("at", parameters.Get("at"), newest.End().Add(-time.Nanosecond))
+	moment, err := s.parseQueryTime(ctx, "at", parameters.Get("at"), newest.End().Add(-time.Nanosecond))
 	if err != nil {
 		return request, err
 	}
@@ -73,15 +81,15 @@ func (s *server) resolveMoment(ctx context.Context, request query.Request, param
 	} else {
 		request.Epoch = &epoch
 	}
-	return request, nil
+	return request, checkRangeSource(request)
 }
 
 // resolveRange parses start and end. Ages count back from now, the end of the newest epoch,
 // so they depend on no client's clock and also work in a simulation's virtual time.
-func (s *server) resolveRange(parameters url.Values) (start, end, now time.Time, err error) {
+func (s *server) resolveRange(ctx context.Context, parameters url.Values) (start, end, now time.Time, err error) {
 	now = s.Backend.ChooseDefaultEpoch().End()
-	start, startErr := parseTime("start", cmp.Or(parameters.Get("start"), defaultSeriesAge), now)
-	end, endErr := parseTime("end", cmp.Or(parameters.Get("end"), "now"), now)
+	start, startErr := s.parseQueryTime(ctx, "start", cmp.Or(parameters.Get("start"), defaultSeriesAge), now)
+	end, endErr := s.parseQueryTime(ctx, "end", cmp.Or(parameters.Get("end"), "now"), now)
 	if err = cmp.Or(startErr, endErr); err == nil && !start.Before(end) {
 		err = newBadRequest("start %s is not before end %s", start.Format(time.RFC3339), end.Format(time.RFC3339))
 	}
@@ -101,7 +109,10 @@ func (s *server) getSeries(ctx context.Context, _ *http.Request, parameters url.
 	}
 	request := api.SeriesRequest{Request: selection, IsStepDefault: parameters.Get("step") == ""}
 	var now time.Time
-	if request.Start, request.End, now, err = s.resolveRange(parameters); err != nil {
+	if request.Start, request.End, now, err = s.resolveRange(ctx, parameters); err != nil {
+		return api.Series{}, err
+	}
+	if err := checkRangeSource(request.Request); err != nil {
 		return api.Series{}, err
 	}
 	if request.Step, err = selectStep(parameters.Get("step"), now.Sub(request.Start)); err != nil {

@@ -248,9 +248,9 @@ func TestEventsAnnounceEachChangeOnce(t *testing.T) {
 
 func TestDecodeRequestInvertsEncodeRequest(t *testing.T) {
 	expected := query.Request{
-		Epoch: new(traffic.Epoch(0)), Dimension: traffic.CustomerDstPort, Measure: traffic.Bytes, Region: "r&d", Edge: "e 1",
+		Epoch: new(traffic.Epoch(0)), Dimension: traffic.CustomerSrcPrefix, Measure: traffic.Bytes, Region: "r&d", Edge: "e 1",
 		Filters: map[traffic.Dimension]string{traffic.Customer: "a+b"}, Keys: []string{"a+b+80", "none"},
-		Limit: 7, PrefixLength: 8, IPv6PrefixLength: 32, ExpandEdges: true, OmitMissing: true, SplitByRegion: true,
+		Limit: 7, PrefixLength: 8, IPv6PrefixLength: 32, ExpandEdges: true, OmitMissing: true, SplitByRegion: true, IsPushedOnly: true,
 	}
 	parameters, err := url.ParseQuery(api.EncodeRequest(expected).Encode())
 	testkit.RequireNoError(t, err)

@@ -46,11 +46,22 @@ func (s *server) getChanges(ctx context.Context, _ *http.Request, parameters url
 	if len(period.Keys) > query.MaxKeyCount {
 		return nil, newBadRequest("changes takes up to %d key parameters, not %d", query.MaxKeyCount, len(period.Keys))
 	}
+	for _, name := range []string{"order", "prefix_length", "ipv6_prefix_length"} {
+		if len(period.Keys) > 0 && parameters.Has(name) {
+			return nil, newBadRequest("%s applies to a ranking, and excludes key", name)
+		}
+	}
+	if period.Limit > 0 && period.Limit < len(period.Keys) {
+		return nil, newBadRequest("limit is %d, but each of the %d keys has a row", period.Limit, len(period.Keys))
+	}
+	if period.IsPushedOnly && period.Edge != "" && (parameters.Has("baseline_start") || parameters.Has("baseline_end")) {
+		return nil, newBadRequest("edge %q needs a pull for a baseline, and pull is false", period.Edge)
+	}
 	for name, instant := range map[string]*time.Time{"baseline_start": &request.BaselineStart, "baseline_end": &request.BaselineEnd} {
 		if !parameters.Has(name) {
 			continue
 		}
-		if *instant, err = parseTime(name, parameters.Get(name), s.Backend.ChooseDefaultEpoch().End()); err != nil {
+		if *instant, err = s.parseQueryTime(ctx, name, parameters.Get(name), s.Backend.ChooseDefaultEpoch().End()); err != nil {
 			return nil, err
 		}
 	}

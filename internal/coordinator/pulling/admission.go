@@ -20,6 +20,8 @@ const (
 	unitsPerSecond, unitBurst, maxRunningUnits = 1.5 * maxUnits, 20 * maxUnits, 2 * maxUnits
 	// reservedUnits is a further burst for privileged callers. It is refilled first, so they can have the whole rate.
 	reservedUnits = 10 * maxUnits
+	// pull.OptionalCaller has the first optionalUnits of unitBurst, so it never causes isUnderLoad. It waits for maxOptionalWait.
+	optionalUnits, maxOptionalWait = unitBurst / 4, 500 * time.Millisecond
 	// Under sustained load, no other round starts this near a boundary, where edges seal and coordinators merge.
 	boundaryMargin = time.Second
 	// A round is refused once it has waited for maxWait, plus that pause if it is subject to it.
@@ -64,6 +66,10 @@ func (a *admission) admitRound(ctx context.Context, subject roundSubject, edgeCo
 	if caller.IsPrivileged {
 		queue, minTokens, timeout = &a.privileged, units, maxWait
 	}
+	isOptional := caller.Caller == pull.OptionalCaller
+	if isOptional {
+		minTokens, timeout = reservedUnits+unitBurst-optionalUnits+units, maxOptionalWait
+	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	a.mutex.Lock()
@@ -73,6 +79,10 @@ func (a *admission) admitRound(ctx context.Context, subject roundSubject, edgeCo
 		queue.waiting = slices.DeleteFunc(queue.waiting, func(other *waitingRound) bool { return other == caller })
 	}()
 	for ctx.Err() == nil {
+		// At the head of the queue, it would delay the rounds that the tokens suffice for.
+		if isOptional && a.limiter.Tokens() < float64(minTokens) {
+			return nil
+		}
 		isRestricted := !caller.IsPrivileged && a.isUnderLoad()
 		if isRestricted && queue.waiting[slices.IndexFunc(queue.waiting, func(other *waitingRound) bool { return other.Name == caller.Name })].subject != subject {
 			return nil

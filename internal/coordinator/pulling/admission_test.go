@@ -73,3 +73,23 @@ func TestEqualRoundsOfOneClientWaitTogether(t *testing.T) {
 		}
 	})
 }
+
+func TestOptionalPullsLeaveTheRateAndMostOfTheBurstToOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a := newAdmission(time.Now)
+		countAdmitted := func(caller pull.Caller, attemptCount int) (count int) {
+			for index := range attemptCount {
+				if release := a.admitRound(pull.WithCaller(t.Context(), caller), roundSubject{query: fmt.Sprint(index)}, 4000, func(bool) bool { return false }); release != nil {
+					count++
+					release()
+				}
+			}
+			return count
+		}
+		start := time.Now()
+		optionalCount := countAdmitted(pull.OptionalCaller, 100)
+		if optionalCount != optionalUnits/maxUnits || a.isUnderLoad() || countAdmitted(pull.Caller{Name: "reader"}, 5) != 5 || time.Since(start) > 0 {
+			t.Errorf("%d optional rounds and 5 others took %s, expected %d and no wait", optionalCount, time.Since(start), optionalUnits/maxUnits)
+		}
+	})
+}

@@ -10,6 +10,9 @@ type Caller struct {
 	IsPrivileged bool
 }
 
+// OptionalCaller makes the pulls that only narrow an answer which exists without them. They get only spare capacity.
+var OptionalCaller = Caller{Name: "optional"}
+
 type callerKey struct{}
 
 // WithCaller returns a context for the pulls of caller.

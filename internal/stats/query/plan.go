@@ -22,8 +22,10 @@ type plan struct {
 	// dictionary has the digest keys of the request, and of the shards' replies.
 	dictionary            traffic.Dictionary
 	isAlert, isPushedOnly bool
-	builds                []geo.Build
-	narrowScope           ScopeNarrower
+	// isReplaceable is Answer.IsReplaceable.
+	isReplaceable bool
+	builds        []geo.Build
+	narrowScope   ScopeNarrower
 	// rankedKeys has the rows of the last answer. rankingTotal bounds the sum of the keys that
 	// they were selected from, and so applies also to a second pull of only those rows.
 	rankedKeys   []traffic.KeyRange

@@ -13,6 +13,7 @@ import {
 } from "./answer.js";
 import { downloadFile, fetchJson } from "./api.js";
 import { createTrendBadge } from "./changes.js";
+import { isPulled } from "./choices.js";
 import { createBaselineSelect, createDimensionSelect, createSelect, listTrafficControls } from "./controls.js";
 import { createBlock, createCard, createElement, createPanel, createParagraph } from "./dom.js";
 import { countEpochs, formatPercent, formatRate } from "./format.js";
@@ -99,8 +100,8 @@ export async function loadContent(context) {
   const totalPanel = loadTotalSeries(context, totalCounts[traffic.measure]);
   const [ranked, ...counts] = await Promise.all([ranking, totalCounts.packets, totalCounts.bytes]);
   const filteredTotals = counts.filter((count) => count !== undefined);
-  // Each further query of a pulled answer would make every edge count again.
-  const keys = ranked.pulled ? [] : ranked.results.map((result) => result.key);
+  // Without a pushed table, each further query would make every edge count again.
+  const keys = isPulled(context) ? [] : ranked.results.map((result) => result.key);
   const selection = { ...traffic, ...selectSameTime(ranked), key: keys };
   const hasKeys = keys.length > 0;
   const [other, changes, keyPanel] = await Promise.all([
