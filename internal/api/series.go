@@ -98,7 +98,8 @@ type Point struct {
 	CoveredCount          int     `json:"covered_count"`
 	EdgeEpochShare        float64 `json:"edge_epoch_share"`
 	EstimatedTrafficShare float64 `json:"estimated_traffic_share"`
-	// IsRosterUnconfirmed is as in query.Coverage. ExpectedCount can then lack a host's epochs.
+	// IsRosterUnconfirmed is as in query.Coverage, and is also set with query.Answer.MayLackJoins.
+	// ExpectedCount can then lack the epochs of a host that has joined, or include those of one that has left.
 	IsRosterUnconfirmed bool `json:"roster_unconfirmed,omitempty"`
 	// IsLoadUnknown is as in query.Coverage, and is also set if the share of traffic cannot be estimated.
 	IsLoadUnknown bool `json:"load_unknown,omitempty"`
@@ -315,7 +316,7 @@ func (s *Series) addPoint(answer *query.Answer, keyCount int) {
 		CoveredCount:          coverage.CoveredEdgeEpochCount,
 		EdgeEpochShare:        coverage.EdgeEpochShare,
 		EstimatedTrafficShare: trafficShare,
-		IsRosterUnconfirmed:   coverage.IsRosterUnconfirmed,
+		IsRosterUnconfirmed:   coverage.IsRosterUnconfirmed || answer.MayLackJoins,
 		IsLoadUnknown:         coverage.IsLoadUnknown || coverage.IsRosterUnconfirmed || len(coverage.UnmappedCustomers) > 0,
 		IsBelowResolution:     result.IsBelowResolution,
 		IsUnknown:             result.IsUnknown,

@@ -126,6 +126,7 @@ func (e *Engine) answerPlan(ctx context.Context, p *plan, request *Request) (_ *
 	facts := e.collectFacts(p, p.Scope)
 	for _, part := range parts {
 		facts.Shards = append(facts.Shards, part.describeShard(p.Scope, part.reply))
+		answer.MayLackJoins = answer.MayLackJoins || part.mayHideJoins(p.Scope.Region, e.Epoch)
 	}
 	options := coverage.Options{Measure: p.Measure, OmitMissing: request.OmitMissing, ExpandEdges: request.ExpandEdges, IsRange: request.IsRange()}
 	if answer.Coverage, err = coverage.Decide(facts, options); err != nil {

@@ -66,6 +66,18 @@ func (p *part) describeShard(scope aggregate.Scope, reply *ShardReply) coverage.
 	return shard
 }
 
+// JoinableShard is a Shard that hosts can join before the catalog lists them.
+type JoinableShard interface {
+	// IsJoinable is coverage.Shard.IsJoinable.
+	IsJoinable(region string, last traffic.Epoch) bool
+}
+
+// mayHideJoins reports whether the shard is unreachable, and a host of region can have joined it by last.
+func (p *part) mayHideJoins(region string, last traffic.Epoch) bool {
+	joinable, isJoinable := p.shard.(JoinableShard)
+	return isJoinable && p.reason == traffic.ReasonShardUnreachable && joinable.IsJoinable(region, last)
+}
+
 // queryParts sends request to every shard that has not failed. It fails if no shard is
 // reachable, or one has other databases.
 func queryParts(ctx context.Context, parts []*part, request *ShardRequest) error {

@@ -126,6 +126,8 @@ type Answer struct {
 	// or Coverage names an unconfirmed roster or unmapped customers.
 	Partial  bool     `json:"partial"`
 	Coverage Coverage `json:"coverage"`
+	// MayLackJoins is set if an unreachable shard, whose enrolled edges are missing, may know of further joins or leaves.
+	MayLackJoins bool `json:"-"`
 	// Uncovered is the parts of the requested range that are outside Start to End.
 	Uncovered Periods `json:"uncovered,omitempty"`
 	// MayOmitKeys is set in the top of a count sketch, which ranks only its candidates, and with MaxOmittedEstimate.
