@@ -6,7 +6,7 @@
 | --- | --- | --- |
 | A prefix length of 24 or 48 without `src_prefix` | Ignored | Refused. Prefixes of `dst_addr` would need a new kind of key on the edges. |
 | `changes` with keys, and `order`, a prefix length, or a `limit` below their number | Ignored | Refused. A higher limit holds anyway, and the command of 94e35a2e always sends one. |
-| An empty `region`, `edge`, `direction`, `measure`, `start`, `end` or `step` | The default | Refused, as the command already did |
+| An empty `region`, `edge`, `direction`, `measure`, `start`, `end` or `step` | The default | Unchanged in the API. Refusing it was tried, and broke a test that builds its URL as a form does. The answer states its scope and time, and the command refuses an empty flag. |
 | `--expand edges` | Only in JSON | Also in a table, and refused in CSV |
 | `analyze --key` with `--limit` | Ignored | Refused |
 | `--pull=false` | Refused | Asks no edge |

@@ -40,12 +40,6 @@ const maxEpoch = 25_340_230_078
 // decodeRequest is the inverse of EncodeRequest, except that it leaves out start and end.
 func decodeRequest(parameters url.Values) (query.Request, error) {
 	request := query.Request{Region: parameters.Get("region"), Edge: parameters.Get("edge"), Keys: parameters["key"]}
-	for name, values := range parameters {
-		// An unset variable of a script would otherwise select the whole fleet, ingress or the default time.
-		if values[0] == "" && name != "key" {
-			return request, newBadRequest(`%s "" is empty; give a value, or leave the parameter out`, name)
-		}
-	}
 	var errs [6]error
 	request.Dimension, errs[0] = traffic.ParseDimension(parameters.Get("dimension"))
 	request.Measure, errs[1] = traffic.ParseMeasure(cmp.Or(parameters.Get("measure"), string(traffic.Packets)))

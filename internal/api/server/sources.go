@@ -18,14 +18,13 @@ const (
 // queryNarrowerSource answers request. Edges round their pair tables coarsely, so a wide answer from one is
 // replaced by a pull, if that is admitted, covers the same edges and is narrower. See journal/default-source.md.
 func (s *server) queryNarrowerSource(ctx context.Context, request query.Request) (*query.Answer, error) {
-	request.MayBeReplaced = !request.IsPushedOnly
 	pushed, err := s.Backend.Query(ctx, request)
 	if err != nil || !pushed.IsReplaceable || !isWide(pushed.Results, len(request.Keys) == 0) || !s.optionalPulls.TryAcquire(1) {
 		return pushed, err
 	}
 	defer s.optionalPulls.Release(1)
 	leaveQueue(ctx) // Its few slots are for queries that use a processor.
-	request.Epoch, request.ShouldPull = &pushed.Epoch, true
+	request.Epoch, request.ShouldPull, request.IsAlternative = &pushed.Epoch, true, true
 	pulled, err := s.Backend.Query(pull.WithCaller(ctx, pull.OptionalCaller), request)
 	if err == nil && pulled.Coverage.HasSameEdges(&pushed.Coverage) && pulled.Partial == pushed.Partial && isNarrower(pulled.Results, pushed.Results) {
 		pulled.Revision = pushed.Revision // That of a pull is its number of edges.

@@ -34,9 +34,10 @@ func TestWidePairIsReplacedOnlyByANarrowerPullOfTheSameEdges(t *testing.T) {
 	caller := apitest.NewCaller(t, apitest.Serve(t, server.Options{Backend: backend, AnonymousReads: true}).URL, "")
 	pushed, pulled := fetchReply[query.Answer](t, caller, smallCustomerTop+"&pull=false"), fetchReply[query.Answer](t, caller, smallCustomerTop+"&pull=true")
 	actual := fetchReply[query.Answer](t, caller, smallCustomerTop)
-	t.Logf("pushed %+v, pulled %+v", pushed.Results, pulled.Results)
-	if pushed.IsPulled || !actual.IsPulled || actual.Results[0] != pulled.Results[0] || actual.Revision != pushed.Revision {
-		t.Errorf("the default answer is %+v, expected the results of %+v and the revision of %+v", actual, pulled, pushed)
+	// The choice between two intervals needs a stricter level for one of them.
+	if upper := actual.Results[0].Upper; pushed.IsPulled || !actual.IsPulled || actual.Results[0].Estimate != pulled.Results[0].Estimate ||
+		upper <= pulled.Results[0].Upper || upper > 1.02*pulled.Results[0].Upper || actual.Revision != pushed.Revision {
+		t.Errorf("the default answer is %+v, expected %+v with slightly wider bounds, and the revision of %+v", actual, pulled, pushed)
 	}
 	editPulled := func(edit func(*query.Answer)) apitest.Condition {
 		return apitest.Condition{EditAnswer: func(answer *query.Answer) {
@@ -55,9 +56,8 @@ func TestWidePairIsReplacedOnlyByANarrowerPullOfTheSameEdges(t *testing.T) {
 	} {
 		condition.NewestEpoch = apitest.LastEpoch
 		backend.SetCondition(condition)
-		// The choice between two intervals needs a wider pushed one.
-		if actual := fetchReply[query.Answer](t, caller, smallCustomerTop); actual.IsPulled || actual.Partial || actual.Results[0].Upper <= pushed.Results[0].Upper {
-			t.Errorf("after a pull with %s the answer is %+v, expected a complete pushed one that is wider than %+v", name, actual, pushed.Results)
+		if actual := fetchReply[query.Answer](t, caller, smallCustomerTop); actual.IsPulled || actual.Partial || actual.Results[0] != pushed.Results[0] {
+			t.Errorf("after a pull with %s the answer is %+v, expected a complete pushed one with %+v", name, actual, pushed.Results)
 		}
 	}
 	backend.SetCondition(apitest.Condition{NewestEpoch: apitest.LastEpoch, EditRequest: func(request *query.Request) error {
@@ -99,8 +99,6 @@ func TestParametersThatCannotApplyAreRefused(t *testing.T) {
 		"/changes?dimension=src_prefix&key=none&prefix_length=16":        "excludes key",
 		"/changes?dimension=dst_port&key=80&order=rise":                  "excludes key",
 		"/changes?dimension=dst_port&key=80&key=443&limit=1":             "limit is 1",
-		"/top?dimension=dst_port&region=":                                "is empty",
-		"/series?dimension=dst_port&start=":                              "is empty",
 		"/top?dimension=protocol&pull=false":                             "protocol",
 		"/top?dimension=dst_port&edge=ams-1&start=20s&pull=false":        "needs a pull",
 		"/series?dimension=dst_port&edge=ams-1&pull=false":               "needs a pull",

@@ -57,7 +57,6 @@ func (e *Engine) Query(ctx context.Context, request Request) (*Answer, error) {
 	if err != nil {
 		return nil, err
 	}
-	p.isReplaceable = request.MayBeReplaced && e.CanRefine && p.Dimension.IsPair() && !p.SplitByRegion
 	return e.answerPlan(ctx, p, &request)
 }
 
@@ -110,7 +109,7 @@ func (e *Engine) answerPlan(ctx context.Context, p *plan, request *Request) (_ *
 		Confidence:         contract.Confidence,
 		Databases:          p.builds,
 		RanksCandidates:    len(p.Keys) == 0 && !e.Schema.ListsKeys(),
-		IsReplaceable:      p.isReplaceable,
+		IsReplaceable:      e.CanRefine && p.Pull == nil && p.Dimension.IsPair() && !p.SplitByRegion && !p.isPushedOnly,
 		MaxOmittedEstimate: ranking.maxOmittedValue,
 	}
 	answer.MayOmitKeys = answer.RanksCandidates || answer.MaxOmittedEstimate > 0

@@ -22,10 +22,9 @@ type plan struct {
 	// dictionary has the digest keys of the request, and of the shards' replies.
 	dictionary            traffic.Dictionary
 	isAlert, isPushedOnly bool
-	// isReplaceable is Answer.IsReplaceable.
-	isReplaceable bool
-	builds        []geo.Build
-	narrowScope   ScopeNarrower
+	isAlternative         bool
+	builds                []geo.Build
+	narrowScope           ScopeNarrower
 	// rankedKeys has the rows of the last answer. rankingTotal bounds the sum of the keys that
 	// they were selected from, and so applies also to a second pull of only those rows.
 	rankedKeys   []traffic.KeyRange
@@ -53,11 +52,12 @@ func (e *Engine) buildPlan(request *Request) (*plan, error) {
 		return nil, NewBadRequest("a split by region needs keys, and no region or edge")
 	}
 	p := &plan{
-		dimension:    request.Dimension,
-		dictionary:   traffic.Dictionary{},
-		isAlert:      request.IsAlert,
-		isPushedOnly: request.IsPushedOnly,
-		narrowScope:  e.newScopeNarrower(*request),
+		dimension:     request.Dimension,
+		dictionary:    traffic.Dictionary{},
+		isAlert:       request.IsAlert,
+		isPushedOnly:  request.IsPushedOnly,
+		isAlternative: request.IsAlternative,
+		narrowScope:   e.newScopeNarrower(*request),
 		ShardRequest: ShardRequest{
 			Epoch:             e.Epoch,
 			EpochCount:        max(e.EpochCount, 1),

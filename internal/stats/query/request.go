@@ -87,8 +87,9 @@ type Request struct {
 	// ShouldPull asks the edges' samples even if a pushed table can answer. With IsPushedOnly, no
 	// edge is asked, and a request that needs them fails with ErrBadRequest. See SelectSource.
 	ShouldPull, IsPushedOnly bool
-	// MayBeReplaced states that the caller may pull an answer that has IsReplaceable, and choose between the two.
-	MayBeReplaced bool
+	// IsAlternative states that the caller chooses between this answer and one that has IsReplaceable.
+	// The bounds then are those of interval.Scope.MayBeReplaced.
+	IsAlternative bool
 	Steps         Steps
 }
 
@@ -117,8 +118,7 @@ type Answer struct {
 	Target *Target `json:"target,omitempty"`
 	// IsPulled is set if the edges counted the answer from their retained samples, on request.
 	IsPulled bool `json:"pulled"`
-	// IsReplaceable is set if the request has MayBeReplaced, and a pair table has answered for an epoch
-	// that a pull reaches. The bounds then are those of interval.Scope.MayBeReplaced.
+	// IsReplaceable is set if a pair table has answered for an epoch that a pull reaches, and may narrow.
 	IsReplaceable bool `json:"-"`
 	// Total is what the covered edges observed in Measure, over all keys and without Filters.
 	Total float64 `json:"total"`

@@ -51,7 +51,7 @@ func (e *Engine) buildResults(p *plan, ranking aggregate.Ranking, target *Target
 		if p.isAlert {
 			row.Scope = row.Scope.ExcludeSplit()
 		}
-		row.Scope.MayBeReplaced = p.isReplaceable || mayRefine && row.Scope.IsUnlisted()
+		row.Scope.MayBeReplaced = p.isAlternative || mayRefine && row.Scope.IsUnlisted()
 		targets := make([]Target, 0, 2)
 		if target != nil {
 			targets = append(targets, *target)
