@@ -15,4 +15,4 @@ A second pulse of a reflection was called unproved in its summary. No service ha
 
 **Cost.** Plain UDP floods, ACK floods and floods from few sources need the flag. Firings that an earlier release has stored keep their verdict.
 
-`TestRuleThatCouldDropAServiceIsCommentedOut` loads both forms of 11 cases into nftables. The tests of the search accept unproved rules, so one that expects no rule still refuses them.
+`TestRuleThatCouldDropAServiceIsCommentedOut` loads both forms of 12 cases into nftables. The tests of the search accept unproved rules, so one that expects no rule still refuses them.

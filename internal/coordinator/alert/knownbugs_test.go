@@ -15,7 +15,7 @@ import (
 	"github.com/rivermark/sketchmon/proto/querypb"
 )
 
-// Each test shows an open bug, and fails once that is fixed.
+// Each test shows an open bug or a limit that the manual states, and fails once that is gone.
 
 // listAlertKeysAfterRise returns the keys that fire if the catalog has the map of catalogRows, and an edge reports a flood of bolt under that of edgeRows.
 func listAlertKeysAfterRise(t *testing.T, catalogRows, edgeRows string) (keys []string) {
@@ -61,7 +61,7 @@ func TestKnownBugFloodUnderALostMapFiresForNoCustomerOrTheWrongOne(t *testing.T)
 }
 
 // K35: the windows of each burst have 1.8 times the threshold, and the mean of its epoch is under it.
-func TestKnownBugBurstThatNeedsTheTrafficOfOtherEdgesFiresNothing(t *testing.T) {
+func TestLimitBurstThatNeedsTheTrafficOfOtherEdgesFiresNothing(t *testing.T) {
 	for idleFactor, isExpected := range map[float64]bool{0: true, 0.79: false} {
 		f := newDetectorFleet(t, 0, time.Second, 0)
 		f.idleEdgeCount, f.idleFactor = fleetEdgeCount-1, idleFactor
@@ -75,7 +75,7 @@ func TestKnownBugBurstThatNeedsTheTrafficOfOtherEdgesFiresNothing(t *testing.T) 
 }
 
 // K35: each edge takes most of the burst to tell its quarter from the noise of the key's ordinary traffic.
-func TestKnownBugSpreadBurstFiresNothing(t *testing.T) {
+func TestLimitSpreadBurstFiresNothing(t *testing.T) {
 	f := newDetectorFleet(t, 0, time.Second, 0)
 	f.sendTraffic(33*time.Second, 0.8)
 	f.sendTraffic(1500*time.Millisecond, 1.6)
@@ -85,7 +85,7 @@ func TestKnownBugSpreadBurstFiresNothing(t *testing.T) {
 }
 
 // K32: the flood is too thin for a rise, and its edge sends no table of that age.
-func TestKnownBugFloodBeyondTheReachOfAPullFiresNothing(t *testing.T) {
+func TestLimitFloodBeyondTheReachOfAPullFiresNothing(t *testing.T) {
 	for delay, isExpected := range map[time.Duration]bool{10 * time.Minute: true, 20 * time.Minute: false} {
 		f := newPullingFleet(t)
 		f.runNewLeader(alert.ShardRevisions{0: 1})
@@ -97,7 +97,7 @@ func TestKnownBugFloodBeyondTheReachOfAPullFiresNothing(t *testing.T) {
 }
 
 // testfloods-2: the reports cannot show that the key was under the threshold between the pulses.
-func TestKnownBugPulsesSatisfyForIfNoWindowProvesTheirGaps(t *testing.T) {
+func TestLimitPulsesSatisfyForIfNoWindowProvesTheirGaps(t *testing.T) {
 	for name, test := range map[string]struct{ factor, idleFactor float64 }{
 		"0.9 times the threshold on their edge":  {0.9, 0},
 		"0.5 times the threshold on other edges": {0.01, 0.5},

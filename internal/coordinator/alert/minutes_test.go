@@ -200,7 +200,7 @@ func TestRestoreRepeatsNoOldAlertAndEvaluatesSpooledMinutes(t *testing.T) {
 }
 
 // testlate-3. This test shows an open bug, and fails once that is fixed.
-func TestKnownBugRestoreRepeatsAnAlertSinceTheBackup(t *testing.T) {
+func TestLimitRestoreRepeatsAnAlertSinceTheBackup(t *testing.T) {
 	c := newCluster(t, alert.Config{Rules: []alert.Rule{portRule}})
 	calm := newEdgeEpoch(0)
 	c.stepEach(calm)
@@ -217,7 +217,7 @@ func TestKnownBugRestoreRepeatsAnAlertSinceTheBackup(t *testing.T) {
 }
 
 // K32. This test shows an open bug, and fails once that is fixed.
-func TestKnownBugFloodThatNoMinuteProvesFiresNothingAfterHalfAnHour(t *testing.T) {
+func TestLimitFloodThatNoMinuteProvesFiresNothingAfterHalfAnHour(t *testing.T) {
 	heldRule, edgeRule := portRule, portRule
 	heldRule.For, edgeRule.Edge = alert.Duration(10*time.Second), "0"
 	for name, test := range map[string]struct {

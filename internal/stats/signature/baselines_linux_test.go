@@ -295,14 +295,14 @@ func TestSharedDrawGivesRulesOnlyToCompleteFloods(t *testing.T) {
 }
 
 // testconnect-13: the edges' own samples are too few to tell this share from 100%.
-func TestKnownBugFewSamplesGiveARuleThatMissesASeventhOfTheRise(t *testing.T) {
+func TestLimitFewSamplesGiveARuleThatMissesASeventhOfTheRise(t *testing.T) {
 	if countRulesOfDoubling(t, 3000, 0.85) == 0 {
 		t.Error("no alert has a rule: make this a regression test")
 	}
 }
 
 // Without the oldest baseline, as under a short sample_retention, these are also the samples of a service that returns from an outage.
-func TestKnownBugShortRetentionWithholdsTheRuleOfAUDPFlood(t *testing.T) {
+func TestLimitShortRetentionWithholdsTheRuleOfAUDPFlood(t *testing.T) {
 	web := attack.Load{Generate: sendToPrefix(findVictimShape("few-sources"), 7, 1), Rate: 5000, EdgeCount: 10}
 	flood := attack.Load{Generate: findVictimShape("quic-crowd"), Rate: 60_000, EdgeCount: 10}
 	found := timeline{
@@ -344,11 +344,14 @@ func TestRuleThatCouldDropAServiceIsCommentedOut(t *testing.T) {
 		rise     attack.Generator
 		expected signature.Verdict
 	}{
-		"a service that no baseline shows":     {nil, quic, signature.Unproved},
-		"a crowd from two prefixes":            {nil, fewClients, signature.Unproved},
-		"the return of a small media service":  {[]attack.Load{newLoad(media, 250)}, media, signature.Unproved},
-		"the return of a resolver":             {[]attack.Load{newLoad(resolver, 10_000)}, resolver, signature.Unproved},
-		"full segments on all ports":           {nil, lowPorts, signature.Unproved},
+		"a service that no baseline shows":    {nil, quic, signature.Unproved},
+		"a crowd from two prefixes":           {nil, fewClients, signature.Unproved},
+		"the return of a small media service": {[]attack.Load{newLoad(media, 250)}, media, signature.Unproved},
+		"the return of a resolver":            {[]attack.Load{newLoad(resolver, 10_000)}, resolver, signature.Unproved},
+		"full segments on all ports":          {nil, lowPorts, signature.Unproved},
+		"uploads of new clients on all ports": {nil, lowPorts.Modify(func(p *attack.Packet, _ *rand.Rand) {
+			p.SourcePort, p.DestinationPort = p.DestinationPort, 443
+		}), signature.Unproved},
 		"clients that retry a closed port":     {[]attack.Load{newLoad(realisticSYN, 60_000)}, realisticSYN, signature.Unproved},
 		"plain UDP after a trickle":            {[]attack.Load{newLoad(quic, 250)}, quic, signature.Ordinary},
 		"full segments to unprivileged ports":  {nil, segments, signature.Ordinary},

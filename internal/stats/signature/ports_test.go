@@ -144,21 +144,14 @@ func TestUploadsWithRarePrivilegedPortsHaveNoRule(t *testing.T) {
 }
 
 // testfilters-3: the ports of a sweep that wraps are not uniform on one range, and few are privileged.
-func TestKnownBugFloodOfFullSegmentsOnAWrappedRangeHasNoRule(t *testing.T) {
+func TestLimitFloodOfFullSegmentsOnAWrappedRangeHasNoRule(t *testing.T) {
 	if (portCase{source: ephemeralPorts, destination: drawPorts(50000, 79999)}).countRules(t, sharedSampleCount, 1) > 0 {
 		t.Error("the flood has a rule: make this a regression test")
 	}
 }
 
-// testend-2: these are also the samples of a flood from all ports.
-func TestKnownBugNewClientsOnAllPortsGetARule(t *testing.T) {
-	if (portCase{source: allPorts, destination: httpsPort}).countRules(t, sharedSampleCount, 1) == 0 {
-		t.Error("the uploads have no rule: make this a regression test, if the flood from all ports still has one")
-	}
-}
-
 // testclose-1: an alert that shares a draw with 23 others has about four samples with privileged ports.
-func TestKnownBugFloodOfFullSegmentsHasNoRuleAmongManyAlerts(t *testing.T) {
+func TestLimitFloodOfFullSegmentsHasNoRuleAmongManyAlerts(t *testing.T) {
 	if (portCase{source: ephemeralPorts, destination: allPorts}).countRules(t, 278, 1) > 0 {
 		t.Error("the flood has a rule: make this a regression test")
 	}

@@ -178,7 +178,7 @@ func TestRuleForFewSourcesDropsMergedSegments(t *testing.T) {
 }
 
 // testconnect-6
-func TestKnownBugRuleThatNeedsALengthMissesMergedSegments(t *testing.T) {
+func TestLimitRuleThatNeedsALengthMissesMergedSegments(t *testing.T) {
 	for shape := range mergedFloods {
 		t.Run(shape, func(t *testing.T) {
 			share, rules := measureMergedShare(t, shape, func(*attack.Packet, *rand.Rand) {})
@@ -253,7 +253,7 @@ func TestRuleMatchesBehindAnAuthenticationHeader(t *testing.T) {
 }
 
 // testconnect-11
-func TestKnownBugRuleMissesAnExtensionAfterAnAuthenticationHeader(t *testing.T) {
+func TestLimitRuleMissesAnExtensionAfterAnAuthenticationHeader(t *testing.T) {
 	flood := addExtensions(findVictimShape("memcached"), func(*rand.Rand) []attack.Extension {
 		return []attack.Extension{{Protocol: attack.ProtocolAuthentication, Bytes: 24}, {Protocol: protocolDestinationOptions, Bytes: 8}}
 	})

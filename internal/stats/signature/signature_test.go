@@ -139,7 +139,7 @@ func TestVerdictsAndBoundsMatchTrueShares(t *testing.T) {
 }
 
 // The normal traffic of this seed seems to have risen too, so the rule seems to miss 12% of the rise.
-func TestKnownBugSamplingNoiseWithholdsARule(t *testing.T) {
+func TestLimitSamplingNoiseWithholdsARule(t *testing.T) {
 	found := trial{normal: attack.Normal, added: attack.Shapes[2].Generate, ratio: 1, seed: 28}.findSignature(t)
 	if found.Verdict == signature.Attack {
 		t.Error("the flood has a rule: make this a regression test, or select a seed that -seeds 100 still reports")
