@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net/http"
 	"net/url"
 	"os"
@@ -81,17 +82,24 @@ func checkLateArchive(t *testing.T, archive string) {
 	if len(expected.Alerts) == 0 || !reflect.DeepEqual(actual.Config, expected.Config) || !slices.EqualFunc(actual.Alerts, expected.Alerts, isSameFiring) {
 		t.Errorf("the state of alerting is %+v, expected %+v", actual, expected)
 	}
-	lines := strings.SplitN(string(must(os.ReadFile(filepath.Join(fixture, "answers")))), "\n", 3)
-	var recorded query.Answer
-	testkit.RequireNoError(t, json.Unmarshal([]byte(lines[1]), &recorded))
-	testkit.WaitUntil(t, func() error {
-		answer, err := node.client.Query(t.Context(), query.Request{Dimension: recorded.Dimension, Start: recorded.Start, End: recorded.End, Limit: 1})
-		if err == nil && answer.Total != recorded.Total {
-			err = fmt.Errorf("the total is %g, expected %g", answer.Total, recorded.Total)
-		}
-		return err
-	})
-	node.expectRecordedAnswers(filepath.Join(fixture, "answers"))
+	lines := strings.Split(strings.TrimSpace(string(must(os.ReadFile(filepath.Join(fixture, "answers"))))), "\n")
+	// This release records the late summaries itself, and history rounds each count at random.
+	isSameCount := func(a, b query.Result) bool {
+		return a.Key == b.Key && math.Abs(a.Estimate-b.Estimate) <= 2+b.Estimate/1000
+	}
+	for pair := range slices.Chunk(lines, 2) {
+		var recorded query.Answer
+		testkit.RequireNoError(t, json.Unmarshal([]byte(pair[1]), &recorded))
+		request := query.Request{Dimension: recorded.Dimension, Measure: recorded.Measure, Region: recorded.Region, Start: recorded.Start, End: recorded.End, Limit: 2}
+		testkit.WaitUntil(t, func() error {
+			answer, err := node.client.Query(t.Context(), request)
+			if err == nil && (answer.Total != recorded.Total || !reflect.DeepEqual(answer.Coverage.Missing, recorded.Coverage.Missing) ||
+				!slices.EqualFunc(answer.Results, recorded.Results[:2], isSameCount)) {
+				err = fmt.Errorf("%s is %+v, expected %+v", pair[0], answer, recorded)
+			}
+			return err
+		})
+	}
 }
 
 func extractArchive(t *testing.T, path string) (directory string) {
