@@ -7,15 +7,18 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/rivermark/sketchmon/internal/coordinator"
+	"github.com/rivermark/sketchmon/internal/coordinator/member"
 	"github.com/rivermark/sketchmon/internal/coordinator/replica"
+	"github.com/rivermark/sketchmon/internal/coordinator/store"
 	"github.com/rivermark/sketchmon/internal/setup/provision"
 	"github.com/rivermark/sketchmon/internal/testkit"
 )
 
 // A backup of release 2b44958 has nothing that identifies its cluster to a stopped coordinator.
-func TestKnownBugRestoreAcceptsAnotherClustersEarlierBackup(t *testing.T) {
+func TestRestoreOfABackupThatNamesNoClusterNeedsTheRetention(t *testing.T) {
 	createCoordinator := func() provision.Coordinator {
 		reserve := func() coordinator.Listener { return coordinator.Listener{Listen: testkit.ReserveAddress(t)} }
 		node := provision.Node{Name: "a", Ingest: reserve(), Peer: reserve(), API: reserve()}
@@ -56,10 +59,21 @@ func TestKnownBugRestoreAcceptsAnotherClustersEarlierBackup(t *testing.T) {
 		t.Errorf("restore returned %v, expected a request for --retention", err)
 	}
 	output, err := runCommand(t.Context(), append(arguments, "--retention", "2h", "--report-retention-days", "90")...)
-	if err != nil {
-		t.Errorf("restore returned %v; if that names the cluster, the bug is gone", err)
-	}
+	testkit.RequireNoError(t, err)
 	if !strings.Contains(output, "does not name its cluster") {
 		t.Errorf("restore printed %q, expected a notice that it cannot check the cluster", output)
 	}
+
+	// The reissued configuration states no retention, and must inherit the flags'.
+	config, err = coordinator.LoadConfig(target.ConfigFile)
+	testkit.RequireNoError(t, err)
+	replicaConfig, err = config.LoadReplicaConfig()
+	testkit.RequireNoError(t, err)
+	node, err := replica.Open(replicaConfig, store.New(0))
+	testkit.RequireNoError(t, err)
+	restored := &member.Member{Name: config.Name, Node: node}
+	if actual, expected := restored.FindRetention(), (member.Retention{Summaries: 2 * time.Hour, Reports: 90 * 24 * time.Hour}); actual != expected {
+		t.Errorf("the restored shard has the retention %+v, expected %+v", actual, expected)
+	}
+	testkit.RequireNoError(t, node.Close())
 }

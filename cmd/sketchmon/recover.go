@@ -65,10 +65,17 @@ func newSkipProbeCommand() *cobra.Command {
 	})
 }
 
+// maxAfterYearCount keeps a generation, in nanoseconds, within 63 bits.
+const maxAfterYearCount = 100
+
 func newForceCommand() *cobra.Command {
 	command := &cobra.Command{Use: "force --config FILE", Short: "Restart a shard from its one surviving, stopped coordinator", Args: cobra.NoArgs}
 	confirmLoss := addLossFlag(command)
+	after := command.Flags().Time("after", time.Time{}, []string{time.RFC3339}, "date the copy after this `time`, which a refused activation names")
 	return setReplicaAction(command, func(config replica.Config, _ []string) error {
+		if limit := time.Now().AddDate(maxAfterYearCount, 0, 0); after.After(limit) {
+			return fmt.Errorf("--after %s is over %d years ahead", after.Format(time.RFC3339), maxAfterYearCount)
+		}
 		data, err := replica.Inspect(config.Directory)
 		if err != nil {
 			return err
@@ -76,7 +83,7 @@ func newForceCommand() *cobra.Command {
 		loss := fmt.Sprintf("The log of %s ends at index %d in term %d. Whatever %s acknowledged beyond it will be\n"+
 			"lost: summaries, history, enrollments, revocations and contract changes.\n%s",
 			data.Name, data.LastIndex, data.Term, strings.Join(data.OtherNames, " and "), copyNotice)
-		return confirmLoss(loss, func() error { return replica.ForceGroup(config.Directory, time.Now()) })
+		return confirmLoss(loss, func() error { return replica.ForceGroup(config.Directory, time.Now().Add(max(time.Until(*after), 0))) })
 	})
 }
 

@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -32,10 +33,15 @@ func TestRecoveryCommands(t *testing.T) {
 	// Only coordinator a runs.
 	configPath := cluster.Coordinators[0].ConfigFile
 	backupPath := filepath.Join(t.TempDir(), "backup")
+	// piped is the output of the last `backup -`.
+	var piped string
 	run := func(ctx context.Context, arguments ...string) (string, error) {
 		var output bytes.Buffer
 		root := newRootCommand()
 		root.SetOut(&output)
+		if arguments[0] == "restore" {
+			root.SetIn(strings.NewReader(piped))
+		}
 		if slices.Contains(arguments, "activate") {
 			root.SetArgs(append(arguments, "--config", cluster.AdminClientFile))
 		} else {
@@ -65,12 +71,17 @@ func TestRecoveryCommands(t *testing.T) {
 		for ; err != nil && ctx.Err() == nil; _, err = run(ctx, "backup", backupPath) {
 			time.Sleep(50 * time.Millisecond)
 		}
+		output, outputErr := run(ctx, "backup", "-")
 		cancel()
-		requireSuccess(<-exited)
-		requireSuccess(err)
+		requireSuccess(errors.Join(<-exited, err, outputErr))
+		if _, err := os.Stat("-"); err == nil || !strings.HasPrefix(output, "sketchmon replica backup") {
+			t.Errorf("`backup -` wrote %.40q, and a file named - gives %v", output, err)
+		}
+		piped = output
 	}
 
-	override("Whatever b and c acknowledged", "recover", "force")
+	// The later restore has an earlier clock.
+	override("Whatever b and c acknowledged", "recover", "force", "--after", time.Now().Add(time.Hour).Format(time.RFC3339))
 	// testlinks-3. This name has the form of the backup's temporary file, and the backup must keep it.
 	userPath := filepath.Join(filepath.Dir(backupPath), ".backup202701092200")
 	requireSuccess(os.WriteFile(userPath, nil, 0o600))
@@ -85,7 +96,7 @@ func TestRecoveryCommands(t *testing.T) {
 	config, err := coordinator.LoadConfig(configPath)
 	requireSuccess(err)
 	requireSuccess(os.RemoveAll(config.DataDirectory))
-	override("after the backup", "restore", backupPath)
+	override("after the backup", "restore", "-")
 	backUpAlone()
 
 	// Another cluster has the same names, at other addresses.

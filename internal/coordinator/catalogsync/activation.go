@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/types/known/emptypb"
@@ -14,6 +16,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/coordinator/store"
 	"github.com/rivermark/sketchmon/internal/errortype"
 	"github.com/rivermark/sketchmon/internal/traffic"
+	"github.com/rivermark/sketchmon/internal/wait"
 	"github.com/rivermark/sketchmon/proto/peerpb"
 )
 
@@ -47,10 +50,37 @@ func (a *Admin) ActivateShards(ctx context.Context, request api.ActivationReques
 	}
 	activation := plan.describe(api.ShardActivated)
 	committed, err := a.syncer.executePlan(ctx, plan)
-	if committed.GetUnconfirmedEpoch() != nil {
+	if err != nil {
+		return api.Activation{}, err
+	}
+	if committed.UnconfirmedEpoch != nil {
 		activation.UnconfirmedEpoch = new(traffic.Epoch(committed.UnconfirmedEpoch.Epoch))
 	}
-	return activation, err
+	a.syncer.waitForPolls(ctx, plan, surveyed.members)
+	return activation, nil
+}
+
+// pollWaitTimeout exceeds the delay with which a coordinator connects again to one that has just started.
+const pollWaitTimeout = 5 * time.Second
+
+// waitForPolls returns once the members of plan's generations reach each of its shards, or after pollWaitTimeout.
+// Their polls have failed while a shard was a copy, and until the next one they would refuse the operator's next command.
+func (s *Syncer) waitForPolls(ctx context.Context, plan activationPlan, members []surveyedMember) {
+	ctx, cancel := context.WithTimeout(ctx, pollWaitTimeout)
+	defer cancel()
+	isPlanned := func(number int32) bool { return int(number) < len(plan) && plan[number].MemberState != nil }
+	var calls sync.WaitGroup
+	for _, surveyed := range members {
+		if isPlanned(surveyed.Shard) && surveyed.Generation == plan[surveyed.Shard].Generation {
+			calls.Go(func() {
+				for isWaiting := true; isWaiting; {
+					report, _ := s.callMember(surveyed).ReportStatus(ctx, &emptypb.Empty{}) // A member that is down refuses no command.
+					isWaiting = slices.ContainsFunc(report.GetSilentShards(), isPlanned) && wait.Sleep(ctx, copyInterval)
+				}
+			})
+		}
+	}
+	calls.Wait()
 }
 
 func (s *Syncer) executePlan(ctx context.Context, plan activationPlan) (*peerpb.ActivationReply, error) {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/rivermark/sketchmon/internal/api"
 	"github.com/rivermark/sketchmon/internal/catalog"
@@ -149,10 +150,11 @@ func (p activationPlan) check() error {
 	return nil
 }
 
+// newOutdatedGenerationError advises a time that leaves room for the catalog's versions under generation.
 func newOutdatedGenerationError(leader surveyedMember, generation uint64) error {
-	return newConflict("a restore of %s has replaced the data of shard %d that coordinator %s has; "+
-		"if that data should return, check the machine's clock, and run `sketchmon recover force` there",
-		member.FormatGeneration(generation), leader.Shard, leader)
+	return newConflict("shard %d has a recovery dated %s, which is later than the data of coordinator %s; if a clock was wrong, "+
+		"or that data should return, stop that coordinator and run `sketchmon recover force --after %s` on it",
+		leader.Shard, member.FormatGeneration(generation), leader, member.FormatGeneration(generation+uint64(time.Minute)))
 }
 
 // checkGenerations fails if a copy of p is not among generations, which are from a dry run.

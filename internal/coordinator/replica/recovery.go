@@ -102,7 +102,12 @@ var recoveryKey = []byte("g")
 func (d *disk) startGeneration(stored storedState, now time.Time, backupNanoseconds int64) error {
 	identity := stored.identity
 	state := stored.log.hardState
-	identity.Generation = max(identity.Generation+1, uint64(now.UnixNano()))
+	if previous := identity.Generation; uint64(now.UnixNano()) > previous {
+		identity.Generation = uint64(now.UnixNano())
+	} else {
+		// The clock is behind. Two restores of one backup must still differ, and leave room for the catalog's versions since that backup.
+		identity.Generation = previous + uint64(time.Second) + uint64(now.Nanosecond())
+	}
 	identity.Membership = nil
 	identity.SkippedNames = nil
 	identity.OutlivedGenerations = nil

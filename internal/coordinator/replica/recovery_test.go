@@ -139,3 +139,27 @@ func FuzzRestore(f *testing.F) {
 		}
 	})
 }
+
+func TestGenerationsDifferAlthoughTheClockIsBehind(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, smallLimits)
+	m, ahead := c.members[0], time.Now().Add(time.Hour)
+	testkit.RequireNoError(t, ForceGroup(m.config.Directory, ahead))
+	c.start(m)
+	var backup bytes.Buffer
+	waitUntil(t, "a backup succeeds", func() bool {
+		backup.Reset()
+		return Backup(t.Context(), m.config, &backup) == nil
+	})
+	generations := []uint64{m.node.Generation()}
+	for nanosecond := range int64(2) {
+		c.kill(m)
+		c.erase(m)
+		testkit.RequireNoError(t, Restore(m.config.Directory, m.config.Self.Name, bytes.NewReader(backup.Bytes()), time.Unix(1, nanosecond)))
+		c.start(m)
+		generations = append(generations, m.node.Generation())
+	}
+	if generations[1] < generations[0]+uint64(time.Second) || generations[2] == generations[1] {
+		t.Errorf("the backup and its restores have the generations %v", generations)
+	}
+}
