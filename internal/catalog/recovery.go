@@ -168,14 +168,27 @@ func (c *Catalog) listJoinableRegions(shard int) (regions []string) {
 }
 
 // PrepareConfirmation returns the change that confirms the roster which an operator has checked at baseVersion.
-func (c *Catalog) PrepareConfirmation(confirmation Confirmation, baseVersion uint64) (Change, error) {
+// It applies once every repeated change does, so that the blind span includes the epochs in which those are still pending.
+func (c *Catalog) PrepareConfirmation(confirmation Confirmation, baseVersion uint64, currentEpoch traffic.Epoch) (Change, error) {
 	switch {
 	case c.unconfirmedEpoch == nil:
 		return Change{}, nil
 	case baseVersion < c.recoveryVersion:
 		return Change{}, fmt.Errorf("%w: a recovery has changed the roster during this call; check the roster, and confirm it again", ErrConflict)
 	}
-	return Change{Confirmation: &confirmation}, c.checkRecoveryFeatures()
+	return Change{Confirmation: &confirmation, FirstEpoch: c.findLastDate(currentEpoch + maxPendingEpochCount)}, c.checkRecoveryFeatures()
+}
+
+// maxPendingEpochCount is 30 minutes, which exceeds the distribution of a customer map. Only a wrong clock dates a change later.
+const maxPendingEpochCount = 180
+
+// findLastDate returns the highest epoch, up to limit, from which a schema, a record or a move applies, or a fence would.
+func (c *Catalog) findLastDate(limit traffic.Epoch) traffic.Epoch {
+	last := max(c.Schema(limit).FirstEpoch, c.RosterEpoch(limit))
+	for _, fence := range c.ListFences() {
+		last = max(last, fence.FirstEpoch)
+	}
+	return min(last, limit)
 }
 
 // checkRecoveryFeatures fails for a roster that an earlier release has left unconfirmed, until the upgrade has finished.

@@ -177,3 +177,29 @@ func TestBackdatingStaysWithinTheOpenSpan(t *testing.T) {
 		}
 	}
 }
+
+// A map that is repeated late in an epoch applies two epochs on, and the epoch between was complete under the backup's map.
+func TestBlindSpanLastsUntilTheRepeatedChangesApply(t *testing.T) {
+	for name, test := range map[string]struct {
+		repeated Change
+		expected traffic.Epoch
+	}{
+		"a map":        {Change{FirstEpoch: 22, Schema: &Schema{}}, 22},
+		"a move":       {Change{Moves: []Move{{Region: "fra", To: 1, FirstEpoch: 23, Number: 1}}}, 23},
+		"a fence":      {Change{Fences: []Move{{Region: "fra", To: 1, FirstEpoch: 24}}}, 24},
+		"a removal":    {Change{FirstEpoch: 25, RemovedEdges: []traffic.EdgeID{1}}, 25},
+		"a wrong date": {Change{FirstEpoch: 9000, RemovedEdges: []traffic.EdgeID{1}}, 21},
+	} {
+		c := newShardedCatalog(t)
+		enroll(t, c, 10, newEdge("a", "fra", 0))
+		testkit.RequireNoError(t, c.Apply(prepareActivation(t, c, 20, newRestoredShard(0, 1e6, 15))))
+		applyChange(t, c, test.repeated)
+		change, err := c.PrepareConfirmation(Confirmation{}, c.Version(), 20)
+		testkit.RequireNoError(t, err)
+		change.FirstEpoch = max(change.FirstEpoch, 21) // As for every new change.
+		applyChange(t, c, change)
+		if actual := c.Recoveries().BlindSpans[0].EndEpoch; actual != test.expected {
+			t.Errorf("after %s, the span ends at %d, expected %d", name, actual, test.expected)
+		}
+	}
+}

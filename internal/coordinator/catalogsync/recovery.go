@@ -63,7 +63,7 @@ func (a *Admin) CommitConfirmation(ctx context.Context, request *peerpb.ChangeRe
 		return nil, fmt.Errorf("a confirmation needs every shard, and %w%.0w", err, errortype.ErrShardUnconfirmed)
 	}
 	_, err = a.syncer.commitChange(ctx, anyVersion, func(current *catalog.Catalog) (catalog.Change, error) {
-		return current.PrepareConfirmation(catalog.Confirmation{IsNothingLost: options.IsNothingLost}, request.BaseVersion)
+		return current.PrepareConfirmation(catalog.Confirmation{IsNothingLost: options.IsNothingLost}, request.BaseVersion, a.syncer.readCurrentEpoch())
 	})
 	return &emptypb.Empty{}, err
 }
