@@ -15,6 +15,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/rivermark/sketchmon/internal/lab/dataset"
+	"github.com/rivermark/sketchmon/internal/lab/workload"
 	"github.com/rivermark/sketchmon/internal/stats/aggregate"
 	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/stats/summary"
@@ -41,7 +43,7 @@ func check(err error) {
 }
 
 type benchmark struct {
-	*dataset
+	*dataset.Dataset
 	roster *aggregate.Roster
 	// live has the two newest epochs, as in a coordinator.
 	live    [2]*aggregate.Aggregate
@@ -56,9 +58,10 @@ func main() {
 	if *recordsHistory {
 		distinctEpochCount = minuteEpochCount
 	}
-	d, err := loadDataset(*directory, *scenario, *edgeCount, distinctEpochCount)
+	spec := workload.Spec{Scenario: *scenario, EdgeCount: *edgeCount, Seed: 1, HasEgress: true}
+	d, err := dataset.Load(*directory, spec, distinctEpochCount)
 	check(err)
-	b := &benchmark{dataset: d, roster: aggregate.NewRoster(d.Edges), samples: map[string][]float64{}}
+	b := &benchmark{Dataset: d, roster: aggregate.NewRoster(d.Edges), samples: map[string][]float64{}}
 	baseBytes := readLiveBytes()
 	if *profilePath != "" {
 		file, err := os.Create(*profilePath)

@@ -1,4 +1,5 @@
-package main
+// Package dataset simulates the summaries of a fleet once, for benchmarks that replay them.
+package dataset
 
 import (
 	"bytes"
@@ -21,24 +22,25 @@ import (
 // settlingEpochCount epochs are simulated before those of a dataset, so that the rates have settled.
 const settlingEpochCount = 5
 
-// dataset holds the summaries of a simulated fleet.
-type dataset struct {
+// Dataset holds the summaries of a simulated fleet.
+type Dataset struct {
 	Edges  []traffic.Edge
 	Schema sketch.Schema
 	// Epochs has the encoded summaries of each epoch, indexed like Edges.
 	Epochs [][][]byte
 }
 
-// loadDataset reads the dataset from directory. If it is not there, it simulates it and writes it there.
-func loadDataset(directory, scenario string, edgeCount, epochCount int) (d *dataset, err error) {
-	path := filepath.Join(directory, fmt.Sprintf("sketchmon-%s-%d-%d.gob", scenario, edgeCount, epochCount))
+// Load reads the dataset of a scenario from directory. If it is not there, Load simulates it and writes it there.
+func Load(directory string, spec workload.Spec, epochCount int) (d *Dataset, err error) {
+	name := fmt.Sprintf("sketchmon-%s-%d-%d-%d-%t.gob", spec.Scenario, spec.EdgeCount, epochCount, spec.Seed, spec.HasEgress)
+	path := filepath.Join(directory, name)
 	data, err := os.ReadFile(path)
 	if err == nil {
 		return d, gob.NewDecoder(bytes.NewReader(data)).Decode(&d)
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	if d, err = simulateDataset(scenario, edgeCount, epochCount); err != nil {
+	if d, err = simulateDataset(spec, epochCount); err != nil {
 		return nil, err
 	}
 	var buffer bytes.Buffer
@@ -48,18 +50,18 @@ func loadDataset(directory, scenario string, edgeCount, epochCount int) (d *data
 	return d, os.WriteFile(path, buffer.Bytes(), 0o600)
 }
 
-func simulateDataset(scenario string, edgeCount, epochCount int) (*dataset, error) {
-	load, err := workload.Load(workload.Spec{Scenario: scenario, EdgeCount: edgeCount, Seed: 1, HasEgress: true})
+func simulateDataset(spec workload.Spec, epochCount int) (*Dataset, error) {
+	load, err := workload.Load(spec)
 	if err != nil {
 		return nil, err
 	}
-	d := &dataset{Edges: load.Edges, Epochs: make([][][]byte, epochCount)}
+	d := &Dataset{Edges: load.Edges, Epochs: make([][][]byte, epochCount)}
 	for index := range d.Epochs {
-		d.Epochs[index] = make([][]byte, edgeCount)
+		d.Epochs[index] = make([][]byte, len(load.Edges))
 	}
 	config := sim.Config{
 		Workload: load, EpochCount: settlingEpochCount + epochCount, Contract: contract.Default(), Policy: policy.Coordinated,
-		Sketch: traffic.DefaultSketch, Seed: 1, SkipsCheck: true,
+		Sketch: traffic.DefaultSketch, Seed: spec.Seed, SkipsCheck: true,
 		OnSummary: func(epoch, index int, encoded []byte) { d.Epochs[epoch%epochCount][index] = encoded },
 	}
 	config.Contract.Watches = load.Watches
