@@ -29,6 +29,7 @@ type fixture struct {
 	*Uplink
 	t          *testing.T
 	startEpoch traffic.Epoch
+	spool      *spool.Spool
 	a, b, c    *scriptedCoordinator
 	// events lists the calls of the Uplink's callbacks.
 	events chan string
@@ -72,7 +73,7 @@ func runFixture(t *testing.T, test func(*testing.T, *fixture)) {
 		testkit.RequireNoError(t, err)
 		defer summaries.Close()
 		f := &fixture{
-			t: t, startEpoch: traffic.EpochAt(time.Now()), events: make(chan string, 100),
+			t: t, spool: summaries, startEpoch: traffic.EpochAt(time.Now()), events: make(chan string, 100),
 			a: coordinators["a:1"], b: coordinators["b:1"], c: coordinators["c:1"],
 		}
 		f.Uplink, err = Start(Config{
@@ -103,7 +104,7 @@ func advance(duration time.Duration) {
 // seal spools the epochs that began the given numbers of epochs before the start. Age 1 is live.
 func (f *fixture) seal(ages ...int) {
 	for _, age := range ages {
-		_, err := f.config.Spool.Add(f.startEpoch-traffic.Epoch(age), []byte{byte(age)})
+		_, err := f.spool.Add(f.startEpoch-traffic.Epoch(age), []byte{byte(age)})
 		testkit.RequireNoError(f.t, err)
 	}
 	f.NotifySealed()

@@ -23,7 +23,7 @@ func TestNewLeaderGetsOnlyASummaryThatItLacks(t *testing.T) {
 					StoredSummary: &ingestpb.StoredSummary{Epoch: int64(f.startEpoch) - int64(test.age), Digest: xxhash.Sum64([]byte{test.data})},
 				})
 				f.expectSummaries(f.b, test.expectedAges...)
-				if actual := len(f.config.Spool.PendingEpochs()); actual != len(test.expectedAges) {
+				if actual := len(f.spool.PendingEpochs()); actual != len(test.expectedAges) {
 					t.Errorf("%d summaries are pending, expected %d", actual, len(test.expectedAges))
 				}
 			})

@@ -12,7 +12,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/rivermark/sketchmon/internal/edge/spool"
 	"github.com/rivermark/sketchmon/internal/setup/credential"
 	"github.com/rivermark/sketchmon/internal/setup/pki"
 	"github.com/rivermark/sketchmon/internal/stats/standing"
@@ -21,10 +20,19 @@ import (
 	"github.com/rivermark/sketchmon/proto/querypb"
 )
 
+// Spool is the part of spool.Spool that an Uplink uses. The Uplink does not modify a result.
+type Spool interface {
+	ListSendableEpochs() []traffic.Epoch
+	HasHeld() bool
+	Read(traffic.Epoch) ([]byte, error)
+	Resolve(traffic.Epoch) error
+	Unseal(traffic.Epoch) error
+}
+
 // Config holds an Uplink's dependencies. The callbacks must not block or call the Uplink.
 type Config struct {
 	Credential      credential.Credential
-	Spool           *spool.Spool
+	Spool           Spool
 	OnPlan          func(direction traffic.Direction, encoded []byte)
 	OnListUpdate    func(direction traffic.Direction, encoded []byte)
 	OnConfiguration func(*ingestpb.Configuration)

@@ -44,7 +44,7 @@ func TestOutcomeDecidesWhetherSummaryIsSentAgain(t *testing.T) {
 				}
 				f.expectSummaries(f.a)
 				f.expectEvents(test.events...)
-				if pending := f.config.Spool.PendingEpochs(); (len(pending) > 0) != test.isResent {
+				if pending := f.spool.PendingEpochs(); (len(pending) > 0) != test.isResent {
 					t.Errorf("epochs %v are pending", pending)
 				}
 			})
@@ -93,7 +93,7 @@ func TestHighestTermGetsWhatIsUnacknowledged(t *testing.T) {
 
 		// A deposed leader's acknowledgement counts, but not its plan or configuration.
 		f.acknowledge(f.a, 2, accepted)
-		if pending := f.config.Spool.PendingEpochs(); len(pending) != 1 || pending[0] != f.startEpoch-1 {
+		if pending := f.spool.PendingEpochs(); len(pending) != 1 || pending[0] != f.startEpoch-1 {
 			t.Errorf("epochs %v are pending, expected only %d", pending, f.startEpoch-1)
 		}
 		f.a.send(&ingestpb.CoordinatorMessage{Plan: []byte("old"), Configuration: &ingestpb.Configuration{}})
