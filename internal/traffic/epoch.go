@@ -14,6 +14,9 @@ const ClockTolerance = 500 * time.Millisecond
 // Epoch N covers Unix time [10 N, 10 (N + 1)) seconds.
 type Epoch int64
 
+// EpochsPerDay is the number of epochs in 24 hours. It is untyped, since it is both a count and a difference of epochs.
+const EpochsPerDay = 24 * 60 * 60 / 10
+
 // EpochAt returns the epoch that contains t, which must not precede 1970.
 func EpochAt(t time.Time) Epoch {
 	return Epoch(t.Unix() / int64(EpochDuration/time.Second))

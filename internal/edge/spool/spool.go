@@ -19,7 +19,7 @@ import (
 
 // MaxEpochCount is how many epochs, pending or resolved, the spool remembers: one day, which
 // is how long after its retention a coordinator accepts a summary.
-const MaxEpochCount = 8640
+const MaxEpochCount = traffic.EpochsPerDay
 
 var (
 	// ErrSealed indicates that the epoch already has a summary.
