@@ -73,7 +73,8 @@ func newRangeRequest(epochs history.Range) query.Request {
 func (o *observer) checkAnswer(ctx context.Context, request query.Request) (isComplete bool, _ error) {
 	request.Limit, request.OmitMissing = 1, true
 	answer, err := o.client.Query(ctx, request)
-	if err != nil || answer.Partial {
+	// A range ends with the default epoch at the latest.
+	if err != nil || answer.Partial || answer.End.Before(request.End) {
 		return false, nil
 	}
 	var expected uint64
