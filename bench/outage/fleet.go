@@ -13,6 +13,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/coordinator/history"
 	"github.com/rivermark/sketchmon/internal/edge/uplink"
 	"github.com/rivermark/sketchmon/internal/lab/dataset"
+	"github.com/rivermark/sketchmon/internal/network"
 	"github.com/rivermark/sketchmon/internal/setup/credential"
 	"github.com/rivermark/sketchmon/internal/traffic"
 	"github.com/rivermark/sketchmon/internal/wait"
@@ -107,7 +108,7 @@ func startFleet(summaries *dataset.Dataset, credentialDirectory string, firstEpo
 			spool.addEpochs(f.backlog)
 		}
 		started, err := uplink.Start(uplink.Config{
-			Credential: credentials[index], Spool: spool, Now: time.Now, Dial: uplink.DialTCP,
+			Credential: credentials[index], Spool: spool, Now: time.Now, Dial: network.DialTCP,
 			Logger: slog.New(slog.DiscardHandler), Metrics: metrics,
 			OnPlan:            func(traffic.Direction, []byte) {},
 			OnListUpdate:      func(traffic.Direction, []byte) {},
