@@ -72,9 +72,9 @@ func newRangeRequest(epochs history.Range) query.Request {
 // checkAnswer reports whether request has a complete answer. It fails only if that has a wrong total.
 func (o *observer) checkAnswer(ctx context.Context, request query.Request) (isComplete bool, _ error) {
 	request.Limit, request.OmitMissing = 1, true
-	answer, err := o.client.Query(ctx, request)
-	// A range ends with the default epoch at the latest.
-	if err != nil || answer.Partial || answer.End.Before(request.End) {
+	answer, _ := o.client.Query(ctx, request)
+	// A refusal is no answer. A range ends with the default epoch at the latest.
+	if answer == nil || answer.Partial || answer.End.Before(request.End) {
 		return false, nil
 	}
 	var expected uint64

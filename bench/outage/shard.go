@@ -127,8 +127,8 @@ func (s *shard) killLeader(ctx context.Context) error {
 func (s *shard) measureDisk() (byteCount int64) {
 	// A file that a coordinator deletes during the walk takes no space.
 	_ = filepath.WalkDir(filepath.Join(s.directory, "cluster"), func(_ string, entry fs.DirEntry, err error) error {
-		if err != nil {
-			return nil
+		if entry == nil {
+			return err
 		}
 		if info, err := entry.Info(); err == nil {
 			byteCount += info.Size()
