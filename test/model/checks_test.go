@@ -298,7 +298,7 @@ func (m *model) checkRefusalOfCounts(r *read, err error, isCounted func(edgeEpoc
 	case "export":
 		isAnswerable = isAnswerable && !splitsStoredMinute(r.first) && !splitsStoredMinute(r.last+1)
 	case "percentile":
-		isAnswerable = hasCounts(r.first, min(r.last, (m.findLastEpoch()+1)/percentileStep*percentileStep-1))
+		isAnswerable = hasCounts(r.first, (min(r.last, m.findLastEpoch())+1)/percentileStep*percentileStep-1)
 	}
 	if !isAnswerable {
 		return nil

@@ -290,7 +290,7 @@ func (m *model) checkPercentiles(r *read, answer *report.Percentiles) error {
 	}
 	// The answer's own end decides about a step that ended within the last seconds.
 	end := max(traffic.EpochAt(answer.End), m.findLastEpoch()+1)
-	for first := r.first - r.first%percentileStep; first <= r.last && first+percentileStep <= end; first += percentileStep {
+	for first := r.first - r.first%percentileStep; first+percentileStep <= min(r.last+1, end); first += percentileStep {
 		edgeEpochs := m.listEdgeEpochs(r.selection, first, first+percentileStep-1, false)
 		if required := filter(edgeEpochs, isRequired); len(required) > 0 {
 			// The cluster's first step has the mean rate of its epochs.

@@ -89,6 +89,10 @@ func ComputePercentiles(ctx context.Context, backend api.Backend, request query.
 	request.IncludesRows = true
 	// The series then states why its first point is shorter than a step.
 	request.Start = request.Start.Truncate(percentileStep)
+	// A step belongs to the period that holds its end, so adjacent periods share none.
+	if request.End = request.End.Truncate(percentileStep); !request.Start.Before(request.End) {
+		return nil, fmt.Errorf("%w: no five-minute step ends within the period", query.ErrNotFound)
+	}
 	series, err := backend.Series(ctx, api.SeriesRequest{Request: request, Step: percentileStep})
 	if err != nil {
 		return nil, err

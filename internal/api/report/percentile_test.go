@@ -123,3 +123,14 @@ func TestStepThatIsRetainedInPartIsOneGap(t *testing.T) {
 		}
 	}
 }
+
+func TestAdjacentPeriodsShareNoStep(t *testing.T) {
+	cut := traffic.Epoch(40*stepEpochCount + 7).Start()
+	earlier, err := report.ComputePercentiles(t.Context(), rampBackend{}, query.Request{Start: traffic.Epoch(0).Start(), End: cut}, 100)
+	testkit.RequireNoError(t, err)
+	later, err := report.ComputePercentiles(t.Context(), rampBackend{}, query.Request{Start: cut, End: traffic.Epoch(100 * stepEpochCount).Start()}, 100)
+	testkit.RequireNoError(t, err)
+	if earlier.StepCount != 40 || later.StepCount != 60 || !earlier.End.Equal(later.Start) {
+		t.Errorf("the periods are %+v and %+v, expected 40 and then 60 of the 100 steps", earlier, later)
+	}
+}
