@@ -40,6 +40,7 @@ type Cluster struct {
 	Logger *slog.Logger
 
 	t            *testing.T
+	options      Options
 	network      *network
 	directory    string
 	clientConfig client.Config
@@ -55,6 +56,7 @@ func Start(t *testing.T, options Options) *Cluster {
 	c := &Cluster{
 		Logger:         slog.New(slog.DiscardHandler),
 		t:              t,
+		options:        options,
 		network:        newNetwork(),
 		directory:      t.TempDir(),
 		isolatedShards: map[int]bool{},
@@ -66,11 +68,23 @@ func Start(t *testing.T, options Options) *Cluster {
 	testkit.RequireNoError(t, err)
 	testkit.RequireNoError(t, configfile.Load(files.AdminClientFile, &c.clientConfig))
 	t.Cleanup(c.stop)
+	c.startCoordinators(files)
+	return c
+}
+
+// AddShard runs "init --add-shard", and returns once the new shard has had time to register.
+func (c *Cluster) AddShard() {
+	files, err := provision.AddShard(filepath.Join(c.directory, "cluster"), c.describeMachines(len(c.Shards)))
+	testkit.RequireNoError(c.t, err)
+	c.startCoordinators(files)
+}
+
+func (c *Cluster) startCoordinators(files provision.Cluster) {
 	for _, created := range files.Coordinators {
 		config, err := coordinator.LoadConfig(created.ConfigFile)
-		testkit.RequireNoError(t, err)
-		if options.EditConfig != nil {
-			options.EditConfig(&config)
+		testkit.RequireNoError(c.t, err)
+		if c.options.EditConfig != nil {
+			c.options.EditConfig(&config)
 		}
 		if created.Shard == len(c.Shards) {
 			c.Shards = append(c.Shards, nil)
@@ -81,7 +95,6 @@ func Start(t *testing.T, options Options) *Cluster {
 		n.Start()
 	}
 	time.Sleep(5 * time.Second)
-	return c
 }
 
 func (c *Cluster) describeProvision(options Options) provision.Options {
@@ -94,18 +107,21 @@ func (c *Cluster) describeProvision(options Options) provision.Options {
 	// With this target no edge rounds a count.
 	described.Contract.Edge = contract.Target{RelativeError: 0.01, MinPackets: 1}
 	for shard := range cmp.Or(options.ShardCount, 1) {
-		var nodes []provision.Node
-		for index := range cmp.Or(options.MemberCount, 1) {
-			node, err := provision.ParseNode(fmt.Sprintf("shard%d-%d=127.0.%d.%d", shard, index, shard, index+1))
-			testkit.RequireNoError(c.t, err)
-			nodes = append(nodes, node)
-		}
-		described.Shards = append(described.Shards, nodes)
+		described.Shards = append(described.Shards, c.describeMachines(shard))
 	}
 	if options.EditProvision != nil {
 		options.EditProvision(&described)
 	}
 	return described
+}
+
+func (c *Cluster) describeMachines(shard int) (nodes []provision.Node) {
+	for index := range cmp.Or(c.options.MemberCount, 1) {
+		node, err := provision.ParseNode(fmt.Sprintf("shard%d-%d=127.0.%d.%d", shard, index, shard, index+1))
+		testkit.RequireNoError(c.t, err)
+		nodes = append(nodes, node)
+	}
+	return nodes
 }
 
 func (c *Cluster) stop() {

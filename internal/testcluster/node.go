@@ -13,6 +13,7 @@ import (
 
 	"github.com/rivermark/sketchmon/internal/api/client"
 	"github.com/rivermark/sketchmon/internal/coordinator"
+	"github.com/rivermark/sketchmon/internal/coordinator/peer"
 	"github.com/rivermark/sketchmon/internal/testkit"
 )
 
@@ -25,8 +26,10 @@ type Node struct {
 
 	cluster *Cluster
 	// endpoint names the source of the node's connections. A drill shares Config.Name with the node that it copies.
-	endpoint    string
-	fileSystem  *vfs.MemFS
+	endpoint   string
+	fileSystem *vfs.MemFS
+	// peers is nil until ReadCatalogLog needs it, and after Stop.
+	peers       *peer.Pool
 	clockOffset atomic.Int64
 	// cancel is nil while the coordinator is stopped. done receives the result of coordinator.Run.
 	cancel context.CancelFunc
@@ -72,6 +75,10 @@ func (n *Node) Start() {
 func (n *Node) Stop() {
 	if !n.IsRunning() {
 		return
+	}
+	if n.peers != nil {
+		n.peers.Close()
+		n.peers = nil
 	}
 	n.cancel()
 	n.cancel = nil

@@ -4,15 +4,18 @@ import (
 	"bytes"
 	"fmt"
 	"path/filepath"
+	"slices"
+	"time"
 
 	"google.golang.org/grpc"
 
+	"github.com/rivermark/sketchmon/internal/api/client"
 	"github.com/rivermark/sketchmon/internal/coordinator"
 	"github.com/rivermark/sketchmon/internal/coordinator/replica"
 	"github.com/rivermark/sketchmon/internal/testkit"
 )
 
-// This file holds the operator's recovery commands that work on one machine. The others are methods of Cluster.Admin.
+// This file holds the operator's recovery commands.
 
 // Backup is the result of "sketchmon backup".
 type Backup struct {
@@ -43,9 +46,10 @@ func (n *Node) Restore(backup Backup) error {
 	})
 }
 
-// Force stops the coordinator and runs "sketchmon recover force" on it. It does not start the coordinator.
-func (n *Node) Force() error {
-	return n.EditDataDirectory(func(directory string) error { return replica.ForceGroup(directory, n.ReadClock()) })
+// Force stops the coordinator and runs "sketchmon recover force --after" on it. after may be zero. It does not start the coordinator.
+func (n *Node) Force(after time.Time) error {
+	now := slices.MaxFunc([]time.Time{n.ReadClock(), after}, time.Time.Compare)
+	return n.EditDataDirectory(func(directory string) error { return replica.ForceGroup(directory, now) })
 }
 
 // RestoreShard erases the disks of the backup's shard, and restores its first coordinator. It starts none.
@@ -74,4 +78,36 @@ func (c *Cluster) StartDrill(backup Backup) (*Node, error) {
 	}
 	n.Start()
 	return n, nil
+}
+
+// CreateEmpty erases the node's disk and runs "sketchmon recover empty" on it, with the coordinators of
+// sourceShard as its peers. It does not start the coordinator.
+func (n *Node) CreateEmpty(sourceShard int) error {
+	var addresses []string
+	for _, source := range n.cluster.Shards[sourceShard] {
+		addresses = append(addresses, source.Config.Peer.Address())
+	}
+	n.EraseDisk()
+	options := coordinator.Options{Now: n.ReadClock, Dial: n.cluster.network.newDialer(clientEndpoint)}
+	return n.EditDataDirectory(func(string) error {
+		return coordinator.CreateEmptyShard(n.cluster.t.Context(), n.Config, addresses, options)
+	})
+}
+
+// Activate runs "sketchmon recover activate" with a client file that has the URLs of nodes, or by default
+// of all but the drills. Its shard_count does not contradict shardCount.
+func (c *Cluster) Activate(shardCount int, nodes ...*Node) error {
+	config := c.Shards[0][0].Client.Config()
+	config.URLs, config.ShardCount = nil, 0
+	if len(nodes) == 0 {
+		nodes = c.ListNodes()
+	}
+	for _, n := range nodes {
+		config.URLs = append(config.URLs, n.Config.APIURL())
+	}
+	operator, err := client.New(config)
+	testkit.RequireNoError(c.t, err)
+	defer operator.Close()
+	_, err = operator.Activate(c.t.Context(), shardCount)
+	return err
 }

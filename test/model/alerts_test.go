@@ -110,7 +110,7 @@ func (c *alertChecker) checkFiring(f audit.Firing) error {
 	}
 	// A restored shard may have an older region of a host.
 	countKey := func(epoch traffic.Epoch) float64 {
-		return c.countPackets(rule, epoch, len(c.losses) > 0, isCountable)[f.Key]
+		return c.countPackets(rule, epoch, len(c.lostAlertEpochs) > 0, isCountable)[f.Key]
 	}
 	count := countKey(firedEpoch)
 	if f.IsMinuteMean {
@@ -144,7 +144,7 @@ func (c *alertChecker) checkFinalState() {
 	}
 	for _, f := range c.ListFirings() {
 		notifiedEpoch := traffic.EpochAt(f.NotifiedAt)
-		if slices.ContainsFunc(c.losses, func(l loss) bool { return l.shard == 0 && l.first <= notifiedEpoch && notifiedEpoch <= l.last }) {
+		if containsEpoch(c.lostAlertEpochs, notifiedEpoch) {
 			continue // A restore has erased the firing.
 		}
 		if c.answerCounts[fmt.Sprintf("firings of %s, late %t, by the minute %t", f.Rule, f.IsLate, f.IsMinuteMean)]++; !slices.ContainsFunc(kept, func(a alert.Alert) bool { return a.ID == f.ID }) {

@@ -11,7 +11,7 @@ import (
 
 // canChangeCatalog reports whether an admin call must succeed. The model then has every move.
 func (w *world) canChangeCatalog() bool {
-	isUp := w.isUp(0, 5*time.Second)
+	isUp := w.isUp(0, 5*time.Second) && (!w.isUnconfirmed || w.isFirstShardRepaired)
 	if isUp && w.undecidedMove != nil {
 		w.readMoves()
 	}
@@ -44,6 +44,7 @@ func (w *world) setCustomers() bool {
 	change, err := w.Admin().ChangeCustomers(w.t.Context(), customers.encodeCSV(), api.CustomerMapOptions{IsConfirmed: true})
 	w.requireNoError(err)
 	customers.firstEpoch, customers.digest = change.FirstEpoch, change.Digest
+	w.lastChangeEpoch = max(w.lastChangeEpoch, change.FirstEpoch)
 	w.customerMaps = append(w.customerMaps, customers)
 	w.changes = append(w.changes, &catalogChange{madeAt: time.Now(), firstEpoch: change.FirstEpoch, copiedEpoch: never, isCustomerMap: true})
 	w.recordStep("set the customers %q from epoch %d", customers.names, customers.firstEpoch)
@@ -68,7 +69,7 @@ func (w *world) addHost(region string, firstEpoch traffic.Epoch) *host {
 	for _, earlier := range w.hosts {
 		earlier.mutex.Lock()
 		isReused := slices.ContainsFunc(w.hosts[earlier.Index+1:], func(later *host) bool { return later.Name == earlier.Name })
-		if mayReuseName && earlier.hasLeft && earlier.id != 0 && !isReused && w.isHealthy && earlier.findAssignment(never).region == region {
+		if mayReuseName && earlier.hasLeft && !earlier.mayLackEnd && earlier.id != 0 && !isReused && w.isHealthy && earlier.findAssignment(never).region == region {
 			h.Name = earlier.Name
 			// A name that was removed lately may be expected from that removal.
 			h.earliestEpoch = min(earlier.lastEpoch+1, firstEpoch)
@@ -76,6 +77,7 @@ func (w *world) addHost(region string, firstEpoch traffic.Epoch) *host {
 		earlier.mutex.Unlock()
 	}
 	h.observeEdge()
+	w.allowEarlyStart(h)
 	w.hosts = append(w.hosts, h)
 	return h
 }
@@ -102,7 +104,7 @@ func (w *world) enrollNewHost(h *host) {
 	}
 	w.requireNoError(h.Enroll(request))
 	h.id = h.ReadID()
-	h.isKnown = true
+	h.setKnown()
 	h.startEdge()
 	w.recordStep("enroll %s in %s: scale %d, counts egress %t, ingress only %t", h.Name, region, h.scale, h.CountsEgress, h.assignments[0].isIngressOnly)
 }
@@ -149,10 +151,7 @@ func (w *world) declareDirections() bool {
 func (w *world) toggleDirections(h *host) bool {
 	return w.assignHost(h, func(next *assignment, update *api.EdgeUpdate) {
 		next.isIngressOnly = !next.isIngressOnly
-		update.Directions = traffic.BothDirections
-		if next.isIngressOnly {
-			update.Directions = traffic.DirectionSet(0).With(traffic.Ingress)
-		}
+		update.Directions = next.listDirections()
 	})
 }
 
@@ -197,6 +196,7 @@ func (w *world) rotate(h *host) {
 	wasRunning := h.IsRunning()
 	h.stopEdge()
 	w.requireNoError(h.Rotate())
+	h.isRotated = true
 	if wasRunning {
 		h.startEdge()
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rivermark/sketchmon/internal/testcluster"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
@@ -16,6 +17,12 @@ type shardFaults struct {
 	// healedAt is when isIsolated last changed.
 	isIsolated bool
 	healedAt   time.Time
+	// isCopy is set from a restore on survivor until the activation. idleNodes have earlier data, and stay stopped until then.
+	isCopy    bool
+	survivor  *testcluster.Node
+	idleNodes []*testcluster.Node
+	// log is the last that checkLogs has read since the last restore.
+	log testcluster.CatalogLog
 	// restartEpochs has the epoch of each restart.
 	restartEpochs []traffic.Epoch
 }
@@ -27,25 +34,41 @@ func (m *model) listShards() (shards []int) {
 	return shards
 }
 
-// isUp reports whether shard has run for at least duration.
-func (m *model) isUp(shard int, duration time.Duration) bool {
+// isRunning reports whether shard has run for at least duration, and isUp whether it was active too.
+func (m *model) isRunning(shard int, duration time.Duration) bool {
 	return !m.faults[shard].startedAt.IsZero() && time.Since(m.faults[shard].startedAt) >= duration
 }
 
-// findFaultEnd returns when the last fault ended that kept shards, which are distinct, from working together.
-// The result is in the future while such a fault lasts.
-func (m *model) findFaultEnd(shards []int) time.Time {
-	ends := []time.Time{m.confirmedAt}
+func (m *model) isUp(shard int, duration time.Duration) bool {
+	return m.isRunning(shard, duration) && !m.faults[shard].isCopy
+}
+
+// findConnectionTime returns since when shards, which are distinct, have been active and have reached each other.
+// The result is in the future while they do not.
+func (m *model) findConnectionTime(shards []int) time.Time {
+	var times []time.Time
 	for _, shard := range shards {
 		faults := m.faults[shard]
-		if faults.startedAt.IsZero() || faults.isIsolated && len(shards) > 1 {
+		if !m.isUp(shard, 0) || faults.isIsolated && len(shards) > 1 {
 			return never.Start()
 		}
-		if ends = append(ends, faults.startedAt); len(shards) > 1 {
-			ends = append(ends, faults.healedAt)
+		if times = append(times, faults.startedAt); len(shards) > 1 {
+			times = append(times, faults.healedAt)
 		}
 	}
-	return slices.MaxFunc(ends, time.Time.Compare)
+	return slices.MaxFunc(times, time.Time.Compare)
+}
+
+func (m *model) areConnected(shards []int, duration time.Duration) bool {
+	return time.Since(m.findConnectionTime(shards)) >= duration
+}
+
+// findFaultEnd is findConnectionTime that also waits for the confirmation of the roster.
+func (m *model) findFaultEnd(shards []int) time.Time {
+	if m.isUnconfirmed {
+		return never.Start()
+	}
+	return slices.MaxFunc([]time.Time{m.findConnectionTime(shards), m.confirmedAt}, time.Time.Compare)
 }
 
 // areHealthy reports whether shards had run and reached each other for recoveryTime at m.now.
@@ -53,14 +76,21 @@ func (m *model) areHealthy(shards []int) bool {
 	return m.now.Sub(m.findFaultEnd(shards)) >= recoveryTime
 }
 
-// listShardsOfHost returns shard 0, and each shard that has or may have owned a region of h.
-func (m *model) listShardsOfHost(h *host) []int {
-	shards := []int{0}
+// listOwnersOfRegion returns each shard that has or may have owned region.
+func (m *model) listOwnersOfRegion(region string) []int {
+	return append([]int{m.initialShards[region]}, m.moveTargets[region]...)
+}
+
+func (m *model) listOwnersOfHost(h *host) (shards []int) {
 	for _, a := range h.assignments {
-		shards = append(shards, m.initialShards[a.region])
-		shards = append(shards, m.moveTargets[a.region]...)
+		shards = append(shards, m.listOwnersOfRegion(a.region)...)
 	}
-	return sortDistinct(shards)
+	return shards
+}
+
+// listShardsOfHost returns the shards that the delivery of a summary of h can need.
+func (m *model) listShardsOfHost(h *host) []int {
+	return sortDistinct(append(m.listOwnersOfHost(h), 0))
 }
 
 // listShardsOfRead returns the shards whose faults excuse a read of s on a coordinator of askedShard.

@@ -1,6 +1,7 @@
 package model
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"sync"
@@ -26,8 +27,17 @@ type host struct {
 	// assignments holds what the operator has stated, by ascending first epoch.
 	assignments []assignment
 	// isKnown is set once the host is enrolled, or has certainly reached a coordinator.
-	isKnown   bool
-	isRemoved bool
+	isKnown bool
+	// knownEpoch is when isKnown was last set. blindEpochs are required although a restore has made the host unknown.
+	knownEpoch  traffic.Epoch
+	blindEpochs []epochRange
+	// lostEpochs are those whose acknowledged summaries a restore may have lost.
+	lostEpochs []epochRange
+	// isForgotten is set if the host had ended when the operator found its enrollment lost.
+	isForgotten bool
+	// mayLackEnd is set from a restore, which may have lost the host's removal or leave, until the operator has checked that.
+	mayLackEnd                             bool
+	isRemoved, isRotated, isStartCorrected bool
 	// isEndCorrected is set by a removal as of an earlier time.
 	isEndCorrected bool
 	// wasRefused is set if the host began with an expired token or a taken name. mayBeRefused is set if
@@ -147,3 +157,27 @@ func (h *host) stopEdge() {
 func (h *host) wasInRegion(region string) bool {
 	return slices.ContainsFunc(h.assignments, func(a assignment) bool { return a.region == region })
 }
+
+func (a assignment) listDirections() traffic.DirectionSet {
+	if a.isIngressOnly {
+		return traffic.DirectionSet(0).With(traffic.Ingress)
+	}
+	return traffic.BothDirections
+}
+
+func (h *host) setKnown() {
+	if !h.isKnown && !h.isForgotten {
+		h.isKnown, h.knownEpoch = true, traffic.EpochAt(time.Now())
+	}
+}
+
+// refreshID returns h.id, also just after a join.
+func (h *host) refreshID() traffic.EdgeID {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.id = cmp.Or(h.id, h.ReadID())
+	return h.id
+}
+
+// hasExited reports whether the host has shut down, and its edge has left or given up.
+func (h *host) hasExited() bool { return h.shouldLeave && !h.IsRunning() }

@@ -78,7 +78,9 @@ func (w *world) joinHost() bool {
 	w.recordStep("join %s with the token %s: scale %d, counts egress %t, declared %t, cut off %t, clock offset %s",
 		h.Name, h.tokenName, h.scale, h.CountsEgress, h.Config.Join.HasNoEarlierTraffic, h.IsCutOff(), h.ClockOffset)
 	time.Sleep(10 * time.Millisecond)
-	h.isKnown = !h.IsCutOff() && w.canRecordHost(h)
+	if !h.IsCutOff() && w.canRecordHost(h) {
+		h.setKnown()
+	}
 	return true
 }
 
@@ -125,7 +127,7 @@ func (w *world) removeHostAsOf() bool {
 		return false
 	}
 	h := w.hosts[index]
-	w.requireNoError(w.Admin().CorrectDates(w.t.Context(), []string{h.Name}, url.Values{"as_of": {h.lastEpoch.End().UTC().Format(time.RFC3339)}}))
+	w.requireNoError(w.correctDate(h, "as_of", h.lastEpoch+1))
 	h.isRemoved, h.isEndCorrected = true, true
 	h.latestEpoch = max(h.lastEpoch, h.firstEpoch-1)
 	w.recordStep("remove %s as of the end of epoch %d", h.Name, h.lastEpoch)
@@ -140,7 +142,7 @@ func (w *world) correctStart() bool {
 		return false
 	}
 	firstEpoch := min(h.firstEpoch+pick[traffic.Epoch](w.random, -7, -1, 1, 2), traffic.EpochAt(time.Now()))
-	err := w.Admin().CorrectDates(w.t.Context(), []string{h.Name}, url.Values{"since": {firstEpoch.Start().UTC().Format(time.RFC3339)}})
+	err := w.correctDate(h, "since", firstEpoch)
 	w.recordStep("update %s since epoch %d: %v", h.Name, firstEpoch, err)
 	if firstEpoch > h.firstEpoch && errors.Is(err, errortype.ErrConflict) {
 		return true // The cluster has a summary of an earlier epoch.
@@ -148,7 +150,7 @@ func (w *world) correctStart() bool {
 	w.requireNoError(err)
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.earliestEpoch, h.firstEpoch = firstEpoch, firstEpoch
+	h.earliestEpoch, h.firstEpoch, h.isStartCorrected = firstEpoch, firstEpoch, true
 	return true
 }
 
@@ -169,3 +171,10 @@ func (w *world) drainShard() bool {
 		}
 	}
 }
+
+// correctDate states the start of epoch as the parameter "since" or "as_of" of h.
+func (w *world) correctDate(h *host, parameter string, epoch traffic.Epoch) error {
+	return w.Admin().CorrectDates(w.t.Context(), []string{h.Name}, url.Values{parameter: {formatTime(epoch.Start())}})
+}
+
+func formatTime(t time.Time) string { return t.UTC().Format(time.RFC3339) }

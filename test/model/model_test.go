@@ -23,23 +23,19 @@ type model struct {
 	moveTargets   map[string][]int
 	// undecidedMove is set while the outcome of a move is unknown.
 	undecidedMove *regionMove
-	losses        []loss
-	// unconfirmedSpans has an element for each confirmed restore of the first shard.
-	unconfirmedSpans []unconfirmedSpan
+	// blindSpans has an element for each restore.
+	blindSpans []blindSpan
 	// faults is indexed by shard.
 	faults []shardFaults
-	// confirmedAt is the last time at which the roster was unconfirmed.
-	confirmedAt time.Time
+	// isUnconfirmed is set from a restore of shard 0 until confirmedAt.
+	isUnconfirmed bool
+	confirmedAt   time.Time
+	// clocksCorrectedAt is the last time at which a coordinator had a wrong clock.
+	clocksCorrectedAt time.Time
 	// isHealthy is the result of areHealthy for all shards, or while a read is checked, for those that it needs.
 	isHealthy bool
 	// now is the time at which the reads under check began.
 	now time.Time
-}
-
-// unconfirmedSpan is the epochs from a backup of the first shard until the confirmation of its restore, and the regions that may have lost a host.
-type unconfirmedSpan struct {
-	first, last traffic.Epoch
-	regions     []string
 }
 
 // catalogChange is a new customer map, or a host's new region or directions.
@@ -94,10 +90,17 @@ func findLastMap(customerMaps []*customerMap, epoch traffic.Epoch) (found *custo
 	return found
 }
 
-func (m *model) findNamedMaps(names []coverage.CustomerMap) []*customerMap {
-	return filter(m.customerMaps, func(customers *customerMap) bool {
-		return slices.Contains(names, coverage.CustomerMap{Digest: customers.digest, FirstEpoch: customers.firstEpoch})
-	})
+// findNamedMaps returns the maps of names with the dates that those state, which are later for a repeated map.
+func (m *model) findNamedMaps(names []coverage.CustomerMap) (named []*customerMap) {
+	for _, name := range names {
+		for _, customers := range m.customerMaps {
+			if dated := *customers; dated.digest == name.Digest {
+				dated.firstEpoch = name.FirstEpoch
+				named = append(named, &dated)
+			}
+		}
+	}
+	return named
 }
 
 // listEdgeEpochs returns the edge-epochs of s from first to last. With isStale it adds those that
@@ -115,8 +118,9 @@ func (m *model) listEdgeEpochs(s selection, first, last traffic.Epoch, isStale b
 }
 
 func (m *model) describeEdgeEpoch(s selection, h *host, epoch traffic.Epoch, isStale bool) edgeEpoch {
-	e := edgeEpoch{host: h, epoch: epoch, isRequired: h.isKnown && h.firstEpoch <= epoch && epoch <= h.lastEpoch}
-	isDelivered := m.isHealthy && epoch <= h.deliveredEpoch && !m.mayBeLost(h, epoch) && !s.hasExpired(epoch) && !m.mayBeOutdated(s, epoch)
+	e := edgeEpoch{host: h, epoch: epoch}
+	e.isRequired = (h.isKnown || containsEpoch(h.blindEpochs, epoch)) && h.firstEpoch <= epoch && epoch <= h.lastEpoch
+	isDelivered := m.isHealthy && epoch <= h.deliveredEpoch && !containsEpoch(h.lostEpochs, epoch) && !s.hasExpired(epoch) && !m.mayBeOutdated(s, epoch)
 	if s.edge != "" && h.mayBeRefused {
 		e.isRequired = false // A refused host is listed under another name.
 	}
@@ -171,13 +175,13 @@ func (m *model) mayBeOutdated(s selection, epoch traffic.Epoch) bool {
 
 // mayBeUnconfirmed reports whether an answer for s from first to last has a cause for roster_unconfirmed.
 func (m *model) mayBeUnconfirmed(s selection, first, last traffic.Epoch) bool {
-	mayLackHosts := slices.ContainsFunc(m.unconfirmedSpans, func(span unconfirmedSpan) bool {
+	mayLackHosts := slices.ContainsFunc(m.blindSpans, func(span blindSpan) bool {
 		for epoch := max(first, span.first); epoch <= min(last, span.last); epoch++ {
-			// No lost host can have had the name of an enrolled one.
+			// A further shard can lose only joins, and no such host can have had the name of an enrolled one.
 			isNameTaken := slices.ContainsFunc(m.hosts, func(h *host) bool {
-				return h.Name == s.edge && h.id != 0 && !h.wasRefused && h.firstEpoch <= epoch && epoch <= h.lastEpoch
+				return h.Name == s.edge && h.id != 0 && !h.wasRefused && !h.isForgotten && h.firstEpoch <= epoch && epoch <= h.lastEpoch
 			})
-			if !isNameTaken && (s.region == "" && len(span.regions) > 0 || slices.Contains(span.regions, s.region)) {
+			if span.shard == 0 || !isNameTaken && (s.region == "" || slices.Contains(m.listOwnersOfRegion(s.region), span.shard)) {
 				return true
 			}
 		}

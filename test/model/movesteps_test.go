@@ -2,9 +2,6 @@ package model
 
 import (
 	"context"
-	"os"
-	"path/filepath"
-	"slices"
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/api"
@@ -28,12 +25,6 @@ func (move *regionMove) mayApply(region string, epoch traffic.Epoch) bool {
 	return move != nil && move.region == region && move.firstEpoch <= epoch
 }
 
-// loss is the epochs whose acknowledged summaries a restore of shard may have lost.
-type loss struct {
-	shard       int
-	first, last traffic.Epoch
-}
-
 // findRegionShard returns the shard that owns region in epoch.
 func (m *model) findRegionShard(region string, epoch traffic.Epoch) int {
 	shard := m.initialShards[region]
@@ -43,12 +34,6 @@ func (m *model) findRegionShard(region string, epoch traffic.Epoch) int {
 		}
 	}
 	return shard
-}
-
-func (m *model) mayBeLost(h *host, epoch traffic.Epoch) bool {
-	return slices.ContainsFunc(m.losses, func(l loss) bool {
-		return l.first <= epoch && epoch <= l.last && l.shard == m.findRegionShard(h.findAssignment(epoch).region, epoch)
-	})
 }
 
 // readMoves records the outcome of the last move, which the first shard must have decided by now.
@@ -66,6 +51,7 @@ func (w *world) readMoves() {
 func (w *world) recordOwner(region string, owner ownership) {
 	if owner.shard != w.findRegionShard(region, never) {
 		w.moves[region] = append(w.moves[region], owner)
+		w.lastChangeEpoch = max(w.lastChangeEpoch, owner.firstEpoch)
 		w.recordStep("%s is on shard %d from epoch %d", region, owner.shard, owner.firstEpoch)
 	}
 }
@@ -111,38 +97,6 @@ func (w *world) interruptMove() bool {
 	if w.random.IntN(2) == 0 {
 		w.startShards()
 	}
-	return true
-}
-
-// restoreAcrossMove restores a shard from a backup that predates a move, perhaps while the other shard is cut off.
-func (w *world) restoreAcrossMove() bool {
-	if w.updateModel(); !w.isHealthy || len(w.Shards) != 2 || w.pickHost(isEnrolled) == nil {
-		return false
-	}
-	restore := w.takeBackup(w.random.IntN(len(w.Shards)))
-	for range pick(w.random, 1, 1, 2) {
-		w.moveRegions()
-		time.Sleep(pick(w.random, time.Second, 15*time.Second, 35*time.Second))
-	}
-	restore()
-	isCutOff := w.random.IntN(3) > 0
-	w.setIsolated(0, isCutOff)
-	w.startShards()
-	// These edges have only the addresses of their credentials, which are the old shard's.
-	for _, h := range w.hosts {
-		if h.IsRunning() && h.lastEpoch == never && h.id != 0 && w.random.IntN(2) == 0 {
-			h.stopEdge()
-			w.requireNoError(os.RemoveAll(filepath.Join(h.Config.DataDirectory, "configuration")))
-			h.startEdge()
-			w.recordStep("restart the edge of %s without its configuration", h.Name)
-		}
-	}
-	time.Sleep(pick(w.random, 5*time.Second, 45*time.Second))
-	w.confirmedAt = time.Now() // The roster may be unconfirmed.
-	w.checkState()
-	w.setIsolated(0, false)
-	time.Sleep(recoveryTime)
-	w.confirmRoster()
 	return true
 }
 

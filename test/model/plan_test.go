@@ -17,6 +17,9 @@ import (
 
 // runSteps takes the steps of -plan, or -steps random ones, and calls checkState after each.
 func (w *world) runSteps() {
+	for shard := range w.Shards {
+		w.takeBackup(shard)
+	}
 	if *planFlag != "" {
 		for entry := range strings.SplitSeq(*planFlag, ",") {
 			if name, seed, isStep := strings.Cut(entry, ":"); isStep {
@@ -46,6 +49,7 @@ func (w *world) runStep(name string, seed uint64) {
 		w.plan = w.plan[:len(w.plan)-1]
 		return
 	}
+	w.checkLogs()
 	w.checkState()
 	w.waitBriefly()
 }

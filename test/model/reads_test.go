@@ -213,7 +213,7 @@ func (m *model) checkSeries(r *read, series api.Series) error {
 		if s.dimension == traffic.Customer && point.Partial && point.CoveredCount == point.ExpectedCount {
 			continue // The cause may be a dropped customer.
 		}
-		if s.customerMaps = nil; point.Partial && !m.isHealthy {
+		if s.customerMaps = nil; point.IsRosterUnconfirmed {
 			s.customerMaps = m.findNamedMaps(series.CustomerMaps)
 		}
 		if err := m.checkPoint(s, r.keys, point); err != nil {
@@ -285,7 +285,7 @@ func (m *model) checkPercentiles(r *read, answer *report.Percentiles) error {
 	var all []edgeEpoch
 	// A step without traffic is a sample if a host that has ended is still expected in it.
 	optionalCount := 0
-	if answer.Partial && !m.isHealthy {
+	if answer.Partial && m.mayBeUnconfirmed(r.selection, r.first-r.first%percentileStep, r.last+percentileStep) {
 		r.customerMaps = m.findNamedMaps(answer.CustomerMaps)
 	}
 	// The answer's own end decides about a step that ended within the last seconds.

@@ -1,6 +1,8 @@
 package model
 
 import (
+	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -17,14 +19,22 @@ var steps = map[string]step{
 	"togglePartition":       {5, (*world).togglePartition},
 	"changeDuringPartition": {3, (*world).changeDuringPartition},
 	"stopShard":             {1, (*world).stopShard},
-	"startShards":           {8, (*world).startShards},
+	"startShards":           {16, (*world).startShards},
 	"setCustomers":          {3, (*world).setCustomers},
 	"enrollHost":            {2, (*world).enrollHost},
 	"moveHost":              {2, (*world).moveHost},
 	"moveRegions":           {4, (*world).moveRegions},
 	"interruptMove":         {1, (*world).interruptMove},
-	"restoreAcrossMove":     {2, (*world).restoreAcrossMove},
-	"restoreAcrossLateJoin": {2, (*world).restoreAcrossLateJoin},
+	"backUpShard":           {4, (*world).backUpShard},
+	"restoreShards":         {1, (*world).restoreShards},
+	"loseChanges":           {1, (*world).loseChanges},
+	"forceShard":            {1, (*world).forceShard},
+	"emptyShard":            {1, (*world).emptyShard},
+	"toggleDrill":           {1, (*world).toggleDrill},
+	"activateShards":        {24, (*world).activateShards},
+	"repeatLostChanges":     {40, (*world).repeatLostChanges},
+	"confirmRoster":         {30, (*world).confirmRoster},
+	"forgetConfiguration":   {1, (*world).forgetConfiguration},
 	"declareDirections":     {3, (*world).declareDirections},
 	"rotateCredential":      {1, (*world).rotateCredential},
 	"toggleClock":           {3, (*world).toggleClock},
@@ -64,7 +74,11 @@ func (w *world) healAll() {
 			h.startEdge()
 		}
 	}
+	for _, n := range w.ListNodes() {
+		w.setClock(n, 0)
+	}
 	w.recordStep("heal everything")
+	w.finishRecovery()
 	for range 4 {
 		time.Sleep(recoveryTime)
 		if w.undecidedMove != nil {
@@ -73,6 +87,7 @@ func (w *world) healAll() {
 		for hasRemoved := true; hasRemoved; {
 			hasRemoved = w.removeHostAsOf()
 		}
+		w.checkLogs()
 		w.checkState()
 	}
 }
@@ -148,7 +163,7 @@ func (w *world) declareEgressDuringPartition() {
 func (w *world) stopShard() bool {
 	shard := w.random.IntN(len(w.Shards))
 	isPowerLoss := pick(w.random, false, true)
-	if !w.isUp(shard, 0) {
+	if !w.isRunning(shard, 0) {
 		return false
 	}
 	w.stopNodes(shard, isPowerLoss)
@@ -168,8 +183,12 @@ func (w *world) stopNodes(shard int, isPowerLoss bool) {
 
 func (w *world) startShards() (hasStarted bool) {
 	for shard := range w.Shards {
-		if !w.isUp(shard, 0) {
-			w.StartShard(shard)
+		if !w.isRunning(shard, 0) {
+			for _, n := range w.Shards[shard] {
+				if !slices.Contains(w.faults[shard].idleNodes, n) {
+					n.Start()
+				}
+			}
 			time.Sleep(pick(w.random, time.Millisecond, 2*time.Second))
 			w.recordStep("start shard %d", shard)
 			w.faults[shard].startedAt = time.Now()
@@ -217,23 +236,14 @@ func (w *world) setEdgeNetwork(h *host, isCutOff bool) {
 	h.SetCutOff(isCutOff)
 }
 
-// toggleClock steps the clock of one of a shard's three coordinators, or corrects it.
-func (w *world) toggleClock() bool {
-	nodes := pick(w.random, w.Shards...)
-	if len(nodes) < 3 {
-		return false
+// forgetConfiguration restarts an edge with only the addresses of its credential, which may be those of an earlier owner.
+func (w *world) forgetConfiguration() bool {
+	h := w.pickHost(func(h *host) bool { return h.IsRunning() && isEnrolled(h) })
+	if h != nil {
+		h.stopEdge()
+		w.requireNoError(os.RemoveAll(filepath.Join(h.Config.DataDirectory, "configuration")))
+		h.startEdge()
+		w.recordStep("restart the edge of %s without its configuration", h.Name)
 	}
-	n, offset := pick(w.random, nodes...), pick(w.random, -time.Hour, -time.Minute, -2*time.Second, 2*time.Second, time.Minute, time.Hour)
-	for _, other := range nodes {
-		if !other.ReadClock().Equal(time.Now()) {
-			n, offset = other, 0
-		}
-	}
-	n.SetClockOffset(offset)
-	w.recordStep("offset the clock of %s by %s", n.Config.Name, offset)
-	// The coordinator needs a poll of the others to notice the step.
-	if faults := &w.faults[n.Config.Shard]; !faults.startedAt.IsZero() {
-		faults.startedAt = time.Now()
-	}
-	return true
+	return h != nil
 }

@@ -68,6 +68,21 @@ type world struct {
 	floodEndEpoch traffic.Epoch
 
 	revokedTokens map[string]bool
+	// backups starts with one of each shard.
+	backups []*backup
+	drill   *testcluster.Node
+	// log is the longest catalog log that an active shard has had, since the last activation of shard 0.
+	log testcluster.CatalogLog
+	// needsRepair is set from any restore until repeatLostChanges. isFirstShardRepaired is unset only by one of shard 0.
+	needsRepair, isFirstShardRepaired bool
+	// hasLostChanges is set until the confirmation, once the operator has found a change to be lost.
+	hasLostChanges bool
+	// hasWrongGeneration is set once a restore has read a wrong clock.
+	hasWrongGeneration bool
+	// lastChangeEpoch is the highest from which a map or a move applies. A confirmation does not apply earlier.
+	lastChangeEpoch traffic.Epoch
+	// lostAlertEpochs are those in which the firings that a restore of shard 0 has lost were notified.
+	lostAlertEpochs []epochRange
 	// answerCounts counts the checked reads by kind, for those that were answered.
 	answerCounts map[string]int
 	failures     map[string]bool
@@ -127,17 +142,21 @@ func (w *world) updateModel() {
 		h.mutex.Lock()
 		isConnected := !h.connectedAt.IsZero() && time.Since(h.connectedAt) >= recoveryTime
 		h.mayBeRefused = h.wasRefused && h.id == 0
-		h.isKnown = h.isKnown || h.id != 0 || isConnected && w.canRecordHost(h)
+		if h.id != 0 || isConnected && w.canRecordHost(h) {
+			h.setKnown()
+		}
 		if w.areHealthy(w.listShardsOfHost(h)) && isConnected && h.id != 0 && h.ClockOffset == 0 && h.lastEpoch == never {
 			h.deliveredEpoch = traffic.EpochAt(w.now.Add(-recoveryTime)) - 1
 		}
-		if w.isHealthy && h.hasLeft && time.Since(h.lastEpoch.End()) > leaveTime {
-			h.latestEpoch = min(h.latestEpoch, h.departureEpoch)
+		// A removal or a leave is dated by the latest clock, until that is corrected.
+		isEndDated := w.isHealthy && !h.mayLackEnd && time.Since(w.clocksCorrectedAt) >= recoveryTime
+		if isEndDated && h.hasLeft && time.Since(h.lastEpoch.End()) > leaveTime {
+			h.latestEpoch = min(h.latestEpoch, max(h.departureEpoch, traffic.EpochAt(w.clocksCorrectedAt.Add(recoveryTime))))
 			if h.ClockOffset == 0 && !h.isRemoved {
 				h.deliveredEpoch = h.lastEpoch
 			}
 		}
-		if w.isHealthy && h.isRemoved {
+		if isEndDated && h.isRemoved {
 			h.latestEpoch = min(h.latestEpoch, traffic.EpochAt(w.now)+1)
 		}
 		h.mutex.Unlock()

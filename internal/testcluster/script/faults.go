@@ -3,6 +3,7 @@ package script
 import (
 	"time"
 
+	"github.com/rivermark/sketchmon/internal/api"
 	"github.com/rivermark/sketchmon/internal/testcluster"
 )
 
@@ -104,9 +105,9 @@ func restoreBackup(s *Scenario, line *Line) (string, error) {
 	return "", s.RestoreShard(backup)
 }
 
-// forceMember is "force NODES", on the first of them, which it leaves stopped.
+// forceMember is "force NODES [after=DURATION]", on the first of them, which it leaves stopped. DURATION counts from now.
 func forceMember(s *Scenario, line *Line) (string, error) {
-	return "", s.ListSelectedNodes(line)[0].Force()
+	return "", s.ListSelectedNodes(line)[0].Force(time.Now().Add(line.Duration("after", 0)))
 }
 
 // startDrill is "drill NAME". It starts a copy of that backup on a further machine, which "drill=NAME" selects.
@@ -116,8 +117,24 @@ func startDrill(s *Scenario, line *Line) (_ string, err error) {
 	return "", err
 }
 
-// confirmRoster is "confirm [ignore-unknown]".
+// createEmpty is "empty shard=N [source=N]". It erases the shard, which learns its members from the shard source, and starts nothing.
+func createEmpty(s *Scenario, line *Line) (string, error) {
+	_, _ = eraseDisks(s, line) // never fails
+	return "", s.ListSelectedNodes(line)[0].CreateEmpty(line.Int("source", 0))
+}
+
+// activateShards is "activate [shards=N] [drill=NAME]". With a drill, the client knows only that coordinator.
+func activateShards(s *Scenario, line *Line) (string, error) {
+	var nodes []*testcluster.Node
+	if line.HasArg("drill") {
+		nodes = s.ListSelectedNodes(line)
+	}
+	return "", s.Activate(line.Int("shards", len(s.Shards)), nodes...)
+}
+
+// confirmRoster is "confirm [ignore-unknown] [nothing-lost]".
 func confirmRoster(s *Scenario, line *Line) (string, error) {
-	_, err := s.Admin().ConfirmRoster(s.T.Context(), line.Flag("ignore-unknown"))
+	options := api.ConfirmationOptions{IgnoresUnknown: line.Flag("ignore-unknown"), IsNothingLost: line.Flag("nothing-lost")}
+	_, err := s.Admin().ConfirmRosterWithOptions(s.T.Context(), options)
 	return "", err
 }

@@ -4,12 +4,15 @@ import (
 	"fmt"
 	"math"
 	"net/url"
+	"path/filepath"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/api"
+	"github.com/rivermark/sketchmon/internal/setup/credential"
 	"github.com/rivermark/sketchmon/internal/testcluster"
+	"github.com/rivermark/sketchmon/internal/testkit"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
@@ -132,10 +135,12 @@ func endTraffic(s *Scenario, line *Line) (string, error) {
 	return "", nil
 }
 
-// removeHost is "remove HOST [as-of=MARK]". It ends the host's traffic, and does not stop its edge.
+// removeHost is "remove HOST [as-of=MARK] [keep-traffic]". It does not stop the edge.
 func removeHost(s *Scenario, line *Line) (string, error) {
 	h := s.findHost(line)
-	h.endTraffic()
+	if !line.Flag("keep-traffic") {
+		h.endTraffic()
+	}
 	if line.HasArg("as-of") {
 		return "", s.correctDate(h, "as_of", s.FindMark(line, "as-of", 0))
 	}
@@ -146,37 +151,37 @@ func (s *Scenario) correctDate(h *host, parameter string, epoch traffic.Epoch) e
 	return s.Admin().CorrectDates(s.T.Context(), []string{h.Name}, url.Values{parameter: {epoch.Start().UTC().Format(time.RFC3339)}})
 }
 
-// updateHost is "update HOST region=REGION" or "update HOST since=MARK". The first update to a region sets the true date.
+// updateHost is "update HOST region=REGION [repeat]" or "update HOST since=MARK". With repeat, the true date stays that of the lost update.
 func updateHost(s *Scenario, line *Line) (string, error) {
 	h := s.findHost(line)
 	if line.HasArg("since") {
 		return "", s.correctDate(h, "since", s.FindMark(line, "since", 0))
 	}
-	region := line.Text("region", "")
+	region, isRepeated := line.Text("region", ""), line.Flag("repeat")
 	_, err := s.Admin().UpdateEdges(s.T.Context(), []api.EdgeUpdate{{Name: h.Name, Region: region}})
-	if err == nil {
+	if err == nil && !isRepeated {
 		h.regions = append(h.regions, timelineEntry[string]{traffic.EpochAt(time.Now()) + 1, region})
 	}
 	return "", err
 }
 
-// rotateCredential is "rotate HOST [keep-old]". The edge restarts with the new credential, unless keep-old is given.
+// rotateCredential is "rotate HOST [keep-old]". The edge reloads its credential file, unless keep-old has restarted it with a copy.
 func rotateCredential(s *Scenario, line *Line) (string, error) {
 	h := s.findHost(line)
-	old, shouldKeepOld := h.Config.Credential, line.Flag("keep-old")
-	if err := h.Rotate(); err != nil {
-		return "", err
-	}
-	if shouldKeepOld {
-		h.Config.Credential = old
-	} else if h.IsRunning() {
+	if line.Flag("keep-old") {
+		path := filepath.Join(s.T.TempDir(), "old.yaml")
+		testkit.RequireNoError(s.T, h.Config.Credential.Save(path))
+		old, err := credential.Load(path)
+		testkit.RequireNoError(s.T, err)
 		h.Stop()
+		h.Config.Credential = old
 		h.Start()
+		defer func() { h.Config.Credential = old }()
 	}
-	return "", nil
+	return "", h.Rotate()
 }
 
-// setCustomers is "set-customers names=(NAME,...)", with the customers of the first of testcluster.StandardFlows.
+// setCustomers is "set-customers names=(NAME,...) [since=MARK] [confirm]", with the customers of the first of testcluster.StandardFlows.
 // The first command with those names sets the true date.
 func setCustomers(s *Scenario, line *Line) (string, error) {
 	names := line.List("names")
@@ -184,7 +189,11 @@ func setCustomers(s *Scenario, line *Line) (string, error) {
 	for index, name := range names {
 		csv = fmt.Appendf(csv, "%s/32,%s\n", testcluster.StandardFlows[index].Destination, name)
 	}
-	change, err := s.Admin().ChangeCustomers(s.T.Context(), csv, api.CustomerMapOptions{IsConfirmed: true})
+	options := api.CustomerMapOptions{IsConfirmed: line.Flag("confirm")}
+	if line.HasArg("since") {
+		options.Since = s.FindMark(line, "since", 0).Start()
+	}
+	change, err := s.Admin().ChangeCustomers(s.T.Context(), csv, options)
 	isRepeated := slices.ContainsFunc(s.customers, func(entry timelineEntry[[]string]) bool { return slices.Equal(entry.value, names) })
 	if err == nil && !isRepeated {
 		s.customers = append(s.customers, timelineEntry[[]string]{change.FirstEpoch, names})

@@ -142,3 +142,24 @@ func describeStatus(s *Scenario, line *Line) (string, error) {
 	}
 	return strings.Join(parts, "; "), err
 }
+
+// compareLogs is "logs". It prints how the catalog log of each further shard relates to that of shard 0.
+func compareLogs(s *Scenario, _ *Line) (string, error) {
+	first, err := s.ReadShardLog(0)
+	var parts []string
+	for shard := 1; shard < len(s.Shards); shard++ {
+		relation := "has forked"
+		switch log, err := s.ReadShardLog(shard); {
+		case err != nil:
+			relation = "does not reply"
+		case log.IsPrefixOf(first) && len(log) == len(first):
+			relation = "is equal"
+		case log.IsPrefixOf(first):
+			relation = "is behind"
+		case first.IsPrefixOf(log):
+			relation = "is ahead"
+		}
+		parts = append(parts, fmt.Sprintf("shard %d %s", shard, relation))
+	}
+	return strings.Join(parts, "; "), err
+}

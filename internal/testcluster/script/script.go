@@ -36,9 +36,10 @@ type Command func(*Scenario, *Line) (string, error)
 
 // Commands holds the commands of every scenario, by name.
 var Commands = map[string]Command{
-	"init": initCluster,
-	"wait": wait,
-	"mark": markEpoch,
+	"init":      initCluster,
+	"add-shard": addShard,
+	"wait":      wait,
+	"mark":      markEpoch,
 
 	"enroll":        enrollHost,
 	"create-token":  createToken,
@@ -60,16 +61,19 @@ var Commands = map[string]Command{
 	"set-clock":   setClock,
 	"end-traffic": endTraffic,
 
-	"backup":  takeBackup,
-	"restore": restoreBackup,
-	"force":   forceMember,
-	"drill":   startDrill,
-	"confirm": confirmRoster,
+	"backup":   takeBackup,
+	"restore":  restoreBackup,
+	"force":    forceMember,
+	"drill":    startDrill,
+	"empty":    createEmpty,
+	"activate": activateShards,
+	"confirm":  confirmRoster,
 
 	"query":   queryCounts,
 	"roster":  listRoster,
 	"regions": listRegions,
 	"status":  describeStatus,
+	"logs":    compareLogs,
 }
 
 // Scenario is the state of one file.
@@ -108,8 +112,12 @@ func RunFiles(t *testing.T, path string, extra map[string]Command) {
 
 var startTime = time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
 
-// variablePattern matches the epochs, times, digests and durations in an error, which vary with the timing of elections.
-var variablePattern = regexp.MustCompile(`\d{4}-\d\d-\d\d[T ][\d:.]+Z?|\b[\da-f]{9,}\b|\b(\d+m)?[\d.]+m?s\b`)
+var (
+	// detailPattern matches the URL before an error, and the advice and the details after it, which vary with timing.
+	detailPattern = regexp.MustCompile(`^http://\S+ |(?s)(\n|; | \().*`)
+	// variablePattern matches the times, epochs, versions and digests in an error, and the members that win elections.
+	variablePattern = regexp.MustCompile(`\d{4}-\d\d-\d\d[T ][\d:.]+Z?|\b[\da-f]{9,}\b|shard\d+-\d+ at \S+`)
+)
 
 func (s *Scenario) runBlock(commands map[string]Command, block *datadriven.TestData) string {
 	var output strings.Builder
@@ -128,7 +136,7 @@ func (s *Scenario) runBlock(commands map[string]Command, block *datadriven.TestD
 		result, err := command(s, line)
 		line.requireAllUsed()
 		if err != nil {
-			message, _, _ := strings.Cut(err.Error(), "\n")
+			message := detailPattern.ReplaceAllString(err.Error(), "")
 			result = "error: " + variablePattern.ReplaceAllString(message, "_")
 		}
 		if result != "" {
@@ -148,6 +156,12 @@ func initCluster(s *Scenario, line *Line) (string, error) {
 		MemberCount: line.Int("members", 1),
 		Retention:   line.Duration("retention", 0),
 	})
+	return "", nil
+}
+
+// addShard is "add-shard".
+func addShard(s *Scenario, _ *Line) (string, error) {
+	s.AddShard()
 	return "", nil
 }
 
