@@ -59,6 +59,9 @@ type Change struct {
 	Moves        []Move   `json:"moves,omitempty"`
 	AbortedMoves []string `json:"aborted_moves,omitempty"`
 
+	// Fencing precedes and accompanies whatever narrows the roster of a shard other than the first.
+	Fencing *Fencing `json:"fencing,omitempty"`
+
 	// JoinTokens are added or replaced at once. UsedJoinToken names the token that enrolls AddedEdges.
 	JoinTokens    []JoinToken `json:"join_tokens,omitempty"`
 	UsedJoinToken string      `json:"used_join_token,omitempty"`
@@ -91,9 +94,9 @@ type Change struct {
 	// OpenEpoch is the first epoch that had neither ended nor a summary when the shard applied
 	// the change. It is 0 in the changes of release b89c8a0.
 	OpenEpoch traffic.Epoch `json:"open_epoch,omitempty"`
-	// Delay is set if the shard had already accepted a summary for FirstEpoch.
+	// Delay is set, before feature version 4, if the shard had already accepted a summary for FirstEpoch.
 	Delay *Delay `json:"delay,omitempty"`
-	// WidenedEdges lists the edges whose dates in a copied change the shard has widened to its summaries. It needs feature version 3.
+	// WidenedEdges lists the edges whose dates in a copied change the shard has widened to its summaries, in feature version 3.
 	WidenedEdges []traffic.EdgeID `json:"widened_edges,omitempty"`
 	// Rollback is set in the last of the changes that have replaced the shard's lost ones. It needs the shard's feature version 3.
 	Rollback *Rollback `json:"rollback,omitempty"`
@@ -122,7 +125,7 @@ func (c Change) IsBranchBefore(version uint64) bool {
 
 // IsEmpty reports whether the change would only raise the version.
 func (c Change) IsEmpty() bool {
-	return len(c.AddedEdges)+len(c.UpdatedEdges)+len(c.RemovedEdges)+len(c.RedatedEdges)+len(c.Departures)+len(c.Arrivals)+len(c.DelayedEnds) == 0 &&
+	return c.Fencing == nil && len(c.AddedEdges)+len(c.UpdatedEdges)+len(c.RemovedEdges)+len(c.RedatedEdges)+len(c.Departures)+len(c.Arrivals)+len(c.DelayedEnds) == 0 &&
 		len(c.Shards)+len(c.JoinTokens) == 0 && c.Contract == nil && c.Schema == nil && c.Activation == nil && c.Confirmation == nil &&
 		c.AnnouncedEpoch == 0 && c.FeatureVersion == 0 && len(c.Fences)+len(c.Moves)+len(c.AbortedMoves) == 0
 }
@@ -173,6 +176,7 @@ func (c *Catalog) Apply(change Change) error {
 	for _, arrival := range change.Arrivals {
 		c.applyArrival(change, arrival)
 	}
+	c.applyFencing(change)
 	c.applyAnnouncement(change)
 	c.applyPostponedUpdates(change)
 	c.applyJoinTokens(change)
@@ -339,7 +343,7 @@ func (c *Catalog) CheckOverwrite(change Change, baseVersion uint64) error {
 		}
 	}
 	for _, edge := range edges {
-		if edge != nil && edge.version > baseVersion {
+		if edge != nil && max(edge.version, c.findRemovalVersion(edge.ID, change)) > baseVersion {
 			return newError(fmt.Sprintf("edge %q", edge.Name))
 		}
 	}

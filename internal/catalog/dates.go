@@ -46,18 +46,18 @@ func (c *Catalog) applyAnnouncement(change Change) {
 	c.announcement = Announcement{firstEpoch, change.FirstEpoch + announcementEpochCount}
 }
 
-// PrepareDepartures returns those of requested whose edges are enrolled and have no end.
+// PrepareDepartures returns those of requested whose edges are enrolled and not revoked.
 func (c *Catalog) PrepareDepartures(requested []Departure) []Departure {
 	return slices.DeleteFunc(slices.Clone(requested), func(departure Departure) bool {
 		edge := c.Edge(departure.Edge)
-		return edge == nil || edge.IsRemoved()
+		return edge == nil || c.IsRevoked(edge)
 	})
 }
 
-// HasDeparture reports whether the edge of departure is removed or pruned. It is false for an edge that a later version adds.
+// HasDeparture reports whether the edge of departure is revoked or pruned. It is false for an edge that a later version adds.
 func (c *Catalog) HasDeparture(departure Departure) bool {
 	if edge := c.Edge(departure.Edge); edge != nil {
-		return edge.IsRemoved()
+		return c.IsRevoked(edge)
 	}
 	return departure.Edge < c.nextEdgeID
 }

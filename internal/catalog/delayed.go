@@ -7,9 +7,9 @@ import (
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
-// A shard that copies a removal late gives its edges a later end; see Delay. It also widens the dates of a copied change to its
-// summaries; see Change.WidenedEdges. A coordinator asks only the shards that have an edge of the scope in its own catalog,
-// so the first shard passes those dates on to all. This needs feature version 3.
+// Before feature version 4, a shard that copies a removal late gives its edges a later end; see Delay. It also widens the dates of
+// a copied change to its summaries; see Change.WidenedEdges. The first shard passes those dates on to all, and makes every copy's
+// dates equal before it raises the version. EdgeFence keeps them so.
 
 // DelayedEnd is the epochs [FirstEpoch, EndEpoch) in which a shard expects an edge.
 type DelayedEnd struct {
@@ -22,7 +22,7 @@ type DelayedEnd struct {
 type DelayedEnds struct {
 	Version uint64       `json:"version"`
 	Ends    []DelayedEnd `json:"ends"`
-	// IsComparison is set if the shard does not know which of Ends differ from the first shard's dates.
+	// IsComparison is set by release 94e35a2e if the shard does not know which of Ends differ from the first shard's dates.
 	IsComparison bool `json:"is_comparison,omitempty"`
 }
 
@@ -49,10 +49,14 @@ func (c *Catalog) ListDelayedEnds() DelayedEnds { return c.DescribeEnrollments(c
 func (c *Catalog) DescribeEnrollments(ids []traffic.EdgeID) DelayedEnds {
 	delayed := DelayedEnds{Version: c.version}
 	for _, id := range ids {
-		first, end := c.FindEnrollment(id)
-		delayed.Ends = append(delayed.Ends, DelayedEnd{Edge: id, FirstEpoch: first, EndEpoch: end})
+		delayed.Ends = append(delayed.Ends, c.describeEnrollment(id))
 	}
 	return delayed
+}
+
+func (c *Catalog) describeEnrollment(id traffic.EdgeID) DelayedEnd {
+	first, end := c.FindEnrollment(id)
+	return DelayedEnd{Edge: id, FirstEpoch: first, EndEpoch: end}
 }
 
 // PrepareDelayedEnds omits the ends that a correction or a recovery may have outdated. Their shard repeats them once it has copied that.
@@ -63,22 +67,25 @@ func (c *Catalog) PrepareDelayedEnds(request DelayedEnds) Change {
 	})}
 }
 
-// ListEdgeIDs returns the edges that shard expects in any epoch.
-func (c *Catalog) ListEdgeIDs(shard int) (ids []traffic.EdgeID) {
-	for record := range c.ScanRecords(shard, -noEndEpoch, noEndEpoch-1) {
-		ids = append(ids, record.ID)
+// PrepareCommonDates returns the change that gives every shard the union of an edge's dates in request and in c, for each edge
+// for which those differ at currentEpoch. It fails with ErrVersionMismatch if one of those is outdated.
+func (c *Catalog) PrepareCommonDates(request DelayedEnds, currentEpoch traffic.Epoch) (Change, error) {
+	reported := request.Ends
+	request.Ends = nil
+	for _, sent := range reported {
+		own := c.describeEnrollment(sent.Edge)
+		if c.Edge(sent.Edge) == nil || sent.FirstEpoch >= sent.EndEpoch {
+			continue
+		}
+		// The edge has ended since request.Version, and its owner then lists any later end itself.
+		if sent.EndEpoch == noEndEpoch {
+			sent.EndEpoch = own.EndEpoch
+		}
+		if sent.EndEpoch != own.EndEpoch || sent.limitFirstEpoch(currentEpoch) != own.limitFirstEpoch(currentEpoch) {
+			common := Span{sent.FirstEpoch, sent.EndEpoch}.Include(Span{own.FirstEpoch, own.EndEpoch})
+			request.Ends = append(request.Ends, DelayedEnd{sent.Edge, common.FirstEpoch, common.EndEpoch})
+		}
 	}
-	return slices.Compact(ids)
-}
-
-// PrepareWiderEnds is PrepareDelayedEnds for those of request.Ends that exceed the dates in c at currentEpoch.
-// It fails with ErrVersionMismatch if one of those is outdated, so that their shard repeats the request.
-func (c *Catalog) PrepareWiderEnds(request DelayedEnds, currentEpoch traffic.Epoch) (Change, error) {
-	request.Ends = slices.DeleteFunc(slices.Clone(request.Ends), func(sent DelayedEnd) bool {
-		first, end := c.FindEnrollment(sent.Edge)
-		isWider := sent.raisesEnd(end) || sent.limitFirstEpoch(currentEpoch) < first
-		return c.Edge(sent.Edge) == nil || sent.FirstEpoch >= sent.EndEpoch || !isWider
-	})
 	change := c.PrepareDelayedEnds(request)
 	if len(change.DelayedEnds) < len(request.Ends) {
 		return Change{}, fmt.Errorf("compare the edges' dates of version %d with version %d: %w", request.Version, c.version, ErrVersionMismatch)

@@ -108,7 +108,7 @@ func TestWidenedDatesReachEveryShard(t *testing.T) {
 }
 
 // testunits-6. The edge starts in epoch 10. Its shard has applied own in place of stated, and has not listed the edge.
-func TestComparisonPassesOnOnlyWiderDates(t *testing.T) {
+func TestComparisonGivesBothShardsTheWiderDates(t *testing.T) {
 	newDeparture := func(epoch traffic.Epoch) Change { return Change{Departures: []Departure{{Edge: 1, EndEpoch: epoch}}} }
 	newArrival := func(epoch traffic.Epoch) Change { return Change{Arrivals: []Arrival{{Edge: 1, FirstEpoch: epoch}}} }
 	for name, test := range map[string]struct {
@@ -121,7 +121,7 @@ func TestComparisonPassesOnOnlyWiderDates(t *testing.T) {
 		"a later end":        {stated: newDeparture(20), own: newDeparture(30), isChanged: true, expectedFirst: 10, expectedEnd: 30},
 		"an erased edge":     {stated: newDeparture(5), own: newDeparture(30), isChanged: true, expectedFirst: 10, expectedEnd: 30},
 		"an earlier start":   {stated: newArrival(20), own: newArrival(15), isChanged: true, expectedFirst: 15, expectedEnd: noEndEpoch},
-		"a later start":      {stated: newArrival(15), own: newArrival(20), expectedFirst: 15, expectedEnd: noEndEpoch},
+		"a later start":      {stated: newArrival(15), own: newArrival(20), isChanged: true, expectedFirst: 15, expectedEnd: noEndEpoch},
 		"a concurrent leave": {concurrent: newDeparture(20), expectedFirst: 10, expectedEnd: 20},
 		"a corrected end":    {stated: newDeparture(30), own: newDeparture(30), concurrent: newDeparture(20), isOutdated: true, expectedFirst: 10, expectedEnd: 20},
 		"a corrected start":  {concurrent: newArrival(20), isOutdated: true, expectedFirst: 20, expectedEnd: noEndEpoch},
@@ -139,20 +139,22 @@ func TestComparisonPassesOnOnlyWiderDates(t *testing.T) {
 				applyChange(t, own, change)
 			}
 			applyToBoth(Change{FeatureVersion: ThirdFeatureVersion})
-			request := own.DescribeEnrollments(own.ListEdgeIDs(0))
+			request := own.DescribeEnrollments([]traffic.EdgeID{1})
 			applyToBoth(test.concurrent)
-			if _, err := first.PrepareWiderEnds(request, 40); errors.Is(err, ErrVersionMismatch) != test.isOutdated {
+			if _, err := first.PrepareCommonDates(request, 40); errors.Is(err, ErrVersionMismatch) != test.isOutdated {
 				t.Errorf("the first request has the error %v, expected isOutdated %t", err, test.isOutdated)
 			}
 			for _, isChanged := range []bool{test.isChanged, false} {
-				change, err := first.PrepareWiderEnds(own.DescribeEnrollments(own.ListEdgeIDs(0)), 40)
+				change, err := first.PrepareCommonDates(own.DescribeEnrollments([]traffic.EdgeID{1}), 40)
 				if err != nil || change.IsEmpty() == isChanged {
 					t.Fatalf("the change has the ends %v and the error %v, expected isChanged %t", change.DelayedEnds, err, isChanged)
 				}
 				applyToBoth(change)
 			}
-			if start, end := first.FindEnrollment(1); start != test.expectedFirst || end != test.expectedEnd {
-				t.Errorf("the edge is expected in [%d, %d), expected [%d, %d)", start, end, test.expectedFirst, test.expectedEnd)
+			for _, compared := range []*Catalog{first, own} {
+				if start, end := compared.FindEnrollment(1); start != test.expectedFirst || end != test.expectedEnd {
+					t.Errorf("the edge is expected in [%d, %d), expected [%d, %d)", start, end, test.expectedFirst, test.expectedEnd)
+				}
 			}
 		})
 	}

@@ -84,10 +84,13 @@ func (c *Catalog) LacksJoin(request Join) bool {
 // prepareRepetition returns the change that gives edge, the record of the host of request, its end and an
 // earlier start. A request that was delayed has dated the host late. One without an end does not alter an ended record.
 func (c *Catalog) prepareRepetition(request Join, edge *Edge) Change {
-	change := Change{Departures: request.listDepartures(edge)}
+	var change Change
+	if !c.IsRevoked(edge) {
+		change.Departures = request.listDepartures(edge)
+	}
 	first, _ := c.FindEnrollment(edge.ID)
 	// The store resolves pending joins with LacksJoin, so a log of an earlier feature version must replay without the arrival.
-	if request.FirstEpoch < first && (!edge.IsRemoved() || request.EndEpoch != 0) && c.FeatureVersion() >= ThirdFeatureVersion {
+	if request.FirstEpoch < first && (!c.IsRevoked(edge) || request.EndEpoch != 0) && c.FeatureVersion() >= ThirdFeatureVersion {
 		change.Arrivals = []Arrival{{Edge: edge.ID, FirstEpoch: request.FirstEpoch}}
 	}
 	return change
@@ -95,7 +98,7 @@ func (c *Catalog) prepareRepetition(request Join, edge *Edge) Change {
 
 // listDepartures returns the Departures that give edge the EndEpoch of j.
 func (j Join) listDepartures(edge *Edge) []Departure {
-	if j.EndEpoch == 0 || edge.IsRemoved() {
+	if j.EndEpoch == 0 {
 		return nil
 	}
 	return []Departure{{Edge: edge.ID, EndEpoch: j.EndEpoch}}
@@ -108,7 +111,7 @@ func (c *Catalog) PrepareJoin(request Join, now time.Time) (Change, error) {
 	if err != nil {
 		return Change{}, err
 	}
-	if joined := c.findJoinedEdge(request); joined != nil && joined.IsRemoved() {
+	if joined := c.findJoinedEdge(request); joined != nil && c.IsRevoked(joined) {
 		return Change{}, ErrEdgeRemoved
 	} else if joined != nil {
 		return c.prepareRepetition(request, joined), nil
@@ -122,7 +125,7 @@ func (c *Catalog) PrepareJoin(request Join, now time.Time) (Change, error) {
 	if err := checkNewName(request.Name); err != nil {
 		return Change{}, fmt.Errorf("%w: %w", ErrJoinRefused, err)
 	}
-	if previous := c.FindEdge(request.Name); previous != nil && !previous.IsRemoved() {
+	if previous := c.FindEdge(request.Name); previous != nil && !c.IsRevoked(previous) {
 		return Change{}, fmt.Errorf("%w: another edge is enrolled as %q; choose another name, or remove that edge", ErrJoinRefused, request.Name)
 	}
 	request.FirstEpoch = min(request.FirstEpoch, traffic.EpochAt(now.Add(traffic.ClockTolerance)))

@@ -61,7 +61,7 @@ func (r *roster) FindOwner(id traffic.EdgeID, epoch traffic.Epoch) (shard int, i
 	for index, record := range records {
 		if max(epoch, record.FirstEpoch) < record.EndEpoch || index == len(records)-1 {
 			fence := r.moves[record.Region].Fence
-			return record.Shard, fence != nil && epoch >= fence.FirstEpoch
+			return record.Shard, fence != nil && epoch >= fence.FirstEpoch || r.isEdgeFenced(id, epoch)
 		}
 	}
 	return AnyShard, false

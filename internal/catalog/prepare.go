@@ -29,7 +29,7 @@ func (c *Catalog) PrepareEnrollment(requested []Edge, currentEpoch traffic.Epoch
 	nextID := c.nextEdgeID
 	for _, edge := range requested {
 		previous := c.FindEdge(edge.Name)
-		if previous != nil && !previous.IsRemoved() {
+		if previous != nil && !c.IsRevoked(previous) {
 			if previous.Region != edge.Region || !bytes.Equal(previous.TokenHash, edge.TokenHash) {
 				return nil, fmt.Errorf("%w: edge %q is already enrolled, in region %q or with another credential; use `sketchmon fleet update` or `fleet rotate`",
 					ErrConflict, edge.Name, previous.Region)
@@ -48,8 +48,8 @@ func (c *Catalog) PrepareEnrollment(requested []Edge, currentEpoch traffic.Epoch
 			}
 			regionShards[edge.Region] = edge.Shard
 		}
-		if previous != nil && currentEpoch-previous.EndEpoch < maxReenrollmentEpochCount {
-			edge.FirstEpoch = min(previous.EndEpoch, currentEpoch+1)
+		if previous != nil && currentEpoch-c.findRequestedEnd(previous) < maxReenrollmentEpochCount {
+			edge.FirstEpoch = min(c.findRequestedEnd(previous), currentEpoch+1)
 		}
 		switch {
 		case edge.ID == 0:
@@ -133,7 +133,7 @@ func (c *Catalog) PrepareUpdate(requested []Update) ([]Edge, error) {
 	regionShards := maps.Clone(c.regionShards)
 	for _, update := range requested {
 		existing := c.FindEdge(update.Name)
-		if existing == nil || existing.IsRemoved() || existing.Refusal != nil {
+		if existing == nil || c.IsRevoked(existing) || existing.Refusal != nil {
 			return nil, fmt.Errorf("update %q: %w", update.Name, ErrUnknownEdge)
 		}
 		edge := Edge{Edge: existing.Edge, Shard: existing.Shard, TokenHash: existing.TokenHash}

@@ -40,7 +40,7 @@ func (e *Edge) IsEnrolled(epoch traffic.Epoch) bool {
 }
 
 // IsRemoved reports whether the record has an end. For an edge's newest record, which
-// Catalog.Edge and Catalog.FindEdge return, it means that the credential is revoked.
+// Catalog.Edge and Catalog.FindEdge return, it implies Catalog.IsRevoked.
 func (e *Edge) IsRemoved() bool { return e.EndEpoch != noEndEpoch }
 
 // roster holds the records of all edges. A record is replaced, never modified, so clones share them.
@@ -58,6 +58,8 @@ type roster struct {
 	regionShards map[string]int
 	// moves holds the regions that have had a fence. It is replaced rather than modified.
 	moves map[string]regionMoves
+	// edgeFences is replaced rather than modified.
+	edgeFences map[traffic.EdgeID]EdgeFence
 	// refusedIDs holds the refused hosts that are not erased, by Refusal.TokenHash. It is replaced rather than modified.
 	refusedIDs map[string]traffic.EdgeID
 	// regionEdgeCounts holds the number of records that have a credential and no end.

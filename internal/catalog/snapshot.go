@@ -33,7 +33,7 @@ func (c *Catalog) Snapshot(epoch traffic.Epoch) Change {
 	for _, number := range c.ShardNumbers() {
 		snapshot.Shards = append(snapshot.Shards, c.shards[number])
 	}
-	return snapshot
+	return snapshot.addFencing(c.ListEdgeFences(), nil)
 }
 
 // Prune deletes the records, join tokens, contracts and schemas that ended at or before horizon.

@@ -134,7 +134,7 @@ func TestShardThatCopiesChangesLateGivesNoShortAnswer(t *testing.T) {
 	second.stop()
 	added := first.enroll("ams-3")[0]
 	testkit.RequireNoError(t, first.client.RemoveEdges(t.Context(), []string{"ams-2"}))
-	must(first.client.SetCustomers(t.Context(), []byte("10.0.0.0/8,A\n")))
+	must(first.client.ChangeCustomers(t.Context(), []byte("10.0.0.0/8,A\n"), api.CustomerMapOptions{IsConfirmed: true}))
 	c.endEpoch(firstEpoch+4, midEpoch)
 	for shard, shardEdges := range [][]*testEdge{edges[:1], edges[1:]} {
 		if shard == 1 {

@@ -36,7 +36,7 @@ func TestMapThatIsSetDuringPartitionInvalidatesMergedEpochs(t *testing.T) {
 	c.waitForRoster(len(edges))
 	c.endEpoch(oldMap.FirstEpoch, midEpoch)
 	first.runAlone(second)
-	newMap := must(first.client.SetCustomers(t.Context(), []byte("10.0.0.0/9,A\n10.128.0.0/9,B\n")))
+	newMap := must(first.client.ChangeCustomers(t.Context(), []byte("10.0.0.0/9,A\n10.128.0.0/9,B\n"), api.CustomerMapOptions{IsConfirmed: true}))
 	epoch := newMap.FirstEpoch
 	c.endEpoch(epoch, time.Second)
 	edges[0].customerMapDigest = must(strconv.ParseUint(newMap.Digest, 16, 64))

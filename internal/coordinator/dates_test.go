@@ -212,6 +212,7 @@ func TestSummaryBeforeTheFirstEpochWaitsForACorrection(t *testing.T) {
 }
 
 // fleet-4, fleet-10. The second shard copies the changes after four epochs, in which the old fra-2 has still reported.
+// fra-1 has not, and so ends at its removal.
 func TestRemovalsThatAShardCopiesLate(t *testing.T) {
 	c := startCluster(t, time.Hour, 1, 1)
 	first, second := c.nodes[0], c.nodes[1]
@@ -231,9 +232,8 @@ func TestRemovalsThatAShardCopiesLate(t *testing.T) {
 	c.waitForRoster(2)
 
 	noSummary := traffic.ReasonNoSummary
-	c.expectCount(firstEpoch+3, 11, newGap("fra-1", noSummary), newGap("fra-2", noSummary))
+	c.expectCount(firstEpoch+3, 11, newGap("fra-2", noSummary))
 	replacement.connect(1).backfill(replacement.seal(firstEpoch+3, 100), accepted)
-	testkit.RequireNoError(t, first.correctDate("fra-1", "as_of", (firstEpoch+1).Start()))
 	c.expectCount(firstEpoch+3, 111)
 }
 
@@ -246,8 +246,7 @@ func TestEveryShardCountsTheSummariesThatHaveDelayedARemoval(t *testing.T) {
 	c.waitForTotals(epoch, 11, 10)
 }
 
-// The first shard has the same inputs as after the removal of a dead shard's last edge, which must make answers complete.
-func TestKnownBugSummaryAfterARemovalIsOmittedUntilItsShardReturns(t *testing.T) {
+func TestRemovedEdgeIsMissingUntilItsShardReturns(t *testing.T) {
 	c, epoch := acceptSummaryAfterRemoval(t)
 	c.nodes[1].stop()
 	c.nodes[0].start()
@@ -256,8 +255,8 @@ func TestKnownBugSummaryAfterARemovalIsOmittedUntilItsShardReturns(t *testing.T)
 		answer, err = c.nodes[0].queryPort(epoch)
 		return err
 	})
-	if answer.Partial || answer.Total != 1 {
-		t.Errorf("the answer has the total %g and partial %t; if it is partial, the bug is gone", answer.Total, answer.Partial)
+	if missing := answer.Coverage.Missing; !answer.Partial || answer.Total != 1 || len(missing) != 1 || missing[0].Edge != "fra-1" {
+		t.Errorf("the answer has the total %g and the gaps %+v, expected 1 and fra-1", answer.Total, missing)
 	}
 }
 

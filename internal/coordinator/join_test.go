@@ -1,6 +1,7 @@
 package coordinator_test
 
 import (
+	"errors"
 	"fmt"
 	"path/filepath"
 	"strings"
@@ -68,9 +69,14 @@ func (c *testCluster) waitForRoster(edgeCount int) {
 	c.t.Helper()
 	for _, node := range c.listRunningNodes() {
 		testkit.WaitUntil(c.t, func() error {
-			roster, err := node.client.Roster(c.t.Context())
-			if err == nil && len(roster) != edgeCount {
-				err = fmt.Errorf("%s lists %d edges, expected %d", node.config.Name, len(roster), edgeCount)
+			roster, rosterErr := node.client.Roster(c.t.Context())
+			regions, err := node.client.ListRegions(c.t.Context())
+			expectedCount := 0 // It includes the edges whose removal is pending.
+			for _, region := range regions {
+				expectedCount += region.EdgeCount
+			}
+			if err = errors.Join(rosterErr, err); err == nil && (len(roster) != edgeCount || expectedCount != edgeCount) {
+				err = fmt.Errorf("%s lists %d edges and expects %d, expected %d", node.config.Name, len(roster), expectedCount, edgeCount)
 			}
 			return err
 		})

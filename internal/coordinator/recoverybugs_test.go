@@ -99,26 +99,12 @@ func (c *testCluster) countWithoutChange(applyChange func(first *testNode)) {
 	edge.passRetention(1, firstEpoch)
 }
 
-func changeRegion(first *testNode) {
-	must(first.client.UpdateEdges(first.cluster.t.Context(), []api.EdgeUpdate{{Name: "ams-1", Region: "lhr"}}))
-}
-
-// K28, more than a day after the change.
-func TestKnownBugChangeOfRegionCannotApplyAfterADay(t *testing.T) {
-	c := startCluster(t, 30*time.Second, 1, 1)
-	first, second := c.nodes[0], c.nodes[1]
-	c.countWithoutChange(changeRegion)
-	c.endEpoch(traffic.EpochAt((firstEpoch + 1).Start().Add(24*time.Hour)), midEpoch)
-	second.waitForCutoff(firstEpoch)
-	first.start()
-	c.waitUntilReady()
-	c.expectLateGap(newRegionRequest("lhr"))
-}
-
-// K28: the edge has counted under the former map.
-func TestKnownBugLateCustomerMapCannotApply(t *testing.T) {
+// The operator confirms a map while its shard is down, so the edge counts under the former one.
+func TestEpochsUnderTheFormerMapAreMissingByCustomer(t *testing.T) {
 	c := startCluster(t, time.Hour, 1, 1)
-	c.countWithoutChange(func(first *testNode) { must(first.client.SetCustomers(t.Context(), []byte(backupMapRows))) })
+	c.countWithoutChange(func(first *testNode) {
+		must(first.client.ChangeCustomers(t.Context(), []byte(backupMapRows), api.CustomerMapOptions{IsConfirmed: true}))
+	})
 	c.nodes[0].start()
 	c.waitUntilReady()
 	c.expectLateGap(newCustomerRequest("ams"))
@@ -133,7 +119,7 @@ func (c *testCluster) expectLateGap(request query.Request) {
 		if answer, err = c.nodes[0].client.Query(c.t.Context(), request); err == nil && !slices.ContainsFunc(answer.Coverage.Missing, func(gap query.Gap) bool {
 			return gap.Reason == traffic.ReasonConfigurationMismatch || gap.Reason == traffic.ReasonNotRecorded
 		}) {
-			err = fmt.Errorf("the answer is %+v; if it has the 5 packets, the bug is gone: make this a regression test", answer)
+			err = fmt.Errorf("the answer is %+v, expected a gap", answer)
 		}
 		return err
 	})

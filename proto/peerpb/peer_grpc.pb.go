@@ -28,6 +28,8 @@ const (
 	Coordinator_ReadChanges_FullMethodName               = "/sketchmon.peer.v2.Coordinator/ReadChanges"
 	Coordinator_ReadCustomerMap_FullMethodName           = "/sketchmon.peer.v2.Coordinator/ReadCustomerMap"
 	Coordinator_ConfirmCatalog_FullMethodName            = "/sketchmon.peer.v2.Coordinator/ConfirmCatalog"
+	Coordinator_ConfirmFences_FullMethodName             = "/sketchmon.peer.v2.Coordinator/ConfirmFences"
+	Coordinator_ReadEnrollments_FullMethodName           = "/sketchmon.peer.v2.Coordinator/ReadEnrollments"
 	Coordinator_DescribeMember_FullMethodName            = "/sketchmon.peer.v2.Coordinator/DescribeMember"
 	Coordinator_SurveyMembers_FullMethodName             = "/sketchmon.peer.v2.Coordinator/SurveyMembers"
 	Coordinator_SealShard_FullMethodName                 = "/sketchmon.peer.v2.Coordinator/SealShard"
@@ -95,6 +97,10 @@ type CoordinatorClient interface {
 	ReadCustomerMap(ctx context.Context, in *CustomerMapRequest, opts ...grpc.CallOption) (*CustomerMap, error)
 	// ConfirmCatalog returns the shard's highest epoch with a summary, once it has the sender's catalog and so its fences.
 	ConfirmCatalog(ctx context.Context, in *Sender, opts ...grpc.CallOption) (*Epoch, error)
+	// ConfirmFences bounds the summaries of some edges, once the shard has the sender's catalog. It needs feature version 4.
+	ConfirmFences(ctx context.Context, in *EdgesRequest, opts ...grpc.CallOption) (*EdgeSpans, error)
+	// ReadEnrollments returns the epochs in which the shard's copy of the sender's catalog expects some edges. It needs feature version 4.
+	ReadEnrollments(ctx context.Context, in *EdgesRequest, opts ...grpc.CallOption) (*EdgeSpans, error)
 	// DescribeMember describes the coordinator that is called. It needs no quorum.
 	DescribeMember(ctx context.Context, in *emptypb.Empty, opts ...grpc.CallOption) (*MemberState, error)
 	// SurveyMembers returns the replies to DescribeMember at the addresses. It needs no quorum.
@@ -261,6 +267,26 @@ func (c *coordinatorClient) ConfirmCatalog(ctx context.Context, in *Sender, opts
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Epoch)
 	err := c.cc.Invoke(ctx, Coordinator_ConfirmCatalog_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *coordinatorClient) ConfirmFences(ctx context.Context, in *EdgesRequest, opts ...grpc.CallOption) (*EdgeSpans, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(EdgeSpans)
+	err := c.cc.Invoke(ctx, Coordinator_ConfirmFences_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *coordinatorClient) ReadEnrollments(ctx context.Context, in *EdgesRequest, opts ...grpc.CallOption) (*EdgeSpans, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(EdgeSpans)
+	err := c.cc.Invoke(ctx, Coordinator_ReadEnrollments_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -710,6 +736,10 @@ type CoordinatorServer interface {
 	ReadCustomerMap(context.Context, *CustomerMapRequest) (*CustomerMap, error)
 	// ConfirmCatalog returns the shard's highest epoch with a summary, once it has the sender's catalog and so its fences.
 	ConfirmCatalog(context.Context, *Sender) (*Epoch, error)
+	// ConfirmFences bounds the summaries of some edges, once the shard has the sender's catalog. It needs feature version 4.
+	ConfirmFences(context.Context, *EdgesRequest) (*EdgeSpans, error)
+	// ReadEnrollments returns the epochs in which the shard's copy of the sender's catalog expects some edges. It needs feature version 4.
+	ReadEnrollments(context.Context, *EdgesRequest) (*EdgeSpans, error)
 	// DescribeMember describes the coordinator that is called. It needs no quorum.
 	DescribeMember(context.Context, *emptypb.Empty) (*MemberState, error)
 	// SurveyMembers returns the replies to DescribeMember at the addresses. It needs no quorum.
@@ -825,6 +855,12 @@ func (UnimplementedCoordinatorServer) ReadCustomerMap(context.Context, *Customer
 }
 func (UnimplementedCoordinatorServer) ConfirmCatalog(context.Context, *Sender) (*Epoch, error) {
 	return nil, status.Error(codes.Unimplemented, "method ConfirmCatalog not implemented")
+}
+func (UnimplementedCoordinatorServer) ConfirmFences(context.Context, *EdgesRequest) (*EdgeSpans, error) {
+	return nil, status.Error(codes.Unimplemented, "method ConfirmFences not implemented")
+}
+func (UnimplementedCoordinatorServer) ReadEnrollments(context.Context, *EdgesRequest) (*EdgeSpans, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReadEnrollments not implemented")
 }
 func (UnimplementedCoordinatorServer) DescribeMember(context.Context, *emptypb.Empty) (*MemberState, error) {
 	return nil, status.Error(codes.Unimplemented, "method DescribeMember not implemented")
@@ -1113,6 +1149,42 @@ func _Coordinator_ConfirmCatalog_Handler(srv interface{}, ctx context.Context, d
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(CoordinatorServer).ConfirmCatalog(ctx, req.(*Sender))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Coordinator_ConfirmFences_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(EdgesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CoordinatorServer).ConfirmFences(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Coordinator_ConfirmFences_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CoordinatorServer).ConfirmFences(ctx, req.(*EdgesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Coordinator_ReadEnrollments_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(EdgesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CoordinatorServer).ReadEnrollments(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Coordinator_ReadEnrollments_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CoordinatorServer).ReadEnrollments(ctx, req.(*EdgesRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1911,6 +1983,14 @@ var Coordinator_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ConfirmCatalog",
 			Handler:    _Coordinator_ConfirmCatalog_Handler,
+		},
+		{
+			MethodName: "ConfirmFences",
+			Handler:    _Coordinator_ConfirmFences_Handler,
+		},
+		{
+			MethodName: "ReadEnrollments",
+			Handler:    _Coordinator_ReadEnrollments_Handler,
 		},
 		{
 			MethodName: "DescribeMember",

@@ -6,7 +6,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -17,7 +16,6 @@ import (
 	"github.com/rivermark/sketchmon/internal/api/client"
 	"github.com/rivermark/sketchmon/internal/lab/audit"
 	"github.com/rivermark/sketchmon/internal/lab/workload"
-	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
@@ -59,13 +57,14 @@ func listValues(initial string, changes []catalogChange, epoch traffic.Epoch, st
 // One injector at a time makes them.
 var catalogChanges = []fault{
 	{"enroll and remove an edge", (*injector).enrollSpareEdge},
-	{"replace the customer map", func(i *injector) { i.replaceCustomerMap(func() {}) }},
-	{"move an edge", func(i *injector) { i.moveEdge(func() {}) }},
+	{"replace the customer map", func(i *injector) { i.replaceCustomerMap(nil) }},
+	{"move an edge", func(i *injector) { i.moveEdge(nil) }},
 	{"rotate credentials", (*injector).rotateCredentials},
 	{"remove edges", (*injector).removeRegion},
 }
 
-// partitionedChanges make a change while a shard other than the first is cut off, and heal two epochs after it applies.
+// partitionedChanges make a change while a shard other than the first is cut off, and heal two epochs later.
+// A change of that shard's edge must fail until then, and a customer map must need a confirmation.
 var partitionedChanges = []fault{
 	{"replace the customer map across a partition", func(i *injector) { i.replaceCustomerMap(i.partitionLastShard()) }},
 	{"move an edge across a partition", func(i *injector) { i.moveEdge(i.partitionLastShard()) }},
@@ -181,7 +180,7 @@ func (i *injector) recordRegion(edgeIndex int, change catalogChange) {
 	i.record.mutex.Lock()
 	defer i.record.mutex.Unlock()
 	if change.value == "" && change.lastEpoch == 0 {
-		// A removal is dated by the latest clock, and a shard that copies it late delays it.
+		// A removal is dated by the latest clock, and follows the last summary that its shard has accepted.
 		change.lastEpoch = traffic.EpochAt(change.copiedAt.Add(traffic.ClockTolerance)) + 1
 		if i.sketchmonBinary == "" {
 			change.lastEpoch += traffic.Epoch(maxClockStep / traffic.EpochDuration)
@@ -226,7 +225,8 @@ func (i *injector) enrollSpareEdge() {
 }
 
 // replaceCustomerMap adds a customer who has no traffic. The harness names a map by its number of prefixes.
-func (i *injector) replaceCustomerMap(afterCall func()) {
+// heal is nil unless a shard is cut off.
+func (i *injector) replaceCustomerMap(heal func()) {
 	names := slices.Clone(i.workload.Customers)
 	for index := range len(i.record.mapChanges) + 1 {
 		names = append(names, fmt.Sprint("idle-", index))
@@ -238,12 +238,20 @@ func (i *injector) replaceCustomerMap(afterCall func()) {
 		}
 	}
 	change := catalogChange{start: time.Now()}
-	var replaced api.CustomerMap
+	indexes, _ := i.listEnrolledIndexes()
+	if heal != nil && slices.ContainsFunc(indexes, func(index int) bool { return i.findShard(index) == i.shard }) {
+		if _, err := i.client.SetCustomers(i.t.Context(), table); err == nil {
+			i.addViolation(audit.Durable, "a customer map needed no confirmation, although shard %d was cut off", i.shard)
+		}
+	}
+	var replaced api.CustomerMapChange
 	i.repeatCall(func(ctx context.Context) (err error) {
-		replaced, err = i.client.SetCustomers(ctx, table)
+		replaced, err = i.client.ChangeCustomers(ctx, table, api.CustomerMapOptions{IsConfirmed: heal != nil})
 		return err
 	})
-	afterCall()
+	if heal != nil {
+		heal()
+	}
 	change.value, change.firstEpoch, change.lastEpoch = strconv.Itoa(replaced.PrefixCount), replaced.FirstEpoch, replaced.FirstEpoch
 	change.copiedAt = i.waitForCopies(func(ctx context.Context, c *client.Client) (bool, error) {
 		exported, err := c.ExportCustomers(ctx)
@@ -254,11 +262,14 @@ func (i *injector) replaceCustomerMap(afterCall func()) {
 }
 
 // moveEdge moves an edge of the injector's shard to another of that shard's regions, or to a new one if it has no other.
-func (i *injector) moveEdge(afterCall func()) {
+// heal is nil unless that shard is cut off.
+func (i *injector) moveEdge(heal func()) {
 	indexes, regions := i.listEnrolledIndexes()
 	order := slices.DeleteFunc(i.random.Perm(len(indexes)), func(position int) bool { return i.findShard(indexes[position]) != i.shard })
 	if len(order) == 0 {
-		afterCall()
+		if heal != nil {
+			heal()
+		}
 		return
 	}
 	moved := indexes[order[0]]
@@ -268,14 +279,20 @@ func (i *injector) moveEdge(afterCall func()) {
 			change.value = regions[position]
 		}
 	}
+	updates := []api.EdgeUpdate{{Name: i.workload.Edges[moved].Name, Region: change.value}}
+	if heal != nil {
+		if _, err := i.client.UpdateEdges(i.t.Context(), updates); err == nil {
+			i.addViolation(audit.Durable, "edge %d changed its region, although shard %d was cut off", moved+1, i.shard)
+		}
+		heal()
+	}
 	i.repeatCall(func(ctx context.Context) error {
-		updated, err := i.client.UpdateEdges(ctx, []api.EdgeUpdate{{Name: i.workload.Edges[moved].Name, Region: change.value}})
+		updated, err := i.client.UpdateEdges(ctx, updates)
 		if err == nil {
 			change.firstEpoch, change.lastEpoch = updated[0].FirstEpoch, updated[0].FirstEpoch
 		}
 		return err
 	})
-	afterCall()
 	i.recordRegion(moved, change)
 }
 
@@ -320,54 +337,20 @@ func (i *injector) removeRegion() {
 	change := catalogChange{start: time.Now()}
 	change.firstEpoch = traffic.EpochAt(change.start) + 1
 	i.repeatCall(func(ctx context.Context) error { return i.client.RemoveEdges(ctx, names) })
+	i.waitForCopies(func(ctx context.Context, c *client.Client) (bool, error) {
+		roster, rosterErr := c.Roster(ctx)
+		isPending, err := hasPendingRemoval(ctx, c, slices.Clone(roster), region)
+		isListed := slices.ContainsFunc(roster, func(edge traffic.Edge) bool { return slices.Contains(names, edge.Name) })
+		return rosterErr == nil && err == nil && !isListed && !isPending, cmp.Or(rosterErr, err)
+	})
 	for _, index := range removed {
 		i.recordRegion(index, change)
 	}
-	if i.waitForDelayedEnd(removed[0], change.firstEpoch) {
-		i.record.mutex.Lock()
-		defer i.record.mutex.Unlock()
-		for _, index := range removed {
-			i.record.sharedEndTimes[index] = time.Now()
-		}
-	}
 }
 
-// waitForDelayedEnd reports whether the shard of a removed edge expects it in an ended epoch from firstEpoch onward.
-// It then returns only once every shard expects the edge in the last such epoch.
-func (i *injector) waitForDelayedEnd(edgeIndex int, firstEpoch traffic.Epoch) bool {
-	request := newProbeRequest(traffic.EpochAt(time.Now()) - 1)
-	request.Edge = i.workload.Edges[edgeIndex].Name
-	readExpectation := func(ctx context.Context, shard int) (isExpected bool, err error) {
-		for _, m := range i.listMembers(shard) {
-			var answer *query.Answer
-			if answer, err = m.client.Query(ctx, request); err == nil {
-				return answer.Coverage.ExpectedCount > 0, nil
-			} else if errors.Is(err, query.ErrBadRequest) || errors.Is(err, query.ErrNotFound) {
-				return false, nil
-			}
-		}
-		return false, err
-	}
-	for ; *request.Epoch >= firstEpoch && i.shardCount > 1; *request.Epoch-- {
-		var isExpected bool
-		i.repeatCall(func(ctx context.Context) (err error) {
-			isExpected, err = readExpectation(ctx, i.findShard(edgeIndex))
-			return err
-		})
-		if !isExpected {
-			continue
-		}
-		for shard := range i.shardCount {
-			i.repeatCall(func(ctx context.Context) error {
-				isShared, err := readExpectation(ctx, shard)
-				if err == nil && !isShared && *request.Epoch >= i.findRetainedEpoch(time.Now()) {
-					return fmt.Errorf("shard %d does not expect edge %d in epoch %d, although the edge's shard does", shard, edgeIndex+1, *request.Epoch)
-				}
-				return err
-			})
-		}
-		i.logf("  every shard expects edge %d in epoch %d", edgeIndex+1, *request.Epoch)
-		return true
-	}
-	return false
+// hasPendingRemoval reports whether the shard of c expects more edges in region than roster, which omits those, lists.
+func hasPendingRemoval(ctx context.Context, c *client.Client, roster []traffic.Edge, region string) (bool, error) {
+	regions, err := c.ListRegions(ctx)
+	listedCount := len(slices.DeleteFunc(roster, func(edge traffic.Edge) bool { return edge.Region != region }))
+	return slices.ContainsFunc(regions, func(listed api.Region) bool { return listed.Name == region && listed.EdgeCount > listedCount }), err
 }

@@ -113,16 +113,10 @@ func (c *checker) selectAnswer(sent exchange, isRosterUnconfirmed bool) {
 func (c *checker) listRegions(edgeIndex int, epoch traffic.Epoch) []string {
 	regions := listValues(c.getInitialRegion(edgeIndex), c.record.regionChanges[edgeIndex], epoch, c.answerStart, c.answerEnd)
 	// A removal never hides a summary that was stored.
-	if last := len(regions) - 1; last > 0 && regions[last] == "" && !c.loadHistories(epoch)[edgeIndex].storedAt.IsZero() && !c.mayLackDelayedEnd(edgeIndex) {
+	if last := len(regions) - 1; last > 0 && regions[last] == "" && !c.loadHistories(epoch)[edgeIndex].storedAt.IsZero() {
 		return regions[:last]
 	}
 	return regions
-}
-
-// mayLackDelayedEnd reports whether the selected answer is from another shard than the edge's, before that had passed on the edge's end.
-func (c *checker) mayLackDelayedEnd(edgeIndex int) bool {
-	return c.selected.start.Before(c.record.sharedEndTimes[edgeIndex]) &&
-		!slices.ContainsFunc(c.listMembers(c.findShard(edgeIndex)), func(m *member) bool { return m.Name == c.selected.coordinator })
 }
 
 func (c *checker) listCustomerMaps(epoch traffic.Epoch) []string {

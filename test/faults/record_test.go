@@ -115,9 +115,7 @@ type record struct {
 	regionChanges map[int][]catalogChange
 	isRemoved     map[int]bool
 	regionMoves   []regionMove
-	// sharedEndTimes has, by edge index, when every shard was known to have the end of a removal that the edge's shard may have delayed.
-	sharedEndTimes map[int]time.Time
-	clockLeads     []clockLead
+	clockLeads    []clockLead
 	// joins is by edge index.
 	joins map[int]*joinedEdge
 
@@ -131,7 +129,6 @@ func newRecord() *record {
 	return &record{
 		events: map[summaryID][]edgeEvent{}, gapsByCoverage: map[string][]query.Gap{}, faultStarts: map[string][]time.Time{},
 		edgeIndexes: map[traffic.EdgeID]int{}, regionChanges: map[int][]catalogChange{}, isRemoved: map[int]bool{}, joins: map[int]*joinedEdge{},
-		sharedEndTimes: map[int]time.Time{},
 	}
 }
 

@@ -170,7 +170,7 @@ func (a *Admin) CommitUpdate(ctx context.Context, request *peerpb.ChangeRequest)
 	if err != nil {
 		return nil, err
 	}
-	current, err := a.syncer.commitChange(ctx, request.BaseVersion, func(current *catalog.Catalog) (catalog.Change, error) {
+	current, err := a.syncer.commitFenced(ctx, request.BaseVersion, func(current *catalog.Catalog) (catalog.Change, error) {
 		updated, err := current.PrepareUpdate(convertUpdates(updates))
 		if epoch := current.FindUpdateEpoch(updated); epoch > a.syncer.readCurrentEpoch()+1 {
 			err = fmt.Errorf("%w: a move of the edge's region starts after the next epoch; repeat the call after %s", catalog.ErrConflict, (epoch - 1).Start().Format(time.RFC3339))
@@ -185,33 +185,6 @@ func (a *Admin) CommitUpdate(ctx context.Context, request *peerpb.ChangeRequest)
 		enrollments[index] = a.describeEnrollment(current, update.Name)
 	}
 	return peer.EncodeJSON(enrollments, nil)
-}
-
-// RemoveEdges implements api.Admin.
-func (a *Admin) RemoveEdges(ctx context.Context, names []string) error {
-	request, err := a.newChangeRequest(ctx, names)
-	if err != nil {
-		return err
-	}
-	_, err = a.committer.CommitRemoval(ctx, request)
-	return err
-}
-
-// CommitRemoval implements peerpb.CoordinatorServer.
-func (a *Admin) CommitRemoval(ctx context.Context, request *peerpb.ChangeRequest) (*emptypb.Empty, error) {
-	names, err := peer.DecodeJSON[[]string](request.Value, nil)
-	if err != nil {
-		return nil, err
-	}
-	_, err = a.syncer.commitChange(ctx, request.BaseVersion, func(current *catalog.Catalog) (catalog.Change, error) {
-		ids, err := current.PrepareRemoval(names)
-		if err != nil || len(ids) == 0 {
-			return catalog.Change{}, err
-		}
-		firstEpoch, err := a.syncer.readRemovalEpoch(ctx)
-		return catalog.Change{FirstEpoch: firstEpoch, RemovedEdges: ids}, err
-	})
-	return &emptypb.Empty{}, err
 }
 
 // SetContract implements api.Admin.

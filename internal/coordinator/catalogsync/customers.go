@@ -5,10 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/api"
 	"github.com/rivermark/sketchmon/internal/catalog"
+	"github.com/rivermark/sketchmon/internal/coordinator/member"
 	"github.com/rivermark/sketchmon/internal/coordinator/peer"
 	"github.com/rivermark/sketchmon/internal/customer"
 	"github.com/rivermark/sketchmon/internal/errortype"
@@ -83,6 +85,9 @@ func (a *Admin) CommitCustomers(ctx context.Context, request *peerpb.CustomersRe
 	reply := describeDifference(previous, next)
 	if request.IsDryRun || !request.IsConfirmed {
 		reply.ConfirmationReason, err = a.findConfirmationReason(ctx, current, reply, previous)
+		if err == nil && reply.ConfirmationReason == "" && next.Digest() != current.NewestSchema().Customers.Digest {
+			reply.ConfirmationReason = a.describeSilentOwners(ctx, current)
+		}
 	}
 	if err != nil || request.IsDryRun {
 		return peer.EncodeJSON(reply, err)
@@ -153,6 +158,18 @@ func (a *Admin) findConfirmationReason(ctx context.Context, current *catalog.Cat
 		}
 	}
 	return "", nil
+}
+
+// describeSilentOwners is findConfirmationReason for the shards with regions that do not reply. Their edges would
+// go on counting under the previous map. A fence would instead stop all ingest if the first shard failed.
+func (a *Admin) describeSilentOwners(ctx context.Context, current *catalog.Catalog) string {
+	owners := slices.DeleteFunc(current.ShardNumbers(), func(number int) bool { return len(current.ListRegions(number)) == 0 })
+	ctx, cancel := context.WithTimeout(ctx, member.RemoteTimeout)
+	defer cancel()
+	if err := a.syncer.waitForCopies(ctx, current.Version(), owners); err != nil {
+		return fmt.Sprintf("would leave a shard's counts by customer missing until it returns, because %v", err)
+	}
+	return ""
 }
 
 // findUsages describes, by customer ID, the watches, alert rules and recent traffic that use names. It may list other customers too.

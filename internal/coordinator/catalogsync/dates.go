@@ -14,6 +14,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/api"
 	"github.com/rivermark/sketchmon/internal/catalog"
 	"github.com/rivermark/sketchmon/internal/coordinator/peer"
+	"github.com/rivermark/sketchmon/internal/coordinator/store"
 	"github.com/rivermark/sketchmon/internal/errortype"
 	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/traffic"
@@ -111,7 +112,7 @@ func (a *Admin) CommitDates(ctx context.Context, request *peerpb.ChangeRequest) 
 	if err != nil {
 		return nil, fmt.Errorf("the correction is refused; repeat the call with the time %s, because %w", timeText, err)
 	}
-	corrected, err := a.syncer.commitChange(ctx, request.BaseVersion, func(*catalog.Catalog) (catalog.Change, error) {
+	corrected, err := a.syncer.commitFenced(ctx, request.BaseVersion, func(*catalog.Catalog) (catalog.Change, error) {
 		if a.syncer.readCurrentEpoch() >= lastChangeEpoch {
 			return change, fmt.Errorf("%w: the announcement of the earlier start has expired; repeat the call with the time %s", query.ErrUnavailable, timeText)
 		}
@@ -119,6 +120,15 @@ func (a *Admin) CommitDates(ctx context.Context, request *peerpb.ChangeRequest) 
 	})
 	if err != nil {
 		return nil, err
+	}
+	var ids []traffic.EdgeID
+	for _, edge := range edges {
+		ids = append(ids, edge.ID)
+	}
+	if !correction.AsOf.IsZero() {
+		if corrected, err = a.syncer.finishRemovals(ctx, corrected, selectFences(corrected, ids)); err != nil {
+			return nil, fmt.Errorf("the correction is stored; repeat the call with the time %s, because %w", timeText, err)
+		}
 	}
 	// A shard answers for past epochs without asking the first shard, so it would miss the correction.
 	var owners []int
@@ -164,7 +174,7 @@ func prepareCorrection(current *catalog.Catalog, edges []*catalog.Edge, shards m
 	for _, edge := range edges {
 		first, end := current.FindEnrollment(edge.ID)
 		if !correction.AsOf.IsZero() {
-			// A shard that copies a removal late gives the edge a later end.
+			// Before feature version 4, a shard that copies a removal late gives the edge a later end.
 			for _, stored := range shards {
 				end = max(end, stored.EndEpochs[edge.ID])
 			}
@@ -275,14 +285,22 @@ func (s *Syncer) ReadSummaryEpochs(ctx context.Context, request *peerpb.JSON) (*
 	if err != nil {
 		return nil, err
 	}
-	reply := summaryEpochs{Spans: map[traffic.EdgeID]epochSpan{}, EndEpochs: map[traffic.EdgeID]traffic.Epoch{}}
+	return peer.EncodeJSON(s.findSummarySpans(state, ids, 0))
+}
+
+// findSummarySpans describes the summaries of the edges with the given IDs. It may omit those before firstEpoch.
+func (s *Syncer) findSummarySpans(state *store.State, ids []traffic.EdgeID, firstEpoch traffic.Epoch) (summaryEpochs, error) {
+	reply := summaryEpochs{Cutoff: state.LateCutoff, Spans: map[traffic.EdgeID]epochSpan{}, EndEpochs: map[traffic.EdgeID]traffic.Epoch{}}
 	for _, id := range ids {
 		_, reply.EndEpochs[id] = state.Catalog.FindEnrollment(id)
 		if first, last, exists := state.FindSummaryEpochs(id); exists {
 			reply.Spans[id] = epochSpan{first, last + 1}
 		}
 	}
-	err = s.member.Store.ScanStoredEdges(func(epoch traffic.Epoch, stored *roaring.Bitmap) {
+	if firstEpoch >= state.Cutoff {
+		return reply, nil
+	}
+	err := s.member.Store.ScanStoredEdges(func(epoch traffic.Epoch, stored *roaring.Bitmap) {
 		for _, id := range ids {
 			if stored.Contains(uint32(id)) {
 				span := cmp.Or(reply.Spans[id], epochSpan{epoch, epoch})
@@ -291,5 +309,5 @@ func (s *Syncer) ReadSummaryEpochs(ctx context.Context, request *peerpb.JSON) (*
 		}
 	})
 	reply.Cutoff = s.member.Store.State().LateCutoff // It may have risen during the scan.
-	return peer.EncodeJSON(reply, err)
+	return reply, err
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/rivermark/sketchmon/internal/catalog"
 	"github.com/rivermark/sketchmon/internal/coordinator/peer"
 	"github.com/rivermark/sketchmon/internal/coordinator/store"
-	"github.com/rivermark/sketchmon/internal/traffic"
 	"github.com/rivermark/sketchmon/proto/peerpb"
 )
 
@@ -64,7 +63,6 @@ func (s *Syncer) addPendingDeparture(ctx context.Context, departure catalog.Depa
 // ForwardRosterChanges makes the leader send the pending departures, joins and delayed ends to the first shard, until ctx ends.
 // A departure goes first, because it may free the name of a join.
 func (s *Syncer) ForwardRosterChanges(ctx context.Context) {
-	var comparison dateComparison
 	s.member.RepeatOnChange(ctx, "forward departures and joins", copyInterval, copyTimeout, func(ctx context.Context) error {
 		if !s.member.IsLeader() {
 			return nil
@@ -72,7 +70,7 @@ func (s *Syncer) ForwardRosterChanges(ctx context.Context) {
 		if err := s.forwardDepartures(ctx); err != nil {
 			return err
 		}
-		return errors.Join(s.forwardJoins(ctx), s.forwardDelayedEnds(ctx), s.compareDates(ctx, &comparison))
+		return errors.Join(s.forwardJoins(ctx), s.forwardDelayedEnds(ctx))
 	})
 }
 
@@ -88,7 +86,7 @@ func (s *Syncer) forwardDepartures(ctx context.Context) error {
 	return err
 }
 
-// CommitDepartures implements peerpb.CoordinatorServer.
+// CommitDepartures implements peerpb.CoordinatorServer. resolveFences finishes those that need a fence.
 func (s *Syncer) CommitDepartures(ctx context.Context, request *peerpb.JSON) (*emptypb.Empty, error) {
 	departures, err := peer.DecodeJSON[[]catalog.Departure](request, nil)
 	if err != nil {
@@ -101,39 +99,7 @@ func (s *Syncer) CommitDepartures(ctx context.Context, request *peerpb.JSON) (*e
 }
 
 func (s *Syncer) forwardDelayedEnds(ctx context.Context) error {
-	return s.sendDelayedEnds(ctx, s.member.Store.State().Catalog.ListDelayedEnds())
-}
-
-// comparisonPageSize limits the number of edges in one request of compareDates.
-const comparisonPageSize = 4096
-
-// dateComparison is the progress of compareDates in this process.
-type dateComparison struct {
-	isStarted       bool
-	recoveryVersion uint64
-	pendingIDs      []traffic.EdgeID
-}
-
-// compareDates sends the first shard the next page of the dates of this shard's edges. A catalog does not list the dates that it
-// has widened before feature version 3, so each process sends them all once, and again after a recovery of the first shard.
-func (s *Syncer) compareDates(ctx context.Context, comparison *dateComparison) error {
-	current := s.member.Store.State().Catalog
-	if s.member.Shard == catalog.FirstShard || current.FeatureVersion() < catalog.ThirdFeatureVersion {
-		return nil
-	}
-	if !comparison.isStarted || comparison.recoveryVersion != current.RecoveryVersion() {
-		*comparison = dateComparison{isStarted: true, recoveryVersion: current.RecoveryVersion(), pendingIDs: current.ListEdgeIDs(s.member.Shard)}
-	}
-	page := current.DescribeEnrollments(comparison.pendingIDs[:min(len(comparison.pendingIDs), comparisonPageSize)])
-	page.IsComparison = true
-	err := s.sendDelayedEnds(ctx, page)
-	if err == nil {
-		comparison.pendingIDs = comparison.pendingIDs[len(page.Ends):]
-	}
-	return err
-}
-
-func (s *Syncer) sendDelayedEnds(ctx context.Context, delayed catalog.DelayedEnds) error {
+	delayed := s.member.Store.State().Catalog.ListDelayedEnds()
 	if len(delayed.Ends) == 0 {
 		return nil
 	}
@@ -150,7 +116,7 @@ func (s *Syncer) CommitDelayedEnds(ctx context.Context, request *peerpb.JSON) (*
 	if err == nil {
 		_, err = s.commitChange(ctx, anyVersion, func(current *catalog.Catalog) (catalog.Change, error) {
 			if delayed.IsComparison {
-				return current.PrepareWiderEnds(delayed, s.readCurrentEpoch())
+				return current.PrepareCommonDates(delayed, s.readCurrentEpoch())
 			}
 			return current.PrepareDelayedEnds(delayed), nil
 		})

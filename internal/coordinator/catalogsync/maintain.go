@@ -19,6 +19,7 @@ func (s *Syncer) MaintainCatalog(ctx context.Context) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	tasks.Go(func() { s.runSlowCopies(ctx) })
+	tasks.Go(func() { s.resolveFences(ctx) })
 	s.member.RepeatOnChange(ctx, "maintain the catalog", copyInterval, copyTimeout, func(ctx context.Context) error {
 		_, err := s.customers.LoadNewest()
 		if s.member.Node.IsCopy() {

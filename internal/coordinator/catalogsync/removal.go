@@ -2,14 +2,19 @@ package catalogsync
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/types/known/emptypb"
+
 	"github.com/rivermark/sketchmon/internal/catalog"
 	"github.com/rivermark/sketchmon/internal/coordinator/member"
+	"github.com/rivermark/sketchmon/internal/coordinator/peer"
 	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/traffic"
+	"github.com/rivermark/sketchmon/proto/peerpb"
 )
 
 // readRemovalEpoch returns the epoch after that of the latest clock among this shard's members.
@@ -94,10 +99,67 @@ func (s *Syncer) correctDates(ctx context.Context) error {
 	if len(state.Catalog.ListFutureDatedEdges(max(s.readCurrentEpoch(), state.HighestEpoch)+1)) == 0 {
 		return nil
 	}
-	_, err := s.commitChange(ctx, 0, func(current *catalog.Catalog) (catalog.Change, error) {
-		epoch, err := s.readRemovalEpoch(ctx)
-		epoch = max(epoch, s.member.Store.State().HighestEpoch+1)
-		return catalog.Change{FirstEpoch: epoch, RedatedEdges: current.ListFutureDatedEdges(epoch)}, err
-	})
+	redateEdges := func(mayNeedFence bool) error {
+		_, err := s.commitFenced(ctx, 0, func(current *catalog.Catalog) (catalog.Change, error) {
+			epoch, err := s.readRemovalEpoch(ctx)
+			change := catalog.Change{FirstEpoch: max(epoch, s.member.Store.State().HighestEpoch+1)}
+			for _, id := range current.ListFutureDatedEdges(change.FirstEpoch) {
+				_, isPending := current.FindPendingRemoval(id)
+				isFenced := current.IsFenced(catalog.Change{FirstEpoch: change.FirstEpoch, RedatedEdges: []traffic.EdgeID{id}})
+				if isFenced || mayNeedFence && !isPending {
+					change.RedatedEdges = append(change.RedatedEdges, id)
+				}
+			}
+			return change, err
+		})
+		return err
+	}
+	// An enrollment that is late makes answers short, so its correction waits for no other shard.
+	return errors.Join(redateEdges(false), redateEdges(true))
+}
+
+// RemoveEdges implements api.Admin.
+func (a *Admin) RemoveEdges(ctx context.Context, names []string) error {
+	request, err := a.newChangeRequest(ctx, names)
+	if err != nil {
+		return err
+	}
+	_, err = a.committer.CommitRemoval(ctx, request)
 	return err
+}
+
+// CommitRemoval implements peerpb.CoordinatorServer. It succeeds once the credentials are revoked.
+func (a *Admin) CommitRemoval(ctx context.Context, request *peerpb.ChangeRequest) (*emptypb.Empty, error) {
+	names, err := peer.DecodeJSON[[]string](request.Value, nil)
+	if err != nil {
+		return nil, err
+	}
+	var ids []traffic.EdgeID
+	current, err := a.syncer.commitChange(ctx, request.BaseVersion, func(current *catalog.Catalog) (_ catalog.Change, err error) {
+		if ids, err = current.PrepareRemoval(names); err != nil || len(ids) == 0 {
+			return catalog.Change{}, err
+		}
+		firstEpoch, err := a.syncer.readRemovalEpoch(ctx)
+		return catalog.Change{FirstEpoch: max(firstEpoch, a.syncer.findReportedEpoch(current, ids)+1), RemovedEdges: ids}, err
+	})
+	if err == nil {
+		_, _ = a.syncer.finishRemovals(ctx, current, selectFences(current, ids)) // After a failure, resolveFences repeats it.
+	}
+	return &emptypb.Empty{}, err
+}
+
+// findReportedEpoch returns the highest epoch with a summary that the shards of the edges with the given IDs have reported.
+// That epoch has ended even if every clock of this shard is behind.
+func (s *Syncer) findReportedEpoch(current *catalog.Catalog, ids []traffic.EdgeID) (highest traffic.Epoch) {
+	isOwner := map[int]bool{}
+	for _, id := range ids {
+		isOwner[current.Edge(id).Shard] = true
+	}
+	for number := range isOwner {
+		for _, polled := range current.Shard(number).Members {
+			report, _ := s.member.FindRecentReport(polled.Name) // An old report only gives a lower bound.
+			highest = max(highest, traffic.Epoch(report.GetHighestEpoch()))
+		}
+	}
+	return highest
 }

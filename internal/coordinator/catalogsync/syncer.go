@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -45,6 +46,8 @@ type Syncer struct {
 	refreshedEpoch atomic.Int64
 	// copyFailure is nil unless the last copy of FollowFirstShard has failed.
 	copyFailure atomic.Pointer[copyFailure]
+	// nextComparedID is the progress of unifyDates, which only MaintainCatalog calls.
+	nextComparedID traffic.EdgeID
 	// slowCopies is unbuffered, and runSlowCopies receives from it.
 	slowCopies chan slowCopy
 }
@@ -68,10 +71,12 @@ func (s *Syncer) ReadChanges(ctx context.Context, request *peerpb.CatalogVersion
 	if _, err := s.member.ReadState(ctx); err != nil {
 		return nil, err
 	}
+	changes, err := s.member.Store.ReadChanges(request.Version, copyPageBytes)
+	// This follows the read, during which the version can rise.
 	if required := s.member.Store.State().Catalog.FeatureVersion(); required > max(int(request.FeatureVersion), catalog.FirstFeatureVersion) {
 		return nil, fmt.Errorf("the catalog has feature version %d: upgrade every coordinator of the calling shard%.0w", required, errortype.ErrConflict)
 	}
-	return peer.EncodeJSON(s.member.Store.ReadChanges(request.Version, copyPageBytes))
+	return peer.EncodeJSON(changes, err)
 }
 
 // ReadCustomerMap implements peerpb.CoordinatorServer.
@@ -113,7 +118,10 @@ func (s *Syncer) commitChange(ctx context.Context, baseVersion uint64, prepare f
 		if err == nil && !change.IsEmpty() && change.FeatureVersion == 0 && len(change.Shards) == 0 {
 			err = state.CheckServed()
 		}
-		change.Version = state.Catalog.Version() + 1
+		change.Version, change.FirstEpoch = state.Catalog.Version()+1, max(change.FirstEpoch, s.readCurrentEpoch()+1)
+		if change = state.Catalog.FenceRemovals(change); err == nil && !state.Catalog.IsFenced(change) {
+			err = fmt.Errorf("%w: the change narrows the roster of another shard, and lacks its fences", catalog.ErrConflict)
+		}
 		return change, err
 	})
 }
@@ -236,5 +244,8 @@ func (s *Syncer) Roster(ctx context.Context) ([]traffic.Edge, error) {
 	if err != nil {
 		return nil, err
 	}
-	return current.ListCurrentEdges(catalog.AnyShard), nil
+	return slices.DeleteFunc(current.ListCurrentEdges(catalog.AnyShard), func(edge traffic.Edge) bool {
+		_, isPending := current.FindPendingRemoval(edge.ID)
+		return isPending
+	}), nil
 }

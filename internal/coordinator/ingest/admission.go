@@ -25,7 +25,7 @@ func (s *Server) checkRevocation(current *catalog.Catalog, authenticated *catalo
 	case edge == nil:
 	case !bytes.Equal(edge.TokenHash, authenticated.TokenHash):
 		return errCredentialRefused
-	case edge.IsRemoved():
+	case current.IsRevoked(edge):
 		return removalError{edge.Name, s.describeRemoval(edge)}
 	}
 	return nil
@@ -41,7 +41,16 @@ func (e removalError) GRPCStatus() *status.Status {
 }
 
 func (s *Server) describeRemoval(edge *catalog.Edge) string {
-	return credential.FormatRemoval(s.config.Now().Sub(edge.EndEpoch.Start()))
+	state, endEpoch := s.config.Store.State(), edge.EndEpoch
+	if !edge.IsRemoved() {
+		// A pending removal gets this end, unless a newer state has it already.
+		_, endEpoch = state.Catalog.FindEnrollment(edge.ID)
+		if fence, isPending := state.Catalog.FindPendingRemoval(edge.ID); isPending {
+			_, last, _ := state.FindSummaryEpochs(edge.ID)
+			endEpoch = max(fence.FirstEpoch, last+1)
+		}
+	}
+	return credential.FormatRemoval(s.config.Now().Sub(endEpoch.Start()))
 }
 
 // authenticateEdge returns the edge whose credential is in the metadata of ctx. It may be another shard's.
@@ -72,7 +81,7 @@ func (s *Server) authenticateEdge(ctx context.Context) (*catalog.Edge, error) {
 	case edge == nil || !pki.VerifyToken(tokens[0], edge.TokenHash):
 		s.metrics.refusedCredentials.Inc()
 		return nil, errCredentialRefused
-	case edge.IsRemoved():
+	case state.Catalog.IsRevoked(edge):
 		s.metrics.refusedCredentials.Inc()
 		return nil, s.checkRevocation(state.Catalog, edge)
 	}

@@ -65,6 +65,9 @@ func (s *Server) Join(ctx context.Context, request *ingestpb.JoinRequest) (*inge
 			}
 			join.EndEpoch = min(join.EndEpoch, join.FirstEpoch+epochCount)
 			join.Loads = convertLoads(request.GetLoads())
+			if _, isPending := current.FindPendingRemoval(traffic.EdgeID(request.GetRemovedEdgeId())); isPending {
+				return nil, status.Error(codes.Unavailable, "the first shard has yet to date the end of the removed edge")
+			}
 			if tokenErr == nil && s.trimMissingEpochs(&join, traffic.EdgeID(request.GetRemovedEdgeId())) {
 				return &ingestpb.JoinResponse{HasEnded: true}, nil
 			}

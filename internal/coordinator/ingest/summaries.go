@@ -158,7 +158,7 @@ func describeOutcome(outcome store.Outcome) (ingestpb.Acknowledgement_Outcome, s
 	case store.NotEnrolled:
 		return ingestpb.Acknowledgement_OUTCOME_EXPIRED, "the edge was not enrolled in the epoch"
 	case store.NotOwned:
-		return ingestpb.Acknowledgement_OUTCOME_RETRY, "the edge's region is moving to another shard"
+		return ingestpb.Acknowledgement_OUTCOME_RETRY, "the edge's region is moving to another shard, or a change of the edge waits for the first shard"
 	default:
 		return ingestpb.Acknowledgement_OUTCOME_RETRY, "the store is full of late summaries that history has yet to record"
 	}

@@ -47,7 +47,7 @@ func WriteChange(batch *pebble.Batch, change catalog.Change) error {
 }
 
 // applyChanges applies all the changes or refuses them all. None takes effect in an epoch that
-// already has a summary: a new change is dated later, and a copy from another shard gets a Delay.
+// already has a summary: a new change is dated later, and a copy from another shard has had a fence, or gets a Delay.
 // A rollbackVersion other than 0 is the last version that the shard retains before it applies them.
 func (u *update) applyChanges(payload []byte, isCopy bool, rollbackVersion uint64) error {
 	var changes []catalog.Change
@@ -79,17 +79,15 @@ func (u *update) applyChanges(payload []byte, isCopy bool, rollbackVersion uint6
 	for index := range changes {
 		change := &changes[index]
 		change.Delay, change.Rollback, change.WidenedEdges = nil, nil, nil
-		if !isCopy {
-			change.FirstEpoch = max(change.FirstEpoch, firstEmptyEpoch)
-		} else if change.FirstEpoch < firstEmptyEpoch {
-			change.Delay = &catalog.Delay{Shard: u.shard, FirstEpoch: firstEmptyEpoch}
-		}
 		if change.OpenEpoch != 0 {
 			change.OpenEpoch = max(change.OpenEpoch, firstEmptyEpoch)
 		}
-		// Every shard copies the dates of a new change.
-		if widened := u.state.retainSummaries(change); isCopy && u.state.Catalog.FeatureVersion() >= catalog.ThirdFeatureVersion {
-			change.WidenedEdges = widened
+		if !isCopy {
+			// Every shard copies the dates of a new change.
+			change.FirstEpoch = max(change.FirstEpoch, firstEmptyEpoch)
+			u.state.retainSummaries(change)
+		} else if max(u.state.Catalog.FeatureVersion(), change.FeatureVersion) < catalog.FourthFeatureVersion {
+			u.delayCopy(change)
 		}
 		if err := u.state.Catalog.Apply(*change); err != nil {
 			return u.refuse(err)
@@ -158,6 +156,16 @@ func replayChanges(db *pebble.DB, lastVersion uint64) (*catalog.Catalog, error) 
 		return nil, err
 	}
 	return replayed, applyBatch()
+}
+
+// delayCopy adapts a change that no catalog.EdgeFence has preceded to this shard's summaries.
+func (u *update) delayCopy(change *catalog.Change) {
+	if change.FirstEpoch <= u.state.HighestEpoch {
+		change.Delay = &catalog.Delay{Shard: u.shard, FirstEpoch: u.state.HighestEpoch + 1}
+	}
+	if widened := u.state.retainSummaries(change); u.state.Catalog.FeatureVersion() >= catalog.ThirdFeatureVersion {
+		change.WidenedEdges = widened
+	}
 }
 
 // retainSummaries moves the dates of change's departures and arrivals beyond the edges' stored summaries,

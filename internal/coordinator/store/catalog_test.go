@@ -71,7 +71,7 @@ func TestShardListsTheCopiedDatesThatItHasWidened(t *testing.T) {
 	for shard, expected := range []string{"[]", "[{1 1 11} {2 10 20} {3 1 11}]"} {
 		s := newTestStore(t, shard)
 		s.execute(EncodeFeatureVersion(catalog.FeatureVersion))
-		s.change(catalog.Change{FeatureVersion: catalog.FeatureVersion})
+		s.change(catalog.Change{FeatureVersion: catalog.ThirdFeatureVersion})
 		s.enroll(1, shard, shard, shard, shard)
 		for edge := range traffic.EdgeID(4) {
 			s.submit(10, 1+edge)
