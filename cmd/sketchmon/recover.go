@@ -48,8 +48,8 @@ func addLossFlag(command *cobra.Command) func(loss string, change func() error) 
 }
 
 const copyNotice = `Run this on one coordinator of the shard only. It becomes a read-only copy. Stop the shard's
-other coordinators, start this one and then them, and run "sketchmon recover activate".
-They then set their data aside, and copy its data.`
+other coordinators, start this one, and run "sketchmon recover activate". Then start the
+others, which set their data aside and copy its data.`
 
 func newSkipProbeCommand() *cobra.Command {
 	command := &cobra.Command{

@@ -15,7 +15,7 @@ func TestProceduresNameEachFileToEdit(t *testing.T) {
 		expected    []string
 	}{
 		{"operate.md", "### Replace the authority", []string{"credential file", "`join-token.yaml`", "`credential.yaml`", "`browser-authority.crt`"}},
-		{"recovery.md", "sketchmon restore FILE", []string{"`peers` of every other coordinator"}},
+		{"recovery.md", "sketchmon recover activate --shards", []string{"`peers` of every other coordinator"}},
 	} {
 		_, procedure, _ := strings.Cut(readPage(t, test.page), test.start)
 		procedure, _, _ = strings.Cut(procedure, "\n#")

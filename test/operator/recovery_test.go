@@ -65,8 +65,8 @@ func (c fixture) loseShard(t *testing.T, shard, lostCount int) (configPath strin
 	return members[0].ConfigFile
 }
 
-func (c fixture) startShard(t *testing.T, shard int) {
-	for _, member := range c.listMembers(shard) {
+func (c fixture) startMembers(t *testing.T, members ...cluster.Coordinator) {
+	for _, member := range members {
 		command := exec.CommandContext(t.Context(), c.executable, "coordinator", "--config", member.ConfigFile)
 		command.Env, command.Stderr = []string{"GOMAXPROCS=2"}, t.Output()
 		testkit.RequireNoError(t, command.Start())
@@ -118,11 +118,12 @@ func TestRestoreOfTheOnlyShard(t *testing.T) {
 	outageEpoch := traffic.EpochAt(time.Now())
 	c.expectOutput(t, 1, "nothing was changed", "restore", backupPath, "--config", configPath)
 	c.expectOutput(t, 0, "Done", "restore", backupPath, "--config", configPath, "--accept-data-loss")
-	c.startShard(t, 0)
+	c.startMembers(t, c.listMembers(0)[0])
 	testkit.WaitUntil(t, func() error { return c.checkOutput(0, "READ-ONLY COPY", "status", "--url", c.Coordinators[0].APIURL) })
 	testkit.WaitUntil(t, func() error { return c.checkOutput(4, "recover activate", "fleet", "remove", "absent") })
 	c.expectOutput(t, 0, "Shard 0: activated", "recover", "activate", "--shards", "1")
 	c.expectOutput(t, 0, "Shard 0: active", "recover", "activate", "--shards", "1")
+	c.startMembers(t, c.listMembers(0)[1:]...)
 	c.expectOutput(t, 0, "absent", "fleet", "list")
 	c.expectOutput(t, 0, "Removed", "fleet", "remove", "absent", "--as-of", "10m")
 	c.confirmAndCheck(t, outageEpoch)
@@ -139,13 +140,16 @@ func TestRecoveryOfThreeShardsInThreeWays(t *testing.T) {
 	configPaths := []string{c.loseShard(t, 0, 3), c.loseShard(t, 1, 0), c.loseShard(t, 2, 3)}
 	outageEpoch := traffic.EpochAt(time.Now())
 	c.expectOutput(t, 0, "Done", "restore", backupPath, "--config", configPaths[0], "--accept-data-loss")
-	c.startShard(t, 0)
+	c.startMembers(t, c.listMembers(0)[0])
 	c.expectOutput(t, 0, "Done", "recover", "force", "--config", configPaths[1], "--accept-data-loss")
-	c.startShard(t, 1)
+	c.startMembers(t, c.listMembers(1)[0])
 	c.expectOutput(t, 1, "shard_count 3", "recover", "activate", "--shards", "2")
 	testkit.WaitUntil(t, func() error { return c.checkOutput(0, "Done", "recover", "empty", "--config", configPaths[2], "--accept-data-loss") })
-	c.startShard(t, 2)
+	c.startMembers(t, c.listMembers(2)[0])
 	c.expectOutput(t, 0, "Shard 2: activated", "recover", "activate", "--shards", "3")
+	for shard := range 3 {
+		c.startMembers(t, c.listMembers(shard)[1:]...)
+	}
 	c.expectOutput(t, 0, "relative_error: 0.03", "contract", "show")
 	c.confirmAndCheck(t, outageEpoch)
 }

@@ -41,6 +41,7 @@ def check_targets() -> bool:
             run_tool("restore", "1.backup", "--accept-data-loss")
             for name in members:
                 cluster.start_coordinator(name)
+            cluster.run_command("recover", "activate", "--shards", 2)
         mismatch_count = 0
         for epoch in range(first + 7, first + 10):
             sleep_until(epoch + 1, 5)

@@ -30,7 +30,10 @@ def scenario(cluster):
         shutil.rmtree(cluster.directory / "machines" / member)
         cluster.run_command("init", "cluster", "--reissue", member)
         cluster.install_machine(member)
-    cluster.restore_backup("a", "shard.backup")
+    shutil.rmtree(cluster.get_data_directory("a"), ignore_errors=True)
+    restore = ["restore", "shard.backup", "--config", cluster.get_config("a"), "--accept-data-loss"]
+    if cluster.run_command(*restore, check=False).returncode != 0:
+        cluster.run_command(*restore, "--retention", "24h", "--report-retention-days", 62)
     cluster.start_members("abc")
     cluster.wait_for_members("abc")
     cluster.run_client("fleet", "confirm")

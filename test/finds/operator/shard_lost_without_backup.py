@@ -19,13 +19,7 @@ def replace_shard(cluster):
             shutil.rmtree(cluster.directory / "machines" / member)
             cluster.run_command("init", "cluster", "--reissue", member)
             cluster.install_machine(member)
-    scratch = shutil.copytree(cluster.directory / "cluster", cluster.directory / "scratch")
-    layout = scratch / "cluster.yaml"
-    layout.write_text(re.sub(rf"^- - name: {re.escape(LOST_MEMBERS[0])}\n(  .*\n)*", "", layout.read_text(), flags=re.M))
-    cluster.run_command("init", "scratch", "--add-shard", "a,b,c" if IS_SHARED else cluster.format_group("def"))
-    (scratch / ("a/data-1" if IS_SHARED else "d/data")).rename(cluster.get_data_directory(LOST_MEMBERS[0]))
-    shutil.rmtree(scratch)
-    cluster.run_command("recover", "force", "--config", cluster.get_config(LOST_MEMBERS[0]), "--accept-data-loss")
+    cluster.run_command("recover", "empty", "--config", cluster.get_config(LOST_MEMBERS[0]), "--accept-data-loss")
 
 
 def scenario(cluster):

@@ -64,6 +64,7 @@ def run_steps(cluster, is_control):
             shutil.rmtree(member.data_directory)
         cluster.run_checked("restore", cluster.directory / f"{label}-{shard}.backup", "--config", members[0].config_file, "--accept-data-loss")
         cluster.start_coordinators(members)
+        cluster.activate_copies()
         cluster.wait_until_healthy()
         time.sleep(15)
         cluster.run_client_checked("fleet", "confirm")

@@ -33,6 +33,7 @@ def run_steps(cluster, is_control):
             shutil.rmtree(member.data_directory)
         cluster.run_checked("restore", "shard.backup", "--config", members[0].config_file, "--accept-data-loss")
     cluster.start_coordinators(members)
+    cluster.activate_copies()
     cluster.wait_until_healthy()
     time.sleep(15)
     print(cluster.run_client("fleet", "confirm").stdout)

@@ -40,6 +40,7 @@ def run_steps(cluster, is_control):
         cluster.run_checked("restore", "shard.backup", "--config", members[0].config_file, "--accept-data-loss")
     if "--down" not in sys.argv:
         cluster.start_coordinators(members)
+        cluster.activate_copies()
         cluster.wait_until_healthy()
         time.sleep(10)
         print(cluster.run_client("fleet", "confirm").stdout)
