@@ -144,7 +144,9 @@ func TestRecoveryOfThreeShardsInThreeWays(t *testing.T) {
 	c.expectOutput(t, 0, "Done", "recover", "force", "--config", configPaths[1], "--accept-data-loss")
 	c.startMembers(t, c.listMembers(1)[0])
 	c.expectOutput(t, 1, "shard_count 3", "recover", "activate", "--shards", "2")
-	testkit.WaitUntil(t, func() error { return c.checkOutput(0, "Done", "recover", "empty", "--config", configPaths[2], "--accept-data-loss") })
+	testkit.WaitUntil(t, func() error {
+		return c.checkOutput(0, "Done", "recover", "empty", "--config", configPaths[2], "--accept-data-loss")
+	})
 	c.startMembers(t, c.listMembers(2)[0])
 	c.expectOutput(t, 0, "Shard 2: activated", "recover", "activate", "--shards", "3")
 	for shard := range 3 {
