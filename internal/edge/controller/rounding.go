@@ -86,15 +86,15 @@ func (r *Rounding) Seal(edge traffic.EdgeID, instanceID uint64, measurement sket
 		return summary.Seal(options, measurement, random), bytebudget.Profile{}
 	}
 	keys := bytebudget.CountKeys(&measurement)
-	options.Budget = summary.Budget{IsSet: true, UsualBytes: int(r.usual.Bytes), LimitBytes: r.Share.ComputeLimit(r.usual, keys)}
+	// A fixed budget can limit an edge from its first epoch on, and that edge needs usual bytes too.
+	isFlood := keys.IsFlood(r.usual.KeyCounts) && (r.usual.Bytes > 0 || r.Share.Mode != bytebudget.ModeFixed)
+	options.Budget = summary.Budget{IsSet: true, UsualBytes: int(r.usual.Bytes), LimitBytes: r.Share.ComputeLimit(r.usual, keys), IsFlood: isFlood}
 	if r.Listing != nil {
 		options.Budget.ListChecksum = r.Listing.ComputeChecksum()
 	}
 	encoded, unlimitedBytes := summary.SealAndMeasure(options, measurement, random)
 	isLimited := options.Budget.LimitBytes > 0 && unlimitedBytes > options.Budget.LimitBytes
-	// A fixed budget can limit an edge from its first epoch on, and that edge needs usual bytes too.
-	isFlood := keys.IsFlood(r.usual.KeyCounts) && (r.usual.Bytes > 0 || r.Share.Mode == bytebudget.ModeAutomatic)
-	if isLimited && isFlood || !r.isPlanned || measurement.PacketCount == 0 {
+	if isLimited && (isFlood || r.Share.Mode == bytebudget.ModeFlooded) || !r.isPlanned || measurement.PacketCount == 0 {
 		return encoded, bytebudget.Profile{}
 	}
 	return encoded, bytebudget.Profile{Bytes: float64(unlimitedBytes), KeyCounts: keys}

@@ -42,15 +42,12 @@ func newFloodKeysPopulation(model *fieldModel, key uint64) *population {
 	return flood
 }
 
-// listPrefixWatches returns watches on prefixes of the last region that have about 1,500 to 6,000 packets in an epoch,
-// or fewer in a small fleet.
+// listPrefixWatches returns watches on prefixes of the last region that are far below the fleet's floor, but
+// that the default budget can afford before the flood.
 func (f *fleet) listPrefixWatches() (watches []contract.Watch) {
-	// The prefix of rank r, from 1, has 1/(11.4 r) of the regional packets.
-	const harmonicSum = 11.4
 	region := len(f.regional) - 1
-	topPackets := regionalShare * quietPacketRate * traffic.EpochDuration.Seconds() * float64(f.regionSizes[region]) / harmonicSum
-	for index, packets := range []float64{6000, 3000, 2000, 1500} {
-		prefix, _, _ := f.regional[region].drawFields(uint64(topPackets/packets)+uint64(index), 0, classMixed)
+	for _, rank := range []uint64{20, 40, 60, 75} {
+		prefix, _, _ := f.regional[region].drawFields(rank, 0, classMixed)
 		watches = append(watches, contract.Watch{Dimension: traffic.SrcPrefix, Key: traffic.DecodePrefix(prefix).String(), RelativeError: 0.1})
 	}
 	return watches

@@ -55,7 +55,11 @@ func (l *fleetLimits) chooseWeight(planned *stratum, r *region) float64 {
 		return planned.preferredWeight
 	}
 	weight := l.applyWatchLimit(planned, l.Relaxation.relaxWeight(planned))
-	return max(weight, r.minWeight, l.Relaxation.RiseWeight*l.Envelope.RiseShares[planned.size])
+	weight = max(weight, r.minWeight, l.Relaxation.RiseWeight*l.Envelope.RiseShares[planned.size])
+	if l.HasWatchReserve {
+		return l.applyWatchLimit(planned, weight)
+	}
+	return weight
 }
 
 // applyLimits sets the weight of every stratum from the fleet's limits.
@@ -70,7 +74,11 @@ func (s *solution) applyLimits() {
 			r.addWatchWork(s.limits.WatchMultipliers)
 		}
 		applyMinWeight(1)
-		if minWeight := r.fitMinWeight(1 / s.limits.Relaxation.MeanWeight); minWeight > 1 {
+		maxMeanProbability := 1 / s.limits.Relaxation.MeanWeight
+		if s.limits.HasWatchReserve {
+			maxMeanProbability += r.watchProbability
+		}
+		if minWeight := r.fitMinWeight(maxMeanProbability); minWeight > 1 {
 			applyMinWeight(minWeight)
 		}
 	}
@@ -109,6 +117,10 @@ func (s *solution) fitBudget() {
 	if s.computeSpareWork(caseRise) >= 0 {
 		return
 	}
+	if s.needsWatchReserve() {
+		s.reserveWatches()
+		return
+	}
 	x := &s.limits.Relaxation
 	s.limits.BudgetCause = s.findBudgetCause()
 	s.applyWatches(nil, 0)
@@ -117,7 +129,7 @@ func (s *solution) fitBudget() {
 	areTargetsFeasible := s.computeSpareWork(caseRise) >= 0
 	if areTargetsFeasible {
 		s.solveWatches()
-		s.admitWatches()
+		s.admitWatches(func() float64 { return s.computeSpareWork(caseRise) })
 	}
 	x.FallShare = 0
 	isBaselineFeasible := areTargetsFeasible && s.computeSpareWork(caseRise) >= 0

@@ -205,7 +205,7 @@ func DecodePlan(data []byte) (*Plan, Version, error) {
 			return nil, Version{}, fmt.Errorf("plan field %d is %g", i, *field)
 		}
 	}
-	if mode == 1+float64(bytebudget.ModeAutomatic) || mode == 1+float64(bytebudget.ModeFixed) {
+	if mode == math.Trunc(mode) && mode > 1 && mode <= 1+float64(bytebudget.ModeFixed) {
 		p.Uplink.Mode = bytebudget.Mode(mode - 1)
 	} else {
 		p.Uplink = bytebudget.Share{}

@@ -50,6 +50,8 @@ type fleetLimits struct {
 	// variance. WatchMaxWeight limits all weights for the watches' sake.
 	WatchMultipliers map[WatchedKey]float64
 	WatchMaxWeight   float64
+	// HasWatchReserve is set if Budget includes the watches' work, which then outranks Relaxation.
+	HasWatchReserve bool
 	// An edge's share of the fleet budget is AllowanceFactor times its planned samples, plus AllowancePerEdge.
 	AllowanceFactor, AllowancePerEdge float64
 	// SpareShare is the share by which the work of every case of the envelope could grow within Budget.
@@ -123,10 +125,7 @@ func (p problem) solveFleet(watches []watch) *solution {
 	s := p.newSolution(limits)
 	s.limits.Scope.MaxWeights = s.findScopeWeights(p.fleetContract.Fleet, limits.Load)
 	s.buildStrata()
-	s.limits.Budget = s.chooseBudget()
-	for index := range s.caseBudgets {
-		s.caseBudgets[index] = s.limits.Budget
-	}
+	s.setBudget(s.chooseBudget())
 	s.reserveStartAllowances()
 	s.limits.SamplesPerByte = s.chooseSamplesPerByte()
 	s.model.samplesPerByte = s.limits.SamplesPerByte

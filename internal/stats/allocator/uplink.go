@@ -23,6 +23,9 @@ func (e *edgeState) describeUplink(now time.Time) bytebudget.Usage {
 	}
 	if e.budget.LimitBytes > 0 && traffic.EpochAt(now) <= e.usage.Epoch+3 {
 		described.LimitedCount = 1
+		if e.budget.IsFlood {
+			described.FloodedCount = 1
+		}
 	}
 	return described
 }
@@ -47,7 +50,7 @@ func (p *Planner) chooseShare(edge *edgeState) bytebudget.Share {
 	}
 	limits := &p.solution.limits.Uplink
 	share := limits.Share
-	if edge.budget.UsualBytes == 0 && limits.Usage.LimitedCount > 0 && share.Mode == bytebudget.ModeAutomatic {
+	if edge.budget.UsualBytes == 0 && limits.Usage.FloodedCount > 0 && share.Mode != bytebudget.ModeFixed {
 		share.AssumedBytes = limits.Usage.ComputeMeanBytes()
 	}
 	return share

@@ -144,19 +144,19 @@ func (s *solution) applyWatches(admitted []watchResult, share float64) {
 	apply(s.watches, share)
 }
 
-// admitWatches admits as many watches in full as the budget allows, the cheapest of those within
+// admitWatches admits as many watches in full as leave computeSpareWork at least 0, the cheapest of those within
 // reach first. The others get the largest equal share of their probabilities that still fits.
-func (s *solution) admitWatches() {
+func (s *solution) admitWatches(computeSpareWork func() float64) {
 	const minShare = 1e-3
 	ranked := slices.DeleteFunc(slices.Clone(s.watches), func(result watchResult) bool { return result.ownLimit != "" })
 	slices.SortStableFunc(ranked, func(a, b watchResult) int { return cmp.Compare(a.extraWork, b.extraWork) })
 	admitted := ranked[:sort.Search(len(ranked), func(index int) bool {
 		s.applyWatches(ranked[:index+1], 0)
-		return s.computeSpareWork(caseRise) < 0
+		return computeSpareWork() < 0
 	})]
 	share, isAffordable := findLargest(minShare, 1, func(share float64) float64 {
 		s.applyWatches(admitted, share)
-		return s.computeSpareWork(caseRise)
+		return computeSpareWork()
 	})
 	if !isAffordable {
 		share = 0

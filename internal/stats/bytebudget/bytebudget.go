@@ -24,6 +24,9 @@ const (
 	ModeNone Mode = iota
 	// ModeAutomatic limits only a summary whose keys show a flood, so the budget follows any other traffic.
 	ModeAutomatic
+	// ModeFlooded is the automatic budget while most edges are flooded. It also limits the others, whose summaries
+	// grow because the fleet's sample budget leaves no variance for rounding.
+	ModeFlooded
 	// ModeFixed limits every summary.
 	ModeFixed
 )
@@ -41,8 +44,8 @@ type Share struct {
 type Usage struct {
 	// UsualBytes is the sum over the KnownCount edges that know theirs, of EdgeCount.
 	UsualBytes, KnownCount, EdgeCount float64
-	// LimitedCount is the number of edges whose share has raised a quantum.
-	LimitedCount float64
+	// LimitedCount is the number of edges whose share has raised a quantum. FloodedCount of those have the keys of a flood.
+	LimitedCount, FloodedCount float64
 	// NewestBytes is the size of the summaries.
 	NewestBytes float64
 }
@@ -51,7 +54,7 @@ type Usage struct {
 func (u Usage) Add(other Usage) Usage {
 	return Usage{
 		u.UsualBytes + other.UsualBytes, u.KnownCount + other.KnownCount, u.EdgeCount + other.EdgeCount,
-		u.LimitedCount + other.LimitedCount, u.NewestBytes + other.NewestBytes,
+		u.LimitedCount + other.LimitedCount, u.FloodedCount + other.FloodedCount, u.NewestBytes + other.NewestBytes,
 	}
 }
 
@@ -63,7 +66,11 @@ func DivideAutomatic(u Usage) Share {
 	if u.KnownCount == 0 {
 		return Share{Mode: ModeAutomatic}
 	}
-	return Share{Mode: ModeAutomatic, OwnFactor: maxOwnFactor, EqualBytes: (AutomaticFactor - maxOwnFactor) * u.ComputeMeanBytes()}
+	share := Share{Mode: ModeAutomatic, OwnFactor: maxOwnFactor, EqualBytes: (AutomaticFactor - maxOwnFactor) * u.ComputeMeanBytes()}
+	if 2*u.FloodedCount > u.EdgeCount {
+		share.Mode = ModeFlooded
+	}
+	return share
 }
 
 // DivideFixed returns the Share that gives the edges of u budgetBytes.
@@ -88,8 +95,8 @@ func (s Share) ComputeLimit(usual Profile, keys KeyCounts) int {
 		return 0
 	}
 	byteCount := s.OwnFactor*usual.Bytes + s.EqualBytes
-	if s.Mode == ModeAutomatic {
-		if usual.Bytes == 0 && s.AssumedBytes == 0 || !keys.IsFlood(usual.KeyCounts) {
+	if s.Mode != ModeFixed {
+		if usual.Bytes == 0 && s.AssumedBytes == 0 || s.Mode == ModeAutomatic && !keys.IsFlood(usual.KeyCounts) {
 			return 0
 		}
 		if usual.Bytes == 0 {

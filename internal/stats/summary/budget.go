@@ -17,6 +17,8 @@ type Budget struct {
 	// LimitBytes, in Options, is the most that the summary's expected size may be, without the content of key
 	// lists. 0 is no limit. In a Header it is 0 unless that limit has raised a quantum.
 	LimitBytes int
+	// IsFlood is set if the edge's keys show a flood. A Header has it only with LimitBytes.
+	IsFlood bool
 	// ListChecksum names the keylist.Holding that was in force.
 	ListChecksum uint32
 }
@@ -26,11 +28,19 @@ func (h *Header) IsLimited() bool { return h.Budget.LimitBytes > 0 }
 
 func (b *Budget) appendTo(data []byte) []byte {
 	data = appendUvarints(data, uint64(min(b.UsualBytes, MaxBytes)), uint64(min(b.LimitBytes, MaxBytes)))
+	if b.LimitBytes > 0 {
+		if data = append(data, 0); b.IsFlood {
+			data[len(data)-1] = 1
+		}
+	}
 	return binary.LittleEndian.AppendUint32(data, b.ListChecksum)
 }
 
 func readBudget(r *reader) Budget {
-	return Budget{true, int(r.readUvarint("usual bytes", 0, MaxBytes)), int(r.readUvarint("limit bytes", 0, MaxBytes)), r.readFixed32()}
+	b := Budget{IsSet: true, UsualBytes: int(r.readUvarint("usual bytes", 0, MaxBytes)), LimitBytes: int(r.readUvarint("limit bytes", 0, MaxBytes))}
+	b.IsFlood = b.LimitBytes > 0 && r.readUvarint("flood", 0, 1) == 1
+	b.ListChecksum = r.readFixed32()
+	return b
 }
 
 // The division of Budget.LimitBytes. See journal/flood-budget.md.
