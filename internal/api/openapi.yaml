@@ -1304,6 +1304,7 @@ components:
         surge_share: {type: number}
         surge_growth: {type: number}
         summary_bytes: {type: integer}
+        fleet_summary_bytes: {type: integer, description: "The fleet's summaries in one epoch. If absent, 0 or -1, it is 1.5 times the usual bytes, and limits only a flood of random keys."}
     ContractChange:
       type: object
       required: [current, proposed]
@@ -1323,6 +1324,7 @@ components:
         load: {$ref: "#/components/schemas/LoadForecast"}
         cost: {$ref: "#/components/schemas/Cost"}
         sample_rate_budget: {type: number}
+        summary_bytes_budget: {type: number, description: "The uplink budget of one epoch. While it binds, a shortfall has gave_way_to `fleet_summary_bytes`."}
         surge_sample_rate: {type: number}
         accuracy: {$ref: "#/components/schemas/Accuracy"}
         regions: {type: array, items: {$ref: "#/components/schemas/RegionExplanation"}}

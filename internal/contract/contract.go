@@ -109,7 +109,7 @@ type Budgets struct {
 	SummaryBytes int `json:"summary_bytes" yaml:"summary_bytes"`
 	// FleetSummaryBytes limits the sum of the fleet's summaries in one epoch. With 0, the default, or Automatic, it
 	// is 1.5 times the usual sum, and limits only the edges that receive a flood of random keys.
-	FleetSummaryBytes int64 `json:"-" yaml:"-"`
+	FleetSummaryBytes int64 `json:"fleet_summary_bytes,omitempty" yaml:"fleet_summary_bytes"`
 }
 
 // Default returns the contract of a new cluster.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"strings"
 
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
@@ -114,7 +115,7 @@ func newScenarioWorkload(spec Spec) (*Workload, error) {
 	for _, watch := range selected.watches {
 		workload.Customers = append(workload.Customers, watch.Key)
 	}
-	workload.isFloodedEverywhere = selected.name == FloodAll || selected.name == FloodAllKeys
+	workload.isFloodedEverywhere = strings.Contains(selected.name, FloodAll)
 	if selected.hasPrefixWatches {
 		workload.Watches = f.listPrefixWatches()
 	}

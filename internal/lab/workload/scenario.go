@@ -96,6 +96,10 @@ var scenarios = []scenario{
 		name: FloodAllKeys, epochCount: 10, rate: getSteadyRate, eventRate: computeFloodAllRate,
 		newEventPopulation: newFloodKeysPopulation, hasPrefixWatches: true,
 	},
+	{
+		name: "clients-flood-all", epochCount: 10, shape: clientsShape, rate: getSteadyRate,
+		eventRate: computeFloodAllRate, newEventPopulation: newFloodPopulation,
+	},
 	{name: Reflection, epochCount: 8, rate: getSteadyRate, eventRate: computeReflectionRate, newEventPopulation: newReflectionPopulation},
 	{
 		name: Random, epochCount: randomEpochCount, newEventPopulation: newFloodPopulation,

@@ -159,7 +159,7 @@ type FleetExplanation struct {
 	// SampleRateBudget limits Cost.SampleRate and SurgeSampleRate. It follows the load unless the contract fixes it.
 	SampleRateBudget float64 `json:"sample_rate_budget"`
 	// SummaryBytesBudget is the fleet's uplink budget for one epoch, or 0 while the usual bytes are unknown.
-	SummaryBytesBudget float64 `json:"-"`
+	SummaryBytesBudget float64 `json:"summary_bytes_budget,omitempty"`
 	// SurgeSampleRate is the work in the costliest case of the envelope: a surge, growth or a recurring rise.
 	SurgeSampleRate float64             `json:"surge_sample_rate"`
 	Accuracy        Accuracy            `json:"accuracy"`

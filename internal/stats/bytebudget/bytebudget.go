@@ -8,7 +8,9 @@ const AutomaticFactor = 1.5
 // maxOwnFactor leaves room for the noise of a busy edge's summaries. The rest of the budget is divided equally,
 // since a flood need not follow the usual load. It is at least minEqualShare of the budget.
 const (
-	maxOwnFactor  = 1.1
+	maxOwnFactor = 1.1
+	// minOwnFactor adds nothing, and differs from the 0 of an unknown share.
+	minOwnFactor  = 1e-9
 	minEqualShare = 0.25
 )
 
@@ -76,6 +78,9 @@ func DivideAutomatic(u Usage) Share {
 // DivideFixed returns the Share that gives the edges of u budgetBytes.
 func DivideFixed(u Usage, budgetBytes float64) Share {
 	// An edge may know usual bytes that the planner has yet to see.
+	if u.KnownCount == 0 {
+		return Share{Mode: ModeFixed, OwnFactor: minOwnFactor, EqualBytes: budgetBytes / max(u.EdgeCount, 1)}
+	}
 	usualBytes := u.ComputeMeanBytes() * u.EdgeCount
 	ownFactor := min(maxOwnFactor, (1-minEqualShare)*budgetBytes/max(usualBytes, 1))
 	return Share{Mode: ModeFixed, OwnFactor: ownFactor, EqualBytes: (budgetBytes - ownFactor*usualBytes) / max(u.EdgeCount, 1)}
@@ -102,7 +107,7 @@ func (s Share) ComputeLimit(usual Profile, keys KeyCounts) int {
 		if usual.Bytes == 0 {
 			byteCount += s.OwnFactor * s.AssumedBytes
 		}
-		byteCount += heavyEntryBytes * max(keys.Heavy-usual.Heavy, 0)
+		byteCount += heavyEntryBytes * keys.countAddedHeavyKeys(usual.KeyCounts)
 	}
 	return int(min(max(byteCount, MinShareBytes), 1<<30))
 }

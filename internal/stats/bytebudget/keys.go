@@ -9,9 +9,19 @@ import (
 
 // KeyCounts describes the source prefixes and the ports that an edge sampled in one epoch.
 type KeyCounts struct {
-	// Distinct estimates the number of sampled keys. Heavy counts those far above the median count of their table.
+	// Distinct estimates the number of sampled keys. Repeated counts those with at least minRepeatedCount
+	// samples, and Outliers those far above the median count of their table.
 	Distinct float64 `json:"distinct"`
-	Heavy    float64 `json:"heavy"`
+	Repeated float64 `json:"repeated"`
+	Outliers float64 `json:"outliers"`
+}
+
+const minRepeatedCount = 10
+
+// countAddedHeavyKeys returns the heavy keys of k beyond those of usual. Neither count does alone: a flood from few
+// enough keys repeats them all, and one from very many lowers the median, which turns the usual keys into outliers.
+func (k KeyCounts) countAddedHeavyKeys(usual KeyCounts) float64 {
+	return max(min(k.Repeated-usual.Repeated, k.Outliers-usual.Outliers), 0)
 }
 
 // New traffic from real clients is skewed, so it adds heavy keys together with light ones. Random keys add none.
@@ -25,7 +35,7 @@ const (
 
 // IsFlood reports whether k has more light keys than a change from usual to other skewed traffic explains.
 func (k KeyCounts) IsFlood(usual KeyCounts) bool {
-	return k.Distinct > distinctTolerance*usual.Distinct+minFloodKeyCount+distinctPerHeavyKey*max(k.Heavy-usual.Heavy, 0)
+	return k.Distinct > distinctTolerance*usual.Distinct+minFloodKeyCount+distinctPerHeavyKey*k.countAddedHeavyKeys(usual)
 }
 
 // CountKeys returns the counts of a measurement. They are zero for a count sketch, whose entries are not keys.
@@ -54,7 +64,10 @@ func (k *KeyCounts) addTable(table *sketch.Table) {
 	}
 	// Equally likely keys have Poisson counts, which stay within six deviations.
 	mean := float64(median + 1)
-	for _, entryCount := range histogram[min(int(mean+6*math.Sqrt(mean))+2, len(histogram)-1):] {
-		k.Heavy += float64(entryCount)
+	firstOutlier := min(int(mean+6*math.Sqrt(mean))+2, len(histogram)-1)
+	for index := minRepeatedCount - 1; index < len(histogram); index++ {
+		if k.Repeated += float64(histogram[index]); index >= firstOutlier {
+			k.Outliers += float64(histogram[index])
+		}
 	}
 }

@@ -14,8 +14,11 @@ import (
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
-// maxRolloutShare limits the whole lists that edges receive in one epoch, relative to the uplink.
-const maxRolloutShare = 2
+// The whole lists that edges receive in one epoch take at most maxRolloutShare of the uplink, or minRolloutBytes if that is more.
+const (
+	maxRolloutShare = 2
+	minRolloutBytes = 32 << 20
+)
 
 // pullBytesPerEdge is what coarse lists must save in each epoch, for each edge of the shard: about the
 // requests and replies of two fleet-wide counts of a small key, which only such lists make necessary.
@@ -99,7 +102,10 @@ func (p *Planner) Plan(merged *aggregate.Aggregate, limits *allocator.ListLimits
 	if p.shard.setEdges(edges); p.shard.uplinkBytes == 0 {
 		return Result{}, nil
 	}
-	selected := selection{aggregate.Scope{}, limits.FindShardFloor, limits.MaxUnlistedSize, limits.NeedsShardCustomers, p.shard.isLimited}
+	selected := selection{aggregate.Scope{}, limits.FindShardFloor, limits.MaxUnlistedSize, limits.NeedsShardCustomers, 0, p.shard.isLimited}
+	if limits.IsStandby {
+		selected.retainedCount = retainedEpochCount
+	}
 	if err := p.shard.observeEpoch(merged, selected); err != nil {
 		return Result{}, err
 	}
@@ -143,7 +149,7 @@ func (p *Planner) limitRollout() {
 	var sentBytes float64
 	for _, e := range p.shard.edges {
 		if e.needsWholeLists() {
-			e.isPostponed = sentBytes >= maxRolloutShare*p.shard.uplinkBytes
+			e.isPostponed = sentBytes >= max(maxRolloutShare*p.shard.uplinkBytes, minRolloutBytes)
 			sentBytes += e.region.countBytes() + p.shard.countBytes()
 		}
 	}

@@ -26,11 +26,16 @@ const (
 // Under the uplink budget, rounding can promote one spoofed packet to a region's floor. A size then counts less limitedDeviations.
 const limitedDeviations = 2.5
 
+// retainedEpochCount keeps a key on a list that no edge uses through a surge that raises the floor for some minutes.
+const retainedEpochCount = 30
+
 // size is a key's packets in an epoch, in units of its scope's floor.
 type size struct {
 	newest, smoothed float64
 	// wasLarge is set if the epochs before the newest one made the key join a list.
 	wasLarge bool
+	// retainedCount is the number of further observations for which the key stays listed, whatever its size.
+	retainedCount int
 }
 
 // tracker follows the large keys of one region, or of the shard.
@@ -49,6 +54,8 @@ type selection struct {
 	findFloor       func(packets float64) float64
 	maxUnlistedSize float64
 	hasCustomers    bool
+	// retainedCount is the size.retainedCount of a large key.
+	retainedCount int
 	// isLimited is set if the uplink budget has limited a summary of the scope.
 	isLimited bool
 }
@@ -74,10 +81,14 @@ func (t *tracker) observeEpoch(merged *aggregate.Aggregate, selected selection) 
 		}
 		advanceSize := func(value uint64, newest float64) {
 			old := previous[value]
-			t.sizes[index][value] = size{newest, old.smoothed + weight*(newest-old.smoothed), t.isLarge(old)}
+			next := size{newest, old.smoothed + weight*(newest-old.smoothed), t.isLarge(old), max(old.retainedCount-1, 0)}
+			if t.isLarge(next) {
+				next.retainedCount = selected.retainedCount
+			}
+			t.sizes[index][value] = next
 		}
 		for value, old := range previous {
-			if old.smoothed >= minSize {
+			if old.smoothed >= minSize || old.retainedCount > 0 {
 				advanceSize(value, 0)
 			}
 		}
@@ -107,7 +118,8 @@ func (t *tracker) isLarge(s size) bool {
 }
 
 // chooseList returns the list that follows previous. It returns previous unless an unlisted key joins that has had
-// minChangeSize. While isLimited, a key joins at once and none leaves: the flood has raised the floor, and
+// minChangeSize. While isLimited, a key joins at once, also one that was large
+// recently, and none leaves: the flood has raised the floor, and
 // the keys that were large before it would lose their precision.
 func (t *tracker) chooseList(previous *keylist.List, minChangeSize float64, isLimited bool) *keylist.List {
 	var values keylist.Values
@@ -118,7 +130,8 @@ func (t *tracker) chooseList(previous *keylist.List, minChangeSize float64, isLi
 		chosen := map[uint64]bool{traffic.None: true}
 		for value, s := range sizes {
 			isListed := keylist.ContainsValue(listed, value)
-			if t.isLarge(s) || isListed && s.smoothed >= leaveShare*t.maxUnlistedSize || isLimited && s.newest >= t.maxUnlistedSize {
+			staysListed := isListed && (s.smoothed >= leaveShare*t.maxUnlistedSize || s.retainedCount > 0)
+			if t.isLarge(s) || staysListed || isLimited && (s.newest >= t.maxUnlistedSize || s.retainedCount > 0) {
 				chosen[value] = true
 				isChanged = isChanged || !isListed && max(s.newest, s.smoothed) >= minChangeSize
 			}
