@@ -55,6 +55,7 @@ func NewContractChange(change api.ContractChange, isDryRun bool) *Document {
 	addRow("surge_sample_rate", "Samples/s in a surge", before.SurgeSampleRate, after.SurgeSampleRate)
 	addRow("sample_rate_budget", "Budget of samples/s", before.SampleRateBudget, after.SampleRateBudget)
 	addRow("summary_bytes", "Summary bytes per epoch", before.Cost.SummaryBytes, after.Cost.SummaryBytes)
+	addRow("summary_bytes_budget", "Budget of summary bytes", before.SummaryBytesBudget, after.SummaryBytesBudget)
 	d.addTable([]string{"", ">CURRENT", ">PROPOSED", ">CHANGE"}, rows)
 	d.addLine("")
 	d.addLine("Fleet target: %s", formatAccuracy(after.Accuracy))
