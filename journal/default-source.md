@@ -6,6 +6,8 @@
 
 In the test's simulation, one source of 20,000 packets among 3 million reads 22,505 [18,402, 81,441] pushed, and 20,341 [19,549, 21,140] pulled. With 3,000 packets the pushed ranking is empty, and the pull gives 3,273 [2,990, 3,560].
 
+On `demo` with 40 edges, a customer's largest port read 41,893 packets, "cannot be told from noise", with `--pull=false`. It now reads 34,536 ±3.2% by default, and ±2.9% with `--pull`.
+
 ## Options
 
 | Option | Why not, or why |

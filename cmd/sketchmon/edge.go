@@ -45,6 +45,11 @@ func newEdgeCommand() *cobra.Command {
 				config.Pcap.Direction = directions
 			}
 			loadErr = errors.Join(loadErr, exporters.apply(&config.SFlow))
+			for _, name := range []string{"speed", "single-epoch", "local-prefixes"} {
+				if command.Flags().Changed(name) && config.Pcap.Path == "" {
+					loadErr = errors.Join(loadErr, errors.New("--"+name+" applies only to a capture file, and needs --pcap"))
+				}
+			}
 			if configPath != "" {
 				config.LoadSFlow = func() (sflow.Config, error) {
 					var reloaded agent.Config

@@ -164,6 +164,7 @@ func TestFlagsApplyOrAreRefused(t *testing.T) {
 	expectOutput(t, "changes -d dst_port 80 443 -n 1", 1, "limit is 1")
 	expectOutput(t, "changes -d dst_port"+strings.Repeat(" 80", 21), 0, "\n80 ")
 	expectOutput(t, "analyze capture.pcap --key none --limit 5", 1, "[key limit]")
+	expectOutput(t, "edge --local-prefixes 10.0.0.0/8", 1, "needs --pcap")
 }
 
 func TestExpiredTimeIsNotBlamedOnEdges(t *testing.T) {

@@ -54,7 +54,7 @@ paths:
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 100}}
         - name: prefix_length
           in: query
-          description: Ranks IPv4 source prefixes of this length.
+          description: Ranks IPv4 source prefixes of this length. Needs the dimension src_prefix, and excludes `key`.
           schema: {type: integer, minimum: 1, maximum: 24}
         - name: ipv6_prefix_length
           in: query
@@ -128,7 +128,7 @@ paths:
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 100}}
         - name: prefix_length
           in: query
-          description: Ranks IPv4 source prefixes of this length.
+          description: Ranks IPv4 source prefixes of this length. Needs the dimension src_prefix, and excludes `key`.
           schema: {type: integer, minimum: 1, maximum: 24}
         - name: ipv6_prefix_length
           in: query
@@ -158,7 +158,7 @@ paths:
         - {name: key, in: query, description: Compares just these keys., schema: {type: array, maxItems: 1000, items: {type: string}}}
         - {name: baseline_start, in: query, description: "As `start`. By default the baseline is the equal period before the period.", schema: {type: string}}
         - {name: baseline_end, in: query, description: "As `start`. With only one of the two, the baseline is as long as the period.", schema: {type: string}}
-        - {name: order, in: query, schema: {type: string, enum: [change, rise, fall], default: change}}
+        - {name: order, in: query, description: Excludes `key`., schema: {type: string, enum: [change, rise, fall], default: change}}
       responses:
         "200":
           description: Results by descending size of the difference. The bounds allow for their selection.
@@ -635,7 +635,7 @@ components:
     start:
       name: start
       in: query
-      description: RFC 3339, or an age such as `90s`, `15m` or `7d` before the end of the newest epoch. Excludes `epoch`.
+      description: RFC 3339, a date for its midnight in `billing_time_zone`, or an age such as `90s`, `15m` or `7d` before the end of the newest epoch. Excludes `epoch`.
       schema: {type: string}
     end: {name: end, in: query, description: As `start`. Defaults to `now`., schema: {type: string}}
     omit: {name: omit, in: query, description: "Leaves out `coverage.missing`, which can list a whole fleet.", schema: {type: string, enum: [missing]}}
@@ -654,7 +654,7 @@ components:
     src_asn: {name: src_asn, in: query, description: Counts only the source prefixes of this autonomous system number or range., schema: {type: string}}
     src_country: {name: src_country, in: query, description: Counts only the source prefixes of this two-letter country code., schema: {type: string}}
     packet_length: {name: packet_length, in: query, description: Counts only the packets of this length or range., schema: {type: string}}
-    pull: {name: pull, in: query, description: Counts from the edges' samples even if a pushed table can answer., schema: {type: string, enum: ["true"]}}
+    pull: {name: pull, in: query, description: "`true` counts from the edges' samples even if a pushed table can answer, and `false` asks no edge. By default, a wide answer from a pushed pair is also pulled.", schema: {type: string, enum: ["true", "false"]}}
 
   responses:
     Problem:
@@ -845,7 +845,7 @@ components:
         below_resolution: {type: boolean}
         edge_epoch_share: {type: number}
         estimated_traffic_share: {type: number}
-        roster_unconfirmed: {type: boolean, description: "The scope may have hosts that `expected_count` lacks."}
+        roster_unconfirmed: {type: boolean, description: "The scope may have joins or leaves that `expected_count` lacks, also on an unreachable shard."}
         load_unknown: {type: boolean, description: "`estimated_traffic_share` is a guess, or 0 because it cannot be estimated."}
         unknown_key: {type: boolean, description: "`key` is not in the customer map."}
         total: {type: number, description: "The traffic of the scope, without filters."}

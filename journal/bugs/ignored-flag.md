@@ -9,6 +9,7 @@
 | An empty `region`, `edge`, `direction`, `measure`, `start`, `end` or `step` | The default | Unchanged in the API. Refusing it was tried, and broke a test that builds its URL as a form does. The answer states its scope and time, and the command refuses an empty flag. |
 | `--expand edges` | Only in JSON | Also in a table, and refused in CSV |
 | `analyze --key` with `--limit` | Ignored | Refused |
+| `edge --speed`, `--single-epoch` or `--local-prefixes` without a capture file | Ignored | Refused |
 | `--pull=false` | Refused | Asks no edge |
 
 An answer that was partial only for expired time ended with "some edges are missing or lost packets", under a line that counted 100% of the traffic. Both now fit the cause. `--start 2026-12-01` was refused; a date is now the start of that day in `billing_time_zone`, so that it cuts where bills do. A time of day without an offset stays refused, since daylight saving time makes some ambiguous.
