@@ -27,6 +27,7 @@ The preparing halves of the merge are deleted. The applying halves stay in `repl
 | When old members count as having outlived a copy | From its activation | From its start, as before: "stop them and repeat `activate`" would then never work. |
 | The members of an empty shard | Read from another shard's catalog | Names on the command line: the catalog also needs their ingest addresses. |
 | Start of the span | The later of the backup's epoch and the last epoch for which an intact shard was current | One epoch later: a host that joins late in that epoch is dated to it. |
+| That epoch after a restart | Each further shard stores it every five minutes | Memory only, as first built: a shard 0 without regions has no summary to date a forced recovery, and an empty one has no backup, so one power loss of a site marked all history for good. The date of the log's last change: a quiet cluster has none for months. |
 | A generation from a wrong clock | `recover force --after TIME`, which the refusal prints | Refusing a generation that is ahead of the other clocks: a backup or a forced member inherits one, a sole coordinator has no other clock, and a clock that is behind would then block a good restore. |
 | A restore whose clock is behind its backup's generation | A second more, plus the clock's nanoseconds | One nanosecond more, as before: two restores of one backup were then the same generation, and the recovery's version fell among the lost ones. |
 | `customers set --since` | A time, within the open span | An age: a repeated request would give another epoch. |

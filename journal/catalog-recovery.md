@@ -35,3 +35,7 @@ A merged contract, customer map or move applies from the merge, and not from its
 ## Later changes
 
 Tests of these choices found wrong answers, and each has its own entry. A merge now retains dates (`bugs/operator-2-merge-loses-dates.md`), and starts from the newest common version (`bugs/K4-second-restore.md`). Without an intact shard, summaries wait for the confirmation after all (`bugs/K45-restored-shard-acknowledges-early.md`).
+
+## Since activation
+
+The merge that this entry describes is deleted. Only the code that applies its stored changes remains. See [activation](activation.md).

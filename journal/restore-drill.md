@@ -31,3 +31,7 @@ A drill with several members that can reach other shards or Alertmanager, but no
 ## A drill that connects to nothing
 
 The manual promised that a drill contacts nothing, but it opened connections in three ways: probes of the original addresses, Raft heartbeats to the learners of its new membership, and the status polls of every coordinator. A member whose `peers` names only itself is a copy whatever those addresses reply, so the probes protected nothing. It now sends only to members that have joined its generation, and replies to whoever probes it. A drill that lists other members, or is of a shard of one, still probes, since that is its only sign of the live shard.
+
+## Since activation
+
+A drill is now any copy that nobody activates, and the tests of addresses are deleted. See [activation](activation.md).

@@ -13,3 +13,7 @@ Found by the tester of the operator's tools, by reading.
 **What failed.** I first repeated the original `init` into a new directory. That seeds every shard with the catalog of another cluster, so the first shard refused its calls.
 
 **Rejected.** Letting `recover force` accept an empty directory. On the wrong machine, that would supersede a shard that still has its data.
+
+## Since activation
+
+`recover empty` replaces the procedure with a scratch directory, and also works for shard 0. See [activation](../activation.md).

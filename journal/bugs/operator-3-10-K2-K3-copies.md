@@ -23,3 +23,7 @@
 **Tests.** `TestForcedMemberBesideAQuorumConfirmsNothing`, `TestCopyEndsOnlyWhenTheSilentOlderMemberIsReplaced`, `TestGenerationAtOtherAddressesIsACopyWithoutAnyReply`, `TestMemberAtAnOriginalAddressEndsADrill`. Two tests asserted the bugs, and now assert the opposite: `TestRestoreDrillReachesNeitherShardsNorAlertmanager` had a drill accept a summary, and `TestForcedMemberSupersedesOnlyAStoppedGroup` had a working quorum adopt after a restart.
 
 **Cost.** A shard that is restored onto new addresses only needs the flag. If the old members were left running, the operator must stop them and repeat the command.
+
+## Since activation
+
+Addresses no longer decide anything: a restored or forced shard is a copy until `recover activate`, which fails while anyone reaches a live leader. That closes K3. See [activation](../activation.md).

@@ -12,3 +12,7 @@
   - Starting it at the intact shards' cutoff, as for a customer map. A restored shard's cutoff passes the backup after a day.
   - Marking every region with a token, which would make an intact shard's right answers partial.
 - **What remains:** nothing is marked for a token that the backup lacks and the operator does not create again, before the backup for a host that had been trying to join since then, or by a confirmation before feature version 3.
+
+## Since activation
+
+One blind span marks every scope, so a lost token no longer hides its hosts. See [activation](../activation.md).

@@ -14,3 +14,7 @@ Open. **Found by** the tester of the operator's tools, as a case that the fix of
 `restore` now names both settings, which is no fix.
 
 **Expected failure.** `old_backup_loses_retention.py`.
+
+## Since activation
+
+`restore` refuses a backup that names no cluster without `--retention` and `--report-retention-days`, and writes both into the metadata of every member, from which a reissued configuration inherits them. See [activation](../activation.md).

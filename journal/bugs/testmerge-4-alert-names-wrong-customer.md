@@ -15,3 +15,7 @@ ID: testmerge-4. Found by the tester of the merges.
 **Test.** `TestCustomerRulesIgnoreCountsUnderAnUnknownMap`, and `alert_names_wrong_customer.py` in both forms.
 
 **Cost.** 10 bytes in each report of a cluster with a customer map. Until a lost map is repeated, or the roster is confirmed, rules miss the customers that only it has, and rules by customer that need whole epochs do not fire. An edge of release 2b44958 states no digest, and is read as before.
+
+## Since activation
+
+Nothing renumbers customers, and a restored shard takes no summary until the confirmation, before which the lost map returns. See [activation](../activation.md).

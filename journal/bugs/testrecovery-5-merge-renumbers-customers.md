@@ -35,3 +35,7 @@ A schema gains `renumberings`. A renumbered summary is read without its key list
 - The first fix of the merge discarded the maps since the restore, and so caused this bug.
 - Reserving IDs in a recovery, as for edges, was rejected on paper. A repeated map would get another digest than the one under which edges have spooled, and one name would have two IDs after the merge.
 - Converting the tables of history when they are read was rejected on paper: a roll-up can mix epochs of both numberings.
+
+## Since activation
+
+The catalog no longer forks, so customer IDs only append, and nothing is renumbered. See [activation](../activation.md).

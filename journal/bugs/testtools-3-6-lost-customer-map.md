@@ -51,3 +51,7 @@ The writer of the expected failures saw, in the test cluster, that the epochs be
 **What failed.** Dating every such map from the backup, on paper: for a new map it discards counts that are right. The first version also kept the mark over the epochs that a returning shard had counted under a lost map, which `TestMergeRetainsTheDateAndTheNamesOfACustomerMap` refused.
 
 **Limits.** [Three ways to lose the mark](testmaps-1-marks-of-repeated-maps.md) were fixed later. A cutoff moves again after a day or 4 GiB.
+
+## Since activation
+
+A map that any shard has is adopted with its date. Any other gets its date from `customers set --since`, and none is inferred from summaries. See [activation](../activation.md).

@@ -13,3 +13,7 @@
   - A `shard_count` in each reissued coordinator's file is absent from a machine that has kept its file, and release 2b44958 would refuse to start with it after a rollback.
   - A required parameter of the API breaks the released callers, and an outdated file would still state the outdated number.
   - Giving an added shard no edges until the first has a new backup does not keep anyone from restoring an older one.
+
+## Since activation
+
+The operator states the number of shards, also in the API, and the activation needs each of them. See [activation](../activation.md).

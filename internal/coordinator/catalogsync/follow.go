@@ -31,7 +31,9 @@ func (s *Syncer) FollowFirstShard(ctx context.Context) {
 			return nil
 		}
 		err := s.copyCatalog(ctx, first)
-		s.recordCopy(err)
+		if s.recordCopy(err); err == nil {
+			err = s.storeRefresh(ctx)
+		}
 		if err != nil {
 			return err
 		}

@@ -67,13 +67,13 @@ func (s *Syncer) describeMember(state *store.State) (*peerpb.MemberState, error)
 		CatalogVersion: state.Catalog.Version(), CatalogFeatureVersion: uint32(state.Catalog.FeatureVersion()),
 		ShardMap: shardMap, Recoveries: recoveries, KnownAddresses: s.listKnownAddresses(),
 	}
-	switch refreshedEpoch := s.refreshedEpoch.Load(); {
-	case state.Recovery != nil:
+	if state.Recovery != nil {
 		described.IsRestored, described.LostEpoch = true, int64(state.Recovery.FirstEpoch)
-	case s.member.Node.IsInactive():
+	} else if s.member.Node.IsInactive() {
 		described.Retirement = s.member.DescribeCopy()
-	case refreshedEpoch <= int64(s.readDatedEpoch()): // A later one is from a clock that was ahead.
-		described.RefreshedEpoch = refreshedEpoch
+	}
+	if err == nil {
+		described.RefreshedEpoch, err = s.findRefreshedEpoch()
 	}
 	return described, err
 }
