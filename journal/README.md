@@ -1,0 +1,135 @@
+# Journal
+
+Each file records one design decision: the problem, every option with its numbers, and what failed. Entries describe the code as it was when they were written. [`bugs/`](bugs/) has one file for each bug.
+
+## Sampling and summaries
+
+- [The sampler](sampler.md)
+- [The keyed table](sketch-table.md)
+- [Rounding and encoding a summary](summary-encoding.md)
+- [Directions in a summary, and what old data means](summary-directions.md)
+- [Saving bytes with state that edges share](summary-shared-state.md)
+- [Both directions](directions.md)
+- [The interval formula](interval-formula.md)
+- [Keys of up to three fields](wide-keys.md)
+- [src_asn and src_country](derived-fields.md)
+- [Key lists](key-lists.md)
+- [The uplink budget](flood-budget.md)
+
+## Allocation
+
+- [The solver](allocation-solver.md)
+- [Accuracy at the hour's lowest load](allocation-baseline.md)
+- [Splitting the variance between sampling and rounding](allocation-byte-price.md)
+- [The envelope, the default budget and slack](allocation-envelope.md)
+- [Promises that full tables broke](allocation-full-tables.md)
+- [When an edge hints, and when it gets a plan](allocation-hints-and-plans.md)
+- [Forecasts and moving traffic](allocation-moving-traffic.md)
+- [Tapered promotion](allocation-tapered-rounding.md)
+- [Watched keys](allocation-watches.md)
+
+## Inputs
+
+- [The eBPF program](ebpf-program.md)
+- [Geometric gaps and per-CPU batches](ebpf-gaps-and-batches.md)
+- [Restarting an eBPF edge without losing an epoch](ebpf-handover.md)
+- [Checking the eBPF totals against the interface](interface-counters.md)
+- [Drops after the count, and stacked devices](egress-drops.md)
+- [Counting the packets that XDP drops](xdp-drops.md)
+- [A tunnel beside another interface needs a declaration](distinct-interfaces.md)
+- [Balancer tunnels and link headers](balancer-tunnels.md)
+- [Capture files](capture-files.md)
+- [From a batch of frames to the tables](packet-path.md)
+- [sFlow](sflow.md)
+- [sFlow: declare what a datagram cannot show](sflow-declarations.md)
+- [Customer lookup](customer-lookup.md)
+- [Customers that share an address](customer-ports.md)
+
+## Edges
+
+- [Handing epochs between workers and the edge](meter.md)
+- [The cost of a quiet edge](quiet-edge.md)
+- [The spool and the epoch loop](edge-spool.md)
+- [The cost of an edge's connection](edge-connections.md)
+- [When an edge dials](edge-dialing.md)
+- [How an edge finds the leader](edge-failover.md)
+- [Autoscaling](autoscaling.md)
+- [Hosts that the cluster does not know](unknown-hosts.md)
+- [Connections: slow lookups, dead links and proxies](connections.md)
+
+## Replication and recovery
+
+- [How the replica stores and moves an epoch](replica-storage.md)
+- [How fast the leader is replaced](replica-failover.md)
+- [Elections under congestion, and an idle group](election-timeout.md)
+- [The restart rule](restart-rule.md)
+- [Linearizable reads within 20 ms](read-barrier.md)
+- [The feature version](feature-version.md)
+- [Activation replaces the merge of catalogs](activation.md)
+- [The roster after a restore](catalog-recovery.md)
+- [A restore drill next to the live shard](restore-drill.md)
+- [The first epoch of a catalog change](catalog-dates.md)
+- [Fences for whatever narrows the roster](edge-fences.md)
+- [Shards](shards.md)
+- [Several shards on the same machines](shared-machines.md)
+- [Moving a region between shards](region-moves.md)
+- [The coordinator's parts, and one schema for calls between coordinators](peer-protocol.md)
+
+## Ingest and history
+
+- [Ingest and fan-in control](ingest-fan-in.md)
+- [What competes with an epoch's burst](burst-costs.md)
+- [One burst an epoch over long, lossy paths](wide-area-bursts.md)
+- [What the state machine stores](store-layout.md)
+- [The cache of merged epochs](epoch-cache.md)
+- [Merging an epoch](merge-speed.md)
+- [Regions first, or the fleet first](region-first.md)
+- [Running sums](running-sums.md)
+- [Followers that do not merge](leader-reads.md)
+- [Idle coordinators](idle-coordinators.md)
+- [Freshness: what the coordinator does at a boundary](coordinator-speed.md)
+- [The CPU and memory of a coordinator](coordinator-capacity.md)
+- [History: who computes it, and what a day's query reads](history.md)
+- [The cost of writing history](history-speed.md)
+- [Late summaries](late-summaries.md)
+- [Regional bills by the day](billing-days.md)
+
+## Queries
+
+- [One decision of coverage](coverage.md)
+- [What a range covers](range-coverage.md)
+- [Which edges the default epoch waits for](disconnected-edges.md)
+- [Pulling detail from the edges](pulls.md)
+- [The default source of a filtered query](default-source.md)
+- [Ranking equal keys across shards](ranking-ties.md)
+- [Query speed](query-speed.md)
+- [Changes and percentiles](changes-and-percentiles.md)
+- [The estimate of a percentile](percentile-estimate.md)
+- [API limits and client failover](api-limits.md)
+- [Web page](web-page.md)
+- [Making the page's figures hold](page-figures.md)
+
+## Alerts
+
+- [Where alert state lives](alert-state.md)
+- [An alert's evidence](alert-evidence.md)
+- [Standing queries](standing-queries.md)
+- [Alerts for late summaries, and for more than 50 keys](late-alerts.md)
+- [Rules that could drop a service](unproved-rules.md)
+
+## Tests, figures and layout
+
+- [Generating 1.3 G packets an epoch, with exact counts](workload.md)
+- [A model test of every read](model-test.md)
+- [Checking the promises under faults](fault-checks.md)
+- [The checks after the last fix](final-checks.md)
+- [The baseline](baseline.md)
+- [Runs on many machines](scale-runs.md)
+- [The redesigned coordinator on real machines](worldwide-runs.md)
+- [The edge's figures against their first goals](edge-figures.md)
+- [Figures of the first release](first-release-figures.md)
+- [Figures of the third release](third-release-figures.md)
+- [What the fixes after 2b44958 cost](fix-costs.md)
+- [Grouping the packages by process](package-layout.md)
+- [Deployment: what a first installation found](deployment.md)
+- [The manual and the internals](manual.md)
