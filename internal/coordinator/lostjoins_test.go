@@ -16,7 +16,7 @@ import (
 	"github.com/rivermark/sketchmon/proto/ingestpb"
 )
 
-// testadmin-1: the host was away during the confirmation, and was then in no answer.
+// The host was away during the confirmation, and was then in no answer.
 func TestLostJoinIsRepeatedAfterTheConfirmation(t *testing.T) {
 	c := startCluster(t, time.Hour, 1)
 	node := c.nodes[0]
@@ -124,7 +124,7 @@ func (n *testNode) repeatJoin(token credential.JoinToken, lost *testEdge) (*test
 	return n.sendJoin(token, &ingestpb.JoinRequest{Name: lost.Edge, FirstEpoch: int64(firstEpoch), LostEdgeId: uint32(lost.EdgeID)})
 }
 
-// testrejoin-6: without that epoch, a host takes the loss of its join for a pruned removal, and discards its spool.
+// Without that epoch, a host takes the loss of its join for a pruned removal, and discards its spool.
 func TestRotatedCredentialHasTheFirstEpoch(t *testing.T) {
 	c := startCluster(t, time.Hour, 1)
 	node := c.nodes[0]
@@ -137,8 +137,8 @@ func TestRotatedCredentialHasTheFirstEpoch(t *testing.T) {
 	}
 }
 
-// testrejoin-7. An operator who enrolls the rotated credential before the confirmation avoids it.
-func TestKnownBugRepeatedJoinEnrollsARotatedToken(t *testing.T) {
+// An operator who enrolls the rotated credential before the confirmation avoids it.
+func TestLimitRepeatedJoinEnrollsARotatedToken(t *testing.T) {
 	for _, isEnrolled := range []bool{false, true} {
 		t.Run(fmt.Sprint("enrolled ", isEnrolled), func(t *testing.T) {
 			c := startCluster(t, time.Hour, 1)
@@ -157,7 +157,7 @@ func TestKnownBugRepeatedJoinEnrollsARotatedToken(t *testing.T) {
 			case isEnrolled && err == nil:
 				t.Error("the revoked token has joined, although the rotated one is enrolled")
 			case !isEnrolled && err != nil:
-				t.Errorf("the join gives %v; if it refuses the revoked token, the bug is gone: make this a regression test", err)
+				t.Errorf("the join gives %v; if it refuses the revoked token, the documented limit no longer holds", err)
 			}
 		})
 	}

@@ -175,7 +175,7 @@ func (s *simulation) measureSlowElection(linkDelay time.Duration) (duration time
 	return duration, len(s.checker.leaders) == leaderCount && s.findLeader() != nil
 }
 
-// K39. The queues of a congested link delay every message, and lose none.
+// The queues of a congested link delay every message, and lose none.
 func TestElectionEndsOnLinksSlowerThanItsTimeout(t *testing.T) {
 	t.Parallel()
 	const maxRoundTripCount = 15
@@ -194,8 +194,7 @@ func TestElectionEndsOnLinksSlowerThanItsTimeout(t *testing.T) {
 	}
 }
 
-// K39.
-func TestKnownBugRoundTripOfEightSecondsPreventsALastingLeader(t *testing.T) {
+func TestLimitRoundTripOfEightSecondsPreventsALastingLeader(t *testing.T) {
 	t.Parallel()
 	lastingCount := 0
 	runElectionSeeds(t, false, func(s *simulation) {
@@ -204,12 +203,12 @@ func TestKnownBugRoundTripOfEightSecondsPreventsALastingLeader(t *testing.T) {
 		}
 	})
 	if lastingCount == *electionSeedCount {
-		t.Error("every seed has a lasting leader, so the bug is gone: make this a regression test")
+		t.Error("every seed has a lasting leader, so the documented limit no longer holds")
 	}
 }
 
-// K39. Until its delayed heartbeats arrive, such a leader looks like one that has stopped.
-func TestKnownBugSuddenDelayDeposesTheLeader(t *testing.T) {
+// Until its delayed heartbeats arrive, such a leader looks like one that has stopped.
+func TestLimitSuddenDelayDeposesTheLeader(t *testing.T) {
 	t.Parallel()
 	const linkDelay = 2500 * time.Millisecond
 	deposedCount := 0
@@ -221,6 +220,6 @@ func TestKnownBugSuddenDelayDeposesTheLeader(t *testing.T) {
 		}
 	})
 	if deposedCount == 0 {
-		t.Error("every seed keeps its leader, so the bug is gone: make this a regression test")
+		t.Error("every seed keeps its leader, so the documented limit no longer holds")
 	}
 }

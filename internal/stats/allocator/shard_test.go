@@ -190,7 +190,7 @@ func TestIdleDirectionIsNotAssumedToHaveLoad(t *testing.T) {
 	}
 }
 
-// K36: only the surge's own epoch is outside the envelope.
+// Only the surge's own epoch is outside the envelope.
 func TestEpochAfterASurgeInAPartitionKeepsTheBudget(t *testing.T) {
 	for _, surgeStart := range []float64{61, 65, 67} {
 		for _, delay := range []float64{-6, -3, -1, 0, 0.5, 1, 1.5} {
@@ -234,7 +234,7 @@ func measureSurge(t *testing.T, region string, factor, surgeStart, partitionStar
 	return ratio
 }
 
-// K36: the shards cannot yet tell a partition from a reply that is on its way.
+// The shards cannot yet tell a partition from a reply that is on its way.
 func TestSurgeJustBeforeABoundaryKeepsTheBudget(t *testing.T) {
 	for _, region := range []string{"", "ams", "fra"} {
 		for _, factor := range []float64{10, 100} {
@@ -247,8 +247,8 @@ func TestSurgeJustBeforeABoundaryKeepsTheBudget(t *testing.T) {
 	}
 }
 
-// K36, expected to fail: a surge beyond surge_growth that no plan can follow, or that fits the budget on each shard alone.
-func TestKnownBugSurgeBeyondTheEnvelopePassesTheBudget(t *testing.T) {
+// A surge beyond surge_growth that no plan can follow, or that fits the budget on each shard alone.
+func TestLimitSurgeBeyondTheEnvelopePassesTheBudget(t *testing.T) {
 	for _, surgeStart := range []float64{69, 70} {
 		if ratio := measureSurge(t, "", 5, surgeStart, math.Inf(1)); ratio > 1 {
 			t.Logf("expected failure: a surge at %g s takes %.2f times the budget", surgeStart, ratio)

@@ -49,7 +49,7 @@ func (f *testFleet) startHosts(regions []string, batchCount, batchSize int) (wei
 	return weights
 }
 
-// testtools-7: the first plans of joining hosts apply beside rates that are fixed already.
+// The first plans of joining hosts apply beside rates that are fixed already.
 func TestJoinsKeepTheBudget(t *testing.T) {
 	const budget, packetRate = 50_000, 500_000
 	for _, test := range []struct {
@@ -168,8 +168,8 @@ func TestSmallJoinsKeepTheTargetsUnderTheDefaultBudget(t *testing.T) {
 	}
 }
 
-// testrules-4, expected to fail: a fixed budget must hold if each host gets the load of the busiest edge.
-func TestKnownBugSmallJoinsMissTheTargetsUnderAFixedBudget(t *testing.T) {
+// A fixed budget must hold if each host gets the load of the busiest edge.
+func TestLimitSmallJoinsMissTheTargetsUnderAFixedBudget(t *testing.T) {
 	if _, multiple := runSmallJoins(t, newBudgetContract(2e6, 3), 6, 3); multiple > 1.003 {
 		t.Logf("expected failure: the fleet's error is %.2f times its target", multiple)
 	} else {
@@ -177,7 +177,7 @@ func TestKnownBugSmallJoinsMissTheTargetsUnderAFixedBudget(t *testing.T) {
 	}
 }
 
-// testrules-4: the hosts' next plans meet the targets, so only the summaries show the miss.
+// The hosts' next plans meet the targets, so only the summaries show the miss.
 func TestMissNamesJoiningHostsOnlyIfTheyCausedIt(t *testing.T) {
 	for _, hasOtherCause := range []bool{false, true} {
 		f, _ := runSmallJoins(t, newBudgetContract(2e6, 3), 1, 40)
@@ -212,7 +212,7 @@ func TestJoinsWithinTheGrowthKeepTheDefaultBudget(t *testing.T) {
 	}
 }
 
-// testrules-6: a host whose first hint gets no answer before the boundary keeps to its first plan's allowance.
+// A host whose first hint gets no answer before the boundary keeps to its first plan's allowance.
 func TestJoinsIntoASpentBudgetGetAnAllowance(t *testing.T) {
 	const budget, packetRate, hostCount = 50_000, 500_000, 9
 	for _, shardCount := range []int{1, 2} {
@@ -255,8 +255,8 @@ func TestHostsThatStopBeforeTheirFirstSummaryReleaseTheBudget(t *testing.T) {
 	}
 }
 
-// K36, expected to fail: the region's busiest edge does not show the hosts' load.
-func TestKnownBugLargeJoinsInAQuietRegionPassAFixedBudget(t *testing.T) {
+// The region's busiest edge does not show the hosts' load.
+func TestLimitLargeJoinsInAQuietRegionPassAFixedBudget(t *testing.T) {
 	const budget, packetRate = 50_000, 500_000
 	f := newTestFleet(t, newBudgetContract(budget, 3), appendEdge(nil, "ams", 100), 1).runEpochs(6)
 	sampleRate := 0.0

@@ -7,7 +7,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/stats/allocator"
 )
 
-// K37: the crowd leaves just after a boundary, where no plan can answer it.
+// The crowd leaves just after a boundary, where no plan can answer it.
 func TestMissThatNoPlanForesawIsNamedAfterItsEpoch(t *testing.T) {
 	f := newTestFleet(t, contract.Default(), newSteadyEdges(4), 2)
 	f.startFlashCrowd(42)
@@ -35,8 +35,8 @@ func TestMissThatNoPlanForesawIsNamedAfterItsEpoch(t *testing.T) {
 	}
 }
 
-// K37, expected to fail: the floors fall just after a boundary, when the rates are fixed.
-func TestKnownBugFallInLoadMissesTheTargets(t *testing.T) {
+// The floors fall just after a boundary, when the rates are fixed.
+func TestLimitFallInLoadMissesTheTargets(t *testing.T) {
 	f := newTestFleet(t, contract.Default(), newSteadyEdges(2), 1).runEpochs(4)
 	f.rate = func(edge *testEdge, _ float64) float64 { return edge.baseRate / 2 }
 	if multiple := f.runEpochs(1).measureErrors()[allocator.ScopeFleet]; multiple > 1.003 {

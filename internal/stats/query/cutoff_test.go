@@ -50,12 +50,12 @@ func TestCutOffPortsWidenOnlyThePortsOfTheirCustomer(t *testing.T) {
 	}
 }
 
-// This test shows an open bug, testcapture-1: any other source than a merged epoch, such as history, widens every customer's ports.
-func TestKnownBugRangeGivesCutOffPortsToEveryCustomer(t *testing.T) {
+// Any other source than a merged epoch, such as history, widens every customer's ports.
+func TestLimitRangeGivesCutOffPortsToEveryCustomer(t *testing.T) {
 	expectResults(t, newCutOffEngine(t), Request{Dimension: traffic.DstPort, Filters: filters{traffic.Customer: "initech"}}, "443=10[10,310]")
 }
 
-// testcuts-4: a cut-off sample of a summary's header has the largest packet length.
+// A cut-off sample of a summary's header has the largest packet length.
 func TestAllowanceOfPortIsAtMostTheCountOfNone(t *testing.T) {
 	engine := newCutOffEngine(t)
 	engine.Shards[0] = &remoteShard{Shard: mergedShard{engine.Shards[0].(LocalShard).Source.(*aggregate.Aggregate)}}

@@ -46,15 +46,15 @@ func TestUndecidedPacketsWidenOnlyTheirPossibleCustomers(t *testing.T) {
 	expectResults(t, engine, Request{Dimension: traffic.DstPort, Filters: filters{traffic.Customer: "host"}, Keys: []string{"443"}}, "443=0[0,300]")
 }
 
-// This test shows an open bug, testinputs-2: customer own shared no address in the epoch, but only the newest map is decoded.
-func TestKnownBugEarlierMapGivesUndecidedPacketsToEveryCustomer(t *testing.T) {
+// Customer own shared no address in the epoch, but only the newest map is decoded.
+func TestLimitEarlierMapGivesUndecidedPacketsToEveryCustomer(t *testing.T) {
 	engine := newAmbiguousEngine(t, 0)
 	var err error
 	engine.Customers, err = customer.ReadCSV(strings.NewReader("192.0.2.1/32,host,\n"), engine.Customers)
 	testkit.RequireNoError(t, err)
 	expectResults(t, engine, Request{Dimension: traffic.Customer, Keys: []string{"guest", "host"}}, "guest=0[0,300] host=0[0,300]")
 	if actual := formatResults(mustQuery(t, engine, Request{Dimension: traffic.Customer, Keys: []string{"own"}}).Results); actual != "own=10[10,310]" {
-		t.Errorf("the result is %q; if it is an exact 10, the bug is gone: make this a regression test", actual)
+		t.Errorf("the result is %q; if it is an exact 10, the documented limit no longer holds", actual)
 	}
 }
 
@@ -82,8 +82,8 @@ func TestLossBesideAmbiguityIsReportedAlone(t *testing.T) {
 	}
 }
 
-// This test shows an open bug, testconnect-4: a further segment has the key of its buffer, and no buffer has port 53.
-func TestKnownBugUncountedSegmentsWidenEveryKey(t *testing.T) {
+// A further segment has the key of its buffer, and no buffer has port 53.
+func TestLimitUncountedSegmentsWidenEveryKey(t *testing.T) {
 	engine := newFleet(traffic.SketchKeyed, testEdge{
 		region: "east",
 		flows:  []flow{newFlow("192.0.2.1", traffic.None, 443, 100)},
@@ -92,6 +92,6 @@ func TestKnownBugUncountedSegmentsWidenEveryKey(t *testing.T) {
 	answer, err := engine.Query(t.Context(), Request{Dimension: traffic.DstPort, Keys: []string{"53"}})
 	testkit.RequireNoError(t, err)
 	if actual := formatResults(answer.Results); actual != "53=0[0,25]" || answer.Partial {
-		t.Errorf("the results are %q, and Partial is %t; if they are a complete 0, the bug is gone: make this a regression test", actual, answer.Partial)
+		t.Errorf("the results are %q, and Partial is %t; if they are a complete 0, the documented limit no longer holds", actual, answer.Partial)
 	}
 }

@@ -9,8 +9,8 @@ import (
 	"github.com/rivermark/sketchmon/proto/ingestpb"
 )
 
-// K11, and K47: whoever has the token makes a complete epoch partial.
-func TestKnownBugHostThatHasReachedNoCoordinatorIsInNoAnswer(t *testing.T) {
+// Also, whoever has the token makes a complete epoch partial.
+func TestLimitHostThatHasReachedNoCoordinatorIsInNoAnswer(t *testing.T) {
 	c := startCluster(t, time.Hour, 1)
 	node := c.nodes[0]
 	edge := node.enroll("fra-1")[0]
@@ -18,15 +18,14 @@ func TestKnownBugHostThatHasReachedNoCoordinatorIsInNoAnswer(t *testing.T) {
 	c.endEpoch(firstEpoch, midEpoch)
 	edge.connect(0).submit(edge.seal(firstEpoch, 10), accepted)
 	if answer := must(node.queryPort(firstEpoch)); answer.Partial {
-		t.Fatalf("the answer is %+v; if it names the host that has yet to join, the bug is gone: make this a regression test", answer)
+		t.Fatalf("the answer is %+v; if it names the host that has yet to join, the documented limit no longer holds", answer)
 	}
 	c.endEpoch(firstEpoch+2, midEpoch)
 	node.join(token, "late", firstEpoch)
 	c.expectCount(firstEpoch, 10, newGap("late", traffic.ReasonNoSummary))
 }
 
-// K12, with no right clock.
-func TestKnownBugEnrollmentIsLateIfEveryClockIsAhead(t *testing.T) {
+func TestLimitEnrollmentIsLateIfEveryClockIsAhead(t *testing.T) {
 	c := startCluster(t, time.Hour, 1)
 	node := c.nodes[0]
 	edge := node.enroll("fra-1")[0]
@@ -38,12 +37,11 @@ func TestKnownBugEnrollmentIsLateIfEveryClockIsAhead(t *testing.T) {
 	c.setSkews(0)
 	edge.connect(0).submit(edge.seal(firstEpoch+3, 10), accepted)
 	if answer := must(node.queryPort(firstEpoch + 3)); answer.Partial {
-		t.Fatalf("the answer is %+v; if it names fra-2, the bug is gone: make this a regression test", answer)
+		t.Fatalf("the answer is %+v; if it names fra-2, the documented limit no longer holds", answer)
 	}
 }
 
-// K12, with no right clock.
-func TestKnownBugRemovalIsEarlyIfEveryClockIsBehind(t *testing.T) {
+func TestLimitRemovalIsEarlyIfEveryClockIsBehind(t *testing.T) {
 	c := startCluster(t, time.Hour, 1)
 	node := c.nodes[0]
 	edge := node.enroll("fra-1", "fra-2")[0]
@@ -53,12 +51,12 @@ func TestKnownBugRemovalIsEarlyIfEveryClockIsBehind(t *testing.T) {
 	c.setSkews(0)
 	edge.connect(0).submitUntil(edge.seal(firstEpoch+5, 10), accepted)
 	if answer := must(node.queryPort(firstEpoch + 5)); answer.Partial {
-		t.Fatalf("the answer is %+v; if it names fra-2, the bug is gone: make this a regression test", answer)
+		t.Fatalf("the answer is %+v; if it names fra-2, the documented limit no longer holds", answer)
 	}
 }
 
-// This test shows an open bug, K47: the credential that a join token yields can fetch the customer map.
-func TestKnownBugJoinTokenHolderReadsTheCustomerMap(t *testing.T) {
+// The credential that a join token yields can fetch the customer map.
+func TestLimitJoinTokenHolderReadsTheCustomerMap(t *testing.T) {
 	c := startCluster(t, time.Hour, 1)
 	node := c.nodes[0]
 	enrolled := node.enroll("fra-1")[0]
@@ -68,6 +66,6 @@ func TestKnownBugJoinTokenHolderReadsTheCustomerMap(t *testing.T) {
 		return configuration.Schemas[len(configuration.Schemas)-1].CustomerMapDigest == enrolled.customerMapDigest
 	})
 	if _, hasName := holder.fetchCustomerMap(node, enrolled.customerMapDigest).ID("A"); !hasName {
-		t.Error("the fetched map lacks the name of customer A, so the bug may be gone: make this a regression test")
+		t.Error("the fetched map lacks the name of customer A, so the documented limit no longer holds")
 	}
 }
