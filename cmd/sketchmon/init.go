@@ -25,27 +25,38 @@ type initFlags struct {
 	options                            provision.Options
 	shards, dimensions                 []string
 	addedShard, reissuedNode, contract string
+	// hasNoRegions is nil unless --no-regions is given.
+	hasNoRegions *bool
 }
 
 func newInitCommand() *cobra.Command {
 	var flags initFlags
+	var hasNoRegions bool
 	command := &cobra.Command{
 		Use:   "init DIRECTORY",
 		Short: "Create a cluster's certificates, tokens and configuration",
 		Long: `Create a cluster's certificate authority, tokens and client files, and one self-contained
 directory for each machine. A machine is NAME=HOST[:PORT]. Its coordinator serves the API on
 PORT (default 7700), edges on PORT+1 and other coordinators on PORT+2. With several shards,
-a machine runs one coordinator for each, on the next three ports.`,
+a machine runs one coordinator for each, on the next three ports.
+
+Shard 0 keeps the catalog and evaluates the alerts. With several shards it is an additional one
+that takes no regions, on the first group of machines, so spread those over three sites.`,
 		Example: `  sketchmon init cluster --shard a=10.0.0.1,b=10.0.0.2,c=10.0.0.3
   sketchmon init cluster --shard a=10.0.0.1,b=10.0.0.2,c=10.0.0.3 --shards-per-group 6
+  sketchmon init cluster --no-regions --shard x=10.1.0.1,y=10.2.0.1,z=10.3.0.1 --shard a=10.0.0.1,b=10.0.0.2,c=10.0.0.3
   sketchmon init cluster --add-shard a,b,c --shards-per-group 6
   sketchmon init cluster --add-shard d=10.0.1.1,e=10.0.1.2,f=10.0.1.3
+  sketchmon init cluster --add-shard witness=10.2.0.1 --no-regions
   sketchmon init cluster --reissue b=10.0.0.9`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			flags.options.Directory = arguments[0]
 			if count := flags.options.ShardsPerGroup; count < 1 && command.Flags().Changed("shards-per-group") {
 				return fmt.Errorf("--shards-per-group %d is less than 1", count)
+			}
+			if command.Flags().Changed("no-regions") {
+				flags.hasNoRegions = &hasNoRegions
 			}
 			cluster, err := flags.provisionCluster()
 			if err != nil {
@@ -64,6 +75,7 @@ a machine runs one coordinator for each, on the next three ports.`,
 	set.StringArrayVar(&flags.shards, "shard", []string{loopbackShard}, "a group of comma-separated `MACHINES` that run a shard; repeat for more groups")
 	set.IntVar(&flags.options.ShardsPerGroup, "shards-per-group", 0, "run `N` shards on each group of machines (default 1, or one more with --add-shard)")
 	set.StringVar(&flags.addedShard, "add-shard", "", "add shards on these `MACHINES` to the cluster in DIRECTORY; bare NAMEs select an existing group")
+	set.BoolVar(&hasNoRegions, "no-regions", false, "give the machines of the first --shard, or of --add-shard, one shard that takes no regions; with =false, shard 0 takes regions too")
 	set.StringVar(&flags.reissuedNode, "reissue", "", "write the directory of this `MACHINE` again, with a new certificate and no data; a bare NAME keeps its address")
 	set.StringVar(&flags.contract, "contract", "", "YAML `FILE` of targets and budgets that differ from the defaults")
 	set.StringVar((*string)(&flags.options.Sketch), "sketch", string(traffic.DefaultSketch), "count or keyed")
@@ -74,6 +86,7 @@ a machine runs one coordinator for each, on the next three ports.`,
 		command.MarkFlagsMutuallyExclusive("add-shard", "reissue", name)
 	}
 	command.MarkFlagsMutuallyExclusive("reissue", "shards-per-group")
+	command.MarkFlagsMutuallyExclusive("reissue", "no-regions")
 	return command
 }
 
@@ -107,7 +120,7 @@ func (f initFlags) provisionCluster() (provision.Cluster, error) {
 		if err := errors.Join(errs...); err != nil {
 			return provision.Cluster{}, err
 		}
-		return provision.AddShards(f.options.Directory, nodes, f.options.ShardsPerGroup)
+		return provision.AddShards(f.options.Directory, nodes, f.options.ShardsPerGroup, f.hasNoRegions != nil && *f.hasNoRegions)
 	}
 	for _, text := range f.shards {
 		f.options.Shards = append(f.options.Shards, parseShard(text, provision.ParseNode))
@@ -123,6 +136,11 @@ func (f initFlags) provisionCluster() (provision.Cluster, error) {
 	if err := errors.Join(errs...); err != nil {
 		return provision.Cluster{}, err
 	}
+	if f.hasNoRegions == nil {
+		f.options.Control = f.options.ChooseControlPlacement()
+	} else if *f.hasNoRegions {
+		f.options.Control = provision.ControlAlone
+	}
 	return provision.Create(f.options)
 }
 
@@ -134,8 +152,15 @@ func printNextSteps(output io.Writer, cluster provision.Cluster) {
 	}
 	memberCounts := map[int]int{}
 	for _, created := range cluster.Coordinators {
-		memberCounts[created.Shard]++
-		fmt.Fprintf(output, "  sketchmon coordinator --config %s    # shard %d, %s\n", created.ConfigFile, created.Shard, created.APIURL)
+		description := fmt.Sprint("shard ", created.Shard)
+		if created.HasNoRegions {
+			description += " without regions"
+		}
+		// A witness has no data of its own.
+		if !created.HasNoRegions || created.Shard == catalog.FirstShard {
+			memberCounts[created.Shard]++
+		}
+		fmt.Fprintf(output, "  sketchmon coordinator --config %s    # %s, %s\n", created.ConfigFile, description, created.APIURL)
 	}
 	fmt.Fprintf(output, "Then check the cluster, and enroll edges with `sketchmon fleet`:\n  sketchmon status --config %s\n", cluster.AdminClientFile)
 	fmt.Fprintf(output, "%s permits only reads. Keep the cluster's directory private: it holds the authority's key.\n", cluster.ReadClientFile)

@@ -86,6 +86,8 @@ type Shard struct {
 	Number int `json:"number"`
 	// Members are ordered by name.
 	Members []Member `json:"members"`
+	// TakesNoRegions keeps new and moved regions off the shard. It retains those that it has. It needs feature version 4.
+	TakesNoRegions bool `json:"takes_no_regions,omitempty"`
 }
 
 // Member is a coordinator and its advertised addresses.

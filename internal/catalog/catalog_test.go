@@ -32,7 +32,7 @@ func enroll(t *testing.T, c *Catalog, firstEpoch traffic.Epoch, requested ...Edg
 
 func newShardedCatalog(t *testing.T) *Catalog {
 	c := New()
-	applyChange(t, c, Change{Shards: []Shard{{0, []Member{{Name: "a"}}}, {1, []Member{{Name: "b"}}}}})
+	applyChange(t, c, Change{Shards: []Shard{{Members: []Member{{Name: "a"}}}, {Number: 1, Members: []Member{{Name: "b"}}}}})
 	return c
 }
 
@@ -113,7 +113,7 @@ func TestRegistrationRefusesForeignGroup(t *testing.T) {
 		name       string
 		isConflict bool
 	}{{1, "b", false}, {2, "c", false}, {1, "c", true}, {2, "a", true}} {
-		shards, err := c.PrepareRegistration(Shard{test.number, []Member{{Name: test.name, PeerAddress: "moved:1"}}})
+		shards, err := c.PrepareRegistration(Shard{Number: test.number, Members: []Member{{Name: test.name, PeerAddress: "moved:1"}}})
 		if errors.Is(err, ErrConflict) != test.isConflict || (len(shards) == 0) != test.isConflict {
 			t.Errorf("registering %+v returned %v, %v", test, shards, err)
 		}

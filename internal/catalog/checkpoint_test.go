@@ -20,7 +20,7 @@ func newFullCatalog(tb testing.TB, joinCount traffic.EdgeID) *Catalog {
 		testkit.RequireNoError(tb, c.Apply(change))
 	}
 	apply(Change{
-		FeatureVersion: FeatureVersion, Shards: []Shard{{0, []Member{{"a", "a:1", "a:2"}}}, {Number: 1}},
+		FeatureVersion: FeatureVersion, Shards: []Shard{{Members: []Member{{"a", "a:1", "a:2"}}}, {Number: 1}},
 		JoinTokens: []JoinToken{{Name: "fra", Region: "fra", TokenHash: []byte{0xff}, ExpiresAt: time.Unix(1e9, 0).UTC(), MaxJoinCount: 1 << 20}},
 		Contract:   new(contract.Default()), Schema: &Schema{Dimensions: traffic.DefaultDimensions(), HashSecret: 1<<63 + 1},
 	})

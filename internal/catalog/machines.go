@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
 // This file describes shards that share machines. A group is the shards that run on one set of
@@ -72,10 +74,30 @@ func OrderLeaders[Member any](members []Member, shardIndex int) []Member {
 	return ordered
 }
 
+// FindRetentionStart returns the epoch from which the retention of shard is counted. That is FindFirstEpoch, or the
+// cluster's for a shard that takes no regions, whose cutoff also bounds its answers and the changes that it retains.
+func (c *Catalog) FindRetentionStart(shard int) traffic.Epoch {
+	if c.shards[shard].TakesNoRegions {
+		shard = AnyShard
+	}
+	return c.FindFirstEpoch(shard)
+}
+
+// checkTakesRegions returns ErrConflict if the shard with the given number takes no regions, and does not have region.
+func (c *Catalog) checkTakesRegions(number int, region string) error {
+	if owner, exists := c.regionShards[region]; c.shards[number].TakesNoRegions && (!exists || owner != number) {
+		return fmt.Errorf("%w: shard %d has no_regions set, and cannot take region %q", ErrConflict, number, region)
+	}
+	return nil
+}
+
 // chooseShard returns the shard for a new region, given each shard's edges. The leader does most of
 // a shard's work, so it is the smallest shard of the machine that leads the fewest edges.
 func (c *Catalog) chooseShard(shardEdgeCounts map[int]int) int {
-	numbers := c.ShardNumbers()
+	numbers := slices.DeleteFunc(c.ShardNumbers(), func(number int) bool { return c.shards[number].TakesNoRegions })
+	if len(numbers) == 0 {
+		numbers = c.ShardNumbers() // To refuse the region would leave its hosts uncounted.
+	}
 	machines := map[int]string{}
 	machineEdgeCounts := map[string]int{}
 	for _, number := range numbers {

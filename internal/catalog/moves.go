@@ -160,6 +160,9 @@ func (c *Catalog) PrepareFences(regions []string, shard int, firstEpoch traffic.
 	}
 	for _, region := range slices.Compact(slices.Sorted(slices.Values(regions))) {
 		owner, exists := c.regionShards[region]
+		if err := c.checkTakesRegions(shard, region); exists && err != nil {
+			return Change{}, err
+		}
 		switch fence := c.moves[region].Fence; {
 		case !exists:
 			return Change{}, fmt.Errorf("region %q: %w", region, ErrUnknownRegion)

@@ -46,6 +46,9 @@ func (c *Catalog) PrepareEnrollment(requested []Edge, currentEpoch traffic.Epoch
 			if owner, exists := regionShards[edge.Region]; exists && owner != edge.Shard {
 				return nil, fmt.Errorf("%w: region %q is on shard %d, not on shard %d; use `sketchmon region move`", ErrConflict, edge.Region, owner, edge.Shard)
 			}
+			if err := c.checkTakesRegions(edge.Shard, edge.Region); err != nil {
+				return nil, err
+			}
 			regionShards[edge.Region] = edge.Shard
 		}
 		if previous != nil && currentEpoch-c.findRequestedEnd(previous) < maxReenrollmentEpochCount {
@@ -211,11 +214,19 @@ func (c *Catalog) ListFutureDatedEdges(nextEpoch traffic.Epoch) []traffic.EdgeID
 	return slices.Compact(ids)
 }
 
+// IsRegistered reports whether the shard map has as much of described as its feature version can hold.
+func (c *Catalog) IsRegistered(described Shard) bool {
+	existing := c.Shard(described.Number)
+	hasSameRole := existing.TakesNoRegions == described.TakesNoRegions || c.FeatureVersion() < FourthFeatureVersion
+	return hasSameRole && slices.Equal(existing.Members, described.Members)
+}
+
 // PrepareRegistration returns the Shards that make described an entry of the shard map.
 func (c *Catalog) PrepareRegistration(described Shard) ([]Shard, error) {
-	if slices.Equal(described.Members, c.Shard(described.Number).Members) {
+	if c.IsRegistered(described) {
 		return nil, nil
 	}
+	described.TakesNoRegions = described.TakesNoRegions && c.FeatureVersion() >= FourthFeatureVersion
 	for _, existing := range c.shards {
 		hasCommonName := slices.ContainsFunc(existing.Members, func(a Member) bool {
 			return slices.ContainsFunc(described.Members, func(b Member) bool { return a.Name == b.Name })

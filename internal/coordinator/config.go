@@ -46,6 +46,8 @@ type Config struct {
 	// Shard is the number of the coordinator's shard. The first shard is 0.
 	Shard         int    `yaml:"shard"`
 	DataDirectory string `yaml:"data_directory"`
+	// NoRegions, on any of a shard's coordinators, keeps new and moved regions off that shard.
+	NoRegions bool `yaml:"no_regions,omitempty"`
 
 	// Ingest serves edges over TLS.
 	Ingest Listener `yaml:"ingest"`
@@ -162,7 +164,7 @@ func LoadConfig(path string) (Config, error) {
 			return config, fmt.Errorf("%s: defaults_file: %w", path, err)
 		}
 		// What identifies a coordinator is never inherited.
-		config.Name, config.Shard, config.DataDirectory, config.Peers = "", 0, "", nil
+		config.Name, config.Shard, config.NoRegions, config.DataDirectory, config.Peers = "", 0, false, "", nil
 		config.Ingest, config.Peer, config.API = Listener{}, Listener{}, Listener{}
 	}
 	if err := configfile.Load(path, &config); err != nil {
@@ -180,6 +182,7 @@ const shardKey = "shard"
 func (c Config) ReplicaMember() replica.Member {
 	return replica.Member{Name: c.Name, Address: c.Peer.Address(), Metadata: c.describeRetention().AddToMetadata(map[string]string{
 		shardKey:                 strconv.Itoa(c.Shard),
+		member.NoRegionsKey:      strconv.FormatBool(c.NoRegions),
 		member.IngestAddressKey:  c.Ingest.Address(),
 		member.FeatureVersionKey: strconv.Itoa(catalog.FeatureVersion),
 	})}

@@ -3,7 +3,6 @@ package catalogsync
 import (
 	"context"
 	"errors"
-	"slices"
 	"sync"
 
 	"github.com/rivermark/sketchmon/internal/catalog"
@@ -40,7 +39,7 @@ func (s *Syncer) MaintainCatalog(ctx context.Context) {
 			err = errors.Join(err, s.correctDates(ctx), s.resumeMoves(ctx))
 		}
 		own := s.member.DescribeOwnShard()
-		if !slices.Equal(own.Members, s.member.Store.State().Catalog.Shard(own.Number).Members) {
+		if !s.member.Store.State().Catalog.IsRegistered(own) {
 			request, registerErr := peer.EncodeJSON(own, nil)
 			if registerErr == nil {
 				_, registerErr = s.member.CallShard(catalog.FirstShard).RegisterShard(ctx, request)

@@ -11,6 +11,9 @@ import (
 // IngestAddressKey is the key of a coordinator's ingest address in replica.Member.Metadata.
 const IngestAddressKey = "ingest_address"
 
+// NoRegionsKey is the key there of "true" if the coordinator's shard is to take no regions.
+const NoRegionsKey = "no_regions"
+
 // DescribeOwnShard returns this shard's members as its Raft group knows them.
 func (m *Member) DescribeOwnShard() catalog.Shard { return DescribeShard(m.Shard, m.listOwnMembers()) }
 
@@ -34,11 +37,12 @@ func (m *Member) listOwnMembers() (members []replica.Member) {
 
 // DescribeShard returns the entry of the shard map for the members of a Raft group.
 func DescribeShard(number int, members []replica.Member) catalog.Shard {
+	described := catalog.Shard{Number: number}
 	byName := map[string]catalog.Member{}
 	for _, member := range members {
+		described.TakesNoRegions = described.TakesNoRegions || member.Metadata[NoRegionsKey] == "true"
 		byName[member.Name] = catalog.Member{Name: member.Name, PeerAddress: member.Address, IngestAddress: member.Metadata[IngestAddressKey]}
 	}
-	described := catalog.Shard{Number: number}
 	for _, name := range slices.Sorted(maps.Keys(byName)) {
 		described.Members = append(described.Members, byName[name])
 	}

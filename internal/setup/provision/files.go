@@ -139,6 +139,7 @@ func (l layout) writeCoordinator(clusterDirectory string, number int, node Node)
 	written = Coordinator{
 		Name:          node.Name,
 		Shard:         number,
+		HasNoRegions:  config.NoRegions,
 		ConfigFile:    filepath.Join(directory, node.formatConfigFileName()),
 		DataDirectory: filepath.Join(directory, config.DataDirectory),
 		APIURL:        config.APIURL(),

@@ -2,6 +2,7 @@ package provision
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"net"
 	"slices"
@@ -34,19 +35,45 @@ func (l layout) listShards(machine string) (numbers []int) {
 	return numbers
 }
 
-// addGroups appends shardCount shards, or one if that is 0, for each group of new machines.
-func (l *layout) addGroups(groups [][]Node, shardCount int) error {
+// addFirstGroups adds the shards of a new cluster.
+func (l *layout) addFirstGroups(options Options) error {
+	firstCount := options.ShardsPerGroup
+	switch options.Control {
+	case ControlWithRegions:
+		return l.addGroups(options.Shards, firstCount, firstCount)
+	case ControlOnFirstGroup:
+		firstCount = cmp.Or(firstCount, 1) + 1
+	case ControlAlone:
+		if firstCount = 1; len(options.Shards) < 2 {
+			return errors.New("the first group takes no regions, so the cluster needs a second one")
+		}
+	}
+	l.ShardsWithoutRegions = []int{catalog.FirstShard}
+	return l.addGroups(options.Shards, firstCount, options.ShardsPerGroup)
+}
+
+// countRegionless returns the number of shards of machine that take no regions.
+func (l layout) countRegionless(machine string) int {
+	return len(slices.DeleteFunc(l.listShards(machine), func(number int) bool { return !slices.Contains(l.ShardsWithoutRegions, number) }))
+}
+
+// addGroups appends firstCount shards for the first group of new machines, and shardCount for each other. 0 stands for 1.
+func (l *layout) addGroups(groups [][]Node, firstCount, shardCount int) error {
 	// Reserve the ports that the operator chose, before any other is allocated.
 	chosen := layout{Shards: slices.Concat(l.Shards, groups), AnonymousReads: l.AnonymousReads, Retention: l.Retention}
 	if err := chosen.validate(); err != nil {
 		return err
 	}
-	for _, nodes := range groups {
+	for index, nodes := range groups {
+		count := shardCount
+		if index == 0 {
+			count = firstCount
+		}
 		if err := chosen.checkHosts(nodes, nodes...); err != nil {
 			return err
 		}
 		l.Shards = append(l.Shards, nodes)
-		if err := l.addFurtherShards(nodes, cmp.Or(shardCount, 1), groups...); err != nil {
+		if err := l.addFurtherShards(nodes, cmp.Or(count, 1), groups...); err != nil {
 			return err
 		}
 	}
@@ -71,10 +98,12 @@ func (l *layout) extendGroup(nodes []Node, shardCount int) error {
 	if len(names) != len(group) {
 		return fmt.Errorf("%d machines are listed, and the group of %s has %d; a shard runs on one whole group", len(names), nodes[0].Name, len(group))
 	}
-	if shardCount = cmp.Or(shardCount, len(numbers)+1); shardCount <= len(numbers) {
-		return fmt.Errorf("the group of %s already has %d shards, so %d shards per group adds none", nodes[0].Name, len(numbers), shardCount)
+	regionlessCount := l.countRegionless(nodes[0].Name)
+	existingCount := len(numbers) - regionlessCount
+	if shardCount = cmp.Or(shardCount, existingCount+1); shardCount <= existingCount {
+		return fmt.Errorf("the group of %s already has %d shards, so %d shards per group adds none", nodes[0].Name, existingCount, shardCount)
 	}
-	if err := l.addFurtherShards(group, shardCount); err != nil {
+	if err := l.addFurtherShards(group, shardCount+regionlessCount); err != nil {
 		return err
 	}
 	return l.validate()
@@ -83,10 +112,11 @@ func (l *layout) extendGroup(nodes []Node, shardCount int) error {
 // addFurtherShards appends shards until the machines of group, which is their first shard, run shardCount.
 // The new members avoid the ports of reserved too.
 func (l *layout) addFurtherShards(group []Node, shardCount int, reserved ...[]Node) error {
-	if shardCount < 1 || shardCount > maxShardsPerGroup {
-		return fmt.Errorf("%d shards per group is outside [1, %d]", shardCount, maxShardsPerGroup)
+	machine := catalog.FindMachine(group[0].Name)
+	if count := shardCount - l.countRegionless(machine); shardCount < 1 || count > maxShardsPerGroup {
+		return fmt.Errorf("%d shards per group is outside [1, %d]", count, maxShardsPerGroup)
 	}
-	for range shardCount - len(l.listShards(catalog.FindMachine(group[0].Name))) {
+	for range shardCount - len(l.listShards(machine)) {
 		number := len(l.Shards)
 		l.Shards = append(l.Shards, nil)
 		for _, first := range group {

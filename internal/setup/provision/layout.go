@@ -18,9 +18,11 @@ import (
 // layout is the record of a cluster, from which each coordinator's configuration follows.
 type layout struct {
 	// Shards holds each shard's members. Those of one machine differ in a suffix of the name: see catalog.FindMachine.
-	Shards         [][]Node      `yaml:"shards"`
-	AnonymousReads bool          `yaml:"anonymous_reads,omitempty"`
-	Retention      time.Duration `yaml:"retention,omitempty"`
+	Shards [][]Node `yaml:"shards"`
+	// ShardsWithoutRegions has the numbers of the shards with coordinator.Config.NoRegions.
+	ShardsWithoutRegions []int         `yaml:"shards_without_regions,omitempty"`
+	AnonymousReads       bool          `yaml:"anonymous_reads,omitempty"`
+	Retention            time.Duration `yaml:"retention,omitempty"`
 	// fallbackRetention is set in place of Retention for the files of a reissued machine.
 	fallbackRetention time.Duration
 }
@@ -99,6 +101,7 @@ func (l layout) newConfig(number int, node Node) coordinator.Config {
 	config := coordinator.Config{
 		Name:              node.Name,
 		Shard:             number,
+		NoRegions:         slices.Contains(l.ShardsWithoutRegions, number),
 		DataDirectory:     dataDirectoryName + node.formatFileSuffix(),
 		Ingest:            node.Ingest,
 		Peer:              node.Peer,
@@ -129,6 +132,7 @@ func (l layout) newConfigFile(number int, node Node) coordinator.Config {
 		DefaultsFile:    Node{}.formatConfigFileName(),
 		Name:            config.Name,
 		Shard:           config.Shard,
+		NoRegions:       config.NoRegions,
 		DataDirectory:   config.DataDirectory,
 		Ingest:          config.Ingest,
 		Peer:            config.Peer,

@@ -30,6 +30,8 @@ type Options struct {
 	Shards [][]Node
 	// ShardsPerGroup above 1 puts further shards on the machines of each element of Shards. They follow it in number.
 	ShardsPerGroup int
+	// Control selects what the first shard does, and on which machines.
+	Control ControlPlacement
 	// Contract, Sketch and Dimensions select their defaults if they are zero.
 	Contract   contract.Contract
 	Sketch     traffic.SketchKind
@@ -37,6 +39,26 @@ type Options struct {
 	// AnonymousReads and Retention are copied to each coordinator.Config.
 	AnonymousReads bool
 	Retention      time.Duration
+}
+
+// ControlPlacement is a choice of the shard that orders the catalog, evaluates the alerts and plans for the fleet.
+type ControlPlacement int
+
+const (
+	// ControlWithRegions makes the first of Options.Shards do so, and take regions too.
+	ControlWithRegions ControlPlacement = iota
+	// ControlOnFirstGroup adds a shard without regions to the machines of the first of Options.Shards.
+	ControlOnFirstGroup
+	// ControlAlone makes those machines run only a shard without regions.
+	ControlAlone
+)
+
+// ChooseControlPlacement returns the default: a cluster of several shards gets one without regions, if that can survive a failure.
+func (o Options) ChooseControlPlacement() ControlPlacement {
+	if len(o.Shards)*max(1, o.ShardsPerGroup) > 1 && len(o.Shards[0]) > 1 {
+		return ControlOnFirstGroup
+	}
+	return ControlWithRegions
 }
 
 // Cluster locates the files of a cluster's directory.
@@ -52,6 +74,8 @@ type Cluster struct {
 type Coordinator struct {
 	Name  string
 	Shard int
+	// HasNoRegions is coordinator.Config.NoRegions.
+	HasNoRegions bool
 	// ConfigFile is the argument of "sketchmon coordinator --config".
 	ConfigFile    string
 	DataDirectory string
@@ -63,7 +87,7 @@ type Coordinator struct {
 func Create(options Options) (Cluster, error) {
 	cluster := layout{AnonymousReads: options.AnonymousReads, Retention: options.Retention}
 	firstChange, err := newFirstChange(options)
-	if err = errors.Join(err, cluster.addGroups(options.Shards, options.ShardsPerGroup)); err != nil {
+	if err = errors.Join(err, cluster.addFirstGroups(options)); err != nil {
 		return Cluster{}, err
 	}
 	for number := range cluster.Shards {
@@ -82,24 +106,33 @@ func Create(options Options) (Cluster, error) {
 }
 
 // AddShard is AddShards for one shard.
-func AddShard(directory string, nodes []Node) (Cluster, error) { return AddShards(directory, nodes, 0) }
+func AddShard(directory string, nodes []Node) (Cluster, error) {
+	return AddShards(directory, nodes, 0, false)
+}
 
 // AddShards writes the files of further shards into a directory from Create, so that the machines of
 // nodes run shardCount shards, or one more if that is 0. The machines are all new, or are an existing
 // group, which nodes may give by Name alone. Once started, a shard registers itself with the first shard.
-func AddShards(directory string, nodes []Node, shardCount int) (Cluster, error) {
+// With hasNoRegions, it adds one shard that takes no regions. Such shards are not part of shardCount.
+func AddShards(directory string, nodes []Node, shardCount int, hasNoRegions bool) (Cluster, error) {
 	cluster, err := loadLayout(directory)
 	if err != nil {
 		return Cluster{}, err
 	}
 	firstNumber := len(cluster.Shards)
+	if hasNoRegions && shardCount != 0 {
+		return Cluster{}, errors.New("a shard without regions is added by itself, without a number of shards per group")
+	}
 	if slices.ContainsFunc(nodes, func(node Node) bool { return !node.hasAddress() || cluster.listShards(node.Name) != nil }) {
 		err = cluster.extendGroup(nodes, shardCount)
 	} else {
-		err = cluster.addGroups([][]Node{nodes}, shardCount)
+		err = cluster.addGroups([][]Node{nodes}, shardCount, shardCount)
 	}
 	if err != nil {
 		return Cluster{}, err
+	}
+	if hasNoRegions {
+		cluster.ShardsWithoutRegions = append(cluster.ShardsWithoutRegions, firstNumber)
 	}
 	return cluster.writeShards(directory, firstNumber, func(*pebble.Batch) error { return nil })
 }

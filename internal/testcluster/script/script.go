@@ -27,6 +27,7 @@ import (
 
 	"github.com/cockroachdb/datadriven"
 
+	"github.com/rivermark/sketchmon/internal/coordinator"
 	"github.com/rivermark/sketchmon/internal/testcluster"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
@@ -150,11 +151,14 @@ func (s *Scenario) runBlock(commands map[string]Command, block *datadriven.TestD
 }
 
 // initCluster is "init [shards=N] [members=N] [retention=DURATION]". It starts the cluster.
+// The argument no-regions=N makes that shard take none.
 func initCluster(s *Scenario, line *Line) (string, error) {
+	regionlessShard := line.Int("no-regions", -1)
 	s.Cluster = testcluster.Start(s.T, testcluster.Options{
 		ShardCount:  line.Int("shards", 1),
 		MemberCount: line.Int("members", 1),
 		Retention:   line.Duration("retention", 0),
+		EditConfig:  func(config *coordinator.Config) { config.NoRegions = config.Shard == regionlessShard },
 	})
 	return "", nil
 }
