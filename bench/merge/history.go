@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"os"
 
@@ -13,7 +14,7 @@ import (
 
 const minuteEpochCount = 6
 
-// runHistory records the dataset's minute repeatedly. The running sums are built beforehand, and the commands applied afterwards.
+// runHistory records the dataset's minute repeatedly. The running sums are built beforehand.
 func (b *benchmark) runHistory() {
 	var sources []history.Source
 	for _, encoded := range b.Epochs {
@@ -31,48 +32,62 @@ func (b *benchmark) runHistory() {
 	check(err)
 	defer db.Close()
 
-	var commands [][]byte
-	var commandBytes []byte
+	var commandBytes int
 	writer := &history.Writer{
-		LoadEpoch: func(_ context.Context, epoch traffic.Epoch) (history.Source, error) {
-			return sources[epoch%minuteEpochCount], nil
-		},
 		Propose: func(_ context.Context, command []byte) error {
-			commandBytes = append(commandBytes, command...)
-			commands = append(commands, commandBytes[len(commandBytes)-len(command):])
-			return nil
+			commandBytes += len(command)
+			batch := db.NewBatch()
+			return errors.Join(history.Apply(db, batch, command), batch.Commit(pebble.NoSync), batch.Close())
 		},
-		Random: rand.New(rand.NewPCG(1, 2)),
+		Random: rand.New(rand.NewPCG(1, 2)), WorkerCount: 1,
 	}
 	progress := history.Progress{Range: history.Range{Last: -1}}
-	update := func() bool {
-		didWork, err := writer.Update(context.Background(), db, progress)
-		check(err)
-		return didWork
+	progress.LoadEpoch = func(_ context.Context, epoch traffic.Epoch, _ bool) (history.Source, error) {
+		return sources[epoch%minuteEpochCount], nil
 	}
-	applyCommands := func() {
-		for _, command := range commands {
-			batch := db.NewBatch()
-			check(history.Apply(db, batch, command))
-			check(batch.Commit(pebble.NoSync))
+	// The writer reads the progress before its first job, and after each.
+	isWaiting, resumed, stopped := make(chan struct{}), make(chan error), make(chan error)
+	go func() {
+		stopped <- writer.Run(context.Background(), db, func() (history.Progress, error) {
+			isWaiting <- struct{}{}
+			err := <-resumed
+			return progress, err
+		}, nil)
+	}()
+	waitForWriter := func() {
+		select {
+		case <-isWaiting:
+		case err := <-stopped:
+			check(err)
 		}
+	}
+	runJob := func() {
+		resumed <- nil
+		waitForWriter()
+	}
+	measureJob := func(name string) {
 		check(db.Flush())
-		commands, commandBytes = nil, commandBytes[:0]
+		commandBytes = 0
+		b.measureStep(name, runJob)
+		b.addSample(name+": stored MB", float64(commandBytes)/1e6)
 	}
-	measureUpdate := func(name string) {
-		b.measureStep(name, func() { update() })
-		b.addSample(name+": stored MB", float64(len(commandBytes))/1e6)
-		applyCommands()
-	}
+	waitForWriter()
 	for range warmEpochCount + *epochCount {
 		for range minuteEpochCount - 1 {
 			progress.Last++
-			for update() {
-				applyCommands()
-			}
+			runJob()
 		}
 		progress.Last++
-		measureUpdate("epoch")
-		measureUpdate("minute")
+		measureJob("epoch")
+		measureJob("minute")
+		for _, epochCount := range []traffic.Epoch{5 * minuteEpochCount, 60 * minuteEpochCount} {
+			if (progress.Last+1)%epochCount == 0 {
+				runJob()
+			}
+		}
+	}
+	resumed <- context.Canceled
+	if err := <-stopped; !errors.Is(err, context.Canceled) {
+		check(err)
 	}
 }

@@ -145,22 +145,22 @@ func openCoordinator(config Config, options Options) (*coordinator, error) {
 	planner := planning.NewService(self, shardEpochs, customers, registry)
 	lateArrivals := alerting.NewLateArrivals(self)
 	edges := ingest.NewServer(ingest.Config{
-		Shard:              config.Shard,
-		TLS:                secrets.serverTLS,
-		Store:              self.Store,
-		Log:                self.Node,
-		Planner:            planner,
-		BackfillObserver:   lateArrivals,
-		Roster:             syncer,
-		Shards:             syncer,
-		ReadClockForEdges:  self.ReadClockForEdges,
-		Now:                self.ReadClock,
-		Logger:             self.Logger,
-		Registerer:         registry,
-		IsRetentionDelayed: func() bool { return syncer.CheckAcceptsSummaries() != nil },
-		ListAddresses:      self.ListIngestAddresses,
-		FindRetention:      func() time.Duration { return self.FindRetention().Summaries },
+		Shard:             config.Shard,
+		TLS:               secrets.serverTLS,
+		Store:             self.Store,
+		Log:               self.Node,
+		Planner:           planner,
+		BackfillObserver:  lateArrivals,
+		Roster:            syncer,
+		Shards:            syncer,
+		ReadClockForEdges: self.ReadClockForEdges,
+		Now:               self.ReadClock,
+		Logger:            self.Logger,
+		Registerer:        registry,
+		ListAddresses:     self.ListIngestAddresses,
+		FindRetention:     func() time.Duration { return self.FindRetention().Summaries },
 	})
+	recorder := epochs.NewRecorder(shardEpochs.Cache, edges.Backfill.ListSpans)
 	reads := router.New(router.Config{
 		Member:     self,
 		Epochs:     shardEpochs,
@@ -216,7 +216,7 @@ func openCoordinator(config Config, options Options) (*coordinator, error) {
 			reads.TrackDefaultEpoch,
 			syncer.ForwardRosterChanges,
 			epochs.NewMerger(shardEpochs.Cache, registry).Run,
-			epochs.NewRecorder(shardEpochs.Cache).Run,
+			recorder.Run,
 			loads.PrecomputeLoads,
 			planner.ExchangeLimits,
 			planner.RecordBudgets,
@@ -225,7 +225,7 @@ func openCoordinator(config Config, options Options) (*coordinator, error) {
 			func(ctx context.Context) { planner.Run(ctx, edges.SendPlan) },
 			func(ctx context.Context) { planner.PlanLists(ctx, edges.SendListUpdate) },
 			func(ctx context.Context) {
-				epochs.EnforceRetention(ctx, self, options.RetentionInterval, syncer.LimitCutoff)
+				recorder.EnforceRetention(ctx, options.RetentionInterval, syncer.LimitCutoff)
 			},
 			func(ctx context.Context) { epochs.PrepareBoundaries(ctx, self) },
 			func(ctx context.Context) { alerting.PersistQueries(ctx, self, edges.Relay) },

@@ -51,9 +51,9 @@ func (s *Store) ReadRevisions(ctx context.Context, request *peerpb.EpochRange) (
 	}
 	state := s.member.Store.State()
 	revisions := map[traffic.Epoch]uint64{}
-	for _, epoch := range state.StoredEpochs() {
-		if request.First <= int64(epoch) && int64(epoch) <= request.Last {
-			revisions[epoch] = state.Epoch(epoch).Revision()
+	for entry := range state.Feed.From(max(traffic.Epoch(request.First), state.Cutoff)).All() {
+		if int64(entry.Epoch) <= request.Last {
+			revisions[entry.Epoch] = entry.Revision()
 		}
 	}
 	return peer.EncodeJSON(revisions, nil)

@@ -23,13 +23,13 @@ func (a *LateArrivals) listUnrecordedMinutes() (minutes []traffic.Epoch) {
 	if !isPending {
 		return nil
 	}
-	for first, revision := range a.member.Store.State().ListLateRevisions() {
+	state := a.member.Store.State()
+	for unit := range history.ScanUnits(state.Feed.Before(state.Cutoff), state.Cutoff) {
 		// After an error the minute counts as unrecorded, which at worst repeats a scan.
-		if isRecorded, _ := history.IsLateRecorded(a.member.Store.HistoryDB(), first, revision); !isRecorded {
-			minutes = append(minutes, first)
+		if isRecorded, _ := unit.IsRecorded(a.member.Store.HistoryDB()); !isRecorded {
+			minutes = append(minutes, unit.First)
 		}
 	}
-	slices.Sort(minutes)
 	return minutes
 }
 

@@ -61,16 +61,19 @@ type openEntry struct {
 	version uint64
 }
 
+// newEntry returns an entry without summaries. estimateLoad may be nil.
+func newEntry(state *store.State, epoch traffic.Epoch, roster *aggregate.Roster, estimateLoad coverage.LoadEstimator) *epochEntry {
+	schema := state.Catalog.Schema(epoch)
+	return &epochEntry{added: roaring.New(), customers: schema.Customers, Aggregate: aggregate.New(aggregate.Config{
+		Epoch: epoch, Schema: schema.SketchSchema(), Roster: roster, EstimateLoad: estimateLoad, IgnoresUnlistedEdges: true,
+	})}
+}
+
 func (c *Cache) findEntry(state *store.State, epoch traffic.Epoch) *epochEntry {
 	createEntry := func() *epochEntry {
 		c.estimates.lastLoads.prune(state)
-		return &epochEntry{added: roaring.New(), customers: state.Catalog.Schema(epoch).Customers, Aggregate: aggregate.New(aggregate.Config{
-			Epoch:                epoch,
-			Schema:               state.Catalog.Schema(epoch).SketchSchema(),
-			Roster:               c.rosters.LoadRoster(state.Catalog, c.member.Shard, epoch),
-			EstimateLoad:         c.estimates.NewLoadEstimator(epoch),
-			IgnoresUnlistedEdges: true,
-		})}
+		roster := c.rosters.LoadRoster(state.Catalog, c.member.Shard, epoch)
+		return newEntry(state, epoch, roster, c.estimates.NewLoadEstimator(epoch))
 	}
 	if epoch <= state.HighestEpoch {
 		return c.entries.Load(epoch, state.Catalog.ClosedEpochVersion(), createEntry)
@@ -89,7 +92,7 @@ func NewExpiredError(epoch, cutoff traffic.Epoch) error {
 }
 
 func (c *Cache) updateEntry(entry *epochEntry, state *store.State, epoch traffic.Epoch) error {
-	index, customers := state.FindIndex(epoch), entry.customers
+	index, customers := state.Feed.Find(epoch), entry.customers
 	entry.updateMutex.Lock()
 	defer entry.updateMutex.Unlock()
 	var reports []aggregate.Report

@@ -151,11 +151,13 @@ func (e *Estimates) RecordLoads(summaries []*summary.Summary) {
 func (e *Estimates) readEarlierLoad(id traffic.EdgeID, epoch traffic.Epoch, known edgeLoad) (load edgeLoad) {
 	state := e.store.State()
 	readCount := 0
-	for earlier := min(epoch-1, state.HighestEpoch); earlier >= max(state.Cutoff, epoch-maxLoadAge) && readCount < maxLoadReadCount && !load.isUsable(); earlier-- {
-		if earlier <= known.Epoch && known.Epoch < epoch {
-			return known
-		}
-		if !state.Epoch(earlier).Stored.Contains(uint32(id)) {
+	entries := state.Feed.From(max(state.Cutoff, epoch-maxLoadAge)).Before(epoch)
+	if known.Epoch < epoch {
+		entries = entries.From(known.Epoch + 1)
+	}
+	for index := entries.Len() - 1; index >= 0 && readCount < maxLoadReadCount && !load.isUsable(); index-- {
+		earlier := entries.At(index).Epoch
+		if !entries.At(index).Stored.Contains(uint32(id)) {
 			continue
 		}
 		readCount++
@@ -167,6 +169,10 @@ func (e *Estimates) readEarlierLoad(id traffic.EdgeID, epoch traffic.Epoch, know
 			}
 			return err
 		})
+	}
+	isKnownInReach := max(state.Cutoff, epoch-maxLoadAge) <= min(known.Epoch, state.HighestEpoch) && known.Epoch < epoch
+	if isKnownInReach && !load.isUsable() && readCount < maxLoadReadCount {
+		return known
 	}
 	e.lastLoads.record(id, load)
 	return load

@@ -17,18 +17,14 @@ func (c *Cache) loadHistoryEpoch(ctx context.Context, state *store.State, epoch 
 		return c.LoadAggregate(ctx, state, epoch)
 	}
 	roster := c.rosters.LoadRoster(state.Catalog, c.member.Shard, epoch)
-	schema := state.Catalog.Schema(epoch).SketchSchema()
-	return aggregate.New(aggregate.Config{Epoch: epoch, Schema: schema, Roster: roster, EstimateLoad: c.estimates.NewLoadEstimator(epoch)}), nil
+	return newEntry(state, epoch, roster, c.estimates.NewLoadEstimator(epoch)).Aggregate, nil
 }
 
 // NewHistoryReader returns a reader of this shard's history, with the rosters and customer maps of current.
 func (c *Cache) NewHistoryReader(current *catalog.Catalog) *history.Reader {
 	state, described := c.member.Store.State(), describeCatalog(current, c.member.Shard)
 	return &history.Reader{
-		Stored: history.StoredSummaries{Cutoff: state.Cutoff, FindEpoch: func(epoch traffic.Epoch) history.StoredEpoch {
-			index := state.Epoch(epoch)
-			return history.StoredEpoch{Edges: index.Stored, Conflicts: index.Conflicts, Revision: index.Revision()}
-		}},
+		Feed: state.Feed, Cutoff: state.Cutoff,
 		DB: c.member.Store.HistoryDB(),
 		LoadEpoch: func(ctx context.Context, epoch traffic.Epoch) (history.Source, error) {
 			return c.loadHistoryEpoch(ctx, c.member.Store.State(), epoch)
@@ -42,6 +38,13 @@ func (c *Cache) NewHistoryReader(current *catalog.Catalog) *history.Reader {
 		RecoveryVersion: current.RecoveryVersion(),
 		HasCustomerMap:  described.HasCustomerMap,
 	}
+}
+
+// describeState returns the fields of a history.Progress that state determines for shard.
+func describeState(state *store.State, shard int) history.Progress {
+	progress := describeCatalog(state.Catalog, shard)
+	progress.Feed, progress.Cutoff = state.Feed, state.Cutoff
+	return progress
 }
 
 // describeCatalog returns the fields of a history.Progress that current determines for shard.

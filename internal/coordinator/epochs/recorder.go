@@ -4,98 +4,158 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"runtime"
 	"slices"
+	"sync"
 	"time"
 
-	"github.com/RoaringBitmap/roaring/v2"
-
+	"github.com/rivermark/sketchmon/internal/coordinator/backfill"
 	"github.com/rivermark/sketchmon/internal/coordinator/history"
 	"github.com/rivermark/sketchmon/internal/coordinator/member"
 	"github.com/rivermark/sketchmon/internal/coordinator/store"
 	"github.com/rivermark/sketchmon/internal/stats/aggregate"
 	"github.com/rivermark/sketchmon/internal/stats/coverage"
 	"github.com/rivermark/sketchmon/internal/traffic"
+	"github.com/rivermark/sketchmon/internal/wait"
 )
 
 const (
-	// historyInterval is the least time between two runs of the writer, and so how long a changed epoch must be stable.
+	// historyInterval is the least time between two plans that only a change of the store causes.
 	historyInterval = 250 * time.Millisecond
-	// historyTimeout limits one run of the writer, which resumes after its last whole record.
-	historyTimeout = 2 * time.Minute
-	// lateWorkDivisor limits the rebuilding of late tables to about half of the writer's time, in whatever order summaries arrive.
-	lateWorkDivisor = 2
+	// writerRunTime is how long the writer runs before it is started again. Each of its jobs has a timeout of its own.
+	writerRunTime = 24 * time.Hour
+	// maxWorkerCount limits the memory of a backlog, since each worker holds an epoch and its largest table.
+	maxWorkerCount = 6
+	// reconnectionTime is how long after its election a leader expects backfill that no edge has requested yet.
+	reconnectionTime = 20 * time.Second
+	// maxWaitingEpochCount limits the stored epochs, beyond the retention, that wait behind a backfill.
+	maxWaitingEpochCount = 180
 )
 
-// Recorder keeps the shard's history up to date while this coordinator leads.
+// Recorder keeps the shard's history up to date while this coordinator leads, and deletes the summaries that it has recorded.
 type Recorder struct {
-	member   *member.Member
-	cache    *Cache
-	progress *Progress
+	member    *member.Member
+	cache     *Cache
+	progress  *Progress
+	listSpans func() []backfill.Span
 }
 
-// NewRecorder returns the recorder of the epochs in cache.
-func NewRecorder(cache *Cache) *Recorder {
-	return &Recorder{cache.member, cache, cache.progress}
+// NewRecorder returns the recorder of the epochs in cache. listSpans is backfill.Scheduler.ListSpans.
+func NewRecorder(cache *Cache, listSpans func() []backfill.Span) *Recorder {
+	return &Recorder{cache.member, cache, cache.progress, listSpans}
 }
 
 // Run returns when ctx ends.
 func (r *Recorder) Run(ctx context.Context) {
-	// state is that of the writer's Progress. A newer cutoff would make it record an epoch without its summaries.
-	var state *store.State
 	writer := &history.Writer{
-		LoadEpoch: func(ctx context.Context, epoch traffic.Epoch) (history.Source, error) {
-			merged, err := r.cache.loadHistoryEpoch(ctx, state, epoch)
-			return recordedEpoch{Aggregate: merged}, err
-		},
-		LoadLateEpoch: func(_ context.Context, epoch traffic.Epoch) (history.Source, error) {
-			return r.loadLateEpoch(state, epoch)
-		},
 		EstimateLoad:    r.cache.estimates.FindLastLoad,
 		Propose:         r.member.ProposeCommand,
 		CommandPrefix:   store.EncodeHistory(nil),
 		WaitForIdleTime: r.progress.WaitForIdleTime,
 		Random:          rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		// A backlog's ingest needs the other processors.
+		WorkerCount: min(max(runtime.GOMAXPROCS(0)*3/4, 1), maxWorkerCount),
 	}
-	// lateWorkTime is when the time spent on late summaries will have been paid for by a pause.
-	var lateWorkTime time.Time
-	r.member.RepeatAsLeader(ctx, "record history", historyInterval, historyTimeout, func(ctx context.Context) (err error) {
-		if !r.member.IsLeader() {
-			writer.ReleaseMemory()
+	var term uint64
+	var electionTime time.Time
+	r.member.RepeatAsLeader(ctx, "record history", historyInterval, writerRunTime, func(ctx context.Context) error {
+		leadership, _ := r.member.Node.Leadership()
+		if !leadership.IsLeader {
 			return nil
+		} else if leadership.Term != term {
+			term, electionTime = leadership.Term, time.Now()
 		}
-		if now := time.Now(); lateWorkTime.Before(now) {
-			lateWorkTime = now
-		}
-		for didWork := true; didWork && err == nil && r.member.IsLeader(); {
-			watch := r.member.NewWatch()
-			if err = r.progress.WaitForIdleTime(ctx); err != nil {
-				break
-			}
-			state = r.member.Store.State()
-			writer.ReportRetention = r.member.FindRetention().Reports
-			progress := describeCatalog(state.Catalog, r.member.Shard)
-			progress.Cutoff, progress.Revisions, progress.LateRevisions = state.Cutoff, state.ListRevisions(), state.ListLateRevisions()
-			progress.CompactedRevisions = state.ListCompactedRevisions()
-			progress.First = state.Catalog.FindFirstEpoch(r.member.Shard)
-			progress.Last = r.progress.findRecordableEpoch(state)
-			if progress.BillingZone, err = FindBillingZone(state); err != nil {
-				break
-			}
-			didWork, err = writer.Update(ctx, r.member.Store.HistoryDB(), progress)
-			if start := time.Now(); !didWork && err == nil && lateWorkTime.Sub(start) < historyInterval {
-				didWork, err = writer.UpdateLate(ctx, r.member.Store.HistoryDB(), progress)
-				lateWorkTime = lateWorkTime.Add(time.Since(start) * lateWorkDivisor)
-				if !didWork && err == nil && !writer.IsSettling() {
-					watch.Wait(ctx, idleOffsets...)
-				}
-			}
-		}
+		var watcher sync.WaitGroup
+		defer watcher.Wait()
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		changed := make(chan struct{}, 1)
+		watcher.Go(func() {
+			defer cancel()
+			r.signalChanges(ctx, term, changed)
+		})
+		err := writer.Run(ctx, r.member.Store.HistoryDB(), func() (history.Progress, error) {
+			return r.readProgress(ctx, time.Since(electionTime) < reconnectionTime)
+		}, changed)
 		r.member.Node.ReportReadError(err)
-		if errors.Is(err, history.ErrStaleCommand) {
+		if ctx.Err() != nil || errors.Is(err, history.ErrStaleCommand) {
 			return nil
 		}
 		return err
 	})
+}
+
+// signalChanges signals each change that can give history work. It returns once this coordinator no longer leads in term.
+func (r *Recorder) signalChanges(ctx context.Context, term uint64, changed chan struct{}) {
+	for ctx.Err() == nil {
+		watch := r.member.NewWatch()
+		if leadership, _ := r.member.Node.Leadership(); !leadership.IsLeader || leadership.Term != term {
+			return
+		}
+		wait.SendSignal(changed)
+		wait.Sleep(ctx, historyInterval)
+		watch.Wait(ctx, idleOffsets...)
+	}
+}
+
+// readProgress returns the store's state at the next idle time. With isReconnecting, backfill may yet start at any epoch.
+func (r *Recorder) readProgress(ctx context.Context, isReconnecting bool) (progress history.Progress, err error) {
+	if err := r.progress.WaitForIdleTime(ctx); err != nil {
+		return progress, err
+	}
+	// In this order, the state has every summary that precedes a span.
+	spans := r.listSpans()
+	state := r.member.Store.State()
+	progress = describeState(state, r.member.Shard)
+	progress.First, progress.Last = state.Catalog.FindFirstEpoch(r.member.Shard), r.progress.findRecordableEpoch(state)
+	progress.Backfills, progress.Now = r.selectBackfills(state, spans), time.Now()
+	if isReconnecting {
+		progress.Backfills = append(progress.Backfills, history.Range{First: 0, Last: -1})
+	}
+	progress.ReportRetention = r.member.FindRetention().Reports
+	// A newer cutoff than that of state would record an epoch without its summaries.
+	progress.LoadEpoch = func(ctx context.Context, epoch traffic.Epoch, isLate bool) (history.Source, error) {
+		return r.loadEpoch(ctx, state, epoch, isLate)
+	}
+	progress.BillingZone, err = FindBillingZone(state)
+	return progress, err
+}
+
+// selectBackfills returns the spans that history and retention wait for. Every later epoch then stays on disk,
+// so they stop waiting once there are too many. The rest of that backlog is late.
+func (r *Recorder) selectBackfills(state *store.State, spans []backfill.Span) (backfills []history.Range) {
+	maxCount := int(r.member.FindRetention().Summaries/traffic.EpochDuration) + maxWaitingEpochCount
+	for _, span := range spans {
+		if span.First < state.Cutoff || state.Feed.From(span.End).Len() <= maxCount {
+			backfills = append(backfills, history.Range{First: span.First, Last: span.End - 1})
+		}
+	}
+	return backfills
+}
+
+// loadEpoch implements history.Progress.LoadEpoch.
+func (r *Recorder) loadEpoch(ctx context.Context, state *store.State, epoch traffic.Epoch, isLate bool) (history.Source, error) {
+	_, isCached := r.cache.entries.Find(epoch)
+	if !isLate && (isCached || epoch < state.Cutoff || r.progress.IsLive(state, epoch)) {
+		merged, err := r.cache.loadHistoryEpoch(ctx, state, epoch)
+		return recordedEpoch{Aggregate: merged}, err
+	}
+	// A backlog bypasses the cache, whose entries and rebuild slots it would take from queries.
+	index, roster := state.Feed.Find(epoch), r.cache.rosters.LoadRoster(state.Catalog, r.member.Shard, epoch)
+	estimateLoad := r.cache.estimates.NewLoadEstimator(epoch)
+	if isLate {
+		edges := slices.DeleteFunc(slices.Clone(roster.ListEdges(aggregate.Scope{})), func(edge traffic.Edge) bool {
+			return !index.Stored.Contains(uint32(edge.ID)) && !index.Conflicts.Contains(uint32(edge.ID))
+		})
+		if len(edges) == 0 {
+			return nil, nil
+		}
+		// The epoch's own tables have the loads of its missing edges.
+		roster, estimateLoad = aggregate.NewRoster(edges), nil
+	}
+	entry := newEntry(state, epoch, roster, estimateLoad)
+	hasDeletedConflict := !coverage.SubtractEdges(index.Conflicts, index.Stored).IsEmpty()
+	return recordedEpoch{entry.Aggregate, hasDeletedConflict}, r.cache.updateEntry(entry, state, epoch)
 }
 
 // recordedEpoch is the history.Source of the writer.
@@ -112,21 +172,4 @@ func (e recordedEpoch) Directions() traffic.DirectionSet {
 		return traffic.BothDirections
 	}
 	return directions
-}
-
-// loadLateEpoch implements history.Writer.LoadLateEpoch.
-func (r *Recorder) loadLateEpoch(state *store.State, epoch traffic.Epoch) (history.Source, error) {
-	index := state.LateEpoch(epoch)
-	edges := slices.DeleteFunc(slices.Clone(r.cache.rosters.LoadRoster(state.Catalog, r.member.Shard, epoch).ListEdges(aggregate.Scope{})),
-		func(edge traffic.Edge) bool {
-			return !index.Stored.Contains(uint32(edge.ID)) && !index.Conflicts.Contains(uint32(edge.ID))
-		})
-	if len(edges) == 0 {
-		return nil, nil
-	}
-	entry := &epochEntry{added: roaring.New(), customers: state.Catalog.Schema(epoch).Customers, Aggregate: aggregate.New(aggregate.Config{
-		Epoch: epoch, Schema: state.Catalog.Schema(epoch).SketchSchema(), Roster: aggregate.NewRoster(edges), IgnoresUnlistedEdges: true,
-	})}
-	hasDeletedConflict := !coverage.SubtractEdges(index.Conflicts, index.Stored).IsEmpty()
-	return recordedEpoch{entry.Aggregate, hasDeletedConflict}, r.cache.updateEntry(entry, state, epoch)
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/rivermark/sketchmon/internal/coordinator/member"
 	"github.com/rivermark/sketchmon/internal/coordinator/store"
 	"github.com/rivermark/sketchmon/internal/traffic"
 	"github.com/rivermark/sketchmon/internal/wait"
@@ -15,8 +14,9 @@ import (
 const catchUpInterval = 250 * time.Millisecond
 
 // EnforceRetention makes the leader move the cutoff in each interval of the monotonic clock. limitCutoff can lower each target.
-func EnforceRetention(ctx context.Context, self *member.Member, interval time.Duration, limitCutoff func(*store.State, traffic.Epoch) (traffic.Epoch, error)) {
+func (r *Recorder) EnforceRetention(ctx context.Context, interval time.Duration, limitCutoff func(*store.State, traffic.Epoch) (traffic.Epoch, error)) {
 	var policy retentionPolicy
+	self := r.member
 	self.RepeatTask(ctx, "advance the retention cutoff", interval, interval+traffic.EpochDuration, func(ctx context.Context) error {
 		// One command deletes only a few epochs, and a backlog adds them much faster than the clock.
 		for deadline := time.Now().Add(interval); ; {
@@ -30,23 +30,33 @@ func EnforceRetention(ctx context.Context, self *member.Member, interval time.Du
 				return nil
 			}
 			target, err := limitCutoff(state, target)
+			if err != nil || target <= state.Cutoff {
+				return err
+			}
+			cutoff, err := r.limitCutoffToWriters(state, target)
+			if err == nil && cutoff > state.Cutoff {
+				err = self.ProposeCommand(ctx, store.EncodeCutoff(cutoff))
+			}
 			if err != nil {
 				return err
 			}
-			// The store waits only for the records of new summaries. A record that a late change has outdated needs them too.
-			progress := describeCatalog(state.Catalog, self.Shard)
-			cutoff, err := progress.FindOutdatedEpoch(self.Store.HistoryDB(), state.Cutoff, state.LimitCutoff(target))
-			if err != nil || cutoff == state.Cutoff {
-				return err
-			}
-			if err := self.ProposeCommand(ctx, store.EncodeCutoff(cutoff)); err != nil {
-				return err
-			}
-			if self.Store.State().Cutoff < cutoff {
+			if self.Store.State().Cutoff < state.LimitCutoff(target) {
 				wait.Sleep(ctx, min(catchUpInterval, interval))
 			}
 		}
 	})
+}
+
+// limitCutoffToWriters returns the next step toward target that passes no epoch which a backfill or history has yet to change.
+func (r *Recorder) limitCutoffToWriters(state *store.State, target traffic.Epoch) (traffic.Epoch, error) {
+	for _, backfill := range r.selectBackfills(state, r.listSpans()) {
+		if backfill.First >= state.Cutoff {
+			target = min(target, backfill.First)
+		}
+	}
+	// The store waits only for the records of new summaries. A record that a late change has outdated needs them too.
+	progress := describeState(state, r.member.Shard)
+	return progress.FindOutdatedEpoch(r.member.Store.HistoryDB(), state.Cutoff, state.LimitCutoff(target))
 }
 
 // retentionPolicy limits the cutoff without the wall clock, so that even a majority of wrong clocks

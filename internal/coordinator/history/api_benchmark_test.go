@@ -85,7 +85,7 @@ func enrollFleet(b *testing.B, clientFile string) (edges []traffic.Edge, custome
 // BenchmarkAPI queries one coordinator over HTTP, on 31 days of seeded history. It writes about 3 GB to a temporary directory.
 func BenchmarkAPI(b *testing.B) {
 	const firstEpoch traffic.Epoch = 500_000 * 360
-	epochs := history.Range{First: firstEpoch, Last: firstEpoch + 31*8640 + 200}
+	epochs := history.Range{First: firstEpoch, Last: firstEpoch + 31*traffic.EpochsPerDay + 200}
 	reserve := func() coordinator.Listener { return coordinator.Listener{Listen: testkit.ReserveAddress(b)} }
 	files, err := provision.Create(provision.Options{
 		Directory: filepath.Join(b.TempDir(), "cluster"), Sketch: traffic.SketchKeyed, AnonymousReads: true,

@@ -43,27 +43,27 @@ func makeZipfTable(dimension traffic.Dimension, epochCount traffic.Epoch, edges 
 // writeDay stores full-size tables for every period that a day's queries read, and returns that day.
 func writeDay(b *testing.B, db *pebble.DB, edges []traffic.Edge) Range {
 	// The range is not aligned, so that it takes 23 hours, 118 minutes and 10 epochs.
-	day := Range{firstEpoch + 3, firstEpoch + 2 + epochsPerDay + 358}
+	day := Range{firstEpoch + 3, firstEpoch + 2 + traffic.EpochsPerDay + 358}
 	horizon := findPeriod(minuteLevel, day.Last-180).first
-	f := &fixture{TB: b, db: db}
-	u, err := (&Writer{Propose: f.applyCommand, Random: rand.New(rand.NewPCG(1, 2))}).startUpdate(db, Progress{})
-	testkit.RequireNoError(b, err)
-	u.index = &historypb.Index{FirstEpoch: int64(firstEpoch), NextEpoch: int64(day.Last + 1), HorizonEpoch: int64(horizon)}
+	u := openFixture(b, db).startUpdate()
+	u.editIndex(func(index *historypb.Index) {
+		index.FirstEpoch, index.NextEpoch, index.HorizonEpoch = int64(firstEpoch), int64(day.Last+1), int64(horizon)
+	})
 	for l := range hourLevel + 1 {
 		id := tableID{dimension: traffic.SrcPrefix}
 		source := makeZipfTable(id.dimension, levels[l].epochCount, edges)
 		var variants [8]*table
 		for index := range variants {
-			variants[index] = u.round(&table{}, source, id.computeLimit(l), u.Random)
+			variants[index] = u.round(&table{}, source, id.computeLimit(l), u.random)
 		}
 		for p := findPeriod(l, day.First); p.end() <= day.Last+1; p.first = p.end() {
 			if l > epochLevel || p.first >= horizon || p.first < day.First+6 {
 				testkit.RequireNoError(b, u.writePeriod(b.Context(), p, &historypb.Marker{DimensionMask: 1 << traffic.SrcPrefix},
-					func(tableID) (*table, error) { return variants[u.Random.IntN(len(variants))], nil }))
+					func(tableID) (*table, error) { return variants[u.random.IntN(len(variants))], nil }))
 			}
 		}
 	}
-	testkit.RequireNoError(b, u.commit(b.Context()))
+	testkit.RequireNoError(b, u.commit())
 	testkit.RequireNoError(b, db.Flush())
 	return day
 }

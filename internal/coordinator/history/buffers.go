@@ -10,7 +10,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/stats/aggregate"
 )
 
-// buffers is the memory in which a Writer builds one table after another. A method's result is valid until its next call.
+// buffers is the memory in which a job builds one table after another. A method's result is valid until its next call.
 type buffers struct {
 	rounder
 	merge            aggregate.Buffer

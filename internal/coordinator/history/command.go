@@ -61,6 +61,12 @@ func (c *commandBuffer) appendRecord(kind pebble.InternalKeyKind, key, value []b
 	c.recordCount++
 }
 
+// appendRecords appends the records of other.
+func (c *commandBuffer) appendRecords(other *commandBuffer) {
+	c.data = append(c.data, other.data[other.start+sequenceBytes+batchrepr.HeaderLen:]...)
+	c.recordCount += other.recordCount
+}
+
 // finish returns the command, which is valid until the next reset.
 func (c *commandBuffer) finish(sequence uint64) []byte {
 	binary.BigEndian.PutUint64(c.data[c.start:], sequence)

@@ -15,7 +15,7 @@ import (
 // next rebuild replaces these tables, it copies them. Each rebuild then adds the later summaries to that copy.
 
 // copyCompactedMinute copies the late tables of minute and of its epochs, unless the copy has revision.
-func (u *update) copyCompactedMinute(ctx context.Context, minute period, revision uint64) error {
+func (u *update) copyCompactedMinute(minute period, revision uint64) error {
 	if copied, err := readMarker(u.db, minute.compacted()); err != nil || copied.GetRevision() >= revision {
 		return err
 	}
@@ -25,18 +25,18 @@ func (u *update) copyCompactedMinute(ctx context.Context, minute period, revisio
 		return fmt.Errorf("the late minute from epoch %d has revision %d, and was compacted at %d", minute.first, marker.GetRevision(), revision)
 	}
 	for epoch := minute.first; epoch < minute.end(); epoch++ {
-		if err := u.copyLatePeriod(ctx, period{level: epochLevel, first: epoch}.late()); err != nil {
+		if err := u.copyLatePeriod(period{level: epochLevel, first: epoch}.late()); err != nil {
 			return err
 		}
 	}
-	if err := u.copyLatePeriod(ctx, minute); err != nil {
+	if err := u.copyLatePeriod(minute); err != nil {
 		return err
 	}
-	return u.commit(ctx)
+	return u.commit()
 }
 
 // copyLatePeriod replaces p.compacted() with p, and leaves its marker in the command.
-func (u *update) copyLatePeriod(ctx context.Context, p period) (err error) {
+func (u *update) copyLatePeriod(p period) (err error) {
 	marker, err := readMarker(u.db, p)
 	if marker == nil {
 		return err
@@ -54,10 +54,8 @@ func (u *update) copyLatePeriod(ctx context.Context, p period) (err error) {
 			return err
 		}
 		u.command.setKey(append(p.compacted().buildMarkerKey(), iterator.Key()[markerKeyBytes:]...), value)
-		if len(u.command.data) > commandBytes {
-			if err := u.commit(ctx); err != nil {
-				return err
-			}
+		if err := u.submitIfFull(); err != nil {
+			return err
 		}
 	}
 	return u.command.setMessage(p.compacted().buildMarkerKey(), marker)
@@ -87,7 +85,7 @@ func (u *update) writeLatePeriod(ctx context.Context, p period, marker *historyp
 		} else if p.level.base() == epochLevel {
 			return tables[0], nil // buildTable has rounded it.
 		}
-		return u.round(&u.rounded, sumTables(tables), id.computeLimit(p.level), u.Random), nil
+		return u.round(&u.rounded, sumTables(tables), id.computeLimit(p.level), u.random), nil
 	})
 }
 

@@ -44,7 +44,7 @@ func newDay(first, end traffic.Epoch) period {
 // listDays returns the stored days that overlap epochs, in ascending order.
 func listDays(db pebble.Reader, epochs Range) (days []period, err error) {
 	// No day is twice as long as an ordinary one.
-	lowest := period{level: dayLevel, first: max(0, epochs.First-2*epochsPerDay)}
+	lowest := period{level: dayLevel, first: max(0, epochs.First-2*traffic.EpochsPerDay)}
 	iterator, err := db.NewIter(&pebble.IterOptions{LowerBound: []byte{KeyPrefix, byte(dayLevel)}, UpperBound: []byte{KeyPrefix, byte(dayLevel) + 1}})
 	if err != nil {
 		return nil, err
@@ -91,27 +91,27 @@ func findRetainedCut(epoch, horizon traffic.Epoch) traffic.Epoch {
 	return max(findPeriod(hourLevel, epoch).first, findOldestPeriod(hourLevel, horizon).first)
 }
 
-// updateDays records the next day that ends by limit, and reports whether there was work. Every minute and hour
-// before limit must be rolled up. After a change of zone, it first deletes the days that can be cut again.
-func (u *update) updateDays(ctx context.Context, zone *time.Location, limit traffic.Epoch) (didWork bool, _ error) {
-	horizon := traffic.Epoch(u.index.GetHorizonEpoch())
-	if u.index.GetDayZone() != zone.String() {
-		days, err := listDays(u.db, Range{0, traffic.Epoch(u.index.GetNextDayEpoch())})
-		if err != nil {
-			return false, err
-		}
-		// This also deletes the tables of an interrupted roll-up, which may reach past the new midnight.
-		first := traffic.Epoch(u.index.GetNextDayEpoch())
-		if index := slices.IndexFunc(days, func(day period) bool { return findRetainedCut(day.first, horizon) == day.first }); index >= 0 {
-			first = days[index].first
-		}
-		u.deleteDays(first)
-		u.index.DayZone = zone.String()
-		return true, u.commit(ctx)
+// changeDayZone makes BillingZone that of the index, and deletes the days that can be cut again.
+func (u *update) changeDayZone() error {
+	days, err := listDays(u.db, Range{0, traffic.Epoch(u.index.GetNextDayEpoch())})
+	if err != nil {
+		return err
 	}
-	first := traffic.Epoch(u.index.GetNextDayEpoch())
+	// This also deletes the tables of an interrupted roll-up, which may reach past the new midnight.
+	first, horizon := traffic.Epoch(u.index.GetNextDayEpoch()), traffic.Epoch(u.index.GetHorizonEpoch())
+	if index := slices.IndexFunc(days, func(day period) bool { return findRetainedCut(day.first, horizon) == day.first }); index >= 0 {
+		first = days[index].first
+	}
+	u.deleteDays(first)
+	u.editIndex(func(index *historypb.Index) { index.DayZone = u.BillingZone.String() })
+	return u.commit()
+}
+
+// findNextDay returns the day in zone that follows those of index.
+func findNextDay(index *historypb.Index, zone *time.Location) period {
+	first, horizon := traffic.Epoch(index.GetNextDayEpoch()), traffic.Epoch(index.GetHorizonEpoch())
 	if first == 0 {
-		first = findRetainedCut(findCalendarDay(zone, traffic.Epoch(u.index.GetFirstEpoch())).First, horizon)
+		first = findRetainedCut(findCalendarDay(zone, traffic.Epoch(index.GetFirstEpoch())).First, horizon)
 	}
 	// A day whose midnight is within an hour that has lost its minutes ends where that hour starts.
 	first = max(first, findOldestPeriod(hourLevel, horizon).first)
@@ -119,31 +119,30 @@ func (u *update) updateDays(ctx context.Context, zone *time.Location, limit traf
 	for midnight := first; end <= first; end = findRetainedCut(midnight, horizon) {
 		midnight = findCalendarDay(zone, midnight).Last + 1
 	}
-	if end > limit {
-		return false, nil
-	}
-	day := newDay(first, end)
+	return newDay(first, end)
+}
+
+// recordDay records day, which is from findNextDay. Its minutes and hours must be rolled up.
+func (u *update) recordDay(ctx context.Context, day period) error {
 	if err := u.writeRollUp(ctx, day); err != nil {
-		return true, err
+		return err
 	}
-	u.index.NextDayEpoch = int64(end)
+	u.editIndex(func(index *historypb.Index) { index.NextDayEpoch = int64(day.end()) })
 	if parts, _, err := u.readParts(day.late()); err != nil {
-		return true, err
+		return err
 	} else if len(parts) > 0 {
 		u.markStale(day.late())
 	}
-	return true, u.commit(ctx)
+	return u.commit()
 }
 
-// deleteDays deletes the days from first on, which updateDays then records again. first is 0, or starts a day.
+// deleteDays deletes the days from first on, which are then recorded again. first is 0, or starts a day.
 func (u *update) deleteDays(first traffic.Epoch) {
 	for _, l := range []level{dayLevel, dayLevel | lateFlag} {
 		u.command.deleteRange(period{level: l, first: first}.buildMarkerKey(), []byte{KeyPrefix, byte(l) + 1})
 	}
-	u.index.NextDayEpoch = int64(first)
-	u.index.StaleLatePeriods = slices.DeleteFunc(u.index.GetStaleLatePeriods(), func(stale *historypb.Period) bool {
-		return level(stale.GetLevel()).base() == dayLevel && traffic.Epoch(stale.GetFirstEpoch()) >= first
-	})
+	u.editIndex(func(index *historypb.Index) { index.NextDayEpoch = int64(first) })
+	u.unlistStale(func(stale period) bool { return stale.level.base() == dayLevel && stale.first >= first })
 }
 
 // deleteEnclosingDay is deleteDays from the day of epoch, whose record changes.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/rivermark/sketchmon/internal/coordinator/feed"
 	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/testkit"
 	"github.com/rivermark/sketchmon/internal/traffic"
@@ -56,9 +57,8 @@ func (f *dayFixture) recordDays(dayCount traffic.Epoch) {
 	f.advance(int(max(0, f.midnight+199-f.progress.Last)))
 	f.queriedLast = cmp.Or(f.queriedLast, f.progress.Last)
 	// Markers without tables are the record of a time without edges. Recording each epoch would take seconds.
-	u, err := f.writer.startUpdate(f.db, f.progress)
-	testkit.RequireNoError(f, err)
-	f.progress.Last = f.midnight + dayCount*epochsPerDay + 360
+	u := f.startUpdate()
+	f.progress.Last = f.midnight + dayCount*traffic.EpochsPerDay + 360
 	f.progress.Cutoff = f.progress.Last - retentionCount
 	for _, l := range []level{epochLevel, minuteLevel, reportLevel, hourLevel} {
 		for p := findPeriod(l, traffic.Epoch(u.index.GetNextEpoch())-1).end(); p <= f.progress.Last; p += levels[l].epochCount {
@@ -69,18 +69,14 @@ func (f *dayFixture) recordDays(dayCount traffic.Epoch) {
 			}
 		}
 	}
-	u.index.NextEpoch = int64(f.progress.Last + 1)
-	testkit.RequireNoError(f, u.commit(f.Context()))
+	u.includeEpoch(f.progress.Last)
+	testkit.RequireNoError(f, u.commit())
 	f.catchUp()
 }
 
 func (f *dayFixture) catchUp() {
-	f.progress.Revisions = nil
-	for didWork := true; didWork; {
-		var err error
-		didWork, err = f.writer.Update(f.Context(), f.db, f.progress)
-		testkit.RequireNoError(f, err)
-	}
+	f.progress.Feed = f.lateEntries
+	testkit.RequireNoError(f, f.runJobs())
 }
 
 func (f *dayFixture) countRegion(epochs Range) *query.Answer {
@@ -101,10 +97,10 @@ func TestRegionIsBilledUpToMidnightAfterItsMinutesAndHoursExpire(t *testing.T) {
 	for _, dayCount := range []traffic.Epoch{4, 33} {
 		f.recordDays(dayCount)
 		f.expectSummaries(Range{f.progress.First, f.midnight - 1}, 200)
-		f.expectSummaries(Range{f.midnight, f.midnight + 2*epochsPerDay - 1}, 200)
+		f.expectSummaries(Range{f.midnight, f.midnight + 2*traffic.EpochsPerDay - 1}, 200)
 	}
 	// Hours have expired, so the day from midnight cannot be cut.
-	if answer := f.countRegion(Range{f.midnight + 180, f.midnight + 2*epochsPerDay - 1}); !answer.Partial || answer.Total != 0 {
+	if answer := f.countRegion(Range{f.midnight + 180, f.midnight + 2*traffic.EpochsPerDay - 1}); !answer.Partial || answer.Total != 0 {
 		t.Errorf("a range that starts within a day is %+v, expected a partial answer without traffic", answer)
 	}
 	f.recordDays(64)
@@ -126,10 +122,10 @@ func TestLateSummariesReachTheirDayOnce(t *testing.T) {
 		f.updateLate(1)
 	}
 	f.updateLate(-1)
-	clear(f.progress.LateRevisions)
+	f.lateEntries = feed.Feed{}
 	f.recordDays(33)
 	f.expectSummaries(Range{f.progress.First, f.midnight - 1}, 200)
-	f.expectSummaries(Range{f.midnight, f.midnight + epochsPerDay - 1}, 200+retentionCount)
+	f.expectSummaries(Range{f.midnight, f.midnight + traffic.EpochsPerDay - 1}, 200+retentionCount)
 }
 
 func TestNewZoneCutsTheRetainedDaysAgain(t *testing.T) {

@@ -17,7 +17,7 @@ import (
 // Each edge counts 100 packets an epoch, and edge a drops 18 of its own.
 func TestRollUpsKeepTheExcess(t *testing.T) {
 	f := newFixture(t)
-	f.writer.LoadEpoch = func(_ context.Context, epoch traffic.Epoch) (Source, error) {
+	f.loadOwnEpoch = func(_ context.Context, epoch traffic.Epoch) (Source, error) {
 		result := aggregate.New(aggregate.Config{Epoch: epoch, Schema: testSchema, Roster: testRoster})
 		for edge, excessCount := range map[traffic.EdgeID]uint64{1: 18, 2: 0} {
 			var recorder meter.Recorder

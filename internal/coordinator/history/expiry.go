@@ -2,8 +2,9 @@ package history
 
 import (
 	"cmp"
-	"context"
 	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/rivermark/sketchmon/internal/stats/aggregate"
 	"github.com/rivermark/sketchmon/internal/traffic"
@@ -13,8 +14,25 @@ import (
 // A reader leaves out a table that a late change of the catalog has made invalid in any one epoch. The parts of
 // a period that is valid in its other epochs therefore outlast their retention. A late change has at most two such periods.
 
+// limitHorizon lowers horizon so that it deletes no late minute from which a period may yet be rolled up.
+func (p *Progress) limitHorizon(db pebble.Reader, index *historypb.Index, horizon traffic.Epoch) (traffic.Epoch, error) {
+	oldest := max(0, p.Cutoff-lateEpochCount)
+	if late := p.Feed.Before(p.Cutoff); late.Len() > 0 {
+		oldest = min(oldest, FindMinute(late.At(0).Epoch).First)
+	}
+	for _, stale := range index.GetStaleLatePeriods() {
+		oldest = min(oldest, traffic.Epoch(stale.GetFirstEpoch()))
+	}
+	// A late day can start with minutes. Only a day of over 24 hours holds the horizon back without late summaries.
+	days, err := listDays(db, Range{oldest, oldest})
+	if len(days) > 0 {
+		oldest = days[0].first
+	}
+	return min(horizon, oldest+levels[minuteLevel].retention), err
+}
+
 // deleteExpired deletes the periods that are past their retention at horizon.
-func (u *update) deleteExpired(ctx context.Context, horizon traffic.Epoch, progress Progress) error {
+func (u *update) deleteExpired(horizon traffic.Epoch) error {
 	oldestReport := findOldestReport(horizon, cmp.Or(u.ReportRetention, DefaultReportRetention))
 	for l := range levelCount {
 		oldest := oldestReport
@@ -26,7 +44,7 @@ func (u *update) deleteExpired(ctx context.Context, horizon traffic.Epoch, progr
 			// The earlier ones are those that were kept, which expire with all the periods that enclose them.
 			enclosingFirst := min(oldestReport.first, findOldestPeriod(hourLevel, horizon).first)
 			previousFirst := findOldestPeriod(l, traffic.Epoch(u.index.GetHorizonEpoch())).first
-			newlyExpired, err := u.omitKeptParts(l, Range{max(previousFirst, enclosingFirst), oldest.first - 1}, progress)
+			newlyExpired, err := u.omitKeptParts(l, Range{max(previousFirst, enclosingFirst), oldest.first - 1})
 			if err != nil {
 				return err
 			}
@@ -44,19 +62,19 @@ func (u *update) deleteExpired(ctx context.Context, horizon traffic.Epoch, progr
 			}
 		}
 	}
-	u.index.HorizonEpoch = int64(horizon)
-	return u.commit(ctx)
+	u.editIndex(func(index *historypb.Index) { index.HorizonEpoch = int64(horizon) })
+	return u.commit()
 }
 
 // omitKeptParts returns epochs without those whose periods of level l must be kept.
-func (u *update) omitKeptParts(l level, epochs Range, progress Progress) (expired []Range, _ error) {
+func (u *update) omitKeptParts(l level, epochs Range) (expired []Range, _ error) {
 	first := max(epochs.First, traffic.Epoch(u.index.GetFirstEpoch()))
 	for enclosing := findPeriod(l+1, first); enclosing.first <= epochs.Last; enclosing.first = enclosing.end() {
 		marker, err := readMarker(u.db, enclosing)
 		if err != nil {
 			return nil, err
 		}
-		if progress.isValidInPart(marker) {
+		if u.isValidInPart(marker) {
 			expired = append(expired, Range{epochs.First, enclosing.first - 1})
 			epochs.First = enclosing.end()
 		}

@@ -15,9 +15,8 @@ import (
 
 // expireUntil deletes what is past retention at horizon, and returns the number of periods of each level that remain.
 func (f *fixture) expireUntil(horizon traffic.Epoch) (periodCounts [dayLevel]int) {
-	u, err := f.writer.startUpdate(f.db, f.progress)
-	testkit.RequireNoError(f, err)
-	testkit.RequireNoError(f, u.deleteExpired(f.Context(), horizon, f.progress))
+	u := f.startUpdate()
+	testkit.RequireNoError(f, u.deleteExpired(horizon))
 	for l := range dayLevel {
 		for p := findPeriod(l, firstEpoch); p.first <= f.progress.Last; p.first = p.end() {
 			if marker, _ := readMarker(f.db, p); marker != nil {
@@ -56,7 +55,7 @@ func TestGapOfALateChangeDoesNotGrowWithExpiry(t *testing.T) {
 			ageDays        traffic.Epoch
 			expectedCounts [dayLevel]int
 		}{{3, [...]int{12, 60, 2, 15}}, {40, [...]int{12, 60, 0, 15}}, {70, [dayLevel]int{}}} {
-			if actual := f.expireUntil(firstHour + step.ageDays*epochsPerDay); actual != step.expectedCounts {
+			if actual := f.expireUntil(firstHour + step.ageDays*traffic.EpochsPerDay); actual != step.expectedCounts {
 				t.Errorf("%+v: after %d days, the levels have %v periods, expected %v", request, step.ageDays, actual, step.expectedCounts)
 			}
 			if step.expectedCounts[minuteLevel] > 0 {

@@ -1,7 +1,6 @@
 package history
 
 import (
-	"math/rand/v2"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -19,9 +18,10 @@ const SeededCustomerCount = 12_000
 func SeedHistory(b *testing.B, db *pebble.DB, edges []traffic.Edge, epochs Range, customerMapDigest uint64) (reportBytes float64) {
 	testkit.RequireNoError(b, db.DeleteRange([]byte{KeyPrefix}, []byte{KeyPrefix + 1}, pebble.NoSync))
 	horizon := findPeriod(minuteLevel, epochs.Last-210).first
-	u, err := (&Writer{Propose: (&fixture{TB: b, db: db}).applyCommand, Random: rand.New(rand.NewPCG(1, 2))}).startUpdate(db, Progress{})
-	testkit.RequireNoError(b, err)
-	u.index = &historypb.Index{FirstEpoch: int64(epochs.First), NextEpoch: int64(epochs.Last + 1), HorizonEpoch: int64(horizon)}
+	u := openFixture(b, db).startUpdate()
+	u.editIndex(func(index *historypb.Index) {
+		index.FirstEpoch, index.NextEpoch, index.HorizonEpoch = int64(epochs.First), int64(epochs.Last+1), int64(horizon)
+	})
 	recent := findPeriod(hourLevel, epochs.Last-3*360).first
 	firstEpochs := [levelCount]traffic.Epoch{horizon, recent, epochs.First, epochs.First}
 	for l := range levelCount {
@@ -29,7 +29,7 @@ func SeedHistory(b *testing.B, db *pebble.DB, edges []traffic.Edge, epochs Range
 		for _, dimension := range []traffic.Dimension{traffic.Customer, traffic.SrcPrefix} {
 			source := makeZipfTable(dimension, levels[l].epochCount, edges)
 			for range 8 {
-				variants[dimension] = append(variants[dimension], u.round(&table{}, source, tableID{dimension: dimension}.computeLimit(l), u.Random))
+				variants[dimension] = append(variants[dimension], u.round(&table{}, source, tableID{dimension: dimension}.computeLimit(l), u.random))
 			}
 		}
 		for p := findPeriod(l, firstEpochs[l]); p.end() <= epochs.Last+1; p.first = p.end() {
@@ -40,10 +40,10 @@ func SeedHistory(b *testing.B, db *pebble.DB, edges []traffic.Edge, epochs Range
 			if l != reportLevel && p.first >= recent {
 				marker.DimensionMask |= 1 << traffic.SrcPrefix
 			}
-			testkit.RequireNoError(b, u.writePeriod(b.Context(), p, marker, func(id tableID) (*table, error) { return variants[id.dimension][u.Random.IntN(8)], nil }))
+			testkit.RequireNoError(b, u.writePeriod(b.Context(), p, marker, func(id tableID) (*table, error) { return variants[id.dimension][u.random.IntN(8)], nil }))
 		}
 	}
-	testkit.RequireNoError(b, u.commit(b.Context()))
+	testkit.RequireNoError(b, u.commit())
 	testkit.RequireNoError(b, db.Compact(b.Context(), []byte{KeyPrefix}, []byte{KeyPrefix + 1}, true))
 	byteCount, err := db.EstimateDiskUsage([]byte{KeyPrefix, byte(reportLevel)}, []byte{KeyPrefix, byte(reportLevel) + 1})
 	testkit.RequireNoError(b, err)

@@ -11,9 +11,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/RoaringBitmap/roaring/v2"
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/rivermark/sketchmon/internal/coordinator/feed"
 	"github.com/rivermark/sketchmon/internal/edge/meter"
 	"github.com/rivermark/sketchmon/internal/stats/aggregate"
 	"github.com/rivermark/sketchmon/internal/stats/query"
@@ -59,9 +61,13 @@ type fixture struct {
 	queriedFirst traffic.Epoch
 	// queriedLast, unless it is 0, is the last one.
 	queriedLast traffic.Epoch
+	// loadOwnEpoch is what the writer loads, and loadEpochForQuery what a reader does.
+	loadOwnEpoch, loadEpochForQuery func(context.Context, traffic.Epoch) (Source, error)
+	// lateEntries is the part of the feed before the cutoff.
+	lateEntries feed.Feed
 	// These three are as in Reader.
 	hasDelayedMap   func(Range) bool
-	stored          StoredSummaries
+	queriedFeed     feed.Feed
 	recoveryVersion uint64
 	// findSchema returns the schema under which the shard counts an epoch.
 	findSchema func(traffic.Epoch) sketch.Schema
@@ -71,12 +77,22 @@ func newFixture(t testing.TB) *fixture {
 	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem()})
 	testkit.RequireNoError(t, err)
 	t.Cleanup(func() { db.Close() })
+	return openFixture(t, db)
+}
+
+func openFixture(t testing.TB, db *pebble.DB) *fixture {
 	f := &fixture{
 		TB: t, db: db, probability: 1, portCount: 3, countPackets: func(port int) int { return port + 1 },
 		progress: Progress{Range: Range{firstEpoch, firstEpoch - 1}}, findSchema: func(traffic.Epoch) sketch.Schema { return testSchema },
 	}
-	f.roster, f.queriedRoster = testRoster, testRoster
-	f.writer = &Writer{LoadEpoch: f.loadEpoch, Propose: f.applyCommand, Random: rand.New(rand.NewPCG(1, 2))}
+	f.roster, f.queriedRoster, f.loadOwnEpoch, f.loadEpochForQuery = testRoster, testRoster, f.loadEpoch, f.loadEpoch
+	f.progress.LoadEpoch = func(ctx context.Context, epoch traffic.Epoch, isLate bool) (Source, error) {
+		if isLate {
+			return f.loadLateEpoch(epoch), nil
+		}
+		return f.loadOwnEpoch(ctx, epoch)
+	}
+	f.writer = &Writer{Propose: f.applyCommand, Random: rand.New(rand.NewPCG(1, 2))}
 	return f
 }
 
@@ -152,18 +168,73 @@ func (f *fixture) advance(epochCount int) {
 	}
 }
 
-func (f *fixture) updateHistory() {
-	f.progress.Revisions = map[traffic.Epoch]uint64{}
+// buildFeed returns lateEntries, and the summaries of the epochs from the cutoff up to the last.
+func (f *fixture) buildFeed() feed.Feed {
+	var entries []feed.Entry
 	for epoch := max(f.progress.First, f.progress.Cutoff); epoch <= f.progress.Last; epoch++ {
-		f.progress.Revisions[epoch] = f.countSummaries(epoch)
+		if count := f.countSummaries(epoch); count > 0 {
+			entries = append(entries, feed.Entry{Epoch: epoch, Stored: roaring.BitmapOf([]uint32{1, 2}[:count]...), Conflicts: roaring.New()})
+		}
 	}
+	return f.lateEntries.Put(entries...)
+}
+
+func (f *fixture) loadLateEpoch(epoch traffic.Epoch) Source {
+	var ids []traffic.EdgeID
+	for id := range roaring.Values(f.lateEntries.Find(epoch).Stored) {
+		ids = append(ids, traffic.EdgeID(id))
+	}
+	if len(ids) == 0 {
+		return nil
+	}
+	edges := slices.DeleteFunc(slices.Clone(f.queriedRoster.ListEdges(aggregate.Scope{})), func(edge traffic.Edge) bool {
+		return !slices.Contains(ids, edge.ID)
+	})
+	return f.mergeSummaries(epoch, aggregate.NewRoster(edges), ids)
+}
+
+// planJobs returns the writer's plan for f.progress, settlingTime after the last one.
+func (f *fixture) planJobs(db pebble.Reader) *plan {
+	f.progress.Now = f.progress.Now.Add(settlingTime)
+	plan, err := f.writer.planJobs(f.Context(), db, func() (Progress, error) { return f.progress, nil })
+	testkit.RequireNoError(f, err)
+	f.writer.committer.propose = f.writer.Propose
+	return plan
+}
+
+// startUpdate returns an update for which no job holds a lock.
+func (f *fixture) startUpdate() *update {
+	f.writer.committer = nil
+	return f.writer.newUpdate(f.db, f.progress, f.planJobs(f.db).index)
+}
+
+// runJob runs the most urgent job, and reports whether there was any.
+func (f *fixture) runJob(db pebble.Reader) (didWork bool, _ error) {
+	plan := f.planJobs(db)
+	if len(plan.jobs) == 0 {
+		return false, nil
+	}
+	u := f.writer.startJob(db, plan, plan.jobs[0])
+	defer f.writer.finishJob(jobResult{job: plan.jobs[0], buffers: u.buffers})
+	return true, u.runJob(f.Context(), plan.jobs[0])
+}
+
+// runJobs runs jobs until none is left, or one fails.
+func (f *fixture) runJobs() error {
+	// A changed unit is recorded once two plans have seen the same revision.
 	for idleCount := 0; idleCount < 2; {
-		didWork, err := f.writer.Update(f.Context(), f.db, f.progress)
-		testkit.RequireNoError(f, err)
-		if !didWork {
+		if didWork, err := f.runJob(f.db); err != nil {
+			return err
+		} else if !didWork {
 			idleCount++
 		}
 	}
+	return nil
+}
+
+func (f *fixture) updateHistory() {
+	f.progress.Feed = f.buildFeed()
+	testkit.RequireNoError(f, f.runJobs())
 }
 
 // testShard is a query.Shard that reads history.
@@ -201,7 +272,8 @@ func (s testShard) Query(ctx context.Context, request *query.ShardRequest) (*que
 func (f *fixture) queryRange(epochs Range, request query.Request) (*query.Answer, error) {
 	request.Dimension = cmp.Or(request.Dimension, traffic.DstPort)
 	shard := newTestShard(f.db, f.queriedRoster, epochs)
-	shard.LoadEpoch, shard.Stored, shard.HasDelayedMap = f.loadEpoch, f.stored, f.hasDelayedMap
+	shard.LoadEpoch, shard.Feed, shard.HasDelayedMap = f.loadEpochForQuery, f.queriedFeed, f.hasDelayedMap
+	shard.Cutoff = f.progress.Cutoff
 	shard.ListLateEdges, shard.RecoveryVersion = f.progress.ListLateEdges, f.recoveryVersion
 	shard.LoadRoster = func(epochs Range) *aggregate.Roster {
 		epochs.Last = min(epochs.Last, cmp.Or(f.queriedLast, epochs.Last))
@@ -281,13 +353,11 @@ func TestExpiredPeriodsAreDeleted(t *testing.T) {
 		retainedLevel, goneLevel level
 	}{
 		{firstEpoch + 2 + 360, minuteLevel, epochLevel},
-		{firstEpoch + 2 + 360 + 2*epochsPerDay, hourLevel, minuteLevel},
+		{firstEpoch + 2 + 360 + 2*traffic.EpochsPerDay, hourLevel, minuteLevel},
 	} {
-		index, err := readIndex(f.db)
-		testkit.RequireNoError(t, err)
-		u := &update{Writer: f.writer, db: f.db, index: index}
-		testkit.RequireNoError(t, u.deleteExpired(t.Context(), step.horizon, f.progress))
-		_, err = f.queryRange(Range{firstEpoch + 2, findPeriod(step.goneLevel, firstEpoch+2).end() - 1}, query.Request{})
+		u := f.startUpdate()
+		testkit.RequireNoError(t, u.deleteExpired(step.horizon))
+		_, err := f.queryRange(Range{firstEpoch + 2, findPeriod(step.goneLevel, firstEpoch+2).end() - 1}, query.Request{})
 		if !errors.Is(err, ErrExpired) {
 			t.Errorf("query at level %d = %v, expected ErrExpired", step.goneLevel, err)
 		}
@@ -377,7 +447,7 @@ func TestLongerRangeNarrowsSparseKey(t *testing.T) {
 }
 
 func TestShortestStepFollowsRetention(t *testing.T) {
-	const last = firstEpoch + 3*epochsPerDay
+	const last = firstEpoch + 3*traffic.EpochsPerDay
 	extent := NewExtent(Range{firstEpoch, last}, retentionCount*traffic.EpochDuration)
 	for first, expected := range map[traffic.Epoch]time.Duration{
 		last - retentionCount: traffic.EpochDuration, last - retentionCount - 1: time.Minute, firstEpoch - 50: time.Hour,

@@ -2,13 +2,11 @@ package history
 
 import (
 	"context"
-	"maps"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/rivermark/sketchmon/internal/stats/aggregate"
-	"github.com/rivermark/sketchmon/internal/stats/coverage"
 	"github.com/rivermark/sketchmon/internal/traffic"
 	"github.com/rivermark/sketchmon/proto/historypb"
 )
@@ -19,13 +17,10 @@ import (
 // Those that the store has deleted for space are in a copy of the tables; see compacted.go.
 
 // lateEpochCount is how long after the cutoff an epoch accepts summaries. Minutes are retained for longer.
-const lateEpochCount = epochsPerDay
+const lateEpochCount = traffic.EpochsPerDay
 
 // FindMinute returns the epochs of epoch's minute.
-func FindMinute(epoch traffic.Epoch) Range {
-	p := findPeriod(minuteLevel, epoch)
-	return Range{p.first, p.end() - 1}
-}
+func FindMinute(epoch traffic.Epoch) Range { return findPeriod(minuteLevel, epoch).epochs() }
 
 // FindFirstLateEpoch returns the first epoch whose late summaries history can count, at the store's cutoff.
 func FindFirstLateEpoch(db pebble.Reader, cutoff traffic.Epoch) (traffic.Epoch, error) {
@@ -35,73 +30,43 @@ func FindFirstLateEpoch(db pebble.Reader, cutoff traffic.Epoch) (traffic.Epoch, 
 	return max(first, FindMinute(max(0, cutoff-lateEpochCount)).First), err
 }
 
-// IsLateRecorded reports whether history holds the late summaries of the minute that starts with
-// first, up to revision. Until then, the store must not delete them.
-func IsLateRecorded(db pebble.Reader, first traffic.Epoch, revision uint64) (bool, error) {
-	marker, err := readMarker(db, period{level: minuteLevel, first: first}.late())
-	return marker.GetRevision() >= revision, err
-}
-
-// UpdateLate is Update for late summaries: it rebuilds the oldest late minute that has changed,
-// or else rolls one period up from such minutes. It must be called only while Update has no work.
-func (w *Writer) UpdateLate(ctx context.Context, db pebble.Reader, progress Progress) (didWork bool, err error) {
-	u, err := w.startUpdate(db, progress)
-	if err != nil {
-		return false, err
-	}
-	known := w.recordedLateRevisions
-	w.recordedLateRevisions = map[traffic.Epoch]uint64{}
-	for _, first := range slices.Sorted(maps.Keys(progress.LateRevisions)) {
-		revision := progress.LateRevisions[first]
-		if known[first] != revision {
-			if isRecorded, err := IsLateRecorded(db, first, revision); err != nil {
-				return false, err
-			} else if !isRecorded {
-				minute := period{level: minuteLevel, first: first}.late()
-				if err := u.copyCompactedMinute(ctx, minute, progress.CompactedRevisions[first]); err != nil {
-					return true, err
-				}
-				return true, u.recordLateMinute(ctx, minute, revision)
-			}
-		}
-		w.recordedLateRevisions[first] = revision
-	}
-	if len(u.index.GetStaleLatePeriods()) == 0 {
-		return false, nil
-	}
-	stale := convertPeriod(u.index.GetStaleLatePeriods()[0])
-	if err := u.writeRollUp(ctx, stale); err != nil {
-		return true, err
-	}
-	// A roll-up can take several commands, so its period is unlisted in the last.
-	u.index.StaleLatePeriods = u.index.GetStaleLatePeriods()[1:]
-	if stale.level.base() == hourLevel {
-		if err := u.markLateDaysStale(stale); err != nil {
-			return true, err
-		}
-	}
-	return true, u.commit(ctx)
-}
-
 // markStale appends p, a late period, to Index.stale_late_periods unless it is there.
 func (u *update) markStale(p period) {
-	if !slices.ContainsFunc(u.index.GetStaleLatePeriods(), func(stale *historypb.Period) bool { return convertPeriod(stale) == p }) {
-		u.index.StaleLatePeriods = append(u.index.StaleLatePeriods,
-			&historypb.Period{Level: uint32(p.level), FirstEpoch: int64(p.first), DayEpochCount: uint32(p.dayEpochCount)})
-	}
+	u.editIndex(func(index *historypb.Index) {
+		if !slices.ContainsFunc(index.GetStaleLatePeriods(), func(stale *historypb.Period) bool { return convertPeriod(stale) == p }) {
+			index.StaleLatePeriods = append(index.StaleLatePeriods,
+				&historypb.Period{Level: uint32(p.level), FirstEpoch: int64(p.first), DayEpochCount: uint32(p.dayEpochCount)})
+		}
+	})
+}
+
+// unlistStale removes the periods that isSelected accepts from Index.stale_late_periods.
+func (u *update) unlistStale(isSelected func(period) bool) {
+	u.editIndex(func(index *historypb.Index) {
+		index.StaleLatePeriods = slices.DeleteFunc(index.GetStaleLatePeriods(), func(stale *historypb.Period) bool {
+			return isSelected(convertPeriod(stale))
+		})
+	})
 }
 
 func convertPeriod(p *historypb.Period) period {
 	return period{level(p.GetLevel()), traffic.Epoch(p.GetFirstEpoch()), traffic.Epoch(p.GetDayEpochCount())}
 }
 
-// recordLateMinute replaces the tables of minute, and those of its epochs unless they have expired.
-func (u *update) recordLateMinute(ctx context.Context, minute period, revision uint64) error {
+// recordLateMinute replaces the tables of unit, and those of its epochs unless they have expired.
+func (u *update) recordLateMinute(ctx context.Context, unit Unit) error {
+	minute := unit.period
+	revision, compactedRevision := unit.Entries.SumRevisions()
+	if err := u.copyCompactedMinute(minute, compactedRevision); err != nil {
+		return err
+	}
 	var markers []*historypb.Marker
 	parts := map[tableID][]*table{}
 	edges := map[traffic.EdgeID]bool{}
-	for epoch := max(minute.first, traffic.Epoch(u.index.GetFirstEpoch())); epoch < minute.end(); epoch++ {
-		source, err := u.LoadLateEpoch(ctx, epoch)
+	// The minute's epochs from the cutoff on are not in unit: their summaries belong to their own tables.
+	for entry := range unit.Entries.From(traffic.Epoch(u.index.GetFirstEpoch())).All() {
+		epoch := entry.Epoch
+		source, err := u.LoadEpoch(ctx, epoch, true)
 		if err != nil {
 			return err
 		} else if source == nil {
@@ -142,10 +107,10 @@ func (u *update) recordLateMinute(ctx context.Context, minute period, revision u
 	for _, l := range []level{reportLevel, hourLevel} {
 		u.markStale(findPeriod(l, minute.first).late())
 	}
-	return u.commit(ctx)
+	return u.commit()
 }
 
-// buildLateTable is buildTable for a result of LoadLateEpoch.
+// buildLateTable is buildTable for late summaries.
 func (u *update) buildLateTable(ctx context.Context, source Source, id tableID) (*table, error) {
 	if err := u.waitUntilIdle(ctx); err != nil {
 		return nil, err
@@ -177,94 +142,4 @@ func (t *table) addLateEpochCounts(counts map[uint32]uint32) {
 	for id, epochCount := range counts {
 		t.lateEpochCounts[id] += epochCount
 	}
-}
-
-// limitHorizon lowers horizon so that it deletes no late minute from which a period may yet be rolled up.
-func (u *update) limitHorizon(horizon traffic.Epoch, progress Progress) (traffic.Epoch, error) {
-	oldest := max(0, progress.Cutoff-lateEpochCount)
-	for first := range progress.LateRevisions {
-		oldest = min(oldest, first)
-	}
-	for _, stale := range u.index.GetStaleLatePeriods() {
-		oldest = min(oldest, traffic.Epoch(stale.GetFirstEpoch()))
-	}
-	// A late day can start with minutes. Only a day of over 24 hours holds the horizon back without late summaries.
-	days, err := listDays(u.db, Range{oldest, oldest})
-	if len(days) > 0 {
-		oldest = days[0].first
-	}
-	return min(horizon, oldest+levels[minuteLevel].retention), err
-}
-
-// latePeriod is a period of a snapshot that has late tables.
-type latePeriod struct {
-	period
-	// movedRegions have gained or lost an edge in its epochs since they were built.
-	movedRegions []string
-}
-
-// addLatePeriod makes s read the late tables of p, if it has any.
-func (r *Reader) addLatePeriod(s *Snapshot, p period) error {
-	marker, err := readMarker(s.db, p.late())
-	if marker != nil {
-		amended, movedRegions := r.findAmendment(s.request.Direction, p, marker)
-		s.latePeriods = append(s.latePeriods, latePeriod{p, movedRegions})
-		s.amendments[p.late()] = amended
-		s.revision += marker.GetRevision()
-	}
-	return err
-}
-
-// applyToLate corrects the epoch counts of one late table. An epoch in which an edge has lost direction is no longer
-// among its missing ones, so it must not cancel another. An edge cannot leave an epoch that has its late summary.
-func (a amendment) applyToLate(lateEpochCounts map[uint32]uint32, direction traffic.Direction) {
-	for _, edge := range a.redirected {
-		if count := lateEpochCounts[uint32(edge.ID)]; count > 0 && !edge.HasTraffic(direction) {
-			lateEpochCounts[uint32(edge.ID)] -= min(count, uint32(edge.EpochCount))
-		}
-	}
-}
-
-// addLateTables returns sum, which has everything else in s, with the late summaries.
-func (s *Snapshot) addLateTables(sum *table, id tableID, selection keySelection) (*table, error) {
-	var periods []period
-	for _, p := range s.latePeriods {
-		if _, isOutdated := s.outdatedTables[regionPeriod{id.region, p.period}]; !isOutdated && !slices.Contains(p.movedRegions, id.region) {
-			periods = append(periods, p.late())
-		}
-	}
-	if len(periods) == 0 {
-		return sum, nil
-	}
-	tables, err := s.readPeriods(periods, id, selection)
-	if err != nil {
-		return nil, err
-	}
-	late := sumTables(tables)
-	for id := range sum.coverage.Missing {
-		sum.coverage.Missing.SubtractLate(id, int(late.lateEpochCounts[uint32(id)]))
-	}
-	if id.direction == traffic.Egress && len(sum.coverage.Missing) > 0 {
-		err = s.markUncountedEgress(sum.coverage.Missing, periods, id, late)
-	}
-	return sumTables([]*table{sum, late}), err
-}
-
-// markUncountedEgress corrects only the reasons in missing, for the late summaries of the epochs in which none counted egress.
-// Those are in the late tables of ingress, and not in late, which is the sum of periods for id.
-func (s *Snapshot) markUncountedEgress(missing coverage.GapSet, periods []period, id tableID, late *table) error {
-	selection := selectAllKeys()
-	selection.ranges = []traffic.KeyRange{{First: allKeys.Last, Last: allKeys.Last}}
-	tables, err := readTables(s.db, periods, tableID{traffic.Ingress, id.region, id.dimension}, selection)
-	if err != nil {
-		return err
-	}
-	for edge, summaryCount := range sumTables(tables).lateEpochCounts {
-		gap := missing[traffic.EdgeID(edge)]
-		if epochCount := min(int(summaryCount)-int(late.lateEpochCounts[edge]), gap.EpochCount); epochCount > 0 && gap.Reason == traffic.ReasonNoSummary {
-			missing.SubtractLate(traffic.EdgeID(edge), epochCount)
-			missing.Add(traffic.EdgeID(edge), coverage.Gap{Edge: gap.Edge, Reason: traffic.ReasonDirectionNotCounted, EpochCount: epochCount})
-		}
-	}
-	return nil
 }

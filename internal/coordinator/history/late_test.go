@@ -4,13 +4,14 @@ import (
 	"context"
 	"errors"
 	"io"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
+	"github.com/RoaringBitmap/roaring/v2"
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/rivermark/sketchmon/internal/coordinator/feed"
 	"github.com/rivermark/sketchmon/internal/stats/aggregate"
 	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/testkit"
@@ -20,56 +21,44 @@ import (
 var errInterrupted = errors.New("the test interrupted the writer")
 
 // lateFixture adds late summaries to a fixture.
-type lateFixture struct {
-	*fixture
-	lateEdges map[traffic.Epoch][]traffic.EdgeID
-}
+type lateFixture struct{ *fixture }
 
-func newLateFixture(t *testing.T) *lateFixture {
-	f := &lateFixture{newCustomerFixture(t), map[traffic.Epoch][]traffic.EdgeID{}}
-	f.progress.LateRevisions, f.progress.CompactedRevisions = map[traffic.Epoch]uint64{}, map[traffic.Epoch]uint64{}
-	return f
-}
+func newLateFixture(t *testing.T) *lateFixture { return &lateFixture{newCustomerFixture(t)} }
 
 func (f *lateFixture) addLateSummary(epoch traffic.Epoch, edge traffic.EdgeID) {
-	f.lateEdges[epoch] = append(f.lateEdges[epoch], edge)
-	f.progress.LateRevisions[FindMinute(epoch).First]++
+	entry := f.lateEntries.Find(epoch)
+	entry.Stored = roaring.Or(entry.Stored, roaring.BitmapOf(uint32(edge)))
+	f.lateEntries = f.lateEntries.Put(entry)
 }
 
 // compactMinutes deletes, as the store does, the late summaries of each recorded minute that isSelected accepts.
 func (f *lateFixture) compactMinutes(isSelected func() bool) {
-	for _, first := range slices.Sorted(maps.Keys(f.progress.LateRevisions)) {
-		revision := f.progress.LateRevisions[first]
-		isRecorded, err := IsLateRecorded(f.db, first, revision)
-		if testkit.RequireNoError(f, err); isRecorded && isSelected() {
-			f.progress.CompactedRevisions[first] = revision
-			maps.DeleteFunc(f.lateEdges, func(epoch traffic.Epoch, _ []traffic.EdgeID) bool { return FindMinute(epoch).First == first })
+	for unit := range ScanUnits(f.lateEntries, f.progress.Cutoff) {
+		isRecorded, err := unit.IsRecorded(f.db)
+		if testkit.RequireNoError(f, err); !isRecorded || !isSelected() {
+			continue
+		}
+		for entry := range unit.Entries.All() {
+			emptied := feed.NewEntry(entry.Epoch)
+			emptied.CompactedRevision = entry.Revision()
+			f.lateEntries = f.lateEntries.Put(emptied)
 		}
 	}
 }
 
-func (f *lateFixture) loadLateEpoch(_ context.Context, epoch traffic.Epoch) (Source, error) {
-	ids := f.lateEdges[epoch]
-	if len(ids) == 0 {
-		return nil, nil
-	}
-	edges := slices.DeleteFunc(slices.Clone(f.queriedRoster.ListEdges(aggregate.Scope{})), func(edge traffic.Edge) bool { return !slices.Contains(ids, edge.ID) })
-	return f.mergeSummaries(epoch, aggregate.NewRoster(edges), ids), nil
-}
-
 // updateLate runs a new writer, which fails after commandCount commands unless that is negative.
 func (f *lateFixture) updateLate(commandCount int) {
-	writer := &Writer{LoadLateEpoch: f.loadLateEpoch, Random: f.writer.Random, Propose: func(ctx context.Context, command []byte) error {
+	defer func(previous *Writer) { f.writer = previous }(f.writer)
+	f.writer = &Writer{Random: f.writer.Random, Propose: func(ctx context.Context, command []byte) error {
 		if err := f.applyCommand(ctx, command); err != nil || commandCount != 0 {
 			commandCount--
 			return err
 		}
 		return errInterrupted
 	}}
-	for didWork, err := true, error(nil); didWork && err == nil; {
-		if didWork, err = writer.UpdateLate(f.Context(), f.db, f.progress); !errors.Is(err, errInterrupted) {
-			testkit.RequireNoError(f, err)
-		}
+	f.progress.Feed = f.buildFeed()
+	if err := f.runJobs(); !errors.Is(err, errInterrupted) {
+		testkit.RequireNoError(f, err)
 	}
 }
 
@@ -150,7 +139,7 @@ func TestLateEgressIsCountedWhereNoOtherEdgeHasAny(t *testing.T) {
 	f := newLateFixture(t)
 	f.roster = aggregate.NewRoster([]traffic.Edge{{ID: 1, Name: "a", Region: "east"}, {ID: 2, Name: "b", Region: "west", Directions: traffic.IngressOnly}})
 	f.queriedRoster = f.roster
-	f.writer.LoadEpoch = func(_ context.Context, epoch traffic.Epoch) (Source, error) {
+	f.loadOwnEpoch = func(_ context.Context, epoch traffic.Epoch) (Source, error) {
 		return f.mergeSummaries(epoch, f.roster, []traffic.EdgeID{2}), nil
 	}
 	for epoch := range traffic.Epoch(100) {
@@ -180,8 +169,8 @@ func TestLateSummariesOfLateEnrollmentAreCounted(t *testing.T) {
 		f.addLateSummary(epoch, 2)
 		f.updateLate(-1)
 		for region, otherCount := range map[string]int{"": 6, "west": 0} {
-			if actual := f.expectExact(minute, query.Request{Region: region}); actual != otherCount+len(f.lateEdges) {
-				t.Fatalf("region %q covers %d summaries after %d late ones", region, actual, len(f.lateEdges))
+			if actual := f.expectExact(minute, query.Request{Region: region}); actual != otherCount+f.lateEntries.Len() {
+				t.Fatalf("region %q covers %d summaries after %d late ones", region, actual, f.lateEntries.Len())
 			}
 		}
 	}
@@ -232,11 +221,10 @@ func TestLateTablesExpireWithTheirPeriods(t *testing.T) {
 	f.advance(100)
 	f.addLateSummary(firstHour+70, 2)
 	f.updateLate(-1)
-	u, err := f.writer.startUpdate(f.db, f.progress)
-	testkit.RequireNoError(t, err)
-	f.progress.Cutoff = firstHour + 90*epochsPerDay
-	actual, err := u.limitHorizon(f.progress.Cutoff, f.progress)
-	if expected := firstHour + 66 + 2*epochsPerDay; actual != expected || err != nil {
+	u := f.startUpdate()
+	f.progress.Cutoff = firstHour + 90*traffic.EpochsPerDay
+	actual, err := f.progress.limitHorizon(f.db, u.index, f.progress.Cutoff)
+	if expected := firstHour + 66 + 2*traffic.EpochsPerDay; actual != expected || err != nil {
 		t.Errorf("while the late summary is stored, the horizon can reach %d, expected %d", actual, expected)
 	}
 	for step, isStored := range []bool{true, false} {
@@ -245,7 +233,7 @@ func TestLateTablesExpireWithTheirPeriods(t *testing.T) {
 				t.Errorf("in step %d, the first late period of level %d is %d, with the error %v", step, l, first, err)
 			}
 		}
-		testkit.RequireNoError(t, u.deleteExpired(t.Context(), firstHour+90*epochsPerDay, f.progress))
+		testkit.RequireNoError(t, u.deleteExpired(firstHour+90*traffic.EpochsPerDay))
 	}
 }
 
@@ -268,7 +256,7 @@ func TestIdleUpdateDoesNotReadAllOfHistory(t *testing.T) {
 	f.progress.Last += 800
 	f.updateHistory()
 	reader := &countingReader{Reader: f.db}
-	if didWork, err := f.writer.Update(t.Context(), reader, f.progress); didWork || err != nil || reader.readCount > 5 {
+	if didWork, err := f.runJob(reader); didWork || err != nil || reader.readCount > 5 {
 		t.Errorf("Update() = %t, %v after %d reads, expected no work and at most 5", didWork, err, reader.readCount)
 	}
 }

@@ -83,7 +83,7 @@ func ReadFirstLoad(db pebble.Reader, id traffic.EdgeID, direction traffic.Direct
 func (u *update) recordFirstLoads(epoch traffic.Epoch) error {
 	p := period{level: epochLevel, first: epoch}
 	marker, err := readMarker(u.db, p)
-	if err != nil || u.EstimateLoad == nil {
+	if err != nil || u.writer.EstimateLoad == nil {
 		return err
 	}
 	ids := listTables(marker)
@@ -97,7 +97,7 @@ func (u *update) recordFirstLoads(epoch traffic.Epoch) error {
 		}
 		for _, gap := range header.GetMissing() {
 			edge := traffic.EdgeID(gap.GetEdgeId())
-			if load := u.EstimateLoad(edge, id.direction); load.IsKnown() && !decodeGapLoad(gap).IsKnown() {
+			if load := u.writer.EstimateLoad(edge, id.direction); load.IsKnown() && !decodeGapLoad(gap).IsKnown() {
 				if err := u.setFirstLoad(edge, id.direction, load); err != nil {
 					return err
 				}
@@ -110,12 +110,12 @@ func (u *update) recordFirstLoads(epoch traffic.Epoch) error {
 // recordLateLoads adds to the command the load of each of edges, which have late summaries, unless one is stored.
 // Such an edge may have no other summary, and the gaps that are recorded then have no load.
 func (u *update) recordLateLoads(edges map[traffic.EdgeID]bool) error {
-	if u.EstimateLoad == nil {
+	if u.writer.EstimateLoad == nil {
 		return nil
 	}
 	for _, edge := range slices.Sorted(maps.Keys(edges)) {
 		for direction := range traffic.Direction(traffic.DirectionCount) {
-			load := u.EstimateLoad(edge, direction)
+			load := u.writer.EstimateLoad(edge, direction)
 			if !load.IsKnown() {
 				continue
 			}

@@ -1,11 +1,10 @@
 package history
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"testing"
-
-	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/testkit"
@@ -14,22 +13,33 @@ import (
 
 const outageEpochCount = 2 * maxEmptyEpochCount
 
-// recordOutage makes only the epoch after an outage have summaries. It returns the commands that the writer needs until that is recorded.
+func (f *fixture) isRecorded(epoch traffic.Epoch) (isRecorded bool) {
+	for unit := range ScanUnits(f.progress.Feed.From(epoch).Before(epoch+1), f.progress.Cutoff) {
+		var err error
+		isRecorded, err = unit.IsRecorded(f.db)
+		testkit.RequireNoError(f, err)
+	}
+	return isRecorded
+}
+
+// recordOutage makes only the epoch after an outage have summaries. It returns the commands with
+// records of single epochs that the writer needs until that is recorded.
 func (f *fixture) recordOutage() (commandCount int) {
 	f.progress.Last = firstEpoch + outageEpochCount
-	f.progress.Revisions = map[traffic.Epoch]uint64{f.progress.Last: 2}
 	for epoch := firstEpoch; epoch < f.progress.Last; epoch++ {
 		f.emptyEpochs = append(f.emptyEpochs, epoch)
 	}
+	// All epochs of the test share this prefix of their keys.
+	epochPrefix := period{level: epochLevel, first: firstEpoch}.buildMarkerKey()[:markerKeyBytes-2]
 	f.writer.Propose = func(ctx context.Context, command []byte) error {
-		commandCount++
+		if bytes.Contains(command, epochPrefix) {
+			commandCount++
+		}
 		return f.applyCommand(ctx, command)
 	}
-	for isRecorded := false; !isRecorded; {
-		_, err := f.writer.Update(f.Context(), f.db, f.progress)
-		testkit.RequireNoError(f, err)
-		isRecorded, err = IsRecorded(f.db, f.progress.Last, 2)
-		testkit.RequireNoError(f, err)
+	f.progress.Feed = f.buildFeed()
+	for !f.isRecorded(f.progress.Last) {
+		f.runUpdates(1)
 	}
 	return commandCount
 }
@@ -37,8 +47,8 @@ func (f *fixture) recordOutage() (commandCount int) {
 // testadmin-6: each epoch of an outage took a command.
 func TestEpochsWithoutSummariesShareACommand(t *testing.T) {
 	f := newFixture(t)
-	if commandCount := f.recordOutage(); commandCount != 3 {
-		t.Errorf("the writer has proposed %d commands, expected 2 for the outage and 1 for the next epoch", commandCount)
+	if commandCount := f.recordOutage(); commandCount != 5 {
+		t.Errorf("the writer has proposed %d commands, expected 1 for the first epoch, 2 for the outage and 2 for the next epoch", commandCount)
 	}
 	coverage := f.requireAnswer(f.progress.Range, query.Request{Keys: []string{"1"}}).Coverage
 	if coverage.CoveredEdgeEpochCount != 2 || len(coverage.Missing) != 2 || coverage.Missing[0].Reason != traffic.ReasonNoSummary {
@@ -54,22 +64,15 @@ func newOutageFixture(t *testing.T, emptyCount, newCount traffic.Epoch) (f *fixt
 	for epoch := firstEpoch + 1; epoch < newEpochs.First; epoch++ {
 		f.emptyEpochs = append(f.emptyEpochs, epoch)
 	}
-	f.stored.FindEpoch = func(epoch traffic.Epoch) StoredEpoch {
-		count := f.countSummaries(epoch)
-		return StoredEpoch{roaring.BitmapOf([]uint32{1, 2}[:count]...), roaring.New(), count}
-	}
 	f.progress.Last = newEpochs.Last
 	return f, newEpochs
 }
 
-// runUpdates calls Update updateCount times, and returns the index's next epoch.
+// runUpdates runs up to updateCount jobs, and returns the index's next epoch.
 func (f *fixture) runUpdates(updateCount int) traffic.Epoch {
 	for range updateCount {
-		f.progress.Revisions = map[traffic.Epoch]uint64{}
-		for epoch := f.progress.First; epoch <= f.progress.Last; epoch++ {
-			f.progress.Revisions[epoch] = f.countSummaries(epoch)
-		}
-		_, err := f.writer.Update(f.Context(), f.db, f.progress)
+		f.progress.Feed = f.buildFeed()
+		_, err := f.runJob(f.db)
 		testkit.RequireNoError(f, err)
 	}
 	index, err := readIndex(f.db)
@@ -80,6 +83,7 @@ func (f *fixture) runUpdates(updateCount int) traffic.Epoch {
 // requireCoverage checks that a count over epochs has coveredCount edge-epochs, and names all others as not recorded.
 func (f *fixture) requireCoverage(epochs Range, coveredCount int) {
 	f.Helper()
+	f.queriedFeed = f.buildFeed()
 	answer := f.requireAnswer(epochs, query.Request{Keys: []string{"1"}})
 	hasOtherReason := slices.ContainsFunc(answer.Coverage.Missing, func(gap query.Gap) bool { return gap.Reason != traffic.ReasonNotRecorded })
 	if answer.Coverage.CoveredEdgeEpochCount != coveredCount || answer.Results[0].Estimate != float64(2*coveredCount) ||
@@ -102,15 +106,14 @@ func TestNewEpochsAreCountedBeforeAnOutageIsRecorded(t *testing.T) {
 	f.requireCoverage(NewRange(newEpochs.Last+maxLiveEpochCount, 1), 2)
 	f.requireCoverage(Range{newEpochs.Last, newEpochs.Last + maxLiveEpochCount}, 2+2*maxLiveEpochCount)
 	f.requireCoverage(Range{newEpochs.Last, newEpochs.Last + maxLiveEpochCount + 1}, 2)
-	if isRecorded, err := IsRecorded(f.db, newEpochs.First, 2); isRecorded || err != nil {
-		t.Fatalf("IsRecorded is %t with error %v, so the summaries could expire before the index reaches them", isRecorded, err)
+	if f.isRecorded(newEpochs.First) {
+		t.Fatal("the first new epoch counts as recorded, so its summaries could expire before the index reaches them")
 	}
-	for range 5 + newCount {
-		f.runUpdates(1)
+	for f.runUpdates(1) <= newEpochs.Last {
 		f.requireCoverage(newEpochs, 2*newCount)
 	}
-	if isRecorded, err := IsRecorded(f.db, newEpochs.Last, 2); !isRecorded {
-		t.Fatalf("the last epoch is not recorded; the error is %v", err)
+	if !f.isRecorded(newEpochs.Last) {
+		t.Fatal("the last epoch is not recorded")
 	}
 }
 
@@ -126,11 +129,11 @@ func TestProvisionalRecordFollowsItsSummaries(t *testing.T) {
 	f.requireCoverage(newEpochs, 2)
 }
 
-// This test shows the open part of testadmin-6: a range counts no new summary while history records a backlog of summaries.
-func TestKnownBugNewEpochWaitsForABacklogOfSummaries(t *testing.T) {
+func TestNewEpochsAreRecordedBeforeABacklogOfSummaries(t *testing.T) {
+	const newCount = 2 * maxLiveEpochCount
 	f, backlog := newOutageFixture(t, 0, outageEpochCount)
-	f.runUpdates(2)
-	if answer := f.requireAnswer(NewRange(backlog.Last, 1), query.Request{Keys: []string{"1"}}); !answer.Partial {
-		t.Error("the newest epoch is counted; the bug is gone, so make this a regression test")
-	}
+	f.requireCoverage(NewRange(backlog.Last, maxLiveEpochCount), 2*maxLiveEpochCount)
+	f.runUpdates(newCount)
+	f.requireCoverage(NewRange(backlog.Last, newCount), 2*newCount)
+	f.requireCoverage(NewRange(backlog.Last-newCount, 1), 0)
 }

@@ -41,8 +41,6 @@ func (l level) base() level { return l &^ (lateFlag | compactedFlag) }
 // isCustomersOnly reports whether l has only customer tables, without reduced copies, and a configured retention.
 func (l level) isCustomersOnly() bool { return l.base() >= reportLevel }
 
-const epochsPerDay = 8640
-
 // levels holds each level's length, its retention past the store's cutoff, and the
 // expected entries that its tables keep. A table with fewer keys is not rounded.
 var levels = [levelCount]struct {
@@ -51,8 +49,8 @@ var levels = [levelCount]struct {
 	regionLimit           int
 }{
 	epochLevel:  {1, 0, 1 << 18, 1 << 12},
-	minuteLevel: {6, 2 * epochsPerDay, 1 << 16, 1 << 11},
-	hourLevel:   {360, 30 * epochsPerDay, 1 << 18, 1 << 13},
+	minuteLevel: {6, 2 * traffic.EpochsPerDay, 1 << 16, 1 << 11},
+	hourLevel:   {360, 30 * traffic.EpochsPerDay, 1 << 18, 1 << 13},
 	reportLevel: {30, 0, 0, 0},
 }
 
@@ -82,6 +80,10 @@ func NewRange(last traffic.Epoch, epochCount int) Range {
 // EpochCount returns the number of epochs, which is not positive in an empty range.
 func (r Range) EpochCount() int { return int(r.Last - r.First + 1) }
 
+func (r Range) overlaps(other Range) bool {
+	return max(r.First, other.First) <= min(r.Last, other.Last)
+}
+
 // period is the epochs of one record. first is a multiple of the level's length, except in dayLevel.
 type period struct {
 	level level
@@ -99,6 +101,10 @@ func findPeriod(l level, epoch traffic.Epoch) period {
 func (p period) end() traffic.Epoch {
 	return p.first + levels[p.level.base()].epochCount + p.dayEpochCount
 }
+
+func (p period) epochs() Range { return Range{p.first, p.end() - 1} }
+
+func (p period) isLate() bool { return p.level&lateFlag != 0 }
 
 // late returns the period with the late summaries of p's epochs.
 func (p period) late() period { return period{p.level | lateFlag, p.first, p.dayEpochCount} }

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/RoaringBitmap/roaring/v2"
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/rivermark/sketchmon/internal/stats/aggregate"
@@ -67,13 +66,12 @@ func TestEpochThatAwaitsItsNewRecordNamesNoStoredSummaryAsAbsent(t *testing.T) {
 	f.withheld = []traffic.Epoch{firstEpoch + 4}
 	f.advance(10)
 	f.withheld = nil
-	conflicts := roaring.New()
-	f.stored.FindEpoch = func(traffic.Epoch) StoredEpoch { return StoredEpoch{roaring.BitmapOf(1, 2), conflicts, 2} }
+	f.queriedFeed = f.buildFeed()
 	expected := []query.Gap{{Edge: "b", Reason: traffic.ReasonNotRecorded, EpochCount: 1}}
 	if missing := f.requireAnswer(f.progress.Range, query.Request{}).Coverage.Missing; !slices.Equal(missing, expected) {
 		t.Errorf("missing is %v, expected %v", missing, expected)
 	}
-	conflicts.Add(1)
+	f.queriedFeed.Find(firstEpoch + 4).Conflicts.Add(1)
 	f.expectTotal(f.progress.Range, query.Request{}, 10, "")
 }
 

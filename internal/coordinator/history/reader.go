@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/rivermark/sketchmon/internal/coordinator/feed"
 	"github.com/rivermark/sketchmon/internal/stats/aggregate"
 	"github.com/rivermark/sketchmon/internal/stats/sketch"
 	"github.com/rivermark/sketchmon/internal/traffic"
@@ -32,12 +33,13 @@ var (
 // Reader reads ranges of epochs from one shard's history. It is safe for concurrent use.
 type Reader struct {
 	DB *pebble.DB
-	// LoadEpoch is as in Writer. It supplies the newest epochs until the leader has recorded them.
+	// LoadEpoch is Progress.LoadEpoch for own summaries. It supplies the newest epochs until the leader has recorded them.
 	LoadEpoch func(context.Context, traffic.Epoch) (Source, error)
 	// HasSummaries, if set, reports whether LoadEpoch still has the summaries of an epoch.
 	HasSummaries func(traffic.Epoch) bool
-	// Stored, if set, lists the summaries that the store has. History records a change of them with a delay.
-	Stored StoredSummaries
+	// Feed and Cutoff are those of the store. History records a change of the feed with a delay.
+	Feed   feed.Feed
+	Cutoff traffic.Epoch
 	// LoadRoster returns every edge that the shard had in any of the epochs.
 	LoadRoster func(Range) *aggregate.Roster
 	// ListLateEdges, if set, returns the edges that a catalog change after amendmentVersion made
@@ -99,9 +101,13 @@ func (r *Reader) partitionRange(ctx context.Context, s *Snapshot) error {
 	}
 	skipUntil := func(gapEnd traffic.Epoch) {
 		r.addGap(s, Range{epoch, gapEnd - 1}, traffic.ReasonNotRecorded)
+		s.addUnrecordedEdges(r.Feed, Range{epoch, gapEnd - 1})
 		epoch = max(epoch, gapEnd)
 	}
-	if s.staleEpochs, err = r.Stored.findStaleEpochs(s.db, Range{max(first, epoch), end - 1}); err != nil {
+	for _, stale := range index.GetStaleLatePeriods() {
+		s.staleLatePeriods = append(s.staleLatePeriods, convertPeriod(stale))
+	}
+	if err := r.findStaleUnits(s); err != nil {
 		return err
 	}
 	readsDays := s.request.Dimension == traffic.Customer && !s.request.IsFleetOnly
@@ -128,14 +134,15 @@ func (r *Reader) partitionRange(ctx context.Context, s *Snapshot) error {
 	}
 	if end-next > maxLiveEpochCount {
 		// The live epochs can follow a provisional record that precedes the request.
-		for candidate := max(next, min(epoch, end-maxLiveEpochCount-1), r.Stored.Cutoff); candidate < end; candidate++ {
-			marker, err := r.Stored.readProvisionalMarker(s.db, candidate)
+		for entry := range r.Feed.From(max(next, min(epoch, end-maxLiveEpochCount-1), r.Cutoff)).Before(end).All() {
+			p := period{level: epochLevel, first: entry.Epoch}
+			marker, err := readMarker(s.db, p)
 			if marker != nil {
-				next = candidate + 1
+				next, marker.Revision = p.end(), marker.GetProvisionalRevision()
 			}
-			if marker != nil && candidate >= epoch {
-				skipUntil(candidate)
-				epoch, err = next, r.addPeriod(ctx, s, period{level: epochLevel, first: candidate}, Range{candidate, candidate}, marker)
+			if marker != nil && p.first >= epoch {
+				skipUntil(p.first)
+				epoch, err = next, r.addPeriod(ctx, s, p, p.epochs(), marker)
 			}
 			if err != nil {
 				return err
@@ -143,7 +150,7 @@ func (r *Reader) partitionRange(ctx context.Context, s *Snapshot) error {
 		}
 	}
 	if end-next > maxLiveEpochCount {
-		skipUntil(end)
+		skipUntil(min(end, r.findFirstLiveEpoch(end)))
 	}
 	for ; epoch < end; epoch++ {
 		if err := r.addLiveEpoch(ctx, s, epoch); err != nil {
@@ -151,6 +158,15 @@ func (r *Reader) partitionRange(ctx context.Context, s *Snapshot) error {
 		}
 	}
 	return nil
+}
+
+// findFirstLiveEpoch returns the first epoch before end that a range reads from its summaries although history is far
+// behind, or else end or a later one. Only the store's newest epochs qualify, so that a series cannot merge a whole backlog.
+func (r *Reader) findFirstLiveEpoch(end traffic.Epoch) traffic.Epoch {
+	if following := r.Feed.From(end - 1); following.Len() > 0 {
+		return max(following.At(following.Len()-1).Epoch+1-maxLiveEpochCount, r.Cutoff)
+	}
+	return end
 }
 
 // addGap makes every edge missing in epochs, which may be empty.
@@ -191,7 +207,7 @@ func (r *Reader) addPeriod(ctx context.Context, s *Snapshot, p period, held Rang
 	}
 	s.revision += marker.GetRevision()
 	r.addLateEdges(s, p, held, marker)
-	return r.addLatePeriod(s, p)
+	return r.addLatePeriod(s, p, p)
 }
 
 // addLiveEpoch makes s read epoch from its summaries.

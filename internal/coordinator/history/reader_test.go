@@ -232,12 +232,14 @@ func TestBackdatedEnrollmentDelaysNoChangedEpoch(t *testing.T) {
 	f.withheld = []traffic.Epoch{firstEpoch + 1}
 	f.advance(3)
 	recorded := f.progress.Range
-	f.withheld, f.progress.Revisions[firstEpoch+1] = nil, 2
-	f.progress.First, f.progress.Cutoff = firstEpoch-30*epochsPerDay, 0
-	_, err := f.writer.Update(t.Context(), f.db, f.progress)
+	f.withheld = nil
+	f.progress.Feed = f.buildFeed()
+	f.planJobs(f.db)
+	f.progress.First, f.progress.Cutoff = firstEpoch-30*traffic.EpochsPerDay, 0
+	_, err := f.runJob(f.db)
 	testkit.RequireNoError(t, err)
 	f.expectTotal(recorded, query.Request{}, 3, "")
-	if actual, expected := f.progress.findFirstNeededEpoch(), f.progress.Last-epochsPerDay; actual != expected {
+	if actual, expected := f.progress.findFirstNeededEpoch(), f.progress.Last-traffic.EpochsPerDay; actual != expected {
 		t.Errorf("history grows back to epoch %d, expected %d", actual, expected)
 	}
 }

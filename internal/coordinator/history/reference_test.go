@@ -80,8 +80,7 @@ func TestSumsEqualTheReference(t *testing.T) {
 	f := newFixture(t)
 	id := tableID{dimension: traffic.SrcPrefix}
 	for _, tableCount := range []int{0, 1, 2, 3, 6, 7, 60, 70} {
-		u, err := f.writer.startUpdate(f.db, f.progress)
-		testkit.RequireNoError(t, err)
+		u := f.startUpdate()
 		var tables []*table
 		var periods []period
 		for index := range tableCount {
@@ -89,7 +88,7 @@ func TestSumsEqualTheReference(t *testing.T) {
 			periods = append(periods, period{level: epochLevel, first: traffic.Epoch(index)})
 			testkit.RequireNoError(t, u.replaceTable(periods[index], id, tables[index]))
 		}
-		testkit.RequireNoError(t, u.commit(t.Context()))
+		testkit.RequireNoError(t, u.commit())
 		// The last period has no such table.
 		stored, err := u.sumRecords(f.db, append(periods, period{level: minuteLevel, first: 0}), id, math.MaxInt, f.writer.Random)
 		testkit.RequireNoError(t, err)

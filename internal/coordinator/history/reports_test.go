@@ -33,7 +33,7 @@ func TestStoreWithoutReportsGainsThemFromItsMinutes(t *testing.T) {
 	f.egressEpochs = []traffic.Epoch{firstHour + 31, firstHour + 59}
 	f.advance(200)
 	f.deleteLevel(reportLevel)
-	f.writer = &Writer{LoadEpoch: f.loadEpoch, Propose: f.applyCommand, Random: f.writer.Random}
+	f.writer = &Writer{Propose: f.applyCommand, Random: f.writer.Random}
 	f.updateHistory()
 	f.deleteLevel(minuteLevel)
 
@@ -56,16 +56,14 @@ func TestStoreWithoutReportsGainsThemFromItsMinutes(t *testing.T) {
 func TestReportsExpireAfterTheirOwnRetention(t *testing.T) {
 	const retention = 40 * 24 * time.Hour
 	f := newCustomerFixture(t)
-	f.writer.ReportRetention = retention
+	f.progress.ReportRetention = retention
 	f.advance(500)
 	for _, test := range []struct{ horizon, expected traffic.Epoch }{
-		{firstHour + 39*epochsPerDay, firstHour - 30},
-		{firstHour + 40*epochsPerDay + 360, firstHour + 360},
+		{firstHour + 39*traffic.EpochsPerDay, firstHour - 30},
+		{firstHour + 40*traffic.EpochsPerDay + 360, firstHour + 360},
 	} {
-		index, err := readIndex(f.db)
-		testkit.RequireNoError(t, err)
-		u := &update{Writer: f.writer, db: f.db, index: index}
-		testkit.RequireNoError(t, u.deleteExpired(t.Context(), test.horizon, f.progress))
+		u := f.startUpdate()
+		testkit.RequireNoError(t, u.deleteExpired(test.horizon))
 		if actual, err := FindFirstReport(f.db); actual != test.expected || err != nil {
 			t.Errorf("at horizon %d, FindFirstReport() = %d, %v, expected %d", test.horizon, actual, err, test.expected)
 		}
@@ -97,7 +95,7 @@ func TestShardWithoutAWholeReportLimitsNoReports(t *testing.T) {
 	f := newCustomerFixture(t)
 	f.progress.First, f.progress.Last = firstHour, firstHour-1
 	for range 40 {
-		counted := Range{firstHour - 40*epochsPerDay, f.progress.Last}
+		counted := Range{firstHour - 40*traffic.EpochsPerDay, f.progress.Last}
 		extent, err := NewExtent(counted, 0).IncludeReports(f.db, DefaultReportRetention)
 		if err != nil || extent.Range != counted {
 			t.Fatalf("after %d epochs the extent is %v with the error %v, expected %v", f.progress.Last+1-firstHour, extent.Range, err, counted)
@@ -133,9 +131,8 @@ func TestRegionKeepsEveryCustomer(t *testing.T) {
 	// Release b365764 rounded these tables.
 	whole, err := readTable(f.db, minute, id, selectAllKeys())
 	testkit.RequireNoError(t, err)
-	u, err := f.writer.startUpdate(f.db, f.progress)
-	testkit.RequireNoError(t, err)
-	testkit.RequireNoError(t, errors.Join(u.replaceTable(minute, id, u.round(&table{}, whole, levels[minuteLevel].regionLimit, f.writer.Random)), u.commit(t.Context())))
+	u := f.startUpdate()
+	testkit.RequireNoError(t, errors.Join(u.replaceTable(minute, id, u.round(&table{}, whole, levels[minuteLevel].regionLimit, f.writer.Random)), u.commit()))
 	if actual, isRounded := countCustomers(Range{minute.first, minute.end() - 1}); !isRounded {
 		t.Errorf("a table with %d of 9000 customers is not reported as rounded", actual)
 	}

@@ -6,8 +6,10 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/RoaringBitmap/roaring/v2"
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/rivermark/sketchmon/internal/coordinator/feed"
 	"github.com/rivermark/sketchmon/internal/stats/aggregate"
 	"github.com/rivermark/sketchmon/internal/stats/sketch"
 	"github.com/rivermark/sketchmon/internal/traffic"
@@ -46,7 +48,11 @@ type Snapshot struct {
 	// records has an element for each of periods.
 	records map[period]periodRecord
 	// staleEpochs have gained a summary or a conflict since they were recorded.
-	staleEpochs map[traffic.Epoch]StoredEpoch
+	staleEpochs map[traffic.Epoch]feed.Entry
+	// unrecordedEdges have a stored summary in a gap, or in a late minute that has changed since it was recorded.
+	unrecordedEdges *roaring.Bitmap
+	// staleLatePeriods is Index.stale_late_periods.
+	staleLatePeriods []period
 	// amendments has the periods whose marker precedes a change of their roster.
 	amendments map[period]amendment
 	// outdatedTables lists the regions' tables that were recorded before an edge moved in or out.
@@ -95,7 +101,8 @@ func (s *Snapshot) ViewDirection(direction traffic.Direction, scope aggregate.Sc
 		}
 		return isOutdated
 	})
-	tables, err := s.readPeriods(periods, tableID{direction, scope.Region, dimension}, selection)
+	unrecordedEdges := s.unrecordedEdges.Clone()
+	tables, err := s.readPeriods(periods, tableID{direction, scope.Region, dimension}, selection, unrecordedEdges)
 	if err != nil {
 		return nil, err
 	}
@@ -117,6 +124,7 @@ func (s *Snapshot) ViewDirection(direction traffic.Direction, scope aggregate.Sc
 	if sum, err = s.addLateTables(sum, tableID{direction, scope.Region, dimension}, selection); err != nil {
 		return nil, err
 	}
+	markUnrecorded(sum.coverage.Missing, unrecordedEdges)
 	if err := s.checkRead(nil); err != nil {
 		return nil, err
 	}
@@ -127,7 +135,8 @@ func (s *Snapshot) ViewDirection(direction traffic.Direction, scope aggregate.Sc
 }
 
 // readPeriods returns tables whose sum is that of the periods. It sums them in batches, so that its memory does not grow with the range.
-func (s *Snapshot) readPeriods(periods []period, id tableID, selection keySelection) (tables []*table, err error) {
+// If they are own periods, it passes unrecordedEdges to collectUnrecorded.
+func (s *Snapshot) readPeriods(periods []period, id tableID, selection keySelection, unrecordedEdges *roaring.Bitmap) (tables []*table, err error) {
 	scope := aggregate.Scope{Region: id.region}
 	permanent := s.listPermanentEdges(scope)
 	for remaining, batchCount := periods, firstBatchPeriodCount; len(remaining) > 0; {
@@ -143,11 +152,11 @@ func (s *Snapshot) readPeriods(periods []period, id tableID, selection keySelect
 		}
 		maxEntryCount := 1
 		for index, t := range batch {
-			if p := remaining[index]; p == p.late() {
+			if p := remaining[index]; p.isLate() {
 				s.amendments[p].applyToLate(t.lateEpochCounts, id.direction)
 			} else {
 				s.provePeriod(t, p, scope, permanent)
-				s.markUnrecorded(&t.coverage, p)
+				s.collectUnrecorded(unrecordedEdges, &t.coverage, p)
 			}
 			maxEntryCount = max(maxEntryCount, len(t.entries))
 		}

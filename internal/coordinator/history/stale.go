@@ -2,42 +2,41 @@ package history
 
 import (
 	"github.com/RoaringBitmap/roaring/v2"
-	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/rivermark/sketchmon/internal/coordinator/feed"
 	"github.com/rivermark/sketchmon/internal/stats/coverage"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
-// An epoch that gains a summary or a conflict is recorded again within seconds, or minutes after a long backlog.
-// A range merges only those with a conflict itself, since one series could otherwise merge the whole retention.
+// A unit that gains a summary or a conflict is recorded again within seconds, or minutes after a long backlog.
+// A range merges only the epochs with a conflict itself, since one series could otherwise merge the whole retention.
 
-// StoredSummaries describes the summaries in the store. The zero value has none.
-type StoredSummaries struct {
-	// Cutoff is the first epoch whose summaries are retained.
-	Cutoff    traffic.Epoch
-	FindEpoch func(traffic.Epoch) StoredEpoch
-}
-
-// StoredEpoch lists the edges that have a summary of one epoch, and those of them that are in conflict.
-type StoredEpoch struct {
-	Edges, Conflicts *roaring.Bitmap
-	Revision         uint64
-}
-
-// findStaleEpochs returns those of the recorded epochs whose record has an earlier revision than their summaries.
-func (s StoredSummaries) findStaleEpochs(db pebble.Reader, recorded Range) (map[traffic.Epoch]StoredEpoch, error) {
-	stale := map[traffic.Epoch]StoredEpoch{}
-	for epoch := max(recorded.First, s.Cutoff); s.FindEpoch != nil && epoch <= recorded.Last; epoch++ {
-		if stored := s.FindEpoch(epoch); stored.Revision > 0 {
-			marker, err := readMarker(db, period{level: epochLevel, first: epoch})
-			if err != nil {
-				return nil, err
-			} else if max(marker.GetRevision(), marker.GetProvisionalRevision()) < stored.Revision {
-				stale[epoch] = stored
-			}
+// findStaleUnits lists the units of the request whose record has an earlier revision than their summaries.
+func (r *Reader) findStaleUnits(s *Snapshot) error {
+	s.staleEpochs, s.unrecordedEdges = map[traffic.Epoch]feed.Entry{}, roaring.New()
+	entries := r.Feed.From(FindMinute(s.request.First).First).Before(FindMinute(s.request.Last).Last + 1)
+	for unit := range ScanUnits(entries, r.Cutoff) {
+		if !unit.overlaps(s.request.Range) {
+			continue
+		}
+		if recordedRevision, err := unit.readRevision(s.db); err != nil {
+			return err
+		} else if recordedRevision >= unit.Revision() {
+			continue
+		}
+		if unit.period.isLate() {
+			s.addUnrecordedEdges(unit.Entries, s.request.Range)
+		} else {
+			s.staleEpochs[unit.First] = unit.Entries.At(0)
 		}
 	}
-	return stale, nil
+	return nil
+}
+
+func (s *Snapshot) addUnrecordedEdges(entries feed.Feed, epochs Range) {
+	for entry := range entries.From(epochs.First).Before(epochs.Last + 1).All() {
+		s.unrecordedEdges.Or(entry.Stored)
+	}
 }
 
 func (s *Snapshot) hasStaleEpoch(p period) bool {
@@ -55,16 +54,24 @@ func (s *Snapshot) hasStaleConflict(p period) bool {
 	return isStale && p.level == epochLevel && !stored.Conflicts.IsEmpty()
 }
 
-// markUnrecorded corrects the reason of each edge whose stored summary the tally of p lacks, if p is a stale epoch.
-func (s *Snapshot) markUnrecorded(tally *coverage.Tally, p period) {
-	stored, isStale := s.staleEpochs[p.first]
-	if !isStale || p.level != epochLevel {
-		return
+// collectUnrecorded adds to edges each one whose stored summary the tally of p lacks, if p is a stale epoch.
+func (s *Snapshot) collectUnrecorded(edges *roaring.Bitmap, tally *coverage.Tally, p period) {
+	if stored, isStale := s.staleEpochs[p.first]; isStale && p.level == epochLevel {
+		for id := range tally.Missing {
+			if stored.Stored.Contains(uint32(id)) {
+				edges.Add(uint32(id))
+			}
+		}
 	}
-	for id, gap := range tally.Missing {
-		if gap.Reason == traffic.ReasonNoSummary && stored.Edges.Contains(uint32(id)) {
+}
+
+// markUnrecorded corrects the reason of edges, which have a stored summary that history may lack. A gap has one reason for
+// all its epochs, and no_summary would state that waiting cannot complete any of them.
+func markUnrecorded(missing coverage.GapSet, edges *roaring.Bitmap) {
+	for id, gap := range missing {
+		if gap.Reason == traffic.ReasonNoSummary && edges.Contains(uint32(id)) {
 			gap.Reason = traffic.ReasonNotRecorded
-			tally.Missing[id] = gap
+			missing[id] = gap
 		}
 	}
 }

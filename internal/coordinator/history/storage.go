@@ -18,13 +18,6 @@ import (
 	"github.com/rivermark/sketchmon/proto/historypb"
 )
 
-// IsRecorded reports whether history holds epoch at revision. Until then, the store
-// must not delete the epoch's summaries.
-func IsRecorded(db pebble.Reader, epoch traffic.Epoch, revision uint64) (bool, error) {
-	marker, err := readMarker(db, period{level: epochLevel, first: epoch})
-	return marker != nil && marker.GetRevision() == revision, err
-}
-
 // FindFirstReport returns the first epoch of the oldest five-minute period, or math.MaxInt64 if there is none.
 func FindFirstReport(db pebble.Reader) (traffic.Epoch, error) {
 	return findFirstStored(db, reportLevel)

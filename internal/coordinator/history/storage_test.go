@@ -71,8 +71,9 @@ func TestRollUpPausesBeforeEachTableAndResumesAfterAnError(t *testing.T) {
 		return nil
 	}
 	f.progress.Last++
+	f.progress.Feed = f.buildFeed()
 	for _, expected := range []error{nil, context.DeadlineExceeded, nil} {
-		if didWork, err := f.writer.Update(t.Context(), f.db, f.progress); !didWork || !errors.Is(err, expected) {
+		if didWork, err := f.runJob(f.db); !didWork || !errors.Is(err, expected) {
 			t.Fatalf("Update = %t, %v, expected work and the error %v", didWork, err, expected)
 		}
 	}

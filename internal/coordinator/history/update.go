@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"math"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/rivermark/sketchmon/internal/pebbleread"
 	"github.com/rivermark/sketchmon/internal/stats/aggregate"
@@ -16,76 +18,112 @@ import (
 	"github.com/rivermark/sketchmon/proto/historypb"
 )
 
-// update is one unit of work in progress.
+// update is one job in progress.
 type update struct {
-	*Writer
-	db    pebble.Reader
+	*buffers
+	Progress
+	writer    *Writer
+	committer *committer
+	db        pebble.Reader
+	random    *rand.Rand
+	// index is that of the job's plan, with the job's own edits. Other jobs change only what this one has not locked.
 	index *historypb.Index
-	// amendmentVersion is from Progress.
-	amendmentVersion uint64
+	// edits of the index belong to the records in command.
+	edits []func(*historypb.Index)
+	// isSubmitted is set while earlier records may be uncommitted.
+	isSubmitted bool
 }
 
-// recordEpoch writes or replaces the tables of epoch. Epochs are recorded without holes, so
-// epoch must be within the index or adjacent to it.
-func (u *update) recordEpoch(ctx context.Context, epoch traffic.Epoch) error {
-	if err := u.writeEpoch(ctx, epoch); err != nil {
+func (w *Writer) newUpdate(db pebble.Reader, progress Progress, index *historypb.Index) *update {
+	u := &update{
+		Progress: progress, writer: w, committer: w.committer, db: db, index: proto.CloneOf(index),
+		random: rand.New(rand.NewPCG(w.Random.Uint64(), w.Random.Uint64())),
+	}
+	if last := len(w.idleBuffers) - 1; last >= 0 {
+		u.buffers = w.idleBuffers[last]
+		w.idleBuffers = slices.Delete(w.idleBuffers, last, last+1)
+	} else {
+		u.buffers = &buffers{}
+	}
+	u.command.reset(nil)
+	return u
+}
+
+func (u *update) runJob(ctx context.Context, started *job) error {
+	ctx, cancel := context.WithTimeout(ctx, jobTimeout)
+	defer cancel()
+	return started.run(u, ctx)
+}
+
+// An epoch that does not adjoin the index is recorded provisionally: with a Marker.revision of 0. Only ranges read such
+// a record. It is not rolled up and lets no summary expire until advanceIndex reaches it, so the index has no holes.
+
+// recordEpochs writes or replaces the own tables of epochs. They share a command as far as they fit.
+func (u *update) recordEpochs(ctx context.Context, epochs Range, isProvisional bool) error {
+	for epoch := epochs.First; epoch <= epochs.Last; epoch++ {
+		source, err := u.LoadEpoch(ctx, epoch, false)
+		if err != nil {
+			return err
+		}
+		marker := u.describeEpoch(epoch, source)
+		if isProvisional {
+			marker.Revision, marker.ProvisionalRevision = 0, marker.GetRevision()
+		} else if err := u.deleteRollUps(epoch); err != nil {
+			return err
+		}
+		err = u.writePeriod(ctx, period{level: epochLevel, first: epoch}, marker, func(id tableID) (*table, error) {
+			return u.buildTable(&u.rounded, source, id)
+		})
+		if err != nil {
+			return err
+		}
+		if !isProvisional {
+			u.includeEpoch(epoch)
+		}
+	}
+	if err := u.recordFirstLoads(epochs.First - 1); err != nil {
 		return err
 	}
-	return u.commit(ctx)
-}
-
-// recordNewEpochs is recordEpoch for first, the index's next epoch. If that has no summary, the following epochs without
-// any share its command, since all must be recorded before a range can count the first epoch after an outage.
-func (u *update) recordNewEpochs(ctx context.Context, first traffic.Epoch, progress Progress) error {
-	end := first + 1
-	for progress.Revisions[first] == 0 && progress.Revisions[end] == 0 && end <= progress.Last && end-first < maxEmptyEpochCount {
-		end++
+	if err := u.commit(); err != nil || isProvisional {
+		return err
 	}
-	for epoch := first; epoch < end; epoch++ {
-		if err := u.writeEpoch(ctx, epoch); err != nil {
+	// recordFirstLoads could not read these records before their commit.
+	for epoch := epochs.First; epoch < epochs.Last; epoch++ {
+		if err := errors.Join(u.recordFirstLoads(epoch), u.submitIfFull()); err != nil {
 			return err
 		}
 	}
-	err := u.commit(ctx)
-	// writeEpoch could not read the records of its own command.
-	for epoch := first; epoch < end-1 && err == nil; epoch++ {
-		if err = u.recordFirstLoads(epoch); err == nil && len(u.command.data) > commandBytes {
-			err = u.commit(ctx)
+	return u.commit()
+}
+
+// advanceIndex makes the provisional records of epochs final. epochs must start with the index's next one.
+// A record that has since become outdated is then replaced as any other is.
+func (u *update) advanceIndex(ctx context.Context, epochs Range) error {
+	for epoch := epochs.First; epoch <= epochs.Last; epoch++ {
+		p := period{level: epochLevel, first: epoch}
+		marker, err := readMarker(u.db, p)
+		if err = errors.Join(err, u.waitUntilIdle(ctx)); err != nil {
+			return err
+		}
+		marker.Revision, marker.ProvisionalRevision = marker.GetProvisionalRevision(), 0
+		u.includeEpoch(epoch)
+		if err := errors.Join(u.command.setMessage(p.buildMarkerKey(), marker), u.recordFirstLoads(epoch-1)); err != nil {
+			return err
+		}
+		if err := u.submitIfFull(); err != nil {
+			return err
 		}
 	}
-	if err != nil || u.command.recordCount == 0 {
-		return err
-	}
-	return u.commit(ctx)
+	return u.commit()
 }
 
-// writeEpoch is recordEpoch, but leaves the marker in the command.
-func (u *update) writeEpoch(ctx context.Context, epoch traffic.Epoch) error {
-	source, err := u.LoadEpoch(ctx, epoch)
-	if err != nil {
-		return err
-	}
-	marker := u.describeEpoch(epoch, source)
-	if err := u.deleteRollUps(epoch); err != nil {
-		return err
-	}
-	if err = u.writeEpochTables(ctx, epoch, marker, source); err == nil {
-		err = u.recordFirstLoads(epoch - 1)
-	}
-	if err != nil {
-		return err
-	}
-	delete(u.recordedRevisions, epoch)
-	u.rolledUpEpoch = min(u.rolledUpEpoch, epoch)
-	u.index.FirstEpoch = min(u.index.GetFirstEpoch(), int64(epoch))
-	u.index.NextEpoch = max(u.index.GetNextEpoch(), int64(epoch)+1)
-	return nil
-}
-
-// writeEpochTables is writePeriod for an epoch and its source.
-func (u *update) writeEpochTables(ctx context.Context, epoch traffic.Epoch, marker *historypb.Marker, source Source) error {
-	return u.writePeriod(ctx, period{level: epochLevel, first: epoch}, marker, func(id tableID) (*table, error) {
-		return u.buildTable(&u.rounded, source, id)
+// includeEpoch extends the index to epoch, which is within it or adjoins it, unless the index is empty.
+func (u *update) includeEpoch(epoch traffic.Epoch) {
+	u.editIndex(func(index *historypb.Index) {
+		if index.GetFirstEpoch() == index.GetNextEpoch() {
+			index.FirstEpoch, index.NextEpoch = int64(epoch), int64(epoch)
+		}
+		index.FirstEpoch, index.NextEpoch = min(index.GetFirstEpoch(), int64(epoch)), max(index.GetNextEpoch(), int64(epoch)+1)
 	})
 }
 
@@ -97,7 +135,7 @@ func (u *update) describeEpoch(epoch traffic.Epoch, source Source) *historypb.Ma
 		DimensionMask: computeDimensionMask(source.Schema()),
 		Runs: []*historypb.EpochRun{{
 			FirstEpoch: int64(epoch), LastEpoch: int64(epoch),
-			CustomerMapDigest: source.Schema().CustomerMapDigest, AmendmentVersion: u.amendmentVersion,
+			CustomerMapDigest: source.Schema().CustomerMapDigest, AmendmentVersion: u.AmendmentVersion,
 			// An epoch without any summary needs egress tables too, or its edges would read as not counting egress.
 			HasEgress: source.Directions() != traffic.IngressOnly,
 		}},
@@ -109,7 +147,7 @@ func (u *update) buildTable(output *table, source Source, id tableID) (*table, e
 	scope := aggregate.Scope{Region: id.region}
 	return output, source.ScanTable(id.direction, scope, id.dimension, &u.merge, func(view *aggregate.View, blocks [][]summary.Entry) {
 		parameters := convertParameters(view, source.Roster().ListEdges(scope))
-		u.roundEntries(output, parameters, blocks, id.computeLimit(epochLevel), randomSequence(u.Random.Uint64()))
+		u.roundEntries(output, parameters, blocks, id.computeLimit(epochLevel), randomSequence(u.random.Uint64()))
 	})
 }
 
@@ -157,7 +195,16 @@ func (u *update) rollUp(ctx context.Context, p period) error {
 	if err := u.writeRollUp(ctx, p); err != nil {
 		return err
 	}
-	return u.commit(ctx)
+	if p.isLate() {
+		// A roll-up can take several commands, so its period is unlisted in the last.
+		u.unlistStale(func(stale period) bool { return stale == p })
+	}
+	if p.level == hourLevel|lateFlag {
+		if err := u.markLateDaysStale(p); err != nil {
+			return err
+		}
+	}
+	return u.commit()
 }
 
 // writeRollUp is rollUp, but leaves the marker in the command.
@@ -177,9 +224,9 @@ func (u *update) writeRollUp(ctx context.Context, p period) error {
 		marker.EndEpoch = int64(p.end())
 	}
 	return u.writePeriod(ctx, p, marker, func(id tableID) (*table, error) {
-		sum, err := u.sumRecords(u.db, parts, id, id.computeLimit(p.level), u.Random)
-		if err == nil && u.EstimateLoad != nil {
-			sum.coverage.EstimateUnknownLoads(u.EstimateLoad, id.direction)
+		sum, err := u.sumRecords(u.db, parts, id, id.computeLimit(p.level), u.random)
+		if err == nil && u.writer.EstimateLoad != nil {
+			sum.coverage.EstimateUnknownLoads(u.writer.EstimateLoad, id.direction)
 		}
 		return sum, err
 	})
@@ -192,7 +239,7 @@ func (u *update) readParts(p period) (parts []period, markers []*historypb.Marke
 		if err != nil {
 			return nil, nil, err
 		}
-		if marker != nil || p != p.late() {
+		if marker != nil || !p.isLate() {
 			parts, markers = append(parts, part), append(markers, marker)
 		}
 	}
@@ -252,8 +299,8 @@ func (u *update) writePeriod(ctx context.Context, p period, marker *historypb.Ma
 		if err == nil {
 			err = u.replaceTable(p, id, t)
 		}
-		if err == nil && len(u.command.data) > commandBytes {
-			err = u.commit(ctx)
+		if err == nil {
+			err = u.submitIfFull()
 		}
 		if err != nil {
 			return err
@@ -263,10 +310,10 @@ func (u *update) writePeriod(ctx context.Context, p period, marker *historypb.Ma
 }
 
 func (u *update) waitUntilIdle(ctx context.Context) error {
-	if u.WaitForIdleTime == nil {
-		return nil
+	if u.writer.WaitForIdleTime == nil {
+		return ctx.Err()
 	}
-	return u.WaitForIdleTime(ctx)
+	return u.writer.WaitForIdleTime(ctx)
 }
 
 // listTables returns the tables of marker's period.
@@ -294,20 +341,34 @@ func (u *update) replaceTable(p period, id tableID, t *table) error {
 	if exists {
 		u.command.deleteRange(p.buildTableKey(id, headerPart), p.buildTableKey(id, partCount))
 	}
-	return errors.Join(err, u.writeTable(p, id, t, u.Random))
+	return errors.Join(err, u.writeTable(p, id, t, u.random))
 }
 
-// commit proposes the command with the index, and starts another.
-func (u *update) commit(ctx context.Context) error {
-	sequence := u.index.GetSequence()
-	u.index.Sequence++
-	if err := u.command.setMessage(indexKey, u.index); err != nil {
-		return err
+// editIndex applies edit now to u.index, and to the stored index together with the records that are in the command.
+func (u *update) editIndex(edit func(*historypb.Index)) {
+	edit(u.index)
+	u.edits = append(u.edits, edit)
+}
+
+// commit returns once everything that the job has written is applied, and starts another command.
+func (u *update) commit() error {
+	if u.command.recordCount == 0 && len(u.edits) == 0 && !u.isSubmitted {
+		return nil
 	}
-	err := u.Propose(ctx, u.command.finish(sequence))
-	u.command.reset(u.CommandPrefix)
-	if err == nil {
-		u.sequence = u.index.GetSequence()
+	return u.submit(true)
+}
+
+// submitIfFull starts another command if this one has reached commandBytes. It does not wait for the commit.
+func (u *update) submitIfFull() error {
+	if len(u.command.data) <= commandBytes {
+		return nil
 	}
+	return u.submit(false)
+}
+
+func (u *update) submit(waits bool) error {
+	err := u.committer.add(&u.command, u.edits, waits)
+	u.command.reset(nil)
+	u.edits, u.isSubmitted = nil, !waits
 	return err
 }

@@ -2,13 +2,13 @@ package history
 
 import (
 	"context"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/rivermark/sketchmon/internal/coordinator/feed"
 	"github.com/rivermark/sketchmon/internal/stats/aggregate"
 	"github.com/rivermark/sketchmon/internal/stats/coverage"
 	"github.com/rivermark/sketchmon/internal/stats/sketch"
@@ -18,12 +18,10 @@ import (
 )
 
 const (
-	// commandBytes is the size past which the next table starts another command.
+	// commandBytes is the size past which a job hands its tables to the committer.
 	commandBytes = 1 << 20
-	// maxEmptyEpochCount limits the epochs without a summary that one Update records.
-	maxEmptyEpochCount = 60
-	// horizonSlack keeps tables a little past the cutoff, for shards whose cutoffs differ.
-	horizonSlack = 30
+	// jobTimeout limits one job. The next attempt starts it again.
+	jobTimeout = 2 * time.Minute
 )
 
 // Source is the content of one epoch. *aggregate.Aggregate implements it.
@@ -37,15 +35,39 @@ type Source interface {
 	Revision() uint64
 }
 
-// Writer brings a shard's history up to date. It runs on the leader, on one goroutine.
+// Progress is one state of the store that a Writer follows.
+type Progress struct {
+	// Range runs from the earliest epoch of any of the shard's edges to the newest epoch that is complete or past its deadline.
+	Range
+	Feed feed.Feed
+	// Cutoff is the first epoch whose new summaries are not late.
+	Cutoff traffic.Epoch
+	// LoadEpoch returns the aggregate of an epoch's own summaries or of its late ones, with at least those of Feed.
+	// Before the cutoff, the former has the roster and no summaries. The latter is only requested there. Its roster has only
+	// the edges of the epoch's entry, and it is nil if there are none. LoadEpoch must be safe for concurrent use.
+	LoadEpoch func(ctx context.Context, epoch traffic.Epoch, isLate bool) (Source, error)
+	// Backfills has, in ascending order, the epochs that each group of edges is delivering from its spools now.
+	// The later epochs of that group follow. A range may be empty.
+	Backfills []Range
+	// Now is on the monotonic clock.
+	Now time.Time
+	// AmendmentVersion is that of the catalog. LoadEpoch must use that catalog or a later one.
+	AmendmentVersion uint64
+	// ClosedEpochVersion also rises with each customer map.
+	ClosedEpochVersion uint64
+	// BillingZone is the time zone whose midnights cut days. While it is nil, no day is recorded.
+	BillingZone *time.Location
+	// ReportRetention is at least MinReportRetention. Zero selects DefaultReportRetention.
+	ReportRetention time.Duration
+	// ListLateEdges and HasCustomerMap are as in Reader. Either may be nil.
+	ListLateEdges  func(epochs Range, amendmentVersion uint64) []aggregate.Membership
+	HasCustomerMap func(epochs Range, digest uint64) bool
+}
+
+// Writer brings a shard's history up to date. It runs on the leader. Its functions must be safe for concurrent use.
 type Writer struct {
-	// LoadEpoch returns the aggregate of an epoch, with every stored summary. For an
-	// epoch before the cutoff, it returns one with the roster and no summaries.
-	LoadEpoch func(context.Context, traffic.Epoch) (Source, error)
-	// LoadLateEpoch returns the aggregate of an epoch's late summaries, as of Progress.LateRevisions.
-	// Its roster has only their edges, and those in conflict with a deleted summary. It returns nil if there are none.
-	LoadLateEpoch func(context.Context, traffic.Epoch) (Source, error)
-	// EstimateLoad, if set, gives a roll-up and ReadFirstLoad the load of an edge that had none when its epochs were recorded, as a new one has.
+	// EstimateLoad, if set, gives a roll-up and ReadFirstLoad the load of an edge that had none when its epochs were
+	// recorded, as a new one has.
 	EstimateLoad coverage.LoadEstimator
 	// Propose returns once this replica has applied the command, which starts with CommandPrefix. It must not retain command.
 	Propose       func(ctx context.Context, command []byte) error
@@ -53,183 +75,109 @@ type Writer struct {
 	// WaitForIdleTime, if set, is called before the work on each table. It blocks while that would delay an answer.
 	WaitForIdleTime func(context.Context) error
 	Random          *rand.Rand
-	// ReportRetention is at least MinReportRetention. Zero selects DefaultReportRetention.
-	ReportRetention time.Duration
+	// WorkerCount limits the jobs that run beside that for the newest epochs. It must be positive.
+	WorkerCount int
 
-	// previousRevisions is Progress.Revisions of the last call.
-	previousRevisions map[traffic.Epoch]uint64
-	isSettling        bool
-	// recordedLateRevisions is Progress.LateRevisions of the minutes that are known to be recorded.
-	recordedLateRevisions map[traffic.Epoch]uint64
-	scanState
-	*buffers
+	// committer and planner are valid while no other writer has changed the index.
+	committer *committer
+	planner   planner
+	// idleBuffers are those that no job uses.
+	idleBuffers []*buffers
 }
 
-// IsSettling reports whether the last Update left a changed epoch for a later call, because its revision had just risen.
-func (w *Writer) IsSettling() bool { return w.isSettling }
-
-// ReleaseMemory drops the buffers that the Writer keeps between calls.
-func (w *Writer) ReleaseMemory() { w.buffers = nil }
-
-// scanState keeps the cost of an idle Update independent of the length of history.
-type scanState struct {
-	// The other fields are valid while the index has this sequence, and so no other writer has changed it.
-	sequence uint64
-	// recordedRevisions has the revisions that markers are known to have.
-	recordedRevisions map[traffic.Epoch]uint64
-	// rolledUpEpoch is at or after the end of no period that still needs its roll-up.
-	rolledUpEpoch traffic.Epoch
-	// No epoch before amendedEpoch must be recorded again for the changes up to amendedVersion.
-	amendedEpoch   traffic.Epoch
-	amendedVersion uint64
+// jobResult is the end of a job, which returns its buffers.
+type jobResult struct {
+	job     *job
+	buffers *buffers
+	err     error
 }
 
-// Progress is the state of the store that a Writer follows.
-type Progress struct {
-	// Range runs from the earliest epoch of any of the shard's edges to the newest epoch that is complete or past its deadline.
-	Range
-	// Revisions has the revision of each epoch that has a summary.
-	Revisions map[traffic.Epoch]uint64
-	// LateRevisions has the revision of the late summaries of each minute that has any, by the minute's first epoch.
-	LateRevisions map[traffic.Epoch]uint64
-	// CompactedRevisions has the revision at which the store last deleted the late summaries of a minute.
-	// LoadLateEpoch returns only those that it has accepted since.
-	CompactedRevisions map[traffic.Epoch]uint64
-	// Cutoff is the first epoch whose new summaries are not late.
-	Cutoff traffic.Epoch
-	// AmendmentVersion is that of the catalog. LoadEpoch must use that catalog or a later one.
-	AmendmentVersion uint64
-	// ClosedEpochVersion also rises with each customer map.
-	ClosedEpochVersion uint64
-	// BillingZone is the time zone whose midnights cut days. While it is nil, no day is recorded.
-	BillingZone *time.Location
-	// ListLateEdges and HasCustomerMap are as in Reader. Either may be nil.
-	ListLateEdges  func(epochs Range, amendmentVersion uint64) []aggregate.Membership
-	HasCustomerMap func(epochs Range, digest uint64) bool
+// Run starts jobs until ctx ends or one of them fails, and returns after the last. It calls readProgress and
+// plans again after each job and each value from changed. After an error it can be called again.
+func (w *Writer) Run(ctx context.Context, db pebble.Reader, readProgress func() (Progress, error), changed <-chan struct{}) (err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	results := make(chan jobResult, w.WorkerCount+1)
+	defer func() {
+		for cancel(); len(w.planner.active) > 0; {
+			w.finishJob(<-results)
+		}
+		if w.committer != nil {
+			w.committer.proposing.Wait()
+		}
+		w.committer, w.idleBuffers = nil, nil
+	}()
+	for err == nil {
+		var plan *plan
+		if plan, err = w.planJobs(ctx, db, readProgress); err != nil {
+			return err
+		}
+		for _, started := range plan.selectJobs(w.WorkerCount) {
+			u := w.startJob(db, plan, started)
+			go func() { results <- jobResult{started, u.buffers, u.runJob(ctx, started)} }()
+		}
+		if len(w.planner.active) == 0 && len(plan.Backfills) == 0 && len(w.idleBuffers) > 1 {
+			w.idleBuffers = []*buffers{w.idleBuffers[0]}
+		}
+		var settled <-chan time.Time
+		if len(plan.unsettled) > 0 {
+			settled = time.After(settlingTime)
+		}
+		select {
+		case result := <-results:
+			w.finishJob(result)
+			err = result.err
+		case <-changed:
+		case <-settled:
+		case <-ctx.Done():
+			err = ctx.Err()
+		}
+	}
+	return err
+}
+
+// planJobs returns the work that the store's present state needs.
+func (w *Writer) planJobs(ctx context.Context, db pebble.Reader, readProgress func() (Progress, error)) (*plan, error) {
+	// The committer's index must be read before the store's state. Otherwise a job could overwrite the record of another
+	// leader with one from an earlier state.
+	if len(w.planner.active) == 0 {
+		index, err := readIndex(db)
+		if err != nil {
+			return nil, err
+		}
+		if w.committer == nil || !w.committer.canContinue(index) {
+			w.committer, w.planner = newCommitter(ctx, w, index), planner{}
+		}
+	}
+	progress, err := readProgress()
+	if err != nil {
+		return nil, err
+	}
+	return w.planner.makePlan(db, progress)
+}
+
+func (w *Writer) startJob(db pebble.Reader, plan *plan, started *job) *update {
+	w.planner.active = append(w.planner.active, started)
+	return w.newUpdate(db, plan.Progress, plan.index)
+}
+
+func (w *Writer) finishJob(result jobResult) {
+	w.planner.finishJob(result.job)
+	w.idleBuffers = append(w.idleBuffers, result.buffers)
 }
 
 // findFirstNeededEpoch returns the first epoch that has a summary, or may yet get one from an edge's spool.
 // An edge can be dated a month back, and a range names it as missing in earlier epochs without their records.
 func (p *Progress) findFirstNeededEpoch() traffic.Epoch {
 	first := p.Last - lateEpochCount
-	for _, revisions := range []map[traffic.Epoch]uint64{p.Revisions, p.LateRevisions} {
-		for epoch := range revisions {
-			first = min(first, epoch)
-		}
+	for unit := range ScanUnits(p.Feed, p.Cutoff) {
+		first = min(first, unit.First)
+		break
 	}
 	return max(first, p.First)
 }
 
-// Update does the most urgent unit of work, and reports whether there was any: it records
-// a new epoch, records again one that late summaries or a late enrollment have changed, rolls up a
-// period, or deletes what is past retention. After an error it can be called again.
-func (w *Writer) Update(ctx context.Context, db pebble.Reader, progress Progress) (didWork bool, err error) {
-	previousRevisions := w.previousRevisions
-	w.previousRevisions, w.isSettling = progress.Revisions, false
-	u, err := w.startUpdate(db, progress)
-	if err != nil {
-		return false, err
-	}
-	if u.index.GetFirstEpoch() == u.index.GetNextEpoch() {
-		u.index.FirstEpoch = int64(progress.First)
-		u.index.NextEpoch = int64(progress.First)
-	}
-	first := traffic.Epoch(u.index.GetFirstEpoch())
-	next := traffic.Epoch(u.index.GetNextEpoch())
-	if next <= progress.Last {
-		if epoch, isFound, err := u.findProvisionalEpoch(progress, previousRevisions); err != nil {
-			return false, err
-		} else if isFound {
-			return true, u.recordProvisionally(ctx, epoch)
-		}
-		return true, u.recordNewEpochs(ctx, next, progress)
-	}
-	if first == next {
-		return false, nil
-	}
-	horizon := traffic.Epoch(u.index.GetHorizonEpoch())
-	if epoch, isFound, err := u.findChangedEpoch(progress, previousRevisions); err != nil {
-		return false, err
-	} else if isFound {
-		return true, u.recordEpoch(ctx, epoch)
-	}
-	// A later enrollment can have an earlier first epoch. Its summaries block retention until they are recorded.
-	if first > max(progress.findFirstNeededEpoch(), horizon) {
-		return true, u.recordEpoch(ctx, first-1)
-	}
-	for l := minuteLevel; l < dayLevel; l++ {
-		oldest := horizon
-		if l == reportLevel {
-			// A store from before this level gains it for all the minutes that it retains.
-			oldest = findOldestPeriod(minuteLevel, horizon).first
-		}
-		for p := findPeriod(l, max(first, oldest, w.rolledUpEpoch)); p.end() <= next; p.first = p.end() {
-			if marker, err := readMarker(db, p); err != nil {
-				return false, err
-			} else if marker == nil {
-				return true, u.rollUp(ctx, p)
-			}
-		}
-	}
-	w.rolledUpEpoch = next
-	// No epoch before limit is recorded again, and the parts of a day must not expire before it is rolled up.
-	limit := min(progress.Cutoff, next) - horizonSlack
-	if progress.BillingZone != nil {
-		if didWork, err := u.updateDays(ctx, progress.BillingZone, limit); didWork || err != nil {
-			return didWork, err
-		}
-	}
-	if limit, err = u.limitHorizon(limit, progress); err != nil {
-		return false, err
-	}
-	if newHorizon := findPeriod(minuteLevel, max(0, limit)).first; newHorizon > horizon {
-		return true, u.deleteExpired(ctx, newHorizon, progress)
-	}
-	return false, nil
-}
-
-func (w *Writer) startUpdate(db pebble.Reader, progress Progress) (*update, error) {
-	index, err := readIndex(db)
-	if w.sequence != index.GetSequence() || w.recordedRevisions == nil {
-		w.scanState = scanState{sequence: index.GetSequence(), recordedRevisions: map[traffic.Epoch]uint64{}}
-	}
-	if version := max(progress.AmendmentVersion, progress.ClosedEpochVersion); w.amendedVersion != version {
-		w.amendedVersion, w.amendedEpoch = version, 0
-	}
-	if w.buffers == nil {
-		w.buffers = &buffers{}
-	}
-	w.command.reset(w.CommandPrefix)
-	return &update{Writer: w, db: db, index: index, amendmentVersion: progress.AmendmentVersion}, err
-}
-
-// findChangedEpoch returns a recorded epoch, from the cutoff on, whose summaries, roster or customer map have changed since.
-func (u *update) findChangedEpoch(progress Progress, previousRevisions map[traffic.Epoch]uint64) (epoch traffic.Epoch, isFound bool, err error) {
-	first, next := max(traffic.Epoch(u.index.GetFirstEpoch()), progress.Cutoff), traffic.Epoch(u.index.GetNextEpoch())
-	for _, epoch := range slices.Sorted(maps.Keys(progress.Revisions)) {
-		revision := progress.Revisions[epoch]
-		if epoch < first || epoch >= next || revision == 0 || revision == u.recordedRevisions[epoch] {
-			continue
-		}
-		isRecorded, err := IsRecorded(u.db, epoch, revision)
-		switch {
-		case err != nil:
-			return 0, false, err
-		case isRecorded:
-			u.recordedRevisions[epoch] = revision
-		case revision == previousRevisions[epoch]:
-			return epoch, true, nil
-		default:
-			// Waiting for the revision to settle saves recording an epoch again for every summary.
-			u.isSettling = true
-		}
-	}
-	maps.DeleteFunc(u.recordedRevisions, func(epoch traffic.Epoch, _ uint64) bool { return epoch < first })
-	u.amendedEpoch, err = progress.FindOutdatedEpoch(u.db, max(u.amendedEpoch, first), next)
-	return u.amendedEpoch, u.amendedEpoch < next, err
-}
-
-// FindOutdatedEpoch returns the first epoch in [first, end) that was recorded under another roster or customer map than that of p, or else end.
+// FindOutdatedEpoch returns the first epoch in [first, end) that was recorded under another roster or customer map than
+// that of p, or that has summaries and follows the index. Otherwise it returns end.
 func (p *Progress) FindOutdatedEpoch(db pebble.Reader, first, end traffic.Epoch) (traffic.Epoch, error) {
 	index, err := readIndex(db)
 	if err != nil {
@@ -238,12 +186,17 @@ func (p *Progress) FindOutdatedEpoch(db pebble.Reader, first, end traffic.Epoch)
 	isMismatched := func(run *historypb.EpochRun) bool {
 		return p.HasCustomerMap != nil && !p.HasCustomerMap(convertRun(run), run.GetCustomerMapDigest())
 	}
-	for epoch := max(first, traffic.Epoch(index.GetFirstEpoch())); epoch < min(end, traffic.Epoch(index.GetNextEpoch())); epoch++ {
+	next := traffic.Epoch(index.GetNextEpoch())
+	for epoch := max(first, traffic.Epoch(index.GetFirstEpoch())); epoch < min(end, next); epoch++ {
 		recorded := period{level: epochLevel, first: epoch}
 		marker, err := readMarker(db, recorded)
 		if err != nil || len(listLateEdges(p.ListLateEdges, recorded, marker)) > 0 || slices.ContainsFunc(marker.GetRuns(), isMismatched) {
 			return epoch, err
 		}
+	}
+	// Its provisional record may be outdated, and enter the index at any time.
+	if following := p.Feed.From(max(first, next)).Before(end); following.Len() > 0 {
+		return following.At(0).Epoch, nil
 	}
 	return end, nil
 }

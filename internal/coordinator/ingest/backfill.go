@@ -1,52 +1,45 @@
 package ingest
 
 import (
+	"time"
+
+	"github.com/rivermark/sketchmon/internal/coordinator/backfill"
 	"github.com/rivermark/sketchmon/internal/coordinator/store"
 	"github.com/rivermark/sketchmon/internal/traffic"
+	"github.com/rivermark/sketchmon/proto/ingestpb"
 )
 
-// This file keeps a backlog within the disk. An edge sends its oldest summary first, so the
-// epoch of its last one tells what a further credit would store.
+// This file keeps a backlog away from live summaries, and within the disk.
 
 const (
-	// maxSurplusEpochCount is the stored epochs beyond the retention, which history has yet to record.
+	// maxSurplusEpochCount limits the delivered epochs beyond the retention, which history has yet to record.
 	maxSurplusEpochCount = 30
-	// maxLeadEpochCount is how far an edge may be ahead of the slowest while late summaries lack space.
-	maxLeadEpochCount = 6
+	// maxGrantedLateBytes leaves room for the credits in flight below the size at which the store defers late summaries.
+	maxGrantedLateBytes = store.MaxLateBytes - 1<<30
 )
 
-// backfillLimit describes the space of a store.
-type backfillLimit struct {
-	// cutoff is that of the store, and firstRetained the first epoch within the retention by the clock.
-	cutoff, firstRetained traffic.Epoch
-	hasSurplus            bool
-	// isLateSpaceShort is State.IsLateSpaceShort.
-	isLateSpaceShort func(first traffic.Epoch) bool
+// IsNearBoundary reports whether live summaries are arriving or about to. Backfill and
+// other work that can wait pause meanwhile.
+func IsNearBoundary(now time.Time) bool {
+	const before, after = 300 * time.Millisecond, time.Second
+	return traffic.EpochAt(now.Add(before)) != traffic.EpochAt(now.Add(-after))
 }
 
-func newBackfillLimit(state *store.State, current traffic.Epoch, retainedCount int) backfillLimit {
-	return backfillLimit{
-		cutoff: state.Cutoff, firstRetained: current - traffic.Epoch(retainedCount),
-		hasSurplus: len(state.StoredEpochs()) > retainedCount+maxSurplusEpochCount, isLateSpaceShort: state.IsLateSpaceShort,
+// hasBackfillSpace reports whether state can take more of span. It counts only the summaries that history and retention
+// can delete without more of span, so a pause always ends.
+func hasBackfillSpace(state *store.State, span backfill.Span, current traffic.Epoch, retainedCount int) bool {
+	if span.First < state.Cutoff {
+		return state.Feed.SumLateBytes() < maxGrantedLateBytes
 	}
+	deliveredCount := state.Feed.From(state.Cutoff).Before(span.First).Len()
+	return deliveredCount <= retainedCount+maxSurplusEpochCount || span.First >= current-traffic.Epoch(retainedCount)
 }
 
-// selectHeld returns a function that reports whether an edge whose backfill has reached an epoch must wait.
-// slowest is the earliest epoch that any edge has reached.
-func (l backfillLimit) selectHeld(slowest traffic.Epoch) func(traffic.Epoch) bool {
-	// Otherwise the faster edges would make the store compact minutes that the slowest has yet to send, or in the second feature version close them.
-	mustKeepPace := slowest < l.cutoff && l.isLateSpaceShort(slowest)
-	return func(epoch traffic.Epoch) bool {
-		if epoch < l.cutoff {
-			return mustKeepPace && epoch > slowest+maxLeadEpochCount
-		}
-		return l.hasSurplus && epoch < l.firstRetained
-	}
+func (s *Server) hasBackfillSpace(span backfill.Span) bool {
+	retainedCount := int(s.config.FindRetention() / traffic.EpochDuration)
+	return hasBackfillSpace(s.config.Store.State(), span, traffic.EpochAt(s.config.Now()), retainedCount)
 }
 
-func (s *Server) readBackfillLimit() backfillLimit {
-	limit := newBackfillLimit(s.config.Store.State(), traffic.EpochAt(s.config.Now()), int(s.config.FindRetention()/traffic.EpochDuration))
-	// A delay has its own limit on space, and can last as long as an edge spools.
-	limit.hasSurplus = limit.hasSurplus && !s.config.IsRetentionDelayed()
-	return limit
+func (s *session) sendCredits(count int) {
+	s.sendNow(func(message *ingestpb.CoordinatorMessage) { message.CreditCount += uint32(count) })
 }

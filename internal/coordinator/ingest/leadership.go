@@ -23,7 +23,7 @@ func (s *Server) announceLeadership(leadership replica.Leadership) {
 	s.leadership = &ingestpb.Leadership{Term: leadership.Term, IsLeader: leadership.IsLeader, Shard: uint32(s.config.Shard), ShardTerm: leadership.Term}
 	announce := func(edge traffic.EdgeID, stored *ingestpb.StoredSummary) {
 		for _, session := range s.sessions[edge] {
-			s.credits.cancelRequest(session)
+			s.Backfill.CancelRequest(&session.credit)
 			s.sendInitialState(session, stored)
 		}
 	}

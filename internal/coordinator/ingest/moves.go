@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rivermark/sketchmon/internal/catalog"
+	"github.com/rivermark/sketchmon/internal/coordinator/backfill"
 	"github.com/rivermark/sketchmon/internal/coordinator/store"
 	"github.com/rivermark/sketchmon/internal/errortype"
 	"github.com/rivermark/sketchmon/internal/stats/summary"
@@ -24,7 +25,7 @@ const (
 	// The old shard's last live summaries, and the new one's first, then need no forwarding.
 	switchDelay = 3 * time.Second
 	// maxForwardedCount limits the summaries that wait for another shard.
-	maxForwardedCount = 4 * creditWindow
+	maxForwardedCount = 4 * backfill.CreditWindow
 )
 
 // Shards is what a Server needs from the other shards.
@@ -113,7 +114,7 @@ func (s *Server) replaceRoute(sessions []*session, next route) {
 	s.guestCount += next.countGuests() - previous.countGuests()
 	for _, session := range sessions {
 		session.route = next
-		s.credits.cancelRequest(session)
+		s.Backfill.CancelRequest(&session.credit)
 		s.sendInitialState(session, nil)
 	}
 }

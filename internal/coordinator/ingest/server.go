@@ -19,6 +19,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rivermark/sketchmon/internal/catalog"
+	"github.com/rivermark/sketchmon/internal/coordinator/backfill"
 	"github.com/rivermark/sketchmon/internal/coordinator/edgerpc"
 	"github.com/rivermark/sketchmon/internal/coordinator/replica"
 	"github.com/rivermark/sketchmon/internal/coordinator/store"
@@ -79,8 +80,6 @@ type Config struct {
 	ListAddresses func() []string
 	// FindRetention returns how long the shard stores summaries.
 	FindRetention func() time.Duration
-	// IsRetentionDelayed reports whether the shard keeps summaries past the retention on purpose.
-	IsRetentionDelayed func() bool
 	// ReadClockForEdges answers the edges' probes.
 	ReadClockForEdges func() (now time.Time, isCorroborated bool)
 	// Now reads the shard's wall clock.
@@ -91,12 +90,12 @@ type Config struct {
 
 // Server implements the Ingest service. It is safe for concurrent use.
 type Server struct {
-	Relay *Relay
+	Relay    *Relay
+	Backfill *backfill.Scheduler
 
 	config         Config
 	metrics        *metrics
 	live, backfill *commitQueue
-	credits        *creditScheduler
 	sends          sendQueue
 	customerMaps   customerMapCache
 	unknownEdges   recentCallers[unknownEdge]
@@ -119,7 +118,7 @@ type Server struct {
 // NewServer returns a server that does nothing until Serve.
 func NewServer(config Config) *Server {
 	config.Log = fencedLog{config.Log}
-	s := &Server{config: config, sessions: map[traffic.EdgeID][]*session{}, leadership: &ingestpb.Leadership{}, credits: newCreditScheduler()}
+	s := &Server{config: config, sessions: map[traffic.EdgeID][]*session{}, leadership: &ingestpb.Leadership{}, Backfill: backfill.NewScheduler()}
 	s.forwardSlots = make(chan struct{}, maxForwardedCount)
 	s.Relay = newRelay(s)
 	s.refusalLog.Interval = time.Second
@@ -142,7 +141,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	defer cancel()
 	workers.Go(func() { s.live.run(ctx) })
 	workers.Go(func() { s.backfill.run(ctx) })
-	workers.Go(func() { s.credits.run(ctx, s.config.Now, s.readBackfillLimit) })
+	workers.Go(func() { s.Backfill.Run(ctx, func() bool { return IsNearBoundary(s.config.Now()) }, s.hasBackfillSpace) })
 	workers.Go(func() { s.followReplica(ctx) })
 	return edgerpc.Serve(ctx, countingListener{limitListener(listener), s.metrics}, s.config.TLS, map[string]edgerpc.Method{
 		ingestpb.Ingest_Report_FullMethodName:           {MaxMessageBytes: maxMessageBytes, Open: s.openSession},
@@ -265,7 +264,7 @@ func (s *Server) ConnectedEdgeCount() int {
 }
 
 // BacklogCount returns the number of summaries that connected edges have asked to backfill.
-func (s *Server) BacklogCount() int { return s.credits.countBacklog() }
+func (s *Server) BacklogCount() int { return s.Backfill.CountBacklog() }
 
 func (s *Server) addSession(added *session) {
 	s.mutex.Lock()
@@ -297,5 +296,5 @@ func (s *Server) removeSession(removed *session) {
 	} else if len(sessions) > 0 {
 		s.sessions[removed.edge] = slices.DeleteFunc(sessions, func(other *session) bool { return other == removed })
 	}
-	s.credits.cancelRequest(removed)
+	s.Backfill.CancelRequest(&removed.credit)
 }

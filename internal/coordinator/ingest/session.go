@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rivermark/sketchmon/internal/catalog"
+	"github.com/rivermark/sketchmon/internal/coordinator/backfill"
 	"github.com/rivermark/sketchmon/internal/coordinator/edgerpc"
 	"github.com/rivermark/sketchmon/internal/setup/credential"
 	"github.com/rivermark/sketchmon/internal/traffic"
@@ -42,7 +43,7 @@ type session struct {
 	authenticated *catalog.Edge
 	// The limiters are used by Receive only.
 	messageLimiter, liveLimiter *rate.Limiter
-	credit                      creditAccount
+	credit                      backfill.Account
 	pulls                       sessionPulls
 	// messageTime is when the last message arrived, as a time.Duration since processStart.
 	messageTime atomic.Int64
@@ -125,6 +126,7 @@ func (s *Server) openSession(ctx context.Context, stream *edgerpc.Stream) (edger
 	if values := metadata.ValueFromIncomingContext(ctx, credential.PullsMetadataKey); len(values) > 0 {
 		session.pulls.isSupported, session.countsStandingQueries = true, values[0] >= credential.StandingPullsValue
 	}
+	session.credit.SendCredits = session.sendCredits
 	session.recordMessage()
 	s.addSession(session)
 	// A revocation between the first check and addSession would have missed the session.
@@ -163,7 +165,7 @@ func decodeEdgeMessage(encoded []byte) (*ingestpb.EdgeMessage, error) {
 // handleMessage rate-limits every message that was not requested by a credit or a pull.
 func (s *Server) handleMessage(session *session, message *ingestpb.EdgeMessage) error {
 	session.recordMessage()
-	hasCredit := message.GetIsBackfill() && len(message.GetSummary()) > 0 && s.credits.consumeCredit(session, len(message.GetSummary()))
+	hasCredit := message.GetIsBackfill() && len(message.GetSummary()) > 0 && s.Backfill.ConsumeCredit(&session.credit, len(message.GetSummary()))
 	// A requested reply does not count, so that pulls never make a summary wait.
 	isRequested := message.GetPullReply() != nil && session.pulls.deliver(message.GetPullReply())
 	if !hasCredit && !isRequested {
@@ -193,7 +195,7 @@ func (s *Server) handleMessage(session *session, message *ingestpb.EdgeMessage) 
 		s.Relay.appendReports(session, reports)
 	}
 	if message.BacklogCount != nil {
-		s.credits.requestCredits(session, int(message.GetBacklogCount()))
+		s.Backfill.RequestCredits(&session.credit, int(message.GetBacklogCount()))
 	}
 	if len(message.GetSummary()) > 0 {
 		s.receiveSummary(session, message, hasCredit)

@@ -34,7 +34,7 @@ func (s *Server) receiveSummary(session *session, message *ingestpb.EdgeMessage,
 			message.Acknowledgements = append(message.Acknowledgements, &ingestpb.Acknowledgement{Epoch: int64(header.Epoch), Outcome: outcome, Detail: detail})
 		})
 		if hasCredit {
-			s.credits.completeSummary(session, header.Epoch, outcome != ingestpb.Acknowledgement_OUTCOME_RETRY)
+			s.Backfill.CompleteSummary(&session.credit, header.Epoch, outcome != ingestpb.Acknowledgement_OUTCOME_RETRY)
 		}
 	}
 	now := s.config.Now()

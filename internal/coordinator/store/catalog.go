@@ -197,11 +197,9 @@ func (s *State) retainSummaries(change *catalog.Change) (widened []traffic.EdgeI
 // FindSummaryEpochs returns the first and the last retained epoch that has a summary of edge.
 func (s *State) FindSummaryEpochs(edge traffic.EdgeID) (first, last traffic.Epoch, exists bool) {
 	first = s.HighestEpoch
-	for _, indexes := range []map[traffic.Epoch]EpochIndex{s.lateEpochs, s.epochs} {
-		for epoch, index := range indexes {
-			if index.Stored.Contains(uint32(edge)) {
-				first, last, exists = min(first, epoch), max(last, epoch), true
-			}
+	for entry := range s.Feed.All() {
+		if entry.Stored.Contains(uint32(edge)) {
+			first, last, exists = min(first, entry.Epoch), entry.Epoch, true
 		}
 	}
 	return first, last, exists
@@ -211,8 +209,8 @@ func (s *State) FindSummaryEpochs(edge traffic.EdgeID) (first, last traffic.Epoc
 // summaries were stored within its retention. It lacks the late ones, which FindSummaryEpochs includes.
 func (s *Store) ScanStoredEdges(visit func(traffic.Epoch, *roaring.Bitmap)) error {
 	return s.checkRead(scanPrefix(s.db.Load(), prefixEpochIndex, func(key, value []byte) error {
-		index, err := decodeEpochIndex(value)
-		visit(traffic.Epoch(decodeFirstField(key)), index.Stored)
+		index, err := decodeIndex(key, value)
+		visit(index.Epoch, index.Stored)
 		return err
 	}))
 }
@@ -223,7 +221,7 @@ const (
 	// maxCompactedCount limits the time of one compaction, and lets compaction gain on a backlog.
 	maxCompactedCount = 4 * compactionInterval
 	// changeRetention is 31 days, in epochs before State.Cutoff. It exceeds the retention of hours in history.
-	changeRetention = 31 * 8640
+	changeRetention = 31 * traffic.EpochsPerDay
 )
 
 // compactChanges replaces the oldest changes, as far as they are past changeRetention and

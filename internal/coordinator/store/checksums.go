@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/rivermark/sketchmon/internal/catalog"
+	"github.com/rivermark/sketchmon/internal/coordinator/feed"
 	"github.com/rivermark/sketchmon/internal/stats/summary"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
@@ -50,10 +51,21 @@ func (u *update) writeChecksums(lists checksumLists) (err error) {
 	return err
 }
 
-// compareWithDeleted compares summary with the first one of its epoch and edge, which retention has
-// deleted. One that was accepted in the first feature version has no checksum. It is taken to be equal
-// only before the third, which can record the conflict.
-func (u *update) compareWithDeleted(summary Summary) (Outcome, error) {
+// compareWithDeleted compares summary with the first one of its epoch and edge, and returns 0 unless retention has
+// deleted that. One that was accepted in the first feature version has no checksum. It is taken to be equal
+// only before the third, which can record the conflict. deletedIndexes caches the results of readDeletedIndex.
+func (u *update) compareWithDeleted(summary Summary, deletedIndexes map[traffic.Epoch]feed.Entry) (_ Outcome, err error) {
+	deleted, isRead := deletedIndexes[summary.Epoch]
+	if !isRead {
+		deleted, err = u.state.readDeletedIndex(u.db, summary.Epoch)
+		deletedIndexes[summary.Epoch] = deleted
+	}
+	switch edge := uint32(summary.Edge); {
+	case err == nil && deleted.Conflicts.Contains(edge):
+		return Conflict, nil
+	case err != nil || !deleted.Stored.Contains(edge):
+		return 0, err
+	}
 	checksum, exists, err := readChecksum(u.db, summary.Epoch, summary.Edge)
 	if exists && checksum != summary.computeChecksum() || !exists && u.state.FeatureVersion >= catalog.ThirdFeatureVersion {
 		return RecordedConflict, err

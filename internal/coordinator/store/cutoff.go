@@ -3,11 +3,9 @@ package store
 import (
 	"encoding/binary"
 	"errors"
-	"maps"
-
-	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/rivermark/sketchmon/internal/catalog"
+	"github.com/rivermark/sketchmon/internal/coordinator/history"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
@@ -19,8 +17,8 @@ func EncodeCutoff(target traffic.Epoch) []byte { return encodeKey(commandCutoff,
 
 // LimitCutoff returns the cutoff after the command for target, if history is up to date.
 func (s *State) LimitCutoff(target traffic.Epoch) traffic.Epoch {
-	if stored := s.StoredEpochs(); len(stored) > MaxDeletedEpochCount {
-		target = min(target, stored[MaxDeletedEpochCount])
+	if stored := s.Feed.From(s.Cutoff); stored.Len() > MaxDeletedEpochCount {
+		target = min(target, stored.At(MaxDeletedEpochCount).Epoch)
 	}
 	if s.FeatureVersion == catalog.FirstFeatureVersion {
 		target = min(target, s.HighestEpoch)
@@ -43,17 +41,27 @@ func (u *update) advanceCutoff(payload []byte) error {
 		return err
 	}
 	if cutoff > u.state.Cutoff {
-		err = errors.Join(u.deleteEpochs(prefixSummary, u.state.Cutoff, cutoff), u.writeEpoch(prefixCutoff, cutoff))
+		err = errors.Join(u.deleteSummaries(u.state.Cutoff, cutoff), u.writeEpoch(prefixCutoff, cutoff))
 		u.state.Cutoff = cutoff
-		u.state.epochs = dropEarlierIndexes(u.state.epochs, cutoff)
 	}
 	return errors.Join(err, u.advanceLateCutoff())
 }
 
-func dropEarlierIndexes(indexes map[traffic.Epoch]EpochIndex, first traffic.Epoch) map[traffic.Epoch]EpochIndex {
-	indexes = maps.Clone(indexes)
-	maps.DeleteFunc(indexes, func(epoch traffic.Epoch, _ EpochIndex) bool { return epoch < first })
-	return indexes
+// limitCutoffToHistory lowers cutoff to the first epoch with a summary that history lacks,
+// so that retention never deletes an acknowledged summary before it is rolled up.
+func (u *update) limitCutoffToHistory(cutoff traffic.Epoch) (traffic.Epoch, error) {
+	for unit := range history.ScanUnits(u.state.Feed.From(u.state.Cutoff).Before(cutoff), u.state.Cutoff) {
+		if isRecorded, err := unit.IsRecorded(u.db); !isRecorded {
+			return unit.First, err
+		}
+	}
+	return cutoff, nil
+}
+
+// deleteSummaries deletes the summaries of the epochs in [first, end), and their entries in the feed.
+func (u *update) deleteSummaries(first, end traffic.Epoch) error {
+	u.state.Feed = u.state.Feed.Delete(first, end)
+	return u.deleteEpochs(prefixSummary, first, end)
 }
 
 // deleteEpochs deletes the keys with prefix of the epochs in [first, end), which may be empty.
@@ -66,29 +74,4 @@ func (u *update) deleteEpochs(prefix byte, first, end traffic.Epoch) error {
 
 func (u *update) writeEpoch(key byte, epoch traffic.Epoch) error {
 	return u.batch.Set([]byte{key}, binary.BigEndian.AppendUint64(nil, uint64(epoch)), nil)
-}
-
-// restoreIndexes reads both cutoffs, the indexes from them on, and HighestEpoch.
-func (s *State) restoreIndexes(db *pebble.DB) error {
-	readEpoch := func(key byte, epoch *traffic.Epoch) error {
-		return scanPrefix(db, key, func(_, value []byte) error {
-			*epoch = traffic.Epoch(binary.BigEndian.Uint64(value))
-			return nil
-		})
-	}
-	err := readEpoch(prefixCutoff, &s.Cutoff)
-	s.LateCutoff = s.Cutoff
-	s.epochs, s.lateEpochs = map[traffic.Epoch]EpochIndex{}, map[traffic.Epoch]EpochIndex{}
-	return errors.Join(err, readEpoch(prefixLateCutoff, &s.LateCutoff),
-		scanPrefix(db, prefixEpochIndex, func(key, value []byte) (err error) {
-			if s.HighestEpoch = traffic.Epoch(decodeFirstField(key)); s.HighestEpoch >= s.Cutoff {
-				s.epochs[s.HighestEpoch], err = decodeEpochIndex(value)
-			}
-			return err
-		}),
-		scanPrefix(db, prefixLateIndex, func(key, value []byte) (err error) {
-			s.lateEpochs[traffic.Epoch(decodeFirstField(key))], err = decodeLateIndex(value)
-			return err
-		}),
-	)
 }

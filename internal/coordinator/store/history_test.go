@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/rivermark/sketchmon/internal/coordinator/history"
 	"github.com/rivermark/sketchmon/internal/stats/aggregate"
@@ -22,26 +23,33 @@ func (s revisionSource) Revision() uint64 { return s.revision }
 // recordHistory records every stored epoch at its current revision.
 func (s *testStore) recordHistory() {
 	state := s.State()
-	progress := history.Progress{Range: history.Range{Last: state.HighestEpoch}, Cutoff: state.Cutoff, Revisions: state.ListRevisions(), LateRevisions: state.ListLateRevisions()}
-	progress.CompactedRevisions = state.ListCompactedRevisions()
+	progress := history.Progress{Range: history.Range{Last: state.HighestEpoch}, Cutoff: state.Cutoff, Feed: state.Feed}
+	progress.LoadEpoch = func(_ context.Context, epoch traffic.Epoch, isLate bool) (history.Source, error) {
+		if isLate {
+			return nil, nil
+		}
+		return revisionSource{aggregate.New(aggregate.Config{Roster: aggregate.NewRoster(nil)}), state.Epoch(epoch).Revision()}, nil
+	}
 	writer := history.Writer{
-		LoadEpoch: func(_ context.Context, epoch traffic.Epoch) (history.Source, error) {
-			return revisionSource{aggregate.New(aggregate.Config{Roster: aggregate.NewRoster(nil)}), progress.Revisions[epoch]}, nil
-		},
-		LoadLateEpoch: func(context.Context, traffic.Epoch) (history.Source, error) { return nil, nil },
 		Propose:       func(_ context.Context, command []byte) error { return s.execute(command).Err },
 		CommandPrefix: EncodeHistory(nil),
 		Random:        rand.New(rand.NewPCG(1, 2)),
+		WorkerCount:   1,
 	}
-	// A changed epoch is recorded again once two calls have seen the same revision.
-	for idleCount := 0; idleCount < 2; {
-		didWork, err := writer.Update(context.Background(), s.HistoryDB(), progress)
-		if !didWork && err == nil {
-			didWork, err = writer.UpdateLate(context.Background(), s.HistoryDB(), progress)
+	// A closed channel makes the writer plan without a pause.
+	changed, errRecorded := make(chan struct{}), errors.New("every unit is recorded")
+	close(changed)
+	err := writer.Run(context.Background(), s.HistoryDB(), func() (history.Progress, error) {
+		progress.Now = progress.Now.Add(time.Second)
+		for unit := range history.ScanUnits(state.Feed, state.Cutoff) {
+			if isRecorded, err := unit.IsRecorded(s.HistoryDB()); !isRecorded {
+				return progress, err
+			}
 		}
-		if s.check(err); !didWork {
-			idleCount++
-		}
+		return progress, errRecorded
+	}, changed)
+	if !errors.Is(err, errRecorded) {
+		s.t.Fatal(err)
 	}
 }
 

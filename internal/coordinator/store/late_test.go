@@ -9,8 +9,6 @@ import (
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
-const epochsPerDay = 8640
-
 // newLateStore returns a store with the cutoff 20, of whose edges 1 to 3 the first had summaries of the epochs 7 and 20.
 func newLateStore(t *testing.T, featureVersion int) *testStore {
 	s := newTestStore(t, 0)
@@ -38,6 +36,13 @@ func (s *testStore) expectLateCutoff(t *testing.T, target, expected traffic.Epoc
 	}
 }
 
+// fillLateSpace gives the late summaries of epoch the size MaxLateBytes, in memory.
+func (s *testStore) fillLateSpace(epoch traffic.Epoch) {
+	entry := s.applied.Feed.Find(epoch)
+	entry.LateBytes = MaxLateBytes
+	s.applied.Feed = s.applied.Feed.Put(entry)
+}
+
 func TestLateSummaryIsWrittenOnce(t *testing.T) {
 	s := newLateStore(t, catalog.FeatureVersion)
 	summaries := []Summary{{7, 1, []byte{1}}, {7, 2, []byte{2}}, {7, 2, []byte{2}}, {8, 1, []byte{3, 3}}, {0, 1, []byte{1}}, {21, 1, []byte{1}}}
@@ -46,8 +51,8 @@ func TestLateSummaryIsWrittenOnce(t *testing.T) {
 	s.expectOutcomes(t, summaries, Duplicate, Duplicate, Duplicate, Duplicate, NotEnrolled, Duplicate)
 	s.expectOutcomes(t, []Summary{{7, 2, []byte{9}}}, Conflict)
 	state := s.State()
-	if revisions := state.ListLateRevisions(); len(revisions) != 1 || revisions[6] != 3 || state.SumLateBytes() != 3 || s.FindOutcome(summaries[1]) != Duplicate {
-		t.Errorf("the late revisions are %v with %d bytes, expected 2 summaries and a conflict in 3 bytes", revisions, state.SumLateBytes())
+	if revision, _ := state.Feed.From(6).Before(12).SumRevisions(); state.Feed.Before(20).Len() != 2 || revision != 3 || state.Feed.SumLateBytes() != 3 || s.FindOutcome(summaries[1]) != Duplicate {
+		t.Errorf("the late revision is %d with %d bytes, expected 2 summaries and a conflict in 3 bytes", revision, state.Feed.SumLateBytes())
 	}
 }
 
@@ -63,7 +68,7 @@ func TestOtherBytesAfterTheRetentionAreNotAcknowledged(t *testing.T) {
 	s.expectOutcomes(t, []Summary{{7, 1, []byte{9}}, {20, 1, []byte{2}}, {20, 2, []byte{3}}, {21, 3, []byte{3}}}, slices.Repeat([]Outcome{RecordedConflict}, 4)...)
 	s.expectOutcomes(t, []Summary{{7, 1, []byte{1}}, {20, 1, []byte{1}}, {20, 2, []byte{2}}, {21, 3, []byte{4}}}, slices.Repeat([]Outcome{Duplicate}, 4)...)
 	s.restart()
-	if index := s.State().LateEpoch(20); !slices.Equal(index.Conflicts.ToArray(), []uint32{1, 2}) || !index.Stored.IsEmpty() {
+	if index := s.State().Feed.Find(20); !slices.Equal(index.Conflicts.ToArray(), []uint32{1, 2}) || !index.Stored.IsEmpty() {
 		t.Errorf("the late index has the summaries %v and the conflicts %v, expected only conflicts of edges 1 and 2", index.Stored, index.Conflicts)
 	}
 }
@@ -71,8 +76,8 @@ func TestOtherBytesAfterTheRetentionAreNotAcknowledged(t *testing.T) {
 func TestConflictAfterTheRetentionChangesNothingInTheSecondFeatureVersion(t *testing.T) {
 	s := newLateStore(t, catalog.SecondFeatureVersion)
 	s.expectOutcomes(t, []Summary{{7, 1, []byte{9}}}, RecordedConflict)
-	if revisions := s.State().ListLateRevisions(); len(revisions) > 0 {
-		t.Errorf("the late revisions are %v, expected none", revisions)
+	if late := s.State().Feed.Before(20); late.Len() > 0 {
+		t.Errorf("the feed has the late entry %+v, expected none", late.At(0))
 	}
 }
 
@@ -92,13 +97,13 @@ func TestLateSummaryNeedsTheFeatureVersion(t *testing.T) {
 func TestLateSummariesAreDeletedAfterHistoryHasThem(t *testing.T) {
 	s := newLateStore(t, catalog.FeatureVersion)
 	s.expectOutcomes(t, []Summary{{8, 2, []byte{1}}}, Accepted)
-	s.expectLateCutoff(t, 60+epochsPerDay, 6)
+	s.expectLateCutoff(t, 60+traffic.EpochsPerDay, 6)
 	s.recordHistory()
 	// This one also raises the highest epoch.
 	s.expectOutcomes(t, []Summary{{9, 2, []byte{1}}, {30, 2, []byte{1}}}, Accepted, Accepted)
-	s.expectLateCutoff(t, 60+epochsPerDay, 6)
+	s.expectLateCutoff(t, 60+traffic.EpochsPerDay, 6)
 	s.recordHistory()
-	s.expectLateCutoff(t, 60+epochsPerDay, 60)
+	s.expectLateCutoff(t, 60+traffic.EpochsPerDay, 60)
 	s.expectOutcomes(t, []Summary{{8, 2, []byte{1}}}, Expired)
 	keyCount := 0
 	for _, prefix := range []byte{prefixChecksums, prefixEpochIndex, prefixLateIndex, prefixSummary} {
@@ -112,9 +117,7 @@ func TestLateSummariesAreDeletedAfterHistoryHasThem(t *testing.T) {
 func TestLateSummariesHaveSizeLimit(t *testing.T) {
 	s := newLateStore(t, catalog.SecondFeatureVersion)
 	s.expectOutcomes(t, []Summary{{1, 2, []byte{1}}, {8, 2, []byte{1}}}, Accepted, Accepted)
-	index := s.applied.lateEpochs[1]
-	index.lateBytes = maxLateBytes
-	s.applied.lateEpochs[1] = index
+	s.fillLateSpace(1)
 	summaries := []Summary{{8, 2, []byte{1}}, {8, 3, []byte{1}}, {20, 3, []byte{1}}}
 	s.expectOutcomes(t, summaries, Duplicate, Deferred, Accepted)
 	s.recordHistory()
@@ -142,23 +145,18 @@ func TestCorrectedDatesExcludeNoLateSummary(t *testing.T) {
 func TestFullLateStoreAcceptsAnEdgeWithinTheDay(t *testing.T) {
 	s := newLateStore(t, catalog.FeatureVersion)
 	s.expectOutcomes(t, []Summary{{1, 2, []byte{1}}, {2, 2, []byte{1}}, {2, 2, []byte{2}}, {8, 2, []byte{1}}}, Accepted, Accepted, Conflict, Accepted)
-	index := s.applied.lateEpochs[1]
-	index.lateBytes = maxLateBytes
-	s.applied.lateEpochs[1] = index
-	if !s.applied.IsLateSpaceShort(5) || s.applied.IsLateSpaceShort(6) {
-		t.Error("the late space must be short from the full minute on, and not from the next")
-	}
+	s.fillLateSpace(1)
 	s.execute(EncodeCutoff(20))
 	s.expectOutcomes(t, []Summary{{1, 3, []byte{1}}}, Deferred)
 	s.recordHistory()
 	s.expectLateCutoff(t, 20, 0)
-	if _, err := readValue(s.db.Load(), encodeSummaryKey(1, 2)); !errors.Is(err, ErrNotFound) || s.State().SumLateBytes() != 1 {
-		t.Errorf("reading the oldest summary gives %v, and %d late bytes remain, expected only those of epoch 8", err, s.State().SumLateBytes())
+	if _, err := readValue(s.db.Load(), encodeSummaryKey(1, 2)); !errors.Is(err, ErrNotFound) || s.State().Feed.SumLateBytes() != 1 {
+		t.Errorf("reading the oldest summary gives %v, and %d late bytes remain, expected only those of epoch 8", err, s.State().Feed.SumLateBytes())
 	}
 	s.expectOutcomes(t, []Summary{{1, 3, []byte{1}}, {1, 2, []byte{1}}, {2, 2, []byte{1}}, {1, 2, []byte{9}}}, Accepted, Duplicate, Conflict, RecordedConflict)
 	s.recordHistory()
 	s.restart()
-	if current, compacted := s.State().ListLateRevisions()[0], s.State().ListCompactedRevisions()[0]; current != 5 || compacted != 3 {
+	if current, compacted := s.State().Feed.Before(6).SumRevisions(); current != 5 || compacted != 3 {
 		t.Errorf("the first minute has the revision %d, and was compacted at %d, expected 5 and 3", current, compacted)
 	}
 }

@@ -32,7 +32,7 @@ func replaySummaryCommands(t *testing.T, featureVersion int) (digest string, out
 	outcomes = map[Outcome]bool{}
 	for step := range stepCount {
 		// The last fifth of the log is a day later, so that the late cutoff passes the earlier summaries.
-		newest := traffic.Epoch(step/10 + step*5/(4*stepCount)*8540)
+		newest := traffic.Epoch(step/10 + step*5/(4*stepCount)*(traffic.EpochsPerDay-100))
 		epoch := max(0, newest-traffic.Epoch(random.IntN(40)))
 		switch kind := random.IntN(20); {
 		case kind < 8:
@@ -51,15 +51,9 @@ func replaySummaryCommands(t *testing.T, featureVersion int) (digest string, out
 			for _, stored := range s.State().StoredEpochs() {
 				setMarker(epochLevel, stored, s.State().Epoch(stored).Revision())
 			}
-			revisions := map[traffic.Epoch]uint64{}
-			s.check(scanPrefix(s.db.Load(), prefixLateIndex, func(key, value []byte) error {
-				index, err := decodeLateIndex(value)
-				revisions[history.FindMinute(traffic.Epoch(decodeFirstField(key))).First] += index.Revision()
-				return err
-			}))
-			for first, revision := range revisions {
-				if int(first)/6%2 == step%2 {
-					setMarker(lateMinuteLevel, first, revision)
+			for unit := range history.ScanUnits(s.State().Feed.Before(s.State().Cutoff), s.State().Cutoff) {
+				if int(unit.First)/6%2 == step%2 {
+					setMarker(lateMinuteLevel, unit.First, unit.Revision())
 				}
 			}
 		case kind < 19:

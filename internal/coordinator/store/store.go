@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/rivermark/sketchmon/internal/catalog"
+	"github.com/rivermark/sketchmon/internal/coordinator/feed"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
@@ -27,6 +28,8 @@ type State struct {
 	Cutoff traffic.Epoch
 	// LateCutoff is the first epoch that accepts summaries. Those before Cutoff are late, and only history counts them.
 	LateCutoff traffic.Epoch
+	// Feed indexes the stored summaries, from LateCutoff on.
+	Feed feed.Feed
 	// HighestEpoch is the highest epoch for which a summary was accepted, or -1.
 	HighestEpoch traffic.Epoch
 	// Recovery is nil unless the shard waits for its activation.
@@ -39,9 +42,6 @@ type State struct {
 	PendingJoins []catalog.Join
 	// Superseded is closed when a newer State is published.
 	Superseded chan struct{}
-
-	// epochs indexes the summaries from Cutoff on, and lateEpochs the late ones.
-	epochs, lateEpochs map[traffic.Epoch]EpochIndex
 }
 
 // Result is the outcome of one command.

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/rivermark/sketchmon/internal/catalog"
+	"github.com/rivermark/sketchmon/internal/coordinator/feed"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
@@ -33,7 +34,7 @@ const (
 	Accepted Outcome = iota + 1
 	// Duplicate means that the same bytes were stored before.
 	Duplicate
-	// Conflict means that other bytes were stored before. The edge is added to EpochIndex.Conflicts.
+	// Conflict means that other bytes were stored before. The edge is added to the Conflicts of its feed.Entry.
 	Conflict
 	// Expired means that the epoch precedes State.LateCutoff.
 	Expired
@@ -44,60 +45,9 @@ const (
 	// NotOwned means that the epoch is another shard's to decide, or behind a fence.
 	NotOwned
 	// RecordedConflict means that other bytes were stored before, and that retention has deleted them. History still counts those.
-	// From the third feature version, the edge is added to the Conflicts of the late index.
+	// From the third feature version, the edge is added to the Conflicts of the feed.Entry.
 	RecordedConflict
 )
-
-// EpochIndex lists the edges of one epoch. Its bitmaps only grow from one State to the
-// next, unless late summaries are compacted, and callers must not modify them.
-type EpochIndex struct {
-	// Stored holds the edges that have a summary.
-	Stored *roaring.Bitmap
-	// Conflicts holds the edges of Stored that also sent other bytes. In an index of late summaries, it
-	// also holds those with a RecordedConflict.
-	Conflicts *roaring.Bitmap
-	// lateBytes is the size of the summaries, in an index of late ones.
-	lateBytes uint64
-	// compactedRevision is the revision at which the late summaries were last deleted, and both bitmaps emptied.
-	compactedRevision uint64
-}
-
-// Revision grows whenever the index changes.
-func (i EpochIndex) Revision() uint64 {
-	return i.compactedRevision + i.Stored.GetCardinality() + i.Conflicts.GetCardinality()
-}
-
-var emptyEpochIndex = EpochIndex{Stored: roaring.New(), Conflicts: roaring.New()}
-
-func decodeEpochIndex(encoded []byte) (EpochIndex, error) {
-	index := EpochIndex{Stored: roaring.New(), Conflicts: roaring.New()}
-	reader := bytes.NewReader(encoded)
-	_, storedErr := index.Stored.ReadFrom(reader)
-	_, conflictsErr := index.Conflicts.ReadFrom(reader)
-	if reader.Len() >= 8 {
-		index.compactedRevision = binary.BigEndian.Uint64(encoded[len(encoded)-8:])
-	}
-	return index, errors.Join(storedErr, conflictsErr)
-}
-
-// Epoch returns the index of epoch, which is empty if the epoch has no summary.
-func (s *State) Epoch(epoch traffic.Epoch) EpochIndex {
-	if index, exists := s.epochs[epoch]; exists {
-		return index
-	}
-	return emptyEpochIndex
-}
-
-// FindIndex returns the index of the stored summaries of epoch, which are late ones if it precedes the cutoff.
-func (s *State) FindIndex(epoch traffic.Epoch) EpochIndex {
-	if epoch < s.Cutoff {
-		return s.LateEpoch(epoch)
-	}
-	return s.Epoch(epoch)
-}
-
-// StoredEpochs returns the epochs that have a summary, in ascending order.
-func (s *State) StoredEpochs() []traffic.Epoch { return slices.Sorted(maps.Keys(s.epochs)) }
 
 const summaryHeaderBytes = 8 + 4 + 4
 
@@ -142,9 +92,11 @@ func (u *update) addSummaries(payload []byte) error {
 	if !isValid {
 		return u.refuse(errMalformedCommand)
 	}
-	modified := map[traffic.Epoch]EpochIndex{}
+	modified := map[traffic.Epoch]feed.Entry{}
 	checksums := checksumLists{}
-	hasLateSpace := sync.OnceValue(func() bool { return u.state.SumLateBytes() < maxLateBytes })
+	hasLateSpace := sync.OnceValue(func() bool { return u.state.Feed.SumLateBytes() < MaxLateBytes })
+	// A command mostly has a few epochs.
+	deletedIndexes := map[traffic.Epoch]feed.Entry{}
 	u.result.Outcomes = make([]Outcome, len(summaries))
 	for position, summary := range summaries {
 		outcome := &u.result.Outcomes[position]
@@ -152,24 +104,26 @@ func (u *update) addSummaries(payload []byte) error {
 			continue
 		}
 		var err error
+		if *outcome, err = u.compareWithDeleted(summary, deletedIndexes); err != nil {
+			return err
+		}
 		isLate := summary.Epoch < u.state.Cutoff
-		if isLate {
-			if *outcome, err = u.checkLate(summary, hasLateSpace); err != nil {
-				return err
-			} else if *outcome != 0 && (*outcome != RecordedConflict || u.state.FeatureVersion < catalog.ThirdFeatureVersion) {
-				continue
-			}
+		if *outcome == 0 && isLate && !u.state.Feed.Find(summary.Epoch).Stored.Contains(uint32(summary.Edge)) && !hasLateSpace() {
+			*outcome = Deferred
+		}
+		if *outcome != 0 && (*outcome != RecordedConflict || u.state.FeatureVersion < catalog.ThirdFeatureVersion) {
+			continue
 		}
 		index, isCloned := modified[summary.Epoch]
 		if !isCloned {
-			index = u.state.FindIndex(summary.Epoch)
+			index = u.state.Feed.Find(summary.Epoch)
 			index.Stored, index.Conflicts = index.Stored.Clone(), index.Conflicts.Clone()
 		}
 		if *outcome == RecordedConflict {
 			index.Conflicts.Add(uint32(summary.Edge))
 		} else if index.Stored.CheckedAdd(uint32(summary.Edge)) {
 			if *outcome = Accepted; isLate {
-				index.lateBytes += uint64(len(summary.Data))
+				index.LateBytes += uint64(len(summary.Data))
 			}
 			if !isLate || u.state.FeatureVersion >= catalog.ThirdFeatureVersion {
 				checksums.addSummary(summary)
@@ -183,7 +137,12 @@ func (u *update) addSummaries(payload []byte) error {
 		}
 		modified[summary.Epoch] = index
 	}
-	return errors.Join(u.writeChecksums(checksums), u.replaceEpochIndexes(modified))
+	var entries []feed.Entry
+	for _, epoch := range slices.Sorted(maps.Keys(modified)) {
+		modified[epoch].Stored.RunOptimize()
+		entries = append(entries, modified[epoch])
+	}
+	return errors.Join(u.writeChecksums(checksums), u.putEntries(entries...), u.saveRecoveryEpoch())
 }
 
 // checkExpected returns the reason for which shard refuses summary whatever its bytes, or 0. Expired and
@@ -205,7 +164,7 @@ func (s *State) checkExpected(shard int, summary Summary) Outcome {
 // in the database or, if this command added it, in summaries.
 func (u *update) compareWithFirst(summary Summary, summaries []Summary) (Outcome, error) {
 	first, err := readValue(u.db, encodeSummaryKey(summary.Epoch, summary.Edge))
-	if errors.Is(err, ErrNotFound) && !u.state.FindIndex(summary.Epoch).Stored.Contains(uint32(summary.Edge)) {
+	if errors.Is(err, ErrNotFound) && !u.state.Feed.Find(summary.Epoch).Stored.Contains(uint32(summary.Edge)) {
 		position := slices.IndexFunc(summaries, func(other Summary) bool { return other.Epoch == summary.Epoch && other.Edge == summary.Edge })
 		first = summaries[position].Data
 	} else if err != nil {
@@ -217,41 +176,6 @@ func (u *update) compareWithFirst(summary Summary, summaries []Summary) (Outcome
 	return Conflict, nil
 }
 
-func (u *update) replaceEpochIndexes(modified map[traffic.Epoch]EpochIndex) error {
-	u.state.epochs = maps.Clone(u.state.epochs)
-	epochs := slices.Sorted(maps.Keys(modified))
-	if len(epochs) > 0 && epochs[0] < u.state.Cutoff {
-		u.state.lateEpochs = maps.Clone(u.state.lateEpochs)
-	}
-	for _, epoch := range epochs {
-		index := modified[epoch]
-		index.Stored.RunOptimize()
-		var err error
-		if epoch < u.state.Cutoff {
-			err = u.replaceLateIndex(epoch, index)
-		} else {
-			u.state.epochs[epoch] = index
-			err = u.writeIndex(prefixEpochIndex, epoch, nil, index)
-		}
-		if err != nil {
-			return err
-		}
-		u.state.HighestEpoch = max(u.state.HighestEpoch, epoch)
-	}
-	return u.saveRecoveryEpoch()
-}
-
-// writeIndex stores header, followed by the bitmaps of index, and its compactedRevision unless that is 0.
-func (u *update) writeIndex(prefix byte, epoch traffic.Epoch, header []byte, index EpochIndex) error {
-	buffer := bytes.NewBuffer(header)
-	_, storedErr := index.Stored.WriteTo(buffer)
-	_, conflictsErr := index.Conflicts.WriteTo(buffer)
-	if index.compactedRevision > 0 {
-		buffer.Write(binary.BigEndian.AppendUint64(nil, index.compactedRevision))
-	}
-	return errors.Join(storedErr, conflictsErr, u.batch.Set(encodeKey(prefix, uint64(epoch)), buffer.Bytes(), nil))
-}
-
 // FindOutcome returns the outcome of summary if earlier commands have decided it, and
 // 0 if summary must be proposed.
 func (s *Store) FindOutcome(summary Summary) Outcome {
@@ -260,13 +184,10 @@ func (s *Store) FindOutcome(summary Summary) Outcome {
 	if outcome := state.checkExpected(s.shard, summary); outcome == Expired || outcome == NotOwned {
 		return outcome
 	}
-	index := state.FindIndex(summary.Epoch)
+	index := state.Feed.Find(summary.Epoch)
 	if !index.Stored.Contains(uint32(summary.Edge)) {
-		if summary.Epoch >= state.Cutoff {
-			return 0
-		}
 		// The index spares a new late summary the scan of every edge's checksum.
-		deleted, err := readEpochIndex(s.db.Load(), summary.Epoch)
+		deleted, err := state.readDeletedIndex(s.db.Load(), summary.Epoch)
 		if err == nil && deleted.Stored.Contains(uint32(summary.Edge)) && s.matchesDeleted(summary) {
 			return Duplicate
 		}

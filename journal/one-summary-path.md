@@ -1,0 +1,34 @@
+# One path for live and late summaries
+
+## Problem
+
+After an outage of all coordinators, history caught up at 1 to 6 times real time, and every new range was `not_recorded` meanwhile. The store, history and the recorder each had a second set of maps, loaders and loops for late summaries.
+
+`go run ./bench/outage` reproduces it. In a profile of the leader of 4,000 edges after an hour's outage, 73 of history's 128 core-seconds went into recording the 360 epochs as *empty*, before their summaries arrived. An empty epoch names 4,000 missing edges in each table, and costs 0.2 core-seconds. The rest recorded a few epochs again and again, as further edges reached them. All of it ran on one goroutine, which also waited for each megabyte to commit.
+
+## Design
+
+- **One feed.** `feed.Feed` is the store's only index in memory: an immutable sorted list of the epochs with stored summaries, late or not, each with its revision.
+- **One planner.** It divides the feed into units, an epoch or a late minute, and compares each with the revision in its marker. That is history's cursor, and it commits with the unit's last table. The difference becomes jobs, as do roll-ups, days and expiry. A job locks a range of epochs, in the own or the late tables.
+- **Out of order.** Any epoch past the index gets a provisional record, and a cheap job later rewrites only its marker. So the newest epochs go first without being recorded twice, which is what had ruled that out, and a backlog can use every worker. Release 94e35a2e reads such records, so nothing waits for a feature version.
+- **One committer.** A command must name its predecessor, so only one can be in flight. Jobs append to the next one and go on.
+- **History waits for backfill.** It leaves alone the epochs that [a group of edges](backfill-by-epoch.md) is delivering, and the empty ones after them, and so does the cutoff. The wait ends when the retention plus 180 later epochs are stored, since those cannot expire meanwhile.
+
+## Options
+
+| Option | Outcome |
+| --- | --- |
+| A global sequence number as the cursor | One number cannot describe a consumer that takes the newest epoch first. It would also be a new stored field, and so need the fourth feature version. Revisions are already durable. |
+| One map for the feed | Each command clones it. With a day of late epochs, that is 8,640 entries for each live command. A slice of pointers is 69 kB. |
+| Add late summaries to the tables in place, each table with its own cursor | It would delete `compacted.go`, but only from the fourth feature version: a leader of 94e35a2e stops at a late minute whose copy is missing. Both forms would be needed for one release, and each addition would round again. The copy stays. |
+| Send the whole backlog through the late tables, which skip single epochs | The own tables must then be recorded empty first, at half the cost of full ones, and keep 4,000 gaps each for good. |
+| Keep the limit of half the time for late work | It bounded the rebuilds of one minute when summaries came in any order. Grants by epoch now order them. |
+
+## What went wrong
+
+- The first version read a late minute's epochs from the whole feed. When the cutoff was inside the minute, that included retained epochs, which were then counted twice. Three tests of the coordinator failed, but the new random test did not, because its fixture had the guard that the product lacked. The job now iterates over its unit's entries only.
+- The benchmark first showed new ranges as fresh in 0.1 s on the old code. A range is clamped to the default epoch, and the benchmark had accepted the shorter answer.
+
+## Stored summaries that read as `no_summary`
+
+There were three ways. A late minute was not recorded yet. It was recorded, but its hour or five minutes had not been rolled up again. Or a gap took the reason of its first epoch. A range now compares the late minutes with the feed, reads the minutes of a stale roll-up, and gives `not_recorded` to any edge that has a stored summary which it may lack.
