@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"reflect"
-	"sync"
 	"time"
 
 	"google.golang.org/protobuf/types/known/emptypb"
@@ -30,7 +29,7 @@ type Admin struct {
 	// committer has the transport commitEverywhere.
 	committer peerpb.CoordinatorClient
 	// uploadMutex limits the customer maps that are being parsed to one.
-	uploadMutex sync.Mutex
+	uploadMutex wait.Mutex
 }
 
 // AdminDependencies is what an Admin needs from the rest of the coordinator.

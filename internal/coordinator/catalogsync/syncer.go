@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -20,6 +19,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/errortype"
 	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/traffic"
+	"github.com/rivermark/sketchmon/internal/wait"
 	"github.com/rivermark/sketchmon/proto/peerpb"
 )
 
@@ -39,9 +39,9 @@ type Syncer struct {
 	member    *member.Member
 	customers *CustomerCache
 	// changeMutex serializes this coordinator's changes to the catalog, which would otherwise retry each other.
-	changeMutex sync.Mutex
+	changeMutex wait.Mutex
 	// departureMutex does the same for its writes of the pending departures.
-	departureMutex sync.Mutex
+	departureMutex wait.Mutex
 	// refreshedEpoch is an epoch up to which this replica has the first shard's changes, or 0.
 	refreshedEpoch atomic.Int64
 	// copyFailure is nil unless the last copy of FollowFirstShard has failed.
