@@ -1,11 +1,13 @@
 package model
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/api"
+	"github.com/rivermark/sketchmon/internal/errortype"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
@@ -46,7 +48,7 @@ func (w *world) setCustomers() bool {
 	customers.firstEpoch, customers.digest = change.FirstEpoch, change.Digest
 	w.lastChangeEpoch = max(w.lastChangeEpoch, change.FirstEpoch)
 	w.customerMaps = append(w.customerMaps, customers)
-	w.changes = append(w.changes, &catalogChange{madeAt: time.Now(), firstEpoch: change.FirstEpoch, copiedEpoch: never, isCustomerMap: true})
+	customers.madeAt, customers.copiedEpoch = time.Now(), never
 	w.recordStep("set the customers %q from epoch %d", customers.names, customers.firstEpoch)
 	return true
 }
@@ -62,6 +64,7 @@ func (w *world) addHost(region string, firstEpoch traffic.Epoch) *host {
 		latestEpoch:   never,
 		floodEndEpoch: w.floodEndEpoch,
 		assignments:   []assignment{{region: region}},
+		isCovered:     map[traffic.Epoch]bool{},
 		measured:      map[traffic.Epoch]int{},
 	}
 	h.CountsEgress = w.random.IntN(3) > 0
@@ -109,7 +112,7 @@ func (w *world) enrollNewHost(h *host) {
 	w.recordStep("enroll %s in %s: scale %d, counts egress %t, ingress only %t", h.Name, region, h.scale, h.CountsEgress, h.assignments[0].isIngressOnly)
 }
 
-// assignHost changes a host's region or directions from the next epoch.
+// assignHost changes a host's region or directions from the next epoch. That needs its owner, and otherwise changes nothing.
 func (w *world) assignHost(h *host, edit func(*assignment, *api.EdgeUpdate)) bool {
 	if h == nil || !w.canChangeCatalog() {
 		return false
@@ -122,11 +125,19 @@ func (w *world) assignHost(h *host, edit func(*assignment, *api.EdgeUpdate)) boo
 	for _, moved := range slices.Concat(w.moves[next.region], w.moves[h.findAssignment(never).region]) {
 		next.firstEpoch = max(next.firstEpoch, moved.firstEpoch)
 	}
-	_, err := w.Admin().UpdateEdges(w.t.Context(), []api.EdgeUpdate{update})
+	mustSucceed := w.areConnected(w.listShardsOfHost(h), recoveryTime)
+	updated, err := w.Admin().UpdateEdges(w.t.Context(), []api.EdgeUpdate{update})
+	w.recordStep("update %s: region %s, ingress only %t: %v", h.Name, next.region, next.isIngressOnly, err)
+	if !mustSucceed && errors.Is(err, errortype.ErrShardUnconfirmed) {
+		return true
+	}
 	w.requireNoError(err)
+	latestEpoch := max(next.firstEpoch, traffic.EpochAt(time.Now())+1)
+	if actual := updated[0].FirstEpoch; actual < next.firstEpoch || actual > latestEpoch {
+		w.requireNoError(fmt.Errorf("the update applies from epoch %d, expected %d to %d", actual, next.firstEpoch, latestEpoch))
+	}
+	next.firstEpoch = updated[0].FirstEpoch
 	h.assignments = append(h.assignments, next)
-	w.changes = append(w.changes, &catalogChange{madeAt: time.Now(), firstEpoch: next.firstEpoch, copiedEpoch: never})
-	w.recordStep("update %s: region %s, ingress only %t", h.Name, next.region, next.isIngressOnly)
 	return true
 }
 

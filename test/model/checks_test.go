@@ -220,6 +220,8 @@ func (m *model) mayForgetLoad(s selection, own []edgeEpoch) bool {
 
 // checkTime checks that each requested epoch is counted, or named as uncovered for a true reason.
 func (m *model) checkTime(s selection, first, last traffic.Epoch, counted, uncovered query.Periods) error {
+	// A coordinator that has just started, or is the only one of a copy, has no other clock to go by.
+	mayUseWrongClock := !m.isHealthy && m.now.Sub(m.clocksCorrectedAt) < recoveryTime
 	for epoch := first; epoch <= last; epoch++ {
 		hasEpoch := func(period query.Period) bool {
 			return epoch.Start().Before(period.End) && period.Start.Before(epoch.End())
@@ -231,9 +233,9 @@ func (m *model) checkTime(s selection, first, last traffic.Epoch, counted, uncov
 			case query.PeriodNotEnrolled:
 				isValid = !slices.ContainsFunc(m.listEdgeEpochs(s, epoch, epoch, false), isRequired)
 			case query.PeriodExpired:
-				isValid = s.hasExpired(epoch)
+				isValid = s.hasExpired(epoch) || mayUseWrongClock
 			case query.PeriodNotEnded:
-				isValid = epoch > m.findLastEpoch()
+				isValid = epoch > m.findLastEpoch() || mayUseWrongClock
 			}
 		}
 		if !isValid {

@@ -31,6 +31,8 @@ type host struct {
 	// knownEpoch is when isKnown was last set. blindEpochs are required although a restore has made the host unknown.
 	knownEpoch  traffic.Epoch
 	blindEpochs []epochRange
+	// isCovered has the epochs after the removal in which an answer has counted the edge.
+	isCovered map[traffic.Epoch]bool
 	// lostEpochs are those whose acknowledged summaries a restore may have lost.
 	lostEpochs []epochRange
 	// isForgotten is set if the host had ended when the operator found its enrollment lost.

@@ -156,7 +156,7 @@ func (w *world) correctStart() bool {
 
 // drainShard ends every host of the last shard.
 func (w *world) drainShard() bool {
-	if len(w.Shards) == 1 || !w.canChangeCatalog() {
+	if len(w.regionShards) == 1 || !w.canChangeCatalog() {
 		return false
 	}
 	for {

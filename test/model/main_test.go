@@ -25,7 +25,6 @@ func TestReadsMatchModel(t *testing.T) {
 		w.setUp()
 		w.runSteps()
 		w.healAll()
-		w.declareEgressDuringPartition()
 	})
 }
 

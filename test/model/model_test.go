@@ -15,7 +15,6 @@ type model struct {
 	hosts []*host
 	// customerMaps ascend by first epoch. The first is empty.
 	customerMaps []*customerMap
-	changes      []*catalogChange
 	// moves ascend by first epoch.
 	moves map[string][]ownership
 	// initialShards has the shard of each region whose addresses its join tokens have, and moveTargets that of each attempted move.
@@ -36,14 +35,6 @@ type model struct {
 	isHealthy bool
 	// now is the time at which the reads under check began.
 	now time.Time
-}
-
-// catalogChange is a new customer map, or a host's new region or directions.
-type catalogChange struct {
-	madeAt time.Time
-	// It applies from firstEpoch, and both shards have it by copiedEpoch.
-	firstEpoch, copiedEpoch traffic.Epoch
-	isCustomerMap           bool
 }
 
 // selection is what a read asks for, apart from time and keys.
@@ -120,6 +111,8 @@ func (m *model) listEdgeEpochs(s selection, first, last traffic.Epoch, isStale b
 func (m *model) describeEdgeEpoch(s selection, h *host, epoch traffic.Epoch, isStale bool) edgeEpoch {
 	e := edgeEpoch{host: h, epoch: epoch}
 	e.isRequired = (h.isKnown || containsEpoch(h.blindEpochs, epoch)) && h.firstEpoch <= epoch && epoch <= h.lastEpoch
+	// A removal ends no edge before a summary that its shard has accepted.
+	e.isRequired = e.isRequired || h.isCovered[epoch]
 	isDelivered := m.isHealthy && epoch <= h.deliveredEpoch && !containsEpoch(h.lostEpochs, epoch) && !s.hasExpired(epoch) && !m.mayBeOutdated(s, epoch)
 	if s.edge != "" && h.mayBeRefused {
 		e.isRequired = false // A refused host is listed under another name.
@@ -139,38 +132,23 @@ func (m *model) describeEdgeEpoch(s selection, h *host, epoch traffic.Epoch, isS
 	return e
 }
 
-// mayBeOutdated reports whether history may name a shard's edges as missing from epoch, for good. That is so
-// if they used a wrong customer map, or if their shard copied a new region or direction only after the summaries
-// had expired. The gap takes the whole minute if the epoch's own tables had expired too, and five minutes for a direction.
+// mayBeOutdated reports whether history may name a shard's edges as missing from epoch for good, since they or their
+// shard used a wrong customer map. The gap takes the whole minute if the epoch's own tables had expired by the copy.
 func (m *model) mayBeOutdated(s selection, epoch traffic.Epoch) bool {
 	const tableSlackEpochCount = 30
-	for _, change := range m.changes {
+	isCopiedLate := func(customers *customerMap) bool {
 		first, last := epoch, epoch
-		if change.copiedEpoch-change.firstEpoch >= tableSlackEpochCount {
+		if customers.copiedEpoch-customers.firstEpoch >= tableSlackEpochCount {
 			first = epoch - epoch%minuteEpochCount
 			last = first + minuteEpochCount - 1
 		}
-		if !change.isCustomerMap && s.direction == traffic.Egress {
-			first = epoch - epoch%percentileStep
-			last = first + percentileStep - 1
-		}
-		isRelevant := s.dimension == traffic.Customer
-		if !change.isCustomerMap {
-			isRelevant = (s.region != "" || s.direction == traffic.Egress) && change.copiedEpoch-change.firstEpoch >= traffic.Epoch(retention/traffic.EpochDuration)
-		}
-		if isRelevant && max(first, change.firstEpoch) <= min(last, change.copiedEpoch) {
-			return true
-		}
+		return max(first, customers.firstEpoch) <= min(last, customers.copiedEpoch)
 	}
-	if s.dimension != traffic.Customer {
-		return false
+	hasUsedWrongMap := func(h *host) bool {
+		prefixCount, isMeasured := h.measured[epoch]
+		return isMeasured && prefixCount != m.findCustomerMap(epoch).prefixCount
 	}
-	for _, h := range m.hosts {
-		if prefixCount, isMeasured := h.measured[epoch]; isMeasured && prefixCount != m.findCustomerMap(epoch).prefixCount {
-			return true
-		}
-	}
-	return false
+	return s.dimension == traffic.Customer && (slices.ContainsFunc(m.customerMaps, isCopiedLate) || slices.ContainsFunc(m.hosts, hasUsedWrongMap))
 }
 
 // mayBeUnconfirmed reports whether an answer for s from first to last has a cause for roster_unconfirmed.

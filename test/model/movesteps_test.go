@@ -59,7 +59,7 @@ func (w *world) recordOwner(region string, owner ownership) {
 // moveRegions moves one or two regions that have an edge. Only a fault may abort that.
 func (w *world) moveRegions() bool {
 	h, other := w.pickHost(isEnrolled), w.pickHost(isEnrolled)
-	if h == nil || len(w.Shards) == 1 || !w.canChangeCatalog() {
+	if h == nil || len(w.regionShards) == 1 || !w.canChangeCatalog() {
 		return false
 	}
 	w.moveRegionsTo([]string{h.findAssignment(never).region, other.findAssignment(never).region}, w.pickOtherShard(w.findShard(h)))
@@ -82,7 +82,7 @@ func (w *world) moveRegionsTo(names []string, shard int) {
 // interruptMove cuts the first shard's power between a fence and its decision.
 func (w *world) interruptMove() bool {
 	h := w.pickHost(isEnrolled)
-	if w.updateModel(); h == nil || len(w.Shards) == 1 || !w.isHealthy {
+	if w.updateModel(); h == nil || len(w.regionShards) == 1 || !w.isHealthy {
 		return false
 	}
 	region, shard := h.findAssignment(never).region, w.pickOtherShard(w.findShard(h))
@@ -108,5 +108,5 @@ func (w *world) requestMove(ctx context.Context, names []string, shard int) ([]a
 }
 
 func (w *world) pickOtherShard(shard int) int {
-	return pick(w.random, filter(w.listShards(), func(other int) bool { return other != shard })...)
+	return pick(w.random, filter(w.regionShards, func(other int) bool { return other != shard })...)
 }

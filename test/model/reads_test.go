@@ -180,6 +180,13 @@ func prepareStatus(r *read, _ *rand.Rand) bool {
 }
 
 func (m *model) checkQuery(r *read, answer *query.Answer) error {
+	for _, h := range m.hosts {
+		// An edge without egress is covered in that direction without a summary.
+		provesSummary := answer.Start.Equal(answer.Epoch.Start()) && r.direction == traffic.Ingress
+		if provesSummary && h.isRemoved && !h.mayLackEnd && answer.Epoch > h.lastEpoch && hasID(answer.Coverage.CoveredIDs, h.id) {
+			h.isCovered[answer.Epoch] = true
+		}
+	}
 	counted := query.Periods{{Start: answer.Start, End: answer.End}}
 	return cmp.Or(m.checkTime(r.selection, r.first, r.last, counted, answer.Uncovered), m.checkAnswer(r.selection, r.keys, answer))
 }

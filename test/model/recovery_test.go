@@ -164,6 +164,7 @@ func (h *host) recordLoss(b *backup, isOwner bool) {
 		h.isKnown, h.blindEpochs = false, append(h.blindEpochs, epochRange{h.knownEpoch, now})
 	}
 	if h.lastEpoch != never {
+		clear(h.isCovered)
 		h.latestEpoch, h.mayLackEnd = never, true
 	}
 }

@@ -134,30 +134,14 @@ func (w *world) changeDuringPartition() bool {
 		return false
 	}
 	w.setIsolated(shard, true)
-	pick(w.random, w.setCustomers, w.setCustomers, w.declareDirections, w.moveHost, w.joinHost)()
+	pick(w.random, w.setCustomers, w.setCustomers, w.declareDirections, w.moveHost, w.joinHost, w.removeHost, w.removeHost)()
 	epoch := traffic.EpochAt(time.Now()) + pick[traffic.Epoch](w.random, 1, 2, 3)
 	time.Sleep(time.Until(epoch.End().Add(pick(w.random, 20*time.Millisecond, 500*time.Millisecond, 4*time.Second))))
+	if w.random.IntN(2) == 0 {
+		w.checkState()
+	}
 	w.setIsolated(shard, false)
 	return true
-}
-
-// declareEgressDuringPartition ends a run. History has recorded an edge as exempt from egress when its shard learns
-// otherwise, too late to record those epochs again. Random steps seldom reach that state.
-func (w *world) declareEgressDuringPartition() {
-	index := slices.IndexFunc(regions, func(region string) bool { return w.findRegionShard(region, never) == 1 })
-	if index < 0 {
-		return
-	}
-	h := w.addHost(regions[index], traffic.EpochAt(time.Now())+1)
-	h.CountsEgress, h.assignments[0].isIngressOnly = false, true
-	w.enrollNewHost(h)
-	time.Sleep(traffic.EpochDuration)
-	w.setIsolated(1, true)
-	w.toggleDirections(h)
-	time.Sleep(retention + 3*traffic.EpochDuration)
-	w.setIsolated(1, false)
-	time.Sleep(recoveryTime)
-	w.checkState()
 }
 
 func (w *world) stopShard() bool {

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"strconv"
+	"time"
 
 	"github.com/rivermark/sketchmon/internal/testcluster"
 	"github.com/rivermark/sketchmon/internal/traffic"
@@ -53,8 +54,11 @@ func (f flow) hasKey(dimension traffic.Dimension, key string, customers *custome
 // customerMap names the customer of each flow, or none.
 type customerMap struct {
 	firstEpoch traffic.Epoch
-	digest     string
-	names      [flowCount]string
+	// madeAt is when the map was set, and every shard has it by copiedEpoch.
+	madeAt      time.Time
+	copiedEpoch traffic.Epoch
+	digest      string
+	names       [flowCount]string
 	// prefixCount differs among the maps of a run, and so tells which one an edge has.
 	prefixCount int
 }

@@ -14,6 +14,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/rivermark/sketchmon/internal/coordinator"
 	"github.com/rivermark/sketchmon/internal/testcluster"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
@@ -29,7 +30,7 @@ const (
 
 // layout is the shape of a cluster.
 type layout struct {
-	// regionShards has the initial shard of each of regions. The highest is the last shard.
+	// regionShards has the initial shard of each of regions. The highest is the last shard. A shard 0 without one takes none.
 	regionShards [4]int
 	// memberCount is the number of coordinators in each shard. Three take three times as long as one.
 	memberCount int
@@ -45,8 +46,8 @@ var layouts = []layout{
 	{[4]int{0, 1, 2, 2}, 1},
 	{[4]int{0, 0, 0, 0}, 3},
 	twoShards,
-	{[4]int{0, 1, 2, 2}, 1},
-	twoShards,
+	{[4]int{1, 1, 2, 2}, 1},
+	{[4]int{1, 1, 1, 1}, 1},
 }
 
 var regions = []string{"ams", "fra", "sin", "syd"}
@@ -67,6 +68,8 @@ type world struct {
 	// floodEndEpoch is that of each new host.
 	floodEndEpoch traffic.Epoch
 
+	// regionShards are the shards that take regions.
+	regionShards  []int
 	revokedTokens map[string]bool
 	// backups starts with one of each shard.
 	backups []*backup
@@ -99,7 +102,13 @@ func newWorld(t *testing.T, seed uint64, shape layout) *world {
 	}
 	w.faults = slices.Repeat([]shardFaults{{startedAt: time.Now()}}, slices.Max(shape.regionShards[:])+1)
 	members := cmp.Or(*memberCount, shape.memberCount)
-	w.Cluster = testcluster.Start(t, testcluster.Options{ShardCount: len(w.faults), MemberCount: members, Retention: retention})
+	w.regionShards = sortDistinct(shape.regionShards[:])
+	w.Cluster = testcluster.Start(t, testcluster.Options{
+		ShardCount:  len(w.faults),
+		MemberCount: members,
+		Retention:   retention,
+		EditConfig:  func(config *coordinator.Config) { config.NoRegions = !slices.Contains(w.regionShards, config.Shard) },
+	})
 	w.recordStep("start %d coordinators in each shard, with the regions %v", members, w.initialShards)
 	w.revokedTokens = map[string]bool{}
 	w.customerMaps = []*customerMap{{}}
@@ -133,7 +142,7 @@ func (w *world) canRecordHost(h *host) bool {
 func (w *world) updateModel() {
 	w.now = time.Now()
 	w.isHealthy = w.areHealthy(w.listShards())
-	for _, change := range w.changes {
+	for _, change := range w.customerMaps {
 		if w.isHealthy && change.copiedEpoch == never && change.madeAt.Before(w.now) {
 			change.copiedEpoch = traffic.EpochAt(w.findFaultEnd(w.listShards()).Add(recoveryTime))
 		}

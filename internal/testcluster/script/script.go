@@ -115,7 +115,7 @@ var startTime = time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
 
 var (
 	// detailPattern matches the URL before an error, and the advice and the details after it, which vary with timing.
-	detailPattern = regexp.MustCompile(`^http://\S+ |(?s)(\n|; | \().*`)
+	detailPattern = regexp.MustCompile(`^http://\S+ |(?s)(\n|; | \(|: (no reply|no coordinator|shard \d+ is unavailable)).*`)
 	// variablePattern matches the times, epochs, versions and digests in an error, and the members that win elections.
 	variablePattern = regexp.MustCompile(`\d{4}-\d\d-\d\d[T ][\d:.]+Z?|\b[\da-f]{9,}\b|shard\d+-\d+ at \S+`)
 )
