@@ -34,7 +34,16 @@ func guessKeyCount(sources []*summary.Table) int {
 	if len(sources) == 0 || sources[0].Dimension == traffic.Customer || sources[0].Dimension == traffic.DstPort {
 		return 0
 	}
-	return min(countEntries(sources)/3, 1<<19)
+	var usualCount, floodCount int
+	for _, source := range sources {
+		if source.Header.Budget.IsFlood {
+			floodCount += source.EntryCount
+		} else {
+			usualCount += source.EntryCount
+		}
+	}
+	// The spoofed keys of a flood do not repeat among edges.
+	return min(usualCount/3, 1<<19) + floodCount*3/4
 }
 
 // sumSources replaces b.sums by the sum of sources.

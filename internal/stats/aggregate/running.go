@@ -55,6 +55,7 @@ func (a *Aggregate) updateCache(cache *viewCache, id viewID, revision uint64, ne
 		cache.running.reset(max(len(cache.running.entries), guessKeyCount(cache.sources.tables)))
 		summedCount = 0
 	}
+	cache.prepareGrowth(summedCount)
 	buffer := bufferPool.Get().(*Buffer)
 	defer bufferPool.Put(buffer)
 	err := buffer.addSources(cache.running, cache.sources.tables[summedCount:])
@@ -62,6 +63,19 @@ func (a *Aggregate) updateCache(cache *viewCache, id viewID, revision uint64, ne
 		cache.takeRunning()
 	}
 	return err
+}
+
+// prepareGrowth makes running sums that a flood is about to fill grow once, to the size that the awaited
+// edges will need too. summedCount tables are in the sums already. The caller holds c.mutex.
+func (c *viewCache) prepareGrowth(summedCount int) {
+	// Fewer tables say little about the others.
+	const minSharePercent = 5
+	tables, edgeCount := c.sources.tables, len(c.sources.tables)+len(c.sources.awaited)
+	added := tables[summedCount:]
+	isFlood := slices.ContainsFunc(added, func(table *summary.Table) bool { return table.Header.Budget.IsFlood })
+	if isFlood && 100*len(tables) >= minSharePercent*edgeCount && len(c.running.entries)+countEntries(added) > cap(c.running.entries) {
+		c.running.expectedCount = max(c.running.expectedCount, guessKeyCount(tables)*edgeCount/len(tables))
+	}
 }
 
 // takeRunning removes and returns the running sums, which may be nil. The caller holds c.mutex.
