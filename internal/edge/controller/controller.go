@@ -90,7 +90,8 @@ func (c *Controller) ApplyPlan(encoded []byte) error {
 	}
 	c.version = version
 	c.isLoadRequested = received.IsProvisional
-	if isKnown := received.Uplink.OwnFactor > 0 && !received.IsProvisional; isKnown || received.Uplink.Mode != c.share.Mode || c.share.OwnFactor == 0 {
+	// A new leader's first plans lack the fleet's usual bytes, and a flood must stay limited meanwhile.
+	if isKnown := received.Uplink.OwnFactor > 0 && !received.IsProvisional; isKnown || received.Uplink.Mode == bytebudget.ModeNone || c.share.OwnFactor == 0 {
 		c.share = received.Uplink
 	}
 	if !received.IsProvisional {

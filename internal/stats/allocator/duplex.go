@@ -96,11 +96,15 @@ func SelectWatches(whole contract.Contract, direction traffic.Direction) contrac
 func (d *Duplex) ObserveSummary(live *summary.Summary, epoch traffic.Epoch) {
 	d.observe(live.Edge, live.Directions, func() {
 		entryCount := countEntries(live.SelectDirection(traffic.Ingress)) + countEntries(live.SelectDirection(traffic.Egress))
+		byteCount := live.EncodedSize
+		for _, direction := range live.Directions.List() {
+			byteCount -= live.SelectDirection(direction).KeyList.CountContentBytes()
+		}
 		for _, p := range d.planners {
 			if own := live.SelectDirection(p.direction); own != nil && own.Missing == "" {
 				observation := NewObservation(own)
 				observation.Epoch = epoch
-				observation.SummaryBytes = int(float64(live.EncodedSize) * countEntries(own) / entryCount)
+				observation.SummaryBytes = int(float64(byteCount) * countEntries(own) / entryCount)
 				p.ObserveSummary(observation)
 			}
 		}

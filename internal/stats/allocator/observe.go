@@ -22,7 +22,8 @@ type Observation struct {
 	PacketCount uint64
 	// Probability, Quantum and ExporterRate are the values really used.
 	Probability, Quantum, ExporterRate float64
-	SummaryBytes                       int
+	// SummaryBytes omits ContentBytes, the included key lists.
+	SummaryBytes, ContentBytes int
 	// ForcedWeight is the largest summary.Table.ForcedWeight of the single fields.
 	ForcedWeight float64
 	// UsedList is set if a key list makes SummaryBytes unrelated to Quantum.
@@ -41,6 +42,7 @@ func NewObservation(live *summary.Summary) Observation {
 		Probability:  live.Probability,
 		ExporterRate: float64(live.ExporterRate),
 		SummaryBytes: live.EncodedSize - live.KeyList.CountContentBytes(),
+		ContentBytes: live.KeyList.CountContentBytes(),
 		UsedList:     live.UsesLists(),
 		Budget:       live.Budget,
 	}
@@ -75,10 +77,10 @@ type edgeState struct {
 	exporterRate, byteScale float64
 	// forcedShare is the newest summary's ForcedWeight divided by its packets.
 	forcedShare float64
-	// usage, budget and summaryBytes are those of the newest summary.
-	usage        usage
-	budget       summary.Budget
-	summaryBytes int
+	// usage and the fields up to contentBytes are those of the newest summary.
+	usage                      usage
+	budget                     summary.Budget
+	summaryBytes, contentBytes int
 	// listBytes is from SetListBytes.
 	listBytes float64
 	// directionCount is the number of directions that share the edge's own budget.
@@ -132,7 +134,7 @@ func (p *Planner) ObserveSummary(observation Observation) {
 	if observation.UsedList {
 		edge.usage.Quantum = 0 // It does not apply to the keys near the floor.
 	}
-	edge.budget, edge.summaryBytes = observation.Budget, observation.SummaryBytes
+	edge.budget, edge.summaryBytes, edge.contentBytes = observation.Budget, observation.SummaryBytes, observation.ContentBytes
 	edge.observeWatchedPackets(p.watchedKeys, observation.WatchedPackets)
 	p.recordReport(observation.Epoch.End(), load)
 	// The epochs before the fleet's first packet say nothing about its usual load.

@@ -17,7 +17,9 @@ type uplinkLimits struct {
 
 // describeUplink returns what the edge's newest summary states. Its limit counts for three epochs.
 func (e *edgeState) describeUplink(now time.Time) bytebudget.Usage {
-	described := bytebudget.Usage{UsualBytes: float64(e.budget.UsualBytes), EdgeCount: 1, NewestBytes: float64(e.summaryBytes)}
+	described := bytebudget.Usage{
+		UsualBytes: float64(e.budget.UsualBytes), EdgeCount: 1, NewestBytes: float64(e.summaryBytes + e.contentBytes), ContentBytes: float64(e.contentBytes),
+	}
 	if e.budget.UsualBytes > 0 {
 		described.KnownCount = 1
 	}
@@ -75,8 +77,14 @@ func (s *solution) explainUplink(e *FleetExplanation) {
 				limits.Usage.LimitedCount, reasons[ConstraintFleetSummaryBytes]),
 		})
 	}
-	e.SummaryBytesBudget = limits.Share.ComputeTotalBytes(limits.Usage)
-	if limits.Share.Mode == bytebudget.ModeAutomatic && e.SummaryBytesBudget > 0 {
-		e.SummaryBytesBudget = max(e.SummaryBytesBudget, e.Cost.SummaryBytes) // It follows any traffic but a flood.
+	switch {
+	case limits.Share.OwnFactor == 0:
+	case limits.Share.Mode == bytebudget.ModeFixed:
+		// The directions' parts sum to the contract's value.
+		own, opposite := limits.Share.ComputeTotalBytes(limits.Usage), limits.Share.ComputeTotalBytes(s.oppositeUplink)
+		e.SummaryBytesBudget = float64(s.fleetContract.Budgets.FleetSummaryBytes) * own / max(own+opposite, 1)
+	default:
+		// It follows any traffic but a flood.
+		e.SummaryBytesBudget = max(limits.Share.ComputeTotalBytes(limits.Usage), e.Cost.SummaryBytes)
 	}
 }

@@ -48,15 +48,15 @@ type Usage struct {
 	UsualBytes, KnownCount, EdgeCount float64
 	// LimitedCount is the number of edges whose share has raised a quantum. FloodedCount of those have the keys of a flood.
 	LimitedCount, FloodedCount float64
-	// NewestBytes is the size of the summaries.
-	NewestBytes float64
+	// NewestBytes is the size of the summaries, of which ContentBytes are key lists, which no share includes.
+	NewestBytes, ContentBytes float64
 }
 
 // Add returns the usage of the union of two disjoint sets of edges.
 func (u Usage) Add(other Usage) Usage {
 	return Usage{
 		u.UsualBytes + other.UsualBytes, u.KnownCount + other.KnownCount, u.EdgeCount + other.EdgeCount,
-		u.LimitedCount + other.LimitedCount, u.FloodedCount + other.FloodedCount, u.NewestBytes + other.NewestBytes,
+		u.LimitedCount + other.LimitedCount, u.FloodedCount + other.FloodedCount, u.NewestBytes + other.NewestBytes, u.ContentBytes + other.ContentBytes,
 	}
 }
 
@@ -77,6 +77,7 @@ func DivideAutomatic(u Usage) Share {
 
 // DivideFixed returns the Share that gives the edges of u budgetBytes.
 func DivideFixed(u Usage, budgetBytes float64) Share {
+	budgetBytes -= min(u.ContentBytes, budgetBytes/2)
 	// An edge may know usual bytes that the planner has yet to see.
 	if u.KnownCount == 0 {
 		return Share{Mode: ModeFixed, OwnFactor: minOwnFactor, EqualBytes: budgetBytes / max(u.EdgeCount, 1)}
@@ -86,9 +87,9 @@ func DivideFixed(u Usage, budgetBytes float64) Share {
 	return Share{Mode: ModeFixed, OwnFactor: ownFactor, EqualBytes: (budgetBytes - ownFactor*usualBytes) / max(u.EdgeCount, 1)}
 }
 
-// ComputeTotalBytes returns the sum of the shares of the edges of u.
+// ComputeTotalBytes returns the sum of the shares of the edges of u, and of their key lists.
 func (s Share) ComputeTotalBytes(u Usage) float64 {
-	return s.OwnFactor*u.UsualBytes + s.EqualBytes*u.EdgeCount
+	return s.OwnFactor*u.UsualBytes + s.EqualBytes*u.EdgeCount + u.ContentBytes
 }
 
 // heavyEntryBytes is the room for each heavy key beyond the usual ones, such as those of a crowd that arrives during a flood.

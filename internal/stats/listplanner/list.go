@@ -25,11 +25,17 @@ type plannedList struct {
 	tracker
 	// list is nil before the first epoch. previous is its value before the last call of chooseNext.
 	list, previous *keylist.List
+	// pinned is nil outside a flood, and otherwise the list after its first epoch. A flood raises the floor, and the
+	// keys that were large before it would lose their precision. The keys that join later also leave as usual.
+	pinned *keylist.List
 	// edges are those that get the list, in the order of the roster.
 	edges []*edge
 	// uplinkBytes is of the newest epoch, and isLimited is set if the uplink budget has limited one of its summaries.
-	uplinkBytes           float64
-	isLimited, wasLimited bool
+	// isFlooded is set if the keys of such a summary show a flood.
+	uplinkBytes                      float64
+	isLimited, wasLimited, isFlooded bool
+	// isAffordable is set if the carriers include the list in every summary.
+	isAffordable bool
 	// creditBytes is negative until the uplink has paid for the last change.
 	creditBytes float64
 	// changeBytes is the smoothed length of the difference between consecutive lists.
@@ -40,11 +46,12 @@ func (l *plannedList) countBytes() float64 { return float64(len(l.list.Encode())
 
 // setEdges records the edges, which have observed the newest epoch.
 func (l *plannedList) setEdges(edges []*edge) {
-	l.edges, l.uplinkBytes, l.wasLimited, l.isLimited = edges, 0, l.isLimited, false
+	l.edges, l.uplinkBytes, l.wasLimited, l.isLimited, l.isFlooded = edges, 0, l.isLimited, false, false
 	for _, e := range edges {
 		if e.newest != nil {
 			l.uplinkBytes += float64(e.newest.EncodedSize)
 			l.isLimited = l.isLimited || e.newest.IsLimited()
+			l.isFlooded = l.isFlooded || e.newest.Budget.IsFlood
 		}
 	}
 }
@@ -59,8 +66,17 @@ func (l *plannedList) chooseNext(isStandby bool) {
 		l.creditBytes = 0
 	}
 	l.creditBytes = min(l.creditBytes+share*l.uplinkBytes, creditEpochCount*share*l.uplinkBytes)
+	isFloodStart := l.isFlooded && l.pinned == nil
+	if isFloodStart {
+		l.pinned = l.list
+	} else if !l.isFlooded {
+		l.pinned = nil
+	}
 	if l.previous = l.list; l.creditBytes >= 0 {
-		l.list = l.chooseList(l.previous, minChangeSize, l.isLimited)
+		l.list = l.chooseList(l.previous, l.pinned, minChangeSize, l.isLimited)
+	}
+	if isFloodStart {
+		l.pinned = l.list
 	}
 	var differenceBytes int
 	if l.previous != nil && l.list != l.previous {
@@ -74,18 +90,21 @@ func (l *plannedList) chooseNext(isStandby bool) {
 // copies in every epoch, the carriers are edges that use the list, as far as there are any.
 func (l *plannedList) chooseCarriers(index int) {
 	var users, others []*edge
-	isAffordable := carrierCount*l.countBytes() <= maxCarrierShare*l.uplinkBytes
+	// The margin keeps noise from causing updates.
+	if share := carrierCount * l.countBytes() / l.uplinkBytes; share <= maxCarrierShare || share > 1.5*maxCarrierShare {
+		l.isAffordable = share <= maxCarrierShare
+	}
 	for _, e := range l.edges {
 		switch e.inclusions[index] = keylist.IncludeNever; {
 		case e.newest == nil || e.isPostponed:
-		case isAffordable || e.isProfitable || e.newest.IsLimited():
+		case l.isAffordable || e.isProfitable || e.newest.IsLimited():
 			users = append(users, e)
 		default:
 			others = append(others, e)
 		}
 	}
 	for _, e := range slices.Concat(users, others)[:min(len(users)+len(others), carrierCount)] {
-		if e.inclusions[index] = keylist.IncludeIfUsed; isAffordable {
+		if e.inclusions[index] = keylist.IncludeIfUsed; l.isAffordable {
 			e.inclusions[index] = keylist.IncludeAlways
 		}
 	}

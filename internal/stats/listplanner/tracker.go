@@ -23,7 +23,8 @@ const (
 	leaveShare = 0.5
 )
 
-// Under the uplink budget, rounding can promote one spoofed packet to a region's floor. A size then counts less limitedDeviations.
+// Under the uplink budget, rounding can promote one spoofed packet to a region's floor. A size then
+// counts only if it exceeds what random keys give each key by limitedDeviations.
 const limitedDeviations = 2.5
 
 // retainedEpochCount keeps a key on a list that no edge uses through a surge that raises the floor for some minutes.
@@ -94,13 +95,14 @@ func (t *tracker) observeEpoch(merged *aggregate.Aggregate, selected selection) 
 		}
 		err := merged.ScanTable(merged.Direction(), selected.scope, dimension, buffer, func(parameters *aggregate.View, blocks [][]summary.Entry) {
 			floor := selected.findFloor(parameters.Scopes.Packets.Total)
+			var randomPackets float64
+			if dimension == traffic.DstPort {
+				randomPackets = parameters.Scopes.Packets.Total / (1 << 16)
+			}
 			for _, entries := range blocks {
 				for i := range entries {
 					packets := entries[i].Packets
-					if selected.isLimited && packets.Value >= minSize*floor {
-						packets.Value -= limitedDeviations * math.Sqrt(packets.Variance)
-					}
-					if packets.Value >= minSize*floor {
+					if packets.Value >= minSize*floor && (!selected.isLimited || packets.Value-limitedDeviations*math.Sqrt(packets.Variance) > randomPackets) {
 						advanceSize(entries[i].Key.Value, packets.Value/floor)
 					}
 				}
@@ -118,30 +120,28 @@ func (t *tracker) isLarge(s size) bool {
 }
 
 // chooseList returns the list that follows previous. It returns previous unless an unlisted key joins that has had
-// minChangeSize. While isLimited, a key joins at once, also one that was large
-// recently, and none leaves: the flood has raised the floor, and
-// the keys that were large before it would lose their precision.
-func (t *tracker) chooseList(previous *keylist.List, minChangeSize float64, isLimited bool) *keylist.List {
+// minChangeSize. While isLimited, a key joins at once, also one that was large recently. No key of pinned leaves.
+func (t *tracker) chooseList(previous, pinned *keylist.List, minChangeSize float64, isLimited bool) *keylist.List {
 	var values keylist.Values
 	isChanged := previous == nil
 	for index, dimension := range keylist.Dimensions {
 		listed, sizes := previous.SelectValues(dimension), t.sizes[index]
-		// With the key none, no list is empty.
-		chosen := map[uint64]bool{traffic.None: true}
+		// chosen has the priority of each key. With the key none, no list is empty.
+		chosen := map[uint64]float64{}
 		for value, s := range sizes {
 			isListed := keylist.ContainsValue(listed, value)
 			staysListed := isListed && (s.smoothed >= leaveShare*t.maxUnlistedSize || s.retainedCount > 0)
 			if t.isLarge(s) || staysListed || isLimited && (s.newest >= t.maxUnlistedSize || s.retainedCount > 0) {
-				chosen[value] = true
-				isChanged = isChanged || !isListed && max(s.newest, s.smoothed) >= minChangeSize
+				chosen[value] = s.smoothed
+				isChanged = isChanged || !isListed && value != traffic.None && max(s.newest, s.smoothed) >= minChangeSize
 			}
 		}
-		for i := 0; isLimited && i < len(listed); i++ {
-			chosen[listed[i]] = true
+		for _, value := range append([]uint64{traffic.None}, pinned.SelectValues(dimension)...) {
+			chosen[value] = math.Inf(1)
 		}
 		values[index] = slices.Sorted(maps.Keys(chosen))
 		if len(chosen) > keylist.MaxKeyCount {
-			slices.SortStableFunc(values[index], func(a, b uint64) int { return cmp.Compare(sizes[b].smoothed, sizes[a].smoothed) })
+			slices.SortStableFunc(values[index], func(a, b uint64) int { return cmp.Compare(chosen[b], chosen[a]) })
 			values[index] = values[index][:keylist.MaxKeyCount]
 			slices.Sort(values[index])
 		}

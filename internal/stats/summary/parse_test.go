@@ -133,6 +133,7 @@ func FuzzDecode(f *testing.F) {
 	f.Add(Seal(Options{}, meter.Measurement{Totals: meter.Totals{Missing: traffic.ReasonPaused}}, newRandom(1)))
 	listing := &Listing{Holding: includeList(listHeavyKeys(400, 8)), ListedQuantum: 20, CoarseQuantum: 200}
 	f.Add(Seal(Options{Schema: keyedSchema, Quantum: 70, Listing: listing}, measure(keyedSchema, 0.1, 400, 8, 1), newRandom(1)))
+	f.Add(sealFlood(1).encoded)
 	ingress, egress := sealDirections("")
 	f.Add(mustJoin(f, ingress, egress))
 	for _, name := range []string{"protocol+src_port", "dst_addr+tcp_flags", "src_prefix+customer+packet_length"} {

@@ -1,0 +1,128 @@
+package bytebudget
+
+import (
+	"math"
+	"math/rand/v2"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"github.com/rivermark/sketchmon/internal/edge/meter"
+	"github.com/rivermark/sketchmon/internal/stats/sketch"
+	"github.com/rivermark/sketchmon/internal/traffic"
+)
+
+// source is sampleCount samples whose prefix and port are drawn by drawKeys.
+type source struct {
+	sampleCount int
+	drawKeys    func(random *rand.Rand) (prefix, port uint64)
+}
+
+func drawZipf(random *rand.Rand, rankBits float64) uint64 {
+	return uint64(math.Exp2(rankBits * random.Float64()))
+}
+
+func newZipfSource(sampleCount int) source {
+	return source{sampleCount, func(random *rand.Rand) (uint64, uint64) { return drawZipf(random, 20), drawZipf(random, 3) }}
+}
+
+// newSessionSource has prefixCount prefixes, whose rates span a factor of 1,000.
+func newSessionSource(prefixCount int) source {
+	return source{100 * prefixCount, func(random *rand.Rand) (uint64, uint64) {
+		return 1<<21 + uint64(float64(prefixCount)*math.Min(random.ExpFloat64()/7, 1)), 443
+	}}
+}
+
+func newRandomSource(sampleCount int, prefixCount, portCount uint64) source {
+	return source{sampleCount, func(random *rand.Rand) (uint64, uint64) {
+		return 1<<22 + random.Uint64N(prefixCount), random.Uint64N(portCount)
+	}}
+}
+
+func countSources(seed uint64, sources ...source) KeyCounts {
+	random := rand.New(rand.NewPCG(seed, 0))
+	var recorder meter.Recorder
+	recorder.Reset(meter.Settings{Probability: 1, Schema: sketch.Schema{Kind: traffic.SketchKeyed, Dimensions: traffic.DefaultDimensions()}}, seed)
+	for _, s := range sources {
+		for range s.sampleCount {
+			prefix, port := s.drawKeys(random)
+			recorder.Add(traffic.Sample{SrcPrefix: traffic.IPv4Base + prefix, DstPort: uint32(1 + port), Count: 1, Bytes: 100})
+		}
+	}
+	return CountKeys(new(recorder.Measure()))
+}
+
+func TestOnlyRandomKeysAreAFlood(t *testing.T) {
+	quiet, sessions := newZipfSource(3000), newSessionSource(3000)
+	for _, test := range []struct {
+		name    string
+		usual   source
+		actual  []source
+		isFlood bool
+	}{
+		{"usual traffic", quiet, []source{quiet}, false},
+		{"twice the traffic", quiet, []source{newZipfSource(6000)}, false},
+		{"a crowd", quiet, []source{newZipfSource(400_000)}, false},
+		{"a crowd that fills the table", newZipfSource(400_000), []source{newZipfSource(1_000_000)}, false},
+		{"a crowd beside sessions", sessions, []source{sessions, newZipfSource(300_000)}, false},
+		{"three times the sessions", sessions, []source{newSessionSource(9000)}, false},
+		{"the first traffic of an idle edge", newZipfSource(5), []source{quiet}, false},
+		{"one heavy source", quiet, []source{quiet, newRandomSource(100_000, 1, 1)}, false},
+		{"random sources", quiet, []source{quiet, newRandomSource(100_000, 1<<23, 1)}, true},
+		{"random sources that fill the table", quiet, []source{quiet, newRandomSource(1_000_000, 1<<23, 65_536)}, true},
+		{"random sources beside sessions", sessions, []source{sessions, newRandomSource(100_000, 1<<23, 1)}, true},
+		{"random sources beside heavy ones", quiet, []source{quiet, newRandomSource(100_000, 1<<23, 1), newRandomSource(100_000, 100, 1)}, true},
+		{"random sources of one /9", quiet, []source{quiet, newRandomSource(500_000, 1<<15, 1)}, true},
+		{"random ports", quiet, []source{quiet, newRandomSource(200_000, 1, 65_536)}, true},
+	} {
+		usual, actual := countSources(1, test.usual), countSources(2, test.actual...)
+		if actual.IsFlood(usual) != test.isFlood {
+			t.Errorf("%s has %+v, and usually %+v; expected a flood: %t", test.name, actual, usual, test.isFlood)
+		}
+	}
+}
+
+func TestLimitsOfAFloodedFleetSumToTheBudget(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		sizes := rapid.SliceOfN(rapid.Float64Range(4*MinShareBytes, 1e6), 1, 50).Draw(t, "usualBytes")
+		var usage Usage
+		for _, size := range sizes {
+			usage = usage.Add(Usage{UsualBytes: size, KnownCount: 1, EdgeCount: 1})
+		}
+		fixedBytes := usage.UsualBytes * rapid.Float64Range(1, 10).Draw(t, "factor")
+		for expected, share := range map[float64]Share{AutomaticFactor * usage.UsualBytes: DivideAutomatic(usage), fixedBytes: DivideFixed(usage, fixedBytes)} {
+			var actual float64
+			for _, size := range sizes {
+				actual += float64(share.ComputeLimit(Profile{Bytes: size}, KeyCounts{Distinct: 1e5}))
+			}
+			if actual > expected+1e-3 || actual < expected-float64(len(sizes))-1e-3 {
+				t.Fatalf("the limits of %+v sum to %g, expected %g", share, actual, expected)
+			}
+		}
+	})
+}
+
+func TestShareAppliesByItsMode(t *testing.T) {
+	known := Profile{Bytes: 4000, KeyCounts: KeyCounts{Distinct: 1000}}
+	calm, flood := known.KeyCounts, KeyCounts{Distinct: 1e5}
+	for _, test := range []struct {
+		name     string
+		share    Share
+		usual    Profile
+		keys     KeyCounts
+		expected int
+	}{
+		{"no budget", Share{}, known, flood, 0},
+		{"unknown share", Share{Mode: ModeAutomatic}, known, flood, 0},
+		{"calm edge", Share{ModeAutomatic, 1, 2000, 0}, known, calm, 0},
+		{"flooded edge", Share{ModeAutomatic, 1, 2000, 0}, known, flood, 6000},
+		{"calm edge of a flooded fleet", Share{ModeFlooded, 1, 2000, 0}, known, calm, 6000},
+		{"calm edge under a fixed budget", Share{ModeFixed, 1, 2000, 0}, known, calm, 6000},
+		{"new edge with flat traffic", Share{ModeAutomatic, 1, 2000, 0}, Profile{}, flood, 0},
+		{"new edge during a flood", Share{ModeAutomatic, 1, 2000, 5000}, Profile{}, flood, 7000},
+	} {
+		if actual := test.share.ComputeLimit(test.usual, test.keys); actual != test.expected {
+			t.Errorf("%s has the limit %d, expected %d", test.name, actual, test.expected)
+		}
+	}
+}

@@ -1,0 +1,63 @@
+package listplanner
+
+import (
+	"testing"
+
+	"github.com/rivermark/sketchmon/internal/contract"
+	"github.com/rivermark/sketchmon/internal/edge/controller"
+	"github.com/rivermark/sketchmon/internal/stats/allocator"
+	"github.com/rivermark/sketchmon/internal/stats/keylist"
+	"github.com/rivermark/sketchmon/internal/testkit"
+	"github.com/rivermark/sketchmon/internal/traffic"
+)
+
+func TestStandbyListsNeedUpdatesOnlyForAChangeOrALoss(t *testing.T) {
+	f := newTestFleet(t)
+	f.allocator.Configure(allocator.Config{Contract: contract.Default(), Edges: f.edges, Sketch: traffic.SketchKeyed})
+	expectUpdateCount := func(step string, epochCount, expected int) {
+		t.Helper()
+		actual := 0
+		for range epochCount {
+			actual += len(f.expectListedEdges(1, "[]").Updates)
+		}
+		if actual != expected {
+			t.Fatalf("%s takes %d updates, expected %d", step, actual, expected)
+		}
+	}
+	expectUpdateCount("the first epoch", 1, edgeCount)
+	f.runEpochs(2) // The summaries reach their usual size, on which the carriers' inclusions depend.
+	expectUpdateCount("steady traffic", 6, 0)
+	f.planner = Planner{}
+	expectUpdateCount("an election", 3, 0)
+	f.controllers[2] = controller.New()
+	testkit.RequireNoError(t, f.controllers[2].ApplyPlan(f.allocator.CurrentPlan(3)))
+	expectUpdateCount("a restart", 3, 1)
+	f.prefixOffset, f.deafEdge = 1<<20, 5
+	expectUpdateCount("new heavy keys", 1, edgeCount)
+	f.deafEdge = 0
+	f.runEpochs(2)
+	newKey := traffic.IPv4Base + (f.prefixOffset+1)*40_503%(1<<24)
+	for index, own := range f.controllers {
+		if !keylist.ContainsValue(own.ChooseExemptKeys(f.epoch + 1)[traffic.SrcPrefix], newKey) {
+			t.Errorf("edge %d does not exempt the new heaviest key after the loss of one update", index+1)
+		}
+	}
+}
+
+func TestKeysOfBeforeAFloodOutlastThoseThatJoinInIt(t *testing.T) {
+	const oldKey = traffic.IPv4Base
+	l := plannedList{list: keylist.New(keylist.Values{{oldKey}}), isLimited: true, isFlooded: true, uplinkBytes: 1e6}
+	l.maxUnlistedSize = 0.5
+	// Each epoch has other heavy keys, and more than a list can hold.
+	for epoch := range uint64(3) {
+		l.sizes[0] = map[uint64]size{}
+		for index := range epoch * keylist.MaxKeyCount {
+			l.sizes[0][oldKey+epoch<<20+index] = size{newest: 2, smoothed: 2}
+		}
+		l.chooseNext(true)
+	}
+	values := l.list.SelectValues(traffic.SrcPrefix)
+	if len(values) != keylist.MaxKeyCount || values[1] != oldKey || values[2] != oldKey+2<<20 {
+		t.Errorf("the list has %d prefixes from %v on, expected %d: none, the old key and those of the last epoch", len(values), values[:3], keylist.MaxKeyCount)
+	}
+}
