@@ -28,6 +28,8 @@ type ShardActivation struct {
 	Generation uint64 `json:"generation"`
 	// LostEpoch is the first epoch during which the earlier generations may have acknowledged what this one lacks.
 	LostEpoch traffic.Epoch `json:"lost_epoch"`
+	// PreviousGeneration is set by Apply to that of the activation which this one replaces, or to 0.
+	PreviousGeneration uint64 `json:"previous_generation,omitempty"`
 	// IsHeld is set by Apply, from an activation under an unconfirmed roster until the confirmation.
 	IsHeld bool `json:"is_held,omitempty"`
 }
@@ -259,7 +261,7 @@ func (c *Catalog) applyRecovery(change Change) {
 	}
 	if activation := change.Activation; activation != nil {
 		for _, activated := range activation.Shards {
-			activated.IsHeld = c.unconfirmedEpoch != nil
+			activated.IsHeld, activated.PreviousGeneration = c.unconfirmedEpoch != nil, r.FindActivation(activated.Shard).Generation
 			isReplaced := func(earlier ShardActivation) bool { return earlier.Shard == activated.Shard }
 			r.Activations = append(slices.DeleteFunc(slices.Clone(r.Activations), isReplaced), activated)
 		}
