@@ -290,7 +290,11 @@ func (c *Catalog) IsUnknownCaller(id traffic.EdgeID, tokenHash []byte) bool {
 		return true
 	}
 	first, _ := c.FindEnrollment(id)
-	return edge.IsRemoved() && edge.version > c.recoveryVersion && first >= *c.unconfirmedEpoch
+	backupEpoch := *c.unconfirmedEpoch
+	if activation := c.recoveries.FindActivation(FirstShard); activation.Generation != 0 {
+		backupEpoch = min(backupEpoch, activation.LostEpoch)
+	}
+	return edge.IsRemoved() && edge.version > c.recoveryVersion && first >= backupEpoch
 }
 
 // CountSharedCustomers returns up to which ID the map with digest, which no schema names, has the IDs of the newest map. A map

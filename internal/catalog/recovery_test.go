@@ -203,3 +203,19 @@ func TestBlindSpanLastsUntilTheRepeatedChangesApply(t *testing.T) {
 		}
 	}
 }
+
+// The activation has adopted a removal and a new edge of that name, and the operator repeats the removal.
+func TestAdoptedEdgeThatIsRemovedAgainIsAnUnknownCaller(t *testing.T) {
+	c := newShardedCatalog(t)
+	enroll(t, c, 10, newEdge("in-backup", "fra", 0))
+	enroll(t, c, 16, newEdge("adopted", "fra", 0))
+	restored := newRestoredShard(0, 1e6, 15)
+	restored.BlindEpoch = 19
+	testkit.RequireNoError(t, c.Apply(prepareActivation(t, c, 20, restored)))
+	applyChange(t, c, Change{FirstEpoch: 21, RemovedEdges: []traffic.EdgeID{1, 2}})
+	for id, expected := range map[traffic.EdgeID]bool{1: false, 2: true} {
+		if c.IsUnknownCaller(id, c.Edge(id).TokenHash) != expected {
+			t.Errorf("IsUnknownCaller(%d) is %t", id, !expected)
+		}
+	}
+}

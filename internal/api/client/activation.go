@@ -40,6 +40,9 @@ func (c *Client) Activate(ctx context.Context, shardCount int) (api.Activation, 
 			}
 			activation, err = c.sendActivation(ctx, request, false)
 		}
+		if errors.Is(err, query.ErrNotFound) {
+			return activation, fmt.Errorf("a coordinator runs an earlier release; upgrade it or stop it: %w", err)
+		}
 		mayPass := errors.Is(err, query.ErrUnavailable) || errors.Is(err, ErrUnreachable)
 		if !mayPass || time.Now().After(deadline) || !wait.Sleep(ctx, activationRetryInterval) {
 			return activation, err

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""Restores by docs/operate.md onto three reissued machines, of which the last has a new address.
+"""Restores by docs/recovery.md onto three reissued machines, of which the last has a new address.
 
-Exits with 1 unless all join, and answers become complete and exact. --skip-peers omits the edit of `peers` in step 3.
+Exits with 1 unless all join, and answers become complete and exact. --skip-peers omits the edit of `peers` in step 2.
 """
 from operator_cluster import *
 
@@ -47,7 +47,7 @@ def scenario(cluster):
         for member in members:
             print(member, *(cluster.directory / f"{member}.log").read_text().splitlines()[-5:], sep="\n")
         return True
-    result = cluster.run_client("fleet", "confirm", check=False)
+    result = cluster.run_client("fleet", "confirm", "--nothing-lost", check=False)
     log_step("confirm:", result.returncode, result.stdout.strip(), result.stderr.strip())
     time.sleep(35)
     end = get_epoch() - 1
