@@ -150,9 +150,9 @@ func newFleetRotateCommand() *cobra.Command {
 
 // reportPendingRevocation names the shards that may still accept a revoked credential. The revocation is stored in any case.
 func reportPendingRevocation(ctx context.Context, s *session, command *cobra.Command) {
-	numbers, _ := s.client.ListOutdatedShards(ctx) // An earlier release cannot tell.
+	numbers, _ := s.client.ListOutdatedShards(ctx) // The change has succeeded in any case.
 	for _, number := range numbers {
-		command.PrintErrf("warning: shard %d has not copied this change, and accepts the revoked credential until it reaches the first shard\n", number)
+		command.PrintErrf("warning: shard %d has not copied this change, and accepts the revoked credential until it reaches the first shard; a removed edge stays expected until then\n", number)
 	}
 }
 

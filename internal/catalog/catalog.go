@@ -120,6 +120,7 @@ type Catalog struct {
 	// joinTokens is indexed by name, and replaced rather than modified.
 	joinTokens   map[string]JoinToken
 	announcement Announcement
+	alertRules   *AlertRules
 	prunedEpoch  traffic.Epoch
 	recoveries   Recoveries
 	// lostJoins has an element for each recovery that was confirmed in feature version 3, and is replaced rather than modified.

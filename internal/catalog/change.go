@@ -66,9 +66,10 @@ type Change struct {
 	JoinTokens    []JoinToken `json:"join_tokens,omitempty"`
 	UsedJoinToken string      `json:"used_join_token,omitempty"`
 
-	Contract *contract.Contract `json:"contract,omitempty"`
-	Schema   *Schema            `json:"schema,omitempty"`
-	Shards   []Shard            `json:"shards,omitempty"`
+	Contract   *contract.Contract `json:"contract,omitempty"`
+	Schema     *Schema            `json:"schema,omitempty"`
+	AlertRules *AlertRules        `json:"alert_rules,omitempty"`
+	Shards     []Shard            `json:"shards,omitempty"`
 	// FeatureVersion raises the result of Catalog.FeatureVersion.
 	FeatureVersion int `json:"feature_version,omitempty"`
 	// AnnouncedEpoch is the earliest epoch to which Arrivals may soon date an edge back. It needs feature version 3.
@@ -125,7 +126,8 @@ func (c Change) IsBranchBefore(version uint64) bool {
 
 // IsEmpty reports whether the change would only raise the version.
 func (c Change) IsEmpty() bool {
-	return c.Fencing == nil && len(c.AddedEdges)+len(c.UpdatedEdges)+len(c.RemovedEdges)+len(c.RedatedEdges)+len(c.Departures)+len(c.Arrivals)+len(c.DelayedEnds) == 0 &&
+	return c.Fencing == nil && c.AlertRules == nil &&
+		len(c.AddedEdges)+len(c.UpdatedEdges)+len(c.RemovedEdges)+len(c.RedatedEdges)+len(c.Departures)+len(c.Arrivals)+len(c.DelayedEnds) == 0 &&
 		len(c.Shards)+len(c.JoinTokens) == 0 && c.Contract == nil && c.Schema == nil && c.Activation == nil && c.Confirmation == nil &&
 		c.AnnouncedEpoch == 0 && c.FeatureVersion == 0 && len(c.Fences)+len(c.Moves)+len(c.AbortedMoves) == 0
 }
@@ -177,6 +179,7 @@ func (c *Catalog) Apply(change Change) error {
 		c.applyArrival(change, arrival)
 	}
 	c.applyFencing(change)
+	c.alertRules = cmp.Or(change.AlertRules, c.alertRules)
 	c.applyAnnouncement(change)
 	c.applyPostponedUpdates(change)
 	c.applyJoinTokens(change)

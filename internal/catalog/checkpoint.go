@@ -41,6 +41,7 @@ type checkpointSettings struct {
 	LostJoins                                                []LostJoins
 	ReplacedMaps                                             []ReplacedMap
 	EdgeFences                                               map[traffic.EdgeID]EdgeFence `json:",omitempty"`
+	AlertRules                                               *AlertRules                  `json:",omitempty"`
 	Announcement                                             Announcement
 	PrunedEpoch                                              traffic.Epoch
 }
@@ -85,7 +86,7 @@ func (c *Catalog) EncodeCheckpoint() ([][]byte, error) {
 		Version: c.version, ContractVersion: c.contractVersion, SchemaVersion: c.schemaVersion, RecoveryVersion: c.recoveryVersion,
 		NextEdgeID: c.nextEdgeID, UnconfirmedEpoch: c.unconfirmedEpoch, Shards: c.shards, Contracts: c.contracts, Schemas: c.schemas,
 		JoinTokens: c.joinTokens, RegionShards: c.regionShards, RegionEdgeCounts: c.regionEdgeCounts, Moves: c.moves, UndatedUpdates: c.undatedUpdates,
-		EdgeFences:   c.edgeFences,
+		EdgeFences: c.edgeFences, AlertRules: c.alertRules,
 		Announcement: c.announcement, PrunedEpoch: c.prunedEpoch, Recoveries: c.recoveries, LostJoins: c.lostJoins, ReplacedMaps: c.replacedMaps,
 	})
 	parallel.Run(len(parts)-1, func(task int) {
@@ -136,7 +137,7 @@ func DecodeCheckpoint(parts [][]byte) (*Catalog, error) {
 		c.schemas[index].Value.FirstEpoch = c.schemas[index].FirstEpoch
 	}
 	c.recoveries, c.lostJoins, c.replacedMaps = settings.Recoveries, settings.LostJoins, settings.ReplacedMaps
-	c.editLog, c.edgeFences = editLog{baseVersion: c.version}, settings.EdgeFences
+	c.editLog, c.edgeFences, c.alertRules = editLog{baseVersion: c.version}, settings.EdgeFences, settings.AlertRules
 	c.nextEdgeID, c.unconfirmedEpoch, c.recoveryVersion = settings.NextEdgeID, settings.UnconfirmedEpoch, settings.RecoveryVersion
 	c.regionShards, c.regionEdgeCounts, c.moves = settings.RegionShards, settings.RegionEdgeCounts, settings.Moves
 	c.undatedUpdates, c.announcement, c.prunedEpoch = settings.UndatedUpdates, settings.Announcement, settings.PrunedEpoch

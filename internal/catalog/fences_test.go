@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"errors"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -139,9 +140,10 @@ func TestOnlyANarrowingRedateNeedsAFence(t *testing.T) {
 	}
 }
 
-func TestSnapshotAndCheckpointRetainFences(t *testing.T) {
+func TestSnapshotAndCheckpointRetainFencesAndAlertRules(t *testing.T) {
 	c := newFencedCatalog(t, FeatureVersion)
 	applyChange(t, c, c.FenceRemovals(Change{FirstEpoch: 20, RemovedEdges: []traffic.EdgeID{2}}))
+	applyChange(t, c, c.PrepareAlertRules(AlertRules{Version: 3, Config: []byte(`{"rules":[]}`)}))
 	compacted := New()
 	parts, err := c.EncodeCheckpoint()
 	testkit.RequireNoError(t, errors.Join(err, compacted.Apply(c.Snapshot(30))))
@@ -150,6 +152,9 @@ func TestSnapshotAndCheckpointRetainFences(t *testing.T) {
 	for _, restored := range []*Catalog{compacted, decoded} {
 		if actual := restored.ListEdgeFences(); len(actual) != 1 || !slices.Equal(actual, c.ListEdgeFences()) {
 			t.Errorf("the fences are %+v, expected %+v", actual, c.ListEdgeFences())
+		}
+		if actual := restored.AlertRules(); actual.Version != 3 || !reflect.DeepEqual(actual, c.AlertRules()) {
+			t.Errorf("the alert rules are %+v, expected %+v", actual, c.AlertRules())
 		}
 	}
 }

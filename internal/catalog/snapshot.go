@@ -15,6 +15,7 @@ func (c *Catalog) Snapshot(epoch traffic.Epoch) Change {
 		FirstEpoch:       epoch,
 		IsSnapshot:       true,
 		FeatureVersion:   c.featureVersion,
+		AlertRules:       c.alertRules,
 		NextEdgeID:       c.nextEdgeID,
 		UnconfirmedEpoch: c.unconfirmedEpoch,
 		Contract:         new(c.Contract(epoch)),

@@ -288,6 +288,9 @@ func (m *Manager) loadState(ctx context.Context) (State, uint64, error) {
 	if err == nil && len(data) > 0 {
 		err = json.Unmarshal(data, &state)
 	}
+	if err == nil {
+		err = m.regainRules(&state)
+	}
 	state.Config, state.version = state.cloneConfig(), version
 	for index := range state.Rules {
 		state.Rules[index].Thresholds = state.Rules[index].clampValues()

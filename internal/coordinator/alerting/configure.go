@@ -11,17 +11,19 @@ import (
 	"github.com/rivermark/sketchmon/internal/coordinator/member"
 	"github.com/rivermark/sketchmon/internal/coordinator/peer"
 	"github.com/rivermark/sketchmon/internal/errortype"
+	"github.com/rivermark/sketchmon/internal/traffic"
 	"github.com/rivermark/sketchmon/proto/peerpb"
 )
 
-// Configurer takes changes of the rules to the first shard's leader.
+// Configurer takes changes of the rules to the first shard's leader, and from there to the catalog.
 type Configurer struct {
 	member  *member.Member
 	manager *alert.Manager
+	publish func(context.Context, catalog.AlertRules) error
 }
 
 // NewConfigurer returns the handler of self, and sets manager.SendToLeader.
-func NewConfigurer(self *member.Member, manager *alert.Manager) *Configurer {
+func NewConfigurer(self *member.Member, manager *alert.Manager, publish func(context.Context, catalog.AlertRules) error) *Configurer {
 	manager.SendToLeader = func(ctx context.Context, change alert.ConfigChange) error {
 		request, err := peer.EncodeJSON(change, nil)
 		if err == nil {
@@ -29,7 +31,7 @@ func NewConfigurer(self *member.Member, manager *alert.Manager) *Configurer {
 		}
 		return err
 	}
-	return &Configurer{self, manager}
+	return &Configurer{self, manager, publish}
 }
 
 // ConfigureAlerts implements peerpb.CoordinatorServer.
@@ -41,5 +43,30 @@ func (c *Configurer) ConfigureAlerts(ctx context.Context, request *peerpb.JSON) 
 	if err == nil {
 		err = c.manager.ApplyConfig(ctx, change)
 	}
+	if err == nil {
+		_ = c.publishStored(ctx) // The rules apply already, and PublishRules repeats the attempt.
+	}
 	return &emptypb.Empty{}, err
+}
+
+// PublishRules makes the first shard's leader add to the catalog the rules that ConfigureAlerts has not, until ctx ends.
+// Those are the rules of an earlier release, and of a call that the leader has missed.
+func (c *Configurer) PublishRules(ctx context.Context) {
+	if c.member.Shard != catalog.FirstShard {
+		return
+	}
+	c.member.RepeatAsLeader(ctx, "publish the alert rules", traffic.EpochDuration, alertStepTimeout, func(ctx context.Context) error {
+		if !c.member.IsLeader() || c.member.Node.IsCopy() {
+			return nil
+		}
+		return c.publishStored(ctx)
+	})
+}
+
+func (c *Configurer) publishStored(ctx context.Context) error {
+	rules, err := c.manager.DescribeRules(ctx)
+	if err != nil {
+		return err
+	}
+	return c.publish(ctx, rules)
 }

@@ -2,11 +2,14 @@ package catalogsync_test
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/api"
+	"github.com/rivermark/sketchmon/internal/coordinator"
+	"github.com/rivermark/sketchmon/internal/coordinator/alert"
 	"github.com/rivermark/sketchmon/internal/errortype"
 	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/testcluster"
@@ -86,5 +89,82 @@ func TestCustomerMapNeedsEveryShardWithRegions(t *testing.T) {
 			t.Errorf("a new map returns %v, expected a conflict that names shard 1", err)
 		}
 		testkit.RequireNoError(t, setMap("bolt", api.CustomerMapOptions{IsConfirmed: true}))
+	})
+}
+
+func TestRecoveryRegainsTheAlertRules(t *testing.T) {
+	testcluster.Run(t, func(t *testing.T) {
+		c := startFarEdge(t)
+		setRule := func(name string) {
+			t.Helper()
+			rule := alert.Rule{Name: name, Dimension: traffic.DstPort, Unit: alert.PacketsPerSecond, Thresholds: alert.Thresholds{Above: 1}}
+			_, err := c.Admin().SetAlerts(t.Context(), alert.Config{Rules: []alert.Rule{rule}})
+			testkit.RequireNoError(t, err)
+		}
+		expectRule := func(name string) {
+			t.Helper()
+			time.Sleep(4 * traffic.EpochDuration)
+			state, err := c.Admin().Alerts(t.Context())
+			testkit.RequireNoError(t, err)
+			firingRules := map[string]bool{}
+			for _, firing := range state.Alerts {
+				if firing.ResolvedAt.IsZero() {
+					firingRules[firing.Rule] = true
+				}
+			}
+			if len(state.Rules) != 1 || state.Rules[0].Name != name || len(firingRules) != 1 || !firingRules[name] {
+				t.Errorf("the rules are %+v and %v fire, expected only %s", state.Rules, firingRules, name)
+			}
+		}
+		setRule("InBackup")
+		expectRule("InBackup")
+		backup, err := c.Shards[0][0].TakeBackup()
+		testkit.RequireNoError(t, err)
+		setRule("Superseded")
+		setRule("AfterBackup")
+		testkit.RequireNoError(t, c.RestoreShard(backup))
+		c.StartShard(0)
+		time.Sleep(5 * time.Second)
+		_, err = c.Admin().Activate(t.Context(), 3)
+		testkit.RequireNoError(t, err)
+		time.Sleep(5 * time.Second)
+		_, err = c.Admin().ConfirmRosterWithOptions(t.Context(), api.ConfirmationOptions{})
+		testkit.RequireNoError(t, err)
+		expectRule("AfterBackup")
+		setRule("AfterRecovery")
+		expectRule("AfterRecovery")
+	})
+}
+
+// The control shard has no summary, and its coordinators must still know which epochs have expired.
+func TestControlShardAnswersAsTheOthersAfterTheRetention(t *testing.T) {
+	testcluster.Run(t, func(t *testing.T) {
+		c := testcluster.Start(t, testcluster.Options{ShardCount: 2, Retention: time.Minute, EditConfig: func(config *coordinator.Config) {
+			config.NoRegions = config.Shard == 0
+		}})
+		host := c.NewHost("far")
+		testkit.RequireNoError(t, host.Enroll(api.NewEdge{Region: "syd"}))
+		host.Start()
+		first := traffic.EpochAt(time.Now()) + 2
+		time.Sleep(5 * time.Minute)
+		end := traffic.EpochAt(time.Now()) - 1
+		for _, request := range []query.Request{
+			{Dimension: traffic.DstPort, Epoch: &first},
+			{Dimension: traffic.DstPort, Start: first.Start(), End: end.Start()},
+			{Dimension: traffic.DstPort, Start: first.Start(), End: end.Start(), Edge: "far"},
+			{Dimension: traffic.DstPort, Start: first.Start(), End: end.Start(), ShouldPull: true},
+		} {
+			request.Limit = 1
+			describeAnswer := func(shard int) string {
+				answer, err := c.Shards[shard][0].Client.Query(t.Context(), request)
+				if err != nil {
+					return fmt.Sprint("status ", errortype.ConvertError(err).Status)
+				}
+				return fmt.Sprint(answer.Start, answer.End, answer.Total, answer.Partial, answer.Coverage.Missing)
+			}
+			if actual, expected := describeAnswer(0), describeAnswer(1); actual != expected {
+				t.Errorf("for %+v the control shard answers %s, expected %s", request, actual, expected)
+			}
+		}
 	})
 }

@@ -23,7 +23,7 @@ func (r *Recorder) EnforceRetention(ctx context.Context, interval time.Duration,
 			state := self.Store.State()
 			policy.retainedCount = int(self.FindRetention().Summaries / traffic.EpochDuration)
 			target := policy.chooseCutoff(retentionFacts{
-				cutoff: state.Cutoff, firstEpoch: state.Catalog.FindFirstEpoch(self.Shard), currentEpoch: traffic.EpochAt(self.ReadClock()),
+				cutoff: state.Cutoff, firstEpoch: state.Catalog.FindRetentionStart(self.Shard), currentEpoch: traffic.EpochAt(self.ReadClock()),
 				storedEpochs: state.StoredEpochs(), now: time.Now(),
 			})
 			if !self.IsLeader() || time.Now().After(deadline) {
