@@ -103,11 +103,6 @@ func (c *Client) UpdateEdges(ctx context.Context, updates []api.EdgeUpdate) (enr
 	return enrollments, nil
 }
 
-// ConfirmRoster is ConfirmRosterWithOptions with only IgnoresUnknown.
-func (c *Client) ConfirmRoster(ctx context.Context, ignoresUnknown bool) ([]traffic.Edge, error) {
-	return c.ConfirmRosterWithOptions(ctx, api.ConfirmationOptions{IgnoresUnknown: ignoresUnknown})
-}
-
 // ConfirmRosterWithOptions states that the roster is current after a recovery, and returns it.
 func (c *Client) ConfirmRosterWithOptions(ctx context.Context, options api.ConfirmationOptions) ([]traffic.Edge, error) {
 	path := fmt.Sprintf("/edges/confirm?ignore_unknown=%t", options.IgnoresUnknown)

@@ -73,7 +73,7 @@ func (s *Server) authenticateEdge(ctx context.Context) (*catalog.Edge, error) {
 		s.metrics.refusedCredentials.Inc()
 		return nil, removalError{fmt.Sprint("edge ", id), credential.FormatRemoval(catalog.MaxBackdating)}
 	case err == nil && !state.IsRosterUnconfirmed() && state.Catalog.MayBeLost(traffic.EdgeID(id)):
-		// A host with a join token then repeats its join. A merge can still return the edge, so the credential is not refused.
+		// A recovery may have lost the enrollment. On this status, a host with a join token repeats its join.
 		return nil, status.Error(codes.Unavailable, credential.FormatAbsence(catalog.MaxBackdating))
 	case err == nil && id != 0 && edge == nil:
 		// The enrollment may not have reached this replica yet, or an unconfirmed recovery has lost it.

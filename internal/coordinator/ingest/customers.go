@@ -45,8 +45,9 @@ func (c *customerMapCache) loadMap(source *store.Store, digest uint64) ([]byte, 
 	return encoded, err
 }
 
-// selectMapDigest returns the digest under which edges should count. A merge stores only the newest of the maps that it
-// renumbers. For an earlier one, edges keep the original, whose summaries are renumbered when they are read.
+// selectMapDigest returns the digest under which edges should count. A merge in feature version 3 stored only
+// the newest of the maps that it renumbered. For an earlier one, edges keep the original, whose summaries are
+// renumbered when they are read.
 func (s *Server) selectMapDigest(customers catalog.CustomerMap) uint64 {
 	if len(customers.Renumberings) > 0 {
 		if chunk, err := s.config.Store.ReadCustomerMapChunk(customers.Digest, 0); err == nil && chunk == nil {

@@ -1,9 +1,8 @@
 #!/usr/bin/env python3
 """After a restore, an alert fires for a customer that has no traffic, because a standing query's IDs are read under another map.
 
-Library: test/finds/operator. Only Bolt has traffic. Two maps follow the backup: one adds Zulu, and the next Bolt. The first shard is restored
-while shard 1 is down, and the operator sets the current file, which gives Bolt the lost ID of Zulu. Shard 1 then returns.
---one-shard has no merge, and only Zulu has traffic. --control repeats both maps in their order.
+Library: test/finds/operator. Only Zulu has traffic. Two maps follow the backup: one adds Zulu, and the next Bolt. The shard is restored,
+and the operator sets the current file, which gives Bolt the lost ID of Zulu. --control repeats both maps in their order.
 """
 from operator_cluster import *
 
@@ -29,10 +28,9 @@ def scenario(cluster):
                 log_step(current)
             time.sleep(0.3)
 
-    has_one_shard = "--one-shard" in sys.argv
-    busy, idle = ("Zulu", "Bolt") if has_one_shard else ("Bolt", "Zulu")
+    busy, idle = "Zulu", "Bolt"
     rows, states = {"Acme": "172.16.9.0/24", busy: "172.16.1.0/24", idle: "172.16.8.0/24"}, []
-    members = "a" if has_one_shard else "ab"
+    members = "a"
     cluster.create_cluster(list(members))
     cluster.start_members(members)
     cluster.wait_for_members(members)
@@ -57,12 +55,6 @@ def scenario(cluster):
     set_customers("Acme", "Bolt", "Zulu")
     cluster.run_client("fleet", "confirm", "--ignore-unknown")
     poll_alerts(30)
-    if not has_one_shard:
-        log_step("shard 1 returns")
-        cluster.start_members("b")
-        poll_alerts(8)
-        cluster.run_client("fleet", "confirm", "--ignore-unknown")
-        poll_alerts(30)
     print(cluster.run_client("alerts", "history", check=False).stdout, cluster.run_client("alerts", "list", check=False).stdout)
     return any(alert[1].startswith(idle) or alert[0] == "Named" for state in states for alert in state)
 

@@ -43,9 +43,7 @@ def scenario(cluster):
     cluster.stop_members(members, signal.SIGKILL)
     for member in members:
         shutil.rmtree(cluster.get_data_directory(member))
-    # No coordinator has an address from the backup, which the manual has the operator state.
-    flags = ["--new-addresses"] if "--new-addresses" in cluster.run_command("restore", "--help").stdout else []
-    cluster.run_command("restore", "shard.backup", "--config", cluster.get_config(members[0]), "--accept-data-loss", *flags)
+    cluster.run_command("restore", "shard.backup", "--config", cluster.get_config(members[0]), "--accept-data-loss")
     cluster.start_members(members[0])
     time.sleep(15)
     log_step("addresses with the restored member:", {name: read_addresses(cluster, name) for name in names})
