@@ -231,7 +231,8 @@ func (m *model) checkTime(s selection, first, last traffic.Epoch, counted, uncov
 		if !isValid && index >= 0 {
 			switch uncovered[index].Reason {
 			case query.PeriodNotEnrolled:
-				isValid = !slices.ContainsFunc(m.listEdgeEpochs(s, epoch, epoch, false), isRequired)
+				// Until the confirmation, the answer is partial for that reason too.
+isValid = m.isUnconfirmed || !slices.ContainsFunc(m.listEdgeEpochs(s, epoch, epoch, false), isRequired)
 			case query.PeriodExpired:
 				isValid = s.hasExpired(epoch) || mayUseWrongClock
 			case query.PeriodNotEnded:

@@ -39,14 +39,16 @@ func (w *world) setClock(n *testcluster.Node, offset time.Duration) {
 		w.clocksCorrectedAt = never.Start()
 	}
 	for _, h := range w.hosts {
-		w.allowEarlyStart(h)
+		if h.refreshID() == 0 {
+			w.allowEarlyStart(h)
+		}
 	}
 }
 
 // allowEarlyStart lets a host that has yet to be enrolled be expected from the earliest of the coordinators' clocks.
 func (w *world) allowEarlyStart(h *host) {
 	for _, n := range w.ListNodes() {
-		if hasWrongClock(n) && h.refreshID() == 0 {
+		if hasWrongClock(n) {
 			h.earliestEpoch = min(h.earliestEpoch, traffic.EpochAt(n.ReadClock()))
 		}
 	}

@@ -68,6 +68,29 @@ var mutations = map[string][]testkit.Replacement{
 	},
 }
 
+// recoveryMutations each remove a part of the activation, the blind spans or the fences.
+var recoveryMutations = map[string][]testkit.Replacement{
+	"a restored shard is active at once": {
+		{"coordinator/store/recovery.go", `return s.Recovery != nil || s.Retirement != ""`, `return s.Retirement != ""`},
+	},
+	"an activation adopts no log": {
+		{"coordinator/catalogsync/activationplan.go", "if first := p[catalog.FirstShard]; !first.IsRestored {", "if first := p[catalog.FirstShard]; true {"},
+		{"coordinator/catalogsync/activationplan.go", "isCompared := first.IsRestored || leader.IsRestored", "isCompared := false"},
+	},
+	"an activation needs no intact shard": {
+		{"coordinator/catalogsync/activationplan.go", "err != nil && needsEveryShard {", "err != nil && needsEveryShard && !first.GetIsRestored() {"},
+	},
+	"a confirmation leaves no blind span": {
+		{"catalog/recovery.go", "if !confirmation.IsNothingLost {", "if false {"},
+	},
+	"a further shard leaves no blind span": {
+		{"catalog/recovery.go", "len(regions) > 0 && firstEpoch < endEpoch {", "false {"},
+	},
+	"nothing is fenced": {
+		{"catalog/fences.go", "return shard != FirstShard })", "return false })"},
+	},
+}
+
 // rosterMutations each revert the fix that a step of TestRosterMatchesModel tests.
 var rosterMutations = map[string][]testkit.Replacement{
 	"a merged epoch outlives a late customer map": {
@@ -121,6 +144,7 @@ var alertMutations = map[string][]testkit.Replacement{
 // TestMutations fails unless some seed finds each mutation. Without -mutations, it only checks that each still applies.
 func TestMutations(t *testing.T) {
 	runMutations(t, "TestReadsMatchModel", mutations)
+	runMutations(t, "TestReadsMatchModel", recoveryMutations)
 	runMutations(t, "TestRosterMatchesModel", rosterMutations)
 	runMutations(t, "TestAlertsMatchModel", alertMutations)
 }

@@ -183,10 +183,12 @@ func (w *world) activateShards() bool {
 	isBlocked := slices.ContainsFunc(needed, func(shard int) bool { return !w.isRunning(shard, 0) || len(needed) > 1 && w.IsShardIsolated(shard) })
 	if !isBlocked {
 		w.waitForLogs(needed)
+	} else if w.random.IntN(6) > 0 {
+		return false // A refusal takes 30 s, and would fill most seeds.
 	}
 	forked := w.listForkedShards(needed)
 	err := w.Activate(len(w.Shards))
-	w.recordStep("activate the shards %v: %v", copies, err)
+	w.recordStep("activate the shards %v: %v", copies, describeError(err))
 	switch {
 	case err == nil && (isBlocked && isFirstRestored || len(forked) > 0):
 		w.requireNoError(fmt.Errorf("the activation has succeeded, although it lacks a shard (%t) or the logs of %v have forked", isBlocked, forked))

@@ -120,6 +120,7 @@ func (w *world) repairAbsentHost(h *host) {
 	}
 	w.recordStep("repeat the enrollment of %s", h.Name)
 	first := h.assignments[0]
+	w.allowEarlyStart(h)
 	w.requireNoError(h.Enroll(api.NewEdge{Region: first.region, Directions: first.listDirections()}))
 	// A repeated enrollment is expected from the start of the blind span.
 	for _, span := range w.blindSpans {

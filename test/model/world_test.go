@@ -273,3 +273,9 @@ func (w *world) requireNoError(err error) {
 		w.t.FailNow()
 	}
 }
+
+// describeError returns the first line of err, which may be nil.
+func describeError(err error) string {
+	line, _, _ := strings.Cut(fmt.Sprint(err), "\n")
+	return line
+}
