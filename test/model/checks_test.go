@@ -232,7 +232,7 @@ func (m *model) checkTime(s selection, first, last traffic.Epoch, counted, uncov
 			switch uncovered[index].Reason {
 			case query.PeriodNotEnrolled:
 				// Until the confirmation, the answer is partial for that reason too.
-isValid = m.isUnconfirmed || !slices.ContainsFunc(m.listEdgeEpochs(s, epoch, epoch, false), isRequired)
+				isValid = m.isUnconfirmed || !slices.ContainsFunc(m.listEdgeEpochs(s, epoch, epoch, false), isRequired)
 			case query.PeriodExpired:
 				isValid = s.hasExpired(epoch) || mayUseWrongClock
 			case query.PeriodNotEnded:

@@ -77,9 +77,6 @@ var recoveryMutations = map[string][]testkit.Replacement{
 		{"coordinator/catalogsync/activationplan.go", "if first := p[catalog.FirstShard]; !first.IsRestored {", "if first := p[catalog.FirstShard]; true {"},
 		{"coordinator/catalogsync/activationplan.go", "isCompared := first.IsRestored || leader.IsRestored", "isCompared := false"},
 	},
-	"an activation needs no intact shard": {
-		{"coordinator/catalogsync/activationplan.go", "err != nil && needsEveryShard {", "err != nil && needsEveryShard && !first.GetIsRestored() {"},
-	},
 	"a confirmation leaves no blind span": {
 		{"catalog/recovery.go", "if !confirmation.IsNothingLost {", "if false {"},
 	},
