@@ -23,7 +23,7 @@ func computeReceiverKey(address string) string {
 // listSentIDs returns the IDs of the firings that the Alertmanager with the given index is known to have received.
 func (n *notifier) listSentIDs(state *State, index int) map[string]bool {
 	isSent := map[string]bool{}
-	if last := n.delivered[index].Load(); last != nil && last.state.Alertmanagers[index] == state.Alertmanagers[index] {
+	if last := n.findDelivery(state, index); last != nil {
 		for version := range last.sent {
 			isSent[version.id] = true
 		}

@@ -111,8 +111,11 @@ func (n *notifier) signalTasks() {
 func (m *Manager) DeliverTo(ctx context.Context, index int, now time.Time) error {
 	state := m.published.Load()
 	m.loadInherited(ctx)
-	last, evidenceVersion := m.delivered[index].Load(), m.evidenceVersion.Load()
-	if state == nil || index >= len(state.Alertmanagers) || last != nil && last.err == nil && last.state.version == state.version &&
+	if state == nil || index >= len(state.Alertmanagers) {
+		return nil
+	}
+	last, evidenceVersion := m.findDelivery(state, index), m.evidenceVersion.Load()
+	if last != nil && last.err == nil && last.state.version == state.version &&
 		last.evidenceVersion == evidenceVersion && now.Sub(last.time).Abs() < resendInterval {
 		return nil
 	}
@@ -124,6 +127,15 @@ func (m *Manager) DeliverTo(ctx context.Context, index int, now time.Time) error
 	}
 	m.delivered[index].Store(&delivery{state, evidenceVersion, now, err, last.extendSent(state, accepted)})
 	return err
+}
+
+// findDelivery returns the last attempt for state.Alertmanagers[index], or nil. After a change
+// of the list, the last attempt with that index was for another address.
+func (n *notifier) findDelivery(state *State, index int) *delivery {
+	if last := n.delivered[index].Load(); last != nil && last.state.Alertmanagers[index] == state.Alertmanagers[index] {
+		return last
+	}
+	return nil
 }
 
 // loadInherited keeps a new leader from replacing the annotations of an alert with empty ones.
@@ -139,9 +151,9 @@ func (m *Manager) loadInherited(ctx context.Context) {
 func (n *notifier) applyDelivery(state *State, now time.Time) {
 	var errs []error
 	oldest := state
-	for index, address := range state.Alertmanagers {
-		last := n.delivered[index].Load()
-		if last == nil || last.state.Alertmanagers[index] != address {
+	for index := range state.Alertmanagers {
+		last := n.findDelivery(state, index)
+		if last == nil {
 			return
 		}
 		if errs = append(errs, last.err); last.state.version < oldest.version {

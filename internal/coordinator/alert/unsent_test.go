@@ -97,6 +97,30 @@ func TestAlertmanagerThatMissedAFloodGetsOneDuplicate(t *testing.T) {
 	}
 }
 
+// The Alertmanager that is down takes the index of the one that has received the flood.
+func TestChangeOfTheListKeepsWhatAnAlertmanagerHasMissed(t *testing.T) {
+	for name, isOtherKept := range map[string]bool{"removal": false, "swap": true} {
+		var isDown atomic.Bool
+		other, readOtherCount := startReceiver(t, new(atomic.Bool))
+		address, readActiveCount := startReceiver(t, &isDown)
+		config := alert.Config{Rules: []alert.Rule{portRule}, Alertmanagers: []string{other, address}}
+		c := newCluster(t, config)
+		c.leader = alert.NewManager(c, c)
+		isDown.Store(true)
+		c.stepInOutage(newEdgeEpoch(500), newEdgeEpoch(500))
+		if config.Alertmanagers = []string{address}; isOtherKept {
+			config.Alertmanagers = append(config.Alertmanagers, other)
+		}
+		c.configure(config)
+		c.stepInOutage(newEdgeEpoch(5), newEdgeEpoch(5))
+		isDown.Store(false)
+		if c.stepEach(newEdgeEpoch(5)); readActiveCount() != 1 || isOtherKept && readOtherCount() != 0 {
+			t.Errorf("%s: the Alertmanagers have %d and %d active alerts, expected a duplicate only at the first",
+				name, readActiveCount(), readOtherCount())
+		}
+	}
+}
+
 func TestFiringThatOneAlertmanagerHasReceivedIsNoLateAlertForAll(t *testing.T) {
 	var isFirstDown, isSecondDown atomic.Bool
 	first, _ := startReceiver(t, &isFirstDown)
