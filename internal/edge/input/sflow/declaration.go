@@ -69,8 +69,10 @@ func (c *Config) measureIgnoredBits(address netip.Addr) int {
 
 // isIgnored reports whether a datagram that does not count is declared not to, by its agent or by its sender.
 func (c *Config) isIgnored(agent, sender netip.Addr) bool {
-	_, isListed := c.findExporter(agent)
-	return !isListed && c.measureIgnoredBits(agent) >= 0 || c.measureIgnoredBits(sender) >= 0
+	return slices.ContainsFunc([]netip.Addr{agent, sender}, func(address netip.Addr) bool {
+		_, isListed := c.findExporter(address)
+		return !isListed && c.measureIgnoredBits(address) >= 0
+	})
 }
 
 // ListAllAgents returns Config.Exporters that give every agent the same settings.

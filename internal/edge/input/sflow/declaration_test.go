@@ -70,6 +70,16 @@ func TestNewSwitchCountsOrDegradesUnlessItIsIgnored(t *testing.T) {
 	}
 }
 
+// The operator has listed the new switch, otherAgent, by its source address, within a wider ignored prefix.
+func TestShorterIgnoredPrefixHidesNoListedSender(t *testing.T) {
+	for name, agent := range map[string]string{"unlisted agent": otherAgent, "known agent": testAgent} {
+		config := requireConfig(t, "exporters: [10.0.0.9, 192.0.2.192/28]\nignore: [192.0.2.0/24]")
+		totals := replayEpochs(NewReceiver(config, nil), 11,
+			buildSteadySeries(testAgent, 1, 0, 111), sendFrom(otherSender, 5, buildSteadySeries(agent, 9000, 75, 100)))
+		assertEpochs(t, name, totals[6:], "cdddc", 20_000)
+	}
+}
+
 func TestAgentWithoutAddressIsListedByItsSender(t *testing.T) {
 	datagram := slices.Concat(encodeWords(5, 0, 0, 1, 0, 1), testSample)
 	for text, expectedPackets := range map[string]uint64{"exporters: [192.0.2.200]": 1000, "exporters: [192.0.2.201]": 0} {
