@@ -189,6 +189,18 @@ func TestDriftDuringAnOutageMarksOnlyTheShiftedEpochs(t *testing.T) {
 	}
 }
 
+// This is a documented limit. At 2,000 ppm the clock gains 0.6 s while its confirmation lasts, in steps that are each too small to be noticed.
+func TestLimitFastDriftEarlyInAnOutageIsUnmarked(t *testing.T) {
+	runFixture(t, func(_ *testing.T, f *fixture) {
+		const epochCount = 31
+		f.driftOffline(epochCount, 20*time.Millisecond)
+		f.sleepUntil(15 + 10*epochCount)
+		f.setAllSilent(false)
+		f.sleepUntil(80 + 10*epochCount)
+		f.expectReasons(append([]traffic.Reason{started}, slices.Repeat([]traffic.Reason{covered}, epochCount)...)...)
+	})
+}
+
 func (f *fixture) announceClockMark(isAccepted bool) {
 	f.change(func() {
 		f.configuration = &ingestpb.Configuration{CoordinatorAddresses: f.config.Credential.Coordinators, AcceptsUnverifiedClock: isAccepted}
