@@ -25,7 +25,8 @@ func BenchmarkXDPDrop(b *testing.B) {
 			dropMap := inputtest.PinMap(b, path, inputtest.BuildDropMapSpec())
 			counted := inputtest.LoadProgram(b, inputtest.BuildXDPFilter(inputtest.BuildCountedDrop(dropMap)))
 			if rate != 0 {
-				input := openConfig(b, 1/float64(rate), capture.Config{Interface: "lo", Direction: traffic.IngressOnly, XDPDropMap: path})
+				config := capture.Config{Interface: "lo", Direction: traffic.IngressOnly, XDPDropMap: path, PinDirectory: inputtest.MountBPFFileSystem(b)}
+				input := openConfig(b, 1/float64(rate), config)
 				defer func() { b.ReportMetric(float64(input.PacketCount())/float64(b.N), "counted-packets/run") }()
 			}
 			var addedTimes []float64

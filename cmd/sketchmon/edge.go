@@ -82,7 +82,7 @@ func newEdgeCommand() *cobra.Command {
 	flags.StringVar(&config.Metrics.Listen, "metrics-listen", "", "loopback `address` of /metrics")
 	flags.StringVar(&config.Capture.Interface, "interface", "", "count these comma-separated network `interfaces` with eBPF")
 	flags.BoolVar(&config.Capture.HasDistinctInterfaces, "distinct-interfaces", false, "declare that none of --interface carries the packets of a tunnel among them")
-	flags.StringVar(&config.Capture.XDPDropMap, "xdp-drop-map", "", "`path` of the pinned map through which an XDP program passes its drops to --interface")
+	flags.StringVar(&config.Capture.XDPDropMap, "xdp-drop-map", "", "`path` of the pinned map through which an XDP program passes its drops to --interface; needs --pin-directory")
 	flags.StringVar(&config.Capture.PinDirectory, "pin-directory", "", "`directory` on a BPF file system that keeps --interface counting during a restart")
 	flags.TextVar(&directions, "direction", directions, "`directions` to count: ingress (default), egress or both")
 	flags.StringVar(&config.SFlow.Listen, "sflow", "", "receive sFlow version 5 on this UDP `address`")

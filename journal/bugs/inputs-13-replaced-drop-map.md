@@ -21,4 +21,4 @@ A crash of the edge still lets the kernel empty the replaced maps, and a program
 
 ## Fixed later: the crash
 
-Each held map now has a pin in `pin_directory` from the moment that the edge takes it, not only during a handover. The next process opens them all, and puts its own program in each, since the old one counts into the dead process's maps. The pins are named by map ID, so that a new pin never has to replace one. They go when `xdp_drop_map` is unset, or the file system is unmounted. Without `pin_directory`, nothing outlasts the process, which is a documented limit. `TestCountsDropsOfProgramThatUsesReplacedMap` now also crashes the edge.
+Each held map now has a pin in `pin_directory` from the moment that the edge takes it, not only during a handover. The next process opens them all, and puts its own program in each, since the old one counts into the dead process's maps. The pins are named by map ID, so that a new pin never has to replace one. They go when `xdp_drop_map` is unset, or the file system is unmounted. Without `pin_directory`, nothing outlasts the process: see `drop-map-without-pins.md`. `TestCountsDropsOfProgramThatUsesReplacedMap` now also crashes the edge.

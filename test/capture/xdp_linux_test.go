@@ -19,7 +19,7 @@ func (c *fixture) testXDPDrops(t *testing.T) {
 		Type: ebpf.XDP, AttachType: ebpf.AttachXDP, Instructions: inputtest.BuildCountedDrop(inputtest.PinMap(t, path, inputtest.BuildDropMapSpec())),
 	}
 	attached := inputtest.AttachXDP(t, receiverName, link.XDPDriverMode, dropper)
-	_, epoch := c.startEdge(t, "xdp", "--interface", receiverName, "--xdp-drop-map", path)
+	_, epoch := c.startEdge(t, "xdp", "--interface", receiverName, "--xdp-drop-map", path, "--pin-directory", inputtest.MountBPFFileSystem(t))
 	socket, s := inputtest.OpenPacketSocket(t, senderName), newSender(0)
 	for index, change := range []func(){
 		func() {},

@@ -38,8 +38,9 @@ const (
 	receiverName = "receiver"
 	// childVariable makes the test binary open a capture and print the outcome.
 	childVariable = "SKETCHMON_TEST_CAPTURE"
-	// dropMapVariable is Config.XDPDropMap of that capture.
+	// dropMapVariable and pinsVariable are Config.XDPDropMap and Config.PinDirectory of that capture.
 	dropMapVariable = "SKETCHMON_TEST_DROP_MAP"
+	pinsVariable    = "SKETCHMON_TEST_PIN_DIRECTORY"
 	testEpoch       = traffic.Epoch(180_000_000)
 )
 
@@ -49,7 +50,8 @@ var plainFrame = inputtest.BuildUDPFrame("192.0.2.1", "198.51.100.1", 53, make([
 
 func TestMain(m *testing.M) {
 	if os.Getenv(childVariable) != "" {
-		capture, err := Open(Config{Interface: receiverName, XDPDropMap: os.Getenv(dropMapVariable)}, slog.Default(), nil)
+		config := Config{Interface: receiverName, XDPDropMap: os.Getenv(dropMapVariable), PinDirectory: os.Getenv(pinsVariable)}
+		capture, err := Open(config, slog.Default(), nil)
 		fmt.Fprintln(os.Stderr, err)
 		if refusal, isRefusal := errors.AsType[*ebpf.VerifierError](err); isRefusal {
 			fmt.Fprintf(os.Stderr, "%-25v\n", refusal)
@@ -609,7 +611,7 @@ func TestOpenRejectsInvalidConfig(t *testing.T) {
 	}
 	for _, config := range []Config{
 		{Interface: "lo", RingBytes: 1_000_000}, {Interface: "lo", RingBytes: 4096}, {Interface: " , "},
-		{Interface: "lo", XDPDropMap: "drops", Direction: traffic.EgressOnly},
+		{Interface: "lo", XDPDropMap: "drops", PinDirectory: "pins", Direction: traffic.EgressOnly},
 	} {
 		if config.validate() == nil {
 			t.Errorf("%+v is valid, expected an error", config)

@@ -42,7 +42,7 @@ type Config struct {
 	// RingBytes is the size of each interface's buffer between kernel and process, a power of two. Zero selects 4 MiB.
 	RingBytes uint32 `yaml:"ring_bytes,omitempty"`
 	// PinDirectory, on a BPF file system, keeps the programs attached between two processes
-	// of one edge. If it is empty, they are detached when the process ends.
+	// of one edge. If it is empty, they are detached when the process ends. XDPDropMap requires it.
 	PinDirectory string `yaml:"pin_directory,omitempty"`
 }
 
@@ -59,6 +59,10 @@ func (c Config) validate() error {
 	}
 	if c.XDPDropMap != "" && c.Direction == traffic.EgressOnly {
 		return fmt.Errorf("xdp_drop_map is set with the direction %v, expected ingress or both", c.Direction)
+	}
+	if c.XDPDropMap != "" && c.PinDirectory == "" {
+		return errors.New(`xdp_drop_map needs pin_directory, or a restart could stop counting the drops of a replaced map; ` +
+			`set "pin_directory: /sys/fs/bpf/sketchmon" under capture (--pin-directory)`)
 	}
 	return nil
 }

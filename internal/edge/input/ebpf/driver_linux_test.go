@@ -51,7 +51,7 @@ func TestLimitDriverHidesDropsOfBriefOrBypassingProgram(t *testing.T) {
 			sendFlood := openTAP(t)
 			config := Config{Interface: receiverName}
 			if !isBrief {
-				config.XDPDropMap = inputtest.CreateDropMapPath(t)
+				config.XDPDropMap, config.PinDirectory = inputtest.CreateDropMapPath(t), inputtest.MountBPFFileSystem(t)
 				inputtest.LoadProgram(t, inputtest.BuildXDPFilter(inputtest.BuildCountedDrop(inputtest.PinMap(t, config.XDPDropMap, inputtest.BuildDropMapSpec()))))
 			}
 			f := openFixture(t, config)

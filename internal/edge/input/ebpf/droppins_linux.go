@@ -27,7 +27,7 @@ func (c *Capture) listDropMapPins() (paths []string, _ error) {
 
 // takeDropMaps holds the drop maps that the previous process held, even if it crashed or its epochs are discarded.
 func (c *Capture) takeDropMaps() error {
-	if c.pins == nil || !c.hasDropMapPath() {
+	if !c.hasDropMapPath() {
 		return nil
 	}
 	paths, err := c.listDropMapPins()

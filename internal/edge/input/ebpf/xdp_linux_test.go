@@ -38,7 +38,8 @@ func newXDPHost(t *testing.T) *xdpHost {
 	t.Helper()
 	inputtest.CreateVethPair(t, senderName, receiverName)
 	path := inputtest.CreateDropMapPath(t)
-	return &xdpHost{Config{Interface: receiverName, XDPDropMap: path}, inputtest.PinMap(t, path, inputtest.BuildDropMapSpec())}
+	config := Config{Interface: receiverName, XDPDropMap: path, PinDirectory: inputtest.MountBPFFileSystem(t)}
+	return &xdpHost{config, inputtest.PinMap(t, path, inputtest.BuildDropMapSpec())}
 }
 
 func (h *xdpHost) buildDropper() *ebpf.ProgramSpec {
@@ -326,7 +327,6 @@ func TestListsBondMembersForXDP(t *testing.T) {
 func TestRestartsLoseNoXDPDrop(t *testing.T) {
 	h := newXDPHost(t)
 	h.attachDropper(t)
-	h.config.PinDirectory = inputtest.MountBPFFileSystem(t)
 	f := openFixture(t, h.config)
 	f.Schedule(inputtest.NewSettings(testEpoch, 1))
 	f.setClock(testEpoch.Start())
@@ -364,7 +364,9 @@ func TestDropMapRequiresOnlyDocumentedPrivileges(t *testing.T) {
 	testkit.RequireNoError(t, os.Chmod(filepath.Dir(mountPoint), 0o711))
 	testkit.RequireNoError(t, os.Chown(h.config.XDPDropMap, int(nobody.Uid), -1))
 	testkit.RequireNoError(t, unix.Mount("", mountPoint, "", unix.MS_REMOUNT|unix.MS_BIND|unix.MS_RDONLY, ""))
+	testkit.RequireNoError(t, os.Chown(h.config.PinDirectory, int(nobody.Uid), -1))
 	t.Setenv(dropMapVariable, h.config.XDPDropMap)
+	t.Setenv(pinsVariable, h.config.PinDirectory)
 	_, output := startChild(t, &syscall.SysProcAttr{Credential: nobody, AmbientCaps: []uintptr{unix.CAP_BPF, unix.CAP_NET_ADMIN}})
 	if id := (&dropMap{entries: h.dropMap}).readEntry(uint32(inputtest.FindIndex(t, receiverName))); output != "true false\n" || id == 0 {
 		t.Errorf("success and ErrPrivilege are %q with program %d, expected \"true false\" with a program", output, id)
@@ -378,7 +380,6 @@ func TestCountsDropsOfProgramThatUsesReplacedMap(t *testing.T) {
 	attached := h.attachDropper(t)
 	inputtest.AttachXDP(t, "port", link.XDPDriverMode, h.buildDropper())
 	h.config.Interface += ",port"
-	h.config.PinDirectory = inputtest.MountBPFFileSystem(t)
 	f := openFixture(t, h.config)
 	f.assertMissingAfter(t, testEpoch-4, func() {
 		previous := h.dropMap
@@ -409,6 +410,19 @@ func TestCountsDropsOfProgramThatUsesReplacedMap(t *testing.T) {
 	f.open(t, h.config)
 	if paths, err := f.listDropMapPins(); err != nil || len(paths) > 0 {
 		t.Errorf("without xdp_drop_map, the pins are %v, %v, expected none", paths, err)
+	}
+}
+
+// Without pins, any end of the process empties a replaced map, and the next process cannot tell that a program still uses it.
+func TestDropMapRequiresPinDirectory(t *testing.T) {
+	config := newXDPHost(t).config
+	config.PinDirectory = ""
+	input, err := Open(config, slog.New(slog.DiscardHandler), nil)
+	if err == nil {
+		input.Close()
+	}
+	if err == nil || !strings.Contains(err.Error(), "--pin-directory") {
+		t.Errorf("Open returned %v, expected an error that names --pin-directory", err)
 	}
 }
 
