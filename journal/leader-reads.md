@@ -12,7 +12,7 @@ All three members of a shard merged every epoch, so that any could answer. With 
 | | The follower runs its own while it asks the leader, and asks again if the reply is older | Chosen: one round trip. |
 | Repeated reads | The follower caches each reply by request and catalog, and uses it while its barrier shows no later revision | Chosen. A revision names the same summaries on every replica. |
 | A slow leader | Merge locally after 25 ms | Every follower would merge every epoch. |
-| | After twice the leader's longest recent delay, from 250 ms to 1 s | Chosen. |
+| | After twice the leader's longest recent delay, from 250 ms to 1 s | Chosen at first. In a flood all three members then merged; see [slow-leader.md](slow-leader.md). |
 | An epoch without summaries | The follower answers, since there is nothing to merge | A wrong guess. Listing 6,000 missing edges for each poll cost a follower 1.8 core-seconds an epoch. It now uses the cached reply too. |
 | A shard changes between the rounds of a top | Start again, once | Any straggler doubled the rounds. A second change was ignored, so a complete answer could omit its largest key. |
 | | Look up 32 spare keys, and start again only if the added traffic could lift another key into the rows | Chosen: two rounds in place of four. A complete answer gets a third attempt. |

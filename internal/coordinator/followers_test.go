@@ -1,8 +1,14 @@
 package coordinator_test
 
 import (
+	"slices"
 	"testing"
+	"time"
 
+	"github.com/rivermark/sketchmon/internal/api"
+	"github.com/rivermark/sketchmon/internal/stats/query"
+	"github.com/rivermark/sketchmon/internal/testcluster"
+	"github.com/rivermark/sketchmon/internal/testkit"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
@@ -33,4 +39,43 @@ func TestFollowersAnswerWithoutMerging(t *testing.T) {
 	c.findLeader(0)
 	c.findLeader(1)
 	c.expectCount(firstEpoch, 123)
+}
+
+func TestFollowerWaitsForASlowLeaderAndNotForAStoppedOne(t *testing.T) {
+	testcluster.Run(t, func(t *testing.T) {
+		c := testcluster.Start(t, testcluster.Options{MemberCount: 3})
+		h := c.NewHost("ams-1")
+		testkit.RequireNoError(t, h.Enroll(api.NewEdge{Region: "ams"}))
+		h.Start()
+		time.Sleep(time.Until(traffic.EpochAt(time.Now()).End().Add(time.Minute + 5*time.Second)))
+		status, err := c.Admin().Status(t.Context())
+		testkit.RequireNoError(t, err)
+		index := slices.IndexFunc(c.Shards[0], func(n *testcluster.Node) bool { return n.Config.Name == status.Shards[0].Leader })
+		leader, follower := c.Shards[0][index], c.Shards[0][(index+1)%3]
+		expectAnswer := func(dimension traffic.Dimension) {
+			answer, err := follower.Client.Query(t.Context(), query.Request{Dimension: dimension, Limit: 3})
+			if err != nil || answer.Partial || answer.Total == 0 {
+				t.Fatalf("the answer for %s is %+v with error %v, expected a complete one", dimension, answer, err)
+			}
+		}
+
+		const cacheMetric = "sketchmon_coordinator_cache_bytes"
+		expectedBytes := follower.ReadMetric(cacheMetric)
+		follower.SetRouteBlocked(leader, true)
+		time.AfterFunc(1200*time.Millisecond, func() { follower.SetRouteBlocked(leader, false) })
+		expectAnswer(traffic.DstPort)
+		if actualBytes := follower.ReadMetric(cacheMetric); actualBytes != expectedBytes {
+			t.Errorf("the follower has %g bytes of merged epochs, expected %g as before the query", actualBytes, expectedBytes)
+		}
+
+		for _, node := range c.Shards[0] {
+			node.SetRouteBlocked(leader, true)
+			leader.SetRouteBlocked(node, true)
+		}
+		expectAnswer(traffic.SrcPrefix)
+		for _, node := range c.Shards[0] {
+			node.SetRouteBlocked(leader, false)
+			leader.SetRouteBlocked(node, false)
+		}
+	})
 }

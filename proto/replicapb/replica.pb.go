@@ -160,7 +160,10 @@ type Envelope struct {
 	// In the response to a heartbeat, the sender's last log entry, synced or not.
 	Last *Position `protobuf:"bytes,15,opt,name=last,proto3" json:"last,omitempty"`
 	// The sender's generation is not activated, or is retired. No member adopts it, or yields to it.
-	IsInactive    bool `protobuf:"varint,16,opt,name=is_inactive,json=isInactive,proto3" json:"is_inactive,omitempty"`
+	IsInactive bool `protobuf:"varint,16,opt,name=is_inactive,json=isInactive,proto3" json:"is_inactive,omitempty"`
+	// In a heartbeat and its response, the share of the time in which the sender's process cannot run.
+	// Release 94e35a2e omits it.
+	StallPercent  *uint32 `protobuf:"varint,17,opt,name=stall_percent,json=stallPercent,proto3,oneof" json:"stall_percent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -305,6 +308,13 @@ func (x *Envelope) GetIsInactive() bool {
 		return x.IsInactive
 	}
 	return false
+}
+
+func (x *Envelope) GetStallPercent() uint32 {
+	if x != nil && x.StallPercent != nil {
+		return *x.StallPercent
+	}
+	return 0
 }
 
 // Probe asks for a ProbeReply. It also asks the leader to admit an empty sender,
@@ -907,7 +917,7 @@ const file_replicapb_replica_proto_rawDesc = "" +
 	"\x17replicapb/replica.proto\x12\x14sketchmon.replica.v2\"\x06\n" +
 	"\x04Done\"\x12\n" +
 	"\x10KeepAliveRequest\"\x0f\n" +
-	"\rBackupRequest\"\xfb\x04\n" +
+	"\rBackupRequest\"\xb7\x05\n" +
 	"\bEnvelope\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x1e\n" +
 	"\n" +
@@ -930,7 +940,9 @@ const file_replicapb_replica_proto_rawDesc = "" +
 	"\fcommit_index\x18\x0e \x01(\x04R\vcommitIndex\x122\n" +
 	"\x04last\x18\x0f \x01(\v2\x1e.sketchmon.replica.v2.PositionR\x04last\x12\x1f\n" +
 	"\vis_inactive\x18\x10 \x01(\bR\n" +
-	"isInactive\"\xcc\x01\n" +
+	"isInactive\x12(\n" +
+	"\rstall_percent\x18\x11 \x01(\rH\x00R\fstallPercent\x88\x01\x01B\x10\n" +
+	"\x0e_stall_percent\"\xcc\x01\n" +
 	"\x05Probe\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12E\n" +
 	"\bmetadata\x18\x02 \x03(\v2).sketchmon.replica.v2.Probe.MetadataEntryR\bmetadata\x12\x1d\n" +
@@ -1061,6 +1073,7 @@ func file_replicapb_replica_proto_init() {
 	if File_replicapb_replica_proto != nil {
 		return
 	}
+	file_replicapb_replica_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

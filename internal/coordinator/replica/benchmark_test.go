@@ -11,7 +11,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"testing"
 	"time"
 
@@ -125,12 +124,6 @@ func reportPercentiles(b *testing.B, durations []time.Duration) {
 	}
 }
 
-func readCPUTime(b *testing.B) time.Duration {
-	var usage syscall.Rusage
-	testkit.RequireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-}
-
 // BenchmarkBurst alternates a replicated burst with its roofline: three concurrent
 // writes and syncs of the same bytes.
 func BenchmarkBurst(b *testing.B) {
@@ -141,11 +134,11 @@ func BenchmarkBurst(b *testing.B) {
 	rawDirectory := b.TempDir()
 	for b.Loop() {
 		start := time.Now()
-		startCPU := readCPUTime(b)
+		startCPU := readCPUTime()
 		c.proposeMany(leader, burstCommands)
 		durations = append(durations, time.Since(start))
 		time.Sleep(300 * time.Millisecond)
-		cpuTime += readCPUTime(b) - startCPU
+		cpuTime += readCPUTime() - startCPU
 
 		start = time.Now()
 		var group errgroup.Group
@@ -172,11 +165,11 @@ func BenchmarkBurst(b *testing.B) {
 func BenchmarkIdle(b *testing.B) {
 	startBenchmarkCluster(b)
 	time.Sleep(2 * time.Second)
-	startCPU := readCPUTime(b)
+	startCPU := readCPUTime()
 	for b.Loop() {
 		time.Sleep(time.Second)
 	}
-	b.ReportMetric((readCPUTime(b)-startCPU).Seconds()*1000*10/float64(3*b.N), "cpu-ms/member/epoch")
+	b.ReportMetric((readCPUTime()-startCPU).Seconds()*1000*10/float64(3*b.N), "cpu-ms/member/epoch")
 }
 
 const backfillCommands = 1500
@@ -296,7 +289,7 @@ func BenchmarkRetention(b *testing.B) {
 	var startCPU time.Duration
 	for epoch := range retainedCount + measuredCount {
 		if epoch == retainedCount {
-			startCPU, addedBytes = readCPUTime(b), 0
+			startCPU, addedBytes = readCPUTime(), 0
 			writtenBytes.Store(0)
 		}
 		for _, space := range keySpaces {
@@ -326,7 +319,7 @@ func BenchmarkRetention(b *testing.B) {
 			peakDiskBytes, isCompacting = max(peakDiskBytes, int(metrics.DiskSpaceUsage())), metrics.Compact.NumInProgress > 0
 		}
 	}
-	b.ReportMetric((readCPUTime(b)-startCPU).Seconds()*1000/measuredCount, "cpu-ms/epoch")
+	b.ReportMetric((readCPUTime()-startCPU).Seconds()*1000/measuredCount, "cpu-ms/epoch")
 	b.ReportMetric(float64(writtenBytes.Load())/float64(addedBytes), "written/added")
 	b.ReportMetric(float64(peakDiskBytes)/float64(liveBytes), "peak-disk/live")
 	testkit.RequireNoError(b, errors.Join(disk.close(), directory.lock.Close()))

@@ -68,6 +68,8 @@ type peer struct {
 	// appliedIndex and last, the last log entry, are known only to a leader.
 	appliedIndex uint64
 	last         position
+	// stallPercent is from its last heartbeat or response to one. It is nil for a member of release 94e35a2e.
+	stallPercent *uint32
 }
 
 // core is one member's protocol logic. It has no goroutine, clock or I/O: the
@@ -106,6 +108,7 @@ type core struct {
 	generations generations
 	leadership  leadership
 	progress    progressTimers
+	stalls      stalls
 	proposals   proposals
 	reads       reads
 	output      output

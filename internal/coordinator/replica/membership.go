@@ -153,6 +153,9 @@ func (c *core) recordSender(envelope *replicapb.Envelope) {
 	if envelope.Last != nil {
 		sender.last = decodePosition(envelope.Last)
 	}
+	if envelope.StallPercent != nil || envelope.Probe != nil {
+		sender.stallPercent = envelope.StallPercent
+	}
 	c.peers[envelope.FromId] = sender
 }
 

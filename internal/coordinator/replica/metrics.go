@@ -26,6 +26,7 @@ func newMetrics(registerer prometheus.Registerer, n *Node) *metrics {
 	addGauge("commit_index", "Last log index known to be committed.", func(c *core) uint64 { return c.log.hardState.commit })
 	addGauge("applied_index", "Last log index applied.", func(c *core) uint64 { return c.applied.index })
 	addGauge("log_bytes", "Size of the retained log entries.", func(c *core) uint64 { return uint64(c.log.totalBytes) })
+	addGauge("stall_percent", "Recent share of the time in which this process could not run.", func(c *core) uint64 { return uint64(c.stalls.measurePercent()) })
 	newHistogram := func(name, help string) prometheus.Histogram {
 		return factory.NewHistogram(prometheus.HistogramOpts{Name: prefix + name, Help: help, Buckets: prometheus.ExponentialBuckets(0.001, 2, 13)})
 	}

@@ -109,6 +109,7 @@ func (n *Node) Run(ctx context.Context) error {
 	n.startWorker(func() error { return n.writes.consume(n.ctx, n.writeLog) })
 	n.startWorker(func() error { return n.applies.consume(n.ctx, n.applyEntries) })
 	n.startWorker(n.runClock)
+	n.startWorker(n.sampleStalls)
 	select {
 	case <-ctx.Done():
 		n.resign()

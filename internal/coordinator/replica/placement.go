@@ -11,7 +11,7 @@ import (
 	"github.com/rivermark/sketchmon/proto/replicapb"
 )
 
-// This file places the leaders of groups that share machines.
+// This file places the leaders of groups that share machines, and replaces a slow leader.
 
 const (
 	// A member is stable once it has been in contact for stableTicks without a restart.
@@ -30,6 +30,7 @@ func (n *Node) SetLeaderPreference(names []string) {
 // that is stable and has caught up, if this member leads and comes later. It reports whether it did.
 // A transfer refuses proposals for about three round trips, so call it between bursts, on every member.
 // The members with excludedNames are passed over, and if this member is one, it counts as the last.
+// So does a slow leader. A member that is often stalled takes over only from a much slower or an excluded one.
 func (n *Node) TransferToPreferred(excludedNames ...string) (isStarted bool) {
 	n.step(func(c *core) { isStarted = c.transferToPreferred(excludedNames...) })
 	return isStarted
@@ -54,21 +55,40 @@ func (c *core) listPreferredIDs() (ids []uint64) {
 }
 
 func (c *core) transferToPreferred(excludedNames ...string) bool {
-	successorID, bestRank := raft.None, c.rankMember(c.self.Name)
-	if slices.Contains(excludedNames, c.self.Name) {
-		bestRank = math.MaxInt
+	ownPercent := c.stalls.measurePercent()
+	isSlow := ownPercent >= slowPercent
+	// A successor must have a rank below bestRank, and a stallPercent below percentLimit.
+	bestRank, percentLimit := c.rankMember(c.self.Name), uint32(maxPreferredPercent)
+	switch {
+	case slices.Contains(excludedNames, c.self.Name):
+		bestRank, percentLimit = math.MaxInt, math.MaxUint32
+	case isSlow:
+		bestRank, percentLimit = math.MaxInt, ownPercent-successorMarginPercent
 	}
+	successorID := raft.None
 	c.visitActiveFollowers(func(id uint64, progress tracker.Progress) {
 		follower := c.peers[id]
-		isStable := c.tickCount-max(follower.activeTick, follower.probeTick) >= stableTicks
-		hasCaughtUp := progress.State == tracker.StateReplicate && follower.appliedIndex > 0 && follower.appliedIndex+maxLagCount >= c.log.hardState.commit
-		if rank := c.rankMember(follower.name); rank < bestRank && !progress.IsLearner && isStable && hasCaughtUp && !slices.Contains(excludedNames, follower.name) {
-			successorID = id
-			bestRank = rank
+		rank := c.rankMember(follower.name)
+		isBetter := rank < bestRank && (follower.stallPercent == nil || *follower.stallPercent < percentLimit)
+		if isBetter && c.isReadyToLead(follower, progress) && !slices.Contains(excludedNames, follower.name) {
+			successorID, bestRank = id, rank
 		}
 	})
-	if successorID != raft.None {
-		c.logger.Info("transferring leadership to a preferred member", "member", c.peers[successorID].name)
+	switch name := c.peers[successorID].name; {
+	case successorID == raft.None:
+	case isSlow:
+		c.stalls.startHold()
+		c.logger.Warn("transferring leadership because this process gets little run time; check the machine's load and the CPU quota",
+			"member", name, "stall_percent", ownPercent, "hold_duration", c.stalls.holdDuration)
+	default:
+		c.logger.Info("transferring leadership to a preferred member", "member", name)
 	}
 	return c.startTransfer(successorID)
+}
+
+// isReadyToLead reports whether follower is a stable voter that has caught up.
+func (c *core) isReadyToLead(follower peer, progress tracker.Progress) bool {
+	isStable := c.tickCount-max(follower.activeTick, follower.probeTick) >= stableTicks
+	hasCaughtUp := follower.appliedIndex > 0 && follower.appliedIndex+maxLagCount >= c.log.hardState.commit
+	return !progress.IsLearner && progress.State == tracker.StateReplicate && isStable && hasCaughtUp
 }

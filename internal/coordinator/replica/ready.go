@@ -105,8 +105,13 @@ func (c *core) sendRaft(message *raftpb.Message) {
 		envelope.CommitIndex = c.log.hardState.commit
 		envelope.ReplicatedIndex = c.findReplicatedIndex()
 		envelope.SilenceMilliseconds = uint32(c.findLongestSilence()) * uint32(tickInterval.Milliseconds())
+		envelope.StallPercent = new(c.stalls.reportPercent())
 	case raftpb.MsgHeartbeatResp:
-		envelope.AppliedIndex = c.applied.index
+		envelope.StallPercent = new(c.stalls.reportPercent())
+		// A leader that ignores StallPercent hands over only to a member that reports a recent AppliedIndex.
+		if c.peers[message.GetTo()].stallPercent != nil || *envelope.StallPercent < maxPreferredPercent {
+			envelope.AppliedIndex = c.applied.index
+		}
 		envelope.Last = c.log.lastPosition().encode()
 	}
 	if address := c.findPeer(message.GetTo()).address; address != "" && c.mayContact(address) {

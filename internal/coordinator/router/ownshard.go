@@ -2,13 +2,9 @@ package router
 
 import (
 	"context"
-	"errors"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/rivermark/sketchmon/internal/coordinator/member"
-	"github.com/rivermark/sketchmon/internal/coordinator/peer"
 	"github.com/rivermark/sketchmon/internal/coordinator/store"
 	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/traffic"
@@ -17,10 +13,6 @@ import (
 
 // This file answers for this coordinator's shard. Only its leader merges the live epochs, so a
 // follower asks the leader for their rows. See journal/leader-reads.md.
-
-// A follower waits for its leader for twice the leader's longest recent delay, within these limits, and then
-// merges the epoch itself. The lower one is about the time of that merge.
-const minHedgeDelay, maxHedgeDelay = 250 * time.Millisecond, member.RemoteTimeout / 2
 
 // ownRead is one query's view of this coordinator's replica.
 type ownRead struct {
@@ -86,6 +78,10 @@ func (r *Router) queryOwnShard(ctx context.Context, read ownRead, request *query
 		}
 	}
 	if reply.ShardReply == nil {
+		// A query that has timed out on a busy leader must not start the same merge here.
+		if err := ctx.Err(); err != nil {
+			return versionedReply{}, err
+		}
 		reply.catalogVersion = state.Catalog.Version()
 		if reply.ShardReply, err = r.queryReplica(ctx, state, request, isRange, read.isForPeer, minRevision); err != nil {
 			return versionedReply{}, err
@@ -135,14 +131,7 @@ func (r *Router) queryLeader(ctx context.Context, state *store.State, request *q
 	if cached := r.leaderReplies.find(key); cached.ShardReply != nil && cached.Revision >= minRevision {
 		return cached
 	}
-	delay := r.findDelay(r.member.Shard)
-	start := time.Now()
-	ctx, cancel := context.WithTimeout(ctx, delay.ChooseTimeout(minHedgeDelay, maxHedgeDelay))
-	defer cancel()
-	encoded, err := peer.NewClient(r.member.NewTransport(leader.PeerAddress)).QueryShard(member.RequireShard(ctx, r.member.Shard), message)
-	if err == nil || errors.Is(ctx.Err(), context.DeadlineExceeded) {
-		delay.Record(time.Since(start))
-	}
+	encoded, err := r.member.ReadOwnLeader(leader).QueryShard(ctx, message)
 	if err == nil {
 		reply, err = decodeReply(encoded)
 	}

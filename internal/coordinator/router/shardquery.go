@@ -18,6 +18,9 @@ import (
 	"github.com/rivermark/sketchmon/proto/peerpb"
 )
 
+// A read of a live epoch also asks a shard's next member after twice the shard's longest recent delay, within these limits.
+const minHedgeDelay, maxHedgeDelay = 250 * time.Millisecond, member.RemoteTimeout / 4
+
 // shardSource is a query.Shard for one query.
 type shardSource struct {
 	router  *Router
@@ -71,7 +74,7 @@ func (s *shardSource) queryRemoteShard(ctx context.Context, request *query.Shard
 		options = append(options, peer.HedgeOption{Delay: member.RemoteTimeout})
 	case r.epochs.IsLive(s.read.state, request.Epoch):
 		delay = r.findDelay(s.number)
-		options = append(options, r.member.OrderByDelay(s.number), peer.HedgeOption{Delay: delay.ChooseTimeout(minHedgeDelay, maxHedgeDelay/2)})
+		options = append(options, r.member.OrderByDelay(s.number), peer.HedgeOption{Delay: delay.ChooseTimeout(minHedgeDelay, maxHedgeDelay)})
 	}
 	start := time.Now()
 	encoded, err := r.member.ReadShardWithin(s.number, timeout).QueryShard(ctx, message, options...)

@@ -1,0 +1,117 @@
+package replica
+
+import (
+	"math"
+	"math/rand/v2"
+	"runtime"
+	"syscall"
+	"time"
+)
+
+// This file measures the share of the time in which a member's process cannot run, because it is stopped,
+// throttled or without a CPU. placement.go acts on it. See journal/slow-leader.md.
+
+const (
+	// A sample is a sleep of random length, which cannot follow the period of a throttle. It is at most idleSampleInterval,
+	// or preciseSampleInterval from precisePercent on, so that equally slow members do not differ by chance.
+	idleSampleInterval, preciseSampleInterval = 500 * time.Millisecond, 100 * time.Millisecond
+	precisePercent                            = 5
+	// A sleep that ends minStallDelay late has ended in a stall. A runnable thread of a busy machine waits less.
+	minStallDelay = 20 * time.Millisecond
+	// stallTimeConstant is the age at which a sample has lost 63% of its weight.
+	stallTimeConstant = 8 * time.Second
+	// maxSampleWeight keeps one pause, however long, from making a member slow.
+	maxSampleWeight = 2 * time.Second
+
+	// A leader is slow from slowPercent on. Its successor must be stalled successorMarginPercent less.
+	slowPercent, successorMarginPercent = 45, 30
+	// A leader that is not slow hands over only to a member below maxPreferredPercent.
+	maxPreferredPercent = 20
+
+	// The first hold lasts minHoldDuration. One that follows within maxHoldDuration lasts twice as long as the last.
+	minHoldDuration, maxHoldDuration = 5 * time.Minute, 80 * time.Minute
+)
+
+// stallSample describes one sleep.
+type stallSample struct {
+	// elapsed is the whole time of the sleep, and delay the part of it that was not requested.
+	elapsed, delay time.Duration
+	// isBusy is set if the process used much CPU meanwhile. Its own load then explains
+	// the delay, and that load would move with the leadership.
+	isBusy bool
+}
+
+// stalls is a member's estimate of its own stalled time. It counts no ticks, since a stalled member drops them.
+type stalls struct {
+	// share is in [0, 1]. now is the sum of all samples.
+	share float64
+	now   time.Duration
+	// A member that was a slow leader reports 100% until holdEnd, since a CPU quota may stall it only under a leader's load.
+	holdEnd, holdDuration time.Duration
+}
+
+func (s *stalls) addSample(sample stallSample) {
+	s.now += sample.elapsed
+	weight := -math.Expm1(-float64(min(sample.elapsed, maxSampleWeight)) / float64(stallTimeConstant))
+	s.share *= 1 - weight
+	if sample.delay >= minStallDelay && !sample.isBusy {
+		s.share += weight
+	}
+}
+
+func (s *stalls) measurePercent() uint32 { return uint32(100 * s.share) }
+
+// chooseMaxInterval returns the longest sleep of the next sample.
+func (s *stalls) chooseMaxInterval() time.Duration {
+	if s.measurePercent() >= precisePercent {
+		return preciseSampleInterval
+	}
+	return idleSampleInterval
+}
+
+// reportPercent returns the share of the time that this member expects to be stalled as the leader.
+func (s *stalls) reportPercent() uint32 {
+	if s.now < s.holdEnd {
+		return 100
+	}
+	return s.measurePercent()
+}
+
+// startHold runs when a slow leader starts a transfer. The repetition of a failed transfer doubles nothing.
+func (s *stalls) startHold() {
+	switch {
+	case s.now < s.holdEnd:
+	case s.now < s.holdEnd+maxHoldDuration:
+		s.holdDuration = min(max(2*s.holdDuration, minHoldDuration), maxHoldDuration)
+	default:
+		s.holdDuration = minHoldDuration
+	}
+	s.holdEnd = s.now + s.holdDuration
+}
+
+// sampleStalls passes samples to the core until the node stops.
+func (n *Node) sampleStalls() error {
+	maxInterval := idleSampleInterval
+	for start, startCPUTime := time.Now(), readCPUTime(); ; {
+		interval := rand.N(maxInterval)
+		sleepStart := time.Now()
+		if !sleep(n.ctx, interval) {
+			return nil
+		}
+		now, cpuTime := time.Now(), readCPUTime()
+		sample := stallSample{elapsed: now.Sub(start), delay: now.Sub(sleepStart) - interval}
+		// A quarter of the process's cores is busy, and so is one whole core.
+		sample.isBusy = 4*(cpuTime-startCPUTime) >= sample.elapsed*time.Duration(min(runtime.GOMAXPROCS(0), 4))
+		start, startCPUTime = now, cpuTime
+		n.step(func(c *core) {
+			c.stalls.addSample(sample)
+			maxInterval = c.stalls.chooseMaxInterval()
+		})
+	}
+}
+
+func readCPUTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for an invalid argument.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}

@@ -1,0 +1,42 @@
+package testcluster
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"io"
+	"net"
+	"net/http"
+	"regexp"
+	"strconv"
+
+	"github.com/rivermark/sketchmon/internal/testkit"
+)
+
+// ReadMetric scrapes the coordinator, and returns the value of a metric without labels.
+func (n *Node) ReadMetric(name string) float64 {
+	c := n.cluster
+	roots := x509.NewCertPool()
+	roots.AppendCertsFromPEM([]byte(c.clientConfig.Authority))
+	transport := &http.Transport{
+		TLSClientConfig: &tls.Config{RootCAs: roots}, DisableKeepAlives: true,
+		DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
+			return c.network.newDialer(clientEndpoint)(ctx, address)
+		},
+	}
+	request, err := http.NewRequest(http.MethodGet, n.Config.APIURL()+"/metrics", nil)
+	testkit.RequireNoError(c.t, err)
+	request.Header.Set("Authorization", "Bearer "+c.clientConfig.Token)
+	response, err := transport.RoundTrip(request)
+	testkit.RequireNoError(c.t, err)
+	defer response.Body.Close()
+	text, err := io.ReadAll(response.Body)
+	testkit.RequireNoError(c.t, err)
+	match := regexp.MustCompile(`(?m)^` + regexp.QuoteMeta(name) + ` (\S+)$`).FindSubmatch(text)
+	if match == nil {
+		c.t.Fatalf("%s has no metric %s", n.Config.Name, name)
+	}
+	value, err := strconv.ParseFloat(string(match[1]), 64)
+	testkit.RequireNoError(c.t, err)
+	return value
+}
