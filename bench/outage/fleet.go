@@ -11,6 +11,7 @@ import (
 
 	"github.com/rivermark/sketchmon/internal/api/client"
 	"github.com/rivermark/sketchmon/internal/coordinator/history"
+	"github.com/rivermark/sketchmon/internal/edge/spool"
 	"github.com/rivermark/sketchmon/internal/edge/uplink"
 	"github.com/rivermark/sketchmon/internal/lab/dataset"
 	"github.com/rivermark/sketchmon/internal/network"
@@ -30,6 +31,8 @@ type preparedSpool struct {
 	mutex sync.Mutex
 	// pending ascends. It is replaced and never modified, so that it can be returned without a copy.
 	pending []traffic.Epoch
+	// retained has the epochs that a lost generation has acknowledged, each in the following one, until they are selected.
+	retained []traffic.Epoch
 }
 
 func (s *preparedSpool) addEpochs(epochs history.Range) {
@@ -73,6 +76,30 @@ func (s *preparedSpool) Resolve(epoch traffic.Epoch) error {
 	return nil
 }
 
+func (s *preparedSpool) Acknowledge(epoch traffic.Epoch, _ spool.Receipt) error {
+	return s.Resolve(epoch)
+}
+
+func (s *preparedSpool) SelectRefill(isLost func(spool.Receipt) bool) (refillCount int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	selected := slices.DeleteFunc(s.retained, func(epoch traffic.Epoch) bool { return !isLost(spool.Receipt{Edge: s.edge, Epoch: epoch + 1}) })
+	s.pending, s.retained = slices.Concat(selected, s.pending), nil
+	return len(selected)
+}
+
+// findOldestEpoch returns the first epoch that the edge has yet to deliver, or fallback if that is earlier.
+func (s *preparedSpool) findOldestEpoch(fallback traffic.Epoch) traffic.Epoch {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, epochs := range [][]traffic.Epoch{s.retained, s.pending} {
+		if len(epochs) > 0 {
+			return min(fallback, epochs[0])
+		}
+	}
+	return fallback
+}
+
 func (s *preparedSpool) Unseal(epoch traffic.Epoch) error { return s.Resolve(epoch) }
 
 func (s *preparedSpool) HasHeld() bool { return false }
@@ -106,6 +133,9 @@ func startFleet(summaries *dataset.Dataset, credentialDirectory string, firstEpo
 	for index, spool := range f.spools {
 		if *backfillDelay == 0 {
 			spool.addEpochs(f.backlog)
+		}
+		if *isRestored {
+			spool.retained, spool.pending = spool.pending, nil
 		}
 		started, err := uplink.Start(uplink.Config{
 			Credential: credentials[index], Spool: spool, Now: time.Now, Dial: network.DialTCP,
@@ -147,11 +177,7 @@ func (f *fleet) sealEpochs(ctx context.Context) {
 // listPositions returns, in ascending order, each edge's first epoch of the backlog without an acknowledgement, or the backlog's end.
 func (f *fleet) listPositions() (positions []traffic.Epoch) {
 	for _, spool := range f.spools {
-		position := f.backlog.Last + 1
-		if pending := spool.ListSendableEpochs(); len(pending) > 0 {
-			position = min(position, pending[0])
-		}
-		positions = append(positions, position)
+		positions = append(positions, spool.findOldestEpoch(f.backlog.Last+1))
 	}
 	slices.Sort(positions)
 	return positions

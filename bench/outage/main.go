@@ -2,7 +2,7 @@
 //
 // Three coordinator processes enroll a fleet under a clock that is -outage behind, and are restarted under the true clock.
 // Every edge then delivers a prepared spool and its live summaries through the production uplink. The command fails
-// if the total of any range differs from that of the summaries.
+// if the total of any range differs from that of the summaries. With -restore, the shard has lost those summaries instead.
 package main
 
 import (
@@ -84,7 +84,12 @@ func runBenchmark(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	if err := coordinators.restart(ctx, 0); err != nil {
+	if *isRestored {
+		err = coordinators.restore(ctx)
+	} else {
+		err = coordinators.restart(ctx, 0)
+	}
+	if err != nil {
 		return err
 	}
 	edges, err := startFleet(summaries, credentialDirectory, firstEpoch)

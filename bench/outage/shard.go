@@ -49,7 +49,9 @@ type shard struct {
 	directory string
 	nodes     *cluster.Nodes
 	processes []*cluster.Process
-	client    *client.Client
+	// configPaths is indexed like processes.
+	configPaths []string
+	client      *client.Client
 }
 
 func createShard(directory string) (*shard, error) {
@@ -68,6 +70,7 @@ func createShard(directory string) (*shard, error) {
 		return nil, err
 	}
 	for _, node := range files.Coordinators {
+		s.configPaths = append(s.configPaths, node.ConfigFile)
 		s.processes = append(s.processes, &cluster.Process{
 			Name:        node.Name,
 			Arguments:   []string{executable, "-serve", node.ConfigFile, "-profile", *profilePrefix, "-clock-offset", ""},
@@ -86,14 +89,21 @@ func createShard(directory string) (*shard, error) {
 // restart starts all coordinators with their clocks offset, and returns once one leads.
 func (s *shard) restart(ctx context.Context, offset time.Duration) error {
 	cluster.Stop(s.processes...)
+	if err := s.start(offset); err != nil {
+		return err
+	}
+	_, err := s.waitForLeader(ctx)
+	return err
+}
+
+func (s *shard) start(offset time.Duration) error {
 	for _, process := range s.processes {
 		process.Arguments[len(process.Arguments)-1] = offset.String()
 		if err := process.Start(); err != nil {
 			return err
 		}
 	}
-	_, err := s.waitForLeader(ctx)
-	return err
+	return nil
 }
 
 func (s *shard) waitForLeader(ctx context.Context) (*cluster.Process, error) {

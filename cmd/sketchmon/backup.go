@@ -84,7 +84,7 @@ func newRestoreCommand() *cobra.Command {
 		var start bytes.Buffer
 		digest, err := replica.ReadAuthorityDigest(io.TeeReader(input, &start))
 		loss := "Everything that the shard acknowledged after the backup will be lost: summaries, history,\n" +
-			"enrollments, revocations and contract changes.\n" + copyNotice
+			"enrollments, revocations and contract changes.\n" + refillNotice + copyNotice
 		switch {
 		case err != nil:
 			return err

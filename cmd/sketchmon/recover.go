@@ -65,6 +65,9 @@ func newSkipProbeCommand() *cobra.Command {
 	})
 }
 
+// refillNotice qualifies the loss of a recovery.
+const refillNotice = "Edges send the summaries of up to the last day again.\n"
+
 // maxAfterYearCount keeps a generation, in nanoseconds, within 63 bits.
 const maxAfterYearCount = 100
 
@@ -82,7 +85,7 @@ func newForceCommand() *cobra.Command {
 		}
 		loss := fmt.Sprintf("The log of %s ends at index %d in term %d. Whatever %s acknowledged beyond it will be\n"+
 			"lost: summaries, history, enrollments, revocations and contract changes.\n%s",
-			data.Name, data.LastIndex, data.Term, strings.Join(data.OtherNames, " and "), copyNotice)
+			data.Name, data.LastIndex, data.Term, strings.Join(data.OtherNames, " and "), refillNotice+copyNotice)
 		return confirmLoss(loss, func() error { return replica.ForceGroup(config.Directory, time.Now().Add(max(time.Until(*after), 0))) })
 	})
 }
@@ -93,7 +96,7 @@ func newEmptyCommand() *cobra.Command {
 	peers := command.Flags().StringSlice("peer", nil, "peer `addresses` of running coordinators of other shards (default: first_shard_peers)")
 	return setCoordinatorAction(command, func(config coordinator.Config, _ []string) error {
 		loss := fmt.Sprintf("Everything that only shard %d had will be lost: its summaries and history, and on shard 0 the alert rules.\n"+
-			"Move any data directory of its other coordinators away.\n%s", config.Shard, copyNotice)
+			"Move any data directory of its other coordinators away.\n%s", config.Shard, refillNotice+copyNotice)
 		return confirmLoss(loss, func() error {
 			return coordinator.CreateEmptyShard(command.Context(), config, *peers, coordinator.Options{})
 		})

@@ -29,7 +29,7 @@ func TestNewLeaderNamesTheSummariesThatItHas(t *testing.T) {
 		}
 	}
 	oldLeader.stop()
-	for index, expected := range []*ingestpb.StoredSummary{{Epoch: int64(firstEpoch), Digest: xxhash.Sum64(encoded)}, nil} {
+	for index, expected := range []*ingestpb.StoredSummary{{Epoch: int64(firstEpoch), Digest: xxhash.Sum64(encoded), Activation: &ingestpb.Activation{}}, nil} {
 		message := streams[c.findLeader(0)][index].receiveUntil(func(message *ingestpb.CoordinatorMessage) bool { return message.GetLeadership().GetIsLeader() })
 		if actual := message.GetStoredSummary(); !proto.Equal(actual, expected) {
 			t.Errorf("edge %d was told of the summary %v, expected %v", index, actual, expected)

@@ -34,7 +34,7 @@ import (
 	"github.com/rivermark/sketchmon/proto/querypb"
 )
 
-// DefaultSpoolBytes holds a day of summaries of up to 31 kB, and 30 minutes of the largest that the default contract allows.
+// DefaultSpoolBytes holds a day of summaries of up to 31 kB. In a long outage, spool.Spool.ComputeByteLimit limits larger ones.
 const DefaultSpoolBytes = 256 << 20
 
 // Config holds an edge's identity and dependencies. Only the first two fields are required.
@@ -44,7 +44,7 @@ type Config struct {
 	DataDirectory string
 	// RuntimeDirectory is optional; see join.Client.
 	RuntimeDirectory string
-	// SpoolBytes limits the unacknowledged summaries.
+	// SpoolBytes limits the unacknowledged summaries, together with those that are retained for a refill.
 	SpoolBytes int64
 	// Samples limits the memory from which pulls are answered.
 	Samples samples.Config

@@ -16,6 +16,9 @@ import (
 // leaveTimeout limits the delivery of the spool and of the leave, after the last epoch has ended.
 const leaveTimeout = 45 * time.Second
 
+// A refill delays a leave by at most refillTimeout, and by at most activationTimeout while no leader has stated whether one is due.
+const refillTimeout, activationTimeout = 30 * time.Second, 3 * time.Second
+
 // repeatedJoinTimeout limits the repetition of a lost join before that.
 const repeatedJoinTimeout = 5 * time.Second
 
@@ -43,7 +46,7 @@ func (e *edge) finishLeave(ctx context.Context, lastEpoch traffic.Epoch) error {
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), leaveTimeout)
 	defer cancel()
-	for len(e.spool.PendingEpochs()) > 0 && ctx.Err() == nil {
+	for start := time.Now(); (len(e.spool.PendingEpochs()) > 0 || e.awaitsRefill(time.Since(start))) && ctx.Err() == nil; {
 		select {
 		case <-ctx.Done():
 		case <-time.After(pollInterval):
@@ -57,6 +60,9 @@ func (e *edge) finishLeave(ctx context.Context, lastEpoch traffic.Epoch) error {
 	if pendingCount := len(e.spool.PendingEpochs()); pendingCount > 0 {
 		return wrapLeaveError(fmt.Errorf("%d summaries are undelivered after %s", pendingCount, leaveTimeout))
 	}
+	if _, refillCount := e.spool.CountRetained(); refillCount > 0 {
+		e.Logger.Warn("leaving before the restored shard has taken every summary again; their epochs may stay missing", "summary_count", refillCount)
+	}
 	// A clock that is behind would end the coverage before the traffic.
 	if e.uplink.HasClockOffset() {
 		lastEpoch = join.UnknownEpoch
@@ -65,6 +71,12 @@ func (e *edge) finishLeave(ctx context.Context, lastEpoch traffic.Epoch) error {
 		return wrapLeaveError(err)
 	}
 	return wrapLeaveError(client.SendLeaves(ctx, e.schemas.listAddresses()))
+}
+
+// awaitsRefill reports whether a leave that has waited for elapsed should wait further for a refill.
+func (e *edge) awaitsRefill(elapsed time.Duration) bool {
+	retainedCount, refillCount := e.spool.CountRetained()
+	return refillCount > 0 && elapsed < refillTimeout || retainedCount > 0 && !e.uplink.HasSelectedRefill() && elapsed < activationTimeout
 }
 
 // leaveUnjoined is finishLeave for a host without a credential.

@@ -21,7 +21,7 @@ type Metrics struct {
 	excessPackets                                     prometheus.Counter
 	summaryBytes, droppedSummaries, spoolErrors       prometheus.Counter
 	epochs                                            *prometheus.CounterVec
-	probability, pendingSummaries                     prometheus.Gauge
+	probability, pendingSummaries, retainedSummaries  prometheus.Gauge
 }
 
 // NewMetrics registers the metrics with registerer, which may be nil.
@@ -35,18 +35,19 @@ func NewMetrics(registerer prometheus.Registerer) *Metrics {
 		return factory.NewGauge(prometheus.GaugeOpts{Name: prefix + name, Help: help})
 	}
 	return &Metrics{
-		uplink:           uplink.NewMetrics(registerer),
-		responder:        responder.NewMetrics(registerer),
-		packets:          newCounter("packets_total", "Packets observed in sealed epochs."),
-		sampledPackets:   newCounter("sampled_packets_total", "Packets sampled in sealed epochs."),
-		lostPackets:      newCounter("lost_packets_total", "Packets dropped before sampling."),
-		lostSamples:      newCounter("lost_samples_total", "Samples dropped before they were counted."),
-		excessPackets:    newCounter("excess_packets_total", "Upper bound on the counted packets that were dropped later, or counted twice."),
-		summaryBytes:     newCounter("summary_bytes_total", "Encoded size of sealed summaries."),
-		droppedSummaries: newCounter("dropped_summaries_total", "Unacknowledged summaries dropped from a full spool."),
-		spoolErrors:      newCounter("spool_errors_total", "Failed writes to the spool."),
-		probability:      newGauge("sampling_probability", "Sampling probability of the last sealed epoch."),
-		pendingSummaries: newGauge("pending_summaries", "Earlier summaries that were unacknowledged at the last boundary."),
+		uplink:            uplink.NewMetrics(registerer),
+		responder:         responder.NewMetrics(registerer),
+		packets:           newCounter("packets_total", "Packets observed in sealed epochs."),
+		sampledPackets:    newCounter("sampled_packets_total", "Packets sampled in sealed epochs."),
+		lostPackets:       newCounter("lost_packets_total", "Packets dropped before sampling."),
+		lostSamples:       newCounter("lost_samples_total", "Samples dropped before they were counted."),
+		excessPackets:     newCounter("excess_packets_total", "Upper bound on the counted packets that were dropped later, or counted twice."),
+		summaryBytes:      newCounter("summary_bytes_total", "Encoded size of sealed summaries."),
+		droppedSummaries:  newCounter("dropped_summaries_total", "Unacknowledged summaries dropped from a full spool."),
+		spoolErrors:       newCounter("spool_errors_total", "Failed writes to the spool."),
+		probability:       newGauge("sampling_probability", "Sampling probability of the last sealed epoch."),
+		pendingSummaries:  newGauge("pending_summaries", "Earlier summaries that were unacknowledged, or due to a restored shard, at the last boundary."),
+		retainedSummaries: newGauge("retained_summaries", "Acknowledged summaries that the spool retains for a restored shard."),
 		epochs: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: prefix + "epochs_total", Help: "Sealed epochs, by the reason for which they are missing, or covered.",
 		}, []string{"coverage"}),

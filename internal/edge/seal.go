@@ -11,8 +11,8 @@ import (
 	"github.com/rivermark/sketchmon/internal/wait"
 )
 
-// encodeDirection returns the summary of one direction, within an equal share of the byte limit.
-func (e *edge) encodeDirection(measurement meter.Measurement) []byte {
+// encodeDirection returns the summary of one direction, within an equal share of the plan's byte limit and of spoolByteLimit.
+func (e *edge) encodeDirection(measurement meter.Measurement, spoolByteLimit int) []byte {
 	e.controllerMutex.Lock()
 	own := e.findController(measurement.Direction)
 	if measurement.Missing == "" {
@@ -20,7 +20,7 @@ func (e *edge) encodeDirection(measurement meter.Measurement) []byte {
 	}
 	rounding := own.ChooseRounding(measurement.Epoch, measurement.PacketCount, measurement.Probability, float64(measurement.ExporterRate))
 	e.controllerMutex.Unlock()
-	rounding.ByteLimit /= len(e.inputs)
+	rounding.ByteLimit = min(rounding.ByteLimit, spoolByteLimit) / len(e.inputs)
 	encoded, profile := rounding.Seal(traffic.EdgeID(e.edgeID.Load()), e.instanceID, measurement, e.random)
 	e.controllerMutex.Lock()
 	own.ObserveProfile(profile)
@@ -42,9 +42,10 @@ func (e *edge) encodeSummary(epoch traffic.Epoch, measurements []meter.Measureme
 		measurement.Direction = e.inputs[index].direction
 		measurement.Missing = cmp.Or(missing, measurement.Missing)
 	}
-	encoded = e.encodeDirection(measurements[0])
+	spoolByteLimit := e.spool.ComputeByteLimit()
+	encoded = e.encodeDirection(measurements[0], spoolByteLimit)
 	for _, measurement := range measurements[1:] {
-		if encoded, err = summary.Join(encoded, e.encodeDirection(measurement)); err != nil {
+		if encoded, err = summary.Join(encoded, e.encodeDirection(measurement, spoolByteLimit)); err != nil {
 			return nil, err
 		}
 	}
@@ -67,7 +68,9 @@ func (e *edge) sealEpoch(epoch traffic.Epoch, measurements []meter.Measurement, 
 	}
 	e.samples.commit(measurements, encoded)
 	e.reportTables(measurements)
-	e.Metrics.pendingSummaries.Set(float64(len(e.spool.PendingEpochs())))
+	retainedCount, refillCount := e.spool.CountRetained()
+	e.Metrics.retainedSummaries.Set(float64(retainedCount))
+	e.Metrics.pendingSummaries.Set(float64(len(e.spool.PendingEpochs()) + refillCount))
 	droppedCount, err := e.spoolSummary(epoch, encoded, missing)
 	if errors.Is(err, spool.ErrSealed) {
 		e.recordLoss(epoch, "the clock repeated the epoch, and its first summary stands")

@@ -90,7 +90,7 @@ func (x Acknowledgement_Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Acknowledgement_Outcome.Descriptor instead.
 func (Acknowledgement_Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_ingestpb_ingest_proto_rawDescGZIP(), []int{6, 0}
+	return file_ingestpb_ingest_proto_rawDescGZIP(), []int{7, 0}
 }
 
 // EdgeMessage carries any subset of its fields.
@@ -483,7 +483,9 @@ type StoredSummary struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Epoch int64                  `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// XXH64, with seed 0, of the encoded summary.
-	Digest        uint64 `protobuf:"fixed64,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	Digest uint64 `protobuf:"fixed64,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	// As in Acknowledgement.
+	Activation    *Activation `protobuf:"bytes,3,opt,name=activation,proto3" json:"activation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -532,6 +534,85 @@ func (x *StoredSummary) GetDigest() uint64 {
 	return 0
 }
 
+func (x *StoredSummary) GetActivation() *Activation {
+	if x != nil {
+		return x.Activation
+	}
+	return nil
+}
+
+// Activation identifies the data of a shard. An edge compares generations only for equality.
+type Activation struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// That of the shard's last activation after a restore, or 0 if it has had none.
+	Generation uint64 `protobuf:"fixed64,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	// Only in a Configuration: the generation that this one has replaced, and the
+	// first epoch during which that may have acknowledged what this one lacks.
+	PreviousGeneration uint64 `protobuf:"fixed64,3,opt,name=previous_generation,json=previousGeneration,proto3" json:"previous_generation,omitempty"`
+	LostEpoch          int64  `protobuf:"varint,4,opt,name=lost_epoch,json=lostEpoch,proto3" json:"lost_epoch,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *Activation) Reset() {
+	*x = Activation{}
+	mi := &file_ingestpb_ingest_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Activation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Activation) ProtoMessage() {}
+
+func (x *Activation) ProtoReflect() protoreflect.Message {
+	mi := &file_ingestpb_ingest_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Activation.ProtoReflect.Descriptor instead.
+func (*Activation) Descriptor() ([]byte, []int) {
+	return file_ingestpb_ingest_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Activation) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *Activation) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *Activation) GetPreviousGeneration() uint64 {
+	if x != nil {
+		return x.PreviousGeneration
+	}
+	return 0
+}
+
+func (x *Activation) GetLostEpoch() int64 {
+	if x != nil {
+		return x.LostEpoch
+	}
+	return 0
+}
+
 // Leadership is sent when a stream opens and whenever it changes. A new leader then
 // sends the configuration and a plan, and the edge resends what is unacknowledged.
 type Leadership struct {
@@ -549,7 +630,7 @@ type Leadership struct {
 
 func (x *Leadership) Reset() {
 	*x = Leadership{}
-	mi := &file_ingestpb_ingest_proto_msgTypes[5]
+	mi := &file_ingestpb_ingest_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -561,7 +642,7 @@ func (x *Leadership) String() string {
 func (*Leadership) ProtoMessage() {}
 
 func (x *Leadership) ProtoReflect() protoreflect.Message {
-	mi := &file_ingestpb_ingest_proto_msgTypes[5]
+	mi := &file_ingestpb_ingest_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -574,7 +655,7 @@ func (x *Leadership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leadership.ProtoReflect.Descriptor instead.
 func (*Leadership) Descriptor() ([]byte, []int) {
-	return file_ingestpb_ingest_proto_rawDescGZIP(), []int{5}
+	return file_ingestpb_ingest_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Leadership) GetTerm() uint64 {
@@ -606,17 +687,19 @@ func (x *Leadership) GetShardTerm() uint64 {
 }
 
 type Acknowledgement struct {
-	state         protoimpl.MessageState  `protogen:"open.v1"`
-	Epoch         int64                   `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Outcome       Acknowledgement_Outcome `protobuf:"varint,2,opt,name=outcome,proto3,enum=sketchmon.ingest.v1.Acknowledgement_Outcome" json:"outcome,omitempty"`
-	Detail        string                  `protobuf:"bytes,3,opt,name=detail,proto3" json:"detail,omitempty"`
+	state   protoimpl.MessageState  `protogen:"open.v1"`
+	Epoch   int64                   `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Outcome Acknowledgement_Outcome `protobuf:"varint,2,opt,name=outcome,proto3,enum=sketchmon.ingest.v1.Acknowledgement_Outcome" json:"outcome,omitempty"`
+	Detail  string                  `protobuf:"bytes,3,opt,name=detail,proto3" json:"detail,omitempty"`
+	// The shard that owns the epoch. Release 94e35a2e sends none.
+	Activation    *Activation `protobuf:"bytes,4,opt,name=activation,proto3" json:"activation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Acknowledgement) Reset() {
 	*x = Acknowledgement{}
-	mi := &file_ingestpb_ingest_proto_msgTypes[6]
+	mi := &file_ingestpb_ingest_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -628,7 +711,7 @@ func (x *Acknowledgement) String() string {
 func (*Acknowledgement) ProtoMessage() {}
 
 func (x *Acknowledgement) ProtoReflect() protoreflect.Message {
-	mi := &file_ingestpb_ingest_proto_msgTypes[6]
+	mi := &file_ingestpb_ingest_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -641,7 +724,7 @@ func (x *Acknowledgement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acknowledgement.ProtoReflect.Descriptor instead.
 func (*Acknowledgement) Descriptor() ([]byte, []int) {
-	return file_ingestpb_ingest_proto_rawDescGZIP(), []int{6}
+	return file_ingestpb_ingest_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Acknowledgement) GetEpoch() int64 {
@@ -665,6 +748,13 @@ func (x *Acknowledgement) GetDetail() string {
 	return ""
 }
 
+func (x *Acknowledgement) GetActivation() *Activation {
+	if x != nil {
+		return x.Activation
+	}
+	return nil
+}
+
 // Configuration is sent by the leader when a stream opens and whenever it changes.
 type Configuration struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -682,13 +772,15 @@ type Configuration struct {
 	IsUnconfirmed bool `protobuf:"varint,17,opt,name=is_unconfirmed,json=isUnconfirmed,proto3" json:"is_unconfirmed,omitempty"`
 	// Set once every coordinator of the shard reads a summary's mark for an unverified clock.
 	AcceptsUnverifiedClock bool `protobuf:"varint,18,opt,name=accepts_unverified_clock,json=acceptsUnverifiedClock,proto3" json:"accepts_unverified_clock,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// The last one of each shard that has had any. The edge sends again what the shard may have lost.
+	Activations   []*Activation `protobuf:"bytes,19,rep,name=activations,proto3" json:"activations,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Configuration) Reset() {
 	*x = Configuration{}
-	mi := &file_ingestpb_ingest_proto_msgTypes[7]
+	mi := &file_ingestpb_ingest_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -700,7 +792,7 @@ func (x *Configuration) String() string {
 func (*Configuration) ProtoMessage() {}
 
 func (x *Configuration) ProtoReflect() protoreflect.Message {
-	mi := &file_ingestpb_ingest_proto_msgTypes[7]
+	mi := &file_ingestpb_ingest_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -713,7 +805,7 @@ func (x *Configuration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configuration.ProtoReflect.Descriptor instead.
 func (*Configuration) Descriptor() ([]byte, []int) {
-	return file_ingestpb_ingest_proto_rawDescGZIP(), []int{7}
+	return file_ingestpb_ingest_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Configuration) GetSchemas() []*Schema {
@@ -758,6 +850,13 @@ func (x *Configuration) GetAcceptsUnverifiedClock() bool {
 	return false
 }
 
+func (x *Configuration) GetActivations() []*Activation {
+	if x != nil {
+		return x.Activations
+	}
+	return nil
+}
+
 // Schema states what edges count from first_epoch onward.
 type Schema struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -774,7 +873,7 @@ type Schema struct {
 
 func (x *Schema) Reset() {
 	*x = Schema{}
-	mi := &file_ingestpb_ingest_proto_msgTypes[8]
+	mi := &file_ingestpb_ingest_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -786,7 +885,7 @@ func (x *Schema) String() string {
 func (*Schema) ProtoMessage() {}
 
 func (x *Schema) ProtoReflect() protoreflect.Message {
-	mi := &file_ingestpb_ingest_proto_msgTypes[8]
+	mi := &file_ingestpb_ingest_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -799,7 +898,7 @@ func (x *Schema) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Schema.ProtoReflect.Descriptor instead.
 func (*Schema) Descriptor() ([]byte, []int) {
-	return file_ingestpb_ingest_proto_rawDescGZIP(), []int{8}
+	return file_ingestpb_ingest_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Schema) GetFirstEpoch() int64 {
@@ -849,7 +948,7 @@ type ClockReply struct {
 
 func (x *ClockReply) Reset() {
 	*x = ClockReply{}
-	mi := &file_ingestpb_ingest_proto_msgTypes[9]
+	mi := &file_ingestpb_ingest_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -861,7 +960,7 @@ func (x *ClockReply) String() string {
 func (*ClockReply) ProtoMessage() {}
 
 func (x *ClockReply) ProtoReflect() protoreflect.Message {
-	mi := &file_ingestpb_ingest_proto_msgTypes[9]
+	mi := &file_ingestpb_ingest_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -874,7 +973,7 @@ func (x *ClockReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockReply.ProtoReflect.Descriptor instead.
 func (*ClockReply) Descriptor() ([]byte, []int) {
-	return file_ingestpb_ingest_proto_rawDescGZIP(), []int{9}
+	return file_ingestpb_ingest_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ClockReply) GetProbeId() uint64 {
@@ -907,7 +1006,7 @@ type FetchCustomerMapRequest struct {
 
 func (x *FetchCustomerMapRequest) Reset() {
 	*x = FetchCustomerMapRequest{}
-	mi := &file_ingestpb_ingest_proto_msgTypes[10]
+	mi := &file_ingestpb_ingest_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -919,7 +1018,7 @@ func (x *FetchCustomerMapRequest) String() string {
 func (*FetchCustomerMapRequest) ProtoMessage() {}
 
 func (x *FetchCustomerMapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ingestpb_ingest_proto_msgTypes[10]
+	mi := &file_ingestpb_ingest_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -932,7 +1031,7 @@ func (x *FetchCustomerMapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchCustomerMapRequest.ProtoReflect.Descriptor instead.
 func (*FetchCustomerMapRequest) Descriptor() ([]byte, []int) {
-	return file_ingestpb_ingest_proto_rawDescGZIP(), []int{10}
+	return file_ingestpb_ingest_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FetchCustomerMapRequest) GetDigest() uint64 {
@@ -951,7 +1050,7 @@ type FetchCustomerMapResponse struct {
 
 func (x *FetchCustomerMapResponse) Reset() {
 	*x = FetchCustomerMapResponse{}
-	mi := &file_ingestpb_ingest_proto_msgTypes[11]
+	mi := &file_ingestpb_ingest_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -963,7 +1062,7 @@ func (x *FetchCustomerMapResponse) String() string {
 func (*FetchCustomerMapResponse) ProtoMessage() {}
 
 func (x *FetchCustomerMapResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ingestpb_ingest_proto_msgTypes[11]
+	mi := &file_ingestpb_ingest_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -976,7 +1075,7 @@ func (x *FetchCustomerMapResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchCustomerMapResponse.ProtoReflect.Descriptor instead.
 func (*FetchCustomerMapResponse) Descriptor() ([]byte, []int) {
-	return file_ingestpb_ingest_proto_rawDescGZIP(), []int{11}
+	return file_ingestpb_ingest_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *FetchCustomerMapResponse) GetChunk() []byte {
@@ -1017,7 +1116,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_ingestpb_ingest_proto_msgTypes[12]
+	mi := &file_ingestpb_ingest_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1029,7 +1128,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ingestpb_ingest_proto_msgTypes[12]
+	mi := &file_ingestpb_ingest_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1042,7 +1141,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_ingestpb_ingest_proto_rawDescGZIP(), []int{12}
+	return file_ingestpb_ingest_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *JoinRequest) GetJoinToken() string {
@@ -1140,7 +1239,7 @@ type EpochLoad struct {
 
 func (x *EpochLoad) Reset() {
 	*x = EpochLoad{}
-	mi := &file_ingestpb_ingest_proto_msgTypes[13]
+	mi := &file_ingestpb_ingest_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1152,7 +1251,7 @@ func (x *EpochLoad) String() string {
 func (*EpochLoad) ProtoMessage() {}
 
 func (x *EpochLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_ingestpb_ingest_proto_msgTypes[13]
+	mi := &file_ingestpb_ingest_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1165,7 +1264,7 @@ func (x *EpochLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochLoad.ProtoReflect.Descriptor instead.
 func (*EpochLoad) Descriptor() ([]byte, []int) {
-	return file_ingestpb_ingest_proto_rawDescGZIP(), []int{13}
+	return file_ingestpb_ingest_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *EpochLoad) GetIsEgress() bool {
@@ -1203,7 +1302,7 @@ type JoinResponse struct {
 
 func (x *JoinResponse) Reset() {
 	*x = JoinResponse{}
-	mi := &file_ingestpb_ingest_proto_msgTypes[14]
+	mi := &file_ingestpb_ingest_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1215,7 +1314,7 @@ func (x *JoinResponse) String() string {
 func (*JoinResponse) ProtoMessage() {}
 
 func (x *JoinResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ingestpb_ingest_proto_msgTypes[14]
+	mi := &file_ingestpb_ingest_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1228,7 +1327,7 @@ func (x *JoinResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinResponse.ProtoReflect.Descriptor instead.
 func (*JoinResponse) Descriptor() ([]byte, []int) {
-	return file_ingestpb_ingest_proto_rawDescGZIP(), []int{14}
+	return file_ingestpb_ingest_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *JoinResponse) GetEdgeId() uint32 {
@@ -1270,7 +1369,7 @@ type LeaveRequest struct {
 
 func (x *LeaveRequest) Reset() {
 	*x = LeaveRequest{}
-	mi := &file_ingestpb_ingest_proto_msgTypes[15]
+	mi := &file_ingestpb_ingest_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1282,7 +1381,7 @@ func (x *LeaveRequest) String() string {
 func (*LeaveRequest) ProtoMessage() {}
 
 func (x *LeaveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ingestpb_ingest_proto_msgTypes[15]
+	mi := &file_ingestpb_ingest_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1295,7 +1394,7 @@ func (x *LeaveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaveRequest.ProtoReflect.Descriptor instead.
 func (*LeaveRequest) Descriptor() ([]byte, []int) {
-	return file_ingestpb_ingest_proto_rawDescGZIP(), []int{15}
+	return file_ingestpb_ingest_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LeaveRequest) GetLastEpoch() int64 {
@@ -1313,7 +1412,7 @@ type LeaveResponse struct {
 
 func (x *LeaveResponse) Reset() {
 	*x = LeaveResponse{}
-	mi := &file_ingestpb_ingest_proto_msgTypes[16]
+	mi := &file_ingestpb_ingest_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1325,7 +1424,7 @@ func (x *LeaveResponse) String() string {
 func (*LeaveResponse) ProtoMessage() {}
 
 func (x *LeaveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ingestpb_ingest_proto_msgTypes[16]
+	mi := &file_ingestpb_ingest_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1338,7 +1437,7 @@ func (x *LeaveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaveResponse.ProtoReflect.Descriptor instead.
 func (*LeaveResponse) Descriptor() ([]byte, []int) {
-	return file_ingestpb_ingest_proto_rawDescGZIP(), []int{16}
+	return file_ingestpb_ingest_proto_rawDescGZIP(), []int{17}
 }
 
 type SyncExportersRequest struct {
@@ -1351,7 +1450,7 @@ type SyncExportersRequest struct {
 
 func (x *SyncExportersRequest) Reset() {
 	*x = SyncExportersRequest{}
-	mi := &file_ingestpb_ingest_proto_msgTypes[17]
+	mi := &file_ingestpb_ingest_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1363,7 +1462,7 @@ func (x *SyncExportersRequest) String() string {
 func (*SyncExportersRequest) ProtoMessage() {}
 
 func (x *SyncExportersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ingestpb_ingest_proto_msgTypes[17]
+	mi := &file_ingestpb_ingest_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1376,7 +1475,7 @@ func (x *SyncExportersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncExportersRequest.ProtoReflect.Descriptor instead.
 func (*SyncExportersRequest) Descriptor() ([]byte, []int) {
-	return file_ingestpb_ingest_proto_rawDescGZIP(), []int{17}
+	return file_ingestpb_ingest_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SyncExportersRequest) GetExporters() []byte {
@@ -1396,7 +1495,7 @@ type SyncExportersResponse struct {
 
 func (x *SyncExportersResponse) Reset() {
 	*x = SyncExportersResponse{}
-	mi := &file_ingestpb_ingest_proto_msgTypes[18]
+	mi := &file_ingestpb_ingest_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1408,7 +1507,7 @@ func (x *SyncExportersResponse) String() string {
 func (*SyncExportersResponse) ProtoMessage() {}
 
 func (x *SyncExportersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ingestpb_ingest_proto_msgTypes[18]
+	mi := &file_ingestpb_ingest_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1421,7 +1520,7 @@ func (x *SyncExportersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncExportersResponse.ProtoReflect.Descriptor instead.
 func (*SyncExportersResponse) Descriptor() ([]byte, []int) {
-	return file_ingestpb_ingest_proto_rawDescGZIP(), []int{18}
+	return file_ingestpb_ingest_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SyncExportersResponse) GetExporters() []byte {
@@ -1476,21 +1575,36 @@ const file_ingestpb_ingest_proto_rawDesc = "" +
 	"\x05pulls\x18\a \x03(\v2\x1f.sketchmon.query.v1.PullRequestR\x05pulls\x12I\n" +
 	"\x0estored_summary\x18\b \x01(\v2\".sketchmon.ingest.v1.StoredSummaryR\rstoredSummary\x12N\n" +
 	"\x10standing_queries\x18\f \x01(\v2#.sketchmon.query.v1.StandingQueriesR\x0fstandingQueries\x123\n" +
-	"\x15coordinator_addresses\x18\x1e \x03(\tR\x14coordinatorAddresses\"=\n" +
+	"\x15coordinator_addresses\x18\x1e \x03(\tR\x14coordinatorAddresses\"~\n" +
 	"\rStoredSummary\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x03R\x05epoch\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\x06R\x06digest\"r\n" +
+	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12?\n" +
+	"\n" +
+	"activation\x18\x03 \x01(\v2\x1f.sketchmon.ingest.v1.ActivationR\n" +
+	"activation\"\x92\x01\n" +
+	"\n" +
+	"Activation\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\x06R\n" +
+	"generation\x12/\n" +
+	"\x13previous_generation\x18\x03 \x01(\x06R\x12previousGeneration\x12\x1d\n" +
+	"\n" +
+	"lost_epoch\x18\x04 \x01(\x03R\tlostEpoch\"r\n" +
 	"\n" +
 	"Leadership\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1b\n" +
 	"\tis_leader\x18\x02 \x01(\bR\bisLeader\x12\x14\n" +
 	"\x05shard\x18\x03 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +
-	"shard_term\x18\x04 \x01(\x04R\tshardTerm\"\xc3\x02\n" +
+	"shard_term\x18\x04 \x01(\x04R\tshardTerm\"\x84\x03\n" +
 	"\x0fAcknowledgement\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x03R\x05epoch\x12F\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2,.sketchmon.ingest.v1.Acknowledgement.OutcomeR\aoutcome\x12\x16\n" +
-	"\x06detail\x18\x03 \x01(\tR\x06detail\"\xb9\x01\n" +
+	"\x06detail\x18\x03 \x01(\tR\x06detail\x12?\n" +
+	"\n" +
+	"activation\x18\x04 \x01(\v2\x1f.sketchmon.ingest.v1.ActivationR\n" +
+	"activation\"\xb9\x01\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10OUTCOME_ACCEPTED\x10\x01\x12\x15\n" +
@@ -1499,14 +1613,15 @@ const file_ingestpb_ingest_proto_rawDesc = "" +
 	"\x0fOUTCOME_EXPIRED\x10\x04\x12\x13\n" +
 	"\x0fOUTCOME_INVALID\x10\x05\x12\x15\n" +
 	"\x11OUTCOME_NOT_ENDED\x10\x06\x12\x11\n" +
-	"\rOUTCOME_RETRY\x10\a\"\xb0\x02\n" +
+	"\rOUTCOME_RETRY\x10\a\"\xf3\x02\n" +
 	"\rConfiguration\x125\n" +
 	"\aschemas\x18\x01 \x03(\v2\x1b.sketchmon.ingest.v1.SchemaR\aschemas\x123\n" +
 	"\x15coordinator_addresses\x18\x02 \x03(\tR\x14coordinatorAddresses\x12%\n" +
 	"\x0eaccepts_excess\x18\x0f \x01(\bR\racceptsExcess\x12+\n" +
 	"\x11accepts_ambiguity\x18\x10 \x01(\bR\x10acceptsAmbiguity\x12%\n" +
 	"\x0eis_unconfirmed\x18\x11 \x01(\bR\risUnconfirmed\x128\n" +
-	"\x18accepts_unverified_clock\x18\x12 \x01(\bR\x16acceptsUnverifiedClock\"\xb2\x01\n" +
+	"\x18accepts_unverified_clock\x18\x12 \x01(\bR\x16acceptsUnverifiedClock\x12A\n" +
+	"\vactivations\x18\x13 \x03(\v2\x1f.sketchmon.ingest.v1.ActivationR\vactivations\"\xb2\x01\n" +
 	"\x06Schema\x12\x1f\n" +
 	"\vfirst_epoch\x18\x01 \x01(\x03R\n" +
 	"firstEpoch\x12\x16\n" +
@@ -1586,7 +1701,7 @@ func file_ingestpb_ingest_proto_rawDescGZIP() []byte {
 }
 
 var file_ingestpb_ingest_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ingestpb_ingest_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_ingestpb_ingest_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_ingestpb_ingest_proto_goTypes = []any{
 	(Acknowledgement_Outcome)(0),     // 0: sketchmon.ingest.v1.Acknowledgement.Outcome
 	(*EdgeMessage)(nil),              // 1: sketchmon.ingest.v1.EdgeMessage
@@ -1594,56 +1709,60 @@ var file_ingestpb_ingest_proto_goTypes = []any{
 	(*LoadHint)(nil),                 // 3: sketchmon.ingest.v1.LoadHint
 	(*CoordinatorMessage)(nil),       // 4: sketchmon.ingest.v1.CoordinatorMessage
 	(*StoredSummary)(nil),            // 5: sketchmon.ingest.v1.StoredSummary
-	(*Leadership)(nil),               // 6: sketchmon.ingest.v1.Leadership
-	(*Acknowledgement)(nil),          // 7: sketchmon.ingest.v1.Acknowledgement
-	(*Configuration)(nil),            // 8: sketchmon.ingest.v1.Configuration
-	(*Schema)(nil),                   // 9: sketchmon.ingest.v1.Schema
-	(*ClockReply)(nil),               // 10: sketchmon.ingest.v1.ClockReply
-	(*FetchCustomerMapRequest)(nil),  // 11: sketchmon.ingest.v1.FetchCustomerMapRequest
-	(*FetchCustomerMapResponse)(nil), // 12: sketchmon.ingest.v1.FetchCustomerMapResponse
-	(*JoinRequest)(nil),              // 13: sketchmon.ingest.v1.JoinRequest
-	(*EpochLoad)(nil),                // 14: sketchmon.ingest.v1.EpochLoad
-	(*JoinResponse)(nil),             // 15: sketchmon.ingest.v1.JoinResponse
-	(*LeaveRequest)(nil),             // 16: sketchmon.ingest.v1.LeaveRequest
-	(*LeaveResponse)(nil),            // 17: sketchmon.ingest.v1.LeaveResponse
-	(*SyncExportersRequest)(nil),     // 18: sketchmon.ingest.v1.SyncExportersRequest
-	(*SyncExportersResponse)(nil),    // 19: sketchmon.ingest.v1.SyncExportersResponse
-	(*querypb.PullReply)(nil),        // 20: sketchmon.query.v1.PullReply
-	(*querypb.StandingReport)(nil),   // 21: sketchmon.query.v1.StandingReport
-	(*querypb.PullRequest)(nil),      // 22: sketchmon.query.v1.PullRequest
-	(*querypb.StandingQueries)(nil),  // 23: sketchmon.query.v1.StandingQueries
+	(*Activation)(nil),               // 6: sketchmon.ingest.v1.Activation
+	(*Leadership)(nil),               // 7: sketchmon.ingest.v1.Leadership
+	(*Acknowledgement)(nil),          // 8: sketchmon.ingest.v1.Acknowledgement
+	(*Configuration)(nil),            // 9: sketchmon.ingest.v1.Configuration
+	(*Schema)(nil),                   // 10: sketchmon.ingest.v1.Schema
+	(*ClockReply)(nil),               // 11: sketchmon.ingest.v1.ClockReply
+	(*FetchCustomerMapRequest)(nil),  // 12: sketchmon.ingest.v1.FetchCustomerMapRequest
+	(*FetchCustomerMapResponse)(nil), // 13: sketchmon.ingest.v1.FetchCustomerMapResponse
+	(*JoinRequest)(nil),              // 14: sketchmon.ingest.v1.JoinRequest
+	(*EpochLoad)(nil),                // 15: sketchmon.ingest.v1.EpochLoad
+	(*JoinResponse)(nil),             // 16: sketchmon.ingest.v1.JoinResponse
+	(*LeaveRequest)(nil),             // 17: sketchmon.ingest.v1.LeaveRequest
+	(*LeaveResponse)(nil),            // 18: sketchmon.ingest.v1.LeaveResponse
+	(*SyncExportersRequest)(nil),     // 19: sketchmon.ingest.v1.SyncExportersRequest
+	(*SyncExportersResponse)(nil),    // 20: sketchmon.ingest.v1.SyncExportersResponse
+	(*querypb.PullReply)(nil),        // 21: sketchmon.query.v1.PullReply
+	(*querypb.StandingReport)(nil),   // 22: sketchmon.query.v1.StandingReport
+	(*querypb.PullRequest)(nil),      // 23: sketchmon.query.v1.PullRequest
+	(*querypb.StandingQueries)(nil),  // 24: sketchmon.query.v1.StandingQueries
 }
 var file_ingestpb_ingest_proto_depIdxs = []int32{
 	3,  // 0: sketchmon.ingest.v1.EdgeMessage.hint:type_name -> sketchmon.ingest.v1.LoadHint
 	3,  // 1: sketchmon.ingest.v1.EdgeMessage.egress_hint:type_name -> sketchmon.ingest.v1.LoadHint
-	20, // 2: sketchmon.ingest.v1.EdgeMessage.pull_reply:type_name -> sketchmon.query.v1.PullReply
-	21, // 3: sketchmon.ingest.v1.EdgeMessage.standing_reports:type_name -> sketchmon.query.v1.StandingReport
+	21, // 2: sketchmon.ingest.v1.EdgeMessage.pull_reply:type_name -> sketchmon.query.v1.PullReply
+	22, // 3: sketchmon.ingest.v1.EdgeMessage.standing_reports:type_name -> sketchmon.query.v1.StandingReport
 	2,  // 4: sketchmon.ingest.v1.EdgeMessage.peak_loads:type_name -> sketchmon.ingest.v1.PeakLoad
-	6,  // 5: sketchmon.ingest.v1.CoordinatorMessage.leadership:type_name -> sketchmon.ingest.v1.Leadership
-	7,  // 6: sketchmon.ingest.v1.CoordinatorMessage.acknowledgements:type_name -> sketchmon.ingest.v1.Acknowledgement
-	8,  // 7: sketchmon.ingest.v1.CoordinatorMessage.configuration:type_name -> sketchmon.ingest.v1.Configuration
-	10, // 8: sketchmon.ingest.v1.CoordinatorMessage.clock_reply:type_name -> sketchmon.ingest.v1.ClockReply
-	22, // 9: sketchmon.ingest.v1.CoordinatorMessage.pulls:type_name -> sketchmon.query.v1.PullRequest
+	7,  // 5: sketchmon.ingest.v1.CoordinatorMessage.leadership:type_name -> sketchmon.ingest.v1.Leadership
+	8,  // 6: sketchmon.ingest.v1.CoordinatorMessage.acknowledgements:type_name -> sketchmon.ingest.v1.Acknowledgement
+	9,  // 7: sketchmon.ingest.v1.CoordinatorMessage.configuration:type_name -> sketchmon.ingest.v1.Configuration
+	11, // 8: sketchmon.ingest.v1.CoordinatorMessage.clock_reply:type_name -> sketchmon.ingest.v1.ClockReply
+	23, // 9: sketchmon.ingest.v1.CoordinatorMessage.pulls:type_name -> sketchmon.query.v1.PullRequest
 	5,  // 10: sketchmon.ingest.v1.CoordinatorMessage.stored_summary:type_name -> sketchmon.ingest.v1.StoredSummary
-	23, // 11: sketchmon.ingest.v1.CoordinatorMessage.standing_queries:type_name -> sketchmon.query.v1.StandingQueries
-	0,  // 12: sketchmon.ingest.v1.Acknowledgement.outcome:type_name -> sketchmon.ingest.v1.Acknowledgement.Outcome
-	9,  // 13: sketchmon.ingest.v1.Configuration.schemas:type_name -> sketchmon.ingest.v1.Schema
-	14, // 14: sketchmon.ingest.v1.JoinRequest.loads:type_name -> sketchmon.ingest.v1.EpochLoad
-	1,  // 15: sketchmon.ingest.v1.Ingest.Report:input_type -> sketchmon.ingest.v1.EdgeMessage
-	11, // 16: sketchmon.ingest.v1.Ingest.FetchCustomerMap:input_type -> sketchmon.ingest.v1.FetchCustomerMapRequest
-	13, // 17: sketchmon.ingest.v1.Ingest.Join:input_type -> sketchmon.ingest.v1.JoinRequest
-	16, // 18: sketchmon.ingest.v1.Ingest.Leave:input_type -> sketchmon.ingest.v1.LeaveRequest
-	18, // 19: sketchmon.ingest.v1.Ingest.SyncExporters:input_type -> sketchmon.ingest.v1.SyncExportersRequest
-	4,  // 20: sketchmon.ingest.v1.Ingest.Report:output_type -> sketchmon.ingest.v1.CoordinatorMessage
-	12, // 21: sketchmon.ingest.v1.Ingest.FetchCustomerMap:output_type -> sketchmon.ingest.v1.FetchCustomerMapResponse
-	15, // 22: sketchmon.ingest.v1.Ingest.Join:output_type -> sketchmon.ingest.v1.JoinResponse
-	17, // 23: sketchmon.ingest.v1.Ingest.Leave:output_type -> sketchmon.ingest.v1.LeaveResponse
-	19, // 24: sketchmon.ingest.v1.Ingest.SyncExporters:output_type -> sketchmon.ingest.v1.SyncExportersResponse
-	20, // [20:25] is the sub-list for method output_type
-	15, // [15:20] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	24, // 11: sketchmon.ingest.v1.CoordinatorMessage.standing_queries:type_name -> sketchmon.query.v1.StandingQueries
+	6,  // 12: sketchmon.ingest.v1.StoredSummary.activation:type_name -> sketchmon.ingest.v1.Activation
+	0,  // 13: sketchmon.ingest.v1.Acknowledgement.outcome:type_name -> sketchmon.ingest.v1.Acknowledgement.Outcome
+	6,  // 14: sketchmon.ingest.v1.Acknowledgement.activation:type_name -> sketchmon.ingest.v1.Activation
+	10, // 15: sketchmon.ingest.v1.Configuration.schemas:type_name -> sketchmon.ingest.v1.Schema
+	6,  // 16: sketchmon.ingest.v1.Configuration.activations:type_name -> sketchmon.ingest.v1.Activation
+	15, // 17: sketchmon.ingest.v1.JoinRequest.loads:type_name -> sketchmon.ingest.v1.EpochLoad
+	1,  // 18: sketchmon.ingest.v1.Ingest.Report:input_type -> sketchmon.ingest.v1.EdgeMessage
+	12, // 19: sketchmon.ingest.v1.Ingest.FetchCustomerMap:input_type -> sketchmon.ingest.v1.FetchCustomerMapRequest
+	14, // 20: sketchmon.ingest.v1.Ingest.Join:input_type -> sketchmon.ingest.v1.JoinRequest
+	17, // 21: sketchmon.ingest.v1.Ingest.Leave:input_type -> sketchmon.ingest.v1.LeaveRequest
+	19, // 22: sketchmon.ingest.v1.Ingest.SyncExporters:input_type -> sketchmon.ingest.v1.SyncExportersRequest
+	4,  // 23: sketchmon.ingest.v1.Ingest.Report:output_type -> sketchmon.ingest.v1.CoordinatorMessage
+	13, // 24: sketchmon.ingest.v1.Ingest.FetchCustomerMap:output_type -> sketchmon.ingest.v1.FetchCustomerMapResponse
+	16, // 25: sketchmon.ingest.v1.Ingest.Join:output_type -> sketchmon.ingest.v1.JoinResponse
+	18, // 26: sketchmon.ingest.v1.Ingest.Leave:output_type -> sketchmon.ingest.v1.LeaveResponse
+	20, // 27: sketchmon.ingest.v1.Ingest.SyncExporters:output_type -> sketchmon.ingest.v1.SyncExportersResponse
+	23, // [23:28] is the sub-list for method output_type
+	18, // [18:23] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_ingestpb_ingest_proto_init() }
@@ -1652,14 +1771,14 @@ func file_ingestpb_ingest_proto_init() {
 		return
 	}
 	file_ingestpb_ingest_proto_msgTypes[0].OneofWrappers = []any{}
-	file_ingestpb_ingest_proto_msgTypes[17].OneofWrappers = []any{}
+	file_ingestpb_ingest_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ingestpb_ingest_proto_rawDesc), len(file_ingestpb_ingest_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

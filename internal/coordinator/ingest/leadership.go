@@ -17,7 +17,8 @@ func (s *Server) announceLeadership(leadership replica.Leadership) {
 		return
 	}
 	epoch := traffic.EpochAt(s.config.Now()) - 1
-	storedEdges := s.config.Store.State().Epoch(epoch).Stored
+	state := s.config.Store.State()
+	storedEdges, activation := state.Epoch(epoch).Stored, s.identifyActivation(state.Catalog, s.config.Shard)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.leadership = &ingestpb.Leadership{Term: leadership.Term, IsLeader: leadership.IsLeader, Shard: uint32(s.config.Shard), ShardTerm: leadership.Term}
@@ -40,7 +41,7 @@ func (s *Server) announceLeadership(leadership replica.Leadership) {
 	}
 	// After an error, the remaining edges get no digest, and send what is unacknowledged.
 	_ = s.config.Store.ReadSummaries(epoch, remaining.Clone(), func(edge traffic.EdgeID, data []byte) error {
-		announce(edge, &ingestpb.StoredSummary{Epoch: int64(epoch), Digest: xxhash.Sum64(data)})
+		announce(edge, &ingestpb.StoredSummary{Epoch: int64(epoch), Digest: xxhash.Sum64(data), Activation: activation})
 		remaining.Remove(uint32(edge))
 		return nil
 	})

@@ -119,9 +119,8 @@ func (s *Server) replaceRoute(sessions []*session, next route) {
 	}
 }
 
-// routeSummary submits candidate here, or to the shard that owns its epoch.
-func (s *Server) routeSummary(candidate store.Summary, isLive bool, acknowledge acknowledgeFunc) {
-	owner, _ := s.config.Store.State().Catalog.FindOwner(candidate.Edge, candidate.Epoch)
+// routeSummary submits candidate here, or to owner, the shard that owns its epoch.
+func (s *Server) routeSummary(owner int, candidate store.Summary, isLive bool, acknowledge acknowledgeFunc) {
 	if owner == s.config.Shard || owner == catalog.AnyShard {
 		s.submitSummary(candidate, isLive, acknowledge)
 		return

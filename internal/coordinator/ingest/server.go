@@ -190,6 +190,7 @@ func (s *Server) announceCatalog(state *store.State, addresses []string, announc
 	configuration := &ingestpb.Configuration{
 		CoordinatorAddresses: addresses,
 		IsUnconfirmed:        state.IsRosterUnconfirmed(),
+		Activations:          listActivations(current),
 		// An edge of release 94e35a2e states an excess or an ambiguity only with these.
 		AcceptsExcess:    true,
 		AcceptsAmbiguity: true,

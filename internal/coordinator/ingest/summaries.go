@@ -19,6 +19,9 @@ const correctionTimeout = time.Hour
 func (s *Server) receiveSummary(session *session, message *ingestpb.EdgeMessage, hasCredit bool) {
 	data := message.GetSummary()
 	header, err := summary.ParseHeader(data)
+	current := s.config.Store.State().Catalog
+	owner, _ := current.FindOwner(session.edge, header.Epoch)
+	activation := s.identifyActivation(current, owner)
 	acknowledge := func(outcome ingestpb.Acknowledgement_Outcome, detail string) {
 		if outcome == ingestpb.Acknowledgement_OUTCOME_EXPIRED && s.isEnrollmentEpoch(session.edge, header.Epoch) {
 			s.metrics.beforeEnrollment.Inc()
@@ -31,7 +34,9 @@ func (s *Server) receiveSummary(session *session, message *ingestpb.EdgeMessage,
 			})
 		}
 		session.sendInTurn(func(message *ingestpb.CoordinatorMessage) {
-			message.Acknowledgements = append(message.Acknowledgements, &ingestpb.Acknowledgement{Epoch: int64(header.Epoch), Outcome: outcome, Detail: detail})
+			message.Acknowledgements = append(message.Acknowledgements, &ingestpb.Acknowledgement{
+				Epoch: int64(header.Epoch), Outcome: outcome, Detail: detail, Activation: activation,
+			})
 		})
 		if hasCredit {
 			s.Backfill.CompleteSummary(&session.credit, header.Epoch, outcome != ingestpb.Acknowledgement_OUTCOME_RETRY)
@@ -58,7 +63,7 @@ func (s *Server) receiveSummary(session *session, message *ingestpb.EdgeMessage,
 		if isLive {
 			s.metrics.arrivalSeconds.Observe(now.Sub(header.Epoch.End()).Seconds())
 		}
-		s.routeSummary(candidate, isLive, acknowledge)
+		s.routeSummary(owner, candidate, isLive, acknowledge)
 	}
 }
 

@@ -26,7 +26,7 @@ type Config struct {
 	RuntimeDirectory string `yaml:"-"`
 	// path is that of LoadConfig, or empty.
 	path string
-	// SpoolBytes limits the unacknowledged summaries. Zero selects edge.DefaultSpoolBytes.
+	// SpoolBytes limits the stored summaries. Zero selects edge.DefaultSpoolBytes.
 	SpoolBytes int64 `yaml:"spool_bytes"`
 	// SampleMemoryBytes and SampleRetention limit the samples that answer pulls. Zero selects 64 MiB and 15 minutes.
 	SampleMemoryBytes int64         `yaml:"sample_memory_bytes"`

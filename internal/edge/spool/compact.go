@@ -2,6 +2,7 @@ package spool
 
 import (
 	"bufio"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -18,15 +19,18 @@ import (
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
-// minGarbageBytes keeps a small file from being rewritten often.
-const minGarbageBytes = 256 << 10
+const (
+	// minGarbageBytes keeps a small file from being rewritten often.
+	minGarbageBytes  = 256 << 10
+	writeBufferBytes = 64 << 10
+)
 
-// Compact rewrites the file if most of it is resolved, or if a summary is only in memory.
+// Compact rewrites the file if most of it is resolved, or if a summary is only in memory. It evicts retained summaries.
 // A slow rewrite continues in the background, and a later call returns its error.
 func (s *Spool) Compact() (err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if !s.writeStart.IsZero() || s.reloadCount > 0 || s.needsRewrite() {
+	if !s.writeStart.IsZero() || s.reloadCount > 0 || s.needsRewrite() || s.selectEvictedSegment() >= 0 {
 		s.isCompactionDue = true
 		_ = s.waitForWriter() // That error belongs to the calls that queued records.
 	}
@@ -44,11 +48,14 @@ func (s *Spool) sumNeededBytes() int64 {
 
 func (s *Spool) needsRewrite() bool {
 	hasFailedWrite := slices.ContainsFunc(s.entries, func(e entry) bool { return e.unwritten != nil && !slices.Contains(s.changedEpochs, e.epoch) })
-	return hasFailedWrite || s.openErr != nil || s.fileSize >= 2*s.sumNeededBytes()+minGarbageBytes
+	// Retained summaries are garbage only once they fill a segment.
+	countedBytes := s.fileSize - min(s.sumUnarchivedBytes(), s.computeSegmentBytes())
+	return hasFailedWrite || s.openErr != nil || countedBytes >= 2*s.sumNeededBytes()+minGarbageBytes
 }
 
 // compactFile is the writer's part of Compact.
 func (s *Spool) compactFile() error {
+	defer s.evictSegments(false)
 	s.mutex.Lock()
 	// What cannot be read is older than all that has made the file so large, and a full spool drops its oldest.
 	isOversized := s.fileSize-s.sumNeededBytes() > 2*s.limitBytes+minGarbageBytes
@@ -67,6 +74,9 @@ func (s *Spool) compactFile() error {
 		return nil
 	}
 	err := s.rewriteFile(isOversized)
+	if errors.Is(err, syscall.ENOSPC) && s.evictSegments(true) > 0 {
+		err = s.rewriteFile(isOversized)
+	}
 	// The file itself may have filled the disk. Without a pending summary, it only keeps epochs from being sealed again.
 	if errors.Is(err, syscall.ENOSPC) && isObsolete && s.file.Truncate(int64(fileHeaderSize)) == nil {
 		s.fileSize = int64(fileHeaderSize)
@@ -126,6 +136,12 @@ func (s *Spool) reloadFile() bool {
 		isKnown[known.epoch] = true
 	}
 	s.entries = append(slices.DeleteFunc(loaded.entries, func(e entry) bool { return isKnown[e.epoch] }), s.entries...)
+	for _, stored := range loaded.retained {
+		if !isKnown[stored.epoch] {
+			s.putRetained(stored)
+			s.setReceipt(stored.epoch, stored.receipt)
+		}
+	}
 	s.file, s.fileSize, s.openErr, s.reloadCount = loaded.file, loaded.fileSize, loaded.openErr, 0
 	s.mayHaveHeld.Store(s.HasHeld() || loaded.HasHeld())
 	return true
@@ -133,6 +149,7 @@ func (s *Spool) reloadFile() bool {
 
 // rewriteFile atomically replaces the file with one record per entry. A summary that cannot be read
 // is an error, unless dropsUnreadable is set. An entry that changes meanwhile has its record queued.
+// The retained summaries move to segments, and are dropped if that fails.
 func (s *Spool) rewriteFile(dropsUnreadable bool) error {
 	temporaryPath := s.path + ".new"
 	file, err := os.OpenFile(temporaryPath, os.O_RDWR|os.O_CREATE|os.O_TRUNC, 0o600)
@@ -140,10 +157,10 @@ func (s *Spool) rewriteFile(dropsUnreadable bool) error {
 		return err
 	}
 	s.mutex.Lock()
-	entries := slices.Clone(s.entries)
+	entries, unarchived := slices.Clone(s.entries), s.listUnarchived()
 	s.mutex.Unlock()
-	written := map[uint64]entry{}
-	writer := bufio.NewWriter(file) // Flush reports its first error
+	written := map[traffic.Epoch]entry{}
+	writer := bufio.NewWriterSize(file, writeBufferBytes) // Flush reports its first error
 	_, _ = writer.Write(encodeFileHeader(formatVersion))
 	fileSize := int64(fileHeaderSize)
 	for _, old := range entries {
@@ -152,12 +169,16 @@ func (s *Spool) rewriteFile(dropsUnreadable bool) error {
 			return errors.Join(err, file.Close(), os.Remove(temporaryPath))
 		}
 		// A damaged summary becomes a missing epoch.
-		rewritten := entry{size: int64(len(summary)), offset: fileSize, isHeld: old.isHeld && summary != nil}
-		written[old.serial] = rewritten
+		rewritten := entry{size: int64(len(summary)), offset: fileSize, isHeld: old.isHeld && summary != nil, serial: old.serial}
+		if old.size > 0 {
+			written[old.epoch] = rewritten
+		}
 		size, _ := writer.Write(encodeRecord(rewritten.selectKind(), old.epoch, summary))
 		fileSize += int64(size)
 	}
+	var archiveErr error
 	if err = errors.Join(writer.Flush(), file.Sync()); err == nil {
+		archiveErr = s.archiveSummaries(unarchived)
 		err = os.Rename(temporaryPath, s.path)
 	}
 	if err != nil {
@@ -167,11 +188,28 @@ func (s *Spool) rewriteFile(dropsUnreadable bool) error {
 	s.mutex.Lock()
 	s.file, s.fileSize, s.openErr = file, fileSize, nil
 	for index, current := range s.entries {
-		if rewritten, exists := written[current.serial]; exists && current.size > 0 {
-			rewritten.epoch, rewritten.serial, rewritten.isSyncing = current.epoch, current.serial, current.isSyncing
+		if rewritten, exists := written[current.epoch]; exists && rewritten.serial == current.serial && current.size > 0 {
+			rewritten.epoch, rewritten.isSyncing = current.epoch, current.isSyncing
 			s.entries[index] = rewritten
 		}
 	}
+	s.relocateRetained(written)
 	s.mutex.Unlock()
-	return configfile.SyncDirectory(filepath.Dir(s.path))
+	return cmp.Or(configfile.SyncDirectory(filepath.Dir(s.path)), archiveErr)
+}
+
+// relocateRetained updates the retained summaries that are in no segment, for a new file with the payloads
+// written. Those that were acknowledged during its rewrite are in that file, and the others are lost.
+func (s *Spool) relocateRetained(written map[traffic.Epoch]entry) {
+	relocated := s.retained[:0]
+	for _, stored := range s.retained {
+		if stored.segment == 0 && s.unwrittenRetained[stored.epoch] == nil {
+			if written[stored.epoch].size == 0 {
+				continue
+			}
+			stored.offset = written[stored.epoch].offset
+		}
+		relocated = append(relocated, stored)
+	}
+	s.retained = relocated
 }

@@ -103,10 +103,15 @@ func (s *Spool) writeChanges(epochs []traffic.Epoch) (lastErr error) {
 		if index := s.findEntry(epoch); index >= 0 {
 			current = s.entries[index]
 			kind = current.selectKind()
+		} else if s.findRetained(epoch) != nil {
+			kind = kindResolved
 		}
 		s.mutex.Unlock()
 		if current.size > 0 && current.unwritten == nil {
 			continue // The last pass has written it.
+		}
+		if kind == kindResolved {
+			lastErr = cmp.Or(s.writeReceipt(epoch), lastErr)
 		}
 		current.offset = s.fileSize
 		if err := s.appendRecord(kind, epoch, current.unwritten); err != nil {
@@ -142,23 +147,31 @@ func (s *Spool) readPayload(epoch traffic.Epoch, serial uint64) ([]byte, error) 
 			return current.unwritten, nil
 		case serial == s.newestSerial:
 			return s.newestPayload, nil
-		case s.hungRead != nil && !s.hungRead.isDone():
-			return nil, errDiskTimeout
 		}
-		var payload []byte
-		file, stored, read := s.file, *current, &diskOperation{done: make(chan struct{})}
-		go func() {
-			defer close(read.done)
-			payload, read.err = s.readSummary(file, stored)
-		}()
-		err := s.waitForOperation(read)
-		if errors.Is(err, errDiskTimeout) {
-			s.hungRead = read
-			return nil, err
-		}
+		file, stored := s.file, *current
+		payload, err := s.waitForRead(func() ([]byte, error) { return s.readSummary(file, stored) })
 		// A rewrite may have closed file.
-		if file == s.file && s.findPayload(epoch, serial) != nil {
+		if errors.Is(err, errDiskTimeout) || file == s.file && s.findPayload(epoch, serial) != nil {
 			return payload, err
 		}
 	}
+}
+
+// waitForRead releases s.mutex while readFile runs, for at most s.timeout. It starts no read beside one that hangs.
+func (s *Spool) waitForRead(readFile func() ([]byte, error)) ([]byte, error) {
+	if s.hungRead != nil && !s.hungRead.isDone() {
+		return nil, errDiskTimeout
+	}
+	var payload []byte
+	read := &diskOperation{done: make(chan struct{})}
+	go func() {
+		defer close(read.done)
+		payload, read.err = readFile()
+	}()
+	err := s.waitForOperation(read)
+	if errors.Is(err, errDiskTimeout) {
+		s.hungRead = read
+		return nil, err
+	}
+	return payload, err
 }

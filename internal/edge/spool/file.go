@@ -95,6 +95,14 @@ func (s *Spool) scanRecords(reader *bufio.Reader) error {
 		if isIntact {
 			recordSize = headerSize + record.size
 		}
+		if isIntact && record.kind == kindReceipt {
+			// After a damaged receipt the summary is resolved, and not retained.
+			data, _ = reader.Peek(headerSize + receiptSize)
+			if payload := data[headerSize:]; len(payload) == receiptSize && record.checksum == crc32.Checksum(payload, checksumTable) {
+				s.applyReceipt(record.epoch, decodeReceipt(payload))
+			}
+			record.size = 0
+		}
 		if _, err := io.CopyN(io.Discard, reader, recordSize); err != nil {
 			return ignoreEOF(err)
 		}
@@ -134,7 +142,7 @@ func (s *Spool) readSummary(file *os.File, e entry) ([]byte, error) {
 		return nil, fmt.Errorf("read epoch %d from spool %s: %w", e.epoch, s.path, err)
 	}
 	header, isIntact := decodeHeader(record)
-	if !isIntact || header.checksum != crc32.Checksum(record[headerSize:], checksumTable) {
+	if !isIntact || header.epoch != e.epoch || header.checksum != crc32.Checksum(record[headerSize:], checksumTable) {
 		return nil, fmt.Errorf("read epoch %d from spool %s: %w", e.epoch, s.path, ErrDamaged)
 	}
 	return record[headerSize:], nil

@@ -13,6 +13,7 @@ const (
 	formatVersion  = 1
 	fileHeaderSize = len(fileMagic) + 1 + 4
 	headerSize     = 1 + 8 + 4 + 4 + 4
+	receiptSize    = 4 + 4 + 8 + 8
 )
 
 var checksumTable = crc32.MakeTable(crc32.Castagnoli)
@@ -34,6 +35,11 @@ const (
 	kindUnsealed
 	// kindHeld stores a payload from which the summary to send has yet to be chosen.
 	kindHeld
+	// kindReceipt stores the Receipt of a retained summary. A record of kindResolved follows it,
+	// which hides it from release 94e35a2e.
+	kindReceipt
+	// kindIndex lists the summaries of a segment.
+	kindIndex
 )
 
 // recordHeader precedes each payload. size, in bytes, and checksum are those of the payload. The
@@ -52,6 +58,23 @@ func encodeRecord(kind recordKind, epoch traffic.Epoch, payload []byte) []byte {
 	record = binary.LittleEndian.AppendUint32(record, crc32.Checksum(payload, checksumTable))
 	record = binary.LittleEndian.AppendUint32(record, crc32.Checksum(record, checksumTable))
 	return append(record, payload...)
+}
+
+func appendReceipt(data []byte, receipt Receipt) []byte {
+	data = binary.LittleEndian.AppendUint32(data, uint32(receipt.Edge))
+	data = binary.LittleEndian.AppendUint32(data, receipt.Shard)
+	data = binary.LittleEndian.AppendUint64(data, receipt.Generation)
+	return binary.LittleEndian.AppendUint64(data, uint64(receipt.Epoch))
+}
+
+// decodeReceipt parses the first receiptSize bytes of data.
+func decodeReceipt(data []byte) Receipt {
+	return Receipt{
+		Edge:       traffic.EdgeID(binary.LittleEndian.Uint32(data)),
+		Shard:      binary.LittleEndian.Uint32(data[4:]),
+		Generation: binary.LittleEndian.Uint64(data[8:]),
+		Epoch:      traffic.Epoch(binary.LittleEndian.Uint64(data[16:])),
+	}
 }
 
 // decodeHeader parses the first headerSize bytes of data, and reports whether they are intact.

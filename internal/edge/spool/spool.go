@@ -1,5 +1,6 @@
 // Package spool keeps an edge's sealed summaries on disk until a coordinator has
 // answered for them. It is one append-only file, so that sealing costs one fsync.
+// It retains the answered summaries for a day, with which the edge refills a restored shard.
 package spool
 
 import (
@@ -88,15 +89,18 @@ type Spool struct {
 	newestPayload []byte
 	newestSerial  uint64
 	diskState
+	retentionState
 	// mayHaveHeld is false if no entry is held.
 	mayHaveHeld atomic.Bool
 }
 
-// Open loads or creates the spool in directory. Pending summaries may take
-// limitBytes; the file takes at most about twice that. If the disk fails, the spool has
+// Open loads or creates the spool in directory. Pending and retained summaries may take
+// limitBytes; the files take at most about three times that. If the disk fails, the spool has
 // the summaries that could be read, and keeps new ones in memory.
 func Open(directory string, limitBytes int64) (*Spool, error) {
 	s := &Spool{path: filepath.Join(directory, "spool"), limitBytes: limitBytes, timeout: diskTimeout}
+	s.unwrittenRetained = map[traffic.Epoch][]byte{}
+	s.loadSegments()
 	if s.openErr = s.loadFile(); s.openErr != nil && !configfile.IsDiskFailure(s.openErr) {
 		_ = s.file.Close() // It may be nil.
 		return nil, fmt.Errorf("open spool %s: %w", s.path, s.openErr)
@@ -125,7 +129,7 @@ func (s *Spool) Hold(epoch traffic.Epoch, payload []byte) (droppedCount int, err
 func (s *Spool) add(kind recordKind, epoch traffic.Epoch, payload []byte) (droppedCount int, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.findEntry(epoch) >= 0 {
+	if s.findEntry(epoch) >= 0 || s.findRetained(epoch) != nil {
 		return 0, fmt.Errorf("spool epoch %d: %w", epoch, ErrSealed)
 	}
 	s.replacePayload(kind, epoch, payload)
@@ -144,6 +148,11 @@ func (s *Spool) replacePayload(kind recordKind, epoch traffic.Epoch, payload []b
 		replaced.unwritten, replaced.isSyncing = payload, true
 		s.newestPayload, s.newestSerial = payload, replaced.serial
 	}
+	s.queueRecord(epoch)
+}
+
+// queueRecord has the writer store the state that epoch then has.
+func (s *Spool) queueRecord(epoch traffic.Epoch) {
 	if !slices.Contains(s.changedEpochs, epoch) {
 		s.changedEpochs = append(s.changedEpochs, epoch)
 	}
@@ -216,45 +225,64 @@ func (s *Spool) dropOverflow() (droppedCount int) {
 	return droppedCount
 }
 
-// PendingEpochs lists, in the order of sealing, the epochs whose summaries await an answer.
-func (s *Spool) PendingEpochs() []traffic.Epoch { return s.listPending(true) }
-
-// ListSendableEpochs is PendingEpochs without the held ones.
-func (s *Spool) ListSendableEpochs() []traffic.Epoch { return s.listPending(false) }
-
-func (s *Spool) listPending(includesHeld bool) (epochs []traffic.Epoch) {
+// PendingEpochs lists, in the order of sealing, the epochs whose summaries await their first answer.
+func (s *Spool) PendingEpochs() []traffic.Epoch {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, entry := range s.entries {
-		if entry.size > 0 && (includesHeld || entry.isSendable()) {
+	return s.appendPending(nil, true)
+}
+
+// ListSendableEpochs lists the epochs that SelectRefill has selected, and then PendingEpochs without the held ones.
+func (s *Spool) ListSendableEpochs() []traffic.Epoch {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.appendPending(s.listRefills(), false)
+}
+
+func (s *Spool) appendPending(epochs []traffic.Epoch, includesHeld bool) []traffic.Epoch {
+	for index := range s.entries {
+		if entry := &s.entries[index]; entry.size > 0 && (includesHeld || entry.isSendable()) {
 			epochs = append(epochs, entry.epoch)
 		}
 	}
 	return epochs
 }
 
-// Read returns the pending summary of epoch, the same bytes every time, or nil if none can be sent.
+// Read returns the summary of epoch, the same bytes every time, or nil if none can be sent.
 func (s *Spool) Read(epoch traffic.Epoch) ([]byte, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	index := s.findEntry(epoch)
 	if index < 0 || !s.entries[index].isSendable() {
-		return nil, nil
+		return s.readRefill(epoch)
 	}
 	return s.readPayload(epoch, s.entries[index].serial)
 }
 
 // Resolve drops the summary of epoch, which stays sealed. It does not sync: after a
 // power loss the summary may be sent again, and is then acknowledged as a duplicate.
-func (s *Spool) Resolve(epoch traffic.Epoch) error { return s.remove(kindResolved, epoch) }
+// A retained summary that is in a segment returns with the next Open.
+func (s *Spool) Resolve(epoch traffic.Epoch) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.dropRetained(epoch)
+	return s.remove(kindResolved, epoch)
+}
 
 // Unseal drops the summary of epoch and lets the epoch be sealed again. It is for
 // a summary that was sealed under a wrong clock and that no coordinator has stored.
-func (s *Spool) Unseal(epoch traffic.Epoch) error { return s.remove(kindUnsealed, epoch) }
-
-func (s *Spool) remove(kind recordKind, epoch traffic.Epoch) error {
+// A shard may have stored a retained summary, so that one only leaves the refill.
+func (s *Spool) Unseal(epoch traffic.Epoch) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if stored := s.findRetained(epoch); stored != nil {
+		stored.isRefill = false
+		return nil
+	}
+	return s.remove(kindUnsealed, epoch)
+}
+
+func (s *Spool) remove(kind recordKind, epoch traffic.Epoch) error {
 	if s.findEntry(epoch) < 0 {
 		return nil
 	}
@@ -262,8 +290,13 @@ func (s *Spool) remove(kind recordKind, epoch traffic.Epoch) error {
 	return s.waitForWriter()
 }
 
+// findEntry returns the index of the entry of epoch, or -1. Most calls are for the newest.
 func (s *Spool) findEntry(epoch traffic.Epoch) int {
-	return slices.IndexFunc(s.entries, func(e entry) bool { return e.epoch == epoch })
+	index := len(s.entries) - 1
+	for index >= 0 && s.entries[index].epoch != epoch {
+		index--
+	}
+	return index
 }
 
 // findPayload returns the entry of epoch if it still has serial, and otherwise nil.
@@ -275,14 +308,17 @@ func (s *Spool) findPayload(epoch traffic.Epoch, serial uint64) *entry {
 }
 
 func (s *Spool) sumPendingBytes() (total int64) {
-	for _, entry := range s.entries {
-		total += entry.size
+	for index := range s.entries {
+		total += s.entries[index].size
 	}
 	return total
 }
 
 // applyRecord updates the entries for the record at offset.
 func (s *Spool) applyRecord(header recordHeader, offset int64) {
+	if header.size > 0 {
+		s.dropRetained(header.epoch) // A power loss has left the segment, but not the receipt in the spool's file.
+	}
 	index := s.findEntry(header.epoch)
 	if index < 0 {
 		index = len(s.entries)

@@ -107,8 +107,12 @@ func (u *Uplink) handleAcknowledgement(l *link, acknowledgement *ingestpb.Acknow
 	var delay time.Duration
 	switch outcome {
 	case ingestpb.Acknowledgement_OUTCOME_ACCEPTED, ingestpb.Acknowledgement_OUTCOME_DUPLICATE:
-		err = u.config.Spool.Resolve(epoch)
-	case ingestpb.Acknowledgement_OUTCOME_CONFLICT, ingestpb.Acknowledgement_OUTCOME_EXPIRED, ingestpb.Acknowledgement_OUTCOME_INVALID:
+		err = u.config.Spool.Acknowledge(epoch, u.newReceipt(l, epoch, acknowledgement.GetActivation()))
+	case ingestpb.Acknowledgement_OUTCOME_CONFLICT, ingestpb.Acknowledgement_OUTCOME_EXPIRED:
+		// Another activation may accept the summary, or must detect the conflict again.
+		u.config.OnRefusal(epoch, outcomeName+": "+acknowledgement.GetDetail())
+		err = u.config.Spool.Acknowledge(epoch, u.newReceipt(l, epoch, acknowledgement.GetActivation()))
+	case ingestpb.Acknowledgement_OUTCOME_INVALID:
 		u.config.OnRefusal(epoch, outcomeName+": "+acknowledgement.GetDetail())
 		err = u.config.Spool.Resolve(epoch)
 	case ingestpb.Acknowledgement_OUTCOME_NOT_ENDED:
@@ -142,7 +146,9 @@ func (u *Uplink) handleAcknowledgement(l *link, acknowledgement *ingestpb.Acknow
 func (u *Uplink) handleStoredSummary(l *link, stored *ingestpb.StoredSummary) {
 	// buildMessage reports a summary that cannot be read.
 	if data, _ := u.config.Spool.Read(traffic.Epoch(stored.GetEpoch())); len(data) > 0 && xxhash.Sum64(data) == stored.GetDigest() {
-		u.handleAcknowledgement(l, &ingestpb.Acknowledgement{Epoch: stored.GetEpoch(), Outcome: ingestpb.Acknowledgement_OUTCOME_DUPLICATE})
+		u.handleAcknowledgement(l, &ingestpb.Acknowledgement{
+			Epoch: stored.GetEpoch(), Outcome: ingestpb.Acknowledgement_OUTCOME_DUPLICATE, Activation: stored.GetActivation(),
+		})
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/rivermark/sketchmon/internal/edge/spool"
 	"github.com/rivermark/sketchmon/internal/setup/credential"
 	"github.com/rivermark/sketchmon/internal/setup/pki"
 	"github.com/rivermark/sketchmon/internal/stats/standing"
@@ -25,6 +26,8 @@ type Spool interface {
 	ListSendableEpochs() []traffic.Epoch
 	HasHeld() bool
 	Read(traffic.Epoch) ([]byte, error)
+	Acknowledge(traffic.Epoch, spool.Receipt) error
+	SelectRefill(isLost func(spool.Receipt) bool) (refillCount int)
 	Resolve(traffic.Epoch) error
 	Unseal(traffic.Epoch) error
 }
@@ -66,6 +69,8 @@ type Uplink struct {
 	credential atomic.Pointer[credential.Credential]
 	// dialPhase is the time after a boundary at which the edge makes the dials that can wait.
 	dialPhase time.Duration
+	// hasSelectedRefill is set by the first selectRefill.
+	hasSelectedRefill atomic.Bool
 
 	// mutex protects the fields below and the mutable fields of every link.
 	mutex sync.Mutex
@@ -273,9 +278,12 @@ func (u *Uplink) handleMessage(l *link, message *ingestpb.CoordinatorMessage) {
 	}
 	u.mutex.Unlock()
 
-	// An acknowledgement from a deposed leader is still true.
+	// An acknowledgement from a deposed leader is still true of its activation.
 	for _, acknowledgement := range message.GetAcknowledgements() {
 		u.handleAcknowledgement(l, acknowledgement)
+	}
+	if configuration := message.GetConfiguration(); isLeader && configuration != nil {
+		u.selectRefill(configuration.GetActivations())
 	}
 	// A shard that learns late of a move sends the new shard's addresses with term 0, and another old shard may then lead.
 	if (isLeader || wasLeader) && message.GetConfiguration() != nil {

@@ -1,0 +1,28 @@
+package spool
+
+import "github.com/rivermark/sketchmon/internal/contract"
+
+// A backlog has no limit of its own on a summary while it takes less than the spool's limit divided by unlimitedBacklogDivisor.
+const unlimitedBacklogDivisor = 2
+
+// ComputeByteLimit returns the size of the next summary at which a day's backlog fits the spool, and contract.MaxSummaryBytes
+// while the backlog is small. The edge seals within it, so no stored summary ever changes. See journal/spool-capacity.md.
+func (s *Spool) ComputeByteLimit() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	// While the newest summary is answered, the backlog does not grow, and live answers keep their accuracy.
+	if len(s.entries) == 0 || s.entries[len(s.entries)-1].size == 0 {
+		return contract.MaxSummaryBytes
+	}
+	var pendingBytes, pendingCount int64
+	for index := range s.entries {
+		size := s.entries[index].size
+		pendingBytes, pendingCount = pendingBytes+size, pendingCount+min(size, 1)
+	}
+	if pendingBytes < s.limitBytes/unlimitedBacklogDivisor {
+		return contract.MaxSummaryBytes
+	}
+	// Once the day is full, each summary displaces the oldest, and gets an equal share.
+	byteLimit := min((s.limitBytes-pendingBytes)/max(MaxEpochCount-pendingCount, 1), s.limitBytes/MaxEpochCount)
+	return int(min(max(byteLimit, contract.MinSummaryBytes), contract.MaxSummaryBytes))
+}

@@ -1,0 +1,66 @@
+package uplink
+
+import (
+	"github.com/rivermark/sketchmon/internal/edge/spool"
+	"github.com/rivermark/sketchmon/internal/traffic"
+	"github.com/rivermark/sketchmon/proto/ingestpb"
+)
+
+// A refill sends a restored shard the acknowledged summaries that it may have lost. Generations are only
+// compared for equality, so an edge that returns from a wrongly activated copy refills the live shard.
+
+// refillMarginEpochCount allows for the error of the clock that has dated a backup. A surplus summary is a duplicate.
+const refillMarginEpochCount = 6
+
+// newReceipt describes an acknowledgement of epoch that l has just received. u.mutex must not be held.
+func (u *Uplink) newReceipt(l *link, epoch traffic.Epoch, activation *ingestpb.Activation) spool.Receipt {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	// A date that is too early would exclude the summary from a refill, so no single clock decides it.
+	receipt := spool.Receipt{
+		Edge: u.credential.Load().EdgeID, Shard: activation.GetShard(), Generation: activation.GetGeneration(),
+		Epoch: max(epoch+1, traffic.EpochAt(u.config.Now())),
+	}
+	if !l.clock.receivedAt.IsZero() {
+		receipt.Epoch = max(receipt.Epoch, traffic.EpochAt(l.clock.estimateTime()))
+	}
+	if activation == nil { // Release 94e35a2e states none.
+		receipt.Shard = l.leadership.GetShard()
+	}
+	return receipt
+}
+
+// mayBeLost reports whether the shard of receipt may lack the summary, if activations has the last one of each shard that has any.
+func mayBeLost(receipt spool.Receipt, activations []*ingestpb.Activation) bool {
+	var last *ingestpb.Activation
+	for _, activation := range activations {
+		if activation.GetShard() == receipt.Shard {
+			last = activation
+		}
+	}
+	switch receipt.Generation {
+	case last.GetGeneration():
+		return false
+	case last.GetPreviousGeneration():
+		return receipt.Epoch >= traffic.Epoch(last.GetLostEpoch())-refillMarginEpochCount
+	default:
+		// lost_epoch does not describe what the previous generation had lost itself, or never had.
+		return true
+	}
+}
+
+// selectRefill applies the activations of the leader's configuration. The summaries of
+// an earlier identity of the host are left out, since its credential cannot send them.
+func (u *Uplink) selectRefill(activations []*ingestpb.Activation) {
+	edge := u.credential.Load().EdgeID
+	refillCount := u.config.Spool.SelectRefill(func(receipt spool.Receipt) bool {
+		return receipt.Edge == edge && mayBeLost(receipt, activations)
+	})
+	u.hasSelectedRefill.Store(true)
+	if refillCount > 0 {
+		u.config.Logger.Info("sending acknowledged summaries again, since the shard was restored", "summary_count", refillCount)
+	}
+}
+
+// HasSelectedRefill reports whether a leader has stated its activations, from which the spool's refill follows.
+func (u *Uplink) HasSelectedRefill() bool { return u.hasSelectedRefill.Load() }

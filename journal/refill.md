@@ -1,0 +1,59 @@
+# Refill
+
+## Problem
+
+A restore lost every summary that the shard had acknowledged since the backup, although each had once been on an edge's disk. The recovery scenarios showed it: five recorded `no_summary` for edges that had run throughout. With nightly backups that is half a day of a region's counts, on average.
+
+## Which summaries an edge sends again
+
+| Option | Result |
+| --- | --- |
+| Those whose epoch follows the backup | Wrong. A backlog that is delivered after the backup has older epochs. `backfill-after-the-backup-is-sent-again` is that case. |
+| Those that the shard lists as missing | Rejected by reasoning. It needs a call for each edge at each connection, and cannot see a lost conflict. |
+| All, after any activation | Correct, and a day of 4,000 edges is 127 GB, whatever was lost. |
+| Those that another generation has answered since `lost_epoch` | The design's rule. It misses a case, below. |
+| The same for the replaced generation, and all for any other | Chosen |
+
+The catalog has only each shard's last activation. If an edge is cut off during two recoveries, the second backup follows the first activation, and its `lost_epoch` says nothing about the first loss. So an activation now records the generation that it replaces, and `lost_epoch` applies only to that one. The price is up to a day of duplicates after a second recovery within a day. A list of all activations would save those, and would need its own pruning.
+
+The selection is a function of the stored receipts and the leader's configuration, so it needs no record, and a restart or a return to the live shard simply computes it again. It is applied to each new receipt too, since a lost generation's acknowledgement can arrive after the new one's configuration.
+
+The coordinator that an edge talks to names the owner's activation from its own catalog, before it forwards the summary. My first plan had the owner state it. A forwarder with an outdated catalog would then list one generation and acknowledge with another, and the edge would resend without end. An outdated name costs only a duplicate later.
+
+A receipt has the edge's ID. An autoscaled host that joins again keeps its directory, and its earlier summaries would be refused as invalid, which raises an alert.
+
+## Where they are stored
+
+| Option | Writes of a summary | Disk of a busy edge | Earlier release |
+| --- | --- | --- | --- |
+| In `spool`, as it is rewritten | 2 | 768 MiB, and a rewrite of 256 MiB every few hours, during which new summaries are not durable | Needs format 2, which it refuses |
+| A second file, at each acknowledgement | 2, and a second sync in each epoch | 256 MiB | Opens |
+| The old `spool`, renamed at each rewrite | 1 | After a backlog, mostly garbage, which evicts the rest | Opens |
+| Segments, copied at each rewrite | 2 | 256 MiB | Opens |
+
+Those are by inspection, and only the last was built. A receipt is followed by the record that resolves its epoch, so release 94e35a2e, for which the last record decides, ignores it.
+
+The measurement made the calls of a connected edge on a spool that held a day, for 2,000 epochs of 3.7 kB and 300 of 101 kB. The machine was loaded. Old and new alternated three times for the quiet edge, and ran once for the busy one. Writes are `write_bytes` of `/proc/self/io`.
+
+| | Before | With refill |
+| --- | --- | --- |
+| Quiet: CPU of the spool in an epoch, µs | 720, 663, 778 | 645, 658, 616 |
+| Bytes written in an epoch | 9,330 | 10,600 |
+| Heap, MB | 0.72 | 1.39 |
+| CPU of a start, ms | 63, 39, 53 | 48, 57, 51 |
+| Disk, MB | 0.5 | 36, in 10 files |
+| Busy: CPU in an epoch, ms | 2.4 | 1.3 |
+| Bytes written in an epoch | 151,000 | 216,000 |
+| Disk, MB | 0.8 | 268, in 68 files |
+
+I expected the copy to double the writes. It adds 14%, because each sync writes whole pages anyway, and the file is now rewritten after 2.4 MB instead of 0.4. The CPU fell because the search for an epoch now starts at the newest.
+
+## Leaves
+
+A refill that blocked a leave would leave the host missing until an operator removes it, which is worse than the epochs that it lacks anyway. So a leave waits 30 s for one. The leave of a stopped edge used to start before any configuration had arrived, and now waits up to 3 s for it.
+
+## Alerts
+
+A refilled summary is a late one to the rules. The first shard lists an alert for 30 minutes after it resolves, and repeats none of those. An older flood can fire again, with `late="true"`.
+
+Marking refills so that the rules skip them was rejected. An acknowledgement does not show that the epoch was evaluated: the first shard may have been down, or lost in the same second. The mark would turn a repeated alert into a missed one.
