@@ -1457,6 +1457,7 @@ components:
         unsent_ids: {type: object, additionalProperties: {type: boolean}, description: The IDs of the firings that no Alertmanager is known to have received.}
         missed_ids: {type: object, additionalProperties: {type: object, additionalProperties: {type: boolean}}, description: "The firings that only some Alertmanagers lack. It is stored, and not returned."}
         delivery_error: {type: string}
+        generation: {type: integer, description: The generation of shard 0 that has last evaluated the rules. It is absent before any recovery.}
         runs: {type: object, additionalProperties: {type: object, additionalProperties: {type: array, items: {type: object, required: [first, last], properties: {first: {type: integer}, last: {type: integer}}}}}, description: "For each rule with `for` and each key, the `first` and `last` of the recent consecutive epochs past the threshold."}
         revisions: {type: object, additionalProperties: {type: integer}, description: The revision of each recent epoch when the rules last evaluated it.}
         shard_revisions: {type: object, additionalProperties: {type: object, additionalProperties: {type: integer}}, description: "The same by shard. It is stored, and not returned."}
@@ -1540,6 +1541,7 @@ components:
         skipped_at: {$ref: "#/components/schemas/Time"}
         split_epoch: {$ref: "#/components/schemas/Epoch", description: The last late epoch in which a /24 or /48 that spans several systems or countries may have hidden an alert. It is set for 10 minutes from `split_at`.}
         split_at: {$ref: "#/components/schemas/Time"}
+        is_restored: {type: boolean, description: "Set from an activation of shard 0 until the rule evaluates an epoch, since `epoch` may be that of a backup."}
         first_shardless_epoch: {$ref: "#/components/schemas/Epoch", description: The first of the consecutive epochs up to `epoch` whose answers lacked a shard.}
         seen_summaries: {$ref: "#/components/schemas/EpochCounts"}
         evaluated_summaries: {$ref: "#/components/schemas/EpochCounts"}

@@ -182,7 +182,7 @@ func openCoordinator(config Config, options Options) (*coordinator, error) {
 	alerts.Dial = options.Dial
 	alerts.Cluster = alerting.Cluster{Member: self, CustomerCache: customers}
 	alerts.ListRevisions = alertStore.ListRevisions
-	alerts.IsRestored = func() bool { return self.Store.State().IsRosterUnconfirmed() }
+	alerts.ReadGeneration = self.ReadFirstShardGeneration
 	alerts.FindLateArrival = lateArrivals.FindLateArrival
 	parts := handlers{
 		Router:        reads,

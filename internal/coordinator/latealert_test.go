@@ -152,7 +152,14 @@ func TestFloodThatArrivesBetweenTwoShardsCutoffsGivesTheRuleAnError(t *testing.T
 
 // testfollow-2: the second shard accepts the flood on time, and the backup does not show when the outage began.
 func TestFloodOnAnotherShardFiresLateIfARestoreEndsTheOutage(t *testing.T) {
-	if !checkOutageFloodFires(t, false) {
+	if !checkOutageFloodFires(t, outageOptions{}) {
+		t.Error("the late alert does not begin with the flood in the outage")
+	}
+}
+
+// A copy evaluates no rule, so the confirmation can precede the first evaluation after the restore.
+func TestOnlyTheOutageFiresLateIfTheConfirmationFollowsTheActivationAtOnce(t *testing.T) {
+	if !checkOutageFloodFires(t, outageOptions{confirmsAtOnce: true}) {
 		t.Error("the late alert does not begin with the flood in the outage")
 	}
 }
@@ -160,14 +167,16 @@ func TestFloodOnAnotherShardFiresLateIfARestoreEndsTheOutage(t *testing.T) {
 // testfollow-2. Whether this open bug shows depends on timing, so a run without it is logged, as for the scripts of the group open.
 // Either way, exactly one late alert must fire.
 func TestKnownBugRestoreSkipsTheOutageBeforeAnotherShardsNewTerm(t *testing.T) {
-	if checkOutageFloodFires(t, true) {
+	if checkOutageFloodFires(t, outageOptions{restartsSecondShard: true}) {
 		t.Log("the flood has fired, so the bug did not show: if that is fixed, make this a regression test, and remove its known issue")
 	}
 }
 
+type outageOptions struct{ restartsSecondShard, confirmsAtOnce bool }
+
 // checkOutageFloodFires reports whether the only late alert after a restore begins with a flood of the outage.
 // If restartsSecondShard is set, a spooled flood follows that one, so that some alert fires.
-func checkOutageFloodFires(t *testing.T, restartsSecondShard bool) (hasFired bool) {
+func checkOutageFloodFires(t *testing.T, options outageOptions) (hasFired bool) {
 	c := startCluster(t, 30*time.Minute, 1, 1)
 	ctx, node := t.Context(), c.nodes[0]
 	node.enroll("fra-1")
@@ -195,14 +204,17 @@ func checkOutageFloodFires(t *testing.T, restartsSecondShard bool) (hasFired boo
 	node.stop()
 	submitSummary(flood, 1200)
 	submitSummary(lastEpoch, 1)
-	if restartsSecondShard {
+	if options.restartsSecondShard {
 		c.nodes[1].stop()
 		c.nodes[1].start()
 	}
 	restore()
 	c.activate()
+	if options.confirmsAtOnce {
+		must(node.client.ConfirmRosterWithOptions(ctx, nothingLost))
+	}
 	lastFlood := flood
-	if restartsSecondShard {
+	if options.restartsSecondShard {
 		lastFlood += 12
 		edge.connect(1).submitUntil(edge.seal(lastFlood, 1200), accepted)
 	} else {

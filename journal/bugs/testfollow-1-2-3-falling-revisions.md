@@ -36,4 +36,6 @@
 
 **Tests.** `TestFloodOnAnotherShardFiresLateIfARestoreEndsTheOutage` and `restore_skips_outage_flood.py`. My first version of the test moved the clock before the second shard's leader had noted its term.
 
+**After the switch to activation.** Both halves, this report and the suppression of the backup's gap, asked whether the roster was unconfirmed. A copy evaluates no rule, so `recover activate && fleet confirm` could pass before the first evaluation: the outage went unreported, and the gap since the backup was scanned, which repeats old alerts. I found it by reading, after `restore_skips_outage_flood.py` had failed once at a load average of 250; that run kept no logs, so its cause may also be an election. `TestOnlyTheOutageFiresLateIfTheConfirmationFollowsTheActivationAtOnce` failed in 2 of 2 runs. Both halves now compare the generation of the first shard's activation: the alert state stores the one that wrote it, and each shard keeps the one of the last poll. I rejected "for 10 minutes after the activation", since a generation is the time of the restore, on a clock that `--after` can overrule.
+
 **What remains.** That time is in memory. If the other shard changes its leader during the outage, the minutes before are not evaluated, and the rule has only the error (`TestKnownBugRestoreSkipsTheOutageBeforeAnotherShardsNewTerm`). Replicating it would cost a write every few seconds on each shard, and a new command.

@@ -27,7 +27,7 @@ func (s *server) checkUnknownCallers(ctx context.Context) error {
 		}
 		if index := slices.IndexFunc(status.Shards, isAbsent); index >= 0 {
 			return errortype.NewProblem(http.StatusConflict, "shard %d is unreachable or a copy, and a confirmation needs every shard; "+
-				"start it, and run `sketchmon recover activate` if it was restored", status.Shards[index].Shard)
+				"see `sketchmon status`, and run `sketchmon recover activate` if it was restored", status.Shards[index].Shard)
 		}
 		if objections := listObjections(status); len(objections) > 0 {
 			return errortype.NewProblem(http.StatusConflict, "%s. To confirm regardless, pass --ignore-unknown", strings.Join(objections, ". Also, "))

@@ -42,8 +42,6 @@ type evaluator struct {
 	rule          Rule
 	// isPulling is set if no pushed table can answer the rule.
 	isPulling bool
-	// isRestored is the result of Manager.IsRestored.
-	isRestored bool
 }
 
 // evaluateRule applies the newest epoch, also if it was applied before, since a late summary can have revised it.
@@ -77,7 +75,7 @@ func (e evaluator) evaluateRule(ctx context.Context, now time.Time) (traffic.Epo
 	if err := e.updateAlerts(ctx, candidates.Epoch); err != nil {
 		return 0, err
 	}
-	e.state.Evaluations[e.rule.Name] = last.advanceTo(candidates, e.isRestored, now)
+	e.state.Evaluations[e.rule.Name] = last.advanceTo(candidates, now)
 	if e.mayLackFlood(ctx, candidates, false) {
 		e.recordSkipped(candidates.Epoch, now)
 	}

@@ -60,7 +60,7 @@ func (e evaluator) recordEmptyScope(now time.Time) {
 }
 
 // advanceTo returns the evaluation of answer, without an error. The scan of skipped epochs includes a further minute, which may expire before its turn.
-func (e Evaluation) advanceTo(answer *query.Answer, isRestored bool, now time.Time) Evaluation {
+func (e Evaluation) advanceTo(answer *query.Answer, now time.Time) Evaluation {
 	epoch := answer.Epoch
 	// The previous release drops Scan and NotifiedEpochs, so only its alerts of the last resolvedRetention are known.
 	e.Scan.LoweredEpoch = cmp.Or(e.Scan.LoweredEpoch, min(e.Epoch+1, traffic.EpochAt(now)-lateEpochCount))
@@ -75,7 +75,7 @@ func (e Evaluation) advanceTo(answer *query.Answer, isRestored bool, now time.Ti
 	if lastExpired := min(traffic.EpochAt(now)-lateEpochCount, epoch) - 1; nextEpoch != 0 && nextEpoch <= lastExpired {
 		e.SkippedEpoch, e.SkippedAt = lastExpired, now
 		// After a restore, e.Epoch is the backup's, and the lost state has notified of later floods. The shards report the real outage.
-		if !isRestored {
+		if !e.IsRestored {
 			e.Scan.addEpochs(nextEpoch, lastExpired+minuteEpochCount, now)
 		}
 	}
@@ -91,7 +91,20 @@ func (e Evaluation) advanceTo(answer *query.Answer, isRestored bool, now time.Ti
 		e.Scan.retryShardless(now)
 	}
 	e.Epoch, e.FirstEpoch, e.EmptyEpoch, e.Error = epoch, min(cmp.Or(e.FirstEpoch, epoch), epoch), 0, ""
+	e.IsRestored = false
 	return e
+}
+
+// observeGeneration sets IsRestored in every evaluation if generation differs from the one that has stored s.
+func (s *State) observeGeneration(generation uint64) {
+	if generation == s.Generation {
+		return
+	}
+	s.Generation = generation
+	for name, evaluation := range s.Evaluations {
+		evaluation.IsRestored = true
+		s.Evaluations[name] = evaluation
+	}
 }
 
 // IsTooLate reports whether a summary of epoch that arrives now may not be evaluated. It allows an epoch for the evaluation.

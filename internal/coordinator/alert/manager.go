@@ -45,8 +45,8 @@ type Manager struct {
 	ListRevisions func(ctx context.Context, first, last traffic.Epoch) map[traffic.Epoch]ShardRevisions
 	// FindLateArrival, if set, describes the summaries in the scope of a rule that arrived too late for it.
 	FindLateArrival func(Rule) LateArrival
-	// IsRestored, if set, reports whether the first shard has had a recovery that is not confirmed yet, so that the state may be a backup's.
-	IsRestored func() bool
+	// ReadGeneration, if set, returns the generation of the first shard's last activation, or 0.
+	ReadGeneration func() uint64
 	// Cluster must be set before the first Step. Without it, no rule has a standing query.
 	Cluster Cluster
 	// ReadClock gives the time of a change of the rules, and of a read. Without it, no evaluation counts as old.
@@ -240,13 +240,15 @@ func (m *Manager) tryUpdate(ctx context.Context, change func(*State)) error {
 func (m *Manager) evaluateRules(ctx context.Context, state *State, pushed stepQuerier, revisions map[traffic.Epoch]ShardRevisions, now time.Time) {
 	evaluatedCounts := map[traffic.Epoch]int{}
 	previousEpoch, hasEdges := state.findNewestEpoch(), false
-	isRestored := m.IsRestored != nil && m.IsRestored()
+	if m.ReadGeneration != nil {
+		state.observeGeneration(m.ReadGeneration())
+	}
 	evaluators := make([]evaluator, len(state.Rules))
 	for index, rule := range state.Rules {
 		querier := ruleQuerier{m, pushed, rule, index, now, 0}
 		renewing := querier
 		renewing.generation = int64(traffic.EpochAt(now) / pullRenewalEpochCount)
-		evaluators[index] = evaluator{state, querier, renewing, m.History, querier.isInterrupted, querier.readEdgeLimit, rule, querier.isPulling(), isRestored}
+		evaluators[index] = evaluator{state, querier, renewing, m.History, querier.isInterrupted, querier.readEdgeLimit, rule, querier.isPulling()}
 		epoch, err := evaluators[index].evaluateRule(ctx, now)
 		evaluatedCounts[epoch]++
 		hasEdges = hasEdges || !errors.Is(err, query.ErrEmptyScope)

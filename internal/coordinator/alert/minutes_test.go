@@ -189,7 +189,7 @@ func TestRestoreRepeatsNoOldAlertAndEvaluatesSpooledMinutes(t *testing.T) {
 	c.passMinutes(60, newEdgeEpoch(0))
 	c.forgetAlerts(alert.Evaluation{FirstEpoch: c.firstEpoch, Epoch: c.firstEpoch + 5, Scan: alert.MinuteScan{LoweredEpoch: 1}})
 	c.leader = alert.NewManager(c, c)
-	c.leader.IsRestored = func() bool { return true }
+	c.leader.ReadGeneration = func() uint64 { return 1 }
 	c.passMinutes(3, newEdgeEpoch(0))
 	if state := c.loadState(); len(state.Alerts) != 0 || !strings.Contains(state.Evaluations[portRule.Name].Error, "too late") {
 		t.Fatalf("the state is %+v, expected no alert, and an error about late traffic", state)
@@ -210,7 +210,7 @@ func TestLimitRestoreRepeatsAnAlertSinceTheBackup(t *testing.T) {
 		t.Fatalf("the alerts are %+v before the restore, expected a cleared one", alerts)
 	}
 	c.data, c.leader = backup, alert.NewManager(c, c)
-	c.leader.IsRestored = func() bool { return true }
+	c.leader.ReadGeneration = func() uint64 { return 1 }
 	if c.stepEach(calm); len(c.listFiring()) == 0 {
 		t.Error("the alert has not fired again, so the bug is gone: make this a regression test, and remove its known issue")
 	}

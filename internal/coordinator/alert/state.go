@@ -34,6 +34,8 @@ type State struct {
 	MissedIDs map[string]map[string]bool `json:"missed_ids,omitempty"`
 	// DeliveryError is why the last delivery to some Alertmanager failed.
 	DeliveryError string `json:"delivery_error,omitempty"`
+	// Generation is the result of Manager.ReadGeneration in the last step.
+	Generation uint64 `json:"generation,omitempty"`
 
 	// version is that of the stored value.
 	version uint64
@@ -64,6 +66,8 @@ type Evaluation struct {
 	SplitAt    time.Time     `json:"split_at,omitzero"`
 	// FirstShardlessEpoch is the first of the consecutive epochs up to Epoch whose answers lacked a shard, or 0.
 	FirstShardlessEpoch traffic.Epoch `json:"first_shardless_epoch,omitempty"`
+	// IsRestored is set from an activation of the first shard until the next epoch is evaluated. Epoch may then be a backup's.
+	IsRestored bool `json:"is_restored,omitempty"`
 	// SeenSummaries has, for a rule that pulls, the most summaries that its scope has had in an answer for each
 	// epoch. EvaluatedSummaries omits the answers that another pull may improve.
 	SeenSummaries      *EpochCounts `json:"seen_summaries,omitempty"`

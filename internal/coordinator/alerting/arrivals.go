@@ -1,7 +1,6 @@
 package alerting
 
 import (
-	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -33,13 +32,6 @@ func (s ruleScope) containsEdge(edge traffic.Edge) bool {
 	return (s.Region == "" || s.Region == edge.Region) && (s.Edge == "" || s.Edge == edge.Name)
 }
 
-// scopeRequest is an element of the request of ReadLateArrivals.
-type scopeRequest struct {
-	ruleScope
-	// IsRestored asks for the summaries of the first shard's outage too, since a backup's state does not show when that began.
-	IsRestored bool `json:",omitempty"`
-}
-
 // LateArrivals tells the first shard's leader about the summaries that each shard's leader has accepted too late for the rules.
 type LateArrivals struct {
 	member *member.Member
@@ -57,6 +49,8 @@ type LateArrivals struct {
 	idleSince time.Time
 	// outage describes the last such time that was too long for the rules.
 	outage alert.LateArrival
+	// idleGeneration is the first shard's generation at idleSince, and outageGeneration that at the start of outage.
+	idleGeneration, outageGeneration uint64
 	// requested has the scopes that the rules have asked for since the last poll, and polled the result of that.
 	requested map[ruleScope]bool
 	polled    map[ruleScope]alert.LateArrival
@@ -119,13 +113,18 @@ func (a *LateArrivals) ReadLateArrivals(ctx context.Context, request *peerpb.JSO
 	if !a.member.IsLeader() {
 		return callOwnLeader(a.member).ReadLateArrivals(ctx, request)
 	}
-	scopes, err := peer.DecodeJSON[[]scopeRequest](request, nil)
+	scopes, err := peer.DecodeJSON[[]ruleScope](request, nil)
 	unrecordedMinutes := a.listUnrecordedMinutes()
 	arrivals, now := make([]alert.LateArrival, len(scopes)), a.member.ReadClock()
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.observeTerm(now)
-	a.outage, a.idleSince = cmp.Or(alert.DescribeOutage(a.idleSince, now), a.outage), now
+	if outage := alert.DescribeOutage(a.idleSince, now); outage != (alert.LateArrival{}) {
+		a.outage, a.outageGeneration = outage, a.idleGeneration
+	}
+	a.idleSince, a.idleGeneration = now, a.member.ReadFirstShardGeneration()
+	// A restored first shard does not know when its outage began, so the summaries of that count as late.
+	reportsOutage := a.idleGeneration != a.outageGeneration && !a.outage.IsExpired(now)
 	for scope := range a.unpolled {
 		if now.Sub(a.accepted[scope].Time) >= maxPollDelay {
 			a.accepted[scope] = a.accepted[scope].Merge(alert.LateArrival{Time: now})
@@ -139,10 +138,10 @@ func (a *LateArrivals) ReadLateArrivals(ctx context.Context, request *peerpb.JSO
 		return slices.Concat(current.ListEdges(a.member.Shard, a.outage.FirstEpoch), current.ListEdges(a.member.Shard, a.outage.Epoch))
 	})
 	for index, scope := range scopes {
-		if accepted := a.accepted[scope.ruleScope]; !accepted.IsExpired(now) {
+		if accepted := a.accepted[scope]; !accepted.IsExpired(now) {
 			arrivals[index] = accepted
 		}
-		if scope.IsRestored && !a.outage.IsExpired(now) && slices.ContainsFunc(listOutageEdges(), scope.containsEdge) {
+		if reportsOutage && slices.ContainsFunc(listOutageEdges(), scope.containsEdge) {
 			arrivals[index] = arrivals[index].Merge(a.outage)
 		}
 	}
@@ -152,7 +151,7 @@ func (a *LateArrivals) ReadLateArrivals(ctx context.Context, request *peerpb.JSO
 // observeTerm resets idleSince in a new term, since the polls may have reached another leader. It needs mutex.
 func (a *LateArrivals) observeTerm(now time.Time) {
 	if leadership, _ := a.member.Node.Leadership(); leadership.Term != a.term {
-		a.term, a.idleSince = leadership.Term, now
+		a.term, a.idleSince, a.idleGeneration = leadership.Term, now, a.member.ReadFirstShardGeneration()
 	}
 }
 
@@ -171,13 +170,10 @@ func (a *LateArrivals) PollShards(ctx context.Context) {
 }
 
 func (a *LateArrivals) pollOnce(ctx context.Context) error {
-	var scopes []scopeRequest
-	isRestored, now := a.member.Store.State().IsRosterUnconfirmed(), a.member.ReadClock()
+	now := a.member.ReadClock()
 	a.mutex.Lock()
 	a.observeTerm(now)
-	for scope := range a.requested {
-		scopes = append(scopes, scopeRequest{scope, isRestored})
-	}
+	scopes := slices.Collect(maps.Keys(a.requested))
 	clear(a.requested)
 	a.mutex.Unlock()
 	request, err := peer.EncodeJSON(scopes, nil)
@@ -193,7 +189,7 @@ func (a *LateArrivals) pollOnce(ctx context.Context) error {
 			a.mutex.Lock()
 			defer a.mutex.Unlock()
 			for index, arrival := range arrivals[:min(len(arrivals), len(scopes))] {
-				if scope := scopes[index].ruleScope; !arrival.IsExpired(a.member.ReadClock()) {
+				if scope := scopes[index]; !arrival.IsExpired(a.member.ReadClock()) {
 					polled[scope] = polled[scope].Merge(arrival)
 				}
 			}

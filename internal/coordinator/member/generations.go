@@ -126,6 +126,11 @@ func (m *Member) DescribeCopy() string {
 	return "it is a drill of an earlier release; to activate it, run `sketchmon recover force` first"
 }
 
+// ReadFirstShardGeneration returns the generation of the first shard's last activation in this coordinator's catalog, or 0.
+func (m *Member) ReadFirstShardGeneration() uint64 {
+	return m.Store.State().Catalog.Recoveries().FindActivation(catalog.FirstShard).Generation
+}
+
 // CheckActive fails if this coordinator is a copy.
 func (m *Member) CheckActive() error {
 	if reason := m.DescribeCopy(); reason != "" {
