@@ -12,9 +12,7 @@ SHARD_GROUP_ID, EDGE_GROUP_ID = 5001, 5002
 def scenario(cluster):
     def start_process(name, *arguments, binary=None):
         group_id = SHARD_GROUP_ID if name in ("defghi" if "--both" in sys.argv else "def") else EDGE_GROUP_ID if name in ("e2", "e3") else 0
-        with open(cluster.directory / f"{name}.log", "a") as output:
-            cluster.processes[name] = subprocess.Popen([str(part) for part in (binary or cluster.binary, *arguments)], cwd=cluster.directory,
-                                                       stdout=output, stderr=output, group=group_id, env={**os.environ, "GOMAXPROCS": "2"})
+        type(cluster).start_process(cluster, name, *arguments, binary=binary, group=group_id)
 
     def block_ports(table, group_id, machines):
         ports = f"{cluster.get_port(machines[0])}-{cluster.get_port(machines[-1]) + 8}"
