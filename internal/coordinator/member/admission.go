@@ -47,16 +47,28 @@ func RequireShard(ctx context.Context, number int) context.Context {
 
 // AdmitCall is the server interceptor that refuses a call which this coordinator cannot stand for. The caller tries the next address.
 func (m *Member) AdmitCall(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+	wasEmpty := m.Store.State().Catalog.Version() == 0
+	if err := m.checkCall(ctx); err != nil {
+		return nil, err
+	}
+	reply, err := handler(ctx, request)
+	// An empty member passes every check, and handler can wait until it has joined a copy or a replaced generation.
+	if wasEmpty {
+		if err := m.checkCall(ctx); err != nil {
+			return nil, err
+		}
+	}
+	return reply, err
+}
+
+func (m *Member) checkCall(ctx context.Context) error {
 	for _, own := range [...][2]string{{clusterMetadataKey, m.ClusterID()}, {shardMetadataKey, strconv.Itoa(m.Shard)}} {
 		key, actual := own[0], own[1]
 		if expected := metadata.ValueFromIncomingContext(ctx, key); len(expected) > 0 && expected[0] != "" && actual != "" && expected[0] != actual {
-			return nil, fmt.Errorf("coordinator %s has the %s %s, and the caller expects %s%.0w", m.Name, key, actual, expected[0], errortype.ErrPeerUnreachable)
+			return fmt.Errorf("coordinator %s has the %s %s, and the caller expects %s%.0w", m.Name, key, actual, expected[0], errortype.ErrPeerUnreachable)
 		}
 	}
-	if err := m.admitSender(ctx); err != nil {
-		return nil, err
-	}
-	return handler(ctx, request)
+	return m.admitSender(ctx)
 }
 
 // ListUnknownShards returns the other shards that have called lately and are not in the catalog. Only a leader registers its shard.

@@ -29,13 +29,13 @@ func (s *Scenario) applyToNodes(line *Line, apply func(*testcluster.Node)) (stri
 	return "", nil
 }
 
-// startProcesses is "start HOST" or "start NODES". Coordinators get 5 s for their election.
+// startProcesses is "start HOST" or "start NODES [wait=DURATION]". By default, coordinators get 5 s for their election.
 func startProcesses(s *Scenario, line *Line) (string, error) {
 	if line.HasSubject() {
 		s.findHost(line).Start()
 		return "", nil
 	}
-	defer time.Sleep(5 * time.Second)
+	defer time.Sleep(line.Duration("wait", 5*time.Second))
 	return s.applyToNodes(line, (*testcluster.Node).Start)
 }
 
