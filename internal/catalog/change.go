@@ -77,18 +77,7 @@ type Change struct {
 	// DelayedEnds widen the dates of edges to those that a Delay or a summary has given them on their shards. It needs feature version 3.
 	DelayedEnds []DelayedEnd `json:"delayed_ends,omitempty"`
 
-	// Only stored changes from before feature version 4 have the next five fields; see replaymerge.go.
-
-	// ConfirmsRoster clears the result of Catalog.UnconfirmedEpoch.
-	ConfirmsRoster bool `json:"confirms_roster,omitempty"`
-	// LostJoins accompanies ConfirmsRoster, and replaces those of the same recovery.
-	LostJoins *LostJoins `json:"lost_joins,omitempty"`
-	// PostponedUpdates were refused while the roster was unconfirmed, and may repeat lost ones.
-	PostponedUpdates []traffic.Edge `json:"postponed_updates,omitempty"`
-	// ReplacedMaps, which accompanies Schema or MergedDates, replaces those of the catalog.
-	ReplacedMaps *[]ReplacedMap `json:"replaced_maps,omitempty"`
-	// MergedDates applies after the other fields.
-	MergedDates *MergedDates `json:"merged_dates,omitempty"`
+	ReplayedFields
 
 	// The fields below describe one shard's copy of the change, and differ between shards.
 

@@ -40,8 +40,10 @@ func newFullCatalog(tb testing.TB, joinCount traffic.EdgeID) *Catalog {
 	apply(prepareRecovery(tb, c, 0, 0, 1<<50))
 	updated := *c.Edge(joinCount)
 	updated.Directions = 2
-	apply(Change{UpdatedEdges: []Edge{updated}, AnnouncedEpoch: 1, LostJoins: &LostJoins{1, 2, 3, []string{"fra"}}, ReplacedMaps: &[]ReplacedMap{{1, 2, 3}}})
-	apply(Change{MergedDates: &MergedDates{Edges: []EdgeDates{c.describeDates(joinCount)}, UndatedUpdates: []undatedUpdate{{EndEpoch: 2}}}})
+	replayed := ReplayedFields{LostJoins: &LostJoins{1, 2, 3, []string{"fra"}}, ReplacedMaps: &[]ReplacedMap{{1, 2, 3}}}
+	apply(Change{UpdatedEdges: []Edge{updated}, AnnouncedEpoch: 1, ReplayedFields: replayed})
+	merged := MergedDates{Edges: []EdgeDates{c.describeDates(joinCount)}, UndatedUpdates: []undatedUpdate{{EndEpoch: 2}}}
+	apply(Change{ReplayedFields: ReplayedFields{MergedDates: &merged}})
 	apply(Change{RemovedEdges: []traffic.EdgeID{joinCount}, Delay: &Delay{Shard: 1, FirstEpoch: epoch + 3}})
 	apply(Change{Fencing: &Fencing{Set: []EdgeFence{{Edge: 1, EndEpoch: 2}}}, AlertRules: &AlertRules{Version: 1, Config: []byte("{}")}})
 	// A move resets the list of recent edits, which a checkpoint omits.

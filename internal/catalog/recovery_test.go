@@ -41,10 +41,10 @@ func TestSecondRestoreSkipsTheIDsOfTheFirst(t *testing.T) {
 func TestFirstEndIncludesTheMarksOfARecovery(t *testing.T) {
 	for name, change := range map[string]Change{
 		"undated map":  {FirstEpoch: 30, Schema: &Schema{Customers: CustomerMap{Digest: 1}, UndatedEpoch: new(traffic.Epoch(15))}},
-		"replaced map": {ReplacedMaps: &[]ReplacedMap{{1, 15, 30}}},
-		"lost joins":   {LostJoins: &LostJoins{FirstEpoch: 15, EndEpoch: 30, Regions: []string{"fra"}}},
+		"replaced map": {ReplayedFields: ReplayedFields{ReplacedMaps: &[]ReplacedMap{{1, 15, 30}}}},
+		"lost joins":   {ReplayedFields: ReplayedFields{LostJoins: &LostJoins{FirstEpoch: 15, EndEpoch: 30, Regions: []string{"fra"}}}},
 		"blind span":   {Activation: &Activation{BlindSpans: []BlindSpan{{FirstEpoch: 15, EndEpoch: 30}}}},
-		"update":       {MergedDates: &MergedDates{UndatedUpdates: []undatedUpdate{{FirstEpoch: 15, EndEpoch: 30}}}},
+		"update":       {ReplayedFields: ReplayedFields{MergedDates: &MergedDates{UndatedUpdates: []undatedUpdate{{FirstEpoch: 15, EndEpoch: 30}}}}},
 	} {
 		c := New()
 		applyChange(t, c, change)

@@ -10,6 +10,20 @@ import (
 // FROZEN. Before feature version 4, a restored first shard merged the changes that other shards had. Nothing prepares a
 // merge any more. The replay*.go files apply the stored ones, and must keep giving the catalog that those releases had.
 
+// ReplayedFields are the fields of a Change that only stored ones from before feature version 4 have.
+type ReplayedFields struct {
+	// ConfirmsRoster clears the result of Catalog.UnconfirmedEpoch.
+	ConfirmsRoster bool `json:"confirms_roster,omitempty"`
+	// LostJoins accompanies ConfirmsRoster, and replaces those of the same recovery.
+	LostJoins *LostJoins `json:"lost_joins,omitempty"`
+	// PostponedUpdates were refused while the roster was unconfirmed, and may repeat lost ones.
+	PostponedUpdates []traffic.Edge `json:"postponed_updates,omitempty"`
+	// ReplacedMaps, which accompanies Schema or MergedDates, replaces those of the catalog.
+	ReplacedMaps *[]ReplacedMap `json:"replaced_maps,omitempty"`
+	// MergedDates applies after the other fields.
+	MergedDates *MergedDates `json:"merged_dates,omitempty"`
+}
+
 // Assignment is what an update of an edge changes from a date onward.
 type Assignment struct {
 	Region     string               `json:"region"`

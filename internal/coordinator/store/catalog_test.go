@@ -82,7 +82,8 @@ func TestShardListsTheCopiedDatesThatItHasWidened(t *testing.T) {
 		})
 		var dates catalog.EdgeDates
 		s.check(json.Unmarshal([]byte(`{"edge":3,"assignments":[{"FirstEpoch":1}],"end_epoch":5}`), &dates))
-		s.change(catalog.Change{MergedDates: &catalog.MergedDates{Edges: []catalog.EdgeDates{dates}}})
+		merged := catalog.MergedDates{Edges: []catalog.EdgeDates{dates}}
+		s.change(catalog.Change{ReplayedFields: catalog.ReplayedFields{MergedDates: &merged}})
 		s.restart()
 		if actual := fmt.Sprint(s.State().Catalog.ListDelayedEnds().Ends); actual != expected {
 			t.Errorf("shard %d has the delayed ends %s, expected %s", shard, actual, expected)
