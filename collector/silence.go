@@ -38,6 +38,9 @@ type watchedWorker struct {
 	// recentCounts[activeCount%recentEpochCount] is the oldest of the packet counts of its last active epochs.
 	recentCounts [recentEpochCount]uint64
 	activeCount  int
+	// wasSilent is set if the previous epoch had no call, and was not the first. The loop may then have hung for
+	// the start of this one too.
+	wasSilent bool
 }
 
 func (c *Collector) newMeter(live *meter.LiveMeter) *watchedMeter {
@@ -60,16 +63,16 @@ func (m *watchedMeter) Collect(epoch traffic.Epoch) meter.Measurement {
 	if lostCount > 0 && m.hasCollected && !m.isEnded() && measurement.Missing == "" {
 		measurement.LostPackets += lostCount
 		m.warning.Do(func() {
-			m.logger.Warn("workers made no call in an epoch, so the edge is degraded; pass an empty batch while a loop is idle, "+
-				"or call Worker.AllowSilence if it blocks", "direction", m.Direction, "worker_indexes", silentIndexes)
+			m.logger.Warn("workers made no call in this or the previous epoch, so the edge is degraded; "+
+				"pass an empty batch while a loop is idle, or call Worker.AllowSilence if it blocks", "direction", m.Direction, "worker_indexes", silentIndexes)
 		})
 	}
 	m.hasCollected = true
 	return measurement
 }
 
-// boundSilentWorkers returns the packets that the workers without a call in epoch are assumed to have missed. Each has
-// its own recent peak or the count of the busiest worker, whichever is more, and at least 1.
+// boundSilentWorkers returns the packets that the workers without a call in epoch, or in the previous one, are assumed
+// to have missed. Each has its own recent peak or the count of the busiest worker, whichever is more, and at least 1.
 func (m *watchedMeter) boundSilentWorkers(epoch traffic.Epoch) (lostCount uint64, silentIndexes []int) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -78,12 +81,16 @@ func (m *watchedMeter) boundSilentWorkers(epoch traffic.Epoch) (lostCount uint64
 		packetCount, isRecording := w.worker.ReadProgress(epoch)
 		busiestCount = max(busiestCount, packetCount)
 		// An empty call of the next epoch may have replaced one of this.
-		if lead := traffic.Epoch(w.emptyCallEpoch.Load()) - epoch; packetCount > 0 || isRecording || lead == 0 || lead == 1 {
+		lead := traffic.Epoch(w.emptyCallEpoch.Load()) - epoch
+		hasCall := packetCount > 0 || isRecording || lead == 0 || lead == 1
+		if hasCall {
 			w.recentCounts[w.activeCount%recentEpochCount] = packetCount
 			w.activeCount++
-		} else if !w.allowsSilence.Load() {
+		}
+		if (!hasCall || w.wasSilent) && !w.allowsSilence.Load() {
 			silentIndexes = append(silentIndexes, index)
 		}
+		w.wasSilent = !hasCall && m.hasCollected
 	}
 	for _, index := range silentIndexes {
 		lostCount += max(busiestCount, slices.Max(m.workers[index].recentCounts[:]))

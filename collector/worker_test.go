@@ -323,12 +323,25 @@ func TestSilentWorkerDegradesTheEdgeAndKeepsOtherCounts(t *testing.T) {
 func TestWorkerThatNeverCallsDegradesTheEdgeUntilItDoes(t *testing.T) {
 	f := newFixture(t, 1)
 	f.closeEpoch()
-	for _, packetCount := range []int{0, 0, 5} {
+	for index, packetCount := range []int{0, 0, 5, 5} {
 		if packetCount > 0 {
 			f.ObservePackets(packetCount, describeDistinctSource)
 		}
-		if m := f.closeEpoch(); m.HasLoss() != (packetCount == 0) {
-			t.Errorf("totals are %+v after %d packets, expected a loss only without a call", m.Totals, packetCount)
+		if m := f.closeEpoch(); m.HasLoss() != (index < 3) {
+			t.Errorf("epoch %d has the totals %+v, expected a loss up to the epoch of the first call", index, m.Totals)
+		}
+	}
+}
+
+// The worker has 100 packets in each epoch. It hangs in one, and resumes for the last 30 packets of the next.
+func TestEpochInWhichAHungWorkerResumesIsDegraded(t *testing.T) {
+	f := newFixture(t, 1)
+	for index, epoch := range []struct{ packetCount, expectedLoss uint64 }{{100, 0}, {0, 100}, {30, 100}, {100, 0}} {
+		if epoch.packetCount > 0 {
+			f.ObservePackets(int(epoch.packetCount), describeDistinctSource)
+		}
+		if m := f.closeEpoch(); m.PacketCount != epoch.packetCount || m.LostPackets != epoch.expectedLoss {
+			t.Errorf("epoch %d has the totals %+v, expected %+v", index, m.Totals, epoch)
 		}
 	}
 }
