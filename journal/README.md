@@ -73,6 +73,9 @@ Each file records one design decision: the problem, every option with its number
 - [Shards](shards.md)
 - [Several shards on the same machines](shared-machines.md)
 - [Moving a region between shards](region-moves.md)
+- [Fences for whatever narrows the roster](edge-fences.md)
+- [A control shard without regions](control-shard.md)
+- [One previous release](one-previous-release.md)
 - [The coordinator's parts, and one schema for calls between coordinators](peer-protocol.md)
 
 ## Ingest and history

@@ -41,3 +41,7 @@
 It required every coordinator to count such a summary from its acknowledgement on, which no system can during the partition. It now exempts only the other shards' coordinators, and only until the injector has seen every shard expect the edge. That wait fails after 90 s.
 
 The same campaign reported one summary as undelivered. Two clocks of the edge's shard were an hour ahead, so by most of its coordinators the epoch had ended before the edge started. An edge seals nothing for such an epoch, which stays marked as missing. The checker had inferred a seal from the next measurement. It no longer does so for the epochs that overlap a lead of two clocks. A summary that was sent must still be answered.
+
+## Fixed by fences
+
+From feature version 4, a removal stays pending until its owner has stated the edge's last summary, so no shard ends the edge before another. See [the fences](../edge-fences.md). That is the option rejected above, with its cost: the removal of a dead shard's edges no longer makes answers complete. The expected failure is now `TestRemovedEdgeIsMissingUntilItsShardReturns`, and the checker has lost its exemption.

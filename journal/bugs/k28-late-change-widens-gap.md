@@ -11,3 +11,5 @@
 - **A late change of region, fixed later:** it is recorded again from the summaries, so retention now waits while a shard cannot reach the first, for up to a day or 4 GiB (see testrecovery-6). That costs this much disk, and about as much history, in a long outage of the first shard. `TestLateChangeOfRegionAppliesAfterTheRetention` shows it.
 - **Expected failures:** `TestKnownBugLateCustomerMapCannotApply`, `TestKnownBugChangeOfRegionCannotApplyAfterADay` and `TestKnownBugRetentionDelayEndsAtTheByteLimit`.
 - **What failed:** the test of the day timed out in half of its loaded runs. After its jump of the clock, history recorded 8,640 new epochs before it recorded the first one again with its summary, and the cutoff waited for that. The summary now arrives before that epoch's first record.
+
+**Since feature version 4,** a change of region fails unless its shard confirms a [fence](../edge-fences.md), so it is never copied after its epochs. A map needs a reply from every shard with regions, or `--confirm`. What remains is a cut between that reply and the copy, whose epochs are marked. The expected failures have become `update-needs-the-owner.txt`, `TestCustomerMapNeedsEveryShardWithRegions` and `TestEpochsUnderTheFormerMapAreMissingByCustomer`.

@@ -9,3 +9,5 @@
 **Open, untried.** The tester suggests that a comparison which raises an edge's end should also repeat the first shard's dates for the name's next edge. It was found too late for a change to the catalog to get a tester of its own.
 
 **Test.** `reused_name_before_upgrade.py` is the expected failure.
+
+**Fixed later.** Before it raises the catalog's version to 4, the first shard compares every edge's dates with each shard's, and commits the union where they differ. The tester's suggestion would have missed a cluster whose first comparison had already raised the end. `TestEveryShardAdoptsTheStartOfANameThatWasReusedBeforeTheUpgrade` covers it.

@@ -21,3 +21,5 @@ It cannot undo a correction. The sender has applied every correction up to its v
 **Cost.** About 60 bytes for each edge of a shard's last 31 days, once for each process that leads it. A cluster whose dates agree commits nothing.
 
 **What remains.** Until the upgrade has finished, the other shards' coordinators omit those summaries. A start is lowered by at most 31 days before the comparison.
+
+**Replaced.** The first shard now makes that comparison itself, once, before feature version 4. See [the fences](../edge-fences.md#the-upgrade).
