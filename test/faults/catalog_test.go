@@ -169,13 +169,23 @@ func (i *injector) waitForCopies(hasChange func(context.Context, *client.Client)
 
 // recordRegion records an edge's new region, which is "" after a removal, once every shard has it.
 func (i *injector) recordRegion(edgeIndex int, change catalogChange) {
+	formerRegions := []string{i.workload.Edges[edgeIndex].Region}
+	i.record.mutex.Lock()
+	for _, former := range i.record.regionChanges[edgeIndex] {
+		formerRegions = append(formerRegions, former.value)
+	}
+	i.record.mutex.Unlock()
 	change.copiedAt = i.waitForCopies(func(ctx context.Context, c *client.Client) (bool, error) {
 		roster, err := c.Roster(ctx)
 		region := ""
 		if index := slices.IndexFunc(roster, func(e traffic.Edge) bool { return e.Name == i.workload.Edges[edgeIndex].Name }); index >= 0 {
 			region = roster[index].Region
 		}
-		return err == nil && region == change.value, err
+		isPending := false
+		if err == nil && change.value == "" {
+			isPending, err = hasPendingRemoval(ctx, c, roster, formerRegions)
+		}
+		return err == nil && region == change.value && !isPending, err
 	})
 	i.record.mutex.Lock()
 	defer i.record.mutex.Unlock()
@@ -337,20 +347,19 @@ func (i *injector) removeRegion() {
 	change := catalogChange{start: time.Now()}
 	change.firstEpoch = traffic.EpochAt(change.start) + 1
 	i.repeatCall(func(ctx context.Context) error { return i.client.RemoveEdges(ctx, names) })
-	i.waitForCopies(func(ctx context.Context, c *client.Client) (bool, error) {
-		roster, rosterErr := c.Roster(ctx)
-		isPending, err := hasPendingRemoval(ctx, c, slices.Clone(roster), region)
-		isListed := slices.ContainsFunc(roster, func(edge traffic.Edge) bool { return slices.Contains(names, edge.Name) })
-		return rosterErr == nil && err == nil && !isListed && !isPending, cmp.Or(rosterErr, err)
-	})
 	for _, index := range removed {
 		i.recordRegion(index, change)
 	}
 }
 
-// hasPendingRemoval reports whether the shard of c expects more edges in region than roster, which omits those, lists.
-func hasPendingRemoval(ctx context.Context, c *client.Client, roster []traffic.Edge, region string) (bool, error) {
-	regions, err := c.ListRegions(ctx)
-	listedCount := len(slices.DeleteFunc(roster, func(edge traffic.Edge) bool { return edge.Region != region }))
-	return slices.ContainsFunc(regions, func(listed api.Region) bool { return listed.Name == region && listed.EdgeCount > listedCount }), err
+// hasPendingRemoval reports whether the shard of c expects more edges in one of regions than roster, which omits those, lists.
+func hasPendingRemoval(ctx context.Context, c *client.Client, roster []traffic.Edge, regions []string) (bool, error) {
+	listedCounts := map[string]int{}
+	for _, edge := range roster {
+		listedCounts[edge.Region]++
+	}
+	expected, err := c.ListRegions(ctx)
+	return slices.ContainsFunc(expected, func(region api.Region) bool {
+		return slices.Contains(regions, region.Name) && region.EdgeCount > listedCounts[region.Name]
+	}), err
 }

@@ -34,7 +34,7 @@ func (s *Syncer) readRemovalEpoch(ctx context.Context) (traffic.Epoch, error) {
 }
 
 // readEnrollmentEpoch returns the epoch in which an enrollment takes place, and whether a member's clock is behind the shard's.
-// An enrollment that is late makes answers short, so that clock then counts, as far as the shard's summaries allow.
+// An enrollment that is late makes answers short, so that clock then counts, as far as findEndedEpoch allows.
 func (s *Syncer) readEnrollmentEpoch(ctx context.Context) (_ traffic.Epoch, isUncertain bool, _ error) {
 	now := s.member.ReadClock()
 	readings, err := s.pollClocks(ctx)
@@ -42,7 +42,7 @@ func (s *Syncer) readEnrollmentEpoch(ctx context.Context) (_ traffic.Epoch, isUn
 		return 0, false, err
 	}
 	slices.SortFunc(readings, time.Time.Compare)
-	earliest, highestEpoch := readings[0], s.member.Store.State().HighestEpoch
+	earliest, highestEpoch := readings[0], s.findEndedEpoch()
 	if highestEpoch < 0 {
 		earliest = readings[(len(readings)-1)/2] // Nothing limits the error of one clock.
 	}
@@ -95,14 +95,14 @@ func (s *Syncer) pollClocks(ctx context.Context) ([]time.Time, error) {
 // correctDates moves to the next epoch each enrollment and removal that a clock that was ahead
 // has dated later. The new date is as safe for a removal as the first: see readRemovalEpoch.
 func (s *Syncer) correctDates(ctx context.Context) error {
-	state := s.member.Store.State()
-	if len(state.Catalog.ListFutureDatedEdges(max(s.readCurrentEpoch(), state.HighestEpoch)+1)) == 0 {
+	current := s.member.Store.State().Catalog
+	if len(current.ListFutureDatedEdges(s.readCurrentEpoch()+1)) == 0 || len(current.ListFutureDatedEdges(s.findEndedEpoch()+1)) == 0 {
 		return nil
 	}
 	redateEdges := func(mayNeedFence bool) error {
 		_, err := s.commitFenced(ctx, 0, func(current *catalog.Catalog) (catalog.Change, error) {
 			epoch, err := s.readRemovalEpoch(ctx)
-			change := catalog.Change{FirstEpoch: max(epoch, s.member.Store.State().HighestEpoch+1)}
+			change := catalog.Change{FirstEpoch: max(epoch, s.findEndedEpoch()+1)}
 			for _, id := range current.ListFutureDatedEdges(change.FirstEpoch) {
 				_, isPending := current.FindPendingRemoval(id)
 				isFenced := current.IsFenced(catalog.Change{FirstEpoch: change.FirstEpoch, RedatedEdges: []traffic.EdgeID{id}})
@@ -140,7 +140,15 @@ func (a *Admin) CommitRemoval(ctx context.Context, request *peerpb.ChangeRequest
 			return catalog.Change{}, err
 		}
 		firstEpoch, err := a.syncer.readRemovalEpoch(ctx)
-		return catalog.Change{FirstEpoch: max(firstEpoch, a.syncer.findReportedEpoch(current, ids)+1), RemovedEdges: ids}, err
+		// An owner's summaries show which epochs have ended, even if every clock of this shard is behind.
+		isOwner := map[int]bool{}
+		for _, id := range ids {
+			isOwner[current.Edge(id).Shard] = true
+		}
+		for number := range isOwner {
+			firstEpoch = max(firstEpoch, a.syncer.findReportedEpoch(current.Shard(number))+1)
+		}
+		return catalog.Change{FirstEpoch: firstEpoch, RemovedEdges: ids}, err
 	})
 	if err == nil {
 		_, _ = a.syncer.finishRemovals(ctx, current, selectFences(current, ids)) // After a failure, resolveFences repeats it.
@@ -148,18 +156,33 @@ func (a *Admin) CommitRemoval(ctx context.Context, request *peerpb.ChangeRequest
 	return &emptypb.Empty{}, err
 }
 
-// findReportedEpoch returns the highest epoch with a summary that the shards of the edges with the given IDs have reported.
-// That epoch has ended even if every clock of this shard is behind.
-func (s *Syncer) findReportedEpoch(current *catalog.Catalog, ids []traffic.EdgeID) (highest traffic.Epoch) {
-	isOwner := map[int]bool{}
-	for _, id := range ids {
-		isOwner[current.Edge(id).Shard] = true
-	}
-	for number := range isOwner {
-		for _, polled := range current.Shard(number).Members {
-			report, _ := s.member.FindRecentReport(polled.Name) // An old report only gives a lower bound.
-			highest = max(highest, traffic.Epoch(report.GetHighestEpoch()))
+// findReportedEpoch returns the highest epoch with a summary that a member of shard has reported, or -1.
+func (s *Syncer) findReportedEpoch(shard catalog.Shard) traffic.Epoch {
+	highest := traffic.Epoch(-1)
+	for _, polled := range shard.Members {
+		// An old report only gives a lower bound.
+		if report, _ := s.member.FindRecentReport(polled.Name); report.Report != nil {
+			highest = max(highest, traffic.Epoch(report.HighestEpoch))
 		}
 	}
 	return highest
+}
+
+// findEndedEpoch returns the highest epoch with a summary, which has ended whatever this shard's clocks read, or -1.
+// A first shard without regions takes the lowest that the shards with regions report, so that one with a wrong clock does not count.
+func (s *Syncer) findEndedEpoch() traffic.Epoch {
+	state := s.member.Store.State()
+	if len(state.Catalog.ListRegions(s.member.Shard)) > 0 {
+		return state.HighestEpoch
+	}
+	var reported []traffic.Epoch
+	for _, number := range listFurtherShards(state.Catalog) {
+		if epoch := s.findReportedEpoch(state.Catalog.Shard(number)); epoch >= 0 && len(state.Catalog.ListRegions(number)) > 0 {
+			reported = append(reported, epoch)
+		}
+	}
+	if len(reported) == 0 {
+		return state.HighestEpoch
+	}
+	return max(state.HighestEpoch, slices.Min(reported))
 }

@@ -13,7 +13,7 @@ from cluster import get_epoch, run_scenario, sleep_until
 def run_steps(cluster, is_control):
     def set_customers(*rows):
         (cluster.directory / "map.csv").write_text("\n".join(["prefix,customer", *rows, ""]))
-        cluster.run_client_checked("customers", "set", "map.csv")
+        cluster.run_client_checked("customers", "set", "--confirm", "map.csv")
 
     set_customers("172.16.0.0/24,acme")
     cluster.enroll_edge("sin-1", "sin", 1)
