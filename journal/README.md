@@ -95,6 +95,8 @@ Each file records one design decision: the problem, every option with its number
 - [History: who computes it, and what a day's query reads](history.md)
 - [The cost of writing history](history-speed.md)
 - [Late summaries](late-summaries.md)
+- [One path for live and late summaries](one-summary-path.md)
+- [Granting backfill by epoch](backfill-by-epoch.md)
 - [Regional bills by the day](billing-days.md)
 
 ## Queries

@@ -15,4 +15,9 @@
 - **Tests:** `TestNewEpochsAreCountedBeforeAnOutageIsRecorded`, `TestProvisionalRecordFollowsItsSummaries`, and the script with `--regions`. No step of the model has such an outage, so I also ran it on a patched build whose index stays eight epochs behind and which records every newer epoch provisionally. Six seeds passed.
 - **Cost:** those epochs are recorded twice, and the outage's own epochs read as `not_recorded` for that much longer.
 - **Rejected:** reading the new epochs from their summaries, since one series would merge and hold all of them. Omitting the regions' tables of an empty epoch would turn `no_summary` into `not_recorded` for good, and lose the missing edges' loads.
-- **What remains:** a backlog of epochs that have summaries, as from spools, still delays new ones, marked. Recording twice there would halve the load at which a shard can catch up. `TestKnownBugNewEpochWaitsForABacklogOfSummaries` shows it.
+- **What remained:** a backlog of epochs that have summaries, as from spools, still delayed new ones, marked. Recording twice there would have halved the load at which a shard can catch up.
+
+## Backlogs with summaries
+
+- **Fix:** a provisional record now becomes final by a change of its marker, so the newest epochs always go first, on a worker of their own. See [one path for summaries](../one-summary-path.md).
+- **Test:** `TestNewEpochsAreRecordedBeforeABacklogOfSummaries`, and `bench/outage`.

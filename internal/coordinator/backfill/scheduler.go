@@ -28,7 +28,8 @@ const (
 	// progressTimeout is how long other edges, and history, wait for an edge whose grants store nothing.
 	progressTimeout = 10 * time.Second
 	// gatheringTime is how long the edges that have connected wait for more, after their number has grown.
-	gatheringTime = 2 * time.Second
+	// It exceeds the 4 s around each boundary in which no edge dials.
+	gatheringTime = 5 * time.Second
 )
 
 // Account is the backfill state of one stream. Scheduler.mutex protects its unexported fields.

@@ -98,7 +98,7 @@ func (r *Recorder) signalChanges(ctx context.Context, term uint64, changed chan 
 	}
 }
 
-// readProgress returns the store's state at the next idle time. With isReconnecting, backfill may yet start at any epoch.
+// readProgress returns the store's state at the next idle time.
 func (r *Recorder) readProgress(ctx context.Context, isReconnecting bool) (progress history.Progress, err error) {
 	if err := r.progress.WaitForIdleTime(ctx); err != nil {
 		return progress, err
@@ -109,9 +109,7 @@ func (r *Recorder) readProgress(ctx context.Context, isReconnecting bool) (progr
 	progress = describeState(state, r.member.Shard)
 	progress.First, progress.Last = state.Catalog.FindFirstEpoch(r.member.Shard), r.progress.findRecordableEpoch(state)
 	progress.Backfills, progress.Now = r.selectBackfills(state, spans), time.Now()
-	if isReconnecting {
-		progress.Backfills = append(progress.Backfills, history.Range{First: 0, Last: -1})
-	}
+	progress.IsReconnecting = isReconnecting
 	progress.ReportRetention = r.member.FindRetention().Reports
 	// A newer cutoff than that of state would record an epoch without its summaries.
 	progress.LoadEpoch = func(ctx context.Context, epoch traffic.Epoch, isLate bool) (history.Source, error) {

@@ -285,7 +285,7 @@ func (p *plan) listAmendedEpochs() (records []*job, _ error) {
 }
 
 // listEmptyEpochs returns jobs for the epochs that follow the index, and have neither a summary nor a record.
-// After a long outage, it leaves out those that a backfill has yet to reach: each costs half as much as a full epoch.
+// It leaves out those that a backfill has yet to reach: each costs a third as much as a full epoch.
 func (p *plan) listEmptyEpochs() (records []*job, _ error) {
 	stored := p.Feed.From(p.Cutoff)
 	var runs []Range
@@ -294,8 +294,7 @@ func (p *plan) listEmptyEpochs() (records []*job, _ error) {
 		if stored.Find(epoch).Revision() > 0 || slices.ContainsFunc(p.active, isLocked) {
 			continue
 		}
-		isAwaited := slices.ContainsFunc(p.Backfills, func(backfill Range) bool { return backfill.First <= epoch })
-		if isAwaited && epoch >= p.Cutoff && epoch <= p.Last-recentEpochCount {
+		if p.isBackfillExpected(epoch) {
 			break
 		}
 		if marker, err := readMarker(p.db, period{level: epochLevel, first: epoch}); err != nil {
@@ -316,6 +315,15 @@ func (p *plan) listEmptyEpochs() (records []*job, _ error) {
 		records = append(records, record)
 	}
 	return records, nil
+}
+
+// isBackfillExpected reports whether epoch, which has no summary, will probably get some before the cutoff passes it.
+func (p *plan) isBackfillExpected(epoch traffic.Epoch) bool {
+	if epoch < p.Cutoff || epoch > p.Last-maxLiveEpochCount {
+		return false
+	}
+	return p.IsReconnecting && epoch <= p.Last-maxEmptyEpochCount ||
+		slices.ContainsFunc(p.Backfills, func(backfill Range) bool { return backfill.First <= epoch })
 }
 
 // addAdvance adds the job that moves the index over the provisional records that follow it.

@@ -316,7 +316,7 @@ func (u *update) waitUntilIdle(ctx context.Context) error {
 	return u.writer.WaitForIdleTime(ctx)
 }
 
-// listTables returns the tables of marker's period.
+// listTables returns the tables of marker's period. The fleet's follows those of its regions, from which ScanTable sums it.
 func listTables(marker *historypb.Marker) (ids []tableID) {
 	directions := traffic.IngressOnly
 	if slices.ContainsFunc(marker.GetRuns(), (*historypb.EpochRun).GetHasEgress) {
@@ -327,7 +327,7 @@ func listTables(marker *historypb.Marker) (ids []tableID) {
 			if marker.GetDimensionMask()&(1<<dimension) == 0 {
 				continue
 			}
-			for _, region := range append([]string{""}, marker.GetRegions()...) {
+			for _, region := range append(slices.Clip(marker.GetRegions()), "") {
 				ids = append(ids, tableID{direction, region, dimension})
 			}
 		}

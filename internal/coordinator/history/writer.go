@@ -46,9 +46,11 @@ type Progress struct {
 	// Before the cutoff, the former has the roster and no summaries. The latter is only requested there. Its roster has only
 	// the edges of the epoch's entry, and it is nil if there are none. LoadEpoch must be safe for concurrent use.
 	LoadEpoch func(ctx context.Context, epoch traffic.Epoch, isLate bool) (Source, error)
-	// Backfills has, in ascending order, the epochs that each group of edges is delivering from its spools now.
-	// The later epochs of that group follow. A range may be empty.
+	// Backfills has the epochs that each group of edges is delivering from its spools now.
+	// The later epochs of that group follow.
 	Backfills []Range
+	// IsReconnecting is set while edges may have a backlog that they have yet to announce.
+	IsReconnecting bool
 	// Now is on the monotonic clock.
 	Now time.Time
 	// AmendmentVersion is that of the catalog. LoadEpoch must use that catalog or a later one.

@@ -39,7 +39,7 @@ func runBacklogTest(t *testing.T, epochCount traffic.Epoch, seed uint64, test fu
 			lateFixture: newLateFixture(t), random: rand.New(rand.NewPCG(seed, 0)),
 			accepted: map[traffic.Epoch][]uint32{}, loadCounts: map[traffic.Epoch]int{},
 		}
-		f.progress.Last, f.progress.Cutoff, f.progress.Backfills = firstEpoch+epochCount-1, firstEpoch, []Range{{0, -1}}
+		f.progress.Last, f.progress.Cutoff, f.progress.IsReconnecting = firstEpoch+epochCount-1, firstEpoch, true
 		f.writer.WorkerCount, f.writer.Propose = 3, f.proposeSlowly
 		ctx, cancel := context.WithCancel(t.Context())
 		var running sync.WaitGroup
@@ -127,7 +127,7 @@ func (f *backlogFixture) addSummary(epoch traffic.Epoch, edge uint32, backfills 
 func (f *backlogFixture) endBackfill() {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	f.progress.Backfills = nil
+	f.progress.Backfills, f.progress.IsReconnecting = nil, false
 }
 
 // advanceCutoff deletes the recorded epochs before target, and compacts some recorded late minutes, as the store does.
@@ -199,8 +199,8 @@ func TestBackfilledEpochsAreRecordedOnce(t *testing.T) {
 		if !f.checkRange(f.progress.Range) {
 			t.Error("history lacks summaries 2 s after the backfill")
 		}
-		// The first epoch starts the index, and the recent ones are recorded while they are empty.
-		for epoch := firstEpoch + 1; epoch <= f.progress.Last-recentEpochCount; epoch++ {
+		// The first epoch starts the index, and the newest are recorded while they are empty.
+		for epoch := firstEpoch + 1; epoch <= f.progress.Last-maxLiveEpochCount; epoch++ {
 			if f.loadCounts[epoch] != 1 {
 				t.Fatalf("epoch %d was loaded %d times, expected once", epoch, f.loadCounts[epoch])
 			}

@@ -81,6 +81,7 @@ func (a *Aggregate) ViewFrom(revision uint64, scope Scope, dimension traffic.Dim
 type TableVisitor func(parameters *View, blocks [][]summary.Entry)
 
 // ScanTable is ViewDirection without sorting or allocating the entries. It sums them in buffer, on one processor.
+// A scan of the fleet is cheaper directly after those of all regions in the same buffer.
 func (a *Aggregate) ScanTable(direction traffic.Direction, scope Scope, dimension traffic.Dimension, buffer *Buffer, visit TableVisitor) error {
 	a = a.SelectDirection(direction)
 	id := viewID{scope, dimension}
@@ -92,8 +93,13 @@ func (a *Aggregate) ScanTable(direction traffic.Direction, scope Scope, dimensio
 		visit(whole, whole.Entries.listBlocks())
 		return nil
 	}
+	isFleetUnsummed := a.views[viewID{Scope{}, dimension}][direction].runningBytes.Load() == 0
 	return a.readCache(cache, id, a.Revision(), false, func() error {
-		sums := cache.running
+		sums, tableCount := cache.running, len(cache.sources.tables)
+		fleetID := fleetTableID{a.epochState, direction, dimension, cache.sources.revision}
+		if sums == nil && scope == (Scope{}) {
+			sums = buffer.fleet.takeSums(fleetID, tableCount)
+		}
 		if sums == nil {
 			if err := buffer.sumSources(cache.sources.tables); err != nil {
 				return err
@@ -101,7 +107,11 @@ func (a *Aggregate) ScanTable(direction traffic.Direction, scope Scope, dimensio
 			sums = &buffer.sums
 		}
 		buffer.sorted = sums.appendDense(buffer.sorted[:0])
-		visit(cache.sources.newView(nil), [][]summary.Entry{buffer.sorted, sums.entries})
+		blocks := [][]summary.Entry{buffer.sorted, sums.entries}
+		if isFleetUnsummed && scope.Region != "" && scope.Edge == "" {
+			buffer.fleet.addRegion(fleetID, scope.Region, tableCount, blocks, &buffer.columns)
+		}
+		visit(cache.sources.newView(nil), blocks)
 		return nil
 	})
 }
