@@ -41,4 +41,4 @@ Local, 1. Global shrinking was the first guess, and does nothing for a customer 
 
 The cost: over very few steps, a small customer that really varies is now understated, and so is one whose variance is stated too high, as it can be for bytes and sFlow. In all 80 simulated cases the bias stayed within 0.6 deviations of a step. So a result whose deviation is over 5% of the estimate has `below_resolution`, and the others have a bias below 3%. The bounds are unchanged, since they never depended on the estimate.
 
-`TestPercentileOfSampledStepsHasLittleBias` holds six such cases.
+`TestPercentileOfSampledStepsHasLittleBias` holds such cases. A later test found traffic with a bias of 2 deviations: see `bugs/percentile-near-a-step.md`.

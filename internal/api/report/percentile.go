@@ -21,7 +21,8 @@ const (
 	percentileStep = 5 * time.Minute
 	// maxPercentileSampleCount limits the steps times the keys of one request. It admits 100 keys for 31 days.
 	maxPercentileSampleCount = 900_000
-	// maxResolvedError is a relative deviation. The bias of interval.EstimateRanked is up to 0.6 deviations.
+	// maxResolvedError is a relative deviation. The bias of interval.EstimateRanked is up to 0.6 deviations,
+	// or 2 if the true counts have a step of a few deviations near the rank.
 	maxResolvedError = 0.05
 	// PercentileRule names the definition: of n samples in ascending order, the one at ceil(n * percentile / 100).
 	PercentileRule = "nearest_rank"

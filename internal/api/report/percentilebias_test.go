@@ -43,6 +43,8 @@ func TestPercentileOfSampledStepsHasLittleBias(t *testing.T) {
 		{"steady", 288, 50, 80, 0.03, steady, true},
 		{"rare bursts", 288, 50, 80, 0.04, func(index int) float64 { return 1 + 29*float64(index%50/49) }, true},
 		{"frequent bursts", 288, 20, 200, 0.015, func(index int) float64 { return 1 + 29*float64(index%10/9) }, false},
+		// This is a documented limit: the rank is at the boundary of two levels that sampling error blurs.
+		{"small bursts in 5.5% of the steps", 288, 20, 2500, 0.1, func(index int) float64 { return 1 + 0.25*float64(index%18/17) }, false},
 		{"daily cycle", 288, 10, 2000, 0.015, func(index int) float64 { return 1 + 0.6*math.Sin(2*math.Pi*float64(index)/288) }, false},
 	} {
 		packetCounts := make([]float64, test.stepCount)
