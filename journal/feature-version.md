@@ -24,3 +24,5 @@ One version covers the whole release. A number for each feature would only add c
 A shard that is added with an old binary cannot copy a catalog of version 2, since it would drop fields.
 
 `TestRollingUpgrade` runs b365764 and this release in the same shards, with leaders of each, under the fault checker.
+
+Only [one previous release](one-previous-release.md) now runs beside the newest.

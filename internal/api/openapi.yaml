@@ -322,7 +322,7 @@ paths:
     post:
       operationId: updateEdges
       summary: Change the region, peak packet rate or token of enrolled edges (admin)
-      description: An omitted field keeps its value. A region of another shard is a conflict.
+      description: An omitted field keeps its value. A region of another shard is a conflict. A change of region or directions fails, and changes nothing, unless the edge's shard replies.
       parameters:
         - {$ref: "#/components/parameters/base_version"}
       requestBody:
@@ -365,6 +365,7 @@ paths:
     post:
       operationId: removeEdges
       summary: Remove edges and revoke their credentials (admin)
+      description: An edge leaves the roster at once. Answers expect it until its shard has stated its last summary.
       parameters:
         - {$ref: "#/components/parameters/base_version"}
       requestBody:
@@ -500,7 +501,7 @@ paths:
       parameters:
         - {name: dry_run, in: query, description: Changes nothing., schema: {type: boolean, default: false}}
         - {name: since, in: query, description: "The time from which the map had applied before a recovery lost it. Only while the roster is unconfirmed.", schema: {type: string, format: date-time}}
-        - {name: confirm, in: query, description: Accepts a map that drops a customer in use or many prefixes. Such a map is otherwise a conflict., schema: {type: boolean, default: false}}
+        - {name: confirm, in: query, description: "Accepts a map that drops a customer in use or many prefixes, or that a shard with regions cannot get now. Such a map is otherwise a conflict.", schema: {type: boolean, default: false}}
         - {name: ignore_columns, in: query, description: "The headers of the columns that carry no rule, separated by commas. Any other unknown column is refused.", schema: {type: string}}
         - {$ref: "#/components/parameters/base_version"}
       requestBody:

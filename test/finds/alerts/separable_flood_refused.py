@@ -3,9 +3,7 @@
 
 --ports (default): UDP from six source ports, with 55, 25, 5, 5, 5 and 5% of the flood, on a QUIC service. Its control has equal shares.
 --flags: TCP of 1,420 to 1,500 bytes with five sets of flags, on a service whose packets have under 1,400. Its control has two sets.
---old-edge: DNS replies of 1,200 to 1,500 bytes on a resolver, whose edge runs the previous release. Only the verdict ordinary counts as the bug. Its control has a new edge.
 """
-import known_cluster
 from harness import *
 from nftables_check import measure_drops
 
@@ -18,8 +16,6 @@ def draw_packet(is_flood):
         flood_flags = [ACK, ACK | PSH] + [ACK | URG, ACK | FIN, ACK | PSH | URG] * (not IS_CONTROL)
         normal = random.choices([(60, SYN), (52, ACK), (52, ACK | FIN), (random.randrange(100, 1400), ACK | PSH)], [5, 55, 4, 36])[0]
         return build_packet(client, VICTIM, TCP, port, 443, *((random.randrange(1420, 1500), random.choice(flood_flags)) if is_flood else normal))
-    if "--old-edge" in sys.argv:
-        return build_packet(client, VICTIM, UDP, 53, port, random.randrange(1200, 1500) if is_flood else random.randrange(80, 500))
     if is_flood:
         port = random.choices(range(7001, 7007), [1] * 6 if IS_CONTROL else [55, 25, 5, 5, 5, 5])[0]
     return build_packet(client, VICTIM, UDP, port, 443, random.choice([1278, 1378, random.randrange(60, 1300)]))
@@ -28,11 +24,6 @@ def draw_packet(is_flood):
 def run(cluster):
     cluster.start_coordinators("a")
     exporter = cluster.start_edge("fra-001", sampling_rate=20)
-    if "--old-edge" in sys.argv and not IS_CONTROL:
-        old_binary = str(known_cluster.Cluster.build_release(cluster, "2b44958"))
-        cluster.stop_process("fra-001", signal.SIGTERM)
-        shutil.rmtree(cluster.directory / "data-fra-001", ignore_errors=True)
-        cluster.start_process("fra-001", old_binary, *cluster.commands["fra-001"][1:])
     groups = {name: [build_frame(draw_packet(name == "flood")) for _ in range(10000)] for name in ("normal", "flood")}
     exporter.add_flow(groups["normal"], 10000)
     cluster.set_alerts([], [{"name": "Flood", "dimension": "dst_addr", "above": 30000, "unit": "packets/s"}])
@@ -44,7 +35,7 @@ def run(cluster):
     log(f"verdict {signature['verdict']}, partial {signature['partial']}: {signature['summary']}")
     rule_set = cluster.run_client("alerts", "show", alert["id"], "--format", "nftables", "--unproved", check=True).stdout
     log("dropped shares:", measure_drops(rule_set, {name: frames[:1000] for name, frames in groups.items()}))
-    return signature["verdict"] == "ordinary" if "--old-edge" in sys.argv else signature["verdict"] not in ("attack", "unproved")
+    return signature["verdict"] not in ("attack", "unproved")
 
 
 run_scenario(run)
