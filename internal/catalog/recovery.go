@@ -121,7 +121,7 @@ const (
 	// lostIDsPerEpoch more are reserved for each blind epoch, so that a second restore of one backup also
 	// skips the IDs that followed the first. maxLostEpochCount, which is 30 days, wraps that number around.
 	lostIDsPerEpoch   = 100
-	maxLostEpochCount = 30 * 8640
+	maxLostEpochCount = 30 * traffic.EpochsPerDay
 	// generationsPerVersion converts a generation, which is a Unix time in nanoseconds, to a version above every lost one:
 	// changes are less frequent than microseconds. In that unit, a version is also exact in a float64 metric.
 	generationsPerVersion = 1000

@@ -10,7 +10,7 @@ import (
 // repetition of a lost one, and a confirmation marked the regions with join tokens. Those marks stay.
 
 // maxPostponedEpochCount is a day, after which an update no longer repeats one that was postponed.
-const maxPostponedEpochCount = 8640
+const maxPostponedEpochCount = traffic.EpochsPerDay
 
 // undatedUpdate is an update that may have taken effect in any epoch of [FirstEpoch, EndEpoch).
 type undatedUpdate struct {

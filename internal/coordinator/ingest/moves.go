@@ -122,7 +122,7 @@ func (s *Server) replaceRoute(sessions []*session, next route) {
 // routeSummary submits candidate here, or to owner, the shard that owns its epoch.
 func (s *Server) routeSummary(owner int, candidate store.Summary, isLive bool, acknowledge acknowledgeFunc) {
 	if owner == s.config.Shard || owner == catalog.AnyShard {
-		s.submitSummary(candidate, isLive, acknowledge)
+		s.admission.submitSummary(candidate, isLive, acknowledge)
 		return
 	}
 	select {
@@ -165,7 +165,7 @@ func (f Forwarded) SubmitSummary(ctx context.Context, request *peerpb.ForwardedS
 		return nil, fmt.Errorf("epoch %d has not ended on the clock of shard %d", header.Epoch, s.config.Shard)
 	}
 	outcomes := make(chan *peerpb.SummaryOutcome, 1)
-	s.submitSummary(store.Summary{Epoch: header.Epoch, Edge: header.Edge, Data: request.Summary}, request.IsLive, func(outcome ingestpb.Acknowledgement_Outcome, detail string) {
+	s.admission.submitSummary(store.Summary{Epoch: header.Epoch, Edge: header.Edge, Data: request.Summary}, request.IsLive, func(outcome ingestpb.Acknowledgement_Outcome, detail string) {
 		outcomes <- &peerpb.SummaryOutcome{Outcome: int32(outcome), Detail: detail}
 	})
 	select {

@@ -93,14 +93,14 @@ type Server struct {
 	Relay    *Relay
 	Backfill *backfill.Scheduler
 
-	config         Config
-	metrics        *metrics
-	live, backfill *commitQueue
-	sends          sendQueue
-	customerMaps   customerMapCache
-	unknownEdges   recentCallers[unknownEdge]
-	ignoredJoins   recentCallers[ignoredJoin]
-	refusalLog     rate.Sometimes
+	config       Config
+	metrics      *metrics
+	admission    admission
+	sends        sendQueue
+	customerMaps customerMapCache
+	unknownEdges recentCallers[unknownEdge]
+	ignoredJoins recentCallers[ignoredJoin]
+	refusalLog   rate.Sometimes
 	// forwardSlots has an element for each summary that is on its way to another shard.
 	forwardSlots chan struct{}
 	// forwarders counts the goroutines that forward summaries, which outlive their sessions.
@@ -123,11 +123,12 @@ func NewServer(config Config) *Server {
 	s.Relay = newRelay(s)
 	s.refusalLog.Interval = time.Second
 	s.metrics = newMetrics(config.Registerer, s)
-	s.live = newCommitQueue(liveLimits, config.Log, s.metrics.newQueueMetrics("live"))
-	s.live.countAwaited = s.countAwaitedSummaries
-	s.backfill = newCommitQueue(backfillLimits, config.Log, s.metrics.newQueueMetrics("backfill"))
+	s.admission.config = &s.config
+	s.admission.live = newCommitQueue(liveLimits, config.Log, s.metrics.newQueueMetrics("live"))
+	s.admission.live.countAwaited = s.countAwaitedSummaries
+	s.admission.backfill = newCommitQueue(backfillLimits, config.Log, s.metrics.newQueueMetrics("backfill"))
 	if config.BackfillObserver != nil {
-		s.backfill.prepareCommit = config.BackfillObserver.PrepareCommit
+		s.admission.backfill.prepareCommit = config.BackfillObserver.PrepareCommit
 	}
 	return s
 }
@@ -139,8 +140,8 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	defer cancel()
-	workers.Go(func() { s.live.run(ctx) })
-	workers.Go(func() { s.backfill.run(ctx) })
+	workers.Go(func() { s.admission.live.run(ctx) })
+	workers.Go(func() { s.admission.backfill.run(ctx) })
 	workers.Go(func() { s.Backfill.Run(ctx, func() bool { return IsNearBoundary(s.config.Now()) }, s.hasBackfillSpace) })
 	workers.Go(func() { s.followReplica(ctx) })
 	return edgerpc.Serve(ctx, countingListener{limitListener(listener), s.metrics}, s.config.TLS, map[string]edgerpc.Method{

@@ -51,12 +51,12 @@ func TestSummaryWaitsUntilTheShardAndTheCatalogHaveAServedVersion(t *testing.T) 
 		applyCommand(enrollment)
 		server := NewServer(Config{Store: machine, Planner: idlePlanner{}, Shards: knownShards{}})
 		var retryDetail string
-		server.submitSummary(candidate, true, func(outcome ingestpb.Acknowledgement_Outcome, detail string) {
+		server.admission.submitSummary(candidate, true, func(outcome ingestpb.Acknowledgement_Outcome, detail string) {
 			if outcome == ingestpb.Acknowledgement_OUTCOME_RETRY {
 				retryDetail = detail
 			}
 		})
-		isProposed, isRefused := len(server.live.waiting) == 1, strings.Contains(retryDetail, "has feature version 2")
+		isProposed, isRefused := len(server.admission.live.waiting) == 1, strings.Contains(retryDetail, "has feature version 2")
 		if isProposed != test.isProposed || isRefused == test.isProposed {
 			t.Errorf("isProposed is %t and retryDetail %q, expected %+v", isProposed, retryDetail, test)
 		}
