@@ -20,7 +20,7 @@ On `demo` with 40 edges, a customer's largest port read 41,893 packets, "cannot 
 ## Rules
 
 - The pull is tried if a key of a count, or a row with a tenth of the largest, is wider than ±10%. The last rows of a ranking are wide from any source, so "any row" would pull nearly everything. Both numbers are judgements, not measured optima.
-- It replaces the whole answer, and only if it covers the same edges and is narrower. Mixing rows would pair one source's selection with the other's counts.
+- It replaces the whole answer, and only if it covers the same edges, gives the same reasons for the others, and is narrower. The first version compared no reasons, and the fault checker found an answer that blamed `pull_limited` although no pull was requested. Mixing rows would pair one source's selection with the other's counts.
 - Choosing between two intervals adds their miss rates. The pull therefore has the 99% interval, which is up to 25% wider than under `--pull`. The first version widened the pushed answer, as key lists do. The comparison with the answers of the last release showed the cost: every pair got worse bounds, also where no pull ran.
 - These pulls share one caller name, and only the first quarter of the burst. They never put a coordinator "under load", and wait at most 0.5 s to start. A name needs no new field between coordinators: one of 94e35a2e treats it as one more reader.
 - Ranges are not compared. Busy edges thin their older samples, and history has no such limit of 15 minutes.

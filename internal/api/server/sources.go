@@ -26,11 +26,17 @@ func (s *server) queryNarrowerSource(ctx context.Context, request query.Request)
 	leaveQueue(ctx) // Its few slots are for queries that use a processor.
 	request.Epoch, request.ShouldPull, request.IsAlternative = &pushed.Epoch, true, true
 	pulled, err := s.Backend.Query(pull.WithCaller(ctx, pull.OptionalCaller), request)
-	if err == nil && pulled.Coverage.HasSameEdges(&pushed.Coverage) && pulled.Partial == pushed.Partial && isNarrower(pulled.Results, pushed.Results) {
+	if err == nil && hasSameCoverage(pulled, pushed) && isNarrower(pulled.Results, pushed.Results) {
 		pulled.Revision = pushed.Revision // That of a pull is its number of edges.
 		return pulled, nil
 	}
 	return pushed, nil
+}
+
+// hasSameCoverage also compares the reasons of the missing edges: a caller that asked for no pull must not be told that one failed.
+func hasSameCoverage(pulled, pushed *query.Answer) bool {
+	return pulled.Coverage.HasSameEdges(&pushed.Coverage) && pulled.Partial == pushed.Partial &&
+		slices.EqualFunc(pulled.Coverage.Missing, pushed.Coverage.Missing, func(a, b query.Gap) bool { return a.Reason == b.Reason })
 }
 
 // isWide reports whether results call for a pull. A ranking is empty if rounding has dropped all its keys.

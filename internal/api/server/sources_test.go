@@ -49,7 +49,10 @@ func TestWidePairIsReplacedOnlyByANarrowerPullOfTheSameEdges(t *testing.T) {
 	for name, condition := range map[string]apitest.Condition{
 		"other edges": editPulled(func(answer *query.Answer) { answer.Coverage.CoveredIDs = "1-2" }),
 		"loss":        editPulled(func(answer *query.Answer) { answer.Partial = true }),
-		"thinning":    editPulled(func(answer *query.Answer) { answer.Results[0].Upper *= 100 }),
+		"another reason": editPulled(func(answer *query.Answer) {
+			answer.Coverage.Missing = []query.Gap{{Edge: "fra-2", Reason: traffic.ReasonPullLimited}}
+		}),
+		"thinning": editPulled(func(answer *query.Answer) { answer.Results[0].Upper *= 100 }),
 		"a refusal": {EditRequest: func(request *query.Request) error {
 			return map[bool]error{true: query.ErrPullLimited}[request.ShouldPull]
 		}},
