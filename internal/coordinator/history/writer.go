@@ -97,10 +97,10 @@ type jobResult struct {
 // Run starts jobs until ctx ends or one of them fails, and returns after the last. It calls readProgress and
 // plans again after each job and each value from changed. After an error it can be called again.
 func (w *Writer) Run(ctx context.Context, db pebble.Reader, readProgress func() (Progress, error), changed <-chan struct{}) (err error) {
-	ctx, cancel := context.WithCancel(ctx)
 	results := make(chan jobResult, w.WorkerCount+1)
 	defer func() {
-		for cancel(); len(w.planner.active) > 0; {
+		// A failure cancels no other job, or one that always fails would keep new epochs from being recorded.
+		for len(w.planner.active) > 0 {
 			w.finishJob(<-results)
 		}
 		if w.committer != nil {

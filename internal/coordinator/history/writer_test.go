@@ -30,6 +30,9 @@ type backlogFixture struct {
 	loadCounts map[traffic.Epoch]int
 	// failureShare of the commands fail, before or after they are applied.
 	failureShare float64
+	// unreadableEpoch makes LoadEpoch fail at once. Any other epoch takes at least loadTime.
+	unreadableEpoch traffic.Epoch
+	loadTime        time.Duration
 }
 
 // runBacklogTest calls test with a shard that has ended epochCount epochs, has no summary yet, and expects backfill.
@@ -92,7 +95,12 @@ func (f *backlogFixture) readProgress() (Progress, error) {
 	defer f.mutex.Unlock()
 	progress := f.progress
 	progress.Now = time.Now()
+	unreadableEpoch, loadTime := f.unreadableEpoch, f.loadTime
 	progress.LoadEpoch = func(_ context.Context, epoch traffic.Epoch, isLate bool) (Source, error) {
+		if epoch == unreadableEpoch {
+			return nil, errInterrupted
+		}
+		time.Sleep(loadTime)
 		f.sleepRandomly(100 * time.Millisecond)
 		f.mutex.Lock()
 		f.loadCounts[epoch]++
@@ -204,6 +212,25 @@ func TestBackfilledEpochsAreRecordedOnce(t *testing.T) {
 			if f.loadCounts[epoch] != 1 {
 				t.Fatalf("epoch %d was loaded %d times, expected once", epoch, f.loadCounts[epoch])
 			}
+		}
+	})
+}
+
+func TestJobThatAlwaysFailsDoesNotStopNewEpochs(t *testing.T) {
+	runBacklogTest(t, 10, 1, func(f *backlogFixture) {
+		time.Sleep(5 * time.Second)
+		f.mutex.Lock()
+		f.unreadableEpoch, f.loadTime = firstEpoch+1, 4*settlingTime
+		f.progress.Last += 2 * maxLiveEpochCount
+		newEpochs := NewRange(f.progress.Last, 2*maxLiveEpochCount)
+		f.mutex.Unlock()
+		f.addSummary(f.unreadableEpoch, 1)
+		for epoch := newEpochs.First; epoch <= newEpochs.Last; epoch++ {
+			f.addSummary(epoch, 1)
+		}
+		time.Sleep(time.Minute)
+		if !f.checkRange(newEpochs) {
+			t.Error("history lacks the new epochs")
 		}
 	})
 }
