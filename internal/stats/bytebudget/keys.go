@@ -26,16 +26,19 @@ func (k KeyCounts) countAddedHeavyKeys(usual KeyCounts) float64 {
 
 // New traffic from real clients is skewed, so it adds heavy keys together with light ones. Random keys add none.
 // A flood has more distinct keys than distinctTolerance times the usual ones, plus minFloodKeyCount, plus
-// distinctPerHeavyKey for each added heavy key. journal/flood-budget.md has the margins in each scenario.
+// distinctPerHeavyKey for each added heavy key, plus distinctPerReplacedKey for each usual one: traffic with
+// a longer tail may have replaced those. journal/flood-budget.md has the margins in each scenario.
 const (
-	distinctTolerance   = 1.25
-	minFloodKeyCount    = 256
-	distinctPerHeavyKey = 128
+	distinctTolerance      = 1.25
+	minFloodKeyCount       = 256
+	distinctPerHeavyKey    = 128
+	distinctPerReplacedKey = 6
 )
 
 // IsFlood reports whether k has more light keys than a change from usual to other skewed traffic explains.
 func (k KeyCounts) IsFlood(usual KeyCounts) bool {
-	return k.Distinct > distinctTolerance*usual.Distinct+minFloodKeyCount+distinctPerHeavyKey*k.countAddedHeavyKeys(usual)
+	explainedCount := distinctPerHeavyKey*k.countAddedHeavyKeys(usual) + distinctPerReplacedKey*min(k.Repeated, usual.Repeated)
+	return k.Distinct > distinctTolerance*usual.Distinct+minFloodKeyCount+explainedCount
 }
 
 // CountKeys returns the counts of a measurement. They are zero for a count sketch, whose entries are not keys.

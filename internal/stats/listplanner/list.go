@@ -1,6 +1,7 @@
 package listplanner
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/rivermark/sketchmon/internal/stats/keylist"
@@ -12,8 +13,8 @@ const (
 	calmChangeShare    = 0.01
 	limitedChangeShare = 0.25
 	creditEpochCount   = 6
-	// calmChangeSize, in floors, is the size at which an unlisted key is worth an update of a list that no edge uses.
-	calmChangeSize = 0.75
+	// While no budget binds, a key is worth an update once it has had calmChangeFactor times the size at which it joins.
+	calmChangeFactor = 1.5
 	// carrierCount edges include a list in their summaries. Coordinators need one of them.
 	carrierCount = 3
 	// maxCarrierShare of the edges' uplink may go to copies of a list that no edge uses.
@@ -25,6 +26,8 @@ type plannedList struct {
 	tracker
 	// list is nil before the first epoch. previous is its value before the last call of chooseNext.
 	list, previous *keylist.List
+	// newest is the list that the tracker last gave. It waits for creditBytes to become list.
+	newest *keylist.List
 	// pinned is nil outside a flood, and otherwise the list after its first epoch. A flood raises the floor, and the
 	// keys that were large before it would lose their precision. The keys that join later also leave as usual.
 	pinned *keylist.List
@@ -38,7 +41,7 @@ type plannedList struct {
 	isAffordable bool
 	// creditBytes is negative until the uplink has paid for the last change.
 	creditBytes float64
-	// changeBytes is the smoothed length of the difference between consecutive lists.
+	// changeBytes is the smoothed length of the difference between consecutive values of newest.
 	changeBytes float64
 }
 
@@ -56,13 +59,15 @@ func (l *plannedList) setEdges(edges []*edge) {
 	}
 }
 
-// chooseNext replaces the list if the tracker has new keys. With isStandby, the change must also be within its share of the uplink.
+// chooseNext replaces the list if the tracker has new keys. Unless an edge has quanta for it, the change must
+// also be within its share of the uplink. isStandby is allocator.ListLimits.IsStandby.
 func (l *plannedList) chooseNext(isStandby bool) {
 	share, minChangeSize := limitedChangeShare, 0.0
-	if isStandby && !l.isLimited {
-		share, minChangeSize = calmChangeShare, calmChangeSize
+	if !l.isLimited {
+		share, minChangeSize = calmChangeShare, calmChangeFactor*l.maxUnlistedSize
 	}
-	if !isStandby || l.isLimited && !l.wasLimited {
+	hasQuanta := slices.ContainsFunc(l.edges, func(e *edge) bool { return e.wasProfitable })
+	if hasQuanta || l.isLimited && !l.wasLimited {
 		l.creditBytes = 0
 	}
 	l.creditBytes = min(l.creditBytes+share*l.uplinkBytes, creditEpochCount*share*l.uplinkBytes)
@@ -72,18 +77,28 @@ func (l *plannedList) chooseNext(isStandby bool) {
 	} else if !l.isFlooded {
 		l.pinned = nil
 	}
-	if l.previous = l.list; l.creditBytes >= 0 {
-		l.list = l.chooseList(l.previous, l.pinned, minChangeSize, l.isLimited)
+	// The choice of the edges with quanta needs the cost of every change, also of one that is not sent.
+	if l.previous = l.list; l.creditBytes >= 0 || !isStandby {
+		older := cmp.Or(l.newest, l.list)
+		l.newest = l.chooseList(older, l.pinned, minChangeSize, l.isLimited)
+		l.changeBytes += newShare * (countDifferenceBytes(older, l.newest) - l.changeBytes)
+	}
+	if l.creditBytes >= 0 && l.newest != l.list {
+		if l.list = l.newest; l.previous != nil {
+			l.creditBytes -= float64(len(l.edges)) * (float64(keylist.UpdateOverhead) + countDifferenceBytes(l.previous, l.list))
+		}
 	}
 	if isFloodStart {
 		l.pinned = l.list
 	}
-	var differenceBytes int
-	if l.previous != nil && l.list != l.previous {
-		differenceBytes = len(l.previous.ComputeDifference(l.list).Encode())
-		l.creditBytes -= float64(len(l.edges) * (keylist.UpdateOverhead + differenceBytes))
+}
+
+// countDifferenceBytes returns the length of the change from older to newer, or 0 if there is no older list.
+func countDifferenceBytes(older, newer *keylist.List) float64 {
+	if older == nil || older == newer {
+		return 0
 	}
-	l.changeBytes += newShare * (float64(differenceBytes) - l.changeBytes)
+	return float64(len(older.ComputeDifference(newer).Encode()))
 }
 
 // chooseCarriers sets the inclusion of the list at index on each edge. If the uplink cannot pay for
