@@ -79,7 +79,7 @@ func (c *alertChecker) checkAlerts() {
 	for _, rule := range alertRules {
 		for epoch := c.firstEpoch; epoch > 0 && epoch < c.findLastEpoch() && !rule.IsBelow(); epoch++ {
 			isDueForRule := func(e edgeEpoch) bool {
-				return e.isDue && (rule.Dimension != traffic.DstAddr || c.hasTimeForPulls(e.host))
+				return e.isDue && (rule.Region == "" || !c.mayHaveLostRegion(e)) && (rule.Dimension != traffic.DstAddr || c.hasTimeForPulls(e.host))
 			}
 			for key, count := range c.countPackets(rule, epoch, false, isDueForRule) {
 				if c.answerCounts["flood keys"]++; count > floodThreshold && !c.HasNotified(rule.Name, key, epoch) {
@@ -154,4 +154,11 @@ func (c *alertChecker) checkFinalState() {
 			c.reportFailure("alert", fmt.Errorf("rule %s fires for %q after the last flood", f.Rule, f.Key), "%+v\n\t%s", f, encodeJSON(must(c.Admin().ReadFiring(c.t.Context(), f.ID)).Alert))
 		}
 	}
+}
+
+// mayHaveLostRegion reports whether e is in a blind span, and its host has had an update. The cluster may then have another region for it.
+func (c *alertChecker) mayHaveLostRegion(e edgeEpoch) bool {
+	return len(e.host.assignments) > 1 && slices.ContainsFunc(c.blindSpans, func(span blindSpan) bool {
+		return span.shard == 0 && span.first <= e.epoch && e.epoch <= span.last
+	})
 }

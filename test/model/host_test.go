@@ -50,7 +50,8 @@ type host struct {
 	// deliveredEpoch is the last epoch whose summary has had ample time to arrive.
 	deliveredEpoch traffic.Epoch
 
-	startedAt time.Time
+	// joinedAt is when the host was created, and startedAt the last start of its edge.
+	joinedAt, startedAt time.Time
 	// connectedAt is the time of the edge's start or of its network's return. It is zero while either is down.
 	connectedAt time.Time
 

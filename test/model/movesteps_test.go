@@ -38,7 +38,9 @@ func (m *model) findRegionShard(region string, epoch traffic.Epoch) int {
 
 // readMoves records the outcome of the last move, which the first shard must have decided by now.
 func (w *world) readMoves() {
-	for _, region := range must(w.Admin().ListRegions(w.t.Context())) {
+	listed, err := w.Admin().ListRegions(w.t.Context())
+	w.requireNoError(err)
+	for _, region := range listed {
 		if region.MovingTo != nil {
 			w.recordStep("WRONG move: region %s is still fenced", region.Name)
 			w.t.Fail()

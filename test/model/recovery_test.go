@@ -234,6 +234,12 @@ func (w *world) recordActivation(shards []int) {
 	}
 	for _, shard := range shards {
 		faults := &w.faults[shard]
+		// A member with an abandoned copy that is dated later adopts nothing. Its log tells the operator to replace it.
+		if w.hasWrongGeneration {
+			for _, n := range faults.idleNodes {
+				n.EraseDisk()
+			}
+		}
 		faults.isCopy, faults.idleNodes, faults.startedAt = false, nil, time.Now()
 		w.StartShard(shard)
 		if shard != 0 {

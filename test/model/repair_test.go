@@ -122,7 +122,10 @@ func (w *world) repairAbsentHost(h *host) {
 	first := h.assignments[0]
 	w.allowEarlyStart(h)
 	w.requireNoError(h.Enroll(api.NewEdge{Region: first.region, Directions: first.listDirections()}))
-	// A repeated enrollment is expected from the start of the blind span.
+	// A repeated enrollment is expected from the start of the blind span, or from the join by the host's own clock.
+	if h.ClockOffset < 0 {
+		h.earliestEpoch = min(h.earliestEpoch, traffic.EpochAt(h.joinedAt.Add(h.ClockOffset)))
+	}
 	for _, span := range w.blindSpans {
 		if span.last == never {
 			h.earliestEpoch = min(h.earliestEpoch, max(span.first, w.hosts[0].firstEpoch))
@@ -149,7 +152,11 @@ func (w *world) confirmRoster() bool {
 		if isNothingLost {
 			w.blindSpans = slices.DeleteFunc(w.blindSpans, func(span blindSpan) bool { return span.shard == 0 && span.last == never })
 		}
-		w.endBlindSpans(0, max(traffic.EpochAt(time.Now()), w.lastChangeEpoch-1))
+		last := max(traffic.EpochAt(time.Now()), w.lastChangeEpoch-1)
+		if time.Since(w.clocksCorrectedAt) < time.Minute {
+			last += minuteEpochCount // A removal may be dated by a clock that is ahead.
+		}
+		w.endBlindSpans(0, last)
 	case mustSucceed:
 		w.requireNoError(err)
 	}
