@@ -64,7 +64,7 @@ func (w *world) addHost(region string, firstEpoch traffic.Epoch) *host {
 		latestEpoch:   never,
 		floodEndEpoch: w.floodEndEpoch,
 		assignments:   []assignment{{region: region}},
-		joinedAt: time.Now(),
+		joinedAt:      time.Now(),
 		isCovered:     map[traffic.Epoch]bool{},
 		measured:      map[traffic.Epoch]int{},
 	}

@@ -33,8 +33,8 @@ type host struct {
 	blindEpochs []epochRange
 	// isCovered has the epochs after the removal in which an answer has counted the edge.
 	isCovered map[traffic.Epoch]bool
-	// lostEpochs are those whose acknowledged summaries a restore may have lost.
-	lostEpochs []epochRange
+	// needsRefill is set from a restore of the host's shard until deliveredEpoch rises again.
+	needsRefill bool
 	// isForgotten is set if the host had ended when the operator found its enrollment lost.
 	isForgotten bool
 	// mayLackEnd is set from a restore, which may have lost the host's removal or leave, until the operator has checked that.

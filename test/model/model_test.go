@@ -113,7 +113,7 @@ func (m *model) describeEdgeEpoch(s selection, h *host, epoch traffic.Epoch, isS
 	e.isRequired = (h.isKnown || containsEpoch(h.blindEpochs, epoch)) && h.firstEpoch <= epoch && epoch <= h.lastEpoch
 	// A removal ends no edge before a summary that its shard has accepted.
 	e.isRequired = e.isRequired || h.isCovered[epoch]
-	isDelivered := m.isHealthy && epoch <= h.deliveredEpoch && !containsEpoch(h.lostEpochs, epoch) && !s.hasExpired(epoch) && !m.mayBeOutdated(s, epoch)
+	isDelivered := m.isHealthy && epoch <= h.deliveredEpoch && !s.hasExpired(epoch) && !m.mayBeOutdated(s, epoch)
 	if s.edge != "" && h.mayBeRefused {
 		e.isRequired = false // A refused host is listed under another name.
 	}

@@ -68,7 +68,7 @@ var mutations = map[string][]testkit.Replacement{
 	},
 }
 
-// recoveryMutations each remove a part of the activation, the blind spans or the fences.
+// recoveryMutations each remove a part of the activation, the blind spans, the refill or the fences.
 var recoveryMutations = map[string][]testkit.Replacement{
 	"a restored shard is active at once": {
 		{"coordinator/store/recovery.go", `return s.Recovery != nil || s.Retirement != ""`, `return s.Retirement != ""`},
@@ -82,6 +82,9 @@ var recoveryMutations = map[string][]testkit.Replacement{
 	},
 	"a further shard leaves no blind span": {
 		{"catalog/recovery.go", "len(regions) > 0 && firstEpoch < endEpoch {", "false {"},
+	},
+	"edges resend nothing": {
+		{"edge/uplink/refill.go", "switch receipt.Generation {", "switch last.GetGeneration() {"},
 	},
 	"nothing is fenced": {
 		{"catalog/fences.go", "return shard != FirstShard })", "return false })"},

@@ -152,12 +152,13 @@ func (w *world) loseShard(b *backup, survivor *testcluster.Node, areOthersErased
 // recordLoss lowers what the model demands of h, since its owner or shard 0 has gone back to b.
 func (h *host) recordLoss(b *backup, isOwner bool) {
 	now := traffic.EpochAt(time.Now())
+	// The edge has kept its summaries, so they are due again once it has had time to resend them.
 	if isOwner {
-		lost := epochRange{0, now}
+		var backedUpEpoch traffic.Epoch
 		if h.Index < len(b.deliveredEpochs) {
-			lost.first = b.deliveredEpochs[h.Index] + 1
+			backedUpEpoch = b.deliveredEpochs[h.Index]
 		}
-		h.lostEpochs = append(h.lostEpochs, lost)
+		h.deliveredEpoch, h.needsRefill = min(h.deliveredEpoch, backedUpEpoch), true
 	}
 	// The record of a pending or refused join may be lost. A blind span must then cover the epochs since it was made.
 	if h.isKnown && h.id == 0 {

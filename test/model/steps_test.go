@@ -151,6 +151,11 @@ func (w *world) stopShard() bool {
 		return false
 	}
 	w.stopNodes(shard, isPowerLoss)
+	// A copy that restarts waits for its other members, so the operator empties them.
+	for _, n := range w.faults[shard].idleNodes {
+		n.EraseDisk()
+	}
+	w.faults[shard].idleNodes = nil
 	return true
 }
 

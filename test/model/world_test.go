@@ -155,13 +155,13 @@ func (w *world) updateModel() {
 			h.setKnown()
 		}
 		if w.areHealthy(w.listShardsOfHost(h)) && isConnected && h.id != 0 && h.ClockOffset == 0 && h.lastEpoch == never {
-			h.deliveredEpoch = traffic.EpochAt(w.now.Add(-recoveryTime)) - 1
+			h.deliveredEpoch, h.needsRefill = traffic.EpochAt(w.now.Add(-recoveryTime))-1, false
 		}
 		// A removal or a leave is dated by the latest clock, until that is corrected.
 		isEndDated := w.isHealthy && !h.mayLackEnd && time.Since(w.clocksCorrectedAt) >= recoveryTime
 		if isEndDated && h.hasLeft && time.Since(h.lastEpoch.End()) > leaveTime {
 			h.latestEpoch = min(h.latestEpoch, max(h.departureEpoch, traffic.EpochAt(w.clocksCorrectedAt.Add(recoveryTime))))
-			if h.ClockOffset == 0 && !h.isRemoved {
+			if h.ClockOffset == 0 && !h.isRemoved && !h.needsRefill {
 				h.deliveredEpoch = h.lastEpoch
 			}
 		}
