@@ -37,10 +37,10 @@ func containsEpoch(ranges []epochRange, epoch traffic.Epoch) bool {
 	return slices.ContainsFunc(ranges, func(r epochRange) bool { return r.first <= epoch && epoch <= r.last })
 }
 
-// describeState returns a backup without data, for a shard that has everything up to age ago.
-func (w *world) describeState(shard int, age time.Duration) *backup {
+// describeState returns a backup without data, of the present state of shard.
+func (w *world) describeState(shard int) *backup {
 	w.updateModel()
-	b := &backup{Backup: testcluster.Backup{Shard: shard}, firstLostEpoch: traffic.EpochAt(time.Now().Add(-age)) - 1}
+	b := &backup{Backup: testcluster.Backup{Shard: shard}, firstLostEpoch: traffic.EpochAt(time.Now()) - 1}
 	for _, h := range w.hosts {
 		b.deliveredEpochs = append(b.deliveredEpochs, h.deliveredEpoch)
 	}
@@ -53,7 +53,7 @@ func (w *world) takeBackup(shard int) bool {
 	if !w.isUp(shard, recoveryTime) {
 		return false
 	}
-	b := w.describeState(shard, 0)
+	b := w.describeState(shard)
 	var err error
 	b.Backup, err = pick(w.random, w.Shards[shard]...).TakeBackup()
 	w.requireNoError(err)
@@ -98,7 +98,15 @@ func (w *world) forceShard() bool {
 		return false
 	}
 	n := pick(w.random, w.Shards[shard]...)
-	w.loseShard(w.describeState(shard, recoveryTime), n, w.random.IntN(2) == 0)
+	// A forced member has no backup's time, and goes by the shard's last summary.
+	state := w.describeState(shard)
+	state.firstLostEpoch = 0
+	for _, h := range w.hosts {
+		if epoch := h.deliveredEpoch; w.findRegionShard(h.findAssignment(epoch).region, epoch) == shard && epoch >= h.firstEpoch {
+			state.firstLostEpoch = max(state.firstLostEpoch, epoch)
+		}
+	}
+	w.loseShard(state, n, w.random.IntN(2) == 0)
 	w.requireNoError(n.Force(time.Time{}))
 	w.recordStep("force %s", n.Config.Name)
 	return true
