@@ -173,7 +173,6 @@ func (w *world) updateModel() {
 }
 
 // listReads returns a read of each kind, for the fleet, each region and two edges, in each direction.
-// With several shards it omits some, so that the cluster gets as many in total.
 func (w *world) listReads() (reads []*read) {
 	scopes := []selection{{}, {edge: pick(w.readRandom, w.hosts...).Name}, {edge: w.hosts[len(w.hosts)-1].Name}}
 	for _, region := range regions {
@@ -182,7 +181,7 @@ func (w *world) listReads() (reads []*read) {
 	for _, kind := range readKinds {
 		for _, scope := range scopes {
 			for _, scope.direction = range []traffic.Direction{traffic.Ingress, traffic.Egress} {
-				if r := newRead(kind, scope, w.readRandom); r != nil && w.readRandom.IntN(len(w.Shards)) == 0 {
+				if r := newRead(kind, scope, w.readRandom); r != nil {
 					reads = append(reads, r)
 				}
 			}
