@@ -46,7 +46,7 @@ var mutations = map[string][]testkit.Replacement{
 		{"coordinator/catalogsync/dates.go", "endEpoch := max(first, traffic.EpochAt(correction.AsOf.", "endEpoch := max(first, traffic.EpochAt(now."},
 	},
 	"a restored shard does not wait to learn the moves": {
-		{"coordinator/ingest/summaries.go", ", s.config.Shards.CheckAcceptsSummaries())", ")"},
+		{"coordinator/ingest/summaries.go", ", a.config.Shards.CheckAcceptsSummaries())", ")"},
 	},
 	"epochs before the backup are complete while the roster is unconfirmed": {
 		{"coordinator/router/uncertain.go", "catalog.NewUnboundedSpan(catalog.ReasonUnconfirmed)",
