@@ -184,7 +184,7 @@ func (a *LateArrivals) pollOnce(ctx context.Context) error {
 	var calls sync.WaitGroup
 	for _, number := range a.member.Store.State().Catalog.ShardNumbers() {
 		calls.Go(func() {
-			// The next poll repeats one that fails. A shard of the previous release lacks the call.
+			// The next poll repeats one that fails.
 			arrivals, _ := peer.DecodeJSON[[]alert.LateArrival](a.member.CallLeader(number).ReadLateArrivals(ctx, request))
 			a.mutex.Lock()
 			defer a.mutex.Unlock()

@@ -75,7 +75,7 @@ func (e *Estimates) searchLoads(ctx context.Context, ids []traffic.EdgeID) {
 	var calls sync.WaitGroup
 	for owner, ids := range idsByShard {
 		calls.Go(func() {
-			// After an error, as from an earlier release, the loads stay unknown.
+			// After an error, the loads stay unknown.
 			if request, err := peer.EncodeJSON(ids, nil); err == nil {
 				loads, _ := peer.DecodeJSON[map[traffic.EdgeID]edgeLoad](e.member.ReadShardWithin(owner, loadSearchTimeout).ReadLastLoads(ctx, request))
 				for id, load := range loads {

@@ -16,9 +16,6 @@ import (
 // begins in the epoch before its alert, a slow one earlier still, and an edge that has just started has no older epoch.
 var baselineAges = [...]traffic.Epoch{2, 13, 1}
 
-// If samples may lack their AbsenceMask, a baseline is used only if it has this share of the edges that the best one has.
-const minBaselineCoverage = 0.9
-
 // plan turns one Subject into selections, and their results into evidence.
 type plan struct {
 	Subject
@@ -144,15 +141,8 @@ func (p *plan) buildOutcome(query draw.Query, results []draw.Result, expectedCou
 	}
 	input := signature.Input{Direction: p.Period.Direction, Measure: p.Measure, Destinations: p.destinations, Current: newTraffic(p.currentIndex)}
 	_, input.Filter = splitFilter(p.keyFilter, traffic.Customer)
-	minEdgeCount := 1.0
-	if current.LacksAbsenceMasks {
-		for _, index := range p.baselineIndexes {
-			minEdgeCount = max(minEdgeCount, minBaselineCoverage*float64(results[index].EdgeCount))
-		}
-	}
 	for position, index := range p.baselineIndexes {
-		if float64(results[index].EdgeCount) < minEdgeCount {
-			input.OmitsBaselines = input.OmitsBaselines || results[index].EdgeCount > 0
+		if results[index].EdgeCount == 0 {
 			continue
 		}
 		reference := &results[p.referenceIndexes[position]]

@@ -76,8 +76,6 @@ type Result struct {
 	Total summary.Counts
 	// Samples are drawn independently. Those with different Unobserved fields may stand for the same packets: see IsPrimary.
 	Samples []Sample
-	// LacksAbsenceMasks is set if a coordinator of an earlier release has relayed any of Samples.
-	LacksAbsenceMasks bool
 	// MaxWeight is the most that a Sample can weigh, on any of the edges.
 	MaxWeight float64
 	// TopEdges has the TopEdgeCount largest edges in each measure.
@@ -96,7 +94,6 @@ type EdgeTotal struct {
 func (r *Result) Add(other *Result) {
 	r.EdgeCount += other.EdgeCount
 	r.IsDegraded = r.IsDegraded || other.IsDegraded
-	r.LacksAbsenceMasks = r.LacksAbsenceMasks || other.LacksAbsenceMasks
 	r.Total.Accumulate(&other.Total)
 	r.Samples = append(r.Samples, other.Samples...)
 	r.MaxWeight = max(r.MaxWeight, other.MaxWeight)

@@ -130,7 +130,7 @@ func (c Collector) mergeEdges(states []*edgeState, index, currentIndex, groupLen
 		}
 		// An edge speaks only for itself.
 		result := &state.results[index]
-		result.EdgeCount, result.TopEdges, result.Missing, result.LacksAbsenceMasks = 1, nil, nil, false
+		result.EdgeCount, result.TopEdges, result.Missing = 1, nil, nil
 		if state.hasTables {
 			result.splitRows(quantum, c.Random)
 		}

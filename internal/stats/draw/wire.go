@@ -149,7 +149,7 @@ func (d *decoder) decodeResult(result *Result, message *querypb.DrawResult) {
 	if !d.require(len(message.Values) == numbersPerSample*len(message.Weights)) {
 		return
 	}
-	result.Samples, result.LacksAbsenceMasks = make([]Sample, len(message.Weights)), len(message.AbsenceMasks) < len(message.Weights)
+	result.Samples = make([]Sample, len(message.Weights))
 	for index, weight := range message.Weights {
 		sample, numbers := &result.Samples[index], message.Values[index*numbersPerSample:]
 		flags := numbers[numbersPerSample-1]

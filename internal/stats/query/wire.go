@@ -221,11 +221,6 @@ func decodeTraffic(wire *querypb.ShardReply) [coverage.MeasureCount]coverage.Tra
 	bytes := coverage.Traffic{Covered: wire.CoveredBytes, Missing: wire.MissingBytes}
 	if counts := wire.UnknownLoadCounts; len(counts) == coverage.MeasureCount {
 		packets.UnknownCount, bytes.UnknownCount = int(counts[coverage.PacketsIndex]), int(counts[coverage.BytesIndex])
-	} else {
-		// An earlier release does not state which loads it has guessed. If the bytes are read, Total is in bytes.
-		packets.UnknownCount = int(wire.MissingEdgeEpochCount)
-		meanBytes := max(wire.Total/max(packets.Covered, 1), 1)
-		bytes = coverage.Traffic{Covered: meanBytes * packets.Covered, Missing: meanBytes * packets.Missing, UnknownCount: packets.UnknownCount}
 	}
 	return [...]coverage.Traffic{coverage.PacketsIndex: packets, coverage.BytesIndex: bytes}
 }

@@ -2,7 +2,6 @@ package query
 
 import (
 	"fmt"
-	"reflect"
 	"testing"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -10,7 +9,6 @@ import (
 
 	"github.com/rivermark/sketchmon/internal/stats/aggregate"
 	"github.com/rivermark/sketchmon/internal/stats/coverage"
-	"github.com/rivermark/sketchmon/proto/querypb"
 )
 
 func checkRoundTrip[Message ShardRequest | ShardReply](t *rapid.T, expected *Message) {
@@ -61,13 +59,5 @@ func TestReplyWithUnequalColumnsIsRefused(t *testing.T) {
 	wire.RowValues = wire.RowValues[:1]
 	if _, err := DecodeShardReply(wire); err == nil {
 		t.Error("DecodeShardReply accepted 1 value for 2 rows")
-	}
-}
-
-func TestMissingLoadOfAnEarlierReleaseIsUnknown(t *testing.T) {
-	actual := decodeTraffic(&querypb.ShardReply{Total: 3000, CoveredPackets: 30, MissingPackets: 10, MissingEdgeEpochCount: 2})
-	expected := [...]coverage.Traffic{{Covered: 30, Missing: 10, UnknownCount: 2}, {Covered: 3000, Missing: 1000, UnknownCount: 2}}
-	if !reflect.DeepEqual(actual, expected) {
-		t.Errorf("the traffic is %+v, expected %+v", actual, expected)
 	}
 }

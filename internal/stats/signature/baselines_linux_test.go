@@ -32,7 +32,7 @@ type timeline struct {
 }
 
 // releases states which parts of the cluster are of release 2b44958.
-type releases struct{ hasOldEdges, hasOldRelay bool }
+type releases struct{ hasOldEdges bool }
 
 // encodeReply leaves out what those parts do not report.
 func (r releases) encodeReply(t *testing.T, reply draw.Reply) []byte {
@@ -41,9 +41,7 @@ func (r releases) encodeReply(t *testing.T, reply draw.Reply) []byte {
 	var message querypb.DrawReply
 	testkit.RequireNoError(t, proto.Unmarshal(encoded, &message))
 	for _, result := range message.Results {
-		if r.hasOldRelay {
-			result.IpLengths, result.AbsenceMasks = nil, nil
-		} else if r.hasOldEdges {
+		if r.hasOldEdges {
 			clear(result.IpLengths)
 		}
 	}
@@ -259,10 +257,8 @@ func TestRestartOfIdleEdgesDuringAnUpgradeMakesNoFloodOrdinary(t *testing.T) {
 	restart := timeline{startEpochs: map[traffic.EdgeID]traffic.Epoch{8: alertEpoch - 1, 9: alertEpoch - 1}, loads: map[traffic.Epoch][]attack.Load{
 		2: {service}, 1: {service, {Generate: flood, Rate: 20_000, EdgeCount: 1}}, 0: {service, {Generate: flood, Rate: 60_000, EdgeCount: 1}},
 	}}
-	for cluster, expected := range map[releases]signature.Verdict{{hasOldEdges: true}: signature.Attack, {hasOldRelay: true}: signature.Inconclusive} {
-		if actual := restart.findSignature(t, cluster); actual.Verdict != expected {
-			t.Errorf("with %+v the verdict is %s, expected %s", cluster, actual.Verdict, expected)
-		}
+	if actual := restart.findSignature(t, releases{hasOldEdges: true}); actual.Verdict != signature.Attack {
+		t.Errorf("the verdict is %s, expected %s", actual.Verdict, signature.Attack)
 	}
 }
 

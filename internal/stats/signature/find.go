@@ -37,8 +37,6 @@ type Input struct {
 	Current      Traffic
 	// Baselines are tried in order, since an earlier part of the attack can be in any of them.
 	Baselines []Baseline
-	// OmitsBaselines is set if some edges have further baselines, but the samples do not say which edges.
-	OmitsBaselines bool
 }
 
 // Traffic is the samples of one period.
@@ -180,10 +178,7 @@ func (c *comparison) findSignature(random *rand.Rand) Signature {
 	riseShare, collateral := c.measureTerms(terms)
 	switch {
 	case riseShare.Estimate < minVectorShare && minVectorShare*countDeviations(c.searchPoints) > minDeviationCount:
-		// The attack's start can make it look ordinary there, which an omitted baseline would show.
-		if !c.baseline.IsAdjacent || !c.OmitsBaselines {
-			result.Verdict = Ordinary
-		}
+		result.Verdict = Ordinary
 		return result
 	case riseShare.Lower < minVectorShare:
 		return result
