@@ -96,7 +96,7 @@ var mutations = []struct {
 		{"stats/coverage/source.go", "!edge.HasTraffic(direction)", "(source.HasSummary || !edge.HasTraffic(direction))"},
 	}},
 	{"no mark on a waiting join", audit.NeverShort, "is complete without edge", []string{"join and leave across partitions"}, []replacement{
-		{"coordinator/router/hosts.go", "!isCurrent || ", ""},
+		{"coordinator/router/uncertain.go", "if !isCurrent {", "if false {"},
 		{"stats/coverage/facts.go", "f.Catalog.IsUnconfirmed || slices", "f.Catalog.IsUnconfirmed || false && slices"},
 	}},
 	{"a join from the next epoch", audit.NeverShort, "covers or names edge|is complete without edge", []string{"join and leave", "join and leave"}, []replacement{

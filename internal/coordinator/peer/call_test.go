@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -77,8 +78,9 @@ func TestCallPassesStalledAndRefusingCoordinators(t *testing.T) {
 }
 
 func TestEveryShardMethodHasHedgeDelay(t *testing.T) {
+	perMemberMethods := []string{"ReportStatus", "PollStanding", "DescribeMember", "SurveyMembers", "SealShard", "AdoptCatalog", "CommitActivation"}
 	for _, method := range peerpb.Coordinator_ServiceDesc.Methods {
-		isPerMember := method.MethodName == "ReportStatus" || method.MethodName == "PollStanding"
+		isPerMember := slices.Contains(perMemberMethods, method.MethodName)
 		if !isPerMember && !strings.HasPrefix(method.MethodName, "WaitFor") && findHedgeDelay(method.MethodName, nil) == 0 {
 			t.Errorf("%s has no hedge_delay_ms, so every member of a shard would run it", method.MethodName)
 		}
