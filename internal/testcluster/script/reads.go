@@ -35,6 +35,8 @@ func queryCounts(s *Scenario, line *Line) (string, error) {
 	if err != nil {
 		return "", err
 	}
+	// History widens a range to the periods that it retains.
+	first, end = min(first, traffic.EpochAt(answer.Start)), max(end, traffic.EpochAt(answer.End))
 	actual, expected := map[string]float64{}, s.countTruePackets(request, first, end)
 	for _, result := range answer.Results {
 		actual[result.Key] = result.Estimate
