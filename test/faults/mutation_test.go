@@ -105,7 +105,7 @@ var mutations = []struct {
 	}},
 	{"a leave before the last epoch", audit.NeverShort, "covers or names edge|is complete without edge", []string{"join and leave"}, []replacement{
 		{"coordinator/ingest/join.go", "EndEpoch: lastEpoch + 1}", "EndEpoch: lastEpoch}"},
-		{"coordinator/store/catalog.go", "u.state.retainSummaries(change)", ""},
+		{"coordinator/store/catalog.go", "\tu.state.retainSummaries(change)\n", "\n"},
 	}},
 }
 
