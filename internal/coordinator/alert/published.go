@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/rivermark/sketchmon/internal/catalog"
+	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
 // State orders the changes of Config, and the catalog carries the newest to every shard. The catalog's is therefore
@@ -37,5 +38,11 @@ func (m *Manager) regainRules(state *State) error {
 	state.replaceConfig(config, published.ConfiguredAt)
 	state.finishChange()
 	state.ConfigVersion = published.Version
+	// A regained rule has applied since ConfiguredAt at the latest, so it evaluates the epochs of the outage late.
+	for _, rule := range state.Rules {
+		if _, exists := state.Evaluations[rule.Name]; !exists && !published.ConfiguredAt.IsZero() {
+			state.Evaluations[rule.Name] = Evaluation{FirstEpoch: traffic.EpochAt(published.ConfiguredAt) + 1}
+		}
+	}
 	return nil
 }
