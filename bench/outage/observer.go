@@ -114,7 +114,8 @@ func (o *observer) waitForHistory(ctx context.Context) (epochCount int, _ error)
 func (o *observer) measureFreshness(ctx context.Context) error {
 	first := traffic.EpochAt(o.start.Add(connectionTime))
 	for epoch := first; wait.Sleep(ctx, time.Until(epoch.End())); epoch++ {
-		epochs := history.NewRange(epoch, min(newRangeEpochCount, int(epoch-first+1)))
+		// A range that starts before the retention is widened to whole minutes, which can be in the outage.
+		epochs := history.NewRange(epoch, min(newRangeEpochCount, int(epoch-first+1), int(*retention/traffic.EpochDuration)))
 		var group errgroup.Group
 		for delays, request := range map[*[]time.Duration]query.Request{
 			&o.epochDelays: {Epoch: &epoch, Dimension: traffic.DstPort},
