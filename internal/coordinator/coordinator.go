@@ -141,6 +141,7 @@ func openCoordinator(config Config, options Options) (*coordinator, error) {
 	customers := catalogsync.NewCustomerCache(self.Store)
 	syncer := catalogsync.NewSyncer(self, customers)
 	shardEpochs := epochs.NewService(self, config.CacheBytes, registry)
+	self.Node.SetTransferGate(shardEpochs.WaitForIdleTime)
 	loads := epochs.NewLoads(shardEpochs.Cache)
 	planner := planning.NewService(self, shardEpochs, customers, registry)
 	lateArrivals := alerting.NewLateArrivals(self)

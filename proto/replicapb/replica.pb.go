@@ -834,8 +834,12 @@ type Chunk struct {
 	StateBytes uint64 `protobuf:"varint,5,opt,name=state_bytes,json=stateBytes,proto3" json:"state_bytes,omitempty"`
 	// In the first chunk of a backup, a time on the group's clock before which it lacks no acknowledged command, or zero.
 	UnixNanoseconds int64 `protobuf:"varint,6,opt,name=unix_nanoseconds,json=unixNanoseconds,proto3" json:"unix_nanoseconds,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// In UpdateSnapshot, the chunk stands for the keys from the previous chunk's end_key up to this one, exclusive.
+	EndKey []byte `protobuf:"bytes,7,opt,name=end_key,json=endKey,proto3" json:"end_key,omitempty"`
+	// In UpdateSnapshot, the chunk stands for a whole range whose digest matches, and has no pairs.
+	IsEqual       bool `protobuf:"varint,8,opt,name=is_equal,json=isEqual,proto3" json:"is_equal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Chunk) Reset() {
@@ -908,6 +912,83 @@ func (x *Chunk) GetUnixNanoseconds() int64 {
 		return x.UnixNanoseconds
 	}
 	return 0
+}
+
+func (x *Chunk) GetEndKey() []byte {
+	if x != nil {
+		return x.EndKey
+	}
+	return nil
+}
+
+func (x *Chunk) GetIsEqual() bool {
+	if x != nil {
+		return x.IsEqual
+	}
+	return false
+}
+
+// RangeDigest describes the receiver's keys from the previous range's end_key up to this one, exclusive.
+// The first range starts at the key 0x00, and the last ends at 0xff.
+type RangeDigest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	EndKey []byte                 `protobuf:"bytes,1,opt,name=end_key,json=endKey,proto3" json:"end_key,omitempty"`
+	// The size and the SHA-256 of the range, encoded as Chunk.pairs.
+	ByteCount     uint64 `protobuf:"varint,2,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
+	Digest        []byte `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RangeDigest) Reset() {
+	*x = RangeDigest{}
+	mi := &file_replicapb_replica_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RangeDigest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RangeDigest) ProtoMessage() {}
+
+func (x *RangeDigest) ProtoReflect() protoreflect.Message {
+	mi := &file_replicapb_replica_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RangeDigest.ProtoReflect.Descriptor instead.
+func (*RangeDigest) Descriptor() ([]byte, []int) {
+	return file_replicapb_replica_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *RangeDigest) GetEndKey() []byte {
+	if x != nil {
+		return x.EndKey
+	}
+	return nil
+}
+
+func (x *RangeDigest) GetByteCount() uint64 {
+	if x != nil {
+		return x.ByteCount
+	}
+	return 0
+}
+
+func (x *RangeDigest) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
 }
 
 var File_replicapb_replica_proto protoreflect.FileDescriptor
@@ -996,7 +1077,7 @@ const file_replicapb_replica_proto_rawDesc = "" +
 	"\bposition\x18\x01 \x01(\v2\x1e.sketchmon.replica.v2.PositionR\bposition\x12@\n" +
 	"\n" +
 	"membership\x18\x02 \x01(\v2 .sketchmon.replica.v2.MembershipR\n" +
-	"membership\"\xe9\x01\n" +
+	"membership\"\x9d\x02\n" +
 	"\x05Chunk\x12:\n" +
 	"\benvelope\x18\x01 \x01(\v2\x1e.sketchmon.replica.v2.EnvelopeR\benvelope\x12\x14\n" +
 	"\x05pairs\x18\x02 \x01(\fR\x05pairs\x12\x17\n" +
@@ -1004,10 +1085,18 @@ const file_replicapb_replica_proto_rawDesc = "" +
 	"\x10authority_digest\x18\x04 \x01(\x06R\x0fauthorityDigest\x12\x1f\n" +
 	"\vstate_bytes\x18\x05 \x01(\x04R\n" +
 	"stateBytes\x12)\n" +
-	"\x10unix_nanoseconds\x18\x06 \x01(\x03R\x0funixNanoseconds2\xbb\x02\n" +
+	"\x10unix_nanoseconds\x18\x06 \x01(\x03R\x0funixNanoseconds\x12\x17\n" +
+	"\aend_key\x18\a \x01(\fR\x06endKey\x12\x19\n" +
+	"\bis_equal\x18\b \x01(\bR\aisEqual\"]\n" +
+	"\vRangeDigest\x12\x17\n" +
+	"\aend_key\x18\x01 \x01(\fR\x06endKey\x12\x1d\n" +
+	"\n" +
+	"byte_count\x18\x02 \x01(\x04R\tbyteCount\x12\x16\n" +
+	"\x06digest\x18\x03 \x01(\fR\x06digest2\x91\x03\n" +
 	"\x04Peer\x12D\n" +
 	"\x04Send\x12\x1e.sketchmon.replica.v2.Envelope\x1a\x1a.sketchmon.replica.v2.Done(\x01\x12L\n" +
-	"\x0fInstallSnapshot\x12\x1b.sketchmon.replica.v2.Chunk\x1a\x1a.sketchmon.replica.v2.Done(\x01\x12L\n" +
+	"\x0fInstallSnapshot\x12\x1b.sketchmon.replica.v2.Chunk\x1a\x1a.sketchmon.replica.v2.Done(\x01\x12T\n" +
+	"\x0eUpdateSnapshot\x12\x1b.sketchmon.replica.v2.Chunk\x1a!.sketchmon.replica.v2.RangeDigest(\x010\x01\x12L\n" +
 	"\x06Backup\x12#.sketchmon.replica.v2.BackupRequest\x1a\x1b.sketchmon.replica.v2.Chunk0\x01\x12Q\n" +
 	"\tKeepAlive\x12&.sketchmon.replica.v2.KeepAliveRequest\x1a\x1a.sketchmon.replica.v2.Done0\x01B0Z.github.com/rivermark/sketchmon/proto/replicapbb\x06proto3"
 
@@ -1023,7 +1112,7 @@ func file_replicapb_replica_proto_rawDescGZIP() []byte {
 	return file_replicapb_replica_proto_rawDescData
 }
 
-var file_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_replicapb_replica_proto_goTypes = []any{
 	(*Done)(nil),             // 0: sketchmon.replica.v2.Done
 	(*KeepAliveRequest)(nil), // 1: sketchmon.replica.v2.KeepAliveRequest
@@ -1037,32 +1126,35 @@ var file_replicapb_replica_proto_goTypes = []any{
 	(*Identity)(nil),         // 9: sketchmon.replica.v2.Identity
 	(*AppliedState)(nil),     // 10: sketchmon.replica.v2.AppliedState
 	(*Chunk)(nil),            // 11: sketchmon.replica.v2.Chunk
-	nil,                      // 12: sketchmon.replica.v2.Probe.MetadataEntry
-	nil,                      // 13: sketchmon.replica.v2.Member.MetadataEntry
+	(*RangeDigest)(nil),      // 12: sketchmon.replica.v2.RangeDigest
+	nil,                      // 13: sketchmon.replica.v2.Probe.MetadataEntry
+	nil,                      // 14: sketchmon.replica.v2.Member.MetadataEntry
 }
 var file_replicapb_replica_proto_depIdxs = []int32{
 	4,  // 0: sketchmon.replica.v2.Envelope.probe:type_name -> sketchmon.replica.v2.Probe
 	5,  // 1: sketchmon.replica.v2.Envelope.probe_reply:type_name -> sketchmon.replica.v2.ProbeReply
 	6,  // 2: sketchmon.replica.v2.Envelope.last:type_name -> sketchmon.replica.v2.Position
-	12, // 3: sketchmon.replica.v2.Probe.metadata:type_name -> sketchmon.replica.v2.Probe.MetadataEntry
+	13, // 3: sketchmon.replica.v2.Probe.metadata:type_name -> sketchmon.replica.v2.Probe.MetadataEntry
 	6,  // 4: sketchmon.replica.v2.ProbeReply.last:type_name -> sketchmon.replica.v2.Position
 	7,  // 5: sketchmon.replica.v2.ProbeReply.membership:type_name -> sketchmon.replica.v2.Membership
 	8,  // 6: sketchmon.replica.v2.Membership.members:type_name -> sketchmon.replica.v2.Member
-	13, // 7: sketchmon.replica.v2.Member.metadata:type_name -> sketchmon.replica.v2.Member.MetadataEntry
+	14, // 7: sketchmon.replica.v2.Member.metadata:type_name -> sketchmon.replica.v2.Member.MetadataEntry
 	7,  // 8: sketchmon.replica.v2.Identity.membership:type_name -> sketchmon.replica.v2.Membership
 	6,  // 9: sketchmon.replica.v2.AppliedState.position:type_name -> sketchmon.replica.v2.Position
 	7,  // 10: sketchmon.replica.v2.AppliedState.membership:type_name -> sketchmon.replica.v2.Membership
 	3,  // 11: sketchmon.replica.v2.Chunk.envelope:type_name -> sketchmon.replica.v2.Envelope
 	3,  // 12: sketchmon.replica.v2.Peer.Send:input_type -> sketchmon.replica.v2.Envelope
 	11, // 13: sketchmon.replica.v2.Peer.InstallSnapshot:input_type -> sketchmon.replica.v2.Chunk
-	2,  // 14: sketchmon.replica.v2.Peer.Backup:input_type -> sketchmon.replica.v2.BackupRequest
-	1,  // 15: sketchmon.replica.v2.Peer.KeepAlive:input_type -> sketchmon.replica.v2.KeepAliveRequest
-	0,  // 16: sketchmon.replica.v2.Peer.Send:output_type -> sketchmon.replica.v2.Done
-	0,  // 17: sketchmon.replica.v2.Peer.InstallSnapshot:output_type -> sketchmon.replica.v2.Done
-	11, // 18: sketchmon.replica.v2.Peer.Backup:output_type -> sketchmon.replica.v2.Chunk
-	0,  // 19: sketchmon.replica.v2.Peer.KeepAlive:output_type -> sketchmon.replica.v2.Done
-	16, // [16:20] is the sub-list for method output_type
-	12, // [12:16] is the sub-list for method input_type
+	11, // 14: sketchmon.replica.v2.Peer.UpdateSnapshot:input_type -> sketchmon.replica.v2.Chunk
+	2,  // 15: sketchmon.replica.v2.Peer.Backup:input_type -> sketchmon.replica.v2.BackupRequest
+	1,  // 16: sketchmon.replica.v2.Peer.KeepAlive:input_type -> sketchmon.replica.v2.KeepAliveRequest
+	0,  // 17: sketchmon.replica.v2.Peer.Send:output_type -> sketchmon.replica.v2.Done
+	0,  // 18: sketchmon.replica.v2.Peer.InstallSnapshot:output_type -> sketchmon.replica.v2.Done
+	12, // 19: sketchmon.replica.v2.Peer.UpdateSnapshot:output_type -> sketchmon.replica.v2.RangeDigest
+	11, // 20: sketchmon.replica.v2.Peer.Backup:output_type -> sketchmon.replica.v2.Chunk
+	0,  // 21: sketchmon.replica.v2.Peer.KeepAlive:output_type -> sketchmon.replica.v2.Done
+	17, // [17:22] is the sub-list for method output_type
+	12, // [12:17] is the sub-list for method input_type
 	12, // [12:12] is the sub-list for extension type_name
 	12, // [12:12] is the sub-list for extension extendee
 	0,  // [0:12] is the sub-list for field type_name
@@ -1080,7 +1172,7 @@ func file_replicapb_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replicapb_replica_proto_rawDesc), len(file_replicapb_replica_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -24,6 +24,7 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	Peer_Send_FullMethodName            = "/sketchmon.replica.v2.Peer/Send"
 	Peer_InstallSnapshot_FullMethodName = "/sketchmon.replica.v2.Peer/InstallSnapshot"
+	Peer_UpdateSnapshot_FullMethodName  = "/sketchmon.replica.v2.Peer/UpdateSnapshot"
 	Peer_Backup_FullMethodName          = "/sketchmon.replica.v2.Peer/Backup"
 	Peer_KeepAlive_FullMethodName       = "/sketchmon.replica.v2.Peer/KeepAlive"
 )
@@ -38,6 +39,10 @@ type PeerClient interface {
 	Send(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[Envelope, Done], error)
 	// InstallSnapshot replaces the receiver's state. The first chunk has the envelope.
 	InstallSnapshot(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[Chunk, Done], error)
+	// UpdateSnapshot has the effect of InstallSnapshot, and sends only the key ranges that differ. The first
+	// chunk has the envelope and no pairs. Each RangeDigest is then answered with chunks up to its end_key.
+	// An empty receiver fails with FAILED_PRECONDITION, and release 94e35a2e lacks the call.
+	UpdateSnapshot(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[Chunk, RangeDigest], error)
 	// Backup streams a state that includes every acknowledged command.
 	Backup(ctx context.Context, in *BackupRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Chunk], error)
 	// KeepAlive sends a message every few seconds, so that a caller with much queued data hears
@@ -79,9 +84,22 @@ func (c *peerClient) InstallSnapshot(ctx context.Context, opts ...grpc.CallOptio
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Peer_InstallSnapshotClient = grpc.ClientStreamingClient[Chunk, Done]
 
+func (c *peerClient) UpdateSnapshot(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[Chunk, RangeDigest], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Peer_ServiceDesc.Streams[2], Peer_UpdateSnapshot_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[Chunk, RangeDigest]{ClientStream: stream}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Peer_UpdateSnapshotClient = grpc.BidiStreamingClient[Chunk, RangeDigest]
+
 func (c *peerClient) Backup(ctx context.Context, in *BackupRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Chunk], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Peer_ServiceDesc.Streams[2], Peer_Backup_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Peer_ServiceDesc.Streams[3], Peer_Backup_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -100,7 +118,7 @@ type Peer_BackupClient = grpc.ServerStreamingClient[Chunk]
 
 func (c *peerClient) KeepAlive(ctx context.Context, in *KeepAliveRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Done], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Peer_ServiceDesc.Streams[3], Peer_KeepAlive_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Peer_ServiceDesc.Streams[4], Peer_KeepAlive_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -127,6 +145,10 @@ type PeerServer interface {
 	Send(grpc.ClientStreamingServer[Envelope, Done]) error
 	// InstallSnapshot replaces the receiver's state. The first chunk has the envelope.
 	InstallSnapshot(grpc.ClientStreamingServer[Chunk, Done]) error
+	// UpdateSnapshot has the effect of InstallSnapshot, and sends only the key ranges that differ. The first
+	// chunk has the envelope and no pairs. Each RangeDigest is then answered with chunks up to its end_key.
+	// An empty receiver fails with FAILED_PRECONDITION, and release 94e35a2e lacks the call.
+	UpdateSnapshot(grpc.BidiStreamingServer[Chunk, RangeDigest]) error
 	// Backup streams a state that includes every acknowledged command.
 	Backup(*BackupRequest, grpc.ServerStreamingServer[Chunk]) error
 	// KeepAlive sends a message every few seconds, so that a caller with much queued data hears
@@ -147,6 +169,9 @@ func (UnimplementedPeerServer) Send(grpc.ClientStreamingServer[Envelope, Done]) 
 }
 func (UnimplementedPeerServer) InstallSnapshot(grpc.ClientStreamingServer[Chunk, Done]) error {
 	return status.Error(codes.Unimplemented, "method InstallSnapshot not implemented")
+}
+func (UnimplementedPeerServer) UpdateSnapshot(grpc.BidiStreamingServer[Chunk, RangeDigest]) error {
+	return status.Error(codes.Unimplemented, "method UpdateSnapshot not implemented")
 }
 func (UnimplementedPeerServer) Backup(*BackupRequest, grpc.ServerStreamingServer[Chunk]) error {
 	return status.Error(codes.Unimplemented, "method Backup not implemented")
@@ -189,6 +214,13 @@ func _Peer_InstallSnapshot_Handler(srv interface{}, stream grpc.ServerStream) er
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Peer_InstallSnapshotServer = grpc.ClientStreamingServer[Chunk, Done]
 
+func _Peer_UpdateSnapshot_Handler(srv interface{}, stream grpc.ServerStream) error {
+	return srv.(PeerServer).UpdateSnapshot(&grpc.GenericServerStream[Chunk, RangeDigest]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Peer_UpdateSnapshotServer = grpc.BidiStreamingServer[Chunk, RangeDigest]
+
 func _Peer_Backup_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(BackupRequest)
 	if err := stream.RecvMsg(m); err != nil {
@@ -227,6 +259,12 @@ var Peer_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "InstallSnapshot",
 			Handler:       _Peer_InstallSnapshot_Handler,
+			ClientStreams: true,
+		},
+		{
+			StreamName:    "UpdateSnapshot",
+			Handler:       _Peer_UpdateSnapshot_Handler,
+			ServerStreams: true,
 			ClientStreams: true,
 		},
 		{

@@ -30,14 +30,15 @@ func (m *Member) PlaceLeader(ctx context.Context, edges EdgeStreams) {
 		if !wait.Sleep(ctx, transferTime.Sub(now)) {
 			return
 		}
-		// After a pause or a step of the clock, a boundary may be near.
-		if m.ReadClock().Sub(transferTime).Abs() >= time.Second {
+		// After a pause or a step of the clock, a boundary may be near. A slow leader may never be on time.
+		isOnTime := m.ReadClock().Sub(transferTime).Abs() < time.Second
+		if !isOnTime && !m.Node.IsSlow() {
 			continue
 		}
 		// An edge sends to its leader in every epoch, and to the followers only if that does not reply. A new
 		// leader has yet to hear from its edges, so only the second check counts.
 		activeCount := edges.CountActiveEdges()
-		isUnreached := m.IsLeader() && len(m.listFollowers(func(report Report) bool { return int(report.GetActiveEdgeCount()) > 2*activeCount })) > 0
+		isUnreached := isOnTime && m.IsLeader() && len(m.listFollowers(func(report Report) bool { return int(report.GetActiveEdgeCount()) > 2*activeCount })) > 0
 		connectedCount := edges.ConnectedEdgeCount()
 		excludedNames := m.listFollowers(func(report Report) bool { return 2*int(report.GetConnectedEdgeCount()) < connectedCount })
 		if isUnreached && wasUnreached {

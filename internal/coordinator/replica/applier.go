@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -11,11 +12,14 @@ import (
 )
 
 // appliedKey holds the AppliedState in the state database. It sorts before the
-// state machine's keys, and keyLimit after them.
+// state machine's keys, which start at firstMachineKey. Every key is from firstKey up to keyLimit, exclusive.
 var (
-	appliedKey = []byte("\x00applied")
-	keyLimit   = []byte{0xff}
+	appliedKey                          = []byte("\x00applied")
+	firstKey, firstMachineKey, keyLimit = []byte{0}, []byte{1}, []byte{0xff}
 )
+
+// errBaseChanged ends a transfer, and not the member. The leader starts another.
+var errBaseChanged = errors.New("the receiver has applied entries since it sent the digests of its state")
 
 // applyOutcome is the result of one entry. It is zero unless a command was applied.
 type applyOutcome struct {
@@ -74,10 +78,21 @@ func commitState(batch *pebble.Batch, applied *replicapb.AppliedState) error {
 	return batch.Commit(pebble.NoSync)
 }
 
-// install replaces the state with snapshot, unless the state is already as new.
+// checkBase fails if a difference from the state at baseIndex no longer applies. A baseIndex of 0 stands for any state.
+func (a *applier) checkBase(baseIndex uint64) error {
+	if index := a.applied.GetPosition().GetIndex(); baseIndex != 0 && baseIndex != index {
+		return fmt.Errorf("%w: its index was %d, and is %d", errBaseChanged, baseIndex, index)
+	}
+	return nil
+}
+
+// install replaces the state with snapshot, unless the state is already as new. errBaseChanged leaves it unchanged.
 func (a *applier) install(ctx context.Context, snapshot *stagedSnapshot) error {
 	if snapshot.applied.Position.GetIndex() <= a.applied.GetPosition().GetIndex() {
 		return nil
+	}
+	if err := a.checkBase(snapshot.baseIndex); err != nil {
+		return err
 	}
 	if err := a.disk.ingest(ctx, snapshot); err != nil {
 		return err

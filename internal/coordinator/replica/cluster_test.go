@@ -29,7 +29,7 @@ func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 const testTimeout = time.Minute
 
 // smallLimits make a few hundred kilobytes of commands evict and compact entries.
-var smallLimits = limits{messageBytes: 16 << 10, pendingBytes: 4 << 20, cacheBytes: 32 << 10, retainedBytes: 256 << 10}
+var smallLimits = limits{messageBytes: 16 << 10, pendingBytes: 4 << 20, cacheBytes: 32 << 10, retainedBytes: 256 << 10, rangeBytes: 16 << 10}
 
 // testMember runs a Node with real sockets on loopback and a real directory.
 type testMember struct {

@@ -33,9 +33,13 @@ type limits struct {
 	// retainedBytes of applied entries stay on disk while a member lacks them, so
 	// that a member that was down for a few minutes needs no snapshot.
 	retainedBytes int
+	// rangeBytes of keys and values share a digest when two states are compared.
+	rangeBytes int
 }
 
-var defaultLimits = limits{messageBytes: 1 << 20, pendingBytes: 128 << 20, cacheBytes: 64 << 20, retainedBytes: 1 << 30}
+var defaultLimits = limits{
+	messageBytes: 1 << 20, pendingBytes: 128 << 20, cacheBytes: 64 << 20, retainedBytes: 1 << 30, rangeBytes: 128 << 10,
+}
 
 // outgoing is a message for the transport. The core leaves the Raft message
 // unencoded, because its entries may have to be read from disk.

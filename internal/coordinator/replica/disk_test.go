@@ -250,9 +250,35 @@ func openApplier(t *testing.T, fileSystem vfs.FS) (*applier, storedState, *listM
 
 func TestSnapshotInstallationIsAtomicAtEveryCrashPoint(t *testing.T) {
 	t.Parallel()
+	t.Run("whole", func(t *testing.T) {
+		checkEveryCrashPoint(t, func(sender, receiver *disk) (*stagedSnapshot, error) {
+			var chunks []*replicapb.Chunk
+			testkit.RequireNoError(t, sender.exportState(nil, func(chunk *replicapb.Chunk) error {
+				chunks = append(chunks, proto.CloneOf(chunk))
+				return nil
+			}))
+			return receiver.stageSnapshot(chunks[0], func() (*replicapb.Chunk, error) { chunks = chunks[1:]; return chunks[0], nil })
+		})
+	})
+	t.Run("difference", func(t *testing.T) {
+		checkEveryCrashPoint(t, func(sender, receiver *disk) (*stagedSnapshot, error) {
+			snapshot, sentBytes, err := stageDifference(sender, receiver, 1)
+			if sentBytes > 19*100<<10 {
+				t.Errorf("%d bytes were sent, expected the receiver to keep two commands", sentBytes)
+			}
+			return snapshot, err
+		})
+	})
+}
+
+func checkEveryCrashPoint(t *testing.T, stage func(sender, receiver *disk) (*stagedSnapshot, error)) {
+	var commands [][]byte
+	for range 20 {
+		commands = append(commands, newCommand(100<<10))
+	}
 	applyCommands := func(a *applier, count uint64, isLogged bool) {
 		for index := uint64(2); index < 2+count; index++ {
-			entry := &raftpb.Entry{Term: new(uint64(1)), Index: &index, Data: appendEntryData(nil, newCommand(100<<10))}
+			entry := &raftpb.Entry{Term: new(uint64(1)), Index: &index, Data: appendEntryData(nil, commands[index-2])}
 			if isLogged {
 				testkit.RequireNoError(t, a.disk.log.write(&logWrite{hardState: hardState{term: 1, commit: index}, entries: []*raftpb.Entry{entry}}))
 			}
@@ -263,12 +289,7 @@ func TestSnapshotInstallationIsAtomicAtEveryCrashPoint(t *testing.T) {
 	images := bootstrappedImages(3)
 	sender, _, expected := openApplier(t, images[0].CrashClone(vfs.CrashCloneCfg{}))
 	applyCommands(sender, 20, false)
-	var chunks []*replicapb.Chunk
-	testkit.RequireNoError(t, sender.disk.exportState(nil, func(chunk *replicapb.Chunk) error {
-		chunks = append(chunks, proto.CloneOf(chunk))
-		return nil
-	}))
-	testkit.RequireNoError(t, sender.disk.close())
+	defer sender.disk.close()
 
 	memory := images[1].CrashClone(vfs.CrashCloneCfg{})
 	random := rand.New(rand.NewPCG(1, 2))
@@ -286,7 +307,7 @@ func TestSnapshotInstallationIsAtomicAtEveryCrashPoint(t *testing.T) {
 	// These stay in the memtable, which is where Pebble would defer an ingestion.
 	applyCommands(receiver, 3, true)
 	isInstalling.Store(true)
-	snapshot, err := receiver.disk.stageSnapshot(chunks[0], func() (*replicapb.Chunk, error) { chunks = chunks[1:]; return chunks[0], nil })
+	snapshot, err := stage(sender.disk, receiver.disk)
 	testkit.RequireNoError(t, err)
 	testkit.RequireNoError(t, receiver.install(t.Context(), snapshot))
 	final := memory.CrashClone(vfs.CrashCloneCfg{})

@@ -24,6 +24,8 @@ type leadership struct {
 	abortTick uint64
 	// promotionIndex is the commit index at the last call of promoteLearner.
 	promotionIndex uint64
+	// placementIndex is the commit index at the last call of transferToPreferred.
+	placementIndex uint64
 
 	// pendingWriteCount is the log writes that are requested and not yet synced, and
 	// pendingVoteCount those of them that change the term or the vote.

@@ -8,6 +8,7 @@ import (
 type metrics struct {
 	writeSeconds, applySeconds, readSeconds prometheus.Histogram
 	droppedMessages, installedSnapshots     prometheus.Counter
+	sentBytes, skippedBytes                 prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer, n *Node) *metrics {
@@ -39,5 +40,7 @@ func newMetrics(registerer prometheus.Registerer, n *Node) *metrics {
 		readSeconds:        newHistogram("read_barrier_seconds", "Time that a read waits for a quorum and for the entries before it."),
 		droppedMessages:    newCounter("dropped_messages_total", "Messages not sent because a peer was unreachable or slow."),
 		installedSnapshots: newCounter("installed_snapshots_total", "Snapshots received and installed."),
+		sentBytes:          newCounter("snapshot_sent_bytes_total", "Keys and values sent in snapshots."),
+		skippedBytes:       newCounter("snapshot_skipped_bytes_total", "Keys and values left out of snapshots because the receiver had them."),
 	}
 }

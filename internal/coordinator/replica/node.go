@@ -50,6 +50,8 @@ type Node struct {
 	links             map[linkKey]chan outgoing
 	leadership        Leadership
 	leadershipChanged chan struct{}
+	// waitForIdleTime is the argument of SetTransferGate, or nil.
+	waitForIdleTime func(context.Context) error
 }
 
 // Open opens the data directory and calls machine.Restore.

@@ -56,7 +56,13 @@ func (c *core) listPreferredIDs() (ids []uint64) {
 
 func (c *core) transferToPreferred(excludedNames ...string) bool {
 	ownPercent := c.stalls.measurePercent()
-	isSlow := ownPercent >= slowPercent
+	isSlow := c.stalls.isSlow()
+	// A slow leader reads its followers' reports late, so they need only have what was committed at its last check.
+	minIndex := c.log.hardState.commit
+	if isSlow {
+		minIndex = c.leadership.placementIndex
+	}
+	c.leadership.placementIndex = c.log.hardState.commit
 	// A successor must have a rank below bestRank, and a stallPercent below percentLimit.
 	bestRank, percentLimit := c.rankMember(c.self.Name), uint32(maxPreferredPercent)
 	switch {
@@ -70,7 +76,7 @@ func (c *core) transferToPreferred(excludedNames ...string) bool {
 		follower := c.peers[id]
 		rank := c.rankMember(follower.name)
 		isBetter := rank < bestRank && (follower.stallPercent == nil || *follower.stallPercent < percentLimit)
-		if isBetter && c.isReadyToLead(follower, progress) && !slices.Contains(excludedNames, follower.name) {
+		if isBetter && c.isReadyToLead(follower, progress, minIndex) && !slices.Contains(excludedNames, follower.name) {
 			successorID, bestRank = id, rank
 		}
 	})
@@ -86,9 +92,13 @@ func (c *core) transferToPreferred(excludedNames ...string) bool {
 	return c.startTransfer(successorID)
 }
 
-// isReadyToLead reports whether follower is a stable voter that has caught up.
-func (c *core) isReadyToLead(follower peer, progress tracker.Progress) bool {
-	isStable := c.tickCount-max(follower.activeTick, follower.probeTick) >= stableTicks
-	hasCaughtUp := follower.appliedIndex > 0 && follower.appliedIndex+maxLagCount >= c.log.hardState.commit
-	return !progress.IsLearner && progress.State == tracker.StateReplicate && isStable && hasCaughtUp
+// isReadyToLead reports whether follower is a stable voter that has applied nearly all entries up to minIndex.
+func (c *core) isReadyToLead(follower peer, progress tracker.Progress, minIndex uint64) bool {
+	stableTick := follower.probeTick
+	// A gap in the contact with a slow leader may be that leader's own.
+	if !c.stalls.isSlow() {
+		stableTick = max(stableTick, follower.activeTick)
+	}
+	hasCaughtUp := follower.appliedIndex > 0 && follower.appliedIndex+maxLagCount >= minIndex
+	return !progress.IsLearner && progress.State == tracker.StateReplicate && c.tickCount-stableTick >= stableTicks && hasCaughtUp
 }

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"errors"
-	"fmt"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -72,59 +71,6 @@ func (peerServer) KeepAlive(_ *replicapb.KeepAliveRequest, stream replicapb.Peer
 			return err
 		}
 	}
-	return nil
-}
-
-// InstallSnapshot receives one snapshot at a time, and removes its staged files whether or not it is installed.
-func (s peerServer) InstallSnapshot(stream replicapb.Peer_InstallSnapshotServer) error {
-	n := s.node
-	first, err := stream.Recv()
-	if err != nil {
-		return err
-	}
-	message, err := decodeMessage(first.Envelope)
-	if err != nil {
-		return err
-	}
-	var isRecipient bool
-	n.step(func(c *core) {
-		isRecipient = message.GetType() == raftpb.MsgSnap && c.isRecipient(first.Envelope, message)
-	})
-	if !isRecipient {
-		return fmt.Errorf("member %s is not running with ID %d", n.config.Self.Name, message.GetTo())
-	}
-	if !n.stagingMutex.TryLock() {
-		return fmt.Errorf("member %s is receiving another snapshot", n.config.Self.Name)
-	}
-	defer n.stagingMutex.Unlock()
-	// A disk that fills up would also stop the other groups that share it.
-	if n.directory.lacksSpace(first.StateBytes) {
-		_, _, _ = n.directory.deleteReplaceable(first.Envelope.Generation) // The staging then fails, and reports this error too.
-	}
-	snapshot, err := n.disk.stageSnapshot(first, stream.Recv)
-	if err != nil {
-		err = errors.Join(err, n.disk.removeSnapshot())
-		n.handleStagingError(first, err)
-		return err
-	}
-	if err := errors.Join(n.installSnapshot(first.Envelope, message, snapshot), n.disk.removeSnapshot()); err != nil {
-		return err
-	}
-	return stream.SendAndClose(&replicapb.Done{})
-}
-
-func (n *Node) installSnapshot(envelope *replicapb.Envelope, message *raftpb.Message, snapshot *stagedSnapshot) error {
-	n.applierMutex.Lock()
-	defer n.applierMutex.Unlock()
-	if n.ctx.Err() != nil {
-		return errStopped
-	}
-	if err := n.applier.install(n.ctx, snapshot); err != nil {
-		n.stop(err)
-		return err
-	}
-	n.metrics.installedSnapshots.Inc()
-	n.step(func(c *core) { c.handleInstalled(envelope, message, snapshot.applied) })
 	return nil
 }
 

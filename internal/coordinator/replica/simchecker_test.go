@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"math"
@@ -92,7 +93,34 @@ type checkedMachine struct {
 func (m *checkedMachine) Restore(db *pebble.DB) error {
 	err := m.listMachine.Restore(db)
 	m.s.checker.observeReceipt(m.latest)
+	for slot := range uint64(slotCount) {
+		var expected, actual []byte
+		if m.latest.count >= slot {
+			expected = encodeSlotValue(m.latest.count - (m.latest.count-slot)%slotCount)
+		}
+		if value, closer, err := db.Get(encodeSlotKey(slot)); err == nil {
+			actual = bytes.Clone(value)
+			m.s.check(closer.Close())
+		}
+		if !bytes.Equal(actual, expected) {
+			failf("mixed state: after %d commands, slot %d of %s has %x, expected %x", m.latest.count, slot, m.host.Address, actual, expected)
+		}
+	}
 	return err
+}
+
+// Each command of checkedMachine also overwrites or deletes one of slotCount keys, in turn. A slot returns to
+// its earlier values, so a difference that is installed on another base than its own leaves a wrong one.
+const slotCount = 4
+
+func encodeSlotKey(number uint64) []byte { return []byte{'s', byte(number % slotCount)} }
+
+// encodeSlotValue returns what the command with the given number writes, or nil if it deletes.
+func encodeSlotValue(number uint64) []byte {
+	if number%3 == 0 {
+		return nil
+	}
+	return bytes.Repeat([]byte{byte(number % 3)}, 60)
 }
 
 func (m *checkedMachine) Apply(command []byte, batch *pebble.Batch) (any, error) {
@@ -101,6 +129,11 @@ func (m *checkedMachine) Apply(command []byte, batch *pebble.Batch) (any, error)
 	requireUnique(m.s.checker.commands, serial, m.latest.count+1, "duplicate: command %d was applied as numbers %d and %d")
 	m.s.checker.ranks[m.latest.count+1] = rankSerial(command)
 	m.s.observeProgress(m.host, serial)
+	if number := m.latest.count + 1; encodeSlotValue(number) == nil {
+		m.s.check(batch.Delete(encodeSlotKey(number), nil))
+	} else {
+		m.s.check(batch.Set(encodeSlotKey(number), encodeSlotValue(number), nil))
+	}
 	return m.listMachine.Apply(command, batch)
 }
 

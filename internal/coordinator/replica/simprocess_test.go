@@ -49,6 +49,8 @@ type process struct {
 	// applierJobs run one at a time. Each returns the event that reports its end.
 	applierJobs                      []func() func(*core)
 	isWriting, isApplying, isStaging bool
+	// readers holds the open views of the state, which must be closed before the disk.
+	readers map[stateReader]bool
 	// The process's clock is zero at startTime, and runs at clockRate.
 	startTime time.Duration
 	clockRate float64
@@ -59,7 +61,7 @@ func (s *simulation) start(h *host) {
 		return
 	}
 	s.trace("start %s", h.Address)
-	p := &process{s: s, host: h, machine: &checkedMachine{s: s, host: h}}
+	p := &process{s: s, host: h, machine: &checkedMachine{s: s, host: h}, readers: map[stateReader]bool{}}
 	logger := slog.New(slog.DiscardHandler)
 	var err error
 	p.directory, err = lockDirectory(s.defect.wrapDisk(h.fs), simulatedPath, logger)
@@ -84,6 +86,9 @@ func (s *simulation) kill(h *host) {
 	if p := h.process; p != nil {
 		s.trace("stop %s", h.Address)
 		h.process = nil
+		for reader := range p.readers {
+			reader.close()
+		}
 		s.check(errors.Join(p.disk.close(), p.directory.lock.Close()))
 	}
 }
@@ -261,35 +266,4 @@ func (p *process) send(message outgoing) {
 			receiver.step(func(c *core) { c.receive(received, decoded) })
 		})
 	}
-}
-
-func (p *process) sendSnapshot(message outgoing, envelope *replicapb.Envelope) {
-	s := p.s
-	var chunk *replicapb.Chunk
-	s.check(p.disk.exportState(envelope, func(only *replicapb.Chunk) error { chunk = only; return nil }))
-	transferErr := errors.New("timeout")
-	p.schedule(200*time.Millisecond+s.drawDuration(time.Second), func() {
-		p.step(func(c *core) { c.handleSnapshotSent(message.message, transferErr) })
-	})
-	s.transmit(p.host, message.address, func(receiver *process) {
-		decoded, err := decodeMessage(envelope)
-		s.check(err)
-		if receiver.isStaging || !receiver.core.isRecipient(envelope, decoded) {
-			return
-		}
-		receiver.isStaging = true
-		receiver.applierJobs = append(receiver.applierJobs, func() func(*core) {
-			snapshot, err := receiver.disk.stageSnapshot(chunk, nil)
-			s.check(err)
-			s.check(errors.Join(receiver.applier.install(receiver.disk.ctx, snapshot), receiver.disk.removeSnapshot()))
-			s.statistics["snapshots"]++
-			s.trigger(receiver.host)
-			return func(c *core) {
-				receiver.isStaging = false
-				transferErr = nil
-				c.handleInstalled(envelope, decoded, snapshot.applied)
-			}
-		})
-		receiver.runApplier()
-	})
 }

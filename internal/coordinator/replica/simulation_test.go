@@ -35,6 +35,8 @@ const (
 	skipHeartbeatCheck defect = "heartbeat check"
 	// skipFence takes any reply as fenced.
 	skipFence defect = "fence"
+	// skipBaseCheck installs a difference on any state.
+	skipBaseCheck defect = "check of a difference's base"
 )
 
 type unsyncedLogFS struct{ vfs.FS }
@@ -132,7 +134,7 @@ func TestSimulation(t *testing.T) {
 	t.Logf("%d schedules of up to %d events: %v", count, maxEvents, totals)
 	for _, name := range []string{
 		"acknowledgements", "reads", "rollbacks", "empty disks", "cold starts", "duplicate processes", "retirements", "snapshots", "compactions",
-		"reads that skipped commands",
+		"reads that skipped commands", "differences", "equal ranges", "changed bases", "abandoned transfers",
 	} {
 		if count >= 100 && totals[name] == 0 {
 			t.Errorf("the schedules had no %s", name)
@@ -155,6 +157,7 @@ func TestSimulationDetectsDefects(t *testing.T) {
 	}
 	for defect, expected := range map[defect]string{
 		skipSync: "lost data", skipFloor: "lost data", skipTerm: "double vote", skipHeartbeatCheck: "panic: tocommit",
+		skipBaseCheck: "mixed state",
 	} {
 		var isDetected bool
 		runSchedules(*scheduleCount, defect, func(seed uint64, _ *simulation, failure string) bool {

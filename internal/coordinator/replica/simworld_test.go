@@ -73,7 +73,7 @@ const (
 func newSimulation(seed uint64, memberCount int, defect defect) *simulation {
 	s := &simulation{
 		random: rand.New(rand.NewPCG(seed, 0)), defect: defect, checker: newChecker(), statistics: map[string]int{},
-		limits:       limits{messageBytes: 100, pendingBytes: 2000, cacheBytes: 200, retainedBytes: 1 << 20},
+		limits:       limits{messageBytes: 100, pendingBytes: 2000, cacheBytes: 200, retainedBytes: 1 << 20, rangeBytes: 60},
 		blockedLinks: map[[2]*host]bool{}, latency: time.Millisecond,
 		linkDelays: map[[2]*host]time.Duration{}, stallEnds: map[[2]*host]time.Duration{},
 	}

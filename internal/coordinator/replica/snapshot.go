@@ -22,71 +22,102 @@ const (
 	tableBytes = 64 << 20
 )
 
-// exportState passes a consistent copy of the state to send, one chunk at a time.
-// send must not retain the chunk. envelope goes in the first one.
-func (d *disk) exportState(envelope *replicapb.Envelope, send func(*replicapb.Chunk) error) error {
+// stateReader reads a consistent copy of the state in ascending order.
+type stateReader struct {
+	disk     *disk
+	iterator *pebble.Iterator
+}
+
+func (d *disk) newStateReader() (stateReader, error) {
 	iterator, err := d.state.NewIter(&pebble.IterOptions{UpperBound: keyLimit})
-	if err != nil {
-		return err
+	if err == nil {
+		iterator.First()
 	}
-	defer iterator.Close()
-	chunk := &replicapb.Chunk{Envelope: envelope}
-	_, chunk.StateBytes = d.measureState()
-	for iterator.First(); iterator.Valid(); iterator.Next() {
-		value, err := iterator.ValueAndErr()
+	return stateReader{d, iterator}, err
+}
+
+// appendPairs appends the next pairs before endKey, until pairs has minBytes. nextKey, which the caller may retain,
+// is the first key that it has not read, or endKey if there is none before that.
+func (r stateReader) appendPairs(pairs, endKey []byte, minBytes int) (_, nextKey []byte, _ error) {
+	for ; r.iterator.Valid() && bytes.Compare(r.iterator.Key(), endKey) < 0; r.iterator.Next() {
+		if len(pairs) >= minBytes {
+			return pairs, bytes.Clone(r.iterator.Key()), nil
+		}
+		value, err := r.iterator.ValueAndErr()
 		if err != nil {
 			break
 		}
-		chunk.Pairs = protowire.AppendBytes(protowire.AppendBytes(chunk.Pairs, iterator.Key()), value)
-		if len(chunk.Pairs) >= chunkBytes {
-			if err := send(chunk); err != nil {
-				return err
-			}
-			chunk = &replicapb.Chunk{Pairs: chunk.Pairs[:0]}
-		}
+		pairs = protowire.AppendBytes(protowire.AppendBytes(pairs, r.iterator.Key()), value)
 	}
-	if err := iterator.Error(); err != nil {
-		d.fail(fmt.Errorf("read the state: %w", err))
-		return err
+	if err := r.iterator.Error(); err != nil {
+		r.disk.fail(fmt.Errorf("read the state: %w", err))
+		return nil, nil, err
 	}
-	chunk.IsLast = true
-	return send(chunk)
+	return pairs, endKey, nil
 }
 
-// stagedSnapshot is a complete state in synced tables outside the database.
+// close ignores the iterator's error, which appendPairs has returned.
+func (r stateReader) close() { _ = r.iterator.Close() }
+
+// newFirstChunk returns the start of a transfer, without pairs.
+func (d *disk) newFirstChunk(envelope *replicapb.Envelope) *replicapb.Chunk {
+	_, copyBytes := d.measureState()
+	return &replicapb.Chunk{Envelope: envelope, StateBytes: copyBytes}
+}
+
+// exportState passes a consistent copy of the state to send, one chunk at a time.
+// send must not retain the chunk. envelope goes in the first one.
+func (d *disk) exportState(envelope *replicapb.Envelope, send func(*replicapb.Chunk) error) error {
+	reader, err := d.newStateReader()
+	if err != nil {
+		return err
+	}
+	defer reader.close()
+	for chunk := d.newFirstChunk(envelope); ; chunk = (&replicapb.Chunk{Pairs: chunk.Pairs[:0]}) {
+		var nextKey []byte
+		if chunk.Pairs, nextKey, err = reader.appendPairs(chunk.Pairs, keyLimit, chunkBytes); err != nil {
+			return err
+		}
+		chunk.IsLast = bytes.Equal(nextKey, keyLimit)
+		if err := send(chunk); err != nil || chunk.IsLast {
+			return err
+		}
+	}
+}
+
+// stagedSnapshot is a complete state, or its difference from an earlier one, in synced tables outside the database.
 type stagedSnapshot struct {
 	applied *replicapb.AppliedState
 	paths   []string
+	// baseIndex is the applied index of that earlier state, or 0.
+	baseIndex uint64
 }
 
 // stageSnapshot writes first and the chunks that follow it to tables. Only one
 // snapshot may be staged at a time, and removeSnapshot must follow.
 func (d *disk) stageSnapshot(first *replicapb.Chunk, receive func() (*replicapb.Chunk, error)) (*stagedSnapshot, error) {
-	if err := d.fs.MkdirAll(d.snapshotPath, 0o700); err != nil {
-		return nil, err
-	}
 	writer := snapshotWriter{disk: d}
 	chunk := first
-	err := writer.addPairs(first.Pairs)
+	err := writer.addChunk(first)
 	for err == nil && !chunk.IsLast {
 		if chunk, err = receive(); err == nil {
-			err = writer.addPairs(chunk.Pairs)
+			err = writer.addChunk(chunk)
 		}
 	}
-	if err == nil && (writer.staged.applied.GetPosition() == nil || writer.staged.applied.Membership == nil) {
-		err = errors.New("the applied state is missing")
-	}
-	if err := errors.Join(err, writer.closeTable()); err != nil {
-		return nil, fmt.Errorf("stage snapshot: %w", err)
-	}
-	return &writer.staged, nil
+	return writer.finish(err)
 }
 
 func (d *disk) removeSnapshot() error { return d.fs.RemoveAll(d.snapshotPath) }
 
-// ingest replaces every key atomically and durably.
-func (d *disk) ingest(ctx context.Context, snapshot *stagedSnapshot) error {
-	if _, err := d.state.IngestAndExcise(ctx, snapshot.paths, nil, nil, pebble.KeyRange{Start: []byte{0}, End: keyLimit}); err != nil {
+// ingest makes snapshot the state, atomically and durably.
+func (d *disk) ingest(ctx context.Context, snapshot *stagedSnapshot) (err error) {
+	if snapshot.baseIndex == 0 {
+		_, err = d.state.IngestAndExcise(ctx, snapshot.paths, nil, nil, pebble.KeyRange{Start: firstKey, End: keyLimit})
+	} else if err = d.flushState(ctx); err == nil {
+		// A crash would otherwise drop the part of the base that is in a memtable.
+		err = d.state.Ingest(ctx, snapshot.paths)
+	}
+	if err != nil {
 		return fmt.Errorf("ingest snapshot at index %d: %w", snapshot.applied.Position.Index, err)
 	}
 	return nil
@@ -101,11 +132,20 @@ type snapshotWriter struct {
 	size  int
 }
 
-func (w *snapshotWriter) addPairs(pairs []byte) error {
+// addChunk takes the next chunk of a complete state.
+func (w *snapshotWriter) addChunk(chunk *replicapb.Chunk) error {
+	if err := w.addPairs(chunk.Pairs, firstKey, keyLimit); err != nil || w.size < tableBytes {
+		return err
+	}
+	return w.closeTable()
+}
+
+// addPairs requires each key to be from startKey up to endKey, exclusive.
+func (w *snapshotWriter) addPairs(pairs, startKey, endKey []byte) error {
 	for len(pairs) > 0 {
 		key, keyLength := protowire.ConsumeBytes(pairs)
 		value, valueLength := protowire.ConsumeBytes(pairs[max(keyLength, 0):])
-		if keyLength < 0 || valueLength < 0 || len(key) == 0 || bytes.Compare(key, keyLimit) >= 0 {
+		if keyLength < 0 || valueLength < 0 || bytes.Compare(key, startKey) < 0 || bytes.Compare(key, endKey) >= 0 {
 			return errors.New("malformed key and value")
 		}
 		if err := w.addPair(key, value); err != nil {
@@ -123,22 +163,22 @@ func (w *snapshotWriter) addPair(key, value []byte) error {
 			return err
 		}
 	}
-	if w.table == nil {
-		if err := w.openTable(); err != nil {
-			return err
-		}
-	}
-	if err := w.table.Set(key, value); err != nil {
+	if err := w.openTable(); err != nil {
 		return err
 	}
-	if w.size += len(key) + len(value); w.size >= tableBytes {
-		return w.closeTable()
-	}
-	return nil
+	w.size += len(key) + len(value)
+	return w.table.Set(key, value)
 }
 
+// openTable does nothing if a table is open.
 func (w *snapshotWriter) openTable() error {
+	if w.table != nil {
+		return nil
+	}
 	d := w.disk
+	if err := d.fs.MkdirAll(d.snapshotPath, 0o700); err != nil {
+		return err
+	}
 	path := d.fs.PathJoin(d.snapshotPath, fmt.Sprintf("%06d.sst", len(w.staged.paths)))
 	file, err := d.fs.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
@@ -148,14 +188,24 @@ func (w *snapshotWriter) openTable() error {
 	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: 1 << 20})
 	w.table = sstable.NewWriter(objstorageprovider.NewFileWritable(file), d.stateOptions.MakeWriterOptions(0, d.state.TableFormat()))
 	w.staged.paths = append(w.staged.paths, path)
-	w.size = 0
 	return nil
 }
 
 func (w *snapshotWriter) closeTable() error {
 	table := w.table
-	if w.table = nil; table == nil {
+	if w.table, w.size = nil, 0; table == nil {
 		return nil
 	}
 	return table.Close()
+}
+
+// finish closes the last table. err is the result of the transfer.
+func (w *snapshotWriter) finish(err error) (*stagedSnapshot, error) {
+	if err == nil && (w.staged.applied.GetPosition() == nil || w.staged.applied.Membership == nil) {
+		err = errors.New("the applied state is missing")
+	}
+	if err := errors.Join(err, w.closeTable()); err != nil {
+		return nil, fmt.Errorf("stage snapshot: %w", err)
+	}
+	return &w.staged, nil
 }

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
@@ -71,8 +72,9 @@ func TestCorruptMemberRecoversOnADiskForOneState(t *testing.T) {
 	c.verify(m)
 }
 
-func TestOutdatedMemberRecoversOnADiskForOneState(t *testing.T) {
-	c, leader, m := startFilledCluster(t)
+// outrunMember has 0.8 MB of commands acknowledged and compacted, so that the stopped member m needs a snapshot.
+func (c *testCluster) outrunMember(leader, m *testMember) {
+	t := c.t
 	var lastIndex uint64
 	leader.node.step(func(c *core) { lastIndex = c.log.lastIndex() })
 	c.propose(leader, 100)
@@ -89,6 +91,27 @@ func TestOutdatedMemberRecoversOnADiskForOneState(t *testing.T) {
 	waitUntil(t, "the leader has dropped the entries that would spare m a snapshot", func() (isEmpty bool) {
 		leader.node.step(func(*core) { isEmpty = len(leader.node.links[linkKey{m.config.Self.Address, true}]) == 0 })
 		return isEmpty
+	})
+}
+
+// editState calls edit with the state of the stopped member m.
+func (c *testCluster) editState(m *testMember, edit func(*pebble.DB)) {
+	opened, _, err := (&directory{fs: m.fs, path: m.config.Directory, logger: m.config.Logger}).open()
+	testkit.RequireNoError(c.t, err)
+	edit(opened.state)
+	testkit.RequireNoError(c.t, errors.Join(opened.state.Flush(), opened.close()))
+}
+
+func TestOutdatedMemberRecoversOnADiskForOneState(t *testing.T) {
+	c, leader, m := startFilledCluster(t)
+	c.outrunMember(leader, m)
+	// Every range differs, as after an outage that is longer than the history.
+	c.editState(m, func(db *pebble.DB) {
+		for number := uint64(1); number <= 300; number++ {
+			testkit.RequireNoError(t, db.Set(encodeListKey(number), nil, pebble.NoSync))
+		}
+		testkit.RequireNoError(t, db.Set([]byte("expired"), newCommand(300*8<<10), pebble.NoSync))
+		testkit.RequireNoError(t, db.Compact(t.Context(), firstKey, keyLimit, false))
 	})
 	limitDisk(m, 4400<<10)
 	c.start(m)

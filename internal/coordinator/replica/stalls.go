@@ -61,6 +61,15 @@ func (s *stalls) addSample(sample stallSample) {
 
 func (s *stalls) measurePercent() uint32 { return uint32(100 * s.share) }
 
+func (s *stalls) isSlow() bool { return s.measurePercent() >= slowPercent }
+
+// IsSlow reports whether this process gets so little run time that it should not lead.
+func (n *Node) IsSlow() bool {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.core.stalls.isSlow()
+}
+
 // chooseMaxInterval returns the longest sleep of the next sample.
 func (s *stalls) chooseMaxInterval() time.Duration {
 	if s.measurePercent() >= precisePercent {

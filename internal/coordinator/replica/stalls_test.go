@@ -63,6 +63,20 @@ func TestSlowLeaderHandsOverUntilItsHoldEnds(t *testing.T) {
 	})
 }
 
+func TestSlowLeaderHandsOverDespiteGapsInItsContact(t *testing.T) {
+	runThrottleSeeds(t, func(s *simulation, first, second *host, isThrottled *func(*host) bool) {
+		*isThrottled = func(h *host) bool { return h == first }
+		for range 15 {
+			for id, follower := range first.process.core.peers {
+				follower.activeTick = first.process.core.tickCount
+				first.process.core.peers[id] = follower
+			}
+			s.runTransfers(time.Second)
+		}
+		s.requireLeader(second)
+	})
+}
+
 func TestSlowLeaderPassesOverASlowFollower(t *testing.T) {
 	runThrottleSeeds(t, func(s *simulation, first, second *host, isThrottled *func(*host) bool) {
 		*isThrottled = func(h *host) bool { return h == second }

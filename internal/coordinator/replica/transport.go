@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"time"
 
@@ -26,10 +25,9 @@ const (
 	maxInflightMessages = 256
 	maxMessageBytes     = MaxCommandBytes + 4<<20
 	// A fixed window lets an epoch's burst cross a link in two round trips.
-	windowBytes     = 16 << 20
-	ioBufferBytes   = 256 << 10
-	reconnectDelay  = 50 * time.Millisecond
-	snapshotBackoff = 500 * time.Millisecond
+	windowBytes    = 16 << 20
+	ioBufferBytes  = 256 << 10
+	reconnectDelay = 50 * time.Millisecond
 	// gRPC also uses keepaliveTimeout as the limit on unacknowledged TCP data, so
 	// a partition ends a connection before TCP's retransmission backoff grows long.
 	keepaliveTime    = 10 * time.Second
@@ -160,50 +158,6 @@ func (n *Node) startKeepalive(ctx context.Context, client replicapb.PeerClient) 
 			_, err = stream.Recv()
 		}
 	})
-}
-
-// sendSnapshot abandons the transfer when leadership changes.
-func (n *Node) sendSnapshot(message outgoing, leadershipChanged <-chan struct{}) {
-	ctx, cancel := context.WithCancel(n.ctx)
-	defer cancel()
-	n.workers.Go(func() {
-		select {
-		case <-leadershipChanged:
-			cancel()
-		case <-ctx.Done():
-		}
-	})
-	start := time.Now()
-	err := n.streamSnapshot(ctx, message)
-	n.config.Logger.Info("snapshot transfer ended", "address", message.address, "duration", time.Since(start), "error", err)
-	if err != nil {
-		sleep(ctx, snapshotBackoff)
-	}
-	n.step(func(c *core) { c.handleSnapshotSent(message.message, err) })
-}
-
-func (n *Node) streamSnapshot(ctx context.Context, message outgoing) error {
-	envelope, err := encodeMessage(n.disk.log, message)
-	if err != nil {
-		return err
-	}
-	connection, err := dialPeer(n.config, message.address)
-	if err != nil {
-		return err
-	}
-	defer connection.Close()
-	client := replicapb.NewPeerClient(connection)
-	stream, err := client.InstallSnapshot(ctx)
-	if err != nil {
-		return err
-	}
-	n.startKeepalive(ctx, client)
-	// Send returns io.EOF if the receiver failed, and CloseAndRecv returns the reason.
-	if err := n.disk.exportState(envelope, stream.Send); err != nil && !errors.Is(err, io.EOF) {
-		return err
-	}
-	_, err = stream.CloseAndRecv()
-	return err
 }
 
 // sleep returns false if ctx ends first.

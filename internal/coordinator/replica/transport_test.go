@@ -85,7 +85,7 @@ func (s transferServer) Send(stream replicapb.Peer_SendServer) error {
 	return err
 }
 
-func (s transferServer) InstallSnapshot(stream replicapb.Peer_InstallSnapshotServer) error {
+func (s transferServer) UpdateSnapshot(stream replicapb.Peer_UpdateSnapshotServer) error {
 	_, err := stream.Recv()
 	s.results <- err
 	<-stream.Context().Done()
@@ -145,7 +145,7 @@ func TestSlowTransferOutlastsTheKeepaliveTimeout(t *testing.T) {
 	node, messages := sender.node, make(chan outgoing, 1)
 	messages <- newMessage()
 	node.startWorker(func() error { return node.runLink(linkKey{"receiver", true}, messages) })
-	node.workers.Go(func() { _ = node.streamSnapshot(node.ctx, newMessage()) })
+	node.workers.Go(func() { _ = (&snapshotSender{node: node}).sendState(node.ctx, newMessage()) })
 	if err := errors.Join(<-results, <-results); err != nil || closeCount.Load() > 0 {
 		t.Errorf("the transfers ended with %v, and the sender called Close %d times, expected no error and no call", err, closeCount.Load())
 	}
