@@ -202,8 +202,10 @@ func TestAnyMemberMayRestartDuringATransfer(t *testing.T) {
 			var stepCount atomic.Int64
 			var isOpen atomic.Bool
 			for _, sender := range []*testMember{leader, follower} {
-				sender.node.SetTransferGate(func(ctx context.Context) error {
-					for isHeld := stepCount.Add(1) > 50; isHeld && !isOpen.Load() && sleep(sender.node.ctx, time.Millisecond); {
+				node := sender.node
+				node.SetTransferGate(func(context.Context) error {
+					for isHeld := stepCount.Add(1) > 50; isHeld; {
+						isHeld = !isOpen.Load() && sleep(node.ctx, time.Millisecond)
 					}
 					return nil
 				})
