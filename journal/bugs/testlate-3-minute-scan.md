@@ -22,3 +22,5 @@ The scripts are `restore_repeats_alerts.py` and `upgrade_repeats_alerts.py` in `
 **Late tables that follow the scan (fixed below the cutoff).** A summary that history has yet to record reads as `no_summary`, so the scan cannot tell it from an absent one. The shard's leader can: each poll compares the late revisions with history's markers. An arrival whose minutes were still unrecorded after 20 s gets a new time once they are recorded, which repeats its scan and renews the rule's error. Postponing the scan was rejected on paper, since one shard's history would then block the floods of the others. `TestLateFloodFiresIfHistoryRecordsItAfterTheScan` shows it; no script does. A poll reads up to one marker for each late minute, while arrivals are pending.
 
 **Open.** With a retention of over 30 minutes, an epoch that is still stored has no late tables, and is recorded again instead. The poll does not track that, and the rule has only the error. `TestKnownBugScanIsNotRepeatedForAStoredEpochThatHistoryRecordsLater` is the expected failure, on a scripted cluster. A version on a coordinator showed the bug too, but twice timed out under the race detector: its scan was due for a retry, and the clock of the test stood still.
+
+**Reopened by refill.** Edges now send a restored shard every summary since its backup, and each is a late summary to the rules. So `restore_repeats_alerts.py` fails again, and is the expected failure. [Refill](../refill.md) says why those epochs are not skipped. Copying each rule's evaluated epochs to the other shards would remove the repetition where one of them is intact.
