@@ -131,9 +131,7 @@ func (c *checker) mayHaveClusterMap(h *summaryHistory) bool {
 
 // isDurable reports whether a request from start to end must find a summary.
 func (c *checker) isDurable(h *summaryHistory, start, end time.Time) bool {
-	return isBefore(h.storedAt, start) && !slices.ContainsFunc(c.record.rollbacks, func(r rollback) bool {
-		return h.storedAt.After(r.lossStart) && h.storedAt.Before(r.restartedAt) && end.After(r.stoppedAt) && c.findShard(int(h.id.edge-1)) == r.shard
-	})
+	return isBefore(h.storedAt, start) && !c.isLostBetween(h, h.storedAt, end)
 }
 
 // settlingDuration is how long after a fault or a confirmation a coordinator may still show its effect.
@@ -267,9 +265,7 @@ func (c *checker) checkEvents(h *summaryHistory) {
 			}
 		}
 	}
-	if outcomeCounts[ingestpb.Acknowledgement_OUTCOME_ACCEPTED] > 1 {
-		c.addViolation(audit.CountedOnce, "a summary was accepted as new more than once: %s", h)
-	}
+	c.checkAcceptances(h)
 	if outcomeCounts[ingestpb.Acknowledgement_OUTCOME_INVALID] > 0 {
 		c.addViolation(audit.Recovery, "a production edge's summary was refused as invalid: %s", h)
 	}
