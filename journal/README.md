@@ -50,6 +50,8 @@ Each file records one design decision: the problem, every option with its number
 - [Handing epochs between workers and the edge](meter.md)
 - [The cost of a quiet edge](quiet-edge.md)
 - [The spool and the epoch loop](edge-spool.md)
+- [A day in the spool of a busy edge](spool-capacity.md)
+- [Refill](refill.md)
 - [The cost of an edge's connection](edge-connections.md)
 - [When an edge dials](edge-dialing.md)
 - [How an edge finds the leader](edge-failover.md)

@@ -48,9 +48,24 @@ The measurement made the calls of a connected edge on a spool that held a day, f
 
 I expected the copy to double the writes. It adds 14%, because each sync writes whole pages anyway, and the file is now rewritten after 2.4 MB instead of 0.4. The CPU fell because the search for an epoch now starts at the newest.
 
+## Speed
+
+`bench/outage -restore -outage 1h -cores 4` restores a shard of three processes from a backup that is an hour old, and 4,000 production uplinks refill it from prepared summaries. Every range had its exact total.
+
+| Machine | Delivered, s | In history, s | Freshness of live epochs: median, worst, s |
+| --- | --- | --- | --- |
+| 32 idle cores, three runs | 175, 177, 177 | 186, 187, 190 | 0.22, 0.30 |
+| The same size, with a load average of up to 177 | 344 of 363 epochs in 290 | 284 of 363 in 290, when the run was ended | 0.47, 2.10 |
+
+A coordinator's disk peaked at 3.9 GB. At 19 times real time, a day would take about 75 minutes, which was not measured.
+
 ## Leaves
 
 A refill that blocked a leave would leave the host missing until an operator removes it, which is worse than the epochs that it lacks anyway. So a leave waits 30 s for one. The leave of a stopped edge used to start before any configuration had arrived, and now waits up to 3 s for it.
+
+## The fault checker
+
+It required that no summary is accepted as new twice, which a refill does by design: the first run reported 946 violations. It now requires a rollback of the owning shard between any two acceptances, and a further acknowledgement after every rollback that may have lost the summary.
 
 ## Alerts
 
