@@ -127,6 +127,7 @@ func mergeSchemas(own, unconfirmed []*ingestpb.Schema) []*ingestpb.Schema {
 // schemaLink is the part of uplink.Uplink that a schemaStore uses.
 type schemaLink interface {
 	SetAddresses(addresses []string)
+	SetLookupAddresses(addresses []string)
 	FetchCustomerMap(ctx context.Context, digest uint64) ([]byte, error)
 }
 
@@ -162,6 +163,7 @@ func (s *schemaStore) run(ctx context.Context, link schemaLink, credentialAddres
 		}
 		previousAddresses = addresses
 		link.SetAddresses(addresses)
+		link.SetLookupAddresses(configuration.GetLookupAddresses())
 		var retry <-chan time.Time
 		err := s.loadMaps(configuration, func(digest uint64) ([]byte, error) { return link.FetchCustomerMap(ctx, digest) })
 		if err != nil {

@@ -65,6 +65,8 @@ func (l *recordingLink) FetchCustomerMap(_ context.Context, digest uint64) ([]by
 
 func (l *recordingLink) SetAddresses(addresses []string) { l.addresses = addresses }
 
+func (l *recordingLink) SetLookupAddresses([]string) {}
+
 // testwire-5: the write of one configuration delayed the addresses of the next.
 func TestAddressesChangeWhileAWriteHangs(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

@@ -773,9 +773,11 @@ type Configuration struct {
 	// Set once every coordinator of the shard reads a summary's mark for an unverified clock.
 	AcceptsUnverifiedClock bool `protobuf:"varint,18,opt,name=accepts_unverified_clock,json=acceptsUnverifiedClock,proto3" json:"accepts_unverified_clock,omitempty"`
 	// The last one of each shard that has had any. The edge sends again what the shard may have lost.
-	Activations   []*Activation `protobuf:"bytes,19,rep,name=activations,proto3" json:"activations,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Activations []*Activation `protobuf:"bytes,19,rep,name=activations,proto3" json:"activations,omitempty"`
+	// The ingest addresses of the other shards. An edge without a leader calls LookUpAddresses on those.
+	LookupAddresses []string `protobuf:"bytes,20,rep,name=lookup_addresses,json=lookupAddresses,proto3" json:"lookup_addresses,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Configuration) Reset() {
@@ -853,6 +855,13 @@ func (x *Configuration) GetAcceptsUnverifiedClock() bool {
 func (x *Configuration) GetActivations() []*Activation {
 	if x != nil {
 		return x.Activations
+	}
+	return nil
+}
+
+func (x *Configuration) GetLookupAddresses() []string {
+	if x != nil {
+		return x.LookupAddresses
 	}
 	return nil
 }
@@ -1530,6 +1539,86 @@ func (x *SyncExportersResponse) GetExporters() []byte {
 	return nil
 }
 
+type LookUpAddressesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LookUpAddressesRequest) Reset() {
+	*x = LookUpAddressesRequest{}
+	mi := &file_ingestpb_ingest_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LookUpAddressesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LookUpAddressesRequest) ProtoMessage() {}
+
+func (x *LookUpAddressesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ingestpb_ingest_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LookUpAddressesRequest.ProtoReflect.Descriptor instead.
+func (*LookUpAddressesRequest) Descriptor() ([]byte, []int) {
+	return file_ingestpb_ingest_proto_rawDescGZIP(), []int{20}
+}
+
+type LookUpAddressesResponse struct {
+	state                protoimpl.MessageState `protogen:"open.v1"`
+	CoordinatorAddresses []string               `protobuf:"bytes,1,rep,name=coordinator_addresses,json=coordinatorAddresses,proto3" json:"coordinator_addresses,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *LookUpAddressesResponse) Reset() {
+	*x = LookUpAddressesResponse{}
+	mi := &file_ingestpb_ingest_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LookUpAddressesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LookUpAddressesResponse) ProtoMessage() {}
+
+func (x *LookUpAddressesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ingestpb_ingest_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LookUpAddressesResponse.ProtoReflect.Descriptor instead.
+func (*LookUpAddressesResponse) Descriptor() ([]byte, []int) {
+	return file_ingestpb_ingest_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *LookUpAddressesResponse) GetCoordinatorAddresses() []string {
+	if x != nil {
+		return x.CoordinatorAddresses
+	}
+	return nil
+}
+
 var File_ingestpb_ingest_proto protoreflect.FileDescriptor
 
 const file_ingestpb_ingest_proto_rawDesc = "" +
@@ -1613,7 +1702,7 @@ const file_ingestpb_ingest_proto_rawDesc = "" +
 	"\x0fOUTCOME_EXPIRED\x10\x04\x12\x13\n" +
 	"\x0fOUTCOME_INVALID\x10\x05\x12\x15\n" +
 	"\x11OUTCOME_NOT_ENDED\x10\x06\x12\x11\n" +
-	"\rOUTCOME_RETRY\x10\a\"\xf3\x02\n" +
+	"\rOUTCOME_RETRY\x10\a\"\x9e\x03\n" +
 	"\rConfiguration\x125\n" +
 	"\aschemas\x18\x01 \x03(\v2\x1b.sketchmon.ingest.v1.SchemaR\aschemas\x123\n" +
 	"\x15coordinator_addresses\x18\x02 \x03(\tR\x14coordinatorAddresses\x12%\n" +
@@ -1621,7 +1710,8 @@ const file_ingestpb_ingest_proto_rawDesc = "" +
 	"\x11accepts_ambiguity\x18\x10 \x01(\bR\x10acceptsAmbiguity\x12%\n" +
 	"\x0eis_unconfirmed\x18\x11 \x01(\bR\risUnconfirmed\x128\n" +
 	"\x18accepts_unverified_clock\x18\x12 \x01(\bR\x16acceptsUnverifiedClock\x12A\n" +
-	"\vactivations\x18\x13 \x03(\v2\x1f.sketchmon.ingest.v1.ActivationR\vactivations\"\xb2\x01\n" +
+	"\vactivations\x18\x13 \x03(\v2\x1f.sketchmon.ingest.v1.ActivationR\vactivations\x12)\n" +
+	"\x10lookup_addresses\x18\x14 \x03(\tR\x0flookupAddresses\"\xb2\x01\n" +
 	"\x06Schema\x12\x1f\n" +
 	"\vfirst_epoch\x18\x01 \x01(\x03R\n" +
 	"firstEpoch\x12\x16\n" +
@@ -1680,13 +1770,17 @@ const file_ingestpb_ingest_proto_rawDesc = "" +
 	"\n" +
 	"_exporters\"5\n" +
 	"\x15SyncExportersResponse\x12\x1c\n" +
-	"\texporters\x18\x01 \x01(\fR\texporters2\xd9\x03\n" +
+	"\texporters\x18\x01 \x01(\fR\texporters\"\x18\n" +
+	"\x16LookUpAddressesRequest\"N\n" +
+	"\x17LookUpAddressesResponse\x123\n" +
+	"\x15coordinator_addresses\x18\x01 \x03(\tR\x14coordinatorAddresses2\xc7\x04\n" +
 	"\x06Ingest\x12W\n" +
 	"\x06Report\x12 .sketchmon.ingest.v1.EdgeMessage\x1a'.sketchmon.ingest.v1.CoordinatorMessage(\x010\x01\x12q\n" +
 	"\x10FetchCustomerMap\x12,.sketchmon.ingest.v1.FetchCustomerMapRequest\x1a-.sketchmon.ingest.v1.FetchCustomerMapResponse0\x01\x12K\n" +
 	"\x04Join\x12 .sketchmon.ingest.v1.JoinRequest\x1a!.sketchmon.ingest.v1.JoinResponse\x12N\n" +
 	"\x05Leave\x12!.sketchmon.ingest.v1.LeaveRequest\x1a\".sketchmon.ingest.v1.LeaveResponse\x12f\n" +
-	"\rSyncExporters\x12).sketchmon.ingest.v1.SyncExportersRequest\x1a*.sketchmon.ingest.v1.SyncExportersResponseB/Z-github.com/rivermark/sketchmon/proto/ingestpbb\x06proto3"
+	"\rSyncExporters\x12).sketchmon.ingest.v1.SyncExportersRequest\x1a*.sketchmon.ingest.v1.SyncExportersResponse\x12l\n" +
+	"\x0fLookUpAddresses\x12+.sketchmon.ingest.v1.LookUpAddressesRequest\x1a,.sketchmon.ingest.v1.LookUpAddressesResponseB/Z-github.com/rivermark/sketchmon/proto/ingestpbb\x06proto3"
 
 var (
 	file_ingestpb_ingest_proto_rawDescOnce sync.Once
@@ -1701,7 +1795,7 @@ func file_ingestpb_ingest_proto_rawDescGZIP() []byte {
 }
 
 var file_ingestpb_ingest_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ingestpb_ingest_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_ingestpb_ingest_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_ingestpb_ingest_proto_goTypes = []any{
 	(Acknowledgement_Outcome)(0),     // 0: sketchmon.ingest.v1.Acknowledgement.Outcome
 	(*EdgeMessage)(nil),              // 1: sketchmon.ingest.v1.EdgeMessage
@@ -1724,24 +1818,26 @@ var file_ingestpb_ingest_proto_goTypes = []any{
 	(*LeaveResponse)(nil),            // 18: sketchmon.ingest.v1.LeaveResponse
 	(*SyncExportersRequest)(nil),     // 19: sketchmon.ingest.v1.SyncExportersRequest
 	(*SyncExportersResponse)(nil),    // 20: sketchmon.ingest.v1.SyncExportersResponse
-	(*querypb.PullReply)(nil),        // 21: sketchmon.query.v1.PullReply
-	(*querypb.StandingReport)(nil),   // 22: sketchmon.query.v1.StandingReport
-	(*querypb.PullRequest)(nil),      // 23: sketchmon.query.v1.PullRequest
-	(*querypb.StandingQueries)(nil),  // 24: sketchmon.query.v1.StandingQueries
+	(*LookUpAddressesRequest)(nil),   // 21: sketchmon.ingest.v1.LookUpAddressesRequest
+	(*LookUpAddressesResponse)(nil),  // 22: sketchmon.ingest.v1.LookUpAddressesResponse
+	(*querypb.PullReply)(nil),        // 23: sketchmon.query.v1.PullReply
+	(*querypb.StandingReport)(nil),   // 24: sketchmon.query.v1.StandingReport
+	(*querypb.PullRequest)(nil),      // 25: sketchmon.query.v1.PullRequest
+	(*querypb.StandingQueries)(nil),  // 26: sketchmon.query.v1.StandingQueries
 }
 var file_ingestpb_ingest_proto_depIdxs = []int32{
 	3,  // 0: sketchmon.ingest.v1.EdgeMessage.hint:type_name -> sketchmon.ingest.v1.LoadHint
 	3,  // 1: sketchmon.ingest.v1.EdgeMessage.egress_hint:type_name -> sketchmon.ingest.v1.LoadHint
-	21, // 2: sketchmon.ingest.v1.EdgeMessage.pull_reply:type_name -> sketchmon.query.v1.PullReply
-	22, // 3: sketchmon.ingest.v1.EdgeMessage.standing_reports:type_name -> sketchmon.query.v1.StandingReport
+	23, // 2: sketchmon.ingest.v1.EdgeMessage.pull_reply:type_name -> sketchmon.query.v1.PullReply
+	24, // 3: sketchmon.ingest.v1.EdgeMessage.standing_reports:type_name -> sketchmon.query.v1.StandingReport
 	2,  // 4: sketchmon.ingest.v1.EdgeMessage.peak_loads:type_name -> sketchmon.ingest.v1.PeakLoad
 	7,  // 5: sketchmon.ingest.v1.CoordinatorMessage.leadership:type_name -> sketchmon.ingest.v1.Leadership
 	8,  // 6: sketchmon.ingest.v1.CoordinatorMessage.acknowledgements:type_name -> sketchmon.ingest.v1.Acknowledgement
 	9,  // 7: sketchmon.ingest.v1.CoordinatorMessage.configuration:type_name -> sketchmon.ingest.v1.Configuration
 	11, // 8: sketchmon.ingest.v1.CoordinatorMessage.clock_reply:type_name -> sketchmon.ingest.v1.ClockReply
-	23, // 9: sketchmon.ingest.v1.CoordinatorMessage.pulls:type_name -> sketchmon.query.v1.PullRequest
+	25, // 9: sketchmon.ingest.v1.CoordinatorMessage.pulls:type_name -> sketchmon.query.v1.PullRequest
 	5,  // 10: sketchmon.ingest.v1.CoordinatorMessage.stored_summary:type_name -> sketchmon.ingest.v1.StoredSummary
-	24, // 11: sketchmon.ingest.v1.CoordinatorMessage.standing_queries:type_name -> sketchmon.query.v1.StandingQueries
+	26, // 11: sketchmon.ingest.v1.CoordinatorMessage.standing_queries:type_name -> sketchmon.query.v1.StandingQueries
 	6,  // 12: sketchmon.ingest.v1.StoredSummary.activation:type_name -> sketchmon.ingest.v1.Activation
 	0,  // 13: sketchmon.ingest.v1.Acknowledgement.outcome:type_name -> sketchmon.ingest.v1.Acknowledgement.Outcome
 	6,  // 14: sketchmon.ingest.v1.Acknowledgement.activation:type_name -> sketchmon.ingest.v1.Activation
@@ -1753,13 +1849,15 @@ var file_ingestpb_ingest_proto_depIdxs = []int32{
 	14, // 20: sketchmon.ingest.v1.Ingest.Join:input_type -> sketchmon.ingest.v1.JoinRequest
 	17, // 21: sketchmon.ingest.v1.Ingest.Leave:input_type -> sketchmon.ingest.v1.LeaveRequest
 	19, // 22: sketchmon.ingest.v1.Ingest.SyncExporters:input_type -> sketchmon.ingest.v1.SyncExportersRequest
-	4,  // 23: sketchmon.ingest.v1.Ingest.Report:output_type -> sketchmon.ingest.v1.CoordinatorMessage
-	13, // 24: sketchmon.ingest.v1.Ingest.FetchCustomerMap:output_type -> sketchmon.ingest.v1.FetchCustomerMapResponse
-	16, // 25: sketchmon.ingest.v1.Ingest.Join:output_type -> sketchmon.ingest.v1.JoinResponse
-	18, // 26: sketchmon.ingest.v1.Ingest.Leave:output_type -> sketchmon.ingest.v1.LeaveResponse
-	20, // 27: sketchmon.ingest.v1.Ingest.SyncExporters:output_type -> sketchmon.ingest.v1.SyncExportersResponse
-	23, // [23:28] is the sub-list for method output_type
-	18, // [18:23] is the sub-list for method input_type
+	21, // 23: sketchmon.ingest.v1.Ingest.LookUpAddresses:input_type -> sketchmon.ingest.v1.LookUpAddressesRequest
+	4,  // 24: sketchmon.ingest.v1.Ingest.Report:output_type -> sketchmon.ingest.v1.CoordinatorMessage
+	13, // 25: sketchmon.ingest.v1.Ingest.FetchCustomerMap:output_type -> sketchmon.ingest.v1.FetchCustomerMapResponse
+	16, // 26: sketchmon.ingest.v1.Ingest.Join:output_type -> sketchmon.ingest.v1.JoinResponse
+	18, // 27: sketchmon.ingest.v1.Ingest.Leave:output_type -> sketchmon.ingest.v1.LeaveResponse
+	20, // 28: sketchmon.ingest.v1.Ingest.SyncExporters:output_type -> sketchmon.ingest.v1.SyncExportersResponse
+	22, // 29: sketchmon.ingest.v1.Ingest.LookUpAddresses:output_type -> sketchmon.ingest.v1.LookUpAddressesResponse
+	24, // [24:30] is the sub-list for method output_type
+	18, // [18:24] is the sub-list for method input_type
 	18, // [18:18] is the sub-list for extension type_name
 	18, // [18:18] is the sub-list for extension extendee
 	0,  // [0:18] is the sub-list for field type_name
@@ -1778,7 +1876,7 @@ func file_ingestpb_ingest_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ingestpb_ingest_proto_rawDesc), len(file_ingestpb_ingest_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   20,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

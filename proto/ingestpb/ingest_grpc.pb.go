@@ -24,6 +24,7 @@ const (
 	Ingest_Join_FullMethodName             = "/sketchmon.ingest.v1.Ingest/Join"
 	Ingest_Leave_FullMethodName            = "/sketchmon.ingest.v1.Ingest/Leave"
 	Ingest_SyncExporters_FullMethodName    = "/sketchmon.ingest.v1.Ingest/SyncExporters"
+	Ingest_LookUpAddresses_FullMethodName  = "/sketchmon.ingest.v1.Ingest/LookUpAddresses"
 )
 
 // IngestClient is the client API for Ingest service.
@@ -48,6 +49,8 @@ type IngestClient interface {
 	// SyncExporters keeps a copy of an sFlow edge's expected exporters, which outlasts its data
 	// directory. Only the leader of the edge's shard serves it.
 	SyncExporters(ctx context.Context, in *SyncExportersRequest, opts ...grpc.CallOption) (*SyncExportersResponse, error)
+	// LookUpAddresses returns the ingest addresses of the edge's shard. A coordinator of any shard serves it.
+	LookUpAddresses(ctx context.Context, in *LookUpAddressesRequest, opts ...grpc.CallOption) (*LookUpAddressesResponse, error)
 }
 
 type ingestClient struct {
@@ -120,6 +123,16 @@ func (c *ingestClient) SyncExporters(ctx context.Context, in *SyncExportersReque
 	return out, nil
 }
 
+func (c *ingestClient) LookUpAddresses(ctx context.Context, in *LookUpAddressesRequest, opts ...grpc.CallOption) (*LookUpAddressesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(LookUpAddressesResponse)
+	err := c.cc.Invoke(ctx, Ingest_LookUpAddresses_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // IngestServer is the server API for Ingest service.
 // All implementations must embed UnimplementedIngestServer
 // for forward compatibility.
@@ -142,6 +155,8 @@ type IngestServer interface {
 	// SyncExporters keeps a copy of an sFlow edge's expected exporters, which outlasts its data
 	// directory. Only the leader of the edge's shard serves it.
 	SyncExporters(context.Context, *SyncExportersRequest) (*SyncExportersResponse, error)
+	// LookUpAddresses returns the ingest addresses of the edge's shard. A coordinator of any shard serves it.
+	LookUpAddresses(context.Context, *LookUpAddressesRequest) (*LookUpAddressesResponse, error)
 	mustEmbedUnimplementedIngestServer()
 }
 
@@ -166,6 +181,9 @@ func (UnimplementedIngestServer) Leave(context.Context, *LeaveRequest) (*LeaveRe
 }
 func (UnimplementedIngestServer) SyncExporters(context.Context, *SyncExportersRequest) (*SyncExportersResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method SyncExporters not implemented")
+}
+func (UnimplementedIngestServer) LookUpAddresses(context.Context, *LookUpAddressesRequest) (*LookUpAddressesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method LookUpAddresses not implemented")
 }
 func (UnimplementedIngestServer) mustEmbedUnimplementedIngestServer() {}
 func (UnimplementedIngestServer) testEmbeddedByValue()                {}
@@ -260,6 +278,24 @@ func _Ingest_SyncExporters_Handler(srv interface{}, ctx context.Context, dec fun
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Ingest_LookUpAddresses_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(LookUpAddressesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(IngestServer).LookUpAddresses(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ingest_LookUpAddresses_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(IngestServer).LookUpAddresses(ctx, req.(*LookUpAddressesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Ingest_ServiceDesc is the grpc.ServiceDesc for Ingest service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -278,6 +314,10 @@ var Ingest_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "SyncExporters",
 			Handler:    _Ingest_SyncExporters_Handler,
+		},
+		{
+			MethodName: "LookUpAddresses",
+			Handler:    _Ingest_LookUpAddresses_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

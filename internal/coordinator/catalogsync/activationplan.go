@@ -90,7 +90,7 @@ func (s survey) describeAbsence(number int) error {
 	var details []string
 	for _, described := range s.members {
 		if int(described.Shard) == number {
-			details = append(details, fmt.Sprintf("%s: %s", described, cmp.Or(described.Retirement, "not the leader")))
+			details = append(details, fmt.Sprintf("%s: %s", described, described.describeNonLeader()))
 		}
 		for _, shard := range described.shardMap {
 			for _, listed := range shard.Members {
@@ -103,6 +103,15 @@ func (s survey) describeAbsence(number int) error {
 	slices.Sort(details)
 	return fmt.Errorf("%w: shard %d has no leader (%s); start it, restore it, or run `sketchmon recover empty` for it",
 		errortype.ErrNotReady, number, cmp.Or(strings.Join(slices.Compact(details), "; "), "no URL of the client belongs to it"))
+}
+
+// describeNonLeader returns why m cannot lead an activation. Only the first start of a copy waits for no other member.
+func (m surveyedMember) describeNonLeader() string {
+	if m.IsRestored {
+		return "a copy that does not lead; if it has restarted, stop it, " +
+			"run `sketchmon recover skip-probe` with the names of its shard's other coordinators, and start it"
+	}
+	return cmp.Or(m.Retirement, "not the leader")
 }
 
 func (p activationPlan) listLeaders() []surveyedMember {

@@ -48,6 +48,8 @@ func TestPlanRefusesWhatCouldForkTheCatalog(t *testing.T) {
 		"no first shard":   {2, survey{members: members{newLeader(1, 5, restored)}}, errortype.ErrNotReady, "shard 0 has no leader"},
 		"a retired shard": {2, survey{members: members{newLeader(0, 5, restored), newLeader(1, 5, func(m *surveyedMember) { m.Retirement = "foreign" })}},
 			errortype.ErrNotReady, "foreign"},
+		"a restarted copy": {1, survey{members: members{newLeader(0, 5, restored, func(m *surveyedMember) { m.IsLeader = false })}},
+			errortype.ErrNotReady, "recover skip-probe"},
 		"a live leader": {1, survey{members: members{newLeader(0, 5, restored), newLeader(0, 6)}}, errortype.ErrConflict, "live data"},
 		"a leader that only another reaches": {1, survey{members: members{newLeader(0, 5, restored)}, witnessed: members{newLeader(0, 6)}},
 			errortype.ErrConflict, "live data"},

@@ -7,11 +7,16 @@ import (
 
 // This file tells edges which activation of a shard has their summaries, so that they can refill a later one.
 
-// listActivations returns Configuration.activations. It has every shard's, since a region may have moved from any.
+// listActivations returns Configuration.activations. After any recovery it has every shard, since a region may have
+// moved from any. A shard that it then lacks is one whose addition a recovery has lost.
 func listActivations(current *catalog.Catalog) (activations []*ingestpb.Activation) {
-	for _, activation := range current.Recoveries().Activations {
+	if len(current.Recoveries().Activations) == 0 {
+		return nil
+	}
+	for _, number := range current.ShardNumbers() {
+		activation := current.Recoveries().FindActivation(number)
 		activations = append(activations, &ingestpb.Activation{
-			Shard: uint32(activation.Shard), Generation: activation.Generation,
+			Shard: uint32(number), Generation: activation.Generation,
 			PreviousGeneration: activation.PreviousGeneration, LostEpoch: int64(activation.LostEpoch),
 		})
 	}

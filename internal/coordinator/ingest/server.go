@@ -150,6 +150,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		ingestpb.Ingest_Join_FullMethodName:             edgerpc.NewUnaryMethod(refuseOnCopy(s.config.Log, s.Join)),
 		ingestpb.Ingest_Leave_FullMethodName:            edgerpc.NewUnaryMethod(refuseOnCopy(s.config.Log, s.Leave)),
 		ingestpb.Ingest_SyncExporters_FullMethodName:    s.newExportersMethod(),
+		ingestpb.Ingest_LookUpAddresses_FullMethodName:  edgerpc.NewUnaryMethod(refuseOnCopy(s.config.Log, s.lookUpAddresses)),
 	})
 }
 
@@ -190,6 +191,7 @@ func (s *Server) announceCatalog(state *store.State, addresses []string, announc
 	current := state.Catalog
 	configuration := &ingestpb.Configuration{
 		CoordinatorAddresses: addresses,
+		LookupAddresses:      s.listLookupAddresses(current),
 		IsUnconfirmed:        state.IsRosterUnconfirmed(),
 		Activations:          listActivations(current),
 		// An edge of release 94e35a2e states an excess or an ambiguity only with these.

@@ -56,6 +56,9 @@ func (u *Uplink) runLink(ctx context.Context, l *link) {
 		isRefused := status.Code(err) == codes.Unauthenticated
 		if isRefused {
 			delay, isReported = refusedReconnectDelay, isReported && delay == maxReconnectDelay
+			u.mutex.Lock()
+			u.lookup.isRefused = true
+			u.mutex.Unlock()
 		}
 		if removal, isRemoval := credential.ParseRemoval(status.Convert(err).Message()); isRemoval && u.config.OnRemoval != nil {
 			u.config.OnRemoval(edge, removal)
@@ -94,11 +97,15 @@ func (u *Uplink) hasStream() bool {
 	return slices.ContainsFunc(u.links, func(l *link) bool { return l.leadership != nil })
 }
 
+func (u *Uplink) computeTimeUntilDialPhase() time.Duration {
+	shifted := u.config.Now().Add(-u.dialPhase)
+	return traffic.EpochAt(shifted).End().Sub(shifted)
+}
+
 // waitForDialPhase returns at the next dial phase, or once ctx ends or isUrgent is true.
 // It calls isUrgent with u.mutex held, at first and whenever l is woken.
 func (u *Uplink) waitForDialPhase(ctx context.Context, l *link, isUrgent func() bool) {
-	shifted := u.config.Now().Add(-u.dialPhase)
-	timer := time.NewTimer(traffic.EpochAt(shifted).End().Sub(shifted))
+	timer := time.NewTimer(u.computeTimeUntilDialPhase())
 	defer timer.Stop()
 	for {
 		u.mutex.Lock()

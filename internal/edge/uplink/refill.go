@@ -30,13 +30,16 @@ func (u *Uplink) newReceipt(l *link, epoch traffic.Epoch, activation *ingestpb.A
 	return receipt
 }
 
-// mayBeLost reports whether the shard of receipt may lack the summary, if activations has the last one of each shard that has any.
+// mayBeLost reports whether the shard of receipt may lack the summary, or is lost itself. activations is Configuration.activations.
 func mayBeLost(receipt spool.Receipt, activations []*ingestpb.Activation) bool {
 	var last *ingestpb.Activation
 	for _, activation := range activations {
 		if activation.GetShard() == receipt.Shard {
 			last = activation
 		}
+	}
+	if last == nil && len(activations) > 0 {
+		return true
 	}
 	switch receipt.Generation {
 	case last.GetGeneration():

@@ -101,7 +101,7 @@ func TestNewIdentityRefillsNothingOfTheEarlierOne(t *testing.T) {
 }
 
 func TestMayBeLostComparesTheActivationOfTheReceiptsShard(t *testing.T) {
-	activations := []*ingestpb.Activation{{Shard: 1, Generation: 30, PreviousGeneration: 20, LostEpoch: 100}}
+	activations := []*ingestpb.Activation{{Shard: 0}, {Shard: 1, Generation: 30, PreviousGeneration: 20, LostEpoch: 100}}
 	for receipt, expected := range map[spool.Receipt]bool{
 		{Shard: 0, Epoch: 200}:                 false,
 		{Shard: 0, Generation: 30}:             true,
@@ -110,6 +110,7 @@ func TestMayBeLostComparesTheActivationOfTheReceiptsShard(t *testing.T) {
 		{Shard: 1, Generation: 20, Epoch: 94}:  true,
 		{Shard: 1, Generation: 0, Epoch: 1}:    true,
 		{Shard: 1, Generation: 40, Epoch: 1}:   true,
+		{Shard: 2}:                             true,
 	} {
 		if actual := mayBeLost(receipt, activations); actual != expected {
 			t.Errorf("mayBeLost(%+v) = %t, expected %t", receipt, actual, expected)

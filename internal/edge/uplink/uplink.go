@@ -77,6 +77,7 @@ type Uplink struct {
 	links []*link
 	// addresses is the argument of SetAddresses, or the credential's list.
 	addresses []string
+	lookup    lookupState
 	// leader is the link that announced leadership in the highest term, or nil.
 	leader *link
 	// ledSince is when leader was last set after it had been nil.
@@ -97,6 +98,7 @@ func Start(config Config) (*Uplink, error) {
 	u.credential.Store(&config.Credential)
 	u.ctx, u.cancel = context.WithCancel(context.Background())
 	u.SetAddresses(nil)
+	u.workers.Go(u.runLookups)
 	return u, nil
 }
 
@@ -129,10 +131,10 @@ func (u *Uplink) SetAddresses(addresses []string) {
 	u.updateLinks()
 }
 
-// updateLinks keeps a link to each of u.addresses, and to each address that a coordinator at one
-// of those has announced. u.mutex must be held.
+// updateLinks keeps a link to each of u.addresses and u.lookup.found, and to each address that a coordinator
+// at one of the former has announced. u.mutex must be held.
 func (u *Uplink) updateLinks() {
-	addresses := slices.Clone(u.addresses)
+	addresses := slices.Concat(u.addresses, u.lookup.found)
 	for _, l := range u.links {
 		if slices.Contains(u.addresses, l.address) {
 			addresses = append(addresses, l.announcedAddresses...)

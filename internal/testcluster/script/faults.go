@@ -1,6 +1,7 @@
 package script
 
 import (
+	"net/netip"
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/api"
@@ -137,4 +138,13 @@ func confirmRoster(s *Scenario, line *Line) (string, error) {
 	options := api.ConfirmationOptions{IgnoresUnknown: line.Flag("ignore-unknown"), IsNothingLost: line.Flag("nothing-lost")}
 	_, err := s.Admin().ConfirmRosterWithOptions(s.T.Context(), options)
 	return "", err
+}
+
+// relocateNodes is "relocate NODES". It stops them, and gives them ingest addresses that no edge has.
+func relocateNodes(s *Scenario, line *Line) (string, error) {
+	return s.applyToNodes(line, func(n *testcluster.Node) {
+		n.Stop()
+		address := netip.MustParseAddrPort(n.Config.Ingest.Listen)
+		n.Config.Ingest.Listen = netip.AddrPortFrom(address.Addr(), address.Port()+100).String()
+	})
 }

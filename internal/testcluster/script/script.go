@@ -57,6 +57,7 @@ var Commands = map[string]Command{
 	"stop":        stopProcesses,
 	"crash":       crashProcesses,
 	"erase":       eraseDisks,
+	"relocate":    relocateNodes,
 	"isolate":     isolate,
 	"heal":        heal,
 	"set-clock":   setClock,
