@@ -95,7 +95,7 @@ func newEmptyCommand() *cobra.Command {
 	confirmLoss := addLossFlag(command)
 	peers := command.Flags().StringSlice("peer", nil, "peer `addresses` of running coordinators of other shards (default: first_shard_peers)")
 	return setCoordinatorAction(command, func(config coordinator.Config, _ []string) error {
-		loss := fmt.Sprintf("Everything that only shard %d had will be lost: its summaries and history, and on shard 0 the alert rules.\n"+
+		loss := fmt.Sprintf("Everything that only shard %d had will be lost: its summaries and history, and on shard 0 the past alerts.\n"+
 			"Move any data directory of its other coordinators away.\n%s", config.Shard, refillNotice+copyNotice)
 		return confirmLoss(loss, func() error {
 			return coordinator.CreateEmptyShard(command.Context(), config, *peers, coordinator.Options{})

@@ -13,6 +13,9 @@ func NewActivation(activation api.Activation) *Document {
 	for _, shard := range activation.Shards {
 		d.addRecord(shard.Shard, shard.State, shard.Leader, shard.CatalogVersion)
 		d.addLine("Shard %d: %s%s", shard.Shard, shard.State, chooseText(shard.Leader != "", fmt.Sprintf(", led by %s", shard.Leader)))
+		if shard.State == api.ShardUnavailable {
+			d.addLine("  If you have made a copy of it, start that, and repeat this command.")
+		}
 	}
 	if epoch := activation.UnconfirmedEpoch; epoch != nil {
 		d.addLine("Changes since %s may be lost. Repeat them, then run `sketchmon fleet confirm`.", epoch.Start().UTC().Format("2006-01-02T15:04:05Z"))

@@ -41,6 +41,10 @@ func planActivation(surveyed survey, shardCount int) (activationPlan, error) {
 			return nil, err
 		} else if plan[number].MemberState == nil {
 			absences[number] = surveyed.describeAbsence(number)
+			// A copy leads about a second after its start, and would otherwise be left out.
+			if slices.ContainsFunc(surveyed.members, func(m surveyedMember) bool { return int(m.Shard) == number && m.IsRestored }) {
+				return nil, absences[number]
+			}
 		}
 	}
 	// A further shard needs only an active first one, unless its activation ends an upgrade. With no copy at all, one may have yet to start.

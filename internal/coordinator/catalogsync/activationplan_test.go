@@ -50,6 +50,9 @@ func TestPlanRefusesWhatCouldForkTheCatalog(t *testing.T) {
 			errortype.ErrNotReady, "foreign"},
 		"a restarted copy": {1, survey{members: members{newLeader(0, 5, restored, func(m *surveyedMember) { m.IsLeader = false })}},
 			errortype.ErrNotReady, "recover skip-probe"},
+		"a further copy that is starting": {3, survey{members: members{
+			newLeader(0, 5), newLeader(1, 5, restored, func(m *surveyedMember) { m.IsLeader = false }), newLeader(2, 5, restored),
+		}}, errortype.ErrNotReady, "shard 1 has no leader"},
 		"a live leader": {1, survey{members: members{newLeader(0, 5, restored), newLeader(0, 6)}}, errortype.ErrConflict, "live data"},
 		"a leader that only another reaches": {1, survey{members: members{newLeader(0, 5, restored)}, witnessed: members{newLeader(0, 6)}},
 			errortype.ErrConflict, "live data"},
