@@ -29,6 +29,22 @@ Only the receiver cuts ranges, so an inserted key moves no later boundary, and n
 
 Refusing it in the process would help nobody, since a crash does not ask. It is safe by the restart rule: the receiver replies to probes in any state. `machine check` already refuses it, because the receiver is `catching_up`. `TestAnyMemberMayRestartDuringATransfer` kills each of the three in the middle.
 
+## Measurements
+
+`bench/member-faults BINARY return`: 300 edges, a state of 2,500 MiB of which 250 are replaced, and one link of 1 Gbit/s for all members. The state is filler in values of 4 KiB, and not real history. Everything ran on 3 cores of a loaded machine, the two versions in turn.
+
+| | 94e35a2e | Now |
+| --- | --- | --- |
+| MiB on the link until the installation | 2,580, 2,575, 2,584 | 312, 341, 319 |
+| Seconds | 23.2, 23.1, 24.0 | 22.5, 30.5, 23.6 |
+| Worst freshness before, s | 0.34, 0.45, 0.37 | 0.60, 0.39, 0.43 |
+| Worst freshness meanwhile, s | 0.54, 0.47, 0.39 | 0.39, 0.39, 0.40 |
+| Receiver's peak memory, MiB | 223, 205, 204 | 609, 607, 549 |
+
+I expected the time to fall with the bytes. It did not: the scans replace the link as the limit, and the pauses take up to 40% of the time. One core digests 450 MB/s from the page cache, of which SHA-256 is a third, and these runs reached about 200. So time is gained only on a link slower than about 1 Gbit/s. Scanning several ranges at once would be the next step. The receiver's memory was not profiled. At this load the old copy hardly delayed answers either, so these runs do not show what the pauses gain.
+
+With 94e35a2e as the sender, and as the receiver, a state of 200 MiB took 209 and 210 MiB.
+
 ## What is left
 
 - An interrupted transfer starts again. The staged tables could be kept, and compared in place of the ranges that they replace.

@@ -49,8 +49,9 @@ type process struct {
 	// applierJobs run one at a time. Each returns the event that reports its end.
 	applierJobs                      []func() func(*core)
 	isWriting, isApplying, isStaging bool
-	// readers holds the open views of the state, which must be closed before the disk.
+	// readers and writer, which may be nil, are the open ends of transfers. They must be closed before the disk.
 	readers map[stateReader]bool
+	writer  *differenceWriter
 	// The process's clock is zero at startTime, and runs at clockRate.
 	startTime time.Duration
 	clockRate float64
@@ -89,6 +90,7 @@ func (s *simulation) kill(h *host) {
 		for reader := range p.readers {
 			reader.close()
 		}
+		p.abandonDifference()
 		s.check(errors.Join(p.disk.close(), p.directory.lock.Close()))
 	}
 }

@@ -49,7 +49,7 @@ func (t *simulatedTransfer) start(receiver *process) {
 		writer, err := receiver.disk.newDifferenceWriter(s.limits.rangeBytes)
 		if !errors.Is(err, errEmptyBase) {
 			s.check(err)
-			receiver.readers[writer.reader] = true
+			receiver.writer = writer
 			t.continueDifference(receiver, writer)
 			return
 		}
@@ -64,8 +64,7 @@ func (t *simulatedTransfer) continueDifference(receiver *process, writer *differ
 	s := receiver.s
 	if t.reader == nil || t.sender.host.process != t.sender {
 		s.statistics["abandoned transfers"]++
-		delete(receiver.readers, writer.reader)
-		_, _ = writer.finish(errors.New("the sender has gone")) // It returns that error.
+		receiver.abandonDifference()
 		s.check(receiver.disk.removeSnapshot())
 		receiver.isStaging = false
 		return
@@ -85,10 +84,18 @@ func (t *simulatedTransfer) continueDifference(receiver *process, writer *differ
 		receiver.schedule(s.drawDuration(30*time.Millisecond), func() { t.continueDifference(receiver, writer) })
 		return
 	}
-	delete(receiver.readers, writer.reader)
+	receiver.writer = nil
 	snapshot, err := writer.finish(nil)
 	s.check(err)
 	t.install(receiver, snapshot)
+}
+
+// abandonDifference closes the open table, whose writer has a goroutine, and leaves the staged files.
+func (p *process) abandonDifference() {
+	if p.writer != nil {
+		_, _ = p.writer.finish(errors.New("abandoned")) // It returns that error.
+		p.writer = nil
+	}
 }
 
 // install waits behind the entries that the receiver has yet to apply.
