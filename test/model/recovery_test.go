@@ -280,6 +280,26 @@ func (w *world) loseChanges() bool {
 	return true
 }
 
+// loseLateJoin restores shard 0 from a backup that lacks a host, whose traffic had begun before that backup.
+func (w *world) loseLateJoin() bool {
+	region := pick(w.random, regions...)
+	if w.updateModel(); !w.isHealthy || w.findRegionShard(region, never) != 0 {
+		return false
+	}
+	h := w.addJoiningHost(region)
+	w.setEdgeNetwork(h, true)
+	h.startEdge()
+	w.recordStep("start %s, which is cut off", h.Name)
+	time.Sleep(leaveTime)
+	w.takeBackup(0)
+	w.setIsolated(0, len(w.Shards) > 1)
+	w.setEdgeNetwork(h, false)
+	time.Sleep(recoveryTime)
+	w.restoreShard(w.backups[len(w.backups)-1])
+	w.setIsolated(0, false)
+	return true
+}
+
 // toggleDrill starts a copy of any backup beside the cluster, or stops it. It excuses nothing.
 func (w *world) toggleDrill() bool {
 	if w.drill != nil {
