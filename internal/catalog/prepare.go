@@ -65,7 +65,7 @@ func (c *Catalog) PrepareEnrollment(requested []Edge, currentEpoch traffic.Epoch
 			if previous != nil && lostEpoch-previous.EndEpoch < maxReenrollmentEpochCount {
 				lostEpoch = min(lostEpoch, previous.EndEpoch)
 			}
-			edge.FirstEpoch = min(lostEpoch, cmp.Or(edge.FirstEpoch, lostEpoch))
+			edge.FirstEpoch, nextID = min(lostEpoch, cmp.Or(edge.FirstEpoch, lostEpoch)), max(nextID, edge.ID+1)
 		default:
 			return nil, fmt.Errorf("%w: the credential of edge %q, with ID %d, is revoked or belongs to another cluster; delete it to issue a new one",
 				ErrConflict, edge.Name, edge.ID)
@@ -86,9 +86,13 @@ func (c *Catalog) MayBackdateEnrollment(epoch, currentEpoch traffic.Epoch) bool 
 	return false
 }
 
-// isLostID reports whether id may belong to an enrollment that an unconfirmed recovery lost.
+// maxLostRecoveryCount limits the recoveries that a backup may lack, so that a foreign credential cannot exhaust the IDs.
+const maxLostRecoveryCount = 100
+
+// isLostID reports whether id may belong to an enrollment that an unconfirmed recovery lost. It is above
+// the reserved IDs if earlier recoveries, each of which had skipped lostIDCount, are lost too.
 func (c *Catalog) isLostID(id traffic.EdgeID) bool {
-	return c.unconfirmedEpoch != nil && id < c.nextEdgeID && c.Edge(id) == nil
+	return c.unconfirmedEpoch != nil && id < c.nextEdgeID+maxLostRecoveryCount*lostIDCount && c.Edge(id) == nil
 }
 
 // assignShards gives each region that is not in regionShards to the least loaded shard.

@@ -17,7 +17,8 @@ import (
 // summaries are due, and the default length one epoch.
 //
 // It prints whether the answer is complete, and compares each key's count with the hosts' true traffic: "exact", "short"
-// or "excessive". A complete answer that is not exact fails the test, unless the line has the flag outside-fault-model.
+// or "excessive". A complete answer that is not exact fails the test, unless the line has the flag
+// may-be-wrong, for a known bug or a case outside the fault model.
 func queryCounts(s *Scenario, line *Line) (string, error) {
 	end := s.FindMark(line, "to", traffic.EpochAt(time.Now().Add(-3*time.Second-time.Millisecond)))
 	first := s.FindMark(line, "from", end-1)
@@ -30,7 +31,7 @@ func queryCounts(s *Scenario, line *Line) (string, error) {
 	} else {
 		request.Start, request.End = first.Start(), end.Start()
 	}
-	mayBeWrong := line.Flag("outside-fault-model")
+	mayBeWrong := line.Flag("may-be-wrong")
 	answer, err := s.ListSelectedNodes(line)[0].Client.Query(s.T.Context(), request)
 	if err != nil {
 		return "", err
