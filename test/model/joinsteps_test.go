@@ -38,7 +38,9 @@ func (w *world) resolveRefusal() bool {
 	must(w.Admin().RevokeJoinToken(w.t.Context(), h.tokenName, true))
 	w.revokedTokens[h.tokenName] = true
 	for _, other := range w.hosts {
-		other.isKnown = other.isKnown && (other.tokenName != h.tokenName)
+		if other.tokenName == h.tokenName {
+			other.isKnown, other.blindEpochs = false, nil
+		}
 	}
 	w.recordStep("revoke the token %s", h.tokenName)
 	return true

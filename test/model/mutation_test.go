@@ -2,6 +2,7 @@ package model
 
 import (
 	"flag"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
@@ -165,6 +166,9 @@ func runMutations(t *testing.T, testName string, replacementsByName map[string][
 				process := testcluster.NewProcess(t, binary, testName, formatSeedFlags(seed)...)
 				output, _ := process.CombinedOutput() // The output shows a failure.
 				if failure := regexp.MustCompile(`WRONG .*`).Find(output); failure != nil {
+					if err := testcluster.NewProcess(t, os.Args[0], testName, formatSeedFlags(seed)...).Run(); err != nil {
+						t.Fatalf("seed %d fails without the mutation too: %v", seed, err)
+					}
 					t.Logf("seed %d: %s", seed, failure)
 					return
 				}

@@ -28,7 +28,7 @@ var steps = map[string]step{
 	"backUpShard":           {4, (*world).backUpShard},
 	"restoreShards":         {1, (*world).restoreShards},
 	"loseChanges":           {1, (*world).loseChanges},
-	"loseLateJoin": {2, (*world).loseLateJoin},
+	"loseLateJoin":          {2, (*world).loseLateJoin},
 	"forceShard":            {1, (*world).forceShard},
 	"emptyShard":            {1, (*world).emptyShard},
 	"toggleDrill":           {1, (*world).toggleDrill},
