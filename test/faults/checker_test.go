@@ -131,7 +131,8 @@ func (c *checker) mayHaveClusterMap(h *summaryHistory) bool {
 
 // isDurable reports whether a request from start to end must find a summary.
 func (c *checker) isDurable(h *summaryHistory, start, end time.Time) bool {
-	return isBefore(h.storedAt, start) && !c.isLostBetween(h, h.storedAt, end)
+	// A restored copy also lacks the moves of the edge's region, and so expects the epochs that another shard has stored.
+	return isBefore(h.storedAt, start) && (len(c.record.rollbacks) == 0 || !c.isLostBetween(c.findShard(int(h.id.edge-1)), h.storedAt, end))
 }
 
 // settlingDuration is how long after a fault or a confirmation a coordinator may still show its effect.
