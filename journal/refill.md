@@ -65,10 +65,15 @@ A refill that blocked a leave would leave the host missing until an operator rem
 
 ## The fault checker
 
-It required that no summary is accepted as new twice, which a refill does by design: the first run reported 946 violations. It now requires a rollback of the owning shard between any two acceptances, and a further acknowledgement after every rollback that may have lost the summary.
+It required that no summary is accepted as new twice, which a refill does by design: the first run reported 946 violations. It now requires a rollback of the owning shard between any two acceptances, and a further acknowledgement after every rollback that may have lost the summary. I also narrowed the exemption for absent summaries from the edge's own shard to the owner of the epoch. That gave 8 false violations, since a restored copy lacks the move and expects those epochs itself, so that exemption is as it was.
 
 ## Alerts
 
-A refilled summary is a late one to the rules. The first shard lists an alert for 30 minutes after it resolves, and repeats none of those. An older flood can fire again, with `late="true"`.
+A summary that arrives over 30 minutes late makes the rules scan its minute of history. The first shard remembers an alert for only 30 minutes after it resolves, and after its own restore none since the backup.
 
-Marking refills so that the rules skip them was rejected. An acknowledgement does not show that the epoch was evaluated: the first shard may have been down, or lost in the same second. The mark would turn a repeated alert into a missed one.
+| Option | Result |
+| --- | --- |
+| Treat a refill as any late summary | My first choice, since an acknowledgement does not prove that the rules had the epoch. It brought back a fixed bug: `restore_repeats_alerts.py` notified again of an old flood. After a nightly backup, that is a day's attacks at once, during a recovery. |
+| Mark a refill, and start no scan for it | Chosen. No epoch is evaluated less than before refill existed, when those summaries stayed lost. |
+
+The last 30 minutes are still evaluated by their revisions, and can repeat an alert after a restore of the first shard, as they could before. A flood is missed if its shard acknowledged it while the rules were down, was then lost too, and is refilled over 30 minutes later. Spooled summaries of the outage still start a scan of their own minutes.

@@ -24,7 +24,8 @@ import (
 
 // preparedSpool is an uplink.Spool that makes each summary from a template, since six hours of 4,000 spools take 32 GB.
 type preparedSpool struct {
-	edge traffic.EdgeID
+	edge             traffic.EdgeID
+	lastBacklogEpoch traffic.Epoch
 	// templates has the summary of each epoch modulo distinctEpochCount.
 	templates [distinctEpochCount][]byte
 
@@ -100,6 +101,10 @@ func (s *preparedSpool) findOldestEpoch(fallback traffic.Epoch) traffic.Epoch {
 	return fallback
 }
 
+func (s *preparedSpool) IsRetained(epoch traffic.Epoch) bool {
+	return *isRestored && epoch <= s.lastBacklogEpoch
+}
+
 func (s *preparedSpool) Unseal(epoch traffic.Epoch) error { return s.Resolve(epoch) }
 
 func (s *preparedSpool) HasHeld() bool { return false }
@@ -135,7 +140,7 @@ func startFleet(summaries *dataset.Dataset, credentialDirectory string, firstEpo
 			spool.addEpochs(f.backlog)
 		}
 		if *isRestored {
-			spool.retained, spool.pending = spool.pending, nil
+			spool.retained, spool.pending, spool.lastBacklogEpoch = spool.pending, nil, f.backlog.Last
 		}
 		started, err := uplink.Start(uplink.Config{
 			Credential: credentials[index], Spool: spool, Now: time.Now, Dial: network.DialTCP,

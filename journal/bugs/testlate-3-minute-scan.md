@@ -23,4 +23,4 @@ The scripts are `restore_repeats_alerts.py` and `upgrade_repeats_alerts.py` in `
 
 **Open.** With a retention of over 30 minutes, an epoch that is still stored has no late tables, and is recorded again instead. The poll does not track that, and the rule has only the error. `TestKnownBugScanIsNotRepeatedForAStoredEpochThatHistoryRecordsLater` is the expected failure, on a scripted cluster. A version on a coordinator showed the bug too, but twice timed out under the race detector: its scan was due for a retry, and the clock of the test stood still.
 
-**Reopened by refill.** Edges now send a restored shard every summary since its backup, and each is a late summary to the rules. So `restore_repeats_alerts.py` fails again, and is the expected failure. [Refill](../refill.md) says why those epochs are not skipped. Copying each rule's evaluated epochs to the other shards would remove the repetition where one of them is intact.
+**Reopened by refill, and fixed.** Edges send a restored shard every summary since its backup, and each was a late summary to the rules, so `restore_repeats_alerts.py` failed again. The edge now marks a [refill](../refill.md#alerts), which starts no scan.

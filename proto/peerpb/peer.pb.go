@@ -1662,8 +1662,10 @@ type ForwardedSummary struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Sender *Sender                `protobuf:"bytes,1,opt,name=sender,proto3" json:"sender,omitempty"`
 	// The sender has authenticated the edge that the summary names.
-	Summary       []byte `protobuf:"bytes,2,opt,name=summary,proto3" json:"summary,omitempty"`
-	IsLive        bool   `protobuf:"varint,3,opt,name=is_live,json=isLive,proto3" json:"is_live,omitempty"`
+	Summary []byte `protobuf:"bytes,2,opt,name=summary,proto3" json:"summary,omitempty"`
+	IsLive  bool   `protobuf:"varint,3,opt,name=is_live,json=isLive,proto3" json:"is_live,omitempty"`
+	// As in the edge's message.
+	IsRefill      bool `protobuf:"varint,4,opt,name=is_refill,json=isRefill,proto3" json:"is_refill,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1715,6 +1717,13 @@ func (x *ForwardedSummary) GetSummary() []byte {
 func (x *ForwardedSummary) GetIsLive() bool {
 	if x != nil {
 		return x.IsLive
+	}
+	return false
+}
+
+func (x *ForwardedSummary) GetIsRefill() bool {
+	if x != nil {
+		return x.IsRefill
 	}
 	return false
 }
@@ -2683,11 +2692,12 @@ const file_peerpb_peer_proto_rawDesc = "" +
 	"\vlate_cutoff\x18\x02 \x01(\x03R\n" +
 	"lateCutoff\x12'\n" +
 	"\x0fcatalog_version\x18\x03 \x01(\x04R\x0ecatalogVersion\x12(\n" +
-	"\x10has_delayed_ends\x18\x04 \x01(\bR\x0ehasDelayedEnds\"x\n" +
+	"\x10has_delayed_ends\x18\x04 \x01(\bR\x0ehasDelayedEnds\"\x95\x01\n" +
 	"\x10ForwardedSummary\x121\n" +
 	"\x06sender\x18\x01 \x01(\v2\x19.sketchmon.peer.v2.SenderR\x06sender\x12\x18\n" +
 	"\asummary\x18\x02 \x01(\fR\asummary\x12\x17\n" +
-	"\ais_live\x18\x03 \x01(\bR\x06isLive\"/\n" +
+	"\ais_live\x18\x03 \x01(\bR\x06isLive\x12\x1b\n" +
+	"\tis_refill\x18\x04 \x01(\bR\bisRefill\"/\n" +
 	"\x12StoredLoadsRequest\x12\x19\n" +
 	"\bedge_ids\x18\x01 \x03(\rR\aedgeIds\"\xa3\x01\n" +
 	"\vStoredLoads\x12\x1e\n" +

@@ -152,8 +152,8 @@ func (s *Syncer) ConfirmCatalog(ctx context.Context, sender *peerpb.Sender) (*pe
 }
 
 // ForwardSummary implements ingest.Shards.
-func (s *Syncer) ForwardSummary(ctx context.Context, owner int, data []byte, isLive bool) (*peerpb.SummaryOutcome, error) {
-	request := &peerpb.ForwardedSummary{Sender: s.describeSender(s.member.Store.State().Catalog), Summary: data, IsLive: isLive}
+func (s *Syncer) ForwardSummary(ctx context.Context, owner int, request *peerpb.ForwardedSummary) (*peerpb.SummaryOutcome, error) {
+	request.Sender = s.describeSender(s.member.Store.State().Catalog)
 	return s.member.ReadShardWithin(owner, forwardTimeout).SubmitSummary(ctx, request)
 }
 

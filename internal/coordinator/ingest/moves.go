@@ -32,8 +32,8 @@ const (
 type Shards interface {
 	// CheckAcceptsSummaries fails while the shard is a copy, or waits for the confirmation of a recovery.
 	CheckAcceptsSummaries() error
-	// ForwardSummary returns what the leader of the shard owner has done with an encoded summary.
-	ForwardSummary(ctx context.Context, owner int, data []byte, isLive bool) (*peerpb.SummaryOutcome, error)
+	// ForwardSummary returns what the leader of the shard owner has done with request. It sets request.Sender.
+	ForwardSummary(ctx context.Context, owner int, request *peerpb.ForwardedSummary) (*peerpb.SummaryOutcome, error)
 	// CheckReported fails unless the owner of epoch has a summary of the edge, or had one before its retention ended.
 	CheckReported(ctx context.Context, id traffic.EdgeID, epoch traffic.Epoch) error
 	// ReadShardBlob returns the data of a blob of the shard with the given number, which is empty if it has none.
@@ -120,9 +120,9 @@ func (s *Server) replaceRoute(sessions []*session, next route) {
 }
 
 // routeSummary submits candidate here, or to owner, the shard that owns its epoch.
-func (s *Server) routeSummary(owner int, candidate store.Summary, isLive bool, acknowledge acknowledgeFunc) {
+func (s *Server) routeSummary(owner int, candidate store.Summary, sent delivery, acknowledge acknowledgeFunc) {
 	if owner == s.config.Shard || owner == catalog.AnyShard {
-		s.admission.submitSummary(candidate, isLive, acknowledge)
+		s.admission.submitSummary(candidate, sent, acknowledge)
 		return
 	}
 	select {
@@ -132,7 +132,8 @@ func (s *Server) routeSummary(owner int, candidate store.Summary, isLive bool, a
 		return
 	}
 	s.forwarders.Go(func() {
-		reply, err := s.config.Shards.ForwardSummary(context.Background(), owner, candidate.Data, isLive)
+		request := &peerpb.ForwardedSummary{Summary: candidate.Data, IsLive: sent.isLive, IsRefill: sent.isRefill}
+		reply, err := s.config.Shards.ForwardSummary(context.Background(), owner, request)
 		<-s.forwardSlots
 		if err != nil {
 			acknowledge(ingestpb.Acknowledgement_OUTCOME_RETRY, err.Error())
@@ -165,7 +166,8 @@ func (f Forwarded) SubmitSummary(ctx context.Context, request *peerpb.ForwardedS
 		return nil, fmt.Errorf("epoch %d has not ended on the clock of shard %d", header.Epoch, s.config.Shard)
 	}
 	outcomes := make(chan *peerpb.SummaryOutcome, 1)
-	s.admission.submitSummary(store.Summary{Epoch: header.Epoch, Edge: header.Edge, Data: request.Summary}, request.IsLive, func(outcome ingestpb.Acknowledgement_Outcome, detail string) {
+	candidate := store.Summary{Epoch: header.Epoch, Edge: header.Edge, Data: request.Summary}
+	s.admission.submitSummary(candidate, delivery{isLive: request.IsLive, isRefill: request.IsRefill}, func(outcome ingestpb.Acknowledgement_Outcome, detail string) {
 		outcomes <- &peerpb.SummaryOutcome{Outcome: int32(outcome), Detail: detail}
 	})
 	select {

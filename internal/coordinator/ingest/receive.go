@@ -58,7 +58,7 @@ func (s *Server) receiveSummary(session *session, message *ingestpb.EdgeMessage,
 		if isLive {
 			s.metrics.arrivalSeconds.Observe(now.Sub(header.Epoch.End()).Seconds())
 		}
-		s.routeSummary(owner, candidate, isLive, acknowledge)
+		s.routeSummary(owner, candidate, delivery{isLive: isLive, isRefill: message.GetIsRefill()}, acknowledge)
 	}
 }
 

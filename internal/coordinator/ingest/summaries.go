@@ -11,6 +11,9 @@ import (
 	"github.com/rivermark/sketchmon/proto/ingestpb"
 )
 
+// delivery describes how an edge has sent a summary.
+type delivery struct{ isLive, isRefill bool }
+
 // correctionTimeout is how long after its epoch a summary waits for a correction of its edge's first epoch.
 const correctionTimeout = time.Hour
 
@@ -22,7 +25,7 @@ type admission struct {
 }
 
 // submitSummary calls acknowledge now, or after the commit of candidate.
-func (a *admission) submitSummary(candidate store.Summary, isLive bool, acknowledge acknowledgeFunc) {
+func (a *admission) submitSummary(candidate store.Summary, sent delivery, acknowledge acknowledgeFunc) {
 	err := cmp.Or(a.config.Store.State().CheckServed(), a.config.Shards.CheckAcceptsSummaries())
 	if err != nil {
 		acknowledge(ingestpb.Acknowledgement_OUTCOME_RETRY, err.Error())
@@ -38,12 +41,16 @@ func (a *admission) submitSummary(candidate store.Summary, isLive bool, acknowle
 		acknowledge(ingestpb.Acknowledgement_OUTCOME_RETRY, "the edge is not enrolled in the epoch, and its first epoch may yet be corrected")
 	} else if outcome := a.config.Store.FindOutcome(candidate); outcome != 0 {
 		acknowledge(describeOutcome(outcome))
-	} else if isLive {
+	} else if sent.isLive {
 		a.live.submit(candidate, acknowledge)
 	} else {
-		a.backfill.submit(candidate, a.observeBackfill(decoded, acknowledge))
+		// As a late arrival, a refill would repeat every alert since the backup.
+		if !sent.isRefill {
+			acknowledge = a.observeBackfill(decoded, acknowledge)
+		}
+		a.backfill.submit(candidate, acknowledge)
 	}
-	if isLive {
+	if sent.isLive {
 		a.config.Planner.ObserveSummary(decoded)
 	} else {
 		a.config.Planner.ObserveBackfill(decoded)

@@ -82,6 +82,13 @@ func (s *Spool) SelectRefill(isLost func(Receipt) bool) (refillCount int) {
 	return len(s.listRefills())
 }
 
+// IsRetained reports whether the spool has a summary of epoch that a shard has answered.
+func (s *Spool) IsRetained(epoch traffic.Epoch) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.findRetained(epoch) != nil
+}
+
 // CountRetained returns the number of retained summaries, and how many of those SelectRefill has selected.
 func (s *Spool) CountRetained() (retainedCount, refillCount int) {
 	s.mutex.Lock()

@@ -195,6 +195,7 @@ func (u *Uplink) buildMessage(l *link) (message *ingestpb.EdgeMessage, wakeAt ti
 
 	if isSelected {
 		var err error
+		message.IsRefill = u.config.Spool.IsRetained(epoch)
 		if message.Summary, err = u.config.Spool.Read(epoch); errors.Is(err, spool.ErrDamaged) {
 			u.config.Logger.Error("the summary is lost and its epoch stays missing", "error", err)
 			_ = u.config.Spool.Resolve(epoch) // on failure, the next start reaches the same result

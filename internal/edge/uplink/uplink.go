@@ -28,6 +28,7 @@ type Spool interface {
 	Read(traffic.Epoch) ([]byte, error)
 	Acknowledge(traffic.Epoch, spool.Receipt) error
 	SelectRefill(isLost func(spool.Receipt) bool) (refillCount int)
+	IsRetained(traffic.Epoch) bool
 	Resolve(traffic.Epoch) error
 	Unseal(traffic.Epoch) error
 }
