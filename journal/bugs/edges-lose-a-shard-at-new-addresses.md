@@ -31,4 +31,4 @@ A cluster of one shard without a witness has nobody to ask, and an edge of relea
 The scenarios `edges-find-a-shard-at-new-addresses`, `edges-find-the-first-shard-through-a-witness` and `edges-return-from-a-shard-that-the-backup-lacks`. Each failed with `no_summary` before the fix.
 `limit-edges-lose-the-only-shard-at-new-addresses` shows what remains.
 
-On real processes with the fix, the first edges had the new addresses 30 s after the activation. After 78 s all 30 were connected, and every epoch was complete and exact.
+On real processes with the fix, the last edge had the new addresses 30 s after the activation. After 78 s all 30 were connected, and every epoch was complete and exact.
