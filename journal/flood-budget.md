@@ -4,7 +4,7 @@
 
 With 100,000 spoofed packets/s on each of 300 edges (`flood-all`, seed 71), summaries grew from 3.0 MB an epoch to 121 MB in the first epoch, and stayed at 63 MB. Only `summary_bytes` limited them, and it limits one edge. The fleet's target fixes the number of samples, and in such a flood each sample is a key of its own.
 
-The aim was 1.6 times the usual uplink in every epoch, the first too, with no harm to other traffic. A plan cannot react within the first epoch, so the edge must hold its share beforehand, and keep it at the seal. [flood-lists.md](flood-lists.md) has the lists that protect the large keys. docs/internals/uplink-budget.md has the final figures.
+The aim was 1.6 times the usual uplink in every epoch, the first too, with no harm to other traffic. A plan cannot react within the first epoch, so the edge must hold its share beforehand, and keep it at the seal. [flood-lists.md](flood-lists.md) has the lists that protect the large keys. docs/internals/allocation.md has the final figures.
 
 ## When a share applies
 
@@ -76,3 +76,5 @@ The running sums grew by a third at a time, from 0.7 to 3.5 million keys. They n
 ## Generating the load
 
 Full tables take about 15 MB on each of 4,000 hosted edges. Replaying summaries that the simulator sealed would ignore plans and lists, which are the mechanism under test. So hosted edges get tables of 8,192 entries. Compaction then thins the flood to about 100 to 400 packets an entry, before the seal rounds it to 1,700. At 4,000 edges, a real cluster sent 21.2 MB an epoch, and the simulator with full tables 21.6 to 21.9.
+
+The generator is still the limit at 4,000 edges. The first flooded epoch has 440 M samples, and its processes go from 1 to 16 cores and from 8.6 to 16 GB. On a busy machine (seed 912345), 461 and 555 hosted edges woke over 2 s late and reported epochs 5 and 6 as `paused`, while the leader used at most 0.65 cores. Measure on an idle machine, and check `missing_edges_max` first.
