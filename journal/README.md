@@ -128,6 +128,7 @@ Each file records one design decision: the problem, every option with its number
 
 - [Generating 1.3 G packets an epoch, with exact counts](workload.md)
 - [A model test of every read](model-test.md)
+- [One harness in virtual time, and recovery as independent steps](test-harness.md)
 - [Checking the promises under faults](fault-checks.md)
 - [The checks after the last fix](final-checks.md)
 - [The baseline](baseline.md)

@@ -1,0 +1,83 @@
+# One harness in virtual time, and recovery as independent steps
+
+## Problem
+
+Recovery and the catalog caused 60 of 318 recorded bugs, and the model test had found almost none of them. Its restores were two fixed scripts, and in 16 seeds it ran none of the 328 statements that merged catalogs. Its oracle excused `roster_unconfirmed`, gaps and refusals whenever any shard had a fault. Its cluster was private to one package, so every other test of a whole cluster used real sockets and polling, or Python and sleeps.
+
+## The cluster as a package
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| Several clusters in one test binary | Pebble pools channels globally, and a channel belongs to the bubble that made it. Either share a process and clear the pools, or start one process for each cluster. | One process each, which re-executes the test by its name. Clearing cannot work while parallel tests use Pebble. A scenario of one shard takes 0.3 s with that start. |
+| What a test learns of an edge | Export the model's host with its mutex, or give `Host` callbacks | Callbacks. The model keeps its own state, and a script needs only `ListFlows`. |
+| One command in each block of a script, as in etcd's Raft, or several | With one, a recovery of 20 commands has 20 blocks that print `ok`. | Several. A command prints only a result or an error. |
+| Expected output only, or a check against the truth | `-rewrite` would record a wrong answer. | Both. A complete answer that is not exact fails even while recording, which is how the scenarios of three bugs failed before their fixes. |
+| Errors in the output | The whole text varied with the elected member and with which dial failed first. | The first clause, with times and members masked. The class alone would accept a refusal for the wrong reason. |
+
+A hang that I first took for a slow seed: one call held the catalog's `sync.Mutex` across a Raft round, and another waited for it. Such a wait is not durable for `synctest`, so time stopped. It needed three members, since one commits without a timer. `wait.Mutex` is a channel.
+
+## The operator in the model
+
+The truth is what the operator first did. A restore loses an unknown suffix of that, and the model must repeat it.
+
+| Option | Outcome |
+| --- | --- |
+| A journal of operations, each with its log entry; repeat those that the adopted log lacks | Rejected on paper. Joins and leaves are not the operator's, a repetition makes a second entry, and a backup of an abandoned branch revives the first. |
+| Compare the roster and the map with the truth, and correct each difference | Chosen. It is what the manual says, and it does not depend on which branch has survived. |
+
+A repetition changes no truth. A host that has ended and whose enrollment is lost is forgotten, and stays required from the epoch in which the cluster first knew it. So nothing in the oracle describes the blind span's safety: a span that is too short shows as a complete answer with wrong counts. The oracle has spans only to bound what may be unconfirmed.
+
+Two triggers remain compound steps, because independent ones need five in a row: changes that no shard has copied before a restore, and a join that is dated before the backup. A blocked activation waits 30 s, and at first filled whole seeds, so five in six are skipped.
+
+## Exemptions
+
+Health is now decided for each read, from injected faults of the shards that it needs. The first 24 seeds passed with that, so the old exemption had hidden nothing there. Fences removed the exemption for late updates, and refill the one for summaries that a restore has lost.
+
+## Cost of a seed
+
+The profile is flat: reads take about 45%, and no background task over 10%. With three shards a seed takes 18 s of CPU time, and with two about 13 s. I sent each read to only one shard to save a third. A reviewer pointed out that this weakened the test, and I took it back. `GOMAXPROCS=1` and `GOGC=400` remain.
+
+## Shrinking
+
+Each step has its own seed, so deleting one leaves the others' draws. Deleting runs of steps cut a failure with three members from 40 steps to 17, in 6 minutes. It keeps steps whose only effect is the time that they take. For the two wrong answers, reading the last 20 steps and writing a scenario was faster.
+
+## Findings
+
+| Finding | Found by | Cause |
+| --- | --- | --- |
+| [A complete answer under the backup's map](bugs/span-ends-before-repeated-change.md) | Seed 4 of the first 40 | Product, fixed |
+| [A blind span that began after the lost changes](bugs/empty-member-answers-for-a-copy.md) | 2 seeds with three members | Product, fixed |
+| [A lost enrollment that could not be repeated](bugs/lost-id-above-the-reservation.md) | 3 seeds | Product, fixed for `fleet add` and open for a repeated join |
+| Alert rules were lost with an empty shard 0; once regained, they skipped the outage | 7 of 50 seeds of the alerts | Product, fixed |
+| A restore with a clock ahead blocked all later ones | Reading, then a scenario | Product, fixed by `recover force --after` |
+| A confirmation or a move failed just after an activation | 12 scenarios | Product, fixed |
+| The gaps of a partial range named two epochs more than it lacked, after a copy had a clock a minute ahead | 1 seed | Unknown. It repeated reliably, and stopped with refill and the changes to history. I guessed that the copy had recorded future epochs, and a scenario of that guess did not fail. |
+| A removed or repeated edge was expected for longer, or an unconfirmed answer gave other reasons for uncovered time, under a wrong clock | 13 seeds | Model. The dates are documented, and a coordinator that runs alone has only its own clock. |
+| A restarted copy waited for members with earlier data, or a member kept an abandoned copy with a later date | 2 seeds | Model. The operator must empty those members. |
+| A host of a leaked token stayed required | 2 seeds | Model |
+| A forced shard without edges had a longer span; a regional alert missed a host whose update was lost; an exempt edge counted as a summary; an unconfirmed point used the true map | 1 seed each | Model |
+
+My wrong guess in a scenario: an old credential seemed to survive a rotation. The edge had reloaded its file, as it should.
+
+## Mutations
+
+With one coordinator in each shard, and seeds from 1:
+
+| Removed | First seed | Reported |
+| --- | --- | --- |
+| A restored shard is a copy | 1 | An update fails for an edge that the shard has lost. |
+| The adoption of the longest log | 13 | An intact shard has entries that the activation discarded. |
+| The blind span of shard 0 | 1 | A confirmed answer has the wrong customer map. |
+| The blind span of a further shard | 15 | A host is neither covered nor missing. |
+| Fences | 6 | A range covers fewer edge-epochs than are due. |
+| Refill | 10 | A connected host is missing. |
+
+Three mutations once seemed to be found by a seed that failed without them too, for the bug of the lost ID. The test now runs that seed unmutated as well. Two older mutations are no longer found in 16 seeds. Fences keep the model from a late change of directions, which a unit test of history still kills. The adoption has replaced the wait for lost moves, and a scenario kills what remains of it. A mutant that activated without every shard only crashed, so I dropped it.
+
+## The worst triggers
+
+Each of the 30 that were tried against the design on paper is a file in `test/scenarios/testdata/recovery` or `fences`, except the backup from before an upgrade, which `TestReleasedDataOpensWhole` restores and activates for every release. A false number of shards stays outside the fault model, and its scenario records the short answer.
+
+## Not done
+
+No short schedules of the protocol are enumerated without I/O. No step fails one member of three, or interrupts an activation between its seal and its commit.
