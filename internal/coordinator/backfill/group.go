@@ -20,7 +20,11 @@ const (
 )
 
 // Span is the epochs from First up to End that one group of edges is delivering.
-type Span struct{ First, End traffic.Epoch }
+type Span struct {
+	First, End traffic.Epoch
+	// EdgeCount is the size of the group.
+	EdgeCount int
+}
 
 // group divides epochs into strides. An edge gets the rest of its stride, unless that starts at or after Span.End.
 type group struct {
@@ -61,7 +65,8 @@ func newGroup(positions []traffic.Epoch) group {
 	stride := traffic.Epoch(min(max(CreditWindow/len(positions), minStride), maxGrantCount))
 	firstIndex, _ := slices.BinarySearch(positions, median-maxLagEpochCount)
 	medianStart := median - median%stride
-	return group{Span: Span{positions[firstIndex], medianStart + 2*stride}, lowest: positions[0], medianStart: medianStart, stride: stride}
+	span := Span{positions[firstIndex], medianStart + 2*stride, len(positions)}
+	return group{Span: span, lowest: positions[0], medianStart: medianStart, stride: stride}
 }
 
 // findGroup returns the last group that starts at or before the account's position, or nil.

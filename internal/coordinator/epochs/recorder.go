@@ -120,11 +120,15 @@ func (r *Recorder) readProgress(ctx context.Context, isReconnecting bool) (progr
 }
 
 // selectBackfills returns the spans that history and retention wait for. Every later epoch then stays on disk,
-// so they stop waiting once there are too many. The rest of that backlog is late.
+// so they stop waiting once there are too many. They also do so once a group of at least as many edges is a retention
+// ahead, whose delivery would otherwise pause for space until this span advances. The rest of that backlog is late.
 func (r *Recorder) selectBackfills(state *store.State, spans []backfill.Span) (backfills []history.Range) {
-	maxCount := int(r.member.FindRetention().Summaries/traffic.EpochDuration) + maxWaitingEpochCount
-	for _, span := range spans {
-		if span.First < state.Cutoff || state.Feed.From(span.End).Len() <= maxCount {
+	retainedCount := int(r.member.FindRetention().Summaries / traffic.EpochDuration)
+	for index, span := range spans {
+		isOvertaken := slices.ContainsFunc(spans[index+1:], func(later backfill.Span) bool {
+			return later.EdgeCount >= span.EdgeCount && state.Feed.From(span.First).Before(later.First).Len() > retainedCount
+		})
+		if span.First < state.Cutoff || !isOvertaken && state.Feed.From(span.End).Len() <= retainedCount+maxWaitingEpochCount {
 			backfills = append(backfills, history.Range{First: span.First, Last: span.End - 1})
 		}
 	}
