@@ -239,6 +239,12 @@ func (w *world) replaceShards(shards []int) {
 func (w *world) recordActivation(shards []int) {
 	if slices.Contains(shards, 0) {
 		w.adoptLongestLog()
+		// The only voter of a copy dates the spans by its own clock.
+		for index, span := range w.blindSpans {
+			if span.last == never {
+				w.blindSpans[index].first = min(span.first, traffic.EpochAt(w.faults[0].survivor.ReadClock()))
+			}
+		}
 		w.undecidedMove = &regionMove{} // Any move may be lost.
 	}
 	for _, shard := range shards {
