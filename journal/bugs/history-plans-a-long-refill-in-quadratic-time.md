@@ -1,6 +1,6 @@
 # History plans a long refill in quadratic time
 
-Found by the tester of the recovery, in a scenario. It is open, and costs only time.
+Found by the tester of the recovery, in a scenario. It costs only time, and a fifth of it remains.
 
 ## How it showed
 
@@ -17,6 +17,10 @@ One edge refilled the only shard, in virtual time on one processor of a loaded m
 
 This is from the profile and the source. `planner.finishJob` lowers `amendedEpoch` to the epoch that a job has recorded again. The next plan then reads every marker from there to the newest, and a restored shard has a marker for each lost epoch. The cost does not depend on the number of edges.
 
-## A possible fix
+## Fix
 
-Lower `amendedEpoch` only for a job that has started under an earlier `amendedVersion`. It was not tried.
+`amendedEpoch` is lowered only for a job that has started under an earlier `amendedVersion`. In `TestRefilledEpochDoesNotRereadEveryLaterEpoch`, 20 refilled epochs of 800 took 27,801 reads before, and take 5,619.
+
+## What remains
+
+`listRollUps` still reads the marker of every later minute, five minutes and hour in each plan, which is those 5,619 reads. A set of the periods that lack a roll-up would replace that scan. The scenario of 25 hours was not run again.

@@ -261,6 +261,29 @@ func TestIdleUpdateDoesNotReadAllOfHistory(t *testing.T) {
 	}
 }
 
+// A restored shard has an empty record of each lost epoch, which a refill then replaces one by one.
+func TestRefilledEpochDoesNotRereadEveryLaterEpoch(t *testing.T) {
+	const epochCount, refilledCount = 800, 20
+	f := newFixture(t)
+	for epoch := range traffic.Epoch(epochCount) {
+		f.emptyEpochs = append(f.emptyEpochs, firstEpoch+epoch)
+	}
+	f.progress.Last += epochCount
+	f.updateHistory()
+	f.emptyEpochs = f.emptyEpochs[refilledCount:]
+	f.progress.Feed = f.buildFeed()
+	f.planJobs(f.db) // The revisions settle.
+	reader, jobCount := &countingReader{Reader: f.db}, 0
+	for didWork := true; didWork; jobCount++ {
+		var err error
+		didWork, err = f.runJob(reader)
+		testkit.RequireNoError(t, err)
+	}
+	if jobCount <= refilledCount || reader.readCount > jobCount*epochCount/2 {
+		t.Errorf("%d jobs took %d reads, expected over %d jobs with at most %d each", jobCount, reader.readCount, refilledCount, epochCount/2)
+	}
+}
+
 // testfinal-1
 func TestGapThatLateSummariesLeaveHasItsOwnReason(t *testing.T) {
 	f := newLateFixture(t)

@@ -60,7 +60,9 @@ type job struct {
 	lock
 	// isRecent is set for a record of one of the recentEpochCount newest epochs.
 	isRecent bool
-	run      func(*update, context.Context) error
+	// amendedVersion is that of the catalog under which the job started, as in planner.
+	amendedVersion uint64
+	run            func(*update, context.Context) error
 }
 
 // planner holds the jobs that run, and what keeps the cost of a plan independent of the length of history.
@@ -88,7 +90,11 @@ type unitCursor struct {
 func (p *planner) finishJob(finished *job) {
 	p.active = slices.DeleteFunc(p.active, func(other *job) bool { return other == finished })
 	if finished.layers&ownLayer != 0 && finished.epochs.First > math.MinInt64 {
-		p.rolledUpEpoch, p.amendedEpoch = min(p.rolledUpEpoch, finished.epochs.First), min(p.amendedEpoch, finished.epochs.First)
+		p.rolledUpEpoch = min(p.rolledUpEpoch, finished.epochs.First)
+		// Only a job that precedes a change can have written an outdated record behind the scan for that change.
+		if finished.amendedVersion != p.amendedVersion {
+			p.amendedEpoch = min(p.amendedEpoch, finished.epochs.First)
+		}
 	}
 }
 
@@ -196,7 +202,7 @@ func (p *plan) selectJobs(workerCount int) (selected []*job) {
 // newRecordJob returns the job that writes or replaces the own tables of epochs.
 func (p *plan) newRecordJob(epochs Range) *job {
 	isProvisional := epochs.First > p.next
-	return &job{lock{epochs, ownLayer}, epochs.First > p.Last-recentEpochCount, func(u *update, ctx context.Context) error {
+	return &job{lock: lock{epochs, ownLayer}, isRecent: epochs.First > p.Last-recentEpochCount, run: func(u *update, ctx context.Context) error {
 		return u.recordEpochs(ctx, epochs, isProvisional)
 	}}
 }

@@ -158,6 +158,7 @@ func (w *Writer) planJobs(ctx context.Context, db pebble.Reader, readProgress fu
 }
 
 func (w *Writer) startJob(db pebble.Reader, plan *plan, started *job) *update {
+	started.amendedVersion = max(plan.AmendmentVersion, plan.ClosedEpochVersion)
 	w.planner.active = append(w.planner.active, started)
 	return w.newUpdate(db, plan.Progress, plan.index)
 }
