@@ -12,7 +12,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"syscall"
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/setup/configfile"
@@ -74,11 +73,11 @@ func (s *Spool) compactFile() error {
 		return nil
 	}
 	err := s.rewriteFile(isOversized)
-	if errors.Is(err, syscall.ENOSPC) && s.evictSegments(true) > 0 {
+	if isDiskFull(err) && s.evictSegments(true) > 0 {
 		err = s.rewriteFile(isOversized)
 	}
 	// The file itself may have filled the disk. Without a pending summary, it only keeps epochs from being sealed again.
-	if errors.Is(err, syscall.ENOSPC) && isObsolete && s.file.Truncate(int64(fileHeaderSize)) == nil {
+	if isDiskFull(err) && isObsolete && s.file.Truncate(int64(fileHeaderSize)) == nil {
 		s.fileSize = int64(fileHeaderSize)
 		err = s.rewriteFile(isOversized)
 	}

@@ -10,6 +10,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"syscall"
 
 	"github.com/rivermark/sketchmon/internal/setup/configfile"
 	"github.com/rivermark/sketchmon/internal/traffic"
@@ -121,12 +122,21 @@ func ignoreEOF(err error) error {
 	return err
 }
 
+func isDiskFull(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
+
 // appendRecord leaves fileSize unchanged on failure, so the next record overwrites a partial one.
 func (s *Spool) appendRecord(kind recordKind, epoch traffic.Epoch, payload []byte) error {
 	if s.openErr != nil {
 		return s.openErr
 	}
-	size, err := s.file.WriteAt(encodeRecord(kind, epoch, payload), s.fileSize)
+	record := encodeRecord(kind, epoch, payload)
+	size, err := s.file.WriteAt(record, s.fileSize)
+	// The rewrite that repairs a failed append needs space for a second copy of the backlog, so it may never succeed.
+	if isDiskFull(err) && s.evictSegments(true) > 0 {
+		size, err = s.file.WriteAt(record, s.fileSize)
+	}
 	if err == nil {
 		s.fileSize += int64(size)
 	}
