@@ -24,7 +24,7 @@ import (
 
 // preparedSpool is an uplink.Spool that makes each summary from a template, since six hours of 4,000 spools take 32 GB.
 type preparedSpool struct {
-	edge             traffic.EdgeID
+	sender           spool.Sender
 	lastBacklogEpoch traffic.Epoch
 	// templates has the summary of each epoch modulo distinctEpochCount.
 	templates [distinctEpochCount][]byte
@@ -59,7 +59,7 @@ func (s *preparedSpool) Read(epoch traffic.Epoch) ([]byte, error) {
 	template := s.templates[epoch%distinctEpochCount]
 	encoded := append(make([]byte, 0, len(template)+2*binary.MaxVarintLen64), template[:prefixBytes]...)
 	rest := template[prefixBytes:]
-	for _, field := range []uint64{uint64(s.edge), uint64(epoch)} {
+	for _, field := range []uint64{uint64(s.sender.Edge), uint64(epoch)} {
 		_, length := binary.Uvarint(rest)
 		encoded, rest = binary.AppendUvarint(encoded, field), rest[length:]
 	}
@@ -84,7 +84,7 @@ func (s *preparedSpool) Acknowledge(epoch traffic.Epoch, _ spool.Receipt) error 
 func (s *preparedSpool) SelectRefill(isLost func(spool.Receipt) bool) (refillCount int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	selected := slices.DeleteFunc(s.retained, func(epoch traffic.Epoch) bool { return !isLost(spool.Receipt{Edge: s.edge, Epoch: epoch + 1}) })
+	selected := slices.DeleteFunc(s.retained, func(epoch traffic.Epoch) bool { return !isLost(spool.Receipt{Sender: s.sender, Epoch: epoch + 1}) })
 	s.pending, s.retained = slices.Concat(selected, s.pending), nil
 	return len(selected)
 }
@@ -127,7 +127,7 @@ func startFleet(summaries *dataset.Dataset, credentialDirectory string, firstEpo
 		if err != nil {
 			return nil, err
 		}
-		spool := &preparedSpool{edge: loaded.EdgeID}
+		spool := &preparedSpool{sender: spool.NewSender(loaded.EdgeID, loaded.Token, loaded.Authority)}
 		for variant := range spool.templates {
 			spool.templates[variant] = summaries.Epochs[variant][index]
 		}
@@ -151,7 +151,7 @@ func startFleet(summaries *dataset.Dataset, credentialDirectory string, firstEpo
 			OnStandingQueries: func(*querypb.StandingQueries) {},
 			OnPull:            func(*querypb.PullRequest, func(*querypb.PullReply)) {},
 			OnRefusal: func(epoch traffic.Epoch, reason string) {
-				log.Printf("the summary of edge %d for epoch %d is refused: %s", spool.edge, epoch, reason)
+				log.Printf("the summary of edge %d for epoch %d is refused: %s", spool.sender.Edge, epoch, reason)
 			},
 		})
 		if err != nil {

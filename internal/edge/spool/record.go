@@ -13,7 +13,7 @@ const (
 	formatVersion  = 1
 	fileHeaderSize = len(fileMagic) + 1 + 4
 	headerSize     = 1 + 8 + 4 + 4 + 4
-	receiptSize    = 4 + 4 + 8 + 8
+	receiptSize    = 4 + 4 + 8 + 8 + 4 + 4
 )
 
 var checksumTable = crc32.MakeTable(crc32.Castagnoli)
@@ -61,16 +61,22 @@ func encodeRecord(kind recordKind, epoch traffic.Epoch, payload []byte) []byte {
 }
 
 func appendReceipt(data []byte, receipt Receipt) []byte {
-	data = binary.LittleEndian.AppendUint32(data, uint32(receipt.Edge))
+	data = binary.LittleEndian.AppendUint32(data, uint32(receipt.Sender.Edge))
 	data = binary.LittleEndian.AppendUint32(data, receipt.Shard)
 	data = binary.LittleEndian.AppendUint64(data, receipt.Generation)
-	return binary.LittleEndian.AppendUint64(data, uint64(receipt.Epoch))
+	data = binary.LittleEndian.AppendUint64(data, uint64(receipt.Epoch))
+	data = binary.LittleEndian.AppendUint32(data, receipt.Sender.TokenChecksum)
+	return binary.LittleEndian.AppendUint32(data, receipt.Sender.AuthorityChecksum)
 }
 
 // decodeReceipt parses the first receiptSize bytes of data.
 func decodeReceipt(data []byte) Receipt {
 	return Receipt{
-		Edge:       traffic.EdgeID(binary.LittleEndian.Uint32(data)),
+		Sender: Sender{
+			Edge:              traffic.EdgeID(binary.LittleEndian.Uint32(data)),
+			TokenChecksum:     binary.LittleEndian.Uint32(data[24:]),
+			AuthorityChecksum: binary.LittleEndian.Uint32(data[28:]),
+		},
 		Shard:      binary.LittleEndian.Uint32(data[4:]),
 		Generation: binary.LittleEndian.Uint64(data[8:]),
 		Epoch:      traffic.Epoch(binary.LittleEndian.Uint64(data[16:])),

@@ -3,6 +3,7 @@ package spool
 import (
 	"cmp"
 	"fmt"
+	"hash/crc32"
 	"os"
 	"slices"
 
@@ -15,10 +16,26 @@ import (
 // maxUnwrittenRetainedCount limits the memory that acknowledged summaries take while the disk hangs.
 const maxUnwrittenRetainedCount = 30
 
+// Sender identifies the credential with which a summary was sent.
+type Sender struct {
+	Edge                             traffic.EdgeID
+	TokenChecksum, AuthorityChecksum uint32
+}
+
+// NewSender takes the fields of a credential.
+func NewSender(edge traffic.EdgeID, token, authority string) Sender {
+	return Sender{edge, crc32.Checksum([]byte(token), checksumTable), crc32.Checksum([]byte(authority), checksumTable)}
+}
+
+// IsSameEdge reports whether both credentials belong to one edge of one cluster. Every cluster numbers its edges
+// from 1, so Edge is not enough. A rotation keeps the authority, and a replacement of the authority keeps the token.
+func (s Sender) IsSameEdge(other Sender) bool {
+	return s.Edge == other.Edge && (s.TokenChecksum == other.TokenChecksum || s.AuthorityChecksum == other.AuthorityChecksum)
+}
+
 // Receipt states who has answered a summary, and when.
 type Receipt struct {
-	// Edge is the identity under which the summary was sent.
-	Edge traffic.EdgeID
+	Sender Sender
 	// Shard owns the summary's epoch, and Generation identifies its last activation, or is 0 without one.
 	Shard      uint32
 	Generation uint64

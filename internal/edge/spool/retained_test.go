@@ -73,7 +73,7 @@ func TestRefillMatchesModelAcrossRestarts(t *testing.T) {
 		drawEpoch := func(t *rapid.T) traffic.Epoch { return traffic.Epoch(rapid.IntRange(0, epochCount-1).Draw(t, "epoch")) }
 		drawGeneration := rapid.Uint64Range(0, 2).Draw
 		acknowledge := func(t *rapid.T, epoch traffic.Epoch) {
-			receipt := Receipt{Edge: 7, Shard: 3, Generation: drawGeneration(t, "generation"), Epoch: drawEpoch(t)}
+			receipt := Receipt{Sender: Sender{7, 8, 9}, Shard: 3, Generation: drawGeneration(t, "generation"), Epoch: drawEpoch(t)}
 			testkit.RequireNoError(t, spool.Acknowledge(epoch, receipt))
 			if _, isRetained := receipts[epoch]; isRetained || slices.Contains(pending, epoch) {
 				receipts[epoch] = receipt
@@ -98,7 +98,7 @@ func TestRefillMatchesModelAcrossRestarts(t *testing.T) {
 			"select": func(t *rapid.T) {
 				generation, lostEpoch := drawGeneration(t, "active"), drawEpoch(t)
 				isLost = func(r Receipt) bool {
-					return r.Edge == 7 && r.Shard == 3 && r.Generation != generation && r.Epoch >= lostEpoch
+					return r.Sender == Sender{7, 8, 9} && r.Shard == 3 && r.Generation != generation && r.Epoch >= lostEpoch
 				}
 				spool.SelectRefill(isLost)
 			},

@@ -12,13 +12,18 @@ import (
 // refillMarginEpochCount allows for the error of the clock that has dated a backup. A surplus summary is a duplicate.
 const refillMarginEpochCount = 6
 
+func (u *Uplink) identifySender() spool.Sender {
+	current := u.credential.Load()
+	return spool.NewSender(current.EdgeID, current.Token, current.Authority)
+}
+
 // newReceipt describes an acknowledgement of epoch that l has just received. u.mutex must not be held.
 func (u *Uplink) newReceipt(l *link, epoch traffic.Epoch, activation *ingestpb.Activation) spool.Receipt {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	// A date that is too early would exclude the summary from a refill, so no single clock decides it.
 	receipt := spool.Receipt{
-		Edge: u.credential.Load().EdgeID, Shard: activation.GetShard(), Generation: activation.GetGeneration(),
+		Sender: u.identifySender(), Shard: activation.GetShard(), Generation: activation.GetGeneration(),
 		Epoch: max(epoch+1, traffic.EpochAt(u.config.Now())),
 	}
 	if !l.clock.receivedAt.IsZero() {
@@ -53,11 +58,11 @@ func mayBeLost(receipt spool.Receipt, activations []*ingestpb.Activation) bool {
 }
 
 // selectRefill applies the activations of the leader's configuration. The summaries of
-// an earlier identity of the host are left out, since its credential cannot send them.
+// an earlier identity of the host are left out, also one with the same edge ID in another cluster.
 func (u *Uplink) selectRefill(activations []*ingestpb.Activation) {
-	edge := u.credential.Load().EdgeID
+	sender := u.identifySender()
 	refillCount := u.config.Spool.SelectRefill(func(receipt spool.Receipt) bool {
-		return receipt.Edge == edge && mayBeLost(receipt, activations)
+		return receipt.Sender.IsSameEdge(sender) && mayBeLost(receipt, activations)
 	})
 	u.hasSelectedRefill.Store(true)
 	if refillCount > 0 {

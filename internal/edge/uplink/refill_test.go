@@ -104,6 +104,46 @@ func TestNewIdentityRefillsNothingOfTheEarlierOne(t *testing.T) {
 	})
 }
 
+// Every cluster numbers its edges from 1. Within one, a rotation keeps the authority, and a new authority keeps the token.
+func TestEqualEdgeIDRefillsOnlyItsOwnCluster(t *testing.T) {
+	for name, test := range map[string]struct {
+		tokenSuffix, authoritySuffix string
+		expectedAges                 []byte
+	}{
+		"rotated token":   {"2", "", []byte{1}},
+		"new authority":   {"", "\n", []byte{1}},
+		"another cluster": {"2", "\n", nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runFixture(t, func(_ *testing.T, f *fixture) {
+				f.seal(1)
+				f.answer(f.a, 0, accepted, 1)
+				replacement := f.config.Credential
+				replacement.Token += test.tokenSuffix
+				replacement.Authority += test.authoritySuffix
+				f.SetCredential(replacement)
+				advance(time.Second)
+				f.b.lead(2, &ingestpb.Activation{Generation: 5})
+				f.expectSummaries(f.b, test.expectedAges...)
+			})
+		})
+	}
+}
+
+// An unacknowledged summary has no receipt, so only the edge ID in its bytes identifies it.
+func TestKnownBugPendingSummaryGoesToAnEqualEdgeIDOfAnotherCluster(t *testing.T) {
+	runFixture(t, func(_ *testing.T, f *fixture) {
+		f.seal(1)
+		replacement := f.config.Credential
+		replacement.Token += "2"
+		replacement.Authority += "\n"
+		f.SetCredential(replacement)
+		advance(time.Second)
+		f.b.lead(2, nil)
+		f.expectSummaries(f.b, 1) // The fix sends none.
+	})
+}
+
 func TestMayBeLostComparesTheActivationOfTheReceiptsShard(t *testing.T) {
 	activations := []*ingestpb.Activation{{Shard: 0}, {Shard: 1, Generation: 30, PreviousGeneration: 20, LostEpoch: 100}}
 	for receipt, expected := range map[spool.Receipt]bool{
