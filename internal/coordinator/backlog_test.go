@@ -42,8 +42,8 @@ func (s *testStream) deliverBacklog(summaries [][]byte, onAccepted func()) error
 	return nil
 }
 
-// The slow edge's position must hold neither the cutoff, nor the record of gapIndex, which no backlog has.
-// The other edge would then get one grant of 16 epochs in 96 s.
+// The slow edge's position must not hold the cutoff, or the other edge would get one grant of 16 epochs in 96 s.
+// Neither backlog has the epoch at gapIndex.
 func TestSlowEdgeDoesNotDelayTheBacklogOfAnother(t *testing.T) {
 	const retainedCount, epochCount, gapIndex, slowInterval = 90, 400, 120, 6 * time.Second
 	c := startCluster(t, retainedCount*traffic.EpochDuration, 1)

@@ -11,9 +11,9 @@
 
 **Cause.** An edge that falls 60 epochs behind is a group of its own, and the cutoff waited for every group. The group ahead pauses when the retention plus 30 epochs lie between the cutoff and itself. The cutoff gave up on a group only when the retention plus 180 epochs were stored behind it, and only live epochs could supply the difference. So the fleet followed its slowest edge for about 25 minutes. The scheduler's own test has no store, and so never lacked space.
 
-A second path had the same effect without that limit. History left an epoch without any summary unrecorded while any backfill preceded it, also a late one, and the cutoff cannot pass an unrecorded epoch.
+**Fix.** The cutoff stops waiting for a group once one of at least as many edges is a retention ahead. The rest of its backlog is late, and is counted once. `TestSlowEdgeDoesNotDelayTheBacklogOfAnother` fails without it.
 
-**Fix.** The cutoff stops waiting for a group once one of at least as many edges is a retention ahead. The rest of its backlog is late, and is counted once. An empty epoch waits for no backfill that is already late. `TestSlowEdgeDoesNotDelayTheBacklogOfAnother` fails without either change.
+**A wrong guess.** History leaves an epoch without any summary unrecorded while a backfill precedes it, which looked like a second way to hold the cutoff. The cutoff passes such an epoch, however, and the test passes whether or not a late backfill delays its record.
 
 **Rejected on paper.** Giving the group ahead space for as long as another holds the cutoff: the disk would then hold the whole outage.
 

@@ -40,16 +40,23 @@ func newRandomSource(sampleCount int, prefixCount, portCount uint64) source {
 }
 
 func countSources(seed uint64, sources ...source) KeyCounts {
+	return countExportedSources(seed, 1, sources...)
+}
+
+// countExportedSources counts the samples of an exporter, each of which stands for exporterRate packets.
+func countExportedSources(seed uint64, exporterRate uint32, sources ...source) KeyCounts {
 	random := rand.New(rand.NewPCG(seed, 0))
 	var recorder meter.Recorder
 	recorder.Reset(meter.Settings{Probability: 1, Schema: sketch.Schema{Kind: traffic.SketchKeyed, Dimensions: traffic.DefaultDimensions()}}, seed)
 	for _, s := range sources {
 		for range s.sampleCount {
 			prefix, port := s.drawKeys(random)
-			recorder.Add(traffic.Sample{SrcPrefix: traffic.IPv4Base + prefix, DstPort: uint32(1 + port), Count: 1, Bytes: 100})
+			recorder.Add(traffic.Sample{SrcPrefix: traffic.IPv4Base + prefix, DstPort: uint32(1 + port), Count: exporterRate, Bytes: 100})
 		}
 	}
-	return CountKeys(new(recorder.Measure()))
+	measurement := recorder.Measure()
+	measurement.ExporterRate = exporterRate
+	return CountKeys(&measurement)
 }
 
 func TestOnlyRandomKeysAreAFlood(t *testing.T) {
@@ -124,5 +131,56 @@ func TestShareAppliesByItsMode(t *testing.T) {
 		if actual := test.share.ComputeLimit(test.usual, test.keys); actual != test.expected {
 			t.Errorf("%s has the limit %d, expected %d", test.name, actual, test.expected)
 		}
+	}
+}
+
+func TestExportersRateHidesNoFloodAndCausesNone(t *testing.T) {
+	quiet := newZipfSource(3000)
+	for _, rate := range []uint32{100, 1000, 4096} {
+		usual := countExportedSources(1, rate, quiet)
+		for _, sampleCount := range []int{10_000, 400_000} {
+			if actual := countExportedSources(2, rate, quiet, newRandomSource(sampleCount, 1<<23, 1)); !actual.IsFlood(usual) {
+				t.Errorf("1 in %d: %d random sources have %+v, and usually %+v; expected a flood", rate, sampleCount, actual, usual)
+			}
+			if actual := countExportedSources(2, rate, newZipfSource(sampleCount)); actual.IsFlood(usual) {
+				t.Errorf("1 in %d: a crowd of %d samples has %+v, and usually %+v; expected no flood", rate, sampleCount, actual, usual)
+			}
+		}
+	}
+}
+
+// newProxySource has 20 peers, which reply to ephemeral ports. More samples of it add no heavy key.
+func newProxySource(sampleCount int) source { return newRandomSource(sampleCount, 20, 28_000) }
+
+func TestHigherSamplingRateIsNoFlood(t *testing.T) {
+	var window Window
+	window.Add(Profile{Bytes: 4000, KeyCounts: countExportedSources(1, 4, newProxySource(2000))})
+	usual := window.Usual().KeyCounts
+	if actual := countExportedSources(2, 1, newProxySource(8000)); actual.IsFlood(usual) {
+		t.Errorf("the same traffic at 4 times the rate has %+v, and usually %+v; expected no flood", actual, usual)
+	}
+	if actual := countExportedSources(2, 1, newProxySource(8000), newRandomSource(40_000, 1<<23, 1)); !actual.IsFlood(usual) {
+		t.Errorf("random sources at 4 times the rate have %+v, and usually %+v; expected a flood", actual, usual)
+	}
+}
+
+// This test shows an open bug, and fails once such traffic is no flood.
+func TestKnownBugSuddenGrowthOfFlatTrafficIsAFlood(t *testing.T) {
+	if usual, actual := countSources(1, newProxySource(2000)), countSources(2, newProxySource(4000)); !actual.IsFlood(usual) {
+		t.Error("twice the traffic is no flood, so the bug is gone: make this a regression test, and remove its known issue")
+	}
+}
+
+// This test shows an open bug, and fails once the flood is recognized.
+func TestKnownBugExporterWithALowRateHidesAnothersFlood(t *testing.T) {
+	countKeys := func(floodKeyCount uint64) KeyCounts {
+		table := sketch.Table{Dimension: traffic.SrcPrefix, Entries: []sketch.Entry{{Count: 1}}}
+		for index := range floodKeyCount {
+			table.Entries = append(table.Entries, sketch.Entry{Key: traffic.Key{Value: traffic.IPv4Base + index}, Count: 4096})
+		}
+		return CountKeys(&sketch.Measurement{Probability: 1, Totals: sketch.Totals{ExporterRate: 4096}, Tables: []sketch.Table{table}})
+	}
+	if countKeys(100_000).IsFlood(countKeys(0)) {
+		t.Error("the flood is recognized, so the bug is gone: make this a regression test, and remove its known issue")
 	}
 }

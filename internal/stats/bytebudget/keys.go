@@ -14,6 +14,8 @@ type KeyCounts struct {
 	Distinct float64 `json:"distinct"`
 	Repeated float64 `json:"repeated"`
 	Outliers float64 `json:"outliers"`
+	// SampleWeight is the packets that one sample stands for, or 0 if that is unknown.
+	SampleWeight float64 `json:"sample_weight"`
 }
 
 const minRepeatedCount = 10
@@ -38,29 +40,40 @@ const (
 // IsFlood reports whether k has more light keys than a change from usual to other skewed traffic explains.
 func (k KeyCounts) IsFlood(usual KeyCounts) bool {
 	explainedCount := distinctPerHeavyKey*k.countAddedHeavyKeys(usual) + distinctPerReplacedKey*min(k.Repeated, usual.Repeated)
-	return k.Distinct > distinctTolerance*usual.Distinct+minFloodKeyCount+explainedCount
+	// At a higher sampling rate, the usual traffic has more distinct keys, at most in proportion.
+	rateFactor := max(usual.SampleWeight/max(k.SampleWeight, 1), 1)
+	return k.Distinct > distinctTolerance*rateFactor*usual.Distinct+minFloodKeyCount+explainedCount
 }
 
-// CountKeys returns the counts of a measurement. They are zero for a count sketch, whose entries are not keys.
+// CountKeys returns the counts of a measurement. No key is counted in a count sketch, whose entries are not keys.
 func CountKeys(measurement *sketch.Measurement) (keys KeyCounts) {
+	exporterRate := uint64(max(measurement.ExporterRate, 1))
+	if measurement.Probability > 0 {
+		keys.SampleWeight = float64(exporterRate) / measurement.Probability
+	}
 	for i := range measurement.Tables {
 		table := &measurement.Tables[i]
 		if measurement.Schema.ListsKeys() && (table.Dimension == traffic.SrcPrefix || table.Dimension == traffic.DstPort) {
-			keys.addTable(table)
+			keys.addTable(table, exporterRate)
 		}
 	}
 	return keys
 }
 
-func (k *KeyCounts) addTable(table *sketch.Table) {
-	// Compaction has raised the lowest count from 1 to the threshold, so the histogram starts there.
-	threshold := max(table.Threshold, 1)
+func (k *KeyCounts) addTable(table *sketch.Table, exporterRate uint64) {
+	// An exporter's sample adds its rate to a count. exporterRate is the highest of several, so a lower count replaces it.
+	countPerSample := exporterRate
+	for i := 0; i < len(table.Entries) && countPerSample > 1; i++ {
+		countPerSample = min(countPerSample, max(table.Entries[i].Count, 1))
+	}
+	// Compaction has raised the lowest count from one sample's to the threshold, so the histogram starts there.
+	threshold := max(table.Threshold, countPerSample)
 	var histogram [1024]int
 	for i := range table.Entries {
-		histogram[min(max(table.Entries[i].Count, threshold)-threshold, uint64(len(histogram)-1))]++
+		histogram[min((max(table.Entries[i].Count, threshold)-threshold)/countPerSample, uint64(len(histogram)-1))]++
 	}
-	// An entry at the threshold stands for 1 to threshold keys.
-	k.Distinct += float64(len(table.Entries)) + float64(histogram[0])*float64(threshold-1)/2
+	// An entry at the threshold stands for 1 to threshold/countPerSample keys.
+	k.Distinct += float64(len(table.Entries)) + float64(histogram[0])*float64(threshold/countPerSample-1)/2
 	median := 0
 	for lowerCount := histogram[0]; 2*lowerCount < len(table.Entries); lowerCount += histogram[median] {
 		median++

@@ -107,6 +107,8 @@ func (e *encoder) fitQuanta(header *Header, singles []sketch.Table, options *Opt
 		return entryBytes
 	}
 	weight, listing, fineShare := header.computeCountWeight(), options.Listing, 1.0
+	// A quantum below the packets of one sample drops no entry, so the searches start there.
+	sampleWeight := header.SampleWeight()
 	var minCoarseQuantum float64
 	if listing != nil {
 		// A trial in which no unlisted prefix or port survives gives the size of the other keys.
@@ -116,9 +118,9 @@ func (e *encoder) fitQuanta(header *Header, singles []sketch.Table, options *Opt
 	for trialCount := 1; fineBytes > fineShare*room && trialCount < maxTrialCount; trialCount++ {
 		// The size of Zipf traffic falls with the quantum to the power of 3/4.
 		factor := math.Pow((1+trialTolerance)*fineBytes/(fineShare*room), 4.0/3)
-		options.Quantum = factor * max(options.Quantum, weight)
+		options.Quantum = factor * max(options.Quantum, sampleWeight)
 		if listing != nil {
-			listing.ListedQuantum = factor * max(listing.ListedQuantum, weight)
+			listing.ListedQuantum = factor * max(listing.ListedQuantum, sampleWeight)
 		}
 		fineBytes = measureEntries()
 	}
@@ -130,7 +132,7 @@ func (e *encoder) fitQuanta(header *Header, singles []sketch.Table, options *Opt
 	var packets float64
 	for i := range singles {
 		if singles[i].Dimension != traffic.Customer {
-			packets += weight * sumCappedCounts(&singles[i], max(singles[i].Threshold, 8))
+			packets += weight * sumCappedCounts(&singles[i], max(singles[i].Threshold, 8*uint64(header.ExporterRate)))
 		}
 	}
 	listing.CoarseQuantum = max(packets*typicalEntryBytes/coarseRoom, minCoarseQuantum)

@@ -137,3 +137,24 @@ func TestLimitHoldsAtEverySizeWithoutLists(t *testing.T) {
 		}
 	}
 }
+
+// Each count is a multiple of the exporter's rate, so a quantum below that rate saves no byte.
+func TestLimitHoldsForAnExportersSamples(t *testing.T) {
+	const exporterRate = 4096
+	measurement := measure(keyedSchema, 1, 20_000, 22, 5)
+	measurement.ExporterRate = exporterRate
+	for _, table := range measurement.Tables {
+		for i := range table.Entries {
+			table.Entries[i].Count *= exporterRate
+			table.Entries[i].Bytes *= exporterRate
+		}
+	}
+	options := Options{Schema: keyedSchema, ByteLimit: MaxBytes, Budget: Budget{IsSet: true}}
+	_, unlimitedBytes := SealAndMeasure(options, measurement, newRandom(1))
+	for _, divisor := range []int{2, 4, 16} {
+		options.Budget.LimitBytes = unlimitedBytes / divisor
+		if actual, limit := len(Seal(options, measurement, newRandom(2))), options.Budget.LimitBytes; 10*actual > 11*limit || 2*actual < limit {
+			t.Errorf("the summary has %d bytes, expected about its limit of %d", actual, limit)
+		}
+	}
+}
