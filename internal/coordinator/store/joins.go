@@ -30,6 +30,9 @@ func (s *State) findPendingJoin(join catalog.Join) (index int, isFound bool) {
 func (s *State) LacksJoin(join catalog.Join) bool {
 	if index, isFound := s.findPendingJoin(join); isFound {
 		stored := s.PendingJoins[index]
+		if stored.IsSuspension && join.EndsAfter(stored.EndEpoch) {
+			return true
+		}
 		if stored.EndEpoch != 0 || join.EndEpoch == 0 && join.Name == stored.Name && bytes.Equal(join.JoinTokenHash, stored.JoinTokenHash) {
 			return join.FirstEpoch < stored.FirstEpoch && s.FeatureVersion >= catalog.ThirdFeatureVersion
 		}
@@ -67,9 +70,10 @@ func (u *update) addPendingJoin(payload []byte) error {
 	pending := u.state.PendingJoins
 	index, isFound := u.state.findPendingJoin(join)
 	later := pending[index:]
+	isResumed := isFound && pending[index].IsSuspension && join.EndsAfter(pending[index].EndEpoch)
 	if isFound {
 		firstEpoch := min(join.FirstEpoch, pending[index].FirstEpoch)
-		if pending[index].EndEpoch != 0 {
+		if pending[index].EndEpoch != 0 && !isResumed {
 			join = pending[index]
 		}
 		join.FirstEpoch = firstEpoch
@@ -79,7 +83,11 @@ func (u *update) addPendingJoin(payload []byte) error {
 	}
 	u.state.PendingJoins = slices.Concat(pending[:index], []catalog.Join{join}, later)
 	encoded, err := json.Marshal(join)
-	return errors.Join(err, u.batch.Set(encodePendingJoinKey(join), encoded, nil))
+	err = errors.Join(err, u.batch.Set(encodePendingJoinKey(join), encoded, nil))
+	if isResumed { // The catalog never had the suspension, and so may have join.
+		err = errors.Join(err, u.deleteResolvedJoins())
+	}
+	return err
 }
 
 // deleteResolvedJoins deletes the pending joins that the catalog now has, or whose tokens have leaked.
