@@ -20,3 +20,5 @@ Only the last two rows were measured.
 | Hold an edge while the store lacks most of its next epoch | It never ends if half the fleet is gone. |
 | 256 KiB for each grant, as before | A grant waits behind the whole window, so the hot edges fell 89 epochs behind. History recorded their epochs twice, or as late ones: 16.5 times real time on four cores. |
 | Up to what the edge's last grant delivered in a second | Chosen. The largest lag was 21 epochs. The window got a limit in bytes. |
+
+The pause while edges connect was first 2 s, and one run of three had a lead of 39 epochs. No edge dials in the 4 s around a boundary, which probably let the first wave go alone. With 5 s, the largest lead in six hours was 20 epochs, and the largest lag 14.

@@ -24,9 +24,28 @@ After an outage of all coordinators, history caught up at 1 to 6 times real time
 | Send the whole backlog through the late tables, which skip single epochs | The own tables must then be recorded empty first, at half the cost of full ones, and keep 4,000 gaps each for good. |
 | Keep the limit of half the time for late work | It bounded the rebuilds of one minute when summaries came in any order. Grants by epoch now order them. |
 
+## Figures
+
+`bench/outage`, 4,000 edges of `steady`, on an otherwise idle 32-core AMD EPYC virtual machine. The short runs have coordinators of 4 cores, an outage of 30 minutes and `retention` 2m, and include the seconds in which the edges connect. They ran alternately, and the old code was stopped after 95 s.
+
+| | Before | After |
+| --- | --- | --- |
+| History, times real time | 1.4, 1.6, 1.8 | 17.9, 19.8, 20.3 |
+| Delivery | 1.8, 2.6, 2.8 | 19.4, 20.4, 21.0 |
+| Worst freshness of a new range, s | 7.1, 3.2, 5.0 | 0.33, 0.33, 0.31 |
+| Largest lead of an edge, epochs | 49, 48, 48 | 13, 39, 17 |
+
+The leader was then bound by its cores, at 1.6 core-seconds an epoch: 0.85 for history, of which 0.5 summed the summaries, and 0.24 for ingest. Each summary was decoded for its region and again for the fleet, so `ScanTable` now sums the fleet from its regions where it has no running sums. Six hours then took 605 s on 8 cores, or 35.7 times real time, in one run.
+
+At 300 edges on a loaded machine, an hour that was all late, with the leader killed 15 s into it, healed at 41 and 42 times real time with exact totals.
+
+Not built: an epoch that is already past the retention needs no tables of its own. Summing its minute directly would save their rounding, 12 of each epoch's 28 MB and the minute's roll-up, about a quarter of the leader's time by the profile. It needs the fourth feature version, since the cutoff would have to pass whole minutes.
+
 ## What went wrong
 
 - The first version read a late minute's epochs from the whole feed. When the cutoff was inside the minute, that included retained epochs, which were then counted twice. Three tests of the coordinator failed, but the new random test did not, because its fixture had the guard that the product lacked. The job now iterates over its unit's entries only.
+- A failed job canceled all others, so one that always failed would have stopped every new record. The others now finish.
+- Four variants were run at once, to give each change's gain. Twelve replicas on one disk held even the whole design to 6.4 times real time, and only the variant that does not wait for backfill differed, at 1.9.
 - The benchmark first showed new ranges as fresh in 0.1 s on the old code. A range is clamped to the default epoch, and the benchmark had accepted the shorter answer.
 
 ## Stored summaries that read as `no_summary`
