@@ -83,23 +83,36 @@ func checkLateArchive(t *testing.T, archive string) {
 		t.Errorf("the state of alerting is %+v, expected %+v", actual, expected)
 	}
 	lines := strings.Split(strings.TrimSpace(string(must(os.ReadFile(filepath.Join(fixture, "answers"))))), "\n")
-	// This release records the late summaries itself, and history rounds each count at random.
-	isSameCount := func(a, b query.Result) bool {
-		return a.Key == b.Key && math.Abs(a.Estimate-b.Estimate) <= 2+b.Estimate/1000
-	}
 	for pair := range slices.Chunk(lines, 2) {
 		var recorded query.Answer
 		testkit.RequireNoError(t, json.Unmarshal([]byte(pair[1]), &recorded))
-		request := query.Request{Dimension: recorded.Dimension, Measure: recorded.Measure, Region: recorded.Region, Start: recorded.Start, End: recorded.End, Limit: 2}
+		request := query.Request{Dimension: recorded.Dimension, Measure: recorded.Measure, Region: recorded.Region, Start: recorded.Start, End: recorded.End, Limit: 100}
 		testkit.WaitUntil(t, func() error {
 			answer, err := node.client.Query(t.Context(), request)
-			if err == nil && (answer.Total != recorded.Total || !reflect.DeepEqual(answer.Coverage.Missing, recorded.Coverage.Missing) ||
-				!slices.EqualFunc(answer.Results, recorded.Results[:2], isSameCount)) {
+			if err == nil && !isSameButForRounding(answer, &recorded) {
 				err = fmt.Errorf("%s is %+v, expected %+v", pair[0], answer, recorded)
 			}
 			return err
 		})
 	}
+}
+
+// isSameButForRounding compares an answer from summaries that this release has recorded with that of the release that
+// stored them. History rounds each count at random, which can also reorder the results.
+func isSameButForRounding(actual, recorded *query.Answer) bool {
+	describeCoverage := func(answer query.Answer) string {
+		answer.Results = nil
+		return describeAnswer(must(json.Marshal(answer)))
+	}
+	isNear := func(a, b float64) bool { return math.Abs(a-b) <= 2+b/1000 }
+	isMissing := func(expected query.Result) bool {
+		return !slices.ContainsFunc(actual.Results, func(result query.Result) bool {
+			return result.Key == expected.Key && isNear(result.Estimate, expected.Estimate) &&
+				isNear(result.Lower, expected.Lower) && isNear(result.Upper, expected.Upper)
+		})
+	}
+	return describeCoverage(*actual) == describeCoverage(*recorded) && len(actual.Results) == len(recorded.Results) &&
+		!slices.ContainsFunc(recorded.Results, isMissing)
 }
 
 func extractArchive(t *testing.T, path string) (directory string) {
