@@ -8,11 +8,14 @@ import (
 	"fmt"
 	"os/exec"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/api"
 	"github.com/rivermark/sketchmon/internal/catalog"
+	"github.com/rivermark/sketchmon/internal/contract"
+	"github.com/rivermark/sketchmon/internal/errortype"
 	"github.com/rivermark/sketchmon/internal/lab/audit"
 	"github.com/rivermark/sketchmon/internal/lab/cluster"
 )
@@ -28,6 +31,7 @@ func TestRollingUpgrade(t *testing.T) {
 			i.upgradeMembers(0, memberCount)
 			i.runEpochWithLeaders(false)
 			i.runEpochWithLeaders(true)
+			i.expectNewFeatures(errortype.ErrConflict, i.members[0], i.members[memberCount])
 		}}},
 		findFaults(t, "replace the customer map"),
 		[]fault{{"upgrade one shard", func(i *injector) {
@@ -38,9 +42,11 @@ func TestRollingUpgrade(t *testing.T) {
 		[]fault{{"finish the upgrade", func(i *injector) {
 			sleepAcrossBoundary()
 			i.expectFeatureVersions(releasedVersion, catalog.FeatureVersion)
+			i.expectNewFeatures(errortype.ErrConflict, i.members[0], i.members[memberCount])
 			i.moveRegionsAndBack()
 			i.upgradeMembers(2)
 			i.expectFeatureVersions(catalog.FeatureVersion, catalog.FeatureVersion)
+			i.expectNewFeatures(nil, i.members[0])
 			i.moveRegionsAndBack()
 			i.upgradeHost(i.hosts[1])
 			i.expectRefusedDowngrade(i.members[0])
@@ -126,6 +132,27 @@ func (i *injector) expectFeatureVersions(expected ...int) {
 	})
 	if err != nil {
 		i.addViolation(audit.Recovery, "%v", err)
+	}
+}
+
+// expectNewFeatures checks the result of a dry run of each change that the released version would store incompletely.
+func (i *injector) expectNewFeatures(expected error, members ...*member) {
+	edits := map[string]func(*contract.Contract){
+		"billing_time_zone":           func(c *contract.Contract) { c.BillingTimeZone = "Europe/Amsterdam" },
+		"budgets.fleet_summary_bytes": func(c *contract.Contract) { c.Budgets.FleetSummaryBytes = 64 << 20 },
+	}
+	for _, m := range members {
+		errs := map[string]error{}
+		for name, edit := range edits {
+			_, errs[name] = m.client.EditContract(i.t.Context(), func(c *contract.Contract) error { edit(c); return nil }, true)
+		}
+		options := api.CustomerMapOptions{IsDryRun: true, IsConfirmed: true, Since: time.Now()}
+		_, errs["since"] = m.client.ChangeCustomers(i.t.Context(), []byte("192.0.2.1,a"), options)
+		for name, err := range errs {
+			if !errors.Is(err, expected) || err != nil && !strings.Contains(err.Error(), "first upgrade every coordinator") {
+				i.addViolation(audit.Recovery, "%s on %s gives the error %v, expected %v", name, m.Name, err, expected)
+			}
+		}
 	}
 }
 
