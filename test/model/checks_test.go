@@ -219,9 +219,13 @@ func (m *model) mayForgetLoad(s selection, own []edgeEpoch) bool {
 }
 
 // checkTime checks that each requested epoch is counted, or named as uncovered for a true reason.
-func (m *model) checkTime(s selection, first, last traffic.Epoch, counted, uncovered query.Periods) error {
+// isMarked is whether the answer states that its roster is unconfirmed.
+func (m *model) checkTime(s selection, first, last traffic.Epoch, counted, uncovered query.Periods, isMarked bool) error {
 	// A coordinator that has just started, or is the only one of a copy, has no other clock to go by.
-	mayUseWrongClock := !m.isHealthy && m.now.Sub(m.clocksCorrectedAt) < recoveryTime
+	var lagEpochCount, leadEpochCount traffic.Epoch
+	if !m.isHealthy && m.now.Sub(m.clocksCorrectedAt) < recoveryTime {
+		lagEpochCount, leadEpochCount = countEpochs(-m.minClockOffset), countEpochs(m.maxClockOffset)
+	}
 	for epoch := first; epoch <= last; epoch++ {
 		hasEpoch := func(period query.Period) bool {
 			return epoch.Start().Before(period.End) && period.Start.Before(epoch.End())
@@ -231,12 +235,11 @@ func (m *model) checkTime(s selection, first, last traffic.Epoch, counted, uncov
 		if !isValid && index >= 0 {
 			switch uncovered[index].Reason {
 			case query.PeriodNotEnrolled:
-				// Until the confirmation, the answer is partial for that reason too.
-				isValid = m.isUnconfirmed || !slices.ContainsFunc(m.listEdgeEpochs(s, epoch, epoch, false), isRequired)
+				isValid = m.isUnconfirmed && isMarked || !slices.ContainsFunc(m.listEdgeEpochs(s, epoch, epoch, false), isRequired)
 			case query.PeriodExpired:
-				isValid = s.hasExpired(epoch) || mayUseWrongClock
+				isValid = s.hasExpired(epoch - leadEpochCount)
 			case query.PeriodNotEnded:
-				isValid = epoch > m.findLastEpoch() || mayUseWrongClock
+				isValid = epoch > m.findLastEpoch()-lagEpochCount
 			}
 		}
 		if !isValid {

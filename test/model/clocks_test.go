@@ -22,6 +22,11 @@ func (w *world) toggleClock() bool {
 	return true
 }
 
+// countEpochs returns the most boundaries of epochs that duration can span.
+func countEpochs(duration time.Duration) traffic.Epoch {
+	return traffic.Epoch((duration + traffic.EpochDuration - 1) / traffic.EpochDuration)
+}
+
 func hasWrongClock(n *testcluster.Node) bool { return !n.ReadClock().Equal(time.Now()) }
 
 func (w *world) setClock(n *testcluster.Node, offset time.Duration) {
@@ -34,6 +39,10 @@ func (w *world) setClock(n *testcluster.Node, offset time.Duration) {
 	if faults := &w.faults[n.Config.Shard]; !faults.startedAt.IsZero() {
 		faults.startedAt = time.Now()
 	}
+	if time.Since(w.clocksCorrectedAt) >= recoveryTime {
+		w.minClockOffset, w.maxClockOffset = 0, 0
+	}
+	w.minClockOffset, w.maxClockOffset = min(w.minClockOffset, offset), max(w.maxClockOffset, offset)
 	w.clocksCorrectedAt = time.Now()
 	if slices.ContainsFunc(w.ListNodes(), hasWrongClock) {
 		w.clocksCorrectedAt = never.Start()

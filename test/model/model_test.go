@@ -31,6 +31,8 @@ type model struct {
 	confirmedAt   time.Time
 	// clocksCorrectedAt is the last time at which a coordinator had a wrong clock.
 	clocksCorrectedAt time.Time
+	// minClockOffset and maxClockOffset bound the coordinators' offsets, since all clocks were last right for recoveryTime.
+	minClockOffset, maxClockOffset time.Duration
 	// isHealthy is the result of areHealthy for all shards, or while a read is checked, for those that it needs.
 	isHealthy bool
 	// now is the time at which the reads under check began.
@@ -85,7 +87,7 @@ func findLastMap(customerMaps []*customerMap, epoch traffic.Epoch) (found *custo
 func (m *model) findNamedMaps(names []coverage.CustomerMap) (named []*customerMap) {
 	for _, name := range names {
 		for _, customers := range m.customerMaps {
-			if dated := *customers; dated.digest == name.Digest {
+			if dated := *customers; dated.digest == name.Digest && dated.firstEpoch <= name.FirstEpoch {
 				dated.firstEpoch = name.FirstEpoch
 				named = append(named, &dated)
 			}

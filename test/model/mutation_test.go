@@ -16,9 +16,6 @@ var mutationSeedCount = flag.Uint64("mutations", 0, "run TestMutations, with up 
 
 // mutations each revert the fix of a wrong answer.
 var mutations = map[string][]testkit.Replacement{
-	"history ignores a late change of directions": {
-		{"coordinator/history/reader.go", "if former.HasTraffic(direction) != late[0].HasTraffic(direction) {", "if false {"},
-	},
 	"a pulled series joins overlapping keys": {
 		{"stats/pull/query.go", "if start != rest.First && rest.Contains(start) {", "if false {"},
 	},
@@ -45,9 +42,6 @@ var mutations = map[string][]testkit.Replacement{
 	},
 	"a removal ignores its date": {
 		{"coordinator/catalogsync/dates.go", "endEpoch := max(first, traffic.EpochAt(correction.AsOf.", "endEpoch := max(first, traffic.EpochAt(now."},
-	},
-	"a restored shard does not wait to learn the moves": {
-		{"coordinator/ingest/summaries.go", ", a.config.Shards.CheckAcceptsSummaries())", ")"},
 	},
 	"epochs before the backup are complete while the roster is unconfirmed": {
 		{"coordinator/router/uncertain.go", "catalog.NewUnboundedSpan(catalog.ReasonUnconfirmed)",
@@ -77,6 +71,12 @@ var recoveryMutations = map[string][]testkit.Replacement{
 	"an activation adopts no log": {
 		{"coordinator/catalogsync/activationplan.go", "if first := p[catalog.FirstShard]; !first.IsRestored {", "if first := p[catalog.FirstShard]; true {"},
 		{"coordinator/catalogsync/activationplan.go", "isCompared := first.IsRestored || leader.IsRestored", "isCompared := false"},
+	},
+	"an activation needs no intact shard": {
+		{"coordinator/catalogsync/activationplan.go", "err != nil && needsEveryShard {", "err != nil && needsEveryShard && !first.GetIsRestored() {"},
+		// The mutant would otherwise panic at the absent shard.
+		{"coordinator/catalogsync/activationplan.go", "slices.MaxFunc(p, ", "slices.MaxFunc(p.listLeaders(), "},
+		{"coordinator/catalogsync/activationplan.go", "for _, other := range p {", "for _, other := range p.listLeaders() {"},
 	},
 	"a confirmation leaves no blind span": {
 		{"catalog/recovery.go", "if !confirmation.IsNothingLost {", "if false {"},

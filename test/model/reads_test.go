@@ -188,7 +188,8 @@ func (m *model) checkQuery(r *read, answer *query.Answer) error {
 		}
 	}
 	counted := query.Periods{{Start: answer.Start, End: answer.End}}
-	return cmp.Or(m.checkTime(r.selection, r.first, r.last, counted, answer.Uncovered), m.checkAnswer(r.selection, r.keys, answer))
+	timeErr := m.checkTime(r.selection, r.first, r.last, counted, answer.Uncovered, answer.Coverage.IsRosterUnconfirmed)
+	return cmp.Or(timeErr, m.checkAnswer(r.selection, r.keys, answer))
 }
 
 // nameCoveredEdges fills coverage.Covered for an endpoint that gives only IDs.
@@ -227,7 +228,7 @@ func (m *model) checkSeries(r *read, series api.Series) error {
 			return fmt.Errorf("point of epoch %d: %w", traffic.EpochAt(point.Start), err)
 		}
 	}
-	return m.checkTime(s, r.first, r.last, counted, series.Uncovered)
+	return m.checkTime(s, r.first, r.last, counted, series.Uncovered, series.Partial)
 }
 
 func (m *model) checkChanges(r *read, changes *report.Changes) error {
