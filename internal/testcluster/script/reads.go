@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/rivermark/sketchmon/internal/coordinator"
 	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
@@ -36,8 +37,10 @@ func queryCounts(s *Scenario, line *Line) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	// History widens a range to the periods that it retains.
-	first, end = min(first, traffic.EpochAt(answer.Start)), max(end, traffic.EpochAt(answer.End))
+	// History widens a range that reaches behind the retention, to the periods that it retains.
+	if time.Since(first.Start()) > cmp.Or(s.Shards[0][0].Config.Retention, coordinator.DefaultRetention) {
+		first, end = min(first, traffic.EpochAt(answer.Start)), max(end, traffic.EpochAt(answer.End))
+	}
 	actual, expected := map[string]float64{}, s.countTruePackets(request, first, end)
 	for _, result := range answer.Results {
 		actual[result.Key] = result.Estimate
