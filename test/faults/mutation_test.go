@@ -106,6 +106,7 @@ var mutations = []struct {
 	{"a leave before the last epoch", audit.NeverShort, "covers or names edge|is complete without edge", []string{"join and leave"}, []replacement{
 		{"coordinator/ingest/join.go", "EndEpoch: lastEpoch + 1}", "EndEpoch: lastEpoch}"},
 		{"coordinator/store/catalog.go", "\tu.state.retainSummaries(change)\n", "\n"},
+		{"catalog/fences.go", "max(fence.FirstEpoch, confirmation.Summaries[fence.Edge].EndEpoch)", "fence.FirstEpoch"},
 	}},
 }
 
