@@ -131,8 +131,12 @@ func (c *checker) mayHaveClusterMap(h *summaryHistory) bool {
 
 // isDurable reports whether a request from start to end must find a summary.
 func (c *checker) isDurable(h *summaryHistory, start, end time.Time) bool {
-	// A restored copy also lacks the moves of the edge's region, and so expects the epochs that another shard has stored.
-	return isBefore(h.storedAt, start) && (len(c.record.rollbacks) == 0 || !c.isLostBetween(c.findShard(int(h.id.edge-1)), h.storedAt, end))
+	isKept := func(storedAt time.Time) bool {
+		// A restored copy also lacks the moves of the edge's region, and so expects the epochs that another shard has stored.
+		return isBefore(storedAt, start) && (len(c.record.rollbacks) == 0 || !c.isLostBetween(c.findShard(int(h.id.edge-1)), storedAt, end))
+	}
+	// The acknowledgement of a refill makes a lost summary durable again.
+	return isKept(h.storedAt) || slices.ContainsFunc(h.events, func(event edgeEvent) bool { return event.isStored() && isKept(event.Time) })
 }
 
 // settlingDuration is how long after a fault or a confirmation a coordinator may still show its effect.
