@@ -183,7 +183,9 @@ func (m *model) checkShares(s selection, first, last traffic.Epoch, answer *quer
 	if math.Abs(coverage.EdgeEpochShare-expected) > 1e-9 || coverage.EstimatedTrafficShare < 0 || coverage.EstimatedTrafficShare > 1 {
 		return fmt.Errorf("the shares are %g of edge-epochs and %g of traffic, expected %g of edge-epochs", coverage.EdgeEpochShare, coverage.EstimatedTrafficShare, expected)
 	}
-	if total := m.sumKey(s, filter(m.listEdgeEpochs(s, first, last, false), isRequired), ""); total > 0 && m.isGapPredictable(s, first, last, coverage) {
+	// A host can join and report while the reads run, before the model knows it.
+	isExpected := func(e edgeEpoch) bool { return e.isRequired || hasID(coverage.CoveredIDs, e.host.id) }
+	if total := m.sumKey(s, filter(m.listEdgeEpochs(s, first, last, false), isExpected), ""); total > 0 && m.isGapPredictable(s, first, last, coverage) {
 		if expected := answer.Total / total; math.Abs(coverage.EstimatedTrafficShare-expected) > maxShareError {
 			return fmt.Errorf("the estimated traffic share is %.3f, expected about %.3f", coverage.EstimatedTrafficShare, expected)
 		}
@@ -221,9 +223,9 @@ func (m *model) mayForgetLoad(s selection, own []edgeEpoch) bool {
 // checkTime checks that each requested epoch is counted, or named as uncovered for a true reason.
 // isMarked is whether the answer states that its roster is unconfirmed.
 func (m *model) checkTime(s selection, first, last traffic.Epoch, counted, uncovered query.Periods, isMarked bool) error {
-	// A coordinator that has just started, or is the only one of a copy, has no other clock to go by.
+	// A coordinator that has just started has no other clock to go by, and the members of a copy do not poll each other.
 	var lagEpochCount, leadEpochCount traffic.Epoch
-	if !m.isHealthy && m.now.Sub(m.clocksCorrectedAt) < recoveryTime {
+	if !m.isHealthy && (m.now.Sub(m.clocksCorrectedAt) < recoveryTime || isMarked && m.hasCopy()) {
 		lagEpochCount, leadEpochCount = countEpochs(-m.minClockOffset), countEpochs(m.maxClockOffset)
 	}
 	for epoch := first; epoch <= last; epoch++ {

@@ -22,6 +22,10 @@ func (w *world) toggleClock() bool {
 	return true
 }
 
+func (m *model) hasCopy() bool {
+	return slices.ContainsFunc(m.faults, func(faults shardFaults) bool { return faults.isCopy })
+}
+
 // countEpochs returns the most boundaries of epochs that duration can span.
 func countEpochs(duration time.Duration) traffic.Epoch {
 	return traffic.Epoch((duration + traffic.EpochDuration - 1) / traffic.EpochDuration)
@@ -39,7 +43,7 @@ func (w *world) setClock(n *testcluster.Node, offset time.Duration) {
 	if faults := &w.faults[n.Config.Shard]; !faults.startedAt.IsZero() {
 		faults.startedAt = time.Now()
 	}
-	if time.Since(w.clocksCorrectedAt) >= recoveryTime {
+	if time.Since(w.clocksCorrectedAt) >= recoveryTime && !w.hasCopy() {
 		w.minClockOffset, w.maxClockOffset = 0, 0
 	}
 	w.minClockOffset, w.maxClockOffset = min(w.minClockOffset, offset), max(w.maxClockOffset, offset)

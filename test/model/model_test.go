@@ -31,7 +31,7 @@ type model struct {
 	confirmedAt   time.Time
 	// clocksCorrectedAt is the last time at which a coordinator had a wrong clock.
 	clocksCorrectedAt time.Time
-	// minClockOffset and maxClockOffset bound the coordinators' offsets, since all clocks were last right for recoveryTime.
+	// minClockOffset and maxClockOffset bound the clock offsets that a coordinator may still go by.
 	minClockOffset, maxClockOffset time.Duration
 	// isHealthy is the result of areHealthy for all shards, or while a read is checked, for those that it needs.
 	isHealthy bool
