@@ -1,0 +1,58 @@
+# A check of the tests that changed after 94e35a2e
+
+The authors of the activation, the fences and the refill also changed the tests that check them. A model that wrote none of that code compared each test with its earlier version. For each change it asked whether the old test was wrong or outdated, and whether the new one is as strict. Eight were weaker or too wide, and are now strict. No stricter check found a bug in the product.
+
+A verdict is from reading the code, unless it names a run. The runs shared a loaded machine.
+
+## `test/faults`
+
+| Change | Verdict |
+| --- | --- |
+| `recordRegion` waits for a pending removal | Outdated by the fences; as strict. A leave keeps its exact date. A removal's latest date still follows the time by which every shard has it. |
+| `waitForDelayedEnd` and `mayLackDelayedEnd` deleted | Stricter: no shard may hide a stored summary behind a removal any more. |
+| A map or a move across a partition | Outdated by the fences; stricter, since each must first be refused. |
+| `rollBackShard` activates, and confirms with nothing lost | As strict: a blind span would excuse the answers that the old test checked. The test has lost an enrollment, so it demands more than the manual promises for that flag. The default confirmation is checked only by the model, the scenarios and `test/operator`. |
+| `checkAcceptances` replaces "accepted as new more than once" | Outdated by the refill; stricter. A second acceptance needs a rollback of the owner in between, and each lost summary must be acknowledged again. |
+| `isDurable` exempts what a copy expects after a lost move | The predicate of 94e35a2e again, so as strict. It exempted a refilled summary for good; answers and history must now count it. `TestFaults/recovery` passes with 60 refilled summaries. |
+| `HasKeyList` reads `PlainBytes` | Every edge now holds lists, so only that field shows their use. It feeds a counter of coverage, and exempts nothing. |
+| The upgrades from b89c8a0 and b365764, and their exemptions, deleted | Outdated: those programs cannot run beside this one. 2b44958 is upgraded with a restart of all coordinators. |
+| `expectProtocolMap` deleted from the rolling upgrade | **Weaker:** nothing checked that an unfinished upgrade refuses new settings. `expectNewFeatures` does, for three settings on both shards. The test passes. |
+| Mutant "no mark on an unconfirmed roster" | Equivalent. A run found 289 violations. |
+| Mutant "no mark on a waiting join" | Equivalent. A run found 3 violations. |
+| Mutant "a leave before the last epoch" | **Weaker:** it survived a run, since a fence's confirmation retains the last summary too. It now removes that as well, and a run found 360 violations. `TestMutationsApply` cannot see such a loss. |
+
+## `test/model`
+
+| Change | Verdict |
+| --- | --- |
+| Wrong clocks excuse `expired` and `not_ended` | The fault is new, but the exemption was **too wide**: an offset of 2 s excused any epoch. It now reaches only as far as the offset. |
+| An unconfirmed roster excuses `not_enrolled` | **Weaker:** it assumed that the answer is marked, and now requires that. |
+| `findNamedMaps` takes a map's date from the answer | Outdated, since a repeated map applies later. It was **weaker** in that it also took an earlier date, which it now refuses. |
+| A blind span of shard 0 covers every region | Outdated by the design, which marks every scope. A further shard's span is still limited to its regions. |
+| A forced shard's span starts at its last summary | A new fault; justified, since it has no backup's time. |
+| An update may fail without its owner; `declareEgressDuringPartition` deleted | Outdated by the fences; stricter, since `mayBeOutdated` no longer excuses a late region or direction. |
+| `mayBeLost` replaced by `needsRefill` | Stricter: lost summaries are due again, unless their edge has ended. |
+| Two scripted restores replaced by independent steps | The late join was lost, and is back as `loseLateJoin`. Two of the four default seeds have one shard, so run more seeds after a change between shards. |
+| Fewer reads a step with more shards | Was weaker; its author had already reverted it. |
+| A copy's member keeps a corrected peer's offset (seed 9096) | Accepted only for a marked answer, within that offset. |
+| A host that joins during the reads counts in the expected share (seed 9105) | The old check was wrong: it expected a share above 2. |
+| Mutant "an activation needs no intact shard" dropped, since it crashed | **Weaker.** It is back without the crash, and seed 3 detects it. |
+| Mutant "history ignores a late change of directions" dropped | The fences make it unreachable. In a run, `TestEdgeThatGainsADirectionLateIsNoLongerExempt` detected it. |
+| Mutant "a restored shard does not wait to learn the moves" dropped | Its author reports that 16 seeds miss it. In a run, the scenario `restored-shard-acknowledges-nothing-before-the-confirmation` detected it. |
+
+## Other tests
+
+| Change | Verdict |
+| --- | --- |
+| `TestEveryShardMethodHasHedgeDelay` exempts five calls | Justified: each goes to one address, through `NewActivationClient`. |
+| `TestOutdatedMemberRecoversOnADiskForOneState` makes every range differ | Outdated by the transfer of differences. Its limit and assertions are unchanged, and `TestReturningMemberCopiesOnlyWhatItLacksOrHasWrong` has the former case on the same disk. |
+| The keepalive test serves `UpdateSnapshot` | As strict: same size, speed and assertions. The fallback `InstallSnapshot` shares its connection and keepalive. |
+| The replica's simulation | Stricter: a transfer can fail between its steps, a new invariant finds mixed states, and a new defect proves that. |
+| `TestReleasedDataOpensWhole` allows for history's rounding | The allowance is justified. It was **weaker** in that it kept only two estimates. It now compares every key, both bounds and the coverage, within the same allowance; 15 runs pass. |
+| `TestWorkerThatNeverCallsDegradesTheEdgeUntilItDoes` expects a loss in the epoch of the first call | Stricter: that epoch lacks packets. |
+| A percentile may have a bias of 10% in one case | A new case, for a limit that `docs/reports.md` states. The other cases keep their limits, and the bounds must still hold. |
+| `internal/edge/clock_test.go` | Stricter: two known bugs became exact expectations. The two limits keep their assertions, and are in the fault model. |
+| `TestChangesChartHasTheFigureOfItsOnlyRow` replaced | The old test was wrong, as it compared two pulls. The new one also checks the upper bound. |
+| `TestMayBeLostComparesTheActivationOfTheReceiptsShard` lists shard 0 | Follows the configuration, which now lists every shard. No expectation changed, and one is new. |
+| The scenario command `query` compares with the widened range | **Weaker:** it accepted any widening. It now does so only behind the retention, and every scenario passes. |
+| Five recovery scenarios expect `covers` instead of `no_summary` | Outdated by the refill; stricter. Each keeps `roster unconfirmed`. |
