@@ -130,6 +130,7 @@ Each file records one design decision: the problem, every option with its number
 - [A model test of every read](model-test.md)
 - [One harness in virtual time, and recovery as independent steps](test-harness.md)
 - [Checking the promises under faults](fault-checks.md)
+- [A check of the tests that changed with their code](test-changes.md)
 - [The checks after the last fix](final-checks.md)
 - [The baseline](baseline.md)
 - [Runs on many machines](scale-runs.md)
