@@ -34,7 +34,7 @@ A verdict is from reading the code, unless it names a run. The runs shared a loa
 | `mayBeLost` replaced by `needsRefill` | Stricter: lost summaries are due again, unless their edge has ended. |
 | Two scripted restores replaced by independent steps | The late join was lost, and is back as `loseLateJoin`. Two of the four default seeds have one shard, so run more seeds after a change between shards. |
 | Fewer reads a step with more shards | Was weaker; its author had already reverted it. |
-| A copy's member keeps a corrected peer's offset (seed 9096) | Accepted only for a marked answer, within that offset. |
+| A copy's member keeps a corrected peer's offset (seed 9096) | Accepted within that offset, for an answer that is marked or counts nothing. The first attempt required the mark, and failed on that seed: a series without a point is not partial, even on a copy. |
 | A host that joins during the reads counts in the expected share (seed 9105) | The old check was wrong: it expected a share above 2. |
 | Mutant "an activation needs no intact shard" dropped, since it crashed | **Weaker.** It is back without the crash, and seed 3 detects it. |
 | Mutant "history ignores a late change of directions" dropped | The fences make it unreachable. In a run, `TestEdgeThatGainsADirectionLateIsNoLongerExempt` detected it. |

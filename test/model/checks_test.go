@@ -225,7 +225,8 @@ func (m *model) mayForgetLoad(s selection, own []edgeEpoch) bool {
 func (m *model) checkTime(s selection, first, last traffic.Epoch, counted, uncovered query.Periods, isMarked bool) error {
 	// A coordinator that has just started has no other clock to go by, and the members of a copy do not poll each other.
 	var lagEpochCount, leadEpochCount traffic.Epoch
-	if !m.isHealthy && (m.now.Sub(m.clocksCorrectedAt) < recoveryTime || isMarked && m.hasCopy()) {
+	mayBeFromCopy := m.hasCopy() && (isMarked || len(counted) == 0) // A series without a point has no mark.
+	if !m.isHealthy && (m.now.Sub(m.clocksCorrectedAt) < recoveryTime || mayBeFromCopy) {
 		lagEpochCount, leadEpochCount = countEpochs(-m.minClockOffset), countEpochs(m.maxClockOffset)
 	}
 	for epoch := first; epoch <= last; epoch++ {
