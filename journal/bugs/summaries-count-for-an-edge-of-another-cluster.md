@@ -1,10 +1,10 @@
 # A reused data directory counts for an edge of another cluster
 
-Found by the tester of the spool, by reading.
+Found by the tester of the spool, by reading, and reproduced on real processes.
 
 ## How it showed
 
-A host reported to one cluster as edge 1, and was then started with the same data directory and the credential of edge 1 of another. If either cluster had been restored, the edge sent its retained summaries as a refill, and the second cluster accepted those of epochs in which its own edge was enrolled.
+A host reported to one cluster as edge 1, and was then started with the same data directory and the credential of edge 1 of another. If either cluster had been restored, the edge sent its retained summaries as a refill, and the second cluster accepted those of epochs in which its own edge was enrolled. It stated 1,000 packets as complete for each of three epochs in which that edge had not run.
 
 ## Cause
 
