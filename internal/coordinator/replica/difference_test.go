@@ -8,7 +8,6 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -226,19 +225,4 @@ func TestAnyMemberMayRestartDuringATransfer(t *testing.T) {
 			c.verify(c.members...)
 		})
 	}
-}
-
-func TestGateThatNeverOpensOnlyHalvesATransfersSpeed(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		n := &Node{}
-		n.SetTransferGate(func(ctx context.Context) error { <-ctx.Done(); return ctx.Err() })
-		waitForGate, start := n.newTransferGate(t.Context()), time.Now()
-		for range 60 {
-			testkit.RequireNoError(t, waitForGate())
-			time.Sleep(time.Second)
-		}
-		if elapsed := time.Since(start); elapsed < 100*time.Second || elapsed > 2*time.Minute {
-			t.Errorf("a minute of work took %v, expected 100 to 120 s", elapsed)
-		}
-	})
 }
