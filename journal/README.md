@@ -15,6 +15,7 @@ Each file records one design decision: the problem, every option with its number
 - [src_asn and src_country](derived-fields.md)
 - [Key lists](key-lists.md)
 - [The uplink budget](flood-budget.md)
+- [Lists that precede a flood](flood-lists.md)
 
 ## Allocation
 
@@ -62,7 +63,9 @@ Each file records one design decision: the problem, every option with its number
 ## Replication and recovery
 
 - [How the replica stores and moves an epoch](replica-storage.md)
+- [A returning member copies only what differs](returning-member.md)
 - [How fast the leader is replaced](replica-failover.md)
+- [A slow leader hands over](slow-leader.md)
 - [Elections under congestion, and an idle group](election-timeout.md)
 - [The restart rule](restart-rule.md)
 - [Linearizable reads within 20 ms](read-barrier.md)

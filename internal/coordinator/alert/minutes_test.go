@@ -151,7 +151,7 @@ func TestKnownBugScanIsNotRepeatedForAStoredEpochThatHistoryRecordsLater(t *test
 	copy(c.epochs[6:], slices.Repeat([]epochData{newEdgeEpoch(500)}, 6))
 	c.passMinutes(3, newEdgeEpoch(0))
 	if state := c.loadState(); len(state.Alerts) > 0 {
-		t.Error("the flood has fired, so the bug is gone: make this a regression test, and remove its known issue")
+		t.Error("the flood has fired, so the documented limit no longer holds")
 	} else if actual := state.Evaluations[portRule.Name].Error; !strings.Contains(actual, "too late") {
 		t.Errorf("the rule has the error %q, expected one about late traffic", actual)
 	}
@@ -199,7 +199,7 @@ func TestRestoreRepeatsNoOldAlertAndEvaluatesSpooledMinutes(t *testing.T) {
 	}
 }
 
-// testlate-3. This test shows an open bug, and fails once that is fixed.
+// The restored state does not show whether the lost one had notified, and delivery is at least once.
 func TestLimitRestoreRepeatsAnAlertSinceTheBackup(t *testing.T) {
 	c := newCluster(t, alert.Config{Rules: []alert.Rule{portRule}})
 	calm := newEdgeEpoch(0)
