@@ -97,7 +97,11 @@ func describeAnswer(answer *query.Answer, verdict string) string {
 	}
 	formatGaps := func(gaps []query.Gap) (texts []string) {
 		for _, gap := range gaps {
-			texts = append(texts, fmt.Sprintf("%s (%s)", gap.Edge, gap.Reason))
+			name := gap.Edge
+			if host, _, isRefused := strings.Cut(name, " (refused "); isRefused {
+				name = host + " (refused _)" // The suffix is random.
+			}
+			texts = append(texts, fmt.Sprintf("%s (%s)", name, gap.Reason))
 		}
 		return texts
 	}
