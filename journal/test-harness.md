@@ -55,9 +55,21 @@ Each step has its own seed, so deleting one leaves the others' draws. Deleting r
 | A removed or repeated edge was expected for longer, or an unconfirmed answer gave other reasons for uncovered time, under a wrong clock | 13 seeds | Model. The dates are documented, and a coordinator that runs alone has only its own clock. |
 | A restarted copy waited for members with earlier data, or a member kept an abandoned copy with a later date | 2 seeds | Model. The operator must empty those members. |
 | A host of a leaked token stayed required | 2 seeds | Model |
+| A host joined during the reads; a copy kept a stale clock offset; a copy's only voter dated the span by its clock | 1 seed each | Model |
 | A forced shard without edges had a longer span; a regional alert missed a host whose update was lost; an exempt edge counted as a summary; an unconfirmed point used the true map | 1 seed each | Model |
 
 My wrong guess in a scenario: an old credential seemed to survive a rotation. The edge had reloaded its file, as it should.
+
+## Seeds
+
+The goal was 1,000 new seeds, and a shared machine allowed fewer. The product and the model changed during the runs, so each batch had new seeds and the newest commit.
+
+| Commit | Reads | Alerts | Roster |
+| --- | --- | --- | --- |
+| The last that I ran, before a review narrowed some exemptions | 155 of 156 passed | 26 of 26 | |
+| With every product fix above, before three corrections of the model | 138 of 141 | 5 of 5 | 7 of 7 |
+
+About 600 earlier seeds found the rest. The one failure of the last batch is a hang of virtual time: `edge.CustomerCache` holds a `sync.Mutex` during a download, and needs a `wait.Mutex` too.
 
 ## Mutations
 
@@ -72,7 +84,7 @@ With one coordinator in each shard, and seeds from 1:
 | Fences | 6 | A range covers fewer edge-epochs than are due. |
 | Refill | 10 | A connected host is missing. |
 
-Three mutations once seemed to be found by a seed that failed without them too, for the bug of the lost ID. The test now runs that seed unmutated as well. Two older mutations are no longer found in 16 seeds. Fences keep the model from a late change of directions, which a unit test of history still kills. The adoption has replaced the wait for lost moves, and a scenario kills what remains of it. A mutant that activated without every shard only crashed, so I dropped it.
+Three mutations once seemed to be found by a seed that failed without them too, for the bug of the lost ID. The test now runs that seed unmutated as well. Two older mutations are no longer found in 16 seeds. Fences keep the model from a late change of directions, which a unit test of history still kills. The adoption has replaced the wait for lost moves, and a scenario kills what remains of it. A mutant that activated without every shard only crashed, so I dropped it. A reviewer repaired it, and seed 3 finds it.
 
 ## The worst triggers
 
