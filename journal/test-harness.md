@@ -69,7 +69,7 @@ The goal was 1,000 new seeds, and a shared machine allowed fewer. The product an
 | The last that I ran, before a review narrowed some exemptions | 155 of 156 passed | 26 of 26 | |
 | With every product fix above, before three corrections of the model | 138 of 141 | 5 of 5 | 7 of 7 |
 
-About 600 earlier seeds found the rest. The one failure of the last batch is a hang of virtual time: `edge.CustomerCache` holds a `sync.Mutex` during a download, and needs a `wait.Mutex` too.
+About 600 earlier seeds found the rest. The one failure of the last batch is a hang of virtual time: `edge.CustomerCache` held a `sync.Mutex` during a download. It now has a `wait.Mutex` too; that seed was not run again.
 
 ## Mutations
 

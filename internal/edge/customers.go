@@ -7,11 +7,11 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
-	"sync"
 	"weak"
 
 	"github.com/rivermark/sketchmon/internal/customer"
 	"github.com/rivermark/sketchmon/internal/setup/configfile"
+	"github.com/rivermark/sketchmon/internal/wait"
 )
 
 const customerFilePrefix = "customers-"
@@ -24,13 +24,13 @@ type CustomerCache struct {
 	directory string
 
 	// mutex is held during a download, so that edges that share the cache download once.
-	mutex sync.Mutex
+	mutex wait.Mutex
 	maps  map[string]weak.Pointer[customer.Map] // by file name
 	// unsaved holds the downloads that saveFiles has yet to write, by file name.
 	unsaved map[string][]byte
 
 	// fileMutex is held during saveFiles. load never takes it, so a disk that hangs delays no map.
-	fileMutex sync.Mutex
+	fileMutex wait.Mutex
 	writeFile func(path string, data []byte) error
 }
 
