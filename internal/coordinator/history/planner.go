@@ -324,13 +324,12 @@ func (p *plan) listEmptyEpochs() (records []*job, _ error) {
 }
 
 // isBackfillExpected reports whether epoch, which has no summary, will probably get some before the cutoff passes it.
-// The cutoff does not wait for a backfill that is already late, so that one delays no record.
 func (p *plan) isBackfillExpected(epoch traffic.Epoch) bool {
 	if epoch < p.Cutoff || epoch > p.Last-maxLiveEpochCount {
 		return false
 	}
 	return p.IsReconnecting && epoch <= p.Last-maxEmptyEpochCount ||
-		slices.ContainsFunc(p.Backfills, func(backfill Range) bool { return backfill.First <= epoch && backfill.Last >= p.Cutoff })
+		slices.ContainsFunc(p.Backfills, func(backfill Range) bool { return backfill.First <= epoch })
 }
 
 // addAdvance adds the job that moves the index over the provisional records that follow it.
