@@ -37,6 +37,17 @@ After an outage of all coordinators, history caught up at 1 to 6 times real time
 
 The leader was then bound by its cores, at 1.6 core-seconds an epoch: 0.85 for history, of which 0.5 summed the summaries, and 0.24 for ingest. Each summary was decoded for its region and again for the fleet, so `ScanTable` now sums the fleet from its regions where it has no running sums. Six hours then took 605 s on 8 cores, or 35.7 times real time, in one run.
 
+Each row below is one short run of the final code with one change taken out, one after another.
+
+| Variant | History, times real time | Seconds that the machine's processors waited for their host |
+| --- | --- | --- |
+| Nothing taken out | 12.6 | 290 |
+| The fleet is summed from the summaries | 19.2 | 22 |
+| One worker beside that of the newest epochs | 9.6 | 4 |
+| History does not wait for backfill | 11.5 | 1 |
+
+The host disturbed the first run, so compare the last two with the 19 to 20 of the other runs: the workers and the wait each about double the speed. The gain of summing the fleet from its regions is **not shown**. I expected 0.2 core-seconds an epoch. Measure it again, and delete `fleetsum.go` if it gains nothing. Grants by epoch were not measured alone, since the wait needs their spans.
+
 At 300 edges on a loaded machine, an hour that was all late, with the leader killed 15 s into it, healed at 41 and 42 times real time with exact totals.
 
 Not built: an epoch that is already past the retention needs no tables of its own. Summing its minute directly would save their rounding, 12 of each epoch's 28 MB and the minute's roll-up, about a quarter of the leader's time by the profile. It needs the fourth feature version, since the cutoff would have to pass whole minutes.
