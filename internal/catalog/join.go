@@ -37,16 +37,10 @@ type Join struct {
 	Loads []traffic.EpochLoad `json:"loads,omitempty"`
 	// LostEdgeID is the ID of an earlier join that a recovery has lost. The edge retains it if it is unused.
 	LostEdgeID traffic.EdgeID `json:"lost_edge_id,omitempty"`
-	// IsSuspension makes EndEpoch hold only until the host's next request: it retains its credential and an undelivered
-	// spool. Such a request enrolls nothing, and ends no enrolled edge. It needs feature version 4.
-	IsSuspension bool `json:"is_suspension,omitempty"`
 }
 
 // LacksCredential reports whether the host could not store a credential, and asks only to be expected.
 func (j Join) LacksCredential() bool { return len(j.HostID) > 0 && bytes.Equal(j.HostID, j.TokenHash) }
-
-// EndsAfter reports whether the host has no end, or one after endEpoch.
-func (j Join) EndsAfter(endEpoch traffic.Epoch) bool { return j.EndEpoch == 0 || j.EndEpoch > endEpoch }
 
 // JoinStart is what a host states about its first attempt to join.
 type JoinStart struct {
@@ -91,7 +85,7 @@ func (c *Catalog) LacksJoin(request Join) bool {
 // earlier start. A request that was delayed has dated the host late. One without an end does not alter an ended record.
 func (c *Catalog) prepareRepetition(request Join, edge *Edge) Change {
 	var change Change
-	if !c.IsRevoked(edge) && !request.IsSuspension {
+	if !c.IsRevoked(edge) {
 		change.Departures = request.listDepartures(edge)
 	}
 	first, _ := c.FindEnrollment(edge.ID)
@@ -127,9 +121,6 @@ func (c *Catalog) PrepareJoin(request Join, now time.Time) (Change, error) {
 	}
 	if err := token.CheckUsable(now); err != nil {
 		return Change{}, err
-	}
-	if request.IsSuspension {
-		return Change{}, fmt.Errorf("%w: the host has shut down before it could repeat its join", ErrJoinRefused)
 	}
 	if err := checkNewName(request.Name); err != nil {
 		return Change{}, fmt.Errorf("%w: %w", ErrJoinRefused, err)

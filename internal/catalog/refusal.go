@@ -22,8 +22,6 @@ type Refusal struct {
 	// JoinToken is the token's name.
 	JoinToken string `json:"join_token"`
 	Cause     string `json:"cause"`
-	// IsSuspended states that the record's end is that of a Join with IsSuspension, and not an operator's removal.
-	IsSuspended bool `json:"is_suspended,omitempty"`
 }
 
 // findRefusedHost returns the record of the refused host that has tokenHash, or nil.
@@ -82,17 +80,7 @@ func (c *Catalog) PrepareRefusal(request Join, token JoinToken, cause string) Ch
 	if refused != nil && request.LacksCredential() && refused.EndEpoch <= request.FirstEpoch {
 		refused = nil
 	}
-	// A suspension replaces an open record, and any later traffic replaces a suspended one. Only the latter
-	// counts against maxRefusalCount, which so limits the records of a host that alternates too.
-	var replaced *Edge
-	if refused != nil && (refused.isResumedBy(request) || request.IsSuspension && !refused.IsRemoved()) {
-		replaced, refused = refused, nil
-		firstEpoch, _ := c.FindEnrollment(replaced.ID)
-		request.FirstEpoch = min(request.FirstEpoch, firstEpoch)
-	}
-	isCounted := replaced == nil || replaced.IsRemoved()
-	if token.RefusalCount >= maxRefusalCount && refused == nil && isCounted {
-		replaced = nil
+	if token.RefusalCount >= maxRefusalCount && refused == nil {
 		request = Join{Name: "further hosts", TokenHash: token.TokenHash, FirstEpoch: request.FirstEpoch}
 		refused = c.findRefusedHost(request.TokenHash)
 		// A removal of this record does not apply to the hosts that start after it. See prepareRepetition for the version.
@@ -107,22 +95,11 @@ func (c *Catalog) PrepareRefusal(request Join, token JoinToken, cause string) Ch
 		request.Name = "invalid name"
 	}
 	edge := Edge{Refusal: &Refusal{Host: request.Name, TokenHash: request.TokenHash, JoinToken: token.Name, Cause: cause}}
-	edge.Refusal.IsSuspended = request.IsSuspension
 	edge.Name = formatRefusedName(request)
 	change := c.prepareHost(request, token, edge)
 	token.RefusalCount++
 	change.JoinTokens = []JoinToken{token}
-	if !isCounted {
-		c.endRefusal(replaced, 0, &change)
-	} else if replaced != nil {
-		change.Departures = append(change.Departures, Departure{Edge: replaced.ID})
-	}
 	return change
-}
-
-// isResumedBy reports whether e is a suspended record, and request tells of traffic after its end.
-func (e *Edge) isResumedBy(request Join) bool {
-	return e.Refusal.IsSuspended && request.EndsAfter(e.EndEpoch)
 }
 
 // replaceRefusal makes the edge that change enrolls take over from the record of request's earlier refusal.
@@ -132,7 +109,7 @@ func (c *Catalog) replaceRefusal(request Join, change *Change) {
 		return
 	}
 	edge := &change.AddedEdges[0]
-	if refused.IsRemoved() && !refused.Refusal.IsSuspended {
+	if refused.IsRemoved() {
 		edge.FirstEpoch = max(edge.FirstEpoch, refused.EndEpoch)
 		return
 	}

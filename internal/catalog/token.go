@@ -43,7 +43,7 @@ type JoinToken struct {
 	IsRevoked    bool `json:"is_revoked,omitempty"`
 	// RecordsHosts makes a revoked token still record its hosts as refused.
 	RecordsHosts bool `json:"records_hosts,omitempty"`
-	// RefusalCount is the number of hosts that were refused with this token and have not joined since, plus the resumed suspensions.
+	// RefusalCount is the number of hosts that were refused with this token and have not joined since.
 	RefusalCount int `json:"refusal_count,omitempty"`
 }
 

@@ -38,8 +38,6 @@ type mockRoster struct {
 	absenceAge time.Duration
 	// refusesJoins refuses every join of a host that has not ended.
 	refusesJoins bool
-	// ignoresSuspensions makes refusesJoins apply to a suspension too, as before feature version 4.
-	ignoresSuspensions bool
 }
 
 func (m *mockCoordinator) Join(_ context.Context, request *ingestpb.JoinRequest) (*ingestpb.JoinResponse, error) {
@@ -47,9 +45,7 @@ func (m *mockCoordinator) Join(_ context.Context, request *ingestpb.JoinRequest)
 	defer m.fixture.mutex.Unlock()
 	roster := &m.fixture.roster
 	if roster.refusesJoins && !request.GetHasEnded() {
-		if roster.lastJoin = request; request.GetIsSuspension() && !roster.ignoresSuspensions {
-			return &ingestpb.JoinResponse{HasEnded: true}, nil
-		}
+		roster.lastJoin = request
 		return nil, status.Error(codes.PermissionDenied, "the token has expired")
 	}
 	if id := m.fixture.formatJoinID(request.GetTokenHash()); id == "" {

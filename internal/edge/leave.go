@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/edge/join"
-	"github.com/rivermark/sketchmon/internal/setup/credential"
 	"github.com/rivermark/sketchmon/internal/traffic"
 	"github.com/rivermark/sketchmon/proto/querypb"
 )
@@ -22,9 +21,6 @@ const refillTimeout, activationTimeout = 30 * time.Second, 3 * time.Second
 
 // repeatedJoinTimeout limits the repetition of a lost join before that.
 const repeatedJoinTimeout = 5 * time.Second
-
-// suspensionTimeout limits the suspension that follows a failed repetition. It is part of leaveTimeout.
-const suspensionTimeout = 5 * time.Second
 
 func (e *edge) shouldLeave() bool {
 	return e.Join != nil && e.Join.ShouldLeave != nil && e.Join.ShouldLeave()
@@ -50,17 +46,14 @@ func (e *edge) finishLeave(ctx context.Context, lastEpoch traffic.Epoch) error {
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), leaveTimeout)
 	defer cancel()
-	joinContext, cancelJoin := context.WithTimeout(ctx, leaveTimeout-suspensionTimeout)
-	defer cancelJoin()
 	for start := time.Now(); (len(e.spool.PendingEpochs()) > 0 || e.awaitsRefill(time.Since(start))) && ctx.Err() == nil; {
 		select {
 		case <-ctx.Done():
 		case <-time.After(pollInterval):
 		case removed := <-e.removals:
 			// The cluster accepts neither the spool nor the leave of an edge whose join a recovery has lost.
-			lost, isLost := e.findLostCredential(removed.stated)
-			if isLost && removed.edge == lost.EdgeID && !e.regainEnrollment(joinContext, lost) && joinContext.Err() != nil {
-				return e.suspendJoin(ctx, lost)
+			if lost, isLost := e.findLostCredential(removed.stated); isLost && removed.edge == lost.EdgeID {
+				e.regainEnrollment(ctx, lost)
 			}
 		}
 	}
@@ -78,14 +71,6 @@ func (e *edge) finishLeave(ctx context.Context, lastEpoch traffic.Epoch) error {
 		return wrapLeaveError(err)
 	}
 	return wrapLeaveError(client.SendLeaves(ctx, e.schemas.listAddresses()))
-}
-
-// suspendJoin is the leave of a host that could not repeat the join of lost. Its credential and spool remain for its next start.
-func (c *Config) suspendJoin(ctx context.Context, lost credential.Credential) error {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), suspensionTimeout)
-	defer cancel()
-	c.Logger.Warn("leaving without having repeated the join; the spool awaits a start with a usable join token", "edge_id", lost.EdgeID)
-	return wrapLeaveError(c.newJoinClient().Suspend(ctx, lost, c.computeLostStart(lost)))
 }
 
 // awaitsRefill reports whether a leave that has waited for elapsed should wait further for a refill.
@@ -134,12 +119,10 @@ func Leave(ctx context.Context, config Config) error {
 	}
 	_ = e.newJoinClient().DeleteStart() // As in beginLeave. The edge is missing in the epochs of the failed starts.
 	if stated, isRemoved := e.newJoinClient().FindRemoval(context.WithoutCancel(ctx)); isRemoved && stated.IsLoss(e.Credential.FirstEpoch, e.Now()) {
-		lost := e.Credential
 		joinContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), repeatedJoinTimeout)
 		defer cancel()
-		if e.Credential, err = e.repeatJoin(joinContext, lost); err != nil {
-			e.Logger.Error("repeat the join", "error", err)
-			return e.suspendJoin(ctx, lost)
+		if e.Credential, err = e.repeatJoin(joinContext, e.Credential); err != nil {
+			return wrapLeaveError(err)
 		}
 	}
 	ignorePull := func(*querypb.PullRequest, func(*querypb.PullReply)) {}

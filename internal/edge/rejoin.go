@@ -184,21 +184,15 @@ func (c *Config) findLostCredential(stated credential.Removal) (_ credential.Cre
 // repeatJoin is join.Client.RepeatJoin from the first epoch of lost.
 func (c *Config) repeatJoin(ctx context.Context, lost credential.Credential) (credential.Credential, error) {
 	c.Logger.Warn("a recovery has lost the host's join; repeating it", "edge_id", lost.EdgeID, "first_epoch", lost.FirstEpoch)
-	return c.newJoinClient().RepeatJoin(ctx, lost, c.computeLostStart(lost))
-}
-
-func (c *Config) computeLostStart(lost credential.Credential) join.Start {
-	now := c.Now()
-	return c.newJoinClient().ComputeStart(now, max(now.Sub(lost.FirstEpoch.Start()), 0))
+	client, now := c.newJoinClient(), c.Now()
+	return client.RepeatJoin(ctx, lost, client.ComputeStart(now, max(now.Sub(lost.FirstEpoch.Start()), 0)))
 }
 
 // regainEnrollment is repeatJoin for a running edge. After a failure, the uplink reports the loss again.
-func (e *edge) regainEnrollment(ctx context.Context, lost credential.Credential) (isEnrolled bool) {
-	joined, err := e.repeatJoin(ctx, lost)
-	if err != nil {
+func (e *edge) regainEnrollment(ctx context.Context, lost credential.Credential) {
+	if joined, err := e.repeatJoin(ctx, lost); err != nil {
 		e.Logger.Error("repeat the join", "error", err)
 	} else if joined.EdgeID != lost.EdgeID {
 		e.replaceIdentity(joined)
 	}
-	return err == nil
 }

@@ -1,6 +1,6 @@
 # A host whose repeated join is refused stays missing after its shutdown
 
-Found by reading, and reproduced with a mock coordinator. The leave is fixed. The refusal by a token that has only expired is open.
+Found by reading, and reproduced with a mock coordinator. It is open: commit 2e33fe7a fixed the leave, and was [reverted](#why-the-suspension-was-reverted). `TestKnownBugHostStaysMissingAfterItsRepeatedJoinIsRefused` is the expected failure, and the other tests named here are in that commit.
 
 **How it showed.** A restore loses a host's join, its token refuses the repetition, and the host then shuts down. The leave failed after 45 s, and the refused record had no end. Answers stayed partial until `fleet remove --as-of`. No count was wrong.
 
@@ -12,7 +12,7 @@ Found by reading, and reproduced with a mock coordinator. The leave is fixed. Th
 | --- | --- |
 | Delete the credential and send the end, as for a first join | Rejected. A reboot leaves too. The host would join as a new edge and abandon its spool. That trades a marked gap for lost counts. |
 | Send `has_ended` and keep the credential | Rejected. The coordinator cannot tell that end from an operator's removal. It would ignore the host's next refusal, unmarked, and date a later join after the spool. A token that had just become usable would enroll and end the edge, and revoke the credential. |
-| Send `is_suspension` and keep the credential | Built. |
+| Send `is_suspension` and keep the credential | Built, and reverted. |
 
 **Invariant.** The end of a record with `Refusal.IsSuspended` holds only until its host tells of later traffic. A suspension enrolls nothing, and alters the end of neither an enrolled edge nor a record that an operator has removed.
 
@@ -24,6 +24,12 @@ Found by reading, and reproduced with a mock coordinator. The leave is fixed. Th
 - A running edge still repeats for 40 s, since the cause may be an unreachable first shard. The end is that much later than the traffic's.
 
 **Tests.** `TestLeaveSuspendsARefusedRepetitionAndRetainsTheSpool` (a real edge and a mock coordinator), `TestSuspendedHostIsNotExpectedUntilItsNextStart` (a real coordinator), `TestNextStartReplacesAPendingSuspension`, and `internal/catalog/suspension_test.go`. The first two failed before the fix.
+
+## Why the suspension was reverted
+
+Its tester found that it traded a marked gap for an unmarked one. A suspended host that started again stayed unexpected if that start failed on its `lock`, its `spool` or an empty `credential.yaml`. On real processes, the last two gave complete answers with 0 of 500 packets. A suspension that was delayed past a restart also ended the running host's record.
+
+`reportFailedStart` and `Run` both assume that a host with a credential is expected, and a suspension breaks that invariant. A second attempt needs a stored marker of the suspension, which every failed start reads, and a boot ID in the request.
 
 ## The token that has expired since
 

@@ -1128,10 +1128,7 @@ type JoinRequest struct {
 	// With epoch_count, the largest totals of those epochs, for each direction in which the host has them.
 	Loads []*EpochLoad `protobuf:"bytes,11,rep,name=loads,proto3" json:"loads,omitempty"`
 	// The ID of an earlier join with this name and token_hash, which a recovery has lost. The edge retains it if no other has it.
-	LostEdgeId uint32 `protobuf:"varint,12,opt,name=lost_edge_id,json=lostEdgeId,proto3" json:"lost_edge_id,omitempty"`
-	// The host shuts down without having repeated that join, and retains its credential and spool. The request enrolls
-	// nothing, and ends the refused record until the host's next request. It is ignored before feature version 4.
-	IsSuspension  bool `protobuf:"varint,13,opt,name=is_suspension,json=isSuspension,proto3" json:"is_suspension,omitempty"`
+	LostEdgeId    uint32 `protobuf:"varint,12,opt,name=lost_edge_id,json=lostEdgeId,proto3" json:"lost_edge_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1250,13 +1247,6 @@ func (x *JoinRequest) GetLostEdgeId() uint32 {
 	return 0
 }
 
-func (x *JoinRequest) GetIsSuspension() bool {
-	if x != nil {
-		return x.IsSuspension
-	}
-	return false
-}
-
 type EpochLoad struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	IsEgress      bool                   `protobuf:"varint,1,opt,name=is_egress,json=isEgress,proto3" json:"is_egress,omitempty"`
@@ -1323,7 +1313,7 @@ type JoinResponse struct {
 	Region string                 `protobuf:"bytes,2,opt,name=region,proto3" json:"region,omitempty"`
 	// The ingest addresses of the edge's shard.
 	CoordinatorAddresses []string `protobuf:"bytes,3,rep,name=coordinator_addresses,json=coordinatorAddresses,proto3" json:"coordinator_addresses,omitempty"`
-	// The shard has stored a request with has_ended or is_suspension. The other fields are then empty.
+	// The shard has stored a request with has_ended. The other fields are then empty.
 	HasEnded      bool `protobuf:"varint,4,opt,name=has_ended,json=hasEnded,proto3" json:"has_ended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1751,7 +1741,7 @@ const file_ingestpb_ingest_proto_rawDesc = "" +
 	"\x17FetchCustomerMapRequest\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\x06R\x06digest\"0\n" +
 	"\x18FetchCustomerMapResponse\x12\x14\n" +
-	"\x05chunk\x18\x01 \x01(\fR\x05chunk\"\xc9\x03\n" +
+	"\x05chunk\x18\x01 \x01(\fR\x05chunk\"\xa4\x03\n" +
 	"\vJoinRequest\x12\x1d\n" +
 	"\n" +
 	"join_token\x18\x01 \x01(\tR\tjoinToken\x12\x12\n" +
@@ -1771,8 +1761,7 @@ const file_ingestpb_ingest_proto_rawDesc = "" +
 	" \x01(\rR\rremovedEdgeId\x124\n" +
 	"\x05loads\x18\v \x03(\v2\x1e.sketchmon.ingest.v1.EpochLoadR\x05loads\x12 \n" +
 	"\flost_edge_id\x18\f \x01(\rR\n" +
-	"lostEdgeId\x12#\n" +
-	"\ris_suspension\x18\r \x01(\bR\fisSuspension\"j\n" +
+	"lostEdgeId\"j\n" +
 	"\tEpochLoad\x12\x1b\n" +
 	"\tis_egress\x18\x01 \x01(\bR\bisEgress\x12!\n" +
 	"\fpacket_count\x18\x02 \x01(\x04R\vpacketCount\x12\x1d\n" +

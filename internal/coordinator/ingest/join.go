@@ -57,9 +57,7 @@ func (s *Server) Join(ctx context.Context, request *ingestpb.JoinRequest) (*inge
 		Age:        time.Duration(min(request.GetAgeMilliseconds(), catalog.MaxJoinTokenLifetime.Milliseconds())) * time.Millisecond,
 		IsAgeExact: request.GetIsAgeExact(),
 	}, now, earliestClock)
-	if request.GetIsSuspension() && current.FeatureVersion() >= catalog.FourthFeatureVersion {
-		join.IsSuspension, join.EndEpoch = true, s.readEndEpoch()
-	} else if request.GetHasEnded() {
+	if request.GetHasEnded() {
 		join.EndEpoch = s.readEndEpoch()
 		if epochCount := traffic.Epoch(request.GetEpochCount()); epochCount > 0 {
 			if join.FirstEpoch != traffic.Epoch(request.GetFirstEpoch()) {
@@ -90,7 +88,7 @@ func (s *Server) Join(ctx context.Context, request *ingestpb.JoinRequest) (*inge
 	switch {
 	case storeErr != nil:
 		return nil, status.Error(codes.Unavailable, storeErr.Error())
-	case request.GetHasEnded(), join.IsSuspension && refusal != nil:
+	case request.GetHasEnded():
 		return &ingestpb.JoinResponse{HasEnded: true}, nil
 	case errors.Is(refusal, catalog.ErrEdgeRemoved):
 		return nil, status.Error(codes.PermissionDenied, s.describeRemoval(current.FindEdge(join.Name)))

@@ -30,9 +30,6 @@ func (s *State) findPendingJoin(join catalog.Join) (index int, isFound bool) {
 func (s *State) LacksJoin(join catalog.Join) bool {
 	if index, isFound := s.findPendingJoin(join); isFound {
 		stored := s.PendingJoins[index]
-		if stored.IsSuspension && join.EndsAfter(stored.EndEpoch) {
-			return true
-		}
 		if stored.EndEpoch != 0 || join.EndEpoch == 0 && join.Name == stored.Name && bytes.Equal(join.JoinTokenHash, stored.JoinTokenHash) {
 			return join.FirstEpoch < stored.FirstEpoch && s.FeatureVersion >= catalog.ThirdFeatureVersion
 		}
@@ -70,10 +67,9 @@ func (u *update) addPendingJoin(payload []byte) error {
 	pending := u.state.PendingJoins
 	index, isFound := u.state.findPendingJoin(join)
 	later := pending[index:]
-	isResumed := isFound && pending[index].IsSuspension && join.EndsAfter(pending[index].EndEpoch)
 	if isFound {
 		firstEpoch := min(join.FirstEpoch, pending[index].FirstEpoch)
-		if pending[index].EndEpoch != 0 && !isResumed {
+		if pending[index].EndEpoch != 0 {
 			join = pending[index]
 		}
 		join.FirstEpoch = firstEpoch
@@ -83,11 +79,7 @@ func (u *update) addPendingJoin(payload []byte) error {
 	}
 	u.state.PendingJoins = slices.Concat(pending[:index], []catalog.Join{join}, later)
 	encoded, err := json.Marshal(join)
-	err = errors.Join(err, u.batch.Set(encodePendingJoinKey(join), encoded, nil))
-	if isResumed { // The catalog never had the suspension, and so may have join.
-		err = errors.Join(err, u.deleteResolvedJoins())
-	}
-	return err
+	return errors.Join(err, u.batch.Set(encodePendingJoinKey(join), encoded, nil))
 }
 
 // deleteResolvedJoins deletes the pending joins that the catalog now has, or whose tokens have leaked.

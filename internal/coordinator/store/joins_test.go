@@ -24,17 +24,3 @@ func TestEarlierRepetitionLowersAPendingJoin(t *testing.T) {
 		}
 	}
 }
-
-func TestNextStartReplacesAPendingSuspension(t *testing.T) {
-	s := newTestStore(t, 1)
-	s.execute(EncodeFeatureVersion(catalog.FourthFeatureVersion))
-	s.change(catalog.Change{JoinTokens: []catalog.JoinToken{{TokenHash: []byte("token")}}, Shards: []catalog.Shard{{}}})
-	for _, join := range []catalog.Join{{}, {EndEpoch: 7, IsSuspension: true}, {EndEpoch: 9, IsSuspension: true}, {}} {
-		join.JoinTokenHash, join.Name, join.TokenHash, join.FirstEpoch = []byte("token"), "host", []byte("host"), 5
-		command, err := EncodePendingJoin(join)
-		s.check(errors.Join(err, s.execute(command).Err))
-		if pending := s.State().PendingJoins; len(pending) != 1 || pending[0].EndEpoch != join.EndEpoch {
-			t.Errorf("the pending joins are %+v, expected %+v", pending, join)
-		}
-	}
-}

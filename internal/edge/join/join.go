@@ -64,9 +64,8 @@ type request struct {
 	EpochCount    uint32              `yaml:"epoch_count,omitempty"`
 	RemovedEdgeID traffic.EdgeID      `yaml:"removed_edge_id,omitempty"`
 	Loads         []traffic.EpochLoad `yaml:"loads,omitempty"`
-	// lostEdgeID is set only by RepeatJoin and Suspend.
-	lostEdgeID   traffic.EdgeID
-	isSuspension bool
+	// lostEdgeID is set only by RepeatJoin.
+	lostEdgeID traffic.EdgeID
 }
 
 // LoadCredential returns the credential that Join has stored, or an error that wraps fs.ErrNotExist.
@@ -214,7 +213,6 @@ func (c Client) sendRequest(ctx context.Context, pending *request, hasEnded bool
 			EpochCount:      pending.EpochCount,
 			RemovedEdgeId:   uint32(pending.RemovedEdgeID),
 			LostEdgeId:      uint32(pending.lostEdgeID),
-			IsSuspension:    pending.isSuspension,
 		}
 		for _, load := range pending.Loads {
 			message.Loads = append(message.Loads, &ingestpb.EpochLoad{IsEgress: load.Direction == traffic.Egress, PacketCount: load.PacketCount, ByteCount: load.ByteCount})

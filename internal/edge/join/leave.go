@@ -64,17 +64,6 @@ func (c Client) RetireEpochs(start Start, epochCount uint32, loads []traffic.Epo
 		request{Name: generateName(), Token: pki.NewToken(), Start: start, EpochCount: epochCount, RemovedEdgeID: removed.EdgeID, Loads: loads})
 }
 
-// Suspend ends the refused record of a host that could not repeat the join of lost from start. The credential stays
-// stored, so that the next start repeats the join, which undoes that end. Suspend retries until ctx ends.
-func (c Client) Suspend(ctx context.Context, lost credential.Credential, start Start) error {
-	pending := request{Name: lost.Edge, Token: lost.Token, Start: start, lostEdgeID: lost.EdgeID, isSuspension: true}
-	reply, _, err := c.sendRequest(ctx, &pending, false)
-	if err == nil && !reply.GetHasEnded() {
-		return fmt.Errorf("the roster entry of %q has changed during its leave", lost.Edge)
-	}
-	return err
-}
-
 // waitForJoin returns when no request of Begin or Renew is pending, when ctx ends, or after joinPriorityTimeout.
 func (c Client) waitForJoin(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, joinPriorityTimeout)

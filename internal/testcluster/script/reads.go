@@ -97,11 +97,7 @@ func describeAnswer(answer *query.Answer, verdict string) string {
 	}
 	formatGaps := func(gaps []query.Gap) (texts []string) {
 		for _, gap := range gaps {
-			name := gap.Edge
-			if host, _, isRefused := strings.Cut(name, " (refused "); isRefused {
-				name = host + " (refused _)" // The suffix is random.
-			}
-			texts = append(texts, fmt.Sprintf("%s (%s)", name, gap.Reason))
+			texts = append(texts, fmt.Sprintf("%s (%s)", gap.Edge, gap.Reason))
 		}
 		return texts
 	}
