@@ -245,6 +245,10 @@ func (e *edge) openDelivery(onPull func(*querypb.PullRequest, func(*querypb.Pull
 	if e.spool, err = spool.Open(e.DataDirectory, e.SpoolBytes); err != nil {
 		return err
 	}
+	if err = e.claimDirectory(e.Credential); err != nil {
+		_ = e.spool.Close() // Nothing was written.
+		return err
+	}
 	e.schemas = loadSchemaStore(e.DataDirectory, e.Customers, e.Logger)
 	e.uplink, err = uplink.Start(uplink.Config{
 		Credential:        e.Credential,

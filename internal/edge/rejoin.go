@@ -173,6 +173,7 @@ func (e *edge) replaceIdentity(joined credential.Credential) {
 	e.edgeID.Store(uint32(joined.EdgeID))
 	e.samples.responder.SetEdge(joined.EdgeID)
 	e.uplink.SetCredential(joined)
+	e.storeOwner(joined)
 }
 
 // findLostCredential returns the stored credential, if stated shows that a recovery has lost its join.

@@ -8,6 +8,13 @@
 
 **Fix.** Until the confirmation, `fleet add` accepts an unused ID up to 100 such steps above the reservation, and later IDs follow it.
 
-**Still open.** A host with such an ID does not repeat its join by itself, since a coordinator takes an ID above the reservation for one that it has yet to copy. If that host is down during the confirmation, later answers are complete without it, and only `status` lists it. Each 2.8 hours of the backup's age that no lost recovery had counted cover one more recovery. IDs that are derived from the time alone would collide after a large import, and to call every unknown ID lost would make hosts repeat their joins on each lagging replica.
+**A host that was down during the confirmation** did not repeat its join, since a coordinator took an ID above the reservation for one that it had yet to copy. Later answers were complete without it.
 
-**Test.** `test/scenarios/testdata/recovery/enrollment-is-repeated-across-several-lost-recoveries.txt`. `host-with-an-id-above-the-reservation-stays-unknown.txt` records the open part.
+| Option | Result |
+| --- | --- |
+| Derive IDs from the time alone | They collide after a large import. |
+| Every coordinator calls every unknown ID lost | New hosts repeat their joins at each lagging follower. |
+| Only a leader does, and only after a recovery | Chosen. A repetition of a join that exists changes nothing. |
+| The host also keeps its ID, and so delivers its spool | Rejected. Each such join could raise the next ID by 10 million, so 430 calls with a join token would exhaust the IDs. The host gets a new ID, and its epochs until then are marked. |
+
+**Tests.** `enrollment-is-repeated-across-several-lost-recoveries.txt` and `host-with-an-id-above-the-reservation-repeats-its-join.txt` in `test/scenarios/testdata/recovery`.

@@ -72,7 +72,7 @@ func (s *Server) authenticateEdge(ctx context.Context) (*catalog.Edge, error) {
 	case err == nil && id != 0 && isPruned:
 		s.metrics.refusedCredentials.Inc()
 		return nil, removalError{fmt.Sprint("edge ", id), credential.FormatRemoval(catalog.MaxBackdating)}
-	case err == nil && !state.IsRosterUnconfirmed() && state.Catalog.MayBeLost(traffic.EdgeID(id)):
+	case err == nil && id != 0 && edge == nil && !state.IsRosterUnconfirmed() && s.mayBeLost(state.Catalog, traffic.EdgeID(id)):
 		// A recovery may have lost the enrollment. On this status, a host with a join token repeats its join.
 		return nil, status.Error(codes.Unavailable, credential.FormatAbsence(catalog.MaxBackdating))
 	case err == nil && id != 0 && edge == nil:
@@ -86,6 +86,15 @@ func (s *Server) authenticateEdge(ctx context.Context) (*catalog.Edge, error) {
 		return nil, s.checkRevocation(state.Catalog, edge)
 	}
 	return edge, nil
+}
+
+// mayBeLost reports whether a recovery may have lost the enrollment of id, which current lacks. An id above the reserved ones
+// is either lost together with earlier recoveries, or not yet copied. Only the leader states that loss, so that a follower
+// that lags makes no new host repeat its join. A needless repetition changes nothing.
+func (s *Server) mayBeLost(current *catalog.Catalog, id traffic.EdgeID) bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return current.MayBeLost(id) || current.RecoveryVersion() != 0 && s.leadership.GetIsLeader()
 }
 
 func (s *Server) checkConnectionLimit(current *catalog.Catalog) {

@@ -130,20 +130,6 @@ func TestEqualEdgeIDRefillsOnlyItsOwnCluster(t *testing.T) {
 	}
 }
 
-// An unacknowledged summary has no receipt, so only the edge ID in its bytes identifies it.
-func TestKnownBugPendingSummaryGoesToAnEqualEdgeIDOfAnotherCluster(t *testing.T) {
-	runFixture(t, func(_ *testing.T, f *fixture) {
-		f.seal(1)
-		replacement := f.config.Credential
-		replacement.Token += "2"
-		replacement.Authority += "\n"
-		f.SetCredential(replacement)
-		advance(time.Second)
-		f.b.lead(2, nil)
-		f.expectSummaries(f.b, 1) // The fix sends none.
-	})
-}
-
 func TestMayBeLostComparesTheActivationOfTheReceiptsShard(t *testing.T) {
 	activations := []*ingestpb.Activation{{Shard: 0}, {Shard: 1, Generation: 30, PreviousGeneration: 20, LostEpoch: 100}}
 	for receipt, expected := range map[spool.Receipt]bool{
