@@ -184,7 +184,7 @@ func (c Contract) Validate() error {
 	checkRange("the number of watches", float64(len(c.Watches)), 0, MaxWatchCount)
 	for index, watch := range c.Watches {
 		name := fmt.Sprintf("watches[%d]", index)
-		if !watch.Dimension.IsPushable() || watch.Dimension.IsPair() || watch.Key == "" {
+		if !watch.Dimension.IsPushableField() || watch.Key == "" {
 			errs = append(errs, fmt.Errorf("%s needs a key and a single-field dimension: src_prefix, customer or dst_port", name))
 		}
 		checkRange(name+".relative_error", watch.RelativeError, 1e-6, 1)

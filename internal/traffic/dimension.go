@@ -111,6 +111,9 @@ func (d Dimension) IsValid() bool { return d.Fields() != nil }
 // epoch. Any other dimension is counted from samples, on request.
 func (d Dimension) IsPushable() bool { return d >= SrcPrefix && d <= MaxPushableDimension }
 
+// IsPushableField reports whether d is pushable and has one field, whose value is Key.Value.
+func (d Dimension) IsPushableField() bool { return d.IsPushable() && !d.IsPair() }
+
 // CheckPushable returns an error that lists the pushable dimensions, unless d is one of them.
 func (d Dimension) CheckPushable() error {
 	if !d.IsPushable() {

@@ -194,9 +194,11 @@ type Marker struct {
 	// Replaces revision for an epoch that is recorded provisionally, at or after Index.next_epoch.
 	ProvisionalRevision uint64 `protobuf:"varint,5,opt,name=provisional_revision,json=provisionalRevision,proto3" json:"provisional_revision,omitempty"`
 	// The epoch after a day. It is unset in the other levels.
-	EndEpoch      int64 `protobuf:"varint,6,opt,name=end_epoch,json=endEpoch,proto3" json:"end_epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	EndEpoch int64 `protobuf:"varint,6,opt,name=end_epoch,json=endEpoch,proto3" json:"end_epoch,omitempty"`
+	// The dimensions from 32 on, in ascending order, that have tables for the whole period.
+	OtherDimensions []uint32 `protobuf:"varint,7,rep,packed,name=other_dimensions,json=otherDimensions,proto3" json:"other_dimensions,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Marker) Reset() {
@@ -269,6 +271,13 @@ func (x *Marker) GetEndEpoch() int64 {
 		return x.EndEpoch
 	}
 	return 0
+}
+
+func (x *Marker) GetOtherDimensions() []uint32 {
+	if x != nil {
+		return x.OtherDimensions
+	}
+	return nil
 }
 
 // EpochRun is consecutive epochs whose tables were summed under one configuration.
@@ -831,14 +840,15 @@ const file_historypb_history_proto_rawDesc = "" +
 	"\x05level\x18\x01 \x01(\rR\x05level\x12\x1f\n" +
 	"\vfirst_epoch\x18\x02 \x01(\x03R\n" +
 	"firstEpoch\x12&\n" +
-	"\x0fday_epoch_count\x18\x03 \x01(\rR\rdayEpochCount\"\xe9\x01\n" +
+	"\x0fday_epoch_count\x18\x03 \x01(\rR\rdayEpochCount\"\x94\x02\n" +
 	"\x06Marker\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12%\n" +
 	"\x0edimension_mask\x18\x02 \x01(\rR\rdimensionMask\x12\x18\n" +
 	"\aregions\x18\x03 \x03(\tR\aregions\x122\n" +
 	"\x04runs\x18\x04 \x03(\v2\x1e.sketchmon.history.v1.EpochRunR\x04runs\x121\n" +
 	"\x14provisional_revision\x18\x05 \x01(\x04R\x13provisionalRevision\x12\x1b\n" +
-	"\tend_epoch\x18\x06 \x01(\x03R\bendEpoch\"\xc6\x01\n" +
+	"\tend_epoch\x18\x06 \x01(\x03R\bendEpoch\x12)\n" +
+	"\x10other_dimensions\x18\a \x03(\rR\x0fotherDimensions\"\xc6\x01\n" +
 	"\bEpochRun\x12\x1f\n" +
 	"\vfirst_epoch\x18\x01 \x01(\x03R\n" +
 	"firstEpoch\x12\x1d\n" +

@@ -153,5 +153,5 @@ func isSmallQuery(parameters url.Values) bool {
 	}
 	dimension, _ := traffic.ParseDimension(parameters.Get("dimension"))
 	limit, _ := strconv.Atoi(parameters.Get("limit"))
-	return dimension.IsPushable() && !dimension.IsPair() && max(limit, len(parameters["key"])) <= maxSmallRowCount
+	return dimension.IsPushableField() && max(limit, len(parameters["key"])) <= maxSmallRowCount
 }

@@ -50,16 +50,16 @@ func writeDay(b *testing.B, db *pebble.DB, edges []traffic.Edge) Range {
 		index.FirstEpoch, index.NextEpoch, index.HorizonEpoch = int64(firstEpoch), int64(day.Last+1), int64(horizon)
 	})
 	for l := range hourLevel + 1 {
-		id := tableID{dimension: traffic.SrcPrefix}
-		source := makeZipfTable(id.dimension, levels[l].epochCount, edges)
+		id := traffic.TableID{Dimension: traffic.SrcPrefix}
+		source := makeZipfTable(id.Dimension, levels[l].epochCount, edges)
 		var variants [8]*table
 		for index := range variants {
-			variants[index] = u.round(&table{}, source, id.computeLimit(l), u.random)
+			variants[index] = u.round(&table{}, source, computeLimit(id, l), u.random)
 		}
 		for p := findPeriod(l, day.First); p.end() <= day.Last+1; p.first = p.end() {
 			if l > epochLevel || p.first >= horizon || p.first < day.First+6 {
 				testkit.RequireNoError(b, u.writePeriod(b.Context(), p, &historypb.Marker{DimensionMask: 1 << traffic.SrcPrefix},
-					func(tableID) (*table, error) { return variants[u.random.IntN(len(variants))], nil }))
+					func(traffic.TableID) (*table, error) { return variants[u.random.IntN(len(variants))], nil }))
 			}
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/rivermark/sketchmon/internal/stats/aggregate"
+	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
 // buffers is the memory in which a job builds one table after another. A method's result is valid until its next call.
@@ -22,7 +23,7 @@ type buffers struct {
 }
 
 // sumRecords returns the sum of a table's records in periods, rounded to limit. It decodes one block of each at a time.
-func (b *buffers) sumRecords(db pebble.Reader, periods []period, id tableID, limit int, random *rand.Rand) (sum *table, err error) {
+func (b *buffers) sumRecords(db pebble.Reader, periods []period, id traffic.TableID, limit int, random *rand.Rand) (sum *table, err error) {
 	arena := itemArena(b.cursorItems[:])
 	parts := make([]*table, len(periods))
 	var cursors []*cursor
@@ -37,7 +38,7 @@ func (b *buffers) sumRecords(db pebble.Reader, periods []period, id tableID, lim
 		var readErr error
 		defer func() {
 			if readErr = errors.Join(readErr, iterator.Close()); readErr != nil {
-				err = errors.Join(err, fmt.Errorf("read %s history from epoch %d: %w", id.dimension, p.first, readErr))
+				err = errors.Join(err, fmt.Errorf("read %s history from epoch %d: %w", id.Dimension, p.first, readErr))
 			}
 		}()
 		iterator.First()
@@ -53,9 +54,9 @@ func (b *buffers) sumRecords(db pebble.Reader, periods []period, id tableID, lim
 }
 
 // writeTable adds t, which is rounded to the limit of its level, to the command.
-func (b *buffers) writeTable(p period, id tableID, t *table, random *rand.Rand) error {
+func (b *buffers) writeTable(p period, id traffic.TableID, t *table, random *rand.Rand) error {
 	reduced := t
-	if len(t.entries) > 2*reducedLimit && !p.level.isCustomersOnly() && id.region == "" {
+	if len(t.entries) > 2*reducedLimit && !p.level.isCustomersOnly() && id.Region == "" {
 		reduced = b.round(&b.reduced, t, reducedLimit, random)
 	}
 	header, err := encodeHeader(t, reduced)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/rivermark/sketchmon/internal/traffic"
 	"github.com/rivermark/sketchmon/proto/historypb"
 )
 
@@ -62,19 +63,20 @@ func (u *update) copyLatePeriod(p period) (err error) {
 }
 
 // writeLatePeriod is writePeriod for the sum of parts and of p.compacted(). The revision of a minute's marker must include both.
-func (u *update) writeLatePeriod(ctx context.Context, p period, marker *historypb.Marker, parts map[tableID][]*table) error {
+func (u *update) writeLatePeriod(ctx context.Context, p period, marker *historypb.Marker, parts map[traffic.TableID][]*table) error {
 	compacted, err := readMarker(u.db, p.compacted())
 	if err != nil {
 		return err
 	}
 	if compacted != nil {
 		runs, revision := overlayRuns(p, compacted.GetRuns(), marker.GetRuns()), marker.GetRevision()
-		marker = joinMarkers([]*historypb.Marker{{Revision: compacted.GetRevision(), DimensionMask: compacted.GetDimensionMask(), Regions: compacted.GetRegions()}, marker})
+		compacted.Runs = nil
+		marker = joinMarkers([]*historypb.Marker{compacted, marker})
 		if marker.Runs = runs; p.level.base() == minuteLevel {
 			marker.Revision = revision
 		}
 	}
-	return u.writePeriod(ctx, p, marker, func(id tableID) (*table, error) {
+	return u.writePeriod(ctx, p, marker, func(id traffic.TableID) (*table, error) {
 		tables := parts[id]
 		if compacted != nil {
 			earlier, err := readTable(u.db, p.compacted(), id, selectAllKeys())
@@ -85,7 +87,7 @@ func (u *update) writeLatePeriod(ctx context.Context, p period, marker *historyp
 		} else if p.level.base() == epochLevel {
 			return tables[0], nil // buildTable has rounded it.
 		}
-		return u.round(&u.rounded, sumTables(tables), id.computeLimit(p.level), u.random), nil
+		return u.round(&u.rounded, sumTables(tables), computeLimit(id, p.level), u.random), nil
 	})
 }
 

@@ -73,7 +73,7 @@ func TestUnknownLoadIsTheMeanOfEdgesWithTraffic(t *testing.T) {
 		}
 		// Releases up to b365764 read and roll up only this sum.
 		header := &historypb.Header{}
-		_, err := pebbleread.ReadMessage(f.db, p.buildTableKey(tableID{direction: traffic.Egress, dimension: traffic.DstPort}, headerPart), header)
+		_, err := pebbleread.ReadMessage(f.db, p.buildTableKey(traffic.TableID{Direction: traffic.Egress, Dimension: traffic.DstPort}, headerPart), header)
 		testkit.RequireNoError(t, err)
 		if expected := float64(6 * epochs.EpochCount()); header.GetMissingPackets() != expected {
 			t.Errorf("missing_packets of %v is %g, expected %g", epochs, header.GetMissingPackets(), expected)

@@ -505,7 +505,7 @@ func TestRecordingAgainDeletesTheTablesThatItLacks(t *testing.T) {
 	f.amendEdgeB()
 	f.updateHistory()
 	for _, p := range []period{{level: epochLevel, first: firstEpoch + 3}, findPeriod(minuteLevel, firstEpoch+3)} {
-		for _, id := range []tableID{{traffic.Egress, "", traffic.DstPort}, {traffic.Ingress, "west", traffic.DstPort}} {
+		for _, id := range []traffic.TableID{{Direction: traffic.Egress, Dimension: traffic.DstPort}, {Region: "west", Dimension: traffic.DstPort}} {
 			stale, err := readTable(f.db, p, id, selectAllKeys())
 			if err != nil || len(stale.coverage.Missing) > 0 || !stale.coverage.Covered.IsEmpty() {
 				t.Errorf("period %+v has the table %+v with the coverage %+v, %v, expected none", p, id, stale.coverage, err)

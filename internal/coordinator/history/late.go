@@ -61,7 +61,7 @@ func (u *update) recordLateMinute(ctx context.Context, unit Unit) error {
 		return err
 	}
 	var markers []*historypb.Marker
-	parts := map[tableID][]*table{}
+	parts := map[traffic.TableID][]*table{}
 	edges := map[traffic.EdgeID]bool{}
 	// The minute's epochs from the cutoff on are not in unit: their summaries belong to their own tables.
 	for entry := range unit.Entries.From(traffic.Epoch(u.index.GetFirstEpoch())).All() {
@@ -76,7 +76,7 @@ func (u *update) recordLateMinute(ctx context.Context, unit Unit) error {
 			edges[edge.ID] = true
 		}
 		marker := u.describeEpoch(epoch, source)
-		tables := map[tableID][]*table{}
+		tables := map[traffic.TableID][]*table{}
 		for _, id := range listTables(marker) {
 			t, err := u.buildLateTable(ctx, source, id)
 			if err != nil {
@@ -111,7 +111,7 @@ func (u *update) recordLateMinute(ctx context.Context, unit Unit) error {
 }
 
 // buildLateTable is buildTable for late summaries.
-func (u *update) buildLateTable(ctx context.Context, source Source, id tableID) (*table, error) {
+func (u *update) buildLateTable(ctx context.Context, source Source, id traffic.TableID) (*table, error) {
 	if err := u.waitUntilIdle(ctx); err != nil {
 		return nil, err
 	}
@@ -121,9 +121,9 @@ func (u *update) buildLateTable(ctx context.Context, source Source, id tableID) 
 	}
 	t.coverage.ExemptCount = 0 // An edge is exempt without a summary, so the epoch's own table has it.
 	t.lateEpochCounts = map[uint32]uint32{}
-	for _, edge := range source.Roster().ListEdges(aggregate.Scope{Region: id.region}) {
+	for _, edge := range source.Roster().ListEdges(aggregate.Scope{Region: id.Region}) {
 		switch {
-		case !edge.HasTraffic(id.direction): // The epoch's own table lacks only the edges that have such traffic.
+		case !edge.HasTraffic(id.Direction): // The epoch's own table lacks only the edges that have such traffic.
 		case source.FindSummary(edge.ID) == nil:
 			// The edge is in conflict with a deleted summary, which the epoch's own table goes on counting.
 			t.coverage.Degraded[edge.ID] = t.coverage.Missing[edge.ID]

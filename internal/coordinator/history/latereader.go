@@ -49,10 +49,10 @@ func (a amendment) applyToLate(lateEpochCounts map[uint32]uint32, direction traf
 }
 
 // addLateTables returns sum, which has everything else in s, with the late summaries.
-func (s *Snapshot) addLateTables(sum *table, id tableID, selection keySelection) (*table, error) {
+func (s *Snapshot) addLateTables(sum *table, id traffic.TableID, selection keySelection) (*table, error) {
 	var periods []period
 	for _, p := range s.latePeriods {
-		if _, isOutdated := s.outdatedTables[regionPeriod{id.region, p.own}]; !isOutdated && !slices.Contains(p.movedRegions, id.region) {
+		if _, isOutdated := s.outdatedTables[regionPeriod{id.Region, p.own}]; !isOutdated && !slices.Contains(p.movedRegions, id.Region) {
 			periods = append(periods, p.period)
 		}
 	}
@@ -67,7 +67,7 @@ func (s *Snapshot) addLateTables(sum *table, id tableID, selection keySelection)
 	for id := range sum.coverage.Missing {
 		sum.coverage.Missing.SubtractLate(id, int(late.lateEpochCounts[uint32(id)]))
 	}
-	if id.direction == traffic.Egress && len(sum.coverage.Missing) > 0 {
+	if id.Direction == traffic.Egress && len(sum.coverage.Missing) > 0 {
 		err = s.markUncountedEgress(sum.coverage.Missing, periods, id, late)
 	}
 	return sumTables([]*table{sum, late}), err
@@ -75,10 +75,10 @@ func (s *Snapshot) addLateTables(sum *table, id tableID, selection keySelection)
 
 // markUncountedEgress corrects only the reasons in missing, for the late summaries of the epochs in which none counted egress.
 // Those are in the late tables of ingress, and not in late, which is the sum of periods for id.
-func (s *Snapshot) markUncountedEgress(missing coverage.GapSet, periods []period, id tableID, late *table) error {
+func (s *Snapshot) markUncountedEgress(missing coverage.GapSet, periods []period, id traffic.TableID, late *table) error {
 	selection := selectAllKeys()
 	selection.ranges = []traffic.KeyRange{{First: allKeys.Last, Last: allKeys.Last}}
-	tables, err := readTables(s.db, periods, tableID{traffic.Ingress, id.region, id.dimension}, selection)
+	tables, err := readTables(s.db, periods, traffic.TableID{Region: id.Region, Direction: traffic.Ingress, Dimension: id.Dimension}, selection)
 	if err != nil {
 		return err
 	}

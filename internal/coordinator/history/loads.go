@@ -18,7 +18,7 @@ import (
 // table of any dimension that was counted then. Where only the epoch's minute is retained, it returns that minute's
 // mean, unless the previous minute has no packets: the traffic may then have begun within it. Otherwise it returns zeros.
 func ReadShardLoad(db pebble.Reader, epoch traffic.Epoch, direction traffic.Direction, dimension traffic.Dimension) (packets float64, edgeCount int, err error) {
-	id := tableID{direction: direction, dimension: dimension}
+	id := traffic.TableID{Direction: direction, Dimension: dimension}
 	if packets, edgeCount, err = readMeanLoad(db, period{level: epochLevel, first: epoch}, id); err != nil || edgeCount > 0 {
 		return packets, edgeCount, err
 	}
@@ -34,7 +34,7 @@ func ReadShardLoad(db pebble.Reader, epoch traffic.Epoch, direction traffic.Dire
 }
 
 // readMeanLoad returns the packets per epoch of a table, and the edges that it covers in any epoch. It returns zeros if there is no table.
-func readMeanLoad(db pebble.Reader, p period, id tableID) (packets float64, edgeCount int, err error) {
+func readMeanLoad(db pebble.Reader, p period, id traffic.TableID) (packets float64, edgeCount int, err error) {
 	header := &historypb.Header{}
 	if exists, err := pebbleread.ReadMessage(db, p.buildTableKey(id, headerPart), header); err != nil || !exists {
 		return 0, 0, err
@@ -53,7 +53,7 @@ func ReadMissingLoads(db pebble.Reader, epoch traffic.Epoch, direction traffic.D
 	}
 	header := &historypb.Header{}
 	p := period{level: epochLevel, first: min(epoch, traffic.Epoch(index.GetNextEpoch())-1)}
-	if _, err := pebbleread.ReadMessage(db, p.buildTableKey(tableID{direction: direction, dimension: dimension}, headerPart), header); err != nil {
+	if _, err := pebbleread.ReadMessage(db, p.buildTableKey(traffic.TableID{Direction: direction, Dimension: dimension}, headerPart), header); err != nil {
 		return nil, err
 	}
 	tally := coverage.NewTally()
@@ -88,7 +88,7 @@ func (u *update) recordFirstLoads(epoch traffic.Epoch) error {
 	}
 	ids := listTables(marker)
 	for _, id := range ids {
-		if id.region != "" || id.dimension != ids[0].dimension {
+		if id.Region != "" || id.Dimension != ids[0].Dimension {
 			continue
 		}
 		header := &historypb.Header{}
@@ -97,8 +97,8 @@ func (u *update) recordFirstLoads(epoch traffic.Epoch) error {
 		}
 		for _, gap := range header.GetMissing() {
 			edge := traffic.EdgeID(gap.GetEdgeId())
-			if load := u.writer.EstimateLoad(edge, id.direction); load.IsKnown() && !decodeGapLoad(gap).IsKnown() {
-				if err := u.setFirstLoad(edge, id.direction, load); err != nil {
+			if load := u.writer.EstimateLoad(edge, id.Direction); load.IsKnown() && !decodeGapLoad(gap).IsKnown() {
+				if err := u.setFirstLoad(edge, id.Direction, load); err != nil {
 					return err
 				}
 			}

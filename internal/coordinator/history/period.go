@@ -145,29 +145,21 @@ func (p period) buildMarkerKey() []byte {
 	return binary.BigEndian.AppendUint64([]byte{KeyPrefix, byte(p.level)}, uint64(p.first))
 }
 
-// tableID names a table within a period. An empty region is the fleet.
-type tableID struct {
-	direction traffic.Direction
-	region    string
-	dimension traffic.Dimension
-}
-
-func (p period) buildTableKey(id tableID, part byte) []byte {
-	key := binary.AppendUvarint(append(p.buildMarkerKey(), byte(id.direction)<<7|byte(id.dimension)), uint64(len(id.region)))
-	return append(append(key, id.region...), part)
+func (p period) buildTableKey(id traffic.TableID, part byte) []byte {
+	return append(id.AppendKey(p.buildMarkerKey()), part)
 }
 
 // computeLimit returns the expected entries that the table keeps at level l.
-func (id tableID) computeLimit(l level) int {
+func computeLimit(id traffic.TableID, l level) int {
 	// Customers are billed, and their map limits their number.
-	if id.dimension == traffic.Customer {
+	if id.Dimension == traffic.Customer {
 		return math.MaxInt
 	}
 	limit := levels[l.base()].fleetLimit
-	if id.region != "" {
+	if id.Region != "" {
 		limit = levels[l.base()].regionLimit
 	}
-	if id.dimension.IsPair() {
+	if id.Dimension.IsPair() {
 		limit /= pairDivisor
 	}
 	return limit

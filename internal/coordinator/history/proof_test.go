@@ -33,7 +33,7 @@ func TestReadDuringTheInstallationOfASnapshotFails(t *testing.T) {
 func TestPeriodWithoutItsTableIsAGap(t *testing.T) {
 	f := newFixture(t)
 	f.advance(20)
-	header := findPeriod(minuteLevel, firstEpoch+8).buildTableKey(tableID{dimension: traffic.DstPort}, headerPart)
+	header := findPeriod(minuteLevel, firstEpoch+8).buildTableKey(traffic.TableID{Dimension: traffic.DstPort}, headerPart)
 	testkit.RequireNoError(t, f.db.Delete(header, nil))
 	f.expectTotal(f.progress.Range, query.Request{}, 14, traffic.ReasonNotRecorded)
 }

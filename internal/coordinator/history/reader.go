@@ -179,7 +179,7 @@ func (r *Reader) addGap(s *Snapshot, epochs Range, reason traffic.Reason) {
 // addPeriod assigns held, the epochs of s that p has, to p, a live epoch or a gap.
 func (r *Reader) addPeriod(ctx context.Context, s *Snapshot, p period, held Range, marker *historypb.Marker) error {
 	switch {
-	case marker.GetDimensionMask()&(1<<s.request.Dimension) == 0:
+	case !hasDimension(marker, s.request.Dimension):
 		return ErrNotCounted
 	case r.isMismatched(s, p, marker):
 		r.addGap(s, held, traffic.ReasonConfigurationMismatch)
@@ -216,7 +216,7 @@ func (r *Reader) addLiveEpoch(ctx context.Context, s *Snapshot, epoch traffic.Ep
 	switch {
 	case err != nil:
 		return err
-	case computeDimensionMask(source.Schema())&(1<<s.request.Dimension) == 0:
+	case !slices.Contains(listRecordedDimensions(source.Schema()), s.request.Dimension):
 		return ErrNotCounted
 	case s.request.Dimension.HasCustomer() && !r.HasCustomerMap(Range{epoch, epoch}, source.Schema().CustomerMapDigest):
 		r.addGap(s, Range{epoch, epoch}, traffic.ReasonConfigurationMismatch)

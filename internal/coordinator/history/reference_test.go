@@ -78,7 +78,7 @@ func sumWithMaps(tables []*table) (sum []item) {
 func TestSumsEqualTheReference(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	f := newFixture(t)
-	id := tableID{dimension: traffic.SrcPrefix}
+	id := traffic.TableID{Dimension: traffic.SrcPrefix}
 	for _, tableCount := range []int{0, 1, 2, 3, 6, 7, 60, 70} {
 		u := f.startUpdate()
 		var tables []*table

@@ -111,13 +111,13 @@ func TestRegionKeepsEveryCustomer(t *testing.T) {
 	f.advance(8)
 	f.portCount = 1
 	f.advance(354)
-	id := tableID{region: "east", dimension: traffic.Customer}
+	id := traffic.TableID{Region: "east", Dimension: traffic.Customer}
 	countCustomers := func(epochs Range) (customerCount int, isRounded bool) {
 		reader := newTestShard(f.db, testRoster, epochs).Reader
-		snapshot, err := reader.OpenSnapshot(t.Context(), Request{Range: epochs, Dimension: id.dimension, Keys: []traffic.KeyRange{allKeys}})
+		snapshot, err := reader.OpenSnapshot(t.Context(), Request{Range: epochs, Dimension: id.Dimension, Keys: []traffic.KeyRange{allKeys}})
 		testkit.RequireNoError(t, err)
 		defer snapshot.Close()
-		view, err := snapshot.ViewDirection(id.direction, aggregate.Scope{Region: id.region}, id.dimension)
+		view, err := snapshot.ViewDirection(id.Direction, aggregate.Scope{Region: id.Region}, id.Dimension)
 		testkit.RequireNoError(t, err)
 		return view.Entries.Count(), snapshot.IsRounded()
 	}

@@ -102,7 +102,7 @@ func (s *Snapshot) ViewDirection(direction traffic.Direction, scope aggregate.Sc
 		return isOutdated
 	})
 	unrecordedEdges := s.unrecordedEdges.Clone()
-	tables, err := s.readPeriods(periods, tableID{direction, scope.Region, dimension}, selection, unrecordedEdges)
+	tables, err := s.readPeriods(periods, traffic.TableID{Region: scope.Region, Direction: direction, Dimension: dimension}, selection, unrecordedEdges)
 	if err != nil {
 		return nil, err
 	}
@@ -121,7 +121,7 @@ func (s *Snapshot) ViewDirection(direction traffic.Direction, scope aggregate.Sc
 	for _, gap := range gaps {
 		gap.addTo(&sum.coverage, direction, scope)
 	}
-	if sum, err = s.addLateTables(sum, tableID{direction, scope.Region, dimension}, selection); err != nil {
+	if sum, err = s.addLateTables(sum, traffic.TableID{Region: scope.Region, Direction: direction, Dimension: dimension}, selection); err != nil {
 		return nil, err
 	}
 	markUnrecorded(sum.coverage.Missing, unrecordedEdges)
@@ -136,8 +136,8 @@ func (s *Snapshot) ViewDirection(direction traffic.Direction, scope aggregate.Sc
 
 // readPeriods returns tables whose sum is that of the periods. It sums them in batches, so that its memory does not grow with the range.
 // If they are own periods, it passes unrecordedEdges to collectUnrecorded.
-func (s *Snapshot) readPeriods(periods []period, id tableID, selection keySelection, unrecordedEdges *roaring.Bitmap) (tables []*table, err error) {
-	scope := aggregate.Scope{Region: id.region}
+func (s *Snapshot) readPeriods(periods []period, id traffic.TableID, selection keySelection, unrecordedEdges *roaring.Bitmap) (tables []*table, err error) {
+	scope := aggregate.Scope{Region: id.Region}
 	permanent := s.listPermanentEdges(scope)
 	for remaining, batchCount := periods, firstBatchPeriodCount; len(remaining) > 0; {
 		if err := s.checkCancellation(); err != nil {
@@ -153,7 +153,7 @@ func (s *Snapshot) readPeriods(periods []period, id tableID, selection keySelect
 		maxEntryCount := 1
 		for index, t := range batch {
 			if p := remaining[index]; p.isLate() {
-				s.amendments[p].applyToLate(t.lateEpochCounts, id.direction)
+				s.amendments[p].applyToLate(t.lateEpochCounts, id.Direction)
 			} else {
 				s.provePeriod(t, p, scope, permanent)
 				s.collectUnrecorded(unrecordedEdges, &t.coverage, p)

@@ -89,7 +89,7 @@ func selectAllKeys() keySelection {
 }
 
 // readTables returns a table's record in each of periods.
-func readTables(db pebble.Reader, periods []period, id tableID, selection keySelection) ([]*table, error) {
+func readTables(db pebble.Reader, periods []period, id traffic.TableID, selection keySelection) ([]*table, error) {
 	if len(periods) == 1 {
 		t, err := readTable(db, periods[0], id, selection)
 		return []*table{t}, err
@@ -108,13 +108,13 @@ func readTables(db pebble.Reader, periods []period, id tableID, selection keySel
 
 // openTable returns a table without its entries, the part that holds them, and an iterator over their blocks, each of which is
 // stored under its last key. For a region that had no edges in the period, it returns an empty table and no iterator.
-func openTable(db pebble.Reader, p period, id tableID, prefersReduced bool) (t *table, part byte, iterator *pebble.Iterator, err error) {
+func openTable(db pebble.Reader, p period, id traffic.TableID, prefersReduced bool) (t *table, part byte, iterator *pebble.Iterator, err error) {
 	header := &historypb.Header{}
 	if exists, err := pebbleread.ReadMessage(db, p.buildTableKey(id, headerPart), header); !exists || err != nil {
 		return &table{coverage: coverage.NewTally()}, 0, nil, err
 	}
 	if t, part, err = decodeHeader(header, prefersReduced); err != nil {
-		return nil, 0, nil, fmt.Errorf("read the header of %s history from epoch %d: %w", id.dimension, p.first, err)
+		return nil, 0, nil, fmt.Errorf("read the header of %s history from epoch %d: %w", id.Dimension, p.first, err)
 	}
 	iterator, err = db.NewIter(&pebble.IterOptions{LowerBound: p.buildTableKey(id, part), UpperBound: p.buildTableKey(id, part+1)})
 	return t, part, iterator, err
@@ -130,13 +130,13 @@ func readBlock(items []item, iterator *pebble.Iterator, tableThreshold threshold
 }
 
 // readTable returns the selected entries of a table.
-func readTable(db pebble.Reader, p period, id tableID, selection keySelection) (*table, error) {
+func readTable(db pebble.Reader, p period, id traffic.TableID, selection keySelection) (*table, error) {
 	t, part, iterator, err := openTable(db, p, id, selection.prefersReduced[p.level.base()])
 	if iterator == nil || err != nil {
 		return t, err
 	}
 	// A table that was rounded has about as many entries as its limit.
-	limit := id.computeLimit(p.level)
+	limit := computeLimit(id, p.level)
 	if part == reducedPart {
 		limit = reducedLimit
 	}
@@ -144,7 +144,7 @@ func readTable(db pebble.Reader, p period, id tableID, selection keySelection) (
 		t.reserveEntries(limit)
 	}
 	if err := errors.Join(t.readEntries(iterator, p.buildTableKey(id, part), selection), iterator.Close()); err != nil {
-		return nil, fmt.Errorf("read %s history from epoch %d: %w", id.dimension, p.first, err)
+		return nil, fmt.Errorf("read %s history from epoch %d: %w", id.Dimension, p.first, err)
 	}
 	return t, nil
 }

@@ -3,7 +3,6 @@ package history
 import (
 	"context"
 	"errors"
-	"math"
 	"math/rand/v2"
 	"slices"
 
@@ -12,7 +11,6 @@ import (
 
 	"github.com/rivermark/sketchmon/internal/pebbleread"
 	"github.com/rivermark/sketchmon/internal/stats/aggregate"
-	"github.com/rivermark/sketchmon/internal/stats/sketch"
 	"github.com/rivermark/sketchmon/internal/stats/summary"
 	"github.com/rivermark/sketchmon/internal/traffic"
 	"github.com/rivermark/sketchmon/proto/historypb"
@@ -71,7 +69,7 @@ func (u *update) recordEpochs(ctx context.Context, epochs Range, isProvisional b
 		} else if err := u.deleteRollUps(epoch); err != nil {
 			return err
 		}
-		err = u.writePeriod(ctx, period{level: epochLevel, first: epoch}, marker, func(id tableID) (*table, error) {
+		err = u.writePeriod(ctx, period{level: epochLevel, first: epoch}, marker, func(id traffic.TableID) (*table, error) {
 			return u.buildTable(&u.rounded, source, id)
 		})
 		if err != nil {
@@ -129,25 +127,24 @@ func (u *update) includeEpoch(epoch traffic.Epoch) {
 
 // describeEpoch returns the marker of source. It must precede buildTable, so that the tables hold at least what it states.
 func (u *update) describeEpoch(epoch traffic.Epoch, source Source) *historypb.Marker {
-	return &historypb.Marker{
-		Revision:      source.Revision(),
-		Regions:       source.Roster().Regions(),
-		DimensionMask: computeDimensionMask(source.Schema()),
+	return setDimensions(&historypb.Marker{
+		Revision: source.Revision(),
+		Regions:  source.Roster().Regions(),
 		Runs: []*historypb.EpochRun{{
 			FirstEpoch: int64(epoch), LastEpoch: int64(epoch),
 			CustomerMapDigest: source.Schema().CustomerMapDigest, AmendmentVersion: u.AmendmentVersion,
 			// An epoch without any summary needs egress tables too, or its edges would read as not counting egress.
 			HasEgress: source.Directions() != traffic.IngressOnly,
 		}},
-	}
+	}, listRecordedDimensions(source.Schema()))
 }
 
 // buildTable returns a table of one epoch, in the memory of output.
-func (u *update) buildTable(output *table, source Source, id tableID) (*table, error) {
-	scope := aggregate.Scope{Region: id.region}
-	return output, source.ScanTable(id.direction, scope, id.dimension, &u.merge, func(view *aggregate.View, blocks [][]summary.Entry) {
+func (u *update) buildTable(output *table, source Source, id traffic.TableID) (*table, error) {
+	scope := aggregate.Scope{Region: id.Region}
+	return output, source.ScanTable(id.Direction, scope, id.Dimension, &u.merge, func(view *aggregate.View, blocks [][]summary.Entry) {
 		parameters := convertParameters(view, source.Roster().ListEdges(scope))
-		u.roundEntries(output, parameters, blocks, id.computeLimit(epochLevel), randomSequence(u.random.Uint64()))
+		u.roundEntries(output, parameters, blocks, computeLimit(id, epochLevel), randomSequence(u.random.Uint64()))
 	})
 }
 
@@ -168,7 +165,7 @@ func (u *update) deleteRollUps(epoch traffic.Epoch) error {
 // deleteUnlistedTables deletes the tables of p's stored marker that marker, its replacement, lacks.
 func (u *update) deleteUnlistedTables(p period, marker *historypb.Marker) error {
 	previous, err := readMarker(u.db, p)
-	listed := map[tableID]bool{}
+	listed := map[traffic.TableID]bool{}
 	for _, id := range listTables(marker) {
 		listed[id] = true
 	}
@@ -178,16 +175,6 @@ func (u *update) deleteUnlistedTables(p period, marker *historypb.Marker) error 
 		}
 	}
 	return err
-}
-
-// computeDimensionMask returns the Marker.dimension_mask of an epoch that has schema.
-func computeDimensionMask(schema sketch.Schema) (mask uint32) {
-	if schema.ListsKeys() {
-		for _, dimension := range schema.Dimensions {
-			mask |= 1 << dimension
-		}
-	}
-	return mask
 }
 
 // rollUp writes the tables of p from its parts, which must all be recorded unless p is late.
@@ -215,7 +202,7 @@ func (u *update) writeRollUp(ctx context.Context, p period) error {
 	}
 	marker := joinMarkers(markers)
 	if p.level.isCustomersOnly() {
-		marker.DimensionMask &= 1 << traffic.Customer
+		retainDimensions(marker, func(dimension traffic.Dimension) bool { return dimension == traffic.Customer })
 	}
 	switch p.level.base() {
 	case reportLevel:
@@ -223,10 +210,10 @@ func (u *update) writeRollUp(ctx context.Context, p period) error {
 	case dayLevel:
 		marker.EndEpoch = int64(p.end())
 	}
-	return u.writePeriod(ctx, p, marker, func(id tableID) (*table, error) {
-		sum, err := u.sumRecords(u.db, parts, id, id.computeLimit(p.level), u.random)
+	return u.writePeriod(ctx, p, marker, func(id traffic.TableID) (*table, error) {
+		sum, err := u.sumRecords(u.db, parts, id, computeLimit(id, p.level), u.random)
 		if err == nil && u.writer.EstimateLoad != nil {
-			sum.coverage.EstimateUnknownLoads(u.writer.EstimateLoad, id.direction)
+			sum.coverage.EstimateUnknownLoads(u.writer.EstimateLoad, id.Direction)
 		}
 		return sum, err
 	})
@@ -261,36 +248,8 @@ func listParts(p period, firstEpoch traffic.Epoch) (parts []period) {
 	return parts
 }
 
-// joinMarkers returns the marker of a period with the given parts, whose runs it takes. It has only the dimensions that every part has.
-func joinMarkers(parts []*historypb.Marker) *historypb.Marker {
-	marker := &historypb.Marker{DimensionMask: math.MaxUint32}
-	for _, part := range parts {
-		marker.Revision += part.GetRevision()
-		marker.DimensionMask &= part.GetDimensionMask()
-		marker.Regions = append(marker.Regions, part.GetRegions()...)
-		marker.Runs = appendRuns(marker.Runs, part.GetRuns())
-	}
-	slices.Sort(marker.Regions)
-	marker.Regions = slices.Compact(marker.Regions)
-	return marker
-}
-
-// appendRuns joins adjacent runs that have one configuration. It takes ownership of later.
-func appendRuns(runs, later []*historypb.EpochRun) []*historypb.EpochRun {
-	for _, run := range later {
-		if last := len(runs) - 1; last >= 0 && runs[last].GetLastEpoch()+1 == run.GetFirstEpoch() &&
-			runs[last].GetCustomerMapDigest() == run.GetCustomerMapDigest() && runs[last].GetAmendmentVersion() == run.GetAmendmentVersion() &&
-			runs[last].GetHasEgress() == run.GetHasEgress() {
-			runs[last].LastEpoch = run.GetLastEpoch()
-		} else {
-			runs = append(runs, run)
-		}
-	}
-	return runs
-}
-
 // writePeriod commits each table whole, and leaves the marker in the command. loadTable rounds to the limit of p.
-func (u *update) writePeriod(ctx context.Context, p period, marker *historypb.Marker, loadTable func(tableID) (*table, error)) error {
+func (u *update) writePeriod(ctx context.Context, p period, marker *historypb.Marker, loadTable func(traffic.TableID) (*table, error)) error {
 	for _, id := range listTables(marker) {
 		if err := u.waitUntilIdle(ctx); err != nil {
 			return err
@@ -316,27 +275,8 @@ func (u *update) waitUntilIdle(ctx context.Context) error {
 	return u.writer.WaitForIdleTime(ctx)
 }
 
-// listTables returns the tables of marker's period. The fleet's follows those of its regions, from which ScanTable sums it.
-func listTables(marker *historypb.Marker) (ids []tableID) {
-	directions := traffic.IngressOnly
-	if slices.ContainsFunc(marker.GetRuns(), (*historypb.EpochRun).GetHasEgress) {
-		directions = traffic.BothDirections
-	}
-	for _, direction := range directions.List() {
-		for _, dimension := range traffic.PushableDimensions() {
-			if marker.GetDimensionMask()&(1<<dimension) == 0 {
-				continue
-			}
-			for _, region := range append(slices.Clip(marker.GetRegions()), "") {
-				ids = append(ids, tableID{direction, region, dimension})
-			}
-		}
-	}
-	return ids
-}
-
 // replaceTable deletes only a table that exists, because range deletions slow reads down.
-func (u *update) replaceTable(p period, id tableID, t *table) error {
+func (u *update) replaceTable(p period, id traffic.TableID, t *table) error {
 	exists, err := pebbleread.ReadMessage(u.db, p.buildTableKey(id, headerPart), &historypb.Header{})
 	if exists {
 		u.command.deleteRange(p.buildTableKey(id, headerPart), p.buildTableKey(id, partCount))

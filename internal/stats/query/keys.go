@@ -69,7 +69,7 @@ func FormatKey(dimension traffic.Dimension, key traffic.Key, customers *customer
 
 func formatKeyRange(dimension traffic.Dimension, keys traffic.KeyRange, customers *customer.Map) string {
 	// The key of a single pushable field is its value. Skipping the tuples is measurable in a top request.
-	if dimension.IsPushable() && !dimension.IsPair() {
+	if dimension.IsPushableField() {
 		return dimension.Fields()[0].Format(traffic.NewValueRange(keys.First.Value, keys.Last.Value), customers)
 	}
 	first, _ := dimension.DecodeKey(keys.First, nil)

@@ -108,7 +108,7 @@ func (e *Engine) selectTable(request *Request) (traffic.Dimension, error) {
 	}
 	mask := computeFieldMask(request.Dimension)
 	for field := range request.Filters {
-		if !field.IsPushable() || field.IsPair() {
+		if !field.IsPushableField() {
 			return 0, NewBadRequest("a filter needs a pushed single-field dimension, not %s", field)
 		}
 		mask |= computeFieldMask(field)

@@ -24,7 +24,7 @@ type Schema struct {
 // IsCounted reports whether a summary with this schema has a Table for dimension. A
 // sketch that does not list keys counts only pushable single-field dimensions.
 func (s Schema) IsCounted(dimension traffic.Dimension) bool {
-	return slices.Contains(s.Dimensions, dimension) && (s.ListsKeys() || dimension.IsPushable() && !dimension.IsPair())
+	return slices.Contains(s.Dimensions, dimension) && (s.ListsKeys() || dimension.IsPushableField())
 }
 
 // ListsKeys returns Kind.ListsKeys of the schema's sketch.

@@ -227,7 +227,7 @@ func readTableFlags(r *reader) (dimension traffic.Dimension, flags uint64) {
 
 // canListKeys reports whether a table of dimension can name keys, or use a key list. The count sketch has no other tables.
 func canListKeys(dimension traffic.Dimension) bool {
-	return dimension.IsPushable() && !dimension.IsPair()
+	return dimension.IsPushableField()
 }
 
 func readTable(r *reader, header *Header) Table {
