@@ -8,6 +8,8 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/tidwall/btree"
+
 	"github.com/rivermark/sketchmon/internal/contract"
 	"github.com/rivermark/sketchmon/internal/stats/sketch"
 	"github.com/rivermark/sketchmon/internal/traffic"
@@ -127,6 +129,9 @@ type Catalog struct {
 	lostJoins []LostJoins
 	// replacedMaps is replaced rather than modified.
 	replacedMaps []ReplacedMap
+	// labels is indexed by LabelTarget.encodeKey, and copied on write.
+	labels       *btree.Map[string, labelRecord]
+	labelVersion uint64
 }
 
 // New returns the catalog of version 0, which a shard has until it has copied the first change.
@@ -137,6 +142,7 @@ func New() *Catalog {
 		contracts:  timeline[contract.Contract]{{Value: contract.Default()}},
 		schemas:    timeline[Schema]{{}},
 		joinTokens: map[string]JoinToken{},
+		labels:     new(btree.Map[string, labelRecord]),
 	}
 }
 
@@ -145,6 +151,7 @@ func (c *Catalog) Clone() *Catalog {
 	clone := *c
 	clone.roster = c.clone()
 	clone.shards = maps.Clone(c.shards)
+	clone.labels = c.labels.Copy()
 	return &clone
 }
 

@@ -66,6 +66,9 @@ type Change struct {
 	JoinTokens    []JoinToken `json:"join_tokens,omitempty"`
 	UsedJoinToken string      `json:"used_join_token,omitempty"`
 
+	// Labels replace those of their targets at once. They need feature version 4.
+	Labels []LabelSet `json:"labels,omitempty"`
+
 	Contract   *contract.Contract `json:"contract,omitempty"`
 	Schema     *Schema            `json:"schema,omitempty"`
 	AlertRules *AlertRules        `json:"alert_rules,omitempty"`
@@ -117,7 +120,7 @@ func (c Change) IsBranchBefore(version uint64) bool {
 func (c Change) IsEmpty() bool {
 	return c.Fencing == nil && c.AlertRules == nil &&
 		len(c.AddedEdges)+len(c.UpdatedEdges)+len(c.RemovedEdges)+len(c.RedatedEdges)+len(c.Departures)+len(c.Arrivals)+len(c.DelayedEnds) == 0 &&
-		len(c.Shards)+len(c.JoinTokens) == 0 && c.Contract == nil && c.Schema == nil && c.Activation == nil && c.Confirmation == nil &&
+		len(c.Shards)+len(c.JoinTokens)+len(c.Labels) == 0 && c.Contract == nil && c.Schema == nil && c.Activation == nil && c.Confirmation == nil &&
 		c.AnnouncedEpoch == 0 && c.FeatureVersion == 0 && len(c.Fences)+len(c.Moves)+len(c.AbortedMoves) == 0
 }
 
@@ -172,6 +175,7 @@ func (c *Catalog) Apply(change Change) error {
 	c.applyAnnouncement(change)
 	c.applyPostponedUpdates(change)
 	c.applyJoinTokens(change)
+	c.applyLabels(change)
 	if len(change.RedatedEdges) > 0 {
 		c.redateEdges(change)
 	}
@@ -308,6 +312,9 @@ func (c *Catalog) CheckOverwrite(change Change, baseVersion uint64) error {
 	}
 	if change.Schema != nil && c.schemaVersion > baseVersion {
 		return newError("the customer map")
+	}
+	if target, exists := c.findLabelOverwrite(change, baseVersion); exists {
+		return newError("the labels of " + target.String())
 	}
 	regions := slices.Clone(change.AbortedMoves)
 	for _, fence := range change.Fences {

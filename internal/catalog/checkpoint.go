@@ -9,6 +9,8 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/tidwall/btree"
+
 	"github.com/rivermark/sketchmon/internal/contract"
 	"github.com/rivermark/sketchmon/internal/parallel"
 	"github.com/rivermark/sketchmon/internal/traffic"
@@ -42,6 +44,8 @@ type checkpointSettings struct {
 	ReplacedMaps                                             []ReplacedMap
 	EdgeFences                                               map[traffic.EdgeID]EdgeFence `json:",omitempty"`
 	AlertRules                                               *AlertRules                  `json:",omitempty"`
+	Labels                                                   []labelRecord                `json:",omitempty"`
+	LabelVersion                                             uint64                       `json:",omitempty"`
 	Announcement                                             Announcement
 	PrunedEpoch                                              traffic.Epoch
 }
@@ -86,7 +90,7 @@ func (c *Catalog) EncodeCheckpoint() ([][]byte, error) {
 		Version: c.version, ContractVersion: c.contractVersion, SchemaVersion: c.schemaVersion, RecoveryVersion: c.recoveryVersion,
 		NextEdgeID: c.nextEdgeID, UnconfirmedEpoch: c.unconfirmedEpoch, Shards: c.shards, Contracts: c.contracts, Schemas: c.schemas,
 		JoinTokens: c.joinTokens, RegionShards: c.regionShards, RegionEdgeCounts: c.regionEdgeCounts, Moves: c.moves, UndatedUpdates: c.undatedUpdates,
-		EdgeFences: c.edgeFences, AlertRules: c.alertRules,
+		EdgeFences: c.edgeFences, AlertRules: c.alertRules, Labels: c.labels.Values(), LabelVersion: c.labelVersion,
 		Announcement: c.announcement, PrunedEpoch: c.prunedEpoch, Recoveries: c.recoveries, LostJoins: c.lostJoins, ReplacedMaps: c.replacedMaps,
 	})
 	parallel.Run(len(parts)-1, func(task int) {
@@ -132,6 +136,10 @@ func DecodeCheckpoint(parts [][]byte) (*Catalog, error) {
 	c := &Catalog{
 		version: settings.Version, contractVersion: settings.ContractVersion, schemaVersion: settings.SchemaVersion, featureVersion: settings.FeatureVersion,
 		roster: newRoster(), shards: settings.Shards, contracts: settings.Contracts, schemas: settings.Schemas, joinTokens: settings.JoinTokens,
+	}
+	c.labels, c.labelVersion = new(btree.Map[string, labelRecord]), settings.LabelVersion
+	for _, record := range settings.Labels {
+		c.labels.Set(record.encodeKey(), record)
 	}
 	for index := range c.schemas {
 		c.schemas[index].Value.FirstEpoch = c.schemas[index].FirstEpoch

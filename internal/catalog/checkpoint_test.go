@@ -46,6 +46,7 @@ func newFullCatalog(tb testing.TB, joinCount traffic.EdgeID) *Catalog {
 	apply(Change{ReplayedFields: ReplayedFields{MergedDates: &merged}})
 	apply(Change{RemovedEdges: []traffic.EdgeID{joinCount}, Delay: &Delay{Shard: 1, FirstEpoch: epoch + 3}})
 	apply(Change{Fencing: &Fencing{Set: []EdgeFence{{Edge: 1, EndEpoch: 2}}}, AlertRules: &AlertRules{Version: 1, Config: []byte("{}")}})
+	apply(Change{Labels: []LabelSet{{LabelTarget{Region: "fra"}, traffic.Labels{"tier": "core"}}}})
 	// A move resets the list of recent edits, which a checkpoint omits.
 	apply(Change{Moves: []Move{{Region: "ams", To: 1, FirstEpoch: epoch + 1, Number: 2}}})
 	return c
@@ -67,8 +68,8 @@ func TestCheckpointRestoresEveryField(t *testing.T) {
 	testkit.RequireNoError(t, err)
 	// Equal trees can have different nodes.
 	extractTrees := func(c *Catalog) []any {
-		contents := []any{c.edges.Keys(), c.edges.Values(), c.edgeIDs.Keys(), c.edgeIDs.Values(), c.rosterEpochs.Keys()}
-		c.edges, c.edgeIDs, c.rosterEpochs = nil, nil, nil
+		contents := []any{c.edges.Keys(), c.edges.Values(), c.edgeIDs.Keys(), c.edgeIDs.Values(), c.rosterEpochs.Keys(), c.labels.Keys(), c.labels.Values()}
+		c.edges, c.edgeIDs, c.rosterEpochs, c.labels = nil, nil, nil, nil
 		return contents
 	}
 	if !reflect.DeepEqual(extractTrees(actual), extractTrees(expected)) {

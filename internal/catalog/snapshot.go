@@ -16,6 +16,7 @@ func (c *Catalog) Snapshot(epoch traffic.Epoch) Change {
 		IsSnapshot:       true,
 		FeatureVersion:   c.featureVersion,
 		AlertRules:       c.alertRules,
+		Labels:           slices.Collect(c.ScanLabels()),
 		NextEdgeID:       c.nextEdgeID,
 		UnconfirmedEpoch: c.unconfirmedEpoch,
 		Contract:         new(c.Contract(epoch)),
@@ -41,6 +42,7 @@ func (c *Catalog) Snapshot(epoch traffic.Epoch) Change {
 func (c *Catalog) Prune(horizon traffic.Epoch) {
 	c.prunedEpoch = max(c.prunedEpoch, horizon)
 	c.pruneRecords(horizon)
+	c.pruneLabels()
 	c.editLog = editLog{baseVersion: c.version}
 	c.joinTokens = maps.Clone(c.joinTokens)
 	maps.DeleteFunc(c.joinTokens, func(_ string, token JoinToken) bool { return token.isPrunable(horizon) })

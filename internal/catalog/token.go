@@ -31,6 +31,8 @@ type JoinToken struct {
 	TokenHash []byte `json:"token_hash"`
 	// PeakPacketRate is that of every edge that joins.
 	PeakPacketRate float64 `json:"peak_packet_rate,omitempty"`
+	// Labels are those of every edge that joins. They need feature version 4.
+	Labels traffic.Labels `json:"labels,omitempty"`
 	// Shard is the shard whose addresses the token's file lists. It takes Region if that is new.
 	// A token from before feature version 3 has none.
 	Shard *int `json:"shard,omitempty"`
@@ -114,6 +116,9 @@ func (c *Catalog) PrepareJoinToken(requested JoinToken, now time.Time) ([]JoinTo
 	}
 	if usableCount >= maxJoinTokenCount {
 		return nil, fmt.Errorf("%w: the cluster has its limit of %d usable join tokens; revoke one", ErrConflict, maxJoinTokenCount)
+	}
+	if err := c.checkHoldsLabels(); err != nil && len(requested.Labels) > 0 {
+		return nil, err
 	}
 	requested.FirstEpoch = traffic.EpochAt(now)
 	hosts := []Edge{{Edge: traffic.Edge{Region: requested.Region}}}

@@ -1,0 +1,170 @@
+package catalog
+
+import (
+	"cmp"
+	"fmt"
+	"iter"
+	"maps"
+
+	"github.com/rivermark/sketchmon/internal/traffic"
+)
+
+// A label applies by its current value to all epochs, so no change of labels is dated. An interface inherits the
+// labels of its edge, and an edge those of its region. Labels need feature version 4. See journal/labels.md.
+
+// LabelTarget names a region, an edge, or one interface of an edge. Exactly one of Region and Edge is set.
+type LabelTarget struct {
+	Region    string `json:"region,omitempty"`
+	Edge      string `json:"edge,omitempty"`
+	Interface string `json:"interface,omitempty"`
+	// IsDeclared selects the labels of Edge's own configuration. Those that an operator sets override them.
+	IsDeclared bool `json:"declared,omitempty"`
+}
+
+func (t LabelTarget) String() string {
+	switch {
+	case t.Edge == "":
+		return fmt.Sprintf("region %q", t.Region)
+	case t.Interface == "":
+		return fmt.Sprintf("edge %q", t.Edge)
+	default:
+		return fmt.Sprintf("interface %q of edge %q", t.Interface, t.Edge)
+	}
+}
+
+// encodeKey orders the regions first, and keeps the targets of one edge together. No name has a zero byte.
+func (t LabelTarget) encodeKey() string {
+	switch {
+	case t.Edge == "":
+		return "\x00" + t.Region
+	case t.IsDeclared:
+		return t.Edge
+	default:
+		return t.Edge + "\x00" + t.Interface
+	}
+}
+
+// LabelSet is labels of one target. In a Change they replace all that the target has.
+type LabelSet struct {
+	LabelTarget
+	Labels traffic.Labels `json:"labels"`
+}
+
+// labelRecord outlives the target's last label until Prune, so that CheckOverwrite finds its Version.
+type labelRecord struct {
+	LabelSet
+	Version uint64 `json:"version"`
+}
+
+// LabelVersion returns the version of the last change of any label, or 0.
+func (c *Catalog) LabelVersion() uint64 { return c.labelVersion }
+
+// FindLabels returns the labels of target itself, without inherited ones.
+func (c *Catalog) FindLabels(target LabelTarget) traffic.Labels {
+	record, _ := c.labels.Get(target.encodeKey())
+	return record.Labels
+}
+
+// RegionLabels returns the labels of region.
+func (c *Catalog) RegionLabels(region string) traffic.Labels {
+	return c.FindLabels(LabelTarget{Region: region})
+}
+
+// FindEdgeLabel returns the value of the label name for edge, which may inherit it, or "".
+func (c *Catalog) FindEdgeLabel(edge *traffic.Edge, name string) string {
+	return cmp.Or(c.FindLabels(LabelTarget{Edge: edge.Name})[name], c.FindLabels(LabelTarget{Edge: edge.Name, IsDeclared: true})[name],
+		c.RegionLabels(edge.Region)[name])
+}
+
+// ScanLabels yields each target that has a label: the regions by name, and then each edge with its interfaces.
+func (c *Catalog) ScanLabels() iter.Seq[LabelSet] {
+	return func(yield func(LabelSet) bool) {
+		c.labels.Scan(func(_ string, record labelRecord) bool { return len(record.Labels) == 0 || yield(record.LabelSet) })
+	}
+}
+
+// PrepareLabels returns the Labels of the change that merges requested, in its order, into the labels of its targets.
+// Declared labels replace the earlier ones instead. added lists the edges that the same change enrolls.
+func (c *Catalog) PrepareLabels(requested []LabelSet, added []Edge) ([]LabelSet, error) {
+	isAdded := map[string]bool{}
+	for _, edge := range added {
+		isAdded[edge.Name] = true
+	}
+	merged := map[LabelTarget]traffic.Labels{}
+	for _, set := range requested {
+		if _, exists := c.regionShards[set.Region]; set.Edge == "" && !exists {
+			return nil, fmt.Errorf("label region %q: %w", set.Region, ErrUnknownRegion)
+		}
+		if set.Edge != "" && !isAdded[set.Edge] && c.FindEdge(set.Edge) == nil {
+			return nil, fmt.Errorf("label %q: %w", set.Edge, ErrUnknownEdge)
+		}
+		previous, isRepeated := merged[set.LabelTarget]
+		if !isRepeated && !set.IsDeclared {
+			previous = c.FindLabels(set.LabelTarget)
+		}
+		merged[set.LabelTarget] = previous.Merge(set.Labels)
+		if err := merged[set.LabelTarget].Validate(); err != nil {
+			return nil, fmt.Errorf("%w: %s: %w", ErrConflict, set.LabelTarget, err)
+		}
+	}
+	var changed []LabelSet
+	for _, set := range requested {
+		if labels, isPending := merged[set.LabelTarget]; isPending && !maps.Equal(labels, c.FindLabels(set.LabelTarget)) {
+			changed = append(changed, LabelSet{set.LabelTarget, labels})
+		}
+		delete(merged, set.LabelTarget)
+	}
+	if len(changed) > 0 {
+		return changed, c.checkHoldsLabels()
+	}
+	return nil, nil
+}
+
+func (c *Catalog) checkHoldsLabels() error {
+	if c.FeatureVersion() < FourthFeatureVersion {
+		return fmt.Errorf("%w: labels need feature version %d, and the cluster has %d; upgrade every coordinator", ErrConflict, FourthFeatureVersion, c.FeatureVersion())
+	}
+	return nil
+}
+
+// applyLabels must follow applyJoinTokens. An edge that joins takes its token's labels, in place of those of an earlier edge of its name.
+func (c *Catalog) applyLabels(change Change) {
+	if token := c.joinTokens[change.UsedJoinToken]; len(token.Labels) > 0 {
+		for _, edge := range change.AddedEdges {
+			c.setLabels(LabelSet{LabelTarget{Edge: edge.Name}, token.Labels})
+		}
+	}
+	for _, edge := range change.AddedEdges {
+		// A refused host is missing from the scopes that it would have joined.
+		if edge.Refusal != nil && len(c.joinTokens[edge.Refusal.JoinToken].Labels) > 0 {
+			c.setLabels(LabelSet{LabelTarget{Edge: edge.Name}, c.joinTokens[edge.Refusal.JoinToken].Labels})
+		}
+	}
+	for _, set := range change.Labels {
+		c.setLabels(set)
+	}
+}
+
+func (c *Catalog) setLabels(set LabelSet) {
+	c.labels.Set(set.encodeKey(), labelRecord{set, c.version})
+	c.labelVersion = c.version
+}
+
+// findLabelOverwrite returns a target of change whose labels have changed after baseVersion.
+func (c *Catalog) findLabelOverwrite(change Change, baseVersion uint64) (target LabelTarget, exists bool) {
+	for _, set := range change.Labels {
+		if record, _ := c.labels.Get(set.encodeKey()); record.Version > baseVersion {
+			return set.LabelTarget, true
+		}
+	}
+	return LabelTarget{}, false
+}
+
+// pruneLabels deletes the records without a label, and those of edges without a record.
+func (c *Catalog) pruneLabels() {
+	for key, record := range c.labels.Copy().Scan {
+		if len(record.Labels) == 0 || record.Edge != "" && c.FindEdge(record.Edge) == nil {
+			c.labels.Delete(key)
+		}
+	}
+}
