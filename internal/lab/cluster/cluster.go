@@ -141,7 +141,10 @@ func (c *Cluster) startEdges(ctx context.Context, loadDuration time.Duration) er
 	spec := c.options.Workload
 	source := []string{"--trace", spec.TracePath}
 	if spec.TracePath == "" {
-		source = []string{"--scenario", spec.Scenario, "--edges", strconv.Itoa(edgeCount)}
+		source = []string{
+			"--scenario", spec.Scenario, "--edges", strconv.Itoa(edgeCount),
+			"--regions", strconv.Itoa(spec.RegionCount), "--customers", strconv.Itoa(spec.CustomerCount),
+		}
 	}
 	processCount := countEdgeProcesses(edgeCount)
 	for index := range processCount {

@@ -13,7 +13,7 @@ import (
 const DefaultEdgeCount = 4000
 
 const (
-	maxScenarioEdges    = 200_000
+	maxScenarioEdges    = 400_000
 	regionEdgeCount     = 200
 	edgesPerHotEdge     = 100
 	hotPacketRate       = 3e6
@@ -38,8 +38,10 @@ var regionNames = [...]string{
 
 // fleetShape describes the edges of a scenario. The zero value is DefaultEdgeCount hot and quiet edges.
 type fleetShape struct {
-	edgeCount     int
-	hasNoHotEdges bool
+	edgeCount, regionCount, customerCount int
+	// hasSkewedRegions selects the region sizes of Global, and not equal ones.
+	hasSkewedRegions bool
+	hasNoHotEdges    bool
 	// If meanRate is positive, all edges' base rates are log-normal with that mean, in packets
 	// per second, and with rateSigma. They are then limited to hotPacketRate.
 	meanRate, rateSigma float64
@@ -90,6 +92,12 @@ func newScenarioWorkload(spec Spec) (*Workload, error) {
 	if shape.edgeCount < 1 || shape.edgeCount > maxScenarioEdges {
 		return nil, fmt.Errorf("edge count %d is outside [1, %d]", shape.edgeCount, maxScenarioEdges)
 	}
+	if shape.regionCount = cmp.Or(spec.RegionCount, shape.chooseRegionCount()); shape.regionCount < 1 || shape.regionCount > shape.edgeCount {
+		return nil, fmt.Errorf("region count %d is outside [1, %d], because a region needs an edge", shape.regionCount, shape.edgeCount)
+	}
+	if shape.customerCount = cmp.Or(spec.CustomerCount, shape.chooseCustomerCount()); shape.customerCount < minCustomerCount || shape.customerCount > maxCustomerCount {
+		return nil, fmt.Errorf("customer count %d is outside [%d, %d]", shape.customerCount, minCustomerCount, maxCustomerCount)
+	}
 	f := newFleet(selected, shape, spec.Seed)
 	if selected.name == Random {
 		f.drawRandomEvents()
@@ -109,7 +117,7 @@ func newScenarioWorkload(spec Spec) (*Workload, error) {
 		name := fmt.Sprintf("%s-%03d", region, edge.indexInRegion+1)
 		workload.Edges = append(workload.Edges, traffic.Edge{ID: traffic.EdgeID(edge.index + 1), Name: name, Region: region})
 	}
-	for id := range customerCount {
+	for id := range shape.customerCount {
 		workload.Customers = append(workload.Customers, fmt.Sprintf("customer-%05d", id+1))
 	}
 	for _, watch := range selected.watches {
@@ -125,26 +133,22 @@ func newScenarioWorkload(spec Spec) (*Workload, error) {
 	return workload, nil
 }
 
-// newFleet keeps the mean rate per edge and the hot edges' share of it at every size. Above
-// DefaultEdgeCount only the regions multiply; below it, their number and size shrink alike.
+// newFleet keeps the mean rate per edge and the hot edges' share of it at every size.
 func newFleet(selected *scenario, shape fleetShape, seed uint64) *fleet {
-	edgeCount := shape.edgeCount
-	scale := float64(edgeCount) / DefaultEdgeCount
-	regionCount := int(math.Round(max(scale, math.Sqrt(scale)) * DefaultEdgeCount / regionEdgeCount))
-	regionCount = max(regionCount, min(regionsPerHotRegion, edgeCount))
+	edgeCount, regionCount := shape.edgeCount, shape.regionCount
 	f := &fleet{
 		scenario:       selected,
 		shape:          shape,
 		seed:           seed,
 		hotRegionCount: max(regionCount/regionsPerHotRegion, 1),
-		model:          newFieldModel(seed, regionCount),
+		model:          newFieldModel(seed, regionCount, shape.customerCount),
+		regionSizes:    shape.listRegionSizes(),
 	}
 
 	hotCount := (edgeCount + edgesPerHotEdge - 1) / edgesPerHotEdge
 	hotRate := hotPacketRate * float64(edgeCount) / float64(edgesPerHotEdge*hotCount)
 	regionFlows := newZipf(regionPrefixCount, regionFlowCount)
-	for region := range regionCount {
-		size := (region+1)*edgeCount/regionCount - region*edgeCount/regionCount
+	for region, size := range f.regionSizes {
 		firstIndex := len(f.edges)
 		for indexInRegion := range size {
 			index := firstIndex + indexInRegion
@@ -163,10 +167,11 @@ func newFleet(selected *scenario, shape fleetShape, seed uint64) *fleet {
 				edge.baseRate = hotRate
 			}
 		}
-		f.regionSizes = append(f.regionSizes, size)
 		f.regional = append(f.regional, f.model.newRegionPopulation(hashValues(seed, saltPopulation, region), regionFlows, region))
 	}
-	if shape.meanRate > 0 {
+	if shape.hasSkewedRegions {
+		f.assignStratifiedRates()
+	} else if shape.meanRate > 0 {
 		f.drawLogNormalRates()
 	}
 	var nextPrefixID uint64
@@ -186,9 +191,16 @@ func newFleet(selected *scenario, shape fleetShape, seed uint64) *fleet {
 
 // drawLogNormalRates replaces the edges' base rates. It scales the draws so that their mean is exact at any fleet size.
 func (f *fleet) drawLogNormalRates() {
-	var sum float64
 	for index := range f.edges {
 		f.edges[index].baseRate = math.Exp(f.shape.rateSigma * toNormal(hashValues(f.seed, saltBaseRate, index)))
+	}
+	f.scaleToMeanRate()
+}
+
+// scaleToMeanRate multiplies the base rates to a mean of meanRate, and then limits them to hotPacketRate.
+func (f *fleet) scaleToMeanRate() {
+	var sum float64
+	for index := range f.edges {
 		sum += f.edges[index].baseRate
 	}
 	for index := range f.edges {

@@ -12,8 +12,11 @@ const (
 	// flowLifetime is the epochs after which a flow is replaced by one with another customer and port.
 	flowLifetime = 4
 
-	customerCount       = 20_000
-	globalCustomerCount = 15_000
+	defaultCustomerCount = 20_000
+	// minCustomerCount is a customer for each packet class, and a regional one.
+	minCustomerCount = packetClassCount + 1
+	// maxCustomerCount fits the addresses of CustomerPrefixes.
+	maxCustomerCount = 1_000_000
 )
 
 // packetClass selects a flow's packet lengths and biases its customer and port, so
@@ -48,18 +51,22 @@ type fieldModel struct {
 	prefixKey         uint64
 	globalCustomers   rankTable
 	regionalCustomers rankTable
-	// regionCustomerCount customers belong to each region.
-	regionCustomerCount uint32
+	// Every region serves the first sharedCustomerCount of customerCount customers. Each region also has
+	// regionCustomerCount of the others, which several regions have in common only if there are too few.
+	customerCount, sharedCustomerCount, regionCustomerCount uint32
 	// lengthSums[class][i] is the sum of the first i packet lengths.
 	lengthSums [classReflected + 1][lengthPeriod + 1]uint32
 }
 
-func newFieldModel(seed uint64, regionCount int) *fieldModel {
-	regionCustomerCount := (customerCount - globalCustomerCount) / regionCount
+func newFieldModel(seed uint64, regionCount, customerCount int) *fieldModel {
+	sharedCustomerCount := customerCount / (packetClassCount + 1) * packetClassCount
+	regionCustomerCount := max((customerCount-sharedCustomerCount)/regionCount, 1)
 	model := &fieldModel{
 		prefixKey:           hashValues(seed, saltPrefix),
-		globalCustomers:     newRankTable(globalCustomerCount / packetClassCount),
+		globalCustomers:     newRankTable(sharedCustomerCount / packetClassCount),
 		regionalCustomers:   newRankTable(regionCustomerCount),
+		customerCount:       uint32(customerCount),
+		sharedCustomerCount: uint32(sharedCustomerCount),
 		regionCustomerCount: uint32(regionCustomerCount),
 	}
 	for class, profile := range classProfiles {
@@ -119,7 +126,7 @@ func (m *fieldModel) drawCustomer(hash uint64, class packetClass) uint32 {
 func (m *fieldModel) drawService(hash uint64, class packetClass, region int) (customer, dstPort uint32) {
 	portHash := mixBits(hash)
 	customer = m.drawCustomer(hash, class)
-	if regionalCustomer := globalCustomerCount + uint32(region)*m.regionCustomerCount + 1 + m.regionalCustomers.draw(hash); portHash>>7&3 == 0 {
+	if regionalCustomer := m.sharedCustomerCount + uint32(region)*m.regionCustomerCount%(m.customerCount-m.sharedCustomerCount) + 1 + m.regionalCustomers.draw(hash); portHash>>7&3 == 0 {
 		customer = regionalCustomer
 	}
 	return customer, drawPort(portHash, class)
@@ -180,13 +187,13 @@ func (m *fieldModel) newRegionPopulation(key uint64, flows *distribution, region
 }
 
 // newFloodPopulation returns small packets to one customer, each from a random source to a random port.
-func newFloodPopulation(_ *fieldModel, key uint64) *population {
+func newFloodPopulation(model *fieldModel, key uint64) *population {
 	return &population{newUniform(256, 1<<40, classSmall), key, func(_, hash uint64, _ packetClass) (uint64, uint32, uint32) {
 		prefix := traffic.IPv4Base + hash>>40
 		if hash&1 == 0 {
 			prefix = traffic.IPv6Base + (1<<45 | hash>>19)
 		}
-		return prefix, floodedCustomer, traffic.EncodePort(uint16(hash >> 1))
+		return prefix, min(floodedCustomer, model.customerCount), traffic.EncodePort(uint16(hash >> 1))
 	}, drawDetails}
 }
 

@@ -22,6 +22,8 @@ const (
 	FloodAll            = "flood-all"
 	// FloodAllKeys adds watched prefixes and new ones to FloodAll.
 	FloodAllKeys = "flood-all-keys"
+	// Global is the fleet of a worldwide content network.
+	Global = "global"
 	// Random draws the fleet and its events from the seed.
 	Random = "random"
 )
@@ -46,6 +48,8 @@ const (
 	floodedCustomer  = 100
 	watchedRate      = 200
 	watchedEdgeCount = 20
+	// globalFloodFactor raises the flood of FloodAll to 14 G packets/s on all edges of Global.
+	globalFloodFactor = 1.4
 )
 
 // rateFunction returns an edge's packets per second, before noise, at a time in seconds.
@@ -71,6 +75,8 @@ type scenario struct {
 
 // clientsShape has the mean load of the other scenarios, on edges of every size.
 var clientsShape = fleetShape{meanRate: 33_000, rateSigma: 2, hasSessions: true}
+
+var globalShape = fleetShape{edgeCount: globalEdgeCount, hasSkewedRegions: true, meanRate: 150_000, rateSigma: 2, hasSessions: true}
 
 var scenarios = []scenario{
 	{name: Steady, epochCount: 8, rate: getSteadyRate},
@@ -100,6 +106,14 @@ var scenarios = []scenario{
 		name: "clients-flood-all", epochCount: 10, shape: clientsShape, rate: getSteadyRate,
 		eventRate: computeFloodAllRate, newEventPopulation: newFloodPopulation,
 	},
+	{name: Global, epochCount: 12, shape: globalShape, hasEgress: true, rate: getSteadyRate},
+	{
+		name: "global-flood-all", epochCount: 10, shape: globalShape, hasEgress: true, rate: getSteadyRate,
+		eventRate: func(f *fleet, edge *fleetEdge, seconds float64) float64 {
+			return globalFloodFactor * computeFloodAllRate(f, edge, seconds)
+		},
+		newEventPopulation: newFloodPopulation,
+	},
 	{name: Reflection, epochCount: 8, rate: getSteadyRate, eventRate: computeReflectionRate, newEventPopulation: newReflectionPopulation},
 	{
 		name: Random, epochCount: randomEpochCount, newEventPopulation: newFloodPopulation,
@@ -123,7 +137,7 @@ func newSparseScenario(name string, isSpread bool) scenario {
 		rate:       getSteadyRate,
 		watches:    []contract.Watch{{Dimension: traffic.Customer, Key: "watched", RelativeError: 0.1, MinPackets: 1000}},
 		newEventPopulation: func(model *fieldModel, key uint64) *population {
-			return model.newCustomerPopulation(key, customerCount+1)
+			return model.newCustomerPopulation(key, model.customerCount+1)
 		},
 		eventRate: func(f *fleet, edge *fleetEdge, _ float64) float64 {
 			edgeCount := min(watchedEdgeCount, (len(f.edges)+1)/2)

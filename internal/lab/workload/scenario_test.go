@@ -169,7 +169,7 @@ func TestSteadyKeyDistribution(t *testing.T) {
 }
 
 func TestPrefixesAreDistinct(t *testing.T) {
-	model := newFieldModel(7, 20)
+	model := newFieldModel(7, 20, defaultCustomerCount)
 	prefixes := map[uint64]bool{}
 	for id := range uint64(prefixCount) {
 		prefixes[model.encodePrefix(id)] = true

@@ -25,9 +25,11 @@ const (
 type Spec struct {
 	Scenario  string
 	TracePath string
-	// EdgeCount scales a scenario. Zero selects DefaultEdgeCount.
+	// EdgeCount scales a scenario. Zero selects its own size, which is DefaultEdgeCount for most.
 	EdgeCount int
-	Seed      uint64
+	// RegionCount and CustomerCount reshape a scenario. Zero selects its own count for EdgeCount edges.
+	RegionCount, CustomerCount int
+	Seed                       uint64
 	// HasEgress adds the egress of a scenario or a trace that has any.
 	HasEgress bool
 }
@@ -85,8 +87,8 @@ func Load(spec Spec) (*Workload, error) {
 		return nil, errors.New("specify either a scenario or a trace")
 	case spec.TracePath == "":
 		return newScenarioWorkload(spec)
-	case spec.EdgeCount != 0:
-		return nil, errors.New("an edge count applies only to a scenario: a trace names its own edges")
+	case spec.EdgeCount != 0 || spec.RegionCount != 0 || spec.CustomerCount != 0:
+		return nil, errors.New("a count of edges, regions or customers applies only to a scenario: a trace names its own")
 	default:
 		return loadTrace(spec)
 	}

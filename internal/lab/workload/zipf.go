@@ -89,8 +89,8 @@ func (d *distribution) locate(position uint64) (t *tier, flow uint64) {
 	return t, (position - t.start) / t.flowWidth
 }
 
-// rankTable holds the quantiles of a Zipf(1.0) distribution over a few thousand ranks.
-type rankTable []uint16
+// rankTable holds the quantiles of a Zipf(1.0) distribution over its ranks.
+type rankTable []uint32
 
 func newRankTable(rankCount int) rankTable {
 	const slotsPerRank = 20 // gives the last of 5,000 ranks two slots
@@ -98,10 +98,10 @@ func newRankTable(rankCount int) rankTable {
 	table := make(rankTable, rankCount*slotsPerRank)
 	for slot := range table {
 		t, flow := zipf.locate(zipf.end / uint64(len(table)) * uint64(slot))
-		table[slot] = uint16(t.firstRank + flow)
+		table[slot] = uint32(t.firstRank + flow)
 	}
 	return table
 }
 
 // draw maps uniform bits to a rank.
-func (t rankTable) draw(hash uint64) uint32 { return uint32(t[scaleHash(hash, uint64(len(t)))]) }
+func (t rankTable) draw(hash uint64) uint32 { return t[scaleHash(hash, uint64(len(t)))] }
