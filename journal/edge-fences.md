@@ -39,7 +39,7 @@ An owner lists its summaries for a day. A removal that has been pending for long
 
 A shard of feature version 2 could end its own edge late, and then start the next edge of that name late too, even on another shard. The first idea was to republish only reused names, which needs the catalog to know which records predate version 3. It does not. The first shard therefore reads every shard's dates once, 4,096 edges in a call, and commits the union wherever two differ. That replaces the comparison that each further shard started by itself. It raises the version only in a change for whose predecessor no shard lists a delayed end.
 
-An edge that had ended before the late start that a shard gave it stays empty on that shard, since a version 3 change cannot lower the start of an empty record.
+An edge that had ended before the late start that a shard gave it is empty on that shard, and a version 3 change cannot lower the start of an empty record without diverging from release 94e35a2e. The comparison collects those dates, and the change that raises the version carries them. A second comparison after that change would have needed a stored mark of its completion.
 
 ## What went wrong
 

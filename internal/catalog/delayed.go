@@ -74,7 +74,7 @@ func (c *Catalog) PrepareCommonDates(request DelayedEnds, currentEpoch traffic.E
 	request.Ends = nil
 	for _, sent := range reported {
 		own := c.describeEnrollment(sent.Edge)
-		if c.Edge(sent.Edge) == nil || sent.FirstEpoch >= sent.EndEpoch {
+		if c.Edge(sent.Edge) == nil || sent.isEmpty() {
 			continue
 		}
 		// The edge has ended since request.Version, and its owner then lists any later end itself.
@@ -92,6 +92,27 @@ func (c *Catalog) PrepareCommonDates(request DelayedEnds, currentEpoch traffic.E
 	}
 	return change, nil
 }
+
+// SelectOneSidedEnds returns the dates of each ended edge that is expected in no epoch by one of request and c, and in some by the
+// other. Such an edge can have a start after its end, as [30, 20), which only a change of feature version 4 lowers.
+func (c *Catalog) SelectOneSidedEnds(request DelayedEnds) DelayedEnds {
+	selected := DelayedEnds{Version: request.Version}
+	for _, sent := range request.Ends {
+		own := c.describeEnrollment(sent.Edge)
+		if c.Edge(sent.Edge) == nil || own.isEmpty() == sent.isEmpty() {
+			continue
+		}
+		if sent.isEmpty() {
+			sent = own
+		}
+		if sent.EndEpoch != noEndEpoch {
+			selected.Ends = append(selected.Ends, sent)
+		}
+	}
+	return selected
+}
+
+func (d DelayedEnd) isEmpty() bool { return d.FirstEpoch >= d.EndEpoch }
 
 func (d DelayedEnd) raisesEnd(end traffic.Epoch) bool {
 	return end < d.EndEpoch && d.EndEpoch != noEndEpoch
@@ -111,13 +132,16 @@ func (c *Catalog) applyDelayedEnds(change Change) {
 		// After a move, this shard can have wider dates than the sender, and must still send them.
 		first, end := c.FindEnrollment(sent.Edge)
 		isApplied[sent.Edge] = first == end || sent.FirstEpoch <= first && end <= sent.EndEpoch
-		if c.Edge(sent.Edge) == nil || sent.FirstEpoch >= sent.EndEpoch {
+		if c.Edge(sent.Edge) == nil || sent.isEmpty() {
 			continue
 		}
 		if sent.raisesEnd(end) {
 			c.raiseEnd(sent, change.OpenEpoch)
 		}
 		c.lowerStart(sent.Edge, sent.limitFirstEpoch(change.FirstEpoch), change.OpenEpoch)
+		if c.FeatureVersion() >= FourthFeatureVersion && c.describeEnrollment(sent.Edge).isEmpty() {
+			c.fillEmptyRecord(sent, change.OpenEpoch)
+		}
 	}
 	c.delayedIDs = slices.DeleteFunc(slices.Clone(c.delayedIDs), func(id traffic.EdgeID) bool { return isApplied[id] })
 }
@@ -158,6 +182,17 @@ func (c *Catalog) lowerStart(id traffic.EdgeID, firstEpoch, openEpoch traffic.Ep
 	}
 	c.edges.Set(id, records)
 	c.splitRecords(id)
+}
+
+// fillEmptyRecord gives the dates of sent to the first record of an edge that is expected in no epoch.
+func (c *Catalog) fillEmptyRecord(sent DelayedEnd, openEpoch traffic.Epoch) {
+	c.unarchiveEdge(sent.Edge)
+	records := slices.Clone(c.listRecords(sent.Edge))
+	empty := *records[0]
+	empty.FirstEpoch, empty.EndEpoch = sent.FirstEpoch, sent.FirstEpoch
+	records[0] = c.widenRecord(&empty, sent.FirstEpoch, sent.EndEpoch, openEpoch)
+	c.edges.Set(sent.Edge, records)
+	c.splitRecords(sent.Edge)
 }
 
 // widenRecord returns previous with the epochs [first, end). It retains the version, so that no operator's call conflicts with the change.

@@ -159,3 +159,42 @@ func TestComparisonGivesBothShardsTheWiderDates(t *testing.T) {
 		})
 	}
 }
+
+// One shard has ended the first edge of a name in epoch 30, and so started the second only then, after its end in epoch 25.
+func TestFourthFeatureVersionFillsARecordThatOneShardHasLeftEmpty(t *testing.T) {
+	for _, isFirstShardLate := range []bool{false, true} {
+		timely := New()
+		applyChange(t, timely, Change{Shards: []Shard{{Number: 0}}, FeatureVersion: SecondFeatureVersion})
+		enroll(t, timely, 10, newEdge("a", "fra", 0))
+		late := timely.Clone()
+		applyChange(t, timely, Change{FirstEpoch: 20, RemovedEdges: []traffic.EdgeID{1}})
+		applyChange(t, late, Change{FirstEpoch: 20, RemovedEdges: []traffic.EdgeID{1}, Delay: &Delay{FirstEpoch: 30}})
+		applyToBoth := func(change Change) {
+			applyChange(t, timely, change)
+			applyChange(t, late, change)
+		}
+		applyToBoth(Change{FirstEpoch: 21, AddedEdges: []Edge{{Edge: traffic.Edge{ID: 2, Name: "a", Region: "ams"}, Shard: 1}}})
+		applyToBoth(Change{FirstEpoch: 25, RemovedEdges: []traffic.EdgeID{2}})
+		applyToBoth(Change{FirstEpoch: 40, FeatureVersion: ThirdFeatureVersion})
+		first, further := timely, late
+		if isFirstShardLate {
+			first, further = late, timely
+		}
+		request := further.DescribeEnrollments([]traffic.EdgeID{1, 2})
+		oneSided := first.SelectOneSidedEnds(request)
+		common, err := first.PrepareCommonDates(request, 40)
+		testkit.RequireNoError(t, err)
+		applyToBoth(common)
+		if start, end := late.FindEnrollment(2); start != end {
+			t.Fatalf("feature version 3 expects the edge in [%d, %d), and release 94e35a2e in no epoch", start, end)
+		}
+		raise := first.PrepareDelayedEnds(oneSided)
+		raise.FeatureVersion = FourthFeatureVersion
+		applyToBoth(raise)
+		for _, compared := range []*Catalog{timely, late} {
+			if start, end := compared.FindEnrollment(2); start != 21 || end != 25 {
+				t.Errorf("isFirstShardLate is %t, and the edge is expected in [%d, %d), expected [21, 25)", isFirstShardLate, start, end)
+			}
+		}
+	}
+}

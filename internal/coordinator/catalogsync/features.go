@@ -32,12 +32,16 @@ func (s *Syncer) raiseFeatureVersions(ctx context.Context) error {
 		if min(version, s.member.FindCommonFeatureVersion(current)) <= current.FeatureVersion() {
 			return catalog.Change{}, nil
 		}
+		change := catalog.Change{FeatureVersion: version}
 		if version >= catalog.FourthFeatureVersion {
 			if err := s.checkNoDelayedEnds(ctx, current); err != nil {
 				return catalog.Change{}, err
 			}
+			for _, ends := range s.oneSidedEnds {
+				change.DelayedEnds = append(change.DelayedEnds, current.PrepareDelayedEnds(ends).DelayedEnds...)
+			}
 		}
-		return catalog.Change{FeatureVersion: version}, nil
+		return change, nil
 	})
 	return err
 }
@@ -90,9 +94,13 @@ func (s *Syncer) compareDates(ctx context.Context, number int, ids []uint32) err
 		span := decodeSpan(message)
 		reported.Ends = append(reported.Ends, catalog.DelayedEnd{Edge: traffic.EdgeID(ids[index]), FirstEpoch: span.FirstEpoch, EndEpoch: span.EndEpoch})
 	}
+	oneSided := s.member.Store.State().Catalog.SelectOneSidedEnds(reported)
 	_, err = s.commitChange(ctx, anyVersion, func(current *catalog.Catalog) (catalog.Change, error) {
 		return current.PrepareCommonDates(reported, s.readCurrentEpoch())
 	})
+	if err == nil && len(oneSided.Ends) > 0 {
+		s.oneSidedEnds = append(s.oneSidedEnds, oneSided)
+	}
 	return err
 }
 

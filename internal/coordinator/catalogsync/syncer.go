@@ -48,6 +48,8 @@ type Syncer struct {
 	copyFailure atomic.Pointer[copyFailure]
 	// nextComparedID is the progress of unifyDates, which only MaintainCatalog calls.
 	nextComparedID traffic.EdgeID
+	// oneSidedEnds are the dates that unifyDates has left to the change that raises the feature version.
+	oneSidedEnds []catalog.DelayedEnds
 	// slowCopies is unbuffered, and runSlowCopies receives from it.
 	slowCopies chan slowCopy
 }
