@@ -54,9 +54,8 @@ func NewAuditor(w *workload.Workload, firstEpoch traffic.Epoch, addViolation fun
 
 // LoadTotals returns each edge's true count. The caller may subtract what an edge is known to have lost.
 func (a *Auditor) LoadTotals(epoch traffic.Epoch) []workload.Count {
-	for index := len(a.totals[epoch]); index < len(a.workload.Edges); index++ {
-		packets := a.workload.Packets(index, int(epoch-a.firstEpoch))
-		a.totals[epoch] = append(a.totals[epoch], workload.Count{Packets: packets.Count(), Bytes: packets.ByteCount()})
+	if a.totals[epoch] == nil {
+		a.totals[epoch] = a.workload.ListTotals(int(epoch - a.firstEpoch))
 	}
 	return a.totals[epoch]
 }

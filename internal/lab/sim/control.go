@@ -67,9 +67,9 @@ func (s *Simulation) runControlLoop(epoch int) error {
 	c.listBytes = 0
 	c.isReachable = epoch < s.config.OutageStart || epoch >= s.config.OutageEnd
 	c.current = c.next
+	s.startEpochs(epoch + 1)
 	for index := range s.edges {
 		edge := &s.edges[index]
-		edge.startEpoch(s.workloads[edge.direction].Packets(int(edge.id)-1, epoch+1))
 		if plan := c.planner.Select(edge.direction).CurrentPlan(edge.id); plan != nil && !wasReachable {
 			if err := s.sendPlans([]allocator.Update{{Edge: edge.id, Direction: edge.direction, Plan: plan}}); err != nil {
 				return err

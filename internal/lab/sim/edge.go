@@ -13,6 +13,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/edge/controller"
 	"github.com/rivermark/sketchmon/internal/edge/meter"
 	"github.com/rivermark/sketchmon/internal/lab/workload"
+	"github.com/rivermark/sketchmon/internal/parallel"
 	"github.com/rivermark/sketchmon/internal/stats/bytebudget"
 	"github.com/rivermark/sketchmon/internal/stats/pull"
 	"github.com/rivermark/sketchmon/internal/stats/sketch"
@@ -44,6 +45,14 @@ type simulatedEdge struct {
 // findEdge returns one direction of the workload's edge at index.
 func (s *Simulation) findEdge(index int, direction traffic.Direction) *simulatedEdge {
 	return &s.edges[int(direction)*len(s.config.Workload.Edges)+index]
+}
+
+// startEpochs starts the epoch before nextEpoch on every edge.
+func (s *Simulation) startEpochs(nextEpoch int) {
+	parallel.Run(len(s.edges), func(index int) {
+		edge := &s.edges[index]
+		edge.startEpoch(s.workloads[edge.direction].Packets(int(edge.id)-1, nextEpoch).Arrivals())
+	})
 }
 
 func (e *simulatedEdge) startEpoch(nextPackets *workload.Packets) {
@@ -105,6 +114,9 @@ func (s *Simulation) sealDirection(recorder *meter.Recorder, edge *simulatedEdge
 	settings := meter.Settings{Epoch: traffic.Epoch(epoch), Probability: edge.probability, Schema: s.schema, Customers: s.customers, ExemptKeys: edge.exemptKeys}
 	measurement := s.measureEdge(recorder, edge, index, settings)
 	defer measurement.ReleaseTables()
+	if s.config.OnSeal != nil {
+		defer func(start time.Time) { s.config.OnSeal(epoch, index, time.Since(start)) }(time.Now())
+	}
 	rounding := edge.controller.ChooseRounding(settings.Epoch+allocatorEpochOffset, measurement.PacketCount, measurement.Probability, float64(measurement.ExporterRate))
 	if rates, isDecided := s.control.current[edge.direction].Rates[edge.id]; isDecided {
 		rounding.Quantum, rounding.Share = rates.Quantum, bytebudget.Share{}

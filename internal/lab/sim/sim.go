@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -51,6 +52,8 @@ type Config struct {
 	OnEpoch func()
 	// OnSummary, if set, receives each encoded summary with its edge's index. Calls are concurrent.
 	OnSummary func(epoch, index int, encoded []byte)
+	// OnSeal, if set, receives the wall time that sealing one direction of such a summary took.
+	OnSeal func(epoch, index int, duration time.Duration)
 }
 
 // Simulation is a fleet and its coordinator. After Run, it is a read-only api.Backend.
@@ -116,15 +119,15 @@ func New(config Config) (*Simulation, error) {
 			Config:       plannerConfig,
 			CountPackets: newPacketCounter(w),
 		}
-		for index, edge := range w.Edges {
+		for _, edge := range w.Edges {
 			s.edges = append(s.edges, simulatedEdge{
-				id:          edge.ID,
-				direction:   direction,
-				controller:  controller.New(),
-				nextPackets: w.Packets(index, -1),
+				id:         edge.ID,
+				direction:  direction,
+				controller: controller.New(),
 			})
 		}
 	}
+	s.startEpochs(-1)
 	return s, nil
 }
 

@@ -54,6 +54,8 @@ type Workload struct {
 	source source
 	// isFloodedEverywhere is set in FloodAll and FloodAllKeys.
 	isFloodedEverywhere bool
+	// cycleTotals has, in a result of Repeat, the result of ListTotals for each epoch of the cycle.
+	cycleTotals []func() []Count
 	// translation caches the result of translateCustomers.
 	translation struct {
 		sync.Mutex
@@ -156,6 +158,9 @@ func (w *Workload) Packets(edgeIndex, epoch int) *Packets {
 	}
 	return packets
 }
+
+// Arrivals returns a copy that serves only Count and CountBefore, and retains no flow.
+func (p *Packets) Arrivals() *Packets { return &Packets{counts: p.counts} }
 
 // Count returns the number of packets.
 func (p *Packets) Count() uint64 { return p.counts[StepCount] }
