@@ -32,6 +32,8 @@ const (
 	flagCutOff
 	// flagBudget is refused by a coordinator below feature version 4, whose plans have no uplink budget.
 	flagBudget
+	// flagFineLengths follows a byte target, which needs feature version 4.
+	flagFineLengths
 	flagLimit
 )
 
@@ -67,6 +69,7 @@ func (h *Header) appendDirection(data []byte) []byte {
 	setFlag(flagCustomerMap, h.CustomerMapDigest != 0)
 	setFlag(flagKeyList, h.KeyList.IsSet())
 	setFlag(flagBudget, h.Budget.IsSet && h.Missing == "")
+	setFlag(flagFineLengths, h.HasFineLengths && h.Missing == "")
 	setFlag(flagExcess, h.ExcessPackets != 0 && h.Missing == "")
 
 	data = appendUvarints(data, flags)
@@ -174,6 +177,7 @@ func readDirection(r *reader, h Header) Header {
 		h.ExcessPackets = r.readUvarint("excess packets", 1, maxTotal)
 		h.ExcessBytes = r.readUvarint("excess bytes", 0, maxTotal)
 	}
+	h.HasFineLengths = flags&flagFineLengths != 0
 	h.Sketch = traffic.SketchKeyed
 	if flags&flagCountSketch != 0 {
 		h.Sketch = traffic.SketchCount

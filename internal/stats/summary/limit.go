@@ -152,7 +152,7 @@ func (p *sizeProfile) boundSize(table *Table, quantum float64) (expectedBits, va
 		if hasExactBytes {
 			entryBits += float64(countExactByteBits(2*meanCount, sizeRange))
 		} else {
-			entryBits += float64(q.countSizeBits(level))
+			entryBits += float64(q.countSizeBits(level, table.Header.HasFineLengths))
 		}
 		// The probability is convex in the count, so the divisor is that of the bin's largest count.
 		largestCount := uint64(index)

@@ -1,6 +1,10 @@
 package summary
 
-import "github.com/rivermark/sketchmon/internal/stats/interval"
+import (
+	"math"
+
+	"github.com/rivermark/sketchmon/internal/stats/interval"
+)
 
 // model gives the Counts of one table's entries. docs/internals/intervals.md derives the variances.
 type model struct {
@@ -12,6 +16,7 @@ type model struct {
 	compactionVariance, compactionSlope float64
 	minSize, maxSize                    float64
 	hasExactBytes, hasExemptKeys        bool
+	hasFineLengths                      bool
 }
 
 func (t *Table) newModel() model {
@@ -26,6 +31,7 @@ func (t *Table) newModel() model {
 		maxSize:            float64(t.Header.MaxSampledBytes),
 		hasExactBytes:      t.hasExactBytes(),
 		hasExemptKeys:      t.hasExemptKeys,
+		hasFineLengths:     t.Header.HasFineLengths,
 	}
 }
 
@@ -46,7 +52,7 @@ func (m *model) countSizeFieldBits(level uint64) uint {
 		return 0
 	default:
 		q, level := m.splitLevel(level)
-		return q.countSizeBits(level)
+		return q.countSizeBits(level, m.hasFineLengths)
 	}
 }
 
@@ -70,9 +76,11 @@ func (m *model) computeCounts(level, code uint64, width uint) Counts {
 	bytes := interval.Estimate{Value: packets * (m.minSize + excessSize)}
 	if width == 1 {
 		// The length is minSize or maxSize, so the second moment of the estimate bounds both kinds of variance.
-		bytes.Variance = m.computeByteVariance(max(variance, packets*packets), compaction, excessSize)
+		bytes.Variance = m.computeByteVariance(max(variance, packets*packets), compaction, excessSize, math.Inf(1))
 	} else {
-		bytes.Variance = m.computeByteVariance(variance, compaction, excessSize) + packets*packets*sizeStep*excessSize
+		// Before rounding, the count was below the next step, and the mean length below the next code.
+		maxExcessBytes := (count + float64(q.step-1)) * float64(int64((code+1)*(code+1))) * sizeStep
+		bytes.Variance = m.computeByteVariance(variance, compaction, excessSize, maxExcessBytes) + packets*packets*sizeStep*excessSize
 	}
 	return Counts{interval.Estimate{Value: packets, Variance: variance + compaction}, bytes}
 }
@@ -85,9 +93,10 @@ func (m *model) computeUnroundedCounts(count, bytes float64) Counts {
 	if !m.hasExemptKeys {
 		compaction = m.computeCompactionVariance(count, false)
 	}
+	excessBytes := max(bytes-count*m.minSize, 0)
 	return Counts{
 		interval.Estimate{Value: packets, Variance: variance + compaction},
-		interval.Estimate{Value: bytes * m.weight, Variance: m.computeByteVariance(variance, compaction, max(bytes/count-m.minSize, 0))},
+		interval.Estimate{Value: bytes * m.weight, Variance: m.computeByteVariance(variance, compaction, excessBytes/count, excessBytes)},
 	}
 }
 
@@ -101,8 +110,14 @@ func (m *model) computeCompactionVariance(count float64, isPromoted bool) float6
 	return variance * m.weight * m.weight
 }
 
-// computeByteVariance scales two variances in packets, for a mean length of minSize + excessSize.
-func (m *model) computeByteVariance(variance, compaction, excessSize float64) float64 {
+// computeByteVariance scales two variances in packets, for a mean length of minSize + excessSize. maxExcessBytes bounds
+// the sum by which the entry's samples exceed minSize, and so its longest one: 3 samples of 200 bytes in all, at a minSize of 60,
+// are at most 80 bytes long.
+func (m *model) computeByteVariance(variance, compaction, excessSize, maxExcessBytes float64) float64 {
+	high := m.maxSize
+	if m.compactionSlope == 0 {
+		high = min(high, m.minSize+maxExcessBytes)
+	}
 	// Lengths in [low, high] with mean s have a mean square of at most low^2 + (s - low)(high + low).
-	return variance*(m.minSize*m.minSize+excessSize*(m.maxSize+m.minSize)) + compaction*m.maxSize*m.maxSize
+	return variance*(m.minSize*m.minSize+excessSize*(high+m.minSize)) + compaction*m.maxSize*m.maxSize
 }

@@ -68,13 +68,18 @@ func (q *quantizer) decodeLevel(level uint64) (count, variance float64) {
 }
 
 // countSizeBits returns the width of the mean packet length of an entry. It grows with
-// the count, so that rounding the length adds less variance than sampling did.
-func (q *quantizer) countSizeBits(level uint64) uint {
-	if level < q.promotedLevelCount {
-		return 1
+// the count, so that rounding the length adds less variance than sampling did. isFine is Header.HasFineLengths.
+func (q *quantizer) countSizeBits(level uint64, isFine bool) uint {
+	width := uint(1)
+	if level >= q.promotedLevelCount {
+		length := uint(bits.Len64(level + 1))
+		width = max(1+length/2, length-1)
 	}
-	length := uint(bits.Len64(level + 1))
-	return min(max(1+length/2, length-1), maxSizeBits)
+	// A second bit would raise the stated variance of a single sample.
+	if isFine && level > 0 {
+		width++
+	}
+	return min(width, maxSizeBits)
 }
 
 // sizeSpacings has 1/L^2 for each width, where the size codes j = 0..L of that width stand

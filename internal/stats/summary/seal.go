@@ -33,6 +33,8 @@ type Options struct {
 	Listing *Listing
 	// Budget is stated in the header. The size that its limit allows varies by a few percent, unlike ByteLimit.
 	Budget Budget
+	// HasFineLengths is as in Header.
+	HasFineLengths bool
 }
 
 // Seal rounds a measurement and encodes it, as a summary of one direction. It does not modify the
@@ -50,7 +52,7 @@ func SealAndMeasure(options Options, measurement sketch.Measurement, random *ran
 		Directions: traffic.DirectionSet(0).With(measurement.Direction), Direction: measurement.Direction,
 		Probability: measurement.Probability, SampledCount: measurement.SampledCount, Totals: measurement.Totals,
 		Sketch: options.Schema.Kind, CustomerMapDigest: options.Schema.CustomerMapDigest,
-		MinSampledBytes: measurement.MinSampledBytes, MaxSampledBytes: measurement.MaxSampledBytes,
+		MinSampledBytes: measurement.MinSampledBytes, MaxSampledBytes: measurement.MaxSampledBytes, HasFineLengths: options.HasFineLengths,
 	}
 	header.SketchDigest = header.findKind().ComputeDigest(options.Schema.HashSecret)
 	header.ExporterRate = max(header.ExporterRate, 1)
@@ -307,7 +309,7 @@ func (e *encoder) encodeCounts(table *Table, block []IndexedKey, entries []sketc
 			width := countExactByteBits(count, sizeRange)
 			sizes[i] = field{min(excessBytes[i], 1<<width-1), width}
 		} else if sizeRange > 0 {
-			width, fraction := q.countSizeBits(level), float64(int64(excessBytes[i]))/(count*sizeRange)
+			width, fraction := q.countSizeBits(level, table.Header.HasFineLengths), float64(int64(excessBytes[i]))/(count*sizeRange)
 			sizes[i] = field{drawSizeCode(fraction, width, float64(uint32(random>>32))/(1<<32)), width}
 		}
 	}

@@ -101,7 +101,7 @@ func (t *Table) ComputeSizeStepBytes(packetCount float64) float64 {
 		return 0
 	}
 	stepCount := math.Round(max(packetCount/t.Header.computeCountWeight()-float64(t.base), 0) / float64(t.step))
-	width := t.countSizeBits(t.promotedLevelCount + uint64(stepCount))
+	width := t.countSizeBits(t.promotedLevelCount+uint64(stepCount), t.Header.HasFineLengths)
 	return packetCount * float64(t.Header.MaxSampledBytes-t.Header.MinSampledBytes) * sizeSpacings[width]
 }
 
