@@ -744,7 +744,7 @@ components:
       required: [relative_error, floor]
       properties:
         relative_error: {type: number}
-        floor: {type: number}
+        floor: {type: number, description: In the answer's measure.}
     CoveredIDs:
       description: The edges that are counted in every epoch of the answer that expects them, as ranges of IDs such as 1-16,18-4000.
       type: string
@@ -987,6 +987,8 @@ components:
         achieved: {type: number}
         limit: {type: number}
         unit: {type: string, enum: [samples_per_second, relative_error]}
+        measure: {type: string, enum: [packets, bytes], description: That of a target or a watch.}
+        labels: {type: object, additionalProperties: {type: string}, description: Those of the override that sets the target.}
         dimension: {$ref: "#/components/schemas/Dimension"}
         key: {type: string}
         scope: {type: string}
@@ -1271,6 +1273,7 @@ components:
         edge: {$ref: "#/components/schemas/Target"}
         watches: {type: array, items: {$ref: "#/components/schemas/Watch"}}
         budgets: {$ref: "#/components/schemas/Budgets"}
+        overrides: {type: array, items: {$ref: "#/components/schemas/Override"}}
         key_lists:
           description: Whether edges round small keys more coarsely than listed ones. Absent means `none`.
           type: string
@@ -1279,13 +1282,30 @@ components:
           description: The IANA name of the zone whose midnights cut the regions' daily customer tables. Absent means `UTC`.
           type: string
     Target:
-      description: A `relative_error` of 0 sets no target.
+      description: "`relative_error` applies to packets, and `byte_error` to bytes. 0 sets no target in that measure."
       type: object
       required: [relative_error, min_share, min_packets]
       properties:
         relative_error: {type: number}
         min_share: {type: number}
         min_packets: {type: number}
+        byte_error: {type: number}
+    Override:
+      description: Other targets for the regions that have all of `labels`, and for their edges. Only the first override that matches applies.
+      type: object
+      required: [labels]
+      properties:
+        labels: {type: object, additionalProperties: {type: string}}
+        region: {$ref: "#/components/schemas/TargetOverride"}
+        edge: {$ref: "#/components/schemas/TargetOverride"}
+    TargetOverride:
+      description: An absent property keeps the value of the contract's own target.
+      type: object
+      properties:
+        relative_error: {type: number}
+        min_share: {type: number}
+        min_packets: {type: number}
+        byte_error: {type: number}
     Watch:
       type: object
       required: [dimension, key, relative_error, min_packets]
@@ -1295,6 +1315,7 @@ components:
         key: {type: string}
         relative_error: {type: number}
         min_packets: {type: number}
+        byte_error: {type: number}
     Budgets:
       type: object
       required: [edge_sample_rate, fleet_sample_rate_per_edge, min_fleet_sample_rate, surge_share, summary_bytes]
@@ -1306,6 +1327,7 @@ components:
         surge_growth: {type: number}
         summary_bytes: {type: integer}
         fleet_summary_bytes: {type: integer, description: "The fleet's summaries in one epoch. If absent, 0 or -1, it is 1.5 times the usual bytes, and limits only a flood of random keys."}
+        byte_price: {type: number, description: "The sampled packets that one summary byte is worth. If absent or -1, the allocator derives it."}
     ContractChange:
       type: object
       required: [current, proposed]
@@ -1331,7 +1353,18 @@ components:
         regions: {type: array, items: {$ref: "#/components/schemas/RegionExplanation"}}
         shortfalls: {type: array, items: {$ref: "#/components/schemas/Shortfall"}}
         watches: {type: array, items: {$ref: "#/components/schemas/WatchExplanation"}}
+        target_costs: {type: array, items: {$ref: "#/components/schemas/TargetCost"}}
+        byte_price: {type: number, description: The sampled packets that the plan spends to save one summary byte.}
         egress: {$ref: "#/components/schemas/FleetExplanation"}
+    TargetCost:
+      description: What one target adds to the cost of the wider ones. The rows sum to the plan's `cost`.
+      type: object
+      required: [target, scope_count, cost]
+      properties:
+        target: {type: string, description: "`fleet_target`, `region_target`, `edge_target`, `min_samples` or `watch`"}
+        labels: {type: object, additionalProperties: {type: string}, description: Those of the override that sets the target.}
+        scope_count: {type: integer, description: "The regions or edges that have the target, or the watches."}
+        cost: {$ref: "#/components/schemas/Cost"}
     RegionExplanation:
       type: object
       required: [region, edge_count, load, min_probability, max_probability, cost, surge_sample_rate, accuracy]
@@ -1418,6 +1451,9 @@ components:
         floor_packets: {type: number}
         target_error: {type: number}
         planned_error: {type: number}
+        floor_bytes: {type: number}
+        byte_target_error: {type: number}
+        planned_byte_error: {type: number}
         gave_way_to: {type: string}
     AlertConfig:
       type: object

@@ -40,6 +40,8 @@ type Contract struct {
 	Edge    Target  `json:"edge"    yaml:"edge"`
 	Watches []Watch `json:"watches" yaml:"watches"`
 	Budgets Budgets `json:"budgets" yaml:"budgets"`
+	// Overrides replace Region and Edge in some regions. Only SelectTargets reads them.
+	Overrides []Override `json:"overrides,omitempty" yaml:"overrides"`
 	// KeyLists is empty by default, which means KeyListsNone. KeyListsCoarse saves about 30% of the uplink and
 	// 10% of the samples if traffic has a long tail and stable heavy keys. It is off because it saves nothing
 	// on traffic of client sessions, and a key that no list predicts needs a pull to meet its target. Turn it
@@ -74,12 +76,13 @@ func (k KeyLists) ErrorFactor() float64 {
 	}
 }
 
-// Target is the accuracy, in packets per epoch, planned for one kind of scope.
-// A RelativeError of 0 sets no target.
+// Target is the accuracy in one epoch that is planned for one kind of scope. RelativeError
+// applies to packets, and ByteError to bytes. An error of 0 sets no target in that measure.
 type Target struct {
 	RelativeError float64 `json:"relative_error" yaml:"relative_error"`
 	MinShare      float64 `json:"min_share"      yaml:"min_share"`
 	MinPackets    float64 `json:"min_packets"    yaml:"min_packets"`
+	ByteError     float64 `json:"byte_error,omitempty" yaml:"byte_error"`
 }
 
 // Watch is a fleet-wide target for one key of a single-field dimension.
@@ -89,6 +92,12 @@ type Watch struct {
 	Key           string            `json:"key"            yaml:"key"`
 	RelativeError float64           `json:"relative_error" yaml:"relative_error"`
 	MinPackets    float64           `json:"min_packets"    yaml:"min_packets"`
+	ByteError     float64           `json:"byte_error,omitempty" yaml:"byte_error,omitempty"`
+}
+
+// Target returns the watch as the target of a scope that has only its key.
+func (w Watch) Target() Target {
+	return Target{RelativeError: w.RelativeError, MinPackets: w.MinPackets, ByteError: w.ByteError}
 }
 
 // Budgets limits the work of edges. Rates are per second.
@@ -110,6 +119,9 @@ type Budgets struct {
 	// FleetSummaryBytes limits the sum of the fleet's summaries in one epoch. With 0, the default, or Automatic, it
 	// is 1.5 times the usual sum, and limits only the edges that receive a flood of random keys.
 	FleetSummaryBytes int64 `json:"fleet_summary_bytes,omitempty" yaml:"fleet_summary_bytes"`
+	// BytePrice is the sampled packets that are worth spending to save one summary byte. With nil, the
+	// default, or Automatic, the allocator derives it from the fleet (journal/allocation-byte-price.md).
+	BytePrice *float64 `json:"byte_price,omitempty" yaml:"byte_price,omitempty"`
 }
 
 // Default returns the contract of a new cluster.
@@ -137,12 +149,65 @@ func (c Contract) HasWatchedKey(watch Watch) bool {
 }
 
 // IsSet reports whether the target constrains anything.
-func (t Target) IsSet() bool { return t.RelativeError > 0 }
+func (t Target) IsSet() bool { return t.RelativeError > 0 || t.ByteError > 0 }
+
+// SelectError returns the relative error in measure, or 0 if there is no such target.
+func (t Target) SelectError(measure traffic.Measure) float64 {
+	if measure == traffic.Bytes {
+		return t.ByteError
+	}
+	return t.RelativeError
+}
 
 // Floor returns the smallest key, in packets, to which RelativeError applies in a
 // scope of scopePackets. Smaller keys get the floor's absolute error.
 func (t Target) Floor(scopePackets float64) float64 {
 	return max(t.MinShare*scopePackets, t.MinPackets)
+}
+
+// ComputeFloor returns the floor in the measure of total, for a scope of scopePackets. It is the same share of total in
+// both measures: a floor of 1,000 packets is 800,000 bytes in a scope whose mean packet has 800. An empty scope has full frames.
+func (t Target) ComputeFloor(measure traffic.Measure, total, scopePackets float64) float64 {
+	switch {
+	case measure != traffic.Bytes:
+		return t.Floor(total)
+	case scopePackets == 0:
+		return t.MinPackets * traffic.FullFrameBytes
+	default:
+		return t.Floor(scopePackets) * total / scopePackets
+	}
+}
+
+// HasByteTarget reports whether any target, override or watch of c has a ByteError.
+func (c Contract) HasByteTarget() bool {
+	return c.Fleet.ByteError > 0 || slices.ContainsFunc(c.Watches, func(watch Watch) bool { return watch.ByteError > 0 }) ||
+		slices.ContainsFunc(c.ListTargets(), func(targets RegionTargets) bool { return targets.Region.ByteError+targets.Edge.ByteError > 0 })
+}
+
+// FindFourthVersionKey returns a key of c that a coordinator below feature version 4 would not store, or "".
+func (c Contract) FindFourthVersionKey() string {
+	switch {
+	case c.BillingTimeZone != "":
+		return "billing_time_zone"
+	case c.Budgets.FleetSummaryBytes != 0:
+		return "budgets.fleet_summary_bytes"
+	case c.Budgets.BytePrice != nil:
+		return "budgets.byte_price"
+	case len(c.Overrides) > 0:
+		return "overrides"
+	case c.HasByteTarget():
+		return "byte_error"
+	default:
+		return ""
+	}
+}
+
+// FindBytePrice returns BytePrice, and whether the operator has set it.
+func (b Budgets) FindBytePrice() (samplesPerByte float64, isSet bool) {
+	if b.BytePrice == nil || *b.BytePrice == Automatic {
+		return 0, false
+	}
+	return *b.BytePrice, true
 }
 
 // FollowsLoad reports whether the allocator sizes the fleet budget from the fleet's load.
@@ -173,6 +238,7 @@ func (c Contract) Validate() error {
 	const maxCount = 1e15
 	checkTarget := func(name string, target Target) {
 		checkRange(name+".relative_error", target.RelativeError, 0, 1)
+		checkRange(name+".byte_error", target.ByteError, 0, 1)
 		checkRange(name+".min_share", target.MinShare, 0, 1)
 		if target.IsSet() {
 			checkRange(name+".min_packets", target.MinPackets, 1, maxCount)
@@ -181,13 +247,27 @@ func (c Contract) Validate() error {
 	checkTarget("fleet", c.Fleet)
 	checkTarget("region", c.Region)
 	checkTarget("edge", c.Edge)
+	checkRange("the number of overrides", float64(len(c.Overrides)), 0, MaxOverrideCount)
+	for index, override := range c.Overrides[:min(len(c.Overrides), MaxOverrideCount)] {
+		name := fmt.Sprintf("overrides[%d]", index)
+		if err := c.checkOverrideLabels(index); err != nil {
+			errs = append(errs, fmt.Errorf("%s.labels: %w", name, err))
+		}
+		checkTarget(name+".region", override.Region.applyTo(c.Region))
+		checkTarget(name+".edge", override.Edge.applyTo(c.Edge))
+	}
 	checkRange("the number of watches", float64(len(c.Watches)), 0, MaxWatchCount)
 	for index, watch := range c.Watches {
 		name := fmt.Sprintf("watches[%d]", index)
 		if !watch.Dimension.IsPushableField() || watch.Key == "" {
 			errs = append(errs, fmt.Errorf("%s needs a key and a single-field dimension: src_prefix, customer or dst_port", name))
 		}
-		checkRange(name+".relative_error", watch.RelativeError, 1e-6, 1)
+		if watch.RelativeError != 0 || watch.ByteError == 0 {
+			checkRange(name+".relative_error", watch.RelativeError, 1e-6, 1)
+		}
+		if watch.ByteError != 0 {
+			checkRange(name+".byte_error", watch.ByteError, 1e-6, 1)
+		}
 		checkRange(name+".min_packets", watch.MinPackets, 0, maxCount)
 	}
 	if c.KeyLists != "" && c.KeyLists != KeyListsNone && c.KeyLists.ErrorFactor() == 0 {
@@ -208,6 +288,9 @@ func (c Contract) Validate() error {
 	checkRange("budgets.summary_bytes", float64(c.Budgets.SummaryBytes), MinSummaryBytes, MaxSummaryBytes)
 	if bytes := c.Budgets.FleetSummaryBytes; bytes != 0 && bytes != Automatic {
 		checkRange("budgets.fleet_summary_bytes", float64(bytes), MinSummaryBytes, maxCount)
+	}
+	if price, isSet := c.Budgets.FindBytePrice(); isSet {
+		checkRange("budgets.byte_price", price, 0, 1e6)
 	}
 	return errors.Join(errs...)
 }

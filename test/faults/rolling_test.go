@@ -140,6 +140,11 @@ func (i *injector) expectNewFeatures(expected error, members ...*member) {
 	edits := map[string]func(*contract.Contract){
 		"billing_time_zone":           func(c *contract.Contract) { c.BillingTimeZone = "Europe/Amsterdam" },
 		"budgets.fleet_summary_bytes": func(c *contract.Contract) { c.Budgets.FleetSummaryBytes = 64 << 20 },
+		"budgets.byte_price":          func(c *contract.Contract) { c.Budgets.BytePrice = new(0.0) },
+		"byte_error":                  func(c *contract.Contract) { c.Fleet.ByteError = 0.05 },
+		"overrides": func(c *contract.Contract) {
+			c.Overrides = []contract.Override{{Labels: map[string]string{"tier": "embedded"}}}
+		},
 	}
 	for _, m := range members {
 		errs := map[string]error{}

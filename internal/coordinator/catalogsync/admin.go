@@ -188,11 +188,8 @@ func (a *Admin) CommitUpdate(ctx context.Context, request *peerpb.ChangeRequest)
 
 // SetContract implements api.Admin.
 func (a *Admin) SetContract(ctx context.Context, proposed contract.Contract, options api.ContractOptions) (api.ContractChange, error) {
-	// An earlier release would store the contract without these keys.
-	if err := a.member.CheckClusterFeatures(catalog.FourthFeatureVersion); err != nil && proposed.BillingTimeZone != "" {
-		return api.ContractChange{}, fmt.Errorf("billing_time_zone: %w", err)
-	} else if err != nil && proposed.Budgets.FleetSummaryBytes != 0 {
-		return api.ContractChange{}, fmt.Errorf("budgets.fleet_summary_bytes: %w", err)
+	if key, err := proposed.FindFourthVersionKey(), a.member.CheckClusterFeatures(catalog.FourthFeatureVersion); key != "" && err != nil {
+		return api.ContractChange{}, fmt.Errorf("%s: %w", key, err)
 	}
 	encoded, err := peer.EncodeJSON(proposed, nil)
 	if err != nil {
