@@ -2,10 +2,12 @@ package catalog
 
 import (
 	"bytes"
+	"crypto/hmac"
 	"fmt"
 	"maps"
 	"time"
 
+	"github.com/rivermark/sketchmon/internal/setup/credential"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
@@ -37,6 +39,8 @@ type Join struct {
 	Loads []traffic.EpochLoad `json:"loads,omitempty"`
 	// LostEdgeID is the ID of an earlier join that a recovery has lost. The edge retains it if it is unused.
 	LostEdgeID traffic.EdgeID `json:"lost_edge_id,omitempty"`
+	// IsProved is set if the host has shown that it was an edge. That needs an activation, and so feature version 4.
+	IsProved bool `json:"is_proved,omitempty"`
 }
 
 // LacksCredential reports whether the host could not store a credential, and asks only to be expected.
@@ -119,7 +123,7 @@ func (c *Catalog) PrepareJoin(request Join, now time.Time) (Change, error) {
 	if request.LacksCredential() {
 		return Change{}, fmt.Errorf("%w: the host cannot store a credential in its data directory", ErrJoinRefused)
 	}
-	if err := token.CheckUsable(now); err != nil {
+	if err := token.CheckUsable(c.selectTokenTime(request, now)); err != nil {
 		return Change{}, err
 	}
 	if err := checkNewName(request.Name); err != nil {
@@ -138,6 +142,21 @@ func (c *Catalog) PrepareJoin(request Join, now time.Time) (Change, error) {
 		c.endRefusal(failed, request.FirstEpoch+2, &change)
 	}
 	return change, nil
+}
+
+// selectTokenTime returns the time at which the join token of request must not have expired. A join that the last recovery has
+// lost was accepted after the backup, so its repetition passes an expiry since then. It passes no revocation or limit.
+func (c *Catalog) selectTokenTime(request Join, now time.Time) time.Time {
+	if lostTime := c.recoveries.FindActivation(FirstShard).LostEpoch.Start(); request.IsProved && lostTime.Before(now) {
+		return lostTime
+	}
+	return now
+}
+
+// VerifyEnrollmentProof reports whether Join.IsProved may be set for a request with tokenHash and proof.
+func (c *Catalog) VerifyEnrollmentProof(tokenHash, proof []byte) bool {
+	return c.recoveries.FindActivation(FirstShard).LostEpoch != 0 &&
+		hmac.Equal(proof, credential.ComputeEnrollmentProof(c.NewestSchema().HashSecret, tokenHash))
 }
 
 // prepareHost returns the change that adds edge with the dates of request and the limits of token.

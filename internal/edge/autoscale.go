@@ -14,6 +14,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/edge/spool"
 	"github.com/rivermark/sketchmon/internal/traffic"
 	"github.com/rivermark/sketchmon/internal/wait"
+	"github.com/rivermark/sketchmon/proto/ingestpb"
 )
 
 const (
@@ -62,7 +63,7 @@ func startLifecycle(onReady func()) lifecycle {
 
 func (c *Config) newJoinClient() join.Client {
 	client := join.Client{Directory: c.DataDirectory, RuntimeDirectory: c.RuntimeDirectory, ReadUptime: c.ReadUptime, Dial: c.Dial, Logger: c.Logger}
-	client.ListLearnedAddresses = func() []string { return readStoredAddresses(c.DataDirectory) }
+	client.ReadConfiguration = func() *ingestpb.Configuration { return readStoredConfiguration(c.DataDirectory) }
 	if c.Join != nil {
 		client.TokenFile = c.Join.TokenFile
 	}

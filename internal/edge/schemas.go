@@ -71,14 +71,14 @@ func (s *schemaStore) acceptsUnverifiedClock() bool {
 	return s.configuration.GetAcceptsUnverifiedClock()
 }
 
-// readStoredAddresses returns the coordinators' addresses in the configuration that is stored in directory, if that is readable.
-func readStoredAddresses(directory string) []string {
+// readStoredConfiguration returns the configuration that is stored in directory, or nil if that is not readable.
+func readStoredConfiguration(directory string) *ingestpb.Configuration {
 	data, err := readChecksummedFile(filepath.Join(directory, configurationFileName))
 	if err != nil {
 		return nil
 	}
 	configuration, _ := decodeConfiguration(data) // loadSchemaStore logs the error.
-	return configuration.GetCoordinatorAddresses()
+	return configuration
 }
 
 // decodeConfiguration returns nil with an error, so that no part of a damaged file is used.

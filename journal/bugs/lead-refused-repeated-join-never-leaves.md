@@ -33,9 +33,10 @@ Its tester found that it traded a marked gap for an unmarked one. A suspended ho
 
 ## The token that has expired since
 
-The spool of such a host awaits a usable token, and is lost if the host never starts again. Its epochs are marked. `TestKnownBugTokenThatHasSinceExpiredRefusesARepeatedJoin` shows the refusal.
+This was the one refusal that no operator had asked for, and it is fixed. `host-repeats-its-lost-join-after-its-token-has-expired.txt` and `TestOnlyAProvedRepetitionPassesAnExpirySinceTheBackup` are the tests.
 
 | Option | Result |
 | --- | --- |
 | Judge the token at the host's first epoch, if that is in a blind span and `MayBeLost` holds for its ID | Rejected on paper. The caller states both the epoch and the ID, and a recovery reserves at least 100,000 IDs. Whoever finds the expired token, as in an old machine image, would get a credential and the customer map until the span is pruned. |
+| A proof from the schema's hash secret | Chosen. Only enrolled edges receive that secret, and each has it on disk, so nothing new is stored. The token must have been usable at the backup's time. A former edge that also holds such a token can enroll, but it has had the customer map before, and revoking the token stops it. |
 | A receipt | Not built. The token's catalog entry gets a random key, which no file has. A join returns an HMAC of the edge's ID, token hash and first epoch, and the credential file stores it. A repetition with a valid receipt and a first epoch in a blind span passes an expiry, but no revocation. To be solved: tokens without a key, `fleet rotate`, and a receipt whose edge was removed within the lost span. |

@@ -1128,9 +1128,12 @@ type JoinRequest struct {
 	// With epoch_count, the largest totals of those epochs, for each direction in which the host has them.
 	Loads []*EpochLoad `protobuf:"bytes,11,rep,name=loads,proto3" json:"loads,omitempty"`
 	// The ID of an earlier join with this name and token_hash, which a recovery has lost. The edge retains it if no other has it.
-	LostEdgeId    uint32 `protobuf:"varint,12,opt,name=lost_edge_id,json=lostEdgeId,proto3" json:"lost_edge_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LostEdgeId uint32 `protobuf:"varint,12,opt,name=lost_edge_id,json=lostEdgeId,proto3" json:"lost_edge_id,omitempty"`
+	// With lost_edge_id: the SHA-256 of the schema's hash_secret, in big-endian order, and token_hash. Only a host that
+	// has been an edge knows that secret. Its join token then need only have been usable at the time of the backup.
+	EnrollmentProof []byte `protobuf:"bytes,13,opt,name=enrollment_proof,json=enrollmentProof,proto3" json:"enrollment_proof,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *JoinRequest) Reset() {
@@ -1245,6 +1248,13 @@ func (x *JoinRequest) GetLostEdgeId() uint32 {
 		return x.LostEdgeId
 	}
 	return 0
+}
+
+func (x *JoinRequest) GetEnrollmentProof() []byte {
+	if x != nil {
+		return x.EnrollmentProof
+	}
+	return nil
 }
 
 type EpochLoad struct {
@@ -1741,7 +1751,7 @@ const file_ingestpb_ingest_proto_rawDesc = "" +
 	"\x17FetchCustomerMapRequest\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\x06R\x06digest\"0\n" +
 	"\x18FetchCustomerMapResponse\x12\x14\n" +
-	"\x05chunk\x18\x01 \x01(\fR\x05chunk\"\xa4\x03\n" +
+	"\x05chunk\x18\x01 \x01(\fR\x05chunk\"\xcf\x03\n" +
 	"\vJoinRequest\x12\x1d\n" +
 	"\n" +
 	"join_token\x18\x01 \x01(\tR\tjoinToken\x12\x12\n" +
@@ -1761,7 +1771,8 @@ const file_ingestpb_ingest_proto_rawDesc = "" +
 	" \x01(\rR\rremovedEdgeId\x124\n" +
 	"\x05loads\x18\v \x03(\v2\x1e.sketchmon.ingest.v1.EpochLoadR\x05loads\x12 \n" +
 	"\flost_edge_id\x18\f \x01(\rR\n" +
-	"lostEdgeId\"j\n" +
+	"lostEdgeId\x12)\n" +
+	"\x10enrollment_proof\x18\r \x01(\fR\x0fenrollmentProof\"j\n" +
 	"\tEpochLoad\x12\x1b\n" +
 	"\tis_egress\x18\x01 \x01(\bR\bisEgress\x12!\n" +
 	"\fpacket_count\x18\x02 \x01(\x04R\vpacketCount\x12\x1d\n" +

@@ -51,6 +51,7 @@ func (s *Server) Join(ctx context.Context, request *ingestpb.JoinRequest) (*inge
 	if len(join.TokenHash) != sha256.Size {
 		return nil, status.Errorf(codes.InvalidArgument, "token_hash has %d bytes, expected %d", len(join.TokenHash), sha256.Size)
 	}
+	join.IsProved = join.LostEdgeID != 0 && current.VerifyEnrollmentProof(join.TokenHash, request.GetEnrollmentProof())
 	token, tokenErr := current.FindJoinToken(join.JoinTokenHash)
 	join.FirstEpoch = token.DateJoin(catalog.JoinStart{
 		Epoch:      traffic.Epoch(request.GetFirstEpoch()),

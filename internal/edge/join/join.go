@@ -41,16 +41,16 @@ type Client struct {
 	TokenFile string
 	// ReadUptime is ReadHostUptime, or nil for this process's monotonic clock.
 	ReadUptime func() Uptime
-	// ListLearnedAddresses, unless nil, returns the coordinators' addresses that an edge has stored in Directory.
-	ListLearnedAddresses func() []string
-	Dial                 uplink.DialFunc
-	Logger               *slog.Logger
+	// ReadConfiguration, unless nil, returns the configuration that an edge has stored in Directory, or nil.
+	ReadConfiguration func() *ingestpb.Configuration
+	Dial              uplink.DialFunc
+	Logger            *slog.Logger
 }
 
 // addLearnedAddresses returns addresses, which are from a file and may all have been replaced, together with the learned ones.
 func (c Client) addLearnedAddresses(addresses []string) []string {
-	if c.ListLearnedAddresses != nil {
-		addresses = slices.Concat(addresses, c.ListLearnedAddresses())
+	if c.ReadConfiguration != nil {
+		addresses = slices.Concat(addresses, c.ReadConfiguration().GetCoordinatorAddresses())
 	}
 	return slices.Compact(slices.Sorted(slices.Values(addresses)))
 }
@@ -64,8 +64,9 @@ type request struct {
 	EpochCount    uint32              `yaml:"epoch_count,omitempty"`
 	RemovedEdgeID traffic.EdgeID      `yaml:"removed_edge_id,omitempty"`
 	Loads         []traffic.EpochLoad `yaml:"loads,omitempty"`
-	// lostEdgeID is set only by RepeatJoin.
-	lostEdgeID traffic.EdgeID
+	// lostEdgeID and enrollmentProof are set only by RepeatJoin.
+	lostEdgeID      traffic.EdgeID
+	enrollmentProof []byte
 }
 
 // LoadCredential returns the credential that Join has stored, or an error that wraps fs.ErrNotExist.
@@ -165,6 +166,11 @@ func (c Client) enroll(ctx context.Context, requestPath string) (credential.Cred
 // The edge retains its ID, and so can deliver its spool, unless the result has another, which then is stored.
 func (c Client) RepeatJoin(ctx context.Context, lost credential.Credential, start Start) (credential.Credential, error) {
 	pending := request{Name: lost.Edge, Token: lost.Token, Start: start, lostEdgeID: lost.EdgeID}
+	if c.ReadConfiguration != nil {
+		if schemas := c.ReadConfiguration().GetSchemas(); len(schemas) > 0 {
+			pending.enrollmentProof = credential.ComputeEnrollmentProof(schemas[0].GetHashSecret(), pki.HashToken(lost.Token))
+		}
+	}
 	reply, token, err := c.sendRequest(ctx, &pending, false)
 	if reply == nil || traffic.EdgeID(reply.GetEdgeId()) == lost.EdgeID {
 		return lost, err
@@ -213,6 +219,7 @@ func (c Client) sendRequest(ctx context.Context, pending *request, hasEnded bool
 			EpochCount:      pending.EpochCount,
 			RemovedEdgeId:   uint32(pending.RemovedEdgeID),
 			LostEdgeId:      uint32(pending.lostEdgeID),
+			EnrollmentProof: pending.enrollmentProof,
 		}
 		for _, load := range pending.Loads {
 			message.Loads = append(message.Loads, &ingestpb.EpochLoad{IsEgress: load.Direction == traffic.Egress, PacketCount: load.PacketCount, ByteCount: load.ByteCount})
