@@ -988,7 +988,6 @@ components:
         limit: {type: number}
         unit: {type: string, enum: [samples_per_second, relative_error]}
         measure: {type: string, enum: [packets, bytes], description: That of a target or a watch.}
-        labels: {type: object, additionalProperties: {type: string}, description: Those of the override that sets the target.}
         dimension: {$ref: "#/components/schemas/Dimension"}
         key: {type: string}
         scope: {type: string}
@@ -1372,6 +1371,7 @@ components:
         region: {type: string}
         edge_count: {type: integer}
         load: {$ref: "#/components/schemas/LoadForecast"}
+        override_labels: {type: object, additionalProperties: {type: string}, description: Those of the contract's override that applies to the region.}
         min_probability: {type: number}
         max_probability: {type: number}
         cost: {$ref: "#/components/schemas/Cost"}

@@ -462,9 +462,11 @@ type ShardReply struct {
 	RankingTotal float64                `protobuf:"fixed64,14,opt,name=ranking_total,json=rankingTotal,proto3" json:"ranking_total,omitempty"`
 	Regions      map[string]*ShardReply `protobuf:"bytes,15,rep,name=regions,proto3" json:"regions,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// row_tuples has aggregate.Row.Tuple of the rows that have one, by the row's index.
-	RowTuples     map[uint32]*Tuple `protobuf:"bytes,30,rep,name=row_tuples,json=rowTuples,proto3" json:"row_tuples,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	UnknownHosts  []*UnknownHost    `protobuf:"bytes,70,rep,name=unknown_hosts,json=unknownHosts,proto3" json:"unknown_hosts,omitempty"`
-	CutOff        float64           `protobuf:"fixed64,90,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
+	RowTuples    map[uint32]*Tuple `protobuf:"bytes,30,rep,name=row_tuples,json=rowTuples,proto3" json:"row_tuples,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	UnknownHosts []*UnknownHost    `protobuf:"bytes,70,rep,name=unknown_hosts,json=unknownHosts,proto3" json:"unknown_hosts,omitempty"`
+	CutOff       float64           `protobuf:"fixed64,90,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
+	// Release 94e35a2e sends none.
+	PacketTotal   float64 `protobuf:"fixed64,142,opt,name=packet_total,json=packetTotal,proto3" json:"packet_total,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -663,6 +665,13 @@ func (x *ShardReply) GetUnknownHosts() []*UnknownHost {
 func (x *ShardReply) GetCutOff() float64 {
 	if x != nil {
 		return x.CutOff
+	}
+	return 0
+}
+
+func (x *ShardReply) GetPacketTotal() float64 {
+	if x != nil {
+		return x.PacketTotal
 	}
 	return 0
 }
@@ -1122,7 +1131,7 @@ const file_querypb_query_proto_rawDesc = "" +
 	"last_value\x18\x05 \x01(\x04R\tlastValue\x12'\n" +
 	"\x10is_row_per_group\x18\x06 \x01(\bR\risRowPerGroup\x12$\n" +
 	"\x0eipv4_host_bits\x18\a \x01(\rR\fipv4HostBits\x12$\n" +
-	"\x0eipv6_host_bits\x18\b \x01(\rR\fipv6HostBits\"\xcf\t\n" +
+	"\x0eipv6_host_bits\x18\b \x01(\rR\fipv6HostBits\"\xf3\t\n" +
 	"\n" +
 	"ShardReply\x12#\n" +
 	"\ris_mismatched\x18\x01 \x01(\bR\fisMismatched\x12\x1d\n" +
@@ -1154,7 +1163,8 @@ const file_querypb_query_proto_rawDesc = "" +
 	"\n" +
 	"row_tuples\x18\x1e \x03(\v2-.sketchmon.query.v1.ShardReply.RowTuplesEntryR\trowTuples\x12D\n" +
 	"\runknown_hosts\x18F \x03(\v2\x1f.sketchmon.query.v1.UnknownHostR\funknownHosts\x12\x17\n" +
-	"\acut_off\x18Z \x01(\x01R\x06cutOff\x1aZ\n" +
+	"\acut_off\x18Z \x01(\x01R\x06cutOff\x12\"\n" +
+	"\fpacket_total\x18\x8e\x01 \x01(\x01R\vpacketTotal\x1aZ\n" +
 	"\fRegionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x124\n" +
 	"\x05value\x18\x02 \x01(\v2\x1e.sketchmon.query.v1.ShardReplyR\x05value:\x028\x01\x1aW\n" +

@@ -59,9 +59,11 @@ type Check struct {
 	// Kind is fleet_budget, fleet_target, region_target, edge_target or watch.
 	Kind    string  `json:"kind"`
 	Outcome Outcome `json:"verdict"`
+	// Measure is that of a target or a watch. One with both errors has a check for each.
+	Measure traffic.Measure `json:"measure,omitempty"`
 	// Achieved and Limit are in Unit, which is samples_per_second or relative_error. For a target,
 	// Achieved is the error within which 95% of the checked keys of the worst scope are. It is the
-	// error of Key of Dimension, in the region or edge Scope.
+	// error of Key of Dimension, in the region or edge Scope. Under overrides, Limit is the target of that scope.
 	Achieved     float64           `json:"achieved"`
 	Limit        float64           `json:"limit"`
 	Unit         string            `json:"unit"`
@@ -112,33 +114,70 @@ func CheckEpoch(ctx context.Context, backend api.Backend, fleet api.FleetView, d
 		base:           query.Request{Epoch: &fleet.Epoch, Direction: direction, OmitMissing: true, IncludesRows: true},
 		dimensions:     slices.DeleteFunc(slices.Clone(status.Dimensions), traffic.Dimension.IsPair),
 		smallKeyFactor: max(agreed.KeyLists.ErrorFactor(), 1),
+		fleetPackets:   float64(total.Packets),
+		hasOverrides:   len(agreed.Overrides) > 0,
+		edgeTargets:    map[string]contract.Target{},
 	}
+	overrideLabels := listOverrideLabels(status, direction)
 	for _, region := range fleet.Regions {
 		if region.CoveredCount > 0 {
 			checker.regions = append(checker.regions, region.Region)
+			checker.edgeTargets[region.Region] = agreed.SelectTargets(overrideLabels[region.Region]).Edge
 		}
 	}
-	for _, kind := range []struct {
-		name   string
-		target contract.Target
-		check  func(context.Context, *Check, contract.Target) error
-	}{
-		{"fleet_target", agreed.Fleet, checker.checkFleet},
-		{"region_target", agreed.Region, checker.checkRegions},
-		{"edge_target", agreed.Edge, checker.checkEdges},
-	} {
-		if !kind.target.IsSet() {
-			continue
-		}
-		check := newErrorCheck(kind.name, kind.target.RelativeError)
-		if err := kind.check(ctx, &check, kind.target); err != nil {
+	for _, checker.base.Measure = range []traffic.Measure{traffic.Packets, traffic.Bytes} {
+		checks, err := checker.checkTargets(ctx, agreed)
+		if err != nil {
 			return nil, err
 		}
-		verdict.Checks = append(verdict.Checks, check)
+		watchChecks, err := checker.checkWatches(ctx, agreed.Watches)
+		if err != nil {
+			return nil, err
+		}
+		verdict.Checks = slices.Concat(verdict.Checks, checks, watchChecks)
 	}
-	watchChecks, err := checker.checkWatches(ctx, agreed.Watches)
-	verdict.Checks = append(verdict.Checks, watchChecks...)
-	return verdict, err
+	return verdict, nil
+}
+
+// listOverrideLabels returns the labels by which the current plan has selected each region's targets.
+func listOverrideLabels(status api.Status, direction traffic.Direction) map[string]traffic.Labels {
+	labels := map[string]traffic.Labels{}
+	plan := status.Allocation
+	if plan != nil && direction == traffic.Egress {
+		plan = plan.Egress
+	}
+	for index := 0; plan != nil && index < len(plan.Regions); index++ {
+		labels[plan.Regions[index].Region] = plan.Regions[index].OverrideLabels
+	}
+	return labels
+}
+
+// checkTargets returns a check for each kind of scope that has a target in the checker's measure.
+func (t targetChecker) checkTargets(ctx context.Context, agreed contract.Contract) (checks []Check, err error) {
+	var regionError, edgeError float64
+	for _, targets := range agreed.ListTargets() {
+		regionError = cmp.Or(regionError, targets.Region.SelectError(t.base.Measure))
+		edgeError = cmp.Or(edgeError, targets.Edge.SelectError(t.base.Measure))
+	}
+	for _, kind := range []struct {
+		name          string
+		relativeError float64
+		check         func(context.Context, *Check) error
+	}{
+		{"fleet_target", agreed.Fleet.SelectError(t.base.Measure), t.checkFleet},
+		{"region_target", regionError, t.checkRegions},
+		{"edge_target", edgeError, t.checkEdges},
+	} {
+		if kind.relativeError == 0 {
+			continue
+		}
+		check := t.newErrorCheck(kind.name, kind.relativeError)
+		if err := kind.check(ctx, &check); err != nil {
+			return nil, err
+		}
+		checks = append(checks, check)
+	}
+	return checks, nil
 }
 
 func checkBudget(fleet api.FleetView, total api.RegionLoad, isNewest bool) Check {
@@ -166,21 +205,27 @@ func checkBudget(fleet api.FleetView, total api.RegionLoad, isNewest bool) Check
 // targetChecker checks the intervals of one epoch.
 type targetChecker struct {
 	backend api.Backend
-	// base selects the epoch and the direction.
+	// base selects the epoch, the direction and the measure.
 	base query.Request
 	// dimensions are the pushed single fields, to which targets apply.
 	dimensions []traffic.Dimension
+	// fleetPackets gives the mean length at which a watch has its floor.
+	fleetPackets float64
 	// regions are those with a covered edge.
 	regions []string
 	// smallKeyFactor is how many times the floor's absolute error the contract allows a key below the floor.
 	smallKeyFactor float64
+	// With hasOverrides, each scope is held to the target that its answers state.
+	hasOverrides bool
+	// edgeTargets is by region. It only selects the edges to check.
+	edgeTargets map[string]contract.Target
 }
 
-func (t targetChecker) checkFleet(ctx context.Context, check *Check, _ contract.Target) error {
+func (t targetChecker) checkFleet(ctx context.Context, check *Check) error {
 	return t.checkScopes(ctx, check, []aggregate.Scope{{}}, fleetCheckedCount)
 }
 
-func (t targetChecker) checkRegions(ctx context.Context, check *Check, _ contract.Target) error {
+func (t targetChecker) checkRegions(ctx context.Context, check *Check) error {
 	var scopes []aggregate.Scope
 	for _, region := range t.regions {
 		scopes = append(scopes, aggregate.Scope{Region: region})
@@ -189,7 +234,7 @@ func (t targetChecker) checkRegions(ctx context.Context, check *Check, _ contrac
 	return t.checkScopes(ctx, check, scopes, regionCheckedCount)
 }
 
-func (t targetChecker) checkEdges(ctx context.Context, check *Check, target contract.Target) error {
+func (t targetChecker) checkEdges(ctx context.Context, check *Check) error {
 	loads := make([][]api.EdgeLoad, len(t.regions))
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(verdictConcurrency)
@@ -202,20 +247,29 @@ func (t targetChecker) checkEdges(ctx context.Context, check *Check, target cont
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	edges := slices.DeleteFunc(slices.Concat(loads...), func(edge api.EdgeLoad) bool {
-		return edge.Packets == 0 || edge.Reason != "" && !edge.Reason.IsDegradation()
-	})
-	// An edge's error grows with the packets that one sample or one rounded count stands for.
-	computeCoarseness := func(edge api.EdgeLoad) float64 {
-		return max(1/edge.Probability, edge.Quantum) / max(target.Floor(float64(edge.Packets)), 1)
+	type rankedEdge struct {
+		name       string
+		coarseness float64
 	}
-	slices.SortStableFunc(edges, func(a, b api.EdgeLoad) int { return cmp.Compare(computeCoarseness(b), computeCoarseness(a)) })
+	var edges []rankedEdge
+	for index, region := range t.regions {
+		target := t.edgeTargets[region]
+		relativeError := target.SelectError(t.base.Measure)
+		for _, edge := range loads[index] {
+			if relativeError > 0 && edge.Packets > 0 && (edge.Reason == "" || edge.Reason.IsDegradation()) {
+				// An edge's variance grows with the packets that one sample or one rounded count stands for.
+				varianceBudget := max(target.Floor(float64(edge.Packets)), 1) * relativeError * relativeError
+				edges = append(edges, rankedEdge{edge.Edge, max(1/edge.Probability, edge.Quantum) / varianceBudget})
+			}
+		}
+	}
+	slices.SortStableFunc(edges, func(a, b rankedEdge) int { return cmp.Compare(b.coarseness, a.coarseness) })
 	check.ScopeCount = len(edges)
 	checkedCount := 0
 	for batch := range slices.Chunk(edges[:min(len(edges), maxCheckedEdgeCount)], edgeBatchSize) {
 		var scopes []aggregate.Scope
 		for _, edge := range batch {
-			scopes = append(scopes, aggregate.Scope{Edge: edge.Edge})
+			scopes = append(scopes, aggregate.Scope{Edge: edge.name})
 		}
 		earlierCount := check.UnmetScopeCount
 		if err := t.checkScopes(ctx, check, scopes, edgeCheckedCount); err != nil {
@@ -251,6 +305,15 @@ func (t targetChecker) checkScopes(ctx context.Context, check *Check, scopes []a
 		return err
 	}
 	for scopeAnswers := range slices.Chunk(answers, max(len(t.dimensions), 1)) {
+		target := scopeAnswers[0].Target
+		if target == nil { // An override has removed it.
+			check.ScopeCount = max(check.ScopeCount-1, 0)
+			continue
+		}
+		errorLimit := check.Limit
+		if t.hasOverrides {
+			errorLimit = target.RelativeError
+		}
 		var large, small []keyError
 		for _, answer := range scopeAnswers {
 			for index := 0; answer.Target != nil && index < len(answer.Rows); index++ {
@@ -264,7 +327,7 @@ func (t targetChecker) checkScopes(ctx context.Context, check *Check, scopes []a
 			}
 		}
 		// The many small keys must not hide a miss among the few large ones.
-		if isMet := check.addKeys(large, small); !isMet && check.ScopeCount > 0 {
+		if isMet := check.addKeys(errorLimit, large, small); !isMet && check.ScopeCount > 0 {
 			check.UnmetScopeCount++
 		}
 	}
@@ -275,13 +338,14 @@ func (t targetChecker) checkScopes(ctx context.Context, check *Check, scopes []a
 func (t targetChecker) checkWatches(ctx context.Context, watches []contract.Watch) (checks []Check, err error) {
 	request := t.base
 	for _, watch := range watches {
-		if watch.Direction != request.Direction || !slices.Contains(t.dimensions, watch.Dimension) {
+		target := watch.Target()
+		if watch.Direction != request.Direction || target.SelectError(request.Measure) == 0 || !slices.Contains(t.dimensions, watch.Dimension) {
 			continue
 		}
 		request.Dimension = watch.Dimension
 		request.Keys = []string{watch.Key}
 		answer, err := t.backend.Query(ctx, request)
-		check := newErrorCheck("watch", watch.RelativeError)
+		check := t.newErrorCheck("watch", target.SelectError(request.Measure))
 		check.Dimension = watch.Dimension
 		check.Key = watch.Key
 		switch {
@@ -293,7 +357,7 @@ func (t targetChecker) checkWatches(ctx context.Context, watches []contract.Watc
 		case answer.Rows[0].Estimate.Value == 0 && watch.MinPackets == 0:
 			check.Note = "No traffic of the key was seen, and the watch has no min_packets."
 		default:
-			check.addKeys([]keyError{measureError(answer, 0, watch.MinPackets)})
+			check.addKeys(check.Limit, []keyError{measureError(answer, 0, target.ComputeFloor(request.Measure, answer.Total, t.fleetPackets))})
 		}
 		checks = append(checks, check)
 	}
@@ -315,12 +379,12 @@ func measureError(answer *query.Answer, index int, floor float64) keyError {
 }
 
 // newErrorCheck returns a check that has no key yet.
-func newErrorCheck(kind string, limit float64) Check {
-	return Check{Kind: kind, Outcome: OutcomeUnknown, Limit: limit, Unit: "relative_error", Note: "No key could be checked in this epoch."}
+func (t targetChecker) newErrorCheck(kind string, limit float64) Check {
+	return Check{Kind: kind, Measure: t.base.Measure, Outcome: OutcomeUnknown, Limit: limit, Unit: "relative_error", Note: "No key could be checked in this epoch."}
 }
 
-// addKeys counts the keys of groups, which it sorts, and reports whether requiredShare of each group is within the limit.
-func (c *Check) addKeys(groups ...[]keyError) (isMet bool) {
+// addKeys counts the keys of groups, which it sorts, and reports whether requiredShare of each group is within limit.
+func (c *Check) addKeys(limit float64, groups ...[]keyError) (isMet bool) {
 	isMet = true
 	for _, keyErrors := range groups {
 		if len(keyErrors) == 0 {
@@ -328,16 +392,16 @@ func (c *Check) addKeys(groups ...[]keyError) (isMet bool) {
 		}
 		slices.SortFunc(keyErrors, func(a, b keyError) int { return cmp.Compare(a.relativeError, b.relativeError) })
 		deciding := keyErrors[int(math.Ceil(requiredShare*float64(len(keyErrors))))-1]
-		isMet = isMet && deciding.relativeError <= c.Limit
-		if c.CheckedCount == 0 || deciding.relativeError > c.Achieved {
-			c.Achieved = deciding.relativeError
+		isMet = isMet && deciding.relativeError <= limit
+		if c.CheckedCount == 0 || deciding.relativeError/limit > c.Achieved/c.Limit {
+			c.Achieved, c.Limit = deciding.relativeError, limit
 			c.Dimension = deciding.answer.Dimension
 			c.Key = deciding.answer.Results[deciding.index].Key
 			c.Scope = deciding.answer.Region + deciding.answer.Edge
 		}
 		c.CheckedCount += len(keyErrors)
 		for _, key := range keyErrors {
-			if key.relativeError > c.Limit {
+			if key.relativeError > limit {
 				c.UnmetCount++
 			}
 		}

@@ -197,16 +197,17 @@ func (r *Router) newEngine(read ownRead, epoch traffic.Epoch, rangeCount int, ne
 		return nil, err
 	}
 	engine := &query.Engine{
-		Epoch:          epoch,
-		EpochCount:     rangeCount,
-		Schema:         schema.SketchSchema(),
-		Contract:       state.Catalog.Contract(epoch),
-		Customers:      customers,
-		Databases:      r.databases,
-		RankingCache:   &r.rankings,
-		CatalogVersion: state.Catalog.Version(),
-		CanPull:        true,
-		CanRefine:      rangeCount == 0 && traffic.EpochAt(r.member.ReadClock())-epoch <= traffic.Epoch(traffic.PullWindow/traffic.EpochDuration),
+		Epoch:            epoch,
+		EpochCount:       rangeCount,
+		Schema:           schema.SketchSchema(),
+		Contract:         state.Catalog.Contract(epoch),
+		FindRegionLabels: state.Catalog.RegionLabels,
+		Customers:        customers,
+		Databases:        r.databases,
+		RankingCache:     &r.rankings,
+		CatalogVersion:   state.Catalog.Version(),
+		CanPull:          true,
+		CanRefine:        rangeCount == 0 && traffic.EpochAt(r.member.ReadClock())-epoch <= traffic.Epoch(traffic.PullWindow/traffic.EpochDuration),
 	}
 	for _, number := range state.Catalog.ShardNumbers() {
 		engine.Shards = append(engine.Shards, &shardSource{

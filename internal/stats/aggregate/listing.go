@@ -25,7 +25,7 @@ func (w listWeights) addTable(table *summary.Table) {
 	var digests listDigests
 	if table.Weight() > table.ListedWeight() {
 		digests = table.Header.KeyList.Digests
-		unlisted.Packets.UnlistedWeight = unlisted.Packets.Weight
+		unlisted.Packets.UnlistedWeight, unlisted.Bytes.UnlistedWeight = unlisted.Packets.Weight, unlisted.Bytes.Weight
 		// Such a table rounds every mean length, also that of a listed key whose packets are exact.
 		listed.Bytes.Weight = max(listed.Bytes.Weight, float64(table.Header.MaxSampledBytes-table.Header.MinSampledBytes))
 	}

@@ -78,7 +78,11 @@ type Accuracy struct {
 	TargetError  float64 `json:"target_error"`
 	// PlannedError is the relative error stated for a key of FloorPackets that is placed in the worst way.
 	PlannedError float64 `json:"planned_error"`
-	// LimitedBy is empty if the plan meets the target.
+	// These three are the same for bytes. Each group of three is zero without a target in its measure.
+	FloorBytes       float64 `json:"floor_bytes,omitempty"`
+	ByteTargetError  float64 `json:"byte_target_error,omitempty"`
+	PlannedByteError float64 `json:"planned_byte_error,omitempty"`
+	// LimitedBy is empty if the plan meets the target in both measures.
 	LimitedBy Constraint `json:"gave_way_to,omitempty"`
 }
 
@@ -107,15 +111,28 @@ type EdgeExplanation struct {
 
 // RegionExplanation sums up a region's plan.
 type RegionExplanation struct {
-	Region         string       `json:"region"`
-	EdgeCount      int          `json:"edge_count"`
-	Load           LoadForecast `json:"load"`
-	MinProbability float64      `json:"min_probability"`
-	MaxProbability float64      `json:"max_probability"`
-	Cost           Cost         `json:"cost"`
+	Region string `json:"region"`
+	// OverrideLabels are those of the contract's override that applies to the region, if any.
+	OverrideLabels traffic.Labels `json:"override_labels,omitempty"`
+	EdgeCount      int            `json:"edge_count"`
+	Load           LoadForecast   `json:"load"`
+	MinProbability float64        `json:"min_probability"`
+	MaxProbability float64        `json:"max_probability"`
+	Cost           Cost           `json:"cost"`
 	// SurgeSampleRate is the fleet's sampled packets per second if the contract's surge hit this region.
 	SurgeSampleRate float64  `json:"surge_sample_rate"`
 	Accuracy        Accuracy `json:"accuracy"`
+}
+
+// TargetCost is what one target adds to the cost of the wider ones.
+type TargetCost struct {
+	// Target is one of the constraints that hold a sampling probability up.
+	Target Constraint `json:"target"`
+	// Labels are those of the override that sets the target, if any.
+	Labels traffic.Labels `json:"labels,omitempty"`
+	// ScopeCount is the number of regions or edges that have the target, or of watches.
+	ScopeCount int  `json:"scope_count"`
+	Cost       Cost `json:"cost"`
 }
 
 // Shortfall is a group of targets that the plan does not meet.
@@ -166,6 +183,10 @@ type FleetExplanation struct {
 	Regions         []RegionExplanation `json:"regions"`
 	Shortfalls      []Shortfall         `json:"shortfalls"`
 	Watches         []WatchExplanation  `json:"watches"`
+	// TargetCosts divides Cost among the targets, from the widest.
+	TargetCosts []TargetCost `json:"target_costs,omitempty"`
+	// BytePrice is the sampled packets that the plan spends to save one summary byte.
+	BytePrice float64 `json:"byte_price,omitempty"`
 	// Egress is set if an edge counts egress. The other fields then describe ingress, with its share of the budget.
 	Egress *FleetExplanation `json:"egress,omitempty"`
 }

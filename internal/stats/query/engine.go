@@ -23,6 +23,8 @@ type Engine struct {
 	EpochCount int
 	Schema     sketch.Schema
 	Contract   contract.Contract
+	// FindRegionLabels selects among Contract.Overrides. If it is nil, no region has labels.
+	FindRegionLabels func(region string) traffic.Labels
 	// Customers names customer IDs: the epoch's map, or any later one.
 	Customers *customer.Map
 	// Databases give the derived fields.
@@ -67,7 +69,7 @@ func (e *Engine) answerPlan(ctx context.Context, p *plan, request *Request) (_ *
 			parts = append(parts, &part{shard: shard})
 		}
 	}
-	scopeName, _ := selectTarget(&e.Contract, p.Scope)
+	scopeName := NameScope(p.Scope)
 	if facts := e.collectFacts(p, p.Scope); len(parts) == 0 && p.Scope != (aggregate.Scope{}) && !facts.IsRosterUnconfirmed() {
 		return nil, fmt.Errorf("%w: there is no %s %q in %s%.0w", ErrBadRequest, scopeName, request.Region+request.Edge, e.FormatEpochs(), ErrEmptyScope)
 	}
@@ -132,12 +134,13 @@ func (e *Engine) answerPlan(ctx context.Context, p *plan, request *Request) (_ *
 		return nil, err
 	}
 	answer.Partial = answer.Coverage.IsPartial()
-	answer.Target = e.findTarget(p, p.Scope, answer.Total)
-	answer.Results = e.buildResults(p, ranking.Ranking, answer.Target, e.findWatches(p))
+	targets := e.findTargets(p, p.Scope, listReplies(parts))
+	answer.Target = targets.scope
+	answer.Results = e.buildResults(p, ranking.Ranking, targets)
 	if request.IncludesRows {
 		answer.Rows = p.narrowRows(ranking.Rows, answer.Results)
 	}
-	e.refineResults(ctx, p, parts, ranking.Ranking, answer)
+	e.refineResults(ctx, p, parts, ranking.Ranking, targets, answer)
 	if p.SplitByRegion {
 		answer.Regions, err = e.splitByRegion(p, parts)
 	}
@@ -197,7 +200,7 @@ func (e *Engine) splitByRegion(p *plan, parts []*part) (answers []RegionAnswer, 
 		answer.Partial, answer.ExpectedCount, answer.CoveredCount = decided.IsPartial(), decided.ExpectedCount, decided.CoveredCount
 		answer.CoveredIDs = decided.CoveredIDs
 		if len(replies) > 0 {
-			answer.Results = e.buildResults(p, aggregate.Ranking{Rows: sumRows(replies, p.Keys)}, e.findTarget(p, scope, answer.Total), nil)
+			answer.Results = e.buildResults(p, aggregate.Ranking{Rows: sumRows(replies, p.Keys)}, e.findTargets(p, scope, replies))
 		}
 		answers = append(answers, answer)
 	}

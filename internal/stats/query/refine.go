@@ -38,7 +38,7 @@ func compareResults(a, b Result) int { return cmp.Compare(b.Estimate, a.Estimate
 
 // refineResults replaces coarse results of answer, which is from the ranking of pushedParts, by narrower
 // pulled ones. An edge without a reply keeps its pushed count. It leaves answer unchanged if the pull fails or covers other edges.
-func (e *Engine) refineResults(ctx context.Context, p *plan, pushedParts []*part, ranking aggregate.Ranking, answer *Answer) {
+func (e *Engine) refineResults(ctx context.Context, p *plan, pushedParts []*part, ranking aggregate.Ranking, targets scopeTargets, answer *Answer) {
 	if !e.mayRefine(p) || answer.Target == nil {
 		return
 	}
@@ -76,7 +76,7 @@ func (e *Engine) refineResults(ctx context.Context, p *plan, pushedParts []*part
 		return
 	}
 	lastEstimate := answer.Results[len(answer.Results)-1].Estimate
-	for i, result := range e.buildResults(&pulled, aggregate.Ranking{Rows: rows, Total: ranking.Total}, answer.Target, e.findWatches(p)) {
+	for i, result := range e.buildResults(&pulled, aggregate.Ranking{Rows: rows, Total: ranking.Total}, targets) {
 		if pushed := &answer.Results[indexes[i]]; result.Upper-result.Lower < pushed.Upper-pushed.Lower {
 			result.Key = pushed.Key
 			*pushed = result

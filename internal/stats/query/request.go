@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/rivermark/sketchmon/internal/contract"
 	"github.com/rivermark/sketchmon/internal/stats/aggregate"
 	"github.com/rivermark/sketchmon/internal/stats/coverage"
 	"github.com/rivermark/sketchmon/internal/stats/geo"
@@ -114,7 +113,7 @@ type Answer struct {
 	Confidence float64           `json:"confidence"`
 	// Databases names the database of each derived field in Dimension and Filters.
 	Databases []geo.Build `json:"databases,omitempty"`
-	// Target is nil if the contract sets none, as for bytes and pairs.
+	// Target is nil if the contract sets none in Measure, and for pairs.
 	Target *Target `json:"target,omitempty"`
 	// IsPulled is set if the edges counted the answer from their retained samples, on request.
 	IsPulled bool `json:"pulled"`
@@ -151,7 +150,7 @@ type Answer struct {
 // Target is the contract's target for the scope of an Answer.
 type Target struct {
 	RelativeError float64 `json:"relative_error"`
-	// Floor is in packets. A smaller key is held to the floor's absolute error.
+	// Floor is in the answer's measure. A smaller key is held to the floor's absolute error.
 	Floor float64 `json:"floor"`
 }
 
@@ -194,20 +193,14 @@ type RegionAnswer struct {
 	Results []Result `json:"results"`
 }
 
-// selectTarget returns the name of the kind of scope, and its target.
-func selectTarget(c *contract.Contract, scope aggregate.Scope) (string, contract.Target) {
-	switch {
-	case scope.Edge != "":
-		return "edge", c.Edge
-	case scope.Region != "":
-		return "region", c.Region
-	default:
-		return "fleet", c.Fleet
-	}
-}
-
 // NameScope returns the Answer.Scope of scope.
 func NameScope(scope aggregate.Scope) string {
-	name, _ := selectTarget(&contract.Contract{}, scope)
-	return name
+	switch {
+	case scope.Edge != "":
+		return "edge"
+	case scope.Region != "":
+		return "region"
+	default:
+		return "fleet"
+	}
 }

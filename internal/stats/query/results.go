@@ -5,39 +5,10 @@ import (
 
 	"github.com/rivermark/sketchmon/internal/stats/aggregate"
 	"github.com/rivermark/sketchmon/internal/stats/interval"
-	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
-func (p *plan) hasTarget() bool { return p.Measure == traffic.Packets && !p.Dimension.IsPair() }
-
-func (e *Engine) findTarget(p *plan, scope aggregate.Scope, totalPackets float64) *Target {
-	_, target := selectTarget(&e.Contract, scope)
-	if !target.IsSet() || !p.hasTarget() {
-		return nil
-	}
-	target.MinPackets *= float64(p.EpochCount)
-	return &Target{RelativeError: target.RelativeError, Floor: target.Floor(totalPackets)}
-}
-
-// findWatches returns the targets of the watched keys that the plan can return.
-func (e *Engine) findWatches(p *plan) map[traffic.KeyRange]Target {
-	if !p.hasTarget() || p.Derivation.isSet() || p.Scope != (aggregate.Scope{}) {
-		return nil
-	}
-	watches := map[traffic.KeyRange]Target{}
-	for _, watch := range e.Contract.Watches {
-		if watch.Direction != p.Direction || watch.Dimension != p.Dimension {
-			continue
-		}
-		// A watch whose key does not parse matches no result.
-		if keys, err := ParseKeyRange(watch.Dimension, watch.Key, e.Customers); err == nil {
-			watches[keys] = Target{RelativeError: watch.RelativeError, Floor: watch.MinPackets * float64(p.EpochCount)}
-		}
-	}
-	return watches
-}
-
-func (e *Engine) buildResults(p *plan, ranking aggregate.Ranking, target *Target, watches map[traffic.KeyRange]Target) []Result {
+func (e *Engine) buildResults(p *plan, ranking aggregate.Ranking, scoped scopeTargets) []Result {
+	target := scoped.scope
 	results := make([]Result, len(ranking.Rows))
 	mayRefine := e.mayRefine(p) && target != nil
 	for i, row := range ranking.Rows {
@@ -56,13 +27,13 @@ func (e *Engine) buildResults(p *plan, ranking aggregate.Ranking, target *Target
 		if target != nil {
 			targets = append(targets, *target)
 		}
-		if watch, isWatched := watches[row.Keys]; isWatched {
+		if watch, isWatched := scoped.watches[row.Keys]; isWatched {
 			targets = append(targets, watch)
 		}
 		// Large keys are few, so their share of misses varies the most. They get the stricter
 		// level wherever it costs no target. That interval contains the other, so the choice is safe.
-		row.Scope.IsStrict = target != nil && row.Estimate.Value >= target.Floor
-		if results[i] = p.boundRow(row, ranking, targets); row.Scope.IsStrict && !results[i].MeetsTarget {
+		row.Scope.IsStrict = scoped.isLarge(row, p.Measure)
+		if results[i] = p.boundRow(row, ranking, targets); row.Scope.IsStrict && len(targets) > 0 && !results[i].MeetsTarget {
 			row.Scope.IsStrict = false
 			results[i] = p.boundRow(row, ranking, targets)
 		}

@@ -66,6 +66,8 @@ type ShardReply struct {
 	IsRounded bool
 	// Total is the sum over all keys.
 	Total float64
+	// PacketTotal is that sum in packets, whatever the measure. Release 94e35a2e sends none.
+	PacketTotal float64
 	// CutOff estimates the counted traffic that may belong to a selected key, because its copies lack a field that is read.
 	CutOff float64
 	// Ranking has a row for each of ShardRequest.Keys, or else is the result of aggregate.Table.Rank.
@@ -145,7 +147,7 @@ func (s LocalShard) queryScope(request *ShardRequest, scope aggregate.Scope) (*S
 	if err != nil {
 		return nil, err
 	}
-	reply := &ShardReply{Revision: view.Revision, Coverage: view.Coverage, Total: view.Scopes.Select(request.Measure).Total}
+	reply := &ShardReply{Revision: view.Revision, Coverage: view.Coverage, Total: view.Scopes.Select(request.Measure).Total, PacketTotal: view.Scopes.Packets.Total}
 	if request.OmitMissing || scope != request.Scope {
 		reply.Coverage.Missing = nil
 	}

@@ -58,10 +58,16 @@ function formatCoverage(load) {
   return `${formatCount(load.covered_count)} of ${formatCount(load.expected_count)}`;
 }
 
+/** @param {number} packetError @param {number} byteError Either is 0 without such a target. */
+function formatErrors(packetError, byteError = 0) {
+  const texts = [packetError && `±${formatPercent(packetError)}`, byteError && `±${formatPercent(byteError)} of bytes`];
+  return texts.filter(Boolean).join(", ") || `±${formatPercent(0)}`;
+}
+
 /** @param {Schemas["Accuracy"] | undefined} accuracy */
 function createAccuracy(accuracy) {
-  if (!accuracy?.target_error) return "–";
-  const text = `±${formatPercent(accuracy.planned_error)}`;
+  if (!accuracy?.target_error && !accuracy?.byte_target_error) return "–";
+  const text = formatErrors(accuracy.planned_error, accuracy.planned_byte_error);
   return accuracy.gave_way_to ? createBadge("warning", `${text}: ${formatIdentifier(accuracy.gave_way_to)}`) : text;
 }
 
@@ -195,7 +201,7 @@ function createWatchPanel(watches) {
         ({ dimension, key }) => createLink(buildUrl({ ...NO_FILTERS, view: "key", dimension, key }), key),
       ],
       ["packets/s", "number", (watch) => formatQuantity(watch.packet_rate)],
-      ["Target", "number", (watch) => `±${formatPercent(watch.accuracy.target_error)}`],
+      ["Target", "number", ({ accuracy }) => formatErrors(accuracy.target_error, accuracy.byte_target_error)],
       [
         "Planned error",
         "number",

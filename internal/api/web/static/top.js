@@ -46,7 +46,7 @@ export function createToolbar(context) {
 function createTargetCard(answer) {
   if (!answer?.target) return undefined;
   const { floor, relative_error } = answer.target;
-  const note = `For keys above ${formatRate(floor, "packets", answer)}`;
+  const note = `For keys above ${formatRate(floor, answer.measure, answer)}`;
   return createCard("Accuracy target", `±${formatPercent(relative_error)}`, note);
 }
 

@@ -21,9 +21,10 @@ function formatValue({ unit }, value) {
 }
 
 /** @param {Schemas["Check"]} check */
-function createCheckName({ kind, dimension, key }) {
-  if (kind !== "watch") return CHECK_TITLES[kind];
-  return createLink(buildUrl({ ...NO_FILTERS, view: "key", dimension, key }), `Watch on ${key}`);
+function createCheckName({ kind, dimension, key, measure }) {
+  const suffix = measure === "bytes" ? ", bytes" : "";
+  if (kind !== "watch") return CHECK_TITLES[kind] + suffix;
+  return createLink(buildUrl({ ...NO_FILTERS, view: "key", dimension, key }), `Watch on ${key}${suffix}`);
 }
 
 /** @param {Schemas["Check"]} check */
