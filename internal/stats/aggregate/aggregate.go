@@ -62,8 +62,11 @@ type Report struct {
 	Edge traffic.EdgeID
 	// Summary has all of the edge's directions. It may be nil.
 	Summary *summary.Summary
-	// IsConflicted makes the edge missing with traffic.ReasonIdentityConflict.
+	// IsConflicted makes the edge missing with traffic.ReasonIdentityConflict, or degraded if a bundle has delivered it.
 	IsConflicted bool
+
+	// isInWholeBundle is set by Update.
+	isInWholeBundle bool
 }
 
 // Describe returns what the edge has counted in direction.
@@ -121,7 +124,7 @@ func (a *Aggregate) Add(edge traffic.EdgeID, s *summary.Summary) error {
 
 // Update records reports, each in constant time, and retains their summaries. A view has all of
 // them or none. It ignores every summary after an edge's first, and a conflict is permanent.
-// It fails, and records nothing, for another epoch or an edge that is not in the roster.
+// The members of a bundle are counted only if one call has them all. It fails, and records nothing, for another epoch or an edge that is not in the roster.
 func (a *Aggregate) Update(reports ...Report) error {
 	for _, report := range reports {
 		if report.Summary != nil && report.Summary.Epoch != a.config.Epoch {
@@ -134,6 +137,7 @@ func (a *Aggregate) Update(reports ...Report) error {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	var changeCount uint64
+	isWhole := a.findWholeBundles(reports)
 	for _, report := range reports {
 		index, isListed := a.config.Roster.indexByID[report.Edge]
 		if !isListed {
@@ -146,6 +150,7 @@ func (a *Aggregate) Update(reports ...Report) error {
 		known := &a.reports[index]
 		if known.Summary == nil && report.Summary != nil {
 			known.Summary = report.Summary
+			known.isInWholeBundle = report.Summary.Member != nil && isWhole[report.Summary.Member.First]
 			a.recordKeyLists(report.Summary)
 			a.directions |= report.Summary.Directions
 			a.summaryBytes.Add(int64(report.Summary.EncodedSize))

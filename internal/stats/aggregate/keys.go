@@ -25,11 +25,7 @@ func (t keyEstimator) findScope(row Row, measure traffic.Measure) interval.Scope
 			scope.UnlistedWeight = t.applyLists(scope, row.Keys, measure).UnlistedWeight
 		}
 	case t.edgeTable != nil && measure == traffic.Bytes && t.countPackets(row) > t.edgeTable.Weight():
-		// Rounding scales the packets that were sampled. Only those that sampling hid can be longer.
-		maxSampleBytes := t.edgeTable.UnroundedWeight() * float64(t.edgeTable.Header.MaxPacketBytes)
-		stepBytes := t.edgeTable.SentWeight() * row.Estimate.Value / t.countPackets(row)
-		stepBytes += t.edgeTable.ComputeSizeStepBytes(t.countPackets(row))
-		scope.Weight = min(max(maxSampleBytes, stepBytes), t.findScopes(row.Keys.First).Bytes.Weight)
+		scope.Weight = min(t.edgeTable.ComputeSentByteWeight(t.countPackets(row), row.Estimate.Value), t.findScopes(row.Keys.First).Bytes.Weight)
 	case isWatched:
 		scope = t.findScopes(row.Keys.First).Select(measure)
 	default:

@@ -22,6 +22,8 @@ type sourceSet struct {
 	tables      []*summary.Table
 	parameters  *Table
 	listWeights listWeights
+	// cut is nil unless the scope is one member of a bundle. It then replaces the entries of tables.
+	cut *summary.CutTable
 	// loadCoverage proves the coverage at revision. It must not be called during an update.
 	loadCoverage func() coverage.Counted
 }
@@ -48,8 +50,9 @@ func (a *Aggregate) updateSources(set *sourceSet, id viewID) *sourceSet {
 		}
 		status, table := a.classifyReport(&report, id.dimension)
 		if set.tally.AddStatus(report.edge, status); status.IsCounted() {
-			set.tables = append(set.tables, table)
-			set.listWeights.addTable(table)
+			if set.addTable(table); report.isInWholeBundle {
+				a.addMember(set, report.Summary, id)
+			}
 		}
 		return true
 	})
@@ -72,12 +75,17 @@ func (a *Aggregate) updateSources(set *sourceSet, id viewID) *sourceSet {
 	return set
 }
 
+func (s *sourceSet) addTable(table *summary.Table) {
+	s.tables = append(s.tables, table)
+	s.listWeights.addTable(table)
+}
+
 // classifyReport returns the status of report in dimension and the aggregate's direction, and its table, which may be nil.
 func (a *Aggregate) classifyReport(report *edgeReport, dimension traffic.Dimension) (coverage.Status, *summary.Table) {
 	source := report.Describe(a.direction)
 	var table *summary.Table
 	if source.IsUsable() {
-		table = report.Summary.SelectDirection(a.direction).FindTable(a.config.Schema, dimension)
+		table = a.findTable(&report.Report, dimension)
 	}
 	status := coverage.Classify(report.edge, a.direction, source, table != nil)
 	status.EstimateLoad(a.config.EstimateLoad, report.edge.ID, a.direction)

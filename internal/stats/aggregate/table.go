@@ -49,6 +49,8 @@ type Table struct {
 	withPossibleLoss lazy[*Table]
 	// edgeTable is the summary's table, in the view of one edge.
 	edgeTable *summary.Table
+	// cut replaces edgeTable if a bundle has delivered that edge.
+	cut *cutSource
 	// These caches are indexed by getMeasureIndex.
 	rankings, shortRankings [2]lazy[Ranking]
 	collisions              [2]lazy[float64]
@@ -95,6 +97,9 @@ type estimator interface {
 func (t *Table) selectEstimator() estimator {
 	if t.Hasher != nil {
 		return cellEstimator{t}
+	}
+	if t.cut != nil {
+		return cutEstimator{keyEstimator{t}}
 	}
 	return keyEstimator{t}
 }

@@ -95,6 +95,9 @@ func (a *Aggregate) ScanTable(direction traffic.Direction, scope Scope, dimensio
 	}
 	isFleetUnsummed := a.views[viewID{Scope{}, dimension}][direction].runningBytes.Load() == 0
 	return a.readCache(cache, id, a.Revision(), false, func() error {
+		if cache.sources.cut != nil {
+			return fmt.Errorf("edge %q has only a cut table, which no sum may read", scope.Edge)
+		}
 		sums, tableCount := cache.running, len(cache.sources.tables)
 		fleetID := fleetTableID{a.epochState, direction, dimension, cache.sources.revision}
 		if sums == nil && scope == (Scope{}) {
@@ -161,6 +164,9 @@ func (a *Aggregate) buildWholeView(cache *viewCache, id viewID, revision uint64,
 		}
 		var sorted []summary.Entry
 		switch added := set.tables[previous.tableCount:]; {
+		case set.cut != nil:
+			view = set.newView(nil)
+			return view.replaceWithCutTable(set.cut)
 		case len(added) == 0:
 			view = set.newView(nil)
 			view.Table = previous.Table

@@ -20,6 +20,8 @@ type Source struct {
 	HasSummary, HasDirection bool
 	// IsConflicted is set if two different summaries have arrived.
 	IsConflicted bool
+	// IsBundled is set if the edge's counts are in the tables of its site, from which a conflict cannot withdraw them.
+	IsBundled bool
 	// Missing is the reason that the summary gives for counting nothing, or empty.
 	Missing                traffic.Reason
 	CustomerMapDigest      uint64
@@ -48,6 +50,7 @@ func Describe(whole *summary.Summary, direction traffic.Direction) Source {
 	source := Source{
 		HasSummary:        true,
 		HasDirection:      true,
+		IsBundled:         sealed.Member != nil,
 		Missing:           sealed.Missing,
 		CustomerMapDigest: sealed.CustomerMapDigest,
 		PacketCount:       sealed.PacketCount,
@@ -100,7 +103,7 @@ func Classify(edge *traffic.Edge, direction traffic.Direction, source Source, ma
 	switch {
 	case !source.HasDirection && !edge.HasTraffic(direction):
 		status.IsExempt = true
-	case source.IsConflicted:
+	case source.IsConflicted && !source.IsBundled:
 		status.Missing = traffic.ReasonIdentityConflict
 	case !source.HasSummary:
 		status.Missing = traffic.ReasonNoSummary
@@ -111,7 +114,9 @@ func Classify(edge *traffic.Edge, direction traffic.Direction, source Source, ma
 	case !matchesSchema:
 		status.Missing = traffic.ReasonConfigurationMismatch
 	default:
-		status.Loss = source.Loss
+		if status.Loss = source.Loss; source.IsConflicted {
+			status.Loss.Reason = traffic.ReasonIdentityConflict
+		}
 	}
 	return status
 }

@@ -154,6 +154,9 @@ func (p *sizeProfile) boundSize(table *Table, quantum float64) (expectedBits, va
 		} else {
 			entryBits += float64(q.countSizeBits(level, table.Header.HasFineLengths))
 		}
+		if table.hasSlopeCodes() {
+			entryBits += slopeBits
+		}
 		// The probability is convex in the count, so the divisor is that of the bin's largest count.
 		largestCount := uint64(index)
 		if index >= directCountLimit {

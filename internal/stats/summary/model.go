@@ -16,7 +16,7 @@ type model struct {
 	compactionVariance, compactionSlope float64
 	minSize, maxSize                    float64
 	hasExactBytes, hasExemptKeys        bool
-	hasFineLengths                      bool
+	hasFineLengths, hasSlopeCodes       bool
 }
 
 func (t *Table) newModel() model {
@@ -32,6 +32,7 @@ func (t *Table) newModel() model {
 		hasExactBytes:      t.hasExactBytes(),
 		hasExemptKeys:      t.hasExemptKeys,
 		hasFineLengths:     t.Header.HasFineLengths,
+		hasSlopeCodes:      t.hasSlopeCodes(),
 	}
 }
 
@@ -44,15 +45,18 @@ func (m *model) splitLevel(level uint64) (*quantizer, uint64) {
 }
 
 // countSizeFieldBits returns the width of the size field of an entry.
-func (m *model) countSizeFieldBits(level uint64) uint {
+func (m *model) countSizeFieldBits(level uint64) (width uint) {
+	if m.hasSlopeCodes && level >= m.promotedLevelCount {
+		width = slopeBits
+	}
 	switch {
 	case m.hasExactBytes:
 		return countExactByteBits(float64(level+1), m.maxSize-m.minSize)
 	case m.maxSize == m.minSize:
-		return 0
+		return width
 	default:
 		q, level := m.splitLevel(level)
-		return q.countSizeBits(level, m.hasFineLengths)
+		return width + q.countSizeBits(level, m.hasFineLengths)
 	}
 }
 
@@ -63,9 +67,12 @@ func (m *model) computeCounts(level, code uint64, width uint) Counts {
 	if m.hasExactBytes {
 		return m.computeUnroundedCounts(count, count*m.minSize+float64(code))
 	}
-	packets := count * m.weight
+	packets, slope := count*m.weight, m.sampleWeight-1
+	if m.hasSlopeCodes && level >= q.promotedLevelCount {
+		slope, code, width = m.splitSlopeCode(code, width)
+	}
 	sizeStep := (m.maxSize - m.minSize) * sizeSpacings[width]
-	variance := packets*(m.sampleWeight-1) + roundingVariance*m.weight*m.weight
+	variance := packets*slope + roundingVariance*m.weight*m.weight
 	compaction := m.computeCompactionVariance(count, level < q.promotedLevelCount)
 	// An unlisted key has a level of m.quantizer only from the base of m.unlisted on, which rounding lowers by less than a step.
 	isListed := q == &m.quantizer && m.unlisted.quantum > 1 && (level < q.promotedLevelCount || count+float64(q.step) <= float64(m.unlisted.base))

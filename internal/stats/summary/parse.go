@@ -14,16 +14,15 @@ func Decode(encoded []byte) (*Summary, error) {
 	if len(encoded) > MaxBytes {
 		return nil, fmt.Errorf("%w: %d bytes exceed the limit of %d", ErrInvalid, len(encoded), MaxBytes)
 	}
-	first, err := Parse(encoded)
+	first, err := readSummary(&reader{data: encoded}, len(encoded), nil)
+	if err == nil {
+		err = first.checkEntryCount()
+	}
 	if err != nil {
 		return nil, err
 	}
-	entryCount := 0
 	for s := first; s != nil; s = s.next {
 		for i := range s.Tables {
-			if entryCount += s.Tables[i].EntryCount; entryCount > MaxEntryCount {
-				return nil, fmt.Errorf("%w: %d entries exceed the limit of %d", ErrInvalid, entryCount, MaxEntryCount)
-			}
 			if err := s.Tables[i].validate(); err != nil {
 				return nil, err
 			}
@@ -32,18 +31,39 @@ func Decode(encoded []byte) (*Summary, error) {
 	return first, nil
 }
 
+// checkEntryCount limits the entries of s and of the directions that follow it.
+func (s *Summary) checkEntryCount() error {
+	entryCount := 0
+	for ; s != nil; s = s.next {
+		for i := range s.Tables {
+			entryCount += s.Tables[i].EntryCount
+		}
+	}
+	if entryCount > MaxEntryCount {
+		return fmt.Errorf("%w: %d entries exceed the limit of %d", ErrInvalid, entryCount, MaxEntryCount)
+	}
+	return nil
+}
+
 // Parse is Decode without the size limits and without reading the entries. It is for a
-// summary that Decode has accepted before, or that this process sealed.
-func Parse(encoded []byte) (first *Summary, err error) {
-	r := reader{data: encoded}
-	identity := readIdentity(&r)
+// summary that Decode has accepted before, or that this process sealed. It also reads a stored member.
+func Parse(encoded []byte) (*Summary, error) {
+	if IsMember(encoded) {
+		return parseMember(encoded)
+	}
+	return readSummary(&reader{data: encoded}, len(encoded), nil)
+}
+
+// readSummary reads every direction, up to the end of r.
+func readSummary(r *reader, encodedSize int, member *Member) (first *Summary, err error) {
+	identity := readIdentity(r)
 	for link := &first; identity.Direction < traffic.DirectionCount; identity.Direction++ {
 		if !identity.Directions.Contains(identity.Direction) {
 			continue
 		}
-		s := &Summary{Header: readDirection(&r, identity), EncodedSize: len(encoded)}
+		s := &Summary{Header: readDirection(r, identity), EncodedSize: encodedSize, Member: member}
 		if s.Missing == "" {
-			s.readTables(&r)
+			s.readTables(r)
 		}
 		*link = s
 		link = &s.next

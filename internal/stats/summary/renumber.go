@@ -10,6 +10,9 @@ import (
 // RenumberCustomers makes each direction of s read as if it were counted under the customer map with digest, in which a customer
 // has the ID convertID(id). It must precede any other use of s. A count sketch cannot be renumbered, and retains its digest.
 func (s *Summary) RenumberCustomers(previousDigest, digest uint64, convertID func(uint32) uint32) {
+	if s != nil && s.Member != nil {
+		s.Member.Site.RenumberCustomers(previousDigest, digest, convertID)
+	}
 	for ; s != nil; s = s.next {
 		if s.Missing != "" || s.CustomerMapDigest != previousDigest || !s.findKind().ListsKeys() {
 			continue

@@ -35,6 +35,9 @@ type Options struct {
 	Budget Budget
 	// HasFineLengths is as in Header.
 	HasFineLengths bool
+
+	// slopeCodes is nil except in SealSite. It parallels the entries of each table.
+	slopeCodes map[traffic.Dimension][]uint8
 }
 
 // Seal rounds a measurement and encodes it, as a summary of one direction. It does not modify the
@@ -177,6 +180,7 @@ func (e *encoder) appendTables(header *Header, sources []sketch.Table, options O
 		tables[i] = Table{
 			Dimension: source.Dimension, Header: header, quantizer: newQuantizer(1), unlisted: newQuantizer(1),
 			threshold: max(source.Threshold, 1), compactionVariance: source.CompactionVariance,
+			isSite: options.slopeCodes != nil, slopeCodes: options.slopeCodes[source.Dimension],
 		}
 		if !header.findKind().ListsKeys() {
 			tables[i].Candidates = sortDistinctKeys(source.Candidates)
@@ -296,7 +300,7 @@ func (e *encoder) encodeCounts(table *Table, block []IndexedKey, entries []sketc
 	for i, key := range block {
 		counts[i], excessBytes[i] = entries[key.Index].Count, entries[key.Index].Bytes-entries[key.Index].Count*minSize
 	}
-	seed, hasCoarseKeys := e.random.Uint64(), table.unlisted.quantum > 1
+	seed, hasCoarseKeys, hasSlopeCodes := e.random.Uint64(), table.unlisted.quantum > 1, table.hasSlopeCodes()
 	for i, key := range block {
 		q, levelOffset := &table.quantizer, table.unlisted.promotedLevelCount
 		if hasCoarseKeys && table.isCoarse(&entries[key.Index]) {
@@ -311,6 +315,9 @@ func (e *encoder) encodeCounts(table *Table, block []IndexedKey, entries []sketc
 		} else if sizeRange > 0 {
 			width, fraction := q.countSizeBits(level, table.Header.HasFineLengths), float64(int64(excessBytes[i]))/(count*sizeRange)
 			sizes[i] = field{drawSizeCode(fraction, width, float64(uint32(random>>32))/(1<<32)), width}
+		}
+		if hasSlopeCodes && level >= q.promotedLevelCount {
+			sizes[i] = field{sizes[i].value | uint64(table.slopeCodes[key.Index])<<sizes[i].width, sizes[i].width + slopeBits}
 		}
 	}
 	e.stream.writeBlock(levels[:len(block)])

@@ -61,6 +61,8 @@ type Summary struct {
 	Tables []Table
 	// EncodedSize is the length of the encoding of all directions, in bytes.
 	EncodedSize int
+	// Member is nil unless the summary is the record that a bundle has in its place. All directions share it.
+	Member *Member
 
 	// next is the following direction, or nil.
 	next *Summary
@@ -98,12 +100,20 @@ type Entry struct {
 }
 
 // FindTable returns the table of dimension, or nil if the edge did not count that
-// dimension in the way that schema states.
+// dimension in the way that schema states. A Member has no such table: its counts are in its site's.
 func (s *Summary) FindTable(schema sketch.Schema, dimension traffic.Dimension) *Table {
-	if s.Sketch != schema.Kind || s.SketchDigest != s.findKind().ComputeDigest(schema.HashSecret) ||
-		dimension.HasCustomer() && s.CustomerMapDigest != schema.CustomerMapDigest {
+	if s.Member != nil || !s.matchesSchema(schema, dimension) {
 		return nil
 	}
+	return s.findTable(dimension)
+}
+
+func (s *Summary) matchesSchema(schema sketch.Schema, dimension traffic.Dimension) bool {
+	return s.Sketch == schema.Kind && s.SketchDigest == s.findKind().ComputeDigest(schema.HashSecret) &&
+		(!dimension.HasCustomer() || s.CustomerMapDigest == schema.CustomerMapDigest)
+}
+
+func (s *Summary) findTable(dimension traffic.Dimension) *Table {
 	for i := range s.Tables {
 		if s.Tables[i].Dimension == dimension {
 			return &s.Tables[i]

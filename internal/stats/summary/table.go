@@ -49,6 +49,11 @@ type Table struct {
 	stream []byte
 	// convertKey is nil unless RenumberCustomers has changed the keys of stream.
 	convertKey func(traffic.Key) traffic.Key
+	// isSite is set in the tables of a site. slopeCodes parallels the entries of such a table while it is being sealed.
+	isSite     bool
+	slopeCodes []uint8
+	// cut is set in the tables of a record, which then have no entries besides the unrounded ones.
+	cut *cutEntries
 }
 
 // Quantum returns the smallest estimate that the table sends, in packets.
@@ -76,6 +81,9 @@ func (t *Table) ListedWeight() float64 {
 
 // WatchedWeight is Weight for the UnroundedKeys.
 func (t *Table) WatchedWeight() float64 {
+	if t.isSite {
+		return 0 // The members' own tables have those keys.
+	}
 	if !t.hasExemptKeys {
 		return t.UnroundedWeight()
 	}
@@ -103,6 +111,13 @@ func (t *Table) ComputeSizeStepBytes(packetCount float64) float64 {
 	stepCount := math.Round(max(packetCount/t.Header.computeCountWeight()-float64(t.base), 0) / float64(t.step))
 	width := t.countSizeBits(t.promotedLevelCount+uint64(stepCount), t.Header.HasFineLengths)
 	return packetCount * float64(t.Header.MaxSampledBytes-t.Header.MinSampledBytes) * sizeSpacings[width]
+}
+
+// ComputeSentByteWeight is SentWeight for the bytes of a key that was not promoted. Rounding
+// scales the packets that were sampled. Only those that sampling hid can be longer.
+func (t *Table) ComputeSentByteWeight(packetCount, byteCount float64) float64 {
+	stepBytes := t.SentWeight()*byteCount/packetCount + t.ComputeSizeStepBytes(packetCount)
+	return max(t.UnroundedWeight()*float64(t.Header.MaxPacketBytes), stepBytes)
 }
 
 // UnroundedWeight is Weight without the quanta: that of sampling and compaction.
@@ -232,7 +247,7 @@ func canListKeys(dimension traffic.Dimension) bool {
 
 func readTable(r *reader, header *Header) Table {
 	dimension, flags := readTableFlags(r)
-	t := Table{Dimension: dimension, Header: header, quantizer: newQuantizer(1), unlisted: newQuantizer(1), threshold: 1}
+	t := Table{Dimension: dimension, Header: header, quantizer: newQuantizer(1), unlisted: newQuantizer(1), threshold: 1, isSite: r.isSite}
 	needsSingleField := flags&(tableFlagNamedKeys|tableFlagUnlistedQuantum|tableFlagExemptKeys) != 0 || !header.findKind().ListsKeys()
 	if !dimension.IsValid() || needsSingleField && !canListKeys(dimension) {
 		r.fail("a %s sketch has no table of %s with flags %#x", header.Sketch, t.Dimension, flags)
@@ -262,6 +277,9 @@ func readTable(r *reader, header *Header) Table {
 	}
 	t.EntryCount = int(r.readUvarint("entry count", 0, math.MaxInt32))
 	t.stream = r.readSection("table", math.MaxInt32)
+	if r.isRecord {
+		t.separateCutEntries(r)
+	}
 	return t
 }
 

@@ -28,6 +28,8 @@ type reader struct {
 	err  error
 	// version is that of the summary. Version 2 states the direction's flags before the identity.
 	version, version2Flags uint64
+	// isRecord is set for the record of a bundle's member, and isSite for that bundle's tables.
+	isRecord, isSite bool
 }
 
 func (r *reader) fail(format string, arguments ...any) {

@@ -1,0 +1,104 @@
+package bundle
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+
+	"github.com/rivermark/sketchmon/internal/parallel"
+	"github.com/rivermark/sketchmon/internal/stats/aggregate"
+	"github.com/rivermark/sketchmon/internal/stats/summary"
+)
+
+// Partition divides feeds, which are of distinct edges of one region, into the groups that Seal accepts. It retains their order.
+func Partition(feeds []*Feed) (groups [][]*Feed) {
+	var layouts [][]*Feed
+	for _, feed := range feeds {
+		index := slices.IndexFunc(layouts, func(layout []*Feed) bool { return layout[0].member.HasSameLayout(feed.member) })
+		if index < 0 {
+			index, layouts = len(layouts), append(layouts, nil)
+		}
+		layouts[index] = append(layouts[index], feed)
+	}
+	for _, layout := range layouts {
+		// Groups of equal size round more coarsely than full ones and a small rest.
+		groupCount := (len(layout) + MaxMemberCount - 1) / MaxMemberCount
+		maxLength := (len(layout) + groupCount - 1) / groupCount
+		for len(layout) > 0 {
+			length, byteCount := 1, len(layout[0].Record)
+			for ; length < min(len(layout), maxLength) && byteCount+len(layout[length].Record) <= maxRecordSumBytes; length++ {
+				byteCount += len(layout[length].Record)
+			}
+			groups, layout = append(groups, layout[:length:length]), layout[length:]
+		}
+	}
+	return groups
+}
+
+var sumsPool = sync.Pool{New: func() any { return new(aggregate.Sums) }}
+
+// Seal returns the bundle of feeds, which is a group of Partition or any part of one that is not empty. Records is in the
+// order of feeds. To choose between two results by their counts would bias those, but to repeat Seal for fewer feeds does not.
+func Seal(feeds []*Feed, random *rand.Rand) Bundle {
+	var b Bundle
+	for _, feed := range feeds {
+		b.Records = append(b.Records, feed.Record)
+	}
+	directions := feeds[0].member.Directions.List()
+	sections, seeds := make([][]byte, len(directions)), [2]uint64{random.Uint64(), random.Uint64()}
+	parallel.Run(len(directions), func(index int) {
+		direction := directions[index]
+		options := summary.SiteOptions{ByteLimit: summary.MaxBytes / len(directions)}
+		samples, allowances := make([]*summary.Summary, len(feeds)), make([]Allowance, len(feeds))
+		for i, feed := range feeds {
+			options.Members = append(options.Members, feed.member.SelectDirection(direction))
+			samples[i], allowances[i] = feed.samples.SelectDirection(direction), feed.allowances[direction]
+		}
+		options.Quantum = poolAllowances(allowances)
+		sections[index] = sealDirection(options, samples, rand.New(rand.NewPCG(seeds[0]+uint64(direction), seeds[1])))
+	})
+	b.Tables = sections[0]
+	for _, section := range sections[1:] {
+		b.Tables, _ = summary.Join(b.Tables, section) // The sections have one identity, and ascend.
+	}
+	return b
+}
+
+// poolAllowances returns the quantum of a bundle. The largest of the members' own quanta adds no more variance than
+// that member would have. Beyond it, the variance grows with the square of the quantum, and each member pays its share.
+func poolAllowances(allowances []Allowance) float64 {
+	var ownQuantum, share float64
+	siteQuantum := math.Inf(1)
+	for _, allowance := range allowances {
+		if ownQuantum = max(ownQuantum, allowance.Quantum); allowance.SiteShare > 0 {
+			share, siteQuantum = share+allowance.SiteShare, min(siteQuantum, allowance.SiteQuantum)
+		}
+	}
+	if share == 0 || siteQuantum <= ownQuantum {
+		return ownQuantum
+	}
+	return ownQuantum + (siteQuantum-ownQuantum)*math.Sqrt(min(share, 1))
+}
+
+// sealDirection adds samples, which parallels options.Members.
+func sealDirection(options summary.SiteOptions, samples []*summary.Summary, random *rand.Rand) []byte {
+	sums, entries := make([]*aggregate.Sums, len(samples[0].Tables)), make([][]summary.Entry, len(samples[0].Tables))
+	parallel.Run(len(sums), func(index int) {
+		sums[index] = sumsPool.Get().(*aggregate.Sums)
+		sums[index].Reset()
+		var columns summary.Columns
+		for i, member := range options.Members {
+			columns.Reset()
+			_ = samples[i].Tables[index].AppendColumns(&columns) // ParseFeed has decoded the table.
+			member.ScaleSamples(columns.Counts)
+			sums[index].Add(&columns)
+		}
+		entries[index] = sums[index].ListEntries()
+	})
+	encoded := summary.SealSite(options, entries, random)
+	for _, used := range sums {
+		sumsPool.Put(used)
+	}
+	return encoded
+}
