@@ -16,6 +16,7 @@ import (
 func newBenchCommand() *cobra.Command {
 	var options benchmark.Options
 	var reportPath, alertsPath string
+	var replayed replayFlags
 	spec := &options.Cluster.Workload
 	command := &cobra.Command{
 		Use:   "bench",
@@ -32,6 +33,7 @@ func newBenchCommand() *cobra.Command {
 				}
 			}
 			options.Cluster.Progress = command.ErrOrStderr()
+			options.Cluster.Replay = replayed.buildOptions(*spec)
 			options.Check.Seed = spec.Seed
 			report, err := benchmark.Run(command.Context(), options)
 			if report == nil {
@@ -52,6 +54,7 @@ func newBenchCommand() *cobra.Command {
 	flags.StringVar(&options.RealEdgeExecutable, "real-edge-binary", "", "`path` of the sketchmon that runs those edges (default: this one)")
 	flags.StringVar(&alertsPath, "alerts", "", "measure with the alert rules in this YAML `file`")
 	flags.StringVar(&reportPath, "report", "", "also write every epoch's statistics to this JSON `file`")
+	replayed.declare(command)
 	addCheckFlags(command, &options.Check)
 	return command
 }

@@ -16,11 +16,15 @@ import (
 func newLoadgenCommand() *cobra.Command {
 	var spec workload.Spec
 	var config loadgen.HostConfig
+	var replayed replayFlags
 	command := &cobra.Command{
-		Use:   "loadgen (--scenario NAME | --trace FILE) --credentials DIR --spool DIR --first-epoch N",
+		Use:   "loadgen (--scenario NAME | --trace FILE) --credentials DIR (--spool DIR | --replay) --first-epoch N",
 		Short: "Run a slice of a simulated fleet against a cluster",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			if config.Replay = replayed.buildOptions(spec); config.Replay == nil && config.SpoolDirectory == "" {
+				return errors.New("--spool is required without --replay")
+			}
 			fleet, err := workload.Load(spec)
 			if err != nil {
 				return err
@@ -36,10 +40,12 @@ func newLoadgenCommand() *cobra.Command {
 	flags.IntVar(&config.Slice, "slice", 0, "this process's slice, from 0: the edges whose index modulo --slices is this")
 	flags.BoolVar(&config.IsContiguous, "contiguous", false, "make each slice a block of consecutive edges, which keeps regions together")
 	flags.DurationVar(&config.FloodInterval, "flood-interval", 0, "start a flood for loadgen alerts at this interval; loadgen check does not expect its packets")
+	flags.IntVar(&config.UnreachableEdgeCount, "unreachable-edges", 0, "start this many edges of the whole fleet in no slice")
 	flags.IntVar(&config.SliceCount, "slices", 1, "number of processes that share the fleet")
 	cobra.CheckErr(command.MarkFlagRequired("credentials"))
-	cobra.CheckErr(command.MarkFlagRequired("spool"))
-	command.AddCommand(newLoadgenEnrollCommand(), newLoadgenCheckCommand(), newLoadgenAlertsCommand())
+	replayed.declare(command)
+	command.MarkFlagsMutuallyExclusive("replay", "flood-interval")
+	command.AddCommand(newLoadgenPrepareCommand(), newLoadgenEnrollCommand(), newLoadgenCheckCommand(), newLoadgenAlertsCommand())
 	return command
 }
 
@@ -76,6 +82,7 @@ func addCheckFlags(command *cobra.Command, config *loadgen.CheckConfig) {
 	flags := command.Flags()
 	flags.IntVar(&config.EpochCount, "epochs", 6, "number of measured epochs")
 	flags.IntVar(&config.IntervalEpochCount, "interval-epochs", 30, "check the intervals of this many last epochs; totals are checked in all")
+	flags.IntVar(&config.UnreachableEdgeCount, "unreachable-edges", 0, "number of edges that do not report, and do not count against freshness")
 	flags.IntVar(&config.ClientCount, "clients", 0, "number of concurrent API clients")
 	flags.DurationVar(&config.ClientInterval, "client-interval", 100*time.Millisecond, "time between one client's queries; 0 sends them back to back")
 }
@@ -83,6 +90,7 @@ func addCheckFlags(command *cobra.Command, config *loadgen.CheckConfig) {
 func newLoadgenCheckCommand() *cobra.Command {
 	var spec workload.Spec
 	var config loadgen.CheckConfig
+	var replayed replayFlags
 	command := &cobra.Command{
 		Use:   "check (--scenario NAME | --trace FILE) --first-epoch N",
 		Short: "Measure a cluster that runs a simulated fleet, compare its answers with the truth, and print JSON",
@@ -93,9 +101,12 @@ func newLoadgenCheckCommand() *cobra.Command {
 	addCheckFlags(command, &config)
 	command.Flags().IntVar(&config.StartEpoch, "start", 0, "the workload's `epoch` at which to start; without --audit, no earlier than the present")
 	command.Flags().BoolVar(&config.IsAuditOnly, "audit", false, "check past epochs at once, and measure no freshness or cost")
-	command.Flags().IntVar(&config.UnreachableEdgeCount, "unreachable-edges", 0, "number of edges that are known to be cut off")
+	replayed.declare(command)
 	return setClientAction(command, false, func(ctx context.Context, s *session) error {
 		fleet, err := workload.Load(spec)
+		if options := replayed.buildOptions(spec); options != nil && err == nil {
+			fleet, err = fleet.Repeat(options.Cycle)
+		}
 		if err != nil {
 			return err
 		}

@@ -47,7 +47,7 @@ type RealEdgeCost struct {
 // Report is the result of a run.
 type Report struct {
 	*loadgen.CheckReport
-	// The CPU seconds of the whole fleet, and of the costliest measured edge, in the epoch with the most sampled packets.
+	// The CPU seconds of the whole fleet, and of the costliest measured edge, in the epoch with the most sampled packets. They are 0 in a replay.
 	FleetCPUSeconds   float64 `json:"fleet_cpu_seconds"`
 	MaxEdgeCPUSeconds float64 `json:"max_edge_cpu_seconds"`
 	// RealEdges is nil without Options.RealEdgeEpochCount.
@@ -65,6 +65,10 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 			return nil, fmt.Errorf("real edges require root on Linux: %w", err)
 		}
 	}
+	if options.Cluster.Replay != nil && options.RealEdgeEpochCount > 0 {
+		return nil, errors.New("real edges cannot be measured in a replay")
+	}
+	options.Cluster.UnreachableEdgeCount = options.Check.UnreachableEdgeCount
 	running, err := cluster.Start(ctx, options.Cluster)
 	if err != nil {
 		return nil, err
@@ -81,6 +85,9 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 		return nil, errors.Join(checkErr, running.Stop())
 	}
 	report := &Report{CheckReport: checked}
+	if options.Cluster.Replay != nil {
+		return report, errors.Join(checkErr, running.Stop())
+	}
 	cpu, loads, err := prepareEdgeMeter(ctx, running, checked)
 	if err == nil && options.RealEdgeEpochCount > 0 {
 		report.RealEdges, err = measureRealEdges(ctx, running, options, cpu.epoch, loads)
@@ -162,8 +169,10 @@ func (r *Report) WriteText(output io.Writer) error {
 	}
 	addMeanAndMax("coordinator_cores", func(e loadgen.EpochStatistics) float64 { return e.CoordinatorCPUSeconds / epochSeconds })
 	addMeanAndMax("coordinator_memory_bytes", func(e loadgen.EpochStatistics) float64 { return e.CoordinatorMemoryBytes })
-	addLine("busiest_edge_cores", r.MaxEdgeCPUSeconds/epochSeconds)
-	addLine("fleet_edge_cores", r.FleetCPUSeconds/epochSeconds)
+	if r.FleetCPUSeconds > 0 {
+		addLine("busiest_edge_cores", r.MaxEdgeCPUSeconds/epochSeconds)
+		addLine("fleet_edge_cores", r.FleetCPUSeconds/epochSeconds)
+	}
 	if cost := r.RealEdges; cost != nil {
 		addLine("fleet_quiet_process_cores", cost.QuietProcessCores)
 		addLine("fleet_busy_process_cores", cost.BusyProcessCores)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/rivermark/sketchmon/internal/lab/cluster"
 	"github.com/rivermark/sketchmon/internal/lab/loadgen"
+	"github.com/rivermark/sketchmon/internal/lab/replay"
 	"github.com/rivermark/sketchmon/internal/lab/workload"
 	"github.com/rivermark/sketchmon/internal/testkit"
 )
@@ -18,6 +19,7 @@ func TestRunMeasuresRealCluster(t *testing.T) {
 	if testing.Short() {
 		t.Skip("runs a cluster for two epochs")
 	}
+	t.Parallel()
 	executable := filepath.Join(t.TempDir(), "sketchmon")
 	testkit.RequireNoError(t, testkit.BuildExecutable(executable))
 	const edgeCount = 8
@@ -45,5 +47,27 @@ func TestRunMeasuresRealCluster(t *testing.T) {
 	var text strings.Builder
 	if err := report.WriteText(&text); err != nil || !strings.HasSuffix(text.String(), fmt.Sprintf("\nsampled_packets_mean %d\n", epoch.SampledPackets)) {
 		t.Errorf("error %v and output %q, expected the sampled packets last", err, text.String())
+	}
+}
+
+func TestRunChecksReplayedTotals(t *testing.T) {
+	if testing.Short() {
+		t.Skip("runs a cluster for two epochs")
+	}
+	t.Parallel()
+	executable := filepath.Join(t.TempDir(), "sketchmon")
+	testkit.RequireNoError(t, testkit.BuildExecutable(executable))
+	const edgeCount = 8
+	report, err := Run(t.Context(), Options{
+		Cluster: cluster.Options{
+			Executable: executable, Workload: workload.Spec{Scenario: workload.Clients, EdgeCount: edgeCount, Seed: 1, HasEgress: true},
+			Replay: &replay.Options{Cycle: workload.Cycle{FirstEpoch: 1, EpochCount: 2}},
+		},
+		Check: loadgen.CheckConfig{EpochCount: 1, IntervalEpochCount: 1, UnreachableEdgeCount: 1},
+	})
+	testkit.RequireNoError(t, err)
+	epoch := report.Epochs[0]
+	if final := epoch.Final; !epoch.IsFresh || final.CoveredCount != edgeCount-1 || !final.Partial || final.Total == 0 || final.Total != float64(final.TrueTotal) {
+		t.Errorf("statistics %+v and answer %+v, expected a fresh answer with the true total of all edges but one", epoch.LiveStatistics, final)
 	}
 }

@@ -3,6 +3,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,6 +18,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/api"
 	"github.com/rivermark/sketchmon/internal/api/client"
 	"github.com/rivermark/sketchmon/internal/lab/loadgen"
+	"github.com/rivermark/sketchmon/internal/lab/replay"
 	"github.com/rivermark/sketchmon/internal/lab/workload"
 	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/traffic"
@@ -33,7 +35,11 @@ type Options struct {
 	// Directory receives all files and is kept. The default is a temporary one, which Stop removes.
 	Directory string
 	Workload  workload.Spec
-	Sketch    traffic.SketchKind
+	// Replay, unless nil, selects prepared summaries of Workload. Start prepares the file, by default in Directory.
+	Replay *replay.Options
+	// UnreachableEdgeCount edges are enrolled and never started.
+	UnreachableEdgeCount int
+	Sketch               traffic.SketchKind
 	// ShardCount is the number of groups of three machines, and each runs ShardsPerGroup shards.
 	ShardCount, ShardsPerGroup int
 	Retention                  time.Duration
@@ -102,6 +108,11 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	if c.options.Replay != nil {
+		if err := c.prepareReplay(ctx); err != nil {
+			return err
+		}
+	}
 	if err := c.startCoordinators(); err != nil {
 		return err
 	}
@@ -117,6 +128,24 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 		return err
 	}
 	return c.startEdges(ctx, loadDuration)
+}
+
+// prepareReplay writes the file that the edges' processes read, and makes c.Workload the traffic that they then report.
+func (c *Cluster) prepareReplay(ctx context.Context) (err error) {
+	if sketch := cmp.Or(c.options.Sketch, traffic.DefaultSketch); sketch != traffic.DefaultSketch {
+		return fmt.Errorf("the sketch is %s, and only summaries of %s can be replayed", sketch, traffic.DefaultSketch)
+	}
+	options := *c.options.Replay
+	options.Spec, options.Path = c.options.Workload, cmp.Or(options.Path, filepath.Join(c.Directory, "summaries.replay"))
+	c.options.Replay = &options
+	c.printf("Preparing the summaries in %s.\n", options.Path)
+	if err := replay.Prepare(ctx, c.Workload, options); err != nil {
+		return err
+	}
+	if c.Workload, err = c.Workload.Repeat(options.Cycle); err == nil {
+		c.Workload.ComputeCycleTotals()
+	}
+	return err
 }
 
 func (c *Cluster) startEdges(ctx context.Context, loadDuration time.Duration) error {
@@ -146,7 +175,12 @@ func (c *Cluster) startEdges(ctx context.Context, loadDuration time.Duration) er
 			"--regions", strconv.Itoa(spec.RegionCount), "--customers", strconv.Itoa(spec.CustomerCount),
 		}
 	}
-	processCount := countEdgeProcesses(edgeCount)
+	source = append(source, "--unreachable-edges", strconv.Itoa(c.options.UnreachableEdgeCount))
+	if options := c.options.Replay; options != nil {
+		source = append(source, "--replay", "--replay-file", options.Path,
+			"--replay-start", strconv.Itoa(options.Cycle.FirstEpoch), "--replay-epochs", strconv.Itoa(options.Cycle.EpochCount))
+	}
+	processCount := countEdgeProcesses(edgeCount, c.options.Replay != nil)
 	for index := range processCount {
 		name := fmt.Sprintf("edges-%d", index+1)
 		started, err := c.startProcess(name, nil, append([]string{

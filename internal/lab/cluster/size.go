@@ -5,6 +5,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/rivermark/sketchmon/internal/lab/replay"
 	"github.com/rivermark/sketchmon/internal/lab/workload"
 )
 
@@ -36,8 +37,11 @@ func estimateStartupTime(edgeCount int) time.Duration {
 	return baseTime + cpuTimePerEdge*time.Duration(edgeCount/runtime.GOMAXPROCS(0))
 }
 
-func countEdgeProcesses(edgeCount int) int {
+func countEdgeProcesses(edgeCount int, isReplayed bool) int {
 	perProcess := max(1, min(maxEdgesPerProcess, readFileLimit()/(filesPerEdge+1)))
+	if isReplayed {
+		perProcess = max(1, min(replay.MaxEdgeCount, readFileLimit()/(CoordinatorsPerShard+1)))
+	}
 	return (edgeCount + perProcess - 1) / perProcess
 }
 

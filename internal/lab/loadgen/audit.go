@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/lab/audit"
+	"github.com/rivermark/sketchmon/internal/lab/workload"
 	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
@@ -37,15 +38,25 @@ type auditor struct {
 	// livePartial is a partial answer that backfill may later replace, with its covered edges.
 	livePartial        *query.Answer
 	livePartialIndexes []int
+	// egress is nil unless this audits the ingress of a workload with both directions.
+	egress *auditor
 }
 
 func (o *observer) newAuditor(statistics *EpochStatistics) *auditor {
-	a := &auditor{wasCovered: make([]bool, len(o.workload.Edges)), statistics: statistics}
-	a.Auditor = audit.NewAuditor(o.workload, o.FirstEpoch, a.addViolation)
-	a.EdgeIndexes = o.edgeIndexes
+	a := o.newDirectionAuditor(o.workload, statistics)
+	if o.workload.Egress != nil {
+		a.egress = o.newDirectionAuditor(o.workload.Egress, statistics)
+	}
 	for _, total := range a.LoadTotals(o.FirstEpoch + traffic.Epoch(statistics.Epoch)) {
 		statistics.TruePackets += total.Packets
 	}
+	return a
+}
+
+func (o *observer) newDirectionAuditor(w *workload.Workload, statistics *EpochStatistics) *auditor {
+	a := &auditor{wasCovered: make([]bool, len(w.Edges)), statistics: statistics}
+	a.Auditor = audit.NewAuditor(w, o.FirstEpoch, a.addViolation)
+	a.EdgeIndexes = o.edgeIndexes
 	return a
 }
 
@@ -86,7 +97,7 @@ func (a *auditor) inspect(answer *query.Answer) (statistics *AnswerStatistics, c
 	return statistics, coveredIndexes
 }
 
-// auditTotals inspects the epoch's present answer in each measure.
+// auditTotals inspects the epoch's present answer in each measure, and the packets of any egress.
 func (a *auditor) auditTotals(ctx context.Context, querier audit.Querier, epoch traffic.Epoch) error {
 	for _, measure := range []traffic.Measure{traffic.Bytes, traffic.Packets} {
 		answer, err := querier.Query(ctx, query.Request{Epoch: &epoch, Dimension: traffic.DstPort, Measure: measure, Limit: 1})
@@ -97,6 +108,14 @@ func (a *auditor) auditTotals(ctx context.Context, querier audit.Querier, epoch 
 			a.statistics.Final = statistics
 		}
 	}
+	if a.egress == nil {
+		return nil
+	}
+	answer, err := querier.Query(ctx, query.Request{Epoch: &epoch, Dimension: traffic.DstPort, Direction: traffic.Egress, Limit: 1})
+	if err != nil {
+		return fmt.Errorf("audit the egress of epoch %d: %w", epoch, err)
+	}
+	a.egress.inspect(answer)
 	return nil
 }
 

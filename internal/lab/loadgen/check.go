@@ -109,6 +109,7 @@ func Check(ctx context.Context, w *workload.Workload, config CheckConfig) (*Chec
 		return nil, err
 	}
 	defer apiClient.Close()
+	w.ComputeCycleTotals()
 	o := &observer{config, w, w.IndexEdgeNames(), apiClient}
 	status, statusErr := apiClient.Status(ctx)
 	current, contractErr := apiClient.Contract(ctx)

@@ -16,6 +16,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/edge"
 	"github.com/rivermark/sketchmon/internal/edge/meter"
 	"github.com/rivermark/sketchmon/internal/edge/samples"
+	"github.com/rivermark/sketchmon/internal/lab/replay"
 	"github.com/rivermark/sketchmon/internal/lab/workload"
 	"github.com/rivermark/sketchmon/internal/setup/credential"
 	"github.com/rivermark/sketchmon/internal/traffic"
@@ -39,6 +40,10 @@ type HostConfig struct {
 	IsContiguous      bool
 	// FloodInterval is as in workload.Input, for ingress.
 	FloodInterval time.Duration
+	// UnreachableEdgeCount edges, which are spread evenly over the fleet, run in no slice.
+	UnreachableEdgeCount int
+	// Replay, unless nil, selects prepared summaries in place of production edges.
+	Replay *replay.Options
 }
 
 func (c HostConfig) listEdgeIndexes(edgeCount int) (indexes []int) {
@@ -51,7 +56,9 @@ func (c HostConfig) listEdgeIndexes(edgeCount int) (indexes []int) {
 		stride = 1
 	}
 	for index := first; index < end; index += stride {
-		indexes = append(indexes, index)
+		if index*c.UnreachableEdgeCount/edgeCount == (index+1)*c.UnreachableEdgeCount/edgeCount {
+			indexes = append(indexes, index)
+		}
 	}
 	return indexes
 }
@@ -62,8 +69,15 @@ func Host(ctx context.Context, w *workload.Workload, config HostConfig) error {
 	if config.Slice < 0 || config.Slice >= config.SliceCount || config.SliceCount > len(w.Edges) {
 		return fmt.Errorf("slice %d of %d slices is invalid: slices count from 0, and there are %d edges", config.Slice, config.SliceCount, len(w.Edges))
 	}
-	if len(w.Edges) > config.SliceCount*MaxHostedEdgeCount {
-		return fmt.Errorf("%d slices cannot host %d edges: a process hosts at most %d", config.SliceCount, len(w.Edges), MaxHostedEdgeCount)
+	if config.UnreachableEdgeCount < 0 || config.UnreachableEdgeCount >= len(w.Edges) {
+		return fmt.Errorf("%d unreachable edges are outside [0, %d]", config.UnreachableEdgeCount, len(w.Edges)-1)
+	}
+	maxEdgeCount := MaxHostedEdgeCount
+	if config.Replay != nil {
+		maxEdgeCount = replay.MaxEdgeCount
+	}
+	if len(w.Edges) > config.SliceCount*maxEdgeCount {
+		return fmt.Errorf("%d slices cannot host %d edges: a process hosts at most %d", config.SliceCount, len(w.Edges), maxEdgeCount)
 	}
 	credentials := map[int]credential.Credential{}
 	for _, index := range config.listEdgeIndexes(len(w.Edges)) {
@@ -71,6 +85,14 @@ func Host(ctx context.Context, w *workload.Workload, config HostConfig) error {
 		if credentials[index], err = credential.Load(client.CredentialPath(config.CredentialDirectory, w.Edges[index].Name)); err != nil {
 			return err
 		}
+	}
+	if config.Replay != nil {
+		set, err := replay.Load(ctx, w, *config.Replay, config.listEdgeIndexes(len(w.Edges)))
+		if err != nil {
+			return err
+		}
+		slog.Info("replaying edges", "edge_count", len(credentials), "slice", config.Slice, "first_epoch", config.FirstEpoch)
+		return set.Run(ctx, credentials, config.FirstEpoch)
 	}
 	// Slices may share SpoolDirectory, but a cache deletes the files that it does not use.
 	cacheDirectory := filepath.Join(config.SpoolDirectory, fmt.Sprintf(".customers-%d", config.Slice))

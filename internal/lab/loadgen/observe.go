@@ -107,8 +107,8 @@ func (o *observer) observeEpoch(ctx context.Context, a *auditor) error {
 	if err := sleepUntil(ctx, epoch.End()); err != nil {
 		return err
 	}
-	statistics.IsFresh = o.waitForFreshAnswer(ctx, epoch, a)
-	statistics.FreshnessSeconds = min(time.Since(epoch.End()), freshnessTimeout).Seconds()
+	freshness := o.waitForFreshAnswer(ctx, epoch, a)
+	statistics.IsFresh, statistics.FreshnessSeconds = freshness < freshnessTimeout, freshness.Seconds()
 	o.waitForDefaultEpoch(ctx, epoch)
 	statistics.DefaultSeconds = min(time.Since(epoch.End()), freshnessTimeout).Seconds()
 	// The rest waits until the coordinators are idle.
@@ -153,7 +153,8 @@ func (o *observer) waitForDefaultEpoch(ctx context.Context, epoch traffic.Epoch)
 }
 
 // waitForFreshAnswer polls until the epoch's top source prefixes, from the largest table, cover enough edges.
-func (o *observer) waitForFreshAnswer(ctx context.Context, epoch traffic.Epoch, a *auditor) bool {
+// It returns the time from the epoch's end to the arrival of that answer, or freshnessTimeout.
+func (o *observer) waitForFreshAnswer(ctx context.Context, epoch traffic.Epoch, a *auditor) (freshness time.Duration) {
 	ctx, cancel := context.WithDeadline(ctx, epoch.End().Add(freshnessTimeout))
 	defer cancel()
 	requiredCount := int(math.Ceil(freshShare * float64(len(o.workload.Edges)-o.UnreachableEdgeCount)))
@@ -166,6 +167,7 @@ func (o *observer) waitForFreshAnswer(ctx context.Context, epoch traffic.Epoch, 
 			}
 			return false
 		}
+		freshness = time.Since(epoch.End())
 		if !omitMissing {
 			a.inspect(answer)
 		}
@@ -174,8 +176,8 @@ func (o *observer) waitForFreshAnswer(ctx context.Context, epoch traffic.Epoch, 
 	// Asking for the small table of ports first keeps the coordinator from ranking partial prefixes at every poll.
 	for !isCovered(traffic.DstPort) || !isCovered(traffic.SrcPrefix) {
 		if sleepUntil(ctx, time.Now().Add(pollInterval)) != nil {
-			return false
+			return freshnessTimeout
 		}
 	}
-	return true
+	return min(freshness, freshnessTimeout)
 }
