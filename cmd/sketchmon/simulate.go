@@ -35,6 +35,7 @@ type simulateOptions struct {
 	spec                                    workload.Spec
 	config                                  sim.Config
 	databaseFiles                           geo.Files
+	hasRelays                               bool
 	policy, sketch                          string
 	contractPath, reportPath, listenAddress string
 }
@@ -57,6 +58,7 @@ func newSimulateCommand() *cobra.Command {
 	flags.IntVar(&options.config.OutageStart, "unreachable-from", math.MaxInt, "make the coordinators unreachable from this `epoch`; -1 withholds every plan")
 	flags.IntVar(&options.config.OutageEnd, "unreachable-until", math.MaxInt, "make the coordinators reachable again at this `epoch`")
 	flags.Lookup("unreachable-from").DefValue, flags.Lookup("unreachable-until").DefValue = "0", "0" // not shown
+	flags.BoolVar(&options.hasRelays, "relays", false, fmt.Sprintf("give each region of %d or more edges its relays", workload.MinRelayEdgeCount))
 	flags.BoolVar(&options.config.SkipsCheck, "skip-check", false, "report only costs, and compare no answer with the true counts")
 	flags.StringVar(&options.reportPath, "report", "", "write the JSON report to this `file`")
 	flags.StringVar(&options.listenAddress, "listen", "", "then serve the HTTP API and the web page at this `address`, to this host only")
@@ -70,6 +72,9 @@ func (o *simulateOptions) buildConfig(command *cobra.Command) (config sim.Config
 	config = o.config
 	config.Seed = o.spec.Seed
 	config.Contract = contract.Default()
+	if o.hasRelays {
+		config.MinRelayEdgeCount = workload.MinRelayEdgeCount
+	}
 	if config.Policy, err = policy.Parse(o.policy); err != nil {
 		return config, err
 	}

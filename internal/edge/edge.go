@@ -19,6 +19,7 @@ import (
 
 	"github.com/gofrs/flock"
 
+	"github.com/rivermark/sketchmon/internal/edge/controller"
 	"github.com/rivermark/sketchmon/internal/edge/detector"
 	"github.com/rivermark/sketchmon/internal/edge/join"
 	"github.com/rivermark/sketchmon/internal/edge/meter"
@@ -135,6 +136,8 @@ type edge struct {
 	detectors [traffic.DirectionCount]*detector.Detector
 	// mapDigests has the customer map of each recent epoch, by the epoch's remainder.
 	mapDigests [mapDigestCount]atomic.Uint64
+	// lastRoundings has the arguments of the newest summary, by direction.
+	lastRoundings [traffic.DirectionCount]controller.Rounding
 	// random draws the rounding of summaries. instanceID tells this run's summaries from another's.
 	random     *mathrand.Rand
 	instanceID uint64

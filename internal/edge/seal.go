@@ -21,6 +21,7 @@ func (e *edge) encodeDirection(measurement meter.Measurement, spoolByteLimit int
 	rounding := own.ChooseRounding(measurement.Epoch, measurement.PacketCount, measurement.Probability, float64(measurement.ExporterRate))
 	e.controllerMutex.Unlock()
 	rounding.ByteLimit = min(rounding.ByteLimit, spoolByteLimit) / len(e.inputs)
+	e.lastRoundings[measurement.Direction] = rounding
 	encoded, profile := rounding.Seal(traffic.EdgeID(e.edgeID.Load()), e.instanceID, measurement, e.random)
 	e.controllerMutex.Lock()
 	own.ObserveProfile(profile)

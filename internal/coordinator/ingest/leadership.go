@@ -2,9 +2,9 @@ package ingest
 
 import (
 	"github.com/RoaringBitmap/roaring/v2"
-	"github.com/cespare/xxhash/v2"
 
 	"github.com/rivermark/sketchmon/internal/coordinator/replica"
+	"github.com/rivermark/sketchmon/internal/stats/summary"
 	"github.com/rivermark/sketchmon/internal/traffic"
 	"github.com/rivermark/sketchmon/proto/ingestpb"
 )
@@ -41,7 +41,7 @@ func (s *Server) announceLeadership(leadership replica.Leadership) {
 	}
 	// After an error, the remaining edges get no digest, and send what is unacknowledged.
 	_ = s.config.Store.ReadSummaries(epoch, remaining.Clone(), func(edge traffic.EdgeID, data []byte) error {
-		announce(edge, &ingestpb.StoredSummary{Epoch: int64(epoch), Digest: xxhash.Sum64(data), Activation: activation})
+		announce(edge, &ingestpb.StoredSummary{Epoch: int64(epoch), Digest: summary.ComputeDigest(data), Activation: activation})
 		remaining.Remove(uint32(edge))
 		return nil
 	})

@@ -47,7 +47,7 @@ func (c *commitmentCache) load(state *store.State, key directedEpoch, edges []tr
 	err := c.store.ReadSummaries(key.epoch, unread, func(edge traffic.EdgeID, data []byte) error {
 		sealed, err := summary.Parse(data)
 		if err == nil {
-			updated[edge] = pull.NewCommitment(sealed, key.direction, pull.ComputeDigest(data))
+			updated[edge] = pull.NewCommitment(sealed, key.direction, summary.ComputeDigest(data))
 		}
 		return err
 	})

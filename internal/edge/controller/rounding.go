@@ -23,6 +23,9 @@ type Rounding struct {
 	Listing *summary.Listing
 	// Share is the edge's part of the fleet's uplink budget.
 	Share bytebudget.Share
+	// Site is for the epoch's feed, unless canFeed is false.
+	Site    allocator.SiteLimits
+	canFeed bool
 
 	usual bytebudget.Profile
 	// isPlanned is false if the rates are not those of a coordinator's plan for the edge's load.
@@ -58,6 +61,7 @@ func (c *Controller) ChooseRounding(epoch traffic.Epoch, packetCount uint64, pro
 		Quantum: omitSmall(plan.ComputeQuantum(load)), ByteLimit: int(plan.ByteLimit),
 		Share: c.share, usual: c.profiles.Usual(), isPlanned: !plan.IsProvisional,
 	}
+	rounding.Site, rounding.canFeed = plan.ComputeSiteLimits(load)
 	for _, watched := range c.plan.WatchedKeys {
 		if rounding.WatchedKeys == nil {
 			rounding.WatchedKeys = map[traffic.Dimension][]traffic.Key{}

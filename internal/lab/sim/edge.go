@@ -14,6 +14,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/edge/meter"
 	"github.com/rivermark/sketchmon/internal/lab/workload"
 	"github.com/rivermark/sketchmon/internal/parallel"
+	"github.com/rivermark/sketchmon/internal/stats/bundle"
 	"github.com/rivermark/sketchmon/internal/stats/bytebudget"
 	"github.com/rivermark/sketchmon/internal/stats/pull"
 	"github.com/rivermark/sketchmon/internal/stats/sketch"
@@ -81,15 +82,23 @@ func (s *Simulation) sealEdges(ctx context.Context, epoch int) ([]*summary.Summa
 			return err
 		})
 	}
-	return summaries, group.Wait()
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	return summaries, s.relays.sealSites(summaries, s.config.Seed, traffic.Epoch(epoch))
 }
 
 func (s *Simulation) sealEdge(recorder *meter.Recorder, index, epoch int, record *epochRecord) (*summary.Summary, error) {
 	var encoded []byte
+	measurements, roundings := make([]meter.Measurement, len(s.workloads)), make([]controller.Rounding, len(s.workloads))
 	for direction := range traffic.Direction(len(s.workloads)) {
 		edge := s.findEdge(index, direction)
 		record.directions[direction] = samplingState{edge.probability, edge.queuedSamples}
-		section := s.sealDirection(recorder, edge, index, epoch)
+		settings := meter.Settings{Epoch: traffic.Epoch(epoch), Probability: edge.probability, Schema: s.schema, Customers: s.customers, ExemptKeys: edge.exemptKeys}
+		measurements[direction] = s.measureEdge(recorder, edge, index, settings)
+		defer measurements[direction].ReleaseTables()
+		var section []byte
+		section, roundings[direction] = s.sealDirection(edge, index, measurements[direction])
 		if direction == traffic.Ingress {
 			encoded = section
 			continue
@@ -104,29 +113,34 @@ func (s *Simulation) sealEdge(recorder *meter.Recorder, index, epoch int, record
 		s.config.OnSummary(epoch, index, encoded)
 	}
 	sealed, err := summary.Decode(encoded)
+	if err == nil && s.relays.hasRelay[index] {
+		random := rand.New(rand.NewPCG(s.config.Seed, record.digest))
+		if feed := controller.EncodeFeed(encoded, roundings, measurements, random); feed != nil {
+			s.relays.feeds[index], err = bundle.ParseFeed(feed)
+		}
+	}
 	if err != nil {
 		return nil, fmt.Errorf("edge %s, epoch %d: %w", s.config.Workload.Edges[index].Name, epoch, err)
 	}
 	return sealed, nil
 }
 
-func (s *Simulation) sealDirection(recorder *meter.Recorder, edge *simulatedEdge, index, epoch int) []byte {
-	settings := meter.Settings{Epoch: traffic.Epoch(epoch), Probability: edge.probability, Schema: s.schema, Customers: s.customers, ExemptKeys: edge.exemptKeys}
-	measurement := s.measureEdge(recorder, edge, index, settings)
-	defer measurement.ReleaseTables()
+func (s *Simulation) sealDirection(edge *simulatedEdge, index int, measurement meter.Measurement) ([]byte, controller.Rounding) {
+	epoch := int(measurement.Epoch)
 	if s.config.OnSeal != nil {
 		defer func(start time.Time) { s.config.OnSeal(epoch, index, time.Since(start)) }(time.Now())
 	}
-	rounding := edge.controller.ChooseRounding(settings.Epoch+allocatorEpochOffset, measurement.PacketCount, measurement.Probability, float64(measurement.ExporterRate))
+	rounding := edge.controller.ChooseRounding(measurement.Epoch+allocatorEpochOffset, measurement.PacketCount, measurement.Probability, float64(measurement.ExporterRate))
 	if rates, isDecided := s.control.current[edge.direction].Rates[edge.id]; isDecided {
 		rounding.Quantum, rounding.Share = rates.Quantum, bytebudget.Share{}
+		rounding.Site.Quantum, rounding.Site.SiteShare = rates.Quantum, 0
 	}
 	rounding.ByteLimit /= len(s.workloads)
 	random := rand.New(rand.NewPCG(s.config.Seed, uint64(edge.direction)<<63|uint64(epoch)<<32|uint64(edge.id)))
 	encoded, profile := rounding.Seal(edge.id, 0, measurement, random)
 	edge.controller.ObserveProfile(profile)
 	edge.summaryBytes = len(encoded)
-	return encoded
+	return encoded, rounding
 }
 
 // measureEdge samples one epoch of the edge at index, and updates the queue and the step counts of edge.

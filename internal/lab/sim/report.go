@@ -47,6 +47,8 @@ type EpochReport struct {
 	EgressPackets        uint64 `json:"egress_packets,omitempty"`
 	EgressSampledPackets uint64 `json:"egress_sampled_packets,omitempty"`
 	EgressSummaryBytes   uint64 `json:"egress_summary_bytes,omitempty"`
+	// Relays is absent without a bundle. SummaryBytes has the bundles in place of their edges' summaries.
+	Relays RelayReport `json:"relays,omitzero"`
 	// The peak rates are sampled packets per second in the busiest half second, of the fleet and of any edge.
 	PeakSampleRate     float64 `json:"peak_sample_rate"`
 	PeakEdgeSampleRate float64 `json:"peak_edge_sample_rate"`
@@ -85,6 +87,7 @@ func (s *Simulation) reportEpoch(epoch int, summaries []*summary.Summary) EpochR
 		DownlinkBytes: s.control.planBytes,
 		SampleBudget:  uint64(plan.SampleRateBudget * traffic.EpochDuration.Seconds()),
 		UnmetTargets:  []allocator.ScopeKind{},
+		Relays:        s.relays.usage,
 	}
 	for _, shortfall := range plan.Shortfalls {
 		if !slices.Contains(r.UnmetTargets, shortfall.Scope) {
@@ -111,7 +114,7 @@ func (s *Simulation) reportEpoch(epoch int, summaries []*summary.Summary) EpochR
 			if direction == traffic.Egress {
 				r.EgressPackets += own.PacketCount
 				r.EgressSampledPackets += own.SampledCount + own.LostSamples
-				r.EgressSummaryBytes += uint64(sealed.EncodedSize - s.findEdge(index, traffic.Ingress).summaryBytes)
+				r.EgressSummaryBytes += s.countEgressBytes(sealed)
 			}
 		}
 		r.SampledPackets += sampledCount
@@ -130,6 +133,16 @@ func (s *Simulation) reportEpoch(epoch int, summaries []*summary.Summary) EpochR
 	r.PeakSampleRate = float64(slices.Max(fleetSamples[:])) / workload.StepDuration.Seconds()
 	r.PeakEdgeSampleRate = float64(peakEdgeSamples) / workload.StepDuration.Seconds()
 	return r
+}
+
+// countEgressBytes returns the part of egress in sealed. A bundle is divided as the summaries of its members are.
+func (s *Simulation) countEgressBytes(sealed *summary.Summary) uint64 {
+	ingressBytes := s.findEdge(int(sealed.Edge)-1, traffic.Ingress).summaryBytes
+	if sealed.Member == nil {
+		return uint64(sealed.EncodedSize - ingressBytes)
+	}
+	egressBytes := s.findEdge(int(sealed.Edge)-1, traffic.Egress).summaryBytes
+	return uint64(sealed.EncodedSize * egressBytes / (ingressBytes + egressBytes))
 }
 
 func (r *EpochReport) setValidity(report audit.Report) {

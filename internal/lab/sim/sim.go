@@ -40,6 +40,8 @@ type Config struct {
 	// The coordinators are unreachable from the start of epoch OutageStart to the start of
 	// OutageEnd: no hint, summary or plan passes. Answers still include the backfilled summaries.
 	OutageStart, OutageEnd int
+	// MinRelayEdgeCount gives relays to each region with that many edges or more. 0 gives none.
+	MinRelayEdgeCount int
 	// SkipsCheck omits the comparison of answers with the truth.
 	SkipsCheck bool
 	// RetainedBytes limits the summaries that are kept for queries, but the newest epoch is always kept.
@@ -70,6 +72,7 @@ type Simulation struct {
 	// The pulls of auditPuller are the check's own, and no report counts them.
 	puller, auditPuller *puller
 	control             control
+	relays              relays
 	// allocation describes the last plan, once Run has returned.
 	allocation allocator.FleetExplanation
 }
@@ -93,6 +96,7 @@ func New(config Config) (*Simulation, error) {
 	s.puller = &puller{simulation: s, records: map[traffic.Epoch][]epochRecord{}}
 	s.auditPuller = &puller{simulation: s, records: map[traffic.Epoch][]epochRecord{}}
 	s.archive = &archive{schema: s.schema, roster: aggregate.NewRoster(config.Workload.Edges), byteLimit: config.RetainedBytes}
+	s.relays = newRelays(s.archive.roster, config.MinRelayEdgeCount)
 	config.Contract.Watches = slices.Clone(config.Contract.Watches)
 	s.config.Contract.Watches = config.Contract.Watches
 	for index, watch := range config.Contract.Watches {
@@ -139,6 +143,8 @@ type directionQuerier struct {
 
 func (q directionQuerier) Query(ctx context.Context, request query.Request) (*query.Answer, error) {
 	request.Direction = q.direction
+	// A pull would replace the bounds of a cut table, and so leave them unchecked.
+	request.IsPushedOnly = request.IsPushedOnly || request.Edge != "" && q.simulation.config.MinRelayEdgeCount > 0
 	return q.simulation.queryEpoch(ctx, request, q.simulation.auditPuller)
 }
 

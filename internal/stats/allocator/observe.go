@@ -26,9 +26,9 @@ type Observation struct {
 	SummaryBytes, ContentBytes int
 	// ForcedWeight is the largest summary.Table.ForcedWeight of the single fields.
 	ForcedWeight float64
-	// UsedList is set if a key list makes SummaryBytes unrelated to Quantum.
-	UsedList bool
-	Budget   summary.Budget
+	// UsedList is set if a key list or a bundle makes SummaryBytes unrelated to Quantum.
+	UsedList, IsBundled bool
+	Budget              summary.Budget
 	// WatchedPackets holds the edge's nonzero estimates for the watched keys.
 	WatchedPackets map[WatchedKey]float64
 }
@@ -43,7 +43,8 @@ func NewObservation(live *summary.Summary) Observation {
 		ExporterRate: float64(live.ExporterRate),
 		SummaryBytes: live.EncodedSize - live.KeyList.CountContentBytes(),
 		ContentBytes: live.KeyList.CountContentBytes(),
-		UsedList:     live.UsesLists(),
+		UsedList:     live.UsesLists() || live.Member != nil,
+		IsBundled:    live.Member != nil,
 		Budget:       live.Budget,
 	}
 	for i := range live.Tables {
@@ -81,6 +82,8 @@ type edgeState struct {
 	usage                      usage
 	budget                     summary.Budget
 	summaryBytes, contentBytes int
+	// bundledEpoch is the newest epoch in which a bundle had the edge, or 0.
+	bundledEpoch traffic.Epoch
 	// listBytes is from SetListBytes.
 	listBytes float64
 	// directionCount is the number of directions that share the edge's own budget.
@@ -118,6 +121,9 @@ func (p *Planner) ObserveSummary(observation Observation) {
 	outcome, isNew := edge.load.ObserveEpoch(observation.Epoch, load)
 	if !isNew {
 		return
+	}
+	if observation.IsBundled {
+		edge.bundledEpoch = observation.Epoch
 	}
 	edge.region.history.Add(outcome)
 	p.history.Add(outcome)

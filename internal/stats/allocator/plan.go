@@ -45,6 +45,7 @@ type Plan struct {
 	isCountSketch bool
 	edgeTarget    contract.Target
 	region, fleet quantumLimit
+	site          sitePlan
 }
 
 // quantumLimit is a scope's limit on the quantum of one edge.
@@ -135,10 +136,10 @@ func (p *Plan) differsFrom(sent *Plan, weightTolerance tolerance) bool {
 	return p.IsProvisional != sent.IsProvisional || p.isCountSketch != sent.isCountSketch || p.edgeTarget != sent.edgeTarget ||
 		p.EdgeSampleRate != sent.EdgeSampleRate || p.ByteLimit != sent.ByteLimit || p.Allowance != sent.Allowance ||
 		isShareChanged(p.Uplink, sent.Uplink) || !slices.Equal(p.WatchedKeys, sent.WatchedKeys) || weightTolerance.isExceeded(p.Weight, sent.Weight) ||
-		canRegionBind && p.region.differsFrom(sent.region) || p.fleet.differsFrom(sent.fleet)
+		canRegionBind && p.region.differsFrom(sent.region) || p.fleet.differsFrom(sent.fleet) || p.site.differsFrom(sent.site)
 }
 
-// An encoded plan is: planFormat, 1 if it is provisional, and 1 for the count sketch, as bytes; the
+// An encoded plan is: planFormat, 1 if it is provisional, and its kind, as bytes; the
 // term and sequence as uvarints; listFields as little-endian float32; then, to the end, each
 // watched key as the uvarints of its dimension and value.
 const planFormat = 1
@@ -149,19 +150,16 @@ func (p *Plan) listFields(mode *float64) [22]*float64 {
 	return [...]*float64{
 		&p.edgeTarget.RelativeError, &p.edgeTarget.MinShare, &p.edgeTarget.MinPackets, &p.EdgeSampleRate, &p.ByteLimit,
 		&p.Load, mode, &p.Uplink.OwnFactor, &p.Uplink.EqualBytes, &p.Uplink.AssumedBytes, &p.Weight, &p.Allowance,
-		&p.Weight, &p.region.quantum, &p.region.minShare, &p.region.minPackets, &p.region.scopeLoad,
+		&p.site.quantum, &p.region.quantum, &p.region.minShare, &p.region.minPackets, &p.region.scopeLoad,
 		&p.Weight, &p.fleet.quantum, &p.fleet.minShare, &p.fleet.minPackets, &p.fleet.scopeLoad,
 	}
 }
 
 // Encode returns the plan as DecodePlan reads it.
 func (p *Plan) Encode(version Version) []byte {
-	data := append(make([]byte, 0, 128), planFormat, 0, 0)
+	data := append(make([]byte, 0, 128), planFormat, 0, p.encodeKind())
 	if p.IsProvisional {
 		data[1] = 1
-	}
-	if p.isCountSketch {
-		data[2] = 1
 	}
 	data = binary.AppendUvarint(binary.AppendUvarint(data, version.Term), version.Sequence)
 	for _, field := range p.listFields(new(1 + float64(p.Uplink.Mode))) {
@@ -181,7 +179,8 @@ func DecodePlan(data []byte) (*Plan, Version, error) {
 	if len(data) < headerLength || data[0] != planFormat || data[1] > 1 {
 		return nil, Version{}, fmt.Errorf("plan starts with %x, expected format %d", data[:min(len(data), headerLength)], planFormat)
 	}
-	p := &Plan{IsProvisional: data[1] == 1, isCountSketch: data[2] == 1}
+	p := &Plan{IsProvisional: data[1] == 1}
+	kind := data[2]
 	data = data[headerLength:]
 	isTruncated := false
 	readUvarint := func() uint64 {
@@ -205,6 +204,7 @@ func DecodePlan(data []byte) (*Plan, Version, error) {
 			return nil, Version{}, fmt.Errorf("plan field %d is %g", i, *field)
 		}
 	}
+	p.decodeKind(kind)
 	if mode == math.Trunc(mode) && mode > 1 && mode <= 1+float64(bytebudget.ModeFixed) {
 		p.Uplink.Mode = bytebudget.Mode(mode - 1)
 	} else {

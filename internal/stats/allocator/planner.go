@@ -41,6 +41,8 @@ type Config struct {
 	// LacksUplinkBudget is set until every coordinator reads summary.Budget. Edges then get no share and no key list.
 	LacksUplinkBudget bool
 	Sketch            traffic.SketchKind
+	// UnbundledEdges has the names of the edges that must send their own summaries.
+	UnbundledEdges map[string]bool
 	// ParseKey resolves the text of a watched key. A watch that it refuses is reported and not planned for.
 	ParseKey func(dimension traffic.Dimension, text string) (traffic.Key, error)
 }
@@ -171,12 +173,13 @@ func (p *Planner) Plan(now time.Time) []Update {
 	p.solvedAt = now
 	p.explanation = nil
 
-	updates := make([][]Update, len(p.regions))
+	updates, sites := make([][]Update, len(p.regions)), p.planSites(now)
 	parallel.Run(len(p.regions), func(i int) {
 		r := &p.solution.regions[i]
 		for j, edge := range p.regions[i].edges {
 			edge.planned = p.solution.planEdge(&p.loads.Regions[i].Edges[j], r)
 			next := p.buildPlan(edge, r)
+			next.site = p.selectSitePlan(edge, sites[i], now)
 			// An edge hints until its plan names its load, so a change well below a hinted one is answered too.
 			needsAnswer := edge.hasHinted && (edge.sentPlan.ExceedsAllowance(next.Load) ||
 				forecast.HasChanged(next.Load+(next.Load-edge.sentPlan.Load)/4, edge.sentPlan.Load))

@@ -114,6 +114,8 @@ type Feed struct {
 	Identity
 	// Record is the part that a bundle passes on unchanged.
 	Record []byte
+	// ByteCount is the length of the whole feed.
+	ByteCount int
 
 	member, samples *summary.Summary
 	allowances      [traffic.DirectionCount]Allowance
@@ -148,7 +150,7 @@ func ParseFeed(data []byte) (*Feed, error) {
 	if err != nil {
 		return nil, err
 	}
-	feed := &Feed{Identity: Identity{member.Edge, member.Epoch, member.Member.Digest}, Record: record, member: member}
+	feed := &Feed{Identity: Identity{member.Edge, member.Epoch, member.Member.Digest}, Record: record, ByteCount: len(data), member: member}
 	for _, direction := range member.Directions.List() {
 		for _, field := range feed.allowances[direction].listFields() {
 			if len(rest) < 4 {

@@ -51,6 +51,10 @@ func (e *edge) observeSummary(sealed *summary.Summary) {
 }
 
 func (e *edge) countPlainBytes() float64 {
+	if e.newest.Member != nil {
+		// The lists of a bundled edge serve the summaries that it sends in a flood.
+		return float64(max(e.newest.Budget.UsualBytes, 1))
+	}
 	return float64(e.newest.EncodedSize - e.newest.KeyList.CountContentBytes() + e.newest.CountSavedBytes())
 }
 

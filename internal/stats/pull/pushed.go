@@ -8,6 +8,7 @@ import (
 
 // keepPushed replaces each missing or thinned reply with the edge's committed summary, and returns
 // the sum of those. The choice depends on no count, and every edge is still counted once.
+// A member of a bundle keeps its thinned reply, or the reason for which it has none.
 func (r *Round) keepPushed() (*aggregate.Aggregate, error) {
 	epoch := &r.firstEpoch
 	var states []*edgeState
@@ -26,6 +27,10 @@ func (r *Round) keepPushed() (*aggregate.Aggregate, error) {
 		return nil, err
 	}
 	for index, edge := range states {
+		// The counts of a bundle's member are in the site's tables, with those of members that have replied.
+		if summaries[index].Member != nil {
+			continue
+		}
 		edge.isPushed = true
 		edge.summary = summaries[index].SelectDirection(r.query.Direction)
 		edge.epochs[0].missing = ""
