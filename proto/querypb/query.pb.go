@@ -466,7 +466,10 @@ type ShardReply struct {
 	UnknownHosts []*UnknownHost    `protobuf:"bytes,70,rep,name=unknown_hosts,json=unknownHosts,proto3" json:"unknown_hosts,omitempty"`
 	CutOff       float64           `protobuf:"fixed64,90,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
 	// Release 94e35a2e sends none.
-	PacketTotal   float64 `protobuf:"fixed64,142,opt,name=packet_total,json=packetTotal,proto3" json:"packet_total,omitempty"`
+	PacketTotal float64 `protobuf:"fixed64,142,opt,name=packet_total,json=packetTotal,proto3" json:"packet_total,omitempty"`
+	// These are query.Omission.
+	OmittedKey    float64 `protobuf:"fixed64,143,opt,name=omitted_key,json=omittedKey,proto3" json:"omitted_key,omitempty"`
+	OmittedSum    float64 `protobuf:"fixed64,144,opt,name=omitted_sum,json=omittedSum,proto3" json:"omitted_sum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -672,6 +675,20 @@ func (x *ShardReply) GetCutOff() float64 {
 func (x *ShardReply) GetPacketTotal() float64 {
 	if x != nil {
 		return x.PacketTotal
+	}
+	return 0
+}
+
+func (x *ShardReply) GetOmittedKey() float64 {
+	if x != nil {
+		return x.OmittedKey
+	}
+	return 0
+}
+
+func (x *ShardReply) GetOmittedSum() float64 {
+	if x != nil {
+		return x.OmittedSum
 	}
 	return 0
 }
@@ -1131,7 +1148,8 @@ const file_querypb_query_proto_rawDesc = "" +
 	"last_value\x18\x05 \x01(\x04R\tlastValue\x12'\n" +
 	"\x10is_row_per_group\x18\x06 \x01(\bR\risRowPerGroup\x12$\n" +
 	"\x0eipv4_host_bits\x18\a \x01(\rR\fipv4HostBits\x12$\n" +
-	"\x0eipv6_host_bits\x18\b \x01(\rR\fipv6HostBits\"\xf3\t\n" +
+	"\x0eipv6_host_bits\x18\b \x01(\rR\fipv6HostBits\"\xb7\n" +
+	"\n" +
 	"\n" +
 	"ShardReply\x12#\n" +
 	"\ris_mismatched\x18\x01 \x01(\bR\fisMismatched\x12\x1d\n" +
@@ -1164,7 +1182,11 @@ const file_querypb_query_proto_rawDesc = "" +
 	"row_tuples\x18\x1e \x03(\v2-.sketchmon.query.v1.ShardReply.RowTuplesEntryR\trowTuples\x12D\n" +
 	"\runknown_hosts\x18F \x03(\v2\x1f.sketchmon.query.v1.UnknownHostR\funknownHosts\x12\x17\n" +
 	"\acut_off\x18Z \x01(\x01R\x06cutOff\x12\"\n" +
-	"\fpacket_total\x18\x8e\x01 \x01(\x01R\vpacketTotal\x1aZ\n" +
+	"\fpacket_total\x18\x8e\x01 \x01(\x01R\vpacketTotal\x12 \n" +
+	"\vomitted_key\x18\x8f\x01 \x01(\x01R\n" +
+	"omittedKey\x12 \n" +
+	"\vomitted_sum\x18\x90\x01 \x01(\x01R\n" +
+	"omittedSum\x1aZ\n" +
 	"\fRegionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x124\n" +
 	"\x05value\x18\x02 \x01(\v2\x1e.sketchmon.query.v1.ShardReplyR\x05value:\x028\x01\x1aW\n" +

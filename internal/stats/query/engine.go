@@ -59,7 +59,11 @@ func (e *Engine) Query(ctx context.Context, request Request) (*Answer, error) {
 	if err != nil {
 		return nil, err
 	}
-	return e.answerPlan(ctx, p, &request)
+	answer, err := e.answerPlan(ctx, p, &request)
+	if err != nil {
+		return nil, err
+	}
+	return e.pullCutAnswer(ctx, p, request, answer), nil
 }
 
 func (e *Engine) answerPlan(ctx context.Context, p *plan, request *Request) (_ *Answer, err error) {
@@ -84,6 +88,7 @@ func (e *Engine) answerPlan(ctx context.Context, p *plan, request *Request) (_ *
 		return nil, err
 	}
 
+	p.applyOmission(&ranking, listReplies(parts))
 	p.rankingTotal = max(p.rankingTotal, ranking.Total)
 	ranking.Total = p.rankingTotal
 	p.rankedKeys = nil

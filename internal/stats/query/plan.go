@@ -29,6 +29,8 @@ type plan struct {
 	// they were selected from, and so applies also to a second pull of only those rows.
 	rankedKeys   []traffic.KeyRange
 	rankingTotal float64
+	// isCutShort is set if the last answer is from a cut table, and lacks more than the small keys that a count names.
+	isCutShort bool
 }
 
 // absentKeys stands for an unknown customer. No table has an entry in it.

@@ -69,7 +69,8 @@ type ShardReply struct {
 	// PacketTotal is that sum in packets, whatever the measure. Release 94e35a2e sends none.
 	PacketTotal float64
 	// CutOff estimates the counted traffic that may belong to a selected key, because its copies lack a field that is read.
-	CutOff float64
+	CutOff  float64
+	Omitted Omission
 	// Ranking has a row for each of ShardRequest.Keys, or else is the result of aggregate.Table.Rank.
 	Ranking aggregate.Ranking
 	// Regions has a reply for each region, without Coverage.Missing, if ShardRequest.SplitByRegion is set.
@@ -161,8 +162,9 @@ func (s LocalShard) queryScope(request *ShardRequest, scope aggregate.Scope) (*S
 		}
 	}
 	reply.CutOff = view.Scopes.Select(request.Measure).CutOff.Value
-	// The tables of other sources may lack keys.
-	if merged, isMerged := s.Source.(MergedEpoch); isMerged && reply.CutOff > 0 && request.Dimension.IsPushable() {
+	reply.Omitted.Key, reply.Omitted.Sum = view.BoundOmitted(request.Measure)
+	// The tables of other sources may lack keys, as a cut table does.
+	if merged, isMerged := s.Source.(MergedEpoch); isMerged && reply.CutOff > 0 && reply.Omitted == (Omission{}) && request.Dimension.IsPushable() {
 		return reply, merged.narrowCutOff(reply, scope)
 	}
 	return reply, nil

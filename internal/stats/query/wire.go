@@ -118,6 +118,8 @@ func EncodeShardReply(r *ShardReply) *querypb.ShardReply {
 		Total:                 r.Total,
 		PacketTotal:           r.PacketTotal,
 		CutOff:                r.CutOff,
+		OmittedKey:            r.Omitted.Key,
+		OmittedSum:            r.Omitted.Sum,
 		RankingTotal:          r.Ranking.Total,
 		Missing:               encodeGaps(r.Coverage.Missing),
 		Degraded:              encodeGaps(r.Coverage.Degraded),
@@ -191,6 +193,7 @@ func (r *ShardReply) decode(wire *querypb.ShardReply) (err error) {
 		Total:        wire.Total,
 		PacketTotal:  wire.PacketTotal,
 		CutOff:       wire.CutOff,
+		Omitted:      Omission{wire.OmittedKey, wire.OmittedSum},
 		Ranking:      aggregate.Ranking{Total: wire.RankingTotal},
 		Regions:      make(map[string]*ShardReply, len(wire.Regions)),
 		Coverage: coverage.Counted{
