@@ -5,11 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"net"
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/google/renameio/v2"
 	"github.com/schollz/progressbar/v3"
@@ -36,6 +38,7 @@ type simulateOptions struct {
 	config                                  sim.Config
 	databaseFiles                           geo.Files
 	hasRelays                               bool
+	regionLabels                            []string
 	policy, sketch                          string
 	contractPath, reportPath, listenAddress string
 }
@@ -55,6 +58,7 @@ func newSimulateCommand() *cobra.Command {
 	flags.StringVar(&options.policy, "policy", string(policy.Coordinated), fmt.Sprint("one of ", policy.ListNames()))
 	flags.StringVar(&options.sketch, "sketch", string(traffic.DefaultSketch), "count or keyed")
 	flags.StringVar(&options.contractPath, "config", "", "contract YAML `file`; omitted values keep their defaults")
+	flags.StringArrayVar(&options.regionLabels, "region-label", nil, "label a region for the contract's overrides, as `REGION:NAME=VALUE`; regions of up to 4 edges have tier=embedded, and others tier=core")
 	flags.IntVar(&options.config.OutageStart, "unreachable-from", math.MaxInt, "make the coordinators unreachable from this `epoch`; -1 withholds every plan")
 	flags.IntVar(&options.config.OutageEnd, "unreachable-until", math.MaxInt, "make the coordinators reachable again at this `epoch`")
 	flags.Lookup("unreachable-from").DefValue, flags.Lookup("unreachable-until").DefValue = "0", "0" // not shown
@@ -87,6 +91,9 @@ func (o *simulateOptions) buildConfig(command *cobra.Command) (config sim.Config
 	if config.OutageEnd <= config.OutageStart && command.Flags().Changed("unreachable-until") {
 		return config, errors.New("--unreachable-until needs an earlier --unreachable-from")
 	}
+	if config.RegionLabels, err = parseRegionLabels(o.regionLabels); err != nil {
+		return config, err
+	}
 	if config.Databases, err = o.databaseFiles.Load(os.ReadFile); err != nil {
 		return config, err
 	}
@@ -102,6 +109,23 @@ func (o *simulateOptions) buildConfig(command *cobra.Command) (config sim.Config
 		err = configfile.Load(o.contractPath, &config.Contract)
 	}
 	return config, err
+}
+
+func parseRegionLabels(assignments []string) (map[string]traffic.Labels, error) {
+	regionLabels := map[string]traffic.Labels{}
+	for _, assignment := range assignments {
+		region, label, hasRegion := strings.Cut(assignment, ":")
+		if !hasRegion {
+			return nil, fmt.Errorf("--region-label is %q, expected REGION:NAME=VALUE", assignment)
+		}
+		labels, err := traffic.ParseLabels([]string{label})
+		if err != nil {
+			return nil, fmt.Errorf("--region-label: %w", err)
+		}
+		maps.Insert(labels, maps.All(regionLabels[region].Merge(labels)))
+		regionLabels[region] = labels
+	}
+	return regionLabels, nil
 }
 
 func (o *simulateOptions) run(command *cobra.Command) error {

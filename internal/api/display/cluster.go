@@ -59,6 +59,7 @@ func NewStatus(status api.Status, now time.Time) *Document {
 		d.addLine("Work:         %s samples/s (%s in a surge) of a budget of %s; %s of summaries per epoch",
 			formatQuantity(plan.Cost.SampleRate, ""), formatQuantity(plan.SurgeSampleRate, ""),
 			formatQuantity(plan.SampleRateBudget, ""), formatQuantity(plan.Cost.SummaryBytes, "B"))
+		d.addTargetCosts(plan.TargetCosts)
 		if plan.SummaryBytesBudget > 0 {
 			d.addLine("Uplink:       a budget of %s per epoch", formatQuantity(plan.SummaryBytesBudget, "B"))
 		}

@@ -2,7 +2,10 @@ package display
 
 import (
 	"fmt"
+	"slices"
 	"strings"
+
+	"github.com/dustin/go-humanize/english"
 
 	"github.com/rivermark/sketchmon/internal/api"
 	"github.com/rivermark/sketchmon/internal/stats/allocator"
@@ -28,9 +31,10 @@ func NewExplanation(edge allocator.EdgeExplanation) *Document {
 	d.addLine("Cost:        %s samples/s of an allowance of %s; %s per summary", formatQuantity(edge.Cost.SampleRate, ""),
 		formatQuantity(edge.SampleAllowance, ""), formatQuantity(edge.Cost.SummaryBytes, "B"))
 	d.addLine("Edge target: %s", formatAccuracy(edge.Accuracy))
-	d.addRecord("edge", "region", "probability", "quantum", "binding", "packet_rate", "sample_rate", "summary_bytes", "target_error", "planned_error")
+	d.addRecord("edge", "region", "probability", "quantum", "binding", "packet_rate", "sample_rate", "summary_bytes", "target_error", "planned_error",
+		"byte_target_error", "planned_byte_error")
 	d.addRecord(edge.Edge, edge.Region, edge.Probability, edge.Quantum, edge.Binding, edge.Load.Expected,
-		edge.Cost.SampleRate, edge.Cost.SummaryBytes, edge.Accuracy.TargetError, edge.Accuracy.PlannedError)
+		edge.Cost.SampleRate, edge.Cost.SummaryBytes, edge.Accuracy.TargetError, edge.Accuracy.PlannedError, edge.Accuracy.ByteTargetError, edge.Accuracy.PlannedByteError)
 	return d
 }
 
@@ -55,12 +59,61 @@ func NewContractChange(change api.ContractChange, isDryRun bool) *Document {
 	addRow("surge_sample_rate", "Samples/s in a surge", before.SurgeSampleRate, after.SurgeSampleRate)
 	addRow("sample_rate_budget", "Budget of samples/s", before.SampleRateBudget, after.SampleRateBudget)
 	addRow("summary_bytes", "Summary bytes per epoch", before.Cost.SummaryBytes, after.Cost.SummaryBytes)
+	addRow("byte_price", "Samples that a byte is worth", before.BytePrice, after.BytePrice)
 	addRow("summary_bytes_budget", "Budget of summary bytes", before.SummaryBytesBudget, after.SummaryBytesBudget)
 	d.addTable([]string{"", ">CURRENT", ">PROPOSED", ">CHANGE"}, rows)
+	d.addLine("")
+	d.addTargetCostChanges(before.TargetCosts, after.TargetCosts)
 	d.addLine("")
 	d.addLine("Fleet target: %s", formatAccuracy(after.Accuracy))
 	d.addTargets(after)
 	return d
+}
+
+// addTargetCostChanges adds a table, and records, of what each target of two contracts adds to the cost of the wider ones.
+func (d *Document) addTargetCostChanges(before, after []allocator.TargetCost) {
+	var rows [][]string
+	for _, row := range slices.Concat(after, slices.DeleteFunc(slices.Clone(before), func(row allocator.TargetCost) bool { return slices.ContainsFunc(after, row.IsSameTarget) })) {
+		findRow := func(costs []allocator.TargetCost) (found allocator.TargetCost) {
+			if index := slices.IndexFunc(costs, row.IsSameTarget); index >= 0 {
+				found = costs[index]
+			}
+			return found
+		}
+		current, proposed, name := findRow(before).Cost, findRow(after).Cost, nameTarget(row)
+		d.addRecord("sample_rate of "+name, current.SampleRate, proposed.SampleRate)
+		d.addRecord("summary_bytes of "+name, current.SummaryBytes, proposed.SummaryBytes)
+		rows = append(rows, []string{name, formatScopeCount(findRow(after)), formatQuantity(current.SampleRate, ""), formatQuantity(proposed.SampleRate, ""),
+			formatQuantity(current.SummaryBytes, "B"), formatQuantity(proposed.SummaryBytes, "B")})
+	}
+	d.addTable([]string{"COST ADDED BY", ">APPLIES TO", ">SAMPLES/S", ">PROPOSED", ">BYTES", ">PROPOSED"}, rows)
+}
+
+// addTargetCosts states what each target adds to the cost of the wider ones.
+func (d *Document) addTargetCosts(costs []allocator.TargetCost) {
+	for index, row := range costs {
+		d.addLine("%-13s %s adds %s samples/s and %s, for %s", chooseText(index == 0, "Costs:"), nameTarget(row),
+			formatQuantity(row.Cost.SampleRate, ""), formatQuantity(row.Cost.SummaryBytes, "B"), formatScopeCount(row))
+	}
+}
+
+func nameTarget(row allocator.TargetCost) string {
+	return string(row.Target) + chooseText(len(row.Labels) > 0, fmt.Sprintf(" (%s)", row.Labels))
+}
+
+func formatScopeCount(row allocator.TargetCost) string {
+	switch row.Target {
+	case "":
+		return "-"
+	case allocator.ConstraintFleetTarget:
+		return "the fleet"
+	case allocator.ConstraintRegionTarget:
+		return formatCount(row.ScopeCount) + " " + english.PluralWord(row.ScopeCount, "region", "")
+	case allocator.ConstraintWatch:
+		return formatCount(row.ScopeCount) + " " + english.PluralWord(row.ScopeCount, "key", "")
+	default:
+		return formatCount(row.ScopeCount) + " " + english.PluralWord(row.ScopeCount, "edge", "")
+	}
 }
 
 // addTargets lists the unmet targets, and the cost of each watch.
@@ -82,12 +135,19 @@ func (d *Document) addTargets(plan *allocator.FleetExplanation) {
 }
 
 func formatAccuracy(accuracy allocator.Accuracy) string {
-	if accuracy.TargetError == 0 {
+	var parts []string
+	addPart := func(targetError, floor, plannedError float64, measure traffic.Measure) {
+		if targetError > 0 {
+			parts = append(parts, fmt.Sprintf("±%s for keys of at least %s %s per epoch, planned at ±%s",
+				formatPercent(targetError), formatQuantity(floor, ""), measure, formatPercent(plannedError)))
+		}
+	}
+	addPart(accuracy.TargetError, accuracy.FloorPackets, accuracy.PlannedError, traffic.Packets)
+	addPart(accuracy.ByteTargetError, accuracy.FloorBytes, accuracy.PlannedByteError, traffic.Bytes)
+	if len(parts) == 0 {
 		return "none"
 	}
-	return fmt.Sprintf("±%s for keys of at least %s packets per epoch, planned at ±%s%s", formatPercent(accuracy.TargetError),
-		formatQuantity(accuracy.FloorPackets, ""), formatPercent(accuracy.PlannedError),
-		chooseText(accuracy.LimitedBy != "", fmt.Sprintf(", unmet, limited by %s", accuracy.LimitedBy)))
+	return strings.Join(parts, "; ") + chooseText(accuracy.LimitedBy != "", fmt.Sprintf(", unmet, limited by %s", accuracy.LimitedBy))
 }
 
 // markEgress returns a suffix for the name of a key.

@@ -61,7 +61,9 @@ func (p *Service) CompareContract(ctx context.Context, request *peerpb.JSON) (*p
 	current := p.member.Store.State().Catalog
 	newest, _ := current.NewestContract()
 	var proposals map[string][]byte
-	if p.member.IsLeader() && slices.ContainsFunc(proposed.Watches, func(watch contract.Watch) bool { return !newest.HasWatchedKey(watch) }) {
+	// The other shards' statistics have only the watched keys and the packet lengths that the current contract needs.
+	hasNewWatch := slices.ContainsFunc(proposed.Watches, func(watch contract.Watch) bool { return !newest.HasWatchedKey(watch) })
+	if p.member.IsLeader() && (hasNewWatch || proposed.HasByteTarget()) {
 		proposals = p.fetchProposals(ctx, current, request)
 	}
 	var change api.ContractChange

@@ -211,6 +211,7 @@ func (p *Service) newPlannerConfig(current *catalog.Catalog, contractEpoch traff
 	return allocator.Config{
 		Contract: current.Contract(contractEpoch), Sketch: schema.Sketch,
 		Edges:             current.ListCurrentEdges(p.member.Shard),
+		FindRegionLabels:  current.RegionLabels,
 		LacksUplinkBudget: current.FeatureVersion() < catalog.FourthFeatureVersion,
 		OtherEdgeCounts:   otherEdgeCounts, NeedsLimits: p.member.Shard != catalog.FirstShard,
 		ParseKey: func(dimension traffic.Dimension, text string) (traffic.Key, error) {

@@ -35,6 +35,8 @@ type Config struct {
 	// FirstEpoch is the Querier's number for the workload's epoch 0.
 	FirstEpoch traffic.Epoch
 	Contract   contract.Contract
+	// RegionLabels selects among the contract's overrides.
+	RegionLabels map[string]traffic.Labels
 	// Schema lists the dimensions to check. Those that its sketch does not count are skipped.
 	Schema sketch.Schema
 	// Seed determines the scopes and keys that are checked.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -40,8 +41,8 @@ type scopeCheck struct {
 
 	// first is the answer whose coverage the true counts are summed over.
 	first *query.Answer
-	// floor is from the true packets of the covered edges. It is 0 if the scope has no target.
-	floor float64
+	// floor and byteFloor are from the true counts of the covered edges. Each is 0 if the scope has no such target.
+	floor, byteFloor float64
 }
 
 func (s *scopeCheck) run(ctx context.Context) error {
@@ -54,7 +55,7 @@ func (s *scopeCheck) run(ctx context.Context) error {
 	chosenKeys, topRows := make([][]traffic.Key, len(s.dimensions)), make([][]topRow, len(s.dimensions))
 	for index, dimension := range s.dimensions {
 		// Random packets find the large keys, and the uniform sample of keys finds the small ones.
-		chosenKeys[index] = s.listWatchedKeys(dimension)
+		chosenKeys[index] = slices.Concat(s.listWatchedKeys(dimension, traffic.Packets), s.listWatchedKeys(dimension, traffic.Bytes))
 		for _, sample := range drawn {
 			chosenKeys[index] = append(chosenKeys[index], sample.Key(dimension))
 		}
@@ -137,17 +138,27 @@ func (s *scopeCheck) query(ctx context.Context, dimension traffic.Dimension, mea
 	return answer, nil
 }
 
-// drawPackets sets s.floor, and returns random packets of the covered edges, and a few others.
+// drawPackets sets the floors, and returns random packets of the covered edges, and a few others.
 func (s *scopeCheck) drawPackets(coveredIndexes []int) (drawn []traffic.Sample) {
-	var packetCount float64
+	var packetCount, byteCount float64
 	for _, index := range coveredIndexes {
 		packetCount += float64(s.packets[index].Count())
 	}
-	drawCount := float64(minDrawCount)
-	if target := (map[string]contract.Target{"fleet": s.Contract.Fleet, "region": s.Contract.Region, "edge": s.Contract.Edge})[s.first.Scope]; target.IsSet() {
+	targets := s.Contract.SelectTargets(s.RegionLabels[s.Workload.Edges[coveredIndexes[0]].Region])
+	target := map[string]contract.Target{"fleet": s.Contract.Fleet, "region": targets.Region, "edge": targets.Edge}[s.first.Scope]
+	minKeyPackets := math.Inf(1)
+	if target.RelativeError > 0 {
 		s.floor = target.Floor(packetCount)
-		drawCount = min(max(drawsPerFloor*packetCount/s.floor, minDrawCount), maxDrawCount)
+		minKeyPackets = s.floor
 	}
+	if target.ByteError > 0 {
+		for _, index := range coveredIndexes {
+			byteCount += float64(s.packets[index].ByteCount())
+		}
+		s.byteFloor = target.ComputeFloor(traffic.Bytes, byteCount, packetCount)
+		minKeyPackets = min(minKeyPackets, max(s.byteFloor/float64(s.Workload.MaxPacketBytes), 1))
+	}
+	drawCount := min(max(drawsPerFloor*packetCount/minKeyPackets, minDrawCount), maxDrawCount)
 	draw := func(packets *workload.Packets, count int) {
 		for index := 0; index < count && packets.Count() > 0; index++ {
 			drawn = append(drawn, packets.At(s.random.Uint64N(packets.Count())))
@@ -160,10 +171,10 @@ func (s *scopeCheck) drawPackets(coveredIndexes []int) (drawn []traffic.Sample) 
 	return drawn
 }
 
-// listWatchedKeys returns the contract's watched keys, if the scope is the fleet.
-func (s *scopeCheck) listWatchedKeys(dimension traffic.Dimension) (keys []traffic.Key) {
+// listWatchedKeys returns the contract's keys with a watch in measure, if the scope is the fleet.
+func (s *scopeCheck) listWatchedKeys(dimension traffic.Dimension, measure traffic.Measure) (keys []traffic.Key) {
 	for _, watch := range s.Contract.Watches {
-		if key, err := query.ParseKey(watch.Dimension, watch.Key, s.customers); err == nil && watch.Dimension == dimension && s.first.Scope == "fleet" {
+		if key, err := query.ParseKey(watch.Dimension, watch.Key, s.customers); err == nil && watch.Dimension == dimension && s.first.Scope == "fleet" && watch.Target().SelectError(measure) > 0 {
 			keys = append(keys, key)
 		}
 	}
@@ -177,11 +188,28 @@ func nameDecade(packetCount uint64) string {
 	return "1e" + strconv.Itoa(len(strconv.FormatUint(packetCount, 10))-1)
 }
 
+// nameLength returns the Group.Length of a key.
+func nameLength(count workload.Count) string {
+	const maxShortBytes, minLongBytes = 200, 1200
+	switch {
+	case count.Bytes <= maxShortBytes*count.Packets:
+		return "short"
+	case count.Bytes < minLongBytes*count.Packets:
+		return "mixed"
+	default:
+		return "long"
+	}
+}
+
 // checkCounts queries every key of truth that has a target, and a random subset of each decade of the others.
 func (s *scopeCheck) checkCounts(ctx context.Context, dimension traffic.Dimension, truth map[traffic.Key]workload.Count) error {
-	watchedKeys := s.listWatchedKeys(dimension)
-	hasTarget := func(key traffic.Key) bool {
-		return s.floor > 0 && !dimension.IsPair() && float64(truth[key].Packets) >= s.floor
+	watchedKeys := map[traffic.Measure][]traffic.Key{}
+	for _, measure := range measures {
+		watchedKeys[measure] = s.listWatchedKeys(dimension, measure)
+	}
+	floors := map[traffic.Measure]float64{traffic.Packets: s.floor, traffic.Bytes: s.byteFloor}
+	hasTarget := func(key traffic.Key, measure traffic.Measure) bool {
+		return floors[measure] > 0 && !dimension.IsPair() && float64(truth[key].In(measure)) >= floors[measure]
 	}
 	keys := slices.SortedFunc(maps.Keys(truth), traffic.Key.Compare)
 	s.random.Shuffle(len(keys), func(i, j int) { keys[i], keys[j] = keys[j], keys[i] })
@@ -189,7 +217,10 @@ func (s *scopeCheck) checkCounts(ctx context.Context, dimension traffic.Dimensio
 	keys = slices.DeleteFunc(keys, func(key traffic.Key) bool {
 		decade := nameDecade(truth[key].Packets)
 		decadeSizes[decade]++
-		return decadeSizes[decade] > keysPerDecade[s.first.Scope] && !hasTarget(key) && !slices.Contains(watchedKeys, key)
+		isRequired := func(measure traffic.Measure) bool {
+			return hasTarget(key, measure) || slices.Contains(watchedKeys[measure], key)
+		}
+		return decadeSizes[decade] > keysPerDecade[s.first.Scope] && !slices.ContainsFunc(measures, isRequired)
 	})
 	for batch := range slices.Chunk(keys, query.MaxKeyCount) {
 		texts := make([]string, len(batch))
@@ -205,10 +236,15 @@ func (s *scopeCheck) checkCounts(ctx context.Context, dimension traffic.Dimensio
 				key := batch[index]
 				group := Group{Scope: answer.Scope, Dimension: dimension, Measure: measure, Decade: nameDecade(truth[key].Packets)}
 				s.tally.record(countHoldsTruth, group, containsCount(result, truth[key].In(measure)))
-				if measure == traffic.Packets && slices.Contains(watchedKeys, key) {
-					s.tally.record(meetsWatchTarget, Group{Dimension: dimension, Key: texts[index]}, result.MeetsTarget)
-				} else if measure == traffic.Packets && hasTarget(key) {
-					s.tally.record(meetsScopeTarget, Group{Scope: answer.Scope}, result.MeetsTarget)
+				scopeTest, watchTest, targetMeasure := meetsScopeTarget, meetsWatchTarget, traffic.Measure("")
+				if measure == traffic.Bytes {
+					scopeTest, watchTest, targetMeasure = meetsScopeByteTarget, meetsWatchByteTarget, measure
+					s.tally.record(bytesHoldTruth, Group{Measure: measure, Length: nameLength(truth[key]), Decade: group.Decade}, containsCount(result, truth[key].Bytes))
+				}
+				if slices.Contains(watchedKeys[measure], key) {
+					s.tally.record(watchTest, Group{Dimension: dimension, Measure: targetMeasure, Key: texts[index]}, result.MeetsTarget)
+				} else if hasTarget(key, measure) {
+					s.tally.record(scopeTest, Group{Scope: answer.Scope, Measure: targetMeasure}, result.MeetsTarget)
 				}
 			}
 		}

@@ -27,6 +27,8 @@ type Group struct {
 	Measure   traffic.Measure   `json:"measure,omitempty"`
 	// Decade is "0" for keys without traffic, and "1eN" for keys with 10^N to 10^(N+1)-1 true packets.
 	Decade string `json:"decade,omitempty"`
+	// Length is the class of a key's true mean packet length: short, mixed or long.
+	Length string `json:"length,omitempty"`
 	// Key is set for a watched key.
 	Key string `json:"key,omitempty"`
 }
@@ -45,21 +47,28 @@ type Report struct {
 	IntervalCoverage float64 `json:"interval_coverage"`
 	// TargetMetShare is the lowest share in TargetByScope. The contract asks for 0.95.
 	TargetMetShare float64 `json:"target_met_share"`
+	// ByteTargetMetShare is that of ByteTargetByScope. It is nil if no key has a byte target.
+	ByteTargetMetShare *float64 `json:"byte_target_met_share,omitempty"`
 	// IntervalCount and TargetCount are the results behind the two shares. A share of none is 0.
 	IntervalCount int `json:"interval_count"`
 	TargetCount   int `json:"target_count"`
 	// SkippedAnswerCount counts answers whose coverage changed while their scope was checked.
 	SkippedAnswerCount int `json:"skipped_answer_count,omitempty"`
-	// Lowest is the lowest of CoverageByDecade, CoverageByDimension and CoverageOfTopRows among groups of at least 100.
+	// Lowest is the lowest of CoverageByDecade, CoverageByDimension, CoverageByLength and CoverageOfTopRows among groups of at least 100.
 	Lowest Share `json:"lowest_coverage,omitzero"`
 	// InvalidGroups are those whose coverage is significantly below the promised confidence.
 	InvalidGroups       []Share `json:"invalid_groups,omitempty"`
 	CoverageByDecade    []Share `json:"coverage_by_decade,omitempty"`
 	CoverageByDimension []Share `json:"coverage_by_dimension,omitempty"`
-	CoverageOfTopRows   []Share `json:"coverage_of_top_rows,omitempty"`
+	// CoverageByLength has the intervals of bytes, by Length and Decade.
+	CoverageByLength  []Share `json:"coverage_by_length,omitempty"`
+	CoverageOfTopRows []Share `json:"coverage_of_top_rows,omitempty"`
 	// TargetByScope counts the keys of single-field dimensions whose true packets reach the floor.
 	TargetByScope []Share `json:"target_by_scope,omitempty"`
 	TargetByWatch []Share `json:"target_by_watch,omitempty"`
+	// ByteTargetByScope and ByteTargetByWatch are the same for true bytes and the byte targets.
+	ByteTargetByScope []Share `json:"byte_target_by_scope,omitempty"`
+	ByteTargetByWatch []Share `json:"byte_target_by_watch,omitempty"`
 }
 
 // test names a property of a result.
@@ -70,6 +79,10 @@ const (
 	topHoldsTruth
 	meetsScopeTarget
 	meetsWatchTarget
+	meetsScopeByteTarget
+	meetsWatchByteTarget
+	// bytesHoldTruth repeats the bytes of countHoldsTruth, by Length.
+	bytesHoldTruth
 )
 
 type cell struct {
@@ -120,7 +133,7 @@ func (t *Tally) listShares(test test, project func(Group) Group) []Share {
 	}
 	return slices.SortedFunc(maps.Values(shares), func(a, b Share) int {
 		return cmp.Or(cmp.Compare(a.Scope, b.Scope), cmp.Compare(b.Measure, a.Measure), cmp.Compare(a.Dimension, b.Dimension),
-			cmp.Compare(len(a.Decade), len(b.Decade)), cmp.Compare(a.Decade, b.Decade), cmp.Compare(a.Key, b.Key))
+			cmp.Compare(a.Length, b.Length), cmp.Compare(len(a.Decade), len(b.Decade)), cmp.Compare(a.Decade, b.Decade), cmp.Compare(a.Key, b.Key))
 	})
 }
 
@@ -135,13 +148,21 @@ func (t *Tally) Report() Report {
 		TargetByScope:       t.listShares(meetsScopeTarget, func(g Group) Group { return Group{Scope: g.Scope} }),
 		TargetByWatch:       t.listShares(meetsWatchTarget, func(g Group) Group { return Group{Dimension: g.Dimension, Key: g.Key} }),
 	}
+	keepGroup := func(g Group) Group { return g }
+	report.CoverageByLength = t.listShares(bytesHoldTruth, keepGroup)
+	report.ByteTargetByScope, report.ByteTargetByWatch = t.listShares(meetsScopeByteTarget, keepGroup), t.listShares(meetsWatchByteTarget, keepGroup)
+	for _, share := range report.ByteTargetByScope {
+		if report.ByteTargetMetShare == nil || share.Share < *report.ByteTargetMetShare {
+			report.ByteTargetMetShare = &share.Share
+		}
+	}
 	heldCount := 0
 	for _, share := range slices.Concat(report.CoverageByDecade, report.CoverageOfTopRows) {
 		report.IntervalCount += share.Count
 		heldCount += share.PassedCount
 		report.IntervalCoverage = float64(heldCount) / float64(report.IntervalCount)
 	}
-	for _, share := range slices.Concat(report.CoverageByDecade, report.CoverageByDimension, report.CoverageOfTopRows) {
+	for _, share := range slices.Concat(report.CoverageByDecade, report.CoverageByDimension, report.CoverageByLength, report.CoverageOfTopRows) {
 		if share.Count < MinGroupSize {
 			continue
 		}
@@ -164,7 +185,7 @@ func (t *Tally) Report() Report {
 
 // String returns a phrase such as "97.50% of 200 (fleet packets 1e3)".
 func (s Share) String() string {
-	words := []string{s.Scope, "", string(s.Measure), s.Decade, s.Key}
+	words := []string{s.Scope, "", string(s.Measure), s.Length, s.Decade, s.Key}
 	if s.Dimension != 0 {
 		words[1] = s.Dimension.String()
 	}
@@ -182,7 +203,7 @@ func (r *Report) Describe() string {
 	for _, share := range r.InvalidGroups {
 		fmt.Fprintf(&text, "Significantly below the promised confidence: %s\n", share)
 	}
-	for _, share := range slices.Concat(r.TargetByScope, r.TargetByWatch) {
+	for _, share := range slices.Concat(r.TargetByScope, r.TargetByWatch, r.ByteTargetByScope, r.ByteTargetByWatch) {
 		fmt.Fprintf(&text, "Keys that met the target: %s\n", share)
 	}
 	return text.String()

@@ -17,14 +17,11 @@ func (p *Policy) decideBaseline(now time.Time) *Decision {
 		return nil
 	}
 	fleetContract := p.Config.Contract
-	sketch := p.Config.Sketch
 	uniformWeight := math.Inf(1)
 	localSampleCount := 1.0
-	fleetWeight := allocator.FindMaxWeight(sketch, fleetContract.Fleet, loads.Fleet.Low)
-	visitEdges(loads, func(region *allocator.RegionLoad, edge *allocator.EdgeLoad) {
-		weight := min(fleetWeight,
-			allocator.FindMaxWeight(sketch, fleetContract.Region, region.Load.Low),
-			allocator.FindMaxWeight(sketch, fleetContract.Edge, edge.Load.Low))
+	maxWeights := p.Planner.ListMaxWeights(loads)
+	visitEdges(loads, func(_ *allocator.RegionLoad, edge *allocator.EdgeLoad) {
+		weight := maxWeights[edge.ID]
 		uniformWeight = min(uniformWeight, weight)
 		localSampleCount = max(localSampleCount, edge.Load.Expected/weight)
 	})

@@ -51,13 +51,14 @@ func (s *Simulation) queryEpoch(ctx context.Context, request query.Request, refi
 		return nil, err
 	}
 	engine := query.Engine{
-		Epoch:     epoch,
-		Schema:    s.schema,
-		Contract:  s.config.Contract,
-		Customers: s.customers,
-		Databases: s.config.Databases,
-		Shards:    []query.Shard{refiningShard{query.LocalShard{Source: merged}, refiner}},
-		CanRefine: refiner != nil && epoch >= s.findTimeline().FindFirstPulledEpoch(),
+		FindRegionLabels: s.findRegionLabels,
+		Epoch:            epoch,
+		Schema:           s.schema,
+		Contract:         s.config.Contract,
+		Customers:        s.customers,
+		Databases:        s.config.Databases,
+		Shards:           []query.Shard{refiningShard{query.LocalShard{Source: merged}, refiner}},
+		CanRefine:        refiner != nil && epoch >= s.findTimeline().FindFirstPulledEpoch(),
 	}
 	return engine.Query(ctx, request)
 }

@@ -193,14 +193,15 @@ func (s *Simulation) pullRange(ctx context.Context, request query.Request) (*que
 func (s *Simulation) pullEpochs(ctx context.Context, last traffic.Epoch, epochCount int, request query.Request) (*query.Answer, error) {
 	request.ShouldPull = true
 	engine := query.Engine{
-		Epoch:      last,
-		EpochCount: epochCount,
-		Schema:     s.schema,
-		Contract:   s.config.Contract,
-		Customers:  s.customers,
-		CanPull:    true,
-		Databases:  s.config.Databases,
-		Shards:     []query.Shard{pullShard{s.puller, s.archive.roster.Repeat(epochCount)}},
+		FindRegionLabels: s.findRegionLabels,
+		Epoch:            last,
+		EpochCount:       epochCount,
+		Schema:           s.schema,
+		Contract:         s.config.Contract,
+		Customers:        s.customers,
+		CanPull:          true,
+		Databases:        s.config.Databases,
+		Shards:           []query.Shard{pullShard{s.puller, s.archive.roster.Repeat(epochCount)}},
 	}
 	return engine.Query(ctx, request)
 }

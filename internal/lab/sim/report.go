@@ -72,6 +72,9 @@ type EpochReport struct {
 	TargetKeyCount map[string]int `json:"target_key_count,omitempty"`
 	// TargetMetShare is by kind of scope, and by watched key.
 	TargetMetShare map[string]float64 `json:"target_met_share,omitempty"`
+	// ByteTargetKeyCount and ByteTargetMetShare are the same for the byte targets, if there are any.
+	ByteTargetKeyCount map[string]int     `json:"byte_target_key_count,omitempty"`
+	ByteTargetMetShare map[string]float64 `json:"byte_target_met_share,omitempty"`
 }
 
 // hintBytes is the payload of a load hint: one float64.
@@ -147,15 +150,19 @@ func (s *Simulation) countEgressBytes(sealed *summary.Summary) uint64 {
 
 func (r *EpochReport) setValidity(report audit.Report) {
 	r.IntervalCoverage = &report.IntervalCoverage
-	r.TargetMetShare = map[string]float64{}
-	r.TargetKeyCount = map[string]int{}
-	for _, share := range report.TargetByScope {
-		r.TargetMetShare[share.Scope] = share.Share
-		r.TargetKeyCount[share.Scope] = share.Count
+	r.TargetMetShare, r.TargetKeyCount = indexShares(report.TargetByScope, report.TargetByWatch)
+	r.ByteTargetMetShare, r.ByteTargetKeyCount = indexShares(report.ByteTargetByScope, report.ByteTargetByWatch)
+}
+
+func indexShares(byScope, byWatch []audit.Share) (shares map[string]float64, keyCounts map[string]int) {
+	shares, keyCounts = map[string]float64{}, map[string]int{}
+	for _, share := range byScope {
+		shares[share.Scope], keyCounts[share.Scope] = share.Share, share.Count
 	}
-	for _, share := range report.TargetByWatch {
-		r.TargetMetShare[share.Dimension.String()+"="+share.Key] = share.Share
+	for _, share := range byWatch {
+		shares[share.Dimension.String()+"="+share.Key] = share.Share
 	}
+	return shares, keyCounts
 }
 
 // WriteText writes the main statistics as a table.

@@ -33,8 +33,10 @@ type Config struct {
 	Workload   *workload.Workload
 	EpochCount int
 	Contract   contract.Contract
-	Policy     policy.Name
-	Sketch     traffic.SketchKind
+	// RegionLabels selects among the contract's overrides. It replaces the labels of Workload.LabelRegions that it names.
+	RegionLabels map[string]traffic.Labels
+	Policy       policy.Name
+	Sketch       traffic.SketchKind
 	// Seed determines rounding, hashing and the keys that are checked. Sampling follows the workload's seed.
 	Seed uint64
 	// The coordinators are unreachable from the start of epoch OutageStart to the start of
@@ -93,6 +95,9 @@ func New(config Config) (*Simulation, error) {
 			CustomerMapDigest: customers.Digest(), HashSecret: rand.NewPCG(config.Seed, 0).Uint64(),
 		},
 	}
+	if s.config.RegionLabels, err = config.Workload.LabelRegions(config.RegionLabels); err != nil {
+		return nil, err
+	}
 	s.puller = &puller{simulation: s, records: map[traffic.Epoch][]epochRecord{}}
 	s.auditPuller = &puller{simulation: s, records: map[traffic.Epoch][]epochRecord{}}
 	s.archive = &archive{schema: s.schema, roster: aggregate.NewRoster(config.Workload.Edges), byteLimit: config.RetainedBytes}
@@ -106,9 +111,10 @@ func New(config Config) (*Simulation, error) {
 		}
 	}
 	plannerConfig := allocator.Config{
-		Contract: config.Contract,
-		Edges:    config.Workload.Edges,
-		Sketch:   config.Sketch,
+		Contract:         config.Contract,
+		Edges:            config.Workload.Edges,
+		FindRegionLabels: s.findRegionLabels,
+		Sketch:           config.Sketch,
 		ParseKey: func(dimension traffic.Dimension, text string) (traffic.Key, error) {
 			return query.ParseKey(dimension, text, customers)
 		},
@@ -135,6 +141,10 @@ func New(config Config) (*Simulation, error) {
 	return s, nil
 }
 
+func (s *Simulation) findRegionLabels(region string) traffic.Labels {
+	return s.config.RegionLabels[region]
+}
+
 // directionQuerier puts every request of the check to one direction.
 type directionQuerier struct {
 	simulation *Simulation
@@ -153,11 +163,12 @@ func (s *Simulation) Run(ctx context.Context) (*Report, error) {
 	var checkers []*audit.Checker
 	for direction := range traffic.Direction(len(s.workloads)) {
 		checker, err := audit.NewChecker(audit.Config{
-			Workload: s.workloads[direction],
-			Querier:  directionQuerier{s, direction},
-			Schema:   s.schema,
-			Contract: allocator.SelectWatches(s.config.Contract, direction),
-			Seed:     s.config.Seed,
+			Workload:     s.workloads[direction],
+			Querier:      directionQuerier{s, direction},
+			Schema:       s.schema,
+			Contract:     allocator.SelectWatches(s.config.Contract, direction),
+			Seed:         s.config.Seed,
+			RegionLabels: s.config.RegionLabels,
 		})
 		if err != nil {
 			return nil, err

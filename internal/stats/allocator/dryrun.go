@@ -21,27 +21,27 @@ func (p *Planner) DryRun(now time.Time, proposed contract.Contract, recent ...*s
 // dryRun is DryRun with what other shards, by name, have returned from summarizeProposal.
 func (p *Planner) dryRun(now time.Time, proposed contract.Contract, recent []*summary.Summary, others map[string]*loadStatistics) FleetExplanation {
 	watches := resolveWatches(p.config, proposed.Watches)
-	problem := p.newProblem(proposed, p.summarizeProposal(now, watches, recent))
+	problem := p.newProblem(proposed, p.summarizeProposal(now, proposed, recent))
 	for index, name := range slices.Sorted(maps.Keys(p.exchange.shards)) {
 		problem.shards[1+index] = cmp.Or(others[name], problem.shards[1+index])
 	}
 	return problem.solveFleet(watches).explain()
 }
 
-// summarizeProposal returns the shard's statistics with the keys of watches.
-func (p *Planner) summarizeProposal(now time.Time, watches []watch, recent []*summary.Summary) *loadStatistics {
-	newKeys := slices.DeleteFunc(listWatchedKeys(watches), func(key WatchedKey) bool { return slices.Contains(p.watchedKeys, key) })
-	estimates := map[traffic.EdgeID]map[WatchedKey]float64{}
+// summarizeProposal returns the shard's statistics with the watched keys and the packet lengths that proposed needs.
+func (p *Planner) summarizeProposal(now time.Time, proposed contract.Contract, recent []*summary.Summary) *loadStatistics {
+	newKeys := slices.DeleteFunc(listWatchedKeys(resolveWatches(p.config, proposed.Watches)), func(key WatchedKey) bool { return slices.Contains(p.watchedKeys, key) })
+	estimates := map[traffic.EdgeID]map[WatchedKey]watchedCount{}
 	for _, sealed := range recent {
 		estimates[sealed.Edge] = findEstimates(sealed, newKeys)
 	}
-	loads := p.ForecastLoads(now)
+	loads := p.forecastLoads(now, proposed.HasByteTarget())
 	for _, region := range loads.Regions {
 		for i := range region.Edges {
 			edge := &region.Edges[i]
-			if watchedPackets := estimates[edge.ID]; len(watchedPackets) > 0 {
-				maps.Copy(watchedPackets, edge.watchedPackets)
-				edge.watchedPackets = watchedPackets
+			if watchedCounts := estimates[edge.ID]; len(watchedCounts) > 0 {
+				maps.Copy(watchedCounts, edge.watchedCounts)
+				edge.watchedCounts = watchedCounts
 			}
 		}
 	}
@@ -76,15 +76,27 @@ func (p *Planner) Evaluate(loads *Loads, fleetContract contract.Contract, allows
 	return edgeRates, s.explain()
 }
 
-// FindMaxWeight returns the largest weight at which a scope with load packets meets target without rounding.
-func FindMaxWeight(sketch traffic.SketchKind, target contract.Target, load float64) float64 {
-	m := newModel(sketch, 0, false)
-	return m.findMaxWeight(m.newPacketTarget(target, load), 0)
+// ListMaxWeights returns the largest weight of each edge of loads at which all its scopes meet their targets without rounding.
+func (p *Planner) ListMaxWeights(loads *Loads) map[traffic.EdgeID]float64 {
+	s := p.newProblem(p.config.Contract, loads.summarize(nil)).newSolution(fleetLimits{})
+	s.sumLengths()
+	findWeight := func(goal scopeGoal, load float64) float64 {
+		return s.model.findMaxWeight(s.model.newScopeTarget(goal, load), 0)
+	}
+	weights := make(map[traffic.EdgeID]float64, len(p.edges))
+	for i, region := range loads.Regions {
+		r := &s.regions[i]
+		scopeWeight := min(findWeight(s.getFleetGoal(), loads.Fleet.Low), findWeight(r.getGoal(), region.Load.Low))
+		for _, edge := range region.Edges {
+			weights[edge.ID] = min(scopeWeight, findWeight(scopeGoal{r.targets.Edge, edge.Lengths}, edge.Load.Low))
+		}
+	}
+	return weights
 }
 
-// findEstimates returns the packets of those keys that sealed holds.
-func findEstimates(sealed *summary.Summary, keys []WatchedKey) map[WatchedKey]float64 {
-	estimates := map[WatchedKey]float64{}
+// findEstimates returns the counts of those keys that sealed holds.
+func findEstimates(sealed *summary.Summary, keys []WatchedKey) map[WatchedKey]watchedCount {
+	estimates := map[WatchedKey]watchedCount{}
 	for i := range sealed.Tables {
 		table := &sealed.Tables[i]
 		if !slices.ContainsFunc(keys, func(key WatchedKey) bool { return key.Dimension == table.Dimension }) {
@@ -94,7 +106,7 @@ func findEstimates(sealed *summary.Summary, keys []WatchedKey) map[WatchedKey]fl
 		entries, _ := table.AppendEntries(nil)
 		for _, key := range keys {
 			if index, isFound := slices.BinarySearchFunc(entries, key.Key, compareEntryKey); isFound && key.Dimension == table.Dimension {
-				estimates[key] = entries[index].Packets.Value
+				estimates[key] = watchedCount{entries[index].Packets.Value, entries[index].Bytes.Value}
 			}
 		}
 	}

@@ -210,8 +210,7 @@ func (d *Duplex) DryRun(now time.Time, proposed contract.Contract, recent []*sum
 // ExportProposal returns the statistics that the first shard's DryRun of proposed needs. recent is as in DryRun.
 func (d *Duplex) ExportProposal(now time.Time, proposed contract.Contract, recent []*summary.Summary) []byte {
 	return d.exportDirections(func(p *Planner) []byte {
-		watches := resolveWatches(p.config, SelectWatches(proposed, p.direction).Watches)
-		return encodeExchange(p.summarizeProposal(now, watches, selectDirection(recent, p.direction)))
+		return encodeExchange(p.summarizeProposal(now, SelectWatches(proposed, p.direction), selectDirection(recent, p.direction)))
 	})
 }
 
@@ -259,17 +258,13 @@ func (d *Duplex) RenewStatistics(shard string) {
 }
 
 // StatisticsVersion is comparable. Equal values stand for the same result of ExportStatistics.
-type StatisticsVersion [traffic.DirectionCount]struct {
-	statistics *loadStatistics
-	spareWork  float64
-}
+type StatisticsVersion [traffic.DirectionCount]*loadStatistics
 
 // FindStatisticsVersion returns the version of ExportStatistics(now), without the cost of encoding.
 func (d *Duplex) FindStatisticsVersion(now time.Time) (version StatisticsVersion) {
 	for _, direction := range d.planned.List() {
 		if p := d.Select(direction); p.isWarm(now) {
-			version[direction].statistics = p.refreshStatistics(now)
-			version[direction].spareWork = p.exchange.spareWork
+			version[direction] = p.refreshStatistics(now)
 		}
 	}
 	return version

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/rivermark/sketchmon/internal/contract"
 	"github.com/rivermark/sketchmon/internal/stats/forecast"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
@@ -95,7 +94,9 @@ func (s *solution) explain() FleetExplanation {
 		EdgeCount:        int(s.countEdges()),
 		Load:             explainLoad(s.limits.Load),
 		SampleRateBudget: s.limits.Budget / epochSeconds,
-		Accuracy:         s.explainAccuracy(s.listStrata(), s.fleetContract.Fleet, s.limits.Load),
+		Accuracy:         s.explainAccuracy(s.listStrata(), s.getFleetGoal(), s.limits.Load),
+		TargetCosts:      s.explainTargetCosts(),
+		BytePrice:        s.limits.SamplesPerByte,
 		Regions:          []RegionExplanation{},
 		Shortfalls:       []Shortfall{},
 		Watches:          []WatchExplanation{},
@@ -114,12 +115,13 @@ func (s *solution) explain() FleetExplanation {
 		r := &s.regions[i]
 		row := RegionExplanation{
 			Region:          r.Name,
+			OverrideLabels:  s.findOverrideLabels(r.targets.OverrideNumber),
 			EdgeCount:       int(r.EdgeCount),
 			Load:            explainLoad(r.Load),
 			MinProbability:  1,
 			Cost:            Cost{SampleRate: r.watchWork / epochSeconds},
 			SurgeSampleRate: s.computeSurgeWork(w, r.computeMeanProbability(1)) / epochSeconds,
-			Accuracy:        s.explainAccuracy(r.strata, s.fleetContract.Region, r.Load),
+			Accuracy:        s.explainAccuracy(r.strata, r.getGoal(), r.Load),
 		}
 		for j := range r.strata {
 			planned := &r.strata[j]
@@ -155,30 +157,34 @@ func (e *FleetExplanation) addShortfall(scope ScopeKind, count int, accuracy Acc
 		e.Shortfalls = append(e.Shortfalls, Shortfall{Scope: scope, LimitedBy: accuracy.LimitedBy, Reason: reason})
 	}
 	e.Shortfalls[index].Count += count
-	e.Shortfalls[index].WorstError = max(e.Shortfalls[index].WorstError, accuracy.PlannedError)
+	e.Shortfalls[index].WorstError = max(e.Shortfalls[index].WorstError, accuracy.findMissedError())
 }
 
-func (s *solution) explainAccuracy(strata []stratum, target contract.Target, load forecast.Range) Accuracy {
-	return s.checkPromise(target, load, func(load float64) Accuracy {
-		packets := s.model.newPacketTarget(target, load)
-		return newAccuracy(packets, s.model.computeScopeError(strata, packets), s.model.findMissCause(strata, packets))
+func (s *solution) explainAccuracy(strata []stratum, goal scopeGoal, load forecast.Range) Accuracy {
+	return s.checkPromise(goal, load, func(load float64) Accuracy {
+		target := s.model.newScopeTarget(goal, load)
+		computeError := func(part packetTarget) float64 { return s.model.computeScopeError(strata, part) }
+		return newAccuracy(target, computeError, func() Constraint { return s.model.findMissCause(strata, target) })
 	})
 }
 
 func (s *solution) explainEdgeAccuracy(planned *stratum) Accuracy {
-	return s.checkPromise(s.fleetContract.Edge, planned.Load, func(load float64) Accuracy {
-		target := s.model.newPacketTarget(s.fleetContract.Edge, load)
+	goal := planned.getGoal()
+	return s.checkPromise(goal, planned.Load, func(load float64) Accuracy {
+		target := s.model.newScopeTarget(goal, load)
 		// The edge limits its quantum at the seal.
-		sealed := planned.limitRates(rates{planned.weight, s.model.computeMaxEdgeQuantum(s.fleetContract.Edge, load)})
+		sealed := planned.limitRates(rates{planned.weight, s.model.computeMaxEdgeQuantum(goal, load)})
 		sealed.weight = planned.weight
-		plannedError := max(s.model.computeEdgeError(target, sealed), absentKeyBound*sealed.quantum/target.floor)
-		return newAccuracy(target, plannedError, s.model.findMissCause([]stratum{*planned}, target))
+		computeError := func(part packetTarget) float64 {
+			return max(s.model.computeEdgeError(part, sealed), absentKeyBound*part.scaleWeight(sealed.quantum)/part.floor)
+		}
+		return newAccuracy(target, computeError, func() Constraint { return s.model.findMissCause([]stratum{*planned}, target) })
 	})
 }
 
 // checkPromise returns a scope's accuracy at its low forecast. If the scope has a surge, and a budget
 // of samples would leave target unmet when that ends, it returns the accuracy after the surge.
-func (s *solution) checkPromise(target contract.Target, load forecast.Range, computeAccuracy func(load float64) Accuracy) Accuracy {
+func (s *solution) checkPromise(target scopeGoal, load forecast.Range, computeAccuracy func(load float64) Accuracy) Accuracy {
 	if !target.IsSet() || s.shards[0].IsWarmingUp {
 		return Accuracy{}
 	}
@@ -193,35 +199,22 @@ func (s *solution) checkPromise(target contract.Target, load forecast.Range, com
 	return accuracy
 }
 
-// newAccuracy names cause if plannedError misses target by more than the solver's tolerance.
-func newAccuracy(target packetTarget, plannedError float64, cause Constraint) Accuracy {
-	accuracy := Accuracy{FloorPackets: target.floor, TargetError: target.relativeError, PlannedError: plannedError}
-	if plannedError > target.relativeError*errorTolerance {
-		accuracy.LimitedBy = cause
-	}
-	return accuracy
-}
-
 func (r watchResult) explain() WatchExplanation {
 	e := WatchExplanation{
-		Direction:  r.Direction,
-		Dimension:  r.Dimension,
-		Key:        r.Key,
-		PacketRate: r.packets / epochSeconds,
-		EdgeCount:  int(r.edgeCount),
-		Accuracy: Accuracy{
-			FloorPackets: r.target.floor,
-			TargetError:  r.RelativeError,
-			PlannedError: r.plannedError,
-			LimitedBy:    r.limitedBy,
-		},
+		Direction:       r.Direction,
+		Dimension:       r.Dimension,
+		Key:             r.Key,
+		PacketRate:      r.packets / epochSeconds,
+		EdgeCount:       int(r.edgeCount),
+		Accuracy:        r.accuracy,
 		ExtraSampleRate: r.extraWork / epochSeconds,
 	}
+	e.Accuracy.TargetError, e.Accuracy.ByteTargetError = r.RelativeError, r.ByteError
 	switch {
 	case r.err != nil:
 		e.Reason = fmt.Sprintf("The watch is not planned for: %v.", r.err)
-	case r.limitedBy != "":
-		e.Reason = fmt.Sprintf("The target is unmet, limited by %s. The best rates for it cost %.0f more sampled packets/s.", reasons[r.limitedBy], e.ExtraSampleRate)
+	case r.accuracy.LimitedBy != "":
+		e.Reason = fmt.Sprintf("The target is unmet, limited by %s. The best rates for it cost %.0f more sampled packets/s.", reasons[r.accuracy.LimitedBy], e.ExtraSampleRate)
 	case r.packets == 0:
 		e.Reason = "No traffic of the key has been seen yet."
 	default:

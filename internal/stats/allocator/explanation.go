@@ -198,6 +198,7 @@ func (e FleetExplanation) SumDirections() FleetExplanation {
 		e.SampleRateBudget += egress.SampleRateBudget
 		e.SummaryBytesBudget += egress.SummaryBytesBudget
 		e.SurgeSampleRate += egress.SurgeSampleRate
+		e.TargetCosts = addTargetCosts(e.TargetCosts, egress.TargetCosts)
 		e.Watches = slices.Concat(e.Watches, egress.Watches)
 		e.Shortfalls = slices.Clip(e.Shortfalls)
 		for _, shortfall := range egress.Shortfalls {

@@ -18,9 +18,9 @@ func ComputeStatedError(kind ScopeKind, target contract.Target, edgeRates []Rate
 		strata = append(strata, stratum{edgeGroup: edgeGroup{Count: 1}, rates: rates{r.Weight, r.Quantum}})
 	}
 	if kind == ScopeEdge {
-		return model{}.computeEdgeError(model{}.newPacketTarget(target, load), strata[0].rates)
+		return model{}.computeEdgeError(model{}.newScopeTarget(scopeGoal{Target: target}, load).packets, strata[0].rates)
 	}
-	return model{}.computeScopeError(strata, model{}.newPacketTarget(target, load))
+	return model{}.computeScopeError(strata, model{}.newScopeTarget(scopeGoal{Target: target}, load).packets)
 }
 
 // Replan forecasts and solves again, and encodes every edge's plan.

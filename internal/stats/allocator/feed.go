@@ -35,7 +35,7 @@ func (p *Plan) ComputeSiteLimits(load float64) (limits SiteLimits, canFeed bool)
 	if !limits.target.IsSet() {
 		limits.target = contract.Default().Edge
 	}
-	limits.CutQuantum = model{}.computeMaxEdgeQuantum(limits.target, load)
+	limits.CutQuantum = model{}.computeMaxEdgeQuantum(scopeGoal{Target: limits.target}, load)
 	return limits, !p.isCountSketch && !p.site.needsSummary
 }
 

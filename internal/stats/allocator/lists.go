@@ -4,7 +4,6 @@ import (
 	"math"
 	"slices"
 
-	"github.com/rivermark/sketchmon/internal/contract"
 	"github.com/rivermark/sketchmon/internal/stats/interval"
 	"github.com/rivermark/sketchmon/internal/stats/keylist"
 	"github.com/rivermark/sketchmon/internal/stats/sketch"
@@ -41,14 +40,16 @@ type ListLimits struct {
 	NeedsShardCustomers bool
 	Regions             []RegionListLimits
 
-	region, fleet contract.Target
-	fleetLoad     float64
+	fleet     scopeGoal
+	fleetLoad float64
 }
 
 // RegionListLimits is one region's part of ListLimits.
 type RegionListLimits struct {
 	Name  string
 	Edges []EdgeListLimits
+
+	goal scopeGoal
 }
 
 // EdgeListLimits holds the quanta with which one edge would use its lists. They are zero if it has none.
@@ -57,22 +58,19 @@ type EdgeListLimits struct {
 	keylist.Quanta
 }
 
-// FindRegionFloor returns the floor of a region with the given packets, or infinity if regions have no target.
-func (l *ListLimits) FindRegionFloor(packets float64) float64 {
-	if !l.region.IsSet() {
-		return math.Inf(1)
-	}
-	return l.region.Floor(packets)
+// FindFloor returns the fewest packets of a key at the region's floor, given the region's packets, or infinity if it has no target.
+func (l *RegionListLimits) FindFloor(packets float64) float64 {
+	return l.goal.computeMinKeyPackets(packets)
 }
 
 // FindShardFloor returns the part of the fleet's floor that is in proportion to a shard's packets. A key at
 // the fleet's floor reaches it in at least one shard, so shards choose their lists without exchanging keys.
 func (l *ListLimits) FindShardFloor(packets float64) float64 {
-	if !l.fleet.IsSet() || packets == 0 {
+	if packets == 0 {
 		return math.Inf(1)
 	}
 	fleetPackets := max(l.fleetLoad, packets)
-	return l.fleet.Floor(fleetPackets) * packets / fleetPackets
+	return l.fleet.computeMinKeyPackets(fleetPackets) * packets / fleetPackets
 }
 
 // SetListBytes states the encoded length of the list of each edge that rounds with one. A list
@@ -96,16 +94,19 @@ func (p *Planner) ComputeListLimits() *ListLimits {
 	limits := &ListLimits{
 		MaxUnlistedSize: standbyUnlistedSize,
 		IsStandby:       !s.usesLists() || s.limits.Lists.Coarse == scopeLimit{},
-		region:          s.fleetContract.Region,
-		fleet:           s.fleetContract.Fleet,
+		fleet:           s.getFleetGoal(),
 		fleetLoad:       s.limits.Load.Expected,
+	}
+	lengths := map[string]*packetLengths{}
+	for i := range s.shards[0].Regions {
+		lengths[s.regions[i].Name] = s.regions[i].lengths
 	}
 	for _, state := range p.regions {
 		edges := make([]EdgeListLimits, len(state.edges))
 		for i, edge := range state.edges {
 			edges[i].ID = edge.ID
 		}
-		limits.Regions = append(limits.Regions, RegionListLimits{state.name, edges})
+		limits.Regions = append(limits.Regions, RegionListLimits{state.name, edges, scopeGoal{p.config.selectTargets(&s.fleetContract, state.name).Region, lengths[state.name]}})
 	}
 	if !limits.IsStandby {
 		p.addListQuanta(limits)
@@ -152,7 +153,7 @@ func (p *Plan) ComputeListQuanta(instruction keylist.Quanta, load float64) (base
 	if planned == 0 || instruction.BaseQuantum == 0 {
 		return listed, listed
 	}
-	scale := min(listed/planned, model{}.computeMaxEdgeQuantum(p.edgeTarget, load)/instruction.BaseQuantum)
+	scale := min(listed/planned, model{}.computeMaxEdgeQuantum(scopeGoal{Target: p.edgeTarget}, load)/instruction.BaseQuantum)
 	return max(scale*instruction.BaseQuantum, listed), max(scale*instruction.CoarseQuantum, listed)
 }
 
@@ -179,13 +180,14 @@ func (s *solution) solveListLimits(watches []watch) {
 		regionStrata, _ := s.solveRegionCoarse(&s.regions[i])
 		strata = append(strata, regionStrata...)
 	}
-	s.limits.Lists.Coarse = s.solveCoarseLimit(strata, s.fleetContract.Fleet, s.limits.Scope.RoundingLoad)
+	s.limits.Lists.Coarse = s.solveCoarseLimit(strata, s.getFleetGoal(), s.limits.Scope.RoundingLoad)
 }
 
 // newCoarseStratum returns planned with the largest quantum that the edge's own target allows for unlisted keys.
 func (s *solution) newCoarseStratum(planned stratum) stratum {
-	target := s.fleetContract.Edge
+	target := planned.getGoal()
 	target.RelativeError *= s.fleetContract.KeyLists.ErrorFactor()
+	target.ByteError *= s.fleetContract.KeyLists.ErrorFactor()
 	planned.quantum = s.model.computeMaxEdgeQuantum(target, planned.stableLoad)
 	planned.minWeight = planned.weight
 	planned.ListBytes = 0
@@ -198,7 +200,7 @@ func (s *solution) solveRegionCoarse(r *region) ([]stratum, scopeLimit) {
 	for i := range strata {
 		strata[i] = s.newCoarseStratum(r.strata[i])
 	}
-	limit := s.solveCoarseLimit(strata, s.fleetContract.Region, r.scope.RoundingLoad)
+	limit := s.solveCoarseLimit(strata, r.getGoal(), r.scope.RoundingLoad)
 	for i := range strata {
 		strata[i].narrowQuantum(limit)
 	}
@@ -206,10 +208,8 @@ func (s *solution) solveRegionCoarse(r *region) ([]stratum, scopeLimit) {
 }
 
 // solveCoarseLimit plans for the largest unlisted key, at the level of an interval that a pull may replace.
-func (s *solution) solveCoarseLimit(strata []stratum, target contract.Target, load float64) scopeLimit {
+func (s *solution) solveCoarseLimit(strata []stratum, goal scopeGoal, load float64) scopeLimit {
 	size := s.computeMaxUnlistedSize()
-	return s.model.solveScope(strata, packetTarget{
-		floor:         size * target.Floor(load),
-		relativeError: target.RelativeError * s.fleetContract.KeyLists.ErrorFactor() / size * interval.Z / interval.ReplaceableZ,
-	})
+	errorFactor := s.fleetContract.KeyLists.ErrorFactor() / size * interval.Z / interval.ReplaceableZ
+	return s.model.solveScope(strata, s.model.newScopeTarget(goal, load).scale(size, errorFactor))
 }

@@ -46,9 +46,9 @@ type RegionLoad struct {
 type EdgeLoad struct {
 	ID traffic.EdgeID
 	edgeGroup
-	// watchedPackets is shared with the planner, and read-only.
-	watchedPackets map[WatchedKey]float64
-	usage          usage
+	// watchedCounts is shared with the planner, and read-only.
+	watchedCounts map[WatchedKey]watchedCount
+	usage         usage
 }
 
 // sumLevels returns the sum of the edges' newest loads.
@@ -86,7 +86,10 @@ func (p *Planner) computeAssumedRate() float64 {
 }
 
 // ForecastLoads returns the loads for which a plan made at now would be. The caller owns the result.
-func (p *Planner) ForecastLoads(now time.Time) *Loads {
+func (p *Planner) ForecastLoads(now time.Time) *Loads { return p.forecastLoads(now, p.hasByteTarget) }
+
+// forecastLoads is ForecastLoads. Without needsLengths, it saves the solver and the other shards the packet lengths.
+func (p *Planner) forecastLoads(now time.Time, needsLengths bool) *Loads {
 	isWarm := p.isWarm(now)
 	shardLevel := p.sumLevels(now)
 	// In an idle fleet nothing shows where traffic will arrive.
@@ -116,7 +119,10 @@ func (p *Planner) ForecastLoads(now time.Time) *Loads {
 				PeakPacketRate: edge.directionCount * max(statedPeak, edge.load.Peak.Load()/epochSeconds),
 				ExporterRate:   edge.exporterRate,
 				IsStarting:     edge.load.IsStarting(),
-			}, edge.watchedPackets, edge.usage}
+			}, edge.watchedCounts, edge.usage}
+			if needsLengths {
+				region.Edges[i].Lengths = edge.lengths.describe()
+			}
 			isReporting := edge.load.HasData() && edge.load.Age(now) < 3*traffic.EpochDuration
 			// A host that has stopped before its first summary must not keep its part of the budget.
 			if edge.load.IsStarting() && isReporting {

@@ -3,7 +3,6 @@ package allocator
 import (
 	"math"
 
-	"github.com/rivermark/sketchmon/internal/contract"
 	"github.com/rivermark/sketchmon/internal/stats/interval"
 	"github.com/rivermark/sketchmon/internal/stats/sketch"
 	"github.com/rivermark/sketchmon/internal/traffic"
@@ -48,37 +47,6 @@ func computeMinQuantum(load, byteScale, byteCount float64) float64 {
 	return load * ratio * math.Cbrt(ratio)
 }
 
-// packetTarget is a target in packets: a key of floor packets gets bounds within relativeError.
-// The zero value sets no target.
-type packetTarget struct {
-	floor, relativeError float64
-	// fixedVariance is stated for every key, at any rates.
-	fixedVariance float64
-}
-
-func (target packetTarget) isSet() bool { return target.relativeError > 0 }
-
-// absentKeyBound is the upper bound of a key that no edge sent, per unit of extra weight.
-var absentKeyBound = interval.Scope{Weight: 1, IsTotalInexact: true}.Bound(interval.Estimate{}).Upper
-
-// computeMaxQuantum returns the largest quantum at which a key that no edge sent still gets the floor's absolute error.
-func (target packetTarget) computeMaxQuantum() float64 {
-	if !target.isSet() {
-		return maxWeight
-	}
-	return 0.999 * target.floor * target.relativeError / absentKeyBound
-}
-
-// computeError returns the error stated for a key of at most floor packets, relative to the floor.
-func (target packetTarget) computeError(packets, variance float64, scope *interval.Scope) float64 {
-	return (scope.ComputeUpperBound(interval.Estimate{Value: packets, Variance: variance + target.fixedVariance}) - packets) / target.floor
-}
-
-// computeSlack is not negative if actualError meets the target. Squaring makes it almost linear in the variance.
-func (target packetTarget) computeSlack(actualError float64) float64 {
-	return target.relativeError*target.relativeError - actualError*actualError
-}
-
 // model gives the cost of rates, and the variance that answers state for them.
 type model struct {
 	isCountSketch  bool
@@ -89,16 +57,6 @@ type model struct {
 
 func newModel(kind traffic.SketchKind, samplesPerByte float64, usesLists bool) model {
 	return model{isCountSketch: !sketch.FindKind(kind).ListsKeys(), samplesPerByte: samplesPerByte, usesLists: usesLists}
-}
-
-func (m model) newPacketTarget(target contract.Target, scopePackets float64) packetTarget {
-	result := packetTarget{floor: target.Floor(scopePackets), relativeError: target.RelativeError}
-	if m.isCountSketch {
-		// No rate reduces collisions, so they are not allowed to claim the whole budget.
-		deviation := min(collisionShare*scopePackets, 0.8*result.floor*result.relativeError) / interval.Z
-		result.fixedVariance = deviation * deviation
-	}
-	return result
 }
 
 // estimateCost returns the objective for group: sampled packets plus bytes times samplesPerByte. The bytes are at
@@ -154,18 +112,23 @@ func (r rates) computeStep() float64 { return max(r.quantum/6-1.1*r.weight, 0) }
 func (m model) computeEdgeError(target packetTarget, r rates) float64 {
 	step := r.computeStep()
 	scope := &interval.Scope{Weight: m.computeExtraWeight(rates{r.weight, r.weight + step})}
-	return target.computeError(target.floor, target.floor*m.computeSlope(r.weight)+step*r.quantum/18, scope)
+	variance := target.floor*m.computeSlope(r.weight) + step*r.quantum/18
+	if target.isBytes() {
+		// Rounding the mean length adds at most one step squared.
+		variance += scope.Weight * scope.Weight
+		scope.Weight = max(scope.Weight, target.scaleWeight(m.computeExtraWeight(rates{weight: r.weight})))
+	}
+	return target.computeError(target.floor, variance, scope)
 }
 
 // findMaxWeight returns the largest weight, at least 1, at which one edge meets target with quantum.
-func (m model) findMaxWeight(target packetTarget, quantum float64) float64 {
-	if !target.isSet() {
-		return maxWeight
-	}
-	// No interval is narrower than the normal one.
-	highest := 1 + target.floor*target.relativeError*target.relativeError/(interval.Z*interval.Z)
-	weight, _ := findLargest(1, min(highest, maxWeight), func(weight float64) float64 {
-		return target.computeSlack(m.computeEdgeError(target, rates{weight, quantum}))
-	})
-	return weight
+func (m model) findMaxWeight(target scopeTarget, quantum float64) float64 {
+	return min(maxWeight, target.findMinimum(func(part packetTarget) float64 {
+		// No interval is narrower than the normal one.
+		highest := 1 + part.floor*part.relativeError*part.relativeError/(interval.Z*interval.Z)
+		weight, _ := findLargest(1, min(highest, maxWeight), func(weight float64) float64 {
+			return part.computeSlack(m.computeEdgeError(part, rates{weight, quantum}))
+		})
+		return weight
+	}))
 }

@@ -20,6 +20,9 @@ type Observation struct {
 	Edge        traffic.EdgeID
 	Epoch       traffic.Epoch
 	PacketCount uint64
+	// ByteCount and the lengths are as in summary.Header.
+	ByteCount                                        uint64
+	MinSampledBytes, MaxSampledBytes, MaxPacketBytes uint32
 	// Probability, Quantum and ExporterRate are the values really used.
 	Probability, Quantum, ExporterRate float64
 	// SummaryBytes omits ContentBytes, the included key lists.
@@ -29,23 +32,27 @@ type Observation struct {
 	// UsedList is set if a key list or a bundle makes SummaryBytes unrelated to Quantum.
 	UsedList, IsBundled bool
 	Budget              summary.Budget
-	// WatchedPackets holds the edge's nonzero estimates for the watched keys.
-	WatchedPackets map[WatchedKey]float64
+	// WatchedPackets and WatchedBytes hold the edge's nonzero estimates for the watched keys.
+	WatchedPackets, WatchedBytes map[WatchedKey]float64
 }
 
 // NewObservation returns the observation of a summary that is not missing.
 func NewObservation(live *summary.Summary) Observation {
 	observation := Observation{
-		Edge:         live.Edge,
-		Epoch:        live.Epoch,
-		PacketCount:  live.PacketCount,
-		Probability:  live.Probability,
-		ExporterRate: float64(live.ExporterRate),
-		SummaryBytes: live.EncodedSize - live.KeyList.CountContentBytes(),
-		ContentBytes: live.KeyList.CountContentBytes(),
-		UsedList:     live.UsesLists() || live.Member != nil,
-		IsBundled:    live.Member != nil,
-		Budget:       live.Budget,
+		Edge:            live.Edge,
+		Epoch:           live.Epoch,
+		PacketCount:     live.PacketCount,
+		ByteCount:       live.ByteCount,
+		MinSampledBytes: live.MinSampledBytes,
+		MaxSampledBytes: live.MaxSampledBytes,
+		MaxPacketBytes:  live.MaxPacketBytes,
+		Probability:     live.Probability,
+		ExporterRate:    float64(live.ExporterRate),
+		SummaryBytes:    live.EncodedSize - live.KeyList.CountContentBytes(),
+		ContentBytes:    live.KeyList.CountContentBytes(),
+		UsedList:        live.UsesLists() || live.Member != nil,
+		IsBundled:       live.Member != nil,
+		Budget:          live.Budget,
 	}
 	for i := range live.Tables {
 		table := &live.Tables[i]
@@ -61,9 +68,10 @@ func NewObservation(live *summary.Summary) Observation {
 		}
 		for _, entry := range table.UnroundedEntries() {
 			if observation.WatchedPackets == nil {
-				observation.WatchedPackets = map[WatchedKey]float64{}
+				observation.WatchedPackets, observation.WatchedBytes = map[WatchedKey]float64{}, map[WatchedKey]float64{}
 			}
-			observation.WatchedPackets[WatchedKey{table.Dimension, entry.Key}] = entry.Packets.Value
+			key := WatchedKey{table.Dimension, entry.Key}
+			observation.WatchedPackets[key], observation.WatchedBytes[key] = entry.Packets.Value, entry.Bytes.Value
 		}
 	}
 	return observation
@@ -72,8 +80,9 @@ func NewObservation(live *summary.Summary) Observation {
 // edgeState is all that a planner knows about one edge.
 type edgeState struct {
 	traffic.Edge
-	region *regionState
-	load   forecast.Edge
+	region  *regionState
+	load    forecast.Edge
+	lengths lengthHistory
 	// exporterRate and byteScale are those of the newest summary that showed them.
 	exporterRate, byteScale float64
 	// forcedShare is the newest summary's ForcedWeight divided by its packets.
@@ -88,8 +97,8 @@ type edgeState struct {
 	listBytes float64
 	// directionCount is the number of directions that share the edge's own budget.
 	directionCount float64
-	// watchedPackets holds the smoothed packets per epoch of each watched key that the edge carries.
-	watchedPackets map[WatchedKey]float64
+	// watchedCounts holds the smoothed counts per epoch of each watched key that the edge carries.
+	watchedCounts map[WatchedKey]watchedCount
 
 	// hasHinted is set from a hint until the next solution.
 	hasHinted bool
@@ -141,7 +150,8 @@ func (p *Planner) ObserveSummary(observation Observation) {
 		edge.usage.Quantum = 0 // It does not apply to the keys near the floor.
 	}
 	edge.budget, edge.summaryBytes, edge.contentBytes = observation.Budget, observation.SummaryBytes, observation.ContentBytes
-	edge.observeWatchedPackets(p.watchedKeys, observation.WatchedPackets)
+	edge.lengths.observe(&observation)
+	edge.observeWatchedCounts(p.watchedKeys, &observation)
 	p.recordReport(observation.Epoch.End(), load)
 	// The epochs before the fleet's first packet say nothing about its usual load.
 	if p.hasSeenTraffic {
@@ -192,21 +202,24 @@ func (p *Planner) RestoreRoster(epoch traffic.Epoch, edgeCount int) {
 	p.loads = nil
 }
 
-// observeWatchedPackets smooths the estimates, which rest on few samples.
-func (e *edgeState) observeWatchedPackets(keys []WatchedKey, estimates map[WatchedKey]float64) {
+// watchedCount is the traffic of a watched key in one epoch.
+type watchedCount struct{ packets, bytes float64 }
+
+// observeWatchedCounts smooths the estimates, which rest on few samples.
+func (e *edgeState) observeWatchedCounts(keys []WatchedKey, observation *Observation) {
 	const newShare, minPackets = 0.3, 0.5
-	previous := e.watchedPackets
-	e.watchedPackets = nil
+	previous := e.watchedCounts
+	e.watchedCounts = nil
 	for _, key := range keys {
-		packets := estimates[key]
+		count := watchedCount{observation.WatchedPackets[key], observation.WatchedBytes[key]}
 		if old, isKnown := previous[key]; isKnown {
-			packets = old + newShare*(packets-old)
+			count = watchedCount{old.packets + newShare*(count.packets-old.packets), old.bytes + newShare*(count.bytes-old.bytes)}
 		}
-		if packets >= minPackets {
-			if e.watchedPackets == nil {
-				e.watchedPackets = map[WatchedKey]float64{}
+		if count.packets >= minPackets {
+			if e.watchedCounts == nil {
+				e.watchedCounts = map[WatchedKey]watchedCount{}
 			}
-			e.watchedPackets[key] = packets
+			e.watchedCounts[key] = count
 		}
 	}
 }

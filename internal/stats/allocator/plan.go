@@ -42,7 +42,11 @@ type Plan struct {
 	// Uplink is the edge's share of the fleet's uplink budget.
 	Uplink bytebudget.Share
 
+	// HasByteTarget is set if the contract has one. The summaries then have summary.Header.HasFineLengths.
+	HasByteTarget bool
+
 	isCountSketch bool
+	// edgeTarget only limits the quantum, and has no ByteError.
 	edgeTarget    contract.Target
 	region, fleet quantumLimit
 	site          sitePlan
@@ -76,7 +80,7 @@ func (l quantumLimit) computeQuantum(loadChange float64) float64 {
 
 // ComputeQuantum returns the quantum for an epoch in which the edge received load packets.
 func (p *Plan) ComputeQuantum(load float64) float64 {
-	edgeQuantum := model{isCountSketch: p.isCountSketch}.computeMaxEdgeQuantum(p.edgeTarget, load)
+	edgeQuantum := model{isCountSketch: p.isCountSketch}.computeMaxEdgeQuantum(scopeGoal{Target: p.edgeTarget}, load)
 	return min(edgeQuantum, p.region.computeQuantum(load-p.Load), p.fleet.computeQuantum(load-p.Load))
 }
 
@@ -133,7 +137,12 @@ func (l quantumLimit) differsFrom(sent quantumLimit) bool {
 func (p *Plan) differsFrom(sent *Plan, weightTolerance tolerance) bool {
 	// The region's limit grows faster with the edge's load than the fleet's, so it has no effect unless it starts below it.
 	canRegionBind := min(p.region.quantum, sent.region.quantum) < max(p.fleet.quantum, sent.fleet.quantum)
-	return p.IsProvisional != sent.IsProvisional || p.isCountSketch != sent.isCountSketch || p.edgeTarget != sent.edgeTarget ||
+	edgeTarget := p.edgeTarget
+	// Under a byte target, the error follows the mean packet length.
+	if p.HasByteTarget && !(tolerance{0.95, 1.2}).isExceeded(edgeTarget.RelativeError, sent.edgeTarget.RelativeError) {
+		edgeTarget.RelativeError = sent.edgeTarget.RelativeError
+	}
+	return p.IsProvisional != sent.IsProvisional || p.isCountSketch != sent.isCountSketch || edgeTarget != sent.edgeTarget || p.HasByteTarget != sent.HasByteTarget ||
 		p.EdgeSampleRate != sent.EdgeSampleRate || p.ByteLimit != sent.ByteLimit || p.Allowance != sent.Allowance ||
 		isShareChanged(p.Uplink, sent.Uplink) || !slices.Equal(p.WatchedKeys, sent.WatchedKeys) || weightTolerance.isExceeded(p.Weight, sent.Weight) ||
 		canRegionBind && p.region.differsFrom(sent.region) || p.fleet.differsFrom(sent.fleet) || p.site.differsFrom(sent.site)
@@ -146,10 +155,11 @@ const planFormat = 1
 
 // listFields returns the numbers in the order of the encoding. mode stands for 1 + Uplink.Mode. Release 94e35a2e sends 1
 // for it, and ignores it and the other numbers of Uplink. Weight is repeated, and its last value counts.
-func (p *Plan) listFields(mode *float64) [22]*float64 {
+// lengthMode is 0 for HasByteTarget. That release sends a weight for it, and ignores it too.
+func (p *Plan) listFields(mode, lengthMode *float64) [22]*float64 {
 	return [...]*float64{
 		&p.edgeTarget.RelativeError, &p.edgeTarget.MinShare, &p.edgeTarget.MinPackets, &p.EdgeSampleRate, &p.ByteLimit,
-		&p.Load, mode, &p.Uplink.OwnFactor, &p.Uplink.EqualBytes, &p.Uplink.AssumedBytes, &p.Weight, &p.Allowance,
+		&p.Load, mode, &p.Uplink.OwnFactor, &p.Uplink.EqualBytes, &p.Uplink.AssumedBytes, lengthMode, &p.Allowance,
 		&p.site.quantum, &p.region.quantum, &p.region.minShare, &p.region.minPackets, &p.region.scopeLoad,
 		&p.Weight, &p.fleet.quantum, &p.fleet.minShare, &p.fleet.minPackets, &p.fleet.scopeLoad,
 	}
@@ -162,7 +172,11 @@ func (p *Plan) Encode(version Version) []byte {
 		data[1] = 1
 	}
 	data = binary.AppendUvarint(binary.AppendUvarint(data, version.Term), version.Sequence)
-	for _, field := range p.listFields(new(1 + float64(p.Uplink.Mode))) {
+	lengthMode := 1.0
+	if p.HasByteTarget {
+		lengthMode = 0
+	}
+	for _, field := range p.listFields(new(1+float64(p.Uplink.Mode)), &lengthMode) {
 		data = binary.LittleEndian.AppendUint32(data, math.Float32bits(float32(*field)))
 	}
 	for _, watched := range p.WatchedKeys {
@@ -193,8 +207,8 @@ func DecodePlan(data []byte) (*Plan, Version, error) {
 		return value
 	}
 	version := Version{Term: readUvarint(), Sequence: readUvarint()}
-	var mode float64
-	for i, field := range p.listFields(&mode) {
+	var mode, lengthMode float64
+	for i, field := range p.listFields(&mode, &lengthMode) {
 		if len(data) < 4 {
 			return nil, Version{}, errTruncatedPlan
 		}
@@ -205,6 +219,7 @@ func DecodePlan(data []byte) (*Plan, Version, error) {
 		}
 	}
 	p.decodeKind(kind)
+	p.HasByteTarget = lengthMode == 0
 	if mode == math.Trunc(mode) && mode > 1 && mode <= 1+float64(bytebudget.ModeFixed) {
 		p.Uplink.Mode = bytebudget.Mode(mode - 1)
 	} else {

@@ -43,6 +43,8 @@ type Config struct {
 	Sketch            traffic.SketchKind
 	// UnbundledEdges has the names of the edges that must send their own summaries.
 	UnbundledEdges map[string]bool
+	// FindRegionLabels selects among the contract's overrides, for the regions of all shards. If it is nil, no region has labels.
+	FindRegionLabels func(region string) traffic.Labels
 	// ParseKey resolves the text of a watched key. A watch that it refuses is reported and not planned for.
 	ParseKey func(dimension traffic.Dimension, text string) (traffic.Key, error)
 }
@@ -60,11 +62,12 @@ type Planner struct {
 	// opposite plans the other direction. It is nil outside a Duplex.
 	opposite *Planner
 	// budgetShare is zero if the planner has the whole fleet budget.
-	budgetShare budgetShare
-	config      Config
-	watches     []watch
-	watchedKeys []WatchedKey
-	edges       map[traffic.EdgeID]*edgeState
+	budgetShare   budgetShare
+	config        Config
+	hasByteTarget bool
+	watches       []watch
+	watchedKeys   []WatchedKey
+	edges         map[traffic.EdgeID]*edgeState
 	// rosterCount also counts the edges that have only the other direction.
 	rosterCount int
 	// regions is sorted by name.
@@ -115,6 +118,7 @@ func NewPlanner(term uint64, config Config) *Planner {
 // Configure replaces the configuration, and keeps the history of the edges that remain.
 func (p *Planner) Configure(config Config) {
 	p.config, p.rosterCount = config, len(config.Edges)
+	p.hasByteTarget = config.Contract.HasByteTarget()
 	p.loads = nil
 	p.solvedAt = time.Time{}
 	p.watches = resolveWatches(config, config.Contract.Watches)
@@ -221,8 +225,8 @@ func (p *Planner) solve(own *loadStatistics) *solution {
 // planEdge returns the final rates of an edge of region r.
 func (s *solution) planEdge(edge *EdgeLoad, r *region) stratum {
 	planned := s.planStratum(edge.edgeGroup, r)
-	for key, packets := range edge.watchedPackets {
-		planned.applyWatchWeight(computeWatchWeight(edge.Load.High+1, packets, s.limits.WatchMultipliers[key]))
+	for key, count := range edge.watchedCounts {
+		planned.applyWatchWeight(computeWatchWeight(edge.Load.High+1, count.packets, s.limits.WatchMultipliers[key]))
 	}
 	return planned
 }
@@ -235,7 +239,7 @@ func (p *Planner) buildPlan(edge *edgeState, r *region) Plan {
 	load := planned.Load.Expected
 	// The fleet's variance counts on the quantum that the edge's own target leaves, so the plan must not allow more.
 	// A quantum up to the scopes' weights adds no variance to them.
-	edgeQuantum := max(s.model.computeMaxEdgeQuantum(s.fleetContract.Edge, planned.stableLoad), min(r.scope.Rounding.Weight, fleet.Rounding.Weight))
+	edgeQuantum := max(s.model.computeMaxEdgeQuantum(planned.getGoal(), planned.stableLoad), min(r.scope.Rounding.Weight, fleet.Rounding.Weight))
 	regionQuantum := min(r.scope.Rounding.computeRates(planned).quantum, edgeQuantum)
 	allowance := s.limits.chooseAllowance(load*(1+forecast.Margin)/planned.weight, edge.sentPlan.Allowance)
 	if edge.load.IsStarting() && edge.startWeight > 1 {
@@ -251,8 +255,9 @@ func (p *Planner) buildPlan(edge *edgeState, r *region) Plan {
 		WatchedKeys:    p.watchedKeys,
 		Uplink:         p.chooseShare(edge),
 		isCountSketch:  s.model.isCountSketch,
-		edgeTarget:     s.fleetContract.Edge,
-		region:         newQuantumLimit(max(regionQuantum, planned.minQuantum), s.fleetContract.Region, r.scope.RoundingLoad),
+		HasByteTarget:  p.hasByteTarget,
+		edgeTarget:     planned.getGoal().convertToPackets(load),
+		region:         newQuantumLimit(max(regionQuantum, planned.minQuantum), r.targets.Region, r.scope.RoundingLoad),
 		fleet:          newQuantumLimit(fleet.Rounding.computeRates(planned).quantum, s.fleetContract.Fleet, fleet.RoundingLoad),
 	}
 }
@@ -274,8 +279,8 @@ func (s *solution) computeWeightTolerance(planned *stratum, r *region) tolerance
 	isFloorAtMinimum := func(target contract.Target, load forecast.Range) bool {
 		return target.MinShare*load.Low <= target.MinPackets
 	}
-	if planned.binding == ConstraintEdgeTarget && isFloorAtMinimum(s.fleetContract.Edge, planned.Load) ||
-		isFloorAtMinimum(s.fleetContract.Region, r.Load) || isFloorAtMinimum(s.fleetContract.Fleet, s.limits.Load) {
+	if planned.binding == ConstraintEdgeTarget && isFloorAtMinimum(r.targets.Edge, planned.Load) ||
+		isFloorAtMinimum(r.targets.Region, r.Load) || isFloorAtMinimum(s.fleetContract.Fleet, s.limits.Load) {
 		t.low = 1 / (errorTolerance * errorTolerance)
 	}
 	return t

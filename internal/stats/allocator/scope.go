@@ -30,7 +30,7 @@ func (l scopeLimit) computeRates(s *stratum) rates {
 // solveScope returns the cheapest limit under which strata meet target. If the fleet budget rules that
 // out, the limit has no rounding. If some edges' own budgets, exporters or full tables do, it is the limit that
 // ignores them, so that such an edge does not change the rates of the others.
-func (m model) solveScope(strata []stratum, target packetTarget) scopeLimit {
+func (m model) solveScope(strata []stratum, target scopeTarget) scopeLimit {
 	if !target.isSet() || len(strata) == 0 {
 		return noLimit
 	}
@@ -52,13 +52,13 @@ func (m model) solveScope(strata []stratum, target packetTarget) scopeLimit {
 }
 
 // findCheapestLimit searches the split of the variance budget between sampling and rounding.
-func (m model) findCheapestLimit(strata []stratum, target packetTarget) (scopeLimit, bool) {
+func (m model) findCheapestLimit(strata []stratum, target scopeTarget) (scopeLimit, bool) {
 	minWeight, _ := findMinWeight(strata)
 	highestWeight := m.findMaxWeight(target, 0)
-	maxCubeRoot := findMaxCubeRoot(strata)
+	maxCubeRoot, targetQuantum := findMaxCubeRoot(strata), target.computeMaxQuantum()
 	fitLimit := func(quantumScale float64) (limit scopeLimit, cost float64) {
 		newLimit := func(weight float64) scopeLimit {
-			return scopeLimit{weight, quantumScale, min(weight+quantumScale*maxCubeRoot, target.computeMaxQuantum())}
+			return scopeLimit{weight, quantumScale, min(weight+quantumScale*maxCubeRoot, targetQuantum)}
 		}
 		weight, isFeasible := findLargest(minWeight, highestWeight, func(weight float64) float64 {
 			return m.computeScopeSlack(strata, target, newLimit(weight))
@@ -81,7 +81,7 @@ func (m model) findCheapestLimit(strata []stratum, target packetTarget) (scopeLi
 	if m.isCountSketch || m.samplesPerByte == 0 || math.IsInf(cost, 1) {
 		return limit, !math.IsInf(cost, 1)
 	}
-	highestScale := target.computeMaxQuantum() / maxCubeRoot
+	highestScale := targetQuantum / maxCubeRoot
 	rounded, roundedCost := fitLimit(findCheapest(highestScale/256, highestScale, func(quantumScale float64) float64 {
 		_, cost := fitLimit(quantumScale)
 		return cost
@@ -115,15 +115,19 @@ func findMaxCubeRoot(strata []stratum) float64 {
 }
 
 // computeScopeSlack returns the target's slack under limit.
-func (m model) computeScopeSlack(strata []stratum, target packetTarget, limit scopeLimit) float64 {
+func (m model) computeScopeSlack(strata []stratum, target scopeTarget, limit scopeLimit) float64 {
+	return target.findMinimum(func(part packetTarget) float64 { return m.computePartSlack(strata, &part, limit) })
+}
+
+func (m model) computePartSlack(strata []stratum, target *packetTarget, limit scopeLimit) float64 {
 	largest := rates{weight: limit.Weight}
-	variance := target.floor * m.computeSlope(limit.Weight)
+	variance := scopeVariance{target: target, scopeWeight: limit.Weight}
 	for i := range strata {
 		r := strata[i].limitRates(limit.computeRates(&strata[i]))
-		variance += strata[i].Count*r.computeExcess(limit.Weight) + m.computeForcedVariance(&strata[i])
+		variance.addEdges(r, strata[i].Count, m.computeForcedVariance(&strata[i]))
 		largest.quantum = max(largest.quantum, r.quantum, strata[i].forcedWeight)
 	}
-	return target.computeSlack(target.computeError(target.floor, variance, &interval.Scope{Weight: m.computeExtraWeight(largest)}))
+	return target.computeSlack(target.computeError(target.floor, variance.computeTotal(m), &interval.Scope{Weight: target.scaleWeight(m.computeExtraWeight(largest))}))
 }
 
 // narrowAll makes limit permanent for strata.
@@ -147,12 +151,12 @@ func (m model) computeScopeError(strata []stratum, target packetTarget) float64 
 	}
 	// Any scope weight from the largest one up gives a valid bound.
 	computeVariance := func(scopeWeight float64) float64 {
-		variance := target.floor * m.computeSlope(scopeWeight)
+		variance := scopeVariance{target: &target, scopeWeight: scopeWeight}
 		for i := range strata {
-			variance += strata[i].Count*strata[i].computeExcess(scopeWeight) + m.computeForcedVariance(&strata[i])
+			variance.addEdges(strata[i].rates, strata[i].Count, m.computeForcedVariance(&strata[i]))
 		}
-		return variance
+		return variance.computeTotal(m)
 	}
 	variance := computeVariance(findCheapest(largest.weight, max(largest.weight, largest.quantum), computeVariance))
-	return target.computeError(target.floor, variance, &interval.Scope{Weight: m.computeExtraWeight(largest)})
+	return target.computeError(target.floor, variance, &interval.Scope{Weight: target.scaleWeight(m.computeExtraWeight(largest))})
 }

@@ -36,9 +36,8 @@ type exchange struct {
 
 	limits     *fleetLimits
 	importedAt time.Time
-	// caseBudgets is this shard's share of the fleet budget under limits, and spareWork the unused part of it.
+	// caseBudgets is this shard's share of the fleet budget under limits.
 	caseBudgets [caseCount]float64
-	spareWork   float64
 	// partitionBudgets is the lowest caseBudgets since importedAt. A surge raises those without the first shard's knowledge.
 	partitionBudgets [caseCount]float64
 }
@@ -136,9 +135,7 @@ func (p *Planner) ExportStatistics(now time.Time) []byte {
 	if !p.isWarm(now) {
 		return nil
 	}
-	exported := *p.refreshStatistics(now)
-	exported.SpareWork = p.exchange.spareWork
-	return encodeExchange(exported)
+	return encodeExchange(p.refreshStatistics(now))
 }
 
 // ImportStatistics gives the first shard's planner the statistics of another shard. They stay
@@ -209,7 +206,7 @@ func (p *Planner) ImportLimits(encoded []byte) error {
 
 // newProblem returns the problem of own, followed by the imported statistics in a fixed order.
 func (p *Planner) newProblem(fleetContract contract.Contract, own *loadStatistics) problem {
-	result := problem{sketch: p.config.Sketch, fleetContract: fleetContract, budgetShare: p.budgetShare, shards: []*loadStatistics{own}}
+	result := problem{sketch: p.config.Sketch, config: &p.config, fleetContract: fleetContract, budgetShare: p.budgetShare, shards: []*loadStatistics{own}}
 	result.unknownEdgeCount = p.countUnknownEdges()
 	if p.opposite != nil && p.opposite.solution != nil {
 		result.oppositeUplink = p.opposite.solution.limits.Uplink.Usage
@@ -277,8 +274,7 @@ func (e *exchange) solveShard(p problem) *solution {
 		s.setAllowances()
 	} else {
 		w := s.computeWork()
-		e.spareWork = s.computeSpareAllowance(w.nominal)
-		budget := w.nominal + e.spareWork
+		budget := w.nominal + s.computeSpareAllowance(w.nominal)
 		// The other cases depend on the whole fleet, and the imported relaxation covers them.
 		e.caseBudgets = [caseCount]float64{budget, max(budget, w.cases[caseGrowth]), math.MaxFloat32, math.MaxFloat32}
 		if previous := e.partitionBudgets[caseHigh]; previous == 0 || budget < previous {

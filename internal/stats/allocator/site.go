@@ -108,7 +108,7 @@ func (s *site) appendEdges(strata []stratum, directShare float64) []stratum {
 // findRegionQuantum returns the largest quantum of a site's bundles that meets the target of its region.
 func (s *solution) findRegionQuantum(own *site) float64 {
 	scope, highest := &own.region.scope, min(own.bundle.stableLoad/minSampleCount, maxWeight)
-	target := s.model.newPacketTarget(s.fleetContract.Region, scope.RoundingLoad)
+	target := s.model.newScopeTarget(own.region.getGoal(), scope.RoundingLoad)
 	if !target.isSet() {
 		return highest
 	}
@@ -126,7 +126,7 @@ func (s *solution) findRegionQuantum(own *site) float64 {
 // the other shards to spend all the variance that its own edges leave. Each shard thus pays for the largest quantum in full.
 func (s *solution) narrowSiteQuanta(sites []site) {
 	limit := s.limits.Scope.Rounding
-	target := s.model.newPacketTarget(s.fleetContract.Fleet, s.limits.Scope.RoundingLoad)
+	target := s.model.newScopeTarget(s.getFleetGoal(), s.limits.Scope.RoundingLoad)
 	if !target.isSet() {
 		return
 	}

@@ -15,6 +15,8 @@ type problem struct {
 	budgetShare   budgetShare
 	sketch        traffic.SketchKind
 	fleetContract contract.Contract
+	// config gives the labels of regions.
+	config *Config
 	// shards starts with the planner's own.
 	shards []*loadStatistics
 	// silentGrants has the last grant to each of shards that is partitioned from the first.
@@ -34,6 +36,7 @@ type problem struct {
 // fleetLimits is the fleet-wide part of a solution: all that a shard needs to plan its regions.
 type fleetLimits struct {
 	Load     forecast.Range
+	Lengths  *packetLengths
 	Envelope envelope
 	// Budget is the sampled packets that the fleet may take in an epoch.
 	Budget float64
@@ -82,8 +85,10 @@ type scopePlan struct {
 type region struct {
 	*regionStatistics
 	// strata parallels Groups.
-	strata []stratum
-	scope  scopePlan
+	strata  []stratum
+	scope   scopePlan
+	targets contract.RegionTargets
+	lengths *packetLengths
 	// isSilent is set if the region is on a shard of problem.silentGrants.
 	isSilent bool
 	// minWeight is the least weight that relaxation.MeanWeight allows.
@@ -123,7 +128,8 @@ func (p problem) solveFleet(watches []watch) *solution {
 	limits.Envelope = p.newEnvelope()
 	limits.Load = limits.Envelope.Baseline.applyTo(limits.Load)
 	s := p.newSolution(limits)
-	s.limits.Scope.MaxWeights = s.findScopeWeights(p.fleetContract.Fleet, limits.Load)
+	s.sumLengths()
+	s.limits.Scope.MaxWeights = s.findScopeWeights(s.getFleetGoal(), limits.Load)
 	s.buildStrata()
 	s.setBudget(s.chooseBudget())
 	s.reserveStartAllowances()
@@ -131,7 +137,7 @@ func (p problem) solveFleet(watches []watch) *solution {
 	s.model.samplesPerByte = s.limits.SamplesPerByte
 
 	s.solveRegionTargets()
-	s.solvePreferredLimit(&s.limits.Scope, s.listStrata(), p.fleetContract.Fleet, limits.Load)
+	s.solvePreferredLimit(&s.limits.Scope, s.listStrata(), s.getFleetGoal(), limits.Load)
 	s.applyFleetTarget()
 
 	for _, w := range watches {
@@ -140,7 +146,7 @@ func (p problem) solveFleet(watches []watch) *solution {
 	s.fitBudget()
 
 	if s.solveRegionRounding() {
-		s.solveRounding(&s.limits.Scope, s.listStrata(), p.fleetContract.Fleet, limits.Load)
+		s.solveRounding(&s.limits.Scope, s.listStrata(), s.getFleetGoal(), limits.Load)
 	}
 	s.applyFleetRounding()
 	s.checkWatches()
@@ -158,7 +164,11 @@ func (p problem) newSolution(limits fleetLimits) *solution {
 		for i := range shard.Regions {
 			statistics := shard.Regions[i]
 			statistics.Load = limits.Envelope.Baseline.applyTo(statistics.Load)
-			s.regions = append(s.regions, region{regionStatistics: &statistics, isSilent: isSilent})
+			r := region{regionStatistics: &statistics, isSilent: isSilent, targets: p.config.selectTargets(&p.fleetContract, statistics.Name)}
+			for j := range r.Groups {
+				r.lengths = addLengths(r.lengths, r.Groups[j].Lengths, r.Groups[j].Count)
+			}
+			s.regions = append(s.regions, r)
 		}
 	}
 	return s
@@ -176,29 +186,32 @@ func (s *solution) listStrata() []stratum {
 	return slices.Concat(parts...)
 }
 
-func (s *solution) findScopeWeights(target contract.Target, load forecast.Range) targetWeights {
+func (s *solution) findScopeWeights(target scopeGoal, load forecast.Range) targetWeights {
 	return findTargetWeights(load, s.limits.Envelope.MedianScale, func(load float64) float64 {
-		return s.model.findMaxWeight(s.model.newPacketTarget(target, load), 0)
+		return s.model.findMaxWeight(s.model.newScopeTarget(target, load), 0)
 	})
 }
 
 // buildStrata meets the edges' own targets.
 func (s *solution) buildStrata() {
 	s.visitRegions(func(r *region) {
-		r.scope.MaxWeights = s.findScopeWeights(s.fleetContract.Region, r.Load)
+		r.scope.MaxWeights = s.findScopeWeights(r.getGoal(), r.Load)
 		r.strata = make([]stratum, len(r.Groups))
 		for i, group := range r.Groups {
-			r.strata[i] = s.newStratum(group)
+			r.strata[i] = s.newStratum(group, r)
 			s.findMaxWeights(&r.strata[i], r.scope.MaxWeights.limit(s.limits.Scope.MaxWeights))
 		}
 	})
 }
 
-// chooseSamplesPerByte relates the cost of a byte to the fleet's samples and the model's bytes without rounding.
+// chooseSamplesPerByte returns the contract's price. Without one, it relates the cost of a byte to the fleet's samples and the model's bytes without rounding.
 // Where bytes outnumber samples, a fixed cost would multiply the samples to save a small share of the bytes.
 func (s *solution) chooseSamplesPerByte() float64 {
 	if s.skipsRounding {
 		return 0
+	}
+	if price, isSet := s.fleetContract.Budgets.FindBytePrice(); isSet {
+		return price
 	}
 	sampleCount := 0.0
 	byteCount := 1.0
@@ -213,15 +226,15 @@ func (s *solution) chooseSamplesPerByte() float64 {
 	return byteElasticity * sampleCount / byteCount
 }
 
-func (s *solution) solvePreferredLimit(scope *scopePlan, strata []stratum, target contract.Target, load forecast.Range) {
-	scope.Preferred = s.model.solveScope(strata, s.model.newPacketTarget(target, load.Lowest))
+func (s *solution) solvePreferredLimit(scope *scopePlan, strata []stratum, target scopeGoal, load forecast.Range) {
+	scope.Preferred = s.model.solveScope(strata, s.model.newScopeTarget(target, load.Lowest))
 	scope.Rounding = scope.Preferred
 	scope.RoundingLoad = load.Lowest
 }
 
 func (s *solution) solveRegionTargets() {
 	s.visitRegions(func(r *region) {
-		s.solvePreferredLimit(&r.scope, r.strata, s.fleetContract.Region, r.Load)
+		s.solvePreferredLimit(&r.scope, r.strata, r.getGoal(), r.Load)
 		narrowAll(r.strata, r.scope.Preferred, ConstraintRegionTarget)
 	})
 }
@@ -245,7 +258,7 @@ func (s *solution) fixWeight(planned *stratum) {
 		planned.binding = ConstraintWatch
 	}
 	planned.minWeight = planned.weight
-	planned.quantum = s.model.computeMaxEdgeQuantum(s.fleetContract.Edge, planned.stableLoad)
+	planned.quantum = s.model.computeMaxEdgeQuantum(planned.getGoal(), planned.stableLoad)
 }
 
 // solveRegionRounding fixes the weights, and solves the rounding again in each region where the fleet
@@ -256,7 +269,7 @@ func (s *solution) solveRegionRounding() bool {
 			s.fixWeight(&r.strata[i])
 		}
 		if r.isRelaxed() {
-			s.solveRounding(&r.scope, r.strata, s.fleetContract.Region, r.Load)
+			s.solveRounding(&r.scope, r.strata, r.getGoal(), r.Load)
 		}
 		for i := range r.strata {
 			r.strata[i].narrowQuantum(r.scope.Rounding)
@@ -270,13 +283,13 @@ func (r region) isRelaxed() bool {
 }
 
 // solveRounding sets the scope's rounding for strata whose weights are final.
-func (s *solution) solveRounding(scope *scopePlan, strata []stratum, target contract.Target, load forecast.Range) {
+func (s *solution) solveRounding(scope *scopePlan, strata []stratum, target scopeGoal, load forecast.Range) {
 	largestWeight, _ := findMinWeight(strata)
 	if ratio := largestWeight / scope.Preferred.Weight; ratio > 1 && largestWeight > scope.MaxWeights.Lowest {
 		// Such a weight has used up slack, so the rounding is planned for a floor that is higher by as much.
 		scope.RoundingLoad = min(max(load.Lowest, target.MinPackets/max(target.MinShare, 1e-15))*ratio, load.Low)
 	}
-	scope.Rounding = s.model.solveScope(strata, s.model.newPacketTarget(target, scope.RoundingLoad))
+	scope.Rounding = s.model.solveScope(strata, s.model.newScopeTarget(target, scope.RoundingLoad))
 }
 
 func (s *solution) applyFleetRounding() {
@@ -291,7 +304,7 @@ func (s *solution) applyFleetRounding() {
 // planStratum returns the final rates of group, which is in region r, apart from the watched keys that it carries.
 // It repeats for one edge what solveFleet did for the edge's group.
 func (s *solution) planStratum(group edgeGroup, r *region) stratum {
-	planned := s.newStratum(group)
+	planned := s.newStratum(group, r)
 	planned.narrow(r.scope.Preferred.computeRates(&planned), ConstraintRegionTarget)
 	planned.narrow(s.limits.Scope.Preferred.computeRates(&planned), ConstraintFleetTarget)
 	planned.preferredWeight = planned.weight

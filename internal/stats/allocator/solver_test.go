@@ -55,10 +55,10 @@ func evaluate(s *solution) (cost, violation float64) {
 			exceed(planned.ownMinWeight, planned.weight)
 			exceed(max(planned.weight, planned.quantum), planned.Load.Expected/minSampleCount)
 		}
-		exceed(s.model.computeScopeError(r.strata, s.model.newPacketTarget(s.fleetContract.Region, r.Load.Low)), s.fleetContract.Region.RelativeError)
+		exceed(s.model.computeScopeError(r.strata, s.model.newScopeTarget(scopeGoal{Target: s.fleetContract.Region}, r.Load.Low).packets), s.fleetContract.Region.RelativeError)
 	}
 	exceed(w.computeMaxWork(), s.limits.Budget)
-	exceed(s.model.computeScopeError(s.listStrata(), s.model.newPacketTarget(s.fleetContract.Fleet, s.limits.Load.Low)), s.fleetContract.Fleet.RelativeError)
+	exceed(s.model.computeScopeError(s.listStrata(), s.model.newScopeTarget(scopeGoal{Target: s.fleetContract.Fleet}, s.limits.Load.Low).packets), s.fleetContract.Fleet.RelativeError)
 	return cost, violation
 }
 

@@ -23,8 +23,6 @@ type loadStatistics struct {
 	LoadSeconds        float64
 	// IsAssumed is Loads.IsAssumed. While IsWarmingUp is set too, edges keep their earlier plans, so no accuracy is reported.
 	IsAssumed, IsWarmingUp bool
-	// SpareWork is the unused part of the shard's share of the fleet budget. Only a first shard of release 2b44958 reads it.
-	SpareWork float64
 	// At is when the loads were forecast.
 	At time.Time
 }
@@ -56,6 +54,8 @@ type edgeGroup struct {
 	// Load, ByteScale, ForcedShare and ListBytes are means over the edges, and the other fields are maxima.
 	Load      forecast.Range
 	ByteScale float64
+	// Lengths has the mean counts of the edges. It is read-only.
+	Lengths *packetLengths
 	// ForcedShare, times the load, is the expected Observation.ForcedWeight.
 	ForcedShare float64
 	// DirectionCount is the number of directions that share the edge's byte limit.
@@ -73,10 +73,10 @@ type edgeGroup struct {
 	FixedWeight float64
 }
 
-// watchGroup holds the edges of one edgeGroup on which a watched key has a similar share. Load and Packets are sums.
+// watchGroup holds the edges of one edgeGroup on which a watched key has a similar share. Load, Packets and Bytes are sums.
 type watchGroup struct {
-	GroupIndex           int
-	Count, Load, Packets float64
+	GroupIndex                  int
+	Count, Load, Packets, Bytes float64
 }
 
 // summarize groups the edges of each region, for the given watched keys.
@@ -105,7 +105,7 @@ func findBucket(value float64, precision int) uint16 {
 
 type similarityKey struct {
 	isStarting bool
-	buckets    [10]uint16
+	buckets    [11]uint16
 }
 
 // findKey returns a value that is equal for edges that the solver may treat as one.
@@ -122,6 +122,7 @@ func (g *edgeGroup) findKey() similarityKey {
 		findBucket(g.ListBytes, 0),
 		findBucket(g.ForcedShare, 0),
 		findBucket(g.StartWeight, 1),
+		g.Lengths.findBucket(),
 	}}
 }
 
@@ -142,6 +143,7 @@ func (r *RegionLoad) summarize(keys []WatchedKey) regionStatistics {
 		sum.Count++
 		sum.Load = sum.Load.Add(edge.Load)
 		sum.ByteScale += edge.ByteScale
+		sum.Lengths = addLengths(sum.Lengths, edge.Lengths, 1)
 		sum.ForcedShare += edge.ForcedShare
 		sum.DirectionCount = max(sum.DirectionCount, edge.DirectionCount)
 		sum.ListBytes += edge.ListBytes
@@ -155,6 +157,7 @@ func (r *RegionLoad) summarize(keys []WatchedKey) regionStatistics {
 		sum := &statistics.Groups[i]
 		sum.Load = sum.Load.Scale(1 / sum.Count)
 		sum.ByteScale /= sum.Count
+		sum.Lengths = addLengths(nil, sum.Lengths, 1/sum.Count)
 		sum.ForcedShare /= sum.Count
 		sum.ListBytes /= sum.Count
 	}
@@ -170,7 +173,7 @@ func (r *RegionLoad) summarize(keys []WatchedKey) regionStatistics {
 func groupByWatch(edges []EdgeLoad, groupIndexes []int, key WatchedKey) (groups []watchGroup) {
 	indexes := make(map[int]int, len(edges)/2)
 	for i := range edges {
-		packets := edges[i].watchedPackets[key]
+		packets := edges[i].watchedCounts[key].packets
 		load := edges[i].Load.High + 1
 		if packets == 0 {
 			continue
@@ -186,6 +189,7 @@ func groupByWatch(edges []EdgeLoad, groupIndexes []int, key WatchedKey) (groups 
 		sum.Count++
 		sum.Load += load
 		sum.Packets += packets
+		sum.Bytes += edges[i].watchedCounts[key].bytes
 	}
 	return groups
 }

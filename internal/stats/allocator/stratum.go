@@ -24,6 +24,8 @@ const (
 type stratum struct {
 	edgeGroup
 	rates
+	// target is that of each edge.
+	target *contract.Target
 	// binding is the constraint that sets the weight.
 	binding Constraint
 	// stableLoad sets the quantum, and cubeRoot is its cube root.
@@ -80,26 +82,27 @@ func (g *edgeGroup) ComputeMinWeight(sampleRate float64) float64 {
 }
 
 // computeMaxEdgeQuantum returns the largest quantum that an edge's own target allows at load.
-func (m model) computeMaxEdgeQuantum(target contract.Target, load float64) float64 {
+func (m model) computeMaxEdgeQuantum(target scopeGoal, load float64) float64 {
 	if m.isCountSketch {
 		return 0
 	}
-	return min(m.newPacketTarget(target, load).computeMaxQuantum(), load/minSampleCount)
+	return min(m.newScopeTarget(target, load).computeMaxQuantum(), load/minSampleCount)
 }
 
 // findMaxEdgeWeight returns the largest weight that an edge's own target allows at load.
-func (s *solution) findMaxEdgeWeight(load float64) float64 {
-	target := s.fleetContract.Edge
-	return s.model.findMaxWeight(s.model.newPacketTarget(target, load), s.model.computeMaxEdgeQuantum(target, load))
+func (s *solution) findMaxEdgeWeight(planned *stratum, load float64) float64 {
+	target := planned.getGoal()
+	return s.model.findMaxWeight(s.model.newScopeTarget(target, load), s.model.computeMaxEdgeQuantum(target, load))
 }
 
-// newStratum returns the coarsest rates under the edges' own target and budgets.
-func (s *solution) newStratum(group edgeGroup) stratum {
+// newStratum returns the coarsest rates under the own target and budgets of edges in region r.
+func (s *solution) newStratum(group edgeGroup, r *region) stratum {
 	budgets := s.fleetContract.Budgets
 	stableLoad := group.Load.FindStable()
 	group.Load = s.limits.Envelope.Baseline.applyToEdge(group.Load)
 	planned := stratum{
 		edgeGroup:    group,
+		target:       &r.targets.Edge,
 		stableLoad:   stableLoad,
 		cubeRoot:     math.Cbrt(stableLoad),
 		size:         forecast.FindSize(group.Load.Usual),
@@ -113,8 +116,8 @@ func (s *solution) newStratum(group edgeGroup) stratum {
 	if !s.model.isCountSketch {
 		planned.minQuantum = computeMinQuantum(group.Load.High, group.ByteScale, summary.EstimateUsableBytes(float64(budgets.SummaryBytes)/max(group.DirectionCount, 1)))
 	}
-	planned.rates = rates{maxWeight, s.model.computeMaxEdgeQuantum(s.fleetContract.Edge, stableLoad)}
-	planned.narrow(rates{s.findMaxEdgeWeight(group.Load.Lowest), maxWeight}, ConstraintEdgeTarget)
+	planned.rates = rates{maxWeight, s.model.computeMaxEdgeQuantum(planned.getGoal(), stableLoad)}
+	planned.narrow(rates{s.findMaxEdgeWeight(&planned, group.Load.Lowest), maxWeight}, ConstraintEdgeTarget)
 	savingLoad := stableLoad
 	if group.IsStarting {
 		savingLoad = assumedEdgeRate * epochSeconds // The edge is unlikely to stay quiet, so it gets the largest weight that the targets allow.
@@ -130,7 +133,8 @@ func (s *solution) newStratum(group edgeGroup) stratum {
 
 // findMaxWeights sets planned.maxWeights, given those of its region and the fleet.
 func (s *solution) findMaxWeights(planned *stratum, scopeWeights targetWeights) {
-	weights := findTargetWeights(planned.Load, s.limits.Envelope.MedianScale, s.findMaxEdgeWeight).limit(scopeWeights)
+	findWeight := func(load float64) float64 { return s.findMaxEdgeWeight(planned, load) }
+	weights := findTargetWeights(planned.Load, s.limits.Envelope.MedianScale, findWeight).limit(scopeWeights)
 	planned.maxScopeWeights = scopeWeights
 	planned.maxWeights = targetWeights{
 		max(weights.Lowest, planned.ownMinWeight), max(weights.Low, planned.ownMinWeight),
@@ -192,11 +196,14 @@ func findMinWeight(strata []stratum) (weight float64, cause Constraint) {
 }
 
 // findMissCause returns the budget that keeps strata from meeting target.
-func (m model) findMissCause(strata []stratum, target packetTarget) Constraint {
+func (m model) findMissCause(strata []stratum, target scopeTarget) Constraint {
 	weight, cause := findMinWeight(strata)
 	isForced := slices.ContainsFunc(strata, func(s stratum) bool { return s.forcedWeight > max(s.weight, s.minQuantum) })
+	computeSlack := func(part packetTarget) float64 {
+		return part.relativeError*errorTolerance - m.computeEdgeError(part, rates{weight: weight})
+	}
 	switch {
-	case m.computeEdgeError(target, rates{weight: weight}) > target.relativeError*errorTolerance:
+	case target.findMinimum(computeSlack) < 0:
 		return cause
 	case isForced && !m.isCountSketch:
 		return ConstraintDistinctKeys

@@ -41,9 +41,9 @@ func groupUsage(edges []EdgeLoad) (groups []usage) {
 	return groups
 }
 
-// measureError returns the error in epoch of a key that was placed in the worst way on the edges of groups, or 0 if none has
-// reported it. The key exceeds the floor by as much as leaves contract.Confidence of the keys of Zipf traffic above it.
-func (m model) measureError(groups []usage, epoch traffic.Epoch, target contract.Target) float64 {
+// measureError returns the error in epoch of a key that was placed in the worst way on the edges of groups, if that misses goal, and
+// otherwise 0. The key exceeds the floor by as much as leaves contract.Confidence of the keys of Zipf traffic above it.
+func (m model) measureError(groups []usage, epoch traffic.Epoch, goal scopeGoal) float64 {
 	var strata []stratum
 	load := 0.0
 	for _, used := range groups {
@@ -54,12 +54,12 @@ func (m model) measureError(groups []usage, epoch traffic.Epoch, target contract
 			})
 		}
 	}
-	if strata == nil || !target.IsSet() {
+	if strata == nil || !goal.IsSet() {
 		return 0
 	}
-	packets := m.newPacketTarget(target, load)
-	packets.floor /= contract.Confidence
-	return m.computeScopeError(strata, packets)
+	computeError := func(part packetTarget) float64 { return m.computeScopeError(strata, part) }
+	target := m.newScopeTarget(goal, load).scale(1/contract.Confidence, 1)
+	return newAccuracy(target, computeError, func() Constraint { return ConstraintUnplannedLoad }).findMissedError()
 }
 
 // omitStartWeights returns a copy of groups for which measureError counts the joining hosts' load, but not their error.
@@ -81,10 +81,10 @@ func (p *Planner) ListMisses(epoch traffic.Epoch, agreed contract.Contract, plan
 		return nil, 0
 	}
 	hasOtherCause := map[ScopeKind]bool{}
-	check := func(miss *Shortfall, groups []usage, target contract.Target) {
-		if actual := p.solution.model.measureError(groups, epoch, target); actual > target.RelativeError*errorTolerance {
+	check := func(miss *Shortfall, groups []usage, goal scopeGoal) {
+		if actual := p.solution.model.measureError(groups, epoch, goal); actual > 0 {
 			miss.Count, miss.WorstError = miss.Count+1, max(miss.WorstError, actual)
-			if p.solution.model.measureError(omitStartWeights(groups), epoch, target) > target.RelativeError*errorTolerance {
+			if p.solution.model.measureError(omitStartWeights(groups), epoch, goal) > 0 {
 				hasOtherCause[miss.Scope] = true
 			}
 		}
@@ -92,8 +92,9 @@ func (p *Planner) ListMisses(epoch traffic.Epoch, agreed contract.Contract, plan
 	regionMiss, fleetMiss := Shortfall{Scope: ScopeRegion}, Shortfall{Scope: ScopeFleet}
 	var fleet []usage
 	for i := range p.solution.regions {
-		check(&regionMiss, p.solution.regions[i].Usage, agreed.Region)
-		fleet = append(fleet, p.solution.regions[i].Usage...)
+		r := &p.solution.regions[i]
+		check(&regionMiss, r.Usage, scopeGoal{p.config.selectTargets(&agreed, r.Name).Region, r.lengths})
+		fleet = append(fleet, r.Usage...)
 	}
 	for _, used := range fleet {
 		if used.Epoch > epoch {
@@ -102,7 +103,7 @@ func (p *Planner) ListMisses(epoch traffic.Epoch, agreed contract.Contract, plan
 			sampleRate += used.Samples / epochSeconds
 		}
 	}
-	check(&fleetMiss, fleet, agreed.Fleet)
+	check(&fleetMiss, fleet, scopeGoal{agreed.Fleet, p.solution.limits.Lengths})
 	for _, miss := range []Shortfall{regionMiss, fleetMiss} {
 		if miss.Count > 0 && !slices.ContainsFunc(planned, func(s Shortfall) bool { return s.Scope == miss.Scope }) {
 			miss.LimitedBy = ConstraintUnplannedLoad

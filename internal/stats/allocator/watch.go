@@ -57,15 +57,13 @@ func listWatchedKeys(watches []watch) []WatchedKey {
 // watchResult is the outcome of planning for a watch.
 type watchResult struct {
 	watch
-	target             packetTarget
 	packets, edgeCount float64
 	// choice meets the target, or comes as close as the edges' own budgets allow. It adds extraWork, in sampled packets.
 	choice    watchChoice
 	extraWork float64
 	// ownLimit names the edge budget or the exporter that puts the target out of reach, if any.
-	ownLimit     Constraint
-	plannedError float64
-	limitedBy    Constraint
+	ownLimit Constraint
+	accuracy Accuracy
 }
 
 // computeWatchWeight returns the Neyman weight of edges that carry packets of a watched
@@ -109,10 +107,9 @@ func (s *solution) visitWatches(visit func(result *watchResult, p *watchProblem)
 	parallel.Run(len(s.watches), func(i int) {
 		result := &s.watches[i]
 		p := s.newWatchProblem(result.watch, strata)
-		result.target = p.target
 		result.packets = p.packets
 		result.edgeCount = p.edgeCount
-		if p.target.floor > 0 {
+		if p.target.packets.floor > 0 {
 			visit(result, p)
 		}
 	})
@@ -168,13 +165,15 @@ func (s *solution) admitWatches(computeSpareWork func() float64) {
 func (s *solution) checkWatches() {
 	s.visitWatches(func(result *watchResult, p *watchProblem) {
 		lowest, highest := p.findWeightRange()
-		result.plannedError = p.computeError(watchChoice{s.limits.WatchMultipliers[p.key], highest}, false)
-		// The edges' own limits bind only once the fleet budget has paid for all that they allow.
-		cause := s.limits.BudgetCause
-		ownError := p.computeError(watchChoice{result.choice.varianceMultiplier, min(max(result.choice.maxWeight, lowest), highest)}, false)
-		if result.ownLimit != "" && result.plannedError <= ownError*errorTolerance {
-			cause = result.ownLimit
-		}
-		result.limitedBy = newAccuracy(p.target, result.plannedError, cause).LimitedBy
+		choice := watchChoice{s.limits.WatchMultipliers[p.key], highest}
+		computeError := func(part packetTarget) float64 { return p.computeError(part, choice, false) }
+		result.accuracy = newAccuracy(p.target, computeError, func() Constraint {
+			// The edges' own limits bind only once the fleet budget has paid for all that they allow.
+			ownChoice := watchChoice{result.choice.varianceMultiplier, min(max(result.choice.maxWeight, lowest), highest)}
+			if result.ownLimit != "" && p.computeErrorRatio(choice, false) <= p.computeErrorRatio(ownChoice, false)*errorTolerance {
+				return result.ownLimit
+			}
+			return s.limits.BudgetCause
+		})
 	})
 }

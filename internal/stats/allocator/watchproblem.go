@@ -12,8 +12,11 @@ import (
 type watchProblem struct {
 	model
 	watch
-	target             packetTarget
-	packets, edgeCount float64
+	// The byte part of target is in packets of the key's mean length, and so is minBytePackets, the watch's
+	// floor in bytes. The variance in that unit is lengthSpread times that of the key's packets.
+	target                       scopeTarget
+	minBytePackets, lengthSpread float64
+	packets, edgeCount           float64
 	// strata holds all strata of the fleet, and parts those edges that carry the key.
 	strata []stratum
 	parts  []watchPart
@@ -43,6 +46,7 @@ func (s *solution) newWatchProblem(w watch, strata []stratum) *watchProblem {
 	if w.err != nil {
 		return p
 	}
+	bytes := 0.0
 	partIndexes := map[uint64]int{}
 	for i := range s.regions {
 		for _, c := range s.regions[i].Watches[w.key] {
@@ -60,6 +64,7 @@ func (s *solution) newWatchProblem(w watch, strata []stratum) *watchProblem {
 			part.minWeight = max(part.minWeight, planned.ownMinWeight)
 			part.scopeWeight = max(part.scopeWeight, planned.weight)
 			p.packets += c.Packets
+			bytes += c.Bytes
 			p.edgeCount += c.Count
 			p.hasExporter = p.hasExporter || planned.ExporterRate > 1
 		}
@@ -67,7 +72,15 @@ func (s *solution) newWatchProblem(w watch, strata []stratum) *watchProblem {
 	for i := range p.parts {
 		p.parts[i].root = computeWatchWeight(p.parts[i].load, p.parts[i].packets, 1)
 	}
-	p.target = packetTarget{floor: max(p.packets*(1-forecast.Margin), w.MinPackets), relativeError: w.RelativeError}
+	p.target.packets = packetTarget{floor: max(p.packets*(1-forecast.Margin), w.MinPackets), relativeError: w.RelativeError}
+	if lengths := s.limits.Lengths.resolve(); w.ByteError > 0 {
+		mean := lengths.Largest
+		if bytes > 0 {
+			mean = bytes / p.packets
+		}
+		p.lengthSpread, p.minBytePackets = lengths.computeMeanSquare(mean)/(mean*mean), w.MinPackets*lengths.Bytes/lengths.Packets/mean
+		p.target.bytes = packetTarget{floor: max(p.packets*(1-forecast.Margin), p.minBytePackets), relativeError: w.ByteError, packetBytes: mean, weightFactor: lengths.Limit / mean}
+	}
 	return p
 }
 
@@ -81,9 +94,16 @@ func (p *watchProblem) findWeightRange() (lowest, highest float64) {
 	return lowest, highest
 }
 
-// computeError returns the relative error stated for the key, in all but one epoch of 20.
+// computeErrorRatio returns the larger ratio of computeError to its target.
+func (p *watchProblem) computeErrorRatio(choice watchChoice, isMonotonic bool) float64 {
+	return -p.target.findMinimum(func(part packetTarget) float64 {
+		return -p.computeError(part, choice, isMonotonic) / part.relativeError
+	})
+}
+
+// computeError returns the relative error stated for the key in the measure of measured, in all but one epoch of 20.
 // If isMonotonic is set, it ignores that a low variance can widen the interval.
-func (p *watchProblem) computeError(choice watchChoice, isMonotonic bool) float64 {
+func (p *watchProblem) computeError(measured packetTarget, choice watchChoice, isMonotonic bool) float64 {
 	const (
 		// lowEstimateZ is the 95% quantile, widened for the noise in the smoothed p.packets.
 		lowEstimateZ = 1.8
@@ -99,10 +119,18 @@ func (p *watchProblem) computeError(choice watchChoice, isMonotonic bool) float6
 		variance += part.packets * (weight - 1)
 		sampledWeight = max(sampledWeight, min(stratumSpread*scale*part.root, scopeWeight), weight)
 	}
+	minPackets := p.MinPackets
+	if measured.isBytes() {
+		variance, minPackets = variance*p.lengthSpread, p.minBytePackets
+	}
 	// The error is relative to the key's estimate.
 	estimate := max(p.packets-math.Hypot(forecast.Margin*p.packets, lowEstimateZ*math.Sqrt(variance)), p.packets/2)
-	target := packetTarget{floor: max(estimate, p.MinPackets)}
+	target := packetTarget{floor: max(estimate, minPackets)}
 	variance *= estimate / max(p.packets, 1)
+	if measured.isBytes() {
+		// Bytes have no tighter bound for the edges that sampled none.
+		return target.computeError(estimate, variance, &interval.Scope{Weight: measured.scaleWeight(p.computeExtraWeight(rates{weight: choice.maxWeight}))})
+	}
 	scope := &interval.Scope{
 		Weight: p.computeExtraWeight(rates{weight: sampledWeight}), UnsampledWeight: p.computeExtraWeight(rates{weight: choice.maxWeight}),
 		IsVarianceOverstated: p.hasExporter,
@@ -130,16 +158,16 @@ func (p *watchProblem) computeExtraWork(choice watchChoice) float64 {
 // solve returns the cheapest choice that meets the target, or false.
 func (p *watchProblem) solve() (watchChoice, bool) {
 	lowest, highest := p.findWeightRange()
-	if free := (watchChoice{maxWeight: highest}); p.computeError(free, false) <= p.target.relativeError {
+	if free := (watchChoice{maxWeight: highest}); p.computeErrorRatio(free, false) <= 1 {
 		return watchChoice{maxWeight: maxWeight}, true
 	}
 	fitChoice := func(weightLimit float64) (watchChoice, bool) {
 		// scale is the weight of an edge that carries nothing but the key.
 		scale, _ := findLargest(1e-6, weightLimit, func(scale float64) float64 {
-			return p.target.relativeError - p.computeError(watchChoice{1 / (scale * scale), weightLimit}, true)
+			return 1 - p.computeErrorRatio(watchChoice{1 / (scale * scale), weightLimit}, true)
 		})
 		choice := watchChoice{1 / (scale * scale), weightLimit}
-		return choice, p.computeError(choice, false) <= p.target.relativeError
+		return choice, p.computeErrorRatio(choice, false) <= 1
 	}
 	choice, isFeasible := fitChoice(findCheapest(lowest, highest, func(weightLimit float64) float64 {
 		choice, isFeasible := fitChoice(weightLimit)

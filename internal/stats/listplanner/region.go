@@ -65,7 +65,7 @@ func (r *region) planList(merged *aggregate.Aggregate, limits *allocator.ListLim
 		return nil
 	}
 	if !limits.IsStandby || r.isLimited || r.epochCount < firstScanCount || (int(r.observedEpoch)+ordinal)%scanPeriod == 0 {
-		selected := selection{aggregate.Scope{Region: r.limits.Name}, limits.FindRegionFloor, limits.MaxUnlistedSize, !limits.IsStandby, 0, r.isLimited}
+		selected := selection{aggregate.Scope{Region: r.limits.Name}, r.limits.FindFloor, limits.MaxUnlistedSize, !limits.IsStandby, 0, r.isLimited}
 		if limits.IsStandby {
 			selected.retainedCount = retainedEpochCount / scanPeriod
 		}
