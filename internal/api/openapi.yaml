@@ -567,7 +567,7 @@ paths:
       summary: Profile this coordinator (admin)
       parameters:
         - {name: kind, in: query, required: true, schema: {type: string, enum: [cpu, heap, goroutine, trace]}}
-        - {name: seconds, in: query, description: The duration to record., schema: {type: integer, minimum: 1}}
+        - {name: seconds, in: query, description: The duration to record. It is a whole number for `heap` and `goroutine`., schema: {type: number, minimum: 0.001}}
       responses:
         "200":
           description: Input for `go tool pprof`, or for `go tool trace`.

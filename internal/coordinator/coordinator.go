@@ -218,6 +218,7 @@ func openCoordinator(config Config, options Options) (*coordinator, error) {
 			syncer.ForwardRosterChanges,
 			epochs.NewMerger(shardEpochs.Cache, registry).Run,
 			recorder.Run,
+			epochs.NewPhaseTimer(self, registry),
 			loads.PrecomputeLoads,
 			planner.ExchangeLimits,
 			planner.RecordBudgets,

@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/rivermark/sketchmon/internal/coordinator/member"
+	"github.com/rivermark/sketchmon/internal/coordinator/phase"
 	"github.com/rivermark/sketchmon/internal/coordinator/store"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
@@ -18,10 +19,11 @@ const pacingInterval = 100 * time.Millisecond
 // Merger merges summaries as they are committed while this coordinator leads, so that
 // an answer is ready soon after the last one. A follower merges only what a query needs.
 type Merger struct {
-	member   *member.Member
-	cache    *Cache
-	progress *Progress
-	seconds  prometheus.Observer
+	member           *member.Member
+	cache            *Cache
+	progress         *Progress
+	seconds          prometheus.Observer
+	merged, answered phase.Counter
 	// summed has the entries that were last given running sums, by their epoch modulo liveEpochCount.
 	summed  [liveEpochCount]*epochEntry
 	pacedAt time.Time
@@ -32,7 +34,7 @@ func NewMerger(cache *Cache, registerer prometheus.Registerer) *Merger {
 	return &Merger{member: cache.member, cache: cache, progress: cache.progress, seconds: promauto.With(registerer).NewHistogram(prometheus.HistogramOpts{
 		Name: "sketchmon_coordinator_merge_seconds", Help: "Time to merge the newly stored summaries of a live epoch.",
 		Buckets: prometheus.ExponentialBuckets(0.001, 2, 13),
-	})}
+	}), merged: phase.Counter{Timer: phase.NewTimer(registerer, phase.Merge)}, answered: phase.Counter{Timer: phase.NewTimer(registerer, phase.Answer)}}
 }
 
 // Run returns when ctx ends.
@@ -74,6 +76,7 @@ func (m *Merger) mergeRound(state *store.State) (timeout time.Duration) {
 			m.progress.signalUpdate()
 			if epoch == newest {
 				_ = entry.UpdateRunningSums()
+				m.merged.Advance(epoch, m.member.ReadClock(), int(state.Epoch(epoch).Stored.GetCardinality()))
 			}
 			m.seconds.Observe(time.Since(start).Seconds())
 		}
@@ -89,6 +92,7 @@ func (m *Merger) mergeRound(state *store.State) (timeout time.Duration) {
 	}
 	if isReported {
 		m.progress.readyEpoch.Store(int64(newest))
+		m.answered.Advance(newest, m.member.ReadClock(), 1)
 	}
 	m.progress.signalUpdate()
 	m.cache.evictEntries()

@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/rivermark/sketchmon/internal/coordinator/phase"
 	"github.com/rivermark/sketchmon/proto/ingestpb"
 )
 
@@ -16,7 +17,7 @@ type metrics struct {
 	refusedCredentials       prometheus.Counter
 	outcomes                 map[ingestpb.Acknowledgement_Outcome]prometheus.Counter
 	beforeEnrollment         prometheus.Counter
-	arrivalSeconds           prometheus.Histogram
+	sent, validated          phase.Timer
 	queuedBytes              *prometheus.GaugeVec
 	commitSeconds            *prometheus.HistogramVec
 }
@@ -37,10 +38,8 @@ func newMetrics(registerer prometheus.Registerer, server *Server) *metrics {
 		hints:              newCounter("hints_total", "Load hints received."),
 		refusedCredentials: newCounter("refused_credentials_total", "Calls with a missing, wrong or revoked credential."),
 		outcomes:           map[ingestpb.Acknowledgement_Outcome]prometheus.Counter{},
-		arrivalSeconds: factory.NewHistogram(prometheus.HistogramOpts{
-			Name: "arrival_seconds", Help: "Time from the end of an epoch until a live summary of it arrives.",
-			Buckets: []float64{0.05, 0.1, 0.2, 0.3, 0.4, 0.5, 0.75, 1, 1.5, 2, 3, 5},
-		}),
+		sent:               phase.NewTimer(registerer, phase.Send),
+		validated:          phase.NewTimer(registerer, phase.Validate),
 		queuedBytes: factory.NewGaugeVec(prometheus.GaugeOpts{
 			Name: "queued_bytes", Help: "Bytes of summaries that are waiting for their commit.",
 		}, []string{"queue"}),

@@ -56,7 +56,9 @@ func (s *Server) receiveSummary(session *session, message *ingestpb.EdgeMessage,
 	default:
 		isLive := !hasCredit && header.Epoch >= traffic.EpochAt(now.Add(-traffic.ClockTolerance))-1
 		if isLive {
-			s.metrics.arrivalSeconds.Observe(now.Sub(header.Epoch.End()).Seconds())
+			s.metrics.sent.Observe(header.Epoch, now, 1)
+			// routeSummary returns after the validation, and before the commit.
+			defer func() { s.metrics.validated.Observe(header.Epoch, s.config.Now(), 1) }()
 		}
 		s.routeSummary(owner, candidate, delivery{isLive: isLive, isRefill: message.GetIsRefill()}, acknowledge)
 	}
