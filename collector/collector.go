@@ -44,11 +44,13 @@ type Config struct {
 	// SpoolBytes limits the size of DataDirectory's summaries. Zero selects 256 MiB.
 	SpoolBytes int64
 	// SampleMemoryBytes limits the recent samples, from which queries by any fields are
-	// answered. Pages are resident only once they are used. Zero selects 64 MiB.
+	// answered. Pages are resident only once they are used. Zero selects 96 MiB.
 	SampleMemoryBytes int64
 	// HasTransportFields states that each Packet has its Protocol, SourcePort and TCPFlags. Without
 	// it, an edge that calls Worker.ObservePackets is missing from the queries that read those fields.
 	HasTransportFields bool
+	// HasTTL states the same of Packet.TTL.
+	HasTTL bool
 	// CountsEgress states that the program also observes every packet that it sends, with the workers of NewEgressWorker.
 	CountsEgress bool
 	// Balancers are the prefixes of trusted load balancers. Worker.ObserveFrames takes the keys
@@ -111,6 +113,9 @@ func New(config Config) (_ *Collector, err error) {
 	unobserved := traffic.TransportFields
 	if config.HasTransportFields {
 		unobserved = 0
+	}
+	if !config.HasTTL {
+		unobserved = unobserved.With(traffic.TTL)
 	}
 	customers := edge.NewCustomerCache(config.DataDirectory)
 	customers.IndexesNames = true

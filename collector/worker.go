@@ -30,6 +30,8 @@ type Packet struct {
 	// Protocol is the IP protocol number. If it is TCP, TCPFlags is the header's flag octet.
 	// The customer map always reads it: where it decides the customer, 0 counts as none and raises upper bounds.
 	Protocol, TCPFlags uint8
+	// TTL is the time to live of IPv4, or the hop limit of IPv6. It is read if Config.HasTTL is set.
+	TTL uint8
 }
 
 // Worker counts the packets of one goroutine, in the epoch of each call. Its methods
@@ -46,6 +48,19 @@ type Worker struct {
 	emptyCallEpoch atomic.Int64
 	allowsSilence  atomic.Bool
 }
+
+// Interface names a link of the edge. It is immutable.
+type Interface struct{ name string }
+
+// NewInterface returns the interface that answers and labels call name. That has 1 to 64 bytes, and no space, +, # or comma.
+func NewInterface(name string) (Interface, error) {
+	return Interface{name}, traffic.CheckInterfaceName(name)
+}
+
+// SelectInterface states that the packets of the calls that follow cross link, which must be a result of NewInterface.
+// It may be called before every batch. If a Worker observes packets before its first call, the edge is missing from
+// the queries that read the interface.
+func (w *Worker) SelectInterface(link Interface) { w.worker.Interface = link.name }
 
 // ObserveFrames counts a batch of whole Ethernet frames, without frame check sequences.
 // It reads the length of every frame and the headers of the sampled ones, and retains nothing.
@@ -107,7 +122,7 @@ func (w *Worker) addPacket(recorder *meter.Recorder, p Packet) {
 		header.SrcPort = traffic.EncodePort(p.SourcePort)
 	}
 	if p.Source.IsValid() || p.Destination.IsValid() {
-		header.Protocol = traffic.EncodeOctet(p.Protocol)
+		header.Protocol, header.TTL = traffic.EncodeOctet(p.Protocol), traffic.EncodeOctet(p.TTL)
 	}
 	if p.Protocol == traffic.ProtocolTCP {
 		header.TCPFlags = traffic.EncodeOctet(p.TCPFlags)

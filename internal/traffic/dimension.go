@@ -114,6 +114,10 @@ func (d Dimension) IsPushable() bool { return d >= SrcPrefix && d <= MaxPushable
 // IsPushableField reports whether d is pushable and has one field, whose value is Key.Value.
 func (d Dimension) IsPushableField() bool { return d.IsPushable() && !d.IsPair() }
 
+// IsKeptWhole reports whether the history of the fleet keeps every key of d, as bills need.
+// The table of Interface has the totals of each edge and interface.
+func (d Dimension) IsKeptWhole() bool { return d == Customer || d == Interface }
+
 // CheckPushable returns an error that lists the pushable dimensions, unless d is one of them.
 func (d Dimension) CheckPushable() error {
 	if !d.IsPushable() {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"math/bits"
 	"slices"
 )
 
@@ -20,21 +21,25 @@ const (
 	PacketLength Dimension = 11
 	SrcASN       Dimension = 12
 	SrcCountry   Dimension = 13
+	TTL          Dimension = 14
+	Interface    Dimension = 15
 )
 
-// fields is the table of fields. To add one, add an ID and a row here and a member to
-// Sample, and set that member where packets are parsed.
+// fields is the table of fields. To add one, add an ID and a row here and a member to Sample,
+// set that member where packets are parsed, and run go generate for the record of the sample memory.
 var fields = []*Field{
-	{SrcPrefix, "src_prefix", prefixSyntax, func(s Sample) Value { return Value{Low: s.SrcPrefix} }},
-	{Customer, "customer", customerSyntax, func(s Sample) Value { return Value{Low: uint64(s.Customer)} }},
-	{DstPort, "dst_port", newNumberSyntax("port", math.MaxUint16), func(s Sample) Value { return Value{Low: uint64(s.DstPort)} }},
-	{Protocol, "protocol", protocolSyntax, func(s Sample) Value { return Value{Low: uint64(s.Protocol)} }},
-	{SrcPort, "src_port", newNumberSyntax("port", math.MaxUint16), func(s Sample) Value { return Value{Low: uint64(s.SrcPort)} }},
-	{DstAddr, "dst_addr", addressSyntax, func(s Sample) Value { return encodeAddress(s.DstAddr) }},
-	{TCPFlags, "tcp_flags", tcpFlagsSyntax, func(s Sample) Value { return Value{Low: uint64(s.TCPFlags)} }},
-	{PacketLength, "packet_length", newNumberSyntax("length", math.MaxUint32), func(s Sample) Value { return Value{Low: s.Bytes/uint64(s.Count) + 1} }},
-	{SrcASN, "src_asn", asnSyntax, readNone},
-	{SrcCountry, "src_country", countrySyntax, readNone},
+	{SrcPrefix, "src_prefix", "SrcPrefix", prefixSyntax, func(s Sample) Value { return Value{Low: s.SrcPrefix} }},
+	{Customer, "customer", "Customer", customerSyntax, func(s Sample) Value { return Value{Low: uint64(s.Customer)} }},
+	{DstPort, "dst_port", "DstPort", newNumberSyntax("port", math.MaxUint16), func(s Sample) Value { return Value{Low: uint64(s.DstPort)} }},
+	{Protocol, "protocol", "Protocol", protocolSyntax, func(s Sample) Value { return Value{Low: uint64(s.Protocol)} }},
+	{SrcPort, "src_port", "SrcPort", newNumberSyntax("port", math.MaxUint16), func(s Sample) Value { return Value{Low: uint64(s.SrcPort)} }},
+	{DstAddr, "dst_addr", "", addressSyntax, func(s Sample) Value { return encodeAddress(s.DstAddr) }},
+	{TCPFlags, "tcp_flags", "TCPFlags", tcpFlagsSyntax, func(s Sample) Value { return Value{Low: uint64(s.TCPFlags)} }},
+	{PacketLength, "packet_length", "", newNumberSyntax("length", math.MaxUint32), func(s Sample) Value { return Value{Low: s.Bytes/uint64(s.Count) + 1} }},
+	{SrcASN, "src_asn", "", asnSyntax, readNone},
+	{SrcCountry, "src_country", "", countrySyntax, readNone},
+	{TTL, "ttl", "TTL", newNumberSyntax("TTL", math.MaxUint8), func(s Sample) Value { return Value{Low: uint64(s.TTL)} }},
+	{Interface, "interface", "Interface", interfaceSyntax, func(s Sample) Value { return Value{Low: uint64(s.Interface)} }},
 }
 
 // Field is a property of a packet by which traffic is keyed and filtered. It is immutable.
@@ -42,6 +47,8 @@ type Field struct {
 	// ID is below 256.
 	ID   Dimension
 	Name string
+	// Member names the member of Sample that holds Value.Low. It is empty if the value is computed.
+	Member string
 	syntax
 	// read takes a copy, so that calling it does not move the caller's Sample to the heap.
 	read func(Sample) Value
@@ -67,6 +74,17 @@ func (f *Field) Read(sample *Sample) Value { return f.read(*sample) }
 
 // Limit returns the largest Value.Low of a value that is not an IPv6 address.
 func (f *Field) Limit() uint64 { return f.limit }
+
+// Bits returns the width of Limit.
+func (f *Field) Bits() int { return bits.Len64(f.limit) }
+
+// CommonValues returns the values of IPv4 packets: those between the field's first two gaps, or else all.
+func (f *Field) CommonValues() ValueRange {
+	if len(f.gaps) > 1 {
+		return NewValueRange(f.gaps[0].Last.Low+1, f.gaps[1].First.Low-1)
+	}
+	return NewValueRange(None, f.limit)
+}
 
 // HasIPv6Values reports whether a Value of the field can have IsIPv6 set.
 func (f *Field) HasIPv6Values() bool { return f.hasIPv6Values }

@@ -16,11 +16,13 @@ type Sample struct {
 	// The fields below are in no pushable dimension.
 
 	SrcPort uint32
-	// Protocol and TCPFlags are results of EncodeOctet.
-	Protocol, TCPFlags uint16
+	// Protocol, TCPFlags and TTL are results of EncodeOctet. The TTL of IPv6 is its hop limit.
+	Protocol, TCPFlags, TTL uint16
 	// EncapsulationBytes is what tags, labels, a tunnel and trailers add to each packet, over plain Ethernet with its padding.
 	EncapsulationBytes int16
 	DstAddr            Address
+	// Interface is a result of EncodeInterface.
+	Interface uint32
 }
 
 // MinIPBytes is the IP length that fills a frame of MinFrameBytes. Padding hides any shorter length.

@@ -50,8 +50,8 @@ func newPlan(subject Subject, customers *customer.Map, listPrefixes customer.Pre
 	var filter traffic.Filter
 	filter, p.err = traffic.ParseFilter(subject.Fields, customers)
 	p.derivedFilter, p.keyFilter = splitFilter(filter, traffic.SrcASN, traffic.SrcCountry)
-	// A rule tests the IP length, which frames of other lengths can have too.
-	_, p.baselineFilter = splitFilter(p.keyFilter, traffic.PacketLength)
+	// A rule tests the IP length, which frames of other lengths can have too. It tests no TTL and no interface.
+	_, p.baselineFilter = splitFilter(p.keyFilter, traffic.PacketLength, traffic.TTL, traffic.Interface)
 	if p.referenceFilter, _ = splitFilter(filter, traffic.Customer, traffic.DstAddr); p.referenceFilter == nil {
 		p.referenceFilter, _ = splitFilter(filter, traffic.DstPort)
 	}
@@ -125,7 +125,7 @@ func (p *plan) hasKey(sample *draw.Sample) bool {
 		}
 	}
 	return !slices.ContainsFunc(p.keyFilter, func(c traffic.Condition) bool {
-		return !sample.Unobserved.Contains(c.Field.ID) && !c.Values.Contains(sample.Value(c.Field.ID))
+		return (draw.Fields &^ sample.Unobserved).Contains(c.Field.ID) && !c.Values.Contains(sample.Value(c.Field.ID))
 	})
 }
 
@@ -140,7 +140,7 @@ func (p *plan) buildOutcome(query draw.Query, results []draw.Result, expectedCou
 		}
 	}
 	input := signature.Input{Direction: p.Period.Direction, Measure: p.Measure, Destinations: p.destinations, Current: newTraffic(p.currentIndex)}
-	_, input.Filter = splitFilter(p.keyFilter, traffic.Customer)
+	_, input.Filter = splitFilter(p.keyFilter, traffic.Customer, traffic.TTL, traffic.Interface)
 	for position, index := range p.baselineIndexes {
 		if results[index].EdgeCount == 0 {
 			continue

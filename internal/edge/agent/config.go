@@ -28,7 +28,7 @@ type Config struct {
 	path string
 	// SpoolBytes limits the stored summaries. Zero selects edge.DefaultSpoolBytes.
 	SpoolBytes int64 `yaml:"spool_bytes"`
-	// SampleMemoryBytes and SampleRetention limit the samples that answer pulls. Zero selects 64 MiB and 15 minutes.
+	// SampleMemoryBytes and SampleRetention limit the samples that answer pulls. Zero selects 96 MiB and 15 minutes.
 	SampleMemoryBytes int64         `yaml:"sample_memory_bytes"`
 	SampleRetention   time.Duration `yaml:"sample_retention"`
 	Metrics           MetricsConfig `yaml:"metrics"`

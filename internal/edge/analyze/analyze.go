@@ -9,6 +9,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 
 	"github.com/rivermark/sketchmon/internal/contract"
 	"github.com/rivermark/sketchmon/internal/customer"
@@ -120,6 +121,9 @@ func Run(ctx context.Context, input io.Reader, options Options, request query.Re
 		return nil, err
 	}
 	answer.Filters = request.Filters
+	for index := 0; index < len(answer.Results) && slices.Contains(dimension.Fields(), traffic.Interface.Fields()[0]); index++ {
+		answer.Results[index].Key = measurement.Interfaces.NameValues(answer.Results[index].Key)
+	}
 	if options.IsSFlow && answer.ByteLayer != "" {
 		answer.ByteLayer = exportedLayer
 	}

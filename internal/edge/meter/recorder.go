@@ -32,11 +32,12 @@ type Recorder struct {
 	// queues samples sets it. Reset clears it, and 0 selects the time at which the sample is added.
 	ArrivalTime int64
 
-	settings Settings
-	writer   samples.Writer
-	tap      detector.Tap
-	sampler  sampler.Sampler
-	set      sketch.Set
+	settings   Settings
+	writer     samples.Writer
+	tap        detector.Tap
+	sampler    sampler.Sampler
+	set        sketch.Set
+	interfaces interfaceCounts
 
 	// batch buffers samples. Those at headerIndexes await the customers of destinations.
 	batch         sketch.Batch
@@ -57,6 +58,7 @@ func (r *Recorder) Reset(settings Settings, seed uint64) {
 	r.headerCount = 0
 	r.Unobserved = 0
 	r.ArrivalTime = 0
+	r.interfaces.reset()
 	if r.ObserveSamples == nil && settings.Samples == nil {
 		r.samples = nil
 	} else if r.samples == nil {
@@ -86,10 +88,13 @@ func (r *Recorder) Select(packetCount int) []uint32 {
 }
 
 // Add counts a sample that was drawn with the epoch's probability, by Select or by the
-// input itself. sample.Count must not be 0.
+// input itself. sample.Count must not be 0. Its interface is that of SelectInterface.
 func (r *Recorder) Add(sample traffic.Sample) {
+	r.interfaces.sampledBytes += sample.Bytes
 	if r.samples != nil {
-		r.samples[uint8(r.batch.Length)] = sample
+		stored := &r.samples[uint8(r.batch.Length)]
+		*stored = sample
+		stored.Interface = r.interfaces.value
 	}
 	if r.tap.IsEnabled() && r.tap.Select(sample.Count, sample.Bytes) {
 		r.addToTap(sample, false)
@@ -110,9 +115,11 @@ func (r *Recorder) AddHeader(header *packet.Header, count uint32, bytes uint64) 
 	destination.Family = header.Destination.Family
 	r.protocols[r.headerCount] = header.Protocol
 	r.headerCount++
+	r.interfaces.sampledBytes += bytes
 	if r.samples != nil {
 		sample := &r.samples[uint8(r.batch.Length)]
 		header.CopyFields(sample)
+		sample.Interface = r.interfaces.value
 		sample.Count = count
 		sample.Bytes = bytes
 		sample.EncapsulationBytes = header.MeasureEncapsulation(count, bytes)
@@ -138,7 +145,9 @@ func (r *Recorder) AddCutOff(header *packet.Header, sampleCount uint64) {
 }
 
 func (r *Recorder) addToTap(sample traffic.Sample, needsCustomer bool) {
-	r.tap.Add(sample, detector.Origin{ArrivalTime: r.ArrivalTime, Unobserved: r.Unobserved, IsExported: r.ExporterRate > 1, NeedsCustomer: needsCustomer})
+	sample.Interface = r.interfaces.value
+	unobserved := r.listUnobserved(!r.interfaces.isSelected)
+	r.tap.Add(sample, detector.Origin{ArrivalTime: r.ArrivalTime, Unobserved: unobserved, IsExported: r.ExporterRate > 1, NeedsCustomer: needsCustomer})
 }
 
 // AddNamedHeader is AddHeader for one packet whose customer has the given name, unless that is
@@ -188,13 +197,15 @@ func (r *Recorder) flush() {
 // It also hands the samples so far to Settings.Samples.
 func (r *Recorder) Measure() Measurement {
 	r.flush()
-	r.writer.Flush(r.Unobserved)
-	r.tap.Flush(r.Unobserved)
+	interfaces := r.measureInterfaces()
+	r.writer.Flush(r.listUnobserved(false))
+	r.tap.Flush(r.listUnobserved(false))
 	m := Measurement{
 		Epoch:       r.settings.Epoch,
 		Probability: r.settings.Probability,
 		Schema:      r.settings.Schema,
 		Totals:      r.Totals,
+		Interfaces:  interfaces,
 		Statistics:  r.set.Statistics(),
 	}
 	m.ExporterRate = max(m.ExporterRate, 1)

@@ -20,7 +20,9 @@ type Worker struct {
 		// refusedEpoch is 1 more than the last epoch for which Begin returned nil.
 		refusedEpoch atomic.Int64
 	}
-	held *lease
+	// Interface, unless empty, is the name that Begin passes to Recorder.SelectInterface.
+	Interface string
+	held      *lease
 	// stalledLease is a lease that the worker still held when the last epoch was closed,
 	// or nil. Meter.mutex protects it.
 	stalledLease *lease
@@ -42,6 +44,9 @@ func (w *Worker) Begin(epoch traffic.Epoch) *Recorder {
 	if !lease.isStarted {
 		lease.recorder.Reset(*lease.schedule.freeze(), lease.seed)
 		lease.isStarted = true
+	}
+	if w.Interface != "" {
+		lease.recorder.SelectInterface(w.Interface)
 	}
 	w.held = lease
 	return lease.recorder

@@ -32,10 +32,10 @@ const (
 // off by the capture length, is zero: the key "none". IsCutOff tells those apart.
 type Header struct {
 	// The exported fields are encoded as in traffic.Sample.
-	SrcPrefix          uint64
-	Destination        traffic.Address
-	SrcPort, DstPort   uint32
-	Protocol, TCPFlags uint16
+	SrcPrefix               uint64
+	Destination             traffic.Address
+	SrcPort, DstPort        uint32
+	Protocol, TCPFlags, TTL uint16
 	// networkOffset is the offset of the IP header from the start of the frame.
 	networkOffset int32
 	// transportOffset is the offset of the IP payload, and protocol is its IP protocol
@@ -103,6 +103,7 @@ func (h *Header) CopyFields(sample *traffic.Sample) {
 	sample.DstPort = h.DstPort
 	sample.Protocol = h.Protocol
 	sample.TCPFlags = h.TCPFlags
+	sample.TTL = h.TTL
 }
 
 // FindUDPPayload returns the captured part of the UDP payload of the frame that h was
@@ -142,6 +143,7 @@ func (h *Header) parseIP(frame []byte, offset int) {
 		h.Destination.SetIPv4(header[16:])
 		h.networkOffset = int32(offset)
 		h.setIPLength(binary.BigEndian.Uint16(header[2:]), 0)
+		h.TTL = traffic.EncodeOctet(header[8])
 		h.Protocol = traffic.EncodeOctet(header[9])
 		if fragmentOffset := binary.BigEndian.Uint16(header[6:]) & 0x1fff; fragmentOffset == 0 {
 			h.parseTransport(frame, offset+headerLength, header[9])
@@ -151,6 +153,7 @@ func (h *Header) parseIP(frame []byte, offset int) {
 		h.Destination.SetIPv6(header[24:])
 		h.networkOffset = int32(offset)
 		h.setIPLength(binary.BigEndian.Uint16(header[4:]), 40)
+		h.TTL = traffic.EncodeOctet(header[7])
 		h.parseExtensions(frame, offset+40, header[6])
 	case version == 6:
 		h.truncation = truncatedField

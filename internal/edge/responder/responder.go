@@ -23,7 +23,7 @@ import (
 // The limits of one edge, over all coordinators.
 const (
 	// Reading samples at this rate takes about a tenth of a core.
-	readBytesPerSecond, readByteBurst   = 40 << 20, 512 << 20
+	readBytesPerSecond, readByteBurst   = 60 << 20, 768 << 20
 	replyBytesPerSecond, replyByteBurst = 64 << 10, 2 << 20
 	// Draws are for the evidence of alerts. They have a queue and limits of their own, so that no other pull excludes them.
 	drawBytesPerSecond, drawByteBurst = 256 << 10, 4 << 20

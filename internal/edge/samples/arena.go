@@ -9,7 +9,7 @@ import (
 const (
 	wordBytes = 8
 	// A block is a header and blockWords-1 words of records. 1 KiB wastes little on a quiet
-	// edge, and costs a busy one an atomic operation for 63 samples.
+	// edge, and costs a busy one an atomic operation for 41 samples.
 	blockWords = 128
 	blockBytes = blockWords * wordBytes
 )

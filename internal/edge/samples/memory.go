@@ -17,7 +17,7 @@ import (
 
 // The limits of Config.Bytes.
 const (
-	DefaultBytes = 64 << 20
+	DefaultBytes = 96 << 20
 	MinBytes     = 256 << 10
 	MaxBytes     = 1<<31 - 1
 )
@@ -75,6 +75,7 @@ type storedEpoch struct {
 	digest      uint64
 	probability float64
 	totals      sketch.Totals
+	interfaces  traffic.InterfaceTotals
 }
 
 func (e *storedEpoch) countBlocks() (count int) {
@@ -146,6 +147,7 @@ func (m *Memory) Commit(measurement sketch.Measurement, digest uint64) {
 		stored.digest = digest
 		stored.probability = measurement.Probability
 		stored.totals = measurement.Totals
+		stored.interfaces = measurement.Interfaces
 	}
 }
 

@@ -19,7 +19,7 @@ func TestRecordsKeepEveryField(t *testing.T) {
 		draw := func(name string, values ...uint64) uint64 { return rapid.SampledFrom(values).Draw(t, name) }
 		expected := buildSample(rapid.IntRange(0, math.MaxUint16).Draw(t, "index") &^ 7)
 		for range rapid.IntRange(0, 3).Draw(t, "changeCount") {
-			switch rapid.IntRange(0, 8).Draw(t, "field") {
+			switch rapid.IntRange(0, 10).Draw(t, "field") {
 			case 0:
 				expected.SrcPrefix = draw("source", 0, traffic.IPv4Base, 2*traffic.IPv4Base-1, traffic.IPv6Base, 2*traffic.IPv6Base-1)
 			case 1:
@@ -29,13 +29,17 @@ func TestRecordsKeepEveryField(t *testing.T) {
 			case 3:
 				expected.SrcPort = uint32(draw("port", 0, 1, traffic.MaxPortValue))
 			case 4:
-				expected.Bytes = draw("bytes", 0, 2047, 2048, math.MaxUint64)
+				expected.Bytes = draw("bytes", 0, 1<<16-1, 1<<16, math.MaxUint64)
 			case 5:
 				expected.Count = uint32(draw("count", 1, 2, math.MaxUint32))
 			case 6:
-				expected.Protocol = uint16(draw("protocol", 0, 1, protocolTCP, protocolUDP, 256))
+				expected.Protocol = uint16(draw("protocol", 0, 1, 256))
 			case 7:
 				expected.TCPFlags = uint16(draw("flags", 0, 1, 256))
+			case 8:
+				expected.TTL = uint16(draw("ttl", 0, 1, 256))
+			case 9:
+				expected.Interface = uint32(draw("interface", 0, 1, traffic.MaxInterfaceValue))
 			default:
 				expected.DstAddr = rapid.SampledFrom([]traffic.Address{
 					{}, {Words: [2]uint64{math.MaxUint32 << 32}, Family: traffic.IPv4}, {Words: [2]uint64{math.MaxUint64, 1}, Family: traffic.IPv6},
@@ -78,7 +82,7 @@ func buildSample(index int) traffic.Sample {
 		Customer:  1,
 		SrcPort:   traffic.EncodePort(uint16(index)),
 		DstPort:   traffic.EncodePort(uint16(index % 8)),
-		Protocol:  protocolUDP,
+		Protocol:  traffic.EncodeOctet(traffic.ProtocolUDP),
 		DstAddr:   traffic.Address{Words: [2]uint64{10 << 56}, Family: traffic.IPv4},
 		Bytes:     100,
 		Count:     1,
@@ -140,8 +144,8 @@ func TestQuietEdgeKeepsTheWindowWholeInFewPages(t *testing.T) {
 	if _, probability := countPorts(t, memory, 199-95); probability != 0 {
 		t.Error("an epoch beyond the retention is retained")
 	}
-	if touchedBytes := memory.arena.touchedCount.Load() * blockBytes; touchedBytes > 2<<20 {
-		t.Errorf("%d bytes were touched for 1.5 MB of samples", touchedBytes)
+	if touchedBytes := memory.arena.touchedCount.Load() * blockBytes; touchedBytes > 2<<20*7/5 {
+		t.Errorf("%d bytes were touched for 2.1 MB of samples", touchedBytes)
 	}
 }
 
@@ -149,12 +153,13 @@ func TestQuietEdgeKeepsTheWindowWholeInFewPages(t *testing.T) {
 func TestThinningIsUnbiasedAtEveryAge(t *testing.T) {
 	for name, sampleCount := range map[string]int{"several epochs fit": 4000, "the open epoch does not fit": 40_000} {
 		t.Run(name, func(t *testing.T) {
-			memory := newMemory(t, MinBytes*2)
+			const memoryBytes = MinBytes * 2 * 7 / 5
+			memory := newMemory(t, memoryBytes)
 			var errorSums, variances [2][8]float64
 			for epoch := range traffic.Epoch(150) {
 				writeSamples(memory, epoch, sampleCount, uint64(epoch))
-				if usedBytes := commitEpoch(memory, epoch, sampleCount); usedBytes > MinBytes*2*7/8 {
-					t.Fatalf("the ended epochs use %d of %d bytes", usedBytes, MinBytes*2)
+				if usedBytes := commitEpoch(memory, epoch, sampleCount); usedBytes > memoryBytes*7/8 {
+					t.Fatalf("the ended epochs use %d of %d bytes", usedBytes, memoryBytes)
 				}
 				for index, age := range [...]traffic.Epoch{0, min(epoch, 60)} {
 					counts, probability := countPorts(t, memory, epoch-age)
@@ -182,7 +187,7 @@ func TestThinningIsUnbiasedAtEveryAge(t *testing.T) {
 }
 
 func TestSoftLimitKeepsTheNewestEpochsWhole(t *testing.T) {
-	const sampleCount, epochBytes = 20_000, 20_000 * 20
+	const sampleCount, epochBytes = 20_000, 20_000 * 28
 	memory, err := NewMemory(Config{SoftBytes: MinBytes}, 1, 1)
 	testkit.RequireNoError(t, err)
 	for epoch := range traffic.Epoch(100) {
@@ -197,7 +202,7 @@ func TestSoftLimitKeepsTheNewestEpochsWhole(t *testing.T) {
 
 func TestConcurrentWritersAndReaderShareTheMemory(t *testing.T) {
 	const writerCount, sampleCount = 4, 8000
-	memory := newMemory(t, 4<<20)
+	memory := newMemory(t, 4<<20*7/5)
 	for epoch := range traffic.Epoch(30) {
 		var group sync.WaitGroup
 		for index := range writerCount {

@@ -10,10 +10,11 @@ import (
 
 // Epoch is the retained samples of one committed epoch.
 type Epoch struct {
-	// Digest, Probability and Totals are as given to Commit.
+	// Digest, Probability, Totals and Interfaces are as given to Commit.
 	Digest      uint64
 	Probability float64
 	Totals      sketch.Totals
+	Interfaces  traffic.InterfaceTotals
 	// RetainedProbability is Probability times the share of the samples that thinning has left.
 	RetainedProbability float64
 	// Unobserved has the fields that the input left out of the samples.
@@ -37,6 +38,7 @@ func (m *Memory) Read(first traffic.Epoch, epochCount int, visit func([]*Epoch))
 				Digest:              stored.digest,
 				Probability:         stored.probability,
 				Totals:              stored.totals,
+				Interfaces:          stored.interfaces,
 				RetainedProbability: stored.probability * stored.findKeptShare(),
 				Unobserved:          stored.unobserved,
 				ByteCount:           stored.countBlocks() * blockBytes,

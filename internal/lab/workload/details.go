@@ -30,6 +30,8 @@ func drawDetails(sample *traffic.Sample, hash uint64) {
 	sample.DstAddr = buildServiceAddress(sample, hash>>8%serviceAddressCount)
 	sample.SrcPort = traffic.EncodePort(uint16(firstEphemeralPort + scaleHash(hash, ephemeralPortCount)))
 	sample.Protocol = protocolTCP
+	// A network is 4 to 19 hops away, and a quarter of its hosts start at 128 instead of 64.
+	sample.TTL = traffic.EncodeOctet(uint8(60 + (hash>>6&3/3)*64 - mixBits(sample.SrcPrefix)%16))
 	sample.TCPFlags = traffic.EncodeOctet(flowFlags[hash>>2&15])
 	switch port := sample.DstPort - 1; {
 	case sample.DstPort == traffic.None:

@@ -128,7 +128,7 @@ func (r *reservoir) finishResult(population Population) {
 	quantum := result.computeQuantum(r.SampleCount)
 	result.EdgeCount, result.IsDegraded, result.MaxWeight = 1, result.IsDegraded || population.IsDegraded, max(result.MaxWeight, population.MaxWeight, quantum)
 	for _, c := range r.candidates {
-		sample := Sample{Weight: max(c.weight, quantum), Unobserved: population.Unobserved, IPLength: c.sample.ComputeIPLength()}
+		sample := Sample{Weight: max(c.weight, quantum), Unobserved: population.Unobserved & Fields, IPLength: c.sample.ComputeIPLength()}
 		for _, field := range definitions {
 			sample.setValue(field.ID, field.Read(&c.sample))
 		}

@@ -8,10 +8,18 @@ import (
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
-// fields are those that an edge can observe, by ascending ID.
+// fields are those that a draw returns, by ascending ID. A filter can also read any other.
 var fields = [...]traffic.Dimension{
 	traffic.SrcPrefix, traffic.Customer, traffic.DstPort, traffic.Protocol, traffic.SrcPort, traffic.DstAddr, traffic.TCPFlags, traffic.PacketLength,
 }
+
+// Fields has each of fields.
+var Fields = func() (set traffic.FieldSet) {
+	for _, field := range fields {
+		set = set.With(field)
+	}
+	return set
+}()
 
 // definitions is indexed like fields.
 var definitions = func() (list [len(fields)]*traffic.Field) {
@@ -39,7 +47,7 @@ type Sample struct {
 	isIPv6      bool
 }
 
-// Value returns the value of a field that is not derived.
+// Value returns the value of one of Fields.
 func (s *Sample) Value(field traffic.Dimension) traffic.Value {
 	if field == traffic.DstAddr {
 		return traffic.Value{High: s.addressHigh, Low: s.lows[field], IsIPv6: s.isIPv6}

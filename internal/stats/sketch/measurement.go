@@ -84,6 +84,8 @@ type Measurement struct {
 	Schema      Schema
 	// Tables has a table for each counted dimension of the schema, unless the epoch is Missing.
 	Tables []Table
+	// Interfaces divides PacketCount and ByteCount, if it IsComplete. A handover omits it, since the kernel has those totals.
+	Interfaces traffic.InterfaceTotals `handover:"-"`
 	Totals
 	Statistics
 }
@@ -92,6 +94,7 @@ type Measurement struct {
 // with the same settings.
 func (m *Measurement) AddTotals(other Measurement) {
 	m.Merge(other.Statistics)
+	m.Interfaces = m.Interfaces.Add(other.Interfaces...)
 	m.PacketCount += other.PacketCount
 	m.ByteCount += other.ByteCount
 	m.IsPacketCountEstimated = m.IsPacketCountEstimated || other.IsPacketCountEstimated

@@ -78,6 +78,7 @@ func (a *attachment) load(config Config, existingMaps map[string]*ebpf.Map, work
 	if a.program, err = loadProgram(cmp.Or(config.RingBytes, defaultRingBytes), existingMaps); err != nil {
 		return err
 	}
+	worker.Interface = traffic.EscapeInterfaceName(a.name)
 	if a.consumer, err = newConsumer(a.program, a.device.linkType, a.direction, worker); err != nil {
 		return err
 	}

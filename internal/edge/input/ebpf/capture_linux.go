@@ -162,8 +162,10 @@ func (c *Capture) Collect(epoch traffic.Epoch) meter.Measurement {
 			switch {
 			case i == int(index):
 				a.lastEpochPackets = sum.Packets - baseline.Packets
+				byteCount := sum.Bytes - baseline.Bytes + tagBytes*a.lastEpochPackets
 				measurement.PacketCount += a.lastEpochPackets
-				measurement.ByteCount += sum.Bytes - baseline.Bytes + tagBytes*a.lastEpochPackets
+				measurement.ByteCount += byteCount
+				measurement.Interfaces = measurement.Interfaces.Add(traffic.InterfaceTotal{Name: a.consumer.worker.Interface, PacketCount: a.lastEpochPackets, ByteCount: byteCount})
 				sampledCount += sum.Samples - baseline.Samples
 			case !c.epochs[i].IsOpen:
 				// A collected epoch keeps its schedule, and gains packets if the clock steps back

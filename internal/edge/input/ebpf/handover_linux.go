@@ -59,7 +59,7 @@ func describeFormat() string {
 		switch t.Kind() {
 		case reflect.Struct:
 			for field := range t.Fields() {
-				if field.IsExported() {
+				if field.IsExported() && field.Tag.Get("handover") != "-" {
 					fmt.Fprint(&description, " ", field.Name)
 					describe(field.Type)
 				}

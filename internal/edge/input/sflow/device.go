@@ -30,6 +30,8 @@ type device struct {
 
 // port is an interface or a LAG, in the direction that counts.
 type port struct {
+	// name caches the result of nameInterface.
+	name     string
 	isListed bool
 	// isNamed is set once a flow or counter sample has named the port.
 	isNamed bool

@@ -120,6 +120,7 @@ func TestDecodesEachSampleOnce(t *testing.T) {
 func TestIPRecordGivesSameFieldsAsHeader(t *testing.T) {
 	var expected packet.Header
 	expected.Parse(packet.LinkEthernet, buildTCPFrame(0, 0))
+	expected.TTL = traffic.None // The record has none.
 	var records packetRecords
 	err := records.decodeRecord(3, encodeWords(40, 6, 0xc0000201, 0xc6336401, 50000, 443, 0, 0))
 	if actual := records.buildHeader(); err != nil || actual.Sample(1, 1) != expected.Sample(1, 1) {

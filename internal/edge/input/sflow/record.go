@@ -91,6 +91,7 @@ func (r *packetRecords) describePacket(balancers *packet.Balancers, isEgress boo
 	lacksFlags := p.header.Protocol == traffic.EncodeOctet(traffic.ProtocolTCP) && p.header.TCPFlags == traffic.None
 	if (p.header.DstPort == traffic.None || lacksFlags) && r.ip.SrcPort|r.ip.DstPort != 0 {
 		if header := r.buildHeader(); p.header.Destination.Family == 0 || isSameLayer(&p.header, &header) && !r.mayDescribeTunnel(balancers) {
+			header.TTL = p.header.TTL
 			p.header = header
 			p.frame = nil
 		}

@@ -163,12 +163,16 @@ func (r *sampleReader) countSample(s *source, sample *flowSample, hasDirection b
 	if !hasLengths {
 		r.recorder.Unobserved = r.recorder.Unobserved.With(traffic.PacketLength)
 	}
+	if p.header.TTL == traffic.None && p.header.Destination.Family != 0 { // An IP record has no TTL.
+		r.recorder.Unobserved = r.recorder.Unobserved.With(traffic.TTL)
+	}
 	length := p.linkBytes + (lower-1)*p.segment.HeaderBytes
 	if r.IsVerbatim {
 		length = p.exportedBytes
 	}
 	e.metrics.countedSamples.Inc()
 	r.recorder.ExporterRate = max(r.recorder.ExporterRate, d.computeWeight(sample.rate))
+	r.recorder.SelectInterface(r.nameInterface(sample))
 	r.recorder.PacketCount += rate * uint64(lower)
 	if len(r.recorder.Select(1)) > 0 {
 		p.addSegments(r.recorder, sample.rate, lower, length, mtu)
@@ -184,6 +188,26 @@ func (r *sampleReader) countSample(s *source, sample *flowSample, hasDirection b
 		return packetCount, ErrShortHeader
 	}
 	return packetCount, nil
+}
+
+// nameInterface returns the interface that a counted sample crossed, as in "192.0.2.1/517": that which the
+// sample states for the counted direction, or else its source. It is empty if neither is one interface.
+func (r *sampleReader) nameInterface(sample *flowSample) string {
+	id := sample.selectInterface(r.direction)
+	if !id.isInterface() {
+		id = interfaceID(sample.source)
+	}
+	if !id.isInterface() {
+		return ""
+	}
+	p := r.exporter.device.ports[id]
+	if p == nil {
+		p = new(port) // creditPorts adds it, below the limit of ports.
+	}
+	if p.name == "" {
+		p.name = fmt.Sprintf("%s/%d", selectAddress(r.exporter.agent.address, r.exporter.sender), id)
+	}
+	return p.name
 }
 
 // creditPorts sets a selected sample's packets against the counters of its source and of the interface that it crossed.

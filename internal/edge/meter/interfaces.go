@@ -1,0 +1,86 @@
+package meter
+
+import (
+	"math"
+
+	"github.com/rivermark/sketchmon/internal/traffic"
+)
+
+// interfaceCounts divides a Recorder's totals among interfaces. The input keeps one set of totals, and each
+// SelectInterface credits their growth to the interface that was selected, so a packet costs nothing further.
+type interfaceCounts struct {
+	// name and value are those of the selected interface, if isSelected is set.
+	name       string
+	value      uint32
+	isSelected bool
+	// hasUnnamed is set once traffic was recorded that totals lacks.
+	hasUnnamed bool
+	// sampledBytes sums the lengths of the epoch's samples.
+	sampledBytes uint64
+	// credited is the part of the Recorder's totals that preceded the selection.
+	credited interfaceCount
+	// totals is indexed by value.
+	totals map[uint32]interfaceCount
+}
+
+type interfaceCount struct {
+	name                                 string
+	packetCount, byteCount, sampledBytes uint64
+}
+
+func (c *interfaceCounts) reset() {
+	clear(c.totals)
+	*c = interfaceCounts{totals: c.totals}
+}
+
+// SelectInterface states that the packets and samples that follow have crossed the interface with the given
+// name, which is empty for the key none. A Recorder with traffic before the first call does not observe the field.
+func (r *Recorder) SelectInterface(name string) {
+	if c := &r.interfaces; !c.isSelected || c.name != name {
+		r.creditInterface()
+		c.name, c.value, c.isSelected = name, traffic.EncodeInterface(name), true
+	}
+}
+
+func (r *Recorder) creditInterface() {
+	c := &r.interfaces
+	previous := c.credited
+	if c.credited = (interfaceCount{"", r.PacketCount, r.ByteCount, c.sampledBytes}); c.credited == previous {
+		return
+	}
+	total, exists := c.totals[c.value]
+	if !c.isSelected || exists && total.name != c.name || !exists && len(c.totals) == traffic.MaxInterfaceCount {
+		c.hasUnnamed = true
+		return
+	}
+	if c.totals == nil {
+		c.totals = map[uint32]interfaceCount{}
+	}
+	c.totals[c.value] = interfaceCount{
+		name:         c.name,
+		packetCount:  total.packetCount + r.PacketCount - previous.packetCount,
+		byteCount:    total.byteCount + r.ByteCount - previous.byteCount,
+		sampledBytes: total.sampledBytes + c.sampledBytes - previous.sampledBytes,
+	}
+}
+
+// listUnobserved returns Unobserved, with the interface unless every packet so far has one.
+func (r *Recorder) listUnobserved(hasUnnamed bool) traffic.FieldSet {
+	if hasUnnamed || r.interfaces.hasUnnamed {
+		return r.Unobserved.With(traffic.Interface)
+	}
+	return r.Unobserved
+}
+
+// measureInterfaces returns the totals so far. Bytes are estimated if those of the whole epoch are.
+func (r *Recorder) measureInterfaces() traffic.InterfaceTotals {
+	r.creditInterface()
+	totals := make([]traffic.InterfaceTotal, 0, len(r.interfaces.totals))
+	for _, count := range r.interfaces.totals {
+		if r.IsByteCountEstimated {
+			count.byteCount = uint64(math.Round(float64(count.sampledBytes) / r.settings.Probability))
+		}
+		totals = append(totals, traffic.InterfaceTotal{Name: count.name, PacketCount: count.packetCount, ByteCount: count.byteCount})
+	}
+	return traffic.InterfaceTotals(nil).Add(totals...)
+}
