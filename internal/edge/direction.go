@@ -38,7 +38,10 @@ func (e *edge) findController(direction traffic.Direction) *controller.Controlle
 func (e *edge) collectEpoch(epoch traffic.Epoch) []meter.Measurement {
 	measurements := make([]meter.Measurement, len(e.inputs))
 	for index, input := range e.inputs {
-		measurements[index] = input.Collect(epoch)
+		// Feature version 4 brings both the mark of a clock and the totals of interfaces.
+		if measurements[index] = input.Collect(epoch); !e.schemas.acceptsUnverifiedClock() {
+			measurements[index].Interfaces = nil
+		}
 	}
 	return measurements
 }

@@ -34,6 +34,8 @@ const (
 	flagBudget
 	// flagFineLengths follows a byte target, which needs feature version 4.
 	flagFineLengths
+	// flagInterfaces needs feature version 4.
+	flagInterfaces
 	flagLimit
 )
 
@@ -70,6 +72,7 @@ func (h *Header) appendDirection(data []byte) []byte {
 	setFlag(flagKeyList, h.KeyList.IsSet())
 	setFlag(flagBudget, h.Budget.IsSet && h.Missing == "")
 	setFlag(flagFineLengths, h.HasFineLengths && h.Missing == "")
+	setFlag(flagInterfaces, h.Interfaces != "" && h.Missing == "")
 	setFlag(flagExcess, h.ExcessPackets != 0 && h.Missing == "")
 
 	data = appendUvarints(data, flags)
@@ -89,6 +92,9 @@ func (h *Header) appendDirection(data []byte) []byte {
 	}
 	if flags&flagExcess != 0 {
 		data = appendUvarints(data, h.ExcessPackets, h.ExcessBytes)
+	}
+	if flags&flagInterfaces != 0 {
+		data = appendSection(data, []byte(h.Interfaces))
 	}
 	if flags&flagCountSketch != 0 {
 		data = binary.LittleEndian.AppendUint64(data, h.SketchDigest)
@@ -178,6 +184,9 @@ func readDirection(r *reader, h Header) Header {
 		h.ExcessBytes = r.readUvarint("excess bytes", 0, maxTotal)
 	}
 	h.HasFineLengths = flags&flagFineLengths != 0
+	if flags&flagInterfaces != 0 {
+		h.Interfaces = InterfaceList(r.readSection("interfaces", MaxBytes))
+	}
 	h.Sketch = traffic.SketchKeyed
 	if flags&flagCountSketch != 0 {
 		h.Sketch = traffic.SketchCount

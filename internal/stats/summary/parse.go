@@ -22,6 +22,9 @@ func Decode(encoded []byte) (*Summary, error) {
 		return nil, err
 	}
 	for s := first; s != nil; s = s.next {
+		if err := s.validateInterfaces(); err != nil {
+			return nil, err
+		}
 		for i := range s.Tables {
 			if err := s.Tables[i].validate(); err != nil {
 				return nil, err

@@ -63,6 +63,7 @@ func SealAndMeasure(options Options, measurement sketch.Measurement, random *ran
 	if header.Missing != "" {
 		return header.appendDirection(header.appendIdentity(nil)), 0
 	}
+	header.Interfaces = header.encodeInterfaces(measurement.Interfaces, options.ByteLimit/2)
 
 	e := encoderPool.Get().(*encoder)
 	defer encoderPool.Put(e)

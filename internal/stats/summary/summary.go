@@ -38,6 +38,9 @@ type Header struct {
 	SampledCount uint64
 	sketch.Totals
 
+	// Interfaces divides the totals. See ListInterfaces.
+	Interfaces InterfaceList
+
 	Sketch traffic.SketchKind
 	// SketchDigest identifies the hash secret of a count sketch. It is 0 for a keyed one.
 	SketchDigest      uint64

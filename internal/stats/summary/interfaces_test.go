@@ -1,0 +1,54 @@
+package summary
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/rivermark/sketchmon/internal/stats/sketch"
+	"github.com/rivermark/sketchmon/internal/traffic"
+)
+
+func sealInterfaces(totals traffic.InterfaceTotals, packetCount uint64, byteLimit int) []byte {
+	measurement := sketch.Measurement{Probability: 1, Interfaces: totals, Totals: sketch.Totals{PacketCount: packetCount, ByteCount: 100 * packetCount}}
+	return Seal(Options{Schema: sketch.Schema{Kind: traffic.SketchKeyed}, ByteLimit: byteLimit}, measurement, rand.New(rand.NewPCG(1, 1)))
+}
+
+func TestSummaryKeepsCompleteInterfaces(t *testing.T) {
+	ports := traffic.InterfaceTotals{{PacketCount: 1, ByteCount: 100}}
+	for index := range 99 {
+		ports = ports.Add(traffic.InterfaceTotal{Name: fmt.Sprint("192.0.2.1/", index), PacketCount: 1, ByteCount: 100})
+	}
+	sole := traffic.InterfaceTotals{{Name: "eth0", PacketCount: 5, ByteCount: 500}}
+	for name, test := range map[string]struct {
+		totals      traffic.InterfaceTotals
+		packetCount uint64
+		byteLimit   int
+		isObserved  bool
+	}{
+		"one interface": {sole, 5, 0, true}, "many": {ports, 100, 0, true}, "no packet": {nil, 0, 0, true},
+		"a packet without an interface": {sole, 6, 0, false}, "no interface": {nil, 1, 0, false}, "over the limit": {ports, 100, 500, false},
+	} {
+		decoded, err := Decode(sealInterfaces(test.totals, test.packetCount, test.byteLimit))
+		if err != nil {
+			t.Fatalf("%s: %v", name, err)
+		}
+		if actual, isObserved := decoded.ListInterfaces(); isObserved != test.isObserved || isObserved && !slices.Equal(actual, test.totals) {
+			t.Errorf("%s: ListInterfaces() = %v, %t, expected %v, %t", name, actual, isObserved, test.totals, test.isObserved)
+		}
+	}
+}
+
+func TestDecodeRefusesInvalidInterfaces(t *testing.T) {
+	for name, list := range map[string]InterfaceList{
+		"a comma": "\x00a,b", "too few packets": "\x01\x00\x01a\x01\x01", "descending names": "\x02\x00\x01b\x01\x01\x00\x01a\x01\x01",
+		"a truncated list": "\x02\x00\x01a\x01\x01", "a long shared prefix": "\x01\x05\x01a\x02\x01",
+	} {
+		header := Header{Directions: traffic.IngressOnly, Probability: 1, Interfaces: list, Totals: sketch.Totals{PacketCount: 2, ByteCount: 2, ExporterRate: 1}}
+		if _, err := Decode(append(header.appendDirection(header.appendIdentity(nil)), 0)); !errors.Is(err, ErrInvalid) {
+			t.Errorf("%s: Decode returned %v, expected ErrInvalid", name, err)
+		}
+	}
+}
