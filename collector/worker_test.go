@@ -230,15 +230,23 @@ func TestStartupErrorsAreReturned(t *testing.T) {
 func TestPacketsAreRetainedWithTheFieldsThatTheProgramStates(t *testing.T) {
 	packet := Packet{
 		Source: netip.MustParseAddr("192.0.2.1"), Destination: netip.MustParseAddr("198.51.100.9"), Length: 100,
-		HasPort: true, SourcePort: 123, DestinationPort: 80, Protocol: 6, TCPFlags: 0x12,
+		HasPort: true, SourcePort: 123, DestinationPort: 80, Protocol: 6, TCPFlags: 0x12, TTL: 64,
+	}
+	link, err := NewInterface("uplink")
+	if _, commaErr := NewInterface("a,b"); err != nil || commaErr == nil {
+		t.Fatalf("NewInterface returned %v, and %v for a comma", err, commaErr)
 	}
 	expected := traffic.Sample{
 		SrcPrefix: traffic.EncodePrefix(packet.Source), DstAddr: traffic.AddressFrom(packet.Destination), Customer: 1,
-		SrcPort: 124, DstPort: 81, Protocol: 7, TCPFlags: 0x13, Bytes: 100, Count: 1,
+		SrcPort: 124, DstPort: 81, Protocol: 7, TCPFlags: 0x13, TTL: 65, Bytes: 100, Count: 1,
 	}
-	for _, unobserved := range []traffic.FieldSet{0, traffic.TransportFields} {
+	for _, unobserved := range []traffic.FieldSet{0, traffic.TransportFields, 1 << traffic.Interface} {
 		f := newFixture(t, 1)
-		f.Worker.unobserved = unobserved
+		f.Worker.unobserved = unobserved & traffic.TransportFields
+		if expected.Interface = traffic.None; !unobserved.Contains(traffic.Interface) {
+			f.SelectInterface(link)
+			expected.Interface = traffic.EncodeInterface("uplink")
+		}
 		f.ObservePackets(1, func(int) Packet { return packet })
 		f.settings.Samples.Commit(f.closeEpoch(), 1)
 		f.settings.Samples.Read(0, 1, func(epochs []*samples.Epoch) {

@@ -40,6 +40,8 @@ paths:
         - $ref: "#/components/parameters/packet_length"
         - $ref: "#/components/parameters/src_asn"
         - $ref: "#/components/parameters/src_country"
+        - $ref: "#/components/parameters/ttl"
+        - $ref: "#/components/parameters/interface"
         - $ref: "#/components/parameters/pull"
       responses:
         "200":
@@ -81,6 +83,8 @@ paths:
         - $ref: "#/components/parameters/packet_length"
         - $ref: "#/components/parameters/src_asn"
         - $ref: "#/components/parameters/src_country"
+        - $ref: "#/components/parameters/ttl"
+        - $ref: "#/components/parameters/interface"
         - $ref: "#/components/parameters/pull"
       responses:
         "200":
@@ -114,6 +118,8 @@ paths:
         - $ref: "#/components/parameters/packet_length"
         - $ref: "#/components/parameters/src_asn"
         - $ref: "#/components/parameters/src_country"
+        - $ref: "#/components/parameters/ttl"
+        - $ref: "#/components/parameters/interface"
         - $ref: "#/components/parameters/pull"
       responses:
         "200":
@@ -154,6 +160,8 @@ paths:
         - $ref: "#/components/parameters/packet_length"
         - $ref: "#/components/parameters/src_asn"
         - $ref: "#/components/parameters/src_country"
+        - $ref: "#/components/parameters/ttl"
+        - $ref: "#/components/parameters/interface"
         - $ref: "#/components/parameters/pull"
         - {name: key, in: query, description: Compares just these keys., schema: {type: array, maxItems: 1000, items: {type: string}}}
         - {name: baseline_start, in: query, description: "As `start`. By default the baseline is the equal period before the period.", schema: {type: string}}
@@ -229,6 +237,8 @@ paths:
         - $ref: "#/components/parameters/packet_length"
         - $ref: "#/components/parameters/src_asn"
         - $ref: "#/components/parameters/src_country"
+        - $ref: "#/components/parameters/ttl"
+        - $ref: "#/components/parameters/interface"
       responses:
         "200":
           description: The requested dimension, and each field that the cluster can count.
@@ -655,6 +665,8 @@ components:
     src_asn: {name: src_asn, in: query, description: Counts only the source prefixes of this autonomous system number or range., schema: {type: string}}
     src_country: {name: src_country, in: query, description: Counts only the source prefixes of this two-letter country code., schema: {type: string}}
     packet_length: {name: packet_length, in: query, description: Counts only the packets of this length or range., schema: {type: string}}
+    ttl: {name: ttl, in: query, description: Counts only the packets with this TTL or range., schema: {type: string}}
+    interface: {name: interface, in: query, description: Counts only the traffic that crossed an interface of this name., schema: {type: string}}
     pull: {name: pull, in: query, description: "`true` counts from the edges' samples even if a pushed table can answer, and `false` asks no edge. By default, a wide answer from a pushed pair is also pulled.", schema: {type: string, enum: ["true", "false"]}}
 
   responses:
@@ -670,7 +682,7 @@ components:
   schemas:
     Dimension:
       type: string
-      description: One to three of src_prefix, customer, dst_port, protocol, src_port, dst_addr, tcp_flags, packet_length, src_asn and src_country, joined by `+`.
+      description: One to three of src_prefix, customer, dst_port, protocol, src_port, dst_addr, tcp_flags, packet_length, src_asn, src_country, ttl and interface, joined by `+`.
     Direction: {type: string, enum: [ingress, egress], description: "Keys are oriented: the source is the client and the destination the service, in both directions."}
     Directions: {type: string, enum: [both, ingress, egress], description: The directions in which an edge has traffic. Defaults to both.}
     Measure: {type: string, enum: [packets, bytes]}

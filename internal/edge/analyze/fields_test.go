@@ -38,6 +38,7 @@ func drawFrame(random *rand.Rand) describedFrame {
 		[4]string{"::9", "::/48", "::", "none"})
 	texts := map[string]string{
 		"src_prefix": addresses[1], "dst_addr": addresses[2], "customer": addresses[3], "src_port": "none", "dst_port": "none", "tcp_flags": "none",
+		"ttl": "64", "interface": "none",
 	}
 	protocols := map[layers.IPProtocol]string{6: "tcp", 17: "udp", 47: "gre", 253: "253"}
 	protocol := pick[layers.IPProtocol](random, 6, 6, 17, 47, 253)

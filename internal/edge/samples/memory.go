@@ -180,7 +180,10 @@ func (m *Memory) Trim(newest traffic.Epoch) (usedBytes int) {
 		// Each chain has one block that is partly empty. The margin keeps a thinned epoch from being thinned again.
 		if usedCount > limit && float64(blockCount-len(stored.chains)) > 1.25*oldShare {
 			m.thinEpoch(stored, target/float64(blockCount))
-			usedCount -= blockCount - stored.countBlocks()
+			// Thinning misses its target by a few blocks, for which no newer epoch must lose a sample.
+			if usedCount -= blockCount - stored.countBlocks(); target > oldShare {
+				break
+			}
 		}
 	}
 	return usedCount * blockBytes

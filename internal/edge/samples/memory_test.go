@@ -202,7 +202,7 @@ func TestSoftLimitKeepsTheNewestEpochsWhole(t *testing.T) {
 
 func TestConcurrentWritersAndReaderShareTheMemory(t *testing.T) {
 	const writerCount, sampleCount = 4, 8000
-	memory := newMemory(t, 4<<20*7/5)
+	memory := newMemory(t, 4<<20)
 	for epoch := range traffic.Epoch(30) {
 		var group sync.WaitGroup
 		for index := range writerCount {

@@ -129,6 +129,9 @@ func DecodeRecord(record []byte) (*Summary, error) {
 		if r.version != formatVersion || s.Missing != "" || s.IsClockUnverified || s.IsLimited() || !s.findKind().ListsKeys() {
 			return nil, fmt.Errorf("%w: the record of edge %d has an old format, a count sketch or an unverified clock, or is missing or limited", ErrInvalid, s.Edge)
 		}
+		if err := s.validateInterfaces(); err != nil {
+			return nil, err
+		}
 		for i := range s.Tables {
 			if !s.Tables[i].Dimension.IsPushable() {
 				return nil, fmt.Errorf("%w: the record of edge %d has dimension %s, which is not pushed", ErrInvalid, s.Edge, s.Tables[i].Dimension)

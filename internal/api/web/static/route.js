@@ -12,6 +12,8 @@ export const FIELD_TITLES = {
   packet_length: "Packet length",
   src_asn: "Source AS",
   src_country: "Source country",
+  ttl: "TTL",
+  interface: "Interface",
 };
 
 export const FIELDS = /** @type {Field[]} */ (Object.keys(FIELD_TITLES));
