@@ -78,7 +78,7 @@ var rules = []struct {
 	{
 		importers: patterns{"/coordinator/replica"},
 		forbidden: patterns{wholeModule},
-		allowed:   patterns{"/proto/replicapb", "/pebbleread"},
+		allowed:   patterns{"/proto/replicapb", "/pebbleread", "/segment"},
 		reason:    "replication works for any state machine, and is simulated with a small one",
 	},
 	{

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/rivermark/sketchmon/internal/segment"
 	"github.com/rivermark/sketchmon/proto/replicapb"
 )
 
@@ -35,6 +36,15 @@ type applier struct {
 	applied *replicapb.AppliedState
 }
 
+// newApplier connects machine to d. It must precede machine.Restore, and any write of the log.
+func newApplier(d *disk, machine StateMachine, applied *replicapb.AppliedState) applier {
+	if machine, usesSegments := machine.(SegmentMachine); usesSegments {
+		machine.UseSegments(d.segments)
+		d.log.classifyCommand = machine.ClassifyCommand
+	}
+	return applier{d, machine, applied}
+}
+
 // apply skips an entry that an installed snapshot includes.
 func (a *applier) apply(entry *raftpb.Entry) (applyOutcome, error) {
 	if entry.GetIndex() <= a.applied.GetPosition().GetIndex() {
@@ -44,8 +54,7 @@ func (a *applier) apply(entry *raftpb.Entry) (applyOutcome, error) {
 	if err != nil {
 		return applyOutcome{}, err
 	}
-	// Commands mostly store their own bytes, and a batch that grows copies them again.
-	batch := a.disk.state.NewBatchWithSize(len(data)+len(data)/16+1024, retainBatchBuffer)
+	batch := a.disk.state.NewBatch(retainBatchBuffer)
 	defer batch.Close()
 	var outcome applyOutcome
 	membership := decodeMembership(entry)
@@ -53,7 +62,7 @@ func (a *applier) apply(entry *raftpb.Entry) (applyOutcome, error) {
 	if isCommand {
 		var command []byte
 		command, outcome.id = splitEntryData(data)
-		if outcome.result, err = a.machine.Apply(command, batch); err != nil {
+		if outcome.result, err = a.applyCommand(entry, command, batch); err != nil {
 			return applyOutcome{}, fmt.Errorf("apply log entry %d: %w", entry.GetIndex(), err)
 		}
 	}
@@ -68,6 +77,23 @@ func (a *applier) apply(entry *raftpb.Entry) (applyOutcome, error) {
 		a.machine.Publish(outcome.result)
 	}
 	return outcome, nil
+}
+
+func (a *applier) applyCommand(entry *raftpb.Entry, data []byte, batch *pebble.Batch) (any, error) {
+	machine, usesSegments := a.machine.(SegmentMachine)
+	if !usesSegments {
+		return a.machine.Apply(data, batch)
+	}
+	// Raft hands an entry over only once this member has synced it.
+	location, isInSegment, err := a.disk.log.findLocation(entry)
+	if err != nil {
+		return nil, err
+	}
+	command := segment.Command{Data: data}
+	if isInSegment {
+		command = a.disk.segments.NewCommand(entry.GetIndex(), location, data)
+	}
+	return machine.ApplyCommand(command, batch)
 }
 
 // commitState does not sync: the log is the state database's write-ahead log.

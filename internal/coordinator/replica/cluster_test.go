@@ -47,7 +47,8 @@ type testMember struct {
 }
 
 type testCluster struct {
-	t             testing.TB
+	t testing.TB
+	// With limits.segmentBytes, the members have a segmentMachine.
 	limits        limits
 	serverOptions []grpc.ServerOption
 	members       []*testMember
@@ -109,7 +110,11 @@ func (c *testCluster) start(members ...*testMember) {
 		m.machine = &listMachine{}
 		m.config.IsInactive = m.isInactive.Load
 		m.config.Registerer = prometheus.NewRegistry()
-		node, err := openNode(m.fs, m.config, m.machine, c.limits)
+		var machine StateMachine = m.machine
+		if c.limits.segmentBytes > 0 {
+			machine = segmentMachine{m.machine}
+		}
+		node, err := openNode(m.fs, m.config, machine, c.limits)
 		testkit.RequireNoError(c.t, err)
 		file, err := m.listener.File()
 		testkit.RequireNoError(c.t, err)

@@ -27,7 +27,10 @@ func (c *core) requestCheckpoint() {
 	}
 }
 
-// requestEarlyCheckpoint drops entries before they fill the log's memtable, whose flush would write them again.
+// earlyCheckpointBytes exceeds the burst of an epoch of 40,000 edges.
+const earlyCheckpointBytes = 128 << 20
+
+// requestEarlyCheckpoint keeps the log small while a backlog arrives.
 func (c *core) requestEarlyCheckpoint() {
 	if c.isFlushing || c.log.totalBytes < earlyCheckpointBytes {
 		return

@@ -35,6 +35,8 @@ type limits struct {
 	retainedBytes int
 	// rangeBytes of keys and values share a digest when two states are compared.
 	rangeBytes int
+	// segmentBytes, unless 0, replaces defaultSegmentBytes.
+	segmentBytes int64
 }
 
 var defaultLimits = limits{

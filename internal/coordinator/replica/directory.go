@@ -11,6 +11,8 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/rivermark/sketchmon/internal/segment"
 )
 
 // The names in a data directory. All data is under currentName, so that one rename
@@ -26,6 +28,7 @@ const (
 	replaceableName = "REPLACEABLE"
 	logName         = "log"
 	stateName       = "state"
+	segmentsName    = "segments"
 	snapshotName    = "snapshot"
 
 	formatVersion  = 1
@@ -42,6 +45,8 @@ type directory struct {
 	lock   io.Closer
 	// maxOpenFileCount is that of Config.
 	maxOpenFileCount int
+	// segmentBytes, unless 0, replaces defaultSegmentBytes.
+	segmentBytes int64
 }
 
 func lockDirectory(fileSystem vfs.FS, path string, logger *slog.Logger) (*directory, error) {
@@ -66,7 +71,7 @@ func createDirectory(fileSystem vfs.FS, path string) error {
 	if err := fileSystem.MkdirAll(path, 0o700); err != nil {
 		return err
 	}
-	return syncDirectory(fileSystem, parent)
+	return segment.SyncDirectory(fileSystem, parent)
 }
 
 func (d *directory) join(names ...string) string {
@@ -106,7 +111,7 @@ func (d *directory) rename(oldName, newName string) error {
 	if err := d.fs.Rename(d.join(oldName), d.join(newName)); err != nil {
 		return err
 	}
-	return syncDirectory(d.fs, d.path)
+	return segment.SyncDirectory(d.fs, d.path)
 }
 
 // setAside renames the current data. Only an operator and deleteReplaceable delete it.
@@ -203,13 +208,5 @@ func writeSyncedFile(fileSystem vfs.FS, path, content string) error {
 		return err
 	}
 	_, err = file.Write([]byte(content))
-	return errors.Join(err, file.Sync(), file.Close(), syncDirectory(fileSystem, fileSystem.PathDir(path)))
-}
-
-func syncDirectory(fileSystem vfs.FS, path string) error {
-	file, err := fileSystem.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
+	return errors.Join(err, file.Sync(), file.Close(), segment.SyncDirectory(fileSystem, fileSystem.PathDir(path)))
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,10 +12,11 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/rivermark/sketchmon/internal/segment"
 	"github.com/rivermark/sketchmon/proto/replicapb"
 )
 
-// disk is a member's two databases. They are separate so that a sync of the log
+// disk is a member's two databases, and the segments to which they refer. The databases are separate so that a sync of the log
 // never waits for the state's writes, and the state needs no write-ahead log.
 type disk struct {
 	// ctx ends, with the error as its cause, when a database fails or fail is called.
@@ -26,14 +28,15 @@ type disk struct {
 	log          logStore
 	state        *pebble.DB
 	stateOptions *pebble.Options
+	segments     *segment.Set
 }
 
 const (
-	// memTableBytes holds the summaries of about 15,000 edges, so that no flush meets their burst. Each
-	// database keeps two memtables, and without cgo they are on the Go heap. See journal/burst-costs.md.
-	memTableBytes = 64 << 20
-	// earlyCheckpointBytes leaves room for the entries that arrive while the state is flushed.
-	earlyCheckpointBytes = memTableBytes * 3 / 4
+	// Each database keeps two memtables, and without cgo they are on the Go heap. An epoch's burst is in
+	// segments, so no flush meets it. See journal/segments.md.
+	logMemTableBytes, stateMemTableBytes = 4 << 20, 16 << 20
+	// defaultSegmentBytes is about the space that each class of segments holds beyond what is referred to.
+	defaultSegmentBytes = 16 << 20
 	// blockCacheBytes is the state's. Pebble subtracts the memtables from the size of its cache.
 	blockCacheBytes = 8 << 20
 )
@@ -54,10 +57,21 @@ func (d *directory) openDisk(name string) (*disk, error) {
 	stateOptions.ErrorIfNotExists = name == currentName
 	stateOptions.DisableWAL = true
 	stateOptions.MaxOpenFiles = d.maxOpenFileCount
-	stateOptions.CacheSize = 2*memTableBytes + blockCacheBytes
+	logOptions.MemTableSize = logMemTableBytes
+	stateOptions.MemTableSize = stateMemTableBytes
+	stateOptions.CacheSize = 2*stateMemTableBytes + blockCacheBytes
 	// Pebble makes a flushable ingestion durable only through the write-ahead log.
 	stateOptions.Experimental.DisableIngestAsFlushable = func() bool { return true }
 	stateOptions.EnsureDefaults()
+	segments, err := segment.Open(segment.Config{
+		FileSystem: d.fs, Directory: d.join(name, segmentsName), FileBytes: cmp.Or(d.segmentBytes, defaultSegmentBytes),
+		// The state that has allowed segments is one that a release without them refuses.
+		PrepareDirectory: func() error { return opened.flushState(opened.ctx) },
+		ReportError:      opened.fail,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("open %s: %w", d.join(name, segmentsName), err)
+	}
 	log, err := pebble.Open(d.join(name, logName), logOptions)
 	if err != nil {
 		return nil, fmt.Errorf("open %s: %w", d.join(name, logName), err)
@@ -66,7 +80,8 @@ func (d *directory) openDisk(name string) (*disk, error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open %s: %w", d.join(name, stateName), err), log.Close())
 	}
-	opened.log = logStore{log}
+	opened.segments = segments
+	opened.log = logStore{db: log, segments: segments}
 	opened.state = state
 	opened.stateOptions = stateOptions
 	return opened, nil
@@ -77,7 +92,6 @@ func (d *disk) newOptions(logger *slog.Logger) *pebble.Options {
 		FS:                          d.fs,
 		FormatMajorVersion:          pebble.FormatValueSeparation,
 		Logger:                      libraryLogger{logger},
-		MemTableSize:                memTableBytes,
 		MemTableStopWritesThreshold: 4,
 		L0StopWritesThreshold:       100,
 		EventListener: &pebble.EventListener{
@@ -114,7 +128,7 @@ func (d *disk) fail(err error) {
 
 func isCorruption(err error) bool {
 	// Pebble has no sentinel for a table that is shorter than its manifest says.
-	return err != nil && (pebble.IsCorruptionError(err) || strings.Contains(err.Error(), "object size mismatch"))
+	return err != nil && (pebble.IsCorruptionError(err) || errors.Is(err, segment.ErrCorrupt) || strings.Contains(err.Error(), "object size mismatch"))
 }
 
 // storedState is what a member starts from.
@@ -131,6 +145,9 @@ func (d *disk) load() (storedState, error) {
 		return storedState{}, err
 	}
 	identity, log, err := d.log.load()
+	if err == nil {
+		err = d.segments.LoadState(d.state)
+	}
 	if err != nil {
 		return storedState{}, err
 	}
@@ -186,7 +203,14 @@ func verifyFiles(db *pebble.DB) (err error) {
 // measureState returns the disk space of the flushed state, and the part of it that a copy needs.
 func (d *disk) measureState() (usedBytes, copyBytes uint64) {
 	metrics := d.state.Metrics() // Its BlobFiles.Local omits the files from before the start.
-	return metrics.Table.Local.LiveSize + metrics.BlobFiles.LiveSize, metrics.Table.Local.LiveSize + metrics.BlobFiles.ReferencedValueSize
+	tableBytes := metrics.Table.Local.LiveSize
+	segmentBytes, referencedBytes := d.segments.Measure()
+	return tableBytes + metrics.BlobFiles.LiveSize + segmentBytes, tableBytes + metrics.BlobFiles.ReferencedValueSize + referencedBytes
+}
+
+// checkpoint is flushState that also deletes the segments to which nothing refers.
+func (d *disk) checkpoint(ctx context.Context) error {
+	return d.segments.Collect(d.state, func() error { return d.flushState(ctx) })
 }
 
 // flushState makes everything applied so far durable.
@@ -203,4 +227,6 @@ func (d *disk) flushState(ctx context.Context) error {
 	}
 }
 
-func (d *disk) close() error { return errors.Join(d.state.Close(), d.log.db.Close()) }
+func (d *disk) close() error {
+	return errors.Join(d.state.Close(), d.log.db.Close(), d.segments.Close())
+}

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/rivermark/sketchmon/internal/segment"
 	"github.com/rivermark/sketchmon/internal/testkit"
 )
 
@@ -27,7 +28,7 @@ func TestBufferedTableIsDurableOrFailsAtItsSync(t *testing.T) {
 		}))}.Create("/1.blob", vfs.WriteCategoryUnspecified)
 		testkit.RequireNoError(t, err)
 		_, err = file.Write([]byte("data"))
-		testkit.RequireNoError(t, errors.Join(err, syncFile(file), syncDirectory(memory, "/")))
+		testkit.RequireNoError(t, errors.Join(err, syncFile(file), segment.SyncDirectory(memory, "/")))
 		if actual, err := readFile(memory.CrashClone(vfs.CrashCloneCfg{}), "/1.blob"); actual != "data" {
 			t.Errorf("after %s and a crash the file has %q (error %v), expected the data", name, actual, err)
 		}

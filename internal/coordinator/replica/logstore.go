@@ -1,16 +1,19 @@
 package replica
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rivermark/sketchmon/internal/pebbleread"
+	"github.com/rivermark/sketchmon/internal/segment"
 	"github.com/rivermark/sketchmon/proto/replicapb"
 )
 
@@ -25,6 +28,8 @@ var (
 const (
 	entryKeyPrefix = 'e'
 	entryKeyBytes  = 18
+	// entryInSegment is the type in the key of a normal entry whose value is a segment.Reference.
+	entryInSegment raftpb.EntryType = 0x80
 )
 
 func encodeEntryKey(index, term uint64, entryType raftpb.EntryType) []byte {
@@ -56,26 +61,25 @@ func (w *logWrite) needsSync() bool {
 }
 
 // logStore is the durable log. write may run concurrently with loadData.
-type logStore struct{ db *pebble.DB }
+type logStore struct {
+	db       *pebble.DB
+	segments *segment.Set
+	// classifyCommand, if not nil, is SegmentMachine.ClassifyCommand.
+	classifyCommand func(command []byte) segment.Class
+}
 
-// write commits writes with at most one sync.
+// write commits writes with at most one sync of the database, after those of the segments.
 func (s logStore) write(writes ...*logWrite) error {
-	size := 0
-	needsSync := false
-	for _, write := range writes {
-		needsSync = needsSync || write.needsSync()
-		for _, entry := range write.entries {
-			size += len(entry.Data) + 2*entryKeyBytes
-		}
-	}
-	batch := s.db.NewBatchWithSize(size+1024, retainBatchBuffer)
+	batch := s.db.NewBatch(retainBatchBuffer)
 	defer batch.Close()
+	var base *position
 	// The methods of a batch that is not indexed never fail.
 	for _, write := range writes {
 		if write.identity != nil {
 			_ = batch.Set(identityKey, mustMarshal(write.identity), nil)
 		}
 		if write.base != nil {
+			base = write.base
 			_ = batch.Set(baseKey, mustMarshal(write.base.encode()), nil)
 			_ = batch.DeleteRange(encodeIndexBound(0), encodeIndexBound(write.base.index+1), nil)
 		}
@@ -83,19 +87,63 @@ func (s logStore) write(writes ...*logWrite) error {
 			_ = batch.DeleteRange(encodeIndexBound(write.truncateIndex), encodeIndexBound(math.MaxUint64), nil)
 		}
 		for _, entry := range write.entries {
-			_ = batch.Set(encodeEntryKey(entry.GetIndex(), entry.GetTerm(), entry.GetType()), entry.Data, nil)
+			if err := s.writeEntry(batch, entry); err != nil {
+				return err
+			}
 		}
 	}
 	state := writes[len(writes)-1].hardState
 	_ = batch.Set(hardStateKey, mustMarshal(&raftpb.HardState{Term: &state.term, Vote: &state.vote, Commit: &state.commit}), nil)
-	if !needsSync {
+	if !slices.ContainsFunc(writes, (*logWrite).needsSync) {
 		return batch.Commit(pebble.NoSync)
+	}
+	// In this order, a crash leaves no reference to bytes that it has lost, so such a reference shows corruption.
+	if err := s.segments.Sync(); err != nil {
+		return err
 	}
 	// Commit would treat a failed sync as fatal to the process; SyncWait returns it.
 	if err := s.db.ApplyNoSyncWait(batch, pebble.Sync); err != nil {
 		return err
 	}
-	return batch.SyncWait()
+	err := batch.SyncWait()
+	if err == nil && base != nil {
+		s.segments.RecordCompaction(base.index)
+	}
+	return err
+}
+
+func (s logStore) writeEntry(batch *pebble.Batch, entry *raftpb.Entry) error {
+	class := segment.Inline
+	if command, _ := splitEntryData(entry.Data); s.classifyCommand != nil && entry.GetType() == raftpb.EntryNormal && len(command) > 0 {
+		class = s.classifyCommand(command)
+	}
+	if class == segment.Inline {
+		return batch.Set(encodeEntryKey(entry.GetIndex(), entry.GetTerm(), entry.GetType()), entry.Data, nil)
+	}
+	location, err := s.segments.Append(class, entry.GetIndex(), entry.Data)
+	if err != nil {
+		return err
+	}
+	return batch.Set(encodeEntryKey(entry.GetIndex(), entry.GetTerm(), entryInSegment), location.Append(nil), nil)
+}
+
+// findLocation returns where the data of a normal entry is, if that is a segment.
+func (s logStore) findLocation(entry *raftpb.Entry) (location segment.Reference, isInSegment bool, err error) {
+	value, err := pebbleread.ReadValue(s.db, encodeEntryKey(entry.GetIndex(), entry.GetTerm(), entryInSegment))
+	if errors.Is(err, pebble.ErrNotFound) {
+		return location, false, nil
+	} else if err == nil {
+		location, err = decodeLocation(value)
+	}
+	return location, err == nil, err
+}
+
+func decodeLocation(value []byte) (segment.Reference, error) {
+	location, isReference := segment.DecodeReference(value)
+	if !isReference {
+		return location, fmt.Errorf("%w: the log has the reference %x", segment.ErrCorrupt, value)
+	}
+	return location, nil
 }
 
 // loadData returns the data of entry, from disk if it was evicted. It returns
@@ -105,10 +153,30 @@ func (s logStore) loadData(entry *raftpb.Entry) ([]byte, error) {
 		return entry.Data, nil
 	}
 	data, err := pebbleread.ReadValue(s.db, encodeEntryKey(entry.GetIndex(), entry.GetTerm(), raftpb.EntryNormal))
+	if errors.Is(err, pebble.ErrNotFound) {
+		data, err = s.readFromSegment(encodeEntryKey(entry.GetIndex(), entry.GetTerm(), entryInSegment))
+	}
 	if err != nil {
 		return nil, fmt.Errorf("read log entry %d: %w", entry.GetIndex(), err)
 	}
 	return data, nil
+}
+
+func (s logStore) readFromSegment(key []byte) (data []byte, err error) {
+	reader, err := s.segments.NewReader(s.db, &pebble.IterOptions{LowerBound: key, UpperBound: append(slices.Clip(key), 0)})
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = cmp.Or(reader.Close(), err) }()
+	if !reader.First() {
+		return nil, pebble.ErrNotFound
+	}
+	location, err := decodeLocation(reader.Value())
+	if err != nil {
+		return nil, err
+	}
+	// No later call of reader overwrites the result.
+	return reader.Resolve(location)
 }
 
 // load returns the identity, which is nil for an empty member, and the log with
@@ -137,14 +205,24 @@ func (s logStore) load() (*replicapb.Identity, *logIndex, error) {
 			return nil, nil, fmt.Errorf("found log key %x, expected index %d", key, index)
 		}
 		entry := &raftpb.Entry{Index: &index, Term: new(binary.BigEndian.Uint64(key[9:])), Type: entryEvicted.Enum()}
-		if entryType := raftpb.EntryType(key[17]); entryType != raftpb.EntryNormal {
+		value := iterator.LazyValue()
+		size := value.Len()
+		switch entryType := raftpb.EntryType(key[17]); entryType {
+		case raftpb.EntryNormal:
+		case entryInSegment:
+			location, err := decodeLocation(iterator.Value())
+			if err := cmp.Or(err, s.segments.LoadEntry(index, location)); err != nil {
+				return nil, nil, fmt.Errorf("load log entry %d: %w", index, err)
+			}
+			size = int(location.Length)
+		default:
 			entry.Type = &entryType
 			entry.Data = append([]byte(nil), iterator.Value()...)
 		}
-		value := iterator.LazyValue()
-		log.records = append(log.records, logRecord{entry: entry, size: value.Len()})
-		log.totalBytes += value.Len()
+		log.records = append(log.records, logRecord{entry: entry, size: size})
+		log.totalBytes += size
 	}
+	s.segments.RecordCompaction(log.base.index)
 	log.evictedCount = len(log.records)
 	return identity, log, iterator.Error()
 }

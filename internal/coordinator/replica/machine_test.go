@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -8,6 +9,8 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/rivermark/sketchmon/internal/segment"
 )
 
 // receipt identifies a prefix of the applied commands: two machines with equal
@@ -23,9 +26,11 @@ type listMachine struct {
 	mutex  sync.Mutex
 	db     *pebble.DB
 	latest receipt
+	// segments is nil unless the machine is part of a segmentMachine.
+	segments *segment.Set
 }
 
-const listKeyPrefix = 'c'
+const listKeyPrefix = segment.KeyPrefix
 
 func encodeListKey(number uint64) []byte {
 	return binary.BigEndian.AppendUint64([]byte{listKeyPrefix}, number)
@@ -33,14 +38,16 @@ func encodeListKey(number uint64) []byte {
 
 // Restore recomputes the receipt from the stored commands, so it checks every byte.
 func (m *listMachine) Restore(db *pebble.DB) error {
-	iterator, err := db.NewIter(&pebble.IterOptions{LowerBound: []byte{listKeyPrefix}, UpperBound: []byte{listKeyPrefix + 1}})
+	iterator, err := m.segments.NewReader(db, &pebble.IterOptions{LowerBound: []byte{listKeyPrefix}, UpperBound: encodeListKey(1 << 62)})
 	if err != nil {
 		return err
 	}
 	var latest receipt
 	for iterator.First(); iterator.Valid() && err == nil; iterator.Next() {
-		latest = latest.extend(iterator.Value())
-		if number := binary.BigEndian.Uint64(iterator.Key()[1:]); number != latest.count {
+		var command []byte
+		command, err = iterator.ValueAndErr()
+		latest = latest.extend(command)
+		if number := binary.BigEndian.Uint64(iterator.Key()[1:]); err == nil && number != latest.count {
 			err = fmt.Errorf("found command %d, expected %d", number, latest.count)
 		}
 	}
@@ -52,8 +59,12 @@ func (m *listMachine) Restore(db *pebble.DB) error {
 }
 
 func (m *listMachine) Apply(command []byte, batch *pebble.Batch) (any, error) {
-	next := m.getLatest().extend(command)
-	return next, batch.Set(encodeListKey(next.count), command, nil)
+	return m.ApplyCommand(segment.Command{Data: command}, batch)
+}
+
+func (m *listMachine) ApplyCommand(command segment.Command, batch *pebble.Batch) (any, error) {
+	next := m.getLatest().extend(command.Data)
+	return next, command.SetValue(batch, encodeListKey(next.count), command.Data)
 }
 
 func (m *listMachine) Publish(result any) {
@@ -72,10 +83,28 @@ func (m *listMachine) getLatest() receipt {
 func (m *listMachine) hasCommand(number uint64, command []byte) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	value, closer, err := m.db.Get(encodeListKey(number))
+	value, err := readResolved(m.segments, m.db, encodeListKey(number))
+	return err == nil && string(value) == string(command)
+}
+
+// readResolved returns a copy of the value of key, or nil.
+func readResolved(segments *segment.Set, db *pebble.DB, key []byte) (value []byte, err error) {
+	reader, err := segments.NewReader(db, nil)
 	if err != nil {
-		return false
+		return nil, err
 	}
-	defer closer.Close()
-	return string(value) == string(command)
+	if reader.SeekGE(key) && bytes.Equal(reader.Key(), key) {
+		value, err = reader.ValueAndErr()
+	}
+	return bytes.Clone(value), errors.Join(err, reader.Close())
+}
+
+// segmentMachine is a listMachine whose commands are in segments.
+type segmentMachine struct{ *listMachine }
+
+func (m segmentMachine) UseSegments(segments *segment.Set) { m.segments = segments }
+
+// ClassifyCommand retains half of all commands, by the low bits of their first 64.
+func (segmentMachine) ClassifyCommand(command []byte) segment.Class {
+	return [...]segment.Class{segment.Inline, segment.Retained, segment.Transient, segment.Retained}[command[7]%4]
 }

@@ -71,6 +71,7 @@ func openNode(fileSystem vfs.FS, config Config, machine StateMachine, limits lim
 		return nil, err
 	}
 	directory.maxOpenFileCount = config.MaxOpenFileCount
+	directory.segmentBytes = limits.segmentBytes
 	disk, stored, err := directory.openOrReset()
 	if err != nil {
 		return nil, errors.Join(err, directory.lock.Close())
@@ -81,7 +82,7 @@ func openNode(fileSystem vfs.FS, config Config, machine StateMachine, limits lim
 		disk:              disk,
 		ctx:               disk.ctx,
 		stop:              disk.fail,
-		applier:           applier{disk, machine, stored.applied},
+		applier:           newApplier(disk, machine, stored.applied),
 		core:              newCore(config, stored, rand.Uint64()|1, limits),
 		writes:            newQueue[*logWrite](),
 		applies:           newQueue[*raftpb.Entry](),

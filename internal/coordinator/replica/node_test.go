@@ -154,7 +154,7 @@ func TestCheckpointRetainsOnlyWhatAMemberLacks(t *testing.T) {
 	}
 }
 
-func TestLogIsCompactedBeforeItsMemtableIsFull(t *testing.T) {
+func TestLargeLogIsCompactedWithoutACheckpoint(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 1, defaultLimits)
 	m := c.members[0]

@@ -12,6 +12,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/grpc"
+
+	"github.com/rivermark/sketchmon/internal/segment"
 )
 
 // MaxCommandBytes is the size limit of one command.
@@ -46,6 +48,18 @@ type StateMachine interface {
 	// Publish receives the result of Apply once its batch is readable in db, before
 	// Propose returns and before any later ReadBarrier does.
 	Publish(result any)
+}
+
+// SegmentMachine is a StateMachine whose commands the log may store in segments.
+type SegmentMachine interface {
+	StateMachine
+	// UseSegments precedes Restore. Every read of a key with segment.KeyPrefix needs a reader of segments.
+	UseSegments(segments *segment.Set)
+	// ClassifyCommand is called before command is committed, concurrently with the other methods. Members may disagree.
+	// It must return segment.Inline until the applied state is one that a release without segments refuses to open.
+	ClassifyCommand(command []byte) segment.Class
+	// ApplyCommand replaces Apply.
+	ApplyCommand(command segment.Command, batch *pebble.Batch) (result any, err error)
 }
 
 // Member describes one process of the group.

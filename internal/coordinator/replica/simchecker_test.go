@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/rivermark/sketchmon/internal/segment"
 	"github.com/rivermark/sketchmon/proto/replicapb"
 )
 
@@ -106,6 +107,7 @@ func (m *checkedMachine) Restore(db *pebble.DB) error {
 			failf("mixed state: after %d commands, slot %d of %s has %x, expected %x", m.latest.count, slot, m.host.Address, actual, expected)
 		}
 	}
+	m.checkRecentCommands(db)
 	return err
 }
 
@@ -113,7 +115,7 @@ func (m *checkedMachine) Restore(db *pebble.DB) error {
 // its earlier values, so a difference that is installed on another base than its own leaves a wrong one.
 const slotCount = 4
 
-func encodeSlotKey(number uint64) []byte { return []byte{'s', byte(number % slotCount)} }
+func encodeSlotKey(number uint64) []byte { return []byte{'r', byte(number % slotCount)} }
 
 // encodeSlotValue returns what the command with the given number writes, or nil if it deletes.
 func encodeSlotValue(number uint64) []byte {
@@ -123,7 +125,32 @@ func encodeSlotValue(number uint64) []byte {
 	return bytes.Repeat([]byte{byte(number % 3)}, 60)
 }
 
-func (m *checkedMachine) Apply(command []byte, batch *pebble.Batch) (any, error) {
+func (m *checkedMachine) UseSegments(segments *segment.Set) { m.segments = segments }
+
+// ClassifyCommand differs between the members.
+func (m *checkedMachine) ClassifyCommand(command []byte) segment.Class {
+	return segmentMachine{}.ClassifyCommand(binary.BigEndian.AppendUint64(nil, binary.BigEndian.Uint64(command)+uint64(m.host.Name[0])))
+}
+
+// Each command is also stored in one of recentCount keys, in turn. Only those are references, so that segments are deleted.
+const recentCount = 5
+
+func encodeRecentKey(number uint64) []byte {
+	return []byte{segment.KeyPrefix, 0xff, byte(number % recentCount)}
+}
+
+func (m *checkedMachine) checkRecentCommands(db *pebble.DB) {
+	for number := m.latest.count; number > 0 && number+recentCount > m.latest.count; number-- {
+		actual, err := readResolved(m.segments, db, encodeRecentKey(number))
+		if err != nil || !m.hasCommand(number, actual) {
+			failf("mixed state: %s refers to %x for command %d, with the error %v", m.host.Address, actual, number, err)
+		}
+	}
+}
+
+func (m *checkedMachine) ApplyCommand(stored segment.Command, batch *pebble.Batch) (any, error) {
+	command := stored.Data
+	m.s.check(stored.SetValue(batch, encodeRecentKey(m.latest.count+1), command))
 	serial := binary.BigEndian.Uint64(command)
 	m.s.checker.observeReceipt(m.latest.extend(command))
 	requireUnique(m.s.checker.commands, serial, m.latest.count+1, "duplicate: command %d was applied as numbers %d and %d")
@@ -134,7 +161,7 @@ func (m *checkedMachine) Apply(command []byte, batch *pebble.Batch) (any, error)
 	} else {
 		m.s.check(batch.Set(encodeSlotKey(number), encodeSlotValue(number), nil))
 	}
-	return m.listMachine.Apply(command, batch)
+	return m.listMachine.ApplyCommand(segment.Command{Data: command}, batch)
 }
 
 // propose submits a new command. onAcknowledged may be nil.

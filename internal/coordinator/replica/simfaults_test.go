@@ -1,12 +1,16 @@
 package replica
 
 import (
+	"errors"
+	"log/slog"
 	"slices"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/rivermark/sketchmon/internal/catalog"
+	"github.com/rivermark/sketchmon/internal/segment"
 )
 
 // faults injects random faults within the fault model: any number of crashes,
@@ -19,7 +23,8 @@ type faults struct {
 	damagedName  string
 	damageSerial uint64
 	// eraseTime is the earliest time for the next loss of a whole disk.
-	eraseTime time.Duration
+	eraseTime     time.Duration
+	losesSegments bool
 }
 
 func chooseOne[T any](s *simulation, options ...T) T { return options[s.random.IntN(len(options))] }
@@ -188,7 +193,33 @@ func (s *simulation) injectRollback(h *host) {
 	}
 }
 
-func (s *simulation) injectErase(h *host) { s.injectImage(h, diskImage{fs: vfs.NewCrashableMem()}) }
+// injectErase empties the disk of h. With losesSegments, a member that refers to a segment loses only its segments, and must notice that.
+func (s *simulation) injectErase(h *host) {
+	image := diskImage{fs: vfs.NewCrashableMem()}
+	if h.process != nil && s.faults.losesSegments {
+		damaged := h.fs.CrashClone(vfs.CrashCloneCfg{})
+		s.check(damaged.RemoveAll(damaged.PathJoin(simulatedPath, currentName, segmentsName)))
+		s.check(segment.SyncDirectory(damaged, damaged.PathJoin(simulatedPath, currentName)))
+		if hasReference(s, damaged.CrashClone(vfs.CrashCloneCfg{})) {
+			s.statistics["disks without segments"]++
+			image.fs = damaged
+		}
+	}
+	s.injectImage(h, image)
+}
+
+// hasReference reports whether the state on fileSystem refers to a segment.
+func hasReference(s *simulation, fileSystem vfs.FS) (isFound bool) {
+	db, err := pebble.Open(fileSystem.PathJoin(simulatedPath, currentName, stateName), &pebble.Options{FS: fileSystem, ReadOnly: true, Logger: libraryLogger{slog.New(slog.DiscardHandler)}})
+	s.check(err)
+	iterator, err := db.NewIter(nil)
+	s.check(err)
+	for iterator.First(); iterator.Valid() && !isFound; iterator.Next() {
+		_, isFound = segment.DecodeReference(iterator.Value())
+	}
+	s.check(errors.Join(iterator.Close(), db.Close()))
+	return isFound
+}
 
 // injectImage replaces the disk of h if the fault model allows that now.
 func (s *simulation) injectImage(h *host, image diskImage) {
@@ -216,7 +247,7 @@ func (s *simulation) injectImage(h *host, image diskImage) {
 func (s *simulation) replaceDisk(h *host, image diskImage) {
 	s.kill(h)
 	s.trace("replace the disk of %s with an image of ID %d", h.Address, image.id)
-	h.fs = image.fs.CrashClone(vfs.CrashCloneCfg{})
+	h.fs, h.hasIdentity = image.fs.CrashClone(vfs.CrashCloneCfg{}), false
 }
 
 // observeProgress is called when h applies the command with the given serial number.

@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -12,12 +13,18 @@ import (
 	"github.com/rivermark/sketchmon/proto/replicapb"
 )
 
-const simulatedPath = "/data"
+const (
+	simulatedPath = "/data"
+	// simulatedSegmentBytes holds two syncs, each of which is padded.
+	simulatedSegmentBytes = 8 << 10
+)
 
 // host is a simulated machine: an address, a disk, and at most one process.
 type host struct {
 	Member
 	fs *vfs.MemFS
+	// hasIdentity is set if fs is undamaged, and has had an identity.
+	hasIdentity bool
 	// images are earlier contents of fs.
 	images []diskImage
 	// appliedMembership is the newest one whose commit is durable in fs.
@@ -67,11 +74,16 @@ func (s *simulation) start(h *host) {
 	var err error
 	p.directory, err = lockDirectory(s.defect.wrapDisk(h.fs), simulatedPath, logger)
 	s.check(err)
+	p.directory.segmentBytes = simulatedSegmentBytes
 	var stored storedState
 	p.disk, stored, err = p.directory.openOrReset()
 	s.check(err)
+	if stored.identity == nil && h.hasIdentity && s.defect != skipSync {
+		s.check(p.disk.close())
+		failf("lost data: %s has set aside a disk that no fault has damaged", h.Address)
+	}
 	h.process = p
-	p.applier = applier{p.disk, p.machine, stored.applied}
+	p.applier = newApplier(p.disk, p.machine, stored.applied)
 	s.check(p.machine.Restore(p.disk.state))
 	config := Config{Self: h.Member, Seeds: s.seeds, RankCommand: rankSerial, Logger: logger}
 	p.core = newCore(config, stored, s.random.Uint64()|1, s.limits)
@@ -150,6 +162,7 @@ func (p *process) step(event func(*core)) {
 			s.check(output.err)
 		}
 		s.statistics["retirements"]++
+		p.host.hasIdentity = false
 		s.check(p.directory.markForDiscard(output.err))
 		s.kill(p.host)
 		s.start(p.host)
@@ -175,12 +188,22 @@ func (p *process) step(event func(*core)) {
 	if output.compactIndex != 0 {
 		p.schedule(s.drawDuration(4*p.host.writeDelay), func() {
 			s.statistics["compactions"]++
-			s.check(p.disk.flushState(p.disk.ctx))
+			p.checkpoint()
 			p.step(func(c *core) { c.handleFlushed(output.compactIndex) })
 		})
 	}
 	p.runWriter()
 	p.runApplier()
+}
+
+// checkpoint is disk.checkpoint with statistics.
+func (p *process) checkpoint() {
+	s := p.s
+	previousBytes, _ := p.disk.segments.Measure()
+	s.check(p.disk.checkpoint(p.disk.ctx))
+	if fileBytes, _ := p.disk.segments.Measure(); fileBytes < previousBytes {
+		s.statistics["segment deletions"]++
+	}
 }
 
 // runWriter leaves room for a crash both before and after each write.
@@ -193,6 +216,7 @@ func (p *process) runWriter() {
 	p.isWriting = true
 	p.schedule(p.s.drawDuration(p.host.writeDelay), func() {
 		p.s.check(p.disk.log.write(writes...))
+		p.host.hasIdentity = p.host.hasIdentity || slices.ContainsFunc(writes, func(write *logWrite) bool { return len(write.entries) > 0 })
 		p.syncedTerm = writes[len(writes)-1].hardState.term
 		p.schedule(p.s.drawDuration(time.Millisecond), func() {
 			p.isWriting = false

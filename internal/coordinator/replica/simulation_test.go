@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/rivermark/sketchmon/internal/segment"
 	"github.com/rivermark/sketchmon/proto/replicapb"
 )
 
@@ -29,6 +30,8 @@ const (
 	noDefect defect = ""
 	// skipSync makes a sync of the log do nothing.
 	skipSync defect = "sync before acknowledgement"
+	// skipSegmentSync does so for the segments.
+	skipSegmentSync defect = "sync of a segment"
 	// The others remove the information that a part of the restart rule acts on.
 	skipFloor          defect = "probed position"
 	skipTerm           defect = "probed term"
@@ -39,24 +42,28 @@ const (
 	skipBaseCheck defect = "check of a difference's base"
 )
 
-type unsyncedLogFS struct{ vfs.FS }
+// unsyncedFS never syncs the files with extension.
+type unsyncedFS struct {
+	vfs.FS
+	extension string
+}
 
 type unsyncedFile struct{ vfs.File }
 
 func (unsyncedFile) Sync() error     { return nil }
 func (unsyncedFile) SyncData() error { return nil }
 
-func (f unsyncedLogFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+func (f unsyncedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := f.FS.Create(name, category)
-	if strings.HasSuffix(name, ".log") {
+	if strings.HasSuffix(name, f.extension) {
 		file = unsyncedFile{file}
 	}
 	return file, err
 }
 
 func (d defect) wrapDisk(fileSystem vfs.FS) vfs.FS {
-	if d == skipSync {
-		return unsyncedLogFS{fileSystem}
+	if extension := map[defect]string{skipSync: ".log", skipSegmentSync: segment.Extension}[d]; extension != "" {
+		return unsyncedFS{fileSystem, extension}
 	}
 	return fileSystem
 }
@@ -87,6 +94,7 @@ func runSchedule(seed uint64, defect defect) (*simulation, string) {
 	}
 	s := newSimulation(seed, memberCount, defect)
 	s.checkpointTicks = [...]uint64{0, 0, 0, 0, 3, 17, 60}[seed%7]
+	s.faults.losesSegments = seed%3 == 0
 	return s, s.execute(s.runRandomSchedule)
 }
 
@@ -134,7 +142,7 @@ func TestSimulation(t *testing.T) {
 	t.Logf("%d schedules of up to %d events: %v", count, maxEvents, totals)
 	for _, name := range []string{
 		"acknowledgements", "reads", "rollbacks", "empty disks", "cold starts", "duplicate processes", "retirements", "snapshots", "compactions",
-		"reads that skipped commands", "differences", "equal ranges", "changed bases", "abandoned transfers",
+		"reads that skipped commands", "differences", "equal ranges", "changed bases", "abandoned transfers", "segment deletions", "disks without segments",
 	} {
 		if count >= 100 && totals[name] == 0 {
 			t.Errorf("the schedules had no %s", name)
@@ -157,7 +165,7 @@ func TestSimulationDetectsDefects(t *testing.T) {
 	}
 	for defect, expected := range map[defect]string{
 		skipSync: "lost data", skipFloor: "lost data", skipTerm: "double vote", skipHeartbeatCheck: "panic: tocommit",
-		skipBaseCheck: "mixed state",
+		skipBaseCheck: "mixed state", skipSegmentSync: "lost data",
 	} {
 		var isDetected bool
 		runSchedules(*scheduleCount, defect, func(seed uint64, _ *simulation, failure string) bool {

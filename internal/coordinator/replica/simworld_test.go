@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/rivermark/sketchmon/internal/segment"
 )
 
 type event struct {
@@ -111,7 +113,7 @@ func bootstrappedImages(memberCount int) []*vfs.MemFS {
 			errs = append(errs, image.RemoveAll(other))
 		}
 		images = append(images, image)
-		errs = append(errs, syncDirectory(image, "/"))
+		errs = append(errs, segment.SyncDirectory(image, "/"))
 	}
 	if err := errors.Join(errs...); err != nil {
 		panic(err)

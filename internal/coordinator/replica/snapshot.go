@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/rivermark/sketchmon/internal/segment"
 	"github.com/rivermark/sketchmon/proto/replicapb"
 )
 
@@ -22,14 +23,14 @@ const (
 	tableBytes = 64 << 20
 )
 
-// stateReader reads a consistent copy of the state in ascending order.
+// stateReader reads a consistent copy of the state in ascending order, with values in place of references.
 type stateReader struct {
 	disk     *disk
-	iterator *pebble.Iterator
+	iterator *segment.Reader
 }
 
 func (d *disk) newStateReader() (stateReader, error) {
-	iterator, err := d.state.NewIter(&pebble.IterOptions{UpperBound: keyLimit})
+	iterator, err := d.segments.NewReader(d.state, &pebble.IterOptions{UpperBound: keyLimit})
 	if err == nil {
 		iterator.First()
 	}
@@ -39,12 +40,13 @@ func (d *disk) newStateReader() (stateReader, error) {
 // appendPairs appends the next pairs before endKey, until pairs has minBytes. nextKey, which the caller may retain,
 // is the first key that it has not read, or endKey if there is none before that.
 func (r stateReader) appendPairs(pairs, endKey []byte, minBytes int) (_, nextKey []byte, _ error) {
+	var err error
 	for ; r.iterator.Valid() && bytes.Compare(r.iterator.Key(), endKey) < 0; r.iterator.Next() {
 		if len(pairs) >= minBytes {
 			return pairs, bytes.Clone(r.iterator.Key()), nil
 		}
-		value, err := r.iterator.ValueAndErr()
-		if err != nil {
+		var value []byte
+		if value, err = r.iterator.ValueAndErr(); err != nil {
 			break
 		}
 		pairs = protowire.AppendBytes(protowire.AppendBytes(pairs, r.iterator.Key()), value)
@@ -53,7 +55,7 @@ func (r stateReader) appendPairs(pairs, endKey []byte, minBytes int) (_, nextKey
 		r.disk.fail(fmt.Errorf("read the state: %w", err))
 		return nil, nil, err
 	}
-	return pairs, endKey, nil
+	return pairs, endKey, err
 }
 
 // close ignores the iterator's error, which appendPairs has returned.

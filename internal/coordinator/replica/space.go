@@ -26,7 +26,9 @@ func (d *directory) deleteReplaceable(generation uint64) (hasDeleted bool, remai
 			continue
 		}
 		d.logger.Warn("deleting set-aside data, because the leader's copy needs its space", "path", d.join(name))
-		hasDeleted, err = true, errors.Join(err, d.fs.RemoveAll(d.join(name, logName)), d.fs.RemoveAll(d.join(name, stateName)))
+		for _, part := range []string{segmentsName, logName, stateName} {
+			hasDeleted, err = true, errors.Join(err, d.fs.RemoveAll(d.join(name, part)))
+		}
 	}
 	return hasDeleted, remaining, err
 }

@@ -59,7 +59,7 @@ func (n *Node) applyEntries(entries []*raftpb.Entry) error {
 }
 
 func (n *Node) compactLog(index uint64) error {
-	if err := n.disk.flushState(n.ctx); err != nil {
+	if err := n.disk.checkpoint(n.ctx); err != nil {
 		return err
 	}
 	n.step(func(c *core) { c.handleFlushed(index) })

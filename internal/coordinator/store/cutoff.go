@@ -26,12 +26,6 @@ func (s *State) LimitCutoff(target traffic.Epoch) traffic.Epoch {
 	return max(s.Cutoff, target)
 }
 
-// EstimateSummaryBytes returns about the size on disk of the summaries of the epochs in [first, end), without those in memtables.
-func (s *Store) EstimateSummaryBytes(first, end traffic.Epoch) (uint64, error) {
-	byteCount, err := s.db.Load().EstimateDiskUsage(encodeSummaryKey(first, 0), encodeSummaryKey(end, 0))
-	return byteCount, s.checkRead(err)
-}
-
 func (u *update) advanceCutoff(payload []byte) error {
 	if len(payload) != 8 {
 		return u.refuse(errMalformedCommand)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/rivermark/sketchmon/internal/catalog"
 	"github.com/rivermark/sketchmon/internal/coordinator/feed"
+	"github.com/rivermark/sketchmon/internal/segment"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
@@ -54,13 +55,15 @@ type Result struct {
 	state *State
 }
 
-// Store implements replica.StateMachine. Its other methods are safe for concurrent use after Restore.
+// Store implements replica.SegmentMachine. Its other methods are safe for concurrent use after Restore.
 type Store struct {
 	// ReportReadError, if set before any read, receives the error, or nil, of each read outside Apply and Restore.
 	ReportReadError func(error)
 
-	shard     int
-	db        atomic.Pointer[pebble.DB]
+	shard int
+	db    atomic.Pointer[pebble.DB]
+	// segments is nil if db has no reference.
+	segments  *segment.Set
 	published atomic.Pointer[State]
 	// firstChange is the cache of FindPrunedEpoch.
 	firstChange atomic.Pointer[firstChange]
@@ -113,12 +116,17 @@ func (s *Store) Restore(db *pebble.DB) error {
 
 // Apply implements replica.StateMachine. The result is a Result.
 func (s *Store) Apply(command []byte, batch *pebble.Batch) (any, error) {
-	guard, command := splitGuard(command)
+	return s.ApplyCommand(segment.Command{Data: command}, batch)
+}
+
+// ApplyCommand implements replica.SegmentMachine.
+func (s *Store) ApplyCommand(stored segment.Command, batch *pebble.Batch) (any, error) {
+	guard, command := splitGuard(stored.Data)
 	if len(command) == 0 {
 		return Result{Err: errMalformedCommand}, nil
 	}
 	next := *s.applied
-	update := &update{shard: s.shard, db: s.db.Load(), batch: batch, guard: guard, state: &next}
+	update := &update{shard: s.shard, db: s.db.Load(), segments: s.segments, command: stored, batch: batch, guard: guard, state: &next}
 	var err error
 	switch kind, payload := command[0], command[1:]; kind {
 	case commandSummaries:
@@ -194,9 +202,11 @@ var errMalformedCommand = errors.New("malformed command")
 
 // update is one command in progress. Its methods return an error only if the database fails.
 type update struct {
-	shard int
-	db    *pebble.DB
-	batch *pebble.Batch
+	shard    int
+	db       *pebble.DB
+	segments *segment.Set
+	command  segment.Command
+	batch    *pebble.Batch
 	// guard is the seal of GuardCommand, or 0.
 	guard uint64
 	// state is a shallow copy: a method clones what it modifies.

@@ -1,17 +1,12 @@
 package store
 
 import (
-	"bytes"
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"sync"
-
-	"github.com/RoaringBitmap/roaring/v2"
-	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/rivermark/sketchmon/internal/catalog"
 	"github.com/rivermark/sketchmon/internal/coordinator/feed"
@@ -128,7 +123,7 @@ func (u *update) addSummaries(payload []byte) error {
 			if !isLate || u.state.FeatureVersion >= catalog.ThirdFeatureVersion {
 				checksums.addSummary(summary)
 			}
-			err = u.batch.Set(encodeSummaryKey(summary.Epoch, summary.Edge), summary.Data, nil)
+			err = u.writeSummary(summary)
 		} else if *outcome, err = u.compareWithFirst(summary, summaries); *outcome == Conflict {
 			index.Conflicts.Add(uint32(summary.Edge))
 		}
@@ -163,7 +158,7 @@ func (s *State) checkExpected(shard int, summary Summary) Outcome {
 // compareWithFirst compares summary with the first one of its epoch and edge, which is
 // in the database or, if this command added it, in summaries.
 func (u *update) compareWithFirst(summary Summary, summaries []Summary) (Outcome, error) {
-	first, err := readValue(u.db, encodeSummaryKey(summary.Epoch, summary.Edge))
+	first, err := readSummary(u.segments, u.db, summary.Epoch, summary.Edge)
 	if errors.Is(err, ErrNotFound) && !u.state.Feed.Find(summary.Epoch).Stored.Contains(uint32(summary.Edge)) {
 		position := slices.IndexFunc(summaries, func(other Summary) bool { return other.Epoch == summary.Epoch && other.Edge == summary.Edge })
 		first = summaries[position].Data
@@ -193,7 +188,7 @@ func (s *Store) FindOutcome(summary Summary) Outcome {
 		}
 		return 0
 	}
-	switch stored, err := readValue(s.db.Load(), encodeSummaryKey(summary.Epoch, summary.Edge)); {
+	switch stored, err := readSummary(s.segments, s.db.Load(), summary.Epoch, summary.Edge); {
 	case err == nil && summary.isCopyOf(stored), errors.Is(err, ErrNotFound) && s.matchesDeleted(summary):
 		return Duplicate
 	case err == nil && index.Conflicts.Contains(uint32(summary.Edge)):
@@ -201,28 +196,4 @@ func (s *Store) FindOutcome(summary Summary) Outcome {
 	default:
 		return 0
 	}
-}
-
-// ReadSummaries visits the summaries of edges in epoch, by ascending ID. data is valid
-// only during the call. It fails with ErrNotFound if one of them is not stored.
-func (s *Store) ReadSummaries(epoch traffic.Epoch, edges *roaring.Bitmap, visit func(edge traffic.EdgeID, data []byte) error) (err error) {
-	iterator, err := s.db.Load().NewIter(&pebble.IterOptions{LowerBound: encodeSummaryKey(epoch, 0), UpperBound: encodeSummaryKey(epoch+1, 0)})
-	if err != nil {
-		return err
-	}
-	defer func() { err = s.checkRead(cmp.Or(iterator.Close(), err)) }()
-	for edge := range roaring.Values(edges) {
-		key := encodeSummaryKey(epoch, traffic.EdgeID(edge))
-		if !iterator.SeekGE(key) || !bytes.Equal(iterator.Key(), key) {
-			return fmt.Errorf("the summary of edge %d for epoch %d: %w", edge, epoch, ErrNotFound)
-		}
-		data, err := iterator.ValueAndErr()
-		if err == nil {
-			err = visit(traffic.EdgeID(edge), data)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
 }
