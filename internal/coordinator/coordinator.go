@@ -30,6 +30,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/coordinator/planning"
 	"github.com/rivermark/sketchmon/internal/coordinator/replica"
 	"github.com/rivermark/sketchmon/internal/coordinator/router"
+	"github.com/rivermark/sketchmon/internal/coordinator/rowservice"
 	"github.com/rivermark/sketchmon/internal/coordinator/store"
 	"github.com/rivermark/sketchmon/internal/network"
 	"github.com/rivermark/sketchmon/internal/traffic"
@@ -95,6 +96,7 @@ type handlers struct {
 	*alerting.LateArrivals
 	alerting.PollForwarder
 	ingest.Forwarded
+	rowservice.PeerHandler
 	*ingest.Relay
 }
 
@@ -145,12 +147,14 @@ func openCoordinator(config Config, options Options) (*coordinator, error) {
 	loads := epochs.NewLoads(shardEpochs.Cache)
 	planner := planning.NewService(self, shardEpochs, customers, registry)
 	lateArrivals := alerting.NewLateArrivals(self)
+	rows := rowservice.NewService(self, shardEpochs, registry)
 	edges := ingest.NewServer(ingest.Config{
 		Shard:             config.Shard,
 		TLS:               secrets.serverTLS,
 		Store:             self.Store,
 		Log:               self.Node,
 		Planner:           planner,
+		Rows:              rows,
 		BackfillObserver:  lateArrivals,
 		Roster:            syncer,
 		Shards:            syncer,
@@ -195,6 +199,7 @@ func openCoordinator(config Config, options Options) (*coordinator, error) {
 		LateArrivals:  lateArrivals,
 		Relay:         edges.Relay,
 		PollForwarder: alerting.PollForwarder{Member: self},
+		PeerHandler:   rowservice.NewPeerHandler(rows),
 		Forwarded:     ingest.NewForwarded(edges),
 		Admin: catalogsync.NewAdmin(syncer, catalogsync.AdminDependencies{
 			Authority: string(secrets.authority), Query: reads.Query, ReadAlerts: alerts.State,

@@ -24,6 +24,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/edge/join"
 	"github.com/rivermark/sketchmon/internal/edge/meter"
 	"github.com/rivermark/sketchmon/internal/edge/packet"
+	"github.com/rivermark/sketchmon/internal/edge/rowsender"
 	"github.com/rivermark/sketchmon/internal/edge/samples"
 	"github.com/rivermark/sketchmon/internal/edge/spool"
 	"github.com/rivermark/sketchmon/internal/edge/uplink"
@@ -131,6 +132,7 @@ type edge struct {
 	uplink      *uplink.Uplink
 	schemas     *schemaStore
 	samples     sampleStore
+	rows        *rowsender.Sender
 	// reporters follows inputs, and detectors has their detectors by direction.
 	reporters []*standingReporter
 	detectors [traffic.DirectionCount]*detector.Detector
@@ -253,6 +255,7 @@ func (e *edge) openDelivery(onPull func(*querypb.PullRequest, func(*querypb.Pull
 		return err
 	}
 	e.schemas = loadSchemaStore(e.DataDirectory, e.Customers, e.Logger)
+	e.rows = e.newRowSender()
 	e.uplink, err = uplink.Start(uplink.Config{
 		Credential:        e.Credential,
 		Spool:             e.spool,
@@ -260,6 +263,7 @@ func (e *edge) openDelivery(onPull func(*querypb.PullRequest, func(*querypb.Pull
 		OnListUpdate:      e.applyListUpdate,
 		OnConfiguration:   e.schemas.replace,
 		OnStandingQueries: e.configureDetectors,
+		OnRowPlans:        e.rows.AddPlans,
 		OnRefusal:         e.recordLoss,
 		OnRemoval:         e.noteRemoval,
 		OnPull:            onPull,
@@ -272,11 +276,14 @@ func (e *edge) openDelivery(onPull func(*querypb.PullRequest, func(*querypb.Pull
 	})
 	if err != nil {
 		_ = e.spool.Close() // Nothing was written.
+		return err
 	}
-	return err
+	e.rows.Start(e.uplink)
+	return nil
 }
 
 func (e *edge) closeDelivery() {
+	e.rows.Stop()
 	e.uplink.Close()
 	_ = e.spool.Close() // Each summary was synced when it was added.
 }
@@ -344,6 +351,7 @@ func (e *edge) finishInput(ctx context.Context) error {
 	if ctx.Err() != nil {
 		return errors.New("stopped before the whole input was delivered")
 	}
+	e.deliverRows(ctx)
 	first, last := e.finiteInput.Epochs()
 	e.lossMutex.Lock()
 	defer e.lossMutex.Unlock()

@@ -120,7 +120,7 @@ func (e *edge) decideSummary(epoch traffic.Epoch, held heldSummary, clocks uplin
 		e.recordLoss(epoch, "the host restarted before a coordinator had confirmed its clock")
 		return nil, true
 	case mayHaveDrifted(verifiedAge):
-		return e.markClockUnverified(held) // The reboot has ended the only clock that could be compared.
+		return e.markClockUnverified(epoch, held) // The reboot has ended the only clock that could be compared.
 	default:
 		return held.summary, true
 	}
@@ -134,7 +134,7 @@ func (e *edge) decideSummary(epoch traffic.Epoch, held heldSummary, clocks uplin
 			// Either the clock was off by this much more, or NTP has followed an oscillator whose rate changed.
 			unsteady := held.slews.computeUnsteadyPart(share, e.ReadSlew())
 			if unsteady.Abs() > traffic.ClockTolerance || clocks.Judge(steadyTime.Add(unsteady)) == uplink.ClockWrong {
-				return e.markClockUnverified(held)
+				return e.markClockUnverified(epoch, held)
 			}
 			return held.summary, true
 		}
@@ -166,6 +166,9 @@ func (s *heldSlews) computeUnsteadyPart(share float64, currentSlew time.Duration
 
 // markClockUnverified is decideSummary for a summary whose counts may belong in part to the adjacent epochs.
 // It stays held until every coordinator of the shard reads the mark.
-func (e *edge) markClockUnverified(held heldSummary) (_ []byte, isDecided bool) {
-	return summary.MarkClockUnverified(held.summary), e.schemas.acceptsUnverifiedClock()
+func (e *edge) markClockUnverified(epoch traffic.Epoch, held heldSummary) (_ []byte, isDecided bool) {
+	if isDecided = e.schemas.acceptsUnverifiedClock(); isDecided {
+		e.rows.MarkClockUnverified(epoch)
+	}
+	return summary.MarkClockUnverified(held.summary), isDecided
 }

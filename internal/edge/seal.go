@@ -78,6 +78,7 @@ func (e *edge) sealEpoch(epoch traffic.Epoch, measurements []meter.Measurement, 
 		return
 	}
 	e.uplink.NotifySealed()
+	e.queueRows(epoch, measurements, encoded)
 	e.reportSpoolError(cmp.Or(err, e.spool.Compact()))
 	if droppedCount > 0 {
 		e.Metrics.droppedSummaries.Add(float64(droppedCount))

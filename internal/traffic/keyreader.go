@@ -34,7 +34,15 @@ func (r *KeyReader) ReadKey(sample *Sample) Key {
 	for i, field := range r.fields {
 		r.tuple[i] = field.read(*sample)
 	}
-	if key, isPacked := packTuple(r.fields, &r.tuple); isPacked {
+	return r.EncodeKey(&r.tuple)
+}
+
+// EncodeKey is Dimension.EncodeKey of the reader's dimension.
+func (r *KeyReader) EncodeKey(tuple *Tuple) Key {
+	if r.dimension.IsPair() {
+		return Key{Group: uint32(tuple[0].Low), Value: tuple[1].Low}
+	}
+	if key, isPacked := packTuple(r.fields, tuple); isPacked {
 		return key
 	}
 	if r.digests == nil {
@@ -42,11 +50,11 @@ func (r *KeyReader) ReadKey(sample *Sample) Key {
 	}
 	var hash uint64
 	for i := range r.fields {
-		hash = (hash ^ r.tuple[i].High + r.tuple[i].Low) * 0x9e3779b97f4a7c15
+		hash = (hash ^ tuple[i].High + tuple[i].Low) * 0x9e3779b97f4a7c15
 	}
 	cached := &r.digests[hash>>(64-digestCacheBits)]
-	if cached.tuple != r.tuple {
-		*cached = cachedDigest{r.tuple, computeDigestKey(r.tuple)}
+	if cached.tuple != *tuple {
+		*cached = cachedDigest{*tuple, computeDigestKey(*tuple)}
 	}
 	return cached.key
 }

@@ -8,6 +8,7 @@ package ingestpb
 
 import (
 	querypb "github.com/rivermark/sketchmon/proto/querypb"
+	rowpb "github.com/rivermark/sketchmon/proto/rowpb"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -362,8 +363,10 @@ type CoordinatorMessage struct {
 	// A coordinator that does not lead sends these in place of a configuration. The edge dials them
 	// too, and so finds a leader at a new address.
 	CoordinatorAddresses []string `protobuf:"bytes,30,rep,name=coordinator_addresses,json=coordinatorAddresses,proto3" json:"coordinator_addresses,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The weights of an epoch's sample rows. From feature version 4, the leader adds them to its next message.
+	RowPlans      *rowpb.Plans `protobuf:"bytes,40,opt,name=row_plans,json=rowPlans,proto3" json:"row_plans,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CoordinatorMessage) Reset() {
@@ -483,6 +486,13 @@ func (x *CoordinatorMessage) GetStandingQueries() *querypb.StandingQueries {
 func (x *CoordinatorMessage) GetCoordinatorAddresses() []string {
 	if x != nil {
 		return x.CoordinatorAddresses
+	}
+	return nil
+}
+
+func (x *CoordinatorMessage) GetRowPlans() *rowpb.Plans {
+	if x != nil {
+		return x.RowPlans
 	}
 	return nil
 }
@@ -1643,7 +1653,7 @@ var File_ingestpb_ingest_proto protoreflect.FileDescriptor
 
 const file_ingestpb_ingest_proto_rawDesc = "" +
 	"\n" +
-	"\x15ingestpb/ingest.proto\x12\x13sketchmon.ingest.v1\x1a\x12querypb/pull.proto\x1a\x16querypb/standing.proto\"\x85\x04\n" +
+	"\x15ingestpb/ingest.proto\x12\x13sketchmon.ingest.v1\x1a\x12querypb/pull.proto\x1a\x16querypb/standing.proto\x1a\x0frowpb/row.proto\"\x85\x04\n" +
 	"\vEdgeMessage\x12\x18\n" +
 	"\asummary\x18\x01 \x01(\fR\asummary\x12\x1f\n" +
 	"\vis_backfill\x18\x02 \x01(\bR\n" +
@@ -1667,7 +1677,7 @@ const file_ingestpb_ingest_proto_rawDesc = "" +
 	"\bLoadHint\x12\x1f\n" +
 	"\vpacket_rate\x18\x01 \x01(\x01R\n" +
 	"packetRate\x12*\n" +
-	"\x11is_declared_start\x18\x02 \x01(\bR\x0fisDeclaredStart\"\xef\x05\n" +
+	"\x11is_declared_start\x18\x02 \x01(\bR\x0fisDeclaredStart\"\xa5\x06\n" +
 	"\x12CoordinatorMessage\x12?\n" +
 	"\n" +
 	"leadership\x18\x01 \x01(\v2\x1f.sketchmon.ingest.v1.LeadershipR\n" +
@@ -1685,7 +1695,8 @@ const file_ingestpb_ingest_proto_rawDesc = "" +
 	"\x05pulls\x18\a \x03(\v2\x1f.sketchmon.query.v1.PullRequestR\x05pulls\x12I\n" +
 	"\x0estored_summary\x18\b \x01(\v2\".sketchmon.ingest.v1.StoredSummaryR\rstoredSummary\x12N\n" +
 	"\x10standing_queries\x18\f \x01(\v2#.sketchmon.query.v1.StandingQueriesR\x0fstandingQueries\x123\n" +
-	"\x15coordinator_addresses\x18\x1e \x03(\tR\x14coordinatorAddresses\"~\n" +
+	"\x15coordinator_addresses\x18\x1e \x03(\tR\x14coordinatorAddresses\x124\n" +
+	"\trow_plans\x18( \x01(\v2\x17.sketchmon.row.v1.PlansR\browPlans\"~\n" +
 	"\rStoredSummary\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x03R\x05epoch\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12?\n" +
@@ -1795,14 +1806,17 @@ const file_ingestpb_ingest_proto_rawDesc = "" +
 	"\texporters\x18\x01 \x01(\fR\texporters\"\x18\n" +
 	"\x16LookUpAddressesRequest\"N\n" +
 	"\x17LookUpAddressesResponse\x123\n" +
-	"\x15coordinator_addresses\x18\x01 \x03(\tR\x14coordinatorAddresses2\xc7\x04\n" +
+	"\x15coordinator_addresses\x18\x01 \x03(\tR\x14coordinatorAddresses2\xe2\x05\n" +
 	"\x06Ingest\x12W\n" +
 	"\x06Report\x12 .sketchmon.ingest.v1.EdgeMessage\x1a'.sketchmon.ingest.v1.CoordinatorMessage(\x010\x01\x12q\n" +
 	"\x10FetchCustomerMap\x12,.sketchmon.ingest.v1.FetchCustomerMapRequest\x1a-.sketchmon.ingest.v1.FetchCustomerMapResponse0\x01\x12K\n" +
 	"\x04Join\x12 .sketchmon.ingest.v1.JoinRequest\x1a!.sketchmon.ingest.v1.JoinResponse\x12N\n" +
 	"\x05Leave\x12!.sketchmon.ingest.v1.LeaveRequest\x1a\".sketchmon.ingest.v1.LeaveResponse\x12f\n" +
 	"\rSyncExporters\x12).sketchmon.ingest.v1.SyncExportersRequest\x1a*.sketchmon.ingest.v1.SyncExportersResponse\x12l\n" +
-	"\x0fLookUpAddresses\x12+.sketchmon.ingest.v1.LookUpAddressesRequest\x1a,.sketchmon.ingest.v1.LookUpAddressesResponseB/Z-github.com/rivermark/sketchmon/proto/ingestpbb\x06proto3"
+	"\x0fLookUpAddresses\x12+.sketchmon.ingest.v1.LookUpAddressesRequest\x1a,.sketchmon.ingest.v1.LookUpAddressesResponse\x12O\n" +
+	"\n" +
+	"SubmitRows\x12\x1f.sketchmon.row.v1.SubmitRequest\x1a .sketchmon.row.v1.SubmitResponse\x12H\n" +
+	"\rFetchRowTable\x12\x1e.sketchmon.row.v1.TableRequest\x1a\x17.sketchmon.row.v1.TableB/Z-github.com/rivermark/sketchmon/proto/ingestpbb\x06proto3"
 
 var (
 	file_ingestpb_ingest_proto_rawDescOnce sync.Once
@@ -1846,6 +1860,11 @@ var file_ingestpb_ingest_proto_goTypes = []any{
 	(*querypb.StandingReport)(nil),   // 24: sketchmon.query.v1.StandingReport
 	(*querypb.PullRequest)(nil),      // 25: sketchmon.query.v1.PullRequest
 	(*querypb.StandingQueries)(nil),  // 26: sketchmon.query.v1.StandingQueries
+	(*rowpb.Plans)(nil),              // 27: sketchmon.row.v1.Plans
+	(*rowpb.SubmitRequest)(nil),      // 28: sketchmon.row.v1.SubmitRequest
+	(*rowpb.TableRequest)(nil),       // 29: sketchmon.row.v1.TableRequest
+	(*rowpb.SubmitResponse)(nil),     // 30: sketchmon.row.v1.SubmitResponse
+	(*rowpb.Table)(nil),              // 31: sketchmon.row.v1.Table
 }
 var file_ingestpb_ingest_proto_depIdxs = []int32{
 	3,  // 0: sketchmon.ingest.v1.EdgeMessage.hint:type_name -> sketchmon.ingest.v1.LoadHint
@@ -1860,29 +1879,34 @@ var file_ingestpb_ingest_proto_depIdxs = []int32{
 	25, // 9: sketchmon.ingest.v1.CoordinatorMessage.pulls:type_name -> sketchmon.query.v1.PullRequest
 	5,  // 10: sketchmon.ingest.v1.CoordinatorMessage.stored_summary:type_name -> sketchmon.ingest.v1.StoredSummary
 	26, // 11: sketchmon.ingest.v1.CoordinatorMessage.standing_queries:type_name -> sketchmon.query.v1.StandingQueries
-	6,  // 12: sketchmon.ingest.v1.StoredSummary.activation:type_name -> sketchmon.ingest.v1.Activation
-	0,  // 13: sketchmon.ingest.v1.Acknowledgement.outcome:type_name -> sketchmon.ingest.v1.Acknowledgement.Outcome
-	6,  // 14: sketchmon.ingest.v1.Acknowledgement.activation:type_name -> sketchmon.ingest.v1.Activation
-	10, // 15: sketchmon.ingest.v1.Configuration.schemas:type_name -> sketchmon.ingest.v1.Schema
-	6,  // 16: sketchmon.ingest.v1.Configuration.activations:type_name -> sketchmon.ingest.v1.Activation
-	15, // 17: sketchmon.ingest.v1.JoinRequest.loads:type_name -> sketchmon.ingest.v1.EpochLoad
-	1,  // 18: sketchmon.ingest.v1.Ingest.Report:input_type -> sketchmon.ingest.v1.EdgeMessage
-	12, // 19: sketchmon.ingest.v1.Ingest.FetchCustomerMap:input_type -> sketchmon.ingest.v1.FetchCustomerMapRequest
-	14, // 20: sketchmon.ingest.v1.Ingest.Join:input_type -> sketchmon.ingest.v1.JoinRequest
-	17, // 21: sketchmon.ingest.v1.Ingest.Leave:input_type -> sketchmon.ingest.v1.LeaveRequest
-	19, // 22: sketchmon.ingest.v1.Ingest.SyncExporters:input_type -> sketchmon.ingest.v1.SyncExportersRequest
-	21, // 23: sketchmon.ingest.v1.Ingest.LookUpAddresses:input_type -> sketchmon.ingest.v1.LookUpAddressesRequest
-	4,  // 24: sketchmon.ingest.v1.Ingest.Report:output_type -> sketchmon.ingest.v1.CoordinatorMessage
-	13, // 25: sketchmon.ingest.v1.Ingest.FetchCustomerMap:output_type -> sketchmon.ingest.v1.FetchCustomerMapResponse
-	16, // 26: sketchmon.ingest.v1.Ingest.Join:output_type -> sketchmon.ingest.v1.JoinResponse
-	18, // 27: sketchmon.ingest.v1.Ingest.Leave:output_type -> sketchmon.ingest.v1.LeaveResponse
-	20, // 28: sketchmon.ingest.v1.Ingest.SyncExporters:output_type -> sketchmon.ingest.v1.SyncExportersResponse
-	22, // 29: sketchmon.ingest.v1.Ingest.LookUpAddresses:output_type -> sketchmon.ingest.v1.LookUpAddressesResponse
-	24, // [24:30] is the sub-list for method output_type
-	18, // [18:24] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	27, // 12: sketchmon.ingest.v1.CoordinatorMessage.row_plans:type_name -> sketchmon.row.v1.Plans
+	6,  // 13: sketchmon.ingest.v1.StoredSummary.activation:type_name -> sketchmon.ingest.v1.Activation
+	0,  // 14: sketchmon.ingest.v1.Acknowledgement.outcome:type_name -> sketchmon.ingest.v1.Acknowledgement.Outcome
+	6,  // 15: sketchmon.ingest.v1.Acknowledgement.activation:type_name -> sketchmon.ingest.v1.Activation
+	10, // 16: sketchmon.ingest.v1.Configuration.schemas:type_name -> sketchmon.ingest.v1.Schema
+	6,  // 17: sketchmon.ingest.v1.Configuration.activations:type_name -> sketchmon.ingest.v1.Activation
+	15, // 18: sketchmon.ingest.v1.JoinRequest.loads:type_name -> sketchmon.ingest.v1.EpochLoad
+	1,  // 19: sketchmon.ingest.v1.Ingest.Report:input_type -> sketchmon.ingest.v1.EdgeMessage
+	12, // 20: sketchmon.ingest.v1.Ingest.FetchCustomerMap:input_type -> sketchmon.ingest.v1.FetchCustomerMapRequest
+	14, // 21: sketchmon.ingest.v1.Ingest.Join:input_type -> sketchmon.ingest.v1.JoinRequest
+	17, // 22: sketchmon.ingest.v1.Ingest.Leave:input_type -> sketchmon.ingest.v1.LeaveRequest
+	19, // 23: sketchmon.ingest.v1.Ingest.SyncExporters:input_type -> sketchmon.ingest.v1.SyncExportersRequest
+	21, // 24: sketchmon.ingest.v1.Ingest.LookUpAddresses:input_type -> sketchmon.ingest.v1.LookUpAddressesRequest
+	28, // 25: sketchmon.ingest.v1.Ingest.SubmitRows:input_type -> sketchmon.row.v1.SubmitRequest
+	29, // 26: sketchmon.ingest.v1.Ingest.FetchRowTable:input_type -> sketchmon.row.v1.TableRequest
+	4,  // 27: sketchmon.ingest.v1.Ingest.Report:output_type -> sketchmon.ingest.v1.CoordinatorMessage
+	13, // 28: sketchmon.ingest.v1.Ingest.FetchCustomerMap:output_type -> sketchmon.ingest.v1.FetchCustomerMapResponse
+	16, // 29: sketchmon.ingest.v1.Ingest.Join:output_type -> sketchmon.ingest.v1.JoinResponse
+	18, // 30: sketchmon.ingest.v1.Ingest.Leave:output_type -> sketchmon.ingest.v1.LeaveResponse
+	20, // 31: sketchmon.ingest.v1.Ingest.SyncExporters:output_type -> sketchmon.ingest.v1.SyncExportersResponse
+	22, // 32: sketchmon.ingest.v1.Ingest.LookUpAddresses:output_type -> sketchmon.ingest.v1.LookUpAddressesResponse
+	30, // 33: sketchmon.ingest.v1.Ingest.SubmitRows:output_type -> sketchmon.row.v1.SubmitResponse
+	31, // 34: sketchmon.ingest.v1.Ingest.FetchRowTable:output_type -> sketchmon.row.v1.Table
+	27, // [27:35] is the sub-list for method output_type
+	19, // [19:27] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_ingestpb_ingest_proto_init() }

@@ -8,6 +8,7 @@ package ingestpb
 
 import (
 	context "context"
+	rowpb "github.com/rivermark/sketchmon/proto/rowpb"
 	grpc "google.golang.org/grpc"
 	codes "google.golang.org/grpc/codes"
 	status "google.golang.org/grpc/status"
@@ -25,6 +26,8 @@ const (
 	Ingest_Leave_FullMethodName            = "/sketchmon.ingest.v1.Ingest/Leave"
 	Ingest_SyncExporters_FullMethodName    = "/sketchmon.ingest.v1.Ingest/SyncExporters"
 	Ingest_LookUpAddresses_FullMethodName  = "/sketchmon.ingest.v1.Ingest/LookUpAddresses"
+	Ingest_SubmitRows_FullMethodName       = "/sketchmon.ingest.v1.Ingest/SubmitRows"
+	Ingest_FetchRowTable_FullMethodName    = "/sketchmon.ingest.v1.Ingest/FetchRowTable"
 )
 
 // IngestClient is the client API for Ingest service.
@@ -51,6 +54,10 @@ type IngestClient interface {
 	SyncExporters(ctx context.Context, in *SyncExportersRequest, opts ...grpc.CallOption) (*SyncExportersResponse, error)
 	// LookUpAddresses returns the ingest addresses of the edge's shard. A coordinator of any shard serves it.
 	LookUpAddresses(ctx context.Context, in *LookUpAddressesRequest, opts ...grpc.CallOption) (*LookUpAddressesResponse, error)
+	// SubmitRows returns once the sample rows are stored, which takes up to an epoch. Only a leader serves it.
+	SubmitRows(ctx context.Context, in *rowpb.SubmitRequest, opts ...grpc.CallOption) (*rowpb.SubmitResponse, error)
+	// FetchRowTable returns the table that a leader's row_plans name.
+	FetchRowTable(ctx context.Context, in *rowpb.TableRequest, opts ...grpc.CallOption) (*rowpb.Table, error)
 }
 
 type ingestClient struct {
@@ -133,6 +140,26 @@ func (c *ingestClient) LookUpAddresses(ctx context.Context, in *LookUpAddressesR
 	return out, nil
 }
 
+func (c *ingestClient) SubmitRows(ctx context.Context, in *rowpb.SubmitRequest, opts ...grpc.CallOption) (*rowpb.SubmitResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(rowpb.SubmitResponse)
+	err := c.cc.Invoke(ctx, Ingest_SubmitRows_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *ingestClient) FetchRowTable(ctx context.Context, in *rowpb.TableRequest, opts ...grpc.CallOption) (*rowpb.Table, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(rowpb.Table)
+	err := c.cc.Invoke(ctx, Ingest_FetchRowTable_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // IngestServer is the server API for Ingest service.
 // All implementations must embed UnimplementedIngestServer
 // for forward compatibility.
@@ -157,6 +184,10 @@ type IngestServer interface {
 	SyncExporters(context.Context, *SyncExportersRequest) (*SyncExportersResponse, error)
 	// LookUpAddresses returns the ingest addresses of the edge's shard. A coordinator of any shard serves it.
 	LookUpAddresses(context.Context, *LookUpAddressesRequest) (*LookUpAddressesResponse, error)
+	// SubmitRows returns once the sample rows are stored, which takes up to an epoch. Only a leader serves it.
+	SubmitRows(context.Context, *rowpb.SubmitRequest) (*rowpb.SubmitResponse, error)
+	// FetchRowTable returns the table that a leader's row_plans name.
+	FetchRowTable(context.Context, *rowpb.TableRequest) (*rowpb.Table, error)
 	mustEmbedUnimplementedIngestServer()
 }
 
@@ -184,6 +215,12 @@ func (UnimplementedIngestServer) SyncExporters(context.Context, *SyncExportersRe
 }
 func (UnimplementedIngestServer) LookUpAddresses(context.Context, *LookUpAddressesRequest) (*LookUpAddressesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method LookUpAddresses not implemented")
+}
+func (UnimplementedIngestServer) SubmitRows(context.Context, *rowpb.SubmitRequest) (*rowpb.SubmitResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method SubmitRows not implemented")
+}
+func (UnimplementedIngestServer) FetchRowTable(context.Context, *rowpb.TableRequest) (*rowpb.Table, error) {
+	return nil, status.Error(codes.Unimplemented, "method FetchRowTable not implemented")
 }
 func (UnimplementedIngestServer) mustEmbedUnimplementedIngestServer() {}
 func (UnimplementedIngestServer) testEmbeddedByValue()                {}
@@ -296,6 +333,42 @@ func _Ingest_LookUpAddresses_Handler(srv interface{}, ctx context.Context, dec f
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Ingest_SubmitRows_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(rowpb.SubmitRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(IngestServer).SubmitRows(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ingest_SubmitRows_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(IngestServer).SubmitRows(ctx, req.(*rowpb.SubmitRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Ingest_FetchRowTable_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(rowpb.TableRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(IngestServer).FetchRowTable(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ingest_FetchRowTable_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(IngestServer).FetchRowTable(ctx, req.(*rowpb.TableRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Ingest_ServiceDesc is the grpc.ServiceDesc for Ingest service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -318,6 +391,14 @@ var Ingest_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "LookUpAddresses",
 			Handler:    _Ingest_LookUpAddresses_Handler,
+		},
+		{
+			MethodName: "SubmitRows",
+			Handler:    _Ingest_SubmitRows_Handler,
+		},
+		{
+			MethodName: "FetchRowTable",
+			Handler:    _Ingest_FetchRowTable_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

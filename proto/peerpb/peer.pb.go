@@ -8,6 +8,7 @@ package peerpb
 
 import (
 	querypb "github.com/rivermark/sketchmon/proto/querypb"
+	rowpb "github.com/rivermark/sketchmon/proto/rowpb"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	descriptorpb "google.golang.org/protobuf/types/descriptorpb"
@@ -2526,6 +2527,76 @@ func (x *StandingBatch) GetUnsupportedEdgeIds() []uint32 {
 	return nil
 }
 
+// ForwardedRows has blocks of one edge.
+type ForwardedRows struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Edge   uint32                 `protobuf:"varint,1,opt,name=edge,proto3" json:"edge,omitempty"`
+	Blocks []*rowpb.Block         `protobuf:"bytes,2,rep,name=blocks,proto3" json:"blocks,omitempty"`
+	// For each block, a bit for each epoch offset that the shard is taken to own.
+	EpochMasks    []uint32 `protobuf:"varint,3,rep,packed,name=epoch_masks,json=epochMasks,proto3" json:"epoch_masks,omitempty"`
+	IsUrgent      bool     `protobuf:"varint,4,opt,name=is_urgent,json=isUrgent,proto3" json:"is_urgent,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ForwardedRows) Reset() {
+	*x = ForwardedRows{}
+	mi := &file_peerpb_peer_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForwardedRows) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForwardedRows) ProtoMessage() {}
+
+func (x *ForwardedRows) ProtoReflect() protoreflect.Message {
+	mi := &file_peerpb_peer_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForwardedRows.ProtoReflect.Descriptor instead.
+func (*ForwardedRows) Descriptor() ([]byte, []int) {
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{38}
+}
+
+func (x *ForwardedRows) GetEdge() uint32 {
+	if x != nil {
+		return x.Edge
+	}
+	return 0
+}
+
+func (x *ForwardedRows) GetBlocks() []*rowpb.Block {
+	if x != nil {
+		return x.Blocks
+	}
+	return nil
+}
+
+func (x *ForwardedRows) GetEpochMasks() []uint32 {
+	if x != nil {
+		return x.EpochMasks
+	}
+	return nil
+}
+
+func (x *ForwardedRows) GetIsUrgent() bool {
+	if x != nil {
+		return x.IsUrgent
+	}
+	return false
+}
+
 var file_peerpb_peer_proto_extTypes = []protoimpl.ExtensionInfo{
 	{
 		ExtendedType:  (*descriptorpb.MethodOptions)(nil),
@@ -2551,7 +2622,7 @@ var File_peerpb_peer_proto protoreflect.FileDescriptor
 
 const file_peerpb_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x11peerpb/peer.proto\x12\x11sketchmon.peer.v2\x1a google/protobuf/descriptor.proto\x1a\x1bgoogle/protobuf/empty.proto\x1a\x13querypb/query.proto\x1a\x16querypb/standing.proto\"5\n" +
+	"\x11peerpb/peer.proto\x12\x11sketchmon.peer.v2\x1a google/protobuf/descriptor.proto\x1a\x1bgoogle/protobuf/empty.proto\x1a\x13querypb/query.proto\x1a\x16querypb/standing.proto\x1a\x0frowpb/row.proto\"5\n" +
 	"\aFailure\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\tR\x04type\x12\x16\n" +
 	"\x06status\x18\x02 \x01(\x05R\x06status\"\x1c\n" +
@@ -2754,7 +2825,13 @@ const file_peerpb_peer_proto_rawDesc = "" +
 	"\rStandingBatch\x12<\n" +
 	"\areports\x18\x01 \x03(\v2\".sketchmon.query.v1.StandingReportR\areports\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\x120\n" +
-	"\x14unsupported_edge_ids\x18\x03 \x03(\rR\x12unsupportedEdgeIds2\xff \n" +
+	"\x14unsupported_edge_ids\x18\x03 \x03(\rR\x12unsupportedEdgeIds\"\x92\x01\n" +
+	"\rForwardedRows\x12\x12\n" +
+	"\x04edge\x18\x01 \x01(\rR\x04edge\x12/\n" +
+	"\x06blocks\x18\x02 \x03(\v2\x17.sketchmon.row.v1.BlockR\x06blocks\x12\x1f\n" +
+	"\vepoch_masks\x18\x03 \x03(\rR\n" +
+	"epochMasks\x12\x1b\n" +
+	"\tis_urgent\x18\x04 \x01(\bR\bisUrgent2\xd8!\n" +
 	"\vCoordinator\x12A\n" +
 	"\fReportStatus\x12\x16.google.protobuf.Empty\x1a\x19.sketchmon.peer.v2.Report\x12Q\n" +
 	"\fPollStanding\x12\x1f.sketchmon.peer.v2.StandingPoll\x1a .sketchmon.peer.v2.StandingBatch\x12h\n" +
@@ -2792,7 +2869,9 @@ const file_peerpb_peer_proto_rawDesc = "" +
 	"\vListFirings\x12\x17.sketchmon.peer.v2.JSON\x1a\x17.sketchmon.peer.v2.JSON\"\x05\x88\xb5\x18\xf4\x03\x12G\n" +
 	"\bReadBlob\x12\x1b.sketchmon.peer.v2.BlobName\x1a\x17.sketchmon.peer.v2.Blob\"\x05\x88\xb5\x18\xf4\x03\x12C\n" +
 	"\tWriteBlob\x12\x17.sketchmon.peer.v2.Blob\x1a\x16.google.protobuf.Empty\"\x05\x88\xb5\x18\xb8\x17\x12^\n" +
-	"\rSubmitSummary\x12#.sketchmon.peer.v2.ForwardedSummary\x1a!.sketchmon.peer.v2.SummaryOutcome\"\x05\x88\xb5\x18\xe8\a\x12G\n" +
+	"\rSubmitSummary\x12#.sketchmon.peer.v2.ForwardedSummary\x1a!.sketchmon.peer.v2.SummaryOutcome\"\x05\x88\xb5\x18\xe8\a\x12W\n" +
+	"\n" +
+	"SubmitRows\x12 .sketchmon.peer.v2.ForwardedRows\x1a .sketchmon.row.v1.SubmitResponse\"\x05\x88\xb5\x18\xe0]\x12G\n" +
 	"\rListDatabases\x12\x16.google.protobuf.Empty\x1a\x17.sketchmon.peer.v2.JSON\"\x05\x88\xb5\x18\xc8\x01\x12F\n" +
 	"\fExplainFleet\x12\x16.google.protobuf.Empty\x1a\x17.sketchmon.peer.v2.JSON\"\x05\x88\xb5\x18\xc8\x01\x12O\n" +
 	"\vExplainEdge\x12 .sketchmon.peer.v2.EdgeDirection\x1a\x17.sketchmon.peer.v2.JSON\"\x05\x88\xb5\x18\xf4\x03\x12J\n" +
@@ -2825,7 +2904,7 @@ func file_peerpb_peer_proto_rawDescGZIP() []byte {
 	return file_peerpb_peer_proto_rawDescData
 }
 
-var file_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_peerpb_peer_proto_goTypes = []any{
 	(*Failure)(nil),                    // 0: sketchmon.peer.v2.Failure
 	(*JSON)(nil),                       // 1: sketchmon.peer.v2.JSON
@@ -2865,12 +2944,15 @@ var file_peerpb_peer_proto_goTypes = []any{
 	(*StandingPoll)(nil),               // 35: sketchmon.peer.v2.StandingPoll
 	(*ForwardedStandingPoll)(nil),      // 36: sketchmon.peer.v2.ForwardedStandingPoll
 	(*StandingBatch)(nil),              // 37: sketchmon.peer.v2.StandingBatch
-	(*querypb.ShardRequest)(nil),       // 38: sketchmon.query.v1.ShardRequest
-	(*querypb.ShardReply)(nil),         // 39: sketchmon.query.v1.ShardReply
-	(*querypb.StandingQueries)(nil),    // 40: sketchmon.query.v1.StandingQueries
-	(*querypb.StandingReport)(nil),     // 41: sketchmon.query.v1.StandingReport
-	(*descriptorpb.MethodOptions)(nil), // 42: google.protobuf.MethodOptions
-	(*emptypb.Empty)(nil),              // 43: google.protobuf.Empty
+	(*ForwardedRows)(nil),              // 38: sketchmon.peer.v2.ForwardedRows
+	(*querypb.ShardRequest)(nil),       // 39: sketchmon.query.v1.ShardRequest
+	(*querypb.ShardReply)(nil),         // 40: sketchmon.query.v1.ShardReply
+	(*querypb.StandingQueries)(nil),    // 41: sketchmon.query.v1.StandingQueries
+	(*querypb.StandingReport)(nil),     // 42: sketchmon.query.v1.StandingReport
+	(*rowpb.Block)(nil),                // 43: sketchmon.row.v1.Block
+	(*descriptorpb.MethodOptions)(nil), // 44: google.protobuf.MethodOptions
+	(*emptypb.Empty)(nil),              // 45: google.protobuf.Empty
+	(*rowpb.SubmitResponse)(nil),       // 46: sketchmon.row.v1.SubmitResponse
 }
 var file_peerpb_peer_proto_depIdxs = []int32{
 	1,  // 0: sketchmon.peer.v2.Report.unenrolled_hosts:type_name -> sketchmon.peer.v2.JSON
@@ -2884,123 +2966,126 @@ var file_peerpb_peer_proto_depIdxs = []int32{
 	22, // 8: sketchmon.peer.v2.EdgeSpans.spans:type_name -> sketchmon.peer.v2.EdgeSpan
 	20, // 9: sketchmon.peer.v2.ForwardedSummary.sender:type_name -> sketchmon.peer.v2.Sender
 	20, // 10: sketchmon.peer.v2.QueryRequest.sender:type_name -> sketchmon.peer.v2.Sender
-	38, // 11: sketchmon.peer.v2.QueryRequest.query:type_name -> sketchmon.query.v1.ShardRequest
+	39, // 11: sketchmon.peer.v2.QueryRequest.query:type_name -> sketchmon.query.v1.ShardRequest
 	20, // 12: sketchmon.peer.v2.DrawRequest.sender:type_name -> sketchmon.peer.v2.Sender
 	20, // 13: sketchmon.peer.v2.QueryReply.sender:type_name -> sketchmon.peer.v2.Sender
-	39, // 14: sketchmon.peer.v2.QueryReply.reply:type_name -> sketchmon.query.v1.ShardReply
-	40, // 15: sketchmon.peer.v2.StandingPoll.queries:type_name -> sketchmon.query.v1.StandingQueries
+	40, // 14: sketchmon.peer.v2.QueryReply.reply:type_name -> sketchmon.query.v1.ShardReply
+	41, // 15: sketchmon.peer.v2.StandingPoll.queries:type_name -> sketchmon.query.v1.StandingQueries
 	35, // 16: sketchmon.peer.v2.ForwardedStandingPoll.poll:type_name -> sketchmon.peer.v2.StandingPoll
-	41, // 17: sketchmon.peer.v2.StandingBatch.reports:type_name -> sketchmon.query.v1.StandingReport
-	42, // 18: sketchmon.peer.v2.hedge_delay_ms:extendee -> google.protobuf.MethodOptions
-	43, // 19: sketchmon.peer.v2.Coordinator.ReportStatus:input_type -> google.protobuf.Empty
-	35, // 20: sketchmon.peer.v2.Coordinator.PollStanding:input_type -> sketchmon.peer.v2.StandingPoll
-	36, // 21: sketchmon.peer.v2.Coordinator.ForwardStandingPoll:input_type -> sketchmon.peer.v2.ForwardedStandingPoll
-	43, // 22: sketchmon.peer.v2.Coordinator.ReadCatalogVersion:input_type -> google.protobuf.Empty
-	4,  // 23: sketchmon.peer.v2.Coordinator.WaitForCatalog:input_type -> sketchmon.peer.v2.CatalogVersion
-	4,  // 24: sketchmon.peer.v2.Coordinator.ReadChanges:input_type -> sketchmon.peer.v2.CatalogVersion
-	11, // 25: sketchmon.peer.v2.Coordinator.ReadCustomerMap:input_type -> sketchmon.peer.v2.CustomerMapRequest
-	20, // 26: sketchmon.peer.v2.Coordinator.ConfirmCatalog:input_type -> sketchmon.peer.v2.Sender
-	21, // 27: sketchmon.peer.v2.Coordinator.ConfirmFences:input_type -> sketchmon.peer.v2.EdgesRequest
-	21, // 28: sketchmon.peer.v2.Coordinator.ReadEnrollments:input_type -> sketchmon.peer.v2.EdgesRequest
-	43, // 29: sketchmon.peer.v2.Coordinator.DescribeMember:input_type -> google.protobuf.Empty
-	7,  // 30: sketchmon.peer.v2.Coordinator.SurveyMembers:input_type -> sketchmon.peer.v2.Addresses
-	8,  // 31: sketchmon.peer.v2.Coordinator.SealShard:input_type -> sketchmon.peer.v2.Seal
-	9,  // 32: sketchmon.peer.v2.Coordinator.AdoptCatalog:input_type -> sketchmon.peer.v2.Adoption
-	1,  // 33: sketchmon.peer.v2.Coordinator.CommitActivation:input_type -> sketchmon.peer.v2.JSON
-	1,  // 34: sketchmon.peer.v2.Coordinator.RegisterShard:input_type -> sketchmon.peer.v2.JSON
-	13, // 35: sketchmon.peer.v2.Coordinator.CommitEnrollment:input_type -> sketchmon.peer.v2.ChangeRequest
-	13, // 36: sketchmon.peer.v2.Coordinator.CommitUpdate:input_type -> sketchmon.peer.v2.ChangeRequest
-	13, // 37: sketchmon.peer.v2.Coordinator.CommitConfirmation:input_type -> sketchmon.peer.v2.ChangeRequest
-	13, // 38: sketchmon.peer.v2.Coordinator.CommitRemoval:input_type -> sketchmon.peer.v2.ChangeRequest
-	13, // 39: sketchmon.peer.v2.Coordinator.CommitDates:input_type -> sketchmon.peer.v2.ChangeRequest
-	1,  // 40: sketchmon.peer.v2.Coordinator.CommitJoinToken:input_type -> sketchmon.peer.v2.JSON
-	1,  // 41: sketchmon.peer.v2.Coordinator.CommitJoinTokenRevocation:input_type -> sketchmon.peer.v2.JSON
-	1,  // 42: sketchmon.peer.v2.Coordinator.CommitJoinTokenLeak:input_type -> sketchmon.peer.v2.JSON
-	1,  // 43: sketchmon.peer.v2.Coordinator.CommitJoin:input_type -> sketchmon.peer.v2.JSON
-	1,  // 44: sketchmon.peer.v2.Coordinator.CommitDepartures:input_type -> sketchmon.peer.v2.JSON
-	1,  // 45: sketchmon.peer.v2.Coordinator.CommitDelayedEnds:input_type -> sketchmon.peer.v2.JSON
-	13, // 46: sketchmon.peer.v2.Coordinator.CommitMove:input_type -> sketchmon.peer.v2.ChangeRequest
-	13, // 47: sketchmon.peer.v2.Coordinator.CommitContract:input_type -> sketchmon.peer.v2.ChangeRequest
-	14, // 48: sketchmon.peer.v2.Coordinator.CommitCustomers:input_type -> sketchmon.peer.v2.CustomersRequest
-	1,  // 49: sketchmon.peer.v2.Coordinator.ConfigureAlerts:input_type -> sketchmon.peer.v2.JSON
-	1,  // 50: sketchmon.peer.v2.Coordinator.ListFirings:input_type -> sketchmon.peer.v2.JSON
-	15, // 51: sketchmon.peer.v2.Coordinator.ReadBlob:input_type -> sketchmon.peer.v2.BlobName
-	16, // 52: sketchmon.peer.v2.Coordinator.WriteBlob:input_type -> sketchmon.peer.v2.Blob
-	24, // 53: sketchmon.peer.v2.Coordinator.SubmitSummary:input_type -> sketchmon.peer.v2.ForwardedSummary
-	43, // 54: sketchmon.peer.v2.Coordinator.ListDatabases:input_type -> google.protobuf.Empty
-	43, // 55: sketchmon.peer.v2.Coordinator.ExplainFleet:input_type -> google.protobuf.Empty
-	17, // 56: sketchmon.peer.v2.Coordinator.ExplainEdge:input_type -> sketchmon.peer.v2.EdgeDirection
-	1,  // 57: sketchmon.peer.v2.Coordinator.CompareContract:input_type -> sketchmon.peer.v2.JSON
-	1,  // 58: sketchmon.peer.v2.Coordinator.ReadProposedStatistics:input_type -> sketchmon.peer.v2.JSON
-	18, // 59: sketchmon.peer.v2.Coordinator.ExchangeStatistics:input_type -> sketchmon.peer.v2.ShardStatistics
-	28, // 60: sketchmon.peer.v2.Coordinator.QueryShard:input_type -> sketchmon.peer.v2.QueryRequest
-	29, // 61: sketchmon.peer.v2.Coordinator.DrawSamples:input_type -> sketchmon.peer.v2.DrawRequest
-	20, // 62: sketchmon.peer.v2.Coordinator.ReadUnknownHosts:input_type -> sketchmon.peer.v2.Sender
-	32, // 63: sketchmon.peer.v2.Coordinator.WaitForEpoch:input_type -> sketchmon.peer.v2.Epoch
-	33, // 64: sketchmon.peer.v2.Coordinator.ReadRevisions:input_type -> sketchmon.peer.v2.EpochRange
-	1,  // 65: sketchmon.peer.v2.Coordinator.ReadLateArrivals:input_type -> sketchmon.peer.v2.JSON
-	1,  // 66: sketchmon.peer.v2.Coordinator.ReadSummaryEpochs:input_type -> sketchmon.peer.v2.JSON
-	25, // 67: sketchmon.peer.v2.Coordinator.ReadStoredLoads:input_type -> sketchmon.peer.v2.StoredLoadsRequest
-	1,  // 68: sketchmon.peer.v2.Coordinator.ReadLastLoads:input_type -> sketchmon.peer.v2.JSON
-	33, // 69: sketchmon.peer.v2.Coordinator.ReadRegionLoads:input_type -> sketchmon.peer.v2.EpochRange
-	34, // 70: sketchmon.peer.v2.Coordinator.ReadEdgeLoads:input_type -> sketchmon.peer.v2.RegionEpoch
-	2,  // 71: sketchmon.peer.v2.Coordinator.ReportStatus:output_type -> sketchmon.peer.v2.Report
-	37, // 72: sketchmon.peer.v2.Coordinator.PollStanding:output_type -> sketchmon.peer.v2.StandingBatch
-	37, // 73: sketchmon.peer.v2.Coordinator.ForwardStandingPoll:output_type -> sketchmon.peer.v2.StandingBatch
-	4,  // 74: sketchmon.peer.v2.Coordinator.ReadCatalogVersion:output_type -> sketchmon.peer.v2.CatalogVersion
-	43, // 75: sketchmon.peer.v2.Coordinator.WaitForCatalog:output_type -> google.protobuf.Empty
-	1,  // 76: sketchmon.peer.v2.Coordinator.ReadChanges:output_type -> sketchmon.peer.v2.JSON
-	12, // 77: sketchmon.peer.v2.Coordinator.ReadCustomerMap:output_type -> sketchmon.peer.v2.CustomerMap
-	32, // 78: sketchmon.peer.v2.Coordinator.ConfirmCatalog:output_type -> sketchmon.peer.v2.Epoch
-	23, // 79: sketchmon.peer.v2.Coordinator.ConfirmFences:output_type -> sketchmon.peer.v2.EdgeSpans
-	23, // 80: sketchmon.peer.v2.Coordinator.ReadEnrollments:output_type -> sketchmon.peer.v2.EdgeSpans
-	5,  // 81: sketchmon.peer.v2.Coordinator.DescribeMember:output_type -> sketchmon.peer.v2.MemberState
-	6,  // 82: sketchmon.peer.v2.Coordinator.SurveyMembers:output_type -> sketchmon.peer.v2.MemberStates
-	5,  // 83: sketchmon.peer.v2.Coordinator.SealShard:output_type -> sketchmon.peer.v2.MemberState
-	43, // 84: sketchmon.peer.v2.Coordinator.AdoptCatalog:output_type -> google.protobuf.Empty
-	10, // 85: sketchmon.peer.v2.Coordinator.CommitActivation:output_type -> sketchmon.peer.v2.ActivationReply
-	43, // 86: sketchmon.peer.v2.Coordinator.RegisterShard:output_type -> google.protobuf.Empty
-	1,  // 87: sketchmon.peer.v2.Coordinator.CommitEnrollment:output_type -> sketchmon.peer.v2.JSON
-	1,  // 88: sketchmon.peer.v2.Coordinator.CommitUpdate:output_type -> sketchmon.peer.v2.JSON
-	43, // 89: sketchmon.peer.v2.Coordinator.CommitConfirmation:output_type -> google.protobuf.Empty
-	43, // 90: sketchmon.peer.v2.Coordinator.CommitRemoval:output_type -> google.protobuf.Empty
-	43, // 91: sketchmon.peer.v2.Coordinator.CommitDates:output_type -> google.protobuf.Empty
-	1,  // 92: sketchmon.peer.v2.Coordinator.CommitJoinToken:output_type -> sketchmon.peer.v2.JSON
-	1,  // 93: sketchmon.peer.v2.Coordinator.CommitJoinTokenRevocation:output_type -> sketchmon.peer.v2.JSON
-	1,  // 94: sketchmon.peer.v2.Coordinator.CommitJoinTokenLeak:output_type -> sketchmon.peer.v2.JSON
-	1,  // 95: sketchmon.peer.v2.Coordinator.CommitJoin:output_type -> sketchmon.peer.v2.JSON
-	43, // 96: sketchmon.peer.v2.Coordinator.CommitDepartures:output_type -> google.protobuf.Empty
-	43, // 97: sketchmon.peer.v2.Coordinator.CommitDelayedEnds:output_type -> google.protobuf.Empty
-	1,  // 98: sketchmon.peer.v2.Coordinator.CommitMove:output_type -> sketchmon.peer.v2.JSON
-	32, // 99: sketchmon.peer.v2.Coordinator.CommitContract:output_type -> sketchmon.peer.v2.Epoch
-	1,  // 100: sketchmon.peer.v2.Coordinator.CommitCustomers:output_type -> sketchmon.peer.v2.JSON
-	43, // 101: sketchmon.peer.v2.Coordinator.ConfigureAlerts:output_type -> google.protobuf.Empty
-	1,  // 102: sketchmon.peer.v2.Coordinator.ListFirings:output_type -> sketchmon.peer.v2.JSON
-	16, // 103: sketchmon.peer.v2.Coordinator.ReadBlob:output_type -> sketchmon.peer.v2.Blob
-	43, // 104: sketchmon.peer.v2.Coordinator.WriteBlob:output_type -> google.protobuf.Empty
-	27, // 105: sketchmon.peer.v2.Coordinator.SubmitSummary:output_type -> sketchmon.peer.v2.SummaryOutcome
-	1,  // 106: sketchmon.peer.v2.Coordinator.ListDatabases:output_type -> sketchmon.peer.v2.JSON
-	1,  // 107: sketchmon.peer.v2.Coordinator.ExplainFleet:output_type -> sketchmon.peer.v2.JSON
-	1,  // 108: sketchmon.peer.v2.Coordinator.ExplainEdge:output_type -> sketchmon.peer.v2.JSON
-	1,  // 109: sketchmon.peer.v2.Coordinator.CompareContract:output_type -> sketchmon.peer.v2.JSON
-	18, // 110: sketchmon.peer.v2.Coordinator.ReadProposedStatistics:output_type -> sketchmon.peer.v2.ShardStatistics
-	19, // 111: sketchmon.peer.v2.Coordinator.ExchangeStatistics:output_type -> sketchmon.peer.v2.FleetSolution
-	31, // 112: sketchmon.peer.v2.Coordinator.QueryShard:output_type -> sketchmon.peer.v2.QueryReply
-	30, // 113: sketchmon.peer.v2.Coordinator.DrawSamples:output_type -> sketchmon.peer.v2.DrawResponse
-	31, // 114: sketchmon.peer.v2.Coordinator.ReadUnknownHosts:output_type -> sketchmon.peer.v2.QueryReply
-	43, // 115: sketchmon.peer.v2.Coordinator.WaitForEpoch:output_type -> google.protobuf.Empty
-	1,  // 116: sketchmon.peer.v2.Coordinator.ReadRevisions:output_type -> sketchmon.peer.v2.JSON
-	1,  // 117: sketchmon.peer.v2.Coordinator.ReadLateArrivals:output_type -> sketchmon.peer.v2.JSON
-	1,  // 118: sketchmon.peer.v2.Coordinator.ReadSummaryEpochs:output_type -> sketchmon.peer.v2.JSON
-	26, // 119: sketchmon.peer.v2.Coordinator.ReadStoredLoads:output_type -> sketchmon.peer.v2.StoredLoads
-	1,  // 120: sketchmon.peer.v2.Coordinator.ReadLastLoads:output_type -> sketchmon.peer.v2.JSON
-	1,  // 121: sketchmon.peer.v2.Coordinator.ReadRegionLoads:output_type -> sketchmon.peer.v2.JSON
-	1,  // 122: sketchmon.peer.v2.Coordinator.ReadEdgeLoads:output_type -> sketchmon.peer.v2.JSON
-	71, // [71:123] is the sub-list for method output_type
-	19, // [19:71] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	18, // [18:19] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	42, // 17: sketchmon.peer.v2.StandingBatch.reports:type_name -> sketchmon.query.v1.StandingReport
+	43, // 18: sketchmon.peer.v2.ForwardedRows.blocks:type_name -> sketchmon.row.v1.Block
+	44, // 19: sketchmon.peer.v2.hedge_delay_ms:extendee -> google.protobuf.MethodOptions
+	45, // 20: sketchmon.peer.v2.Coordinator.ReportStatus:input_type -> google.protobuf.Empty
+	35, // 21: sketchmon.peer.v2.Coordinator.PollStanding:input_type -> sketchmon.peer.v2.StandingPoll
+	36, // 22: sketchmon.peer.v2.Coordinator.ForwardStandingPoll:input_type -> sketchmon.peer.v2.ForwardedStandingPoll
+	45, // 23: sketchmon.peer.v2.Coordinator.ReadCatalogVersion:input_type -> google.protobuf.Empty
+	4,  // 24: sketchmon.peer.v2.Coordinator.WaitForCatalog:input_type -> sketchmon.peer.v2.CatalogVersion
+	4,  // 25: sketchmon.peer.v2.Coordinator.ReadChanges:input_type -> sketchmon.peer.v2.CatalogVersion
+	11, // 26: sketchmon.peer.v2.Coordinator.ReadCustomerMap:input_type -> sketchmon.peer.v2.CustomerMapRequest
+	20, // 27: sketchmon.peer.v2.Coordinator.ConfirmCatalog:input_type -> sketchmon.peer.v2.Sender
+	21, // 28: sketchmon.peer.v2.Coordinator.ConfirmFences:input_type -> sketchmon.peer.v2.EdgesRequest
+	21, // 29: sketchmon.peer.v2.Coordinator.ReadEnrollments:input_type -> sketchmon.peer.v2.EdgesRequest
+	45, // 30: sketchmon.peer.v2.Coordinator.DescribeMember:input_type -> google.protobuf.Empty
+	7,  // 31: sketchmon.peer.v2.Coordinator.SurveyMembers:input_type -> sketchmon.peer.v2.Addresses
+	8,  // 32: sketchmon.peer.v2.Coordinator.SealShard:input_type -> sketchmon.peer.v2.Seal
+	9,  // 33: sketchmon.peer.v2.Coordinator.AdoptCatalog:input_type -> sketchmon.peer.v2.Adoption
+	1,  // 34: sketchmon.peer.v2.Coordinator.CommitActivation:input_type -> sketchmon.peer.v2.JSON
+	1,  // 35: sketchmon.peer.v2.Coordinator.RegisterShard:input_type -> sketchmon.peer.v2.JSON
+	13, // 36: sketchmon.peer.v2.Coordinator.CommitEnrollment:input_type -> sketchmon.peer.v2.ChangeRequest
+	13, // 37: sketchmon.peer.v2.Coordinator.CommitUpdate:input_type -> sketchmon.peer.v2.ChangeRequest
+	13, // 38: sketchmon.peer.v2.Coordinator.CommitConfirmation:input_type -> sketchmon.peer.v2.ChangeRequest
+	13, // 39: sketchmon.peer.v2.Coordinator.CommitRemoval:input_type -> sketchmon.peer.v2.ChangeRequest
+	13, // 40: sketchmon.peer.v2.Coordinator.CommitDates:input_type -> sketchmon.peer.v2.ChangeRequest
+	1,  // 41: sketchmon.peer.v2.Coordinator.CommitJoinToken:input_type -> sketchmon.peer.v2.JSON
+	1,  // 42: sketchmon.peer.v2.Coordinator.CommitJoinTokenRevocation:input_type -> sketchmon.peer.v2.JSON
+	1,  // 43: sketchmon.peer.v2.Coordinator.CommitJoinTokenLeak:input_type -> sketchmon.peer.v2.JSON
+	1,  // 44: sketchmon.peer.v2.Coordinator.CommitJoin:input_type -> sketchmon.peer.v2.JSON
+	1,  // 45: sketchmon.peer.v2.Coordinator.CommitDepartures:input_type -> sketchmon.peer.v2.JSON
+	1,  // 46: sketchmon.peer.v2.Coordinator.CommitDelayedEnds:input_type -> sketchmon.peer.v2.JSON
+	13, // 47: sketchmon.peer.v2.Coordinator.CommitMove:input_type -> sketchmon.peer.v2.ChangeRequest
+	13, // 48: sketchmon.peer.v2.Coordinator.CommitContract:input_type -> sketchmon.peer.v2.ChangeRequest
+	14, // 49: sketchmon.peer.v2.Coordinator.CommitCustomers:input_type -> sketchmon.peer.v2.CustomersRequest
+	1,  // 50: sketchmon.peer.v2.Coordinator.ConfigureAlerts:input_type -> sketchmon.peer.v2.JSON
+	1,  // 51: sketchmon.peer.v2.Coordinator.ListFirings:input_type -> sketchmon.peer.v2.JSON
+	15, // 52: sketchmon.peer.v2.Coordinator.ReadBlob:input_type -> sketchmon.peer.v2.BlobName
+	16, // 53: sketchmon.peer.v2.Coordinator.WriteBlob:input_type -> sketchmon.peer.v2.Blob
+	24, // 54: sketchmon.peer.v2.Coordinator.SubmitSummary:input_type -> sketchmon.peer.v2.ForwardedSummary
+	38, // 55: sketchmon.peer.v2.Coordinator.SubmitRows:input_type -> sketchmon.peer.v2.ForwardedRows
+	45, // 56: sketchmon.peer.v2.Coordinator.ListDatabases:input_type -> google.protobuf.Empty
+	45, // 57: sketchmon.peer.v2.Coordinator.ExplainFleet:input_type -> google.protobuf.Empty
+	17, // 58: sketchmon.peer.v2.Coordinator.ExplainEdge:input_type -> sketchmon.peer.v2.EdgeDirection
+	1,  // 59: sketchmon.peer.v2.Coordinator.CompareContract:input_type -> sketchmon.peer.v2.JSON
+	1,  // 60: sketchmon.peer.v2.Coordinator.ReadProposedStatistics:input_type -> sketchmon.peer.v2.JSON
+	18, // 61: sketchmon.peer.v2.Coordinator.ExchangeStatistics:input_type -> sketchmon.peer.v2.ShardStatistics
+	28, // 62: sketchmon.peer.v2.Coordinator.QueryShard:input_type -> sketchmon.peer.v2.QueryRequest
+	29, // 63: sketchmon.peer.v2.Coordinator.DrawSamples:input_type -> sketchmon.peer.v2.DrawRequest
+	20, // 64: sketchmon.peer.v2.Coordinator.ReadUnknownHosts:input_type -> sketchmon.peer.v2.Sender
+	32, // 65: sketchmon.peer.v2.Coordinator.WaitForEpoch:input_type -> sketchmon.peer.v2.Epoch
+	33, // 66: sketchmon.peer.v2.Coordinator.ReadRevisions:input_type -> sketchmon.peer.v2.EpochRange
+	1,  // 67: sketchmon.peer.v2.Coordinator.ReadLateArrivals:input_type -> sketchmon.peer.v2.JSON
+	1,  // 68: sketchmon.peer.v2.Coordinator.ReadSummaryEpochs:input_type -> sketchmon.peer.v2.JSON
+	25, // 69: sketchmon.peer.v2.Coordinator.ReadStoredLoads:input_type -> sketchmon.peer.v2.StoredLoadsRequest
+	1,  // 70: sketchmon.peer.v2.Coordinator.ReadLastLoads:input_type -> sketchmon.peer.v2.JSON
+	33, // 71: sketchmon.peer.v2.Coordinator.ReadRegionLoads:input_type -> sketchmon.peer.v2.EpochRange
+	34, // 72: sketchmon.peer.v2.Coordinator.ReadEdgeLoads:input_type -> sketchmon.peer.v2.RegionEpoch
+	2,  // 73: sketchmon.peer.v2.Coordinator.ReportStatus:output_type -> sketchmon.peer.v2.Report
+	37, // 74: sketchmon.peer.v2.Coordinator.PollStanding:output_type -> sketchmon.peer.v2.StandingBatch
+	37, // 75: sketchmon.peer.v2.Coordinator.ForwardStandingPoll:output_type -> sketchmon.peer.v2.StandingBatch
+	4,  // 76: sketchmon.peer.v2.Coordinator.ReadCatalogVersion:output_type -> sketchmon.peer.v2.CatalogVersion
+	45, // 77: sketchmon.peer.v2.Coordinator.WaitForCatalog:output_type -> google.protobuf.Empty
+	1,  // 78: sketchmon.peer.v2.Coordinator.ReadChanges:output_type -> sketchmon.peer.v2.JSON
+	12, // 79: sketchmon.peer.v2.Coordinator.ReadCustomerMap:output_type -> sketchmon.peer.v2.CustomerMap
+	32, // 80: sketchmon.peer.v2.Coordinator.ConfirmCatalog:output_type -> sketchmon.peer.v2.Epoch
+	23, // 81: sketchmon.peer.v2.Coordinator.ConfirmFences:output_type -> sketchmon.peer.v2.EdgeSpans
+	23, // 82: sketchmon.peer.v2.Coordinator.ReadEnrollments:output_type -> sketchmon.peer.v2.EdgeSpans
+	5,  // 83: sketchmon.peer.v2.Coordinator.DescribeMember:output_type -> sketchmon.peer.v2.MemberState
+	6,  // 84: sketchmon.peer.v2.Coordinator.SurveyMembers:output_type -> sketchmon.peer.v2.MemberStates
+	5,  // 85: sketchmon.peer.v2.Coordinator.SealShard:output_type -> sketchmon.peer.v2.MemberState
+	45, // 86: sketchmon.peer.v2.Coordinator.AdoptCatalog:output_type -> google.protobuf.Empty
+	10, // 87: sketchmon.peer.v2.Coordinator.CommitActivation:output_type -> sketchmon.peer.v2.ActivationReply
+	45, // 88: sketchmon.peer.v2.Coordinator.RegisterShard:output_type -> google.protobuf.Empty
+	1,  // 89: sketchmon.peer.v2.Coordinator.CommitEnrollment:output_type -> sketchmon.peer.v2.JSON
+	1,  // 90: sketchmon.peer.v2.Coordinator.CommitUpdate:output_type -> sketchmon.peer.v2.JSON
+	45, // 91: sketchmon.peer.v2.Coordinator.CommitConfirmation:output_type -> google.protobuf.Empty
+	45, // 92: sketchmon.peer.v2.Coordinator.CommitRemoval:output_type -> google.protobuf.Empty
+	45, // 93: sketchmon.peer.v2.Coordinator.CommitDates:output_type -> google.protobuf.Empty
+	1,  // 94: sketchmon.peer.v2.Coordinator.CommitJoinToken:output_type -> sketchmon.peer.v2.JSON
+	1,  // 95: sketchmon.peer.v2.Coordinator.CommitJoinTokenRevocation:output_type -> sketchmon.peer.v2.JSON
+	1,  // 96: sketchmon.peer.v2.Coordinator.CommitJoinTokenLeak:output_type -> sketchmon.peer.v2.JSON
+	1,  // 97: sketchmon.peer.v2.Coordinator.CommitJoin:output_type -> sketchmon.peer.v2.JSON
+	45, // 98: sketchmon.peer.v2.Coordinator.CommitDepartures:output_type -> google.protobuf.Empty
+	45, // 99: sketchmon.peer.v2.Coordinator.CommitDelayedEnds:output_type -> google.protobuf.Empty
+	1,  // 100: sketchmon.peer.v2.Coordinator.CommitMove:output_type -> sketchmon.peer.v2.JSON
+	32, // 101: sketchmon.peer.v2.Coordinator.CommitContract:output_type -> sketchmon.peer.v2.Epoch
+	1,  // 102: sketchmon.peer.v2.Coordinator.CommitCustomers:output_type -> sketchmon.peer.v2.JSON
+	45, // 103: sketchmon.peer.v2.Coordinator.ConfigureAlerts:output_type -> google.protobuf.Empty
+	1,  // 104: sketchmon.peer.v2.Coordinator.ListFirings:output_type -> sketchmon.peer.v2.JSON
+	16, // 105: sketchmon.peer.v2.Coordinator.ReadBlob:output_type -> sketchmon.peer.v2.Blob
+	45, // 106: sketchmon.peer.v2.Coordinator.WriteBlob:output_type -> google.protobuf.Empty
+	27, // 107: sketchmon.peer.v2.Coordinator.SubmitSummary:output_type -> sketchmon.peer.v2.SummaryOutcome
+	46, // 108: sketchmon.peer.v2.Coordinator.SubmitRows:output_type -> sketchmon.row.v1.SubmitResponse
+	1,  // 109: sketchmon.peer.v2.Coordinator.ListDatabases:output_type -> sketchmon.peer.v2.JSON
+	1,  // 110: sketchmon.peer.v2.Coordinator.ExplainFleet:output_type -> sketchmon.peer.v2.JSON
+	1,  // 111: sketchmon.peer.v2.Coordinator.ExplainEdge:output_type -> sketchmon.peer.v2.JSON
+	1,  // 112: sketchmon.peer.v2.Coordinator.CompareContract:output_type -> sketchmon.peer.v2.JSON
+	18, // 113: sketchmon.peer.v2.Coordinator.ReadProposedStatistics:output_type -> sketchmon.peer.v2.ShardStatistics
+	19, // 114: sketchmon.peer.v2.Coordinator.ExchangeStatistics:output_type -> sketchmon.peer.v2.FleetSolution
+	31, // 115: sketchmon.peer.v2.Coordinator.QueryShard:output_type -> sketchmon.peer.v2.QueryReply
+	30, // 116: sketchmon.peer.v2.Coordinator.DrawSamples:output_type -> sketchmon.peer.v2.DrawResponse
+	31, // 117: sketchmon.peer.v2.Coordinator.ReadUnknownHosts:output_type -> sketchmon.peer.v2.QueryReply
+	45, // 118: sketchmon.peer.v2.Coordinator.WaitForEpoch:output_type -> google.protobuf.Empty
+	1,  // 119: sketchmon.peer.v2.Coordinator.ReadRevisions:output_type -> sketchmon.peer.v2.JSON
+	1,  // 120: sketchmon.peer.v2.Coordinator.ReadLateArrivals:output_type -> sketchmon.peer.v2.JSON
+	1,  // 121: sketchmon.peer.v2.Coordinator.ReadSummaryEpochs:output_type -> sketchmon.peer.v2.JSON
+	26, // 122: sketchmon.peer.v2.Coordinator.ReadStoredLoads:output_type -> sketchmon.peer.v2.StoredLoads
+	1,  // 123: sketchmon.peer.v2.Coordinator.ReadLastLoads:output_type -> sketchmon.peer.v2.JSON
+	1,  // 124: sketchmon.peer.v2.Coordinator.ReadRegionLoads:output_type -> sketchmon.peer.v2.JSON
+	1,  // 125: sketchmon.peer.v2.Coordinator.ReadEdgeLoads:output_type -> sketchmon.peer.v2.JSON
+	73, // [73:126] is the sub-list for method output_type
+	20, // [20:73] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	19, // [19:20] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_peerpb_peer_proto_init() }
@@ -3016,7 +3101,7 @@ func file_peerpb_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peerpb_peer_proto_rawDesc), len(file_peerpb_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   38,
+			NumMessages:   39,
 			NumExtensions: 1,
 			NumServices:   1,
 		},

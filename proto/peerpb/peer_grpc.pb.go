@@ -8,6 +8,7 @@ package peerpb
 
 import (
 	context "context"
+	rowpb "github.com/rivermark/sketchmon/proto/rowpb"
 	grpc "google.golang.org/grpc"
 	codes "google.golang.org/grpc/codes"
 	status "google.golang.org/grpc/status"
@@ -55,6 +56,7 @@ const (
 	Coordinator_ReadBlob_FullMethodName                  = "/sketchmon.peer.v2.Coordinator/ReadBlob"
 	Coordinator_WriteBlob_FullMethodName                 = "/sketchmon.peer.v2.Coordinator/WriteBlob"
 	Coordinator_SubmitSummary_FullMethodName             = "/sketchmon.peer.v2.Coordinator/SubmitSummary"
+	Coordinator_SubmitRows_FullMethodName                = "/sketchmon.peer.v2.Coordinator/SubmitRows"
 	Coordinator_ListDatabases_FullMethodName             = "/sketchmon.peer.v2.Coordinator/ListDatabases"
 	Coordinator_ExplainFleet_FullMethodName              = "/sketchmon.peer.v2.Coordinator/ExplainFleet"
 	Coordinator_ExplainEdge_FullMethodName               = "/sketchmon.peer.v2.Coordinator/ExplainEdge"
@@ -150,6 +152,8 @@ type CoordinatorClient interface {
 	WriteBlob(ctx context.Context, in *Blob, opts ...grpc.CallOption) (*emptypb.Empty, error)
 	// SubmitSummary commits a summary that another shard has received for an epoch of this one.
 	SubmitSummary(ctx context.Context, in *ForwardedSummary, opts ...grpc.CallOption) (*SummaryOutcome, error)
+	// SubmitRows stores the sample rows that another shard has received for epochs of this one. It needs feature version 4.
+	SubmitRows(ctx context.Context, in *ForwardedRows, opts ...grpc.CallOption) (*rowpb.SubmitResponse, error)
 	// ListDatabases returns the []geo.Build of the derived fields.
 	ListDatabases(ctx context.Context, in *emptypb.Empty, opts ...grpc.CallOption) (*JSON, error)
 	// ExplainFleet returns an allocator.FleetExplanation.
@@ -543,6 +547,16 @@ func (c *coordinatorClient) SubmitSummary(ctx context.Context, in *ForwardedSumm
 	return out, nil
 }
 
+func (c *coordinatorClient) SubmitRows(ctx context.Context, in *ForwardedRows, opts ...grpc.CallOption) (*rowpb.SubmitResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(rowpb.SubmitResponse)
+	err := c.cc.Invoke(ctx, Coordinator_SubmitRows_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *coordinatorClient) ListDatabases(ctx context.Context, in *emptypb.Empty, opts ...grpc.CallOption) (*JSON, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(JSON)
@@ -789,6 +803,8 @@ type CoordinatorServer interface {
 	WriteBlob(context.Context, *Blob) (*emptypb.Empty, error)
 	// SubmitSummary commits a summary that another shard has received for an epoch of this one.
 	SubmitSummary(context.Context, *ForwardedSummary) (*SummaryOutcome, error)
+	// SubmitRows stores the sample rows that another shard has received for epochs of this one. It needs feature version 4.
+	SubmitRows(context.Context, *ForwardedRows) (*rowpb.SubmitResponse, error)
 	// ListDatabases returns the []geo.Build of the derived fields.
 	ListDatabases(context.Context, *emptypb.Empty) (*JSON, error)
 	// ExplainFleet returns an allocator.FleetExplanation.
@@ -936,6 +952,9 @@ func (UnimplementedCoordinatorServer) WriteBlob(context.Context, *Blob) (*emptyp
 }
 func (UnimplementedCoordinatorServer) SubmitSummary(context.Context, *ForwardedSummary) (*SummaryOutcome, error) {
 	return nil, status.Error(codes.Unimplemented, "method SubmitSummary not implemented")
+}
+func (UnimplementedCoordinatorServer) SubmitRows(context.Context, *ForwardedRows) (*rowpb.SubmitResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method SubmitRows not implemented")
 }
 func (UnimplementedCoordinatorServer) ListDatabases(context.Context, *emptypb.Empty) (*JSON, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListDatabases not implemented")
@@ -1639,6 +1658,24 @@ func _Coordinator_SubmitSummary_Handler(srv interface{}, ctx context.Context, de
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Coordinator_SubmitRows_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ForwardedRows)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CoordinatorServer).SubmitRows(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Coordinator_SubmitRows_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CoordinatorServer).SubmitRows(ctx, req.(*ForwardedRows))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Coordinator_ListDatabases_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(emptypb.Empty)
 	if err := dec(in); err != nil {
@@ -2091,6 +2128,10 @@ var Coordinator_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "SubmitSummary",
 			Handler:    _Coordinator_SubmitSummary_Handler,
+		},
+		{
+			MethodName: "SubmitRows",
+			Handler:    _Coordinator_SubmitRows_Handler,
 		},
 		{
 			MethodName: "ListDatabases",

@@ -41,7 +41,7 @@ var rules = []struct {
 	{
 		importers: patterns{"/stats"},
 		forbidden: patterns{wholeModule},
-		allowed:   slices.Concat(sharedValues, patterns{"/stats", "/parallel", "/proto/querypb"}),
+		allowed:   slices.Concat(sharedValues, patterns{"/stats", "/parallel", "/proto/querypb", "/proto/rowpb"}),
 		reason:    "the edge, the coordinator and the simulator run the same statistics, so they depend on none of them",
 	},
 	{
@@ -66,7 +66,7 @@ var rules = []struct {
 		reason:    "a coordinator knows an edge only by the ingest protocol, and serves edges of other versions",
 	},
 	{
-		importers: patterns{"/coordinator/store", "/coordinator/history", "/coordinator/replica"},
+		importers: patterns{"/coordinator/store", "/coordinator/history", "/coordinator/rowstore", "/coordinator/replica"},
 		forbidden: patterns{"/stats/query", "/api"},
 		reason:    "stored data must keep its meaning when queries and the API change",
 	},

@@ -10,7 +10,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/rivermark/sketchmon/internal/catalog"
-	"github.com/rivermark/sketchmon/internal/coordinator/edgerpc"
 	"github.com/rivermark/sketchmon/internal/coordinator/store"
 	"github.com/rivermark/sketchmon/internal/traffic"
 	"github.com/rivermark/sketchmon/proto/ingestpb"
@@ -18,17 +17,6 @@ import (
 
 // maxExportersBytes holds an edge's limit of 1,024 exporters.
 const maxExportersBytes = 256 << 10
-
-// newExportersMethod returns the method SyncExporters, which reads a request only from an enrolled edge.
-func (s *Server) newExportersMethod() edgerpc.Method {
-	unary := edgerpc.NewUnaryMethod(s.syncExporters)
-	return edgerpc.Method{MaxMessageBytes: maxExportersBytes, Open: func(ctx context.Context, stream *edgerpc.Stream) (edgerpc.Receiver, error) {
-		if _, err := s.authenticateEdge(ctx); err != nil {
-			return nil, err
-		}
-		return unary.Open(ctx, stream)
-	}}
-}
 
 func (s *Server) syncExporters(ctx context.Context, request *ingestpb.SyncExportersRequest) (*ingestpb.SyncExportersResponse, error) {
 	edge, err := s.authenticateEdge(ctx)

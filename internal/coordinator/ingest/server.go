@@ -73,7 +73,8 @@ type Config struct {
 	Planner Planner
 	Roster  Roster
 	Shards  Shards
-	// BackfillObserver may be nil.
+	// Rows and BackfillObserver may be nil.
+	Rows             Rows
 	BackfillObserver BackfillObserver
 	// ListAddresses returns the ingest addresses of the shard's members. The catalog lacks a new
 	// one while the first shard is down.
@@ -149,7 +150,9 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		ingestpb.Ingest_FetchCustomerMap_FullMethodName: edgerpc.NewServerStreamingMethod(s.sendCustomerMap),
 		ingestpb.Ingest_Join_FullMethodName:             edgerpc.NewUnaryMethod(refuseOnCopy(s.config.Log, s.Join)),
 		ingestpb.Ingest_Leave_FullMethodName:            edgerpc.NewUnaryMethod(refuseOnCopy(s.config.Log, s.Leave)),
-		ingestpb.Ingest_SyncExporters_FullMethodName:    s.newExportersMethod(),
+		ingestpb.Ingest_SyncExporters_FullMethodName:    s.newAuthenticatedMethod(edgerpc.NewUnaryMethod(s.syncExporters), maxExportersBytes),
+		ingestpb.Ingest_SubmitRows_FullMethodName:       s.newAuthenticatedMethod(edgerpc.NewUnaryMethod(s.submitRows), maxRowsBytes),
+		ingestpb.Ingest_FetchRowTable_FullMethodName:    edgerpc.NewUnaryMethod(s.fetchRowTable),
 		ingestpb.Ingest_LookUpAddresses_FullMethodName:  edgerpc.NewUnaryMethod(refuseOnCopy(s.config.Log, s.lookUpAddresses)),
 	})
 }

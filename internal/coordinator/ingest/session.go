@@ -20,6 +20,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/setup/credential"
 	"github.com/rivermark/sketchmon/internal/traffic"
 	"github.com/rivermark/sketchmon/proto/ingestpb"
+	"github.com/rivermark/sketchmon/proto/rowpb"
 )
 
 // Limits on one stream.
@@ -56,6 +57,8 @@ type session struct {
 	mutex sync.Mutex
 	// unsent accumulates the next message, so a slow edge costs bounded memory.
 	unsent *ingestpb.CoordinatorMessage
+	// sentRowPlans is the last result of Rows.GetPlans that a message had.
+	sentRowPlans *rowpb.Plans
 	// isScheduled is set from sendNow or sendInTurn until sendUnsent starts, and isSending while that runs.
 	isScheduled, isSending bool
 }
@@ -97,6 +100,7 @@ func (s *session) sendUnsent() {
 	defer s.mutex.Unlock()
 	for s.isScheduled = false; s.unsent != nil && !s.isSending; s.isSending = false {
 		message := s.unsent
+		s.attachRowPlans(message)
 		s.unsent, s.isSending = nil, true
 		s.mutex.Unlock()
 		if err := s.stream.Send(message); err != nil {

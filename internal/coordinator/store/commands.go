@@ -23,4 +23,5 @@ const (
 	commandSeal       = 10
 	commandGuard      = 11
 	commandRetirement = 12
+	commandRows       = 70
 )

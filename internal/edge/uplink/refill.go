@@ -64,11 +64,11 @@ func (u *Uplink) selectRefill(activations []*ingestpb.Activation) {
 	refillCount := u.config.Spool.SelectRefill(func(receipt spool.Receipt) bool {
 		return receipt.Sender.IsSameEdge(sender) && mayBeLost(receipt, activations)
 	})
-	u.hasSelectedRefill.Store(true)
+	u.activations.Store(&activations)
 	if refillCount > 0 {
 		u.config.Logger.Info("sending acknowledged summaries again, since the shard was restored", "summary_count", refillCount)
 	}
 }
 
 // HasSelectedRefill reports whether a leader has stated its activations, from which the spool's refill follows.
-func (u *Uplink) HasSelectedRefill() bool { return u.hasSelectedRefill.Load() }
+func (u *Uplink) HasSelectedRefill() bool { return u.activations.Load() != nil }

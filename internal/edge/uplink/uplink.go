@@ -19,6 +19,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/traffic"
 	"github.com/rivermark/sketchmon/proto/ingestpb"
 	"github.com/rivermark/sketchmon/proto/querypb"
+	"github.com/rivermark/sketchmon/proto/rowpb"
 )
 
 // Spool is the part of spool.Spool that an Uplink uses. The Uplink does not modify a result.
@@ -42,6 +43,8 @@ type Config struct {
 	OnConfiguration func(*ingestpb.Configuration)
 	// OnStandingQueries receives each change of the leader's queries, which may be nil.
 	OnStandingQueries func(*querypb.StandingQueries)
+	// OnRowPlans, unless nil, receives the leader's plans of sample rows.
+	OnRowPlans func(*rowpb.Plans)
 	// OnRefusal reports a summary that will never be stored, before it leaves the spool.
 	OnRefusal func(epoch traffic.Epoch, reason string)
 	// OnRemoval, unless nil, reports each refusal of the credential of an edge that the roster no longer has.
@@ -70,8 +73,8 @@ type Uplink struct {
 	credential atomic.Pointer[credential.Credential]
 	// dialPhase is the time after a boundary at which the edge makes the dials that can wait.
 	dialPhase time.Duration
-	// hasSelectedRefill is set by the first selectRefill.
-	hasSelectedRefill atomic.Bool
+	// activations is the last argument of selectRefill, or nil before the first.
+	activations atomic.Pointer[[]*ingestpb.Activation]
 
 	// mutex protects the fields below and the mutable fields of every link.
 	mutex sync.Mutex
@@ -301,6 +304,9 @@ func (u *Uplink) handleMessage(l *link, message *ingestpb.CoordinatorMessage) {
 		if isLeader && len(update) > 0 {
 			u.config.OnListUpdate(traffic.Direction(direction), update)
 		}
+	}
+	if plans := message.GetRowPlans(); isLeader && plans != nil && u.config.OnRowPlans != nil {
+		u.config.OnRowPlans(plans)
 	}
 	for _, request := range message.GetPulls() {
 		u.submitPull(l, request)

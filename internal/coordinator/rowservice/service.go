@@ -1,0 +1,110 @@
+// Package rowservice is the leader's part in sample rows: it plans their weights, turns the edges'
+// blocks into segments, and deletes what has expired. docs/internals/sample-rows.md describes it.
+package rowservice
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/time/rate"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/rivermark/sketchmon/internal/catalog"
+	"github.com/rivermark/sketchmon/internal/coordinator/epochs"
+	"github.com/rivermark/sketchmon/internal/coordinator/member"
+	"github.com/rivermark/sketchmon/internal/coordinator/rowstore"
+	"github.com/rivermark/sketchmon/internal/coordinator/store"
+	"github.com/rivermark/sketchmon/internal/stats/samplerow"
+	"github.com/rivermark/sketchmon/internal/traffic"
+	"github.com/rivermark/sketchmon/proto/rowpb"
+)
+
+// Service is safe for concurrent use.
+type Service struct {
+	member  *member.Member
+	epochs  *epochs.Service
+	metrics metrics
+	queue   queue
+	// invalidLog limits the log records of invalid blocks.
+	invalidLog rate.Sometimes
+	// plans is nil unless this coordinator leads.
+	plans atomic.Pointer[rowpb.Plans]
+
+	// mutex protects what the planner learns from the segments.
+	mutex sync.Mutex
+	cost  samplerow.Cost
+	// classPacketCounts has the packets of the class in an epoch of the newest minute, by direction.
+	classPacketCounts [traffic.DirectionCount]minuteCount
+}
+
+// minuteCount is a sum over the segments of one minute.
+type minuteCount struct {
+	minute traffic.Epoch
+	count  float64
+}
+
+type metrics struct {
+	receivedBytes, storedRows, invalidBlocks prometheus.Counter
+	storedBytes                              prometheus.Gauge
+	baseWeights                              *prometheus.GaugeVec
+}
+
+// NewService returns the service of self's shard.
+func NewService(self *member.Member, shardEpochs *epochs.Service, registerer prometheus.Registerer) *Service {
+	const prefix = "sketchmon_coordinator_sample_row_"
+	factory := promauto.With(registerer)
+	newCounter := func(name, help string) prometheus.Counter {
+		return factory.NewCounter(prometheus.CounterOpts{Name: prefix + name, Help: help})
+	}
+	return &Service{member: self, epochs: shardEpochs, invalidLog: rate.Sometimes{Interval: time.Second}, queue: queue{signal: make(chan struct{}, 1)}, metrics: metrics{
+		receivedBytes: newCounter("bytes_total", "Payload bytes of the sample rows that edges have sent."),
+		storedRows:    newCounter("count_total", "Sample rows that this coordinator has committed."),
+		invalidBlocks: newCounter("invalid_blocks_total", "Blocks of sample rows that failed validation, and were dropped."),
+		storedBytes:   factory.NewGauge(prometheus.GaugeOpts{Name: prefix + "disk_bytes", Help: "Size of the stored sample rows, on the leader."}),
+		baseWeights: factory.NewGaugeVec(prometheus.GaugeOpts{
+			Name: prefix + "base_weight", Help: "Packets that a sample row of a large customer stands for, on the leader.",
+		}, []string{"direction"}),
+	}}
+}
+
+// Run does the leader's work until ctx ends.
+func (s *Service) Run(ctx context.Context) {
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	workers.Go(func() { s.runPlanner(ctx) })
+	workers.Go(func() { s.runExpiry(ctx) })
+	s.runWriter(ctx)
+}
+
+// GetPlans returns the newest plans, or nil. The caller must not modify them.
+func (s *Service) GetPlans() *rowpb.Plans { return s.plans.Load() }
+
+// ReadTable returns a table that a plan has named.
+func (s *Service) ReadTable(request *rowpb.TableRequest) (*rowpb.Table, error) {
+	table, err := rowstore.ReadTable(s.member.Store.HistoryDB(), traffic.Direction(request.GetDirection()), request.GetId())
+	if s.member.Node.ReportReadError(err); err == nil && table == nil {
+		err = status.Errorf(codes.NotFound, "shard %d has no row table %x", s.member.Shard, request.GetId())
+	}
+	return table, err
+}
+
+// isActive reports whether this coordinator may change the sample rows.
+func (s *Service) isActive() bool {
+	return s.member.IsLeader() && !s.member.Node.IsCopy() && s.member.Store.State().Catalog.FeatureVersion() >= catalog.FourthFeatureVersion
+}
+
+var errInactive = errors.New("this coordinator does not lead a shard that stores sample rows")
+
+func (s *Service) proposeCommand(ctx context.Context, command *rowpb.Command) error {
+	encoded, err := store.EncodeRows(command)
+	if err != nil {
+		return err
+	}
+	return s.member.ProposeCommand(ctx, encoded)
+}

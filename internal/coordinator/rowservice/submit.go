@@ -1,0 +1,173 @@
+package rowservice
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rivermark/sketchmon/internal/catalog"
+	"github.com/rivermark/sketchmon/internal/errortype"
+	"github.com/rivermark/sketchmon/internal/stats/samplerow"
+	"github.com/rivermark/sketchmon/internal/traffic"
+	"github.com/rivermark/sketchmon/internal/wait"
+	"github.com/rivermark/sketchmon/proto/peerpb"
+	"github.com/rivermark/sketchmon/proto/rowpb"
+)
+
+const (
+	// The queue refuses submissions above maxQueuedBytes, and is written without delay from eagerBytes on.
+	maxQueuedBytes, eagerBytes = 128 << 20, 32 << 20
+	// callOverheadBytes is what TLS, HTTP/2 and the credential add to a call.
+	callOverheadBytes = 120
+	// forwardTimeout exceeds the wait for another shard's next segment.
+	forwardTimeout = 30 * time.Second
+)
+
+// submission is the blocks of one call that have epochs of this shard.
+type submission struct {
+	*peerpb.ForwardedRows
+	byteCount int
+	// The writer sets these, and then closes done.
+	deferredMinutes []int64
+	err             error
+	done            chan struct{}
+}
+
+// queue holds the submissions that wait for the next segments. They are in memory only, since none is answered yet.
+type queue struct {
+	mutex       sync.Mutex
+	submissions []*submission
+	// byteCount includes the submissions that are being written.
+	byteCount int
+	// signal asks for a write before the usual time.
+	signal chan struct{}
+}
+
+func (q *queue) push(added *submission) error {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.byteCount+added.byteCount > maxQueuedBytes {
+		return fmt.Errorf("%d bytes of sample rows wait to be stored", q.byteCount)
+	}
+	q.submissions, q.byteCount = append(q.submissions, added), q.byteCount+added.byteCount
+	if added.GetIsUrgent() || q.byteCount >= eagerBytes {
+		wait.SendSignal(q.signal)
+	}
+	return nil
+}
+
+func (q *queue) takeAll() (taken []*submission) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	taken, q.submissions = q.submissions, nil
+	return taken
+}
+
+func (q *queue) finish(taken []*submission) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for _, finished := range taken {
+		q.byteCount -= finished.byteCount
+		close(finished.done)
+	}
+}
+
+// Submit returns once the shards that own the epochs of edge's blocks have decided on each. After an error, the edge repeats the call.
+func (s *Service) Submit(ctx context.Context, edge traffic.EdgeID, request *rowpb.SubmitRequest) (*rowpb.SubmitResponse, error) {
+	s.metrics.receivedBytes.Add(float64(proto.Size(request)))
+	// The catalog precedes each decision, so no earlier activation than a receipt's has made one.
+	current := s.member.Store.State().Catalog
+	parts := map[int]*peerpb.ForwardedRows{}
+	for _, block := range request.GetBlocks() {
+		if _, err := samplerow.CheckBlockHeader(block); err != nil {
+			s.dropInvalidBlock(edge, err)
+			continue
+		}
+		for offset := range samplerow.MinuteEpochCount {
+			owner, _ := current.FindOwner(edge, traffic.Epoch(block.GetMinute()+int64(offset)))
+			if owner == catalog.AnyShard {
+				owner = s.member.Shard
+			}
+			if parts[owner] == nil {
+				parts[owner] = &peerpb.ForwardedRows{Edge: uint32(edge), IsUrgent: request.GetIsUrgent()}
+			}
+			part := parts[owner]
+			if count := len(part.Blocks); count == 0 || part.Blocks[count-1] != block {
+				part.Blocks, part.EpochMasks = append(part.Blocks, block), append(part.EpochMasks, 0)
+			}
+			part.EpochMasks[len(part.EpochMasks)-1] |= 1 << offset
+		}
+	}
+	owners := slices.Sorted(maps.Keys(parts))
+	replies := make([]*rowpb.SubmitResponse, len(owners))
+	var group errgroup.Group
+	for index, owner := range owners {
+		group.Go(func() (err error) {
+			if owner == s.member.Shard {
+				replies[index], err = s.storeBlocks(ctx, parts[owner])
+				return err
+			}
+			// A shard that is down defers its own minutes, and delays no other's.
+			if replies[index], err = s.member.ReadShardWithin(owner, forwardTimeout).SubmitRows(ctx, parts[owner]); err != nil {
+				replies[index] = &rowpb.SubmitResponse{}
+				for _, block := range parts[owner].GetBlocks() {
+					replies[index].DeferredMinutes = append(replies[index].DeferredMinutes, block.GetMinute())
+				}
+			}
+			return nil
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	response := &rowpb.SubmitResponse{}
+	for index, owner := range owners {
+		response.DeferredMinutes = append(response.DeferredMinutes, replies[index].GetDeferredMinutes()...)
+		response.Receipts = append(response.Receipts, &rowpb.Receipt{
+			Shard: uint32(owner), Generation: current.Recoveries().FindActivation(owner).Generation, Epoch: int64(traffic.EpochAt(s.member.ReadClock())),
+		})
+	}
+	return response, nil
+}
+
+// PeerHandler receives the blocks that other shards forward to a Service.
+type PeerHandler struct{ service *Service }
+
+// NewPeerHandler returns the handler of service.
+func NewPeerHandler(service *Service) PeerHandler { return PeerHandler{service} }
+
+// SubmitRows implements peerpb.CoordinatorServer. It never forwards again: if the catalogs differ, the minute is deferred.
+func (h PeerHandler) SubmitRows(ctx context.Context, request *peerpb.ForwardedRows) (*rowpb.SubmitResponse, error) {
+	return h.service.storeBlocks(ctx, request)
+}
+
+// storeBlocks returns once the writer has decided on the epochs of request.
+func (s *Service) storeBlocks(ctx context.Context, request *peerpb.ForwardedRows) (*rowpb.SubmitResponse, error) {
+	if !s.isActive() {
+		return nil, fmt.Errorf("%w of shard %d", errortype.ErrNotLeader, s.member.Shard)
+	}
+	if len(request.GetEpochMasks()) != len(request.GetBlocks()) {
+		return nil, fmt.Errorf("the request has %d epoch masks for %d blocks", len(request.GetEpochMasks()), len(request.GetBlocks()))
+	}
+	added := &submission{ForwardedRows: request, byteCount: proto.Size(request) + callOverheadBytes, done: make(chan struct{})}
+	if err := s.queue.push(added); err != nil {
+		return nil, err
+	}
+	select {
+	case <-added.done:
+		return &rowpb.SubmitResponse{DeferredMinutes: added.deferredMinutes}, added.err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func (s *Service) dropInvalidBlock(edge traffic.EdgeID, cause error) {
+	s.metrics.invalidBlocks.Inc()
+	s.invalidLog.Do(func() { s.member.Logger.Warn("sample rows refused", "edge", edge, "error", cause) })
+}

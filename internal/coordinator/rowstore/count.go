@@ -1,0 +1,272 @@
+package rowstore
+
+import (
+	"context"
+	"slices"
+
+	"github.com/rivermark/sketchmon/internal/parallel"
+	"github.com/rivermark/sketchmon/internal/stats/aggregate"
+	"github.com/rivermark/sketchmon/internal/stats/interval"
+	"github.com/rivermark/sketchmon/internal/stats/samplerow"
+	"github.com/rivermark/sketchmon/internal/stats/summary"
+	"github.com/rivermark/sketchmon/internal/traffic"
+)
+
+// A count reads the finest tier within these limits. They are the same on every coordinator, so that all give one answer.
+const (
+	// maxScannedRowCount limits the rows of the chunks that are opened, of which each counts as at least minChunkCost.
+	maxScannedRowCount, minChunkCost = 192 << 20, 1 << 10
+	// maxMatchedRowCount limits the rows that pass the filter, and maxKeyCount the keys of the table.
+	maxMatchedRowCount, maxKeyCount = 16 << 20, 2 << 20
+	// pilotDistance is the number of tiers between the one that may be read and the one that predicts its rows and keys.
+	pilotDistance = 3
+)
+
+// Query describes a table of the rows of a Selection.
+type Query struct {
+	// Dimension and Filter have only stored fields.
+	Dimension traffic.Dimension
+	Filter    traffic.Filter
+	// Keys, unless empty, restricts the table to these keys.
+	Keys []traffic.KeyRange
+	// CostShare is the query's share of the limits, in (0, 1]. The steps of a series divide them.
+	CostShare float64
+}
+
+// Count is the result of a Query.
+type Count struct {
+	// Table has the Scopes of a key that the query's filter selects. NarrowRow gives those of one key.
+	Table *aggregate.Table
+	// Tier is the coarsest that was read.
+	Tier int
+
+	selection *Selection
+	tier      int
+	stratum   samplerow.Stratum
+}
+
+// CountTotal returns a Count without entries, whose Scopes are those of the total of the edges' own samples.
+func (s *Selection) CountTotal() *Count {
+	return &Count{Table: &aggregate.Table{Scopes: s.computeScopes(s.Totals.GetSampleWeight())}}
+}
+
+func (s *Selection) computeScopes(weight uint64) aggregate.Scopes {
+	scopes := aggregate.Scopes{Packets: s.Totals.ComputeScope(traffic.Packets, s.scope.Fields), Bytes: s.Totals.ComputeScope(traffic.Bytes, s.scope.Fields)}
+	scopes.Packets.Weight, scopes.Bytes.Weight = s.Totals.ScaleWeight(weight, traffic.Packets), s.Totals.ScaleWeight(weight, traffic.Bytes)
+	return scopes
+}
+
+// Count returns the table of q. It can fail with ErrDeleted.
+func (s *Selection) Count(ctx context.Context, q Query) (*Count, error) {
+	count := &Count{selection: s}
+	for _, condition := range q.Filter {
+		count.stratum = count.stratum.Restrict(condition.Field.ID, condition.Values)
+	}
+	q.Keys = mergeRanges(q.Keys)
+	q.Filter = slices.Concat(q.Filter, encloseKeys(q.Dimension, q.Keys))
+	var err error
+	if count.tier, err = s.chooseTier(ctx, q); err != nil {
+		return nil, err
+	}
+	tables, err := s.sumRows(ctx, q, count.tier)
+	if err != nil {
+		return nil, err
+	}
+	sorted := make([]*aggregate.Table, len(tables))
+	parallel.Run(len(tables), func(index int) { sorted[index] = tables[index].sortEntries() })
+	count.Table, count.Tier = aggregate.Sum(sorted...), s.FindCoarsestTier(count.tier)
+	count.Table.Scopes = s.computeScopes(s.BoundWeight(count.stratum, count.tier))
+	return count, nil
+}
+
+// NarrowRow lowers the weight of row to the highest that its key can have. The key is of dimension, which may be derived from the table's.
+func (c *Count) NarrowRow(row *aggregate.Row, dimension traffic.Dimension, measure traffic.Measure) {
+	first, last, isKnown := decodeRange(dimension, row.Keys, row.Tuple)
+	if c.selection == nil || !isKnown {
+		return
+	}
+	stratum := c.stratum
+	for index, field := range dimension.Fields() {
+		stratum = stratum.Restrict(field.ID, traffic.ValueRange{First: first[index], Last: last[index]})
+	}
+	if stratum != c.stratum {
+		row.Scope.Weight = min(row.Scope.Weight, c.selection.Totals.ScaleWeight(c.selection.BoundWeight(stratum, c.tier), measure))
+	}
+}
+
+// decodeRange returns the values between which those of keys lie. tuple is that of a digest key, or nil.
+func decodeRange(dimension traffic.Dimension, keys traffic.KeyRange, tuple *traffic.Tuple) (first, last traffic.Tuple, isKnown bool) {
+	switch {
+	case tuple != nil:
+		return *tuple, *tuple, true
+	case keys.First.IsDigest():
+		return first, last, false
+	case dimension.IsPushable():
+		// A range of keys differs only in the last field.
+		index := len(dimension.Fields()) - 1
+		first[0].Low, last[0].Low = uint64(keys.First.Group), uint64(keys.Last.Group)
+		first[index].Low, last[index].Low = keys.First.Value, keys.Last.Value
+		return first, last, true
+	}
+	first, isKnown = dimension.DecodeKey(keys.First, nil)
+	return first, first, isKnown && keys.First == keys.Last
+}
+
+// encloseKeys returns conditions that every row with one of keys meets. They are faster to test, and exclude chunks.
+func encloseKeys(dimension traffic.Dimension, keys []traffic.KeyRange) (filter traffic.Filter) {
+	for position, keyRange := range keys {
+		first, last, isKnown := decodeRange(dimension, keyRange, nil)
+		if !isKnown {
+			return nil
+		}
+		for index, field := range dimension.Fields() {
+			if position == 0 {
+				filter = append(filter, traffic.Condition{Field: field, Values: traffic.ValueRange{First: first[index], Last: last[index]}})
+			}
+			values := &filter[index].Values
+			*values = traffic.NewValueRange(min(values.First.Low, first[index].Low), max(values.Last.Low, last[index].Low))
+		}
+	}
+	return filter
+}
+
+// mergeRanges returns the union of keys as ascending, disjoint ranges.
+func mergeRanges(keys []traffic.KeyRange) (merged []traffic.KeyRange) {
+	for _, next := range slices.SortedFunc(slices.Values(keys), func(a, b traffic.KeyRange) int { return a.First.Compare(b.First) }) {
+		if last := len(merged) - 1; last < 0 || !merged[last].Contains(next.First) {
+			merged = append(merged, next)
+		} else if merged[last].Last.Compare(next.Last) < 0 {
+			merged[last].Last = next.Last
+		}
+	}
+	return merged
+}
+
+// chooseTier returns the finest tier within the limits, or else the coarsest. A pilot scan of a much coarser tier
+// predicts the matching rows and their keys. It decides only among tiers in which the query has millions of rows.
+func (s *Selection) chooseTier(ctx context.Context, q Query) (tier int, _ error) {
+	const coarsestTier = samplerow.TierCount - 1
+	// These are the sums over each tier and the coarser ones.
+	var costs, rowCounts [samplerow.TierCount]float64
+	for _, chunk := range s.listChunks(q.Filter, 0) {
+		described := chunk.describe()
+		for including := range min(described.GetTier()+1, samplerow.TierCount) {
+			costs[including] += float64(max(described.GetRowCount(), minChunkCost))
+			rowCounts[including] += float64(described.GetRowCount())
+		}
+	}
+	for tier < coarsestTier && costs[tier] > q.CostShare*maxScannedRowCount {
+		tier++
+	}
+	if tier == coarsestTier || rowCounts[tier] <= min(maxKeyCount, q.CostShare*maxMatchedRowCount) {
+		return tier, nil
+	}
+	pilotTier := min(tier+pilotDistance, coarsestTier)
+	tables, err := s.sumRows(ctx, q, pilotTier)
+	if err != nil {
+		return 0, err
+	}
+	var matchedCount, singleCount, repeatedCount float64
+	rowCountsByKey := map[traffic.Key]int32{}
+	for _, table := range tables {
+		matchedCount += float64(table.matchedCount)
+		for index, entry := range table.entries {
+			rowCountsByKey[entry.Key] += table.rowCounts[index]
+		}
+	}
+	for _, rowCount := range rowCountsByKey {
+		if rowCount == 1 {
+			singleCount++
+		} else {
+			repeatedCount++
+		}
+	}
+	for ; tier < pilotTier; tier++ {
+		// By Good and Turing, a further row has a new key with at most the share of the keys that have one row.
+		growth := rowCounts[tier] / max(rowCounts[pilotTier], 1)
+		if matchedCount*growth <= q.CostShare*maxMatchedRowCount && repeatedCount+singleCount*growth <= maxKeyCount {
+			break
+		}
+	}
+	return tier, nil
+}
+
+// keyTable sums the rows of one worker.
+type keyTable struct {
+	query   *Query
+	fields  []*samplerow.FieldColumns
+	reader  traffic.KeyReader
+	indexes map[traffic.Key]int32
+	// rowCounts follows entries.
+	entries      []summary.Entry
+	rowCounts    []int32
+	dictionary   traffic.Dictionary
+	matchedCount int
+}
+
+// sumRows returns tables whose sum is that of q in tier.
+func (s *Selection) sumRows(ctx context.Context, q Query, tier int) ([]*keyTable, error) {
+	var fields []*samplerow.FieldColumns
+	var columns []int
+	for _, field := range q.Dimension.Fields() {
+		fields = append(fields, samplerow.FindColumns(field.ID))
+		columns = append(columns, samplerow.FindColumns(field.ID).ListIndexes()...)
+	}
+	tables := make([]*keyTable, parallel.CountWorkers())
+	err := s.Scan(ctx, q.Filter, tier, columns, len(tables), func(worker int) Visitor {
+		tables[worker] = &keyTable{query: &q, fields: fields, reader: traffic.NewKeyReader(q.Dimension), indexes: map[traffic.Key]int32{}, dictionary: traffic.Dictionary{}}
+		return tables[worker].addBatch
+	})
+	return slices.DeleteFunc(tables, func(table *keyTable) bool { return table == nil }), err
+}
+
+func (t *keyTable) addBatch(batch *Batch) {
+	t.matchedCount += len(batch.Indexes)
+	var tuple, previous traffic.Tuple
+	// position is the entry of previous, or -1 if the query excludes its key. Sorted rows often repeat a key.
+	var position int32
+	for rank, index := range batch.Indexes {
+		for field, columns := range t.fields {
+			tuple[field] = columns.ReadValue(batch.Rows, int(index))
+		}
+		if rank == 0 || tuple != previous {
+			position, previous = t.findEntry(&tuple), tuple
+		}
+		if position < 0 {
+			continue
+		}
+		weight, count := float64(batch.ComputeWeight(index)), float64(batch.Rows[samplerow.RowCount][index])
+		byteCount := float64(samplerow.ComputeRowBytes(batch.Rows, int(index)))
+		entry := &t.entries[position]
+		entry.Packets = entry.Packets.Add(interval.Estimate{Value: weight * count, Variance: weight * (weight - 1) * count})
+		entry.Bytes = entry.Bytes.Add(interval.Estimate{Value: weight * byteCount, Variance: weight * (weight - 1) * byteCount * byteCount / count})
+		t.rowCounts[position]++
+	}
+}
+
+// findEntry returns the index of the entry of tuple, which it may add, or -1 if the query excludes its key.
+func (t *keyTable) findEntry(tuple *traffic.Tuple) int32 {
+	key := t.reader.EncodeKey(tuple)
+	position, exists := t.indexes[key]
+	if exists {
+		return position
+	}
+	if keys := t.query.Keys; len(keys) > 0 {
+		index, _ := slices.BinarySearchFunc(keys, key, func(keys traffic.KeyRange, key traffic.Key) int { return keys.Last.Compare(key) })
+		if index == len(keys) || !keys[index].Contains(key) {
+			return -1
+		}
+	}
+	position = int32(len(t.entries))
+	t.indexes[key], t.entries, t.rowCounts = position, append(t.entries, summary.Entry{Key: key}), append(t.rowCounts, 0)
+	if key.IsDigest() {
+		t.dictionary[key] = *tuple
+	}
+	return position
+}
+
+// sortEntries consumes t.
+func (t *keyTable) sortEntries() *aggregate.Table {
+	slices.SortFunc(t.entries, func(a, b summary.Entry) int { return a.Key.Compare(b.Key) })
+	return &aggregate.Table{Entries: aggregate.NewEntries(t.entries), Dictionary: t.dictionary}
+}

@@ -1,0 +1,151 @@
+package rowstore
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/RoaringBitmap/roaring/v2"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rivermark/sketchmon/internal/stats/samplerow"
+	"github.com/rivermark/sketchmon/internal/traffic"
+	"github.com/rivermark/sketchmon/proto/rowpb"
+)
+
+const (
+	// maxChunkRowCount trades the size of a chunk's footer against the rows that a query of one customer decodes.
+	maxChunkRowCount = 1 << 13
+	// maxPageSectionCount holds 256 edges, which a query of one edge decodes.
+	maxPageSectionCount = 256 * samplerow.MinuteEpochCount
+	// keyBytes is about what the store adds to each value.
+	keyBytes = 32
+)
+
+// Builder collects the blocks of one segment.
+type Builder struct {
+	minute    traffic.Epoch
+	direction traffic.Direction
+	sections  []samplerow.Section
+	rows      samplerow.Frame
+	marker    *rowpb.Marker
+}
+
+// NewBuilder returns the builder of an empty segment, with memory for rowCount rows.
+func NewBuilder(minute traffic.Epoch, direction traffic.Direction, rowCount int) *Builder {
+	b := &Builder{minute: minute, direction: direction, rows: samplerow.RowLayout.NewFrame(), marker: &rowpb.Marker{}}
+	for column := range b.rows {
+		b.rows[column] = make([]uint64, 0, rowCount)
+	}
+	return b
+}
+
+// AddBlock adds the sections of block that isAdmitted accepts, and their rows. It modifies block.
+func (b *Builder) AddBlock(edge traffic.EdgeID, block *samplerow.Block, isAdmitted func(*samplerow.Section) bool) {
+	var isAdded [samplerow.MinuteEpochCount]bool
+	addedCount := 0
+	for _, section := range block.Sections {
+		if isAdded[section.EpochOffset] = isAdmitted(&section); isAdded[section.EpochOffset] {
+			section.Edge, section.Checksum = edge, 0
+			b.sections = append(b.sections, section)
+			addedCount++
+		}
+	}
+	if addedCount == 0 {
+		return
+	}
+	b.marker.RaisedWeights = samplerow.MergeWeights(b.marker.RaisedWeights, block.RaisedWeights)
+	for index := range block.Rows.Len() {
+		block.Rows[samplerow.RowEdge][index] = uint64(edge)
+	}
+	if addedCount == len(block.Sections) {
+		b.rows.AppendFrame(block.Rows)
+		return
+	}
+	for index, offset := range block.Rows[samplerow.RowEpochOffset] {
+		if isAdded[offset] {
+			b.rows.AppendElement(block.Rows, index)
+		}
+	}
+}
+
+// AddConflict states that two hosts have sent summaries as edge in an epoch. No answer then counts its rows.
+func (b *Builder) AddConflict(edge traffic.EdgeID, epochOffset int) {
+	b.marker.Conflicts = append(b.marker.Conflicts, &rowpb.Conflict{Edge: uint32(edge), EpochOffset: uint32(epochOffset)})
+}
+
+// IsEmpty reports whether the segment would change nothing.
+func (b *Builder) IsEmpty() bool { return len(b.sections) == 0 && len(b.marker.Conflicts) == 0 }
+
+// GetRows returns the rows so far. The caller must not modify them.
+func (b *Builder) GetRows() samplerow.Frame { return b.rows }
+
+// CountEdgeEpochs returns the number of sections so far.
+func (b *Builder) CountEdgeEpochs() int { return len(b.sections) }
+
+// Build returns the segment, and its cost without SentBytes. random assigns the rows to tiers. It consumes b.
+func (b *Builder) Build(random *rand.Rand) (_ *rowpb.Segment, cost samplerow.Cost, err error) {
+	segment := &rowpb.Segment{Minute: int64(b.minute), Direction: uint32(b.direction), Marker: b.marker}
+	cost.RowCount = float64(b.rows.Len())
+	for tier, indexes := range samplerow.AssignTiers(b.rows, random) {
+		// Chunks of equal size leave no small last one.
+		chunkCount := (len(indexes) + maxChunkRowCount - 1) / maxChunkRowCount
+		for number := range chunkCount {
+			rows := b.rows.SelectElements(indexes[number*len(indexes)/chunkCount : (number+1)*len(indexes)/chunkCount])
+			customers := rows[samplerow.RowCustomer]
+			b.marker.Chunks = append(b.marker.Chunks, &rowpb.Chunk{
+				Tier: uint32(tier), FirstCustomer: uint32(customers[0]), LastCustomer: uint32(customers[len(customers)-1]), RowCount: uint32(len(customers)),
+			})
+			encoded, encodeErr := encodeChunk(rows)
+			segment.Chunks, err = append(segment.Chunks, encoded), errors.Join(err, encodeErr)
+			if tier == 0 {
+				cost.FineBytes += float64(len(encoded) + keyBytes)
+			} else {
+				cost.CoarseBytes += float64(len(encoded) + keyBytes)
+			}
+		}
+	}
+	slices.SortFunc(b.sections, func(a, b samplerow.Section) int {
+		return cmp.Or(cmp.Compare(a.Edge, b.Edge), cmp.Compare(a.EpochOffset, b.EpochOffset))
+	})
+	for sections := range slices.Chunk(b.sections, maxPageSectionCount) {
+		b.marker.Pages = append(b.marker.Pages, &rowpb.Page{FirstEdge: uint32(sections[0].Edge), LastEdge: uint32(sections[len(sections)-1].Edge)})
+		page := samplerow.EncodeSections(sections)
+		segment.Pages = append(segment.Pages, page)
+		cost.CoarseBytes += float64(len(page) + keyBytes)
+	}
+	err = errors.Join(err, b.addGroups())
+	cost.CoarseBytes += float64(proto.Size(b.marker) + keyBytes)
+	return segment, cost, err
+}
+
+func (b *Builder) addGroups() error {
+	type sum struct {
+		edges  roaring.Bitmap
+		totals samplerow.Totals
+		rank   int
+	}
+	sums := map[samplerow.Attributes]*sum{}
+	for index := range b.sections {
+		section := &b.sections[index]
+		if sums[section.Attributes] == nil {
+			sums[section.Attributes] = &sum{rank: len(sums)}
+		}
+		sums[section.Attributes].edges.Add(uint32(section.Edge))
+		sums[section.Attributes].totals.Add(&section.Totals)
+	}
+	for _, key := range slices.SortedFunc(maps.Keys(sums), func(a, b samplerow.Attributes) int { return sums[a].rank - sums[b].rank }) {
+		sums[key].edges.RunOptimize()
+		edges, err := sums[key].edges.ToBytes()
+		if err != nil {
+			return err
+		}
+		b.marker.Groups = append(b.marker.Groups, &rowpb.Group{
+			EpochOffset: uint32(key.EpochOffset), CustomerMapDigest: key.CustomerMapDigest, ObservedFields: uint64(key.ObservedFields),
+			TableId: key.TableID, Degradation: uint32(key.Degradation), Edges: edges, Totals: sums[key].totals[:],
+		})
+	}
+	return nil
+}

@@ -1,0 +1,307 @@
+package rowstore
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/rivermark/sketchmon/internal/stats/coverage"
+	"github.com/rivermark/sketchmon/internal/stats/pull"
+	"github.com/rivermark/sketchmon/internal/stats/samplerow"
+	"github.com/rivermark/sketchmon/internal/traffic"
+	"github.com/rivermark/sketchmon/proto/rowpb"
+)
+
+// spanReader computes the Selection of a span, one minute after another.
+type spanReader struct {
+	*Selection
+	horizons *rowpb.Horizons
+	// changes descend by epoch. enrolled and exempt apply until the last one, and are replaced, never modified.
+	changes          []memberChange
+	enrolled, exempt *roaring.Bitmap
+	gaps             [len(gapReasons)]gapTracker
+	// sections is the memory of a decoded page.
+	sections []samplerow.Section
+}
+
+type memberChange struct {
+	epoch             traffic.Epoch
+	edge              uint32
+	isStart, isExempt bool
+}
+
+func newSpanReader(selection *Selection, horizons *rowpb.Horizons) *spanReader {
+	r := &spanReader{Selection: selection, horizons: horizons, enrolled: roaring.New(), exempt: roaring.New()}
+	for _, member := range r.scope.Members {
+		if first := max(member.First, r.scope.First); first < member.End && first <= r.scope.Last {
+			isExempt := !member.HasTraffic(r.scope.Direction)
+			r.changes = append(r.changes, memberChange{first, uint32(member.ID), true, isExempt})
+			if member.End <= r.scope.Last {
+				r.changes = append(r.changes, memberChange{member.End, uint32(member.ID), false, isExempt})
+			}
+		}
+	}
+	// The end of an edge's record precedes the start of its next one.
+	rank := func(change memberChange) traffic.Epoch {
+		if change.isStart {
+			return 2*change.epoch + 1
+		}
+		return 2 * change.epoch
+	}
+	slices.SortFunc(r.changes, func(a, b memberChange) int { return cmp.Compare(rank(b), rank(a)) })
+	return r
+}
+
+// advanceRoster makes enrolled and exempt those of epoch.
+func (r *spanReader) advanceRoster(epoch traffic.Epoch) {
+	isDue := func() bool { return len(r.changes) > 0 && r.changes[len(r.changes)-1].epoch <= epoch }
+	if !isDue() {
+		return
+	}
+	for r.enrolled, r.exempt = r.enrolled.Clone(), r.exempt.Clone(); isDue(); r.changes = r.changes[:len(r.changes)-1] {
+		change := r.changes[len(r.changes)-1]
+		if !change.isStart {
+			r.enrolled.Remove(change.edge)
+			r.exempt.Remove(change.edge)
+		} else if r.enrolled.Add(change.edge); change.isExempt {
+			r.exempt.Add(change.edge)
+		}
+	}
+	r.enrolled.RunOptimize()
+}
+
+// storedSegment is a segment as scanMarkers yields it.
+type storedSegment struct {
+	id     segmentID
+	marker *rowpb.Marker
+}
+
+func (r *spanReader) readMinutes(ctx context.Context) error {
+	minute := samplerow.FindMinute(r.scope.First)
+	var segments []storedSegment
+	readUntil := func(end traffic.Epoch) (err error) {
+		for ; minute < end && err == nil; minute += samplerow.MinuteEpochCount {
+			err, segments = errors.Join(ctx.Err(), r.readMinute(minute, segments)), segments[:0]
+		}
+		return err
+	}
+	err := scanMarkers(r.db, r.scope.Direction, max(minute, traffic.Epoch(r.horizons.GetFirstMinute())), max(r.scope.Last+1, traffic.Epoch(r.horizons.GetFirstMinute())), func(id segmentID, marker *rowpb.Marker) error {
+		err := readUntil(id.minute)
+		segments = append(segments, storedSegment{id, marker})
+		return err
+	})
+	if err == nil {
+		err = readUntil(r.scope.Last + 1)
+	}
+	for index := range r.gaps {
+		r.Gaps = r.gaps[index].advance(r.Gaps, r.scope.Last+1, nil, gapReasons[index])
+	}
+	return err
+}
+
+// epochFacts is what the segments of a minute state about one epoch of the scope. A nil bitmap is empty.
+type epochFacts struct {
+	// candidates are enrolled, and have no conflict.
+	enrolled, exempt, candidates *roaring.Bitmap
+	// stored has the candidates with a section, and counted those whose section counts.
+	stored, counted *roaring.Bitmap
+	gaps            [len(gapReasons)]*roaring.Bitmap
+}
+
+func unite(a, b *roaring.Bitmap) *roaring.Bitmap {
+	if a == nil {
+		return b
+	}
+	return roaring.Or(a, b)
+}
+
+func (f *epochFacts) addGap(reason traffic.Reason, edges *roaring.Bitmap) {
+	index := slices.Index(gapReasons[:], reason)
+	f.gaps[index] = unite(f.gaps[index], edges)
+}
+
+func (f *epochFacts) addConflicts(edges *roaring.Bitmap) {
+	if f.enrolled != nil && edges != nil && edges.Intersects(f.enrolled) {
+		f.addGap(traffic.ReasonIdentityConflict, roaring.And(edges, f.enrolled))
+		f.candidates = coverage.SubtractEdges(f.candidates, edges)
+	}
+}
+
+func (r *spanReader) readMinute(minute traffic.Epoch, segments []storedSegment) error {
+	var epochs [samplerow.MinuteEpochCount]epochFacts
+	first, last := max(minute, r.scope.First), min(minute+samplerow.MinuteEpochCount-1, r.scope.Last)
+	for epoch := first; epoch <= last; epoch++ {
+		r.advanceRoster(epoch)
+		epochs[epoch-minute] = epochFacts{enrolled: r.enrolled, exempt: r.exempt, candidates: r.enrolled}
+		if r.scope.FindConflicts != nil {
+			epochs[epoch-minute].addConflicts(r.scope.FindConflicts(epoch))
+		}
+	}
+	for _, segment := range segments {
+		for _, conflict := range segment.marker.GetConflicts() {
+			epochs[conflict.GetEpochOffset()].addConflicts(roaring.BitmapOf(conflict.GetEdge()))
+		}
+	}
+	for _, segment := range segments {
+		if err := r.readSegment(segment, &epochs); err != nil {
+			return err
+		}
+	}
+	for epoch := first; epoch <= last; epoch++ {
+		facts := &epochs[epoch-minute]
+		absent := facts.candidates
+		if facts.stored != nil {
+			absent = coverage.SubtractEdges(absent, facts.stored)
+		}
+		if exempt := roaring.And(absent, facts.exempt); !exempt.IsEmpty() {
+			r.exemptCount += int(exempt.GetCardinality())
+			absent, facts.counted = coverage.SubtractEdges(absent, exempt), unite(facts.counted, exempt)
+		}
+		facts.addGap(pull.ReasonNotRetained, absent)
+		if facts.counted != nil && facts.counted.AndCardinality(r.covered) < facts.counted.GetCardinality() {
+			r.covered = roaring.Or(r.covered, facts.counted)
+		}
+		for index, edges := range facts.gaps {
+			r.Gaps = r.gaps[index].advance(r.Gaps, epoch, edges, gapReasons[index])
+		}
+	}
+	return nil
+}
+
+// readSegment adds the groups of segment to epochs and to the selection.
+func (r *spanReader) readSegment(segment storedSegment, epochs *[samplerow.MinuteEpochCount]epochFacts) error {
+	selected := selectedSegment{id: segment.id, chunks: segment.marker.GetChunks(), edges: new([samplerow.MinuteEpochCount]*roaring.Bitmap)}
+	if segment.id.minute < selectHorizon(r.horizons, kindFineChunk) {
+		selected.minTier = 1
+	}
+	// unsummed has the counted edges whose totals a page has to supply.
+	var unsummed [samplerow.MinuteEpochCount]*roaring.Bitmap
+	isWhole, isEmpty := true, true
+	for _, group := range segment.marker.GetGroups() {
+		offset := group.GetEpochOffset()
+		stored, err := decodeEdges(group)
+		if err != nil {
+			return err
+		}
+		facts, edges := &epochs[offset], stored
+		if facts.candidates == nil || !stored.Intersects(facts.candidates) {
+			isWhole = false
+			continue
+		}
+		if stored.AndCardinality(facts.candidates) < stored.GetCardinality() {
+			edges, isWhole = roaring.And(stored, facts.candidates), false
+		}
+		facts.stored = unite(facts.stored, edges)
+		if reason := r.checkGroup(segment.id.minute, group); reason != "" {
+			facts.addGap(reason, edges)
+			isWhole = false
+			continue
+		}
+		isEmpty = false
+		facts.counted, selected.edges[offset] = unite(facts.counted, edges), unite(selected.edges[offset], edges)
+		r.CountedCount += int(edges.GetCardinality())
+		reason := samplerow.Degradation(group.GetDegradation()).Reason()
+		if reason != "" {
+			facts.addGap(reason, edges)
+		}
+		if edges != stored || reason != "" || r.scope.SumsEdges {
+			unsummed[offset] = unite(unsummed[offset], edges)
+			continue
+		}
+		var totals samplerow.Totals
+		copy(totals[:], group.GetTotals())
+		r.Totals.Add(&totals)
+		r.addLimits(limitsKey{group.GetTableId(), selected.minTier}, &totals, segment.marker.GetRaisedWeights())
+	}
+	if isWhole {
+		selected.edges = nil
+	}
+	if !isEmpty {
+		r.segments = append(r.segments, selected)
+	}
+	return r.sumPages(segment, &unsummed, selected.minTier)
+}
+
+// checkGroup returns the reason for which the scope cannot count group, or "".
+func (r *spanReader) checkGroup(minute traffic.Epoch, group *rowpb.Group) traffic.Reason {
+	switch {
+	case r.scope.Fields&^traffic.FieldSet(group.GetObservedFields()) != 0:
+		return pull.ReasonNotObserved
+	case r.scope.Fields.Contains(traffic.Customer) && group.GetCustomerMapDigest() != r.scope.FindMapDigest(minute+traffic.Epoch(group.GetEpochOffset())):
+		return traffic.ReasonConfigurationMismatch
+	default:
+		return ""
+	}
+}
+
+// sumPages adds the sections of edges, which is indexed by epoch offset.
+func (r *spanReader) sumPages(segment storedSegment, edges *[samplerow.MinuteEpochCount]*roaring.Bitmap, minTier int) error {
+	for index, page := range segment.marker.GetPages() {
+		isNeeded := slices.ContainsFunc(edges[:], func(ids *roaring.Bitmap) bool {
+			return ids != nil && ids.IntersectsWithInterval(uint64(page.GetFirstEdge()), uint64(page.GetLastEdge())+1)
+		})
+		if !isNeeded {
+			continue
+		}
+		err := visitValue(r.db, segment.id.encodePartKey(kindPage, index), func(value []byte) (err error) {
+			r.sections, err = samplerow.DecodeSections(r.sections[:0], value, maxPageSectionCount)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		var sum samplerow.Totals
+		for position := range r.sections {
+			section := &r.sections[position]
+			if ids := edges[section.EpochOffset]; ids != nil && ids.Contains(uint32(section.Edge)) {
+				sum.Add(&section.Totals)
+				if section.Degradation != samplerow.NotDegraded {
+					addEdgeTotals(r.losses, section.Edge, &section.Totals)
+				}
+				if r.scope.SumsEdges {
+					addEdgeTotals(r.EdgeTotals, section.Edge, &section.Totals)
+				}
+			}
+			// Nearly all sections of a page have one table.
+			if next := position + 1; sum != (samplerow.Totals{}) && (next == len(r.sections) || r.sections[next].TableID != section.TableID) {
+				r.Totals.Add(&sum)
+				r.addLimits(limitsKey{section.TableID, minTier}, &sum, segment.marker.GetRaisedWeights())
+				sum = samplerow.Totals{}
+			}
+		}
+	}
+	return nil
+}
+
+// gapTracker turns the edges that have one reason in each of successive epochs into gaps. Its work is that of the changes.
+type gapTracker struct {
+	// firstEpochs has the open gaps, and open their edges.
+	firstEpochs map[uint32]traffic.Epoch
+	open        *roaring.Bitmap
+}
+
+// advance appends to gaps those that end at epoch, in which edges have the reason. edges may be nil, and is retained.
+func (t *gapTracker) advance(gaps []Gap, epoch traffic.Epoch, edges *roaring.Bitmap, reason traffic.Reason) []Gap {
+	if edges == t.open || len(t.firstEpochs) == 0 && (edges == nil || edges.IsEmpty()) {
+		return gaps
+	}
+	if t.firstEpochs == nil {
+		t.firstEpochs, t.open = map[uint32]traffic.Epoch{}, roaring.New()
+	}
+	if edges == nil {
+		edges = roaring.New()
+	}
+	for edge := range roaring.Values(roaring.Xor(t.open, edges)) {
+		if first, isOpen := t.firstEpochs[edge]; isOpen {
+			gaps = append(gaps, Gap{traffic.EdgeID(edge), first, epoch, reason})
+			delete(t.firstEpochs, edge)
+		} else {
+			t.firstEpochs[edge] = epoch
+		}
+	}
+	t.open = edges
+	return gaps
+}

@@ -1,0 +1,137 @@
+package rowsender
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rivermark/sketchmon/internal/stats/samplerow"
+	"github.com/rivermark/sketchmon/internal/traffic"
+	"github.com/rivermark/sketchmon/internal/wait"
+	"github.com/rivermark/sketchmon/proto/rowpb"
+)
+
+const (
+	// A call has at most maxCallMinuteCount minutes, and no further one from callBytes on. An edge makes one in each epoch.
+	maxCallMinuteCount, callBytes = 64, 1 << 20
+	// callTimeout exceeds the leader's wait for the other edges, and for another shard.
+	callTimeout = 45 * time.Second
+	// finalRetryDelay separates the calls of Deliver after a failure.
+	finalRetryDelay = 500 * time.Millisecond
+)
+
+func (s *Sender) runDelivery(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-s.drawn:
+			_, _ = s.sendMinutes(ctx, false) // The minutes stay due, and the uplink reports its own failures.
+		}
+	}
+}
+
+// Deliver is Stop, after which it sends every spooled row, until ctx ends. An edge that leaves calls it after its last summary.
+func (s *Sender) Deliver(ctx context.Context) {
+	s.cancel()
+	s.workers.Wait()
+	s.fetchTables(ctx)
+	s.Stop()
+	for ctx.Err() == nil {
+		hasSent, err := s.sendMinutes(ctx, true)
+		if err != nil {
+			wait.Sleep(ctx, finalRetryDelay)
+		} else if !hasSent {
+			return
+		}
+	}
+	s.config.Logger.Warn("sample rows are undelivered; queries of their epochs lack this edge unless the summaries answer them")
+}
+
+// listSendableMinutes returns the due minutes that will get no further rows, and whose summaries the shards have.
+func (s *Sender) listSendableMinutes(isFinal bool) []traffic.Epoch {
+	minutes := s.spool.listDueMinutes(time.Now(), s.link.MayLackRows)
+	if !isFinal {
+		last := s.findLastDueEpoch()
+		minutes = slices.DeleteFunc(minutes, func(minute traffic.Epoch) bool { return minute+samplerow.MinuteEpochCount-1 > last })
+	}
+	if len(minutes) == 0 {
+		return nil
+	}
+	isWaiting := map[traffic.Epoch]bool{}
+	for _, epoch := range s.config.ListUnsentEpochs() {
+		isWaiting[samplerow.FindMinute(epoch)] = true
+	}
+	// A summary gets its mark before it is sent.
+	s.spoolClockMarks()
+	return slices.DeleteFunc(minutes, func(minute traffic.Epoch) bool { return isWaiting[minute] })
+}
+
+// sendMinutes makes at most one call.
+func (s *Sender) sendMinutes(ctx context.Context, isFinal bool) (hasSent bool, _ error) {
+	request := &rowpb.SubmitRequest{IsUrgent: isFinal}
+	sizes := map[traffic.Epoch]int64{}
+	requestBytes := 0
+	for _, minute := range s.listSendableMinutes(isFinal) {
+		if len(sizes) == maxCallMinuteCount || requestBytes >= callBytes {
+			break
+		}
+		records, size, err := s.spool.readRecords(minute)
+		blocks := mergeRecords(records)
+		if s.reportSpoolError(err); len(blocks) == 0 {
+			s.spool.postpone(minute, time.Now())
+			continue
+		}
+		sizes[minute], request.Blocks = size, append(request.Blocks, blocks...)
+		for _, block := range blocks {
+			requestBytes += proto.Size(block)
+		}
+	}
+	if len(sizes) == 0 {
+		return false, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	response, err := s.link.SubmitRows(ctx, request)
+	if err != nil {
+		return true, err
+	}
+	for minute, size := range sizes {
+		if len(response.GetReceipts()) == 0 || slices.Contains(response.GetDeferredMinutes(), int64(minute)) {
+			s.spool.postpone(minute, time.Now())
+		} else {
+			s.reportSpoolError(s.spool.acknowledge(minute, size, response.GetReceipts()))
+		}
+	}
+	return true, nil
+}
+
+// mergeRecords returns one block for each direction of a minute's records. It omits a block that it cannot decode.
+func mergeRecords(records []*rowpb.SpoolRecord) (messages []*rowpb.Block) {
+	var blocks [traffic.DirectionCount]*samplerow.Block
+	var unverifiedEpochs []int64
+	for _, record := range records {
+		unverifiedEpochs = append(unverifiedEpochs, record.GetUnverifiedEpochs()...)
+		switch block, err := samplerow.DecodeBlock(record.GetBlock()); {
+		case err != nil:
+		case blocks[block.Direction] == nil:
+			blocks[block.Direction] = block
+		default:
+			blocks[block.Direction].Append(block)
+		}
+	}
+	for _, block := range blocks {
+		if block == nil {
+			continue
+		}
+		for _, epoch := range unverifiedEpochs {
+			if section := block.FindSection(int(traffic.Epoch(epoch) - block.Minute)); section != nil {
+				section.Degradation = samplerow.ClockUnverified
+			}
+		}
+		messages = append(messages, block.Encode())
+	}
+	return messages
+}

@@ -1,0 +1,192 @@
+package rowsender
+
+import (
+	"context"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rivermark/sketchmon/internal/edge/samples"
+	"github.com/rivermark/sketchmon/internal/stats/pull"
+	"github.com/rivermark/sketchmon/internal/stats/samplerow"
+	"github.com/rivermark/sketchmon/internal/traffic"
+	"github.com/rivermark/sketchmon/proto/rowpb"
+)
+
+const (
+	lastEpoch traffic.Epoch = math.MaxInt32 * 2
+	// maxPlanCount exceeds the plans that arrive between an epoch's own and its draw.
+	maxPlanCount = 4
+	// maxRiseAge is the distance in epochs from which a plan's risen customers no longer apply.
+	maxRiseAge   = samplerow.MinuteEpochCount
+	fetchTimeout = time.Second
+)
+
+// SealedEpoch describes the summary of an epoch.
+type SealedEpoch struct {
+	Epoch traffic.Epoch
+	// Digest and Checksum are the results of pull.ComputeDigest and summary.ComputeChecksum.
+	Digest   uint64
+	Checksum uint32
+	// CustomerMapDigests is indexed by direction.
+	CustomerMapDigests [traffic.DirectionCount]uint64
+}
+
+// AddEpoch makes the sender draw the rows of an epoch that the sample memories have committed. It never blocks.
+func (s *Sender) AddEpoch(sealed SealedEpoch) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	// The sample memories have deleted any older epoch.
+	s.undrawn = append(s.undrawn[max(len(s.undrawn)-pull.MaxEpochCount, 0):], sealed)
+}
+
+// MarkClockUnverified states that the summary of epoch is sent with that mark. It never blocks.
+func (s *Sender) MarkClockUnverified(epoch traffic.Epoch) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.unverifiedEpochs = append(s.unverifiedEpochs, epoch)
+}
+
+// AddPlans takes the leader's plans of an epoch. It never blocks.
+func (s *Sender) AddPlans(plans *rowpb.Plans) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.plans = append(s.plans[max(len(s.plans)+1-maxPlanCount, 0):], plans)
+}
+
+// selectPlan returns the plan of direction whose epoch is nearest to epoch, or nil if there is none.
+func (s *Sender) selectPlan(epoch traffic.Epoch, direction traffic.Direction) (selected *rowpb.Plan) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	minDistance := traffic.Epoch(math.MaxInt64)
+	for _, plans := range s.plans {
+		offset := epoch - traffic.Epoch(plans.GetEpoch())
+		if distance := max(offset, -offset); distance <= minDistance && int(direction) < len(plans.GetDirections()) && plans.GetDirections()[direction].GetBaseWeight() > 0 {
+			selected, minDistance = plans.GetDirections()[direction], distance
+		}
+	}
+	if selected != nil && minDistance >= maxRiseAge {
+		selected = proto.CloneOf(selected)
+		selected.RisenCustomers, selected.RisenWeights = nil, nil
+	}
+	return selected
+}
+
+// fetchTables replaces each table that the newest plan does not name. After a failure, the earlier one serves.
+func (s *Sender) fetchTables(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	defer cancel()
+	for direction, memory := range s.config.Memories {
+		plan := s.selectPlan(traffic.EpochAt(s.config.Now()), traffic.Direction(direction))
+		if memory == nil || plan.GetTableId() == 0 || plan.GetTableId() == s.tables[direction].ID {
+			continue
+		}
+		message, err := s.link.FetchRowTable(ctx, &rowpb.TableRequest{Id: plan.GetTableId(), Direction: uint32(direction)})
+		if err != nil {
+			continue
+		}
+		if table, err := samplerow.DecodeTable(message); err != nil {
+			s.config.Logger.Error("table of sample rows ignored", "error", err)
+		} else {
+			s.tables[direction] = table
+			s.storePlan(traffic.Direction(direction), plan, message)
+		}
+	}
+}
+
+func (s *Sender) formatPlanPath(direction traffic.Direction) string {
+	return filepath.Join(s.spool.directory, "plan-"+direction.String())
+}
+
+// storePlan writes a plan and its table, for a run that starts without a coordinator.
+func (s *Sender) storePlan(direction traffic.Direction, plan *rowpb.Plan, table *rowpb.Table) {
+	err := os.MkdirAll(s.spool.directory, 0o700)
+	if err == nil {
+		err = os.WriteFile(s.formatPlanPath(direction), appendRecord(appendRecord(nil, plan), table), 0o600)
+	}
+	s.reportSpoolError(err)
+}
+
+// loadPlan reads what storePlan has written. A leader replaces what is lost or damaged.
+func (s *Sender) loadPlan() {
+	stored := &rowpb.Plans{Directions: make([]*rowpb.Plan, traffic.DirectionCount)}
+	for direction := range s.tables {
+		data, _ := os.ReadFile(s.formatPlanPath(traffic.Direction(direction)))
+		plan, message := &rowpb.Plan{}, &rowpb.Table{}
+		data, hasPlan := cutRecord(data, plan)
+		if _, hasTable := cutRecord(data, message); hasPlan && hasTable {
+			stored.Directions[direction] = plan
+			s.tables[direction], _ = samplerow.DecodeTable(message) // After an error it is the empty table.
+		}
+	}
+	// Its epoch is 0, so any other plan has precedence.
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.plans = slices.Insert(s.plans, 0, stored)
+}
+
+// drawEpochs spools the rows of the sealed epochs up to last. An epoch waits while one of its directions has no plan.
+func (s *Sender) drawEpochs(last traffic.Epoch) {
+	s.mutex.Lock()
+	undrawn := slices.Clone(s.undrawn)
+	s.mutex.Unlock()
+	for _, sealed := range undrawn {
+		if sealed.Epoch > last || !s.drawEpoch(sealed) {
+			continue
+		}
+		s.mutex.Lock()
+		s.undrawn = slices.DeleteFunc(s.undrawn, func(other SealedEpoch) bool { return other == sealed })
+		s.mutex.Unlock()
+	}
+	s.spoolClockMarks()
+}
+
+func (s *Sender) spoolClockMarks() {
+	s.markMutex.Lock()
+	defer s.markMutex.Unlock()
+	s.mutex.Lock()
+	epochs := s.unverifiedEpochs
+	s.unverifiedEpochs = nil
+	s.mutex.Unlock()
+	for _, epoch := range epochs {
+		s.reportSpoolError(s.spool.addRecord(samplerow.FindMinute(epoch), &rowpb.SpoolRecord{UnverifiedEpochs: []int64{int64(epoch)}}))
+	}
+}
+
+func (s *Sender) drawEpoch(sealed SealedEpoch) (isDrawn bool) {
+	var plans [traffic.DirectionCount]*rowpb.Plan
+	for direction, memory := range s.config.Memories {
+		if plans[direction] = s.selectPlan(sealed.Epoch, traffic.Direction(direction)); memory != nil && plans[direction] == nil {
+			return false
+		}
+	}
+	for direction, memory := range s.config.Memories {
+		if memory == nil {
+			continue
+		}
+		plan, table := plans[direction], &s.tables[direction]
+		if table.ID == 0 {
+			// Every customer would have the weight of a small one.
+			plan = proto.CloneOf(plan)
+			plan.FloorWeight = plan.GetBaseWeight()
+		}
+		var block *samplerow.Block
+		memory.Read(sealed.Epoch, 1, func(epochs []*samples.Epoch) {
+			if e := epochs[0]; e != nil && e.Digest == sealed.Digest {
+				block = samplerow.Draw(samplerow.Population{
+					Epoch: sealed.Epoch, Direction: traffic.Direction(direction), Totals: e.Totals, Unobserved: e.Unobserved,
+					Probability: e.Probability, RetainedProbability: e.RetainedProbability, Samples: e.DrawSamples(e.RetainedProbability, s.random.Uint64()),
+					CustomerMapDigest: sealed.CustomerMapDigests[direction], Checksum: sealed.Checksum,
+				}, plan, table, s.random)
+			}
+		})
+		if block != nil {
+			s.reportSpoolError(s.spool.addRecord(block.Minute, &rowpb.SpoolRecord{Block: block.Encode()}))
+		}
+	}
+	return true
+}

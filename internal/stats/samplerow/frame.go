@@ -1,0 +1,203 @@
+package samplerow
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+
+	"github.com/klauspost/compress/flate"
+	"google.golang.org/protobuf/encoding/protowire"
+)
+
+// Frame is a table of integers, as columns of equal length.
+type Frame [][]uint64
+
+// Len returns the number of elements in each column.
+func (f Frame) Len() int { return len(f[0]) }
+
+// AppendElement appends the element of source at index. source has the same columns.
+func (f Frame) AppendElement(source Frame, index int) {
+	for column := range f {
+		f[column] = append(f[column], source[column][index])
+	}
+}
+
+// AppendFrame appends every element of source, which has the same columns.
+func (f Frame) AppendFrame(source Frame) {
+	for column := range f {
+		f[column] = append(f[column], source[column]...)
+	}
+}
+
+// SelectElements returns a new frame with the elements at indexes.
+func (f Frame) SelectElements(indexes []int32) Frame {
+	selected := make(Frame, len(f))
+	for column, values := range f {
+		selected[column] = make([]uint64, len(indexes))
+		for position, index := range indexes {
+			selected[column][position] = values[index]
+		}
+	}
+	return selected
+}
+
+// Layout has the stored ID of each column of a kind of Frame. A decoder skips an ID that its
+// Layout lacks, and reads zeros for one that the data lacks, so a release can add columns.
+type Layout []uint64
+
+// NewFrame returns an empty frame.
+func (l Layout) NewFrame() Frame { return make(Frame, len(l)) }
+
+// The low bits of a column's tag. The rest is its ID.
+const (
+	flagConstant = 1 << iota
+	flagDelta
+	flagDeflated
+	flagBits = iota
+)
+
+// minDeflatedBytes is the size from which a column can repay a Huffman table.
+const minDeflatedBytes = 96
+
+var (
+	errMalformedFrame = errors.New("the frame is malformed")
+
+	compressors = sync.Pool{New: func() any {
+		writer, _ := flate.NewWriter(nil, flate.DefaultCompression) // The level is valid.
+		return writer
+	}}
+	decompressors = sync.Pool{New: func() any { return flate.NewReader(nil) }}
+)
+
+// Encode returns frame in the format of docs/internals/formats/sample-rows.md.
+func (l Layout) Encode(frame Frame) []byte {
+	data := binary.AppendUvarint(nil, uint64(frame.Len()))
+	var offsets, deltas []byte
+	for column, values := range frame {
+		if len(values) == 0 {
+			break
+		}
+		tag, base := l[column]<<flagBits, slices.Min(values)
+		if slices.Max(values) == base {
+			if base != 0 {
+				data = binary.AppendUvarint(binary.AppendUvarint(data, tag|flagConstant), base)
+			}
+			continue
+		}
+		offsets, deltas = offsets[:0], deltas[:0]
+		previous := base
+		for _, value := range values {
+			offsets, deltas = binary.AppendUvarint(offsets, value-base), binary.AppendVarint(deltas, int64(value-previous))
+			previous = value
+		}
+		payload, flags := deflateIfShorter(offsets)
+		if other, otherFlags := deflateIfShorter(deltas); len(other) < len(payload) {
+			payload, flags = other, otherFlags|flagDelta
+		}
+		data = protowire.AppendBytes(binary.AppendUvarint(binary.AppendUvarint(data, tag|flags), base), payload)
+	}
+	return data
+}
+
+func deflateIfShorter(payload []byte) (_ []byte, flags uint64) {
+	if len(payload) < minDeflatedBytes {
+		return payload, 0
+	}
+	var deflated bytes.Buffer
+	writer := compressors.Get().(*flate.Writer)
+	defer compressors.Put(writer)
+	writer.Reset(&deflated)
+	_, _ = writer.Write(payload) // A bytes.Buffer never fails.
+	_ = writer.Close()
+	if deflated.Len() >= len(payload) {
+		return payload, 0
+	}
+	return deflated.Bytes(), flagDeflated
+}
+
+// CountElements returns the length of an encoded frame, or an error if that exceeds maxLength.
+func CountElements(data []byte, maxLength int) (int, error) {
+	length, size := binary.Uvarint(data)
+	if size <= 0 {
+		return 0, errMalformedFrame
+	}
+	if length > uint64(maxLength) {
+		return 0, fmt.Errorf("the frame has %d elements, more than %d", length, maxLength)
+	}
+	return int(length), nil
+}
+
+// Decode is the inverse of Encode. It refuses a frame of more than maxLength elements.
+func (l Layout) Decode(data []byte, maxLength int) (Frame, error) {
+	length, err := CountElements(data, maxLength)
+	if err != nil {
+		return nil, err
+	}
+	frame, values := l.NewFrame(), make([]uint64, length*len(l))
+	for column := range frame {
+		frame[column], values = values[:length:length], values[length:]
+	}
+	isTruncated := false
+	readUvarint := func() uint64 {
+		value, size := binary.Uvarint(data)
+		isTruncated = isTruncated || size <= 0
+		data = data[max(size, 0):]
+		return value
+	}
+	for readUvarint(); len(data) > 0; {
+		tag, base := readUvarint(), readUvarint()
+		var payloadSize uint64
+		if tag&flagConstant == 0 {
+			payloadSize = readUvarint()
+		}
+		if isTruncated || payloadSize > uint64(len(data)) {
+			return nil, errMalformedFrame
+		}
+		if column := slices.Index(l, tag>>flagBits); column >= 0 {
+			if err := decodeColumn(frame[column], tag, base, data[:payloadSize]); err != nil {
+				return nil, fmt.Errorf("column %d: %w", tag>>flagBits, err)
+			}
+		}
+		data = data[payloadSize:]
+	}
+	return frame, nil
+}
+
+func decodeColumn(values []uint64, tag, base uint64, payload []byte) (err error) {
+	if tag&flagConstant != 0 {
+		for index := range values {
+			values[index] = base
+		}
+		return nil
+	}
+	if tag&flagDeflated != 0 {
+		reader := decompressors.Get().(io.Reader)
+		defer decompressors.Put(reader)
+		if err = reader.(flate.Resetter).Reset(bytes.NewReader(payload), nil); err == nil {
+			payload, err = io.ReadAll(io.LimitReader(reader, int64(len(values))*binary.MaxVarintLen64+1))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	for index := range values {
+		offset, size := binary.Uvarint(payload)
+		if size <= 0 {
+			return errMalformedFrame
+		}
+		if payload = payload[size:]; tag&flagDelta == 0 {
+			values[index] = base + offset
+		} else {
+			base += uint64(protowire.DecodeZigZag(offset))
+			values[index] = base
+		}
+	}
+	if len(payload) > 0 {
+		return errMalformedFrame
+	}
+	return nil
+}
