@@ -114,8 +114,8 @@ func (m model) computeEdgeError(target packetTarget, r rates) float64 {
 	scope := &interval.Scope{Weight: m.computeExtraWeight(rates{r.weight, r.weight + step})}
 	variance := target.floor*m.computeSlope(r.weight) + step*r.quantum/18
 	if target.isBytes() {
-		// Rounding the mean length adds at most one step squared.
-		variance += scope.Weight * scope.Weight
+		// Rounding the mean length adds at most the square of half a step.
+		variance += scope.Weight * scope.Weight / 4
 		scope.Weight = max(scope.Weight, target.scaleWeight(m.computeExtraWeight(rates{weight: r.weight})))
 	}
 	return target.computeError(target.floor, variance, scope)

@@ -121,13 +121,13 @@ func (m model) computeScopeSlack(strata []stratum, target scopeTarget, limit sco
 
 func (m model) computePartSlack(strata []stratum, target *packetTarget, limit scopeLimit) float64 {
 	largest := rates{weight: limit.Weight}
-	variance := scopeVariance{target: target, scopeWeight: limit.Weight}
+	variance := m.computeSamplingVariance(target, limit.Weight)
 	for i := range strata {
 		r := strata[i].limitRates(limit.computeRates(&strata[i]))
-		variance.addEdges(r, strata[i].Count, m.computeForcedVariance(&strata[i]))
+		variance += strata[i].Count*target.computeExcess(r, limit.Weight) + m.computeForcedVariance(&strata[i])
 		largest.quantum = max(largest.quantum, r.quantum, strata[i].forcedWeight)
 	}
-	return target.computeSlack(target.computeError(target.floor, variance.computeTotal(m), &interval.Scope{Weight: target.scaleWeight(m.computeExtraWeight(largest))}))
+	return target.computeSlack(target.computeError(target.floor, variance, &interval.Scope{Weight: target.scaleWeight(m.computeExtraWeight(largest))}))
 }
 
 // narrowAll makes limit permanent for strata.
@@ -151,11 +151,11 @@ func (m model) computeScopeError(strata []stratum, target packetTarget) float64 
 	}
 	// Any scope weight from the largest one up gives a valid bound.
 	computeVariance := func(scopeWeight float64) float64 {
-		variance := scopeVariance{target: &target, scopeWeight: scopeWeight}
+		variance := m.computeSamplingVariance(&target, scopeWeight)
 		for i := range strata {
-			variance.addEdges(strata[i].rates, strata[i].Count, m.computeForcedVariance(&strata[i]))
+			variance += strata[i].Count*target.computeExcess(strata[i].rates, scopeWeight) + m.computeForcedVariance(&strata[i])
 		}
-		return variance.computeTotal(m)
+		return variance
 	}
 	variance := computeVariance(findCheapest(largest.weight, max(largest.weight, largest.quantum), computeVariance))
 	return target.computeError(target.floor, variance, &interval.Scope{Weight: target.scaleWeight(m.computeExtraWeight(largest))})

@@ -17,22 +17,25 @@ type model struct {
 	minSize, maxSize                    float64
 	hasExactBytes, hasExemptKeys        bool
 	hasFineLengths, hasSlopeCodes       bool
+	// boundsLongestSample is false after compaction, and in the summaries of releases up to 94e35a2e, whose answers must not change.
+	boundsLongestSample bool
 }
 
 func (t *Table) newModel() model {
 	return model{
-		quantizer:          t.quantizer,
-		unlisted:           t.unlisted,
-		weight:             t.Header.computeCountWeight(),
-		sampleWeight:       t.Header.SampleWeight(),
-		compactionVariance: t.compactionVariance,
-		compactionSlope:    float64(t.threshold - 1),
-		minSize:            float64(t.Header.MinSampledBytes),
-		maxSize:            float64(t.Header.MaxSampledBytes),
-		hasExactBytes:      t.hasExactBytes(),
-		hasExemptKeys:      t.hasExemptKeys,
-		hasFineLengths:     t.Header.HasFineLengths,
-		hasSlopeCodes:      t.hasSlopeCodes(),
+		quantizer:           t.quantizer,
+		unlisted:            t.unlisted,
+		weight:              t.Header.computeCountWeight(),
+		sampleWeight:        t.Header.SampleWeight(),
+		compactionVariance:  t.compactionVariance,
+		compactionSlope:     float64(t.threshold - 1),
+		minSize:             float64(t.Header.MinSampledBytes),
+		maxSize:             float64(t.Header.MaxSampledBytes),
+		hasExactBytes:       t.hasExactBytes(),
+		hasExemptKeys:       t.hasExemptKeys,
+		hasFineLengths:      t.Header.HasFineLengths,
+		boundsLongestSample: t.threshold == 1 && (t.Header.Budget.IsSet || t.Header.HasFineLengths),
+		hasSlopeCodes:       t.hasSlopeCodes(),
 	}
 }
 
@@ -122,7 +125,7 @@ func (m *model) computeCompactionVariance(count float64, isPromoted bool) float6
 // are at most 80 bytes long.
 func (m *model) computeByteVariance(variance, compaction, excessSize, maxExcessBytes float64) float64 {
 	high := m.maxSize
-	if m.compactionSlope == 0 {
+	if m.boundsLongestSample {
 		high = min(high, m.minSize+maxExcessBytes)
 	}
 	// Lengths in [low, high] with mean s have a mean square of at most low^2 + (s - low)(high + low).

@@ -75,9 +75,8 @@ func (q *quantizer) countSizeBits(level uint64, isFine bool) uint {
 		length := uint(bits.Len64(level + 1))
 		width = max(1+length/2, length-1)
 	}
-	// A second bit would raise the stated variance of a single sample.
-	if isFine && level > 0 {
-		width++
+	if isFine {
+		width += 2
 	}
 	return min(width, maxSizeBits)
 }
