@@ -49,7 +49,7 @@ type Header struct {
 	KeyList           ListReference
 	// MinSampledBytes and MaxSampledBytes bound the length of every sampled packet.
 	MinSampledBytes, MaxSampledBytes uint32
-	// HasFineLengths gives the entries' mean packet lengths one more bit. That removes most of the variance that rounding them
+	// HasFineLengths gives the entries' mean packet lengths two more bits. That removes most of the variance that rounding them
 	// adds to bytes. It is set only under a byte target, because it adds bytes to the summary (journal/allocation-byte-targets.md).
 	HasFineLengths bool
 	// FilterFields is not encoded. On the reply to a pull, it has the fields that the pull reads, which its table may lack.
