@@ -18,6 +18,8 @@ const testEpoch = 7
 
 var testSchema = sketch.Schema{Kind: traffic.SketchKeyed, Dimensions: []traffic.Dimension{traffic.Customer, traffic.CustomerDstPort}, CustomerMapDigest: 9}
 
+var singleSchema = sketch.Schema{Kind: testSchema.Kind, Dimensions: testSchema.Dimensions[:1], CustomerMapDigest: testSchema.CustomerMapDigest}
+
 // flow is packetCount packets of one customer and one length.
 type flow struct{ customer, packetCount, length uint64 }
 
