@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -37,9 +38,44 @@ var (
 // acknowledgeFunc must not block: it runs on the submitting goroutine, or on one that has a whole batch to acknowledge.
 type acknowledgeFunc func(outcome ingestpb.Acknowledgement_Outcome, detail string)
 
+// queuedSummary is one summary, or else a bundle, of which Summary has only the Epoch.
 type queuedSummary struct {
 	store.Summary
 	acknowledge acknowledgeFunc
+	bundle      *queuedBundle
+}
+
+func (s *queuedSummary) appendTo(summaries []store.Summary) []store.Summary {
+	if s.bundle != nil {
+		return append(summaries, s.bundle.members...)
+	}
+	return append(summaries, s.Summary)
+}
+
+func (s *queuedSummary) countSummaries() int {
+	if s.bundle != nil {
+		return len(s.bundle.members)
+	}
+	return 1
+}
+
+func (s *queuedSummary) countBytes() int {
+	if s.bundle != nil {
+		return s.bundle.byteCount
+	}
+	return len(s.Data)
+}
+
+// finish acknowledges s. outcomes has countSummaries elements, unless err is set.
+func (s *queuedSummary) finish(outcomes []store.Outcome, err error) {
+	switch {
+	case s.bundle != nil:
+		s.bundle.finish(outcomes, err)
+	case err != nil:
+		s.acknowledge(ingestpb.Acknowledgement_OUTCOME_RETRY, err.Error())
+	default:
+		s.acknowledge(describeOutcome(outcomes[0]))
+	}
 }
 
 // commitQueue batches summaries into log entries. An entry holds whatever arrived while the
@@ -65,15 +101,21 @@ func newCommitQueue(limits queueLimits, log Log, metrics queueMetrics) *commitQu
 
 // submit never blocks. acknowledge is called once, unless the queue stops first.
 func (q *commitQueue) submit(summary store.Summary, acknowledge acknowledgeFunc) {
-	if q.addQueuedBytes(len(summary.Data)) <= q.limits.totalBytes {
+	q.enqueue(queuedSummary{Summary: summary, acknowledge: acknowledge})
+}
+
+var errQueueFull = errors.New("the commit queue is full")
+
+func (q *commitQueue) enqueue(queued queuedSummary) {
+	if q.addQueuedBytes(queued.countBytes()) <= q.limits.totalBytes {
 		select {
-		case q.waiting <- queuedSummary{summary, acknowledge}:
+		case q.waiting <- queued:
 			return
 		default:
 		}
 	}
-	q.addQueuedBytes(-len(summary.Data))
-	acknowledge(ingestpb.Acknowledgement_OUTCOME_RETRY, "the commit queue is full")
+	q.addQueuedBytes(-queued.countBytes())
+	queued.finish(nil, errQueueFull)
 }
 
 func (q *commitQueue) addQueuedBytes(delta int) int {
@@ -94,12 +136,12 @@ func (q *commitQueue) run(ctx context.Context) {
 			return
 		case first := <-q.waiting:
 			slots <- struct{}{} // every proposal ends with ctx
-			batch, size := q.fillBatch(first, proposalTime.Add(entryInterval))
+			batch, summaryCount, size := q.fillBatch(first, proposalTime.Add(entryInterval))
 			proposalTime = time.Now()
-			q.proposedCount.Add(int64(len(batch)))
+			q.proposedCount.Add(int64(summaryCount))
 			proposals.Go(func() {
 				result := q.proposeBatch(ctx, batch)
-				q.proposedCount.Add(-int64(len(batch)))
+				q.proposedCount.Add(-int64(summaryCount))
 				<-slots
 				acknowledgeBatch(batch, result)
 				q.addQueuedBytes(-size)
@@ -109,8 +151,8 @@ func (q *commitQueue) run(ctx context.Context) {
 }
 
 // fillBatch adds the waiting summaries to first, and until deadline also the awaited ones.
-func (q *commitQueue) fillBatch(first queuedSummary, deadline time.Time) (batch []queuedSummary, size int) {
-	batch, size = []queuedSummary{first}, len(first.Data)
+func (q *commitQueue) fillBatch(first queuedSummary, deadline time.Time) (batch []queuedSummary, summaryCount, size int) {
+	batch, summaryCount, size = []queuedSummary{first}, first.countSummaries(), first.countBytes()
 	awaitedCount := 0
 	if q.countAwaited != nil {
 		// In this order, a proposal that finishes meanwhile shortens the wait.
@@ -119,16 +161,16 @@ func (q *commitQueue) fillBatch(first queuedSummary, deadline time.Time) (batch 
 	}
 	timer := time.NewTimer(time.Until(deadline))
 	defer timer.Stop()
-	for size < q.limits.entryBytes && (len(q.waiting) > 0 || len(batch) < awaitedCount) {
+	for size < q.limits.entryBytes && (len(q.waiting) > 0 || summaryCount < awaitedCount) {
 		select {
 		case next := <-q.waiting:
 			batch = append(batch, next)
-			size += len(next.Data)
+			summaryCount, size = summaryCount+next.countSummaries(), size+next.countBytes()
 		case <-timer.C:
 			awaitedCount = 0
 		}
 	}
-	return batch, size
+	return batch, summaryCount, size
 }
 
 // countAwaitedSummaries leaves out the last 0.2% of the connected edges. Those summaries decide when
@@ -140,9 +182,9 @@ func (s *Server) countAwaitedSummaries(epoch traffic.Epoch) int {
 var commandBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 func (q *commitQueue) proposeBatch(ctx context.Context, batch []queuedSummary) store.Result {
-	summaries := make([]store.Summary, len(batch))
-	for index, queued := range batch {
-		summaries[index] = queued.Summary
+	summaries := make([]store.Summary, 0, len(batch))
+	for index := range batch {
+		summaries = batch[index].appendTo(summaries)
 	}
 	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
 	defer cancel()
@@ -164,11 +206,10 @@ func (q *commitQueue) proposeBatch(ctx context.Context, batch []queuedSummary) s
 }
 
 func acknowledgeBatch(batch []queuedSummary, result store.Result) {
-	for index, queued := range batch {
-		if result.Err != nil {
-			queued.acknowledge(ingestpb.Acknowledgement_OUTCOME_RETRY, result.Err.Error())
-		} else {
-			queued.acknowledge(describeOutcome(result.Outcomes[index]))
-		}
+	outcomes := result.Outcomes
+	for index := range batch {
+		count := min(batch[index].countSummaries(), len(outcomes))
+		batch[index].finish(outcomes[:count], result.Err)
+		outcomes = outcomes[count:]
 	}
 }

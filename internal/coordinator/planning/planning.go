@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/rivermark/sketchmon/internal/catalog"
+	"github.com/rivermark/sketchmon/internal/coordinator/alert"
 	"github.com/rivermark/sketchmon/internal/coordinator/catalogsync"
 	"github.com/rivermark/sketchmon/internal/coordinator/epochs"
 	"github.com/rivermark/sketchmon/internal/coordinator/member"
@@ -212,6 +213,7 @@ func (p *Service) newPlannerConfig(current *catalog.Catalog, contractEpoch traff
 		Contract: current.Contract(contractEpoch), Sketch: schema.Sketch,
 		Edges:             current.ListCurrentEdges(p.member.Shard),
 		FindRegionLabels:  current.RegionLabels,
+		UnbundledEdges:    alert.ListNamedEdges(current.AlertRules()),
 		LacksUplinkBudget: current.FeatureVersion() < catalog.FourthFeatureVersion,
 		OtherEdgeCounts:   otherEdgeCounts, NeedsLimits: p.member.Shard != catalog.FirstShard,
 		ParseKey: func(dimension traffic.Dimension, text string) (traffic.Key, error) {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
-	"hash/crc32"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -20,16 +19,17 @@ import (
 // checksumEntryBytes holds an edge ID and the CRC-32C of its summary.
 const checksumEntryBytes = 4 + 4
 
-var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
-
 // isCopyOf reports whether s and the encoded summary other were sealed as the same bytes.
 func (s Summary) isCopyOf(other []byte) bool {
+	if s.isMember() || summary.IsMember(other) {
+		return summary.ComputeFingerprint(s.Data) == summary.ComputeFingerprint(other)
+	}
 	return bytes.Equal(summary.RemoveClockMark(s.Data), summary.RemoveClockMark(other))
 }
 
 // computeChecksum returns the same value for each copy of s.
 func (s Summary) computeChecksum() uint32 {
-	return crc32.Checksum(summary.RemoveClockMark(s.Data), castagnoliTable)
+	return summary.ComputeChecksum(s.Data)
 }
 
 // checksumLists holds the entries of the summaries that one command has accepted.

@@ -13,7 +13,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
-// Summary is an encoded summary that has been validated.
+// Summary is an encoded summary, or the stored member of a bundle, that has been validated.
 type Summary struct {
 	Epoch traffic.Epoch
 	Edge  traffic.EdgeID
@@ -42,6 +42,10 @@ const (
 	// RecordedConflict means that other bytes were stored before, and that retention has deleted them. History still counts those.
 	// From the third feature version, the edge is added to the Conflicts of the feed.Entry.
 	RecordedConflict
+	// Unbundled means that the member cannot be in a bundle, so that its edge must send its summary.
+	Unbundled
+	// BundleRefused means that another member of the bundle is Unbundled or a Duplicate.
+	BundleRefused
 )
 
 const summaryHeaderBytes = 8 + 4 + 4
@@ -93,12 +97,21 @@ func (u *update) addSummaries(payload []byte) error {
 	// A command mostly has a few epochs.
 	deletedIndexes := map[traffic.Epoch]feed.Entry{}
 	u.result.Outcomes = make([]Outcome, len(summaries))
+	bundleEnd := 0
 	for position, summary := range summaries {
 		outcome := &u.result.Outcomes[position]
+		var err error
+		if position >= bundleEnd && summary.isMember() {
+			if bundleEnd, err = u.refuseBundle(summaries, position, modified); err != nil {
+				return err
+			}
+		}
+		if *outcome != 0 {
+			continue
+		}
 		if *outcome = u.state.checkExpected(u.shard, summary); *outcome != 0 {
 			continue
 		}
-		var err error
 		if *outcome, err = u.compareWithDeleted(summary, deletedIndexes); err != nil {
 			return err
 		}
@@ -160,7 +173,10 @@ func (s *State) checkExpected(shard int, summary Summary) Outcome {
 func (u *update) compareWithFirst(summary Summary, summaries []Summary) (Outcome, error) {
 	first, err := readSummary(u.segments, u.db, summary.Epoch, summary.Edge)
 	if errors.Is(err, ErrNotFound) && !u.state.Feed.Find(summary.Epoch).Stored.Contains(uint32(summary.Edge)) {
-		position := slices.IndexFunc(summaries, func(other Summary) bool { return other.Epoch == summary.Epoch && other.Edge == summary.Edge })
+		position := 0
+		for u.result.Outcomes[position] != Accepted || summaries[position].Epoch != summary.Epoch || summaries[position].Edge != summary.Edge {
+			position++
+		}
 		first = summaries[position].Data
 	} else if err != nil {
 		return 0, fmt.Errorf("read the summary of edge %d for epoch %d: %w", summary.Edge, summary.Epoch, err)

@@ -151,6 +151,13 @@ func EncodeMember(record []byte, first traffic.EdgeID, memberCount int, siteTabl
 	return append(appendSection(appendUvarints(data, memberMarker, uint64(first), uint64(memberCount)), siteTables), record...)
 }
 
+// ReadMemberCount returns the Member.Count of a stored member, and whether it is the one with the site's tables.
+func ReadMemberCount(stored []byte) (memberCount int, isFirst bool) {
+	r := reader{data: stored}
+	member, siteTables := readMemberPrefix(&r)
+	return member.Count, r.err == nil && len(siteTables) > 0
+}
+
 func readFingerprint(r *reader) Fingerprint {
 	return Fingerprint{Digest: r.readFixed64(), Checksum: r.readFixed32()}
 }
