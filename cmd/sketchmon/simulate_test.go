@@ -54,7 +54,7 @@ func TestSimulateRefusesBadArgumentsAndLeavesNoFile(t *testing.T) {
 	for arguments, expected := range map[string]string{
 		"--seed 1":                                "[scenario trace]",
 		"--scenario calm":                         `scenario "calm" is not one of steady`,
-		"--scenario steady --edges 200001":        "outside [1, 200000]",
+		"--scenario steady --edges 400001":        "outside [1, 400000]",
 		"--scenario steady --epochs 0":            "--epochs is 0",
 		"--scenario steady --policy best":         `"best"`,
 		"--scenario steady --unreachable-until 3": "needs an earlier --unreachable-from",
