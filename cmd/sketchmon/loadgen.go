@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/rivermark/sketchmon/internal/lab/loadgen"
+	"github.com/rivermark/sketchmon/internal/lab/replay"
 	"github.com/rivermark/sketchmon/internal/lab/workload"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
@@ -83,6 +84,7 @@ func addCheckFlags(command *cobra.Command, config *loadgen.CheckConfig) {
 	flags.IntVar(&config.EpochCount, "epochs", 6, "number of measured epochs")
 	flags.IntVar(&config.IntervalEpochCount, "interval-epochs", 30, "check the intervals of this many last epochs; totals are checked in all")
 	flags.IntVar(&config.UnreachableEdgeCount, "unreachable-edges", 0, "number of edges that do not report, and do not count against freshness")
+	flags.StringVar(&config.ProfileDirectory, "profiles", "", "then profile the coordinators for two minutes, into this `directory`, and report how their time divides")
 	flags.IntVar(&config.ClientCount, "clients", 0, "number of concurrent API clients")
 	flags.DurationVar(&config.ClientInterval, "client-interval", 100*time.Millisecond, "time between one client's queries; 0 sends them back to back")
 }
@@ -105,7 +107,9 @@ func newLoadgenCheckCommand() *cobra.Command {
 	return setClientAction(command, false, func(ctx context.Context, s *session) error {
 		fleet, err := workload.Load(spec)
 		if options := replayed.buildOptions(spec); options != nil && err == nil {
-			fleet, err = fleet.Repeat(options.Cycle)
+			if config.SealSeconds, err = replay.ListSealSeconds(fleet, *options); err == nil {
+				fleet, err = fleet.Repeat(options.Cycle)
+			}
 		}
 		if err != nil {
 			return err

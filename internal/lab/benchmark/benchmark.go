@@ -76,7 +76,8 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 	if _, err := running.Client.SetAlerts(ctx, options.Alerts); err != nil {
 		return nil, errors.Join(err, running.Stop())
 	}
-	options.Check.FirstEpoch = running.FirstEpoch
+	options.Check.FirstEpoch, options.Check.SealSeconds = running.FirstEpoch, running.SealSeconds
+	options.Check.Client.Token = running.Client.Config().Token
 	for _, coordinator := range running.Coordinators {
 		options.Check.Client.URLs = append(options.Check.Client.URLs, coordinator.APIURL)
 	}
@@ -162,9 +163,39 @@ func (r *Report) WriteText(output io.Writer) error {
 	addLine("target_met_share", r.TargetMetShare)
 	addLine("freshness_seconds_p50", r.Freshness.P50Seconds)
 	addLine("freshness_seconds_p99", r.Freshness.P99Seconds)
+	addQuantiles := func(name string, quantiles loadgen.Quantiles) {
+		if quantiles.Count > 0 {
+			addLine(name+"_seconds_p50", quantiles.P50Seconds)
+			addLine(name+"_seconds_p90", quantiles.P90Seconds)
+			addLine(name+"_seconds_p99", quantiles.P99Seconds)
+			addLine(name+"_seconds_last", quantiles.LastSeconds)
+		}
+	}
+	for _, name := range loadgen.PhaseNames {
+		addQuantiles("phase_"+name, r.Phases[name])
+	}
+	for _, name := range slices.Sorted(maps.Keys(r.Operations)) {
+		addQuantiles(name, r.Operations[name])
+	}
+	addShares := func(name string, machines map[string]*loadgen.MachineTime) {
+		var shares [4]float64
+		for _, m := range machines {
+			for index, seconds := range [...]float64{m.Computing, m.Network, m.Disk, m.Waiting} {
+				shares[index] += seconds / (m.Cores * m.WindowSeconds * float64(len(machines)))
+			}
+		}
+		for index, category := range [...]string{"computing", "network", "disk", "waiting"} {
+			if len(machines) > 0 {
+				addLine(name+"_"+category+"_share", shares[index])
+			}
+		}
+	}
+	addShares("burst", r.BurstTime)
+	addShares("epoch", r.EpochTime)
 	addLine("election_count", float64(r.ElectionCount))
 	for _, kind := range slices.Sorted(maps.Keys(r.Latency)) {
 		addLine(kind+"_failure_count", float64(r.Latency[kind].FailureCount))
+		addLine(kind+"_latency_seconds_p50", r.Latency[kind].P50Seconds)
 		addLine(kind+"_latency_seconds_p99", r.Latency[kind].P99Seconds)
 	}
 	addMeanAndMax("coordinator_cores", func(e loadgen.EpochStatistics) float64 { return e.CoordinatorCPUSeconds / epochSeconds })

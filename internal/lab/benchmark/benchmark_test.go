@@ -70,4 +70,9 @@ func TestRunChecksReplayedTotals(t *testing.T) {
 	if final := epoch.Final; !epoch.IsFresh || final.CoveredCount != edgeCount-1 || !final.Partial || final.Total == 0 || final.Total != float64(final.TrueTotal) {
 		t.Errorf("statistics %+v and answer %+v, expected a fresh answer with the true total of all edges but one", epoch.LiveStatistics, final)
 	}
+	for name, expected := range map[string]int{loadgen.SealPhase: edgeCount, "send": edgeCount - 1, "validate": edgeCount - 1, "commit": edgeCount - 1, "merge": edgeCount - 1} {
+		if actual := report.Phases[name]; actual.Count != expected || actual.P50Seconds <= 0 {
+			t.Errorf("the phase %s has %+v, expected %d times", name, actual, expected)
+		}
+	}
 }

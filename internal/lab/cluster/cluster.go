@@ -73,6 +73,8 @@ type Cluster struct {
 	AdminConfigFile string             `json:"admin_config_file"`
 	Client          *client.Client     `json:"-"`
 	Workload        *workload.Workload `json:"-"`
+	// SealSeconds has the time of each edge's seal, in a replay.
+	SealSeconds []float64 `json:"-"`
 
 	options                             Options
 	coordinatorProcesses, edgeProcesses []*Process
@@ -140,6 +142,9 @@ func (c *Cluster) prepareReplay(ctx context.Context) (err error) {
 	c.options.Replay = &options
 	c.printf("Preparing the summaries in %s.\n", options.Path)
 	if err := replay.Prepare(ctx, c.Workload, options); err != nil {
+		return err
+	}
+	if c.SealSeconds, err = replay.ListSealSeconds(c.Workload, options); err != nil {
 		return err
 	}
 	if c.Workload, err = c.Workload.Repeat(options.Cycle); err == nil {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/api/client"
@@ -36,6 +37,10 @@ type CheckConfig struct {
 	ClientCount    int
 	ClientInterval time.Duration
 	Seed           uint64
+	// SealSeconds, if not empty, has the time of each edge's seal.
+	SealSeconds []float64
+	// ProfileDirectory, if not empty, receives profiles of the epochs after the audit. Client must then have the admin role.
+	ProfileDirectory string
 }
 
 // CheckReport is the result of Check. docs/internals/loadgen.md describes its fields.
@@ -46,6 +51,12 @@ type CheckReport struct {
 	Freshness Percentiles        `json:"freshness,omitzero"`
 	// ElectionCount is the rise of the shards' Raft terms while the epochs were followed.
 	ElectionCount uint64 `json:"election_count"`
+	// Phases and Operations are the medians over the epochs of those in Timing.
+	Phases     map[string]Quantiles `json:"phases,omitempty"`
+	Operations map[string]Quantiles `json:"operations,omitempty"`
+	// BurstTime is until 90% of the summaries are merged, and EpochTime a whole epoch. They are by machine, and need ProfileDirectory.
+	BurstTime map[string]*MachineTime `json:"burst_time,omitempty"`
+	EpochTime map[string]*MachineTime `json:"epoch_time,omitempty"`
 	// Latency is by kind of query.
 	Latency           map[string]Percentiles `json:"latency,omitempty"`
 	AuditRefusedCount int64                  `json:"audit_refused_count"`
@@ -88,6 +99,7 @@ type LiveStatistics struct {
 	CoordinatorCPUSeconds  float64 `json:"coordinator_cpu_seconds"`
 	CoordinatorMemoryBytes float64 `json:"coordinator_memory_bytes"`
 	UnscrapedCount         int     `json:"unscraped_count,omitempty"`
+	Timing                 *Timing `json:"timing"`
 }
 
 type observer struct {
@@ -109,6 +121,14 @@ func Check(ctx context.Context, w *workload.Workload, config CheckConfig) (*Chec
 		return nil, err
 	}
 	defer apiClient.Close()
+	metrics, err := newScraper(config.Client)
+	if err == nil && config.ProfileDirectory != "" {
+		err = os.MkdirAll(config.ProfileDirectory, 0o777)
+	}
+	if err != nil {
+		return nil, err
+	}
+	defer metrics.http.CloseIdleConnections()
 	w.ComputeCycleTotals()
 	o := &observer{config, w, w.IndexEdgeNames(), apiClient}
 	status, statusErr := apiClient.Status(ctx)
@@ -134,12 +154,15 @@ func Check(ctx context.Context, w *workload.Workload, config CheckConfig) (*Chec
 	}
 	auditors := make([]*auditor, o.EpochCount)
 	if !o.IsAuditOnly {
-		if err := o.observeEpochs(ctx, report, auditors); err != nil {
+		if err := o.observeEpochs(ctx, metrics, report, auditors); err != nil {
 			return nil, err
 		}
 	}
 	err = o.auditEpochs(ctx, report, auditors, checker)
 	report.AuditRefusedCount = querier.RefusedCount.Load()
+	if o.ProfileDirectory != "" && !o.IsAuditOnly {
+		err = errors.Join(err, o.profileMachines(ctx, metrics, report))
+	}
 	return report, err
 }
 

@@ -45,8 +45,7 @@ func (l *latencies) summarize() Percentiles {
 		return Percentiles{}
 	}
 	slices.Sort(l.seconds)
-	rank := func(share float64) float64 { return l.seconds[int(math.Ceil(share*float64(len(l.seconds))))-1] }
-	return Percentiles{len(l.seconds), l.failureCount, rank(0.5), rank(0.99), rank(1)}
+	return Percentiles{len(l.seconds), l.failureCount, findByRank(l.seconds, 0.5), findByRank(l.seconds, 0.99), findByRank(l.seconds, 1)}
 }
 
 // runClients queries the newest epoch from start to end, and returns the latencies of count and top.

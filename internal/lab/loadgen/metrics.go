@@ -1,9 +1,10 @@
 package loadgen
 
 import (
-	"bufio"
 	"cmp"
 	"context"
+	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"strconv"
@@ -43,13 +44,12 @@ type scraper struct {
 
 func newScraper(config client.Config) (s *scraper, err error) {
 	transport := &http.Transport{
-		DisableKeepAlives: true,
-		DialContext:       func(ctx context.Context, _, address string) (net.Conn, error) { return network.DialTCP(ctx, address) },
+		DialContext: func(ctx context.Context, _, address string) (net.Conn, error) { return network.DialTCP(ctx, address) },
 	}
 	if config.Authority != "" {
 		transport.TLSClientConfig, err = pki.NewClientConfig([]byte(config.Authority))
 	}
-	s = &scraper{config: config, http: &http.Client{Transport: transport, Timeout: scrapeTimeout}}
+	s = &scraper{config: config, http: &http.Client{Transport: transport}}
 	for _, url := range config.URLs {
 		s.targets = append(s.targets, target{url, url})
 	}
@@ -88,28 +88,43 @@ func (s *scraper) scrapeAll(ctx context.Context) map[target]metricValues {
 }
 
 func (s *scraper) scrape(ctx context.Context, url string) metricValues {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, strings.TrimSuffix(url, "/")+"/metrics", nil)
-	if err != nil {
-		return nil
-	}
-	request.Header.Set("Authorization", "Bearer "+s.config.Token)
-	response, err := s.http.Do(request)
-	if err != nil {
-		return nil
-	}
-	defer response.Body.Close()
+	ctx, cancel := context.WithTimeout(ctx, scrapeTimeout)
+	defer cancel()
+	body, err := s.get(ctx, url, "/metrics")
 	values := metricValues{}
-	lines := bufio.NewScanner(response.Body)
-	for lines.Scan() {
-		name, text, _ := strings.Cut(lines.Text(), " ")
+	for line := range strings.Lines(string(body)) {
+		name, text, _ := strings.Cut(strings.TrimSpace(line), " ")
 		if value, err := strconv.ParseFloat(text, 64); err == nil {
 			values[name] = value
 		}
 	}
-	if response.StatusCode != http.StatusOK || lines.Err() != nil || len(values) == 0 {
+	if err != nil || len(values) == 0 {
 		return nil
 	}
 	return values
+}
+
+func (s *scraper) get(ctx context.Context, url, path string) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, strings.TrimSuffix(url, "/")+path, nil)
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Authorization", "Bearer "+s.config.Token)
+	response, err := s.http.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	if response.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("%s: %.200s", response.Status, body)
+	}
+	return body, err
+}
+
+// isSameRun reports whether one process has answered both scrapes.
+func isSameRun(earlier, later metricValues) bool {
+	return earlier != nil && later != nil && earlier[startTimeMetric] == later[startTimeMetric]
 }
 
 // addMetrics sets the statistics that come from two scrapes, an epoch apart.
@@ -117,7 +132,7 @@ func (e *LiveStatistics) addMetrics(before, after map[target]metricValues) {
 	cpuSeconds, memoryBytes := map[string]float64{}, map[string]float64{}
 	for scraped, later := range after {
 		earlier := before[scraped]
-		if earlier == nil || later == nil || earlier[startTimeMetric] != later[startTimeMetric] {
+		if !isSameRun(earlier, later) {
 			e.UnscrapedCount++
 			continue
 		}

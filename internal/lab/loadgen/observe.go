@@ -34,11 +34,7 @@ func sleepUntil(ctx context.Context, deadline time.Time) error {
 }
 
 // observeEpochs follows the epochs in real time, with an auditor for each.
-func (o *observer) observeEpochs(ctx context.Context, report *CheckReport, auditors []*auditor) error {
-	metrics, err := newScraper(o.Client)
-	if err != nil {
-		return err
-	}
+func (o *observer) observeEpochs(ctx context.Context, metrics *scraper, report *CheckReport, auditors []*auditor) error {
 	start := (o.FirstEpoch + traffic.Epoch(o.StartEpoch)).Start()
 	middle := func(index int) time.Time { return start.Add(time.Duration(2*index+1) * traffic.EpochDuration / 2) }
 	snapshots := make([]map[target]metricValues, o.EpochCount+1)
@@ -81,9 +77,15 @@ func (o *observer) observeEpochs(ctx context.Context, report *CheckReport, audit
 	for index := range report.Epochs {
 		statistics := &report.Epochs[index]
 		statistics.addMetrics(snapshots[index], snapshots[index+1])
+		statistics.Timing = measureTiming(snapshots[index], snapshots[index+1])
 		freshness.add(statistics.FreshnessSeconds, statistics.IsFresh)
 	}
 	report.Freshness = freshness.summarize()
+	report.Phases = combineEpochs(report.Epochs, func(timing *Timing) map[string]Quantiles { return timing.Phases })
+	report.Operations = combineEpochs(report.Epochs, func(timing *Timing) map[string]Quantiles { return timing.Operations })
+	if len(o.SealSeconds) > 0 {
+		report.Phases[SealPhase] = summarizeExactly(o.SealSeconds)
+	}
 	return nil
 }
 

@@ -141,7 +141,22 @@ func Load(ctx context.Context, w *workload.Workload, options Options, edgeIndexe
 	return set, nil
 }
 
-// readFile returns the edges at edgeIndexes, which ascend.
+// ListSealSeconds returns the time of each edge's seal from the file at options.Path, and nil without a path.
+func ListSealSeconds(w *workload.Workload, options Options) (seconds []float64, _ error) {
+	if options.Path == "" {
+		return nil, nil
+	}
+	set, err := options.readFile(w, nil)
+	if err != nil {
+		return nil, err
+	}
+	for _, edge := range set.edges {
+		seconds = append(seconds, edge.sealDuration.Seconds())
+	}
+	return seconds, nil
+}
+
+// readFile returns all edges, with the summaries of those at edgeIndexes, which ascend.
 func (o Options) readFile(w *workload.Workload, edgeIndexes []int) (*Set, error) {
 	file, err := os.Open(o.Path)
 	if err != nil {
@@ -158,9 +173,8 @@ func (o Options) readFile(w *workload.Workload, edgeIndexes []int) (*Set, error)
 		edge, err := readEdge(reader, o.Cycle.EpochCount, isSelected)
 		if err != nil {
 			return nil, fmt.Errorf("read edge %s of the replay file %s: %w", w.Edges[index].Name, o.Path, err)
-		} else if isSelected {
-			set.edges[index] = edge
 		}
+		set.edges[index] = edge
 	}
 	return set, nil
 }
