@@ -13,7 +13,11 @@ import (
 )
 
 // Scope names a set of edges: one edge, else one region, else the fleet.
-type Scope struct{ Region, Edge string }
+type Scope struct {
+	Region, Edge string
+	// Selector, unless nil, narrows that set. Only a GroupedView has the tables of such a scope.
+	Selector *Selector
+}
 
 // Roster is an immutable set of edges, indexed by scope. It describes one epoch, or every
 // edge that was enrolled at any time in a range of epochs.
@@ -181,6 +185,8 @@ func (r *Roster) Expect(scope Scope) coverage.Expected {
 	}
 	if scope == (Scope{}) {
 		expected.IDs = r.loadIDs()
+	} else if scope.Selector != nil {
+		expected.IDs = r.selectEdges(scope).ids
 	} else {
 		expected.IDs = collectIDs(expected.Edges)
 	}
@@ -199,6 +205,11 @@ func (r *Roster) Repeat(epochCount int) *Roster {
 func (r *Roster) CountEpochs(scope Scope, id traffic.EdgeID) int {
 	if r.epochCounts == nil {
 		return r.epochCount
+	}
+	if scope.Selector != nil && len(r.movedCounts) > 0 {
+		if epochCount, hasMoved := r.selectEdges(scope).movedCounts[id]; hasMoved {
+			return epochCount
+		}
 	}
 	index, isListed := slices.BinarySearchFunc(r.edges, id, func(edge traffic.Edge, id traffic.EdgeID) int { return cmp.Compare(edge.ID, id) })
 	if !isListed {
@@ -239,6 +250,8 @@ func (r *Roster) CountEdgeEpochs(scope Scope) (count int) {
 // ListEdges returns the edges in scope by ascending ID. The caller must not modify them.
 func (r *Roster) ListEdges(scope Scope) []traffic.Edge {
 	switch {
+	case scope.Selector != nil:
+		return r.selectEdges(scope).edges
 	case scope.Edge != "":
 		names := r.loadNames()
 		if index, isListed := names.indexes[scope.Edge]; isListed && names.repeated[scope.Edge] == nil {

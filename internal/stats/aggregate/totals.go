@@ -1,0 +1,226 @@
+package aggregate
+
+import (
+	"math"
+	"slices"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/rivermark/sketchmon/internal/stats/coverage"
+	"github.com/rivermark/sketchmon/internal/stats/interval"
+	"github.com/rivermark/sketchmon/internal/stats/summary"
+	"github.com/rivermark/sketchmon/internal/traffic"
+)
+
+// The *totals table* is built from the summaries' headers, and has the dimension traffic.Interface. A key's Group
+// is an edge's ID. Its Value is that of an interface, or else one of the markers below. Every entry is a sum, so
+// history adds such tables as it does any other. The numbers are part of its format.
+const (
+	// unobservedMarker has the totals of the epochs without interfaces, and unobservedCountMarker counts those epochs.
+	unobservedMarker = traffic.MaxInterfaceValue + 1 + iota
+	unobservedCountMarker
+	lossMarker
+	excessMarker
+	// These count the epochs whose packets, or whose bytes, are estimated.
+	estimatedPacketsMarker
+	estimatedBytesMarker
+)
+
+// reasonNotObserved is pull.ReasonNotObserved.
+const reasonNotObserved traffic.Reason = "field_not_observed"
+
+// isTotals reports whether dimension names the totals table, and not a table of the summaries, as it can in a pull.
+func (a *Aggregate) isTotals(dimension traffic.Dimension) bool {
+	return dimension == traffic.Interface && !a.config.Schema.IsCounted(dimension)
+}
+
+// viewTotals returns the totals table of scope.
+func (a *Aggregate) viewTotals(scope Scope) *View {
+	a.mutex.Lock()
+	reports, revision := a.listReportsLocked(scope), a.Revision()
+	a.mutex.Unlock()
+	table, tally := new(Table), coverage.NewTally()
+	entries := make([]summary.Entry, 0, len(reports))
+	for index := range reports {
+		report := &reports[index]
+		status := coverage.Classify(report.edge, a.direction, report.Describe(a.direction), true)
+		status.EstimateLoad(a.config.EstimateLoad, report.edge.ID, a.direction)
+		if tally.AddStatus(report.edge, status); status.IsCounted() {
+			var scopes Scopes
+			entries, scopes = appendTotals(entries, &report.Summary.SelectDirection(a.direction).Header)
+			table.Scopes = table.Scopes.Add(scopes)
+		}
+	}
+	table.Entries = NewEntries(entries)
+	// The tally states every edge, so no status is asked for.
+	return &View{Table: table, Coverage: tally.ProveEpoch(a.config.Roster.Expect(scope), nil), Revision: revision}
+}
+
+// appendTotals appends the entries of one edge, in the order of their keys, and returns its parameters.
+func appendTotals(entries []summary.Entry, h *summary.Header) ([]summary.Entry, Scopes) {
+	scopes := Scopes{h.ComputeScope(traffic.Packets, traffic.Interface, 0), h.ComputeScope(traffic.Bytes, traffic.Interface, 0)}
+	// A lost sample is in an exact total. Packets are estimated from an exporter's samples, and bytes from the edge's.
+	if h.IsPacketCountEstimated {
+		scopes.Packets.Weight = float64(h.ExporterRate)
+	} else {
+		scopes.Packets.Loss = interval.Estimate{Value: float64(h.LostPackets)}
+	}
+	if h.IsByteCountEstimated {
+		scopes.Bytes.Weight = float64(h.ExporterRate) / h.Probability * float64(h.MaxPacketBytes)
+	} else {
+		scopes.Bytes.Loss = interval.Estimate{Value: h.BoundLostBytes()}
+	}
+	start := len(entries)
+	addEntry := func(value uint64, packets, bytes interval.Estimate) {
+		entries = append(entries, summary.Entry{Key: traffic.Key{Group: uint32(h.Edge), Value: value}, Counts: summary.Counts{Packets: packets, Bytes: bytes}})
+	}
+	addTotal := func(value, packetCount, byteCount uint64) {
+		packets, bytes := float64(packetCount), float64(byteCount)
+		// A sample's length is at most MaxSampledBytes, which can be far below the longest that the input admits.
+		byteWeight := scopes.Bytes.Weight * float64(h.MaxSampledBytes) / float64(max(h.MaxPacketBytes, 1))
+		addEntry(value, interval.Estimate{Value: packets, Variance: packets * scopes.Packets.Weight}, interval.Estimate{Value: bytes, Variance: bytes * byteWeight})
+	}
+	addMarker := func(value uint64, isSet bool) {
+		if one := (interval.Estimate{Value: 1}); isSet {
+			addEntry(value, one, one)
+		}
+	}
+	totals, isObserved := h.ListInterfaces()
+	for _, total := range totals {
+		addTotal(uint64(traffic.EncodeInterface(total.Name)), total.PacketCount, total.ByteCount)
+	}
+	slices.SortFunc(entries[start:], func(a, b summary.Entry) int { return a.Key.Compare(b.Key) })
+	if !isObserved {
+		addTotal(unobservedMarker, h.PacketCount, h.ByteCount)
+	}
+	addMarker(unobservedCountMarker, !isObserved)
+	if scopes.Packets.Loss.Value+scopes.Bytes.Loss.Value > 0 {
+		// An entry needs a packet, and lost samples can add only bytes.
+		addEntry(lossMarker, interval.Estimate{Value: max(scopes.Packets.Loss.Value, 1), Variance: scopes.Packets.Loss.Variance}, scopes.Bytes.Loss)
+	}
+	if h.ExcessPackets > 0 {
+		addEntry(excessMarker, interval.Estimate{Value: scopes.Packets.Excess}, interval.Estimate{Value: scopes.Bytes.Excess})
+	}
+	addMarker(estimatedPacketsMarker, h.IsPacketCountEstimated)
+	addMarker(estimatedBytesMarker, h.IsByteCountEstimated)
+	return entries, scopes
+}
+
+// ScanInterfaceNames calls visit for each named interface in the summaries, in both directions.
+func (a *Aggregate) ScanInterfaceNames(visit func(edge traffic.EdgeID, name string)) {
+	for _, report := range a.listReports(Scope{}) {
+		for direction := range traffic.Direction(traffic.DirectionCount) {
+			if sealed := report.Summary.SelectDirection(direction); sealed != nil {
+				totals, _ := sealed.ListInterfaces()
+				for _, total := range totals {
+					if total.Name != "" {
+						visit(report.Edge, total.Name)
+					}
+				}
+			}
+		}
+	}
+}
+
+// ListTotalKeys returns ranges of the totals table that hold all the keys of edges, which ascend by ID.
+func ListTotalKeys(edges []traffic.Edge) (ranges []traffic.KeyRange) {
+	const maxSkippedCount = 16
+	for _, edge := range edges {
+		lastKey := traffic.Key{Group: uint32(edge.ID), Value: math.MaxUint64}
+		if last := len(ranges) - 1; last >= 0 && lastKey.Group-ranges[last].Last.Group <= maxSkippedCount {
+			ranges[last].Last = lastKey
+		} else {
+			ranges = append(ranges, traffic.KeyRange{First: traffic.Key{Group: lastKey.Group}, Last: lastKey})
+		}
+	}
+	return ranges
+}
+
+// edgeTotals is the entries of one edge in the totals table.
+type edgeTotals struct {
+	// counts has the interfaces, and then any unobserved total.
+	counts          []summary.Entry
+	scopes          Scopes
+	unobservedCount int
+}
+
+// readTotals reuses the memory of t.
+func (t *edgeTotals) readTotals(table *Table, id traffic.EdgeID) {
+	*t = edgeTotals{counts: t.counts[:0]}
+	for entry := range table.Entries.SelectRange(traffic.KeyRange{First: traffic.Key{Group: uint32(id)}, Last: traffic.Key{Group: uint32(id), Value: math.MaxUint64}}) {
+		switch entry.Key.Value {
+		case unobservedCountMarker:
+			t.unobservedCount = int(entry.Packets.Value)
+		case lossMarker:
+			t.scopes.Packets.Loss, t.scopes.Bytes.Loss = entry.Packets, entry.Bytes
+		case excessMarker:
+			t.scopes.Packets.Excess, t.scopes.Bytes.Excess = entry.Packets.Value, entry.Bytes.Value
+		case estimatedPacketsMarker:
+			t.scopes.Packets.Weight, t.scopes.Packets.IsTotalInexact = table.Scopes.Packets.Weight, true
+		case estimatedBytesMarker:
+			t.scopes.Bytes.Weight, t.scopes.Bytes.IsTotalInexact = table.Scopes.Bytes.Weight, true
+		default:
+			t.counts = append(t.counts, entry)
+		}
+	}
+}
+
+// GroupTotals divides view, a totals table that has at least the edges of scope, among the groups of
+// scope's Selector. Each table of the result has the total of its group under the zero key.
+func GroupTotals(view *View, roster *Roster, scope Scope, isRange bool) *GroupedView {
+	selector, expected := scope.Selector, roster.Expect(scope)
+	builder, tally := NewGroupBuilder(selector), coverage.NewTally()
+	tally.Covered = roaring.And(view.Coverage.Covered, expected.IDs)
+	missing, degraded := indexGaps(view.Coverage.Missing), indexGaps(view.Coverage.Degraded)
+	var totals edgeTotals
+	for index := range expected.Edges {
+		edge := &expected.Edges[index]
+		epochCount := expected.CountEpochs(edge.ID)
+		if roster.IsAmbiguous(scope, edge.ID) {
+			tally.AddMissing(edge, traffic.ReasonNotRecorded, epochCount)
+			continue
+		}
+		if gap, isMissing := missing[edge.Name]; isMissing && !view.Coverage.Covered.Contains(uint32(edge.ID)) {
+			tally.Covered.Add(uint32(edge.ID)) // Prove then takes the gap as it is.
+			tally.AddMissing(edge, gap.Reason, min(max(gap.EpochCount, 1), epochCount))
+		}
+		if gap, isDegraded := degraded[edge.Name]; isDegraded {
+			tally.Degraded.Add(edge.ID, gap)
+		}
+		totals.readTotals(view.Table, edge.ID)
+		if selector.ReadsInterface(edge) && totals.unobservedCount > 0 {
+			tally.AddMissing(edge, reasonNotObserved, totals.unobservedCount)
+			totals.counts = slices.DeleteFunc(totals.counts, func(entry summary.Entry) bool { return entry.Key.Value == unobservedMarker })
+		}
+		for _, entry := range totals.counts {
+			if group, isSelected := selector.FindGroup(edge, uint32(entry.Key.Value)); isSelected {
+				builder.AddEntry(group, summary.Entry{Counts: entry.Counts}, traffic.Tuple{})
+				totals.scopes.Packets.Total += entry.Packets.Value
+				totals.scopes.Bytes.Total += entry.Bytes.Value
+			}
+		}
+		builder.AddScopes(edge, totals.scopes)
+		packets, bytes := totals.scopes.Packets.Total, totals.scopes.Bytes.Total
+		tally.CoveredVolume[coverage.PacketsIndex] += packets
+		tally.CoveredVolume[coverage.BytesIndex] += bytes
+		tally.LostVolume[coverage.PacketsIndex] += totals.scopes.Packets.Loss.Value
+		tally.LostVolume[coverage.BytesIndex] += totals.scopes.Bytes.Loss.Value
+		// The mean of an edge's counted epochs stands for its others.
+		if gap, isMissing := tally.Missing[edge.ID]; isMissing && gap.EpochCount < epochCount {
+			tally.Loads[edge.ID] = coverage.Load{{Sum: packets, EpochCount: epochCount - gap.EpochCount}, {Sum: bytes, EpochCount: epochCount - gap.EpochCount}}
+		}
+	}
+	grouped := builder.Build()
+	grouped.Coverage, grouped.Revision = tally.Prove(expected, isRange), view.Revision
+	return grouped
+}
+
+// indexGaps returns gaps by the edge's name. In a range, a name that was enrolled twice can have two, which are summed.
+func indexGaps(gaps []coverage.Gap) map[string]coverage.Gap {
+	gapsByName := make(map[string]coverage.Gap, len(gaps))
+	for _, gap := range gaps {
+		gap.EpochCount += gapsByName[gap.Edge].EpochCount
+		gapsByName[gap.Edge] = gap
+	}
+	return gapsByName
+}
