@@ -49,3 +49,16 @@ func (a *Address) SetIPv6(octets []byte) {
 	a.Words[1] = binary.BigEndian.Uint64(octets[8:])
 	a.Family = IPv6
 }
+
+// AddressMask shortens addresses to their prefixes. The zero value keeps them whole.
+type AddressMask struct{ IPv4HostBits, IPv6HostBits uint8 }
+
+// Apply clears the host bits of address.
+func (m AddressMask) Apply(address *Address) {
+	hostBits := int(m.IPv6HostBits)
+	if address.Family == IPv4 {
+		hostBits = 96 + int(m.IPv4HostBits)
+	}
+	address.Words[0] &^= 1<<max(hostBits-64, 0) - 1
+	address.Words[1] &^= 1<<min(hostBits, 64) - 1
+}

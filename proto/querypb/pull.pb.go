@@ -34,9 +34,13 @@ type PullQuery struct {
 	KeyGaps        []uint64 `protobuf:"varint,6,rep,packed,name=key_gaps,json=keyGaps,proto3" json:"key_gaps,omitempty"`
 	StepEpochCount uint32   `protobuf:"varint,7,opt,name=step_epoch_count,json=stepEpochCount,proto3" json:"step_epoch_count,omitempty"`
 	// Set in a series of several ranges of keys, so that a release that would sum them refuses the query.
-	SeparatesKeys bool `protobuf:"varint,8,opt,name=separates_keys,json=separatesKeys,proto3" json:"separates_keys,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SeparatesKeys      bool     `protobuf:"varint,8,opt,name=separates_keys,json=separatesKeys,proto3" json:"separates_keys,omitempty"`
+	Interfaces         []uint32 `protobuf:"fixed32,9,rep,packed,name=interfaces,proto3" json:"interfaces,omitempty"`
+	ExcludesInterfaces bool     `protobuf:"varint,10,opt,name=excludes_interfaces,json=excludesInterfaces,proto3" json:"excludes_interfaces,omitempty"`
+	Ipv4HostBits       uint32   `protobuf:"varint,11,opt,name=ipv4_host_bits,json=ipv4HostBits,proto3" json:"ipv4_host_bits,omitempty"`
+	Ipv6HostBits       uint32   `protobuf:"varint,12,opt,name=ipv6_host_bits,json=ipv6HostBits,proto3" json:"ipv6_host_bits,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *PullQuery) Reset() {
@@ -123,6 +127,34 @@ func (x *PullQuery) GetSeparatesKeys() bool {
 		return x.SeparatesKeys
 	}
 	return false
+}
+
+func (x *PullQuery) GetInterfaces() []uint32 {
+	if x != nil {
+		return x.Interfaces
+	}
+	return nil
+}
+
+func (x *PullQuery) GetExcludesInterfaces() bool {
+	if x != nil {
+		return x.ExcludesInterfaces
+	}
+	return false
+}
+
+func (x *PullQuery) GetIpv4HostBits() uint32 {
+	if x != nil {
+		return x.Ipv4HostBits
+	}
+	return 0
+}
+
+func (x *PullQuery) GetIpv6HostBits() uint32 {
+	if x != nil {
+		return x.Ipv6HostBits
+	}
+	return 0
 }
 
 // PullCondition is a traffic.Condition. An address range is either all IPv4 or all IPv6.
@@ -394,7 +426,7 @@ var File_querypb_pull_proto protoreflect.FileDescriptor
 
 const file_querypb_pull_proto_rawDesc = "" +
 	"\n" +
-	"\x12querypb/pull.proto\x12\x12sketchmon.query.v1\"\xb8\x02\n" +
+	"\x12querypb/pull.proto\x12\x12sketchmon.query.v1\"\xd5\x03\n" +
 	"\tPullQuery\x12\x1f\n" +
 	"\vfirst_epoch\x18\x01 \x01(\x03R\n" +
 	"firstEpoch\x12\x1f\n" +
@@ -407,7 +439,14 @@ const file_querypb_pull_proto_rawDesc = "" +
 	"conditions\x12\x19\n" +
 	"\bkey_gaps\x18\x06 \x03(\x04R\akeyGaps\x12(\n" +
 	"\x10step_epoch_count\x18\a \x01(\rR\x0estepEpochCount\x12%\n" +
-	"\x0eseparates_keys\x18\b \x01(\bR\rseparatesKeys\"\xb2\x01\n" +
+	"\x0eseparates_keys\x18\b \x01(\bR\rseparatesKeys\x12\x1e\n" +
+	"\n" +
+	"interfaces\x18\t \x03(\aR\n" +
+	"interfaces\x12/\n" +
+	"\x13excludes_interfaces\x18\n" +
+	" \x01(\bR\x12excludesInterfaces\x12$\n" +
+	"\x0eipv4_host_bits\x18\v \x01(\rR\fipv4HostBits\x12$\n" +
+	"\x0eipv6_host_bits\x18\f \x01(\rR\fipv6HostBits\"\xb2\x01\n" +
 	"\rPullCondition\x12\x14\n" +
 	"\x05field\x18\x01 \x01(\rR\x05field\x12\x1b\n" +
 	"\tfirst_low\x18\x02 \x01(\x04R\bfirstLow\x12\x19\n" +

@@ -63,6 +63,22 @@ func selectEpochs(epochs []*samples.Epoch, query *pull.Query, excluded pull.Epoc
 	return byteCount
 }
 
+// selectTotals returns the totals of epoch, with the packets and bytes of only the interfaces that query selects.
+func selectTotals(epoch *samples.Epoch, query *pull.Query) sketch.Totals {
+	totals := epoch.Totals
+	if len(query.Interfaces) == 0 || !epoch.Interfaces.IsComplete(totals.PacketCount) {
+		return totals
+	}
+	totals.PacketCount, totals.ByteCount = 0, 0
+	for _, total := range epoch.Interfaces {
+		if query.SelectsInterface(traffic.EncodeInterface(total.Name)) {
+			totals.PacketCount += total.PacketCount
+			totals.ByteCount += total.ByteCount
+		}
+	}
+	return totals
+}
+
 // measureEpochs counts the epochs that are not nil. One summary has one probability, so it thins them all to the lowest of theirs.
 func measureEpochs(epochs []*samples.Epoch, query *pull.Query, byteLimit int, random *rand.Rand) sketch.Measurement {
 	probability := 1.0
@@ -88,7 +104,7 @@ func measureEpochs(epochs []*samples.Epoch, query *pull.Query, byteLimit int, ra
 		if epoch == nil {
 			continue
 		}
-		base.AddTotals(sketch.Measurement{Totals: epoch.Totals})
+		base.AddTotals(sketch.Measurement{Totals: selectTotals(epoch, query)})
 		lostSamples += float64(epoch.Totals.CountLostSamples(false)) * (probability / epoch.Probability)
 		ambiguousSamples += float64(epoch.Totals.AmbiguousSamples) * (probability / epoch.Probability)
 		for set, sampleCount := range epoch.Totals.CutOffSamples {

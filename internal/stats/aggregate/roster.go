@@ -183,11 +183,12 @@ func (r *Roster) Expect(scope Scope) coverage.Expected {
 		EdgeEpochCount: r.CountEdgeEpochs(scope),
 		CountEpochs:    func(id traffic.EdgeID) int { return r.CountEpochs(scope, id) },
 	}
-	if scope == (Scope{}) {
+	switch {
+	case scope == Scope{}:
 		expected.IDs = r.loadIDs()
-	} else if scope.Selector != nil {
+	case scope.Selector != nil:
 		expected.IDs = r.selectEdges(scope).ids
-	} else {
+	default:
 		expected.IDs = collectIDs(expected.Edges)
 	}
 	return expected

@@ -46,6 +46,11 @@ type Query struct {
 	Direction  traffic.Direction
 	Dimension  traffic.Dimension
 	Filter     traffic.Filter
+	// Interfaces, unless empty, ascend. Only their samples count, or with ExcludesInterfaces only the others.
+	Interfaces         []uint32
+	ExcludesInterfaces bool
+	// AddressMask applies to the dst_addr of each sample that passes Filter.
+	AddressMask traffic.AddressMask
 	// Keys, unless empty, restricts the count to these keys of Dimension. They ascend and are disjoint.
 	Keys []traffic.KeyRange
 	// StepEpochCount, unless 0, asks for a series: the count of each of Keys in each aligned step of that many epochs.
@@ -76,7 +81,23 @@ func (q *Query) FindStepKey(keyIndex int, epoch traffic.Epoch) traffic.Key {
 }
 
 // ListFields returns the fields that the query reads.
-func (q *Query) ListFields() traffic.FieldSet { return q.Filter.ListFields(q.Dimension) }
+func (q *Query) ListFields() traffic.FieldSet {
+	if len(q.Interfaces) > 0 {
+		return q.Filter.ListFields(q.Dimension).With(traffic.Interface)
+	}
+	return q.Filter.ListFields(q.Dimension)
+}
+
+// selectSample reports whether sample passes the filters, and then applies AddressMask to it.
+func (q *Query) selectSample(sample *traffic.Sample) bool {
+	if !q.Filter.Matches(sample) || len(q.Interfaces) > 0 && !q.SelectsInterface(sample.Interface) {
+		return false
+	}
+	if q.AddressMask != (traffic.AddressMask{}) {
+		q.AddressMask.Apply(&sample.DstAddr)
+	}
+	return true
+}
 
 // SetKeys sets Keys to the union of keys. It leaves Keys empty, which counts every key, if that has more than MaxKeyCount ranges.
 func (q *Query) SetKeys(keys []traffic.KeyRange) {
@@ -121,10 +142,10 @@ func (q *Query) SetSeriesKeys(keys []traffic.KeyRange) error {
 }
 
 // NewMatcher returns a function that reports whether the query counts a sample, and the index of its
-// element of Keys, or 0 if there are none. That is not safe for concurrent use.
+// element of Keys, or 0 if there are none. That applies AddressMask to the sample, and is not safe for concurrent use.
 func (q *Query) NewMatcher() func(*traffic.Sample) (keyIndex int, isMatch bool) {
 	if len(q.Keys) == 0 {
-		return func(sample *traffic.Sample) (int, bool) { return 0, q.Filter.Matches(sample) }
+		return func(sample *traffic.Sample) (int, bool) { return 0, q.selectSample(sample) }
 	}
 	reader := traffic.NewKeyReader(q.Dimension)
 	// A bit for the hash of each single key spares most other samples the search.
@@ -140,7 +161,7 @@ func (q *Query) NewMatcher() func(*traffic.Sample) (keyIndex int, isMatch bool) 
 		hasRange = hasRange || keys.First != keys.Last
 	}
 	return func(sample *traffic.Sample) (int, bool) {
-		if !q.Filter.Matches(sample) {
+		if !q.selectSample(sample) {
 			return 0, false
 		}
 		key := reader.ReadKey(sample)
@@ -166,13 +187,17 @@ func (q *Query) MayMatch(sample *traffic.Sample, unknownFields traffic.FieldSet)
 // Encode returns a querypb.PullQuery. Equal queries have equal encodings.
 func (q *Query) Encode() []byte {
 	message := &querypb.PullQuery{
-		FirstEpoch:     int64(q.First),
-		EpochCount:     uint32(q.EpochCount),
-		StepEpochCount: uint32(q.StepEpochCount),
-		Direction:      uint32(q.Direction),
-		Dimension:      uint32(q.Dimension),
-		Conditions:     querypb.EncodeFilter(q.Filter),
-		SeparatesKeys:  q.StepEpochCount > 0 && len(q.Keys) > 1,
+		FirstEpoch:         int64(q.First),
+		EpochCount:         uint32(q.EpochCount),
+		StepEpochCount:     uint32(q.StepEpochCount),
+		Direction:          uint32(q.Direction),
+		Dimension:          uint32(q.Dimension),
+		Conditions:         querypb.EncodeFilter(q.Filter),
+		SeparatesKeys:      q.StepEpochCount > 0 && len(q.Keys) > 1,
+		Interfaces:         q.Interfaces,
+		ExcludesInterfaces: q.ExcludesInterfaces,
+		Ipv4HostBits:       uint32(q.AddressMask.IPv4HostBits),
+		Ipv6HostBits:       uint32(q.AddressMask.IPv6HostBits),
 	}
 	var previous traffic.Key
 	for _, keys := range q.Keys {
@@ -196,11 +221,14 @@ func DecodeQuery(encoded []byte) (*Query, error) {
 		return nil, fmt.Errorf("decode a pull query: %w", err)
 	}
 	q := &Query{
-		First:          traffic.Epoch(message.FirstEpoch),
-		EpochCount:     int(message.EpochCount),
-		StepEpochCount: int(message.StepEpochCount),
-		Direction:      traffic.Direction(message.Direction),
-		Dimension:      traffic.Dimension(message.Dimension),
+		First:              traffic.Epoch(message.FirstEpoch),
+		EpochCount:         int(message.EpochCount),
+		StepEpochCount:     int(message.StepEpochCount),
+		Direction:          traffic.Direction(message.Direction),
+		Dimension:          traffic.Dimension(message.Dimension),
+		Interfaces:         message.Interfaces,
+		ExcludesInterfaces: message.ExcludesInterfaces,
+		AddressMask:        traffic.AddressMask{IPv4HostBits: uint8(message.Ipv4HostBits), IPv6HostBits: uint8(message.Ipv6HostBits)},
 	}
 	switch {
 	case len(message.ProtoReflect().GetUnknown()) > 0:
@@ -209,6 +237,8 @@ func DecodeQuery(encoded []byte) (*Query, error) {
 		return nil, fmt.Errorf("the pull query has %d epochs from %d, expected 1 to %d", q.EpochCount, q.First, MaxEpochCount)
 	case message.Direction >= traffic.DirectionCount || !q.Dimension.IsValid():
 		return nil, fmt.Errorf("the pull query has direction %d and %s", message.Direction, q.Dimension)
+	case message.Ipv4HostBits > 32 || message.Ipv6HostBits > 128 || !slices.IsSorted(q.Interfaces):
+		return nil, fmt.Errorf("the pull query has %d and %d host bits, or interfaces that do not ascend", message.Ipv4HostBits, message.Ipv6HostBits)
 	case len(message.KeyGaps)%numbersPerRange != 0 || len(message.KeyGaps) > numbersPerRange*MaxKeyCount || len(message.Conditions) > len(traffic.Fields()):
 		return nil, fmt.Errorf("the pull query has %d key gaps and %d conditions", len(message.KeyGaps), len(message.Conditions))
 	}

@@ -52,11 +52,15 @@ type Round struct {
 	// sums have the summaries of disjoint edges, and table is the sum of them all.
 	sums  []*aggregate.Aggregate
 	table *aggregate.Table
+	// groups replaces both if scope has a Selector.
+	groups *aggregate.GroupedView
 }
 
 // edgeState follows one edge through a Round.
 type edgeState struct {
 	traffic.Edge
+	// query is the result of restrictQuery.
+	query *Query
 	// epochs is indexed like an EpochSet.
 	epochs []edgeEpoch
 	// summary is that of a valid reply, or the committed one if isPushed is set. It may be nil.
@@ -88,12 +92,16 @@ func NewRound(query *Query, scope aggregate.Scope, epochs []Epoch) *Round {
 			if !isListed {
 				index = len(r.edges)
 				indexes[edge.ID] = index
-				r.edges = append(r.edges, edgeState{Edge: edge, epochs: make([]edgeEpoch, len(epochs))})
+				r.edges = append(r.edges, edgeState{Edge: edge, query: restrictQuery(query, scope.Selector, &edge), epochs: make([]edgeEpoch, len(epochs))})
 			}
 			commitment := epoch.Commitments[edge.ID]
 			status := coverage.Classify(&edge, query.Direction, commitment.Source, !hasCustomer || commitment.CustomerMapDigest == epoch.CustomerMapDigest)
 			if epoch.IsDeleted && status.Missing == traffic.ReasonNoSummary {
 				status.Missing = traffic.ReasonNotRetained
+			}
+			// One reply sums all the epochs, so it cannot follow an edge into another group.
+			if status.IsCounted() && !hasSameGroups(scope.Selector, &r.edges[index].Edge, &edge) {
+				status.Missing = ReasonMismatch
 			}
 			status.EstimateLoad(epoch.EstimateLoad, edge.ID, query.Direction)
 			r.edges[index].epochs[epochIndex] = edgeEpoch{commitment.Digest, status.Load, status.Missing, true, status.IsExempt}
@@ -106,7 +114,9 @@ func NewRound(query *Query, scope aggregate.Scope, epochs []Epoch) *Round {
 	encoded := query.Encode()
 	for index, edge := range r.edges {
 		if request := edge.buildRequest(totalPackets, len(query.Keys)); request != nil {
-			request.Query = encoded
+			if request.Query = encoded; edge.query != query {
+				request.Query = edge.query.Encode()
+			}
 			r.edges[index].isCalled = true
 			r.Calls = append(r.Calls, Call{Edge: edge.ID, Request: request})
 		}
@@ -148,12 +158,17 @@ func (r *Round) Merge() error {
 			for _, call := range calls {
 				// Other tasks write their edges' states, so the search must read only the IDs, and copy no element.
 				index := sort.Search(len(r.edges), func(index int) bool { return r.edges[index].ID >= call.Edge })
-				r.edges[index].acceptReply(r.query, call.Reply)
+				r.edges[index].acceptReply(call.Reply)
 			}
 			return nil
 		})
 	}
 	_ = group.Wait() // no function fails
+	if r.scope.Selector != nil {
+		var err error
+		r.groups, err = r.sumGroups()
+		return err
+	}
 	if r.query.KeepsPushed {
 		pushed, err := r.keepPushed()
 		if err != nil {
@@ -206,8 +221,8 @@ func (r *Round) buildTable(scope aggregate.Scope) (*aggregate.Table, error) {
 }
 
 // acceptReply keeps the summary of reply if it counts exactly the committed epochs that it claims to.
-func (e *edgeState) acceptReply(query *Query, reply *querypb.PullReply) {
-	reason := ReadReason(reply)
+func (e *edgeState) acceptReply(reply *querypb.PullReply) {
+	query, reason := e.query, ReadReason(reply)
 	var digest uint64
 	countedCount := 0
 	for index := range e.epochs {
@@ -276,6 +291,13 @@ func CountBytes(calls []Call) (requestBytes, replyBytes int) {
 // EstimateMemoryBytes returns the approximate size of a merged round.
 func (r *Round) EstimateMemoryBytes() int {
 	size := len(r.edges) * r.query.EpochCount * int(unsafe.Sizeof(edgeEpoch{}))
+	if r.groups != nil {
+		_, replyBytes := CountBytes(r.Calls)
+		size += replyBytes
+		for _, table := range r.groups.Tables {
+			size += table.Entries.Count() * int(unsafe.Sizeof(summary.Entry{}))
+		}
+	}
 	for _, sum := range r.sums {
 		size += int(sum.MemoryBytes())
 	}

@@ -55,23 +55,32 @@ func (s *Source) ViewDirection(_ traffic.Direction, scope aggregate.Scope, _ tra
 			return nil, err
 		}
 	}
-	if q := s.round.query; q.StepEpochCount > 0 {
-		entries := make([]summary.Entry, len(q.Keys))
-		for index, keys := range q.Keys {
-			key := q.FindStepKey(index, q.First+traffic.Epoch(s.firstIndex))
-			step := traffic.KeyRange{First: key, Last: key}
-			counts := summary.Counts{Packets: view.Lookup(step, traffic.Packets).Estimate, Bytes: view.Lookup(step, traffic.Bytes).Estimate}
-			entries[index] = summary.Entry{Key: keys.First, Counts: counts}
-		}
-		// The weight and the loss of the whole range bound those of the step.
-		scopes := view.Scopes
-		scopes.Packets.Total, scopes.Bytes.Total = s.sumTotals(edges)
-		view.Table = &aggregate.Table{Scopes: scopes, Entries: aggregate.NewEntries(entries)}
+	if s.round.query.StepEpochCount > 0 {
+		view.Table = s.selectStep(view.Table)
+		view.Scopes.Packets.Total, view.Scopes.Bytes.Total = s.sumTotals(edges)
 	}
-	tally := s.tallyEdges(edges)
-	view.Coverage = tally.Prove(s.roster.Expect(scope), s.endIndex-s.firstIndex > 1)
-	view.Revision = uint64(view.Coverage.EdgeEpochCount - view.Coverage.MissingEdgeEpochCount)
+	view.Coverage, view.Revision = s.proveCoverage(edges, scope)
 	return view, nil
+}
+
+// selectStep returns the source's step of the table of a series. The weight, the loss and the total of the whole range bound those of the step.
+func (s *Source) selectStep(table *aggregate.Table) *aggregate.Table {
+	q := s.round.query
+	entries := make([]summary.Entry, len(q.Keys))
+	for index, keys := range q.Keys {
+		key := q.FindStepKey(index, q.First+traffic.Epoch(s.firstIndex))
+		step := traffic.KeyRange{First: key, Last: key}
+		counts := summary.Counts{Packets: table.Lookup(step, traffic.Packets).Estimate, Bytes: table.Lookup(step, traffic.Bytes).Estimate}
+		entries[index] = summary.Entry{Key: keys.First, Counts: counts}
+	}
+	return &aggregate.Table{Scopes: table.Scopes, Entries: aggregate.NewEntries(entries)}
+}
+
+// proveCoverage returns the coverage of edges, which are those of scope, and the number of counted edge-epochs.
+func (s *Source) proveCoverage(edges []edgeState, scope aggregate.Scope) (_ coverage.Counted, revision uint64) {
+	tally := s.tallyEdges(edges)
+	counted := tally.Prove(s.roster.Expect(scope), s.endIndex-s.firstIndex > 1)
+	return counted, uint64(counted.EdgeEpochCount - counted.MissingEdgeEpochCount)
 }
 
 // sumTotals returns the committed totals of the source's counted epochs. A reply has only those of the whole query.
