@@ -17,12 +17,8 @@ func EncodeFeed(encoded []byte, roundings []Rounding, measurements []sketch.Meas
 		if !roundings[index].canFeed {
 			return nil
 		}
-		load, lengthRatio := float64(measurement.PacketCount), 1.0
-		if maxBytes := load * float64(measurement.MaxPacketBytes); maxBytes > 0 {
-			lengthRatio = min(float64(measurement.ByteCount)/maxBytes, 1)
-		}
 		parts[index] = bundle.Part{
-			RecordPart: summary.RecordPart{Measurement: measurement, MaxError: limits.ComputeCutError(load, lengthRatio), Quantum: limits.CutQuantum},
+			RecordPart: summary.RecordPart{Measurement: measurement, MaxError: limits.ComputeCutError(float64(measurement.PacketCount)), Quantum: limits.CutQuantum},
 			Allowance:  bundle.Allowance{Quantum: limits.Quantum, SiteQuantum: limits.SiteQuantum, SiteShare: limits.SiteShare},
 		}
 	}

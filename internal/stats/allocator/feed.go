@@ -28,7 +28,7 @@ type SiteLimits struct {
 
 // ComputeSiteLimits returns the limits for an epoch in which the edge received load packets. canFeed is false if the edge must send its summary.
 func (p *Plan) ComputeSiteLimits(load float64) (limits SiteLimits, canFeed bool) {
-	limits = SiteLimits{Quantum: min(p.region.computeQuantum(load-p.Load), p.fleet.computeQuantum(load-p.Load)), target: p.edgeTarget}
+	limits = SiteLimits{Quantum: p.computeScopeQuantum(load), target: p.edgeTarget}
 	if p.site.edgeCount > 0 {
 		limits.SiteQuantum, limits.SiteShare = p.site.quantum, 1/float64(p.site.edgeCount)
 	}
@@ -40,16 +40,9 @@ func (p *Plan) ComputeSiteLimits(load float64) (limits SiteLimits, canFeed bool)
 }
 
 // ComputeCutError returns the largest upper bound, in packets, of a key that the cut tables of load packets omit.
-// lengthRatio is the edge's mean packet length over its longest, at which the bytes of such a key are bounded.
-func (l *SiteLimits) ComputeCutError(load, lengthRatio float64) float64 {
-	relativeError := math.Inf(1)
-	if l.target.RelativeError > 0 {
-		relativeError = l.target.RelativeError
-	}
-	if l.target.ByteError > 0 {
-		relativeError = min(relativeError, l.target.ByteError*lengthRatio)
-	}
-	return relativeError * l.target.Floor(load)
+// The plan has converted a byte target to packets.
+func (l *SiteLimits) ComputeCutError(load float64) float64 {
+	return l.target.RelativeError * l.target.Floor(load)
 }
 
 // A byte of an encoded plan tells the sketch and the site. Release 94e35a2e reads any value but kindCountSketch as kindKeyed.

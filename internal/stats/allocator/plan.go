@@ -81,7 +81,16 @@ func (l quantumLimit) computeQuantum(loadChange float64) float64 {
 // ComputeQuantum returns the quantum for an epoch in which the edge received load packets.
 func (p *Plan) ComputeQuantum(load float64) float64 {
 	edgeQuantum := model{isCountSketch: p.isCountSketch}.computeMaxEdgeQuantum(scopeGoal{Target: p.edgeTarget}, load)
-	return min(edgeQuantum, p.region.computeQuantum(load-p.Load), p.fleet.computeQuantum(load-p.Load))
+	return min(edgeQuantum, p.computeScopeQuantum(load))
+}
+
+// computeScopeQuantum returns the quantum that the region and the fleet allow at load.
+func (p *Plan) computeScopeQuantum(load float64) float64 {
+	loadChange := load - p.Load
+	if p.HasByteTarget {
+		loadChange = min(loadChange, 0) // A surge of short packets hardly raises a floor in bytes.
+	}
+	return min(p.region.computeQuantum(loadChange), p.fleet.computeQuantum(loadChange))
 }
 
 // ComputeWeight returns the planned weight, raised as far as the edge budget needs at load.
