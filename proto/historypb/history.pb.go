@@ -36,7 +36,9 @@ type Index struct {
 	// The end of the last recorded day, or 0.
 	NextDayEpoch int64 `protobuf:"varint,6,opt,name=next_day_epoch,json=nextDayEpoch,proto3" json:"next_day_epoch,omitempty"`
 	// The IANA name of the time zone whose midnights cut the days that are recorded next.
-	DayZone       string `protobuf:"bytes,7,opt,name=day_zone,json=dayZone,proto3" json:"day_zone,omitempty"`
+	DayZone string `protobuf:"bytes,7,opt,name=day_zone,json=dayZone,proto3" json:"day_zone,omitempty"`
+	// Absent before feature version 4.
+	Usage         *Usage `protobuf:"bytes,8,opt,name=usage,proto3" json:"usage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -120,6 +122,343 @@ func (x *Index) GetDayZone() string {
 	return ""
 }
 
+func (x *Index) GetUsage() *Usage {
+	if x != nil {
+		return x.Usage
+	}
+	return nil
+}
+
+// Usage is the state of history's disk budget.
+type Usage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Indexed by level.
+	Levels []*LevelUsage `protobuf:"bytes,1,rep,name=levels,proto3" json:"levels,omitempty"`
+	// New tables have 2 to this power times the thresholds, and that fraction of the limits.
+	Coarsening    uint32 `protobuf:"varint,2,opt,name=coarsening,proto3" json:"coarsening,omitempty"`
+	BudgetBytes   int64  `protobuf:"varint,3,opt,name=budget_bytes,json=budgetBytes,proto3" json:"budget_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Usage) Reset() {
+	*x = Usage{}
+	mi := &file_historypb_history_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Usage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Usage) ProtoMessage() {}
+
+func (x *Usage) ProtoReflect() protoreflect.Message {
+	mi := &file_historypb_history_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Usage.ProtoReflect.Descriptor instead.
+func (*Usage) Descriptor() ([]byte, []int) {
+	return file_historypb_history_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Usage) GetLevels() []*LevelUsage {
+	if x != nil {
+		return x.Levels
+	}
+	return nil
+}
+
+func (x *Usage) GetCoarsening() uint32 {
+	if x != nil {
+		return x.Coarsening
+	}
+	return 0
+}
+
+func (x *Usage) GetBudgetBytes() int64 {
+	if x != nil {
+		return x.BudgetBytes
+	}
+	return 0
+}
+
+type LevelUsage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// No period before this epoch is stored, whatever the retention. It starts an hour.
+	StartEpoch int64 `protobuf:"varint,1,opt,name=start_epoch,json=startEpoch,proto3" json:"start_epoch,omitempty"`
+	// Set once the budget has raised start_epoch.
+	IsShortened bool `protobuf:"varint,2,opt,name=is_shortened,json=isShortened,proto3" json:"is_shortened,omitempty"`
+	// The first epoch of the oldest stored period, or the largest int64.
+	FirstEpoch int64 `protobuf:"varint,3,opt,name=first_epoch,json=firstEpoch,proto3" json:"first_epoch,omitempty"`
+	// As the leader has measured it, with the late tables.
+	StoredBytes int64 `protobuf:"varint,4,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
+	// That of the last period that was written.
+	PeriodSize    *PeriodSize `protobuf:"bytes,5,opt,name=period_size,json=periodSize,proto3" json:"period_size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LevelUsage) Reset() {
+	*x = LevelUsage{}
+	mi := &file_historypb_history_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LevelUsage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LevelUsage) ProtoMessage() {}
+
+func (x *LevelUsage) ProtoReflect() protoreflect.Message {
+	mi := &file_historypb_history_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LevelUsage.ProtoReflect.Descriptor instead.
+func (*LevelUsage) Descriptor() ([]byte, []int) {
+	return file_historypb_history_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *LevelUsage) GetStartEpoch() int64 {
+	if x != nil {
+		return x.StartEpoch
+	}
+	return 0
+}
+
+func (x *LevelUsage) GetIsShortened() bool {
+	if x != nil {
+		return x.IsShortened
+	}
+	return false
+}
+
+func (x *LevelUsage) GetFirstEpoch() int64 {
+	if x != nil {
+		return x.FirstEpoch
+	}
+	return 0
+}
+
+func (x *LevelUsage) GetStoredBytes() int64 {
+	if x != nil {
+		return x.StoredBytes
+	}
+	return 0
+}
+
+func (x *LevelUsage) GetPeriodSize() *PeriodSize {
+	if x != nil {
+		return x.PeriodSize
+	}
+	return nil
+}
+
+type PeriodSize struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Headers, markers and whole tables of the fleet, which no coarsening reduces.
+	FixedBytes    int64  `protobuf:"varint,1,opt,name=fixed_bytes,json=fixedBytes,proto3" json:"fixed_bytes,omitempty"`
+	VariableBytes int64  `protobuf:"varint,2,opt,name=variable_bytes,json=variableBytes,proto3" json:"variable_bytes,omitempty"`
+	Coarsening    uint32 `protobuf:"varint,3,opt,name=coarsening,proto3" json:"coarsening,omitempty"`
+	// Unset for a guess from a minute.
+	IsMeasured    bool `protobuf:"varint,4,opt,name=is_measured,json=isMeasured,proto3" json:"is_measured,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PeriodSize) Reset() {
+	*x = PeriodSize{}
+	mi := &file_historypb_history_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PeriodSize) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PeriodSize) ProtoMessage() {}
+
+func (x *PeriodSize) ProtoReflect() protoreflect.Message {
+	mi := &file_historypb_history_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PeriodSize.ProtoReflect.Descriptor instead.
+func (*PeriodSize) Descriptor() ([]byte, []int) {
+	return file_historypb_history_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *PeriodSize) GetFixedBytes() int64 {
+	if x != nil {
+		return x.FixedBytes
+	}
+	return 0
+}
+
+func (x *PeriodSize) GetVariableBytes() int64 {
+	if x != nil {
+		return x.VariableBytes
+	}
+	return 0
+}
+
+func (x *PeriodSize) GetCoarsening() uint32 {
+	if x != nil {
+		return x.Coarsening
+	}
+	return 0
+}
+
+func (x *PeriodSize) GetIsMeasured() bool {
+	if x != nil {
+		return x.IsMeasured
+	}
+	return false
+}
+
+// IdleBlock has consecutive regions of which no edge has a summary in a period.
+type IdleBlock struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Regions       []*IdleRegion          `protobuf:"bytes,1,rep,name=regions,proto3" json:"regions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IdleBlock) Reset() {
+	*x = IdleBlock{}
+	mi := &file_historypb_history_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IdleBlock) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IdleBlock) ProtoMessage() {}
+
+func (x *IdleBlock) ProtoReflect() protoreflect.Message {
+	mi := &file_historypb_history_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IdleBlock.ProtoReflect.Descriptor instead.
+func (*IdleBlock) Descriptor() ([]byte, []int) {
+	return file_historypb_history_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *IdleBlock) GetRegions() []*IdleRegion {
+	if x != nil {
+		return x.Regions
+	}
+	return nil
+}
+
+// IdleRegion is the coverage of such a region in one direction, in every dimension.
+type IdleRegion struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Region string                 `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
+	// By ascending ID, without a reason, which is no_summary.
+	Missing []*Gap `protobuf:"bytes,2,rep,name=missing,proto3" json:"missing,omitempty"`
+	// The edges that have no traffic in the direction, and their edge-epochs.
+	ExemptIds     []uint32 `protobuf:"varint,3,rep,packed,name=exempt_ids,json=exemptIds,proto3" json:"exempt_ids,omitempty"`
+	ExemptCount   uint32   `protobuf:"varint,4,opt,name=exempt_count,json=exemptCount,proto3" json:"exempt_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IdleRegion) Reset() {
+	*x = IdleRegion{}
+	mi := &file_historypb_history_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IdleRegion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IdleRegion) ProtoMessage() {}
+
+func (x *IdleRegion) ProtoReflect() protoreflect.Message {
+	mi := &file_historypb_history_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IdleRegion.ProtoReflect.Descriptor instead.
+func (*IdleRegion) Descriptor() ([]byte, []int) {
+	return file_historypb_history_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *IdleRegion) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
+}
+
+func (x *IdleRegion) GetMissing() []*Gap {
+	if x != nil {
+		return x.Missing
+	}
+	return nil
+}
+
+func (x *IdleRegion) GetExemptIds() []uint32 {
+	if x != nil {
+		return x.ExemptIds
+	}
+	return nil
+}
+
+func (x *IdleRegion) GetExemptCount() uint32 {
+	if x != nil {
+		return x.ExemptCount
+	}
+	return 0
+}
+
 type Period struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Level      uint32                 `protobuf:"varint,1,opt,name=level,proto3" json:"level,omitempty"`
@@ -132,7 +471,7 @@ type Period struct {
 
 func (x *Period) Reset() {
 	*x = Period{}
-	mi := &file_historypb_history_proto_msgTypes[1]
+	mi := &file_historypb_history_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -144,7 +483,7 @@ func (x *Period) String() string {
 func (*Period) ProtoMessage() {}
 
 func (x *Period) ProtoReflect() protoreflect.Message {
-	mi := &file_historypb_history_proto_msgTypes[1]
+	mi := &file_historypb_history_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -157,7 +496,7 @@ func (x *Period) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Period.ProtoReflect.Descriptor instead.
 func (*Period) Descriptor() ([]byte, []int) {
-	return file_historypb_history_proto_rawDescGZIP(), []int{1}
+	return file_historypb_history_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Period) GetLevel() uint32 {
@@ -197,13 +536,15 @@ type Marker struct {
 	EndEpoch int64 `protobuf:"varint,6,opt,name=end_epoch,json=endEpoch,proto3" json:"end_epoch,omitempty"`
 	// The dimensions from 32 on, in ascending order, that have tables for the whole period.
 	OtherDimensions []uint32 `protobuf:"varint,7,rep,packed,name=other_dimensions,json=otherDimensions,proto3" json:"other_dimensions,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Set if the period has an IdleBlock. Its regions are not in regions.
+	HasIdleRegions bool `protobuf:"varint,8,opt,name=has_idle_regions,json=hasIdleRegions,proto3" json:"has_idle_regions,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Marker) Reset() {
 	*x = Marker{}
-	mi := &file_historypb_history_proto_msgTypes[2]
+	mi := &file_historypb_history_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -215,7 +556,7 @@ func (x *Marker) String() string {
 func (*Marker) ProtoMessage() {}
 
 func (x *Marker) ProtoReflect() protoreflect.Message {
-	mi := &file_historypb_history_proto_msgTypes[2]
+	mi := &file_historypb_history_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -228,7 +569,7 @@ func (x *Marker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Marker.ProtoReflect.Descriptor instead.
 func (*Marker) Descriptor() ([]byte, []int) {
-	return file_historypb_history_proto_rawDescGZIP(), []int{2}
+	return file_historypb_history_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Marker) GetRevision() uint64 {
@@ -280,6 +621,13 @@ func (x *Marker) GetOtherDimensions() []uint32 {
 	return nil
 }
 
+func (x *Marker) GetHasIdleRegions() bool {
+	if x != nil {
+		return x.HasIdleRegions
+	}
+	return false
+}
+
 // EpochRun is consecutive epochs whose tables were summed under one configuration.
 type EpochRun struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
@@ -296,7 +644,7 @@ type EpochRun struct {
 
 func (x *EpochRun) Reset() {
 	*x = EpochRun{}
-	mi := &file_historypb_history_proto_msgTypes[3]
+	mi := &file_historypb_history_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -308,7 +656,7 @@ func (x *EpochRun) String() string {
 func (*EpochRun) ProtoMessage() {}
 
 func (x *EpochRun) ProtoReflect() protoreflect.Message {
-	mi := &file_historypb_history_proto_msgTypes[3]
+	mi := &file_historypb_history_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -321,7 +669,7 @@ func (x *EpochRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochRun.ProtoReflect.Descriptor instead.
 func (*EpochRun) Descriptor() ([]byte, []int) {
-	return file_historypb_history_proto_rawDescGZIP(), []int{3}
+	return file_historypb_history_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *EpochRun) GetFirstEpoch() int64 {
@@ -392,7 +740,7 @@ type Header struct {
 
 func (x *Header) Reset() {
 	*x = Header{}
-	mi := &file_historypb_history_proto_msgTypes[4]
+	mi := &file_historypb_history_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -404,7 +752,7 @@ func (x *Header) String() string {
 func (*Header) ProtoMessage() {}
 
 func (x *Header) ProtoReflect() protoreflect.Message {
-	mi := &file_historypb_history_proto_msgTypes[4]
+	mi := &file_historypb_history_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -417,7 +765,7 @@ func (x *Header) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Header.ProtoReflect.Descriptor instead.
 func (*Header) Descriptor() ([]byte, []int) {
-	return file_historypb_history_proto_rawDescGZIP(), []int{4}
+	return file_historypb_history_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Header) GetPackets() *Scope {
@@ -542,7 +890,7 @@ type Scope struct {
 
 func (x *Scope) Reset() {
 	*x = Scope{}
-	mi := &file_historypb_history_proto_msgTypes[5]
+	mi := &file_historypb_history_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -554,7 +902,7 @@ func (x *Scope) String() string {
 func (*Scope) ProtoMessage() {}
 
 func (x *Scope) ProtoReflect() protoreflect.Message {
-	mi := &file_historypb_history_proto_msgTypes[5]
+	mi := &file_historypb_history_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -567,7 +915,7 @@ func (x *Scope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scope.ProtoReflect.Descriptor instead.
 func (*Scope) Descriptor() ([]byte, []int) {
-	return file_historypb_history_proto_rawDescGZIP(), []int{5}
+	return file_historypb_history_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Scope) GetWeight() float64 {
@@ -636,7 +984,7 @@ type Threshold struct {
 
 func (x *Threshold) Reset() {
 	*x = Threshold{}
-	mi := &file_historypb_history_proto_msgTypes[6]
+	mi := &file_historypb_history_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -648,7 +996,7 @@ func (x *Threshold) String() string {
 func (*Threshold) ProtoMessage() {}
 
 func (x *Threshold) ProtoReflect() protoreflect.Message {
-	mi := &file_historypb_history_proto_msgTypes[6]
+	mi := &file_historypb_history_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -661,7 +1009,7 @@ func (x *Threshold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Threshold.ProtoReflect.Descriptor instead.
 func (*Threshold) Descriptor() ([]byte, []int) {
-	return file_historypb_history_proto_rawDescGZIP(), []int{6}
+	return file_historypb_history_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Threshold) GetPackets() float64 {
@@ -702,7 +1050,7 @@ type Gap struct {
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_historypb_history_proto_msgTypes[7]
+	mi := &file_historypb_history_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -714,7 +1062,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_historypb_history_proto_msgTypes[7]
+	mi := &file_historypb_history_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -727,7 +1075,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_historypb_history_proto_rawDescGZIP(), []int{7}
+	return file_historypb_history_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Gap) GetEdgeId() uint32 {
@@ -825,7 +1173,7 @@ var File_historypb_history_proto protoreflect.FileDescriptor
 
 const file_historypb_history_proto_rawDesc = "" +
 	"\n" +
-	"\x17historypb/history.proto\x12\x14sketchmon.history.v1\"\x95\x02\n" +
+	"\x17historypb/history.proto\x12\x14sketchmon.history.v1\"\xc8\x02\n" +
 	"\x05Index\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1f\n" +
 	"\vfirst_epoch\x18\x02 \x01(\x03R\n" +
@@ -835,12 +1183,48 @@ const file_historypb_history_proto_rawDesc = "" +
 	"\rhorizon_epoch\x18\x04 \x01(\x03R\fhorizonEpoch\x12J\n" +
 	"\x12stale_late_periods\x18\x05 \x03(\v2\x1c.sketchmon.history.v1.PeriodR\x10staleLatePeriods\x12$\n" +
 	"\x0enext_day_epoch\x18\x06 \x01(\x03R\fnextDayEpoch\x12\x19\n" +
-	"\bday_zone\x18\a \x01(\tR\adayZone\"g\n" +
+	"\bday_zone\x18\a \x01(\tR\adayZone\x121\n" +
+	"\x05usage\x18\b \x01(\v2\x1b.sketchmon.history.v1.UsageR\x05usage\"\x84\x01\n" +
+	"\x05Usage\x128\n" +
+	"\x06levels\x18\x01 \x03(\v2 .sketchmon.history.v1.LevelUsageR\x06levels\x12\x1e\n" +
+	"\n" +
+	"coarsening\x18\x02 \x01(\rR\n" +
+	"coarsening\x12!\n" +
+	"\fbudget_bytes\x18\x03 \x01(\x03R\vbudgetBytes\"\xd7\x01\n" +
+	"\n" +
+	"LevelUsage\x12\x1f\n" +
+	"\vstart_epoch\x18\x01 \x01(\x03R\n" +
+	"startEpoch\x12!\n" +
+	"\fis_shortened\x18\x02 \x01(\bR\visShortened\x12\x1f\n" +
+	"\vfirst_epoch\x18\x03 \x01(\x03R\n" +
+	"firstEpoch\x12!\n" +
+	"\fstored_bytes\x18\x04 \x01(\x03R\vstoredBytes\x12A\n" +
+	"\vperiod_size\x18\x05 \x01(\v2 .sketchmon.history.v1.PeriodSizeR\n" +
+	"periodSize\"\x95\x01\n" +
+	"\n" +
+	"PeriodSize\x12\x1f\n" +
+	"\vfixed_bytes\x18\x01 \x01(\x03R\n" +
+	"fixedBytes\x12%\n" +
+	"\x0evariable_bytes\x18\x02 \x01(\x03R\rvariableBytes\x12\x1e\n" +
+	"\n" +
+	"coarsening\x18\x03 \x01(\rR\n" +
+	"coarsening\x12\x1f\n" +
+	"\vis_measured\x18\x04 \x01(\bR\n" +
+	"isMeasured\"G\n" +
+	"\tIdleBlock\x12:\n" +
+	"\aregions\x18\x01 \x03(\v2 .sketchmon.history.v1.IdleRegionR\aregions\"\x9b\x01\n" +
+	"\n" +
+	"IdleRegion\x12\x16\n" +
+	"\x06region\x18\x01 \x01(\tR\x06region\x123\n" +
+	"\amissing\x18\x02 \x03(\v2\x19.sketchmon.history.v1.GapR\amissing\x12\x1d\n" +
+	"\n" +
+	"exempt_ids\x18\x03 \x03(\rR\texemptIds\x12!\n" +
+	"\fexempt_count\x18\x04 \x01(\rR\vexemptCount\"g\n" +
 	"\x06Period\x12\x14\n" +
 	"\x05level\x18\x01 \x01(\rR\x05level\x12\x1f\n" +
 	"\vfirst_epoch\x18\x02 \x01(\x03R\n" +
 	"firstEpoch\x12&\n" +
-	"\x0fday_epoch_count\x18\x03 \x01(\rR\rdayEpochCount\"\x94\x02\n" +
+	"\x0fday_epoch_count\x18\x03 \x01(\rR\rdayEpochCount\"\xbe\x02\n" +
 	"\x06Marker\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12%\n" +
 	"\x0edimension_mask\x18\x02 \x01(\rR\rdimensionMask\x12\x18\n" +
@@ -848,7 +1232,8 @@ const file_historypb_history_proto_rawDesc = "" +
 	"\x04runs\x18\x04 \x03(\v2\x1e.sketchmon.history.v1.EpochRunR\x04runs\x121\n" +
 	"\x14provisional_revision\x18\x05 \x01(\x04R\x13provisionalRevision\x12\x1b\n" +
 	"\tend_epoch\x18\x06 \x01(\x03R\bendEpoch\x12)\n" +
-	"\x10other_dimensions\x18\a \x03(\rR\x0fotherDimensions\"\xc6\x01\n" +
+	"\x10other_dimensions\x18\a \x03(\rR\x0fotherDimensions\x12(\n" +
+	"\x10has_idle_regions\x18\b \x01(\bR\x0ehasIdleRegions\"\xc6\x01\n" +
 	"\bEpochRun\x12\x1f\n" +
 	"\vfirst_epoch\x18\x01 \x01(\x03R\n" +
 	"firstEpoch\x12\x1d\n" +
@@ -924,33 +1309,43 @@ func file_historypb_history_proto_rawDescGZIP() []byte {
 	return file_historypb_history_proto_rawDescData
 }
 
-var file_historypb_history_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_historypb_history_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_historypb_history_proto_goTypes = []any{
-	(*Index)(nil),     // 0: sketchmon.history.v1.Index
-	(*Period)(nil),    // 1: sketchmon.history.v1.Period
-	(*Marker)(nil),    // 2: sketchmon.history.v1.Marker
-	(*EpochRun)(nil),  // 3: sketchmon.history.v1.EpochRun
-	(*Header)(nil),    // 4: sketchmon.history.v1.Header
-	(*Scope)(nil),     // 5: sketchmon.history.v1.Scope
-	(*Threshold)(nil), // 6: sketchmon.history.v1.Threshold
-	(*Gap)(nil),       // 7: sketchmon.history.v1.Gap
-	nil,               // 8: sketchmon.history.v1.Header.LateEpochCountsEntry
+	(*Index)(nil),      // 0: sketchmon.history.v1.Index
+	(*Usage)(nil),      // 1: sketchmon.history.v1.Usage
+	(*LevelUsage)(nil), // 2: sketchmon.history.v1.LevelUsage
+	(*PeriodSize)(nil), // 3: sketchmon.history.v1.PeriodSize
+	(*IdleBlock)(nil),  // 4: sketchmon.history.v1.IdleBlock
+	(*IdleRegion)(nil), // 5: sketchmon.history.v1.IdleRegion
+	(*Period)(nil),     // 6: sketchmon.history.v1.Period
+	(*Marker)(nil),     // 7: sketchmon.history.v1.Marker
+	(*EpochRun)(nil),   // 8: sketchmon.history.v1.EpochRun
+	(*Header)(nil),     // 9: sketchmon.history.v1.Header
+	(*Scope)(nil),      // 10: sketchmon.history.v1.Scope
+	(*Threshold)(nil),  // 11: sketchmon.history.v1.Threshold
+	(*Gap)(nil),        // 12: sketchmon.history.v1.Gap
+	nil,                // 13: sketchmon.history.v1.Header.LateEpochCountsEntry
 }
 var file_historypb_history_proto_depIdxs = []int32{
-	1, // 0: sketchmon.history.v1.Index.stale_late_periods:type_name -> sketchmon.history.v1.Period
-	3, // 1: sketchmon.history.v1.Marker.runs:type_name -> sketchmon.history.v1.EpochRun
-	5, // 2: sketchmon.history.v1.Header.packets:type_name -> sketchmon.history.v1.Scope
-	5, // 3: sketchmon.history.v1.Header.bytes:type_name -> sketchmon.history.v1.Scope
-	6, // 4: sketchmon.history.v1.Header.threshold:type_name -> sketchmon.history.v1.Threshold
-	6, // 5: sketchmon.history.v1.Header.reduced_threshold:type_name -> sketchmon.history.v1.Threshold
-	7, // 6: sketchmon.history.v1.Header.missing:type_name -> sketchmon.history.v1.Gap
-	7, // 7: sketchmon.history.v1.Header.degraded:type_name -> sketchmon.history.v1.Gap
-	8, // 8: sketchmon.history.v1.Header.late_epoch_counts:type_name -> sketchmon.history.v1.Header.LateEpochCountsEntry
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	6,  // 0: sketchmon.history.v1.Index.stale_late_periods:type_name -> sketchmon.history.v1.Period
+	1,  // 1: sketchmon.history.v1.Index.usage:type_name -> sketchmon.history.v1.Usage
+	2,  // 2: sketchmon.history.v1.Usage.levels:type_name -> sketchmon.history.v1.LevelUsage
+	3,  // 3: sketchmon.history.v1.LevelUsage.period_size:type_name -> sketchmon.history.v1.PeriodSize
+	5,  // 4: sketchmon.history.v1.IdleBlock.regions:type_name -> sketchmon.history.v1.IdleRegion
+	12, // 5: sketchmon.history.v1.IdleRegion.missing:type_name -> sketchmon.history.v1.Gap
+	8,  // 6: sketchmon.history.v1.Marker.runs:type_name -> sketchmon.history.v1.EpochRun
+	10, // 7: sketchmon.history.v1.Header.packets:type_name -> sketchmon.history.v1.Scope
+	10, // 8: sketchmon.history.v1.Header.bytes:type_name -> sketchmon.history.v1.Scope
+	11, // 9: sketchmon.history.v1.Header.threshold:type_name -> sketchmon.history.v1.Threshold
+	11, // 10: sketchmon.history.v1.Header.reduced_threshold:type_name -> sketchmon.history.v1.Threshold
+	12, // 11: sketchmon.history.v1.Header.missing:type_name -> sketchmon.history.v1.Gap
+	12, // 12: sketchmon.history.v1.Header.degraded:type_name -> sketchmon.history.v1.Gap
+	13, // 13: sketchmon.history.v1.Header.late_epoch_counts:type_name -> sketchmon.history.v1.Header.LateEpochCountsEntry
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_historypb_history_proto_init() }
@@ -958,14 +1353,14 @@ func file_historypb_history_proto_init() {
 	if File_historypb_history_proto != nil {
 		return
 	}
-	file_historypb_history_proto_msgTypes[4].OneofWrappers = []any{}
+	file_historypb_history_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_historypb_history_proto_rawDesc), len(file_historypb_history_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -54,11 +54,11 @@ func writeDay(b *testing.B, db *pebble.DB, edges []traffic.Edge) Range {
 		source := makeZipfTable(id.Dimension, levels[l].epochCount, edges)
 		var variants [8]*table
 		for index := range variants {
-			variants[index] = u.round(&table{}, source, computeLimit(id, l), u.random)
+			variants[index] = u.round(&table{}, source, precision{}.computeLimit(period{level: l}, id, 0, true), u.random)
 		}
 		for p := findPeriod(l, day.First); p.end() <= day.Last+1; p.first = p.end() {
 			if l > epochLevel || p.first >= horizon || p.first < day.First+6 {
-				testkit.RequireNoError(b, u.writePeriod(b.Context(), p, &historypb.Marker{DimensionMask: 1 << traffic.SrcPrefix},
+				testkit.RequireNoError(b, u.writePeriod(b.Context(), p, &historypb.Marker{DimensionMask: 1 << traffic.SrcPrefix}, idleRegions{},
 					func(traffic.TableID) (*table, error) { return variants[u.random.IntN(len(variants))], nil }))
 			}
 		}

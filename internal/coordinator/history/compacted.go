@@ -76,7 +76,8 @@ func (u *update) writeLatePeriod(ctx context.Context, p period, marker *historyp
 			marker.Revision = revision
 		}
 	}
-	return u.writePeriod(ctx, p, marker, func(id traffic.TableID) (*table, error) {
+	precision := u.describePrecision(marker)
+	return u.writePeriod(ctx, p, marker, idleRegions{}, func(id traffic.TableID) (*table, error) {
 		tables := parts[id]
 		if compacted != nil {
 			earlier, err := readTable(u.db, p.compacted(), id, selectAllKeys())
@@ -87,7 +88,8 @@ func (u *update) writeLatePeriod(ctx context.Context, p period, marker *historyp
 		} else if p.level.base() == epochLevel {
 			return tables[0], nil // buildTable has rounded it.
 		}
-		return u.round(&u.rounded, sumTables(tables), computeLimit(id, p.level), u.random), nil
+		sum := sumTables(tables)
+		return u.round(&u.rounded, sum, precision.computeLimit(p, id, sum.scopes.Packets.Total, sum.threshold.packets == 0), u.random), nil
 	})
 }
 

@@ -4,13 +4,16 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/RoaringBitmap/roaring/v2"
+
 	"github.com/rivermark/sketchmon/internal/stats/aggregate"
 	"github.com/rivermark/sketchmon/internal/stats/coverage"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
 // convertCoverage returns the tally that records the coverage of one epoch, whose scope has edges.
-func convertCoverage(counted coverage.Counted, edges []traffic.Edge) coverage.Tally {
+// It omits the gaps of idleEdges, which may be nil.
+func convertCoverage(counted coverage.Counted, edges []traffic.Edge, idleEdges *roaring.Bitmap) coverage.Tally {
 	tally := coverage.NewTally()
 	tally.Covered.Or(counted.Covered)
 	// The lists ascend by ID. Two edges can have one name.
@@ -19,8 +22,10 @@ func convertCoverage(counted coverage.Counted, edges []traffic.Edge) coverage.Ta
 		edge := &edges[index]
 		isCovered := counted.Covered.Contains(uint32(edge.ID))
 		if len(missing) > 0 && missing[0].Edge == edge.Name && !isCovered {
-			tally.Loads[edge.ID] = counted.MissingLoads[len(tally.Missing)]
-			tally.AddMissing(edge, missing[0].Reason, 1)
+			if idleEdges == nil || !idleEdges.Contains(uint32(edge.ID)) {
+				tally.Loads[edge.ID] = counted.MissingLoads[len(counted.Missing)-len(missing)]
+				tally.AddMissing(edge, missing[0].Reason, 1)
+			}
 			missing = missing[1:]
 		}
 		if len(degraded) > 0 && degraded[0].Edge == edge.Name && isCovered {

@@ -82,15 +82,6 @@ func listDayParts(day period, firstEpoch traffic.Epoch) (parts []period) {
 	return parts
 }
 
-// findRetainedCut returns the latest epoch up to epoch, which starts a minute, at which the minutes and hours that are
-// retained at horizon can be cut. The result is later than epoch only if that has expired.
-func findRetainedCut(epoch, horizon traffic.Epoch) traffic.Epoch {
-	if epoch >= findOldestPeriod(minuteLevel, horizon).first {
-		return epoch
-	}
-	return max(findPeriod(hourLevel, epoch).first, findOldestPeriod(hourLevel, horizon).first)
-}
-
 // changeDayZone makes BillingZone that of the index, and deletes the days that can be cut again.
 func (u *update) changeDayZone() error {
 	days, err := listDays(u.db, Range{0, traffic.Epoch(u.index.GetNextDayEpoch())})
@@ -98,8 +89,8 @@ func (u *update) changeDayZone() error {
 		return err
 	}
 	// This also deletes the tables of an interrupted roll-up, which may reach past the new midnight.
-	first, horizon := traffic.Epoch(u.index.GetNextDayEpoch()), traffic.Epoch(u.index.GetHorizonEpoch())
-	if index := slices.IndexFunc(days, func(day period) bool { return findRetainedCut(day.first, horizon) == day.first }); index >= 0 {
+	first, retained := traffic.Epoch(u.index.GetNextDayEpoch()), readRetention(u.index)
+	if index := slices.IndexFunc(days, func(day period) bool { return retained.findCut(day.first) == day.first }); index >= 0 {
 		first = days[index].first
 	}
 	u.deleteDays(first)
@@ -109,14 +100,14 @@ func (u *update) changeDayZone() error {
 
 // findNextDay returns the day in zone that follows those of index.
 func findNextDay(index *historypb.Index, zone *time.Location) period {
-	first, horizon := traffic.Epoch(index.GetNextDayEpoch()), traffic.Epoch(index.GetHorizonEpoch())
+	first, retained := traffic.Epoch(index.GetNextDayEpoch()), readRetention(index)
 	if first == 0 {
-		first = findRetainedCut(findCalendarDay(zone, traffic.Epoch(index.GetFirstEpoch())).First, horizon)
+		first = retained.findCut(findCalendarDay(zone, traffic.Epoch(index.GetFirstEpoch())).First)
 	}
 	// A day whose midnight is within an hour that has lost its minutes ends where that hour starts.
-	first = max(first, findOldestPeriod(hourLevel, horizon).first)
+	first = max(first, retained.findOldest(hourLevel))
 	end := first
-	for midnight := first; end <= first; end = findRetainedCut(midnight, horizon) {
+	for midnight := first; end <= first; end = retained.findCut(midnight) {
 		midnight = findCalendarDay(zone, midnight).Last + 1
 	}
 	return newDay(first, end)
@@ -181,7 +172,7 @@ func selectDays(db pebble.Reader, epochs Range, firstEpoch traffic.Epoch) ([]per
 		if count > 0 {
 			cut = days[count-1].end()
 		}
-		for _, shorter := range []period{findPeriod(hourLevel, cut), findPeriod(minuteLevel, cut)} {
+		for _, shorter := range []period{findPeriod(hourLevel, cut), findPeriod(archiveLevel, cut), findPeriod(minuteLevel, cut)} {
 			if marker, err := readMarker(db, shorter); err != nil || marker != nil && (shorter.first == cut || cut <= firstEpoch) {
 				return days[:count], err
 			}
@@ -191,8 +182,8 @@ func selectDays(db pebble.Reader, epochs Range, firstEpoch traffic.Epoch) ([]per
 }
 
 // findResumption returns the first epoch after epoch at which one of days, or a retained hour, starts.
-func findResumption(days []period, epoch, horizon traffic.Epoch) traffic.Epoch {
-	resumption := max(findPeriod(hourLevel, epoch).end(), findOldestPeriod(hourLevel, horizon).first)
+func findResumption(days []period, epoch traffic.Epoch, retained retention) traffic.Epoch {
+	resumption := max(findPeriod(hourLevel, epoch).end(), min(retained.findOldest(hourLevel), retained.findOldest(archiveLevel)))
 	if index := slices.IndexFunc(days, func(day period) bool { return day.first > epoch }); index >= 0 {
 		return min(resumption, days[index].first)
 	}

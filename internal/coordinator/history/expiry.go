@@ -1,7 +1,7 @@
 package history
 
 import (
-	"cmp"
+	"errors"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -14,8 +14,8 @@ import (
 // A reader leaves out a table that a late change of the catalog has made invalid in any one epoch. The parts of
 // a period that is valid in its other epochs therefore outlast their retention. A late change has at most two such periods.
 
-// limitHorizon lowers horizon so that it deletes no late minute from which a period may yet be rolled up.
-func (p *Progress) limitHorizon(db pebble.Reader, index *historypb.Index, horizon traffic.Epoch) (traffic.Epoch, error) {
+// findFirstLateNeed returns the first epoch whose late minute may yet be rebuilt, or be rolled up.
+func (p *Progress) findFirstLateNeed(db pebble.Reader, index *historypb.Index) (traffic.Epoch, error) {
 	oldest := max(0, p.Cutoff-lateEpochCount)
 	if late := p.Feed.Before(p.Cutoff); late.Len() > 0 {
 		oldest = min(oldest, FindMinute(late.At(0).Epoch).First)
@@ -28,42 +28,61 @@ func (p *Progress) limitHorizon(db pebble.Reader, index *historypb.Index, horizo
 	if len(days) > 0 {
 		oldest = days[0].first
 	}
+	return oldest, err
+}
+
+// limitHorizon lowers horizon so that it deletes no late minute from which a period may yet be rolled up.
+func (p *Progress) limitHorizon(db pebble.Reader, index *historypb.Index, horizon traffic.Epoch) (traffic.Epoch, error) {
+	oldest, err := p.findFirstLateNeed(db, index)
 	return min(horizon, oldest+levels[minuteLevel].retention), err
 }
 
-// deleteExpired deletes the periods that are past their retention at horizon.
+// findOldest returns the first epoch of l that is retained.
+func (p *Progress) findOldest(l level, retained retention) traffic.Epoch {
+	if l.isCustomersOnly() {
+		return retained.findOldestReport(l, p.findReportRetention())
+	}
+	return retained.findOldest(l)
+}
+
+// deleteExpired deletes the periods that are past their retention at horizon. It ignores what the budget has evicted,
+// which spares some periods that are still needed.
 func (u *update) deleteExpired(horizon traffic.Epoch) error {
-	oldestReport := findOldestReport(horizon, cmp.Or(u.ReportRetention, DefaultReportRetention))
+	retained, previous := retention{horizon: horizon}, retention{horizon: traffic.Epoch(u.index.GetHorizonEpoch())}
 	for l := range levelCount {
-		oldest := oldestReport
-		if !l.isCustomersOnly() {
-			oldest = findOldestPeriod(l, horizon)
-		}
-		expired := []Range{{0, oldest.first - 1}}
+		oldest := u.findOldest(l, retained)
+		expired := []Range{{0, oldest - 1}}
 		if l < hourLevel {
 			// The earlier ones are those that were kept, which expire with all the periods that enclose them.
-			enclosingFirst := min(oldestReport.first, findOldestPeriod(hourLevel, horizon).first)
-			previousFirst := findOldestPeriod(l, traffic.Epoch(u.index.GetHorizonEpoch())).first
-			newlyExpired, err := u.omitKeptParts(l, Range{max(previousFirst, enclosingFirst), oldest.first - 1})
+			enclosingFirst := min(u.findOldest(reportLevel, retained), retained.findOldest(hourLevel))
+			newlyExpired, err := u.omitKeptParts(l, Range{max(previous.findOldest(l), enclosingFirst), oldest - 1})
 			if err != nil {
 				return err
 			}
-			expired = append([]Range{{0, min(enclosingFirst, oldest.first) - 1}}, newlyExpired...)
+			expired = append([]Range{{0, min(enclosingFirst, oldest) - 1}}, newlyExpired...)
 		}
-		for _, storedLevel := range []level{l, l | lateFlag, l | lateFlag | compactedFlag} {
-			first, err := findFirstStored(u.db, storedLevel)
-			if err != nil {
-				return err
-			}
-			for _, epochs := range expired {
-				if epochs.First = max(epochs.First, first); epochs.First <= epochs.Last {
-					u.command.deleteRange(period{level: storedLevel, first: epochs.First}.buildMarkerKey(), period{level: storedLevel, first: epochs.Last + 1}.buildMarkerKey())
-				}
-			}
+		lateExpired := expired
+		if l == hourLevel && u.index.GetUsage() != nil {
+			lateExpired = []Range{{0, retained.findOldest(archiveLevel) - 1}}
+		}
+		err := errors.Join(u.deletePeriods(l, expired), u.deletePeriods(l|lateFlag, lateExpired), u.deletePeriods(l|lateFlag|compactedFlag, lateExpired))
+		if err != nil {
+			return err
 		}
 	}
 	u.editIndex(func(index *historypb.Index) { index.HorizonEpoch = int64(horizon) })
 	return u.commit()
+}
+
+// deletePeriods deletes the stored periods of l that start in ranges.
+func (u *update) deletePeriods(l level, ranges []Range) error {
+	first, err := findFirstStored(u.db, l)
+	for _, epochs := range ranges {
+		if epochs.First = max(epochs.First, first); err == nil && epochs.First <= epochs.Last {
+			u.command.deleteRange(period{level: l, first: epochs.First}.buildMarkerKey(), period{level: l, first: epochs.Last + 1}.buildMarkerKey())
+		}
+	}
+	return err
 }
 
 // omitKeptParts returns epochs without those whose periods of level l must be kept.

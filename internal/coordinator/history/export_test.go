@@ -24,12 +24,12 @@ func SeedHistory(b *testing.B, db *pebble.DB, edges []traffic.Edge, epochs Range
 	})
 	recent := findPeriod(hourLevel, epochs.Last-3*360).first
 	firstEpochs := [levelCount]traffic.Epoch{horizon, recent, epochs.First, epochs.First}
-	for l := range levelCount {
+	for l := range dayLevel {
 		variants := map[traffic.Dimension][]*table{}
 		for _, dimension := range []traffic.Dimension{traffic.Customer, traffic.SrcPrefix} {
 			source := makeZipfTable(dimension, levels[l].epochCount, edges)
 			for range 8 {
-				variants[dimension] = append(variants[dimension], u.round(&table{}, source, computeLimit(traffic.TableID{Dimension: dimension}, l), u.random))
+				variants[dimension] = append(variants[dimension], u.round(&table{}, source, precision{}.computeLimit(period{level: l}, traffic.TableID{Dimension: dimension}, 0, true), u.random))
 			}
 		}
 		for p := findPeriod(l, firstEpochs[l]); p.end() <= epochs.Last+1; p.first = p.end() {
@@ -40,7 +40,7 @@ func SeedHistory(b *testing.B, db *pebble.DB, edges []traffic.Edge, epochs Range
 			if l != reportLevel && p.first >= recent {
 				marker.DimensionMask |= 1 << traffic.SrcPrefix
 			}
-			testkit.RequireNoError(b, u.writePeriod(b.Context(), p, marker, func(id traffic.TableID) (*table, error) { return variants[id.Dimension][u.random.IntN(8)], nil }))
+			testkit.RequireNoError(b, u.writePeriod(b.Context(), p, marker, idleRegions{}, func(id traffic.TableID) (*table, error) { return variants[id.Dimension][u.random.IntN(8)], nil }))
 		}
 	}
 	testkit.RequireNoError(b, u.commit())

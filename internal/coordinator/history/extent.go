@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/rivermark/sketchmon/internal/traffic"
+	"github.com/rivermark/sketchmon/proto/historypb"
 )
 
 // Extent states which ranges history can answer for.
@@ -15,26 +16,46 @@ type Extent struct {
 	Range
 	// Origin is the cluster's first epoch. The epochs from there up to First have expired.
 	Origin traffic.Epoch
-	// horizon is the first epoch that every shard still stores by itself.
-	horizon traffic.Epoch
+	// retained holds for every shard.
+	retained retention
+	// firstArchive is the epoch from which the archive can answer, or math.MaxInt64.
+	firstArchive traffic.Epoch
 	// firstReport is the epoch from which five-minute periods can answer, or math.MaxInt64.
 	firstReport traffic.Epoch
 	// dayZone is the time zone of the days that can answer, or nil.
 	dayZone *time.Location
+	// firstDay is the start of the oldest of them.
+	firstDay traffic.Epoch
 }
 
-// NewExtent returns the extent of a cluster that has counted the given epochs, and that
-// stores summaries for retention.
-func NewExtent(counted Range, retention time.Duration) Extent {
-	horizon := max(0, counted.Last-traffic.Epoch(retention/traffic.EpochDuration))
-	retained := Range{max(counted.First, findOldestPeriod(hourLevel, horizon).first), counted.Last}
-	return Extent{Range: retained, Origin: counted.First, horizon: horizon, firstReport: math.MaxInt64}
+// NewExtent returns the extent of a cluster that has counted the given epochs, and that stores summaries
+// for duration. usages has the newest result of ReadUsage of each shard, as far as it is known.
+func NewExtent(counted Range, duration time.Duration, usages ...*historypb.Usage) Extent {
+	retained := newRetention(max(0, counted.Last-traffic.Epoch(duration/traffic.EpochDuration)), nil)
+	for index, usage := range usages {
+		for l, start := range newRetention(0, usage).starts {
+			if index == 0 || start > retained.starts[l] {
+				retained.starts[l] = start
+			}
+		}
+	}
+	return Extent{
+		Range: Range{max(counted.First, retained.findOldest(hourLevel)), counted.Last}, Origin: counted.First,
+		retained: retained, firstReport: math.MaxInt64, firstArchive: math.MaxInt64,
+	}
+}
+
+// IncludeArchive returns the extent of a single field, which is stored by the hour for 13 months.
+func (e Extent) IncludeArchive() Extent {
+	e.firstArchive = e.retained.findOldest(archiveLevel)
+	e.First = max(e.Origin, min(e.First, e.firstArchive))
+	return e
 }
 
 // IncludeReports returns the extent of the fleet's customers, which are also stored by five minutes
-// for retention. db is one shard's history: it lacks the periods that expired under an earlier,
+// for duration. db is one shard's history: it lacks the periods that expired under an earlier,
 // shorter retention, or that ended before the level existed.
-func (e Extent) IncludeReports(db pebble.Reader, retention time.Duration) (Extent, error) {
+func (e Extent) IncludeReports(db pebble.Reader, duration time.Duration) (Extent, error) {
 	index, err := readIndex(db)
 	if err != nil {
 		return e, err
@@ -43,27 +64,30 @@ func (e Extent) IncludeReports(db pebble.Reader, retention time.Duration) (Exten
 	if err != nil {
 		return e, err
 	}
-	e.firstReport = findOldestReport(e.horizon, retention).first
+	e.firstReport = e.retained.findOldestReport(reportLevel, duration)
 	// A shard that is younger than the cluster has everything since its start, if only in minutes, and limits nothing.
-	if min(stored, findOldestPeriod(minuteLevel, traffic.Epoch(index.GetHorizonEpoch())).first) > traffic.Epoch(index.GetFirstEpoch()) {
+	if min(stored, readRetention(index).findOldest(minuteLevel)) > traffic.Epoch(index.GetFirstEpoch()) {
 		e.firstReport = max(e.firstReport, stored)
 	}
 	e.First = max(e.Origin, min(e.First, e.firstReport))
 	return e, nil
 }
 
-// IncludeDays returns the extent of a region's customers, which are also stored by the days of zone for retention.
-func (e Extent) IncludeDays(zone *time.Location, retention time.Duration) Extent {
+// IncludeDays returns the extent of a region's customers, which are also stored by the days of zone for duration.
+func (e Extent) IncludeDays(zone *time.Location, duration time.Duration) Extent {
 	e.dayZone = zone
-	firstDay := findCalendarDay(zone, max(0, findOldestReport(e.horizon, retention).first-1)).Last + 1
-	e.First = max(e.Origin, min(e.First, firstDay))
+	e.firstDay = findCalendarDay(zone, max(0, e.retained.findOldestReport(dayLevel, duration)-1)).Last + 1
+	e.First = max(e.Origin, min(e.First, e.firstDay))
 	return e
 }
 
-// ExcludeBefore returns the extent without the five-minute periods that start before epoch.
+// ExcludeBefore returns the extent without the five-minute periods and the archived hours that start before epoch.
 func (e Extent) ExcludeBefore(epoch traffic.Epoch) Extent {
 	if epoch > e.First {
 		e.First = findPeriod(reportLevel, epoch-1).end()
+		if e.First >= e.firstArchive && e.findShortestPeriod(e.First).level == hourLevel {
+			e.First = findPeriod(hourLevel, epoch-1).end()
+		}
 	}
 	return e
 }
@@ -94,15 +118,15 @@ func (e Extent) clamp(r Range) Range { return Range{max(r.First, e.First), min(r
 // widen returns the shortest range of retained periods that holds r.
 func (e Extent) widen(r Range) Range {
 	widened := e.clamp(Range{e.findShortestPeriod(r.First).first, e.findShortestPeriod(r.Last).end() - 1})
-	if e.dayZone == nil || r.First >= findOldestPeriod(minuteLevel, e.horizon).first {
+	if e.dayZone == nil || r.First >= e.retained.findOldest(minuteLevel) || r.First < e.firstDay && r.First >= e.firstArchive {
 		return widened
 	}
 	byDays, lastDay := Range{findCalendarDay(e.dayZone, r.First).First, widened.Last}, findCalendarDay(e.dayZone, r.Last)
 	// Shorter periods can follow whole days only if they can be cut at midnight.
-	if findRetainedCut(lastDay.First, e.horizon) != lastDay.First {
+	if e.retained.findCut(lastDay.First) != lastDay.First {
 		byDays.Last = lastDay.Last
 	}
-	if byDays = e.clamp(byDays); byDays.EpochCount() < widened.EpochCount() || r.First < findOldestPeriod(hourLevel, e.horizon).first {
+	if byDays = e.clamp(byDays); byDays.EpochCount() < widened.EpochCount() || r.First < min(e.retained.findOldest(hourLevel), e.firstArchive) {
 		return byDays
 	}
 	return widened
@@ -110,7 +134,7 @@ func (e Extent) widen(r Range) Range {
 
 func (e Extent) findShortestPeriod(epoch traffic.Epoch) period {
 	l := epochLevel
-	for l < hourLevel && epoch < findOldestPeriod(l, e.horizon).first {
+	for l < hourLevel && epoch < e.retained.findOldest(l) {
 		l++
 	}
 	if l == hourLevel && epoch >= e.firstReport {

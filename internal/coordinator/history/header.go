@@ -37,7 +37,8 @@ func encodeHeader(t, reduced *table) ([]byte, error) {
 	for _, gap := range header.Missing {
 		setGapLoad(gap, t.coverage.Loads[traffic.EdgeID(gap.EdgeId)])
 	}
-	if len(header.Missing) > 0 {
+	// missingPackets also has the loads of idle regions, whose gaps the header omits.
+	if len(header.Missing) > 0 || t.missingPackets != t.coverage.LostVolume[coverage.PacketsIndex] {
 		header.LostPackets = &t.coverage.LostVolume[coverage.PacketsIndex]
 	}
 	header.LateEpochCounts = t.lateEpochCounts

@@ -77,8 +77,9 @@ func (u *update) recordLateMinute(ctx context.Context, unit Unit) error {
 		}
 		marker := u.describeEpoch(epoch, source)
 		tables := map[traffic.TableID][]*table{}
+		builder := u.newEpochBuilder(source, marker)
 		for _, id := range listTables(marker) {
-			t, err := u.buildLateTable(ctx, source, id)
+			t, err := u.buildLateTable(ctx, builder, id)
 			if err != nil {
 				return err
 			}
@@ -111,11 +112,12 @@ func (u *update) recordLateMinute(ctx context.Context, unit Unit) error {
 }
 
 // buildLateTable is buildTable for late summaries.
-func (u *update) buildLateTable(ctx context.Context, source Source, id traffic.TableID) (*table, error) {
+func (u *update) buildLateTable(ctx context.Context, builder *epochBuilder, id traffic.TableID) (*table, error) {
 	if err := u.waitUntilIdle(ctx); err != nil {
 		return nil, err
 	}
-	t, err := u.buildTable(&table{}, source, id)
+	source := builder.source
+	t, err := u.buildTable(&table{}, builder, id)
 	if err != nil {
 		return nil, err
 	}

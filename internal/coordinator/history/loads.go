@@ -58,7 +58,11 @@ func ReadMissingLoads(db pebble.Reader, epoch traffic.Epoch, direction traffic.D
 	}
 	tally := coverage.NewTally()
 	decodeLoads(&tally, header)
-	return tally.Loads, nil
+	return tally.Loads, scanIdleRegions(db, p, direction, "", func(region *historypb.IdleRegion) {
+		for _, gap := range region.GetMissing() {
+			tally.Loads[traffic.EdgeID(gap.GetEdgeId())] = decodeGapLoad(gap)
+		}
+	})
 }
 
 // firstLoadTag is the second byte of the keys of first loads. It differs from every level.
@@ -83,22 +87,24 @@ func ReadFirstLoad(db pebble.Reader, id traffic.EdgeID, direction traffic.Direct
 func (u *update) recordFirstLoads(epoch traffic.Epoch) error {
 	p := period{level: epochLevel, first: epoch}
 	marker, err := readMarker(u.db, p)
-	if err != nil || u.writer.EstimateLoad == nil {
+	dimensions := listDimensions(marker)
+	if err != nil || u.writer.EstimateLoad == nil || len(dimensions) == 0 {
 		return err
 	}
-	ids := listTables(marker)
-	for _, id := range ids {
-		if id.Region != "" || id.Dimension != ids[0].Dimension {
-			continue
-		}
+	for _, direction := range listDirections(marker) {
 		header := &historypb.Header{}
-		if _, err := pebbleread.ReadMessage(u.db, p.buildTableKey(id, headerPart), header); err != nil {
+		_, err := pebbleread.ReadMessage(u.db, p.buildTableKey(traffic.TableID{Direction: direction, Dimension: dimensions[0]}, headerPart), header)
+		gaps := header.GetMissing()
+		if err == nil && marker.GetHasIdleRegions() {
+			err = scanIdleRegions(u.db, p, direction, "", func(region *historypb.IdleRegion) { gaps = append(gaps, region.GetMissing()...) })
+		}
+		if err != nil {
 			return err
 		}
-		for _, gap := range header.GetMissing() {
+		for _, gap := range gaps {
 			edge := traffic.EdgeID(gap.GetEdgeId())
-			if load := u.writer.EstimateLoad(edge, id.Direction); load.IsKnown() && !decodeGapLoad(gap).IsKnown() {
-				if err := u.setFirstLoad(edge, id.Direction, load); err != nil {
+			if load := u.writer.EstimateLoad(edge, direction); load.IsKnown() && !decodeGapLoad(gap).IsKnown() {
+				if err := u.setFirstLoad(edge, direction, load); err != nil {
 					return err
 				}
 			}

@@ -53,15 +53,20 @@ func retainDimensions(marker *historypb.Marker, isRetained func(traffic.Dimensio
 	setDimensions(marker, slices.DeleteFunc(listDimensions(marker), func(dimension traffic.Dimension) bool { return !isRetained(dimension) }))
 }
 
+func listDirections(marker *historypb.Marker) []traffic.Direction {
+	if slices.ContainsFunc(marker.GetRuns(), (*historypb.EpochRun).GetHasEgress) {
+		return traffic.BothDirections.List()
+	}
+	return traffic.IngressOnly.List()
+}
+
 // listTables returns the tables of marker's period. The fleet's follows those of its regions, from which ScanTable sums it.
 func listTables(marker *historypb.Marker) (ids []traffic.TableID) {
-	directions := traffic.IngressOnly
-	if slices.ContainsFunc(marker.GetRuns(), (*historypb.EpochRun).GetHasEgress) {
-		directions = traffic.BothDirections
-	}
-	for _, direction := range directions.List() {
+	// In the order of their keys, a roll-up reads each part without seeking back.
+	regions := append(slices.SortedStableFunc(slices.Values(marker.GetRegions()), func(a, b string) int { return len(a) - len(b) }), "")
+	for _, direction := range listDirections(marker) {
 		for _, dimension := range listDimensions(marker) {
-			for _, region := range append(slices.Clip(marker.GetRegions()), "") {
+			for _, region := range regions {
 				ids = append(ids, traffic.TableID{Region: region, Direction: direction, Dimension: dimension})
 			}
 		}

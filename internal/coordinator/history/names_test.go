@@ -15,7 +15,7 @@ func TestGapBelongsToTheUncoveredEdgeOfItsName(t *testing.T) {
 	stored := coverage.NewTally()
 	stored.Covered.Add(1)
 	counted := stored.ProveEpoch(expected, func(*traffic.Edge) coverage.Status { return coverage.Status{Missing: traffic.ReasonNoSummary} })
-	if actual := slices.Collect(maps.Keys(convertCoverage(counted, expected.Edges).Missing)); !slices.Equal(actual, []traffic.EdgeID{2}) {
+	if actual := slices.Collect(maps.Keys(convertCoverage(counted, expected.Edges, nil).Missing)); !slices.Equal(actual, []traffic.EdgeID{2}) {
 		t.Errorf("the missing edges are %v, expected edge 2", actual)
 	}
 }

@@ -6,7 +6,6 @@ package history
 
 import (
 	"encoding/binary"
-	"math"
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/traffic"
@@ -27,6 +26,9 @@ const (
 	reportLevel
 	// dayLevel holds only customer tables, and has the retention of reportLevel. Its periods differ in length: see days.go.
 	dayLevel
+	// archiveLevel has each hour again for 13 months: the fleet's customers whole, and smaller tables of the other
+	// single fields. It has no late tables, since those of hourLevel are retained as long.
+	archiveLevel
 	levelCount
 
 	// lateFlag is added to the level of a period whose tables hold only the late summaries of its epochs.
@@ -39,19 +41,30 @@ const (
 func (l level) base() level { return l &^ (lateFlag | compactedFlag) }
 
 // isCustomersOnly reports whether l has only customer tables, without reduced copies, and a configured retention.
-func (l level) isCustomersOnly() bool { return l.base() >= reportLevel }
+func (l level) isCustomersOnly() bool { return l.base() == reportLevel || l.base() == dayLevel }
+
+// hasDimension reports whether l has tables of dimension.
+func (l level) hasDimension(dimension traffic.Dimension) bool {
+	if l.isCustomersOnly() {
+		return isKeptWhole(dimension)
+	}
+	return l != archiveLevel || !dimension.IsPair()
+}
 
 // levels holds each level's length, its retention past the store's cutoff, and the
 // expected entries that its tables keep. A table with fewer keys is not rounded.
 var levels = [levelCount]struct {
+	name                  string
 	epochCount, retention traffic.Epoch
 	fleetLimit            int
 	regionLimit           int
 }{
-	epochLevel:  {1, 0, 1 << 18, 1 << 12},
-	minuteLevel: {6, 2 * traffic.EpochsPerDay, 1 << 16, 1 << 11},
-	hourLevel:   {360, 30 * traffic.EpochsPerDay, 1 << 18, 1 << 13},
-	reportLevel: {30, 0, 0, 0},
+	epochLevel:   {"epoch", 1, 0, 1 << 18, 1 << 12},
+	minuteLevel:  {"minute", 6, 2 * traffic.EpochsPerDay, 1 << 16, 1 << 11},
+	hourLevel:    {"hour", 360, 30 * traffic.EpochsPerDay, 1 << 18, 1 << 13},
+	reportLevel:  {"five_minutes", 30, 0, 0, 0},
+	dayLevel:     {"day", 0, 0, 0, 1 << 16},
+	archiveLevel: {"archive", 360, traffic.Epoch(MaxReportRetention / traffic.EpochDuration), 1 << 16, 1 << 9},
 }
 
 // The limits and the default of the retention of reportLevel. The minimum exceeds the retention
@@ -60,13 +73,6 @@ const (
 	MinReportRetention     = 3 * 24 * time.Hour
 	DefaultReportRetention = 62 * 24 * time.Hour
 	MaxReportRetention     = 397 * 24 * time.Hour
-)
-
-const (
-	// pairDivisor lowers the limits for pairs, which have no accuracy target.
-	pairDivisor = 4
-	// reducedLimit is the expected entries of a table's reduced copy, which is rounded further and serves unfiltered rankings.
-	reducedLimit = 4096
 )
 
 // Range is the epochs from First to Last, both included.
@@ -107,24 +113,16 @@ func (p period) epochs() Range { return Range{p.first, p.end() - 1} }
 func (p period) isLate() bool { return p.level&lateFlag != 0 }
 
 // late returns the period with the late summaries of p's epochs.
-func (p period) late() period { return period{p.level | lateFlag, p.first, p.dayEpochCount} }
+func (p period) late() period {
+	if p.level == archiveLevel {
+		p.level = hourLevel
+	}
+	return period{p.level | lateFlag, p.first, p.dayEpochCount}
+}
 
 // compacted returns the period with the late summaries of p's epochs that the store has deleted.
 func (p period) compacted() period {
 	return period{level: p.level | lateFlag | compactedFlag, first: p.first}
-}
-
-// findOldestPeriod returns the oldest period of a level that is retained at a horizon. l is at most hourLevel.
-func findOldestPeriod(l level, horizon traffic.Epoch) period {
-	if l == epochLevel {
-		return period{level: l, first: horizon}
-	}
-	return period{level: l, first: findPeriod(hourLevel, max(0, horizon-levels[l].retention)).first}
-}
-
-// findOldestReport is findOldestPeriod for reportLevel.
-func findOldestReport(horizon traffic.Epoch, retention time.Duration) period {
-	return period{level: reportLevel, first: findPeriod(hourLevel, max(0, horizon-traffic.Epoch(retention/traffic.EpochDuration))).first}
 }
 
 // The last byte of a table's key prefix selects one of its parts.
@@ -147,20 +145,4 @@ func (p period) buildMarkerKey() []byte {
 
 func (p period) buildTableKey(id traffic.TableID, part byte) []byte {
 	return append(id.AppendKey(p.buildMarkerKey()), part)
-}
-
-// computeLimit returns the expected entries that the table keeps at level l.
-func computeLimit(id traffic.TableID, l level) int {
-	// Customers are billed, and their map limits their number.
-	if id.Dimension == traffic.Customer {
-		return math.MaxInt
-	}
-	limit := levels[l.base()].fleetLimit
-	if id.Region != "" {
-		limit = levels[l.base()].regionLimit
-	}
-	if id.Dimension.IsPair() {
-		limit /= pairDivisor
-	}
-	return limit
 }

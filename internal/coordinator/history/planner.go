@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"math"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/rivermark/sketchmon/internal/coordinator/feed"
 	"github.com/rivermark/sketchmon/internal/traffic"
 	"github.com/rivermark/sketchmon/proto/historypb"
 )
@@ -26,40 +28,23 @@ const (
 	maxEmptyEpochCount = 60
 	// lookaheadEpochCount limits how far past the index a job records epochs without a summary, or advances the index.
 	lookaheadEpochCount = 8 * maxEmptyEpochCount
+	// maxDueUnitCount keeps the cost of a plan independent of the length of a backlog.
+	maxDueUnitCount = 256
 	// horizonSlack keeps tables a little past the cutoff, for shards whose cutoffs differ.
 	horizonSlack = 30
 )
 
-// layerSet is a set of the two kinds of table that a period can have.
-type layerSet uint8
-
-const (
-	ownLayer layerSet = 1 << iota
-	lateLayer
-)
-
-// lock is the tables that a job reads or writes: those of layers, in the periods within epochs.
-type lock struct {
-	epochs Range
-	layers layerSet
-}
-
-func lockPeriod(p period) lock {
-	if p.isLate() {
-		return lock{p.epochs(), lateLayer}
-	}
-	return lock{p.epochs(), ownLayer}
-}
-
-func (l lock) overlaps(other lock) bool {
-	return l.layers&other.layers != 0 && l.epochs.overlaps(other.epochs)
-}
-
 // job is work that a failure can interrupt at any command. Jobs whose locks overlap never run together.
 type job struct {
 	lock
+	// changed has the epochs in whose periods the job can write or delete a marker that the planner remembers.
+	changed []Range
+	// timeout replaces jobTimeout if it is longer.
+	timeout time.Duration
 	// isRecent is set for a record of one of the recentEpochCount newest epochs.
 	isRecent bool
+	// isBudget is set for the job that enforces the budget.
+	isBudget bool
 	// amendedVersion is that of the catalog under which the job started, as in planner.
 	amendedVersion uint64
 	run            func(*update, context.Context) error
@@ -71,8 +56,14 @@ type planner struct {
 	// cursors has an element for each unit of the last plan.
 	cursors   map[period]*unitCursor
 	planCount uint64
-	// rolledUpEpoch is at or after the end of no period that still needs its roll-up.
-	rolledUpEpoch traffic.Epoch
+	// changed joins job.changed of the jobs that have ended since the last plan. Only a job changes a marker.
+	changed []Range
+	// lackingPeriods has the own periods that lack their roll-up, of those that end by scannedEpoch. hasArchive is as at that scan.
+	lackingPeriods map[period]bool
+	scannedEpoch   traffic.Epoch
+	hasArchive     bool
+	// budgetTime is the Progress.Now of the last job that has enforced the budget.
+	budgetTime time.Time
 	// No epoch before amendedEpoch must be recorded again for the changes up to amendedVersion.
 	amendedEpoch   traffic.Epoch
 	amendedVersion uint64
@@ -89,12 +80,10 @@ type unitCursor struct {
 
 func (p *planner) finishJob(finished *job) {
 	p.active = slices.DeleteFunc(p.active, func(other *job) bool { return other == finished })
-	if finished.layers&ownLayer != 0 && finished.epochs.First > math.MinInt64 {
-		p.rolledUpEpoch = min(p.rolledUpEpoch, finished.epochs.First)
-		// Only a job that precedes a change can have written an outdated record behind the scan for that change.
-		if finished.amendedVersion != p.amendedVersion {
-			p.amendedEpoch = min(p.amendedEpoch, finished.epochs.First)
-		}
+	p.changed = append(p.changed, finished.changed...)
+	// Only a job that precedes a change can have written an outdated record behind the scan for that change.
+	if finished.kinds&ownTables != 0 && finished.epochs.First > math.MinInt64 && finished.amendedVersion != p.amendedVersion {
+		p.amendedEpoch = min(p.amendedEpoch, finished.epochs.First)
 	}
 }
 
@@ -106,9 +95,11 @@ type plan struct {
 	index *historypb.Index
 	// The index has the epochs in [first, next).
 	first, next, horizon traffic.Epoch
+	// rolledUpEpoch is at or after the end of no period that still needs its roll-up.
+	rolledUpEpoch traffic.Epoch
 	// jobs is in descending order of priority.
 	jobs []*job
-	// unsettled has the records that must change, but wait for more summaries.
+	// unsettled has the records that must change, but wait for more summaries, and those that the plan has not examined.
 	unsettled []lock
 }
 
@@ -151,7 +142,7 @@ func (p *plan) listJobs() error {
 	if lacking.EpochCount() > 0 {
 		// The new epoch can replace days, and change which parts any roll-up has.
 		grown := p.newRecordJob(Range{lacking.Last, lacking.Last})
-		grown.lock, grown.isRecent = lock{Range{lacking.First, max(lacking.Last, p.Cutoff-1)}, ownLayer | lateLayer}, false
+		grown.lock, grown.isRecent = lock{Range{lacking.First, max(lacking.Last, p.Cutoff-1)}, ownTables | lateTables}, false
 		records = append(records, grown)
 	}
 	for _, record := range slices.Backward(records) {
@@ -164,7 +155,7 @@ func (p *plan) listJobs() error {
 		return err
 	}
 	rollUps, err := p.listRollUps(records)
-	if err == nil && lacking.EpochCount() <= 0 {
+	if p.changed = nil; err == nil && lacking.EpochCount() <= 0 {
 		err = p.addMaintenance()
 	}
 	p.jobs = slices.Concat(p.jobs, rollUps, slices.DeleteFunc(records, func(record *job) bool { return record.isRecent }))
@@ -202,47 +193,69 @@ func (p *plan) selectJobs(workerCount int) (selected []*job) {
 // newRecordJob returns the job that writes or replaces the own tables of epochs.
 func (p *plan) newRecordJob(epochs Range) *job {
 	isProvisional := epochs.First > p.next
-	return &job{lock: lock{epochs, ownLayer}, isRecent: epochs.First > p.Last-recentEpochCount, run: func(u *update, ctx context.Context) error {
-		return u.recordEpochs(ctx, epochs, isProvisional)
-	}}
+	return &job{
+		lock: lock{epochs, ownTables}, changed: []Range{epochs}, isRecent: epochs.First > p.Last-recentEpochCount,
+		run: func(u *update, ctx context.Context) error { return u.recordEpochs(ctx, epochs, isProvisional) },
+	}
 }
 
 // listChangedUnits returns the jobs for the units of the feed that history lacks, in ascending order. The index has yet
 // to grow back over lacking.
-func (p *plan) listChangedUnits(lacking Range) (records, lateRecords []*job, _ error) {
+func (p *plan) listChangedUnits(lacking Range) (records, lateRecords []*job, err error) {
 	if p.planCount++; p.cursors == nil {
 		p.cursors = map[period]*unitCursor{}
 	}
-	for unit := range ScanUnits(p.Feed, p.Cutoff) {
-		isLate := unit.period.isLate()
+	late := p.Feed.Before(p.Cutoff)
+	if lacking.EpochCount() > 0 {
 		// Late tables fill the gaps of own tables, so those come first.
-		isReached := unit.Entries.From(p.next).Len() == 0 && (lacking.EpochCount() <= 0 || unit.First >= p.first)
-		if isLate && !isReached || !isLate && (unit.First < p.first || unit.First >= max(p.next, p.Last+1)) {
-			continue
-		}
-		switch isDue, err := p.checkUnit(unit); {
-		case err != nil:
+		late = late.From(findPeriod(minuteLevel, p.first-1).end())
+	}
+	own, firstRecent := p.Feed.From(max(p.Cutoff, p.first)).Before(max(p.next, p.Last+1)), p.Last-recentEpochCount+1
+	var jobs [3][]*job
+	for index, entries := range []feed.Feed{late, own.Before(firstRecent), own.From(firstRecent)} {
+		if jobs[index], err = p.listDueUnits(entries); err != nil {
 			return nil, nil, err
-		case isDue && isLate:
-			lateRecords = append(lateRecords, &job{lock: lockPeriod(unit.period), run: func(u *update, ctx context.Context) error {
-				return u.recordLateMinute(ctx, unit)
-			}})
-		case isDue:
-			records = append(records, p.newRecordJob(unit.Range))
 		}
 	}
 	maps.DeleteFunc(p.cursors, func(_ period, cursor *unitCursor) bool { return cursor.planCount != p.planCount })
-	return records, lateRecords, nil
+	return append(jobs[1], jobs[2]...), jobs[0], nil
+}
+
+// listDueUnits returns the jobs for the first maxDueUnitCount units of entries that must be recorded now. entries are all late, or all not.
+func (p *plan) listDueUnits(entries feed.Feed) (jobs []*job, _ error) {
+	for unit := range ScanUnits(entries, p.Cutoff) {
+		isLate := unit.period.isLate()
+		if isLate && unit.Entries.From(p.next).Len() > 0 {
+			break
+		} else if len(jobs) == maxDueUnitCount {
+			unlisted := lockPeriod(unit.period)
+			unlisted.epochs.Last = entries.At(entries.Len() - 1).Epoch
+			p.unsettled = append(p.unsettled, unlisted)
+			break
+		}
+		switch isDue, err := p.checkUnit(unit); {
+		case err != nil:
+			return nil, err
+		case isDue && isLate:
+			jobs = append(jobs, &job{lock: lockPeriod(unit.period), changed: []Range{unit.Range}, run: func(u *update, ctx context.Context) error {
+				return u.recordLateMinute(ctx, unit)
+			}})
+		case isDue:
+			jobs = append(jobs, p.newRecordJob(unit.Range))
+		}
+	}
+	return jobs, nil
 }
 
 // checkUnit reports whether unit must be recorded now. If that is only needed later, it adds the unit to p.unsettled.
 func (p *plan) checkUnit(unit Unit) (isDue bool, err error) {
 	cursor := p.cursors[unit.period]
-	if cursor == nil {
+	isUnread := cursor == nil
+	if isUnread {
 		cursor = &unitCursor{}
 		p.cursors[unit.period] = cursor
 	}
-	if cursor.planCount = p.planCount; !unit.hasReached(cursor.recordedRevision) {
+	if cursor.planCount = p.planCount; isUnread || slices.ContainsFunc(p.changed, unit.overlaps) {
 		cursor.recordedRevision, err = unit.readRevision(p.db)
 	}
 	if err != nil || unit.hasReached(cursor.recordedRevision) {
@@ -296,7 +309,7 @@ func (p *plan) listEmptyEpochs() (records []*job, _ error) {
 	stored := p.Feed.From(p.Cutoff)
 	var runs []Range
 	for epoch := p.next; epoch <= min(p.Last, p.next+lookaheadEpochCount); epoch++ {
-		isLocked := func(running *job) bool { return running.overlaps(lock{Range{epoch, epoch}, ownLayer}) }
+		isLocked := func(running *job) bool { return running.overlaps(lock{Range{epoch, epoch}, ownTables}) }
 		if stored.Find(epoch).Revision() > 0 || slices.ContainsFunc(p.active, isLocked) {
 			continue
 		}
@@ -347,36 +360,66 @@ func (p *plan) addAdvance() error {
 		}
 	}
 	if epochs.EpochCount() > 0 {
-		p.jobs = append(p.jobs, &job{lock: lock{epochs, ownLayer}, run: func(u *update, ctx context.Context) error {
+		p.jobs = append(p.jobs, &job{lock: lock{epochs, ownTables}, run: func(u *update, ctx context.Context) error {
 			return u.advanceIndex(ctx, epochs)
 		}})
 	}
 	return nil
 }
 
-// listRollUps returns the jobs for the periods that lack their roll-up, and in which neither one of records nor a backfill
-// is about to change a part. Each follows those of its parts, whose locks it overlaps.
-func (p *plan) listRollUps(records []*job) (rollUps []*job, _ error) {
-	var periods []period
-	scannedEpoch := max(p.first, p.rolledUpEpoch)
-	p.rolledUpEpoch = p.next
-	for _, l := range []level{minuteLevel, reportLevel, hourLevel} {
-		oldest := p.horizon
-		if l == reportLevel {
-			// A store from before this level gains it for all the minutes that it retains.
-			oldest = findOldestPeriod(minuteLevel, p.horizon).first
-		}
-		for lacking := findPeriod(l, max(scannedEpoch, oldest)); lacking.end() <= p.next; lacking.first = lacking.end() {
-			if marker, err := readMarker(p.db, lacking); err != nil {
-				return nil, err
-			} else if marker == nil {
-				periods, p.rolledUpEpoch = append(periods, lacking), min(p.rolledUpEpoch, lacking.end()-1)
+// findLackingPeriods updates lackingPeriods and rolledUpEpoch. It reads only the markers that may have changed since the last plan.
+func (p *plan) findLackingPeriods() error {
+	retained := readRetention(p.index)
+	// A store from before one of the last two levels gains it for all the parts that it retains.
+	oldest := map[level]traffic.Epoch{
+		minuteLevel: p.horizon, hourLevel: p.horizon,
+		reportLevel:  max(retained.findOldest(minuteLevel), retained.starts[reportLevel]),
+		archiveLevel: max(retained.findOldest(hourLevel), retained.starts[archiveLevel]),
+	}
+	if hasArchive := p.index.GetUsage() != nil; p.lackingPeriods == nil || p.hasArchive != hasArchive {
+		p.lackingPeriods, p.scannedEpoch, p.hasArchive = map[period]bool{}, 0, hasArchive
+	}
+	for _, epochs := range append(p.changed, Range{p.scannedEpoch, p.next - 1}) {
+		for l, first := range oldest {
+			if first = max(first, epochs.First, p.first); first > epochs.Last {
+				continue
+			}
+			for scanned := findPeriod(l, first); scanned.first <= epochs.Last && scanned.end() <= p.next; scanned.first = scanned.end() {
+				marker, err := readMarker(p.db, scanned)
+				if p.lackingPeriods[scanned] = marker == nil; err != nil {
+					return err
+				}
 			}
 		}
 	}
+	p.scannedEpoch, p.rolledUpEpoch = p.next, p.next
+	maps.DeleteFunc(p.lackingPeriods, func(scanned period, isLacking bool) bool { return !isLacking || scanned.end() <= oldest[scanned.level] })
+	for lacking := range p.lackingPeriods {
+		p.rolledUpEpoch = min(p.rolledUpEpoch, lacking.end()-1)
+	}
+	return nil
+}
+
+// rollUpRanks orders the levels so that each follows that of its parts.
+var rollUpRanks = [levelCount]int{minuteLevel: 0, reportLevel: 1, hourLevel: 2, archiveLevel: 3}
+
+// listRollUps returns the jobs for the periods that lack their roll-up, and in which neither one of records nor a backfill
+// is about to change a part. Each follows those of its parts, whose locks it overlaps.
+func (p *plan) listRollUps(records []*job) (rollUps []*job, _ error) {
+	if err := p.findLackingPeriods(); err != nil {
+		return nil, err
+	}
+	periods := slices.SortedFunc(maps.Keys(p.lackingPeriods), func(a, b period) int {
+		return cmp.Or(cmp.Compare(rollUpRanks[a.level], rollUpRanks[b.level]), cmp.Compare(a.first, b.first))
+	})
 	for _, stale := range p.index.GetStaleLatePeriods() {
 		periods = append(periods, convertPeriod(stale))
 	}
+	pending := slices.Clone(p.unsettled)
+	for _, record := range records {
+		pending = append(pending, record.lock)
+	}
+	changing := newLockSet(pending)
 	for _, rolledUp := range periods {
 		needed := lockPeriod(rolledUp)
 		// A backfill changes the late tables before the cutoff, and the own ones from there on.
@@ -384,20 +427,29 @@ func (p *plan) listRollUps(records []*job) (rollUps []*job, _ error) {
 		if rolledUp.isLate() {
 			changeable = Range{rolledUp.first, min(rolledUp.end(), p.Cutoff) - 1}
 		}
-		isChanging := slices.ContainsFunc(records, func(record *job) bool { return record.overlaps(needed) })
-		if !isChanging && !slices.ContainsFunc(p.unsettled, needed.overlaps) && !p.isBackfilled(changeable) {
-			rollUps = append(rollUps, &job{lock: needed, run: func(u *update, ctx context.Context) error { return u.rollUp(ctx, rolledUp) }})
+		if changing.overlaps(needed) || p.isBackfilled(changeable) {
+			continue
 		}
+		rollUp := &job{lock: needed, timeout: rollUpTimeout, run: func(u *update, ctx context.Context) error { return u.rollUp(ctx, rolledUp) }}
+		if !rolledUp.isLate() {
+			rollUp.changed = []Range{{rolledUp.end() - 1, rolledUp.end() - 1}}
+		}
+		rollUps = append(rollUps, rollUp)
 	}
 	return rollUps, nil
 }
 
-// addMaintenance adds the job that records a day or deletes what is past retention. It must follow listRollUps.
+// addMaintenance adds the job that enforces the budget, records a day, or deletes what is past retention. It must follow listRollUps.
 func (p *plan) addMaintenance() error {
 	// No epoch before limit is recorded again, and the parts of a period must not expire before it is rolled up.
 	limit := min(min(p.Cutoff, p.next)-horizonSlack, p.rolledUpEpoch)
 	addJob := func(run func(*update, context.Context) error) {
-		p.jobs = append(p.jobs, &job{lock: lock{Range{math.MinInt64, p.Cutoff - horizonSlack - 1}, ownLayer | lateLayer}, run: run})
+		p.jobs = append(p.jobs, &job{lock: lock{Range{math.MinInt64, p.Cutoff - horizonSlack - 1}, ownTables | lateTables}, timeout: rollUpTimeout, run: run})
+	}
+	if p.Policy != nil && (p.budgetTime.IsZero() || p.Now.Sub(p.budgetTime) >= budgetInterval) {
+		addJob(func(u *update, _ context.Context) error { return u.enforceBudget(limit) })
+		p.jobs[len(p.jobs)-1].isBudget = true
+		return nil
 	}
 	if zone := p.BillingZone; zone != nil && p.index.GetDayZone() != zone.String() {
 		addJob(func(u *update, _ context.Context) error { return u.changeDayZone() })

@@ -1,8 +1,6 @@
 package history
 
 import (
-	"slices"
-
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/rivermark/sketchmon/internal/stats/aggregate"
@@ -18,15 +16,18 @@ import (
 // periodRecord is what a marker states about the tables of its period in one direction.
 type periodRecord struct {
 	// runs are the epochs that the tables hold.
-	runs    []Range
-	regions []string
+	runs           []Range
+	regions        []string
+	hasIdleRegions bool
 	// precedesRecovery is set if a recovery may have replaced the roster under which the tables were summed.
 	precedesRecovery bool
 }
 
 // describePeriod returns the record, in direction, of the period that has marker and the epochs held.
 func (r *Reader) describePeriod(held Range, marker *historypb.Marker, direction traffic.Direction) periodRecord {
-	record := periodRecord{regions: marker.GetRegions(), precedesRecovery: r.RecoveryVersion > 0 && len(marker.GetRuns()) == 0}
+	record := periodRecord{
+		regions: marker.GetRegions(), hasIdleRegions: marker.GetHasIdleRegions(), precedesRecovery: r.RecoveryVersion > 0 && len(marker.GetRuns()) == 0,
+	}
 	if direction == traffic.Ingress {
 		record.runs = []Range{held}
 	}
@@ -59,7 +60,7 @@ func (s *Snapshot) listPermanentEdges(scope aggregate.Scope) *roaring.Bitmap {
 func (s *Snapshot) provePeriod(t *table, p period, scope aggregate.Scope, permanent *roaring.Bitmap) {
 	record, tally := s.records[p], &t.coverage
 	isSuspect := record.precedesRecovery ||
-		tally.Covered.IsEmpty() && len(tally.Missing) == 0 && (scope.Region == "" || slices.Contains(record.regions, scope.Region))
+		tally.Covered.IsEmpty() && len(tally.Missing) == 0 && (scope.Region == "" || containsRegion(record.regions, scope.Region))
 	if amended, exists := s.amendments[p]; exists {
 		amended.applyTo(tally, s.request.Direction, scope, p.level == epochLevel)
 	}

@@ -120,8 +120,8 @@ func (r *Reader) partitionRange(ctx context.Context, s *Snapshot) error {
 	for epoch < min(next, end) {
 		p, marker, err := r.choosePeriod(s, epoch, index)
 		// The caller expects days in today's zone for their whole retention. This shard can have fewer, or those of another zone.
-		if horizon := traffic.Epoch(index.GetHorizonEpoch()); readsDays && errors.Is(err, ErrExpired) && epoch < findOldestPeriod(minuteLevel, horizon).first {
-			skipUntil(min(findResumption(s.days, epoch, horizon), next, end))
+		if retained := readRetention(index); readsDays && errors.Is(err, ErrExpired) && epoch < retained.findOldest(minuteLevel) {
+			skipUntil(min(findResumption(s.days, epoch, retained), next, end))
 			continue
 		}
 		if err == nil {
@@ -349,12 +349,13 @@ func (s *Snapshot) findCandidate(l level, epoch traffic.Epoch) (_ period, exists
 // It is the longest one that has no epoch to leave out or to read again, or else the shortest. A count uses
 // single epochs while they are retained, because they are rounded least.
 func (r *Reader) choosePeriod(s *Snapshot, epoch traffic.Epoch, index *historypb.Index) (chosen period, chosenMarker *historypb.Marker, err error) {
-	candidates := []level{dayLevel, hourLevel, reportLevel, minuteLevel, epochLevel}
+	candidates := []level{dayLevel, hourLevel, archiveLevel, reportLevel, minuteLevel, epochLevel}
 	if len(s.request.Keys) > 0 && s.request.Limit == 0 && epoch >= traffic.Epoch(index.GetHorizonEpoch()) {
 		candidates = []level{epochLevel}
 	}
 	for _, l := range candidates {
-		if l == reportLevel && (s.request.Dimension != traffic.Customer || !s.request.IsFleetOnly) {
+		// The archive of an hour is invalid wherever that hour is.
+		if !l.hasDimension(s.request.Dimension) || l == reportLevel && !s.request.IsFleetOnly || l == archiveLevel && chosenMarker != nil && chosen.level == hourLevel {
 			continue
 		}
 		p, exists := s.findCandidate(l, epoch)

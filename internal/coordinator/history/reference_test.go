@@ -3,6 +3,7 @@ package history
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"maps"
 	"math"
 	"math/rand/v2"
@@ -40,6 +41,12 @@ func makeRandomTable(random *rand.Rand, entryCount int) *table {
 		}
 	}
 	return t
+}
+
+func (u *update) replaceTable(p period, id traffic.TableID, t *table) error {
+	deleteErr := u.deleteTable(p, id)
+	_, _, err := u.writeTable(p, id, t, u.random)
+	return errors.Join(deleteErr, err)
 }
 
 func listItems(t *table) (items []item) {
@@ -90,10 +97,11 @@ func TestSumsEqualTheReference(t *testing.T) {
 		}
 		testkit.RequireNoError(t, u.commit())
 		// The last period has no such table.
-		stored, err := u.sumRecords(f.db, append(periods, period{level: minuteLevel, first: 0}), id, math.MaxInt, f.writer.Random)
-		testkit.RequireNoError(t, err)
+		parts := newPartReaders(append(periods, period{level: minuteLevel, first: 0}))
+		stored, err := u.sumParts(parts, id, func(*table) tableLimit { return limitTo(math.MaxInt) })
+		testkit.RequireNoError(t, errors.Join(err, closeParts(parts)))
 		expected := sumWithMaps(tables)
-		for name, actual := range map[string]*table{"sumTables": sumTables(tables), "sumRecords": stored} {
+		for name, actual := range map[string]*table{"sumTables": sumTables(tables), "sumParts": stored} {
 			if !slices.Equal(listItems(actual), expected) {
 				t.Errorf("%s of %d tables has %d entries, which differ from the expected %d", name, tableCount, len(actual.entries), len(expected))
 			}
@@ -111,8 +119,8 @@ func TestRoundingEqualsTheReference(t *testing.T) {
 		for _, entry := range makeRandomTable(random, 100).entries {
 			source.watchedKeys = append(source.watchedKeys, entry.Key)
 		}
-		actual := listItems(reused.roundEntries(&output, source, slices.Collect(slices.Chunk(source.entries, 1+random.IntN(3000))), limit, sequence))
-		streamed := reused.roundItems(&output, source, slices.Chunk(listItems(source), 1+random.IntN(blockEntryCount)), limit, sequence)
+		actual := listItems(reused.roundEntries(&output, source, slices.Collect(slices.Chunk(source.entries, 1+random.IntN(3000))), limitTo(limit), sequence))
+		streamed := reused.roundItems(&output, source, slices.Chunk(listItems(source), 1+random.IntN(blockEntryCount)), limitTo(limit), sequence)
 		if !slices.Equal(listItems(streamed), actual) {
 			t.Fatalf("with the limit %d, roundItems gives %d entries, which differ from the %d of roundEntries", limit, len(streamed.entries), len(actual))
 		}
@@ -151,8 +159,8 @@ func TestRoundingEqualsTheReference(t *testing.T) {
 
 func sumBuckets(t *table) []sizeBucket {
 	var r rounder
-	r.roundEntries(&table{}, t, [][]summary.Entry{t.entries}, math.MaxInt, 0)
-	return r.buckets[:]
+	r.roundEntries(&table{}, t, [][]summary.Entry{t.entries}, limitTo(math.MaxInt), 0)
+	return slices.DeleteFunc(r.buckets[:], func(bucket sizeBucket) bool { return bucket.count == 0 })
 }
 
 // A correct generator fails with a probability below 1e-5.
@@ -217,7 +225,7 @@ func TestRoundingAndEncodingReuseTheirMemory(t *testing.T) {
 	b, key := &buffers{}, make([]byte, 0, 64)
 	allocationCount := testing.AllocsPerRun(5, func() {
 		b.command.reset(nil)
-		b.writeEntries(b.round(&b.rounded, source, 4096, random), key, 0)
+		b.writeEntries(b.round(&b.rounded, source, limitTo(4096), random), key, 0)
 	})
 	if allocationCount > 0 {
 		t.Errorf("a table of %d entries takes %g allocations, expected none", len(source.entries), allocationCount)
@@ -233,7 +241,7 @@ func TestRoundingSortsItsSurvivorsInBoundedMemory(t *testing.T) {
 	watched := source.entries[slices.IndexFunc(source.entries, func(entry summary.Entry) bool { return entry.Packets.Value == 1 })]
 	source.watchedKeys = []traffic.Key{watched.Key}
 	var r rounder
-	actual := r.roundItems(&table{}, source, slices.Chunk(listItems(source), blockEntryCount), limit, randomSequence(random.Uint64()))
+	actual := r.roundItems(&table{}, source, slices.Chunk(listItems(source), blockEntryCount), limitTo(limit), randomSequence(random.Uint64()))
 	if count := len(actual.entries); count < limit*3/4 || count > limit*5/4 || cap(r.candidates) > 5*limit {
 		t.Errorf("%d entries leave %d, and room for %d candidates, with the limit %d", len(source.entries), count, cap(r.candidates), limit)
 	}

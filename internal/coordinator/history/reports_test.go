@@ -132,7 +132,7 @@ func TestRegionKeepsEveryCustomer(t *testing.T) {
 	whole, err := readTable(f.db, minute, id, selectAllKeys())
 	testkit.RequireNoError(t, err)
 	u := f.startUpdate()
-	testkit.RequireNoError(t, errors.Join(u.replaceTable(minute, id, u.round(&table{}, whole, levels[minuteLevel].regionLimit, f.writer.Random)), u.commit()))
+	testkit.RequireNoError(t, errors.Join(u.replaceTable(minute, id, u.round(&table{}, whole, limitTo(levels[minuteLevel].regionLimit), f.writer.Random)), u.commit()))
 	if actual, isRounded := countCustomers(Range{minute.first, minute.end() - 1}); !isRounded {
 		t.Errorf("a table with %d of 9000 customers is not reported as rounded", actual)
 	}

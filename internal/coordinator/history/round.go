@@ -47,7 +47,7 @@ const bucketShift, bucketCount = 21, 1024
 // number depends only on its index, so roundEntries and roundItems give the same result. See journal/history-speed.md.
 type rounder struct {
 	parameters *table
-	limit      int
+	limit      tableLimit
 	random     randomSequence
 	// meanPacketBytes and its inverse convert between the two measures.
 	meanPacketBytes, packetsPerByte float64
@@ -69,6 +69,8 @@ type roundingMemory struct {
 	survivors []survivor
 	keys      []summary.IndexedKey
 	sorter    summary.KeySorter
+	// usedBuckets has those that are not empty.
+	usedBuckets []sizeBucket
 }
 
 // survivor is an entry that has been selected, and is not yet scaled.
@@ -88,17 +90,17 @@ type candidate struct {
 // thresholdMargin keeps an early threshold below the final one, although findThreshold is approximate.
 const thresholdMargin = 0.9
 
-// round returns t, or an unbiased copy with about limit entries in the memory of output.
-func (r *rounder) round(output, t *table, limit int, random *rand.Rand) *table {
-	if len(t.entries) <= limit {
+// round returns t, or an unbiased copy within limit in the memory of output.
+func (r *rounder) round(output, t *table, limit tableLimit, random *rand.Rand) *table {
+	if len(t.entries) <= limit.freeCount {
 		return t
 	}
 	return r.roundEntries(output, t, [][]summary.Entry{t.entries}, limit, randomSequence(random.Uint64()))
 }
 
 // roundEntries returns, in the memory of output, the table with the parameters and keyThresholds of t, and an unbiased
-// sample of about limit of the entries of blocks. Their keys are distinct, and in any order. It copies only the survivors.
-func (r *rounder) roundEntries(output, t *table, blocks [][]summary.Entry, limit int, random randomSequence) *table {
+// sample, within limit, of the entries of blocks. Their keys are distinct, and in any order. It copies only the survivors.
+func (r *rounder) roundEntries(output, t *table, blocks [][]summary.Entry, limit tableLimit, random randomSequence) *table {
 	r.reset(t, limit, random)
 	for _, block := range blocks {
 		start := len(r.sizes)
@@ -107,9 +109,7 @@ func (r *rounder) roundEntries(output, t *table, blocks [][]summary.Entry, limit
 			sizes[i] = r.recordSize(&block[i])
 		}
 	}
-	if len(r.sizes) > limit {
-		r.raiseThreshold(1)
-	}
+	r.raiseThreshold(len(r.sizes), 1)
 	start := 0
 	for _, block := range blocks {
 		for block := range slices.Chunk(block, blockEntryCount) {
@@ -125,9 +125,9 @@ func (r *rounder) roundEntries(output, t *table, blocks [][]summary.Entry, limit
 
 // roundItems is roundEntries for blocks of at most blockEntryCount items that can be read only once. The threshold of the items so
 // far only rises, so it drops an item as soon as that fails it, and holds about 1.6 times the limit however large the table is.
-func (r *rounder) roundItems(output, parameters *table, blocks iter.Seq[[]item], limit int, random randomSequence) *table {
+func (r *rounder) roundItems(output, parameters *table, blocks iter.Seq[[]item], limit tableLimit, random randomSequence) *table {
 	r.reset(parameters, limit, random)
-	itemCount, trimmedCount := 0, limit
+	itemCount, trimmedCount := 0, limit.maxCount
 	var sizes [blockEntryCount]float32
 	var selected [blockEntryCount]uint8
 	for items := range blocks {
@@ -137,15 +137,13 @@ func (r *rounder) roundItems(output, parameters *table, blocks iter.Seq[[]item],
 		for _, i := range r.selectSurvivors(itemCount, sizes[:len(items)], &selected) {
 			r.candidates = append(r.candidates, candidate{items[i], sizes[i], uint32(itemCount + int(i))})
 		}
-		if itemCount += len(items); len(r.candidates)-trimmedCount > limit/2 {
-			r.raiseThreshold(thresholdMargin)
+		if itemCount += len(items); len(r.candidates)-trimmedCount > limit.maxCount/2 {
+			r.raiseThreshold(itemCount, thresholdMargin)
 			r.trimCandidates()
 			trimmedCount = len(r.candidates)
 		}
 	}
-	if itemCount > limit {
-		r.raiseThreshold(1)
-	}
+	r.raiseThreshold(itemCount, 1)
 	for i := range r.candidates {
 		if c := &r.candidates[i]; r.survives(int(c.index), c.size) {
 			r.addSurvivor(&c.Entry, c.threshold, c.size)
@@ -154,9 +152,11 @@ func (r *rounder) roundItems(output, parameters *table, blocks iter.Seq[[]item],
 	return r.writeSurvivors(output)
 }
 
-func (r *rounder) reset(parameters *table, limit int, random randomSequence) {
+func (r *rounder) reset(parameters *table, limit tableLimit, random randomSequence) {
 	r.sizes, r.candidates, r.survivors, r.keys = r.sizes[:0], r.candidates[:0], r.survivors[:0], r.keys[:0]
-	*r = rounder{parameters: parameters, limit: limit, random: random, roundingMemory: r.roundingMemory}
+	r.parameters, r.limit, r.random, r.minSize = parameters, limit, random, 0
+	clear(r.buckets[:])
+	clear(r.watchFilter[:])
 	r.meanPacketBytes = max(1, parameters.scopes.Bytes.Total/max(1, parameters.scopes.Packets.Total))
 	r.packetsPerByte = 1 / r.meanPacketBytes
 	for _, key := range parameters.watchedKeys {
@@ -233,10 +233,25 @@ func (r *rounder) writeSurvivors(output *table) *table {
 	return output
 }
 
-// raiseThreshold depends on the sizes alone, and on no random number, so it adds no bias.
-func (r *rounder) raiseThreshold(share float64) {
-	buckets := r.buckets
-	r.minSize = max(r.minSize, share*findThreshold(buckets[:], r.limit))
+// raiseThreshold sets minSize from the entryCount sizes so far. It depends on them alone, and on no random number, so it adds no bias.
+func (r *rounder) raiseThreshold(entryCount int, share float64) {
+	if entryCount <= r.limit.freeCount {
+		return
+	}
+	r.usedBuckets = r.usedBuckets[:0]
+	for _, bucket := range &r.buckets {
+		if bucket.count > 0 {
+			r.usedBuckets = append(r.usedBuckets, bucket)
+		}
+	}
+	var minSize float64
+	if r.limit.maxThreshold > 0 {
+		minSize = min(findThreshold(r.usedBuckets, r.limit.freeCount), r.limit.maxThreshold)
+	}
+	if entryCount > r.limit.maxCount {
+		minSize = max(minSize, findThreshold(r.usedBuckets, r.limit.maxCount))
+	}
+	r.minSize = max(r.minSize, share*minSize)
 }
 
 func (r *rounder) trimCandidates() {
@@ -256,9 +271,8 @@ func scaleSurvivor(estimate interval.Estimate, weight float64) interval.Estimate
 }
 
 // findThreshold returns a t at which the sum of min(1, size/t) is just under limit. It takes each
-// size as the mean of its bucket, which can only overstate that sum. It overwrites buckets.
+// size as the mean of its bucket, which can only overstate that sum. No bucket may be empty.
 func findThreshold(buckets []sizeBucket, limit int) float64 {
-	buckets = slices.DeleteFunc(buckets, func(bucket sizeBucket) bool { return bucket.count == 0 })
 	for threshold := 1e300; ; {
 		smallSum := 0.0
 		freeCount := limit

@@ -155,6 +155,10 @@ func (s *Snapshot) readPeriods(periods []period, id traffic.TableID, selection k
 			if p := remaining[index]; p.isLate() {
 				s.amendments[p].applyToLate(t.lateEpochCounts, id.Direction)
 			} else {
+				if t, err = completeTable(s.db, p, s.records[p], id, t); err != nil {
+					return nil, err
+				}
+				batch[index] = t
 				s.provePeriod(t, p, scope, permanent)
 				s.collectUnrecorded(unrecordedEdges, &t.coverage, p)
 			}
@@ -192,8 +196,9 @@ func (s *Snapshot) selectKeys() keySelection {
 	longest := epochLevel
 	for _, p := range s.periods {
 		if !p.level.isCustomersOnly() {
-			periodCounts[p.level]++
-			longest = max(longest, p.level)
+			l := min(p.level, hourLevel) // The archive has hours too.
+			periodCounts[l]++
+			longest = max(longest, l)
 		}
 	}
 	// A long ranking, or one of sums of keys, is more precise from whole tables, if they are few.

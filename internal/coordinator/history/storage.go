@@ -32,7 +32,7 @@ func BoundFirstReport(db pebble.Reader, cutoff traffic.Epoch) (traffic.Epoch, er
 	}
 	first, err := FindFirstReport(db)
 	if first == math.MaxInt64 || first <= traffic.Epoch(index.GetFirstEpoch()) {
-		first = min(first, findOldestReport(cutoff, MaxReportRetention).first)
+		first = min(first, findHourBefore(cutoff, levels[archiveLevel].retention))
 	}
 	return first, err
 }
@@ -48,6 +48,16 @@ func findFirstStored(db pebble.Reader, l level) (traffic.Epoch, error) {
 		first = traffic.Epoch(binary.BigEndian.Uint64(iterator.Key()[2:]))
 	}
 	return first, iterator.Close()
+}
+
+// isEmptyPeriod reports whether p has no key, not even a table of an interrupted job.
+func isEmptyPeriod(db pebble.Reader, p period) (bool, error) {
+	iterator, err := db.NewIter(&pebble.IterOptions{LowerBound: p.buildMarkerKey(), UpperBound: period{level: p.level, first: p.first + 1}.buildMarkerKey()})
+	if err != nil {
+		return false, err
+	}
+	isEmpty := !iterator.First()
+	return isEmpty, iterator.Close()
 }
 
 func readIndex(db pebble.Reader) (*historypb.Index, error) {
@@ -135,12 +145,12 @@ func readTable(db pebble.Reader, p period, id traffic.TableID, selection keySele
 	if iterator == nil || err != nil {
 		return t, err
 	}
-	// A table that was rounded has about as many entries as its limit.
-	limit := computeLimit(id, p.level)
+	// A table of the fleet that was rounded has about as many entries as its limit, unless it was coarsened.
+	limit := precision{}.computeLimit(p, id, 0, true).maxCount
 	if part == reducedPart {
 		limit = reducedLimit
 	}
-	if t.threshold.packets > 0 && selection.isEverything() && limit < math.MaxInt {
+	if id.Region == "" && t.threshold.packets > 0 && selection.isEverything() && limit < math.MaxInt {
 		t.reserveEntries(limit)
 	}
 	if err := errors.Join(t.readEntries(iterator, p.buildTableKey(id, part), selection), iterator.Close()); err != nil {

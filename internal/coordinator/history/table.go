@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 
+	"github.com/RoaringBitmap/roaring/v2"
+
 	"github.com/rivermark/sketchmon/internal/stats/aggregate"
 	"github.com/rivermark/sketchmon/internal/stats/coverage"
 	"github.com/rivermark/sketchmon/internal/stats/summary"
@@ -42,11 +44,11 @@ func selectLarger(a, b float64) float64 {
 	return math.Float64frombits(max(math.Float64bits(a), math.Float64bits(b)))
 }
 
-// convertParameters returns one epoch's view, whose scope has edges, without its entries.
-func convertParameters(view *aggregate.View, edges []traffic.Edge) *table {
+// convertParameters returns one epoch's view, whose scope has edges, without its entries and the gaps of idleEdges.
+func convertParameters(view *aggregate.View, edges []traffic.Edge, idleEdges *roaring.Bitmap) *table {
 	return &table{
 		scopes:         view.Scopes,
-		coverage:       convertCoverage(view.Coverage, edges),
+		coverage:       convertCoverage(view.Coverage, edges, idleEdges),
 		missingPackets: view.Coverage.Traffic[coverage.PacketsIndex].SumUncounted(),
 		watchedKeys:    slices.SortedFunc(maps.Keys(view.KeyScopes), traffic.Key.Compare),
 	}
@@ -54,7 +56,7 @@ func convertParameters(view *aggregate.View, edges []traffic.Edge) *table {
 
 // convertView copies the selected entries of one epoch's view, whose scope has edges.
 func convertView(view *aggregate.View, edges []traffic.Edge, selection keySelection) *table {
-	t := convertParameters(view, edges)
+	t := convertParameters(view, edges, nil)
 	if selection.ranges[0] == allKeys {
 		t.entries = make([]summary.Entry, 0, view.Entries.Count())
 	}

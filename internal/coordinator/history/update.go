@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"github.com/RoaringBitmap/roaring/v2"
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
 
@@ -48,7 +49,7 @@ func (w *Writer) newUpdate(db pebble.Reader, progress Progress, index *historypb
 }
 
 func (u *update) runJob(ctx context.Context, started *job) error {
-	ctx, cancel := context.WithTimeout(ctx, jobTimeout)
+	ctx, cancel := context.WithTimeout(ctx, max(jobTimeout, started.timeout))
 	defer cancel()
 	return started.run(u, ctx)
 }
@@ -69,10 +70,7 @@ func (u *update) recordEpochs(ctx context.Context, epochs Range, isProvisional b
 		} else if err := u.deleteRollUps(epoch); err != nil {
 			return err
 		}
-		err = u.writePeriod(ctx, period{level: epochLevel, first: epoch}, marker, func(id traffic.TableID) (*table, error) {
-			return u.buildTable(&u.rounded, source, id)
-		})
-		if err != nil {
+		if err := u.writeEpoch(ctx, period{level: epochLevel, first: epoch}, marker, source); err != nil {
 			return err
 		}
 		if !isProvisional {
@@ -139,18 +137,70 @@ func (u *update) describeEpoch(epoch traffic.Epoch, source Source) *historypb.Ma
 	}, listRecordedDimensions(source.Schema()))
 }
 
-// buildTable returns a table of one epoch, in the memory of output.
-func (u *update) buildTable(output *table, source Source, id traffic.TableID) (*table, error) {
+// writeEpoch is writePeriod for source, whose marker is from describeEpoch.
+func (u *update) writeEpoch(ctx context.Context, p period, marker *historypb.Marker, source Source) error {
+	var idle idleRegions
+	var idleEdges *roaring.Bitmap
+	if u.Policy != nil {
+		previous, err := readMarker(u.db, p)
+		if err != nil {
+			return err
+		}
+		idle, idleEdges = separateIdleRegions(source, marker, previous)
+	}
+	builder := u.newEpochBuilder(source, marker)
+	builder.idleEdges = idleEdges
+	err := u.writePeriod(ctx, p, marker, idle, func(id traffic.TableID) (*table, error) { return u.buildTable(&u.rounded, builder, id) })
+	if err == nil && source.Revision() > 0 {
+		u.writer.hasManyCustomers.Store(slices.Max(builder.customerCounts[:]) > maxWholeEntryCount)
+	}
+	return err
+}
+
+// epochBuilder is what the tables of one epoch share.
+type epochBuilder struct {
+	source    Source
+	precision precision
+	// idleEdges is from separateIdleRegions, or nil.
+	idleEdges  *roaring.Bitmap
+	canBeWhole bool
+	// customerCounts has, by direction, the entries of the regions' customer tables so far, before any rounding.
+	customerCounts [traffic.DirectionCount]int
+}
+
+func (u *update) newEpochBuilder(source Source, marker *historypb.Marker) *epochBuilder {
+	return &epochBuilder{source: source, precision: u.describePrecision(marker), canBeWhole: !u.writer.hasManyCustomers.Load()}
+}
+
+// describePrecision returns the precision of the period that has marker.
+func (u *update) describePrecision(marker *historypb.Marker) precision {
+	if u.Policy == nil {
+		return precision{}
+	}
+	return precision{u.Policy.FindRegionTarget, int(u.index.GetUsage().GetCoarsening()), len(marker.GetRegions())}
+}
+
+// buildTable returns a table of the epoch of builder, in the memory of output.
+func (u *update) buildTable(output *table, builder *epochBuilder, id traffic.TableID) (*table, error) {
 	scope := aggregate.Scope{Region: id.Region}
-	return output, source.ScanTable(id.Direction, scope, id.Dimension, &u.merge, func(view *aggregate.View, blocks [][]summary.Entry) {
-		parameters := convertParameters(view, source.Roster().ListEdges(scope))
-		u.roundEntries(output, parameters, blocks, computeLimit(id, epochLevel), randomSequence(u.random.Uint64()))
+	return output, builder.source.ScanTable(id.Direction, scope, id.Dimension, &u.merge, func(view *aggregate.View, blocks [][]summary.Entry) {
+		var idleEdges *roaring.Bitmap
+		if id.Region == "" {
+			idleEdges = builder.idleEdges
+		} else if id.Dimension == traffic.Customer {
+			for _, block := range blocks {
+				builder.customerCounts[id.Direction] += len(block)
+			}
+		}
+		parameters := convertParameters(view, builder.source.Roster().ListEdges(scope), idleEdges)
+		limit := builder.precision.computeLimit(period{level: epochLevel}, id, parameters.scopes.Packets.Total, builder.canBeWhole)
+		u.roundEntries(output, parameters, blocks, limit, randomSequence(u.random.Uint64()))
 	})
 }
 
 // deleteRollUps deletes the periods that enclose epoch, which are then read from their parts and rolled up again.
 func (u *update) deleteRollUps(epoch traffic.Epoch) error {
-	for l := minuteLevel; l < dayLevel; l++ {
+	for _, l := range []level{minuteLevel, hourLevel, reportLevel, archiveLevel} {
 		p := findPeriod(l, epoch)
 		marker, err := readMarker(u.db, p)
 		if err != nil {
@@ -162,110 +212,67 @@ func (u *update) deleteRollUps(epoch traffic.Epoch) error {
 	return u.deleteEnclosingDay(epoch)
 }
 
-// deleteUnlistedTables deletes the tables of p's stored marker that marker, its replacement, lacks.
-func (u *update) deleteUnlistedTables(p period, marker *historypb.Marker) error {
-	previous, err := readMarker(u.db, p)
-	listed := map[traffic.TableID]bool{}
-	for _, id := range listTables(marker) {
-		listed[id] = true
-	}
+// deleteUnlistedTables deletes the tables of previous, the stored marker of p, that marker lacks.
+func (u *update) deleteUnlistedTables(p period, marker, previous *historypb.Marker) {
+	directions := listDirections(marker)
 	for _, id := range listTables(previous) {
-		if !listed[id] {
+		if !slices.Contains(directions, id.Direction) || !hasDimension(marker, id.Dimension) || id.Region != "" && !containsRegion(marker.GetRegions(), id.Region) {
 			u.command.deleteRange(p.buildTableKey(id, headerPart), p.buildTableKey(id, partCount))
 		}
 	}
-	return err
 }
 
-// rollUp writes the tables of p from its parts, which must all be recorded unless p is late.
-func (u *update) rollUp(ctx context.Context, p period) error {
-	if err := u.writeRollUp(ctx, p); err != nil {
-		return err
-	}
-	if p.isLate() {
-		// A roll-up can take several commands, so its period is unlisted in the last.
-		u.unlistStale(func(stale period) bool { return stale == p })
-	}
-	if p.level == hourLevel|lateFlag {
-		if err := u.markLateDaysStale(p); err != nil {
-			return err
-		}
-	}
-	return u.commit()
-}
-
-// writeRollUp is rollUp, but leaves the marker in the command.
-func (u *update) writeRollUp(ctx context.Context, p period) error {
-	parts, markers, err := u.readParts(p)
+// writePeriod commits each table whole, and leaves the idle regions and the marker in the command. loadTable rounds to the limit of p.
+func (u *update) writePeriod(ctx context.Context, p period, marker *historypb.Marker, idle idleRegions, loadTable func(traffic.TableID) (*table, error)) error {
+	previous, err := readMarker(u.db, p)
 	if err != nil {
 		return err
 	}
-	marker := joinMarkers(markers)
-	if p.level.isCustomersOnly() {
-		retainDimensions(marker, func(dimension traffic.Dimension) bool { return dimension == traffic.Customer })
+	isNew, err := isEmptyPeriod(u.db, p)
+	if err != nil {
+		return err
 	}
-	switch p.level.base() {
-	case reportLevel:
-		marker.Regions = nil
-	case dayLevel:
-		marker.EndEpoch = int64(p.end())
-	}
-	return u.writePeriod(ctx, p, marker, func(id traffic.TableID) (*table, error) {
-		sum, err := u.sumRecords(u.db, parts, id, computeLimit(id, p.level), u.random)
-		if err == nil && u.writer.EstimateLoad != nil {
-			sum.coverage.EstimateUnknownLoads(u.writer.EstimateLoad, id.Direction)
-		}
-		return sum, err
-	})
-}
-
-// readParts returns the periods from which p is rolled up, and their markers. If p is late, those are only the stored ones.
-func (u *update) readParts(p period) (parts []period, markers []*historypb.Marker, _ error) {
-	for _, part := range listParts(p, traffic.Epoch(u.index.GetFirstEpoch())) {
-		marker, err := readMarker(u.db, part)
-		if err != nil {
-			return nil, nil, err
-		}
-		if marker != nil || !p.isLate() {
-			parts, markers = append(parts, part), append(markers, marker)
-		}
-	}
-	return parts, markers, nil
-}
-
-// listParts returns the shorter periods that make up p, from the one that holds firstEpoch on.
-func listParts(p period, firstEpoch traffic.Epoch) (parts []period) {
-	partLevel := p.level - 1
-	switch p.level.base() {
-	case reportLevel:
-		partLevel = minuteLevel | p.level&lateFlag
-	case dayLevel:
-		return listDayParts(p, firstEpoch)
-	}
-	for part := findPeriod(partLevel, max(p.first, firstEpoch)); part.first < p.end(); part.first = part.end() {
-		parts = append(parts, part)
-	}
-	return parts
-}
-
-// writePeriod commits each table whole, and leaves the marker in the command. loadTable rounds to the limit of p.
-func (u *update) writePeriod(ctx context.Context, p period, marker *historypb.Marker, loadTable func(traffic.TableID) (*table, error)) error {
+	var sizes periodSizes
+	precision := u.describePrecision(marker)
 	for _, id := range listTables(marker) {
 		if err := u.waitUntilIdle(ctx); err != nil {
 			return err
 		}
 		t, err := loadTable(id)
-		if err == nil {
-			err = u.replaceTable(p, id, t)
-		}
-		if err == nil {
-			err = u.submitIfFull()
+		if err == nil && !isNew {
+			err = u.deleteTable(p, id)
 		}
 		if err != nil {
 			return err
 		}
+		headerBytes, entryBytes, err := u.writeTable(p, id, t, u.random)
+		if err := errors.Join(err, u.submitIfFull()); err != nil {
+			return err
+		}
+		if !p.isLate() {
+			sizes.addTable(p, precision, id, t, headerBytes, entryBytes)
+		}
 	}
-	return errors.Join(u.deleteUnlistedTables(p, marker), u.command.setMessage(p.buildMarkerKey(), marker))
+	u.deleteUnlistedTables(p, marker, previous)
+	start := len(u.command.data)
+	err = errors.Join(u.command.writeIdleRegions(p, idle, marker, previous), u.command.setMessage(p.buildMarkerKey(), marker))
+	// The size of a period without summaries says nothing about the next.
+	if u.Policy != nil && !p.isLate() && max(marker.GetRevision(), marker.GetProvisionalRevision()) > 0 {
+		for l := range sizes {
+			sizes[l].fixedBytes += float64(len(u.command.data) - start)
+		}
+		u.recordSizes(p, sizes, precision.coarsening)
+	}
+	return err
+}
+
+// deleteTable deletes only a table that exists, because range deletions slow reads down.
+func (u *update) deleteTable(p period, id traffic.TableID) error {
+	exists, err := pebbleread.ReadMessage(u.db, p.buildTableKey(id, headerPart), &historypb.Header{})
+	if exists {
+		u.command.deleteRange(p.buildTableKey(id, headerPart), p.buildTableKey(id, partCount))
+	}
+	return err
 }
 
 func (u *update) waitUntilIdle(ctx context.Context) error {
@@ -273,15 +280,6 @@ func (u *update) waitUntilIdle(ctx context.Context) error {
 		return ctx.Err()
 	}
 	return u.writer.WaitForIdleTime(ctx)
-}
-
-// replaceTable deletes only a table that exists, because range deletions slow reads down.
-func (u *update) replaceTable(p period, id traffic.TableID, t *table) error {
-	exists, err := pebbleread.ReadMessage(u.db, p.buildTableKey(id, headerPart), &historypb.Header{})
-	if exists {
-		u.command.deleteRange(p.buildTableKey(id, headerPart), p.buildTableKey(id, partCount))
-	}
-	return errors.Join(err, u.writeTable(p, id, t, u.random))
 }
 
 // editIndex applies edit now to u.index, and to the stored index together with the records that are in the command.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -22,6 +23,8 @@ const (
 	commandBytes = 1 << 20
 	// jobTimeout limits one job. The next attempt starts it again.
 	jobTimeout = 2 * time.Minute
+	// rollUpTimeout replaces it for a roll-up. The day of 4,000 regions reads 11 million tables.
+	rollUpTimeout = 30 * time.Minute
 )
 
 // Source is the content of one epoch. *aggregate.Aggregate implements it.
@@ -32,6 +35,8 @@ type Source interface {
 	ViewDirection(traffic.Direction, aggregate.Scope, traffic.Dimension) (*aggregate.View, error)
 	ScanTable(traffic.Direction, aggregate.Scope, traffic.Dimension, *aggregate.Buffer, aggregate.TableVisitor) error
 	FindSummary(traffic.EdgeID) *summary.Summary
+	ListSilentRegions() []string
+	ClassifyAbsent(*traffic.Edge, traffic.Direction) coverage.Status
 	Revision() uint64
 }
 
@@ -61,6 +66,8 @@ type Progress struct {
 	BillingZone *time.Location
 	// ReportRetention is at least MinReportRetention. Zero selects DefaultReportRetention.
 	ReportRetention time.Duration
+	// Policy is nil while a member of the shard could not read what it adds: the archive, idle regions and evicted periods.
+	Policy *Policy
 	// ListLateEdges and HasCustomerMap are as in Reader. Either may be nil.
 	ListLateEdges  func(epochs Range, amendmentVersion uint64) []aggregate.Membership
 	HasCustomerMap func(epochs Range, digest uint64) bool
@@ -83,6 +90,8 @@ type Writer struct {
 	// committer and planner are valid while no other writer has changed the index.
 	committer *committer
 	planner   planner
+	// hasManyCustomers is set if the regions of the last recorded epoch had over maxWholeEntryCount customers together.
+	hasManyCustomers atomic.Bool
 	// idleBuffers are those that no job uses.
 	idleBuffers []*buffers
 }
@@ -159,6 +168,9 @@ func (w *Writer) planJobs(ctx context.Context, db pebble.Reader, readProgress fu
 
 func (w *Writer) startJob(db pebble.Reader, plan *plan, started *job) *update {
 	started.amendedVersion = max(plan.AmendmentVersion, plan.ClosedEpochVersion)
+	if started.isBudget {
+		w.planner.budgetTime = plan.Now
+	}
 	w.planner.active = append(w.planner.active, started)
 	return w.newUpdate(db, plan.Progress, plan.index)
 }

@@ -39,8 +39,10 @@ type Aggregate struct {
 // epochState is what the directions of an Aggregate share.
 type epochState struct {
 	config Config
-	// views has the fleet and every region, in every dimension.
+	// views has the fleet in every dimension.
 	views map[viewID]*[traffic.DirectionCount]viewCache
+	// regionViews maps the viewID of each region that has been viewed to its element, as in views.
+	regionViews sync.Map
 
 	// mutex protects reports, ignoredReports, conflictCount, directions, and the writes to revision.
 	mutex sync.Mutex
@@ -86,9 +88,6 @@ func New(config Config) *Aggregate {
 	}}
 	for _, dimension := range config.Schema.Dimensions {
 		a.views[viewID{Scope{}, dimension}] = new([traffic.DirectionCount]viewCache)
-		for _, region := range config.Roster.regionNames {
-			a.views[viewID{Scope{Region: region}, dimension}] = new([traffic.DirectionCount]viewCache)
-		}
 	}
 	return a
 }
@@ -183,11 +182,18 @@ func (a *Aggregate) Revision() uint64 { return a.revision.Load() }
 // MemoryBytes returns the approximate size of the summaries, the running sums, the merged tables and their missing edges.
 func (a *Aggregate) MemoryBytes() int64 {
 	const reportBytes, rosterEdgeBytes, missingEdgeBytes, viewBytes = 2048, 24, 256, 512
-	size := a.summaryBytes.Load() + int64(a.Revision())*reportBytes + int64(len(a.reports)*rosterEdgeBytes+len(a.views)*viewBytes)
-	for _, caches := range a.views {
+	size := a.summaryBytes.Load() + int64(a.Revision())*reportBytes + int64(len(a.reports)*rosterEdgeBytes)
+	addCaches := func(caches *[traffic.DirectionCount]viewCache) {
+		size += viewBytes
 		for direction := range caches {
 			size += caches[direction].runningBytes.Load() + caches[direction].wholeBytes.Load() + caches[direction].missingEdgeCount.Load()*missingEdgeBytes
 		}
+	}
+	for _, caches := range a.views {
+		addCaches(caches)
+	}
+	for _, caches := range a.regionViews.Range {
+		addCaches(caches.(*[traffic.DirectionCount]viewCache))
 	}
 	return size
 }

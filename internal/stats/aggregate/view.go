@@ -85,7 +85,7 @@ type TableVisitor func(parameters *View, blocks [][]summary.Entry)
 func (a *Aggregate) ScanTable(direction traffic.Direction, scope Scope, dimension traffic.Dimension, buffer *Buffer, visit TableVisitor) error {
 	a = a.SelectDirection(direction)
 	id := viewID{scope, dimension}
-	cache, err := a.findCache(id)
+	cache, err := a.selectCache(id, false)
 	if err != nil {
 		return err
 	}
@@ -119,14 +119,23 @@ func (a *Aggregate) ScanTable(direction traffic.Direction, scope Scope, dimensio
 	})
 }
 
-func (a *Aggregate) findCache(id viewID) (*viewCache, error) {
+func (a *Aggregate) findCache(id viewID) (*viewCache, error) { return a.selectCache(id, true) }
+
+// selectCache returns the cache of id. A region's new one is retained only with isRetained, and an edge's never.
+func (a *Aggregate) selectCache(id viewID, isRetained bool) (*viewCache, error) {
 	if !a.config.Schema.IsCounted(id.dimension) || len(a.config.Roster.ListEdges(id.scope)) == 0 && id.scope != (Scope{}) {
 		return nil, fmt.Errorf("epoch %d has no table of %s for scope %+v", a.config.Epoch, id.dimension, id.scope)
 	}
-	if id.scope.Edge != "" {
-		return new(viewCache), nil
+	if id.scope == (Scope{}) {
+		return &a.views[id][a.direction], nil
 	}
-	return &a.views[id][a.direction], nil
+	caches, exists := a.regionViews.Load(id)
+	if !exists && (id.scope.Edge != "" || !isRetained) {
+		return new(viewCache), nil
+	} else if !exists {
+		caches, _ = a.regionViews.LoadOrStore(id, new([traffic.DirectionCount]viewCache))
+	}
+	return &caches.(*[traffic.DirectionCount]viewCache)[a.direction], nil
 }
 
 // readCache calls read under the read lock of cache, once that has reached revision, and has running sums if needsRunning.

@@ -38,7 +38,18 @@ func NewLoad(packetCount, byteCount float64) Load { return Load{{packetCount, 1}
 // IsKnown reports whether l is known in both measures.
 func (l Load) IsKnown() bool { return l[PacketsIndex].EpochCount > 0 && l[BytesIndex].EpochCount > 0 }
 
-func (l Load) add(other Load) Load {
+// Complete returns l, with the amounts of fallback in the measures that it lacks.
+func (l Load) Complete(fallback Load) Load {
+	for measure, amount := range fallback {
+		if l[measure].EpochCount == 0 {
+			l[measure] = amount
+		}
+	}
+	return l
+}
+
+// Add returns the load over the epochs of both l and other.
+func (l Load) Add(other Load) Load {
 	for measure, amount := range other {
 		l[measure] = Amount{l[measure].Sum + amount.Sum, l[measure].EpochCount + amount.EpochCount}
 	}
@@ -120,12 +131,7 @@ func (c *Counted) EstimateUnknownLoads(estimate LoadEstimator, direction traffic
 func (t *Tally) EstimateUnknownLoads(estimate LoadEstimator, direction traffic.Direction) {
 	for id := range t.Missing {
 		if load := t.Loads[id]; !load.IsKnown() {
-			for measure, amount := range estimate(id, direction) {
-				if load[measure].EpochCount == 0 {
-					load[measure] = amount
-				}
-			}
-			t.Loads[id] = load
+			t.Loads[id] = load.Complete(estimate(id, direction))
 		}
 	}
 }

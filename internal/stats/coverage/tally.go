@@ -123,7 +123,7 @@ func (t *Tally) AddStatus(edge *traffic.Edge, status Status) {
 		t.AddLoss(edge, status.Loss, 1, 1)
 	default:
 		t.AddMissing(edge, status.Missing, 1)
-		t.Loads[edge.ID] = t.Loads[edge.ID].add(status.Load)
+		t.Loads[edge.ID] = t.Loads[edge.ID].Add(status.Load)
 	}
 }
 
@@ -170,7 +170,7 @@ func (t *Tally) Add(other Tally) {
 		t.Degraded.Add(id, gap)
 	}
 	for id, load := range other.Loads {
-		t.Loads[id] = t.Loads[id].add(load)
+		t.Loads[id] = t.Loads[id].Add(load)
 	}
 	t.CoveredVolume = t.CoveredVolume.addScaled(other.CoveredVolume, 1)
 	t.LostVolume = t.LostVolume.addScaled(other.LostVolume, 1)
