@@ -730,6 +730,7 @@ components:
         partial: {type: boolean}
         coverage: {$ref: "#/components/schemas/Coverage"}
         uncovered: {type: array, items: {$ref: "#/components/schemas/Period"}}
+        rounded: {type: boolean, description: "History has kept only a random sample of the small keys. The bounds allow for it."}
         may_omit_keys: {type: boolean}
         max_omitted_estimate: {type: number, description: "With `may_omit_keys`, the largest estimate that an unlisted key can have, if that is known."}
         results: {type: array, items: {$ref: "#/components/schemas/Result"}}
@@ -1059,6 +1060,27 @@ components:
         is_starting: {type: boolean, description: "No reachable member has run for 30 s, so unknown_edge_ids may be incomplete."}
         catalog_version: {type: integer, description: "The version of the leader's catalog. Absent without a reachable leader."}
         catalog_error: {type: string, description: "Why the shard's leader has been unable to copy the first shard's catalog for 5 s."}
+        history: {$ref: "#/components/schemas/HistoryStatus"}
+    HistoryStatus:
+      description: The tables of a shard's history on each of its coordinators, without the sample rows. Absent without a reachable leader.
+      type: object
+      required: [budget_bytes, stored_bytes, bytes_after_30_days, final_bytes, coarsening_factor, levels]
+      properties:
+        budget_bytes: {type: integer, description: "The tables' part of history_bytes. It is lower while most of the shard's disks are nearly full."}
+        stored_bytes: {type: integer}
+        bytes_after_30_days: {type: integer, description: "Extrapolated from the newest periods, or 0 until an epoch is recorded."}
+        final_bytes: {type: integer, description: The same once every level has reached its retention.}
+        coarsening_factor: {type: integer, description: "1, unless the budget makes new tables keep that many times fewer small keys."}
+        levels:
+          type: array
+          items:
+            type: object
+            required: [level, stored_bytes]
+            properties:
+              level: {type: string, enum: [epoch, minute, five_minutes, hour, day, archive]}
+              start: {type: string, format: date-time, description: That of the oldest period. Absent if there is none yet.}
+              stored_bytes: {type: integer}
+              is_shortened: {type: boolean, description: The budget has deleted periods before the end of their retention.}
     CoordinatorStatus:
       type: object
       required: [name, address, state, applied_index]

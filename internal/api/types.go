@@ -70,6 +70,8 @@ type ShardStatus struct {
 	CatalogVersion uint64 `json:"catalog_version,omitempty"`
 	// CatalogError states why the shard's leader cannot copy the first shard's catalog.
 	CatalogError string `json:"catalog_error,omitempty"`
+	// History is nil without a reachable leader, and before feature version 4.
+	History *HistoryStatus `json:"history,omitempty"`
 }
 
 // CoordinatorStatus describes one member of a shard.

@@ -85,6 +85,8 @@ type Config struct {
 	// ReportRetentionDays is how long customers and totals are stored by five minutes. It
 	// applies as Retention does, with the default history.DefaultReportRetention.
 	ReportRetentionDays int `yaml:"report_retention_days,omitempty"`
+	// HistoryBytes limits the disk space of history and sample rows. Zero selects a share of the disk.
+	HistoryBytes int64 `yaml:"history_bytes,omitempty"`
 	// CacheBytes limits the memory of merged epochs. Zero selects DefaultCacheBytes.
 	CacheBytes int64 `yaml:"cache_bytes,omitempty"`
 }
@@ -274,6 +276,7 @@ func (c Config) Validate() error {
 	const minRetention = 3 * traffic.EpochDuration
 	reject(c.Retention != 0 && c.Retention < minRetention, "retention %s is less than %s", c.Retention, minRetention)
 	reject(c.FallbackRetention != 0 && c.FallbackRetention < minRetention, "fallback_retention %s is less than %s", c.FallbackRetention, minRetention)
+	reject(c.HistoryBytes != 0 && c.HistoryBytes < member.MinHistoryBytes, "history_bytes %d is less than %d", c.HistoryBytes, member.MinHistoryBytes)
 	reject(c.CacheBytes < 0, "cache_bytes %d is negative", c.CacheBytes)
 	return errors.Join(errs...)
 }

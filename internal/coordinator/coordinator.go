@@ -263,6 +263,9 @@ func openMember(config Config, options Options, secrets *secrets, registerer pro
 		Logger:              options.Logger,
 		Peers:               peer.NewPool(replicaConfig.DialOptions, config.AddressOverrides),
 	}
+	fileSystem := cmp.Or(options.FileSystem, vfs.Default)
+	self.Disk.HistoryBytes = config.HistoryBytes
+	self.Disk.ReadUsage = func() (vfs.DiskUsage, error) { return fileSystem.GetDiskUsage(config.DataDirectory) }
 	replicaConfig.IsInactive = func() bool { return self.IsRetired() || self.Store.State().IsInactive() }
 	node, err := replica.Open(replicaConfig, self.Store)
 	if err != nil {

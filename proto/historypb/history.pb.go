@@ -279,7 +279,7 @@ type PeriodSize struct {
 	FixedBytes    int64  `protobuf:"varint,1,opt,name=fixed_bytes,json=fixedBytes,proto3" json:"fixed_bytes,omitempty"`
 	VariableBytes int64  `protobuf:"varint,2,opt,name=variable_bytes,json=variableBytes,proto3" json:"variable_bytes,omitempty"`
 	Coarsening    uint32 `protobuf:"varint,3,opt,name=coarsening,proto3" json:"coarsening,omitempty"`
-	// Unset for a guess from a minute.
+	// Unset for a guess from a shorter period.
 	IsMeasured    bool `protobuf:"varint,4,opt,name=is_measured,json=isMeasured,proto3" json:"is_measured,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -7,6 +7,7 @@
 package peerpb
 
 import (
+	historypb "github.com/rivermark/sketchmon/proto/historypb"
 	querypb "github.com/rivermark/sketchmon/proto/querypb"
 	rowpb "github.com/rivermark/sketchmon/proto/rowpb"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
@@ -162,7 +163,9 @@ type Report struct {
 	// Only on the first shard: its store.Store.FindPrunedEpoch, and the epoch before its catalog.Catalog.BoundFirstEnd.
 	UnendedSpan *EpochSpan `protobuf:"bytes,100,opt,name=unended_span,json=unendedSpan,proto3" json:"unended_span,omitempty"`
 	// The Unix time in nanoseconds of the shard's last restore or forced recovery, or 0.
-	Generation    uint64 `protobuf:"varint,101,opt,name=generation,proto3" json:"generation,omitempty"`
+	Generation    uint64           `protobuf:"varint,101,opt,name=generation,proto3" json:"generation,omitempty"`
+	HistorySpace  *HistorySpace    `protobuf:"bytes,130,opt,name=history_space,json=historySpace,proto3" json:"history_space,omitempty"`
+	HistoryUsage  *historypb.Usage `protobuf:"bytes,131,opt,name=history_usage,json=historyUsage,proto3" json:"history_usage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -351,6 +354,75 @@ func (x *Report) GetGeneration() uint64 {
 	return 0
 }
 
+func (x *Report) GetHistorySpace() *HistorySpace {
+	if x != nil {
+		return x.HistorySpace
+	}
+	return nil
+}
+
+func (x *Report) GetHistoryUsage() *historypb.Usage {
+	if x != nil {
+		return x.HistoryUsage
+	}
+	return nil
+}
+
+// HistorySpace is what one coordinator can give to history and sample rows.
+type HistorySpace struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Its history_bytes, or the default for its disk.
+	BudgetBytes int64 `protobuf:"varint,1,opt,name=budget_bytes,json=budgetBytes,proto3" json:"budget_bytes,omitempty"`
+	// What they take now, plus its share of the free space beyond a reserve.
+	RoomBytes     int64 `protobuf:"varint,2,opt,name=room_bytes,json=roomBytes,proto3" json:"room_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HistorySpace) Reset() {
+	*x = HistorySpace{}
+	mi := &file_peerpb_peer_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistorySpace) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistorySpace) ProtoMessage() {}
+
+func (x *HistorySpace) ProtoReflect() protoreflect.Message {
+	mi := &file_peerpb_peer_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistorySpace.ProtoReflect.Descriptor instead.
+func (*HistorySpace) Descriptor() ([]byte, []int) {
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *HistorySpace) GetBudgetBytes() int64 {
+	if x != nil {
+		return x.BudgetBytes
+	}
+	return 0
+}
+
+func (x *HistorySpace) GetRoomBytes() int64 {
+	if x != nil {
+		return x.RoomBytes
+	}
+	return 0
+}
+
 // EpochSpan is the epochs from first to last.
 type EpochSpan struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -362,7 +434,7 @@ type EpochSpan struct {
 
 func (x *EpochSpan) Reset() {
 	*x = EpochSpan{}
-	mi := &file_peerpb_peer_proto_msgTypes[3]
+	mi := &file_peerpb_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -374,7 +446,7 @@ func (x *EpochSpan) String() string {
 func (*EpochSpan) ProtoMessage() {}
 
 func (x *EpochSpan) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[3]
+	mi := &file_peerpb_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -387,7 +459,7 @@ func (x *EpochSpan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochSpan.ProtoReflect.Descriptor instead.
 func (*EpochSpan) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{3}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *EpochSpan) GetFirst() int64 {
@@ -415,7 +487,7 @@ type CatalogVersion struct {
 
 func (x *CatalogVersion) Reset() {
 	*x = CatalogVersion{}
-	mi := &file_peerpb_peer_proto_msgTypes[4]
+	mi := &file_peerpb_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -427,7 +499,7 @@ func (x *CatalogVersion) String() string {
 func (*CatalogVersion) ProtoMessage() {}
 
 func (x *CatalogVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[4]
+	mi := &file_peerpb_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -440,7 +512,7 @@ func (x *CatalogVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogVersion.ProtoReflect.Descriptor instead.
 func (*CatalogVersion) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{4}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CatalogVersion) GetVersion() uint64 {
@@ -492,7 +564,7 @@ type MemberState struct {
 
 func (x *MemberState) Reset() {
 	*x = MemberState{}
-	mi := &file_peerpb_peer_proto_msgTypes[5]
+	mi := &file_peerpb_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -504,7 +576,7 @@ func (x *MemberState) String() string {
 func (*MemberState) ProtoMessage() {}
 
 func (x *MemberState) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[5]
+	mi := &file_peerpb_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -517,7 +589,7 @@ func (x *MemberState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberState.ProtoReflect.Descriptor instead.
 func (*MemberState) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{5}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *MemberState) GetName() string {
@@ -648,7 +720,7 @@ type MemberStates struct {
 
 func (x *MemberStates) Reset() {
 	*x = MemberStates{}
-	mi := &file_peerpb_peer_proto_msgTypes[6]
+	mi := &file_peerpb_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -660,7 +732,7 @@ func (x *MemberStates) String() string {
 func (*MemberStates) ProtoMessage() {}
 
 func (x *MemberStates) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[6]
+	mi := &file_peerpb_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -673,7 +745,7 @@ func (x *MemberStates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStates.ProtoReflect.Descriptor instead.
 func (*MemberStates) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{6}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *MemberStates) GetStates() []*MemberState {
@@ -692,7 +764,7 @@ type Addresses struct {
 
 func (x *Addresses) Reset() {
 	*x = Addresses{}
-	mi := &file_peerpb_peer_proto_msgTypes[7]
+	mi := &file_peerpb_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -704,7 +776,7 @@ func (x *Addresses) String() string {
 func (*Addresses) ProtoMessage() {}
 
 func (x *Addresses) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[7]
+	mi := &file_peerpb_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -717,7 +789,7 @@ func (x *Addresses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Addresses.ProtoReflect.Descriptor instead.
 func (*Addresses) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{7}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Addresses) GetAddresses() []string {
@@ -737,7 +809,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_peerpb_peer_proto_msgTypes[8]
+	mi := &file_peerpb_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -749,7 +821,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[8]
+	mi := &file_peerpb_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -762,7 +834,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{8}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Seal) GetGeneration() uint64 {
@@ -784,7 +856,7 @@ type Adoption struct {
 
 func (x *Adoption) Reset() {
 	*x = Adoption{}
-	mi := &file_peerpb_peer_proto_msgTypes[9]
+	mi := &file_peerpb_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -796,7 +868,7 @@ func (x *Adoption) String() string {
 func (*Adoption) ProtoMessage() {}
 
 func (x *Adoption) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[9]
+	mi := &file_peerpb_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -809,7 +881,7 @@ func (x *Adoption) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Adoption.ProtoReflect.Descriptor instead.
 func (*Adoption) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{9}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Adoption) GetAddress() string {
@@ -845,7 +917,7 @@ type ActivationReply struct {
 
 func (x *ActivationReply) Reset() {
 	*x = ActivationReply{}
-	mi := &file_peerpb_peer_proto_msgTypes[10]
+	mi := &file_peerpb_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -857,7 +929,7 @@ func (x *ActivationReply) String() string {
 func (*ActivationReply) ProtoMessage() {}
 
 func (x *ActivationReply) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[10]
+	mi := &file_peerpb_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -870,7 +942,7 @@ func (x *ActivationReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivationReply.ProtoReflect.Descriptor instead.
 func (*ActivationReply) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{10}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ActivationReply) GetVersion() uint64 {
@@ -898,7 +970,7 @@ type CustomerMapRequest struct {
 
 func (x *CustomerMapRequest) Reset() {
 	*x = CustomerMapRequest{}
-	mi := &file_peerpb_peer_proto_msgTypes[11]
+	mi := &file_peerpb_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -910,7 +982,7 @@ func (x *CustomerMapRequest) String() string {
 func (*CustomerMapRequest) ProtoMessage() {}
 
 func (x *CustomerMapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[11]
+	mi := &file_peerpb_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -923,7 +995,7 @@ func (x *CustomerMapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CustomerMapRequest.ProtoReflect.Descriptor instead.
 func (*CustomerMapRequest) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{11}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CustomerMapRequest) GetDigest() uint64 {
@@ -952,7 +1024,7 @@ type CustomerMap struct {
 
 func (x *CustomerMap) Reset() {
 	*x = CustomerMap{}
-	mi := &file_peerpb_peer_proto_msgTypes[12]
+	mi := &file_peerpb_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -964,7 +1036,7 @@ func (x *CustomerMap) String() string {
 func (*CustomerMap) ProtoMessage() {}
 
 func (x *CustomerMap) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[12]
+	mi := &file_peerpb_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -977,7 +1049,7 @@ func (x *CustomerMap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CustomerMap.ProtoReflect.Descriptor instead.
 func (*CustomerMap) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{12}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CustomerMap) GetEncoded() []byte {
@@ -1009,7 +1081,7 @@ type ChangeRequest struct {
 
 func (x *ChangeRequest) Reset() {
 	*x = ChangeRequest{}
-	mi := &file_peerpb_peer_proto_msgTypes[13]
+	mi := &file_peerpb_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1021,7 +1093,7 @@ func (x *ChangeRequest) String() string {
 func (*ChangeRequest) ProtoMessage() {}
 
 func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[13]
+	mi := &file_peerpb_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1034,7 +1106,7 @@ func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRequest.ProtoReflect.Descriptor instead.
 func (*ChangeRequest) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{13}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ChangeRequest) GetBaseVersion() uint64 {
@@ -1076,7 +1148,7 @@ type CustomersRequest struct {
 
 func (x *CustomersRequest) Reset() {
 	*x = CustomersRequest{}
-	mi := &file_peerpb_peer_proto_msgTypes[14]
+	mi := &file_peerpb_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1088,7 +1160,7 @@ func (x *CustomersRequest) String() string {
 func (*CustomersRequest) ProtoMessage() {}
 
 func (x *CustomersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[14]
+	mi := &file_peerpb_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1101,7 +1173,7 @@ func (x *CustomersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CustomersRequest.ProtoReflect.Descriptor instead.
 func (*CustomersRequest) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{14}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CustomersRequest) GetBaseVersion() uint64 {
@@ -1155,7 +1227,7 @@ type BlobName struct {
 
 func (x *BlobName) Reset() {
 	*x = BlobName{}
-	mi := &file_peerpb_peer_proto_msgTypes[15]
+	mi := &file_peerpb_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1167,7 +1239,7 @@ func (x *BlobName) String() string {
 func (*BlobName) ProtoMessage() {}
 
 func (x *BlobName) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[15]
+	mi := &file_peerpb_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1180,7 +1252,7 @@ func (x *BlobName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlobName.ProtoReflect.Descriptor instead.
 func (*BlobName) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{15}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *BlobName) GetName() string {
@@ -1202,7 +1274,7 @@ type Blob struct {
 
 func (x *Blob) Reset() {
 	*x = Blob{}
-	mi := &file_peerpb_peer_proto_msgTypes[16]
+	mi := &file_peerpb_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1214,7 +1286,7 @@ func (x *Blob) String() string {
 func (*Blob) ProtoMessage() {}
 
 func (x *Blob) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[16]
+	mi := &file_peerpb_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1227,7 +1299,7 @@ func (x *Blob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Blob.ProtoReflect.Descriptor instead.
 func (*Blob) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{16}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Blob) GetName() string {
@@ -1262,7 +1334,7 @@ type EdgeDirection struct {
 
 func (x *EdgeDirection) Reset() {
 	*x = EdgeDirection{}
-	mi := &file_peerpb_peer_proto_msgTypes[17]
+	mi := &file_peerpb_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1274,7 +1346,7 @@ func (x *EdgeDirection) String() string {
 func (*EdgeDirection) ProtoMessage() {}
 
 func (x *EdgeDirection) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[17]
+	mi := &file_peerpb_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1287,7 +1359,7 @@ func (x *EdgeDirection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EdgeDirection.ProtoReflect.Descriptor instead.
 func (*EdgeDirection) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{17}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *EdgeDirection) GetId() uint32 {
@@ -1317,7 +1389,7 @@ type ShardStatistics struct {
 
 func (x *ShardStatistics) Reset() {
 	*x = ShardStatistics{}
-	mi := &file_peerpb_peer_proto_msgTypes[18]
+	mi := &file_peerpb_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1329,7 +1401,7 @@ func (x *ShardStatistics) String() string {
 func (*ShardStatistics) ProtoMessage() {}
 
 func (x *ShardStatistics) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[18]
+	mi := &file_peerpb_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1342,7 +1414,7 @@ func (x *ShardStatistics) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatistics.ProtoReflect.Descriptor instead.
 func (*ShardStatistics) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{18}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ShardStatistics) GetShard() int32 {
@@ -1378,7 +1450,7 @@ type FleetSolution struct {
 
 func (x *FleetSolution) Reset() {
 	*x = FleetSolution{}
-	mi := &file_peerpb_peer_proto_msgTypes[19]
+	mi := &file_peerpb_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1390,7 +1462,7 @@ func (x *FleetSolution) String() string {
 func (*FleetSolution) ProtoMessage() {}
 
 func (x *FleetSolution) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[19]
+	mi := &file_peerpb_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1403,7 +1475,7 @@ func (x *FleetSolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FleetSolution.ProtoReflect.Descriptor instead.
 func (*FleetSolution) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{19}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *FleetSolution) GetEncoded() []byte {
@@ -1432,7 +1504,7 @@ type Sender struct {
 
 func (x *Sender) Reset() {
 	*x = Sender{}
-	mi := &file_peerpb_peer_proto_msgTypes[20]
+	mi := &file_peerpb_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1444,7 +1516,7 @@ func (x *Sender) String() string {
 func (*Sender) ProtoMessage() {}
 
 func (x *Sender) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[20]
+	mi := &file_peerpb_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1457,7 +1529,7 @@ func (x *Sender) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sender.ProtoReflect.Descriptor instead.
 func (*Sender) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{20}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Sender) GetShard() int32 {
@@ -1486,7 +1558,7 @@ type EdgesRequest struct {
 
 func (x *EdgesRequest) Reset() {
 	*x = EdgesRequest{}
-	mi := &file_peerpb_peer_proto_msgTypes[21]
+	mi := &file_peerpb_peer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1498,7 +1570,7 @@ func (x *EdgesRequest) String() string {
 func (*EdgesRequest) ProtoMessage() {}
 
 func (x *EdgesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[21]
+	mi := &file_peerpb_peer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1511,7 +1583,7 @@ func (x *EdgesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EdgesRequest.ProtoReflect.Descriptor instead.
 func (*EdgesRequest) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{21}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *EdgesRequest) GetSender() *Sender {
@@ -1546,7 +1618,7 @@ type EdgeSpan struct {
 
 func (x *EdgeSpan) Reset() {
 	*x = EdgeSpan{}
-	mi := &file_peerpb_peer_proto_msgTypes[22]
+	mi := &file_peerpb_peer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1558,7 +1630,7 @@ func (x *EdgeSpan) String() string {
 func (*EdgeSpan) ProtoMessage() {}
 
 func (x *EdgeSpan) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[22]
+	mi := &file_peerpb_peer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1571,7 +1643,7 @@ func (x *EdgeSpan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EdgeSpan.ProtoReflect.Descriptor instead.
 func (*EdgeSpan) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{22}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *EdgeSpan) GetFirstEpoch() int64 {
@@ -1603,7 +1675,7 @@ type EdgeSpans struct {
 
 func (x *EdgeSpans) Reset() {
 	*x = EdgeSpans{}
-	mi := &file_peerpb_peer_proto_msgTypes[23]
+	mi := &file_peerpb_peer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1615,7 +1687,7 @@ func (x *EdgeSpans) String() string {
 func (*EdgeSpans) ProtoMessage() {}
 
 func (x *EdgeSpans) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[23]
+	mi := &file_peerpb_peer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1628,7 +1700,7 @@ func (x *EdgeSpans) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EdgeSpans.ProtoReflect.Descriptor instead.
 func (*EdgeSpans) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{23}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *EdgeSpans) GetSpans() []*EdgeSpan {
@@ -1673,7 +1745,7 @@ type ForwardedSummary struct {
 
 func (x *ForwardedSummary) Reset() {
 	*x = ForwardedSummary{}
-	mi := &file_peerpb_peer_proto_msgTypes[24]
+	mi := &file_peerpb_peer_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1685,7 +1757,7 @@ func (x *ForwardedSummary) String() string {
 func (*ForwardedSummary) ProtoMessage() {}
 
 func (x *ForwardedSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[24]
+	mi := &file_peerpb_peer_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1698,7 +1770,7 @@ func (x *ForwardedSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardedSummary.ProtoReflect.Descriptor instead.
 func (*ForwardedSummary) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{24}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ForwardedSummary) GetSender() *Sender {
@@ -1738,7 +1810,7 @@ type StoredLoadsRequest struct {
 
 func (x *StoredLoadsRequest) Reset() {
 	*x = StoredLoadsRequest{}
-	mi := &file_peerpb_peer_proto_msgTypes[25]
+	mi := &file_peerpb_peer_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1750,7 +1822,7 @@ func (x *StoredLoadsRequest) String() string {
 func (*StoredLoadsRequest) ProtoMessage() {}
 
 func (x *StoredLoadsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[25]
+	mi := &file_peerpb_peer_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1763,7 +1835,7 @@ func (x *StoredLoadsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredLoadsRequest.ProtoReflect.Descriptor instead.
 func (*StoredLoadsRequest) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{25}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *StoredLoadsRequest) GetEdgeIds() []uint32 {
@@ -1788,7 +1860,7 @@ type StoredLoads struct {
 
 func (x *StoredLoads) Reset() {
 	*x = StoredLoads{}
-	mi := &file_peerpb_peer_proto_msgTypes[26]
+	mi := &file_peerpb_peer_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1800,7 +1872,7 @@ func (x *StoredLoads) String() string {
 func (*StoredLoads) ProtoMessage() {}
 
 func (x *StoredLoads) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[26]
+	mi := &file_peerpb_peer_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1813,7 +1885,7 @@ func (x *StoredLoads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredLoads.ProtoReflect.Descriptor instead.
 func (*StoredLoads) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{26}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *StoredLoads) GetDirections() []uint32 {
@@ -1862,7 +1934,7 @@ type SummaryOutcome struct {
 
 func (x *SummaryOutcome) Reset() {
 	*x = SummaryOutcome{}
-	mi := &file_peerpb_peer_proto_msgTypes[27]
+	mi := &file_peerpb_peer_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1874,7 +1946,7 @@ func (x *SummaryOutcome) String() string {
 func (*SummaryOutcome) ProtoMessage() {}
 
 func (x *SummaryOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[27]
+	mi := &file_peerpb_peer_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1887,7 +1959,7 @@ func (x *SummaryOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SummaryOutcome.ProtoReflect.Descriptor instead.
 func (*SummaryOutcome) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{27}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SummaryOutcome) GetOutcome() int32 {
@@ -1927,7 +1999,7 @@ type QueryRequest struct {
 
 func (x *QueryRequest) Reset() {
 	*x = QueryRequest{}
-	mi := &file_peerpb_peer_proto_msgTypes[28]
+	mi := &file_peerpb_peer_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1939,7 +2011,7 @@ func (x *QueryRequest) String() string {
 func (*QueryRequest) ProtoMessage() {}
 
 func (x *QueryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[28]
+	mi := &file_peerpb_peer_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1952,7 +2024,7 @@ func (x *QueryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryRequest.ProtoReflect.Descriptor instead.
 func (*QueryRequest) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{28}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *QueryRequest) GetSender() *Sender {
@@ -2025,7 +2097,7 @@ type DrawRequest struct {
 
 func (x *DrawRequest) Reset() {
 	*x = DrawRequest{}
-	mi := &file_peerpb_peer_proto_msgTypes[29]
+	mi := &file_peerpb_peer_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2037,7 +2109,7 @@ func (x *DrawRequest) String() string {
 func (*DrawRequest) ProtoMessage() {}
 
 func (x *DrawRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[29]
+	mi := &file_peerpb_peer_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2050,7 +2122,7 @@ func (x *DrawRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrawRequest.ProtoReflect.Descriptor instead.
 func (*DrawRequest) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{29}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *DrawRequest) GetSender() *Sender {
@@ -2091,7 +2163,7 @@ type DrawResponse struct {
 
 func (x *DrawResponse) Reset() {
 	*x = DrawResponse{}
-	mi := &file_peerpb_peer_proto_msgTypes[30]
+	mi := &file_peerpb_peer_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2103,7 +2175,7 @@ func (x *DrawResponse) String() string {
 func (*DrawResponse) ProtoMessage() {}
 
 func (x *DrawResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[30]
+	mi := &file_peerpb_peer_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2116,7 +2188,7 @@ func (x *DrawResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrawResponse.ProtoReflect.Descriptor instead.
 func (*DrawResponse) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{30}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *DrawResponse) GetReply() []byte {
@@ -2136,7 +2208,7 @@ type QueryReply struct {
 
 func (x *QueryReply) Reset() {
 	*x = QueryReply{}
-	mi := &file_peerpb_peer_proto_msgTypes[31]
+	mi := &file_peerpb_peer_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2148,7 +2220,7 @@ func (x *QueryReply) String() string {
 func (*QueryReply) ProtoMessage() {}
 
 func (x *QueryReply) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[31]
+	mi := &file_peerpb_peer_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2161,7 +2233,7 @@ func (x *QueryReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryReply.ProtoReflect.Descriptor instead.
 func (*QueryReply) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{31}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *QueryReply) GetSender() *Sender {
@@ -2187,7 +2259,7 @@ type Epoch struct {
 
 func (x *Epoch) Reset() {
 	*x = Epoch{}
-	mi := &file_peerpb_peer_proto_msgTypes[32]
+	mi := &file_peerpb_peer_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2199,7 +2271,7 @@ func (x *Epoch) String() string {
 func (*Epoch) ProtoMessage() {}
 
 func (x *Epoch) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[32]
+	mi := &file_peerpb_peer_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2212,7 +2284,7 @@ func (x *Epoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoch.ProtoReflect.Descriptor instead.
 func (*Epoch) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{32}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Epoch) GetEpoch() int64 {
@@ -2234,7 +2306,7 @@ type EpochRange struct {
 
 func (x *EpochRange) Reset() {
 	*x = EpochRange{}
-	mi := &file_peerpb_peer_proto_msgTypes[33]
+	mi := &file_peerpb_peer_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2246,7 +2318,7 @@ func (x *EpochRange) String() string {
 func (*EpochRange) ProtoMessage() {}
 
 func (x *EpochRange) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[33]
+	mi := &file_peerpb_peer_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2259,7 +2331,7 @@ func (x *EpochRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochRange.ProtoReflect.Descriptor instead.
 func (*EpochRange) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{33}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *EpochRange) GetFirst() int64 {
@@ -2294,7 +2366,7 @@ type RegionEpoch struct {
 
 func (x *RegionEpoch) Reset() {
 	*x = RegionEpoch{}
-	mi := &file_peerpb_peer_proto_msgTypes[34]
+	mi := &file_peerpb_peer_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2306,7 +2378,7 @@ func (x *RegionEpoch) String() string {
 func (*RegionEpoch) ProtoMessage() {}
 
 func (x *RegionEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[34]
+	mi := &file_peerpb_peer_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2319,7 +2391,7 @@ func (x *RegionEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionEpoch.ProtoReflect.Descriptor instead.
 func (*RegionEpoch) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{34}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RegionEpoch) GetRegion() string {
@@ -2357,7 +2429,7 @@ type StandingPoll struct {
 
 func (x *StandingPoll) Reset() {
 	*x = StandingPoll{}
-	mi := &file_peerpb_peer_proto_msgTypes[35]
+	mi := &file_peerpb_peer_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2369,7 +2441,7 @@ func (x *StandingPoll) String() string {
 func (*StandingPoll) ProtoMessage() {}
 
 func (x *StandingPoll) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[35]
+	mi := &file_peerpb_peer_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2382,7 +2454,7 @@ func (x *StandingPoll) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StandingPoll.ProtoReflect.Descriptor instead.
 func (*StandingPoll) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{35}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *StandingPoll) GetTerm() uint64 {
@@ -2424,7 +2496,7 @@ type ForwardedStandingPoll struct {
 
 func (x *ForwardedStandingPoll) Reset() {
 	*x = ForwardedStandingPoll{}
-	mi := &file_peerpb_peer_proto_msgTypes[36]
+	mi := &file_peerpb_peer_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2436,7 +2508,7 @@ func (x *ForwardedStandingPoll) String() string {
 func (*ForwardedStandingPoll) ProtoMessage() {}
 
 func (x *ForwardedStandingPoll) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[36]
+	mi := &file_peerpb_peer_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2449,7 +2521,7 @@ func (x *ForwardedStandingPoll) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardedStandingPoll.ProtoReflect.Descriptor instead.
 func (*ForwardedStandingPoll) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{36}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ForwardedStandingPoll) GetMember() string {
@@ -2478,7 +2550,7 @@ type StandingBatch struct {
 
 func (x *StandingBatch) Reset() {
 	*x = StandingBatch{}
-	mi := &file_peerpb_peer_proto_msgTypes[37]
+	mi := &file_peerpb_peer_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2490,7 +2562,7 @@ func (x *StandingBatch) String() string {
 func (*StandingBatch) ProtoMessage() {}
 
 func (x *StandingBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[37]
+	mi := &file_peerpb_peer_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2503,7 +2575,7 @@ func (x *StandingBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StandingBatch.ProtoReflect.Descriptor instead.
 func (*StandingBatch) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{37}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *StandingBatch) GetReports() []*querypb.StandingReport {
@@ -2541,7 +2613,7 @@ type ForwardedRows struct {
 
 func (x *ForwardedRows) Reset() {
 	*x = ForwardedRows{}
-	mi := &file_peerpb_peer_proto_msgTypes[38]
+	mi := &file_peerpb_peer_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2553,7 +2625,7 @@ func (x *ForwardedRows) String() string {
 func (*ForwardedRows) ProtoMessage() {}
 
 func (x *ForwardedRows) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[38]
+	mi := &file_peerpb_peer_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2566,7 +2638,7 @@ func (x *ForwardedRows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardedRows.ProtoReflect.Descriptor instead.
 func (*ForwardedRows) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{38}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ForwardedRows) GetEdge() uint32 {
@@ -2622,12 +2694,12 @@ var File_peerpb_peer_proto protoreflect.FileDescriptor
 
 const file_peerpb_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x11peerpb/peer.proto\x12\x11sketchmon.peer.v2\x1a google/protobuf/descriptor.proto\x1a\x1bgoogle/protobuf/empty.proto\x1a\x13querypb/query.proto\x1a\x16querypb/standing.proto\x1a\x0frowpb/row.proto\"5\n" +
+	"\x11peerpb/peer.proto\x12\x11sketchmon.peer.v2\x1a google/protobuf/descriptor.proto\x1a\x1bgoogle/protobuf/empty.proto\x1a\x17historypb/history.proto\x1a\x13querypb/query.proto\x1a\x16querypb/standing.proto\x1a\x0frowpb/row.proto\"5\n" +
 	"\aFailure\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\tR\x04type\x12\x16\n" +
 	"\x06status\x18\x02 \x01(\x05R\x06status\"\x1c\n" +
 	"\x04JSON\x12\x14\n" +
-	"\x05value\x18\x01 \x01(\fR\x05value\"\xde\x06\n" +
+	"\x05value\x18\x01 \x01(\fR\x05value\"\xe8\a\n" +
 	"\x06Report\x12)\n" +
 	"\x10unix_nanoseconds\x18\x01 \x01(\x03R\x0funixNanoseconds\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x1f\n" +
@@ -2655,7 +2727,13 @@ const file_peerpb_peer_proto_rawDesc = "" +
 	"\funended_span\x18d \x01(\v2\x1c.sketchmon.peer.v2.EpochSpanR\vunendedSpan\x12\x1e\n" +
 	"\n" +
 	"generation\x18e \x01(\x04R\n" +
-	"generationJ\x04\bH\x10IJ\x04\bZ\x10[\"5\n" +
+	"generation\x12E\n" +
+	"\rhistory_space\x18\x82\x01 \x01(\v2\x1f.sketchmon.peer.v2.HistorySpaceR\fhistorySpace\x12A\n" +
+	"\rhistory_usage\x18\x83\x01 \x01(\v2\x1b.sketchmon.history.v1.UsageR\fhistoryUsageJ\x04\bH\x10IJ\x04\bZ\x10[\"P\n" +
+	"\fHistorySpace\x12!\n" +
+	"\fbudget_bytes\x18\x01 \x01(\x03R\vbudgetBytes\x12\x1d\n" +
+	"\n" +
+	"room_bytes\x18\x02 \x01(\x03R\troomBytes\"5\n" +
 	"\tEpochSpan\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x03R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x03R\x04last\"e\n" +
@@ -2904,188 +2982,192 @@ func file_peerpb_peer_proto_rawDescGZIP() []byte {
 	return file_peerpb_peer_proto_rawDescData
 }
 
-var file_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_peerpb_peer_proto_goTypes = []any{
 	(*Failure)(nil),                    // 0: sketchmon.peer.v2.Failure
 	(*JSON)(nil),                       // 1: sketchmon.peer.v2.JSON
 	(*Report)(nil),                     // 2: sketchmon.peer.v2.Report
-	(*EpochSpan)(nil),                  // 3: sketchmon.peer.v2.EpochSpan
-	(*CatalogVersion)(nil),             // 4: sketchmon.peer.v2.CatalogVersion
-	(*MemberState)(nil),                // 5: sketchmon.peer.v2.MemberState
-	(*MemberStates)(nil),               // 6: sketchmon.peer.v2.MemberStates
-	(*Addresses)(nil),                  // 7: sketchmon.peer.v2.Addresses
-	(*Seal)(nil),                       // 8: sketchmon.peer.v2.Seal
-	(*Adoption)(nil),                   // 9: sketchmon.peer.v2.Adoption
-	(*ActivationReply)(nil),            // 10: sketchmon.peer.v2.ActivationReply
-	(*CustomerMapRequest)(nil),         // 11: sketchmon.peer.v2.CustomerMapRequest
-	(*CustomerMap)(nil),                // 12: sketchmon.peer.v2.CustomerMap
-	(*ChangeRequest)(nil),              // 13: sketchmon.peer.v2.ChangeRequest
-	(*CustomersRequest)(nil),           // 14: sketchmon.peer.v2.CustomersRequest
-	(*BlobName)(nil),                   // 15: sketchmon.peer.v2.BlobName
-	(*Blob)(nil),                       // 16: sketchmon.peer.v2.Blob
-	(*EdgeDirection)(nil),              // 17: sketchmon.peer.v2.EdgeDirection
-	(*ShardStatistics)(nil),            // 18: sketchmon.peer.v2.ShardStatistics
-	(*FleetSolution)(nil),              // 19: sketchmon.peer.v2.FleetSolution
-	(*Sender)(nil),                     // 20: sketchmon.peer.v2.Sender
-	(*EdgesRequest)(nil),               // 21: sketchmon.peer.v2.EdgesRequest
-	(*EdgeSpan)(nil),                   // 22: sketchmon.peer.v2.EdgeSpan
-	(*EdgeSpans)(nil),                  // 23: sketchmon.peer.v2.EdgeSpans
-	(*ForwardedSummary)(nil),           // 24: sketchmon.peer.v2.ForwardedSummary
-	(*StoredLoadsRequest)(nil),         // 25: sketchmon.peer.v2.StoredLoadsRequest
-	(*StoredLoads)(nil),                // 26: sketchmon.peer.v2.StoredLoads
-	(*SummaryOutcome)(nil),             // 27: sketchmon.peer.v2.SummaryOutcome
-	(*QueryRequest)(nil),               // 28: sketchmon.peer.v2.QueryRequest
-	(*DrawRequest)(nil),                // 29: sketchmon.peer.v2.DrawRequest
-	(*DrawResponse)(nil),               // 30: sketchmon.peer.v2.DrawResponse
-	(*QueryReply)(nil),                 // 31: sketchmon.peer.v2.QueryReply
-	(*Epoch)(nil),                      // 32: sketchmon.peer.v2.Epoch
-	(*EpochRange)(nil),                 // 33: sketchmon.peer.v2.EpochRange
-	(*RegionEpoch)(nil),                // 34: sketchmon.peer.v2.RegionEpoch
-	(*StandingPoll)(nil),               // 35: sketchmon.peer.v2.StandingPoll
-	(*ForwardedStandingPoll)(nil),      // 36: sketchmon.peer.v2.ForwardedStandingPoll
-	(*StandingBatch)(nil),              // 37: sketchmon.peer.v2.StandingBatch
-	(*ForwardedRows)(nil),              // 38: sketchmon.peer.v2.ForwardedRows
-	(*querypb.ShardRequest)(nil),       // 39: sketchmon.query.v1.ShardRequest
-	(*querypb.ShardReply)(nil),         // 40: sketchmon.query.v1.ShardReply
-	(*querypb.StandingQueries)(nil),    // 41: sketchmon.query.v1.StandingQueries
-	(*querypb.StandingReport)(nil),     // 42: sketchmon.query.v1.StandingReport
-	(*rowpb.Block)(nil),                // 43: sketchmon.row.v1.Block
-	(*descriptorpb.MethodOptions)(nil), // 44: google.protobuf.MethodOptions
-	(*emptypb.Empty)(nil),              // 45: google.protobuf.Empty
-	(*rowpb.SubmitResponse)(nil),       // 46: sketchmon.row.v1.SubmitResponse
+	(*HistorySpace)(nil),               // 3: sketchmon.peer.v2.HistorySpace
+	(*EpochSpan)(nil),                  // 4: sketchmon.peer.v2.EpochSpan
+	(*CatalogVersion)(nil),             // 5: sketchmon.peer.v2.CatalogVersion
+	(*MemberState)(nil),                // 6: sketchmon.peer.v2.MemberState
+	(*MemberStates)(nil),               // 7: sketchmon.peer.v2.MemberStates
+	(*Addresses)(nil),                  // 8: sketchmon.peer.v2.Addresses
+	(*Seal)(nil),                       // 9: sketchmon.peer.v2.Seal
+	(*Adoption)(nil),                   // 10: sketchmon.peer.v2.Adoption
+	(*ActivationReply)(nil),            // 11: sketchmon.peer.v2.ActivationReply
+	(*CustomerMapRequest)(nil),         // 12: sketchmon.peer.v2.CustomerMapRequest
+	(*CustomerMap)(nil),                // 13: sketchmon.peer.v2.CustomerMap
+	(*ChangeRequest)(nil),              // 14: sketchmon.peer.v2.ChangeRequest
+	(*CustomersRequest)(nil),           // 15: sketchmon.peer.v2.CustomersRequest
+	(*BlobName)(nil),                   // 16: sketchmon.peer.v2.BlobName
+	(*Blob)(nil),                       // 17: sketchmon.peer.v2.Blob
+	(*EdgeDirection)(nil),              // 18: sketchmon.peer.v2.EdgeDirection
+	(*ShardStatistics)(nil),            // 19: sketchmon.peer.v2.ShardStatistics
+	(*FleetSolution)(nil),              // 20: sketchmon.peer.v2.FleetSolution
+	(*Sender)(nil),                     // 21: sketchmon.peer.v2.Sender
+	(*EdgesRequest)(nil),               // 22: sketchmon.peer.v2.EdgesRequest
+	(*EdgeSpan)(nil),                   // 23: sketchmon.peer.v2.EdgeSpan
+	(*EdgeSpans)(nil),                  // 24: sketchmon.peer.v2.EdgeSpans
+	(*ForwardedSummary)(nil),           // 25: sketchmon.peer.v2.ForwardedSummary
+	(*StoredLoadsRequest)(nil),         // 26: sketchmon.peer.v2.StoredLoadsRequest
+	(*StoredLoads)(nil),                // 27: sketchmon.peer.v2.StoredLoads
+	(*SummaryOutcome)(nil),             // 28: sketchmon.peer.v2.SummaryOutcome
+	(*QueryRequest)(nil),               // 29: sketchmon.peer.v2.QueryRequest
+	(*DrawRequest)(nil),                // 30: sketchmon.peer.v2.DrawRequest
+	(*DrawResponse)(nil),               // 31: sketchmon.peer.v2.DrawResponse
+	(*QueryReply)(nil),                 // 32: sketchmon.peer.v2.QueryReply
+	(*Epoch)(nil),                      // 33: sketchmon.peer.v2.Epoch
+	(*EpochRange)(nil),                 // 34: sketchmon.peer.v2.EpochRange
+	(*RegionEpoch)(nil),                // 35: sketchmon.peer.v2.RegionEpoch
+	(*StandingPoll)(nil),               // 36: sketchmon.peer.v2.StandingPoll
+	(*ForwardedStandingPoll)(nil),      // 37: sketchmon.peer.v2.ForwardedStandingPoll
+	(*StandingBatch)(nil),              // 38: sketchmon.peer.v2.StandingBatch
+	(*ForwardedRows)(nil),              // 39: sketchmon.peer.v2.ForwardedRows
+	(*historypb.Usage)(nil),            // 40: sketchmon.history.v1.Usage
+	(*querypb.ShardRequest)(nil),       // 41: sketchmon.query.v1.ShardRequest
+	(*querypb.ShardReply)(nil),         // 42: sketchmon.query.v1.ShardReply
+	(*querypb.StandingQueries)(nil),    // 43: sketchmon.query.v1.StandingQueries
+	(*querypb.StandingReport)(nil),     // 44: sketchmon.query.v1.StandingReport
+	(*rowpb.Block)(nil),                // 45: sketchmon.row.v1.Block
+	(*descriptorpb.MethodOptions)(nil), // 46: google.protobuf.MethodOptions
+	(*emptypb.Empty)(nil),              // 47: google.protobuf.Empty
+	(*rowpb.SubmitResponse)(nil),       // 48: sketchmon.row.v1.SubmitResponse
 }
 var file_peerpb_peer_proto_depIdxs = []int32{
 	1,  // 0: sketchmon.peer.v2.Report.unenrolled_hosts:type_name -> sketchmon.peer.v2.JSON
-	3,  // 1: sketchmon.peer.v2.Report.unended_span:type_name -> sketchmon.peer.v2.EpochSpan
-	1,  // 2: sketchmon.peer.v2.MemberState.shard_map:type_name -> sketchmon.peer.v2.JSON
-	1,  // 3: sketchmon.peer.v2.MemberState.recoveries:type_name -> sketchmon.peer.v2.JSON
-	5,  // 4: sketchmon.peer.v2.MemberStates.states:type_name -> sketchmon.peer.v2.MemberState
-	32, // 5: sketchmon.peer.v2.ActivationReply.unconfirmed_epoch:type_name -> sketchmon.peer.v2.Epoch
-	1,  // 6: sketchmon.peer.v2.ChangeRequest.value:type_name -> sketchmon.peer.v2.JSON
-	20, // 7: sketchmon.peer.v2.EdgesRequest.sender:type_name -> sketchmon.peer.v2.Sender
-	22, // 8: sketchmon.peer.v2.EdgeSpans.spans:type_name -> sketchmon.peer.v2.EdgeSpan
-	20, // 9: sketchmon.peer.v2.ForwardedSummary.sender:type_name -> sketchmon.peer.v2.Sender
-	20, // 10: sketchmon.peer.v2.QueryRequest.sender:type_name -> sketchmon.peer.v2.Sender
-	39, // 11: sketchmon.peer.v2.QueryRequest.query:type_name -> sketchmon.query.v1.ShardRequest
-	20, // 12: sketchmon.peer.v2.DrawRequest.sender:type_name -> sketchmon.peer.v2.Sender
-	20, // 13: sketchmon.peer.v2.QueryReply.sender:type_name -> sketchmon.peer.v2.Sender
-	40, // 14: sketchmon.peer.v2.QueryReply.reply:type_name -> sketchmon.query.v1.ShardReply
-	41, // 15: sketchmon.peer.v2.StandingPoll.queries:type_name -> sketchmon.query.v1.StandingQueries
-	35, // 16: sketchmon.peer.v2.ForwardedStandingPoll.poll:type_name -> sketchmon.peer.v2.StandingPoll
-	42, // 17: sketchmon.peer.v2.StandingBatch.reports:type_name -> sketchmon.query.v1.StandingReport
-	43, // 18: sketchmon.peer.v2.ForwardedRows.blocks:type_name -> sketchmon.row.v1.Block
-	44, // 19: sketchmon.peer.v2.hedge_delay_ms:extendee -> google.protobuf.MethodOptions
-	45, // 20: sketchmon.peer.v2.Coordinator.ReportStatus:input_type -> google.protobuf.Empty
-	35, // 21: sketchmon.peer.v2.Coordinator.PollStanding:input_type -> sketchmon.peer.v2.StandingPoll
-	36, // 22: sketchmon.peer.v2.Coordinator.ForwardStandingPoll:input_type -> sketchmon.peer.v2.ForwardedStandingPoll
-	45, // 23: sketchmon.peer.v2.Coordinator.ReadCatalogVersion:input_type -> google.protobuf.Empty
-	4,  // 24: sketchmon.peer.v2.Coordinator.WaitForCatalog:input_type -> sketchmon.peer.v2.CatalogVersion
-	4,  // 25: sketchmon.peer.v2.Coordinator.ReadChanges:input_type -> sketchmon.peer.v2.CatalogVersion
-	11, // 26: sketchmon.peer.v2.Coordinator.ReadCustomerMap:input_type -> sketchmon.peer.v2.CustomerMapRequest
-	20, // 27: sketchmon.peer.v2.Coordinator.ConfirmCatalog:input_type -> sketchmon.peer.v2.Sender
-	21, // 28: sketchmon.peer.v2.Coordinator.ConfirmFences:input_type -> sketchmon.peer.v2.EdgesRequest
-	21, // 29: sketchmon.peer.v2.Coordinator.ReadEnrollments:input_type -> sketchmon.peer.v2.EdgesRequest
-	45, // 30: sketchmon.peer.v2.Coordinator.DescribeMember:input_type -> google.protobuf.Empty
-	7,  // 31: sketchmon.peer.v2.Coordinator.SurveyMembers:input_type -> sketchmon.peer.v2.Addresses
-	8,  // 32: sketchmon.peer.v2.Coordinator.SealShard:input_type -> sketchmon.peer.v2.Seal
-	9,  // 33: sketchmon.peer.v2.Coordinator.AdoptCatalog:input_type -> sketchmon.peer.v2.Adoption
-	1,  // 34: sketchmon.peer.v2.Coordinator.CommitActivation:input_type -> sketchmon.peer.v2.JSON
-	1,  // 35: sketchmon.peer.v2.Coordinator.RegisterShard:input_type -> sketchmon.peer.v2.JSON
-	13, // 36: sketchmon.peer.v2.Coordinator.CommitEnrollment:input_type -> sketchmon.peer.v2.ChangeRequest
-	13, // 37: sketchmon.peer.v2.Coordinator.CommitUpdate:input_type -> sketchmon.peer.v2.ChangeRequest
-	13, // 38: sketchmon.peer.v2.Coordinator.CommitConfirmation:input_type -> sketchmon.peer.v2.ChangeRequest
-	13, // 39: sketchmon.peer.v2.Coordinator.CommitRemoval:input_type -> sketchmon.peer.v2.ChangeRequest
-	13, // 40: sketchmon.peer.v2.Coordinator.CommitDates:input_type -> sketchmon.peer.v2.ChangeRequest
-	1,  // 41: sketchmon.peer.v2.Coordinator.CommitJoinToken:input_type -> sketchmon.peer.v2.JSON
-	1,  // 42: sketchmon.peer.v2.Coordinator.CommitJoinTokenRevocation:input_type -> sketchmon.peer.v2.JSON
-	1,  // 43: sketchmon.peer.v2.Coordinator.CommitJoinTokenLeak:input_type -> sketchmon.peer.v2.JSON
-	1,  // 44: sketchmon.peer.v2.Coordinator.CommitJoin:input_type -> sketchmon.peer.v2.JSON
-	1,  // 45: sketchmon.peer.v2.Coordinator.CommitDepartures:input_type -> sketchmon.peer.v2.JSON
-	1,  // 46: sketchmon.peer.v2.Coordinator.CommitDelayedEnds:input_type -> sketchmon.peer.v2.JSON
-	13, // 47: sketchmon.peer.v2.Coordinator.CommitMove:input_type -> sketchmon.peer.v2.ChangeRequest
-	13, // 48: sketchmon.peer.v2.Coordinator.CommitContract:input_type -> sketchmon.peer.v2.ChangeRequest
-	14, // 49: sketchmon.peer.v2.Coordinator.CommitCustomers:input_type -> sketchmon.peer.v2.CustomersRequest
-	1,  // 50: sketchmon.peer.v2.Coordinator.ConfigureAlerts:input_type -> sketchmon.peer.v2.JSON
-	1,  // 51: sketchmon.peer.v2.Coordinator.ListFirings:input_type -> sketchmon.peer.v2.JSON
-	15, // 52: sketchmon.peer.v2.Coordinator.ReadBlob:input_type -> sketchmon.peer.v2.BlobName
-	16, // 53: sketchmon.peer.v2.Coordinator.WriteBlob:input_type -> sketchmon.peer.v2.Blob
-	24, // 54: sketchmon.peer.v2.Coordinator.SubmitSummary:input_type -> sketchmon.peer.v2.ForwardedSummary
-	38, // 55: sketchmon.peer.v2.Coordinator.SubmitRows:input_type -> sketchmon.peer.v2.ForwardedRows
-	45, // 56: sketchmon.peer.v2.Coordinator.ListDatabases:input_type -> google.protobuf.Empty
-	45, // 57: sketchmon.peer.v2.Coordinator.ExplainFleet:input_type -> google.protobuf.Empty
-	17, // 58: sketchmon.peer.v2.Coordinator.ExplainEdge:input_type -> sketchmon.peer.v2.EdgeDirection
-	1,  // 59: sketchmon.peer.v2.Coordinator.CompareContract:input_type -> sketchmon.peer.v2.JSON
-	1,  // 60: sketchmon.peer.v2.Coordinator.ReadProposedStatistics:input_type -> sketchmon.peer.v2.JSON
-	18, // 61: sketchmon.peer.v2.Coordinator.ExchangeStatistics:input_type -> sketchmon.peer.v2.ShardStatistics
-	28, // 62: sketchmon.peer.v2.Coordinator.QueryShard:input_type -> sketchmon.peer.v2.QueryRequest
-	29, // 63: sketchmon.peer.v2.Coordinator.DrawSamples:input_type -> sketchmon.peer.v2.DrawRequest
-	20, // 64: sketchmon.peer.v2.Coordinator.ReadUnknownHosts:input_type -> sketchmon.peer.v2.Sender
-	32, // 65: sketchmon.peer.v2.Coordinator.WaitForEpoch:input_type -> sketchmon.peer.v2.Epoch
-	33, // 66: sketchmon.peer.v2.Coordinator.ReadRevisions:input_type -> sketchmon.peer.v2.EpochRange
-	1,  // 67: sketchmon.peer.v2.Coordinator.ReadLateArrivals:input_type -> sketchmon.peer.v2.JSON
-	1,  // 68: sketchmon.peer.v2.Coordinator.ReadSummaryEpochs:input_type -> sketchmon.peer.v2.JSON
-	25, // 69: sketchmon.peer.v2.Coordinator.ReadStoredLoads:input_type -> sketchmon.peer.v2.StoredLoadsRequest
-	1,  // 70: sketchmon.peer.v2.Coordinator.ReadLastLoads:input_type -> sketchmon.peer.v2.JSON
-	33, // 71: sketchmon.peer.v2.Coordinator.ReadRegionLoads:input_type -> sketchmon.peer.v2.EpochRange
-	34, // 72: sketchmon.peer.v2.Coordinator.ReadEdgeLoads:input_type -> sketchmon.peer.v2.RegionEpoch
-	2,  // 73: sketchmon.peer.v2.Coordinator.ReportStatus:output_type -> sketchmon.peer.v2.Report
-	37, // 74: sketchmon.peer.v2.Coordinator.PollStanding:output_type -> sketchmon.peer.v2.StandingBatch
-	37, // 75: sketchmon.peer.v2.Coordinator.ForwardStandingPoll:output_type -> sketchmon.peer.v2.StandingBatch
-	4,  // 76: sketchmon.peer.v2.Coordinator.ReadCatalogVersion:output_type -> sketchmon.peer.v2.CatalogVersion
-	45, // 77: sketchmon.peer.v2.Coordinator.WaitForCatalog:output_type -> google.protobuf.Empty
-	1,  // 78: sketchmon.peer.v2.Coordinator.ReadChanges:output_type -> sketchmon.peer.v2.JSON
-	12, // 79: sketchmon.peer.v2.Coordinator.ReadCustomerMap:output_type -> sketchmon.peer.v2.CustomerMap
-	32, // 80: sketchmon.peer.v2.Coordinator.ConfirmCatalog:output_type -> sketchmon.peer.v2.Epoch
-	23, // 81: sketchmon.peer.v2.Coordinator.ConfirmFences:output_type -> sketchmon.peer.v2.EdgeSpans
-	23, // 82: sketchmon.peer.v2.Coordinator.ReadEnrollments:output_type -> sketchmon.peer.v2.EdgeSpans
-	5,  // 83: sketchmon.peer.v2.Coordinator.DescribeMember:output_type -> sketchmon.peer.v2.MemberState
-	6,  // 84: sketchmon.peer.v2.Coordinator.SurveyMembers:output_type -> sketchmon.peer.v2.MemberStates
-	5,  // 85: sketchmon.peer.v2.Coordinator.SealShard:output_type -> sketchmon.peer.v2.MemberState
-	45, // 86: sketchmon.peer.v2.Coordinator.AdoptCatalog:output_type -> google.protobuf.Empty
-	10, // 87: sketchmon.peer.v2.Coordinator.CommitActivation:output_type -> sketchmon.peer.v2.ActivationReply
-	45, // 88: sketchmon.peer.v2.Coordinator.RegisterShard:output_type -> google.protobuf.Empty
-	1,  // 89: sketchmon.peer.v2.Coordinator.CommitEnrollment:output_type -> sketchmon.peer.v2.JSON
-	1,  // 90: sketchmon.peer.v2.Coordinator.CommitUpdate:output_type -> sketchmon.peer.v2.JSON
-	45, // 91: sketchmon.peer.v2.Coordinator.CommitConfirmation:output_type -> google.protobuf.Empty
-	45, // 92: sketchmon.peer.v2.Coordinator.CommitRemoval:output_type -> google.protobuf.Empty
-	45, // 93: sketchmon.peer.v2.Coordinator.CommitDates:output_type -> google.protobuf.Empty
-	1,  // 94: sketchmon.peer.v2.Coordinator.CommitJoinToken:output_type -> sketchmon.peer.v2.JSON
-	1,  // 95: sketchmon.peer.v2.Coordinator.CommitJoinTokenRevocation:output_type -> sketchmon.peer.v2.JSON
-	1,  // 96: sketchmon.peer.v2.Coordinator.CommitJoinTokenLeak:output_type -> sketchmon.peer.v2.JSON
-	1,  // 97: sketchmon.peer.v2.Coordinator.CommitJoin:output_type -> sketchmon.peer.v2.JSON
-	45, // 98: sketchmon.peer.v2.Coordinator.CommitDepartures:output_type -> google.protobuf.Empty
-	45, // 99: sketchmon.peer.v2.Coordinator.CommitDelayedEnds:output_type -> google.protobuf.Empty
-	1,  // 100: sketchmon.peer.v2.Coordinator.CommitMove:output_type -> sketchmon.peer.v2.JSON
-	32, // 101: sketchmon.peer.v2.Coordinator.CommitContract:output_type -> sketchmon.peer.v2.Epoch
-	1,  // 102: sketchmon.peer.v2.Coordinator.CommitCustomers:output_type -> sketchmon.peer.v2.JSON
-	45, // 103: sketchmon.peer.v2.Coordinator.ConfigureAlerts:output_type -> google.protobuf.Empty
-	1,  // 104: sketchmon.peer.v2.Coordinator.ListFirings:output_type -> sketchmon.peer.v2.JSON
-	16, // 105: sketchmon.peer.v2.Coordinator.ReadBlob:output_type -> sketchmon.peer.v2.Blob
-	45, // 106: sketchmon.peer.v2.Coordinator.WriteBlob:output_type -> google.protobuf.Empty
-	27, // 107: sketchmon.peer.v2.Coordinator.SubmitSummary:output_type -> sketchmon.peer.v2.SummaryOutcome
-	46, // 108: sketchmon.peer.v2.Coordinator.SubmitRows:output_type -> sketchmon.row.v1.SubmitResponse
-	1,  // 109: sketchmon.peer.v2.Coordinator.ListDatabases:output_type -> sketchmon.peer.v2.JSON
-	1,  // 110: sketchmon.peer.v2.Coordinator.ExplainFleet:output_type -> sketchmon.peer.v2.JSON
-	1,  // 111: sketchmon.peer.v2.Coordinator.ExplainEdge:output_type -> sketchmon.peer.v2.JSON
-	1,  // 112: sketchmon.peer.v2.Coordinator.CompareContract:output_type -> sketchmon.peer.v2.JSON
-	18, // 113: sketchmon.peer.v2.Coordinator.ReadProposedStatistics:output_type -> sketchmon.peer.v2.ShardStatistics
-	19, // 114: sketchmon.peer.v2.Coordinator.ExchangeStatistics:output_type -> sketchmon.peer.v2.FleetSolution
-	31, // 115: sketchmon.peer.v2.Coordinator.QueryShard:output_type -> sketchmon.peer.v2.QueryReply
-	30, // 116: sketchmon.peer.v2.Coordinator.DrawSamples:output_type -> sketchmon.peer.v2.DrawResponse
-	31, // 117: sketchmon.peer.v2.Coordinator.ReadUnknownHosts:output_type -> sketchmon.peer.v2.QueryReply
-	45, // 118: sketchmon.peer.v2.Coordinator.WaitForEpoch:output_type -> google.protobuf.Empty
-	1,  // 119: sketchmon.peer.v2.Coordinator.ReadRevisions:output_type -> sketchmon.peer.v2.JSON
-	1,  // 120: sketchmon.peer.v2.Coordinator.ReadLateArrivals:output_type -> sketchmon.peer.v2.JSON
-	1,  // 121: sketchmon.peer.v2.Coordinator.ReadSummaryEpochs:output_type -> sketchmon.peer.v2.JSON
-	26, // 122: sketchmon.peer.v2.Coordinator.ReadStoredLoads:output_type -> sketchmon.peer.v2.StoredLoads
-	1,  // 123: sketchmon.peer.v2.Coordinator.ReadLastLoads:output_type -> sketchmon.peer.v2.JSON
-	1,  // 124: sketchmon.peer.v2.Coordinator.ReadRegionLoads:output_type -> sketchmon.peer.v2.JSON
-	1,  // 125: sketchmon.peer.v2.Coordinator.ReadEdgeLoads:output_type -> sketchmon.peer.v2.JSON
-	73, // [73:126] is the sub-list for method output_type
-	20, // [20:73] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	19, // [19:20] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	4,  // 1: sketchmon.peer.v2.Report.unended_span:type_name -> sketchmon.peer.v2.EpochSpan
+	3,  // 2: sketchmon.peer.v2.Report.history_space:type_name -> sketchmon.peer.v2.HistorySpace
+	40, // 3: sketchmon.peer.v2.Report.history_usage:type_name -> sketchmon.history.v1.Usage
+	1,  // 4: sketchmon.peer.v2.MemberState.shard_map:type_name -> sketchmon.peer.v2.JSON
+	1,  // 5: sketchmon.peer.v2.MemberState.recoveries:type_name -> sketchmon.peer.v2.JSON
+	6,  // 6: sketchmon.peer.v2.MemberStates.states:type_name -> sketchmon.peer.v2.MemberState
+	33, // 7: sketchmon.peer.v2.ActivationReply.unconfirmed_epoch:type_name -> sketchmon.peer.v2.Epoch
+	1,  // 8: sketchmon.peer.v2.ChangeRequest.value:type_name -> sketchmon.peer.v2.JSON
+	21, // 9: sketchmon.peer.v2.EdgesRequest.sender:type_name -> sketchmon.peer.v2.Sender
+	23, // 10: sketchmon.peer.v2.EdgeSpans.spans:type_name -> sketchmon.peer.v2.EdgeSpan
+	21, // 11: sketchmon.peer.v2.ForwardedSummary.sender:type_name -> sketchmon.peer.v2.Sender
+	21, // 12: sketchmon.peer.v2.QueryRequest.sender:type_name -> sketchmon.peer.v2.Sender
+	41, // 13: sketchmon.peer.v2.QueryRequest.query:type_name -> sketchmon.query.v1.ShardRequest
+	21, // 14: sketchmon.peer.v2.DrawRequest.sender:type_name -> sketchmon.peer.v2.Sender
+	21, // 15: sketchmon.peer.v2.QueryReply.sender:type_name -> sketchmon.peer.v2.Sender
+	42, // 16: sketchmon.peer.v2.QueryReply.reply:type_name -> sketchmon.query.v1.ShardReply
+	43, // 17: sketchmon.peer.v2.StandingPoll.queries:type_name -> sketchmon.query.v1.StandingQueries
+	36, // 18: sketchmon.peer.v2.ForwardedStandingPoll.poll:type_name -> sketchmon.peer.v2.StandingPoll
+	44, // 19: sketchmon.peer.v2.StandingBatch.reports:type_name -> sketchmon.query.v1.StandingReport
+	45, // 20: sketchmon.peer.v2.ForwardedRows.blocks:type_name -> sketchmon.row.v1.Block
+	46, // 21: sketchmon.peer.v2.hedge_delay_ms:extendee -> google.protobuf.MethodOptions
+	47, // 22: sketchmon.peer.v2.Coordinator.ReportStatus:input_type -> google.protobuf.Empty
+	36, // 23: sketchmon.peer.v2.Coordinator.PollStanding:input_type -> sketchmon.peer.v2.StandingPoll
+	37, // 24: sketchmon.peer.v2.Coordinator.ForwardStandingPoll:input_type -> sketchmon.peer.v2.ForwardedStandingPoll
+	47, // 25: sketchmon.peer.v2.Coordinator.ReadCatalogVersion:input_type -> google.protobuf.Empty
+	5,  // 26: sketchmon.peer.v2.Coordinator.WaitForCatalog:input_type -> sketchmon.peer.v2.CatalogVersion
+	5,  // 27: sketchmon.peer.v2.Coordinator.ReadChanges:input_type -> sketchmon.peer.v2.CatalogVersion
+	12, // 28: sketchmon.peer.v2.Coordinator.ReadCustomerMap:input_type -> sketchmon.peer.v2.CustomerMapRequest
+	21, // 29: sketchmon.peer.v2.Coordinator.ConfirmCatalog:input_type -> sketchmon.peer.v2.Sender
+	22, // 30: sketchmon.peer.v2.Coordinator.ConfirmFences:input_type -> sketchmon.peer.v2.EdgesRequest
+	22, // 31: sketchmon.peer.v2.Coordinator.ReadEnrollments:input_type -> sketchmon.peer.v2.EdgesRequest
+	47, // 32: sketchmon.peer.v2.Coordinator.DescribeMember:input_type -> google.protobuf.Empty
+	8,  // 33: sketchmon.peer.v2.Coordinator.SurveyMembers:input_type -> sketchmon.peer.v2.Addresses
+	9,  // 34: sketchmon.peer.v2.Coordinator.SealShard:input_type -> sketchmon.peer.v2.Seal
+	10, // 35: sketchmon.peer.v2.Coordinator.AdoptCatalog:input_type -> sketchmon.peer.v2.Adoption
+	1,  // 36: sketchmon.peer.v2.Coordinator.CommitActivation:input_type -> sketchmon.peer.v2.JSON
+	1,  // 37: sketchmon.peer.v2.Coordinator.RegisterShard:input_type -> sketchmon.peer.v2.JSON
+	14, // 38: sketchmon.peer.v2.Coordinator.CommitEnrollment:input_type -> sketchmon.peer.v2.ChangeRequest
+	14, // 39: sketchmon.peer.v2.Coordinator.CommitUpdate:input_type -> sketchmon.peer.v2.ChangeRequest
+	14, // 40: sketchmon.peer.v2.Coordinator.CommitConfirmation:input_type -> sketchmon.peer.v2.ChangeRequest
+	14, // 41: sketchmon.peer.v2.Coordinator.CommitRemoval:input_type -> sketchmon.peer.v2.ChangeRequest
+	14, // 42: sketchmon.peer.v2.Coordinator.CommitDates:input_type -> sketchmon.peer.v2.ChangeRequest
+	1,  // 43: sketchmon.peer.v2.Coordinator.CommitJoinToken:input_type -> sketchmon.peer.v2.JSON
+	1,  // 44: sketchmon.peer.v2.Coordinator.CommitJoinTokenRevocation:input_type -> sketchmon.peer.v2.JSON
+	1,  // 45: sketchmon.peer.v2.Coordinator.CommitJoinTokenLeak:input_type -> sketchmon.peer.v2.JSON
+	1,  // 46: sketchmon.peer.v2.Coordinator.CommitJoin:input_type -> sketchmon.peer.v2.JSON
+	1,  // 47: sketchmon.peer.v2.Coordinator.CommitDepartures:input_type -> sketchmon.peer.v2.JSON
+	1,  // 48: sketchmon.peer.v2.Coordinator.CommitDelayedEnds:input_type -> sketchmon.peer.v2.JSON
+	14, // 49: sketchmon.peer.v2.Coordinator.CommitMove:input_type -> sketchmon.peer.v2.ChangeRequest
+	14, // 50: sketchmon.peer.v2.Coordinator.CommitContract:input_type -> sketchmon.peer.v2.ChangeRequest
+	15, // 51: sketchmon.peer.v2.Coordinator.CommitCustomers:input_type -> sketchmon.peer.v2.CustomersRequest
+	1,  // 52: sketchmon.peer.v2.Coordinator.ConfigureAlerts:input_type -> sketchmon.peer.v2.JSON
+	1,  // 53: sketchmon.peer.v2.Coordinator.ListFirings:input_type -> sketchmon.peer.v2.JSON
+	16, // 54: sketchmon.peer.v2.Coordinator.ReadBlob:input_type -> sketchmon.peer.v2.BlobName
+	17, // 55: sketchmon.peer.v2.Coordinator.WriteBlob:input_type -> sketchmon.peer.v2.Blob
+	25, // 56: sketchmon.peer.v2.Coordinator.SubmitSummary:input_type -> sketchmon.peer.v2.ForwardedSummary
+	39, // 57: sketchmon.peer.v2.Coordinator.SubmitRows:input_type -> sketchmon.peer.v2.ForwardedRows
+	47, // 58: sketchmon.peer.v2.Coordinator.ListDatabases:input_type -> google.protobuf.Empty
+	47, // 59: sketchmon.peer.v2.Coordinator.ExplainFleet:input_type -> google.protobuf.Empty
+	18, // 60: sketchmon.peer.v2.Coordinator.ExplainEdge:input_type -> sketchmon.peer.v2.EdgeDirection
+	1,  // 61: sketchmon.peer.v2.Coordinator.CompareContract:input_type -> sketchmon.peer.v2.JSON
+	1,  // 62: sketchmon.peer.v2.Coordinator.ReadProposedStatistics:input_type -> sketchmon.peer.v2.JSON
+	19, // 63: sketchmon.peer.v2.Coordinator.ExchangeStatistics:input_type -> sketchmon.peer.v2.ShardStatistics
+	29, // 64: sketchmon.peer.v2.Coordinator.QueryShard:input_type -> sketchmon.peer.v2.QueryRequest
+	30, // 65: sketchmon.peer.v2.Coordinator.DrawSamples:input_type -> sketchmon.peer.v2.DrawRequest
+	21, // 66: sketchmon.peer.v2.Coordinator.ReadUnknownHosts:input_type -> sketchmon.peer.v2.Sender
+	33, // 67: sketchmon.peer.v2.Coordinator.WaitForEpoch:input_type -> sketchmon.peer.v2.Epoch
+	34, // 68: sketchmon.peer.v2.Coordinator.ReadRevisions:input_type -> sketchmon.peer.v2.EpochRange
+	1,  // 69: sketchmon.peer.v2.Coordinator.ReadLateArrivals:input_type -> sketchmon.peer.v2.JSON
+	1,  // 70: sketchmon.peer.v2.Coordinator.ReadSummaryEpochs:input_type -> sketchmon.peer.v2.JSON
+	26, // 71: sketchmon.peer.v2.Coordinator.ReadStoredLoads:input_type -> sketchmon.peer.v2.StoredLoadsRequest
+	1,  // 72: sketchmon.peer.v2.Coordinator.ReadLastLoads:input_type -> sketchmon.peer.v2.JSON
+	34, // 73: sketchmon.peer.v2.Coordinator.ReadRegionLoads:input_type -> sketchmon.peer.v2.EpochRange
+	35, // 74: sketchmon.peer.v2.Coordinator.ReadEdgeLoads:input_type -> sketchmon.peer.v2.RegionEpoch
+	2,  // 75: sketchmon.peer.v2.Coordinator.ReportStatus:output_type -> sketchmon.peer.v2.Report
+	38, // 76: sketchmon.peer.v2.Coordinator.PollStanding:output_type -> sketchmon.peer.v2.StandingBatch
+	38, // 77: sketchmon.peer.v2.Coordinator.ForwardStandingPoll:output_type -> sketchmon.peer.v2.StandingBatch
+	5,  // 78: sketchmon.peer.v2.Coordinator.ReadCatalogVersion:output_type -> sketchmon.peer.v2.CatalogVersion
+	47, // 79: sketchmon.peer.v2.Coordinator.WaitForCatalog:output_type -> google.protobuf.Empty
+	1,  // 80: sketchmon.peer.v2.Coordinator.ReadChanges:output_type -> sketchmon.peer.v2.JSON
+	13, // 81: sketchmon.peer.v2.Coordinator.ReadCustomerMap:output_type -> sketchmon.peer.v2.CustomerMap
+	33, // 82: sketchmon.peer.v2.Coordinator.ConfirmCatalog:output_type -> sketchmon.peer.v2.Epoch
+	24, // 83: sketchmon.peer.v2.Coordinator.ConfirmFences:output_type -> sketchmon.peer.v2.EdgeSpans
+	24, // 84: sketchmon.peer.v2.Coordinator.ReadEnrollments:output_type -> sketchmon.peer.v2.EdgeSpans
+	6,  // 85: sketchmon.peer.v2.Coordinator.DescribeMember:output_type -> sketchmon.peer.v2.MemberState
+	7,  // 86: sketchmon.peer.v2.Coordinator.SurveyMembers:output_type -> sketchmon.peer.v2.MemberStates
+	6,  // 87: sketchmon.peer.v2.Coordinator.SealShard:output_type -> sketchmon.peer.v2.MemberState
+	47, // 88: sketchmon.peer.v2.Coordinator.AdoptCatalog:output_type -> google.protobuf.Empty
+	11, // 89: sketchmon.peer.v2.Coordinator.CommitActivation:output_type -> sketchmon.peer.v2.ActivationReply
+	47, // 90: sketchmon.peer.v2.Coordinator.RegisterShard:output_type -> google.protobuf.Empty
+	1,  // 91: sketchmon.peer.v2.Coordinator.CommitEnrollment:output_type -> sketchmon.peer.v2.JSON
+	1,  // 92: sketchmon.peer.v2.Coordinator.CommitUpdate:output_type -> sketchmon.peer.v2.JSON
+	47, // 93: sketchmon.peer.v2.Coordinator.CommitConfirmation:output_type -> google.protobuf.Empty
+	47, // 94: sketchmon.peer.v2.Coordinator.CommitRemoval:output_type -> google.protobuf.Empty
+	47, // 95: sketchmon.peer.v2.Coordinator.CommitDates:output_type -> google.protobuf.Empty
+	1,  // 96: sketchmon.peer.v2.Coordinator.CommitJoinToken:output_type -> sketchmon.peer.v2.JSON
+	1,  // 97: sketchmon.peer.v2.Coordinator.CommitJoinTokenRevocation:output_type -> sketchmon.peer.v2.JSON
+	1,  // 98: sketchmon.peer.v2.Coordinator.CommitJoinTokenLeak:output_type -> sketchmon.peer.v2.JSON
+	1,  // 99: sketchmon.peer.v2.Coordinator.CommitJoin:output_type -> sketchmon.peer.v2.JSON
+	47, // 100: sketchmon.peer.v2.Coordinator.CommitDepartures:output_type -> google.protobuf.Empty
+	47, // 101: sketchmon.peer.v2.Coordinator.CommitDelayedEnds:output_type -> google.protobuf.Empty
+	1,  // 102: sketchmon.peer.v2.Coordinator.CommitMove:output_type -> sketchmon.peer.v2.JSON
+	33, // 103: sketchmon.peer.v2.Coordinator.CommitContract:output_type -> sketchmon.peer.v2.Epoch
+	1,  // 104: sketchmon.peer.v2.Coordinator.CommitCustomers:output_type -> sketchmon.peer.v2.JSON
+	47, // 105: sketchmon.peer.v2.Coordinator.ConfigureAlerts:output_type -> google.protobuf.Empty
+	1,  // 106: sketchmon.peer.v2.Coordinator.ListFirings:output_type -> sketchmon.peer.v2.JSON
+	17, // 107: sketchmon.peer.v2.Coordinator.ReadBlob:output_type -> sketchmon.peer.v2.Blob
+	47, // 108: sketchmon.peer.v2.Coordinator.WriteBlob:output_type -> google.protobuf.Empty
+	28, // 109: sketchmon.peer.v2.Coordinator.SubmitSummary:output_type -> sketchmon.peer.v2.SummaryOutcome
+	48, // 110: sketchmon.peer.v2.Coordinator.SubmitRows:output_type -> sketchmon.row.v1.SubmitResponse
+	1,  // 111: sketchmon.peer.v2.Coordinator.ListDatabases:output_type -> sketchmon.peer.v2.JSON
+	1,  // 112: sketchmon.peer.v2.Coordinator.ExplainFleet:output_type -> sketchmon.peer.v2.JSON
+	1,  // 113: sketchmon.peer.v2.Coordinator.ExplainEdge:output_type -> sketchmon.peer.v2.JSON
+	1,  // 114: sketchmon.peer.v2.Coordinator.CompareContract:output_type -> sketchmon.peer.v2.JSON
+	19, // 115: sketchmon.peer.v2.Coordinator.ReadProposedStatistics:output_type -> sketchmon.peer.v2.ShardStatistics
+	20, // 116: sketchmon.peer.v2.Coordinator.ExchangeStatistics:output_type -> sketchmon.peer.v2.FleetSolution
+	32, // 117: sketchmon.peer.v2.Coordinator.QueryShard:output_type -> sketchmon.peer.v2.QueryReply
+	31, // 118: sketchmon.peer.v2.Coordinator.DrawSamples:output_type -> sketchmon.peer.v2.DrawResponse
+	32, // 119: sketchmon.peer.v2.Coordinator.ReadUnknownHosts:output_type -> sketchmon.peer.v2.QueryReply
+	47, // 120: sketchmon.peer.v2.Coordinator.WaitForEpoch:output_type -> google.protobuf.Empty
+	1,  // 121: sketchmon.peer.v2.Coordinator.ReadRevisions:output_type -> sketchmon.peer.v2.JSON
+	1,  // 122: sketchmon.peer.v2.Coordinator.ReadLateArrivals:output_type -> sketchmon.peer.v2.JSON
+	1,  // 123: sketchmon.peer.v2.Coordinator.ReadSummaryEpochs:output_type -> sketchmon.peer.v2.JSON
+	27, // 124: sketchmon.peer.v2.Coordinator.ReadStoredLoads:output_type -> sketchmon.peer.v2.StoredLoads
+	1,  // 125: sketchmon.peer.v2.Coordinator.ReadLastLoads:output_type -> sketchmon.peer.v2.JSON
+	1,  // 126: sketchmon.peer.v2.Coordinator.ReadRegionLoads:output_type -> sketchmon.peer.v2.JSON
+	1,  // 127: sketchmon.peer.v2.Coordinator.ReadEdgeLoads:output_type -> sketchmon.peer.v2.JSON
+	75, // [75:128] is the sub-list for method output_type
+	22, // [22:75] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	21, // [21:22] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_peerpb_peer_proto_init() }
@@ -3093,15 +3175,15 @@ func file_peerpb_peer_proto_init() {
 	if File_peerpb_peer_proto != nil {
 		return
 	}
-	file_peerpb_peer_proto_msgTypes[11].OneofWrappers = []any{}
-	file_peerpb_peer_proto_msgTypes[14].OneofWrappers = []any{}
+	file_peerpb_peer_proto_msgTypes[12].OneofWrappers = []any{}
+	file_peerpb_peer_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peerpb_peer_proto_rawDesc), len(file_peerpb_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   39,
+			NumMessages:   40,
 			NumExtensions: 1,
 			NumServices:   1,
 		},

@@ -79,6 +79,7 @@ func NewStatus(status api.Status, now time.Time) *Document {
 				fmt.Sprint(member.AppliedIndex), chooseText(len(member.WaitingFor) > 0, "waiting for "+strings.Join(member.WaitingFor, ", "))})
 		}
 	}
+	d.addHistory(status.Shards)
 	d.addMachines(status.Shards)
 	d.addTable([]string{"SHARD", "LEADER", ">TERM", ">REGIONS", ">EDGES", ">CONNECTED", ">BACKLOG"}, shardRows)
 	d.addTable([]string{"SHARD", "COORDINATOR", "STATE", "ADDRESS", ">APPLIED", ""}, coordinatorRows)

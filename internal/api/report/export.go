@@ -38,7 +38,7 @@ func (r ExportRequest) checkTimes(answer *query.Answer) error {
 
 // ExportCustomers counts every customer, and the traffic without one, in the time and scope of
 // export. The results descend. A dropped customer is listed only if it had traffic, and then
-// makes the answer partial. It refuses a time for which history has dropped customers at random.
+// makes the answer partial. If history has kept only a sample of the small customers, the answer has IsRounded and wider bounds.
 func ExportCustomers(ctx context.Context, backend api.Backend, export ExportRequest) (*query.Answer, error) {
 	request := export.Request
 	names, err := backend.ListCustomers(ctx)
@@ -54,10 +54,6 @@ func ExportCustomers(ctx context.Context, backend api.Backend, export ExportRequ
 	}
 	if err != nil {
 		return nil, err
-	}
-	if answer.IsRounded {
-		return nil, fmt.Errorf("%w: an earlier release stored only a sample of the small customers for some time from %s to %s; export a later period or the whole fleet, or estimate single customers with count",
-			query.ErrNotFound, answer.Start.Format(time.RFC3339), answer.End.Format(time.RFC3339))
 	}
 	if isIdle := func(result query.Result) bool { return result.IsUnknown && result.Estimate == 0 }; slices.ContainsFunc(answer.Results, isIdle) {
 		request.Keys = nil

@@ -18,9 +18,9 @@ func (roundedBackend) Query(context.Context, query.Request) (*query.Answer, erro
 	return &query.Answer{IsRounded: true, Results: []query.Result{{Key: "acme"}, {Key: "none"}}}, nil
 }
 
-func TestExportRefusesRoundedHistory(t *testing.T) {
-	if answer, err := report.ExportCustomers(t.Context(), roundedBackend{}, report.ExportRequest{Request: query.Request{Region: "fra"}}); !errors.Is(err, query.ErrNotFound) {
-		t.Errorf("ExportCustomers() = %+v, %v, expected ErrNotFound", answer, err)
+func TestExportOfRoundedHistoryListsEveryCustomerAndIsMarked(t *testing.T) {
+	if answer, err := report.ExportCustomers(t.Context(), roundedBackend{}, report.ExportRequest{Request: query.Request{Region: "fra"}}); err != nil || !answer.IsRounded || len(answer.Results) != 2 {
+		t.Errorf("ExportCustomers() = %+v, %v, expected two results and IsRounded", answer, err)
 	}
 }
 

@@ -115,6 +115,7 @@ func (r *Recorder) readProgress(ctx context.Context, isReconnecting bool) (progr
 	progress.LoadEpoch = func(ctx context.Context, epoch traffic.Epoch, isLate bool) (history.Source, error) {
 		return r.loadEpoch(ctx, state, epoch, isLate)
 	}
+	progress.Policy = r.describePolicy(state)
 	progress.BillingZone, err = FindBillingZone(state)
 	return progress, err
 }

@@ -37,6 +37,14 @@ func BoundFirstReport(db pebble.Reader, cutoff traffic.Epoch) (traffic.Epoch, er
 	return first, err
 }
 
+// BoundFirstArchive returns the first epoch for which the archive of any shard may answer, or math.MaxInt64 if this one has no archive.
+func BoundFirstArchive(db pebble.Reader, cutoff traffic.Epoch) (traffic.Epoch, error) {
+	if usage, err := ReadUsage(db); usage == nil {
+		return math.MaxInt64, err
+	}
+	return findHourBefore(cutoff, levels[archiveLevel].retention), nil
+}
+
 // findFirstStored is FindFirstReport for any level.
 func findFirstStored(db pebble.Reader, l level) (traffic.Epoch, error) {
 	iterator, err := db.NewIter(&pebble.IterOptions{LowerBound: []byte{KeyPrefix, byte(l)}, UpperBound: []byte{KeyPrefix, byte(l) + 1}})

@@ -256,8 +256,8 @@ func (u *update) writePeriod(ctx context.Context, p period, marker *historypb.Ma
 	u.deleteUnlistedTables(p, marker, previous)
 	start := len(u.command.data)
 	err = errors.Join(u.command.writeIdleRegions(p, idle, marker, previous), u.command.setMessage(p.buildMarkerKey(), marker))
-	// The size of a period without summaries says nothing about the next.
-	if u.Policy != nil && !p.isLate() && max(marker.GetRevision(), marker.GetProvisionalRevision()) > 0 {
+	// The size of a period without summaries, or of one that history began within, says little about the next.
+	if u.Policy != nil && !p.isLate() && p.first >= traffic.Epoch(u.index.GetFirstEpoch()) && max(marker.GetRevision(), marker.GetProvisionalRevision()) > 0 {
 		for l := range sizes {
 			sizes[l].fixedBytes += float64(len(u.command.data) - start)
 		}

@@ -10,11 +10,14 @@ import (
 	"github.com/rivermark/sketchmon/proto/historypb"
 )
 
-// periodSizes has the size of the period that is being written. For a minute, it also has a guess for each longer level.
+// periodSizes has the size of the period that is being written. For an epoch or a minute, it also has a guess for each longer level.
 type periodSizes [levelCount]struct{ fixedBytes, variableBytes float64 }
 
 // guessedGrowth is how many more keys than a minute a period is taken to have, until one has been measured.
-var guessedGrowth = [levelCount]float64{hourLevel: 2, reportLevel: 1.25, dayLevel: 2, archiveLevel: 2}
+// A minute is taken to have minuteGrowth times those of an epoch.
+var guessedGrowth = [levelCount]float64{minuteLevel: 1, hourLevel: 2, reportLevel: 1.25, dayLevel: 2, archiveLevel: 2}
+
+const minuteGrowth = 2
 
 // roundedDayGrowth replaces that of dayLevel for a rounded table, whose minutes each keep other small customers.
 const roundedDayGrowth = 16
@@ -28,16 +31,19 @@ func (s *periodSizes) addTable(p period, c precision, id traffic.TableID, t *tab
 			s[l].variableBytes += growth * float64(entryBytes)
 		}
 	}
-	if add(p.level, 1); p.level != minuteLevel {
+	if add(p.level, 1); p.level > minuteLevel {
 		return
 	}
-	for l := hourLevel; l < levelCount; l++ {
+	for l := p.level + 1; l < levelCount; l++ {
 		if !l.hasDimension(id.Dimension) || l == reportLevel && id.Region != "" {
 			continue
 		}
 		limit, growth := c.computeLimit(period{level: l, dayEpochCount: 1}, id, 0, t.threshold.packets == 0), guessedGrowth[l]
 		if l == dayLevel && t.threshold.packets > 0 {
 			growth = roundedDayGrowth
+		}
+		if p.level == epochLevel {
+			growth *= minuteGrowth
 		}
 		maxCount := limit.maxCount
 		if t.threshold.packets > 0 {
@@ -51,9 +57,11 @@ func (s *periodSizes) addTable(p period, c precision, id traffic.TableID, t *tab
 // recordSizes stores sizes, those of p at coarsening, in the index. A guess does not replace a measured size.
 func (u *update) recordSizes(p period, sizes periodSizes, coarsening int) {
 	u.editIndex(func(index *historypb.Index) {
-		for l, stored := range index.GetUsage().GetLevels() {
+		usages := index.GetUsage().GetLevels()
+		for l, stored := range usages {
 			isMeasured := level(l) == p.level
-			if isMeasured || p.level == minuteLevel && level(l) > minuteLevel && !stored.GetPeriodSize().GetIsMeasured() {
+			isBestGuess := p.level == minuteLevel || p.level == epochLevel && !usages[minuteLevel].GetPeriodSize().GetIsMeasured()
+			if isMeasured || isBestGuess && level(l) > p.level && !stored.GetPeriodSize().GetIsMeasured() {
 				stored.PeriodSize = &historypb.PeriodSize{
 					FixedBytes: int64(sizes[l].fixedBytes), VariableBytes: int64(sizes[l].variableBytes), Coarsening: uint32(coarsening), IsMeasured: isMeasured,
 				}
@@ -90,12 +98,9 @@ func ListLevels(usage *historypb.Usage) (described []Level) {
 	return described
 }
 
-// ProjectBytes returns the size of history after duration, if new periods are like the last ones of usage. It
-// returns 0 until a minute has been measured. summaries and reports are the retentions of the store.
+// ProjectBytes returns the size of history after duration, if new periods are like the last ones of usage.
+// summaries and reports are the retentions of the store.
 func ProjectBytes(usage *historypb.Usage, summaries, reports, duration time.Duration) int64 {
-	if len(usage.GetLevels()) < int(levelCount) || usage.GetLevels()[minuteLevel].GetPeriodSize() == nil {
-		return 0
-	}
 	counts := listPeriodCounts(traffic.Epoch(summaries/traffic.EpochDuration), reports, traffic.Epoch(duration/traffic.EpochDuration))
 	fixedBytes, variableBytes := projectBytes(usage, counts, usage.GetCoarsening())
 	return int64(math.Round(fixedBytes + variableBytes))

@@ -36,6 +36,7 @@ type Member struct {
 	Seeds []string
 	// ConfiguredRetention is this coordinator's own. FindRetention returns the one that applies.
 	ConfiguredRetention Retention
+	Disk                Disk
 
 	Store *store.Store
 	Node  *replica.Node

@@ -40,7 +40,11 @@ func (r *Router) readExtent(ctx context.Context, request *query.Request) (*store
 	retention := r.member.FindRetention()
 	// A shard that has or had a shorter retention stores fewer epochs than this shard's retention implies.
 	storedCount := max(counted.Last+1-r.findHighestCutoff(state), 0)
-	extent := history.NewExtent(counted, time.Duration(min(storedCount, traffic.Epoch(retention.Summaries/traffic.EpochDuration)))*traffic.EpochDuration)
+	extent := history.NewExtent(counted, time.Duration(min(storedCount, traffic.Epoch(retention.Summaries/traffic.EpochDuration)))*traffic.EpochDuration,
+		r.listUsages(state.Catalog)...)
+	if readsOneField(request) {
+		extent = extent.IncludeArchive()
+	}
 	switch {
 	case request.Dimension != traffic.Customer || len(request.Filters) > 0:
 	case request.Region == "" && !request.SplitByRegion:

@@ -46,6 +46,8 @@ func (r *Router) newReport() *peerpb.Report {
 		ApiUrl:             r.apiURL,
 		FeatureVersion:     uint32(r.member.Store.State().FeatureVersion),
 		CutoffEpoch:        int64(r.member.Store.State().Cutoff),
+		HistorySpace:       r.member.DescribeHistorySpace(),
+		HistoryUsage:       r.readUsage(),
 		UnendedSpan:        r.describeUnendedSpan(),
 		HighestEpoch:       int64(r.member.Store.State().HighestEpoch),
 		State:              node.State,
@@ -205,6 +207,7 @@ func (r *Router) describeShardStatus(current *catalog.Catalog, described catalog
 	status.ConnectedEdgeCount = int(reports[status.Leader].GetConnectedEdgeCount())
 	status.CatalogVersion = reports[status.Leader].GetCatalogVersion()
 	status.CatalogError = reports[status.Leader].GetCatalogError()
+	status.History = r.describeHistory(reports[status.Leader].GetHistoryUsage())
 	status.BacklogCount = int(reports[status.Leader].GetBacklogCount())
 	return status
 }

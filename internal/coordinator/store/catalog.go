@@ -222,16 +222,19 @@ const (
 	maxCompactedCount = 4 * compactionInterval
 	// changeRetention is 31 days, in epochs before State.Cutoff. It exceeds the retention of hours in history.
 	changeRetention = 31 * traffic.EpochsPerDay
+	// maxArchivedChangeCount limits the changes that are retained only for history's archive, and so the memory of an autoscaled fleet.
+	maxArchivedChangeCount = 1 << 18
 )
 
 // compactChanges replaces the oldest changes, as far as they are past changeRetention and
-// before the first five-minute period that this shard may answer for, by their snapshot.
+// before the first five-minute period that this shard may answer for, by their snapshot. The newest changes stay as long as the archive.
 func (u *update) compactChanges() error {
 	firstReport, err := history.FindFirstReport(u.db)
 	if u.state.FeatureVersion >= catalog.ThirdFeatureVersion {
 		firstReport, err = history.BoundFirstReport(u.db, u.state.Cutoff)
 	}
-	if err != nil {
+	firstArchive, archiveErr := history.BoundFirstArchive(u.db, u.state.Cutoff)
+	if err := errors.Join(err, archiveErr); err != nil {
 		return err
 	}
 	compacted := catalog.New()
@@ -239,7 +242,8 @@ func (u *update) compactChanges() error {
 	changeCount := 0
 	err = scanChanges(u.db, 0, func(change catalog.Change, _ int) error {
 		epoch := max(lastEpoch, change.FirstEpoch, change.OpenEpoch)
-		if epoch >= min(u.state.Cutoff-changeRetention, firstReport) || changeCount == maxCompactedCount {
+		isArchived := epoch >= firstArchive && change.Version+maxArchivedChangeCount > u.state.Catalog.Version()
+		if epoch >= min(u.state.Cutoff-changeRetention, firstReport) || isArchived || changeCount == maxCompactedCount {
 			return errStopScan
 		}
 		lastEpoch = epoch

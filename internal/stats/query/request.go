@@ -144,7 +144,7 @@ type Answer struct {
 	// CutOff is the sum of ShardReply.CutOff.
 	CutOff float64 `json:"-"`
 	// IsRounded is set if a shard's reply has it.
-	IsRounded bool `json:"-"`
+	IsRounded bool `json:"rounded,omitempty"`
 }
 
 // Target is the contract's target for the scope of an Answer.

@@ -1,0 +1,24 @@
+package epochs
+
+import (
+	"github.com/rivermark/sketchmon/internal/catalog"
+	"github.com/rivermark/sketchmon/internal/contract"
+	"github.com/rivermark/sketchmon/internal/coordinator/history"
+	"github.com/rivermark/sketchmon/internal/coordinator/store"
+)
+
+// describePolicy returns history.Progress.Policy.
+func (r *Recorder) describePolicy(state *store.State) *history.Policy {
+	if state.FeatureVersion < catalog.FourthFeatureVersion {
+		return nil
+	}
+	newest, _ := state.Catalog.NewestContract()
+	budget := r.member.FindHistoryBudget()
+	return &history.Policy{
+		FindRegionTarget: func(region string) contract.Target {
+			return newest.SelectTargets(state.Catalog.RegionLabels(region)).Region
+		},
+		TableBytes: budget.TableBytes, BillingBytes: budget.BillingBytes,
+		MeasureBytes: r.member.Store.HistoryDB().EstimateDiskUsage,
+	}
+}
