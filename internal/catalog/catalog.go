@@ -129,6 +129,9 @@ type Catalog struct {
 	lostJoins []LostJoins
 	// replacedMaps is replaced rather than modified.
 	replacedMaps []ReplacedMap
+	// relays ascends by name. relayVersions has the last change of each name, also a removed one. Both are replaced rather than modified.
+	relays        []Relay
+	relayVersions map[string]uint64
 	// labels is indexed by LabelTarget.encodeKey, and copied on write.
 	labels       *btree.Map[string, labelRecord]
 	labelVersion uint64

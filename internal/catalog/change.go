@@ -69,6 +69,10 @@ type Change struct {
 	// Labels replace those of their targets at once. They need feature version 4.
 	Labels []LabelSet `json:"labels,omitempty"`
 
+	// AddedRelays and RemovedRelays take effect at once. They need feature version 4.
+	AddedRelays   []Relay  `json:"added_relays,omitempty"`
+	RemovedRelays []string `json:"removed_relays,omitempty"`
+
 	Contract   *contract.Contract `json:"contract,omitempty"`
 	Schema     *Schema            `json:"schema,omitempty"`
 	AlertRules *AlertRules        `json:"alert_rules,omitempty"`
@@ -118,7 +122,7 @@ func (c Change) IsBranchBefore(version uint64) bool {
 
 // IsEmpty reports whether the change would only raise the version.
 func (c Change) IsEmpty() bool {
-	return c.Fencing == nil && c.AlertRules == nil &&
+	return c.Fencing == nil && c.AlertRules == nil && len(c.AddedRelays)+len(c.RemovedRelays) == 0 &&
 		len(c.AddedEdges)+len(c.UpdatedEdges)+len(c.RemovedEdges)+len(c.RedatedEdges)+len(c.Departures)+len(c.Arrivals)+len(c.DelayedEnds) == 0 &&
 		len(c.Shards)+len(c.JoinTokens)+len(c.Labels) == 0 && c.Contract == nil && c.Schema == nil && c.Activation == nil && c.Confirmation == nil &&
 		c.AnnouncedEpoch == 0 && c.FeatureVersion == 0 && len(c.Fences)+len(c.Moves)+len(c.AbortedMoves) == 0
@@ -175,6 +179,7 @@ func (c *Catalog) Apply(change Change) error {
 	c.applyAnnouncement(change)
 	c.applyPostponedUpdates(change)
 	c.applyJoinTokens(change)
+	c.applyRelays(change)
 	c.applyLabels(change)
 	if len(change.RedatedEdges) > 0 {
 		c.redateEdges(change)
@@ -315,6 +320,11 @@ func (c *Catalog) CheckOverwrite(change Change, baseVersion uint64) error {
 	}
 	if target, exists := c.findLabelOverwrite(change, baseVersion); exists {
 		return newError("the labels of " + target.String())
+	}
+	for _, name := range change.listRelayNames() {
+		if c.relayVersions[name] > baseVersion {
+			return newError(fmt.Sprintf("relay %q", name))
+		}
 	}
 	regions := slices.Clone(change.AbortedMoves)
 	for _, fence := range change.Fences {

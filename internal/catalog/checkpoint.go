@@ -46,6 +46,8 @@ type checkpointSettings struct {
 	AlertRules                                               *AlertRules                  `json:",omitempty"`
 	Labels                                                   []labelRecord                `json:",omitempty"`
 	LabelVersion                                             uint64                       `json:",omitempty"`
+	Relays                                                   []Relay                      `json:",omitempty"`
+	RelayVersions                                            map[string]uint64            `json:",omitempty"`
 	Announcement                                             Announcement
 	PrunedEpoch                                              traffic.Epoch
 }
@@ -91,6 +93,7 @@ func (c *Catalog) EncodeCheckpoint() ([][]byte, error) {
 		NextEdgeID: c.nextEdgeID, UnconfirmedEpoch: c.unconfirmedEpoch, Shards: c.shards, Contracts: c.contracts, Schemas: c.schemas,
 		JoinTokens: c.joinTokens, RegionShards: c.regionShards, RegionEdgeCounts: c.regionEdgeCounts, Moves: c.moves, UndatedUpdates: c.undatedUpdates,
 		EdgeFences: c.edgeFences, AlertRules: c.alertRules, Labels: c.labels.Values(), LabelVersion: c.labelVersion,
+		Relays: c.relays, RelayVersions: c.relayVersions,
 		Announcement: c.announcement, PrunedEpoch: c.prunedEpoch, Recoveries: c.recoveries, LostJoins: c.lostJoins, ReplacedMaps: c.replacedMaps,
 	})
 	parallel.Run(len(parts)-1, func(task int) {
@@ -144,6 +147,7 @@ func DecodeCheckpoint(parts [][]byte) (*Catalog, error) {
 	for index := range c.schemas {
 		c.schemas[index].Value.FirstEpoch = c.schemas[index].FirstEpoch
 	}
+	c.relays, c.relayVersions = settings.Relays, settings.RelayVersions
 	c.recoveries, c.lostJoins, c.replacedMaps = settings.Recoveries, settings.LostJoins, settings.ReplacedMaps
 	c.editLog, c.edgeFences, c.alertRules = editLog{baseVersion: c.version}, settings.EdgeFences, settings.AlertRules
 	c.nextEdgeID, c.unconfirmedEpoch, c.recoveryVersion = settings.NextEdgeID, settings.UnconfirmedEpoch, settings.RecoveryVersion

@@ -47,6 +47,7 @@ func newFullCatalog(tb testing.TB, joinCount traffic.EdgeID) *Catalog {
 	apply(Change{RemovedEdges: []traffic.EdgeID{joinCount}, Delay: &Delay{Shard: 1, FirstEpoch: epoch + 3}})
 	apply(Change{Fencing: &Fencing{Set: []EdgeFence{{Edge: 1, EndEpoch: 2}}}, AlertRules: &AlertRules{Version: 1, Config: []byte("{}")}})
 	apply(Change{Labels: []LabelSet{{LabelTarget{Region: "fra"}, traffic.Labels{"tier": "core"}}}})
+	apply(Change{AddedRelays: []Relay{{Name: "fra-a", Region: "fra", Address: "fra-a:7703", TokenHash: []byte{1}, PublicKey: []byte{2}}}})
 	// A move resets the list of recent edits, which a checkpoint omits.
 	apply(Change{Moves: []Move{{Region: "ams", To: 1, FirstEpoch: epoch + 1, Number: 2}}})
 	return c

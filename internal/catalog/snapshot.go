@@ -16,6 +16,7 @@ func (c *Catalog) Snapshot(epoch traffic.Epoch) Change {
 		IsSnapshot:       true,
 		FeatureVersion:   c.featureVersion,
 		AlertRules:       c.alertRules,
+		AddedRelays:      c.relays,
 		Labels:           slices.Collect(c.ScanLabels()),
 		NextEdgeID:       c.nextEdgeID,
 		UnconfirmedEpoch: c.unconfirmedEpoch,

@@ -67,6 +67,7 @@ func (e *edge) sealEpoch(epoch traffic.Epoch, measurements []meter.Measurement, 
 		e.recordLoss(epoch, err.Error())
 		return
 	}
+	e.offerFeed(encoded, measurements)
 	e.samples.commit(measurements, encoded)
 	e.reportTables(measurements)
 	retainedCount, refillCount := e.spool.CountRetained()

@@ -115,7 +115,9 @@ type EdgeMessage struct {
 	// They are not acknowledged. The edge repeats its recent ones to each new leader.
 	StandingReports []*querypb.StandingReport `protobuf:"bytes,12,rep,name=standing_reports,json=standingReports,proto3" json:"standing_reports,omitempty"`
 	// Sent once to each leader, which may have got none of those epochs' summaries.
-	PeakLoads     []*PeakLoad `protobuf:"bytes,21,rep,name=peak_loads,json=peakLoads,proto3" json:"peak_loads,omitempty"`
+	PeakLoads []*PeakLoad `protobuf:"bytes,21,rep,name=peak_loads,json=peakLoads,proto3" json:"peak_loads,omitempty"`
+	// Only through a relay, where the edge has no connection for other calls.
+	Call          *RelayedCall `protobuf:"bytes,50,opt,name=call,proto3" json:"call,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -216,6 +218,13 @@ func (x *EdgeMessage) GetStandingReports() []*querypb.StandingReport {
 func (x *EdgeMessage) GetPeakLoads() []*PeakLoad {
 	if x != nil {
 		return x.PeakLoads
+	}
+	return nil
+}
+
+func (x *EdgeMessage) GetCall() *RelayedCall {
+	if x != nil {
+		return x.Call
 	}
 	return nil
 }
@@ -363,6 +372,9 @@ type CoordinatorMessage struct {
 	// A coordinator that does not lead sends these in place of a configuration. The edge dials them
 	// too, and so finds a leader at a new address.
 	CoordinatorAddresses []string `protobuf:"bytes,30,rep,name=coordinator_addresses,json=coordinatorAddresses,proto3" json:"coordinator_addresses,omitempty"`
+	// Every coordinator sends each change. A stream starts without relays, and the edge uses those of its leader.
+	Relays      *RelayList     `protobuf:"bytes,50,opt,name=relays,proto3" json:"relays,omitempty"`
+	CallReplies []*RelayedCall `protobuf:"bytes,51,rep,name=call_replies,json=callReplies,proto3" json:"call_replies,omitempty"`
 	// The weights of an epoch's sample rows. From feature version 4, the leader adds them to its next message.
 	RowPlans      *rowpb.Plans `protobuf:"bytes,40,opt,name=row_plans,json=rowPlans,proto3" json:"row_plans,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -486,6 +498,20 @@ func (x *CoordinatorMessage) GetStandingQueries() *querypb.StandingQueries {
 func (x *CoordinatorMessage) GetCoordinatorAddresses() []string {
 	if x != nil {
 		return x.CoordinatorAddresses
+	}
+	return nil
+}
+
+func (x *CoordinatorMessage) GetRelays() *RelayList {
+	if x != nil {
+		return x.Relays
+	}
+	return nil
+}
+
+func (x *CoordinatorMessage) GetCallReplies() []*RelayedCall {
+	if x != nil {
+		return x.CallReplies
 	}
 	return nil
 }
@@ -711,7 +737,9 @@ type Acknowledgement struct {
 	Outcome Acknowledgement_Outcome `protobuf:"varint,2,opt,name=outcome,proto3,enum=sketchmon.ingest.v1.Acknowledgement_Outcome" json:"outcome,omitempty"`
 	Detail  string                  `protobuf:"bytes,3,opt,name=detail,proto3" json:"detail,omitempty"`
 	// The shard that owns the epoch. Release 94e35a2e sends none.
-	Activation    *Activation `protobuf:"bytes,4,opt,name=activation,proto3" json:"activation,omitempty"`
+	Activation *Activation `protobuf:"bytes,4,opt,name=activation,proto3" json:"activation,omitempty"`
+	// Set for a member of a bundle, as in StoredSummary. The edge ignores the acknowledgement of another digest.
+	Digest        *uint64 `protobuf:"fixed64,50,opt,name=digest,proto3,oneof" json:"digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -772,6 +800,13 @@ func (x *Acknowledgement) GetActivation() *Activation {
 		return x.Activation
 	}
 	return nil
+}
+
+func (x *Acknowledgement) GetDigest() uint64 {
+	if x != nil && x.Digest != nil {
+		return *x.Digest
+	}
+	return 0
 }
 
 // Configuration is sent by the leader when a stream opens and whenever it changes.
@@ -1653,7 +1688,7 @@ var File_ingestpb_ingest_proto protoreflect.FileDescriptor
 
 const file_ingestpb_ingest_proto_rawDesc = "" +
 	"\n" +
-	"\x15ingestpb/ingest.proto\x12\x13sketchmon.ingest.v1\x1a\x12querypb/pull.proto\x1a\x16querypb/standing.proto\x1a\x0frowpb/row.proto\"\x85\x04\n" +
+	"\x15ingestpb/ingest.proto\x12\x13sketchmon.ingest.v1\x1a\x14ingestpb/relay.proto\x1a\x12querypb/pull.proto\x1a\x16querypb/standing.proto\x1a\x0frowpb/row.proto\"\xbb\x04\n" +
 	"\vEdgeMessage\x12\x18\n" +
 	"\asummary\x18\x01 \x01(\fR\asummary\x12\x1f\n" +
 	"\vis_backfill\x18\x02 \x01(\bR\n" +
@@ -1668,7 +1703,8 @@ const file_ingestpb_ingest_proto_rawDesc = "" +
 	"pull_reply\x18\x06 \x01(\v2\x1d.sketchmon.query.v1.PullReplyR\tpullReply\x12M\n" +
 	"\x10standing_reports\x18\f \x03(\v2\".sketchmon.query.v1.StandingReportR\x0fstandingReports\x12<\n" +
 	"\n" +
-	"peak_loads\x18\x15 \x03(\v2\x1d.sketchmon.ingest.v1.PeakLoadR\tpeakLoadsB\x10\n" +
+	"peak_loads\x18\x15 \x03(\v2\x1d.sketchmon.ingest.v1.PeakLoadR\tpeakLoads\x124\n" +
+	"\x04call\x182 \x01(\v2 .sketchmon.ingest.v1.RelayedCallR\x04callB\x10\n" +
 	"\x0e_backlog_count\"`\n" +
 	"\bPeakLoad\x12\x1b\n" +
 	"\tis_egress\x18\x01 \x01(\bR\bisEgress\x12\x14\n" +
@@ -1677,7 +1713,7 @@ const file_ingestpb_ingest_proto_rawDesc = "" +
 	"\bLoadHint\x12\x1f\n" +
 	"\vpacket_rate\x18\x01 \x01(\x01R\n" +
 	"packetRate\x12*\n" +
-	"\x11is_declared_start\x18\x02 \x01(\bR\x0fisDeclaredStart\"\xa5\x06\n" +
+	"\x11is_declared_start\x18\x02 \x01(\bR\x0fisDeclaredStart\"\xa2\a\n" +
 	"\x12CoordinatorMessage\x12?\n" +
 	"\n" +
 	"leadership\x18\x01 \x01(\v2\x1f.sketchmon.ingest.v1.LeadershipR\n" +
@@ -1695,7 +1731,9 @@ const file_ingestpb_ingest_proto_rawDesc = "" +
 	"\x05pulls\x18\a \x03(\v2\x1f.sketchmon.query.v1.PullRequestR\x05pulls\x12I\n" +
 	"\x0estored_summary\x18\b \x01(\v2\".sketchmon.ingest.v1.StoredSummaryR\rstoredSummary\x12N\n" +
 	"\x10standing_queries\x18\f \x01(\v2#.sketchmon.query.v1.StandingQueriesR\x0fstandingQueries\x123\n" +
-	"\x15coordinator_addresses\x18\x1e \x03(\tR\x14coordinatorAddresses\x124\n" +
+	"\x15coordinator_addresses\x18\x1e \x03(\tR\x14coordinatorAddresses\x126\n" +
+	"\x06relays\x182 \x01(\v2\x1e.sketchmon.ingest.v1.RelayListR\x06relays\x12C\n" +
+	"\fcall_replies\x183 \x03(\v2 .sketchmon.ingest.v1.RelayedCallR\vcallReplies\x124\n" +
 	"\trow_plans\x18( \x01(\v2\x17.sketchmon.row.v1.PlansR\browPlans\"~\n" +
 	"\rStoredSummary\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x03R\x05epoch\x12\x16\n" +
@@ -1718,14 +1756,15 @@ const file_ingestpb_ingest_proto_rawDesc = "" +
 	"\tis_leader\x18\x02 \x01(\bR\bisLeader\x12\x14\n" +
 	"\x05shard\x18\x03 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +
-	"shard_term\x18\x04 \x01(\x04R\tshardTerm\"\x84\x03\n" +
+	"shard_term\x18\x04 \x01(\x04R\tshardTerm\"\xac\x03\n" +
 	"\x0fAcknowledgement\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x03R\x05epoch\x12F\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2,.sketchmon.ingest.v1.Acknowledgement.OutcomeR\aoutcome\x12\x16\n" +
 	"\x06detail\x18\x03 \x01(\tR\x06detail\x12?\n" +
 	"\n" +
 	"activation\x18\x04 \x01(\v2\x1f.sketchmon.ingest.v1.ActivationR\n" +
-	"activation\"\xb9\x01\n" +
+	"activation\x12\x1b\n" +
+	"\x06digest\x182 \x01(\x06H\x00R\x06digest\x88\x01\x01\"\xb9\x01\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10OUTCOME_ACCEPTED\x10\x01\x12\x15\n" +
@@ -1734,7 +1773,8 @@ const file_ingestpb_ingest_proto_rawDesc = "" +
 	"\x0fOUTCOME_EXPIRED\x10\x04\x12\x13\n" +
 	"\x0fOUTCOME_INVALID\x10\x05\x12\x15\n" +
 	"\x11OUTCOME_NOT_ENDED\x10\x06\x12\x11\n" +
-	"\rOUTCOME_RETRY\x10\a\"\x9e\x03\n" +
+	"\rOUTCOME_RETRY\x10\aB\t\n" +
+	"\a_digest\"\x9e\x03\n" +
 	"\rConfiguration\x125\n" +
 	"\aschemas\x18\x01 \x03(\v2\x1b.sketchmon.ingest.v1.SchemaR\aschemas\x123\n" +
 	"\x15coordinator_addresses\x18\x02 \x03(\tR\x14coordinatorAddresses\x12%\n" +
@@ -1806,14 +1846,15 @@ const file_ingestpb_ingest_proto_rawDesc = "" +
 	"\texporters\x18\x01 \x01(\fR\texporters\"\x18\n" +
 	"\x16LookUpAddressesRequest\"N\n" +
 	"\x17LookUpAddressesResponse\x123\n" +
-	"\x15coordinator_addresses\x18\x01 \x03(\tR\x14coordinatorAddresses2\xe2\x05\n" +
+	"\x15coordinator_addresses\x18\x01 \x03(\tR\x14coordinatorAddresses2\xb1\x06\n" +
 	"\x06Ingest\x12W\n" +
 	"\x06Report\x12 .sketchmon.ingest.v1.EdgeMessage\x1a'.sketchmon.ingest.v1.CoordinatorMessage(\x010\x01\x12q\n" +
 	"\x10FetchCustomerMap\x12,.sketchmon.ingest.v1.FetchCustomerMapRequest\x1a-.sketchmon.ingest.v1.FetchCustomerMapResponse0\x01\x12K\n" +
 	"\x04Join\x12 .sketchmon.ingest.v1.JoinRequest\x1a!.sketchmon.ingest.v1.JoinResponse\x12N\n" +
 	"\x05Leave\x12!.sketchmon.ingest.v1.LeaveRequest\x1a\".sketchmon.ingest.v1.LeaveResponse\x12f\n" +
 	"\rSyncExporters\x12).sketchmon.ingest.v1.SyncExportersRequest\x1a*.sketchmon.ingest.v1.SyncExportersResponse\x12l\n" +
-	"\x0fLookUpAddresses\x12+.sketchmon.ingest.v1.LookUpAddressesRequest\x1a,.sketchmon.ingest.v1.LookUpAddressesResponse\x12O\n" +
+	"\x0fLookUpAddresses\x12+.sketchmon.ingest.v1.LookUpAddressesRequest\x1a,.sketchmon.ingest.v1.LookUpAddressesResponse\x12M\n" +
+	"\x05Relay\x12\x1f.sketchmon.ingest.v1.RelayBatch\x1a\x1f.sketchmon.ingest.v1.RelayBatch(\x010\x01\x12O\n" +
 	"\n" +
 	"SubmitRows\x12\x1f.sketchmon.row.v1.SubmitRequest\x1a .sketchmon.row.v1.SubmitResponse\x12H\n" +
 	"\rFetchRowTable\x12\x1e.sketchmon.row.v1.TableRequest\x1a\x17.sketchmon.row.v1.TableB/Z-github.com/rivermark/sketchmon/proto/ingestpbb\x06proto3"
@@ -1858,13 +1899,16 @@ var file_ingestpb_ingest_proto_goTypes = []any{
 	(*LookUpAddressesResponse)(nil),  // 22: sketchmon.ingest.v1.LookUpAddressesResponse
 	(*querypb.PullReply)(nil),        // 23: sketchmon.query.v1.PullReply
 	(*querypb.StandingReport)(nil),   // 24: sketchmon.query.v1.StandingReport
-	(*querypb.PullRequest)(nil),      // 25: sketchmon.query.v1.PullRequest
-	(*querypb.StandingQueries)(nil),  // 26: sketchmon.query.v1.StandingQueries
-	(*rowpb.Plans)(nil),              // 27: sketchmon.row.v1.Plans
-	(*rowpb.SubmitRequest)(nil),      // 28: sketchmon.row.v1.SubmitRequest
-	(*rowpb.TableRequest)(nil),       // 29: sketchmon.row.v1.TableRequest
-	(*rowpb.SubmitResponse)(nil),     // 30: sketchmon.row.v1.SubmitResponse
-	(*rowpb.Table)(nil),              // 31: sketchmon.row.v1.Table
+	(*RelayedCall)(nil),              // 25: sketchmon.ingest.v1.RelayedCall
+	(*querypb.PullRequest)(nil),      // 26: sketchmon.query.v1.PullRequest
+	(*querypb.StandingQueries)(nil),  // 27: sketchmon.query.v1.StandingQueries
+	(*RelayList)(nil),                // 28: sketchmon.ingest.v1.RelayList
+	(*rowpb.Plans)(nil),              // 29: sketchmon.row.v1.Plans
+	(*RelayBatch)(nil),               // 30: sketchmon.ingest.v1.RelayBatch
+	(*rowpb.SubmitRequest)(nil),      // 31: sketchmon.row.v1.SubmitRequest
+	(*rowpb.TableRequest)(nil),       // 32: sketchmon.row.v1.TableRequest
+	(*rowpb.SubmitResponse)(nil),     // 33: sketchmon.row.v1.SubmitResponse
+	(*rowpb.Table)(nil),              // 34: sketchmon.row.v1.Table
 }
 var file_ingestpb_ingest_proto_depIdxs = []int32{
 	3,  // 0: sketchmon.ingest.v1.EdgeMessage.hint:type_name -> sketchmon.ingest.v1.LoadHint
@@ -1872,41 +1916,46 @@ var file_ingestpb_ingest_proto_depIdxs = []int32{
 	23, // 2: sketchmon.ingest.v1.EdgeMessage.pull_reply:type_name -> sketchmon.query.v1.PullReply
 	24, // 3: sketchmon.ingest.v1.EdgeMessage.standing_reports:type_name -> sketchmon.query.v1.StandingReport
 	2,  // 4: sketchmon.ingest.v1.EdgeMessage.peak_loads:type_name -> sketchmon.ingest.v1.PeakLoad
-	7,  // 5: sketchmon.ingest.v1.CoordinatorMessage.leadership:type_name -> sketchmon.ingest.v1.Leadership
-	8,  // 6: sketchmon.ingest.v1.CoordinatorMessage.acknowledgements:type_name -> sketchmon.ingest.v1.Acknowledgement
-	9,  // 7: sketchmon.ingest.v1.CoordinatorMessage.configuration:type_name -> sketchmon.ingest.v1.Configuration
-	11, // 8: sketchmon.ingest.v1.CoordinatorMessage.clock_reply:type_name -> sketchmon.ingest.v1.ClockReply
-	25, // 9: sketchmon.ingest.v1.CoordinatorMessage.pulls:type_name -> sketchmon.query.v1.PullRequest
-	5,  // 10: sketchmon.ingest.v1.CoordinatorMessage.stored_summary:type_name -> sketchmon.ingest.v1.StoredSummary
-	26, // 11: sketchmon.ingest.v1.CoordinatorMessage.standing_queries:type_name -> sketchmon.query.v1.StandingQueries
-	27, // 12: sketchmon.ingest.v1.CoordinatorMessage.row_plans:type_name -> sketchmon.row.v1.Plans
-	6,  // 13: sketchmon.ingest.v1.StoredSummary.activation:type_name -> sketchmon.ingest.v1.Activation
-	0,  // 14: sketchmon.ingest.v1.Acknowledgement.outcome:type_name -> sketchmon.ingest.v1.Acknowledgement.Outcome
-	6,  // 15: sketchmon.ingest.v1.Acknowledgement.activation:type_name -> sketchmon.ingest.v1.Activation
-	10, // 16: sketchmon.ingest.v1.Configuration.schemas:type_name -> sketchmon.ingest.v1.Schema
-	6,  // 17: sketchmon.ingest.v1.Configuration.activations:type_name -> sketchmon.ingest.v1.Activation
-	15, // 18: sketchmon.ingest.v1.JoinRequest.loads:type_name -> sketchmon.ingest.v1.EpochLoad
-	1,  // 19: sketchmon.ingest.v1.Ingest.Report:input_type -> sketchmon.ingest.v1.EdgeMessage
-	12, // 20: sketchmon.ingest.v1.Ingest.FetchCustomerMap:input_type -> sketchmon.ingest.v1.FetchCustomerMapRequest
-	14, // 21: sketchmon.ingest.v1.Ingest.Join:input_type -> sketchmon.ingest.v1.JoinRequest
-	17, // 22: sketchmon.ingest.v1.Ingest.Leave:input_type -> sketchmon.ingest.v1.LeaveRequest
-	19, // 23: sketchmon.ingest.v1.Ingest.SyncExporters:input_type -> sketchmon.ingest.v1.SyncExportersRequest
-	21, // 24: sketchmon.ingest.v1.Ingest.LookUpAddresses:input_type -> sketchmon.ingest.v1.LookUpAddressesRequest
-	28, // 25: sketchmon.ingest.v1.Ingest.SubmitRows:input_type -> sketchmon.row.v1.SubmitRequest
-	29, // 26: sketchmon.ingest.v1.Ingest.FetchRowTable:input_type -> sketchmon.row.v1.TableRequest
-	4,  // 27: sketchmon.ingest.v1.Ingest.Report:output_type -> sketchmon.ingest.v1.CoordinatorMessage
-	13, // 28: sketchmon.ingest.v1.Ingest.FetchCustomerMap:output_type -> sketchmon.ingest.v1.FetchCustomerMapResponse
-	16, // 29: sketchmon.ingest.v1.Ingest.Join:output_type -> sketchmon.ingest.v1.JoinResponse
-	18, // 30: sketchmon.ingest.v1.Ingest.Leave:output_type -> sketchmon.ingest.v1.LeaveResponse
-	20, // 31: sketchmon.ingest.v1.Ingest.SyncExporters:output_type -> sketchmon.ingest.v1.SyncExportersResponse
-	22, // 32: sketchmon.ingest.v1.Ingest.LookUpAddresses:output_type -> sketchmon.ingest.v1.LookUpAddressesResponse
-	30, // 33: sketchmon.ingest.v1.Ingest.SubmitRows:output_type -> sketchmon.row.v1.SubmitResponse
-	31, // 34: sketchmon.ingest.v1.Ingest.FetchRowTable:output_type -> sketchmon.row.v1.Table
-	27, // [27:35] is the sub-list for method output_type
-	19, // [19:27] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	25, // 5: sketchmon.ingest.v1.EdgeMessage.call:type_name -> sketchmon.ingest.v1.RelayedCall
+	7,  // 6: sketchmon.ingest.v1.CoordinatorMessage.leadership:type_name -> sketchmon.ingest.v1.Leadership
+	8,  // 7: sketchmon.ingest.v1.CoordinatorMessage.acknowledgements:type_name -> sketchmon.ingest.v1.Acknowledgement
+	9,  // 8: sketchmon.ingest.v1.CoordinatorMessage.configuration:type_name -> sketchmon.ingest.v1.Configuration
+	11, // 9: sketchmon.ingest.v1.CoordinatorMessage.clock_reply:type_name -> sketchmon.ingest.v1.ClockReply
+	26, // 10: sketchmon.ingest.v1.CoordinatorMessage.pulls:type_name -> sketchmon.query.v1.PullRequest
+	5,  // 11: sketchmon.ingest.v1.CoordinatorMessage.stored_summary:type_name -> sketchmon.ingest.v1.StoredSummary
+	27, // 12: sketchmon.ingest.v1.CoordinatorMessage.standing_queries:type_name -> sketchmon.query.v1.StandingQueries
+	28, // 13: sketchmon.ingest.v1.CoordinatorMessage.relays:type_name -> sketchmon.ingest.v1.RelayList
+	25, // 14: sketchmon.ingest.v1.CoordinatorMessage.call_replies:type_name -> sketchmon.ingest.v1.RelayedCall
+	29, // 15: sketchmon.ingest.v1.CoordinatorMessage.row_plans:type_name -> sketchmon.row.v1.Plans
+	6,  // 16: sketchmon.ingest.v1.StoredSummary.activation:type_name -> sketchmon.ingest.v1.Activation
+	0,  // 17: sketchmon.ingest.v1.Acknowledgement.outcome:type_name -> sketchmon.ingest.v1.Acknowledgement.Outcome
+	6,  // 18: sketchmon.ingest.v1.Acknowledgement.activation:type_name -> sketchmon.ingest.v1.Activation
+	10, // 19: sketchmon.ingest.v1.Configuration.schemas:type_name -> sketchmon.ingest.v1.Schema
+	6,  // 20: sketchmon.ingest.v1.Configuration.activations:type_name -> sketchmon.ingest.v1.Activation
+	15, // 21: sketchmon.ingest.v1.JoinRequest.loads:type_name -> sketchmon.ingest.v1.EpochLoad
+	1,  // 22: sketchmon.ingest.v1.Ingest.Report:input_type -> sketchmon.ingest.v1.EdgeMessage
+	12, // 23: sketchmon.ingest.v1.Ingest.FetchCustomerMap:input_type -> sketchmon.ingest.v1.FetchCustomerMapRequest
+	14, // 24: sketchmon.ingest.v1.Ingest.Join:input_type -> sketchmon.ingest.v1.JoinRequest
+	17, // 25: sketchmon.ingest.v1.Ingest.Leave:input_type -> sketchmon.ingest.v1.LeaveRequest
+	19, // 26: sketchmon.ingest.v1.Ingest.SyncExporters:input_type -> sketchmon.ingest.v1.SyncExportersRequest
+	21, // 27: sketchmon.ingest.v1.Ingest.LookUpAddresses:input_type -> sketchmon.ingest.v1.LookUpAddressesRequest
+	30, // 28: sketchmon.ingest.v1.Ingest.Relay:input_type -> sketchmon.ingest.v1.RelayBatch
+	31, // 29: sketchmon.ingest.v1.Ingest.SubmitRows:input_type -> sketchmon.row.v1.SubmitRequest
+	32, // 30: sketchmon.ingest.v1.Ingest.FetchRowTable:input_type -> sketchmon.row.v1.TableRequest
+	4,  // 31: sketchmon.ingest.v1.Ingest.Report:output_type -> sketchmon.ingest.v1.CoordinatorMessage
+	13, // 32: sketchmon.ingest.v1.Ingest.FetchCustomerMap:output_type -> sketchmon.ingest.v1.FetchCustomerMapResponse
+	16, // 33: sketchmon.ingest.v1.Ingest.Join:output_type -> sketchmon.ingest.v1.JoinResponse
+	18, // 34: sketchmon.ingest.v1.Ingest.Leave:output_type -> sketchmon.ingest.v1.LeaveResponse
+	20, // 35: sketchmon.ingest.v1.Ingest.SyncExporters:output_type -> sketchmon.ingest.v1.SyncExportersResponse
+	22, // 36: sketchmon.ingest.v1.Ingest.LookUpAddresses:output_type -> sketchmon.ingest.v1.LookUpAddressesResponse
+	30, // 37: sketchmon.ingest.v1.Ingest.Relay:output_type -> sketchmon.ingest.v1.RelayBatch
+	33, // 38: sketchmon.ingest.v1.Ingest.SubmitRows:output_type -> sketchmon.row.v1.SubmitResponse
+	34, // 39: sketchmon.ingest.v1.Ingest.FetchRowTable:output_type -> sketchmon.row.v1.Table
+	31, // [31:40] is the sub-list for method output_type
+	22, // [22:31] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_ingestpb_ingest_proto_init() }
@@ -1914,7 +1963,9 @@ func file_ingestpb_ingest_proto_init() {
 	if File_ingestpb_ingest_proto != nil {
 		return
 	}
+	file_ingestpb_relay_proto_init()
 	file_ingestpb_ingest_proto_msgTypes[0].OneofWrappers = []any{}
+	file_ingestpb_ingest_proto_msgTypes[7].OneofWrappers = []any{}
 	file_ingestpb_ingest_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

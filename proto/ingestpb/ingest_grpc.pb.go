@@ -26,6 +26,7 @@ const (
 	Ingest_Leave_FullMethodName            = "/sketchmon.ingest.v1.Ingest/Leave"
 	Ingest_SyncExporters_FullMethodName    = "/sketchmon.ingest.v1.Ingest/SyncExporters"
 	Ingest_LookUpAddresses_FullMethodName  = "/sketchmon.ingest.v1.Ingest/LookUpAddresses"
+	Ingest_Relay_FullMethodName            = "/sketchmon.ingest.v1.Ingest/Relay"
 	Ingest_SubmitRows_FullMethodName       = "/sketchmon.ingest.v1.Ingest/SubmitRows"
 	Ingest_FetchRowTable_FullMethodName    = "/sketchmon.ingest.v1.Ingest/FetchRowTable"
 )
@@ -54,6 +55,9 @@ type IngestClient interface {
 	SyncExporters(ctx context.Context, in *SyncExportersRequest, opts ...grpc.CallOption) (*SyncExportersResponse, error)
 	// LookUpAddresses returns the ingest addresses of the edge's shard. A coordinator of any shard serves it.
 	LookUpAddresses(ctx context.Context, in *LookUpAddressesRequest, opts ...grpc.CallOption) (*LookUpAddressesResponse, error)
+	// Relay carries the calls of Report of one region's edges. It and FetchCustomerMap take a relay's
+	// credential, as the metadata "relay-name" and "relay-token".
+	Relay(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[RelayBatch, RelayBatch], error)
 	// SubmitRows returns once the sample rows are stored, which takes up to an epoch. Only a leader serves it.
 	SubmitRows(ctx context.Context, in *rowpb.SubmitRequest, opts ...grpc.CallOption) (*rowpb.SubmitResponse, error)
 	// FetchRowTable returns the table that a leader's row_plans name.
@@ -140,6 +144,19 @@ func (c *ingestClient) LookUpAddresses(ctx context.Context, in *LookUpAddressesR
 	return out, nil
 }
 
+func (c *ingestClient) Relay(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[RelayBatch, RelayBatch], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Ingest_ServiceDesc.Streams[2], Ingest_Relay_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[RelayBatch, RelayBatch]{ClientStream: stream}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Ingest_RelayClient = grpc.BidiStreamingClient[RelayBatch, RelayBatch]
+
 func (c *ingestClient) SubmitRows(ctx context.Context, in *rowpb.SubmitRequest, opts ...grpc.CallOption) (*rowpb.SubmitResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(rowpb.SubmitResponse)
@@ -184,6 +201,9 @@ type IngestServer interface {
 	SyncExporters(context.Context, *SyncExportersRequest) (*SyncExportersResponse, error)
 	// LookUpAddresses returns the ingest addresses of the edge's shard. A coordinator of any shard serves it.
 	LookUpAddresses(context.Context, *LookUpAddressesRequest) (*LookUpAddressesResponse, error)
+	// Relay carries the calls of Report of one region's edges. It and FetchCustomerMap take a relay's
+	// credential, as the metadata "relay-name" and "relay-token".
+	Relay(grpc.BidiStreamingServer[RelayBatch, RelayBatch]) error
 	// SubmitRows returns once the sample rows are stored, which takes up to an epoch. Only a leader serves it.
 	SubmitRows(context.Context, *rowpb.SubmitRequest) (*rowpb.SubmitResponse, error)
 	// FetchRowTable returns the table that a leader's row_plans name.
@@ -215,6 +235,9 @@ func (UnimplementedIngestServer) SyncExporters(context.Context, *SyncExportersRe
 }
 func (UnimplementedIngestServer) LookUpAddresses(context.Context, *LookUpAddressesRequest) (*LookUpAddressesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method LookUpAddresses not implemented")
+}
+func (UnimplementedIngestServer) Relay(grpc.BidiStreamingServer[RelayBatch, RelayBatch]) error {
+	return status.Error(codes.Unimplemented, "method Relay not implemented")
 }
 func (UnimplementedIngestServer) SubmitRows(context.Context, *rowpb.SubmitRequest) (*rowpb.SubmitResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method SubmitRows not implemented")
@@ -333,6 +356,13 @@ func _Ingest_LookUpAddresses_Handler(srv interface{}, ctx context.Context, dec f
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Ingest_Relay_Handler(srv interface{}, stream grpc.ServerStream) error {
+	return srv.(IngestServer).Relay(&grpc.GenericServerStream[RelayBatch, RelayBatch]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Ingest_RelayServer = grpc.BidiStreamingServer[RelayBatch, RelayBatch]
+
 func _Ingest_SubmitRows_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(rowpb.SubmitRequest)
 	if err := dec(in); err != nil {
@@ -412,6 +442,12 @@ var Ingest_ServiceDesc = grpc.ServiceDesc{
 			StreamName:    "FetchCustomerMap",
 			Handler:       _Ingest_FetchCustomerMap_Handler,
 			ServerStreams: true,
+		},
+		{
+			StreamName:    "Relay",
+			Handler:       _Ingest_Relay_Handler,
+			ServerStreams: true,
+			ClientStreams: true,
 		},
 	},
 	Metadata: "ingestpb/ingest.proto",

@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -13,13 +14,19 @@ import (
 // activityTimeout exceeds the time between two summaries of an edge. A dead connection lasts much longer.
 const activityTimeout = traffic.EpochDuration * 3 / 2
 
-// processStart is the origin of session.messageTime, on the monotonic clock.
+// processStart is the origin of activity.messageTime, on the monotonic clock.
 var processStart = time.Now()
 
-func (s *session) recordMessage() { s.messageTime.Store(int64(time.Since(processStart))) }
+// activity tells whether a stream's client is alive. It is safe for concurrent use.
+type activity struct {
+	// messageTime is when the last message arrived, as a time.Duration since processStart.
+	messageTime atomic.Int64
+}
 
-func (s *session) isActive() bool {
-	return time.Since(processStart)-time.Duration(s.messageTime.Load()) < activityTimeout
+func (a *activity) recordMessage() { a.messageTime.Store(int64(time.Since(processStart))) }
+
+func (a *activity) isActive() bool {
+	return time.Since(processStart)-time.Duration(a.messageTime.Load()) < activityTimeout
 }
 
 // CountActiveEdges returns the number of this shard's edges that have sent a message within activityTimeout.
@@ -41,7 +48,7 @@ func (s *Server) CloseInactiveStreams() {
 	for _, sessions := range s.sessions {
 		for _, session := range sessions {
 			if !session.isActive() {
-				session.stream.End(status.Errorf(codes.Unavailable, "the edge has sent no message for %s", activityTimeout))
+				session.end(status.Errorf(codes.Unavailable, "the edge has sent no message for %s", activityTimeout))
 			}
 		}
 	}

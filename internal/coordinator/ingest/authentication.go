@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"strconv"
@@ -53,8 +54,12 @@ func (s *Server) describeRemoval(edge *catalog.Edge) string {
 	return credential.FormatRemoval(s.config.Now().Sub(endEpoch.Start()))
 }
 
-// authenticateEdge returns the edge whose credential is in the metadata of ctx. It may be another shard's.
+// authenticateEdge returns the edge whose credential is in the metadata of ctx, or whose channel has brought the call. It may be another shard's.
 func (s *Server) authenticateEdge(ctx context.Context) (*catalog.Edge, error) {
+	if edge, isRelayed := ctx.Value(relayedEdgeKey{}).(*catalog.Edge); isRelayed {
+		current := s.config.Store.State().Catalog
+		return cmp.Or(current.Edge(edge.ID), edge), s.checkRevocation(current, edge)
+	}
 	ids := metadata.ValueFromIncomingContext(ctx, credential.EdgeIDMetadataKey)
 	tokens := metadata.ValueFromIncomingContext(ctx, credential.TokenMetadataKey)
 	if len(ids) != 1 || len(tokens) != 1 {

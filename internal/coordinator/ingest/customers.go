@@ -7,11 +7,13 @@ import (
 	"sync"
 
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	"github.com/rivermark/sketchmon/internal/catalog"
 	"github.com/rivermark/sketchmon/internal/coordinator/edgerpc"
 	"github.com/rivermark/sketchmon/internal/coordinator/store"
+	"github.com/rivermark/sketchmon/internal/setup/credential"
 	"github.com/rivermark/sketchmon/proto/ingestpb"
 )
 
@@ -57,9 +59,19 @@ func (s *Server) selectMapDigest(customers catalog.CustomerMap) uint64 {
 	return customers.Digest
 }
 
+// authenticateEdgeOrRelay returns a function that fails once a catalog no longer accepts the credential in ctx.
+func (s *Server) authenticateEdgeOrRelay(ctx context.Context) (checkRevocation func(*catalog.Catalog) error, _ error) {
+	if len(metadata.ValueFromIncomingContext(ctx, credential.RelayNameMetadataKey)) > 0 {
+		relay, err := s.authenticateRelay(ctx)
+		return func(current *catalog.Catalog) error { return checkRelayRevocation(current, relay) }, err
+	}
+	edge, err := s.authenticateEdge(ctx)
+	return func(current *catalog.Catalog) error { return s.checkRevocation(current, edge) }, err
+}
+
 // sendCustomerMap serves the method FetchCustomerMap.
 func (s *Server) sendCustomerMap(ctx context.Context, request *ingestpb.FetchCustomerMapRequest, stream *edgerpc.Stream) error {
-	edge, err := s.authenticateEdge(ctx)
+	checkRevocation, err := s.authenticateEdgeOrRelay(ctx)
 	if err != nil {
 		return err
 	}
@@ -74,7 +86,7 @@ func (s *Server) sendCustomerMap(ctx context.Context, request *ingestpb.FetchCus
 		return err
 	}
 	for chunk := range slices.Chunk(encoded, customerMapChunkBytes) {
-		if err := s.checkRevocation(s.config.Store.State().Catalog, edge); err != nil {
+		if err := checkRevocation(s.config.Store.State().Catalog); err != nil {
 			return err
 		}
 		if err := stream.Send(&ingestpb.FetchCustomerMapResponse{Chunk: chunk}); err != nil {

@@ -8,18 +8,21 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/rivermark/sketchmon/internal/coordinator/phase"
+	"github.com/rivermark/sketchmon/internal/network"
 	"github.com/rivermark/sketchmon/proto/ingestpb"
 )
 
 type metrics struct {
-	receivedBytes, sentBytes prometheus.Counter
-	hints                    prometheus.Counter
-	refusedCredentials       prometheus.Counter
-	outcomes                 map[ingestpb.Acknowledgement_Outcome]prometheus.Counter
-	beforeEnrollment         prometheus.Counter
-	sent, validated          phase.Timer
-	queuedBytes              *prometheus.GaugeVec
-	commitSeconds            *prometheus.HistogramVec
+	receivedBytes, sentBytes        prometheus.Counter
+	hints                           prometheus.Counter
+	refusedCredentials              prometheus.Counter
+	outcomes                        map[ingestpb.Acknowledgement_Outcome]prometheus.Counter
+	bundledSummaries                prometheus.Counter
+	acceptedBundles, refusedBundles prometheus.Counter
+	beforeEnrollment                prometheus.Counter
+	sent, validated                 phase.Timer
+	queuedBytes                     *prometheus.GaugeVec
+	commitSeconds                   *prometheus.HistogramVec
 }
 
 type queueMetrics struct {
@@ -33,8 +36,8 @@ func newMetrics(registerer prometheus.Registerer, server *Server) *metrics {
 		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 	}
 	m := &metrics{
-		receivedBytes:      newCounter("received_bytes_total", "TCP payload bytes received from edges, including TLS and gRPC framing."),
-		sentBytes:          newCounter("sent_bytes_total", "TCP payload bytes sent to edges, including TLS and gRPC framing."),
+		receivedBytes:      newCounter("received_bytes_total", "TCP payload bytes received from edges and relays, including TLS and gRPC framing."),
+		sentBytes:          newCounter("sent_bytes_total", "TCP payload bytes sent to edges and relays, including TLS and gRPC framing."),
 		hints:              newCounter("hints_total", "Load hints received."),
 		refusedCredentials: newCounter("refused_credentials_total", "Calls with a missing, wrong or revoked credential."),
 		outcomes:           map[ingestpb.Acknowledgement_Outcome]prometheus.Counter{},
@@ -53,6 +56,18 @@ func newMetrics(registerer prometheus.Registerer, server *Server) *metrics {
 		m.outcomes[outcome] = outcomes.WithLabelValues(strings.ToLower(strings.TrimPrefix(outcome.String(), "OUTCOME_")))
 	}
 	m.beforeEnrollment = outcomes.WithLabelValues("before_enrollment")
+	m.bundledSummaries = newCounter("bundled_summaries_total", "Summaries that were answered as members of a relay's bundle.")
+	bundles := factory.NewCounterVec(prometheus.CounterOpts{Name: "bundles_total", Help: "Relays' bundles answered, by outcome: accepted or refused."}, []string{"outcome"})
+	m.acceptedBundles, m.refusedBundles = bundles.WithLabelValues("accepted"), bundles.WithLabelValues("refused")
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "disconnected_relays", Help: "Relays of the shard's regions that have no working stream."},
+		func() float64 { return float64(server.countDisconnectedRelays()) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "relayed_edges", Help: "Streams of edges that a relay carries."},
+		func() (edgeCount float64) {
+			for _, count := range server.CountRelayedEdges() {
+				edgeCount += float64(count)
+			}
+			return edgeCount
+		})
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "connected_edges", Help: "Edges with an open stream."},
 		func() float64 { return float64(server.ConnectedEdgeCount()) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "backlog_summaries", Help: "Summaries that connected edges have yet to backfill."},
@@ -75,22 +90,5 @@ func (l countingListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return countingConn{connection, l.metrics}, nil
-}
-
-type countingConn struct {
-	net.Conn
-	metrics *metrics
-}
-
-func (c countingConn) Read(buffer []byte) (int, error) {
-	size, err := c.Conn.Read(buffer)
-	c.metrics.receivedBytes.Add(float64(size))
-	return size, err
-}
-
-func (c countingConn) Write(data []byte) (int, error) {
-	size, err := c.Conn.Write(data)
-	c.metrics.sentBytes.Add(float64(size))
-	return size, err
+	return network.CountingConn{Conn: connection, ReceivedBytes: l.metrics.receivedBytes, SentBytes: l.metrics.sentBytes}, nil
 }

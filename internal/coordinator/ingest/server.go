@@ -23,6 +23,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/coordinator/edgerpc"
 	"github.com/rivermark/sketchmon/internal/coordinator/replica"
 	"github.com/rivermark/sketchmon/internal/coordinator/store"
+	"github.com/rivermark/sketchmon/internal/relaylink"
 	"github.com/rivermark/sketchmon/internal/stats/summary"
 	"github.com/rivermark/sketchmon/internal/traffic"
 	"github.com/rivermark/sketchmon/proto/ingestpb"
@@ -94,14 +95,15 @@ type Server struct {
 	Relay    *Relay
 	Backfill *backfill.Scheduler
 
-	config       Config
-	metrics      *metrics
-	admission    admission
-	sends        sendQueue
-	customerMaps customerMapCache
-	unknownEdges recentCallers[unknownEdge]
-	ignoredJoins recentCallers[ignoredJoin]
-	refusalLog   rate.Sometimes
+	config         Config
+	metrics        *metrics
+	admission      admission
+	sends          sendQueue
+	customerMaps   customerMapCache
+	unknownEdges   recentCallers[unknownEdge]
+	ignoredJoins   recentCallers[ignoredJoin]
+	refusalLog     rate.Sometimes
+	relayedMethods map[string]relayedMethod
 	// forwardSlots has an element for each summary that is on its way to another shard.
 	forwardSlots chan struct{}
 	// forwarders counts the goroutines that forward summaries, which outlive their sessions.
@@ -114,6 +116,7 @@ type Server struct {
 	configuration *ingestpb.Configuration
 	// guestCount is the number of edges in sessions that report to another shard.
 	guestCount int
+	siteRelays siteRelays
 }
 
 // NewServer returns a server that does nothing until Serve.
@@ -122,6 +125,7 @@ func NewServer(config Config) *Server {
 	s := &Server{config: config, sessions: map[traffic.EdgeID][]*session{}, leadership: &ingestpb.Leadership{}, Backfill: backfill.NewScheduler()}
 	s.forwardSlots = make(chan struct{}, maxForwardedCount)
 	s.Relay = newRelay(s)
+	s.relayedMethods = s.listRelayedMethods()
 	s.refusalLog.Interval = time.Second
 	s.metrics = newMetrics(config.Registerer, s)
 	s.admission.config = &s.config
@@ -147,6 +151,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	workers.Go(func() { s.followReplica(ctx) })
 	return edgerpc.Serve(ctx, countingListener{limitListener(listener), s.metrics}, s.config.TLS, map[string]edgerpc.Method{
 		ingestpb.Ingest_Report_FullMethodName:           {MaxMessageBytes: maxMessageBytes, Open: s.openSession},
+		ingestpb.Ingest_Relay_FullMethodName:            {MaxMessageBytes: relaylink.MaxBatchBytes, Open: s.openRelayStream},
 		ingestpb.Ingest_FetchCustomerMap_FullMethodName: edgerpc.NewServerStreamingMethod(s.sendCustomerMap),
 		ingestpb.Ingest_Join_FullMethodName:             edgerpc.NewUnaryMethod(refuseOnCopy(s.config.Log, s.Join)),
 		ingestpb.Ingest_Leave_FullMethodName:            edgerpc.NewUnaryMethod(refuseOnCopy(s.config.Log, s.Leave)),
@@ -169,6 +174,7 @@ func (s *Server) followReplica(ctx context.Context) {
 		if addresses := s.config.ListAddresses(); state.Catalog != announced || !slices.Equal(addresses, s.configuration.GetCoordinatorAddresses()) ||
 			state.IsRosterUnconfirmed() != s.configuration.GetIsUnconfirmed() {
 			s.announceCatalog(state, addresses, announced.Version())
+			s.announceRelays(state.Catalog, announced.Version())
 			// A move empties the list of edits. The effects of other changes can wait for routeTimer.
 			if _, isListed := state.Catalog.ListEditedEdges(announced.Version()); !isListed {
 				s.updateRoutes()
@@ -225,7 +231,7 @@ func (s *Server) announceCatalog(state *store.State, addresses []string, announc
 	for _, id := range ids {
 		for _, session := range s.sessions[id] {
 			if err := s.checkRevocation(current, session.authenticated); err != nil {
-				session.stream.End(err)
+				session.end(err)
 			} else if shouldSend {
 				session.sendInTurn(func(message *ingestpb.CoordinatorMessage) { s.setConfiguration(message, session) })
 			}
@@ -284,12 +290,16 @@ func (s *Server) addSession(added *session) {
 		s.guestCount += added.route.countGuests()
 	}
 	if len(sessions) == maxStreamsPerEdge {
-		sessions[0].stream.End(status.Errorf(codes.ResourceExhausted, "edge %d has opened %d newer streams", added.edge, maxStreamsPerEdge))
+		sessions[0].end(status.Errorf(codes.ResourceExhausted, "edge %d has opened %d newer streams", added.edge, maxStreamsPerEdge))
 		sessions = slices.Delete(sessions, 0, 1)
 	}
 	s.sessions[added.edge] = append(sessions, added)
+	// Nothing sends yet, so the edge gets these together with the leadership.
 	if setQueries := s.Relay.selectQueries(added); setQueries != nil {
 		added.updateUnsent(setQueries)
+	}
+	if setRelays := s.selectRelays(s.config.Store.State().Catalog, added); setRelays != nil {
+		added.updateUnsent(setRelays)
 	}
 	s.sendInitialState(added, nil)
 }

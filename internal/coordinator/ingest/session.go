@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"sync"
-	"sync/atomic"
 
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc/codes"
@@ -35,22 +34,24 @@ const (
 // summaryField is the number of EdgeMessage.summary.
 const summaryField = 1
 
-// session is one call of Report. It implements edgerpc.Receiver.
+// session is one call of Report, or a relay's channel that stands for one. It implements edgerpc.Receiver.
 type session struct {
 	server *Server
-	stream *edgerpc.Stream
-	edge   traffic.EdgeID
+	// Exactly one of stream and channel is set.
+	stream  *edgerpc.Stream
+	channel *relayChannel
+	edge    traffic.EdgeID
 	// authenticated is the record of the edge when the stream was opened.
 	authenticated *catalog.Edge
 	// The limiters are used by Receive only.
 	messageLimiter, liveLimiter *rate.Limiter
 	credit                      backfill.Account
 	pulls                       sessionPulls
-	// messageTime is when the last message arrived, as a time.Duration since processStart.
-	messageTime atomic.Int64
+	activity
 	// route is protected by Server.mutex.
 	route route
-	// sentQueries is protected by Server.mutex.
+	// sentRelays and sentQueries are protected by Server.mutex.
+	sentRelays            *ingestpb.RelayList
 	sentQueries           querySelection
 	countsStandingQueries bool
 
@@ -63,11 +64,22 @@ type session struct {
 	isScheduled, isSending bool
 }
 
+// end ends the session with the status of err. It never blocks, and is safe for concurrent use.
+func (s *session) end(err error) {
+	if s.channel != nil {
+		s.channel.End(err)
+	} else {
+		s.stream.End(err)
+	}
+}
+
 // sendNow adds fields to the next message, and sends it on a new goroutine.
 func (s *session) sendNow(setFields func(*ingestpb.CoordinatorMessage)) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.updateUnsent(setFields); !s.isSending {
+	if s.updateUnsent(setFields); s.channel != nil {
+		s.channel.scheduleSend(true)
+	} else if !s.isSending {
 		s.isScheduled = true
 		go s.sendUnsent()
 	}
@@ -77,7 +89,9 @@ func (s *session) sendNow(setFields func(*ingestpb.CoordinatorMessage)) {
 func (s *session) sendInTurn(setFields func(*ingestpb.CoordinatorMessage)) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.updateUnsent(setFields); !s.isSending && !s.isScheduled {
+	if s.updateUnsent(setFields); s.channel != nil {
+		s.channel.scheduleSend(false)
+	} else if !s.isSending && !s.isScheduled {
 		s.isScheduled = true
 		s.server.sends.push(s)
 	}
@@ -90,8 +104,16 @@ func (s *session) updateUnsent(setFields func(*ingestpb.CoordinatorMessage)) {
 	}
 	setFields(s.unsent)
 	if len(s.unsent.Acknowledgements) > maxUnsentAcknowledgements {
-		s.stream.End(status.Errorf(codes.ResourceExhausted, "the edge has left %d acknowledgements unread", maxUnsentAcknowledgements))
+		s.end(status.Errorf(codes.ResourceExhausted, "the edge has left %d acknowledgements unread", maxUnsentAcknowledgements))
 	}
+}
+
+// takeUnsent returns the next message, which must exist. s.mutex must be held.
+func (s *session) takeUnsent() *ingestpb.CoordinatorMessage {
+	message := s.unsent
+	s.unsent = nil
+	s.attachRowPlans(message)
+	return message
 }
 
 // sendUnsent returns at once if another goroutine is sending, since that continues until nothing is unsent.
@@ -99,15 +121,28 @@ func (s *session) sendUnsent() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for s.isScheduled = false; s.unsent != nil && !s.isSending; s.isSending = false {
-		message := s.unsent
-		s.attachRowPlans(message)
-		s.unsent, s.isSending = nil, true
+		message := s.takeUnsent()
+		s.isSending = true
 		s.mutex.Unlock()
 		if err := s.stream.Send(message); err != nil {
 			s.stream.End(err)
 		}
 		s.mutex.Lock()
 	}
+}
+
+// newSession returns a session that lacks its stream or channel.
+func (s *Server) newSession(edge *catalog.Edge) *session {
+	session := &session{
+		server:         s,
+		edge:           edge.ID,
+		authenticated:  edge,
+		messageLimiter: rate.NewLimiter(messagesPerSecond, messageBurst),
+		liveLimiter:    rate.NewLimiter(liveSummariesPerSecond, liveSummaryBurst),
+	}
+	session.credit.SendCredits = session.sendCredits
+	session.recordMessage()
+	return session
 }
 
 // openSession serves the method Report.
@@ -119,19 +154,11 @@ func (s *Server) openSession(ctx context.Context, stream *edgerpc.Stream) (edger
 	if err != nil {
 		return nil, err
 	}
-	session := &session{
-		server:         s,
-		stream:         stream,
-		edge:           edge.ID,
-		authenticated:  edge,
-		messageLimiter: rate.NewLimiter(messagesPerSecond, messageBurst),
-		liveLimiter:    rate.NewLimiter(liveSummariesPerSecond, liveSummaryBurst),
-	}
+	session := s.newSession(edge)
+	session.stream = stream
 	if values := metadata.ValueFromIncomingContext(ctx, credential.PullsMetadataKey); len(values) > 0 {
 		session.pulls.isSupported, session.countsStandingQueries = true, values[0] >= credential.StandingPullsValue
 	}
-	session.credit.SendCredits = session.sendCredits
-	session.recordMessage()
 	s.addSession(session)
 	// A revocation between the first check and addSession would have missed the session.
 	if err := s.checkRevocation(s.config.Store.State().Catalog, edge); err != nil {
@@ -166,6 +193,17 @@ func decodeEdgeMessage(encoded []byte) (*ingestpb.EdgeMessage, error) {
 	return message, proto.UnmarshalOptions{Merge: true}.Unmarshal(encoded, message)
 }
 
+// limitMessageRate waits until a stream may send. On a relay's stream that would delay the other edges, so it fails instead.
+func (s *session) limitMessageRate() error {
+	if s.channel == nil {
+		return s.messageLimiter.Wait(s.stream.Context())
+	}
+	if !s.messageLimiter.Allow() {
+		return status.Errorf(codes.ResourceExhausted, "the edge exceeds %d messages a second", messagesPerSecond)
+	}
+	return nil
+}
+
 // handleMessage rate-limits every message that was not requested by a credit or a pull.
 func (s *Server) handleMessage(session *session, message *ingestpb.EdgeMessage) error {
 	session.recordMessage()
@@ -173,7 +211,7 @@ func (s *Server) handleMessage(session *session, message *ingestpb.EdgeMessage) 
 	// A requested reply does not count, so that pulls never make a summary wait.
 	isRequested := message.GetPullReply() != nil && session.pulls.deliver(message.GetPullReply())
 	if !hasCredit && !isRequested {
-		if err := session.messageLimiter.Wait(session.stream.Context()); err != nil {
+		if err := session.limitMessageRate(); err != nil {
 			return err
 		}
 	}
@@ -197,6 +235,9 @@ func (s *Server) handleMessage(session *session, message *ingestpb.EdgeMessage) 
 	}
 	if reports := message.GetStandingReports(); len(reports) > 0 {
 		s.Relay.appendReports(session, reports)
+	}
+	if call := message.GetCall(); call != nil && session.channel != nil {
+		session.channel.startCall(call)
 	}
 	if message.BacklogCount != nil {
 		s.Backfill.RequestCredits(&session.credit, int(message.GetBacklogCount()))

@@ -39,6 +39,8 @@ type delivery struct {
 	// requestedCount is the credits that the leader still owes for the last backlog_count.
 	requestedCount int
 	hints          [traffic.DirectionCount]*ingestpb.LoadHint
+	// fedEpoch is that of the last feed, or 0.
+	fedEpoch traffic.Epoch
 	// reportCursor is that of the last report of Uplink.reports that was sent.
 	reportCursor uint64
 	// overdueAt is when the live summary in flight becomes overdue, or zero.
@@ -100,6 +102,12 @@ func addJitter(mean time.Duration) time.Duration { return mean/2 + rand.N(mean) 
 // An unknown outcome counts as a retry, so the summary stays spooled. u.mutex must not be held.
 func (u *Uplink) handleAcknowledgement(l *link, acknowledgement *ingestpb.Acknowledgement) {
 	epoch := traffic.Epoch(acknowledgement.GetEpoch())
+	if digest := acknowledgement.Digest; digest != nil {
+		// buildMessage reports a summary that cannot be read.
+		if data, _ := u.config.Spool.Read(epoch); len(data) == 0 || xxhash.Sum64(data) != *digest {
+			return
+		}
+	}
 	outcome := acknowledgement.GetOutcome()
 	outcomeName := strings.ToLower(strings.TrimPrefix(outcome.String(), "OUTCOME_"))
 	u.config.Metrics.acknowledgements.WithLabelValues(outcomeName).Inc()
@@ -131,6 +139,9 @@ func (u *Uplink) handleAcknowledgement(l *link, acknowledgement *ingestpb.Acknow
 
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
+	if feed := u.relays.feed; feed != nil && feed.Epoch == epoch && delay == 0 {
+		u.relays.feed = nil
+	}
 	if l != u.leader {
 		return
 	}
@@ -144,16 +155,13 @@ func (u *Uplink) handleAcknowledgement(l *link, acknowledgement *ingestpb.Acknow
 // handleStoredSummary acknowledges the pending summary that has the digest of stored. One with other
 // bytes is still sent, so that the shard detects the conflict. u.mutex must not be held.
 func (u *Uplink) handleStoredSummary(l *link, stored *ingestpb.StoredSummary) {
-	// buildMessage reports a summary that cannot be read.
-	if data, _ := u.config.Spool.Read(traffic.Epoch(stored.GetEpoch())); len(data) > 0 && xxhash.Sum64(data) == stored.GetDigest() {
-		u.handleAcknowledgement(l, &ingestpb.Acknowledgement{
-			Epoch: stored.GetEpoch(), Outcome: ingestpb.Acknowledgement_OUTCOME_DUPLICATE, Activation: stored.GetActivation(),
-		})
-	}
+	u.handleAcknowledgement(l, &ingestpb.Acknowledgement{
+		Epoch: stored.GetEpoch(), Outcome: ingestpb.Acknowledgement_OUTCOME_DUPLICATE, Activation: stored.GetActivation(), Digest: new(stored.GetDigest()),
+	})
 }
 
-// buildMessage returns what l should send now, or nil, and when to call it again.
-func (u *Uplink) buildMessage(l *link) (message *ingestpb.EdgeMessage, wakeAt time.Time) {
+// buildMessage returns what l should send now, of which either may be nil, and when to call it again.
+func (u *Uplink) buildMessage(l *link) (message *ingestpb.EdgeMessage, feed *Feed, wakeAt time.Time) {
 	message = &ingestpb.EdgeMessage{}
 	u.mutex.Lock()
 	now := time.Now()
@@ -171,7 +179,7 @@ func (u *Uplink) buildMessage(l *link) (message *ingestpb.EdgeMessage, wakeAt ti
 		clear(u.delivery.hints[:])
 		liveEpoch := traffic.EpochAt(u.config.Now()) - 1
 		epoch, isSelected = u.delivery.selectSummary(u.config.Spool.ListSendableEpochs(), liveEpoch, message, &wakeAt)
-		if isSelected && epoch == liveEpoch && l.clock.roundTrip >= minTrailerRoundTrip {
+		if isSelected && epoch == liveEpoch && l.relayed == nil && l.clock.roundTrip >= minTrailerRoundTrip {
 			u.delivery.trailerAt = now.Add(l.clock.roundTrip / 8) // TCP allows a quarter for reordering anyway.
 		} else if isTrailerDue = !u.delivery.trailerAt.IsZero() && !now.Before(u.delivery.trailerAt); isTrailerDue {
 			u.delivery.trailerAt = time.Time{}
@@ -201,11 +209,15 @@ func (u *Uplink) buildMessage(l *link) (message *ingestpb.EdgeMessage, wakeAt ti
 			_ = u.config.Spool.Resolve(epoch) // on failure, the next start reaches the same result
 		} else if err != nil {
 			u.config.Logger.Error("the summary stays in the spool until it can be read", "error", err)
+		} else if !message.IsBackfill && !message.IsRefill {
+			if feed = u.selectFeed(l, epoch, message.Summary); feed != nil {
+				message.Summary = nil
+			}
 		}
 		wakeAt = now
 	}
 	if !isTrailerDue && proto.Size(message) == 0 {
-		return nil, wakeAt
+		return nil, feed, wakeAt
 	}
-	return message, wakeAt
+	return message, feed, wakeAt
 }

@@ -27,17 +27,24 @@ const (
 
 var errSilent = errors.New("no reply within " + silenceTimeout.String())
 
-// link is the stream to one coordinator. Uplink.mutex protects streamState.
+// link is the stream to one coordinator. Uplink.mutex protects route and streamState.
 type link struct {
 	address string
-	cancel  context.CancelFunc
-	wakeup  chan struct{}
+	// ctx ends when the link is removed.
+	ctx    context.Context
+	cancel context.CancelFunc
+	wakeup chan struct{}
+	route  linkRoute
 	streamState
 }
 
 // streamState is reset when a stream ends.
 type streamState struct {
-	connection *grpc.ClientConn
+	// connection takes the other calls to the coordinator. It is relayed if that is not nil.
+	connection grpc.ClientConnInterface
+	relayed    *relayStream
+	endStream  context.CancelCauseFunc
+	relayList  *ingestpb.RelayList
 	leadership *ingestpb.Leadership
 	// announcedAddresses are the last that the coordinator has sent as a follower.
 	announcedAddresses []string
@@ -108,13 +115,18 @@ func (l *link) recordClock(reply *ingestpb.ClockReply) {
 	}
 }
 
-// runStream opens one connection and serves it until it fails.
+// reportStream is a call of Report, or a relayStream.
+type reportStream interface {
+	Send(*ingestpb.EdgeMessage) error
+	Recv() (*ingestpb.CoordinatorMessage, error)
+}
+
+// runStream opens one connection to the coordinator and serves it until it fails.
 func (u *Uplink) runStream(ctx context.Context, l *link) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	// The watchdog is a timer, because Send blocks while the peer's window is full.
-	watchdog := time.AfterFunc(silenceTimeout, func() { cancel(errSilent) })
-	defer watchdog.Stop()
+	dialTimer := time.AfterFunc(silenceTimeout, func() { cancel(errSilent) })
+	defer dialTimer.Stop()
 	socket, err := u.config.Dial(ctx, l.address)
 	if err != nil {
 		return err
@@ -129,10 +141,20 @@ func (u *Uplink) runStream(ctx context.Context, l *link) error {
 	if err != nil {
 		return err
 	}
+	dialTimer.Stop()
+	return u.exchangeMessages(ctx, cancel, l, stream, connection)
+}
+
+// exchangeMessages serves stream until it fails. cancel ends ctx, and with it stream.
+func (u *Uplink) exchangeMessages(ctx context.Context, cancel context.CancelCauseFunc, l *link, stream reportStream, connection grpc.ClientConnInterface) error {
+	// The watchdog is a timer, because Send blocks while the peer's window is full.
+	watchdog := time.AfterFunc(silenceTimeout, func() { cancel(errSilent) })
+	defer watchdog.Stop()
 	u.config.Metrics.streams.Inc()
 	defer u.config.Metrics.streams.Dec()
 	u.mutex.Lock()
-	l.connection = connection
+	l.connection, l.endStream = connection, cancel
+	l.relayed, _ = stream.(*relayStream)
 	u.mutex.Unlock()
 
 	receiverDone := make(chan struct{})
@@ -171,12 +193,12 @@ func (u *Uplink) attachPeakLoads(l *link, message *ingestpb.EdgeMessage) *ingest
 }
 
 // sendMessages returns when the stream has failed; Recv reports the cause.
-func (u *Uplink) sendMessages(ctx context.Context, l *link, stream ingestpb.Ingest_ReportClient, watchdog *time.Timer) {
+func (u *Uplink) sendMessages(ctx context.Context, l *link, stream reportStream, watchdog *time.Timer) {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for {
 		u.releaseSummaries(l)
-		message, wakeAt := u.buildMessage(l)
+		message, feed, wakeAt := u.buildMessage(l)
 		message = u.attachPeakLoads(l, message)
 		u.mutex.Lock()
 		if l.awaitingSince.IsZero() {
@@ -185,7 +207,7 @@ func (u *Uplink) sendMessages(ctx context.Context, l *link, stream ingestpb.Inge
 			watchdog.Reset(time.Until(l.awaitingSince.Add(silenceTimeout)))
 		}
 		u.mutex.Unlock()
-		if message != nil && stream.Send(message) != nil {
+		if feed != nil && stream.(*relayStream).sendFeed(feed) != nil || message != nil && stream.Send(message) != nil {
 			return
 		}
 		timer.Reset(time.Until(wakeAt))

@@ -7,9 +7,9 @@ import (
 
 // Metrics may be shared by the uplinks of one process.
 type Metrics struct {
-	streams          prometheus.Gauge
-	sentBytes        prometheus.Counter
-	acknowledgements *prometheus.CounterVec
+	streams, relayedStreams prometheus.Gauge
+	sentBytes               prometheus.Counter
+	acknowledgements        *prometheus.CounterVec
 }
 
 // NewMetrics registers the metrics with registerer, which may be nil.
@@ -19,8 +19,11 @@ func NewMetrics(registerer prometheus.Registerer) *Metrics {
 		streams: factory.NewGauge(prometheus.GaugeOpts{
 			Name: "sketchmon_edge_coordinator_streams", Help: "Open streams to coordinators.",
 		}),
+		relayedStreams: factory.NewGauge(prometheus.GaugeOpts{
+			Name: "sketchmon_edge_relayed_streams", Help: "Those of the open streams that a site relay carries.",
+		}),
 		sentBytes: factory.NewCounter(prometheus.CounterOpts{
-			Name: "sketchmon_edge_sent_bytes_total", Help: "TCP payload bytes sent to coordinators, including TLS and gRPC framing.",
+			Name: "sketchmon_edge_sent_bytes_total", Help: "TCP payload bytes sent to coordinators and relays, including TLS and gRPC framing.",
 		}),
 		acknowledgements: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "sketchmon_edge_acknowledgements_total", Help: "Coordinators' answers to summaries, by outcome.",

@@ -43,12 +43,22 @@ func (u *Uplink) runLink(ctx context.Context, l *link) {
 	var reloadErr error
 	for isReported := false; ; {
 		edge := u.credential.Load().EdgeID
+		if !u.runRelayStreams(l) {
+			wait.Sleep(ctx, addJitter(maxReconnectDelay))
+			if u.waitForDialPhase(ctx, l, func() bool { return u.leader == nil || l.isProbeRequested }); ctx.Err() != nil {
+				return
+			}
+			continue
+		}
 		err := u.runStream(ctx, l)
 		if u.resetStream(l) {
 			delay, isReported = minReconnectDelay, false
 		}
 		if ctx.Err() != nil {
 			return
+		}
+		if errors.Is(err, errRerouted) {
+			continue
 		}
 		if !errors.Is(err, syscall.ECONNREFUSED) {
 			closedSince = time.Now()

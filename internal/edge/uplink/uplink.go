@@ -4,6 +4,7 @@
 package uplink
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"log/slog"
@@ -11,6 +12,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/rivermark/sketchmon/internal/edge/spool"
 	"github.com/rivermark/sketchmon/internal/setup/credential"
@@ -73,6 +76,7 @@ type Uplink struct {
 	credential atomic.Pointer[credential.Credential]
 	// dialPhase is the time after a boundary at which the edge makes the dials that can wait.
 	dialPhase time.Duration
+	relayLog  rate.Sometimes
 	// activations is the last argument of selectRefill, or nil before the first.
 	activations atomic.Pointer[[]*ingestpb.Activation]
 
@@ -82,6 +86,7 @@ type Uplink struct {
 	// addresses is the argument of SetAddresses, or the credential's list.
 	addresses []string
 	lookup    lookupState
+	relays    relayState
 	// leader is the link that announced leadership in the highest term, or nil.
 	leader *link
 	// ledSince is when leader was last set after it had been nil.
@@ -100,6 +105,7 @@ func Start(config Config) (*Uplink, error) {
 	}
 	u := &Uplink{config: config, tlsConfig: tlsConfig, dialPhase: drawDialPhase(), reports: standing.Log{MaxBytes: maxRetainedReportBytes}}
 	u.credential.Store(&config.Credential)
+	u.relayLog.Interval = time.Minute
 	u.ctx, u.cancel = context.WithCancel(context.Background())
 	u.SetAddresses(nil)
 	u.workers.Go(u.runLookups)
@@ -154,7 +160,7 @@ func (u *Uplink) updateLinks() {
 	for _, address := range addresses {
 		if !slices.ContainsFunc(u.links, func(l *link) bool { return l.address == address }) {
 			ctx, cancel := context.WithCancel(u.ctx)
-			added := &link{address: address, cancel: cancel, wakeup: make(chan struct{}, 1)}
+			added := &link{address: address, ctx: ctx, cancel: cancel, wakeup: make(chan struct{}, 1)}
 			u.links = append(u.links, added)
 			u.workers.Go(func() { u.runLink(ctx, added) })
 		}
@@ -271,6 +277,8 @@ func (u *Uplink) handleMessage(l *link, message *ingestpb.CoordinatorMessage) {
 		l.leadership = message.GetLeadership()
 		u.selectLeader()
 	}
+	l.relayList = cmp.Or(message.GetRelays(), l.relayList)
+	u.applyRelayList(l)
 	if addresses := message.GetCoordinatorAddresses(); len(addresses) > 0 {
 		l.announcedAddresses = addresses
 		u.updateLinks()

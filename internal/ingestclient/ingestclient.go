@@ -1,0 +1,71 @@
+// Package ingestclient holds the parts of a client of the Ingest service that edges and relays share.
+package ingestclient
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"sync/atomic"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+
+	"github.com/rivermark/sketchmon/proto/ingestpb"
+)
+
+const (
+	// windowBytes is static, which also turns off gRPC's bandwidth probes and their egress.
+	windowBytes = 1 << 20
+	// MaxCustomerMapBytes limits a download.
+	MaxCustomerMapBytes = 512 << 20
+)
+
+// NewConnection returns a connection to address that uses socket, and never dials another.
+func NewConnection(address string, socket net.Conn, tlsConfig *tls.Config) (*grpc.ClientConn, error) {
+	var isUsed atomic.Bool
+	return grpc.NewClient("passthrough:///"+address,
+		grpc.WithTransportCredentials(credentials.NewTLS(tlsConfig)),
+		grpc.WithContextDialer(func(context.Context, string) (net.Conn, error) {
+			if isUsed.Swap(true) {
+				return nil, net.ErrClosed
+			}
+			return socket, nil
+		}),
+		grpc.WithStaticStreamWindowSize(windowBytes),
+		grpc.WithStaticConnWindowSize(windowBytes),
+		grpc.WithReadBufferSize(0), // TLS already buffers
+		grpc.WithDisableRetry(),
+	)
+}
+
+// FetchCustomerMap downloads the encoded customer map with digest. ctx must have the caller's credential.
+func FetchCustomerMap(ctx context.Context, connection grpc.ClientConnInterface, digest uint64) ([]byte, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stream, err := ingestpb.NewIngestClient(connection).FetchCustomerMap(ctx, &ingestpb.FetchCustomerMapRequest{Digest: digest})
+	if err != nil {
+		return nil, err
+	}
+	return JoinChunks(func(int) ([]byte, error) {
+		response, err := stream.Recv()
+		return response.GetChunk(), err
+	})
+}
+
+// JoinChunks returns a customer map from readChunk, which gets the length so far and returns io.EOF at the end.
+func JoinChunks(readChunk func(offset int) ([]byte, error)) (encoded []byte, _ error) {
+	for len(encoded) <= MaxCustomerMapBytes {
+		chunk, err := readChunk(len(encoded))
+		if errors.Is(err, io.EOF) {
+			return encoded, nil
+		}
+		if err != nil {
+			return nil, err
+		}
+		encoded = append(encoded, chunk...)
+	}
+	return nil, fmt.Errorf("the customer map exceeds %d bytes", MaxCustomerMapBytes)
+}
