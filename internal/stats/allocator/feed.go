@@ -36,7 +36,7 @@ func (p *Plan) ComputeSiteLimits(load float64) (limits SiteLimits, canFeed bool)
 		limits.target = contract.Default().Edge
 	}
 	limits.CutQuantum = model{}.computeMaxEdgeQuantum(scopeGoal{Target: limits.target}, load)
-	return limits, !p.isCountSketch && !p.site.needsSummary
+	return limits, !p.isCountSketch && !p.site.needsSummary && !p.IsProvisional
 }
 
 // ComputeCutError returns the largest upper bound, in packets, of a key that the cut tables of load packets omit.

@@ -29,9 +29,11 @@ type Observation struct {
 	SummaryBytes, ContentBytes int
 	// ForcedWeight is the largest summary.Table.ForcedWeight of the single fields.
 	ForcedWeight float64
-	// UsedList is set if a key list or a bundle makes SummaryBytes unrelated to Quantum.
-	UsedList, IsBundled bool
-	Budget              summary.Budget
+	// UsedList is set if a key list makes SummaryBytes unrelated to Quantum.
+	UsedList bool
+	// Replaced is set if a bundle had the edge. SummaryBytes and Quantum then describe its record.
+	Replaced *summary.ReplacedSize
+	Budget   summary.Budget
 	// WatchedPackets and WatchedBytes hold the edge's nonzero estimates for the watched keys.
 	WatchedPackets, WatchedBytes map[WatchedKey]float64
 }
@@ -50,9 +52,11 @@ func NewObservation(live *summary.Summary) Observation {
 		ExporterRate:    float64(live.ExporterRate),
 		SummaryBytes:    live.EncodedSize - live.KeyList.CountContentBytes(),
 		ContentBytes:    live.KeyList.CountContentBytes(),
-		UsedList:        live.UsesLists() || live.Member != nil,
-		IsBundled:       live.Member != nil,
+		UsedList:        live.UsesLists(),
 		Budget:          live.Budget,
+	}
+	if live.Member != nil {
+		observation.Replaced = &live.Member.Replaced[live.Direction]
 	}
 	for i := range live.Tables {
 		table := &live.Tables[i]
@@ -131,18 +135,16 @@ func (p *Planner) ObserveSummary(observation Observation) {
 	if !isNew {
 		return
 	}
-	if observation.IsBundled {
-		edge.bundledEpoch = observation.Epoch
-	}
 	edge.region.history.Add(outcome)
 	p.history.Add(outcome)
 	edge.exporterRate = min(max(observation.ExporterRate, 1), maxWeight)
 	edge.forcedShare = min(observation.ForcedWeight/max(load, 1), 1)
 	used := rates{edge.exporterRate / observation.Probability, observation.Quantum}
-	// The header and the unavoidable keys would dominate a smaller summary. That is no error if they take most of the byte limit.
-	isNearLimit := load > 0 && 2*edge.directionCount*float64(observation.SummaryBytes) > float64(p.config.Contract.Budgets.SummaryBytes)
-	if (load/max(used.weight, used.quantum) >= minSampleCount || isNearLimit) && !observation.UsedList {
-		edge.byteScale = max(float64(observation.SummaryBytes)/used.estimateBytes(load, 1), 0.01)
+	if replaced := observation.Replaced; replaced != nil {
+		edge.bundledEpoch = observation.Epoch
+		p.observeSize(edge, load, rates{used.weight, replaced.Quantum}, replaced.ByteCount)
+	} else if !observation.UsedList {
+		p.observeSize(edge, load, used, observation.SummaryBytes)
 	}
 	hasStartWeight := observation.Epoch < edge.startWeightEnd && used.weight*errorTolerance >= edge.startWeight
 	edge.usage = usage{observation.Epoch, 1, load, load / used.weight, used.weight, used.quantum, observation.ForcedWeight, hasStartWeight}
@@ -156,6 +158,15 @@ func (p *Planner) ObserveSummary(observation Observation) {
 	// The epochs before the fleet's first packet say nothing about its usual load.
 	if p.hasSeenTraffic {
 		p.memory.AddEdgeLoad(&edge.load, observation.Epoch, load)
+	}
+}
+
+// observeSize records that the edge's own summary of load packets took byteCount at the rates used. 0 is an unknown size.
+func (p *Planner) observeSize(edge *edgeState, load float64, used rates, byteCount int) {
+	// The header and the unavoidable keys would dominate a smaller summary. That is no error if they take most of the byte limit.
+	isNearLimit := load > 0 && 2*edge.directionCount*float64(byteCount) > float64(p.config.Contract.Budgets.SummaryBytes)
+	if byteCount > 0 && (load/max(used.weight, used.quantum) >= minSampleCount || isNearLimit) {
+		edge.byteScale = max(float64(byteCount)/used.estimateBytes(load, 1), 0.01)
 	}
 }
 

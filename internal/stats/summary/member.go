@@ -30,9 +30,42 @@ type Fingerprint struct {
 	Checksum uint32
 }
 
+// ReplacedSize is the size of one direction of a summary, without its key lists.
+type ReplacedSize struct {
+	// ByteCount is 0 if the summary used a key list, or lacks the direction.
+	ByteCount int
+	// Quantum is that of the single fields, in packets.
+	Quantum float64
+}
+
+// measureReplaced returns the size of direction in s, which is the first direction of a summary.
+func (s *Summary) measureReplaced(direction traffic.Direction) (size ReplacedSize) {
+	own := s.SelectDirection(direction)
+	if own == nil || own.UsesLists() {
+		return size
+	}
+	sharedBytes := s.EncodedSize
+	for part := s; part != nil; part = part.next {
+		sharedBytes -= part.KeyList.CountContentBytes()
+		for i := range part.Tables {
+			table := &part.Tables[i]
+			if sharedBytes -= len(table.stream); part == own {
+				size.ByteCount += len(table.stream)
+			}
+			if part == own && !table.Dimension.IsPair() {
+				size.Quantum = table.Quantum()
+			}
+		}
+	}
+	size.ByteCount += sharedBytes / len(s.Directions.List())
+	return size
+}
+
 // Member is what a Summary has in addition if a bundle has delivered it.
 type Member struct {
 	Fingerprint
+	// Replaced describes each direction of the edge's own summary, from which a planner learns what rounding saves.
+	Replaced [traffic.DirectionCount]ReplacedSize
 	// First is the edge whose stored member has the site's tables. It identifies the bundle within its epoch.
 	First traffic.EdgeID
 	// Count is the number of the bundle's members.
@@ -91,6 +124,12 @@ func EncodeRecord(encoded []byte, sealed *Summary, parts []RecordPart, random *r
 	e.random.Seed(random.Uint64(), random.Uint64())
 	fingerprint := ComputeFingerprint(encoded)
 	e.data = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(e.data[:0], fingerprint.Digest), fingerprint.Checksum)
+	for direction := range traffic.Direction(traffic.DirectionCount) {
+		size := sealed.measureReplaced(direction)
+		if e.data = appendUvarints(e.data, uint64(min(size.ByteCount, MaxBytes))); size.ByteCount > 0 {
+			e.data = appendUvarints(e.data, uint64(min(math.Round(size.Quantum), maxCount)))
+		}
+	}
 	e.data = sealed.appendIdentity(e.data)
 	for s := sealed; s != nil; s, parts = s.next, parts[1:] {
 		header := s.Header
@@ -109,18 +148,20 @@ func EncodeRecord(encoded []byte, sealed *Summary, parts []RecordPart, random *r
 // ParseRecordHeader returns the fingerprint of a record and the header of its first direction, and ignores the rest.
 func ParseRecordHeader(record []byte) (Fingerprint, Header, error) {
 	r := reader{data: record}
-	fingerprint := readFingerprint(&r)
+	var member Member
+	member.readRecordPrefix(&r)
 	header := readDirection(&r, readIdentity(&r))
-	return fingerprint, header, r.err
+	return member.Fingerprint, header, r.err
 }
 
-// DecodeRecord is Decode for a record. Member has only its Fingerprint.
+// DecodeRecord is Decode for a record. Member has only Fingerprint and Replaced.
 func DecodeRecord(record []byte) (*Summary, error) {
 	if len(record) > MaxRecordBytes {
 		return nil, fmt.Errorf("%w: the %d bytes of a record exceed the limit of %d", ErrInvalid, len(record), MaxRecordBytes)
 	}
 	r := reader{data: record, isRecord: true}
-	member := &Member{Fingerprint: readFingerprint(&r)}
+	member := new(Member)
+	member.readRecordPrefix(&r)
 	first, err := readSummary(&r, len(record), member)
 	if err != nil {
 		return nil, err
@@ -158,8 +199,15 @@ func ReadMemberCount(stored []byte) (memberCount int, isFirst bool) {
 	return member.Count, r.err == nil && len(siteTables) > 0
 }
 
-func readFingerprint(r *reader) Fingerprint {
-	return Fingerprint{Digest: r.readFixed64(), Checksum: r.readFixed32()}
+// readRecordPrefix reads all that precedes the identity in a record.
+func (m *Member) readRecordPrefix(r *reader) {
+	m.Fingerprint = Fingerprint{Digest: r.readFixed64(), Checksum: r.readFixed32()}
+	for direction := range m.Replaced {
+		size := &m.Replaced[direction]
+		if size.ByteCount = int(r.readUvarint("replaced bytes", 0, MaxBytes)); size.ByteCount > 0 {
+			size.Quantum = float64(r.readUvarint("replaced quantum", 0, maxCount))
+		}
+	}
 }
 
 // readMemberPrefix reads all that precedes the identity in a stored member.
@@ -168,7 +216,7 @@ func readMemberPrefix(r *reader) (member Member, siteTables []byte) {
 	member.First = traffic.EdgeID(r.readUvarint("first member", 0, math.MaxUint32))
 	member.Count = int(r.readUvarint("member count", 1, math.MaxInt32))
 	siteTables = r.readSection("site tables", MaxBytes)
-	member.Fingerprint = readFingerprint(r)
+	member.readRecordPrefix(r)
 	return member, siteTables
 }
 

@@ -10,8 +10,8 @@ import (
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
-// A site's tables are a summary whose count is one packet, and whose exporter rate is the members' largest sample
-// weight. That weight overstates the variance of a key on edges that sample more, so each entry that is not
+// A site's tables are a summary with the members' largest sample weight. Its exporter rate is the integer part of
+// that weight, so that a count stands for less than two packets. The weight overstates the variance of a key on edges that sample more, so each entry that is not
 // promoted has a slope code k above its size code: its sampling variance is at most ((k + 1) / 8)^2 of the stated one.
 const (
 	slopeBits      = 3
@@ -31,27 +31,27 @@ type SiteOptions struct {
 // of the members' tables, without their watched keys and without the variance of compaction. Join joins the results.
 func SealSite(options SiteOptions, sums [][]Entry, random *rand.Rand) []byte {
 	first := options.Members[0]
-	measurement := sketch.Measurement{Epoch: first.Epoch, Direction: first.Direction, Probability: 1}
 	// The members' headers state the totals and the loss, so the site adds none to a scope.
-	measurement.ExporterRate = 1
+	measurement, sampleWeight := sketch.Measurement{Epoch: first.Epoch, Direction: first.Direction}, 1.0
 	for _, member := range options.Members {
 		if member.SampledCount > 0 {
 			measurement.Merge(sketch.Statistics{SampledCount: member.SampledCount, MinSampledBytes: member.MinSampledBytes, MaxSampledBytes: member.MaxSampledBytes})
-			measurement.ExporterRate = max(measurement.ExporterRate, uint32(min(math.Ceil(member.SampleWeight()), math.MaxUint32)))
+			sampleWeight = max(sampleWeight, member.SampleWeight())
 			measurement.MaxPacketBytes = max(measurement.MaxPacketBytes, member.MaxPacketBytes)
 		}
 	}
-	measurement.SampledCount = min(measurement.SampledCount, maxTotal)
+	measurement.SampledCount, measurement.ExporterRate = min(measurement.SampledCount, maxTotal), uint32(min(sampleWeight, math.MaxUint32))
+	measurement.Probability = float64(measurement.ExporterRate) / sampleWeight
 	sealOptions := Options{
 		Edge: first.Edge, Schema: sketch.Schema{Kind: first.Sketch, CustomerMapDigest: first.CustomerMapDigest},
-		Quantum: max(options.Quantum, float64(measurement.ExporterRate)), ByteLimit: options.ByteLimit,
+		Quantum: max(options.Quantum, sampleWeight), ByteLimit: options.ByteLimit,
 		UnroundedKeys: map[traffic.Dimension][]traffic.Key{}, slopeCodes: map[traffic.Dimension][]uint8{},
 		HasFineLengths: slices.ContainsFunc(options.Members, func(member *Summary) bool { return member.HasFineLengths }),
 	}
 	for index, entries := range sums {
 		dimension := first.Tables[index].Dimension
-		table := sketch.Table{Dimension: dimension, Weight: 1}
-		table.Threshold, table.CompactionVariance = sumCompaction(options.Members, index)
+		table := sketch.Table{Dimension: dimension, Weight: 1 / measurement.Probability}
+		table.Threshold, table.CompactionVariance = sumCompaction(options.Members, index, table.Weight)
 		table.Entries, sealOptions.slopeCodes[dimension] = convertSums(entries, &measurement, random.Uint64())
 		measurement.Tables = append(measurement.Tables, table)
 		sealOptions.UnroundedKeys[dimension] = listCommonWatchedKeys(options.Members, index)
@@ -59,11 +59,11 @@ func SealSite(options SiteOptions, sums [][]Entry, random *rand.Rand) []byte {
 	return Seal(sealOptions, measurement, random)
 }
 
-// sumCompaction returns the compaction of the members' tables at index, in packets.
-func sumCompaction(members []*Summary, index int) (threshold uint64, variance float64) {
+// sumCompaction returns the compaction of the members' tables at index, in counts of siteWeight packets.
+func sumCompaction(members []*Summary, index int, siteWeight float64) (threshold uint64, variance float64) {
 	threshold = 1
 	for _, member := range members {
-		if table, weight := &member.Tables[index], member.computeCountWeight(); table.threshold > 1 {
+		if table, weight := &member.Tables[index], member.computeCountWeight()/siteWeight; table.threshold > 1 {
 			threshold = max(threshold, uint64(min(math.Ceil(float64(table.threshold)*weight), maxCount)))
 			variance += table.compactionVariance * weight * weight
 		}
@@ -83,33 +83,39 @@ func listCommonWatchedKeys(members []*Summary, index int) []traffic.Key {
 	return keys
 }
 
-// convertSums rounds sums to whole packets without bias, and returns the slope code of each.
+// convertSums rounds sums to the site's counts without bias, and returns the slope code of each entry.
 func convertSums(sums []Entry, site *sketch.Measurement, seed uint64) (entries []sketch.Entry, slopeCodes []uint8) {
-	entries, slopeCodes = make([]sketch.Entry, len(sums)), make([]uint8, len(sums))
+	entries, slopeCodes = make([]sketch.Entry, 0, len(sums)), make([]uint8, 0, len(sums))
 	m := model{minSize: float64(site.MinSampledBytes), maxSize: float64(site.MaxSampledBytes)}
-	maxSlope := float64(site.ExporterRate - 1)
+	weight := 1 / site.Probability
+	maxSlope := weight*float64(site.ExporterRate) - 1
 	for i := range sums {
 		packets, bytes := sums[i].Packets, sums[i].Bytes
 		random := deriveRandom(seed, i)
-		// A weight is at least 1, and so is count.
-		count := min(math.Floor(packets.Value+float64(uint32(random))/(1<<32)), maxCount)
+		unrounded := packets.Value * site.Probability
+		count := min(math.Floor(unrounded+float64(uint32(random))/(1<<32)), maxCount)
+		if count == 0 {
+			continue
+		}
 		size := min(max(bytes.Value/packets.Value, m.minSize), m.maxSize)
 		byteCount := min(max(math.Floor(count*size+(float64(random>>44)+0.5)/(1<<20)), count*m.minSize), count*m.maxSize)
+		var slopeCode float64
 		if maxSlope == 0 {
 			byteCount = min(max(bytes.Value, count*m.minSize), count*m.maxSize)
 		} else {
-			fraction := packets.Value - math.Floor(packets.Value)
+			fraction := unrounded - math.Floor(unrounded)
 			// Long packets can be on the edges with the large weights, so bytes can need the higher slope.
-			variance := max(packets.Variance, bytes.Variance/max(m.computeByteVariance(1, 0, size-m.minSize, count*(size-m.minSize)), 1)) + fraction*(1-fraction)
-			slopeCodes[i] = uint8(min(max(math.Ceil(slopeCodeCount*math.Sqrt(variance/(packets.Value*maxSlope))), 1), slopeCodeCount) - 1)
+			variance := max(packets.Variance, bytes.Variance/max(m.computeByteVariance(1, 0, size-m.minSize, count*(size-m.minSize)), 1)) + fraction*(1-fraction)*weight*weight
+			slopeCode = min(max(math.Ceil(slopeCodeCount*math.Sqrt(variance/(packets.Value*maxSlope))), 1), slopeCodeCount) - 1
 		}
-		entries[i] = sketch.Entry{Key: sums[i].Key, Count: uint64(count), Bytes: uint64(byteCount)}
+		entries = append(entries, sketch.Entry{Key: sums[i].Key, Count: uint64(count), Bytes: uint64(byteCount)})
+		slopeCodes = append(slopeCodes, uint8(slopeCode))
 	}
 	return entries, slopeCodes
 }
 
 // hasSlopeCodes reports whether the table's entries that are not promoted have a slope code.
-func (t *Table) hasSlopeCodes() bool { return t.isSite && t.Header.ExporterRate > 1 }
+func (t *Table) hasSlopeCodes() bool { return t.isSite && t.Header.SampleWeight() > 1 }
 
 // splitSlopeCode returns the sampling variance for each packet of an entry, and its size field without the slope code.
 func (m *model) splitSlopeCode(code uint64, width uint) (slope float64, sizeCode uint64, sizeWidth uint) {
@@ -147,8 +153,8 @@ func DecodeSite(encoded []byte, members []*Summary) (*Summary, error) {
 // validateSite checks one direction of a site's tables.
 func (s *Summary) validateSite(members []*Summary) error {
 	// An edge has signed each total and each loss, and the relay must not add one of its own.
-	if s.Totals != (sketch.Totals{ExporterRate: s.ExporterRate, MaxPacketBytes: s.MaxPacketBytes}) || s.Probability != 1 || s.Budget.IsSet || s.KeyList.IsSet() {
-		return fmt.Errorf("%w: the site's header has a total, a loss, a budget, a key list, or the probability %g", ErrInvalid, s.Probability)
+	if s.Totals != (sketch.Totals{ExporterRate: s.ExporterRate, MaxPacketBytes: s.MaxPacketBytes}) || s.Budget.IsSet || s.KeyList.IsSet() {
+		return fmt.Errorf("%w: the site's header has a total, a loss, a budget or a key list", ErrInvalid)
 	}
 	var packetCount, byteCount float64
 	for _, member := range members {
@@ -158,8 +164,8 @@ func (s *Summary) validateSite(members []*Summary) error {
 	header := s.Header
 	header.PacketCount, header.ByteCount = uint64(min(packetCount, maxTotal)), uint64(min(byteCount, maxTotal))
 	for _, table := range s.Tables {
-		if len(table.unrounded) > 0 || table.hasSlopeCodes() && table.quantum == 1 {
-			return fmt.Errorf("%w: the site's table of %s has the count of a watched key, or samples and no quantum", ErrInvalid, table.Dimension)
+		if len(table.unrounded) > 0 || table.hasSlopeCodes() && table.hasExactBytes() {
+			return fmt.Errorf("%w: the site's table of %s has the count of a watched key, or both slope codes and exact bytes", ErrInvalid, table.Dimension)
 		}
 		table.Header = &header
 		if err := table.validate(); err != nil {
