@@ -25,6 +25,8 @@ const (
 	maxCoarsening = 8
 	// minVariableShare of the budget is left to the rounded tables, even if the others alone exceed it.
 	minVariableShare = 0.25
+	// initialShare of the budget is filled before any coarsening, so that a trial on a small disk has full precision.
+	initialShare = 0.05
 	// refinementShare of the budget must hold the finer tables before the coarsening falls, so that it does not oscillate.
 	refinementShare = 0.8
 )
@@ -51,13 +53,18 @@ func (u *update) enforceBudget(limit traffic.Epoch) error {
 		usage = u.newUsage()
 	}
 	usage.BudgetBytes = u.Policy.TableBytes
-	usage.Coarsening = chooseCoarsening(usage, u.listPeriodCounts(math.MaxInt32))
 	var storedBytes int64
 	for l := range levelCount {
 		if err := u.measureLevel(l, usage); err != nil {
 			return err
 		}
 		storedBytes += usage.Levels[l].GetStoredBytes()
+	}
+	// The measurement lacks what Pebble has yet to flush.
+	age := traffic.Epoch(u.index.GetNextEpoch() - u.index.GetFirstEpoch())
+	fixedBytes, variableBytes := projectBytes(usage, u.listPeriodCounts(age), 0)
+	if usage.GetCoarsening() > 0 || max(float64(storedBytes), fixedBytes+variableBytes) >= initialShare*float64(usage.GetBudgetBytes()) {
+		usage.Coarsening = chooseCoarsening(usage, u.listPeriodCounts(math.MaxInt32))
 	}
 	for _, l := range evictionOrder {
 		budgetBytes, stored := u.Policy.BillingBytes, usage.Levels[l]

@@ -122,7 +122,12 @@ func TestCoarsenedTablesAreUnbiasedAndKeepTheFleetsCustomers(t *testing.T) {
 	f.setBudget(math.MaxInt64, math.MaxInt64)
 	f.advance(8)
 	fineBytes := f.readUsage().GetLevels()[minuteLevel].GetPeriodSize().GetVariableBytes()
-	f.setBudget(100e6, 100e6)
+	// The whole retention would exceed this budget, of which little is filled yet.
+	f.setBudget(200e6, 200e6)
+	if f.updateHistory(); f.readUsage().GetCoarsening() > 0 || ProjectBytes(f.readUsage(), 0, DefaultReportRetention, MaxReportRetention) < 200e6 {
+		t.Errorf("a new history has the usage %v", f.readUsage())
+	}
+	f.setBudget(20e6, 20e6)
 	f.advance(1 + 5 + epochCount)
 	usage := f.readUsage()
 	if coarseBytes := usage.GetLevels()[minuteLevel].GetPeriodSize().GetVariableBytes(); usage.GetCoarsening() < 2 || coarseBytes > fineBytes/4 {

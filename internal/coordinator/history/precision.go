@@ -23,6 +23,8 @@ const (
 	maxWholeCoarsening = 1
 	// epochThresholdFactor raises the threshold of an epoch, which is still a third of its minute's.
 	epochThresholdFactor = 2
+	// epochShareDivisor lowers what regions share in an epoch. Six epochs still have three times the keys of their minute.
+	epochShareDivisor = 4
 	// minLimit is the least to which sharing or coarsening lowers a limit.
 	minLimit = 8
 )
@@ -65,6 +67,9 @@ func (c precision) computeLimit(p period, id traffic.TableID, packets float64, c
 	}
 	count = max(count>>c.coarsening, minLimit)
 	sharedCount := max(count*fullRegionCount/max(c.regionCount, fullRegionCount), minLimit)
+	if l == epochLevel && c.regionCount > fullRegionCount {
+		sharedCount = max(sharedCount/epochShareDivisor, minLimit)
+	}
 	switch {
 	case id.Region == "" && isKeptWhole(id.Dimension):
 		return limitTo(math.MaxInt)

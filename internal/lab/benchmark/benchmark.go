@@ -192,6 +192,8 @@ func (r *Report) WriteText(output io.Writer) error {
 	}
 	addShares("burst", r.BurstTime)
 	addShares("epoch", r.EpochTime)
+	addLine("history_bytes_30_days", float64(r.HistoryBytes))
+	addLine("history_coarsening_factor", float64(r.HistoryCoarsening))
 	addLine("election_count", float64(r.ElectionCount))
 	for _, kind := range slices.Sorted(maps.Keys(r.Latency)) {
 		addLine(kind+"_failure_count", float64(r.Latency[kind].FailureCount))

@@ -57,6 +57,9 @@ type CheckReport struct {
 	// BurstTime is until 90% of the summaries are merged, and EpochTime a whole epoch. They are by machine, and need ProfileDirectory.
 	BurstTime map[string]*MachineTime `json:"burst_time,omitempty"`
 	EpochTime map[string]*MachineTime `json:"epoch_time,omitempty"`
+	// HistoryBytes is the most that the tables of history on any machine extrapolate to after 30 days, at the largest HistoryCoarsening of any shard.
+	HistoryBytes      int64 `json:"history_bytes_30_days"`
+	HistoryCoarsening int   `json:"history_coarsening_factor"`
 	// Latency is by kind of query.
 	Latency           map[string]Percentiles `json:"latency,omitempty"`
 	AuditRefusedCount int64                  `json:"audit_refused_count"`

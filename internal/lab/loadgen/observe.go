@@ -50,6 +50,7 @@ func (o *observer) observeEpochs(ctx context.Context, metrics *scraper, report *
 			cancel()
 			metrics.updateTargets(status)
 			report.ElectionCount += countElections(terms, status.Shards)
+			report.recordHistory(status.Shards)
 			if err := sleepUntil(ctx, middle(index)); err != nil {
 				return err
 			}
