@@ -150,7 +150,7 @@ func NewEdgeLoad(edge *traffic.Edge, report aggregate.Report, direction traffic.
 		}
 		for index := 0; sealed.Missing == "" && index < len(schema.Dimensions); index++ {
 			dimension := schema.Dimensions[index]
-			if table := sealed.FindTable(schema, dimension); table == nil && schema.IsCounted(dimension) {
+			if table := cmp.Or(sealed.FindTable(schema, dimension), sealed.FindMemberTable(schema, dimension)); table == nil && schema.IsCounted(dimension) {
 				matchesSchema = false
 			} else if table != nil && !dimension.IsPair() {
 				load.Quantum = max(load.Quantum, table.Quantum())
