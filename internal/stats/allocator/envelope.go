@@ -194,7 +194,7 @@ func (s *solution) chooseBudget() float64 {
 	case !budgets.FollowsLoad():
 		return fixed
 	case s.shards[0].IsAssumed:
-		return max(s.computeDemand(), fixed)
+		return max(s.computeDemand(), fixed, s.computeIdleDemand())
 	default:
 		return s.computeDemand()
 	}

@@ -222,12 +222,20 @@ func TestColdStartKeepsToBudget(t *testing.T) {
 			f := newTestFleet(t, fleetContract, newEvenEdges(50, 150e6), 1)
 			f.rate = func(edge *testEdge, seconds float64) float64 { return edge.baseRate * min(math.Floor(seconds/20), 1) }
 			shortfalls := f.runEpochs(2).explain().Shortfalls
-			if !slices.ContainsFunc(shortfalls, func(s allocator.Shortfall) bool { return s.LimitedBy == allocator.ConstraintUnknownLoad }) {
-				t.Errorf("shortfalls of the idle fleet are %+v, expected one for the unknown load", shortfalls)
+			isLimited := slices.ContainsFunc(shortfalls, func(s allocator.Shortfall) bool { return s.LimitedBy == allocator.ConstraintUnknownLoad })
+			if isLimited == fleetContract.Budgets.FollowsLoad() {
+				t.Errorf("shortfalls of the idle fleet are %+v, expected one for the unknown load under a fixed budget, and only then", shortfalls)
 			}
 			f.runEpochs(1).checkBudget()
 		})
 	}
+}
+
+func TestSmallIdleFleetMeetsTargetsInItsFirstEpoch(t *testing.T) {
+	f := newTestFleet(t, contract.Default(), newEvenEdges(180, 5e6), 1)
+	f.rate = func(edge *testEdge, seconds float64) float64 { return edge.baseRate * min(math.Floor(seconds/20), 1) }
+	f.runEpochs(3).checkTargets()
+	f.checkBudget()
 }
 
 func TestObservedPeakOutranksStatedOne(t *testing.T) {

@@ -25,6 +25,8 @@ type testEdge struct {
 	baseRate, exporterRate float64
 	// watchedRate is the packets per second of the key "1" of any watch.
 	watchedRate float64
+	// packetBytes is the mean length that the edge's summaries report. The longest is a full frame.
+	packetBytes float64
 	// forcedWeight is what the edge's summaries report as Observation.ForcedWeight.
 	forcedWeight float64
 	controller   *controller.Controller
@@ -103,6 +105,7 @@ func (f *testFleet) buildConfig(shard int) allocator.Config {
 		value, err := strconv.ParseUint(text, 10, 64)
 		return traffic.Key{Value: value}, err
 	}}
+	config.FindRegionLabels = func(region string) traffic.Labels { return traffic.Labels{"name": region, "prefix": region[:1]} }
 	config.OtherEdgeCounts, config.NeedsLimits = map[string]int{}, shard > 0
 	for _, edge := range f.edges {
 		if f.shardOf[edge.Region] == shard {
@@ -205,7 +208,9 @@ func (f *testFleet) sealEpoch() {
 			ExporterRate: edge.exporterRate,
 			SummaryBytes: int(edge.EstimateBytes(edge.packets)),
 			ForcedWeight: edge.forcedWeight,
+			ByteCount:    uint64(edge.packets * edge.packetBytes),
 		}
+		observation.MaxSampledBytes, observation.MaxPacketBytes = traffic.FullFrameBytes, traffic.FullFrameBytes
 		if keys := rounding.WatchedKeys[traffic.Customer]; len(keys) > 0 && edge.watchedRate > 0 {
 			observation.WatchedPackets = map[allocator.WatchedKey]float64{{Dimension: traffic.Customer, Key: keys[0]}: edge.watchedRate * epochSeconds}
 		}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/rivermark/sketchmon/internal/stats/forecast"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
@@ -130,4 +131,19 @@ func (r *regionStatistics) findMaxEdgeLoad() (load float64) {
 		load = max(load, r.Groups[i].Load.High)
 	}
 	return load
+}
+
+// computeIdleDemand returns the least budget that follows the load for the first epoch of an idle fleet. That budget must hold at
+// assumedFleetRate, but a small fleet is far more likely to get assumedEdgeRate on each edge, where its floors are much lower.
+// So it covers the former load at the weights that the latter needs: 180 edges sample 1 in 6, and 4,000 gain nothing.
+func (s *solution) computeIdleDemand() (work float64) {
+	if s.shards[0].IsWarmingUp {
+		return 0 // The fleet may have traffic, and its edges are about to report it.
+	}
+	likelyLoad := forecast.NewExactRange(assumedEdgeRate * epochSeconds * s.countEdges())
+	slack := s.findScopeWeights(s.getFleetGoal(), likelyLoad).Low / s.limits.Scope.MaxWeights.Low
+	for _, planned := range s.listStrata() {
+		work += planned.Count * planned.Load.High / (slack * planned.maxWeights.Low)
+	}
+	return work
 }
