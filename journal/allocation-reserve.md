@@ -1,0 +1,1 @@
+# The first epoch and the reserve
