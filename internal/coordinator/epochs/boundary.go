@@ -10,13 +10,16 @@ import (
 
 	"github.com/rivermark/sketchmon/internal/coordinator/member"
 	"github.com/rivermark/sketchmon/internal/traffic"
+	"github.com/rivermark/sketchmon/internal/wait"
 )
 
 const (
 	// preparationLeadTime is how long before a boundary the coordinator prepares for it.
 	preparationLeadTime = 3 * time.Second
-	// minHeadroomBytes lets a follower run for several epochs between collections, each of which scans every connection's stacks.
-	minHeadroomBytes = 192 << 20
+	// checkpointDuration lets the checkpoint release the log's entries before the collection.
+	checkpointDuration = 300 * time.Millisecond
+	// minHeadroomBytes lets a follower run for two epochs between collections, each of which scans every connection's stack.
+	minHeadroomBytes = 96 << 20
 	// maxGCPercent bounds the heap of a small process whose edges all connect before the next adjustment.
 	maxGCPercent = 200
 )
@@ -27,10 +30,11 @@ func PrepareBoundaries(ctx context.Context, self *member.Member) {
 	var preparedEpoch traffic.Epoch
 	wasLeader := false
 	previousBytes := readHeap().allocatedBytes
-	self.RepeatOnChange(ctx, "prepare for the boundary", preparationLeadTime/12, preparationLeadTime, func(context.Context) error {
+	self.RepeatOnChange(ctx, "prepare for the boundary", preparationLeadTime/12, preparationLeadTime, func(ctx context.Context) error {
 		if epoch := traffic.EpochAt(self.ReadClock().Add(preparationLeadTime)); epoch != preparedEpoch {
 			preparedEpoch = epoch
 			self.Node.Checkpoint()
+			wait.Sleep(ctx, checkpointDuration)
 			isLeader := self.IsLeader()
 			if wasLeader && !isLeader {
 				// A follower allocates too little to collect soon. The first collection empties the pools.

@@ -3,7 +3,6 @@ package epochs
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,7 +15,6 @@ import (
 	"github.com/rivermark/sketchmon/internal/stats/aggregate"
 	"github.com/rivermark/sketchmon/internal/stats/coverage"
 	"github.com/rivermark/sketchmon/internal/stats/query"
-	"github.com/rivermark/sketchmon/internal/stats/summary"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
@@ -27,6 +25,8 @@ const maxRebuildCount = 2
 // is brought up to date in one way, whether it is live, evicted or completed late: by
 // reading the summaries that the store's index lists and it lacks. It is safe for concurrent use.
 type Cache struct {
+	Validator Validator
+
 	member    *member.Member
 	rosters   *Rosters
 	estimates *Estimates
@@ -100,12 +100,9 @@ func (c *Cache) updateEntry(entry *epochEntry, state *store.State, epoch traffic
 		reports = append(reports, aggregate.Report{Edge: traffic.EdgeID(edge), IsConflicted: true})
 	}
 	err := c.member.Store.ReadSummaries(epoch, coverage.SubtractEdges(index.Stored, entry.added), func(edge traffic.EdgeID, data []byte) error {
-		parsed, err := summary.Parse(slices.Clone(data))
+		parsed, err := c.Validator.parseStored(epoch, edge, data, customers)
 		if err != nil {
 			return fmt.Errorf("the stored summary of edge %d for epoch %d: %w", edge, epoch, err)
-		}
-		for _, renumbering := range customers.Renumberings {
-			parsed.RenumberCustomers(renumbering.Digest, customers.Digest, renumbering.ConvertID)
 		}
 		c.estimates.lastLoads.record(edge, describeLoad(epoch, parsed))
 		reports = append(reports, aggregate.Report{Edge: edge, Summary: parsed})
@@ -127,6 +124,9 @@ func (c *Cache) updateEntry(entry *epochEntry, state *store.State, epoch traffic
 func (c *Cache) evictEntries() (retainedBytes int64) {
 	newest := c.progress.FindNewestEpoch(c.member.Store.State())
 	isLeader := c.member.IsLeader()
+	if !isLeader {
+		c.Validator.clear()
+	}
 	// An epoch may have become the newest since newest was read.
 	return c.entries.Evict(time.Now(), c.byteLimit, func(epoch traffic.Epoch) bool { return isLeader && (isLive(newest, epoch) || epoch == newest+1) })
 }

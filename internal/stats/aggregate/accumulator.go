@@ -93,7 +93,7 @@ func (a *accumulator) addColumns(columns *summary.Columns) {
 			return
 		}
 		if isDense(keys[0].Key()) {
-			a.dense = append(a.dense, make([]summary.Counts, int(keys[0].Value|(denseGrowthCount-1))+1-len(a.dense))...)
+			a.growDense(int(keys[0].Value|(denseGrowthCount-1)) + 1)
 			continue
 		}
 		hashedCount := 1
@@ -103,6 +103,21 @@ func (a *accumulator) addColumns(columns *summary.Columns) {
 		a.addHashed(keys[:hashedCount], columns.Counts)
 		keys = keys[hashedCount:]
 	}
+}
+
+// growDense allocates at most three times: append would allocate five times the final size.
+func (a *accumulator) growDense(length int) {
+	if length > cap(a.dense) {
+		capacity := denseValueLimit
+		for _, smaller := range []int{1 << 16, 1 << 12} {
+			if length <= smaller {
+				capacity = smaller
+			}
+		}
+		a.dense = append(make([]summary.Counts, 0, capacity), a.dense...)
+	}
+	clear(a.dense[len(a.dense):length])
+	a.dense = a.dense[:length]
 }
 
 // addDense adds keys up to the first that is outside dense, and returns them from there on.
@@ -121,6 +136,7 @@ func addDense(dense []summary.Counts, keys []summary.IndexedKey, counts []summar
 
 // appendDense appends the entries of a.dense, in key order.
 func (a *accumulator) appendDense(entries []summary.Entry) []summary.Entry {
+	entries = slices.Grow(entries, len(a.dense))
 	for value := range a.dense {
 		if counts := &a.dense[value]; counts.Packets.Value > 0 {
 			entries = append(entries, summary.Entry{Key: traffic.Key{Value: uint64(value)}, Counts: *counts})

@@ -47,10 +47,38 @@ func guessKeyCount(sources []*summary.Table) int {
 	return min(usualCount/3, 1<<19) + floodCount*3/4
 }
 
-// sumSources replaces b.sums by the sum of sources.
+// maxSparseEntryCount entries are hashed in less time than it takes to clear and scan the dense array of all ports.
+const maxSparseEntryCount = 8 << 10
+
+// sumSources replaces b.sums by the sum of sources, of which the caller may read only the entries and the dense array.
 func (b *Buffer) sumSources(sources []*summary.Table) error {
-	b.sums.reset(guessKeyCount(sources))
-	return b.addSources(&b.sums, sources)
+	entryCount := countEntries(sources)
+	if len(sources) > 1 && entryCount > maxSparseEntryCount {
+		b.sums.reset(guessKeyCount(sources))
+		return b.addSources(&b.sums, sources)
+	}
+	b.sums.reset(0)
+	b.columns.Reset()
+	for _, source := range sources {
+		if err := source.AppendColumns(&b.columns); err != nil {
+			return err
+		}
+	}
+	if len(sources) > 1 {
+		b.sums.addHashed(b.columns.Keys, b.columns.Counts)
+		return nil
+	}
+	entries := growTable(b.sums.entries, len(b.columns.Keys))
+	for _, key := range b.columns.Keys {
+		// Only a renumbered table can repeat a key.
+		if last := len(entries) - 1; last >= 0 && entries[last].Key == key.Key() {
+			entries[last].Accumulate(&b.columns.Counts[key.Index])
+		} else {
+			entries = append(entries, summary.Entry{Key: key.Key(), Counts: b.columns.Counts[key.Index]})
+		}
+	}
+	b.sums.entries = entries
+	return nil
 }
 
 func (b *Buffer) addSources(sums *accumulator, sources []*summary.Table) error {

@@ -65,13 +65,16 @@ func (t *Table) UnroundedEntries() []Entry {
 // AppendColumns appends the table's entries, also the unrounded ones, sorted by key.
 // If it fails, what it appended is meaningless.
 func (t *Table) AppendColumns(columns *Columns) error {
+	if t.moveRetained(columns) {
+		return nil
+	}
 	// The shortest run of entries takes two blocks of zeros. This check bounds the allocation.
 	if t.EntryCount > blockLength*(8*len(t.stream)/(2*shiftBits)) {
 		return fmt.Errorf("%w: the %d entries of %s are truncated", ErrInvalid, t.EntryCount, t.Dimension)
 	}
 	d := decoderPool.Get().(*decoder)
 	defer decoderPool.Put(d)
-	d.reset(t, columns.Counts)
+	d.reset(t, t.stream, columns.Counts)
 	start := len(columns.Keys)
 	keys := slices.Grow(columns.Keys, t.EntryCount+len(t.unrounded))[:start+t.EntryCount]
 	isValid := d.decodeEntries(keys[start:])
@@ -91,6 +94,35 @@ func (t *Table) AppendColumns(columns *Columns) error {
 		return nil
 	}
 	return t.insertUnrounded(columns, start)
+}
+
+// SumNoneCounts returns the sum of the key none, which is the zero Key, in tables that Decode has accepted.
+func SumNoneCounts(tables []*Table) (sum Counts, err error) {
+	d := decoderPool.Get().(*decoder)
+	defer decoderPool.Put(d)
+	var keys [blockLength]IndexedKey
+	var counts []Counts
+	for _, t := range tables {
+		addFirst := func(columns *Columns) {
+			if len(columns.Keys) > 0 && columns.Keys[0].Key() == (traffic.Key{}) {
+				sum.Accumulate(&columns.Counts[columns.Keys[0].Index])
+			}
+		}
+		if t.convertKey != nil || len(t.unrounded) > 0 && t.unrounded[0].Key == (traffic.Key{}) {
+			if err := t.visitColumns(addFirst); err != nil {
+				return sum, err
+			}
+			continue
+		}
+		firstKeys := keys[:min(t.EntryCount, blockLength)]
+		d.reset(t, t.stream[:min(len(t.stream), windowBytes)], counts[:0])
+		isValid := d.decodeEntries(firstKeys)
+		if counts, d.counts = d.counts, nil; !isValid {
+			return sum, fmt.Errorf("%w: the first entries of %s are truncated or out of range", ErrInvalid, t.Dimension)
+		}
+		addFirst(&Columns{firstKeys, counts})
+	}
+	return sum, nil
 }
 
 // insertUnrounded merges the unrounded entries into the sorted columns.Keys[start:], from the end.

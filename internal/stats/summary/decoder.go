@@ -33,9 +33,10 @@ type decoder struct {
 
 var decoderPool = sync.Pool{New: func() any { return new(decoder) }}
 
-func (d *decoder) reset(t *Table, counts []Counts) {
-	paddedLength := len(t.stream) + len(window{})
-	stream := append(slices.Grow(d.stream[:0], paddedLength), t.stream...)[:paddedLength]
+// reset prepares d for stream, which is a prefix of that of t.
+func (d *decoder) reset(t *Table, stream []byte, counts []Counts) {
+	paddedLength := len(stream) + len(window{})
+	stream = append(slices.Grow(d.stream[:0], paddedLength), stream...)[:paddedLength]
 	*d = decoder{}
 	d.stream = stream
 	d.limit = t.getKeyLimit()

@@ -1,0 +1,95 @@
+package epochs
+
+import (
+	"bytes"
+	"sync"
+
+	"github.com/rivermark/sketchmon/internal/catalog"
+	"github.com/rivermark/sketchmon/internal/stats/summary"
+	"github.com/rivermark/sketchmon/internal/traffic"
+)
+
+// Limits on what waits for its commit. The entries take about 20 MB. Past a limit, the merge repeats the work.
+const (
+	maxRetainedEntryCount = 1 << 20
+	maxValidatedBytes     = 64 << 20
+)
+
+// Validator validates live summaries, and holds the results until the merge reads the same bytes from the store.
+// The merge thus needs no copy, parse or decoding of its own. It is safe for concurrent use.
+type Validator struct {
+	mutex sync.Mutex
+	// waiting has only summaries of epoch, which is that of the last call of ValidateLive.
+	epoch                  traffic.Epoch
+	waiting                map[traffic.EdgeID]validated
+	entryCount, totalBytes int
+}
+
+type validated struct {
+	*summary.Summary
+	encoded    []byte
+	entryCount int
+}
+
+// ValidateLive is summary.Decode for a live summary that is about to be proposed. encoded must never be modified.
+func (v *Validator) ValidateLive(encoded []byte) (*summary.Summary, error) {
+	decode := summary.Decode
+	v.mutex.Lock()
+	if v.entryCount < maxRetainedEntryCount {
+		decode = summary.DecodeAndRetain
+	}
+	v.mutex.Unlock()
+	decoded, err := decode(encoded)
+	if err != nil {
+		return nil, err
+	}
+	added := validated{decoded, encoded, decoded.CountRetainedEntries()}
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	// A straggler of the previous epoch displaces nothing, and a wrong clock does not block the later epochs.
+	if decoded.Epoch == v.epoch-1 && v.waiting != nil {
+		return decoded, nil
+	} else if decoded.Epoch != v.epoch || v.waiting == nil {
+		v.epoch, v.waiting, v.entryCount, v.totalBytes = decoded.Epoch, map[traffic.EdgeID]validated{}, 0, 0
+	}
+	if v.remove(decoded.Edge); v.totalBytes < maxValidatedBytes {
+		v.waiting[decoded.Edge] = added
+		v.entryCount, v.totalBytes = v.entryCount+added.entryCount, v.totalBytes+len(encoded)
+	}
+	return decoded, nil
+}
+
+// remove needs v.mutex to be held.
+func (v *Validator) remove(edge traffic.EdgeID) validated {
+	removed := v.waiting[edge]
+	delete(v.waiting, edge)
+	v.entryCount, v.totalBytes = v.entryCount-removed.entryCount, v.totalBytes-len(removed.encoded)
+	return removed
+}
+
+// parseStored is summary.Parse for the stored summary of edge in epoch, with the IDs of customers. The result does not alias
+// stored, and must not be modified, since the planner may have it too.
+func (v *Validator) parseStored(epoch traffic.Epoch, edge traffic.EdgeID, stored []byte, customers catalog.CustomerMap) (*summary.Summary, error) {
+	var found validated
+	v.mutex.Lock()
+	if epoch == v.epoch {
+		found = v.remove(edge)
+	}
+	v.mutex.Unlock()
+	// Another summary of that edge can have been committed first.
+	if found.Summary != nil && len(customers.Renumberings) == 0 && bytes.Equal(found.encoded, stored) {
+		return found.Summary, nil
+	}
+	parsed, err := summary.Parse(bytes.Clone(stored))
+	for _, renumbering := range customers.Renumberings {
+		parsed.RenumberCustomers(renumbering.Digest, customers.Digest, renumbering.ConvertID)
+	}
+	return parsed, err
+}
+
+// clear frees the summaries that no merge will read.
+func (v *Validator) clear() {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	v.waiting, v.entryCount, v.totalBytes = nil, 0, 0
+}
