@@ -55,6 +55,8 @@ func addScopeFlags(command *cobra.Command) url.Values {
 	command.Flags().BoolFunc("pull", "count from the edges' samples even if a pushed table can answer; --pull=false asks no edge", func(value string) error {
 		return parameterFlag{parameters, "pull"}.Set(value)
 	})
+	addParameterFlag(command, parameters, "source", "", "`rows` counts the stored sample rows even if another source can answer")
+	setFlagChoices(command, "source", "rows")
 	var dimensions []string
 	for _, field := range traffic.Fields() {
 		addParameterFlag(command, parameters, field.Name, "", "count only the traffic whose "+field.Name+" is `key`")
@@ -79,6 +81,10 @@ func addQuantityFlags(command *cobra.Command, parameters url.Values) {
 	addParameterFlag(command, parameters, "measure", "m", "`quantity` to count: packets or bytes")
 	setFlagChoices(command, "measure", string(traffic.Packets), string(traffic.Bytes))
 	addDirectionFlag(command, parameters)
+	addRangeFlags(command, parameters)
+}
+
+func addRangeFlags(command *cobra.Command, parameters url.Values) {
 	addParameterFlag(command, parameters, "start", "", "`time` at which the range starts: an age such as 15m or 7d, RFC 3339, or a date for its midnight in the contract's billing_time_zone")
 	addParameterFlag(command, parameters, "end", "", "`time` at which the range ends (default now)")
 }

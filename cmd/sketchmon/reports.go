@@ -85,6 +85,7 @@ func newExportCommand() *cobra.Command {
 		Example: "  sketchmon export --start 2027-01-01T00:00:00Z --end 2027-02-01T00:00:00Z --format csv",
 		Args:    cobra.NoArgs,
 	}
+	command.AddCommand(newExportSamplesCommand())
 	parameters := addBillingFlags(command)
 	addEpochFlags(command, parameters)
 	addParameterFlag(command, parameters, "region", "", "count only the region with this `name`")

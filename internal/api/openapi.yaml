@@ -43,6 +43,7 @@ paths:
         - $ref: "#/components/parameters/ttl"
         - $ref: "#/components/parameters/interface"
         - $ref: "#/components/parameters/pull"
+        - $ref: "#/components/parameters/source"
       responses:
         "200":
           description: One result for each key, in the same order.
@@ -86,6 +87,7 @@ paths:
         - $ref: "#/components/parameters/ttl"
         - $ref: "#/components/parameters/interface"
         - $ref: "#/components/parameters/pull"
+        - $ref: "#/components/parameters/source"
       responses:
         "200":
           description: Results by descending estimate. The lower bounds allow for their selection.
@@ -121,6 +123,7 @@ paths:
         - $ref: "#/components/parameters/ttl"
         - $ref: "#/components/parameters/interface"
         - $ref: "#/components/parameters/pull"
+        - $ref: "#/components/parameters/source"
       responses:
         "200":
           description: At most 3,000 points.
@@ -163,6 +166,7 @@ paths:
         - $ref: "#/components/parameters/ttl"
         - $ref: "#/components/parameters/interface"
         - $ref: "#/components/parameters/pull"
+        - $ref: "#/components/parameters/source"
         - {name: key, in: query, description: Compares just these keys., schema: {type: array, maxItems: 1000, items: {type: string}}}
         - {name: baseline_start, in: query, description: "As `start`. By default the baseline is the equal period before the period.", schema: {type: string}}
         - {name: baseline_end, in: query, description: "As `start`. With only one of the two, the baseline is as long as the period.", schema: {type: string}}
@@ -207,6 +211,32 @@ paths:
         "200":
           description: One result for each customer, by descending estimate.
           content: {application/json: {schema: {$ref: "#/components/schemas/Answer"}}, text/csv: {schema: {type: string}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /api/v1/export/samples:
+    get:
+      operationId: getSamples
+      summary: Export the sample rows of a range as Parquet
+      description: It needs `start`. The file's metadata `sketchmon.coverage` lists, as JSON, the edges and times that it lacks. A failure after the reply has started aborts the connection.
+      parameters:
+        - $ref: "#/components/parameters/direction"
+        - $ref: "#/components/parameters/region"
+        - $ref: "#/components/parameters/edge"
+        - $ref: "#/components/parameters/start"
+        - $ref: "#/components/parameters/end"
+        - $ref: "#/components/parameters/src_prefix"
+        - $ref: "#/components/parameters/customer"
+        - $ref: "#/components/parameters/dst_port"
+        - $ref: "#/components/parameters/protocol"
+        - $ref: "#/components/parameters/src_port"
+        - $ref: "#/components/parameters/dst_addr"
+        - $ref: "#/components/parameters/tcp_flags"
+        - $ref: "#/components/parameters/packet_length"
+        - $ref: "#/components/parameters/ttl"
+        - $ref: "#/components/parameters/interface"
+      responses:
+        "200":
+          description: One row for each sample, with the packets and the bytes that it stands for.
+          content: {application/vnd.apache.parquet: {schema: {type: string, format: binary}}}
         default: {$ref: "#/components/responses/Problem"}
   /api/v1/search:
     get:
@@ -667,6 +697,7 @@ components:
     packet_length: {name: packet_length, in: query, description: Counts only the packets of this length or range., schema: {type: string}}
     ttl: {name: ttl, in: query, description: Counts only the packets with this TTL or range., schema: {type: string}}
     interface: {name: interface, in: query, description: Counts only the traffic that crossed an interface of this name., schema: {type: string}}
+    source: {name: source, in: query, description: "`rows` counts the stored sample rows, whatever else can answer. It excludes `pull`. By default they answer what no table holds and no pull reaches, and replace an answer that is wider or covers less.", schema: {type: string, enum: [rows]}}
     pull: {name: pull, in: query, description: "`true` counts from the edges' samples even if a pushed table can answer, and `false` asks no edge. By default, a wide answer from a pushed pair is also pulled.", schema: {type: string, enum: ["true", "false"]}}
 
   responses:
@@ -708,7 +739,7 @@ components:
     Answer:
       description: Counts over the covered edges. `epoch` is the last epoch from `start` to `end`, and `total` counts all keys.
       type: object
-      required: [direction, epoch, start, end, revision, scope, dimension, measure, confidence, pulled, total, partial, coverage, results]
+      required: [direction, epoch, start, end, revision, scope, dimension, measure, confidence, source, pulled, total, partial, coverage, results]
       properties:
         epoch: {$ref: "#/components/schemas/Epoch"}
         start: {$ref: "#/components/schemas/Time"}
@@ -725,6 +756,8 @@ components:
         confidence: {type: number}
         databases: {type: array, items: {$ref: "#/components/schemas/Database"}, description: The database of each derived field of the query.}
         target: {$ref: "#/components/schemas/AnswerTarget"}
+        source: {$ref: "#/components/schemas/Source"}
+        row_tier: {$ref: "#/components/schemas/RowTier"}
         pulled: {type: boolean, description: "The edges counted the answer from their retained samples, on request."}
         total: {type: number}
         partial: {type: boolean}
@@ -838,6 +871,8 @@ components:
         customer_maps: {$ref: "#/components/schemas/CountedCustomerMaps"}
         step_seconds: {type: integer}
         filters: {type: object, additionalProperties: {type: string}}
+        source: {$ref: "#/components/schemas/Source"}
+        row_tier: {$ref: "#/components/schemas/RowTier"}
         pulled: {type: boolean}
         partial: {type: boolean}
         uncovered: {type: array, items: {$ref: "#/components/schemas/Period"}}
@@ -884,10 +919,14 @@ components:
         baseline_scale: {type: number}
         max_omitted_difference: {type: number}
         results: {type: array, items: {$ref: "#/components/schemas/Change"}}
+    Source: {type: string, enum: [summaries, history, pull, rows], description: "The data that the counts are from."}
+    RowTier: {type: integer, description: "The coarsest tier of sample rows that was read. It is absent for tier 0, which has every row."}
     ComparedPeriod:
       type: object
-      required: [epoch, start, end, total, partial, coverage]
+      required: [source, epoch, start, end, total, partial, coverage]
       properties:
+        source: {$ref: "#/components/schemas/Source"}
+        row_tier: {$ref: "#/components/schemas/RowTier"}
         epoch: {$ref: "#/components/schemas/Epoch"}
         start: {$ref: "#/components/schemas/Time"}
         end: {$ref: "#/components/schemas/Time"}
@@ -967,11 +1006,12 @@ components:
     Choices:
       description: "`total_field` is a filter whose value is also a key. The count of that key, under the other filters, is the total of the filtered traffic."
       type: object
-      required: [selected, dimensions, pull_seconds]
+      required: [selected, dimensions, pull_seconds, row_seconds]
       properties:
         selected: {$ref: "#/components/schemas/Choice"}
         dimensions: {type: array, items: {$ref: "#/components/schemas/Choice"}}
         pull_seconds: {type: integer, description: How far back a pull reaches.}
+        row_seconds: {type: integer, description: "How far back sample rows reach, which answer what a pull does not. It is 0 on a server without them."}
         total_field: {$ref: "#/components/schemas/Dimension"}
     Choice:
       type: object

@@ -33,6 +33,7 @@ func EncodeRequest(request query.Request) url.Values {
 	add(request.SplitByRegion, "expand", "regions")
 	add(request.OmitMissing, "omit", "missing")
 	add(request.ShouldPull || request.IsPushedOnly, "pull", strconv.FormatBool(request.ShouldPull))
+	add(request.ShouldReadRows, "source", string(query.SourceRows))
 	for field, key := range request.Filters {
 		parameters.Set(field.String(), key)
 	}

@@ -61,7 +61,9 @@ type Series struct {
 	Keys        []string `json:"keys,omitempty"`
 	Confidence  float64  `json:"confidence"`
 	StepSeconds int      `json:"step_seconds"`
-	// Filters and IsPulled are as in query.Answer.
+	// Filters, Source, RowTier and IsPulled are as in query.Answer.
+	Source   query.SourceKind             `json:"source,omitempty"`
+	RowTier  int                          `json:"row_tier,omitempty"`
 	Filters  map[traffic.Dimension]string `json:"filters,omitempty"`
 	IsPulled bool                         `json:"pulled"`
 	// Databases is as in query.Answer.
@@ -295,7 +297,7 @@ func (s *Series) addPoint(answer *query.Answer, keyCount int) {
 	s.Databases = answer.Databases
 	s.CustomerMaps = slices.Compact(append(s.CustomerMaps, coverage.CustomerMaps...))
 	s.Filters = answer.Filters
-	s.IsPulled = answer.IsPulled
+	s.Source, s.RowTier, s.IsPulled = answer.Source, max(s.RowTier, answer.RowTier), answer.IsPulled
 	s.Measure = answer.Measure
 	s.Partial = s.Partial || answer.Partial
 	trafficShare, estimatedTotal := coverage.EstimatedTrafficShare, 0.0

@@ -223,6 +223,7 @@ func openCoordinator(config Config, options Options) (*coordinator, error) {
 			syncer.ForwardRosterChanges,
 			epochs.NewMerger(shardEpochs.Cache, registry).Run,
 			recorder.Run,
+			rows.Run,
 			epochs.NewPhaseTimer(self, registry),
 			loads.PrecomputeLoads,
 			planner.ExchangeLimits,

@@ -64,6 +64,7 @@ const (
 	Coordinator_ReadProposedStatistics_FullMethodName    = "/sketchmon.peer.v2.Coordinator/ReadProposedStatistics"
 	Coordinator_ExchangeStatistics_FullMethodName        = "/sketchmon.peer.v2.Coordinator/ExchangeStatistics"
 	Coordinator_QueryShard_FullMethodName                = "/sketchmon.peer.v2.Coordinator/QueryShard"
+	Coordinator_ExportRows_FullMethodName                = "/sketchmon.peer.v2.Coordinator/ExportRows"
 	Coordinator_DrawSamples_FullMethodName               = "/sketchmon.peer.v2.Coordinator/DrawSamples"
 	Coordinator_ReadUnknownHosts_FullMethodName          = "/sketchmon.peer.v2.Coordinator/ReadUnknownHosts"
 	Coordinator_WaitForEpoch_FullMethodName              = "/sketchmon.peer.v2.Coordinator/WaitForEpoch"
@@ -167,6 +168,8 @@ type CoordinatorClient interface {
 	// ExchangeStatistics gives one shard's load statistics to the first shard's planner.
 	ExchangeStatistics(ctx context.Context, in *ShardStatistics, opts ...grpc.CallOption) (*FleetSolution, error)
 	QueryShard(ctx context.Context, in *QueryRequest, opts ...grpc.CallOption) (*QueryReply, error)
+	// ExportRows returns the sample rows of the first epochs of the query. It needs feature version 4.
+	ExportRows(ctx context.Context, in *QueryRequest, opts ...grpc.CallOption) (*ExportReply, error)
 	// DrawSamples draws from the edges of the shard.
 	DrawSamples(ctx context.Context, in *DrawRequest, opts ...grpc.CallOption) (*DrawResponse, error)
 	// ReadUnknownHosts returns only the unknown hosts of a reply, for an answer that needs no counts from the shard.
@@ -627,6 +630,16 @@ func (c *coordinatorClient) QueryShard(ctx context.Context, in *QueryRequest, op
 	return out, nil
 }
 
+func (c *coordinatorClient) ExportRows(ctx context.Context, in *QueryRequest, opts ...grpc.CallOption) (*ExportReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ExportReply)
+	err := c.cc.Invoke(ctx, Coordinator_ExportRows_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *coordinatorClient) DrawSamples(ctx context.Context, in *DrawRequest, opts ...grpc.CallOption) (*DrawResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(DrawResponse)
@@ -818,6 +831,8 @@ type CoordinatorServer interface {
 	// ExchangeStatistics gives one shard's load statistics to the first shard's planner.
 	ExchangeStatistics(context.Context, *ShardStatistics) (*FleetSolution, error)
 	QueryShard(context.Context, *QueryRequest) (*QueryReply, error)
+	// ExportRows returns the sample rows of the first epochs of the query. It needs feature version 4.
+	ExportRows(context.Context, *QueryRequest) (*ExportReply, error)
 	// DrawSamples draws from the edges of the shard.
 	DrawSamples(context.Context, *DrawRequest) (*DrawResponse, error)
 	// ReadUnknownHosts returns only the unknown hosts of a reply, for an answer that needs no counts from the shard.
@@ -976,6 +991,9 @@ func (UnimplementedCoordinatorServer) ExchangeStatistics(context.Context, *Shard
 }
 func (UnimplementedCoordinatorServer) QueryShard(context.Context, *QueryRequest) (*QueryReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method QueryShard not implemented")
+}
+func (UnimplementedCoordinatorServer) ExportRows(context.Context, *QueryRequest) (*ExportReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method ExportRows not implemented")
 }
 func (UnimplementedCoordinatorServer) DrawSamples(context.Context, *DrawRequest) (*DrawResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method DrawSamples not implemented")
@@ -1802,6 +1820,24 @@ func _Coordinator_QueryShard_Handler(srv interface{}, ctx context.Context, dec f
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Coordinator_ExportRows_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(QueryRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CoordinatorServer).ExportRows(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Coordinator_ExportRows_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CoordinatorServer).ExportRows(ctx, req.(*QueryRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Coordinator_DrawSamples_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(DrawRequest)
 	if err := dec(in); err != nil {
@@ -2160,6 +2196,10 @@ var Coordinator_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "QueryShard",
 			Handler:    _Coordinator_QueryShard_Handler,
+		},
+		{
+			MethodName: "ExportRows",
+			Handler:    _Coordinator_ExportRows_Handler,
 		},
 		{
 			MethodName: "DrawSamples",

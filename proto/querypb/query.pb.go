@@ -42,6 +42,8 @@ type ShardRequest struct {
 	Direction     uint32      `protobuf:"varint,20,opt,name=direction,proto3" json:"direction,omitempty"`
 	Derivation    *Derivation `protobuf:"bytes,50,opt,name=derivation,proto3" json:"derivation,omitempty"`
 	RankingLimit  int64       `protobuf:"varint,80,opt,name=ranking_limit,json=rankingLimit,proto3" json:"ranking_limit,omitempty"`
+	// It needs feature version 4.
+	Rows          *RowQuery `protobuf:"bytes,140,opt,name=rows,proto3" json:"rows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -195,6 +197,74 @@ func (x *ShardRequest) GetRankingLimit() int64 {
 	return 0
 }
 
+func (x *ShardRequest) GetRows() *RowQuery {
+	if x != nil {
+		return x.Rows
+	}
+	return nil
+}
+
+// RowQuery is query.RowQuery.
+type RowQuery struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Conditions    []*PullCondition       `protobuf:"bytes,1,rep,name=conditions,proto3" json:"conditions,omitempty"`
+	CostShare     float64                `protobuf:"fixed64,2,opt,name=cost_share,json=costShare,proto3" json:"cost_share,omitempty"`
+	IsTotalOnly   bool                   `protobuf:"varint,3,opt,name=is_total_only,json=isTotalOnly,proto3" json:"is_total_only,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RowQuery) Reset() {
+	*x = RowQuery{}
+	mi := &file_querypb_query_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RowQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RowQuery) ProtoMessage() {}
+
+func (x *RowQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_querypb_query_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RowQuery.ProtoReflect.Descriptor instead.
+func (*RowQuery) Descriptor() ([]byte, []int) {
+	return file_querypb_query_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *RowQuery) GetConditions() []*PullCondition {
+	if x != nil {
+		return x.Conditions
+	}
+	return nil
+}
+
+func (x *RowQuery) GetCostShare() float64 {
+	if x != nil {
+		return x.CostShare
+	}
+	return 0
+}
+
+func (x *RowQuery) GetIsTotalOnly() bool {
+	if x != nil {
+		return x.IsTotalOnly
+	}
+	return false
+}
+
 // Derivation is query.Derivation.
 type Derivation struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
@@ -209,7 +279,7 @@ type Derivation struct {
 
 func (x *Derivation) Reset() {
 	*x = Derivation{}
-	mi := &file_querypb_query_proto_msgTypes[1]
+	mi := &file_querypb_query_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -221,7 +291,7 @@ func (x *Derivation) String() string {
 func (*Derivation) ProtoMessage() {}
 
 func (x *Derivation) ProtoReflect() protoreflect.Message {
-	mi := &file_querypb_query_proto_msgTypes[1]
+	mi := &file_querypb_query_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -234,7 +304,7 @@ func (x *Derivation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Derivation.ProtoReflect.Descriptor instead.
 func (*Derivation) Descriptor() ([]byte, []int) {
-	return file_querypb_query_proto_rawDescGZIP(), []int{1}
+	return file_querypb_query_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Derivation) GetDimension() uint32 {
@@ -284,7 +354,7 @@ type Condition struct {
 
 func (x *Condition) Reset() {
 	*x = Condition{}
-	mi := &file_querypb_query_proto_msgTypes[2]
+	mi := &file_querypb_query_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -296,7 +366,7 @@ func (x *Condition) String() string {
 func (*Condition) ProtoMessage() {}
 
 func (x *Condition) ProtoReflect() protoreflect.Message {
-	mi := &file_querypb_query_proto_msgTypes[2]
+	mi := &file_querypb_query_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -309,7 +379,7 @@ func (x *Condition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Condition.ProtoReflect.Descriptor instead.
 func (*Condition) Descriptor() ([]byte, []int) {
-	return file_querypb_query_proto_rawDescGZIP(), []int{2}
+	return file_querypb_query_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Condition) GetField() uint32 {
@@ -350,7 +420,7 @@ type Selection struct {
 
 func (x *Selection) Reset() {
 	*x = Selection{}
-	mi := &file_querypb_query_proto_msgTypes[3]
+	mi := &file_querypb_query_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -362,7 +432,7 @@ func (x *Selection) String() string {
 func (*Selection) ProtoMessage() {}
 
 func (x *Selection) ProtoReflect() protoreflect.Message {
-	mi := &file_querypb_query_proto_msgTypes[3]
+	mi := &file_querypb_query_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -375,7 +445,7 @@ func (x *Selection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Selection.ProtoReflect.Descriptor instead.
 func (*Selection) Descriptor() ([]byte, []int) {
-	return file_querypb_query_proto_rawDescGZIP(), []int{3}
+	return file_querypb_query_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Selection) GetHasGroup() bool {
@@ -465,6 +535,7 @@ type ShardReply struct {
 	RowTuples    map[uint32]*Tuple `protobuf:"bytes,30,rep,name=row_tuples,json=rowTuples,proto3" json:"row_tuples,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	UnknownHosts []*UnknownHost    `protobuf:"bytes,70,rep,name=unknown_hosts,json=unknownHosts,proto3" json:"unknown_hosts,omitempty"`
 	CutOff       float64           `protobuf:"fixed64,90,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
+	RowTier      uint32            `protobuf:"varint,140,opt,name=row_tier,json=rowTier,proto3" json:"row_tier,omitempty"`
 	// Release 94e35a2e sends none.
 	PacketTotal float64 `protobuf:"fixed64,142,opt,name=packet_total,json=packetTotal,proto3" json:"packet_total,omitempty"`
 	// These are query.Omission.
@@ -476,7 +547,7 @@ type ShardReply struct {
 
 func (x *ShardReply) Reset() {
 	*x = ShardReply{}
-	mi := &file_querypb_query_proto_msgTypes[4]
+	mi := &file_querypb_query_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -488,7 +559,7 @@ func (x *ShardReply) String() string {
 func (*ShardReply) ProtoMessage() {}
 
 func (x *ShardReply) ProtoReflect() protoreflect.Message {
-	mi := &file_querypb_query_proto_msgTypes[4]
+	mi := &file_querypb_query_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -501,7 +572,7 @@ func (x *ShardReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReply.ProtoReflect.Descriptor instead.
 func (*ShardReply) Descriptor() ([]byte, []int) {
-	return file_querypb_query_proto_rawDescGZIP(), []int{4}
+	return file_querypb_query_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ShardReply) GetIsMismatched() bool {
@@ -672,6 +743,13 @@ func (x *ShardReply) GetCutOff() float64 {
 	return 0
 }
 
+func (x *ShardReply) GetRowTier() uint32 {
+	if x != nil {
+		return x.RowTier
+	}
+	return 0
+}
+
 func (x *ShardReply) GetPacketTotal() float64 {
 	if x != nil {
 		return x.PacketTotal
@@ -706,7 +784,7 @@ type UnknownHost struct {
 
 func (x *UnknownHost) Reset() {
 	*x = UnknownHost{}
-	mi := &file_querypb_query_proto_msgTypes[5]
+	mi := &file_querypb_query_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -718,7 +796,7 @@ func (x *UnknownHost) String() string {
 func (*UnknownHost) ProtoMessage() {}
 
 func (x *UnknownHost) ProtoReflect() protoreflect.Message {
-	mi := &file_querypb_query_proto_msgTypes[5]
+	mi := &file_querypb_query_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -731,7 +809,7 @@ func (x *UnknownHost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnknownHost.ProtoReflect.Descriptor instead.
 func (*UnknownHost) Descriptor() ([]byte, []int) {
-	return file_querypb_query_proto_rawDescGZIP(), []int{5}
+	return file_querypb_query_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *UnknownHost) GetRegion() string {
@@ -774,7 +852,7 @@ type Tuple struct {
 
 func (x *Tuple) Reset() {
 	*x = Tuple{}
-	mi := &file_querypb_query_proto_msgTypes[6]
+	mi := &file_querypb_query_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -786,7 +864,7 @@ func (x *Tuple) String() string {
 func (*Tuple) ProtoMessage() {}
 
 func (x *Tuple) ProtoReflect() protoreflect.Message {
-	mi := &file_querypb_query_proto_msgTypes[6]
+	mi := &file_querypb_query_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -799,7 +877,7 @@ func (x *Tuple) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tuple.ProtoReflect.Descriptor instead.
 func (*Tuple) Descriptor() ([]byte, []int) {
-	return file_querypb_query_proto_rawDescGZIP(), []int{6}
+	return file_querypb_query_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Tuple) GetHigh() []uint64 {
@@ -839,7 +917,7 @@ type GapRun struct {
 
 func (x *GapRun) Reset() {
 	*x = GapRun{}
-	mi := &file_querypb_query_proto_msgTypes[7]
+	mi := &file_querypb_query_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -851,7 +929,7 @@ func (x *GapRun) String() string {
 func (*GapRun) ProtoMessage() {}
 
 func (x *GapRun) ProtoReflect() protoreflect.Message {
-	mi := &file_querypb_query_proto_msgTypes[7]
+	mi := &file_querypb_query_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -864,7 +942,7 @@ func (x *GapRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GapRun.ProtoReflect.Descriptor instead.
 func (*GapRun) Descriptor() ([]byte, []int) {
-	return file_querypb_query_proto_rawDescGZIP(), []int{7}
+	return file_querypb_query_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GapRun) GetEdges() []string {
@@ -943,7 +1021,7 @@ type ScopeRun struct {
 
 func (x *ScopeRun) Reset() {
 	*x = ScopeRun{}
-	mi := &file_querypb_query_proto_msgTypes[8]
+	mi := &file_querypb_query_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -955,7 +1033,7 @@ func (x *ScopeRun) String() string {
 func (*ScopeRun) ProtoMessage() {}
 
 func (x *ScopeRun) ProtoReflect() protoreflect.Message {
-	mi := &file_querypb_query_proto_msgTypes[8]
+	mi := &file_querypb_query_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -968,7 +1046,7 @@ func (x *ScopeRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScopeRun.ProtoReflect.Descriptor instead.
 func (*ScopeRun) Descriptor() ([]byte, []int) {
-	return file_querypb_query_proto_rawDescGZIP(), []int{8}
+	return file_querypb_query_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ScopeRun) GetRowCount() uint32 {
@@ -1101,7 +1179,7 @@ var File_querypb_query_proto protoreflect.FileDescriptor
 
 const file_querypb_query_proto_rawDesc = "" +
 	"\n" +
-	"\x13querypb/query.proto\x12\x12sketchmon.query.v1\"\xc3\x04\n" +
+	"\x13querypb/query.proto\x12\x12sketchmon.query.v1\x1a\x12querypb/pull.proto\"\xf6\x04\n" +
 	"\fShardRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x03R\x05epoch\x12\x1f\n" +
 	"\vepoch_count\x18\x02 \x01(\x03R\n" +
@@ -1123,7 +1201,15 @@ const file_querypb_query_proto_rawDesc = "" +
 	"\n" +
 	"derivation\x182 \x01(\v2\x1e.sketchmon.query.v1.DerivationR\n" +
 	"derivation\x12#\n" +
-	"\rranking_limit\x18P \x01(\x03R\frankingLimit\"\xdd\x01\n" +
+	"\rranking_limit\x18P \x01(\x03R\frankingLimit\x121\n" +
+	"\x04rows\x18\x8c\x01 \x01(\v2\x1c.sketchmon.query.v1.RowQueryR\x04rows\"\x90\x01\n" +
+	"\bRowQuery\x12A\n" +
+	"\n" +
+	"conditions\x18\x01 \x03(\v2!.sketchmon.query.v1.PullConditionR\n" +
+	"conditions\x12\x1d\n" +
+	"\n" +
+	"cost_share\x18\x02 \x01(\x01R\tcostShare\x12\"\n" +
+	"\ris_total_only\x18\x03 \x01(\bR\visTotalOnly\"\xdd\x01\n" +
 	"\n" +
 	"Derivation\x12\x1c\n" +
 	"\tdimension\x18\x01 \x01(\rR\tdimension\x12=\n" +
@@ -1148,7 +1234,7 @@ const file_querypb_query_proto_rawDesc = "" +
 	"last_value\x18\x05 \x01(\x04R\tlastValue\x12'\n" +
 	"\x10is_row_per_group\x18\x06 \x01(\bR\risRowPerGroup\x12$\n" +
 	"\x0eipv4_host_bits\x18\a \x01(\rR\fipv4HostBits\x12$\n" +
-	"\x0eipv6_host_bits\x18\b \x01(\rR\fipv6HostBits\"\xb7\n" +
+	"\x0eipv6_host_bits\x18\b \x01(\rR\fipv6HostBits\"\xd3\n" +
 	"\n" +
 	"\n" +
 	"ShardReply\x12#\n" +
@@ -1181,7 +1267,8 @@ const file_querypb_query_proto_rawDesc = "" +
 	"\n" +
 	"row_tuples\x18\x1e \x03(\v2-.sketchmon.query.v1.ShardReply.RowTuplesEntryR\trowTuples\x12D\n" +
 	"\runknown_hosts\x18F \x03(\v2\x1f.sketchmon.query.v1.UnknownHostR\funknownHosts\x12\x17\n" +
-	"\acut_off\x18Z \x01(\x01R\x06cutOff\x12\"\n" +
+	"\acut_off\x18Z \x01(\x01R\x06cutOff\x12\x1a\n" +
+	"\brow_tier\x18\x8c\x01 \x01(\rR\arowTier\x12\"\n" +
 	"\fpacket_total\x18\x8e\x01 \x01(\x01R\vpacketTotal\x12 \n" +
 	"\vomitted_key\x18\x8f\x01 \x01(\x01R\n" +
 	"omittedKey\x12 \n" +
@@ -1247,37 +1334,41 @@ func file_querypb_query_proto_rawDescGZIP() []byte {
 	return file_querypb_query_proto_rawDescData
 }
 
-var file_querypb_query_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_querypb_query_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_querypb_query_proto_goTypes = []any{
-	(*ShardRequest)(nil), // 0: sketchmon.query.v1.ShardRequest
-	(*Derivation)(nil),   // 1: sketchmon.query.v1.Derivation
-	(*Condition)(nil),    // 2: sketchmon.query.v1.Condition
-	(*Selection)(nil),    // 3: sketchmon.query.v1.Selection
-	(*ShardReply)(nil),   // 4: sketchmon.query.v1.ShardReply
-	(*UnknownHost)(nil),  // 5: sketchmon.query.v1.UnknownHost
-	(*Tuple)(nil),        // 6: sketchmon.query.v1.Tuple
-	(*GapRun)(nil),       // 7: sketchmon.query.v1.GapRun
-	(*ScopeRun)(nil),     // 8: sketchmon.query.v1.ScopeRun
-	nil,                  // 9: sketchmon.query.v1.ShardReply.RegionsEntry
-	nil,                  // 10: sketchmon.query.v1.ShardReply.RowTuplesEntry
+	(*ShardRequest)(nil),  // 0: sketchmon.query.v1.ShardRequest
+	(*RowQuery)(nil),      // 1: sketchmon.query.v1.RowQuery
+	(*Derivation)(nil),    // 2: sketchmon.query.v1.Derivation
+	(*Condition)(nil),     // 3: sketchmon.query.v1.Condition
+	(*Selection)(nil),     // 4: sketchmon.query.v1.Selection
+	(*ShardReply)(nil),    // 5: sketchmon.query.v1.ShardReply
+	(*UnknownHost)(nil),   // 6: sketchmon.query.v1.UnknownHost
+	(*Tuple)(nil),         // 7: sketchmon.query.v1.Tuple
+	(*GapRun)(nil),        // 8: sketchmon.query.v1.GapRun
+	(*ScopeRun)(nil),      // 9: sketchmon.query.v1.ScopeRun
+	nil,                   // 10: sketchmon.query.v1.ShardReply.RegionsEntry
+	nil,                   // 11: sketchmon.query.v1.ShardReply.RowTuplesEntry
+	(*PullCondition)(nil), // 12: sketchmon.query.v1.PullCondition
 }
 var file_querypb_query_proto_depIdxs = []int32{
-	3,  // 0: sketchmon.query.v1.ShardRequest.selection:type_name -> sketchmon.query.v1.Selection
-	1,  // 1: sketchmon.query.v1.ShardRequest.derivation:type_name -> sketchmon.query.v1.Derivation
-	2,  // 2: sketchmon.query.v1.Derivation.conditions:type_name -> sketchmon.query.v1.Condition
-	7,  // 3: sketchmon.query.v1.ShardReply.missing:type_name -> sketchmon.query.v1.GapRun
-	7,  // 4: sketchmon.query.v1.ShardReply.degraded:type_name -> sketchmon.query.v1.GapRun
-	8,  // 5: sketchmon.query.v1.ShardReply.row_scopes:type_name -> sketchmon.query.v1.ScopeRun
-	9,  // 6: sketchmon.query.v1.ShardReply.regions:type_name -> sketchmon.query.v1.ShardReply.RegionsEntry
-	10, // 7: sketchmon.query.v1.ShardReply.row_tuples:type_name -> sketchmon.query.v1.ShardReply.RowTuplesEntry
-	5,  // 8: sketchmon.query.v1.ShardReply.unknown_hosts:type_name -> sketchmon.query.v1.UnknownHost
-	4,  // 9: sketchmon.query.v1.ShardReply.RegionsEntry.value:type_name -> sketchmon.query.v1.ShardReply
-	6,  // 10: sketchmon.query.v1.ShardReply.RowTuplesEntry.value:type_name -> sketchmon.query.v1.Tuple
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	4,  // 0: sketchmon.query.v1.ShardRequest.selection:type_name -> sketchmon.query.v1.Selection
+	2,  // 1: sketchmon.query.v1.ShardRequest.derivation:type_name -> sketchmon.query.v1.Derivation
+	1,  // 2: sketchmon.query.v1.ShardRequest.rows:type_name -> sketchmon.query.v1.RowQuery
+	12, // 3: sketchmon.query.v1.RowQuery.conditions:type_name -> sketchmon.query.v1.PullCondition
+	3,  // 4: sketchmon.query.v1.Derivation.conditions:type_name -> sketchmon.query.v1.Condition
+	8,  // 5: sketchmon.query.v1.ShardReply.missing:type_name -> sketchmon.query.v1.GapRun
+	8,  // 6: sketchmon.query.v1.ShardReply.degraded:type_name -> sketchmon.query.v1.GapRun
+	9,  // 7: sketchmon.query.v1.ShardReply.row_scopes:type_name -> sketchmon.query.v1.ScopeRun
+	10, // 8: sketchmon.query.v1.ShardReply.regions:type_name -> sketchmon.query.v1.ShardReply.RegionsEntry
+	11, // 9: sketchmon.query.v1.ShardReply.row_tuples:type_name -> sketchmon.query.v1.ShardReply.RowTuplesEntry
+	6,  // 10: sketchmon.query.v1.ShardReply.unknown_hosts:type_name -> sketchmon.query.v1.UnknownHost
+	5,  // 11: sketchmon.query.v1.ShardReply.RegionsEntry.value:type_name -> sketchmon.query.v1.ShardReply
+	7,  // 12: sketchmon.query.v1.ShardReply.RowTuplesEntry.value:type_name -> sketchmon.query.v1.Tuple
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_querypb_query_proto_init() }
@@ -1285,13 +1376,14 @@ func file_querypb_query_proto_init() {
 	if File_querypb_query_proto != nil {
 		return
 	}
+	file_querypb_pull_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_querypb_query_proto_rawDesc), len(file_querypb_query_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

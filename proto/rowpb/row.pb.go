@@ -1134,6 +1134,198 @@ func (x *Page) GetLastEdge() uint32 {
 	return 0
 }
 
+// ExportPage has one shard's rows of the first epochs of an export.
+type ExportPage struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	LastEpoch int64                  `protobuf:"varint,1,opt,name=last_epoch,json=lastEpoch,proto3" json:"last_epoch,omitempty"`
+	Batches   []*ExportBatch         `protobuf:"bytes,2,rep,name=batches,proto3" json:"batches,omitempty"`
+	Gaps      []*Gap                 `protobuf:"bytes,3,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	// The key is the edge ID << 32 | the interface's value.
+	InterfaceNames map[uint64]string `protobuf:"bytes,4,rep,name=interface_names,json=interfaceNames,proto3" json:"interface_names,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ExportPage) Reset() {
+	*x = ExportPage{}
+	mi := &file_rowpb_row_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExportPage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExportPage) ProtoMessage() {}
+
+func (x *ExportPage) ProtoReflect() protoreflect.Message {
+	mi := &file_rowpb_row_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExportPage.ProtoReflect.Descriptor instead.
+func (*ExportPage) Descriptor() ([]byte, []int) {
+	return file_rowpb_row_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *ExportPage) GetLastEpoch() int64 {
+	if x != nil {
+		return x.LastEpoch
+	}
+	return 0
+}
+
+func (x *ExportPage) GetBatches() []*ExportBatch {
+	if x != nil {
+		return x.Batches
+	}
+	return nil
+}
+
+func (x *ExportPage) GetGaps() []*Gap {
+	if x != nil {
+		return x.Gaps
+	}
+	return nil
+}
+
+func (x *ExportPage) GetInterfaceNames() map[uint64]string {
+	if x != nil {
+		return x.InterfaceNames
+	}
+	return nil
+}
+
+type ExportBatch struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Minute int64                  `protobuf:"varint,1,opt,name=minute,proto3" json:"minute,omitempty"`
+	// A frame of rows, whose weights allow for the tier.
+	Rows          []byte `protobuf:"bytes,2,opt,name=rows,proto3" json:"rows,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExportBatch) Reset() {
+	*x = ExportBatch{}
+	mi := &file_rowpb_row_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExportBatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExportBatch) ProtoMessage() {}
+
+func (x *ExportBatch) ProtoReflect() protoreflect.Message {
+	mi := &file_rowpb_row_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExportBatch.ProtoReflect.Descriptor instead.
+func (*ExportBatch) Descriptor() ([]byte, []int) {
+	return file_rowpb_row_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *ExportBatch) GetMinute() int64 {
+	if x != nil {
+		return x.Minute
+	}
+	return 0
+}
+
+func (x *ExportBatch) GetRows() []byte {
+	if x != nil {
+		return x.Rows
+	}
+	return nil
+}
+
+// Gap is the epochs from first_epoch up to end_epoch in which an edge is missing or degraded.
+type Gap struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Edge          uint32                 `protobuf:"varint,1,opt,name=edge,proto3" json:"edge,omitempty"`
+	FirstEpoch    int64                  `protobuf:"varint,2,opt,name=first_epoch,json=firstEpoch,proto3" json:"first_epoch,omitempty"`
+	EndEpoch      int64                  `protobuf:"varint,3,opt,name=end_epoch,json=endEpoch,proto3" json:"end_epoch,omitempty"`
+	Reason        string                 `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Gap) Reset() {
+	*x = Gap{}
+	mi := &file_rowpb_row_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Gap) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Gap) ProtoMessage() {}
+
+func (x *Gap) ProtoReflect() protoreflect.Message {
+	mi := &file_rowpb_row_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Gap.ProtoReflect.Descriptor instead.
+func (*Gap) Descriptor() ([]byte, []int) {
+	return file_rowpb_row_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *Gap) GetEdge() uint32 {
+	if x != nil {
+		return x.Edge
+	}
+	return 0
+}
+
+func (x *Gap) GetFirstEpoch() int64 {
+	if x != nil {
+		return x.FirstEpoch
+	}
+	return 0
+}
+
+func (x *Gap) GetEndEpoch() int64 {
+	if x != nil {
+		return x.EndEpoch
+	}
+	return 0
+}
+
+func (x *Gap) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
 var File_rowpb_row_proto protoreflect.FileDescriptor
 
 const file_rowpb_row_proto_rawDesc = "" +
@@ -1226,7 +1418,26 @@ const file_rowpb_row_proto_rawDesc = "" +
 	"\x04Page\x12\x1d\n" +
 	"\n" +
 	"first_edge\x18\x01 \x01(\rR\tfirstEdge\x12\x1b\n" +
-	"\tlast_edge\x18\x02 \x01(\rR\blastEdgeB,Z*github.com/rivermark/sketchmon/proto/rowpbb\x06proto3"
+	"\tlast_edge\x18\x02 \x01(\rR\blastEdge\"\xad\x02\n" +
+	"\n" +
+	"ExportPage\x12\x1d\n" +
+	"\n" +
+	"last_epoch\x18\x01 \x01(\x03R\tlastEpoch\x127\n" +
+	"\abatches\x18\x02 \x03(\v2\x1d.sketchmon.row.v1.ExportBatchR\abatches\x12)\n" +
+	"\x04gaps\x18\x03 \x03(\v2\x15.sketchmon.row.v1.GapR\x04gaps\x12Y\n" +
+	"\x0finterface_names\x18\x04 \x03(\v20.sketchmon.row.v1.ExportPage.InterfaceNamesEntryR\x0einterfaceNames\x1aA\n" +
+	"\x13InterfaceNamesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"9\n" +
+	"\vExportBatch\x12\x16\n" +
+	"\x06minute\x18\x01 \x01(\x03R\x06minute\x12\x12\n" +
+	"\x04rows\x18\x02 \x01(\fR\x04rows\"o\n" +
+	"\x03Gap\x12\x12\n" +
+	"\x04edge\x18\x01 \x01(\rR\x04edge\x12\x1f\n" +
+	"\vfirst_epoch\x18\x02 \x01(\x03R\n" +
+	"firstEpoch\x12\x1b\n" +
+	"\tend_epoch\x18\x03 \x01(\x03R\bendEpoch\x12\x16\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reasonB,Z*github.com/rivermark/sketchmon/proto/rowpbb\x06proto3"
 
 var (
 	file_rowpb_row_proto_rawDescOnce sync.Once
@@ -1240,7 +1451,7 @@ func file_rowpb_row_proto_rawDescGZIP() []byte {
 	return file_rowpb_row_proto_rawDescData
 }
 
-var file_rowpb_row_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_rowpb_row_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_rowpb_row_proto_goTypes = []any{
 	(*Plans)(nil),          // 0: sketchmon.row.v1.Plans
 	(*Plan)(nil),           // 1: sketchmon.row.v1.Plan
@@ -1259,12 +1470,16 @@ var file_rowpb_row_proto_goTypes = []any{
 	(*Conflict)(nil),       // 14: sketchmon.row.v1.Conflict
 	(*Chunk)(nil),          // 15: sketchmon.row.v1.Chunk
 	(*Page)(nil),           // 16: sketchmon.row.v1.Page
-	nil,                    // 17: sketchmon.row.v1.Block.RaisedWeightsEntry
-	nil,                    // 18: sketchmon.row.v1.Marker.RaisedWeightsEntry
+	(*ExportPage)(nil),     // 17: sketchmon.row.v1.ExportPage
+	(*ExportBatch)(nil),    // 18: sketchmon.row.v1.ExportBatch
+	(*Gap)(nil),            // 19: sketchmon.row.v1.Gap
+	nil,                    // 20: sketchmon.row.v1.Block.RaisedWeightsEntry
+	nil,                    // 21: sketchmon.row.v1.Marker.RaisedWeightsEntry
+	nil,                    // 22: sketchmon.row.v1.ExportPage.InterfaceNamesEntry
 }
 var file_rowpb_row_proto_depIdxs = []int32{
 	1,  // 0: sketchmon.row.v1.Plans.directions:type_name -> sketchmon.row.v1.Plan
-	17, // 1: sketchmon.row.v1.Block.raised_weights:type_name -> sketchmon.row.v1.Block.RaisedWeightsEntry
+	20, // 1: sketchmon.row.v1.Block.raised_weights:type_name -> sketchmon.row.v1.Block.RaisedWeightsEntry
 	3,  // 2: sketchmon.row.v1.SpoolRecord.block:type_name -> sketchmon.row.v1.Block
 	5,  // 3: sketchmon.row.v1.SpoolRecord.receipts:type_name -> sketchmon.row.v1.Receipt
 	3,  // 4: sketchmon.row.v1.SubmitRequest.blocks:type_name -> sketchmon.row.v1.Block
@@ -1276,13 +1491,16 @@ var file_rowpb_row_proto_depIdxs = []int32{
 	13, // 10: sketchmon.row.v1.Marker.groups:type_name -> sketchmon.row.v1.Group
 	15, // 11: sketchmon.row.v1.Marker.chunks:type_name -> sketchmon.row.v1.Chunk
 	16, // 12: sketchmon.row.v1.Marker.pages:type_name -> sketchmon.row.v1.Page
-	18, // 13: sketchmon.row.v1.Marker.raised_weights:type_name -> sketchmon.row.v1.Marker.RaisedWeightsEntry
+	21, // 13: sketchmon.row.v1.Marker.raised_weights:type_name -> sketchmon.row.v1.Marker.RaisedWeightsEntry
 	14, // 14: sketchmon.row.v1.Marker.conflicts:type_name -> sketchmon.row.v1.Conflict
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	18, // 15: sketchmon.row.v1.ExportPage.batches:type_name -> sketchmon.row.v1.ExportBatch
+	19, // 16: sketchmon.row.v1.ExportPage.gaps:type_name -> sketchmon.row.v1.Gap
+	22, // 17: sketchmon.row.v1.ExportPage.interface_names:type_name -> sketchmon.row.v1.ExportPage.InterfaceNamesEntry
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_rowpb_row_proto_init() }
@@ -1296,7 +1514,7 @@ func file_rowpb_row_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rowpb_row_proto_rawDesc), len(file_rowpb_row_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

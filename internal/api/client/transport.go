@@ -81,6 +81,8 @@ type call struct {
 	timeout time.Duration
 	// baseVersion is the value of api.BaseVersionHeader, or empty.
 	baseVersion string
+	// output, unless nil, gets a reply that is a Parquet file, without a time limit.
+	output io.Writer
 }
 
 type attempt struct {
@@ -135,11 +137,16 @@ func (c *Client) sendToAny(ctx context.Context, call call) ([]byte, error) {
 			failures = append(failures, fmt.Errorf("%s: %w", httpurl.Redact(urls[result.index]), result.err))
 		}
 	}
+	return nil, joinFailures(failures)
+}
+
+// joinFailures returns the error of a call that every coordinator has failed.
+func joinFailures(failures []error) error {
 	err := errors.Join(failures...)
 	if _, isRefused := errors.AsType[*errortype.Problem](err); isRefused {
-		return nil, err
+		return err
 	}
-	return nil, fmt.Errorf("%w:\n%w", ErrUnreachable, err)
+	return fmt.Errorf("%w:\n%w", ErrUnreachable, err)
 }
 
 func isFinal(err error) bool {
@@ -150,7 +157,7 @@ func isFinal(err error) bool {
 
 // limitPhases returns a context for one request, in which the handshakes and the reply each have timeout. The name
 // lookup has the limits of the system's resolver, which waits 5 s for each silent name server and search domain.
-func limitPhases(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+func limitPhases(ctx context.Context, timeout time.Duration) (context.Context, *time.Timer, context.CancelFunc) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	timer := time.AfterFunc(timeout, func() { cancel(context.DeadlineExceeded) })
 	trace := &httptrace.ClientTrace{
@@ -158,11 +165,11 @@ func limitPhases(ctx context.Context, timeout time.Duration) (context.Context, c
 		DNSDone:  func(httptrace.DNSDoneInfo) { timer.Reset(timeout) },
 		GotConn:  func(httptrace.GotConnInfo) { timer.Reset(timeout) },
 	}
-	return httptrace.WithClientTrace(ctx, trace), func() { timer.Stop(); cancel(nil) }
+	return httptrace.WithClientTrace(ctx, trace), timer, func() { timer.Stop(); cancel(nil) }
 }
 
 func (c *Client) send(ctx context.Context, call call, baseURL string) ([]byte, error) {
-	ctx, cancel := limitPhases(ctx, call.timeout+timeoutMargin)
+	ctx, timer, cancel := limitPhases(ctx, call.timeout+timeoutMargin)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, call.method,
 		strings.TrimSuffix(baseURL, "/")+api.BasePath+call.path, bytes.NewReader(call.body))
@@ -183,9 +190,16 @@ func (c *Client) send(ctx context.Context, call call, baseURL string) ([]byte, e
 		return nil, errors.Unwrap(err) // Drop *url.Error, which repeats a URL of up to 1,000 keys.
 	}
 	defer response.Body.Close()
-	body, err := io.ReadAll(response.Body)
 	// A proxy can add parameters, such as charset. A malformed header gives no media type.
 	contentType, _, _ := mime.ParseMediaType(response.Header.Get("Content-Type"))
+	if call.output != nil && contentType == api.ParquetContentType && response.StatusCode == http.StatusOK {
+		timer.Stop()
+		if _, err := io.Copy(call.output, response.Body); err != nil {
+			return nil, fmt.Errorf("%w: %w", errInterrupted, err)
+		}
+		return nil, nil
+	}
+	body, err := io.ReadAll(response.Body)
 	problem := new(errortype.Problem)
 	switch {
 	case err != nil:

@@ -45,6 +45,7 @@ func (d *Document) addAnswer(answer *query.Answer, filteredTotal float64, now ti
 	if answer.IsPulled {
 		d.addLine("Pulled from the edges' recent samples.")
 	}
+	d.addRowSource(answer.Source, answer.RowTier)
 	for _, build := range answer.Databases {
 		d.addLine("Database of %s: %s.", build.Field, build)
 	}

@@ -20,6 +20,7 @@ func NewChanges(changes *report.Changes, now time.Time) *Document {
 	d.addLine("Scope: %s, %s. Bounds hold the true change with %s confidence.", scope, changes.Direction, formatPercent(changes.Confidence))
 	addPeriod := func(label string, compared *report.ComparedPeriod) {
 		d.addLine("%s: %s", label, formatPeriod(compared.Start, compared.End, now))
+		d.addRowSource(compared.Source, compared.RowTier)
 		d.addCoverage(compared.ConvertToAnswer())
 		d.addUncovered(compared.Uncovered)
 	}

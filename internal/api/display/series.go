@@ -19,6 +19,7 @@ func NewSeries(series api.Series) *Document {
 	}
 	d.addLine("%s, %s, %s, in steps of %d s. Bounds hold the true count with %s confidence.",
 		subject, formatScope(series.Scope, "scope", series.Filters), series.Direction, series.StepSeconds, formatPercent(series.Confidence))
+	d.addRowSource(series.Source, series.RowTier)
 	d.addUncovered(series.Uncovered)
 	d.addRecord("start", "end", "estimate", "lower", "upper", "partial", "covered_count", "expected_count", "direction",
 		"key", "dimension", "unit", "total", "below_resolution", "edge_epoch_share", "estimated_traffic_share", "uncovered", "load_unknown", "unknown_key")

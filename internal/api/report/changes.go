@@ -91,13 +91,15 @@ func (c *Changes) IsLoadUnknown() bool {
 
 // ComparedPeriod describes one side of Changes. Its fields are as in query.Answer.
 type ComparedPeriod struct {
-	Epoch     traffic.Epoch  `json:"epoch"`
-	Start     time.Time      `json:"start"`
-	End       time.Time      `json:"end"`
-	Total     float64        `json:"total"`
-	Partial   bool           `json:"partial"`
-	Coverage  query.Coverage `json:"coverage"`
-	Uncovered query.Periods  `json:"uncovered,omitempty"`
+	Epoch     traffic.Epoch    `json:"epoch"`
+	Start     time.Time        `json:"start"`
+	End       time.Time        `json:"end"`
+	Total     float64          `json:"total"`
+	Partial   bool             `json:"partial"`
+	Coverage  query.Coverage   `json:"coverage"`
+	Uncovered query.Periods    `json:"uncovered,omitempty"`
+	Source    query.SourceKind `json:"source"`
+	RowTier   int              `json:"row_tier,omitempty"`
 }
 
 // ConvertToAnswer returns an answer that has the period's time and coverage, and no results.
@@ -230,7 +232,7 @@ func (r *ChangesRequest) buildBaseline(period query.Request, answer *query.Answe
 
 // countKeys counts keys in the time that ranking, the answer to request, has resolved.
 func countKeys(ctx context.Context, backend api.Backend, request query.Request, ranking *query.Answer, keys []string) (*query.Answer, error) {
-	request.Keys = keys
+	request.Keys, request.ShouldReadRows = keys, ranking.Source == query.SourceRows
 	if request.Start.IsZero() {
 		request.Epoch = &ranking.Epoch
 	} else {

@@ -18,6 +18,8 @@ type Choices struct {
 	Dimensions []Choice `json:"dimensions"`
 	// PullSeconds is how far back a pull reaches.
 	PullSeconds int `json:"pull_seconds"`
+	// RowSeconds is how far back sample rows reach, which answer what a pull does not. The server sets it, if it has any.
+	RowSeconds int `json:"row_seconds"`
 	// TotalField is a filter whose value is also a key. The count of that key, under the other
 	// filters, is the total of the filtered traffic. It is 0 if there is no filter, or all are ranges.
 	TotalField traffic.Dimension `json:"total_field,omitzero"`
@@ -66,6 +68,7 @@ func BuildTotalRequest(answer *query.Answer) (request query.Request, exists bool
 	request = query.Request{
 		Dimension: field, Keys: []string{answer.Filters[field]}, Filters: maps.Clone(answer.Filters),
 		Region: answer.Region, Edge: answer.Edge, Direction: answer.Direction, Measure: answer.Measure, OmitMissing: true, ShouldPull: answer.IsPulled,
+		ShouldReadRows: answer.Source == query.SourceRows,
 	}
 	delete(request.Filters, field)
 	if answer.Start.Equal(answer.Epoch.Start()) {

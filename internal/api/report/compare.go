@@ -157,6 +157,8 @@ func findCustomer(answer *query.Answer, key string) string {
 
 func describePeriod(answer *query.Answer) ComparedPeriod {
 	return ComparedPeriod{
+		Source:    answer.Source,
+		RowTier:   answer.RowTier,
 		Epoch:     answer.Epoch,
 		Start:     answer.Start,
 		End:       answer.End,

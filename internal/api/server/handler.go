@@ -55,6 +55,8 @@ type server struct {
 	exportedCustomers *semaphore.Weighted
 	// optionalPulls limits the queries that have left their queue for a pull, to maxPulledReadCount.
 	optionalPulls *semaphore.Weighted
+	// optionalRowReads limits the reads of sample rows that may only improve an answer.
+	optionalRowReads *semaphore.Weighted
 }
 
 // route is one endpoint.
@@ -83,6 +85,7 @@ func NewHandler(options Options) http.Handler {
 	s := &server{
 		Options: options, guard: newGuard(options), queries: newQueryQueues(),
 		exportedCustomers: semaphore.NewWeighted(maxExportedCustomerCount), optionalPulls: semaphore.NewWeighted(maxPulledReadCount),
+		optionalRowReads: semaphore.NewWeighted(maxHistoryReadCount),
 	}
 	if build, ok := debug.ReadBuildInfo(); ok {
 		s.version = build.Main.Version

@@ -19,7 +19,7 @@ import (
 
 // The query parameters of each endpoint.
 var (
-	scopeParameters  = slices.Concat([]string{"direction", "dimension", "measure", "region", "edge", "start", "end", "pull"}, listFieldNames())
+	scopeParameters  = slices.Concat([]string{"direction", "dimension", "measure", "region", "edge", "start", "end", "pull", "source"}, listFieldNames())
 	queryParameters  = slices.Concat(scopeParameters, []string{"epoch", "at", "expand", "omit"})
 	countParameters  = slices.Concat(queryParameters, []string{"key"})
 	topParameters    = slices.Concat(queryParameters, []string{"limit", "prefix_length", "ipv6_prefix_length"})
@@ -74,6 +74,10 @@ func decodeRequest(parameters url.Values) (query.Request, error) {
 	request.ShouldPull, request.IsPushedOnly = parameters.Get("pull") == "true", parameters.Get("pull") == "false"
 	if parameters.Has("pull") && !request.ShouldPull && !request.IsPushedOnly {
 		return request, newBadRequest("pull takes the value true or false, not %q", parameters.Get("pull"))
+	}
+	request.ShouldReadRows, request.MayReadRows = parameters.Has("source"), !parameters.Has("pull") && !parameters.Has("source")
+	if request.ShouldReadRows && (parameters.Get("source") != string(query.SourceRows) || parameters.Has("pull")) {
+		return request, newBadRequest("source is %q; it takes the value rows, and excludes pull", parameters.Get("source"))
 	}
 	for _, field := range traffic.Fields() {
 		if values, exists := parameters[field.Name]; exists {

@@ -37,7 +37,8 @@ func (s *server) getAnswer(ctx context.Context, _ *http.Request, parameters url.
 		ctx, cancel = context.WithTimeout(ctx, api.ReadTimeout)
 		defer cancel()
 	}
-	return s.queryNarrowerSource(ctx, request)
+	answer, err := s.queryNarrowerSource(ctx, request)
+	return s.compareWithRows(ctx, request, answer, err)
 }
 
 // resolveRequest is decodeRequest with the time that at, or start and end, select.

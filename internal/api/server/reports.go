@@ -13,6 +13,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/api/report"
 	"github.com/rivermark/sketchmon/internal/errortype"
 	"github.com/rivermark/sketchmon/internal/stats/query"
+	"github.com/rivermark/sketchmon/internal/stats/samplerow"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
@@ -162,7 +163,11 @@ func (s *server) getChoices(ctx context.Context, _ *http.Request, parameters url
 		return report.Choices{}, err
 	}
 	status, err := s.Backend.Status(ctx, api.StatusOptions{OmitAllocation: true})
-	return report.ListChoices(status, request), err
+	choices := report.ListChoices(status, request)
+	if _, hasRows := s.Backend.(api.SampleExporter); hasRows {
+		choices.RowSeconds = int(samplerow.Retention) * int(traffic.EpochDuration.Seconds())
+	}
+	return choices, err
 }
 
 func (s *server) getVerdict(ctx context.Context, r *http.Request, parameters url.Values) (*report.Verdict, error) {

@@ -24,6 +24,7 @@ func (s *server) listRoutes() []route {
 		{get + "/changes", roleRead, changesParameters, serveJSON(api.HistoryTimeout, s.getChanges)},
 		{get + "/percentile", roleRead, percentileParameters, serveJSON(api.HistoryTimeout, s.getPercentiles)},
 		{get + "/export", roleRead, exportParameters, s.serveExport},
+		{get + "/export/samples", roleRead, sampleExportParameters, s.serveSamples},
 		{get + "/search", roleRead, []string{"q", "limit"}, serveJSON(api.ReadTimeout, s.getSuggestions)},
 		{get + "/choices", roleRead, choicesParameters, serveJSON(api.ReadTimeout, s.getChoices)},
 		{get + "/verdict", roleRead, []string{"epoch", "direction"}, serveJSON(api.HistoryTimeout, s.getVerdict)},

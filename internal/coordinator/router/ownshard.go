@@ -109,6 +109,8 @@ func (r *Router) queryReplica(ctx context.Context, state *store.State, request *
 	switch {
 	case request.Pull != nil:
 		return r.pullOwnShard(ctx, state, request)
+	case request.Rows != nil:
+		return r.peerRanges.runQuery(ctx, isForPeer, func() (*query.ShardReply, error) { return r.queryOwnRows(ctx, state, request) })
 	case isRange:
 		return r.peerRanges.runQuery(ctx, isForPeer, func() (*query.ShardReply, error) { return r.queryHistory(ctx, state, request) })
 	}

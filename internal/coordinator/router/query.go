@@ -25,6 +25,8 @@ func (r *Router) Query(ctx context.Context, request query.Request) (*query.Answe
 	}
 	source := r.selectSource(request)
 	switch {
+	case source == query.SourceRows:
+		return r.queryRows(ctx, request)
 	case source == query.SourceHistory:
 		return r.queryRange(ctx, request)
 	case request.IsRange():
@@ -77,7 +79,11 @@ func (r *Router) selectSource(request query.Request) query.SourceKind {
 	current := r.member.Store.State().Catalog
 	// Without a catalog, every source fails with the same error.
 	request.IsPushedOnly = request.IsPushedOnly || current.Version() == 0
-	return request.SelectSource(current.Schema(epoch).SketchSchema())
+	source := request.SelectSource(current.Schema(epoch).SketchSchema())
+	if source == query.SourcePull && r.prefersRows(&request) {
+		return query.SourceRows
+	}
+	return source
 }
 
 // queryShards answers for epoch from its summaries if rangeCount is 0, and otherwise for the
@@ -206,6 +212,7 @@ func (r *Router) newEngine(read ownRead, epoch traffic.Epoch, rangeCount int, ne
 		Databases:        r.databases,
 		RankingCache:     &r.rankings,
 		CatalogVersion:   state.Catalog.Version(),
+		CanReadRows:      true,
 		CanPull:          true,
 		CanRefine:        rangeCount == 0 && traffic.EpochAt(r.member.ReadClock())-epoch <= traffic.Epoch(traffic.PullWindow/traffic.EpochDuration),
 	}

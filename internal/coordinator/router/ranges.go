@@ -131,8 +131,10 @@ func (r *Router) readHistory(ctx context.Context, state *store.State, request *q
 // Series implements api.Backend.
 func (r *Router) Series(ctx context.Context, request api.SeriesRequest) (api.Series, error) {
 	request.HasEdges = func() bool { return r.hasEndedEdgeEpochs(request.Request) }
-	if r.selectSource(request.BuildCountRequest()) == query.SourcePull {
+	if source := r.selectSource(request.BuildCountRequest()); source == query.SourcePull {
 		return r.pullSeries(ctx, request)
+	} else if source == query.SourceRows {
+		return r.buildRowSeries(ctx, request)
 	}
 	state, extent, err := r.readExtent(ctx, &request.Request)
 	if err != nil {

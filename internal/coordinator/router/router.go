@@ -16,6 +16,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/coordinator/member"
 	"github.com/rivermark/sketchmon/internal/coordinator/peer"
 	"github.com/rivermark/sketchmon/internal/coordinator/pulling"
+	"github.com/rivermark/sketchmon/internal/coordinator/rowquery"
 	"github.com/rivermark/sketchmon/internal/stats/allocator"
 	"github.com/rivermark/sketchmon/internal/stats/geo"
 	"github.com/rivermark/sketchmon/internal/stats/query"
@@ -32,6 +33,7 @@ type Router struct {
 	customers *catalogsync.CustomerCache
 	ingest    *ingest.Server
 	pulls     *pulling.Service
+	rows      *rowquery.Reader
 	// apiURL is as in Config.
 	apiURL    string
 	databases geo.Databases
@@ -79,6 +81,7 @@ func New(config Config) *Router {
 		peerEpochs: newEpochLimit(),
 	}
 	r.pulls = pulling.NewService(config.Member, config.Epochs, config.Ingest.Pull, config.Registerer)
+	r.rows = rowquery.NewReader(config.Member.Shard, config.Member.Store.HistoryDB)
 	r.registerMetrics(config.Registerer)
 	return r
 }

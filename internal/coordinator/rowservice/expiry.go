@@ -17,7 +17,7 @@ const (
 )
 
 // findDiskBytes returns the shard's budget for sample rows.
-func (s *Service) findDiskBytes() float64 { return 2 * maxDirectionBytes }
+func (s *Service) findDiskBytes() float64 { return float64(s.member.FindHistoryBudget().RowBytes) }
 
 func (s *Service) runExpiry(ctx context.Context) {
 	s.member.RepeatAsLeader(ctx, "delete expired sample rows", expiryInterval, commandTimeout, func(ctx context.Context) error {

@@ -35,7 +35,7 @@ type Query struct {
 
 // Count is the result of a Query.
 type Count struct {
-	// Table has the Scopes of a key that the query's filter selects. NarrowRow gives those of one key.
+	// Table has the Scopes of a key that the query's filter selects. NarrowRows gives those of one key.
 	Table *aggregate.Table
 	// Tier is the coarsest that was read.
 	Tier int
@@ -79,19 +79,24 @@ func (s *Selection) Count(ctx context.Context, q Query) (*Count, error) {
 	return count, nil
 }
 
-// NarrowRow lowers the weight of row to the highest that its key can have. The key is of dimension, which may be derived from the table's.
-func (c *Count) NarrowRow(row *aggregate.Row, dimension traffic.Dimension, measure traffic.Measure) {
-	first, last, isKnown := decodeRange(dimension, row.Keys, row.Tuple)
-	if c.selection == nil || !isKnown {
-		return
+// NarrowRows returns a copy of rows, each with the highest weight that its key can have. The keys are of dimension, which may be derived from the table's.
+func (c *Count) NarrowRows(rows []aggregate.Row, dimension traffic.Dimension, measure traffic.Measure) []aggregate.Row {
+	rows = slices.Clone(rows)
+	for position := range rows {
+		row := &rows[position]
+		first, last, isKnown := decodeRange(dimension, row.Keys, row.Tuple)
+		if c.selection == nil || !isKnown {
+			continue
+		}
+		stratum := c.stratum
+		for index, field := range dimension.Fields() {
+			stratum = stratum.Restrict(field.ID, traffic.ValueRange{First: first[index], Last: last[index]})
+		}
+		if stratum != c.stratum {
+			row.Scope.Weight = min(row.Scope.Weight, c.selection.Totals.ScaleWeight(c.selection.BoundWeight(stratum, c.tier), measure))
+		}
 	}
-	stratum := c.stratum
-	for index, field := range dimension.Fields() {
-		stratum = stratum.Restrict(field.ID, traffic.ValueRange{First: first[index], Last: last[index]})
-	}
-	if stratum != c.stratum {
-		row.Scope.Weight = min(row.Scope.Weight, c.selection.Totals.ScaleWeight(c.selection.BoundWeight(stratum, c.tier), measure))
-	}
+	return rows
 }
 
 // decodeRange returns the values between which those of keys lie. tuple is that of a digest key, or nil.

@@ -156,6 +156,21 @@ func scanMarkers(db pebble.Reader, direction traffic.Direction, first, end traff
 	return errors.Join(err, iterator.Close())
 }
 
+// LimitEpochs returns last, or the end of an earlier minute by which the segments from first on have maxRowCount rows.
+func LimitEpochs(db pebble.Reader, direction traffic.Direction, first, last traffic.Epoch, maxRowCount int) (traffic.Epoch, error) {
+	rowCount := 0
+	err := scanMarkers(db, direction, samplerow.FindMinute(first), last+1, func(id segmentID, marker *rowpb.Marker) error {
+		for _, chunk := range marker.GetChunks() {
+			rowCount += int(chunk.GetRowCount())
+		}
+		if rowCount >= maxRowCount {
+			last = min(last, id.minute+samplerow.MinuteEpochCount-1)
+		}
+		return nil
+	})
+	return last, err
+}
+
 // FindFirstMinute returns the first minute that has a segment.
 func FindFirstMinute(db pebble.Reader) (minute traffic.Epoch, exists bool, _ error) {
 	iterator, err := db.NewIter(&pebble.IterOptions{LowerBound: []byte{KeyPrefix, kindMarker}, UpperBound: []byte{KeyPrefix, kindMarker + 1}})

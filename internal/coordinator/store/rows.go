@@ -17,8 +17,6 @@ func EncodeRows(command *rowpb.Command) ([]byte, error) {
 	return proto.MarshalOptions{}.MarshalAppend([]byte{commandRows}, command)
 }
 
-var _ = (*update).applyRows
-
 // applyRows stores only rows of the edge-epochs whose summaries the shard would take.
 func (u *update) applyRows(payload []byte) error {
 	err := rowstore.Apply(u.db, u.batch, payload, func(epoch traffic.Epoch, edge traffic.EdgeID) bool {

@@ -156,6 +156,8 @@ func (s *Store) ApplyCommand(stored segment.Command, batch *pebble.Batch) (any, 
 		err = update.applyFirings(payload)
 	case commandHistory:
 		err = update.applyHistory(payload)
+	case commandRows:
+		err = update.applyRows(payload)
 	case commandFeatureVersion:
 		err = update.raiseFeatureVersion(payload)
 	default:
@@ -179,7 +181,7 @@ func RankCommand(command []byte) uint64 {
 		for _, summary := range summaries {
 			rank = min(rank, uint64(max(summary.Epoch, 0)))
 		}
-	case commandBlob, commandFirings, commandHistory:
+	case commandBlob, commandFirings, commandRows, commandHistory:
 	default:
 		rank = 0
 	}

@@ -44,6 +44,8 @@ type Engine struct {
 	IsUnlimited bool
 	// CanPull states that Shards answer a ShardRequest that has a Pull.
 	CanPull bool
+	// CanReadRows states that they answer one that has Rows.
+	CanReadRows bool
 	// CanRefine states that Shards do so for Epoch alone, that the edges retain it, and that the caller sums no results.
 	CanRefine bool
 }
@@ -52,7 +54,12 @@ type Engine struct {
 // answer partial. If every shard of the scope fails, Query returns the first one's error,
 // wrapped in ErrUnavailable unless it wraps one of this package's errors.
 func (e *Engine) Query(ctx context.Context, request Request) (*Answer, error) {
-	if e.CanPull && request.SelectSource(e.Schema) == SourcePull {
+	switch source := request.SelectSource(e.Schema); {
+	case source == SourceRows && !e.CanReadRows:
+		return nil, fmt.Errorf("%w: only a cluster stores sample rows", ErrNotFound)
+	case source == SourceRows:
+		return e.queryRows(ctx, request)
+	case source == SourcePull && e.CanPull:
 		return e.queryPulled(ctx, request)
 	}
 	p, err := e.buildPlan(&request)
@@ -120,11 +127,15 @@ func (e *Engine) answerPlan(ctx context.Context, p *plan, request *Request) (_ *
 		MaxOmittedEstimate: ranking.maxOmittedValue,
 	}
 	answer.MayOmitKeys = answer.RanksCandidates || answer.MaxOmittedEstimate > 0
+	if answer.Source = SourceSummaries; e.EpochCount > 0 {
+		answer.Source = SourceHistory
+	}
 	if p.Measure == traffic.Bytes {
 		answer.ByteLayer = traffic.LinkLayer
 	}
 	for _, reply := range listReplies(parts) {
 		answer.Revision += reply.Revision
+		answer.RowTier = max(answer.RowTier, reply.RowTier)
 		answer.CutOff += reply.CutOff
 		answer.Total += reply.Total
 		answer.IsRounded = answer.IsRounded || reply.IsRounded

@@ -129,7 +129,7 @@ func TestAnswerHasTheDocumentedJSON(t *testing.T) {
 	fleet.edges[1].isSilent = true
 	actual, err := json.Marshal(mustQuery(t, fleet.buildEngine(t, 1, 1), Request{Dimension: traffic.DstPort, Limit: 1, ExpandEdges: true}))
 	expected := `{"epoch":100,"start":"1970-01-01T00:16:40Z","end":"1970-01-01T00:16:50Z","revision":2,"scope":"fleet","direction":"ingress",` +
-		`"dimension":"dst_port","measure":"packets","confidence":0.95,"target":{"relative_error":0.05,"floor":10000},"pulled":false,"total":151,"partial":true,` +
+		`"dimension":"dst_port","measure":"packets","confidence":0.95,"target":{"relative_error":0.05,"floor":10000},"source":"summaries","pulled":false,"total":151,"partial":true,` +
 		`"coverage":{"expected_count":3,"covered_count":2,"covered_ids":"1,3",` +
 		`"expected_edge_epoch_count":3,"covered_edge_epoch_count":2,"edge_epoch_share":0.6666666666666666,"estimated_traffic_share":0.6666666666666666,` +
 		`"load_unknown":true,"missing":[{"edge":"edge-2","reason":"no_summary"}],"degraded":[],"covered":["edge-1","edge-3"]},` +

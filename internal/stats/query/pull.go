@@ -39,32 +39,47 @@ func (t Timeline) ResolvePull(start, end time.Time) (last traffic.Epoch, epochCo
 	return last, int(last-first) + 1, nil
 }
 
-// queryPulled answers request from a table that has its dimension and only the samples that its filters select.
-func (e *Engine) queryPulled(ctx context.Context, request Request) (*Answer, error) {
-	filters, narrowScope := request.Filters, e.newScopeNarrower(request)
-	sampleDimension, sampleFilters, request, err := request.SplitDerived()
+// planSamples returns the plan of a table that has the dimension of request and only the samples that filter selects,
+// and the engine that answers it. It leaves in request what that engine applies to the table.
+func (e *Engine) planSamples(request *Request) (_ *Engine, _ *plan, filter traffic.Filter, _ error) {
+	narrowScope := e.newScopeNarrower(*request)
+	sampleDimension, sampleFilters, remainder, err := request.SplitDerived()
 	if err != nil {
-		return nil, err
+		return nil, nil, nil, err
 	}
-	filter, err := traffic.ParseFilter(sampleFilters, e.Customers)
+	if filter, err = traffic.ParseFilter(sampleFilters, e.Customers); err != nil {
+		return nil, nil, nil, fmt.Errorf("%w: %w", ErrInvalidKey, err)
+	}
+	*request = remainder
+	sampled := *e
+	sampled.Schema = sketch.Schema{Kind: traffic.SketchKeyed, Dimensions: []traffic.Dimension{sampleDimension}}
+	sampled.RankingCache = nil
+	sampled.Contract.Watches = nil
+	p, err := sampled.buildPlan(request)
 	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrInvalidKey, err)
-	}
-	if request.SplitByRegion && e.EpochCount > 1 {
-		return nil, NewBadRequest("a pulled range cannot be split by region; query one region, or one epoch")
-	}
-	if request.Steps.EpochCount > 0 && request.IsDerived() {
-		return nil, NewBadRequest("a series cannot combine %s or %s with a pull; count each range instead", traffic.SrcASN, traffic.SrcCountry)
-	}
-	pulled := *e
-	pulled.Schema = sketch.Schema{Kind: traffic.SketchKeyed, Dimensions: []traffic.Dimension{sampleDimension}}
-	pulled.RankingCache = nil
-	pulled.Contract.Watches = nil
-	p, err := pulled.buildPlan(&request)
-	if err != nil {
-		return nil, err
+		return nil, nil, nil, err
 	}
 	p.narrowScope = narrowScope
+	if len(filter) > 0 && len(p.Keys) == 0 {
+		// This selects every key, and has the ranking bound their sum instead of using the unfiltered total.
+		p.Selection.HasValues = true
+		p.Selection.LastValue = math.MaxUint64
+	}
+	return &sampled, p, filter, nil
+}
+
+// queryPulled answers request from the edges' samples.
+func (e *Engine) queryPulled(ctx context.Context, request Request) (*Answer, error) {
+	filters := request.Filters
+	pulled, p, filter, err := e.planSamples(&request)
+	switch {
+	case err != nil:
+		return nil, err
+	case request.SplitByRegion && e.EpochCount > 1:
+		return nil, NewBadRequest("a pulled range cannot be split by region; query one region, or one epoch")
+	case request.Steps.EpochCount > 0 && request.IsDerived():
+		return nil, NewBadRequest("a series cannot combine %s or %s with a pull; count each range instead", traffic.SrcASN, traffic.SrcCountry)
+	}
 	p.Pull = &pull.Query{
 		First:      e.Epoch + 1 - traffic.Epoch(p.EpochCount),
 		EpochCount: p.EpochCount,
@@ -87,11 +102,6 @@ func (e *Engine) queryPulled(ctx context.Context, request Request) (*Answer, err
 			return nil, NewBadRequest("%v", err)
 		}
 	}
-	if len(filter) > 0 && len(p.Keys) == 0 {
-		// This selects every key, and has the ranking bound their sum instead of using the unfiltered total.
-		p.Selection.HasValues = true
-		p.Selection.LastValue = math.MaxUint64
-	}
 	start := time.Now()
 	answer, err := pulled.answerPlan(ctx, p, &request)
 	if err != nil {
@@ -102,7 +112,7 @@ func (e *Engine) queryPulled(ctx context.Context, request Request) (*Answer, err
 	if len(p.Keys) == 0 && p.EpochCount == 1 && !p.Derivation.isSet() && hasTimeForRound {
 		answer = pulled.refineTop(ctx, p, &request, answer)
 	}
-	answer.IsPulled = true
+	answer.Source, answer.IsPulled = SourcePull, true
 	answer.Filters = NormalizeFilters(filters)
 	return answer, nil
 }

@@ -86,6 +86,8 @@ type Request struct {
 	// ShouldPull asks the edges' samples even if a pushed table can answer. With IsPushedOnly, no
 	// edge is asked, and a request that needs them fails with ErrBadRequest. See SelectSource.
 	ShouldPull, IsPushedOnly bool
+	// ShouldReadRows selects the sample rows, whatever else can answer. MayReadRows lets them answer where they are the best source.
+	ShouldReadRows, MayReadRows bool
 	// IsAlternative states that the caller chooses between this answer and one that has IsReplaceable.
 	// The bounds then are those of interval.Scope.MayBeReplaced.
 	IsAlternative bool
@@ -115,6 +117,9 @@ type Answer struct {
 	Databases []geo.Build `json:"databases,omitempty"`
 	// Target is nil if the contract sets none in Measure, and for pairs.
 	Target *Target `json:"target,omitempty"`
+	// Source is the data that the answer is from. RowTier is the coarsest tier of sample rows that was read.
+	Source  SourceKind `json:"source"`
+	RowTier int        `json:"row_tier,omitempty"`
 	// IsPulled is set if the edges counted the answer from their retained samples, on request.
 	IsPulled bool `json:"pulled"`
 	// IsReplaceable is set if a pair table has answered for an epoch that a pull reaches, and may narrow.

@@ -37,6 +37,8 @@ type ShardRequest struct {
 	OmitMissing bool
 	// Pull, unless nil, replaces the pushed tables with a pull. EncodeShardRequest leaves it out.
 	Pull *pull.Query
+	// Rows, unless nil, replaces them with the sample rows.
+	Rows *RowQuery
 	// Derivation, if set, computes the table that the fields below refer to. Databases are those
 	// of the process that answers, so EncodeShardRequest leaves them out.
 	Derivation Derivation
@@ -64,6 +66,8 @@ type ShardReply struct {
 	Coverage     coverage.Counted
 	// IsRounded is set if history has kept only a random sample of the small keys of a table that was read.
 	IsRounded bool
+	// RowTier is as in Answer.
+	RowTier int
 	// Total is the sum over all keys.
 	Total float64
 	// PacketTotal is that sum in packets, whatever the measure. Release 94e35a2e sends none.

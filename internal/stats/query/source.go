@@ -6,23 +6,28 @@ import (
 )
 
 // SourceKind is the data from which a Request is answered.
-type SourceKind int
+type SourceKind string
 
 const (
 	// SourceSummaries is the stored summaries of one epoch.
-	SourceSummaries SourceKind = iota
+	SourceSummaries SourceKind = "summaries"
 	// SourceHistory is the recorded tables of a range of epochs.
-	SourceHistory
+	SourceHistory SourceKind = "history"
 	// SourcePull is the samples that the edges retain.
-	SourcePull
+	SourcePull SourceKind = "pull"
+	// SourceRows is the sample rows that the shards store.
+	SourceRows SourceKind = "rows"
 )
 
 // IsRange reports whether Start and End select the time of r.
 func (r *Request) IsRange() bool { return !r.Start.IsZero() || !r.End.IsZero() }
 
-// SelectSource returns the source of r, if the edges push what schema lists.
+// SelectSource returns the source of r, if the edges push what schema lists. With MayReadRows, a
+// coordinator replaces SourcePull by SourceRows for a time that a pull does not reach.
 func (r *Request) SelectSource(schema sketch.Schema) SourceKind {
 	switch {
+	case r.ShouldReadRows && r.Dimension.IsValid():
+		return SourceRows
 	case r.Dimension.IsValid() && !r.IsPushedOnly && (r.ShouldPull || !r.isPushed(schema)):
 		return SourcePull
 	case r.IsRange():

@@ -24,7 +24,7 @@ func TestSelectSource(t *testing.T) {
 		{Request{Dimension: traffic.Customer, IsPushedOnly: true}, SourceSummaries},
 	} {
 		if actual := test.request.SelectSource(schema); actual != test.expected {
-			t.Errorf("%+v has source %d, expected %d", test.request, actual, test.expected)
+			t.Errorf("%+v has source %s, expected %s", test.request, actual, test.expected)
 		}
 	}
 }

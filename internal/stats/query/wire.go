@@ -45,6 +45,7 @@ func EncodeShardRequest(r *ShardRequest) *querypb.ShardRequest {
 		Limit:             int64(r.Limit),
 		MinValue:          r.MinValue,
 		RankingLimit:      int64(r.RankingLimit),
+		Rows:              encodeRowQuery(r.Rows),
 		Selection: &querypb.Selection{
 			HasGroup:      s.HasGroup,
 			Group:         s.Group,
@@ -96,6 +97,7 @@ func DecodeShardRequest(wire *querypb.ShardRequest) *ShardRequest {
 			IPv6HostBits:  uint8(s.GetIpv6HostBits()),
 		},
 	}
+	r.decodeRowQuery(wire.GetRows())
 	d := wire.GetDerivation()
 	r.Derivation = Derivation{Dimension: traffic.Dimension(d.GetDimension()), Builds: d.GetBuilds(), BoundsSplitPrefixes: d.GetBoundsSplitPrefixes(), AddsSplitLoss: d.GetAddsSplitLoss()}
 	for i, c := range d.GetConditions()[:min(len(d.GetConditions()), maxConditionCount)] {
@@ -126,6 +128,7 @@ func EncodeShardReply(r *ShardReply) *querypb.ShardReply {
 		MissingCount:          int64(r.Coverage.MissingCount),
 		EdgeEpochCount:        int64(r.Coverage.EdgeEpochCount),
 		MissingEdgeEpochCount: int64(r.Coverage.MissingEdgeEpochCount),
+		RowTier:               uint32(r.RowTier),
 		CoveredPackets:        packets.Covered,
 		MissingPackets:        packets.SumUncounted(),
 		CoveredBytes:          bytes.Covered,
@@ -190,6 +193,7 @@ func (r *ShardReply) decode(wire *querypb.ShardReply) (err error) {
 		IsMismatched: wire.IsMismatched,
 		IsRounded:    wire.IsRounded,
 		Revision:     wire.Revision,
+		RowTier:      int(wire.RowTier),
 		Total:        wire.Total,
 		PacketTotal:  wire.PacketTotal,
 		CutOff:       wire.CutOff,

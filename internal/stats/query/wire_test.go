@@ -2,6 +2,7 @@ package query
 
 import (
 	"fmt"
+	"reflect"
 	"testing"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/rivermark/sketchmon/internal/stats/aggregate"
 	"github.com/rivermark/sketchmon/internal/stats/coverage"
+	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
 func checkRoundTrip[Message ShardRequest | ShardReply](t *rapid.T, expected *Message) {
@@ -22,6 +24,7 @@ func checkRoundTrip[Message ShardRequest | ShardReply](t *rapid.T, expected *Mes
 func TestMessagesSurviveUnchanged(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		request := rapid.Make[ShardRequest]().Draw(t, "request")
+		request.Rows = nil      // TestRowQuerySurvivesUnchanged has one with valid fields.
 		request.Pull = nil      // It travels beside the message.
 		request.Databases = nil // The receiver sets its own.
 		checkRoundTrip(t, &request)
@@ -52,6 +55,14 @@ func TestMessagesSurviveUnchanged(t *testing.T) {
 		}
 		checkRoundTrip(t, &reply)
 	})
+}
+
+func TestRowQuerySurvivesUnchanged(t *testing.T) {
+	filter, err := traffic.ParseFilter(map[traffic.Dimension]string{traffic.DstAddr: "2001:db8::/32", traffic.SrcPort: "1-1023"}, nil)
+	expected := &ShardRequest{Rows: &RowQuery{Filter: filter, CostShare: 0.25, IsTotalOnly: true}}
+	if actual := DecodeShardRequest(EncodeShardRequest(expected)); err != nil || !reflect.DeepEqual(actual.Rows, expected.Rows) {
+		t.Errorf("decoded %+v with error %v, expected %+v", actual.Rows, err, expected.Rows)
+	}
 }
 
 func TestReplyWithUnequalColumnsIsRefused(t *testing.T) {

@@ -74,7 +74,14 @@ var (
 )
 
 // Encode returns frame in the format of docs/internals/formats/sample-rows.md.
-func (l Layout) Encode(frame Frame) []byte {
+func (l Layout) Encode(frame Frame) []byte { return l.encodeWith(frame, deflateIfShorter) }
+
+// EncodeQuickly is Encode without compression.
+func (l Layout) EncodeQuickly(frame Frame) []byte {
+	return l.encodeWith(frame, func(payload []byte) ([]byte, uint64) { return payload, 0 })
+}
+
+func (l Layout) encodeWith(frame Frame, compress func([]byte) (_ []byte, flags uint64)) []byte {
 	data := binary.AppendUvarint(nil, uint64(frame.Len()))
 	var offsets, deltas []byte
 	for column, values := range frame {
@@ -94,8 +101,8 @@ func (l Layout) Encode(frame Frame) []byte {
 			offsets, deltas = binary.AppendUvarint(offsets, value-base), binary.AppendVarint(deltas, int64(value-previous))
 			previous = value
 		}
-		payload, flags := deflateIfShorter(offsets)
-		if other, otherFlags := deflateIfShorter(deltas); len(other) < len(payload) {
+		payload, flags := compress(offsets)
+		if other, otherFlags := compress(deltas); len(other) < len(payload) {
 			payload, flags = other, otherFlags|flagDelta
 		}
 		data = protowire.AppendBytes(binary.AppendUvarint(binary.AppendUvarint(data, tag|flags), base), payload)

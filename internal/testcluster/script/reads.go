@@ -13,7 +13,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
-// queryCounts is "query [from=MARK] [to=MARK] [region=REGION] [edge=NAME] [by-customer] [NODES]". It asks the first of
+// queryCounts is "query [from=MARK] [to=MARK] [region=REGION] [edge=NAME] [by-customer] [from-rows] [NODES]". It asks the first of
 // NODES for the ingress packets from the epoch of from until before that of to. The default end is the last epoch whose
 // summaries are due, and the default length one epoch.
 //
@@ -27,6 +27,7 @@ func queryCounts(s *Scenario, line *Line) (string, error) {
 	if line.Flag("by-customer") {
 		request.Dimension = traffic.Customer
 	}
+	request.ShouldReadRows = line.Flag("from-rows")
 	if first == end-1 {
 		request.Epoch = &first
 	} else {
@@ -38,7 +39,7 @@ func queryCounts(s *Scenario, line *Line) (string, error) {
 		return "", err
 	}
 	// History widens a range that reaches behind the retention, to the periods that it retains.
-	if time.Since(first.Start()) > cmp.Or(s.Shards[0][0].Config.Retention, coordinator.DefaultRetention) {
+	if answer.Source != query.SourceRows && time.Since(first.Start()) > cmp.Or(s.Shards[0][0].Config.Retention, coordinator.DefaultRetention) {
 		first, end = min(first, traffic.EpochAt(answer.Start)), max(end, traffic.EpochAt(answer.End))
 	}
 	actual, expected := map[string]float64{}, s.countTruePackets(request, first, end)

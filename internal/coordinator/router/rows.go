@@ -1,0 +1,119 @@
+package router
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/rivermark/sketchmon/internal/api"
+	"github.com/rivermark/sketchmon/internal/catalog"
+	"github.com/rivermark/sketchmon/internal/coordinator/history"
+	"github.com/rivermark/sketchmon/internal/coordinator/rowstore"
+	"github.com/rivermark/sketchmon/internal/coordinator/store"
+	"github.com/rivermark/sketchmon/internal/stats/query"
+	"github.com/rivermark/sketchmon/internal/stats/samplerow"
+	"github.com/rivermark/sketchmon/internal/traffic"
+)
+
+// findRowTimeline returns the epochs that sample rows can answer for, which are those from FirstStored to Last.
+func (r *Router) findRowTimeline(state *store.State) (query.Timeline, error) {
+	timeline := query.Timeline{Last: samplerow.FindLastEpoch(r.member.ReadClock())}
+	// A shard of an earlier release would read the request as one for its history.
+	if state.Catalog.FeatureVersion() < catalog.FourthFeatureVersion {
+		return timeline, fmt.Errorf("%w: sample rows are stored once every coordinator has been upgraded", query.ErrNotFound)
+	}
+	prunedEpoch, err := r.findPrunedEpoch(state)
+	if err != nil {
+		return timeline, err
+	}
+	horizons, err := rowstore.ReadHorizons(r.member.Store.HistoryDB())
+	r.member.Node.ReportReadError(err)
+	timeline.First = findOrigin(state.Catalog, prunedEpoch)
+	timeline.FirstStored = max(timeline.First, prunedEpoch, traffic.Epoch(horizons.GetFirstMinute()), timeline.Last+1-samplerow.Retention)
+	return timeline, err
+}
+
+// findRequestedTime returns the time of a request that has an Epoch, or a Start and an End.
+func findRequestedTime(request *query.Request) (start, end time.Time) {
+	if request.IsRange() {
+		return request.Start, request.End
+	}
+	return request.Epoch.Start(), request.Epoch.End()
+}
+
+// prefersRows reports whether sample rows answer request, which would be pulled: they reach further back into its time than a pull.
+func (r *Router) prefersRows(request *query.Request) bool {
+	if !request.MayReadRows || request.ShouldPull || !api.SelectsRows {
+		return false
+	}
+	state := r.member.Store.State()
+	pulled := query.Timeline{First: state.Catalog.FindFirstEpoch(catalog.AnyShard), Last: r.ChooseDefaultEpoch(), FirstStored: state.Cutoff}
+	start, end := findRequestedTime(request)
+	if traffic.EpochAt(start) >= pulled.FindFirstPulledEpoch() {
+		return false
+	}
+	timeline, err := r.findRowTimeline(state)
+	first := max(traffic.EpochAt(start), timeline.FirstStored)
+	// A time that has expired for both gets the error of the rows, which states the longer retention.
+	return err == nil && (first < pulled.FindFirstPulledEpoch() && first <= timeline.Last || !end.After(timeline.FirstStored.Start()) && timeline.FirstStored <= timeline.Last)
+}
+
+// resolveRows returns a state, its timeline of sample rows, and the epochs of that which overlap the time from start up to end.
+func (r *Router) resolveRows(ctx context.Context, start, end time.Time) (_ *store.State, timeline query.Timeline, first, last traffic.Epoch, _ error) {
+	state, err := r.member.ReadState(ctx)
+	if err == nil {
+		timeline, err = r.findRowTimeline(state)
+	}
+	first, last = max(traffic.EpochAt(start), timeline.FirstStored), min(traffic.EpochAt(end.Add(-time.Nanosecond)), timeline.Last)
+	switch {
+	case err != nil || first <= last:
+	case timeline.FirstStored > timeline.Last:
+		err = fmt.Errorf("%w: no sample rows are stored yet; those of a minute are stored 20 s after it", query.ErrNotFound)
+	default:
+		err = fmt.Errorf("%w: this query is answered from sample rows, which cover %s to %s",
+			query.ErrNotFound, timeline.FirstStored.Start().Format(time.RFC3339), timeline.Last.End().Format(time.RFC3339))
+	}
+	return state, timeline, first, last, err
+}
+
+// queryRows answers a request that has an Epoch, or a Start and an End, from the sample rows.
+func (r *Router) queryRows(ctx context.Context, request query.Request) (*query.Answer, error) {
+	start, end := findRequestedTime(&request)
+	state, timeline, first, last, err := r.resolveRows(ctx, start, end)
+	if err != nil {
+		return nil, err
+	}
+	request.ShouldReadRows = true
+	answer, err := r.queryShards(ctx, newConfirmedRead(state), last, int(last-first)+1, request)
+	if err == nil {
+		timeline.MarkUncovered(answer, start, end)
+	}
+	return answer, err
+}
+
+// buildRowSeries is Series from the sample rows, which have every step for their whole retention.
+func (r *Router) buildRowSeries(ctx context.Context, request api.SeriesRequest) (api.Series, error) {
+	state, timeline, _, _, err := r.resolveRows(ctx, request.Start, request.End)
+	if err != nil {
+		return api.Series{}, err
+	}
+	request.ShouldReadRows = true
+	source := api.SeriesSource{
+		Timeline:      timeline,
+		FirstRetained: timeline.FirstStored,
+		Concurrency:   seriesConcurrency,
+		QueryStep: func(ctx context.Context, step query.Request) (*query.Answer, error) {
+			last := traffic.EpochAt(step.End) - 1
+			return r.queryShards(ctx, newConfirmedRead(state), last, int(last-traffic.EpochAt(step.Start))+1, step)
+		},
+	}
+	return source.BuildSeries(ctx, request)
+}
+
+// queryOwnRows answers a request that has Rows.
+func (r *Router) queryOwnRows(ctx context.Context, state *store.State, request *query.ShardRequest) (*query.ShardReply, error) {
+	roster := r.epochs.LoadRangeRoster(state.Catalog, r.member.Shard, history.NewRange(request.Epoch, request.EpochCount))
+	reply, err := r.rows.Query(ctx, state, roster, request)
+	r.member.Node.ReportReadError(err)
+	return reply, err
+}
