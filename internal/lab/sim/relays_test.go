@@ -10,7 +10,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
-func newRelayConfig(t *testing.T, spec workload.Spec, epochCount int) Config {
+func newRelayConfig(t testing.TB, spec workload.Spec, epochCount int) Config {
 	config := newConfig(t, spec, epochCount)
 	config.MinRelayEdgeCount = 2
 	return config
@@ -97,5 +97,14 @@ func TestBundledEdgeIsPulledForWhatItsCutTableLacks(t *testing.T) {
 				t.Errorf("%s: the cut table allows %g, and the answer has %+v", name, upper, result)
 			}
 		}
+	}
+}
+
+// Its CPU profile gives the costs of a feed, of a site's seal and of a bundle's validation.
+func BenchmarkSitesOf200Edges(b *testing.B) {
+	config := newRelayConfig(b, workload.Spec{Scenario: workload.Steady, EdgeCount: 4000, Seed: 1}, 4)
+	config.SkipsCheck = true
+	for b.Loop() {
+		run(b, config)
 	}
 }
