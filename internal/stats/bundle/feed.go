@@ -16,8 +16,8 @@ const (
 	feedVersion = 1
 	// MaxFeedBytes bounds a result of EncodeFeed.
 	MaxFeedBytes = summary.MaxBytes + summary.MaxRecordBytes + 64
-	// maxSampleBytes is the usual most that an entry takes in a feed.
-	maxSampleBytes = 8
+	// minEntryBytes is about the least that an entry takes in a feed, on average.
+	minEntryBytes = 3
 )
 
 // Allowance is how coarsely the plan of one edge lets its site round one direction.
@@ -47,7 +47,9 @@ func EncodeFeed(encoded []byte, parts []Part, random *rand.Rand) []byte {
 	}
 	recordParts := make([]summary.RecordPart, len(parts))
 	for index := range parts {
-		recordParts[index] = parts[index].RecordPart
+		part := parts[index].RecordPart
+		part.Measurement = compactPairs(part.Measurement, sealed.SelectDirection(part.Measurement.Direction), random)
+		recordParts[index] = part
 	}
 	record := summary.EncodeRecord(encoded, sealed, recordParts, random)
 	feed := append(binary.AppendUvarint([]byte{feedVersion}, uint64(len(record))), record...)
@@ -56,7 +58,8 @@ func EncodeFeed(encoded []byte, parts []Part, random *rand.Rand) []byte {
 		for _, field := range parts[index].Allowance.listFields() {
 			feed = binary.LittleEndian.AppendUint32(feed, math.Float32bits(float32(*field)))
 		}
-		own := encodeSamples(sealed.SelectDirection(parts[index].Measurement.Direction), parts[index].Measurement, random)
+		measurement := recordParts[index].Measurement
+		own := encodeSamples(sealed.SelectDirection(measurement.Direction), measurement, random)
 		if index == 0 {
 			samples = own
 		} else if samples, err = summary.Join(samples, own); err != nil {
@@ -79,10 +82,12 @@ func canFeed(sealed *summary.Summary, parts []Part) bool {
 			return false
 		}
 		for i := range part.Measurement.Tables {
-			entryCount += len(part.Measurement.Tables[i].Entries)
+			if table := &part.Measurement.Tables[i]; !table.Dimension.IsPair() {
+				entryCount += len(table.Entries)
+			}
 		}
 	}
-	return len(parts) == len(sealed.Directions.List()) && !sealed.IsClockUnverified && entryCount*maxSampleBytes <= 2*summary.MaxBytes
+	return len(parts) == len(sealed.Directions.List()) && !sealed.IsClockUnverified && entryCount*minEntryBytes <= summary.MaxBytes
 }
 
 // encodeSamples returns the counters of measurement, without the watched keys of sealed, as a summary that has

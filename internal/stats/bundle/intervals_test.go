@@ -125,13 +125,7 @@ func tallyClasses(view *aggregate.View, edges []testEdge, measure traffic.Measur
 	}
 	tallies := make([]classTally, classCount)
 	for key, truth := range truths {
-		row, tally := view.Lookup(selectCustomer(uint64(key+1)), measure), &tallies[key%classCount]
-		if bounds := row.Scope.Bound(row.Estimate); truth < math.Round(bounds.Lower) || truth > math.Round(bounds.Upper) {
-			tally.missCount++
-		}
-		difference := row.Estimate.Value - truth
-		tally.count, tally.errorSum = tally.count+1, tally.errorSum+difference
-		tally.squareSum, tally.varianceSum = tally.squareSum+difference*difference, tally.varianceSum+row.Estimate.Variance
+		tallies[key%classCount].addRow(view.Lookup(selectCustomer(uint64(key+1)), measure), truth)
 	}
 	return tallies
 }
@@ -143,4 +137,46 @@ func TestKeyOnEdgesThatSampleMoreHasTheirVariance(t *testing.T) {
 	if sparse.Variance < 99*sparse.Value || dense.Variance < dense.Value || dense.Variance > 2*dense.Value {
 		t.Errorf("the estimates are %+v at a weight of 100 and %+v at 2, expected variances of 99 and 1 to 2 for each packet", sparse, dense)
 	}
+}
+
+// With 2,000 keys in each size, intervals that hold 95% of the time miss more than 145 with a probability of 1e-5.
+func TestCompactedPairsAreUnbiasedAndBounded(t *testing.T) {
+	const keyCount, edgeCount, maxMissCount = 2000, 10, 145
+	for _, packetCount := range []uint64{3, 25, 400} {
+		edges := make([]testEdge, edgeCount)
+		for index := range edges {
+			edges[index] = testEdge{id: traffic.EdgeID(index + 1), weight: float64(1 + index%3), allowance: bundle.Allowance{Quantum: 640}}
+			for key := range uint64(keyCount) {
+				edges[index].flows = append(edges[index].flows, flow{key + 1, packetCount, 60 + 700*(key%3)})
+			}
+		}
+		random := newRandom()
+		feeds := parseFeeds(t, edges, random)
+		if _, whole := (&testEdge{id: 1, weight: 1, flows: edges[0].flows}).seal(t, random); packetCount == 3 && 3*feeds[0].ByteCount > 2*len(whole) {
+			t.Errorf("the feed has %d bytes, and %d without compaction", feeds[0].ByteCount, len(whole))
+		}
+		view := readView(t, mergeReports(t, listRoster(edges), sealReports(t, edges, random)), aggregate.Scope{}, traffic.CustomerDstPort)
+		for _, measure := range []traffic.Measure{traffic.Packets, traffic.Bytes} {
+			var tally classTally
+			for index, f := range edges[0].flows {
+				key, truth := traffic.Key{Group: uint32(f.customer), Value: uint64(index%1000 + 1)}, float64(edgeCount*packetCount)
+				if measure == traffic.Bytes {
+					truth *= float64(f.length)
+				}
+				tally.addRow(view.Lookup(traffic.KeyRange{First: key, Last: key}, measure), truth)
+			}
+			if tally.missCount > maxMissCount || math.Abs(tally.errorSum) > 4.5*math.Sqrt(tally.squareSum) {
+				t.Errorf("%d packets on each edge, in %s: %+v", packetCount, measure, tally)
+			}
+		}
+	}
+}
+
+func (c *classTally) addRow(row aggregate.Row, truth float64) {
+	if bounds := row.Scope.Bound(row.Estimate); truth < math.Round(bounds.Lower) || truth > math.Round(bounds.Upper) {
+		c.missCount++
+	}
+	difference := row.Estimate.Value - truth
+	c.count, c.errorSum = c.count+1, c.errorSum+difference
+	c.squareSum, c.varianceSum = c.squareSum+difference*difference, c.varianceSum+row.Estimate.Variance
 }

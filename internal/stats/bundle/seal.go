@@ -36,7 +36,8 @@ func Partition(feeds []*Feed) (groups [][]*Feed) {
 	return groups
 }
 
-var sumsPool = sync.Pool{New: func() any { return new(aggregate.Sums) }}
+// sumsPools is indexed by the position of a table, since the dimensions differ in their number of keys.
+var sumsPools [8]sync.Pool
 
 // Seal returns the bundle of feeds, which is a group of Partition or any part of one that is not empty. Records is in the
 // order of feeds. To choose between two results by their counts would bias those, but to repeat Seal for fewer feeds does not.
@@ -85,20 +86,26 @@ func poolAllowances(allowances []Allowance) float64 {
 func sealDirection(options summary.SiteOptions, samples []*summary.Summary, random *rand.Rand) []byte {
 	sums, entries := make([]*aggregate.Sums, len(samples[0].Tables)), make([][]summary.Entry, len(samples[0].Tables))
 	parallel.Run(len(sums), func(index int) {
-		sums[index] = sumsPool.Get().(*aggregate.Sums)
-		sums[index].Reset()
+		tables := make([]*summary.Table, len(samples))
+		for i := range samples {
+			tables[i] = &samples[i].Tables[index]
+		}
+		if sums[index], _ = sumsPools[index%len(sumsPools)].Get().(*aggregate.Sums); sums[index] == nil {
+			sums[index] = new(aggregate.Sums)
+		}
+		sums[index].Reset(tables)
 		var columns summary.Columns
 		for i, member := range options.Members {
 			columns.Reset()
-			_ = samples[i].Tables[index].AppendColumns(&columns) // ParseFeed has decoded the table.
+			_ = tables[i].AppendColumns(&columns) // ParseFeed has decoded the table.
 			member.ScaleSamples(columns.Counts)
 			sums[index].Add(&columns)
 		}
-		entries[index] = sums[index].ListEntries()
+		entries[index] = sums[index].TakeEntries()
 	})
 	encoded := summary.SealSite(options, entries, random)
-	for _, used := range sums {
-		sumsPool.Put(used)
+	for index, used := range sums {
+		sumsPools[index%len(sumsPools)].Put(used)
 	}
 	return encoded
 }

@@ -1,0 +1,1 @@
+# Site relays: the statistics
