@@ -79,6 +79,7 @@ func newEdgeCommand() *cobra.Command {
 	flags.BoolVar(&isLeaving, "leave", false, "count nothing: if the leave file exists, deliver the stopped edge's spool and leave the fleet")
 	flags.StringVar(&config.DataDirectory, "data-directory", "", "`directory` for the spool")
 	flags.StringVar(&config.RuntimeDirectory, "runtime-directory", "", "`directory` in memory that dates a join from a start that could not use the data directory")
+	flags.StringVar(&config.Relay.CredentialFile, "relay-credential", "", "also run the site relay of this `file` from fleet relay add")
 	flags.StringVar(&config.Metrics.Listen, "metrics-listen", "", "loopback `address` of /metrics")
 	flags.StringVar(&config.Capture.Interface, "interface", "", "count these comma-separated network `interfaces` with eBPF")
 	flags.BoolVar(&config.Capture.HasDistinctInterfaces, "distinct-interfaces", false, "declare that none of --interface carries the packets of a tunnel among them")

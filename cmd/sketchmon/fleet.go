@@ -19,7 +19,7 @@ import (
 func newFleetCommand() *cobra.Command {
 	return newCommandGroup("fleet", "Manage the roster and edge credentials",
 		newFleetAddCommand(), newFleetImportCommand(), newFleetUpdateCommand(), newFleetRotateCommand(),
-		newFleetRemoveCommand(), newFleetConfirmCommand(), newFleetListCommand(), newFleetLoadCommand(), newFleetTokenCommand())
+		newFleetRemoveCommand(), newFleetConfirmCommand(), newFleetListCommand(), newFleetLoadCommand(), newFleetTokenCommand(), newFleetRelayCommand())
 }
 
 func newFleetAddCommand() *cobra.Command {

@@ -36,7 +36,7 @@ func newRootCommand() *cobra.Command {
 	addSection("Query:", newTopCommand(), newCountCommand(), newSeriesCommand(), newChangesCommand(), newPercentileCommand(), newExportCommand(),
 		newStatusCommand(), newExplainCommand())
 	addSection("Administer:", newFleetCommand(), newRegionCommand(), newContractCommand(), newCustomersCommand(), newAlertsCommand())
-	addSection("Deploy and recover:", newInitCommand(), newCoordinatorCommand(), newEdgeCommand(), newMachineCommand(), newBackupCommand(), newRestoreCommand(), newRecoverCommand())
+	addSection("Deploy and recover:", newInitCommand(), newCoordinatorCommand(), newEdgeCommand(), newRelayCommand(), newMachineCommand(), newBackupCommand(), newRestoreCommand(), newRecoverCommand())
 	return root
 }
 

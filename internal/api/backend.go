@@ -76,6 +76,11 @@ type Admin interface {
 	// RevokeJoinToken makes the named token enroll no further edge. isLeaked also erases its refused hosts, and
 	// ignores later ones. An unknown name is query.ErrNotFound.
 	RevokeJoinToken(ctx context.Context, name string, isLeaked bool) (JoinToken, error)
+	// AddRelays adds validated relays with distinct names, and returns them in the same order. One that
+	// exists with the same fields is returned unchanged; with others it is errortype.ErrConflict.
+	AddRelays(ctx context.Context, relays []NewRelay) ([]AddedRelay, error)
+	// RemoveRelays revokes the credentials of the named relays. A name that no relay has had is query.ErrNotFound.
+	RemoveRelays(ctx context.Context, names []string) error
 	// ActivateShards makes every restored, forced or empty shard replace its earlier data, unless isDryRun.
 	// An activation that could fork the catalog is errortype.ErrConflict.
 	ActivateShards(ctx context.Context, request ActivationRequest, isDryRun bool) (Activation, error)
@@ -92,6 +97,6 @@ type Admin interface {
 
 // StatusOptions leaves out the parts of a Status that need calls to other coordinators.
 type StatusOptions struct {
-	// OmitShards omits Shards, Leader, UnenrolledHosts, UnknownEdgeIDs and UnknownShards.
+	// OmitShards omits Shards, Leader, Relays, UnenrolledHosts, UnknownEdgeIDs and UnknownShards.
 	OmitShards, OmitAllocation bool
 }

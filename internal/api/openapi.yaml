@@ -499,6 +499,35 @@ paths:
           description: The revoked token.
           content: {application/json: {schema: {$ref: "#/components/schemas/JoinToken"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /api/v1/relays:
+    post:
+      operationId: addRelays
+      summary: Add site relays, all or none (admin)
+      description: The status lists the relays.
+      parameters:
+        - {$ref: "#/components/parameters/base_version"}
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: array, minItems: 1, maxItems: 5000, items: {$ref: "#/components/schemas/NewRelay"}}}}
+      responses:
+        "200":
+          description: The relays in the same order, with everything in their credentials except the token.
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/AddedRelay"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /api/v1/relays/remove:
+    post:
+      operationId: removeRelays
+      summary: Remove site relays and revoke their credentials (admin)
+      parameters:
+        - {$ref: "#/components/parameters/base_version"}
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: array, minItems: 1, maxItems: 5000, items: {type: string}}}}
+      responses:
+        "200":
+          description: The same names.
+          content: {application/json: {schema: {type: array, items: {type: string}}}}
+        default: {$ref: "#/components/responses/Problem"}
   /api/v1/contract:
     get:
       operationId: getContract
@@ -1069,6 +1098,7 @@ components:
         uncertain_spans: {type: array, items: {$ref: "#/components/schemas/UncertainSpan"}}
         copy_reason: {type: string, description: Why this coordinator is a read-only copy of its shard.}
         unknown_edge_ids: {type: array, description: Edges that try to report with credentials that the roster lacks., items: {type: integer}}
+        relays: {type: array, description: The site relays by name., items: {$ref: "#/components/schemas/RelayStatus"}}
         unenrolled_hosts: {type: array, description: Up to 20 hosts of each state., items: {$ref: "#/components/schemas/UnenrolledHost"}}
         allocation: {$ref: "#/components/schemas/FleetExplanation"}
         latest: {$ref: "#/components/schemas/EpochStatus"}
@@ -1242,6 +1272,34 @@ components:
         id: {type: integer, description: The ID in the credential of an edge whose enrollment a recovery lost. Accepted only until the roster is confirmed.}
         first_epoch: {type: integer, description: "With id, the first_epoch in the credential of a host that had joined."}
         directions: {$ref: "#/components/schemas/Directions"}
+    Relay:
+      type: object
+      required: [name, region, address]
+      properties:
+        name: {type: string}
+        region: {type: string}
+        address: {type: string, description: The host and port that the region's edges dial.}
+    NewRelay:
+      allOf: [{$ref: "#/components/schemas/Relay"}]
+      type: object
+      required: [token_hash, public_key]
+      properties:
+        token_hash: {type: string, format: byte, description: The SHA-256 hash of a random token that the caller has generated.}
+        public_key: {type: string, format: byte, description: "The Ed25519 key whose seed is the HMAC-SHA256 of the token under the key `sketchmon relay key 1`."}
+    AddedRelay:
+      allOf: [{$ref: "#/components/schemas/Relay"}]
+      type: object
+      required: [coordinators, authority]
+      properties:
+        coordinators: {type: array, items: {type: string}}
+        authority: {type: string}
+    RelayStatus:
+      allOf: [{$ref: "#/components/schemas/Relay"}]
+      type: object
+      required: [connected, edge_count]
+      properties:
+        connected: {type: boolean, description: The relay has a working stream to the leader of its region's shard.}
+        edge_count: {type: integer, description: The edges that reach that leader through the relay.}
     JoinTokenLimits:
       type: object
       required: [name, region, max_join_count, expires_at]

@@ -39,6 +39,8 @@ type Status struct {
 	UnknownShards []int `json:"unknown_shards,omitempty"`
 	// UnenrolledHosts lists up to MaxListedHostCount hosts of each state.
 	UnenrolledHosts []UnenrolledHost `json:"unenrolled_hosts,omitempty"`
+	// Relays are ordered by name.
+	Relays []RelayStatus `json:"relays,omitempty"`
 	// Allocation is the current plan, or nil if it is not known.
 	Allocation *allocator.FleetExplanation `json:"allocation,omitempty"`
 

@@ -46,6 +46,7 @@ type Cluster struct {
 	clientConfig client.Config
 	drills       []*Node
 	hosts        []*Host
+	relays       []*Relay
 	// isolatedShards is indexed by shard number.
 	isolatedShards map[int]bool
 }
@@ -104,8 +105,9 @@ func (c *Cluster) describeProvision(options Options) provision.Options {
 		Sketch:    traffic.SketchKeyed,
 		Retention: options.Retention,
 	}
-	// With this target no edge rounds a count.
+	// With these targets no edge and no relay rounds a count.
 	described.Contract.Edge = contract.Target{RelativeError: 0.01, MinPackets: 1}
+	described.Contract.Region = described.Contract.Edge
 	for shard := range cmp.Or(options.ShardCount, 1) {
 		described.Shards = append(described.Shards, c.describeMachines(shard))
 	}
@@ -127,6 +129,9 @@ func (c *Cluster) describeMachines(shard int) (nodes []provision.Node) {
 func (c *Cluster) stop() {
 	for _, h := range c.hosts {
 		h.Stop()
+	}
+	for _, r := range c.relays {
+		r.Stop()
 	}
 	for _, n := range slices.Concat(c.ListNodes(), c.drills) {
 		n.Client.Close()

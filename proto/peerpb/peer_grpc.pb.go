@@ -45,6 +45,7 @@ const (
 	Coordinator_CommitJoinToken_FullMethodName           = "/sketchmon.peer.v2.Coordinator/CommitJoinToken"
 	Coordinator_CommitJoinTokenRevocation_FullMethodName = "/sketchmon.peer.v2.Coordinator/CommitJoinTokenRevocation"
 	Coordinator_CommitJoinTokenLeak_FullMethodName       = "/sketchmon.peer.v2.Coordinator/CommitJoinTokenLeak"
+	Coordinator_CommitRelays_FullMethodName              = "/sketchmon.peer.v2.Coordinator/CommitRelays"
 	Coordinator_CommitJoin_FullMethodName                = "/sketchmon.peer.v2.Coordinator/CommitJoin"
 	Coordinator_CommitDepartures_FullMethodName          = "/sketchmon.peer.v2.Coordinator/CommitDepartures"
 	Coordinator_CommitDelayedEnds_FullMethodName         = "/sketchmon.peer.v2.Coordinator/CommitDelayedEnds"
@@ -132,6 +133,8 @@ type CoordinatorClient interface {
 	CommitJoinTokenRevocation(ctx context.Context, in *JSON, opts ...grpc.CallOption) (*JSON, error)
 	// CommitJoinTokenLeak is CommitJoinTokenRevocation for a token that has leaked.
 	CommitJoinTokenLeak(ctx context.Context, in *JSON, opts ...grpc.CallOption) (*JSON, error)
+	// CommitRelays needs feature version 4.
+	CommitRelays(ctx context.Context, in *RelayChange, opts ...grpc.CallOption) (*emptypb.Empty, error)
 	// CommitJoin takes a catalog.Join, and returns an api.Enrollment.
 	CommitJoin(ctx context.Context, in *JSON, opts ...grpc.CallOption) (*JSON, error)
 	// CommitDepartures takes []catalog.Departure.
@@ -434,6 +437,16 @@ func (c *coordinatorClient) CommitJoinTokenLeak(ctx context.Context, in *JSON, o
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(JSON)
 	err := c.cc.Invoke(ctx, Coordinator_CommitJoinTokenLeak_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *coordinatorClient) CommitRelays(ctx context.Context, in *RelayChange, opts ...grpc.CallOption) (*emptypb.Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(emptypb.Empty)
+	err := c.cc.Invoke(ctx, Coordinator_CommitRelays_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -795,6 +808,8 @@ type CoordinatorServer interface {
 	CommitJoinTokenRevocation(context.Context, *JSON) (*JSON, error)
 	// CommitJoinTokenLeak is CommitJoinTokenRevocation for a token that has leaked.
 	CommitJoinTokenLeak(context.Context, *JSON) (*JSON, error)
+	// CommitRelays needs feature version 4.
+	CommitRelays(context.Context, *RelayChange) (*emptypb.Empty, error)
 	// CommitJoin takes a catalog.Join, and returns an api.Enrollment.
 	CommitJoin(context.Context, *JSON) (*JSON, error)
 	// CommitDepartures takes []catalog.Departure.
@@ -934,6 +949,9 @@ func (UnimplementedCoordinatorServer) CommitJoinTokenRevocation(context.Context,
 }
 func (UnimplementedCoordinatorServer) CommitJoinTokenLeak(context.Context, *JSON) (*JSON, error) {
 	return nil, status.Error(codes.Unimplemented, "method CommitJoinTokenLeak not implemented")
+}
+func (UnimplementedCoordinatorServer) CommitRelays(context.Context, *RelayChange) (*emptypb.Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method CommitRelays not implemented")
 }
 func (UnimplementedCoordinatorServer) CommitJoin(context.Context, *JSON) (*JSON, error) {
 	return nil, status.Error(codes.Unimplemented, "method CommitJoin not implemented")
@@ -1474,6 +1492,24 @@ func _Coordinator_CommitJoinTokenLeak_Handler(srv interface{}, ctx context.Conte
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(CoordinatorServer).CommitJoinTokenLeak(ctx, req.(*JSON))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Coordinator_CommitRelays_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RelayChange)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CoordinatorServer).CommitRelays(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Coordinator_CommitRelays_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CoordinatorServer).CommitRelays(ctx, req.(*RelayChange))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -2120,6 +2156,10 @@ var Coordinator_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "CommitJoinTokenLeak",
 			Handler:    _Coordinator_CommitJoinTokenLeak_Handler,
+		},
+		{
+			MethodName: "CommitRelays",
+			Handler:    _Coordinator_CommitRelays_Handler,
 		},
 		{
 			MethodName: "CommitJoin",

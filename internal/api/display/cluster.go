@@ -47,6 +47,7 @@ func NewStatus(status api.Status, now time.Time) *Document {
 	if version := status.FeatureVersion; version != 0 && version < catalog.FeatureVersion {
 		d.addLine("Upgrade:      UNFINISHED at feature version %d. Version %d starts once every coordinator runs this release.", version, catalog.FeatureVersion)
 	}
+	d.addRelays(status.Relays)
 	d.addLine("Sketch:       %s, counting %v", status.Sketch, status.Dimensions)
 	d.addLine("Customers:    %s with %s prefixes", formatCount(status.Customers.CustomerCount), formatCount(status.Customers.PrefixCount))
 	if status.Allocation != nil {

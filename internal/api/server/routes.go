@@ -45,6 +45,8 @@ func (s *server) listRoutes() []route {
 		{get + "/join-tokens", roleAdmin, nil, s.requireNewestCatalog(serveJSON(api.AdminTimeout, s.listJoinTokens))},
 		{post + "/join-tokens", roleAdmin, nil, serveJSON(api.AdminTimeout, s.createJoinToken)},
 		{post + "/join-tokens/revoke", roleAdmin, []string{"name", "leaked"}, serveJSON(api.AdminTimeout, s.revokeJoinToken)},
+		{post + "/relays", roleAdmin, nil, serveJSON(api.AdminTimeout, s.addRelays)},
+		{post + "/relays/remove", roleAdmin, nil, serveJSON(api.AdminTimeout, s.removeRelays)},
 		{get + "/contract", roleRead, nil, s.requireNewestCatalog(serveValue(s.Backend.Contract))},
 		{put + "/contract", roleAdmin, []string{"dry_run", "base_digest"}, serveJSON(api.AdminTimeout, s.setContract)},
 		{get + "/customers", roleAdmin, nil, s.requireNewestCatalog(s.exportCustomers)},

@@ -48,6 +48,7 @@ func TestSpecificationMatchesGoTypes(t *testing.T) {
 	for name, value := range map[string]any{
 		"Problem": errortype.Problem{}, "Answer": query.Answer{}, "Series": api.Series{}, "Status": api.Status{},
 		"FleetView": api.FleetView{}, "NewEdge": api.NewEdge{}, "Enrollment": api.Enrollment{},
+		"NewRelay": api.NewRelay{}, "AddedRelay": api.AddedRelay{},
 		"NewJoinToken": api.NewJoinToken{}, "CreatedJoinToken": api.CreatedJoinToken{},
 		"EdgeUpdate": api.EdgeUpdate{}, "CustomerMapChange": api.CustomerMapChange{},
 		"Changes": report.Changes{}, "Percentiles": report.Percentiles{}, "Suggestions": report.Suggestions{}, "Verdict": report.Verdict{},

@@ -58,6 +58,7 @@ func (r *Router) newReport() *peerpb.Report {
 		AppliedIndex:       node.AppliedIndex,
 		ConnectedEdgeCount: int64(r.ingest.ConnectedEdgeCount()),
 		ActiveEdgeCount:    int64(r.ingest.CountActiveEdges()),
+		RelayedEdgeCounts:  r.ingest.CountRelayedEdges(),
 		BacklogCount:       int64(r.ingest.BacklogCount()),
 		CatalogVersion:     r.member.Store.State().Catalog.Version(),
 		UnixNanoseconds:    r.member.ReadLocalClock().UnixNano(),
@@ -110,6 +111,7 @@ func (r *Router) Status(ctx context.Context, options api.StatusOptions) (api.Sta
 			status.Leader = shardStatus.Leader
 		}
 	}
+	status.Relays = r.describeRelays(current, status.Shards, own)
 	status.UnenrolledHosts = r.listUnenrolledHosts(current)
 	status.UnknownEdgeIDs = r.listUnknownEdges(current)
 	for _, report := range append(r.listRecentReports(current), own) {

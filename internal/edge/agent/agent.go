@@ -43,7 +43,10 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) (err error) {
 	}
 	// An edge's heap has few pointers, so collecting it more often is cheap. See journal/quiet-edge.md.
 	debug.SetGCPercent(50)
-	runtime.GOMAXPROCS(1) // Each processor that runs holds memory of its own.
+	hasRelay := config.Relay.CredentialFile != ""
+	if !hasRelay { // A relay adds its feeds in parallel.
+		runtime.GOMAXPROCS(1) // Each processor that runs holds memory of its own.
+	}
 	registry := prometheus.NewRegistry()
 	edgeConfig := edge.Config{
 		DataDirectory:    config.DataDirectory,
@@ -76,6 +79,13 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) (err error) {
 		}
 		defer server.Close()
 	}
+	if hasRelay {
+		stopRelay, err := startRelay(config.Relay, logger, registry)
+		if err != nil {
+			return fmt.Errorf("relay: %w", err)
+		}
+		defer stopRelay()
+	}
 	input, err := openInput(config, logger, registry)
 	if err != nil {
 		return err
@@ -89,7 +99,9 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) (err error) {
 	edgeConfig.Exporters, _ = input.(edge.ExporterRoster)
 	inputs := []meter.Input{input.SelectDirection(traffic.Ingress), input.SelectDirection(traffic.Egress)}
 	if config.Pcap.Path == "" {
-		scaleProcessors(inputs)
+		if !hasRelay {
+			scaleProcessors(inputs)
+		}
 		timer, err := reduceWakeups(&edgeConfig)
 		if err != nil {
 			return err

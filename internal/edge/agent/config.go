@@ -32,6 +32,8 @@ type Config struct {
 	SampleMemoryBytes int64         `yaml:"sample_memory_bytes"`
 	SampleRetention   time.Duration `yaml:"sample_retention"`
 	Metrics           MetricsConfig `yaml:"metrics"`
+	// Relay runs a site relay in the edge's process.
+	Relay RelayConfig `yaml:"relay"`
 	// Balancers are the prefixes of the load balancers whose tunnels count by their inner headers.
 	Balancers []netip.Prefix `yaml:"balancers"`
 
@@ -62,7 +64,7 @@ func LoadConfig(path string, config *Config) error {
 	}
 	config.path = path
 	configfile.ResolvePaths(path, &config.CredentialFile, &config.DataDirectory, &config.Pcap.Path,
-		&config.Join.TokenFile, &config.Join.LeaveFile, &config.Metrics.CertificateFile, &config.Metrics.KeyFile)
+		&config.Join.TokenFile, &config.Join.LeaveFile, &config.Metrics.CertificateFile, &config.Metrics.KeyFile, &config.Relay.CredentialFile)
 	return err
 }
 
@@ -71,6 +73,8 @@ func (c Config) validate() error {
 	switch {
 	case len(inputs) != 1:
 		return fmt.Errorf("%d inputs are set; set one of capture.interface (--interface), sflow.listen (--sflow) and pcap.path (--pcap)", len(inputs))
+	case c.Relay.Listen != "" && c.Relay.CredentialFile == "":
+		return errors.New("relay.listen is set without relay.credential_file (--relay-credential)")
 	case c.DataDirectory == "":
 		return errors.New("data_directory (--data-directory) is not set")
 	case c.SpoolBytes != 0 && c.SpoolBytes < contract.MaxSummaryBytes:

@@ -63,6 +63,14 @@ var Commands = map[string]Command{
 	"set-clock":   setClock,
 	"end-traffic": endTraffic,
 
+	"add-relay":         addRelay,
+	"remove-relay":      removeRelay,
+	"set-relay":         setRelayState,
+	"relays":            listRelays,
+	"count-bundled":     countBundled,
+	"wait-for-boundary": waitForBoundary,
+	"crash-leader":      crashLeader,
+
 	"backup":   takeBackup,
 	"restore":  restoreBackup,
 	"force":    forceMember,
@@ -85,6 +93,7 @@ type Scenario struct {
 	T *testing.T
 
 	hosts   map[string]*host
+	relays  map[string]*testcluster.Relay
 	backups map[string]testcluster.Backup
 	drills  map[string]*testcluster.Node
 	marks   map[string]traffic.Epoch
@@ -103,6 +112,7 @@ func RunFiles(t *testing.T, path string, extra map[string]Command) {
 			s := &Scenario{
 				T:       t,
 				hosts:   map[string]*host{},
+				relays:  map[string]*testcluster.Relay{},
 				backups: map[string]testcluster.Backup{},
 				drills:  map[string]*testcluster.Node{},
 				marks:   map[string]traffic.Epoch{},
