@@ -57,6 +57,7 @@ func addDemoFlags(command *cobra.Command, options *cluster.Options, defaultScena
 	flags := command.Flags()
 	flags.IntVar(&options.Workload.EdgeCount, "edges", 0, "scale the scenario to this many edges (default: 4000, or what fits this machine)")
 	flags.StringVar((*string)(&options.Sketch), "sketch", string(traffic.DefaultSketch), "count or keyed")
+	flags.BoolVar(&options.HasRelays, "relays", false, fmt.Sprintf("give each region of %d or more edges two relays", workload.MinRelayEdgeCount))
 	flags.IntVar(&options.ShardCount, "shards", 1, "number of groups of three simulated machines, each with its own shard")
 	flags.IntVar(&options.ShardsPerGroup, "shards-per-group", 1, "run `N` shards on each group, with one coordinator for each shard and machine")
 }

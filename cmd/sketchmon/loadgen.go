@@ -63,6 +63,7 @@ func newLoadgenEnrollCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 	}
 	addWorkloadFlags(command, &spec)
+	relayHosts := command.Flags().StringSlice("relay-hosts", nil, "add the relays of each large region on these comma-separated `hosts`, which follow the order of --contiguous slices")
 	directory := command.Flags().String("credentials", "", "write the edges' credentials in this `directory`")
 	cobra.CheckErr(command.MarkFlagRequired("credentials"))
 	return setClientAction(command, false, func(ctx context.Context, s *session) error {
@@ -71,6 +72,9 @@ func newLoadgenEnrollCommand() *cobra.Command {
 			return err
 		}
 		firstEpoch, err := loadgen.Enroll(ctx, s.client, fleet, *directory)
+		if err == nil {
+			err = loadgen.AddRelays(ctx, s.client, fleet, *relayHosts, *directory)
+		}
 		if err == nil {
 			_, err = fmt.Fprintln(command.OutOrStdout(), firstEpoch)
 		}

@@ -14,7 +14,8 @@ import (
 )
 
 func newRelayCommand() *cobra.Command {
-	var config agent.RelayConfig
+	var paths []string
+	var listenAddress string
 	var metrics agent.MetricsConfig
 	command := &cobra.Command{
 		Use:     "relay --credential FILE",
@@ -22,12 +23,19 @@ func newRelayCommand() *cobra.Command {
 		Example: "  sketchmon relay --credential fra-a.relay",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			return agent.RunRelay(command.Context(), config, metrics, slog.Default())
+			if listenAddress != "" && len(paths) > 1 {
+				return fmt.Errorf("--listen applies to one relay, and --credential names %d", len(paths))
+			}
+			var configs []agent.RelayConfig
+			for _, path := range paths {
+				configs = append(configs, agent.RelayConfig{CredentialFile: path, Listen: listenAddress})
+			}
+			return agent.RunRelays(command.Context(), configs, metrics, slog.Default())
 		},
 	}
 	flags := command.Flags()
-	flags.StringVar(&config.CredentialFile, "credential", "", "credential `file` written by fleet relay add")
-	flags.StringVar(&config.Listen, "listen", "", "`address` on which edges connect (default: the credential's port, on every interface)")
+	flags.StringArrayVar(&paths, "credential", nil, "credential `file` written by fleet relay add; repeatable, for a site with several regions")
+	flags.StringVar(&listenAddress, "listen", "", "`address` on which edges connect (default: the credential's port, on every interface)")
 	flags.StringVar(&metrics.Listen, "metrics-listen", "", "serve /metrics and /healthz on this `address`")
 	flags.StringVar(&metrics.CertificateFile, "metrics-certificate", "", "TLS certificate `file`, which every metrics address but loopback requires")
 	flags.StringVar(&metrics.KeyFile, "metrics-key", "", "key `file` of --metrics-certificate")

@@ -3,11 +3,13 @@ package agent
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/rivermark/sketchmon/internal/network"
 	"github.com/rivermark/sketchmon/internal/relay"
@@ -33,11 +35,12 @@ func openRelay(config RelayConfig, logger *slog.Logger, registerer prometheus.Re
 		return relay.Config{}, nil, fmt.Errorf("open the relay's port: %w", err)
 	}
 	logger.Info("relay started", "relay", own.Relay, "region", own.Region, "listen", listener.Addr())
+	registerer = prometheus.WrapRegistererWith(prometheus.Labels{"relay": own.Relay}, registerer)
 	return relay.Config{Credential: own, Logger: logger, Registerer: registerer}, listener, nil
 }
 
-// RunRelay runs a relay without an edge, until ctx ends.
-func RunRelay(ctx context.Context, config RelayConfig, metrics MetricsConfig, logger *slog.Logger) error {
+// RunRelays runs relays without an edge, until ctx ends or one fails.
+func RunRelays(ctx context.Context, configs []RelayConfig, metrics MetricsConfig, logger *slog.Logger) error {
 	registry := prometheus.NewRegistry()
 	if metrics.Listen != "" {
 		server, err := serveMetrics(metrics, registry)
@@ -46,12 +49,22 @@ func RunRelay(ctx context.Context, config RelayConfig, metrics MetricsConfig, lo
 		}
 		defer server.Close()
 	}
-	relayConfig, listener, err := openRelay(config, logger, registry)
-	if err != nil {
-		return err
+	group, ctx := errgroup.WithContext(ctx)
+	isRunning := map[string]bool{}
+	for _, config := range configs {
+		relayConfig, listener, err := openRelay(config, logger, registry)
+		if name := relayConfig.Credential.Relay; err == nil && isRunning[name] {
+			err = errors.Join(fmt.Errorf("two credentials are of relay %q", name), listener.Close())
+		}
+		if err != nil {
+			group.Go(func() error { return err })
+			return group.Wait()
+		}
+		isRunning[relayConfig.Credential.Relay] = true
+		group.Go(func() error { return relay.Run(ctx, relayConfig, listener) })
 	}
 	notifyReady(logger)
-	return relay.Run(ctx, relayConfig, listener)
+	return group.Wait()
 }
 
 // startRelay runs a relay in the background until stop is called. It outlasts the edge's context, since an edge that leaves still reports.

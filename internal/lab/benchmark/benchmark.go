@@ -50,6 +50,8 @@ type Report struct {
 	// The CPU seconds of the whole fleet, and of the costliest measured edge, in the epoch with the most sampled packets. They are 0 in a replay.
 	FleetCPUSeconds   float64 `json:"fleet_cpu_seconds"`
 	MaxEdgeCPUSeconds float64 `json:"max_edge_cpu_seconds"`
+	// Relays is nil without relays.
+	Relays *loadgen.RelayCost `json:"relays,omitempty"`
 	// RealEdges is nil without Options.RealEdgeEpochCount.
 	RealEdges *RealEdgeCost `json:"real_edges,omitempty"`
 }
@@ -81,11 +83,13 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 	for _, coordinator := range running.Coordinators {
 		options.Check.Client.URLs = append(options.Check.Client.URLs, coordinator.APIURL)
 	}
+	relayCost := make(chan *loadgen.RelayCost, 1)
+	go func() { relayCost <- measureRelays(ctx, running, options.Check) }()
 	checked, checkErr := loadgen.Check(ctx, running.Workload, options.Check)
 	if checked == nil {
 		return nil, errors.Join(checkErr, running.Stop())
 	}
-	report := &Report{CheckReport: checked}
+	report := &Report{CheckReport: checked, Relays: <-relayCost}
 	if options.Cluster.Replay != nil {
 		return report, errors.Join(checkErr, running.Stop())
 	}
@@ -98,6 +102,18 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 	}
 	report.FleetCPUSeconds, report.MaxEdgeCPUSeconds = cpu.measureFleet(loads)
 	return report, checkErr
+}
+
+// measureRelays returns the cost of the relays in the epochs of check, or nil if there are none.
+func measureRelays(ctx context.Context, running *cluster.Cluster, check loadgen.CheckConfig) *loadgen.RelayCost {
+	var urls []string
+	for _, process := range running.RelayProcesses {
+		urls = append(urls, process.MetricsURL)
+	}
+	if urls == nil {
+		return nil
+	}
+	return loadgen.MeasureRelays(ctx, urls, running.FirstEpoch+traffic.Epoch(check.StartEpoch), check.EpochCount)
 }
 
 // prepareEdgeMeter reads the edges' rates in the epoch with the most sampled packets.
@@ -205,6 +221,14 @@ func (r *Report) WriteText(output io.Writer) error {
 	if r.FleetCPUSeconds > 0 {
 		addLine("busiest_edge_cores", r.MaxEdgeCPUSeconds/epochSeconds)
 		addLine("fleet_edge_cores", r.FleetCPUSeconds/epochSeconds)
+	}
+	if cost := r.Relays; cost != nil {
+		addLine("relay_cores", cost.Cores)
+		addLine("relay_memory_bytes", cost.MemoryBytes)
+		addLine("relay_site_bytes_mean", cost.SiteBytes)
+		addLine("relay_bundles_mean", cost.BundleCount)
+		addLine("relay_bundled_edges_mean", cost.BundledCount)
+		addLine("relay_returned_edges_mean", cost.ReturnedCount)
 	}
 	if cost := r.RealEdges; cost != nil {
 		addLine("fleet_quiet_process_cores", cost.QuietProcessCores)

@@ -39,7 +39,9 @@ type Options struct {
 	Replay *replay.Options
 	// UnreachableEdgeCount edges are enrolled and never started.
 	UnreachableEdgeCount int
-	Sketch               traffic.SketchKind
+	// HasRelays gives each of loadgen.ListSites its relays.
+	HasRelays bool
+	Sketch    traffic.SketchKind
 	// ShardCount is the number of groups of three machines, and each runs ShardsPerGroup shards.
 	ShardCount, ShardsPerGroup int
 	Retention                  time.Duration
@@ -65,10 +67,11 @@ type Coordinator struct {
 // Cluster is a running demo. Its JSON form is the ready file.
 type Cluster struct {
 	// FirstEpoch is the workload's time 0.
-	FirstEpoch   traffic.Epoch `json:"first_epoch"`
-	Coordinators []Coordinator `json:"coordinators"`
-	EdgePIDs     []int         `json:"edge_pids"`
-	Directory    string        `json:"directory"`
+	FirstEpoch     traffic.Epoch  `json:"first_epoch"`
+	Coordinators   []Coordinator  `json:"coordinators"`
+	EdgePIDs       []int          `json:"edge_pids"`
+	RelayProcesses []RelayProcess `json:"relay_processes,omitempty"`
+	Directory      string         `json:"directory"`
 	// AdminConfigFile is a client configuration with the admin token.
 	AdminConfigFile string             `json:"admin_config_file"`
 	Client          *client.Client     `json:"-"`
@@ -92,6 +95,9 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 }
 
 func (c *Cluster) start(ctx context.Context) (err error) {
+	if c.options.HasRelays && c.options.Replay != nil {
+		return errors.New("replayed edges cannot use relays")
+	}
 	loadStart := time.Now()
 	if c.Workload, err = workload.Load(c.options.Workload); err != nil {
 		return err
@@ -169,6 +175,11 @@ func (c *Cluster) startEdges(ctx context.Context, loadDuration time.Duration) er
 	enrolledEpoch, err := loadgen.Enroll(ctx, c.Client, c.Workload, credentialDirectory)
 	if err != nil {
 		return err
+	}
+	if c.options.HasRelays {
+		if err := c.startRelays(ctx, credentialDirectory); err != nil {
+			return err
+		}
 	}
 	c.FirstEpoch = max(enrolledEpoch, traffic.EpochAt(time.Now().Add(startupTime))+1)
 

@@ -49,8 +49,11 @@ func (r Relay) Validate() error {
 	return nil
 }
 
-// FormatListenAddress returns the port of Address on every interface.
+// FormatListenAddress returns the port of Address on every interface, or Address itself if that is a loopback address.
 func (r Relay) FormatListenAddress() string {
-	_, port, _ := net.SplitHostPort(r.Address) // Validate has checked it.
+	host, port, _ := net.SplitHostPort(r.Address) // Validate has checked it.
+	if net.ParseIP(host).IsLoopback() {
+		return r.Address
+	}
 	return net.JoinHostPort("", port)
 }
