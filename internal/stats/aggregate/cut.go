@@ -2,6 +2,7 @@ package aggregate
 
 import (
 	"github.com/rivermark/sketchmon/internal/stats/interval"
+	"github.com/rivermark/sketchmon/internal/stats/sketch"
 	"github.com/rivermark/sketchmon/internal/stats/summary"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
@@ -14,10 +15,36 @@ type cutSource struct {
 	measured Scopes
 	// omittedKey is the loss of one absent key, and omittedSum that of a sum of keys.
 	omittedKey, omittedSum summary.Counts
+	// groups and values are nil except in a pair. They have the tables of its two fields, whose keys bound its own.
+	groups, values *Table
 }
 
-// replaceWithCutTable gives t, which has the parameters of a member's own table, the entries of cut.
-func (t *Table) replaceWithCutTable(cut *summary.CutTable) error {
+// cutTables has the cut table of one dimension, and for a pair those of its two fields that the edge has counted.
+type cutTables struct{ own, groups, values *summary.CutTable }
+
+func findCutTables(member *summary.Summary, schema sketch.Schema, dimension traffic.Dimension) *cutTables {
+	tables := &cutTables{own: member.FindCutTable(schema, dimension)}
+	if groupField, valueField := dimension.KeyFields(); dimension.IsPair() {
+		tables.groups, tables.values = member.FindCutTable(schema, groupField), member.FindCutTable(schema, valueField)
+	}
+	return tables
+}
+
+// replaceWithCutTable gives t, which has the parameters of a member's own table, the entries of tables.
+func (t *Table) replaceWithCutTable(tables *cutTables) error {
+	err := t.setCutEntries(tables.own)
+	if err == nil && tables.groups != nil {
+		t.cut.groups = new(Table)
+		err = t.cut.groups.setCutEntries(tables.groups)
+	}
+	if err == nil && tables.values != nil {
+		t.cut.values = new(Table)
+		err = t.cut.values.setCutEntries(tables.values)
+	}
+	return err
+}
+
+func (t *Table) setCutEntries(cut *summary.CutTable) error {
 	entries, err := cut.ListEntries()
 	if err != nil {
 		return err
@@ -53,6 +80,9 @@ func (t *Table) BoundOmitted(measure traffic.Measure) (key, sum float64) {
 type cutEstimator struct{ keyEstimator }
 
 func (t cutEstimator) findScope(row Row, measure traffic.Measure) interval.Scope {
+	if t.cut.groups != nil || t.cut.values != nil {
+		return t.findPairScope(row.Keys, measure)
+	}
 	if row.Keys.First != row.Keys.Last {
 		return t.Scopes.Select(measure)
 	}
@@ -65,5 +95,25 @@ func (t cutEstimator) findScope(row Row, measure traffic.Measure) interval.Scope
 		return addOmitted(scope, t.cut.omittedKey.Select(measure))
 	}
 	scope.Weight = t.cut.ComputeSentWeight(measure, counts)
+	return scope
+}
+
+// findPairScope takes keys to have all the traffic of their group, or of their value if that has less.
+func (t cutEstimator) findPairScope(keys traffic.KeyRange, measure traffic.Measure) interval.Scope {
+	scope := t.Scopes.Select(measure)
+	narrow := func(field *Table, first, last uint64) {
+		if field == nil || first != last {
+			return
+		}
+		row := field.Lookup(traffic.KeyRange{First: traffic.Key{Value: first}, Last: traffic.Key{Value: last}}, measure)
+		narrowed := addOmitted(t.cut.measured.Select(measure), row.Estimate.Add(row.Scope.Loss))
+		if narrowed.Weight = max(narrowed.Weight, row.Scope.Weight); narrowed.Loss.Value < scope.Loss.Value {
+			scope = narrowed
+		}
+	}
+	narrow(t.cut.groups, uint64(keys.First.Group), uint64(keys.Last.Group))
+	if keys.First.Group == keys.Last.Group {
+		narrow(t.cut.values, keys.First.Value, keys.Last.Value)
+	}
 	return scope
 }

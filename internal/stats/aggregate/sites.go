@@ -55,7 +55,7 @@ func (a *Aggregate) findTable(report *Report, dimension traffic.Dimension) *summ
 // addMember adds to set what a counted member of a bundle has besides its own table.
 func (a *Aggregate) addMember(set *sourceSet, member *summary.Summary, id viewID) {
 	if id.scope.Edge != "" {
-		set.cut = member.SelectDirection(a.direction).FindCutTable(a.config.Schema, id.dimension)
+		set.cut = findCutTables(member.SelectDirection(a.direction), a.config.Schema, id.dimension)
 	} else if site := member.Member.Site; site != nil {
 		// The members have the layout of their site, so it has this table.
 		set.addTable(site.SelectDirection(a.direction).FindTable(a.config.Schema, id.dimension))

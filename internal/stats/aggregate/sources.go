@@ -23,7 +23,7 @@ type sourceSet struct {
 	parameters  *Table
 	listWeights listWeights
 	// cut is nil unless the scope is one member of a bundle. It then replaces the entries of tables.
-	cut *summary.CutTable
+	cut *cutTables
 	// loadCoverage proves the coverage at revision. It must not be called during an update.
 	loadCoverage func() coverage.Counted
 }

@@ -111,6 +111,10 @@ func TestCutTableBoundsWhatItOmits(t *testing.T) {
 	}
 	sum := traffic.KeyRange{First: traffic.Key{Value: 2}, Last: traffic.Key{Value: 4}}
 	pair := traffic.KeyRange{First: traffic.Key{Group: 1, Value: 1}, Last: traffic.Key{Group: 1, Value: 1}}
+	smallPair := traffic.KeyRange{First: traffic.Key{Group: 2, Value: 2}, Last: traffic.Key{Group: 2, Value: 2}}
+	if actual := boundKeys(readView(t, merged, scope, traffic.CustomerDstPort), smallPair, traffic.Packets); actual.Upper < 30 || actual.Upper > 50 {
+		t.Errorf("the pair of an omitted customer has the bounds %v, expected those of that customer", actual)
+	}
 	for name, test := range map[string]struct {
 		actual   interval.Interval
 		expected float64
