@@ -8,12 +8,14 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 
 	apiserver "github.com/rivermark/sketchmon/internal/api/server"
+	"github.com/rivermark/sketchmon/internal/catalog"
 	"github.com/rivermark/sketchmon/internal/connlimit"
 	"github.com/rivermark/sketchmon/internal/coordinator/peer"
 	"github.com/rivermark/sketchmon/internal/coordinator/replica"
@@ -61,8 +63,19 @@ func (c *coordinator) serve(ctx context.Context, listen func(address string) (ne
 // limitConnections divides the process's files, so that the clients of no port can take those of the database or of another port.
 func (c *coordinator) limitConnections(peers, edges, clients net.Listener) (_, _, _ *connlimit.Listener) {
 	budget := connlimit.ReadFileBudget()
+	// Counting the edges scans all regions, which costs as much as a handshake.
+	type shardSize struct {
+		catalog   *catalog.Catalog
+		edgeCount int
+	}
+	var cached atomic.Pointer[shardSize]
 	divide := func() (ingestCount, apiCount int) {
-		return budget.DivideConnections(c.member.Store.State().Catalog.CountEdges()[c.config.Shard])
+		size := cached.Load()
+		if current := c.member.Store.State().Catalog; size == nil || size.catalog != current {
+			size = &shardSize{current, current.CountEdges()[c.config.Shard]}
+			cached.Store(size)
+		}
+		return budget.DivideConnections(size.edgeCount)
 	}
 	return connlimit.NewListener(peers, func(pinnedCount int) int { return pinnedCount + budget.CountPeerHandshakes() }),
 		connlimit.NewListener(edges, func(int) int { count, _ := divide(); return count }),

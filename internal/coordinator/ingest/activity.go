@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -29,16 +30,33 @@ func (a *activity) isActive() bool {
 	return time.Since(processStart)-time.Duration(a.messageTime.Load()) < activityTimeout
 }
 
-// CountActiveEdges returns the number of this shard's edges that have sent a message within activityTimeout.
-func (s *Server) CountActiveEdges() (edgeCount int) {
+// activeCountLifetime limits the scans of all sessions. Every poll asks for their result, and an overloaded cluster polls most.
+const activeCountLifetime = 2 * time.Second
+
+// activeCount is the last result of CountActiveEdges.
+type activeCount struct {
+	mutex     sync.Mutex
+	countedAt time.Time
+	edgeCount int
+}
+
+// CountActiveEdges returns the number of this shard's edges that had sent a message within activityTimeout, at most activeCountLifetime ago.
+func (s *Server) CountActiveEdges() int {
+	cached := &s.activeCount
+	cached.mutex.Lock()
+	defer cached.mutex.Unlock()
+	if time.Since(cached.countedAt) < activeCountLifetime {
+		return cached.edgeCount
+	}
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
+	cached.countedAt, cached.edgeCount = time.Now(), 0
 	for _, sessions := range s.sessions {
-		if !sessions[0].route.isGuest && slices.ContainsFunc(sessions, (*session).isActive) {
-			edgeCount++
+		if slices.ContainsFunc(sessions, (*session).isActive) && !sessions[0].route.isGuest {
+			cached.edgeCount++
 		}
 	}
-	return edgeCount
+	return cached.edgeCount
 }
 
 // CloseInactiveStreams ends the streams without a message within activityTimeout.

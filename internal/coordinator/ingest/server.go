@@ -92,6 +92,8 @@ type Config struct {
 
 // Server implements the Ingest service. It is safe for concurrent use.
 type Server struct {
+	activeCount activeCount
+
 	Relay    *Relay
 	Backfill *backfill.Scheduler
 
