@@ -41,7 +41,8 @@ func appendBlockKey(prefix []byte, key traffic.Key) []byte {
 type blockBuffer [blockEntryCount * maxEntryBytes]byte
 
 // encodeBlock encodes the entries from index first up to end, at most blockEntryCount, in buffer.
-func (t *table) encodeBlock(buffer *blockBuffer, first, end int, random randomSequence) []byte {
+// allowsShort permits the short form, which releases up to 94e35a2e cannot read.
+func (t *table) encodeBlock(buffer *blockBuffer, first, end int, random randomSequence, allowsShort bool) []byte {
 	var previous traffic.Key
 	offset := 0
 	for index := first; index < end; index++ {
@@ -60,6 +61,11 @@ func (t *table) encodeBlock(buffer *blockBuffer, first, end int, random randomSe
 		ratioBits := min(math.Float64bits(t.threshold.packets/applied.packets), math.Float64bits(t.threshold.bytes/applied.bytes))
 		buffer[offset] = byte(min(ratioBits>>mantissaBitCount-exponentBias, maxHalvingCount))
 		randomBits := random.drawBits(index)
+		if allowsShort && isRounded == 1 && buffer.putShortCounts(offset+1, &entry.Counts, randomBits) {
+			buffer[offset] |= isShortFlag
+			offset += 1 + shortEntryBytes
+			continue
+		}
 		offset = buffer.putUvarint(offset+isRounded, scaleValue(entry.Packets.Value, uint32(randomBits)))
 		offset = buffer.putVariance(offset, entry.Packets.Variance)
 		offset = buffer.putUvarint(offset, scaleValue(entry.Bytes.Value, uint32(randomBits>>32)))
@@ -132,18 +138,23 @@ func decodeBlock(items []item, block []byte, tableThreshold threshold, last traf
 		}
 		key.Value += field >> flagBitCount
 		isRounded := field & isRoundedFlag
-		packets, packetsEnd := readUvarint(block, offset+int(isRounded))
-		bytes, bytesEnd := readUvarint(block, packetsEnd+varianceBytes)
-		if bytesEnd+varianceBytes > len(block) || count == len(items) {
+		if offset+shortEntryBytes >= len(block) || count == len(items) {
 			return 0, errCorruptBlock
 		}
 		// scale is 2 to the power of minus the stored byte, or 0 for a key that was not rounded.
 		scale := math.Float64frombits((exponentBias - uint64(block[offset]&maxHalvingCount)) << mantissaBitCount & -isRounded)
 		decoded := &items[count]
-		decoded.Key = key
-		decoded.Packets, decoded.Bytes = decodeEstimate(packets, block[packetsEnd:]), decodeEstimate(bytes, block[bytesEnd:])
-		decoded.threshold = threshold{tableThreshold.packets * scale, tableThreshold.bytes * scale}
-		count, offset = count+1, bytesEnd+varianceBytes
+		decoded.Key, decoded.threshold = key, threshold{tableThreshold.packets * scale, tableThreshold.bytes * scale}
+		if count++; uint64(block[offset]&isShortFlag)&-isRounded != 0 {
+			decoded.Counts, offset = decodeShortCounts(block[offset+1:]), offset+1+shortEntryBytes
+		} else {
+			packets, packetsEnd := readUvarint(block, offset+int(isRounded))
+			bytes, bytesEnd := readUvarint(block, packetsEnd+varianceBytes)
+			if offset = bytesEnd + varianceBytes; offset > len(block) {
+				return 0, errCorruptBlock
+			}
+			decoded.Packets, decoded.Bytes = decodeEstimate(packets, block[packetsEnd:]), decodeEstimate(bytes, block[bytesEnd:])
+		}
 		if key.Value >= last.Value && key.Group >= last.Group {
 			break
 		}

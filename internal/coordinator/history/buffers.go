@@ -16,6 +16,8 @@ type buffers struct {
 	cursorItems [2 * 85 * (1 + blockEntryCount)]item
 	block       blockBuffer
 	command     commandBuffer
+	// allowsShort is as in encodeBlock.
+	allowsShort bool
 }
 
 // writeTable adds t, which is rounded to the limit of its level, to the command. It returns the bytes of the two kinds of record.
@@ -40,6 +42,6 @@ func (b *buffers) writeEntries(t *table, key []byte, random randomSequence) {
 	for first := 0; first < len(t.entries); first += blockEntryCount {
 		end := min(first+blockEntryCount, len(t.entries))
 		key = appendBlockKey(key[:prefixLength], t.entries[end-1].Key)
-		b.command.setKey(key, t.encodeBlock(&b.block, first, end, random))
+		b.command.setKey(key, t.encodeBlock(&b.block, first, end, random, b.allowsShort))
 	}
 }

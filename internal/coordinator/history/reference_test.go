@@ -203,14 +203,14 @@ func TestBlockHasTheReleasedFormat(t *testing.T) {
 		{Key: traffic.Key{Group: 2, Value: 1}},
 	}}
 	expected := []byte{5 << 2, 0xa0, 1, 0x80, 0x3f, 8, 0x81, 0x43, 1<<2 | 3, 2, 2, 0, 0, 0, 0, 0, 0}
-	if actual := source.encodeBlock(&blockBuffer{}, 0, 2, 0); !bytes.Equal(actual, expected) {
+	if actual := source.encodeBlock(&blockBuffer{}, 0, 2, 0, false); !bytes.Equal(actual, expected) {
 		t.Errorf("the block is %x, expected %x", actual, expected)
 	}
 }
 
 func FuzzDecodeBlock(f *testing.F) {
 	seed := makeRandomTable(rand.New(rand.NewPCG(1, 2)), 10)
-	f.Add(seed.encodeBlock(&blockBuffer{}, 0, len(seed.entries), 0))
+	f.Add(seed.encodeBlock(&blockBuffer{}, 0, len(seed.entries), 0, true))
 	f.Fuzz(func(t *testing.T, block []byte) {
 		const minEntryBytes = 7
 		if count, err := decodeBlock(make([]item, blockEntryCount), block, threshold{}, allKeys.Last); err == nil && count*minEntryBytes > len(block) {

@@ -198,7 +198,10 @@ func (r *partReader) openTable(db pebble.Reader, id traffic.TableID) (t *table, 
 	r.prefix = nil
 	if region := r.idle[id.Direction][id.Region]; region != nil {
 		return convertIdleRegion(region), nil
-	} else if !r.iterator.SeekGE(key) || !bytes.Equal(r.iterator.Key(), key) {
+	}
+	// The previous table usually ends where this one starts.
+	isAtKey := func() bool { return r.iterator.Valid() && bytes.Equal(r.iterator.Key(), key) }
+	if !isAtKey() && (!r.iterator.SeekGE(key) || !isAtKey()) {
 		return &table{coverage: coverage.NewTally()}, r.iterator.Error()
 	}
 	header := &historypb.Header{}

@@ -45,6 +45,7 @@ func (w *Writer) newUpdate(db pebble.Reader, progress Progress, index *historypb
 		u.buffers = &buffers{}
 	}
 	u.command.reset(nil)
+	u.allowsShort = progress.Policy != nil
 	return u
 }
 

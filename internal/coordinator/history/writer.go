@@ -66,7 +66,7 @@ type Progress struct {
 	BillingZone *time.Location
 	// ReportRetention is at least MinReportRetention. Zero selects DefaultReportRetention.
 	ReportRetention time.Duration
-	// Policy is nil while a member of the shard could not read what it adds: the archive, idle regions and evicted periods.
+	// Policy is nil while a member of the shard could not read what it adds: the archive, idle regions, short entries and evicted periods.
 	Policy *Policy
 	// ListLateEdges and HasCustomerMap are as in Reader. Either may be nil.
 	ListLateEdges  func(epochs Range, amendmentVersion uint64) []aggregate.Membership

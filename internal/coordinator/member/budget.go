@@ -23,7 +23,7 @@ const (
 	defaultHistoryShare = 0.6
 	// History leaves reservedShare of a disk free, and at most maxReservedBytes.
 	reservedShare, maxReservedBytes = 0.02, 16 << 30
-	// Sample rows get rowShare of the budget, and at most maxRowBytes: 40 GB for each direction.
+	// Sample rows get rowShare of the budget, and on one machine at most maxRowBytes: 40 GB for each direction.
 	rowShare, maxRowBytes = 0.4, 80e9
 	// diskInterval is how long a measurement of the disk is reused.
 	diskInterval = 5 * time.Second
@@ -107,19 +107,22 @@ func (m *Member) FindHistoryBudget() HistoryBudget {
 			spaces = append(spaces, cmp.Or(report.GetHistorySpace(), &peerpb.HistorySpace{BudgetBytes: unlimitedBytes, RoomBytes: unlimitedBytes}))
 		}
 	}
-	return combineSpaces(spaces)
+	return combineSpaces(spaces, m.countMachineCoordinators())
 }
 
-// combineSpaces returns the budget of members with spaces. It is their smallest, lowered to the room that a majority has, since a
+// combineSpaces returns the budget of members with spaces, on machines of coordinatorCount coordinators.
+// It is their smallest, lowered to the room that a majority has, since a
 // shard needs no more. Billing data goes only for the budget of a majority, so one wrong setting or full disk deletes none.
-func combineSpaces(spaces []*peerpb.HistorySpace) HistoryBudget {
+func combineSpaces(spaces []*peerpb.HistorySpace, coordinatorCount int) HistoryBudget {
 	var budgets, rooms []int64
 	for _, space := range spaces {
 		budgets, rooms = append(budgets, space.GetBudgetBytes()), append(rooms, space.GetRoomBytes())
 	}
 	slices.Sort(budgets)
 	slices.Sort(rooms)
-	computeRowBytes := func(budgetBytes int64) int64 { return int64(min(rowShare*float64(budgetBytes), maxRowBytes)) }
+	computeRowBytes := func(budgetBytes int64) int64 {
+		return int64(min(rowShare*float64(budgetBytes), maxRowBytes/float64(coordinatorCount)))
+	}
 	smallest, usual := min(budgets[0], rooms[(len(spaces)-1)/2]), budgets[len(spaces)/2]
 	return HistoryBudget{TableBytes: smallest - computeRowBytes(smallest), BillingBytes: usual - computeRowBytes(usual), RowBytes: computeRowBytes(smallest)}
 }
