@@ -62,7 +62,6 @@ func NewContractChange(change api.ContractChange, isDryRun bool) *Document {
 	addRow("byte_price", "Samples that a byte is worth", before.BytePrice, after.BytePrice)
 	addRow("summary_bytes_budget", "Budget of summary bytes", before.SummaryBytesBudget, after.SummaryBytesBudget)
 	d.addTable([]string{"", ">CURRENT", ">PROPOSED", ">CHANGE"}, rows)
-	d.addLine("")
 	d.addTargetCostChanges(before.TargetCosts, after.TargetCosts)
 	d.addLine("")
 	d.addLine("Fleet target: %s", formatAccuracy(after.Accuracy))
