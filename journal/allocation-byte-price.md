@@ -81,3 +81,19 @@ The cap of 3, the share of 40%, the square and the retries at lower prices are g
 The guess was that no discount would be needed. But `clients` paid 25% more samples for 5% fewer bytes, which left it only 2.8 times below `uniform`'s 77.4 M. Using the measured size in the cost needs no constant. It still pays 8% for 3% there. The share of a summary's entries that were promoted would measure the gain directly, but the planner would have to decode every table.
 
 2 and 3 give the same product of samples and bytes on `steady`. 3 was kept because it keeps the bytes 2.5 times below `uniform`'s.
+
+## The price as a setting
+
+A small fleet's target binds every edge, so one rate takes the fewest samples, and the derived price then spends more to save bytes. `budgets.byte_price` replaces it. The goal at 0 was at most 1.1 times the samples of `uniform` under steady load. These are multiples of `uniform`'s samples and bytes, on the seed 910200:
+
+| Scenario, edges | Derived price | 0 |
+| --- | --- | --- |
+| `steady`, 20 | 1.22, 0.42 | 1.00, 1.01 |
+| `steady`, 50 | 1.25, 0.55 | 1.01, 1.01 |
+| `steady`, 200 | 1.32, 0.68 | 1.05, 1.03 |
+| `steady`, 500 | 1.34, 0.77 | 1.08, 1.06 |
+| `no-hot-edges`, 200 | 1.32, 0.43 | 1.00, 1.00 |
+| `clients`, 50 and 300 | 1.06, 0.91 to 0.97 | 1.00, 1.00 to 1.02 |
+| `segments`, 100 | 1.06, 0.92 | 1.00, 1.00 |
+
+At 0, at least 99.5% of the keys met their targets. The key is optional rather than 0 by default, because a stored contract lacks it and 0 is the value that users ask for.
