@@ -56,6 +56,8 @@ type Config struct {
 	// Balancers are the prefixes of trusted load balancers. Worker.ObserveFrames takes the keys
 	// of their IP-in-IP, GRE, GUE, VXLAN and Geneve packets from the inner headers.
 	Balancers []netip.Prefix
+	// Labels are those of the edge, by name. A label that an operator sets for it overrides one of the same name.
+	Labels map[string]string
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 	// Registerer, unless nil, receives the edge's metrics.
@@ -106,6 +108,9 @@ func New(config Config) (_ *Collector, err error) {
 	if err != nil {
 		return nil, fmt.Errorf("collector: %w", err)
 	}
+	if err := traffic.Labels(config.Labels).Validate(); err != nil {
+		return nil, fmt.Errorf("collector: Labels: %w", err)
+	}
 	sampleConfig := samples.Config{Bytes: config.SampleMemoryBytes}
 	if err := sampleConfig.Validate(); err != nil {
 		return nil, fmt.Errorf("collector: SampleMemoryBytes: %w", err)
@@ -127,6 +132,7 @@ func New(config Config) (_ *Collector, err error) {
 			SpoolBytes:    config.SpoolBytes,
 			Samples:       sampleConfig,
 			Balancers:     balancers,
+			Labels:        traffic.Labels(config.Labels).Merge(nil),
 			Customers:     customers,
 			Logger:        config.Logger,
 			Metrics:       edge.NewMetrics(config.Registerer),

@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net/url"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -19,7 +21,7 @@ import (
 func newFleetCommand() *cobra.Command {
 	return newCommandGroup("fleet", "Manage the roster and edge credentials",
 		newFleetAddCommand(), newFleetImportCommand(), newFleetUpdateCommand(), newFleetRotateCommand(),
-		newFleetRemoveCommand(), newFleetConfirmCommand(), newFleetListCommand(), newFleetLoadCommand(), newFleetTokenCommand(), newFleetRelayCommand())
+		newFleetRemoveCommand(), newFleetConfirmCommand(), newFleetListCommand(), newFleetLabelsCommand(), newFleetLoadCommand(), newFleetTokenCommand(), newFleetRelayCommand())
 }
 
 func newFleetAddCommand() *cobra.Command {
@@ -35,7 +37,11 @@ func newFleetAddCommand() *cobra.Command {
 	addDirectionsFlag(command, &edge.Directions)
 	shard := command.Flags().Int("shard", 0, "`number` of the shard that takes a new region (default: the cluster chooses)")
 	cobra.CheckErr(command.MarkFlagRequired("region"))
-	return setEnrollAction(command, func(names []string) (edges []api.NewEdge, _ error) {
+	assignments := addLabelFlag(command, "a label of the edges")
+	return setEnrollAction(command, func(names []string) (edges []api.NewEdge, err error) {
+		if edge.Labels, err = traffic.ParseLabels(*assignments); err != nil {
+			return nil, err
+		}
 		if command.Flags().Changed("shard") {
 			edge.Shard = shard
 		}
@@ -51,7 +57,8 @@ func newFleetImportCommand() *cobra.Command {
 		Use:   "import FILE",
 		Short: "Enroll the edges of a CSV file and write their credentials",
 		Long: `Enroll the edges of a CSV file and write their credentials. The file has the columns
-edge and region, and optionally peak_packet_rate, shard and directions.
+edge and region, and optionally peak_packet_rate, shard and directions. Each further
+column is a label, unless --ignore-columns lists it.
 
 After a failure, or after adding rows, run the same command again: edges that are
 already enrolled keep their credentials.`,
@@ -85,6 +92,13 @@ func setEnrollAction(command *cobra.Command, listEdges func(arguments []string) 
 		if err != nil {
 			return err
 		}
+		labels := traffic.Labels{}
+		for _, edge := range edges {
+			maps.Copy(labels, edge.Labels)
+		}
+		if len(labels) > 0 {
+			command.PrintErrf("Set the labels %s.\n", strings.Join(slices.Sorted(maps.Keys(labels)), ", "))
+		}
 		subject, path := describeEdges(enrollments, *directory)
 		_, err = fmt.Fprintf(s.printer.Output, "Enrolled %s. Answers are partial until each enrolled edge runs with its credential: %s\n", subject, path)
 		return err
@@ -94,8 +108,8 @@ func setEnrollAction(command *cobra.Command, listEdges func(arguments []string) 
 func newFleetUpdateCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "update EDGE...",
-		Short: "Change the region, directions, peak packet rate or start of edges, with no gap",
-		Long:  "Change the region, directions or peak packet rate of edges. They keep their credentials and need no\nrestart. A new region applies from the next epoch, and must not belong to another shard.",
+		Short: "Change the region, labels, directions, peak packet rate or start of edges, with no gap",
+		Long:  "Change the region, directions or peak packet rate of edges. They keep their credentials and need no\nrestart. A new region applies from the next epoch, and must not belong to another shard.\n" + labelHelp,
 		Args:  cobra.MinimumNArgs(1),
 	}
 	var update api.EdgeUpdate
@@ -103,9 +117,20 @@ func newFleetUpdateCommand() *cobra.Command {
 	command.Flags().Float64Var(&update.PeakPacketRate, "peak-packet-rate", 0, "most packets per second that each edge can receive")
 	addDirectionsFlag(command, &update.Directions)
 	since := command.Flags().String("since", "", "`time` or age at which the edges' traffic began; it cannot follow their first summaries")
-	command.MarkFlagsOneRequired("region", "peak-packet-rate", "directions", "since")
+	assignments := addLabelFlag(command, "a label to set")
+	command.MarkFlagsOneRequired("region", "peak-packet-rate", "directions", "since", "label")
 	return setClientAction(command, true, func(ctx context.Context, s *session) error {
 		isEmpty := update.Region == "" && update.PeakPacketRate == 0 && update.Directions == 0
+		sets, err := buildEdgeLabels(s.arguments, *assignments)
+		if err == nil {
+			sets, err = s.client.SetLabels(ctx, sets)
+		}
+		if err != nil {
+			return err
+		}
+		if isEmpty && len(sets) > 0 && !command.Flags().Changed("since") {
+			return s.printer.Print(display.NewLabels(sets))
+		}
 		if command.Flags().Changed("since") {
 			if err := s.client.CorrectDates(ctx, s.arguments, url.Values{"since": {*since}}); err != nil {
 				return err

@@ -16,9 +16,11 @@ type parameterFlag struct {
 	name       string
 }
 
-func (f parameterFlag) String() string     { return f.parameters.Get(f.name) }
-func (f parameterFlag) Type() string       { return "string" }
-func (f parameterFlag) isRepeatable() bool { return f.name == "key" || f.name == "expand" }
+func (f parameterFlag) String() string { return f.parameters.Get(f.name) }
+func (f parameterFlag) Type() string   { return "string" }
+func (f parameterFlag) isRepeatable() bool {
+	return f.name == "key" || f.name == "expand" || f.name == "label"
+}
 func (f parameterFlag) Set(value string) error {
 	// An unset shell variable would otherwise select the whole fleet, or ingress.
 	if value == "" {
@@ -48,17 +50,20 @@ func addEpochFlags(command *cobra.Command, parameters url.Values) {
 // addScopeFlags adds the flags that top, count and series share, and returns the parameters that they set.
 func addScopeFlags(command *cobra.Command) url.Values {
 	parameters := url.Values{"dimension": {traffic.SrcPrefix.String()}, "measure": {string(traffic.Packets)}}
-	addParameterFlag(command, parameters, "dimension", "d", "`field` to count by, such as customer, or up to three joined by +, such as protocol+src_port")
+	addParameterFlag(command, parameters, "dimension", "d", "`field` to count by, such as customer, region, edge, interface or label.NAME, or up to three joined by +, such as protocol+src_port")
 	addQuantityFlags(command, parameters)
-	addParameterFlag(command, parameters, "region", "", "count only the region with this `name`")
+	addSubsetFlags(command, parameters)
 	addParameterFlag(command, parameters, "edge", "", "count only the edge with this `name`")
 	command.Flags().BoolFunc("pull", "count from the edges' samples even if a pushed table can answer; --pull=false asks no edge", func(value string) error {
 		return parameterFlag{parameters, "pull"}.Set(value)
 	})
 	addParameterFlag(command, parameters, "source", "", "`rows` counts the stored sample rows even if another source can answer")
 	setFlagChoices(command, "source", "rows")
-	var dimensions []string
+	dimensions := []string{traffic.RegionAttribute, traffic.EdgeAttribute, traffic.InterfaceAttribute}
 	for _, field := range traffic.Fields() {
+		if field.ID == traffic.Interface {
+			continue
+		}
 		addParameterFlag(command, parameters, field.Name, "", "count only the traffic whose "+field.Name+" is `key`")
 		if !field.ID.IsPushable() {
 			dimensions = append(dimensions, field.Name)
@@ -69,6 +74,13 @@ func addScopeFlags(command *cobra.Command) url.Values {
 	}
 	setFlagChoices(command, "dimension", dimensions...)
 	return parameters
+}
+
+// addSubsetFlags adds the flags that select traffic by where it was counted.
+func addSubsetFlags(command *cobra.Command, parameters url.Values) {
+	addParameterFlag(command, parameters, "region", "", "count only the regions with these `names`, joined by commas")
+	addParameterFlag(command, parameters, "label", "", "count only the regions, edges and interfaces with this label, as `NAME=VALUE` or NAME=A,B; repeatable")
+	addParameterFlag(command, parameters, "interface", "", "count only the interfaces with these `names`, joined by commas")
 }
 
 func addDirectionFlag(command *cobra.Command, parameters url.Values) {
@@ -92,6 +104,6 @@ func addRangeFlags(command *cobra.Command, parameters url.Values) {
 func addRankingFlags(command *cobra.Command, parameters url.Values) {
 	parameters.Set("limit", "20")
 	addParameterFlag(command, parameters, "limit", "n", "`number` of keys to list")
-	addParameterFlag(command, parameters, "prefix_length", "", "rank IPv4 source prefixes of this `length` (default 24)")
-	addParameterFlag(command, parameters, "ipv6_prefix_length", "", "rank IPv6 source prefixes of this `length` (default 48)")
+	addParameterFlag(command, parameters, "prefix_length", "", "rank IPv4 prefixes of this `length`, of src_prefix (default 24) or of dst_addr")
+	addParameterFlag(command, parameters, "ipv6_prefix_length", "", "rank IPv6 prefixes of this `length`, of src_prefix (default 48) or of dst_addr")
 }

@@ -149,7 +149,7 @@ func TestSharesNeedATotalOfTheSameEdges(t *testing.T) {
 	backend, _ := startQueryServer(t)
 	expectOutput(t, "top --customer acme", 0, " 86% ")
 	backend.SetCondition(apitest.Condition{NewestEpoch: apitest.LastEpoch, EditAnswer: func(answer *query.Answer) {
-		if answer.Dimension == traffic.Customer {
+		if answer.Dimension.Dimension == traffic.Customer {
 			answer.Coverage.CoveredIDs = "1-2"
 		}
 	}})

@@ -9,7 +9,7 @@ import (
 )
 
 func newRegionCommand() *cobra.Command {
-	return newCommandGroup("region", "Show and change the shard of each region", newRegionListCommand(), newRegionMoveCommand())
+	return newCommandGroup("region", "Show and change the shard and the labels of each region", newRegionListCommand(), newRegionLabelCommand(), newRegionMoveCommand())
 }
 
 func newRegionListCommand() *cobra.Command {

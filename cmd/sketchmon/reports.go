@@ -48,20 +48,24 @@ func newChangesCommand() *cobra.Command {
 func addBillingFlags(command *cobra.Command) url.Values {
 	parameters := url.Values{"measure": {string(traffic.Bytes)}}
 	addQuantityFlags(command, parameters)
+	addSubsetFlags(command, parameters)
 	return parameters
 }
 
 func newPercentileCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "percentile [CUSTOMER...]",
-		Short: "Compute customers' 95th percentile of five-minute rates",
-		Long: "Compute a percentile, by nearest rank, of the five-minute average rates of up to 100 customers. " +
-			"Without a customer, compute that of the total." + exitCodeHelp,
-		Example: "  sketchmon percentile --start 2027-01-01 --end 2027-02-01 --direction egress acme",
+		Use:   "percentile [KEY...]",
+		Short: "Compute the 95th percentile of five-minute rates of customers, links or labels",
+		Long: "Compute a percentile, by nearest rank, of the five-minute average rates of up to 100 keys, by default customers. " +
+			"Without a key, compute that of the total." + exitCodeHelp,
+		Example: "  sketchmon percentile --start 2027-01-01 --end 2027-02-01 --direction egress acme\n" +
+			"  sketchmon percentile --edge fra-017 --interface eth1\n  sketchmon percentile --dimension label.provider lumen arelion",
 	}
 	parameters := addBillingFlags(command)
 	parameters.Set("start", "30d")
 	command.Flags().Lookup("start").DefValue = parameters.Get("start")
+	addParameterFlag(command, parameters, "dimension", "d", "`field` of the keys, such as region, edge+interface or label.NAME (default customer)")
+	addParameterFlag(command, parameters, "edge", "", "count only the edge with this `name`")
 	addParameterFlag(command, parameters, "percentile", "", "`integer` from 1 to 100 (default 95)")
 	minCoverage := addCoverageFlag(command)
 	return setClientAction(command, true, func(ctx context.Context, s *session) error {
@@ -88,7 +92,6 @@ func newExportCommand() *cobra.Command {
 	command.AddCommand(newExportSamplesCommand())
 	parameters := addBillingFlags(command)
 	addEpochFlags(command, parameters)
-	addParameterFlag(command, parameters, "region", "", "count only the region with this `name`")
 	minCoverage := addCoverageFlag(command)
 	return setClientAction(command, true, func(ctx context.Context, s *session) error {
 		answer, err := s.client.ExportCounts(ctx, parameters)

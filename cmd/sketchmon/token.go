@@ -31,16 +31,21 @@ func newTokenCreateCommand() *cobra.Command {
 	flags.Float64Var(&limits.PeakPacketRate, "peak-packet-rate", traffic.DefaultPeakPacketRate, "most packets per second that each edge can receive")
 	lifetime := flags.Duration("expires-in", 0, "`duration` after which the token enrolls no edge, such as 720h")
 	path := flags.String("output-file", "join-token.yaml", "`file` that receives the token")
+	assignments := addLabelFlag(command, "a label of every edge that joins")
 	for _, name := range []string{"region", "count", "expires-in"} {
 		cobra.CheckErr(command.MarkFlagRequired(name))
 	}
 	return setClientAction(command, false, func(ctx context.Context, s *session) error {
-		limits.Name = s.arguments[0]
+		labels, err := traffic.ParseLabels(*assignments)
+		if err != nil {
+			return err
+		}
+		limits.Name, limits.Labels = s.arguments[0], labels
 		limits.ExpiresAt = time.Now().Add(*lifetime).UTC().Truncate(time.Second)
 		if _, err := s.client.CreateJoinToken(ctx, limits, *path); err != nil {
 			return err
 		}
-		_, err := fmt.Fprintf(s.printer.Output, "Created %s. The cluster stores only its hash, so keep the file: %s\n", limits.Name, *path)
+		_, err = fmt.Fprintf(s.printer.Output, "Created %s. The cluster stores only its hash, so keep the file: %s\n", limits.Name, *path)
 		return err
 	})
 }

@@ -22,7 +22,7 @@ func TestWatchPrintsAnEpochAgainWhenItBecomesPartial(t *testing.T) {
 	var requestCount atomic.Int32
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Content-Type", "application/json")
-		_ = json.NewEncoder(w).Encode(query.Answer{Dimension: traffic.DstPort, Measure: traffic.Packets, Partial: requestCount.Add(1) > 1})
+		_ = json.NewEncoder(w).Encode(query.Answer{Dimension: traffic.NamedDimension{Dimension: traffic.DstPort}, Measure: traffic.Packets, Partial: requestCount.Add(1) > 1})
 	}))
 	defer server.Close()
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)

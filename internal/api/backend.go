@@ -64,6 +64,11 @@ type Admin interface {
 	MoveRegions(ctx context.Context, move RegionMove) ([]Region, error)
 	// ListRegions returns, by name, the regions that have an edge or are moving.
 	ListRegions(ctx context.Context) ([]Region, error)
+	// SetLabels merges at most MaxEdgeBatchSize validated sets into the labels of their targets, and returns those in the
+	// same order. A region or an edge that the cluster has never had is query.ErrNotFound.
+	SetLabels(ctx context.Context, sets []LabelSet) ([]LabelSet, error)
+	// ListLabels returns each region, edge and interface that has a label of its own.
+	ListLabels(ctx context.Context) ([]LabelSet, error)
 	// CatalogVersion returns the version that a later call can name with WithBaseVersion.
 	CatalogVersion(ctx context.Context) (uint64, error)
 	// AwaitCatalog returns once this coordinator has every change that was confirmed before the call.

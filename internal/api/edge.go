@@ -9,7 +9,7 @@ import (
 
 // Validate checks the fields that an operator chooses.
 func (e NewEdge) Validate() error {
-	if err := cmp.Or(catalog.CheckName("edge", e.Name), catalog.CheckName("region", e.Region)); err != nil {
+	if err := cmp.Or(catalog.CheckName("edge", e.Name), catalog.CheckName("region", e.Region), e.Labels.Validate()); err != nil {
 		return err
 	}
 	const maxPeakPacketRate = 1e12

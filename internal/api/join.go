@@ -18,6 +18,8 @@ type JoinTokenLimits struct {
 	ExpiresAt    time.Time `json:"expires_at"`
 	// PeakPacketRate is that of every edge that joins. Zero selects the default.
 	PeakPacketRate float64 `json:"peak_packet_rate,omitempty"`
+	// Labels are those of every edge that joins.
+	Labels traffic.Labels `json:"labels,omitempty"`
 }
 
 // NewJoinToken asks to create a join token.
@@ -37,7 +39,7 @@ func (t NewJoinToken) Validate(now time.Time) error {
 	case len(t.TokenHash) != sha256.Size:
 		return fmt.Errorf("token_hash of join token %q has %d bytes, expected %d", t.Name, len(t.TokenHash), sha256.Size)
 	}
-	if err := (NewEdge{Name: t.Name, Region: t.Region, PeakPacketRate: t.PeakPacketRate}).Validate(); err != nil {
+	if err := (NewEdge{Name: t.Name, Region: t.Region, PeakPacketRate: t.PeakPacketRate, Labels: t.Labels}).Validate(); err != nil {
 		return fmt.Errorf("a join token has the limits of an edge: %w", err)
 	}
 	return nil

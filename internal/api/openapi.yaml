@@ -24,6 +24,7 @@ paths:
         - $ref: "#/components/parameters/direction"
         - $ref: "#/components/parameters/region"
         - $ref: "#/components/parameters/edge"
+        - $ref: "#/components/parameters/label"
         - $ref: "#/components/parameters/epoch"
         - $ref: "#/components/parameters/at"
         - $ref: "#/components/parameters/start"
@@ -57,17 +58,18 @@ paths:
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 100}}
         - name: prefix_length
           in: query
-          description: Ranks IPv4 source prefixes of this length. Needs the dimension src_prefix, and excludes `key`.
-          schema: {type: integer, minimum: 1, maximum: 24}
+          description: Ranks IPv4 prefixes of this length. Needs the dimension src_prefix, for at most 24, or dst_addr, and excludes `key`.
+          schema: {type: integer, minimum: 1, maximum: 32}
         - name: ipv6_prefix_length
           in: query
-          description: Ranks IPv6 source prefixes of this length.
-          schema: {type: integer, minimum: 1, maximum: 48}
+          description: Ranks IPv6 prefixes of this length, at most 48 for src_prefix.
+          schema: {type: integer, minimum: 1, maximum: 128}
         - $ref: "#/components/parameters/dimension"
         - $ref: "#/components/parameters/measure"
         - $ref: "#/components/parameters/direction"
         - $ref: "#/components/parameters/region"
         - $ref: "#/components/parameters/edge"
+        - $ref: "#/components/parameters/label"
         - $ref: "#/components/parameters/epoch"
         - $ref: "#/components/parameters/at"
         - $ref: "#/components/parameters/start"
@@ -108,6 +110,7 @@ paths:
         - $ref: "#/components/parameters/direction"
         - $ref: "#/components/parameters/region"
         - $ref: "#/components/parameters/edge"
+        - $ref: "#/components/parameters/label"
         - $ref: "#/components/parameters/start"
         - $ref: "#/components/parameters/end"
         - $ref: "#/components/parameters/src_prefix"
@@ -137,17 +140,18 @@ paths:
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 100}}
         - name: prefix_length
           in: query
-          description: Ranks IPv4 source prefixes of this length. Needs the dimension src_prefix, and excludes `key`.
-          schema: {type: integer, minimum: 1, maximum: 24}
+          description: Ranks IPv4 prefixes of this length. Needs the dimension src_prefix, for at most 24, or dst_addr, and excludes `key`.
+          schema: {type: integer, minimum: 1, maximum: 32}
         - name: ipv6_prefix_length
           in: query
-          description: Ranks IPv6 source prefixes of this length.
-          schema: {type: integer, minimum: 1, maximum: 48}
+          description: Ranks IPv6 prefixes of this length, at most 48 for src_prefix.
+          schema: {type: integer, minimum: 1, maximum: 128}
         - $ref: "#/components/parameters/dimension"
         - $ref: "#/components/parameters/measure"
         - $ref: "#/components/parameters/direction"
         - $ref: "#/components/parameters/region"
         - $ref: "#/components/parameters/edge"
+        - $ref: "#/components/parameters/label"
         - $ref: "#/components/parameters/epoch"
         - $ref: "#/components/parameters/at"
         - $ref: "#/components/parameters/start"
@@ -184,7 +188,12 @@ paths:
         - {name: key, in: query, description: Customer names. The default is the total., schema: {type: array, maxItems: 100, items: {type: string}}}
         - {name: percentile, in: query, schema: {type: integer, minimum: 1, maximum: 100, default: 95}}
         - $ref: "#/components/parameters/measure"
+        - {name: dimension, in: query, description: That of the keys. It defaults to customer., schema: {$ref: "#/components/schemas/Dimension"}}
         - $ref: "#/components/parameters/direction"
+        - $ref: "#/components/parameters/region"
+        - $ref: "#/components/parameters/edge"
+        - $ref: "#/components/parameters/label"
+        - $ref: "#/components/parameters/interface"
         - $ref: "#/components/parameters/start"
         - $ref: "#/components/parameters/end"
       responses:
@@ -202,6 +211,8 @@ paths:
         - $ref: "#/components/parameters/measure"
         - $ref: "#/components/parameters/direction"
         - $ref: "#/components/parameters/region"
+        - $ref: "#/components/parameters/label"
+        - $ref: "#/components/parameters/interface"
         - $ref: "#/components/parameters/epoch"
         - $ref: "#/components/parameters/at"
         - $ref: "#/components/parameters/start"
@@ -257,6 +268,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/dimension"
         - $ref: "#/components/parameters/edge"
+        - $ref: "#/components/parameters/label"
         - $ref: "#/components/parameters/src_prefix"
         - $ref: "#/components/parameters/customer"
         - $ref: "#/components/parameters/dst_port"
@@ -441,6 +453,29 @@ paths:
         "200":
           description: The regions that have an edge or are moving, by name.
           content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Region"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /api/v1/labels:
+    get:
+      operationId: listLabels
+      summary: List the labels of regions, edges and interfaces
+      responses:
+        "200":
+          description: Each target that has a label of its own.
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/LabelSet"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+    post:
+      operationId: setLabels
+      summary: Set or remove labels (admin)
+      description: A label applies by its current value to all past traffic. Labels that a set does not name stay.
+      parameters:
+        - {$ref: "#/components/parameters/base_version"}
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: array, minItems: 1, maxItems: 5000, items: {$ref: "#/components/schemas/LabelSet"}}}}
+      responses:
+        "200":
+          description: All labels of each target, in the order of the request.
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/LabelSet"}}}}
         default: {$ref: "#/components/responses/Problem"}
   /api/v1/regions/move:
     post:
@@ -694,7 +729,12 @@ components:
     dimension: {name: dimension, in: query, required: true, schema: {$ref: "#/components/schemas/Dimension"}}
     direction: {name: direction, in: query, description: Defaults to ingress., schema: {$ref: "#/components/schemas/Direction"}}
     measure: {name: measure, in: query, description: Defaults to packets., schema: {$ref: "#/components/schemas/Measure"}}
-    region: {name: region, in: query, description: Narrows the scope to a region., schema: {type: string}}
+    region: {name: region, in: query, description: "Narrows the scope to a region, or in a query to several that are joined by commas.", schema: {type: string}}
+    label:
+      name: label
+      in: query
+      description: "Narrows the scope to the regions, edges and interfaces that meet each condition, such as `provider=lumen`, `tier=core,edge` or `role=none`."
+      schema: {type: array, items: {type: string}}
     edge: {name: edge, in: query, description: Narrows the scope to an edge., schema: {type: string}}
     epoch:
       name: epoch
@@ -725,7 +765,7 @@ components:
     src_country: {name: src_country, in: query, description: Counts only the source prefixes of this two-letter country code., schema: {type: string}}
     packet_length: {name: packet_length, in: query, description: Counts only the packets of this length or range., schema: {type: string}}
     ttl: {name: ttl, in: query, description: Counts only the packets with this TTL or range., schema: {type: string}}
-    interface: {name: interface, in: query, description: Counts only the traffic that crossed an interface of this name., schema: {type: string}}
+    interface: {name: interface, in: query, description: Counts only the traffic that crossed an interface of this name. Commas join several., schema: {type: string}}
     source: {name: source, in: query, description: "`rows` counts the stored sample rows, whatever else can answer. It excludes `pull`. By default they answer what no table holds and no pull reaches, and replace an answer that is wider or covers less.", schema: {type: string, enum: [rows]}}
     pull: {name: pull, in: query, description: "`true` counts from the edges' samples even if a pushed table can answer, and `false` asks no edge. By default, a wide answer from a pushed pair is also pulled.", schema: {type: string, enum: ["true", "false"]}}
 
@@ -742,11 +782,22 @@ components:
   schemas:
     Dimension:
       type: string
-      description: One to three of src_prefix, customer, dst_port, protocol, src_port, dst_addr, tcp_flags, packet_length, src_asn, src_country, ttl and interface, joined by `+`.
+      description: One to three of src_prefix, customer, dst_port, protocol, src_port, dst_addr, tcp_flags, packet_length, src_asn, src_country, ttl, interface, region, edge and label.NAME, joined by `+`.
     Direction: {type: string, enum: [ingress, egress], description: "Keys are oriented: the source is the client and the destination the service, in both directions."}
     Directions: {type: string, enum: [both, ingress, egress], description: The directions in which an edge has traffic. Defaults to both.}
     Measure: {type: string, enum: [packets, bytes]}
-    Scope: {type: string, enum: [fleet, region, edge]}
+    Scope: {type: string, enum: [fleet, region, edge, selection], description: "`selection` is several regions, or labels."}
+    Labels: {type: object, maxProperties: 32, additionalProperties: {type: string}, description: Values by the label's name.}
+    LabelSet:
+      type: object
+      description: The labels of a region, of an edge, or of an interface of an edge. In a request, an empty value removes a label.
+      required: [labels]
+      properties:
+        region: {type: string}
+        edge: {type: string}
+        interface: {type: string}
+        declared: {type: boolean, description: Set for the labels of the edge's own configuration. A request cannot set it.}
+        labels: {$ref: "#/components/schemas/Labels"}
     Epoch: {type: integer, format: int64, description: "Epoch N covers Unix time [10 N, 10 (N + 1)) seconds."}
     Time: {type: string, format: date-time}
     Unit: {type: string, enum: [packets/s, bit/s]}
@@ -770,6 +821,7 @@ components:
       type: object
       required: [direction, epoch, start, end, revision, scope, dimension, measure, confidence, source, pulled, total, partial, coverage, results]
       properties:
+        labels: {$ref: "#/components/schemas/Labels"}
         epoch: {$ref: "#/components/schemas/Epoch"}
         start: {$ref: "#/components/schemas/Time"}
         end: {$ref: "#/components/schemas/Time"}
@@ -866,6 +918,7 @@ components:
       type: object
       required: [key, estimate, lower, upper, meets_target]
       properties:
+        name: {type: string, description: The name of the key's autonomous system.}
         key: {type: string}
         estimate: {type: number}
         lower: {type: number}
@@ -889,6 +942,10 @@ components:
       type: object
       required: [direction, scope, dimension, measure, key, confidence, step_seconds, pulled, partial, covered_ids, points]
       properties:
+        labels: {$ref: "#/components/schemas/Labels"}
+        region: {type: string}
+        edge: {type: string}
+        names: {type: object, additionalProperties: {type: string}, description: The name of the autonomous system of each key that has one.}
         covered_ids: {$ref: "#/components/schemas/CoveredIDs"}
         scope: {type: string}
         direction: {$ref: "#/components/schemas/Direction"}
@@ -934,6 +991,7 @@ components:
       type: object
       required: [scope, direction, dimension, measure, confidence, partial, period, baseline, baseline_scale, results]
       properties:
+        labels: {$ref: "#/components/schemas/Labels"}
         scope: {$ref: "#/components/schemas/Scope"}
         region: {type: string}
         edge: {type: string}
@@ -968,6 +1026,7 @@ components:
       type: object
       required: [key, estimate, lower, upper, trend, period, baseline]
       properties:
+        name: {type: string, description: The name of the key's autonomous system.}
         key: {type: string}
         estimate: {type: number}
         lower: {type: number}
@@ -986,8 +1045,9 @@ components:
     Percentiles:
       description: "`gap_count` of the `step_count` samples lack an edge, have a conflict or have expired. Unless `upper_allows_for_gaps`, upper bounds hold only for the counted traffic."
       type: object
-      required: [start, end, direction, measure, confidence, percentile, rule, step_seconds, step_count, gap_count, partial, upper_allows_for_gaps, covered_ids, covered_share, results]
+      required: [start, end, direction, dimension, measure, confidence, percentile, rule, step_seconds, step_count, gap_count, partial, upper_allows_for_gaps, covered_ids, covered_share, results]
       properties:
+        dimension: {$ref: "#/components/schemas/Dimension"}
         covered_ids: {$ref: "#/components/schemas/CoveredIDs"}
         start: {$ref: "#/components/schemas/Time"}
         end: {$ref: "#/components/schemas/Time"}
@@ -1011,6 +1071,7 @@ components:
       type: object
       required: [key, estimate, lower, upper]
       properties:
+        name: {type: string, description: The name of the key's autonomous system.}
         key: {type: string}
         estimate: {type: number}
         lower: {type: number}
@@ -1304,6 +1365,7 @@ components:
       type: object
       required: [name, region, max_join_count, expires_at]
       properties:
+        labels: {$ref: "#/components/schemas/Labels"}
         name: {type: string}
         region: {type: string}
         max_join_count: {type: integer, minimum: 1, description: The number of edges that the token enrolls in all.}
@@ -1598,6 +1660,7 @@ components:
       type: object
       required: [name, dimension, unit]
       properties:
+        match_labels: {$ref: "#/components/schemas/Labels"}
         name: {type: string}
         direction: {$ref: "#/components/schemas/Direction"}
         dimension: {$ref: "#/components/schemas/Dimension"}
@@ -1739,6 +1802,7 @@ components:
       type: object
       required: [direction, rule, key, labels, since, epoch, unit, estimate, lower, upper, partial]
       properties:
+        key_name: {type: string, description: The name of the key's autonomous system.}
         rule: {type: string}
         direction: {$ref: "#/components/schemas/Direction"}
         key: {type: string}

@@ -11,7 +11,7 @@ import (
 
 // EncodeRequest returns the query parameters of request.
 func EncodeRequest(request query.Request) url.Values {
-	parameters := url.Values{"dimension": {request.Dimension.String()}, "key": request.Keys}
+	parameters := url.Values{"dimension": {request.NameDimension().String()}, "key": request.Keys}
 	add := func(isSet bool, name, value string) {
 		if isSet {
 			parameters.Add(name, value)
@@ -24,7 +24,10 @@ func EncodeRequest(request query.Request) url.Values {
 	add(!request.End.IsZero(), "end", request.End.Format(time.RFC3339Nano))
 	add(request.Direction != traffic.Ingress, "direction", request.Direction.String())
 	add(request.Measure != "", "measure", string(request.Measure))
-	add(request.Region != "", "region", request.Region)
+	add(request.FormatRegions() != "", "region", request.FormatRegions())
+	for _, condition := range request.Labels.ListConditions() {
+		parameters.Add("label", condition)
+	}
 	add(request.Edge != "", "edge", request.Edge)
 	add(request.Limit != 0, "limit", strconv.Itoa(request.Limit))
 	add(request.PrefixLength != 0, "prefix_length", strconv.Itoa(request.PrefixLength))

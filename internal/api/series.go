@@ -14,7 +14,6 @@ import (
 	"github.com/rivermark/sketchmon/internal/stats/aggregate"
 	"github.com/rivermark/sketchmon/internal/stats/coverage"
 	"github.com/rivermark/sketchmon/internal/stats/geo"
-	"github.com/rivermark/sketchmon/internal/stats/interval"
 	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
@@ -41,7 +40,7 @@ type SeriesRequest struct {
 // BuildCountRequest returns the count of the whole range.
 func (r *SeriesRequest) BuildCountRequest() query.Request {
 	count := r.Request
-	count.OmitMissing = true
+	count.OmitMissing, count.Steps.EpochCount = true, int(r.Step/traffic.EpochDuration)
 	if len(count.Keys) == 0 {
 		// The row of any key has the total and its loss.
 		count.Keys = []string{query.FormatNoneKey(count.Dimension)}
@@ -54,13 +53,19 @@ func (r *SeriesRequest) BuildCountRequest() query.Request {
 type Series struct {
 	Scope     string            `json:"scope"`
 	Direction traffic.Direction `json:"direction"`
-	Dimension traffic.Dimension `json:"dimension"`
-	Measure   traffic.Measure   `json:"measure"`
+	// Region, Edge and Labels are as in query.Answer.
+	Region    string                 `json:"region,omitempty"`
+	Edge      string                 `json:"edge,omitempty"`
+	Labels    traffic.LabelFilter    `json:"labels,omitempty"`
+	Dimension traffic.NamedDimension `json:"dimension"`
+	Measure   traffic.Measure        `json:"measure"`
 	// Key is the first key, or empty in a series of the total. Keys is set if there are several.
-	Key         string   `json:"key"`
-	Keys        []string `json:"keys,omitempty"`
-	Confidence  float64  `json:"confidence"`
-	StepSeconds int      `json:"step_seconds"`
+	Key  string   `json:"key"`
+	Keys []string `json:"keys,omitempty"`
+	// Names has the name of each key that has an autonomous system with one.
+	Names       map[string]string `json:"names,omitempty"`
+	Confidence  float64           `json:"confidence"`
+	StepSeconds int               `json:"step_seconds"`
 	// Filters, Source, RowTier and IsPulled are as in query.Answer.
 	Source   query.SourceKind             `json:"source,omitempty"`
 	RowTier  int                          `json:"row_tier,omitempty"`
@@ -190,16 +195,19 @@ func (s SeriesSource) BuildSeries(ctx context.Context, request SeriesRequest) (S
 	}
 
 	series := Series{
-		Scope:       query.NameScope(aggregate.Scope{Region: request.Region, Edge: request.Edge}),
+		Scope:       request.NameScope(),
+		Region:      request.FormatRegions(),
+		Edge:        request.Edge,
+		Labels:      request.Labels,
 		Direction:   request.Direction,
-		Dimension:   request.Dimension,
+		Dimension:   request.NameDimension(),
 		Measure:     request.Measure,
 		Confidence:  contract.Confidence,
 		StepSeconds: int(request.Step.Seconds()),
 		Points:      []Point{},
 	}
 	for _, key := range request.Keys {
-		series.Keys = append(series.Keys, query.NormalizeKey(request.Dimension, key))
+		series.Keys = append(series.Keys, request.NormalizeKey(key))
 	}
 	if len(series.Keys) > 0 {
 		series.Key = series.Keys[0]
@@ -288,11 +296,19 @@ func (s *Series) addPoint(answer *query.Answer, keyCount int) {
 	var results []query.Result
 	switch {
 	case keyCount == 0:
-		rows = []aggregate.Row{buildTotalRow(rows[0].Scope, answer.Total)}
+		rows = []aggregate.Row{aggregate.BuildTotalRow(rows[0].Scope, answer.Total)}
 		bounds := rows[0].Scope.Bound(rows[0].Estimate)
 		result = query.Result{Estimate: math.Round(answer.Total), Lower: math.Round(bounds.Lower), Upper: math.Round(bounds.Upper)}
 	case keyCount > 1:
 		results = answer.Results
+	}
+	for _, result := range answer.Results {
+		if result.Name != "" && s.Names == nil {
+			s.Names = map[string]string{}
+		}
+		if result.Name != "" {
+			s.Names[result.Key] = result.Name
+		}
 	}
 	s.Databases = answer.Databases
 	s.CustomerMaps = slices.Compact(append(s.CustomerMaps, coverage.CustomerMaps...))
@@ -329,15 +345,4 @@ func (s *Series) addPoint(answer *query.Answer, keyCount int) {
 		CoveredIDs:            coverage.CoveredIDs,
 		MissingIDs:            coverage.MissingIDs,
 	})
-}
-
-// buildTotalRow returns the row of all traffic. Edges count their totals exactly, apart from counted
-// loss and excess. If one of them only estimates its total, each unit adds at most scope.Weight to the variance.
-func buildTotalRow(scope interval.Scope, total float64) aggregate.Row {
-	row := aggregate.Row{Estimate: interval.Estimate{Value: total}, Scope: interval.Scope{Loss: scope.Loss, Excess: scope.Excess, IsTotalInexact: true}}
-	if scope.IsTotalInexact {
-		row.Estimate.Variance = total * scope.Weight
-		row.Scope.Weight = scope.Weight
-	}
-	return row
 }

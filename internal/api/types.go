@@ -220,6 +220,8 @@ type NewEdge struct {
 	FirstEpoch traffic.Epoch `json:"first_epoch,omitempty"`
 	// Shard places a region that has no edges yet. Nil lets the cluster choose.
 	Shard *int `json:"shard,omitempty"`
+	// Labels are set by client.Enroll, in a call of their own.
+	Labels traffic.Labels `json:"-"`
 	// TokenHash is pki.HashToken of the edge's token.
 	TokenHash []byte `json:"token_hash"`
 }

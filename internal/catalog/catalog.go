@@ -135,6 +135,8 @@ type Catalog struct {
 	// labels is indexed by LabelTarget.encodeKey, and copied on write.
 	labels       *btree.Map[string, labelRecord]
 	labelVersion uint64
+	// labelEpochs is indexed by the label's name, and replaced rather than modified.
+	labelEpochs map[string]traffic.Epoch
 }
 
 // New returns the catalog of version 0, which a shard has until it has copied the first change.

@@ -45,6 +45,7 @@ type checkpointSettings struct {
 	EdgeFences                                               map[traffic.EdgeID]EdgeFence `json:",omitempty"`
 	AlertRules                                               *AlertRules                  `json:",omitempty"`
 	Labels                                                   []labelRecord                `json:",omitempty"`
+	LabelEpochs                                              map[string]traffic.Epoch     `json:",omitempty"`
 	LabelVersion                                             uint64                       `json:",omitempty"`
 	Relays                                                   []Relay                      `json:",omitempty"`
 	RelayVersions                                            map[string]uint64            `json:",omitempty"`
@@ -92,7 +93,7 @@ func (c *Catalog) EncodeCheckpoint() ([][]byte, error) {
 		Version: c.version, ContractVersion: c.contractVersion, SchemaVersion: c.schemaVersion, RecoveryVersion: c.recoveryVersion,
 		NextEdgeID: c.nextEdgeID, UnconfirmedEpoch: c.unconfirmedEpoch, Shards: c.shards, Contracts: c.contracts, Schemas: c.schemas,
 		JoinTokens: c.joinTokens, RegionShards: c.regionShards, RegionEdgeCounts: c.regionEdgeCounts, Moves: c.moves, UndatedUpdates: c.undatedUpdates,
-		EdgeFences: c.edgeFences, AlertRules: c.alertRules, Labels: c.labels.Values(), LabelVersion: c.labelVersion,
+		EdgeFences: c.edgeFences, AlertRules: c.alertRules, Labels: c.labels.Values(), LabelVersion: c.labelVersion, LabelEpochs: c.labelEpochs,
 		Relays: c.relays, RelayVersions: c.relayVersions,
 		Announcement: c.announcement, PrunedEpoch: c.prunedEpoch, Recoveries: c.recoveries, LostJoins: c.lostJoins, ReplacedMaps: c.replacedMaps,
 	})
@@ -140,7 +141,7 @@ func DecodeCheckpoint(parts [][]byte) (*Catalog, error) {
 		version: settings.Version, contractVersion: settings.ContractVersion, schemaVersion: settings.SchemaVersion, featureVersion: settings.FeatureVersion,
 		roster: newRoster(), shards: settings.Shards, contracts: settings.Contracts, schemas: settings.Schemas, joinTokens: settings.JoinTokens,
 	}
-	c.labels, c.labelVersion = new(btree.Map[string, labelRecord]), settings.LabelVersion
+	c.labels, c.labelVersion, c.labelEpochs = new(btree.Map[string, labelRecord]), settings.LabelVersion, settings.LabelEpochs
 	for _, record := range settings.Labels {
 		c.labels.Set(record.encodeKey(), record)
 	}

@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"cmp"
 	"fmt"
 	"iter"
 	"maps"
@@ -70,12 +69,6 @@ func (c *Catalog) RegionLabels(region string) traffic.Labels {
 	return c.FindLabels(LabelTarget{Region: region})
 }
 
-// FindEdgeLabel returns the value of the label name for edge, which may inherit it, or "".
-func (c *Catalog) FindEdgeLabel(edge *traffic.Edge, name string) string {
-	return cmp.Or(c.FindLabels(LabelTarget{Edge: edge.Name})[name], c.FindLabels(LabelTarget{Edge: edge.Name, IsDeclared: true})[name],
-		c.RegionLabels(edge.Region)[name])
-}
-
 // ScanLabels yields each target that has a label: the regions by name, and then each edge with its interfaces.
 func (c *Catalog) ScanLabels() iter.Seq[LabelSet] {
 	return func(yield func(LabelSet) bool) {
@@ -83,19 +76,25 @@ func (c *Catalog) ScanLabels() iter.Seq[LabelSet] {
 	}
 }
 
-// PrepareLabels returns the Labels of the change that merges requested, in its order, into the labels of its targets.
-// Declared labels replace the earlier ones instead. added lists the edges that the same change enrolls.
-func (c *Catalog) PrepareLabels(requested []LabelSet, added []Edge) ([]LabelSet, error) {
-	isAdded := map[string]bool{}
-	for _, edge := range added {
-		isAdded[edge.Name] = true
+// VisitLabels calls visit for each result of ScanLabels. The declared labels of an edge precede those that override them.
+func (c *Catalog) VisitLabels(visit func(region, edge, interfaceName string, labels traffic.Labels)) {
+	for set := range c.ScanLabels() {
+		visit(set.Region, set.Edge, set.Interface, set.Labels)
 	}
+}
+
+// FindLabelEpoch returns the first epoch after the last change of the label name on any target, or 0. A join is no change.
+func (c *Catalog) FindLabelEpoch(name string) traffic.Epoch { return c.labelEpochs[name] }
+
+// PrepareLabels returns the Labels of the change that merges requested, in its order, into the labels of its targets.
+// Declared labels replace the earlier ones instead.
+func (c *Catalog) PrepareLabels(requested []LabelSet) ([]LabelSet, error) {
 	merged := map[LabelTarget]traffic.Labels{}
 	for _, set := range requested {
 		if _, exists := c.regionShards[set.Region]; set.Edge == "" && !exists {
 			return nil, fmt.Errorf("label region %q: %w", set.Region, ErrUnknownRegion)
 		}
-		if set.Edge != "" && !isAdded[set.Edge] && c.FindEdge(set.Edge) == nil {
+		if set.Edge != "" && c.FindEdge(set.Edge) == nil {
 			return nil, fmt.Errorf("label %q: %w", set.Edge, ErrUnknownEdge)
 		}
 		previous, isRepeated := merged[set.LabelTarget]
@@ -140,7 +139,16 @@ func (c *Catalog) applyLabels(change Change) {
 			c.setLabels(LabelSet{LabelTarget{Edge: edge.Name}, c.joinTokens[edge.Refusal.JoinToken].Labels})
 		}
 	}
+	if len(change.Labels) > 0 {
+		c.labelEpochs = maps.Collect(maps.All(c.labelEpochs))
+	}
 	for _, set := range change.Labels {
+		previous := c.FindLabels(set.LabelTarget)
+		for name := range previous.Merge(set.Labels) {
+			if previous[name] != set.Labels[name] {
+				c.labelEpochs[name] = change.FirstEpoch
+			}
+		}
 		c.setLabels(set)
 	}
 }

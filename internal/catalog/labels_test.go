@@ -2,8 +2,10 @@ package catalog
 
 import (
 	"errors"
+	"strings"
 	"testing"
 
+	"github.com/rivermark/sketchmon/internal/stats/aggregate"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
@@ -18,11 +20,19 @@ func newLabeledCatalog(t *testing.T, requested ...LabelSet) *Catalog {
 
 func setLabels(t *testing.T, c *Catalog, requested ...LabelSet) {
 	t.Helper()
-	sets, err := c.PrepareLabels(requested, nil)
+	sets, err := c.PrepareLabels(requested)
 	if err != nil {
 		t.Fatal(err)
 	}
 	applyChange(t, c, Change{Labels: sets})
+}
+
+// findEdgeLabel returns the value of the label name that a query sees for edge, or "".
+func findEdgeLabel(c *Catalog, edge *traffic.Edge, name string) string {
+	selector := aggregate.NewSelector(aggregate.Subset{Grouping: traffic.Grouping(traffic.LabelAttributePrefix + name)})
+	c.VisitLabels(selector.SetLabels)
+	group, _ := selector.FindGroup(edge, traffic.None)
+	return strings.TrimSuffix(group, traffic.NoneName)
 }
 
 func TestEdgeInheritsLabels(t *testing.T) {
@@ -41,12 +51,12 @@ func TestEdgeInheritsLabels(t *testing.T) {
 		{"region", LabelSet{LabelTarget{Region: "fra"}, traffic.Labels{"role": ""}}},
 		{"", LabelSet{LabelTarget{Region: "fra"}, nil}},
 	} {
-		if actual := c.FindEdgeLabel(edge, "role"); actual != step.expected {
+		if actual := findEdgeLabel(c, edge, "role"); actual != step.expected {
 			t.Errorf("the role is %q, expected %q", actual, step.expected)
 		}
 		setLabels(t, c, step.removal)
 	}
-	if actual := original.FindEdgeLabel(edge, "role"); actual != "own" {
+	if actual := findEdgeLabel(original, edge, "role"); actual != "own" {
 		t.Errorf("the clone has the role %q, expected own", actual)
 	}
 }
@@ -80,7 +90,7 @@ func TestJoinTakesLabelsOfToken(t *testing.T) {
 	applyChange(t, c, change)
 	applyChange(t, c, c.PrepareRefusal(Join{Name: "fra-4", TokenHash: []byte("4"), FirstEpoch: 1000}, token, "exhausted"))
 	for _, edge := range []*Edge{c.FindEdge("fra-3"), c.ListRefusedHosts()[0]} {
-		if actual := c.FindEdgeLabel(&edge.Edge, "role"); actual != "cache" {
+		if actual := findEdgeLabel(c, &edge.Edge, "role"); actual != "cache" {
 			t.Errorf("%s has the role %q, expected cache", edge.Name, actual)
 		}
 	}
@@ -100,7 +110,7 @@ func TestPrepareLabelsRefusals(t *testing.T) {
 		{c, LabelSet{LabelTarget{Edge: "fra-1"}, traffic.Labels{"tier": "none"}}, ErrConflict},
 		{previousRelease, LabelSet{LabelTarget{Region: "fra"}, valid}, ErrConflict},
 	} {
-		if _, err := test.catalog.PrepareLabels([]LabelSet{test.set}, nil); !errors.Is(err, test.expected) {
+		if _, err := test.catalog.PrepareLabels([]LabelSet{test.set}); !errors.Is(err, test.expected) {
 			t.Errorf("PrepareLabels(%v) returned %v, expected %v", test.set, err, test.expected)
 		}
 	}

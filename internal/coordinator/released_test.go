@@ -86,7 +86,7 @@ func checkLateArchive(t *testing.T, archive string) {
 	for pair := range slices.Chunk(lines, 2) {
 		var recorded query.Answer
 		testkit.RequireNoError(t, json.Unmarshal([]byte(pair[1]), &recorded))
-		request := query.Request{Dimension: recorded.Dimension, Measure: recorded.Measure, Region: recorded.Region, Start: recorded.Start, End: recorded.End, Limit: 100}
+		request := query.Request{Dimension: recorded.Dimension.Dimension, Measure: recorded.Measure, Region: recorded.Region, Start: recorded.Start, End: recorded.End, Limit: 100}
 		testkit.WaitUntil(t, func() error {
 			answer, err := node.client.Query(t.Context(), request)
 			if err == nil && !isSameButForRounding(answer, &recorded) {

@@ -50,6 +50,8 @@ type Config struct {
 	SpoolBytes int64
 	// Samples limits the memory from which pulls are answered.
 	Samples samples.Config
+	// Labels are declared to the catalog, where an operator's labels of the same names override them.
+	Labels traffic.Labels
 	// Balancers is passed to the input in each epoch's settings.
 	Balancers *packet.Balancers
 	// EgressInput, unless nil, counts the egress, with oriented keys. The input of Run may then be nil.
@@ -224,6 +226,7 @@ func Run(ctx context.Context, config Config, input meter.Input) error {
 	if e.Exporters != nil {
 		workers.Go(func() { e.syncExporters(workerContext) })
 	}
+	workers.Go(func() { e.declareLabels(workerContext) })
 	workers.Go(e.storeClocks)
 	defer close(e.clockWrites)
 	workers.Go(func() { e.samples.responder.Run(workerContext) })

@@ -13,6 +13,8 @@ type Flow struct {
 	Source, Destination netip.Addr
 	SrcPort, DstPort    uint16
 	Packets, Bytes      uint64
+	// Interface is the name of the link. If it is empty, the host does not observe that field.
+	Interface string
 }
 
 func (f Flow) buildHeader() *packet.Header {

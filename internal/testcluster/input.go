@@ -41,6 +41,9 @@ func (i *input) Collect(epoch traffic.Epoch) meter.Measurement {
 	settings.Probability = 1
 	i.recorder.Reset(settings, 1)
 	for _, f := range i.host.ListFlows(epoch, i.direction) {
+		if f.Interface != "" {
+			i.recorder.SelectInterface(f.Interface)
+		}
 		i.recorder.AddHeader(f.buildHeader(), uint32(f.Packets), f.Bytes)
 		i.recorder.PacketCount += f.Packets
 		i.recorder.ByteCount += f.Bytes

@@ -83,6 +83,11 @@ func (t InterfaceTotals) Add(added ...InterfaceTotal) (sum InterfaceTotals) {
 	return sum
 }
 
+// Contains reports whether one of t has the given value.
+func (t InterfaceTotals) Contains(value uint32) bool {
+	return slices.ContainsFunc(t, func(total InterfaceTotal) bool { return EncodeInterface(total.Name) == value })
+}
+
 // IsComplete reports whether t accounts for all of packetCount packets, within the limits on
 // names and their number, and no two of its names have the same value.
 func (t InterfaceTotals) IsComplete(packetCount uint64) bool {

@@ -1604,6 +1604,86 @@ func (x *SyncExportersResponse) GetExporters() []byte {
 	return nil
 }
 
+type DeclareLabelsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Labels        map[string]string      `protobuf:"bytes,1,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeclareLabelsRequest) Reset() {
+	*x = DeclareLabelsRequest{}
+	mi := &file_ingestpb_ingest_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeclareLabelsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeclareLabelsRequest) ProtoMessage() {}
+
+func (x *DeclareLabelsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ingestpb_ingest_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeclareLabelsRequest.ProtoReflect.Descriptor instead.
+func (*DeclareLabelsRequest) Descriptor() ([]byte, []int) {
+	return file_ingestpb_ingest_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *DeclareLabelsRequest) GetLabels() map[string]string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
+type DeclareLabelsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeclareLabelsResponse) Reset() {
+	*x = DeclareLabelsResponse{}
+	mi := &file_ingestpb_ingest_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeclareLabelsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeclareLabelsResponse) ProtoMessage() {}
+
+func (x *DeclareLabelsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ingestpb_ingest_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeclareLabelsResponse.ProtoReflect.Descriptor instead.
+func (*DeclareLabelsResponse) Descriptor() ([]byte, []int) {
+	return file_ingestpb_ingest_proto_rawDescGZIP(), []int{21}
+}
+
 type LookUpAddressesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1612,7 +1692,7 @@ type LookUpAddressesRequest struct {
 
 func (x *LookUpAddressesRequest) Reset() {
 	*x = LookUpAddressesRequest{}
-	mi := &file_ingestpb_ingest_proto_msgTypes[20]
+	mi := &file_ingestpb_ingest_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1624,7 +1704,7 @@ func (x *LookUpAddressesRequest) String() string {
 func (*LookUpAddressesRequest) ProtoMessage() {}
 
 func (x *LookUpAddressesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ingestpb_ingest_proto_msgTypes[20]
+	mi := &file_ingestpb_ingest_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1637,7 +1717,7 @@ func (x *LookUpAddressesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookUpAddressesRequest.ProtoReflect.Descriptor instead.
 func (*LookUpAddressesRequest) Descriptor() ([]byte, []int) {
-	return file_ingestpb_ingest_proto_rawDescGZIP(), []int{20}
+	return file_ingestpb_ingest_proto_rawDescGZIP(), []int{22}
 }
 
 type LookUpAddressesResponse struct {
@@ -1649,7 +1729,7 @@ type LookUpAddressesResponse struct {
 
 func (x *LookUpAddressesResponse) Reset() {
 	*x = LookUpAddressesResponse{}
-	mi := &file_ingestpb_ingest_proto_msgTypes[21]
+	mi := &file_ingestpb_ingest_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1661,7 +1741,7 @@ func (x *LookUpAddressesResponse) String() string {
 func (*LookUpAddressesResponse) ProtoMessage() {}
 
 func (x *LookUpAddressesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ingestpb_ingest_proto_msgTypes[21]
+	mi := &file_ingestpb_ingest_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1674,7 +1754,7 @@ func (x *LookUpAddressesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookUpAddressesResponse.ProtoReflect.Descriptor instead.
 func (*LookUpAddressesResponse) Descriptor() ([]byte, []int) {
-	return file_ingestpb_ingest_proto_rawDescGZIP(), []int{21}
+	return file_ingestpb_ingest_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LookUpAddressesResponse) GetCoordinatorAddresses() []string {
@@ -1843,16 +1923,23 @@ const file_ingestpb_ingest_proto_rawDesc = "" +
 	"\n" +
 	"_exporters\"5\n" +
 	"\x15SyncExportersResponse\x12\x1c\n" +
-	"\texporters\x18\x01 \x01(\fR\texporters\"\x18\n" +
+	"\texporters\x18\x01 \x01(\fR\texporters\"\xa0\x01\n" +
+	"\x14DeclareLabelsRequest\x12M\n" +
+	"\x06labels\x18\x01 \x03(\v25.sketchmon.ingest.v1.DeclareLabelsRequest.LabelsEntryR\x06labels\x1a9\n" +
+	"\vLabelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x17\n" +
+	"\x15DeclareLabelsResponse\"\x18\n" +
 	"\x16LookUpAddressesRequest\"N\n" +
 	"\x17LookUpAddressesResponse\x123\n" +
-	"\x15coordinator_addresses\x18\x01 \x03(\tR\x14coordinatorAddresses2\xb1\x06\n" +
+	"\x15coordinator_addresses\x18\x01 \x03(\tR\x14coordinatorAddresses2\x99\a\n" +
 	"\x06Ingest\x12W\n" +
 	"\x06Report\x12 .sketchmon.ingest.v1.EdgeMessage\x1a'.sketchmon.ingest.v1.CoordinatorMessage(\x010\x01\x12q\n" +
 	"\x10FetchCustomerMap\x12,.sketchmon.ingest.v1.FetchCustomerMapRequest\x1a-.sketchmon.ingest.v1.FetchCustomerMapResponse0\x01\x12K\n" +
 	"\x04Join\x12 .sketchmon.ingest.v1.JoinRequest\x1a!.sketchmon.ingest.v1.JoinResponse\x12N\n" +
 	"\x05Leave\x12!.sketchmon.ingest.v1.LeaveRequest\x1a\".sketchmon.ingest.v1.LeaveResponse\x12f\n" +
-	"\rSyncExporters\x12).sketchmon.ingest.v1.SyncExportersRequest\x1a*.sketchmon.ingest.v1.SyncExportersResponse\x12l\n" +
+	"\rSyncExporters\x12).sketchmon.ingest.v1.SyncExportersRequest\x1a*.sketchmon.ingest.v1.SyncExportersResponse\x12f\n" +
+	"\rDeclareLabels\x12).sketchmon.ingest.v1.DeclareLabelsRequest\x1a*.sketchmon.ingest.v1.DeclareLabelsResponse\x12l\n" +
 	"\x0fLookUpAddresses\x12+.sketchmon.ingest.v1.LookUpAddressesRequest\x1a,.sketchmon.ingest.v1.LookUpAddressesResponse\x12M\n" +
 	"\x05Relay\x12\x1f.sketchmon.ingest.v1.RelayBatch\x1a\x1f.sketchmon.ingest.v1.RelayBatch(\x010\x01\x12O\n" +
 	"\n" +
@@ -1872,7 +1959,7 @@ func file_ingestpb_ingest_proto_rawDescGZIP() []byte {
 }
 
 var file_ingestpb_ingest_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ingestpb_ingest_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_ingestpb_ingest_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_ingestpb_ingest_proto_goTypes = []any{
 	(Acknowledgement_Outcome)(0),     // 0: sketchmon.ingest.v1.Acknowledgement.Outcome
 	(*EdgeMessage)(nil),              // 1: sketchmon.ingest.v1.EdgeMessage
@@ -1895,67 +1982,73 @@ var file_ingestpb_ingest_proto_goTypes = []any{
 	(*LeaveResponse)(nil),            // 18: sketchmon.ingest.v1.LeaveResponse
 	(*SyncExportersRequest)(nil),     // 19: sketchmon.ingest.v1.SyncExportersRequest
 	(*SyncExportersResponse)(nil),    // 20: sketchmon.ingest.v1.SyncExportersResponse
-	(*LookUpAddressesRequest)(nil),   // 21: sketchmon.ingest.v1.LookUpAddressesRequest
-	(*LookUpAddressesResponse)(nil),  // 22: sketchmon.ingest.v1.LookUpAddressesResponse
-	(*querypb.PullReply)(nil),        // 23: sketchmon.query.v1.PullReply
-	(*querypb.StandingReport)(nil),   // 24: sketchmon.query.v1.StandingReport
-	(*RelayedCall)(nil),              // 25: sketchmon.ingest.v1.RelayedCall
-	(*querypb.PullRequest)(nil),      // 26: sketchmon.query.v1.PullRequest
-	(*querypb.StandingQueries)(nil),  // 27: sketchmon.query.v1.StandingQueries
-	(*RelayList)(nil),                // 28: sketchmon.ingest.v1.RelayList
-	(*rowpb.Plans)(nil),              // 29: sketchmon.row.v1.Plans
-	(*RelayBatch)(nil),               // 30: sketchmon.ingest.v1.RelayBatch
-	(*rowpb.SubmitRequest)(nil),      // 31: sketchmon.row.v1.SubmitRequest
-	(*rowpb.TableRequest)(nil),       // 32: sketchmon.row.v1.TableRequest
-	(*rowpb.SubmitResponse)(nil),     // 33: sketchmon.row.v1.SubmitResponse
-	(*rowpb.Table)(nil),              // 34: sketchmon.row.v1.Table
+	(*DeclareLabelsRequest)(nil),     // 21: sketchmon.ingest.v1.DeclareLabelsRequest
+	(*DeclareLabelsResponse)(nil),    // 22: sketchmon.ingest.v1.DeclareLabelsResponse
+	(*LookUpAddressesRequest)(nil),   // 23: sketchmon.ingest.v1.LookUpAddressesRequest
+	(*LookUpAddressesResponse)(nil),  // 24: sketchmon.ingest.v1.LookUpAddressesResponse
+	nil,                              // 25: sketchmon.ingest.v1.DeclareLabelsRequest.LabelsEntry
+	(*querypb.PullReply)(nil),        // 26: sketchmon.query.v1.PullReply
+	(*querypb.StandingReport)(nil),   // 27: sketchmon.query.v1.StandingReport
+	(*RelayedCall)(nil),              // 28: sketchmon.ingest.v1.RelayedCall
+	(*querypb.PullRequest)(nil),      // 29: sketchmon.query.v1.PullRequest
+	(*querypb.StandingQueries)(nil),  // 30: sketchmon.query.v1.StandingQueries
+	(*RelayList)(nil),                // 31: sketchmon.ingest.v1.RelayList
+	(*rowpb.Plans)(nil),              // 32: sketchmon.row.v1.Plans
+	(*RelayBatch)(nil),               // 33: sketchmon.ingest.v1.RelayBatch
+	(*rowpb.SubmitRequest)(nil),      // 34: sketchmon.row.v1.SubmitRequest
+	(*rowpb.TableRequest)(nil),       // 35: sketchmon.row.v1.TableRequest
+	(*rowpb.SubmitResponse)(nil),     // 36: sketchmon.row.v1.SubmitResponse
+	(*rowpb.Table)(nil),              // 37: sketchmon.row.v1.Table
 }
 var file_ingestpb_ingest_proto_depIdxs = []int32{
 	3,  // 0: sketchmon.ingest.v1.EdgeMessage.hint:type_name -> sketchmon.ingest.v1.LoadHint
 	3,  // 1: sketchmon.ingest.v1.EdgeMessage.egress_hint:type_name -> sketchmon.ingest.v1.LoadHint
-	23, // 2: sketchmon.ingest.v1.EdgeMessage.pull_reply:type_name -> sketchmon.query.v1.PullReply
-	24, // 3: sketchmon.ingest.v1.EdgeMessage.standing_reports:type_name -> sketchmon.query.v1.StandingReport
+	26, // 2: sketchmon.ingest.v1.EdgeMessage.pull_reply:type_name -> sketchmon.query.v1.PullReply
+	27, // 3: sketchmon.ingest.v1.EdgeMessage.standing_reports:type_name -> sketchmon.query.v1.StandingReport
 	2,  // 4: sketchmon.ingest.v1.EdgeMessage.peak_loads:type_name -> sketchmon.ingest.v1.PeakLoad
-	25, // 5: sketchmon.ingest.v1.EdgeMessage.call:type_name -> sketchmon.ingest.v1.RelayedCall
+	28, // 5: sketchmon.ingest.v1.EdgeMessage.call:type_name -> sketchmon.ingest.v1.RelayedCall
 	7,  // 6: sketchmon.ingest.v1.CoordinatorMessage.leadership:type_name -> sketchmon.ingest.v1.Leadership
 	8,  // 7: sketchmon.ingest.v1.CoordinatorMessage.acknowledgements:type_name -> sketchmon.ingest.v1.Acknowledgement
 	9,  // 8: sketchmon.ingest.v1.CoordinatorMessage.configuration:type_name -> sketchmon.ingest.v1.Configuration
 	11, // 9: sketchmon.ingest.v1.CoordinatorMessage.clock_reply:type_name -> sketchmon.ingest.v1.ClockReply
-	26, // 10: sketchmon.ingest.v1.CoordinatorMessage.pulls:type_name -> sketchmon.query.v1.PullRequest
+	29, // 10: sketchmon.ingest.v1.CoordinatorMessage.pulls:type_name -> sketchmon.query.v1.PullRequest
 	5,  // 11: sketchmon.ingest.v1.CoordinatorMessage.stored_summary:type_name -> sketchmon.ingest.v1.StoredSummary
-	27, // 12: sketchmon.ingest.v1.CoordinatorMessage.standing_queries:type_name -> sketchmon.query.v1.StandingQueries
-	28, // 13: sketchmon.ingest.v1.CoordinatorMessage.relays:type_name -> sketchmon.ingest.v1.RelayList
-	25, // 14: sketchmon.ingest.v1.CoordinatorMessage.call_replies:type_name -> sketchmon.ingest.v1.RelayedCall
-	29, // 15: sketchmon.ingest.v1.CoordinatorMessage.row_plans:type_name -> sketchmon.row.v1.Plans
+	30, // 12: sketchmon.ingest.v1.CoordinatorMessage.standing_queries:type_name -> sketchmon.query.v1.StandingQueries
+	31, // 13: sketchmon.ingest.v1.CoordinatorMessage.relays:type_name -> sketchmon.ingest.v1.RelayList
+	28, // 14: sketchmon.ingest.v1.CoordinatorMessage.call_replies:type_name -> sketchmon.ingest.v1.RelayedCall
+	32, // 15: sketchmon.ingest.v1.CoordinatorMessage.row_plans:type_name -> sketchmon.row.v1.Plans
 	6,  // 16: sketchmon.ingest.v1.StoredSummary.activation:type_name -> sketchmon.ingest.v1.Activation
 	0,  // 17: sketchmon.ingest.v1.Acknowledgement.outcome:type_name -> sketchmon.ingest.v1.Acknowledgement.Outcome
 	6,  // 18: sketchmon.ingest.v1.Acknowledgement.activation:type_name -> sketchmon.ingest.v1.Activation
 	10, // 19: sketchmon.ingest.v1.Configuration.schemas:type_name -> sketchmon.ingest.v1.Schema
 	6,  // 20: sketchmon.ingest.v1.Configuration.activations:type_name -> sketchmon.ingest.v1.Activation
 	15, // 21: sketchmon.ingest.v1.JoinRequest.loads:type_name -> sketchmon.ingest.v1.EpochLoad
-	1,  // 22: sketchmon.ingest.v1.Ingest.Report:input_type -> sketchmon.ingest.v1.EdgeMessage
-	12, // 23: sketchmon.ingest.v1.Ingest.FetchCustomerMap:input_type -> sketchmon.ingest.v1.FetchCustomerMapRequest
-	14, // 24: sketchmon.ingest.v1.Ingest.Join:input_type -> sketchmon.ingest.v1.JoinRequest
-	17, // 25: sketchmon.ingest.v1.Ingest.Leave:input_type -> sketchmon.ingest.v1.LeaveRequest
-	19, // 26: sketchmon.ingest.v1.Ingest.SyncExporters:input_type -> sketchmon.ingest.v1.SyncExportersRequest
-	21, // 27: sketchmon.ingest.v1.Ingest.LookUpAddresses:input_type -> sketchmon.ingest.v1.LookUpAddressesRequest
-	30, // 28: sketchmon.ingest.v1.Ingest.Relay:input_type -> sketchmon.ingest.v1.RelayBatch
-	31, // 29: sketchmon.ingest.v1.Ingest.SubmitRows:input_type -> sketchmon.row.v1.SubmitRequest
-	32, // 30: sketchmon.ingest.v1.Ingest.FetchRowTable:input_type -> sketchmon.row.v1.TableRequest
-	4,  // 31: sketchmon.ingest.v1.Ingest.Report:output_type -> sketchmon.ingest.v1.CoordinatorMessage
-	13, // 32: sketchmon.ingest.v1.Ingest.FetchCustomerMap:output_type -> sketchmon.ingest.v1.FetchCustomerMapResponse
-	16, // 33: sketchmon.ingest.v1.Ingest.Join:output_type -> sketchmon.ingest.v1.JoinResponse
-	18, // 34: sketchmon.ingest.v1.Ingest.Leave:output_type -> sketchmon.ingest.v1.LeaveResponse
-	20, // 35: sketchmon.ingest.v1.Ingest.SyncExporters:output_type -> sketchmon.ingest.v1.SyncExportersResponse
-	22, // 36: sketchmon.ingest.v1.Ingest.LookUpAddresses:output_type -> sketchmon.ingest.v1.LookUpAddressesResponse
-	30, // 37: sketchmon.ingest.v1.Ingest.Relay:output_type -> sketchmon.ingest.v1.RelayBatch
-	33, // 38: sketchmon.ingest.v1.Ingest.SubmitRows:output_type -> sketchmon.row.v1.SubmitResponse
-	34, // 39: sketchmon.ingest.v1.Ingest.FetchRowTable:output_type -> sketchmon.row.v1.Table
-	31, // [31:40] is the sub-list for method output_type
-	22, // [22:31] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	25, // 22: sketchmon.ingest.v1.DeclareLabelsRequest.labels:type_name -> sketchmon.ingest.v1.DeclareLabelsRequest.LabelsEntry
+	1,  // 23: sketchmon.ingest.v1.Ingest.Report:input_type -> sketchmon.ingest.v1.EdgeMessage
+	12, // 24: sketchmon.ingest.v1.Ingest.FetchCustomerMap:input_type -> sketchmon.ingest.v1.FetchCustomerMapRequest
+	14, // 25: sketchmon.ingest.v1.Ingest.Join:input_type -> sketchmon.ingest.v1.JoinRequest
+	17, // 26: sketchmon.ingest.v1.Ingest.Leave:input_type -> sketchmon.ingest.v1.LeaveRequest
+	19, // 27: sketchmon.ingest.v1.Ingest.SyncExporters:input_type -> sketchmon.ingest.v1.SyncExportersRequest
+	21, // 28: sketchmon.ingest.v1.Ingest.DeclareLabels:input_type -> sketchmon.ingest.v1.DeclareLabelsRequest
+	23, // 29: sketchmon.ingest.v1.Ingest.LookUpAddresses:input_type -> sketchmon.ingest.v1.LookUpAddressesRequest
+	33, // 30: sketchmon.ingest.v1.Ingest.Relay:input_type -> sketchmon.ingest.v1.RelayBatch
+	34, // 31: sketchmon.ingest.v1.Ingest.SubmitRows:input_type -> sketchmon.row.v1.SubmitRequest
+	35, // 32: sketchmon.ingest.v1.Ingest.FetchRowTable:input_type -> sketchmon.row.v1.TableRequest
+	4,  // 33: sketchmon.ingest.v1.Ingest.Report:output_type -> sketchmon.ingest.v1.CoordinatorMessage
+	13, // 34: sketchmon.ingest.v1.Ingest.FetchCustomerMap:output_type -> sketchmon.ingest.v1.FetchCustomerMapResponse
+	16, // 35: sketchmon.ingest.v1.Ingest.Join:output_type -> sketchmon.ingest.v1.JoinResponse
+	18, // 36: sketchmon.ingest.v1.Ingest.Leave:output_type -> sketchmon.ingest.v1.LeaveResponse
+	20, // 37: sketchmon.ingest.v1.Ingest.SyncExporters:output_type -> sketchmon.ingest.v1.SyncExportersResponse
+	22, // 38: sketchmon.ingest.v1.Ingest.DeclareLabels:output_type -> sketchmon.ingest.v1.DeclareLabelsResponse
+	24, // 39: sketchmon.ingest.v1.Ingest.LookUpAddresses:output_type -> sketchmon.ingest.v1.LookUpAddressesResponse
+	33, // 40: sketchmon.ingest.v1.Ingest.Relay:output_type -> sketchmon.ingest.v1.RelayBatch
+	36, // 41: sketchmon.ingest.v1.Ingest.SubmitRows:output_type -> sketchmon.row.v1.SubmitResponse
+	37, // 42: sketchmon.ingest.v1.Ingest.FetchRowTable:output_type -> sketchmon.row.v1.Table
+	33, // [33:43] is the sub-list for method output_type
+	23, // [23:33] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_ingestpb_ingest_proto_init() }
@@ -1973,7 +2066,7 @@ func file_ingestpb_ingest_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ingestpb_ingest_proto_rawDesc), len(file_ingestpb_ingest_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   22,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -25,6 +25,7 @@ const (
 	Ingest_Join_FullMethodName             = "/sketchmon.ingest.v1.Ingest/Join"
 	Ingest_Leave_FullMethodName            = "/sketchmon.ingest.v1.Ingest/Leave"
 	Ingest_SyncExporters_FullMethodName    = "/sketchmon.ingest.v1.Ingest/SyncExporters"
+	Ingest_DeclareLabels_FullMethodName    = "/sketchmon.ingest.v1.Ingest/DeclareLabels"
 	Ingest_LookUpAddresses_FullMethodName  = "/sketchmon.ingest.v1.Ingest/LookUpAddresses"
 	Ingest_Relay_FullMethodName            = "/sketchmon.ingest.v1.Ingest/Relay"
 	Ingest_SubmitRows_FullMethodName       = "/sketchmon.ingest.v1.Ingest/SubmitRows"
@@ -53,6 +54,8 @@ type IngestClient interface {
 	// SyncExporters keeps a copy of an sFlow edge's expected exporters, which outlasts its data
 	// directory. Only the leader of the edge's shard serves it.
 	SyncExporters(ctx context.Context, in *SyncExportersRequest, opts ...grpc.CallOption) (*SyncExportersResponse, error)
+	// DeclareLabels replaces the labels that the edge's configuration has in the catalog. Any coordinator serves it.
+	DeclareLabels(ctx context.Context, in *DeclareLabelsRequest, opts ...grpc.CallOption) (*DeclareLabelsResponse, error)
 	// LookUpAddresses returns the ingest addresses of the edge's shard. A coordinator of any shard serves it.
 	LookUpAddresses(ctx context.Context, in *LookUpAddressesRequest, opts ...grpc.CallOption) (*LookUpAddressesResponse, error)
 	// Relay carries the calls of Report of one region's edges. It and FetchCustomerMap take a relay's
@@ -134,6 +137,16 @@ func (c *ingestClient) SyncExporters(ctx context.Context, in *SyncExportersReque
 	return out, nil
 }
 
+func (c *ingestClient) DeclareLabels(ctx context.Context, in *DeclareLabelsRequest, opts ...grpc.CallOption) (*DeclareLabelsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(DeclareLabelsResponse)
+	err := c.cc.Invoke(ctx, Ingest_DeclareLabels_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *ingestClient) LookUpAddresses(ctx context.Context, in *LookUpAddressesRequest, opts ...grpc.CallOption) (*LookUpAddressesResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(LookUpAddressesResponse)
@@ -199,6 +212,8 @@ type IngestServer interface {
 	// SyncExporters keeps a copy of an sFlow edge's expected exporters, which outlasts its data
 	// directory. Only the leader of the edge's shard serves it.
 	SyncExporters(context.Context, *SyncExportersRequest) (*SyncExportersResponse, error)
+	// DeclareLabels replaces the labels that the edge's configuration has in the catalog. Any coordinator serves it.
+	DeclareLabels(context.Context, *DeclareLabelsRequest) (*DeclareLabelsResponse, error)
 	// LookUpAddresses returns the ingest addresses of the edge's shard. A coordinator of any shard serves it.
 	LookUpAddresses(context.Context, *LookUpAddressesRequest) (*LookUpAddressesResponse, error)
 	// Relay carries the calls of Report of one region's edges. It and FetchCustomerMap take a relay's
@@ -232,6 +247,9 @@ func (UnimplementedIngestServer) Leave(context.Context, *LeaveRequest) (*LeaveRe
 }
 func (UnimplementedIngestServer) SyncExporters(context.Context, *SyncExportersRequest) (*SyncExportersResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method SyncExporters not implemented")
+}
+func (UnimplementedIngestServer) DeclareLabels(context.Context, *DeclareLabelsRequest) (*DeclareLabelsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method DeclareLabels not implemented")
 }
 func (UnimplementedIngestServer) LookUpAddresses(context.Context, *LookUpAddressesRequest) (*LookUpAddressesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method LookUpAddresses not implemented")
@@ -338,6 +356,24 @@ func _Ingest_SyncExporters_Handler(srv interface{}, ctx context.Context, dec fun
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Ingest_DeclareLabels_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DeclareLabelsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(IngestServer).DeclareLabels(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ingest_DeclareLabels_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(IngestServer).DeclareLabels(ctx, req.(*DeclareLabelsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Ingest_LookUpAddresses_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(LookUpAddressesRequest)
 	if err := dec(in); err != nil {
@@ -417,6 +453,10 @@ var Ingest_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "SyncExporters",
 			Handler:    _Ingest_SyncExporters_Handler,
+		},
+		{
+			MethodName: "DeclareLabels",
+			Handler:    _Ingest_DeclareLabels_Handler,
 		},
 		{
 			MethodName: "LookUpAddresses",

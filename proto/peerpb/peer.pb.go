@@ -1075,6 +1075,136 @@ func (x *CustomerMap) GetIsChunk() bool {
 	return false
 }
 
+type LabelSets struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in ChangeRequest.
+	BaseVersion   uint64      `protobuf:"varint,1,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
+	Sets          []*LabelSet `protobuf:"bytes,2,rep,name=sets,proto3" json:"sets,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LabelSets) Reset() {
+	*x = LabelSets{}
+	mi := &file_peerpb_peer_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LabelSets) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LabelSets) ProtoMessage() {}
+
+func (x *LabelSets) ProtoReflect() protoreflect.Message {
+	mi := &file_peerpb_peer_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LabelSets.ProtoReflect.Descriptor instead.
+func (*LabelSets) Descriptor() ([]byte, []int) {
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *LabelSets) GetBaseVersion() uint64 {
+	if x != nil {
+		return x.BaseVersion
+	}
+	return 0
+}
+
+func (x *LabelSets) GetSets() []*LabelSet {
+	if x != nil {
+		return x.Sets
+	}
+	return nil
+}
+
+// LabelSet is catalog.LabelSet.
+type LabelSet struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Region        string                 `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
+	Edge          string                 `protobuf:"bytes,2,opt,name=edge,proto3" json:"edge,omitempty"`
+	Interface     string                 `protobuf:"bytes,3,opt,name=interface,proto3" json:"interface,omitempty"`
+	IsDeclared    bool                   `protobuf:"varint,4,opt,name=is_declared,json=isDeclared,proto3" json:"is_declared,omitempty"`
+	Labels        map[string]string      `protobuf:"bytes,5,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LabelSet) Reset() {
+	*x = LabelSet{}
+	mi := &file_peerpb_peer_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LabelSet) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LabelSet) ProtoMessage() {}
+
+func (x *LabelSet) ProtoReflect() protoreflect.Message {
+	mi := &file_peerpb_peer_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LabelSet.ProtoReflect.Descriptor instead.
+func (*LabelSet) Descriptor() ([]byte, []int) {
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *LabelSet) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
+}
+
+func (x *LabelSet) GetEdge() string {
+	if x != nil {
+		return x.Edge
+	}
+	return ""
+}
+
+func (x *LabelSet) GetInterface() string {
+	if x != nil {
+		return x.Interface
+	}
+	return ""
+}
+
+func (x *LabelSet) GetIsDeclared() bool {
+	if x != nil {
+		return x.IsDeclared
+	}
+	return false
+}
+
+func (x *LabelSet) GetLabels() map[string]string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
 // ChangeRequest is an admin call on its way to a member of the first shard. A hedged copy
 // can run long after the call has returned, and base_version keeps it from undoing a later call.
 type ChangeRequest struct {
@@ -1090,7 +1220,7 @@ type ChangeRequest struct {
 
 func (x *ChangeRequest) Reset() {
 	*x = ChangeRequest{}
-	mi := &file_peerpb_peer_proto_msgTypes[14]
+	mi := &file_peerpb_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1102,7 +1232,7 @@ func (x *ChangeRequest) String() string {
 func (*ChangeRequest) ProtoMessage() {}
 
 func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[14]
+	mi := &file_peerpb_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1115,7 +1245,7 @@ func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRequest.ProtoReflect.Descriptor instead.
 func (*ChangeRequest) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{14}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ChangeRequest) GetBaseVersion() uint64 {
@@ -1151,7 +1281,7 @@ type RelayChange struct {
 
 func (x *RelayChange) Reset() {
 	*x = RelayChange{}
-	mi := &file_peerpb_peer_proto_msgTypes[15]
+	mi := &file_peerpb_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1163,7 +1293,7 @@ func (x *RelayChange) String() string {
 func (*RelayChange) ProtoMessage() {}
 
 func (x *RelayChange) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[15]
+	mi := &file_peerpb_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1176,7 +1306,7 @@ func (x *RelayChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayChange.ProtoReflect.Descriptor instead.
 func (*RelayChange) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{15}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RelayChange) GetBaseVersion() uint64 {
@@ -1214,7 +1344,7 @@ type Relay struct {
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_peerpb_peer_proto_msgTypes[16]
+	mi := &file_peerpb_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1226,7 +1356,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[16]
+	mi := &file_peerpb_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1239,7 +1369,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{16}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Relay) GetName() string {
@@ -1295,7 +1425,7 @@ type CustomersRequest struct {
 
 func (x *CustomersRequest) Reset() {
 	*x = CustomersRequest{}
-	mi := &file_peerpb_peer_proto_msgTypes[17]
+	mi := &file_peerpb_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1307,7 +1437,7 @@ func (x *CustomersRequest) String() string {
 func (*CustomersRequest) ProtoMessage() {}
 
 func (x *CustomersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[17]
+	mi := &file_peerpb_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1320,7 +1450,7 @@ func (x *CustomersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CustomersRequest.ProtoReflect.Descriptor instead.
 func (*CustomersRequest) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{17}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CustomersRequest) GetBaseVersion() uint64 {
@@ -1374,7 +1504,7 @@ type BlobName struct {
 
 func (x *BlobName) Reset() {
 	*x = BlobName{}
-	mi := &file_peerpb_peer_proto_msgTypes[18]
+	mi := &file_peerpb_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1386,7 +1516,7 @@ func (x *BlobName) String() string {
 func (*BlobName) ProtoMessage() {}
 
 func (x *BlobName) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[18]
+	mi := &file_peerpb_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1399,7 +1529,7 @@ func (x *BlobName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlobName.ProtoReflect.Descriptor instead.
 func (*BlobName) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{18}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *BlobName) GetName() string {
@@ -1421,7 +1551,7 @@ type Blob struct {
 
 func (x *Blob) Reset() {
 	*x = Blob{}
-	mi := &file_peerpb_peer_proto_msgTypes[19]
+	mi := &file_peerpb_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1433,7 +1563,7 @@ func (x *Blob) String() string {
 func (*Blob) ProtoMessage() {}
 
 func (x *Blob) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[19]
+	mi := &file_peerpb_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1446,7 +1576,7 @@ func (x *Blob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Blob.ProtoReflect.Descriptor instead.
 func (*Blob) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{19}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Blob) GetName() string {
@@ -1481,7 +1611,7 @@ type EdgeDirection struct {
 
 func (x *EdgeDirection) Reset() {
 	*x = EdgeDirection{}
-	mi := &file_peerpb_peer_proto_msgTypes[20]
+	mi := &file_peerpb_peer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1493,7 +1623,7 @@ func (x *EdgeDirection) String() string {
 func (*EdgeDirection) ProtoMessage() {}
 
 func (x *EdgeDirection) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[20]
+	mi := &file_peerpb_peer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1506,7 +1636,7 @@ func (x *EdgeDirection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EdgeDirection.ProtoReflect.Descriptor instead.
 func (*EdgeDirection) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{20}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *EdgeDirection) GetId() uint32 {
@@ -1536,7 +1666,7 @@ type ShardStatistics struct {
 
 func (x *ShardStatistics) Reset() {
 	*x = ShardStatistics{}
-	mi := &file_peerpb_peer_proto_msgTypes[21]
+	mi := &file_peerpb_peer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1548,7 +1678,7 @@ func (x *ShardStatistics) String() string {
 func (*ShardStatistics) ProtoMessage() {}
 
 func (x *ShardStatistics) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[21]
+	mi := &file_peerpb_peer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1561,7 +1691,7 @@ func (x *ShardStatistics) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatistics.ProtoReflect.Descriptor instead.
 func (*ShardStatistics) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{21}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ShardStatistics) GetShard() int32 {
@@ -1597,7 +1727,7 @@ type FleetSolution struct {
 
 func (x *FleetSolution) Reset() {
 	*x = FleetSolution{}
-	mi := &file_peerpb_peer_proto_msgTypes[22]
+	mi := &file_peerpb_peer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1609,7 +1739,7 @@ func (x *FleetSolution) String() string {
 func (*FleetSolution) ProtoMessage() {}
 
 func (x *FleetSolution) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[22]
+	mi := &file_peerpb_peer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1622,7 +1752,7 @@ func (x *FleetSolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FleetSolution.ProtoReflect.Descriptor instead.
 func (*FleetSolution) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{22}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *FleetSolution) GetEncoded() []byte {
@@ -1651,7 +1781,7 @@ type Sender struct {
 
 func (x *Sender) Reset() {
 	*x = Sender{}
-	mi := &file_peerpb_peer_proto_msgTypes[23]
+	mi := &file_peerpb_peer_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1663,7 +1793,7 @@ func (x *Sender) String() string {
 func (*Sender) ProtoMessage() {}
 
 func (x *Sender) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[23]
+	mi := &file_peerpb_peer_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1676,7 +1806,7 @@ func (x *Sender) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sender.ProtoReflect.Descriptor instead.
 func (*Sender) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{23}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Sender) GetShard() int32 {
@@ -1705,7 +1835,7 @@ type EdgesRequest struct {
 
 func (x *EdgesRequest) Reset() {
 	*x = EdgesRequest{}
-	mi := &file_peerpb_peer_proto_msgTypes[24]
+	mi := &file_peerpb_peer_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1717,7 +1847,7 @@ func (x *EdgesRequest) String() string {
 func (*EdgesRequest) ProtoMessage() {}
 
 func (x *EdgesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[24]
+	mi := &file_peerpb_peer_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1730,7 +1860,7 @@ func (x *EdgesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EdgesRequest.ProtoReflect.Descriptor instead.
 func (*EdgesRequest) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{24}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *EdgesRequest) GetSender() *Sender {
@@ -1765,7 +1895,7 @@ type EdgeSpan struct {
 
 func (x *EdgeSpan) Reset() {
 	*x = EdgeSpan{}
-	mi := &file_peerpb_peer_proto_msgTypes[25]
+	mi := &file_peerpb_peer_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1777,7 +1907,7 @@ func (x *EdgeSpan) String() string {
 func (*EdgeSpan) ProtoMessage() {}
 
 func (x *EdgeSpan) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[25]
+	mi := &file_peerpb_peer_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1790,7 +1920,7 @@ func (x *EdgeSpan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EdgeSpan.ProtoReflect.Descriptor instead.
 func (*EdgeSpan) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{25}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *EdgeSpan) GetFirstEpoch() int64 {
@@ -1822,7 +1952,7 @@ type EdgeSpans struct {
 
 func (x *EdgeSpans) Reset() {
 	*x = EdgeSpans{}
-	mi := &file_peerpb_peer_proto_msgTypes[26]
+	mi := &file_peerpb_peer_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1834,7 +1964,7 @@ func (x *EdgeSpans) String() string {
 func (*EdgeSpans) ProtoMessage() {}
 
 func (x *EdgeSpans) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[26]
+	mi := &file_peerpb_peer_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1847,7 +1977,7 @@ func (x *EdgeSpans) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EdgeSpans.ProtoReflect.Descriptor instead.
 func (*EdgeSpans) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{26}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *EdgeSpans) GetSpans() []*EdgeSpan {
@@ -1892,7 +2022,7 @@ type ForwardedSummary struct {
 
 func (x *ForwardedSummary) Reset() {
 	*x = ForwardedSummary{}
-	mi := &file_peerpb_peer_proto_msgTypes[27]
+	mi := &file_peerpb_peer_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1904,7 +2034,7 @@ func (x *ForwardedSummary) String() string {
 func (*ForwardedSummary) ProtoMessage() {}
 
 func (x *ForwardedSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[27]
+	mi := &file_peerpb_peer_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1917,7 +2047,7 @@ func (x *ForwardedSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardedSummary.ProtoReflect.Descriptor instead.
 func (*ForwardedSummary) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{27}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ForwardedSummary) GetSender() *Sender {
@@ -1957,7 +2087,7 @@ type StoredLoadsRequest struct {
 
 func (x *StoredLoadsRequest) Reset() {
 	*x = StoredLoadsRequest{}
-	mi := &file_peerpb_peer_proto_msgTypes[28]
+	mi := &file_peerpb_peer_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1969,7 +2099,7 @@ func (x *StoredLoadsRequest) String() string {
 func (*StoredLoadsRequest) ProtoMessage() {}
 
 func (x *StoredLoadsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[28]
+	mi := &file_peerpb_peer_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1982,7 +2112,7 @@ func (x *StoredLoadsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredLoadsRequest.ProtoReflect.Descriptor instead.
 func (*StoredLoadsRequest) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{28}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *StoredLoadsRequest) GetEdgeIds() []uint32 {
@@ -2007,7 +2137,7 @@ type StoredLoads struct {
 
 func (x *StoredLoads) Reset() {
 	*x = StoredLoads{}
-	mi := &file_peerpb_peer_proto_msgTypes[29]
+	mi := &file_peerpb_peer_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2019,7 +2149,7 @@ func (x *StoredLoads) String() string {
 func (*StoredLoads) ProtoMessage() {}
 
 func (x *StoredLoads) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[29]
+	mi := &file_peerpb_peer_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2032,7 +2162,7 @@ func (x *StoredLoads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredLoads.ProtoReflect.Descriptor instead.
 func (*StoredLoads) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{29}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *StoredLoads) GetDirections() []uint32 {
@@ -2081,7 +2211,7 @@ type SummaryOutcome struct {
 
 func (x *SummaryOutcome) Reset() {
 	*x = SummaryOutcome{}
-	mi := &file_peerpb_peer_proto_msgTypes[30]
+	mi := &file_peerpb_peer_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2093,7 +2223,7 @@ func (x *SummaryOutcome) String() string {
 func (*SummaryOutcome) ProtoMessage() {}
 
 func (x *SummaryOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[30]
+	mi := &file_peerpb_peer_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2106,7 +2236,7 @@ func (x *SummaryOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SummaryOutcome.ProtoReflect.Descriptor instead.
 func (*SummaryOutcome) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{30}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SummaryOutcome) GetOutcome() int32 {
@@ -2146,7 +2276,7 @@ type QueryRequest struct {
 
 func (x *QueryRequest) Reset() {
 	*x = QueryRequest{}
-	mi := &file_peerpb_peer_proto_msgTypes[31]
+	mi := &file_peerpb_peer_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2158,7 +2288,7 @@ func (x *QueryRequest) String() string {
 func (*QueryRequest) ProtoMessage() {}
 
 func (x *QueryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[31]
+	mi := &file_peerpb_peer_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2171,7 +2301,7 @@ func (x *QueryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryRequest.ProtoReflect.Descriptor instead.
 func (*QueryRequest) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{31}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *QueryRequest) GetSender() *Sender {
@@ -2244,7 +2374,7 @@ type DrawRequest struct {
 
 func (x *DrawRequest) Reset() {
 	*x = DrawRequest{}
-	mi := &file_peerpb_peer_proto_msgTypes[32]
+	mi := &file_peerpb_peer_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2256,7 +2386,7 @@ func (x *DrawRequest) String() string {
 func (*DrawRequest) ProtoMessage() {}
 
 func (x *DrawRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[32]
+	mi := &file_peerpb_peer_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2269,7 +2399,7 @@ func (x *DrawRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrawRequest.ProtoReflect.Descriptor instead.
 func (*DrawRequest) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{32}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *DrawRequest) GetSender() *Sender {
@@ -2310,7 +2440,7 @@ type DrawResponse struct {
 
 func (x *DrawResponse) Reset() {
 	*x = DrawResponse{}
-	mi := &file_peerpb_peer_proto_msgTypes[33]
+	mi := &file_peerpb_peer_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2322,7 +2452,7 @@ func (x *DrawResponse) String() string {
 func (*DrawResponse) ProtoMessage() {}
 
 func (x *DrawResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[33]
+	mi := &file_peerpb_peer_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2335,7 +2465,7 @@ func (x *DrawResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrawResponse.ProtoReflect.Descriptor instead.
 func (*DrawResponse) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{33}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *DrawResponse) GetReply() []byte {
@@ -2355,7 +2485,7 @@ type QueryReply struct {
 
 func (x *QueryReply) Reset() {
 	*x = QueryReply{}
-	mi := &file_peerpb_peer_proto_msgTypes[34]
+	mi := &file_peerpb_peer_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2367,7 +2497,7 @@ func (x *QueryReply) String() string {
 func (*QueryReply) ProtoMessage() {}
 
 func (x *QueryReply) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[34]
+	mi := &file_peerpb_peer_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2380,7 +2510,7 @@ func (x *QueryReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryReply.ProtoReflect.Descriptor instead.
 func (*QueryReply) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{34}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *QueryReply) GetSender() *Sender {
@@ -2406,7 +2536,7 @@ type Epoch struct {
 
 func (x *Epoch) Reset() {
 	*x = Epoch{}
-	mi := &file_peerpb_peer_proto_msgTypes[35]
+	mi := &file_peerpb_peer_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2418,7 +2548,7 @@ func (x *Epoch) String() string {
 func (*Epoch) ProtoMessage() {}
 
 func (x *Epoch) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[35]
+	mi := &file_peerpb_peer_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2431,7 +2561,7 @@ func (x *Epoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoch.ProtoReflect.Descriptor instead.
 func (*Epoch) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{35}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Epoch) GetEpoch() int64 {
@@ -2453,7 +2583,7 @@ type EpochRange struct {
 
 func (x *EpochRange) Reset() {
 	*x = EpochRange{}
-	mi := &file_peerpb_peer_proto_msgTypes[36]
+	mi := &file_peerpb_peer_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2465,7 +2595,7 @@ func (x *EpochRange) String() string {
 func (*EpochRange) ProtoMessage() {}
 
 func (x *EpochRange) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[36]
+	mi := &file_peerpb_peer_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2478,7 +2608,7 @@ func (x *EpochRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochRange.ProtoReflect.Descriptor instead.
 func (*EpochRange) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{36}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *EpochRange) GetFirst() int64 {
@@ -2513,7 +2643,7 @@ type RegionEpoch struct {
 
 func (x *RegionEpoch) Reset() {
 	*x = RegionEpoch{}
-	mi := &file_peerpb_peer_proto_msgTypes[37]
+	mi := &file_peerpb_peer_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2525,7 +2655,7 @@ func (x *RegionEpoch) String() string {
 func (*RegionEpoch) ProtoMessage() {}
 
 func (x *RegionEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[37]
+	mi := &file_peerpb_peer_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2538,7 +2668,7 @@ func (x *RegionEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionEpoch.ProtoReflect.Descriptor instead.
 func (*RegionEpoch) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{37}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *RegionEpoch) GetRegion() string {
@@ -2576,7 +2706,7 @@ type StandingPoll struct {
 
 func (x *StandingPoll) Reset() {
 	*x = StandingPoll{}
-	mi := &file_peerpb_peer_proto_msgTypes[38]
+	mi := &file_peerpb_peer_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2588,7 +2718,7 @@ func (x *StandingPoll) String() string {
 func (*StandingPoll) ProtoMessage() {}
 
 func (x *StandingPoll) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[38]
+	mi := &file_peerpb_peer_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2601,7 +2731,7 @@ func (x *StandingPoll) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StandingPoll.ProtoReflect.Descriptor instead.
 func (*StandingPoll) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{38}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *StandingPoll) GetTerm() uint64 {
@@ -2643,7 +2773,7 @@ type ForwardedStandingPoll struct {
 
 func (x *ForwardedStandingPoll) Reset() {
 	*x = ForwardedStandingPoll{}
-	mi := &file_peerpb_peer_proto_msgTypes[39]
+	mi := &file_peerpb_peer_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2655,7 +2785,7 @@ func (x *ForwardedStandingPoll) String() string {
 func (*ForwardedStandingPoll) ProtoMessage() {}
 
 func (x *ForwardedStandingPoll) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[39]
+	mi := &file_peerpb_peer_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2668,7 +2798,7 @@ func (x *ForwardedStandingPoll) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardedStandingPoll.ProtoReflect.Descriptor instead.
 func (*ForwardedStandingPoll) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{39}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ForwardedStandingPoll) GetMember() string {
@@ -2697,7 +2827,7 @@ type StandingBatch struct {
 
 func (x *StandingBatch) Reset() {
 	*x = StandingBatch{}
-	mi := &file_peerpb_peer_proto_msgTypes[40]
+	mi := &file_peerpb_peer_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2709,7 +2839,7 @@ func (x *StandingBatch) String() string {
 func (*StandingBatch) ProtoMessage() {}
 
 func (x *StandingBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[40]
+	mi := &file_peerpb_peer_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2722,7 +2852,7 @@ func (x *StandingBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StandingBatch.ProtoReflect.Descriptor instead.
 func (*StandingBatch) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{40}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *StandingBatch) GetReports() []*querypb.StandingReport {
@@ -2756,7 +2886,7 @@ type ExportReply struct {
 
 func (x *ExportReply) Reset() {
 	*x = ExportReply{}
-	mi := &file_peerpb_peer_proto_msgTypes[41]
+	mi := &file_peerpb_peer_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2768,7 +2898,7 @@ func (x *ExportReply) String() string {
 func (*ExportReply) ProtoMessage() {}
 
 func (x *ExportReply) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[41]
+	mi := &file_peerpb_peer_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2781,7 +2911,7 @@ func (x *ExportReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportReply.ProtoReflect.Descriptor instead.
 func (*ExportReply) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{41}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ExportReply) GetSender() *Sender {
@@ -2812,7 +2942,7 @@ type ForwardedRows struct {
 
 func (x *ForwardedRows) Reset() {
 	*x = ForwardedRows{}
-	mi := &file_peerpb_peer_proto_msgTypes[42]
+	mi := &file_peerpb_peer_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2824,7 +2954,7 @@ func (x *ForwardedRows) String() string {
 func (*ForwardedRows) ProtoMessage() {}
 
 func (x *ForwardedRows) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[42]
+	mi := &file_peerpb_peer_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2837,7 +2967,7 @@ func (x *ForwardedRows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardedRows.ProtoReflect.Descriptor instead.
 func (*ForwardedRows) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{42}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ForwardedRows) GetEdge() uint32 {
@@ -2995,7 +3125,20 @@ const file_peerpb_peer_proto_rawDesc = "" +
 	"\f_chunk_index\"B\n" +
 	"\vCustomerMap\x12\x18\n" +
 	"\aencoded\x18\x01 \x01(\fR\aencoded\x12\x19\n" +
-	"\bis_chunk\x18\x02 \x01(\bR\aisChunk\"\x82\x01\n" +
+	"\bis_chunk\x18\x02 \x01(\bR\aisChunk\"_\n" +
+	"\tLabelSets\x12!\n" +
+	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x12/\n" +
+	"\x04sets\x18\x02 \x03(\v2\x1b.sketchmon.peer.v2.LabelSetR\x04sets\"\xf1\x01\n" +
+	"\bLabelSet\x12\x16\n" +
+	"\x06region\x18\x01 \x01(\tR\x06region\x12\x12\n" +
+	"\x04edge\x18\x02 \x01(\tR\x04edge\x12\x1c\n" +
+	"\tinterface\x18\x03 \x01(\tR\tinterface\x12\x1f\n" +
+	"\vis_declared\x18\x04 \x01(\bR\n" +
+	"isDeclared\x12?\n" +
+	"\x06labels\x18\x05 \x03(\v2'.sketchmon.peer.v2.LabelSet.LabelsEntryR\x06labels\x1a9\n" +
+	"\vLabelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x82\x01\n" +
 	"\rChangeRequest\x12!\n" +
 	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x12-\n" +
 	"\x05value\x18\x02 \x01(\v2\x17.sketchmon.peer.v2.JSONR\x05value\x12\x1f\n" +
@@ -3127,7 +3270,7 @@ const file_peerpb_peer_proto_rawDesc = "" +
 	"\x06blocks\x18\x02 \x03(\v2\x17.sketchmon.row.v1.BlockR\x06blocks\x12\x1f\n" +
 	"\vepoch_masks\x18\x03 \x03(\rR\n" +
 	"epochMasks\x12\x1b\n" +
-	"\tis_urgent\x18\x04 \x01(\bR\bisUrgent2\xfd\"\n" +
+	"\tis_urgent\x18\x04 \x01(\bR\bisUrgent2\xd0#\n" +
 	"\vCoordinator\x12A\n" +
 	"\fReportStatus\x12\x16.google.protobuf.Empty\x1a\x19.sketchmon.peer.v2.Report\x12Q\n" +
 	"\fPollStanding\x12\x1f.sketchmon.peer.v2.StandingPoll\x1a .sketchmon.peer.v2.StandingBatch\x12h\n" +
@@ -3157,7 +3300,8 @@ const file_peerpb_peer_proto_rawDesc = "" +
 	"\n" +
 	"CommitJoin\x12\x17.sketchmon.peer.v2.JSON\x1a\x17.sketchmon.peer.v2.JSON\"\x05\x88\xb5\x18\xe8\a\x12J\n" +
 	"\x10CommitDepartures\x12\x17.sketchmon.peer.v2.JSON\x1a\x16.google.protobuf.Empty\"\x05\x88\xb5\x18\xe8\a\x12K\n" +
-	"\x11CommitDelayedEnds\x12\x17.sketchmon.peer.v2.JSON\x1a\x16.google.protobuf.Empty\"\x05\x88\xb5\x18\xe8\a\x12N\n" +
+	"\x11CommitDelayedEnds\x12\x17.sketchmon.peer.v2.JSON\x1a\x16.google.protobuf.Empty\"\x05\x88\xb5\x18\xe8\a\x12Q\n" +
+	"\fCommitLabels\x12\x1c.sketchmon.peer.v2.LabelSets\x1a\x1c.sketchmon.peer.v2.LabelSets\"\x05\x88\xb5\x18\xb8\x17\x12N\n" +
 	"\n" +
 	"CommitMove\x12 .sketchmon.peer.v2.ChangeRequest\x1a\x17.sketchmon.peer.v2.JSON\"\x05\x88\xb5\x18\x88'\x12S\n" +
 	"\x0eCommitContract\x12 .sketchmon.peer.v2.ChangeRequest\x1a\x18.sketchmon.peer.v2.Epoch\"\x05\x88\xb5\x18\xb8\x17\x12W\n" +
@@ -3203,7 +3347,7 @@ func file_peerpb_peer_proto_rawDescGZIP() []byte {
 	return file_peerpb_peer_proto_rawDescData
 }
 
-var file_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
+var file_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_peerpb_peer_proto_goTypes = []any{
 	(*Failure)(nil),                    // 0: sketchmon.peer.v2.Failure
 	(*JSON)(nil),                       // 1: sketchmon.peer.v2.JSON
@@ -3219,189 +3363,196 @@ var file_peerpb_peer_proto_goTypes = []any{
 	(*ActivationReply)(nil),            // 11: sketchmon.peer.v2.ActivationReply
 	(*CustomerMapRequest)(nil),         // 12: sketchmon.peer.v2.CustomerMapRequest
 	(*CustomerMap)(nil),                // 13: sketchmon.peer.v2.CustomerMap
-	(*ChangeRequest)(nil),              // 14: sketchmon.peer.v2.ChangeRequest
-	(*RelayChange)(nil),                // 15: sketchmon.peer.v2.RelayChange
-	(*Relay)(nil),                      // 16: sketchmon.peer.v2.Relay
-	(*CustomersRequest)(nil),           // 17: sketchmon.peer.v2.CustomersRequest
-	(*BlobName)(nil),                   // 18: sketchmon.peer.v2.BlobName
-	(*Blob)(nil),                       // 19: sketchmon.peer.v2.Blob
-	(*EdgeDirection)(nil),              // 20: sketchmon.peer.v2.EdgeDirection
-	(*ShardStatistics)(nil),            // 21: sketchmon.peer.v2.ShardStatistics
-	(*FleetSolution)(nil),              // 22: sketchmon.peer.v2.FleetSolution
-	(*Sender)(nil),                     // 23: sketchmon.peer.v2.Sender
-	(*EdgesRequest)(nil),               // 24: sketchmon.peer.v2.EdgesRequest
-	(*EdgeSpan)(nil),                   // 25: sketchmon.peer.v2.EdgeSpan
-	(*EdgeSpans)(nil),                  // 26: sketchmon.peer.v2.EdgeSpans
-	(*ForwardedSummary)(nil),           // 27: sketchmon.peer.v2.ForwardedSummary
-	(*StoredLoadsRequest)(nil),         // 28: sketchmon.peer.v2.StoredLoadsRequest
-	(*StoredLoads)(nil),                // 29: sketchmon.peer.v2.StoredLoads
-	(*SummaryOutcome)(nil),             // 30: sketchmon.peer.v2.SummaryOutcome
-	(*QueryRequest)(nil),               // 31: sketchmon.peer.v2.QueryRequest
-	(*DrawRequest)(nil),                // 32: sketchmon.peer.v2.DrawRequest
-	(*DrawResponse)(nil),               // 33: sketchmon.peer.v2.DrawResponse
-	(*QueryReply)(nil),                 // 34: sketchmon.peer.v2.QueryReply
-	(*Epoch)(nil),                      // 35: sketchmon.peer.v2.Epoch
-	(*EpochRange)(nil),                 // 36: sketchmon.peer.v2.EpochRange
-	(*RegionEpoch)(nil),                // 37: sketchmon.peer.v2.RegionEpoch
-	(*StandingPoll)(nil),               // 38: sketchmon.peer.v2.StandingPoll
-	(*ForwardedStandingPoll)(nil),      // 39: sketchmon.peer.v2.ForwardedStandingPoll
-	(*StandingBatch)(nil),              // 40: sketchmon.peer.v2.StandingBatch
-	(*ExportReply)(nil),                // 41: sketchmon.peer.v2.ExportReply
-	(*ForwardedRows)(nil),              // 42: sketchmon.peer.v2.ForwardedRows
-	nil,                                // 43: sketchmon.peer.v2.Report.RelayedEdgeCountsEntry
-	(*historypb.Usage)(nil),            // 44: sketchmon.history.v1.Usage
-	(*querypb.ShardRequest)(nil),       // 45: sketchmon.query.v1.ShardRequest
-	(*querypb.ShardReply)(nil),         // 46: sketchmon.query.v1.ShardReply
-	(*querypb.StandingQueries)(nil),    // 47: sketchmon.query.v1.StandingQueries
-	(*querypb.StandingReport)(nil),     // 48: sketchmon.query.v1.StandingReport
-	(*rowpb.ExportPage)(nil),           // 49: sketchmon.row.v1.ExportPage
-	(*rowpb.Block)(nil),                // 50: sketchmon.row.v1.Block
-	(*descriptorpb.MethodOptions)(nil), // 51: google.protobuf.MethodOptions
-	(*emptypb.Empty)(nil),              // 52: google.protobuf.Empty
-	(*rowpb.SubmitResponse)(nil),       // 53: sketchmon.row.v1.SubmitResponse
+	(*LabelSets)(nil),                  // 14: sketchmon.peer.v2.LabelSets
+	(*LabelSet)(nil),                   // 15: sketchmon.peer.v2.LabelSet
+	(*ChangeRequest)(nil),              // 16: sketchmon.peer.v2.ChangeRequest
+	(*RelayChange)(nil),                // 17: sketchmon.peer.v2.RelayChange
+	(*Relay)(nil),                      // 18: sketchmon.peer.v2.Relay
+	(*CustomersRequest)(nil),           // 19: sketchmon.peer.v2.CustomersRequest
+	(*BlobName)(nil),                   // 20: sketchmon.peer.v2.BlobName
+	(*Blob)(nil),                       // 21: sketchmon.peer.v2.Blob
+	(*EdgeDirection)(nil),              // 22: sketchmon.peer.v2.EdgeDirection
+	(*ShardStatistics)(nil),            // 23: sketchmon.peer.v2.ShardStatistics
+	(*FleetSolution)(nil),              // 24: sketchmon.peer.v2.FleetSolution
+	(*Sender)(nil),                     // 25: sketchmon.peer.v2.Sender
+	(*EdgesRequest)(nil),               // 26: sketchmon.peer.v2.EdgesRequest
+	(*EdgeSpan)(nil),                   // 27: sketchmon.peer.v2.EdgeSpan
+	(*EdgeSpans)(nil),                  // 28: sketchmon.peer.v2.EdgeSpans
+	(*ForwardedSummary)(nil),           // 29: sketchmon.peer.v2.ForwardedSummary
+	(*StoredLoadsRequest)(nil),         // 30: sketchmon.peer.v2.StoredLoadsRequest
+	(*StoredLoads)(nil),                // 31: sketchmon.peer.v2.StoredLoads
+	(*SummaryOutcome)(nil),             // 32: sketchmon.peer.v2.SummaryOutcome
+	(*QueryRequest)(nil),               // 33: sketchmon.peer.v2.QueryRequest
+	(*DrawRequest)(nil),                // 34: sketchmon.peer.v2.DrawRequest
+	(*DrawResponse)(nil),               // 35: sketchmon.peer.v2.DrawResponse
+	(*QueryReply)(nil),                 // 36: sketchmon.peer.v2.QueryReply
+	(*Epoch)(nil),                      // 37: sketchmon.peer.v2.Epoch
+	(*EpochRange)(nil),                 // 38: sketchmon.peer.v2.EpochRange
+	(*RegionEpoch)(nil),                // 39: sketchmon.peer.v2.RegionEpoch
+	(*StandingPoll)(nil),               // 40: sketchmon.peer.v2.StandingPoll
+	(*ForwardedStandingPoll)(nil),      // 41: sketchmon.peer.v2.ForwardedStandingPoll
+	(*StandingBatch)(nil),              // 42: sketchmon.peer.v2.StandingBatch
+	(*ExportReply)(nil),                // 43: sketchmon.peer.v2.ExportReply
+	(*ForwardedRows)(nil),              // 44: sketchmon.peer.v2.ForwardedRows
+	nil,                                // 45: sketchmon.peer.v2.Report.RelayedEdgeCountsEntry
+	nil,                                // 46: sketchmon.peer.v2.LabelSet.LabelsEntry
+	(*historypb.Usage)(nil),            // 47: sketchmon.history.v1.Usage
+	(*querypb.ShardRequest)(nil),       // 48: sketchmon.query.v1.ShardRequest
+	(*querypb.ShardReply)(nil),         // 49: sketchmon.query.v1.ShardReply
+	(*querypb.StandingQueries)(nil),    // 50: sketchmon.query.v1.StandingQueries
+	(*querypb.StandingReport)(nil),     // 51: sketchmon.query.v1.StandingReport
+	(*rowpb.ExportPage)(nil),           // 52: sketchmon.row.v1.ExportPage
+	(*rowpb.Block)(nil),                // 53: sketchmon.row.v1.Block
+	(*descriptorpb.MethodOptions)(nil), // 54: google.protobuf.MethodOptions
+	(*emptypb.Empty)(nil),              // 55: google.protobuf.Empty
+	(*rowpb.SubmitResponse)(nil),       // 56: sketchmon.row.v1.SubmitResponse
 }
 var file_peerpb_peer_proto_depIdxs = []int32{
 	1,  // 0: sketchmon.peer.v2.Report.unenrolled_hosts:type_name -> sketchmon.peer.v2.JSON
 	4,  // 1: sketchmon.peer.v2.Report.unended_span:type_name -> sketchmon.peer.v2.EpochSpan
-	43, // 2: sketchmon.peer.v2.Report.relayed_edge_counts:type_name -> sketchmon.peer.v2.Report.RelayedEdgeCountsEntry
+	45, // 2: sketchmon.peer.v2.Report.relayed_edge_counts:type_name -> sketchmon.peer.v2.Report.RelayedEdgeCountsEntry
 	3,  // 3: sketchmon.peer.v2.Report.history_space:type_name -> sketchmon.peer.v2.HistorySpace
-	44, // 4: sketchmon.peer.v2.Report.history_usage:type_name -> sketchmon.history.v1.Usage
+	47, // 4: sketchmon.peer.v2.Report.history_usage:type_name -> sketchmon.history.v1.Usage
 	1,  // 5: sketchmon.peer.v2.MemberState.shard_map:type_name -> sketchmon.peer.v2.JSON
 	1,  // 6: sketchmon.peer.v2.MemberState.recoveries:type_name -> sketchmon.peer.v2.JSON
 	6,  // 7: sketchmon.peer.v2.MemberStates.states:type_name -> sketchmon.peer.v2.MemberState
-	35, // 8: sketchmon.peer.v2.ActivationReply.unconfirmed_epoch:type_name -> sketchmon.peer.v2.Epoch
-	1,  // 9: sketchmon.peer.v2.ChangeRequest.value:type_name -> sketchmon.peer.v2.JSON
-	16, // 10: sketchmon.peer.v2.RelayChange.added:type_name -> sketchmon.peer.v2.Relay
-	23, // 11: sketchmon.peer.v2.EdgesRequest.sender:type_name -> sketchmon.peer.v2.Sender
-	25, // 12: sketchmon.peer.v2.EdgeSpans.spans:type_name -> sketchmon.peer.v2.EdgeSpan
-	23, // 13: sketchmon.peer.v2.ForwardedSummary.sender:type_name -> sketchmon.peer.v2.Sender
-	23, // 14: sketchmon.peer.v2.QueryRequest.sender:type_name -> sketchmon.peer.v2.Sender
-	45, // 15: sketchmon.peer.v2.QueryRequest.query:type_name -> sketchmon.query.v1.ShardRequest
-	23, // 16: sketchmon.peer.v2.DrawRequest.sender:type_name -> sketchmon.peer.v2.Sender
-	23, // 17: sketchmon.peer.v2.QueryReply.sender:type_name -> sketchmon.peer.v2.Sender
-	46, // 18: sketchmon.peer.v2.QueryReply.reply:type_name -> sketchmon.query.v1.ShardReply
-	47, // 19: sketchmon.peer.v2.StandingPoll.queries:type_name -> sketchmon.query.v1.StandingQueries
-	38, // 20: sketchmon.peer.v2.ForwardedStandingPoll.poll:type_name -> sketchmon.peer.v2.StandingPoll
-	48, // 21: sketchmon.peer.v2.StandingBatch.reports:type_name -> sketchmon.query.v1.StandingReport
-	23, // 22: sketchmon.peer.v2.ExportReply.sender:type_name -> sketchmon.peer.v2.Sender
-	49, // 23: sketchmon.peer.v2.ExportReply.page:type_name -> sketchmon.row.v1.ExportPage
-	50, // 24: sketchmon.peer.v2.ForwardedRows.blocks:type_name -> sketchmon.row.v1.Block
-	51, // 25: sketchmon.peer.v2.hedge_delay_ms:extendee -> google.protobuf.MethodOptions
-	52, // 26: sketchmon.peer.v2.Coordinator.ReportStatus:input_type -> google.protobuf.Empty
-	38, // 27: sketchmon.peer.v2.Coordinator.PollStanding:input_type -> sketchmon.peer.v2.StandingPoll
-	39, // 28: sketchmon.peer.v2.Coordinator.ForwardStandingPoll:input_type -> sketchmon.peer.v2.ForwardedStandingPoll
-	52, // 29: sketchmon.peer.v2.Coordinator.ReadCatalogVersion:input_type -> google.protobuf.Empty
-	5,  // 30: sketchmon.peer.v2.Coordinator.WaitForCatalog:input_type -> sketchmon.peer.v2.CatalogVersion
-	5,  // 31: sketchmon.peer.v2.Coordinator.ReadChanges:input_type -> sketchmon.peer.v2.CatalogVersion
-	12, // 32: sketchmon.peer.v2.Coordinator.ReadCustomerMap:input_type -> sketchmon.peer.v2.CustomerMapRequest
-	23, // 33: sketchmon.peer.v2.Coordinator.ConfirmCatalog:input_type -> sketchmon.peer.v2.Sender
-	24, // 34: sketchmon.peer.v2.Coordinator.ConfirmFences:input_type -> sketchmon.peer.v2.EdgesRequest
-	24, // 35: sketchmon.peer.v2.Coordinator.ReadEnrollments:input_type -> sketchmon.peer.v2.EdgesRequest
-	52, // 36: sketchmon.peer.v2.Coordinator.DescribeMember:input_type -> google.protobuf.Empty
-	8,  // 37: sketchmon.peer.v2.Coordinator.SurveyMembers:input_type -> sketchmon.peer.v2.Addresses
-	9,  // 38: sketchmon.peer.v2.Coordinator.SealShard:input_type -> sketchmon.peer.v2.Seal
-	10, // 39: sketchmon.peer.v2.Coordinator.AdoptCatalog:input_type -> sketchmon.peer.v2.Adoption
-	1,  // 40: sketchmon.peer.v2.Coordinator.CommitActivation:input_type -> sketchmon.peer.v2.JSON
-	1,  // 41: sketchmon.peer.v2.Coordinator.RegisterShard:input_type -> sketchmon.peer.v2.JSON
-	14, // 42: sketchmon.peer.v2.Coordinator.CommitEnrollment:input_type -> sketchmon.peer.v2.ChangeRequest
-	14, // 43: sketchmon.peer.v2.Coordinator.CommitUpdate:input_type -> sketchmon.peer.v2.ChangeRequest
-	14, // 44: sketchmon.peer.v2.Coordinator.CommitConfirmation:input_type -> sketchmon.peer.v2.ChangeRequest
-	14, // 45: sketchmon.peer.v2.Coordinator.CommitRemoval:input_type -> sketchmon.peer.v2.ChangeRequest
-	14, // 46: sketchmon.peer.v2.Coordinator.CommitDates:input_type -> sketchmon.peer.v2.ChangeRequest
-	1,  // 47: sketchmon.peer.v2.Coordinator.CommitJoinToken:input_type -> sketchmon.peer.v2.JSON
-	1,  // 48: sketchmon.peer.v2.Coordinator.CommitJoinTokenRevocation:input_type -> sketchmon.peer.v2.JSON
-	1,  // 49: sketchmon.peer.v2.Coordinator.CommitJoinTokenLeak:input_type -> sketchmon.peer.v2.JSON
-	15, // 50: sketchmon.peer.v2.Coordinator.CommitRelays:input_type -> sketchmon.peer.v2.RelayChange
-	1,  // 51: sketchmon.peer.v2.Coordinator.CommitJoin:input_type -> sketchmon.peer.v2.JSON
-	1,  // 52: sketchmon.peer.v2.Coordinator.CommitDepartures:input_type -> sketchmon.peer.v2.JSON
-	1,  // 53: sketchmon.peer.v2.Coordinator.CommitDelayedEnds:input_type -> sketchmon.peer.v2.JSON
-	14, // 54: sketchmon.peer.v2.Coordinator.CommitMove:input_type -> sketchmon.peer.v2.ChangeRequest
-	14, // 55: sketchmon.peer.v2.Coordinator.CommitContract:input_type -> sketchmon.peer.v2.ChangeRequest
-	17, // 56: sketchmon.peer.v2.Coordinator.CommitCustomers:input_type -> sketchmon.peer.v2.CustomersRequest
-	1,  // 57: sketchmon.peer.v2.Coordinator.ConfigureAlerts:input_type -> sketchmon.peer.v2.JSON
-	1,  // 58: sketchmon.peer.v2.Coordinator.ListFirings:input_type -> sketchmon.peer.v2.JSON
-	18, // 59: sketchmon.peer.v2.Coordinator.ReadBlob:input_type -> sketchmon.peer.v2.BlobName
-	19, // 60: sketchmon.peer.v2.Coordinator.WriteBlob:input_type -> sketchmon.peer.v2.Blob
-	27, // 61: sketchmon.peer.v2.Coordinator.SubmitSummary:input_type -> sketchmon.peer.v2.ForwardedSummary
-	42, // 62: sketchmon.peer.v2.Coordinator.SubmitRows:input_type -> sketchmon.peer.v2.ForwardedRows
-	52, // 63: sketchmon.peer.v2.Coordinator.ListDatabases:input_type -> google.protobuf.Empty
-	52, // 64: sketchmon.peer.v2.Coordinator.ExplainFleet:input_type -> google.protobuf.Empty
-	20, // 65: sketchmon.peer.v2.Coordinator.ExplainEdge:input_type -> sketchmon.peer.v2.EdgeDirection
-	1,  // 66: sketchmon.peer.v2.Coordinator.CompareContract:input_type -> sketchmon.peer.v2.JSON
-	1,  // 67: sketchmon.peer.v2.Coordinator.ReadProposedStatistics:input_type -> sketchmon.peer.v2.JSON
-	21, // 68: sketchmon.peer.v2.Coordinator.ExchangeStatistics:input_type -> sketchmon.peer.v2.ShardStatistics
-	31, // 69: sketchmon.peer.v2.Coordinator.QueryShard:input_type -> sketchmon.peer.v2.QueryRequest
-	31, // 70: sketchmon.peer.v2.Coordinator.ExportRows:input_type -> sketchmon.peer.v2.QueryRequest
-	32, // 71: sketchmon.peer.v2.Coordinator.DrawSamples:input_type -> sketchmon.peer.v2.DrawRequest
-	23, // 72: sketchmon.peer.v2.Coordinator.ReadUnknownHosts:input_type -> sketchmon.peer.v2.Sender
-	35, // 73: sketchmon.peer.v2.Coordinator.WaitForEpoch:input_type -> sketchmon.peer.v2.Epoch
-	36, // 74: sketchmon.peer.v2.Coordinator.ReadRevisions:input_type -> sketchmon.peer.v2.EpochRange
-	1,  // 75: sketchmon.peer.v2.Coordinator.ReadLateArrivals:input_type -> sketchmon.peer.v2.JSON
-	1,  // 76: sketchmon.peer.v2.Coordinator.ReadSummaryEpochs:input_type -> sketchmon.peer.v2.JSON
-	28, // 77: sketchmon.peer.v2.Coordinator.ReadStoredLoads:input_type -> sketchmon.peer.v2.StoredLoadsRequest
-	1,  // 78: sketchmon.peer.v2.Coordinator.ReadLastLoads:input_type -> sketchmon.peer.v2.JSON
-	36, // 79: sketchmon.peer.v2.Coordinator.ReadRegionLoads:input_type -> sketchmon.peer.v2.EpochRange
-	37, // 80: sketchmon.peer.v2.Coordinator.ReadEdgeLoads:input_type -> sketchmon.peer.v2.RegionEpoch
-	2,  // 81: sketchmon.peer.v2.Coordinator.ReportStatus:output_type -> sketchmon.peer.v2.Report
-	40, // 82: sketchmon.peer.v2.Coordinator.PollStanding:output_type -> sketchmon.peer.v2.StandingBatch
-	40, // 83: sketchmon.peer.v2.Coordinator.ForwardStandingPoll:output_type -> sketchmon.peer.v2.StandingBatch
-	5,  // 84: sketchmon.peer.v2.Coordinator.ReadCatalogVersion:output_type -> sketchmon.peer.v2.CatalogVersion
-	52, // 85: sketchmon.peer.v2.Coordinator.WaitForCatalog:output_type -> google.protobuf.Empty
-	1,  // 86: sketchmon.peer.v2.Coordinator.ReadChanges:output_type -> sketchmon.peer.v2.JSON
-	13, // 87: sketchmon.peer.v2.Coordinator.ReadCustomerMap:output_type -> sketchmon.peer.v2.CustomerMap
-	35, // 88: sketchmon.peer.v2.Coordinator.ConfirmCatalog:output_type -> sketchmon.peer.v2.Epoch
-	26, // 89: sketchmon.peer.v2.Coordinator.ConfirmFences:output_type -> sketchmon.peer.v2.EdgeSpans
-	26, // 90: sketchmon.peer.v2.Coordinator.ReadEnrollments:output_type -> sketchmon.peer.v2.EdgeSpans
-	6,  // 91: sketchmon.peer.v2.Coordinator.DescribeMember:output_type -> sketchmon.peer.v2.MemberState
-	7,  // 92: sketchmon.peer.v2.Coordinator.SurveyMembers:output_type -> sketchmon.peer.v2.MemberStates
-	6,  // 93: sketchmon.peer.v2.Coordinator.SealShard:output_type -> sketchmon.peer.v2.MemberState
-	52, // 94: sketchmon.peer.v2.Coordinator.AdoptCatalog:output_type -> google.protobuf.Empty
-	11, // 95: sketchmon.peer.v2.Coordinator.CommitActivation:output_type -> sketchmon.peer.v2.ActivationReply
-	52, // 96: sketchmon.peer.v2.Coordinator.RegisterShard:output_type -> google.protobuf.Empty
-	1,  // 97: sketchmon.peer.v2.Coordinator.CommitEnrollment:output_type -> sketchmon.peer.v2.JSON
-	1,  // 98: sketchmon.peer.v2.Coordinator.CommitUpdate:output_type -> sketchmon.peer.v2.JSON
-	52, // 99: sketchmon.peer.v2.Coordinator.CommitConfirmation:output_type -> google.protobuf.Empty
-	52, // 100: sketchmon.peer.v2.Coordinator.CommitRemoval:output_type -> google.protobuf.Empty
-	52, // 101: sketchmon.peer.v2.Coordinator.CommitDates:output_type -> google.protobuf.Empty
-	1,  // 102: sketchmon.peer.v2.Coordinator.CommitJoinToken:output_type -> sketchmon.peer.v2.JSON
-	1,  // 103: sketchmon.peer.v2.Coordinator.CommitJoinTokenRevocation:output_type -> sketchmon.peer.v2.JSON
-	1,  // 104: sketchmon.peer.v2.Coordinator.CommitJoinTokenLeak:output_type -> sketchmon.peer.v2.JSON
-	52, // 105: sketchmon.peer.v2.Coordinator.CommitRelays:output_type -> google.protobuf.Empty
-	1,  // 106: sketchmon.peer.v2.Coordinator.CommitJoin:output_type -> sketchmon.peer.v2.JSON
-	52, // 107: sketchmon.peer.v2.Coordinator.CommitDepartures:output_type -> google.protobuf.Empty
-	52, // 108: sketchmon.peer.v2.Coordinator.CommitDelayedEnds:output_type -> google.protobuf.Empty
-	1,  // 109: sketchmon.peer.v2.Coordinator.CommitMove:output_type -> sketchmon.peer.v2.JSON
-	35, // 110: sketchmon.peer.v2.Coordinator.CommitContract:output_type -> sketchmon.peer.v2.Epoch
-	1,  // 111: sketchmon.peer.v2.Coordinator.CommitCustomers:output_type -> sketchmon.peer.v2.JSON
-	52, // 112: sketchmon.peer.v2.Coordinator.ConfigureAlerts:output_type -> google.protobuf.Empty
-	1,  // 113: sketchmon.peer.v2.Coordinator.ListFirings:output_type -> sketchmon.peer.v2.JSON
-	19, // 114: sketchmon.peer.v2.Coordinator.ReadBlob:output_type -> sketchmon.peer.v2.Blob
-	52, // 115: sketchmon.peer.v2.Coordinator.WriteBlob:output_type -> google.protobuf.Empty
-	30, // 116: sketchmon.peer.v2.Coordinator.SubmitSummary:output_type -> sketchmon.peer.v2.SummaryOutcome
-	53, // 117: sketchmon.peer.v2.Coordinator.SubmitRows:output_type -> sketchmon.row.v1.SubmitResponse
-	1,  // 118: sketchmon.peer.v2.Coordinator.ListDatabases:output_type -> sketchmon.peer.v2.JSON
-	1,  // 119: sketchmon.peer.v2.Coordinator.ExplainFleet:output_type -> sketchmon.peer.v2.JSON
-	1,  // 120: sketchmon.peer.v2.Coordinator.ExplainEdge:output_type -> sketchmon.peer.v2.JSON
-	1,  // 121: sketchmon.peer.v2.Coordinator.CompareContract:output_type -> sketchmon.peer.v2.JSON
-	21, // 122: sketchmon.peer.v2.Coordinator.ReadProposedStatistics:output_type -> sketchmon.peer.v2.ShardStatistics
-	22, // 123: sketchmon.peer.v2.Coordinator.ExchangeStatistics:output_type -> sketchmon.peer.v2.FleetSolution
-	34, // 124: sketchmon.peer.v2.Coordinator.QueryShard:output_type -> sketchmon.peer.v2.QueryReply
-	41, // 125: sketchmon.peer.v2.Coordinator.ExportRows:output_type -> sketchmon.peer.v2.ExportReply
-	33, // 126: sketchmon.peer.v2.Coordinator.DrawSamples:output_type -> sketchmon.peer.v2.DrawResponse
-	34, // 127: sketchmon.peer.v2.Coordinator.ReadUnknownHosts:output_type -> sketchmon.peer.v2.QueryReply
-	52, // 128: sketchmon.peer.v2.Coordinator.WaitForEpoch:output_type -> google.protobuf.Empty
-	1,  // 129: sketchmon.peer.v2.Coordinator.ReadRevisions:output_type -> sketchmon.peer.v2.JSON
-	1,  // 130: sketchmon.peer.v2.Coordinator.ReadLateArrivals:output_type -> sketchmon.peer.v2.JSON
-	1,  // 131: sketchmon.peer.v2.Coordinator.ReadSummaryEpochs:output_type -> sketchmon.peer.v2.JSON
-	29, // 132: sketchmon.peer.v2.Coordinator.ReadStoredLoads:output_type -> sketchmon.peer.v2.StoredLoads
-	1,  // 133: sketchmon.peer.v2.Coordinator.ReadLastLoads:output_type -> sketchmon.peer.v2.JSON
-	1,  // 134: sketchmon.peer.v2.Coordinator.ReadRegionLoads:output_type -> sketchmon.peer.v2.JSON
-	1,  // 135: sketchmon.peer.v2.Coordinator.ReadEdgeLoads:output_type -> sketchmon.peer.v2.JSON
-	81, // [81:136] is the sub-list for method output_type
-	26, // [26:81] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	25, // [25:26] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	37, // 8: sketchmon.peer.v2.ActivationReply.unconfirmed_epoch:type_name -> sketchmon.peer.v2.Epoch
+	15, // 9: sketchmon.peer.v2.LabelSets.sets:type_name -> sketchmon.peer.v2.LabelSet
+	46, // 10: sketchmon.peer.v2.LabelSet.labels:type_name -> sketchmon.peer.v2.LabelSet.LabelsEntry
+	1,  // 11: sketchmon.peer.v2.ChangeRequest.value:type_name -> sketchmon.peer.v2.JSON
+	18, // 12: sketchmon.peer.v2.RelayChange.added:type_name -> sketchmon.peer.v2.Relay
+	25, // 13: sketchmon.peer.v2.EdgesRequest.sender:type_name -> sketchmon.peer.v2.Sender
+	27, // 14: sketchmon.peer.v2.EdgeSpans.spans:type_name -> sketchmon.peer.v2.EdgeSpan
+	25, // 15: sketchmon.peer.v2.ForwardedSummary.sender:type_name -> sketchmon.peer.v2.Sender
+	25, // 16: sketchmon.peer.v2.QueryRequest.sender:type_name -> sketchmon.peer.v2.Sender
+	48, // 17: sketchmon.peer.v2.QueryRequest.query:type_name -> sketchmon.query.v1.ShardRequest
+	25, // 18: sketchmon.peer.v2.DrawRequest.sender:type_name -> sketchmon.peer.v2.Sender
+	25, // 19: sketchmon.peer.v2.QueryReply.sender:type_name -> sketchmon.peer.v2.Sender
+	49, // 20: sketchmon.peer.v2.QueryReply.reply:type_name -> sketchmon.query.v1.ShardReply
+	50, // 21: sketchmon.peer.v2.StandingPoll.queries:type_name -> sketchmon.query.v1.StandingQueries
+	40, // 22: sketchmon.peer.v2.ForwardedStandingPoll.poll:type_name -> sketchmon.peer.v2.StandingPoll
+	51, // 23: sketchmon.peer.v2.StandingBatch.reports:type_name -> sketchmon.query.v1.StandingReport
+	25, // 24: sketchmon.peer.v2.ExportReply.sender:type_name -> sketchmon.peer.v2.Sender
+	52, // 25: sketchmon.peer.v2.ExportReply.page:type_name -> sketchmon.row.v1.ExportPage
+	53, // 26: sketchmon.peer.v2.ForwardedRows.blocks:type_name -> sketchmon.row.v1.Block
+	54, // 27: sketchmon.peer.v2.hedge_delay_ms:extendee -> google.protobuf.MethodOptions
+	55, // 28: sketchmon.peer.v2.Coordinator.ReportStatus:input_type -> google.protobuf.Empty
+	40, // 29: sketchmon.peer.v2.Coordinator.PollStanding:input_type -> sketchmon.peer.v2.StandingPoll
+	41, // 30: sketchmon.peer.v2.Coordinator.ForwardStandingPoll:input_type -> sketchmon.peer.v2.ForwardedStandingPoll
+	55, // 31: sketchmon.peer.v2.Coordinator.ReadCatalogVersion:input_type -> google.protobuf.Empty
+	5,  // 32: sketchmon.peer.v2.Coordinator.WaitForCatalog:input_type -> sketchmon.peer.v2.CatalogVersion
+	5,  // 33: sketchmon.peer.v2.Coordinator.ReadChanges:input_type -> sketchmon.peer.v2.CatalogVersion
+	12, // 34: sketchmon.peer.v2.Coordinator.ReadCustomerMap:input_type -> sketchmon.peer.v2.CustomerMapRequest
+	25, // 35: sketchmon.peer.v2.Coordinator.ConfirmCatalog:input_type -> sketchmon.peer.v2.Sender
+	26, // 36: sketchmon.peer.v2.Coordinator.ConfirmFences:input_type -> sketchmon.peer.v2.EdgesRequest
+	26, // 37: sketchmon.peer.v2.Coordinator.ReadEnrollments:input_type -> sketchmon.peer.v2.EdgesRequest
+	55, // 38: sketchmon.peer.v2.Coordinator.DescribeMember:input_type -> google.protobuf.Empty
+	8,  // 39: sketchmon.peer.v2.Coordinator.SurveyMembers:input_type -> sketchmon.peer.v2.Addresses
+	9,  // 40: sketchmon.peer.v2.Coordinator.SealShard:input_type -> sketchmon.peer.v2.Seal
+	10, // 41: sketchmon.peer.v2.Coordinator.AdoptCatalog:input_type -> sketchmon.peer.v2.Adoption
+	1,  // 42: sketchmon.peer.v2.Coordinator.CommitActivation:input_type -> sketchmon.peer.v2.JSON
+	1,  // 43: sketchmon.peer.v2.Coordinator.RegisterShard:input_type -> sketchmon.peer.v2.JSON
+	16, // 44: sketchmon.peer.v2.Coordinator.CommitEnrollment:input_type -> sketchmon.peer.v2.ChangeRequest
+	16, // 45: sketchmon.peer.v2.Coordinator.CommitUpdate:input_type -> sketchmon.peer.v2.ChangeRequest
+	16, // 46: sketchmon.peer.v2.Coordinator.CommitConfirmation:input_type -> sketchmon.peer.v2.ChangeRequest
+	16, // 47: sketchmon.peer.v2.Coordinator.CommitRemoval:input_type -> sketchmon.peer.v2.ChangeRequest
+	16, // 48: sketchmon.peer.v2.Coordinator.CommitDates:input_type -> sketchmon.peer.v2.ChangeRequest
+	1,  // 49: sketchmon.peer.v2.Coordinator.CommitJoinToken:input_type -> sketchmon.peer.v2.JSON
+	1,  // 50: sketchmon.peer.v2.Coordinator.CommitJoinTokenRevocation:input_type -> sketchmon.peer.v2.JSON
+	1,  // 51: sketchmon.peer.v2.Coordinator.CommitJoinTokenLeak:input_type -> sketchmon.peer.v2.JSON
+	17, // 52: sketchmon.peer.v2.Coordinator.CommitRelays:input_type -> sketchmon.peer.v2.RelayChange
+	1,  // 53: sketchmon.peer.v2.Coordinator.CommitJoin:input_type -> sketchmon.peer.v2.JSON
+	1,  // 54: sketchmon.peer.v2.Coordinator.CommitDepartures:input_type -> sketchmon.peer.v2.JSON
+	1,  // 55: sketchmon.peer.v2.Coordinator.CommitDelayedEnds:input_type -> sketchmon.peer.v2.JSON
+	14, // 56: sketchmon.peer.v2.Coordinator.CommitLabels:input_type -> sketchmon.peer.v2.LabelSets
+	16, // 57: sketchmon.peer.v2.Coordinator.CommitMove:input_type -> sketchmon.peer.v2.ChangeRequest
+	16, // 58: sketchmon.peer.v2.Coordinator.CommitContract:input_type -> sketchmon.peer.v2.ChangeRequest
+	19, // 59: sketchmon.peer.v2.Coordinator.CommitCustomers:input_type -> sketchmon.peer.v2.CustomersRequest
+	1,  // 60: sketchmon.peer.v2.Coordinator.ConfigureAlerts:input_type -> sketchmon.peer.v2.JSON
+	1,  // 61: sketchmon.peer.v2.Coordinator.ListFirings:input_type -> sketchmon.peer.v2.JSON
+	20, // 62: sketchmon.peer.v2.Coordinator.ReadBlob:input_type -> sketchmon.peer.v2.BlobName
+	21, // 63: sketchmon.peer.v2.Coordinator.WriteBlob:input_type -> sketchmon.peer.v2.Blob
+	29, // 64: sketchmon.peer.v2.Coordinator.SubmitSummary:input_type -> sketchmon.peer.v2.ForwardedSummary
+	44, // 65: sketchmon.peer.v2.Coordinator.SubmitRows:input_type -> sketchmon.peer.v2.ForwardedRows
+	55, // 66: sketchmon.peer.v2.Coordinator.ListDatabases:input_type -> google.protobuf.Empty
+	55, // 67: sketchmon.peer.v2.Coordinator.ExplainFleet:input_type -> google.protobuf.Empty
+	22, // 68: sketchmon.peer.v2.Coordinator.ExplainEdge:input_type -> sketchmon.peer.v2.EdgeDirection
+	1,  // 69: sketchmon.peer.v2.Coordinator.CompareContract:input_type -> sketchmon.peer.v2.JSON
+	1,  // 70: sketchmon.peer.v2.Coordinator.ReadProposedStatistics:input_type -> sketchmon.peer.v2.JSON
+	23, // 71: sketchmon.peer.v2.Coordinator.ExchangeStatistics:input_type -> sketchmon.peer.v2.ShardStatistics
+	33, // 72: sketchmon.peer.v2.Coordinator.QueryShard:input_type -> sketchmon.peer.v2.QueryRequest
+	33, // 73: sketchmon.peer.v2.Coordinator.ExportRows:input_type -> sketchmon.peer.v2.QueryRequest
+	34, // 74: sketchmon.peer.v2.Coordinator.DrawSamples:input_type -> sketchmon.peer.v2.DrawRequest
+	25, // 75: sketchmon.peer.v2.Coordinator.ReadUnknownHosts:input_type -> sketchmon.peer.v2.Sender
+	37, // 76: sketchmon.peer.v2.Coordinator.WaitForEpoch:input_type -> sketchmon.peer.v2.Epoch
+	38, // 77: sketchmon.peer.v2.Coordinator.ReadRevisions:input_type -> sketchmon.peer.v2.EpochRange
+	1,  // 78: sketchmon.peer.v2.Coordinator.ReadLateArrivals:input_type -> sketchmon.peer.v2.JSON
+	1,  // 79: sketchmon.peer.v2.Coordinator.ReadSummaryEpochs:input_type -> sketchmon.peer.v2.JSON
+	30, // 80: sketchmon.peer.v2.Coordinator.ReadStoredLoads:input_type -> sketchmon.peer.v2.StoredLoadsRequest
+	1,  // 81: sketchmon.peer.v2.Coordinator.ReadLastLoads:input_type -> sketchmon.peer.v2.JSON
+	38, // 82: sketchmon.peer.v2.Coordinator.ReadRegionLoads:input_type -> sketchmon.peer.v2.EpochRange
+	39, // 83: sketchmon.peer.v2.Coordinator.ReadEdgeLoads:input_type -> sketchmon.peer.v2.RegionEpoch
+	2,  // 84: sketchmon.peer.v2.Coordinator.ReportStatus:output_type -> sketchmon.peer.v2.Report
+	42, // 85: sketchmon.peer.v2.Coordinator.PollStanding:output_type -> sketchmon.peer.v2.StandingBatch
+	42, // 86: sketchmon.peer.v2.Coordinator.ForwardStandingPoll:output_type -> sketchmon.peer.v2.StandingBatch
+	5,  // 87: sketchmon.peer.v2.Coordinator.ReadCatalogVersion:output_type -> sketchmon.peer.v2.CatalogVersion
+	55, // 88: sketchmon.peer.v2.Coordinator.WaitForCatalog:output_type -> google.protobuf.Empty
+	1,  // 89: sketchmon.peer.v2.Coordinator.ReadChanges:output_type -> sketchmon.peer.v2.JSON
+	13, // 90: sketchmon.peer.v2.Coordinator.ReadCustomerMap:output_type -> sketchmon.peer.v2.CustomerMap
+	37, // 91: sketchmon.peer.v2.Coordinator.ConfirmCatalog:output_type -> sketchmon.peer.v2.Epoch
+	28, // 92: sketchmon.peer.v2.Coordinator.ConfirmFences:output_type -> sketchmon.peer.v2.EdgeSpans
+	28, // 93: sketchmon.peer.v2.Coordinator.ReadEnrollments:output_type -> sketchmon.peer.v2.EdgeSpans
+	6,  // 94: sketchmon.peer.v2.Coordinator.DescribeMember:output_type -> sketchmon.peer.v2.MemberState
+	7,  // 95: sketchmon.peer.v2.Coordinator.SurveyMembers:output_type -> sketchmon.peer.v2.MemberStates
+	6,  // 96: sketchmon.peer.v2.Coordinator.SealShard:output_type -> sketchmon.peer.v2.MemberState
+	55, // 97: sketchmon.peer.v2.Coordinator.AdoptCatalog:output_type -> google.protobuf.Empty
+	11, // 98: sketchmon.peer.v2.Coordinator.CommitActivation:output_type -> sketchmon.peer.v2.ActivationReply
+	55, // 99: sketchmon.peer.v2.Coordinator.RegisterShard:output_type -> google.protobuf.Empty
+	1,  // 100: sketchmon.peer.v2.Coordinator.CommitEnrollment:output_type -> sketchmon.peer.v2.JSON
+	1,  // 101: sketchmon.peer.v2.Coordinator.CommitUpdate:output_type -> sketchmon.peer.v2.JSON
+	55, // 102: sketchmon.peer.v2.Coordinator.CommitConfirmation:output_type -> google.protobuf.Empty
+	55, // 103: sketchmon.peer.v2.Coordinator.CommitRemoval:output_type -> google.protobuf.Empty
+	55, // 104: sketchmon.peer.v2.Coordinator.CommitDates:output_type -> google.protobuf.Empty
+	1,  // 105: sketchmon.peer.v2.Coordinator.CommitJoinToken:output_type -> sketchmon.peer.v2.JSON
+	1,  // 106: sketchmon.peer.v2.Coordinator.CommitJoinTokenRevocation:output_type -> sketchmon.peer.v2.JSON
+	1,  // 107: sketchmon.peer.v2.Coordinator.CommitJoinTokenLeak:output_type -> sketchmon.peer.v2.JSON
+	55, // 108: sketchmon.peer.v2.Coordinator.CommitRelays:output_type -> google.protobuf.Empty
+	1,  // 109: sketchmon.peer.v2.Coordinator.CommitJoin:output_type -> sketchmon.peer.v2.JSON
+	55, // 110: sketchmon.peer.v2.Coordinator.CommitDepartures:output_type -> google.protobuf.Empty
+	55, // 111: sketchmon.peer.v2.Coordinator.CommitDelayedEnds:output_type -> google.protobuf.Empty
+	14, // 112: sketchmon.peer.v2.Coordinator.CommitLabels:output_type -> sketchmon.peer.v2.LabelSets
+	1,  // 113: sketchmon.peer.v2.Coordinator.CommitMove:output_type -> sketchmon.peer.v2.JSON
+	37, // 114: sketchmon.peer.v2.Coordinator.CommitContract:output_type -> sketchmon.peer.v2.Epoch
+	1,  // 115: sketchmon.peer.v2.Coordinator.CommitCustomers:output_type -> sketchmon.peer.v2.JSON
+	55, // 116: sketchmon.peer.v2.Coordinator.ConfigureAlerts:output_type -> google.protobuf.Empty
+	1,  // 117: sketchmon.peer.v2.Coordinator.ListFirings:output_type -> sketchmon.peer.v2.JSON
+	21, // 118: sketchmon.peer.v2.Coordinator.ReadBlob:output_type -> sketchmon.peer.v2.Blob
+	55, // 119: sketchmon.peer.v2.Coordinator.WriteBlob:output_type -> google.protobuf.Empty
+	32, // 120: sketchmon.peer.v2.Coordinator.SubmitSummary:output_type -> sketchmon.peer.v2.SummaryOutcome
+	56, // 121: sketchmon.peer.v2.Coordinator.SubmitRows:output_type -> sketchmon.row.v1.SubmitResponse
+	1,  // 122: sketchmon.peer.v2.Coordinator.ListDatabases:output_type -> sketchmon.peer.v2.JSON
+	1,  // 123: sketchmon.peer.v2.Coordinator.ExplainFleet:output_type -> sketchmon.peer.v2.JSON
+	1,  // 124: sketchmon.peer.v2.Coordinator.ExplainEdge:output_type -> sketchmon.peer.v2.JSON
+	1,  // 125: sketchmon.peer.v2.Coordinator.CompareContract:output_type -> sketchmon.peer.v2.JSON
+	23, // 126: sketchmon.peer.v2.Coordinator.ReadProposedStatistics:output_type -> sketchmon.peer.v2.ShardStatistics
+	24, // 127: sketchmon.peer.v2.Coordinator.ExchangeStatistics:output_type -> sketchmon.peer.v2.FleetSolution
+	36, // 128: sketchmon.peer.v2.Coordinator.QueryShard:output_type -> sketchmon.peer.v2.QueryReply
+	43, // 129: sketchmon.peer.v2.Coordinator.ExportRows:output_type -> sketchmon.peer.v2.ExportReply
+	35, // 130: sketchmon.peer.v2.Coordinator.DrawSamples:output_type -> sketchmon.peer.v2.DrawResponse
+	36, // 131: sketchmon.peer.v2.Coordinator.ReadUnknownHosts:output_type -> sketchmon.peer.v2.QueryReply
+	55, // 132: sketchmon.peer.v2.Coordinator.WaitForEpoch:output_type -> google.protobuf.Empty
+	1,  // 133: sketchmon.peer.v2.Coordinator.ReadRevisions:output_type -> sketchmon.peer.v2.JSON
+	1,  // 134: sketchmon.peer.v2.Coordinator.ReadLateArrivals:output_type -> sketchmon.peer.v2.JSON
+	1,  // 135: sketchmon.peer.v2.Coordinator.ReadSummaryEpochs:output_type -> sketchmon.peer.v2.JSON
+	31, // 136: sketchmon.peer.v2.Coordinator.ReadStoredLoads:output_type -> sketchmon.peer.v2.StoredLoads
+	1,  // 137: sketchmon.peer.v2.Coordinator.ReadLastLoads:output_type -> sketchmon.peer.v2.JSON
+	1,  // 138: sketchmon.peer.v2.Coordinator.ReadRegionLoads:output_type -> sketchmon.peer.v2.JSON
+	1,  // 139: sketchmon.peer.v2.Coordinator.ReadEdgeLoads:output_type -> sketchmon.peer.v2.JSON
+	84, // [84:140] is the sub-list for method output_type
+	28, // [28:84] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	27, // [27:28] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_peerpb_peer_proto_init() }
@@ -3410,14 +3561,14 @@ func file_peerpb_peer_proto_init() {
 		return
 	}
 	file_peerpb_peer_proto_msgTypes[12].OneofWrappers = []any{}
-	file_peerpb_peer_proto_msgTypes[17].OneofWrappers = []any{}
+	file_peerpb_peer_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peerpb_peer_proto_rawDesc), len(file_peerpb_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   44,
+			NumMessages:   47,
 			NumExtensions: 1,
 			NumServices:   1,
 		},

@@ -49,6 +49,7 @@ const (
 	Coordinator_CommitJoin_FullMethodName                = "/sketchmon.peer.v2.Coordinator/CommitJoin"
 	Coordinator_CommitDepartures_FullMethodName          = "/sketchmon.peer.v2.Coordinator/CommitDepartures"
 	Coordinator_CommitDelayedEnds_FullMethodName         = "/sketchmon.peer.v2.Coordinator/CommitDelayedEnds"
+	Coordinator_CommitLabels_FullMethodName              = "/sketchmon.peer.v2.Coordinator/CommitLabels"
 	Coordinator_CommitMove_FullMethodName                = "/sketchmon.peer.v2.Coordinator/CommitMove"
 	Coordinator_CommitContract_FullMethodName            = "/sketchmon.peer.v2.Coordinator/CommitContract"
 	Coordinator_CommitCustomers_FullMethodName           = "/sketchmon.peer.v2.Coordinator/CommitCustomers"
@@ -141,6 +142,8 @@ type CoordinatorClient interface {
 	CommitDepartures(ctx context.Context, in *JSON, opts ...grpc.CallOption) (*emptypb.Empty, error)
 	// CommitDelayedEnds takes a catalog.DelayedEnds. It needs feature version 3.
 	CommitDelayedEnds(ctx context.Context, in *JSON, opts ...grpc.CallOption) (*emptypb.Empty, error)
+	// CommitLabels merges each set into the labels of its target, and returns those. It needs feature version 4.
+	CommitLabels(ctx context.Context, in *LabelSets, opts ...grpc.CallOption) (*LabelSets, error)
 	// CommitMove takes an api.RegionMove, and returns []api.Region.
 	CommitMove(ctx context.Context, in *ChangeRequest, opts ...grpc.CallOption) (*JSON, error)
 	// CommitContract takes a contract.Contract, and returns its first epoch.
@@ -483,6 +486,16 @@ func (c *coordinatorClient) CommitDelayedEnds(ctx context.Context, in *JSON, opt
 	return out, nil
 }
 
+func (c *coordinatorClient) CommitLabels(ctx context.Context, in *LabelSets, opts ...grpc.CallOption) (*LabelSets, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(LabelSets)
+	err := c.cc.Invoke(ctx, Coordinator_CommitLabels_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *coordinatorClient) CommitMove(ctx context.Context, in *ChangeRequest, opts ...grpc.CallOption) (*JSON, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(JSON)
@@ -816,6 +829,8 @@ type CoordinatorServer interface {
 	CommitDepartures(context.Context, *JSON) (*emptypb.Empty, error)
 	// CommitDelayedEnds takes a catalog.DelayedEnds. It needs feature version 3.
 	CommitDelayedEnds(context.Context, *JSON) (*emptypb.Empty, error)
+	// CommitLabels merges each set into the labels of its target, and returns those. It needs feature version 4.
+	CommitLabels(context.Context, *LabelSets) (*LabelSets, error)
 	// CommitMove takes an api.RegionMove, and returns []api.Region.
 	CommitMove(context.Context, *ChangeRequest) (*JSON, error)
 	// CommitContract takes a contract.Contract, and returns its first epoch.
@@ -961,6 +976,9 @@ func (UnimplementedCoordinatorServer) CommitDepartures(context.Context, *JSON) (
 }
 func (UnimplementedCoordinatorServer) CommitDelayedEnds(context.Context, *JSON) (*emptypb.Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method CommitDelayedEnds not implemented")
+}
+func (UnimplementedCoordinatorServer) CommitLabels(context.Context, *LabelSets) (*LabelSets, error) {
+	return nil, status.Error(codes.Unimplemented, "method CommitLabels not implemented")
 }
 func (UnimplementedCoordinatorServer) CommitMove(context.Context, *ChangeRequest) (*JSON, error) {
 	return nil, status.Error(codes.Unimplemented, "method CommitMove not implemented")
@@ -1564,6 +1582,24 @@ func _Coordinator_CommitDelayedEnds_Handler(srv interface{}, ctx context.Context
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(CoordinatorServer).CommitDelayedEnds(ctx, req.(*JSON))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Coordinator_CommitLabels_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(LabelSets)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CoordinatorServer).CommitLabels(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Coordinator_CommitLabels_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CoordinatorServer).CommitLabels(ctx, req.(*LabelSets))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -2172,6 +2208,10 @@ var Coordinator_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "CommitDelayedEnds",
 			Handler:    _Coordinator_CommitDelayedEnds_Handler,
+		},
+		{
+			MethodName: "CommitLabels",
+			Handler:    _Coordinator_CommitLabels_Handler,
 		},
 		{
 			MethodName: "CommitMove",

@@ -43,6 +43,8 @@ type ShardRequest struct {
 	Derivation    *Derivation `protobuf:"bytes,50,opt,name=derivation,proto3" json:"derivation,omitempty"`
 	RankingLimit  int64       `protobuf:"varint,80,opt,name=ranking_limit,json=rankingLimit,proto3" json:"ranking_limit,omitempty"`
 	// It needs feature version 4.
+	Subset *Subset `protobuf:"bytes,160,opt,name=subset,proto3" json:"subset,omitempty"`
+	// It needs feature version 4.
 	Rows          *RowQuery `protobuf:"bytes,140,opt,name=rows,proto3" json:"rows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -197,6 +199,13 @@ func (x *ShardRequest) GetRankingLimit() int64 {
 	return 0
 }
 
+func (x *ShardRequest) GetSubset() *Subset {
+	if x != nil {
+		return x.Subset
+	}
+	return nil
+}
+
 func (x *ShardRequest) GetRows() *RowQuery {
 	if x != nil {
 		return x.Rows
@@ -265,6 +274,99 @@ func (x *RowQuery) GetIsTotalOnly() bool {
 	return false
 }
 
+// Subset is aggregate.Subset, and the fields of query.ShardRequest that refer to its groups.
+type Subset struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Regions       string                 `protobuf:"bytes,1,opt,name=regions,proto3" json:"regions,omitempty"`
+	Interfaces    string                 `protobuf:"bytes,2,opt,name=interfaces,proto3" json:"interfaces,omitempty"`
+	Labels        string                 `protobuf:"bytes,3,opt,name=labels,proto3" json:"labels,omitempty"`
+	Grouping      string                 `protobuf:"bytes,4,opt,name=grouping,proto3" json:"grouping,omitempty"`
+	KeyGroups     []string               `protobuf:"bytes,5,rep,name=key_groups,json=keyGroups,proto3" json:"key_groups,omitempty"`
+	GroupLimit    int64                  `protobuf:"varint,6,opt,name=group_limit,json=groupLimit,proto3" json:"group_limit,omitempty"`
+	IsTotal       bool                   `protobuf:"varint,7,opt,name=is_total,json=isTotal,proto3" json:"is_total,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Subset) Reset() {
+	*x = Subset{}
+	mi := &file_querypb_query_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Subset) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Subset) ProtoMessage() {}
+
+func (x *Subset) ProtoReflect() protoreflect.Message {
+	mi := &file_querypb_query_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Subset.ProtoReflect.Descriptor instead.
+func (*Subset) Descriptor() ([]byte, []int) {
+	return file_querypb_query_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Subset) GetRegions() string {
+	if x != nil {
+		return x.Regions
+	}
+	return ""
+}
+
+func (x *Subset) GetInterfaces() string {
+	if x != nil {
+		return x.Interfaces
+	}
+	return ""
+}
+
+func (x *Subset) GetLabels() string {
+	if x != nil {
+		return x.Labels
+	}
+	return ""
+}
+
+func (x *Subset) GetGrouping() string {
+	if x != nil {
+		return x.Grouping
+	}
+	return ""
+}
+
+func (x *Subset) GetKeyGroups() []string {
+	if x != nil {
+		return x.KeyGroups
+	}
+	return nil
+}
+
+func (x *Subset) GetGroupLimit() int64 {
+	if x != nil {
+		return x.GroupLimit
+	}
+	return 0
+}
+
+func (x *Subset) GetIsTotal() bool {
+	if x != nil {
+		return x.IsTotal
+	}
+	return false
+}
+
 // Derivation is query.Derivation.
 type Derivation struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
@@ -279,7 +381,7 @@ type Derivation struct {
 
 func (x *Derivation) Reset() {
 	*x = Derivation{}
-	mi := &file_querypb_query_proto_msgTypes[2]
+	mi := &file_querypb_query_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -291,7 +393,7 @@ func (x *Derivation) String() string {
 func (*Derivation) ProtoMessage() {}
 
 func (x *Derivation) ProtoReflect() protoreflect.Message {
-	mi := &file_querypb_query_proto_msgTypes[2]
+	mi := &file_querypb_query_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -304,7 +406,7 @@ func (x *Derivation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Derivation.ProtoReflect.Descriptor instead.
 func (*Derivation) Descriptor() ([]byte, []int) {
-	return file_querypb_query_proto_rawDescGZIP(), []int{2}
+	return file_querypb_query_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Derivation) GetDimension() uint32 {
@@ -354,7 +456,7 @@ type Condition struct {
 
 func (x *Condition) Reset() {
 	*x = Condition{}
-	mi := &file_querypb_query_proto_msgTypes[3]
+	mi := &file_querypb_query_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -366,7 +468,7 @@ func (x *Condition) String() string {
 func (*Condition) ProtoMessage() {}
 
 func (x *Condition) ProtoReflect() protoreflect.Message {
-	mi := &file_querypb_query_proto_msgTypes[3]
+	mi := &file_querypb_query_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -379,7 +481,7 @@ func (x *Condition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Condition.ProtoReflect.Descriptor instead.
 func (*Condition) Descriptor() ([]byte, []int) {
-	return file_querypb_query_proto_rawDescGZIP(), []int{3}
+	return file_querypb_query_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Condition) GetField() uint32 {
@@ -420,7 +522,7 @@ type Selection struct {
 
 func (x *Selection) Reset() {
 	*x = Selection{}
-	mi := &file_querypb_query_proto_msgTypes[4]
+	mi := &file_querypb_query_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -432,7 +534,7 @@ func (x *Selection) String() string {
 func (*Selection) ProtoMessage() {}
 
 func (x *Selection) ProtoReflect() protoreflect.Message {
-	mi := &file_querypb_query_proto_msgTypes[4]
+	mi := &file_querypb_query_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -445,7 +547,7 @@ func (x *Selection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Selection.ProtoReflect.Descriptor instead.
 func (*Selection) Descriptor() ([]byte, []int) {
-	return file_querypb_query_proto_rawDescGZIP(), []int{4}
+	return file_querypb_query_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Selection) GetHasGroup() bool {
@@ -535,6 +637,7 @@ type ShardReply struct {
 	RowTuples    map[uint32]*Tuple `protobuf:"bytes,30,rep,name=row_tuples,json=rowTuples,proto3" json:"row_tuples,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	UnknownHosts []*UnknownHost    `protobuf:"bytes,70,rep,name=unknown_hosts,json=unknownHosts,proto3" json:"unknown_hosts,omitempty"`
 	CutOff       float64           `protobuf:"fixed64,90,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
+	RowGroups    []string          `protobuf:"bytes,160,rep,name=row_groups,json=rowGroups,proto3" json:"row_groups,omitempty"`
 	RowTier      uint32            `protobuf:"varint,140,opt,name=row_tier,json=rowTier,proto3" json:"row_tier,omitempty"`
 	// Release 94e35a2e sends none.
 	PacketTotal float64 `protobuf:"fixed64,142,opt,name=packet_total,json=packetTotal,proto3" json:"packet_total,omitempty"`
@@ -547,7 +650,7 @@ type ShardReply struct {
 
 func (x *ShardReply) Reset() {
 	*x = ShardReply{}
-	mi := &file_querypb_query_proto_msgTypes[5]
+	mi := &file_querypb_query_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -559,7 +662,7 @@ func (x *ShardReply) String() string {
 func (*ShardReply) ProtoMessage() {}
 
 func (x *ShardReply) ProtoReflect() protoreflect.Message {
-	mi := &file_querypb_query_proto_msgTypes[5]
+	mi := &file_querypb_query_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -572,7 +675,7 @@ func (x *ShardReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReply.ProtoReflect.Descriptor instead.
 func (*ShardReply) Descriptor() ([]byte, []int) {
-	return file_querypb_query_proto_rawDescGZIP(), []int{5}
+	return file_querypb_query_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ShardReply) GetIsMismatched() bool {
@@ -743,6 +846,13 @@ func (x *ShardReply) GetCutOff() float64 {
 	return 0
 }
 
+func (x *ShardReply) GetRowGroups() []string {
+	if x != nil {
+		return x.RowGroups
+	}
+	return nil
+}
+
 func (x *ShardReply) GetRowTier() uint32 {
 	if x != nil {
 		return x.RowTier
@@ -784,7 +894,7 @@ type UnknownHost struct {
 
 func (x *UnknownHost) Reset() {
 	*x = UnknownHost{}
-	mi := &file_querypb_query_proto_msgTypes[6]
+	mi := &file_querypb_query_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -796,7 +906,7 @@ func (x *UnknownHost) String() string {
 func (*UnknownHost) ProtoMessage() {}
 
 func (x *UnknownHost) ProtoReflect() protoreflect.Message {
-	mi := &file_querypb_query_proto_msgTypes[6]
+	mi := &file_querypb_query_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -809,7 +919,7 @@ func (x *UnknownHost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnknownHost.ProtoReflect.Descriptor instead.
 func (*UnknownHost) Descriptor() ([]byte, []int) {
-	return file_querypb_query_proto_rawDescGZIP(), []int{6}
+	return file_querypb_query_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *UnknownHost) GetRegion() string {
@@ -852,7 +962,7 @@ type Tuple struct {
 
 func (x *Tuple) Reset() {
 	*x = Tuple{}
-	mi := &file_querypb_query_proto_msgTypes[7]
+	mi := &file_querypb_query_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -864,7 +974,7 @@ func (x *Tuple) String() string {
 func (*Tuple) ProtoMessage() {}
 
 func (x *Tuple) ProtoReflect() protoreflect.Message {
-	mi := &file_querypb_query_proto_msgTypes[7]
+	mi := &file_querypb_query_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -877,7 +987,7 @@ func (x *Tuple) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tuple.ProtoReflect.Descriptor instead.
 func (*Tuple) Descriptor() ([]byte, []int) {
-	return file_querypb_query_proto_rawDescGZIP(), []int{7}
+	return file_querypb_query_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Tuple) GetHigh() []uint64 {
@@ -917,7 +1027,7 @@ type GapRun struct {
 
 func (x *GapRun) Reset() {
 	*x = GapRun{}
-	mi := &file_querypb_query_proto_msgTypes[8]
+	mi := &file_querypb_query_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -929,7 +1039,7 @@ func (x *GapRun) String() string {
 func (*GapRun) ProtoMessage() {}
 
 func (x *GapRun) ProtoReflect() protoreflect.Message {
-	mi := &file_querypb_query_proto_msgTypes[8]
+	mi := &file_querypb_query_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -942,7 +1052,7 @@ func (x *GapRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GapRun.ProtoReflect.Descriptor instead.
 func (*GapRun) Descriptor() ([]byte, []int) {
-	return file_querypb_query_proto_rawDescGZIP(), []int{8}
+	return file_querypb_query_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GapRun) GetEdges() []string {
@@ -1021,7 +1131,7 @@ type ScopeRun struct {
 
 func (x *ScopeRun) Reset() {
 	*x = ScopeRun{}
-	mi := &file_querypb_query_proto_msgTypes[9]
+	mi := &file_querypb_query_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1033,7 +1143,7 @@ func (x *ScopeRun) String() string {
 func (*ScopeRun) ProtoMessage() {}
 
 func (x *ScopeRun) ProtoReflect() protoreflect.Message {
-	mi := &file_querypb_query_proto_msgTypes[9]
+	mi := &file_querypb_query_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1046,7 +1156,7 @@ func (x *ScopeRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScopeRun.ProtoReflect.Descriptor instead.
 func (*ScopeRun) Descriptor() ([]byte, []int) {
-	return file_querypb_query_proto_rawDescGZIP(), []int{9}
+	return file_querypb_query_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ScopeRun) GetRowCount() uint32 {
@@ -1179,7 +1289,7 @@ var File_querypb_query_proto protoreflect.FileDescriptor
 
 const file_querypb_query_proto_rawDesc = "" +
 	"\n" +
-	"\x13querypb/query.proto\x12\x12sketchmon.query.v1\x1a\x12querypb/pull.proto\"\xf6\x04\n" +
+	"\x13querypb/query.proto\x12\x12sketchmon.query.v1\x1a\x12querypb/pull.proto\"\xab\x05\n" +
 	"\fShardRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x03R\x05epoch\x12\x1f\n" +
 	"\vepoch_count\x18\x02 \x01(\x03R\n" +
@@ -1201,7 +1311,8 @@ const file_querypb_query_proto_rawDesc = "" +
 	"\n" +
 	"derivation\x182 \x01(\v2\x1e.sketchmon.query.v1.DerivationR\n" +
 	"derivation\x12#\n" +
-	"\rranking_limit\x18P \x01(\x03R\frankingLimit\x121\n" +
+	"\rranking_limit\x18P \x01(\x03R\frankingLimit\x123\n" +
+	"\x06subset\x18\xa0\x01 \x01(\v2\x1a.sketchmon.query.v1.SubsetR\x06subset\x121\n" +
 	"\x04rows\x18\x8c\x01 \x01(\v2\x1c.sketchmon.query.v1.RowQueryR\x04rows\"\x90\x01\n" +
 	"\bRowQuery\x12A\n" +
 	"\n" +
@@ -1209,7 +1320,19 @@ const file_querypb_query_proto_rawDesc = "" +
 	"conditions\x12\x1d\n" +
 	"\n" +
 	"cost_share\x18\x02 \x01(\x01R\tcostShare\x12\"\n" +
-	"\ris_total_only\x18\x03 \x01(\bR\visTotalOnly\"\xdd\x01\n" +
+	"\ris_total_only\x18\x03 \x01(\bR\visTotalOnly\"\xd1\x01\n" +
+	"\x06Subset\x12\x18\n" +
+	"\aregions\x18\x01 \x01(\tR\aregions\x12\x1e\n" +
+	"\n" +
+	"interfaces\x18\x02 \x01(\tR\n" +
+	"interfaces\x12\x16\n" +
+	"\x06labels\x18\x03 \x01(\tR\x06labels\x12\x1a\n" +
+	"\bgrouping\x18\x04 \x01(\tR\bgrouping\x12\x1d\n" +
+	"\n" +
+	"key_groups\x18\x05 \x03(\tR\tkeyGroups\x12\x1f\n" +
+	"\vgroup_limit\x18\x06 \x01(\x03R\n" +
+	"groupLimit\x12\x19\n" +
+	"\bis_total\x18\a \x01(\bR\aisTotal\"\xdd\x01\n" +
 	"\n" +
 	"Derivation\x12\x1c\n" +
 	"\tdimension\x18\x01 \x01(\rR\tdimension\x12=\n" +
@@ -1234,7 +1357,7 @@ const file_querypb_query_proto_rawDesc = "" +
 	"last_value\x18\x05 \x01(\x04R\tlastValue\x12'\n" +
 	"\x10is_row_per_group\x18\x06 \x01(\bR\risRowPerGroup\x12$\n" +
 	"\x0eipv4_host_bits\x18\a \x01(\rR\fipv4HostBits\x12$\n" +
-	"\x0eipv6_host_bits\x18\b \x01(\rR\fipv6HostBits\"\xd3\n" +
+	"\x0eipv6_host_bits\x18\b \x01(\rR\fipv6HostBits\"\xf3\n" +
 	"\n" +
 	"\n" +
 	"ShardReply\x12#\n" +
@@ -1267,7 +1390,9 @@ const file_querypb_query_proto_rawDesc = "" +
 	"\n" +
 	"row_tuples\x18\x1e \x03(\v2-.sketchmon.query.v1.ShardReply.RowTuplesEntryR\trowTuples\x12D\n" +
 	"\runknown_hosts\x18F \x03(\v2\x1f.sketchmon.query.v1.UnknownHostR\funknownHosts\x12\x17\n" +
-	"\acut_off\x18Z \x01(\x01R\x06cutOff\x12\x1a\n" +
+	"\acut_off\x18Z \x01(\x01R\x06cutOff\x12\x1e\n" +
+	"\n" +
+	"row_groups\x18\xa0\x01 \x03(\tR\trowGroups\x12\x1a\n" +
 	"\brow_tier\x18\x8c\x01 \x01(\rR\arowTier\x12\"\n" +
 	"\fpacket_total\x18\x8e\x01 \x01(\x01R\vpacketTotal\x12 \n" +
 	"\vomitted_key\x18\x8f\x01 \x01(\x01R\n" +
@@ -1334,41 +1459,43 @@ func file_querypb_query_proto_rawDescGZIP() []byte {
 	return file_querypb_query_proto_rawDescData
 }
 
-var file_querypb_query_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_querypb_query_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_querypb_query_proto_goTypes = []any{
 	(*ShardRequest)(nil),  // 0: sketchmon.query.v1.ShardRequest
 	(*RowQuery)(nil),      // 1: sketchmon.query.v1.RowQuery
-	(*Derivation)(nil),    // 2: sketchmon.query.v1.Derivation
-	(*Condition)(nil),     // 3: sketchmon.query.v1.Condition
-	(*Selection)(nil),     // 4: sketchmon.query.v1.Selection
-	(*ShardReply)(nil),    // 5: sketchmon.query.v1.ShardReply
-	(*UnknownHost)(nil),   // 6: sketchmon.query.v1.UnknownHost
-	(*Tuple)(nil),         // 7: sketchmon.query.v1.Tuple
-	(*GapRun)(nil),        // 8: sketchmon.query.v1.GapRun
-	(*ScopeRun)(nil),      // 9: sketchmon.query.v1.ScopeRun
-	nil,                   // 10: sketchmon.query.v1.ShardReply.RegionsEntry
-	nil,                   // 11: sketchmon.query.v1.ShardReply.RowTuplesEntry
-	(*PullCondition)(nil), // 12: sketchmon.query.v1.PullCondition
+	(*Subset)(nil),        // 2: sketchmon.query.v1.Subset
+	(*Derivation)(nil),    // 3: sketchmon.query.v1.Derivation
+	(*Condition)(nil),     // 4: sketchmon.query.v1.Condition
+	(*Selection)(nil),     // 5: sketchmon.query.v1.Selection
+	(*ShardReply)(nil),    // 6: sketchmon.query.v1.ShardReply
+	(*UnknownHost)(nil),   // 7: sketchmon.query.v1.UnknownHost
+	(*Tuple)(nil),         // 8: sketchmon.query.v1.Tuple
+	(*GapRun)(nil),        // 9: sketchmon.query.v1.GapRun
+	(*ScopeRun)(nil),      // 10: sketchmon.query.v1.ScopeRun
+	nil,                   // 11: sketchmon.query.v1.ShardReply.RegionsEntry
+	nil,                   // 12: sketchmon.query.v1.ShardReply.RowTuplesEntry
+	(*PullCondition)(nil), // 13: sketchmon.query.v1.PullCondition
 }
 var file_querypb_query_proto_depIdxs = []int32{
-	4,  // 0: sketchmon.query.v1.ShardRequest.selection:type_name -> sketchmon.query.v1.Selection
-	2,  // 1: sketchmon.query.v1.ShardRequest.derivation:type_name -> sketchmon.query.v1.Derivation
-	1,  // 2: sketchmon.query.v1.ShardRequest.rows:type_name -> sketchmon.query.v1.RowQuery
-	12, // 3: sketchmon.query.v1.RowQuery.conditions:type_name -> sketchmon.query.v1.PullCondition
-	3,  // 4: sketchmon.query.v1.Derivation.conditions:type_name -> sketchmon.query.v1.Condition
-	8,  // 5: sketchmon.query.v1.ShardReply.missing:type_name -> sketchmon.query.v1.GapRun
-	8,  // 6: sketchmon.query.v1.ShardReply.degraded:type_name -> sketchmon.query.v1.GapRun
-	9,  // 7: sketchmon.query.v1.ShardReply.row_scopes:type_name -> sketchmon.query.v1.ScopeRun
-	10, // 8: sketchmon.query.v1.ShardReply.regions:type_name -> sketchmon.query.v1.ShardReply.RegionsEntry
-	11, // 9: sketchmon.query.v1.ShardReply.row_tuples:type_name -> sketchmon.query.v1.ShardReply.RowTuplesEntry
-	6,  // 10: sketchmon.query.v1.ShardReply.unknown_hosts:type_name -> sketchmon.query.v1.UnknownHost
-	5,  // 11: sketchmon.query.v1.ShardReply.RegionsEntry.value:type_name -> sketchmon.query.v1.ShardReply
-	7,  // 12: sketchmon.query.v1.ShardReply.RowTuplesEntry.value:type_name -> sketchmon.query.v1.Tuple
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	5,  // 0: sketchmon.query.v1.ShardRequest.selection:type_name -> sketchmon.query.v1.Selection
+	3,  // 1: sketchmon.query.v1.ShardRequest.derivation:type_name -> sketchmon.query.v1.Derivation
+	2,  // 2: sketchmon.query.v1.ShardRequest.subset:type_name -> sketchmon.query.v1.Subset
+	1,  // 3: sketchmon.query.v1.ShardRequest.rows:type_name -> sketchmon.query.v1.RowQuery
+	13, // 4: sketchmon.query.v1.RowQuery.conditions:type_name -> sketchmon.query.v1.PullCondition
+	4,  // 5: sketchmon.query.v1.Derivation.conditions:type_name -> sketchmon.query.v1.Condition
+	9,  // 6: sketchmon.query.v1.ShardReply.missing:type_name -> sketchmon.query.v1.GapRun
+	9,  // 7: sketchmon.query.v1.ShardReply.degraded:type_name -> sketchmon.query.v1.GapRun
+	10, // 8: sketchmon.query.v1.ShardReply.row_scopes:type_name -> sketchmon.query.v1.ScopeRun
+	11, // 9: sketchmon.query.v1.ShardReply.regions:type_name -> sketchmon.query.v1.ShardReply.RegionsEntry
+	12, // 10: sketchmon.query.v1.ShardReply.row_tuples:type_name -> sketchmon.query.v1.ShardReply.RowTuplesEntry
+	7,  // 11: sketchmon.query.v1.ShardReply.unknown_hosts:type_name -> sketchmon.query.v1.UnknownHost
+	6,  // 12: sketchmon.query.v1.ShardReply.RegionsEntry.value:type_name -> sketchmon.query.v1.ShardReply
+	8,  // 13: sketchmon.query.v1.ShardReply.RowTuplesEntry.value:type_name -> sketchmon.query.v1.Tuple
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_querypb_query_proto_init() }
@@ -1383,7 +1510,7 @@ func file_querypb_query_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_querypb_query_proto_rawDesc), len(file_querypb_query_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -331,7 +331,7 @@ func (e exchange) isProbe() bool {
 }
 
 func (e exchange) countsProbePort() bool {
-	return slices.Equal(e.request.Keys, newProbeRequest(0).Keys) && e.answer.Dimension == traffic.DstPort && e.answer.Measure == traffic.Packets && len(e.answer.Results) == 1
+	return slices.Equal(e.request.Keys, newProbeRequest(0).Keys) && e.answer.Dimension.Dimension == traffic.DstPort && e.answer.Measure == traffic.Packets && len(e.answer.Results) == 1
 }
 
 // needsCustomerMap reports whether an edge with another map than the cluster's cannot be counted.

@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"github.com/rivermark/sketchmon/internal/api"
+	"github.com/rivermark/sketchmon/internal/catalog"
 	"github.com/rivermark/sketchmon/internal/setup/credential"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
@@ -50,6 +51,15 @@ func (c *Client) Enroll(ctx context.Context, edges []api.NewEdge, directory stri
 	})
 	if err != nil {
 		return nil, err
+	}
+	var sets []api.LabelSet
+	for _, edge := range edges {
+		if len(edge.Labels) > 0 {
+			sets = append(sets, api.LabelSet{LabelTarget: catalog.LabelTarget{Edge: edge.Name}, Labels: edge.Labels})
+		}
+	}
+	if _, err := c.SetLabels(ctx, sets); err != nil {
+		return nil, fmt.Errorf("every edge is enrolled, but their labels are not set; repeat the command: %w", err)
 	}
 	return enrollments, checkRetainedSettings(edges, enrollments)
 }

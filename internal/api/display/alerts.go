@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/coordinator/alert"
+	"github.com/rivermark/sketchmon/internal/stats/query"
 )
 
 // NewAlerts describes the rules and the alerts that fire. The CSV form has only the alerts.
@@ -20,6 +21,9 @@ func NewAlerts(state alert.State, now time.Time) *Document {
 		scope := cmp.Or(rule.Region, "(fleet)")
 		if rule.Edge != "" {
 			scope = "edge " + rule.Edge
+		}
+		if len(rule.MatchLabels) > 0 {
+			scope = strings.TrimPrefix(scope+" "+rule.FormatLabelFilter(), "(fleet) ")
 		}
 		ruleRows = append(ruleRows, []string{rule.Name, rule.Dimension.String(), cmp.Or(rule.Key, "(any)") + markEgress(rule.Direction) + alert.FormatFilters(rule.Filters), scope,
 			formatThreshold(rule.Thresholds) + " " + string(rule.Unit) + formatRuleTimes(rule), state.Evaluations[rule.Name].Error})
@@ -38,7 +42,7 @@ func NewAlerts(state alert.State, now time.Time) *Document {
 		}
 		d.addRecord(firing.Rule, firing.Key, firing.Since.Format(time.RFC3339), firing.Epoch, firing.Unit, rates[0], rates[1], rates[2], firing.Partial,
 			firing.IsLate(), strings.Join(firing.LossEdges, ";"))
-		row := append([]string{firing.Rule, firing.Key + markEgress(firing.Direction), formatAge(firing.Since, now), string(firing.Unit)}, rateCells...)
+		row := append([]string{firing.Rule, query.FormatNamedKey(firing.Key, firing.KeyName) + markEgress(firing.Direction), formatAge(firing.Since, now), string(firing.Unit)}, rateCells...)
 		alertRows = append(alertRows, append(row, formatAlertNote(firing)))
 	}
 	d.addTable([]string{"FIRING", "KEY", "SINCE", "UNIT", ">RATE", ">LOWER", ">UPPER", ">ERROR", ""}, alertRows)

@@ -35,7 +35,7 @@ func NewFilteredAnswer(answer *query.Answer, filteredTotal float64, now time.Tim
 
 // addAnswer is the Document.addContent of NewFilteredAnswer.
 func (d *Document) addAnswer(answer *query.Answer, filteredTotal float64, now time.Time, format Format) {
-	scope := formatScope(answer.Scope, answer.Region+answer.Edge, answer.Filters)
+	scope := formatScope(answer.Scope, answer.Region+answer.Edge, answer.Labels, answer.Filters)
 	epochs := fmt.Sprint("Epoch ", answer.Epoch)
 	if first := traffic.EpochAt(answer.Start); first < answer.Epoch {
 		epochs = fmt.Sprintf("Epochs %d to %d", first, answer.Epoch)
@@ -80,7 +80,7 @@ func (d *Document) addAnswer(answer *query.Answer, filteredTotal float64, now ti
 	for index, result := range answer.Results {
 		note := cmp.Or(chooseText(result.IsUnknown, unknownKeyNote), chooseText(result.IsBelowResolution, noiseNote),
 			chooseText(answer.Target != nil && !result.MeetsTarget, "misses target"))
-		addResult(result, scope, result.Key, answer.Partial, answer.Coverage.CoveredCount, answer.Coverage.ExpectedCount, note)
+		addResult(result, scope, query.FormatNamedKey(result.Key, result.Name), answer.Partial, answer.Coverage.CoveredCount, answer.Coverage.ExpectedCount, note)
 		for _, region := range answer.Regions {
 			if index < len(region.Results) {
 				addResult(region.Results[index], "region "+region.Region, "  "+region.Region,
@@ -101,8 +101,8 @@ func (d *Document) addAnswer(answer *query.Answer, filteredTotal float64, now ti
 }
 
 // formatScope returns text such as "region fra, customer acme".
-func formatScope(kind, name string, filters map[traffic.Dimension]string) string {
-	parts := []string{strings.TrimSpace(kind + " " + name)}
+func formatScope(kind, name string, labels traffic.LabelFilter, filters map[traffic.Dimension]string) string {
+	parts := append([]string{strings.TrimSpace(kind + " " + name)}, labels.ListConditions()...)
 	for _, field := range slices.Sorted(maps.Keys(filters)) {
 		parts = append(parts, field.String()+" "+filters[field])
 	}

@@ -63,7 +63,7 @@ func newPartialAnswer(results ...query.Result) *Document {
 	const epoch traffic.Epoch = 179937312
 	return NewAnswer(&query.Answer{
 		Epoch: epoch, Start: epoch.Start(), End: epoch.End(), Scope: "region", Region: "fra", Confidence: 0.95,
-		Dimension: traffic.Customer, Measure: traffic.Bytes, Total: 1e10, Partial: true, Results: results,
+		Dimension: traffic.NamedDimension{Dimension: traffic.Customer}, Measure: traffic.Bytes, Total: 1e10, Partial: true, Results: results,
 		Coverage: query.Coverage{
 			ExpectedCount: 4000, CoveredCount: 3999, EstimatedTrafficShare: math.Nextafter(1, 0),
 			Missing:  []query.Gap{{Edge: "fra-017", Reason: traffic.ReasonNoSummary}},
@@ -188,7 +188,7 @@ func TestUnknownCustomerIsMarkedInEveryFormat(t *testing.T) {
 
 // testfeeds-6
 func TestTotalsMarkAnUnknownCustomer(t *testing.T) {
-	answer := &query.Answer{Dimension: traffic.Customer, Results: []query.Result{{Key: "acmee", IsUnknown: true}}}
+	answer := &query.Answer{Dimension: traffic.NamedDimension{Dimension: traffic.Customer}, Results: []query.Result{{Key: "acmee", IsUnknown: true}}}
 	for format, expected := range map[Format]string{Table: unknownKeyNote, CSV: "unknown_key\nacmee,0,0,0,customer,,false,true\n"} {
 		if actual := printDocuments(t, format, NewTotals(answer)); !strings.Contains(actual, expected) {
 			t.Errorf("the %s form is %q, expected it to contain %q", format, actual, expected)

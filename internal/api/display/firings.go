@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/coordinator/alert"
+	"github.com/rivermark/sketchmon/internal/stats/query"
 )
 
 // NewFirings lists firings with the rates at which they fired.
@@ -26,7 +27,7 @@ func NewFirings(firings []alert.Alert) *Document {
 		d.addRecord(firing.ID, firing.Rule, firing.Key, since, resolvedAt, firing.Resolution, firing.Unit, firing.Estimate, firing.Lower, firing.Upper, firing.Partial, verdict, vectors,
 			firing.IsLate(), strings.Join(firing.LossEdges, ";"))
 		rows = append(rows, []string{
-			firing.ID, since, duration, firing.Rule, firing.Key + markEgress(firing.Direction), formatQuantity(firing.Estimate, "") + " " + string(firing.Unit),
+			firing.ID, since, duration, firing.Rule, query.FormatNamedKey(firing.Key, firing.KeyName) + markEgress(firing.Direction), formatQuantity(firing.Estimate, "") + " " + string(firing.Unit),
 			cmp.Or(verdict, "-"), cmp.Or(vectors, "-"), formatAlertNote(firing),
 		})
 	}

@@ -10,7 +10,7 @@ import (
 func NewJoinTokens(tokens []api.JoinToken, now time.Time) *Document {
 	d := &Document{value: tokens}
 	d.addLine("Join tokens: %s", formatCount(len(tokens)))
-	d.addRecord("name", "region", "join_count", "max_join_count", "expires_at", "state")
+	d.addRecord("name", "region", "join_count", "max_join_count", "expires_at", "state", "labels")
 	var rows [][]string
 	for _, token := range tokens {
 		state := "usable"
@@ -25,9 +25,9 @@ func NewJoinTokens(tokens []api.JoinToken, now time.Time) *Document {
 			state = "exhausted"
 		}
 		expiry := token.ExpiresAt.UTC().Format(time.RFC3339)
-		d.addRecord(token.Name, token.Region, token.JoinCount, token.MaxJoinCount, expiry, state)
-		rows = append(rows, []string{token.Name, token.Region, formatCount(token.JoinCount), formatCount(token.MaxJoinCount), expiry, state})
+		d.addRecord(token.Name, token.Region, token.JoinCount, token.MaxJoinCount, expiry, state, token.Labels.String())
+		rows = append(rows, []string{token.Name, token.Region, formatCount(token.JoinCount), formatCount(token.MaxJoinCount), expiry, state, token.Labels.String()})
 	}
-	d.addTable([]string{"NAME", "REGION", ">JOINS", ">LIMIT", "EXPIRES", "STATE"}, rows)
+	d.addTable([]string{"NAME", "REGION", ">JOINS", ">LIMIT", "EXPIRES", "STATE", "LABELS"}, rows)
 	return d
 }

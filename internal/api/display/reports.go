@@ -16,7 +16,7 @@ func NewChanges(changes *report.Changes, now time.Time) *Document {
 	d := &Document{value: changes}
 	period := &changes.Period
 	baseline := &changes.Baseline
-	scope := formatScope(changes.Scope, changes.Region+changes.Edge, changes.Filters)
+	scope := formatScope(changes.Scope, changes.Region+changes.Edge, changes.Labels, changes.Filters)
 	d.addLine("Scope: %s, %s. Bounds hold the true change with %s confidence.", scope, changes.Direction, formatPercent(changes.Confidence))
 	addPeriod := func(label string, compared *report.ComparedPeriod) {
 		d.addLine("%s: %s", label, formatPeriod(compared.Start, compared.End, now))
@@ -45,7 +45,7 @@ func NewChanges(changes *report.Changes, now time.Time) *Document {
 		d.addRecord(slices.Concat([]any{change.Key, change.Estimate, change.Lower, change.Upper, change.Trend, change.Period.Estimate, change.Baseline.Estimate},
 			commonCells, []any{change.IsUnknown})...)
 		rows = append(rows, []string{
-			change.Key, formatQuantity(change.Baseline.Estimate*factor, ""), formatQuantity(change.Period.Estimate*factor, ""),
+			query.FormatNamedKey(change.Key, change.Name), formatQuantity(change.Baseline.Estimate*factor, ""), formatQuantity(change.Period.Estimate*factor, ""),
 			formatSigned(change.Estimate*factor, math.Round), formatSigned(change.Lower*factor, math.Floor), formatSigned(change.Upper*factor, math.Ceil),
 			cmp.Or(chooseText(change.IsUnknown, unknownKeyNote), string(change.Trend)),
 		})
@@ -102,10 +102,10 @@ func NewPercentiles(percentiles *report.Percentiles, now time.Time) *Document {
 			percentiles.Start.Format(time.RFC3339), percentiles.End.Format(time.RFC3339), percentiles.StepCount, percentiles.GapCount,
 			percentiles.Partial, percentiles.DoesUpperAllowForGaps, percentiles.CoveredShare, formatPeriods(percentiles.Uncovered), percentiles.IsLoadUnknown,
 			result.IsBelowResolution)
-		rows = append(rows, slices.Concat([]string{cmp.Or(result.Key, "(all traffic)")},
+		rows = append(rows, slices.Concat([]string{cmp.Or(query.FormatNamedKey(result.Key, result.Name), "(all traffic)")},
 			formatInterval(result.Estimate, result.Lower, result.Upper, factor, percentiles.Partial),
 			[]string{chooseText(!result.At.IsZero(), result.At.Format(time.DateTime)), chooseText(result.IsBelowResolution, "peaks "+noiseNote)}))
 	}
-	d.addTable(slices.Concat([]string{"CUSTOMER"}, headers, []string{"AT (UTC)", ""}), rows)
+	d.addTable(slices.Concat([]string{strings.ToUpper(percentiles.Dimension.String())}, headers, []string{"AT (UTC)", ""}), rows)
 	return d
 }

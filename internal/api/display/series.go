@@ -13,12 +13,12 @@ import (
 // NewSeries describes counts over time, with one row for each point and key.
 func NewSeries(series api.Series) *Document {
 	d := &Document{value: series}
-	subject := fmt.Sprint(series.Dimension, " ", cmp.Or(strings.Join(series.Keys, ", "), series.Key))
+	subject := fmt.Sprint(series.Dimension, " ", cmp.Or(strings.Join(series.Keys, ", "), query.FormatNamedKey(series.Key, series.Names[series.Key])))
 	if series.Key == "" {
 		subject = "All traffic"
 	}
 	d.addLine("%s, %s, %s, in steps of %d s. Bounds hold the true count with %s confidence.",
-		subject, formatScope(series.Scope, "scope", series.Filters), series.Direction, series.StepSeconds, formatPercent(series.Confidence))
+		subject, formatScope(series.Scope, cmp.Or(series.Region+series.Edge, "scope"), series.Labels, series.Filters), series.Direction, series.StepSeconds, formatPercent(series.Confidence))
 	d.addRowSource(series.Source, series.RowTier)
 	d.addUncovered(series.Uncovered)
 	d.addRecord("start", "end", "estimate", "lower", "upper", "partial", "covered_count", "expected_count", "direction",
@@ -55,7 +55,7 @@ func NewSeries(series api.Series) *Document {
 			note := cmp.Or(chooseText(result.IsUnknown, unknownKeyNote),
 				chooseText(point.Partial, fmt.Sprintf("PARTIAL: %s of %s summaries", formatCount(point.CoveredCount), formatCount(point.ExpectedCount))),
 				chooseText(result.IsBelowResolution, noiseNote))
-			rows = append(rows, buildRow(point.Start.Format(time.DateTime), result.Key, append(cells, note)...))
+			rows = append(rows, buildRow(point.Start.Format(time.DateTime), query.FormatNamedKey(result.Key, series.Names[result.Key]), append(cells, note)...))
 		}
 	}
 	d.addTable(buildRow("START (UTC)", "KEY", append(listIntervalHeaders(series.Measure), "")...), rows)

@@ -68,7 +68,8 @@ type Changes struct {
 	Region     string                       `json:"region,omitempty"`
 	Edge       string                       `json:"edge,omitempty"`
 	Direction  traffic.Direction            `json:"direction"`
-	Dimension  traffic.Dimension            `json:"dimension"`
+	Labels     traffic.LabelFilter          `json:"labels,omitempty"`
+	Dimension  traffic.NamedDimension       `json:"dimension"`
 	Filters    map[traffic.Dimension]string `json:"filters,omitempty"`
 	Measure    traffic.Measure              `json:"measure"`
 	Confidence float64                      `json:"confidence"`
@@ -118,6 +119,8 @@ func (p *ComparedPeriod) ConvertToAnswer() *query.Answer {
 // Change is Period minus Baseline for one key. Baseline is multiplied by Changes.BaselineScale.
 type Change struct {
 	Key string `json:"key"`
+	// Name is as in query.Result.
+	Name string `json:"name,omitempty"`
 	Bounded
 	Trend    Trend   `json:"trend"`
 	Period   Bounded `json:"period"`

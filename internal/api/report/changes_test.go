@@ -54,9 +54,9 @@ func (f fleet) Query(ctx context.Context, request query.Request) (*query.Answer,
 
 // countTruth returns the true count of each result's key in period.
 func (f fleet) countTruth(t *testing.T, changes *report.Changes, period report.ComparedPeriod) []float64 {
-	selection := workload.Selection{Dimension: changes.Dimension}
+	selection := workload.Selection{Dimension: changes.Dimension.Dimension}
 	for _, change := range changes.Results {
-		key, err := query.ParseKey(changes.Dimension, change.Key, nil)
+		key, err := query.ParseKey(changes.Dimension.Dimension, change.Key, nil)
 		testkit.RequireNoError(t, err)
 		selection.Keys = append(selection.Keys, key)
 	}
@@ -161,7 +161,7 @@ type droppedBackend struct{ gapBackend }
 
 func (b droppedBackend) Query(ctx context.Context, request query.Request) (*query.Answer, error) {
 	answer, err := b.gapBackend.Query(ctx, request)
-	if answer.Dimension, answer.Filters = request.Dimension, request.Filters; answer.Partial {
+	if answer.Dimension, answer.Filters = request.NameDimension(), request.Filters; answer.Partial {
 		answer.Coverage = query.Coverage{EdgeEpochShare: 1, EstimatedTrafficShare: 1, UnmappedCustomers: []string{"c++"}}
 	}
 	return answer, err

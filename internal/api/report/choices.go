@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/rivermark/sketchmon/internal/api"
+	"github.com/rivermark/sketchmon/internal/stats/aggregate"
 	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/stats/sketch"
 	"github.com/rivermark/sketchmon/internal/traffic"
@@ -27,26 +28,43 @@ type Choices struct {
 
 // Choice states whether one epoch of Dimension needs a pull, and whether a range does.
 type Choice struct {
-	Dimension     traffic.Dimension `json:"dimension"`
-	IsPulled      bool              `json:"pulled"`
-	IsRangePulled bool              `json:"range_pulled"`
+	Dimension     traffic.NamedDimension `json:"dimension"`
+	IsPulled      bool                   `json:"pulled"`
+	IsRangePulled bool                   `json:"range_pulled"`
 }
 
-// ListChoices describes the dimension, the scope and the filters of request, under the newest schema of status.
-func ListChoices(status api.Status, request query.Request) Choices {
+// ListChoices describes the dimension, the scope and the filters of request, under the newest schema of status and labels.
+func ListChoices(status api.Status, labels []api.LabelSet, request query.Request) Choices {
 	schema := sketch.Schema{Kind: status.Sketch, Dimensions: status.Dimensions}
-	describeChoice := func(dimension traffic.Dimension) Choice {
+	describeChoice := func(dimension traffic.NamedDimension) Choice {
 		epochRequest := request
-		epochRequest.Dimension = dimension
+		epochRequest.Dimension, epochRequest.Grouping = dimension.Dimension, dimension.Grouping
+		if epochRequest.HasSubset() {
+			epochRequest.Selector = aggregate.NewSelector(epochRequest.Subset())
+			for index := 0; index < len(labels) && epochRequest.Selector.ReadsLabels(); index++ {
+				epochRequest.Selector.SetLabels(labels[index].Region, labels[index].Edge, labels[index].Interface, labels[index].Labels)
+			}
+		}
 		rangeRequest := epochRequest
 		rangeRequest.Start, rangeRequest.End = traffic.Epoch(0).Start(), traffic.Epoch(1).End()
 		return Choice{dimension, epochRequest.SelectSource(schema) == query.SourcePull, rangeRequest.SelectSource(schema) == query.SourcePull}
 	}
-	choices := Choices{Selected: describeChoice(request.Dimension), PullSeconds: int(traffic.PullWindow.Seconds())}
+	choices := Choices{Selected: describeChoice(request.NameDimension()), PullSeconds: int(traffic.PullWindow.Seconds())}
 	for _, field := range traffic.Fields() {
-		if !field.ID.IsDerived() || slices.Contains(status.DerivedFields, field.ID) {
-			choices.Dimensions = append(choices.Dimensions, describeChoice(field.ID))
+		if field.ID != traffic.Interface && (!field.ID.IsDerived() || slices.Contains(status.DerivedFields, field.ID)) {
+			choices.Dimensions = append(choices.Dimensions, describeChoice(traffic.NamedDimension{Dimension: field.ID}))
 		}
+	}
+	attributes := []string{traffic.RegionAttribute, traffic.EdgeAttribute, traffic.InterfaceAttribute}
+	var labelNames []string
+	for _, set := range labels {
+		for name := range set.Labels {
+			labelNames = append(labelNames, traffic.LabelAttributePrefix+name)
+		}
+	}
+	slices.Sort(labelNames)
+	for _, attribute := range append(attributes, slices.Compact(labelNames)...) {
+		choices.Dimensions = append(choices.Dimensions, describeChoice(traffic.NamedDimension{Grouping: traffic.Grouping(attribute)}))
 	}
 	choices.TotalField = findTotalField(request.Filters)
 	return choices
@@ -54,7 +72,7 @@ func ListChoices(status api.Status, request query.Request) Choices {
 
 func findTotalField(filters map[traffic.Dimension]string) traffic.Dimension {
 	for _, field := range slices.Sorted(maps.Keys(filters)) {
-		if _, err := query.ParseKeyRange(field, filters[field], nil); err == nil || errors.Is(err, query.ErrUnknownCustomer) {
+		if _, err := query.ParseKeyRange(field, filters[field], nil); field != traffic.Interface && (err == nil || errors.Is(err, query.ErrUnknownCustomer)) {
 			return field
 		}
 	}
@@ -67,9 +85,10 @@ func BuildTotalRequest(answer *query.Answer) (request query.Request, exists bool
 	field := findTotalField(answer.Filters)
 	request = query.Request{
 		Dimension: field, Keys: []string{answer.Filters[field]}, Filters: maps.Clone(answer.Filters),
-		Region: answer.Region, Edge: answer.Edge, Direction: answer.Direction, Measure: answer.Measure, OmitMissing: true, ShouldPull: answer.IsPulled,
+		Labels: answer.Labels, Edge: answer.Edge, Direction: answer.Direction, Measure: answer.Measure, OmitMissing: true, ShouldPull: answer.IsPulled,
 		ShouldReadRows: answer.Source == query.SourceRows,
 	}
+	request.SetRegions(answer.Region)
 	delete(request.Filters, field)
 	if answer.Start.Equal(answer.Epoch.Start()) {
 		request.Epoch = &answer.Epoch

@@ -15,7 +15,7 @@ import (
 func TestSharesAreOfTheFilteredTraffic(t *testing.T) {
 	const epoch traffic.Epoch = 100
 	answer := &query.Answer{
-		Epoch: epoch, Start: epoch.Start(), End: epoch.End(), Region: "fra", Dimension: traffic.SrcPrefix, Measure: traffic.Packets, Total: 1000,
+		Epoch: epoch, Start: epoch.Start(), End: epoch.End(), Region: "fra", Dimension: traffic.NamedDimension{Dimension: traffic.SrcPrefix}, Measure: traffic.Packets, Total: 1000,
 		Filters: map[traffic.Dimension]string{traffic.DstPort: "1-1023", traffic.Customer: "acme"},
 		Results: []query.Result{{Key: "192.0.2.0/24", Estimate: 70, Lower: 70, Upper: 70}},
 	}

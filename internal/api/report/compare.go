@@ -85,6 +85,7 @@ func compareCounts(counts answerPair, order Order, limit int) *Changes {
 		Scope:         period.Scope,
 		Region:        period.Region,
 		Edge:          period.Edge,
+		Labels:        period.Labels,
 		Direction:     period.Direction,
 		Dimension:     period.Dimension,
 		Filters:       period.Filters,
@@ -119,6 +120,7 @@ func compareCounts(counts answerPair, order Order, limit int) *Changes {
 		baselineBounds := earlier.Scope.BoundAt(earlier.Estimate, tailProbability)
 		change := Change{
 			Key:       period.Results[index].Key,
+			Name:      period.Results[index].Name,
 			Bounded:   roundBounded(subtract(index), interval.BoundDifference(current, earlier, scale, tailProbability)),
 			Trend:     TrendUnclear,
 			Period:    roundBounded(current.Estimate.Value, current.Scope.BoundAt(current.Estimate, tailProbability)),

@@ -31,14 +31,16 @@ const (
 // Percentiles is a percentile of each key's five-minute counts over a period.
 type Percentiles struct {
 	// Start and End enclose the samples.
-	Start       time.Time         `json:"start"`
-	End         time.Time         `json:"end"`
-	Direction   traffic.Direction `json:"direction"`
-	Measure     traffic.Measure   `json:"measure"`
-	Confidence  float64           `json:"confidence"`
-	Percentile  int               `json:"percentile"`
-	Rule        string            `json:"rule"`
-	StepSeconds int               `json:"step_seconds"`
+	Start     time.Time         `json:"start"`
+	End       time.Time         `json:"end"`
+	Direction traffic.Direction `json:"direction"`
+	// Dimension is that of the keys.
+	Dimension   traffic.NamedDimension `json:"dimension"`
+	Measure     traffic.Measure        `json:"measure"`
+	Confidence  float64                `json:"confidence"`
+	Percentile  int                    `json:"percentile"`
+	Rule        string                 `json:"rule"`
+	StepSeconds int                    `json:"step_seconds"`
 	// StepCount is the number of samples. GapCount of them lack an edge, have a conflict or have expired, and count what is known.
 	StepCount int `json:"step_count"`
 	GapCount  int `json:"gap_count"`
@@ -60,6 +62,8 @@ type Percentiles struct {
 // PercentileResult is a count over one step. Key is empty for the total.
 type PercentileResult struct {
 	Key string `json:"key"`
+	// Name is as in query.Result.
+	Name string `json:"name,omitempty"`
 	Bounded
 	// IsBelowResolution is set if the sampling error of the sample at the rank exceeds maxResolvedError of the
 	// estimate. The peaks of the key cannot then be told from that error.
@@ -68,7 +72,7 @@ type PercentileResult struct {
 	At time.Time `json:"at,omitzero"`
 }
 
-// ComputePercentiles answers for the customers request.Keys, or for the total, from request.Start to request.End.
+// ComputePercentiles answers for request.Keys, which are customers by default, or for the total, from request.Start to request.End.
 // Steps that have not ended, or that precede the cluster's first edge, are no samples. The cluster's first step is
 // scaled to five minutes, so that it has the mean rate of the time since the first edge.
 func ComputePercentiles(ctx context.Context, backend api.Backend, request query.Request, percentile int) (*Percentiles, error) {
@@ -77,16 +81,17 @@ func ComputePercentiles(ctx context.Context, backend api.Backend, request query.
 		return nil, query.NewBadRequest("%d keys in %d steps exceed the limit of %d keys or %d samples; request fewer keys at once",
 			keyCount, stepCount, api.MaxSeriesKeyCount, maxPercentileSampleCount)
 	}
-	names, err := backend.ListCustomers(ctx)
-	if err != nil {
+	if request.Dimension == 0 && request.Grouping == "" {
+		request.Dimension = traffic.Customer
+	}
+	dimension := request.NameDimension()
+	if err := checkCustomers(ctx, backend, request); err != nil {
 		return nil, err
 	}
-	for _, key := range request.Keys {
-		if key != "none" && !slices.Contains(names, key) {
-			return nil, query.NewBadRequest("customer %q is not in the customer map", key)
-		}
+	// Only the totals of edges have the five-minute steps of a region or an edge for months.
+	if len(request.Keys) == 0 && request.Region+request.Edge != "" {
+		request.Grouping = traffic.EdgeAttribute
 	}
-	request.Dimension = traffic.Customer
 	request.IncludesRows = true
 	// The series then states why its first point is shorter than a step.
 	request.Start = request.Start.Truncate(percentileStep)
@@ -108,6 +113,7 @@ func ComputePercentiles(ctx context.Context, backend api.Backend, request query.
 		Start:         points[0].Start.Truncate(percentileStep),
 		End:           points[len(points)-1].End,
 		Direction:     series.Direction,
+		Dimension:     dimension,
 		Measure:       series.Measure,
 		Confidence:    series.Confidence,
 		Percentile:    percentile,
@@ -157,11 +163,25 @@ func ComputePercentiles(ctx context.Context, backend api.Backend, request query.
 	for keyIndex := range points[0].Rows {
 		result := rankSamples(points, keyIndex, isGap, rank)
 		if len(request.Keys) > 0 {
-			result.Key = request.Keys[keyIndex]
+			result.Key, result.Name = request.Keys[keyIndex], series.Names[request.NormalizeKey(request.Keys[keyIndex])]
 		}
 		answer.Results = append(answer.Results, result)
 	}
 	return answer, nil
+}
+
+// checkCustomers refuses a key of request that names an unknown customer.
+func checkCustomers(ctx context.Context, backend api.Backend, request query.Request) error {
+	if request.NameDimension() != (traffic.NamedDimension{Dimension: traffic.Customer}) {
+		return nil
+	}
+	names, err := backend.ListCustomers(ctx)
+	for _, key := range request.Keys {
+		if err == nil && key != traffic.NoneName && !slices.Contains(names, key) {
+			return query.NewBadRequest("customer %q is not in the customer map", key)
+		}
+	}
+	return err
 }
 
 // scaleRows multiplies the counts of rows, and their bounds, by factor.

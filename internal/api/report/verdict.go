@@ -395,7 +395,7 @@ func (c *Check) addKeys(limit float64, groups ...[]keyError) (isMet bool) {
 		isMet = isMet && deciding.relativeError <= limit
 		if c.CheckedCount == 0 || deciding.relativeError/limit > c.Achieved/c.Limit {
 			c.Achieved, c.Limit = deciding.relativeError, limit
-			c.Dimension = deciding.answer.Dimension
+			c.Dimension = deciding.answer.Dimension.Dimension
 			c.Key = deciding.answer.Results[deciding.index].Key
 			c.Scope = deciding.answer.Region + deciding.answer.Edge
 		}

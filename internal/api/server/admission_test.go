@@ -32,7 +32,7 @@ func (b *blockingBackend) Query(_ context.Context, request query.Request) (*quer
 		b.blockedCount.Add(1)
 		<-b.release
 	}
-	return &query.Answer{Dimension: request.Dimension}, nil
+	return &query.Answer{Dimension: request.NameDimension()}, nil
 }
 
 func (*blockingBackend) Status(context.Context, api.StatusOptions) (api.Status, error) {

@@ -19,7 +19,7 @@ import (
 
 // The query parameters of each endpoint.
 var (
-	scopeParameters  = slices.Concat([]string{"direction", "dimension", "measure", "region", "edge", "start", "end", "pull", "source"}, listFieldNames())
+	scopeParameters  = slices.Concat([]string{"direction", "dimension", "measure", "region", "edge", "label", "start", "end", "pull", "source"}, listFieldNames())
 	queryParameters  = slices.Concat(scopeParameters, []string{"epoch", "at", "expand", "omit"})
 	countParameters  = slices.Concat(queryParameters, []string{"key"})
 	topParameters    = slices.Concat(queryParameters, []string{"limit", "prefix_length", "ipv6_prefix_length"})
@@ -39,20 +39,26 @@ const maxEpoch = 25_340_230_078
 
 // decodeRequest is the inverse of EncodeRequest, except that it leaves out start and end.
 func decodeRequest(parameters url.Values) (query.Request, error) {
-	request := query.Request{Region: parameters.Get("region"), Edge: parameters.Get("edge"), Keys: parameters["key"]}
-	var errs [6]error
-	request.Dimension, errs[0] = traffic.ParseDimension(parameters.Get("dimension"))
+	request := query.Request{Edge: parameters.Get("edge"), Keys: parameters["key"]}
+	request.SetRegions(parameters.Get("region"))
+	var errs [7]error
+	request.Labels, errs[6] = traffic.ParseLabelFilter(parameters["label"])
+	request.Dimension, request.Grouping, errs[0] = traffic.ParseGrouping(parameters.Get("dimension"))
 	request.Measure, errs[1] = traffic.ParseMeasure(cmp.Or(parameters.Get("measure"), string(traffic.Packets)))
 	request.Limit, errs[2] = parseInteger(parameters, "limit", 1, query.MaxLimit, 0)
-	request.PrefixLength, errs[3] = parseInteger(parameters, "prefix_length", 1, traffic.IPv4PrefixBits, 0)
-	request.IPv6PrefixLength, errs[4] = parseInteger(parameters, "ipv6_prefix_length", 1, traffic.IPv6PrefixBits, 0)
+	maxIPv4Bits, maxIPv6Bits := traffic.IPv4PrefixBits, traffic.IPv6PrefixBits
+	fields := traffic.Filter{}.ListFields(request.Dimension)
+	if fields.Contains(traffic.DstAddr) {
+		maxIPv4Bits, maxIPv6Bits = 32, 128
+	}
+	request.PrefixLength, errs[3] = parseInteger(parameters, "prefix_length", 1, maxIPv4Bits, 0)
+	request.IPv6PrefixLength, errs[4] = parseInteger(parameters, "ipv6_prefix_length", 1, maxIPv6Bits, 0)
 	request.Direction, errs[5] = traffic.ParseDirection(parameters.Get("direction"))
 	if err := errors.Join(errs[:]...); err != nil {
 		return request, newBadRequest("%v", err)
 	}
-	isPrefix := func(field *traffic.Field) bool { return field.ID == traffic.SrcPrefix }
-	if request.PrefixLength+request.IPv6PrefixLength > 0 && !slices.ContainsFunc(request.Dimension.Fields(), isPrefix) {
-		return request, newBadRequest("a prefix length needs dimension %s, not %s", traffic.SrcPrefix, request.Dimension)
+	if request.PrefixLength+request.IPv6PrefixLength > 0 && fields.Contains(traffic.SrcPrefix) == fields.Contains(traffic.DstAddr) {
+		return request, newBadRequest("a prefix length needs dimension %s or %s, not %s", traffic.SrcPrefix, traffic.DstAddr, request.NameDimension())
 	}
 	var err error
 	if request.Epoch, err = parseEpoch(parameters); err != nil {

@@ -59,7 +59,7 @@ func (s *server) resolveRequest(ctx context.Context, parameters url.Values) (que
 
 // checkRangeSource refuses a range that only a pull can answer, if the request excludes one. History has no single edges.
 func checkRangeSource(request query.Request) error {
-	if request.IsPushedOnly && request.Edge != "" && request.IsRange() {
+	if request.IsPushedOnly && request.Edge != "" && request.IsRange() && !request.HasSubset() {
 		return newBadRequest("edge %q needs a pull for a range, a series or an expired epoch, and pull is false", request.Edge)
 	}
 	return nil
@@ -105,7 +105,7 @@ func (s *server) getSeries(ctx context.Context, _ *http.Request, parameters url.
 	switch {
 	case len(selection.Keys) > api.MaxSeriesKeyCount:
 		return api.Series{}, newBadRequest("series takes up to %d key parameters, not %d", api.MaxSeriesKeyCount, len(selection.Keys))
-	case len(selection.Keys) == 0 && len(selection.Filters) > 0:
+	case len(selection.Keys) == 0 && len(selection.Filters) > min(len(parameters[traffic.InterfaceAttribute]), 1):
 		return api.Series{}, newBadRequest("a series of the total takes no filter; give the filter's field as dimension, and its value as key")
 	}
 	request := api.SeriesRequest{Request: selection, IsStepDefault: parameters.Get("step") == ""}

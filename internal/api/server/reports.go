@@ -21,9 +21,9 @@ var (
 	changesParameters = slices.Concat(scopeParameters, []string{
 		"epoch", "at", "omit", "key", "limit", "prefix_length", "ipv6_prefix_length", "baseline_start", "baseline_end", "order",
 	})
-	exportParameters     = []string{"direction", "measure", "region", "epoch", "at", "start", "end", "omit", "format"}
-	choicesParameters    = slices.Concat([]string{"dimension", "edge"}, listFieldNames())
-	percentileParameters = []string{"direction", "measure", "key", "start", "end", "percentile"}
+	exportParameters     = []string{"direction", "measure", "region", "label", "interface", "epoch", "at", "start", "end", "omit", "format"}
+	choicesParameters    = slices.Concat([]string{"dimension", "edge", "label"}, listFieldNames())
+	percentileParameters = []string{"direction", "dimension", "measure", "region", "edge", "label", "interface", "key", "start", "end", "percentile"}
 )
 
 const (
@@ -73,9 +73,9 @@ func (s *server) getChanges(ctx context.Context, _ *http.Request, parameters url
 	return report.FindChanges(ctx, s.Backend, request)
 }
 
-// resolveCustomerRequest is resolveRequest for an endpoint whose dimension is always customer.
+// resolveCustomerRequest is resolveRequest for an endpoint whose dimension defaults to customer.
 func (s *server) resolveCustomerRequest(ctx context.Context, parameters url.Values) (query.Request, error) {
-	parameters.Set("dimension", traffic.Customer.String())
+	parameters.Set("dimension", cmp.Or(parameters.Get("dimension"), traffic.Customer.String()))
 	return s.resolveRequest(ctx, parameters)
 }
 
@@ -163,7 +163,9 @@ func (s *server) getChoices(ctx context.Context, _ *http.Request, parameters url
 		return report.Choices{}, err
 	}
 	status, err := s.Backend.Status(ctx, api.StatusOptions{OmitAllocation: true})
-	choices := report.ListChoices(status, request)
+	labels, labelsErr := s.listLabels(ctx, nil, nil)
+	err = cmp.Or(err, labelsErr)
+	choices := report.ListChoices(status, labels, request)
 	if _, hasRows := s.Backend.(api.SampleExporter); hasRows {
 		choices.RowSeconds = int(samplerow.Retention) * int(traffic.EpochDuration.Seconds())
 	}

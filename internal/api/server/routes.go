@@ -42,6 +42,8 @@ func (s *server) listRoutes() []route {
 		{post + "/activation", roleAdmin, []string{"dry_run"}, serveJSON(api.AdminTimeout, s.activateShards)},
 		{get + "/regions", roleRead, nil, s.requireNewestCatalog(serveJSON(api.ReadTimeout, s.listRegions))},
 		{post + "/regions/move", roleAdmin, nil, serveJSON(api.AdminTimeout, s.moveRegions)},
+		{get + "/labels", roleRead, nil, s.requireNewestCatalog(serveJSON(api.ReadTimeout, s.listLabels))},
+		{post + "/labels", roleAdmin, nil, serveJSON(api.AdminTimeout, s.setLabels)},
 		{get + "/join-tokens", roleAdmin, nil, s.requireNewestCatalog(serveJSON(api.AdminTimeout, s.listJoinTokens))},
 		{post + "/join-tokens", roleAdmin, nil, serveJSON(api.AdminTimeout, s.createJoinToken)},
 		{post + "/join-tokens/revoke", roleAdmin, []string{"name", "leaked"}, serveJSON(api.AdminTimeout, s.revokeJoinToken)},

@@ -96,9 +96,9 @@ func TestOptionalPullLeavesItsSlotToOtherQueries(t *testing.T) {
 func TestParametersThatCannotApplyAreRefused(t *testing.T) {
 	_, caller := startServer(t)
 	for target, expected := range map[string]string{
-		"/top?dimension=dst_addr&prefix_length=24":                       "needs dimension src_prefix",
+		"/top?dimension=protocol&prefix_length=24":                       "needs dimension src_prefix",
 		"/top?dimension=customer&ipv6_prefix_length=48":                  "needs dimension src_prefix",
-		"/changes?dimension=dst_addr&prefix_length=24":                   "needs dimension src_prefix",
+		"/changes?dimension=protocol&prefix_length=24":                   "needs dimension src_prefix",
 		"/changes?dimension=src_prefix&key=none&prefix_length=16":        "excludes key",
 		"/changes?dimension=dst_port&key=80&order=rise":                  "excludes key",
 		"/changes?dimension=dst_port&key=80&key=443&limit=1":             "limit is 1",
@@ -125,7 +125,7 @@ func (b zonedBackend) Contract(context.Context) (contract.Contract, error) {
 }
 
 func (zonedBackend) Query(_ context.Context, request query.Request) (*query.Answer, error) {
-	return &query.Answer{Start: request.Start, End: request.End, Scope: "fleet", Dimension: traffic.DstPort, Measure: traffic.Packets}, nil
+	return &query.Answer{Start: request.Start, End: request.End, Scope: "fleet", Dimension: traffic.NamedDimension{Dimension: traffic.DstPort}, Measure: traffic.Packets}, nil
 }
 
 func TestDateIsTheStartOfItsDayInTheBillingTimeZone(t *testing.T) {

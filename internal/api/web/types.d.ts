@@ -55,6 +55,8 @@ declare global {
     | "tcp_flags"
     | "packet_length"
     | "src_asn"
+    | "ttl"
+    | "interface"
     | "src_country";
   type Filters = Partial<Record<Field, string>>;
 
@@ -67,6 +69,8 @@ declare global {
     key?: string;
     region?: string;
     edge?: string;
+    /** Conditions such as provider=lumen, joined by "+". */
+    label?: string;
     /** The length of the selected time, such as 90s or 7d. Without it, the view is of one epoch. */
     window?: string;
     /** Pauses the page. The selected time ends with this epoch. */

@@ -12,6 +12,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
@@ -44,7 +45,8 @@ func (a Alert) buildPageLink(pageURL string) string {
 	parameters := url.Values{}
 	for name, value := range map[string]string{
 		"view": "alerts", "firing": a.ID, "rule": a.Rule, "key": a.Key, "dimension": a.Labels["dimension"], "direction": a.Direction.String(),
-		"measure": string(a.Unit.Measure()), "region": a.Region, "edge": a.Edge, "epoch": fmt.Sprint(cmp.Or(a.FiredEpoch, traffic.EpochAt(a.Since))),
+		"measure": string(a.Unit.Measure()), "region": a.Region, "edge": a.Edge, "label": a.Labels["match_labels"],
+		"epoch": fmt.Sprint(cmp.Or(a.FiredEpoch, traffic.EpochAt(a.Since))),
 	} {
 		if value != "" {
 			parameters.Set(name, value)
@@ -64,7 +66,7 @@ func newPostableAlert(alert Alert, pageURL string, now time.Time) postableAlert 
 	if alert.IsBelow() {
 		threshold = "the minimum is " + formatRate(alert.Below)
 	}
-	summary := fmt.Sprintf("%s %s%s is at %s (%s to %s); %s.", alert.Labels["dimension"], alert.Key, FormatFilters(alert.Filters),
+	summary := fmt.Sprintf("%s %s%s is at %s (%s to %s); %s.", alert.Labels["dimension"], query.FormatNamedKey(alert.Key, alert.KeyName), FormatFilters(alert.Filters),
 		formatRate(alert.Estimate), formatRate(alert.Lower), formatRate(alert.Upper), threshold)
 	switch {
 	case alert.IsLoss():

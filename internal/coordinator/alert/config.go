@@ -81,7 +81,9 @@ type Rule struct {
 	Window Duration `json:"window,omitzero" yaml:"window,omitempty"`
 	// For is how long a key must be past the threshold before it fires.
 	For Duration `json:"for,omitzero" yaml:"for,omitempty"`
-	// Region or Edge narrows the scope from the fleet.
+	// MatchLabels narrows the scope to the regions, edges and interfaces with those labels.
+	MatchLabels traffic.LabelFilter `json:"match_labels,omitempty" yaml:"match_labels,omitempty"`
+	// Region, which may list several with commas, or Edge narrows the scope from the fleet.
 	Region     string `json:"region,omitempty" yaml:"region"`
 	Edge       string `json:"edge,omitempty"   yaml:"edge"`
 	Unit       Unit   `json:"unit"             yaml:"unit"`
@@ -175,7 +177,7 @@ func (r Rule) validate() error {
 	case r.IsBelow() && r.Key == "":
 		return errors.New("a rule with below needs a key, since every key without traffic is below it")
 	}
-	if err := cmp.Or(r.Thresholds.validate(), r.validateTimes(), r.validateFilters()); err != nil {
+	if err := cmp.Or(r.Thresholds.validate(), r.validateTimes(), r.validateFilters(), r.validateSubset()); err != nil {
 		return err
 	}
 	unlabeled := r
@@ -221,7 +223,7 @@ func (r Rule) validateFilters() error {
 		if len(text) > maxTextBytes {
 			return fmt.Errorf("filter %s has more than %d bytes", field, maxTextBytes)
 		}
-		if _, err := traffic.ParseFilter(map[traffic.Dimension]string{field: text}, (*customer.Map)(nil)); err != nil && !errors.Is(err, traffic.ErrUnknownCustomer) {
+		if _, err := traffic.ParseFilter(map[traffic.Dimension]string{field: text}, (*customer.Map)(nil)); err != nil && !errors.Is(err, traffic.ErrUnknownCustomer) && field != traffic.Interface {
 			return fmt.Errorf("filters: %w", err)
 		}
 	}
@@ -254,6 +256,12 @@ func (r Rule) buildLabels(key string) map[string]string {
 	if r.Edge != "" {
 		labels["scope"] = "edge"
 		labels["edge"] = r.Edge
+	}
+	if r.MatchLabels != nil || r.Region != r.SoleRegion() {
+		labels["scope"] = new(r.newRequest(nil)).NameScope()
+	}
+	if len(r.MatchLabels) > 0 {
+		labels["match_labels"] = r.FormatLabelFilter()
 	}
 	// A further label would change the identity of the alerts of existing rules.
 	if r.Direction != traffic.Ingress {
@@ -291,7 +299,7 @@ func (r Rule) newRequest(keys []string) query.Request {
 	request := query.Request{
 		Direction: r.Direction,
 		Dimension: r.Dimension,
-		Region:    r.Region,
+		Labels:    r.MatchLabels,
 		Edge:      r.Edge,
 		Measure:   r.Unit.Measure(),
 		Filters:   r.Filters,
@@ -300,7 +308,7 @@ func (r Rule) newRequest(keys []string) query.Request {
 		// A pushed table refuses such a key, although the edges' windows would fire it.
 		ShouldPull: r.isKeyWiderThanFilter(),
 	}
-	if len(keys) == 0 {
+	if request.SetRegions(r.Region); len(keys) == 0 {
 		request.Limit = firstCandidateCount
 	}
 	return request

@@ -42,6 +42,8 @@ type evaluator struct {
 	rule          Rule
 	// isPulling is set if no pushed table can answer the rule.
 	isPulling bool
+	// labelEpoch is the result of findLabelEpoch. No earlier epoch counts toward For, or fires a late alert.
+	labelEpoch traffic.Epoch
 }
 
 // evaluateRule applies the newest epoch, also if it was applied before, since a late summary can have revised it.
@@ -302,7 +304,7 @@ func (e evaluator) setValues(alert *Alert, answer *query.Answer, result query.Re
 	}
 	alert.Rule = e.rule.Name
 	alert.Direction = e.rule.Direction
-	alert.Region = e.rule.Region
+	alert.Region, alert.KeyName = e.rule.Region, cmp.Or(result.Name, alert.KeyName)
 	alert.Edge = e.rule.Edge
 	alert.Filters = e.rule.Filters
 	alert.Unit = e.rule.Unit

@@ -283,7 +283,7 @@ func (e evaluator) evaluateLateEpoch(ctx context.Context, epoch traffic.Epoch, i
 	}
 	e.recordSummaries(candidates)
 	// The rules of its time have evaluated these summaries, and a later threshold does not apply to them.
-	if !isRevised && epoch.End().Before(e.state.ConfiguredAt) {
+	if !isRevised && epoch.End().Before(e.state.ConfiguredAt) || epoch < e.labelEpoch {
 		return math.MaxUint64, nil
 	}
 	if loss := e.describeLoss(candidates); !e.rule.IsBelow() && loss.Upper > loss.Above {

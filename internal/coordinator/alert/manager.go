@@ -248,7 +248,7 @@ func (m *Manager) evaluateRules(ctx context.Context, state *State, pushed stepQu
 		querier := ruleQuerier{m, pushed, rule, index, now, 0}
 		renewing := querier
 		renewing.generation = int64(traffic.EpochAt(now) / pullRenewalEpochCount)
-		evaluators[index] = evaluator{state, querier, renewing, m.History, querier.isInterrupted, querier.readEdgeLimit, rule, querier.isPulling()}
+		evaluators[index] = evaluator{state, querier, renewing, m.History, querier.isInterrupted, querier.readEdgeLimit, rule, querier.isPulling(), querier.findLabelEpoch()}
 		epoch, err := evaluators[index].evaluateRule(ctx, now)
 		evaluatedCounts[epoch]++
 		hasEdges = hasEdges || !errors.Is(err, query.ErrEmptyScope)

@@ -118,7 +118,7 @@ func (e evaluator) scanNextMinute(ctx context.Context, now time.Time) bool {
 	if !scan.isPending() || scan.LoweredEpoch == 0 || now.Before(scan.DueAt) || e.isPulling || e.rule.Edge != "" || e.rule.For > 0 || e.rule.IsBelow() {
 		return false
 	}
-	first := max(scan.NextEpoch, evaluation.FirstEpoch, scan.LoweredEpoch, traffic.EpochAt(now)-scanEpochCount) + minuteEpochCount - 1
+	first := max(scan.NextEpoch, evaluation.FirstEpoch, e.labelEpoch, scan.LoweredEpoch, traffic.EpochAt(now)-scanEpochCount) + minuteEpochCount - 1
 	if scan.NextEpoch = first - first%minuteEpochCount; scan.isPending() {
 		candidates, err := e.findCandidates(ctx, new(scan.NextEpoch))
 		if errors.Is(err, query.ErrUnavailable) || ctx.Err() != nil {

@@ -34,6 +34,7 @@ func (e evaluator) selectHeld(alerts []Alert) (held []Alert) {
 	for _, alert := range alerts {
 		var run Run
 		runs[alert.Key], run = extendRuns(runs[alert.Key], alert.Epoch)
+		run.First = min(max(run.First, e.labelEpoch), run.Last)
 		// An epoch's rate is known at its end. A shorter window may have been over the threshold only at its start.
 		heldUntil := run.Last.End()
 		if e.rule.Window > 0 {

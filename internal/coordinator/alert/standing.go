@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -45,7 +46,7 @@ type Cluster interface {
 func (r Rule) BuildQuery(ruleIndex int, isPushed bool, customers *customer.Map) (_ standing.Query, isNeeded bool) {
 	q := standing.Query{RuleIndex: ruleIndex, Region: r.Region, Edge: r.Edge, Direction: r.Direction, Dimension: r.Dimension, CountsBytes: r.Unit == BitsPerSecond}
 	var err error
-	if q.Filter, err = traffic.ParseFilter(r.Filters, customers); err != nil || r.isDerived() {
+	if q.Filter, err = traffic.ParseFilter(r.Filters, customers); err != nil || r.isDerived() || r.HasSubset() {
 		return q, false
 	}
 	if r.Key != "" {
@@ -249,8 +250,10 @@ func (r Rule) mayHaveEdges(current *catalog.Catalog, shard int, now time.Time) b
 		edge := current.FindEdge(r.Edge)
 		return edge == nil || slices.Contains(current.ListOwners(edge.ID, traffic.EpochAt(now)), shard)
 	}
-	isInScope := func(region string) bool { return r.Region == "" || r.Region == region }
-	return slices.ContainsFunc(current.ListRegions(shard), isInScope) || current.MayHaveUnknownHosts(shard, r.Region, traffic.EpochAt(now))
+	isInScope := func(region string) bool {
+		return r.Region == "" || slices.Contains(strings.Split(r.Region, ","), region)
+	}
+	return slices.ContainsFunc(current.ListRegions(shard), isInScope) || current.MayHaveUnknownHosts(shard, r.SoleRegion(), traffic.EpochAt(now))
 }
 
 // checkRelays returns why a burst in the scope of rule could pass unreported.

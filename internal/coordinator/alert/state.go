@@ -96,8 +96,10 @@ const (
 
 // Alert is one key that passed one rule's threshold.
 type Alert struct {
-	Rule      string            `json:"rule"`
-	Key       string            `json:"key"`
+	Rule string `json:"rule"`
+	Key  string `json:"key"`
+	// KeyName is query.Result.Name.
+	KeyName   string            `json:"key_name,omitempty"`
 	Direction traffic.Direction `json:"direction"`
 	Region    string            `json:"region,omitempty"`
 	Edge      string            `json:"edge,omitempty"`

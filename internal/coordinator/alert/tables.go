@@ -34,7 +34,7 @@ type queryResult struct {
 
 func formatRequest(request query.Request) string {
 	epoch := *cmp.Or(request.Epoch, new(traffic.Epoch))
-	return fmt.Sprintf("%d %d %d %s %q %q %q %q %d", epoch, request.Direction, request.Dimension, request.Measure, request.Region, request.Edge, request.Filters, request.Keys, request.Limit)
+	return fmt.Sprintf("%v %t %d %d %d %s %q %q %q %q %d", request.Subset(), request.IsTotalOnly, epoch, request.Direction, request.Dimension, request.Measure, request.Region, request.Edge, request.Filters, request.Keys, request.Limit)
 }
 
 func (q stepQuerier) Query(ctx context.Context, request query.Request) (*query.Answer, error) {
@@ -161,7 +161,7 @@ func (q ruleQuerier) readEdgeLimit(ctx context.Context, edge string, epoch traff
 // isPulling implements evaluator.isPulling.
 func (q ruleQuerier) isPulling() bool {
 	request, cluster := q.rule.newRequest(nil), q.manager.Cluster
-	return cluster != nil && request.SelectSource(cluster.ReadCatalog().NewestSchema().SketchSchema()) == query.SourcePull
+	return cluster != nil && selectSource(cluster.ReadCatalog(), request, cluster.ReadCatalog().NewestSchema().SketchSchema()) == query.SourcePull
 }
 
 // markEndedEdges returns a copy of pulled in which the gap of an edge that has left or was removed is final, since no retry can reach it.
@@ -183,7 +183,7 @@ func (q ruleQuerier) markEndedEdges(pulled *query.Answer) *query.Answer {
 func (q ruleQuerier) querySource(ctx context.Context, request query.Request) (*query.Answer, error) {
 	m := q.manager
 	schema := m.Cluster.ReadCatalog().Schema(*cmp.Or(request.Epoch, new(traffic.EpochAt(q.now)-1))).SketchSchema()
-	if request.SelectSource(schema) != query.SourcePull {
+	if selectSource(m.Cluster.ReadCatalog(), request, schema) != query.SourcePull {
 		return q.pushed.Query(ctx, request)
 	}
 	customers, err := m.Cluster.LoadCustomers()
@@ -209,7 +209,7 @@ func (q ruleQuerier) querySource(ctx context.Context, request query.Request) (*q
 		return q.markEndedEdges(pulled), nil
 	}
 	answer := *base
-	answer.Dimension, answer.Filters, answer.Measure = request.Dimension, request.Filters, request.Measure
+	answer.Dimension, answer.Filters, answer.Measure = request.NameDimension(), request.Filters, request.Measure
 	answer.CutOff = table.Scope.CutOff.Value
 	if len(request.Keys) > 0 {
 		answer.Results = q.rule.countTableKeys(table, request.Keys, customers, query.NewScopeNarrower(request, customers, schema.CustomerMapDigest))
@@ -228,7 +228,7 @@ func newCoverageRequest(request query.Request, schema sketch.Schema) query.Reque
 		}
 	}
 	key := strings.Join(slices.Repeat([]string{traffic.NoneName}, len(selected.Fields())), traffic.FieldSeparator)
-	return query.Request{Epoch: request.Epoch, Direction: request.Direction, Region: request.Region, Edge: request.Edge, Dimension: selected, Keys: []string{key}}
+	return copySubset(query.Request{Epoch: request.Epoch, Direction: request.Direction, Region: request.Region, Edge: request.Edge, Dimension: selected, Keys: []string{key}}, request)
 }
 
 func newResult(key string, estimate interval.Estimate, bounds interval.Interval, scope interval.Scope) query.Result {

@@ -157,7 +157,7 @@ func (a *LateArrivals) observeTerm(now time.Time) {
 
 // FindLateArrival implements alert.Manager.FindLateArrival. It returns the result of the last poll, so it never waits for a shard.
 func (a *LateArrivals) FindLateArrival(rule alert.Rule) alert.LateArrival {
-	scope := ruleScope{rule.Direction, rule.Region, rule.Edge}
+	scope := ruleScope{rule.Direction, rule.SoleRegion(), rule.Edge}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.requested[scope] = true

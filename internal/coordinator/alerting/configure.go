@@ -3,6 +3,7 @@ package alerting
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/types/known/emptypb"
 
@@ -25,6 +26,10 @@ type Configurer struct {
 // NewConfigurer returns the handler of self, and sets manager.SendToLeader.
 func NewConfigurer(self *member.Member, manager *alert.Manager, publish func(context.Context, catalog.AlertRules) error) *Configurer {
 	manager.SendToLeader = func(ctx context.Context, change alert.ConfigChange) error {
+		// A leader of an earlier release would store such a rule as one of the whole fleet.
+		if err := self.CheckClusterFeatures(catalog.FourthFeatureVersion); err != nil && slices.ContainsFunc(change.Config.Rules, alert.Rule.HasSubset) {
+			return fmt.Errorf("a rule with match_labels, several regions or a filter on interface: %w", err)
+		}
 		request, err := peer.EncodeJSON(change, nil)
 		if err == nil {
 			_, err = self.CallMembers(catalog.FirstShard).ConfigureAlerts(ctx, request)

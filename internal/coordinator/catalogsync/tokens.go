@@ -22,6 +22,7 @@ func describeJoinToken(token catalog.JoinToken) api.JoinToken {
 			MaxJoinCount:   token.MaxJoinCount,
 			ExpiresAt:      token.ExpiresAt,
 			PeakPacketRate: token.PeakPacketRate,
+			Labels:         token.Labels,
 		},
 		JoinCount: token.JoinCount, IsRevoked: token.IsRevoked, IsLeaked: token.IsLeaked(),
 	}
@@ -32,6 +33,10 @@ func (a *Admin) CreateJoinToken(ctx context.Context, token api.NewJoinToken) (ap
 	if err := token.Validate(a.member.ReadClock()); err != nil {
 		return api.CreatedJoinToken{}, fmt.Errorf("%w%.0w", err, query.ErrBadRequest)
 	}
+	// An earlier release would store the token without its labels.
+	if err := a.member.CheckClusterFeatures(catalog.FourthFeatureVersion); err != nil && len(token.Labels) > 0 {
+		return api.CreatedJoinToken{}, fmt.Errorf("labels: %w", err)
+	}
 	request, err := peer.EncodeJSON(catalog.JoinToken{
 		Name:           token.Name,
 		Region:         token.Region,
@@ -39,6 +44,7 @@ func (a *Admin) CreateJoinToken(ctx context.Context, token api.NewJoinToken) (ap
 		MaxJoinCount:   token.MaxJoinCount,
 		ExpiresAt:      token.ExpiresAt.UTC(),
 		PeakPacketRate: token.PeakPacketRate,
+		Labels:         token.Labels.Merge(nil),
 	}, nil)
 	if err != nil {
 		return api.CreatedJoinToken{}, err

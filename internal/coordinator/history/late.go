@@ -75,6 +75,9 @@ func (u *update) recordLateMinute(ctx context.Context, unit Unit) error {
 		for _, edge := range source.Roster().ListEdges(aggregate.Scope{}) {
 			edges[edge.ID] = true
 		}
+		if err := u.recordInterfaceNames(source); err != nil {
+			return err
+		}
 		marker := u.describeEpoch(epoch, source)
 		tables := map[traffic.TableID][]*table{}
 		builder := u.newEpochBuilder(source, marker)

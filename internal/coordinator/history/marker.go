@@ -13,9 +13,13 @@ import (
 const maskBitCount = 32
 
 // listRecordedDimensions returns the dimensions of which an epoch with schema has tables.
-func listRecordedDimensions(schema sketch.Schema) []traffic.Dimension {
+// hasTotals adds the totals table of package aggregate, which only the fleet has.
+func listRecordedDimensions(schema sketch.Schema, hasTotals bool) []traffic.Dimension {
 	if !schema.ListsKeys() {
 		return nil
+	}
+	if hasTotals {
+		return append(slices.Clip(schema.Dimensions), traffic.Interface)
 	}
 	return schema.Dimensions
 }
@@ -67,7 +71,9 @@ func listTables(marker *historypb.Marker) (ids []traffic.TableID) {
 	for _, direction := range listDirections(marker) {
 		for _, dimension := range listDimensions(marker) {
 			for _, region := range regions {
-				ids = append(ids, traffic.TableID{Region: region, Direction: direction, Dimension: dimension})
+				if region == "" || dimension != traffic.Interface {
+					ids = append(ids, traffic.TableID{Region: region, Direction: direction, Dimension: dimension})
+				}
 			}
 		}
 	}

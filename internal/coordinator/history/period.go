@@ -46,7 +46,7 @@ func (l level) isCustomersOnly() bool { return l.base() == reportLevel || l.base
 // hasDimension reports whether l has tables of dimension.
 func (l level) hasDimension(dimension traffic.Dimension) bool {
 	if l.isCustomersOnly() {
-		return isKeptWhole(dimension)
+		return dimension == traffic.Customer || l.base() == reportLevel && isKeptWhole(dimension)
 	}
 	return l != archiveLevel || !dimension.IsPair()
 }

@@ -44,7 +44,7 @@ func limitTo(entryCount int) tableLimit {
 }
 
 // isKeptWhole reports whether the fleet's table of dimension is never rounded, because it is billed.
-func isKeptWhole(dimension traffic.Dimension) bool { return dimension == traffic.Customer }
+func isKeptWhole(dimension traffic.Dimension) bool { return dimension.IsKeptWhole() }
 
 // precision is what the limits of one period's tables depend on.
 type precision struct {

@@ -179,6 +179,9 @@ func (r *Reader) addGap(s *Snapshot, epochs Range, reason traffic.Reason) {
 // addPeriod assigns held, the epochs of s that p has, to p, a live epoch or a gap.
 func (r *Reader) addPeriod(ctx context.Context, s *Snapshot, p period, held Range, marker *historypb.Marker) error {
 	switch {
+	case !hasDimension(marker, s.request.Dimension) && s.request.Dimension == traffic.Interface: // An earlier release has recorded p.
+		r.addGap(s, held, traffic.ReasonNotRecorded)
+		return nil
 	case !hasDimension(marker, s.request.Dimension):
 		return ErrNotCounted
 	case r.isMismatched(s, p, marker):
@@ -216,7 +219,7 @@ func (r *Reader) addLiveEpoch(ctx context.Context, s *Snapshot, epoch traffic.Ep
 	switch {
 	case err != nil:
 		return err
-	case !slices.Contains(listRecordedDimensions(source.Schema()), s.request.Dimension):
+	case !slices.Contains(listRecordedDimensions(source.Schema(), true), s.request.Dimension):
 		return ErrNotCounted
 	case s.request.Dimension.HasCustomer() && !r.HasCustomerMap(Range{epoch, epoch}, source.Schema().CustomerMapDigest):
 		r.addGap(s, Range{epoch, epoch}, traffic.ReasonConfigurationMismatch)

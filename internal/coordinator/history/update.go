@@ -135,7 +135,7 @@ func (u *update) describeEpoch(epoch traffic.Epoch, source Source) *historypb.Ma
 			// An epoch without any summary needs egress tables too, or its edges would read as not counting egress.
 			HasEgress: source.Directions() != traffic.IngressOnly,
 		}},
-	}, listRecordedDimensions(source.Schema()))
+	}, listRecordedDimensions(source.Schema(), u.Policy != nil))
 }
 
 // writeEpoch is writePeriod for source, whose marker is from describeEpoch.
@@ -148,6 +148,9 @@ func (u *update) writeEpoch(ctx context.Context, p period, marker *historypb.Mar
 			return err
 		}
 		idle, idleEdges = separateIdleRegions(source, marker, previous)
+	}
+	if err := u.recordInterfaceNames(source); err != nil {
+		return err
 	}
 	builder := u.newEpochBuilder(source, marker)
 	builder.idleEdges = idleEdges

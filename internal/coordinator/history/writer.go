@@ -36,6 +36,7 @@ type Source interface {
 	ScanTable(traffic.Direction, aggregate.Scope, traffic.Dimension, *aggregate.Buffer, aggregate.TableVisitor) error
 	FindSummary(traffic.EdgeID) *summary.Summary
 	ListSilentRegions() []string
+	ScanInterfaceNames(visit func(edge traffic.EdgeID, name string))
 	ClassifyAbsent(*traffic.Edge, traffic.Direction) coverage.Status
 	Revision() uint64
 }
@@ -92,6 +93,7 @@ type Writer struct {
 	planner   planner
 	// hasManyCustomers is set if the regions of the last recorded epoch had over maxWholeEntryCount customers together.
 	hasManyCustomers atomic.Bool
+	storedNames      storedNames
 	// idleBuffers are those that no job uses.
 	idleBuffers []*buffers
 }

@@ -28,6 +28,8 @@ type Roster interface {
 	JoinEdge(context.Context, catalog.Join) (edge traffic.Edge, addresses []string, err error)
 	// StoreDeparture returns once this shard has stored the departure. On any shard but the first, the roster changes later.
 	StoreDeparture(context.Context, catalog.Departure) error
+	// DeclareLabels replaces the labels that the named edge's configuration has in the catalog.
+	DeclareLabels(ctx context.Context, edgeName string, labels traffic.Labels) error
 	// ReadClockRange returns the earliest and the latest clock of the shard's members.
 	ReadClockRange() (earliest, latest time.Time)
 }

@@ -106,7 +106,7 @@ func (r *Router) queryReplica(ctx context.Context, state *store.State, request *
 			return nil, err
 		}
 	}
-	switch {
+	switch request = r.bindSelector(state, request); {
 	case request.Pull != nil:
 		return r.pullOwnShard(ctx, state, request)
 	case request.Rows != nil:

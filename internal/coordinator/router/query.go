@@ -23,6 +23,9 @@ func (r *Router) Query(ctx context.Context, request query.Request) (*query.Answe
 	if !request.IsRange() && request.Epoch == nil {
 		request.Epoch = new(r.ChooseDefaultEpoch())
 	}
+	if err := r.confirmSubset(ctx, &request); err != nil {
+		return nil, err
+	}
 	source := r.selectSource(request)
 	switch {
 	case source == query.SourceRows:
@@ -77,6 +80,7 @@ func (r *Router) selectSource(request query.Request) query.SourceKind {
 		epoch = min(epoch, traffic.EpochAt(request.End.Add(-time.Nanosecond)))
 	}
 	current := r.member.Store.State().Catalog
+	request, _ = r.resolveSubset(current, request, epoch) // confirmSubset has reported any error.
 	// Without a catalog, every source fails with the same error.
 	request.IsPushedOnly = request.IsPushedOnly || current.Version() == 0
 	source := request.SelectSource(current.Schema(epoch).SketchSchema())
@@ -94,7 +98,14 @@ func (r *Router) queryShards(ctx context.Context, read ownRead, epoch traffic.Ep
 	read.state, isCatalogCurrent = r.syncer.RefreshCatalog(ctx, read.state, epoch)
 	for isRetry := false; ; isRetry = true {
 		var newer atomic.Pointer[peerpb.Sender]
-		answer, err := r.queryCatalog(ctx, read, isCatalogCurrent, epoch, rangeCount, request, &newer)
+		resolved, err := r.resolveSubset(read.state.Catalog, request, epoch)
+		if err != nil {
+			return nil, err
+		}
+		answer, err := r.queryCatalog(ctx, read, isCatalogCurrent, epoch, rangeCount, resolved, &newer)
+		if err == nil {
+			request.FinishAnswer(answer)
+		}
 		if newer.Load() == nil {
 			return answer, err
 		}
@@ -124,7 +135,7 @@ func (r *Router) queryCatalog(ctx context.Context, read ownRead, isCatalogCurren
 	uncertainSpans := listUncertainSpans(state, isCatalogCurrent)
 	subject := catalog.Subject{
 		Region: request.Region, Direction: request.Direction, First: queried.First, Last: epoch,
-		IsSplit: request.SplitByRegion, IsByCustomer: len(engine.Catalog.CustomerMaps) > 0,
+		IsSplit: request.SplitByRegion || request.HasSubset(), IsByCustomer: len(engine.Catalog.CustomerMaps) > 0,
 	}
 	if request.Edge != "" {
 		subject.IsEdgeEnrolled = func(first, last traffic.Epoch) bool {
@@ -143,7 +154,7 @@ func (r *Router) queryCatalog(ctx context.Context, read ownRead, isCatalogCurren
 		}
 		return fmt.Sprintf("edge %d", id)
 	}
-	scope := aggregate.Scope{Region: request.Region, Edge: request.Edge}
+	scope := request.BuildScope()
 	var emptyNumbers []int
 	edgeEpochCount := 0
 	for index, number := range state.Catalog.ShardNumbers() {
@@ -161,7 +172,7 @@ func (r *Router) queryCatalog(ctx context.Context, read ownRead, isCatalogCurren
 	isSilent := func(shard coverage.Shard) bool { return shard.IsJoinable != nil && shard.Confirmation == nil }
 	if edgeEpochCount == 0 && scope != (aggregate.Scope{}) && request.Steps.EpochCount == 0 && slices.ContainsFunc(engine.EmptyShards, isSilent) {
 		return nil, fmt.Errorf("%q has no enrolled edge in %s, and a shard that such a host may have joined does not reply%.0w",
-			request.Region+request.Edge, engine.FormatEpochs(), errortype.ErrPeerUnreachable)
+			request.FormatRegions()+request.Edge+request.Subset().Labels, engine.FormatEpochs(), errortype.ErrPeerUnreachable)
 	}
 	answer, err := engine.Query(ctx, request)
 	hasEdges := func(shard query.Shard) bool { return len(shard.Roster().ListEdges(aggregate.Scope{})) > 0 }

@@ -12,6 +12,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/coordinator/epochs"
 	"github.com/rivermark/sketchmon/internal/coordinator/history"
 	"github.com/rivermark/sketchmon/internal/coordinator/store"
+	"github.com/rivermark/sketchmon/internal/stats/aggregate"
 	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
@@ -37,6 +38,10 @@ func (r *Router) readExtent(ctx context.Context, request *query.Request) (*store
 		return nil, history.Extent{}, err
 	}
 	counted.First = findOrigin(state.Catalog, prunedEpoch)
+	resolved, err := r.resolveSubset(state.Catalog, *request, counted.Last)
+	if request = &resolved; err != nil {
+		return nil, history.Extent{}, err
+	}
 	retention := r.member.FindRetention()
 	// A shard that has or had a shorter retention stores fewer epochs than this shard's retention implies.
 	storedCount := max(counted.Last+1-r.findHighestCutoff(state), 0)
@@ -46,8 +51,9 @@ func (r *Router) readExtent(ctx context.Context, request *query.Request) (*store
 		extent = extent.IncludeArchive()
 	}
 	switch {
-	case request.Dimension != traffic.Customer || len(request.Filters) > 0:
-	case request.Region == "" && !request.SplitByRegion:
+	// A group's count of one customer has that customer as both its filter and its key.
+	case !request.Dimension.IsKeptWhole() || len(request.Filters) > 0 && (!request.HasSubset() || !readsOneField(request)):
+	case request.ReadsTotalsTable(), request.Region == "" && !request.SplitByRegion && !request.HasSubset():
 		extent, err = extent.IncludeReports(r.member.Store.HistoryDB(), retention.Reports)
 		r.member.Node.ReportReadError(err)
 	case state.Catalog.FeatureVersion() >= catalog.FourthFeatureVersion:
@@ -103,6 +109,11 @@ func (r *Router) queryHistory(ctx context.Context, state *store.State, request *
 func (r *Router) readHistory(ctx context.Context, state *store.State, request *query.ShardRequest) (reply *query.ShardReply, err error) {
 	defer func() { r.member.Node.ReportReadError(err) }()
 	keys, selection := request.SelectStoredKeys()
+	isFleetOnly := request.Scope.Region == "" && !request.SplitByRegion && request.Subset == nil
+	if request.ReadsTotalsTable() {
+		roster := r.epochs.LoadRangeRoster(state.Catalog, r.member.Shard, history.NewRange(request.Epoch, request.EpochCount))
+		keys, isFleetOnly = aggregate.ListTotalKeys(roster.ListEdges(request.Scope)), true
+	}
 	snapshot, err := r.epochs.NewHistoryReader(state.Catalog).OpenSnapshot(ctx, history.Request{
 		Range:       history.NewRange(request.Epoch, request.EpochCount),
 		Schema:      state.Catalog.Schema(request.Epoch).SketchSchema(),
@@ -111,7 +122,7 @@ func (r *Router) readHistory(ctx context.Context, state *store.State, request *q
 		Keys:        keys,
 		Selection:   selection,
 		Limit:       cmp.Or(request.RankingLimit, request.Limit),
-		IsFleetOnly: request.Scope.Region == "" && !request.SplitByRegion,
+		IsFleetOnly: isFleetOnly,
 	})
 	switch {
 	case errors.Is(err, history.ErrExpired):
@@ -130,13 +141,16 @@ func (r *Router) readHistory(ctx context.Context, state *store.State, request *q
 
 // Series implements api.Backend.
 func (r *Router) Series(ctx context.Context, request api.SeriesRequest) (api.Series, error) {
+	if err := r.confirmSubset(ctx, &request.Request); err != nil {
+		return api.Series{}, err
+	}
 	request.HasEdges = func() bool { return r.hasEndedEdgeEpochs(request.Request) }
 	if source := r.selectSource(request.BuildCountRequest()); source == query.SourcePull {
 		return r.pullSeries(ctx, request)
 	} else if source == query.SourceRows {
 		return r.buildRowSeries(ctx, request)
 	}
-	state, extent, err := r.readExtent(ctx, &request.Request)
+	state, extent, err := r.readExtent(ctx, new(request.BuildCountRequest()))
 	if err != nil {
 		return api.Series{}, err
 	}
@@ -161,8 +175,9 @@ func (r *Router) Series(ctx context.Context, request api.SeriesRequest) (api.Ser
 func (r *Router) hasEndedEdgeEpochs(request query.Request) bool {
 	state := r.member.Store.State()
 	last := min(traffic.EpochAt(request.End.Add(-time.Nanosecond)), r.epochs.FindFinishedEpoch(state))
+	selector := r.findSelector(state.Catalog, request.Subset())
 	for edge := range state.Catalog.ScanRecords(catalog.AnyShard, traffic.EpochAt(request.Start), last) {
-		if cmp.Or(request.Region, edge.Region) == edge.Region && cmp.Or(request.Edge, edge.Name) == edge.Name {
+		if cmp.Or(request.Region, edge.Region) == edge.Region && cmp.Or(request.Edge, edge.Name) == edge.Name && selector.SelectsEdge(&edge.Edge) {
 			return true
 		}
 	}

@@ -45,6 +45,7 @@ type Router struct {
 
 	reference referenceBuilds
 	rankings  query.RankingCache
+	selectors selectorCache
 	// leaderReplies is used on a follower.
 	leaderReplies replyCache
 	// delays maps a shard's number to the result of findDelay.

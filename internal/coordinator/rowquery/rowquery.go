@@ -161,3 +161,8 @@ func (s source) Roster() *aggregate.Roster { return s.roster }
 func (s source) ViewDirection(traffic.Direction, aggregate.Scope, traffic.Dimension) (*aggregate.View, error) {
 	return s.view, nil
 }
+
+// ViewGroups implements query.GroupSource.
+func (s source) ViewGroups(traffic.Direction, aggregate.Scope, traffic.Dimension) (*aggregate.GroupedView, error) {
+	return nil, query.NewBadRequest("sample rows cannot be selected or grouped by labels, interfaces or several regions")
+}

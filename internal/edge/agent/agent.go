@@ -60,6 +60,9 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) (err error) {
 	if err := edgeConfig.Samples.Validate(); err != nil {
 		return fmt.Errorf("sample_memory_bytes or sample_retention: %w", err)
 	}
+	if edgeConfig.Labels = config.Labels; config.Labels.Validate() != nil {
+		return fmt.Errorf("labels: %w", config.Labels.Validate())
+	}
 	if edgeConfig.Balancers, err = packet.NewBalancers(config.Balancers); err != nil {
 		return err
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/edge/input/pcap"
 	"github.com/rivermark/sketchmon/internal/edge/input/sflow"
 	"github.com/rivermark/sketchmon/internal/setup/configfile"
+	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
 // Config is an edge's YAML file. Relative paths are relative to that file.
@@ -34,6 +35,8 @@ type Config struct {
 	Metrics           MetricsConfig `yaml:"metrics"`
 	// Relay runs a site relay in the edge's process.
 	Relay RelayConfig `yaml:"relay"`
+	// Labels are those of the edge. A label that an operator sets for it overrides one of the same name.
+	Labels traffic.Labels `yaml:"labels"`
 	// Balancers are the prefixes of the load balancers whose tunnels count by their inner headers.
 	Balancers []netip.Prefix `yaml:"balancers"`
 

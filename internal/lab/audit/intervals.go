@@ -91,12 +91,12 @@ func (c *Checker) CheckEpoch(ctx context.Context, epoch int) (Tally, error) {
 // CheckPartialTop adds to tally the rows of a top answer that was partial and covered the given edges.
 func (c *Checker) CheckPartialTop(tally *Tally, answer *query.Answer, coveredIndexes []int) error {
 	rows, err := c.parseTopRows(answer)
-	selection := workload.Selection{Dimension: answer.Dimension}
+	selection := workload.Selection{Dimension: answer.Dimension.Dimension}
 	for _, row := range rows {
 		selection.Keys = append(selection.Keys, row.key)
 	}
 	truth := c.Workload.CountKeys(coveredIndexes, int(answer.Epoch-c.FirstEpoch), []workload.Selection{selection})[0]
-	tally.recordTopRows("partial "+answer.Scope, answer.Dimension, rows, truth)
+	tally.recordTopRows("partial "+answer.Scope, answer.Dimension.Dimension, rows, truth)
 	return err
 }
 
@@ -108,7 +108,7 @@ type topRow struct {
 
 func (c *Checker) parseTopRows(top *query.Answer) (rows []topRow, err error) {
 	for _, result := range top.Results {
-		key, err := query.ParseKey(top.Dimension, result.Key, c.customers)
+		key, err := query.ParseKey(top.Dimension.Dimension, result.Key, c.customers)
 		if err != nil {
 			return nil, fmt.Errorf("a top row is not from the workload: %w", err)
 		}

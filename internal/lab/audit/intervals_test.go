@@ -38,7 +38,7 @@ func newExactQuerier(w *workload.Workload) *exactQuerier {
 }
 
 func (q *exactQuerier) Query(_ context.Context, request query.Request) (*query.Answer, error) {
-	answer := &query.Answer{Scope: "fleet", Dimension: request.Dimension, Measure: request.Measure}
+	answer := &query.Answer{Scope: "fleet", Dimension: request.NameDimension(), Measure: request.Measure}
 	if request.Edge != "" {
 		answer.Scope = "edge"
 	} else if request.Region != "" {

@@ -37,6 +37,8 @@ type Format struct {
 	Columns []Column
 	// IgnoresUnknownColumns accepts any further column. It is for tables that change no stored state.
 	IgnoresUnknownColumns bool
+	// IsFurtherColumn, if set, accepts columns that Columns lacks, by their headers. Row.ScanFurther reads them.
+	IsFurtherColumn func(header string) bool
 	// IsFirstCell, if set, permits a table without a header, with its cells in the order
 	// of Columns. It reports whether cell is a value of the first column.
 	IsFirstCell func(cell string) bool
@@ -82,7 +84,7 @@ func (f Format) Read(input io.Reader, visit func(*Row) error) error {
 		return err
 	}
 	reader := lineSplitter{text: text, records: newRecordReader(text, layout.separator), splitLineCount: layout.skippedLines}
-	row := Row{columns: f.Columns, cellIndexes: layout.cellIndexes}
+	row := Row{columns: f.Columns, cellIndexes: layout.cellIndexes, headers: layout.headers, furtherIndexes: layout.furtherIndexes}
 	for {
 		cells, line, err := reader.readCells()
 		if errors.Is(err, io.EOF) {

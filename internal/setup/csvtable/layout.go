@@ -23,6 +23,8 @@ type layout struct {
 	titleBytes int
 	// unnamedIndexes has the unknown columns whose header is empty.
 	unnamedIndexes []int
+	// furtherIndexes has the columns that Format.IsFurtherColumn accepts.
+	furtherIndexes []int
 	// headers is empty in a table without one.
 	headers []string
 }

@@ -15,6 +15,26 @@ type Row struct {
 	columns     []Column
 	cellIndexes []int
 	cells       []string
+	// headers and furtherIndexes are as in layout.
+	headers        []string
+	furtherIndexes []int
+}
+
+// ScanFurther calls visit with the header and the Name of each cell in a column that Format.IsFurtherColumn accepts. It skips empty cells.
+func (r *Row) ScanFurther(visit func(header, text string) error) error {
+	for _, index := range r.furtherIndexes {
+		if index >= len(r.cells) || r.cells[index] == "" {
+			continue
+		}
+		err := checkName(r.cells[index])
+		if err == nil {
+			err = visit(r.headers[index], unescapeFormula(r.cells[index]))
+		}
+		if err != nil {
+			return fmt.Errorf("column %q: %w; correct it, or %s", r.headers[index], err, ignoreAdvice)
+		}
+	}
+	return nil
 }
 
 // Text returns the cell without surrounding space or the apostrophe of EscapeFormula. It is empty if the row has no such cell.

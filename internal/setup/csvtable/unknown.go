@@ -42,6 +42,8 @@ func (f Format) checkHeaders(l *layout) error {
 		case f.IgnoresUnknownColumns || f.isIgnored(index, header):
 		case header == "":
 			l.unnamedIndexes = append(l.unnamedIndexes, index)
+		case f.IsFurtherColumn != nil && f.IsFurtherColumn(header):
+			l.furtherIndexes = append(l.furtherIndexes, index)
 		case len(unknown) < maxListedColumnCount:
 			unknown = append(unknown, fmt.Sprintf("%.100q", header))
 		}

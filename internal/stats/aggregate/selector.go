@@ -33,12 +33,12 @@ const (
 	InterfaceLevel
 )
 
-// Selector is a Subset with the values of the labels that it reads. After the calls of SetLabels it is
+// Selector is a Subset with the values of the labels that it reads. After the calls of its setters it is
 // immutable, and safe for concurrent use. An interface inherits its edge's labels, and an edge its region's.
 type Selector struct {
 	Subset
-	// FindInterfaceName returns the name of a value of traffic.Interface other than none. It may be nil.
-	FindInterfaceName func(edge traffic.EdgeID, value uint32) (name string, isKnown bool)
+	// findInterfaceName may be nil.
+	findInterfaceName func(edge traffic.EdgeID, value uint32) (name string, isKnown bool)
 
 	attributes []string
 	// regions and interfaces are nil if all are accepted. conditions has the accepted values by label name.
@@ -114,6 +114,11 @@ func (s *Selector) SetLabels(region, edge, interfaceName string, labels traffic.
 	}
 }
 
+// SetInterfaceNames sets the function that names a value of traffic.Interface other than none. It must be safe for concurrent use.
+func (s *Selector) SetInterfaceNames(findName func(edge traffic.EdgeID, value uint32) (name string, isKnown bool)) {
+	s.findInterfaceName = findName
+}
+
 // Level returns RegionLevel for a nil s.
 func (s *Selector) Level() Level {
 	if s == nil {
@@ -172,8 +177,8 @@ func (s *Selector) FindGroup(edge *traffic.Edge, value uint32) (group string, is
 	}
 	var name string
 	if isKnown := false; slices.Contains(s.attributes, traffic.InterfaceAttribute) {
-		if value != traffic.None && s.FindInterfaceName != nil {
-			name, isKnown = s.FindInterfaceName(edge.ID, value)
+		if value != traffic.None && s.findInterfaceName != nil {
+			name, isKnown = s.findInterfaceName(edge.ID, value)
 		}
 		if !isKnown {
 			name = traffic.Interface.Fields()[0].Format(traffic.NewValueRange(uint64(value), uint64(value)), nil)

@@ -29,13 +29,13 @@ const (
 // reasonNotObserved is pull.ReasonNotObserved.
 const reasonNotObserved traffic.Reason = "field_not_observed"
 
-// IsTotals reports whether dimension names the totals table, and not a table of the summaries, as it can in a pull.
-func (a *Aggregate) IsTotals(dimension traffic.Dimension) bool {
+// isTotals reports whether dimension names the totals table, and not a table of the summaries, as it can in a pull.
+func (a *Aggregate) isTotals(dimension traffic.Dimension) bool {
 	return dimension == traffic.Interface && !a.config.Schema.IsCounted(dimension)
 }
 
-// ViewTotals returns the totals table of scope.
-func (a *Aggregate) ViewTotals(scope Scope) *View {
+// viewTotals returns the totals table of scope.
+func (a *Aggregate) viewTotals(scope Scope) *View {
 	a.mutex.Lock()
 	reports, revision := a.listReportsLocked(scope), a.Revision()
 	a.mutex.Unlock()

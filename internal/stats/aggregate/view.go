@@ -56,6 +56,9 @@ func (a *Aggregate) View(scope Scope, dimension traffic.Dimension) (*View, error
 // ViewFrom is View, except that it returns the last merged view if that has reached
 // revision. It then does not wait for a merge of later changes.
 func (a *Aggregate) ViewFrom(revision uint64, scope Scope, dimension traffic.Dimension) (*View, error) {
+	if a.isTotals(dimension) {
+		return a.viewTotals(scope), nil
+	}
 	id := viewID{scope, dimension}
 	cache, err := a.findCache(id)
 	if err != nil {
@@ -83,7 +86,11 @@ type TableVisitor func(parameters *View, blocks [][]summary.Entry)
 // ScanTable is ViewDirection without sorting or allocating the entries. It sums them in buffer, on one processor.
 // A scan of the fleet is cheaper directly after those of all regions in the same buffer.
 func (a *Aggregate) ScanTable(direction traffic.Direction, scope Scope, dimension traffic.Dimension, buffer *Buffer, visit TableVisitor) error {
-	a = a.SelectDirection(direction)
+	if a = a.SelectDirection(direction); a.isTotals(dimension) {
+		view := a.viewTotals(scope)
+		visit(view, view.Entries.listBlocks())
+		return nil
+	}
 	id := viewID{scope, dimension}
 	cache, err := a.selectCache(id, false)
 	if err != nil {
@@ -123,7 +130,7 @@ func (a *Aggregate) findCache(id viewID) (*viewCache, error) { return a.selectCa
 
 // selectCache returns the cache of id. A region's new one is retained only with isRetained, and an edge's never.
 func (a *Aggregate) selectCache(id viewID, isRetained bool) (*viewCache, error) {
-	if !a.config.Schema.IsCounted(id.dimension) || len(a.config.Roster.ListEdges(id.scope)) == 0 && id.scope != (Scope{}) {
+	if !a.config.Schema.IsCounted(id.dimension) || id.scope.Selector != nil || len(a.config.Roster.ListEdges(id.scope)) == 0 && id.scope != (Scope{}) {
 		return nil, fmt.Errorf("epoch %d has no table of %s for scope %+v", a.config.Epoch, id.dimension, id.scope)
 	}
 	if id.scope == (Scope{}) {

@@ -54,6 +54,19 @@ type Engine struct {
 // answer partial. If every shard of the scope fails, Query returns the first one's error,
 // wrapped in ErrUnavailable unless it wraps one of this package's errors.
 func (e *Engine) Query(ctx context.Context, request Request) (*Answer, error) {
+	resolved, err := request.ResolveSubset(e.Schema)
+	if err != nil {
+		return nil, err
+	}
+	answer, err := e.queryResolved(ctx, resolved)
+	if err == nil {
+		request.FinishAnswer(answer)
+	}
+	return answer, err
+}
+
+// queryResolved is Query for a result of ResolveSubset.
+func (e *Engine) queryResolved(ctx context.Context, request Request) (*Answer, error) {
 	switch source := request.SelectSource(e.Schema); {
 	case source == SourceRows && !e.CanReadRows:
 		return nil, fmt.Errorf("%w: only a cluster stores sample rows", ErrNotFound)
@@ -82,13 +95,16 @@ func (e *Engine) answerPlan(ctx context.Context, p *plan, request *Request) (_ *
 	}
 	scopeName := NameScope(p.Scope)
 	if facts := e.collectFacts(p, p.Scope); len(parts) == 0 && p.Scope != (aggregate.Scope{}) && !facts.IsRosterUnconfirmed() {
-		return nil, fmt.Errorf("%w: there is no %s %q in %s%.0w", ErrBadRequest, scopeName, request.Region+request.Edge, e.FormatEpochs(), ErrEmptyScope)
+		return nil, fmt.Errorf("%w: %s in %s%.0w", ErrBadRequest, describeEmptyScope(request), e.FormatEpochs(), ErrEmptyScope)
 	}
 
 	var ranking mergedRanking
-	if len(p.Keys) == 0 {
+	switch {
+	case p.groupLimit > 0, len(p.Keys) == 0 && p.Subset != nil:
+		ranking, err = e.rankGroups(ctx, parts, p)
+	case len(p.Keys) == 0:
 		ranking, err = e.rankParts(ctx, parts, p.ShardRequest)
-	} else {
+	default:
 		ranking.Rows, err = lookUpRows(ctx, parts, p.ShardRequest, p.Keys)
 	}
 	if err != nil {
@@ -117,12 +133,12 @@ func (e *Engine) answerPlan(ctx context.Context, p *plan, request *Request) (_ *
 		Region:             request.Region,
 		Edge:               request.Edge,
 		Direction:          request.Direction,
-		Dimension:          request.Dimension,
+		Dimension:          traffic.NamedDimension{Dimension: request.Dimension},
 		Filters:            NormalizeFilters(request.Filters),
 		Measure:            p.Measure,
 		Confidence:         contract.Confidence,
 		Databases:          p.builds,
-		RanksCandidates:    len(p.Keys) == 0 && !e.Schema.ListsKeys(),
+		RanksCandidates:    len(p.Keys) == 0 && p.groupLimit == 0 && !e.Schema.ListsKeys(),
 		IsReplaceable:      e.CanRefine && p.Pull == nil && p.Dimension.IsPair() && !p.SplitByRegion && !p.isPushedOnly,
 		MaxOmittedEstimate: ranking.maxOmittedValue,
 	}

@@ -29,6 +29,11 @@ type plan struct {
 	// they were selected from, and so applies also to a second pull of only those rows.
 	rankedKeys   []traffic.KeyRange
 	rankingTotal float64
+	// rowGroups has the group of each row, if there is a grouping. groupLimit is the length of a ranking of groups.
+	rowGroups  []string
+	groupLimit int
+	// fixedKey, unless empty, is the key of every row.
+	fixedKey string
 	// isCutShort is set if the last answer is from a cut table, and lacks more than the small keys that a count names.
 	isCutShort bool
 }
@@ -65,12 +70,15 @@ func (e *Engine) buildPlan(request *Request) (*plan, error) {
 			EpochCount:        max(e.EpochCount, 1),
 			Sketch:            e.Schema.Kind,
 			CustomerMapDigest: e.Schema.CustomerMapDigest,
-			Scope:             aggregate.Scope{Region: request.Region, Edge: request.Edge},
+			Scope:             request.BuildScope(),
 			Direction:         request.Direction,
 			Measure:           measure,
 			SplitByRegion:     request.SplitByRegion,
 			OmitMissing:       request.OmitMissing,
 		},
+	}
+	if request.resolution != nil {
+		p.Subset = new(request.Subset())
 	}
 	if p.Dimension, err = e.selectTable(request); err != nil {
 		return nil, err
@@ -84,7 +92,10 @@ func (e *Engine) buildPlan(request *Request) (*plan, error) {
 		return nil, err
 	}
 	if len(request.Keys) > 0 {
-		return p, e.planCount(p, request)
+		if err = e.planCount(p, request); err == nil && request.resolution != nil {
+			err = e.planGroups(p, request)
+		}
+		return p, err
 	}
 	return p, e.planTop(p, request)
 }
@@ -102,7 +113,7 @@ func (e *Engine) selectTable(request *Request) (traffic.Dimension, error) {
 	if request.IsDerived() {
 		return e.selectBaseTable(request)
 	}
-	if len(request.Filters) == 0 && e.Schema.IsCounted(request.Dimension) {
+	if len(request.Filters) == 0 && e.Schema.IsCounted(request.Dimension) || request.ReadsTotalsTable() {
 		return request.Dimension, nil
 	}
 	if err := request.Dimension.CheckPushable(); err != nil {
@@ -190,14 +201,20 @@ func (e *Engine) planCount(p *plan, request *Request) error {
 	return nil
 }
 
-func (e *Engine) planTop(p *plan, request *Request) error {
-	switch p.Limit = request.Limit; {
-	case p.Limit < 0 || p.Limit > MaxLimit && !e.IsUnlimited:
-		return NewBadRequest("limit is %d, outside [1, %d]", p.Limit, MaxLimit)
-	case p.Limit == 0 && e.IsUnlimited:
-		p.Limit = math.MaxInt
-	case p.Limit == 0:
-		p.Limit = DefaultLimit
+// chooseLimit returns the length of a ranking for Request.Limit.
+func (e *Engine) chooseLimit(limit int) (int, error) {
+	switch {
+	case limit < 0 || limit > MaxLimit && !e.IsUnlimited:
+		return 0, NewBadRequest("limit is %d, outside [1, %d]", limit, MaxLimit)
+	case limit == 0 && e.IsUnlimited:
+		return math.MaxInt, nil
+	}
+	return cmp.Or(limit, DefaultLimit), nil
+}
+
+func (e *Engine) planTop(p *plan, request *Request) (err error) {
+	if p.Limit, err = e.chooseLimit(request.Limit); err != nil {
+		return err
 	}
 	ipv4Length := cmp.Or(request.PrefixLength, traffic.IPv4PrefixBits)
 	ipv6Length := cmp.Or(request.IPv6PrefixLength, traffic.IPv6PrefixBits)
@@ -209,7 +226,7 @@ func (e *Engine) planTop(p *plan, request *Request) error {
 	selection.IPv4HostBits = uint8(traffic.IPv4PrefixBits - ipv4Length)
 	selection.IPv6HostBits = uint8(traffic.IPv6PrefixBits - ipv6Length)
 	if _, valueField := p.dimension.KeyFields(); valueField != traffic.SrcPrefix && selection.IPv4HostBits+selection.IPv6HostBits > 0 {
-		return NewBadRequest("a prefix length needs dimension %s, not %s", traffic.SrcPrefix, p.dimension)
+		return NewBadRequest("a prefix length needs dimension %s or %s, not %s", traffic.SrcPrefix, traffic.DstAddr, p.dimension)
 	}
 	if row := selection.FindRow(traffic.Key{Value: selection.FirstValue}); selection.HasValues &&
 		row.Last.Value-row.First.Value > selection.LastValue-selection.FirstValue {
@@ -223,6 +240,9 @@ func (e *Engine) planTop(p *plan, request *Request) error {
 
 // formatKey returns the text of a row's keys in the dimension of the request.
 func (e *Engine) formatKey(p *plan, keys traffic.KeyRange) string {
+	if p.fixedKey != "" {
+		return p.fixedKey
+	}
 	if tuple, isDigest := p.dictionary[keys.First]; isDigest {
 		return p.dimension.FormatKey(traffic.NewTupleRange(tuple, tuple), e.Customers)
 	}

@@ -70,6 +70,13 @@ func (e *Engine) planSamples(request *Request) (_ *Engine, _ *plan, filter traff
 
 // queryPulled answers request from the edges' samples.
 func (e *Engine) queryPulled(ctx context.Context, request Request) (*Answer, error) {
+	return CountPrefixes(request, func(mask traffic.AddressMask, request Request) (*Answer, error) {
+		return e.pullMasked(ctx, mask, request)
+	})
+}
+
+// pullMasked is queryPulled for a request whose prefixes of dst_addr are in mask.
+func (e *Engine) pullMasked(ctx context.Context, mask traffic.AddressMask, request Request) (*Answer, error) {
 	filters := request.Filters
 	pulled, p, filter, err := e.planSamples(&request)
 	switch {
@@ -77,18 +84,21 @@ func (e *Engine) queryPulled(ctx context.Context, request Request) (*Answer, err
 		return nil, err
 	case request.SplitByRegion && e.EpochCount > 1:
 		return nil, NewBadRequest("a pulled range cannot be split by region; query one region, or one epoch")
+	case request.Selector.GroupsByInterface() && (request.Steps.EpochCount > 0 || len(p.Dimension.Fields()) == traffic.MaxFieldCount):
+		return nil, NewBadRequest("a pulled series, or a pull of %d fields, cannot group by interfaces or their labels; filter by one instead", traffic.MaxFieldCount)
 	case request.Steps.EpochCount > 0 && request.IsDerived():
 		return nil, NewBadRequest("a series cannot combine %s or %s with a pull; count each range instead", traffic.SrcASN, traffic.SrcCountry)
 	}
 	p.Pull = &pull.Query{
-		First:      e.Epoch + 1 - traffic.Epoch(p.EpochCount),
-		EpochCount: p.EpochCount,
-		Direction:  p.Direction,
-		Dimension:  p.Dimension,
-		Filter:     filter,
+		First:       e.Epoch + 1 - traffic.Epoch(p.EpochCount),
+		EpochCount:  p.EpochCount,
+		Direction:   p.Direction,
+		Dimension:   p.Dimension,
+		Filter:      filter,
+		AddressMask: mask,
 	}
 	// If the edges have also pushed these counts, a pull can only refine them, and loses no edge.
-	p.Pull.KeepsPushed = len(p.Keys) > 0 && p.EpochCount == 1 && request.Steps.EpochCount == 0 && len(filter) == 0 &&
+	p.Pull.KeepsPushed = len(p.Keys) > 0 && p.EpochCount == 1 && request.Steps.EpochCount == 0 && len(filter) == 0 && p.Subset == nil &&
 		e.Schema.IsCounted(p.Dimension) && e.Schema.ListsKeys()
 	// An edge cannot select the keys of a derived table.
 	if !p.Derivation.isSet() {

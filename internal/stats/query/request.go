@@ -45,11 +45,22 @@ type Request struct {
 	Start, End time.Time
 
 	Direction traffic.Direction
+	// Dimension and Grouping are as from traffic.ParseGrouping.
 	Dimension traffic.Dimension
+	Grouping  traffic.Grouping
 	// Measure defaults to packets.
 	Measure traffic.Measure
 	// Region or Edge, a name, narrows the scope from the fleet.
 	Region, Edge string
+	// Regions, which has several, and Labels narrow it too.
+	Regions []string
+	Labels  traffic.LabelFilter
+	// Selector is that of Subset, under the labels that apply. The caller of Engine sets it.
+	Selector *aggregate.Selector
+	// AreLabelsUnconfirmed makes the answer partial, because newer labels may exist.
+	AreLabelsUnconfirmed bool
+	// resolution is set in a result of ResolveSubset.
+	resolution *resolution
 	// Filters restricts the traffic to one key of each listed single-field dimension. A
 	// filter on another field than Dimension reads the pair of the two: the top src_prefix
 	// of one customer, or the top customer of one dst_port. Any combination that is not
@@ -63,7 +74,7 @@ type Request struct {
 	// Limit is the most results of a top request. 0 selects DefaultLimit, or every key if
 	// Engine.IsUnlimited is set.
 	Limit int
-	// PrefixLength and IPv6PrefixLength rank source prefixes shorter than /24 and /48. 0 keeps those.
+	// PrefixLength and IPv6PrefixLength rank source prefixes shorter than /24 and /48, or prefixes of dst_addr. 0 keeps the keys whole.
 	PrefixLength, IPv6PrefixLength int
 	// IsAlert corrects each lower bound of a top request as if its row were the only one,
 	// so that a threshold on any key seldom fires by chance.
@@ -102,12 +113,13 @@ type Answer struct {
 	End   time.Time     `json:"end"`
 	// Revision grows when a late summary or a conflict changes the epoch.
 	Revision uint64 `json:"revision"`
-	// Scope is "fleet", "region" or "edge".
+	// Scope is "fleet", "region", "edge", or "selection" for several regions, which Region then lists, or for labels.
 	Scope     string                       `json:"scope"`
 	Region    string                       `json:"region,omitempty"`
 	Edge      string                       `json:"edge,omitempty"`
 	Direction traffic.Direction            `json:"direction"`
-	Dimension traffic.Dimension            `json:"dimension"`
+	Labels    traffic.LabelFilter          `json:"labels,omitempty"`
+	Dimension traffic.NamedDimension       `json:"dimension"`
 	Filters   map[traffic.Dimension]string `json:"filters,omitempty"`
 	Measure   traffic.Measure              `json:"measure"`
 	// ByteLayer is set if Measure is bytes.
@@ -167,7 +179,9 @@ type Coverage = coverage.Coverage
 
 // Result is the count of one key over the covered edges. Its numbers are integers.
 type Result struct {
-	Key      string  `json:"key"`
+	Key string `json:"key"`
+	// Name is that of the key's autonomous system, if it has one.
+	Name     string  `json:"name,omitempty"`
 	Estimate float64 `json:"estimate"`
 	Lower    float64 `json:"lower"`
 	Upper    float64 `json:"upper"`
@@ -184,6 +198,9 @@ type Result struct {
 	// SplitLoss and SplitExcess are as in interval.Scope. The bounds allow for them unless Request.IsAlert is set.
 	// SplitLoss then also has its sampling error, so that its sum with Upper is a bound.
 	SplitLoss, SplitExcess float64 `json:"-"`
+
+	// group is set until Request.FinishAnswer adds it to Key.
+	group string
 }
 
 // RegionAnswer is the share of one region in an Answer.

@@ -37,7 +37,10 @@ func (e *Engine) buildResults(p *plan, ranking aggregate.Ranking, scoped scopeTa
 			row.Scope.IsStrict = false
 			results[i] = p.boundRow(row, ranking, targets)
 		}
-		results[i].Key, results[i].IsUnknown = key, isUnknown
+		results[i].Key, results[i].IsUnknown, results[i].Name = key, isUnknown, p.findName(key)
+		if p.rowGroups != nil {
+			results[i].group = p.rowGroups[i]
+		}
 		results[i].SplitLoss, results[i].SplitExcess = splitRow.Scope.SplitLoss.Value, splitRow.Scope.SplitExcess
 		// The traffic of a split prefix is sampled too, so its estimate alone does not make an upper bound.
 		if p.isAlert && results[i].SplitLoss > 0 {

@@ -47,6 +47,15 @@ type ShardRequest struct {
 	Keys          []traffic.KeyRange
 	SplitByRegion bool
 
+	// Subset, unless nil, is that of Scope.Selector. EncodeShardRequest leaves out the Selector, which a shard takes from its own catalog.
+	Subset *aggregate.Subset
+	// KeyGroups has the group of each of Keys, unless there is only one.
+	KeyGroups []string
+	// GroupLimit, unless 0, asks for a ranking of that many groups by their count of the sole key.
+	GroupLimit int
+	// IsTotal makes each key stand for the total of its group.
+	IsTotal bool
+
 	// The arguments of aggregate.Table.Rank.
 	Selection aggregate.Selection
 	Limit     int
@@ -77,6 +86,8 @@ type ShardReply struct {
 	Omitted Omission
 	// Ranking has a row for each of ShardRequest.Keys, or else is the result of aggregate.Table.Rank.
 	Ranking aggregate.Ranking
+	// RowGroups has the group of each row of a ranking that has a Subset.
+	RowGroups []string
 	// Regions has a reply for each region, without Coverage.Missing, if ShardRequest.SplitByRegion is set.
 	Regions map[string]*ShardReply
 }
@@ -127,12 +138,18 @@ func (s LocalShard) Query(ctx context.Context, request *ShardRequest) (*ShardRep
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
+	if request.ReadsTotalsTable() {
+		return s.queryGroups(request)
+	}
 	if schema := s.Schema(); !schema.IsCounted(request.Dimension) || schema.Kind != request.Sketch ||
 		request.Dimension.HasCustomer() && schema.CustomerMapDigest != request.CustomerMapDigest {
 		return &ShardReply{IsMismatched: true}, nil
 	}
 	if len(request.Keys) == 0 && request.Limit < 1 {
 		return nil, fmt.Errorf("shard request has no keys and limit %d", request.Limit)
+	}
+	if request.Scope.Selector != nil {
+		return s.queryGroups(request)
 	}
 	reply, err := s.queryScope(request, request.Scope)
 	if err != nil || !request.SplitByRegion {

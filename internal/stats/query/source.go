@@ -25,6 +25,12 @@ func (r *Request) IsRange() bool { return !r.Start.IsZero() || !r.End.IsZero() }
 // SelectSource returns the source of r, if the edges push what schema lists. With MayReadRows, a
 // coordinator replaces SourcePull by SourceRows for a time that a pull does not reach.
 func (r *Request) SelectSource(schema sketch.Schema) SourceKind {
+	if r.HasSubset() && r.resolution == nil {
+		resolved, _ := r.ResolveSubset(schema) // Engine.Query reports the error, from any source.
+		if resolved.resolution != nil {
+			r = &resolved
+		}
+	}
 	switch {
 	case r.ShouldReadRows && r.Dimension.IsValid():
 		return SourceRows
@@ -39,6 +45,9 @@ func (r *Request) SelectSource(schema sketch.Schema) SourceKind {
 
 // isPushed reports whether a pushed table can answer r.
 func (r *Request) isPushed(schema sketch.Schema) bool {
+	if r.ReadsTotalsTable() || r.tellsEdgesApart() || r.resolution != nil && r.resolution.sumsAllKeys && !r.IsDerived() {
+		return r.ReadsTotalsTable()
+	}
 	// History has no single edges, and a table is not searched for a range of ports.
 	if r.Edge != "" && r.IsRange() {
 		return false

@@ -18,7 +18,8 @@ type scopeTargets struct {
 	watches map[traffic.KeyRange]Target
 }
 
-func (p *plan) hasTarget() bool { return !p.Dimension.IsPair() }
+// hasTarget is false for a Subset, of which the contract promises nothing.
+func (p *plan) hasTarget() bool { return !p.Dimension.IsPair() && p.Subset == nil }
 
 // findTargets returns the targets of scope, whose shards have given replies.
 func (e *Engine) findTargets(p *plan, scope aggregate.Scope, replies []*ShardReply) (targets scopeTargets) {

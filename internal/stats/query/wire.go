@@ -63,6 +63,12 @@ func EncodeShardRequest(r *ShardRequest) *querypb.ShardRequest {
 			wire.Derivation.Conditions = append(wire.Derivation.Conditions, &querypb.Condition{Field: uint32(c.Field), First: c.First, Last: c.Last})
 		}
 	}
+	if s := r.Subset; s != nil {
+		wire.Subset = &querypb.Subset{
+			Regions: s.Regions, Interfaces: s.Interfaces, Labels: s.Labels, Grouping: string(s.Grouping),
+			KeyGroups: r.KeyGroups, GroupLimit: int64(r.GroupLimit), IsTotal: r.IsTotal,
+		}
+	}
 	for _, keys := range r.Keys {
 		wire.Keys = appendKeyRange(wire.Keys, keys)
 	}
@@ -98,6 +104,10 @@ func DecodeShardRequest(wire *querypb.ShardRequest) *ShardRequest {
 		},
 	}
 	r.decodeRowQuery(wire.GetRows())
+	if s := wire.GetSubset(); s != nil {
+		r.Subset = &aggregate.Subset{Regions: s.Regions, Interfaces: s.Interfaces, Labels: s.Labels, Grouping: traffic.Grouping(s.Grouping)}
+		r.KeyGroups, r.GroupLimit, r.IsTotal = s.KeyGroups, int(s.GroupLimit), s.IsTotal
+	}
 	d := wire.GetDerivation()
 	r.Derivation = Derivation{Dimension: traffic.Dimension(d.GetDimension()), Builds: d.GetBuilds(), BoundsSplitPrefixes: d.GetBoundsSplitPrefixes(), AddsSplitLoss: d.GetAddsSplitLoss()}
 	for i, c := range d.GetConditions()[:min(len(d.GetConditions()), maxConditionCount)] {
@@ -122,6 +132,7 @@ func EncodeShardReply(r *ShardReply) *querypb.ShardReply {
 		CutOff:                r.CutOff,
 		OmittedKey:            r.Omitted.Key,
 		OmittedSum:            r.Omitted.Sum,
+		RowGroups:             r.RowGroups,
 		RankingTotal:          r.Ranking.Total,
 		Missing:               encodeGaps(r.Coverage.Missing),
 		Degraded:              encodeGaps(r.Coverage.Degraded),
@@ -198,6 +209,7 @@ func (r *ShardReply) decode(wire *querypb.ShardReply) (err error) {
 		PacketTotal:  wire.PacketTotal,
 		CutOff:       wire.CutOff,
 		Omitted:      Omission{wire.OmittedKey, wire.OmittedSum},
+		RowGroups:    wire.RowGroups,
 		Ranking:      aggregate.Ranking{Total: wire.RankingTotal},
 		Regions:      make(map[string]*ShardReply, len(wire.Regions)),
 		Coverage: coverage.Counted{

@@ -3,6 +3,7 @@ package query
 import (
 	"fmt"
 	"reflect"
+	"slices"
 	"testing"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -27,6 +28,15 @@ func TestMessagesSurviveUnchanged(t *testing.T) {
 		request.Rows = nil      // TestRowQuerySurvivesUnchanged has one with valid fields.
 		request.Pull = nil      // It travels beside the message.
 		request.Databases = nil // The receiver sets its own.
+		if request.Scope.Selector = nil; request.Subset == nil {
+			request.KeyGroups, request.GroupLimit, request.IsTotal = nil, 0, false
+		}
+		// checkRoundTrip would compare the address of Subset.
+		if actual := DecodeShardRequest(EncodeShardRequest(&request)); !reflect.DeepEqual(actual.Subset, request.Subset) ||
+			!slices.Equal(actual.KeyGroups, request.KeyGroups) || actual.GroupLimit != request.GroupLimit || actual.IsTotal != request.IsTotal {
+			t.Fatalf("decoded %+v with the subset %+v, expected %+v", actual, actual.Subset, request.Subset)
+		}
+		request.Subset, request.KeyGroups, request.GroupLimit, request.IsTotal = nil, nil, 0, false
 		checkRoundTrip(t, &request)
 
 		gaps := rapid.Make[[]Gap]().Draw(t, "gaps")
@@ -34,9 +44,10 @@ func TestMessagesSurviveUnchanged(t *testing.T) {
 			gaps[i].StatedReason, gaps[i].StatedEpochCount = "", 0 // Only a tally has them.
 		}
 		reply := ShardReply{
-			Revision: 1,
-			Total:    3,
-			Ranking:  rapid.Make[aggregate.Ranking]().Draw(t, "ranking"),
+			Revision:  1,
+			Total:     3,
+			RowGroups: []string{"europe"},
+			Ranking:   rapid.Make[aggregate.Ranking]().Draw(t, "ranking"),
 			Coverage: coverage.Counted{
 				Covered: roaring.BitmapOf(4, 70_000), Degraded: gaps,
 				Traffic:      [...]coverage.Traffic{{Covered: 5, Missing: 6, UnknownCount: 1}, {Covered: 500, Missing: 700, UnknownCount: 2}},

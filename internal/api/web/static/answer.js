@@ -62,7 +62,9 @@ export function describePeriod({ start, end }) {
 /** @param {Answer} answer */
 export function describeAnswer(answer) {
   const { region, edge, direction, pulled } = answer;
-  const scope = edge ? `edge ${edge}` : region ? `region ${region}` : "whole fleet";
+  const labels = Object.entries(answer.labels ?? {}).map(([name, value]) => `${name}=${value}`);
+  const place = edge ? `edge ${edge}` : region && `region ${region}`;
+  const scope = [place, ...labels].filter(Boolean).join(", ") || "whole fleet";
   return `${direction}, ${scope}, ${describePeriod(answer)}${pulled ? ", pulled from the edges" : ""}`;
 }
 
@@ -285,10 +287,11 @@ export function createBarColumn(rows, getCounts) {
   return ["", "wide", render];
 }
 
-/** Returns a column whose links open a key within the traffic of the current view. @param {Dimension} dimension @returns {Column<{key: string}>} */
+/** Returns a column whose links open a key within the traffic of the current view. @param {Dimension} dimension @returns {Column<{key: string, name?: string}>} */
 export function createKeyColumn(dimension) {
-  /** @param {{key: string}} row */
-  const render = ({ key }) => createLink(buildUrl({ ...keepKeyAsFilters(), view: "key", dimension, key }), key);
+  /** @param {{key: string, name?: string}} row */
+  const render = ({ key, name }) =>
+    createLink(buildUrl({ ...keepKeyAsFilters(), view: "key", dimension, key }), name ? `${key} (${name})` : key);
   return [formatDimension(dimension), "name", render];
 }
 

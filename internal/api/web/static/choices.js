@@ -1,15 +1,21 @@
 // What the server can count for a selection, and whether it must pull that from the edges.
 
 import { fetchJson } from "./api.js";
-import { FIELDS, selectFilters } from "./route.js";
+import { selectFilters } from "./route.js";
 import { findSpan } from "./time.js";
 
 /** @type {Map<string, Schemas["Choices"]>} */
 const cache = new Map();
+let cachedMinute = 0;
 
 /** Choices depend only on the selection and on what the cluster counts, so updates reuse them. @param {Route} route @param {Status} status */
 export async function loadChoices(route, { sketch, dimensions, derived_fields }) {
-  const parameters = { dimension: route.dimension ?? "src_prefix", edge: route.edge, ...selectFilters(route) };
+  const scope = { edge: route.edge, label: route.label?.split("+") };
+  const parameters = { dimension: route.dimension ?? "src_prefix", ...scope, ...selectFilters(route) };
+  // A new label shows within a minute.
+  const minute = Math.floor(Date.now() / 60_000);
+  if (minute !== cachedMinute) cache.clear();
+  cachedMinute = minute;
   const cacheKey = JSON.stringify([parameters, sketch, dimensions, derived_fields]);
   const choices = cache.get(cacheKey) ?? (await fetchJson("/choices", parameters));
   cache.set(cacheKey, choices);
@@ -29,9 +35,8 @@ export function findPullExpiry({ route, epoch, choices }) {
 /** Returns the fields by which the traffic of the context's choices can be counted at the selected time. @param {Context} context */
 export function listCountableFields(context) {
   const canPull = findSpan({}, context.status.latest?.epoch ?? context.epoch).end <= findPullExpiry(context);
-  return FIELDS.flatMap((field) => {
-    const choice = context.choices.dimensions.find(({ dimension }) => dimension === field);
+  return context.choices.dimensions.flatMap((choice) => {
     const needsPull = isPulled(context, choice);
-    return choice && (canPull || !needsPull) ? [{ field, needsPull }] : [];
+    return canPull || !needsPull ? [{ field: /** @type {Field} */ (choice.dimension), needsPull }] : [];
   });
 }

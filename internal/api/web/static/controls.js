@@ -53,7 +53,8 @@ function createRemovableChoice(label, name, value) {
 export function createDimensionSelect(context) {
   const fields = listCountableFields(context).map(({ field }) => field);
   const pairs = fields.includes("src_port") ? ["protocol+src_port", "protocol+dst_port"] : [];
-  const choices = [...fields, ...pairs].map((dimension) => [dimension, formatDimension(dimension)]);
+  const links = fields.includes("interface") ? ["edge+interface"] : [];
+  const choices = [...fields, ...pairs, ...links].map((dimension) => [dimension, formatDimension(dimension)]);
   return createSelect("Count by", "dimension", choices, { prefix_length: undefined });
 }
 
@@ -149,7 +150,8 @@ export function describeSelection(route) {
   if (view === "alerts") return "";
   const filters = FIELDS.map((field) => view !== "fleet" && route[field] && `${FIELD_TITLES[field]} ${route[field]}`);
   const scope = edge ? `Edge ${edge}` : region && `Region ${region}`;
-  return [scope, direction === "egress" && "Egress", ...filters].filter(Boolean).join(" · ");
+  const label = view !== "fleet" && route.label && `Label ${route.label}`;
+  return [scope, label, direction === "egress" && "Egress", ...filters].filter(Boolean).join(" · ");
 }
 
 /** Returns the controls that every view of keys has. @param {Context} context */
@@ -162,6 +164,7 @@ export function listTrafficControls(context) {
     ]),
     createDirectionChoices(),
     createScopeSelect(context),
+    route.label && createRemovableChoice("Label filter", "label", route.label),
     ...FIELDS.map(
       (field) => route[field] && createRemovableChoice(`${FIELD_TITLES[field]} filter`, field, route[field]),
     ),

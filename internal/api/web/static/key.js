@@ -26,7 +26,7 @@ import {
   createTable,
 } from "./dom.js";
 import { convertToRate, formatCount, formatDuration } from "./format.js";
-import { buildUrl, FIELD_TITLES, formatDimension, keepKeyAsFilters, redirect, selectTraffic } from "./route.js";
+import { buildUrl, formatDimension, keepKeyAsFilters, redirect, selectTraffic } from "./route.js";
 import { loadKeySeries } from "./series.js";
 import { findSpan, parseDuration, selectSameTime, selectSpan, selectTime, toTimestamp } from "./time.js";
 
@@ -83,7 +83,7 @@ function createRegionPanel(answer) {
 
 /** Ranks the keys of field within the traffic of answer's key. @param {Route} within @param {Answer} answer @param {Field} field */
 function loadDrillDownPanel(within, answer, field) {
-  const title = `By ${FIELD_TITLES[field].toLowerCase()}`;
+  const title = `By ${formatDimension(field).toLowerCase()}`;
   const isAbsent = answer.results[0]?.upper === 0;
   const parameters = {
     ...selectTraffic(within),
@@ -124,7 +124,9 @@ export async function loadContent(context) {
   const choices = await loadChoices(within, status);
   const fields = listCountableFields({ ...context, choices }).filter(({ field }) => !within[field]);
   // A drill-down that makes the edges count waits for a click.
-  const pushedFields = fields.filter(({ needsPull }) => !selected.pulled && !needsPull);
+  const pushedFields = fields.filter(
+    ({ field, needsPull }) => !selected.pulled && !needsPull && !["region", "edge", "interface"].includes(field),
+  );
   const otherMeasure = selected.measure === "packets" ? "bytes" : "packets";
   const [other, percentileCard, ...drillDowns] = await Promise.all([
     fetchJson("/count", { ...selection, ...selectSameTime(selected), measure: otherMeasure }),
@@ -133,7 +135,7 @@ export async function loadContent(context) {
   ]);
   const answers = otherMeasure === "bytes" ? [selected, other] : [other, selected];
   const links = fields.map(({ field }) =>
-    createLink(buildUrl({ ...within, view: "top", dimension: field }), FIELD_TITLES[field]),
+    createLink(buildUrl({ ...within, view: "top", dimension: field }), formatDimension(field)),
   );
   return [
     ...listAnswerBanners(context, selected, [other]),

@@ -19,7 +19,7 @@ export const FIELD_TITLES = {
 export const FIELDS = /** @type {Field[]} */ (Object.keys(FIELD_TITLES));
 
 /** The changes that remove every filter. @type {Route} */
-export const NO_FILTERS = Object.fromEntries(FIELDS.map((field) => [field, undefined]));
+export const NO_FILTERS = Object.fromEntries([...FIELDS, "label"].map((field) => [field, undefined]));
 
 /** @param {Dimension} dimension */
 export function splitDimension(dimension) {
@@ -28,8 +28,10 @@ export function splitDimension(dimension) {
 
 /** @param {Dimension} dimension */
 export function formatDimension(dimension) {
+  /** @type {Record<string, string>} */
+  const titles = { ...FIELD_TITLES, region: "Region", edge: "Edge" };
   return splitDimension(dimension)
-    .map((field) => FIELD_TITLES[field] ?? field)
+    .map((field) => titles[field] ?? field.replace(/^label\./, "Label "))
     .join(" + ");
 }
 
@@ -69,15 +71,28 @@ export function selectFilters(route) {
 /** Returns the API parameters that select the traffic of a route, apart from its key and time. @param {Route} route */
 export function selectTraffic(route) {
   const { dimension = "src_prefix", measure = "packets", direction, region, edge } = route;
-  return { dimension, measure, direction, ...(edge ? { edge } : { region }), ...selectFilters(route) };
+  const scope = { ...(edge ? { edge } : { region }), label: route.label?.split("+") };
+  return { dimension, measure, direction, ...scope, ...selectFilters(route) };
 }
 
 /** Returns the filters that select one key. Only a customer's name can hold a "+". @param {Dimension} dimension @param {string} key */
 export function convertToFilters(dimension, key) {
   const fields = splitDimension(dimension);
   const pattern = fields.map((field) => (field === "customer" ? "(.*)" : "([^+]*)")).join("\\+");
-  const values = key.match(`^${pattern}$`)?.slice(1) ?? [];
-  return /** @type {Filters} */ (Object.fromEntries(fields.map((field, index) => [field, values[index]])));
+  const values = fields.length === 1 ? [key] : (key.match(`^${pattern}$`)?.slice(1) ?? []);
+  /** @type {Record<string, string | undefined>} */
+  const filters = {};
+  for (const [index, field] of fields.entries()) {
+    const [, name] = field.match(/^label\.(.*)/) ?? [];
+    if (name) {
+      const others = (filters.label ?? readRoute().label ?? "").split("+");
+      const kept = others.filter((condition) => condition && !condition.startsWith(`${name}=`));
+      filters.label = [...kept, `${name}=${values[index]}`].join("+");
+    } else {
+      filters[field] = ["region", "edge"].includes(field) ? values[index]?.replaceAll("%2B", "+") : values[index];
+    }
+  }
+  return /** @type {Route} */ (filters);
 }
 
 /** Returns the changes that turn the key of the current view, if it has one, into filters. @returns {Route} */

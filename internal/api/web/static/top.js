@@ -30,13 +30,16 @@ const PREFIX_CHOICES = [
   ["16", "/16 and /32"],
   ["8", "/8 and /16"],
 ];
+const ADDRESS_CHOICES = [["", "Whole addresses"], ["24", "/24 and /48"], ...PREFIX_CHOICES.slice(1)];
 
 /** @type {View["createToolbar"]} */
 export function createToolbar(context) {
-  const hasPrefixes = selectTraffic(context.route).dimension === "src_prefix" && context.status.sketch !== "count";
+  const { dimension } = selectTraffic(context.route);
+  const hasPrefixes = dimension === "src_prefix" && context.status.sketch !== "count";
   return [
     createDimensionSelect(context),
     hasPrefixes && createSelect("Prefix length", "prefix_length", PREFIX_CHOICES),
+    dimension === "dst_addr" && createSelect("Prefix length", "prefix_length", ADDRESS_CHOICES),
     ...listTrafficControls(context),
     createBaselineSelect(context),
   ];
@@ -72,8 +75,9 @@ function createExportButton(context, shown) {
   // An update keeps the button and its handler, so the selection is in an attribute.
   button.dataset.time = JSON.stringify(context.route.window ? selectSpan(widened) : selectTime(context));
   button.onclick = () => {
-    const { measure, direction, region } = readRoute();
-    const parameters = { measure, direction, region, ...JSON.parse(button.dataset.time ?? ""), format: "csv" };
+    const { measure, direction, region, label } = readRoute();
+    const scope = { region, label: label?.split("+") };
+    const parameters = { measure, direction, ...scope, ...JSON.parse(button.dataset.time ?? ""), format: "csv" };
     downloadFile("/export", parameters, "customers.csv").catch((error) => alert(`The export failed: ${error.message}`));
   };
   return createElement("p", {}, button);
@@ -82,7 +86,8 @@ function createExportButton(context, shown) {
 /** @type {View["loadContent"]} */
 export async function loadContent(context) {
   const traffic = selectTraffic(context.route);
-  const length = Number(traffic.dimension === "src_prefix" && context.route.prefix_length) || undefined;
+  const hasPrefixes = ["src_prefix", "dst_addr"].includes(traffic.dimension);
+  const length = Number(hasPrefixes && context.route.prefix_length) || undefined;
   const ranking = fetchJson("/top", {
     ...traffic,
     ...selectTime(context),

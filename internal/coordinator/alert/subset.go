@@ -1,0 +1,68 @@
+package alert
+
+import (
+	"cmp"
+	"errors"
+	"strings"
+
+	"github.com/rivermark/sketchmon/internal/catalog"
+	"github.com/rivermark/sketchmon/internal/stats/aggregate"
+	"github.com/rivermark/sketchmon/internal/stats/query"
+	"github.com/rivermark/sketchmon/internal/stats/sketch"
+	"github.com/rivermark/sketchmon/internal/traffic"
+)
+
+// A rule whose scope is labels, several regions or an interface is evaluated from the answers to whole epochs.
+// Edges do not know their labels, so it has no standing query, no window and no evidence.
+
+// HasSubset reports whether the scope of r is one of those.
+func (r Rule) HasSubset() bool { return new(r.newRequest(nil)).HasSubset() }
+
+// SoleRegion returns Region, or "" if that lists several.
+func (r Rule) SoleRegion() string { return r.newRequest(nil).Region }
+
+// FormatLabelFilter returns MatchLabels as text such as "provider=lumen+role=transit".
+func (r Rule) FormatLabelFilter() string {
+	return strings.Join(r.MatchLabels.ListConditions(), traffic.FieldSeparator)
+}
+
+func (r Rule) validateSubset() error {
+	switch {
+	case traffic.Filter{}.ListFields(r.Dimension).Contains(traffic.Interface):
+		return errors.New("the dimension of a rule cannot have interface; name one in filters, or its labels in match_labels")
+	case r.HasSubset() && r.Window > 0:
+		return errors.New("a rule with match_labels, several regions or a filter on interface has no window")
+	}
+	_, err := r.newRequest(nil).ResolveSubset(sketch.Schema{})
+	return cmp.Or(r.MatchLabels.Validate(), err)
+}
+
+// selectSource returns the source of request under the labels of current.
+func selectSource(current *catalog.Catalog, request query.Request, schema sketch.Schema) query.SourceKind {
+	if len(request.Labels) > 0 {
+		request.Selector = aggregate.NewSelector(request.Subset())
+		current.VisitLabels(request.Selector.SetLabels)
+	}
+	return request.SelectSource(schema)
+}
+
+// findLabelEpoch returns the first epoch from which the rule's labels have had their present values, or 0.
+func (q ruleQuerier) findLabelEpoch() (epoch traffic.Epoch) {
+	for name := range q.rule.MatchLabels {
+		if cluster := q.manager.Cluster; cluster != nil {
+			epoch = max(epoch, cluster.ReadCatalog().FindLabelEpoch(name))
+		}
+	}
+	return epoch
+}
+
+// copySubset gives pushed, which counts only for its coverage or its total, the subset of request.
+func copySubset(pushed, request query.Request) query.Request {
+	if request.HasSubset() {
+		pushed.Regions, pushed.Labels, pushed.IsTotalOnly = request.Regions, request.Labels, true
+	}
+	if names, exists := request.Filters[traffic.Interface]; exists {
+		pushed.Filters = map[traffic.Dimension]string{traffic.Interface: names}
+	}
+	return pushed
+}
