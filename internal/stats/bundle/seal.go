@@ -36,8 +36,14 @@ func Partition(feeds []*Feed) (groups [][]*Feed) {
 	return groups
 }
 
-// sumsPools is indexed by the position of a table, since the dimensions differ in their number of keys.
-var sumsPools [8]sync.Pool
+// tableBuffers is the memory in which one table of a site is added.
+type tableBuffers struct {
+	sums    aggregate.Sums
+	columns summary.Columns
+}
+
+// bufferPools is indexed by the position of a table, since the dimensions differ in their number of keys.
+var bufferPools [8]sync.Pool
 
 // Seal returns the bundle of feeds, which is a group of Partition or any part of one that is not empty. Records is in the
 // order of feeds. To choose between two results by their counts would bias those, but to repeat Seal for fewer feeds does not.
@@ -84,28 +90,28 @@ func poolAllowances(allowances []Allowance) float64 {
 
 // sealDirection adds samples, which parallels options.Members.
 func sealDirection(options summary.SiteOptions, samples []*summary.Summary, random *rand.Rand) []byte {
-	sums, entries := make([]*aggregate.Sums, len(samples[0].Tables)), make([][]summary.Entry, len(samples[0].Tables))
-	parallel.Run(len(sums), func(index int) {
+	buffers, entries := make([]*tableBuffers, len(samples[0].Tables)), make([][]summary.Entry, len(samples[0].Tables))
+	parallel.Run(len(buffers), func(index int) {
 		tables := make([]*summary.Table, len(samples))
 		for i := range samples {
 			tables[i] = &samples[i].Tables[index]
 		}
-		if sums[index], _ = sumsPools[index%len(sumsPools)].Get().(*aggregate.Sums); sums[index] == nil {
-			sums[index] = new(aggregate.Sums)
+		if buffers[index], _ = bufferPools[index%len(bufferPools)].Get().(*tableBuffers); buffers[index] == nil {
+			buffers[index] = new(tableBuffers)
 		}
-		sums[index].Reset(tables)
-		var columns summary.Columns
+		sums, columns := &buffers[index].sums, &buffers[index].columns
+		sums.Reset(tables)
 		for i, member := range options.Members {
 			columns.Reset()
-			_ = tables[i].AppendColumns(&columns) // ParseFeed has decoded the table.
+			_ = tables[i].AppendColumns(columns) // ParseFeed has decoded the table.
 			member.ScaleSamples(columns.Counts)
-			sums[index].Add(&columns)
+			sums.Add(columns)
 		}
-		entries[index] = sums[index].TakeEntries()
+		entries[index] = sums.TakeEntries()
 	})
 	encoded := summary.SealSite(options, entries, random)
-	for index, used := range sums {
-		sumsPools[index%len(sumsPools)].Put(used)
+	for index, used := range buffers {
+		bufferPools[index%len(bufferPools)].Put(used)
 	}
 	return encoded
 }
