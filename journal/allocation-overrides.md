@@ -25,3 +25,7 @@ Grouping edges by the constraint that binds them was rejected: it charges a regi
 Under the override, 98.1% of the keys met their target in the worst kind of scope.
 
 The stated bytes of a dry run follow the model of Zipf traffic from the measured sizes. On sessions that overstates what less rounding costs: a dry run of byte targets with `byte_price: 0` stated 5.6 MB on `global` at 100 edges, and the status afterwards 2.0 MB. The samples were stated within 1%.
+
+## The planner at 4,000 regions
+
+In a profile of `global` on six shards, exchanging statistics took 1.4 core-seconds an epoch on each machine, twice what the solver took. The message of both directions went through the standard library's JSON scanner once more on each side. One library for both layers lowered `BenchmarkExchangeManyRegions` from 20 to 14.5 ms for an export, and from 18 to 14.5 ms for an import, on a loaded machine. What remains is decimal text of 744 kB for 20,000 edges. A protobuf message should remove most of it, and needs a second form for as long as a first shard of 94e35a2e can exist. Packet lengths are in the statistics only under a byte target.

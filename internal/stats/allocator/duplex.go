@@ -2,12 +2,14 @@ package allocator
 
 import (
 	"cmp"
-	"encoding/json"
 	"errors"
 	"maps"
 	"math"
 	"slices"
 	"time"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/rivermark/sketchmon/internal/contract"
 	"github.com/rivermark/sketchmon/internal/stats/forecast"
@@ -281,13 +283,13 @@ func (d *Duplex) ImportLimits(encoded []byte) error {
 }
 
 func (d *Duplex) exportDirections(export func(*Planner) []byte) []byte {
-	message := map[traffic.Direction]json.RawMessage{}
+	message := map[traffic.Direction]jsontext.Value{}
 	for _, direction := range d.planned.List() {
 		if part := export(d.Select(direction)); part != nil {
 			message[direction] = part
 		}
 	}
-	encoded, _ := json.Marshal(message) // Each part is valid JSON.
+	encoded, _ := json.Marshal(message, json.Deterministic(true)) // Each part is valid JSON.
 	return encoded
 }
 
@@ -295,7 +297,7 @@ func (d *Duplex) importDirections(encoded []byte, importPart func(*Planner, []by
 	if len(encoded) == 0 {
 		return nil
 	}
-	var message map[traffic.Direction]json.RawMessage
+	var message map[traffic.Direction]jsontext.Value
 	err := json.Unmarshal(encoded, &message)
 	for direction, part := range message {
 		err = errors.Join(err, importPart(d.Select(direction), part))

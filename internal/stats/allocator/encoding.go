@@ -13,7 +13,7 @@ import (
 var (
 	exchangeMarshalers = json.JoinMarshalers(
 		json.MarshalToFunc(func(encoder *jsontext.Encoder, value float64) error {
-			return encoder.WriteToken(jsontext.String(strconv.FormatFloat(value, 'g', -1, 64)))
+			return encoder.WriteValue(append(strconv.AppendFloat(append(encoder.AvailableBuffer(), '"'), value, 'g', -1, 64), '"'))
 		}),
 		json.MarshalToFunc(func(encoder *jsontext.Encoder, key WatchedKey) error {
 			encoded, err := json.Marshal(key)

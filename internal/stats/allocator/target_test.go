@@ -146,3 +146,30 @@ func BenchmarkPlanManyRegions(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkExchangeManyRegions sends the statistics of a fifth of that fleet to the first shard.
+func BenchmarkExchangeManyRegions(b *testing.B) {
+	edges := newTieredEdges(160, 117, 640)
+	config := allocator.Config{Contract: contract.Default(), Sketch: traffic.SketchKeyed}
+	for _, edge := range edges {
+		config.Edges = append(config.Edges, edge.Edge)
+	}
+	sender, receiver, now := allocator.NewDuplex(1, config), allocator.NewDuplex(1, allocator.Config{}), firstEpoch.Start()
+	for _, edge := range edges {
+		sender.ObserveHint(edge.ID, traffic.Ingress, now, edge.baseRate)
+	}
+	encoded := sender.ExportStatistics(now)
+	b.Run("export", func(b *testing.B) {
+		for b.Loop() {
+			sender.ExportStatistics(now)
+		}
+		b.ReportMetric(float64(len(encoded)), "bytes")
+	})
+	b.Run("import", func(b *testing.B) {
+		for b.Loop() {
+			if err := receiver.ImportStatistics("1", encoded); err != nil {
+				b.Fatal(err)
+			}
+		}
+	})
+}
