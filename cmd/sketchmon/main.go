@@ -35,7 +35,7 @@ func newRootCommand() *cobra.Command {
 	addSection("Try and measure:", newDemoCommand(), newAnalyzeCommand(), newSimulateCommand(), newBenchCommand(), newLoadgenCommand())
 	addSection("Query:", newTopCommand(), newCountCommand(), newSeriesCommand(), newChangesCommand(), newPercentileCommand(), newExportCommand(),
 		newStatusCommand(), newExplainCommand())
-	addSection("Administer:", newFleetCommand(), newRegionCommand(), newInterfaceCommand(), newContractCommand(), newCustomersCommand(), newAlertsCommand())
+	addSection("Administer:", newFleetCommand(), newRegionCommand(), newInterfaceCommand(), newContractCommand(), newCustomersCommand(), newAlertsCommand(), newAPITokenCommand(), newAuditCommand())
 	addSection("Deploy and recover:", newInitCommand(), newCoordinatorCommand(), newEdgeCommand(), newRelayCommand(), newMachineCommand(), newBackupCommand(), newRestoreCommand(), newRecoverCommand())
 	return root
 }

@@ -563,6 +563,49 @@ paths:
           description: The same names.
           content: {application/json: {schema: {type: array, items: {type: string}}}}
         default: {$ref: "#/components/responses/Problem"}
+  /api/v1/tokens:
+    get:
+      operationId: listTokens
+      summary: List the named tokens (admin)
+      responses:
+        "200":
+          description: The tokens, by name.
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Token"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+    post:
+      operationId: createToken
+      summary: Store the hash of a named token (admin)
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/NewToken"}}}
+      responses:
+        "200":
+          description: The token.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Token"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /api/v1/tokens/revoke:
+    post:
+      operationId: revokeToken
+      summary: Revoke a named token (admin)
+      parameters:
+        - {name: name, in: query, required: true, schema: {type: string}}
+      responses:
+        "200":
+          description: Every shard has the revocation.
+          content: {application/json: {schema: {type: object}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /api/v1/audit:
+    get:
+      operationId: listAuditEntries
+      summary: List the changes and backups (admin)
+      parameters:
+        - {name: before, in: query, description: Selects the entries with a lower version., schema: {type: integer, minimum: 1}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 100}}
+      responses:
+        "200":
+          description: The entries, from the newest.
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/AuditEntry"}}}}
+        default: {$ref: "#/components/responses/Problem"}
   /api/v1/contract:
     get:
       operationId: getContract
@@ -716,7 +759,7 @@ components:
     token:
       type: http
       scheme: bearer
-      description: The read token, or the admin token, which calls marked (admin) need.
+      description: A shared or a named token. Calls marked (admin) need one with that role.
 
   parameters:
     base_version:
@@ -1385,6 +1428,31 @@ components:
         join_count: {type: integer}
         revoked: {type: boolean}
         leaked: {type: boolean, description: "The token is revoked, and its hosts affect no answer."}
+    NewToken:
+      type: object
+      required: [name, role, token_hash]
+      properties:
+        name: {type: string}
+        role: {type: string, enum: [read, admin]}
+        token_hash: {type: string, format: byte, description: "The SHA-256 hash of the token, which needs at least 128 random bits."}
+        expires_at: {type: string, format: date-time}
+    Token:
+      type: object
+      required: [name, role, state, created_at]
+      properties:
+        name: {type: string}
+        role: {type: string, enum: [read, admin]}
+        state: {type: string, enum: [usable, expired, revoked]}
+        created_at: {type: string, format: date-time}
+        expires_at: {type: string, format: date-time}
+    AuditEntry:
+      type: object
+      required: [version, time, actor, description]
+      properties:
+        version: {type: integer, description: The catalog's version after the change.}
+        time: {type: string, format: date-time}
+        actor: {type: string}
+        description: {type: string}
     CreatedJoinToken:
       allOf: [{$ref: "#/components/schemas/JoinToken"}]
       type: object

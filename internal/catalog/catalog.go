@@ -135,6 +135,8 @@ type Catalog struct {
 	// labels is indexed by LabelTarget.encodeKey, and copied on write.
 	labels       *btree.Map[string, labelRecord]
 	labelVersion uint64
+	// apiTokens is indexed by APIToken.TokenHash, and copied on write.
+	apiTokens *btree.Map[string, APIToken]
 	// labelEpochs is indexed by the label's name, and replaced rather than modified.
 	labelEpochs map[string]traffic.Epoch
 }
@@ -148,6 +150,7 @@ func New() *Catalog {
 		schemas:    timeline[Schema]{{}},
 		joinTokens: map[string]JoinToken{},
 		labels:     new(btree.Map[string, labelRecord]),
+		apiTokens:  new(btree.Map[string, APIToken]),
 	}
 }
 
@@ -157,6 +160,7 @@ func (c *Catalog) Clone() *Catalog {
 	clone.roster = c.clone()
 	clone.shards = maps.Clone(c.shards)
 	clone.labels = c.labels.Copy()
+	clone.apiTokens = c.apiTokens.Copy()
 	return &clone
 }
 

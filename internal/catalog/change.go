@@ -66,6 +66,10 @@ type Change struct {
 	JoinTokens    []JoinToken `json:"join_tokens,omitempty"`
 	UsedJoinToken string      `json:"used_join_token,omitempty"`
 
+	// APITokens are added or replaced at once. They and Audit need feature version 4.
+	APITokens []APIToken  `json:"api_tokens,omitempty"`
+	Audit     *AuditEntry `json:"audit,omitempty"`
+
 	// Labels replace those of their targets at once. They need feature version 4.
 	Labels []LabelSet `json:"labels,omitempty"`
 
@@ -122,7 +126,7 @@ func (c Change) IsBranchBefore(version uint64) bool {
 
 // IsEmpty reports whether the change would only raise the version.
 func (c Change) IsEmpty() bool {
-	return c.Fencing == nil && c.AlertRules == nil && len(c.AddedRelays)+len(c.RemovedRelays) == 0 &&
+	return c.Audit == nil && len(c.APITokens) == 0 && c.Fencing == nil && c.AlertRules == nil && len(c.AddedRelays)+len(c.RemovedRelays) == 0 &&
 		len(c.AddedEdges)+len(c.UpdatedEdges)+len(c.RemovedEdges)+len(c.RedatedEdges)+len(c.Departures)+len(c.Arrivals)+len(c.DelayedEnds) == 0 &&
 		len(c.Shards)+len(c.JoinTokens)+len(c.Labels) == 0 && c.Contract == nil && c.Schema == nil && c.Activation == nil && c.Confirmation == nil &&
 		c.AnnouncedEpoch == 0 && c.FeatureVersion == 0 && len(c.Fences)+len(c.Moves)+len(c.AbortedMoves) == 0
@@ -178,6 +182,7 @@ func (c *Catalog) Apply(change Change) error {
 	c.alertRules = cmp.Or(change.AlertRules, c.alertRules)
 	c.applyAnnouncement(change)
 	c.applyPostponedUpdates(change)
+	c.setAPITokens(change.APITokens)
 	c.applyJoinTokens(change)
 	c.applyRelays(change)
 	c.applyLabels(change)

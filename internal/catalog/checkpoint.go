@@ -46,6 +46,7 @@ type checkpointSettings struct {
 	AlertRules                                               *AlertRules                  `json:",omitempty"`
 	Labels                                                   []labelRecord                `json:",omitempty"`
 	LabelEpochs                                              map[string]traffic.Epoch     `json:",omitempty"`
+	APITokens                                                []APIToken                   `json:",omitempty"`
 	LabelVersion                                             uint64                       `json:",omitempty"`
 	Relays                                                   []Relay                      `json:",omitempty"`
 	RelayVersions                                            map[string]uint64            `json:",omitempty"`
@@ -95,6 +96,7 @@ func (c *Catalog) EncodeCheckpoint() ([][]byte, error) {
 		JoinTokens: c.joinTokens, RegionShards: c.regionShards, RegionEdgeCounts: c.regionEdgeCounts, Moves: c.moves, UndatedUpdates: c.undatedUpdates,
 		EdgeFences: c.edgeFences, AlertRules: c.alertRules, Labels: c.labels.Values(), LabelVersion: c.labelVersion, LabelEpochs: c.labelEpochs,
 		Relays: c.relays, RelayVersions: c.relayVersions,
+		APITokens:    c.ListAPITokens(),
 		Announcement: c.announcement, PrunedEpoch: c.prunedEpoch, Recoveries: c.recoveries, LostJoins: c.lostJoins, ReplacedMaps: c.replacedMaps,
 	})
 	parallel.Run(len(parts)-1, func(task int) {
@@ -142,6 +144,8 @@ func DecodeCheckpoint(parts [][]byte) (*Catalog, error) {
 		roster: newRoster(), shards: settings.Shards, contracts: settings.Contracts, schemas: settings.Schemas, joinTokens: settings.JoinTokens,
 	}
 	c.labels, c.labelVersion, c.labelEpochs = new(btree.Map[string, labelRecord]), settings.LabelVersion, settings.LabelEpochs
+	c.apiTokens = new(btree.Map[string, APIToken])
+	c.setAPITokens(settings.APITokens)
 	for _, record := range settings.Labels {
 		c.labels.Set(record.encodeKey(), record)
 	}

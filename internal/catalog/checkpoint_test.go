@@ -48,6 +48,7 @@ func newFullCatalog(tb testing.TB, joinCount traffic.EdgeID) *Catalog {
 	apply(Change{Fencing: &Fencing{Set: []EdgeFence{{Edge: 1, EndEpoch: 2}}}, AlertRules: &AlertRules{Version: 1, Config: []byte("{}")}})
 	apply(Change{Labels: []LabelSet{{LabelTarget{Region: "fra"}, traffic.Labels{"tier": "core"}}}})
 	apply(Change{AddedRelays: []Relay{{Name: "fra-a", Region: "fra", Address: "fra-a:7703", TokenHash: []byte{1}, PublicKey: []byte{2}}}})
+	apply(Change{APITokens: []APIToken{{Name: "grafana", TokenHash: []byte{0xfd}, CreatedAt: time.Unix(1e9, 0).UTC()}}})
 	// A move resets the list of recent edits, which a checkpoint omits.
 	apply(Change{Moves: []Move{{Region: "ams", To: 1, FirstEpoch: epoch + 1, Number: 2}}})
 	return c
@@ -69,8 +70,9 @@ func TestCheckpointRestoresEveryField(t *testing.T) {
 	testkit.RequireNoError(t, err)
 	// Equal trees can have different nodes.
 	extractTrees := func(c *Catalog) []any {
-		contents := []any{c.edges.Keys(), c.edges.Values(), c.edgeIDs.Keys(), c.edgeIDs.Values(), c.rosterEpochs.Keys(), c.labels.Keys(), c.labels.Values()}
+		contents := []any{c.edges.Keys(), c.edges.Values(), c.edgeIDs.Keys(), c.edgeIDs.Values(), c.rosterEpochs.Keys(), c.labels.Keys(), c.labels.Values(), c.apiTokens.Values()}
 		c.edges, c.edgeIDs, c.rosterEpochs, c.labels = nil, nil, nil, nil
+		c.apiTokens = nil
 		return contents
 	}
 	if !reflect.DeepEqual(extractTrees(actual), extractTrees(expected)) {

@@ -29,17 +29,27 @@ func CheckName(kind, name string) error {
 
 // checkNewName is CheckName for an edge that is not enrolled yet. It also refuses a name that displays as another does.
 func checkNewName(name string) error {
-	if err := CheckName("edge", name); err != nil {
+	if err := checkDistinctName("edge", name); err != nil {
+		return err
+	}
+	if strings.Contains(name, refusedInfix) {
+		return fmt.Errorf("edge name %q contains %q, which marks refused hosts", name, refusedInfix)
+	}
+	return nil
+}
+
+// CheckTokenName is CheckName for an APIToken. It also refuses a name that the audit log would display as another.
+func CheckTokenName(name string) error { return checkDistinctName("token", name) }
+
+func checkDistinctName(kind, name string) error {
+	if err := CheckName(kind, name); err != nil {
 		return err
 	}
 	isInvisible := func(r rune) bool {
 		return unicode.In(r, unicode.Other_Default_Ignorable_Code_Point, unicode.Variation_Selector)
 	}
-	switch {
-	case strings.Contains(name+" ", "  ") || strings.ContainsFunc(name, isInvisible) || !norm.NFC.IsNormalString(name):
-		return fmt.Errorf("edge name %+q can be mistaken for another: it has a trailing or repeated space, an invisible character, or is not in Unicode form NFC", name)
-	case strings.Contains(name, refusedInfix):
-		return fmt.Errorf("edge name %q contains %q, which marks refused hosts", name, refusedInfix)
+	if strings.Contains(name+" ", "  ") || strings.ContainsFunc(name, isInvisible) || !norm.NFC.IsNormalString(name) {
+		return fmt.Errorf("%s name %+q can be mistaken for another: it has a trailing or repeated space, an invisible character, or is not in Unicode form NFC", kind, name)
 	}
 	return nil
 }

@@ -18,6 +18,7 @@ func (c *Catalog) Snapshot(epoch traffic.Epoch) Change {
 		AlertRules:       c.alertRules,
 		AddedRelays:      c.relays,
 		Labels:           slices.Collect(c.ScanLabels()),
+		APITokens:        c.ListAPITokens(),
 		NextEdgeID:       c.nextEdgeID,
 		UnconfirmedEpoch: c.unconfirmedEpoch,
 		Contract:         new(c.Contract(epoch)),
@@ -44,6 +45,7 @@ func (c *Catalog) Prune(horizon traffic.Epoch) {
 	c.prunedEpoch = max(c.prunedEpoch, horizon)
 	c.pruneRecords(horizon)
 	c.pruneLabels()
+	c.pruneAPITokens(horizon)
 	c.editLog = editLog{baseVersion: c.version}
 	c.joinTokens = maps.Clone(c.joinTokens)
 	maps.DeleteFunc(c.joinTokens, func(_ string, token JoinToken) bool { return token.isPrunable(horizon) })

@@ -72,7 +72,8 @@ type Config struct {
 	ReadTokenFile   string `yaml:"read_token_file,omitempty"`
 	AdminTokenFile  string `yaml:"admin_token_file,omitempty"`
 	// AnonymousReads serves reads without a token. It requires a loopback API listener.
-	AnonymousReads bool `yaml:"anonymous_reads,omitempty"`
+	AnonymousReads bool        `yaml:"anonymous_reads,omitempty"`
+	Proxy          ProxyConfig `yaml:"authenticating_proxy,omitempty"`
 
 	// Databases give src_asn and src_country. Every coordinator needs the same files.
 	Databases geo.Files `yaml:",inline"`
@@ -173,7 +174,7 @@ func LoadConfig(path string) (Config, error) {
 		return config, err
 	}
 	configfile.ResolvePaths(path, slices.Collect(maps.Values(config.pathsByKey()))...)
-	configfile.ResolvePaths(path, &config.Databases.ASNFile, &config.Databases.CountryFile)
+	configfile.ResolvePaths(path, &config.Databases.ASNFile, &config.Databases.CountryFile, &config.Proxy.SecretFile)
 	return config, nil
 }
 
@@ -219,8 +220,8 @@ type secrets struct {
 	serverTLS         *tls.Config
 	peerCredentials   credentials.TransportCredentials
 	certificateExpiry time.Time
-	// readToken and adminToken have one token in each line.
-	readToken, adminToken string
+	// readToken, adminToken and proxySecrets have one in each line.
+	readToken, adminToken, proxySecrets string
 }
 
 func (c Config) loadSecrets() (*secrets, error) {
@@ -237,6 +238,9 @@ func (c Config) loadSecrets() (*secrets, error) {
 		authority:  readFile(c.AuthorityFile),
 		readToken:  string(bytes.TrimSpace(readFile(c.ReadTokenFile))),
 		adminToken: string(bytes.TrimSpace(readFile(c.AdminTokenFile))),
+	}
+	if c.Proxy.SecretFile != "" {
+		loaded.proxySecrets = string(readFile(c.Proxy.SecretFile))
 	}
 	identity := pki.KeyPair{Certificate: readFile(c.CertificateFile), Key: readFile(c.KeyFile)}
 	if err := errors.Join(errs...); err != nil {
@@ -256,7 +260,7 @@ func (c Config) loadSecrets() (*secrets, error) {
 
 // Validate names every value that is missing or out of range.
 func (c Config) Validate() error {
-	errs := []error{c.Ingest.validate("ingest"), c.Peer.validate("peer"), c.API.validate("api")}
+	errs := []error{c.Ingest.validate("ingest"), c.Peer.validate("peer"), c.API.validate("api"), c.Proxy.validate()}
 	reject := func(isInvalid bool, format string, arguments ...any) {
 		if isInvalid {
 			errs = append(errs, fmt.Errorf(format, arguments...))

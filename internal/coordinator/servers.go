@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
+	grpcpeer "google.golang.org/grpc/peer"
 
 	apiserver "github.com/rivermark/sketchmon/internal/api/server"
 	"github.com/rivermark/sketchmon/internal/catalog"
@@ -21,6 +22,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/coordinator/replica"
 	"github.com/rivermark/sketchmon/internal/setup/pki"
 	"github.com/rivermark/sketchmon/proto/peerpb"
+	"github.com/rivermark/sketchmon/proto/replicapb"
 )
 
 // serve returns when nothing uses the replica any more.
@@ -98,10 +100,21 @@ func (c pinningCredentials) ServerHandshake(connection net.Conn) (net.Conn, cred
 func (c *coordinator) newPeerServer() *grpc.Server {
 	server := grpc.NewServer(append(replica.ServerOptions(),
 		grpc.Creds(pinningCredentials{c.secrets.peerCredentials}), grpc.MaxRecvMsgSize(peer.MaxMessageBytes),
-		grpc.ChainUnaryInterceptor(peer.EncodeErrors, c.member.AdmitCall), grpc.UnknownServiceHandler(peer.RefuseUnknownService))...)
+		grpc.ChainUnaryInterceptor(peer.EncodeErrors, peer.ReceiveActor, c.member.AdmitCall), grpc.ChainStreamInterceptor(c.auditBackups),
+		grpc.UnknownServiceHandler(peer.RefuseUnknownService))...)
 	c.member.Node.Register(server, c.member.ReadClock)
 	peerpb.RegisterCoordinatorServer(server, c.handlers)
 	return server
+}
+
+// auditBackups is the interceptor that records each backup before it is sent. Its caller has proved a coordinator's certificate.
+func (c *coordinator) auditBackups(server any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
+	if caller, exists := grpcpeer.FromContext(stream.Context()); exists && info.FullMethod == replicapb.Peer_Backup_FullMethodName {
+		name := caller.AuthInfo.(credentials.TLSInfo).State.PeerCertificates[0].Subject.CommonName
+		host, _, _ := net.SplitHostPort(caller.Addr.String()) // The address is only informative.
+		c.handlers.AuditBackup(stream.Context(), "certificate "+name+" at "+host)
+	}
+	return handler(server, stream)
 }
 
 // serveAPI returns after every handler has, since handlers read the database.
@@ -109,6 +122,8 @@ func (c *coordinator) serveAPI(ctx context.Context, limited *connlimit.Listener)
 	handler := apiserver.NewHandler(apiserver.Options{
 		Backend:          c.handlers,
 		Admin:            c.handlers.Admin,
+		Access:           c.handlers.Admin,
+		Proxy:            apiserver.Proxy{Secrets: c.secrets.proxySecrets, AdminGroups: c.config.Proxy.AdminGroups, ReadGroups: c.config.Proxy.ReadGroups},
 		Alerts:           c.alerts,
 		WatchAnswers:     c.handlers.WatchAnswers,
 		ReadToken:        c.secrets.readToken,

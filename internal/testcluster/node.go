@@ -40,14 +40,22 @@ type Node struct {
 const clientEndpoint = "client"
 
 func (c *Cluster) newNode(endpoint string, config coordinator.Config) *Node {
-	clientConfig := c.clientConfig
-	clientConfig.URLs = []string{config.APIURL()}
+	n := &Node{Config: config, cluster: c, endpoint: endpoint, fileSystem: vfs.NewCrashableMem()}
+	n.Client = n.NewClient(c.clientConfig.Token)
+	return n
+}
+
+// NewClient returns a client that calls only this coordinator, with token.
+func (n *Node) NewClient(token string) *client.Client {
+	c, clientConfig := n.cluster, n.cluster.clientConfig
+	clientConfig.URLs, clientConfig.Token = []string{n.Config.APIURL()}, token
 	clientConfig.Dial = func(ctx context.Context, _, address string) (net.Conn, error) {
 		return c.network.newDialer(clientEndpoint)(ctx, address)
 	}
 	apiClient, err := client.New(clientConfig)
 	testkit.RequireNoError(c.t, err)
-	return &Node{Config: config, Client: apiClient, cluster: c, endpoint: endpoint, fileSystem: vfs.NewCrashableMem()}
+	c.t.Cleanup(apiClient.Close)
+	return apiClient
 }
 
 // IsRunning reports whether the coordinator was started and not stopped.

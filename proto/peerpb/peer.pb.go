@@ -2998,6 +2998,241 @@ func (x *ForwardedRows) GetIsUrgent() bool {
 	return false
 }
 
+type APIToken struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Name      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	TokenHash []byte                 `protobuf:"bytes,2,opt,name=token_hash,json=tokenHash,proto3" json:"token_hash,omitempty"`
+	IsAdmin   bool                   `protobuf:"varint,3,opt,name=is_admin,json=isAdmin,proto3" json:"is_admin,omitempty"`
+	// 0 for a token without an expiry.
+	ExpiryUnixSeconds int64 `protobuf:"varint,4,opt,name=expiry_unix_seconds,json=expiryUnixSeconds,proto3" json:"expiry_unix_seconds,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *APIToken) Reset() {
+	*x = APIToken{}
+	mi := &file_peerpb_peer_proto_msgTypes[45]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *APIToken) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*APIToken) ProtoMessage() {}
+
+func (x *APIToken) ProtoReflect() protoreflect.Message {
+	mi := &file_peerpb_peer_proto_msgTypes[45]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use APIToken.ProtoReflect.Descriptor instead.
+func (*APIToken) Descriptor() ([]byte, []int) {
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{45}
+}
+
+func (x *APIToken) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *APIToken) GetTokenHash() []byte {
+	if x != nil {
+		return x.TokenHash
+	}
+	return nil
+}
+
+func (x *APIToken) GetIsAdmin() bool {
+	if x != nil {
+		return x.IsAdmin
+	}
+	return false
+}
+
+func (x *APIToken) GetExpiryUnixSeconds() int64 {
+	if x != nil {
+		return x.ExpiryUnixSeconds
+	}
+	return 0
+}
+
+// AuditRequest selects the newest max_count entries whose version is below end_version.
+type AuditRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	EndVersion    uint64                 `protobuf:"varint,1,opt,name=end_version,json=endVersion,proto3" json:"end_version,omitempty"`
+	MaxCount      uint32                 `protobuf:"varint,2,opt,name=max_count,json=maxCount,proto3" json:"max_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AuditRequest) Reset() {
+	*x = AuditRequest{}
+	mi := &file_peerpb_peer_proto_msgTypes[46]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AuditRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AuditRequest) ProtoMessage() {}
+
+func (x *AuditRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_peerpb_peer_proto_msgTypes[46]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AuditRequest.ProtoReflect.Descriptor instead.
+func (*AuditRequest) Descriptor() ([]byte, []int) {
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{46}
+}
+
+func (x *AuditRequest) GetEndVersion() uint64 {
+	if x != nil {
+		return x.EndVersion
+	}
+	return 0
+}
+
+func (x *AuditRequest) GetMaxCount() uint32 {
+	if x != nil {
+		return x.MaxCount
+	}
+	return 0
+}
+
+type AuditEntry struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Version          uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	UnixMilliseconds int64                  `protobuf:"varint,2,opt,name=unix_milliseconds,json=unixMilliseconds,proto3" json:"unix_milliseconds,omitempty"`
+	Actor            string                 `protobuf:"bytes,3,opt,name=actor,proto3" json:"actor,omitempty"`
+	Description      string                 `protobuf:"bytes,4,opt,name=description,proto3" json:"description,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *AuditEntry) Reset() {
+	*x = AuditEntry{}
+	mi := &file_peerpb_peer_proto_msgTypes[47]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AuditEntry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AuditEntry) ProtoMessage() {}
+
+func (x *AuditEntry) ProtoReflect() protoreflect.Message {
+	mi := &file_peerpb_peer_proto_msgTypes[47]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AuditEntry.ProtoReflect.Descriptor instead.
+func (*AuditEntry) Descriptor() ([]byte, []int) {
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{47}
+}
+
+func (x *AuditEntry) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *AuditEntry) GetUnixMilliseconds() int64 {
+	if x != nil {
+		return x.UnixMilliseconds
+	}
+	return 0
+}
+
+func (x *AuditEntry) GetActor() string {
+	if x != nil {
+		return x.Actor
+	}
+	return ""
+}
+
+func (x *AuditEntry) GetDescription() string {
+	if x != nil {
+		return x.Description
+	}
+	return ""
+}
+
+type AuditEntries struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From the newest.
+	Entries       []*AuditEntry `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AuditEntries) Reset() {
+	*x = AuditEntries{}
+	mi := &file_peerpb_peer_proto_msgTypes[48]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AuditEntries) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AuditEntries) ProtoMessage() {}
+
+func (x *AuditEntries) ProtoReflect() protoreflect.Message {
+	mi := &file_peerpb_peer_proto_msgTypes[48]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AuditEntries.ProtoReflect.Descriptor instead.
+func (*AuditEntries) Descriptor() ([]byte, []int) {
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{48}
+}
+
+func (x *AuditEntries) GetEntries() []*AuditEntry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
 var file_peerpb_peer_proto_extTypes = []protoimpl.ExtensionInfo{
 	{
 		ExtendedType:  (*descriptorpb.MethodOptions)(nil),
@@ -3270,7 +3505,25 @@ const file_peerpb_peer_proto_rawDesc = "" +
 	"\x06blocks\x18\x02 \x03(\v2\x17.sketchmon.row.v1.BlockR\x06blocks\x12\x1f\n" +
 	"\vepoch_masks\x18\x03 \x03(\rR\n" +
 	"epochMasks\x12\x1b\n" +
-	"\tis_urgent\x18\x04 \x01(\bR\bisUrgent2\xd0#\n" +
+	"\tis_urgent\x18\x04 \x01(\bR\bisUrgent\"\x88\x01\n" +
+	"\bAPIToken\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
+	"\n" +
+	"token_hash\x18\x02 \x01(\fR\ttokenHash\x12\x19\n" +
+	"\bis_admin\x18\x03 \x01(\bR\aisAdmin\x12.\n" +
+	"\x13expiry_unix_seconds\x18\x04 \x01(\x03R\x11expiryUnixSeconds\"L\n" +
+	"\fAuditRequest\x12\x1f\n" +
+	"\vend_version\x18\x01 \x01(\x04R\n" +
+	"endVersion\x12\x1b\n" +
+	"\tmax_count\x18\x02 \x01(\rR\bmaxCount\"\x8b\x01\n" +
+	"\n" +
+	"AuditEntry\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12+\n" +
+	"\x11unix_milliseconds\x18\x02 \x01(\x03R\x10unixMilliseconds\x12\x14\n" +
+	"\x05actor\x18\x03 \x01(\tR\x05actor\x12 \n" +
+	"\vdescription\x18\x04 \x01(\tR\vdescription\"G\n" +
+	"\fAuditEntries\x127\n" +
+	"\aentries\x18\x01 \x03(\v2\x1d.sketchmon.peer.v2.AuditEntryR\aentries2\xa1&\n" +
 	"\vCoordinator\x12A\n" +
 	"\fReportStatus\x12\x16.google.protobuf.Empty\x1a\x19.sketchmon.peer.v2.Report\x12Q\n" +
 	"\fPollStanding\x12\x1f.sketchmon.peer.v2.StandingPoll\x1a .sketchmon.peer.v2.StandingBatch\x12h\n" +
@@ -3292,7 +3545,11 @@ const file_peerpb_peer_proto_rawDesc = "" +
 	"\fCommitUpdate\x12 .sketchmon.peer.v2.ChangeRequest\x1a\x17.sketchmon.peer.v2.JSON\"\x05\x88\xb5\x18\xb8\x17\x12U\n" +
 	"\x12CommitConfirmation\x12 .sketchmon.peer.v2.ChangeRequest\x1a\x16.google.protobuf.Empty\"\x05\x88\xb5\x18\xb8\x17\x12P\n" +
 	"\rCommitRemoval\x12 .sketchmon.peer.v2.ChangeRequest\x1a\x16.google.protobuf.Empty\"\x05\x88\xb5\x18\xb8\x17\x12N\n" +
-	"\vCommitDates\x12 .sketchmon.peer.v2.ChangeRequest\x1a\x16.google.protobuf.Empty\"\x05\x88\xb5\x18\x90N\x12J\n" +
+	"\vCommitDates\x12 .sketchmon.peer.v2.ChangeRequest\x1a\x16.google.protobuf.Empty\"\x05\x88\xb5\x18\x90N\x12L\n" +
+	"\x0eCommitAPIToken\x12\x1b.sketchmon.peer.v2.APIToken\x1a\x16.google.protobuf.Empty\"\x05\x88\xb5\x18\xb8\x17\x12V\n" +
+	"\x18CommitAPITokenRevocation\x12\x1b.sketchmon.peer.v2.APIToken\x1a\x16.google.protobuf.Empty\"\x05\x88\xb5\x18\xb8\x17\x12P\n" +
+	"\x10CommitAuditEntry\x12\x1d.sketchmon.peer.v2.AuditEntry\x1a\x16.google.protobuf.Empty\"\x05\x88\xb5\x18\xe8\a\x12W\n" +
+	"\fReadAuditLog\x12\x1f.sketchmon.peer.v2.AuditRequest\x1a\x1f.sketchmon.peer.v2.AuditEntries\"\x05\x88\xb5\x18\xe8\a\x12J\n" +
 	"\x0fCommitJoinToken\x12\x17.sketchmon.peer.v2.JSON\x1a\x17.sketchmon.peer.v2.JSON\"\x05\x88\xb5\x18\xb8\x17\x12T\n" +
 	"\x19CommitJoinTokenRevocation\x12\x17.sketchmon.peer.v2.JSON\x1a\x17.sketchmon.peer.v2.JSON\"\x05\x88\xb5\x18\xb8\x17\x12N\n" +
 	"\x13CommitJoinTokenLeak\x12\x17.sketchmon.peer.v2.JSON\x1a\x17.sketchmon.peer.v2.JSON\"\x05\x88\xb5\x18\xb8\x17\x12M\n" +
@@ -3347,7 +3604,7 @@ func file_peerpb_peer_proto_rawDescGZIP() []byte {
 	return file_peerpb_peer_proto_rawDescData
 }
 
-var file_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
+var file_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
 var file_peerpb_peer_proto_goTypes = []any{
 	(*Failure)(nil),                    // 0: sketchmon.peer.v2.Failure
 	(*JSON)(nil),                       // 1: sketchmon.peer.v2.JSON
@@ -3394,165 +3651,178 @@ var file_peerpb_peer_proto_goTypes = []any{
 	(*StandingBatch)(nil),              // 42: sketchmon.peer.v2.StandingBatch
 	(*ExportReply)(nil),                // 43: sketchmon.peer.v2.ExportReply
 	(*ForwardedRows)(nil),              // 44: sketchmon.peer.v2.ForwardedRows
-	nil,                                // 45: sketchmon.peer.v2.Report.RelayedEdgeCountsEntry
-	nil,                                // 46: sketchmon.peer.v2.LabelSet.LabelsEntry
-	(*historypb.Usage)(nil),            // 47: sketchmon.history.v1.Usage
-	(*querypb.ShardRequest)(nil),       // 48: sketchmon.query.v1.ShardRequest
-	(*querypb.ShardReply)(nil),         // 49: sketchmon.query.v1.ShardReply
-	(*querypb.StandingQueries)(nil),    // 50: sketchmon.query.v1.StandingQueries
-	(*querypb.StandingReport)(nil),     // 51: sketchmon.query.v1.StandingReport
-	(*rowpb.ExportPage)(nil),           // 52: sketchmon.row.v1.ExportPage
-	(*rowpb.Block)(nil),                // 53: sketchmon.row.v1.Block
-	(*descriptorpb.MethodOptions)(nil), // 54: google.protobuf.MethodOptions
-	(*emptypb.Empty)(nil),              // 55: google.protobuf.Empty
-	(*rowpb.SubmitResponse)(nil),       // 56: sketchmon.row.v1.SubmitResponse
+	(*APIToken)(nil),                   // 45: sketchmon.peer.v2.APIToken
+	(*AuditRequest)(nil),               // 46: sketchmon.peer.v2.AuditRequest
+	(*AuditEntry)(nil),                 // 47: sketchmon.peer.v2.AuditEntry
+	(*AuditEntries)(nil),               // 48: sketchmon.peer.v2.AuditEntries
+	nil,                                // 49: sketchmon.peer.v2.Report.RelayedEdgeCountsEntry
+	nil,                                // 50: sketchmon.peer.v2.LabelSet.LabelsEntry
+	(*historypb.Usage)(nil),            // 51: sketchmon.history.v1.Usage
+	(*querypb.ShardRequest)(nil),       // 52: sketchmon.query.v1.ShardRequest
+	(*querypb.ShardReply)(nil),         // 53: sketchmon.query.v1.ShardReply
+	(*querypb.StandingQueries)(nil),    // 54: sketchmon.query.v1.StandingQueries
+	(*querypb.StandingReport)(nil),     // 55: sketchmon.query.v1.StandingReport
+	(*rowpb.ExportPage)(nil),           // 56: sketchmon.row.v1.ExportPage
+	(*rowpb.Block)(nil),                // 57: sketchmon.row.v1.Block
+	(*descriptorpb.MethodOptions)(nil), // 58: google.protobuf.MethodOptions
+	(*emptypb.Empty)(nil),              // 59: google.protobuf.Empty
+	(*rowpb.SubmitResponse)(nil),       // 60: sketchmon.row.v1.SubmitResponse
 }
 var file_peerpb_peer_proto_depIdxs = []int32{
 	1,  // 0: sketchmon.peer.v2.Report.unenrolled_hosts:type_name -> sketchmon.peer.v2.JSON
 	4,  // 1: sketchmon.peer.v2.Report.unended_span:type_name -> sketchmon.peer.v2.EpochSpan
-	45, // 2: sketchmon.peer.v2.Report.relayed_edge_counts:type_name -> sketchmon.peer.v2.Report.RelayedEdgeCountsEntry
+	49, // 2: sketchmon.peer.v2.Report.relayed_edge_counts:type_name -> sketchmon.peer.v2.Report.RelayedEdgeCountsEntry
 	3,  // 3: sketchmon.peer.v2.Report.history_space:type_name -> sketchmon.peer.v2.HistorySpace
-	47, // 4: sketchmon.peer.v2.Report.history_usage:type_name -> sketchmon.history.v1.Usage
+	51, // 4: sketchmon.peer.v2.Report.history_usage:type_name -> sketchmon.history.v1.Usage
 	1,  // 5: sketchmon.peer.v2.MemberState.shard_map:type_name -> sketchmon.peer.v2.JSON
 	1,  // 6: sketchmon.peer.v2.MemberState.recoveries:type_name -> sketchmon.peer.v2.JSON
 	6,  // 7: sketchmon.peer.v2.MemberStates.states:type_name -> sketchmon.peer.v2.MemberState
 	37, // 8: sketchmon.peer.v2.ActivationReply.unconfirmed_epoch:type_name -> sketchmon.peer.v2.Epoch
 	15, // 9: sketchmon.peer.v2.LabelSets.sets:type_name -> sketchmon.peer.v2.LabelSet
-	46, // 10: sketchmon.peer.v2.LabelSet.labels:type_name -> sketchmon.peer.v2.LabelSet.LabelsEntry
+	50, // 10: sketchmon.peer.v2.LabelSet.labels:type_name -> sketchmon.peer.v2.LabelSet.LabelsEntry
 	1,  // 11: sketchmon.peer.v2.ChangeRequest.value:type_name -> sketchmon.peer.v2.JSON
 	18, // 12: sketchmon.peer.v2.RelayChange.added:type_name -> sketchmon.peer.v2.Relay
 	25, // 13: sketchmon.peer.v2.EdgesRequest.sender:type_name -> sketchmon.peer.v2.Sender
 	27, // 14: sketchmon.peer.v2.EdgeSpans.spans:type_name -> sketchmon.peer.v2.EdgeSpan
 	25, // 15: sketchmon.peer.v2.ForwardedSummary.sender:type_name -> sketchmon.peer.v2.Sender
 	25, // 16: sketchmon.peer.v2.QueryRequest.sender:type_name -> sketchmon.peer.v2.Sender
-	48, // 17: sketchmon.peer.v2.QueryRequest.query:type_name -> sketchmon.query.v1.ShardRequest
+	52, // 17: sketchmon.peer.v2.QueryRequest.query:type_name -> sketchmon.query.v1.ShardRequest
 	25, // 18: sketchmon.peer.v2.DrawRequest.sender:type_name -> sketchmon.peer.v2.Sender
 	25, // 19: sketchmon.peer.v2.QueryReply.sender:type_name -> sketchmon.peer.v2.Sender
-	49, // 20: sketchmon.peer.v2.QueryReply.reply:type_name -> sketchmon.query.v1.ShardReply
-	50, // 21: sketchmon.peer.v2.StandingPoll.queries:type_name -> sketchmon.query.v1.StandingQueries
+	53, // 20: sketchmon.peer.v2.QueryReply.reply:type_name -> sketchmon.query.v1.ShardReply
+	54, // 21: sketchmon.peer.v2.StandingPoll.queries:type_name -> sketchmon.query.v1.StandingQueries
 	40, // 22: sketchmon.peer.v2.ForwardedStandingPoll.poll:type_name -> sketchmon.peer.v2.StandingPoll
-	51, // 23: sketchmon.peer.v2.StandingBatch.reports:type_name -> sketchmon.query.v1.StandingReport
+	55, // 23: sketchmon.peer.v2.StandingBatch.reports:type_name -> sketchmon.query.v1.StandingReport
 	25, // 24: sketchmon.peer.v2.ExportReply.sender:type_name -> sketchmon.peer.v2.Sender
-	52, // 25: sketchmon.peer.v2.ExportReply.page:type_name -> sketchmon.row.v1.ExportPage
-	53, // 26: sketchmon.peer.v2.ForwardedRows.blocks:type_name -> sketchmon.row.v1.Block
-	54, // 27: sketchmon.peer.v2.hedge_delay_ms:extendee -> google.protobuf.MethodOptions
-	55, // 28: sketchmon.peer.v2.Coordinator.ReportStatus:input_type -> google.protobuf.Empty
-	40, // 29: sketchmon.peer.v2.Coordinator.PollStanding:input_type -> sketchmon.peer.v2.StandingPoll
-	41, // 30: sketchmon.peer.v2.Coordinator.ForwardStandingPoll:input_type -> sketchmon.peer.v2.ForwardedStandingPoll
-	55, // 31: sketchmon.peer.v2.Coordinator.ReadCatalogVersion:input_type -> google.protobuf.Empty
-	5,  // 32: sketchmon.peer.v2.Coordinator.WaitForCatalog:input_type -> sketchmon.peer.v2.CatalogVersion
-	5,  // 33: sketchmon.peer.v2.Coordinator.ReadChanges:input_type -> sketchmon.peer.v2.CatalogVersion
-	12, // 34: sketchmon.peer.v2.Coordinator.ReadCustomerMap:input_type -> sketchmon.peer.v2.CustomerMapRequest
-	25, // 35: sketchmon.peer.v2.Coordinator.ConfirmCatalog:input_type -> sketchmon.peer.v2.Sender
-	26, // 36: sketchmon.peer.v2.Coordinator.ConfirmFences:input_type -> sketchmon.peer.v2.EdgesRequest
-	26, // 37: sketchmon.peer.v2.Coordinator.ReadEnrollments:input_type -> sketchmon.peer.v2.EdgesRequest
-	55, // 38: sketchmon.peer.v2.Coordinator.DescribeMember:input_type -> google.protobuf.Empty
-	8,  // 39: sketchmon.peer.v2.Coordinator.SurveyMembers:input_type -> sketchmon.peer.v2.Addresses
-	9,  // 40: sketchmon.peer.v2.Coordinator.SealShard:input_type -> sketchmon.peer.v2.Seal
-	10, // 41: sketchmon.peer.v2.Coordinator.AdoptCatalog:input_type -> sketchmon.peer.v2.Adoption
-	1,  // 42: sketchmon.peer.v2.Coordinator.CommitActivation:input_type -> sketchmon.peer.v2.JSON
-	1,  // 43: sketchmon.peer.v2.Coordinator.RegisterShard:input_type -> sketchmon.peer.v2.JSON
-	16, // 44: sketchmon.peer.v2.Coordinator.CommitEnrollment:input_type -> sketchmon.peer.v2.ChangeRequest
-	16, // 45: sketchmon.peer.v2.Coordinator.CommitUpdate:input_type -> sketchmon.peer.v2.ChangeRequest
-	16, // 46: sketchmon.peer.v2.Coordinator.CommitConfirmation:input_type -> sketchmon.peer.v2.ChangeRequest
-	16, // 47: sketchmon.peer.v2.Coordinator.CommitRemoval:input_type -> sketchmon.peer.v2.ChangeRequest
-	16, // 48: sketchmon.peer.v2.Coordinator.CommitDates:input_type -> sketchmon.peer.v2.ChangeRequest
-	1,  // 49: sketchmon.peer.v2.Coordinator.CommitJoinToken:input_type -> sketchmon.peer.v2.JSON
-	1,  // 50: sketchmon.peer.v2.Coordinator.CommitJoinTokenRevocation:input_type -> sketchmon.peer.v2.JSON
-	1,  // 51: sketchmon.peer.v2.Coordinator.CommitJoinTokenLeak:input_type -> sketchmon.peer.v2.JSON
-	17, // 52: sketchmon.peer.v2.Coordinator.CommitRelays:input_type -> sketchmon.peer.v2.RelayChange
-	1,  // 53: sketchmon.peer.v2.Coordinator.CommitJoin:input_type -> sketchmon.peer.v2.JSON
-	1,  // 54: sketchmon.peer.v2.Coordinator.CommitDepartures:input_type -> sketchmon.peer.v2.JSON
-	1,  // 55: sketchmon.peer.v2.Coordinator.CommitDelayedEnds:input_type -> sketchmon.peer.v2.JSON
-	14, // 56: sketchmon.peer.v2.Coordinator.CommitLabels:input_type -> sketchmon.peer.v2.LabelSets
-	16, // 57: sketchmon.peer.v2.Coordinator.CommitMove:input_type -> sketchmon.peer.v2.ChangeRequest
-	16, // 58: sketchmon.peer.v2.Coordinator.CommitContract:input_type -> sketchmon.peer.v2.ChangeRequest
-	19, // 59: sketchmon.peer.v2.Coordinator.CommitCustomers:input_type -> sketchmon.peer.v2.CustomersRequest
-	1,  // 60: sketchmon.peer.v2.Coordinator.ConfigureAlerts:input_type -> sketchmon.peer.v2.JSON
-	1,  // 61: sketchmon.peer.v2.Coordinator.ListFirings:input_type -> sketchmon.peer.v2.JSON
-	20, // 62: sketchmon.peer.v2.Coordinator.ReadBlob:input_type -> sketchmon.peer.v2.BlobName
-	21, // 63: sketchmon.peer.v2.Coordinator.WriteBlob:input_type -> sketchmon.peer.v2.Blob
-	29, // 64: sketchmon.peer.v2.Coordinator.SubmitSummary:input_type -> sketchmon.peer.v2.ForwardedSummary
-	44, // 65: sketchmon.peer.v2.Coordinator.SubmitRows:input_type -> sketchmon.peer.v2.ForwardedRows
-	55, // 66: sketchmon.peer.v2.Coordinator.ListDatabases:input_type -> google.protobuf.Empty
-	55, // 67: sketchmon.peer.v2.Coordinator.ExplainFleet:input_type -> google.protobuf.Empty
-	22, // 68: sketchmon.peer.v2.Coordinator.ExplainEdge:input_type -> sketchmon.peer.v2.EdgeDirection
-	1,  // 69: sketchmon.peer.v2.Coordinator.CompareContract:input_type -> sketchmon.peer.v2.JSON
-	1,  // 70: sketchmon.peer.v2.Coordinator.ReadProposedStatistics:input_type -> sketchmon.peer.v2.JSON
-	23, // 71: sketchmon.peer.v2.Coordinator.ExchangeStatistics:input_type -> sketchmon.peer.v2.ShardStatistics
-	33, // 72: sketchmon.peer.v2.Coordinator.QueryShard:input_type -> sketchmon.peer.v2.QueryRequest
-	33, // 73: sketchmon.peer.v2.Coordinator.ExportRows:input_type -> sketchmon.peer.v2.QueryRequest
-	34, // 74: sketchmon.peer.v2.Coordinator.DrawSamples:input_type -> sketchmon.peer.v2.DrawRequest
-	25, // 75: sketchmon.peer.v2.Coordinator.ReadUnknownHosts:input_type -> sketchmon.peer.v2.Sender
-	37, // 76: sketchmon.peer.v2.Coordinator.WaitForEpoch:input_type -> sketchmon.peer.v2.Epoch
-	38, // 77: sketchmon.peer.v2.Coordinator.ReadRevisions:input_type -> sketchmon.peer.v2.EpochRange
-	1,  // 78: sketchmon.peer.v2.Coordinator.ReadLateArrivals:input_type -> sketchmon.peer.v2.JSON
-	1,  // 79: sketchmon.peer.v2.Coordinator.ReadSummaryEpochs:input_type -> sketchmon.peer.v2.JSON
-	30, // 80: sketchmon.peer.v2.Coordinator.ReadStoredLoads:input_type -> sketchmon.peer.v2.StoredLoadsRequest
-	1,  // 81: sketchmon.peer.v2.Coordinator.ReadLastLoads:input_type -> sketchmon.peer.v2.JSON
-	38, // 82: sketchmon.peer.v2.Coordinator.ReadRegionLoads:input_type -> sketchmon.peer.v2.EpochRange
-	39, // 83: sketchmon.peer.v2.Coordinator.ReadEdgeLoads:input_type -> sketchmon.peer.v2.RegionEpoch
-	2,  // 84: sketchmon.peer.v2.Coordinator.ReportStatus:output_type -> sketchmon.peer.v2.Report
-	42, // 85: sketchmon.peer.v2.Coordinator.PollStanding:output_type -> sketchmon.peer.v2.StandingBatch
-	42, // 86: sketchmon.peer.v2.Coordinator.ForwardStandingPoll:output_type -> sketchmon.peer.v2.StandingBatch
-	5,  // 87: sketchmon.peer.v2.Coordinator.ReadCatalogVersion:output_type -> sketchmon.peer.v2.CatalogVersion
-	55, // 88: sketchmon.peer.v2.Coordinator.WaitForCatalog:output_type -> google.protobuf.Empty
-	1,  // 89: sketchmon.peer.v2.Coordinator.ReadChanges:output_type -> sketchmon.peer.v2.JSON
-	13, // 90: sketchmon.peer.v2.Coordinator.ReadCustomerMap:output_type -> sketchmon.peer.v2.CustomerMap
-	37, // 91: sketchmon.peer.v2.Coordinator.ConfirmCatalog:output_type -> sketchmon.peer.v2.Epoch
-	28, // 92: sketchmon.peer.v2.Coordinator.ConfirmFences:output_type -> sketchmon.peer.v2.EdgeSpans
-	28, // 93: sketchmon.peer.v2.Coordinator.ReadEnrollments:output_type -> sketchmon.peer.v2.EdgeSpans
-	6,  // 94: sketchmon.peer.v2.Coordinator.DescribeMember:output_type -> sketchmon.peer.v2.MemberState
-	7,  // 95: sketchmon.peer.v2.Coordinator.SurveyMembers:output_type -> sketchmon.peer.v2.MemberStates
-	6,  // 96: sketchmon.peer.v2.Coordinator.SealShard:output_type -> sketchmon.peer.v2.MemberState
-	55, // 97: sketchmon.peer.v2.Coordinator.AdoptCatalog:output_type -> google.protobuf.Empty
-	11, // 98: sketchmon.peer.v2.Coordinator.CommitActivation:output_type -> sketchmon.peer.v2.ActivationReply
-	55, // 99: sketchmon.peer.v2.Coordinator.RegisterShard:output_type -> google.protobuf.Empty
-	1,  // 100: sketchmon.peer.v2.Coordinator.CommitEnrollment:output_type -> sketchmon.peer.v2.JSON
-	1,  // 101: sketchmon.peer.v2.Coordinator.CommitUpdate:output_type -> sketchmon.peer.v2.JSON
-	55, // 102: sketchmon.peer.v2.Coordinator.CommitConfirmation:output_type -> google.protobuf.Empty
-	55, // 103: sketchmon.peer.v2.Coordinator.CommitRemoval:output_type -> google.protobuf.Empty
-	55, // 104: sketchmon.peer.v2.Coordinator.CommitDates:output_type -> google.protobuf.Empty
-	1,  // 105: sketchmon.peer.v2.Coordinator.CommitJoinToken:output_type -> sketchmon.peer.v2.JSON
-	1,  // 106: sketchmon.peer.v2.Coordinator.CommitJoinTokenRevocation:output_type -> sketchmon.peer.v2.JSON
-	1,  // 107: sketchmon.peer.v2.Coordinator.CommitJoinTokenLeak:output_type -> sketchmon.peer.v2.JSON
-	55, // 108: sketchmon.peer.v2.Coordinator.CommitRelays:output_type -> google.protobuf.Empty
-	1,  // 109: sketchmon.peer.v2.Coordinator.CommitJoin:output_type -> sketchmon.peer.v2.JSON
-	55, // 110: sketchmon.peer.v2.Coordinator.CommitDepartures:output_type -> google.protobuf.Empty
-	55, // 111: sketchmon.peer.v2.Coordinator.CommitDelayedEnds:output_type -> google.protobuf.Empty
-	14, // 112: sketchmon.peer.v2.Coordinator.CommitLabels:output_type -> sketchmon.peer.v2.LabelSets
-	1,  // 113: sketchmon.peer.v2.Coordinator.CommitMove:output_type -> sketchmon.peer.v2.JSON
-	37, // 114: sketchmon.peer.v2.Coordinator.CommitContract:output_type -> sketchmon.peer.v2.Epoch
-	1,  // 115: sketchmon.peer.v2.Coordinator.CommitCustomers:output_type -> sketchmon.peer.v2.JSON
-	55, // 116: sketchmon.peer.v2.Coordinator.ConfigureAlerts:output_type -> google.protobuf.Empty
-	1,  // 117: sketchmon.peer.v2.Coordinator.ListFirings:output_type -> sketchmon.peer.v2.JSON
-	21, // 118: sketchmon.peer.v2.Coordinator.ReadBlob:output_type -> sketchmon.peer.v2.Blob
-	55, // 119: sketchmon.peer.v2.Coordinator.WriteBlob:output_type -> google.protobuf.Empty
-	32, // 120: sketchmon.peer.v2.Coordinator.SubmitSummary:output_type -> sketchmon.peer.v2.SummaryOutcome
-	56, // 121: sketchmon.peer.v2.Coordinator.SubmitRows:output_type -> sketchmon.row.v1.SubmitResponse
-	1,  // 122: sketchmon.peer.v2.Coordinator.ListDatabases:output_type -> sketchmon.peer.v2.JSON
-	1,  // 123: sketchmon.peer.v2.Coordinator.ExplainFleet:output_type -> sketchmon.peer.v2.JSON
-	1,  // 124: sketchmon.peer.v2.Coordinator.ExplainEdge:output_type -> sketchmon.peer.v2.JSON
-	1,  // 125: sketchmon.peer.v2.Coordinator.CompareContract:output_type -> sketchmon.peer.v2.JSON
-	23, // 126: sketchmon.peer.v2.Coordinator.ReadProposedStatistics:output_type -> sketchmon.peer.v2.ShardStatistics
-	24, // 127: sketchmon.peer.v2.Coordinator.ExchangeStatistics:output_type -> sketchmon.peer.v2.FleetSolution
-	36, // 128: sketchmon.peer.v2.Coordinator.QueryShard:output_type -> sketchmon.peer.v2.QueryReply
-	43, // 129: sketchmon.peer.v2.Coordinator.ExportRows:output_type -> sketchmon.peer.v2.ExportReply
-	35, // 130: sketchmon.peer.v2.Coordinator.DrawSamples:output_type -> sketchmon.peer.v2.DrawResponse
-	36, // 131: sketchmon.peer.v2.Coordinator.ReadUnknownHosts:output_type -> sketchmon.peer.v2.QueryReply
-	55, // 132: sketchmon.peer.v2.Coordinator.WaitForEpoch:output_type -> google.protobuf.Empty
-	1,  // 133: sketchmon.peer.v2.Coordinator.ReadRevisions:output_type -> sketchmon.peer.v2.JSON
-	1,  // 134: sketchmon.peer.v2.Coordinator.ReadLateArrivals:output_type -> sketchmon.peer.v2.JSON
-	1,  // 135: sketchmon.peer.v2.Coordinator.ReadSummaryEpochs:output_type -> sketchmon.peer.v2.JSON
-	31, // 136: sketchmon.peer.v2.Coordinator.ReadStoredLoads:output_type -> sketchmon.peer.v2.StoredLoads
-	1,  // 137: sketchmon.peer.v2.Coordinator.ReadLastLoads:output_type -> sketchmon.peer.v2.JSON
-	1,  // 138: sketchmon.peer.v2.Coordinator.ReadRegionLoads:output_type -> sketchmon.peer.v2.JSON
-	1,  // 139: sketchmon.peer.v2.Coordinator.ReadEdgeLoads:output_type -> sketchmon.peer.v2.JSON
-	84, // [84:140] is the sub-list for method output_type
-	28, // [28:84] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	27, // [27:28] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	56, // 25: sketchmon.peer.v2.ExportReply.page:type_name -> sketchmon.row.v1.ExportPage
+	57, // 26: sketchmon.peer.v2.ForwardedRows.blocks:type_name -> sketchmon.row.v1.Block
+	47, // 27: sketchmon.peer.v2.AuditEntries.entries:type_name -> sketchmon.peer.v2.AuditEntry
+	58, // 28: sketchmon.peer.v2.hedge_delay_ms:extendee -> google.protobuf.MethodOptions
+	59, // 29: sketchmon.peer.v2.Coordinator.ReportStatus:input_type -> google.protobuf.Empty
+	40, // 30: sketchmon.peer.v2.Coordinator.PollStanding:input_type -> sketchmon.peer.v2.StandingPoll
+	41, // 31: sketchmon.peer.v2.Coordinator.ForwardStandingPoll:input_type -> sketchmon.peer.v2.ForwardedStandingPoll
+	59, // 32: sketchmon.peer.v2.Coordinator.ReadCatalogVersion:input_type -> google.protobuf.Empty
+	5,  // 33: sketchmon.peer.v2.Coordinator.WaitForCatalog:input_type -> sketchmon.peer.v2.CatalogVersion
+	5,  // 34: sketchmon.peer.v2.Coordinator.ReadChanges:input_type -> sketchmon.peer.v2.CatalogVersion
+	12, // 35: sketchmon.peer.v2.Coordinator.ReadCustomerMap:input_type -> sketchmon.peer.v2.CustomerMapRequest
+	25, // 36: sketchmon.peer.v2.Coordinator.ConfirmCatalog:input_type -> sketchmon.peer.v2.Sender
+	26, // 37: sketchmon.peer.v2.Coordinator.ConfirmFences:input_type -> sketchmon.peer.v2.EdgesRequest
+	26, // 38: sketchmon.peer.v2.Coordinator.ReadEnrollments:input_type -> sketchmon.peer.v2.EdgesRequest
+	59, // 39: sketchmon.peer.v2.Coordinator.DescribeMember:input_type -> google.protobuf.Empty
+	8,  // 40: sketchmon.peer.v2.Coordinator.SurveyMembers:input_type -> sketchmon.peer.v2.Addresses
+	9,  // 41: sketchmon.peer.v2.Coordinator.SealShard:input_type -> sketchmon.peer.v2.Seal
+	10, // 42: sketchmon.peer.v2.Coordinator.AdoptCatalog:input_type -> sketchmon.peer.v2.Adoption
+	1,  // 43: sketchmon.peer.v2.Coordinator.CommitActivation:input_type -> sketchmon.peer.v2.JSON
+	1,  // 44: sketchmon.peer.v2.Coordinator.RegisterShard:input_type -> sketchmon.peer.v2.JSON
+	16, // 45: sketchmon.peer.v2.Coordinator.CommitEnrollment:input_type -> sketchmon.peer.v2.ChangeRequest
+	16, // 46: sketchmon.peer.v2.Coordinator.CommitUpdate:input_type -> sketchmon.peer.v2.ChangeRequest
+	16, // 47: sketchmon.peer.v2.Coordinator.CommitConfirmation:input_type -> sketchmon.peer.v2.ChangeRequest
+	16, // 48: sketchmon.peer.v2.Coordinator.CommitRemoval:input_type -> sketchmon.peer.v2.ChangeRequest
+	16, // 49: sketchmon.peer.v2.Coordinator.CommitDates:input_type -> sketchmon.peer.v2.ChangeRequest
+	45, // 50: sketchmon.peer.v2.Coordinator.CommitAPIToken:input_type -> sketchmon.peer.v2.APIToken
+	45, // 51: sketchmon.peer.v2.Coordinator.CommitAPITokenRevocation:input_type -> sketchmon.peer.v2.APIToken
+	47, // 52: sketchmon.peer.v2.Coordinator.CommitAuditEntry:input_type -> sketchmon.peer.v2.AuditEntry
+	46, // 53: sketchmon.peer.v2.Coordinator.ReadAuditLog:input_type -> sketchmon.peer.v2.AuditRequest
+	1,  // 54: sketchmon.peer.v2.Coordinator.CommitJoinToken:input_type -> sketchmon.peer.v2.JSON
+	1,  // 55: sketchmon.peer.v2.Coordinator.CommitJoinTokenRevocation:input_type -> sketchmon.peer.v2.JSON
+	1,  // 56: sketchmon.peer.v2.Coordinator.CommitJoinTokenLeak:input_type -> sketchmon.peer.v2.JSON
+	17, // 57: sketchmon.peer.v2.Coordinator.CommitRelays:input_type -> sketchmon.peer.v2.RelayChange
+	1,  // 58: sketchmon.peer.v2.Coordinator.CommitJoin:input_type -> sketchmon.peer.v2.JSON
+	1,  // 59: sketchmon.peer.v2.Coordinator.CommitDepartures:input_type -> sketchmon.peer.v2.JSON
+	1,  // 60: sketchmon.peer.v2.Coordinator.CommitDelayedEnds:input_type -> sketchmon.peer.v2.JSON
+	14, // 61: sketchmon.peer.v2.Coordinator.CommitLabels:input_type -> sketchmon.peer.v2.LabelSets
+	16, // 62: sketchmon.peer.v2.Coordinator.CommitMove:input_type -> sketchmon.peer.v2.ChangeRequest
+	16, // 63: sketchmon.peer.v2.Coordinator.CommitContract:input_type -> sketchmon.peer.v2.ChangeRequest
+	19, // 64: sketchmon.peer.v2.Coordinator.CommitCustomers:input_type -> sketchmon.peer.v2.CustomersRequest
+	1,  // 65: sketchmon.peer.v2.Coordinator.ConfigureAlerts:input_type -> sketchmon.peer.v2.JSON
+	1,  // 66: sketchmon.peer.v2.Coordinator.ListFirings:input_type -> sketchmon.peer.v2.JSON
+	20, // 67: sketchmon.peer.v2.Coordinator.ReadBlob:input_type -> sketchmon.peer.v2.BlobName
+	21, // 68: sketchmon.peer.v2.Coordinator.WriteBlob:input_type -> sketchmon.peer.v2.Blob
+	29, // 69: sketchmon.peer.v2.Coordinator.SubmitSummary:input_type -> sketchmon.peer.v2.ForwardedSummary
+	44, // 70: sketchmon.peer.v2.Coordinator.SubmitRows:input_type -> sketchmon.peer.v2.ForwardedRows
+	59, // 71: sketchmon.peer.v2.Coordinator.ListDatabases:input_type -> google.protobuf.Empty
+	59, // 72: sketchmon.peer.v2.Coordinator.ExplainFleet:input_type -> google.protobuf.Empty
+	22, // 73: sketchmon.peer.v2.Coordinator.ExplainEdge:input_type -> sketchmon.peer.v2.EdgeDirection
+	1,  // 74: sketchmon.peer.v2.Coordinator.CompareContract:input_type -> sketchmon.peer.v2.JSON
+	1,  // 75: sketchmon.peer.v2.Coordinator.ReadProposedStatistics:input_type -> sketchmon.peer.v2.JSON
+	23, // 76: sketchmon.peer.v2.Coordinator.ExchangeStatistics:input_type -> sketchmon.peer.v2.ShardStatistics
+	33, // 77: sketchmon.peer.v2.Coordinator.QueryShard:input_type -> sketchmon.peer.v2.QueryRequest
+	33, // 78: sketchmon.peer.v2.Coordinator.ExportRows:input_type -> sketchmon.peer.v2.QueryRequest
+	34, // 79: sketchmon.peer.v2.Coordinator.DrawSamples:input_type -> sketchmon.peer.v2.DrawRequest
+	25, // 80: sketchmon.peer.v2.Coordinator.ReadUnknownHosts:input_type -> sketchmon.peer.v2.Sender
+	37, // 81: sketchmon.peer.v2.Coordinator.WaitForEpoch:input_type -> sketchmon.peer.v2.Epoch
+	38, // 82: sketchmon.peer.v2.Coordinator.ReadRevisions:input_type -> sketchmon.peer.v2.EpochRange
+	1,  // 83: sketchmon.peer.v2.Coordinator.ReadLateArrivals:input_type -> sketchmon.peer.v2.JSON
+	1,  // 84: sketchmon.peer.v2.Coordinator.ReadSummaryEpochs:input_type -> sketchmon.peer.v2.JSON
+	30, // 85: sketchmon.peer.v2.Coordinator.ReadStoredLoads:input_type -> sketchmon.peer.v2.StoredLoadsRequest
+	1,  // 86: sketchmon.peer.v2.Coordinator.ReadLastLoads:input_type -> sketchmon.peer.v2.JSON
+	38, // 87: sketchmon.peer.v2.Coordinator.ReadRegionLoads:input_type -> sketchmon.peer.v2.EpochRange
+	39, // 88: sketchmon.peer.v2.Coordinator.ReadEdgeLoads:input_type -> sketchmon.peer.v2.RegionEpoch
+	2,  // 89: sketchmon.peer.v2.Coordinator.ReportStatus:output_type -> sketchmon.peer.v2.Report
+	42, // 90: sketchmon.peer.v2.Coordinator.PollStanding:output_type -> sketchmon.peer.v2.StandingBatch
+	42, // 91: sketchmon.peer.v2.Coordinator.ForwardStandingPoll:output_type -> sketchmon.peer.v2.StandingBatch
+	5,  // 92: sketchmon.peer.v2.Coordinator.ReadCatalogVersion:output_type -> sketchmon.peer.v2.CatalogVersion
+	59, // 93: sketchmon.peer.v2.Coordinator.WaitForCatalog:output_type -> google.protobuf.Empty
+	1,  // 94: sketchmon.peer.v2.Coordinator.ReadChanges:output_type -> sketchmon.peer.v2.JSON
+	13, // 95: sketchmon.peer.v2.Coordinator.ReadCustomerMap:output_type -> sketchmon.peer.v2.CustomerMap
+	37, // 96: sketchmon.peer.v2.Coordinator.ConfirmCatalog:output_type -> sketchmon.peer.v2.Epoch
+	28, // 97: sketchmon.peer.v2.Coordinator.ConfirmFences:output_type -> sketchmon.peer.v2.EdgeSpans
+	28, // 98: sketchmon.peer.v2.Coordinator.ReadEnrollments:output_type -> sketchmon.peer.v2.EdgeSpans
+	6,  // 99: sketchmon.peer.v2.Coordinator.DescribeMember:output_type -> sketchmon.peer.v2.MemberState
+	7,  // 100: sketchmon.peer.v2.Coordinator.SurveyMembers:output_type -> sketchmon.peer.v2.MemberStates
+	6,  // 101: sketchmon.peer.v2.Coordinator.SealShard:output_type -> sketchmon.peer.v2.MemberState
+	59, // 102: sketchmon.peer.v2.Coordinator.AdoptCatalog:output_type -> google.protobuf.Empty
+	11, // 103: sketchmon.peer.v2.Coordinator.CommitActivation:output_type -> sketchmon.peer.v2.ActivationReply
+	59, // 104: sketchmon.peer.v2.Coordinator.RegisterShard:output_type -> google.protobuf.Empty
+	1,  // 105: sketchmon.peer.v2.Coordinator.CommitEnrollment:output_type -> sketchmon.peer.v2.JSON
+	1,  // 106: sketchmon.peer.v2.Coordinator.CommitUpdate:output_type -> sketchmon.peer.v2.JSON
+	59, // 107: sketchmon.peer.v2.Coordinator.CommitConfirmation:output_type -> google.protobuf.Empty
+	59, // 108: sketchmon.peer.v2.Coordinator.CommitRemoval:output_type -> google.protobuf.Empty
+	59, // 109: sketchmon.peer.v2.Coordinator.CommitDates:output_type -> google.protobuf.Empty
+	59, // 110: sketchmon.peer.v2.Coordinator.CommitAPIToken:output_type -> google.protobuf.Empty
+	59, // 111: sketchmon.peer.v2.Coordinator.CommitAPITokenRevocation:output_type -> google.protobuf.Empty
+	59, // 112: sketchmon.peer.v2.Coordinator.CommitAuditEntry:output_type -> google.protobuf.Empty
+	48, // 113: sketchmon.peer.v2.Coordinator.ReadAuditLog:output_type -> sketchmon.peer.v2.AuditEntries
+	1,  // 114: sketchmon.peer.v2.Coordinator.CommitJoinToken:output_type -> sketchmon.peer.v2.JSON
+	1,  // 115: sketchmon.peer.v2.Coordinator.CommitJoinTokenRevocation:output_type -> sketchmon.peer.v2.JSON
+	1,  // 116: sketchmon.peer.v2.Coordinator.CommitJoinTokenLeak:output_type -> sketchmon.peer.v2.JSON
+	59, // 117: sketchmon.peer.v2.Coordinator.CommitRelays:output_type -> google.protobuf.Empty
+	1,  // 118: sketchmon.peer.v2.Coordinator.CommitJoin:output_type -> sketchmon.peer.v2.JSON
+	59, // 119: sketchmon.peer.v2.Coordinator.CommitDepartures:output_type -> google.protobuf.Empty
+	59, // 120: sketchmon.peer.v2.Coordinator.CommitDelayedEnds:output_type -> google.protobuf.Empty
+	14, // 121: sketchmon.peer.v2.Coordinator.CommitLabels:output_type -> sketchmon.peer.v2.LabelSets
+	1,  // 122: sketchmon.peer.v2.Coordinator.CommitMove:output_type -> sketchmon.peer.v2.JSON
+	37, // 123: sketchmon.peer.v2.Coordinator.CommitContract:output_type -> sketchmon.peer.v2.Epoch
+	1,  // 124: sketchmon.peer.v2.Coordinator.CommitCustomers:output_type -> sketchmon.peer.v2.JSON
+	59, // 125: sketchmon.peer.v2.Coordinator.ConfigureAlerts:output_type -> google.protobuf.Empty
+	1,  // 126: sketchmon.peer.v2.Coordinator.ListFirings:output_type -> sketchmon.peer.v2.JSON
+	21, // 127: sketchmon.peer.v2.Coordinator.ReadBlob:output_type -> sketchmon.peer.v2.Blob
+	59, // 128: sketchmon.peer.v2.Coordinator.WriteBlob:output_type -> google.protobuf.Empty
+	32, // 129: sketchmon.peer.v2.Coordinator.SubmitSummary:output_type -> sketchmon.peer.v2.SummaryOutcome
+	60, // 130: sketchmon.peer.v2.Coordinator.SubmitRows:output_type -> sketchmon.row.v1.SubmitResponse
+	1,  // 131: sketchmon.peer.v2.Coordinator.ListDatabases:output_type -> sketchmon.peer.v2.JSON
+	1,  // 132: sketchmon.peer.v2.Coordinator.ExplainFleet:output_type -> sketchmon.peer.v2.JSON
+	1,  // 133: sketchmon.peer.v2.Coordinator.ExplainEdge:output_type -> sketchmon.peer.v2.JSON
+	1,  // 134: sketchmon.peer.v2.Coordinator.CompareContract:output_type -> sketchmon.peer.v2.JSON
+	23, // 135: sketchmon.peer.v2.Coordinator.ReadProposedStatistics:output_type -> sketchmon.peer.v2.ShardStatistics
+	24, // 136: sketchmon.peer.v2.Coordinator.ExchangeStatistics:output_type -> sketchmon.peer.v2.FleetSolution
+	36, // 137: sketchmon.peer.v2.Coordinator.QueryShard:output_type -> sketchmon.peer.v2.QueryReply
+	43, // 138: sketchmon.peer.v2.Coordinator.ExportRows:output_type -> sketchmon.peer.v2.ExportReply
+	35, // 139: sketchmon.peer.v2.Coordinator.DrawSamples:output_type -> sketchmon.peer.v2.DrawResponse
+	36, // 140: sketchmon.peer.v2.Coordinator.ReadUnknownHosts:output_type -> sketchmon.peer.v2.QueryReply
+	59, // 141: sketchmon.peer.v2.Coordinator.WaitForEpoch:output_type -> google.protobuf.Empty
+	1,  // 142: sketchmon.peer.v2.Coordinator.ReadRevisions:output_type -> sketchmon.peer.v2.JSON
+	1,  // 143: sketchmon.peer.v2.Coordinator.ReadLateArrivals:output_type -> sketchmon.peer.v2.JSON
+	1,  // 144: sketchmon.peer.v2.Coordinator.ReadSummaryEpochs:output_type -> sketchmon.peer.v2.JSON
+	31, // 145: sketchmon.peer.v2.Coordinator.ReadStoredLoads:output_type -> sketchmon.peer.v2.StoredLoads
+	1,  // 146: sketchmon.peer.v2.Coordinator.ReadLastLoads:output_type -> sketchmon.peer.v2.JSON
+	1,  // 147: sketchmon.peer.v2.Coordinator.ReadRegionLoads:output_type -> sketchmon.peer.v2.JSON
+	1,  // 148: sketchmon.peer.v2.Coordinator.ReadEdgeLoads:output_type -> sketchmon.peer.v2.JSON
+	89, // [89:149] is the sub-list for method output_type
+	29, // [29:89] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	28, // [28:29] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_peerpb_peer_proto_init() }
@@ -3568,7 +3838,7 @@ func file_peerpb_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peerpb_peer_proto_rawDesc), len(file_peerpb_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   47,
+			NumMessages:   51,
 			NumExtensions: 1,
 			NumServices:   1,
 		},

@@ -42,6 +42,10 @@ const (
 	Coordinator_CommitConfirmation_FullMethodName        = "/sketchmon.peer.v2.Coordinator/CommitConfirmation"
 	Coordinator_CommitRemoval_FullMethodName             = "/sketchmon.peer.v2.Coordinator/CommitRemoval"
 	Coordinator_CommitDates_FullMethodName               = "/sketchmon.peer.v2.Coordinator/CommitDates"
+	Coordinator_CommitAPIToken_FullMethodName            = "/sketchmon.peer.v2.Coordinator/CommitAPIToken"
+	Coordinator_CommitAPITokenRevocation_FullMethodName  = "/sketchmon.peer.v2.Coordinator/CommitAPITokenRevocation"
+	Coordinator_CommitAuditEntry_FullMethodName          = "/sketchmon.peer.v2.Coordinator/CommitAuditEntry"
+	Coordinator_ReadAuditLog_FullMethodName              = "/sketchmon.peer.v2.Coordinator/ReadAuditLog"
 	Coordinator_CommitJoinToken_FullMethodName           = "/sketchmon.peer.v2.Coordinator/CommitJoinToken"
 	Coordinator_CommitJoinTokenRevocation_FullMethodName = "/sketchmon.peer.v2.Coordinator/CommitJoinTokenRevocation"
 	Coordinator_CommitJoinTokenLeak_FullMethodName       = "/sketchmon.peer.v2.Coordinator/CommitJoinTokenLeak"
@@ -128,6 +132,12 @@ type CoordinatorClient interface {
 	CommitRemoval(ctx context.Context, in *ChangeRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
 	// CommitDates takes an api.DateCorrection.
 	CommitDates(ctx context.Context, in *ChangeRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
+	CommitAPIToken(ctx context.Context, in *APIToken, opts ...grpc.CallOption) (*emptypb.Empty, error)
+	// CommitAPITokenRevocation takes only a name.
+	CommitAPITokenRevocation(ctx context.Context, in *APIToken, opts ...grpc.CallOption) (*emptypb.Empty, error)
+	// CommitAuditEntry takes only a description, and records it for the call's actor. A repeated call is recorded again.
+	CommitAuditEntry(ctx context.Context, in *AuditEntry, opts ...grpc.CallOption) (*emptypb.Empty, error)
+	ReadAuditLog(ctx context.Context, in *AuditRequest, opts ...grpc.CallOption) (*AuditEntries, error)
 	// CommitJoinToken takes a catalog.JoinToken, and returns an api.CreatedJoinToken.
 	CommitJoinToken(ctx context.Context, in *JSON, opts ...grpc.CallOption) (*JSON, error)
 	// CommitJoinTokenRevocation takes a name, and returns an api.JoinToken.
@@ -410,6 +420,46 @@ func (c *coordinatorClient) CommitDates(ctx context.Context, in *ChangeRequest, 
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(emptypb.Empty)
 	err := c.cc.Invoke(ctx, Coordinator_CommitDates_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *coordinatorClient) CommitAPIToken(ctx context.Context, in *APIToken, opts ...grpc.CallOption) (*emptypb.Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(emptypb.Empty)
+	err := c.cc.Invoke(ctx, Coordinator_CommitAPIToken_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *coordinatorClient) CommitAPITokenRevocation(ctx context.Context, in *APIToken, opts ...grpc.CallOption) (*emptypb.Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(emptypb.Empty)
+	err := c.cc.Invoke(ctx, Coordinator_CommitAPITokenRevocation_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *coordinatorClient) CommitAuditEntry(ctx context.Context, in *AuditEntry, opts ...grpc.CallOption) (*emptypb.Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(emptypb.Empty)
+	err := c.cc.Invoke(ctx, Coordinator_CommitAuditEntry_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *coordinatorClient) ReadAuditLog(ctx context.Context, in *AuditRequest, opts ...grpc.CallOption) (*AuditEntries, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(AuditEntries)
+	err := c.cc.Invoke(ctx, Coordinator_ReadAuditLog_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -815,6 +865,12 @@ type CoordinatorServer interface {
 	CommitRemoval(context.Context, *ChangeRequest) (*emptypb.Empty, error)
 	// CommitDates takes an api.DateCorrection.
 	CommitDates(context.Context, *ChangeRequest) (*emptypb.Empty, error)
+	CommitAPIToken(context.Context, *APIToken) (*emptypb.Empty, error)
+	// CommitAPITokenRevocation takes only a name.
+	CommitAPITokenRevocation(context.Context, *APIToken) (*emptypb.Empty, error)
+	// CommitAuditEntry takes only a description, and records it for the call's actor. A repeated call is recorded again.
+	CommitAuditEntry(context.Context, *AuditEntry) (*emptypb.Empty, error)
+	ReadAuditLog(context.Context, *AuditRequest) (*AuditEntries, error)
 	// CommitJoinToken takes a catalog.JoinToken, and returns an api.CreatedJoinToken.
 	CommitJoinToken(context.Context, *JSON) (*JSON, error)
 	// CommitJoinTokenRevocation takes a name, and returns an api.JoinToken.
@@ -955,6 +1011,18 @@ func (UnimplementedCoordinatorServer) CommitRemoval(context.Context, *ChangeRequ
 }
 func (UnimplementedCoordinatorServer) CommitDates(context.Context, *ChangeRequest) (*emptypb.Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method CommitDates not implemented")
+}
+func (UnimplementedCoordinatorServer) CommitAPIToken(context.Context, *APIToken) (*emptypb.Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method CommitAPIToken not implemented")
+}
+func (UnimplementedCoordinatorServer) CommitAPITokenRevocation(context.Context, *APIToken) (*emptypb.Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method CommitAPITokenRevocation not implemented")
+}
+func (UnimplementedCoordinatorServer) CommitAuditEntry(context.Context, *AuditEntry) (*emptypb.Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method CommitAuditEntry not implemented")
+}
+func (UnimplementedCoordinatorServer) ReadAuditLog(context.Context, *AuditRequest) (*AuditEntries, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReadAuditLog not implemented")
 }
 func (UnimplementedCoordinatorServer) CommitJoinToken(context.Context, *JSON) (*JSON, error) {
 	return nil, status.Error(codes.Unimplemented, "method CommitJoinToken not implemented")
@@ -1456,6 +1524,78 @@ func _Coordinator_CommitDates_Handler(srv interface{}, ctx context.Context, dec 
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(CoordinatorServer).CommitDates(ctx, req.(*ChangeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Coordinator_CommitAPIToken_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(APIToken)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CoordinatorServer).CommitAPIToken(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Coordinator_CommitAPIToken_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CoordinatorServer).CommitAPIToken(ctx, req.(*APIToken))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Coordinator_CommitAPITokenRevocation_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(APIToken)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CoordinatorServer).CommitAPITokenRevocation(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Coordinator_CommitAPITokenRevocation_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CoordinatorServer).CommitAPITokenRevocation(ctx, req.(*APIToken))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Coordinator_CommitAuditEntry_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AuditEntry)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CoordinatorServer).CommitAuditEntry(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Coordinator_CommitAuditEntry_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CoordinatorServer).CommitAuditEntry(ctx, req.(*AuditEntry))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Coordinator_ReadAuditLog_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AuditRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CoordinatorServer).ReadAuditLog(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Coordinator_ReadAuditLog_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CoordinatorServer).ReadAuditLog(ctx, req.(*AuditRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -2180,6 +2320,22 @@ var Coordinator_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "CommitDates",
 			Handler:    _Coordinator_CommitDates_Handler,
+		},
+		{
+			MethodName: "CommitAPIToken",
+			Handler:    _Coordinator_CommitAPIToken_Handler,
+		},
+		{
+			MethodName: "CommitAPITokenRevocation",
+			Handler:    _Coordinator_CommitAPITokenRevocation_Handler,
+		},
+		{
+			MethodName: "CommitAuditEntry",
+			Handler:    _Coordinator_CommitAuditEntry_Handler,
+		},
+		{
+			MethodName: "ReadAuditLog",
+			Handler:    _Coordinator_ReadAuditLog_Handler,
 		},
 		{
 			MethodName: "CommitJoinToken",

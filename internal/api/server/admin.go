@@ -133,8 +133,11 @@ func (s *server) getCatalogVersion(ctx context.Context, _ *http.Request, _ url.V
 }
 
 // unversionedChanges cannot undo a later change. A join token's name is never reused, and its revocation is final.
-// An activation names its generations.
-var unversionedChanges = []string{api.BasePath + "/join-tokens", api.BasePath + "/join-tokens/revoke", api.BasePath + "/activation"}
+// An activation names its generations. A delayed revocation of a named token can only revoke its replacement, which grants nothing.
+var unversionedChanges = []string{
+	api.BasePath + "/tokens", api.BasePath + "/tokens/revoke",
+	api.BasePath + "/join-tokens", api.BasePath + "/join-tokens/revoke", api.BasePath + "/activation",
+}
 
 // attachBaseVersion returns r with the value of api.BaseVersionHeader in its context. A change that could overwrite
 // another needs the header, because a delayed request has the same bytes as a new one.

@@ -49,6 +49,7 @@ func (s *server) serveEvents(w http.ResponseWriter, r *http.Request, _ url.Value
 	}
 	controller := http.NewResponseController(w)
 	var sentAt time.Time
+	authorizedAt := time.Now()
 	send := func(text string) bool {
 		sentAt = time.Now()
 		_ = controller.SetWriteDeadline(sentAt.Add(writeTimeout))
@@ -56,6 +57,12 @@ func (s *server) serveEvents(w http.ResponseWriter, r *http.Request, _ url.Value
 		return err == nil && controller.Flush() == nil
 	}
 	for previous, isOpen := "", true; isOpen; {
+		// A stream ends when its token is revoked or expires.
+		if time.Since(authorizedAt) >= heartbeatInterval {
+			if authorizedAt = time.Now(); !s.guard.mayRead(r) {
+				break
+			}
+		}
 		waitForChange := func(context.Context) {}
 		if s.WatchAnswers != nil {
 			waitForChange = s.WatchAnswers()

@@ -4,7 +4,6 @@ import (
 	"net"
 	"net/http"
 	"strconv"
-	"strings"
 
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/time/rate"
@@ -28,29 +27,36 @@ const (
 	roleAdmin
 )
 
+func (r role) String() string { return [...]string{"public", "read", "admin"}[r] }
+
 // guard authorizes requests and limits their rate.
 type guard struct {
 	readTokens, adminTokens pki.TokenSet
-	anonymousReads          bool
-	readRate                *rate.Limiter
-	lacksConnections        func() bool
+	// access is nil on a server without named tokens.
+	access           api.Access
+	proxy            Proxy
+	proxySecrets     pki.TokenSet
+	crossOrigin      http.CrossOriginProtection
+	anonymousReads   bool
+	readRate         *rate.Limiter
+	lacksConnections func() bool
 }
 
 func newGuard(options Options) *guard {
 	return &guard{
 		readTokens:       pki.NewTokenSet(options.ReadToken),
 		adminTokens:      pki.NewTokenSet(options.AdminToken),
+		access:           options.Access,
+		proxy:            options.Proxy,
+		proxySecrets:     pki.NewTokenSet(options.Proxy.Secrets),
 		anonymousReads:   options.AnonymousReads,
 		readRate:         rate.NewLimiter(maxReadsPerSecond, maxOpenReadCount),
 		lacksConnections: options.LacksConnections,
 	}
 }
 
-// admit calls serve if r has the required role and, for a read, is within the limits of queue.
+// admit calls serve unless r is a read beyond the limits of queue.
 func (g *guard) admit(r *http.Request, required role, queue *readQueue, serve func(*http.Request) error) error {
-	if err := g.authorize(r, required); err != nil {
-		return err
-	}
 	if required != roleRead {
 		return serve(r)
 	}
@@ -65,34 +71,35 @@ func (g *guard) admit(r *http.Request, required role, queue *readQueue, serve fu
 	})
 }
 
-// identifyCaller tells clients apart by their host and their token.
-func (g *guard) identifyCaller(r *http.Request) pull.Caller {
+// describeCaller tells clients apart by their host and their credentials.
+func describeCaller(r *http.Request, caller identity) pull.Caller {
 	host, _, _ := net.SplitHostPort(r.RemoteAddr)
-	_, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
-	return pull.Caller{Name: host + " " + strconv.FormatUint(xxhash.Sum64String(token)>>32, 16), IsPrivileged: token != "" && g.adminTokens.Contains(token)}
+	return pull.Caller{Name: host + " " + strconv.FormatUint(xxhash.Sum64String(r.Header.Get("Authorization"))>>32, 16), IsPrivileged: caller.role == roleAdmin}
 }
 
-func (g *guard) authorize(r *http.Request, required role) error {
-	// Checking Host stops a web site from reading the API through DNS rebinding.
-	isAnonymousRead := required == roleRead && g.anonymousReads && api.IsLoopbackHost(r.RemoteAddr) && api.IsLoopbackHost(r.Host)
-	if required == rolePublic || isAnonymousRead {
-		return nil
+// authorize returns who has sent r, or an error unless that caller has the required role.
+func (g *guard) authorize(r *http.Request, required role) (identity, error) {
+	if required == rolePublic {
+		return identity{}, nil
 	}
-	tokenName := "read"
-	if required == roleAdmin {
-		tokenName = "admin"
-	}
-	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+	caller, err := g.authenticate(r, required)
+	// Checking Host stops a web site from reading the API through DNS rebinding. A proxy's refused user is not anonymous.
+	_, _, isFromProxy := r.BasicAuth()
+	isAnonymousRead := required == roleRead && g.anonymousReads && api.IsLoopbackHost(r.RemoteAddr) && api.IsLoopbackHost(r.Host) &&
+		(!isFromProxy || len(g.proxySecrets) == 0)
 	switch {
-	case !strings.EqualFold(scheme, "Bearer"):
-		return errortype.NewProblem(http.StatusUnauthorized, "this call needs the %s token, in the header Authorization: Bearer TOKEN", tokenName)
-	case g.adminTokens.Contains(token):
-		return nil
-	case !g.readTokens.Contains(token):
-		return errortype.NewProblem(http.StatusUnauthorized, "the token is not this cluster's %s token", tokenName)
-	case required == roleAdmin:
-		return errortype.NewProblem(http.StatusForbidden, "this call needs the admin token, not the read token")
+	case caller.role >= required || isAnonymousRead:
+		return caller, nil
+	case err != nil:
+		return caller, err
+	case caller.role == roleRead:
+		return caller, errortype.NewProblem(http.StatusForbidden, "this call needs the admin token or role, and the %s has the role read", caller.name)
 	default:
-		return nil
+		return caller, errortype.NewProblem(http.StatusUnauthorized, "this call needs the %s token, in the header Authorization: Bearer TOKEN", required)
 	}
+}
+
+func (g *guard) mayRead(r *http.Request) bool {
+	_, err := g.authorize(r, roleRead)
+	return err == nil
 }

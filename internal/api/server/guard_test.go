@@ -1,6 +1,7 @@
 package server
 
 import (
+	"encoding/base64"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -17,10 +18,13 @@ func readStatus(err error) int {
 	return errortype.ConvertError(err).Status
 }
 
+func encodeBasic(text string) string { return base64.StdEncoding.EncodeToString([]byte(text)) }
+
 func TestAuthorize(t *testing.T) {
 	tokens := Options{ReadToken: "read", AdminToken: "admin"}
 	rotating := Options{ReadToken: "new-read\r\n\r\nread\r\n", AdminToken: "new-admin\nadmin"}
 	anonymous := Options{AnonymousReads: true}
+	proxied := Options{AnonymousReads: true, Proxy: Proxy{Secrets: "secret", ReadGroups: []string{"*"}}}
 	for name, test := range map[string]struct {
 		options              Options
 		header, host, remote string
@@ -35,6 +39,9 @@ func TestAuthorize(t *testing.T) {
 		"new admin token":        {rotating, "Bearer new-admin", "c1", "192.0.2.1:1", [3]int{200, 200, 200}},
 		"empty line":             {rotating, "Bearer ", "c1", "192.0.2.1:1", [3]int{200, 401, 401}},
 		"no tokens configured":   {Options{}, "Bearer ", "localhost", "127.0.0.1:1", [3]int{200, 401, 401}},
+		"user of a proxy":        {proxied, "Basic " + encodeBasic("a:secret"), "c1", "192.0.2.1:1", [3]int{200, 200, 403}},
+		"wrong secret":           {proxied, "Basic " + encodeBasic("a:other"), "localhost", "127.0.0.1:1", [3]int{200, 401, 401}},
+		"no proxy configured":    {tokens, "Basic " + encodeBasic("a:"), "c1", "192.0.2.1:1", [3]int{200, 401, 401}},
 		"anonymous":              {anonymous, "", "[::1]:7700", "[::1]:1", [3]int{200, 200, 401}},
 		"anonymous from afar":    {anonymous, "", "localhost", "192.0.2.1:1", [3]int{200, 401, 401}},
 		"anonymous, rebound DNS": {anonymous, "", "example.com:7700", "127.0.0.1:1", [3]int{200, 401, 401}},
@@ -44,7 +51,8 @@ func TestAuthorize(t *testing.T) {
 		request.RemoteAddr = test.remote
 		request.Header.Set("Authorization", test.header)
 		for required, expected := range test.expected {
-			if actual := readStatus(newGuard(test.options).authorize(request, role(required))); actual != expected {
+			_, err := newGuard(test.options).authorize(request, role(required))
+			if actual := readStatus(err); actual != expected {
 				t.Errorf("%s: role %d gives %d, expected %d", name, required, actual, expected)
 			}
 		}

@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/rivermark/sketchmon/internal/actor"
 	"github.com/rivermark/sketchmon/internal/api"
 	"github.com/rivermark/sketchmon/internal/api/web"
 	"github.com/rivermark/sketchmon/internal/coordinator/alert"
@@ -28,8 +29,10 @@ const writeTimeout = 30 * time.Second
 // Options configures NewHandler. Only Backend is required.
 type Options struct {
 	Backend api.Backend
-	// Admin is nil on a read-only server.
-	Admin api.Admin
+	// Admin and Access are nil on a read-only server.
+	Admin  api.Admin
+	Access api.Access
+	Proxy  Proxy
 	// Alerts is nil on a server without alerting.
 	Alerts *alert.Manager
 	// WatchAnswers returns a function that waits until the default answer may have changed. Without it, event streams poll.
@@ -124,11 +127,20 @@ func (s *server) handleRoute(route route) http.HandlerFunc {
 		w.Header().Set("Cache-Control", "no-store")
 		w.Header().Set("X-Content-Type-Options", "nosniff")
 		parameters, parseErr := parseParameters(r.URL.RawQuery, route.parameters)
-		caller, queue := s.guard.identifyCaller(r), selectQueue(parameters)
+		sender, err := s.guard.authorize(r, route.role)
+		if err != nil {
+			writeProblem(w, errortype.ConvertError(err))
+			return
+		}
+		caller, queue := describeCaller(r, sender), selectQueue(parameters)
 		if caller.IsPrivileged && queue == s.queries.pulled {
 			queue = s.queries.adminPulled
 		}
-		err := s.guard.admit(r.WithContext(pull.WithCaller(r.Context(), caller)), route.role, queue, func(r *http.Request) error {
+		ctx := pull.WithCaller(r.Context(), caller)
+		if route.role == roleAdmin {
+			ctx = actor.WithName(ctx, sender.name)
+		}
+		err = s.guard.admit(r.WithContext(ctx), route.role, queue, func(r *http.Request) error {
 			if route.role == roleAdmin && s.Admin == nil {
 				return errortype.NewProblem(http.StatusNotImplemented, "this server is read-only")
 			}

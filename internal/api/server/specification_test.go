@@ -52,6 +52,7 @@ func TestSpecificationMatchesGoTypes(t *testing.T) {
 		"NewJoinToken": api.NewJoinToken{}, "CreatedJoinToken": api.CreatedJoinToken{},
 		"EdgeUpdate": api.EdgeUpdate{}, "CustomerMapChange": api.CustomerMapChange{},
 		"Changes": report.Changes{}, "Percentiles": report.Percentiles{}, "Suggestions": report.Suggestions{}, "Verdict": report.Verdict{},
+		"NewToken": api.NewToken{}, "Token": api.Token{}, "AuditEntry": api.AuditEntry{},
 		"Choices":  report.Choices{},
 		"Contract": contract.Contract{}, "ContractChange": api.ContractChange{},
 		"EdgeExplanation": allocator.EdgeExplanation{}, "AlertState": alert.State{}, "FiringReport": alert.FiringReport{},

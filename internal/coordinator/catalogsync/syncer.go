@@ -120,6 +120,7 @@ func (s *Syncer) commitChange(ctx context.Context, baseVersion uint64, prepare f
 		if err == nil && !change.IsEmpty() && change.FeatureVersion == 0 && len(change.Shards) == 0 {
 			err = state.CheckServed()
 		}
+		s.addAuditEntry(ctx, state.Catalog, &change) // This precedes FenceRemovals, which turns a removal into a fence.
 		change.Version, change.FirstEpoch = state.Catalog.Version()+1, max(change.FirstEpoch, s.readCurrentEpoch()+1)
 		if change = state.Catalog.FenceRemovals(change); err == nil && !state.Catalog.IsFenced(change) {
 			err = fmt.Errorf("%w: the change narrows the roster of another shard, and lacks its fences", catalog.ErrConflict)
@@ -145,7 +146,11 @@ func (s *Syncer) commitVersionedChange(ctx context.Context, prepare func(*store.
 		if err != nil || change.IsEmpty() {
 			return state.Catalog, convertCatalogError(err)
 		}
+		s.addAuditEntry(ctx, state.Catalog, &change)
 		if err := s.proposeChange(ctx, change); !errors.Is(err, catalog.ErrVersionMismatch) {
+			if err == nil && change.Audit != nil && change.Audit.Actor != "" {
+				s.member.Logger.Info("audit", "actor", change.Audit.Actor, "change", change.Audit.Description)
+			}
 			return s.member.Store.State().Catalog, err
 		}
 	}

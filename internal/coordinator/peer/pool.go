@@ -44,6 +44,7 @@ func NewPool(dialOptions []grpc.DialOption, addressOverrides map[string]string) 
 		dialOptions: append([]grpc.DialOption{
 			// A proxy in the environment is meant for outgoing notifications.
 			grpc.WithNoProxy(),
+			grpc.WithChainUnaryInterceptor(SendActor),
 			grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(MaxMessageBytes)),
 			grpc.WithConnectParams(grpc.ConnectParams{
 				Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: 500 * time.Millisecond},

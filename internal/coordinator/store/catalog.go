@@ -99,7 +99,7 @@ func (u *update) applyChanges(payload []byte, isCopy bool, rollbackVersion uint6
 		}
 	}
 	for _, change := range changes {
-		if err := WriteChange(u.batch, change); err != nil {
+		if err := errors.Join(WriteChange(u.batch, change), u.writeAuditEntry(change)); err != nil {
 			return err
 		}
 	}

@@ -1,0 +1,89 @@
+package server
+
+import (
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/rivermark/sketchmon/internal/api"
+	"github.com/rivermark/sketchmon/internal/errortype"
+	"github.com/rivermark/sketchmon/internal/setup/pki"
+)
+
+// groupsHeader is where oauth2-proxy states a user's groups, separated by commas.
+const groupsHeader = "X-Forwarded-Groups"
+
+// maxUserBytes limits a name that the audit log stores.
+const maxUserBytes = 320
+
+// Proxy describes an authenticating proxy. It sends HTTP basic credentials: its user's name, and a secret as the password.
+type Proxy struct {
+	// Secrets has one in each line. If it is empty, the server trusts no proxy.
+	Secrets string
+	// AdminGroups and ReadGroups give their members that role. The group "*" has every user.
+	AdminGroups, ReadGroups []string
+}
+
+// identity is who has sent a request. The zero value is a caller without credentials.
+type identity struct {
+	// name is the actor of the audit log.
+	name string
+	role role
+}
+
+// authenticate returns the identity that the credentials of r prove, or the reason for which they prove none.
+func (g *guard) authenticate(r *http.Request, required role) (identity, error) {
+	if user, secret, isBasic := r.BasicAuth(); isBasic && len(g.proxySecrets) > 0 {
+		return g.authenticateProxyUser(r, user, secret)
+	}
+	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+	switch {
+	case !strings.EqualFold(scheme, "Bearer"):
+		return identity{}, nil
+	case g.adminTokens.Contains(token):
+		return identity{"shared admin token", roleAdmin}, nil
+	case g.readTokens.Contains(token):
+		return identity{"shared read token", roleRead}, nil
+	}
+	var named api.Token
+	exists := false
+	if g.access != nil {
+		named, exists = g.access.FindToken(r.Context(), pki.HashToken(token))
+	}
+	switch {
+	case !exists:
+		return identity{}, errortype.NewProblem(http.StatusUnauthorized, "the token is not this cluster's %s token, nor a named one", required)
+	case named.State != api.TokenUsable:
+		return identity{}, errortype.NewProblem(http.StatusUnauthorized, "token %q is %s", named.Name, named.State)
+	case named.Role == api.RoleAdmin:
+		return identity{"token " + named.Name, roleAdmin}, nil
+	default:
+		return identity{"token " + named.Name, roleRead}, nil
+	}
+}
+
+func (g *guard) authenticateProxyUser(r *http.Request, user, secret string) (identity, error) {
+	if !g.proxySecrets.Contains(secret) {
+		return identity{}, errortype.NewProblem(http.StatusUnauthorized, "the basic password is not the secret of authenticating_proxy.secret_file")
+	}
+	if user == "" || len(user) > maxUserBytes {
+		return identity{}, errortype.NewProblem(http.StatusUnauthorized, "the proxy's user name has %d bytes, expected 1 to %d", len(user), maxUserBytes)
+	}
+	// The proxy authenticates by a cookie, which a browser also sends for another site's form.
+	if err := g.crossOrigin.Check(r); err != nil {
+		return identity{}, errortype.NewProblem(http.StatusForbidden, "%v", err)
+	}
+	groups := strings.Split(strings.Join(r.Header.Values(groupsHeader), ","), ",")
+	hasUser := func(group string) bool {
+		return group == "*" || slices.ContainsFunc(groups, func(stated string) bool { return strings.TrimSpace(stated) == group })
+	}
+	name := "user " + strings.ToValidUTF8(user, "\uFFFD")
+	switch {
+	case slices.ContainsFunc(g.proxy.AdminGroups, hasUser):
+		return identity{name, roleAdmin}, nil
+	case slices.ContainsFunc(g.proxy.ReadGroups, hasUser):
+		return identity{name, roleRead}, nil
+	default:
+		return identity{}, errortype.NewProblem(http.StatusForbidden, "%s is in none of the groups of authenticating_proxy", name)
+	}
+}

@@ -1,0 +1,133 @@
+package catalogsync
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/types/known/emptypb"
+
+	"github.com/rivermark/sketchmon/internal/api"
+	"github.com/rivermark/sketchmon/internal/catalog"
+	"github.com/rivermark/sketchmon/internal/errortype"
+	"github.com/rivermark/sketchmon/internal/stats/query"
+	"github.com/rivermark/sketchmon/proto/peerpb"
+)
+
+// tokenBarrierTimeout limits how long a request waits for its shard's newest catalog, since status must work without a quorum.
+const tokenBarrierTimeout = 500 * time.Millisecond
+
+func (a *Admin) describeToken(token catalog.APIToken) api.Token {
+	described := api.Token{Name: token.Name, Role: api.RoleRead, State: api.TokenUsable, CreatedAt: token.CreatedAt, ExpiresAt: token.ExpiresAt}
+	if token.IsAdmin {
+		described.Role = api.RoleAdmin
+	}
+	if !token.RevokedAt.IsZero() {
+		described.State = api.TokenRevoked
+	} else if !token.IsUsable(a.member.ReadClock()) {
+		described.State = api.TokenExpired
+	}
+	return described
+}
+
+// FindToken implements api.Access. It sees every creation and revocation that has returned, unless this member lacks a quorum.
+func (a *Admin) FindToken(ctx context.Context, tokenHash []byte) (api.Token, bool) {
+	ctx, cancel := context.WithTimeout(ctx, tokenBarrierTimeout)
+	defer cancel()
+	_, _ = a.member.ReadState(ctx) // Without a quorum, this member answers no query and commits no change.
+	token, exists := a.member.Store.State().Catalog.FindAPIToken(tokenHash)
+	return a.describeToken(token), exists
+}
+
+func (a *Admin) validateToken(token api.NewToken) error {
+	switch {
+	case token.Role != api.RoleRead && token.Role != api.RoleAdmin:
+		return fmt.Errorf("role %q is not one of %s, %s", token.Role, api.RoleRead, api.RoleAdmin)
+	case len(token.TokenHash) != sha256.Size:
+		return fmt.Errorf("token_hash has %d bytes, expected %d", len(token.TokenHash), sha256.Size)
+	case !token.ExpiresAt.IsZero() && !token.ExpiresAt.After(a.member.ReadClock()):
+		return fmt.Errorf("expires_at %s is not in the future", token.ExpiresAt.UTC().Format(time.RFC3339))
+	}
+	return catalog.CheckTokenName(token.Name)
+}
+
+// CreateToken implements api.Access.
+func (a *Admin) CreateToken(ctx context.Context, token api.NewToken) (api.Token, error) {
+	if err := a.validateToken(token); err != nil {
+		return api.Token{}, fmt.Errorf("%w%.0w", err, query.ErrBadRequest)
+	}
+	if err := a.member.CheckClusterFeatures(catalog.FourthFeatureVersion); err != nil {
+		return api.Token{}, fmt.Errorf("named tokens: %w", err)
+	}
+	request := &peerpb.APIToken{Name: token.Name, TokenHash: token.TokenHash, IsAdmin: token.Role == api.RoleAdmin}
+	if !token.ExpiresAt.IsZero() {
+		request.ExpiryUnixSeconds = token.ExpiresAt.Unix()
+	}
+	if _, err := a.committer.CommitAPIToken(ctx, request); err != nil {
+		return api.Token{}, err
+	}
+	current, err := a.syncer.ReadCatalog(ctx)
+	if err != nil {
+		return api.Token{}, err
+	}
+	created, _ := current.FindAPIToken(token.TokenHash)
+	return a.describeToken(created), nil
+}
+
+// CommitAPIToken implements peerpb.CoordinatorServer.
+func (a *Admin) CommitAPIToken(ctx context.Context, request *peerpb.APIToken) (*emptypb.Empty, error) {
+	token := catalog.APIToken{Name: request.GetName(), TokenHash: request.GetTokenHash(), IsAdmin: request.GetIsAdmin()}
+	if request.GetExpiryUnixSeconds() != 0 {
+		token.ExpiresAt = time.Unix(request.GetExpiryUnixSeconds(), 0).UTC()
+	}
+	_, err := a.syncer.commitChange(ctx, anyVersion, func(current *catalog.Catalog) (catalog.Change, error) {
+		return current.PrepareAPIToken(token, a.member.ReadClock())
+	})
+	return &emptypb.Empty{}, err
+}
+
+// ListTokens implements api.Access.
+func (a *Admin) ListTokens(ctx context.Context) ([]api.Token, error) {
+	current, err := a.syncer.ReadCatalog(ctx)
+	if err != nil {
+		return nil, err
+	}
+	tokens := []api.Token{}
+	for _, token := range current.ListAPITokens() {
+		tokens = append(tokens, a.describeToken(token))
+	}
+	slices.SortFunc(tokens, func(a, b api.Token) int { return cmp.Or(cmp.Compare(a.Name, b.Name), a.CreatedAt.Compare(b.CreatedAt)) })
+	return tokens, nil
+}
+
+// RevokeToken implements api.Access.
+func (a *Admin) RevokeToken(ctx context.Context, name string) error {
+	if err := a.member.CheckClusterFeatures(catalog.FourthFeatureVersion); err != nil {
+		return fmt.Errorf("named tokens: %w", err)
+	}
+	_, err := a.member.CallShard(catalog.FirstShard).CommitAPITokenRevocation(ctx, &peerpb.APIToken{Name: name})
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
+	defer cancel()
+	if err := a.syncer.waitForAllCopies(ctx); err != nil {
+		return fmt.Errorf("the revocation is stored, but a shard accepts the token until it has copied that: %w%.0w", err, errortype.ErrShardUnconfirmed)
+	}
+	return nil
+}
+
+// CommitAPITokenRevocation implements peerpb.CoordinatorServer.
+func (a *Admin) CommitAPITokenRevocation(ctx context.Context, request *peerpb.APIToken) (*emptypb.Empty, error) {
+	_, err := a.syncer.commitChange(ctx, anyVersion, func(current *catalog.Catalog) (catalog.Change, error) {
+		change, exists := current.PrepareAPITokenRevocation(request.GetName(), a.member.ReadClock())
+		if !exists {
+			return change, fmt.Errorf("%w: no token has the name %q", query.ErrNotFound, request.GetName())
+		}
+		return change, nil
+	})
+	return &emptypb.Empty{}, err
+}

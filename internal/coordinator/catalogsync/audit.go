@@ -1,0 +1,89 @@
+package catalogsync
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"time"
+
+	"google.golang.org/protobuf/types/known/emptypb"
+
+	"github.com/rivermark/sketchmon/internal/actor"
+	"github.com/rivermark/sketchmon/internal/api"
+	"github.com/rivermark/sketchmon/internal/catalog"
+	"github.com/rivermark/sketchmon/proto/peerpb"
+)
+
+const (
+	// clusterActor stands for the cluster itself, and for hosts that join or leave.
+	clusterActor = "cluster"
+	// backupAuditTimeout is short, since a shard must be backed up also while the first one is down.
+	backupAuditTimeout = 2 * time.Second
+)
+
+// addAuditEntry gives change the entry for the actor of ctx, unless it has one or is only a step towards another change.
+func (s *Syncer) addAuditEntry(ctx context.Context, current *catalog.Catalog, change *catalog.Change) {
+	if change.Audit != nil || max(current.FeatureVersion(), change.FeatureVersion) < catalog.FourthFeatureVersion {
+		return
+	}
+	if description := current.DescribeChange(*change); description != "" {
+		change.Audit = s.newAuditEntry(ctx, description)
+	}
+}
+
+func (s *Syncer) newAuditEntry(ctx context.Context, description string) *catalog.AuditEntry {
+	return &catalog.AuditEntry{Time: s.member.ReadClock().UTC().Truncate(time.Millisecond), Actor: actor.FindName(ctx), Description: description}
+}
+
+// AuditBackup records that actorName begins a backup of this member's shard. If the audit log cannot take that, only this member's log has it.
+func (s *Syncer) AuditBackup(ctx context.Context, actorName string) {
+	ctx, cancel := context.WithTimeout(actor.WithName(ctx, actorName), backupAuditTimeout)
+	defer cancel()
+	err := cmp.Or(s.member.CheckActive(), s.member.CheckClusterFeatures(catalog.FourthFeatureVersion))
+	if err == nil {
+		description := fmt.Sprintf("back up shard %d from %s", s.member.Shard, s.member.Name)
+		_, err = s.member.CallShard(catalog.FirstShard).CommitAuditEntry(ctx, &peerpb.AuditEntry{Description: description})
+	}
+	if err != nil {
+		s.member.Logger.Warn("the audit log lacks this backup", "actor", actorName, "error", err)
+	}
+}
+
+// CommitAuditEntry implements peerpb.CoordinatorServer.
+func (s *Syncer) CommitAuditEntry(ctx context.Context, request *peerpb.AuditEntry) (*emptypb.Empty, error) {
+	_, err := s.commitChange(ctx, anyVersion, func(*catalog.Catalog) (catalog.Change, error) {
+		return catalog.Change{Audit: s.newAuditEntry(ctx, request.GetDescription())}, nil
+	})
+	return &emptypb.Empty{}, err
+}
+
+// ListAuditEntries implements api.Access. It asks the first shard, since a shard that was added later lacks the earlier entries.
+func (a *Admin) ListAuditEntries(ctx context.Context, endVersion uint64, maxCount int) ([]api.AuditEntry, error) {
+	if err := a.member.CheckClusterFeatures(catalog.FourthFeatureVersion); err != nil {
+		return nil, fmt.Errorf("the audit log: %w", err)
+	}
+	reply, err := a.member.CallShard(catalog.FirstShard).ReadAuditLog(ctx, &peerpb.AuditRequest{EndVersion: endVersion, MaxCount: uint32(maxCount)})
+	entries := []api.AuditEntry{}
+	for _, entry := range reply.GetEntries() {
+		entries = append(entries, api.AuditEntry{
+			Version: entry.GetVersion(), Time: time.UnixMilli(entry.GetUnixMilliseconds()).UTC(),
+			Actor: cmp.Or(entry.GetActor(), clusterActor), Description: entry.GetDescription(),
+		})
+	}
+	return entries, err
+}
+
+// ReadAuditLog implements peerpb.CoordinatorServer.
+func (s *Syncer) ReadAuditLog(ctx context.Context, request *peerpb.AuditRequest) (*peerpb.AuditEntries, error) {
+	if _, err := s.member.ReadState(ctx); err != nil {
+		return nil, err
+	}
+	reply := &peerpb.AuditEntries{}
+	err := s.member.Store.ScanAuditLog(request.GetEndVersion(), func(version uint64, entry catalog.AuditEntry) bool {
+		reply.Entries = append(reply.Entries, &peerpb.AuditEntry{
+			Version: version, UnixMilliseconds: entry.Time.UnixMilli(), Actor: entry.Actor, Description: entry.Description,
+		})
+		return len(reply.Entries) < int(request.GetMaxCount())
+	})
+	return reply, err
+}

@@ -1,0 +1,29 @@
+package peer
+
+import (
+	"context"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
+
+	"github.com/rivermark/sketchmon/internal/actor"
+)
+
+// actorMetadataKey has the suffix that lets its value be any text.
+const actorMetadataKey = "actor-bin"
+
+// SendActor is the client interceptor that passes actor.FindName on to another coordinator.
+func SendActor(ctx context.Context, method string, request, reply any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+	if name := actor.FindName(ctx); name != "" {
+		ctx = metadata.AppendToOutgoingContext(ctx, actorMetadataKey, name)
+	}
+	return invoke(ctx, method, request, reply, connection, options...)
+}
+
+// ReceiveActor is the server interceptor that corresponds to SendActor.
+func ReceiveActor(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+	if names := metadata.ValueFromIncomingContext(ctx, actorMetadataKey); len(names) > 0 {
+		ctx = actor.WithName(ctx, names[0])
+	}
+	return handler(ctx, request)
+}
