@@ -10,7 +10,20 @@ A leader parsed and decoded each summary to validate it. After the commit it cop
 | --- | --- |
 | Add the entries to the sums while validating them | Rejected. An answer may count only committed summaries, and a floating-point sum cannot drop one that turns out to be a duplicate. |
 | Validate after the commit, in the merge | Rejected. The log would hold invalid summaries, and an acknowledgement could not refuse one. |
-| **Hold the decoded entries from validation until the merge** | Chosen. The merge still reads the store, and takes the held result only if the bytes are equal, so there is still one way to update an epoch. At most a million entries wait. |
+| Hold the decoded entries from validation until the merge | Built and removed; see below. |
+| **Hold only the parsed summary** | Chosen. The merge still reads the store, and takes the held summary only if the bytes are equal, so there is still one way to update an epoch. It saves the copy and the second parse. |
+
+## Holding the entries
+
+Up to a million decoded entries waited for their commit. On an idle machine with real edges, one run each:
+
+| The leader, an epoch | 94e35a2e | With held entries |
+| --- | --- | --- |
+| Validation, ms | 185 | 208 |
+| Merge, ms | 257 | 238 |
+| Pooled columns, MB | | 41 |
+
+That is no gain. Decoding into a reused buffer stays in the first-level cache, while held entries take 20 bytes each that one core writes and another reads. A burst also outruns the merge, so the limit is soon reached, and holding all of it would take 120 MB. A summary's 2.3 bytes an entry are the cheapest way to hand it over.
 
 ## A decoder without branches
 

@@ -92,6 +92,9 @@ type conn struct {
 	readBytes int
 }
 
+// NetConn returns the wrapped connection.
+func (c *conn) NetConn() net.Conn { return c.Conn }
+
 // setState requires the listener's mutex.
 func (c *conn) setState(next state) {
 	l := c.listener

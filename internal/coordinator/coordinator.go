@@ -155,6 +155,7 @@ func openCoordinator(config Config, options Options) (*coordinator, error) {
 		Log:               self.Node,
 		Planner:           planner,
 		Rows:              rows,
+		ValidateLive:      shardEpochs.Validator.ValidateLive,
 		BackfillObserver:  lateArrivals,
 		Roster:            syncer,
 		Shards:            syncer,

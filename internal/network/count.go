@@ -26,3 +26,6 @@ func (c CountingConn) Write(data []byte) (int, error) {
 	}
 	return size, err
 }
+
+// NetConn returns the wrapped connection.
+func (c CountingConn) NetConn() net.Conn { return c.Conn }

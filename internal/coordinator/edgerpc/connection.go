@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"slices"
 	"sync"
 	"time"
@@ -34,11 +35,16 @@ const (
 
 // connection is the server's side of one HTTP/2 connection. Any violation of the protocol closes it.
 type connection struct {
-	socket  *tls.Conn
-	methods map[string]Method
-	workers *sync.WaitGroup
+	socket *tls.Conn
+	idle   idleSocket
+	// idleTimer closes a suspended connection at its deadline.
+	idleTimer *time.Timer
+	methods   map[string]Method
+	workers   *sync.WaitGroup
 
 	// Only the connection's goroutine uses these fields.
+	reader       frameReader
+	deadline     time.Time
 	framer       *http2.Framer
 	lastStreamID uint32
 	// consumedBytes is the data read since the last update of the receive window.
@@ -56,11 +62,14 @@ type connection struct {
 	sendWindow, streamSendWindow int64
 }
 
-func newConnection(socket *tls.Conn, methods map[string]Method, workers *sync.WaitGroup) *connection {
+func newConnection(socket net.Conn, tlsConfig *tls.Config, methods map[string]Method, workers *sync.WaitGroup) *connection {
 	c := &connection{
-		socket: socket, methods: methods, workers: workers, framer: http2.NewFramer(nil, socket),
+		idle: idleSocket{Conn: socket}, methods: methods, workers: workers,
 		writeLock: make(chan struct{}, 1), sendWindow: initialWindowBytes, streamSendWindow: initialWindowBytes,
 	}
+	c.socket = tls.Server(&c.idle, tlsConfig)
+	c.reader.socket = c.socket
+	c.framer = http2.NewFramer(nil, &c.reader)
 	c.sendUnblocked.L = &c.mutex
 	c.framer.SetMaxReadFrameSize(maxFrameBytes)
 	c.framer.MaxHeaderListSize = maxHeaderBytes
@@ -69,24 +78,43 @@ func newConnection(socket *tls.Conn, methods map[string]Method, workers *sync.Wa
 }
 
 // start serves the connection in the background, until it fails or ctx ends.
-func (c *connection) start(ctx context.Context) {
-	stop := context.AfterFunc(ctx, c.close)
-	c.workers.Go(func() {
-		err := c.exchangePrefaces()
-		// A new goroutine releases the stack that the handshake has grown.
-		c.workers.Go(func() {
-			for err == nil {
-				err = c.readFrame()
+func (c *connection) start(ctx context.Context, sockets *poller) {
+	var release func()
+	c.idleTimer = time.AfterFunc(idleTimeout, c.close)
+	c.idle.resume = func() {
+		go func() {
+			if c.idleTimer.Stop(); c.readFrames() != nil {
+				release()
 			}
+		}()
+	}
+	stop := context.AfterFunc(ctx, c.close)
+	c.workers.Add(1)
+	go func() {
+		unregister, err := func() {}, c.exchangePrefaces()
+		if err == nil {
+			unregister, err = sockets.register(&c.idle)
+		}
+		release = func() {
+			defer c.workers.Done()
 			stop()
+			c.idleTimer.Stop()
 			c.close()
-		})
-	})
+			unregister()
+		}
+		if err != nil {
+			release()
+		} else {
+			// A new goroutine releases the stack that the handshake has grown.
+			c.idle.resume()
+		}
+	}()
 }
 
 // close never blocks, and so sends no TLS alert.
 func (c *connection) close() {
-	_ = c.socket.NetConn().Close()
+	_ = c.idle.Close()
+	c.idle.signal()
 	c.mutex.Lock()
 	streams := slices.Clone(c.streams)
 	c.mutex.Unlock()
@@ -116,7 +144,8 @@ func (c *connection) exchangePrefaces() error {
 }
 
 func (c *connection) extendDeadline() {
-	_ = c.socket.SetDeadline(time.Now().Add(idleTimeout)) // fails only if the next read does
+	c.deadline = time.Now().Add(idleTimeout)
+	_ = c.socket.SetDeadline(c.deadline) // fails only if the next read does
 }
 
 // write blocks while the client does not read, so replies to its frames never accumulate.

@@ -1,5 +1,5 @@
-// Package edgerpc is a gRPC server for many connections that are mostly idle. A connection has one
-// goroutine and no buffer besides that of TLS, where grpc-go needs five goroutines for a bidirectional
+// Package edgerpc is a gRPC server for many connections that are mostly idle. A connection has no buffer
+// besides that of TLS, and a goroutine only while it has data, where grpc-go needs five for a bidirectional
 // call. It supports neither compression nor deadlines. See journal/edge-connections.md.
 package edgerpc
 
@@ -50,6 +50,8 @@ func Serve(ctx context.Context, listener net.Listener, tlsConfig *tls.Config, me
 	tlsConfig.NextProtos = []string{http2.NextProtoTLS}
 	var workers sync.WaitGroup
 	defer workers.Wait()
+	sockets := &poller{workers: &workers}
+	defer sockets.close()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
@@ -58,7 +60,7 @@ func Serve(ctx context.Context, listener net.Listener, tlsConfig *tls.Config, me
 		errno, _ := errors.AsType[syscall.Errno](err)
 		switch {
 		case err == nil:
-			newConnection(tls.Server(socket, tlsConfig), methods, &workers).start(ctx)
+			newConnection(socket, tlsConfig, methods, &workers).start(ctx, sockets)
 		case ctx.Err() != nil:
 			return nil
 		case errno.Temporary():

@@ -72,10 +72,10 @@ func readHeap() heapState {
 	return heapState{samples[0].Value.Uint64(), samples[1].Value.Uint64(), samples[2].Value.Uint64(), samples[3].Value.Uint64()}
 }
 
-// computeGCPercent returns the percentage at which two epochs that allocate epochBytes pass between
-// collections. The headroom exceeds the live heap only to reach minHeadroomBytes.
+// computeGCPercent returns the percentage at which an epoch that allocates epochBytes passes between
+// collections, with a margin. The headroom exceeds the live heap only to reach minHeadroomBytes.
 func (h heapState) computeGCPercent(epochBytes uint64) int {
-	headroomBytes := max(min(3*epochBytes, h.liveBytes), minHeadroomBytes)
+	headroomBytes := max(min(epochBytes*7/4, h.liveBytes), minHeadroomBytes)
 	return int(min(100*headroomBytes/max(h.liveBytes, 1), maxGCPercent))
 }
 

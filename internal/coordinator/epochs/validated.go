@@ -9,52 +9,41 @@ import (
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
-// Limits on what waits for its commit. The entries take about 20 MB. Past a limit, the merge repeats the work.
-const (
-	maxRetainedEntryCount = 1 << 20
-	maxValidatedBytes     = 64 << 20
-)
+// maxValidatedBytes limits the summaries that wait for their commit. The merge parses any others again.
+const maxValidatedBytes = 64 << 20
 
 // Validator validates live summaries, and holds the results until the merge reads the same bytes from the store.
-// The merge thus needs no copy, parse or decoding of its own. It is safe for concurrent use.
+// The merge thus needs no copy and no parse of its own. It is safe for concurrent use. See journal/decode-once.md.
 type Validator struct {
 	mutex sync.Mutex
 	// waiting has only summaries of epoch, which is that of the last call of ValidateLive.
-	epoch                  traffic.Epoch
-	waiting                map[traffic.EdgeID]validated
-	entryCount, totalBytes int
+	epoch      traffic.Epoch
+	waiting    map[traffic.EdgeID]validated
+	totalBytes int
 }
 
 type validated struct {
 	*summary.Summary
-	encoded    []byte
-	entryCount int
+	encoded []byte
 }
 
 // ValidateLive is summary.Decode for a live summary that is about to be proposed. encoded must never be modified.
 func (v *Validator) ValidateLive(encoded []byte) (*summary.Summary, error) {
-	decode := summary.Decode
-	v.mutex.Lock()
-	if v.entryCount < maxRetainedEntryCount {
-		decode = summary.DecodeAndRetain
-	}
-	v.mutex.Unlock()
-	decoded, err := decode(encoded)
+	decoded, err := summary.Decode(encoded)
 	if err != nil {
 		return nil, err
 	}
-	added := validated{decoded, encoded, decoded.CountRetainedEntries()}
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	// A straggler of the previous epoch displaces nothing, and a wrong clock does not block the later epochs.
 	if decoded.Epoch == v.epoch-1 && v.waiting != nil {
 		return decoded, nil
 	} else if decoded.Epoch != v.epoch || v.waiting == nil {
-		v.epoch, v.waiting, v.entryCount, v.totalBytes = decoded.Epoch, map[traffic.EdgeID]validated{}, 0, 0
+		v.epoch, v.waiting, v.totalBytes = decoded.Epoch, map[traffic.EdgeID]validated{}, 0
 	}
 	if v.remove(decoded.Edge); v.totalBytes < maxValidatedBytes {
-		v.waiting[decoded.Edge] = added
-		v.entryCount, v.totalBytes = v.entryCount+added.entryCount, v.totalBytes+len(encoded)
+		v.waiting[decoded.Edge] = validated{decoded, encoded}
+		v.totalBytes += len(encoded)
 	}
 	return decoded, nil
 }
@@ -63,7 +52,7 @@ func (v *Validator) ValidateLive(encoded []byte) (*summary.Summary, error) {
 func (v *Validator) remove(edge traffic.EdgeID) validated {
 	removed := v.waiting[edge]
 	delete(v.waiting, edge)
-	v.entryCount, v.totalBytes = v.entryCount-removed.entryCount, v.totalBytes-len(removed.encoded)
+	v.totalBytes -= len(removed.encoded)
 	return removed
 }
 
@@ -91,5 +80,5 @@ func (v *Validator) parseStored(epoch traffic.Epoch, edge traffic.EdgeID, stored
 func (v *Validator) clear() {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	v.waiting, v.entryCount, v.totalBytes = nil, 0, 0
+	v.waiting, v.totalBytes = nil, 0
 }

@@ -39,8 +39,8 @@ func TestMergeReusesOnlyTheSummaryThatWasStored(t *testing.T) {
 		if actual.PacketCount != test.storedCount || (actual == validated) != test.isReused {
 			t.Errorf("%+v: the result has %d packets, and isReused is %t", test, actual.PacketCount, actual == validated)
 		}
-		if validator.entryCount != 0 || validator.totalBytes != 0 {
-			t.Errorf("%+v: %d entries and %d bytes remain", test, validator.entryCount, validator.totalBytes)
+		if validator.totalBytes != 0 {
+			t.Errorf("%+v: %d bytes remain", test, validator.totalBytes)
 		}
 	}
 }

@@ -64,7 +64,7 @@ func listDirections(marker *historypb.Marker) []traffic.Direction {
 	return traffic.IngressOnly.List()
 }
 
-// listTables returns the tables of marker's period. The fleet's follows those of its regions, from which ScanTable sums it.
+// listTables returns the tables of marker's period.
 func listTables(marker *historypb.Marker) (ids []traffic.TableID) {
 	// In the order of their keys, a roll-up reads each part without seeking back.
 	regions := append(slices.SortedStableFunc(slices.Values(marker.GetRegions()), func(a, b string) int { return len(a) - len(b) }), "")

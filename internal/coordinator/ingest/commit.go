@@ -179,8 +179,6 @@ func (s *Server) countAwaitedSummaries(epoch traffic.Epoch) int {
 	return s.ConnectedEdgeCount()*998/1000 - int(s.config.Store.State().Epoch(epoch).Stored.GetCardinality())
 }
 
-var commandBuffers = sync.Pool{New: func() any { return new([]byte) }}
-
 func (q *commitQueue) proposeBatch(ctx context.Context, batch []queuedSummary) store.Result {
 	summaries := make([]store.Summary, 0, len(batch))
 	for index := range batch {
@@ -194,10 +192,7 @@ func (q *commitQueue) proposeBatch(ctx context.Context, batch []queuedSummary) s
 		}
 	}
 	start := time.Now()
-	command := commandBuffers.Get().(*[]byte)
-	defer commandBuffers.Put(command)
-	*command = store.AppendSummaries((*command)[:0], summaries)
-	result, err := q.log.Propose(ctx, *command)
+	result, err := q.log.ProposeEncoded(ctx, func(buffer []byte) []byte { return store.AppendSummaries(buffer, summaries) })
 	if err != nil {
 		return store.Result{Err: err}
 	}

@@ -18,6 +18,10 @@ type countingLog struct {
 	entryCount atomic.Int64
 }
 
+func (l *countingLog) ProposeEncoded(ctx context.Context, appendCommand func([]byte) []byte) (any, error) {
+	return l.Propose(ctx, appendCommand(nil))
+}
+
 func (l *countingLog) Propose(context.Context, []byte) (any, error) {
 	l.entryCount.Add(1)
 	return nil, context.Canceled

@@ -73,6 +73,10 @@ type blockedLog struct {
 	release chan struct{}
 }
 
+func (l blockedLog) ProposeEncoded(ctx context.Context, appendCommand func([]byte) []byte) (any, error) {
+	return l.Propose(ctx, appendCommand(nil))
+}
+
 func (l blockedLog) Propose(context.Context, []byte) (any, error) {
 	<-l.release
 	return nil, replica.ErrNoQuorum

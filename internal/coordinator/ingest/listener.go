@@ -41,6 +41,8 @@ type handshakeConn struct {
 	hasSlot, hasWritten atomic.Bool
 }
 
+func (c *handshakeConn) NetConn() net.Conn { return c.Conn }
+
 func (c *handshakeConn) Read(buffer []byte) (int, error) {
 	c.releaseSlot()
 	size, err := c.Conn.Read(buffer)

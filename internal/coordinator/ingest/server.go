@@ -40,6 +40,7 @@ const (
 type Log interface {
 	// Propose does not retain command.
 	Propose(ctx context.Context, command []byte) (any, error)
+	ProposeEncoded(ctx context.Context, appendCommand func(buffer []byte) []byte) (any, error)
 	Leadership() (replica.Leadership, <-chan struct{})
 }
 
@@ -77,6 +78,8 @@ type Config struct {
 	// Rows and BackfillObserver may be nil.
 	Rows             Rows
 	BackfillObserver BackfillObserver
+	// ValidateLive, if not nil, replaces summary.Decode for live summaries. It may retain encoded.
+	ValidateLive func(encoded []byte) (*summary.Summary, error)
 	// ListAddresses returns the ingest addresses of the shard's members. The catalog lacks a new
 	// one while the first shard is down.
 	ListAddresses func() []string

@@ -32,7 +32,11 @@ func (a *admission) submitSummary(candidate store.Summary, sent delivery, acknow
 		return
 	}
 	var decoded *summary.Summary
-	parallel.RunLimited(func() { decoded, err = summary.Decode(candidate.Data) })
+	decode := summary.Decode
+	if sent.isLive && a.config.ValidateLive != nil {
+		decode = a.config.ValidateLive
+	}
+	parallel.RunLimited(func() { decoded, err = decode(candidate.Data) })
 	if err != nil {
 		acknowledge(ingestpb.Acknowledgement_OUTCOME_INVALID, err.Error())
 		return

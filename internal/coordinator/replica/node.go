@@ -225,11 +225,18 @@ func (n *Node) Checkpoint() { n.step((*core).requestCheckpoint) }
 // Apply once a majority has synced it. Concurrent calls are pipelined in no fixed
 // order. Propose does not retain command. A command that times out may still be applied.
 func (n *Node) Propose(ctx context.Context, command []byte) (any, error) {
+	return n.ProposeEncoded(ctx, func(buffer []byte) []byte { return append(buffer, command...) })
+}
+
+// ProposeEncoded is Propose for the command that appendCommand appends to an empty buffer. That saves a copy, and
+// a buffer for each proposal in flight.
+func (n *Node) ProposeEncoded(ctx context.Context, appendCommand func(buffer []byte) []byte) (any, error) {
+	buffer := entryBuffers.Get().(*[]byte)
+	command := appendCommand((*buffer)[:0])
 	if len(command) > MaxCommandBytes {
 		return nil, fmt.Errorf("command of %d bytes exceeds the limit of %d", len(command), MaxCommandBytes)
 	}
-	buffer := entryBuffers.Get().(*[]byte)
-	*buffer = appendEntryData((*buffer)[:0], command)
+	*buffer = appendEntryData(command, nil)
 	return n.await(ctx, func(c *core, finish func(any, error)) {
 		c.propose(*buffer, finish)
 		entryBuffers.Put(buffer)

@@ -17,7 +17,6 @@ type Buffer struct {
 	sorter  summary.KeySorter
 	// sorted is the result of sortEntries, and merged that of mergeWith.
 	sorted, merged []summary.Entry
-	fleet          fleetSum
 }
 
 var bufferPool = sync.Pool{New: func() any { return new(Buffer) }}

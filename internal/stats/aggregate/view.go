@@ -40,6 +40,8 @@ type viewCache struct {
 	// buildMutex is held while the next whole view is built.
 	buildMutex sync.Mutex
 	whole      atomic.Pointer[View]
+	// none is the last result of ViewNone.
+	none atomic.Pointer[View]
 	// tops is indexed by getMeasureIndex.
 	tops                     [2]atomic.Pointer[topView]
 	runningBytes, wholeBytes atomic.Int64
@@ -84,7 +86,6 @@ func (a *Aggregate) ViewFrom(revision uint64, scope Scope, dimension traffic.Dim
 type TableVisitor func(parameters *View, blocks [][]summary.Entry)
 
 // ScanTable is ViewDirection without sorting or allocating the entries. It sums them in buffer, on one processor.
-// A scan of the fleet is cheaper directly after those of all regions in the same buffer.
 func (a *Aggregate) ScanTable(direction traffic.Direction, scope Scope, dimension traffic.Dimension, buffer *Buffer, visit TableVisitor) error {
 	if a = a.SelectDirection(direction); a.isTotals(dimension) {
 		view := a.viewTotals(scope)
@@ -100,16 +101,11 @@ func (a *Aggregate) ScanTable(direction traffic.Direction, scope Scope, dimensio
 		visit(whole, whole.Entries.listBlocks())
 		return nil
 	}
-	isFleetUnsummed := a.views[viewID{Scope{}, dimension}][direction].runningBytes.Load() == 0
 	return a.readCache(cache, id, a.Revision(), false, func() error {
 		if cache.sources.cut != nil {
 			return fmt.Errorf("edge %q has only a cut table, which no sum may read", scope.Edge)
 		}
-		sums, tableCount := cache.running, len(cache.sources.tables)
-		fleetID := fleetTableID{a.epochState, direction, dimension, cache.sources.revision}
-		if sums == nil && scope == (Scope{}) {
-			sums = buffer.fleet.takeSums(fleetID, tableCount)
-		}
+		sums := cache.running
 		if sums == nil {
 			if err := buffer.sumSources(cache.sources.tables); err != nil {
 				return err
@@ -118,9 +114,6 @@ func (a *Aggregate) ScanTable(direction traffic.Direction, scope Scope, dimensio
 		}
 		buffer.sorted = sums.appendDense(buffer.sorted[:0])
 		blocks := [][]summary.Entry{buffer.sorted, sums.entries}
-		if isFleetUnsummed && scope.Region != "" && scope.Edge == "" {
-			buffer.fleet.addRegion(fleetID, scope.Region, tableCount, blocks, &buffer.columns)
-		}
 		visit(cache.sources.newView(nil), blocks)
 		return nil
 	})

@@ -118,6 +118,9 @@ func (e MergedEpoch) ReadsRunningSums() bool {
 func (e MergedEpoch) ViewDirection(direction traffic.Direction, scope aggregate.Scope, dimension traffic.Dimension) (*aggregate.View, error) {
 	merged, r := e.SelectDirection(direction), e.Request
 	if !e.ReadsRunningSums() {
+		if len(r.Keys) == 1 && r.Keys[0] == (traffic.KeyRange{}) && !r.Derivation.isSet() && r.Selection == (aggregate.Selection{}) && e.CanViewNone(scope, dimension) {
+			return merged.ViewNone(e.MinRevision, scope, dimension)
+		}
 		return merged.ViewFrom(e.MinRevision, scope, dimension)
 	}
 	if len(r.Keys) == 0 {

@@ -65,9 +65,6 @@ func (t *Table) UnroundedEntries() []Entry {
 // AppendColumns appends the table's entries, also the unrounded ones, sorted by key.
 // If it fails, what it appended is meaningless.
 func (t *Table) AppendColumns(columns *Columns) error {
-	if t.moveRetained(columns) {
-		return nil
-	}
 	// The shortest run of entries takes two blocks of zeros. This check bounds the allocation.
 	if t.EntryCount > blockLength*(8*len(t.stream)/(2*shiftBits)) {
 		return fmt.Errorf("%w: the %d entries of %s are truncated", ErrInvalid, t.EntryCount, t.Dimension)

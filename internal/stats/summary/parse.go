@@ -10,9 +10,7 @@ import (
 
 // Decode parses a summary from an untrusted source, and validates its size and every
 // entry. It accepts whatever Seal returns with a byte limit. The result aliases encoded.
-func Decode(encoded []byte) (*Summary, error) { return decode(encoded, false) }
-
-func decode(encoded []byte, retainsEntries bool) (*Summary, error) {
+func Decode(encoded []byte) (*Summary, error) {
 	if len(encoded) > MaxBytes {
 		return nil, fmt.Errorf("%w: %d bytes exceed the limit of %d", ErrInvalid, len(encoded), MaxBytes)
 	}
@@ -28,7 +26,7 @@ func decode(encoded []byte, retainsEntries bool) (*Summary, error) {
 			return nil, err
 		}
 		for i := range s.Tables {
-			if err := s.Tables[i].validateEntries(retainsEntries && s.Tables[i].Dimension.IsPushableField()); err != nil {
+			if err := s.Tables[i].validate(); err != nil {
 				return nil, err
 			}
 		}
@@ -94,12 +92,10 @@ func (s *Summary) readTables(r *reader) {
 }
 
 // validate decodes every entry, and compares their sum with the header's totals.
-func (t *Table) validate() error { return t.validateEntries(false) }
-
-func (t *Table) validateEntries(retainsEntries bool) error {
+func (t *Table) validate() error {
 	var sum Counts
 	var keyErr error
-	sumColumns := func(columns *Columns) {
+	err := t.visitColumns(func(columns *Columns) {
 		var packets, bytes float64
 		for _, key := range columns.Keys {
 			counts := &columns.Counts[key.Index]
@@ -108,13 +104,7 @@ func (t *Table) validateEntries(retainsEntries bool) error {
 		sum.Packets.Value = packets
 		sum.Bytes.Value = bytes
 		keyErr = t.validateTuples(columns.Keys)
-	}
-	var err error
-	if retainsEntries {
-		err = t.retainColumns(sumColumns)
-	} else {
-		err = t.visitColumns(sumColumns)
-	}
+	})
 	if err = cmp.Or(err, keyErr); err != nil {
 		return err
 	}

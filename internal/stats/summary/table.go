@@ -3,7 +3,6 @@ package summary
 import (
 	"math"
 	"slices"
-	"sync/atomic"
 
 	"github.com/rivermark/sketchmon/internal/contract"
 	"github.com/rivermark/sketchmon/internal/stats/sketch"
@@ -48,8 +47,6 @@ type Table struct {
 	unrounded []sketch.Entry
 	// stream is the bit stream of the entries.
 	stream []byte
-	// retained, if not nil, has the decoded entries until their first use.
-	retained *atomic.Pointer[Columns]
 	// convertKey is nil unless RenumberCustomers has changed the keys of stream.
 	convertKey func(traffic.Key) traffic.Key
 	// isSite is set in the tables of a site. slopeCodes parallels the entries of such a table while it is being sealed.
