@@ -62,3 +62,13 @@ func (m AddressMask) Apply(address *Address) {
 	address.Words[0] &^= 1<<max(hostBits-64, 0) - 1
 	address.Words[1] &^= 1<<min(hostBits, 64) - 1
 }
+
+// ApplyToValue is Apply for a value of dst_addr.
+func (m AddressMask) ApplyToValue(value *Value) {
+	hostBits := int(min(m.IPv4HostBits, 32))
+	if value.IsIPv6 {
+		hostBits = int(m.IPv6HostBits)
+	}
+	value.High &^= 1<<max(hostBits-64, 0) - 1
+	value.Low &^= 1<<min(hostBits, 64) - 1
+}

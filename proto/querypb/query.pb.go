@@ -215,10 +215,13 @@ func (x *ShardRequest) GetRows() *RowQuery {
 
 // RowQuery is query.RowQuery.
 type RowQuery struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Conditions    []*PullCondition       `protobuf:"bytes,1,rep,name=conditions,proto3" json:"conditions,omitempty"`
-	CostShare     float64                `protobuf:"fixed64,2,opt,name=cost_share,json=costShare,proto3" json:"cost_share,omitempty"`
-	IsTotalOnly   bool                   `protobuf:"varint,3,opt,name=is_total_only,json=isTotalOnly,proto3" json:"is_total_only,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Conditions  []*PullCondition       `protobuf:"bytes,1,rep,name=conditions,proto3" json:"conditions,omitempty"`
+	CostShare   float64                `protobuf:"fixed64,2,opt,name=cost_share,json=costShare,proto3" json:"cost_share,omitempty"`
+	IsTotalOnly bool                   `protobuf:"varint,3,opt,name=is_total_only,json=isTotalOnly,proto3" json:"is_total_only,omitempty"`
+	// These bits of each dst_addr are cleared.
+	Ipv4HostBits  uint32 `protobuf:"varint,4,opt,name=ipv4_host_bits,json=ipv4HostBits,proto3" json:"ipv4_host_bits,omitempty"`
+	Ipv6HostBits  uint32 `protobuf:"varint,5,opt,name=ipv6_host_bits,json=ipv6HostBits,proto3" json:"ipv6_host_bits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -272,6 +275,20 @@ func (x *RowQuery) GetIsTotalOnly() bool {
 		return x.IsTotalOnly
 	}
 	return false
+}
+
+func (x *RowQuery) GetIpv4HostBits() uint32 {
+	if x != nil {
+		return x.Ipv4HostBits
+	}
+	return 0
+}
+
+func (x *RowQuery) GetIpv6HostBits() uint32 {
+	if x != nil {
+		return x.Ipv6HostBits
+	}
+	return 0
 }
 
 // Subset is aggregate.Subset, and the fields of query.ShardRequest that refer to its groups.
@@ -1313,14 +1330,16 @@ const file_querypb_query_proto_rawDesc = "" +
 	"derivation\x12#\n" +
 	"\rranking_limit\x18P \x01(\x03R\frankingLimit\x123\n" +
 	"\x06subset\x18\xa0\x01 \x01(\v2\x1a.sketchmon.query.v1.SubsetR\x06subset\x121\n" +
-	"\x04rows\x18\x8c\x01 \x01(\v2\x1c.sketchmon.query.v1.RowQueryR\x04rows\"\x90\x01\n" +
+	"\x04rows\x18\x8c\x01 \x01(\v2\x1c.sketchmon.query.v1.RowQueryR\x04rows\"\xdc\x01\n" +
 	"\bRowQuery\x12A\n" +
 	"\n" +
 	"conditions\x18\x01 \x03(\v2!.sketchmon.query.v1.PullConditionR\n" +
 	"conditions\x12\x1d\n" +
 	"\n" +
 	"cost_share\x18\x02 \x01(\x01R\tcostShare\x12\"\n" +
-	"\ris_total_only\x18\x03 \x01(\bR\visTotalOnly\"\xd1\x01\n" +
+	"\ris_total_only\x18\x03 \x01(\bR\visTotalOnly\x12$\n" +
+	"\x0eipv4_host_bits\x18\x04 \x01(\rR\fipv4HostBits\x12$\n" +
+	"\x0eipv6_host_bits\x18\x05 \x01(\rR\fipv6HostBits\"\xd1\x01\n" +
 	"\x06Subset\x12\x18\n" +
 	"\aregions\x18\x01 \x01(\tR\aregions\x12\x1e\n" +
 	"\n" +

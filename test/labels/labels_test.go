@@ -195,9 +195,7 @@ func TestAnswersHoldKnownTraffic(t *testing.T) {
 					"dimension=label.provider+dst_port", "dimension=edge&dst_port=443", "dimension=dst_addr&prefix_length=31&label=continent=europe",
 					"dimension=interface&customer=acme" + observed, "dimension=dst_port&label=provider=none&region=ams,sin,gru",
 				} {
-					if !strings.Contains(times, "end") {
-						f.checkAnswer(node.Client, text+times, false)
-					}
+					f.checkAnswer(node.Client, text+strings.Replace(times, "&end", "&source=rows&end", 1), false)
 					time.Sleep(time.Second) // A coordinator limits the rate of pulls.
 				}
 			}

@@ -25,6 +25,7 @@ type relayedEdgeKey struct{}
 func (s *Server) listRelayedMethods() map[string]relayedMethod {
 	return map[string]relayedMethod{
 		ingestpb.Ingest_SyncExporters_FullMethodName: newRelayedMethod(s.syncExporters, maxExportersBytes),
+		ingestpb.Ingest_DeclareLabels_FullMethodName: newRelayedMethod(s.declareLabels, maxLabelsBytes),
 		ingestpb.Ingest_SubmitRows_FullMethodName:    newRelayedMethod(s.submitRows, maxRowsBytes),
 		ingestpb.Ingest_FetchRowTable_FullMethodName: newRelayedMethod(s.fetchRowTable, 1<<10),
 	}

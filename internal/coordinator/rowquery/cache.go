@@ -28,6 +28,7 @@ type countKey struct {
 func newCountKey(state *store.State, selection *rowstore.Selection, request *query.ShardRequest) countKey {
 	table := &query.ShardRequest{
 		Epoch: request.Epoch, EpochCount: request.EpochCount, Scope: request.Scope, Direction: request.Direction, Dimension: request.Dimension, Rows: request.Rows,
+		Subset: request.Subset,
 	}
 	encoded, _ := proto.MarshalOptions{Deterministic: true}.Marshal(query.EncodeShardRequest(table)) // The names were valid when they were decoded.
 	return countKey{string(encoded), state.Catalog.Version(), selection.CountedCount, selection.Totals}

@@ -47,13 +47,13 @@ func (r *Reader) ExportPage(ctx context.Context, state *store.State, loadRoster 
 			columns[column] = column
 		}
 		err = selection.Scan(ctx, request.Rows.Filter, 0, columns, 1, func(int) rowstore.Visitor {
-			return func(batch *rowstore.Batch) {
+			return selection.FilterVisitor(func(batch *rowstore.Batch) {
 				rows := batch.Rows.SelectElements(batch.Indexes)
 				for position, index := range batch.Indexes {
 					rows[samplerow.RowWeight][position] = batch.ComputeWeight(index)
 				}
 				page.Batches = append(page.Batches, &rowpb.ExportBatch{Minute: int64(batch.Minute), Rows: samplerow.RowLayout.EncodeQuickly(rows)})
-			}
+			})
 		})
 		return page, err
 	})

@@ -63,7 +63,7 @@ func checkStored(fields traffic.FieldSet) error {
 // describeScope returns the edge-epochs of scope from first to last. roster is the shard's in those epochs.
 func (r *Reader) describeScope(state *store.State, roster *aggregate.Roster, scope aggregate.Scope, first, last traffic.Epoch) rowstore.Scope {
 	described := rowstore.Scope{
-		First: first, Last: last,
+		First: first, Last: last, Selector: scope.Selector,
 		FindMapDigest: func(epoch traffic.Epoch) uint64 { return state.Catalog.Schema(epoch).Customers.Digest },
 		FindConflicts: func(epoch traffic.Epoch) *roaring.Bitmap {
 			if epoch < state.LateCutoff {
@@ -75,8 +75,15 @@ func (r *Reader) describeScope(state *store.State, roster *aggregate.Roster, sco
 	ids := roster.Expect(scope).IDs
 	for record := range state.Catalog.ScanRecords(r.shard, first, last) {
 		// An edge that has changed its region has a record for each.
-		if ids.Contains(uint32(record.ID)) && (scope.Region == "" || record.Region == scope.Region) {
-			described.Members = append(described.Members, rowstore.Member{Edge: &record.Edge, First: record.FirstEpoch, End: record.EndEpoch})
+		if !ids.Contains(uint32(record.ID)) || scope.Region != "" && record.Region != scope.Region || scope.Selector != nil && !scope.Selector.SelectsEdge(&record.Edge) {
+			continue
+		}
+		described.Members = append(described.Members, rowstore.Member{Edge: &record.Edge, First: record.FirstEpoch, End: record.EndEpoch})
+		if scope.Selector != nil && scope.Selector.ReadsInterface(&record.Edge) {
+			if described.InterfaceReaders == nil {
+				described.InterfaceReaders = roaring.New()
+			}
+			described.InterfaceReaders.Add(uint32(record.ID))
 		}
 	}
 	return described
@@ -84,8 +91,8 @@ func (r *Reader) describeScope(state *store.State, roster *aggregate.Roster, sco
 
 // Query is query.Shard.Query for a request with Rows. roster is the shard's in the request's epochs.
 func (r *Reader) Query(ctx context.Context, state *store.State, roster *aggregate.Roster, request *query.ShardRequest) (*query.ShardReply, error) {
-	if !request.Dimension.IsValid() || request.EpochCount < 1 || request.SplitByRegion {
-		return nil, query.NewBadRequest("the query of sample rows has %s and %d epochs, or is split by region", request.Dimension, request.EpochCount)
+	if !request.Dimension.IsValid() || request.EpochCount < 1 || request.SplitByRegion || request.IsTotal {
+		return nil, query.NewBadRequest("the query of sample rows has %s and %d epochs, or is split by region, or reads the totals of groups", request.Dimension, request.EpochCount)
 	}
 	scope := r.describeScope(state, roster, request.Scope, request.Epoch+1-traffic.Epoch(request.EpochCount), request.Epoch)
 	scope.Direction, scope.Fields = request.Direction, request.Rows.Filter.ListFields(request.Dimension)
@@ -102,7 +109,7 @@ func (r *Reader) Query(ctx context.Context, state *store.State, roster *aggregat
 			return nil, err
 		}
 		view := &aggregate.View{Table: count.Table, Coverage: selection.ProveCoverage(roster.Expect(request.Scope)), Revision: uint64(selection.CountedCount)}
-		reply, err := query.LocalShard{Source: source{request, roster, view}}.Query(ctx, request)
+		reply, err := query.LocalShard{Source: source{request, roster, view, count.Groups}}.Query(ctx, request)
 		if err != nil {
 			return nil, err
 		}
@@ -117,7 +124,7 @@ func (r *Reader) Query(ctx context.Context, state *store.State, roster *aggregat
 
 // countRows returns the table from which request is answered.
 func (r *Reader) countRows(ctx context.Context, state *store.State, selection *rowstore.Selection, request *query.ShardRequest) (*rowstore.Count, error) {
-	q := rowstore.Query{Dimension: request.Dimension, Filter: request.Rows.Filter, CostShare: request.Rows.CostShare}
+	q := rowstore.Query{Dimension: request.Dimension, Filter: request.Rows.Filter, AddressMask: request.Rows.AddressMask, CostShare: request.Rows.CostShare}
 	switch {
 	case request.Rows.IsTotalOnly:
 		return selection.CountTotal(), nil
@@ -149,6 +156,7 @@ type source struct {
 	request *query.ShardRequest
 	roster  *aggregate.Roster
 	view    *aggregate.View
+	groups  map[string]*aggregate.Table
 }
 
 // Schema has the request's customer map, since the selection has checked that of each epoch.
@@ -164,5 +172,8 @@ func (s source) ViewDirection(traffic.Direction, aggregate.Scope, traffic.Dimens
 
 // ViewGroups implements query.GroupSource.
 func (s source) ViewGroups(traffic.Direction, aggregate.Scope, traffic.Dimension) (*aggregate.GroupedView, error) {
-	return nil, query.NewBadRequest("sample rows cannot be selected or grouped by labels, interfaces or several regions")
+	return &aggregate.GroupedView{
+		Coverage: s.view.Coverage, Revision: s.view.Revision, Scopes: s.view.Scopes, Tables: s.groups,
+		FindAbsentScopes: func(string) aggregate.Scopes { return s.view.Scopes },
+	}, nil
 }

@@ -29,6 +29,8 @@ type Query struct {
 	Filter    traffic.Filter
 	// Keys, unless empty, restricts the table to these keys.
 	Keys []traffic.KeyRange
+	// AddressMask applies to the dst_addr of each row that passes Filter.
+	AddressMask traffic.AddressMask
 	// CostShare is the query's share of the limits, in (0, 1]. The steps of a series divide them.
 	CostShare float64
 }
@@ -37,6 +39,8 @@ type Query struct {
 type Count struct {
 	// Table has the Scopes of a key that the query's filter selects. NarrowRows gives those of one key.
 	Table *aggregate.Table
+	// Groups has the entries in place of Table under Scope.Selector. Each has the Scopes of Table, which bound those of its edges.
+	Groups map[string]*aggregate.Table
 	// Tier is the coarsest that was read.
 	Tier int
 
@@ -63,7 +67,9 @@ func (s *Selection) Count(ctx context.Context, q Query) (*Count, error) {
 		count.stratum = count.stratum.Restrict(condition.Field.ID, condition.Values)
 	}
 	q.Keys = mergeRanges(q.Keys)
-	q.Filter = slices.Concat(q.Filter, encloseKeys(q.Dimension, q.Keys))
+	if q.AddressMask == (traffic.AddressMask{}) {
+		q.Filter = slices.Concat(q.Filter, encloseKeys(q.Dimension, q.Keys))
+	}
 	var err error
 	if count.tier, err = s.chooseTier(ctx, q); err != nil {
 		return nil, err
@@ -74,8 +80,22 @@ func (s *Selection) Count(ctx context.Context, q Query) (*Count, error) {
 	}
 	sorted := make([]*aggregate.Table, len(tables))
 	parallel.Run(len(tables), func(index int) { sorted[index] = tables[index].sortEntries() })
-	count.Table, count.Tier = aggregate.Sum(sorted...), s.FindCoarsestTier(count.tier)
-	count.Table.Scopes = s.computeScopes(s.BoundWeight(count.stratum, count.tier))
+	count.Table, count.Tier = new(aggregate.Table), s.FindCoarsestTier(count.tier)
+	scopes := s.computeScopes(s.BoundWeight(count.stratum, count.tier))
+	if s.scope.Selector == nil {
+		count.Table = aggregate.Sum(sorted...)
+	} else {
+		tablesByGroup := map[string][]*aggregate.Table{}
+		for index, table := range tables {
+			tablesByGroup[table.group] = append(tablesByGroup[table.group], sorted[index])
+		}
+		count.Groups = map[string]*aggregate.Table{}
+		for group, parts := range tablesByGroup {
+			count.Groups[group] = aggregate.Sum(parts...)
+			count.Groups[group].Scopes = scopes
+		}
+	}
+	count.Table.Scopes = scopes
 	return count, nil
 }
 
@@ -172,11 +192,15 @@ func (s *Selection) chooseTier(ctx context.Context, q Query) (tier int, _ error)
 		return 0, err
 	}
 	var matchedCount, singleCount, repeatedCount float64
-	rowCountsByKey := map[traffic.Key]int32{}
+	type groupKey struct {
+		group string
+		key   traffic.Key
+	}
+	rowCountsByKey := map[groupKey]int32{}
 	for _, table := range tables {
 		matchedCount += float64(table.matchedCount)
 		for index, entry := range table.entries {
-			rowCountsByKey[entry.Key] += table.rowCounts[index]
+			rowCountsByKey[groupKey{table.group, entry.Key}] += table.rowCounts[index]
 		}
 	}
 	for _, rowCount := range rowCountsByKey {
@@ -196,12 +220,15 @@ func (s *Selection) chooseTier(ctx context.Context, q Query) (tier int, _ error)
 	return tier, nil
 }
 
-// keyTable sums the rows of one worker.
+// keyTable sums the rows of one worker in one group.
 type keyTable struct {
-	query   *Query
-	fields  []*samplerow.FieldColumns
-	reader  traffic.KeyReader
-	indexes map[traffic.Key]int32
+	group string
+	// maskedIndex is the position of dst_addr in fields if the query has an AddressMask, and otherwise -1.
+	maskedIndex int
+	query       *Query
+	fields      []*samplerow.FieldColumns
+	reader      traffic.KeyReader
+	indexes     map[traffic.Key]int32
 	// rowCounts follows entries.
 	entries      []summary.Entry
 	rowCounts    []int32
@@ -217,22 +244,53 @@ func (s *Selection) sumRows(ctx context.Context, q Query, tier int) ([]*keyTable
 		fields = append(fields, samplerow.FindColumns(field.ID))
 		columns = append(columns, samplerow.FindColumns(field.ID).ListIndexes()...)
 	}
-	tables := make([]*keyTable, parallel.CountWorkers())
-	err := s.Scan(ctx, q.Filter, tier, columns, len(tables), func(worker int) Visitor {
-		tables[worker] = &keyTable{query: &q, fields: fields, reader: traffic.NewKeyReader(q.Dimension), indexes: map[traffic.Key]int32{}, dictionary: traffic.Dictionary{}}
-		return tables[worker].addBatch
+	maskedIndex := -1
+	if q.AddressMask != (traffic.AddressMask{}) {
+		maskedIndex = slices.Index(fields, samplerow.FindColumns(traffic.DstAddr))
+	}
+	if s.scope.Selector != nil {
+		columns = append(columns, groupColumns...)
+	}
+	tablesByWorker := make([][]*keyTable, parallel.CountWorkers())
+	err := s.Scan(ctx, q.Filter, tier, columns, len(tablesByWorker), func(worker int) Visitor {
+		tablesByGroup := map[string]*keyTable{}
+		loadTable := func(group string) *keyTable {
+			if tablesByGroup[group] == nil {
+				tablesByGroup[group] = &keyTable{
+					group: group, maskedIndex: maskedIndex, query: &q, fields: fields,
+					reader: traffic.NewKeyReader(q.Dimension), indexes: map[traffic.Key]int32{}, dictionary: traffic.Dictionary{},
+				}
+				tablesByWorker[worker] = append(tablesByWorker[worker], tablesByGroup[group])
+			}
+			return tablesByGroup[group]
+		}
+		if s.scope.Selector == nil {
+			table := loadTable("")
+			return func(batch *Batch) { table.addRows(batch, batch.Indexes) }
+		}
+		groups := newGroupIndex(s, loadTable)
+		return func(batch *Batch) {
+			for rank, index := range batch.Indexes {
+				if table := groups.findValue(batch, index); table != nil {
+					table.addRows(batch, batch.Indexes[rank:rank+1])
+				}
+			}
+		}
 	})
-	return slices.DeleteFunc(tables, func(table *keyTable) bool { return table == nil }), err
+	return slices.Concat(tablesByWorker...), err
 }
 
-func (t *keyTable) addBatch(batch *Batch) {
-	t.matchedCount += len(batch.Indexes)
+func (t *keyTable) addRows(batch *Batch, indexes []int32) {
+	t.matchedCount += len(indexes)
 	var tuple, previous traffic.Tuple
 	// position is the entry of previous, or -1 if the query excludes its key. Sorted rows often repeat a key.
 	var position int32
-	for rank, index := range batch.Indexes {
+	for rank, index := range indexes {
 		for field, columns := range t.fields {
 			tuple[field] = columns.ReadValue(batch.Rows, int(index))
+		}
+		if t.maskedIndex >= 0 {
+			t.query.AddressMask.ApplyToValue(&tuple[t.maskedIndex])
 		}
 		if rank == 0 || tuple != previous {
 			position, previous = t.findEntry(&tuple), tuple

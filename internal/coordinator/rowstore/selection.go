@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/rivermark/sketchmon/internal/parallel"
+	"github.com/rivermark/sketchmon/internal/stats/aggregate"
 	"github.com/rivermark/sketchmon/internal/stats/coverage"
 	"github.com/rivermark/sketchmon/internal/stats/pull"
 	"github.com/rivermark/sketchmon/internal/stats/samplerow"
@@ -31,6 +32,9 @@ type Scope struct {
 	First, Last traffic.Epoch
 	// Members of one edge do not overlap.
 	Members []Member
+	// Selector, unless nil, selects and groups the rows of Members. InterfaceReaders has those whose interface it reads, or is nil.
+	Selector         *aggregate.Selector
+	InterfaceReaders *roaring.Bitmap
 	// Fields are those that the read uses.
 	Fields traffic.FieldSet
 	// FindMapDigest returns the customer map that the catalog prescribes for an epoch. It is called only if Fields has the customer.
@@ -68,6 +72,8 @@ type Selection struct {
 	db       pebble.Reader
 	scope    Scope
 	segments []selectedSegment
+	// membersByEdge is nil without Scope.Selector.
+	membersByEdge map[traffic.EdgeID][]Member
 	// covered has the edges that are counted or exempt in some epoch, and losses the totals of the degraded epochs of each.
 	covered     *roaring.Bitmap
 	exemptCount int
@@ -117,6 +123,9 @@ func Select(ctx context.Context, db pebble.Reader, scope Scope) (*Selection, err
 	selection := newSelection(db, scope)
 	for _, span := range spans {
 		selection.addSpan(span)
+	}
+	if scope.Selector != nil {
+		selection.indexMembers()
 	}
 	return selection, cmp.Or(cmp.Or(errs...), selection.loadTables())
 }

@@ -200,6 +200,10 @@ func (r *spanReader) readSegment(segment storedSegment, epochs *[samplerow.Minut
 			isWhole = false
 			continue
 		}
+		if readers := r.scope.InterfaceReaders; readers != nil && !traffic.FieldSet(group.GetObservedFields()).Contains(traffic.Interface) && edges.Intersects(readers) {
+			facts.addGap(pull.ReasonNotObserved, roaring.And(edges, readers))
+			edges, isWhole = roaring.AndNot(edges, readers), false
+		}
 		isEmpty = false
 		facts.counted, selected.edges[offset] = unite(facts.counted, edges), unite(selected.edges[offset], edges)
 		r.CountedCount += int(edges.GetCardinality())
