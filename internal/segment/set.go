@@ -128,8 +128,11 @@ func (s *Set) startFile(class Class) (err error) {
 			return err
 		}
 	}
+	if w.buffer == nil {
+		w.buffer = allocateBuffer(s.config.FileBytes)
+	}
 	s.mutex.Lock()
-	*w = writer{number: s.nextNumber}
+	*w = writer{number: s.nextNumber, buffer: w.buffer}
 	s.files[w.number] = &fileState{class: class, isAppending: true}
 	s.nextNumber++
 	s.mutex.Unlock()

@@ -2,7 +2,6 @@ package segment
 
 import (
 	"os"
-	"sync"
 	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -12,30 +11,32 @@ import (
 // No write therefore touches a block that an earlier sync has covered.
 var alignmentBytes = max(os.Getpagesize(), 4<<10)
 
-const writeBufferBytes = 2 << 20
+const maxBufferBytes = 1 << 20
 
-var writeBuffers = sync.Pool{New: func() any {
-	buffer := make([]byte, writeBufferBytes+alignmentBytes)
-	start := int(-uintptr(unsafe.Pointer(&buffer[0])) % uintptr(alignmentBytes))
-	return (*[writeBufferBytes]byte)(buffer[start:])
-}}
+// allocateBuffer returns an aligned buffer for files of about fileBytes.
+func allocateBuffer(fileBytes int64) []byte {
+	size := alignSize(int(min(fileBytes, maxBufferBytes)))
+	buffer := make([]byte, size+alignmentBytes)
+	return buffer[-uintptr(unsafe.Pointer(&buffer[0]))%uintptr(alignmentBytes):][:size]
+}
+
+func alignSize(size int) int { return (size + alignmentBytes - 1) / alignmentBytes * alignmentBytes }
 
 // writer appends to the newest file of one class.
 type writer struct {
 	file   vfs.File
 	number uint64
-	// size includes the first bufferedBytes of buffer, which is nil if the whole file is synced.
+	// size includes the first bufferedBytes of buffer.
 	size          int64
-	buffer        *[writeBufferBytes]byte
+	buffer        []byte
 	bufferedBytes int
+	needsSync     bool
 }
 
 func (w *writer) append(data []byte) error {
-	if w.buffer == nil {
-		w.buffer = writeBuffers.Get().(*[writeBufferBytes]byte)
-	}
+	w.needsSync = true
 	for w.size += int64(len(data)); len(data) > 0; {
-		if w.bufferedBytes == writeBufferBytes {
+		if w.bufferedBytes == len(w.buffer) {
 			if err := w.flush(); err != nil {
 				return err
 			}
@@ -48,7 +49,7 @@ func (w *writer) append(data []byte) error {
 
 // flush pads the buffered bytes with zeros, and writes them.
 func (w *writer) flush() error {
-	paddedBytes := (w.bufferedBytes + alignmentBytes - 1) / alignmentBytes * alignmentBytes
+	paddedBytes := alignSize(w.bufferedBytes)
 	clear(w.buffer[w.bufferedBytes:paddedBytes])
 	w.size, w.bufferedBytes = w.size+int64(paddedBytes-w.bufferedBytes), 0
 	_, err := w.file.Write(w.buffer[:paddedBytes])
@@ -56,13 +57,12 @@ func (w *writer) flush() error {
 }
 
 func (w *writer) sync() error {
-	if w.buffer == nil {
+	if !w.needsSync {
 		return nil
 	}
 	if err := w.flush(); err != nil {
 		return err
 	}
-	writeBuffers.Put(w.buffer)
-	w.buffer = nil
+	w.needsSync = false
 	return w.file.SyncData()
 }

@@ -83,6 +83,7 @@ func (c *connection) start(ctx context.Context, sockets *poller) {
 	c.idleTimer = time.AfterFunc(idleTimeout, c.close)
 	c.idle.resume = func() {
 		go func() {
+			growStack(0)
 			if c.idleTimer.Stop(); c.readFrames() != nil {
 				release()
 			}

@@ -98,6 +98,14 @@ func (c *connection) readFrames() error {
 	}
 }
 
+// growStack gives a new goroutine the stack that a message needs, while that has no frames to copy.
+//
+//go:noinline
+func growStack(index int) byte {
+	var frame [5 << 10]byte
+	return frame[index]
+}
+
 // frameReader is the framer's source: the first byte of a frame, and then the socket.
 type frameReader struct {
 	socket       net.Conn

@@ -1,6 +1,7 @@
 package aggregate
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/rivermark/sketchmon/internal/stats/summary"
@@ -19,7 +20,39 @@ type Buffer struct {
 	sorted, merged []summary.Entry
 }
 
-var bufferPool = sync.Pool{New: func() any { return new(Buffer) }}
+// A sync.Pool would hold a buffer for each processor, and drop those that are used once an epoch. So up to
+// maxFreeCount buffers of at most maxFreeBytes are retained for good, and only the others are in overflowBuffers.
+const maxFreeCount, maxFreeBytes = 3, 16 << 20
+
+var (
+	freeMutex       sync.Mutex
+	freeBuffers     []*Buffer
+	overflowBuffers = sync.Pool{New: func() any { return new(Buffer) }}
+)
+
+// AcquireBuffer returns a Buffer that the caller must Release.
+func AcquireBuffer() *Buffer {
+	freeMutex.Lock()
+	defer freeMutex.Unlock()
+	if len(freeBuffers) == 0 {
+		return overflowBuffers.Get().(*Buffer)
+	}
+	b := freeBuffers[len(freeBuffers)-1]
+	freeBuffers = slices.Delete(freeBuffers, len(freeBuffers)-1, len(freeBuffers))
+	return b
+}
+
+// Release ends the use of a result of AcquireBuffer.
+func (b *Buffer) Release() {
+	byteCount := b.sums.countBytes() + entryBytes*(cap(b.sorted)+cap(b.merged)+cap(b.columns.Keys))
+	freeMutex.Lock()
+	defer freeMutex.Unlock()
+	if byteCount <= maxFreeBytes && len(freeBuffers) < maxFreeCount {
+		freeBuffers = append(freeBuffers, b)
+	} else {
+		overflowBuffers.Put(b)
+	}
+}
 
 func countEntries(sources []*summary.Table) (entryCount int) {
 	for _, source := range sources {

@@ -56,8 +56,8 @@ func (a *Aggregate) updateCache(cache *viewCache, id viewID, revision uint64, ne
 		summedCount = 0
 	}
 	cache.prepareGrowth(summedCount)
-	buffer := bufferPool.Get().(*Buffer)
-	defer bufferPool.Put(buffer)
+	buffer := AcquireBuffer()
+	defer buffer.Release()
 	err := buffer.addSources(cache.running, cache.sources.tables[summedCount:])
 	if cache.runningBytes.Store(int64(cache.running.countBytes())); err != nil {
 		cache.takeRunning()

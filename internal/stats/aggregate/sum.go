@@ -43,8 +43,8 @@ func mergeEntries(runs []Entries) Entries {
 	ranges := splitKeys(runs)
 	sums := make([]Entries, len(ranges))
 	parallel.Run(len(ranges), func(i int) {
-		b := bufferPool.Get().(*Buffer)
-		defer bufferPool.Put(b)
+		b := AcquireBuffer()
+		defer b.Release()
 		b.sums.reset(min(len(runs[0])*maxBlockLength, rangeEntryCount-1))
 		for _, run := range runs[1:] {
 			for entries := range run.selectRange(ranges[i]) {

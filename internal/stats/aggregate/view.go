@@ -71,8 +71,8 @@ func (a *Aggregate) ViewFrom(revision uint64, scope Scope, dimension traffic.Dim
 	}
 	cache.buildMutex.Lock()
 	defer cache.buildMutex.Unlock()
-	buffer := bufferPool.Get().(*Buffer)
-	defer bufferPool.Put(buffer)
+	buffer := AcquireBuffer()
+	defer buffer.Release()
 	view, err := a.buildWholeView(cache, id, revision, buffer)
 	if err == nil {
 		cache.whole.Store(view)

@@ -5,7 +5,6 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"sync"
 
 	"github.com/rivermark/sketchmon/internal/stats/aggregate"
 	"github.com/rivermark/sketchmon/internal/stats/keylist"
@@ -61,8 +60,6 @@ type selection struct {
 	isLimited bool
 }
 
-var bufferPool = sync.Pool{New: func() any { return new(aggregate.Buffer) }}
-
 // observeEpoch adds the selected keys of merged. It retains no table, and sorts none.
 func (t *tracker) observeEpoch(merged *aggregate.Aggregate, selected selection) error {
 	t.maxUnlistedSize = selected.maxUnlistedSize
@@ -70,8 +67,8 @@ func (t *tracker) observeEpoch(merged *aggregate.Aggregate, selected selection) 
 	if t.epochCount++; t.epochCount == 1 {
 		weight = 1
 	}
-	buffer := bufferPool.Get().(*aggregate.Buffer)
-	defer bufferPool.Put(buffer)
+	buffer := aggregate.AcquireBuffer()
+	defer buffer.Release()
 	// A smaller size counts as 0.
 	minSize := leaveShare * t.maxUnlistedSize / 2
 	for index, dimension := range keylist.Dimensions {
