@@ -87,8 +87,10 @@ type Plan struct {
 	// The customers whose traffic has risen, and the weight of each.
 	RisenCustomers []uint32 `protobuf:"varint,6,rep,packed,name=risen_customers,json=risenCustomers,proto3" json:"risen_customers,omitempty"`
 	RisenWeights   []uint64 `protobuf:"varint,7,rep,packed,name=risen_weights,json=risenWeights,proto3" json:"risen_weights,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// An edge with at most this many samples keeps them all.
+	WholeSampleCount uint32 `protobuf:"varint,8,opt,name=whole_sample_count,json=wholeSampleCount,proto3" json:"whole_sample_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Plan) Reset() {
@@ -168,6 +170,13 @@ func (x *Plan) GetRisenWeights() []uint64 {
 		return x.RisenWeights
 	}
 	return nil
+}
+
+func (x *Plan) GetWholeSampleCount() uint32 {
+	if x != nil {
+		return x.WholeSampleCount
+	}
+	return 0
 }
 
 // Table has the level of each customer's usual traffic.
@@ -1335,7 +1344,7 @@ const file_rowpb_row_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x03R\x05epoch\x126\n" +
 	"\n" +
 	"directions\x18\x02 \x03(\v2\x16.sketchmon.row.v1.PlanR\n" +
-	"directions\"\xfd\x01\n" +
+	"directions\"\xab\x02\n" +
 	"\x04Plan\x12\x1f\n" +
 	"\vbase_weight\x18\x01 \x01(\x04R\n" +
 	"baseWeight\x12!\n" +
@@ -1344,7 +1353,8 @@ const file_rowpb_row_proto_rawDesc = "" +
 	"\x0ecustomer_scale\x18\x04 \x01(\x04R\rcustomerScale\x12\x19\n" +
 	"\btable_id\x18\x05 \x01(\x06R\atableId\x12'\n" +
 	"\x0frisen_customers\x18\x06 \x03(\rR\x0erisenCustomers\x12#\n" +
-	"\rrisen_weights\x18\a \x03(\x04R\frisenWeights\"/\n" +
+	"\rrisen_weights\x18\a \x03(\x04R\frisenWeights\x12,\n" +
+	"\x12whole_sample_count\x18\b \x01(\rR\x10wholeSampleCount\"/\n" +
 	"\x05Table\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x16\n" +
 	"\x06levels\x18\x02 \x01(\fR\x06levels\"\x82\x02\n" +

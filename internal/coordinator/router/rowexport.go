@@ -22,7 +22,7 @@ func (r *Router) ExportSamples(ctx context.Context, request query.Request, write
 	// A count of the total validates the request, and has what the catalog and the timeline state about its coverage.
 	total := request
 	total.Dimension, total.Keys, total.Filters = traffic.Customer, []string{traffic.NoneName}, nil
-	total.IsTotalOnly, total.OmitMissing = true, true
+	total.ShouldReadRows, total.IsTotalOnly, total.OmitMissing = true, true, true
 	totalContext, cancel := context.WithTimeout(ctx, api.HistoryTimeout)
 	defer cancel()
 	answer, err := r.queryRows(totalContext, total)

@@ -121,7 +121,7 @@ func readDemand(merged *aggregate.Aggregate) (demand samplerow.Demand, _ error) 
 	}
 	// An edge that is missing now may yet send its rows.
 	packets := &view.Coverage.Traffic[coverage.PacketsIndex]
-	demand.PacketCount = packets.Covered + packets.SumUncounted()
+	demand.PacketCount, demand.EdgeCount = packets.Covered+packets.SumUncounted(), view.Coverage.EdgeEpochCount
 	if dimension == traffic.Customer && schema.ListsKeys() && packets.Covered > 0 {
 		for entry := range view.Entries.SelectRange(traffic.KeyRange{Last: traffic.Key{Value: math.MaxUint32}}) {
 			demand.Loads = append(demand.Loads, samplerow.CustomerLoad{Customer: uint32(entry.Key.Value), PacketCount: entry.Packets.Value * demand.PacketCount / packets.Covered})

@@ -41,9 +41,9 @@ type spooledMinute struct {
 	unwritten    []byte
 	// receipts are those of the answer to the last record. They are nil while the minute is pending.
 	receipts []*rowpb.Receipt
-	// retryAt and retryDelay pace a minute that a shard has deferred.
-	retryAt    time.Time
-	retryDelay time.Duration
+	// retryAt and deferralCount pace a minute that a shard has deferred.
+	retryAt       time.Time
+	deferralCount int
 }
 
 func (m *spooledMinute) countBytes() int64 { return m.writtenBytes + int64(len(m.unwritten)) }
@@ -197,16 +197,20 @@ func (s *spool) acknowledge(minute traffic.Epoch, size int64, receipts []*rowpb.
 	if m == nil || m.countBytes() != size {
 		return nil
 	}
-	m.retryDelay = 0
+	m.deferralCount = 0
 	return s.addRecordLocked(minute, &rowpb.SpoolRecord{Receipts: receipts})
 }
 
-// postpone makes minute wait twice as long as the last time, from half an epoch up to 10 minutes.
+// postpone makes minute wait for the next epoch. After many deferrals, its summary is probably lost, and it waits for longer.
 func (s *spool) postpone(minute traffic.Epoch, now time.Time) {
+	const maxPromptRetryCount, promptDelay, slowDelay = 60, time.Second, 10 * time.Minute
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if m := s.minutes[minute]; m != nil {
-		m.retryDelay = min(max(2*m.retryDelay, traffic.EpochDuration/2), 10*time.Minute)
-		m.retryAt = now.Add(m.retryDelay)
+		if m.deferralCount++; m.deferralCount <= maxPromptRetryCount {
+			m.retryAt = now.Add(promptDelay)
+		} else {
+			m.retryAt = now.Add(slowDelay)
+		}
 	}
 }

@@ -238,6 +238,7 @@ func (r *Report) WriteText(output io.Writer) error {
 	}
 	addMeanAndMax("summary_bytes", func(e loadgen.EpochStatistics) float64 { return float64(e.SummaryBytes) })
 	addMeanAndMax("wire_bytes", func(e loadgen.EpochStatistics) float64 { return e.WireBytes })
+	addMeanAndMax("sample_row_bytes", func(e loadgen.EpochStatistics) float64 { return e.SampleRowBytes })
 	addMeanAndMax("sampled_packets", func(e loadgen.EpochStatistics) float64 { return float64(e.SampledPackets) })
 	_, err := fmt.Fprintf(output, "sketch %s\n%s", r.Sketch, text)
 	return err

@@ -44,6 +44,7 @@ type drawing struct {
 	rows Frame
 	// These are expectations, which depend on the samples and not on the random numbers of the pass.
 	expectedRowCount, classPacketCount float64
+	sampleCount                        int
 }
 
 // Draw returns the block of one epoch. Each packet has the lowest weight of its strata, but at least that of
@@ -69,6 +70,13 @@ func Draw(population Population, plan *rowpb.Plan, table *Table, random *rand.Ra
 	}
 	scaleWeights(1)
 	d.drawRows(random)
+	if d.sampleCount <= int(min(plan.GetWholeSampleCount(), maxExpectedRowCount)) {
+		clear(t[maxBaseWeight:])
+		clear(d.risenWeights)
+		scaleWeights(1)
+		d.drawRows(random)
+		return d.buildBlock()
+	}
 	classRowCount := minClassRowCount + float64(population.Totals.PacketCount)/float64(t[maxBaseWeight])
 	if classWeight := min(uint64(d.classPacketCount/classRowCount), t[maxBaseWeight]); classWeight > t[maxClassWeight] {
 		t[maxClassWeight] = classWeight
@@ -83,13 +91,14 @@ func Draw(population Population, plan *rowpb.Plan, table *Table, random *rand.Ra
 
 // drawRows replaces d.rows and the expectations.
 func (d *drawing) drawRows(random *rand.Rand) {
-	d.rows, d.expectedRowCount, d.classPacketCount = RowLayout.NewFrame(), 0, 0
+	d.rows, d.expectedRowCount, d.classPacketCount, d.sampleCount = RowLayout.NewFrame(), 0, 0, 0
 	var risenMask uint64
 	for _, customer := range d.risenCustomers {
 		risenMask |= 1 << (customer % 64)
 	}
 	// Systematic sampling would correlate the rows of different keys, so each sample has its own random number.
 	for sample := range d.Samples {
+		d.sampleCount++
 		packetCount := float64(sample.Count) / d.RetainedProbability
 		weight, isProtected := d.totals.computeCustomerWeight(d.table.GetLevel(sample.Customer)), false
 		isRaised := false

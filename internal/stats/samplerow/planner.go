@@ -15,6 +15,8 @@ import (
 const (
 	baseShare  = 0.55
 	classShare = 1.0 / 64
+	// wholeShare is what the quietest edges, which keep all their samples, can add at most.
+	wholeShare = 1.0 / 8
 	// floorRatio is the base weight over the lowest weight of any stratum.
 	floorRatio = 128
 
@@ -110,6 +112,7 @@ type Demand struct {
 	// PacketCount is the shard's total. Loads has its customers, unless the schema lists none.
 	PacketCount float64
 	Loads       []CustomerLoad
+	EdgeCount   int
 	// ClassPacketCount is from an earlier epoch.
 	ClassPacketCount float64
 }
@@ -123,6 +126,7 @@ func (p *Planner) choosePlan(demand Demand, rowCount float64) *rowpb.Plan {
 	weights[maxBaseWeight] = roundWeight(demand.PacketCount / (share * rowCount))
 	weights[maxFloorWeight] = max(weights[maxBaseWeight]/floorRatio, 1)
 	plan := &rowpb.Plan{BaseWeight: weights[maxBaseWeight], FloorWeight: weights[maxFloorWeight], TableId: p.table.ID}
+	plan.WholeSampleCount = uint32(wholeShare * rowCount / float64(max(demand.EdgeCount, 1)))
 	plan.ClassWeight = min(max(roundWeight(demand.ClassPacketCount/(classShare*rowCount)), plan.FloorWeight), plan.BaseWeight)
 	if len(demand.Loads) == 0 {
 		plan.FloorWeight = plan.BaseWeight
