@@ -41,6 +41,9 @@ type summaryHistory struct {
 	events []edgeEvent
 	// sent holds the distinct summaries.
 	sent []sentSummary
+	// relayedEstimates has the further estimates of probePort that stand for those, if isFed.
+	relayedEstimates []float64
+	isFed            bool
 	// customerMaps lists those that measurements used, and lost is what their inputs dropped.
 	customerMaps []string
 	lost         workload.Count
@@ -174,6 +177,12 @@ func (c *checker) checkRecord() {
 		h.events = selectEvents(events, c.direction)
 		c.checkEvents(h)
 	}
+	for _, event := range c.record.siteShares {
+		if h := &c.loadHistories(event.Epoch)[event.Edge-1]; event.Direction == c.direction {
+			c.counts["members of bundles"]++
+			h.relayedEstimates = append(h.relayedEstimates, *event.SiteShare)
+		}
+	}
 	// In this order, an answer is checked after every answer that ended before its request began.
 	slices.SortFunc(c.record.exchanges, func(a, b exchange) int { return a.end.Compare(b.end) })
 	for _, sent := range c.record.exchanges {
@@ -227,13 +236,13 @@ func (c *checker) checkEvents(h *summaryHistory) {
 			if c.counts["summaries sent"]++; event.Sent.HasKeyList {
 				c.counts["summaries sent with a key list"]++
 			}
-			if !slices.Contains(h.sent, *event.Sent) {
-				h.sent = append(h.sent, *event.Sent)
-			}
+			h.addSent(*event.Sent, event.IsFeed)
 			digestsBySpool[event.Spool] = slices.Compact(append(digestsBySpool[event.Spool], event.Sent.Digest))
 		case event.Outcome != 0:
 			c.counts["acknowledgements "+strings.ToLower(strings.TrimPrefix(event.Outcome.String(), "OUTCOME_"))]++
-			outcomeCounts[event.Outcome]++
+			if outcomeCounts[event.Outcome]++; event.StoredDigest != 0 && event.Outcome == ingestpb.Acknowledgement_OUTCOME_ACCEPTED {
+				c.counts["members accepted"]++
+			}
 			if event.Outcome == ingestpb.Acknowledgement_OUTCOME_EXPIRED && h.id.epoch >= c.findAcceptedEpoch(event.Time) && !slices.Contains(c.listRegions(int(h.id.edge-1), h.id.epoch), "") {
 				c.addViolation(audit.Durable, "a summary was refused before a day had passed since its retention: %s", h)
 			}
@@ -427,7 +436,7 @@ func (c *checker) checkLabels(sent exchange) {
 
 // checkCoveredEdges compares the estimate of probePort with the sum over the summaries that the covered edges sent.
 func (c *checker) checkCoveredEdges(sent exchange, coveredIndexes []int) {
-	var expected float64
+	var lowest, highest float64
 	isComparable := sent.isProbe()
 	histories := c.loadHistories(sent.answer.Epoch)
 	var degraded []query.Gap
@@ -449,7 +458,8 @@ func (c *checker) checkCoveredEdges(sent exchange, coveredIndexes []int) {
 		}
 		isComparable = isComparable && len(h.sent) == 1
 		for _, summary := range h.sent {
-			expected += summary.ProbeEstimate
+			low, high := h.widenProbe(summary.ProbeEstimate, summary.ProbeEstimate)
+			lowest, highest = lowest+low, highest+high
 		}
 	}
 	if actual := sent.answer.Coverage.Degraded; len(actual) != len(degraded) || slices.ContainsFunc(degraded, func(gap query.Gap) bool { return !slices.Contains(actual, gap) }) {
@@ -457,7 +467,7 @@ func (c *checker) checkCoveredEdges(sent exchange, coveredIndexes []int) {
 	}
 	if isComparable {
 		c.counts["estimates compared with the sent summaries"]++
-		c.checkSum(sent, "estimate", sent.answer.Results[0].Estimate, expected, expected, 1)
+		c.checkSum(sent, "estimate", sent.answer.Results[0].Estimate, lowest, highest, 1)
 	}
 }
 

@@ -19,7 +19,7 @@ import (
 // childVariable holds a childConfig, and makes the test binary an instrumented process.
 const childVariable = "SKETCHMON_FAULTS_CHILD"
 
-// childConfig describes an instrumented coordinator or an edge host.
+// childConfig describes an instrumented coordinator, or a host of edges or relays.
 type childConfig struct {
 	Name            string
 	CoordinatorFile string
@@ -48,7 +48,9 @@ func runChild(encodedConfig string) error {
 		}
 	}()
 	<-hasConditions
-	if c.Edges != nil {
+	if c.Edges != nil && c.Edges.RunsRelays {
+		return c.hostRelays()
+	} else if c.Edges != nil {
 		return c.hostEdges()
 	}
 	config, err := coordinator.LoadConfig(c.CoordinatorFile)

@@ -66,6 +66,8 @@ type clusterOptions struct {
 	changesContract bool
 	// hasAlerts adds alert rules and an Alertmanager.
 	hasAlerts bool
+	// relayedRegionCount, unless 0, divides the edges into that many regions, which have relays.
+	relayedRegionCount int
 }
 
 // member is a coordinator.
@@ -95,6 +97,8 @@ type harness struct {
 	clones []*process
 	// joiners has a host for each late edge that joins with a token. Each runs once.
 	joiners []*process
+	// relays has the processes of the first and of the second relay of every region.
+	relays []*process
 	// client fails over between the coordinators.
 	client  *client.Client
 	querier *audit.RetryingQuerier
@@ -128,7 +132,7 @@ func startCluster(t *testing.T, options clusterOptions) *harness {
 		}
 		logFile.Close()
 	})
-	spec := workload.Spec{Scenario: workload.RecurringFlashCrowd, EdgeCount: options.edgeCount, Seed: options.seed}
+	spec := workload.Spec{Scenario: workload.RecurringFlashCrowd, EdgeCount: options.edgeCount, RegionCount: options.relayedRegionCount, Seed: options.seed}
 	if options.tracePath != "" {
 		spec = workload.Spec{TracePath: options.tracePath}
 	}
@@ -155,6 +159,9 @@ func startCluster(t *testing.T, options clusterOptions) *harness {
 			_, err := c.client.SetContract(t.Context(), c.buildContract(), false)
 			return err
 		}))
+	}
+	if c.relayedRegionCount > 0 {
+		c.startRelays(&config)
 	}
 	c.firstEpoch = max(enrolledEpoch, traffic.EpochAt(time.Now().Add(2*time.Second))+1)
 	config.FirstEpoch = c.firstEpoch
@@ -284,7 +291,7 @@ func (c *harness) newClient(config client.Config) *client.Client {
 }
 
 func (c *harness) listProcesses() []*process {
-	return slices.Concat(listProcesses(c.members), c.hosts, c.clones, c.joiners)
+	return slices.Concat(listProcesses(c.members), c.hosts, c.clones, c.joiners, c.relays)
 }
 
 func listProcesses(members []*member) (processes []*process) {

@@ -68,12 +68,15 @@ type edgeHostConfig struct {
 	// The host runs the edges whose index is Slice modulo SliceCount, and below EndIndex.
 	Slice, SliceCount, EndIndex         int
 	CredentialDirectory, SpoolDirectory string
-	// CoordinatorNames is by ingest address.
+	// CoordinatorNames is by ingest address. It also has the process of each relay.
 	CoordinatorNames map[string]string
 	HasEgress        bool
 	// JoinTokenFile, if set, makes the host's one edge join. TrafficStart is set when such a host restarts.
 	JoinTokenFile string
 	TrafficStart  time.Time
+	// Relays is by address. With RunsRelays, the process runs those and no edge.
+	Relays     map[string]credential.Relay
+	RunsRelays bool
 }
 
 // edgeHost runs production edges, and writes their events to standard output.
@@ -139,7 +142,11 @@ func (c *child) hostEdges() error {
 }
 
 func (h *edgeHost) dialCoordinator(ctx context.Context, address string) (net.Conn, error) {
-	return h.environment.dialProcess(ctx, h.Name, h.Edges.CoordinatorNames[address], address)
+	socket, err := h.environment.dialProcess(ctx, h.Name, h.Edges.CoordinatorNames[address], address)
+	if relay, isRelay := h.Edges.Relays[address]; isRelay && err == nil {
+		return h.tapRelay(socket, relay)
+	}
+	return socket, err
 }
 
 func (h *edgeHost) emitEvent(event edgeEvent) {
@@ -182,19 +189,23 @@ func (h *edgeHost) Write(entry *binlogpb.GrpcLogEntry) error {
 	case binlogpb.GrpcLogEntry_EVENT_TYPE_SERVER_MESSAGE:
 		var message ingestpb.CoordinatorMessage
 		err = proto.Unmarshal(entry.GetMessage().GetData(), &message)
-		if stored := message.GetStoredSummary(); stored != nil {
-			h.emitEvent(edgeEvent{Edge: edgeID, Epoch: traffic.Epoch(stored.GetEpoch()), StoredDigest: stored.GetDigest()})
-		}
-		for _, acknowledgement := range message.GetAcknowledgements() {
-			h.emitEvent(edgeEvent{Edge: edgeID, Epoch: traffic.Epoch(acknowledgement.GetEpoch()), Outcome: acknowledgement.GetOutcome(),
-				IsFirstCounted: strings.Contains(acknowledgement.GetDetail(), "stays counted")})
-			h.crashAt(crashOnAcknowledgement, 0)
-		}
+		h.emitAcknowledgements(edgeID, &message)
 	}
 	if err != nil {
 		panic(err) // gRPC ignores the result
 	}
 	return nil
+}
+
+func (h *edgeHost) emitAcknowledgements(edgeID traffic.EdgeID, message *ingestpb.CoordinatorMessage) {
+	if stored := message.GetStoredSummary(); stored != nil {
+		h.emitEvent(edgeEvent{Edge: edgeID, Epoch: traffic.Epoch(stored.GetEpoch()), StoredDigest: stored.GetDigest()})
+	}
+	for _, acknowledgement := range message.GetAcknowledgements() {
+		h.emitEvent(edgeEvent{Edge: edgeID, Epoch: traffic.Epoch(acknowledgement.GetEpoch()), Outcome: acknowledgement.GetOutcome(),
+			StoredDigest: acknowledgement.GetDigest(), IsFirstCounted: strings.Contains(acknowledgement.GetDetail(), "stays counted")})
+		h.crashAt(crashOnAcknowledgement, 0)
+	}
 }
 
 // Close implements binarylog.Sink.
@@ -207,15 +218,8 @@ type recordingCodec struct {
 }
 
 func (c recordingCodec) Marshal(value any) (mem.BufferSlice, error) {
-	var err error
-	if message, _ := value.(*ingestpb.EdgeMessage); len(message.GetSummary()) > 0 {
-		err = c.host.emitSummary(message.GetSummary())
-	} else if reply := message.GetPullReply(); len(reply.GetSummary()) > 0 {
-		if err = c.host.emitThinning(reply.GetSummary()); c.host.readCondition().Tampering == delayReplies {
-			time.Sleep(rand.N(maxReplyDelay))
-		}
-	}
-	if err != nil {
+	message, _ := value.(*ingestpb.EdgeMessage)
+	if err := c.host.recordEdgeMessage(message); err != nil {
 		panic(err) // the edge would only reconnect
 	}
 	return c.CodecV2.Marshal(value)
@@ -230,6 +234,18 @@ func (c recordingCodec) Unmarshal(data mem.BufferSlice, value any) error {
 		case dropListUpdates:
 			message.KeyListUpdate = nil
 			message.EgressKeyListUpdate = nil
+		}
+	}
+	return err
+}
+
+// recordEdgeMessage precedes the sending of message, which may be nil.
+func (h *edgeHost) recordEdgeMessage(message *ingestpb.EdgeMessage) (err error) {
+	if len(message.GetSummary()) > 0 {
+		err = h.emitSummary(message.GetSummary())
+	} else if reply := message.GetPullReply(); len(reply.GetSummary()) > 0 {
+		if err = h.emitThinning(reply.GetSummary()); h.readCondition().Tampering == delayReplies {
+			time.Sleep(rand.N(maxReplyDelay))
 		}
 	}
 	return err
@@ -252,10 +268,18 @@ func (h *edgeHost) emitSummary(encoded []byte) error {
 	if err != nil {
 		return err
 	}
-	event := edgeEvent{Edge: parsed.Edge, Epoch: parsed.Epoch, ProtocolDigest: xxhash.Sum64(encoded)}
+	event := edgeEvent{ProtocolDigest: xxhash.Sum64(encoded)}
 	// The hosts of earlier releases record this digest, and a retry after an upgrade is compared with theirs.
 	hash := sha256.Sum256(encoded)
-	digest := binary.BigEndian.Uint64(hash[:])
+	if h.Edges.Relays != nil { // A feed has no other digest.
+		return h.emitSent(parsed, event, event.ProtocolDigest)
+	}
+	return h.emitSent(parsed, event, binary.BigEndian.Uint64(hash[:]))
+}
+
+// emitSent completes event for a summary or the record of a feed.
+func (h *edgeHost) emitSent(parsed *summary.Summary, event edgeEvent, digest uint64) (err error) {
+	event.Edge, event.Epoch = parsed.Edge, parsed.Epoch
 	if event.Sent, err = h.describeSummary(parsed, digest); err == nil && parsed.SelectDirection(traffic.Egress) != nil {
 		event.SentEgress, err = h.describeSummary(parsed.SelectDirection(traffic.Egress), digest)
 	}

@@ -28,6 +28,7 @@ var (
 	shardCount       = flag.Int("shards", 1, "shards of TestCampaign and TestRecoveries")
 	shardsPerGroup   = flag.Int("shards-per-group", 1, "in TestCampaign, run this many shards on the machines of each of -shards, and also fail whole machines")
 	isInstrumented   = flag.Bool("instrumented", false, "in TestCampaign, also inject power loss, slow disks and clock steps into coordinators")
+	relayedRegions   = flag.Int("relayed-regions", 0, "in TestCampaign, divide the edges into this many regions with relays, and also fail those")
 	keyLists         = flag.String("key-lists", "", "key_lists of TestCampaign's contract")
 	runsRecoveries   = flag.Bool("recoveries", false, "run TestRecoveries")
 	retention        = flag.Duration("retention", 0, "retention of TestCampaign, at least 2m; it adds partitions of about that length")
@@ -92,6 +93,15 @@ func TestFaults(t *testing.T) {
 				script{hostIndex: 1, faults: findFaults(t, "duplicate edge identities", "lose acknowledgements", "corrupt spools")},
 			).reportResult()
 		},
+		"relays": func(t *testing.T) {
+			options := sharded
+			options.shardCount, options.edgeCount, options.relayedRegionCount, options.hasPullsAndEgress, options.pulledTruthBudget = 1, 16, 2, true, 100
+			runScripts(t, options,
+				script{faults: findFaults(t, "split the edges between the relays", "kill the first relays", "cut the first relays off", "lose the results of bundles", "kill all relays", "pause the first relays")},
+				script{faults: findFaults(t, "kill a follower", "kill the leader", "kill a shard after its acknowledgements", "kill the leader")},
+				script{hostIndex: 2, faults: findFaults(t, "lose acknowledgements", "kill edges after sending", "kill edges on acknowledgement", "pause edges")},
+			).reportResult()
+		},
 		"shared machines": func(t *testing.T) {
 			options := sharded
 			options.shardsPerGroup, options.edgeCount = 2, 8
@@ -115,7 +125,7 @@ func TestCampaign(t *testing.T) {
 		t.Skip("the test needs -campaign")
 	}
 	options := newOptions(t, *shardCount**shardsPerGroup, *edgeCount)
-	options.shardsPerGroup = *shardsPerGroup
+	options.shardsPerGroup, options.relayedRegionCount = *shardsPerGroup, *relayedRegions
 	options.retention, options.changesContract, options.keyLists = *retention, true, contract.KeyLists(*keyLists)
 	options.hasPullsAndEgress, options.pulledTruthBudget, options.hasAlerts = true, 2000, true
 	options.lateEdgeCount, options.joinsLateEdges = min(*edgeCount/5, int(*campaignDuration/minJoinDuration)), true
@@ -201,6 +211,9 @@ func listRandomScripts(options clusterOptions, duration time.Duration) (scripts 
 	if options.retention > 0 {
 		scripts = append(scripts, script{hostIndex: hostCount / 2, faults: retentionFaults, duration: duration, meanGap: 10 * time.Second})
 	}
+	if options.relayedRegionCount > 0 {
+		scripts = append(scripts, script{faults: relayFaults, duration: duration, meanGap: 10 * time.Second})
+	}
 	for hostIndex := range hostCount / 2 {
 		scripts = append(scripts, script{hostIndex: hostIndex, faults: edgeFaults, duration: duration, meanGap: 6 * time.Second})
 	}
@@ -237,7 +250,7 @@ func runScripts(t *testing.T, options clusterOptions, scripts ...script) *checke
 }
 
 func findFaults(t *testing.T, names ...string) (faults []fault) {
-	known := slices.Concat(coordinatorFaults, machineFaults, networkFaults, shardFaults, instrumentedFaults, edgeFaults, lossFaults, catalogChanges, partitionedChanges, regionMoves, recoveryFaults, messageFaults, joinFaults, partitionedJoins)
+	known := slices.Concat(coordinatorFaults, machineFaults, relayFaults, networkFaults, shardFaults, instrumentedFaults, edgeFaults, lossFaults, catalogChanges, partitionedChanges, regionMoves, recoveryFaults, messageFaults, joinFaults, partitionedJoins)
 	for _, name := range names {
 		index := slices.IndexFunc(known, func(f fault) bool { return f.name == name })
 		if index < 0 {
@@ -310,6 +323,9 @@ func (c *checker) reportResult(requiredCounts ...string) {
 	}
 	if c.hasPullsAndEgress {
 		requiredCounts = append(requiredCounts, "pulled estimates compared with the samples", "pulled intervals", "egress: estimates compared with the sent summaries", "egress: intervals")
+	}
+	if c.relayedRegionCount > 0 {
+		requiredCounts = append(requiredCounts, "members of bundles", "members accepted")
 	}
 	if c.hasAlerts {
 		requiredCounts = append(requiredCounts, "alert intervals", "epochs and keys that needed an alert")

@@ -182,7 +182,7 @@ func (c *checker) compareSamples(sent exchange, coveredIndexes []int) {
 		high := low
 		if sent.keepsPushed() {
 			sampled := float64(h.samples[0].Count) / h.sent[0].Probability
-			low, high = min(sampled, h.sent[0].ProbeEstimate), max(sampled, h.sent[0].ProbeEstimate)
+			low, high = h.widenProbe(min(sampled, h.sent[0].ProbeEstimate), max(sampled, h.sent[0].ProbeEstimate))
 		}
 		lowest += low
 		highest += high

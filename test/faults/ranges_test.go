@@ -30,6 +30,7 @@ func (c *checker) readCountable(request exchange, edgeIndex int, epoch traffic.E
 			lowest, highest, isCountable = min(lowest, sent.ProbeEstimate), max(highest, sent.ProbeEstimate), true
 		}
 	}
+	lowest, highest = h.widenProbe(lowest, highest)
 	return lowest, highest, isCountable && (!request.needsCustomerMap() || c.mayHaveClusterMap(h))
 }
 

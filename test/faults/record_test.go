@@ -29,7 +29,10 @@ type edgeEvent struct {
 	Sent  *sentSummary `json:",omitempty"`
 	// SentEgress accompanies Sent, which describes ingress, if the summary has egress.
 	SentEgress *sentSummary `json:",omitempty"`
-	// StoredDigest is that of the summary which a new leader says it has. ProtocolDigest accompanies Sent, and has the same hash function.
+	// IsFeed states that Sent describes the record of a feed. SiteShare is set instead by a relay, for each member of a bundle.
+	IsFeed    bool     `json:",omitempty"`
+	SiteShare *float64 `json:",omitempty"`
+	// StoredDigest is that of the summary which a new leader says it has, or of a bundle's member. ProtocolDigest accompanies Sent, and has the same hash function.
 	StoredDigest, ProtocolDigest uint64 `json:",omitempty"`
 	// Direction is that of a measurement or a reply.
 	Direction traffic.Direction `json:",omitempty"`
@@ -101,6 +104,8 @@ type record struct {
 	mutex     sync.Mutex
 	events    map[summaryID][]edgeEvent
 	exchanges []exchange
+	// siteShares has the relays' events.
+	siteShares []edgeEvent
 	// contractWrites is indexed by the version that each call sent.
 	contractWrites, contractReads []contractCall
 	// gapsByCoverage lets answers with the same missing edges share one list.
@@ -145,6 +150,10 @@ func (r *record) addEvent(event edgeEvent, host *edgeHostConfig) {
 	}
 	event.Edge = traffic.EdgeID(r.edgeIndexes[event.Edge] + 1)
 	id := summaryID{event.Edge, event.Epoch}
+	if event.SiteShare != nil {
+		r.siteShares = append(r.siteShares, event)
+		return
+	}
 	if event.StoredDigest != 0 {
 		// It acknowledges only a summary with that digest, from the same spool. The edge must still send any other.
 		var lastDigest uint64
@@ -156,7 +165,7 @@ func (r *record) addEvent(event edgeEvent, host *edgeHostConfig) {
 		if lastDigest != event.StoredDigest {
 			return
 		}
-		event.Outcome = ingestpb.Acknowledgement_OUTCOME_DUPLICATE
+		event.Outcome = cmp.Or(event.Outcome, ingestpb.Acknowledgement_OUTCOME_DUPLICATE)
 	}
 	r.events[id] = append(r.events[id], event)
 }
