@@ -18,6 +18,8 @@ import (
 func TestScenarios(t *testing.T) {
 	var held heldRequest
 	script.RunFiles(t, "testdata", map[string]script.Command{
+		"alter-frames":         alterFrames,
+		"impersonate":          impersonateEdge,
 		"hold-confirmation":    held.holdConfirmation,
 		"release-confirmation": held.release,
 	})

@@ -22,6 +22,11 @@ func addRelay(s *Scenario, line *Line) (string, error) {
 	return "", err
 }
 
+// FindRelay returns the relay with the given name.
+func (s *Scenario) FindRelay(line *Line, name string) *testcluster.Relay {
+	return findNamed(line, "relay", s.relays, name)
+}
+
 // removeRelay is "remove-relay RELAY". It does not stop the relay.
 func removeRelay(s *Scenario, line *Line) (string, error) {
 	return "", s.Admin().RemoveRelays(s.T.Context(), []string{line.Subject()})
@@ -29,7 +34,7 @@ func removeRelay(s *Scenario, line *Line) (string, error) {
 
 // setRelayState is "set-relay RELAY state=STATE". The states are running, stopped, paused, and cut-off from every coordinator.
 func setRelayState(s *Scenario, line *Line) (string, error) {
-	r := findNamed(line, "relay", s.relays, line.Subject())
+	r := s.FindRelay(line, line.Subject())
 	findNamed(line, "state", map[string]func(){
 		"running": func() {
 			if r.SetPaused(false); !r.IsRunning() {
