@@ -30,6 +30,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/edge/join"
 	"github.com/rivermark/sketchmon/internal/lab/workload"
 	"github.com/rivermark/sketchmon/internal/setup/credential"
+	"github.com/rivermark/sketchmon/internal/stats/sketch"
 	"github.com/rivermark/sketchmon/internal/stats/summary"
 	"github.com/rivermark/sketchmon/internal/traffic"
 	"github.com/rivermark/sketchmon/proto/ingestpb"
@@ -296,7 +297,11 @@ func (h *edgeHost) describeSummary(parsed *summary.Summary, digest uint64) (sent
 	for index := range parsed.Tables {
 		if table := &parsed.Tables[index]; table.Dimension == traffic.DstPort {
 			var entries []summary.Entry
-			entries, err = table.AppendEntries(nil)
+			if parsed.Member == nil {
+				entries, err = table.AppendEntries(nil)
+			} else {
+				entries, err = parsed.FindCutTable(sketch.Schema{Kind: parsed.Sketch}, traffic.DstPort).ListEntries()
+			}
 			for _, entry := range entries {
 				if entry.Key.Value == uint64(traffic.EncodePort(probePort)) {
 					sent.ProbeEstimate = entry.Packets.Value

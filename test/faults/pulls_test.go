@@ -127,7 +127,8 @@ func (e exchange) keepsPushed() bool {
 // checkPullGap checks a reason that only a pull gives, for one epoch.
 func (c *checker) checkPullGap(sent exchange, h *summaryHistory, reason traffic.Reason) {
 	c.counts["pulled gaps "+string(reason)]++
-	isPossible := len(h.sent) > 0 && !sent.keepsPushed()
+	// A bundle has no pushed count of one member that a pull could keep.
+	isPossible := len(h.sent) > 0 && (!sent.keepsPushed() || h.isFed && sent.request.ShouldPull)
 	switch reason {
 	case pull.ReasonUnsupported:
 		isPossible = false
