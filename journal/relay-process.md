@@ -9,7 +9,7 @@ A quiet edge costs its leader about 90 µs an epoch in TCP, TLS and gRPC, and 18
 | Question | Chosen | Rejected, and why |
 | --- | --- | --- |
 | A relay's identity | A record of its own in the catalog, with a token, an address and a public key | A flag on an edge's record: every stolen edge credential could then distort its site, and a relay could not run apart from an edge. |
-| Authentication from end to end | An HMAC on each message, under a key from the token's hash and two nonces | TLS tunneled through the relay: the coordinator would keep every handshake and buffer that a relay should remove. Signatures: 50 µs for each record, more than the connection had cost. |
+| Authentication from end to end | An HMAC on each message, under a key from the token's hash and two nonces | TLS tunneled through the relay: the coordinator would keep every handshake and buffer that a relay should remove. Signatures: an estimated 50 µs for each record, about what the connection had cost. |
 | The end of a channel | Carries no status; the edge then dials the coordinator | Authenticated statuses: a coordinator has no key for an edge that it does not know, and a forged removal would make a host join again. |
 | Connections from an edge to its relay | One for each coordinator | One for all: it saves the relay two thirds of its connections, but makes the links share state. |
 | The unit of failover | Each link by itself | The whole edge: it needs a rule for "the relay has no leader", which every election would trigger in the whole fleet. |

@@ -63,6 +63,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} hosts cannot join, so their traffic is not counted. sketchmon status gives the cause."
+      - alert: SketchmonRelaysDisconnected
+        expr: sketchmon_ingest_disconnected_relays > 0 and sketchmon_coordinator_leader == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} site relays do not reach {{ $labels.instance }}, so their regions may have no spare. Run sketchmon fleet relay list."
       - alert: SketchmonJoinsPending
         expr: max(sketchmon_coordinator_pending_joins) > 0
         for: 5m

@@ -94,6 +94,18 @@ tests:
           - {labels: '{alertname="SketchmonJoinsPending"}', value: 1}
           - {labels: '{alertname="SketchmonHostsIgnored"}', value: 1}
 
+  - name: only a leader reports disconnected relays
+    interval: 1m
+    input_series:
+      - {series: 'sketchmon_ingest_disconnected_relays{instance="a"}', values: 1x10}
+      - {series: 'sketchmon_ingest_disconnected_relays{instance="b"}', values: 1x10}
+      - {series: 'sketchmon_coordinator_leader{instance="a"}', values: 1x10}
+      - {series: 'sketchmon_coordinator_leader{instance="b"}', values: 0x10}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertstate="firing", alertname="SketchmonRelaysDisconnected"})
+        eval_time: 8m
+        exp_samples: [{labels: '{instance="a"}', value: 1}]
+
   - name: every other symptom fires its alert
     interval: 1m
     input_series:
