@@ -37,7 +37,9 @@ func (c *Catalog) DescribeChange(change Change) string {
 	addList(&d, "start", change.Arrivals, func(start Arrival) string { return nameEdge(start.Edge) + " at " + formatStart(start.FirstEpoch) })
 	addList(&d, "move", change.Moves, func(move Move) string { return fmt.Sprintf("%s to shard %d", move.Region, move.To) })
 	addList(&d, "label", change.Labels, func(set LabelSet) string { return fmt.Sprintf("%s [%s]", set.LabelTarget, set.Labels) })
-	addList(&d, "add relay", change.AddedRelays, func(relay Relay) string { return fmt.Sprintf("%s in %s at %s", relay.Name, relay.Region, relay.Address) })
+	addList(&d, "add relay", change.AddedRelays, func(relay Relay) string {
+		return fmt.Sprintf("%s in %s at %s", relay.Name, relay.Region, relay.Address)
+	})
 	addList(&d, "remove relay", change.RemovedRelays, func(name string) string { return name })
 	addList(&d, "register shard", change.Shards, func(shard Shard) string { return fmt.Sprint(shard.Number) })
 	for _, token := range change.JoinTokens {
