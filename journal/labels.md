@@ -13,3 +13,25 @@ An operator of 300 sites could group traffic only by one region or one edge at a
 | Undated, in the catalog | A label applies by its current value to all epochs, and an answer needs the newest catalog | Yes |
 
 Labels of edges and interfaces are stored by the edge's name, not its ID: an answer names edges, and a name that is enrolled again is the same host. They are deleted with the name's last record.
+
+## An interface is a field
+
+A sample holds a 32-bit hash of its interface's name. An index into a list of the epoch would be narrower, but would change between epochs and restarts, so that neither the sample memory nor stored rows could be filtered without that list. Names need to differ only within one edge, since every query resolves them by edge.
+
+The sample memory's records are now generated from the field table. `ttl` and `interface` widened the short one from 16 to 24 bytes, so the default memory grew from 64 to 96 MiB to hold as many samples. The wider record exposed a bug: after thinning an old epoch, `Trim` also thinned newer ones that fitted.
+
+## Totals are a table
+
+Each summary's header has the totals of its interfaces. The coordinator turns the headers into one table whose keys are an edge and an interface, with reserved values for loss and for epochs without interfaces. History then sums, retains and amends it as it does any table.
+
+| Option | Consequence | Chosen |
+| --- | --- | --- |
+| A table for each label | A new label would not apply to the past | No |
+| A table for each region | Stores every entry twice | No |
+| One table for the fleet, grouped by the reader | An edge that changes its region within a range cannot be divided, and is `not_recorded` | Yes |
+
+## One selector for all sources
+
+`aggregate.Selector` maps an edge and an interface to a group, and states the finest unit that it tells apart. That level chooses the source, so a label that only regions have costs no pull. Each source returns a table for each group, and the ranking of several shards numbers the pairs of group and key, so its rounds are unchanged.
+
+Sample rows give every group the weight and the loss of the whole scope. That is a valid bound and spares decoding each edge's totals, but is wider than necessary for a group whose edges sample more densely than the others.
