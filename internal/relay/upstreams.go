@@ -34,6 +34,7 @@ const (
 
 // upstream is one coordinator's address. relay.mutex protects its mutable fields.
 type upstream struct {
+	addedAt time.Time
 	address string
 	cancel  context.CancelFunc
 	// stream is nil unless the coordinator has accepted one.
@@ -58,7 +59,8 @@ func (r *relay) updateUpstreams() {
 		addresses = r.Credential.Coordinators
 	}
 	r.upstreams = slices.DeleteFunc(r.upstreams, func(u *upstream) bool {
-		isRemoved := isConnected && !slices.Contains(addresses, u.address) && (u.stream == nil || u.stream.countChannels() == 0)
+		// Two shards can each name the other during a move or a restore. Without the minimum age, the relay would alternate between them at once.
+		isRemoved := isConnected && time.Since(u.addedAt) >= idlePingInterval && !slices.Contains(addresses, u.address) && (u.stream == nil || u.stream.countChannels() == 0)
 		if isRemoved {
 			u.cancel()
 		}
@@ -67,7 +69,7 @@ func (r *relay) updateUpstreams() {
 	for _, address := range addresses {
 		if !slices.ContainsFunc(r.upstreams, func(u *upstream) bool { return u.address == address }) {
 			ctx, cancel := context.WithCancel(r.ctx)
-			added := &upstream{address: address, cancel: cancel}
+			added := &upstream{address: address, addedAt: time.Now(), cancel: cancel}
 			r.upstreams = append(r.upstreams, added)
 			r.workers.Go(func() { r.runUpstream(ctx, added) })
 		}

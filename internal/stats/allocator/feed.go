@@ -17,7 +17,7 @@ type sitePlan struct {
 
 // SiteLimits is what a Plan allows a bundle in one epoch.
 type SiteLimits struct {
-	// Quantum is the largest that the region and the fleet allow the edge alone. SiteQuantum is
+	// Quantum is that of the edge's own summary. SiteQuantum is
 	// for a bundle whose members' SiteShare sum to 1. The quanta are in packets.
 	Quantum, SiteQuantum, SiteShare float64
 	// CutQuantum rounds the keys of the edge's cut tables.
@@ -28,7 +28,7 @@ type SiteLimits struct {
 
 // ComputeSiteLimits returns the limits for an epoch in which the edge received load packets. canFeed is false if the edge must send its summary.
 func (p *Plan) ComputeSiteLimits(load float64) (limits SiteLimits, canFeed bool) {
-	limits = SiteLimits{Quantum: p.computeScopeQuantum(load), target: p.edgeTarget}
+	limits = SiteLimits{Quantum: p.ComputeQuantum(load), target: p.edgeTarget}
 	if p.site.edgeCount > 0 {
 		limits.SiteQuantum, limits.SiteShare = p.site.quantum, 1/float64(p.site.edgeCount)
 	}

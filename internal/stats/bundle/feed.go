@@ -22,7 +22,7 @@ const (
 
 // Allowance is how coarsely the plan of one edge lets its site round one direction.
 type Allowance struct {
-	// Quantum is the largest that the targets of the region and the fleet allow the edge alone, in packets.
+	// Quantum is that of the edge's own summary, in packets.
 	Quantum float64
 	// SiteQuantum is for a bundle whose members' SiteShare sum to at least 1. Both are 0 until the planner knows of the site.
 	SiteQuantum, SiteShare float64

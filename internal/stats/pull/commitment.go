@@ -19,6 +19,8 @@ type Commitment struct {
 // NewCommitment describes a parsed summary whose encoding has digest.
 func NewCommitment(whole *summary.Summary, direction traffic.Direction, digest uint64) Commitment {
 	commitment := Commitment{Source: coverage.Describe(whole, direction), Digest: digest}
+	// A conflict must withdraw even a member of a bundle: if its digest is the clone's, the edge's reply for all epochs would mismatch.
+	commitment.IsBundled = false
 	if sealed := whole.SelectDirection(direction); sealed != nil {
 		commitment.Probability = sealed.Probability
 	}
