@@ -75,6 +75,11 @@ func (r *Relay) SetRouteBlocked(target *Node, isBlocked bool) {
 func (r *Relay) SetPaused(isPaused bool) {
 	r.SetCutOff(isPaused)
 	for _, h := range r.cluster.hosts {
-		r.cluster.network.setBlocked(route{h.formatEndpoint(), r.Config.Credential.Address}, isPaused)
+		h.SetRelayBlocked(r, isPaused)
 	}
+}
+
+// SetRelayBlocked blocks or heals the route from the host to r.
+func (h *Host) SetRelayBlocked(r *Relay, isBlocked bool) {
+	h.cluster.network.setBlocked(route{h.formatEndpoint(), r.Config.Credential.Address}, isBlocked)
 }

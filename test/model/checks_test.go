@@ -25,10 +25,15 @@ func (m *model) checkAnswer(s selection, keys []string, answer *query.Answer) er
 	s.isPulled = answer.IsPulled
 	coverage := &answer.Coverage
 	hasCause := len(coverage.Missing) > 0 || coverage.IsRosterUnconfirmed || len(coverage.UnmappedCustomers) > 0 || answer.Uncovered.HasExpired()
-	if answer.Partial != hasCause || len(coverage.Degraded) > 0 {
+	if hasCause = hasCause || len(coverage.Degraded) > 0; answer.Partial != hasCause {
 		return fmt.Errorf("partial is %t, and the answer names a cause: %t", answer.Partial, hasCause)
 	}
 	first, last := traffic.EpochAt(answer.Start), traffic.EpochAt(answer.End)-1
+	for _, gap := range coverage.Degraded {
+		if !m.isCausedByClone(gap, first, last) {
+			return fmt.Errorf("%s is degraded with the reason %s", gap.Edge, gap.Reason)
+		}
+	}
 	if coverage.IsRosterUnconfirmed && !m.mayBeUnconfirmed(s, first, last) {
 		return errors.New("the roster is unconfirmed without a cause")
 	}

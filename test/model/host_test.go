@@ -54,6 +54,10 @@ type host struct {
 	joinedAt, startedAt time.Time
 	// connectedAt is the time of the edge's start or of its network's return. It is zero while either is down.
 	connectedAt time.Time
+	// reroutedAt is the last time at which a relay of the host or its clone may have had its stream.
+	reroutedAt time.Time
+	// clonedEpochs are those in which a second edge has had the host's credential.
+	clonedEpochs []epochRange
 
 	// mutex protects the fields below, which the edge's goroutines use.
 	mutex sync.Mutex

@@ -115,7 +115,7 @@ func (m *model) describeEdgeEpoch(s selection, h *host, epoch traffic.Epoch, isS
 	e.isRequired = (h.isKnown || containsEpoch(h.blindEpochs, epoch)) && h.firstEpoch <= epoch && epoch <= h.lastEpoch
 	// A removal ends no edge before a summary that its shard has accepted.
 	e.isRequired = e.isRequired || h.isCovered[epoch]
-	isDelivered := m.isHealthy && epoch <= h.deliveredEpoch && !s.hasExpired(epoch) && !m.mayBeOutdated(s, epoch)
+	isDelivered := m.isHealthy && epoch <= h.deliveredEpoch && !s.hasExpired(epoch) && !m.mayBeOutdated(s, epoch) && !containsEpoch(h.clonedEpochs, epoch)
 	if s.edge != "" && h.mayBeRefused {
 		e.isRequired = false // A refused host is listed under another name.
 	}
@@ -130,6 +130,7 @@ func (m *model) describeEdgeEpoch(s selection, h *host, epoch traffic.Epoch, isS
 	prefixCount, isMeasured := h.measured[epoch]
 	e.isCountable = isMeasured && (s.dimension != traffic.Customer || isStale || prefixCount == m.findCustomerMap(epoch).prefixCount)
 	hasSamples := !h.connectedAt.IsZero() && m.now.Sub(h.connectedAt) >= recoveryTime && h.startedAt.Before(epoch.Start()) && h.lastEpoch == never
+	hasSamples = hasSamples && m.now.Sub(h.reroutedAt) >= recoveryTime
 	e.isDue = e.isCountable && e.isRequired && isDelivered && (!s.isPulled || hasSamples)
 	return e
 }

@@ -30,9 +30,9 @@ func (w *world) runSteps() {
 	}
 	random := newRandom(w.random.Uint64())
 	var weighted []string
-	for _, name := range slices.Sorted(maps.Keys(steps)) {
+	for _, name := range slices.Sorted(maps.Keys(w.steps)) {
 		// Each seed has its own mix, so that some seeds repeat a step often.
-		weighted = append(weighted, slices.Repeat([]string{name}, steps[name].weight*pick(random, 1, 1, 3))...)
+		weighted = append(weighted, slices.Repeat([]string{name}, w.steps[name].weight*pick(random, 1, 1, 3))...)
 	}
 	for len(w.plan) < *stepCount {
 		w.runStep(pick(random, weighted...), random.Uint64N(1000))
@@ -45,7 +45,7 @@ func (w *world) runStep(name string, seed uint64) {
 	w.random, w.readRandom = newRandom(w.seed<<10+seed), newRandom(^(w.seed<<10 + seed))
 	// The plan has the step even if that ends the test.
 	w.plan = append(w.plan, fmt.Sprint(name, ":", seed))
-	if !steps[name].run(w) {
+	if !w.steps[name].run(w) {
 		w.plan = w.plan[:len(w.plan)-1]
 		return
 	}

@@ -224,6 +224,7 @@ func (w *world) setEdgeNetwork(h *host, isCutOff bool) {
 		h.connectedAt = time.Now()
 	}
 	h.SetCutOff(isCutOff)
+	w.updateRelayRoutes()
 }
 
 // forgetConfiguration restarts an edge with only the addresses of its credential, which may be those of an earlier owner.

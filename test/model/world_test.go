@@ -57,6 +57,9 @@ type world struct {
 	*testcluster.Cluster
 	t    *testing.T
 	seed uint64
+	// steps has those that runSteps can take.
+	steps  map[string]step
+	relays []*siteRelay
 	// plan lists the steps that runSteps has taken.
 	plan []string
 	model
@@ -95,7 +98,7 @@ func newWorld(t *testing.T, seed uint64, shape layout) *world {
 	random := newRandom(seed)
 	// A run starts in the first ten minutes of an hour, or crosses the next one.
 	time.Sleep(time.Until(time.Date(2027, 1, 1, 0, pick(random, 0, 50)+random.IntN(10), random.IntN(60), 0, time.UTC)))
-	w := &world{t: t, seed: seed, random: random, readRandom: newRandom(^seed), answerCounts: map[string]int{}, failures: map[string]bool{}}
+	w := &world{t: t, seed: seed, steps: steps, random: random, readRandom: newRandom(^seed), answerCounts: map[string]int{}, failures: map[string]bool{}}
 	w.initialShards, w.moveTargets = map[string]int{}, map[string][]int{}
 	for index, region := range regions {
 		w.initialShards[region] = shape.regionShards[index]
