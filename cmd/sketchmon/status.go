@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"net/url"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -16,8 +17,13 @@ func newStatusCommand() *cobra.Command {
 		Short: "Show the coordinators, the newest epoch's coverage, and work against budget",
 		Args:  cobra.NoArgs,
 	}
+	listsAllRegions := command.Flags().Bool("all-regions", false, "with JSON output, list the plan of every region, and not of at most 256")
 	return setClientAction(command, true, func(ctx context.Context, s *session) error {
-		status, err := s.client.Status(ctx)
+		parameters := url.Values{}
+		if *listsAllRegions {
+			parameters.Set("all_regions", "true")
+		}
+		status, err := s.client.StatusParameters(ctx, parameters)
 		if err != nil {
 			return err
 		}

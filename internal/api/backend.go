@@ -104,4 +104,6 @@ type Admin interface {
 type StatusOptions struct {
 	// OmitShards omits Shards, Leader, Relays, UnenrolledHosts, UnknownEdgeIDs and UnknownShards.
 	OmitShards, OmitAllocation bool
+	// Without ListsAllRegions, Allocation is a result of its method Summarize.
+	ListsAllRegions bool
 }

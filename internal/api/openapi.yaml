@@ -293,6 +293,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/epoch"
         - $ref: "#/components/parameters/direction"
+        - {name: all_regions, in: query, description: "Check every region. By default, a fleet of more than 64 is checked in its coarsest ones.", schema: {type: boolean}}
       responses:
         "200":
           description: One check for the fleet budget, each kind of target and each watch.
@@ -302,6 +303,8 @@ paths:
     get:
       operationId: getStatus
       summary: Describe the cluster as this coordinator sees it, also without a quorum
+      parameters:
+        - {name: all_regions, in: query, description: "List every region in `allocation`. By default it has at most 256: those with an unmet target, and then the largest.", schema: {type: boolean}}
       responses:
         "200":
           description: The status.
@@ -1335,6 +1338,7 @@ components:
         expected_count: {type: integer}
         covered_count: {type: integer}
         degraded_count: {type: integer}
+        rounding_variance: {type: number, description: "In a region's row: about the variance, in packets squared, that rounding adds to a small key that is on all its covered edges."}
         roster_unconfirmed: {type: boolean}
     RegionView:
       description: "`recent_packets` follows the timeline, with null where the region is partial."
@@ -1603,6 +1607,7 @@ components:
       properties:
         version: {$ref: "#/components/schemas/PlanVersion"}
         edge_count: {type: integer}
+        omitted_region_count: {type: integer, description: The regions that `regions` leaves out. The other properties include them.}
         reporting_edge_count: {type: integer}
         data_age_seconds: {type: number}
         load: {$ref: "#/components/schemas/LoadForecast"}

@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"math"
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/stats/aggregate"
@@ -172,6 +173,8 @@ type RegionLoad struct {
 	ExpectedCount int `json:"expected_count"`
 	CoveredCount  int `json:"covered_count"`
 	DegradedCount int `json:"degraded_count"`
+	// RoundingVariance approximates, in packets squared, what rounding adds to a small key that is on every covered edge.
+	RoundingVariance float64 `json:"rounding_variance,omitempty"`
 	// IsRosterUnconfirmed is as in query.Coverage.
 	IsRosterUnconfirmed bool `json:"roster_unconfirmed,omitempty"`
 	// Partial is the result of IsPartial. The handler sets it; a Backend leaves it false.
@@ -188,6 +191,9 @@ func (r *RegionLoad) Add(edge EdgeLoad) {
 	}
 	r.CoveredCount++
 	r.AddLoad(edge.Load)
+	if edge.Probability > 0 {
+		r.RoundingVariance += math.Round(math.Pow(max(edge.Quantum-1/edge.Probability, 0), 2) / 8)
+	}
 }
 
 // IsPartial reports whether an edge is missing or degraded, or the roster may lack one.

@@ -139,6 +139,14 @@ func (r *roster) CountEdges() map[int]int {
 	return counts
 }
 
+// CountRegions returns the number of regions that have an edge that is not removed.
+func (r *roster) CountRegions() (regionCount int) {
+	for _, edgeCount := range r.regionEdgeCounts {
+		regionCount += min(edgeCount, 1)
+	}
+	return regionCount
+}
+
 // ListRegions returns the sorted regions of the shard with the given number that have an edge that is not removed.
 func (r *roster) ListRegions(number int) []string {
 	regions := []string{}

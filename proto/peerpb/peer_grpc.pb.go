@@ -174,7 +174,7 @@ type CoordinatorClient interface {
 	// ListDatabases returns the []geo.Build of the derived fields.
 	ListDatabases(ctx context.Context, in *emptypb.Empty, opts ...grpc.CallOption) (*JSON, error)
 	// ExplainFleet returns an allocator.FleetExplanation.
-	ExplainFleet(ctx context.Context, in *emptypb.Empty, opts ...grpc.CallOption) (*JSON, error)
+	ExplainFleet(ctx context.Context, in *ExplanationRequest, opts ...grpc.CallOption) (*JSON, error)
 	// ExplainEdge returns an allocator.EdgeExplanation.
 	ExplainEdge(ctx context.Context, in *EdgeDirection, opts ...grpc.CallOption) (*JSON, error)
 	// CompareContract takes a contract.Contract, and returns an api.ContractChange.
@@ -646,7 +646,7 @@ func (c *coordinatorClient) ListDatabases(ctx context.Context, in *emptypb.Empty
 	return out, nil
 }
 
-func (c *coordinatorClient) ExplainFleet(ctx context.Context, in *emptypb.Empty, opts ...grpc.CallOption) (*JSON, error) {
+func (c *coordinatorClient) ExplainFleet(ctx context.Context, in *ExplanationRequest, opts ...grpc.CallOption) (*JSON, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(JSON)
 	err := c.cc.Invoke(ctx, Coordinator_ExplainFleet_FullMethodName, in, out, cOpts...)
@@ -907,7 +907,7 @@ type CoordinatorServer interface {
 	// ListDatabases returns the []geo.Build of the derived fields.
 	ListDatabases(context.Context, *emptypb.Empty) (*JSON, error)
 	// ExplainFleet returns an allocator.FleetExplanation.
-	ExplainFleet(context.Context, *emptypb.Empty) (*JSON, error)
+	ExplainFleet(context.Context, *ExplanationRequest) (*JSON, error)
 	// ExplainEdge returns an allocator.EdgeExplanation.
 	ExplainEdge(context.Context, *EdgeDirection) (*JSON, error)
 	// CompareContract takes a contract.Contract, and returns an api.ContractChange.
@@ -1078,7 +1078,7 @@ func (UnimplementedCoordinatorServer) SubmitRows(context.Context, *ForwardedRows
 func (UnimplementedCoordinatorServer) ListDatabases(context.Context, *emptypb.Empty) (*JSON, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListDatabases not implemented")
 }
-func (UnimplementedCoordinatorServer) ExplainFleet(context.Context, *emptypb.Empty) (*JSON, error) {
+func (UnimplementedCoordinatorServer) ExplainFleet(context.Context, *ExplanationRequest) (*JSON, error) {
 	return nil, status.Error(codes.Unimplemented, "method ExplainFleet not implemented")
 }
 func (UnimplementedCoordinatorServer) ExplainEdge(context.Context, *EdgeDirection) (*JSON, error) {
@@ -1925,7 +1925,7 @@ func _Coordinator_ListDatabases_Handler(srv interface{}, ctx context.Context, de
 }
 
 func _Coordinator_ExplainFleet_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(emptypb.Empty)
+	in := new(ExplanationRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
@@ -1937,7 +1937,7 @@ func _Coordinator_ExplainFleet_Handler(srv interface{}, ctx context.Context, dec
 		FullMethod: Coordinator_ExplainFleet_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(CoordinatorServer).ExplainFleet(ctx, req.(*emptypb.Empty))
+		return srv.(CoordinatorServer).ExplainFleet(ctx, req.(*ExplanationRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }

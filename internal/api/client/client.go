@@ -43,11 +43,14 @@ func (c *Client) Series(ctx context.Context, parameters url.Values) (api.Series,
 
 // Status returns the view of the first coordinator that responds, with or without a quorum.
 // It prefers one that knows its shard's members, which a replacement does not until it has joined.
-func (c *Client) Status(ctx context.Context) (api.Status, error) {
+func (c *Client) Status(ctx context.Context) (api.Status, error) { return c.StatusParameters(ctx, nil) }
+
+// StatusParameters is Status with the API's parameters.
+func (c *Client) StatusParameters(ctx context.Context, parameters url.Values) (api.Status, error) {
 	hasMembers := func(status api.Status) bool {
 		return slices.ContainsFunc(status.Shards, func(shard api.ShardStatus) bool { return len(shard.Coordinators) > 0 })
 	}
-	status, err := get[api.Status](ctx, c, "/status", nil, api.ReadTimeout)
+	status, err := get[api.Status](ctx, c, "/status", parameters, api.ReadTimeout)
 	if err == nil && !hasMembers(status) && len(c.config.URLs) > 1 {
 		replies := c.readStatuses(ctx, c.config.URLs)
 		if index := slices.IndexFunc(replies, hasMembers); index >= 0 {

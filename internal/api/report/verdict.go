@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -79,14 +80,24 @@ type Check struct {
 	Note string `json:"note,omitempty"`
 }
 
+// VerdictOptions selects what CheckEpoch checks.
+type VerdictOptions struct {
+	Direction traffic.Direction
+	// IsNewest is set if the epoch is the default one.
+	IsNewest bool
+	// Without ChecksAllRegions, the checks of a fleet of many regions cover the coarsest ones.
+	ChecksAllRegions bool
+}
+
 // CheckEpoch returns the verdict on the epoch of fleet, which is the view of the whole fleet.
 // A budget that follows the load is not stored, so only the newest epoch is held to that of the current plan.
-func CheckEpoch(ctx context.Context, backend api.Backend, fleet api.FleetView, direction traffic.Direction, isNewest bool) (*Verdict, error) {
+func CheckEpoch(ctx context.Context, backend api.Backend, fleet api.FleetView, options VerdictOptions) (*Verdict, error) {
+	direction := options.Direction
 	agreed, err := backend.FindContract(ctx, fleet.Epoch)
 	if err != nil {
 		return nil, err
 	}
-	status, err := backend.Status(ctx, api.StatusOptions{OmitShards: true})
+	status, err := backend.Status(ctx, api.StatusOptions{OmitShards: true, ListsAllRegions: len(agreed.Overrides) > 0})
 	if err != nil {
 		return nil, err
 	}
@@ -107,24 +118,20 @@ func CheckEpoch(ctx context.Context, backend api.Backend, fleet api.FleetView, d
 		End:       fleet.Epoch.End(),
 		Direction: direction,
 		Partial:   total.IsPartial(),
-		Checks:    []Check{checkBudget(fleet, both, isNewest && status.Allocation != nil)},
+		Checks:    []Check{checkBudget(fleet, both, options.IsNewest && status.Allocation != nil)},
 	}
 	checker := targetChecker{
-		backend:        backend,
-		base:           query.Request{Epoch: &fleet.Epoch, Direction: direction, OmitMissing: true, IncludesRows: true},
-		dimensions:     slices.DeleteFunc(slices.Clone(status.Dimensions), traffic.Dimension.IsPair),
-		smallKeyFactor: max(agreed.KeyLists.ErrorFactor(), 1),
-		fleetPackets:   float64(total.Packets),
-		hasOverrides:   len(agreed.Overrides) > 0,
-		edgeTargets:    map[string]contract.Target{},
+		backend:          backend,
+		base:             query.Request{Epoch: &fleet.Epoch, Direction: direction, OmitMissing: true, IncludesRows: true},
+		dimensions:       slices.DeleteFunc(slices.Clone(status.Dimensions), traffic.Dimension.IsPair),
+		smallKeyFactor:   max(agreed.KeyLists.ErrorFactor(), 1),
+		fleetPackets:     float64(total.Packets),
+		hasOverrides:     len(agreed.Overrides) > 0,
+		checksAllRegions: options.ChecksAllRegions,
 	}
 	overrideLabels := listOverrideLabels(status, direction)
-	for _, region := range fleet.Regions {
-		if region.CoveredCount > 0 {
-			checker.regions = append(checker.regions, region.Region)
-			checker.edgeTargets[region.Region] = agreed.SelectTargets(overrideLabels[region.Region]).Edge
-		}
-	}
+	checker.findEdgeTarget = func(region string) contract.Target { return agreed.SelectTargets(overrideLabels[region]).Edge }
+	checker.regions = rankRegions(fleet.Regions, func(region string) contract.Target { return agreed.SelectTargets(overrideLabels[region]).Region })
 	for _, checker.base.Measure = range []traffic.Measure{traffic.Packets, traffic.Bytes} {
 		checks, err := checker.checkTargets(ctx, agreed)
 		if err != nil {
@@ -211,34 +218,30 @@ type targetChecker struct {
 	dimensions []traffic.Dimension
 	// fleetPackets gives the mean length at which a watch has its floor.
 	fleetPackets float64
-	// regions are those with a covered edge.
+	// regions is a result of rankRegions.
 	regions []string
 	// smallKeyFactor is how many times the floor's absolute error the contract allows a key below the floor.
 	smallKeyFactor float64
 	// With hasOverrides, each scope is held to the target that its answers state.
 	hasOverrides bool
-	// edgeTargets is by region. It only selects the edges to check.
-	edgeTargets map[string]contract.Target
+	// findEdgeTarget only selects the edges to check.
+	findEdgeTarget   func(region string) contract.Target
+	checksAllRegions bool
 }
 
 func (t targetChecker) checkFleet(ctx context.Context, check *Check) error {
 	return t.checkScopes(ctx, check, []aggregate.Scope{{}}, fleetCheckedCount)
 }
 
-func (t targetChecker) checkRegions(ctx context.Context, check *Check) error {
-	var scopes []aggregate.Scope
-	for _, region := range t.regions {
-		scopes = append(scopes, aggregate.Scope{Region: region})
-	}
-	check.ScopeCount = len(scopes)
-	return t.checkScopes(ctx, check, scopes, regionCheckedCount)
-}
-
 func (t targetChecker) checkEdges(ctx context.Context, check *Check) error {
-	loads := make([][]api.EdgeLoad, len(t.regions))
+	regions := t.regions
+	if !t.checksAllRegions {
+		regions = regions[:min(len(regions), regionBatchSize)]
+	}
+	loads := make([][]api.EdgeLoad, len(regions))
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(verdictConcurrency)
-	for index, region := range t.regions {
+	for index, region := range regions {
 		group.Go(func() (err error) {
 			loads[index], err = t.backend.EdgeLoads(groupContext, t.base.Direction, *t.base.Epoch, region)
 			return err
@@ -252,8 +255,8 @@ func (t targetChecker) checkEdges(ctx context.Context, check *Check) error {
 		coarseness float64
 	}
 	var edges []rankedEdge
-	for index, region := range t.regions {
-		target := t.edgeTargets[region]
+	for index, region := range regions {
+		target := t.findEdgeTarget(region)
 		relativeError := target.SelectError(t.base.Measure)
 		for _, edge := range loads[index] {
 			if relativeError > 0 && edge.Packets > 0 && (edge.Reason == "" || edge.Reason.IsDegradation()) {
@@ -265,24 +268,15 @@ func (t targetChecker) checkEdges(ctx context.Context, check *Check) error {
 	}
 	slices.SortStableFunc(edges, func(a, b rankedEdge) int { return cmp.Compare(b.coarseness, a.coarseness) })
 	check.ScopeCount = len(edges)
-	checkedCount := 0
-	for batch := range slices.Chunk(edges[:min(len(edges), maxCheckedEdgeCount)], edgeBatchSize) {
-		var scopes []aggregate.Scope
-		for _, edge := range batch {
-			scopes = append(scopes, aggregate.Scope{Edge: edge.name})
-		}
-		earlierCount := check.UnmetScopeCount
-		if err := t.checkScopes(ctx, check, scopes, edgeCheckedCount); err != nil {
-			return err
-		}
-		if checkedCount += len(batch); check.UnmetScopeCount == earlierCount {
-			break
-		}
+	var scopes []aggregate.Scope
+	for _, edge := range edges {
+		scopes = append(scopes, aggregate.Scope{Edge: edge.name})
 	}
-	if check.CheckedCount > 0 && checkedCount < len(edges) {
-		check.Note = fmt.Sprintf("The %d with the coarsest counts are checked.", checkedCount)
+	err := t.checkBatches(ctx, check, scopes, edgeBatchSize, maxCheckedEdgeCount, edgeCheckedCount)
+	if len(regions) < len(t.regions) {
+		check.Note = strings.TrimSpace(fmt.Sprintf("%s Only the edges of the %d coarsest regions are considered.", check.Note, len(regions)))
 	}
-	return nil
+	return err
 }
 
 // checkScopes adds up to limit keys of each of scopes, in each dimension, to check.

@@ -31,7 +31,7 @@ func TestVerdictIsAchievedAndNotPlanned(t *testing.T) {
 	fleet := api.FleetView{Epoch: apitest.LastEpoch, SampleRateBudget: 2e6, Timeline: []api.RegionLoad{region}, Regions: []api.RegionView{{RegionLoad: region}}}
 	for isFromPlan, expectedBudget := range map[bool]report.Outcome{false: report.OutcomeUnmet, true: report.OutcomeUnknown} {
 		fleet.IsBudgetFromPlan = isFromPlan
-		verdict, err := report.CheckEpoch(t.Context(), backend, fleet, traffic.Ingress, false)
+		verdict, err := report.CheckEpoch(t.Context(), backend, fleet, report.VerdictOptions{Direction: traffic.Ingress, IsNewest: false})
 		testkit.RequireNoError(t, err)
 		for index, expected := range []report.Outcome{expectedBudget, report.OutcomeUnmet, report.OutcomeMet, report.OutcomeMet, report.OutcomeUnmet} {
 			if actual := verdict.Checks[index]; actual.Outcome != expected {
@@ -58,7 +58,7 @@ func TestVerdictFindsOneCoarseEdgeAmongMany(t *testing.T) {
 	})
 	region := api.RegionLoad{Region: "fra", ExpectedCount: 40, CoveredCount: 40}
 	fleet := api.FleetView{Epoch: apitest.LastEpoch, Timeline: []api.RegionLoad{region}, Regions: []api.RegionView{{RegionLoad: region}}}
-	verdict, err := report.CheckEpoch(t.Context(), backend, fleet, traffic.Ingress, true)
+	verdict, err := report.CheckEpoch(t.Context(), backend, fleet, report.VerdictOptions{Direction: traffic.Ingress, IsNewest: true})
 	testkit.RequireNoError(t, err)
 	if actual := verdict.Checks[3]; actual.Outcome != report.OutcomeUnmet || actual.Scope != "fra-30" || actual.UnmetScopeCount != 1 ||
 		actual.ScopeCount != 40 || !strings.Contains(actual.Note, "The 32 ") {
@@ -83,7 +83,7 @@ func TestWatchThatCannotBeCheckedIsUnknown(t *testing.T) {
 		{Dimension: traffic.DstPort, Key: "7", RelativeError: 0.1},
 	}}
 	fleet := api.FleetView{Epoch: apitest.LastEpoch, Timeline: []api.RegionLoad{{}}}
-	verdict, err := report.CheckEpoch(t.Context(), backend, fleet, traffic.Ingress, true)
+	verdict, err := report.CheckEpoch(t.Context(), backend, fleet, report.VerdictOptions{Direction: traffic.Ingress, IsNewest: true})
 	testkit.RequireNoError(t, err)
 	for index, expected := range []string{"cannot be counted", "No traffic"} {
 		if actual := verdict.Checks[1+index]; actual.Outcome != report.OutcomeUnknown || !strings.Contains(actual.Note, expected) {
@@ -95,7 +95,7 @@ func TestWatchThatCannotBeCheckedIsUnknown(t *testing.T) {
 // page-15
 func TestDirectionWithoutEdgesHasTheSharedBudgetsVerdict(t *testing.T) {
 	fleet := api.FleetView{Epoch: apitest.LastEpoch, SampleRateBudget: 1e9, Timeline: []api.RegionLoad{{}}}
-	verdict, err := report.CheckEpoch(t.Context(), watchingBackend{Backend: apitest.NewBackend(t)}, fleet, traffic.Egress, true)
+	verdict, err := report.CheckEpoch(t.Context(), watchingBackend{Backend: apitest.NewBackend(t)}, fleet, report.VerdictOptions{Direction: traffic.Egress, IsNewest: true})
 	testkit.RequireNoError(t, err)
 	if actual := verdict.Checks[0]; actual.Outcome != report.OutcomeMet {
 		t.Errorf("the check is %+v, expected it to be met", actual)

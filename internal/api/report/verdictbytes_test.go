@@ -30,7 +30,7 @@ func TestVerdictChecksBytesAndHoldsEachRegionToItsOwnTarget(t *testing.T) {
 			Labels: traffic.Labels{"site": "small"}, Region: contract.TargetOverride{RelativeError: new(0.0), ByteError: new(0.4)},
 		}}
 	})
-	verdict, err := report.CheckEpoch(t.Context(), backend, fleet, traffic.Ingress, true)
+	verdict, err := report.CheckEpoch(t.Context(), backend, fleet, report.VerdictOptions{Direction: traffic.Ingress, IsNewest: true})
 	testkit.RequireNoError(t, err)
 	var actual []string
 	for _, check := range verdict.Checks[1:] {

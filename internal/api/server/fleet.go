@@ -16,6 +16,15 @@ import (
 const defaultLoadEpochCount = 60
 
 func (s *server) getFleet(ctx context.Context, _ *http.Request, parameters url.Values) (api.FleetView, error) {
+	view, err := s.buildFleetView(ctx, parameters)
+	if err == nil {
+		s.nameMissingEdges(ctx, &view)
+	}
+	return view, err
+}
+
+// buildFleetView names no missing edge, which would read the whole roster.
+func (s *server) buildFleetView(ctx context.Context, parameters url.Values) (api.FleetView, error) {
 	epochCount, err := parseInteger(parameters, "epochs", 1, api.MaxLoadEpochCount, defaultLoadEpochCount)
 	if err != nil {
 		return api.FleetView{}, err
@@ -79,7 +88,6 @@ func (s *server) getFleet(ctx context.Context, _ *http.Request, parameters url.V
 	if status.Partial && status.ExpectedCount == 0 { // No region has a row that could say so.
 		view.Timeline[len(view.Timeline)-1].IsRosterUnconfirmed = true
 	}
-	s.nameMissingEdges(ctx, &view)
 	view.SampleRateBudgets = make([]*float64, len(view.Timeline))
 	for index, total := range view.Timeline {
 		if offset := total.Epoch - first; !budgets[offset].FollowsLoad() {

@@ -96,7 +96,7 @@ func (clusterCollector) Describe(chan<- *prometheus.Desc) {}
 func (c clusterCollector) Collect(metrics chan<- prometheus.Metric) {
 	ctx, cancel := context.WithTimeout(context.Background(), scrapeTimeout)
 	defer cancel()
-	status, err := c.Backend.Status(ctx, api.StatusOptions{OmitShards: true})
+	status, err := c.Backend.Status(ctx, api.StatusOptions{OmitShards: true, OmitAllocation: true})
 	if err != nil || !status.Ready {
 		gaugeWriter(metrics).write(answerAvailable, 0)
 		return
@@ -107,7 +107,9 @@ func (c clusterCollector) Collect(metrics chan<- prometheus.Metric) {
 		gaugeWriter(metrics).write(answerAvailable, convertBool(err == nil))
 		return
 	}
-	writePlan(metrics, status)
+	if planned, err := c.Backend.Status(ctx, api.StatusOptions{OmitShards: true}); err == nil {
+		writePlan(metrics, planned)
+	}
 	// The absence of the alerts' metrics reports an outage of the first shard, so no other shard may delay them.
 	var group sync.WaitGroup
 	group.Go(func() { c.writeAlerts(ctx, metrics) })

@@ -142,8 +142,12 @@ func selectStep(text string, age time.Duration) (time.Duration, error) {
 	}
 }
 
-func (s *server) getStatus(ctx context.Context, _ *http.Request, _ url.Values) (api.Status, error) {
-	status, err := s.Backend.Status(ctx, api.StatusOptions{})
+func (s *server) getStatus(ctx context.Context, _ *http.Request, parameters url.Values) (api.Status, error) {
+	listsAllRegions, err := parseFlag(parameters, "all_regions")
+	if err != nil {
+		return api.Status{}, err
+	}
+	status, err := s.Backend.Status(ctx, api.StatusOptions{ListsAllRegions: listsAllRegions})
 	if err != nil {
 		return status, err
 	}

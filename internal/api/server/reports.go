@@ -172,16 +172,20 @@ func (s *server) getChoices(ctx context.Context, _ *http.Request, parameters url
 	return choices, err
 }
 
-func (s *server) getVerdict(ctx context.Context, r *http.Request, parameters url.Values) (*report.Verdict, error) {
+func (s *server) getVerdict(ctx context.Context, _ *http.Request, parameters url.Values) (*report.Verdict, error) {
 	direction, err := traffic.ParseDirection(parameters.Get("direction"))
 	if err != nil {
 		return nil, newBadRequest("%v", err)
 	}
-	newest := s.Backend.ChooseDefaultEpoch()
-	parameters.Set("epochs", "1")
-	fleet, err := s.getFleet(ctx, r, parameters)
+	checksAllRegions, err := parseFlag(parameters, "all_regions")
 	if err != nil {
 		return nil, err
 	}
-	return report.CheckEpoch(ctx, s.Backend, fleet, direction, fleet.Epoch >= newest)
+	newest := s.Backend.ChooseDefaultEpoch()
+	parameters.Set("epochs", "1")
+	fleet, err := s.buildFleetView(ctx, parameters)
+	if err != nil {
+		return nil, err
+	}
+	return report.CheckEpoch(ctx, s.Backend, fleet, report.VerdictOptions{Direction: direction, IsNewest: fleet.Epoch >= newest, ChecksAllRegions: checksAllRegions})
 }

@@ -8,8 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"google.golang.org/protobuf/types/known/emptypb"
-
 	"github.com/rivermark/sketchmon/internal/api"
 	"github.com/rivermark/sketchmon/internal/catalog"
 	"github.com/rivermark/sketchmon/internal/contract"
@@ -24,17 +22,19 @@ import (
 // proposalTimeout is how long a dry run waits for the other shards.
 const proposalTimeout = 2 * time.Second
 
-// ExplainFleet implements peerpb.CoordinatorServer. Its shortfalls include the misses of the last epoch.
-func (p *Service) ExplainFleet(context.Context, *emptypb.Empty) (*peerpb.JSON, error) {
-	var explanation allocator.FleetExplanation
+// ExplainFleet implements peerpb.CoordinatorServer.
+func (p *Service) ExplainFleet(_ context.Context, request *peerpb.ExplanationRequest) (*peerpb.JSON, error) {
+	explanation, exists := p.readSnapshot(request.ListsAllRegions)
+	if exists {
+		return peer.EncodeJSON(explanation, nil)
+	}
 	err := p.usePlanner(func(planner *allocator.Duplex, now time.Time) error {
-		explanation = planner.Explain(now)
-		// Until its summaries have reached the planner, the epoch before the last one is the newest.
-		for epoch := traffic.EpochAt(now) - 2; epoch < traffic.EpochAt(now); epoch++ {
-			planner.AddMisses(&explanation, epoch, p.catalog.Contract(epoch), p.findBudget(epoch))
-		}
+		explanation = p.explainPlan(planner, now)
 		return nil
 	})
+	if !request.ListsAllRegions {
+		explanation = explanation.Summarize()
+	}
 	return peer.EncodeJSON(explanation, err)
 }
 

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -35,6 +36,7 @@ type Service struct {
 	customers   *catalogsync.CustomerCache
 	planSeconds prometheus.Observer
 	listBytes   prometheus.Counter
+	snapshot    atomic.Pointer[snapshot]
 
 	// inboxMutex protects what ingest touches, so that it never waits for the solver.
 	inboxMutex sync.Mutex
@@ -245,6 +247,7 @@ func (p *Service) Run(ctx context.Context, sendPlan func(traffic.EdgeID, traffic
 	p.member.RepeatAsLeader(ctx, "plan", allocator.PlanInterval, allocator.PlanInterval, func(context.Context) error {
 		err := p.usePlanner(func(planner *allocator.Duplex, now time.Time) error {
 			p.sendPlans(planner, now, sendPlan)
+			p.refreshSnapshot(planner, now)
 			return nil
 		})
 		if !errors.Is(err, errortype.ErrNotLeader) {

@@ -24,6 +24,9 @@ import (
 // allocationTimeout is how long Status waits for the first shard's leader.
 const allocationTimeout = 500 * time.Millisecond
 
+// wholeAllocationTimeout replaces allocationTimeout for the plans of all regions, which take 3 MB for 4,000.
+const wholeAllocationTimeout = 3 * time.Second
+
 // ReportStatus implements peerpb.CoordinatorServer.
 func (r *Router) ReportStatus(context.Context, *emptypb.Empty) (*peerpb.Report, error) {
 	return r.newReport(), nil
@@ -70,7 +73,7 @@ func (r *Router) Status(ctx context.Context, options api.StatusOptions) (api.Sta
 	var allocation *allocator.FleetExplanation
 	var calls sync.WaitGroup
 	if !options.OmitAllocation {
-		calls.Go(func() { allocation = r.fetchAllocation(ctx) })
+		calls.Go(func() { allocation = r.fetchAllocation(ctx, options.ListsAllRegions) })
 	}
 	if !options.OmitShards {
 		r.member.RefreshReports(ctx)
@@ -126,12 +129,19 @@ func (r *Router) Status(ctx context.Context, options api.StatusOptions) (api.Sta
 }
 
 // fetchAllocation returns nil unless the first shard's leader replies within allocationTimeout.
-func (r *Router) fetchAllocation(ctx context.Context) *allocator.FleetExplanation {
-	ctx, cancel := context.WithTimeout(ctx, allocationTimeout)
+func (r *Router) fetchAllocation(ctx context.Context, listsAllRegions bool) *allocator.FleetExplanation {
+	timeout := allocationTimeout
+	if listsAllRegions {
+		timeout = wholeAllocationTimeout
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	allocation, err := peer.DecodeJSON[allocator.FleetExplanation](r.member.CallLeader(catalog.FirstShard).ExplainFleet(ctx, &emptypb.Empty{}))
+	allocation, err := peer.DecodeJSON[allocator.FleetExplanation](r.member.CallLeader(catalog.FirstShard).ExplainFleet(ctx, &peerpb.ExplanationRequest{ListsAllRegions: listsAllRegions}))
 	if err != nil {
 		return nil
+	}
+	if !listsAllRegions { // A leader of release 94e35a2e has not done so.
+		allocation = allocation.Summarize()
 	}
 	return &allocation
 }

@@ -84,7 +84,11 @@ func (s *Simulation) Series(ctx context.Context, request api.SeriesRequest) (api
 }
 
 // Status implements api.Backend.
-func (s *Simulation) Status(context.Context, api.StatusOptions) (api.Status, error) {
+func (s *Simulation) Status(_ context.Context, options api.StatusOptions) (api.Status, error) {
+	allocation := s.allocation
+	if !options.ListsAllRegions {
+		allocation = allocation.Summarize()
+	}
 	return api.Status{
 		Name:       coordinatorName,
 		Leader:     coordinatorName,
@@ -100,7 +104,7 @@ func (s *Simulation) Status(context.Context, api.StatusOptions) (api.Status, err
 			ConnectedEdgeCount: len(s.config.Workload.Edges),
 			Coordinators:       []api.CoordinatorStatus{},
 		}},
-		Allocation:    &s.allocation,
+		Allocation:    &allocation,
 		DerivedFields: slices.Sorted(maps.Keys(s.config.Databases)),
 	}, nil
 }

@@ -183,6 +183,8 @@ type FleetExplanation struct {
 	Regions         []RegionExplanation `json:"regions"`
 	Shortfalls      []Shortfall         `json:"shortfalls"`
 	Watches         []WatchExplanation  `json:"watches"`
+	// OmittedRegionCount is the number of regions that Summarize has left out of Regions.
+	OmittedRegionCount int `json:"omitted_region_count,omitempty"`
 	// TargetCosts divides Cost among the targets, from the widest.
 	TargetCosts []TargetCost `json:"target_costs,omitempty"`
 	// BytePrice is the sampled packets that the plan spends to save one summary byte.

@@ -1,0 +1,65 @@
+package planning
+
+import (
+	"time"
+
+	"github.com/rivermark/sketchmon/internal/catalog"
+	"github.com/rivermark/sketchmon/internal/stats/allocator"
+	"github.com/rivermark/sketchmon/internal/traffic"
+)
+
+const (
+	// snapshotOffset is the time within an epoch at which the plan has the last epoch's summaries.
+	snapshotOffset = 5 * time.Second
+	// maxSnapshotAge allows for a late planner.
+	maxSnapshotAge = 2 * traffic.EpochDuration
+)
+
+// snapshot is the explanation of a plan with more regions than a summary of it lists. Explaining 4,000 regions, and waiting
+// for their solver, takes most of a second, so the first shard's leader does that once an epoch. See journal/many-regions.md.
+type snapshot struct {
+	whole, summary allocator.FleetExplanation
+	term           uint64
+	createdAt      time.Time
+}
+
+// explainPlan requires p.plannerMutex. The shortfalls include the misses of the last epoch.
+func (p *Service) explainPlan(planner *allocator.Duplex, now time.Time) allocator.FleetExplanation {
+	explanation := planner.Explain(now)
+	// Until its summaries have reached the planner, the epoch before the last one is the newest.
+	for epoch := traffic.EpochAt(now) - 2; epoch < traffic.EpochAt(now); epoch++ {
+		planner.AddMisses(&explanation, epoch, p.catalog.Contract(epoch), p.findBudget(epoch))
+	}
+	return explanation
+}
+
+// refreshSnapshot requires p.plannerMutex. It replaces the snapshot once an epoch, and keeps none for a fleet of few regions.
+func (p *Service) refreshSnapshot(planner *allocator.Duplex, now time.Time) {
+	if p.member.Shard != catalog.FirstShard || p.catalog.CountRegions() <= allocator.MaxSummarizedRegionCount {
+		p.snapshot.Store(nil)
+		return
+	}
+	if old := p.snapshot.Load(); old == nil || old.term != p.term || traffic.EpochAt(old.createdAt.Add(-snapshotOffset)) != traffic.EpochAt(now.Add(-snapshotOffset)) {
+		whole := p.explainPlan(planner, now)
+		p.snapshot.Store(&snapshot{whole, whole.Summarize(), p.term, now})
+	}
+}
+
+// readSnapshot returns false unless this leader has a recent snapshot.
+func (p *Service) readSnapshot(listsAllRegions bool) (explanation allocator.FleetExplanation, exists bool) {
+	leadership, _ := p.member.Node.Leadership()
+	stored := p.snapshot.Load()
+	if stored == nil || !leadership.IsLeader || leadership.Term != stored.term {
+		return explanation, false
+	}
+	if explanation = stored.summary; listsAllRegions {
+		explanation = stored.whole
+	}
+	age := p.member.ReadClock().Sub(stored.createdAt)
+	explanation.DataAgeSeconds += age.Seconds()
+	if explanation.Egress != nil {
+		explanation.Egress = new(*explanation.Egress)
+		explanation.Egress.DataAgeSeconds += age.Seconds()
+	}
+	return explanation, age >= 0 && age < maxSnapshotAge
+}
