@@ -1,0 +1,19 @@
+# Status and the verdict with 4,000 regions
+
+## Problem
+
+On `global`, with 4,000 regions on three machines and half of the edges reporting, at 58508bd9:
+
+| Call | Time | Cause |
+| --- | --- | --- |
+| `status` | 0.8 to 1.3 s, without the plan | Explaining the plan waited for the solver's mutex, and gave 3 MB of JSON. It never met its timeout of 0.5 s. |
+| `/metrics` | 2.1 s under overload | Each of the 21 coordinators asked for that plan, and 18 discarded it. |
+| `verdict` | Timeout after 30 s | Three queries and one list of edges for each region: 16,000 calls. The page asks for it in every epoch. |
+
+Two more costs grew with the fleet, and showed only in an overloaded cluster. Each poll between coordinators scanned all sessions for the active ones (8.6% of the CPU), and each accepted connection summed the edges of all regions (4.0%). Polls multiply when members are slow, and connections when edges time out, so both fed the overload.
+
+## Decisions
+
+- **The plan.** With more than 256 regions, the first shard's leader explains it once an epoch, and `status` reads that copy without the mutex. A cache filled on demand would leave an operator's one call slow. The reply lists 256 regions, those with an unmet target first. Smaller fleets still get the newest plan.
+- **The verdict** ranks the regions by the variance that their rates and quanta leave at the floor, and checks 64 at a time until a batch has no miss, as it already did for edges. The largest quantum of a region would rank every large region first, since its hot edges round coarsely, so the region's row carries the sum of its edges' rounding variances. An exact verdict on all regions needs every regional table, which is history's whole work for an epoch. `all_regions=true` still does that.
+- **The two scans** are cached, for 2 s and for each catalog.
