@@ -207,6 +207,11 @@ func (s *session) limitMessageRate() error {
 // handleMessage rate-limits every message that was not requested by a credit or a pull.
 func (s *Server) handleMessage(session *session, message *ingestpb.EdgeMessage) error {
 	session.recordMessage()
+	// As on a connection, only the number of concurrent calls is limited. A backlog of sample rows exceeds the rate.
+	if call := message.GetCall(); call != nil && session.channel != nil {
+		session.channel.startCall(call)
+		return nil
+	}
 	hasCredit := message.GetIsBackfill() && len(message.GetSummary()) > 0 && s.Backfill.ConsumeCredit(&session.credit, len(message.GetSummary()))
 	// A requested reply does not count, so that pulls never make a summary wait.
 	isRequested := message.GetPullReply() != nil && session.pulls.deliver(message.GetPullReply())
@@ -235,9 +240,6 @@ func (s *Server) handleMessage(session *session, message *ingestpb.EdgeMessage) 
 	}
 	if reports := message.GetStandingReports(); len(reports) > 0 {
 		s.Relay.appendReports(session, reports)
-	}
-	if call := message.GetCall(); call != nil && session.channel != nil {
-		session.channel.startCall(call)
 	}
 	if message.BacklogCount != nil {
 		s.Backfill.RequestCredits(&session.credit, int(message.GetBacklogCount()))
