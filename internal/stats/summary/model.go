@@ -49,7 +49,7 @@ func (m *model) splitLevel(level uint64) (*quantizer, uint64) {
 
 // countSizeFieldBits returns the width of the size field of an entry.
 func (m *model) countSizeFieldBits(level uint64) (width uint) {
-	if m.hasSlopeCodes && level >= m.promotedLevelCount {
+	if m.hasSlopeCodes && m.needsSlopeCode(level) {
 		width = slopeBits
 	}
 	switch {
@@ -74,7 +74,7 @@ func (m *model) computeCounts(level, code uint64, width uint) Counts {
 		return m.computeUnroundedCounts(count, count*m.minSize+float64(code))
 	}
 	packets, slope := count*m.weight, m.sampleWeight-1
-	if m.hasSlopeCodes && level >= q.promotedLevelCount {
+	if m.hasSlopeCodes && q.needsSlopeCode(level) {
 		slope, code, width = m.splitSlopeCode(code, width)
 	}
 	sizeStep := (m.maxSize - m.minSize) * sizeSpacings[width]

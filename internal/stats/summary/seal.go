@@ -317,7 +317,7 @@ func (e *encoder) encodeCounts(table *Table, block []IndexedKey, entries []sketc
 			width, fraction := q.countSizeBits(level, table.Header.HasFineLengths), float64(int64(excessBytes[i]))/(count*sizeRange)
 			sizes[i] = field{drawSizeCode(fraction, width, float64(uint32(random>>32))/(1<<32)), width}
 		}
-		if hasSlopeCodes && level >= q.promotedLevelCount {
+		if hasSlopeCodes && q.needsSlopeCode(level) {
 			sizes[i] = field{sizes[i].value | uint64(table.slopeCodes[key.Index])<<sizes[i].width, sizes[i].width + slopeBits}
 		}
 	}

@@ -11,11 +11,13 @@ import (
 )
 
 // A site's tables are a summary with the members' largest sample weight. Its exporter rate is the integer part of
-// that weight, so that a count stands for less than two packets. The weight overstates the variance of a key on edges that sample more, so each entry that is not
-// promoted has a slope code k above its size code: its sampling variance is at most ((k + 1) / 8)^2 of the stated one.
+// that weight, so that a count stands for less than two packets. The weight overstates the variance of a key on edges that sample more, so each
+// large entry has a slope code k above its size code: its sampling variance is at most ((k + 1) / 8)^2 of the stated one.
 const (
 	slopeBits      = 3
 	slopeCodeCount = 1 << slopeBits
+	// minSlopeStepCount steps above the base are 4.5 quanta. Below that, the quantum dominates an interval.
+	minSlopeStepCount = 24
 )
 
 // SiteOptions are the parameters of SealSite.
@@ -114,8 +116,12 @@ func convertSums(sums []Entry, site *sketch.Measurement, seed uint64) (entries [
 	return entries, slopeCodes
 }
 
-// hasSlopeCodes reports whether the table's entries that are not promoted have a slope code.
+// hasSlopeCodes reports whether the table's large entries have a slope code.
 func (t *Table) hasSlopeCodes() bool { return t.isSite && t.Header.SampleWeight() > 1 }
+
+func (q *quantizer) needsSlopeCode(level uint64) bool {
+	return level >= q.promotedLevelCount+minSlopeStepCount
+}
 
 // splitSlopeCode returns the sampling variance for each packet of an entry, and its size field without the slope code.
 func (m *model) splitSlopeCode(code uint64, width uint) (slope float64, sizeCode uint64, sizeWidth uint) {
