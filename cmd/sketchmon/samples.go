@@ -27,7 +27,8 @@ func newExportSamplesCommand() *cobra.Command {
 	parameters := url.Values{}
 	addDirectionFlag(command, parameters)
 	addRangeFlags(command, parameters)
-	addParameterFlag(command, parameters, "region", "", "export only the region with this `name`")
+	addParameterFlag(command, parameters, "region", "", "export only the regions with these `names`, joined by commas")
+	addParameterFlag(command, parameters, "label", "", "export only the regions, edges and interfaces with this label, as `NAME=VALUE`; repeatable")
 	addParameterFlag(command, parameters, "edge", "", "export only the edge with this `name`")
 	for _, stored := range samplerow.StoredFields {
 		addParameterFlag(command, parameters, stored.Field.Name, "", "export only the rows whose "+stored.Field.Name+" is `key`")

@@ -232,6 +232,7 @@ paths:
         - $ref: "#/components/parameters/direction"
         - $ref: "#/components/parameters/region"
         - $ref: "#/components/parameters/edge"
+        - $ref: "#/components/parameters/label"
         - $ref: "#/components/parameters/start"
         - $ref: "#/components/parameters/end"
         - $ref: "#/components/parameters/src_prefix"

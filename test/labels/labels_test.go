@@ -2,6 +2,7 @@
 package labels
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"maps"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"github.com/maxmind/mmdbwriter/mmdbtype"
+	"github.com/parquet-go/parquet-go"
 
 	"github.com/rivermark/sketchmon/internal/api"
 	"github.com/rivermark/sketchmon/internal/api/client"
@@ -202,6 +204,7 @@ func TestAnswersHoldKnownTraffic(t *testing.T) {
 		}
 		f.checkSeries()
 		f.checkPercentile()
+		f.checkExport()
 	})
 }
 
@@ -238,6 +241,26 @@ func (f *fleet) checkPercentile() {
 		}
 		if result := answer.Results[0]; answer.Partial || answer.StepCount < 3 || result.Lower != expected || result.Upper != expected {
 			f.t.Errorf("%s: the percentile is %+v, expected exactly %g", text, answer, expected)
+		}
+	}
+}
+
+func (f *fleet) checkExport() {
+	type row struct {
+		Edge      string `parquet:"edge"`
+		Interface string `parquet:"interface"`
+	}
+	for text, expected := range map[string]string{
+		"label=provider=lumen": "ams-1+eth0 fra-1+eth0 fra-2+eth1", "region=ams,sin&interface=eth1,eth7": "ams-1+eth1 sin-1+eth1",
+	} {
+		var file bytes.Buffer
+		testkit.RequireNoError(f.t, f.Admin().ExportSamples(f.t.Context(), must(url.ParseQuery(text+"&start=20m&end=17m")), &file))
+		links := map[string]bool{}
+		for _, row := range must(parquet.Read[row](bytes.NewReader(file.Bytes()), int64(file.Len()))) {
+			links[row.Edge+"+"+row.Interface] = true
+		}
+		if actual := strings.Join(slices.Sorted(maps.Keys(links)), " "); actual != expected {
+			f.t.Errorf("%s: the export has rows of %q, expected %q", text, actual, expected)
 		}
 	}
 }

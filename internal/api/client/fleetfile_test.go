@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"maps"
 	"os"
 	"path/filepath"
 	"strings"
@@ -35,6 +36,18 @@ func TestFleetFileRefusesUnknownColumnsAndReplacedNames(t *testing.T) {
 	for _, row := range []string{"1.23457E+11,fra", "fra-1,Err:502"} {
 		if _, err := client.ReadFleetFile(testkit.WriteFile(t, "fleet.csv", "edge,region\n"+row)); err == nil || !strings.Contains(err.Error(), "spreadsheet") {
 			t.Errorf("the row %s gives the error %v, expected it to name the spreadsheet", row, err)
+		}
+	}
+}
+
+func TestFurtherColumnsOfFleetFileAreLabels(t *testing.T) {
+	edges, err := client.ReadFleetFile(testkit.WriteFile(t, "fleet.csv", "edge,Role,region,label.rack\nfra-1,cache,fra,007\nfra-2,,fra,\n"))
+	if err != nil || len(edges) != 2 || !maps.Equal(edges[0].Labels, traffic.Labels{"role": "cache", "rack": "007"}) || len(edges[1].Labels) != 0 {
+		t.Errorf("the edges are %+v with the error %v, expected labels only on the first", edges, err)
+	}
+	for _, content := range []string{"edge,region,role\nfra-1,fra,a+b\n", "edge,region,role,label.role\nfra-1,fra,a,b\n"} {
+		if _, err := client.ReadFleetFile(testkit.WriteFile(t, "fleet.csv", content)); err == nil || !strings.Contains(err.Error(), "line 2") {
+			t.Errorf("%q gives %v, expected an error in line 2", content, err)
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/rivermark/sketchmon/internal/api"
@@ -19,9 +20,13 @@ import (
 
 // ExportSamples implements api.SampleExporter. It reads one shard after another, and fails if one does not reply.
 func (r *Router) ExportSamples(ctx context.Context, request query.Request, write func(*api.SampleBatch) error) (*api.SampleCoverage, error) {
+	if err := r.confirmSubset(ctx, &request); err != nil {
+		return nil, err
+	}
 	// A count of the total validates the request, and has what the catalog and the timeline state about its coverage.
 	total := request
 	total.Dimension, total.Keys, total.Filters = traffic.Customer, []string{traffic.NoneName}, nil
+	total.Regions, total.Labels = nil, nil // The total of a subset would be read from history.
 	total.ShouldReadRows, total.IsTotalOnly, total.OmitMissing = true, true, true
 	totalContext, cancel := context.WithTimeout(ctx, api.HistoryTimeout)
 	defer cancel()
@@ -34,7 +39,9 @@ func (r *Router) ExportSamples(ctx context.Context, request query.Request, write
 	if err != nil {
 		return nil, err
 	}
-	filter, err := traffic.ParseFilter(request.Filters, customers)
+	fieldFilters := maps.Clone(request.Filters)
+	delete(fieldFilters, traffic.Interface) // The subset has it.
+	filter, err := traffic.ParseFilter(fieldFilters, customers)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", query.ErrInvalidKey, err)
 	}
@@ -42,11 +49,16 @@ func (r *Router) ExportSamples(ctx context.Context, request query.Request, write
 	shardRequest := query.ShardRequest{
 		Epoch: exported.Last, Scope: aggregate.Scope{Region: request.Region, Edge: request.Edge}, Direction: request.Direction, Rows: &query.RowQuery{Filter: filter},
 	}
+	if request.HasSubset() {
+		shardRequest.Subset = new(request.Subset())
+	}
 	var gaps []*rowpb.Gap
+	hasEdges := false
 	for _, number := range state.Catalog.ShardNumbers() {
-		if len(r.epochs.LoadRangeRoster(state.Catalog, number, exported).ListEdges(shardRequest.Scope)) == 0 {
+		if len(r.epochs.LoadRangeRoster(state.Catalog, number, exported).ListEdges(r.bindSelector(state, &shardRequest).Scope)) == 0 {
 			continue
 		}
+		hasEdges = true
 		for first := exported.First; first <= exported.Last; {
 			shardRequest.EpochCount = int(exported.Last-first) + 1
 			page, err := r.readExportPage(ctx, state, number, &shardRequest)
@@ -59,9 +71,13 @@ func (r *Router) ExportSamples(ctx context.Context, request query.Request, write
 			gaps, first = append(gaps, page.GetGaps()...), max(traffic.Epoch(page.GetLastEpoch()), first)+1
 		}
 	}
+	if !hasEdges && request.HasSubset() {
+		return nil, query.NewBadRequest("no edge has the requested regions and labels")
+	}
+	isUnconfirmed := answer.Coverage.IsRosterUnconfirmed || request.AreLabelsUnconfirmed
 	return &api.SampleCoverage{
-		Start: answer.Start, End: answer.End, Uncovered: answer.Uncovered, IsRosterUnconfirmed: answer.Coverage.IsRosterUnconfirmed,
-		Partial: len(gaps) > 0 || answer.Coverage.IsRosterUnconfirmed || answer.Uncovered.HasExpired(), Gaps: r.joinGaps(gaps),
+		Start: answer.Start, End: answer.End, Uncovered: answer.Uncovered, IsRosterUnconfirmed: isUnconfirmed,
+		Partial: len(gaps) > 0 || isUnconfirmed || answer.Uncovered.HasExpired(), Gaps: r.joinGaps(gaps),
 	}, nil
 }
 
@@ -135,7 +151,7 @@ func (r *Router) ExportRows(ctx context.Context, message *peerpb.QueryRequest) (
 	loadRoster := func(first, last traffic.Epoch) *aggregate.Roster {
 		return r.epochs.LoadRangeRoster(state.Catalog, r.member.Shard, history.Range{First: first, Last: last})
 	}
-	page, err := r.rows.ExportPage(ctx, state, loadRoster, query.DecodeShardRequest(message.GetQuery()))
+	page, err := r.rows.ExportPage(ctx, state, loadRoster, r.findInterfaceName, r.bindSelector(state, query.DecodeShardRequest(message.GetQuery())))
 	r.member.Node.ReportReadError(err)
 	return &peerpb.ExportReply{Sender: r.describeSender(state), Page: page}, err
 }

@@ -16,7 +16,9 @@ import (
 const maxPageRowCount, maxPageEpochCount = 1 << 18, 360 * samplerow.MinuteEpochCount
 
 // ExportPage returns the rows of the finest retained tier in the first epochs of request. loadRoster returns the shard's roster in a range.
-func (r *Reader) ExportPage(ctx context.Context, state *store.State, loadRoster func(first, last traffic.Epoch) *aggregate.Roster, request *query.ShardRequest) (*rowpb.ExportPage, error) {
+func (r *Reader) ExportPage(ctx context.Context, state *store.State, loadRoster func(first, last traffic.Epoch) *aggregate.Roster,
+	findInterfaceName func(edge traffic.EdgeID, value uint32) (name string, isKnown bool), request *query.ShardRequest,
+) (*rowpb.ExportPage, error) {
 	if request.Rows == nil || request.EpochCount < 1 {
 		return nil, query.NewBadRequest("the export has no row query, or %d epochs", request.EpochCount)
 	}
@@ -46,15 +48,26 @@ func (r *Reader) ExportPage(ctx context.Context, state *store.State, loadRoster 
 		for column := range columns {
 			columns[column] = column
 		}
+		// interfaces has the keys of page.InterfaceNames.
+		interfaces, interfaceColumn := map[uint64]bool{}, samplerow.FindColumns(traffic.Interface).Low
 		err = selection.Scan(ctx, request.Rows.Filter, 0, columns, 1, func(int) rowstore.Visitor {
 			return selection.FilterVisitor(func(batch *rowstore.Batch) {
 				rows := batch.Rows.SelectElements(batch.Indexes)
 				for position, index := range batch.Indexes {
 					rows[samplerow.RowWeight][position] = batch.ComputeWeight(index)
+					if value := rows[interfaceColumn][position]; value != traffic.None {
+						interfaces[rows[samplerow.RowEdge][position]<<32|value] = true
+					}
 				}
 				page.Batches = append(page.Batches, &rowpb.ExportBatch{Minute: int64(batch.Minute), Rows: samplerow.RowLayout.EncodeQuickly(rows)})
 			})
 		})
+		page.InterfaceNames = map[uint64]string{}
+		for key := range interfaces {
+			if name, isKnown := findInterfaceName(traffic.EdgeID(key>>32), uint32(key)); isKnown {
+				page.InterfaceNames[key] = name
+			}
+		}
 		return page, err
 	})
 }

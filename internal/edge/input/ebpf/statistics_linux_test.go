@@ -270,6 +270,11 @@ func TestSumsSeveralInterfaces(t *testing.T) {
 		sendPlainFrames(t, "neighbor", 70)()
 	})
 	assertExact(t, measurement, portCounts{53: {Packets: 570, Bytes: 57_000}})
+	expected := traffic.InterfaceTotals{}.Add(traffic.InterfaceTotal{Name: receiverName, PacketCount: 500, ByteCount: 50_000}).
+		Add(traffic.InterfaceTotal{Name: "port", PacketCount: 70, ByteCount: 7000})
+	if !slices.Equal(measurement.Interfaces, expected) {
+		t.Errorf("the interfaces are %+v, expected %+v", measurement.Interfaces, expected)
+	}
 }
 
 func TestRefusesInterfacesThatCarryTheSamePackets(t *testing.T) {
