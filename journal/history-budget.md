@@ -23,6 +23,36 @@ Each region had a fixed number of keys, and every customer. With `steady` at 4,0
 
 **Idle regions** are one record for each direction. Deriving their gaps from the roster when reading would store nothing, but a roll-up would then hold a newer roster than its marker states, and a late change of the roster would be applied twice. With a late summary, that can make a partial answer complete.
 
+**A rounded key takes 6 bytes beside its key,** in place of about 11. Its deviation is at least 6%, so 7 significant bits lose nothing. Keys that were never rounded keep the long form, so that history and a live answer still agree on them.
+
+**The first 5% of the budget is not coarsened.** The first version coarsened from the first minute, so a benchmark's precision depended on the free disk of its machine.
+
 ## Measurements
 
-Single runs of `go run ./bench/merge -history -regions 2000` on a busy machine: an epoch stores 20.4 MB in place of 51.7, a minute 19.0 in place of 128, and 30 days extrapolate to 85 GB.
+`go run ./bench/merge -history -regions 2000`, single runs on a busy machine. The bytes repeat; the times vary by a third.
+
+| Change, cumulative | Epoch, MB | Minute, MB | Epoch, ms | Minute, ms | 30 days, GB |
+| --- | --- | --- | --- | --- | --- |
+| Before | 51.7 | 128.2 | 1,260 to 1,540 | 8,400 to 10,200 | 470 to 660 (estimated) |
+| Thresholds from the floor; one iterator for each part; no lookup for each table of a new period | 20.4 | 19.0 | 1,050 to 1,080 | 2,600 to 2,800 | 85 |
+| A quarter of the shared keys in an epoch; small sums hashed, not dense; regions in key order | 18.7 | 18.9 | 660 | 2,140 | |
+| Short entries; no seek to the next table | 13.5 | 12.6 | 620 to 690 | 800 to 850 | 58 |
+| 20 regions, before and after | 12.1, 10.2 | 8.0, 6.7 | 330, 370 | 500, 320 | 43, 36 |
+
+In 200 of the 2,000 regions, all 1,023 keys above the floor were on target over two minutes, from epochs and from minutes. That run repeats six distinct epochs.
+
+A wrong guess: reading the regions in key order did not make the roll-up's seeks cheap. They were still 40% of a minute, although the iterator already stood at the key, so the seek is now skipped.
+
+| Case | Before | After |
+| --- | --- | --- |
+| 20,000 idle regions, an epoch (`BenchmarkIdleRegions`, one core of a loaded machine) | 4.2 s, 14 MB | 0.11 s, 0.8 MB |
+| A day's backlog of two edges (`BenchmarkBacklogOfADay`) | Minutes, as reported | 48 s with remembered markers; 14 s with at most 256 jobs a plan and a moving cutoff |
+| A bill of 720 hours of 300,000 customers (`BenchmarkBillOfAMonth`, 4 cores of a loaded machine, without the API) | Five-minute tables after 30 days | 25 s; 15 s once each table is allocated at the size of the previous ones |
+
+## What stands in the way
+
+On real clusters, 2,000 regions took 1.58, 1.58 and 1.60 times the CPU of 20. The goal is 1.5. Of a leader's 0.75 s of history in an epoch, a third decodes and sums the summaries again by region, a quarter rounds, and a fifth builds the coverage of 10,000 tables. The live merge has only the fleet's single fields, which history does reuse. Dropping regional pairs in favor of sample rows would remove two of five tables, and regional minutes from summaries five of six records.
+
+A refill of 40 minutes healed at 21.7, 21.7 and 19.5 times real time on 4 cores, beside two other benchmarks. The goal is 25. Delivery alone ran at 21 to 24 times, and history ended 10 s after it.
+
+The whole of `global` was not measured with these changes. Each shard stores its own whole table of customers: at 300,000 active ones, in both directions, an estimated 220 GB over all levels. Six shards on a 2 TB machine then exceed the default budget, which deletes minutes and hours first. History also has no way to shed work when it lags: it reads an epoch that has left the cache from disk again, and falls further behind.

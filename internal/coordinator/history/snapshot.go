@@ -24,7 +24,7 @@ const (
 	// maxBatchEntryCount limits, about, the entries that are decoded before they are summed.
 	maxBatchEntryCount = 1 << 21
 	// firstBatchPeriodCount is the number of periods from which the size of a table is learned.
-	firstBatchPeriodCount = 64
+	firstBatchPeriodCount = 8
 )
 
 // Snapshot is a range of epochs at one point of the log. Each epoch of the range is in
@@ -166,7 +166,7 @@ func (s *Snapshot) readPeriods(periods []period, id traffic.TableID, selection k
 		}
 		tables = append(tables, batch...)
 		remaining = remaining[len(batch):]
-		batchCount = max(1, maxBatchEntryCount/maxEntryCount)
+		batchCount, selection.expectedCount = max(1, maxBatchEntryCount/maxEntryCount), maxEntryCount
 	}
 	return tables, nil
 }

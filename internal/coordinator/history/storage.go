@@ -88,6 +88,8 @@ type keySelection struct {
 	// ranges are sorted and disjoint.
 	ranges                []traffic.KeyRange
 	firstValue, lastValue uint64
+	// expectedCount is the number of entries for which a table has room from the start.
+	expectedCount int
 	// prefersReduced is indexed by level.
 	prefersReduced [levelCount]bool
 }
@@ -160,6 +162,8 @@ func readTable(db pebble.Reader, p period, id traffic.TableID, selection keySele
 	}
 	if id.Region == "" && t.threshold.packets > 0 && selection.isEverything() && limit < math.MaxInt {
 		t.reserveEntries(limit)
+	} else {
+		t.reserveEntries(selection.expectedCount)
 	}
 	if err := errors.Join(t.readEntries(iterator, p.buildTableKey(id, part), selection), iterator.Close()); err != nil {
 		return nil, fmt.Errorf("read %s history from epoch %d: %w", id.Dimension, p.first, err)
