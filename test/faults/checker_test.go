@@ -400,6 +400,8 @@ func (c *checker) checkAnswer(sent exchange) {
 	}
 	if sent.answer.IsPulled {
 		c.checkPulledAnswer(sent, claim.CoveredIndexes)
+	} else if sent.answer.Source == query.SourceRows {
+		c.checkRowAnswer(sent, claim.CoveredIndexes)
 	}
 }
 

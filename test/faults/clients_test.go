@@ -100,6 +100,8 @@ func (c *harness) startClients() (stop func()) {
 		})
 		pullRandom := rand.New(rand.NewPCG(c.seed+2<<32, uint64(memberIndex)))
 		repeat(newRequestInterval, func(lastEpoch traffic.Epoch) { c.sendRandomPull(m, pullRandom, lastEpoch) })
+		rowRandom := rand.New(rand.NewPCG(c.seed+3<<32, uint64(memberIndex)))
+		repeat(newRequestInterval, func(traffic.Epoch) { c.sendRandomRowRead(m, rowRandom) })
 	}
 	return func() {
 		cancel()

@@ -53,7 +53,7 @@ func (c *checker) checkRange(sent exchange, claim audit.Claim) {
 			}
 		})
 	}
-	if sent.isProbe() {
+	if sent.isProbe() && answer.Source != query.SourceRows {
 		lowest, _, _ := c.SumCovered(claim, func(index int, epoch traffic.Epoch) (float64, bool) {
 			low, _, isCountable := c.readCountable(sent, index, epoch)
 			return low, isCountable
