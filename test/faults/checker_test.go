@@ -53,7 +53,7 @@ type summaryHistory struct {
 	thinnedAt time.Time
 	// storedAt and conflictAt are the earliest times at which an edge or a client had proof of each, or zero.
 	storedAt, conflictAt time.Time
-	// hasLateConflict is set if a second summary was refused after the retention, which makes ranges partial.
+	// hasLateConflict is set if a second summary was refused after the retention or after a bundle, which makes ranges partial.
 	hasLateConflict bool
 }
 
@@ -280,6 +280,7 @@ func (c *checker) checkEvents(h *summaryHistory) {
 		}
 	}
 	c.checkAcceptances(h)
+	h.hasLateConflict = h.hasLateConflict || h.mayBeConflictingMember()
 	if outcomeCounts[ingestpb.Acknowledgement_OUTCOME_INVALID] > 0 {
 		c.addViolation(audit.Recovery, "a production edge's summary was refused as invalid: %s", h)
 	}
@@ -446,7 +447,14 @@ func (c *checker) checkCoveredEdges(sent exchange, coveredIndexes []int) {
 	for _, index := range coveredIndexes {
 		h := &histories[index]
 		lowerTime(&h.storedAt, sent.end)
-		if !slices.ContainsFunc(h.sent, func(s sentSummary) bool { return s.Missing == "" }) || isBefore(h.conflictAt, sent.start) {
+		conflict := query.Gap{Edge: c.workload.Edges[index].Name, Reason: traffic.ReasonIdentityConflict}
+		isConflictMarked := h.mayBeConflictingMember() && slices.Contains(sent.answer.Coverage.Degraded, conflict)
+		if isConflictMarked {
+			c.counts["members degraded by a conflict"]++
+			lowerTime(&h.conflictAt, sent.end)
+			degraded = append(degraded, conflict)
+		}
+		if !slices.ContainsFunc(h.sent, func(s sentSummary) bool { return s.Missing == "" }) || isBefore(h.conflictAt, sent.start) && !isConflictMarked {
 			c.addViolation(audit.NeverShort, "%s covers an edge that sent no countable summary, or had a known conflict: %s", sent, h)
 		}
 		if sent.needsCustomerMap() && len(h.customerMaps) == 1 {
