@@ -35,3 +35,26 @@ Each summary's header has the totals of its interfaces. The coordinator turns th
 `aggregate.Selector` maps an edge and an interface to a group, and states the finest unit that it tells apart. That level chooses the source, so a label that only regions have costs no pull. Each source returns a table for each group, and the ranking of several shards numbers the pairs of group and key, so its rounds are unchanged.
 
 Sample rows give every group the weight and the loss of the whole scope. That is a valid bound and spares decoding each edge's totals, but is wider than necessary for a group whose edges sample more densely than the others.
+
+## Measurements
+
+Queries ran once or twice from the command line, on `demo --edges 1000 --scenario clients`, on a machine of 32 cores whose load average was 290 to 640. The simulated edges have no interfaces, so half of the edges had the provider's label. The fleet had at most five minutes of history. 4,000 edges and longer ranges were not measured.
+
+| Query | Source | Milliseconds |
+| --- | --- | --- |
+| Top source prefixes of a provider, one epoch | Pull of 500 edges | 880, 1,248 |
+| The same over 90 s, and over 3 minutes | Pull | 644, 419 |
+| The same | Sample rows | 132, 129 |
+| One customer's egress by continent, one epoch | Regions' tables | 351, 107 |
+| The same over 90 s, and over 3 minutes | History | 139, 155 |
+| Percentile of one edge, one step | Totals | 45 |
+
+The edge's benchmarks are the minima of five alternating runs on the same busy machine, before and after the new fields. Runs of one program differed by up to 85%, so small differences are not resolved.
+
+| Benchmark | Before | After |
+| --- | --- | --- |
+| `SampledFrame/keyed`, 20 and 4 rank bits | 38, 36 ns | 41, 42 ns |
+| `SampledFrame/count`, 20 and 4 rank bits | 128, 117 ns | 128, 119 ns |
+| `HotEpoch/with_memory`, `/without_memory` | 73, 33 ms | 56, 37 ms |
+| sFlow `Record` | 4.4 µs | 4.0 µs |
+| `CountHotEpoch/protocol`, which a pull runs | 17 ms | 25 ms |
