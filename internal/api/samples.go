@@ -9,9 +9,6 @@ import (
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
-// SelectsRows lets sample rows answer a request that does not name them.
-const SelectsRows = false
-
 // ParquetContentType is the media type of an export of sample rows.
 const ParquetContentType = "application/vnd.apache.parquet"
 

@@ -883,8 +883,11 @@ type Group struct {
 	TableId           uint64                 `protobuf:"fixed64,4,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
 	Degradation       uint32                 `protobuf:"varint,5,opt,name=degradation,proto3" json:"degradation,omitempty"`
 	// A portable Roaring bitmap.
-	Edges         []byte   `protobuf:"bytes,6,opt,name=edges,proto3" json:"edges,omitempty"`
-	Totals        []uint64 `protobuf:"varint,7,rep,packed,name=totals,proto3" json:"totals,omitempty"`
+	Edges  []byte   `protobuf:"bytes,6,opt,name=edges,proto3" json:"edges,omitempty"`
+	Totals []uint64 `protobuf:"varint,7,rep,packed,name=totals,proto3" json:"totals,omitempty"`
+	// The plan's list of risen customers that the edges have applied unchanged, or 0, and its content if the leader knew that.
+	RiseId        uint32            `protobuf:"fixed32,8,opt,name=rise_id,json=riseId,proto3" json:"rise_id,omitempty"`
+	RisenWeights  map[uint32]uint64 `protobuf:"bytes,9,rep,name=risen_weights,json=risenWeights,proto3" json:"risen_weights,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -964,6 +967,20 @@ func (x *Group) GetEdges() []byte {
 func (x *Group) GetTotals() []uint64 {
 	if x != nil {
 		return x.Totals
+	}
+	return nil
+}
+
+func (x *Group) GetRiseId() uint32 {
+	if x != nil {
+		return x.RiseId
+	}
+	return 0
+}
+
+func (x *Group) GetRisenWeights() map[uint32]uint64 {
+	if x != nil {
+		return x.RisenWeights
 	}
 	return nil
 }
@@ -1408,7 +1425,7 @@ const file_rowpb_row_proto_rawDesc = "" +
 	"\tconflicts\x18\x05 \x03(\v2\x1a.sketchmon.row.v1.ConflictR\tconflicts\x1a@\n" +
 	"\x12RaisedWeightsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xee\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x98\x03\n" +
 	"\x05Group\x12!\n" +
 	"\fepoch_offset\x18\x01 \x01(\rR\vepochOffset\x12.\n" +
 	"\x13customer_map_digest\x18\x02 \x01(\x06R\x11customerMapDigest\x12'\n" +
@@ -1416,7 +1433,12 @@ const file_rowpb_row_proto_rawDesc = "" +
 	"\btable_id\x18\x04 \x01(\x06R\atableId\x12 \n" +
 	"\vdegradation\x18\x05 \x01(\rR\vdegradation\x12\x14\n" +
 	"\x05edges\x18\x06 \x01(\fR\x05edges\x12\x16\n" +
-	"\x06totals\x18\a \x03(\x04R\x06totals\"A\n" +
+	"\x06totals\x18\a \x03(\x04R\x06totals\x12\x17\n" +
+	"\arise_id\x18\b \x01(\aR\x06riseId\x12N\n" +
+	"\rrisen_weights\x18\t \x03(\v2).sketchmon.row.v1.Group.RisenWeightsEntryR\frisenWeights\x1a?\n" +
+	"\x11RisenWeightsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"A\n" +
 	"\bConflict\x12!\n" +
 	"\fepoch_offset\x18\x01 \x01(\rR\vepochOffset\x12\x12\n" +
 	"\x04edge\x18\x02 \x01(\rR\x04edge\"\x84\x01\n" +
@@ -1461,7 +1483,7 @@ func file_rowpb_row_proto_rawDescGZIP() []byte {
 	return file_rowpb_row_proto_rawDescData
 }
 
-var file_rowpb_row_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_rowpb_row_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_rowpb_row_proto_goTypes = []any{
 	(*Plans)(nil),          // 0: sketchmon.row.v1.Plans
 	(*Plan)(nil),           // 1: sketchmon.row.v1.Plan
@@ -1485,7 +1507,8 @@ var file_rowpb_row_proto_goTypes = []any{
 	(*Gap)(nil),            // 19: sketchmon.row.v1.Gap
 	nil,                    // 20: sketchmon.row.v1.Block.RaisedWeightsEntry
 	nil,                    // 21: sketchmon.row.v1.Marker.RaisedWeightsEntry
-	nil,                    // 22: sketchmon.row.v1.ExportPage.InterfaceNamesEntry
+	nil,                    // 22: sketchmon.row.v1.Group.RisenWeightsEntry
+	nil,                    // 23: sketchmon.row.v1.ExportPage.InterfaceNamesEntry
 }
 var file_rowpb_row_proto_depIdxs = []int32{
 	1,  // 0: sketchmon.row.v1.Plans.directions:type_name -> sketchmon.row.v1.Plan
@@ -1503,14 +1526,15 @@ var file_rowpb_row_proto_depIdxs = []int32{
 	16, // 12: sketchmon.row.v1.Marker.pages:type_name -> sketchmon.row.v1.Page
 	21, // 13: sketchmon.row.v1.Marker.raised_weights:type_name -> sketchmon.row.v1.Marker.RaisedWeightsEntry
 	14, // 14: sketchmon.row.v1.Marker.conflicts:type_name -> sketchmon.row.v1.Conflict
-	18, // 15: sketchmon.row.v1.ExportPage.batches:type_name -> sketchmon.row.v1.ExportBatch
-	19, // 16: sketchmon.row.v1.ExportPage.gaps:type_name -> sketchmon.row.v1.Gap
-	22, // 17: sketchmon.row.v1.ExportPage.interface_names:type_name -> sketchmon.row.v1.ExportPage.InterfaceNamesEntry
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	22, // 15: sketchmon.row.v1.Group.risen_weights:type_name -> sketchmon.row.v1.Group.RisenWeightsEntry
+	18, // 16: sketchmon.row.v1.ExportPage.batches:type_name -> sketchmon.row.v1.ExportBatch
+	19, // 17: sketchmon.row.v1.ExportPage.gaps:type_name -> sketchmon.row.v1.Gap
+	23, // 18: sketchmon.row.v1.ExportPage.interface_names:type_name -> sketchmon.row.v1.ExportPage.InterfaceNamesEntry
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_rowpb_row_proto_init() }
@@ -1524,7 +1548,7 @@ func file_rowpb_row_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rowpb_row_proto_rawDesc), len(file_rowpb_row_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -22,7 +22,7 @@ const maxShareError = 0.1
 
 // checkAnswer checks the coverage and the counts of an answer. Without keys, it must list every key.
 func (m *model) checkAnswer(s selection, keys []string, answer *query.Answer) error {
-	s.isPulled = answer.IsPulled
+	s.isPulled, s.isFromRows = answer.IsPulled, answer.Source == query.SourceRows
 	coverage := &answer.Coverage
 	hasCause := len(coverage.Missing) > 0 || coverage.IsRosterUnconfirmed || len(coverage.UnmappedCustomers) > 0 || answer.Uncovered.HasExpired()
 	if hasCause = hasCause || len(coverage.Degraded) > 0; answer.Partial != hasCause {
@@ -201,7 +201,7 @@ func (m *model) checkShares(s selection, first, last traffic.Epoch, answer *quer
 // isGapPredictable reports whether every missing edge has traffic throughout, and had delivered such an epoch shortly before.
 func (m *model) isGapPredictable(s selection, first, last traffic.Epoch, coverage *query.Coverage) bool {
 	const lookbackEpochCount = 3
-	s.isPulled = false
+	s.isPulled, s.isFromRows = false, false
 	return !m.hasCorrectedEnd(last) && !coverage.IsRosterUnconfirmed && !slices.ContainsFunc(coverage.Missing, func(gap query.Gap) bool {
 		if gap.Reason == pull.ReasonLimited && coverage.IsShardLoadUnknown {
 			return true // The shard has refused the pull, and so states no load.
@@ -247,7 +247,7 @@ func (m *model) checkTime(s selection, first, last traffic.Epoch, counted, uncov
 			case query.PeriodExpired:
 				isValid = s.hasExpired(epoch - leadEpochCount)
 			case query.PeriodNotEnded:
-				isValid = epoch > m.findLastEpoch()-lagEpochCount
+				isValid = epoch > m.findLastEpoch()-lagEpochCount || s.isFromRows && epoch > findLastRowEpoch(m.now.Add(-time.Duration(lagEpochCount)*traffic.EpochDuration))
 			}
 		}
 		if !isValid {
@@ -260,6 +260,12 @@ func (m *model) checkTime(s selection, first, last traffic.Epoch, counted, uncov
 // findLastEpoch returns the newest epoch that is past the deadline for its summaries.
 func (m *model) findLastEpoch() traffic.Epoch {
 	return traffic.EpochAt(m.now.Add(-3*time.Second-time.Millisecond)) - 1
+}
+
+// findLastRowEpoch returns the end of the newest minute that has ended 20 s before now, from when its sample rows must be read.
+func findLastRowEpoch(now time.Time) traffic.Epoch {
+	epoch := traffic.EpochAt(now.Add(-20 * time.Second))
+	return epoch - epoch%minuteEpochCount - 1
 }
 
 func hasStatus(err error, status int) bool {
@@ -301,6 +307,9 @@ func (m *model) checkRefusalOfCounts(r *read, err error, isCounted func(edgeEpoc
 		return nil
 	}
 	hasCounts := func(first, last traffic.Epoch) bool {
+		if r.isFromRows {
+			last = min(last, findLastRowEpoch(m.now))
+		}
 		return slices.ContainsFunc(m.listEdgeEpochs(r.selection, first, min(last, m.findLastEpoch()), false), func(e edgeEpoch) bool {
 			return isCounted(e) && e.host.id != 0 && !r.hasExpired(e.epoch)
 		})

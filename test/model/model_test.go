@@ -46,6 +46,8 @@ type selection struct {
 	dimension    traffic.Dimension
 	measure      traffic.Measure
 	isPulled     bool
+	// isFromRows is set if the read asks for sample rows, or its answer names them as its source.
+	isFromRows bool
 	// lifetime is how long the cluster must keep what the read needs.
 	lifetime time.Duration
 	// customerMaps are those under which an answer counts. Nil selects the true ones.
@@ -132,6 +134,10 @@ func (m *model) describeEdgeEpoch(s selection, h *host, epoch traffic.Epoch, isS
 	hasSamples := !h.connectedAt.IsZero() && m.now.Sub(h.connectedAt) >= recoveryTime && h.startedAt.Before(epoch.Start()) && h.lastEpoch == never
 	hasSamples = hasSamples && m.now.Sub(h.reroutedAt) >= recoveryTime
 	e.isDue = e.isCountable && e.isRequired && isDelivered && (!s.isPulled || hasSamples)
+	// An edge sends a minute's rows an epoch after its last summary, and they are stored within another epoch.
+	if minuteEnd := epoch - epoch%minuteEpochCount + minuteEpochCount; s.isFromRows {
+		e.isDue = e.isDue && minuteEnd <= h.deliveredEpoch && h.startedAt.Before(epoch.Start()) && (hasSamples || h.hasLeft && h.deliveredEpoch == h.lastEpoch)
+	}
 	return e
 }
 

@@ -61,6 +61,8 @@ var readKinds = []*readKind{
 	newReadKind("epoch", prepareEpoch, (*client.Client).QueryParameters, (*model).checkQuery),
 	newReadKind("range", func(*read, *rand.Rand) bool { return true }, (*client.Client).QueryParameters, (*model).checkQuery),
 	newReadKind("pull", preparePull, (*client.Client).QueryParameters, (*model).checkQuery),
+	newReadKind("rows", prepareRows, (*client.Client).QueryParameters, (*model).checkQuery),
+	newReadKind("row series", prepareRowSeries, (*client.Client).Series, (*model).checkSeries),
 	newReadKind("series", prepareSeries, (*client.Client).Series, (*model).checkSeries),
 	newReadKind("changes", prepareChanges, (*client.Client).FindChanges, (*model).checkChanges),
 	newReadKind("export", prepareExport, (*client.Client).ExportCounts, (*model).checkExport),
@@ -101,11 +103,11 @@ func newRead(kind *readKind, s selection, random *rand.Rand) *read {
 }
 
 func (r *read) encodeParameters() url.Values {
-	request := query.Request{Direction: r.direction, Dimension: r.dimension, Measure: r.measure, Region: r.region, Edge: r.edge, Keys: r.keys, ShouldPull: r.isPulled}
+	request := query.Request{Direction: r.direction, Dimension: r.dimension, Measure: r.measure, Region: r.region, Edge: r.edge, Keys: r.keys, ShouldPull: r.isPulled, ShouldReadRows: r.isFromRows}
 	if !r.parameters.Has("epoch") {
 		request.Start, request.End = r.first.Start().UTC(), r.last.End().UTC()
 	}
-	request.ExpandEdges = slices.Contains([]string{"epoch", "range", "pull"}, r.kind.name)
+	request.ExpandEdges = slices.Contains([]string{"epoch", "range", "pull", "rows"}, r.kind.name)
 	parameters := api.EncodeRequest(request)
 	maps.Copy(parameters, r.parameters)
 	if r.kind.name == "export" || r.kind.name == "percentile" {
@@ -126,6 +128,24 @@ func preparePull(r *read, random *rand.Rand) bool {
 	r.lifetime = retention
 	r.dimension = pick(random, r.dimension, traffic.SrcPort)
 	return r.first < r.last || prepareEpoch(r, random)
+}
+
+// prepareRows reads the sample rows, which outlast the summaries also for one edge.
+func prepareRows(r *read, random *rand.Rand) bool {
+	r.isFromRows, r.lifetime = true, time.Hour
+	r.dimension = pick(random, r.dimension, traffic.SrcPort)
+	age := pick[traffic.Epoch](random, 0, 6, 12)
+	r.first, r.last = r.first-age, r.last-age
+	if r.first == r.last {
+		r.parameters.Set("epoch", fmt.Sprint(int64(r.last)))
+	}
+	return true
+}
+
+func prepareRowSeries(r *read, random *rand.Rand) bool {
+	r.parameters.Set("step", pick(random, "10s", "1m"))
+	r.first = min(max(r.first, r.last-15), r.last-1)
+	return prepareRows(r, random)
 }
 
 func prepareSeries(r *read, random *rand.Rand) bool {
@@ -187,6 +207,7 @@ func (m *model) checkQuery(r *read, answer *query.Answer) error {
 			h.isCovered[answer.Epoch] = true
 		}
 	}
+	r.isFromRows = r.isFromRows || answer.Source == query.SourceRows
 	counted := query.Periods{{Start: answer.Start, End: answer.End}}
 	timeErr := m.checkTime(r.selection, r.first, r.last, counted, answer.Uncovered, answer.Coverage.IsRosterUnconfirmed)
 	return cmp.Or(timeErr, m.checkAnswer(r.selection, r.keys, answer))
@@ -211,7 +232,7 @@ func (m *model) checkExport(r *read, answer *query.Answer) error {
 
 func (m *model) checkSeries(r *read, series api.Series) error {
 	s := r.selection
-	s.isPulled = series.IsPulled
+	s.isPulled, s.isFromRows = series.IsPulled, s.isFromRows || series.Source == query.SourceRows
 	var counted query.Periods
 	for _, point := range series.Points {
 		counted = append(counted, query.Period{Start: point.Start, End: point.End})
@@ -248,7 +269,8 @@ func (m *model) checkChanges(r *read, changes *report.Changes) error {
 		scale, weight float64
 	}{{"period", &changes.Period, 1, 1}, {"baseline", &changes.Baseline, changes.BaselineScale, -changes.BaselineScale}} {
 		answer := side.period.ConvertToAnswer()
-		answer.IsPulled = r.isPulled || r.edge != ""
+		answer.Source = side.period.Source
+		answer.IsPulled = (r.isPulled || r.edge != "") && answer.Source != query.SourceRows
 		m.nameCoveredEdges(&answer.Coverage)
 		first, last := traffic.EpochAt(answer.Start), traffic.EpochAt(answer.End)-1
 		isPredictable = isPredictable && m.isGapPredictable(r.selection, first, last, &answer.Coverage)

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"time"
 
-	"github.com/rivermark/sketchmon/internal/api"
 	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/stats/samplerow"
 	"github.com/rivermark/sketchmon/internal/traffic"
@@ -17,7 +16,7 @@ const minRowTimeShare = 0.8
 // compareWithRows returns the answer to request from the sample rows in place of first, if it covers more, or covers the same and is narrower.
 // firstErr is the error in place of first. The rows' bounds allow for the choice. See journal/sample-rows.md.
 func (s *server) compareWithRows(ctx context.Context, request query.Request, first *query.Answer, firstErr error) (*query.Answer, error) {
-	if !api.SelectsRows || !request.MayReadRows || request.SplitByRegion || !s.mayGainFromRows(request, first, firstErr) || !s.optionalRowReads.TryAcquire(1) {
+	if !request.MayReadRows || request.SplitByRegion || !s.mayGainFromRows(request, first, firstErr) || !s.optionalRowReads.TryAcquire(1) {
 		return first, firstErr
 	}
 	defer s.optionalRowReads.Release(1)
@@ -59,6 +58,9 @@ func (s *server) mayGainFromRows(request query.Request, first *query.Answer, fir
 	}
 	newest := s.Backend.ChooseDefaultEpoch()
 	rowsEnd := samplerow.FindLastEpoch(newest.End().Add(traffic.EpochDuration / 2)).End()
+	if end.After(rowsEnd) && end.Before(newest.End()) {
+		return false // Only a range until now may end early.
+	}
 	computeTimeShare := func(start, end time.Time) float64 {
 		return min(rowsEnd.Sub(start).Seconds()/end.Sub(start).Seconds(), 1)
 	}

@@ -2,6 +2,7 @@ package router
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -43,7 +44,7 @@ func findRequestedTime(request *query.Request) (start, end time.Time) {
 
 // prefersRows reports whether sample rows answer request, which would be pulled: they reach further back into its time than a pull.
 func (r *Router) prefersRows(request *query.Request) bool {
-	if !request.MayReadRows || request.ShouldPull || !api.SelectsRows {
+	if !request.MayReadRows || request.ShouldPull {
 		return false
 	}
 	state := r.member.Store.State()
@@ -53,6 +54,10 @@ func (r *Router) prefersRows(request *query.Request) bool {
 		return false
 	}
 	timeline, err := r.findRowTimeline(state)
+	// Only a range until now may end early. One that names a past end must be counted up to that, or be partial.
+	if end.After(timeline.Last.End()) && end.Before(pulled.Last.End()) {
+		return false
+	}
 	first := max(traffic.EpochAt(start), timeline.FirstStored)
 	// A time that has expired for both gets the error of the rows, which states the longer retention.
 	return err == nil && (first < pulled.FindFirstPulledEpoch() && first <= timeline.Last || !end.After(timeline.FirstStored.Start()) && timeline.FirstStored <= timeline.Last)
@@ -83,8 +88,19 @@ func (r *Router) queryRows(ctx context.Context, request query.Request) (*query.A
 	if err != nil {
 		return nil, err
 	}
-	request.ShouldReadRows = true
-	answer, err := r.queryShards(ctx, newConfirmedRead(state), last, int(last-first)+1, request)
+	fromRows := request
+	fromRows.ShouldReadRows = true
+	answer, err := r.queryShards(ctx, newConfirmedRead(state), last, int(last-first)+1, fromRows)
+	// The time may precede the upgrade to a release with sample rows, or the scope may be newer than those. A pull then answers a part of it, or refuses it.
+	isEmpty := errors.Is(err, query.ErrEmptyScope) ||
+		err == nil && answer.Coverage.CoveredEdgeEpochCount == 0 && answer.Coverage.ExpectedCount > 0 && !answer.Coverage.LacksShard()
+	if isEmpty && !request.ShouldReadRows {
+		request.MayReadRows = false
+		if answer, err = r.Query(ctx, request); errors.Is(err, query.ErrNotFound) {
+			err = fmt.Errorf("%w, and no sample rows of that time are stored", err)
+		}
+		return answer, err
+	}
 	if err == nil {
 		timeline.MarkUncovered(answer, start, end)
 	}
@@ -97,6 +113,7 @@ func (r *Router) buildRowSeries(ctx context.Context, request api.SeriesRequest) 
 	if err != nil {
 		return api.Series{}, err
 	}
+	isRequested := request.ShouldReadRows
 	request.ShouldReadRows = true
 	source := api.SeriesSource{
 		Timeline:      timeline,
@@ -107,7 +124,15 @@ func (r *Router) buildRowSeries(ctx context.Context, request api.SeriesRequest) 
 			return r.queryShards(ctx, newConfirmedRead(state), last, int(last-traffic.EpochAt(step.Start))+1, step)
 		},
 	}
-	return source.BuildSeries(ctx, request)
+	series, err := source.BuildSeries(ctx, request)
+	// The scope may be newer than the rows.
+	if !isRequested && (errors.Is(err, query.ErrEmptyScope) || err == nil && len(series.Points) == 0) {
+		request.ShouldReadRows, request.MayReadRows = false, false
+		if pulled, pullErr := r.Series(ctx, request); !errors.Is(pullErr, query.ErrNotFound) {
+			return pulled, pullErr
+		}
+	}
+	return series, err
 }
 
 // queryOwnRows answers a request that has Rows.

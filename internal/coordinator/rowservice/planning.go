@@ -3,6 +3,7 @@ package rowservice
 import (
 	"context"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/coordinator/rowstore"
@@ -90,6 +91,7 @@ func (s *Service) planEpoch(ctx context.Context, state *planning, epoch traffic.
 		if plans.Directions[direction], err = s.planDirection(ctx, state, direction, epoch, demand, rowCount); err != nil {
 			return err
 		}
+		s.rememberRises(plans.Directions[direction])
 		s.metrics.baseWeights.WithLabelValues(direction.String()).Set(float64(plans.Directions[direction].GetBaseWeight()))
 	}
 	s.plans.Store(plans)
@@ -107,6 +109,25 @@ func (s *Service) planDirection(ctx context.Context, state *planning, direction 
 	return state.planners[direction].PlanEpoch(epoch, demand, rowCount, func(table samplerow.Table) error {
 		return s.proposeCommand(ctx, &rowpb.Command{Table: table.Encode(), TableDirection: uint32(direction)})
 	})
+}
+
+// rememberRises keeps the risen customers of plan for 10 minutes or more, until the edges have sent the rows that it applies to.
+func (s *Service) rememberRises(plan *rowpb.Plan) {
+	const maxListCount = 60 * traffic.DirectionCount
+	id, weights := samplerow.ListRises(plan)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.rises = append(s.rises[max(len(s.rises)+1-maxListCount, 0):], riseList{id, weights})
+}
+
+// findRises is rowstore.Builder.FindRises.
+func (s *Service) findRises(id uint32) map[uint32]uint64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if index := slices.IndexFunc(s.rises, func(list riseList) bool { return list.id == id }); index >= 0 {
+		return s.rises[index].weights
+	}
+	return nil
 }
 
 // readDemand returns the traffic of merged's direction.

@@ -39,8 +39,16 @@ type Service struct {
 	// mutex protects what the planner learns from the segments.
 	mutex sync.Mutex
 	cost  samplerow.Cost
+	// rises has the lists of risen customers of the newest plans.
+	rises []riseList
 	// classPacketCounts has the packets of the class in an epoch of the newest minute, by direction.
 	classPacketCounts [traffic.DirectionCount]minuteCount
+}
+
+// riseList is the result of samplerow.ListRises.
+type riseList struct {
+	id      uint32
+	weights map[uint32]uint64
 }
 
 // minuteCount is a sum over the segments of one minute.

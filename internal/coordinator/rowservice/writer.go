@@ -176,6 +176,7 @@ type admission struct {
 func (s *Service) newAdmission(blocks []queuedBlock, rowCount int) (*admission, error) {
 	minute, direction, db := traffic.Epoch(blocks[0].GetMinute()), traffic.Direction(blocks[0].GetDirection()), s.member.Store.HistoryDB()
 	a := &admission{state: s.member.Store.State(), shard: s.member.Shard, minute: minute, builder: rowstore.NewBuilder(minute, direction, rowCount)}
+	a.builder.FindRises = s.findRises
 	horizons, err := rowstore.ReadHorizons(db)
 	if err != nil {
 		return nil, err

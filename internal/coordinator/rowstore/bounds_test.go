@@ -112,7 +112,7 @@ func TestBoundsHoldInEachStratum(t *testing.T) {
 			}
 			plan, err := planner.PlanEpoch(epoch, demand, rowCount, func(next samplerow.Table) error { table = next; return f.storeTable(next) })
 			testkit.RequireNoError(t, err)
-			if stalePlan == nil {
+			if f.rememberPlan(plan); stalePlan == nil {
 				stalePlan = plan
 			}
 			for edge := range edgeCount {

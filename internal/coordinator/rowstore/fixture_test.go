@@ -25,6 +25,13 @@ type fixture struct {
 	t      testing.TB
 	db     *pebble.DB
 	random *rand.Rand
+	rises  map[uint32]map[uint32]uint64
+}
+
+// rememberPlan makes the risen customers of plan known to later segments, as its leader does.
+func (f *fixture) rememberPlan(plan *rowpb.Plan) {
+	id, weights := samplerow.ListRises(plan)
+	f.rises[id] = weights
 }
 
 // quietLogger drops what Pebble logs at each start.
@@ -35,7 +42,7 @@ func (quietLogger) Infof(string, ...any) {}
 func newFixture(t testing.TB, seed uint64) *fixture {
 	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem(), DisableWAL: true, Logger: quietLogger{pebble.DefaultLogger}})
 	testkit.RequireNoError(t, err)
-	return &fixture{t, db, rand.New(rand.NewPCG(seed, 0))}
+	return &fixture{t, db, rand.New(rand.NewPCG(seed, 0)), map[uint32]map[uint32]uint64{}}
 }
 
 func (f *fixture) close() { testkit.RequireNoError(f.t, f.db.Close()) }
@@ -58,6 +65,7 @@ const foreignEdge = 999_999
 // buildSegment passes the block of each edge through its encoding.
 func (f *fixture) buildSegment(minute traffic.Epoch, blocks map[traffic.EdgeID]*samplerow.Block) (*rowpb.Segment, samplerow.Cost) {
 	builder, sentBytes := NewBuilder(minute, traffic.Ingress, 0), 0
+	builder.FindRises = func(id uint32) map[uint32]uint64 { return f.rises[id] }
 	for edge := traffic.EdgeID(1); len(blocks) > 0; edge++ {
 		if block := blocks[edge]; block != nil {
 			message := block.Encode()

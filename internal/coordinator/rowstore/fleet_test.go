@@ -1,11 +1,16 @@
+//go:build unix
+
 package rowstore
 
 import (
 	"flag"
 	"fmt"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
+	"sort"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -84,6 +89,7 @@ func (f *fleet) drawMinute() (*rowpb.Segment, samplerow.Cost) {
 		f.rowCount = f.cost.ChooseRowCount(*summaryBytes, 40e9, 1)
 		plan, err := f.planner.PlanEpoch(f.epoch, f.demand, f.rowCount, func(next samplerow.Table) error { f.table = next; return f.storeTable(next) })
 		testkit.RequireNoError(f.t, err)
+		f.rememberPlan(plan)
 		drawn := make([]*samplerow.Block, len(populations))
 		parallel.Run(len(drawn), func(index int) {
 			drawn[index] = samplerow.Draw(populations[index], plan, &f.table, rand.New(rand.NewPCG(uint64(index), uint64(f.epoch))))
@@ -117,13 +123,13 @@ func TestFleetGoals(t *testing.T) {
 			(cost.FineBytes+cost.CoarseBytes)/cost.RowCount, cost.ComputeRetainedBytes()/6e9)
 	}
 	dimension, held := newDimension(traffic.Protocol, traffic.SrcPort, traffic.DstAddr), tally{}
+	shares := map[string][]float64{}
 	for _, attack := range []struct {
 		name       string
 		protocol   uint8
 		srcPort    uint16
 		packetRate float64
 	}{{"reflection", traffic.ProtocolUDP, 123, 5000}, {"other flood", traffic.ProtocolTCP, 40000, 30_000}} {
-		var widths []float64
 		for run := range *runCount {
 			victim := f.findCustomer(len(f.demand.Loads)/4 + f.random.IntN(len(f.demand.Loads)/2))
 			packet := newPacket(victim.Customer, attack.protocol, attack.srcPort, 480)
@@ -140,6 +146,7 @@ func TestFleetGoals(t *testing.T) {
 				epoch := f.epoch + traffic.Epoch(offset)
 				plan, err := planner.PlanEpoch(epoch, demand, f.rowCount, func(next samplerow.Table) error { table = next; return own.storeTable(next) })
 				testkit.RequireNoError(t, err)
+				own.rememberPlan(plan)
 				for edge, remainingCount := 0, packetCount; edge < edgeCount; edge++ {
 					flows := []flow{{packet, edge, remainingCount}, {newPacket(victim.Customer, traffic.ProtocolTCP, 50000, 100), edge, math.Ceil(victim.PacketCount / float64(edgeCount))}}
 					if edge < edgeCount-1 && remainingCount > 0 {
@@ -156,19 +163,31 @@ func TestFleetGoals(t *testing.T) {
 			testkit.RequireNoError(t, own.storeBlocks(f.epoch, blocks))
 			testkit.RequireNoError(t, own.apply(&rowpb.Command{Horizons: &rowpb.Horizons{FirstFineMinute: int64(f.epoch + 6)}}))
 			q := Query{Dimension: dimension, Filter: filterCustomer(victim.Customer)}
-			_, count := own.count(newScope(f.epoch, f.epoch+5, edgeCount, q), q)
-			ranking := count.Table.Rank(aggregate.Selection{HasValues: true, LastValue: math.MaxUint64}, traffic.Packets, 10, 0)
-			rows := count.NarrowRows(ranking.Rows, dimension, traffic.Packets)
-			row := rows[slices.IndexFunc(rows, func(row aggregate.Row) bool { return row.Keys.First == packet.Key(dimension) })]
-			bounds := row.Scope.BoundSelected(row.Estimate, len(rows), ranking.Total)
-			held.add(attack.name, bounds, trueCount)
-			widths = append(widths, max(bounds.Upper-row.Estimate.Value, row.Estimate.Value-bounds.Lower)/row.Estimate.Value)
+			for window, epochs := range map[string][2]traffic.Epoch{"its epochs": {1, 4}, "its minute": {0, 5}} {
+				_, count := own.count(newScope(f.epoch+epochs[0], f.epoch+epochs[1], edgeCount, q), q)
+				ranking := count.Table.Rank(aggregate.Selection{HasValues: true, LastValue: math.MaxUint64}, traffic.Packets, 10, 0)
+				rows := count.NarrowRows(ranking.Rows, dimension, traffic.Packets)
+				row := rows[slices.IndexFunc(rows, func(row aggregate.Row) bool { return row.Keys.First == packet.Key(dimension) })]
+				bounds, name := row.Scope.BoundSelected(row.Estimate, len(rows), ranking.Total), attack.name+" in "+window
+				held.add(name, bounds, trueCount)
+				shares[name+", the wider side"] = append(shares[name+", the wider side"], max(bounds.Upper-row.Estimate.Value, row.Estimate.Value-bounds.Lower)/row.Estimate.Value)
+				shares[name+", the error"] = append(shares[name+", the error"], math.Abs(row.Estimate.Value/trueCount-1))
+			}
 			own.close()
 		}
-		slices.Sort(widths)
-		t.Logf("%s: the wider side of the interval is %.1f%% in the median run, and %.1f%% in the worst", attack.name, 100*widths[len(widths)/2], 100*widths[len(widths)-1])
+	}
+	for _, name := range slices.Sorted(maps.Keys(shares)) {
+		sorted := slices.Sorted(slices.Values(shares[name]))
+		t.Logf("%s: %.1f%% in the median run, and %.1f%% at the 95th percentile; %.0f%% of the runs are within 15%%",
+			name, 100*sorted[len(sorted)/2], 100*sorted[len(sorted)*95/100], 100*float64(sort.SearchFloat64s(sorted, 0.15))/float64(len(sorted)))
 	}
 	held.check(t)
+}
+
+func readCPUSeconds() float64 {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // The arguments are valid.
+	return float64(usage.Utime.Nano()+usage.Stime.Nano()) / 1e9
 }
 
 // BenchmarkCount repeats two minutes of a fleet on a disk, with the options of a replica, and ranks three fields over all of them.
@@ -208,6 +227,8 @@ func BenchmarkCount(b *testing.B) {
 		{"one edge", Query{Dimension: attackFields}, 1},
 	} {
 		b.Run(fmt.Sprint(each.name, "/", each.query.Dimension), func(b *testing.B) {
+			start := readCPUSeconds()
+			defer func() { b.ReportMetric((readCPUSeconds()-start)/float64(b.N), "cpu-s/op") }()
 			for b.Loop() {
 				_, count := f.count(newScope(firstMinute, firstMinute+traffic.Epoch(*minuteCount*samplerow.MinuteEpochCount)-1, each.edgeCount, each.query), each.query)
 				count.NarrowRows(count.Table.Rank(aggregate.Selection{}, traffic.Packets, 10, 0).Rows, each.query.Dimension, traffic.Packets)

@@ -26,6 +26,9 @@ const (
 
 // Builder collects the blocks of one segment.
 type Builder struct {
+	// FindRises, unless nil, returns the weights of samplerow.ListRises for an ID, or nil if it does not know them.
+	FindRises func(id uint32) map[uint32]uint64
+
 	minute    traffic.Epoch
 	direction traffic.Direction
 	sections  []samplerow.Section
@@ -144,8 +147,11 @@ func (b *Builder) addGroups() error {
 		}
 		b.marker.Groups = append(b.marker.Groups, &rowpb.Group{
 			EpochOffset: uint32(key.EpochOffset), CustomerMapDigest: key.CustomerMapDigest, ObservedFields: uint64(key.ObservedFields),
-			TableId: key.TableID, Degradation: uint32(key.Degradation), Edges: edges, Totals: sums[key].totals[:],
+			TableId: key.TableID, Degradation: uint32(key.Degradation), Edges: edges, Totals: sums[key].totals[:], RiseId: key.RiseID,
 		})
+		if b.FindRises != nil {
+			b.marker.Groups[len(b.marker.Groups)-1].RisenWeights = b.FindRises(key.RiseID)
+		}
 	}
 	return nil
 }

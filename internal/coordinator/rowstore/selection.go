@@ -142,7 +142,7 @@ func (s *Selection) addSpan(span *Selection) {
 		addEdgeTotals(s.losses, edge, totals)
 	}
 	for key, limits := range span.limits {
-		s.addLimits(key, &limits.Totals, limits.RaisedWeights)
+		s.addLimits(key, limits)
 	}
 }
 
@@ -153,12 +153,11 @@ func addEdgeTotals(sums map[traffic.EdgeID]*samplerow.Totals, edge traffic.EdgeI
 	sums[edge].Add(totals)
 }
 
-func (s *Selection) addLimits(key limitsKey, totals *samplerow.Totals, raisedWeights map[uint32]uint64) {
+func (s *Selection) addLimits(key limitsKey, limits *samplerow.Limits) {
 	if s.limits[key] == nil {
 		s.limits[key] = &samplerow.Limits{}
 	}
-	s.limits[key].Add(totals)
-	s.limits[key].RaisedWeights = samplerow.MergeWeights(s.limits[key].RaisedWeights, raisedWeights)
+	s.limits[key].Include(limits)
 }
 
 // loadTables gives each of s.limits its table, if a key can name a customer. Another shard's table stays unknown.

@@ -79,6 +79,15 @@ type storedSegment struct {
 	marker *rowpb.Marker
 }
 
+// newLimits returns the limits of some of the segment's sections, which have riseID.
+func (s storedSegment) newLimits(totals *samplerow.Totals, riseID uint32) *samplerow.Limits {
+	limits := &samplerow.Limits{Totals: *totals, RaisedWeights: s.marker.GetRaisedWeights()}
+	if index := slices.IndexFunc(s.marker.GetGroups(), func(group *rowpb.Group) bool { return group.GetRiseId() == riseID }); index >= 0 {
+		limits.RisenWeights = s.marker.GetGroups()[index].GetRisenWeights()
+	}
+	return limits
+}
+
 func (r *spanReader) readMinutes(ctx context.Context) error {
 	minute := samplerow.FindMinute(r.scope.First)
 	var segments []storedSegment
@@ -218,7 +227,7 @@ func (r *spanReader) readSegment(segment storedSegment, epochs *[samplerow.Minut
 		var totals samplerow.Totals
 		copy(totals[:], group.GetTotals())
 		r.Totals.Add(&totals)
-		r.addLimits(limitsKey{group.GetTableId(), selected.minTier}, &totals, segment.marker.GetRaisedWeights())
+		r.addLimits(limitsKey{group.GetTableId(), selected.minTier}, segment.newLimits(&totals, group.GetRiseId()))
 	}
 	if isWhole {
 		selected.edges = nil
@@ -243,6 +252,11 @@ func (r *spanReader) checkGroup(minute traffic.Epoch, group *rowpb.Group) traffi
 
 // sumPages adds the sections of edges, which is indexed by epoch offset.
 func (r *spanReader) sumPages(segment storedSegment, edges *[samplerow.MinuteEpochCount]*roaring.Bitmap, minTier int) error {
+	type planKey struct {
+		tableID uint64
+		riseID  uint32
+	}
+	sums := map[planKey]*samplerow.Totals{}
 	for index, page := range segment.marker.GetPages() {
 		isNeeded := slices.ContainsFunc(edges[:], func(ids *roaring.Bitmap) bool {
 			return ids != nil && ids.IntersectsWithInterval(uint64(page.GetFirstEdge()), uint64(page.GetLastEdge())+1)
@@ -257,11 +271,14 @@ func (r *spanReader) sumPages(segment storedSegment, edges *[samplerow.MinuteEpo
 		if err != nil {
 			return err
 		}
-		var sum samplerow.Totals
 		for position := range r.sections {
 			section := &r.sections[position]
 			if ids := edges[section.EpochOffset]; ids != nil && ids.Contains(uint32(section.Edge)) {
-				sum.Add(&section.Totals)
+				key := planKey{section.TableID, section.RiseID}
+				if sums[key] == nil {
+					sums[key] = new(samplerow.Totals)
+				}
+				sums[key].Add(&section.Totals)
 				if section.Degradation != samplerow.NotDegraded {
 					addEdgeTotals(r.losses, section.Edge, &section.Totals)
 				}
@@ -269,13 +286,11 @@ func (r *spanReader) sumPages(segment storedSegment, edges *[samplerow.MinuteEpo
 					addEdgeTotals(r.EdgeTotals, section.Edge, &section.Totals)
 				}
 			}
-			// Nearly all sections of a page have one table.
-			if next := position + 1; sum != (samplerow.Totals{}) && (next == len(r.sections) || r.sections[next].TableID != section.TableID) {
-				r.Totals.Add(&sum)
-				r.addLimits(limitsKey{section.TableID, minTier}, &sum, segment.marker.GetRaisedWeights())
-				sum = samplerow.Totals{}
-			}
 		}
+	}
+	for key, sum := range sums {
+		r.Totals.Add(sum)
+		r.addLimits(limitsKey{key.tableID, minTier}, segment.newLimits(sum, key.riseID))
 	}
 	return nil
 }

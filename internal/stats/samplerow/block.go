@@ -52,7 +52,9 @@ type Attributes struct {
 	// ObservedFields are those that the edge's input and release supply.
 	ObservedFields traffic.FieldSet
 	TableID        uint64
-	Degradation    Degradation
+	// RiseID is the result of ListRises for the plan whose risen customers have had its weights, or 0.
+	RiseID      uint32
+	Degradation Degradation
 }
 
 // The first columns of a frame of sections. Those of Totals follow.
@@ -64,6 +66,7 @@ const (
 	sectionObservedFields
 	sectionTableID
 	sectionDegradation
+	sectionRiseID
 	fixedSectionColumnCount
 )
 
@@ -82,7 +85,7 @@ func EncodeSections(sections []Section) []byte {
 	}
 	for index := range sections {
 		s := &sections[index]
-		fixed := [...]uint64{uint64(s.Edge), uint64(s.Checksum), uint64(s.EpochOffset), s.CustomerMapDigest, uint64(s.ObservedFields), s.TableID, uint64(s.Degradation)}
+		fixed := [...]uint64{uint64(s.Edge), uint64(s.Checksum), uint64(s.EpochOffset), s.CustomerMapDigest, uint64(s.ObservedFields), s.TableID, uint64(s.Degradation), uint64(s.RiseID)}
 		for column, value := range fixed {
 			frame[column][index] = value
 		}
@@ -108,6 +111,7 @@ func DecodeSections(sections []Section, data []byte, maxCount int) ([]Section, e
 			CustomerMapDigest: frame[sectionCustomerMapDigest][index],
 			ObservedFields:    traffic.FieldSet(frame[sectionObservedFields][index]),
 			TableID:           frame[sectionTableID][index],
+			RiseID:            uint32(frame[sectionRiseID][index]),
 			Degradation:       Degradation(frame[sectionDegradation][index]),
 		}}
 		for column := range s.Totals {

@@ -41,6 +41,8 @@ type drawing struct {
 	risenCustomers []uint32
 	risenWeights   []uint64
 
+	riseID uint32
+
 	rows Frame
 	// These are expectations, which depend on the samples and not on the random numbers of the pass.
 	expectedRowCount, classPacketCount float64
@@ -57,6 +59,7 @@ func Draw(population Population, plan *rowpb.Plan, table *Table, random *rand.Ra
 		Population: population, table: table, totals: newTotals(&population.Totals, population.Probability),
 		risenCustomers: plan.GetRisenCustomers()[:riseCount], risenWeights: slices.Clone(plan.GetRisenWeights()[:riseCount]),
 	}
+	d.riseID, _ = ListRises(plan)
 	t := &d.totals
 	t[maxBaseWeight], t[maxFloorWeight], t[maxClassWeight], t[maxCustomerScale] = plan.GetBaseWeight(), plan.GetFloorWeight(), plan.GetClassWeight(), plan.GetCustomerScale()
 	scaleWeights := func(factor uint64) {
@@ -83,6 +86,7 @@ func Draw(population Population, plan *rowpb.Plan, table *Table, random *rand.Ra
 		d.drawRows(random)
 	}
 	for d.expectedRowCount > maxExpectedRowCount || d.rows.Len() > MaxEpochRowCount {
+		d.riseID = 0
 		scaleWeights(max(uint64(math.Ceil(d.expectedRowCount/maxExpectedRowCount)), 2))
 		d.drawRows(random)
 	}
@@ -130,7 +134,7 @@ func (d *drawing) drawRows(random *rand.Rand) {
 
 func (d *drawing) buildBlock() *Block {
 	section := Section{Checksum: d.Checksum, Totals: d.totals, Attributes: Attributes{
-		EpochOffset: int(d.Epoch % MinuteEpochCount), CustomerMapDigest: d.CustomerMapDigest, TableID: d.table.ID,
+		EpochOffset: int(d.Epoch % MinuteEpochCount), CustomerMapDigest: d.CustomerMapDigest, TableID: d.table.ID, RiseID: d.riseID,
 	}}
 	for _, c := range StoredFields {
 		section.ObservedFields = section.ObservedFields.With(c.Field.ID) &^ d.Unobserved

@@ -1,8 +1,10 @@
 package samplerow
 
 import (
+	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+	"maps"
 	"math/bits"
 	"unique"
 
@@ -85,6 +87,17 @@ func isInClass(protocol, srcPort uint64) bool {
 	return protocol == traffic.ProtocolUDP+1 && srcPort-1 < maxClassPortValue
 }
 
+// ListRises returns the weight of each risen customer of plan, and an ID of that list, which is 0 if it is empty.
+func ListRises(plan *rowpb.Plan) (id uint32, weights map[uint32]uint64) {
+	var encoded []byte
+	weights = map[uint32]uint64{}
+	for index := range min(len(plan.GetRisenCustomers()), len(plan.GetRisenWeights()), MaxRiseCount) {
+		customer, weight := plan.GetRisenCustomers()[index], plan.GetRisenWeights()[index]
+		encoded, weights[customer] = binary.AppendUvarint(binary.AppendUvarint(encoded, uint64(customer)), weight), weight
+	}
+	return crc32.ChecksumIEEE(encoded), weights
+}
+
 // Stratum is what a query's filter and key state about every packet that they select. The zero value states nothing.
 type Stratum struct {
 	Customer                  uint32
@@ -113,6 +126,27 @@ type Limits struct {
 	Table *Table
 	// RaisedWeights is as in rowpb.Block.
 	RaisedWeights map[uint32]uint64
+	// RisenWeights has the customers that were risen in every edge-epoch with traffic, and the highest weight of each.
+	RisenWeights map[uint32]uint64
+}
+
+// Include adds the limits of further edge-epochs, apart from their Table.
+func (l *Limits) Include(other *Limits) {
+	switch {
+	case other.Totals[maxBaseWeight] == 0: // They have no packet.
+	case l.Totals[maxBaseWeight] == 0:
+		l.RisenWeights = maps.Clone(other.RisenWeights)
+	default:
+		for customer, weight := range l.RisenWeights {
+			if otherWeight, isRisen := other.RisenWeights[customer]; isRisen {
+				l.RisenWeights[customer] = max(weight, otherWeight)
+			} else {
+				delete(l.RisenWeights, customer)
+			}
+		}
+	}
+	l.Add(&other.Totals)
+	l.RaisedWeights = MergeWeights(l.RaisedWeights, other.RaisedWeights)
 }
 
 // BoundWeight returns the most packets that one row of stratum stands for in tier, whether or not any was drawn.
@@ -126,6 +160,9 @@ func (l *Limits) BoundWeight(stratum Stratum, tier int) uint64 {
 		weight = min(weight, l.Totals[maxClassWeight])
 	}
 	weight *= ComputeTierFactor(tier, isClass)
+	if risen, isRisen := l.RisenWeights[stratum.Customer]; isRisen && stratum.HasCustomer {
+		weight = min(weight, max(risen, l.Totals[maxFloorWeight])*ComputeTierFactor(tier, true))
+	}
 	for customer, raised := range l.RaisedWeights {
 		if !stratum.HasCustomer || customer == stratum.Customer {
 			weight = max(weight, raised*ComputeTierFactor(tier, true))

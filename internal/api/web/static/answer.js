@@ -32,15 +32,23 @@ import { findSpan, selectSameTime, selectTime, toTimestamp } from "./time.js";
 const MAX_LISTED_EDGE_COUNT = 10;
 
 /**
+ * Returns the parameters that make a query read the samples from which answer is, if it is.
+ * @param {{source: string}} answer @returns {{pull?: "true" | undefined, source?: "rows" | undefined}}
+ */
+function selectSameSource({ source }) {
+  return { pull: source === "pull" ? "true" : undefined, source: source === "rows" ? source : undefined };
+}
+
+/**
  * Counts all the filtered traffic, in the time of answer and from the same source, so that it holds answer's rows.
  * If the count is refused, the view is shown without it.
- * @param {Context} context @param {Schemas["ComparedPeriod"]} answer @param {boolean} pulled @param {Measure} measure
+ * @param {Context} context @param {Schemas["ComparedPeriod"]} answer @param {Measure} measure
  */
-export async function countFilteredTotal(context, answer, pulled, measure) {
+export async function countFilteredTotal(context, answer, measure) {
   const total = locateFilteredTotal(context);
   if (!total) return undefined;
   const parameters = { ...selectTraffic(total), ...selectSameTime(answer), key: [total.key], measure };
-  return fetchJson("/count", { ...parameters, pull: pulled ? "true" : undefined }).catch(() => undefined);
+  return fetchJson("/count", { ...parameters, ...selectSameSource(answer) }).catch(() => undefined);
 }
 
 /** Returns the packets and the coverage of a scope in the shown epoch. @param {Context} context @param {Route} scope */
@@ -61,11 +69,12 @@ export function describePeriod({ start, end }) {
 
 /** @param {Answer} answer */
 export function describeAnswer(answer) {
-  const { region, edge, direction, pulled } = answer;
+  const { region, edge, direction, pulled, source } = answer;
+  const origin = pulled ? ", pulled from the edges" : source === "rows" ? ", from sample rows" : "";
   const labels = Object.entries(answer.labels ?? {}).map(([name, value]) => `${name}=${value}`);
   const place = edge ? `edge ${edge}` : region && `region ${region}`;
   const scope = [place, ...labels].filter(Boolean).join(", ") || "whole fleet";
-  return `${direction}, ${scope}, ${describePeriod(answer)}${pulled ? ", pulled from the edges" : ""}`;
+  return `${direction}, ${scope}, ${describePeriod(answer)}${origin}`;
 }
 
 /** In a range, an edge counts as covered only if it is in every epoch. @param {{start: string, end: string}} answer */
@@ -132,6 +141,9 @@ export function createPullBanner(context) {
     ),
     isPulled(context) &&
       createParagraph(`The samples expire from ${expiry} UTC, or with the summaries if their retention is shorter.`),
+    isPulled(context) &&
+      context.choices.row_seconds > 0 &&
+      createParagraph("The link then shows the stored sample rows."),
   );
 }
 
@@ -148,6 +160,7 @@ export function listAnswerBanners(context, answer, others) {
       ? createPullBanner(context)
       : answer.edge &&
         context.route.epoch &&
+        context.choices.row_seconds === 0 &&
         createBanner("neutral", "History has no single edges, so this link expires with the edge's summaries."),
   ];
 }

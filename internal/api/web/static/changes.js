@@ -11,7 +11,6 @@ import {
   listTimeBanners,
 } from "./answer.js";
 import { fetchJson } from "./api.js";
-import { isPulled } from "./choices.js";
 import { createBaselineSelect, createDimensionSelect, listTrafficControls } from "./controls.js";
 import { createBadge, createMuted, createPanel, createParagraph, createTable } from "./dom.js";
 import {
@@ -54,7 +53,7 @@ export async function loadContent(context) {
   const parameters = { ...selectTraffic(context.route), ...selectTime(context), ...selectBaseline(context) };
   const comparison = fetchJson("/changes", { ...parameters, limit: ROW_COUNT });
   const total = comparison.then(
-    ({ period, measure }) => countFilteredTotal(context, period, isPulled(context), measure),
+    ({ period, measure }) => countFilteredTotal(context, period, measure),
     () => undefined,
   );
   const [changes, totalPanel] = await Promise.all([comparison, loadTotalSeries(context, total)]);
@@ -66,7 +65,7 @@ export async function loadContent(context) {
     createPartialBanner([period, baseline]),
     ...listTimeBanners(period, findSpan(context.route, context.epoch)),
     ...listBaselineBanners(changes),
-    isPulled(context) && createPullBanner(context),
+    period.source === "pull" && createPullBanner(context),
     totalPanel,
     createPanel(
       { title: "Largest changes", note, isPartial: partial },

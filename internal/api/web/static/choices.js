@@ -32,11 +32,17 @@ export function findPullExpiry({ route, epoch, choices }) {
   return findSpan(route, epoch).start + choices.pull_seconds;
 }
 
+/** Returns how many seconds back the edges' samples or the stored sample rows reach. @param {Schemas["Choices"]} choices */
+export function findSampleReach({ pull_seconds, row_seconds }) {
+  return Math.max(pull_seconds, row_seconds);
+}
+
 /** Returns the fields by which the traffic of the context's choices can be counted at the selected time. @param {Context} context */
 export function listCountableFields(context) {
-  const canPull = findSpan({}, context.status.latest?.epoch ?? context.epoch).end <= findPullExpiry(context);
+  const now = findSpan({}, context.status.latest?.epoch ?? context.epoch).end;
+  const hasSamples = now <= findSpan(context.route, context.epoch).start + findSampleReach(context.choices);
   return context.choices.dimensions.flatMap((choice) => {
     const needsPull = isPulled(context, choice);
-    return canPull || !needsPull ? [{ field: /** @type {Field} */ (choice.dimension), needsPull }] : [];
+    return hasSamples || !needsPull ? [{ field: /** @type {Field} */ (choice.dimension), needsPull }] : [];
   });
 }

@@ -1,6 +1,6 @@
 // The controls of the toolbar. Each offers only the values that the cluster can answer for.
 
-import { listCountableFields } from "./choices.js";
+import { findSampleReach, listCountableFields } from "./choices.js";
 import { createBlock, createElement, createLink } from "./dom.js";
 import { EPOCH_SECONDS, formatTime } from "./format.js";
 import { buildUrl, FIELD_TITLES, FIELDS, formatDimension, navigate, readRoute } from "./route.js";
@@ -74,7 +74,7 @@ export function createDirectionChoices() {
 
 /** Reports whether route can be answered for a window that begins so many seconds ago. @param {Context} context @param {number} seconds */
 function canReach({ choices, status }, seconds) {
-  return choices.selected.range_pulled ? seconds <= choices.pull_seconds : status.sketch !== "count";
+  return choices.selected.range_pulled ? seconds <= findSampleReach(choices) : status.sketch !== "count";
 }
 
 /** @param {Context} context */

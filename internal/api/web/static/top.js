@@ -98,7 +98,7 @@ export async function loadContent(context) {
   /** @param {Measure} measure */
   const countTotal = (measure) =>
     ranking.then(
-      (answer) => countFilteredTotal(context, answer, answer.pulled, measure),
+      (answer) => countFilteredTotal(context, answer, measure),
       () => undefined,
     );
   const totalCounts = { packets: countTotal("packets"), bytes: countTotal("bytes") };
