@@ -158,7 +158,7 @@ func TestSharesNeedATotalOfTheSameEdges(t *testing.T) {
 
 func TestFlagsApplyOrAreRefused(t *testing.T) {
 	startQueryServer(t)
-	expectOutput(t, "top -d dst_addr --prefix-length 24", 1, "needs dimension src_prefix")
+	expectOutput(t, "top -d protocol --prefix-length 24", 1, "needs dimension src_prefix")
 	expectOutput(t, "top --expand edges", 0, "Covered: ams-1, fra-1, fra-2")
 	expectOutput(t, "top --expand edges -o csv", 1, "needs --format")
 	expectOutput(t, "changes -d dst_port 80 443 -n 1", 1, "limit is 1")
