@@ -126,6 +126,7 @@ func (s *Set) markUnreferenced(state *pebble.DB) error {
 	if err != nil {
 		return err
 	}
+	var firstKeys [][]byte
 	for _, number := range slices.Sorted(maps.Keys(candidates)) {
 		file := candidates[number]
 		firstKey := findFirstKey(iterator, number, file)
@@ -135,10 +136,24 @@ func (s *Set) markUnreferenced(state *pebble.DB) error {
 		s.mutex.Lock()
 		if file.firstKey = firstKey; firstKey == nil {
 			file.isUnreferenced, file.referencedBytes, file.readerCount = true, 0, s.readerCount
+		} else {
+			firstKeys = append(firstKeys, firstKey)
+			s.middleKey = firstKeys[len(firstKeys)/2]
 		}
 		s.mutex.Unlock()
 	}
 	return iterator.Close()
+}
+
+// FindSpanPolicy is a pebble.SpanPolicyFunc for the state, which ends each table before the middle of the references. A
+// flush has the deletion of the oldest and the newest ones. If one table spanned both, its compaction would rewrite all.
+func (s *Set) FindSpanPolicy(startKey []byte) (policy pebble.SpanPolicy, endKey []byte, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if bytes.Compare(startKey, s.middleKey) < 0 {
+		endKey = s.middleKey
+	}
+	return policy, endKey, nil
 }
 
 // findFirstKey returns the first key that refers to the file with the given number, or nil. That is mostly file.firstKey.

@@ -46,6 +46,8 @@ type Set struct {
 	readers     map[*Reader]readerScope
 	readerCount uint64
 	cache       entryCache
+	// middleKey, which is never modified, is the first key of the file of median age, or nil.
+	middleKey []byte
 }
 
 // fileState is what may refer to one file.

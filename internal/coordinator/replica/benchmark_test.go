@@ -20,6 +20,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 
+	"github.com/rivermark/sketchmon/internal/segment"
 	"github.com/rivermark/sketchmon/internal/setup/pki"
 	"github.com/rivermark/sketchmon/internal/testkit"
 	"github.com/rivermark/sketchmon/proto/replicapb"
@@ -284,7 +285,7 @@ func BenchmarkRetention(b *testing.B) {
 		{"s", 5500, 3500, 1, true, false}, {"e", 1, 20, 1, false, false}, {"h\x00", 2000, 2500, 1, true, true},
 		{"h\x00\x01", 4000, 2500, 1, true, false}, {"h\x01", 2000, 2500, 6, false, false}, {"r", 1, 8, 1, true, true},
 	}
-	value := newCommand(4 << 10)
+	values := newCommand(20 << 20)
 	var addedBytes, liveBytes, peakDiskBytes int
 	var startCPU time.Duration
 	for epoch := range retainedCount + measuredCount {
@@ -294,8 +295,17 @@ func BenchmarkRetention(b *testing.B) {
 		}
 		for _, space := range keySpaces {
 			batch := disk.state.NewBatchWithSize(2*commandBytes, retainBatchBuffer)
+			// One log entry holds all summaries of the epoch.
+			command := segment.Command{Data: values[:space.valueCount*space.valueBytes]}
+			if entryIndex := uint64(epoch + 1); space.prefix == "s" {
+				location, err := disk.segments.Append(segment.Retained, entryIndex, command.Data)
+				testkit.RequireNoError(b, errors.Join(err, disk.segments.Sync()))
+				command = disk.segments.NewCommand(entryIndex, location, command.Data)
+				disk.segments.RecordCompaction(entryIndex - 1)
+			}
 			for index := 0; index < space.valueCount && epoch%space.epochPeriod == 0; index++ {
-				testkit.RequireNoError(b, batch.Set(encodeKey(space.prefix, epoch, index), value[:space.valueBytes], nil))
+				value := command.Data[index*space.valueBytes:][:space.valueBytes]
+				testkit.RequireNoError(b, command.SetValue(batch, encodeKey(space.prefix, epoch, index), value))
 				addedBytes += space.valueBytes
 				liveBytes += space.valueBytes
 				if batch.Len() > commandBytes {
@@ -309,14 +319,15 @@ func BenchmarkRetention(b *testing.B) {
 			}
 			testkit.RequireNoError(b, errors.Join(commitState(batch, &replicapb.AppliedState{}), batch.Close()))
 			if space.isFlushed {
-				testkit.RequireNoError(b, disk.flushState(b.Context()))
+				testkit.RequireNoError(b, disk.checkpoint(b.Context()))
 			}
 		}
 		// In production, compactions have 10 s to finish.
 		for isCompacting := true; isCompacting; {
 			time.Sleep(10 * time.Millisecond)
 			metrics := disk.state.Metrics()
-			peakDiskBytes, isCompacting = max(peakDiskBytes, int(metrics.DiskSpaceUsage())), metrics.Compact.NumInProgress > 0
+			segmentBytes, _ := disk.segments.Measure()
+			peakDiskBytes, isCompacting = max(peakDiskBytes, int(metrics.DiskSpaceUsage()+segmentBytes)), metrics.Compact.NumInProgress > 0
 		}
 	}
 	b.ReportMetric((readCPUTime()-startCPU).Seconds()*1000/measuredCount, "cpu-ms/epoch")

@@ -72,6 +72,7 @@ func (d *directory) openDisk(name string) (*disk, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open %s: %w", d.join(name, segmentsName), err)
 	}
+	stateOptions.Experimental.SpanPolicyFunc = segments.FindSpanPolicy
 	log, err := pebble.Open(d.join(name, logName), logOptions)
 	if err != nil {
 		return nil, fmt.Errorf("open %s: %w", d.join(name, logName), err)
