@@ -136,7 +136,7 @@ func (w *window) load(offset uint) uint64 {
 // malformedOffset is beyond the end of every stream, and stays so as more is read.
 const malformedOffset = 1 << 30
 
-// maxVectorOffset keeps readNumbersVector within the window. It reads less than 320 bytes.
+// maxVectorOffset keeps readNumbersVector and readNumbersBMI within the window. Each reads less than 320 bytes.
 const maxVectorOffset = 8 * (windowBytes - 320)
 
 // readBlock sets the first length numbers, each below 2^maxFieldBits, from the block at
@@ -151,6 +151,10 @@ func (w *window) readBlock(offset uint, numbers *[blockLength]uint64, length int
 	}
 	if hasVectorDecoder && offset < maxVectorOffset {
 		if end := readNumbersVector(w, offset, shift, numbers, length); end != 0 {
+			return end
+		}
+	} else if hasBMIDecoder && offset < maxVectorOffset {
+		if end := readNumbersBMI(w, offset, &bucketCodes[shift], numbers, length); end != 0 {
 			return end
 		}
 	}

@@ -12,3 +12,11 @@ var hasVectorDecoder = cpu.X86.HasAVX512BW && cpu.X86.HasAVX512DQ && cpu.X86.Has
 //
 //go:noescape
 func readNumbersVector(w *window, offset, shift uint, numbers *[blockLength]uint64, length int) (end uint)
+
+var hasBMIDecoder = cpu.X86.HasBMI1 && cpu.X86.HasBMI2 && cpu.X86.HasPOPCNT
+
+// readNumbersBMI is readNumbersVector for processors without AVX-512. It needs one
+// pass, where readNumbers needs two. See journal/decode-once.md.
+//
+//go:noescape
+func readNumbersBMI(w *window, offset uint, codes *[escapeBucket]bucketCode, numbers *[blockLength]uint64, length int) (end uint)

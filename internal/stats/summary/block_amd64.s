@@ -149,3 +149,83 @@ finish:
 
 return:
 	RET
+
+// func readNumbersBMI(w *window, offset uint, codes *[escapeBucket]bucketCode, numbers *[blockLength]uint64, length int) (end uint)
+TEXT ·readNumbersBMI(SB), NOSPLIT, $0-48
+	MOVQ w+0(FP), SI
+	MOVQ offset+8(FP), R11
+	MOVQ codes+16(FP), R12
+	MOVQ numbers+24(FP), DI
+	MOVQ length+32(FP), BX
+	MOVQ $0, end+40(FP)
+
+	// R8 and R9 get the first 128 bits, which must have length ones.
+	MOVQ    R11, DX
+	SHRQ    $3, DX
+	MOVL    R11, CX
+	ANDL    $7, CX
+	MOVQ    (SI)(DX*1), R8
+	MOVQ    8(SI)(DX*1), R9
+	MOVQ    16(SI)(DX*1), R10
+	SHRQ    CX, R9, R8
+	SHRQ    CX, R10, R9
+	POPCNTQ R8, R10
+	POPCNTQ R9, AX
+	ADDL    R10, AX
+	CMPL    AX, BX
+	JLT     return
+
+	// R13 gets the end of numbers, and BX the end of those in R8. R11 gets the offset after the last one.
+	LEAQ    (DI)(BX*8), R13
+	LEAQ    -1(BX), AX
+	MOVQ    R8, DX
+	LEAQ    64(R11), R14
+	MOVQ    AX, CX
+	SUBQ    R10, CX
+	CMOVQCC CX, AX
+	CMOVQCC R9, DX
+	CMOVQCC R14, R11
+	CMOVQCC R10, BX
+	MOVL    $1, CX
+	SHLXQ   AX, CX, AX
+	PDEPQ   DX, AX, AX
+	TZCNTQ  AX, AX
+	LEAQ    1(R11)(AX*1), R11
+	LEAQ    (DI)(BX*8), BX
+
+	// R10 is the position in R8 at which the next unary code starts.
+	XORL R10, R10
+	CMPQ DI, BX
+	JCC  return
+
+number:
+	TZCNTQ R8, DX
+	BLSRQ  R8, R8
+	MOVQ   DX, AX
+	SUBQ   R10, AX
+	LEAQ   1(DX), R10
+	CMPQ   AX, $const_escapeBucket
+	JCC    return
+	IMUL3Q $bucketCode__size, AX, AX
+	MOVQ   R11, DX
+	SHRQ   $3, DX
+	MOVL   R11, CX
+	ANDL   $7, CX
+	SHRXQ  CX, (SI)(DX*1), DX
+	ANDQ   bucketCode_mask(R12)(AX*1), DX
+	ORQ    bucketCode_leadingOne(R12)(AX*1), DX
+	ADDQ   bucketCode_width(R12)(AX*1), R11
+	MOVQ   DX, (DI)
+	ADDQ   $8, DI
+	CMPQ   DI, BX
+	JCS    number
+
+	MOVQ R9, R8
+	SUBQ $64, R10
+	MOVQ R13, BX
+	CMPQ DI, BX
+	JCS  number
+	MOVQ R11, end+40(FP)
+
+return:
+	RET

@@ -5,19 +5,26 @@ import (
 	"testing"
 )
 
-// compareBlockReaders reads the same bits with both readers, and reports whether the vector one has accepted them.
+// compareBlockReaders reads the same bits with each reader of this processor, and reports whether those in assembly have accepted them.
 func compareBlockReaders(t *testing.T, w *window, offset, shift uint, length int) bool {
 	var actual, expected [blockLength]uint64
-	end := readNumbersVector(w, offset, shift, &actual, length)
-	if expectedEnd := w.readNumbers(offset, shift, &expected, length); end != 0 && (end != expectedEnd || !slices.Equal(actual[:length], expected[:length])) {
-		t.Fatalf("shift %d at offset %d gives %v up to %d, expected %v up to %d", shift, offset, actual[:length], end, expected[:length], expectedEnd)
+	expectedEnd, isAccepted := w.readNumbers(offset, shift, &expected, length), true
+	compareResult := func(end uint) {
+		if end != 0 && (end != expectedEnd || !slices.Equal(actual[:length], expected[:length])) {
+			t.Fatalf("shift %d at offset %d gives %v up to %d, expected %v up to %d", shift, offset, actual[:length], end, expected[:length], expectedEnd)
+		}
+		actual, isAccepted = [blockLength]uint64{}, isAccepted && end != 0
 	}
-	return end != 0
+	if hasVectorDecoder {
+		compareResult(readNumbersVector(w, offset, shift, &actual, length))
+	}
+	compareResult(readNumbersBMI(w, offset, &bucketCodes[shift], &actual, length))
+	return isAccepted
 }
 
 func TestVectorReaderMatchesThePortableOne(t *testing.T) {
-	if !hasVectorDecoder {
-		t.Skip("this processor or build has no vector decoder")
+	if !hasBMIDecoder {
+		t.Skip("this processor or build has no decoder in assembly")
 	}
 	random := newRandom(1)
 	var w window
@@ -41,8 +48,8 @@ func TestVectorReaderMatchesThePortableOne(t *testing.T) {
 }
 
 func FuzzVectorReader(f *testing.F) {
-	if !hasVectorDecoder {
-		f.Skip("this processor or build has no vector decoder")
+	if !hasBMIDecoder {
+		f.Skip("this processor or build has no decoder in assembly")
 	}
 	f.Add(slices.Repeat([]byte{0x55, 0x01, 0xf3}, 100), uint(5), uint(maxShift), uint(blockLength-1))
 	f.Fuzz(func(t *testing.T, data []byte, offset, shift, length uint) {
