@@ -28,3 +28,11 @@ That is no gain. Decoding into a reused buffer stays in the first-level cache, w
 ## A decoder without branches
 
 One entry in nine has a level and a size code that its table has not had before, and the decoder leaves its loop to compute those counts. I guessed that the mispredictions were the cost, and collected the new codes without a branch. Validation took 130 and 120 ms instead of 113 and 91, in two alternating runs: the store of each entry's index costs the other eight more.
+
+## A block reader with BMI2
+
+Processors without AVX-512 read a block in two passes of compiled code, which may not use `TZCNT`, `SHRX` or `PDEP`. With `PDEP`, the end of the unary codes is known at once, and one pass reads both parts of each number. Validation of an epoch, in ms, three alternating runs on a busy machine with the newer instructions disabled:
+
+| Compiled | BMI2 | AVX-512 |
+| --- | --- | --- |
+| 180, 160, 144 | 141, 121, 135 | 123, 131, 124 |

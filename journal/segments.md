@@ -39,6 +39,18 @@ One reference retains 16 MiB. Late summaries stay for a day, so an edge that del
 
 Segments are found dead by looking, and not by counting references, since range deletions and snapshots remove keys that nobody lists. Each segment has the range of its keys, and one seek mostly shows that it is alive.
 
+## A wrong guess: references are free to compact
+
+`BenchmarkRetention` keeps 180 epochs of 5,500 edges, on tmpfs. One run of each, on a busy machine:
+
+| Variant | CPU ms an epoch | Compactions, core-seconds in all | Written per byte |
+| --- | --- | --- | --- |
+| Summaries in blob files | 182 | 23 | 1.04 |
+| References | 208 | 48 | 1.15 |
+| **References, and tables that end at their middle** | 129 | 17 | 1.04 |
+
+A table with values had ended after 2 MB. With references, one flushed table held both the deletion of the oldest epoch and the keys of the newest, so its compaction rewrote all 990,000. No run of two minutes shows that. A split at every few epochs was rejected, since one wide range deletion would then write millions of tables.
+
 ## Downgrades
 
 A shard can return to 94e35a2e until all its members have been upgraded, so segments wait for its feature version. A new version in `FORMAT` was rejected, because that file's time tells whether set-aside data may be deleted.
