@@ -32,9 +32,11 @@ Each change's own gain, for a flood of 30,000 packets/s in tier 1, as the wider 
 | The bound takes the customer's weight | not measured | 26% (37% on `clients`) |
 | It takes the rise's weight, if every edge-epoch applied it | 7.7% | 26% |
 
+One customer's day misses the goal of 0.3 s: 18 hours take 0.8 to 1.1 s. The scan decodes whole column pages of 8,192 rows, in 4 or 5 chunks for each minute, to get the customer's few rows. Its profile has 26% in zstd, 18% in Pebble, 17% in the table of keys and 13% in small chunks. Smaller pages, and chunks merged by hour, are untried.
+
 ## Wrong guesses
 
 - "The rises need not be in the bounds, since a small customer's weight is negligible beside a flood." The budget gives a customer about one row in an epoch, so its weight in tier 1 is 80 s of its traffic: 40,000 to 80,000 packets for a median customer, beside a flood of 900,000. The estimate was good, and the upper bound was not. Sections now name their list of rises.
-- That still leaves 40% of the runs above ±15%, presumably those whose first or last epoch has too little of the flood to be a rise. Two remedies are untried: keeping a rise for one more epoch, and drawing a risen customer's earlier epochs again at the end of the minute. Limiting the bound by the customer's total from history fails after two days, when history has only five minutes.
+- That still leaves 40% of the runs on `steady` and 64% on `clients` above ±15%, presumably those whose first or last epoch has too little of the flood to be a rise. Two remedies are untried: keeping a rise for one more epoch, and drawing a risen customer's earlier epochs again at the end of the minute. Limiting the bound by the customer's total from history fails after two days, when history has only five minutes.
 - The planner counts packets, and so gave weights above 1 to a fleet whose edges have four samples of many packets each. An edge with few samples now keeps them all, which also lets the model test compare rows exactly.
 - The first rule answered every range that starts before a pull's reach from rows. The model test showed a range that named a past end, lacked its last minute, and was complete; and an edge that had joined in that minute and was refused as unknown. Both are pulled again.
