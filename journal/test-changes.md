@@ -56,3 +56,4 @@ A verdict is from reading the code, unless it names a run. The runs shared a loa
 | `TestMayBeLostComparesTheActivationOfTheReceiptsShard` lists shard 0 | Follows the configuration, which now lists every shard. No expectation changed, and one is new. |
 | The scenario command `query` compares with the widened range | **Weaker:** it accepted any widening. It now does so only behind the retention, and every scenario passes. |
 | Five recovery scenarios expect `covers` instead of `no_summary` | Outdated by the refill; stricter. Each keeps `roster unconfirmed`. |
+| `forceLaggingMember` first waits for a complete epoch | Under load it once cut off a follower that had stored nothing since the preceding restore. The recovery then rightly expected a lost edge from the backup's epoch, in answers marked partial, which the checker's start of the loss excluded. The checker's limits are unchanged. |

@@ -37,7 +37,7 @@ var mutations = []struct {
 			"if report.Summary != nil {\nif known.Summary != nil {\nreport.Summary.PacketCount += known.Summary.PacketCount\n}"},
 	}},
 	{"no fsync before acknowledgement", audit.Durable, "", []string{"kill the leader", "kill a shard after its acknowledgements", "kill a shard after its acknowledgements"}, []replacement{
-		{"coordinator/replica/logstore.go", "if !needsSync {", "if !needsSync || len(writes[0].entries) > 0 {"},
+		{"coordinator/replica/logstore.go", "if !slices.ContainsFunc(writes, (*logWrite).needsSync) {", "if !slices.ContainsFunc(writes, (*logWrite).needsSync) || len(writes[0].entries) > 0 {"},
 	}},
 	{"no restart rule", audit.Durable, "", []string{"old disk beside a lagging follower"}, []replacement{
 		{"coordinator/replica/restart.go", "if len(missingNames) > 0 &&", "if len(missingNames) < 0 &&"},
@@ -84,7 +84,7 @@ var mutations = []struct {
 		{"stats/pull/pushed.go", "edge.isPushed = true", "edge.isPushed = edge.summary == nil"},
 	}},
 	{"a series point with the total of its range", audit.CountedOnce, "the point .* has the total", []string{"kill the leader", "kill the leader"}, []replacement{
-		{"stats/pull/source.go", "Scopes: scopes,", "Scopes: view.Scopes,"},
+		{"stats/pull/source.go", "view.Scopes.Packets.Total, view.Scopes.Bytes.Total = s.sumTotals(edges)", ""},
 	}},
 	{"a pull that loses fields", audit.ValidBounds, "pulled.* intervals", []string{"kill the leader"}, []replacement{
 		{"edge/responder/count.go", "counter.Add(selected[:])", "selected[0].Protocol, selected[0].TCPFlags, selected[0].Customer = 0, 0, 0\ncounter.Add(selected[:])"},

@@ -59,6 +59,10 @@ func (i *injector) restoreBackup() {
 
 // forceLaggingMember restarts the shard from a follower that has been cut off for over an epoch.
 func (i *injector) forceLaggingMember() {
+	// The loss starts after the follower's highest epoch. Just after a restore, that is still the backup's, and precedes lossStart.
+	if _, err := i.waitForCompleteEpoch(); err != nil {
+		i.addViolation(audit.Recovery, "before the follower is cut off: %v", err)
+	}
 	members := i.orderMembers()
 	slices.Reverse(members)
 	sleepUntilPhase(traffic.EpochDuration / 2)
