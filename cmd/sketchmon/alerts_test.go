@@ -1,7 +1,6 @@
 package main
 
 import (
-	"context"
 	"strings"
 	"testing"
 	"time"
@@ -15,16 +14,10 @@ import (
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
-// emptyAlertStore is an alert.Store that is only read.
-type emptyAlertStore struct{ alert.Store }
-
-func (emptyAlertStore) LoadAlerts(context.Context) ([]byte, uint64, error) { return nil, 0, nil }
-
 func TestUnprovedRuleIsCommentedOutUnlessRequested(t *testing.T) {
 	const id = "1799449180-3fa9c2d41b07"
 	backend := apitest.NewBackend(t)
-	manager := alert.NewManager(backend, emptyAlertStore{})
-	manager.History = new(apitest.History)
+	manager := apitest.NewAlertManager(backend, new(apitest.AlertStore))
 	found := &signature.Signature{Verdict: signature.Unproved, Summary: "UDP flood", Terms: []signature.Term{
 		{Vector: "UDP flood", Match: map[traffic.Dimension][]string{traffic.Protocol: {"udp"}, traffic.DstPort: {"443"}}},
 	}}

@@ -1759,14 +1759,7 @@ components:
         alerts: {type: array, items: {$ref: "#/components/schemas/Alert"}}
         config_version: {type: integer, description: The number of changes of the configuration.}
         configured_at: {$ref: "#/components/schemas/Time"}
-        notified_epochs: {type: object, additionalProperties: {type: object, additionalProperties: {type: integer}}, description: "The last epoch of each alert of the last day that is no longer listed, by rule and key."}
-        unsent_ids: {type: object, additionalProperties: {type: boolean}, description: The IDs of the firings that no Alertmanager is known to have received.}
-        missed_ids: {type: object, additionalProperties: {type: object, additionalProperties: {type: boolean}}, description: "The firings that only some Alertmanagers lack. It is stored, and not returned."}
         delivery_error: {type: string}
-        generation: {type: integer, description: The generation of shard 0 that has last evaluated the rules. It is absent before any recovery.}
-        runs: {type: object, additionalProperties: {type: object, additionalProperties: {type: array, items: {type: object, required: [first, last], properties: {first: {type: integer}, last: {type: integer}}}}}, description: "For each rule with `for` and each key, the `first` and `last` of the recent consecutive epochs past the threshold."}
-        revisions: {type: object, additionalProperties: {type: integer}, description: The revision of each recent epoch when the rules last evaluated it.}
-        shard_revisions: {type: object, additionalProperties: {type: object, additionalProperties: {type: integer}}, description: "The same by shard. It is stored, and not returned."}
     FiringReport:
       description: The rules are only a comment unless the verdict is `attack`, or `unproved` with that parameter.
       allOf: [{$ref: "#/components/schemas/Alert"}]
@@ -1842,35 +1835,10 @@ components:
         epoch: {$ref: "#/components/schemas/Epoch"}
         first_epoch: {$ref: "#/components/schemas/Epoch"}
         error: {type: string}
-        empty_epoch: {$ref: "#/components/schemas/Epoch", description: "The scope has had no edge since `epoch`, up to this one. It is stored, and not returned."}
         skipped_epoch: {$ref: "#/components/schemas/Epoch", description: The last epoch that was reported too late to be evaluated. It is set for 10 minutes from `skipped_at`.}
         skipped_at: {$ref: "#/components/schemas/Time"}
         split_epoch: {$ref: "#/components/schemas/Epoch", description: The last late epoch in which a /24 or /48 that spans several systems or countries may have hidden an alert. It is set for 10 minutes from `split_at`.}
         split_at: {$ref: "#/components/schemas/Time"}
-        is_restored: {type: boolean, description: "Set from an activation of shard 0 until the rule evaluates an epoch, since `epoch` may be that of a backup."}
-        first_shardless_epoch: {$ref: "#/components/schemas/Epoch", description: The first of the consecutive epochs up to `epoch` whose answers lacked a shard.}
-        seen_summaries: {$ref: "#/components/schemas/EpochCounts"}
-        evaluated_summaries: {$ref: "#/components/schemas/EpochCounts"}
-        first_counted_epoch: {type: integer, description: "The first epoch that this release has evaluated. It is stored, and not returned."}
-        scan:
-          description: The epochs whose minutes the rule has yet to evaluate. It is stored, and not returned.
-          type: object
-          required: [next_epoch, last_epoch]
-          properties:
-            next_epoch: {type: integer}
-            last_epoch: {type: integer}
-            lowered_epoch: {type: integer}
-            shardless_epoch: {type: integer}
-            due_at: {$ref: "#/components/schemas/Time"}
-            recording_deadline: {$ref: "#/components/schemas/Time"}
-            arrival: {type: object, required: [first_epoch, epoch, time], properties: {first_epoch: {type: integer}, epoch: {type: integer}, time: {$ref: "#/components/schemas/Time"}}}
-    EpochCounts:
-      description: The summaries that a rule has seen in each epoch, from `last_epoch` backwards. It is stored, and not returned.
-      type: object
-      required: [last_epoch, counts]
-      properties:
-        last_epoch: {type: integer}
-        counts: {type: array, items: {type: integer}}
     Alert:
       description: An alert without `resolved_at` is firing. It has either `above` and `clear_below`, or `below` and `clear_above`.
       type: object
@@ -1902,24 +1870,9 @@ components:
           additionalProperties: {type: number}
         id: {type: string, description: Identifies the firing.}
         evidence: {$ref: "#/components/schemas/Evidence"}
-        missing_rates_epoch: {$ref: "#/components/schemas/Epoch"}
-        base:
-          description: The rates in `missing_rates_epoch`, while `epoch` is ahead of that.
-          type: object
-          required: [estimate, lower]
-          properties:
-            estimate: {type: number}
-            lower: {type: number}
-            uncounted: {type: number}
-            suspected_edges: {type: array, items: {type: string}, description: Those of `missing_rates` whose rate another edge may have carried instead.}
         uncounted: {type: number, description: The part of `upper` that stands for lost or ambiguous packets.}
         split_loss: {type: number, description: The part of `upper` from source prefixes that mostly belong to another system or country.}
         split_excess: {type: number, description: The part of `estimate` from source prefixes that another system or country shares. `lower` leaves it out.}
-        quiet:
-          description: The last epochs in which the rate was under half of `clear_below`, with the sums of their rates and of their squared margins.
-          type: object
-          required: [last_epoch, epoch_count, rate_sum, square_sum]
-          properties: {last_epoch: {$ref: "#/components/schemas/Epoch"}, epoch_count: {type: integer}, rate_sum: {type: number}, square_sum: {type: number}}
         epoch: {$ref: "#/components/schemas/Epoch"}
         unit: {$ref: "#/components/schemas/Unit"}
         above: {type: number}

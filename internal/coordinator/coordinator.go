@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"net"
 	"os"
 	"time"
@@ -23,7 +22,6 @@ import (
 	"github.com/rivermark/sketchmon/internal/coordinator/alerting"
 	"github.com/rivermark/sketchmon/internal/coordinator/catalogsync"
 	"github.com/rivermark/sketchmon/internal/coordinator/epochs"
-	"github.com/rivermark/sketchmon/internal/coordinator/evidence"
 	"github.com/rivermark/sketchmon/internal/coordinator/ingest"
 	"github.com/rivermark/sketchmon/internal/coordinator/member"
 	"github.com/rivermark/sketchmon/internal/coordinator/peer"
@@ -82,6 +80,9 @@ type coordinator struct {
 	loops []func(context.Context)
 }
 
+// alertService gives an embedded field another name than that of planning.Service.
+type alertService = *alerting.Service
+
 // handlers implements peerpb.CoordinatorServer and api.Backend, each method by one of its parts.
 type handlers struct {
 	// With this in place of UnimplementedCoordinatorServer, a method without a handler does not compile.
@@ -91,10 +92,7 @@ type handlers struct {
 	*planning.Service
 	*catalogsync.Syncer
 	*catalogsync.Admin
-	*alerting.Store
-	*alerting.Configurer
-	*alerting.LateArrivals
-	alerting.PollForwarder
+	alertService
 	ingest.Forwarded
 	rowservice.PeerHandler
 	*ingest.Relay
@@ -146,7 +144,6 @@ func openCoordinator(config Config, options Options) (*coordinator, error) {
 	self.Node.SetTransferGate(shardEpochs.WaitForIdleTime)
 	loads := epochs.NewLoads(shardEpochs.Cache)
 	planner := planning.NewService(self, shardEpochs, customers, registry)
-	lateArrivals := alerting.NewLateArrivals(self)
 	rows := rowservice.NewService(self, shardEpochs, registry)
 	edges := ingest.NewServer(ingest.Config{
 		Shard:             config.Shard,
@@ -156,7 +153,6 @@ func openCoordinator(config Config, options Options) (*coordinator, error) {
 		Planner:           planner,
 		Rows:              rows,
 		ValidateLive:      shardEpochs.Validator.ValidateLive,
-		BackfillObserver:  lateArrivals,
 		Roster:            syncer,
 		Shards:            syncer,
 		ReadClockForEdges: self.ReadClockForEdges,
@@ -177,33 +173,21 @@ func openCoordinator(config Config, options Options) (*coordinator, error) {
 		APIURL:     config.APIURL(),
 		Registerer: registry,
 	})
-	alertStore := alerting.NewStore(self)
-	alerts := alert.NewManager(reads, alertStore)
-	alerts.History = alertStore
-	alerts.ReadClock = self.ReadClock
-	alerts.Collector = &evidence.Collector{
-		Draw: reads.Draw, LoadCustomers: customers.LoadNewest, Databases: databases, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
-	}
-	alerts.PageURL = config.APIURL()
-	alerts.Dial = options.Dial
-	alerts.Cluster = alerting.Cluster{Member: self, CustomerCache: customers}
-	alerts.ListRevisions = alertStore.ListRevisions
-	alerts.ReadGeneration = self.ReadFirstShardGeneration
-	alerts.FindLateArrival = lateArrivals.FindLateArrival
+	alerts := alerting.NewService(alerting.Config{
+		Member: self, Router: reads, Syncer: syncer, Customers: customers, Relay: edges.Relay,
+		Databases: databases, Dial: options.Dial, PageURL: config.APIURL(),
+	})
 	parts := handlers{
-		Router:        reads,
-		Loads:         loads,
-		Service:       planner,
-		Syncer:        syncer,
-		Store:         alertStore,
-		Configurer:    alerting.NewConfigurer(self, alerts, syncer.PublishAlertRules),
-		LateArrivals:  lateArrivals,
-		Relay:         edges.Relay,
-		PollForwarder: alerting.PollForwarder{Member: self},
-		PeerHandler:   rowservice.NewPeerHandler(rows),
-		Forwarded:     ingest.NewForwarded(edges),
+		Router:       reads,
+		Loads:        loads,
+		Service:      planner,
+		Syncer:       syncer,
+		alertService: alerts,
+		Relay:        edges.Relay,
+		PeerHandler:  rowservice.NewPeerHandler(rows),
+		Forwarded:    ingest.NewForwarded(edges),
 		Admin: catalogsync.NewAdmin(syncer, catalogsync.AdminDependencies{
-			Authority: string(secrets.authority), Query: reads.Query, ReadAlerts: alerts.State,
+			Authority: string(secrets.authority), Query: reads.Query, ReadAlerts: alerts.Manager.State,
 		}),
 	}
 	self.Local = peer.NewLocalTransport(parts)
@@ -213,7 +197,7 @@ func openCoordinator(config Config, options Options) (*coordinator, error) {
 		registry: registry,
 		member:   self,
 		ingest:   edges,
-		alerts:   alerts,
+		alerts:   alerts.Manager,
 		handlers: parts,
 		loops: []func(context.Context){
 			self.PollMembers,
@@ -237,11 +221,7 @@ func openCoordinator(config Config, options Options) (*coordinator, error) {
 				recorder.EnforceRetention(ctx, options.RetentionInterval, syncer.LimitCutoff)
 			},
 			func(ctx context.Context) { epochs.PrepareBoundaries(ctx, self) },
-			func(ctx context.Context) { alerting.PersistQueries(ctx, self, edges.Relay) },
-			func(ctx context.Context) { alerting.EvaluateRules(ctx, self, alerts, reads.WaitForDefaultEpoch) },
-			parts.PublishRules,
-			lateArrivals.PollShards,
-			lateArrivals.PersistPending,
+			alerts.Run,
 		},
 	}, nil
 }

@@ -99,11 +99,9 @@ type EdgeMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An encoded summary. It is live if its epoch ended less than one epoch ago on the
 	// edge's clock. Any other is backfill, and spends one credit.
-	Summary    []byte `protobuf:"bytes,1,opt,name=summary,proto3" json:"summary,omitempty"`
-	IsBackfill bool   `protobuf:"varint,2,opt,name=is_backfill,json=isBackfill,proto3" json:"is_backfill,omitempty"`
-	// Another activation of the shard has answered the summary, so the alert rules have had it.
-	IsRefill bool      `protobuf:"varint,7,opt,name=is_refill,json=isRefill,proto3" json:"is_refill,omitempty"`
-	Hint     *LoadHint `protobuf:"bytes,3,opt,name=hint,proto3" json:"hint,omitempty"`
+	Summary    []byte    `protobuf:"bytes,1,opt,name=summary,proto3" json:"summary,omitempty"`
+	IsBackfill bool      `protobuf:"varint,2,opt,name=is_backfill,json=isBackfill,proto3" json:"is_backfill,omitempty"`
+	Hint       *LoadHint `protobuf:"bytes,3,opt,name=hint,proto3" json:"hint,omitempty"`
 	// Replaces the earlier request: the number of backfill summaries for which the edge has no credit.
 	BacklogCount *uint32 `protobuf:"varint,4,opt,name=backlog_count,json=backlogCount,proto3,oneof" json:"backlog_count,omitempty"`
 	// A nonzero value asks any coordinator for a ClockReply.
@@ -162,13 +160,6 @@ func (x *EdgeMessage) GetSummary() []byte {
 func (x *EdgeMessage) GetIsBackfill() bool {
 	if x != nil {
 		return x.IsBackfill
-	}
-	return false
-}
-
-func (x *EdgeMessage) GetIsRefill() bool {
-	if x != nil {
-		return x.IsRefill
 	}
 	return false
 }
@@ -1768,12 +1759,11 @@ var File_ingestpb_ingest_proto protoreflect.FileDescriptor
 
 const file_ingestpb_ingest_proto_rawDesc = "" +
 	"\n" +
-	"\x15ingestpb/ingest.proto\x12\x13sketchmon.ingest.v1\x1a\x14ingestpb/relay.proto\x1a\x12querypb/pull.proto\x1a\x16querypb/standing.proto\x1a\x0frowpb/row.proto\"\xbb\x04\n" +
+	"\x15ingestpb/ingest.proto\x12\x13sketchmon.ingest.v1\x1a\x14ingestpb/relay.proto\x1a\x12querypb/pull.proto\x1a\x16querypb/standing.proto\x1a\x0frowpb/row.proto\"\x9e\x04\n" +
 	"\vEdgeMessage\x12\x18\n" +
 	"\asummary\x18\x01 \x01(\fR\asummary\x12\x1f\n" +
 	"\vis_backfill\x18\x02 \x01(\bR\n" +
-	"isBackfill\x12\x1b\n" +
-	"\tis_refill\x18\a \x01(\bR\bisRefill\x121\n" +
+	"isBackfill\x121\n" +
 	"\x04hint\x18\x03 \x01(\v2\x1d.sketchmon.ingest.v1.LoadHintR\x04hint\x12(\n" +
 	"\rbacklog_count\x18\x04 \x01(\rH\x00R\fbacklogCount\x88\x01\x01\x12$\n" +
 	"\x0eclock_probe_id\x18\x05 \x01(\x06R\fclockProbeId\x12>\n" +

@@ -75,7 +75,7 @@ const (
 	Coordinator_ReadUnknownHosts_FullMethodName          = "/sketchmon.peer.v2.Coordinator/ReadUnknownHosts"
 	Coordinator_WaitForEpoch_FullMethodName              = "/sketchmon.peer.v2.Coordinator/WaitForEpoch"
 	Coordinator_ReadRevisions_FullMethodName             = "/sketchmon.peer.v2.Coordinator/ReadRevisions"
-	Coordinator_ReadLateArrivals_FullMethodName          = "/sketchmon.peer.v2.Coordinator/ReadLateArrivals"
+	Coordinator_ReadMinuteRevisions_FullMethodName       = "/sketchmon.peer.v2.Coordinator/ReadMinuteRevisions"
 	Coordinator_ReadSummaryEpochs_FullMethodName         = "/sketchmon.peer.v2.Coordinator/ReadSummaryEpochs"
 	Coordinator_ReadStoredLoads_FullMethodName           = "/sketchmon.peer.v2.Coordinator/ReadStoredLoads"
 	Coordinator_ReadLastLoads_FullMethodName             = "/sketchmon.peer.v2.Coordinator/ReadLastLoads"
@@ -160,7 +160,7 @@ type CoordinatorClient interface {
 	CommitContract(ctx context.Context, in *ChangeRequest, opts ...grpc.CallOption) (*Epoch, error)
 	// CommitCustomers returns an api.CustomerMapChange.
 	CommitCustomers(ctx context.Context, in *CustomersRequest, opts ...grpc.CallOption) (*JSON, error)
-	// ConfigureAlerts takes an alert.ConfigChange. Only the first shard's leader serves it.
+	// ConfigureAlerts takes an alert.ConfigChange. Before feature version 4, only the first shard's leader serves it.
 	ConfigureAlerts(ctx context.Context, in *JSON, opts ...grpc.CallOption) (*emptypb.Empty, error)
 	// ListFirings takes an alert.FiringQuery, and returns []alert.Alert.
 	ListFirings(ctx context.Context, in *JSON, opts ...grpc.CallOption) (*JSON, error)
@@ -194,8 +194,8 @@ type CoordinatorClient interface {
 	WaitForEpoch(ctx context.Context, in *Epoch, opts ...grpc.CallOption) (*emptypb.Empty, error)
 	// ReadRevisions returns the map[traffic.Epoch]uint64 of the epochs that have a summary.
 	ReadRevisions(ctx context.Context, in *EpochRange, opts ...grpc.CallOption) (*JSON, error)
-	// ReadLateArrivals takes the scopes of alert rules, and returns an alert.LateArrival for each. Only the leader serves it.
-	ReadLateArrivals(ctx context.Context, in *JSON, opts ...grpc.CallOption) (*JSON, error)
+	// ReadMinuteRevisions lists the last day's minutes for the alert rules. A follower passes the call to its leader.
+	ReadMinuteRevisions(ctx context.Context, in *emptypb.Empty, opts ...grpc.CallOption) (*MinuteRevisions, error)
 	// ReadSummaryEpochs takes edge IDs, and returns the first and last retained epoch in which each has a summary.
 	ReadSummaryEpochs(ctx context.Context, in *JSON, opts ...grpc.CallOption) (*JSON, error)
 	// ReadStoredLoads returns the last ten minutes of some edges' loads, for the planner of the shard that they have moved to.
@@ -756,10 +756,10 @@ func (c *coordinatorClient) ReadRevisions(ctx context.Context, in *EpochRange, o
 	return out, nil
 }
 
-func (c *coordinatorClient) ReadLateArrivals(ctx context.Context, in *JSON, opts ...grpc.CallOption) (*JSON, error) {
+func (c *coordinatorClient) ReadMinuteRevisions(ctx context.Context, in *emptypb.Empty, opts ...grpc.CallOption) (*MinuteRevisions, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(JSON)
-	err := c.cc.Invoke(ctx, Coordinator_ReadLateArrivals_FullMethodName, in, out, cOpts...)
+	out := new(MinuteRevisions)
+	err := c.cc.Invoke(ctx, Coordinator_ReadMinuteRevisions_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -893,7 +893,7 @@ type CoordinatorServer interface {
 	CommitContract(context.Context, *ChangeRequest) (*Epoch, error)
 	// CommitCustomers returns an api.CustomerMapChange.
 	CommitCustomers(context.Context, *CustomersRequest) (*JSON, error)
-	// ConfigureAlerts takes an alert.ConfigChange. Only the first shard's leader serves it.
+	// ConfigureAlerts takes an alert.ConfigChange. Before feature version 4, only the first shard's leader serves it.
 	ConfigureAlerts(context.Context, *JSON) (*emptypb.Empty, error)
 	// ListFirings takes an alert.FiringQuery, and returns []alert.Alert.
 	ListFirings(context.Context, *JSON) (*JSON, error)
@@ -927,8 +927,8 @@ type CoordinatorServer interface {
 	WaitForEpoch(context.Context, *Epoch) (*emptypb.Empty, error)
 	// ReadRevisions returns the map[traffic.Epoch]uint64 of the epochs that have a summary.
 	ReadRevisions(context.Context, *EpochRange) (*JSON, error)
-	// ReadLateArrivals takes the scopes of alert rules, and returns an alert.LateArrival for each. Only the leader serves it.
-	ReadLateArrivals(context.Context, *JSON) (*JSON, error)
+	// ReadMinuteRevisions lists the last day's minutes for the alert rules. A follower passes the call to its leader.
+	ReadMinuteRevisions(context.Context, *emptypb.Empty) (*MinuteRevisions, error)
 	// ReadSummaryEpochs takes edge IDs, and returns the first and last retained epoch in which each has a summary.
 	ReadSummaryEpochs(context.Context, *JSON) (*JSON, error)
 	// ReadStoredLoads returns the last ten minutes of some edges' loads, for the planner of the shard that they have moved to.
@@ -1111,8 +1111,8 @@ func (UnimplementedCoordinatorServer) WaitForEpoch(context.Context, *Epoch) (*em
 func (UnimplementedCoordinatorServer) ReadRevisions(context.Context, *EpochRange) (*JSON, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReadRevisions not implemented")
 }
-func (UnimplementedCoordinatorServer) ReadLateArrivals(context.Context, *JSON) (*JSON, error) {
-	return nil, status.Error(codes.Unimplemented, "method ReadLateArrivals not implemented")
+func (UnimplementedCoordinatorServer) ReadMinuteRevisions(context.Context, *emptypb.Empty) (*MinuteRevisions, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReadMinuteRevisions not implemented")
 }
 func (UnimplementedCoordinatorServer) ReadSummaryEpochs(context.Context, *JSON) (*JSON, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReadSummaryEpochs not implemented")
@@ -2122,20 +2122,20 @@ func _Coordinator_ReadRevisions_Handler(srv interface{}, ctx context.Context, de
 	return interceptor(ctx, in, info, handler)
 }
 
-func _Coordinator_ReadLateArrivals_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(JSON)
+func _Coordinator_ReadMinuteRevisions_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(emptypb.Empty)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
 	if interceptor == nil {
-		return srv.(CoordinatorServer).ReadLateArrivals(ctx, in)
+		return srv.(CoordinatorServer).ReadMinuteRevisions(ctx, in)
 	}
 	info := &grpc.UnaryServerInfo{
 		Server:     srv,
-		FullMethod: Coordinator_ReadLateArrivals_FullMethodName,
+		FullMethod: Coordinator_ReadMinuteRevisions_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(CoordinatorServer).ReadLateArrivals(ctx, req.(*JSON))
+		return srv.(CoordinatorServer).ReadMinuteRevisions(ctx, req.(*emptypb.Empty))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -2454,8 +2454,8 @@ var Coordinator_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Coordinator_ReadRevisions_Handler,
 		},
 		{
-			MethodName: "ReadLateArrivals",
-			Handler:    _Coordinator_ReadLateArrivals_Handler,
+			MethodName: "ReadMinuteRevisions",
+			Handler:    _Coordinator_ReadMinuteRevisions_Handler,
 		},
 		{
 			MethodName: "ReadSummaryEpochs",

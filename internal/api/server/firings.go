@@ -12,7 +12,7 @@ import (
 )
 
 func (s *server) listFirings(ctx context.Context, _ *http.Request, parameters url.Values) ([]alert.Alert, error) {
-	if s.Alerts == nil || s.Alerts.History == nil {
+	if s.Alerts == nil {
 		return nil, errNoAlerting
 	}
 	limit, err := strconv.Atoi(cmp.Or(parameters.Get("limit"), "0"))
@@ -23,7 +23,7 @@ func (s *server) listFirings(ctx context.Context, _ *http.Request, parameters ur
 }
 
 func (s *server) getFiring(ctx context.Context, _ *http.Request, parameters url.Values) (alert.FiringReport, error) {
-	if s.Alerts == nil || s.Alerts.History == nil {
+	if s.Alerts == nil {
 		return alert.FiringReport{}, errNoAlerting
 	}
 	if parameters.Get("id") == "" {

@@ -99,9 +99,9 @@ type stalledBackend struct {
 	isLoaded chan struct{}
 }
 
-func (b stalledBackend) LoadAlerts(context.Context) ([]byte, uint64, error) {
+func (b stalledBackend) LoadAlerts(context.Context) (alert.Records, error) {
 	close(b.isLoaded)
-	return nil, 0, nil
+	return alert.Records{}, nil
 }
 
 func (b stalledBackend) Query(context.Context, query.Request) (*query.Answer, error) {
@@ -116,7 +116,7 @@ func (b stalledBackend) Query(context.Context, query.Request) (*query.Answer, er
 // alerts-11: the absence of sketchmon_alert_errors must mean an outage of the first shard, and of no other.
 func TestSlowAnswersDelayNoMetricOfTheAlerts(t *testing.T) {
 	backend := stalledBackend{Backend: apitest.NewBackend(t, "0,60000,fra-1,fra,10.0.0.1,acme,443,600,64"), t: t, isLoaded: make(chan struct{})}
-	server := apitest.Serve(t, server.Options{Backend: backend, Alerts: alert.NewManager(backend, backend), AnonymousReads: true})
+	server := apitest.Serve(t, server.Options{Backend: backend, Alerts: apitest.NewAlertManager(backend, backend), AnonymousReads: true})
 	if _, exists := scrapeMetrics(t, apitest.NewCaller(t, server.URL, ""))["alert_errors"]; !exists {
 		t.Error("sketchmon_alert_errors is absent")
 	}

@@ -98,7 +98,8 @@ func compareProperties(t *testing.T, path string, schema *openapi3.Schema, goTyp
 	}
 	for _, field := range reflect.VisibleFields(goType) {
 		name, options, _ := strings.Cut(field.Tag.Get("json"), ",")
-		if field.Anonymous || !field.IsExported() || name == "-" {
+		embedding := goType.FieldByIndex(field.Index[:max(len(field.Index)-1, 1)])
+		if field.Anonymous || !field.IsExported() || name == "-" || embedding.Tag.Get("json") == "-" {
 			continue
 		}
 		if properties[name] == nil || slices.Contains(required, name) != (options == "") {

@@ -3,6 +3,7 @@ package web_test
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"testing"
 	"time"
 
@@ -35,9 +36,9 @@ func (s *memoryStore) storeAlerts(t *testing.T, alerts ...alert.Alert) apiserver
 		DeliveryError: "connection refused",
 	})
 	testkit.RequireNoError(t, err)
-	testkit.RequireNoError(t, s.StoreAlerts(t.Context(), data, 0))
-	manager := alert.NewManager(nil, s)
-	manager.History = new(apitest.History)
+	loaded, err := s.LoadAlerts(t.Context())
+	testkit.RequireNoError(t, errors.Join(err, s.StoreAlerts(t.Context(), alert.Records{Version: loaded.Version + 1, Head: data})))
+	manager := apitest.NewAlertManager(nil, s)
 	return apiserver.Options{AnonymousReads: true, Alerts: manager}
 }
 

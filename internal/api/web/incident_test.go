@@ -1,12 +1,10 @@
 package web_test
 
 import (
-	"context"
 	"math/rand/v2"
 	"net/http/httptest"
 	"net/netip"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -128,29 +126,12 @@ func TestLoadThatEndsInAHiddenTabDoesNotMakeItLive(t *testing.T) {
 	p.ExpectText("#clock", "Updating")
 }
 
-// memoryStore is an alert.Store with one writer.
-type memoryStore struct {
-	mutex sync.Mutex
-	data  []byte
-}
-
-func (s *memoryStore) LoadAlerts(context.Context) ([]byte, uint64, error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.data, 1, nil
-}
-
-func (s *memoryStore) StoreAlerts(_ context.Context, data []byte, _ uint64) error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.data = data
-	return nil
-}
+type memoryStore struct{ apitest.AlertStore }
 
 func TestAlertmanagerLinkOpensTheEvidenceOverTLS(t *testing.T) {
 	t.Parallel()
 	backend := apitest.NewBackend(t, floodRow)
-	manager := alert.NewManager(backend, new(memoryStore))
+	manager := apitest.NewAlertManager(backend, new(memoryStore))
 	server := httptest.NewUnstartedServer(apiserver.NewHandler(apiserver.Options{Backend: backend, Alerts: manager, ReadToken: "read"}))
 	server.EnableHTTP2 = true
 	server.StartTLS()
@@ -165,7 +146,6 @@ func TestAlertmanagerLinkOpensTheEvidenceOverTLS(t *testing.T) {
 		Thresholds: alert.Thresholds{Above: 15e3, ClearBelow: 9e3},
 	}}}))
 	testkit.RequireNoError(t, manager.Step(t.Context(), time.Now()))
-	manager.History = new(apitest.History)
 	manager.Collector = apitest.NewCollector(t, apitest.LastEpoch, attack.Shapes[0].Generate.Modify(func(p *attack.Packet, _ *rand.Rand) {
 		p.Source, p.DestinationPort = netip.MustParseAddr("203.0.113.1"), 123
 	}))

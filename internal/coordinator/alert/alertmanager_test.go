@@ -34,7 +34,7 @@ func TestFailedDeliveryIsRetriedAndHidesThePassword(t *testing.T) {
 
 	isDown.Store(true)
 	c.epochs = append(c.epochs, epochData{})
-	manager := alert.NewManager(c, c)
+	manager := c.newManager(c)
 	later := time.Now().Add(time.Hour)
 	err := stepAndDeliver(t.Context(), manager, later)
 	// The next step stores the outcome of a delivery.
@@ -177,7 +177,7 @@ func TestMassResolutionIsDeliveredAfterAnOutageAndNotNotifiedAgain(t *testing.T)
 	second := portRule
 	second.Name = "Second"
 	c := newCluster(t, alert.Config{Rules: []alert.Rule{portRule, second}, Alertmanagers: []string{address}})
-	c.leader = alert.NewManager(c, c)
+	c.leader = c.newManager(c)
 	flood := epochData{keys: map[string]bounds{}}
 	for port := range keyCount {
 		flood.keys[strconv.Itoa(port)] = bounds{200, 300}
@@ -207,7 +207,7 @@ func TestAlertmanagerThatDoesNotReplyDelaysNoOther(t *testing.T) {
 	address, readActiveCount := startReceiver(t, new(atomic.Bool))
 	c := newCluster(t, alert.Config{Rules: []alert.Rule{portRule}, Alertmanagers: []string{paused.URL, address}})
 	c.epochs = []epochData{newEpoch(150, 160, false)}
-	manager := alert.NewManager(c, c)
+	manager := c.newManager(c)
 	testkit.RequireNoError(t, manager.Step(t.Context(), time.Now()))
 	var group sync.WaitGroup
 	defer group.Wait()

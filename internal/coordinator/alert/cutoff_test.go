@@ -75,7 +75,7 @@ func evaluateUndecidedFlood(t *testing.T, dimensions []traffic.Dimension) alert.
 		config.Rules = append(config.Rules, alert.Rule{Name: name, Dimension: traffic.Customer, Key: name, Unit: alert.PacketsPerSecond, Thresholds: victimRule.Thresholds})
 	}
 	f.configure(config)
-	f.manager = alert.NewManager(undecidedQuerier{f}, f.cluster)
+	f.manager = f.newManager(undecidedQuerier{f})
 	f.manager.Cluster = f
 	testkit.RequireNoError(t, f.manager.Step(t.Context(), f.now))
 	return f.readState()

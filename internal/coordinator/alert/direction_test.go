@@ -13,7 +13,7 @@ func TestDirectionErrorNamesAnEdgeThatMayCountIt(t *testing.T) {
 	rule := portRule
 	rule.Direction = traffic.Egress
 	c := newCluster(t, alert.Config{Rules: []alert.Rule{rule}})
-	c.leader = alert.NewManager(failedPullQuerier{c}, c)
+	c.leader = c.newManager(failedPullQuerier{c})
 	data := newEdgeEpoch(missing, missing, missing)
 	c.direction, data.missingReason = traffic.Egress, traffic.ReasonDirectionNotCounted
 	c.stepEach(data)

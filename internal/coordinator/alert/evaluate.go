@@ -30,18 +30,11 @@ type Querier interface {
 
 // evaluator applies answers to the alerts of one rule.
 type evaluator struct {
-	state *State
-	// renewingQuerier repeats a pull after pullRenewalEpochCount epochs, which querier never does.
-	querier, renewingQuerier Querier
-	// history may be nil.
-	history History
-	// isInterrupted reports whether the windows show a break in the epoch of an alert. It is needed only with the rule's For.
-	isInterrupted func(Alert) bool
-	// readEdgeLimit returns the most that an edge adds to a key: the largest count in its table, or without one its pushed total.
-	readEdgeLimit func(ctx context.Context, edge string, epoch traffic.Epoch) (float64, error)
-	rule          Rule
-	// isPulling is set if no pushed table can answer the rule.
-	isPulling bool
+	state *storedState
+	rule  Rule
+	// source is nil while a rise or a repeat is applied. querier is it, or one of its selections.
+	source  source
+	querier Querier
 	// labelEpoch is the result of findLabelEpoch. No earlier epoch counts toward For, or fires a late alert.
 	labelEpoch traffic.Epoch
 }
@@ -56,9 +49,6 @@ func (e evaluator) evaluateRule(ctx context.Context, now time.Time) (traffic.Epo
 		if last.Epoch == 0 && last.FirstEpoch == 0 && errors.Is(err, query.ErrUnavailable) && !errors.Is(err, errPullPending) {
 			last.FirstEpoch = traffic.EpochAt(now)
 			e.state.Evaluations[e.rule.Name] = last
-		}
-		if errors.Is(err, query.ErrEmptyScope) {
-			e.recordEmptyScope(now)
 		}
 		if errors.Is(err, query.ErrEmptyScope) && (errors.Is(err, query.ErrBadRequest) || now.Sub(last.Epoch.End()) > emptyFleetTimeout) {
 			for _, alert := range e.state.listFiring(e.rule.Name) {
@@ -77,7 +67,7 @@ func (e evaluator) evaluateRule(ctx context.Context, now time.Time) (traffic.Epo
 	if err := e.updateAlerts(ctx, candidates.Epoch); err != nil {
 		return 0, err
 	}
-	e.state.Evaluations[e.rule.Name] = last.advanceTo(candidates, now)
+	e.state.Evaluations[e.rule.Name] = last.advanceTo(candidates.Epoch, now)
 	if e.mayLackFlood(ctx, candidates, false) {
 		e.recordSkipped(candidates.Epoch, now)
 	}
@@ -113,7 +103,7 @@ func (e evaluator) findCandidates(ctx context.Context, epoch *traffic.Epoch) (*q
 // listPastThreshold returns a new alert for each of candidates that calls for one, and why any other cannot fire.
 func (e evaluator) listPastThreshold(candidates *query.Answer) (alerts []Alert, _ error) {
 	for rank, result := range candidates.Results {
-		alert := Alert{Since: candidates.Start, MissingRatesEpoch: candidates.Epoch}
+		alert := Alert{Since: candidates.Start, tracking: tracking{MissingRatesEpoch: candidates.Epoch}}
 		e.setValues(&alert, candidates, result)
 		switch {
 		case result.IsUnknown && e.rule.Filters[traffic.Customer] != "":
@@ -137,7 +127,7 @@ func (e evaluator) listPastThreshold(candidates *query.Answer) (alerts []Alert, 
 }
 
 // countSlots returns the number of alerts that one rule can fire.
-func (s *State) countSlots() int {
+func (s *storedState) countSlots() int {
 	anyKeyCount := 0
 	for _, rule := range s.Rules {
 		if rule.Key == "" {

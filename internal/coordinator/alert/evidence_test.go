@@ -27,7 +27,7 @@ import (
 
 // newEvidenceManager returns a manager whose edges have flood in epoch.
 func newEvidenceManager(c *cluster, querier alert.Querier, history alert.History, epoch traffic.Epoch, flood attack.Generator) *alert.Manager {
-	manager := alert.NewManager(querier, c)
+	manager := c.newManager(querier)
 	manager.History, manager.Collector = history, apitest.NewCollector(c.T, epoch, flood)
 	return manager
 }
@@ -195,7 +195,7 @@ func TestNewLeadersFirstPostHasTheSignature(t *testing.T) {
 		}
 	}))
 	c, history := describeFlood(t, alert.Config{Rules: []alert.Rule{portRule}, Alertmanagers: []string{server.URL}})
-	c.leader = alert.NewManager(c, c)
+	c.leader = c.newManager(c)
 	c.leader.History = history
 	testkit.RequireNoError(t, c.step())
 	if server.Close(); len(signatures) != 2 || signatures[1] == "" {

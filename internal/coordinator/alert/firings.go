@@ -75,7 +75,7 @@ type firing struct {
 
 // trackFirings must be given every stored state, since an alert that fires again replaces its resolved predecessor.
 // isRead is set if state was read, so that any coordinator may have written it.
-func (n *notifier) trackFirings(state *State, isRead bool) {
+func (n *notifier) trackFirings(state *storedState, isRead bool) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	if state.version <= n.trackedVersion {
@@ -208,10 +208,10 @@ func (m *Manager) DescribeState(ctx context.Context) (State, error) {
 	for index := range state.Alerts {
 		state.Alerts[index].widenBounds()
 	}
-	if err != nil || len(state.Alerts) == 0 || m.History == nil {
+	if err != nil || len(state.Alerts) == 0 {
 		return state, err
 	}
-	// A first shard of the last release has no history, and the alerts matter more than their evidence.
+	// The alerts matter more than their evidence.
 	stored, _ := m.History.ReadFirings(ctx, FiringQuery{IDs: listIDs(state.Alerts)})
 	current := indexByID(state.Alerts)
 	for _, record := range stored {
@@ -235,7 +235,10 @@ func (m *Manager) ListFirings(ctx context.Context, selection FiringQuery) ([]Ale
 		return nil, err
 	}
 	// The state is read last, so it is at least as new as every record.
-	state, _, err := m.loadState(ctx)
+	state, err := m.loadState(ctx)
+	if err != nil {
+		return nil, err
+	}
 	current := indexByID(m.describeAlerts(state.Alerts))
 	for index := range records {
 		if record, alert := &records[index], current[records[index].ID]; alert != nil {
@@ -255,7 +258,7 @@ func (m *Manager) ListFirings(ctx context.Context, selection FiringQuery) ([]Ale
 	for index := range records {
 		records[index].widenBounds()
 	}
-	return records, err
+	return records, nil
 }
 
 // ReadFiring returns one firing, or query.ErrNotFound.

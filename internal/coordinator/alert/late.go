@@ -26,44 +26,25 @@ const (
 	// of an alert that fires and resolves between two notifications.
 	lateAlertDuration = 10 * time.Minute
 	lateLabel         = "late"
-	// lateTimeBudget is how long a step goes on to further epochs, each of which may have to be merged again.
-	lateTimeBudget = StepInterval / 10
 )
 
 // pullRetryDelays precede the further pulls of an epoch that an edge has not answered. Each exceeds
 // unusedPullTimeout, and together they nearly span traffic.PullWindow.
 var pullRetryDelays = []time.Duration{15 * time.Second, time.Minute, 3 * time.Minute, 8 * time.Minute}
 
-var errPullIncomplete = errors.New("an edge has not answered the pull")
+var (
+	errPullIncomplete = errors.New("an edge has not answered the pull")
+	errEpochDeleted   = errors.New("a shard has deleted the epoch")
+)
 
 func hasTransientGap(answer *query.Answer) bool {
 	return slices.ContainsFunc(answer.Coverage.Missing, func(gap query.Gap) bool { return pull.IsTransient(gap.Reason) })
 }
 
-// findNextEpoch returns the first epoch that the rule has yet to evaluate, or 0 if it has not begun.
-func (e Evaluation) findNextEpoch() traffic.Epoch {
-	if last := max(e.Epoch, e.EmptyEpoch); last != 0 {
-		return max(last+1, e.FirstEpoch)
-	}
-	return e.FirstEpoch
-}
-
-// recordEmptyScope counts the epochs of a scope without edges as evaluated. It does not after an outage, in which the scope may have had some.
-func (e evaluator) recordEmptyScope(now time.Time) {
-	evaluation := e.state.Evaluations[e.rule.Name]
-	if next := evaluation.findNextEpoch(); next != 0 && !IsTooLate(next, now) {
-		// Whole minutes, so that a fleet without edges stores its state only that often.
-		epoch := traffic.EpochAt(now.Add(-emptyFleetTimeout))
-		evaluation.EmptyEpoch = epoch - epoch%minuteEpochCount
-		e.state.Evaluations[e.rule.Name] = evaluation
-	}
-}
-
-// advanceTo returns the evaluation of answer, without an error. The scan of skipped epochs includes a further minute, which may expire before its turn.
-func (e Evaluation) advanceTo(answer *query.Answer, now time.Time) Evaluation {
-	epoch := answer.Epoch
-	// The previous release drops Scan and NotifiedEpochs, so only its alerts of the last resolvedRetention are known.
-	e.Scan.LoweredEpoch = cmp.Or(e.Scan.LoweredEpoch, min(e.Epoch+1, traffic.EpochAt(now)-lateEpochCount))
+// advanceTo returns the progress after epoch, without an error.
+func (e ruleProgress) advanceTo(epoch traffic.Epoch, now time.Time) ruleProgress {
+	// A state without LoweredEpoch may lack NotifiedEpochs too, so only its alerts of the last resolvedRetention are known.
+	e.Minutes.LoweredEpoch = cmp.Or(e.Minutes.LoweredEpoch, min(e.Epoch+1, traffic.EpochAt(now)-lateEpochCount))
 	e.FirstCountedEpoch = cmp.Or(e.FirstCountedEpoch, epoch)
 	if now.Sub(e.SkippedAt) >= lateAlertDuration {
 		e.SkippedEpoch, e.SkippedAt = 0, time.Time{}
@@ -71,85 +52,13 @@ func (e Evaluation) advanceTo(answer *query.Answer, now time.Time) Evaluation {
 	if now.Sub(e.SplitAt) >= lateAlertDuration {
 		e.SplitEpoch, e.SplitAt = 0, time.Time{}
 	}
-	nextEpoch := e.findNextEpoch()
-	if lastExpired := min(traffic.EpochAt(now)-lateEpochCount, epoch) - 1; nextEpoch != 0 && nextEpoch <= lastExpired {
-		e.SkippedEpoch, e.SkippedAt = lastExpired, now
-		// After a restore, e.Epoch is the backup's, and the lost state has notified of later floods. The shards report the real outage.
-		if !e.IsRestored {
-			e.Scan.addEpochs(nextEpoch, lastExpired+minuteEpochCount, now)
-		}
-	}
-	// A shard that is cut off accepts its summaries on time, so it reports no LateArrival.
-	if e.FirstShardlessEpoch != 0 && IsTooLate(e.FirstShardlessEpoch, now) && epoch > e.Epoch {
-		e.SkippedEpoch, e.SkippedAt = max(e.SkippedEpoch, min(traffic.EpochAt(now)-lateEpochCount, e.Epoch)), now
-		if !answer.Coverage.LacksShard() {
-			e.Scan.addEpochs(e.FirstShardlessEpoch, e.SkippedEpoch+minuteEpochCount, now)
-		}
-	}
-	if e.FirstShardlessEpoch = cmp.Or(e.FirstShardlessEpoch, epoch); !answer.Coverage.LacksShard() {
-		e.FirstShardlessEpoch = 0
-		e.Scan.retryShardless(now)
-	}
-	e.Epoch, e.FirstEpoch, e.EmptyEpoch, e.Error = epoch, min(cmp.Or(e.FirstEpoch, epoch), epoch), 0, ""
-	e.IsRestored = false
+	e.Epoch, e.FirstEpoch, e.Error = epoch, min(cmp.Or(e.FirstEpoch, epoch), epoch), ""
 	return e
 }
 
-// observeGeneration sets IsRestored in every evaluation if generation differs from the one that has stored s.
-func (s *State) observeGeneration(generation uint64) {
-	if generation == s.Generation {
-		return
-	}
-	s.Generation = generation
-	for name, evaluation := range s.Evaluations {
-		evaluation.IsRestored = true
-		s.Evaluations[name] = evaluation
-	}
-}
-
-// IsTooLate reports whether a summary of epoch that arrives now may not be evaluated. It allows an epoch for the evaluation.
+// IsTooLate reports whether a summary of epoch that arrives now may not be evaluated with it. It allows an epoch for the evaluation.
 func IsTooLate(epoch traffic.Epoch, now time.Time) bool {
 	return epoch <= traffic.EpochAt(now)-lateEpochCount
-}
-
-// LateArrival has the first and last epoch, and the last arrival, of some summaries whose epochs cannot be evaluated. It is zero without any.
-type LateArrival struct {
-	FirstEpoch traffic.Epoch `json:"first_epoch"`
-	Epoch      traffic.Epoch `json:"epoch"`
-	Time       time.Time     `json:"time"`
-}
-
-// DescribeOutage returns the LateArrival of the summaries that no rule has read from start until now, or zero if their
-// epochs can still be evaluated. It includes a further minute, which may expire before its turn.
-func DescribeOutage(start, now time.Time) LateArrival {
-	if !IsTooLate(traffic.EpochAt(start), now) {
-		return LateArrival{}
-	}
-	return LateArrival{FirstEpoch: traffic.EpochAt(start), Epoch: traffic.EpochAt(now) - lateEpochCount + minuteEpochCount, Time: now}
-}
-
-// Merge returns the LateArrival of the summaries of both.
-func (a LateArrival) Merge(other LateArrival) LateArrival {
-	a.FirstEpoch = min(cmp.Or(a.FirstEpoch, other.FirstEpoch), cmp.Or(other.FirstEpoch, a.FirstEpoch))
-	if a.Epoch = max(a.Epoch, other.Epoch); other.Time.After(a.Time) {
-		a.Time = other.Time
-	}
-	return a
-}
-
-// IsExpired reports whether a no longer gives a rule an error.
-func (a LateArrival) IsExpired(now time.Time) bool { return now.Sub(a.Time) >= lateAlertDuration }
-
-// recordLateArrival ignores the epochs before the rule's first.
-func (s *State) recordLateArrival(rule Rule, arrival LateArrival, now time.Time) {
-	evaluation := s.Evaluations[rule.Name]
-	if arrival.IsExpired(now) || evaluation.FirstEpoch == 0 || arrival.Epoch < evaluation.FirstEpoch {
-		return
-	}
-	evaluation.Scan.addArrival(arrival)
-	arrival = arrival.Merge(LateArrival{Epoch: evaluation.SkippedEpoch, Time: evaluation.SkippedAt})
-	evaluation.SkippedEpoch, evaluation.SkippedAt = arrival.Epoch, arrival.Time
-	s.Evaluations[rule.Name] = evaluation
 }
 
 // recordSkipped gives the rule the error of checkSkipped.
@@ -159,7 +68,7 @@ func (e evaluator) recordSkipped(epoch traffic.Epoch, now time.Time) {
 	e.state.Evaluations[e.rule.Name] = evaluation
 }
 
-func (e Evaluation) checkSkipped() error {
+func (e ruleProgress) checkSkipped() error {
 	if e.SkippedEpoch == 0 {
 		return nil
 	}
@@ -167,7 +76,7 @@ func (e Evaluation) checkSkipped() error {
 }
 
 // findNewestEpoch returns the last epoch that any rule has evaluated.
-func (s *State) findNewestEpoch() (newest traffic.Epoch) {
+func (s *storedState) findNewestEpoch() (newest traffic.Epoch) {
 	for _, evaluation := range s.Evaluations {
 		newest = max(newest, evaluation.Epoch)
 	}
@@ -193,35 +102,50 @@ func (a lateAttempts) findAttempt(epoch traffic.Epoch, revision uint64) lateAtte
 	return a[epoch]
 }
 
-// evaluateLate tries the revised epochs before newest, within lateTimeBudget. It stops at the first repeated attempt that fails or waits.
-func (s *State) evaluateLate(ctx context.Context, evaluators []evaluator, newest traffic.Epoch, revisions map[traffic.Epoch]ShardRevisions, attempts lateAttempts, now time.Time) {
-	for _, alert := range slices.Clone(s.Alerts) {
-		if alert.IsLate() && alert.IsFiring() && now.Sub(alert.NoticedAt) >= lateAlertDuration && !s.isAwaitingDelivery(alert, now) {
-			s.resolveAlert(alert, Notified, traffic.EpochAt(now)-1)
+// endLateAlerts resolves the late alerts of which Alertmanager has had the time to notify.
+func (s *storedState) endLateAlerts(now time.Time) {
+	for index := range s.Alerts {
+		if alert := &s.Alerts[index]; alert.IsLate() && alert.IsFiring() && now.Sub(alert.NoticedAt) >= lateAlertDuration && !s.isAwaitingDelivery(*alert, now) {
+			s.resolveAlert(*alert, Notified, traffic.EpochAt(now)-1)
 		}
 	}
-	maps.DeleteFunc(attempts, func(epoch traffic.Epoch, _ lateAttempt) bool {
-		return revisions[epoch].sumRevisions() <= s.Revisions[epoch]
-	})
-	deadline := time.Now().Add(lateTimeBudget)
-	for hasMore := true; hasMore; {
-		hasMore = s.evaluateNextLate(ctx, evaluators, newest, revisions, attempts, now) && time.Now().Before(deadline)
+}
+
+// evaluateLate tries the revised epochs before newest, within the budget. It stops at the first repeated attempt that fails or waits.
+func (s *storedState) evaluateLate(ctx context.Context, evaluators []evaluator, newest traffic.Epoch, inputs stepInputs) {
+	firstEpoch := s.findFirstEpoch(newest)
+	for epoch, listed := range inputs.revisions {
+		if epoch < firstEpoch {
+			s.raiseRevision(epoch, listed, listed.sumRevisions())
+		}
 	}
+	maps.DeleteFunc(inputs.attempts, func(epoch traffic.Epoch, _ lateAttempt) bool {
+		return inputs.revisions[epoch].sumRevisions() <= s.Revisions[epoch]
+	})
+	for hasMore, hasTime := true, inputs.startBudget(); hasMore; {
+		hasMore = s.evaluateNextLate(ctx, evaluators, newest, inputs) && hasTime()
+	}
+}
+
+// findFirstEpoch returns the first epoch to which any rule applies, or limit if that is earlier.
+func (s *storedState) findFirstEpoch(limit traffic.Epoch) traffic.Epoch {
+	for _, progress := range s.Evaluations {
+		limit = min(limit, cmp.Or(progress.FirstEpoch, limit))
+	}
+	return limit
 }
 
 // evaluateNextLate evaluates, of the epochs with the fewest attempts, the one that has gained the most
 // summaries. It reports whether there was one, and this was its first or its last attempt.
-func (s *State) evaluateNextLate(ctx context.Context, evaluators []evaluator, newest traffic.Epoch, revisions map[traffic.Epoch]ShardRevisions, attempts lateAttempts, now time.Time) bool {
+func (s *storedState) evaluateNextLate(ctx context.Context, evaluators []evaluator, newest traffic.Epoch, inputs stepInputs) bool {
+	revisions, attempts, now := inputs.revisions, inputs.attempts, inputs.now
 	var revised traffic.Epoch
 	var maxGain uint64
-	firstEpoch, minCount := newest, math.MaxInt
-	for _, evaluation := range s.Evaluations {
-		firstEpoch = min(firstEpoch, cmp.Or(evaluation.FirstEpoch, newest))
-	}
+	minCount := math.MaxInt
 	for _, epoch := range slices.Sorted(maps.Keys(revisions)) {
 		sum := revisions[epoch].sumRevisions()
 		attempt := attempts.findAttempt(epoch, sum)
-		if epoch < firstEpoch || epoch >= newest || sum <= s.Revisions[epoch] || now.Before(attempt.retryAt) {
+		if epoch >= newest || sum <= s.Revisions[epoch] || now.Before(attempt.retryAt) {
 			continue
 		}
 		count, gain := attempt.count, sum-s.Revisions[epoch]
@@ -252,6 +176,11 @@ func (s *State) evaluateNextLate(ctx context.Context, evaluators []evaluator, ne
 		evaluated, attempt.retryAt = 0, now.Add(pullRetryDelays[attempt.incompleteCount])
 		attempt.incompleteCount++
 	}
+	if errors.Is(errs, errEpochDeleted) {
+		for shard := range listed {
+			s.Minutes.addOffset(shard, revised, -1) // Its minute becomes due.
+		}
+	}
 	attempts[revised] = attempt
 	s.raiseRevision(revised, listed, evaluated)
 	return minCount == 0 || evaluated >= listed.sumRevisions()
@@ -272,9 +201,10 @@ func (e evaluator) evaluateLateEpoch(ctx context.Context, epoch traffic.Epoch, i
 			isEvaluated = expired.summaryCount <= evaluation.EvaluatedSummaries.findCount(epoch) || !isRevised && epoch < evaluation.FirstCountedEpoch
 		}
 		if errors.Is(err, query.ErrNotFound) && !errors.Is(err, query.ErrEmptyScope) && !isEvaluated {
-			evaluation.SkippedEpoch, evaluation.SkippedAt = max(evaluation.SkippedEpoch, epoch), now
-			evaluation.Scan.addEpochs(epoch, epoch, epoch.End())
-			e.state.Evaluations[e.rule.Name] = evaluation
+			e.recordSkipped(epoch, now)
+			if !e.source.isPulling() {
+				err = errors.Join(err, errEpochDeleted)
+			}
 		}
 		return math.MaxUint64, err
 	}
@@ -294,16 +224,19 @@ func (e evaluator) evaluateLateEpoch(ctx context.Context, epoch traffic.Epoch, i
 	for _, alert := range e.selectHeld(alerts) {
 		e.fireLate(alert, now)
 	}
-	if candidates.Coverage.LacksShard() {
+	switch {
+	case isRevised && !candidates.IsPulled && !e.source.isPulling() && slices.ContainsFunc(candidates.Coverage.Missing, isDeleted):
+		return math.MaxUint64, errEpochDeleted
+	case candidates.Coverage.LacksShard():
 		return candidates.Revision, nil
-	} else if hasTransientGap(candidates) {
+	case hasTransientGap(candidates):
 		return math.MaxUint64, errPullIncomplete
 	}
 	return math.MaxUint64, nil
 }
 
 // hasNotified reports whether the key of alert has had an alert of the same kind since the epoch of alert.
-func (s *State) hasNotified(alert Alert) bool {
+func (s *storedState) hasNotified(alert Alert) bool {
 	return !alert.IsLoss() && s.NotifiedEpochs[alert.Rule][alert.Key] >= alert.Epoch ||
 		slices.ContainsFunc(s.findIndex(alert.Rule).byKey[alert.Key], func(position int) bool {
 			other := &s.Alerts[position]
@@ -323,8 +256,9 @@ func (e evaluator) storeLate(alert Alert, now time.Time) {
 	alert.Labels[lateLabel] = "true"
 	alert.NoticedAt = now
 	if index := e.state.findAlert(alert); index >= 0 && e.state.Alerts[index].IsFiring() {
-		alert.Since, alert.FiredEpoch = e.state.Alerts[index].Since, e.state.Alerts[index].FiredEpoch
-		e.state.Alerts[index] = alert
+		stored := &e.state.Alerts[index]
+		alert.Since, alert.FiredEpoch, alert.Sequence = stored.Since, stored.FiredEpoch, stored.Sequence
+		*stored = alert
 		e.state.markUnsent(alert)
 	} else {
 		e.fireAlert(alert)

@@ -87,7 +87,7 @@ func TestFloodInASkippedEpochIsNotifiedLate(t *testing.T) {
 
 func TestEpochThatKeepsFailingDoesNotBlockOtherLateAlerts(t *testing.T) {
 	c := newCluster(t, alert.Config{Rules: []alert.Rule{portRule}})
-	c.leader = alert.NewManager(c, c)
+	c.leader = c.newManager(c)
 	calm, cutOff := newEdgeEpoch(0, 0), newEdgeEpoch(0, missing)
 	c.stepEach(calm, cutOff, cutOff, calm)
 	c.backfill(1, epochData{err: query.ErrNoQuorum})
@@ -97,7 +97,7 @@ func TestEpochThatKeepsFailingDoesNotBlockOtherLateAlerts(t *testing.T) {
 
 func TestEpochIsPulledAgainIfAnEdgeDidNotAnswer(t *testing.T) {
 	c := newCluster(t, alert.Config{Rules: []alert.Rule{portRule}})
-	c.leader = alert.NewManager(c, c)
+	c.leader = c.newManager(c)
 	unreachable := newEdgeEpoch(0, missing)
 	unreachable.missingReason = pull.ReasonUnreachable
 	c.stepEach(newEdgeEpoch(0, 0), unreachable, newEdgeEpoch(0, 0))
@@ -121,7 +121,7 @@ func TestLateSummaryDoesNotRepeatAnAlertOrPrecedeItsRule(t *testing.T) {
 
 func TestEdgeThatAnswersOnlyTheFourthPullIsCounted(t *testing.T) {
 	c := newCluster(t, alert.Config{Rules: []alert.Rule{portRule}})
-	c.leader = alert.NewManager(c, c)
+	c.leader = c.newManager(c)
 	unreachable := newEdgeEpoch(0, missing)
 	unreachable.missingReason = pull.ReasonUnreachable
 	c.stepEach(newEdgeEpoch(0, 0), unreachable, newEdgeEpoch(0, 0))
@@ -139,6 +139,8 @@ func TestEpochThatIsTooOldGivesItsRuleAnError(t *testing.T) {
 		"a late alert": func(c *cluster) {
 			c.elapsed = 40 * time.Minute
 			testkit.RequireNoError(t, c.step(make([]epochData, 250)...))
+			c.stepEach(epochData{})
+			c.elapsed += time.Minute // The last skipped epoch's minute is now out of reach too.
 		},
 	} {
 		c := newCluster(t, alert.Config{Rules: []alert.Rule{portRule}})
@@ -244,7 +246,7 @@ func TestShardThatIsAbsentForHalfAnHourGivesTheRuleAnError(t *testing.T) {
 			c.stepEach(cutOff)
 		}
 		c.stepEach(newEdgeEpoch(0, 0))
-		if actual := c.loadState().Evaluations[portRule.Name]; strings.Contains(actual.Error, "too late") != expected || actual.FirstShardlessEpoch != 0 {
+		if actual := c.loadState().Evaluations[portRule.Name]; strings.Contains(actual.Error, "too late") != expected {
 			t.Errorf("after %d epochs without a shard, the evaluation is %+v; expected an error: %t", epochCount, actual, expected)
 		}
 	}
@@ -280,14 +282,12 @@ func (f *pullingFleet) Query(ctx context.Context, request query.Request) (*query
 
 // runNewLeader takes the steps of one epoch, while lateEpoch has revisions.
 func (f *pullingFleet) runNewLeader(revisions alert.ShardRevisions) {
-	f.runLeader(alert.NewManager(f, f.cluster), revisions, int(traffic.EpochDuration/alert.StepInterval))
+	f.runLeader(f.newManager(f), revisions, int(traffic.EpochDuration/alert.StepInterval))
 }
 
 func (f *pullingFleet) runLeader(manager *alert.Manager, revisions alert.ShardRevisions, stepCount int) {
 	manager.Cluster = f
-	manager.ListRevisions = func(context.Context, traffic.Epoch, traffic.Epoch) map[traffic.Epoch]alert.ShardRevisions {
-		return map[traffic.Epoch]alert.ShardRevisions{f.lateEpoch: revisions}
-	}
+	manager.Feed = fixedFeed{f.lateEpoch: revisions}
 	for range stepCount {
 		testkit.RequireNoError(f, errors.Join(manager.Step(f.Context(), f.now), manager.RunPull(f.Context())))
 		f.now = f.now.Add(alert.StepInterval)
@@ -301,8 +301,8 @@ func TestEpochBeyondAPullIsAnErrorOnlyIfItsScopeHasGainedASummary(t *testing.T) 
 		f.runNewLeader(alert.ShardRevisions{0: 1})
 		f.hasLateSummary, f.now = hasLateSummary, f.now.Add(20*time.Minute)
 		f.runNewLeader(alert.ShardRevisions{0: 2})
-		if state := f.readState(); state.Revisions[f.lateEpoch] != 2 || strings.Contains(state.Evaluations["Victim"].Error, "too late") != hasLateSummary {
-			t.Errorf("with hasLateSummary %t, the revisions are %v and the evaluations %+v", hasLateSummary, state.Revisions, state.Evaluations)
+		if state := f.readState(); f.decodeInternals().Revisions[f.lateEpoch] != 2 || strings.Contains(state.Evaluations["Victim"].Error, "too late") != hasLateSummary {
+			t.Errorf("with hasLateSummary %t, the revisions are %v and the evaluations %+v", hasLateSummary, f.decodeInternals().Revisions, state.Evaluations)
 		}
 	}
 }
@@ -332,8 +332,8 @@ func TestSkippedEpochIsEvaluatedAfterTheLastEdgeHasLeft(t *testing.T) {
 	c.expectLateAlert(1, 1)
 }
 
-func TestScopeThatGainsAnEdgeHasAnErrorOnlyAfterAnOutage(t *testing.T) {
-	for stepInterval, isExpected := range map[time.Duration]bool{10 * time.Minute: false, 40 * time.Minute: true} {
+func TestScopeThatGainsAnEdgeHasNoError(t *testing.T) {
+	for _, stepInterval := range []time.Duration{10 * time.Minute, 40 * time.Minute} {
 		c := newCluster(t, alert.Config{Rules: []alert.Rule{portRule}})
 		c.stepEach(newEdgeEpoch(0))
 		empty := epochData{err: errors.Join(query.ErrBadRequest, query.ErrEmptyScope)}
@@ -342,8 +342,8 @@ func TestScopeThatGainsAnEdgeHasAnErrorOnlyAfterAnOutage(t *testing.T) {
 			testkit.RequireNoError(t, c.step(slices.Repeat([]epochData{empty}, int(stepInterval/traffic.EpochDuration))...))
 		}
 		c.stepEach(newEdgeEpoch(0))
-		if actual := c.loadState().Evaluations[portRule.Name].Error; strings.Contains(actual, "too late") != isExpected {
-			t.Errorf("with a step every %s, the rule's error is %q, expected one: %t", stepInterval, actual, isExpected)
+		if actual := c.loadState().Evaluations[portRule.Name].Error; actual != "" {
+			t.Errorf("with a step every %s, the rule's error is %q, expected none", stepInterval, actual)
 		}
 	}
 }

@@ -71,7 +71,7 @@ func (e evaluator) updateLossAlert(answer *query.Answer) {
 		return
 	}
 	stored := &e.state.Alerts[index]
-	alert.Since, alert.FiredEpoch = stored.Since, stored.FiredEpoch
+	alert.Since, alert.FiredEpoch, alert.Sequence = stored.Since, stored.FiredEpoch, stored.Sequence
 	isMissing := func(gap query.Gap) bool { return slices.Contains(stored.LossEdges, gap.Edge) }
 	if alert.Upper >= alert.ClearBelow {
 		*stored = alert

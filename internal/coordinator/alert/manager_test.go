@@ -13,6 +13,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/rivermark/sketchmon/internal/api/apitest"
+	"github.com/rivermark/sketchmon/internal/catalog"
 	"github.com/rivermark/sketchmon/internal/coordinator/alert"
 	"github.com/rivermark/sketchmon/internal/stats/coverage"
 	"github.com/rivermark/sketchmon/internal/stats/query"
@@ -56,24 +58,31 @@ type cluster struct {
 	*testing.T
 	firstEpoch traffic.Epoch
 	epochs     []epochData
-	data       []byte
-	version    uint64
+	apitest.AlertStore
+	dependencies apitest.AlertCluster
 	// elapsed is added to the time of each step.
 	elapsed time.Duration
 	// leader, if set, takes every step.
 	leader *alert.Manager
-	// lateArrival is what the shards report for every rule.
-	lateArrival alert.LateArrival
-	// beforeStore, if set, runs once before the next write.
-	beforeStore func()
+	// lateCount is the late summaries of the second minute that history has recorded.
+	lateCount uint64
 }
 
 var portRule = alert.Rule{Name: "Flood", Dimension: traffic.DstPort, Unit: alert.PacketsPerSecond, Thresholds: alert.Thresholds{Above: 100}}
 
 func newCluster(t *testing.T, config alert.Config) *cluster {
-	c := &cluster{T: t, firstEpoch: traffic.EpochAt(time.Now()) - 30}
+	return newClusterOfVersion(t, config, catalog.FourthFeatureVersion)
+}
+
+func newClusterOfVersion(t *testing.T, config alert.Config, featureVersion int) *cluster {
+	c := &cluster{T: t, firstEpoch: traffic.EpochAt(time.Now()) - 30, dependencies: apitest.AlertCluster{FeatureVersion: featureVersion}}
 	c.configure(config)
 	return c
+}
+
+// newManager returns a new leader, which reads querier.
+func (c *cluster) newManager(querier alert.Querier) *alert.Manager {
+	return c.dependencies.NewManager(querier, c)
 }
 
 func (c *cluster) Query(ctx context.Context, request query.Request) (*query.Answer, error) {
@@ -138,31 +147,15 @@ func (c *cluster) Query(ctx context.Context, request query.Request) (*query.Answ
 	return answer, nil
 }
 
-func (c *cluster) LoadAlerts(context.Context) ([]byte, uint64, error) { return c.data, c.version, nil }
-
-func (c *cluster) StoreAlerts(_ context.Context, data []byte, loadedVersion uint64) error {
-	if hook := c.beforeStore; hook != nil {
-		c.beforeStore = nil
-		hook()
-	}
-	if loadedVersion != c.version {
-		return errors.New("the version has changed")
-	}
-	c.data = data
-	c.version++
-	return nil
-}
-
 func (c *cluster) configure(config alert.Config) {
-	testkit.RequireNoError(c, alert.NewManager(c, c).Configure(c.Context(), config))
+	testkit.RequireNoError(c, c.newManager(c).Configure(c.Context(), config))
 }
 
 // step adds epochs, and evaluates with a new manager, as after a failover, unless c has a leader.
 func (c *cluster) step(epochs ...epochData) error {
 	c.epochs = append(c.epochs, epochs...)
-	manager := cmp.Or(c.leader, alert.NewManager(c, c))
-	manager.ListRevisions = c.listRevisions
-	manager.FindLateArrival = func(alert.Rule) alert.LateArrival { return c.lateArrival }
+	manager := cmp.Or(c.leader, c.newManager(c))
+	manager.Feed = c
 	err := stepAndDeliver(c.Context(), manager, time.Now().Add(c.elapsed))
 	if err != nil || len(c.loadState().Alertmanagers) > 0 {
 		// The next step stores the outcome of a delivery.
@@ -175,7 +168,7 @@ func stepAndDeliver(ctx context.Context, manager *alert.Manager, now time.Time) 
 	return errors.Join(manager.Step(ctx, now), manager.DeliverTo(ctx, 0, now), manager.DeliverTo(ctx, 1, now))
 }
 
-func (c *cluster) listRevisions(_ context.Context, first, last traffic.Epoch) map[traffic.Epoch]alert.ShardRevisions {
+func (c *cluster) ListRevisions(_ context.Context, first, last traffic.Epoch) map[traffic.Epoch]alert.ShardRevisions {
 	revisions := map[traffic.Epoch]alert.ShardRevisions{}
 	for index, data := range c.epochs {
 		if epoch := c.firstEpoch + traffic.Epoch(index); first <= epoch && epoch <= last {
@@ -188,8 +181,44 @@ func (c *cluster) listRevisions(_ context.Context, first, last traffic.Epoch) ma
 	return revisions
 }
 
+// ListMinutes omits the unfinished minute, and those with an epoch that fails or that history has not recorded.
+func (c *cluster) ListMinutes() map[int]alert.ShardMinutes {
+	listings, omitted := map[int]alert.ShardMinutes{}, map[traffic.Epoch]bool{}
+	for index, data := range c.epochs {
+		if data.err != nil || data.missingReason == traffic.ReasonNotRecorded {
+			omitted[(c.firstEpoch+traffic.Epoch(index))/6*6] = true
+		}
+	}
+	omitted[(c.firstEpoch+traffic.Epoch(len(c.epochs)))/6*6] = true
+	for epoch, revisions := range c.ListRevisions(c.Context(), 0, math.MaxInt64) {
+		if epoch == c.firstEpoch+6 && c.lateCount > 0 {
+			revisions = alert.ShardRevisions{0: revisions[0] + c.lateCount}
+		}
+		for shard, revision := range revisions {
+			if listings[shard].Minutes == nil {
+				listings[shard] = alert.ShardMinutes{Minutes: map[traffic.Epoch]alert.MinuteRevision{}}
+			}
+			if minutes := listings[shard].Minutes; !omitted[epoch/6*6] {
+				minutes[epoch/6*6] = alert.MinuteRevision{Revision: minutes[epoch/6*6].Revision + revision}
+			}
+		}
+	}
+	return listings
+}
+
+// fixedFeed lists the same revisions in every step.
+type fixedFeed map[traffic.Epoch]alert.ShardRevisions
+
+func (f fixedFeed) ListRevisions(context.Context, traffic.Epoch, traffic.Epoch) map[traffic.Epoch]alert.ShardRevisions {
+	return f
+}
+
+func (fixedFeed) ListMinutes() map[int]alert.ShardMinutes { return nil }
+
+func (c *cluster) decodeInternals() alert.Internals { return alert.DecodeInternals(c.Records) }
+
 func (c *cluster) loadState() alert.State {
-	state, err := alert.NewManager(c, c).State(c.Context())
+	state, err := c.newManager(c).State(c.Context())
 	testkit.RequireNoError(c, err)
 	return state
 }
@@ -253,8 +282,8 @@ func TestRevisedNewestEpochIsEvaluated(t *testing.T) {
 	if testkit.RequireNoError(t, c.step()); len(c.listFiring()) != 1 {
 		t.Error("late summaries did not fire the alert")
 	}
-	version := c.version
-	if testkit.RequireNoError(t, c.step()); c.version != version {
+	version := c.Records.Version
+	if testkit.RequireNoError(t, c.step()); c.Records.Version != version {
 		t.Error("a step without news wrote to the store")
 	}
 }
@@ -278,8 +307,7 @@ func TestConfigureResolvesOnlyTheAlertsOfReplacedRules(t *testing.T) {
 	testkit.RequireNoError(t, c.step(newEpoch(150, 160, false)))
 	rule := portRule
 	rule.Above = 120
-	// The leader's step wins the race with the first attempt.
-	c.beforeStore = func() { testkit.RequireNoError(t, c.step(newEpoch(151, 160, false))) }
+	testkit.RequireNoError(t, c.step(newEpoch(151, 160, false)))
 	if c.configure(alert.Config{Rules: []alert.Rule{rule}}); len(c.listFiring()) != 1 || c.loadState().Rules[0].Above != 120 {
 		t.Errorf("after a new threshold, state = %+v", c.loadState())
 	}
@@ -299,13 +327,16 @@ func TestRuleOnAddressIsStoredAsItsPrefix(t *testing.T) {
 }
 
 func TestSlowConfigureDoesNotUndoLaterOne(t *testing.T) {
-	c := newCluster(t, alert.Config{})
-	laterRule := portRule
-	laterRule.Name = "Later"
-	c.beforeStore = func() { c.configure(alert.Config{Rules: []alert.Rule{laterRule}}) }
-	c.configure(alert.Config{Rules: []alert.Rule{portRule}})
-	if rules := c.loadState().Rules; len(rules) != 1 || rules[0].Name != laterRule.Name {
-		t.Errorf("the rules are %+v, expected %s", rules, laterRule.Name)
+	for _, featureVersion := range []int{catalog.ThirdFeatureVersion, catalog.FourthFeatureVersion} {
+		c := newClusterOfVersion(t, alert.Config{}, featureVersion)
+		laterRule := portRule
+		laterRule.Name = "Later"
+		slow := alert.ConfigChange{Config: alert.Config{Rules: []alert.Rule{portRule}}, ReadVersion: c.loadState().ConfigVersion, BaseVersion: math.MaxUint64}
+		c.configure(alert.Config{Rules: []alert.Rule{laterRule}})
+		testkit.RequireNoError(t, c.newManager(c).ApplyConfig(t.Context(), slow))
+		if rules := c.loadState().Rules; len(rules) != 1 || rules[0].Name != laterRule.Name {
+			t.Errorf("with feature version %d the rules are %+v, expected %s", featureVersion, rules, laterRule.Name)
+		}
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -11,67 +12,227 @@ import (
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
-// This file evaluates the traffic that was reported too late for its epochs, in the minutes of history.
+// This file evaluates the traffic that no rule has read in its epochs, in the minutes of history.
 // A minute's mean over the threshold proves that one of its epochs, and one of its windows, was over it.
+//
+// A minute is due if its epochs are out of reach, and a shard's history has it at a higher revision than the rules have
+// evaluated. The cause does not matter: a spool, an outage, a restore of the state or a refill. For example, after 59 of
+// 60 summaries were evaluated in their epochs, the minute becomes due when history records the last. See journal/alert-feed.md.
 
 const (
 	minuteEpochCount = traffic.Epoch(time.Minute / traffic.EpochDuration)
-	// scanEpochCount is how far back minutes are evaluated. It exceeds the day for which an edge spools.
-	scanEpochCount = traffic.Epoch(25 * time.Hour / traffic.EpochDuration)
-	// scanDelay lets history record the summaries, and separates the attempts on a scope that is unavailable.
-	scanDelay = 30 * time.Second
-	// recordingTimeout is how long a scan is repeated for history to catch up. Some minutes are never recorded.
-	recordingTimeout = time.Hour
+	// ScanEpochCount is how far back minutes are evaluated. It exceeds the day for which an edge spools.
+	ScanEpochCount = traffic.Epoch(25 * time.Hour / traffic.EpochDuration)
+	// scanRetryDelay separates the attempts on minutes that lack a shard.
+	scanRetryDelay = 30 * time.Second
 )
 
-// MinuteScan is the epochs whose minutes a rule has yet to evaluate. There are none once NextEpoch exceeds LastEpoch.
-type MinuteScan struct {
-	NextEpoch traffic.Epoch `json:"next_epoch"`
-	LastEpoch traffic.Epoch `json:"last_epoch"`
-	DueAt     time.Time     `json:"due_at,omitzero"`
-	// RecordingDeadline is recordingTimeout after the last of the summaries was stored.
-	RecordingDeadline time.Time `json:"recording_deadline,omitzero"`
+// ShardMinutes is what one shard's history holds of the last ScanEpochCount epochs.
+type ShardMinutes struct {
+	// Cutoff is the first epoch whose summaries the shard retains.
+	Cutoff traffic.Epoch
+	// Minutes is indexed by a minute's first epoch. It omits those without a summary, and those with one that history lacks.
+	Minutes map[traffic.Epoch]MinuteRevision
+}
+
+// MinuteRevision describes one minute of one shard.
+type MinuteRevision struct {
+	// Revision is the sum of the revisions of its epochs, and of their late summaries.
+	Revision uint64
+	// LateCount of those are known to have come too late for their epochs. LateEdges, unless empty, has sent them all.
+	LateCount uint64
+	LateEdges []uint32
+}
+
+// minuteCursor is how much of each minute the rules have evaluated.
+type minuteCursor struct {
+	// Offsets is indexed by shard and minute. Its sum with the ShardRevisions of a minute's epochs is the evaluated revision.
+	Offsets map[int]map[traffic.Epoch]int64 `json:"offsets,omitempty"`
+	// FirstEpoch is where the cursor has begun. A shard's first listing, which sets IsListed, gives the earlier minutes their offsets.
+	FirstEpoch traffic.Epoch `json:"first_epoch,omitempty"`
+	IsListed   map[int]bool  `json:"is_listed,omitempty"`
+
+	// The due minutes are evaluated in ascending passes. The rules before RuleIndex have evaluated Minute,
+	// which then had the revisions Listed. IsIncomplete is set if one of their answers lacked a shard.
+	Minute       traffic.Epoch  `json:"minute,omitempty"`
+	RuleIndex    int            `json:"rule_index,omitempty"`
+	Listed       ShardRevisions `json:"listed,omitempty"`
+	IsIncomplete bool           `json:"is_incomplete,omitempty"`
+	// RetryAt is the earliest start of the next pass.
+	RetryAt time.Time `json:"retry_at,omitzero"`
+}
+
+// minuteLimits restricts the minutes of one rule.
+type minuteLimits struct {
 	// LoweredEpoch is when the rule's Above was last lowered. Earlier traffic may have been under the threshold of its time.
-	// It is at least the first epoch for which the state has the rule's alerts, and 0 until this release has evaluated the rule.
+	// It is at least the first epoch for which the state has the rule's alerts.
 	LoweredEpoch traffic.Epoch `json:"lowered_epoch,omitempty"`
-	// ShardlessEpoch begins the first minute whose answer lacked a shard, or its record before RecordingDeadline, or is 0.
-	ShardlessEpoch traffic.Epoch `json:"shardless_epoch,omitempty"`
-	// Arrival is the last one that was added. The shards repeat it until it expires.
-	Arrival LateArrival `json:"arrival,omitzero"`
+	// NextEpoch and LastEpoch are the epochs that an earlier release had yet to evaluate.
+	NextEpoch traffic.Epoch `json:"next_epoch,omitempty"`
+	LastEpoch traffic.Epoch `json:"last_epoch,omitempty"`
 }
 
-func (s MinuteScan) isPending() bool { return s.LastEpoch != 0 && s.NextEpoch <= s.LastEpoch }
+func findMinute(epoch traffic.Epoch) traffic.Epoch { return epoch - epoch%minuteEpochCount }
 
-// addEpochs includes the epochs from first to last, whose summaries were stored by storedAt.
-func (s *MinuteScan) addEpochs(first, last traffic.Epoch, storedAt time.Time) {
-	if s.isPending() {
-		first = min(first, s.NextEpoch)
+// addOffset changes the evaluated revision of the minute of epoch.
+func (c *minuteCursor) addOffset(shard int, epoch traffic.Epoch, change int64) {
+	if c.Offsets == nil {
+		c.Offsets = map[int]map[traffic.Epoch]int64{}
 	}
-	if s.isPending() || s.ShardlessEpoch != 0 {
-		last = max(last, s.LastEpoch)
+	if c.Offsets[shard] == nil {
+		c.Offsets[shard] = map[traffic.Epoch]int64{}
 	}
-	s.NextEpoch, s.LastEpoch = first-first%minuteEpochCount, last
-	if dueAt := storedAt.Add(scanDelay); dueAt.After(s.DueAt) {
-		s.DueAt = dueAt
+	c.Offsets[shard][findMinute(epoch)] += change
+}
+
+// startMinuteCursor begins the cursor at the first epoch of which the state shows whether it was evaluated.
+func (s *storedState) startMinuteCursor(now time.Time) {
+	if len(s.Rules) == 0 {
+		s.Minutes = minuteCursor{}
+		clear(s.Revisions)
+		clear(s.ShardRevisions)
 	}
-	if deadline := storedAt.Add(recordingTimeout); deadline.After(s.RecordingDeadline) {
-		s.RecordingDeadline = deadline
+	if len(s.Rules) == 0 || s.Minutes.FirstEpoch != 0 {
+		return
+	}
+	first := traffic.EpochAt(now) - lateEpochCount
+	for epoch := range s.ShardRevisions {
+		first = min(first, epoch)
+	}
+	for name, progress := range s.Evaluations {
+		if progress.Epoch == 0 {
+			first = min(first, cmp.Or(progress.FirstEpoch, first))
+		}
+		if limits := progress.Minutes; limits.LastEpoch != 0 && limits.NextEpoch <= limits.LastEpoch {
+			first = min(first, limits.NextEpoch)
+		}
+		progress.Minutes.NextEpoch, progress.Minutes.LastEpoch = 0, 0
+		s.Evaluations[name] = progress
+	}
+	s.Minutes.FirstEpoch = findMinute(first + minuteEpochCount - 1)
+}
+
+// computeGain returns by how much revision exceeds the evaluated one of minute on shard.
+func (s *storedState) computeGain(shard int, minute traffic.Epoch, revision uint64) int64 {
+	gain := int64(revision) - s.Minutes.Offsets[shard][minute]
+	for epoch := minute; epoch < minute+minuteEpochCount; epoch++ {
+		gain -= int64(s.ShardRevisions[epoch][shard])
+	}
+	return gain
+}
+
+// listDueMinutes returns the due minutes in ascending order. It gives the cursor the listed revision
+// of a minute that precedes every rule, and of one that has lost summaries, which may yet return with others.
+func (s *storedState) listDueMinutes(listings map[int]ShardMinutes, now time.Time) (due []traffic.Epoch) {
+	cursor, end := &s.Minutes, traffic.EpochAt(now)-lateEpochCount
+	oldest, firstEpoch := traffic.EpochAt(now)-ScanEpochCount, s.findFirstEpoch(traffic.EpochAt(now))
+	for _, offsets := range cursor.Offsets {
+		maps.DeleteFunc(offsets, func(minute traffic.Epoch, _ int64) bool { return minute < oldest })
+	}
+	for _, listing := range listings {
+		end = max(end, listing.Cutoff)
+	}
+	for shard, listing := range listings {
+		for minute, listed := range listing.Minutes {
+			if minute >= oldest && minute < cursor.FirstEpoch && !cursor.IsListed[shard] {
+				cursor.addOffset(shard, minute, s.computeGain(shard, minute, listed.Revision)-int64(listed.LateCount))
+			}
+			switch gain := s.computeGain(shard, minute, listed.Revision); {
+			case gain == 0 || minute < oldest || minute+minuteEpochCount > end:
+			case gain < 0 || minute+minuteEpochCount <= firstEpoch:
+				cursor.addOffset(shard, minute, gain)
+			default:
+				due = append(due, minute)
+			}
+		}
+		if cursor.IsListed == nil {
+			cursor.IsListed = map[int]bool{}
+		}
+		cursor.IsListed[shard] = true
+	}
+	slices.Sort(due)
+	return slices.Compact(due)
+}
+
+// evaluateMinutes continues the pass over the due minutes, within the budget.
+func (s *storedState) evaluateMinutes(ctx context.Context, evaluators []evaluator, inputs stepInputs) {
+	cursor := &s.Minutes
+	due, hasTime := s.listDueMinutes(inputs.minutes, inputs.now), inputs.startBudget()
+	if cursor.Minute == 0 && inputs.now.Before(cursor.RetryAt) {
+		return
+	}
+	next, _ := slices.BinarySearch(due, cursor.Minute)
+	for _, minute := range due[next:] {
+		if minute != cursor.Minute || cursor.RuleIndex == 0 {
+			s.beginMinute(minute, evaluators, inputs)
+		}
+		for cursor.RuleIndex < len(evaluators) {
+			cursor.IsIncomplete = !evaluators[cursor.RuleIndex].evaluateMinute(ctx, minute, inputs.now) || cursor.IsIncomplete
+			if cursor.RuleIndex++; cursor.RuleIndex < len(evaluators) && !hasTime() {
+				return
+			}
+		}
+		if s.finishMinute(inputs.now); !hasTime() {
+			return
+		}
+	}
+	cursor.Minute, cursor.RuleIndex, cursor.Listed = 0, 0, nil
+}
+
+// beginMinute gives an error to each rule whose scope may have gained a summary, since a minute's mean can hide a flood.
+func (s *storedState) beginMinute(minute traffic.Epoch, evaluators []evaluator, inputs stepInputs) {
+	cursor, lastEpoch := &s.Minutes, minute+minuteEpochCount-1
+	cursor.Minute, cursor.RuleIndex, cursor.Listed, cursor.IsIncomplete = minute, 0, ShardRevisions{}, false
+	for shard, listing := range inputs.minutes {
+		listed := listing.Minutes[minute]
+		gain := s.computeGain(shard, minute, listed.Revision)
+		if listed.Revision == 0 || gain <= 0 {
+			continue
+		}
+		if cursor.Listed[shard] = listed.Revision; uint64(gain) > listed.LateCount {
+			listed.LateEdges = nil
+		}
+		for _, e := range evaluators {
+			if first := s.Evaluations[e.rule.Name].FirstEpoch; first != 0 && first <= lastEpoch && e.source.mayContainEdges(shard, listed.LateEdges, minute) {
+				e.recordSkipped(lastEpoch, inputs.now)
+			}
+		}
 	}
 }
 
-// retryShardless repeats a finished scan from ShardlessEpoch. The scan does not wait for a shard, since the others may have a flood.
-func (s *MinuteScan) retryShardless(now time.Time) {
-	if s.ShardlessEpoch != 0 && !s.isPending() {
-		s.NextEpoch, s.DueAt, s.ShardlessEpoch = s.ShardlessEpoch, now.Add(scanDelay), 0
+// finishMinute leaves a minute due if it lacked a shard. The pass goes on, since the other shards may have a flood.
+func (s *storedState) finishMinute(now time.Time) {
+	cursor := &s.Minutes
+	if cursor.IsIncomplete {
+		cursor.RetryAt, cursor.Listed = now.Add(scanRetryDelay), nil
 	}
+	for shard, revision := range cursor.Listed {
+		cursor.addOffset(shard, cursor.Minute, s.computeGain(shard, cursor.Minute, revision))
+	}
+	cursor.Minute, cursor.RuleIndex, cursor.Listed, cursor.IsIncomplete = cursor.Minute+minuteEpochCount, 0, nil, false
 }
 
-// addArrival includes the epochs of arrival, unless it is a repetition.
-func (s *MinuteScan) addArrival(arrival LateArrival) {
-	if arrival.FirstEpoch != s.Arrival.FirstEpoch || arrival.Epoch != s.Arrival.Epoch || !arrival.Time.Equal(s.Arrival.Time) {
-		s.addEpochs(arrival.FirstEpoch, arrival.Epoch, arrival.Time)
-		s.Arrival = arrival
+// evaluateMinute fires the late alerts of a minute. It reports false if another attempt may find more.
+func (e evaluator) evaluateMinute(ctx context.Context, minute traffic.Epoch, now time.Time) (isComplete bool) {
+	progress := e.state.Evaluations[e.rule.Name]
+	// History has only the pushed tables of the fleet and the regions, and a minute shows neither a For nor a fall.
+	if progress.FirstEpoch == 0 || minute < max(progress.FirstEpoch, e.labelEpoch, progress.Minutes.LoweredEpoch) ||
+		e.source.isPulling() || e.rule.Edge != "" || e.rule.For > 0 || e.rule.IsBelow() {
+		return true
 	}
+	e.querier = e.source.selectMinuteMeans()
+	candidates, err := e.findCandidates(ctx, &minute)
+	if err != nil {
+		return !errors.Is(err, query.ErrUnavailable) && ctx.Err() == nil
+	}
+	e.state.Evaluations[e.rule.Name] = progress.recordLateSplit(e.rule, candidates, now)
+	alerts, _ := e.listPastThreshold(candidates) // The newest epoch shows the rule's other errors.
+	for _, alert := range alerts {
+		// An edge that covers only a part of the minute is not in CoveredCount.
+		alert.IsMinuteMean, alert.IsRateUnknown = true, false
+		e.fireLate(alert, now)
+	}
+	return !candidates.Coverage.LacksShard()
 }
 
 // minuteQuerier answers a request for an epoch with the means of the minute that begins with it.
@@ -94,49 +255,4 @@ func (q minuteQuerier) Query(ctx context.Context, request query.Request) (*query
 		}
 	}
 	return &means, nil
-}
-
-// scanMinutes evaluates the due minutes of the rules in turn, within lateTimeBudget.
-func scanMinutes(ctx context.Context, evaluators []evaluator, querier Querier, now time.Time) {
-	deadline := time.Now().Add(lateTimeBudget)
-	for hasMore := true; hasMore; {
-		hasMore = false
-		for _, e := range evaluators {
-			e.querier = minuteQuerier{querier}
-			if hasMore = e.scanNextMinute(ctx, now) || hasMore; time.Now().After(deadline) {
-				return
-			}
-		}
-	}
-}
-
-// scanNextMinute reports whether a minute was due.
-func (e evaluator) scanNextMinute(ctx context.Context, now time.Time) bool {
-	evaluation := e.state.Evaluations[e.rule.Name]
-	scan := &evaluation.Scan
-	// History has only the pushed tables of the fleet and the regions, and a minute shows neither a For nor a fall.
-	if !scan.isPending() || scan.LoweredEpoch == 0 || now.Before(scan.DueAt) || e.isPulling || e.rule.Edge != "" || e.rule.For > 0 || e.rule.IsBelow() {
-		return false
-	}
-	first := max(scan.NextEpoch, evaluation.FirstEpoch, e.labelEpoch, scan.LoweredEpoch, traffic.EpochAt(now)-scanEpochCount) + minuteEpochCount - 1
-	if scan.NextEpoch = first - first%minuteEpochCount; scan.isPending() {
-		candidates, err := e.findCandidates(ctx, new(scan.NextEpoch))
-		if errors.Is(err, query.ErrUnavailable) || ctx.Err() != nil {
-			scan.DueAt = now.Add(scanDelay)
-		} else if scan.NextEpoch += minuteEpochCount; err == nil {
-			isUnrecorded := slices.ContainsFunc(candidates.Coverage.Missing, func(gap query.Gap) bool { return gap.Reason == traffic.ReasonNotRecorded })
-			if candidates.Coverage.LacksShard() || isUnrecorded && now.Before(scan.RecordingDeadline) {
-				scan.ShardlessEpoch = min(cmp.Or(scan.ShardlessEpoch, candidates.Epoch), candidates.Epoch)
-			}
-			evaluation = evaluation.recordLateSplit(e.rule, candidates, now)
-			alerts, _ := e.listPastThreshold(candidates) // The newest epoch shows the rule's other errors.
-			for _, alert := range alerts {
-				// An edge that covers only a part of the minute is not in CoveredCount.
-				alert.IsMinuteMean, alert.IsRateUnknown = true, false
-				e.fireLate(alert, now)
-			}
-		}
-	}
-	e.state.Evaluations[e.rule.Name] = evaluation
-	return true
 }

@@ -3,12 +3,12 @@ package alert_test
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/rivermark/sketchmon/internal/catalog"
 	"github.com/rivermark/sketchmon/internal/coordinator/alert"
 	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/testkit"
@@ -58,7 +58,7 @@ func (c *cluster) deliverSecondMinute(rates ...float64) {
 	for index := range 6 {
 		c.epochs[6+index] = newEdgeEpoch(append(rates, make([]float64, 6)...)[index])
 	}
-	c.lateArrival = alert.LateArrival{FirstEpoch: c.firstEpoch + 6, Epoch: c.firstEpoch + 11, Time: time.Now().Add(c.elapsed)}
+	c.lateCount++
 	c.passMinutes(2, newEdgeEpoch(0))
 }
 
@@ -118,7 +118,7 @@ func TestLateMinuteIsEvaluatedAgainWhenItsShardIsBack(t *testing.T) {
 	cutOff := newEdgeEpoch(0, missing)
 	cutOff.missingReason = traffic.ReasonShardUnreachable
 	copy(c.epochs[6:], slices.Repeat([]epochData{cutOff}, 6))
-	c.lateArrival = alert.LateArrival{FirstEpoch: c.firstEpoch + 6, Epoch: c.firstEpoch + 11, Time: time.Now().Add(c.elapsed)}
+	c.lateCount++
 	c.passMinutes(3, cutOff)
 	copy(c.epochs[6:], slices.Repeat([]epochData{newEdgeEpoch(0, 500)}, 6))
 	if c.passMinutes(2, newEdgeEpoch(0, 0)); !slices.Equal(c.listFiring(), []string{"53"}) {
@@ -126,34 +126,38 @@ func TestLateMinuteIsEvaluatedAgainWhenItsShardIsBack(t *testing.T) {
 	}
 }
 
-// History takes minutes to catch up after the restore of an old backup, and never records a region that an edge has since moved into.
-func TestUnrecordedLateMinuteIsEvaluatedAgainForAnHour(t *testing.T) {
-	for minuteCount, expectedFiringCount := range map[int]int{15: 1, 65: 0} {
+// History takes minutes to catch up after the restore of an old backup.
+func TestLateMinuteIsEvaluatedWheneverHistoryRecordsIt(t *testing.T) {
+	for _, minuteCount := range []int{15, 65} {
 		c := startMinuteCluster(t, portRule, newEdgeEpoch(missing))
 		c.passMinutes(60, newEdgeEpoch(0))
 		unrecorded := newEdgeEpoch(missing)
 		unrecorded.missingReason = traffic.ReasonNotRecorded
 		copy(c.epochs[6:], slices.Repeat([]epochData{unrecorded}, 6))
-		c.lateArrival = alert.LateArrival{FirstEpoch: c.firstEpoch + 6, Epoch: c.firstEpoch + 11, Time: time.Now().Add(c.elapsed)}
+		c.lateCount++
 		c.passMinutes(minuteCount, newEdgeEpoch(0))
 		copy(c.epochs[6:], slices.Repeat([]epochData{newEdgeEpoch(500)}, 6))
-		if c.passMinutes(3, newEdgeEpoch(0)); len(c.listFiring()) != expectedFiringCount {
-			t.Errorf("with a record after %d minutes the alerts are %+v, expected %d firing", minuteCount, c.loadState().Alerts, expectedFiringCount)
+		if c.passMinutes(3, newEdgeEpoch(0)); len(c.listFiring()) != 1 {
+			t.Errorf("with a record after %d minutes the alerts are %+v, expected one firing", minuteCount, c.loadState().Alerts)
 		}
 	}
 }
 
-// K32: no shard repeats the arrival of a summary whose epoch it still stores. This test shows an open bug, and fails once the scan is repeated.
-func TestKnownBugScanIsNotRepeatedForAStoredEpochThatHistoryRecordsLater(t *testing.T) {
+func TestMinuteIsEvaluatedAgainWhenHistoryRecordsMoreOfIt(t *testing.T) {
 	c := startMinuteCluster(t, portRule, newEdgeEpoch(missing))
 	c.passMinutes(60, newEdgeEpoch(0))
 	c.deliverSecondMinute(missing, missing, missing, missing, missing, missing)
-	copy(c.epochs[6:], slices.Repeat([]epochData{newEdgeEpoch(500)}, 6))
-	c.passMinutes(3, newEdgeEpoch(0))
-	if state := c.loadState(); len(state.Alerts) > 0 {
-		t.Error("the flood has fired, so the documented limit no longer holds")
-	} else if actual := state.Evaluations[portRule.Name].Error; !strings.Contains(actual, "too late") {
-		t.Errorf("the rule has the error %q, expected one about late traffic", actual)
+	if c.deliverSecondMinute(500, 500, 500, 500, 500, 500); len(c.listFiring()) != 1 {
+		t.Errorf("the alerts are %+v, expected one firing", c.loadState().Alerts)
+	}
+}
+
+func TestEvaluatedEpochsMakeNoMinuteDue(t *testing.T) {
+	c := startMinuteCluster(t, portRule, newEdgeEpoch(0))
+	for minute := range 70 {
+		if c.passMinutes(1, newEdgeEpoch(0)); c.loadState().Evaluations[portRule.Name].Error != "" {
+			t.Fatalf("after minute %d the evaluations are %+v, expected no error", minute, c.loadState().Evaluations)
+		}
 	}
 }
 
@@ -169,10 +173,10 @@ func TestLateMinuteHasARateIfNoEdgeCoversAllOfIt(t *testing.T) {
 // forgetAlerts replaces the state with one that has only the rules and the epochs of the given evaluation.
 func (c *cluster) forgetAlerts(evaluation alert.Evaluation) {
 	state := alert.State{Config: c.loadState().Config, Evaluations: map[string]alert.Evaluation{portRule.Name: evaluation}}
+	state.ConfigVersion = c.loadState().ConfigVersion
 	data, err := json.Marshal(state)
 	testkit.RequireNoError(c, err)
-	_, version, err := c.LoadAlerts(c.Context())
-	testkit.RequireNoError(c, errors.Join(err, c.StoreAlerts(c.Context(), data, version)))
+	c.Records = alert.Records{Version: c.Records.Version + 1, Head: data}
 }
 
 func TestLateMinuteDoesNotRepeatAnAlertOfThePreviousRelease(t *testing.T) {
@@ -184,18 +188,21 @@ func TestLateMinuteDoesNotRepeatAnAlertOfThePreviousRelease(t *testing.T) {
 	}
 }
 
-func TestRestoreRepeatsNoOldAlertAndEvaluatesSpooledMinutes(t *testing.T) {
+// The restored state does not show which minutes the lost one had evaluated, and so whether its outage hid a flood.
+func TestRestoreEvaluatesEveryMinuteSinceTheBackup(t *testing.T) {
 	c := startMinuteCluster(t, portRule, newEdgeEpoch(500))
+	c.passMinutes(2, newEdgeEpoch(0))
+	backup := c.Records
 	c.passMinutes(60, newEdgeEpoch(0))
-	c.forgetAlerts(alert.Evaluation{FirstEpoch: c.firstEpoch, Epoch: c.firstEpoch + 5, Scan: alert.MinuteScan{LoweredEpoch: 1}})
-	c.leader = alert.NewManager(c, c)
-	c.leader.ReadGeneration = func() uint64 { return 1 }
+	c.Records = backup
 	c.passMinutes(3, newEdgeEpoch(0))
-	if state := c.loadState(); len(state.Alerts) != 0 || !strings.Contains(state.Evaluations[portRule.Name].Error, "too late") {
-		t.Fatalf("the state is %+v, expected no alert, and an error about late traffic", state)
+	if state := c.loadState(); len(c.listFiring()) != 0 || !strings.Contains(state.Evaluations[portRule.Name].Error, "too late") {
+		t.Fatalf("the state is %+v, expected no repeat of the flood before the backup, and an error about late traffic", state)
 	}
-	if c.deliverSecondMinute(500, 500, 500); len(c.listFiring()) != 1 {
-		t.Errorf("the alerts are %+v after a spooled flood, expected one firing", c.loadState().Alerts)
+	c.Records = backup
+	copy(c.epochs[30:], slices.Repeat([]epochData{newEdgeEpoch(500)}, 6))
+	if c.passMinutes(3, newEdgeEpoch(0)); len(c.listFiring()) != 1 {
+		t.Errorf("the alerts are %+v after a flood since the backup, expected one firing", c.loadState().Alerts)
 	}
 }
 
@@ -204,13 +211,12 @@ func TestLimitRestoreRepeatsAnAlertSinceTheBackup(t *testing.T) {
 	c := newCluster(t, alert.Config{Rules: []alert.Rule{portRule}})
 	calm := newEdgeEpoch(0)
 	c.stepEach(calm)
-	backup := c.data
+	backup := c.Records
 	c.stepEach(newEdgeEpoch(500), calm)
 	if alerts := c.loadState().Alerts; len(alerts) != 1 || alerts[0].Resolution != alert.Cleared {
 		t.Fatalf("the alerts are %+v before the restore, expected a cleared one", alerts)
 	}
-	c.data, c.leader = backup, alert.NewManager(c, c)
-	c.leader.ReadGeneration = func() uint64 { return 1 }
+	c.Records, c.leader = backup, c.newManager(c)
 	if c.stepEach(calm); len(c.listFiring()) == 0 {
 		t.Error("the alert has not fired again, so the bug is gone: make this a regression test, and remove its known issue")
 	}
@@ -229,6 +235,7 @@ func TestLimitFloodThatNoMinuteProvesFiresNothingAfterHalfAnHour(t *testing.T) {
 		"a rule of an edge": {edgeRule, []float64{600, 600, 600}},
 	} {
 		c := startMinuteCluster(t, test.rule, newEdgeEpoch(missing))
+		c.dependencies.Edges = []catalog.Edge{{Edge: traffic.Edge{ID: 1, Name: "0", Region: "fra"}}}
 		c.passMinutes(35, newEdgeEpoch(0))
 		c.deliverSecondMinute(test.rates...)
 		if state := c.loadState(); len(state.Alerts) > 0 {

@@ -10,18 +10,18 @@ import (
 )
 
 // This file repeats a firing that one Alertmanager has missed and another has received, to the former only.
-// Such a duplicate is posted once and ends by itself, so it is never among State.Alerts.
+// Such a duplicate is posted once and ends by itself, so it is never among storedState.Alerts.
 
 // duplicateLabel has the ID of the firing that a duplicate repeats.
 const duplicateLabel = "duplicate_of"
 
-// computeReceiverKey returns the key in State.MissedIDs of the Alertmanager at address, which may have secrets.
+// computeReceiverKey returns the key in storedState.MissedIDs of the Alertmanager at address, which may have secrets.
 func computeReceiverKey(address string) string {
 	return strconv.FormatUint(xxhash.Sum64String(address), 16)
 }
 
 // listSentIDs returns the IDs of the firings that the Alertmanager with the given index is known to have received.
-func (n *notifier) listSentIDs(state *State, index int) map[string]bool {
+func (n *notifier) listSentIDs(state *storedState, index int) map[string]bool {
 	isSent := map[string]bool{}
 	if last := n.findDelivery(state, index); last != nil {
 		for version := range last.sent {
@@ -33,7 +33,7 @@ func (n *notifier) listSentIDs(state *State, index int) map[string]bool {
 
 // updateMissed adds deliveredIDs, which have just left UnsentIDs, to the MissedIDs of the Alertmanagers
 // that lack them. It removes the firings that those have received since, or that need no notification.
-func (n *notifier) updateMissed(state *State, deliveredIDs []string) {
+func (n *notifier) updateMissed(state *storedState, deliveredIDs []string) {
 	wasMissed := state.MissedIDs
 	if state.MissedIDs = nil; len(wasMissed)+len(deliveredIDs) == 0 {
 		return
@@ -59,7 +59,7 @@ func (n *notifier) updateMissed(state *State, deliveredIDs []string) {
 }
 
 // isUndelivered reports whether some Alertmanager is not known to have received the firing with id.
-func (s *State) isUndelivered(id string) bool {
+func (s *storedState) isUndelivered(id string) bool {
 	for _, missed := range s.MissedIDs {
 		if missed[id] {
 			return true
@@ -70,7 +70,7 @@ func (s *State) isUndelivered(id string) bool {
 
 // listDuplicates returns a late alert for each of alerts that has ended without the Alertmanager
 // with the given index having received it. That has the rates at which it fired. alerts must have their IDs.
-func (n *notifier) listDuplicates(state *State, index int, alerts []Alert, now time.Time) (duplicates []Alert) {
+func (n *notifier) listDuplicates(state *storedState, index int, alerts []Alert, now time.Time) (duplicates []Alert) {
 	isMissed := state.MissedIDs[computeReceiverKey(state.Alertmanagers[index])]
 	if len(isMissed) == 0 {
 		return nil

@@ -174,9 +174,9 @@ func (e evaluator) readNewGaps(ctx context.Context, alerts []Alert, baseEpoch tr
 		// The first evaluation of this epoch has inferred their rates, or has fired the alert without them.
 		gaps.unreadEdges = nil
 	case isBaseDeleted:
-		gaps.evidence, err = e.readEvidence(ctx, alerts)
+		gaps.evidence, err = e.source.readEvidence(ctx, alerts)
 	case len(gaps.unreadEdges) > 0:
-		e.querier = e.renewingQuerier
+		e.querier = e.source.selectRenewedPulls()
 		if gaps.others, err = e.countKeys(ctx, e.rule, alerts, baseEpoch); err == nil {
 			isAnswered := func(gap query.Gap) bool { return !slices.Contains(unreachableReasons, gap.Reason) }
 			gaps.isAmbiguous = len(slices.DeleteFunc(slices.Clone(gaps.others.Coverage.Missing), isAnswered)) > 1
@@ -186,23 +186,6 @@ func (e evaluator) readNewGaps(ctx context.Context, alerts []Alert, baseEpoch tr
 		return nil, err
 	}
 	return gaps, nil
-}
-
-// readEvidence returns the stored evidence of alerts, by ID.
-func (e evaluator) readEvidence(ctx context.Context, alerts []Alert) (map[string]*evidence.Evidence, error) {
-	byID := map[string]*evidence.Evidence{}
-	if e.history == nil {
-		return byID, nil
-	}
-	var selection FiringQuery
-	for _, alert := range alerts {
-		selection.IDs = append(selection.IDs, alert.computeID())
-	}
-	records, err := e.history.ReadFirings(ctx, selection)
-	for _, record := range records {
-		byID[record.ID] = record.Evidence
-	}
-	return byID, err
 }
 
 // countNewGaps returns, for each edge that is missing from answer and was covered in

@@ -13,8 +13,6 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/rivermark/sketchmon/internal/coordinator/evidence"
-	"github.com/rivermark/sketchmon/internal/network"
 	"github.com/rivermark/sketchmon/internal/traffic"
 	"github.com/rivermark/sketchmon/internal/wait"
 )
@@ -26,7 +24,7 @@ const (
 	// deposed leader's late message that the alert fires.
 	resolvedRetention = 30 * time.Minute
 	maxResolvedCount  = 1000
-	// maxNotifiedCount limits State.NotifiedEpochs.
+	// maxNotifiedCount limits storedState.NotifiedEpochs.
 	maxNotifiedCount = 4 * maxFiringCount
 	// inheritTimeout is how long a new leader's first delivery waits for the evidence of the alerts that already fire.
 	inheritTimeout = time.Second
@@ -35,17 +33,11 @@ const (
 // notifier is the part of a Manager that acts on stored states. It runs beside the evaluation
 // of rules, so that neither a slow Alertmanager nor a pull of evidence delays an alert.
 type notifier struct {
-	// History and Collector must be set before RecordFirings and CollectEvidence are called.
-	History   History
-	Collector *evidence.Collector
-	// Dial is TCP, unless it is replaced before DeliverTo is called.
-	Dial DialFunc
 	// Each of these receives a value whenever RecordFirings, CollectEvidence or DeliverTo with its index may have work.
 	RecordDue, EvidenceDue chan struct{}
 	DeliveryDue            [maxAlertmanagerCount]chan struct{}
 
-	publishMutex sync.Mutex
-	published    atomic.Pointer[State]
+	published atomic.Pointer[storedState]
 	// delivered has the last attempt of DeliverTo with each index.
 	delivered [maxAlertmanagerCount]atomic.Pointer[delivery]
 	// evidenceVersion grows whenever the evidence of a firing changes.
@@ -63,7 +55,7 @@ type notifier struct {
 
 // delivery is an attempt to deliver state to one Alertmanager.
 type delivery struct {
-	state           *State
+	state           *storedState
 	evidenceVersion uint64
 	time            time.Time
 	err             error
@@ -77,21 +69,16 @@ func newNotifier() notifier {
 		deliveryDue[index] = make(chan struct{}, 1)
 	}
 	return notifier{
-		Dial: network.DialTCP, DeliveryDue: deliveryDue, RecordDue: make(chan struct{}, 1), EvidenceDue: make(chan struct{}, 1),
+		DeliveryDue: deliveryDue, RecordDue: make(chan struct{}, 1), EvidenceDue: make(chan struct{}, 1),
 		evidenceBudget: rate.NewLimiter(evidenceCostPerSecond, evidenceCostBurst), firings: map[string]*firing{},
 	}
 }
 
 // publish takes a state that the leader has just read or stored. Nothing may modify it afterwards.
 // Only a call of it causes a retry or a resend, so a deposed leader sends neither. It never blocks.
-func (n *notifier) publish(state State) {
-	n.publishMutex.Lock()
-	defer n.publishMutex.Unlock()
-	if last := n.published.Load(); last != nil && last.version > state.version {
-		return // Step and FireRises can finish in either order.
-	}
-	n.published.Store(&state)
-	n.trackFirings(&state, false)
+func (n *notifier) publish(state *storedState) {
+	n.published.Store(state)
+	n.trackFirings(state, false)
 	n.signalTasks()
 }
 
@@ -131,7 +118,7 @@ func (m *Manager) DeliverTo(ctx context.Context, index int, now time.Time) error
 
 // findDelivery returns the last attempt for state.Alertmanagers[index], or nil. After a change
 // of the list, the last attempt with that index was for another address.
-func (n *notifier) findDelivery(state *State, index int) *delivery {
+func (n *notifier) findDelivery(state *storedState, index int) *delivery {
 	if last := n.delivered[index].Load(); last != nil && last.state.Alertmanagers[index] == state.Alertmanagers[index] {
 		return last
 	}
@@ -142,13 +129,13 @@ func (n *notifier) findDelivery(state *State, index int) *delivery {
 func (m *Manager) loadInherited(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, inheritTimeout)
 	defer cancel()
-	for hasMore := m.History != nil; hasMore; {
+	for hasMore := true; hasMore; {
 		hasMore, _ = m.loadFirings(ctx, func(f *firing) bool { return f.isInherited }) // The alerts matter more, and RecordFirings retries.
 	}
 }
 
 // applyDelivery copies the outcomes of the last deliveries to state, and drops the resolved alerts that need no further one.
-func (n *notifier) applyDelivery(state *State, now time.Time) {
+func (n *notifier) applyDelivery(state *storedState, now time.Time) {
 	var errs []error
 	oldest := state
 	for index := range state.Alertmanagers {
@@ -180,7 +167,7 @@ func (a Alert) buildResolutionKey() resolutionKey {
 
 // dropResolved drops the resolutions in sent that are past their retention, or beyond the newest maxResolvedCount.
 // While a delivery fails, it also keeps those that began first, since an Alertmanager can have only such alerts as firing.
-func (s *State) dropResolved(sent []Alert, now time.Time) {
+func (s *storedState) dropResolved(sent []Alert, now time.Time) {
 	s.finishChange()
 	retention, owedCount := resolvedRetention, 0
 	if s.DeliveryError != "" {
@@ -212,10 +199,7 @@ func (s *State) dropResolved(sent []Alert, now time.Time) {
 }
 
 // rememberNotified adds dropped to NotifiedEpochs, and removes the epochs that no late alert can have, or else the oldest.
-func (s *State) rememberNotified(dropped []Alert, now time.Time) {
-	if s.NotifiedEpochs == nil {
-		s.NotifiedEpochs = map[string]map[string]traffic.Epoch{}
-	}
+func (s *storedState) rememberNotified(dropped []Alert, now time.Time) {
 	for _, alert := range slices.DeleteFunc(dropped, Alert.IsLoss) {
 		if s.NotifiedEpochs[alert.Rule] == nil {
 			s.NotifiedEpochs[alert.Rule] = map[string]traffic.Epoch{}
@@ -226,7 +210,7 @@ func (s *State) rememberNotified(dropped []Alert, now time.Time) {
 	for _, byKey := range s.NotifiedEpochs {
 		epochs = slices.AppendSeq(epochs, maps.Values(byKey))
 	}
-	cutoff := traffic.EpochAt(now) - scanEpochCount
+	cutoff := traffic.EpochAt(now) - ScanEpochCount
 	if len(epochs) > maxNotifiedCount {
 		slices.SortFunc(epochs, func(a, b traffic.Epoch) int { return cmp.Compare(b, a) })
 		cutoff = max(cutoff, epochs[maxNotifiedCount]+1)

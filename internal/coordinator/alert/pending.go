@@ -44,17 +44,16 @@ func (e evaluator) selectHeld(alerts []Alert) (held []Alert) {
 			held = append(held, alert)
 		}
 		// An epoch with a break can end one run and begin the next, but cannot join them.
-		if last := &runs[alert.Key][len(runs[alert.Key])-1]; last.Last == alert.Epoch && last.First < last.Last && e.isInterrupted(alert) {
+		if last := &runs[alert.Key][len(runs[alert.Key])-1]; last.Last == alert.Epoch && last.First < last.Last && e.source.isInterrupted(alert) {
 			last.First = last.Last
 		}
 	}
 	return held
 }
 
-// isInterrupted implements evaluator.isInterrupted.
 func (q ruleQuerier) isInterrupted(alert Alert) bool {
 	m := q.manager
-	if m.Cluster == nil || q.rule.Window == 0 {
+	if q.rule.Window == 0 {
 		return false
 	}
 	customers, err := m.Cluster.LoadCustomers()
@@ -88,7 +87,7 @@ func extendRuns(runs []Run, epoch traffic.Epoch) (_ []Run, extended Run) {
 }
 
 // dropRuns drops the keys whose runs no late epoch can extend, and the oldest beyond twice a rule's slots.
-func (s *State) dropRuns(now time.Time) {
+func (s *storedState) dropRuns(now time.Time) {
 	for name, runs := range s.Runs {
 		findLast := func(key string) traffic.Epoch { return runs[key][len(runs[key])-1].Last }
 		keys := slices.SortedFunc(maps.Keys(runs), func(a, b string) int { return cmp.Or(cmp.Compare(findLast(b), findLast(a)), cmp.Compare(a, b)) })

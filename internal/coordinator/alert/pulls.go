@@ -111,7 +111,7 @@ func (m *Manager) RunPull(ctx context.Context) error {
 	request := pulls.queue[0]
 	pulls.queue = pulls.queue[1:]
 	p.pullMutex.Unlock()
-	answer, err := m.querier.Query(ctx, request.Request)
+	answer, err := m.Querier.Query(ctx, request.Request)
 	p.pullMutex.Lock()
 	pulls.results[request.formatKey()] = &queryResult{answer, err}
 	wait.SendSignal(p.PullsDue)

@@ -63,7 +63,7 @@ func TestPulledAlertOutlastsARestoreIfAnEdgeFailsThePull(t *testing.T) {
 		"edge 1 has been down all along":   {[]float64{0, missing, 500}, 0},
 	} {
 		c := newCluster(t, alert.Config{Rules: []alert.Rule{portRule}})
-		c.leader = alert.NewManager(failedPullQuerier{c}, c)
+		c.leader = c.newManager(failedPullQuerier{c})
 		c.stepEach(newPulledEpoch(traffic.ReasonNoSummary, test.rates...), newPulledEpoch(traffic.ReasonShardUnreachable, 0, missing, 0))
 		if len(c.listFiring()) != 1 {
 			t.Fatalf("%s: the alerts are %+v during the flood, expected one firing", name, c.loadState().Alerts)

@@ -8,6 +8,15 @@ import (
 
 // This file tracks which epochs have changed since the rules evaluated them.
 
+// feedCursor is how much of the shards' feeds the rules have evaluated. It is stored together with the alerts that this has fired.
+type feedCursor struct {
+	// Revisions holds the revision of each recent epoch when the rules last evaluated it.
+	Revisions map[traffic.Epoch]uint64 `json:"revisions,omitempty"`
+	// ShardRevisions holds the parts of the last such revision that every rule has evaluated. It keeps that of a shard that is absent since.
+	ShardRevisions map[traffic.Epoch]ShardRevisions `json:"shard_revisions,omitempty"`
+	Minutes        minuteCursor                     `json:"minutes,omitzero"`
+}
+
 // ShardRevisions has the revision of one epoch on each reachable shard that stores it, by shard number.
 type ShardRevisions map[int]uint64
 
@@ -19,7 +28,7 @@ func (r ShardRevisions) sumRevisions() (sum uint64) {
 }
 
 // isRevised reports whether some shard of listed has another revision of epoch than the rules have evaluated.
-func (s *State) isRevised(epoch traffic.Epoch, listed ShardRevisions) bool {
+func (s *storedState) isRevised(epoch traffic.Epoch, listed ShardRevisions) bool {
 	for shard, revision := range listed {
 		if revision != s.ShardRevisions[epoch][shard] {
 			return true
@@ -29,7 +38,7 @@ func (s *State) isRevised(epoch traffic.Epoch, listed ShardRevisions) bool {
 }
 
 // raiseRevision records that the rules have evaluated epoch up to the sum evaluated, which is at most that of listed.
-func (s *State) raiseRevision(epoch traffic.Epoch, listed ShardRevisions, evaluated uint64) {
+func (s *storedState) raiseRevision(epoch traffic.Epoch, listed ShardRevisions, evaluated uint64) {
 	s.Revisions[epoch] = max(s.Revisions[epoch], evaluated)
 	if evaluated == listed.sumRevisions() && s.isRevised(epoch, listed) {
 		s.ShardRevisions[epoch] = listed
@@ -38,16 +47,23 @@ func (s *State) raiseRevision(epoch traffic.Epoch, listed ShardRevisions, evalua
 
 // lowerRevisions makes Revisions less than the listed sum of each epoch that is revised, and at most that of any other.
 // A sum falls when a shard is restored, is unreachable or deletes the epoch, which must not cancel another shard's gain.
-func (s *State) lowerRevisions(revisions map[traffic.Epoch]ShardRevisions, firstEpoch traffic.Epoch) {
+func (s *storedState) lowerRevisions(revisions map[traffic.Epoch]ShardRevisions, firstEpoch traffic.Epoch) {
 	maps.DeleteFunc(s.Revisions, func(epoch traffic.Epoch, _ uint64) bool { return epoch < firstEpoch })
-	maps.DeleteFunc(s.ShardRevisions, func(epoch traffic.Epoch, _ ShardRevisions) bool { return epoch < firstEpoch })
+	for epoch, evaluated := range s.ShardRevisions {
+		if epoch < firstEpoch {
+			for shard, revision := range evaluated {
+				s.Minutes.addOffset(shard, epoch, int64(revision))
+			}
+			delete(s.ShardRevisions, epoch)
+		}
+	}
 	if revisions == nil {
 		return
 	}
 	for epoch, evaluated := range s.Revisions {
 		listed := revisions[epoch]
 		sum := listed.sumRevisions()
-		// The previous release stores only the sums.
+		// An earlier release has stored only the sums.
 		if s.ShardRevisions[epoch] == nil && sum > 0 && evaluated >= sum {
 			s.ShardRevisions[epoch] = listed
 		}

@@ -51,8 +51,11 @@ func TestEpochBeforeAnUpgradeIsAnErrorOnlyIfAReturningShardHasGainedASummary(t *
 	for revision, isExpected := range map[uint64]bool{1: false, 2: true} {
 		f := newPullingFleet(t)
 		f.runNewLeader(alert.ShardRevisions{0: 1, 1: 1})
-		data, err := json.Marshal(f.readState())
-		testkit.RequireNoError(t, errors.Join(err, f.StoreAlerts(t.Context(), data, f.version)))
+		data, err := json.Marshal(struct {
+			alert.State
+			Revisions map[traffic.Epoch]uint64 `json:"revisions"`
+		}{f.readState(), f.decodeInternals().Revisions})
+		testkit.RequireNoError(t, errors.Join(err, f.StoreAlerts(t.Context(), alert.Records{Version: f.Records.Version + 1, Head: data})))
 		f.now = f.now.Add(20 * time.Minute)
 		for _, revisions := range []alert.ShardRevisions{{0: 1, 1: 1}, {0: 1}, {0: 1, 1: revision}} {
 			f.runNewLeader(revisions)
@@ -103,7 +106,7 @@ func TestLateEdgeWithoutSamplesIsAnErrorOnlyIfItsTotalCouldFireTheRule(t *testin
 			f := newPullingFleet(t)
 			f.runNewLeader(alert.ShardRevisions{0: 1})
 			f.hasLateSummary = true
-			manager := alert.NewManager(samplelessFleet{f, reason, factor * fleetThreshold}, f.cluster)
+			manager := f.newManager(samplelessFleet{f, reason, factor * fleetThreshold})
 			f.runLeader(manager, alert.ShardRevisions{0: 2}, stepCount)
 			if actual := f.readState().Evaluations["Victim"].Error; strings.Contains(actual, "too late") != (factor > 1) {
 				t.Errorf("with the reason %s and %g times the threshold, the rule's error is %q", reason, factor, actual)
@@ -117,7 +120,7 @@ func TestEdgeWithoutSamplesInTheNewestEpochIsAnErrorOnlyIfItsTotalCouldFireTheRu
 	for _, factor := range []float64{0.5, 2} {
 		f := newPullingFleet(t)
 		f.hasLateSummary = true
-		f.runLeader(alert.NewManager(samplelessFleet{f, pull.ReasonNotRetained, factor * fleetThreshold}, f.cluster), alert.ShardRevisions{0: 1}, 3)
+		f.runLeader(f.newManager(samplelessFleet{f, pull.ReasonNotRetained, factor * fleetThreshold}), alert.ShardRevisions{0: 1}, 3)
 		if actual := f.readState().Evaluations["Victim"]; actual.Epoch != f.lateEpoch || strings.Contains(actual.Error, "too late") != (factor > 1) {
 			t.Errorf("with %g times the threshold, the evaluation is %+v", factor, actual)
 		}
@@ -132,7 +135,7 @@ func TestReturningShardAppliesALoweredThresholdOnlyIfItHasGainedASummary(t *test
 		c := newCluster(t, alert.Config{Rules: []alert.Rule{rule}})
 		busy := newEdgeEpoch(0, 500)
 		c.stepEach(setRevisions(busy, alert.ShardRevisions{0: 1, 1: 1}), newEdgeEpoch(0, 0))
-		manager := alert.NewManager(c, c)
+		manager := c.newManager(c)
 		manager.ReadClock = time.Now
 		testkit.RequireNoError(t, manager.Configure(t.Context(), alert.Config{Rules: []alert.Rule{portRule}}))
 		c.backfill(0, setRevisions(busy, alert.ShardRevisions{0: 1}))
@@ -146,13 +149,13 @@ func TestReturningShardAppliesALoweredThresholdOnlyIfItHasGainedASummary(t *test
 func TestEdgeWithoutSamplesIsNoErrorIfItsTableIsCalm(t *testing.T) {
 	f := newPullingFleet(t)
 	f.runNewLeader(alert.ShardRevisions{0: 1})
-	manager := alert.NewManager(samplelessFleet{f, pull.ReasonNotRetained, 2 * fleetThreshold}, f.cluster)
+	manager := f.newManager(samplelessFleet{f, pull.ReasonNotRetained, 2 * fleetThreshold})
 	f.runLeader(manager, alert.ShardRevisions{0: 1}, 1)
 	manager.AddReports([]*querypb.StandingReport{{Version: manager.StandingQueries().GetVersion(), EdgeId: 4, Epoch: int64(f.lateEpoch), RuleMask: 1}}, f.now)
 	f.hasLateSummary = true
 	f.runLeader(manager, alert.ShardRevisions{0: 2}, 10)
-	if state := f.readState(); state.Revisions[f.lateEpoch] != 2 || state.Evaluations["Victim"].SkippedEpoch != 0 {
-		t.Errorf("the revisions are %v and the evaluations %+v, expected revision 2 and no skipped epoch", state.Revisions, state.Evaluations)
+	if state := f.readState(); f.decodeInternals().Revisions[f.lateEpoch] != 2 || state.Evaluations["Victim"].SkippedEpoch != 0 {
+		t.Errorf("the revisions are %v and the evaluations %+v, expected revision 2 and no skipped epoch", f.decodeInternals().Revisions, state.Evaluations)
 	}
 }
 
@@ -166,7 +169,7 @@ func TestRetriesOfAPullEndOnceItsEdgeHasLeft(t *testing.T) {
 		}
 		f.runNewLeader(alert.ShardRevisions{0: 1})
 		f.hasLateSummary = true
-		f.runLeader(alert.NewManager(samplelessFleet{f, pull.ReasonUnreachable, 2 * fleetThreshold}, f.cluster), alert.ShardRevisions{0: 2}, 10)
+		f.runLeader(f.newManager(samplelessFleet{f, pull.ReasonUnreachable, 2 * fleetThreshold}), alert.ShardRevisions{0: 2}, 10)
 		if actual := f.readState().Evaluations["Victim"].Error; strings.Contains(actual, "too late") != hasLeft {
 			t.Errorf("with hasLeft %t, the rule's error after 10 s is %q", hasLeft, actual)
 		}

@@ -50,7 +50,7 @@ func (m *Manager) storeRises(ctx context.Context, exceedances map[int][]standing
 	if err != nil {
 		return err
 	}
-	return m.updateAndPublish(ctx, func(state *State) {
+	return m.commitChange(ctx, func(state *storedState) {
 		if state.ConfigVersion != configVersion {
 			return
 		}
@@ -114,7 +114,7 @@ func (e evaluator) renewWindow(stored *Alert, rise Alert) {
 		}
 	}
 	rise.Since, rise.RiseEpoch, rise.MissingRatesEpoch = stored.Since, stored.RiseEpoch, stored.RiseEpoch
-	rise.FiredEpoch = stored.FiredEpoch
+	rise.FiredEpoch, rise.Sequence = stored.FiredEpoch, stored.Sequence
 	*stored = rise
 }
 

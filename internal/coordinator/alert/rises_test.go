@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/rivermark/sketchmon/internal/api/apitest"
 	"github.com/rivermark/sketchmon/internal/catalog"
 	"github.com/rivermark/sketchmon/internal/coordinator/alert"
 	"github.com/rivermark/sketchmon/internal/customer"
@@ -70,7 +71,7 @@ func TestRiseDuringAnOutageIsNotLateWhileItsAlertFires(t *testing.T) {
 func TestRiseFiresLateBeyondTheReachOfAPull(t *testing.T) {
 	for age, expectedCount := range map[time.Duration]int{25 * time.Minute: 1, 35 * time.Minute: 0} {
 		f := newDetectorFleet(t, 0, time.Second, 0)
-		f.manager = alert.NewManager(f, f.cluster)
+		f.manager = apitest.NewAlertManager(f, new(apitest.AlertStore)) // It has no rules, so it ignores the reports.
 		f.sendTraffic(3*time.Second, 2.5)
 		log := standing.Log{MaxBytes: 1 << 20}
 		for _, report := range f.reports {

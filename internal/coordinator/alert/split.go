@@ -33,7 +33,7 @@ func (r Rule) checkSplitPrefixes(answer *query.Answer) error {
 }
 
 // recordLateSplit returns e with the time of answer, which is evaluated late, if that fails rule's checkSplitPrefixes.
-func (e Evaluation) recordLateSplit(rule Rule, answer *query.Answer, now time.Time) Evaluation {
+func (e ruleProgress) recordLateSplit(rule Rule, answer *query.Answer, now time.Time) ruleProgress {
 	// A backlog arrives in parts, whose low rates say nothing.
 	if (!rule.IsBelow() || hasUpperBound(answer)) && rule.checkSplitPrefixes(answer) != nil {
 		e.SplitEpoch, e.SplitAt = max(e.SplitEpoch, traffic.EpochAt(answer.End)-1), now
@@ -41,7 +41,7 @@ func (e Evaluation) recordLateSplit(rule Rule, answer *query.Answer, now time.Ti
 	return e
 }
 
-func (e Evaluation) checkLateSplit() error {
+func (e ruleProgress) checkLateSplit() error {
 	if e.SplitEpoch == 0 {
 		return nil
 	}

@@ -53,7 +53,7 @@ func TestRuleStatesWhatASplitPrefixLeavesUncertain(t *testing.T) {
 		rule := alert.Rule{Name: "System", Dimension: traffic.SrcASN, Key: test.key, Unit: alert.PacketsPerSecond, Thresholds: test.thresholds}
 		c := newCluster(t, alert.Config{Rules: []alert.Rule{rule}})
 		c.epochs = []epochData{{keys: map[string]bounds{"1": {500, 500}}}}
-		manager := alert.NewManager(splitQuerier{c}, c)
+		manager := c.newManager(splitQuerier{c})
 		testkit.RequireNoError(t, manager.Step(t.Context(), time.Now()))
 		state, err := manager.DescribeState(t.Context())
 		testkit.RequireNoError(t, err)
@@ -79,11 +79,8 @@ func TestLateFloodFromASplitPrefixGivesItsRuleAnError(t *testing.T) {
 			c := startMinuteCluster(t, rule, newEdgeEpoch(missing))
 			c.passMinutes(60, epochData{})
 			copy(c.epochs[6:], slices.Repeat([]epochData{data}, 6))
-			c.lateArrival = alert.LateArrival{FirstEpoch: c.firstEpoch + 6, Epoch: c.firstEpoch + 11, Time: time.Now().Add(c.elapsed)}
+			c.lateCount++
 			c.passMinutes(2, epochData{})
-			c.lateArrival = alert.LateArrival{}
-			c.passMinutes(8, epochData{})
-			c.elapsed += 30 * time.Second // The error of the arrival, which has precedence, has expired.
 			return c
 		},
 	} {

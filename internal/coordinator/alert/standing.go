@@ -158,10 +158,7 @@ func (s *standingRules) SetRelayStatus(name string, status *RelayStatus) {
 }
 
 // updateQueries compiles the rules of state, if they or the catalog have changed.
-func (m *Manager) updateQueries(state *State, now time.Time) error {
-	if m.Cluster == nil {
-		return nil
-	}
+func (m *Manager) updateQueries(state *storedState, now time.Time) error {
 	current := m.Cluster.ReadCatalog()
 	inputs := queryInputs{state.ConfigVersion, current.Version()}
 	m.standingMutex.Lock()
@@ -226,7 +223,7 @@ func (m *Manager) checkCustomerMaps(rule Rule, now time.Time) error {
 }
 
 // compileRules returns nil if no rule needs a query. Every leader computes the same version.
-func compileRules(state *State, current *catalog.Catalog, customers *customer.Map) (queries []standing.Query, message *querypb.StandingQueries) {
+func compileRules(state *storedState, current *catalog.Catalog, customers *customer.Map) (queries []standing.Query, message *querypb.StandingQueries) {
 	message = &querypb.StandingQueries{Version: uint32(state.ConfigVersion)}
 	schema := current.NewestSchema().SketchSchema()
 	for index, rule := range state.Rules {
@@ -258,7 +255,7 @@ func (r Rule) mayHaveEdges(current *catalog.Catalog, shard int, now time.Time) b
 
 // checkRelays returns why a burst in the scope of rule could pass unreported.
 func (m *Manager) checkRelays(rule Rule, now time.Time) error {
-	if m.Cluster == nil || rule.Window == 0 {
+	if rule.Window == 0 {
 		return nil
 	}
 	current := m.Cluster.ReadCatalog()

@@ -63,7 +63,7 @@ type detectorFleet struct {
 func newDetectorFleet(t *testing.T, seed uint64, window, hold time.Duration) *detectorFleet {
 	rule := victimRule
 	rule.Window, rule.For, rule.Direction = alert.Duration(window), alert.Duration(hold), traffic.Direction(seed%2)
-	f := &detectorFleet{cluster: newCluster(t, alert.Config{Rules: []alert.Rule{rule}}), roster: catalog.New(), now: traffic.Epoch(1e8).Start(), random: rand.New(rand.NewPCG(seed, 0))}
+	f := &detectorFleet{cluster: newClusterOfVersion(t, alert.Config{Rules: []alert.Rule{rule}}, catalog.FirstFeatureVersion), roster: catalog.New(), now: traffic.Epoch(1e8).Start(), random: rand.New(rand.NewPCG(seed, 0))}
 	f.replaceLeader()
 	for index := range f.detectors {
 		f.detectors[index] = detector.New(rule.Direction, func() time.Time { return f.now.Add(-1) }, f.random.Uint64(), func() {})
@@ -105,7 +105,7 @@ func (f *detectorFleet) Query(_ context.Context, request query.Request) (*query.
 
 // replaceLeader starts another manager, which gets every report again, twice.
 func (f *detectorFleet) replaceLeader() {
-	f.manager = alert.NewManager(f, f.cluster)
+	f.manager = f.newManager(f)
 	f.manager.Cluster = f
 	testkit.RequireNoError(f, f.manager.Step(f.Context(), f.now))
 	f.manager.AddReports(f.reports, f.now)
@@ -119,7 +119,7 @@ func (f *detectorFleet) sendTraffic(duration time.Duration, factor float64) (del
 		return float64(time.Second) * float64(edgeCount) / (2 * factor * fleetThreshold * fleetProbability)
 	}
 	for elapsed := fleetTick; elapsed <= duration; elapsed += fleetTick {
-		start, epoch, version := f.now, traffic.EpochAt(f.now), f.version
+		start, epoch, version := f.now, traffic.EpochAt(f.now), f.Records.Version
 		f.now = f.now.Add(fleetTick)
 		for index, d := range f.detectors {
 			tap := &f.taps[index]
@@ -149,7 +149,7 @@ func (f *detectorFleet) sendTraffic(duration time.Duration, factor float64) (del
 			testkit.RequireNoError(f, f.manager.Step(f.Context(), f.now))
 			testkit.RequireNoError(f, f.manager.RunPull(f.Context()))
 		}
-		if delay == 0 && f.version != version && f.findVictim().Rule != "" && f.findVictim().IsFiring() {
+		if delay == 0 && f.Records.Version != version && f.findVictim().Rule != "" && f.findVictim().IsFiring() {
 			delay = elapsed
 		}
 	}
@@ -327,9 +327,7 @@ func TestBacklogIsPulledAtOneEpochInEachStep(t *testing.T) {
 	for offset := range traffic.Epoch(epochCount) {
 		revisions[traffic.EpochAt(f.now)+offset] = alert.ShardRevisions{0: 1}
 	}
-	f.manager.ListRevisions = func(context.Context, traffic.Epoch, traffic.Epoch) map[traffic.Epoch]alert.ShardRevisions {
-		return revisions
-	}
+	f.manager.Feed = fixedFeed(revisions)
 	f.now = f.now.Add((epochCount + 1) * traffic.EpochDuration)
 	// The first steps, and one in each epoch, evaluate only the newest.
 	for range epochCount * 5 / 4 {
@@ -343,7 +341,7 @@ func TestBacklogIsPulledAtOneEpochInEachStep(t *testing.T) {
 			t.Fatalf("a step caused %d pulls, expected at most one of the newest epoch and one of the backlog", f.pullCount)
 		}
 	}
-	if evaluated := f.readState().Revisions; !maps.EqualFunc(evaluated, revisions, func(sum uint64, listed alert.ShardRevisions) bool { return sum == listed[0] }) {
+	if evaluated := f.decodeInternals().Revisions; !maps.EqualFunc(evaluated, revisions, func(sum uint64, listed alert.ShardRevisions) bool { return sum == listed[0] }) {
 		t.Errorf("the evaluated revisions are %v, expected 1 for each of %d epochs", evaluated, epochCount)
 	}
 }

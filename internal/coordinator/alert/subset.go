@@ -46,12 +46,9 @@ func selectSource(current *catalog.Catalog, request query.Request, schema sketch
 	return request.SelectSource(schema)
 }
 
-// findLabelEpoch returns the first epoch from which the rule's labels have had their present values, or 0.
 func (q ruleQuerier) findLabelEpoch() (epoch traffic.Epoch) {
 	for name := range q.rule.MatchLabels {
-		if cluster := q.manager.Cluster; cluster != nil {
-			epoch = max(epoch, cluster.ReadCatalog().FindLabelEpoch(name))
-		}
+		epoch = max(epoch, q.manager.Cluster.ReadCatalog().FindLabelEpoch(name))
 	}
 	return epoch
 }

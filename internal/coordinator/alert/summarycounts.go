@@ -64,7 +64,7 @@ func (c *EpochCounts) raiseCount(epoch traffic.Epoch, count int) *EpochCounts {
 // recordSummaries must be called once the rule has evaluated answer.
 func (e evaluator) recordSummaries(answer *query.Answer) {
 	evaluation, count := e.state.Evaluations[e.rule.Name], countSummaries(answer)
-	if !e.isPulling && !answer.IsPulled {
+	if !e.source.isPulling() && !answer.IsPulled {
 		return
 	}
 	evaluation.SeenSummaries = evaluation.SeenSummaries.raiseCount(answer.Epoch, count)
@@ -95,7 +95,7 @@ func (e evaluator) mayLackFlood(ctx context.Context, answer *query.Answer, isLas
 		return true
 	}
 	for _, gap := range gaps {
-		total, err := e.readEdgeLimit(ctx, gap.Edge, answer.Epoch)
+		total, err := e.source.readEdgeLimit(ctx, gap.Edge, answer.Epoch)
 		if count += total; err != nil || e.rule.convertToRate(count) > e.rule.Above {
 			return true
 		}

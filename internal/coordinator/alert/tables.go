@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/rivermark/sketchmon/internal/coordinator/evidence"
 	"github.com/rivermark/sketchmon/internal/customer"
 	"github.com/rivermark/sketchmon/internal/stats/interval"
 	"github.com/rivermark/sketchmon/internal/stats/pull"
@@ -25,6 +26,10 @@ import (
 type stepQuerier struct {
 	querier Querier
 	results map[string]queryResult
+}
+
+func newStepQuerier(querier Querier) stepQuerier {
+	return stepQuerier{querier, map[string]queryResult{}}
 }
 
 type queryResult struct {
@@ -47,13 +52,13 @@ func (q stepQuerier) Query(ctx context.Context, request query.Request) (*query.A
 	return result.answer, result.err
 }
 
-// ruleQuerier answers the requests of one rule in one Step.
+// ruleQuerier implements source.
 type ruleQuerier struct {
-	manager   *Manager
-	pushed    stepQuerier
-	rule      Rule
-	ruleIndex int
-	now       time.Time
+	manager       *Manager
+	pushed, means stepQuerier
+	rule          Rule
+	ruleIndex     int
+	now           time.Time
 	// generation distinguishes the pulls of equal requests.
 	generation int64
 }
@@ -61,9 +66,6 @@ type ruleQuerier struct {
 // Query marks a result as unknown if its key or the filter names a customer that has no prefix in the answer's epoch.
 func (q ruleQuerier) Query(ctx context.Context, request query.Request) (*query.Answer, error) {
 	cluster := q.manager.Cluster
-	if cluster == nil {
-		return q.pushed.Query(ctx, request)
-	}
 	shared, err := q.querySource(ctx, request)
 	if err != nil || !readsCustomers(request) {
 		return shared, err
@@ -93,6 +95,31 @@ func (q ruleQuerier) Query(ctx context.Context, request query.Request) (*query.A
 	return &answer, nil
 }
 
+func (q ruleQuerier) selectRenewedPulls() Querier {
+	q.generation = int64(traffic.EpochAt(q.now) / pullRenewalEpochCount)
+	return q
+}
+
+func (q ruleQuerier) selectMinuteMeans() Querier { return q.means }
+
+func (q ruleQuerier) checkReports() error {
+	return cmp.Or(q.manager.checkRelays(q.rule, q.now), q.manager.checkCustomerMaps(q.rule, q.now), q.checkSharedAddress())
+}
+
+func (q ruleQuerier) mayContainEdges(shard int, edges []uint32, epoch traffic.Epoch) bool {
+	current := q.manager.Cluster.ReadCatalog()
+	if len(edges) == 0 {
+		return q.rule.Region+q.rule.Edge == "" || slices.ContainsFunc(slices.Concat(current.ListEdges(shard, epoch), current.ListEdges(shard, epoch+minuteEpochCount-1)), q.rule.containsEdge)
+	}
+	return slices.ContainsFunc(edges, func(id uint32) bool {
+		return q.rule.containsEdge(current.FindRecord(shard, traffic.EdgeID(id), epoch))
+	})
+}
+
+func (r Rule) containsEdge(edge traffic.Edge) bool {
+	return standing.IsInScope(edge, r.SoleRegion(), r.Edge) && edge.HasTraffic(r.Direction)
+}
+
 // mayOwnUndecided reports whether r watches for a flood of one customer, who shares an address.
 func (r Rule) mayOwnUndecided(customers *customer.Map) bool {
 	id := cmp.Or(query.ParseCustomerID(r.Dimension, r.Key, customers), query.ParseCustomerID(traffic.Customer, r.Filters[traffic.Customer], customers))
@@ -102,7 +129,7 @@ func (r Rule) mayOwnUndecided(customers *customer.Map) bool {
 // checkSharedAddress fails if the rule needs countUndecidedCutOff, and that lacks its table.
 func (q ruleQuerier) checkSharedAddress() error {
 	cluster := q.manager.Cluster
-	if cluster == nil || !readsCustomers(q.rule.newRequest(nil)) || cluster.ReadCatalog().NewestSchema().SketchSchema().IsCounted(traffic.CustomerDstPort) {
+	if !readsCustomers(q.rule.newRequest(nil)) || cluster.ReadCatalog().NewestSchema().SketchSchema().IsCounted(traffic.CustomerDstPort) {
 		return nil
 	}
 	customers, err := cluster.LoadCustomers()
@@ -130,13 +157,9 @@ func readsCustomers(request query.Request) bool {
 	return request.Dimension.HasCustomer() || request.Filters[traffic.Customer] != ""
 }
 
-// readEdgeLimit implements evaluator.readEdgeLimit.
 func (q ruleQuerier) readEdgeLimit(ctx context.Context, edge string, epoch traffic.Epoch) (float64, error) {
 	request := q.rule.newRequest(nil)
-	edgeRequest := query.Request{Epoch: &epoch, Direction: request.Direction, Edge: edge}
-	if cluster := q.manager.Cluster; cluster != nil {
-		edgeRequest = newCoverageRequest(edgeRequest, cluster.ReadCatalog().Schema(epoch).SketchSchema())
-	}
+	edgeRequest := newCoverageRequest(query.Request{Epoch: &epoch, Direction: request.Direction, Edge: edge}, q.manager.Cluster.ReadCatalog().Schema(epoch).SketchSchema())
 	edgeRequest.Measure = request.Measure
 	answer, err := q.pushed.Query(ctx, edgeRequest)
 	if err != nil {
@@ -144,7 +167,7 @@ func (q ruleQuerier) readEdgeLimit(ctx context.Context, edge string, epoch traff
 	}
 	q.manager.standingMutex.Lock()
 	defer q.manager.standingMutex.Unlock()
-	if q.manager.Cluster == nil || answer.Coverage.CoveredCount == 0 {
+	if answer.Coverage.CoveredCount == 0 {
 		return answer.Total, nil
 	}
 	table := q.manager.sums.SumTables(q.ruleIndex, epoch, answer.Coverage.ListCoveredIDs())
@@ -158,10 +181,9 @@ func (q ruleQuerier) readEdgeLimit(ctx context.Context, edge string, epoch traff
 	return count, nil
 }
 
-// isPulling implements evaluator.isPulling.
 func (q ruleQuerier) isPulling() bool {
 	request, cluster := q.rule.newRequest(nil), q.manager.Cluster
-	return cluster != nil && selectSource(cluster.ReadCatalog(), request, cluster.ReadCatalog().NewestSchema().SketchSchema()) == query.SourcePull
+	return selectSource(cluster.ReadCatalog(), request, cluster.ReadCatalog().NewestSchema().SketchSchema()) == query.SourcePull
 }
 
 // markEndedEdges returns a copy of pulled in which the gap of an edge that has left or was removed is final, since no retry can reach it.
@@ -280,4 +302,17 @@ func (r Rule) listTableTop(table *standing.Table, limit int, customers *customer
 		return cmp.Or(cmp.Compare(b.Estimate, a.Estimate), cmp.Compare(a.Key, b.Key))
 	})
 	return results[:min(len(results), limit)]
+}
+
+func (q ruleQuerier) readEvidence(ctx context.Context, alerts []Alert) (map[string]*evidence.Evidence, error) {
+	byID := map[string]*evidence.Evidence{}
+	var selection FiringQuery
+	for _, alert := range alerts {
+		selection.IDs = append(selection.IDs, alert.computeID())
+	}
+	records, err := q.manager.History.ReadFirings(ctx, selection)
+	for _, record := range records {
+		byID[record.ID] = record.Evidence
+	}
+	return byID, err
 }

@@ -13,7 +13,7 @@ import (
 const repeatLabel = "repeat_of"
 
 // markUnsent must be called for each alert that fires, and for each late one that is renewed.
-func (s *State) markUnsent(alert Alert) {
+func (s *storedState) markUnsent(alert Alert) {
 	if len(s.Alertmanagers) == 0 {
 		return
 	}
@@ -24,7 +24,7 @@ func (s *State) markUnsent(alert Alert) {
 }
 
 // isAwaitingDelivery reports whether a late alert must outlast lateAlertDuration.
-func (s *State) isAwaitingDelivery(alert Alert, now time.Time) bool {
+func (s *storedState) isAwaitingDelivery(alert Alert, now time.Time) bool {
 	return s.UnsentIDs[alert.computeID()] && now.Sub(alert.NoticedAt) < alertLifetime
 }
 
@@ -42,7 +42,7 @@ func (a Alert) buildFiringVersion() firingVersion {
 }
 
 // extendSent returns the field sent of the attempt to deliver state that follows d, which may be nil.
-func (d *delivery) extendSent(state *State, accepted []Alert) map[firingVersion]bool {
+func (d *delivery) extendSent(state *storedState, accepted []Alert) map[firingVersion]bool {
 	sent := map[firingVersion]bool{}
 	if d != nil {
 		for version := range d.sent {
@@ -72,7 +72,7 @@ func (n *notifier) collectSent() map[firingVersion]bool {
 
 // updateUnsent removes the firings that were delivered or have ended from state.UnsentIDs, and repeats the latter.
 // It returns the IDs of the former.
-func (m *Manager) updateUnsent(state *State, now time.Time) (deliveredIDs []string) {
+func (m *Manager) updateUnsent(state *storedState, now time.Time) (deliveredIDs []string) {
 	wasUnsent := state.UnsentIDs
 	if state.UnsentIDs = nil; len(wasUnsent) == 0 {
 		return nil
@@ -102,11 +102,11 @@ func (m *Manager) updateUnsent(state *State, now time.Time) (deliveredIDs []stri
 func (m *Manager) isAwaitingRecord(id string) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return m.History != nil && m.firings[id] != nil && m.firings[id].isInherited
+	return m.firings[id] != nil && m.firings[id].isInherited
 }
 
 // repeatFiring fires a late alert with the rates at which ended has fired.
-func (n *notifier) repeatFiring(state *State, ended Alert, now time.Time) {
+func (n *notifier) repeatFiring(state *storedState, ended Alert, now time.Time) {
 	n.mutex.Lock()
 	if f := n.firings[ended.computeID()]; f != nil {
 		ended = f.record
@@ -120,7 +120,7 @@ func (n *notifier) repeatFiring(state *State, ended Alert, now time.Time) {
 }
 
 // chooseRepeatLabels returns the labels of the key's late alert that awaits its delivery, or else labels that none of its late alerts has.
-func (s *State) chooseRepeatLabels(ended Alert) map[string]string {
+func (s *storedState) chooseRepeatLabels(ended Alert) map[string]string {
 	labels := maps.Clone(ended.Labels)
 	for _, position := range s.findIndex(ended.Rule).byKey[ended.Key] {
 		switch other := s.Alerts[position]; {

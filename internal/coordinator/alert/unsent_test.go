@@ -27,10 +27,10 @@ func TestFloodThatEndsWhileAlertmanagerIsDownIsNotifiedLate(t *testing.T) {
 	var isDown atomic.Bool
 	address, readActiveCount := startReceiver(t, &isDown)
 	c := newCluster(t, alert.Config{Rules: []alert.Rule{portRule}, Alertmanagers: []string{address}})
-	c.leader = alert.NewManager(c, c)
+	c.leader = c.newManager(c)
 	isDown.Store(true)
 	c.stepInOutage(newEdgeEpoch(500))
-	c.leader = alert.NewManager(c, c)
+	c.leader = c.newManager(c)
 	c.stepInOutage(newEdgeEpoch(0))
 	c.elapsed = 20 * time.Minute
 	c.stepInOutage(newEdgeEpoch(0))
@@ -47,7 +47,7 @@ func TestFloodThatEndsWhileAlertmanagerIsDownIsNotifiedLate(t *testing.T) {
 		t.Fatalf("%d alerts are active of %+v, expected a late one with the flood's rate", readActiveCount(), alerts)
 	}
 	c.elapsed += 2 * time.Minute
-	if c.stepEach(newEdgeEpoch(0), newEdgeEpoch(0)); readActiveCount() != 0 || len(c.loadState().UnsentIDs) != 0 {
+	if c.stepEach(newEdgeEpoch(0), newEdgeEpoch(0)); readActiveCount() != 0 || len(c.decodeInternals().UnsentIDs) != 0 {
 		t.Errorf("%d alerts are active 11 minutes after the delivery, expected none: %+v", readActiveCount(), c.loadState())
 	}
 }
@@ -73,7 +73,7 @@ func TestAlertmanagerThatMissedAFloodGetsOneDuplicate(t *testing.T) {
 	}
 	c, history := newCluster(t, alert.Config{Rules: []alert.Rule{portRule}, Alertmanagers: addresses}), new(apitest.History)
 	replaceLeader := func() {
-		c.leader = alert.NewManager(c, c)
+		c.leader = c.newManager(c)
 		c.leader.History = history
 	}
 	replaceLeader()
@@ -105,7 +105,7 @@ func TestChangeOfTheListKeepsWhatAnAlertmanagerHasMissed(t *testing.T) {
 		address, readActiveCount := startReceiver(t, &isDown)
 		config := alert.Config{Rules: []alert.Rule{portRule}, Alertmanagers: []string{other, address}}
 		c := newCluster(t, config)
-		c.leader = alert.NewManager(c, c)
+		c.leader = c.newManager(c)
 		isDown.Store(true)
 		c.stepInOutage(newEdgeEpoch(500), newEdgeEpoch(500))
 		if config.Alertmanagers = []string{address}; isOtherKept {
@@ -126,11 +126,11 @@ func TestFiringThatOneAlertmanagerHasReceivedIsNoLateAlertForAll(t *testing.T) {
 	first, _ := startReceiver(t, &isFirstDown)
 	second, _ := startReceiver(t, &isSecondDown)
 	c := newCluster(t, alert.Config{Rules: []alert.Rule{portRule}, Alertmanagers: []string{first, second}})
-	c.leader = alert.NewManager(c, c)
+	c.leader = c.newManager(c)
 	isFirstDown.Store(true)
 	c.stepInOutage(newEdgeEpoch(500))
 	isSecondDown.Store(true)
-	c.leader = alert.NewManager(c, c)
+	c.leader = c.newManager(c)
 	c.stepInOutage(newEdgeEpoch(0))
 	isFirstDown.Store(false)
 	isSecondDown.Store(false)
@@ -144,7 +144,7 @@ func startNotifiedCluster(t *testing.T) (c *cluster, isDown *atomic.Bool, readAc
 	isDown = new(atomic.Bool)
 	address, readActiveCount := startReceiver(t, isDown)
 	c = newCluster(t, alert.Config{Rules: []alert.Rule{portRule}, Alertmanagers: []string{address}})
-	c.leader = alert.NewManager(c, c)
+	c.leader = c.newManager(c)
 	c.stepEach(newEdgeEpoch(missing), newEdgeEpoch(missing), newEdgeEpoch(0))
 	c.backfill(0, newEdgeEpoch(500))
 	c.stepEach(newEdgeEpoch(0))
@@ -193,14 +193,14 @@ func TestNewLeaderRepeatsAnUnsentAlertWithTheRateAtWhichItFired(t *testing.T) {
 	var isDown atomic.Bool
 	address, _ := startReceiver(t, &isDown)
 	c, history := newCluster(t, alert.Config{Rules: []alert.Rule{portRule}, Alertmanagers: []string{address}}), new(apitest.History)
-	c.leader = alert.NewManager(c, c)
+	c.leader = c.newManager(c)
 	c.leader.History = history
 	isDown.Store(true)
 	c.stepInOutage(newEdgeEpoch(500))
 	testkit.RequireNoError(t, c.leader.RecordFirings(t.Context()))
 	c.epochs = append(c.epochs, newEdgeEpoch(5))
 	testkit.RequireNoError(t, c.leader.Step(t.Context(), time.Now()))
-	c.leader = alert.NewManager(c, c)
+	c.leader = c.newManager(c)
 	c.leader.History = history
 	c.stepInOutage(newEdgeEpoch(5))
 	if alerts := c.loadState().Alerts; !slices.ContainsFunc(alerts, func(late alert.Alert) bool { return late.IsLate() && late.IsFiring() && late.Lower == 500 }) {
@@ -213,7 +213,7 @@ func TestDeliveredFiringIsNotRepeatedIfTheNextPostFails(t *testing.T) {
 	var isDown atomic.Bool
 	address, _ := startReceiver(t, &isDown)
 	c := newCluster(t, alert.Config{Rules: []alert.Rule{portRule}, Alertmanagers: []string{address}})
-	c.leader, c.epochs = alert.NewManager(c, c), []epochData{newEdgeEpoch(500)}
+	c.leader, c.epochs = c.newManager(c), []epochData{newEdgeEpoch(500)}
 	testkit.RequireNoError(t, stepAndDeliver(t.Context(), c.leader, time.Now()))
 	isDown.Store(true)
 	if c.leader.DeliverTo(t.Context(), 0, time.Now().Add(time.Minute)) == nil {

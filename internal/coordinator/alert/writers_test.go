@@ -3,7 +3,6 @@ package alert_test
 import (
 	"bytes"
 	"context"
-	"errors"
 	"strings"
 	"sync"
 	"testing"
@@ -14,37 +13,27 @@ import (
 	"github.com/rivermark/sketchmon/internal/testkit"
 )
 
-// slowStore delays the writes to a cluster, so that a faster writer wins each race with them.
-type slowStore struct {
-	cluster *cluster
-	mutex   *sync.Mutex
-}
+// slowStore delays the writes of all but the rises.
+type slowStore struct{ *cluster }
 
 type isFastKey struct{}
 
-func (s slowStore) LoadAlerts(ctx context.Context) ([]byte, uint64, error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.cluster.LoadAlerts(ctx)
-}
-
-func (s slowStore) StoreAlerts(ctx context.Context, data []byte, loadedVersion uint64) error {
+func (s slowStore) StoreAlerts(ctx context.Context, change alert.Records) error {
 	if ctx.Value(isFastKey{}) == nil {
 		time.Sleep(20 * time.Millisecond)
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if err := s.cluster.StoreAlerts(ctx, data, loadedVersion); err != nil {
-		return errors.Join(err, errortype.ErrConflict)
+	err := s.cluster.StoreAlerts(ctx, change)
+	if err != nil {
+		s.Errorf("a write failed with %v, expected no conflict between the tasks of one leader", err)
 	}
-	return nil
+	return err
 }
 
 func TestContinuousRisesStarveNeitherAStepNorAChangeOfTheRules(t *testing.T) {
 	f := newDetectorFleet(t, 0, time.Second, 0)
-	store := slowStore{f.cluster, new(sync.Mutex)}
-	leader, follower := alert.NewManager(f, store), alert.NewManager(f, store)
-	leader.Cluster, follower.SendToLeader = f, leader.ApplyConfig
+	follower := f.newManager(f)
+	leader := f.dependencies.NewManager(f, slowStore{f.cluster})
+	leader.Cluster = f
 	testkit.RequireNoError(t, leader.Step(t.Context(), f.now))
 	ctx, cancel := context.WithCancel(context.WithValue(t.Context(), isFastKey{}, true))
 	var group sync.WaitGroup
@@ -70,7 +59,7 @@ func TestContinuousRisesStarveNeitherAStepNorAChangeOfTheRules(t *testing.T) {
 func TestRuleThatIsNotEvaluatedHasAnError(t *testing.T) {
 	c := newCluster(t, alert.Config{})
 	now := c.firstEpoch.End()
-	manager := alert.NewManager(c, c)
+	manager := c.newManager(c)
 	manager.ReadClock = func() time.Time { return now }
 	expectError := func(delay time.Duration, isExpected bool) {
 		t.Helper()
@@ -91,19 +80,10 @@ func TestRuleThatIsNotEvaluatedHasAnError(t *testing.T) {
 func TestStoredThresholdsAreLimited(t *testing.T) {
 	for stored, expected := range map[string]float64{"1e200": 1e30, "1e-322": 1e-6} {
 		f := newDetectorFleet(t, 0, time.Second, 0)
-		f.data = bytes.Replace(f.data, []byte(`"above":20000`), []byte(`"above":`+stored), 1)
+		f.Records.Head = bytes.Replace(f.Records.Head, []byte(`"above":20000`), []byte(`"above":`+stored), 1)
 		f.replaceLeader()
 		if actual := f.manager.StandingQueries().GetQueries()[0].GetThreshold(); actual < 0.99*expected || actual > 1.01*expected {
 			t.Errorf("the edges get the threshold %g for %s, expected %g", actual, stored, expected)
 		}
-	}
-}
-
-func TestRulesChangeUnderALeaderOfThePreviousRelease(t *testing.T) {
-	c := newCluster(t, alert.Config{Rules: []alert.Rule{portRule}})
-	manager := alert.NewManager(c, c)
-	manager.SendToLeader = func(context.Context, alert.ConfigChange) error { return errortype.ErrNotLeader }
-	if err := manager.Configure(t.Context(), alert.Config{}); err != nil || len(c.loadState().Rules) != 0 {
-		t.Errorf("the rules are %+v after the error %v, expected none", c.loadState().Rules, err)
 	}
 }

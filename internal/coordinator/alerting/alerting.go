@@ -5,106 +5,147 @@ package alerting
 import (
 	"context"
 	"errors"
-	"fmt"
+	"math/rand/v2"
 	"sync"
 	"time"
 
-	"google.golang.org/protobuf/types/known/emptypb"
-
 	"github.com/rivermark/sketchmon/internal/catalog"
 	"github.com/rivermark/sketchmon/internal/coordinator/alert"
+	"github.com/rivermark/sketchmon/internal/coordinator/catalogsync"
+	"github.com/rivermark/sketchmon/internal/coordinator/evidence"
+	"github.com/rivermark/sketchmon/internal/coordinator/ingest"
 	"github.com/rivermark/sketchmon/internal/coordinator/member"
-	"github.com/rivermark/sketchmon/internal/coordinator/store"
-	"github.com/rivermark/sketchmon/internal/errortype"
+	"github.com/rivermark/sketchmon/internal/coordinator/router"
+	"github.com/rivermark/sketchmon/internal/stats/geo"
 	"github.com/rivermark/sketchmon/internal/traffic"
 	"github.com/rivermark/sketchmon/internal/wait"
-	"github.com/rivermark/sketchmon/proto/peerpb"
 )
 
 const (
-	// alertsBlobName is the blob of the first shard that holds the rules and their state.
+	// alertsBlobName is the blob of the first shard that holds the state.
 	alertsBlobName   = "alerts"
 	alertStepTimeout = 15 * time.Second
-	// revisionsTimeout limits how long an evaluation waits for a shard that has just stopped.
-	revisionsTimeout = 500 * time.Millisecond
+	// deliveryTimeout allows the most alerts, about 10 MB, a link of 100 kB/s. Each request has a shorter timeout.
+	deliveryTimeout = 2 * time.Minute
 )
 
-// Store keeps the alert rules and their state in a blob of the first shard.
-type Store struct {
+var errCopy = errors.New("this coordinator is a restored copy of its shard, and sends no alerts")
+
+// Config is the dependencies of a Service.
+type Config struct {
+	Member    *member.Member
+	Router    *router.Router
+	Syncer    *catalogsync.Syncer
+	Customers *catalogsync.CustomerCache
+	Relay     *ingest.Relay
+	Databases geo.Databases
+	Dial      alert.DialFunc
+	PageURL   string
+}
+
+// Service is one coordinator's part in alerting. It has the handlers of the peers' calls about alerts.
+type Service struct {
+	Manager *alert.Manager
+	*MinuteLister
+	firingHistory
+
 	member *member.Member
+	config Config
+	feed   *shardFeeds
 }
 
-// NewStore returns a store that self reads and writes.
-func NewStore(self *member.Member) *Store { return &Store{member: self} }
-
-// LoadAlerts implements alert.Store.
-func (s *Store) LoadAlerts(ctx context.Context) (data []byte, version uint64, err error) {
-	blob, err := s.member.ReadShard(catalog.FirstShard).ReadBlob(ctx, &peerpb.BlobName{Name: alertsBlobName})
-	return blob.GetData(), blob.GetVersion(), err
-}
-
-// StoreAlerts implements alert.Store.
-func (s *Store) StoreAlerts(ctx context.Context, data []byte, loadedVersion uint64) error {
-	_, err := s.member.CallShard(catalog.FirstShard).WriteBlob(ctx, &peerpb.Blob{Name: alertsBlobName, Version: loadedVersion + 1, Data: data})
-	return err
-}
-
-// ReadBlob implements peerpb.CoordinatorServer.
-func (s *Store) ReadBlob(ctx context.Context, request *peerpb.BlobName) (*peerpb.Blob, error) {
-	if _, err := s.member.ReadState(ctx); err != nil {
-		return nil, err
+// NewService returns a service that does nothing until Run.
+func NewService(config Config) *Service {
+	self := config.Member
+	s := &Service{
+		MinuteLister: NewMinuteLister(self), firingHistory: firingHistory{self},
+		member: self, config: config, feed: &shardFeeds{member: self, listings: map[int]alert.ShardMinutes{}},
 	}
-	blob, err := s.member.Store.ReadBlob(request.Name)
-	return &peerpb.Blob{Name: blob.Name, Version: blob.Version, Data: blob.Data}, err
+	s.Manager = alert.NewManager(alert.Dependencies{
+		Querier: config.Router,
+		Store:   blobStore{member: self, shard: catalog.FirstShard, name: alertsBlobName},
+		Feed:    s.feed,
+		Cluster: cluster{config.Customers, self},
+		RuleLog: ruleLog{self, config.Syncer},
+		History: s.firingHistory,
+		Collector: &evidence.Collector{
+			Draw: config.Router.Draw, LoadCustomers: config.Customers.LoadNewest, Databases: config.Databases,
+			Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		},
+		Dial:      config.Dial,
+		ReadClock: self.ReadClock,
+		PageURL:   config.PageURL,
+	})
+	return s
 }
 
-// WriteBlob implements peerpb.CoordinatorServer.
-func (s *Store) WriteBlob(ctx context.Context, blob *peerpb.Blob) (*emptypb.Empty, error) {
-	command, err := store.EncodeBlob(store.Blob{Name: blob.Name, Version: blob.Version, Data: blob.Data})
-	if err == nil {
-		err = s.member.ProposeCommand(ctx, command)
-	}
-	if errors.Is(err, store.ErrBlobVersion) {
-		err = fmt.Errorf("%w: %w", errortype.ErrConflict, err)
-	}
-	return &emptypb.Empty{}, err
-}
-
-// EvaluateRules runs manager's rules while self leads the first shard, until ctx ends. It runs them
-// as soon as the default epoch changes, and otherwise after alert.StepInterval. waitForDefaultEpoch
-// returns that epoch once it differs from its argument, or its context has ended.
-func EvaluateRules(ctx context.Context, self *member.Member, manager *alert.Manager, waitForDefaultEpoch func(context.Context, traffic.Epoch) traffic.Epoch) {
+// Run runs the background tasks until ctx ends.
+func (s *Service) Run(ctx context.Context) {
+	var group sync.WaitGroup
+	defer group.Wait()
+	self, manager := s.member, s.Manager
+	group.Go(func() { persistQueries(ctx, self, s.config.Relay) })
 	if self.Shard != catalog.FirstShard {
 		return
 	}
-	var group sync.WaitGroup
-	defer group.Wait()
-	group.Go(func() { runNotifier(ctx, self, manager) })
+	s.startSignaledTasks(ctx, &group, manager)
 	group.Go(func() { pollRelays(ctx, self, manager) })
 	group.Go(func() {
-		self.RepeatOnSignal(ctx, "pull for alert rules", manager.PullsDue, alertStepTimeout, manager.RunPull)
+		self.RepeatAsLeader(ctx, "list the minutes of history", minutePollInterval, alertStepTimeout, s.feed.pollMinutes)
 	})
 	group.Go(func() {
-		self.RepeatOnSignal(ctx, "fire alerts inside the epoch", manager.RisesDue, alertStepTimeout, func(ctx context.Context) error {
-			start := time.Now()
-			err := manager.FireRises(ctx, self.ReadClock())
-			// Each call rewrites all alerts, so with thousands of them the rises are batched.
-			wait.Sleep(ctx, min(time.Since(start), alert.StepInterval))
-			return err
-		})
+		self.RepeatAsLeader(ctx, "add the alert rules to the catalog", traffic.EpochDuration, alertStepTimeout, s.restrictToLeader(manager.MigrateRules))
 	})
+	s.evaluateRules(ctx)
+}
+
+func (s *Service) restrictToLeader(task func(context.Context) error) func(context.Context) error {
+	return func(ctx context.Context) error {
+		if !s.member.IsLeader() {
+			return nil
+		}
+		return task(ctx)
+	}
+}
+
+// startSignaledTasks starts the tasks that run beside the steps of manager, so that neither delays the other.
+func (s *Service) startSignaledTasks(ctx context.Context, group *sync.WaitGroup, manager *alert.Manager) {
+	self := s.member
+	start := func(name string, signal <-chan struct{}, timeout time.Duration, task func(context.Context) error) {
+		group.Go(func() { self.RepeatOnSignal(ctx, name, signal, timeout, task) })
+	}
+	start("pull for alert rules", manager.PullsDue, alertStepTimeout, manager.RunPull)
+	start("fire alerts inside the epoch", manager.RisesDue, alertStepTimeout, func(ctx context.Context) error {
+		startTime := time.Now()
+		err := manager.FireRises(ctx, self.ReadClock())
+		// Each call decodes all alerts, so with thousands of them the rises are batched.
+		wait.Sleep(ctx, min(time.Since(startTime), alert.StepInterval))
+		return err
+	})
+	start("record firings", manager.RecordDue, alertStepTimeout, s.restrictToLeader(manager.RecordFirings))
+	start("collect alert evidence", manager.EvidenceDue, alertStepTimeout, s.restrictToLeader(func(ctx context.Context) error {
+		return manager.CollectEvidence(ctx, self.ReadClock())
+	}))
+	// Each Alertmanager has its own loop, so that one which does not reply delays no other.
+	for index, signal := range manager.DeliveryDue {
+		start("deliver alerts", signal, deliveryTimeout, func(ctx context.Context) error { return manager.DeliverTo(ctx, index, self.ReadClock()) })
+	}
+}
+
+// evaluateRules takes a step, while this coordinator leads, as soon as the default epoch changes and otherwise after alert.StepInterval.
+func (s *Service) evaluateRules(ctx context.Context) {
 	var stepEpoch traffic.Epoch
-	self.RepeatAsLeader(ctx, "evaluate alerts", 0, alertStepTimeout, func(ctx context.Context) error {
+	s.member.RepeatAsLeader(ctx, "evaluate alerts", 0, alertStepTimeout, func(ctx context.Context) error {
 		waitContext, cancel := context.WithTimeout(ctx, alert.StepInterval)
 		defer cancel()
-		if stepEpoch = waitForDefaultEpoch(waitContext, stepEpoch); !self.IsLeader() {
-			manager.ResetQueries()
+		if stepEpoch = s.config.Router.WaitForDefaultEpoch(waitContext, stepEpoch); !s.member.IsLeader() {
+			s.Manager.ResetQueries()
 			stepEpoch = 0 // The next term begins with a step.
 			return nil
 		}
-		if self.Node.IsCopy() {
-			return errors.New("this coordinator is a restored copy of its shard, and sends no alerts")
+		if s.member.Node.IsCopy() {
+			return errCopy
 		}
-		return manager.Step(ctx, self.ReadClock())
+		return s.Manager.Step(ctx, s.member.ReadClock())
 	})
 }

@@ -9,69 +9,47 @@ import (
 
 	"github.com/rivermark/sketchmon/internal/catalog"
 	"github.com/rivermark/sketchmon/internal/coordinator/alert"
+	"github.com/rivermark/sketchmon/internal/coordinator/catalogsync"
 	"github.com/rivermark/sketchmon/internal/coordinator/member"
 	"github.com/rivermark/sketchmon/internal/coordinator/peer"
 	"github.com/rivermark/sketchmon/internal/errortype"
-	"github.com/rivermark/sketchmon/internal/traffic"
 	"github.com/rivermark/sketchmon/proto/peerpb"
 )
 
-// Configurer takes changes of the rules to the first shard's leader, and from there to the catalog.
-type Configurer struct {
-	member  *member.Member
-	manager *alert.Manager
-	publish func(context.Context, catalog.AlertRules) error
+// ruleLog implements alert.RuleLog.
+type ruleLog struct {
+	member *member.Member
+	syncer *catalogsync.Syncer
 }
 
-// NewConfigurer returns the handler of self, and sets manager.SendToLeader.
-func NewConfigurer(self *member.Member, manager *alert.Manager, publish func(context.Context, catalog.AlertRules) error) *Configurer {
-	manager.SendToLeader = func(ctx context.Context, change alert.ConfigChange) error {
+func (l ruleLog) SendChange(ctx context.Context, change alert.ConfigChange) error {
+	client := l.member.CallShard(catalog.FirstShard)
+	if err := l.member.CheckClusterFeatures(catalog.FourthFeatureVersion); err != nil {
 		// A leader of an earlier release would store such a rule as one of the whole fleet.
-		if err := self.CheckClusterFeatures(catalog.FourthFeatureVersion); err != nil && slices.ContainsFunc(change.Config.Rules, alert.Rule.HasSubset) {
+		if slices.ContainsFunc(change.Config.Rules, alert.Rule.HasSubset) {
 			return fmt.Errorf("a rule with match_labels, several regions or a filter on interface: %w", err)
 		}
-		request, err := peer.EncodeJSON(change, nil)
-		if err == nil {
-			_, err = self.CallMembers(catalog.FirstShard).ConfigureAlerts(ctx, request)
-		}
-		return err
+		client = l.member.CallMembers(catalog.FirstShard)
 	}
-	return &Configurer{self, manager, publish}
+	request, err := peer.EncodeJSON(change, nil)
+	if err == nil {
+		_, err = client.ConfigureAlerts(ctx, request)
+	}
+	return err
 }
 
-// ConfigureAlerts implements peerpb.CoordinatorServer.
-func (c *Configurer) ConfigureAlerts(ctx context.Context, request *peerpb.JSON) (*emptypb.Empty, error) {
-	if c.member.Shard != catalog.FirstShard || !c.member.IsLeader() {
+func (l ruleLog) CommitRules(ctx context.Context, prepare func(catalog.AlertRules) (catalog.AlertRules, error)) error {
+	return l.syncer.CommitAlertRules(ctx, prepare)
+}
+
+// ConfigureAlerts implements peerpb.CoordinatorServer. Before feature version 4 the rules are in the state, which only the leader writes.
+func (s *Service) ConfigureAlerts(ctx context.Context, request *peerpb.JSON) (*emptypb.Empty, error) {
+	if s.member.Shard != catalog.FirstShard || !s.member.IsLeader() && s.member.CheckClusterFeatures(catalog.FourthFeatureVersion) != nil {
 		return nil, fmt.Errorf("%w of the first shard", errortype.ErrNotLeader)
 	}
-	change, err := peer.DecodeJSON[alert.ConfigChange](request, c.member.CheckActive())
+	change, err := peer.DecodeJSON[alert.ConfigChange](request, s.member.CheckActive())
 	if err == nil {
-		err = c.manager.ApplyConfig(ctx, change)
-	}
-	if err == nil {
-		_ = c.publishStored(ctx) // The rules apply already, and PublishRules repeats the attempt.
+		err = s.Manager.ApplyConfig(ctx, change)
 	}
 	return &emptypb.Empty{}, err
-}
-
-// PublishRules makes the first shard's leader add to the catalog the rules that ConfigureAlerts has not, until ctx ends.
-// Those are the rules of an earlier release, and of a call that the leader has missed.
-func (c *Configurer) PublishRules(ctx context.Context) {
-	if c.member.Shard != catalog.FirstShard {
-		return
-	}
-	c.member.RepeatAsLeader(ctx, "publish the alert rules", traffic.EpochDuration, alertStepTimeout, func(ctx context.Context) error {
-		if !c.member.IsLeader() || c.member.Node.IsCopy() {
-			return nil
-		}
-		return c.publishStored(ctx)
-	})
-}
-
-func (c *Configurer) publishStored(ctx context.Context) error {
-	rules, err := c.manager.DescribeRules(ctx)
-	if err != nil {
-		return err
-	}
-	return c.publish(ctx, rules)
 }

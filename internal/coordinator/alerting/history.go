@@ -10,6 +10,7 @@ import (
 
 	"github.com/rivermark/sketchmon/internal/catalog"
 	"github.com/rivermark/sketchmon/internal/coordinator/alert"
+	"github.com/rivermark/sketchmon/internal/coordinator/member"
 	"github.com/rivermark/sketchmon/internal/coordinator/peer"
 	"github.com/rivermark/sketchmon/internal/coordinator/store"
 	"github.com/rivermark/sketchmon/proto/peerpb"
@@ -25,13 +26,16 @@ const (
 // The versions of evidence. Only a higher one replaces what is stored.
 const windowVersion, provisionalVersion, finalVersion = 0, 1, 2
 
+// firingHistory implements alert.History in the first shard's store.
+type firingHistory struct{ member *member.Member }
+
 // findFirstID returns a lower bound of the IDs of the firings that are within their retention.
-func (s *Store) findFirstID() string {
+func (s firingHistory) findFirstID() string {
 	return fmt.Sprintf("%010d", max(s.member.ReadClock().Add(-alert.HistoryRetention).Unix(), 0))
 }
 
 // StoreFirings implements alert.History, on the leader of the first shard.
-func (s *Store) StoreFirings(ctx context.Context, alerts []alert.Alert, version uint64) error {
+func (s firingHistory) StoreFirings(ctx context.Context, alerts []alert.Alert, version uint64) error {
 	var err error
 	batch := store.FiringBatch{Records: map[string]store.FiringRecord{}, FirstKey: s.findFirstID(), MaxBytes: maxHistoryBytes}
 	addRecord := func(key string, value any, version uint64) {
@@ -58,7 +62,7 @@ func (s *Store) StoreFirings(ctx context.Context, alerts []alert.Alert, version 
 }
 
 // ReadFirings implements alert.History.
-func (s *Store) ReadFirings(ctx context.Context, selection alert.FiringQuery) ([]alert.Alert, error) {
+func (s firingHistory) ReadFirings(ctx context.Context, selection alert.FiringQuery) ([]alert.Alert, error) {
 	request, err := peer.EncodeJSON(selection, nil)
 	if err != nil {
 		return nil, err
@@ -67,7 +71,7 @@ func (s *Store) ReadFirings(ctx context.Context, selection alert.FiringQuery) ([
 }
 
 // ListFirings implements peerpb.CoordinatorServer.
-func (s *Store) ListFirings(ctx context.Context, request *peerpb.JSON) (*peerpb.JSON, error) {
+func (s firingHistory) ListFirings(ctx context.Context, request *peerpb.JSON) (*peerpb.JSON, error) {
 	selection, err := peer.DecodeJSON[alert.FiringQuery](request, nil)
 	if err == nil {
 		_, err = s.member.ReadState(ctx)
@@ -99,7 +103,7 @@ func (s *Store) ListFirings(ctx context.Context, request *peerpb.JSON) (*peerpb.
 	return peer.EncodeJSON(records, nil)
 }
 
-func (s *Store) selectIDs(selection alert.FiringQuery) (ids []string, _ error) {
+func (s firingHistory) selectIDs(selection alert.FiringQuery) (ids []string, _ error) {
 	const afterEveryID = "~"
 	err := s.member.Store.ScanFirings(s.findFirstID(), cmp.Or(selection.Before, afterEveryID), func(id string, data []byte) bool {
 		var record struct{ Rule, Key string }

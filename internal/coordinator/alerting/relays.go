@@ -32,17 +32,15 @@ const (
 	statusInterval, shardMapInterval = 5 * time.Second, time.Second
 )
 
-// Cluster implements alert.Cluster.
-type Cluster struct {
+// cluster implements alert.Cluster.
+type cluster struct {
 	*catalogsync.CustomerCache
-	Member *member.Member
+	member *member.Member
 }
 
-// ReadCatalog implements alert.Cluster.
-func (c Cluster) ReadCatalog() *catalog.Catalog { return c.Member.Store.State().Catalog }
+func (c cluster) ReadCatalog() *catalog.Catalog { return c.member.Store.State().Catalog }
 
-// LoadCustomers implements alert.Cluster.
-func (c Cluster) LoadCustomers() (*customer.Map, error) {
+func (c cluster) LoadCustomers() (*customer.Map, error) {
 	return c.LoadNames(c.ReadCatalog().NewestSchema())
 }
 
@@ -155,18 +153,13 @@ func hasOtherLeader(ctx context.Context, members peerpb.CoordinatorClient, name 
 	return err == nil && report.GetLeader() != "" && report.GetLeader() != name
 }
 
-// PollForwarder passes polls of standing queries to the other members of its shard.
-type PollForwarder struct {
-	Member *member.Member
-}
-
-// ForwardStandingPoll implements peerpb.CoordinatorServer.
-func (f PollForwarder) ForwardStandingPoll(ctx context.Context, request *peerpb.ForwardedStandingPoll) (*peerpb.StandingBatch, error) {
+// ForwardStandingPoll implements peerpb.CoordinatorServer. It passes a poll to another member of this shard.
+func (s *Service) ForwardStandingPoll(ctx context.Context, request *peerpb.ForwardedStandingPoll) (*peerpb.StandingBatch, error) {
 	var addresses []string
-	for _, relay := range f.Member.DescribeOwnShard().Members {
+	for _, relay := range s.member.DescribeOwnShard().Members {
 		if relay.Name == request.GetMember() {
 			addresses = append(addresses, relay.PeerAddress)
 		}
 	}
-	return peer.NewClient(f.Member.NewTransport(addresses...)).PollStanding(member.RequireShard(ctx, f.Member.Shard), request.GetPoll())
+	return peer.NewClient(s.member.NewTransport(addresses...)).PollStanding(member.RequireShard(ctx, s.member.Shard), request.GetPoll())
 }

@@ -15,9 +15,9 @@ import (
 // queriesBlobName is the blob of each shard that holds the standing queries of its leader's last poll.
 const queriesBlobName = "standing-queries"
 
-// PersistQueries stores the queries of relay while self leads its shard, until ctx ends. A leader that
+// persistQueries stores the queries of relay while self leads its shard, until ctx ends. A leader that
 // has restarted while the first shard is unreachable gives the stored ones to its edges.
-func PersistQueries(ctx context.Context, self *member.Member, relay *ingest.Relay) {
+func persistQueries(ctx context.Context, self *member.Member, relay *ingest.Relay) {
 	self.RepeatAsLeader(ctx, "store standing queries", time.Second, alertStepTimeout, func(ctx context.Context) error {
 		if !self.IsLeader() {
 			return nil

@@ -6,13 +6,12 @@ import (
 	"github.com/rivermark/sketchmon/internal/catalog"
 )
 
-// PublishAlertRules adds rules to the catalog, on a member of the first shard. It then waits at most refreshTimeout for the other shards' copies.
-func (s *Syncer) PublishAlertRules(ctx context.Context, rules catalog.AlertRules) error {
-	prepare := func(current *catalog.Catalog) (catalog.Change, error) { return current.PrepareAlertRules(rules), nil }
-	if s.member.Store.State().Catalog.PrepareAlertRules(rules).IsEmpty() {
-		return nil
-	}
-	current, err := s.commitChange(ctx, anyVersion, prepare)
+// CommitAlertRules replaces the rules with the result of prepare, on a member of the first shard. It then waits at most refreshTimeout for the other shards' copies.
+func (s *Syncer) CommitAlertRules(ctx context.Context, prepare func(newest catalog.AlertRules) (catalog.AlertRules, error)) error {
+	current, err := s.commitChange(ctx, anyVersion, func(current *catalog.Catalog) (catalog.Change, error) {
+		rules, err := prepare(current.AlertRules())
+		return current.PrepareAlertRules(rules), err
+	})
 	if err == nil {
 		ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
 		defer cancel()

@@ -87,8 +87,6 @@ type commitQueue struct {
 	waiting chan queuedSummary
 	// countAwaited, if not nil, returns how many more summaries of an epoch are worth waiting for.
 	countAwaited func(traffic.Epoch) int
-	// prepareCommit, if not nil, is BackfillObserver.PrepareCommit.
-	prepareCommit func(context.Context) error
 	// proposedCount is the summaries in unfinished proposals.
 	proposedCount atomic.Int64
 	// queuedBytes is the data of the summaries that are submitted and not yet acknowledged.
@@ -186,11 +184,6 @@ func (q *commitQueue) proposeBatch(ctx context.Context, batch []queuedSummary) s
 	}
 	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
 	defer cancel()
-	if q.prepareCommit != nil {
-		if err := q.prepareCommit(ctx); err != nil {
-			return store.Result{Err: err}
-		}
-	}
 	start := time.Now()
 	result, err := q.log.ProposeEncoded(ctx, func(buffer []byte) []byte { return store.AppendSummaries(buffer, summaries) })
 	if err != nil {

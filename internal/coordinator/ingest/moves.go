@@ -120,9 +120,9 @@ func (s *Server) replaceRoute(sessions []*session, next route) {
 }
 
 // routeSummary submits candidate here, or to owner, the shard that owns its epoch.
-func (s *Server) routeSummary(owner int, candidate store.Summary, sent delivery, acknowledge acknowledgeFunc) {
+func (s *Server) routeSummary(owner int, candidate store.Summary, isLive bool, acknowledge acknowledgeFunc) {
 	if owner == s.config.Shard || owner == catalog.AnyShard {
-		s.admission.submitSummary(candidate, sent, acknowledge)
+		s.admission.submitSummary(candidate, isLive, acknowledge)
 		return
 	}
 	select {
@@ -132,7 +132,7 @@ func (s *Server) routeSummary(owner int, candidate store.Summary, sent delivery,
 		return
 	}
 	s.forwarders.Go(func() {
-		request := &peerpb.ForwardedSummary{Summary: candidate.Data, IsLive: sent.isLive, IsRefill: sent.isRefill}
+		request := &peerpb.ForwardedSummary{Summary: candidate.Data, IsLive: isLive}
 		reply, err := s.config.Shards.ForwardSummary(context.Background(), owner, request)
 		<-s.forwardSlots
 		if err != nil {
@@ -167,7 +167,7 @@ func (f Forwarded) SubmitSummary(ctx context.Context, request *peerpb.ForwardedS
 	}
 	outcomes := make(chan *peerpb.SummaryOutcome, 1)
 	candidate := store.Summary{Epoch: header.Epoch, Edge: header.Edge, Data: request.Summary}
-	s.admission.submitSummary(candidate, delivery{isLive: request.IsLive, isRefill: request.IsRefill}, func(outcome ingestpb.Acknowledgement_Outcome, detail string) {
+	s.admission.submitSummary(candidate, request.IsLive, func(outcome ingestpb.Acknowledgement_Outcome, detail string) {
 		outcomes <- &peerpb.SummaryOutcome{Outcome: int32(outcome), Detail: detail}
 	})
 	select {

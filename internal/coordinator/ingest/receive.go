@@ -60,7 +60,7 @@ func (s *Server) receiveSummary(session *session, message *ingestpb.EdgeMessage,
 			// routeSummary returns after the validation, and before the commit.
 			defer func() { s.metrics.validated.Observe(header.Epoch, s.config.Now(), 1) }()
 		}
-		s.routeSummary(owner, candidate, delivery{isLive: isLive, isRefill: message.GetIsRefill()}, acknowledge)
+		s.routeSummary(owner, candidate, isLive, acknowledge)
 	}
 }
 

@@ -57,15 +57,6 @@ type Planner interface {
 	CurrentPlan(edge traffic.EdgeID, direction traffic.Direction) []byte
 }
 
-// BackfillObserver receives each direction with counts of each summary that is not live.
-type BackfillObserver interface {
-	// ObserveSubmitted is called before the summary is queued, and ObserveAccepted before its acceptance is acknowledged.
-	ObserveSubmitted(traffic.EdgeID, traffic.Direction, traffic.Epoch)
-	ObserveAccepted(traffic.EdgeID, traffic.Direction, traffic.Epoch)
-	// PrepareCommit precedes the proposal of each batch. After an error, the edges send its summaries again.
-	PrepareCommit(context.Context) error
-}
-
 // Config holds a Server's dependencies.
 type Config struct {
 	Shard   int
@@ -75,9 +66,8 @@ type Config struct {
 	Planner Planner
 	Roster  Roster
 	Shards  Shards
-	// Rows and BackfillObserver may be nil.
-	Rows             Rows
-	BackfillObserver BackfillObserver
+	// Rows may be nil.
+	Rows Rows
 	// ValidateLive, if not nil, replaces summary.Decode for live summaries. It may retain encoded.
 	ValidateLive func(encoded []byte) (*summary.Summary, error)
 	// ListAddresses returns the ingest addresses of the shard's members. The catalog lacks a new
@@ -137,9 +127,6 @@ func NewServer(config Config) *Server {
 	s.admission.live = newCommitQueue(liveLimits, config.Log, s.metrics.newQueueMetrics("live"))
 	s.admission.live.countAwaited = s.countAwaitedSummaries
 	s.admission.backfill = newCommitQueue(backfillLimits, config.Log, s.metrics.newQueueMetrics("backfill"))
-	if config.BackfillObserver != nil {
-		s.admission.backfill.prepareCommit = config.BackfillObserver.PrepareCommit
-	}
 	return s
 }
 

@@ -11,9 +11,6 @@ import (
 	"github.com/rivermark/sketchmon/proto/ingestpb"
 )
 
-// delivery describes how an edge has sent a summary.
-type delivery struct{ isLive, isRefill bool }
-
 // correctionTimeout is how long after its epoch a summary waits for a correction of its edge's first epoch.
 const correctionTimeout = time.Hour
 
@@ -25,7 +22,7 @@ type admission struct {
 }
 
 // submitSummary calls acknowledge now, or after the commit of candidate.
-func (a *admission) submitSummary(candidate store.Summary, sent delivery, acknowledge acknowledgeFunc) {
+func (a *admission) submitSummary(candidate store.Summary, isLive bool, acknowledge acknowledgeFunc) {
 	err := cmp.Or(a.config.Store.State().CheckServed(), a.config.Shards.CheckAcceptsSummaries())
 	if err != nil {
 		acknowledge(ingestpb.Acknowledgement_OUTCOME_RETRY, err.Error())
@@ -33,7 +30,7 @@ func (a *admission) submitSummary(candidate store.Summary, sent delivery, acknow
 	}
 	var decoded *summary.Summary
 	decode := summary.Decode
-	if sent.isLive && a.config.ValidateLive != nil {
+	if isLive && a.config.ValidateLive != nil {
 		decode = a.config.ValidateLive
 	}
 	parallel.RunLimited(func() { decoded, err = decode(candidate.Data) })
@@ -45,42 +42,15 @@ func (a *admission) submitSummary(candidate store.Summary, sent delivery, acknow
 		acknowledge(ingestpb.Acknowledgement_OUTCOME_RETRY, "the edge is not enrolled in the epoch, and its first epoch may yet be corrected")
 	} else if outcome := a.config.Store.FindOutcome(candidate); outcome != 0 {
 		acknowledge(describeOutcome(outcome))
-	} else if sent.isLive {
+	} else if isLive {
 		a.live.submit(candidate, acknowledge)
 	} else {
-		// As a late arrival, a refill would repeat every alert since the backup.
-		if !sent.isRefill {
-			acknowledge = a.observeBackfill(decoded, acknowledge)
-		}
 		a.backfill.submit(candidate, acknowledge)
 	}
-	if sent.isLive {
+	if isLive {
 		a.config.Planner.ObserveSummary(decoded)
 	} else {
 		a.config.Planner.ObserveBackfill(decoded)
-	}
-}
-
-// observeBackfill calls ObserveSubmitted, and returns acknowledge with the calls of ObserveAccepted. The result does not retain decoded.
-func (a *admission) observeBackfill(decoded *summary.Summary, acknowledge acknowledgeFunc) acknowledgeFunc {
-	observer, edge, epoch := a.config.BackfillObserver, decoded.Edge, decoded.Epoch
-	if observer == nil {
-		return acknowledge
-	}
-	var hasCounts [traffic.DirectionCount]bool
-	for direction := range hasCounts {
-		part := decoded.SelectDirection(traffic.Direction(direction))
-		if hasCounts[direction] = part != nil && part.Missing == ""; hasCounts[direction] {
-			observer.ObserveSubmitted(edge, traffic.Direction(direction), epoch)
-		}
-	}
-	return func(outcome ingestpb.Acknowledgement_Outcome, detail string) {
-		for direction := range hasCounts {
-			if hasCounts[direction] && outcome == ingestpb.Acknowledgement_OUTCOME_ACCEPTED {
-				observer.ObserveAccepted(edge, traffic.Direction(direction), epoch)
-			}
-		}
-		acknowledge(outcome, detail)
 	}
 }
 

@@ -57,7 +57,7 @@ func TestSummaryWaitsUntilTheShardAndTheCatalogHaveAServedVersion(t *testing.T) 
 		machine := newEnrolledStore(t, test.shardVersion, test.catalogVersion)
 		server := NewServer(Config{Store: machine, Planner: idlePlanner{}, Shards: knownShards{}})
 		var retryDetail string
-		server.admission.submitSummary(candidate, delivery{isLive: true}, func(outcome ingestpb.Acknowledgement_Outcome, detail string) {
+		server.admission.submitSummary(candidate, true, func(outcome ingestpb.Acknowledgement_Outcome, detail string) {
 			if outcome == ingestpb.Acknowledgement_OUTCOME_RETRY {
 				retryDetail = detail
 			}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -17,6 +18,8 @@ type Blob struct {
 	// Version is the number of writes. A blob that was never written has version 0.
 	Version uint64 `json:"version"`
 	Data    []byte `json:"data"`
+	// Parts are further values, which a write replaces one by one. It deletes an empty one. They need feature version 4.
+	Parts map[string][]byte `json:"parts,omitempty"`
 }
 
 // EncodeBlob returns the command that stores blob if the stored version is blob.Version - 1.
@@ -25,9 +28,22 @@ func EncodeBlob(blob Blob) ([]byte, error) {
 	return append([]byte{commandBlob}, payload...), err
 }
 
-// ReadBlob returns the blob with the given name.
+// ReadBlob returns the blob with the given name, without its parts.
 func (s *Store) ReadBlob(name string) (Blob, error) {
 	blob, err := readBlob(s.db.Load(), name)
+	return blob, s.checkRead(err)
+}
+
+// ReadBlobWithParts returns the blob with the given name, and the parts of that version.
+func (s *Store) ReadBlobWithParts(name string) (Blob, error) {
+	blob, key := Blob{Name: name, Parts: map[string][]byte{}}, encodeBlobKey(name)
+	err := scanRange(s.db.Load(), key, encodeBlobKey(name+"\x01"), func(found, value []byte) error {
+		if len(found) == len(key) {
+			return json.Unmarshal(value, &blob)
+		}
+		blob.Parts[string(found[len(key)+1:])] = bytes.Clone(value)
+		return nil
+	})
 	return blob, s.checkRead(err)
 }
 
@@ -56,5 +72,16 @@ func (u *update) replaceBlob(payload []byte) error {
 	if blob.Version != stored.Version+1 {
 		return u.refuse(fmt.Errorf("write version %d of %q over version %d: %w", blob.Version, blob.Name, stored.Version, ErrBlobVersion))
 	}
-	return u.batch.Set(encodeBlobKey(blob.Name), payload, nil)
+	for part, data := range blob.Parts {
+		if key := encodeBlobKey(blob.Name + "\x00" + part); len(data) == 0 {
+			err = errors.Join(err, u.batch.Delete(key, nil))
+		} else {
+			err = errors.Join(err, u.batch.Set(key, data, nil))
+		}
+	}
+	if len(blob.Parts) > 0 {
+		blob.Parts = nil
+		payload, _ = json.Marshal(blob) // Its fields have no invalid values.
+	}
+	return errors.Join(err, u.batch.Set(encodeBlobKey(blob.Name), payload, nil))
 }

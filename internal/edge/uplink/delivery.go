@@ -203,13 +203,13 @@ func (u *Uplink) buildMessage(l *link) (message *ingestpb.EdgeMessage, feed *Fee
 
 	if isSelected {
 		var err error
-		message.IsRefill = u.config.Spool.IsRetained(epoch)
+		isRefill := u.config.Spool.IsRetained(epoch)
 		if message.Summary, err = u.config.Spool.Read(epoch); errors.Is(err, spool.ErrDamaged) {
 			u.config.Logger.Error("the summary is lost and its epoch stays missing", "error", err)
 			_ = u.config.Spool.Resolve(epoch) // on failure, the next start reaches the same result
 		} else if err != nil {
 			u.config.Logger.Error("the summary stays in the spool until it can be read", "error", err)
-		} else if !message.IsBackfill && !message.IsRefill {
+		} else if !message.IsBackfill && !isRefill {
 			if feed = u.selectFeed(l, epoch, message.Summary); feed != nil {
 				message.Summary = nil
 			}

@@ -3,10 +3,13 @@ package alerting
 import (
 	"context"
 	"fmt"
+	"maps"
 	"sync"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/rivermark/sketchmon/internal/coordinator/alert"
 	"github.com/rivermark/sketchmon/internal/coordinator/member"
@@ -16,8 +19,60 @@ import (
 	"github.com/rivermark/sketchmon/proto/peerpb"
 )
 
-// ListRevisions returns, for each epoch from first to last that has a summary, its revisions on the reachable shards.
-func (s *Store) ListRevisions(ctx context.Context, first, last traffic.Epoch) map[traffic.Epoch]alert.ShardRevisions {
+const (
+	// revisionsTimeout limits how long an evaluation waits for a shard that has just stopped.
+	revisionsTimeout   = 500 * time.Millisecond
+	minutePollInterval = 2 * time.Second
+)
+
+// shardFeeds implements alert.Feed.
+type shardFeeds struct {
+	member *member.Member
+
+	mutex    sync.Mutex
+	listings map[int]alert.ShardMinutes
+	// isUsed is set if ListMinutes has been called since the last poll.
+	isUsed bool
+}
+
+func (s *shardFeeds) ListMinutes() map[int]alert.ShardMinutes {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isUsed = true
+	return maps.Clone(s.listings)
+}
+
+// pollMinutes replaces the listings while the rules read them. It drops that of a shard which does not reply.
+func (s *shardFeeds) pollMinutes(ctx context.Context) error {
+	s.mutex.Lock()
+	isUsed := s.isUsed
+	if s.isUsed = false; !s.member.IsLeader() {
+		clear(s.listings)
+	}
+	s.mutex.Unlock()
+	if !isUsed {
+		return nil
+	}
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	for _, number := range s.member.Store.State().Catalog.ShardNumbers() {
+		calls.Go(func() {
+			reply, err := s.member.ReadLeader(number).ReadMinuteRevisions(ctx, &emptypb.Empty{})
+			listing := alert.ShardMinutes{Cutoff: traffic.Epoch(reply.GetCutoff()), Minutes: map[traffic.Epoch]alert.MinuteRevision{}}
+			for _, minute := range reply.GetMinutes() {
+				listing.Minutes[traffic.Epoch(minute.FirstEpoch)] = alert.MinuteRevision{Revision: minute.Revision, LateCount: minute.LateCount, LateEdges: minute.LateEdges}
+			}
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			if delete(s.listings, number); err == nil {
+				s.listings[number] = listing
+			}
+		})
+	}
+	return nil
+}
+
+func (s *shardFeeds) ListRevisions(ctx context.Context, first, last traffic.Epoch) map[traffic.Epoch]alert.ShardRevisions {
 	listed := map[traffic.Epoch]alert.ShardRevisions{}
 	var mutex sync.Mutex
 	var calls sync.WaitGroup
@@ -45,7 +100,7 @@ func (s *Store) ListRevisions(ctx context.Context, first, last traffic.Epoch) ma
 
 // ReadRevisions implements peerpb.CoordinatorServer. A follower forwards it: one that lags would hide
 // the late summaries, and a barrier on a slow link could take longer than revisionsTimeout.
-func (s *Store) ReadRevisions(ctx context.Context, request *peerpb.EpochRange) (*peerpb.JSON, error) {
+func (s *Service) ReadRevisions(ctx context.Context, request *peerpb.EpochRange) (*peerpb.JSON, error) {
 	if !s.member.IsLeader() {
 		return callOwnLeader(s.member).ReadRevisions(ctx, request)
 	}

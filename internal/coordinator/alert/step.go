@@ -1,0 +1,101 @@
+package alert
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"strings"
+	"time"
+
+	"github.com/rivermark/sketchmon/internal/coordinator/evidence"
+	"github.com/rivermark/sketchmon/internal/stats/query"
+	"github.com/rivermark/sketchmon/internal/traffic"
+)
+
+// maxPullLag is how long after the end of its last epoch a rule that waits for a pull has an error.
+const maxPullLag = 25 * time.Second
+
+// stepInputs is all that an evaluation reads beside the state. It reads no clock and no Manager, and writes only the state and attempts.
+type stepInputs struct {
+	now time.Time
+	// rulesChangedAt is when the edges were last given other rules.
+	rulesChangedAt time.Time
+	// sources follows the rules.
+	sources   []source
+	revisions map[traffic.Epoch]ShardRevisions
+	minutes   map[int]ShardMinutes
+	// attempts only orders the late epochs, so a new leader begins without any.
+	attempts lateAttempts
+	// startBudget returns a function that reports whether there is time for a further late epoch or minute.
+	startBudget func() (hasTime func() bool)
+}
+
+// source has the answers of one rule in one step. Which are needed depends on earlier ones, so the evaluation asks for each.
+type source interface {
+	// Querier answers for an epoch, and never repeats a pull.
+	Querier
+	// selectRenewedPulls returns a Querier that repeats a pull after pullRenewalEpochCount epochs.
+	selectRenewedPulls() Querier
+	// selectMinuteMeans returns a Querier for the means of the minute that begins with a request's epoch.
+	selectMinuteMeans() Querier
+	// isPulling reports whether no pushed table can answer the rule.
+	isPulling() bool
+	// isInterrupted reports whether the windows show a break in the epoch of an alert.
+	isInterrupted(Alert) bool
+	// readEdgeLimit returns the most that an edge adds to a key: the largest count in its table, or without one its pushed total.
+	readEdgeLimit(ctx context.Context, edge string, epoch traffic.Epoch) (float64, error)
+	// readEvidence returns the stored evidence of alerts, by ID.
+	readEvidence(ctx context.Context, alerts []Alert) (map[string]*evidence.Evidence, error)
+	// findLabelEpoch returns the first epoch from which the rule's labels have had their present values, or 0.
+	findLabelEpoch() traffic.Epoch
+	// mayContainEdges reports whether the scope may have had one of the edges of shard in epoch. No edges stand for all of them.
+	mayContainEdges(shard int, edges []uint32, epoch traffic.Epoch) bool
+	// checkReports returns why a flood could pass although the answers are right.
+	checkReports() error
+}
+
+// evaluate applies the newest epoch, and then earlier ones unless the newest has just changed.
+func (s *storedState) evaluate(ctx context.Context, inputs stepInputs) {
+	now, evaluatedCounts := inputs.now, map[traffic.Epoch]int{}
+	previousEpoch, hasEdges := s.findNewestEpoch(), false
+	s.startMinuteCursor(now)
+	evaluators, errs := make([]evaluator, len(s.Rules)), make([]error, len(s.Rules))
+	for index, rule := range s.Rules {
+		answers := inputs.sources[index]
+		evaluators[index] = evaluator{state: s, rule: rule, source: answers, querier: answers, labelEpoch: answers.findLabelEpoch()}
+		var epoch traffic.Epoch
+		epoch, errs[index] = evaluators[index].evaluateRule(ctx, now)
+		evaluatedCounts[epoch]++
+		hasEdges = hasEdges || !errors.Is(errs[index], query.ErrEmptyScope)
+	}
+	s.dropRuns(now)
+	s.endLateAlerts(now)
+	newest := s.findNewestEpoch()
+	s.lowerRevisions(inputs.revisions, traffic.EpochAt(now)-lateEpochCount)
+	if sum := inputs.revisions[newest].sumRevisions(); evaluatedCounts[newest] == len(s.Rules) && sum > s.Revisions[newest] {
+		s.raiseRevision(newest, inputs.revisions[newest], sum)
+	}
+	if newest == previousEpoch {
+		// While no rule has an edge, none evaluates a newer epoch, but the last edges may have left some unevaluated.
+		if !hasEdges {
+			newest = max(newest, traffic.EpochAt(now.Add(-emptyFleetTimeout)))
+		}
+		s.evaluateLate(ctx, evaluators, newest, inputs)
+		s.evaluateMinutes(ctx, evaluators, inputs)
+	}
+	for index, e := range evaluators {
+		e.recordError(errs[index], inputs)
+	}
+}
+
+// recordError stores err, which is from the newest epoch, or else any other reason for which the rule may miss a flood.
+func (e evaluator) recordError(err error, inputs stepInputs) {
+	progress := e.state.Evaluations[e.rule.Name]
+	if errors.Is(err, errPullPending) && min(inputs.now.Sub(progress.Epoch.End()), inputs.now.Sub(inputs.rulesChangedAt)) < maxPullLag {
+		return
+	}
+	if err = cmp.Or(err, e.source.checkReports(), errors.Join(progress.checkSkipped(), progress.checkLateSplit())); err != nil {
+		progress.Error = strings.ReplaceAll(err.Error(), "\n", "; ")
+		e.state.Evaluations[e.rule.Name] = progress
+	}
+}

@@ -1,0 +1,192 @@
+package alerts
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/rivermark/sketchmon/internal/coordinator"
+	"github.com/rivermark/sketchmon/internal/testcluster"
+	"github.com/rivermark/sketchmon/internal/testkit"
+)
+
+// A short retention puts an epoch out of reach after a minute, instead of after 30.
+var twoShards = testcluster.Options{ShardCount: 2, Retention: time.Minute}
+
+func runParallel(t *testing.T, test func(*testing.T)) {
+	t.Parallel()
+	testcluster.Run(t, test)
+}
+
+func (f *fleet) expectMinuteMeans() {
+	f.t.Helper()
+	for _, fired := range f.readState().Alerts {
+		if fired.IsLate() && (!fired.IsMinuteMean || fired.Estimate < floodRate/6 || fired.Estimate > floodRate/6+100) {
+			f.t.Errorf("the alert is %+v, expected the mean of a minute with one epoch at %d packets/s", fired, floodRate)
+		}
+	}
+}
+
+func TestSpooledFloodFiresLateAndGivesOnlyTheRulesOfItsEdgeAnError(t *testing.T) {
+	runParallel(t, func(t *testing.T) {
+		f := startFleet(t, twoShards, "fra-1", "ams-1", "ams-2")
+		f.setRules(newRule("Fleet", "", ""), newRule("Ams", "ams", ""), newRule("Edge", "", "ams-1"), newRule("Fra", "fra", ""), newRule("Other", "", "ams-2"))
+		f.hosts["ams-1"].SetCutOff(true)
+		f.scheduleFlood("ams-1", 1)
+		time.Sleep(4 * time.Minute)
+		f.expectLateErrors()
+		f.hosts["ams-1"].SetCutOff(false)
+		time.Sleep(2 * time.Minute)
+		f.expectFirings("Fleet 443 late", "Ams 443 late")
+		f.expectMinuteMeans()
+		f.expectLateErrors("Fleet", "Ams", "Edge")
+	})
+}
+
+func TestSummaryOlderThanHalfAnHourFiresLateAndTimelyOnesCauseNoError(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it simulates 47 minutes")
+	}
+	runParallel(t, func(t *testing.T) {
+		f := startFleet(t, testcluster.Options{Retention: time.Hour}, "fra-1", "ams-1")
+		f.setRules(newRule("Fleet", "", ""), newRule("Fra", "fra", ""))
+		f.hosts["ams-1"].SetCutOff(true)
+		f.scheduleFlood("ams-1", 1)
+		time.Sleep(33 * time.Minute)
+		f.expectLateErrors()
+		f.hosts["ams-1"].SetCutOff(false)
+		time.Sleep(2 * time.Minute)
+		f.expectFirings("Fleet 443 late")
+		f.expectMinuteMeans()
+		f.expectLateErrors("Fleet")
+		time.Sleep(11 * time.Minute)
+		f.expectFirings("Fleet 443 late notified")
+		f.expectLateErrors()
+	})
+}
+
+// The first shard has deleted the epoch, and the second accepts its summary as an ordinary one.
+func TestFloodThatArrivesBetweenTwoShardsCutoffsFiresLate(t *testing.T) {
+	runParallel(t, func(t *testing.T) {
+		options := twoShards
+		options.EditConfig = func(config *coordinator.Config) { config.Retention += time.Duration(config.Shard) * time.Hour }
+		f := startFleet(t, options, "fra-1", "ams-1")
+		f.setRules(newRule("Fleet", "", ""))
+		f.hosts["ams-1"].SetCutOff(true)
+		f.scheduleFlood("ams-1", 1)
+		time.Sleep(3 * time.Minute)
+		f.hosts["ams-1"].SetCutOff(false)
+		time.Sleep(2 * time.Minute)
+		f.expectFirings("Fleet 443 late")
+		f.expectLateErrors("Fleet")
+	})
+}
+
+// No process that has seen the summary arrive runs when the rules read it.
+func TestNewLeadersFindAFloodThatWasSpooledInAnOutageOfTheFirstShard(t *testing.T) {
+	runParallel(t, func(t *testing.T) {
+		f := startFleet(t, twoShards, "fra-1", "ams-1", "ams-2")
+		f.setRules(newRule("Ams", "ams", ""))
+		f.hosts["ams-1"].SetCutOff(true)
+		f.scheduleFlood("ams-1", 1)
+		time.Sleep(3 * time.Minute)
+		f.StopShard(0)
+		f.hosts["ams-1"].SetCutOff(false)
+		time.Sleep(time.Minute)
+		f.StopShard(1)
+		f.StartShard(1)
+		f.StartShard(0)
+		time.Sleep(time.Minute)
+		f.expectFirings("Ams 443 late")
+		f.expectLateErrors("Ams")
+	})
+}
+
+func TestFloodFiresLateIfARestoreEndsTheOutageAfterAnotherShardsNewTerm(t *testing.T) {
+	runParallel(t, func(t *testing.T) {
+		f := startFleet(t, twoShards, "fra-1", "ams-1")
+		// Neither shard alone passes the threshold.
+		rule := newRule("Fleet", "", "")
+		rule.Above = 1.5 * floodRate
+		f.setRules(rule)
+		backup := f.takeBackup(0)
+		f.StopShard(0)
+		time.Sleep(time.Minute)
+		f.scheduleFlood("fra-1", 12)
+		f.scheduleFlood("ams-1", 12)
+		time.Sleep(5 * time.Minute)
+		f.StopShard(1)
+		f.StartShard(1)
+		f.recoverShard(backup)
+		time.Sleep(2 * time.Minute)
+		f.expectFirings("Fleet 443 late")
+	})
+}
+
+func TestFloodThatAShardAcknowledgedAndLostFiresAfterItsRefill(t *testing.T) {
+	runParallel(t, func(t *testing.T) {
+		f := startFleet(t, twoShards, "fra-1", "ams-1")
+		f.setRules(newRule("Ams", "ams", ""))
+		backup := f.takeBackup(1)
+		f.Shards[0][0].SetRouteBlocked(f.Shards[1][0], true)
+		f.scheduleFlood("ams-1", 1)
+		time.Sleep(time.Minute)
+		f.StopShard(1)
+		f.Shards[0][0].SetRouteBlocked(f.Shards[1][0], false)
+		time.Sleep(4 * time.Minute)
+		f.expectFirings()
+		f.recoverShard(backup)
+		time.Sleep(3 * time.Minute)
+		f.expectFirings("Ams 443 late")
+	})
+}
+
+func TestSpooledFloodFiresWhileTwoLeadersCannotReachEachOther(t *testing.T) {
+	runParallel(t, func(t *testing.T) {
+		options := twoShards
+		options.MemberCount = 3
+		f := startFleet(t, options, "fra-1", "ams-1", "ams-2")
+		f.setRules(newRule("Ams", "ams", ""))
+		status, err := f.Admin().Status(t.Context())
+		testkit.RequireNoError(t, err)
+		leader := f.Shards[1][slices.IndexFunc(f.Shards[1], func(node *testcluster.Node) bool { return node.Config.Name == status.Shards[1].Leader })]
+		for _, caller := range f.Shards[0] {
+			caller.SetRouteBlocked(leader, true)
+		}
+		f.hosts["ams-1"].SetCutOff(true)
+		f.scheduleFlood("ams-1", 1)
+		time.Sleep(3 * time.Minute)
+		f.hosts["ams-1"].SetCutOff(false)
+		time.Sleep(90 * time.Second)
+		f.expectFirings("Ams 443 late")
+	})
+}
+
+func TestAuditLogNamesWhoSetsTheRulesOnAnyCoordinator(t *testing.T) {
+	runParallel(t, func(t *testing.T) {
+		f := startFleet(t, testcluster.Options{ShardCount: 2, MemberCount: 3})
+		config := f.readState().Config
+		for index, node := range f.ListNodes() {
+			config.Rules = append(config.Rules, newRule(node.Config.Name, "", ""))
+			state, err := node.Client.SetAlerts(t.Context(), config)
+			if err != nil || len(state.Rules) != index+1 {
+				t.Fatalf("%s returned %+v and the error %v, expected %d rules", node.Config.Name, state.Rules, err, index+1)
+			}
+		}
+		time.Sleep(30 * time.Second)
+		entries, err := f.Admin().ListAuditEntries(t.Context(), 100)
+		testkit.RequireNoError(t, err)
+		count := 0
+		for _, entry := range entries {
+			if strings.Contains(entry.Description, "alert rules") {
+				if count++; entry.Actor != "shared admin token" {
+					t.Errorf("the audit entry is %+v, expected the shared admin token as its actor", entry)
+				}
+			}
+		}
+		if count != len(config.Rules) {
+			t.Errorf("the audit log has %d changes of the rules, expected %d", count, len(config.Rules))
+		}
+	})
+}
