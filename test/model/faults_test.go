@@ -21,6 +21,8 @@ type shardFaults struct {
 	isCopy    bool
 	survivor  *testcluster.Node
 	idleNodes []*testcluster.Node
+	// isReplacement is set if the copy has replaced one that an activation refused.
+	isReplacement bool
 	// log is the last that checkLogs has read since the last restore.
 	log testcluster.CatalogLog
 	// restartEpochs has the epoch of each restart.

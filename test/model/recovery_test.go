@@ -135,7 +135,7 @@ func (w *world) loseShard(b *backup, survivor *testcluster.Node, areOthersErased
 	w.checkLogs()
 	w.stopNodes(b.Shard, pick(w.random, false, true))
 	faults := &w.faults[b.Shard]
-	faults.isCopy, faults.survivor, faults.idleNodes, faults.log = true, survivor, nil, nil
+	faults.isCopy, faults.survivor, faults.idleNodes, faults.log, faults.isReplacement = true, survivor, nil, nil, false
 	for _, n := range w.Shards[b.Shard] {
 		if n != survivor && areOthersErased {
 			n.EraseDisk()
@@ -227,11 +227,18 @@ func (w *world) redateCopy(shard int, after time.Time) {
 	w.recordStep("force %s after %s", faults.survivor.Config.Name, formatTime(after))
 }
 
-// replaceShards does what a refused activation asks for. The first backups precede every fork.
+// replaceShards does what a refused activation asks for. The first backups precede every fork, unless
+// one has a change that no other shard had copied yet. That shard is emptied once its replacement is refused too.
 func (w *world) replaceShards(shards []int) {
 	for _, shard := range shards {
+		sources := filter(w.listShards(), func(other int) bool { return w.isUp(other, 0) })
+		if w.faults[shard].isReplacement && len(sources) > 0 {
+			w.startEmpty(shard, sources[0])
+			continue
+		}
 		w.loseShard(w.backups[shard], w.Shards[shard][0], true)
 		w.requireNoError(w.Shards[shard][0].Restore(w.backups[shard].Backup))
+		w.faults[shard].isReplacement = true
 		w.recordStep("restore backup %d instead", shard)
 	}
 }
@@ -325,7 +332,10 @@ func (w *world) toggleDrill() bool {
 // finishRecovery activates, repairs and confirms. Every shard must run and be connected.
 func (w *world) finishRecovery() {
 	// Each refused activation replaces a copy.
-	for isPending := true; isPending; isPending = w.activateShards() {
+	for isPending, attemptCount := true, 0; isPending; isPending = w.activateShards() {
+		if attemptCount++; attemptCount > 4*len(w.Shards)+2 {
+			w.requireNoError(fmt.Errorf("%d activations have been refused", attemptCount-1))
+		}
 		w.startShards()
 	}
 	if w.needsRepair || w.isUnconfirmed {
