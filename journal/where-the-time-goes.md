@@ -42,7 +42,7 @@ The phases overlap, so the limit of freshness is the largest of these: 1.7 s her
 
 | Seconds from the epoch's end until | Half | 90% | 99% | Last | Long tail |
 | --- | --- | --- | --- | --- | --- |
-| Sealed | 0.0002 | 0.0005 | 0.002 | 0.025 | 0.02 |
+| Sealed | 0.0002 | 0.0004 | 0.002 | 0.025 | 0.02 |
 | Sent and read | 0.23 | 0.54 | 1.17 | 3.4 | 2.9 |
 | Validated | 0.24 | 0.54 | 1.17 | 3.4 | 2.9 |
 | Committed | 0.72 | 1.09 | 1.34 | 3.4 | 2.3 |
