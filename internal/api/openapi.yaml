@@ -752,6 +752,8 @@ paths:
     get:
       operationId: getMetrics
       summary: Scrape Prometheus metrics
+      parameters:
+        - {name: process_only, in: query, description: "Omit the answers, the plan and the alerts, which take queries of every shard.", schema: {type: boolean}}
       responses:
         "200":
           description: The process's metrics, and the top and watched keys.

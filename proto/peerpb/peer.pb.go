@@ -2648,6 +2648,76 @@ func (x *QueryReply) GetReply() *querypb.ShardReply {
 	return nil
 }
 
+// KeySelection is a query.KeySelection.
+type KeySelection struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The request, with the selected keys.
+	Lookup          *querypb.ShardRequest `protobuf:"bytes,1,opt,name=lookup,proto3" json:"lookup,omitempty"`
+	Total           float64               `protobuf:"fixed64,2,opt,name=total,proto3" json:"total,omitempty"`
+	MaxOmittedValue float64               `protobuf:"fixed64,3,opt,name=max_omitted_value,json=maxOmittedValue,proto3" json:"max_omitted_value,omitempty"`
+	Replies         []*querypb.ShardReply `protobuf:"bytes,4,rep,name=replies,proto3" json:"replies,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *KeySelection) Reset() {
+	*x = KeySelection{}
+	mi := &file_peerpb_peer_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeySelection) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeySelection) ProtoMessage() {}
+
+func (x *KeySelection) ProtoReflect() protoreflect.Message {
+	mi := &file_peerpb_peer_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeySelection.ProtoReflect.Descriptor instead.
+func (*KeySelection) Descriptor() ([]byte, []int) {
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{39}
+}
+
+func (x *KeySelection) GetLookup() *querypb.ShardRequest {
+	if x != nil {
+		return x.Lookup
+	}
+	return nil
+}
+
+func (x *KeySelection) GetTotal() float64 {
+	if x != nil {
+		return x.Total
+	}
+	return 0
+}
+
+func (x *KeySelection) GetMaxOmittedValue() float64 {
+	if x != nil {
+		return x.MaxOmittedValue
+	}
+	return 0
+}
+
+func (x *KeySelection) GetReplies() []*querypb.ShardReply {
+	if x != nil {
+		return x.Replies
+	}
+	return nil
+}
+
 type Epoch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Epoch         int64                  `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -2657,7 +2727,7 @@ type Epoch struct {
 
 func (x *Epoch) Reset() {
 	*x = Epoch{}
-	mi := &file_peerpb_peer_proto_msgTypes[39]
+	mi := &file_peerpb_peer_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2669,7 +2739,7 @@ func (x *Epoch) String() string {
 func (*Epoch) ProtoMessage() {}
 
 func (x *Epoch) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[39]
+	mi := &file_peerpb_peer_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2682,7 +2752,7 @@ func (x *Epoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoch.ProtoReflect.Descriptor instead.
 func (*Epoch) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{39}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Epoch) GetEpoch() int64 {
@@ -2702,7 +2772,7 @@ type ExplanationRequest struct {
 
 func (x *ExplanationRequest) Reset() {
 	*x = ExplanationRequest{}
-	mi := &file_peerpb_peer_proto_msgTypes[40]
+	mi := &file_peerpb_peer_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2714,7 +2784,7 @@ func (x *ExplanationRequest) String() string {
 func (*ExplanationRequest) ProtoMessage() {}
 
 func (x *ExplanationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[40]
+	mi := &file_peerpb_peer_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2727,7 +2797,7 @@ func (x *ExplanationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplanationRequest.ProtoReflect.Descriptor instead.
 func (*ExplanationRequest) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{40}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ExplanationRequest) GetListsAllRegions() bool {
@@ -2749,7 +2819,7 @@ type EpochRange struct {
 
 func (x *EpochRange) Reset() {
 	*x = EpochRange{}
-	mi := &file_peerpb_peer_proto_msgTypes[41]
+	mi := &file_peerpb_peer_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2761,7 +2831,7 @@ func (x *EpochRange) String() string {
 func (*EpochRange) ProtoMessage() {}
 
 func (x *EpochRange) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[41]
+	mi := &file_peerpb_peer_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2774,7 +2844,7 @@ func (x *EpochRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochRange.ProtoReflect.Descriptor instead.
 func (*EpochRange) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{41}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *EpochRange) GetFirst() int64 {
@@ -2809,7 +2879,7 @@ type RegionEpoch struct {
 
 func (x *RegionEpoch) Reset() {
 	*x = RegionEpoch{}
-	mi := &file_peerpb_peer_proto_msgTypes[42]
+	mi := &file_peerpb_peer_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2821,7 +2891,7 @@ func (x *RegionEpoch) String() string {
 func (*RegionEpoch) ProtoMessage() {}
 
 func (x *RegionEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[42]
+	mi := &file_peerpb_peer_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2834,7 +2904,7 @@ func (x *RegionEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionEpoch.ProtoReflect.Descriptor instead.
 func (*RegionEpoch) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{42}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *RegionEpoch) GetRegion() string {
@@ -2872,7 +2942,7 @@ type StandingPoll struct {
 
 func (x *StandingPoll) Reset() {
 	*x = StandingPoll{}
-	mi := &file_peerpb_peer_proto_msgTypes[43]
+	mi := &file_peerpb_peer_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2884,7 +2954,7 @@ func (x *StandingPoll) String() string {
 func (*StandingPoll) ProtoMessage() {}
 
 func (x *StandingPoll) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[43]
+	mi := &file_peerpb_peer_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2897,7 +2967,7 @@ func (x *StandingPoll) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StandingPoll.ProtoReflect.Descriptor instead.
 func (*StandingPoll) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{43}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *StandingPoll) GetTerm() uint64 {
@@ -2939,7 +3009,7 @@ type ForwardedStandingPoll struct {
 
 func (x *ForwardedStandingPoll) Reset() {
 	*x = ForwardedStandingPoll{}
-	mi := &file_peerpb_peer_proto_msgTypes[44]
+	mi := &file_peerpb_peer_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2951,7 +3021,7 @@ func (x *ForwardedStandingPoll) String() string {
 func (*ForwardedStandingPoll) ProtoMessage() {}
 
 func (x *ForwardedStandingPoll) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[44]
+	mi := &file_peerpb_peer_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2964,7 +3034,7 @@ func (x *ForwardedStandingPoll) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardedStandingPoll.ProtoReflect.Descriptor instead.
 func (*ForwardedStandingPoll) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{44}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ForwardedStandingPoll) GetMember() string {
@@ -2993,7 +3063,7 @@ type StandingBatch struct {
 
 func (x *StandingBatch) Reset() {
 	*x = StandingBatch{}
-	mi := &file_peerpb_peer_proto_msgTypes[45]
+	mi := &file_peerpb_peer_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3005,7 +3075,7 @@ func (x *StandingBatch) String() string {
 func (*StandingBatch) ProtoMessage() {}
 
 func (x *StandingBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[45]
+	mi := &file_peerpb_peer_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3018,7 +3088,7 @@ func (x *StandingBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StandingBatch.ProtoReflect.Descriptor instead.
 func (*StandingBatch) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{45}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *StandingBatch) GetReports() []*querypb.StandingReport {
@@ -3052,7 +3122,7 @@ type ExportReply struct {
 
 func (x *ExportReply) Reset() {
 	*x = ExportReply{}
-	mi := &file_peerpb_peer_proto_msgTypes[46]
+	mi := &file_peerpb_peer_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3064,7 +3134,7 @@ func (x *ExportReply) String() string {
 func (*ExportReply) ProtoMessage() {}
 
 func (x *ExportReply) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[46]
+	mi := &file_peerpb_peer_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3077,7 +3147,7 @@ func (x *ExportReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportReply.ProtoReflect.Descriptor instead.
 func (*ExportReply) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{46}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ExportReply) GetSender() *Sender {
@@ -3108,7 +3178,7 @@ type ForwardedRows struct {
 
 func (x *ForwardedRows) Reset() {
 	*x = ForwardedRows{}
-	mi := &file_peerpb_peer_proto_msgTypes[47]
+	mi := &file_peerpb_peer_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3120,7 +3190,7 @@ func (x *ForwardedRows) String() string {
 func (*ForwardedRows) ProtoMessage() {}
 
 func (x *ForwardedRows) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[47]
+	mi := &file_peerpb_peer_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3133,7 +3203,7 @@ func (x *ForwardedRows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardedRows.ProtoReflect.Descriptor instead.
 func (*ForwardedRows) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{47}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ForwardedRows) GetEdge() uint32 {
@@ -3177,7 +3247,7 @@ type APIToken struct {
 
 func (x *APIToken) Reset() {
 	*x = APIToken{}
-	mi := &file_peerpb_peer_proto_msgTypes[48]
+	mi := &file_peerpb_peer_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3189,7 +3259,7 @@ func (x *APIToken) String() string {
 func (*APIToken) ProtoMessage() {}
 
 func (x *APIToken) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[48]
+	mi := &file_peerpb_peer_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3202,7 +3272,7 @@ func (x *APIToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use APIToken.ProtoReflect.Descriptor instead.
 func (*APIToken) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{48}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *APIToken) GetName() string {
@@ -3244,7 +3314,7 @@ type AuditRequest struct {
 
 func (x *AuditRequest) Reset() {
 	*x = AuditRequest{}
-	mi := &file_peerpb_peer_proto_msgTypes[49]
+	mi := &file_peerpb_peer_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3256,7 +3326,7 @@ func (x *AuditRequest) String() string {
 func (*AuditRequest) ProtoMessage() {}
 
 func (x *AuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[49]
+	mi := &file_peerpb_peer_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3269,7 +3339,7 @@ func (x *AuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRequest.ProtoReflect.Descriptor instead.
 func (*AuditRequest) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{49}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *AuditRequest) GetEndVersion() uint64 {
@@ -3298,7 +3368,7 @@ type AuditEntry struct {
 
 func (x *AuditEntry) Reset() {
 	*x = AuditEntry{}
-	mi := &file_peerpb_peer_proto_msgTypes[50]
+	mi := &file_peerpb_peer_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3310,7 +3380,7 @@ func (x *AuditEntry) String() string {
 func (*AuditEntry) ProtoMessage() {}
 
 func (x *AuditEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[50]
+	mi := &file_peerpb_peer_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3323,7 +3393,7 @@ func (x *AuditEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEntry.ProtoReflect.Descriptor instead.
 func (*AuditEntry) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{50}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *AuditEntry) GetVersion() uint64 {
@@ -3364,7 +3434,7 @@ type AuditEntries struct {
 
 func (x *AuditEntries) Reset() {
 	*x = AuditEntries{}
-	mi := &file_peerpb_peer_proto_msgTypes[51]
+	mi := &file_peerpb_peer_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3376,7 +3446,7 @@ func (x *AuditEntries) String() string {
 func (*AuditEntries) ProtoMessage() {}
 
 func (x *AuditEntries) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[51]
+	mi := &file_peerpb_peer_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3389,7 +3459,7 @@ func (x *AuditEntries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEntries.ProtoReflect.Descriptor instead.
 func (*AuditEntries) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{51}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *AuditEntries) GetEntries() []*AuditEntry {
@@ -3654,7 +3724,12 @@ const file_peerpb_peer_proto_rawDesc = "" +
 	"\n" +
 	"QueryReply\x121\n" +
 	"\x06sender\x18\x01 \x01(\v2\x19.sketchmon.peer.v2.SenderR\x06sender\x124\n" +
-	"\x05reply\x18\x02 \x01(\v2\x1e.sketchmon.query.v1.ShardReplyR\x05reply\"\x1d\n" +
+	"\x05reply\x18\x02 \x01(\v2\x1e.sketchmon.query.v1.ShardReplyR\x05reply\"\xc4\x01\n" +
+	"\fKeySelection\x128\n" +
+	"\x06lookup\x18\x01 \x01(\v2 .sketchmon.query.v1.ShardRequestR\x06lookup\x12\x14\n" +
+	"\x05total\x18\x02 \x01(\x01R\x05total\x12*\n" +
+	"\x11max_omitted_value\x18\x03 \x01(\x01R\x0fmaxOmittedValue\x128\n" +
+	"\areplies\x18\x04 \x03(\v2\x1e.sketchmon.query.v1.ShardReplyR\areplies\"\x1d\n" +
 	"\x05Epoch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x03R\x05epoch\"@\n" +
 	"\x12ExplanationRequest\x12*\n" +
@@ -3706,7 +3781,7 @@ const file_peerpb_peer_proto_rawDesc = "" +
 	"\x05actor\x18\x03 \x01(\tR\x05actor\x12 \n" +
 	"\vdescription\x18\x04 \x01(\tR\vdescription\"G\n" +
 	"\fAuditEntries\x127\n" +
-	"\aentries\x18\x01 \x03(\v2\x1d.sketchmon.peer.v2.AuditEntryR\aentries2\xbd&\n" +
+	"\aentries\x18\x01 \x03(\v2\x1d.sketchmon.peer.v2.AuditEntryR\aentries2\x94'\n" +
 	"\vCoordinator\x12A\n" +
 	"\fReportStatus\x12\x16.google.protobuf.Empty\x1a\x19.sketchmon.peer.v2.Report\x12Q\n" +
 	"\fPollStanding\x12\x1f.sketchmon.peer.v2.StandingPoll\x1a .sketchmon.peer.v2.StandingBatch\x12h\n" +
@@ -3760,7 +3835,9 @@ const file_peerpb_peer_proto_rawDesc = "" +
 	"\x16ReadProposedStatistics\x12\x17.sketchmon.peer.v2.JSON\x1a\".sketchmon.peer.v2.ShardStatistics\"\x05\x88\xb5\x18\xe8\a\x12a\n" +
 	"\x12ExchangeStatistics\x12\".sketchmon.peer.v2.ShardStatistics\x1a .sketchmon.peer.v2.FleetSolution\"\x05\x88\xb5\x18\xac\x02\x12S\n" +
 	"\n" +
-	"QueryShard\x12\x1f.sketchmon.peer.v2.QueryRequest\x1a\x1d.sketchmon.peer.v2.QueryReply\"\x05\x88\xb5\x18\xac\x02\x12T\n" +
+	"QueryShard\x12\x1f.sketchmon.peer.v2.QueryRequest\x1a\x1d.sketchmon.peer.v2.QueryReply\"\x05\x88\xb5\x18\xac\x02\x12U\n" +
+	"\n" +
+	"SelectKeys\x12\x1f.sketchmon.peer.v2.QueryRequest\x1a\x1f.sketchmon.peer.v2.KeySelection\"\x05\x88\xb5\x18\x88'\x12T\n" +
 	"\n" +
 	"ExportRows\x12\x1f.sketchmon.peer.v2.QueryRequest\x1a\x1e.sketchmon.peer.v2.ExportReply\"\x05\x88\xb5\x18\x88'\x12U\n" +
 	"\vDrawSamples\x12\x1e.sketchmon.peer.v2.DrawRequest\x1a\x1f.sketchmon.peer.v2.DrawResponse\"\x05\x88\xb5\x18\xd0\x0f\x12S\n" +
@@ -3787,7 +3864,7 @@ func file_peerpb_peer_proto_rawDescGZIP() []byte {
 	return file_peerpb_peer_proto_rawDescData
 }
 
-var file_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
+var file_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 56)
 var file_peerpb_peer_proto_goTypes = []any{
 	(*Failure)(nil),                    // 0: sketchmon.peer.v2.Failure
 	(*JSON)(nil),                       // 1: sketchmon.peer.v2.JSON
@@ -3828,190 +3905,195 @@ var file_peerpb_peer_proto_goTypes = []any{
 	(*DrawRequest)(nil),                // 36: sketchmon.peer.v2.DrawRequest
 	(*DrawResponse)(nil),               // 37: sketchmon.peer.v2.DrawResponse
 	(*QueryReply)(nil),                 // 38: sketchmon.peer.v2.QueryReply
-	(*Epoch)(nil),                      // 39: sketchmon.peer.v2.Epoch
-	(*ExplanationRequest)(nil),         // 40: sketchmon.peer.v2.ExplanationRequest
-	(*EpochRange)(nil),                 // 41: sketchmon.peer.v2.EpochRange
-	(*RegionEpoch)(nil),                // 42: sketchmon.peer.v2.RegionEpoch
-	(*StandingPoll)(nil),               // 43: sketchmon.peer.v2.StandingPoll
-	(*ForwardedStandingPoll)(nil),      // 44: sketchmon.peer.v2.ForwardedStandingPoll
-	(*StandingBatch)(nil),              // 45: sketchmon.peer.v2.StandingBatch
-	(*ExportReply)(nil),                // 46: sketchmon.peer.v2.ExportReply
-	(*ForwardedRows)(nil),              // 47: sketchmon.peer.v2.ForwardedRows
-	(*APIToken)(nil),                   // 48: sketchmon.peer.v2.APIToken
-	(*AuditRequest)(nil),               // 49: sketchmon.peer.v2.AuditRequest
-	(*AuditEntry)(nil),                 // 50: sketchmon.peer.v2.AuditEntry
-	(*AuditEntries)(nil),               // 51: sketchmon.peer.v2.AuditEntries
-	nil,                                // 52: sketchmon.peer.v2.Report.RelayedEdgeCountsEntry
-	nil,                                // 53: sketchmon.peer.v2.LabelSet.LabelsEntry
-	nil,                                // 54: sketchmon.peer.v2.Blob.PartsEntry
-	(*historypb.Usage)(nil),            // 55: sketchmon.history.v1.Usage
-	(*querypb.ShardRequest)(nil),       // 56: sketchmon.query.v1.ShardRequest
-	(*querypb.ShardReply)(nil),         // 57: sketchmon.query.v1.ShardReply
-	(*querypb.StandingQueries)(nil),    // 58: sketchmon.query.v1.StandingQueries
-	(*querypb.StandingReport)(nil),     // 59: sketchmon.query.v1.StandingReport
-	(*rowpb.ExportPage)(nil),           // 60: sketchmon.row.v1.ExportPage
-	(*rowpb.Block)(nil),                // 61: sketchmon.row.v1.Block
-	(*descriptorpb.MethodOptions)(nil), // 62: google.protobuf.MethodOptions
-	(*emptypb.Empty)(nil),              // 63: google.protobuf.Empty
-	(*rowpb.SubmitResponse)(nil),       // 64: sketchmon.row.v1.SubmitResponse
+	(*KeySelection)(nil),               // 39: sketchmon.peer.v2.KeySelection
+	(*Epoch)(nil),                      // 40: sketchmon.peer.v2.Epoch
+	(*ExplanationRequest)(nil),         // 41: sketchmon.peer.v2.ExplanationRequest
+	(*EpochRange)(nil),                 // 42: sketchmon.peer.v2.EpochRange
+	(*RegionEpoch)(nil),                // 43: sketchmon.peer.v2.RegionEpoch
+	(*StandingPoll)(nil),               // 44: sketchmon.peer.v2.StandingPoll
+	(*ForwardedStandingPoll)(nil),      // 45: sketchmon.peer.v2.ForwardedStandingPoll
+	(*StandingBatch)(nil),              // 46: sketchmon.peer.v2.StandingBatch
+	(*ExportReply)(nil),                // 47: sketchmon.peer.v2.ExportReply
+	(*ForwardedRows)(nil),              // 48: sketchmon.peer.v2.ForwardedRows
+	(*APIToken)(nil),                   // 49: sketchmon.peer.v2.APIToken
+	(*AuditRequest)(nil),               // 50: sketchmon.peer.v2.AuditRequest
+	(*AuditEntry)(nil),                 // 51: sketchmon.peer.v2.AuditEntry
+	(*AuditEntries)(nil),               // 52: sketchmon.peer.v2.AuditEntries
+	nil,                                // 53: sketchmon.peer.v2.Report.RelayedEdgeCountsEntry
+	nil,                                // 54: sketchmon.peer.v2.LabelSet.LabelsEntry
+	nil,                                // 55: sketchmon.peer.v2.Blob.PartsEntry
+	(*historypb.Usage)(nil),            // 56: sketchmon.history.v1.Usage
+	(*querypb.ShardRequest)(nil),       // 57: sketchmon.query.v1.ShardRequest
+	(*querypb.ShardReply)(nil),         // 58: sketchmon.query.v1.ShardReply
+	(*querypb.StandingQueries)(nil),    // 59: sketchmon.query.v1.StandingQueries
+	(*querypb.StandingReport)(nil),     // 60: sketchmon.query.v1.StandingReport
+	(*rowpb.ExportPage)(nil),           // 61: sketchmon.row.v1.ExportPage
+	(*rowpb.Block)(nil),                // 62: sketchmon.row.v1.Block
+	(*descriptorpb.MethodOptions)(nil), // 63: google.protobuf.MethodOptions
+	(*emptypb.Empty)(nil),              // 64: google.protobuf.Empty
+	(*rowpb.SubmitResponse)(nil),       // 65: sketchmon.row.v1.SubmitResponse
 }
 var file_peerpb_peer_proto_depIdxs = []int32{
 	1,  // 0: sketchmon.peer.v2.Report.unenrolled_hosts:type_name -> sketchmon.peer.v2.JSON
 	4,  // 1: sketchmon.peer.v2.Report.unended_span:type_name -> sketchmon.peer.v2.EpochSpan
-	52, // 2: sketchmon.peer.v2.Report.relayed_edge_counts:type_name -> sketchmon.peer.v2.Report.RelayedEdgeCountsEntry
+	53, // 2: sketchmon.peer.v2.Report.relayed_edge_counts:type_name -> sketchmon.peer.v2.Report.RelayedEdgeCountsEntry
 	3,  // 3: sketchmon.peer.v2.Report.history_space:type_name -> sketchmon.peer.v2.HistorySpace
-	55, // 4: sketchmon.peer.v2.Report.history_usage:type_name -> sketchmon.history.v1.Usage
+	56, // 4: sketchmon.peer.v2.Report.history_usage:type_name -> sketchmon.history.v1.Usage
 	1,  // 5: sketchmon.peer.v2.MemberState.shard_map:type_name -> sketchmon.peer.v2.JSON
 	1,  // 6: sketchmon.peer.v2.MemberState.recoveries:type_name -> sketchmon.peer.v2.JSON
 	6,  // 7: sketchmon.peer.v2.MemberStates.states:type_name -> sketchmon.peer.v2.MemberState
-	39, // 8: sketchmon.peer.v2.ActivationReply.unconfirmed_epoch:type_name -> sketchmon.peer.v2.Epoch
+	40, // 8: sketchmon.peer.v2.ActivationReply.unconfirmed_epoch:type_name -> sketchmon.peer.v2.Epoch
 	15, // 9: sketchmon.peer.v2.LabelSets.sets:type_name -> sketchmon.peer.v2.LabelSet
-	53, // 10: sketchmon.peer.v2.LabelSet.labels:type_name -> sketchmon.peer.v2.LabelSet.LabelsEntry
+	54, // 10: sketchmon.peer.v2.LabelSet.labels:type_name -> sketchmon.peer.v2.LabelSet.LabelsEntry
 	1,  // 11: sketchmon.peer.v2.ChangeRequest.value:type_name -> sketchmon.peer.v2.JSON
 	18, // 12: sketchmon.peer.v2.RelayChange.added:type_name -> sketchmon.peer.v2.Relay
-	54, // 13: sketchmon.peer.v2.Blob.parts:type_name -> sketchmon.peer.v2.Blob.PartsEntry
+	55, // 13: sketchmon.peer.v2.Blob.parts:type_name -> sketchmon.peer.v2.Blob.PartsEntry
 	23, // 14: sketchmon.peer.v2.MinuteRevisions.minutes:type_name -> sketchmon.peer.v2.MinuteRevision
 	27, // 15: sketchmon.peer.v2.EdgesRequest.sender:type_name -> sketchmon.peer.v2.Sender
 	29, // 16: sketchmon.peer.v2.EdgeSpans.spans:type_name -> sketchmon.peer.v2.EdgeSpan
 	27, // 17: sketchmon.peer.v2.ForwardedSummary.sender:type_name -> sketchmon.peer.v2.Sender
 	27, // 18: sketchmon.peer.v2.QueryRequest.sender:type_name -> sketchmon.peer.v2.Sender
-	56, // 19: sketchmon.peer.v2.QueryRequest.query:type_name -> sketchmon.query.v1.ShardRequest
+	57, // 19: sketchmon.peer.v2.QueryRequest.query:type_name -> sketchmon.query.v1.ShardRequest
 	27, // 20: sketchmon.peer.v2.DrawRequest.sender:type_name -> sketchmon.peer.v2.Sender
 	27, // 21: sketchmon.peer.v2.QueryReply.sender:type_name -> sketchmon.peer.v2.Sender
-	57, // 22: sketchmon.peer.v2.QueryReply.reply:type_name -> sketchmon.query.v1.ShardReply
-	58, // 23: sketchmon.peer.v2.StandingPoll.queries:type_name -> sketchmon.query.v1.StandingQueries
-	43, // 24: sketchmon.peer.v2.ForwardedStandingPoll.poll:type_name -> sketchmon.peer.v2.StandingPoll
-	59, // 25: sketchmon.peer.v2.StandingBatch.reports:type_name -> sketchmon.query.v1.StandingReport
-	27, // 26: sketchmon.peer.v2.ExportReply.sender:type_name -> sketchmon.peer.v2.Sender
-	60, // 27: sketchmon.peer.v2.ExportReply.page:type_name -> sketchmon.row.v1.ExportPage
-	61, // 28: sketchmon.peer.v2.ForwardedRows.blocks:type_name -> sketchmon.row.v1.Block
-	50, // 29: sketchmon.peer.v2.AuditEntries.entries:type_name -> sketchmon.peer.v2.AuditEntry
-	62, // 30: sketchmon.peer.v2.hedge_delay_ms:extendee -> google.protobuf.MethodOptions
-	63, // 31: sketchmon.peer.v2.Coordinator.ReportStatus:input_type -> google.protobuf.Empty
-	43, // 32: sketchmon.peer.v2.Coordinator.PollStanding:input_type -> sketchmon.peer.v2.StandingPoll
-	44, // 33: sketchmon.peer.v2.Coordinator.ForwardStandingPoll:input_type -> sketchmon.peer.v2.ForwardedStandingPoll
-	63, // 34: sketchmon.peer.v2.Coordinator.ReadCatalogVersion:input_type -> google.protobuf.Empty
-	5,  // 35: sketchmon.peer.v2.Coordinator.WaitForCatalog:input_type -> sketchmon.peer.v2.CatalogVersion
-	5,  // 36: sketchmon.peer.v2.Coordinator.ReadChanges:input_type -> sketchmon.peer.v2.CatalogVersion
-	12, // 37: sketchmon.peer.v2.Coordinator.ReadCustomerMap:input_type -> sketchmon.peer.v2.CustomerMapRequest
-	27, // 38: sketchmon.peer.v2.Coordinator.ConfirmCatalog:input_type -> sketchmon.peer.v2.Sender
-	28, // 39: sketchmon.peer.v2.Coordinator.ConfirmFences:input_type -> sketchmon.peer.v2.EdgesRequest
-	28, // 40: sketchmon.peer.v2.Coordinator.ReadEnrollments:input_type -> sketchmon.peer.v2.EdgesRequest
-	63, // 41: sketchmon.peer.v2.Coordinator.DescribeMember:input_type -> google.protobuf.Empty
-	8,  // 42: sketchmon.peer.v2.Coordinator.SurveyMembers:input_type -> sketchmon.peer.v2.Addresses
-	9,  // 43: sketchmon.peer.v2.Coordinator.SealShard:input_type -> sketchmon.peer.v2.Seal
-	10, // 44: sketchmon.peer.v2.Coordinator.AdoptCatalog:input_type -> sketchmon.peer.v2.Adoption
-	1,  // 45: sketchmon.peer.v2.Coordinator.CommitActivation:input_type -> sketchmon.peer.v2.JSON
-	1,  // 46: sketchmon.peer.v2.Coordinator.RegisterShard:input_type -> sketchmon.peer.v2.JSON
-	16, // 47: sketchmon.peer.v2.Coordinator.CommitEnrollment:input_type -> sketchmon.peer.v2.ChangeRequest
-	16, // 48: sketchmon.peer.v2.Coordinator.CommitUpdate:input_type -> sketchmon.peer.v2.ChangeRequest
-	16, // 49: sketchmon.peer.v2.Coordinator.CommitConfirmation:input_type -> sketchmon.peer.v2.ChangeRequest
-	16, // 50: sketchmon.peer.v2.Coordinator.CommitRemoval:input_type -> sketchmon.peer.v2.ChangeRequest
-	16, // 51: sketchmon.peer.v2.Coordinator.CommitDates:input_type -> sketchmon.peer.v2.ChangeRequest
-	48, // 52: sketchmon.peer.v2.Coordinator.CommitAPIToken:input_type -> sketchmon.peer.v2.APIToken
-	48, // 53: sketchmon.peer.v2.Coordinator.CommitAPITokenRevocation:input_type -> sketchmon.peer.v2.APIToken
-	50, // 54: sketchmon.peer.v2.Coordinator.CommitAuditEntry:input_type -> sketchmon.peer.v2.AuditEntry
-	49, // 55: sketchmon.peer.v2.Coordinator.ReadAuditLog:input_type -> sketchmon.peer.v2.AuditRequest
-	1,  // 56: sketchmon.peer.v2.Coordinator.CommitJoinToken:input_type -> sketchmon.peer.v2.JSON
-	1,  // 57: sketchmon.peer.v2.Coordinator.CommitJoinTokenRevocation:input_type -> sketchmon.peer.v2.JSON
-	1,  // 58: sketchmon.peer.v2.Coordinator.CommitJoinTokenLeak:input_type -> sketchmon.peer.v2.JSON
-	17, // 59: sketchmon.peer.v2.Coordinator.CommitRelays:input_type -> sketchmon.peer.v2.RelayChange
-	1,  // 60: sketchmon.peer.v2.Coordinator.CommitJoin:input_type -> sketchmon.peer.v2.JSON
-	1,  // 61: sketchmon.peer.v2.Coordinator.CommitDepartures:input_type -> sketchmon.peer.v2.JSON
-	1,  // 62: sketchmon.peer.v2.Coordinator.CommitDelayedEnds:input_type -> sketchmon.peer.v2.JSON
-	14, // 63: sketchmon.peer.v2.Coordinator.CommitLabels:input_type -> sketchmon.peer.v2.LabelSets
-	16, // 64: sketchmon.peer.v2.Coordinator.CommitMove:input_type -> sketchmon.peer.v2.ChangeRequest
-	16, // 65: sketchmon.peer.v2.Coordinator.CommitContract:input_type -> sketchmon.peer.v2.ChangeRequest
-	19, // 66: sketchmon.peer.v2.Coordinator.CommitCustomers:input_type -> sketchmon.peer.v2.CustomersRequest
-	1,  // 67: sketchmon.peer.v2.Coordinator.ConfigureAlerts:input_type -> sketchmon.peer.v2.JSON
-	1,  // 68: sketchmon.peer.v2.Coordinator.ListFirings:input_type -> sketchmon.peer.v2.JSON
-	20, // 69: sketchmon.peer.v2.Coordinator.ReadBlob:input_type -> sketchmon.peer.v2.BlobName
-	21, // 70: sketchmon.peer.v2.Coordinator.WriteBlob:input_type -> sketchmon.peer.v2.Blob
-	31, // 71: sketchmon.peer.v2.Coordinator.SubmitSummary:input_type -> sketchmon.peer.v2.ForwardedSummary
-	47, // 72: sketchmon.peer.v2.Coordinator.SubmitRows:input_type -> sketchmon.peer.v2.ForwardedRows
-	63, // 73: sketchmon.peer.v2.Coordinator.ListDatabases:input_type -> google.protobuf.Empty
-	40, // 74: sketchmon.peer.v2.Coordinator.ExplainFleet:input_type -> sketchmon.peer.v2.ExplanationRequest
-	24, // 75: sketchmon.peer.v2.Coordinator.ExplainEdge:input_type -> sketchmon.peer.v2.EdgeDirection
-	1,  // 76: sketchmon.peer.v2.Coordinator.CompareContract:input_type -> sketchmon.peer.v2.JSON
-	1,  // 77: sketchmon.peer.v2.Coordinator.ReadProposedStatistics:input_type -> sketchmon.peer.v2.JSON
-	25, // 78: sketchmon.peer.v2.Coordinator.ExchangeStatistics:input_type -> sketchmon.peer.v2.ShardStatistics
-	35, // 79: sketchmon.peer.v2.Coordinator.QueryShard:input_type -> sketchmon.peer.v2.QueryRequest
-	35, // 80: sketchmon.peer.v2.Coordinator.ExportRows:input_type -> sketchmon.peer.v2.QueryRequest
-	36, // 81: sketchmon.peer.v2.Coordinator.DrawSamples:input_type -> sketchmon.peer.v2.DrawRequest
-	27, // 82: sketchmon.peer.v2.Coordinator.ReadUnknownHosts:input_type -> sketchmon.peer.v2.Sender
-	39, // 83: sketchmon.peer.v2.Coordinator.WaitForEpoch:input_type -> sketchmon.peer.v2.Epoch
-	41, // 84: sketchmon.peer.v2.Coordinator.ReadRevisions:input_type -> sketchmon.peer.v2.EpochRange
-	63, // 85: sketchmon.peer.v2.Coordinator.ReadMinuteRevisions:input_type -> google.protobuf.Empty
-	1,  // 86: sketchmon.peer.v2.Coordinator.ReadSummaryEpochs:input_type -> sketchmon.peer.v2.JSON
-	32, // 87: sketchmon.peer.v2.Coordinator.ReadStoredLoads:input_type -> sketchmon.peer.v2.StoredLoadsRequest
-	1,  // 88: sketchmon.peer.v2.Coordinator.ReadLastLoads:input_type -> sketchmon.peer.v2.JSON
-	41, // 89: sketchmon.peer.v2.Coordinator.ReadRegionLoads:input_type -> sketchmon.peer.v2.EpochRange
-	42, // 90: sketchmon.peer.v2.Coordinator.ReadEdgeLoads:input_type -> sketchmon.peer.v2.RegionEpoch
-	2,  // 91: sketchmon.peer.v2.Coordinator.ReportStatus:output_type -> sketchmon.peer.v2.Report
-	45, // 92: sketchmon.peer.v2.Coordinator.PollStanding:output_type -> sketchmon.peer.v2.StandingBatch
-	45, // 93: sketchmon.peer.v2.Coordinator.ForwardStandingPoll:output_type -> sketchmon.peer.v2.StandingBatch
-	5,  // 94: sketchmon.peer.v2.Coordinator.ReadCatalogVersion:output_type -> sketchmon.peer.v2.CatalogVersion
-	63, // 95: sketchmon.peer.v2.Coordinator.WaitForCatalog:output_type -> google.protobuf.Empty
-	1,  // 96: sketchmon.peer.v2.Coordinator.ReadChanges:output_type -> sketchmon.peer.v2.JSON
-	13, // 97: sketchmon.peer.v2.Coordinator.ReadCustomerMap:output_type -> sketchmon.peer.v2.CustomerMap
-	39, // 98: sketchmon.peer.v2.Coordinator.ConfirmCatalog:output_type -> sketchmon.peer.v2.Epoch
-	30, // 99: sketchmon.peer.v2.Coordinator.ConfirmFences:output_type -> sketchmon.peer.v2.EdgeSpans
-	30, // 100: sketchmon.peer.v2.Coordinator.ReadEnrollments:output_type -> sketchmon.peer.v2.EdgeSpans
-	6,  // 101: sketchmon.peer.v2.Coordinator.DescribeMember:output_type -> sketchmon.peer.v2.MemberState
-	7,  // 102: sketchmon.peer.v2.Coordinator.SurveyMembers:output_type -> sketchmon.peer.v2.MemberStates
-	6,  // 103: sketchmon.peer.v2.Coordinator.SealShard:output_type -> sketchmon.peer.v2.MemberState
-	63, // 104: sketchmon.peer.v2.Coordinator.AdoptCatalog:output_type -> google.protobuf.Empty
-	11, // 105: sketchmon.peer.v2.Coordinator.CommitActivation:output_type -> sketchmon.peer.v2.ActivationReply
-	63, // 106: sketchmon.peer.v2.Coordinator.RegisterShard:output_type -> google.protobuf.Empty
-	1,  // 107: sketchmon.peer.v2.Coordinator.CommitEnrollment:output_type -> sketchmon.peer.v2.JSON
-	1,  // 108: sketchmon.peer.v2.Coordinator.CommitUpdate:output_type -> sketchmon.peer.v2.JSON
-	63, // 109: sketchmon.peer.v2.Coordinator.CommitConfirmation:output_type -> google.protobuf.Empty
-	63, // 110: sketchmon.peer.v2.Coordinator.CommitRemoval:output_type -> google.protobuf.Empty
-	63, // 111: sketchmon.peer.v2.Coordinator.CommitDates:output_type -> google.protobuf.Empty
-	63, // 112: sketchmon.peer.v2.Coordinator.CommitAPIToken:output_type -> google.protobuf.Empty
-	63, // 113: sketchmon.peer.v2.Coordinator.CommitAPITokenRevocation:output_type -> google.protobuf.Empty
-	63, // 114: sketchmon.peer.v2.Coordinator.CommitAuditEntry:output_type -> google.protobuf.Empty
-	51, // 115: sketchmon.peer.v2.Coordinator.ReadAuditLog:output_type -> sketchmon.peer.v2.AuditEntries
-	1,  // 116: sketchmon.peer.v2.Coordinator.CommitJoinToken:output_type -> sketchmon.peer.v2.JSON
-	1,  // 117: sketchmon.peer.v2.Coordinator.CommitJoinTokenRevocation:output_type -> sketchmon.peer.v2.JSON
-	1,  // 118: sketchmon.peer.v2.Coordinator.CommitJoinTokenLeak:output_type -> sketchmon.peer.v2.JSON
-	63, // 119: sketchmon.peer.v2.Coordinator.CommitRelays:output_type -> google.protobuf.Empty
-	1,  // 120: sketchmon.peer.v2.Coordinator.CommitJoin:output_type -> sketchmon.peer.v2.JSON
-	63, // 121: sketchmon.peer.v2.Coordinator.CommitDepartures:output_type -> google.protobuf.Empty
-	63, // 122: sketchmon.peer.v2.Coordinator.CommitDelayedEnds:output_type -> google.protobuf.Empty
-	14, // 123: sketchmon.peer.v2.Coordinator.CommitLabels:output_type -> sketchmon.peer.v2.LabelSets
-	1,  // 124: sketchmon.peer.v2.Coordinator.CommitMove:output_type -> sketchmon.peer.v2.JSON
-	39, // 125: sketchmon.peer.v2.Coordinator.CommitContract:output_type -> sketchmon.peer.v2.Epoch
-	1,  // 126: sketchmon.peer.v2.Coordinator.CommitCustomers:output_type -> sketchmon.peer.v2.JSON
-	63, // 127: sketchmon.peer.v2.Coordinator.ConfigureAlerts:output_type -> google.protobuf.Empty
-	1,  // 128: sketchmon.peer.v2.Coordinator.ListFirings:output_type -> sketchmon.peer.v2.JSON
-	21, // 129: sketchmon.peer.v2.Coordinator.ReadBlob:output_type -> sketchmon.peer.v2.Blob
-	63, // 130: sketchmon.peer.v2.Coordinator.WriteBlob:output_type -> google.protobuf.Empty
-	34, // 131: sketchmon.peer.v2.Coordinator.SubmitSummary:output_type -> sketchmon.peer.v2.SummaryOutcome
-	64, // 132: sketchmon.peer.v2.Coordinator.SubmitRows:output_type -> sketchmon.row.v1.SubmitResponse
-	1,  // 133: sketchmon.peer.v2.Coordinator.ListDatabases:output_type -> sketchmon.peer.v2.JSON
-	1,  // 134: sketchmon.peer.v2.Coordinator.ExplainFleet:output_type -> sketchmon.peer.v2.JSON
-	1,  // 135: sketchmon.peer.v2.Coordinator.ExplainEdge:output_type -> sketchmon.peer.v2.JSON
-	1,  // 136: sketchmon.peer.v2.Coordinator.CompareContract:output_type -> sketchmon.peer.v2.JSON
-	25, // 137: sketchmon.peer.v2.Coordinator.ReadProposedStatistics:output_type -> sketchmon.peer.v2.ShardStatistics
-	26, // 138: sketchmon.peer.v2.Coordinator.ExchangeStatistics:output_type -> sketchmon.peer.v2.FleetSolution
-	38, // 139: sketchmon.peer.v2.Coordinator.QueryShard:output_type -> sketchmon.peer.v2.QueryReply
-	46, // 140: sketchmon.peer.v2.Coordinator.ExportRows:output_type -> sketchmon.peer.v2.ExportReply
-	37, // 141: sketchmon.peer.v2.Coordinator.DrawSamples:output_type -> sketchmon.peer.v2.DrawResponse
-	38, // 142: sketchmon.peer.v2.Coordinator.ReadUnknownHosts:output_type -> sketchmon.peer.v2.QueryReply
-	63, // 143: sketchmon.peer.v2.Coordinator.WaitForEpoch:output_type -> google.protobuf.Empty
-	1,  // 144: sketchmon.peer.v2.Coordinator.ReadRevisions:output_type -> sketchmon.peer.v2.JSON
-	22, // 145: sketchmon.peer.v2.Coordinator.ReadMinuteRevisions:output_type -> sketchmon.peer.v2.MinuteRevisions
-	1,  // 146: sketchmon.peer.v2.Coordinator.ReadSummaryEpochs:output_type -> sketchmon.peer.v2.JSON
-	33, // 147: sketchmon.peer.v2.Coordinator.ReadStoredLoads:output_type -> sketchmon.peer.v2.StoredLoads
-	1,  // 148: sketchmon.peer.v2.Coordinator.ReadLastLoads:output_type -> sketchmon.peer.v2.JSON
-	1,  // 149: sketchmon.peer.v2.Coordinator.ReadRegionLoads:output_type -> sketchmon.peer.v2.JSON
-	1,  // 150: sketchmon.peer.v2.Coordinator.ReadEdgeLoads:output_type -> sketchmon.peer.v2.JSON
-	91, // [91:151] is the sub-list for method output_type
-	31, // [31:91] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	30, // [30:31] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	58, // 22: sketchmon.peer.v2.QueryReply.reply:type_name -> sketchmon.query.v1.ShardReply
+	57, // 23: sketchmon.peer.v2.KeySelection.lookup:type_name -> sketchmon.query.v1.ShardRequest
+	58, // 24: sketchmon.peer.v2.KeySelection.replies:type_name -> sketchmon.query.v1.ShardReply
+	59, // 25: sketchmon.peer.v2.StandingPoll.queries:type_name -> sketchmon.query.v1.StandingQueries
+	44, // 26: sketchmon.peer.v2.ForwardedStandingPoll.poll:type_name -> sketchmon.peer.v2.StandingPoll
+	60, // 27: sketchmon.peer.v2.StandingBatch.reports:type_name -> sketchmon.query.v1.StandingReport
+	27, // 28: sketchmon.peer.v2.ExportReply.sender:type_name -> sketchmon.peer.v2.Sender
+	61, // 29: sketchmon.peer.v2.ExportReply.page:type_name -> sketchmon.row.v1.ExportPage
+	62, // 30: sketchmon.peer.v2.ForwardedRows.blocks:type_name -> sketchmon.row.v1.Block
+	51, // 31: sketchmon.peer.v2.AuditEntries.entries:type_name -> sketchmon.peer.v2.AuditEntry
+	63, // 32: sketchmon.peer.v2.hedge_delay_ms:extendee -> google.protobuf.MethodOptions
+	64, // 33: sketchmon.peer.v2.Coordinator.ReportStatus:input_type -> google.protobuf.Empty
+	44, // 34: sketchmon.peer.v2.Coordinator.PollStanding:input_type -> sketchmon.peer.v2.StandingPoll
+	45, // 35: sketchmon.peer.v2.Coordinator.ForwardStandingPoll:input_type -> sketchmon.peer.v2.ForwardedStandingPoll
+	64, // 36: sketchmon.peer.v2.Coordinator.ReadCatalogVersion:input_type -> google.protobuf.Empty
+	5,  // 37: sketchmon.peer.v2.Coordinator.WaitForCatalog:input_type -> sketchmon.peer.v2.CatalogVersion
+	5,  // 38: sketchmon.peer.v2.Coordinator.ReadChanges:input_type -> sketchmon.peer.v2.CatalogVersion
+	12, // 39: sketchmon.peer.v2.Coordinator.ReadCustomerMap:input_type -> sketchmon.peer.v2.CustomerMapRequest
+	27, // 40: sketchmon.peer.v2.Coordinator.ConfirmCatalog:input_type -> sketchmon.peer.v2.Sender
+	28, // 41: sketchmon.peer.v2.Coordinator.ConfirmFences:input_type -> sketchmon.peer.v2.EdgesRequest
+	28, // 42: sketchmon.peer.v2.Coordinator.ReadEnrollments:input_type -> sketchmon.peer.v2.EdgesRequest
+	64, // 43: sketchmon.peer.v2.Coordinator.DescribeMember:input_type -> google.protobuf.Empty
+	8,  // 44: sketchmon.peer.v2.Coordinator.SurveyMembers:input_type -> sketchmon.peer.v2.Addresses
+	9,  // 45: sketchmon.peer.v2.Coordinator.SealShard:input_type -> sketchmon.peer.v2.Seal
+	10, // 46: sketchmon.peer.v2.Coordinator.AdoptCatalog:input_type -> sketchmon.peer.v2.Adoption
+	1,  // 47: sketchmon.peer.v2.Coordinator.CommitActivation:input_type -> sketchmon.peer.v2.JSON
+	1,  // 48: sketchmon.peer.v2.Coordinator.RegisterShard:input_type -> sketchmon.peer.v2.JSON
+	16, // 49: sketchmon.peer.v2.Coordinator.CommitEnrollment:input_type -> sketchmon.peer.v2.ChangeRequest
+	16, // 50: sketchmon.peer.v2.Coordinator.CommitUpdate:input_type -> sketchmon.peer.v2.ChangeRequest
+	16, // 51: sketchmon.peer.v2.Coordinator.CommitConfirmation:input_type -> sketchmon.peer.v2.ChangeRequest
+	16, // 52: sketchmon.peer.v2.Coordinator.CommitRemoval:input_type -> sketchmon.peer.v2.ChangeRequest
+	16, // 53: sketchmon.peer.v2.Coordinator.CommitDates:input_type -> sketchmon.peer.v2.ChangeRequest
+	49, // 54: sketchmon.peer.v2.Coordinator.CommitAPIToken:input_type -> sketchmon.peer.v2.APIToken
+	49, // 55: sketchmon.peer.v2.Coordinator.CommitAPITokenRevocation:input_type -> sketchmon.peer.v2.APIToken
+	51, // 56: sketchmon.peer.v2.Coordinator.CommitAuditEntry:input_type -> sketchmon.peer.v2.AuditEntry
+	50, // 57: sketchmon.peer.v2.Coordinator.ReadAuditLog:input_type -> sketchmon.peer.v2.AuditRequest
+	1,  // 58: sketchmon.peer.v2.Coordinator.CommitJoinToken:input_type -> sketchmon.peer.v2.JSON
+	1,  // 59: sketchmon.peer.v2.Coordinator.CommitJoinTokenRevocation:input_type -> sketchmon.peer.v2.JSON
+	1,  // 60: sketchmon.peer.v2.Coordinator.CommitJoinTokenLeak:input_type -> sketchmon.peer.v2.JSON
+	17, // 61: sketchmon.peer.v2.Coordinator.CommitRelays:input_type -> sketchmon.peer.v2.RelayChange
+	1,  // 62: sketchmon.peer.v2.Coordinator.CommitJoin:input_type -> sketchmon.peer.v2.JSON
+	1,  // 63: sketchmon.peer.v2.Coordinator.CommitDepartures:input_type -> sketchmon.peer.v2.JSON
+	1,  // 64: sketchmon.peer.v2.Coordinator.CommitDelayedEnds:input_type -> sketchmon.peer.v2.JSON
+	14, // 65: sketchmon.peer.v2.Coordinator.CommitLabels:input_type -> sketchmon.peer.v2.LabelSets
+	16, // 66: sketchmon.peer.v2.Coordinator.CommitMove:input_type -> sketchmon.peer.v2.ChangeRequest
+	16, // 67: sketchmon.peer.v2.Coordinator.CommitContract:input_type -> sketchmon.peer.v2.ChangeRequest
+	19, // 68: sketchmon.peer.v2.Coordinator.CommitCustomers:input_type -> sketchmon.peer.v2.CustomersRequest
+	1,  // 69: sketchmon.peer.v2.Coordinator.ConfigureAlerts:input_type -> sketchmon.peer.v2.JSON
+	1,  // 70: sketchmon.peer.v2.Coordinator.ListFirings:input_type -> sketchmon.peer.v2.JSON
+	20, // 71: sketchmon.peer.v2.Coordinator.ReadBlob:input_type -> sketchmon.peer.v2.BlobName
+	21, // 72: sketchmon.peer.v2.Coordinator.WriteBlob:input_type -> sketchmon.peer.v2.Blob
+	31, // 73: sketchmon.peer.v2.Coordinator.SubmitSummary:input_type -> sketchmon.peer.v2.ForwardedSummary
+	48, // 74: sketchmon.peer.v2.Coordinator.SubmitRows:input_type -> sketchmon.peer.v2.ForwardedRows
+	64, // 75: sketchmon.peer.v2.Coordinator.ListDatabases:input_type -> google.protobuf.Empty
+	41, // 76: sketchmon.peer.v2.Coordinator.ExplainFleet:input_type -> sketchmon.peer.v2.ExplanationRequest
+	24, // 77: sketchmon.peer.v2.Coordinator.ExplainEdge:input_type -> sketchmon.peer.v2.EdgeDirection
+	1,  // 78: sketchmon.peer.v2.Coordinator.CompareContract:input_type -> sketchmon.peer.v2.JSON
+	1,  // 79: sketchmon.peer.v2.Coordinator.ReadProposedStatistics:input_type -> sketchmon.peer.v2.JSON
+	25, // 80: sketchmon.peer.v2.Coordinator.ExchangeStatistics:input_type -> sketchmon.peer.v2.ShardStatistics
+	35, // 81: sketchmon.peer.v2.Coordinator.QueryShard:input_type -> sketchmon.peer.v2.QueryRequest
+	35, // 82: sketchmon.peer.v2.Coordinator.SelectKeys:input_type -> sketchmon.peer.v2.QueryRequest
+	35, // 83: sketchmon.peer.v2.Coordinator.ExportRows:input_type -> sketchmon.peer.v2.QueryRequest
+	36, // 84: sketchmon.peer.v2.Coordinator.DrawSamples:input_type -> sketchmon.peer.v2.DrawRequest
+	27, // 85: sketchmon.peer.v2.Coordinator.ReadUnknownHosts:input_type -> sketchmon.peer.v2.Sender
+	40, // 86: sketchmon.peer.v2.Coordinator.WaitForEpoch:input_type -> sketchmon.peer.v2.Epoch
+	42, // 87: sketchmon.peer.v2.Coordinator.ReadRevisions:input_type -> sketchmon.peer.v2.EpochRange
+	64, // 88: sketchmon.peer.v2.Coordinator.ReadMinuteRevisions:input_type -> google.protobuf.Empty
+	1,  // 89: sketchmon.peer.v2.Coordinator.ReadSummaryEpochs:input_type -> sketchmon.peer.v2.JSON
+	32, // 90: sketchmon.peer.v2.Coordinator.ReadStoredLoads:input_type -> sketchmon.peer.v2.StoredLoadsRequest
+	1,  // 91: sketchmon.peer.v2.Coordinator.ReadLastLoads:input_type -> sketchmon.peer.v2.JSON
+	42, // 92: sketchmon.peer.v2.Coordinator.ReadRegionLoads:input_type -> sketchmon.peer.v2.EpochRange
+	43, // 93: sketchmon.peer.v2.Coordinator.ReadEdgeLoads:input_type -> sketchmon.peer.v2.RegionEpoch
+	2,  // 94: sketchmon.peer.v2.Coordinator.ReportStatus:output_type -> sketchmon.peer.v2.Report
+	46, // 95: sketchmon.peer.v2.Coordinator.PollStanding:output_type -> sketchmon.peer.v2.StandingBatch
+	46, // 96: sketchmon.peer.v2.Coordinator.ForwardStandingPoll:output_type -> sketchmon.peer.v2.StandingBatch
+	5,  // 97: sketchmon.peer.v2.Coordinator.ReadCatalogVersion:output_type -> sketchmon.peer.v2.CatalogVersion
+	64, // 98: sketchmon.peer.v2.Coordinator.WaitForCatalog:output_type -> google.protobuf.Empty
+	1,  // 99: sketchmon.peer.v2.Coordinator.ReadChanges:output_type -> sketchmon.peer.v2.JSON
+	13, // 100: sketchmon.peer.v2.Coordinator.ReadCustomerMap:output_type -> sketchmon.peer.v2.CustomerMap
+	40, // 101: sketchmon.peer.v2.Coordinator.ConfirmCatalog:output_type -> sketchmon.peer.v2.Epoch
+	30, // 102: sketchmon.peer.v2.Coordinator.ConfirmFences:output_type -> sketchmon.peer.v2.EdgeSpans
+	30, // 103: sketchmon.peer.v2.Coordinator.ReadEnrollments:output_type -> sketchmon.peer.v2.EdgeSpans
+	6,  // 104: sketchmon.peer.v2.Coordinator.DescribeMember:output_type -> sketchmon.peer.v2.MemberState
+	7,  // 105: sketchmon.peer.v2.Coordinator.SurveyMembers:output_type -> sketchmon.peer.v2.MemberStates
+	6,  // 106: sketchmon.peer.v2.Coordinator.SealShard:output_type -> sketchmon.peer.v2.MemberState
+	64, // 107: sketchmon.peer.v2.Coordinator.AdoptCatalog:output_type -> google.protobuf.Empty
+	11, // 108: sketchmon.peer.v2.Coordinator.CommitActivation:output_type -> sketchmon.peer.v2.ActivationReply
+	64, // 109: sketchmon.peer.v2.Coordinator.RegisterShard:output_type -> google.protobuf.Empty
+	1,  // 110: sketchmon.peer.v2.Coordinator.CommitEnrollment:output_type -> sketchmon.peer.v2.JSON
+	1,  // 111: sketchmon.peer.v2.Coordinator.CommitUpdate:output_type -> sketchmon.peer.v2.JSON
+	64, // 112: sketchmon.peer.v2.Coordinator.CommitConfirmation:output_type -> google.protobuf.Empty
+	64, // 113: sketchmon.peer.v2.Coordinator.CommitRemoval:output_type -> google.protobuf.Empty
+	64, // 114: sketchmon.peer.v2.Coordinator.CommitDates:output_type -> google.protobuf.Empty
+	64, // 115: sketchmon.peer.v2.Coordinator.CommitAPIToken:output_type -> google.protobuf.Empty
+	64, // 116: sketchmon.peer.v2.Coordinator.CommitAPITokenRevocation:output_type -> google.protobuf.Empty
+	64, // 117: sketchmon.peer.v2.Coordinator.CommitAuditEntry:output_type -> google.protobuf.Empty
+	52, // 118: sketchmon.peer.v2.Coordinator.ReadAuditLog:output_type -> sketchmon.peer.v2.AuditEntries
+	1,  // 119: sketchmon.peer.v2.Coordinator.CommitJoinToken:output_type -> sketchmon.peer.v2.JSON
+	1,  // 120: sketchmon.peer.v2.Coordinator.CommitJoinTokenRevocation:output_type -> sketchmon.peer.v2.JSON
+	1,  // 121: sketchmon.peer.v2.Coordinator.CommitJoinTokenLeak:output_type -> sketchmon.peer.v2.JSON
+	64, // 122: sketchmon.peer.v2.Coordinator.CommitRelays:output_type -> google.protobuf.Empty
+	1,  // 123: sketchmon.peer.v2.Coordinator.CommitJoin:output_type -> sketchmon.peer.v2.JSON
+	64, // 124: sketchmon.peer.v2.Coordinator.CommitDepartures:output_type -> google.protobuf.Empty
+	64, // 125: sketchmon.peer.v2.Coordinator.CommitDelayedEnds:output_type -> google.protobuf.Empty
+	14, // 126: sketchmon.peer.v2.Coordinator.CommitLabels:output_type -> sketchmon.peer.v2.LabelSets
+	1,  // 127: sketchmon.peer.v2.Coordinator.CommitMove:output_type -> sketchmon.peer.v2.JSON
+	40, // 128: sketchmon.peer.v2.Coordinator.CommitContract:output_type -> sketchmon.peer.v2.Epoch
+	1,  // 129: sketchmon.peer.v2.Coordinator.CommitCustomers:output_type -> sketchmon.peer.v2.JSON
+	64, // 130: sketchmon.peer.v2.Coordinator.ConfigureAlerts:output_type -> google.protobuf.Empty
+	1,  // 131: sketchmon.peer.v2.Coordinator.ListFirings:output_type -> sketchmon.peer.v2.JSON
+	21, // 132: sketchmon.peer.v2.Coordinator.ReadBlob:output_type -> sketchmon.peer.v2.Blob
+	64, // 133: sketchmon.peer.v2.Coordinator.WriteBlob:output_type -> google.protobuf.Empty
+	34, // 134: sketchmon.peer.v2.Coordinator.SubmitSummary:output_type -> sketchmon.peer.v2.SummaryOutcome
+	65, // 135: sketchmon.peer.v2.Coordinator.SubmitRows:output_type -> sketchmon.row.v1.SubmitResponse
+	1,  // 136: sketchmon.peer.v2.Coordinator.ListDatabases:output_type -> sketchmon.peer.v2.JSON
+	1,  // 137: sketchmon.peer.v2.Coordinator.ExplainFleet:output_type -> sketchmon.peer.v2.JSON
+	1,  // 138: sketchmon.peer.v2.Coordinator.ExplainEdge:output_type -> sketchmon.peer.v2.JSON
+	1,  // 139: sketchmon.peer.v2.Coordinator.CompareContract:output_type -> sketchmon.peer.v2.JSON
+	25, // 140: sketchmon.peer.v2.Coordinator.ReadProposedStatistics:output_type -> sketchmon.peer.v2.ShardStatistics
+	26, // 141: sketchmon.peer.v2.Coordinator.ExchangeStatistics:output_type -> sketchmon.peer.v2.FleetSolution
+	38, // 142: sketchmon.peer.v2.Coordinator.QueryShard:output_type -> sketchmon.peer.v2.QueryReply
+	39, // 143: sketchmon.peer.v2.Coordinator.SelectKeys:output_type -> sketchmon.peer.v2.KeySelection
+	47, // 144: sketchmon.peer.v2.Coordinator.ExportRows:output_type -> sketchmon.peer.v2.ExportReply
+	37, // 145: sketchmon.peer.v2.Coordinator.DrawSamples:output_type -> sketchmon.peer.v2.DrawResponse
+	38, // 146: sketchmon.peer.v2.Coordinator.ReadUnknownHosts:output_type -> sketchmon.peer.v2.QueryReply
+	64, // 147: sketchmon.peer.v2.Coordinator.WaitForEpoch:output_type -> google.protobuf.Empty
+	1,  // 148: sketchmon.peer.v2.Coordinator.ReadRevisions:output_type -> sketchmon.peer.v2.JSON
+	22, // 149: sketchmon.peer.v2.Coordinator.ReadMinuteRevisions:output_type -> sketchmon.peer.v2.MinuteRevisions
+	1,  // 150: sketchmon.peer.v2.Coordinator.ReadSummaryEpochs:output_type -> sketchmon.peer.v2.JSON
+	33, // 151: sketchmon.peer.v2.Coordinator.ReadStoredLoads:output_type -> sketchmon.peer.v2.StoredLoads
+	1,  // 152: sketchmon.peer.v2.Coordinator.ReadLastLoads:output_type -> sketchmon.peer.v2.JSON
+	1,  // 153: sketchmon.peer.v2.Coordinator.ReadRegionLoads:output_type -> sketchmon.peer.v2.JSON
+	1,  // 154: sketchmon.peer.v2.Coordinator.ReadEdgeLoads:output_type -> sketchmon.peer.v2.JSON
+	94, // [94:155] is the sub-list for method output_type
+	33, // [33:94] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	32, // [32:33] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_peerpb_peer_proto_init() }
@@ -4027,7 +4109,7 @@ func file_peerpb_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peerpb_peer_proto_rawDesc), len(file_peerpb_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   55,
+			NumMessages:   56,
 			NumExtensions: 1,
 			NumServices:   1,
 		},

@@ -70,6 +70,7 @@ const (
 	Coordinator_ReadProposedStatistics_FullMethodName    = "/sketchmon.peer.v2.Coordinator/ReadProposedStatistics"
 	Coordinator_ExchangeStatistics_FullMethodName        = "/sketchmon.peer.v2.Coordinator/ExchangeStatistics"
 	Coordinator_QueryShard_FullMethodName                = "/sketchmon.peer.v2.Coordinator/QueryShard"
+	Coordinator_SelectKeys_FullMethodName                = "/sketchmon.peer.v2.Coordinator/SelectKeys"
 	Coordinator_ExportRows_FullMethodName                = "/sketchmon.peer.v2.Coordinator/ExportRows"
 	Coordinator_DrawSamples_FullMethodName               = "/sketchmon.peer.v2.Coordinator/DrawSamples"
 	Coordinator_ReadUnknownHosts_FullMethodName          = "/sketchmon.peer.v2.Coordinator/ReadUnknownHosts"
@@ -184,6 +185,9 @@ type CoordinatorClient interface {
 	// ExchangeStatistics gives one shard's load statistics to the first shard's planner.
 	ExchangeStatistics(ctx context.Context, in *ShardStatistics, opts ...grpc.CallOption) (*FleetSolution, error)
 	QueryShard(ctx context.Context, in *QueryRequest, opts ...grpc.CallOption) (*QueryReply, error)
+	// SelectKeys returns the keys that lead the sum of all shards. The request's min_revision is a sum over the shards.
+	// Any member of the first shard serves it, and a caller selects the keys itself after a failure.
+	SelectKeys(ctx context.Context, in *QueryRequest, opts ...grpc.CallOption) (*KeySelection, error)
 	// ExportRows returns the sample rows of the first epochs of the query. It needs feature version 4.
 	ExportRows(ctx context.Context, in *QueryRequest, opts ...grpc.CallOption) (*ExportReply, error)
 	// DrawSamples draws from the edges of the shard.
@@ -706,6 +710,16 @@ func (c *coordinatorClient) QueryShard(ctx context.Context, in *QueryRequest, op
 	return out, nil
 }
 
+func (c *coordinatorClient) SelectKeys(ctx context.Context, in *QueryRequest, opts ...grpc.CallOption) (*KeySelection, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(KeySelection)
+	err := c.cc.Invoke(ctx, Coordinator_SelectKeys_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *coordinatorClient) ExportRows(ctx context.Context, in *QueryRequest, opts ...grpc.CallOption) (*ExportReply, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ExportReply)
@@ -917,6 +931,9 @@ type CoordinatorServer interface {
 	// ExchangeStatistics gives one shard's load statistics to the first shard's planner.
 	ExchangeStatistics(context.Context, *ShardStatistics) (*FleetSolution, error)
 	QueryShard(context.Context, *QueryRequest) (*QueryReply, error)
+	// SelectKeys returns the keys that lead the sum of all shards. The request's min_revision is a sum over the shards.
+	// Any member of the first shard serves it, and a caller selects the keys itself after a failure.
+	SelectKeys(context.Context, *QueryRequest) (*KeySelection, error)
 	// ExportRows returns the sample rows of the first epochs of the query. It needs feature version 4.
 	ExportRows(context.Context, *QueryRequest) (*ExportReply, error)
 	// DrawSamples draws from the edges of the shard.
@@ -1095,6 +1112,9 @@ func (UnimplementedCoordinatorServer) ExchangeStatistics(context.Context, *Shard
 }
 func (UnimplementedCoordinatorServer) QueryShard(context.Context, *QueryRequest) (*QueryReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method QueryShard not implemented")
+}
+func (UnimplementedCoordinatorServer) SelectKeys(context.Context, *QueryRequest) (*KeySelection, error) {
+	return nil, status.Error(codes.Unimplemented, "method SelectKeys not implemented")
 }
 func (UnimplementedCoordinatorServer) ExportRows(context.Context, *QueryRequest) (*ExportReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method ExportRows not implemented")
@@ -2032,6 +2052,24 @@ func _Coordinator_QueryShard_Handler(srv interface{}, ctx context.Context, dec f
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Coordinator_SelectKeys_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(QueryRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CoordinatorServer).SelectKeys(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Coordinator_SelectKeys_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CoordinatorServer).SelectKeys(ctx, req.(*QueryRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Coordinator_ExportRows_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(QueryRequest)
 	if err := dec(in); err != nil {
@@ -2432,6 +2470,10 @@ var Coordinator_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "QueryShard",
 			Handler:    _Coordinator_QueryShard_Handler,
+		},
+		{
+			MethodName: "SelectKeys",
+			Handler:    _Coordinator_SelectKeys_Handler,
 		},
 		{
 			MethodName: "ExportRows",

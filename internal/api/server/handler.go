@@ -54,6 +54,8 @@ type server struct {
 	guard   *guard
 	events  batcher
 	queries queryQueues
+	// clusterRegistry has the metrics that query the cluster.
+	clusterRegistry *prometheus.Registry
 	// exportedCustomers has the size maxExportedCustomerCount.
 	exportedCustomers *semaphore.Weighted
 	// optionalPulls limits the queries that have left their queue for a pull, to maxPulledReadCount.
@@ -98,7 +100,9 @@ func NewHandler(options Options) http.Handler {
 		Help:    "Time to answer an HTTP request.",
 		Buckets: []float64{0.001, 0.005, 0.02, 0.1, 0.5, 2, 10},
 	}, []string{"route", "code"})
-	options.Registry.MustRegister(durations, clusterCollector{s})
+	options.Registry.MustRegister(durations)
+	s.clusterRegistry = prometheus.NewRegistry()
+	s.clusterRegistry.MustRegister(clusterCollector{s})
 
 	mux := http.NewServeMux()
 	methodsByPath := map[string][]string{}

@@ -65,7 +65,7 @@ func (s *server) listRoutes() []route {
 		{get + "/openapi.yaml", rolePublic, nil, serveSpecification},
 		{"GET /healthz", rolePublic, nil, serveJSON(api.ReadTimeout, getHealth)},
 		{"GET /readyz", rolePublic, nil, serveJSON(statusQueryTimeout, s.getReadiness)},
-		{"GET /metrics", roleRead, nil, s.serveMetrics},
+		{"GET /metrics", roleRead, []string{"process_only"}, s.serveMetrics},
 	}
 }
 
@@ -84,8 +84,16 @@ func (s *server) requireNewestCatalog(serve endpoint) endpoint {
 }
 
 // serveMetrics leaves the queue before it sends, so that a slow scraper delays no other.
-func (s *server) serveMetrics(w http.ResponseWriter, r *http.Request, _ url.Values) error {
-	gather := prometheus.GathererFunc(sync.OnceValues(s.Registry.Gather))
+func (s *server) serveMetrics(w http.ResponseWriter, r *http.Request, parameters url.Values) error {
+	isProcessOnly, err := parseFlag(parameters, "process_only")
+	if err != nil {
+		return err
+	}
+	gatherers := prometheus.Gatherers{s.Registry}
+	if !isProcessOnly {
+		gatherers = append(gatherers, s.clusterRegistry)
+	}
+	gather := prometheus.GathererFunc(sync.OnceValues(gatherers.Gather))
 	if err := runInQueue(r.Context(), func() { _, _ = gather() }); err != nil { // The handler reports an error of gather.
 		return err
 	}

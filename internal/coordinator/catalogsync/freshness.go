@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"sync"
 	"time"
 
 	"google.golang.org/protobuf/types/known/emptypb"
@@ -33,7 +34,7 @@ func (s *Syncer) RefreshCatalog(ctx context.Context, state *store.State, epoch t
 		s.refreshedEpoch.CompareAndSwap(int64(refreshedEpoch), 0)
 		refreshedEpoch = 0
 	}
-	isCurrent = epoch <= refreshedEpoch && (refreshedEpoch == datedEpoch || !state.Catalog.MayBackdateEnrollment(epoch, refreshedEpoch))
+	isCurrent = epoch <= refreshedEpoch && (refreshedEpoch == datedEpoch || !s.mayBackdateEnrollment(state.Catalog, epoch, refreshedEpoch))
 	if announced := state.Catalog.Announcement(); announced.FirstEpoch <= epoch && refreshedEpoch < announced.LastChangeEpoch {
 		isCurrent = false
 	}
@@ -107,4 +108,22 @@ func (s *Syncer) waitForStaleRefreshes(ctx context.Context) {
 // readDatedEpoch returns the last epoch whose changes the first shard has committed by now.
 func (s *Syncer) readDatedEpoch() traffic.Epoch {
 	return traffic.EpochAt(s.member.ReadClock().Add(-commitMargin))
+}
+
+// backdating has results of catalog.MayBackdateEnrollment, by epoch, for one catalog and refreshed epoch.
+type backdating struct {
+	catalog        *catalog.Catalog
+	refreshedEpoch traffic.Epoch
+	results        sync.Map
+}
+
+// mayBackdateEnrollment scans the roster once for each epoch. Every query needs the result while the first shard is slow or down.
+func (s *Syncer) mayBackdateEnrollment(current *catalog.Catalog, epoch, refreshedEpoch traffic.Epoch) bool {
+	cached := s.backdating.Load()
+	if cached == nil || cached.catalog != current || cached.refreshedEpoch != refreshedEpoch {
+		cached = &backdating{catalog: current, refreshedEpoch: refreshedEpoch}
+		s.backdating.Store(cached)
+	}
+	result, _ := cached.results.LoadOrStore(epoch, sync.OnceValue(func() bool { return current.MayBackdateEnrollment(epoch, refreshedEpoch) }))
+	return result.(func() bool)()
 }

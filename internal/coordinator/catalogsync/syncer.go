@@ -44,6 +44,7 @@ type Syncer struct {
 	departureMutex wait.Mutex
 	// refreshedEpoch is an epoch up to which this replica has the first shard's changes, or 0.
 	refreshedEpoch atomic.Int64
+	backdating     atomic.Pointer[backdating]
 	// copyFailure is nil unless the last copy of FollowFirstShard has failed.
 	copyFailure atomic.Pointer[copyFailure]
 	// nextComparedID is the progress of unifyDates, which only MaintainCatalog calls.

@@ -237,5 +237,8 @@ func (r *Router) newEngine(read ownRead, epoch traffic.Epoch, rangeCount int, ne
 			newer:   newer,
 		})
 	}
+	if rangeCount == 0 {
+		r.shareSelections(engine, state)
+	}
 	return engine, nil
 }

@@ -141,8 +141,17 @@ func prepareEdgeMeter(ctx context.Context, running *cluster.Cluster, report *loa
 // fetchEdgeLoads returns the edges that are fully covered in epoch.
 func fetchEdgeLoads(ctx context.Context, running *cluster.Cluster, epoch traffic.Epoch, direction traffic.Direction) (loads []edgeLoad, err error) {
 	edgeIndexes := running.Workload.IndexEdgeNames()
-	for _, region := range running.Workload.ListRegions() {
-		view, err := running.Client.Fleet(ctx, url.Values{"epoch": {fmt.Sprint(epoch)}, "epochs": {"1"}, "region": {region}, "direction": {direction.String()}})
+	parameters := url.Values{"epoch": {fmt.Sprint(epoch)}, "epochs": {"1"}, "direction": {direction.String()}}
+	fleet, err := running.Client.Fleet(ctx, parameters)
+	if err != nil {
+		return nil, err
+	}
+	for _, region := range fleet.Regions {
+		if region.CoveredCount == 0 {
+			continue
+		}
+		parameters.Set("region", region.Region)
+		view, err := running.Client.Fleet(ctx, parameters)
 		if err != nil {
 			return nil, err
 		}

@@ -149,6 +149,7 @@ func Check(ctx context.Context, w *workload.Workload, config CheckConfig) (*Chec
 	if err := cmp.Or(statusErr, contractErr, err); err != nil {
 		return nil, err
 	}
+	metrics.updateTargets(status)
 	if !o.IsAuditOnly {
 		o.StartEpoch = max(o.StartEpoch, int(traffic.EpochAt(time.Now().Add(traffic.EpochDuration/2))-o.FirstEpoch))
 	}

@@ -26,7 +26,7 @@ const (
 	memoryBytesMetric   = "process_resident_memory_bytes"
 	startTimeMetric     = "process_start_time_seconds"
 
-	scrapeTimeout = 2 * time.Second
+	scrapeTimeout = 4 * time.Second
 	statusTimeout = time.Second
 )
 
@@ -91,7 +91,10 @@ func (s *scraper) scrapeAll(ctx context.Context) map[target]metricValues {
 func (s *scraper) scrape(ctx context.Context, url string) metricValues {
 	ctx, cancel := context.WithTimeout(ctx, scrapeTimeout)
 	defer cancel()
-	body, err := s.get(ctx, url, "/metrics")
+	body, err := s.get(ctx, url, "/metrics?process_only=true")
+	if err != nil && ctx.Err() == nil { // Release 94e35a2e refuses the parameter.
+		body, err = s.get(ctx, url, "/metrics")
+	}
 	values := metricValues{}
 	for line := range strings.Lines(string(body)) {
 		name, text, _ := strings.Cut(strings.TrimSpace(line), " ")

@@ -40,6 +40,8 @@ type Engine struct {
 	CatalogVersion uint64
 	// RankingCache, if set, is shared by the engines of one cluster.
 	RankingCache *RankingCache
+	// FetchSelection, if set, calls SelectKeys on the one coordinator that does so for all. It needs RankingCache.
+	FetchSelection func(ctx context.Context, request ShardRequest, minRevision uint64) (*KeySelection, error)
 	// IsUnlimited lifts MaxKeyCount and MaxLimit, and makes a Limit of 0 list every key.
 	IsUnlimited bool
 	// CanPull states that Shards answer a ShardRequest that has a Pull.
@@ -87,12 +89,7 @@ func (e *Engine) queryResolved(ctx context.Context, request Request) (*Answer, e
 }
 
 func (e *Engine) answerPlan(ctx context.Context, p *plan, request *Request) (_ *Answer, err error) {
-	var parts []*part
-	for _, shard := range e.Shards {
-		if len(shard.Roster().ListEdges(p.Scope)) > 0 {
-			parts = append(parts, &part{shard: shard})
-		}
-	}
+	parts := e.listParts(p.Scope)
 	scopeName := NameScope(p.Scope)
 	if facts := e.collectFacts(p, p.Scope); len(parts) == 0 && p.Scope != (aggregate.Scope{}) && !facts.IsRosterUnconfirmed() {
 		return nil, fmt.Errorf("%w: %s in %s%.0w", ErrBadRequest, describeEmptyScope(request), e.FormatEpochs(), ErrEmptyScope)
@@ -237,4 +234,14 @@ func (e *Engine) splitByRegion(p *plan, parts []*part) (answers []RegionAnswer, 
 		answers = append(answers, answer)
 	}
 	return answers, nil
+}
+
+// listParts returns a part for each shard that has an edge in scope.
+func (e *Engine) listParts(scope aggregate.Scope) (parts []*part) {
+	for _, shard := range e.Shards {
+		if len(shard.Roster().ListEdges(scope)) > 0 {
+			parts = append(parts, &part{shard: shard})
+		}
+	}
+	return parts
 }

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sync"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/rivermark/sketchmon/internal/stats/aggregate"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
@@ -17,6 +19,9 @@ import (
 type RankingCache struct {
 	mutex    sync.Mutex
 	rankings map[rankingID]cachedRanking
+	// selections has the last result of Engine.SelectKeys, and selecting its running calls.
+	selections map[rankingID]*KeySelection
+	selecting  singleflight.Group
 }
 
 const (
@@ -57,6 +62,14 @@ type rankingID struct {
 	measure           traffic.Measure
 	selection         aggregate.Selection
 	derivation        Derivation
+}
+
+func (e *Engine) identifyRanking(request *ShardRequest) rankingID {
+	return rankingID{e.CatalogVersion, request.Epoch, e.EpochCount, request.Limit, request.Scope, request.Direction, request.Dimension, request.Measure, request.Selection, request.Derivation}
+}
+
+func chooseFirstRoundLimit(limit int) int {
+	return max(limit, min(max(firstRoundFactor*limit, minFirstRoundLimit), maxFirstRoundLimit))
 }
 
 type cachedRanking struct {
@@ -188,7 +201,7 @@ func (e *Engine) rankEstimates(ctx context.Context, parts []*part, request Shard
 		}
 		return mergedRanking{}, err
 	}
-	id := rankingID{e.CatalogVersion, request.Epoch, e.EpochCount, request.Limit, request.Scope, request.Direction, request.Dimension, request.Measure, request.Selection, request.Derivation}
+	id := e.identifyRanking(&request)
 	if cached := e.RankingCache.load(id); len(cached.keys) > 0 && cached.isStable {
 		rows, err := lookUpRows(ctx, parts, request, cached.keys)
 		// A roll-up of history changes the estimates of a range, but not its revision.
@@ -201,13 +214,18 @@ func (e *Engine) rankEstimates(ctx context.Context, parts []*part, request Shard
 	// History ranks reduced tables, and a pull's second round names the rows of its first.
 	isExact := e.EpochCount == 0 && request.Pull == nil
 	if isExact {
-		first.Limit = max(request.Limit, min(max(firstRoundFactor*request.Limit, minFirstRoundLimit), maxFirstRoundLimit))
+		first.Limit = chooseFirstRoundLimit(request.Limit)
 	} else {
 		first.OmitMissing = true // The answer has the coverage of the last round only.
 	}
 	for attempt := 1; ; attempt++ {
 		if err := queryParts(ctx, parts, &first); err != nil {
 			return mergedRanking{}, err
+		}
+		if attempt == 1 && isExact && e.sharesSelection(&request) && collectCandidates(listReplies(parts), &first).needsWiderRound(request.Limit) {
+			if ranking, isRanked, err := e.rankSelection(ctx, parts, request); isRanked || err != nil {
+				return ranking, err
+			}
 		}
 		replies, revisions := listReplies(parts), listRevisions(parts)
 		ranking, err := refineRanking(ctx, parts, request, &first, isExact)
@@ -262,7 +280,7 @@ func refineRanking(ctx context.Context, parts []*part, request ShardRequest, fir
 		rowBudget = max(minRowBudget, 2*request.Limit*len(parts))
 	}
 	candidates := collectCandidates(replies, first)
-	if candidates.unlistedUpper > 0 && candidates.unlistedUpper >= candidates.findCutoff(request.Limit) {
+	if candidates.needsWiderRound(request.Limit) {
 		isExact = false
 		wider := request
 		wider.Limit, wider.RankingLimit = rowBudget, rankingLimit
@@ -342,7 +360,12 @@ type candidateSet struct {
 
 // collectCandidates combines the shards' replies to request.
 func collectCandidates(replies []*ShardReply, request *ShardRequest) (set candidateSet) {
-	indexes := map[traffic.KeyRange]int{}
+	rowCount := 0
+	for _, reply := range replies {
+		rowCount += len(reply.Ranking.Rows)
+	}
+	indexes := make(map[traffic.KeyRange]int, rowCount)
+	set.listed = make([]candidate, 0, rowCount)
 	for _, reply := range replies {
 		// threshold bounds this shard's estimate of a key that it has not listed.
 		rows := reply.Ranking.Rows
@@ -369,6 +392,11 @@ func collectCandidates(replies []*ShardReply, request *ShardRequest) (set candid
 		return cmp.Or(cmp.Compare(b.lower, a.lower), a.keys.First.Compare(b.keys.First))
 	})
 	return set
+}
+
+// needsWiderRound reports whether a key that no shard has listed can be among the limit largest.
+func (s candidateSet) needsWiderRound(limit int) bool {
+	return s.unlistedUpper > 0 && s.unlistedUpper >= s.findCutoff(limit)
 }
 
 // findCutoff returns a value that each of the limit largest sums reaches. It leaves a margin

@@ -1,0 +1,83 @@
+package query
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/rivermark/sketchmon/internal/stats/aggregate"
+	"github.com/rivermark/sketchmon/internal/traffic"
+)
+
+// newSimilarKeyFleet has a largest key that is in the first round of neither shard, and a last edge with one larger key.
+func newSimilarKeyFleet() *testFleet {
+	fleet := newFleet(traffic.SketchKeyed, testEdge{region: "a"}, testEdge{region: "b"}, testEdge{region: "b", flows: []flow{newPrefixFlow(5000, 90, 64)}})
+	for index := range 2000 {
+		fleet.edges[index%2].flows = append(fleet.edges[index%2].flows, newPrefixFlow(index, 20+index/200, 64))
+	}
+	for index := range 2 {
+		fleet.edges[index].flows = append(fleet.edges[index].flows, newPrefixFlow(4000, 19, 64))
+	}
+	return fleet
+}
+
+func TestCoordinatorsShareOneSelection(t *testing.T) {
+	fleet, request := newSimilarKeyFleet(), Request{Dimension: traffic.SrcPrefix, Limit: 3}
+	expected := formatResults(mustQuery(t, fleet.buildEngine(t, 1, 1), request).Results)
+	owner := fleet.buildEngine(t, 1, 2)
+	owner.RankingCache = new(RankingCache)
+	var firstRowCount int
+	for index := range 3 {
+		engine := fleet.buildEngine(t, 1, 2)
+		engine.RankingCache, engine.FetchSelection = new(RankingCache), owner.SelectKeys
+		if index == 2 {
+			engine.FetchSelection = func(context.Context, ShardRequest, uint64) (*KeySelection, error) {
+				return nil, errors.New("no leader")
+			}
+		}
+		answer := mustQuery(t, engine, request)
+		if actual := formatResults(answer.Results); actual != expected || answer.MayOmitKeys {
+			t.Errorf("coordinator %d has %s and may_omit_keys %t, expected %s", index, actual, answer.MayOmitKeys, expected)
+		}
+		if rowCount := engine.Shards[1].(*remoteShard).rowCount; (rowCount > minFirstRoundLimit+request.Limit) != (index == 2) {
+			t.Errorf("coordinator %d has read %d rows of a shard, expected a second round only without the owner", index, rowCount)
+		}
+		if rowCount := owner.Shards[1].(*remoteShard).rowCount; index == 0 {
+			firstRowCount = rowCount
+		} else if rowCount != firstRowCount || rowCount < 1000 {
+			t.Errorf("the owner has read %d rows, expected only the %d of its first selection", rowCount, firstRowCount)
+		}
+	}
+}
+
+func TestEarlierSelectionIsRepeatedOrBoundsWhatItOmits(t *testing.T) {
+	for _, isComplete := range []bool{true, false} {
+		fleet, request := newSimilarKeyFleet(), Request{Dimension: traffic.SrcPrefix, Limit: 3}
+		if !isComplete {
+			fleet.edges = append(fleet.edges, testEdge{region: "a", isSilent: true})
+		}
+		fleet.edges[2].isSilent = true
+		engine := fleet.buildEngine(t, 1, 2)
+		engine.RankingCache = new(RankingCache)
+		var earlier *KeySelection
+		engine.FetchSelection = func(ctx context.Context, request ShardRequest, minRevision uint64) (_ *KeySelection, err error) {
+			if stale := earlier; stale != nil {
+				earlier = nil
+				return stale, nil
+			}
+			return engine.SelectKeys(ctx, request, minRevision)
+		}
+		mustQuery(t, engine, request)
+		for _, selection := range engine.RankingCache.selections {
+			earlier = selection
+		}
+		if err := engine.Shards[1].(*remoteShard).Shard.(LocalShard).Source.(*aggregate.Aggregate).Add(3, fleet.seal(t, 2, rand.New(rand.NewPCG(1, 1)))); err != nil {
+			t.Fatal(err)
+		}
+		answer := mustQuery(t, engine, request)
+		if isExact := answer.Results[0].Estimate == 90 && !answer.MayOmitKeys; isExact != isComplete || !isComplete && answer.MaxOmittedEstimate < 90 {
+			t.Errorf("with a complete epoch %t, the answer is %+v, expected the late key of 90 packets or a bound above it", isComplete, answer)
+		}
+	}
+}
