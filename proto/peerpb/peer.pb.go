@@ -383,7 +383,9 @@ type HistorySpace struct {
 	// Its history_bytes, or the default for its disk.
 	BudgetBytes int64 `protobuf:"varint,1,opt,name=budget_bytes,json=budgetBytes,proto3" json:"budget_bytes,omitempty"`
 	// What they take now, plus its share of the free space beyond a reserve.
-	RoomBytes     int64 `protobuf:"varint,2,opt,name=room_bytes,json=roomBytes,proto3" json:"room_bytes,omitempty"`
+	RoomBytes int64 `protobuf:"varint,2,opt,name=room_bytes,json=roomBytes,proto3" json:"room_bytes,omitempty"`
+	// The size beyond which they are deleted: history_bytes, or for the default at least budget_bytes.
+	LimitBytes    int64 `protobuf:"varint,3,opt,name=limit_bytes,json=limitBytes,proto3" json:"limit_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -428,6 +430,13 @@ func (x *HistorySpace) GetBudgetBytes() int64 {
 func (x *HistorySpace) GetRoomBytes() int64 {
 	if x != nil {
 		return x.RoomBytes
+	}
+	return 0
+}
+
+func (x *HistorySpace) GetLimitBytes() int64 {
+	if x != nil {
+		return x.LimitBytes
 	}
 	return 0
 }
@@ -3533,11 +3542,13 @@ const file_peerpb_peer_proto_rawDesc = "" +
 	"\rhistory_usage\x18\x83\x01 \x01(\v2\x1b.sketchmon.history.v1.UsageR\fhistoryUsage\x1aD\n" +
 	"\x16RelayedEdgeCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01J\x04\bH\x10IJ\x04\bZ\x10[\"P\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01J\x04\bH\x10IJ\x04\bZ\x10[\"q\n" +
 	"\fHistorySpace\x12!\n" +
 	"\fbudget_bytes\x18\x01 \x01(\x03R\vbudgetBytes\x12\x1d\n" +
 	"\n" +
-	"room_bytes\x18\x02 \x01(\x03R\troomBytes\"5\n" +
+	"room_bytes\x18\x02 \x01(\x03R\troomBytes\x12\x1f\n" +
+	"\vlimit_bytes\x18\x03 \x01(\x03R\n" +
+	"limitBytes\"5\n" +
 	"\tEpochSpan\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x03R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x03R\x04last\"e\n" +
