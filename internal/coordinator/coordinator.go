@@ -174,7 +174,7 @@ func openCoordinator(config Config, options Options) (*coordinator, error) {
 		Registerer: registry,
 	})
 	alerts := alerting.NewService(alerting.Config{
-		Member: self, Router: reads, Syncer: syncer, Customers: customers, Relay: edges.Relay,
+		Member: self, Router: reads, Epochs: shardEpochs, Syncer: syncer, Customers: customers, Relay: edges.Relay,
 		Databases: databases, Dial: options.Dial, PageURL: config.APIURL(),
 	})
 	parts := handlers{

@@ -13,6 +13,8 @@ import (
 
 	"github.com/rivermark/sketchmon/internal/api"
 	"github.com/rivermark/sketchmon/internal/coordinator/alert"
+	"github.com/rivermark/sketchmon/internal/edge/detector"
+	"github.com/rivermark/sketchmon/internal/edge/meter"
 	"github.com/rivermark/sketchmon/internal/testcluster"
 	"github.com/rivermark/sketchmon/internal/testkit"
 	"github.com/rivermark/sketchmon/internal/traffic"
@@ -40,11 +42,14 @@ type fleet struct {
 	// floods has the first and last epoch of each host's flood.
 	floods map[string][2]traffic.Epoch
 	posts  []post
+	// detectors count the standing queries of each host.
+	detectors map[string]*detector.Detector
 }
 
 // startFleet starts a host for each name, such as "ams-1" in the region ams. That region is on the last shard, and the others on shard 0.
 func startFleet(t *testing.T, options testcluster.Options, names ...string) *fleet {
 	f := &fleet{Cluster: testcluster.Start(t, options), t: t, hosts: map[string]*testcluster.Host{}, floods: map[string][2]traffic.Epoch{}}
+	f.detectors = map[string]*detector.Detector{}
 	f.StartHTTPServer(alertmanagerAddress, f)
 	for _, name := range names {
 		region, _, _ := strings.Cut(name, "-")
@@ -54,6 +59,11 @@ func startFleet(t *testing.T, options testcluster.Options, names ...string) *fle
 		}
 		host := f.NewHost(name)
 		host.ListFlows = func(epoch traffic.Epoch, _ traffic.Direction) []testcluster.Flow { return f.listFlows(name, epoch) }
+		host.OnSchedule = func(_ traffic.Direction, settings meter.Settings) {
+			f.mutex.Lock()
+			defer f.mutex.Unlock()
+			f.detectors[name] = settings.Detector
+		}
 		testkit.RequireNoError(t, host.Enroll(api.NewEdge{Region: region, Shard: &shard}))
 		host.Start()
 		f.hosts[name] = host

@@ -135,10 +135,10 @@ func TestFloodThatAShardAcknowledgedAndLostFiresAfterItsRefill(t *testing.T) {
 		f.StopShard(1)
 		f.Shards[0][0].SetRouteBlocked(f.Shards[1][0], false)
 		time.Sleep(4 * time.Minute)
-		f.expectFirings()
+		f.expectFirings("Ams 443 fallback_shard=1 cleared")
 		f.recoverShard(backup)
 		time.Sleep(3 * time.Minute)
-		f.expectFirings("Ams 443 late")
+		f.expectFirings("Ams 443 fallback_shard=1 cleared", "Ams 443 late")
 	})
 }
 

@@ -145,6 +145,9 @@ func (c *checker) checkKept(ctx context.Context) error {
 		}
 	}
 	for _, f := range firings {
+		if f.FallbackShard != "" {
+			continue
+		}
 		mayBeErased := slices.ContainsFunc(c.record.rollbacks, func(r rollback) bool {
 			return r.shard == 0 && f.NotifiedAt.After(r.lossStart.Add(-time.Second)) && f.NotifiedAt.Before(r.restartedAt)
 		})

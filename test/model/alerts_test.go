@@ -126,7 +126,7 @@ func (c *alertChecker) checkFiring(f audit.Firing) error {
 		return fmt.Errorf("rule %s has fired for %q at %.0f packets", f.Rule, f.Key, count)
 	}
 	isRequired := func(e edgeEpoch) bool { return e.isRequired }
-	if count := c.countPackets(rule, f.ResolvedEpoch, false, isRequired)[f.Key]; count > floodThreshold && f.Resolution != "" && !f.IsLate {
+	if count := c.countPackets(rule, f.ResolvedEpoch, false, isRequired)[f.Key]; count > floodThreshold && f.Resolution != "" && f.Resolution != string(alert.HandedOver) && !f.IsLate {
 		return fmt.Errorf("rule %s has resolved %q as %s at %.0f packets", f.Rule, f.Key, f.Resolution, count)
 	}
 	return nil
@@ -147,7 +147,8 @@ func (c *alertChecker) checkFinalState() {
 		if containsEpoch(c.lostAlertEpochs, notifiedEpoch) {
 			continue // A restore has erased the firing.
 		}
-		if c.answerCounts[fmt.Sprintf("firings of %s, late %t, by the minute %t", f.Rule, f.IsLate, f.IsMinuteMean)]++; !slices.ContainsFunc(kept, func(a alert.Alert) bool { return a.ID == f.ID }) {
+		if c.answerCounts[fmt.Sprintf("firings of %s, late %t, by the minute %t, fallback %t", f.Rule, f.IsLate, f.IsMinuteMean, f.FallbackShard != "")]++; f.FallbackShard == "" &&
+			!slices.ContainsFunc(kept, func(a alert.Alert) bool { return a.ID == f.ID }) {
 			c.reportFailure("alert", fmt.Errorf("history lacks a firing of rule %s", f.Rule), "%+v", f)
 		}
 		if f.IsActive && !f.IsLate && f.Rule != "Idle" && !mayStayActive[f.ID] {

@@ -20,9 +20,14 @@ const (
 	KeyRemoved Resolution = "key_removed"
 	// Displaced means that a key with a higher rate took the last of the rule's slots.
 	Displaced Resolution = "displaced"
+	// HandedOver ends an alert of a Fallback, once the first shard has evaluated its epochs.
+	HandedOver Resolution = "handed_over"
 	// Notified ends a late alert, after lateAlertDuration.
 	Notified Resolution = "notified"
 )
+
+// isOwed reports whether an Alertmanager that has missed a firing with this end still needs it.
+func (r Resolution) isOwed() bool { return r != RuleChanged && r != Displaced && r != HandedOver }
 
 // Alert is one key that passed one rule's threshold.
 type Alert struct {

@@ -80,6 +80,9 @@ func newPostableAlert(alert Alert, pageURL string, now time.Time) postableAlert 
 	case alert.Partial:
 		summary += " The answer is partial, so the true rate may be higher."
 	}
+	if shard := alert.Labels[fallbackLabel]; shard != "" {
+		summary += fmt.Sprintf(" Shard %s has only its own edges, since shard 0 is out of contact.", shard)
+	}
 	if alert.SplitExcess > 0 {
 		summary += fmt.Sprintf(" Of that, %s is from a /24 or /48 that spans several systems or countries.", formatRate(alert.SplitExcess))
 	}

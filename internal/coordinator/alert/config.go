@@ -184,7 +184,7 @@ func (r Rule) validate() error {
 	unlabeled.Labels = nil
 	reserved := unlabeled.buildLabels("")
 	for name, value := range r.Labels {
-		if _, isReserved := reserved[name]; isReserved || value == "true" && (name == lateLabel || name == lossLabel) {
+		if _, isReserved := reserved[name]; isReserved || name == fallbackLabel || value == "true" && (name == lateLabel || name == lossLabel) {
 			return fmt.Errorf("label %q is set by sketchmon", name)
 		}
 		if !labelNamePattern.MatchString(name) || value == "" || len(value) > maxTextBytes {

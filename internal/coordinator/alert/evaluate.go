@@ -39,6 +39,10 @@ type evaluator struct {
 	labelEpoch traffic.Epoch
 }
 
+func newEvaluator(state *storedState, rule Rule, answers source) evaluator {
+	return evaluator{state: state, rule: rule, source: answers, querier: answers, labelEpoch: answers.findLabelEpoch()}
+}
+
 // evaluateRule applies the newest epoch, also if it was applied before, since a late summary can have revised it.
 // It returns that epoch, or 0 if the answer lacks summaries that are stored.
 func (e evaluator) evaluateRule(ctx context.Context, now time.Time) (traffic.Epoch, error) {
@@ -300,7 +304,9 @@ func (e evaluator) setValues(alert *Alert, answer *query.Answer, result query.Re
 	alert.Unit = e.rule.Unit
 	alert.Thresholds = e.rule.applyDefaults()
 	alert.Epoch = answer.Epoch
-	alert.Partial = answer.Partial
+	if alert.Partial = answer.Partial; e.state.fallbackShard != "" {
+		alert.Partial, alert.Labels[fallbackLabel] = true, e.state.fallbackShard
+	}
 	alert.IsRateUnknown = answer.Partial && answer.Coverage.CoveredCount == 0
 	alert.Estimate = e.rule.convertToRate(result.Estimate)
 	alert.Lower = e.rule.convertToRate(result.Lower)

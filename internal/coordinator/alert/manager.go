@@ -37,7 +37,7 @@ type Feed interface {
 	ListMinutes() map[int]ShardMinutes
 }
 
-// Dependencies is what a Manager needs. None may be nil.
+// Dependencies is what a Manager needs. None may be nil, except as NewFallback states.
 type Dependencies struct {
 	Querier   Querier
 	Store     Store
@@ -56,7 +56,9 @@ type Dependencies struct {
 type Manager struct {
 	Dependencies
 
-	configs configCache
+	// fallbackShard is the number of the shard of a Fallback, and otherwise empty.
+	fallbackShard string
+	configs       configCache
 	// writeMutex is held for each write, and protects writtenVersion.
 	writeMutex     sync.Mutex
 	writtenVersion uint64
@@ -99,8 +101,7 @@ func (m *Manager) Step(ctx context.Context, now time.Time) error {
 	})
 	var queriesErr error
 	err := m.commitChange(ctx, func(state *storedState) {
-		m.updateMissed(state, m.updateUnsent(state, now))
-		m.applyDelivery(state, now)
+		m.applyDeliveries(state, now)
 		if queriesErr = m.updateQueries(state, now); queriesErr != nil {
 			return
 		}
@@ -114,6 +115,13 @@ func (m *Manager) Step(ctx context.Context, now time.Time) error {
 		state.evaluate(ctx, inputs)
 	})
 	return cmp.Or(err, queriesErr)
+}
+
+// applyDeliveries stores what the Alertmanagers have received, and ends what needs no further delivery.
+func (m *Manager) applyDeliveries(state *storedState, now time.Time) {
+	m.updateMissed(state, m.updateUnsent(state, now))
+	m.applyDelivery(state, now)
+	state.endLateAlerts(now)
 }
 
 // startLateBudget implements stepInputs.startBudget.
@@ -132,6 +140,7 @@ func (m *Manager) loadState(ctx context.Context) (*storedState, error) {
 	if err != nil {
 		return nil, err
 	}
+	state.fallbackShard = m.fallbackShard
 	return state, state.adoptRules(m.Cluster.ReadCatalog().AlertRules())
 }
 

@@ -40,7 +40,7 @@ func (n *notifier) updateMissed(state *storedState, deliveredIDs []string) {
 	}
 	isOwed := map[string]bool{}
 	for _, alert := range state.Alerts {
-		isOwed[alert.computeID()] = alert.Resolution != RuleChanged && alert.Resolution != Displaced
+		isOwed[alert.computeID()] = alert.Resolution.isOwed()
 	}
 	for index, address := range state.Alertmanagers {
 		key, isSent, missed := computeReceiverKey(address), n.listSentIDs(state, index), map[string]bool{}

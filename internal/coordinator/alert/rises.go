@@ -30,6 +30,9 @@ func (m *Manager) FireRises(ctx context.Context, now time.Time) error {
 	for ruleIndex, earlier := range m.unstored {
 		exceedances[ruleIndex] = slices.Concat(earlier, exceedances[ruleIndex])
 	}
+	for ruleIndex := range exceedances {
+		exceedances[ruleIndex] = slices.DeleteFunc(exceedances[ruleIndex], func(e standing.Exceedance) bool { return e.End.Before(m.firstRiseTime) })
+	}
 	m.unstored = nil
 	m.standingMutex.Unlock()
 	if len(exceedances) == 0 {

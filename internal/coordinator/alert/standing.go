@@ -91,6 +91,8 @@ type standingRules struct {
 	prunedAt   time.Time
 	// unstored has the exceedances that FireRises has yet to store, by rule index.
 	unstored map[int][]standing.Exceedance
+	// firstRiseTime is the first end of a window that may fire.
+	firstRiseTime time.Time
 	// relays is indexed by a coordinator's name.
 	relays map[string]RelayStatus
 }

@@ -26,7 +26,9 @@ type storedState struct {
 	loaded          Records
 	version         uint64
 	isConfigChanged bool
-	lastSequence    uint64
+	// fallbackShard is as in Manager.
+	fallbackShard string
+	lastSequence  uint64
 	// indexes has the positions in Alerts, by rule. It is nil outside a change.
 	indexes map[string]*ruleIndex
 }

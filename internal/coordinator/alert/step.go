@@ -61,15 +61,13 @@ func (s *storedState) evaluate(ctx context.Context, inputs stepInputs) {
 	s.startMinuteCursor(now)
 	evaluators, errs := make([]evaluator, len(s.Rules)), make([]error, len(s.Rules))
 	for index, rule := range s.Rules {
-		answers := inputs.sources[index]
-		evaluators[index] = evaluator{state: s, rule: rule, source: answers, querier: answers, labelEpoch: answers.findLabelEpoch()}
+		evaluators[index] = newEvaluator(s, rule, inputs.sources[index])
 		var epoch traffic.Epoch
 		epoch, errs[index] = evaluators[index].evaluateRule(ctx, now)
 		evaluatedCounts[epoch]++
 		hasEdges = hasEdges || !errors.Is(errs[index], query.ErrEmptyScope)
 	}
 	s.dropRuns(now)
-	s.endLateAlerts(now)
 	newest := s.findNewestEpoch()
 	s.lowerRevisions(inputs.revisions, traffic.EpochAt(now)-lateEpochCount)
 	if sum := inputs.revisions[newest].sumRevisions(); evaluatedCounts[newest] == len(s.Rules) && sum > s.Revisions[newest] {

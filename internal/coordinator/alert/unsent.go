@@ -88,7 +88,7 @@ func (m *Manager) updateUnsent(state *storedState, now time.Time) (deliveredIDs 
 			}
 		case alert.IsFiring(), m.isAwaitingRecord(version.id):
 			state.markUnsent(alert)
-		case !alert.IsLate() && alert.Resolution != RuleChanged && alert.Resolution != Displaced:
+		case !alert.IsLate() && alert.Resolution.isOwed():
 			ended = append(ended, alert)
 		}
 	}

@@ -7,11 +7,13 @@ import (
 	"errors"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/catalog"
 	"github.com/rivermark/sketchmon/internal/coordinator/alert"
 	"github.com/rivermark/sketchmon/internal/coordinator/catalogsync"
+	"github.com/rivermark/sketchmon/internal/coordinator/epochs"
 	"github.com/rivermark/sketchmon/internal/coordinator/evidence"
 	"github.com/rivermark/sketchmon/internal/coordinator/ingest"
 	"github.com/rivermark/sketchmon/internal/coordinator/member"
@@ -35,6 +37,7 @@ var errCopy = errors.New("this coordinator is a restored copy of its shard, and 
 type Config struct {
 	Member    *member.Member
 	Router    *router.Router
+	Epochs    *epochs.Service
 	Syncer    *catalogsync.Syncer
 	Customers *catalogsync.CustomerCache
 	Relay     *ingest.Relay
@@ -52,6 +55,8 @@ type Service struct {
 	member *member.Member
 	config Config
 	feed   *shardFeeds
+	// contactTime is when ReadRevisions was last called, on the monotonic clock.
+	contactTime atomic.Pointer[time.Time]
 }
 
 // NewService returns a service that does nothing until Run.
@@ -61,6 +66,7 @@ func NewService(config Config) *Service {
 		MinuteLister: NewMinuteLister(self), firingHistory: firingHistory{self},
 		member: self, config: config, feed: &shardFeeds{member: self, listings: map[int]alert.ShardMinutes{}},
 	}
+	s.contactTime.Store(new(time.Time))
 	s.Manager = alert.NewManager(alert.Dependencies{
 		Querier: config.Router,
 		Store:   blobStore{member: self, shard: catalog.FirstShard, name: alertsBlobName},
@@ -86,10 +92,19 @@ func (s *Service) Run(ctx context.Context) {
 	self, manager := s.member, s.Manager
 	group.Go(func() { persistQueries(ctx, self, s.config.Relay) })
 	if self.Shard != catalog.FirstShard {
+		s.runFallback(ctx)
 		return
 	}
 	s.startSignaledTasks(ctx, &group, manager)
+	group.Go(func() {
+		self.RepeatOnSignal(ctx, "collect alert evidence", manager.EvidenceDue, alertStepTimeout, s.restrictToLeader(func(ctx context.Context) error {
+			return manager.CollectEvidence(ctx, self.ReadClock())
+		}))
+	})
 	group.Go(func() { pollRelays(ctx, self, manager) })
+	group.Go(func() {
+		self.RepeatAsLeader(ctx, "contact the other shards about alerts", contactInterval, contactTimeout, s.restrictToLeader(s.contactShards))
+	})
 	group.Go(func() {
 		self.RepeatAsLeader(ctx, "list the minutes of history", minutePollInterval, alertStepTimeout, s.feed.pollMinutes)
 	})
@@ -123,9 +138,6 @@ func (s *Service) startSignaledTasks(ctx context.Context, group *sync.WaitGroup,
 		return err
 	})
 	start("record firings", manager.RecordDue, alertStepTimeout, s.restrictToLeader(manager.RecordFirings))
-	start("collect alert evidence", manager.EvidenceDue, alertStepTimeout, s.restrictToLeader(func(ctx context.Context) error {
-		return manager.CollectEvidence(ctx, self.ReadClock())
-	}))
 	// Each Alertmanager has its own loop, so that one which does not reply delays no other.
 	for index, signal := range manager.DeliveryDue {
 		start("deliver alerts", signal, deliveryTimeout, func(ctx context.Context) error { return manager.DeliverTo(ctx, index, self.ReadClock()) })

@@ -104,6 +104,7 @@ func (s *Service) ReadRevisions(ctx context.Context, request *peerpb.EpochRange)
 	if !s.member.IsLeader() {
 		return callOwnLeader(s.member).ReadRevisions(ctx, request)
 	}
+	s.contactTime.Store(new(time.Now()))
 	state := s.member.Store.State()
 	revisions := map[traffic.Epoch]uint64{}
 	for entry := range state.Feed.From(max(traffic.Epoch(request.First), state.Cutoff)).All() {

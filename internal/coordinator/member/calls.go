@@ -70,6 +70,13 @@ func (m *Member) CallMembers(number int) peerpb.CoordinatorClient {
 	return peer.NewClient(m.newShardTransport(number))
 }
 
+type exclusionKey struct{}
+
+// ExcludeOtherShards returns a context in which each call to another shard fails at once, as if that were unreachable.
+func ExcludeOtherShards(ctx context.Context) context.Context {
+	return context.WithValue(ctx, exclusionKey{}, true)
+}
+
 // ReadShard is CallShard for a read that can do without the shard. It waits at most
 // RemoteTimeout for another shard, and not at all if none of its members answers polls.
 func (m *Member) ReadShard(number int) peerpb.CoordinatorClient {
@@ -126,6 +133,9 @@ func (m *Member) NewTransport(addresses ...string) peer.Transport {
 
 func (m *Member) newShardTransport(number int) peer.Transport {
 	return func(ctx context.Context, method string, request, reply proto.Message, options ...grpc.CallOption) error {
+		if number != m.Shard && ctx.Value(exclusionKey{}) != nil {
+			return fmt.Errorf("shard %d is excluded from this read%.0w", number, errortype.ErrPeerUnreachable)
+		}
 		if err := m.checkShardServed(number); err != nil {
 			return err
 		}

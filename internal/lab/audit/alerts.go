@@ -15,6 +15,8 @@ import (
 type Firing struct {
 	ID, Rule, Key  string
 	IsLate, IsLoss bool
+	// FallbackShard is set in an alert that a further shard has fired by itself. No history has it.
+	FallbackShard string
 	// IsMinuteMean is set if the first post states the mean of the minute from Since.
 	IsMinuteMean bool
 	// Since is when the key passed the threshold, and NotifiedAt when the first post arrived.
@@ -39,6 +41,7 @@ type postedAlert struct {
 	Labels struct {
 		Rule            string `json:"alertname"`
 		Key, Late, Loss string
+		FallbackShard   string `json:"fallback_shard"`
 	}
 	Annotations struct {
 		ID, Resolution, Summary string
@@ -63,13 +66,13 @@ func (r *AlertReceiver) ServeHTTP(response http.ResponseWriter, request *http.Re
 func (r *AlertReceiver) recordAlert(posted postedAlert) {
 	labels, values := posted.Labels, posted.Annotations
 	added := Firing{ID: values.ID, Rule: labels.Rule, Key: labels.Key, IsLate: labels.Late != "", IsLoss: labels.Loss != "", Since: values.Since, NotifiedAt: time.Now()}
-	added.IsMinuteMean = strings.Contains(values.Summary, "the mean of the minute")
+	added.FallbackShard, added.IsMinuteMean = labels.FallbackShard, strings.Contains(values.Summary, "the mean of the minute")
 	if !slices.ContainsFunc(r.firings, func(f Firing) bool { return f.ID == added.ID }) {
 		r.firings = append(r.firings, added)
 	}
 	for index := range r.firings {
 		f := &r.firings[index]
-		if f.Rule == added.Rule && f.Key == added.Key && f.IsLate == added.IsLate && f.IsLoss == added.IsLoss {
+		if f.Rule == added.Rule && f.Key == added.Key && f.IsLate == added.IsLate && f.IsLoss == added.IsLoss && f.FallbackShard == added.FallbackShard {
 			f.IsActive = f.ID == added.ID && values.Resolution == ""
 		}
 		if f.ID != added.ID {
@@ -88,7 +91,9 @@ func (r *AlertReceiver) ListFirings() []Firing {
 	return slices.Clone(r.firings)
 }
 
-// HasNotified reports whether key has had an alert of rule in epoch or later, which is what an epoch past the threshold requires.
+// HasNotified reports whether key has had an alert of rule from the first shard in epoch or later, which is what an epoch past the threshold requires.
 func (r *AlertReceiver) HasNotified(rule, key string, epoch traffic.Epoch) bool {
-	return slices.ContainsFunc(r.ListFirings(), func(f Firing) bool { return f.Rule == rule && f.Key == key && !f.IsLoss && f.LastEpoch >= epoch })
+	return slices.ContainsFunc(r.ListFirings(), func(f Firing) bool {
+		return f.Rule == rule && f.Key == key && !f.IsLoss && f.FallbackShard == "" && f.LastEpoch >= epoch
+	})
 }

@@ -32,7 +32,6 @@ def run_steps(cluster, is_control):
     time.sleep(12)
     if firings:
         raise RuntimeError("the flood was notified on time")
-    print("revision before:", read_state(cluster)["revisions"].get(str(flood_epoch)))
     cluster.kill_coordinators(members)
     if not is_control and "--down" not in sys.argv:
         for member in members:
@@ -49,7 +48,7 @@ def run_steps(cluster, is_control):
     result = cluster.run_client("top", "-d", "dst_port", "--region", "fra", "--epoch", flood_epoch)
     state = read_state(cluster)
     print(result.stdout, result.stderr, "exit status", result.returncode, "\n", cluster.run_client("alerts", "list").stdout)
-    print("revision after:", state["revisions"].get(str(flood_epoch)), state["evaluations"])
+    print(state["evaluations"])
     print("notified rules:", sorted({alert["labels"]["alertname"] for alert in firings.values()}))
     return not firings and not any("error" in evaluation for evaluation in state["evaluations"].values())
 

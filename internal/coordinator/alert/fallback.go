@@ -1,0 +1,98 @@
+package alert
+
+import (
+	"context"
+	"errors"
+	"strconv"
+	"time"
+
+	"github.com/rivermark/sketchmon/internal/stats/query"
+	"github.com/rivermark/sketchmon/internal/traffic"
+)
+
+// A lower bound on one shard is a lower bound on the fleet, so a further shard fires the rules with Above from its own
+// data while the first shard does not evaluate it. See journal/alert-fallback.md.
+
+const (
+	// fallbackLabel has the number of that shard. Alertmanager lets any sender resolve an alert with the same labels.
+	fallbackLabel = "fallback_shard"
+	// firstShardDelay is how long the first shard may take to notify of an epoch or a window that has ended.
+	firstShardDelay = 4 * time.Second
+)
+
+// Fallback is the Manager of a further shard's own alerts. It fires no late alert, and collects no evidence.
+type Fallback struct{ *Manager }
+
+// NewFallback returns the Fallback of shard. Its Querier reads only that shard, and it needs no Feed, RuleLog, History or Collector.
+func NewFallback(shard int, dependencies Dependencies) Fallback {
+	dependencies.History = noHistory{}
+	manager := NewManager(dependencies)
+	manager.fallbackShard = strconv.Itoa(shard)
+	return Fallback{manager}
+}
+
+// noHistory is a History that keeps nothing. The first shard records the same flood under an ID of its own.
+type noHistory struct{}
+
+func (noHistory) StoreFirings(context.Context, []Alert, uint64) error       { return nil }
+func (noHistory) ReadFirings(context.Context, FiringQuery) ([]Alert, error) { return nil, nil }
+
+// Step evaluates epoch, which has ended, in an outage since lastContact. It leaves out what the first shard had time to notify of.
+func (f Fallback) Step(ctx context.Context, epoch traffic.Epoch, lastContact, now time.Time) error {
+	f.dropUnusedPulls(now)
+	f.standingMutex.Lock()
+	f.firstRiseTime = lastContact.Add(-firstShardDelay)
+	f.standingMutex.Unlock()
+	pushed := newStepQuerier(epochQuerier{f.Querier, epoch})
+	var queriesErr error
+	err := f.commitChange(ctx, func(state *storedState) {
+		f.applyDeliveries(state, now)
+		if queriesErr = f.updateQueries(state, now); queriesErr != nil || epoch.End().Before(lastContact.Add(-firstShardDelay)) {
+			return
+		}
+		for index, rule := range state.Rules {
+			if answers := (ruleQuerier{manager: f.Manager, pushed: pushed, rule: rule, ruleIndex: index, now: now}); !rule.IsBelow() {
+				_, _ = newEvaluator(state, rule, answers).evaluateRule(ctx, now) // The first shard reports the errors of a rule.
+			}
+		}
+		state.dropRuns(now)
+	})
+	return errors.Join(err, queriesErr)
+}
+
+// HandOver resolves each alert whose epochs the first shard has evaluated since contactTime, and fires none. It
+// reports whether any alert is left, which needs further calls. A rule that makes no progress gets lateAlertDuration.
+func (f Fallback) HandOver(ctx context.Context, readFirstShard func(context.Context) (State, error), contactTime, now time.Time) (hasAlerts bool, _ error) {
+	f.ResetQueries()
+	err := f.commitChange(ctx, func(state *storedState) {
+		f.applyDeliveries(state, now)
+		var first *State
+		for _, alert := range state.Alerts {
+			if !alert.IsFiring() || alert.IsLate() {
+				continue
+			}
+			if first == nil {
+				read, _ := readFirstShard(ctx) // After an error, no rule has made progress.
+				first = &read
+			}
+			if first.Evaluations[alert.Rule].Epoch >= max(alert.Epoch, alert.RiseEpoch, traffic.EpochAt(contactTime)-1) || now.Sub(contactTime) >= lateAlertDuration {
+				state.resolveAlert(alert, HandedOver, alert.Epoch)
+			}
+		}
+		hasAlerts = len(state.Alerts) > 0
+	})
+	return hasAlerts || err != nil, err
+}
+
+// epochQuerier answers a request for the newest epoch with epoch.
+type epochQuerier struct {
+	querier Querier
+	epoch   traffic.Epoch
+}
+
+func (q epochQuerier) Query(ctx context.Context, request query.Request) (*query.Answer, error) {
+	if request.Epoch == nil {
+		request.Epoch = &q.epoch
+	}
+	return q.querier.Query(ctx, request)
+}
