@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/rivermark/sketchmon/internal/coordinator/alert"
 	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/testcluster"
 	"github.com/rivermark/sketchmon/internal/traffic"
@@ -51,6 +52,29 @@ func TestRelayedReadsMatchModel(t *testing.T) {
 	})
 }
 
+func TestEdgeThatARuleNamesLeavesItsBundle(t *testing.T) {
+	testcluster.Run(t, func(t *testing.T) {
+		w := newWorld(t, 1, twoShards)
+		w.checkState = func() {}
+		w.setUp()
+		w.addRelays()
+		// The rules reach this region's shard through the catalog.
+		var rules []alert.Rule
+		for _, h := range filter(w.hosts, func(h *host) bool { return h.wasInRegion("sin") }) {
+			rules = append(rules, alert.Rule{Name: fmt.Sprint("Edge", h.Index), Dimension: traffic.DstPort, Edge: h.Name, Unit: alert.PacketsPerSecond, Thresholds: alert.Thresholds{Above: 1e9}})
+		}
+		usualCount := w.countMembers()
+		for _, isNamed := range []bool{true, false} {
+			must(w.Admin().SetAlerts(t.Context(), alert.Config{Rules: rules}))
+			time.Sleep(2 * recoveryTime)
+			if actual := w.countMembers(); isNamed && (actual > siteHostCount || actual == 0) || !isNamed && actual != usualCount {
+				t.Errorf("bundles have %d members with %d rules, and usually %d", actual, len(rules), usualCount)
+			}
+			rules = nil
+		}
+	})
+}
+
 func (w *world) addRelays() {
 	w.steps = maps.Clone(steps)
 	maps.Copy(w.steps, relaySteps)
@@ -68,19 +92,23 @@ func (w *world) addRelays() {
 	}
 	time.Sleep(2 * recoveryTime)
 	// Hosts of different directions are in different bundles, so one of each site can be alone.
-	before := w.countBundledSummaries()
-	time.Sleep(traffic.EpochDuration)
-	if actual, expected := w.countBundledSummaries()-before, len(relayedRegions)*(siteHostCount-1); int(actual) < expected {
-		w.requireNoError(fmt.Errorf("bundles have %g summaries of an epoch, expected at least %d", actual, expected))
+	if actual, expected := w.countMembers(), len(relayedRegions)*(siteHostCount-1); actual < expected {
+		w.requireNoError(fmt.Errorf("bundles have %d summaries of an epoch, expected at least %d", actual, expected))
 	}
 	w.checkState()
 }
 
-func (w *world) countBundledSummaries() (count float64) {
-	for _, n := range w.ListNodes() {
-		count += n.ReadMetric("sketchmon_ingest_bundled_summaries_total")
+// countMembers waits for one epoch, and returns the members of its bundles.
+func (w *world) countMembers() int {
+	sumMetric := func() (sum float64) {
+		for _, n := range w.ListNodes() {
+			sum += n.ReadMetric("sketchmon_ingest_bundled_summaries_total")
+		}
+		return sum
 	}
-	return count
+	before := sumMetric()
+	time.Sleep(traffic.EpochDuration)
+	return int(sumMetric() - before)
 }
 
 // updateRelayRoutes applies the faults of all relays and hosts to the routes between them.
