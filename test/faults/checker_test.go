@@ -214,6 +214,11 @@ func (c *checker) checkRefusal(sent exchange, problem *errortype.Problem) {
 	if !errors.Is(problem, query.ErrBadRequest) {
 		return
 	}
+	// A released coordinator has no source parameter, so this refusal claims nothing about the scope.
+	if c.release != nil && sent.request.ShouldReadRows && strings.Contains(problem.Error(), `parameter "source" is unknown`) {
+		c.counts["refusals of sample rows by a released coordinator"]++
+		return
+	}
 	// A refusal does not say that the roster is unconfirmed.
 	c.selectAnswer(sent, c.overlapsRollback(sent))
 	if sent.request.Epoch != nil {
