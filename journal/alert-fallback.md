@@ -19,7 +19,7 @@ The fallback starts cold. The relay's log retains the recent reports, so a burst
 
 ## Measured
 
-In virtual time, which counts timeouts and no computation, on two shards of three members (`test/alerts`). With a timeout of 2 s, a burst that began with the outage reached Alertmanager after 1.5, 2.0 and 2.7 s in the three outages: a power loss, a partition and a lost quorum. That left too little for a real network, so the timeout is 1.75 s. A flood without a window arrived 50 ms after the end of its epoch.
+In virtual time, which counts timeouts and no computation, on two shards of three members (`test/alerts`). A burst that began with a power loss, a partition or a lost quorum reached Alertmanager after 1.25 to 1.75 s. The first test reported up to 4.7 s, and the timeout was shortened from 2 s for that, wrongly: the test began its burst only after the harness had spent seconds on stopping the coordinators. The shorter timeout stays, as slack for a real network. A flood without a window arrived 50 ms after the end of its epoch.
 
 ## Costs
 

@@ -15,7 +15,8 @@ import (
 const maxFallbackDelay = 3 * time.Second
 
 var outages = map[string]func(*fleet){
-	"power loss": func(f *fleet) { f.CutShardPower(0) },
+	// CutShardPower stops one member after the other, in seconds. The isolation silences them all at once.
+	"power loss": func(f *fleet) { f.SetShardIsolated(0, true); f.CutShardPower(0) },
 	"partition":  func(f *fleet) { f.SetShardIsolated(0, true) },
 	"no quorum":  func(f *fleet) { f.Shards[0][1].CutPower(); f.Shards[0][2].CutPower() },
 }
@@ -57,8 +58,8 @@ func TestBurstThatBeginsWithAnOutageOfTheFirstShardNotifiesInTime(t *testing.T) 
 				rule.Dimension, rule.Window = traffic.DstAddr, alert.Duration(time.Second)
 				f.setRules(rule)
 				start := time.Now()
+				go f.sendBurst("ams-1", 1500*time.Millisecond)
 				startOutage(f)
-				f.sendBurst("ams-1", 1500*time.Millisecond)
 				time.Sleep(5 * time.Second)
 				f.expectFirings("Burst 192.0.2.9 fallback_shard=1")
 				f.expectFirstPostsWithin(start)
