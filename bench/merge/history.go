@@ -49,7 +49,7 @@ func (b *benchmark) runHistory() {
 	}
 	progress := history.Progress{Range: history.Range{Last: -1}, Now: time.Now(), Policy: &history.Policy{
 		FindRegionTarget: func(string) contract.Target { return contract.Default().Region },
-		TableBytes:       math.MaxInt64, BillingBytes: math.MaxInt64, MeasureBytes: db.EstimateDiskUsage,
+		TargetBytes:      math.MaxInt64, TableBytes: math.MaxInt64, BillingBytes: math.MaxInt64, MeasureBytes: db.EstimateDiskUsage,
 	}}
 	progress.LoadEpoch = func(_ context.Context, epoch traffic.Epoch, _ bool) (history.Source, error) {
 		return sources[epoch%minuteEpochCount], nil

@@ -18,7 +18,7 @@ func (r *Recorder) describePolicy(state *store.State) *history.Policy {
 		FindRegionTarget: func(region string) contract.Target {
 			return newest.SelectTargets(state.Catalog.RegionLabels(region)).Region
 		},
-		TableBytes: budget.TableBytes, BillingBytes: budget.BillingBytes,
+		TargetBytes: budget.TargetBytes, TableBytes: budget.TableBytes, BillingBytes: budget.BillingBytes,
 		MeasureBytes: r.member.Store.HistoryDB().EstimateDiskUsage,
 	}
 }

@@ -35,6 +35,8 @@ const (
 type Policy struct {
 	// FindRegionTarget returns a region's target in the newest contract.
 	FindRegionTarget func(region string) contract.Target
+	// TargetBytes is the size for which new tables are coarsened. It evicts nothing.
+	TargetBytes int64
 	// TableBytes limits all levels. Beyond it, only minutes and hours are evicted.
 	TableBytes int64
 	// BillingBytes is at least TableBytes. Beyond it, the five-minute periods, the days and the archive are evicted too.
@@ -52,7 +54,7 @@ func (u *update) enforceBudget(limit traffic.Epoch) error {
 	if usage == nil {
 		usage = u.newUsage()
 	}
-	usage.BudgetBytes = u.Policy.TableBytes
+	usage.BudgetBytes = u.Policy.TargetBytes
 	var storedBytes int64
 	for l := range levelCount {
 		if err := u.measureLevel(l, usage); err != nil {

@@ -26,7 +26,7 @@ func (f *fixture) setBudget(tableBytes, billingBytes int64) {
 	f.progress.Now = f.progress.Now.Add(budgetInterval)
 	f.progress.Policy = &Policy{
 		FindRegionTarget: func(string) contract.Target { return contract.Default().Region },
-		TableBytes:       tableBytes, BillingBytes: billingBytes, MeasureBytes: f.measureBytes,
+		TargetBytes:      tableBytes, TableBytes: tableBytes, BillingBytes: billingBytes, MeasureBytes: f.measureBytes,
 	}
 }
 
@@ -223,6 +223,12 @@ func TestEvictionKeepsBillsAndEveryResolvedRangeExact(t *testing.T) {
 			}
 		}
 		return names
+	}
+
+	f.setBudget(math.MaxInt64, math.MaxInt64)
+	f.progress.Policy.TargetBytes = 1
+	if f.updateHistory(); listShortened() != nil || f.readUsage().GetCoarsening() == 0 {
+		t.Errorf("a target below the stored bytes gives the usage %v, expected coarsening and no eviction", f.readUsage())
 	}
 
 	budgetBytes := f.countStoredBytes() - 20_000

@@ -21,6 +21,8 @@ const (
 	// defaultHistoryShare of a disk is the default history_bytes of its coordinators together. The
 	// rest is for summaries, the log, and deleted data that awaits a compaction.
 	defaultHistoryShare = 0.6
+	// The default deletes nothing while defaultReservedShare of the disk, or maxDefaultReservedBytes, is free.
+	defaultReservedShare, maxDefaultReservedBytes = 0.1, 32 << 30
 	// History leaves reservedShare of a disk free, and at most maxReservedBytes.
 	reservedShare, maxReservedBytes = 0.02, 16 << 30
 	// Sample rows get rowShare of the budget, and on one machine at most maxRowBytes: 40 GB for each direction.
@@ -40,32 +42,51 @@ type Disk struct {
 
 	mutex      sync.Mutex
 	space      *peerpb.HistorySpace
+	stored     storedBytes
 	measuredAt time.Time
 }
 
+// storedBytes is the disk space that one member's history and sample rows take.
+type storedBytes struct{ tables, rows int64 }
+
 // DescribeHistorySpace returns what this coordinator can give to history and sample rows. The caller must not modify it.
 func (m *Member) DescribeHistorySpace() *peerpb.HistorySpace {
+	space, _ := m.measureDisk()
+	return space
+}
+
+func (m *Member) measureDisk() (*peerpb.HistorySpace, storedBytes) {
 	d := &m.Disk
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if d.space != nil && time.Since(d.measuredAt) < diskInterval {
-		return d.space
+		return d.space, d.stored
 	}
-	d.space, d.measuredAt = &peerpb.HistorySpace{BudgetBytes: cmp.Or(d.HistoryBytes, unlimitedBytes), RoomBytes: unlimitedBytes}, time.Now()
+	measurePrefix := func(prefix byte) int64 {
+		byteCount, err := m.Store.HistoryDB().EstimateDiskUsage([]byte{prefix}, []byte{prefix + 1})
+		m.Node.ReportReadError(err)
+		return int64(byteCount)
+	}
+	d.space, d.measuredAt = newUnmeasuredSpace(d.HistoryBytes), time.Now()
+	d.stored = storedBytes{tables: measurePrefix(history.KeyPrefix), rows: measurePrefix(rowstore.KeyPrefix)}
 	if d.ReadUsage == nil {
-		return d.space
+		return d.space, d.stored
 	}
 	// A file system that does not state its size sets no limit.
 	if usage, err := d.ReadUsage(); err == nil {
-		var usedBytes uint64
-		for _, prefix := range []byte{history.KeyPrefix, rowstore.KeyPrefix} {
-			byteCount, err := m.Store.HistoryDB().EstimateDiskUsage([]byte{prefix}, []byte{prefix + 1})
-			m.Node.ReportReadError(err)
-			usedBytes += byteCount
-		}
-		d.space = computeHistorySpace(d.HistoryBytes, usage, usedBytes, m.countMachineCoordinators())
+		d.space = computeHistorySpace(d.HistoryBytes, usage, uint64(d.stored.tables+d.stored.rows), m.countMachineCoordinators())
 	}
-	return d.space
+	// The files of a snapshot take free space before they count as history, so they would read as a full disk.
+	if m.Node.IsReceivingSnapshot() {
+		d.space.LimitBytes, d.space.RoomBytes = cmp.Or(d.HistoryBytes, unlimitedBytes), unlimitedBytes
+	}
+	return d.space, d.stored
+}
+
+// newUnmeasuredSpace returns the space of a member whose disk is not known. configuredBytes is 0 for the default.
+func newUnmeasuredSpace(configuredBytes int64) *peerpb.HistorySpace {
+	budgetBytes := cmp.Or(configuredBytes, unlimitedBytes)
+	return &peerpb.HistorySpace{BudgetBytes: budgetBytes, LimitBytes: budgetBytes, RoomBytes: unlimitedBytes}
 }
 
 // countMachineCoordinators returns the number of coordinators on this one's machine, which are taken to share its disk.
@@ -83,46 +104,56 @@ func (m *Member) countMachineCoordinators() (count int) {
 // computeHistorySpace is DescribeHistorySpace for one of coordinatorCount on a disk, whose history and rows take usedBytes.
 func computeHistorySpace(configuredBytes int64, usage vfs.DiskUsage, usedBytes uint64, coordinatorCount int) *peerpb.HistorySpace {
 	totalBytes, count := float64(usage.TotalBytes), float64(coordinatorCount)
-	spareBytes := float64(usage.AvailBytes) - min(reservedShare*totalBytes, maxReservedBytes)
+	computeRoom := func(reservedBytes float64) int64 {
+		return int64(min(max(float64(usedBytes)+(float64(usage.AvailBytes)-reservedBytes)/count, 0), unlimitedBytes))
+	}
+	budgetBytes := cmp.Or(configuredBytes, int64(min(defaultHistoryShare*totalBytes/count, unlimitedBytes)))
 	return &peerpb.HistorySpace{
-		BudgetBytes: cmp.Or(configuredBytes, int64(min(defaultHistoryShare*totalBytes/count, unlimitedBytes))),
-		RoomBytes:   int64(min(max(float64(usedBytes)+spareBytes/count, 0), unlimitedBytes)),
+		BudgetBytes: budgetBytes,
+		LimitBytes:  cmp.Or(configuredBytes, max(budgetBytes, computeRoom(min(defaultReservedShare*totalBytes, maxDefaultReservedBytes)))),
+		RoomBytes:   computeRoom(min(reservedShare*totalBytes, maxReservedBytes)),
 	}
 }
 
 // HistoryBudget is the disk space that each member of a shard may fill.
 type HistoryBudget struct {
-	// TableBytes and BillingBytes are as in history.Policy.
-	TableBytes, BillingBytes int64
-	// RowBytes limits the sample rows, which the other two exclude.
+	// TargetBytes, TableBytes and BillingBytes are as in history.Policy.
+	TargetBytes, TableBytes, BillingBytes int64
+	// RowBytes limits the sample rows, which the others exclude.
 	RowBytes int64
 }
 
 // FindHistoryBudget returns the budget of the shard, from its members' last reports.
 func (m *Member) FindHistoryBudget() HistoryBudget {
-	spaces := []*peerpb.HistorySpace{m.DescribeHistorySpace()}
+	own, stored := m.measureDisk()
+	spaces := []*peerpb.HistorySpace{own}
 	for _, member := range m.listOwnMembers() {
 		if member.Name != m.Name {
 			report, _ := m.FindRecentReport(member.Name) // A member that is down will need its disk again, so any age will do.
-			spaces = append(spaces, cmp.Or(report.GetHistorySpace(), &peerpb.HistorySpace{BudgetBytes: unlimitedBytes, RoomBytes: unlimitedBytes}))
+			spaces = append(spaces, cmp.Or(report.GetHistorySpace(), newUnmeasuredSpace(0)))
 		}
 	}
-	return combineSpaces(spaces, m.countMachineCoordinators())
+	return combineSpaces(spaces, stored, m.countMachineCoordinators())
 }
 
 // combineSpaces returns the budget of members with spaces, on machines of coordinatorCount coordinators.
 // It is their smallest, lowered to the room that a majority has, since a
-// shard needs no more. Billing data goes only for the budget of a majority, so one wrong setting or full disk deletes none.
-func combineSpaces(spaces []*peerpb.HistorySpace, coordinatorCount int) HistoryBudget {
-	var budgets, rooms []int64
+// shard needs no more. Billing data goes only for the limit of a majority, so one wrong setting or full disk deletes none.
+// Tables and rows each may fill what the other leaves of its share, so nothing is deleted while their sum is within the limit.
+func combineSpaces(spaces []*peerpb.HistorySpace, stored storedBytes, coordinatorCount int) HistoryBudget {
+	var budgets, limits, rooms []int64
 	for _, space := range spaces {
-		budgets, rooms = append(budgets, space.GetBudgetBytes()), append(rooms, space.GetRoomBytes())
+		budgets, limits, rooms = append(budgets, space.GetBudgetBytes()), append(limits, space.GetLimitBytes()), append(rooms, space.GetRoomBytes())
 	}
-	slices.Sort(budgets)
+	slices.Sort(limits)
 	slices.Sort(rooms)
-	computeRowBytes := func(budgetBytes int64) int64 {
-		return int64(min(rowShare*float64(budgetBytes), maxRowBytes/float64(coordinatorCount)))
+	rowLimit, room := int64(maxRowBytes/float64(coordinatorCount)), rooms[(len(spaces)-1)/2]
+	computeRowShare := func(byteCount int64) int64 { return min(int64(rowShare*float64(byteCount)), rowLimit) }
+	target, smallest, usual := min(slices.Min(budgets), room), min(limits[0], room), limits[len(spaces)/2]
+	return HistoryBudget{
+		TargetBytes:  target - computeRowShare(target),
+		TableBytes:   smallest - min(stored.rows, computeRowShare(smallest)),
+		BillingBytes: usual - min(stored.rows, computeRowShare(usual)),
+		RowBytes:     min(max(computeRowShare(smallest), smallest-stored.tables), rowLimit),
 	}
-	smallest, usual := min(budgets[0], rooms[(len(spaces)-1)/2]), budgets[len(spaces)/2]
-	return HistoryBudget{TableBytes: smallest - computeRowBytes(smallest), BillingBytes: usual - computeRowBytes(usual), RowBytes: computeRowBytes(smallest)}
 }

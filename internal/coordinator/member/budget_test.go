@@ -8,31 +8,53 @@ import (
 	"github.com/rivermark/sketchmon/proto/peerpb"
 )
 
+const gigabyte = 1e9
+
+// describeSpace is computeHistorySpace in gigabytes.
+func describeSpace(configured, total, free, used float64, coordinatorCount int) *peerpb.HistorySpace {
+	usage := vfs.DiskUsage{TotalBytes: uint64(total * gigabyte), AvailBytes: uint64(free * gigabyte)}
+	return computeHistorySpace(int64(configured*gigabyte), usage, uint64(used*gigabyte), coordinatorCount)
+}
+
 func TestHistoryBudgetFollowsSettingsAndDisks(t *testing.T) {
-	const gigabyte = 1e9
-	describe := func(configured, total, free, used float64, coordinatorCount int) *peerpb.HistorySpace {
-		usage := vfs.DiskUsage{TotalBytes: uint64(total * gigabyte), AvailBytes: uint64(free * gigabyte)}
-		return computeHistorySpace(int64(configured*gigabyte), usage, uint64(used*gigabyte), coordinatorCount)
-	}
-	empty, full := describe(0, 100, 100, 0, 1), describe(0, 100, 2, 20, 1)
+	empty, full, small := describeSpace(0, 100, 100, 0, 1), describeSpace(0, 100, 2, 20, 1), describeSpace(10, 100, 100, 0, 1)
 	for name, test := range map[string]struct {
-		spaces                []*peerpb.HistorySpace
-		tables, billing, rows int64
+		spaces                        []*peerpb.HistorySpace
+		target, tables, billing, rows int64
 	}{
-		"the default":                   {[]*peerpb.HistorySpace{empty, empty, empty}, 36, 36, 24},
-		"a large disk":                  {[]*peerpb.HistorySpace{describe(0, 2000, 2000, 0, 1)}, 1120, 1120, 80},
-		"one small setting":             {[]*peerpb.HistorySpace{describe(10, 100, 100, 0, 1), empty, empty}, 6, 36, 4},
-		"one small setting of two":      {[]*peerpb.HistorySpace{describe(10, 100, 100, 0, 1), empty}, 6, 36, 4},
-		"one full disk":                 {[]*peerpb.HistorySpace{full, empty, empty}, 36, 36, 24},
-		"two full disks":                {[]*peerpb.HistorySpace{full, full, empty}, 12, 36, 8},
-		"a setting that exceeds a disk": {[]*peerpb.HistorySpace{describe(1000, 100, 52, 0, 1)}, 30, 920, 20},
+		"the default":                   {[]*peerpb.HistorySpace{empty, empty, empty}, 36, 54, 54, 36},
+		"a setting":                     {[]*peerpb.HistorySpace{describeSpace(60, 100, 100, 0, 1)}, 36, 36, 36, 24},
+		"a large disk":                  {[]*peerpb.HistorySpace{describeSpace(0, 2000, 100, 500, 1)}, 502, 502, 1120, 80},
+		"one small setting":             {[]*peerpb.HistorySpace{small, empty, empty}, 6, 6, 54, 4},
+		"one small setting of two":      {[]*peerpb.HistorySpace{small, empty}, 6, 6, 54, 4},
+		"one full disk":                 {[]*peerpb.HistorySpace{full, empty, empty}, 36, 36, 54, 24},
+		"two full disks":                {[]*peerpb.HistorySpace{full, full, empty}, 12, 12, 36, 8},
+		"a setting that exceeds a disk": {[]*peerpb.HistorySpace{describeSpace(1000, 100, 52, 0, 1)}, 30, 30, 920, 20},
 	} {
-		expected := HistoryBudget{test.tables * gigabyte, test.billing * gigabyte, test.rows * gigabyte}
-		if actual := combineSpaces(test.spaces, 1); actual != expected {
-			t.Errorf("%s gives %+v, expected %+v", name, actual, expected)
+		// Tables and rows both exceed their shares.
+		actual := combineSpaces(test.spaces, storedBytes{unlimitedBytes, unlimitedBytes}, 1)
+		if (HistoryBudget{actual.TargetBytes / gigabyte, actual.TableBytes / gigabyte, actual.BillingBytes / gigabyte, actual.RowBytes / gigabyte}) !=
+			(HistoryBudget{test.target, test.tables, test.billing, test.rows}) {
+			t.Errorf("%s gives %+v, expected %+v in gigabytes", name, actual, test)
 		}
 	}
-	if actual := combineSpaces([]*peerpb.HistorySpace{describe(0, 2000, 2000, 0, 4)}, 4); actual.RowBytes != 20*gigabyte || actual.TableBytes != 280*gigabyte {
+	if actual := combineSpaces([]*peerpb.HistorySpace{describeSpace(0, 2000, 2000, 0, 4)}, storedBytes{}, 4); actual.RowBytes != 20*gigabyte || actual.TargetBytes != 280*gigabyte {
 		t.Errorf("one of four coordinators of a machine has %+v, expected 20 GB of rows and 280 GB of tables", actual)
+	}
+}
+
+func TestDefaultBudgetDeletesOnlyOnANearlyFullDisk(t *testing.T) {
+	for _, coordinatorCount := range []int{1, 2, 7} {
+		for tables := range int64(101) {
+			for rows := int64(0); tables+rows <= 100 && rows <= 80/int64(coordinatorCount); rows++ {
+				free, stored := 100-tables-rows, storedBytes{tables * gigabyte, rows * gigabyte}
+				space := describeSpace(0, 100, float64(free), float64(tables+rows), coordinatorCount)
+				budget := combineSpaces([]*peerpb.HistorySpace{space, space, space}, stored, coordinatorCount)
+				deletes := stored.tables > min(budget.TableBytes, budget.BillingBytes) || stored.rows > budget.RowBytes
+				if deletes != (free < 10) {
+					t.Fatalf("one of %d coordinators with %+v and %d of 100 GB free has the budget %+v", coordinatorCount, stored, free, budget)
+				}
+			}
+		}
 	}
 }

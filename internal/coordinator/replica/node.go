@@ -9,6 +9,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -41,8 +42,9 @@ type Node struct {
 	// applierMutex serializes applying entries and installing snapshots.
 	applierMutex sync.Mutex
 	applier      applier
-	// stagingMutex is held while a snapshot is received.
+	// stagingMutex is held, and isStaging set, while a snapshot is received.
 	stagingMutex sync.Mutex
+	isStaging    atomic.Bool
 
 	// mutex protects the fields below. No I/O is done under it.
 	mutex             sync.Mutex

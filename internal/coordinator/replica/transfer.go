@@ -203,6 +203,9 @@ func (n *Node) checkBase(baseIndex uint64) error {
 	return n.applier.checkBase(baseIndex)
 }
 
+// IsReceivingSnapshot reports whether the disk may hold the files of a snapshot beside the state.
+func (n *Node) IsReceivingSnapshot() bool { return n.isStaging.Load() }
+
 // receiveSnapshot calls stage with the first chunk, for one snapshot at a time, and installs the result.
 // It removes the staged files whether or not they are installed.
 func (n *Node) receiveSnapshot(receive func() (*replicapb.Chunk, error), stage func(*replicapb.Chunk) (*stagedSnapshot, error)) error {
@@ -225,6 +228,8 @@ func (n *Node) receiveSnapshot(receive func() (*replicapb.Chunk, error), stage f
 		return fmt.Errorf("member %s is receiving another snapshot", n.config.Self.Name)
 	}
 	defer n.stagingMutex.Unlock()
+	n.isStaging.Store(true)
+	defer n.isStaging.Store(false)
 	// A disk that fills up would also stop the other groups that share it.
 	if n.directory.lacksSpace(first.StateBytes) {
 		_, _, _ = n.directory.deleteReplaceable(first.Envelope.Generation) // The staging then fails, and reports this error too.
