@@ -17,9 +17,11 @@ import (
 
 const (
 	// Once half of the expected edges have fed, a batch closes after quietTimeout without another feed.
-	quietTimeout = 80 * time.Millisecond
-	// batchTimeout closes a batch that long after its first feed. It covers an edge whose clock is ahead by traffic.ClockTolerance.
-	batchTimeout = 600 * time.Millisecond
+	quietTimeout = 200 * time.Millisecond
+	// earlyQuietTimeout applies before that. It covers an edge whose clock is ahead by traffic.ClockTolerance.
+	earlyQuietTimeout = 600 * time.Millisecond
+	// batchTimeout closes a batch that long after its first feed. A site whose edges seal slowly still gets one bundle.
+	batchTimeout = 1200 * time.Millisecond
 	// maxRebuildCount limits the bundles that follow a refusal of the same feeds.
 	maxRebuildCount = 2
 )
@@ -121,6 +123,8 @@ func (b *bundler) addFeed(connection *edgeConnection, received *ingestpb.RelayFe
 		b.closeBatch(epoch, open)
 	case awaitedCount <= b.feederCounts[epoch]:
 		open.timer.Reset(min(quietTimeout, time.Until(open.deadline)))
+	default:
+		open.timer.Reset(min(earlyQuietTimeout, time.Until(open.deadline)))
 	}
 }
 

@@ -176,7 +176,8 @@ func (c *checker) compareSamples(sent exchange, coveredIndexes []int) {
 	var lowest, highest float64
 	for _, index := range coveredIndexes {
 		h := &c.loadHistories(sent.answer.Epoch)[index]
-		if len(h.sent) != 1 || len(h.samples) != 1 || !sent.keepsPushed() && isBefore(h.thinnedAt, sent.end) {
+		// A member of a bundle has no pushed count that could replace a thinned reply.
+		if len(h.sent) != 1 || len(h.samples) != 1 || (!sent.keepsPushed() || h.isFed) && isBefore(h.thinnedAt, sent.end) {
 			return
 		}
 		low := float64(h.samples[0].ShortCount) / h.sent[0].Probability
