@@ -24,7 +24,7 @@ It would keep each edge's small keys and pairs without a pull, and misses both g
 | --- | --- |
 | The largest weight for every key | Valid, but a key on edges that count exactly gets the variance of the hottest edge. |
 | One code for each entry, from the packets' variance | Wrong for bytes, on paper: 10 samples of 1,500 bytes at weight 100 beside 100,000 exact packets of 64 bytes need 85 times the byte variance that the packets' slope gives. |
-| **One 3-bit code, the larger of both measures' slopes** | No class of 120, in six sites, two scopes and two measures, misses more than 6.0% of 400 intervals. In the region the worst is 4.8%. |
+| **One 3-bit code, the larger of both measures' slopes** | No class of 120, in eight sites (one with sFlow, one compacted), two scopes and two measures, misses more than 6.0% of 400 intervals. In the region the worst is 4.8%. |
 
 The code is the high end of the size field, so the decoder's loops are unchanged. The prototype's group at 93.3% did not recur: the lowest audited group is 95.2% of 248, in a flood, where it is 95.1% without relays, and otherwise 96.9%. Its cause in the prototype was not isolated.
 

@@ -33,6 +33,8 @@ type testEdge struct {
 	watched    []traffic.Key
 	allowance  bundle.Allowance
 	maxError   float64
+	// exporterRate samples before weight does. threshold compacts the table of customers. 0 is neither.
+	exporterRate, threshold uint64
 }
 
 // drawBinomial takes time in proportion to its result.
@@ -52,11 +54,12 @@ func (e *testEdge) measure(direction traffic.Direction, random *rand.Rand) *sket
 	if e.schema != nil {
 		m.Schema = *e.schema
 	}
-	m.ExporterRate, m.MaxPacketBytes = 1, 1500
+	rate := max(e.exporterRate, 1)
+	m.ExporterRate, m.MaxPacketBytes, m.IsPacketCountEstimated, m.IsByteCountEstimated = uint32(rate), 1500, rate > 1, rate > 1
 	var customers, pairs []sketch.Entry
 	for index, f := range e.flows {
 		m.PacketCount, m.ByteCount = m.PacketCount+f.packetCount, m.ByteCount+f.packetCount*f.length
-		count := drawBinomial(random, f.packetCount, m.Probability)
+		count := rate * drawBinomial(random, f.packetCount, m.Probability/float64(rate))
 		if count == 0 {
 			continue
 		}
@@ -70,6 +73,15 @@ func (e *testEdge) measure(direction traffic.Direction, random *rand.Rand) *sket
 		pairs = append(pairs, sketch.Entry{Key: traffic.Key{Group: uint32(f.customer), Value: uint64(index%1000 + 1)}, Count: count, Bytes: count * f.length})
 	}
 	m.Tables = []sketch.Table{{Dimension: traffic.Customer, Threshold: 1, Entries: customers}, {Dimension: traffic.CustomerDstPort, Threshold: 1, Entries: pairs}}[:len(m.Schema.Dimensions)]
+	if e.threshold > 0 {
+		table := &m.Tables[0]
+		table.Entries, table.Threshold, table.CompactionVariance = nil, e.threshold, float64(e.threshold*(e.threshold-1))
+		for _, entry := range customers {
+			if count := max(entry.Count, e.threshold); random.Uint64N(count) < entry.Count {
+				table.Entries = append(table.Entries, sketch.Entry{Key: entry.Key, Count: count, Bytes: entry.Bytes / entry.Count * count})
+			}
+		}
+	}
 	return m
 }
 

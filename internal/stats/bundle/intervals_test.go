@@ -15,6 +15,8 @@ import (
 type siteCase struct {
 	edgeCount       int
 	weight, quantum float64
+	// These are as in testEdge, for the even edges.
+	exporterRate, threshold uint64
 }
 
 // keyClass is keys of packetCount packets. Each is on all edges, or on the first two, of which
@@ -44,9 +46,9 @@ func buildSite(site siteCase, classes []keyClass, keyCount int, random *rand.Ran
 	for index := range edges {
 		edges[index] = testEdge{id: traffic.EdgeID(index + 1), weight: min(site.weight, 1.3), schema: &singleSchema, allowance: bundle.Allowance{SiteQuantum: site.quantum, SiteShare: 1}}
 		if index%2 == 0 {
-			edges[index].weight = site.weight
+			edges[index].weight, edges[index].exporterRate, edges[index].threshold = site.weight, site.exporterRate, site.threshold
 		}
-		edges[index].maxError = 20*edges[index].weight + 40
+		edges[index].maxError = 20*edges[index].weight*float64(max(edges[index].exporterRate, 1)) + 40
 	}
 	for key := range keyCount {
 		class, customer := classes[key%len(classes)], uint64(key+1)
@@ -74,11 +76,14 @@ type classTally struct {
 }
 
 // Each class has 400 keys. One whose intervals hold 95% of the time misses more than 42 with a probability of 3e-6, and
-// the test has under 3,000 classes. Each scope and measure also has a limit for the sum of its classes.
+// the test has under 4,000 classes. Each scope and measure also has a limit for the sum of its classes.
 func TestIntervalsHoldInEachClass(t *testing.T) {
 	const keysPerClass, maxMissCount = 400, 42
 	classes := listKeyClasses()
-	for _, site := range []siteCase{{2, 1, 200}, {2, 40, 0}, {3, 7.5, 60}, {20, 40, 600}, {300, 100, 300}, {2000, 25, 1500}} {
+	for _, site := range []siteCase{
+		{2, 1, 200, 0, 0}, {2, 40, 0, 0, 0}, {3, 7.5, 60, 0, 0}, {20, 40, 600, 0, 0}, {300, 100, 300, 0, 0}, {2000, 25, 1500, 0, 0},
+		{4, 1.5, 100, 32, 0}, {6, 5, 100, 0, 12},
+	} {
 		t.Run(fmt.Sprintf("%+v", site), func(t *testing.T) {
 			if testing.Short() && site.edgeCount != 20 {
 				t.Skip("one site is enough for the race detector")
