@@ -48,11 +48,12 @@ type Policy struct {
 // evictionOrder lists the levels from the least valuable on. The archive still answers for evicted minutes and hours.
 var evictionOrder = []level{minuteLevel, hourLevel, reportLevel, dayLevel, archiveLevel}
 
-// enforceBudget chooses the coarsening, evicts periods before limit, and records the usage. All roll-ups before limit must exist.
-func (u *update) enforceBudget(limit traffic.Epoch) error {
+// enforceBudget chooses the coarsening, evicts periods, and records the usage. All roll-ups before limit must exist, and all
+// but the archive before minuteLimit.
+func (u *update) enforceBudget(minuteLimit, limit traffic.Epoch) error {
 	usage := proto.CloneOf(u.index.GetUsage())
 	if usage == nil {
-		usage = u.newUsage()
+		usage, limit = u.newUsage(), 0 // No hour has its archive yet.
 	}
 	usage.BudgetBytes = u.Policy.TargetBytes
 	var storedBytes int64
@@ -69,15 +70,21 @@ func (u *update) enforceBudget(limit traffic.Epoch) error {
 		usage.Coarsening = chooseCoarsening(usage, u.listPeriodCounts(math.MaxInt32))
 	}
 	for _, l := range evictionOrder {
-		budgetBytes, stored := u.Policy.BillingBytes, usage.Levels[l]
-		if l <= hourLevel {
-			budgetBytes = u.Policy.TableBytes
+		budgetBytes, levelLimit, stored := u.Policy.TableBytes, limit, usage.Levels[l]
+		switch {
+		case l == minuteLevel:
+			levelLimit = minuteLimit
+		case l == hourLevel:
+		case limit < traffic.Epoch(u.index.GetHorizonEpoch()):
+			continue // The hours that await their archive must be evicted before any bill.
+		default:
+			budgetBytes = u.Policy.BillingBytes
 		}
 		// An eviction frees less than it has measured if it spares the start of a day.
 		for start := int64(-1); storedBytes > budgetBytes && stored.GetStartEpoch() > start; {
 			excessBytes := storedBytes - budgetBytes
 			start, storedBytes = stored.GetStartEpoch(), storedBytes-stored.GetStoredBytes()
-			if err := errors.Join(u.evictPeriods(l, usage, excessBytes, limit), u.measureLevel(l, usage)); err != nil {
+			if err := errors.Join(u.evictPeriods(l, usage, excessBytes, levelLimit), u.measureLevel(l, usage)); err != nil {
 				return err
 			}
 			storedBytes += stored.GetStoredBytes()
@@ -231,6 +238,9 @@ func (u *update) evictPeriods(l level, usage *historypb.Usage, excessBytes int64
 	firstNeeded, err := u.findFirstLateNeed(u.db, u.index)
 	if err != nil {
 		return err
+	}
+	if spared.EpochCount() > 0 {
+		firstNeeded = min(firstNeeded, spared.First)
 	}
 	if l == archiveLevel {
 		l = hourLevel // The archive reads the late hours.

@@ -216,32 +216,24 @@ func TestEvictionKeepsBillsAndEveryResolvedRangeExact(t *testing.T) {
 			}
 		}
 	}
-	listShortened := func() (names []string) {
-		for _, described := range ListLevels(f.readUsage()) {
-			if described.IsShortened {
-				names = append(names, described.Name)
-			}
-		}
-		return names
-	}
 
 	f.setBudget(math.MaxInt64, math.MaxInt64)
 	f.progress.Policy.TargetBytes = 1
-	if f.updateHistory(); listShortened() != nil || f.readUsage().GetCoarsening() == 0 {
+	if f.updateHistory(); f.listShortenedLevels() != nil || f.readUsage().GetCoarsening() == 0 {
 		t.Errorf("a target below the stored bytes gives the usage %v, expected coarsening and no eviction", f.readUsage())
 	}
 
 	budgetBytes := f.countStoredBytes() - 20_000
 	f.setBudget(budgetBytes, budgetBytes)
 	f.updateHistory()
-	if actual := listShortened(); f.countStoredBytes() > budgetBytes || !slices.Equal(actual, []string{"minute"}) {
+	if actual := f.listShortenedLevels(); f.countStoredBytes() > budgetBytes || !slices.Equal(actual, []string{"minute"}) {
 		t.Errorf("%d bytes are stored with a budget of %d, and %v are shortened", f.countStoredBytes(), budgetBytes, actual)
 	}
 	checkRanges()
 
 	f.setBudget(1, math.MaxInt64)
 	f.updateHistory()
-	if actual := listShortened(); !slices.Equal(actual, []string{"minute", "hour"}) {
+	if actual := f.listShortenedLevels(); !slices.Equal(actual, []string{"minute", "hour"}) {
 		t.Errorf("%v are shortened while billing has room", actual)
 	}
 	checkRanges()

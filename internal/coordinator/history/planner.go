@@ -95,8 +95,8 @@ type plan struct {
 	index *historypb.Index
 	// The index has the epochs in [first, next).
 	first, next, horizon traffic.Epoch
-	// rolledUpEpoch is at or after the end of no period that still needs its roll-up.
-	rolledUpEpoch traffic.Epoch
+	// rolledUpEpoch is at or after the end of no period that still needs its roll-up. summedEpoch ignores the archive.
+	rolledUpEpoch, summedEpoch traffic.Epoch
 	// jobs is in descending order of priority.
 	jobs []*job
 	// unsettled has the records that must change, but wait for more summaries, and those that the plan has not examined.
@@ -367,7 +367,7 @@ func (p *plan) addAdvance() error {
 	return nil
 }
 
-// findLackingPeriods updates lackingPeriods and rolledUpEpoch. It reads only the markers that may have changed since the last plan.
+// findLackingPeriods updates lackingPeriods, rolledUpEpoch and summedEpoch. It reads only the markers that may have changed since the last plan.
 func (p *plan) findLackingPeriods() error {
 	retained := readRetention(p.index)
 	// A store from before one of the last two levels gains it for all the parts that it retains.
@@ -392,10 +392,12 @@ func (p *plan) findLackingPeriods() error {
 			}
 		}
 	}
-	p.scannedEpoch, p.rolledUpEpoch = p.next, p.next
+	p.scannedEpoch, p.rolledUpEpoch, p.summedEpoch = p.next, p.next, p.next
 	maps.DeleteFunc(p.lackingPeriods, func(scanned period, isLacking bool) bool { return !isLacking || scanned.end() <= oldest[scanned.level] })
 	for lacking := range p.lackingPeriods {
-		p.rolledUpEpoch = min(p.rolledUpEpoch, lacking.end()-1)
+		if p.rolledUpEpoch = min(p.rolledUpEpoch, lacking.end()-1); lacking.level != archiveLevel {
+			p.summedEpoch = min(p.summedEpoch, lacking.end()-1)
+		}
 	}
 	return nil
 }
@@ -442,12 +444,13 @@ func (p *plan) listRollUps(records []*job) (rollUps []*job, _ error) {
 // addMaintenance adds the job that enforces the budget, records a day, or deletes what is past retention. It must follow listRollUps.
 func (p *plan) addMaintenance() error {
 	// No epoch before limit is recorded again, and the parts of a period must not expire before it is rolled up.
-	limit := min(min(p.Cutoff, p.next)-horizonSlack, p.rolledUpEpoch)
+	minuteLimit := min(min(p.Cutoff, p.next)-horizonSlack, p.summedEpoch)
+	limit := min(minuteLimit, p.rolledUpEpoch)
 	addJob := func(run func(*update, context.Context) error) {
 		p.jobs = append(p.jobs, &job{lock: lock{Range{math.MinInt64, p.Cutoff - horizonSlack - 1}, ownTables | lateTables}, timeout: rollUpTimeout, run: run})
 	}
 	if p.Policy != nil && (p.budgetTime.IsZero() || p.Now.Sub(p.budgetTime) >= budgetInterval) {
-		addJob(func(u *update, _ context.Context) error { return u.enforceBudget(limit) })
+		addJob(func(u *update, _ context.Context) error { return u.enforceBudget(minuteLimit, limit) })
 		p.jobs[len(p.jobs)-1].isBudget = true
 		return nil
 	}
