@@ -227,6 +227,10 @@ func TestColdStartKeepsToBudget(t *testing.T) {
 				t.Errorf("shortfalls of the idle fleet are %+v, expected one for the unknown load under a fixed budget, and only then", shortfalls)
 			}
 			f.runEpochs(1).checkBudget()
+			// A budget that follows the load is the plan's own figure, so it needs a limit too. See journal/allocation-reserve.md.
+			if maxBudget := 23e6; fleetContract.Budgets.FollowsLoad() && f.budget > maxBudget {
+				t.Errorf("the budget is %.0f samples/s, expected at most %.0f", f.budget, maxBudget)
+			}
 		})
 	}
 }
