@@ -2,7 +2,9 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"net/url"
 	"slices"
 	"strings"
 	"time"
@@ -34,10 +36,23 @@ func newAlertsCommand() *cobra.Command {
     - {name: AcmeBurst, dimension: customer, key: acme, above: 40e9, unit: bit/s, labels: {severity: page}}`,
 		Args: cobra.ExactArgs(1),
 	}
+	isDryRun := set.Flags().Bool("dry-run", false, "list what the rules would have fired from --start, by default in the last hour, and change nothing")
+	parameters := url.Values{}
+	addRangeFlags(set, parameters)
 	setClientAction(set, true, func(ctx context.Context, s *session) error {
+		if len(parameters) > 0 && !*isDryRun {
+			return errors.New("--start and --end need --dry-run")
+		}
 		var config alert.Config
 		if err := configfile.Load(s.arguments[0], &config); err != nil {
 			return err
+		}
+		if *isDryRun {
+			run, err := s.client.DryRunAlerts(ctx, config, parameters.Get("start"), parameters.Get("end"))
+			if err != nil {
+				return err
+			}
+			return s.printer.Print(display.NewDryRun(run))
 		}
 		state, err := s.client.SetAlerts(ctx, config)
 		if err != nil {

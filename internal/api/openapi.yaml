@@ -712,6 +712,22 @@ paths:
           description: The new state.
           content: {application/json: {schema: {$ref: "#/components/schemas/AlertState"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /api/v1/alerts/dry-run:
+    post:
+      operationId: runAlertsDry
+      summary: List the keys that were past the thresholds of some rules, and change nothing (admin)
+      description: The range has at most 48 hours, and defaults to the last hour. `for` is not applied, since a breach can span calls.
+      parameters:
+        - {$ref: "#/components/parameters/start"}
+        - {$ref: "#/components/parameters/end"}
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/AlertConfig"}}}
+      responses:
+        "200":
+          description: The breaches up to `end`. If that precedes `requested_end`, repeat the call from there.
+          content: {application/json: {schema: {$ref: "#/components/schemas/AlertDryRun"}}}
+        default: {$ref: "#/components/responses/Problem"}
   /api/v1/profile:
     get:
       operationId: getProfile
@@ -1732,7 +1748,7 @@ components:
         alertmanagers: {type: array, items: {type: string}}
         rules: {type: array, items: {$ref: "#/components/schemas/AlertRule"}}
     AlertRule:
-      description: Without `key`, the rule applies to any key of the dimension. A rule has either `above` or `below`.
+      description: Without `key`, the rule applies to any key of the dimension. A rule has either `below`, or `above` or `thresholds`.
       type: object
       required: [name, dimension, unit]
       properties:
@@ -1752,6 +1768,35 @@ components:
         window: {type: string, description: "The sliding time over which the rate is taken, from `1s` to `10s`. The default is the epoch."}
         for: {type: string, description: "How long a key must be past the threshold before it fires, such as `30s`."}
         labels: {type: object, additionalProperties: {type: string}}
+        by: {type: string, description: "`region` or `label.NAME`. The rule applies to each of its values, a group, by itself."}
+        thresholds: {type: object, additionalProperties: {type: number}, description: "Replaces `above` for each listed key. With `by`, a key is GROUP+KEY, and either can be `*`."}
+        except: {type: array, items: {type: string}, description: "Keys that never fire, in the form of `thresholds`."}
+        prefix_length: {type: integer, description: Sums `src_prefix` or `dst_addr` by IPv4 prefixes of this length.}
+        ipv6_prefix_length: {type: integer}
+    AlertDryRun:
+      type: object
+      required: [start, end, requested_end, breaches]
+      properties:
+        start: {$ref: "#/components/schemas/Time"}
+        end: {$ref: "#/components/schemas/Time"}
+        requested_end: {$ref: "#/components/schemas/Time"}
+        errors: {type: object, additionalProperties: {type: string}, description: "By rule, the first reason for which it could have missed a key."}
+        breaches:
+          type: array
+          items:
+            description: Consecutive epochs or minutes in which a key was past its threshold.
+            type: object
+            required: [rule, key, start, end, unit, threshold, peak]
+            properties:
+              rule: {type: string}
+              group: {type: string}
+              key: {type: string}
+              start: {$ref: "#/components/schemas/Time"}
+              end: {$ref: "#/components/schemas/Time"}
+              unit: {$ref: "#/components/schemas/Unit"}
+              threshold: {type: number}
+              peak: {type: number, description: The estimate that is furthest past the threshold.}
+              minute_mean: {type: boolean, description: Set if any of the rates is the mean of a minute.}
     AlertState:
       allOf: [{$ref: "#/components/schemas/AlertConfig"}]
       type: object
@@ -1846,6 +1891,7 @@ components:
       type: object
       required: [direction, rule, key, labels, since, epoch, unit, estimate, lower, upper, partial]
       properties:
+        group: {type: string, description: "The region or the label's value, if the rule has `by`."}
         key_name: {type: string, description: The name of the key's autonomous system.}
         rule: {type: string}
         direction: {$ref: "#/components/schemas/Direction"}

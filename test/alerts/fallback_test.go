@@ -18,7 +18,16 @@ var outages = map[string]func(*fleet){
 	// CutShardPower stops one member after the other, in seconds. The isolation silences them all at once.
 	"power loss": func(f *fleet) { f.SetShardIsolated(0, true); f.CutShardPower(0) },
 	"partition":  func(f *fleet) { f.SetShardIsolated(0, true) },
-	"no quorum":  func(f *fleet) { f.Shards[0][1].CutPower(); f.Shards[0][2].CutPower() },
+	"no quorum": func(f *fleet) {
+		for _, lost := range f.Shards[0][1:] {
+			for _, other := range f.ListNodes() {
+				lost.SetRouteBlocked(other, true)
+				other.SetRouteBlocked(lost, true)
+			}
+		}
+		f.Shards[0][1].CutPower()
+		f.Shards[0][2].CutPower()
+	},
 }
 
 // sendBurst gives the detector of the named host 2.5 times the threshold for 192.0.2.9.

@@ -41,7 +41,9 @@ type fleet struct {
 	mutex sync.Mutex
 	// floods has the first and last epoch of each host's flood.
 	floods map[string][2]traffic.Epoch
-	posts  []post
+	// furtherFlows is the result of setRates, by host.
+	furtherFlows map[string][]testcluster.Flow
+	posts        []post
 	// detectors count the standing queries of each host.
 	detectors map[string]*detector.Detector
 }
@@ -49,7 +51,7 @@ type fleet struct {
 // startFleet starts a host for each name, such as "ams-1" in the region ams. That region is on the last shard, and the others on shard 0.
 func startFleet(t *testing.T, options testcluster.Options, names ...string) *fleet {
 	f := &fleet{Cluster: testcluster.Start(t, options), t: t, hosts: map[string]*testcluster.Host{}, floods: map[string][2]traffic.Epoch{}}
-	f.detectors = map[string]*detector.Detector{}
+	f.detectors, f.furtherFlows = map[string]*detector.Detector{}, map[string][]testcluster.Flow{}
 	f.StartHTTPServer(alertmanagerAddress, f)
 	for _, name := range names {
 		region, _, _ := strings.Cut(name, "-")
@@ -79,9 +81,9 @@ func (f *fleet) listFlows(name string, epoch traffic.Epoch) []testcluster.Flow {
 	if flood := f.floods[name]; flood[0] <= epoch && epoch <= flood[1] {
 		packetCount = uint64(floodRate * traffic.EpochDuration.Seconds())
 	}
-	return []testcluster.Flow{{
+	return append([]testcluster.Flow{{
 		Source: netip.MustParseAddr("10.0.0.1"), Destination: netip.MustParseAddr("192.0.2.1"), SrcPort: 123, DstPort: 443, Packets: packetCount, Bytes: 100 * packetCount,
-	}}
+	}}, f.furtherFlows[name]...)
 }
 
 // scheduleFlood floods the named host for epochCount epochs from the next.
@@ -126,7 +128,7 @@ func (f *fleet) expectFirings(expected ...string) {
 	var actual []string
 	_, last := f.listFirings()
 	for _, received := range last {
-		text := received.Labels["alertname"] + " " + received.Labels["key"]
+		text := received.Labels["alertname"] + " " + strings.TrimPrefix(received.Labels["group"]+"+"+received.Labels["key"], "+")
 		if received.Labels["late"] != "" {
 			text += " late"
 		}

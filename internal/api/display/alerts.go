@@ -2,6 +2,9 @@ package display
 
 import (
 	"cmp"
+	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -25,12 +28,13 @@ func NewAlerts(state alert.State, now time.Time) *Document {
 		if len(rule.MatchLabels) > 0 {
 			scope = strings.TrimPrefix(scope+" "+rule.FormatLabelFilter(), "(fleet) ")
 		}
-		ruleRows = append(ruleRows, []string{rule.Name, rule.Dimension.String(), cmp.Or(rule.Key, "(any)") + markEgress(rule.Direction) + alert.FormatFilters(rule.Filters), scope,
-			formatThreshold(rule.Thresholds) + " " + string(rule.Unit) + formatRuleTimes(rule), state.Evaluations[rule.Name].Error})
+		scope += chooseText(rule.By != "", " by "+rule.By)
+		ruleRows = append(ruleRows, []string{rule.Name, rule.Dimension.String(), formatRuleKeys(rule) + markEgress(rule.Direction) + alert.FormatFilters(rule.Filters), scope,
+			formatRuleThresholds(rule) + " " + string(rule.Unit) + formatRuleTimes(rule), state.Evaluations[rule.Name].Error})
 	}
 	d.addTable([]string{"RULE", "DIMENSION", "KEY", "SCOPE", ">THRESHOLD", ""}, ruleRows)
 
-	d.addRecord("rule", "key", "since", "epoch", "unit", "estimate", "lower", "upper", "partial", "late", "loss_edges")
+	d.addRecord("rule", "key", "since", "epoch", "unit", "estimate", "lower", "upper", "partial", "late", "loss_edges", "group")
 	for _, firing := range state.Alerts {
 		if !firing.IsFiring() {
 			continue
@@ -41,8 +45,8 @@ func NewAlerts(state alert.State, now time.Time) *Document {
 			rates, rateCells = []any{"", "", ""}, []string{"unknown", "-", "-", "-"}
 		}
 		d.addRecord(firing.Rule, firing.Key, firing.Since.Format(time.RFC3339), firing.Epoch, firing.Unit, rates[0], rates[1], rates[2], firing.Partial,
-			firing.IsLate(), strings.Join(firing.LossEdges, ";"))
-		row := append([]string{firing.Rule, query.FormatNamedKey(firing.Key, firing.KeyName) + markEgress(firing.Direction), formatAge(firing.Since, now), string(firing.Unit)}, rateCells...)
+			firing.IsLate(), strings.Join(firing.LossEdges, ";"), firing.Group)
+		row := append([]string{firing.Rule, query.FormatNamedKey(firing.Key, firing.KeyName) + firing.FormatGroup() + markEgress(firing.Direction), formatAge(firing.Since, now), string(firing.Unit)}, rateCells...)
 		alertRows = append(alertRows, append(row, formatAlertNote(firing)))
 	}
 	d.addTable([]string{"FIRING", "KEY", "SINCE", "UNIT", ">RATE", ">LOWER", ">UPPER", ">ERROR", ""}, alertRows)
@@ -69,4 +73,38 @@ func formatThreshold(thresholds alert.Thresholds) string {
 
 func formatRuleTimes(rule alert.Rule) string {
 	return chooseText(rule.Window > 0, " in "+rule.Window.String()) + chooseText(rule.For > 0, " for "+rule.For.String())
+}
+
+func formatRuleKeys(rule alert.Rule) string {
+	return cmp.Or(rule.Key, chooseText(rule.Above == 0, "(listed)"), "(any)") +
+		chooseText(rule.PrefixLength > 0, fmt.Sprint(" /", rule.PrefixLength)) + chooseText(rule.IPv6PrefixLength > 0, fmt.Sprint(" IPv6 /", rule.IPv6PrefixLength)) +
+		chooseText(len(rule.Except) > 0, " except "+formatCount(len(rule.Except)))
+}
+
+func formatRuleThresholds(rule alert.Rule) string {
+	if len(rule.KeyThresholds) == 0 {
+		return formatThreshold(rule.Thresholds)
+	}
+	return formatCount(len(rule.KeyThresholds)) + " by key" + cmp.Or(chooseText(rule.Above > 0, ", else "+formatThreshold(rule.Thresholds)), ", in")
+}
+
+// NewDryRun lists what some rules would have fired.
+func NewDryRun(run alert.DryRun) *Document {
+	d := &Document{value: run}
+	d.addLine("Dry run from %s to %s. Nothing was changed.", run.Start.Format(time.RFC3339), run.End.Format(time.RFC3339))
+	d.addRecord("rule", "group", "key", "start", "end", "unit", "threshold", "peak", "minute_mean")
+	var rows [][]string
+	for _, breach := range run.Breaches {
+		start := breach.Start.Format(time.RFC3339)
+		d.addRecord(breach.Rule, breach.Group, breach.Key, start, breach.End.Format(time.RFC3339), breach.Unit, breach.Threshold, breach.Peak, breach.IsMinuteMean)
+		rows = append(rows, []string{
+			breach.Rule, breach.Key + chooseText(breach.Group != "", " in "+breach.Group), start, breach.End.Sub(breach.Start).String(), string(breach.Unit),
+			formatQuantity(breach.Threshold, ""), formatQuantity(breach.Peak, ""), chooseText(breach.IsMinuteMean, "MINUTE MEAN"),
+		})
+	}
+	d.addTable([]string{"WOULD FIRE", "KEY", "SINCE", ">DURATION", "UNIT", ">THRESHOLD", ">PEAK", ""}, rows)
+	for _, rule := range slices.Sorted(maps.Keys(run.Errors)) {
+		d.addLine("Rule %s may lack alerts, first at %s", rule, run.Errors[rule])
+	}
+	return d
 }

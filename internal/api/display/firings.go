@@ -12,7 +12,7 @@ import (
 // NewFirings lists firings with the rates at which they fired.
 func NewFirings(firings []alert.Alert) *Document {
 	d := &Document{value: firings}
-	d.addRecord("id", "rule", "key", "since", "resolved_at", "resolution", "unit", "estimate", "lower", "upper", "partial", "verdict", "vectors", "late", "loss_edges")
+	d.addRecord("id", "rule", "key", "since", "resolved_at", "resolution", "unit", "estimate", "lower", "upper", "partial", "verdict", "vectors", "late", "loss_edges", "group")
 	var rows [][]string
 	for _, firing := range firings {
 		var resolvedAt, verdict, vectors string
@@ -25,9 +25,9 @@ func NewFirings(firings []alert.Alert) *Document {
 		}
 		since := firing.Since.Format(time.RFC3339)
 		d.addRecord(firing.ID, firing.Rule, firing.Key, since, resolvedAt, firing.Resolution, firing.Unit, firing.Estimate, firing.Lower, firing.Upper, firing.Partial, verdict, vectors,
-			firing.IsLate(), strings.Join(firing.LossEdges, ";"))
+			firing.IsLate(), strings.Join(firing.LossEdges, ";"), firing.Group)
 		rows = append(rows, []string{
-			firing.ID, since, duration, firing.Rule, query.FormatNamedKey(firing.Key, firing.KeyName) + markEgress(firing.Direction), formatQuantity(firing.Estimate, "") + " " + string(firing.Unit),
+			firing.ID, since, duration, firing.Rule, query.FormatNamedKey(firing.Key, firing.KeyName) + firing.FormatGroup() + markEgress(firing.Direction), formatQuantity(firing.Estimate, "") + " " + string(firing.Unit),
 			cmp.Or(verdict, "-"), cmp.Or(vectors, "-"), formatAlertNote(firing),
 		})
 	}

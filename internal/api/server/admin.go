@@ -136,7 +136,7 @@ func (s *server) getCatalogVersion(ctx context.Context, _ *http.Request, _ url.V
 // An activation names its generations. A delayed revocation of a named token can only revoke its replacement, which grants nothing.
 var unversionedChanges = []string{
 	api.BasePath + "/tokens", api.BasePath + "/tokens/revoke",
-	api.BasePath + "/join-tokens", api.BasePath + "/join-tokens/revoke", api.BasePath + "/activation",
+	api.BasePath + "/join-tokens", api.BasePath + "/join-tokens/revoke", api.BasePath + "/activation", api.BasePath + "/alerts/dry-run",
 }
 
 // attachBaseVersion returns r with the value of api.BaseVersionHeader in its context. A change that could overwrite

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
+	"time"
 
 	"github.com/rivermark/sketchmon/internal/coordinator/alert"
 	"github.com/rivermark/sketchmon/internal/stats/signature"
@@ -37,4 +38,18 @@ func (s *server) getFiring(ctx context.Context, _ *http.Request, parameters url.
 	return alert.FiringReport{
 		Alert: firing, Nftables: firing.FormatRules(signature.Nftables, acceptsUnproved), Flowspec: firing.FormatRules(signature.Flowspec, acceptsUnproved),
 	}, err
+}
+
+func (s *server) runAlertsDry(ctx context.Context, r *http.Request, parameters url.Values) (alert.DryRun, error) {
+	if s.Alerts == nil {
+		return alert.DryRun{}, errNoAlerting
+	}
+	var config alert.Config
+	now := s.Alerts.ReadClock()
+	end, endErr := s.parseQueryTime(ctx, "end", cmp.Or(parameters.Get("end"), "now"), now)
+	start, startErr := s.parseQueryTime(ctx, "start", cmp.Or(parameters.Get("start"), end.Add(-time.Hour).Format(time.RFC3339)), now)
+	if err := cmp.Or(endErr, startErr, decodeBody(r, &config)); err != nil {
+		return alert.DryRun{}, err
+	}
+	return s.Alerts.RunDry(ctx, config, start, end)
 }

@@ -61,6 +61,7 @@ func (s *server) listRoutes() []route {
 		{get + "/alerts/history", roleRead, []string{"rule", "key", "before", "limit"}, serveJSON(api.ReadTimeout, s.listFirings)},
 		{get + "/alerts/firing", roleRead, []string{"id", "unproved"}, serveJSON(api.ReadTimeout, s.getFiring)},
 		{put + "/alerts", roleAdmin, nil, serveJSON(api.AdminTimeout, s.setAlerts)},
+		{post + "/alerts/dry-run", roleAdmin, []string{"start", "end"}, serveJSON(api.AdminTimeout, s.runAlertsDry)},
 		{get + "/profile", roleAdmin, []string{"kind", "seconds"}, serveProfile},
 		{get + "/openapi.yaml", rolePublic, nil, serveSpecification},
 		{"GET /healthz", rolePublic, nil, serveJSON(api.ReadTimeout, getHealth)},

@@ -55,7 +55,7 @@ func TestSpecificationMatchesGoTypes(t *testing.T) {
 		"NewToken": api.NewToken{}, "Token": api.Token{}, "AuditEntry": api.AuditEntry{},
 		"Choices":  report.Choices{},
 		"Contract": contract.Contract{}, "ContractChange": api.ContractChange{},
-		"EdgeExplanation": allocator.EdgeExplanation{}, "AlertState": alert.State{}, "FiringReport": alert.FiringReport{},
+		"EdgeExplanation": allocator.EdgeExplanation{}, "AlertState": alert.State{}, "AlertDryRun": alert.DryRun{}, "FiringReport": alert.FiringReport{},
 	} {
 		compareSchema(t, name, caller.Specification.Components.Schemas[name].Value, reflect.TypeOf(value))
 	}

@@ -33,6 +33,8 @@ func (r Resolution) isOwed() bool { return r != RuleChanged && r != Displaced &&
 type Alert struct {
 	Rule string `json:"rule"`
 	Key  string `json:"key"`
+	// Group is the region or the label's value, if the rule has By.
+	Group string `json:"group,omitempty"`
 	// KeyName is query.Result.Name.
 	KeyName   string            `json:"key_name,omitempty"`
 	Direction traffic.Direction `json:"direction"`
@@ -107,6 +109,22 @@ type tracking struct {
 	windowRate float64
 	// isDuplicate is set in a result of listDuplicates, whose ID is that of the firing that it repeats.
 	isDuplicate bool
+}
+
+// FormatSubject returns Key, after Group if there is one. It is unique among the keys of one rule.
+func (a Alert) FormatSubject() string {
+	if a.Group == "" {
+		return a.Key
+	}
+	return a.Group + traffic.FieldSeparator + a.Key
+}
+
+// FormatGroup returns " in GROUP", or "" without a group.
+func (a Alert) FormatGroup() string {
+	if a.Group == "" {
+		return ""
+	}
+	return " in " + a.Group
 }
 
 // IsFiring reports whether the alert is unresolved.

@@ -66,7 +66,7 @@ func newPostableAlert(alert Alert, pageURL string, now time.Time) postableAlert 
 	if alert.IsBelow() {
 		threshold = "the minimum is " + formatRate(alert.Below)
 	}
-	summary := fmt.Sprintf("%s %s%s is at %s (%s to %s); %s.", alert.Labels["dimension"], query.FormatNamedKey(alert.Key, alert.KeyName), FormatFilters(alert.Filters),
+	summary := fmt.Sprintf("%s %s%s is at %s (%s to %s); %s.", alert.Labels["dimension"], query.FormatNamedKey(alert.Key, alert.KeyName), FormatFilters(alert.Filters)+alert.FormatGroup(),
 		formatRate(alert.Estimate), formatRate(alert.Lower), formatRate(alert.Upper), threshold)
 	switch {
 	case alert.IsLoss():

@@ -89,6 +89,18 @@ type Rule struct {
 	Unit       Unit   `json:"unit"             yaml:"unit"`
 	Thresholds `yaml:",inline"`
 	Labels     map[string]string `json:"labels,omitempty" yaml:"labels"`
+	// By is "region" or "label.NAME". The rule then applies to each of its values, a group, by itself.
+	By string `json:"by,omitempty" yaml:"by,omitempty"`
+	// KeyThresholds replaces Above for some keys, and Except lists those that never fire. See keys.go.
+	KeyThresholds map[string]float64 `json:"thresholds,omitempty" yaml:"thresholds,omitempty"`
+	Except        []string           `json:"except,omitempty"     yaml:"except,omitempty"`
+	// PrefixLength and IPv6PrefixLength are as in query.Request.
+	PrefixLength     int `json:"prefix_length,omitempty"      yaml:"prefix_length,omitempty"`
+	IPv6PrefixLength int `json:"ipv6_prefix_length,omitempty" yaml:"ipv6_prefix_length,omitempty"`
+
+	// group is set by selectGroup, and isListedOnly by completeAbove.
+	group        string
+	isListedOnly bool
 }
 
 // Thresholds has exactly one of Above and Below set. The values are rates.
@@ -110,7 +122,7 @@ func (t Thresholds) applyDefaults() Thresholds {
 	return t
 }
 
-func (t Thresholds) validate() error {
+func (t Thresholds) validateThresholds() error {
 	isPositive := func(value float64) bool { return value > 0 && !math.IsInf(value, 0) }
 	t = t.applyDefaults()
 	switch {
@@ -145,6 +157,13 @@ func (c Config) Validate() error {
 	if len(c.Rules) > maxRuleCount || len(c.Alertmanagers) > maxAlertmanagerCount {
 		return fmt.Errorf("%d rules and %d alertmanagers exceed the limits of %d and %d", len(c.Rules), len(c.Alertmanagers), maxRuleCount, maxAlertmanagerCount)
 	}
+	entryCount := 0
+	for _, rule := range c.Rules {
+		entryCount += len(rule.KeyThresholds) + len(rule.Except)
+	}
+	if entryCount > maxEntryCount {
+		return fmt.Errorf("the rules have %d thresholds and exceptions, over the limit of %d", entryCount, maxEntryCount)
+	}
 	var errs []error
 	for index, text := range c.Alertmanagers {
 		if _, err := httpurl.Parse(text); err != nil {
@@ -177,7 +196,10 @@ func (r Rule) validate() error {
 	case r.IsBelow() && r.Key == "":
 		return errors.New("a rule with below needs a key, since every key without traffic is below it")
 	}
-	if err := cmp.Or(r.Thresholds.validate(), r.validateTimes(), r.validateFilters(), r.validateSubset()); err != nil {
+	if err := r.validateKeyTable(); err != nil {
+		return err
+	}
+	if err := cmp.Or(r.completeAbove().validateThresholds(), r.validateTimes(), r.validateFilters(), r.validateSubset()); err != nil {
 		return err
 	}
 	unlabeled := r
@@ -194,11 +216,7 @@ func (r Rule) validate() error {
 	if r.Key == "" {
 		return nil
 	}
-	// The customer map can change later, so an unknown customer is reported by evaluation.
-	if _, err := query.ParseKeyRange(r.Dimension, r.Key, nil); !errors.Is(err, query.ErrUnknownCustomer) {
-		return err
-	}
-	return nil
+	return validateKey(r.Dimension, r.Key)
 }
 
 func (r Rule) validateTimes() error {
@@ -263,6 +281,9 @@ func (r Rule) buildLabels(key string) map[string]string {
 	if len(r.MatchLabels) > 0 {
 		labels["match_labels"] = r.FormatLabelFilter()
 	}
+	if r.group != "" {
+		labels[groupLabel] = r.group
+	}
 	// A further label would change the identity of the alerts of existing rules.
 	if r.Direction != traffic.Ingress {
 		labels["direction"] = r.Direction.String()
@@ -271,9 +292,10 @@ func (r Rule) buildLabels(key string) map[string]string {
 	return labels
 }
 
-// isSameSubject reports whether r and other differ at most in the values of their thresholds.
+// isSameSubject reports whether r and other differ at most in the values of their thresholds, and in their entries.
 func (r Rule) isSameSubject(other Rule) bool {
 	return r.Direction == other.Direction && r.IsBelow() == other.IsBelow() && r.Window == other.Window && r.For == other.For &&
+		r.By == other.By && r.PrefixLength == other.PrefixLength && r.IPv6PrefixLength == other.IPv6PrefixLength &&
 		maps.Equal(r.Filters, other.Filters) && maps.Equal(r.buildLabels(r.Key), other.buildLabels(other.Key))
 }
 
@@ -299,6 +321,7 @@ func (r Rule) newRequest(keys []string) query.Request {
 	request := query.Request{
 		Direction: r.Direction,
 		Dimension: r.Dimension,
+		Grouping:  r.buildGrouping(),
 		Labels:    r.MatchLabels,
 		Edge:      r.Edge,
 		Measure:   r.Unit.Measure(),
@@ -309,7 +332,15 @@ func (r Rule) newRequest(keys []string) query.Request {
 		ShouldPull: r.isKeyWiderThanFilter(),
 	}
 	if request.SetRegions(r.Region); len(keys) == 0 {
-		request.Limit = firstCandidateCount
+		request.Limit, request.PrefixLength, request.IPv6PrefixLength = firstCandidateCount, r.PrefixLength, r.IPv6PrefixLength
+	}
+	// The groups of one key are those of the traffic that it filters.
+	if values, err := r.Dimension.SplitKey(r.Key); len(keys) == 0 && r.By != "" && r.Key != "" && err == nil {
+		request.Dimension, request.Grouping, request.Filters = 0, traffic.Grouping(r.By), map[traffic.Dimension]string{}
+		for index, field := range r.Dimension.Fields() {
+			request.Filters[field.ID] = values[index]
+		}
+		maps.Copy(request.Filters, r.Filters)
 	}
 	return request
 }

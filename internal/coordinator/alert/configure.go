@@ -52,6 +52,7 @@ func (c Config) normalize() (Config, error) {
 	}
 	c = c.cloneConfig()
 	for index, rule := range c.Rules {
+		c.Rules[index], _ = rule.normalizeEntries() // Validate has reported any error.
 		c.Rules[index].Key = query.NormalizeKey(rule.Dimension, rule.Key)
 		c.Rules[index].Filters = query.NormalizeFilters(rule.Filters)
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -13,8 +14,6 @@ import (
 )
 
 const (
-	// firstCandidateCount is the number of top keys that a rule on any key reads unless all of them are over its threshold.
-	firstCandidateCount = 50
 	// maxFiringCount is shared by the rules on any key, since the state is replicated in each epoch.
 	maxFiringCount = 100 * maxRuleCount
 	// removedKeyTimeout leaves time to undo a customer map that dropped a key under attack.
@@ -40,14 +39,14 @@ type evaluator struct {
 }
 
 func newEvaluator(state *storedState, rule Rule, answers source) evaluator {
-	return evaluator{state: state, rule: rule, source: answers, querier: answers, labelEpoch: answers.findLabelEpoch()}
+	return evaluator{state: state, rule: rule.completeAbove(), source: answers, querier: answers, labelEpoch: answers.findLabelEpoch()}
 }
 
 // evaluateRule applies the newest epoch, also if it was applied before, since a late summary can have revised it.
 // It returns that epoch, or 0 if the answer lacks summaries that are stored.
 func (e evaluator) evaluateRule(ctx context.Context, now time.Time) (traffic.Epoch, error) {
 	last := e.state.Evaluations[e.rule.Name]
-	candidates, err := e.findCandidates(ctx, nil)
+	candidates, err := e.source.reuseAnswer(ctx, "", nil, func(epoch *traffic.Epoch) (*query.Answer, error) { return e.findCandidates(ctx, epoch) })
 	if err != nil {
 		// A rule that is set while its scope is unavailable evaluates the epochs of that outage late.
 		if last.Epoch == 0 && last.FirstEpoch == 0 && errors.Is(err, query.ErrUnavailable) && !errors.Is(err, errPullPending) {
@@ -68,8 +67,10 @@ func (e evaluator) evaluateRule(ctx context.Context, now time.Time) (traffic.Epo
 		return 0, nil
 	}
 	e.updateLossAlert(candidates)
-	if err := e.updateAlerts(ctx, candidates.Epoch); err != nil {
-		return 0, err
+	// One group must not keep the others from firing.
+	updateErr := e.updateGroups(ctx, candidates.Epoch)
+	if updateErr != nil && e.rule.By == "" {
+		return 0, updateErr
 	}
 	e.state.Evaluations[e.rule.Name] = last.advanceTo(candidates.Epoch, now)
 	if e.mayLackFlood(ctx, candidates, false) {
@@ -82,33 +83,19 @@ func (e evaluator) evaluateRule(ctx context.Context, now time.Time) (traffic.Epo
 			e.fireAlert(alert)
 		}
 	}
-	if err = cmp.Or(err, e.checkDirection(candidates), e.checkFiring(), e.rule.checkCutOff(candidates)); candidates.Coverage.LacksShard() || hasTransientGap(candidates) {
+	if err = cmp.Or(err, updateErr, e.checkDirection(candidates), e.checkFiring(), e.rule.checkCutOff(candidates)); candidates.Coverage.LacksShard() || hasTransientGap(candidates) {
 		return 0, err
 	}
 	return candidates.Epoch, err
-}
-
-// findCandidates returns an answer for epoch, or for the newest if that is nil. It has the rule's
-// key, or every key whose estimate is over the threshold, up to one more than the rule's slots.
-func (e evaluator) findCandidates(ctx context.Context, epoch *traffic.Epoch) (*query.Answer, error) {
-	request := e.rule.newRequest(nil)
-	if e.rule.Key != "" {
-		request = e.rule.newRequest([]string{e.rule.Key})
-	}
-	request.Epoch = epoch
-	answer, err := e.querier.Query(ctx, request)
-	if err != nil || e.rule.Key != "" || len(answer.Results) < request.Limit || e.rule.convertToRate(answer.Results[request.Limit-1].Estimate) <= e.rule.Above {
-		return answer, err
-	}
-	request.Epoch, request.Limit = &answer.Epoch, e.state.countSlots()+1
-	return e.querier.Query(ctx, request)
 }
 
 // listPastThreshold returns a new alert for each of candidates that calls for one, and why any other cannot fire.
 func (e evaluator) listPastThreshold(candidates *query.Answer) (alerts []Alert, _ error) {
 	for rank, result := range candidates.Results {
 		alert := Alert{Since: candidates.Start, tracking: tracking{MissingRatesEpoch: candidates.Epoch}}
-		e.setValues(&alert, candidates, result)
+		group := e
+		group.rule, result.Key = e.rule.selectResult(result.Key)
+		group.setValues(&alert, candidates, result)
 		switch {
 		case result.IsUnknown && e.rule.Filters[traffic.Customer] != "":
 			return nil, fmt.Errorf("the filter's customer %q is not in the customer map", e.rule.Filters[traffic.Customer])
@@ -127,14 +114,14 @@ func (e evaluator) listPastThreshold(candidates *query.Answer) (alerts []Alert, 
 			alerts = append(alerts, alert)
 		}
 	}
-	return alerts, e.rule.checkSplitPrefixes(candidates)
+	return alerts, cmp.Or(e.rule.checkSplitPrefixes(candidates), e.rule.checkKeyTable(candidates))
 }
 
 // countSlots returns the number of alerts that one rule can fire.
 func (s *storedState) countSlots() int {
 	anyKeyCount := 0
 	for _, rule := range s.Rules {
-		if rule.Key == "" {
+		if rule.Key == "" || rule.By != "" {
 			anyKeyCount++
 		}
 	}
@@ -158,7 +145,7 @@ func (e evaluator) checkDirection(answer *query.Answer) error {
 // checkCutOff fails if a flood may be among the packets of answer whose copies lack a field that the rule reads.
 func (r Rule) checkCutOff(answer *query.Answer) error {
 	count := answer.CutOff
-	if r.Key != "" && len(answer.Results) == 1 {
+	if r.Key != "" && r.By == "" && len(answer.Results) == 1 {
 		if r.convertToRate(answer.Results[0].Lower) > r.Above {
 			return nil
 		}
@@ -232,14 +219,35 @@ func (e evaluator) fireAlert(alert Alert) {
 	e.state.replaceAlert(alert)
 }
 
-// updateAlerts gives each firing alert its values in epoch, and resolves it if they allow.
-func (e evaluator) updateAlerts(ctx context.Context, epoch traffic.Epoch) error {
-	firing := slices.DeleteFunc(e.state.listFiring(e.rule.Name), func(alert Alert) bool { return alert.IsLate() || alert.IsLoss() || alert.Epoch > epoch })
-	if len(firing) == 0 {
-		return nil
+// updateGroups calls updateAlerts for each group with a firing alert, so that only the edges of its own scope keep one from clearing.
+func (e evaluator) updateGroups(ctx context.Context, epoch traffic.Epoch) (firstErr error) {
+	groups := map[string][]Alert{}
+	for _, alert := range e.state.listFiring(e.rule.Name) {
+		if !alert.IsLate() && !alert.IsLoss() && alert.Epoch <= epoch {
+			groups[alert.Group] = append(groups[alert.Group], alert)
+		}
 	}
+	for _, name := range slices.Sorted(maps.Keys(groups)) {
+		group := e
+		group.rule = e.rule.selectGroup(name)
+		err := group.updateAlerts(ctx, groups[name], epoch)
+		if name != "" && errors.Is(err, query.ErrEmptyScope) {
+			for _, alert := range groups[name] {
+				e.state.resolveAlert(alert, ScopeRemoved, epoch)
+			}
+		} else if name == "" || !errors.Is(err, errPullPending) {
+			firstErr = cmp.Or(firstErr, err)
+		}
+	}
+	return firstErr
+}
+
+// updateAlerts gives each of firing its values in epoch, and resolves it if they allow.
+func (e evaluator) updateAlerts(ctx context.Context, firing []Alert, epoch traffic.Epoch) error {
 	// A key that fires need not be among the candidates any more, so it is counted by name.
-	answer, err := e.countKeys(ctx, e.rule, firing, epoch)
+	answer, err := e.source.reuseAnswer(ctx, fmt.Sprintf("%q %q", e.rule.group, listKeys(firing)), &epoch, func(*traffic.Epoch) (*query.Answer, error) {
+		return e.countAlerts(ctx, e.rule, firing, epoch)
+	})
 	if err != nil {
 		return err
 	}
@@ -278,22 +286,23 @@ func (e evaluator) updateAlerts(ctx context.Context, epoch traffic.Epoch) error 
 	return nil
 }
 
-// countKeys returns an answer whose results follow alerts.
-func (e evaluator) countKeys(ctx context.Context, rule Rule, alerts []Alert, epoch traffic.Epoch) (*query.Answer, error) {
-	keys := make([]string, len(alerts))
-	for index, alert := range alerts {
-		keys[index] = alert.Key
+// countAlerts returns an answer whose results follow alerts.
+func (e evaluator) countAlerts(ctx context.Context, rule Rule, alerts []Alert, epoch traffic.Epoch) (*query.Answer, error) {
+	return e.countKeys(ctx, rule.newRequest(listKeys(alerts)), &epoch)
+}
+
+func listKeys(alerts []Alert) (keys []string) {
+	for _, alert := range alerts {
+		keys = append(keys, alert.Key)
 	}
-	request := rule.newRequest(keys)
-	request.Epoch = &epoch
-	return e.querier.Query(ctx, request)
+	return keys
 }
 
 // setValues sets the fields of alert that follow from the rule and one result of answer. An alert
 // keeps its key and labels, by which Alertmanager knows it.
 func (e evaluator) setValues(alert *Alert, answer *query.Answer, result query.Result) {
 	if alert.Labels == nil {
-		alert.Key, alert.FiredEpoch = result.Key, answer.Epoch
+		alert.Key, alert.Group, alert.FiredEpoch = result.Key, e.rule.group, answer.Epoch
 		alert.Labels = e.rule.buildLabels(result.Key)
 	}
 	alert.Rule = e.rule.Name
@@ -302,7 +311,7 @@ func (e evaluator) setValues(alert *Alert, answer *query.Answer, result query.Re
 	alert.Edge = e.rule.Edge
 	alert.Filters = e.rule.Filters
 	alert.Unit = e.rule.Unit
-	alert.Thresholds = e.rule.applyDefaults()
+	alert.Thresholds, _ = e.rule.findThresholds(alert.Key)
 	alert.Epoch = answer.Epoch
 	if alert.Partial = answer.Partial; e.state.fallbackShard != "" {
 		alert.Partial, alert.Labels[fallbackLabel] = true, e.state.fallbackShard

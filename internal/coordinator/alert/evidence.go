@@ -62,12 +62,12 @@ func (c *collection) updateSubject(alert Alert, rules []Rule) {
 	}
 	index := slices.IndexFunc(rules, func(rule Rule) bool { return rule.Name == alert.Rule })
 	// Traffic that is absent or lost has no fields to describe.
-	if index < 0 || alert.IsLoss() || alert.IsBelow() || alert.Resolution == RuleChanged || rules[index].HasSubset() {
+	if index < 0 || alert.IsLoss() || alert.IsBelow() || alert.Resolution == RuleChanged || rules[index].selectGroup(alert.Group).HasSubset() {
 		return
 	}
 	if values, err := rules[index].Dimension.SplitKey(alert.Key); err == nil {
 		c.subject, c.fields = alert, map[traffic.Dimension]string{}
-		maps.Copy(c.fields, rules[index].newRequest(nil).Filters)
+		maps.Copy(c.fields, rules[index].Filters)
 		for position, field := range rules[index].Dimension.Fields() {
 			c.fields[field.ID] = values[position]
 		}

@@ -40,6 +40,7 @@ func (noHistory) ReadFirings(context.Context, FiringQuery) ([]Alert, error) { re
 // Step evaluates epoch, which has ended, in an outage since lastContact. It leaves out what the first shard had time to notify of.
 func (f Fallback) Step(ctx context.Context, epoch traffic.Epoch, lastContact, now time.Time) error {
 	f.dropUnusedPulls(now)
+	f.reused.dropUnused(now)
 	f.standingMutex.Lock()
 	f.firstRiseTime = lastContact.Add(-firstShardDelay)
 	f.standingMutex.Unlock()

@@ -237,8 +237,8 @@ func (e evaluator) evaluateLateEpoch(ctx context.Context, epoch traffic.Epoch, i
 
 // hasNotified reports whether the key of alert has had an alert of the same kind since the epoch of alert.
 func (s *storedState) hasNotified(alert Alert) bool {
-	return !alert.IsLoss() && s.NotifiedEpochs[alert.Rule][alert.Key] >= alert.Epoch ||
-		slices.ContainsFunc(s.findIndex(alert.Rule).byKey[alert.Key], func(position int) bool {
+	return !alert.IsLoss() && s.NotifiedEpochs[alert.Rule][alert.FormatSubject()] >= alert.Epoch ||
+		slices.ContainsFunc(s.findIndex(alert.Rule).byKey[alert.FormatSubject()], func(position int) bool {
 			other := &s.Alerts[position]
 			return other.IsLoss() == alert.IsLoss() && (max(other.Epoch, other.RiseEpoch) >= alert.Epoch || other.IsFiring() && !other.IsLate())
 		})

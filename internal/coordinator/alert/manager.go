@@ -62,7 +62,8 @@ type Manager struct {
 	// writeMutex is held for each write, and protects writtenVersion.
 	writeMutex     sync.Mutex
 	writtenVersion uint64
-	// lateAttempts belongs to Step.
+	// These belong to Step.
+	reused       reusedAnswers
 	lateAttempts lateAttempts
 	notifier
 	standingRules
@@ -73,6 +74,7 @@ type Manager struct {
 func NewManager(dependencies Dependencies) *Manager {
 	return &Manager{
 		Dependencies: dependencies,
+		reused:       reusedAnswers{},
 		lateAttempts: lateAttempts{},
 		notifier:     newNotifier(),
 		standingRules: standingRules{
@@ -95,7 +97,8 @@ func (m *Manager) State(ctx context.Context) (State, error) {
 // leader knows every alert that fires. It is not safe for concurrent use.
 func (m *Manager) Step(ctx context.Context, now time.Time) error {
 	m.dropUnusedPulls(now)
-	pushed, means := newStepQuerier(m.Querier), newStepQuerier(minuteQuerier{m.Querier})
+	m.reused.dropUnused(now)
+	pushed, means := newStepQuerier(m.Querier), newStepQuerier(minuteQuerier{querier: m.Querier})
 	listRevisions := sync.OnceValue(func() map[traffic.Epoch]ShardRevisions {
 		return m.Feed.ListRevisions(ctx, traffic.EpochAt(now)-lateEpochCount, traffic.EpochAt(now))
 	})

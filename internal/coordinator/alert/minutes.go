@@ -236,11 +236,16 @@ func (e evaluator) evaluateMinute(ctx context.Context, minute traffic.Epoch, now
 }
 
 // minuteQuerier answers a request for an epoch with the means of the minute that begins with it.
-type minuteQuerier struct{ querier Querier }
+type minuteQuerier struct {
+	querier Querier
+	// readsAnySource permits pulls and sample rows.
+	readsAnySource bool
+}
 
 func (q minuteQuerier) Query(ctx context.Context, request query.Request) (*query.Answer, error) {
 	epoch := *request.Epoch
-	request.Epoch, request.Start, request.End, request.IsPushedOnly = nil, epoch.Start(), epoch.Start().Add(time.Minute), true
+	request.Epoch, request.Start, request.End = nil, epoch.Start(), epoch.Start().Add(time.Minute)
+	request.IsPushedOnly, request.MayReadRows = !q.readsAnySource, q.readsAnySource
 	sums, err := q.querier.Query(ctx, request)
 	if err != nil {
 		return nil, err

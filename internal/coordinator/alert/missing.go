@@ -177,7 +177,7 @@ func (e evaluator) readNewGaps(ctx context.Context, alerts []Alert, baseEpoch tr
 		gaps.evidence, err = e.source.readEvidence(ctx, alerts)
 	case len(gaps.unreadEdges) > 0:
 		e.querier = e.source.selectRenewedPulls()
-		if gaps.others, err = e.countKeys(ctx, e.rule, alerts, baseEpoch); err == nil {
+		if gaps.others, err = e.countAlerts(ctx, e.rule, alerts, baseEpoch); err == nil {
 			isAnswered := func(gap query.Gap) bool { return !slices.Contains(unreachableReasons, gap.Reason) }
 			gaps.isAmbiguous = len(slices.DeleteFunc(slices.Clone(gaps.others.Coverage.Missing), isAnswered)) > 1
 		}
@@ -201,7 +201,7 @@ func (e evaluator) countNewGaps(ctx context.Context, alerts []Alert, baseEpoch t
 	}
 	// A revision can withdraw a summary, as in an identity conflict, so an epoch is never its own base.
 	baseEpoch = min(baseEpoch, answer.Epoch-1)
-	base, err := e.countKeys(ctx, e.rule, alerts[:1], baseEpoch)
+	base, err := e.countAlerts(ctx, e.rule, alerts[:1], baseEpoch)
 	isNewGap := collectMissing(answer)
 	if errors.Is(err, query.ErrNotFound) && !errors.Is(err, query.ErrEmptyScope) && len(isNewGap) <= maxNewGapCount {
 		for edge := range isNewGap {
@@ -232,7 +232,7 @@ func (e evaluator) countNewGaps(ctx context.Context, alerts []Alert, baseEpoch t
 		edgeRule := e.rule
 		edgeRule.Region = ""
 		edgeRule.Edge = edge
-		counts, err := e.countKeys(ctx, edgeRule, alerts, baseEpoch)
+		counts, err := e.countAlerts(ctx, edgeRule, alerts, baseEpoch)
 		switch {
 		case errors.Is(err, query.ErrBadRequest): // The edge was enrolled after baseEpoch.
 		case err != nil:
@@ -248,7 +248,7 @@ func (e evaluator) countNewGaps(ctx context.Context, alerts []Alert, baseEpoch t
 // had in it, and only absent summaries explain that. A restore of their shard has then lost them.
 func (e evaluator) isBaseErased(ctx context.Context, alerts []Alert, base *query.Answer) (_ bool, err error) {
 	if len(alerts) > len(base.Results) && e.mayBeErased(base) {
-		if base, err = e.countKeys(ctx, e.rule, alerts, base.Epoch); err != nil {
+		if base, err = e.countAlerts(ctx, e.rule, alerts, base.Epoch); err != nil {
 			return false, err
 		}
 	}

@@ -162,7 +162,7 @@ type resolutionKey struct {
 }
 
 func (a Alert) buildResolutionKey() resolutionKey {
-	return resolutionKey{a.Rule, a.Key, a.Since.UnixNano(), a.ResolvedAt.UnixNano(), a.IsLate(), a.IsLoss()}
+	return resolutionKey{a.Rule, a.FormatSubject(), a.Since.UnixNano(), a.ResolvedAt.UnixNano(), a.IsLate(), a.IsLoss()}
 }
 
 // dropResolved drops the resolutions in sent that are past their retention, or beyond the newest maxResolvedCount.
@@ -204,7 +204,7 @@ func (s *storedState) rememberNotified(dropped []Alert, now time.Time) {
 		if s.NotifiedEpochs[alert.Rule] == nil {
 			s.NotifiedEpochs[alert.Rule] = map[string]traffic.Epoch{}
 		}
-		s.NotifiedEpochs[alert.Rule][alert.Key] = max(s.NotifiedEpochs[alert.Rule][alert.Key], alert.Epoch, alert.RiseEpoch)
+		s.NotifiedEpochs[alert.Rule][alert.FormatSubject()] = max(s.NotifiedEpochs[alert.Rule][alert.FormatSubject()], alert.Epoch, alert.RiseEpoch)
 	}
 	var epochs []traffic.Epoch
 	for _, byKey := range s.NotifiedEpochs {

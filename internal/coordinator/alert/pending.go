@@ -33,7 +33,7 @@ func (e evaluator) selectHeld(alerts []Alert) (held []Alert) {
 	runs := e.state.Runs[e.rule.Name]
 	for _, alert := range alerts {
 		var run Run
-		runs[alert.Key], run = extendRuns(runs[alert.Key], alert.Epoch)
+		runs[alert.FormatSubject()], run = extendRuns(runs[alert.FormatSubject()], alert.Epoch)
 		run.First = min(max(run.First, e.labelEpoch), run.Last)
 		// An epoch's rate is known at its end. A shorter window may have been over the threshold only at its start.
 		heldUntil := run.Last.End()
@@ -44,7 +44,7 @@ func (e evaluator) selectHeld(alerts []Alert) (held []Alert) {
 			held = append(held, alert)
 		}
 		// An epoch with a break can end one run and begin the next, but cannot join them.
-		if last := &runs[alert.Key][len(runs[alert.Key])-1]; last.Last == alert.Epoch && last.First < last.Last && e.source.isInterrupted(alert) {
+		if last := &runs[alert.FormatSubject()][len(runs[alert.FormatSubject()])-1]; last.Last == alert.Epoch && last.First < last.Last && e.source.isInterrupted(alert) {
 			last.First = last.Last
 		}
 	}

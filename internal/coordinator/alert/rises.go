@@ -64,7 +64,10 @@ func (m *Manager) storeRises(ctx context.Context, exceedances map[int][]standing
 				continue
 			}
 			for _, exceedance := range exceedances[ruleIndex] {
-				e.applyRise(e.describeRise(exceedance, current, customers), now)
+				// The window has proved the rule's Above, which a listed key may exceed.
+				if alert := e.describeRise(exceedance, current, customers); e.rule.appliesTo(alert.Key) && (alert.Above <= e.rule.Above || alert.Lower > alert.Above) {
+					e.applyRise(alert, now)
+				}
 			}
 		}
 	})
@@ -97,7 +100,7 @@ func (e evaluator) applyRise(alert Alert, now time.Time) {
 		e.renewWindow(&e.state.Alerts[index], alert)
 	case now.Sub(alert.WindowEnd) > maxWindowAge:
 		e.fireLate(alert, now)
-	case index < 0 && e.state.NotifiedEpochs[alert.Rule][alert.Key] < alert.Epoch,
+	case index < 0 && e.state.NotifiedEpochs[alert.Rule][alert.FormatSubject()] < alert.Epoch,
 		index >= 0 && (e.state.Alerts[index].Epoch < alert.Epoch || e.state.Alerts[index].Resolution == RuleChanged):
 		alert.RiseEpoch = max(traffic.EpochAt(now), alert.Epoch)
 		alert.MissingRatesEpoch = alert.RiseEpoch

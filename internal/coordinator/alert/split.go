@@ -21,8 +21,8 @@ func (a *Alert) widenBounds() {
 func (r Rule) checkSplitPrefixes(answer *query.Answer) error {
 	for _, result := range answer.Results {
 		lower, upper := r.convertToRate(result.Lower), r.convertToRate(result.Upper)
-		if r.IsBelow() && upper >= r.Below && upper-r.convertToRate(result.SplitExcess) < r.Below ||
-			!r.IsBelow() && lower <= r.Above && lower+r.convertToRate(result.SplitLoss) > r.Above {
+		if above := r.findSubjectThresholds(result.Key).Above; r.IsBelow() && upper >= r.Below && upper-r.convertToRate(result.SplitExcess) < r.Below ||
+			!r.IsBelow() && lower <= above && lower+r.convertToRate(result.SplitLoss) > above {
 			return fmt.Errorf("key %q may be past the threshold, since it shares a /24 or /48 with another system or country", result.Key)
 		}
 	}

@@ -60,14 +60,15 @@ func (r Rule) BuildQuery(ruleIndex int, isPushed bool, customers *customer.Map) 
 		q.Dimension = 0
 	}
 	countsPerRate := 1 / r.convertToRate(1)
-	if !r.IsBelow() && (r.For == 0 || r.Window > 0) {
+	if r.Above > 0 && !r.hasPrefixLengths() && (r.For == 0 || r.Window > 0) {
 		q.Threshold = r.Above * countsPerRate / traffic.EpochDuration.Seconds()
 		q.Window, q.Hold, q.IsAligned = r.computeWindow(), min(time.Duration(r.For), standing.MaxHold), r.Window == 0
 	}
 	if !isPushed {
-		q.TableQuantum = countsPerRate * cmp.Or(r.Above, r.Below) / tableQuantaCount
+		lowest := r.findLowestAbove()
+		q.TableQuantum = countsPerRate * cmp.Or(lowest, r.Below) / tableQuantaCount
 		if r.ClearBelow > 0 {
-			q.TableQuantum = min(q.TableQuantum, countsPerRate*r.ClearBelow/minClearingQuantaCount)
+			q.TableQuantum = min(q.TableQuantum, countsPerRate*r.ClearBelow*(lowest/r.Above)/minClearingQuantaCount)
 		}
 	}
 	return q, q.Window > 0 || q.TableQuantum > 0

@@ -77,7 +77,7 @@ func (s *storedState) findIndex(ruleName string) *ruleIndex {
 }
 
 func (s *storedState) indexAlert(position int) {
-	index, key := s.findIndex(s.Alerts[position].Rule), s.Alerts[position].Key
+	index, key := s.findIndex(s.Alerts[position].Rule), s.Alerts[position].FormatSubject()
 	index.positions, index.byKey[key] = append(index.positions, position), append(index.byKey[key], position)
 }
 
@@ -93,7 +93,7 @@ func (s *storedState) listFiring(ruleName string) (firing []Alert) {
 
 // findAlert returns the index of the alert with the labels of alert, or -1.
 func (s *storedState) findAlert(alert Alert) int {
-	for _, position := range s.findIndex(alert.Rule).byKey[alert.Key] {
+	for _, position := range s.findIndex(alert.Rule).byKey[alert.FormatSubject()] {
 		if maps.Equal(s.Alerts[position].Labels, alert.Labels) {
 			return position
 		}
@@ -126,20 +126,26 @@ func (s *storedState) resolveAlert(alert Alert, resolution Resolution, epoch tra
 // replaceConfig resolves the alerts of each rule that is removed, or that now watches something else.
 func (s *storedState) replaceConfig(config Config, now time.Time) {
 	for _, old := range s.Rules {
-		if !slices.ContainsFunc(config.Rules, func(rule Rule) bool { return old.isSameSubject(rule) && rule.Thresholds == old.Thresholds }) {
-			delete(s.Runs, old.Name)
-		}
-		if index := slices.IndexFunc(config.Rules, old.isSameSubject); index >= 0 {
-			if evaluation, exists := s.Evaluations[old.Name]; exists && config.Rules[index].Above < old.Above {
-				evaluation.Minutes.LoweredEpoch = evaluation.Epoch + 1
-				s.Evaluations[old.Name] = evaluation
+		index := slices.IndexFunc(config.Rules, old.isSameSubject)
+		for _, alert := range s.listFiring(old.Name) {
+			if index < 0 || !alert.IsLoss() && !config.Rules[index].selectGroup(alert.Group).appliesTo(alert.Key) {
+				s.resolveAlert(alert, RuleChanged, s.Evaluations[old.Name].Epoch)
 			}
+		}
+		if index < 0 {
+			delete(s.Runs, old.Name)
+			delete(s.Evaluations, old.Name)
 			continue
 		}
-		for _, alert := range s.listFiring(old.Name) {
-			s.resolveAlert(alert, RuleChanged, s.Evaluations[old.Name].Epoch)
+		rule := config.Rules[index]
+		hasOtherEntries := !maps.Equal(rule.KeyThresholds, old.KeyThresholds) || !slices.Equal(rule.Except, old.Except)
+		maps.DeleteFunc(s.Runs[old.Name], func(subject string, _ []Run) bool {
+			return old.findSubjectThresholds(subject) != rule.findSubjectThresholds(subject)
+		})
+		if progress, exists := s.Evaluations[old.Name]; exists && (rule.Above < old.Above || old.Above == 0 && rule.Above > 0 || hasOtherEntries) {
+			progress.Minutes.LoweredEpoch = progress.Epoch + 1
+			s.Evaluations[old.Name] = progress
 		}
-		delete(s.Evaluations, old.Name)
 	}
 	s.Config, s.ConfiguredAt, s.isConfigChanged, s.Minutes.RuleIndex = config, now, true, 0
 	s.ConfigVersion++

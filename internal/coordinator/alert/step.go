@@ -38,6 +38,8 @@ type source interface {
 	selectRenewedPulls() Querier
 	// selectMinuteMeans returns a Querier for the means of the minute that begins with a request's epoch.
 	selectMinuteMeans() Querier
+	// reuseAnswer returns the result of compute for epoch, or an earlier one with the same name if the epoch has not changed since.
+	reuseAnswer(ctx context.Context, name string, epoch *traffic.Epoch, compute func(*traffic.Epoch) (*query.Answer, error)) (*query.Answer, error)
 	// isPulling reports whether no pushed table can answer the rule.
 	isPulling() bool
 	// isInterrupted reports whether the windows show a break in the epoch of an alert.

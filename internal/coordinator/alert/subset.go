@@ -47,7 +47,7 @@ func selectSource(current *catalog.Catalog, request query.Request, schema sketch
 }
 
 func (q ruleQuerier) findLabelEpoch() (epoch traffic.Epoch) {
-	for name := range q.rule.MatchLabels {
+	for name := range q.rule.selectGroup(wildcard).MatchLabels {
 		epoch = max(epoch, q.manager.Cluster.ReadCatalog().FindLabelEpoch(name))
 	}
 	return epoch

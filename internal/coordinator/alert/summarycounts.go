@@ -87,7 +87,7 @@ func (e evaluator) mayLackFlood(ctx context.Context, answer *query.Answer, isLas
 	for _, result := range answer.Results {
 		if e.rule.convertToRate(result.Lower) <= e.rule.Above {
 			count = max(count, result.Lower)
-		} else if e.rule.Key != "" {
+		} else if e.rule.Key != "" && e.rule.By == "" {
 			return false
 		}
 	}

@@ -5,14 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/coordinator/evidence"
 	"github.com/rivermark/sketchmon/internal/customer"
-	"github.com/rivermark/sketchmon/internal/stats/interval"
 	"github.com/rivermark/sketchmon/internal/stats/pull"
 	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/stats/sketch"
@@ -39,7 +37,8 @@ type queryResult struct {
 
 func formatRequest(request query.Request) string {
 	epoch := *cmp.Or(request.Epoch, new(traffic.Epoch))
-	return fmt.Sprintf("%v %t %d %d %d %s %q %q %q %q %d", request.Subset(), request.IsTotalOnly, epoch, request.Direction, request.Dimension, request.Measure, request.Region, request.Edge, request.Filters, request.Keys, request.Limit)
+	return fmt.Sprintf("%v %t %t %d %d %d %d %d %s %q %q %q %q %d", request.Subset(), request.IsTotalOnly, request.IsScreening, request.PrefixLength, request.IPv6PrefixLength,
+		epoch, request.Direction, request.Dimension, request.Measure, request.Region, request.Edge, request.Filters, request.Keys, request.Limit)
 }
 
 func (q stepQuerier) Query(ctx context.Context, request query.Request) (*query.Answer, error) {
@@ -83,7 +82,10 @@ func (q ruleQuerier) Query(ctx context.Context, request query.Request) (*query.A
 	answer := *shared
 	answer.Results = slices.Clone(shared.Results)
 	for index, result := range answer.Results {
-		answer.Results[index].IsUnknown = result.IsUnknown || isFilterUnmapped || isUnmapped(request.Dimension, result.Key)
+		if request.Grouping != "" {
+			_, result.Key, _ = request.Grouping.SplitKey(result.Key) // An answer has formatted it.
+		}
+		answer.Results[index].IsUnknown = result.IsUnknown || isFilterUnmapped || request.Dimension.HasCustomer() && isUnmapped(request.Dimension, result.Key)
 	}
 	// Such a filter selects no key that could show it.
 	if isFilterUnmapped && len(answer.Results) == 0 {
@@ -234,7 +236,7 @@ func (q ruleQuerier) querySource(ctx context.Context, request query.Request) (*q
 	answer.Dimension, answer.Filters, answer.Measure = request.NameDimension(), request.Filters, request.Measure
 	answer.CutOff = table.Scope.CutOff.Value
 	if len(request.Keys) > 0 {
-		answer.Results = q.rule.countTableKeys(table, request.Keys, customers, query.NewScopeNarrower(request, customers, schema.CustomerMapDigest))
+		answer.Results = q.rule.countTableKeys(table, request, customers, query.NewScopeNarrower(request, customers, schema.CustomerMapDigest))
 	} else {
 		answer.Results = q.rule.listTableTop(table, request.Limit, customers)
 	}
@@ -251,57 +253,6 @@ func newCoverageRequest(request query.Request, schema sketch.Schema) query.Reque
 	}
 	key := strings.Join(slices.Repeat([]string{traffic.NoneName}, len(selected.Fields())), traffic.FieldSeparator)
 	return copySubset(query.Request{Epoch: request.Epoch, Direction: request.Direction, Region: request.Region, Edge: request.Edge, Dimension: selected, Keys: []string{key}}, request)
-}
-
-func newResult(key string, estimate interval.Estimate, bounds interval.Interval, scope interval.Scope) query.Result {
-	return query.Result{Key: key, Estimate: estimate.Value, Lower: math.Round(bounds.Lower), Upper: math.Round(bounds.Upper), Uncounted: scope.Loss.Value}
-}
-
-// parseTuple is the inverse of formatKey. The query of a rule with a key has it in its filter, and counts the zero tuple.
-func (r Rule) parseTuple(key string, customers *customer.Map) (tuple traffic.Tuple, isKnown bool) {
-	ranges, err := r.Dimension.ParseKey(key, customers)
-	if r.Key == "" {
-		tuple, _ = ranges.Bounds()
-	}
-	return tuple, err == nil
-}
-
-// countTableKeys returns a result for each of keys.
-func (r Rule) countTableKeys(table *standing.Table, keys []string, customers *customer.Map, narrowScope query.ScopeNarrower) []query.Result {
-	tuples, isKnown := make([]traffic.Tuple, len(keys)), make([]bool, len(keys))
-	estimates := map[traffic.Tuple]interval.Estimate{}
-	for index, key := range keys {
-		tuples[index], isKnown[index] = r.parseTuple(key, customers)
-		estimates[tuples[index]] = interval.Estimate{}
-	}
-	for index, estimate := range table.Estimates {
-		if _, isRequested := estimates[table.Tuples[index]]; isRequested {
-			estimates[table.Tuples[index]] = estimate
-		}
-	}
-	results := make([]query.Result, len(keys))
-	for index, key := range keys {
-		estimate, scope := estimates[tuples[index]], narrowScope(table.Scope, key)
-		if r.Key == "" {
-			scope = scope.LimitCutOff(table.CutOffs[r.Dimension.ClearCutOffFields(tuples[index])], interval.Scope{})
-		}
-		results[index] = newResult(key, estimate, scope.Bound(estimate), scope)
-		results[index].IsUnknown = !isKnown[index]
-	}
-	return results
-}
-
-// listTableTop returns up to limit of the largest keys whose estimates are over the threshold. No other key can fire.
-func (r Rule) listTableTop(table *standing.Table, limit int, customers *customer.Map) (results []query.Result) {
-	for index, estimate := range table.Estimates {
-		if r.convertToRate(estimate.Value) > r.Above {
-			results = append(results, newResult(r.formatKey(table.Tuples[index], customers), estimate, table.Scope.BoundSelected(estimate, 1, table.Scope.Total), table.Scope))
-		}
-	}
-	slices.SortFunc(results, func(a, b query.Result) int {
-		return cmp.Or(cmp.Compare(b.Estimate, a.Estimate), cmp.Compare(a.Key, b.Key))
-	})
-	return results[:min(len(results), limit)]
 }
 
 func (q ruleQuerier) readEvidence(ctx context.Context, alerts []Alert) (map[string]*evidence.Evidence, error) {

@@ -122,7 +122,7 @@ func (n *notifier) repeatFiring(state *storedState, ended Alert, now time.Time) 
 // chooseRepeatLabels returns the labels of the key's late alert that awaits its delivery, or else labels that none of its late alerts has.
 func (s *storedState) chooseRepeatLabels(ended Alert) map[string]string {
 	labels := maps.Clone(ended.Labels)
-	for _, position := range s.findIndex(ended.Rule).byKey[ended.Key] {
+	for _, position := range s.findIndex(ended.Rule).byKey[ended.FormatSubject()] {
 		switch other := s.Alerts[position]; {
 		case !other.IsLate() || other.IsLoss() != ended.IsLoss():
 		case other.IsFiring() && s.UnsentIDs[other.computeID()]:

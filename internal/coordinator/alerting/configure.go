@@ -25,9 +25,9 @@ type ruleLog struct {
 func (l ruleLog) SendChange(ctx context.Context, change alert.ConfigChange) error {
 	client := l.member.CallShard(catalog.FirstShard)
 	if err := l.member.CheckClusterFeatures(catalog.FourthFeatureVersion); err != nil {
-		// A leader of an earlier release would store such a rule as one of the whole fleet.
-		if slices.ContainsFunc(change.Config.Rules, alert.Rule.HasSubset) {
-			return fmt.Errorf("a rule with match_labels, several regions or a filter on interface: %w", err)
+		// A leader of an earlier release would store such a rule without those keys.
+		if slices.ContainsFunc(change.Config.Rules, alert.Rule.NeedsFourthFeatureVersion) {
+			return fmt.Errorf("a rule with labels, interfaces, several regions, by, thresholds, except or prefixes: %w", err)
 		}
 		client = l.member.CallMembers(catalog.FirstShard)
 	}

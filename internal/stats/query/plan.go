@@ -22,6 +22,7 @@ type plan struct {
 	// dictionary has the digest keys of the request, and of the shards' replies.
 	dictionary            traffic.Dictionary
 	isAlert, isPushedOnly bool
+	isScreening           bool
 	isAlternative         bool
 	builds                []geo.Build
 	narrowScope           ScopeNarrower
@@ -62,6 +63,7 @@ func (e *Engine) buildPlan(request *Request) (*plan, error) {
 		dimension:     request.Dimension,
 		dictionary:    traffic.Dictionary{},
 		isAlert:       request.IsAlert,
+		isScreening:   request.IsScreening,
 		isPushedOnly:  request.IsPushedOnly,
 		isAlternative: request.IsAlternative,
 		narrowScope:   e.newScopeNarrower(*request),

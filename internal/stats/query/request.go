@@ -79,6 +79,8 @@ type Request struct {
 	// IsAlert corrects each lower bound of a top request as if its row were the only one,
 	// so that a threshold on any key seldom fires by chance.
 	IsAlert bool
+	// IsScreening gives a count request the same correction, since each of very many keys is compared with a threshold.
+	IsScreening bool
 	// IsTotalOnly states that the caller uses the scope of a row as that of the total.
 	IsTotalOnly bool
 

@@ -63,6 +63,8 @@ func computeResolution(scope interval.Scope) float64 {
 func (p *plan) boundRow(row aggregate.Row, ranking aggregate.Ranking, targets []Target) Result {
 	var bounds interval.Interval
 	switch {
+	case len(p.Keys) > 0 && p.isScreening:
+		bounds = row.Scope.BoundSelected(row.Estimate, 1, row.Scope.Total)
 	case len(p.Keys) > 0:
 		bounds = row.Scope.Bound(row.Estimate)
 	case p.isAlert:

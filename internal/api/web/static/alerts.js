@@ -81,7 +81,10 @@ function formatScope({ edge, region, direction, filters = {} }) {
 /** @param {Schemas["AlertRule"]} rule */
 function formatCondition(rule) {
   const times = [rule.window && `window ${rule.window}`, rule.for && `for ${rule.for}`];
-  return [formatThresholds(rule), ...times.filter(Boolean)].join(", ");
+  const listedCount = Object.keys(rule.thresholds ?? {}).length;
+  const table = [listedCount > 0 && `${listedCount} by key`, rule.except && `except ${rule.except.length}`];
+  const common = (rule.above ?? rule.below) && formatThresholds(rule);
+  return [common, ...table, rule.by && `by ${rule.by}`, ...times].filter(Boolean).join(", ");
 }
 
 /** Reports whether alert has a rate that no count of the shown epoch gives. @param {Schemas["Alert"]} alert */
