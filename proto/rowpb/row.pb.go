@@ -804,7 +804,6 @@ type Marker struct {
 	Pages  []*Page                `protobuf:"bytes,3,rep,name=pages,proto3" json:"pages,omitempty"`
 	// As in Block.
 	RaisedWeights map[uint32]uint64 `protobuf:"bytes,4,rep,name=raised_weights,json=raisedWeights,proto3" json:"raised_weights,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	Conflicts     []*Conflict       `protobuf:"bytes,5,rep,name=conflicts,proto3" json:"conflicts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -863,13 +862,6 @@ func (x *Marker) GetPages() []*Page {
 func (x *Marker) GetRaisedWeights() map[uint32]uint64 {
 	if x != nil {
 		return x.RaisedWeights
-	}
-	return nil
-}
-
-func (x *Marker) GetConflicts() []*Conflict {
-	if x != nil {
-		return x.Conflicts
 	}
 	return nil
 }
@@ -985,59 +977,6 @@ func (x *Group) GetRisenWeights() map[uint32]uint64 {
 	return nil
 }
 
-// Conflict names an edge that has sent rows of a second summary for one epoch.
-type Conflict struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	EpochOffset   uint32                 `protobuf:"varint,1,opt,name=epoch_offset,json=epochOffset,proto3" json:"epoch_offset,omitempty"`
-	Edge          uint32                 `protobuf:"varint,2,opt,name=edge,proto3" json:"edge,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Conflict) Reset() {
-	*x = Conflict{}
-	mi := &file_rowpb_row_proto_msgTypes[14]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Conflict) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Conflict) ProtoMessage() {}
-
-func (x *Conflict) ProtoReflect() protoreflect.Message {
-	mi := &file_rowpb_row_proto_msgTypes[14]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Conflict.ProtoReflect.Descriptor instead.
-func (*Conflict) Descriptor() ([]byte, []int) {
-	return file_rowpb_row_proto_rawDescGZIP(), []int{14}
-}
-
-func (x *Conflict) GetEpochOffset() uint32 {
-	if x != nil {
-		return x.EpochOffset
-	}
-	return 0
-}
-
-func (x *Conflict) GetEdge() uint32 {
-	if x != nil {
-		return x.Edge
-	}
-	return 0
-}
-
 // Chunk describes the rows of one tier and one range of customers.
 type Chunk struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1051,7 +990,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_rowpb_row_proto_msgTypes[15]
+	mi := &file_rowpb_row_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1063,7 +1002,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_rowpb_row_proto_msgTypes[15]
+	mi := &file_rowpb_row_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1076,7 +1015,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_rowpb_row_proto_rawDescGZIP(), []int{15}
+	return file_rowpb_row_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Chunk) GetTier() uint32 {
@@ -1118,7 +1057,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_rowpb_row_proto_msgTypes[16]
+	mi := &file_rowpb_row_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1130,7 +1069,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_rowpb_row_proto_msgTypes[16]
+	mi := &file_rowpb_row_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1143,7 +1082,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_rowpb_row_proto_rawDescGZIP(), []int{16}
+	return file_rowpb_row_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Page) GetFirstEdge() uint32 {
@@ -1174,7 +1113,7 @@ type ExportPage struct {
 
 func (x *ExportPage) Reset() {
 	*x = ExportPage{}
-	mi := &file_rowpb_row_proto_msgTypes[17]
+	mi := &file_rowpb_row_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1186,7 +1125,7 @@ func (x *ExportPage) String() string {
 func (*ExportPage) ProtoMessage() {}
 
 func (x *ExportPage) ProtoReflect() protoreflect.Message {
-	mi := &file_rowpb_row_proto_msgTypes[17]
+	mi := &file_rowpb_row_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1199,7 +1138,7 @@ func (x *ExportPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportPage.ProtoReflect.Descriptor instead.
 func (*ExportPage) Descriptor() ([]byte, []int) {
-	return file_rowpb_row_proto_rawDescGZIP(), []int{17}
+	return file_rowpb_row_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ExportPage) GetLastEpoch() int64 {
@@ -1241,7 +1180,7 @@ type ExportBatch struct {
 
 func (x *ExportBatch) Reset() {
 	*x = ExportBatch{}
-	mi := &file_rowpb_row_proto_msgTypes[18]
+	mi := &file_rowpb_row_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1253,7 +1192,7 @@ func (x *ExportBatch) String() string {
 func (*ExportBatch) ProtoMessage() {}
 
 func (x *ExportBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_rowpb_row_proto_msgTypes[18]
+	mi := &file_rowpb_row_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1266,7 +1205,7 @@ func (x *ExportBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportBatch.ProtoReflect.Descriptor instead.
 func (*ExportBatch) Descriptor() ([]byte, []int) {
-	return file_rowpb_row_proto_rawDescGZIP(), []int{18}
+	return file_rowpb_row_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ExportBatch) GetMinute() int64 {
@@ -1296,7 +1235,7 @@ type Gap struct {
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_rowpb_row_proto_msgTypes[19]
+	mi := &file_rowpb_row_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1308,7 +1247,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_rowpb_row_proto_msgTypes[19]
+	mi := &file_rowpb_row_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1321,7 +1260,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_rowpb_row_proto_rawDescGZIP(), []int{19}
+	return file_rowpb_row_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Gap) GetEdge() uint32 {
@@ -1416,13 +1355,12 @@ const file_rowpb_row_proto_rawDesc = "" +
 	"\tdirection\x18\x02 \x01(\rR\tdirection\x120\n" +
 	"\x06marker\x18\x03 \x01(\v2\x18.sketchmon.row.v1.MarkerR\x06marker\x12\x16\n" +
 	"\x06chunks\x18\x04 \x03(\fR\x06chunks\x12\x14\n" +
-	"\x05pages\x18\x05 \x03(\fR\x05pages\"\xe8\x02\n" +
+	"\x05pages\x18\x05 \x03(\fR\x05pages\"\xae\x02\n" +
 	"\x06Marker\x12/\n" +
 	"\x06groups\x18\x01 \x03(\v2\x17.sketchmon.row.v1.GroupR\x06groups\x12/\n" +
 	"\x06chunks\x18\x02 \x03(\v2\x17.sketchmon.row.v1.ChunkR\x06chunks\x12,\n" +
 	"\x05pages\x18\x03 \x03(\v2\x16.sketchmon.row.v1.PageR\x05pages\x12R\n" +
-	"\x0eraised_weights\x18\x04 \x03(\v2+.sketchmon.row.v1.Marker.RaisedWeightsEntryR\rraisedWeights\x128\n" +
-	"\tconflicts\x18\x05 \x03(\v2\x1a.sketchmon.row.v1.ConflictR\tconflicts\x1a@\n" +
+	"\x0eraised_weights\x18\x04 \x03(\v2+.sketchmon.row.v1.Marker.RaisedWeightsEntryR\rraisedWeights\x1a@\n" +
 	"\x12RaisedWeightsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x98\x03\n" +
@@ -1438,10 +1376,7 @@ const file_rowpb_row_proto_rawDesc = "" +
 	"\rrisen_weights\x18\t \x03(\v2).sketchmon.row.v1.Group.RisenWeightsEntryR\frisenWeights\x1a?\n" +
 	"\x11RisenWeightsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"A\n" +
-	"\bConflict\x12!\n" +
-	"\fepoch_offset\x18\x01 \x01(\rR\vepochOffset\x12\x12\n" +
-	"\x04edge\x18\x02 \x01(\rR\x04edge\"\x84\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x84\x01\n" +
 	"\x05Chunk\x12\x12\n" +
 	"\x04tier\x18\x01 \x01(\rR\x04tier\x12%\n" +
 	"\x0efirst_customer\x18\x02 \x01(\rR\rfirstCustomer\x12#\n" +
@@ -1483,7 +1418,7 @@ func file_rowpb_row_proto_rawDescGZIP() []byte {
 	return file_rowpb_row_proto_rawDescData
 }
 
-var file_rowpb_row_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_rowpb_row_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_rowpb_row_proto_goTypes = []any{
 	(*Plans)(nil),          // 0: sketchmon.row.v1.Plans
 	(*Plan)(nil),           // 1: sketchmon.row.v1.Plan
@@ -1499,20 +1434,19 @@ var file_rowpb_row_proto_goTypes = []any{
 	(*Segment)(nil),        // 11: sketchmon.row.v1.Segment
 	(*Marker)(nil),         // 12: sketchmon.row.v1.Marker
 	(*Group)(nil),          // 13: sketchmon.row.v1.Group
-	(*Conflict)(nil),       // 14: sketchmon.row.v1.Conflict
-	(*Chunk)(nil),          // 15: sketchmon.row.v1.Chunk
-	(*Page)(nil),           // 16: sketchmon.row.v1.Page
-	(*ExportPage)(nil),     // 17: sketchmon.row.v1.ExportPage
-	(*ExportBatch)(nil),    // 18: sketchmon.row.v1.ExportBatch
-	(*Gap)(nil),            // 19: sketchmon.row.v1.Gap
-	nil,                    // 20: sketchmon.row.v1.Block.RaisedWeightsEntry
-	nil,                    // 21: sketchmon.row.v1.Marker.RaisedWeightsEntry
-	nil,                    // 22: sketchmon.row.v1.Group.RisenWeightsEntry
-	nil,                    // 23: sketchmon.row.v1.ExportPage.InterfaceNamesEntry
+	(*Chunk)(nil),          // 14: sketchmon.row.v1.Chunk
+	(*Page)(nil),           // 15: sketchmon.row.v1.Page
+	(*ExportPage)(nil),     // 16: sketchmon.row.v1.ExportPage
+	(*ExportBatch)(nil),    // 17: sketchmon.row.v1.ExportBatch
+	(*Gap)(nil),            // 18: sketchmon.row.v1.Gap
+	nil,                    // 19: sketchmon.row.v1.Block.RaisedWeightsEntry
+	nil,                    // 20: sketchmon.row.v1.Marker.RaisedWeightsEntry
+	nil,                    // 21: sketchmon.row.v1.Group.RisenWeightsEntry
+	nil,                    // 22: sketchmon.row.v1.ExportPage.InterfaceNamesEntry
 }
 var file_rowpb_row_proto_depIdxs = []int32{
 	1,  // 0: sketchmon.row.v1.Plans.directions:type_name -> sketchmon.row.v1.Plan
-	20, // 1: sketchmon.row.v1.Block.raised_weights:type_name -> sketchmon.row.v1.Block.RaisedWeightsEntry
+	19, // 1: sketchmon.row.v1.Block.raised_weights:type_name -> sketchmon.row.v1.Block.RaisedWeightsEntry
 	3,  // 2: sketchmon.row.v1.SpoolRecord.block:type_name -> sketchmon.row.v1.Block
 	5,  // 3: sketchmon.row.v1.SpoolRecord.receipts:type_name -> sketchmon.row.v1.Receipt
 	3,  // 4: sketchmon.row.v1.SubmitRequest.blocks:type_name -> sketchmon.row.v1.Block
@@ -1522,19 +1456,18 @@ var file_rowpb_row_proto_depIdxs = []int32{
 	10, // 8: sketchmon.row.v1.Command.horizons:type_name -> sketchmon.row.v1.Horizons
 	12, // 9: sketchmon.row.v1.Segment.marker:type_name -> sketchmon.row.v1.Marker
 	13, // 10: sketchmon.row.v1.Marker.groups:type_name -> sketchmon.row.v1.Group
-	15, // 11: sketchmon.row.v1.Marker.chunks:type_name -> sketchmon.row.v1.Chunk
-	16, // 12: sketchmon.row.v1.Marker.pages:type_name -> sketchmon.row.v1.Page
-	21, // 13: sketchmon.row.v1.Marker.raised_weights:type_name -> sketchmon.row.v1.Marker.RaisedWeightsEntry
-	14, // 14: sketchmon.row.v1.Marker.conflicts:type_name -> sketchmon.row.v1.Conflict
-	22, // 15: sketchmon.row.v1.Group.risen_weights:type_name -> sketchmon.row.v1.Group.RisenWeightsEntry
-	18, // 16: sketchmon.row.v1.ExportPage.batches:type_name -> sketchmon.row.v1.ExportBatch
-	19, // 17: sketchmon.row.v1.ExportPage.gaps:type_name -> sketchmon.row.v1.Gap
-	23, // 18: sketchmon.row.v1.ExportPage.interface_names:type_name -> sketchmon.row.v1.ExportPage.InterfaceNamesEntry
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	14, // 11: sketchmon.row.v1.Marker.chunks:type_name -> sketchmon.row.v1.Chunk
+	15, // 12: sketchmon.row.v1.Marker.pages:type_name -> sketchmon.row.v1.Page
+	20, // 13: sketchmon.row.v1.Marker.raised_weights:type_name -> sketchmon.row.v1.Marker.RaisedWeightsEntry
+	21, // 14: sketchmon.row.v1.Group.risen_weights:type_name -> sketchmon.row.v1.Group.RisenWeightsEntry
+	17, // 15: sketchmon.row.v1.ExportPage.batches:type_name -> sketchmon.row.v1.ExportBatch
+	18, // 16: sketchmon.row.v1.ExportPage.gaps:type_name -> sketchmon.row.v1.Gap
+	22, // 17: sketchmon.row.v1.ExportPage.interface_names:type_name -> sketchmon.row.v1.ExportPage.InterfaceNamesEntry
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_rowpb_row_proto_init() }
@@ -1548,7 +1481,7 @@ func file_rowpb_row_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rowpb_row_proto_rawDesc), len(file_rowpb_row_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

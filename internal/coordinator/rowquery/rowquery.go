@@ -65,12 +65,6 @@ func (r *Reader) describeScope(state *store.State, roster *aggregate.Roster, sco
 	described := rowstore.Scope{
 		First: first, Last: last, Selector: scope.Selector,
 		FindMapDigest: func(epoch traffic.Epoch) uint64 { return state.Catalog.Schema(epoch).Customers.Digest },
-		FindConflicts: func(epoch traffic.Epoch) *roaring.Bitmap {
-			if epoch < state.LateCutoff {
-				return nil
-			}
-			return state.Feed.Find(epoch).Conflicts
-		},
 	}
 	ids := roster.Expect(scope).IDs
 	for record := range state.Catalog.ScanRecords(r.shard, first, last) {

@@ -206,9 +206,6 @@ func (a *admission) admitSection(edge traffic.EdgeID, section *samplerow.Section
 	case outcome != 0 || !hasSummary:
 		return false, true
 	case a.conflicts[offset].Contains(uint32(edge)):
-		if a.index.Conflicts[offset].CheckedAdd(uint32(edge)) {
-			a.builder.AddConflict(edge, offset)
-		}
 		return false, false
 	default:
 		return checksum == section.Checksum && a.index.Stored[offset].CheckedAdd(uint32(edge)), false

@@ -23,9 +23,9 @@ const tableMargin = samplerow.FineRetention
 
 // Index states which edge-epochs the segments of one minute and direction have. Each is in at most one segment, so it is counted once.
 type Index struct {
-	// Stored and Conflicts are indexed by epoch offset.
-	Stored, Conflicts [samplerow.MinuteEpochCount]roaring.Bitmap
-	segmentCount      uint32
+	// Stored is indexed by epoch offset.
+	Stored       [samplerow.MinuteEpochCount]roaring.Bitmap
+	segmentCount uint32
 }
 
 // ReadIndex returns the index of minute in direction.
@@ -52,12 +52,6 @@ func (i *Index) addMarker(marker *rowpb.Marker, mayStore func(epochOffset uint32
 			}
 		}
 		i.Stored[offset].Or(edges)
-	}
-	for _, conflict := range marker.GetConflicts() {
-		if conflict.GetEpochOffset() >= samplerow.MinuteEpochCount {
-			return fmt.Errorf("a conflict has the epoch offset %d", conflict.GetEpochOffset())
-		}
-		i.Conflicts[conflict.GetEpochOffset()].Add(conflict.GetEdge())
 	}
 	return nil
 }
@@ -134,7 +128,7 @@ func raiseHorizons(batch *pebble.Batch, previous, target *rowpb.Horizons) error 
 	}
 	value, err := proto.MarshalOptions{Deterministic: true}.Marshal(next)
 	err = errors.Join(err, batch.Set([]byte{KeyPrefix, kindHorizons}, value, nil))
-	for _, kind := range []byte{kindCoarseChunk, kindFineChunk, kindMarker, kindPage} {
+	for _, kind := range []byte{kindCoarseChunk, kindFineChunk, kindMarker, kindPage, kindConflicts} {
 		if first, end := selectHorizon(previous, kind), selectHorizon(next, kind); first < end {
 			err = errors.Join(err, batch.DeleteRange(encodeMinuteKey(kind, first), encodeMinuteKey(kind, end), nil))
 		}

@@ -28,6 +28,7 @@ const (
 	kindMarker      = 'm'
 	kindPage        = 'p'
 	kindTable       = 't'
+	kindConflicts   = 'x'
 )
 
 // ErrDeleted indicates a value that was deleted or replaced during a read. The caller repeats the read.

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/RoaringBitmap/roaring/v2"
+	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/rivermark/sketchmon/internal/stats/aggregate"
 	"github.com/rivermark/sketchmon/internal/stats/pull"
@@ -154,16 +155,14 @@ func TestGapsNameEveryEdgeEpochThatIsNotCounted(t *testing.T) {
 		}
 	}
 	testkit.RequireNoError(t, f.storeBlocks(firstMinute, blocks))
-	builder := NewBuilder(firstMinute, traffic.Ingress, 0)
-	builder.AddConflict(5, 1)
-	conflict, _, err := builder.Build(f.random)
-	testkit.RequireNoError(t, errors.Join(err, f.apply(&rowpb.Command{Segments: []*rowpb.Segment{conflict}})))
+	// A later conflict of an epoch adds to the earlier ones.
+	for _, conflict := range []Gap{{Edge: 5, First: firstMinute + 1}, {Edge: 6, First: firstMinute}, {Edge: foreignEdge, First: firstMinute}} {
+		batch := f.db.NewBatch()
+		testkit.RequireNoError(t, errors.Join(AddConflicts(f.db, batch, conflict.First, roaring.BitmapOf(uint32(conflict.Edge))), batch.Commit(pebble.NoSync), batch.Close()))
+	}
 
 	q := Query{Dimension: newDimension(traffic.Customer, traffic.Protocol)}
 	scope := newScope(firstMinute, firstMinute+1, 9, q)
-	scope.FindConflicts = func(epoch traffic.Epoch) *roaring.Bitmap {
-		return roaring.BitmapOf(6 * uint32(firstMinute+1-epoch))
-	}
 	scope.Members[6].First = firstMinute + 1                                       // Edge 7 has rows of an epoch that a recovery took from it.
 	scope.Members[8].Directions = scope.Members[8].Directions.With(traffic.Egress) // Edge 9 is exempt, and edge 8 has sent nothing.
 	selection, count := f.count(scope, q)

@@ -74,13 +74,8 @@ func (b *Builder) AddBlock(edge traffic.EdgeID, block *samplerow.Block, isAdmitt
 	}
 }
 
-// AddConflict states that two hosts have sent summaries as edge in an epoch. No answer then counts its rows.
-func (b *Builder) AddConflict(edge traffic.EdgeID, epochOffset int) {
-	b.marker.Conflicts = append(b.marker.Conflicts, &rowpb.Conflict{Edge: uint32(edge), EpochOffset: uint32(epochOffset)})
-}
-
 // IsEmpty reports whether the segment would change nothing.
-func (b *Builder) IsEmpty() bool { return len(b.sections) == 0 && len(b.marker.Conflicts) == 0 }
+func (b *Builder) IsEmpty() bool { return len(b.sections) == 0 }
 
 // GetRows returns the rows so far. The caller must not modify them.
 func (b *Builder) GetRows() samplerow.Frame { return b.rows }

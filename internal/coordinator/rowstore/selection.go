@@ -39,8 +39,6 @@ type Scope struct {
 	Fields traffic.FieldSet
 	// FindMapDigest returns the customer map that the catalog prescribes for an epoch. It is called only if Fields has the customer.
 	FindMapDigest func(traffic.Epoch) uint64
-	// FindConflicts, unless nil, returns the edges that have two summaries of an epoch, or nil.
-	FindConflicts func(traffic.Epoch) *roaring.Bitmap
 	// SumsEdges fills Selection.EdgeTotals for every counted edge.
 	SumsEdges bool
 }

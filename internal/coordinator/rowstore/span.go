@@ -18,7 +18,8 @@ import (
 // spanReader computes the Selection of a span, one minute after another.
 type spanReader struct {
 	*Selection
-	horizons *rowpb.Horizons
+	horizons  *rowpb.Horizons
+	conflicts map[traffic.Epoch]*roaring.Bitmap
 	// changes descend by epoch. enrolled and exempt apply until the last one, and are replaced, never modified.
 	changes          []memberChange
 	enrolled, exempt *roaring.Bitmap
@@ -88,7 +89,10 @@ func (s storedSegment) newLimits(totals *samplerow.Totals, riseID uint32) *sampl
 	return limits
 }
 
-func (r *spanReader) readMinutes(ctx context.Context) error {
+func (r *spanReader) readMinutes(ctx context.Context) (err error) {
+	if r.conflicts, err = readConflicts(r.db, r.scope.First, r.scope.Last); err != nil {
+		return err
+	}
 	minute := samplerow.FindMinute(r.scope.First)
 	var segments []storedSegment
 	readUntil := func(end traffic.Epoch) (err error) {
@@ -97,7 +101,7 @@ func (r *spanReader) readMinutes(ctx context.Context) error {
 		}
 		return err
 	}
-	err := scanMarkers(r.db, r.scope.Direction, max(minute, traffic.Epoch(r.horizons.GetFirstMinute())), max(r.scope.Last+1, traffic.Epoch(r.horizons.GetFirstMinute())), func(id segmentID, marker *rowpb.Marker) error {
+	err = scanMarkers(r.db, r.scope.Direction, max(minute, traffic.Epoch(r.horizons.GetFirstMinute())), max(r.scope.Last+1, traffic.Epoch(r.horizons.GetFirstMinute())), func(id segmentID, marker *rowpb.Marker) error {
 		err := readUntil(id.minute)
 		segments = append(segments, storedSegment{id, marker})
 		return err
@@ -133,7 +137,7 @@ func (f *epochFacts) addGap(reason traffic.Reason, edges *roaring.Bitmap) {
 }
 
 func (f *epochFacts) addConflicts(edges *roaring.Bitmap) {
-	if f.enrolled != nil && edges != nil && edges.Intersects(f.enrolled) {
+	if edges != nil && edges.Intersects(f.enrolled) {
 		f.addGap(traffic.ReasonIdentityConflict, roaring.And(edges, f.enrolled))
 		f.candidates = coverage.SubtractEdges(f.candidates, edges)
 	}
@@ -145,14 +149,7 @@ func (r *spanReader) readMinute(minute traffic.Epoch, segments []storedSegment) 
 	for epoch := first; epoch <= last; epoch++ {
 		r.advanceRoster(epoch)
 		epochs[epoch-minute] = epochFacts{enrolled: r.enrolled, exempt: r.exempt, candidates: r.enrolled}
-		if r.scope.FindConflicts != nil {
-			epochs[epoch-minute].addConflicts(r.scope.FindConflicts(epoch))
-		}
-	}
-	for _, segment := range segments {
-		for _, conflict := range segment.marker.GetConflicts() {
-			epochs[conflict.GetEpochOffset()].addConflicts(roaring.BitmapOf(conflict.GetEdge()))
-		}
+		epochs[epoch-minute].addConflicts(r.conflicts[epoch])
 	}
 	for _, segment := range segments {
 		if err := r.readSegment(segment, &epochs); err != nil {

@@ -7,6 +7,8 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/rivermark/sketchmon/internal/catalog"
+	"github.com/rivermark/sketchmon/internal/coordinator/feed"
 	"github.com/rivermark/sketchmon/internal/coordinator/rowstore"
 	"github.com/rivermark/sketchmon/internal/traffic"
 	"github.com/rivermark/sketchmon/proto/rowpb"
@@ -26,6 +28,14 @@ func (u *update) applyRows(payload []byte) error {
 		return u.refuse(err)
 	}
 	return err
+}
+
+// recordRowConflicts stores the conflicts of entry beside the sample rows, if it has one that the feed lacks so far.
+func (u *update) recordRowConflicts(entry feed.Entry) error {
+	if max(u.state.FeatureVersion, u.state.Catalog.FeatureVersion()) < catalog.FourthFeatureVersion || entry.Conflicts.Equals(u.state.Feed.Find(entry.Epoch).Conflicts) {
+		return nil
+	}
+	return rowstore.AddConflicts(u.db, u.batch, entry.Epoch, entry.Conflicts)
 }
 
 // CheckExpected returns NotOwned, Expired or NotEnrolled if shard takes no summary of edge for epoch, and otherwise 0.

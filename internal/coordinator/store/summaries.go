@@ -149,6 +149,9 @@ func (u *update) addSummaries(payload []byte) error {
 	for _, epoch := range slices.Sorted(maps.Keys(modified)) {
 		modified[epoch].Stored.RunOptimize()
 		entries = append(entries, modified[epoch])
+		if err := u.recordRowConflicts(modified[epoch]); err != nil {
+			return err
+		}
 	}
 	return errors.Join(u.writeChecksums(checksums), u.putEntries(entries...), u.saveRecoveryEpoch())
 }
