@@ -2,9 +2,26 @@
 
 The goal was 0.55 of the CPU and of the memory of 94e35a2e's three members, on `steady`, with no worse freshness. [Segments](segments.md), [decoding once](decode-once.md) and [idle connections](idle-connections.md) have entries of their own.
 
+## Result: both goals are missed
+
+`bench/members/run.sh BINARY 4000`, alternately on the idle machine below, two runs each. The new code has everything that landed meanwhile, including sample rows, which are on by default.
+
+| 4,000 real edges | 94e35a2e | After | Ratio of the means |
+| --- | --- | --- | --- |
+| CPU of all members, ms an epoch | 3,799, 2,980 | 3,546, 3,260 | 1.00 |
+| The leader's | 2,341, 1,990 | 2,653, 2,371 | 1.16 |
+| A follower's | 720, 738; 560, 430 | 450, 443; 486, 403 | 0.73 |
+| Peak memory of all members, MiB | 1,865, 1,864 | 1,290, 1,211 | 0.67 |
+| Freshness, median and worst, s | 0.82, 0.95; 0.78, 0.86 | 0.76, 0.94; 0.68, 0.87 | 0.90, 1.00 |
+| Seconds that the virtual processors waited for their host | 1, 13 | 13, 27 | |
+
+With sample rows disabled in the code, earlier runs that were not alternated took 3,379, 2,750 and 2,839 ms, and 1,114, 1,236 and 1,274 MB. They are the variants of the table of gains, and the first is the chosen one, in a run that waited 27 s for the host. One such run of 94e35a2e took 3,795 ms and 1,912 MB. Sample rows therefore seem to take most of the CPU that these changes save, but no alternating run shows that.
+
+There is no figure for 12,000 edges. With both versions the simulated edges' processes exited with status 2, and their logs were not kept. While the checker polled those empty epochs, the leader took 14 to 16 core-seconds an epoch, also with both.
+
 ## Where the time goes
 
-Profiled ms an epoch, with 4,000 real edges on the same idle machine: 32 virtual AMD EPYC cores without AVX-512. One run of six epochs each. The second has no sample rows, and precedes the BMI2 decoder.
+Profiled ms an epoch, with 4,000 real edges on the same idle machine: 32 virtual AMD EPYC cores without AVX-512. One run of six epochs each. The second has no sample rows and the earlier headroom, and precedes the BMI2 decoder.
 
 | Work | Leader, 94e35a2e | After | Follower, 94e35a2e | After | Least (e) |
 | --- | --- | --- | --- | --- | --- |
