@@ -128,10 +128,6 @@ func (w *world) assignHost(h *host, edit func(*assignment, *api.EdgeUpdate)) boo
 	}
 	mustSucceed := w.areConnected(w.listShardsOfHost(h), recoveryTime)
 	updated, err := w.Admin().UpdateEdges(w.t.Context(), []api.EdgeUpdate{update})
-	// A relay carries no edge of another region, so its channels end.
-	if previous := h.findAssignment(never).region; w.relays != nil && next.region != previous && slices.Contains(relayedRegions, previous) {
-		h.reroutedAt = time.Now()
-	}
 	w.recordStep("update %s: region %s, ingress only %t: %v", h.Name, next.region, next.isIngressOnly, err)
 	if !mustSucceed && errors.Is(err, errortype.ErrShardUnconfirmed) {
 		return true

@@ -26,10 +26,15 @@ type relayChannel struct {
 	callCount atomic.Int32
 }
 
+func hasCredential(current *catalog.Catalog, id traffic.EdgeID) bool {
+	edge := current.Edge(id)
+	return edge != nil && len(edge.TokenHash) > 0 && !current.IsRevoked(edge)
+}
+
 // checkRelayedEdge returns an error unless current has the edge with a credential, in the region of relay.
 // The edge cannot trust the error, and learns of a revocation when it then dials a coordinator.
 func checkRelayedEdge(current *catalog.Catalog, relay catalog.Relay, id traffic.EdgeID) error {
-	if edge := current.Edge(id); edge == nil || edge.Region != relay.Region || len(edge.TokenHash) == 0 || current.IsRevoked(edge) {
+	if !hasCredential(current, id) || current.Edge(id).Region != relay.Region {
 		return fmt.Errorf("edge %d is not enrolled in region %q of relay %q", id, relay.Region, relay.Name)
 	}
 	return nil

@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 
@@ -58,10 +59,10 @@ func (s *Server) announceRelays(current *catalog.Catalog, announcedVersion uint6
 			if setRelays := s.selectRelays(current, session); setRelays != nil {
 				session.sendInTurn(setRelays)
 			}
-			if session.channel != nil {
-				if err := checkRelayedEdge(current, session.channel.relay.authenticated, id); err != nil {
-					session.channel.End(err)
-				}
+			// An edge that has left the relay's region ends its channel itself, once it has another route, so that
+			// it misses no pull. checkMember keeps its later epochs out of that relay's bundles.
+			if session.channel != nil && !hasCredential(current, id) {
+				session.channel.End(fmt.Errorf("edge %d is not enrolled", id))
 			}
 		}
 	}

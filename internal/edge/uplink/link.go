@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"net"
 	"time"
 
 	"google.golang.org/grpc"
@@ -121,28 +122,70 @@ type reportStream interface {
 	Recv() (*ingestpb.CoordinatorMessage, error)
 }
 
-// runStream opens one connection to the coordinator and serves it until it fails.
-func (u *Uplink) runStream(ctx context.Context, l *link) error {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	dialTimer := time.AfterFunc(silenceTimeout, func() { cancel(errSilent) })
+// directStream is a call of Report on a connection of its own.
+type directStream struct {
+	reportStream
+	ctx        context.Context
+	cancel     context.CancelCauseFunc
+	socket     net.Conn
+	connection *grpc.ClientConn
+	// firstMessage, unless nil, has been received, and is the result of the next Recv.
+	firstMessage *ingestpb.CoordinatorMessage
+}
+
+func (s *directStream) Recv() (message *ingestpb.CoordinatorMessage, _ error) {
+	if message, s.firstMessage = s.firstMessage, nil; message != nil {
+		return message, nil
+	}
+	return s.reportStream.Recv()
+}
+
+func (s *directStream) close() {
+	if s.connection != nil {
+		_ = s.connection.Close()
+	}
+	if s.socket != nil {
+		_ = s.socket.Close()
+	}
+	s.cancel(nil)
+}
+
+// openDirectStream dials the coordinator of l. With awaitsAcceptance, it returns once that has sent its first message.
+func (u *Uplink) openDirectStream(ctx context.Context, l *link, awaitsAcceptance bool) (_ *directStream, err error) {
+	s := &directStream{}
+	s.ctx, s.cancel = context.WithCancelCause(ctx)
+	dialTimer := time.AfterFunc(silenceTimeout, func() { s.cancel(errSilent) })
 	defer dialTimer.Stop()
-	socket, err := u.config.Dial(ctx, l.address)
-	if err != nil {
-		return err
+	if s.socket, err = u.config.Dial(s.ctx, l.address); err != nil {
+		s.cancel(nil)
+		return nil, err
 	}
-	defer socket.Close()
-	connection, err := u.newConnection(l.address, socket)
-	if err != nil {
-		return err
+	if s.connection, err = u.newConnection(l.address, s.socket); err == nil {
+		s.reportStream, err = ingestpb.NewIngestClient(s.connection).Report(u.addCredential(s.ctx))
 	}
-	defer connection.Close()
-	stream, err := ingestpb.NewIngestClient(connection).Report(u.addCredential(ctx))
-	if err != nil {
-		return err
+	if err == nil && awaitsAcceptance {
+		s.firstMessage, err = s.Recv()
 	}
-	dialTimer.Stop()
-	return u.exchangeMessages(ctx, cancel, l, stream, connection)
+	if err != nil {
+		s.close()
+		return nil, err
+	}
+	return s, nil
+}
+
+// runStream serves one connection to the coordinator until it fails. It opens one unless rerouteLink has.
+func (u *Uplink) runStream(ctx context.Context, l *link) (err error) {
+	u.mutex.Lock()
+	s := l.route.nextDirectStream
+	l.route.nextDirectStream = nil
+	u.mutex.Unlock()
+	if s == nil {
+		if s, err = u.openDirectStream(ctx, l, false); err != nil {
+			return err
+		}
+	}
+	defer s.close()
+	return u.exchangeMessages(s.ctx, s.cancel, l, s, s.connection)
 }
 
 // exchangeMessages serves stream until it fails. cancel ends ctx, and with it stream.

@@ -32,8 +32,8 @@ const (
 	maxFeedBytes = relaylink.MaxFrameBytes - 1<<10
 )
 
-// errRerouted ends a stream for which link.nextStream is ready.
-var errRerouted = errors.New("a preferred relay is available")
+// errRerouted ends a stream whose linkRoute has the next one.
+var errRerouted = errors.New("a preferred route is available")
 
 // Feed is what a relay takes in place of a live summary.
 type Feed struct {
@@ -60,8 +60,9 @@ type relayState struct {
 type linkRoute struct {
 	// skippedUntil is as in relayState, for this link.
 	skippedUntil map[string]time.Time
-	// nextStream is open, and replaces the stream that is ending.
-	nextStream *relayStream
+	// At most one of these is set. It is open, and replaces the stream that is ending.
+	nextStream       *relayStream
+	nextDirectStream *directStream
 }
 
 // HasRelay reports whether the edge's region has relays, so that OfferFeed may be of use.
@@ -181,11 +182,14 @@ func (u *Uplink) recordRelayFailure(l *link, address string, err error) {
 // It reports whether l should then dial at once. After a stream only the leader's link does, so
 // that the failure of many relays first causes only the handshakes that the next answer needs.
 func (u *Uplink) runRelayStreams(l *link) (shouldDial bool) {
-	for shouldDial = true; l.ctx.Err() == nil; {
+	for shouldDial = true; ; {
 		u.mutex.Lock()
-		stream := l.route.nextStream
+		stream, hasDirectStream := l.route.nextStream, l.route.nextDirectStream != nil
 		l.route.nextStream = nil
 		u.mutex.Unlock()
+		if hasDirectStream || l.ctx.Err() != nil {
+			return hasDirectStream // runStream closes it.
+		}
 		if stream == nil {
 			if stream = u.openPreferredRelay(l); stream == nil {
 				return shouldDial
@@ -205,15 +209,23 @@ func (u *Uplink) runRelayStreams(l *link) (shouldDial bool) {
 			}
 		}
 	}
-	return false
 }
 
-// runRerouting moves each link to the relay that it prefers, at the dial phase of every epoch, until u.ctx ends.
+// usesUnlistedRelay reports whether the stream of l goes through a relay of the edge's former region. u.mutex must be held.
+func (u *Uplink) usesUnlistedRelay(l *link) bool {
+	return l.relayed != nil && !slices.ContainsFunc(u.relays.list.GetRelays(), func(endpoint *ingestpb.RelayEndpoint) bool {
+		return proto.Equal(endpoint, l.relayed.endpoint)
+	})
+}
+
+// runRerouting moves each link to the route that it prefers, at the dial phase of every epoch, until u.ctx ends.
 // A link keeps its stream until the next one is open.
 func (u *Uplink) runRerouting() {
 	for wait.Sleep(u.ctx, u.computeTimeUntilDialPhase()) {
 		u.mutex.Lock()
-		links := slices.DeleteFunc(slices.Clone(u.links), func(l *link) bool { return l.leadership == nil || len(u.listPreferredRelays(l)) == 0 })
+		links := slices.DeleteFunc(slices.Clone(u.links), func(l *link) bool {
+			return l.leadership == nil || len(u.listPreferredRelays(l)) == 0 && !u.usesUnlistedRelay(l)
+		})
 		u.mutex.Unlock()
 		var attempts sync.WaitGroup
 		for _, l := range links {
@@ -225,15 +237,25 @@ func (u *Uplink) runRerouting() {
 
 func (u *Uplink) rerouteLink(l *link) {
 	stream := u.openPreferredRelay(l)
-	if stream == nil {
-		return
+	u.mutex.Lock()
+	shouldDial := stream == nil && u.usesUnlistedRelay(l)
+	u.mutex.Unlock()
+	var direct *directStream
+	if shouldDial {
+		direct, _ = u.openDirectStream(l.ctx, l, true) // After an error the link keeps its relay for another epoch.
 	}
 	u.mutex.Lock()
-	defer u.mutex.Unlock()
-	if l.endStream == nil || l.route.nextStream != nil { // The link's own goroutine is choosing a route.
-		stream.cancel(context.Canceled)
-		return
+	// Without endStream, the link's own goroutine is choosing a route.
+	canReplace := l.endStream != nil && l.route.nextStream == nil && l.route.nextDirectStream == nil
+	isReplaced := canReplace && (stream != nil || direct != nil && l.relayed != nil)
+	if isReplaced {
+		l.route.nextStream, l.route.nextDirectStream = stream, direct
+		l.endStream(errRerouted)
 	}
-	l.route.nextStream = stream
-	l.endStream(errRerouted)
+	u.mutex.Unlock()
+	if !isReplaced && stream != nil {
+		stream.cancel(context.Canceled)
+	} else if !isReplaced && direct != nil {
+		direct.close()
+	}
 }
