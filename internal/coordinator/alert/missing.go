@@ -241,7 +241,7 @@ func (e evaluator) countNewGaps(ctx context.Context, alerts []Alert, baseEpoch t
 			byEdge[edge] = counts
 		}
 	}
-	return byEdge, nil
+	return byEdge, e.narrowCutCounts(ctx, alerts, baseEpoch, byEdge)
 }
 
 // isBaseErased reports whether the epoch of base no longer has the traffic that one of alerts

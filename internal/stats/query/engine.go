@@ -151,6 +151,7 @@ func (e *Engine) answerPlan(ctx context.Context, p *plan, request *Request) (_ *
 		answer.RowTier = max(answer.RowTier, reply.RowTier)
 		answer.CutOff += reply.CutOff
 		answer.Total += reply.Total
+		answer.IsCut = answer.IsCut || reply.Omitted != Omission{}
 		answer.IsRounded = answer.IsRounded || reply.IsRounded
 	}
 	facts := e.collectFacts(p, p.Scope)

@@ -162,6 +162,8 @@ type Answer struct {
 	Rows []aggregate.Row `json:"-"`
 	// CutOff is the sum of ShardReply.CutOff.
 	CutOff float64 `json:"-"`
+	// IsCut is set if the answer is from the cut table of one edge. Result.Uncounted then includes what that omits.
+	IsCut bool `json:"-"`
 	// IsRounded is set if a shard's reply has it.
 	IsRounded bool `json:"rounded,omitempty"`
 }

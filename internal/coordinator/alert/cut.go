@@ -1,0 +1,79 @@
+package alert
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/rivermark/sketchmon/internal/stats/query"
+	"github.com/rivermark/sketchmon/internal/traffic"
+)
+
+// The answer of an edge that a bundle has delivered bounds a range of keys by all of the edge's small keys. As the assumed
+// rate of a missing edge, that would keep an alert firing whose key the edge never had. See journal/bugs/testrelay-4-dead-member-keeps-an-alert.md.
+
+// minCutShare is the part of ClearBelow that such bounds must add up to before they are worth a pull.
+const minCutShare = 1.0 / 16
+
+// narrowCutCounts replaces those answers of byEdge, which are for alerts in baseEpoch, that have IsCut. It fails only while a pull is pending.
+func (e evaluator) narrowCutCounts(ctx context.Context, alerts []Alert, baseEpoch traffic.Epoch, byEdge map[string]*query.Answer) (pendingErr error) {
+	var edges []string
+	omittedRates, isNeeded := make([]float64, len(alerts)), false
+	for edge, counts := range byEdge {
+		if counts == nil || !counts.IsCut {
+			continue
+		}
+		edges = append(edges, edge)
+		for index, alert := range alerts {
+			omittedRates[index] += e.rule.convertToRate(counts.Results[index].Uncounted)
+			isNeeded = isNeeded || omittedRates[index] > minCutShare*alert.ClearBelow
+		}
+	}
+	if !isNeeded {
+		return nil
+	}
+	pullCounts := func(rule Rule) *query.Answer {
+		request := rule.newRequest(listKeys(alerts))
+		request.ShouldPull = true
+		pulled, err := e.countKeys(ctx, request, &baseEpoch)
+		if errors.Is(err, errPullPending) {
+			pendingErr = err
+		}
+		if err != nil || pulled.Coverage.LacksShard() {
+			return nil
+		}
+		return pulled
+	}
+	pushed, err := e.countAlerts(ctx, e.rule, alerts, baseEpoch)
+	others := pullCounts(e.rule)
+	if err != nil || others == nil {
+		return pendingErr
+	}
+	isMissing := collectMissing(others)
+	for _, edge := range edges {
+		edgeRule := e.rule
+		edgeRule.Region, edgeRule.Edge = "", edge
+		if isMissing[edge] {
+			byEdge[edge] = limitUncounted(byEdge[edge], pushed, others)
+		} else if own := pullCounts(edgeRule); own != nil && own.Coverage.CoveredCount > 0 {
+			byEdge[edge] = own
+		}
+	}
+	return pendingErr
+}
+
+// limitUncounted returns a copy of cut in which each key has omitted at most the part of pushed that others lacks. As in
+// inferRate, a difference within their bounds counts as 0.
+func limitUncounted(cut, pushed, others *query.Answer) *query.Answer {
+	limited := *cut
+	limited.Results = slices.Clone(cut.Results)
+	for index := range limited.Results {
+		whole, rest := pushed.Results[index], others.Results[index]
+		difference := max(whole.Uncounted-rest.Uncounted, 0)
+		if whole.Lower > rest.Upper {
+			difference += whole.Estimate - rest.Estimate
+		}
+		limited.Results[index].Uncounted = min(limited.Results[index].Uncounted, difference)
+	}
+	return &limited
+}

@@ -1,0 +1,42 @@
+package alerts
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/rivermark/sketchmon/internal/setup/provision"
+	"github.com/rivermark/sketchmon/internal/testcluster"
+	"github.com/rivermark/sketchmon/internal/testkit"
+	"github.com/rivermark/sketchmon/internal/traffic"
+)
+
+// fra-1 has 200 prefixes of 10 packets/s. Each is below the cut of its bundle, and their sum is twice the threshold.
+func TestMissingMemberOfABundleKeepsOnlyTheAlertsOfItsOwnKeys(t *testing.T) {
+	runParallel(t, func(t *testing.T) {
+		f := startFleet(t, testcluster.Options{EditProvision: func(options *provision.Options) { options.Contract.Edge.MinPackets = 50_000 }}, "fra-1", "fra-2")
+		flows := make([]testcluster.Flow, 200)
+		for index := range flows {
+			source := netip.AddrFrom4([4]byte{20, 0, byte(index), 1})
+			flows[index] = testcluster.Flow{Source: source, Destination: netip.MustParseAddr("192.0.2.1"), DstPort: 443, Packets: 100, Bytes: 10_000}
+		}
+		member := f.hosts["fra-1"]
+		member.Stop()
+		member.ListFlows = func(traffic.Epoch, traffic.Direction) []testcluster.Flow { return flows }
+		member.Start()
+		relay, err := f.AddRelay("fra-a", "fra")
+		testkit.RequireNoError(t, err)
+		relay.Start()
+		own, other := newRule("Own", "", ""), newRule("Other", "", "")
+		own.Dimension, own.Key, other.Dimension, other.Key = traffic.SrcPrefix, "20.0.0.0/8", traffic.SrcPrefix, "10.0.0.0/8"
+		f.setRules(own, other)
+		f.scheduleFlood("fra-2", 4)
+		time.Sleep(3 * traffic.EpochDuration)
+		if f.Shards[0][0].ReadMetric("sketchmon_ingest_bundled_summaries_total") < 10 {
+			t.Fatal("the edges' summaries are not bundled")
+		}
+		member.Stop()
+		time.Sleep(2 * time.Minute)
+		f.expectFirings("Own 20.0.0.0/8", "Other 10.0.0.0/8 cleared")
+	})
+}
