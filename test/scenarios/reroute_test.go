@@ -46,7 +46,7 @@ func TestEdgeThatLeavesItsRelaysRegionMissesNoPull(t *testing.T) {
 			}
 			status, err := cluster.Admin().Status(t.Context())
 			testkit.RequireNoError(t, err)
-			if actual := int(status.Relays[0].EdgeCount + status.Relays[1].EdgeCount); actual != step.relayedCount || status.Relays[1].EdgeCount != 1 {
+			if actual := status.Relays[0].EdgeCount + status.Relays[1].EdgeCount; actual != step.relayedCount || status.Relays[1].EdgeCount != 1 {
 				t.Errorf("after the update to %s the relays are %+v, expected %d edges, and 1 in fra", step.region, status.Relays, step.relayedCount)
 			}
 		}

@@ -90,14 +90,15 @@ func (d *Document) addAnswer(answer *query.Answer, filteredTotal float64, now ti
 	}
 	d.addTable(slices.Concat([]string{strings.ToUpper(answer.Dimension.String())}, listIntervalHeaders(answer.Measure),
 		[]string{">SHARE", ">" + strings.ToUpper(string(answer.Measure)), ""}), rows)
-	if answer.MaxOmittedEstimate > 0 && answer.Edge != "" { // One shard has the edge, so the usual cause is a relay's cut table.
+	switch {
+	case answer.MaxOmittedEstimate > 0 && answer.Edge != "": // One shard has the edge, so the usual cause is a relay's cut table.
 		d.addLine("")
 		d.addLine("This list may omit keys of up to %s %s.", humanize.Commaf(answer.MaxOmittedEstimate), answer.Measure)
-	} else if answer.MaxOmittedEstimate > 0 {
+	case answer.MaxOmittedEstimate > 0:
 		d.addLine("")
 		d.addLine("Many keys are about equal%s, or the counts changed during the query, so this list may omit some of up to %s %s.",
 			chooseText(len(answer.Databases) > 0, ", or a prefix spans several systems or countries"), humanize.Commaf(answer.MaxOmittedEstimate), answer.Measure)
-	} else if answer.MayOmitKeys {
+	case answer.MayOmitKeys:
 		d.addLine("")
 		d.addLine("The count sketch ranks only its candidate keys, so this list may omit some.")
 	}
