@@ -80,7 +80,16 @@ func Decide(facts Facts, options Options) (Coverage, error) {
 		UnmappedCustomers:   facts.Catalog.UnmappedCustomers,
 	}
 	if !options.OmitMissing {
-		c.Missing = []Gap{}
+		// Without a shard, the list has tens of thousands of gaps, and growing it costs as much as filling it.
+		gapCount := 0
+		for _, shard := range facts.Shards {
+			if shard.Counted == nil {
+				gapCount += len(shard.Expected.Edges)
+			} else {
+				gapCount += len(shard.Counted.Missing)
+			}
+		}
+		c.Missing = make([]Gap, 0, gapCount)
 	}
 	covered, uncovered, listed := roaring.New(), roaring.New(), roaring.New()
 	measure := PacketsIndex
