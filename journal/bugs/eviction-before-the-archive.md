@@ -9,3 +9,5 @@
 | A day that starts within an hour, as in `Asia/Kolkata`, lost the late summaries of its first minutes. | Only the own minutes were spared. The late ones were kept for a day behind the cutoff, which can pass a day that is not recorded yet. | Both are spared. | `TestEvictionSparesTheLateMinutesOfTheNextDay` |
 
 **Cost.** A budget below the size of the bills is exceeded until the archive is built.
+
+`status` also called a level `SHORTENED` for good after one eviction. The mark now ends once the evicted periods would have expired (`TestLevelIsNoLongerShortenedOnceItsEvictedPeriodsHaveExpired`).

@@ -164,10 +164,13 @@ func chooseCoarsening(usage *historypb.Usage, periodCounts [levelCount]float64) 
 	return coarsening
 }
 
-// measureLevel sets the first epoch and the stored bytes of l in usage.
+// measureLevel sets the first epoch and the stored bytes of l in usage, and whether it is still shortened.
 func (u *update) measureLevel(l level, usage *historypb.Usage) error {
 	stored := usage.Levels[l]
 	stored.StoredBytes = 0
+	if traffic.Epoch(stored.GetStartEpoch()) <= u.findOldest(l, retention{horizon: traffic.Epoch(u.index.GetHorizonEpoch())}) {
+		stored.IsShortened = false
+	}
 	for _, storedLevel := range []level{l, l | lateFlag, l | lateFlag | compactedFlag} {
 		first, err := findFirstStored(u.db, storedLevel)
 		if err != nil {

@@ -70,3 +70,19 @@ func TestEvictionSparesTheLateMinutesOfTheNextDay(t *testing.T) {
 	f.recordDays(1)
 	f.expectSummaries(Range{f.midnight, f.midnight + traffic.EpochsPerDay - 1}, countedEpochs)
 }
+
+func TestLevelIsNoLongerShortenedOnceItsEvictedPeriodsHaveExpired(t *testing.T) {
+	f := newDayFixture(t)
+	f.setBudget(1, math.MaxInt64)
+	f.advance(300)
+	f.setBudget(1, math.MaxInt64)
+	if f.updateHistory(); !slices.Equal(f.listShortenedLevels(), []string{"minute", "hour"}) {
+		t.Fatalf("%v are shortened, expected minutes and hours", f.listShortenedLevels())
+	}
+	f.setBudget(math.MaxInt64, math.MaxInt64)
+	f.recordDays(3)
+	f.setBudget(math.MaxInt64, math.MaxInt64)
+	if f.catchUp(); !slices.Equal(f.listShortenedLevels(), []string{"hour"}) {
+		t.Errorf("%v are shortened three days after the last eviction, expected only hours", f.listShortenedLevels())
+	}
+}
