@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/rivermark/sketchmon/internal/api"
@@ -19,13 +21,55 @@ const (
 	directionsColumn
 )
 
-var fleetFormat = csvtable.Format{Columns: []csvtable.Column{
+var fleetColumns = []csvtable.Column{
 	nameColumn:           {Name: "edge", Aliases: []string{"name", "edge_name", "hostname"}},
 	regionColumn:         {Name: "region"},
 	peakPacketRateColumn: {Name: "peak_packet_rate", Aliases: []string{"peak_pps"}, Optional: true},
 	shardColumn:          {Name: "shard", Optional: true},
 	directionsColumn:     {Name: "directions", Aliases: []string{"direction"}, Optional: true},
-}, IsFurtherColumn: func(header string) bool { return traffic.CheckLabelName(convertToLabelName(header)) == nil }}
+}
+
+var fleetFormat = csvtable.Format{Columns: fleetColumns, IsFurtherColumn: isLabelColumn}
+
+// settingPattern matches other names of the optional columns, such as max_pps, PeakRate, shard_id and dir.
+var settingPattern = regexp.MustCompile(`peak|packet|pkt|shard|direction|ingress|egress|(^|[_-])(dirs?|(max)?(rate|[kmg]?pps))($|[_-])`)
+
+// isLabelColumn reports whether the column with header is a label. One that resembles an optional column needs
+// the prefix "label.", since the edges would otherwise get the default of a setting that the file states.
+func isLabelColumn(header string) bool {
+	name := convertToLabelName(header)
+	if isValid := traffic.CheckLabelName(name) == nil; !isValid || name != strings.ToLower(header) {
+		return isValid
+	}
+	for _, column := range fleetColumns {
+		isMisspelled := func(known string) bool { return countEdits(name, known) <= min(len(known)/4, 2) }
+		if column.Optional && (isMisspelled(column.Name) || slices.ContainsFunc(column.Aliases, isMisspelled)) {
+			return false
+		}
+	}
+	return !settingPattern.MatchString(name)
+}
+
+// countEdits returns the fewest insertions, deletions, substitutions and swaps of adjacent bytes that turn a into b.
+func countEdits(a, b string) int {
+	counts := make([][]int, len(a)+1)
+	for i := range counts {
+		counts[i] = make([]int, len(b)+1)
+		for j := range counts[i] {
+			switch {
+			case i == 0 || j == 0:
+				counts[i][j] = i + j
+			case a[i-1] == b[j-1]:
+				counts[i][j] = counts[i-1][j-1]
+			case i > 1 && j > 1 && a[i-1] == b[j-2] && a[i-2] == b[j-1]:
+				counts[i][j] = 1 + min(counts[i-1][j], counts[i][j-1], counts[i-2][j-2])
+			default:
+				counts[i][j] = 1 + min(counts[i-1][j], counts[i][j-1], counts[i-1][j-1])
+			}
+		}
+	}
+	return counts[len(a)][len(b)]
+}
 
 // convertToLabelName accepts "Role" and "label.role" for the label role.
 func convertToLabelName(header string) string {
@@ -47,7 +91,7 @@ func readLabels(row *csvtable.Row) (labels traffic.Labels, _ error) {
 
 // ReadFleetFile reads a CSV file with the columns edge and region, and optionally
 // peak_packet_rate, shard and directions. Any other column is a label, unless it is in ignoredColumns.
-// It refuses the whole file if any row is invalid, or such a header is no name of a label.
+// It refuses the whole file if any row is invalid, or isLabelColumn refuses such a header.
 func ReadFleetFile(path string, ignoredColumns ...string) ([]api.NewEdge, error) {
 	var edges []api.NewEdge
 	lineByName := map[string]int{}
@@ -84,6 +128,9 @@ func ReadFleetFile(path string, ignoredColumns ...string) ([]api.NewEdge, error)
 		edges = append(edges, edge)
 		return edge.Validate()
 	})
+	if errors.Is(err, csvtable.ErrUnknownColumn) {
+		err = fmt.Errorf("%w; to keep it as a label, name it %sNAME", err, traffic.LabelAttributePrefix)
+	}
 	if err == nil && len(edges) == 0 {
 		err = fmt.Errorf("%s lists no edges", path)
 	}

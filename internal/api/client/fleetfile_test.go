@@ -51,3 +51,20 @@ func TestFurtherColumnsOfFleetFileAreLabels(t *testing.T) {
 		}
 	}
 }
+
+func TestMisspelledSettingOfFleetFileIsNoLabel(t *testing.T) {
+	readColumn := func(header string) error {
+		_, err := client.ReadFleetFile(testkit.WriteFile(t, "fleet.csv", "edge,region,"+header+"\nfra-1,fra,9000000\n"))
+		return err
+	}
+	for header := range strings.FieldsSeq("peak_rate PeakRate peak pps max_pps Mpps rate pkt_rate peek_packet_rate paek_pps dir directon diretcions ingress_only shard_id shrad shad") {
+		if err := readColumn(header); err == nil || !strings.Contains(err.Error(), "label.NAME") {
+			t.Errorf("the column %s gives the error %v, expected a refusal that names label.NAME", header, err)
+		}
+	}
+	for header := range strings.FieldsSeq("label.peak_rate label.shared role rack operator corporate apps directory board provider hostname") {
+		if err := readColumn(header); err != nil {
+			t.Errorf("the column %s gives the error %v, expected a label", header, err)
+		}
+	}
+}
