@@ -11,7 +11,8 @@ Release 94e35a2e has two shared tokens. A new one needs a restart of every coord
 | Storage | A file that coordinators reload | Needs a copy to each machine, and nothing tells when a revocation has reached all. |
 | | The catalog | Chosen. Every shard has it, and a recovery regains it from the others. |
 | Check | The member's own copy | A token that `create` has just printed can be unknown to a follower, and a revoked one valid. |
-| | A read barrier of its shard, for at most 0.5 s | Chosen. Barriers are batched, and a query takes one anyway. Shared tokens take none. After the timeout the member uses its copy, so that `status` works without a quorum. |
+| | A read barrier of its shard, and the own copy after 0.5 s | [A revoked token could still make changes](bugs/testops-1-lagging-member-accepts-revoked-token.md). |
+| | A read barrier that must succeed | Chosen. Barriers are batched, and a query takes one anyway. Shared tokens take none. Only `status`, `/metrics` and the event stream use the own copy after 0.5 s, so that they work without a quorum. |
 | | Ask the first shard | No query would work while that shard is down. |
 | A cut-off shard | Refuse named tokens there | Dashboards would fail in the outage that they should show. |
 | | `revoke` fails until the shard has the change | Chosen. |

@@ -56,8 +56,9 @@ type AuditEntry struct {
 
 // Access manages who may call the API, and lists what they have changed. Its errors and repeated calls are as those of Admin.
 type Access interface {
-	// FindToken returns the named token with tokenHash, in any state. It must return promptly without a quorum.
-	FindToken(ctx context.Context, tokenHash []byte) (token Token, exists bool)
+	// FindToken returns the named token with tokenHash, in any state. With barrierErr, the
+	// other results are from a copy of the catalog that may lack a creation or a revocation.
+	FindToken(ctx context.Context, tokenHash []byte) (token Token, exists bool, barrierErr error)
 	// CreateToken validates and stores a token. The name of a usable one is errortype.ErrConflict.
 	CreateToken(ctx context.Context, token NewToken) (Token, error)
 	// ListTokens returns the tokens by name and creation.

@@ -118,3 +118,30 @@ func TestAuditLogNamesEachActorAndOutlastsARestore(t *testing.T) {
 		}
 	})
 }
+
+// A member that its shard has left behind can still reach the first shard, which commits what it forwards.
+func TestLaggingMemberRefusesRevokedToken(t *testing.T) {
+	testcluster.Run(t, func(t *testing.T) {
+		c := testcluster.Start(t, testcluster.Options{ShardCount: 2, MemberCount: 3})
+		secret := createToken(t, c, api.NewToken{Name: "former", Role: api.RoleAdmin})
+		createToken(t, c, api.NewToken{Name: "grafana", Role: api.RoleRead})
+		lagging := c.Shards[1][2]
+		for _, node := range c.Shards[1][:2] {
+			node.SetRouteBlocked(lagging, true)
+			lagging.SetRouteBlocked(node, true)
+		}
+		time.Sleep(15 * time.Second)
+		testkit.RequireNoError(t, c.Admin().RevokeToken(t.Context(), "former"))
+		former := lagging.NewClient(secret)
+		if entries, err := former.ListAuditEntries(t.Context(), 10); err == nil {
+			t.Errorf("the revoked token has read %d audit entries, expected an error", len(entries))
+		}
+		_, creationErr := former.CreateToken(t.Context(), api.NewToken{Name: "successor", Role: api.RoleAdmin})
+		revocationErr := former.RevokeToken(t.Context(), "grafana")
+		entries, err := c.Admin().ListAuditEntries(t.Context(), 10)
+		testkit.RequireNoError(t, err)
+		if entries[0].Description != "revoke token former" {
+			t.Errorf("the audit log has %+v after the errors %v and %v, expected no change by the revoked token", entries, creationErr, revocationErr)
+		}
+	})
+}

@@ -1,9 +1,11 @@
 package server
 
 import (
+	"context"
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/rivermark/sketchmon/internal/api"
 	"github.com/rivermark/sketchmon/internal/errortype"
@@ -15,6 +17,11 @@ const groupsHeader = "X-Forwarded-Groups"
 
 // maxUserBytes limits a name that the audit log stores.
 const maxUserBytes = 320
+
+// diagnosticPaths report the lack of a quorum, so after diagnosticBarrierTimeout they accept the tokens of the member's own catalog.
+var diagnosticPaths = []string{api.BasePath + "/status", api.BasePath + "/events", "/metrics"}
+
+const diagnosticBarrierTimeout = 500 * time.Millisecond
 
 // Proxy describes an authenticating proxy. It sends HTTP basic credentials: its user's name, and a secret as the password.
 type Proxy struct {
@@ -45,12 +52,10 @@ func (g *guard) authenticate(r *http.Request, required role) (identity, error) {
 	case g.readTokens.Contains(token):
 		return identity{"shared read token", roleRead}, nil
 	}
-	var named api.Token
-	exists := false
-	if g.access != nil {
-		named, exists = g.access.FindToken(r.Context(), pki.HashToken(token))
-	}
+	named, exists, err := g.findNamedToken(r, token)
 	switch {
+	case err != nil:
+		return identity{}, err
 	case !exists:
 		return identity{}, errortype.NewProblem(http.StatusUnauthorized, "the token is not this cluster's %s token, nor a named one", required)
 	case named.State != api.TokenUsable:
@@ -60,6 +65,21 @@ func (g *guard) authenticate(r *http.Request, required role) (identity, error) {
 	default:
 		return identity{"token " + named.Name, roleRead}, nil
 	}
+}
+
+// findNamedToken fails unless this member has every revocation that its shard has, or r is for one of diagnosticPaths.
+// A member without a quorum can still forward a change to the first shard, and can regain the quorum during a query.
+func (g *guard) findNamedToken(r *http.Request, secret string) (_ api.Token, exists bool, _ error) {
+	if g.access == nil {
+		return api.Token{}, false, nil
+	}
+	if !slices.Contains(diagnosticPaths, r.URL.Path) {
+		return g.access.FindToken(r.Context(), pki.HashToken(secret))
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), diagnosticBarrierTimeout)
+	defer cancel()
+	token, exists, _ := g.access.FindToken(ctx, pki.HashToken(secret))
+	return token, exists, nil
 }
 
 func (g *guard) authenticateProxyUser(r *http.Request, user, secret string) (identity, error) {

@@ -17,9 +17,6 @@ import (
 	"github.com/rivermark/sketchmon/proto/peerpb"
 )
 
-// tokenBarrierTimeout limits how long a request waits for its shard's newest catalog, since status must work without a quorum.
-const tokenBarrierTimeout = 500 * time.Millisecond
-
 func (a *Admin) describeToken(token catalog.APIToken) api.Token {
 	described := api.Token{Name: token.Name, Role: api.RoleRead, State: api.TokenUsable, CreatedAt: token.CreatedAt, ExpiresAt: token.ExpiresAt}
 	if token.IsAdmin {
@@ -33,13 +30,11 @@ func (a *Admin) describeToken(token catalog.APIToken) api.Token {
 	return described
 }
 
-// FindToken implements api.Access. It sees every creation and revocation that has returned, unless this member lacks a quorum.
-func (a *Admin) FindToken(ctx context.Context, tokenHash []byte) (api.Token, bool) {
-	ctx, cancel := context.WithTimeout(ctx, tokenBarrierTimeout)
-	defer cancel()
-	_, _ = a.member.ReadState(ctx) // Without a quorum, this member answers no query and commits no change.
+// FindToken implements api.Access.
+func (a *Admin) FindToken(ctx context.Context, tokenHash []byte) (_ api.Token, exists bool, barrierErr error) {
+	_, barrierErr = a.member.ReadState(ctx)
 	token, exists := a.member.Store.State().Catalog.FindAPIToken(tokenHash)
-	return a.describeToken(token), exists
+	return a.describeToken(token), exists, barrierErr
 }
 
 func (a *Admin) validateToken(token api.NewToken) error {
