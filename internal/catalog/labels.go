@@ -18,6 +18,8 @@ type LabelTarget struct {
 	Interface string `json:"interface,omitempty"`
 	// IsDeclared selects the labels of Edge's own configuration. Those that an operator sets override them.
 	IsDeclared bool `json:"declared,omitempty"`
+	// IsJoinBase selects the labels of the token with which Edge last joined. They apply to no traffic, and only applyTokenLabels reads them.
+	IsJoinBase bool `json:"join_base,omitempty"`
 }
 
 func (t LabelTarget) String() string {
@@ -38,6 +40,8 @@ func (t LabelTarget) encodeKey() string {
 		return "\x00" + t.Region
 	case t.IsDeclared:
 		return t.Edge
+	case t.IsJoinBase:
+		return t.Edge + "\x00\x00"
 	default:
 		return t.Edge + "\x00" + t.Interface
 	}
@@ -72,8 +76,20 @@ func (c *Catalog) RegionLabels(region string) traffic.Labels {
 // ScanLabels yields each target that has a label: the regions by name, and then each edge with its interfaces.
 func (c *Catalog) ScanLabels() iter.Seq[LabelSet] {
 	return func(yield func(LabelSet) bool) {
-		c.labels.Scan(func(_ string, record labelRecord) bool { return len(record.Labels) == 0 || yield(record.LabelSet) })
+		c.labels.Scan(func(_ string, record labelRecord) bool {
+			return len(record.Labels) == 0 || record.IsJoinBase || yield(record.LabelSet)
+		})
 	}
+}
+
+// listSnapshotLabels returns the results of ScanLabels, and the sets with IsJoinBase.
+func (c *Catalog) listSnapshotLabels() (sets []LabelSet) {
+	for _, record := range c.labels.Scan {
+		if len(record.Labels) > 0 {
+			sets = append(sets, record.LabelSet)
+		}
+	}
+	return sets
 }
 
 // VisitLabels calls visit for each result of ScanLabels. The declared labels of an edge precede those that override them.
@@ -126,17 +142,31 @@ func (c *Catalog) checkHoldsLabels() error {
 	return nil
 }
 
-// applyLabels must follow applyJoinTokens. An edge that joins takes its token's labels, in place of those of an earlier edge of its name.
-func (c *Catalog) applyLabels(change Change) {
-	if token := c.joinTokens[change.UsedJoinToken]; len(token.Labels) > 0 {
-		for _, edge := range change.AddedEdges {
-			c.setLabels(LabelSet{LabelTarget{Edge: edge.Name}, token.Labels})
+// applyTokenLabels gives the edge with edgeName the labels in which token differs from that of the name's previous join.
+// For example, after role=cache,tier=x and an operator's rack=7, a token with role=origin leaves rack=7,role=origin.
+func (c *Catalog) applyTokenLabels(edgeName string, token JoinToken) {
+	target, baseTarget := LabelTarget{Edge: edgeName}, LabelTarget{Edge: edgeName, IsJoinBase: true}
+	base, differences := c.FindLabels(baseTarget), traffic.Labels{}
+	for name := range base.Merge(token.Labels) {
+		if base[name] != token.Labels[name] {
+			differences[name] = token.Labels[name]
 		}
 	}
+	if len(differences) > 0 {
+		c.setLabels(LabelSet{target, c.FindLabels(target).Merge(differences)})
+		c.setLabels(LabelSet{baseTarget, token.Labels})
+	}
+}
+
+// applyLabels must follow applyJoinTokens.
+func (c *Catalog) applyLabels(change Change) {
 	for _, edge := range change.AddedEdges {
+		if change.UsedJoinToken != "" {
+			c.applyTokenLabels(edge.Name, c.joinTokens[change.UsedJoinToken])
+		}
 		// A refused host is missing from the scopes that it would have joined.
-		if edge.Refusal != nil && len(c.joinTokens[edge.Refusal.JoinToken].Labels) > 0 {
-			c.setLabels(LabelSet{LabelTarget{Edge: edge.Name}, c.joinTokens[edge.Refusal.JoinToken].Labels})
+		if edge.Refusal != nil && !change.IsSnapshot {
+			c.applyTokenLabels(edge.Name, c.joinTokens[edge.Refusal.JoinToken])
 		}
 	}
 	if len(change.Labels) > 0 {
@@ -168,10 +198,15 @@ func (c *Catalog) findLabelOverwrite(change Change, baseVersion uint64) (target 
 	return LabelTarget{}, false
 }
 
+// IsLabelOrphan reports whether set is of an edge that has no record.
+func (c *Catalog) IsLabelOrphan(set LabelSet) bool {
+	return set.Edge != "" && c.FindEdge(set.Edge) == nil
+}
+
 // pruneLabels deletes the records without a label, and those of edges without a record.
 func (c *Catalog) pruneLabels() {
 	for key, record := range c.labels.Copy().Scan {
-		if len(record.Labels) == 0 || record.Edge != "" && c.FindEdge(record.Edge) == nil {
+		if len(record.Labels) == 0 || c.IsLabelOrphan(record.LabelSet) {
 			c.labels.Delete(key)
 		}
 	}

@@ -2,6 +2,8 @@ package catalog
 
 import (
 	"errors"
+	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -92,6 +94,38 @@ func TestJoinTakesLabelsOfToken(t *testing.T) {
 	for _, edge := range []*Edge{c.FindEdge("fra-3"), c.ListRefusedHosts()[0]} {
 		if actual := findEdgeLabel(c, &edge.Edge, "role"); actual != "cache" {
 			t.Errorf("%s has the role %q, expected cache", edge.Name, actual)
+		}
+	}
+}
+
+func TestRepeatedJoinChangesOnlyLabelsOfTokens(t *testing.T) {
+	c := newLabeledCatalog(t)
+	target := LabelTarget{Edge: "fra-3"}
+	for index, step := range []struct {
+		tokenLabels, operatorLabels traffic.Labels
+		expected                    string
+	}{
+		{traffic.Labels{"role": "cache", "tier": "x"}, traffic.Labels{"rack": "7", "tier": "y"}, "role=cache,tier=x"},
+		{traffic.Labels{"role": "cache", "tier": "x"}, nil, "rack=7,role=cache,tier=y"},
+		{traffic.Labels{"role": "origin"}, nil, "rack=7,role=origin"},
+		{nil, nil, "rack=7"},
+	} {
+		epoch, name := traffic.Epoch(1000*(index+1)), strconv.Itoa(index)
+		token := JoinToken{Name: name, Region: "fra", TokenHash: []byte(name), MaxJoinCount: 1, ExpiresAt: (epoch + 1).Start(), Labels: step.tokenLabels}
+		applyChange(t, c, Change{JoinTokens: []JoinToken{token}})
+		change, err := c.PrepareJoin(Join{JoinTokenHash: token.TokenHash, Name: target.Edge, TokenHash: []byte("edge" + name), FirstEpoch: epoch}, epoch.Start())
+		if err != nil {
+			t.Fatal(err)
+		}
+		applyChange(t, c, change)
+		if actual := c.FindLabels(target).String(); actual != step.expected || len(slices.Collect(c.ScanLabels())) != 1 {
+			t.Errorf("after join %d the labels are %v, expected only %s", index, slices.Collect(c.ScanLabels()), step.expected)
+		}
+		setLabels(t, c, LabelSet{target, step.operatorLabels})
+		applyChange(t, c, Change{FirstEpoch: epoch + 1, RemovedEdges: []traffic.EdgeID{c.FindEdge(target.Edge).ID}})
+		snapshot := c.Snapshot(epoch + 1)
+		if c = New(); c.Apply(snapshot) != nil {
+			t.Fatal("the snapshot is refused")
 		}
 	}
 }

@@ -17,7 +17,7 @@ func (c *Catalog) Snapshot(epoch traffic.Epoch) Change {
 		FeatureVersion:   c.featureVersion,
 		AlertRules:       c.alertRules,
 		AddedRelays:      c.relays,
-		Labels:           slices.Collect(c.ScanLabels()),
+		Labels:           c.listSnapshotLabels(),
 		APITokens:        c.ListAPITokens(),
 		NextEdgeID:       c.nextEdgeID,
 		UnconfirmedEpoch: c.unconfirmedEpoch,

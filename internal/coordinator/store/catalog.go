@@ -254,9 +254,12 @@ func (u *update) compactChanges() error {
 		return err
 	}
 	u.state.Catalog.Prune(lastEpoch)
+	// The current catalog decides, since a later change can have enrolled a removed edge's name again.
+	snapshot := compacted.Snapshot(lastEpoch)
+	snapshot.Labels = slices.DeleteFunc(snapshot.Labels, u.state.Catalog.IsLabelOrphan)
 	return errors.Join(
 		u.batch.DeleteRange(encodeKey(prefixChange, 0), encodeKey(prefixChange, compacted.Version()), nil),
-		WriteChange(u.batch, compacted.Snapshot(lastEpoch)),
+		WriteChange(u.batch, snapshot),
 	)
 }
 
