@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"github.com/rivermark/sketchmon/internal/stats/sampler"
 	"github.com/rivermark/sketchmon/internal/stats/sketch"
 	"github.com/rivermark/sketchmon/internal/traffic"
 	"github.com/rivermark/sketchmon/proto/rowpb"
@@ -47,6 +48,8 @@ type drawing struct {
 	// These are expectations, which depend on the samples and not on the random numbers of the pass.
 	expectedRowCount, classPacketCount float64
 	sampleCount                        int
+	// A pass draws no further row once classPacketCount exceeds maxClassPacketCount, since another pass must then follow.
+	maxClassPacketCount float64
 }
 
 // Draw returns the block of one epoch. Each packet has the lowest weight of its strata, but at least that of
@@ -72,7 +75,12 @@ func Draw(population Population, plan *rowpb.Plan, table *Table, random *rand.Ra
 		}
 	}
 	scaleWeights(1)
+	classRowCount := minClassRowCount + float64(population.Totals.PacketCount)/float64(t[maxBaseWeight])
+	if d.maxClassPacketCount = math.Inf(1); t[maxClassWeight] < t[maxBaseWeight] {
+		d.maxClassPacketCount = float64(t[maxClassWeight]+2) * classRowCount // 1 would suffice without rounding errors.
+	}
 	d.drawRows(random)
+	d.maxClassPacketCount = math.Inf(1)
 	if d.sampleCount <= int(min(plan.GetWholeSampleCount(), maxExpectedRowCount)) {
 		clear(t[maxBaseWeight:])
 		clear(d.risenWeights)
@@ -80,7 +88,6 @@ func Draw(population Population, plan *rowpb.Plan, table *Table, random *rand.Ra
 		d.drawRows(random)
 		return d.buildBlock()
 	}
-	classRowCount := minClassRowCount + float64(population.Totals.PacketCount)/float64(t[maxBaseWeight])
 	if classWeight := min(uint64(d.classPacketCount/classRowCount), t[maxBaseWeight]); classWeight > t[maxClassWeight] {
 		t[maxClassWeight] = classWeight
 		d.drawRows(random)
@@ -100,11 +107,17 @@ func (d *drawing) drawRows(random *rand.Rand) {
 	for _, customer := range d.risenCustomers {
 		risenMask |= 1 << (customer % 64)
 	}
+	// Every level from 64 has the base weight.
+	var levelWeights [65]uint64
+	for level := range levelWeights {
+		levelWeights[level] = d.totals.computeCustomerWeight(uint8(level))
+	}
+	packetsPerSample, generator := 1/d.RetainedProbability, sampler.Random(random.Uint64())
 	// Systematic sampling would correlate the rows of different keys, so each sample has its own random number.
 	for sample := range d.Samples {
 		d.sampleCount++
-		packetCount := float64(sample.Count) / d.RetainedProbability
-		weight, isProtected := d.totals.computeCustomerWeight(d.table.GetLevel(sample.Customer)), false
+		packetCount := float64(sample.Count) * packetsPerSample
+		weight, isProtected := levelWeights[min(d.table.GetLevel(sample.Customer), 64)], false
 		isRaised := false
 		if risenMask>>(sample.Customer%64)&1 != 0 {
 			// A rise also replaces a lower weight, the class's too, so that a large flood costs a bounded number of rows.
@@ -116,10 +129,19 @@ func (d *drawing) drawRows(random *rand.Rand) {
 			weight, isProtected = min(weight, d.totals[maxClassWeight]), true
 			d.classPacketCount += packetCount
 		}
-		expectedCount := packetCount / float64(weight)
-		d.expectedRowCount += min(expectedCount, 1)
-		count, fraction := math.Modf(expectedCount)
-		if fraction > 0 && random.Float64() < fraction {
+		if d.classPacketCount > d.maxClassPacketCount {
+			continue
+		}
+		var count float64
+		fraction := packetCount / float64(int64(weight))
+		if fraction < 1 {
+			d.expectedRowCount += fraction
+		} else {
+			d.expectedRowCount++
+			count, fraction = math.Modf(fraction)
+		}
+		var uniform uint64
+		if uniform, generator = generator.Next(); float64(int64(uniform>>11)) < fraction*(1<<53) {
 			count++
 		}
 		if count == 0 || d.rows.Len() > MaxEpochRowCount {
