@@ -129,15 +129,32 @@ static __noinline int load_snapshot(struct __sk_buff *skb, struct cpu_state *sta
 	return !lacks_link_header(skb, state, sample->snapshot);
 }
 
+// count_skipped_packet counts a single packet that needs no reading of the clock and does not end its gap. It
+// reports whether skb is one, and otherwise changes nothing. It is short, and takes no branch for such a packet.
+static __always_inline int count_skipped_packet(struct __sk_buff *skb, struct cpu_state *state)
+{
+	if (__builtin_expect(((bpf_jiffies64() ^ state->jiffies) | state->has_copies | skb->gso_size) != 0, 0))
+		return 0;
+	struct counters *counters = find_counters(state);
+	__u64 packet_count = counters->packets + 1;
+
+	if (__builtin_expect(packet_count >= state->gap_end, 0))
+		return 0;
+	counters->packets = packet_count;
+	counters->bytes += skb->len + measure_tag(skb);
+	return 1;
+}
+
 // sample_packet must not write to its stack: without CAP_PERFMON the verifier adds a speculation barrier of 5 ns
 // to each such write. It also makes no call for an ordinary packet or sample, because a return can cost 25 ns.
 SEC("tc")
 int sample_packet(struct __sk_buff *skb)
 {
 	struct cpu_state *state = find_state();
-	if (!state)
+	if (!state || __builtin_expect(count_skipped_packet(skb, state), 1))
 		return NEXT_PROGRAM;
 
+	barrier(); // Values that stayed in registers from here on would be spilled.
 	update_epoch(state);
 	if (__builtin_expect(state->has_copies != 0, 0) &&
 	    (is_redirected_copy(skb) || (settings.has_ipsec && is_decrypted_copy(skb, state))))
