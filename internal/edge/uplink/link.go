@@ -237,8 +237,6 @@ func (u *Uplink) attachPeakLoads(l *link, message *ingestpb.EdgeMessage) *ingest
 
 // sendMessages returns when the stream has failed; Recv reports the cause.
 func (u *Uplink) sendMessages(ctx context.Context, l *link, stream reportStream, watchdog *time.Timer) {
-	timer := time.NewTimer(0)
-	defer timer.Stop()
 	for {
 		u.releaseSummaries(l)
 		message, feed, wakeAt := u.buildMessage(l)
@@ -253,12 +251,13 @@ func (u *Uplink) sendMessages(ctx context.Context, l *link, stream reportStream,
 		if feed != nil && stream.(*relayStream).sendFeed(feed) != nil || message != nil && stream.Send(message) != nil {
 			return
 		}
-		timer.Reset(time.Until(wakeAt))
+		// A timer that is reset or stopped still wakes an idle process at its old deadline. Adding a new
+		// timer makes the runtime remove such timers from the head of its heap. See journal/quiet-edge.md.
 		select {
 		case <-ctx.Done():
 			return
 		case <-l.wakeup:
-		case <-timer.C:
+		case <-time.After(time.Until(wakeAt)):
 		}
 	}
 }

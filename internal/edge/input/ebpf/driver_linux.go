@@ -58,24 +58,26 @@ func (c *Capture) checkDriverDrops(a *attachment, tolerance time.Duration) {
 	})
 }
 
+// hasDriverProgram reports whether the device has an XDP program that is not generic. A generic one runs after the driver has counted the packet.
+func (c *Capture) hasDriverProgram(index uint32) bool {
+	mode, _ := c.linkQueries.readLinkAttribute(int(index), unix.IFLA_XDP, unix.IFLA_XDP_ATTACHED) // checkLink reports an absent interface.
+	return len(mode) == 1 && mode[0] != nl.XDP_ATTACHED_NONE && mode[0] != nl.XDP_ATTACHED_SKB
+}
+
 // readDriverDrops takes an attachment's xdpIndexes. Its error explains why the result has a program and no counts.
 func (c *Capture) readDriverDrops(indexes []uint32) (driverDrops, error) {
+	if !slices.ContainsFunc(indexes, c.hasDriverProgram) {
+		return driverDrops{}, nil
+	}
 	names := map[int]string{}
-	var isAttached bool
 	for _, index := range indexes {
 		device, err := netlink.LinkByIndex(int(index))
 		if err != nil {
 			continue // checkLink reports an absent interface.
 		}
-		// A generic program runs after the driver has counted the packet.
-		program := device.Attrs().Xdp
-		isAttached = isAttached || program != nil && program.Attached && program.AttachMode != nl.XDP_ATTACHED_SKB
 		if device.Type() != "bond" {
 			names[int(index)] = device.Attrs().Name
 		}
-	}
-	if !isAttached {
-		return driverDrops{}, nil
 	}
 	counts := deviceCounts{}
 	for index, name := range names {

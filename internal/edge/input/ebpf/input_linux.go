@@ -32,6 +32,8 @@ type environment struct {
 	socket    int
 	netDev    netDevFile
 	linkCache linkCache
+	// linkQueries is for rtnetlink, and policyQueries for IPsec.
+	linkQueries, policyQueries querySocket
 	// pins is nil without Config.PinDirectory.
 	pins          *pinDirectory
 	attachedGauge prometheus.Gauge
@@ -49,6 +51,7 @@ func openWithClock(config Config, logger *slog.Logger, registerer prometheus.Reg
 		return nil, err
 	}
 	shared := &environment{config: config, now: now, sleep: time.Sleep, logger: logger}
+	shared.linkQueries.protocol, shared.policyQueries.protocol = unix.NETLINK_ROUTE, unix.NETLINK_XFRM
 	if shared.socket, err = unix.Socket(unix.AF_UNIX, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0); err != nil {
 		return nil, fmt.Errorf("open socket for interface queries: %w", err)
 	}
@@ -125,5 +128,7 @@ func (in *Input) Close() (err error) {
 		err = errors.Join(err, in.pins.close())
 	}
 	in.linkCache.close()
+	in.linkQueries.close()
+	in.policyQueries.close()
 	return errors.Join(err, in.netDev.close(), unix.Close(in.socket))
 }

@@ -16,8 +16,10 @@ import (
 // configuring a device. It stays open, and is read by raw system calls, which leave the
 // runtime's monitor thread asleep. See journal/quiet-edge.md. The zero value is ready for use.
 type netDevFile struct {
-	file    *os.File
-	content []byte
+	file *os.File
+	// descriptor is that of file. Each call of File.Fd makes a system call that is not raw.
+	descriptor uintptr
+	content    []byte
 }
 
 // read replaces the content.
@@ -26,11 +28,12 @@ func (f *netDevFile) read() (err error) {
 		if f.file, err = os.Open("/proc/self/net/dev"); err != nil {
 			return err
 		}
+		f.descriptor = f.file.Fd()
 	}
 	for f.content = f.content[:0]; ; {
 		f.content = slices.Grow(f.content, os.Getpagesize())
 		free := f.content[len(f.content):cap(f.content)]
-		size, _, errno := unix.RawSyscall6(unix.SYS_PREAD64, f.file.Fd(), uintptr(unsafe.Pointer(&free[0])), uintptr(len(free)), uintptr(len(f.content)), 0, 0)
+		size, _, errno := unix.RawSyscall6(unix.SYS_PREAD64, f.descriptor, uintptr(unsafe.Pointer(&free[0])), uintptr(len(free)), uintptr(len(f.content)), 0, 0)
 		if errno != 0 {
 			return os.NewSyscallError("read /proc/self/net/dev", errno)
 		}

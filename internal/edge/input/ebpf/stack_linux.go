@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/vishvananda/netlink"
-	"github.com/vishvananda/netlink/nl"
 	"golang.org/x/sys/unix"
 
 	"github.com/rivermark/sketchmon/internal/traffic"
@@ -140,21 +139,9 @@ func readSTPState(interfaceIndex int) (isEnabled bool, err error) {
 	return len(state) == 4 && binary.NativeEndian.Uint32(state) != 0, err
 }
 
-// readLinkAttribute returns the value at a path of nested attribute types, or nil if the interface has none.
+// readLinkAttribute is querySocket.readLinkAttribute on a socket of its own.
 func readLinkAttribute(interfaceIndex int, path ...uint16) ([]byte, error) {
-	request := nl.NewNetlinkRequest(unix.RTM_GETLINK, unix.NLM_F_ACK)
-	request.AddData(&nl.IfInfomsg{IfInfomsg: unix.IfInfomsg{Index: int32(interfaceIndex)}})
-	messages, err := request.Execute(unix.NETLINK_ROUTE, unix.RTM_NEWLINK)
-	if err != nil || len(messages) == 0 {
-		return nil, err
-	}
-	value := messages[0][unix.SizeofIfInfomsg:]
-	for _, attributeType := range path {
-		attributes, err := nl.ParseRouteAttrAsMap(value)
-		if err != nil {
-			return nil, err
-		}
-		value = attributes[attributeType].Value
-	}
-	return value, nil
+	socket := querySocket{protocol: unix.NETLINK_ROUTE}
+	defer socket.close()
+	return socket.readLinkAttribute(interfaceIndex, path...)
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/vishvananda/netlink"
+	"github.com/vishvananda/netlink/nl"
 	"golang.org/x/sys/unix"
 
 	"github.com/rivermark/sketchmon/internal/traffic"
@@ -177,9 +178,9 @@ func (c *Capture) detectIPsec() {
 	if c.isIPsecUnsupported || c.attachments[0].program.settings.HasIPsec != 0 {
 		return
 	}
-	policies, err := netlink.XfrmPolicyList(netlink.FAMILY_ALL)
+	firstPolicy, err := c.policyQueries.query(nl.XFRM_MSG_GETPOLICY, unix.NLM_F_DUMP, nl.NewIfInfomsg(unix.AF_UNSPEC))
 	c.isIPsecUnsupported = errors.Is(err, unix.EPROTONOSUPPORT)
-	if len(policies) > 0 {
+	if firstPolicy != nil {
 		for _, a := range c.attachments {
 			a.program.settings.HasIPsec = 1
 		}
