@@ -16,6 +16,8 @@ Each file records one design decision: the problem, every option with its number
 - [Key lists](key-lists.md)
 - [The uplink budget](flood-budget.md)
 - [Lists that precede a flood](flood-lists.md)
+- [Site relays: the statistics and the store](relay-statistics.md)
+- [Sample rows](sample-rows.md)
 
 ## Allocation
 
@@ -28,6 +30,9 @@ Each file records one design decision: the problem, every option with its number
 - [Forecasts and moving traffic](allocation-moving-traffic.md)
 - [Tapered promotion](allocation-tapered-rounding.md)
 - [Watched keys](allocation-watches.md)
+- [Byte targets](allocation-byte-targets.md)
+- [Overrides](allocation-overrides.md)
+- [The first epoch and the reserve](allocation-reserve.md)
 
 ## Inputs
 
@@ -82,6 +87,7 @@ Each file records one design decision: the problem, every option with its number
 - [A control shard without regions](control-shard.md)
 - [One previous release](one-previous-release.md)
 - [The coordinator's parts, and one schema for calls between coordinators](peer-protocol.md)
+- [Writing a summary once](segments.md)
 
 ## Ingest and history
 
@@ -103,6 +109,12 @@ Each file records one design decision: the problem, every option with its number
 - [One path for live and late summaries](one-summary-path.md)
 - [Granting backfill by epoch](backfill-by-epoch.md)
 - [Regional bills by the day](billing-days.md)
+- [Where the time goes in `global`](where-the-time-goes.md)
+- [The direct path at half the cost](direct-path.md)
+- [Decoding a live summary once](decode-once.md)
+- [Connections without a goroutine](idle-connections.md)
+- [The relay's process: channels, routes and batches](relay-process.md)
+- [History within a disk budget, for thousands of regions](history-budget.md)
 
 ## Queries
 
@@ -118,6 +130,10 @@ Each file records one design decision: the problem, every option with its number
 - [API limits and client failover](api-limits.md)
 - [Web page](web-page.md)
 - [Making the page's figures hold](page-figures.md)
+- [Labels](labels.md)
+- [Status and the verdict with 4,000 regions](many-regions.md)
+- [One selection of keys for all coordinators](shared-rankings.md)
+- [Named tokens, a proxy's users and the audit log](named-access.md)
 
 ## Alerts
 
@@ -126,6 +142,9 @@ Each file records one design decision: the problem, every option with its number
 - [Standing queries](standing-queries.md)
 - [Alerts for late summaries, and for more than 50 keys](late-alerts.md)
 - [Rules that could drop a service](unproved-rules.md)
+- [Alerts: one cursor on the feed, one record for each rule](alert-feed.md)
+- [Alerts without the first shard](alert-fallback.md)
+- [Thresholds by key and by group](alert-thresholds.md)
 
 ## Tests, figures and layout
 
