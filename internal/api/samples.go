@@ -34,9 +34,10 @@ type SampleBatch struct {
 type SampleCoverage struct {
 	Start time.Time `json:"start"`
 	End   time.Time `json:"end"`
-	// Partial and Uncovered are as in query.Answer, and IsRosterUnconfirmed as in query.Coverage.
+	// Partial and Uncovered are as in query.Answer, and IsRosterUnconfirmed and UnmappedCustomers as in query.Coverage.
 	Partial             bool          `json:"partial"`
 	IsRosterUnconfirmed bool          `json:"roster_unconfirmed,omitempty"`
+	UnmappedCustomers   []string      `json:"unmapped_customers,omitempty"`
 	Uncovered           query.Periods `json:"uncovered,omitempty"`
 	Gaps                []SampleGap   `json:"gaps"`
 }

@@ -148,6 +148,14 @@ func (s *Series) ComputeCoveredShare() float64 {
 	return min(coveredCount/max(expectedCount, 1), 1-missingTotal/max(estimatedTotal, 1)) * s.Uncovered.ComputeTimeShare(counted)
 }
 
+// ComputeCoveredSeconds is as in query.Answer, but takes only the share of edge-epochs, which every point has.
+func (s *Series) ComputeCoveredSeconds() (seconds float64) {
+	for _, point := range s.Points {
+		seconds += point.End.Sub(point.Start).Seconds() * point.EdgeEpochShare
+	}
+	return seconds
+}
+
 // IsLoadUnknown reports whether a point has Point.IsLoadUnknown.
 func (s *Series) IsLoadUnknown() bool {
 	return slices.ContainsFunc(s.Points, func(point Point) bool { return point.IsLoadUnknown })

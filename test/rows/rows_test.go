@@ -69,11 +69,14 @@ func (w *world) sumFlows(hosts []*testcluster.Host, port uint16) (packetCount, b
 	return packetCount, byteCount
 }
 
-func (w *world) formatMinute(further string) url.Values {
+func (w *world) formatMinute(further string) url.Values { return w.formatRange(further, w.first+6) }
+
+// formatRange adds to the parameters in further the time from w.first up to end.
+func (w *world) formatRange(further string, end traffic.Epoch) url.Values {
 	parameters, err := url.ParseQuery(further)
 	testkit.RequireNoError(w.t, err)
 	parameters.Set("start", w.first.Start().UTC().Format(time.RFC3339))
-	parameters.Set("end", (w.first + 6).Start().UTC().Format(time.RFC3339))
+	parameters.Set("end", end.Start().UTC().Format(time.RFC3339))
 	return parameters
 }
 

@@ -22,7 +22,7 @@ func NewSampleExport(export SampleExport) *Document {
 	if coverage.Partial {
 		d.addLine("PARTIAL: %s lists what the rows lack.", export.CoverageFile)
 	} else {
-		d.addLine("They cover every edge, so %s lists none.", export.CoverageFile)
+		d.addLine("They cover every edge in that time, so %s lists no edge.", export.CoverageFile)
 	}
 	d.addUncovered(coverage.Uncovered)
 	d.addRecord("file", "coverage_file", "row_count", "start", "end", "partial", "uncovered")

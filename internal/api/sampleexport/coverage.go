@@ -44,6 +44,9 @@ func WriteCoverage(output io.Writer, coverage *api.SampleCoverage) error {
 	if coverage.IsRosterUnconfirmed {
 		rows = append(rows, coverageRow{StartTime: coverage.Start, EndTime: coverage.End, Reason: "roster_unconfirmed", HasRows: true})
 	}
+	if len(coverage.UnmappedCustomers) > 0 {
+		rows = append(rows, coverageRow{StartTime: coverage.Start, EndTime: coverage.End, Reason: "unmapped_customers", HasRows: true})
+	}
 	for _, gap := range coverage.Gaps {
 		rows = append(rows, coverageRow{gap.Edge, gap.Start, gap.End, string(gap.Reason), gap.Reason.IsDegradation()})
 	}

@@ -36,15 +36,10 @@ func (s *server) compareWithRows(ctx context.Context, request query.Request, fir
 			rows.Uncovered, rows.Partial, rows.Coverage.Missing = first.Uncovered, first.Partial, first.Coverage.Missing
 			return rows, nil
 		}
-	case first.Source == query.SourcePull && computeCoveredSeconds(rows) > computeCoveredSeconds(first):
+	case first.Source == query.SourcePull && rows.ComputeCoveredShare() > 0 && rows.ComputeCoveredSeconds() > first.ComputeCoveredSeconds():
 		return rows, nil
 	}
 	return first, firstErr
-}
-
-// computeCoveredSeconds weighs the length of answer by the share that it covers.
-func computeCoveredSeconds(answer *query.Answer) float64 {
-	return answer.End.Sub(answer.Start).Seconds() * answer.ComputeCoveredShare()
 }
 
 // mayGainFromRows reports whether a read of the sample rows can improve on first, or on firstErr.

@@ -17,7 +17,11 @@ func (r *Router) readPullTimeline(ctx context.Context, newest traffic.Epoch) (*s
 	if err != nil {
 		return nil, query.Timeline{}, err
 	}
-	return state, query.Timeline{First: state.Catalog.FindFirstEpoch(catalog.AnyShard), Last: newest, FirstStored: state.Cutoff}, nil
+	return state, newPullTimeline(state, newest), nil
+}
+
+func newPullTimeline(state *store.State, newest traffic.Epoch) query.Timeline {
+	return query.Timeline{First: state.Catalog.FindFirstEpoch(catalog.AnyShard), Last: newest, FirstStored: state.Cutoff}
 }
 
 // pullRange answers a request that has a Start and an End from the edges' samples.

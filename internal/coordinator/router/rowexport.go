@@ -25,7 +25,7 @@ func (r *Router) ExportSamples(ctx context.Context, request query.Request, write
 	}
 	// A count of the total validates the request, and has what the catalog and the timeline state about its coverage.
 	total := request
-	total.Dimension, total.Keys, total.Filters = traffic.Customer, []string{traffic.NoneName}, nil
+	total.Dimension, total.Keys, total.Filters = traffic.Customer, []string{cmp.Or(request.Filters[traffic.Customer], traffic.NoneName)}, nil
 	total.Regions, total.Labels = nil, nil // The total of a subset would be read from history.
 	total.ShouldReadRows, total.IsTotalOnly, total.OmitMissing = true, true, true
 	totalContext, cancel := context.WithTimeout(ctx, api.HistoryTimeout)
@@ -74,10 +74,10 @@ func (r *Router) ExportSamples(ctx context.Context, request query.Request, write
 	if !hasEdges && request.HasSubset() {
 		return nil, query.NewBadRequest("no edge has the requested regions and labels")
 	}
-	isUnconfirmed := answer.Coverage.IsRosterUnconfirmed || request.AreLabelsUnconfirmed
+	isUnconfirmed, unmapped := answer.Coverage.IsRosterUnconfirmed || request.AreLabelsUnconfirmed, answer.Coverage.UnmappedCustomers
 	return &api.SampleCoverage{
-		Start: answer.Start, End: answer.End, Uncovered: answer.Uncovered, IsRosterUnconfirmed: isUnconfirmed,
-		Partial: len(gaps) > 0 || isUnconfirmed || answer.Uncovered.HasExpired(), Gaps: r.joinGaps(gaps),
+		Start: answer.Start, End: answer.End, Uncovered: answer.Uncovered, IsRosterUnconfirmed: isUnconfirmed, UnmappedCustomers: unmapped,
+		Partial: len(gaps) > 0 || isUnconfirmed || len(unmapped) > 0 || answer.Uncovered.HasExpired(), Gaps: r.joinGaps(gaps),
 	}, nil
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/api"
@@ -42,22 +43,25 @@ func findRequestedTime(request *query.Request) (start, end time.Time) {
 	return request.Epoch.Start(), request.Epoch.End()
 }
 
+// mayPullCoverMore reports whether a pull reaches more than coveredSeconds of the time from start up to end.
+// That is so if the rows lack most edges, as they do soon after an upgrade.
+func (r *Router) mayPullCoverMore(state *store.State, start, end time.Time, coveredSeconds float64) bool {
+	_, epochCount, _ := newPullTimeline(state, r.ChooseDefaultEpoch()).ResolvePull(start, end) // The count is 0 after an error.
+	return float64(epochCount)*traffic.EpochDuration.Seconds() > coveredSeconds
+}
+
 // prefersRows reports whether sample rows answer request, which would be pulled: they reach further back into its time than a pull.
 func (r *Router) prefersRows(request *query.Request) bool {
 	if !request.MayReadRows || request.ShouldPull {
 		return false
 	}
 	state := r.member.Store.State()
-	pulled := query.Timeline{First: state.Catalog.FindFirstEpoch(catalog.AnyShard), Last: r.ChooseDefaultEpoch(), FirstStored: state.Cutoff}
+	pulled := newPullTimeline(state, r.ChooseDefaultEpoch())
 	start, end := findRequestedTime(request)
 	if traffic.EpochAt(start) >= pulled.FindFirstPulledEpoch() {
 		return false
 	}
 	timeline, err := r.findRowTimeline(state)
-	// Only a range until now may end early. One that names a past end must be counted up to that, or be partial.
-	if end.After(timeline.Last.End()) && end.Before(pulled.Last.End()) {
-		return false
-	}
 	first := max(traffic.EpochAt(start), timeline.FirstStored)
 	// A time that has expired for both gets the error of the rows, which states the longer retention.
 	return err == nil && (first < pulled.FindFirstPulledEpoch() && first <= timeline.Last || !end.After(timeline.FirstStored.Start()) && timeline.FirstStored <= timeline.Last)
@@ -69,16 +73,21 @@ func (r *Router) resolveRows(ctx context.Context, start, end time.Time) (_ *stor
 	if err == nil {
 		timeline, err = r.findRowTimeline(state)
 	}
-	first, last = max(traffic.EpochAt(start), timeline.FirstStored), min(traffic.EpochAt(end.Add(-time.Nanosecond)), timeline.Last)
+	first, last = max(traffic.EpochAt(start), timeline.FirstStored), traffic.EpochAt(end.Add(-time.Nanosecond))
 	switch {
-	case err != nil || first <= last:
+	case err != nil:
+	case first <= min(last, timeline.Last):
+		// Only a range until now may end early. In one with a past end, the edges are missing from the epochs whose rows are not due.
+		if end.Before(r.ChooseDefaultEpoch().End()) {
+			timeline.Last = max(timeline.Last, last)
+		}
 	case timeline.FirstStored > timeline.Last:
 		err = fmt.Errorf("%w: no sample rows are stored yet; those of a minute are stored 20 s after it", query.ErrNotFound)
 	default:
 		err = fmt.Errorf("%w: this query is answered from sample rows, which cover %s to %s",
 			query.ErrNotFound, timeline.FirstStored.Start().Format(time.RFC3339), timeline.Last.End().Format(time.RFC3339))
 	}
-	return state, timeline, first, last, err
+	return state, timeline, first, min(last, timeline.Last), err
 }
 
 // queryRows answers a request that has an Epoch, or a Start and an End, from the sample rows.
@@ -101,10 +110,18 @@ func (r *Router) queryRows(ctx context.Context, request query.Request) (*query.A
 		}
 		return answer, err
 	}
-	if err == nil {
-		timeline.MarkUncovered(answer, start, end)
+	if err != nil {
+		return nil, err
 	}
-	return answer, err
+	timeline.MarkUncovered(answer, start, end)
+	lacksEdges := answer.Coverage.EdgeEpochShare < 1 && !answer.Coverage.LacksShard()
+	if !request.ShouldReadRows && lacksEdges && r.mayPullCoverMore(state, start, end, answer.ComputeCoveredSeconds()) {
+		request.MayReadRows = false
+		if pulled, err := r.Query(ctx, request); err == nil && pulled.ComputeCoveredSeconds() > answer.ComputeCoveredSeconds() {
+			return pulled, nil
+		}
+	}
+	return answer, nil
 }
 
 // buildRowSeries is Series from the sample rows, which have every step for their whole retention.
@@ -125,11 +142,17 @@ func (r *Router) buildRowSeries(ctx context.Context, request api.SeriesRequest) 
 		},
 	}
 	series, err := source.BuildSeries(ctx, request)
-	// The scope may be newer than the rows.
-	if !isRequested && (errors.Is(err, query.ErrEmptyScope) || err == nil && len(series.Points) == 0) {
-		request.ShouldReadRows, request.MayReadRows = false, false
+	request.ShouldReadRows, request.MayReadRows = false, false
+	lacksEdges := slices.ContainsFunc(series.Points, func(point api.Point) bool { return point.CoveredCount < point.ExpectedCount })
+	switch {
+	case isRequested:
+	case errors.Is(err, query.ErrEmptyScope) || err == nil && len(series.Points) == 0: // The scope may be newer than the rows.
 		if pulled, pullErr := r.Series(ctx, request); !errors.Is(pullErr, query.ErrNotFound) {
 			return pulled, pullErr
+		}
+	case lacksEdges && r.mayPullCoverMore(state, request.Start, request.End, series.ComputeCoveredSeconds()):
+		if pulled, pullErr := r.Series(ctx, request); pullErr == nil && pulled.ComputeCoveredSeconds() > series.ComputeCoveredSeconds() {
+			return pulled, nil
 		}
 	}
 	return series, err

@@ -78,6 +78,9 @@ func (r *Reader) describeScope(state *store.State, roster *aggregate.Roster, sco
 				described.InterfaceReaders = roaring.New()
 			}
 			described.InterfaceReaders.Add(uint32(record.ID))
+			if values, isExclusion := scope.Selector.FilterInterfaces(&record.Edge); !isExclusion || len(values) > 0 {
+				described.ExcludesInterfaces = true
+			}
 		}
 	}
 	return described
@@ -106,6 +109,11 @@ func (r *Reader) Query(ctx context.Context, state *store.State, roster *aggregat
 		reply, err := query.LocalShard{Source: source{request, roster, view, count.Groups}}.Query(ctx, request)
 		if err != nil {
 			return nil, err
+		}
+		if total := count.SelectedTotal; total != nil {
+			if reply.Total, reply.PacketTotal = total.Packets.Value, total.Packets.Value; request.Measure == traffic.Bytes {
+				reply.Total = total.Bytes.Value
+			}
 		}
 		dimension := request.Dimension
 		if request.Derivation.Dimension != 0 {

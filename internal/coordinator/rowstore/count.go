@@ -43,6 +43,9 @@ type Count struct {
 	Groups map[string]*aggregate.Table
 	// Tier is the coarsest that was read.
 	Tier int
+	// SelectedTotal estimates the traffic of the selected interfaces, whatever the filter, under Scope.ExcludesInterfaces.
+	// The sections, and so the Scopes, have only the totals of whole edges.
+	SelectedTotal *summary.Counts
 
 	selection *Selection
 	tier      int
@@ -96,7 +99,27 @@ func (s *Selection) Count(ctx context.Context, q Query) (*Count, error) {
 		}
 	}
 	count.Table.Scopes = scopes
-	return count, nil
+	if s.scope.ExcludesInterfaces {
+		count.SelectedTotal, err = s.estimateTotal(ctx, q.CostShare)
+	}
+	return count, err
+}
+
+// estimateTotal returns the sum of all rows that Scope.Selector selects.
+func (s *Selection) estimateTotal(ctx context.Context, costShare float64) (*summary.Counts, error) {
+	q := Query{Dimension: traffic.Interface, CostShare: costShare}
+	tier, err := s.chooseTier(ctx, q)
+	if err != nil {
+		return nil, err
+	}
+	tables, err := s.sumRows(ctx, q, tier)
+	total := new(summary.Counts)
+	for _, table := range tables {
+		for _, entry := range table.entries {
+			total.Packets, total.Bytes = total.Packets.Add(entry.Packets), total.Bytes.Add(entry.Bytes)
+		}
+	}
+	return total, err
 }
 
 // NarrowRows returns a copy of rows, each with the highest weight that its key can have. The keys are of dimension, which may be derived from the table's.

@@ -35,6 +35,8 @@ type Scope struct {
 	// Selector, unless nil, selects and groups the rows of Members. InterfaceReaders has those whose interface it reads, or is nil.
 	Selector         *aggregate.Selector
 	InterfaceReaders *roaring.Bitmap
+	// ExcludesInterfaces is set if Selector rejects an interface of one of Members.
+	ExcludesInterfaces bool
 	// Fields are those that the read uses.
 	Fields traffic.FieldSet
 	// FindMapDigest returns the customer map that the catalog prescribes for an epoch. It is called only if Fields has the customer.

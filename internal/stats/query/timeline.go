@@ -102,3 +102,8 @@ func (a *Answer) ComputeCoveredShare() float64 {
 	}
 	return min(a.Coverage.EdgeEpochShare, a.Coverage.EstimatedTrafficShare) * a.Uncovered.ComputeTimeShare(a.End.Sub(a.Start))
 }
+
+// ComputeCoveredSeconds returns the length of a, times the lower of its shares of edge-epochs and of traffic. It compares answers of different lengths.
+func (a *Answer) ComputeCoveredSeconds() float64 {
+	return a.End.Sub(a.Start).Seconds() * min(a.Coverage.EdgeEpochShare, a.Coverage.EstimatedTrafficShare)
+}
