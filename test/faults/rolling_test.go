@@ -25,6 +25,7 @@ import (
 func TestRollingUpgrade(t *testing.T) {
 	const releasedVersion = catalog.ThirdFeatureVersion
 	options := newUpgradeOptions(t, previousReleaseCommit)
+	options.hasAlerts = true
 	result := runScripts(t, options, script{faults: slices.Concat(
 		[]fault{{"upgrade a minority", func(i *injector) {
 			i.upgradeHost(i.hosts[0])
@@ -50,10 +51,20 @@ func TestRollingUpgrade(t *testing.T) {
 			i.moveRegionsAndBack()
 			i.upgradeHost(i.hosts[1])
 			i.expectRefusedDowngrade(i.members[0])
+			i.expectNoRepeatedFiring()
 		}}},
 		findFaults(t, "move an edge", "replace the customer map"),
 	)})
 	result.reportResult()
+}
+
+// expectNoRepeatedFiring fails if a firing has replaced an unresolved one with the same labels, as after a loss of the alerts' state.
+func (i *injector) expectNoRepeatedFiring() {
+	for _, f := range i.alerts.ListFirings() {
+		if !f.IsActive && f.Resolution == "" {
+			i.t.Errorf("another firing has replaced %+v, expected its resolution first", f)
+		}
+	}
 }
 
 // TestLateSummariesOfReleasedEdges cuts edges of the previous release off for longer than the retention.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -233,6 +234,23 @@ func TestBlobIsReplacedOnlyAtItsVersion(t *testing.T) {
 	}
 	if actual, err := s.ReadBlob("alerts"); err != nil || actual.Version != 2 || !bytes.Equal(actual.Data, []byte{3}) {
 		t.Errorf("ReadBlob = %+v, %v, expected the last write", actual, err)
+	}
+}
+
+func TestBlobKeepsThePartsThatAWriteDoesNotName(t *testing.T) {
+	s := newTestStore(t, 0)
+	for _, blob := range []Blob{
+		{Name: "alerts", Version: 1, Parts: map[string][]byte{"kept": {1}, "replaced": {2}, "deleted": {3}}},
+		{Name: "alerts-2", Version: 1, Parts: map[string][]byte{"other": {4}}},
+		{Name: "alerts", Version: 2, Data: []byte{5}, Parts: map[string][]byte{"replaced": {6}, "deleted": nil}},
+		{Name: "alerts", Version: 2, Parts: map[string][]byte{"refused": {7}}},
+	} {
+		command, _ := EncodeBlob(blob)
+		s.execute(command)
+	}
+	expected := Blob{Name: "alerts", Version: 2, Data: []byte{5}, Parts: map[string][]byte{"kept": {1}, "replaced": {6}}}
+	if actual, err := s.ReadBlobWithParts("alerts"); err != nil || !reflect.DeepEqual(actual, expected) {
+		t.Errorf("ReadBlobWithParts = %+v, %v, expected %+v", actual, err, expected)
 	}
 }
 
