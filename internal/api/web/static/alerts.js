@@ -49,6 +49,7 @@ function locateAlert({ key, labels, filters, unit, direction, region, edge, sinc
     ...NO_FILTERS,
     ...filters,
     dimension: labels.dimension,
+    label: labels.match_labels,
     key,
     measure,
     direction,
@@ -73,8 +74,9 @@ function formatThresholds({ above = 0, clear_below, below, clear_above, unit }) 
 }
 
 /** @param {Schemas["AlertRule"] | Schemas["Alert"]} rule */
-function formatScope({ edge, region, direction, filters = {} }) {
+function formatScope({ edge, region, direction, labels, filters = {} }) {
   const conditions = Object.entries(filters).map(([field, value]) => `${field}=${value}`);
+  if (labels?.match_labels) conditions.unshift(labels.match_labels);
   return [edge ?? region ?? "fleet", ...(direction === "egress" ? [direction] : []), ...conditions].join(", ");
 }
 
@@ -191,8 +193,13 @@ function describeEvidence(alert) {
  */
 async function countAlerts(context, alerts) {
   const time = selectTime({ ...context, route: { epoch: context.route.epoch } });
+  // One request counts only one length of destination prefixes.
   const groups = Map.groupBy(alerts, (alert, index) =>
-    JSON.stringify([selectTraffic(locateAlert(alert)), Math.floor(index / KEYS_PER_REQUEST)]),
+    JSON.stringify([
+      selectTraffic(locateAlert(alert)),
+      alert.labels.dimension === "dst_addr" && alert.key.split("/")[1],
+      Math.floor(index / KEYS_PER_REQUEST),
+    ]),
   );
   /** @type {Map<Schemas["Alert"], {answer: Answer, rate?: Interval}>} */
   const counts = new Map();
@@ -216,7 +223,9 @@ async function countRuleScopes(context, rules) {
   const scopes = new Map(rules.map((rule) => [JSON.stringify([rule.direction, rule.region, rule.edge]), rule]));
   // A rule whose scope has been removed has an error of its own.
   const answers = await Promise.all(
-    [...scopes.values()].map((scope) => countScope(context, scope).catch(() => undefined)),
+    [...scopes.values()].map(({ direction, region, edge }) =>
+      countScope(context, { direction, region, edge }).catch(() => undefined),
+    ),
   );
   return answers.filter((answer) => answer !== undefined);
 }
