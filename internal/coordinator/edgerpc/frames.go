@@ -17,7 +17,10 @@ import (
 // maxStatusMessageBytes keeps the trailers within one frame, even if every byte is percent-encoded.
 const maxStatusMessageBytes = 2 << 10
 
-var responseHeaders = encodeHeaders(":status", "200", "content-type", "application/grpc")
+var (
+	responseHeaders = encodeHeaders(":status", "200", "content-type", "application/grpc")
+	successTrailers = encodeHeaders("grpc-status", "0")
+)
 
 // encodeHeaders encodes alternating names and values without the dynamic table, so the result suits any connection.
 func encodeHeaders(pairs ...string) []byte {
@@ -51,15 +54,15 @@ func appendWindowUpdate(frames []byte, streamID uint32, consumedBytes *int, size
 
 // appendTrailers ends both directions of a stream with the status of cause, which is OK for io.EOF.
 func appendTrailers(frames []byte, streamID uint32, cause error) []byte {
-	if cause == io.EOF { //nolint:errorlint // An error that wraps io.EOF is a failure.
-		cause = nil
+	trailers := successTrailers
+	if cause != io.EOF { //nolint:errorlint // An error that wraps io.EOF is a failure.
+		result, isStatus := status.FromError(cause)
+		if !isStatus {
+			result = status.FromContextError(cause)
+		}
+		message := result.Message()[:min(len(result.Message()), maxStatusMessageBytes)]
+		trailers = encodeHeaders("grpc-status", strconv.Itoa(int(result.Code())), "grpc-message", url.PathEscape(message))
 	}
-	result, isStatus := status.FromError(cause)
-	if !isStatus {
-		result = status.FromContextError(cause)
-	}
-	message := result.Message()[:min(len(result.Message()), maxStatusMessageBytes)]
-	trailers := encodeHeaders("grpc-status", strconv.Itoa(int(result.Code())), "grpc-message", url.PathEscape(message))
 	frames = appendFrame(frames, http2.FrameHeaders, http2.FlagHeadersEndHeaders|http2.FlagHeadersEndStream, streamID, trailers)
 	return appendIntegerFrame(frames, http2.FrameRSTStream, streamID, uint32(http2.ErrCodeNo))
 }

@@ -83,7 +83,7 @@ func NewUnaryMethod[Request any, Pointer messagePointer[Request], Response proto
 		if err != nil {
 			return err
 		}
-		return stream.Send(response)
+		return stream.sendLast(response)
 	})
 }
 
@@ -113,7 +113,10 @@ func (r *requestReceiver) Receive(message []byte) error {
 	err := errors.New("the method takes only one request")
 	r.start.Do(func() {
 		err = nil
-		r.handler.Go(func() { r.handle(message) })
+		r.handler.Go(func() {
+			growStack(0)
+			r.handle(message)
+		})
 	})
 	return err
 }

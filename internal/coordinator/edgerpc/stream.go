@@ -20,6 +20,8 @@ const (
 	prefixBytes = 5
 	// maxReservedBytes limits the memory that a prefix reserves before the message's data arrives.
 	maxReservedBytes = 1 << 20
+	// finalFramesBytes exceeds the headers and trailers of a call whose status is OK.
+	finalFramesBytes = 128
 )
 
 // errReset ends a call whose client no longer expects a status.
@@ -46,6 +48,8 @@ type Stream struct {
 	sendWindowDelta int64
 	// hasSentHeaders is protected by connection.writeLock.
 	hasSentHeaders bool
+	// lastData is the end of a unary call's response, which finish writes with the trailers. It has taken its send window.
+	lastData []byte
 }
 
 // Context ends with the call.
@@ -62,7 +66,12 @@ type sendBuffers struct{ message, frames []byte }
 var sendBufferPool = sync.Pool{New: func() any { return new(sendBuffers) }}
 
 // Send returns once the socket has accepted message. It must not be called concurrently.
-func (s *Stream) Send(message proto.Message) (err error) {
+func (s *Stream) Send(message proto.Message) error { return s.sendMessage(message, false) }
+
+// sendLast is Send, except that the last frame shares one write with the trailers. Receiver.Close must wait for its caller.
+func (s *Stream) sendLast(message proto.Message) error { return s.sendMessage(message, true) }
+
+func (s *Stream) sendMessage(message proto.Message, isLast bool) (err error) {
 	buffers := sendBufferPool.Get().(*sendBuffers)
 	defer sendBufferPool.Put(buffers)
 	buffers.message = append(buffers.message[:0], make([]byte, prefixBytes)...)
@@ -72,6 +81,10 @@ func (s *Stream) Send(message proto.Message) (err error) {
 	binary.BigEndian.PutUint32(buffers.message[1:], uint32(len(buffers.message)-prefixBytes))
 	for unsent := buffers.message; len(unsent) > 0 && err == nil; err = cmp.Or(err, s.ctx.Err()) {
 		size := s.reserveSendWindow(min(len(unsent), maxFrameBytes))
+		if isLast && size == len(unsent) {
+			s.lastData = slices.Clone(unsent)
+			return nil
+		}
 		err = s.connection.writeLocked(func() []byte {
 			if s.ctx.Err() != nil { // The trailers may have been written.
 				s.connection.unblockSends(func() { s.connection.sendWindow += int64(size) })
@@ -116,10 +129,16 @@ func (s *Stream) finish() {
 	_ = s.connection.writeLocked(func() []byte { // A failure closes the connection.
 		// Any earlier, a client that does not read could accumulate goroutines. Any later, its next call could be refused.
 		s.connection.removeStream(s)
-		if cause := context.Cause(s.ctx); !errors.Is(cause, errReset) {
-			return appendTrailers(s.appendHeadersOnce(nil), s.id, cause)
+		cause := context.Cause(s.ctx)
+		if errors.Is(cause, errReset) {
+			s.connection.unblockSends(func() { s.connection.sendWindow += int64(len(s.lastData)) })
+			return nil
 		}
-		return nil
+		frames := s.appendHeadersOnce(make([]byte, 0, len(s.lastData)+finalFramesBytes))
+		if s.lastData != nil {
+			frames = appendFrame(frames, http2.FrameData, 0, s.id, s.lastData)
+		}
+		return appendTrailers(frames, s.id, cause)
 	})
 }
 

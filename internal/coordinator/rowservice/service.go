@@ -35,6 +35,8 @@ type Service struct {
 	invalidLog rate.Sometimes
 	// plans is nil unless this coordinator leads.
 	plans atomic.Pointer[rowpb.Plans]
+	// servedTables has the last table that an edge has fetched, by direction. An ID identifies its levels, so none is ever stale.
+	servedTables [traffic.DirectionCount]atomic.Pointer[rowpb.Table]
 
 	// mutex protects what the planner learns from the segments.
 	mutex sync.Mutex
@@ -93,11 +95,21 @@ func (s *Service) Run(ctx context.Context) {
 // GetPlans returns the newest plans, or nil. The caller must not modify them.
 func (s *Service) GetPlans() *rowpb.Plans { return s.plans.Load() }
 
-// ReadTable returns a table that a plan has named.
+// ReadTable returns a table that a plan has named. The caller must not modify it.
 func (s *Service) ReadTable(request *rowpb.TableRequest) (*rowpb.Table, error) {
+	if request.GetDirection() >= traffic.DirectionCount {
+		return nil, status.Errorf(codes.InvalidArgument, "direction is %d, expected less than %d", request.GetDirection(), traffic.DirectionCount)
+	}
+	served := &s.servedTables[request.GetDirection()]
+	if table := served.Load(); table != nil && table.GetId() == request.GetId() {
+		return table, nil
+	}
 	table, err := rowstore.ReadTable(s.member.Store.HistoryDB(), traffic.Direction(request.GetDirection()), request.GetId())
 	if s.member.Node.ReportReadError(err); err == nil && table == nil {
 		err = status.Errorf(codes.NotFound, "shard %d has no row table %x", s.member.Shard, request.GetId())
+	}
+	if err == nil {
+		served.Store(table)
 	}
 	return table, err
 }

@@ -8,7 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rivermark/sketchmon/internal/catalog"
@@ -106,13 +105,13 @@ func (s *Service) Submit(ctx context.Context, edge traffic.EdgeID, request *rowp
 	}
 	owners := slices.Sorted(maps.Keys(parts))
 	replies := make([]*rowpb.SubmitResponse, len(owners))
-	var group errgroup.Group
+	var forwards sync.WaitGroup
 	for index, owner := range owners {
-		group.Go(func() (err error) {
-			if owner == s.member.Shard {
-				replies[index], err = s.storeBlocks(ctx, parts[owner])
-				return err
-			}
+		if owner == s.member.Shard {
+			continue
+		}
+		forwards.Go(func() {
+			var err error
 			// A shard that is down defers its own minutes, and delays no other's.
 			if replies[index], err = s.member.ReadShardWithin(owner, forwardTimeout).SubmitRows(ctx, parts[owner]); err != nil {
 				replies[index] = &rowpb.SubmitResponse{}
@@ -120,10 +119,13 @@ func (s *Service) Submit(ctx context.Context, edge traffic.EdgeID, request *rowp
 					replies[index].DeferredMinutes = append(replies[index].DeferredMinutes, block.GetMinute())
 				}
 			}
-			return nil
 		})
 	}
-	if err := group.Wait(); err != nil {
+	var err error
+	if index := slices.Index(owners, s.member.Shard); index >= 0 {
+		replies[index], err = s.storeBlocks(ctx, parts[s.member.Shard])
+	}
+	if forwards.Wait(); err != nil {
 		return nil, err
 	}
 	response := &rowpb.SubmitResponse{}
