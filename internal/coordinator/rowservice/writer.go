@@ -123,9 +123,10 @@ func (s *Service) addSegment(ctx context.Context, command *rowpb.Command, blocks
 		return err
 	}
 	sentBytes := 0
+	var decoder samplerow.BlockDecoder
 	for _, queued := range blocks {
 		edge := traffic.EdgeID(queued.submission.GetEdge())
-		block, err := samplerow.DecodeBlock(queued.Block)
+		block, err := decoder.DecodeBlock(queued.Block)
 		if err != nil {
 			s.dropInvalidBlock(edge, err)
 			continue

@@ -87,11 +87,15 @@ func (b *Builder) CountEdgeEpochs() int { return len(b.sections) }
 func (b *Builder) Build(random *rand.Rand) (_ *rowpb.Segment, cost samplerow.Cost, err error) {
 	segment := &rowpb.Segment{Minute: int64(b.minute), Direction: uint32(b.direction), Marker: b.marker}
 	cost.RowCount = float64(b.rows.Len())
-	for tier, indexes := range samplerow.AssignTiers(b.rows, random) {
+	tiers := samplerow.AssignTiers(b.rows, random)
+	b.rows.PermuteElements(slices.Concat(tiers[:]...))
+	for tier, indexes := range tiers {
+		tierRows := b.rows.SliceElements(0, len(indexes))
+		b.rows = b.rows.SliceElements(len(indexes), b.rows.Len())
 		// Chunks of equal size leave no small last one.
 		chunkCount := (len(indexes) + maxChunkRowCount - 1) / maxChunkRowCount
 		for number := range chunkCount {
-			rows := b.rows.SelectElements(indexes[number*len(indexes)/chunkCount : (number+1)*len(indexes)/chunkCount])
+			rows := tierRows.SliceElements(number*len(indexes)/chunkCount, (number+1)*len(indexes)/chunkCount)
 			customers := rows[samplerow.RowCustomer]
 			b.marker.Chunks = append(b.marker.Chunks, &rowpb.Chunk{
 				Tier: uint32(tier), FirstCustomer: uint32(customers[0]), LastCustomer: uint32(customers[len(customers)-1]), RowCount: uint32(len(customers)),

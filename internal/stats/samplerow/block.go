@@ -102,6 +102,7 @@ func DecodeSections(sections []Section, data []byte, maxCount int) ([]Section, e
 	if err != nil {
 		return nil, fmt.Errorf("decode sections: %w", err)
 	}
+	sections = slices.Grow(sections, frame.Len())
 	for index := range frame.Len() {
 		if offset := frame[sectionEpochOffset][index]; offset >= MinuteEpochCount {
 			return nil, fmt.Errorf("a section has the epoch offset %d, expected less than %d", offset, MinuteEpochCount)
@@ -184,7 +185,13 @@ func CheckBlockHeader(message *rowpb.Block) (rowCount int, _ error) {
 }
 
 // DecodeBlock is the inverse of Block.Encode. It refuses a block that no edge draws.
-func DecodeBlock(message *rowpb.Block) (_ *Block, err error) {
+func DecodeBlock(message *rowpb.Block) (*Block, error) { return new(BlockDecoder).DecodeBlock(message) }
+
+// BlockDecoder decodes the rows of successive blocks into the same memory. Its zero value is ready for use.
+type BlockDecoder struct{ rowValues []uint64 }
+
+// DecodeBlock is the function DecodeBlock, except that the block's Rows are valid only until the next call.
+func (d *BlockDecoder) DecodeBlock(message *rowpb.Block) (_ *Block, err error) {
 	b := &Block{Minute: traffic.Epoch(message.GetMinute()), Direction: traffic.Direction(message.GetDirection()), RaisedWeights: message.GetRaisedWeights()}
 	if _, err = CheckBlockHeader(message); err != nil {
 		return nil, err
@@ -192,7 +199,7 @@ func DecodeBlock(message *rowpb.Block) (_ *Block, err error) {
 	if b.Sections, err = DecodeSections(nil, message.GetSections(), MinuteEpochCount); err != nil {
 		return nil, err
 	}
-	if b.Rows, err = RowLayout.Decode(message.GetRows(), MaxBlockRowCount); err != nil {
+	if b.Rows, err = RowLayout.decodeInto(&d.rowValues, message.GetRows(), MaxBlockRowCount); err != nil {
 		return nil, fmt.Errorf("decode rows: %w", err)
 	}
 	return b, b.validate()

@@ -45,6 +45,26 @@ func (f Frame) SelectElements(indexes []int32) Frame {
 	return selected
 }
 
+// PermuteElements moves the element at indexes[i] to index i. indexes has each index of f once.
+func (f Frame) PermuteElements(indexes []int32) {
+	permuted := make([]uint64, len(indexes))
+	for column, values := range f {
+		for position, index := range indexes {
+			permuted[position] = values[index]
+		}
+		f[column], permuted = permuted, values
+	}
+}
+
+// SliceElements returns the elements from first up to end, which share their memory with f.
+func (f Frame) SliceElements(first, end int) Frame {
+	sliced := make(Frame, len(f))
+	for column, values := range f {
+		sliced[column] = values[first:end:end]
+	}
+	return sliced
+}
+
 // Layout has the stored ID of each column of a kind of Frame. A decoder skips an ID that its
 // Layout lacks, and reads zeros for one that the data lacks, so a release can add columns.
 type Layout []uint64
@@ -70,8 +90,27 @@ var (
 		writer, _ := flate.NewWriter(nil, flate.DefaultCompression) // The level is valid.
 		return writer
 	}}
-	decompressors = sync.Pool{New: func() any { return flate.NewReader(nil) }}
+	decompressors = sync.Pool{New: func() any { return &decompressor{reader: flate.NewReader(nil)} }}
 )
+
+// decompressor retains its memory from one column to the next.
+type decompressor struct {
+	source   bytes.Reader
+	reader   io.Reader
+	inflated bytes.Buffer
+}
+
+// inflatePayload returns the first maxBytes of what payload holds. They are valid until the next call.
+func (d *decompressor) inflatePayload(payload []byte, maxBytes int64) ([]byte, error) {
+	d.source.Reset(payload)
+	defer d.source.Reset(nil)
+	d.inflated.Reset()
+	if err := d.reader.(flate.Resetter).Reset(&d.source, nil); err != nil {
+		return nil, err
+	}
+	_, err := d.inflated.ReadFrom(io.LimitReader(d.reader, maxBytes))
+	return d.inflated.Bytes(), err
+}
 
 // Encode returns frame in the format of docs/internals/formats/sample-rows.md.
 func (l Layout) Encode(frame Frame) []byte { return l.encodeWith(frame, deflateIfShorter) }
@@ -140,11 +179,17 @@ func CountElements(data []byte, maxLength int) (int, error) {
 
 // Decode is the inverse of Encode. It refuses a frame of more than maxLength elements.
 func (l Layout) Decode(data []byte, maxLength int) (Frame, error) {
+	return l.decodeInto(new([]uint64), data, maxLength)
+}
+
+// decodeInto is Decode with the memory of buffer, which it grows as needed.
+func (l Layout) decodeInto(buffer *[]uint64, data []byte, maxLength int) (Frame, error) {
 	length, err := CountElements(data, maxLength)
 	if err != nil {
 		return nil, err
 	}
-	frame, values := l.NewFrame(), make([]uint64, length*len(l))
+	*buffer = append((*buffer)[:0], make([]uint64, length*len(l))...)
+	frame, values := l.NewFrame(), *buffer
 	for column := range frame {
 		frame[column], values = values[:length:length], values[length:]
 	}
@@ -182,12 +227,9 @@ func decodeColumn(values []uint64, tag, base uint64, payload []byte) (err error)
 		return nil
 	}
 	if tag&flagDeflated != 0 {
-		reader := decompressors.Get().(io.Reader)
-		defer decompressors.Put(reader)
-		if err = reader.(flate.Resetter).Reset(bytes.NewReader(payload), nil); err == nil {
-			payload, err = io.ReadAll(io.LimitReader(reader, int64(len(values))*binary.MaxVarintLen64+1))
-		}
-		if err != nil {
+		inflater := decompressors.Get().(*decompressor)
+		defer decompressors.Put(inflater)
+		if payload, err = inflater.inflatePayload(payload, int64(len(values))*binary.MaxVarintLen64+1); err != nil {
 			return err
 		}
 	}
