@@ -126,6 +126,9 @@ func runFixture(t *testing.T, test func(*testing.T, *fixture)) {
 				}
 				return nil
 			}),
+			"/test/ReadBytes": NewUnaryMethod(func(_ context.Context, size *wrapperspb.Int32Value) (*wrapperspb.StringValue, error) {
+				return wrapperspb.String(strings.Repeat("x", int(size.Value))), nil
+			}),
 			"/test/BlockReceive": {Open: func(context.Context, *Stream) (Receiver, error) { return blockedReceiver(f.unblock), nil }},
 			"/test/Block": NewUnaryMethod(func(_ context.Context, request *wrapperspb.StringValue) (*wrapperspb.StringValue, error) {
 				f.openCount.Add(1)
@@ -323,6 +326,18 @@ func TestUnaryCallsCarryMetadataAndStatus(t *testing.T) {
 			actual := status.Convert(client.Invoke(ctx, "/test/ReadMetadata", wrapperspb.String(text), reply))
 			if expected := text[:min(len(text), maxStatusMessageBytes)]; actual.Code() != codes.NotFound || actual.Message() != expected {
 				t.Errorf("the status is %v, expected NotFound and %q", actual, expected)
+			}
+		}
+	})
+}
+
+func TestUnaryResponsesExceedEveryWindow(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		client, reply := f.dialGRPC(), &wrapperspb.StringValue{}
+		// The prefix, the tag and the length add 8 bytes, so the second response fills exactly one frame.
+		for _, size := range slices.Repeat([]int{0, maxFrameBytes - 8, maxFrameBytes - 7, 3 * initialWindowBytes}, 10) {
+			if err := client.Invoke(t.Context(), "/test/ReadBytes", wrapperspb.Int32(int32(size)), reply); err != nil || reply.Value != strings.Repeat("x", size) {
+				t.Fatalf("the reply has %d bytes and the error %v, expected %d bytes", len(reply.Value), err, size)
 			}
 		}
 	})
