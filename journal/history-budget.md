@@ -55,4 +55,4 @@ On real clusters, 2,000 regions took 1.58, 1.58 and 1.60 times the CPU of 20. Th
 
 A refill of 40 minutes healed at 21.7, 21.7 and 19.5 times real time on 4 cores, beside two other benchmarks. The goal is 25. Delivery alone ran at 21 to 24 times, and history ended 10 s after it.
 
-The whole of `global` was not measured with these changes. Each shard stores its own whole table of customers: at 300,000 active ones, in both directions, an estimated 220 GB over all levels. Six shards on a 2 TB machine then exceed the default budget, which deletes minutes and hours first. History also has no way to shed work when it lags: it reads an epoch that has left the cache from disk again, and falls further behind.
+The whole of `global` was not measured with these changes. Each shard stores its own whole table of customers: at 300,000 active ones, in both directions, an estimated 220 GB over all levels. Six shards on a 2 TB machine then exceed the default budget, which deletes minutes and hours [once the disk is nearly full](bugs/default-budget-deletes-on-a-disk-with-room.md). History also has no way to shed work when it lags: it reads an epoch that has left the cache from disk again, and falls further behind.
