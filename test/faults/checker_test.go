@@ -43,7 +43,10 @@ type summaryHistory struct {
 	sent []sentSummary
 	// relayedEstimates has the further estimates of probePort that stand for those, if isFed.
 	relayedEstimates []float64
-	isFed            bool
+	// summableEstimates has what the edge can add to a region or the fleet: its share of each bundle, and each summary that has travelled as such.
+	summableEstimates []float64
+	// mayBeMember is set if a relay has sent a bundle with one of its feeds.
+	isFed, mayBeMember bool
 	// customerMaps lists those that measurements used, and lost is what their inputs dropped.
 	customerMaps []string
 	lost         workload.Count
@@ -172,16 +175,17 @@ func (e exchange) overlaps(start, end time.Time) bool {
 func (c *checker) checkRecord() {
 	c.answerStart, c.answerEnd = time.Now(), time.Now()
 	c.subtractAbsentTraffic()
+	for _, event := range c.record.siteShares {
+		if h := &c.loadHistories(event.Epoch)[event.Edge-1]; event.Direction == c.direction {
+			c.counts["members of bundles"]++
+			h.relayedEstimates, h.summableEstimates = append(h.relayedEstimates, *event.SiteShare), append(h.summableEstimates, *event.SiteShare)
+			h.mayBeMember = true
+		}
+	}
 	for id, events := range c.record.events {
 		h := &c.loadHistories(id.epoch)[id.edge-1]
 		h.events = selectEvents(events, c.direction)
 		c.checkEvents(h)
-	}
-	for _, event := range c.record.siteShares {
-		if h := &c.loadHistories(event.Epoch)[event.Edge-1]; event.Direction == c.direction {
-			c.counts["members of bundles"]++
-			h.relayedEstimates = append(h.relayedEstimates, *event.SiteShare)
-		}
 	}
 	// In this order, an answer is checked after every answer that ended before its request began.
 	slices.SortFunc(c.record.exchanges, func(a, b exchange) int { return a.end.Compare(b.end) })
@@ -472,9 +476,15 @@ func (c *checker) checkCoveredEdges(sent exchange, coveredIndexes []int) {
 			degraded = append(degraded, query.Gap{Edge: c.workload.Edges[index].Name, Reason: traffic.ReasonCountedLoss, LostPackets: h.lost.Packets})
 		}
 		isComparable = isComparable && len(h.sent) == 1
-		for _, summary := range h.sent {
-			low, high := h.widenProbe(summary.ProbeEstimate, summary.ProbeEstimate)
+		switch {
+		case !isComparable:
+		case sent.request.Edge != "":
+			low, high := h.widenProbe(h.sent[0].ProbeEstimate, h.sent[0].ProbeEstimate)
 			lowest, highest = lowest+low, highest+high
+		case len(h.summableEstimates) == 0:
+			c.addViolation(audit.NeverShort, "%s covers an edge whose feed was in no bundle, and that sent no summary: %s", sent, h)
+		default:
+			lowest, highest = lowest+slices.Min(h.summableEstimates), highest+slices.Max(h.summableEstimates)
 		}
 	}
 	if actual := sent.answer.Coverage.Degraded; len(actual) != len(degraded) || slices.ContainsFunc(degraded, func(gap query.Gap) bool { return !slices.Contains(actual, gap) }) {

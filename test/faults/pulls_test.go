@@ -128,7 +128,7 @@ func (e exchange) keepsPushed() bool {
 func (c *checker) checkPullGap(sent exchange, h *summaryHistory, reason traffic.Reason) {
 	c.counts["pulled gaps "+string(reason)]++
 	// A bundle has no pushed count of one member that a pull could keep.
-	isPossible := len(h.sent) > 0 && (!sent.keepsPushed() || h.isFed && sent.request.ShouldPull)
+	isPossible := len(h.sent) > 0 && (!sent.keepsPushed() || h.mayBeMember && sent.request.ShouldPull)
 	switch reason {
 	case pull.ReasonUnsupported:
 		isPossible = false
@@ -177,7 +177,7 @@ func (c *checker) compareSamples(sent exchange, coveredIndexes []int) {
 	for _, index := range coveredIndexes {
 		h := &c.loadHistories(sent.answer.Epoch)[index]
 		// A member of a bundle has no pushed count that could replace a thinned reply.
-		if len(h.sent) != 1 || len(h.samples) != 1 || (!sent.keepsPushed() || h.isFed) && isBefore(h.thinnedAt, sent.end) {
+		if len(h.sent) != 1 || len(h.samples) != 1 || (!sent.keepsPushed() || h.mayBeMember) && isBefore(h.thinnedAt, sent.end) {
 			return
 		}
 		low := float64(h.samples[0].ShortCount) / h.sent[0].Probability

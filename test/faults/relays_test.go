@@ -219,7 +219,9 @@ func (h *edgeHost) recordEdgeFrame(frame *ingestpb.RelayFrame) (afterWrite func(
 
 // addSent records a summary or a feed. Those with one digest stand for the same summary, and differ only in their rounding.
 func (h *summaryHistory) addSent(sent sentSummary, isFeed bool) {
-	h.isFed = h.isFed || isFeed
+	if h.isFed = h.isFed || isFeed; !isFeed {
+		h.summableEstimates = append(h.summableEstimates, sent.ProbeEstimate)
+	}
 	if h.isFed && slices.ContainsFunc(h.sent, func(other sentSummary) bool { return other.Digest == sent.Digest }) {
 		h.relayedEstimates = append(h.relayedEstimates, sent.ProbeEstimate)
 	} else if !slices.Contains(h.sent, sent) {
@@ -284,5 +286,5 @@ func TestRelayFailoverTime(t *testing.T) {
 // mayBeConflictingMember reports whether two spools have sent different summaries, and a bundle may have one. That
 // stays counted, since no member can be taken out of the site's tables, and every answer must then name its edge as degraded.
 func (h *summaryHistory) mayBeConflictingMember() bool {
-	return h.isFed && len(h.sent) > 1 && !h.hasOneSpool()
+	return h.mayBeMember && len(h.sent) > 1 && !h.hasOneSpool()
 }
