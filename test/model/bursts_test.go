@@ -116,3 +116,18 @@ func TestBurstFiresOnlyForTheRegionOfItsTime(t *testing.T) {
 		c.expectFirings(c.sendBurst(h), "fleet", "fra")
 	})
 }
+
+func TestBurstBetweenAnUpdateAndItsEpochFiresForThePreviousRegion(t *testing.T) {
+	runSeeds(t, []layout{twoShards}, func(w *world) {
+		c := newBurstChecker(w)
+		h := w.hosts[0]
+		time.Sleep(time.Until(traffic.EpochAt(time.Now()).End().Add(2 * time.Second)))
+		must(w.Admin().UpdateEdges(w.t.Context(), []api.EdgeUpdate{{Name: h.Name, Region: "fra"}}))
+		time.Sleep(4 * time.Second)
+		c.expectFirings(c.sendBurst(h), "ams", "fleet")
+		for range 2 {
+			time.Sleep(time.Until(traffic.EpochAt(time.Now()).End()))
+			c.expectFirings(c.sendBurst(h), "fleet", "fra")
+		}
+	})
+}

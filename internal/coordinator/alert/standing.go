@@ -187,7 +187,7 @@ func (m *Manager) updateQueries(state *storedState, now time.Time) error {
 	}
 	if m.compiled = inputs; message.GetVersion() != m.queries.GetVersion() {
 		m.queries, m.sums, m.unstored = message, standing.NewSums(message.GetVersion(), queries), nil
-		m.sums.HasLeftRegion = m.hasLeftRegion
+		m.sums.IsOutsideRegion = m.isOutsideRegion
 		m.sums.CountSharedCustomers = m.countSharedCustomers
 		wait.SendSignal(m.QueriesChanged)
 	}
@@ -195,15 +195,15 @@ func (m *Manager) updateQueries(state *storedState, now time.Time) error {
 	return nil
 }
 
-// hasLeftRegion implements standing.Sums.HasLeftRegion. An edge gets the queries of a new
-// region before its first epoch there, so that region counts from then on.
-func (m *Manager) hasLeftRegion(id traffic.EdgeID, region string, epoch traffic.Epoch) bool {
+// isOutsideRegion implements standing.Sums.IsOutsideRegion. In an epoch before its enrollment, an edge counts for its newest region.
+func (m *Manager) isOutsideRegion(id traffic.EdgeID, region string, epoch traffic.Epoch) bool {
 	current := m.Cluster.ReadCatalog()
-	if newest := current.Edge(id); newest == nil || newest.Region == region {
+	newest := current.Edge(id)
+	if newest == nil {
 		return false
 	}
 	shard, _ := current.FindOwner(id, epoch)
-	return current.FindRecord(shard, id, epoch).Region != region
+	return cmp.Or(current.FindRecord(shard, id, epoch).Region, newest.Region) != region
 }
 
 // countSharedCustomers implements standing.Sums.CountSharedCustomers.

@@ -4,10 +4,12 @@ import (
 	"context"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/catalog"
 	"github.com/rivermark/sketchmon/internal/stats/standing"
+	"github.com/rivermark/sketchmon/internal/traffic"
 	"github.com/rivermark/sketchmon/proto/ingestpb"
 	"github.com/rivermark/sketchmon/proto/peerpb"
 	"github.com/rivermark/sketchmon/proto/querypb"
@@ -33,6 +35,8 @@ type Relay struct {
 	catalog   *catalog.Catalog
 	// queries is written with both pollMutex and Server.mutex.
 	queries *querypb.StandingQueries
+	// hasPendingUpdate is set while an edge has the queries of two regions, so that each poll selects them again. It needs no mutex.
+	hasPendingUpdate atomic.Bool
 
 	// logMutex protects the fields below.
 	logMutex sync.Mutex
@@ -118,12 +122,13 @@ func (r *Relay) RestoreQueries(stored *querypb.StandingQueries) *querypb.Standin
 // setQueries sends queries to the edges for which they, or the edge's region, have changed. pollMutex must be held.
 func (r *Relay) setQueries(queries *querypb.StandingQueries) {
 	current := r.server.config.Store.State().Catalog
-	if queries.GetVersion() == r.queries.GetVersion() && current == r.catalog {
+	if queries.GetVersion() == r.queries.GetVersion() && current == r.catalog && !r.hasPendingUpdate.Load() {
 		return
 	}
 	r.server.mutex.Lock()
 	defer r.server.mutex.Unlock()
 	r.queries, r.catalog = queries, current
+	r.hasPendingUpdate.Store(false)
 	for _, sessions := range r.server.sessions {
 		for _, session := range sessions {
 			if setQueries := r.selectQueries(session); setQueries != nil {
@@ -139,11 +144,20 @@ func (r *Relay) selectQueries(receiver *session) func(*ingestpb.CoordinatorMessa
 	if !receiver.countsStandingQueries || r.queries == nil && receiver.sentQueries.mask == 0 {
 		return nil
 	}
-	edge := r.server.config.Store.State().Catalog.Edge(receiver.edge)
+	current := r.server.config.Store.State().Catalog
+	edge := current.Edge(receiver.edge)
+	// A new region applies from a later epoch. Until then the edge also counts for the region in which it still is.
+	present := edge
+	if epoch := traffic.EpochAt(r.server.config.Now()); edge != nil && edge.FirstEpoch > epoch {
+		if records := current.ListRecordsUntil(receiver.edge, epoch); len(records) > 0 && records[0].Region != edge.Region {
+			present = records[0]
+			r.hasPendingUpdate.Store(true)
+		}
+	}
 	var selection querySelection
 	var selected []*querypb.StandingQuery
 	for _, query := range r.queries.GetQueries() {
-		if edge != nil && standing.IsInScope(edge.Edge, query.GetRegion(), query.GetEdge()) {
+		if edge != nil && (standing.IsInScope(edge.Edge, query.GetRegion(), query.GetEdge()) || standing.IsInScope(present.Edge, query.GetRegion(), query.GetEdge())) {
 			selection = querySelection{r.queries.GetVersion(), selection.mask | 1<<query.GetRuleIndex()}
 			selected = append(selected, query)
 		}

@@ -18,8 +18,9 @@ const tableEpochCount = 6
 
 // Sums holds the reports for one version of the queries, and counts each once. It is not safe for concurrent use.
 type Sums struct {
-	// HasLeftRegion, if set, selects the rises that a region's query ignores. An edge that is cut off keeps the queries of its previous region.
-	HasLeftRegion func(edge traffic.EdgeID, region string, epoch traffic.Epoch) bool
+	// IsOutsideRegion, if set, selects the rises that a region's query ignores. An edge has the queries of
+	// its next region early, and keeps those of its previous one while it is cut off.
+	IsOutsideRegion func(edge traffic.EdgeID, region string, epoch traffic.Epoch) bool
 	// CountSharedCustomers, if set, reports whether the cluster lacks a customer map, as after a recovery, and up to which ID that has the cluster's customers.
 	CountSharedCustomers func(digest uint64) (count int, isForeign bool)
 	// ForeignMapTime is when the last report under such a map arrived.
@@ -121,7 +122,7 @@ func (s *Sums) listCustomerRules() (mask uint64) {
 }
 
 func (s *Sums) isInRegion(edge traffic.EdgeID, region string, slot Slot) bool {
-	return region == "" || s.HasLeftRegion == nil || !s.HasLeftRegion(edge, region, traffic.EpochAt(slot.Start()))
+	return region == "" || s.IsOutsideRegion == nil || !s.IsOutsideRegion(edge, region, traffic.EpochAt(slot.Start()))
 }
 
 func (s *Sums) addTables(edge traffic.EdgeID, report *querypb.StandingReport, now time.Time) {
