@@ -2,11 +2,13 @@ package rows
 
 import (
 	"context"
+	"io"
 	"net"
 	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -134,6 +136,20 @@ func TestTotalHasOnlyTheSelectedInterfaces(t *testing.T) {
 			if answer.Total != float64(expected) {
 				t.Errorf("the total of eth1 is %g %s, expected %d", answer.Total, measure, expected)
 			}
+		}
+	})
+}
+
+func TestExportNamesAnUnreachableShard(t *testing.T) {
+	testcluster.Run(t, func(t *testing.T) {
+		w := startWorld(t, 0)
+		w.waitUntilEpoch(w.first + 9)
+		w.StopShard(1)
+		if err := w.Admin().ExportSamples(t.Context(), w.formatMinute(""), io.Discard); err == nil || !strings.Contains(err.Error(), `edge "b"`) {
+			t.Errorf("the error is %v, expected one that names edge b", err)
+		}
+		if coverage := w.exportFiles(t.TempDir(), w.formatMinute("region=ams")); coverage.Partial {
+			t.Errorf("the coverage of the other shard's region is %+v, expected a complete one", coverage)
 		}
 	})
 }

@@ -27,12 +27,18 @@ func (r *Router) ExportSamples(ctx context.Context, request query.Request, write
 	total := request
 	total.Dimension, total.Keys, total.Filters = traffic.Customer, []string{cmp.Or(request.Filters[traffic.Customer], traffic.NoneName)}, nil
 	total.Regions, total.Labels = nil, nil // The total of a subset would be read from history.
-	total.ShouldReadRows, total.IsTotalOnly, total.OmitMissing = true, true, true
+	total.ShouldReadRows, total.IsTotalOnly, total.OmitMissing = true, true, request.HasSubset()
 	totalContext, cancel := context.WithTimeout(ctx, api.HistoryTimeout)
 	defer cancel()
 	answer, err := r.queryRows(totalContext, total)
 	if err != nil {
 		return nil, err
+	}
+	// A failure after the first batch can only abort the reply, which names no cause.
+	for _, gap := range answer.Coverage.Missing {
+		if gap.Reason == traffic.ReasonShardUnreachable && !request.HasSubset() {
+			return nil, fmt.Errorf("%w: the shard of edge %q does not reply; repair it, or export the regions of the other shards", query.ErrUnavailable, gap.Edge)
+		}
 	}
 	state := r.member.Store.State()
 	customers, err := r.customers.LoadNames(state.Catalog.Schema(answer.Epoch))
