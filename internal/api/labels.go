@@ -20,6 +20,8 @@ func ValidateLabelSet(set LabelSet) error {
 		return errors.New("a set of labels needs either a region, or an edge with an optional interface")
 	case set.IsDeclared:
 		return fmt.Errorf("only the configuration of edge %q sets its declared labels", set.Edge)
+	case set.IsJoinBase:
+		return fmt.Errorf("only a join of edge %q sets join_base", set.Edge)
 	case set.Interface != "":
 		err = traffic.CheckInterfaceName(set.Interface)
 	}

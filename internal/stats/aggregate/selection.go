@@ -50,8 +50,12 @@ func (r *Roster) selectEdges(scope Scope) *selection {
 
 func (r *Roster) buildSelection(scope Scope) *selection {
 	selected := &selection{movedCounts: map[traffic.EdgeID]int{}, ambiguousIDs: map[traffic.EdgeID]bool{}}
-	// firstPatterns has the groups of the first membership of each edge that has several.
-	firstPatterns := map[traffic.EdgeID][]string{}
+	type membership struct {
+		edge       traffic.Edge
+		isSelected bool
+	}
+	// firstMemberships has the edges that have several.
+	firstMemberships := map[traffic.EdgeID]membership{}
 	for _, region := range r.regionNames {
 		edgeCount := len(selected.edges)
 		for _, edge := range r.regions[region] {
@@ -63,14 +67,12 @@ func (r *Roster) buildSelection(scope Scope) *selection {
 			if !hasMoved {
 				continue
 			}
-			var patterns []string
 			if isSelected {
 				selected.movedCounts[edge.ID] += epochCount
-				patterns = scope.Selector.listPatterns(&edge)
 			}
-			if first, exists := firstPatterns[edge.ID]; !exists {
-				firstPatterns[edge.ID] = patterns
-			} else if !slices.Equal(first, patterns) {
+			if first, exists := firstMemberships[edge.ID]; !exists {
+				firstMemberships[edge.ID] = membership{edge, isSelected}
+			} else if first.isSelected != isSelected || isSelected && !scope.Selector.HasSameGroups(&first.edge, &edge) {
 				selected.ambiguousIDs[edge.ID] = true
 			}
 		}

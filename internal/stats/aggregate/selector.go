@@ -213,6 +213,28 @@ func (s *Selector) SelectsEdge(edge *traffic.Edge) bool {
 	return isExclusion || len(values) > 0
 }
 
+// HasSameGroups reports whether two records of one edge select and group each of its interfaces alike. Equal results of
+// listPatterns do not imply that: with eth0's own label provider=lumen, the other interfaces can enter or leave that group.
+func (s *Selector) HasSameGroups(first, later *traffic.Edge) bool {
+	if s == nil || first.Region == later.Region {
+		return true
+	}
+	isSame := func(labels traffic.Labels) bool {
+		isSelected := s.matchesLabels(first, labels)
+		return isSelected == s.matchesLabels(later, labels) && (!isSelected || s.formatGroup(first, labels, "") == s.formatGroup(later, labels, ""))
+	}
+	labelsByValue := s.interfaceLabels[first.Name]
+	if s.interfaces != nil {
+		return !slices.ContainsFunc(s.interfaces, func(value uint32) bool { return !isSame(labelsByValue[value]) })
+	}
+	for _, labels := range labelsByValue {
+		if !isSame(labels) {
+			return false
+		}
+	}
+	return isSame(nil)
+}
+
 // listPatterns returns the groups that edge can have, each with an empty name for the attribute interface.
 func (s *Selector) listPatterns(edge *traffic.Edge) (patterns []string) {
 	if s.matchesLabels(edge, nil) {

@@ -40,14 +40,6 @@ func findSoleGroup(selector *aggregate.Selector, edge *traffic.Edge) string {
 	return group
 }
 
-// hasSameGroups reports whether two records of one edge select and group its traffic alike.
-func hasSameGroups(selector *aggregate.Selector, first, later *traffic.Edge) bool {
-	if selector == nil || first.Region == later.Region {
-		return true
-	}
-	return !selector.ReadsInterface(first) && findSoleGroup(selector, first) == findSoleGroup(selector, later)
-}
-
 // sumEdges returns the table of the replies of edges, which all have schema.
 func (r *Round) sumEdges(edges []*edgeState, schema sketch.Schema) (*aggregate.Table, error) {
 	records, reports := make([]traffic.Edge, len(edges)), make([]aggregate.Report, len(edges))

@@ -100,7 +100,7 @@ func NewRound(query *Query, scope aggregate.Scope, epochs []Epoch) *Round {
 				status.Missing = traffic.ReasonNotRetained
 			}
 			// One reply sums all the epochs, so it cannot follow an edge into another group.
-			if status.IsCounted() && !hasSameGroups(scope.Selector, &r.edges[index].Edge, &edge) {
+			if status.IsCounted() && !scope.Selector.HasSameGroups(&r.edges[index].Edge, &edge) {
 				status.Missing = ReasonMismatch
 			}
 			status.EstimateLoad(epoch.EstimateLoad, edge.ID, query.Direction)
