@@ -28,6 +28,12 @@ The head, the rules, the cursor and each rule are parts of one blob, written in 
 
 Until feature version 4 the state keeps the form of 94e35a2e, so the lead can pass between releases in both directions. The cursor is a further member, which that release drops. It then begins again at the oldest evaluated epoch.
 
+## Measured
+
+A real eBPF edge's bursts (`test/capture`, 5 in each of 3 alternating runs, on a busy machine) were posted after a median of 680 ms with 94e35a2e and 675 ms now. The slowest took 5.9 s and 0.99 s, both probably from the machine's load.
+
+The goal of smaller packages was missed: `alert` and `alerting` went from 5,735 lines to 5,878 with this change. The notes and inferred outages were about 600 lines, but the minutes' listing, the records and the API's types took more. What remains large is the clearing with missing edges, the pulls and the delivery, each of which the manual promises.
+
 ## Wrong guesses
 
 - **"The minute of the shard with the gain is enough."** Two shards had half a flood each. The second shard's minute was evaluated before the restored first had its spool, and the spool was then evaluated as epochs, which the second had deleted. An epoch whose answer lacks a deleted part now makes its minute due.

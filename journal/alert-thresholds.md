@@ -22,6 +22,12 @@ Destination prefixes are sums over the rule's table of addresses, whose rounding
 
 A baseline fits the same shape: the ranking down to the rule's minimum gives the candidates, and `findThresholds` is the one function that gives a key its threshold.
 
+## Measured
+
+The demo with 500 edges in 100 regions and 300,000 customers, on a busy machine, with no alert firing. The leader's CPU seconds in 20 s, taken alternately, show only noise: 2.99, 2.05 and 3.29 with one threshold; 1.83, 2.91 and 2.51 with 10,000; 2.75, 1.93 and 2.97 by region. One profile of 60 s each gives the evaluation 5.5% of the leader's CPU with 10,000 thresholds, and 3.8% by region. Two fifths of the former is the lookup of the customers' names. The gain from reusing candidates was not measured by itself, and neither was `by` at 4,000 regions.
+
+`alerts set` takes 0.9 to 1.4 s with 10,000 thresholds. A dry run of 5 minutes took 1.7 to 3.1 s for one rule.
+
 ## Not built
 
 `below` with `by` needs a list of the groups without traffic, and each group's own coverage. Windows take one threshold, so a listed key below the default waits for the end of its epoch. Both are refused or stated, not approximated.
