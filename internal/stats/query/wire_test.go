@@ -70,7 +70,7 @@ func TestMessagesSurviveUnchanged(t *testing.T) {
 
 func TestRowQuerySurvivesUnchanged(t *testing.T) {
 	filter, err := traffic.ParseFilter(map[traffic.Dimension]string{traffic.DstAddr: "2001:db8::/32", traffic.SrcPort: "1-1023"}, nil)
-	expected := &ShardRequest{Rows: &RowQuery{Filter: filter, CostShare: 0.25, IsTotalOnly: true}}
+	expected := &ShardRequest{Rows: &RowQuery{Filter: filter, AddressMask: traffic.AddressMask{IPv4HostBits: 8, IPv6HostBits: 64}, CostShare: 0.25, IsTotalOnly: true}}
 	if actual := DecodeShardRequest(EncodeShardRequest(expected)); err != nil || !reflect.DeepEqual(actual.Rows, expected.Rows) {
 		t.Errorf("decoded %+v with error %v, expected %+v", actual.Rows, err, expected.Rows)
 	}
