@@ -341,16 +341,15 @@ func TestAlertFollowsLabels(t *testing.T) {
 	})
 }
 
-// Sample rows know only the totals of whole edges, so the shares of an answer that selects interfaces are too low.
-func TestKnownBugTotalOfSampleRowsIncludesOtherInterfaces(t *testing.T) {
+func TestTotalExcludesTheInterfacesThatAFilterOmits(t *testing.T) {
 	testcluster.Run(t, func(t *testing.T) {
 		f := startFleet(t, 4*time.Minute)
-		for source, isBugExpected := range map[string]bool{"": false, "&source=rows": true} {
+		for _, source := range []string{"", "&source=rows"} {
 			parameters := must(url.ParseQuery("dimension=dst_port&label=provider=lumen&start=3m&end=2m" + source))
 			answer := must(f.Admin().QueryParameters(t.Context(), parameters))
 			counts, _ := sumTruth(parameters, answer.Start, answer.End)
-			if expected := counts["443"] + counts["53"] + counts["80"]; answer.Total < expected || (answer.Total > expected) != isBugExpected {
-				t.Errorf("the total from %s is %g, and the true one %g; if those of rows are equal, the bug is gone", answer.Source, answer.Total, expected)
+			if expected := counts["443"] + counts["53"] + counts["80"]; answer.Total != expected {
+				t.Errorf("the total from %s is %g, expected %g", answer.Source, answer.Total, expected)
 			}
 		}
 	})
