@@ -17,3 +17,14 @@ Two more costs grew with the fleet, and showed only in an overloaded cluster. Ea
 - **The plan.** With more than 256 regions, the first shard's leader explains it once an epoch, and `status` reads that copy without the mutex. A cache filled on demand would leave an operator's one call slow. The reply lists 256 regions, those with an unmet target first. Smaller fleets still get the newest plan.
 - **The verdict** ranks the regions by the variance that their rates and quanta leave at the floor, and checks 64 at a time until a batch has no miss, as it already did for edges. The largest quantum of a region would rank every large region first, since its hot edges round coarsely, so the region's row carries the sum of its edges' rounding variances. An exact verdict on all regions needs every regional table, which is history's whole work for an epoch. `all_regions=true` still does that.
 - **The two scans** are cached, for 2 s and for each catalog.
+
+## Results
+
+| Fleet in 4,000 regions | `status` | `verdict` |
+| --- | --- | --- |
+| 4,000 real edges of `steady`, one shard, on a busy machine | 0.01 s | 0.14 to 0.29 s, with a median of 0.15 |
+| 100,000 replayed edges, twelve shards on six machines, with about 0.08 s for a new TLS connection | 0.08 to 0.17 s | 0.9 to 2.5 s |
+
+The goal of 0.2 s is missed for the verdict of the large fleet. It ranks 2,000 keys of three fields over all shards, and the prefixes alone take [over 0.6 s](shared-rankings.md).
+
+With 18,000 idle regions beside 100 active ones, all three members together take 1.6 core-seconds an epoch, of which history is 0.5 and planning 0.3. 94e35a2e took 8 for 20,000. Both parts still grow with the idle regions.

@@ -23,4 +23,6 @@ Once the first shard was slow, every query also scanned the whole roster for rem
 
 The lookup gives the rows, the coverage and the bounds, so a stale or wrong selection cannot make them wrong. It can only omit a key, and the selection carries each shard's covered edges and total, which bound that.
 
+With it, the same 500 clients ran for twelve epochs without a failed query: the median was 33 ms and the p99 0.52 s for `top`, and freshness stayed at 2.2 s. Without clients, the median freshness fell from 3.0 to 2.2 s, since the checker's own query is such a ranking and no longer starts again. Other commits lie between those two runs.
+
 It applies from 8,000 edges. That limit is a guess between the 4,000 of one shard and the size at which this was measured.

@@ -70,7 +70,77 @@ The phases overlap, so the limit of freshness is the largest of these: 1.7 s her
 
 **The overload is a cliff.** Once history is an epoch late, that epoch has left the cache, and history and queries read, parse and merge it again in new memory: 11.4 and 9.3 core-seconds, with 2.8 GB of sums and 3.1 GB of summaries live. History's tables also add about 350 MB an epoch to the tunnel. Edges then time out after 15 s and reconnect.
 
+## Second table
+
+By 64ab4252, history has a budget and writes less, connections and the merge take less memory, and [costly rankings are shared](shared-rankings.md). 1% of the edges never report. **There are no relays**: a replayed edge has no unrounded counts to feed one, and 100,000 real edges need about 150 more cores.
+
+**Three machines are still overloaded** (42779393), so the same fleet also ran on six, in twelve shards. Each column is one run of eight epochs, and every total was exact.
+
+| | Three machines | Limit | Six machines | Limit |
+| --- | --- | --- | --- | --- |
+| Freshness: median, worst | Over 20 s | 1.7 s | 2.2 s, 2.7 s | 0.84 s |
+| CPU of a machine before 90% are merged | 21 to 24 core-s | 4.1 | 3.5 to 6.7 | 2.1 |
+| CPU of a machine in an epoch | 55 to 63 core-s on the busiest | 5.9 | 9 to 25, with a mean of 17 | 3.0 |
+| Memory | 11 GB, rising to 20 | | 6.5 to 7.7 GB | |
+
+The six machines' CPU is from the profiles, two minutes after the measured epochs. In those the busiest machine fell from 49 to 28 core-seconds, with the checker's polls, while history caught up with the start.
+
+| Seconds until: half, 90%, last | Three machines | Six machines |
+| --- | --- | --- |
+| Sealed | 0.0002, 0.0004, 0.025 | The same |
+| Sent and read | 0.58, 2.5, 12 | 0.30, 0.73, 4.9 |
+| Validated | 0.72, 9.3, 18 | 0.32, 0.75, 4.9 |
+| Committed | 1.4, 6.9, over 10 | 0.67, 1.34, 4.1 |
+| Merged | 2.0, 4.8, 25 | 0.79, 1.57, 4.1 |
+| A shard's answer is ready | 4.1, 5.5, never | 2.09, 2.32, 2.4 |
+| A shard has recorded history | Over 30 | 4.3, 5.5, 5.9 |
+
+Each figure is a median over the epochs, and a phase counts only the summaries that have reached it. A later phase can therefore show an earlier time, above all in the overload, where 70% to 91% did.
+
+| Single operations: typical, slowest 1%, in ms | Three machines | Six machines |
+| --- | --- | --- |
+| Sync of the log | 7, 333 | 3, 54 |
+| Commit of an entry | 764, 3,800 | 225, 995 |
+| Round of the merge | 52, 4,100 | 11, 247 |
+| `count`, with 500 clients | | 29, 431 |
+| `top`, with 500 clients | | 33, 523 |
+
+| Share of the cores until 90% are merged | Computing | Network | Disk | Waiting |
+| --- | --- | --- | --- | --- |
+| Three machines, 4.8 s | 47% | 10% | 2% | 41% |
+| Six machines, 1.57 s | 35% | 7% | 2% | 56% |
+
+**Why the last were last.** A slower machine. All twelve shards received 38 to 41 MB. Machine `e` took 8.9 core-seconds an epoch and `c` 22.8 for that same work. A shard of `e` was first in five of six epochs, and one of `c` or `f` last in five, 0.9 to 1.2 s later. The shards then wait until 2 s for their last edges, whose packets were lost.
+
+**Where the 17 core-seconds go:** history 3.7, the merge 2.9, reading and validating 1.8, garbage collection 1.4, planning and key lists 1.2, replication and apply 1.5, replies to edges 0.7, and compactions 0.4.
+
+**Replay against real edges.** On `global` with 2,000 edges, alternating on one 8-core machine, the leader took 3.5, 3.1 and 4.2 core-seconds an epoch with real edges, and 1.9, 2.3 and 2.2 with the replay: a ratio of 1.6 between the medians. The real edges crowded the same cores, and made the checker poll for 2.3 s instead of 0.2. Profiles of all three members without polls give 1.4. Planning differs most, 0.14 against 0.02, because replayed edges send no hints. So the six machines would take about 25 to 28 core-seconds each with real edges, and three would need 50 to 55, against a goal of 21.
+
+## At the limits, on six machines
+
+Each row is one run at 64ab4252, with 1% of the edges missing. A client sends a `top` or a `count` every 2 s. No answer in any of them had a wrong total.
+
+| Case | Epochs | Freshness: median, worst, s | Busiest machine, core-s | Result |
+| --- | --- | --- | --- | --- |
+| 500 clients | 12 | 2.2, 3.0 | 37 to 52 | No query failed. Before [shared rankings](shared-rankings.md), the cluster stopped answering. |
+| The same, and 2,750 edges with the largest site are silent for 40 s | 7 | 2.9, 4.9 | 48 to 54 | No query failed, and the backfill completed every epoch. The worst epochs followed the site's return. |
+| A machine loses power 4 s into an epoch, and returns after 57 s; no clients | 10 | 2.5, 4.2 | 35 to 54 | Two elections, and every epoch complete. Two of its seven coordinators lost their unsynced writes. |
+| `global-flood-all`, its first two flooded epochs repeated; no clients | 6 | 2.9, 3.0 | 39 to 51 | 587 MB an epoch, 1.24 times the calm bytes. |
+| **A machine loses power under 500 clients** | 39 | 2.2 to 4.1 before; then none within 20 s | 62 to 66 | **The cluster did not recover in the 7 minutes that the clients continued**, although the machine returned after 91 s. 41% of all queries failed, and a machine reached 33 GB. |
+
+In the last case the run was ended without an audit, so only its live answers were checked. No run has therefore lasted 100 epochs through all these faults.
+
+**Why it does not recover.** An answer names every missing edge. While two shards are absent those are 17,500, and soon 75,000, so a fleet-wide query builds and encodes megabytes. On a machine of the *healthy* group, that took 8 of 29 core-seconds. Its shards then fall behind too, miss their timeouts, and lengthen the lists further. Reads of epochs that have left the cache add their merges. The queue of such queries counts them as cheap, and admits 512 at once in each coordinator. What is missing is a budget: charge a query for the gaps that it lists, and refuse it with a hint at `omit=missing`, or state a whole absent shard as one gap. Neither is built.
+
+## What stands in the way
+
+- **Three machines lack the CPU.** Twice the six machines' mean is 34 core-seconds, and the slowest virtual machine would need 46 to 50 of the 56 that it has. One late epoch then starts the cliff above. Dedicated cores and a real network may hold it, which was not measured.
+- **Every entry is decoded three times** on the leader: to validate it, for the shard's tables, and for its region's history. Those three take 7.4 of the 17 core-seconds, against a limit of 1.8.
+- **Half of the time to the answer is the commit and the last packets**, while the cores wait. Here that is the tunnel. On a real network it would be measured anew.
+- **The fleet's top prefixes take up to 0.6 s more** after 99% are merged, typically 0.3, for the second round of their ranking.
+
 ## Wrong guesses
 
 - The first full run reported wrong totals. Four load machines had computed another first epoch than the checker, and so replayed the other of the two epochs. The checker was right to refuse them.
+- The checker's scrapes timed out under overload, and loaded the cluster besides, because `/metrics` queries every shard. It now asks for `process_only`.
 - A full-size run looked cheap to prepare. It takes 100 core-minutes, and needed over 20 GB until the simulation stopped retaining each edge's flows.
