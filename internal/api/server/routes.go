@@ -60,7 +60,8 @@ func (s *server) listRoutes() []route {
 		{get + "/alerts", roleRead, nil, serveValue(s.getAlerts)},
 		{get + "/alerts/history", roleRead, []string{"rule", "key", "before", "limit"}, serveJSON(api.ReadTimeout, s.listFirings)},
 		{get + "/alerts/firing", roleRead, []string{"id", "unproved"}, serveJSON(api.ReadTimeout, s.getFiring)},
-		{put + "/alerts", roleAdmin, nil, serveJSON(api.AdminTimeout, s.setAlerts)},
+		// A change that is based on outdated rules would count as overtaken, and so be dropped.
+		{put + "/alerts", roleAdmin, nil, s.requireNewestCatalog(serveJSON(api.AdminTimeout, s.setAlerts))},
 		{post + "/alerts/dry-run", roleAdmin, []string{"start", "end"}, serveJSON(api.AdminTimeout, s.runAlertsDry)},
 		{get + "/profile", roleAdmin, []string{"kind", "seconds"}, serveProfile},
 		{get + "/openapi.yaml", rolePublic, nil, serveSpecification},
