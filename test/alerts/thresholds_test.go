@@ -173,3 +173,17 @@ func TestDryRunListsPastBreachesAndChangesNothing(t *testing.T) {
 		}
 	})
 }
+
+func TestThresholdOfOneKeyPrecedesAWiderException(t *testing.T) {
+	runParallel(t, func(t *testing.T) {
+		f := startFleet(t, testcluster.Options{}, "fra-1", "lab-1")
+		inGroup, exceptedKey := newRule("InGroup", "", ""), newRule("ExceptedKey", "", "")
+		inGroup.By, inGroup.KeyThresholds, inGroup.Except = "region", map[string]float64{"lab+22": 100}, []string{"lab+*", "22"}
+		exceptedKey.By, exceptedKey.KeyThresholds, exceptedKey.Except = "region", map[string]float64{"lab+*": 100}, []string{"22"}
+		f.setRules(inGroup, exceptedKey)
+		f.setRates("lab-1", map[string]uint64{"192.0.2.1:22": 200, "192.0.2.1:80": 2000})
+		f.setRates("fra-1", map[string]uint64{"192.0.2.1:22": 2000})
+		time.Sleep(20 * time.Second)
+		f.expectFirings("InGroup lab+22", "ExceptedKey lab+80")
+	})
+}

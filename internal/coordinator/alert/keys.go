@@ -96,6 +96,7 @@ func (r Rule) findSubjectThresholds(subject string) Thresholds {
 }
 
 // appliesTo reports whether key has a threshold and no exception. An excepted prefix includes every key within it.
+// A threshold that names both the group and the key, such as "lab+22", overrides the exceptions "lab+*" and "*+22".
 func (r Rule) appliesTo(key string) bool {
 	keys := []string{key}
 	if prefix, isAddress := parsePrefix(key); isAddress && len(r.Except) > 0 && r.ranksAddresses() {
@@ -103,9 +104,10 @@ func (r Rule) appliesTo(key string) bool {
 			keys = append(keys, netip.PrefixFrom(prefix.Addr(), bits).Masked().String())
 		}
 	}
+	_, isNamed := r.KeyThresholds[r.listEntries(key)[0]]
 	for _, outer := range keys {
-		for _, entry := range r.listEntries(outer) {
-			if _, isExcepted := slices.BinarySearch(r.Except, entry); isExcepted {
+		for precedence, entry := range r.listEntries(outer) {
+			if _, isExcepted := slices.BinarySearch(r.Except, entry); isExcepted && (precedence == 0 || !isNamed) {
 				return false
 			}
 		}
