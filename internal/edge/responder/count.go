@@ -69,13 +69,7 @@ func selectTotals(epoch *samples.Epoch, query *pull.Query) sketch.Totals {
 	if len(query.Interfaces) == 0 || !epoch.Interfaces.IsComplete(totals.PacketCount) {
 		return totals
 	}
-	totals.PacketCount, totals.ByteCount = 0, 0
-	for _, total := range epoch.Interfaces {
-		if query.SelectsInterface(traffic.EncodeInterface(total.Name)) {
-			totals.PacketCount += total.PacketCount
-			totals.ByteCount += total.ByteCount
-		}
-	}
+	totals.PacketCount, totals.ByteCount = query.SumSelectedInterfaces(epoch.Interfaces)
 	return totals
 }
 

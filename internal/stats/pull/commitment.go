@@ -14,6 +14,7 @@ type Commitment struct {
 	// Digest is the result of ComputeDigest.
 	Digest      uint64
 	Probability float64
+	interfaces  summary.InterfaceList
 }
 
 // NewCommitment describes a parsed summary whose encoding has digest.
@@ -22,9 +23,32 @@ func NewCommitment(whole *summary.Summary, direction traffic.Direction, digest u
 	// A conflict must withdraw even a member of a bundle: if its digest is the clone's, the edge's reply for all epochs would mismatch.
 	commitment.IsBundled = false
 	if sealed := whole.SelectDirection(direction); sealed != nil {
-		commitment.Probability = sealed.Probability
+		commitment.Probability, commitment.interfaces = sealed.Probability, sealed.Interfaces
 	}
 	return commitment
+}
+
+// sumSelectedTotals returns the totals of the interfaces that query selects. isKnown is false if the summary lacks them.
+func (c *Commitment) sumSelectedTotals(query *Query) (packetCount, byteCount uint64, isKnown bool) {
+	if len(query.Interfaces) == 0 {
+		return c.PacketCount, c.ByteCount, true
+	}
+	var header summary.Header
+	header.PacketCount, header.ByteCount, header.Interfaces = c.PacketCount, c.ByteCount, c.interfaces
+	totals, isKnown := header.ListInterfaces()
+	packetCount, byteCount = query.SumSelectedInterfaces(totals)
+	return packetCount, byteCount, isKnown
+}
+
+// SumSelectedInterfaces returns the sum of the elements of totals for which SelectsInterface is true.
+func (q *Query) SumSelectedInterfaces(totals traffic.InterfaceTotals) (packetCount, byteCount uint64) {
+	for _, total := range totals {
+		if q.SelectsInterface(traffic.EncodeInterface(total.Name)) {
+			packetCount += total.PacketCount
+			byteCount += total.ByteCount
+		}
+	}
+	return packetCount, byteCount
 }
 
 // Epoch is what a shard has committed for one epoch. A Round does not modify it.

@@ -73,6 +73,8 @@ type edgeEpoch struct {
 	digest uint64
 	// load has the committed totals of an included epoch.
 	load coverage.Load
+	// packetCount and byteCount are the part of those totals that is on the selected interfaces. Only a series sets them.
+	packetCount, byteCount uint64
 	// missing is empty if the epoch is requested or, after Merge, counted.
 	missing              traffic.Reason
 	isEnrolled, isExempt bool
@@ -103,8 +105,14 @@ func NewRound(query *Query, scope aggregate.Scope, epochs []Epoch) *Round {
 			if status.IsCounted() && !scope.Selector.HasSameGroups(&r.edges[index].Edge, &edge) {
 				status.Missing = ReasonMismatch
 			}
+			var packetCount, byteCount uint64
+			if isKnown := false; status.IsCounted() && query.StepEpochCount > 0 {
+				if packetCount, byteCount, isKnown = commitment.sumSelectedTotals(r.edges[index].query); !isKnown {
+					status.Missing = ReasonNotObserved
+				}
+			}
 			status.EstimateLoad(epoch.EstimateLoad, edge.ID, query.Direction)
-			r.edges[index].epochs[epochIndex] = edgeEpoch{commitment.Digest, status.Load, status.Missing, true, status.IsExempt}
+			r.edges[index].epochs[epochIndex] = edgeEpoch{commitment.Digest, status.Load, packetCount, byteCount, status.Missing, true, status.IsExempt}
 			if status.IsCounted() {
 				totalPackets += float64(commitment.PacketCount)
 			}

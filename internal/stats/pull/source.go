@@ -83,13 +83,13 @@ func (s *Source) proveCoverage(edges []edgeState, scope aggregate.Scope) (_ cove
 	return counted, uint64(counted.EdgeEpochCount - counted.MissingEdgeEpochCount)
 }
 
-// sumTotals returns the committed totals of the source's counted epochs. A reply has only those of the whole query.
+// sumTotals returns the committed totals of the selected interfaces in the source's counted epochs. A reply has only those of the whole query.
 func (s *Source) sumTotals(edges []edgeState) (packetCount, byteCount float64) {
 	for _, edge := range edges {
 		for _, epoch := range edge.epochs[s.firstIndex:s.endIndex] {
 			if epoch.isIncluded() {
-				packetCount += epoch.load[coverage.PacketsIndex].Sum
-				byteCount += epoch.load[coverage.BytesIndex].Sum
+				packetCount += float64(epoch.packetCount)
+				byteCount += float64(epoch.byteCount)
 			}
 		}
 	}
