@@ -72,6 +72,9 @@ type Change struct {
 
 	// Labels replace those of their targets at once. They need feature version 4.
 	Labels []LabelSet `json:"labels,omitempty"`
+	// HasInheritedLabels makes InheritedLabels replace all the labels of the names of AddedEdges. It needs feature version 4.
+	HasInheritedLabels bool       `json:"has_inherited_labels,omitempty"`
+	InheritedLabels    []LabelSet `json:"inherited_labels,omitempty"`
 
 	// AddedRelays and RemovedRelays take effect at once. They need feature version 4.
 	AddedRelays   []Relay  `json:"added_relays,omitempty"`

@@ -158,8 +158,48 @@ func (c *Catalog) applyTokenLabels(edgeName string, token JoinToken) {
 	}
 }
 
+// listEnrolledLabels returns the nonempty sets of the names that change enrolls, including those of their interfaces.
+func (c *Catalog) listEnrolledLabels(change Change) (sets []LabelSet) {
+	for _, edge := range change.AddedEdges {
+		c.labels.Ascend(edge.Name, func(_ string, record labelRecord) bool {
+			if record.Edge == edge.Name && len(record.Labels) > 0 {
+				sets = append(sets, record.LabelSet)
+			}
+			return record.Edge == edge.Name
+		})
+	}
+	return sets
+}
+
+// AddInheritedLabels returns change with the labels that c has for the names that it enrolls. Shards call Prune
+// independently, so only some of them may still have the labels of a name's earlier edge. The change decides for all.
+func (c *Catalog) AddInheritedLabels(change Change) Change {
+	if len(change.AddedEdges) > 0 && c.FeatureVersion() >= FourthFeatureVersion {
+		change.HasInheritedLabels, change.InheritedLabels = true, c.listEnrolledLabels(change)
+	}
+	return change
+}
+
+// applyInheritedLabels modifies no record in the catalog that has prepared change.
+func (c *Catalog) applyInheritedLabels(change Change) {
+	isInherited := map[LabelTarget]bool{}
+	for _, set := range change.InheritedLabels {
+		if isInherited[set.LabelTarget] = true; !maps.Equal(set.Labels, c.FindLabels(set.LabelTarget)) {
+			c.setLabels(set)
+		}
+	}
+	for _, set := range c.listEnrolledLabels(change) {
+		if !isInherited[set.LabelTarget] {
+			c.setLabels(LabelSet{LabelTarget: set.LabelTarget})
+		}
+	}
+}
+
 // applyLabels must follow applyJoinTokens.
 func (c *Catalog) applyLabels(change Change) {
+	if change.HasInheritedLabels {
+		c.applyInheritedLabels(change)
+	}
 	for _, edge := range change.AddedEdges {
 		if change.UsedJoinToken != "" {
 			c.applyTokenLabels(edge.Name, c.joinTokens[change.UsedJoinToken])
@@ -208,6 +248,10 @@ func (c *Catalog) pruneLabels() {
 	for key, record := range c.labels.Copy().Scan {
 		if len(record.Labels) == 0 || c.IsLabelOrphan(record.LabelSet) {
 			c.labels.Delete(key)
+			// A cached selector would otherwise apply the deleted labels to the name's next edge.
+			if len(record.Labels) > 0 {
+				c.labelVersion = c.version
+			}
 		}
 	}
 }

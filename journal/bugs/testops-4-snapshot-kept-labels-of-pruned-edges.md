@@ -8,4 +8,4 @@
 
 **Tests.** `TestCompactionDeletesLabelsOfPrunedEdges`.
 
-**Open.** Shards prune independently. A name that is enrolled again after one shard has forgotten it, and before another has, keeps its earlier labels only on the second. Setting its labels again makes them equal.
+**Follow-up.** Shards prune independently, so a name that was enrolled again could keep its earlier labels on some of them only. [fixes-2](fixes-2-reenrolled-name-kept-labels-on-some-shards.md) fixes that.

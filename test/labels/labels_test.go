@@ -354,3 +354,41 @@ func TestTotalExcludesTheInterfacesThatAFilterOmits(t *testing.T) {
 		}
 	})
 }
+
+func TestPulledSeriesTotalHasOnlySelectedInterfaces(t *testing.T) {
+	testcluster.Run(t, func(t *testing.T) {
+		f := startFleet(t, 4*time.Minute)
+		for _, text := range []string{
+			"label=provider=lumen", "label=provider=none&step=1m", "interface=eth1&region=fra,ams&measure=bytes&direction=egress", "edge=fra-1&interface=eth0", "label=role=cache",
+		} {
+			parameters := must(url.ParseQuery("dimension=dst_port&key=443&start=3m&" + text))
+			series := must(f.Admin().Series(t.Context(), parameters))
+			if len(series.Points) < 3 || series.Partial {
+				t.Fatalf("%s: the series is %+v, expected at least 3 complete points", text, series)
+			}
+			for _, point := range series.Points {
+				counts, _ := sumTruth(parameters, point.Start, point.End)
+				if expected := counts["443"] + counts["53"] + counts["80"]; point.Total != expected {
+					t.Errorf("%s: the total at %s is %g, expected %g", text, point.Start, point.Total, expected)
+					break
+				}
+			}
+			time.Sleep(time.Second) // A coordinator limits the rate of pulls.
+		}
+	})
+}
+
+func TestEnrollmentCarriesLabelsOfEarlierEdge(t *testing.T) {
+	testcluster.Run(t, func(t *testing.T) {
+		f := startFleet(t, time.Minute)
+		f.hosts[1].Stop()
+		testkit.RequireNoError(t, f.Admin().RemoveEdges(t.Context(), []string{"fra-2"}))
+		testkit.RequireNoError(t, f.NewHost("fra-2").Enroll(api.NewEdge{Region: "fra"}))
+		time.Sleep(traffic.EpochDuration)
+		log := must(f.ReadShardLog(1))
+		change := log[len(log)-1].Change
+		if len(change.AddedEdges) != 1 || !change.HasInheritedLabels || len(change.InheritedLabels) != 1 || change.InheritedLabels[0].Labels["provider"] != "lumen" {
+			t.Errorf("the last change of shard 1 is %s, expected an enrollment that inherits provider=lumen", log[len(log)-1].Encoded)
+		}
+	})
+}

@@ -148,7 +148,7 @@ func (s *Syncer) commitVersionedChange(ctx context.Context, prepare func(*store.
 			return state.Catalog, convertCatalogError(err)
 		}
 		s.addAuditEntry(ctx, state.Catalog, &change)
-		if err := s.proposeChange(ctx, change); !errors.Is(err, catalog.ErrVersionMismatch) {
+		if err := s.proposeChange(ctx, state.Catalog.AddInheritedLabels(change)); !errors.Is(err, catalog.ErrVersionMismatch) {
 			if err == nil && change.Audit != nil && change.Audit.Actor != "" {
 				s.member.Logger.Info("audit", "actor", change.Audit.Actor, "change", change.Audit.Description)
 			}
