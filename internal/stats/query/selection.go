@@ -83,7 +83,6 @@ func (e *Engine) computeSelection(ctx context.Context, request ShardRequest) (*K
 	if err := queryParts(ctx, parts, &first); err != nil {
 		return nil, err
 	}
-	// The later rounds can only have more, which computeGain then counts a second time.
 	selection := new(KeySelection)
 	for _, reply := range listReplies(parts) {
 		stripped := &ShardReply{Revision: reply.Revision, Total: reply.Total}
@@ -93,9 +92,13 @@ func (e *Engine) computeSelection(ctx context.Context, request ShardRequest) (*K
 	ranking, err := refineRanking(ctx, parts, request, &first, true)
 	if err != nil {
 		return nil, err
-	} else if math.IsInf(computeGain(selection.Replies, listReplies(parts)), 1) {
+	}
+	gain := computeGain(selection.Replies, listReplies(parts))
+	if math.IsInf(gain, 1) {
 		return nil, fmt.Errorf("%w: a shard has failed between the rounds of a ranking", ErrUnavailable)
 	}
+	// A caller can read replicas that are still at selection.Replies. A key that leads there may have been displaced by gain.
+	ranking.allowForGain(gain, request.Limit, listReplies(parts))
 	selection.Total, selection.MaxOmittedValue = ranking.Total, ranking.maxOmittedValue
 	for _, row := range ranking.Rows {
 		selection.Keys = append(selection.Keys, row.Keys)

@@ -81,3 +81,25 @@ func TestEarlierSelectionIsRepeatedOrBoundsWhatItOmits(t *testing.T) {
 		}
 	}
 }
+
+// The owner's later rounds see a summary that its first round lacks, and that the caller's replica has not applied.
+func TestSelectionFromALaterRevisionBoundsWhatItOmits(t *testing.T) {
+	fleet, request := newSimilarKeyFleet(), Request{Dimension: traffic.SrcPrefix, Limit: 1}
+	fleet.edges[2].flows = []flow{newPrefixFlow(1500, 90, 64)}
+	fleet.edges[2].isSilent = true
+	expected := mustQuery(t, fleet.buildEngine(t, 1, 1), request).Results[0]
+	owner, caller := fleet.buildEngine(t, 1, 2), fleet.buildEngine(t, 1, 2)
+	owner.RankingCache, caller.RankingCache, caller.FetchSelection = new(RankingCache), new(RankingCache), owner.SelectKeys
+	shard, queryCount := owner.Shards[1].(*remoteShard), 0
+	shard.beforeQuery = func() error {
+		if queryCount++; queryCount != 2 {
+			return nil
+		}
+		return shard.Shard.(LocalShard).Source.(*aggregate.Aggregate).Add(3, fleet.seal(t, 2, rand.New(rand.NewPCG(1, 1))))
+	}
+	for range 2 { // The second answer can be from the cache.
+		if answer := mustQuery(t, caller, request); answer.Results[0].Key != expected.Key && answer.MaxOmittedEstimate < expected.Estimate {
+			t.Errorf("the ranking is %s with max_omitted_estimate %g, expected %s or a bound of at least %g", formatResults(answer.Results), answer.MaxOmittedEstimate, expected.Key, expected.Estimate)
+		}
+	}
+}
