@@ -294,7 +294,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/epoch"
         - $ref: "#/components/parameters/direction"
-        - {name: all_regions, in: query, description: "Check every region. By default, a fleet of more than 64 is checked in its coarsest ones.", schema: {type: boolean}}
+        - {name: all_regions, in: query, description: "Check every region, and every edge if there are at most 4,096. By default, the check covers the coarsest 64 regions and 16 edges, and more only after a miss.", schema: {type: boolean}}
       responses:
         "200":
           description: One check for the fleet budget, each kind of target and each watch.
@@ -1202,7 +1202,8 @@ components:
         checked_count: {type: integer}
         unmet_count: {type: integer}
         scope_count: {type: integer, description: The covered regions or edges to which the target applies.}
-        unmet_scope_count: {type: integer, description: Those of them that miss it.}
+        unmet_scope_count: {type: integer, description: Those of them that were found to miss it.}
+        checked_scope_count: {type: integer, description: "Set if only that many regions or edges were checked. `verdict` is then `unmet` or `unknown`."}
         note: {type: string}
     Status:
       description: "`leader` names the first shard's leader, and is empty if there is none."

@@ -49,26 +49,35 @@ func (t targetChecker) checkRegions(ctx context.Context, check *Check) error {
 		scopes = append(scopes, aggregate.Scope{Region: region})
 	}
 	check.ScopeCount = len(scopes)
-	if t.checksAllRegions {
-		return t.checkScopes(ctx, check, scopes, regionCheckedCount)
-	}
-	return t.checkBatches(ctx, check, scopes, regionBatchSize, maxCheckedRegionCount, regionCheckedCount)
+	_, err := t.checkBatches(ctx, check, scopes, batchLimits{regionBatchSize, maxCheckedRegionCount, regionCheckedCount}, t.checksAllRegions)
+	return err
 }
 
-// checkBatches checks at most maxScopeCount of scopes, in their order, and stops after a batch without a miss. Its note states that.
-func (t targetChecker) checkBatches(ctx context.Context, check *Check, scopes []aggregate.Scope, batchSize, maxScopeCount, keyCount int) error {
-	checkedCount := 0
-	for batch := range slices.Chunk(scopes[:min(len(scopes), maxScopeCount)], batchSize) {
+// batchLimits has the scopes of one batch and of all batches, and the keys of each scope and dimension.
+type batchLimits struct{ batchSize, maxScopeCount, keyCount int }
+
+// checkBatches checks scopes in their order, and returns how many. Unless isExhaustive,
+// it stops after a batch without a miss or at limits.maxScopeCount, and check then states that.
+func (t targetChecker) checkBatches(ctx context.Context, check *Check, scopes []aggregate.Scope, limits batchLimits, isExhaustive bool) (checkedCount int, _ error) {
+	for batch := range slices.Chunk(scopes, limits.batchSize) {
 		earlierCount := check.UnmetScopeCount
-		if err := t.checkScopes(ctx, check, batch, keyCount); err != nil {
-			return err
+		if err := t.checkScopes(ctx, check, batch, limits.keyCount); err != nil {
+			return 0, err
 		}
-		if checkedCount += len(batch); check.UnmetScopeCount == earlierCount {
+		if checkedCount += len(batch); !isExhaustive && (check.UnmetScopeCount == earlierCount || checkedCount >= limits.maxScopeCount) {
 			break
 		}
 	}
 	if check.CheckedCount > 0 && checkedCount < len(scopes) {
+		check.markIncomplete(checkedCount)
 		check.Note = fmt.Sprintf("The %d with the coarsest counts are checked.", checkedCount)
 	}
-	return nil
+	return checkedCount, nil
+}
+
+// markIncomplete records that scopes other than the checkedCount checked ones exist. Any of them can miss the target.
+func (c *Check) markIncomplete(checkedCount int) {
+	if c.CheckedScopeCount = checkedCount; c.Outcome == OutcomeMet {
+		c.Outcome = OutcomeUnknown
+	}
 }

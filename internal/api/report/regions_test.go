@@ -57,10 +57,13 @@ func TestVerdictChecksTheCoarsestOfManyRegions(t *testing.T) {
 		unmet                    map[string]bool
 		checksAllRegions         bool
 		queriedCount, unmetCount int
+		outcome                  report.Outcome
 	}{
-		{nil, false, 64, 0},
-		{map[string]bool{"298": true, "299": true}, false, 128, 2},
-		{map[string]bool{"200": true}, true, 300, 1},
+		{nil, false, 64, 0, report.OutcomeUnknown},
+		{nil, true, 300, 0, report.OutcomeMet},
+		{map[string]bool{"298": true, "299": true}, false, 128, 2, report.OutcomeUnmet},
+		{map[string]bool{"200": true}, false, 64, 0, report.OutcomeUnknown},
+		{map[string]bool{"200": true}, true, 300, 1, report.OutcomeUnmet},
 	} {
 		backend := &manyRegionsBackend{Backend: shared, unmet: test.unmet}
 		verdict, err := report.CheckEpoch(t.Context(), backend, fleet, report.VerdictOptions{ChecksAllRegions: test.checksAllRegions})
@@ -70,6 +73,9 @@ func TestVerdictChecksTheCoarsestOfManyRegions(t *testing.T) {
 			queriedCount++
 		}
 		check := verdict.Checks[2]
+		if check.Outcome != test.outcome || check.CheckedScopeCount != test.queriedCount%300 {
+			t.Errorf("%+v: the outcome is %s, with checked_scope_count %d", test, check.Outcome, check.CheckedScopeCount)
+		}
 		if queriedCount != test.queriedCount || check.ScopeCount != 300 || check.UnmetScopeCount != test.unmetCount || strings.Contains(check.Note, fmt.Sprint("The ", queriedCount)) == test.checksAllRegions {
 			t.Errorf("%+v: %d regions were queried, and the check is %+v", test, queriedCount, check)
 		}

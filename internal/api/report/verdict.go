@@ -30,6 +30,8 @@ const (
 	// Edges are checked from the coarsest, a batch at a time, until a whole batch meets the target.
 	edgeBatchSize       = 16
 	maxCheckedEdgeCount = 256
+	// With ChecksAllRegions, up to maxExhaustiveEdgeCount edges are all checked.
+	maxExhaustiveEdgeCount = 4096
 	// requiredShare of a scope's keys must be within the target.
 	requiredShare = 0.95
 )
@@ -76,6 +78,8 @@ type Check struct {
 	// UnmetScopeCount of the ScopeCount covered regions or edges miss the target.
 	ScopeCount      int `json:"scope_count,omitempty"`
 	UnmetScopeCount int `json:"unmet_scope_count,omitempty"`
+	// CheckedScopeCount is set if only that many regions or edges were checked, and others exist. Outcome is then never OutcomeMet.
+	CheckedScopeCount int `json:"checked_scope_count,omitempty"`
 	// Note states why the outcome is unknown, or what was left unchecked.
 	Note string `json:"note,omitempty"`
 }
@@ -272,8 +276,10 @@ func (t targetChecker) checkEdges(ctx context.Context, check *Check) error {
 	for _, edge := range edges {
 		scopes = append(scopes, aggregate.Scope{Edge: edge.name})
 	}
-	err := t.checkBatches(ctx, check, scopes, edgeBatchSize, maxCheckedEdgeCount, edgeCheckedCount)
+	isExhaustive := t.checksAllRegions && len(scopes) <= maxExhaustiveEdgeCount
+	checkedCount, err := t.checkBatches(ctx, check, scopes, batchLimits{edgeBatchSize, maxCheckedEdgeCount, edgeCheckedCount}, isExhaustive)
 	if len(regions) < len(t.regions) {
+		check.markIncomplete(checkedCount)
 		check.Note = strings.TrimSpace(fmt.Sprintf("%s Only the edges of the %d coarsest regions are considered.", check.Note, len(regions)))
 	}
 	return err

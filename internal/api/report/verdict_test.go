@@ -66,6 +66,23 @@ func TestVerdictFindsOneCoarseEdgeAmongMany(t *testing.T) {
 	}
 }
 
+func TestVerdictIsNotMetUnlessEveryEdgeIsChecked(t *testing.T) {
+	rows := []string{"start_ms,duration_ms,edge,region,src_addr,customer,dst_port,packets,packet_bytes"}
+	for edge := range 40 {
+		rows = append(rows, fmt.Sprintf("0,60000,fra-%d,fra,192.0.2.1,acme,443,60000,100", edge))
+	}
+	backend := apitest.NewCustomBackend(t, strings.Join(rows, "\n"), func(config *sim.Config) { config.Contract.Edge.RelativeError = 0.1 })
+	region := api.RegionLoad{Region: "fra", ExpectedCount: 40, CoveredCount: 40}
+	fleet := api.FleetView{Epoch: apitest.LastEpoch, Timeline: []api.RegionLoad{region}, Regions: []api.RegionView{{RegionLoad: region}}}
+	for checksAllRegions, expected := range map[bool]report.Check{false: {Outcome: report.OutcomeUnknown, CheckedScopeCount: 16}, true: {Outcome: report.OutcomeMet}} {
+		verdict, err := report.CheckEpoch(t.Context(), backend, fleet, report.VerdictOptions{ChecksAllRegions: checksAllRegions})
+		testkit.RequireNoError(t, err)
+		if actual := verdict.Checks[3]; actual.Outcome != expected.Outcome || actual.CheckedScopeCount != expected.CheckedScopeCount {
+			t.Errorf("with all_regions %t, the check is %+v, expected %s with checked_scope_count %d", checksAllRegions, actual, expected.Outcome, expected.CheckedScopeCount)
+		}
+	}
+}
+
 // watchingBackend claims a contract with watches.
 type watchingBackend struct {
 	*apitest.Backend

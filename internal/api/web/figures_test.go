@@ -116,6 +116,17 @@ func TestEdgeTargetIsUnmetIfSomeEdgesMissIt(t *testing.T) {
 	p.Expect(webtest.FindElement("tr", "Edge target") + `?.innerText.match(/Unmet.*1 of 3 edges missed/s)`)
 }
 
+func TestEdgeTargetIsNotMetIfOnlySomeEdgesAreChecked(t *testing.T) {
+	t.Parallel()
+	rows := []string{duplexTrace}
+	for index := range 20 {
+		rows = append(rows, fmt.Sprintf("0,60000,fra-%d,fra,192.0.2.1,acme,443,60000,100,udp,1,,,ingress\n", 10+index))
+	}
+	backend := apitest.NewCustomBackend(t, strings.Join(rows, ""), func(config *sim.Config) { config.Contract.Edge.RelativeError = 0.1 })
+	p := openBackend(t, backend, anonymous, "/?view=fleet")
+	p.Expect(webtest.FindElement("tr", "Edge target") + `?.innerText.match(/Partly checked.*0 of 16 checked edges missed/s)`)
+}
+
 func TestWatchNamesATightFleetBudgetAsItsLimit(t *testing.T) {
 	p := openDuplexPage(t, "/?view=fleet", func(config *sim.Config) {
 		config.Contract.Budgets.FleetSampleRatePerEdge = 100

@@ -28,12 +28,29 @@ function createCheckName({ kind, dimension, key, measure }) {
 }
 
 /** @param {Schemas["Check"]} check */
-function describeCheck({ kind, note, checked_count, unmet_count = 0, scope_count, unmet_scope_count = 0 }) {
+function describeCheck(check) {
+  const { kind, note, checked_count, unmet_count = 0, scope_count, unmet_scope_count = 0, checked_scope_count } = check;
   if (!checked_count) return note ?? "";
+  const scopes = `${checked_scope_count ? "checked " : ""}${kind === "edge_target" ? "edges" : "regions"}`;
   const [count, total, noun] = scope_count
-    ? [unmet_scope_count, scope_count, kind === "edge_target" ? "edges" : "regions"]
+    ? [unmet_scope_count, checked_scope_count ?? scope_count, scopes]
     : [unmet_count, checked_count, "keys"];
   return `${formatCount(count)} of ${formatCount(total)} ${noun} missed. ${note ?? ""}`.trim();
+}
+
+/** @param {Schemas["Check"]} check @returns {boolean} whether only some scopes were checked, and none of them missed */
+function isMetWhereChecked({ verdict, checked_count, checked_scope_count }) {
+  return verdict === "unknown" && Boolean(checked_count && checked_scope_count);
+}
+
+/** @param {Schemas["Check"]} check */
+function createVerdictBadge(check) {
+  return isMetWhereChecked(check) ? createBadge("neutral", "Partly checked") : createBadge(...BADGES[check.verdict]);
+}
+
+/** @param {Schemas["Check"]} check */
+function formatAchieved(check) {
+  return check.verdict === "unknown" && !isMetWhereChecked(check) ? "–" : formatValue(check, check.achieved);
 }
 
 /** @param {Schemas["Verdict"] | Error} verdict */
@@ -44,8 +61,8 @@ export function createVerdictPanel(verdict) {
     { title: TITLE, note: `as achieved in this epoch, ${verdict.direction}`, isPartial: verdict.partial },
     createTable(verdict.checks, [
       ["Check", "name", createCheckName],
-      ["Verdict", "", ({ verdict }) => createBadge(...BADGES[verdict])],
-      ["Achieved", "number", (check) => (check.verdict === "unknown" ? "–" : formatValue(check, check.achieved))],
+      ["Verdict", "", createVerdictBadge],
+      ["Achieved", "number", formatAchieved],
       ["Limit", "number", (check) => (check.limit > 0 ? formatValue(check, check.limit) : "–")],
       ["", "wrapped optional", (check) => createMuted(describeCheck(check))],
     ]),
