@@ -130,3 +130,27 @@ func TestShardFallsBackWhileTheFirstShardCannotCallIt(t *testing.T) {
 		f.expectFirings("Fleet 443 fallback_shard=1 handed_over", "Fleet 443")
 	})
 }
+
+// The first shard has to pull each epoch of the outage before it knows that the flood has lasted for For.
+func TestFallbackWithForFiresUntilTheFirstShardDoes(t *testing.T) {
+	runParallel(t, func(t *testing.T) {
+		f := startFleet(t, testcluster.Options{ShardCount: 2}, "fra-1", "ams-1")
+		rule := newRule("Held", "", "")
+		rule.Dimension, rule.For = traffic.DstAddr, alert.Duration(2*time.Minute)
+		f.setRules(rule)
+		f.CutShardPower(0)
+		f.scheduleFlood("ams-1", 100)
+		time.Sleep(3 * time.Minute)
+		f.expectFirings("Held 192.0.2.1 fallback_shard=1")
+		f.StartShard(0)
+		for elapsed := time.Duration(0); elapsed < time.Minute; elapsed += time.Second {
+			time.Sleep(time.Second)
+			if _, last := f.listFirings(); len(last) == 1 && last[0].Annotations["resolution"] != "" {
+				t.Fatalf("the only alert has ended as %s after %s, expected it to fire until the first shard has one", last[0].Annotations["resolution"], elapsed)
+			}
+		}
+		if _, last := f.listFirings(); last[0].Annotations["resolution"] != string(alert.HandedOver) {
+			t.Errorf("the first alert is %+v, expected it to be handed over", last[0])
+		}
+	})
+}

@@ -3,6 +3,7 @@ package alert
 import (
 	"context"
 	"errors"
+	"slices"
 	"strconv"
 	"time"
 
@@ -76,13 +77,26 @@ func (f Fallback) HandOver(ctx context.Context, readFirstShard func(context.Cont
 				read, _ := readFirstShard(ctx) // After an error, no rule has made progress.
 				first = &read
 			}
-			if first.Evaluations[alert.Rule].Epoch >= max(alert.Epoch, alert.RiseEpoch, traffic.EpochAt(contactTime)-1) || now.Sub(contactTime) >= lateAlertDuration {
+			if first.Evaluations[alert.Rule].Epoch >= first.findHandOverEpoch(alert, contactTime) || now.Sub(contactTime) >= lateAlertDuration {
 				state.resolveAlert(alert, HandedOver, alert.Epoch)
 			}
 		}
 		hasAlerts = len(state.Alerts) > 0
 	})
 	return hasAlerts || err != nil, err
+}
+
+// findHandOverEpoch returns the epoch that the first shard, whose state is s, must have evaluated before alert ends.
+// Until it fires the same key, it may lack the earlier epochs that the rule's For needs, and so gets that time again.
+func (s *State) findHandOverEpoch(alert Alert, contactTime time.Time) traffic.Epoch {
+	epoch := max(alert.Epoch, alert.RiseEpoch, traffic.EpochAt(contactTime)-1)
+	index := slices.IndexFunc(s.Rules, func(rule Rule) bool { return rule.Name == alert.Rule && rule.For > 0 })
+	if index < 0 || slices.ContainsFunc(s.Alerts, func(other Alert) bool {
+		return other.Rule == alert.Rule && other.Key == alert.Key && other.Group == alert.Group && other.IsFiring()
+	}) {
+		return epoch
+	}
+	return epoch + traffic.Epoch(time.Duration(s.Rules[index].For)/traffic.EpochDuration) + 1
 }
 
 // epochQuerier answers a request for the newest epoch with epoch.
