@@ -187,3 +187,23 @@ func TestThresholdOfOneKeyPrecedesAWiderException(t *testing.T) {
 		f.expectFirings("InGroup lab+22", "ExceptedKey lab+80")
 	})
 }
+
+func TestUnknownNameInThresholdsByRegionIsAnError(t *testing.T) {
+	runParallel(t, func(t *testing.T) {
+		f := startFleet(t, testcluster.Options{}, "fra-1")
+		f.setCustomers("198.51.100.0/24,acme\n")
+		expectedErrors := map[string]string{"amce": "customer map", "frx+acme": "no region", "frx+*": "no region", "acme": "", "fra+acme": "", "fra+*": ""}
+		var rules []alert.Rule
+		for entry := range expectedErrors {
+			rule := newRule(entry, "", "")
+			rule.Dimension, rule.By, rule.KeyThresholds = traffic.Customer, "region", map[string]float64{entry: 100}
+			rules = append(rules, rule)
+		}
+		f.setRules(rules...)
+		for entry, evaluation := range f.readState().Evaluations {
+			if expected := expectedErrors[entry]; !strings.Contains(evaluation.Error, expected) || expected == "" && evaluation.Error != "" {
+				t.Errorf("the entry %q gives the error %q, expected %q", entry, evaluation.Error, expected)
+			}
+		}
+	})
+}

@@ -257,6 +257,36 @@ func (r Rule) normalizeEntry(text string) (string, error) {
 	return group + traffic.FieldSeparator + query.NormalizeKey(r.Dimension, key), validateKey(r.Dimension, key)
 }
 
+// checkGroupedEntries fails if one of the KeyThresholds of a rule with By names an unknown region or customer. No answer
+// shows that, since an unknown group counts as idle, and the key of "*+KEY" is only ranked.
+func (r Rule) checkGroupedEntries(cluster Cluster) error {
+	if r.By == "" || len(r.KeyThresholds) == 0 {
+		return nil
+	}
+	customers, err := cluster.LoadCustomers()
+	if err != nil {
+		return err
+	}
+	current, firstEntry, cause := cluster.ReadCatalog(), "", ""
+	for entry := range r.KeyThresholds {
+		if firstEntry != "" && entry > firstEntry {
+			continue
+		}
+		switch group, key, _ := strings.Cut(entry, traffic.FieldSeparator); {
+		case r.By == traffic.RegionAttribute && group != wildcard && !current.HasRegion(r.selectGroup(group).Region):
+			firstEntry, cause = entry, "whose group is no region of the fleet"
+		case group == wildcard && r.Dimension.HasCustomer():
+			if _, err := r.Dimension.ParseKey(key, customers); errors.Is(err, traffic.ErrUnknownCustomer) {
+				firstEntry, cause = entry, "which is not in the customer map"
+			}
+		}
+	}
+	if firstEntry == "" {
+		return nil
+	}
+	return fmt.Errorf("thresholds names %q, %s", firstEntry, cause)
+}
+
 // validateKey accepts an unknown customer, since the customer map can change later. The evaluation reports that.
 func validateKey(dimension traffic.Dimension, key string) error {
 	if _, isAddress := parsePrefix(key); isAddress && dimension == traffic.DstAddr {
