@@ -252,7 +252,7 @@ func (u *Uplink) sendMessages(ctx context.Context, l *link, stream reportStream,
 			return
 		}
 		// A timer that is reset or stopped still wakes an idle process at its old deadline. Adding a new
-		// timer makes the runtime remove such timers from the head of its heap. See journal/quiet-edge.md.
+		// timer makes the runtime remove such timers from the head of its heap. See journal/edge-cpu-with-rows.md.
 		select {
 		case <-ctx.Done():
 			return

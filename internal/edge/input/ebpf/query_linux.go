@@ -15,7 +15,7 @@ import (
 const replyBufferBytes = 64 << 10
 
 // querySocket is a netlink socket for a request that is repeated in every epoch. The library opens a socket
-// and allocates a buffer for each request. See journal/quiet-edge.md. Only protocol must be set before use.
+// and allocates a buffer for each request. See journal/edge-cpu-with-rows.md. Only protocol must be set before use.
 type querySocket struct {
 	protocol int
 	// descriptor is valid unless reply is nil.
