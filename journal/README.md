@@ -64,6 +64,7 @@ Each file records one design decision: the problem, every option with its number
 - [Autoscaling](autoscaling.md)
 - [Hosts that the cluster does not know](unknown-hosts.md)
 - [Connections: slow lookups, dead links and proxies](connections.md)
+- [The edges' CPU with sample rows and cold caches](edge-cpu-with-rows.md)
 
 ## Replication and recovery
 

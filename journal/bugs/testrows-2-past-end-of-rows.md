@@ -6,6 +6,6 @@
 
 **Fix.** `resolveRows` has the rule. It reads up to a past end, and the epochs whose rows are not due are missing as `samples_not_retained`. The choice of the source no longer needs the exception.
 
-**What stays.** An explicit end that equals that of the newest epoch counts as now, since the page sends its live ranges that way. The answer lists the rest as `not_ended`.
+**What stays.** An explicit end that equals that of the newest epoch counts as now, since the page sends its live ranges that way. The answer lists the rest as `not_ended`. That first held for exports too, so one that ran up to 10 s after its end, as a scheduled job does, was complete without its last minute. An export now takes a stated time as exact.
 
-**Test.** `TestRangeWithPastEndIsCountedUpToThatOrPartial`.
+**Test.** `TestRangeWithPastEndIsCountedUpToThatOrPartial` and `TestExportUpToTheNewestEpochIsPartial`.

@@ -72,6 +72,17 @@ func TestRangeWithPastEndIsCountedUpToThatOrPartial(t *testing.T) {
 	})
 }
 
+// A job that runs on the minute exports the minute that has just ended.
+func TestExportUpToTheNewestEpochIsPartial(t *testing.T) {
+	testcluster.Run(t, func(t *testing.T) {
+		w := startWorld(t, time.Minute)
+		time.Sleep(time.Until((w.first + 24).Start().Add(5 * time.Second)))
+		if coverage := w.exportFiles(t.TempDir(), w.formatRange("", w.first+24)); !coverage.Partial {
+			t.Errorf("the coverage of the export is %+v, expected it to be partial", coverage)
+		}
+	})
+}
+
 // Most edges have no rows, as those of an earlier release do.
 func TestPullReplacesRowsThatCoverLess(t *testing.T) {
 	testcluster.Run(t, func(t *testing.T) {

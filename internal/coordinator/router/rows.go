@@ -68,7 +68,7 @@ func (r *Router) prefersRows(request *query.Request) bool {
 }
 
 // resolveRows returns a state, its timeline of sample rows, and the epochs of that which overlap the time from start up to end.
-func (r *Router) resolveRows(ctx context.Context, start, end time.Time) (_ *store.State, timeline query.Timeline, first, last traffic.Epoch, _ error) {
+func (r *Router) resolveRows(ctx context.Context, start, end time.Time, isEndExact bool) (_ *store.State, timeline query.Timeline, first, last traffic.Epoch, _ error) {
 	state, err := r.member.ReadState(ctx)
 	if err == nil {
 		timeline, err = r.findRowTimeline(state)
@@ -78,7 +78,7 @@ func (r *Router) resolveRows(ctx context.Context, start, end time.Time) (_ *stor
 	case err != nil:
 	case first <= min(last, timeline.Last):
 		// Only a range until now may end early. In one with a past end, the edges are missing from the epochs whose rows are not due.
-		if end.Before(r.ChooseDefaultEpoch().End()) {
+		if now := r.ChooseDefaultEpoch().End(); end.Before(now) || isEndExact && end.Equal(now) {
 			timeline.Last = max(timeline.Last, last)
 		}
 	case timeline.FirstStored > timeline.Last:
@@ -93,7 +93,7 @@ func (r *Router) resolveRows(ctx context.Context, start, end time.Time) (_ *stor
 // queryRows answers a request that has an Epoch, or a Start and an End, from the sample rows.
 func (r *Router) queryRows(ctx context.Context, request query.Request) (*query.Answer, error) {
 	start, end := findRequestedTime(&request)
-	state, timeline, first, last, err := r.resolveRows(ctx, start, end)
+	state, timeline, first, last, err := r.resolveRows(ctx, start, end, request.IsEndExact)
 	if err != nil {
 		return nil, err
 	}
@@ -126,7 +126,7 @@ func (r *Router) queryRows(ctx context.Context, request query.Request) (*query.A
 
 // buildRowSeries is Series from the sample rows, which have every step for their whole retention.
 func (r *Router) buildRowSeries(ctx context.Context, request api.SeriesRequest) (api.Series, error) {
-	state, timeline, _, _, err := r.resolveRows(ctx, request.Start, request.End)
+	state, timeline, _, _, err := r.resolveRows(ctx, request.Start, request.End, request.IsEndExact)
 	if err != nil {
 		return api.Series{}, err
 	}

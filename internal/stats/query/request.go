@@ -101,6 +101,8 @@ type Request struct {
 	ShouldPull, IsPushedOnly bool
 	// ShouldReadRows selects the sample rows, whatever else can answer. MayReadRows lets them answer where they are the best source.
 	ShouldReadRows, MayReadRows bool
+	// IsEndExact makes sample rows partial if they do not reach End, also if that is the end of the newest epoch.
+	IsEndExact bool
 	// IsAlternative states that the caller chooses between this answer and one that has IsReplaceable.
 	// The bounds then are those of interval.Scope.MayBeReplaced.
 	IsAlternative bool
