@@ -15,7 +15,7 @@ Two more costs grew with the fleet, and showed only in an overloaded cluster. Ea
 ## Decisions
 
 - **The plan.** With more than 256 regions, the first shard's leader explains it once an epoch, and `status` reads that copy without the mutex. A cache filled on demand would leave an operator's one call slow. The reply lists 256 regions, those with an unmet target first. Smaller fleets still get the newest plan.
-- **The verdict** ranks the regions by the variance that their rates and quanta leave at the floor, and checks 64 at a time until a batch has no miss, as it already did for edges. The largest quantum of a region would rank every large region first, since its hot edges round coarsely, so the region's row carries the sum of its edges' rounding variances. An exact verdict on all regions needs every regional table, which is history's whole work for an epoch. `all_regions=true` still does that.
+- **The verdict** ranks the regions by the variance that their rates and quanta leave at the floor, and checks 64 at a time until a batch has no miss, as it already did for edges. The largest quantum of a region would rank every large region first, since its hot edges round coarsely, so the region's row carries the sum of its edges' rounding variances. Without a miss, such a check [is `unknown`](bugs/testscale-1-verdict-met-without-a-check.md). An exact verdict on all regions needs every regional table, which is history's whole work for an epoch. `all_regions=true` still does that.
 - **The two scans** are cached, for 2 s and for each catalog.
 
 ## Results

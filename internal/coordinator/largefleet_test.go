@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/rivermark/sketchmon/internal/contract"
 	"github.com/rivermark/sketchmon/internal/edge/meter"
 	"github.com/rivermark/sketchmon/internal/stats/allocator"
 	"github.com/rivermark/sketchmon/internal/stats/query"
@@ -71,5 +72,29 @@ func TestLargeFleetSharesRankingsAndSummarizesItsPlan(t *testing.T) {
 		if len(answer.Results) != 1 || answer.Results[0].Key != "9" || answer.Results[0].Estimate != 4 || answer.MayOmitKeys {
 			t.Errorf("%s ranks %+v with may_omit_keys %t, expected 4 packets of port 9", node.config.Name, answer.Results, answer.MayOmitKeys)
 		}
+	}
+}
+
+// The clock stays within one epoch, so only the change of contract can renew the explanation.
+func TestStatusOfManyRegionsFollowsANewContract(t *testing.T) {
+	c := startCluster(t, 0, 1)
+	node := c.nodes[0]
+	var names []string
+	for index := range allocator.MaxSummarizedRegionCount + 1 {
+		names = append(names, fmt.Sprintf("site%d-1", index))
+	}
+	node.enroll(names...)
+	c.endEpoch(firstEpoch, midEpoch)
+	for _, budget := range []float64{2e6, 5e6, 3e6} {
+		proposed := contract.Default()
+		proposed.Budgets.MinFleetSampleRate = budget
+		must(node.client.SetContract(t.Context(), proposed, false))
+		testkit.WaitUntil(t, func() error {
+			plan := must(node.client.StatusParameters(t.Context(), nil)).Allocation
+			if plan == nil || plan.OmittedRegionCount != 1 || plan.SampleRateBudget != budget {
+				return fmt.Errorf("the plan does not have the budget %g and one omitted region", budget)
+			}
+			return nil
+		})
 	}
 }

@@ -6,4 +6,4 @@
 
 **Fix.** The selection's `MaxOmittedValue` allows for the traffic that arrived between its rounds. A caller with a complete epoch still asks for a newer selection.
 
-**Test.** `TestSelectionFromALaterRevisionBoundsWhatItOmits`.
+**Tests.** `TestSelectionFromALaterRevisionBoundsWhatItOmits`, and `TestSharedRankingListsOrBoundsEveryLargerKey`, which finds it in one of its 60 seeds.

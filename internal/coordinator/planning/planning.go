@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/rivermark/sketchmon/internal/catalog"
+	"github.com/rivermark/sketchmon/internal/contract"
 	"github.com/rivermark/sketchmon/internal/coordinator/alert"
 	"github.com/rivermark/sketchmon/internal/coordinator/catalogsync"
 	"github.com/rivermark/sketchmon/internal/coordinator/epochs"
@@ -55,6 +56,8 @@ type Service struct {
 	catalog *catalog.Catalog
 	// contractEpoch selects the contract of catalog that planner has.
 	contractEpoch traffic.Epoch
+	// plannedContract is the one that planner had in its last call of Plan.
+	plannedContract contract.Contract
 	// statisticsIDs has the peerpb.ShardStatistics.Id that planner last imported from each shard.
 	statisticsIDs map[int32]uint64
 }
@@ -298,6 +301,7 @@ func (p *Service) sendPlans(planner *allocator.Duplex, now time.Time, sendPlan f
 		}
 	}
 	updates := planner.Plan(now)
+	p.plannedContract = p.catalog.Contract(p.contractEpoch)
 	if len(updates) > 0 {
 		p.planSeconds.Observe(time.Since(start).Seconds())
 	}

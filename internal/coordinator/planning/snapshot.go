@@ -1,9 +1,11 @@
 package planning
 
 import (
+	"reflect"
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/catalog"
+	"github.com/rivermark/sketchmon/internal/contract"
 	"github.com/rivermark/sketchmon/internal/stats/allocator"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
@@ -19,6 +21,7 @@ const (
 // for their solver, takes most of a second, so the first shard's leader does that once an epoch. See journal/many-regions.md.
 type snapshot struct {
 	whole, summary allocator.FleetExplanation
+	contract       contract.Contract
 	term           uint64
 	createdAt      time.Time
 }
@@ -33,15 +36,16 @@ func (p *Service) explainPlan(planner *allocator.Duplex, now time.Time) allocato
 	return explanation
 }
 
-// refreshSnapshot requires p.plannerMutex. It replaces the snapshot once an epoch, and keeps none for a fleet of few regions.
+// refreshSnapshot requires p.plannerMutex. It replaces the snapshot once an epoch and for each new contract, and keeps none for a fleet of few regions.
 func (p *Service) refreshSnapshot(planner *allocator.Duplex, now time.Time) {
 	if p.member.Shard != catalog.FirstShard || p.catalog.CountRegions() <= allocator.MaxSummarizedRegionCount {
 		p.snapshot.Store(nil)
 		return
 	}
-	if old := p.snapshot.Load(); old == nil || old.term != p.term || traffic.EpochAt(old.createdAt.Add(-snapshotOffset)) != traffic.EpochAt(now.Add(-snapshotOffset)) {
+	if old := p.snapshot.Load(); old == nil || old.term != p.term || !reflect.DeepEqual(old.contract, p.plannedContract) ||
+		traffic.EpochAt(old.createdAt.Add(-snapshotOffset)) != traffic.EpochAt(now.Add(-snapshotOffset)) {
 		whole := p.explainPlan(planner, now)
-		p.snapshot.Store(&snapshot{whole, whole.Summarize(), p.term, now})
+		p.snapshot.Store(&snapshot{whole, whole.Summarize(), p.plannedContract, p.term, now})
 	}
 }
 

@@ -3,7 +3,10 @@ package query
 import (
 	"context"
 	"errors"
+	"fmt"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/rivermark/sketchmon/internal/stats/aggregate"
@@ -101,5 +104,73 @@ func TestSelectionFromALaterRevisionBoundsWhatItOmits(t *testing.T) {
 		if answer := mustQuery(t, caller, request); answer.Results[0].Key != expected.Key && answer.MaxOmittedEstimate < expected.Estimate {
 			t.Errorf("the ranking is %s with max_omitted_estimate %g, expected %s or a bound of at least %g", formatResults(answer.Results), answer.MaxOmittedEstimate, expected.Key, expected.Estimate)
 		}
+	}
+}
+
+// Summaries reach the replicas of the owner and of the caller at independent times, and shards fail in any round.
+func TestSharedRankingListsOrBoundsEveryLargerKey(t *testing.T) {
+	const shardCount, lateCount = 3, 3
+	exactCount := 0
+	for seed := range uint64(60) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		fleet, request := newFleet(traffic.SketchKeyed), Request{Dimension: traffic.SrcPrefix, Limit: 1 + random.IntN(4), ExpandEdges: true}
+		for index := range shardCount + lateCount {
+			edge := testEdge{region: fmt.Sprint(index % shardCount), isSilent: index >= shardCount}
+			for key := range 600 {
+				if random.IntN(1+100*(index/shardCount)) == 0 && random.IntN(2) == 0 {
+					edge.flows = append(edge.flows, newPrefixFlow(key, 8+random.IntN(4)+20*(index/shardCount), 64))
+				}
+			}
+			fleet.edges = append(fleet.edges, edge)
+		}
+		owner, caller := fleet.buildEngine(t, 1, shardCount), fleet.buildEngine(t, 1, shardCount)
+		owner.RankingCache, caller.RankingCache, caller.FetchSelection = new(RankingCache), new(RankingCache), owner.SelectKeys
+		for _, engine := range []*Engine{owner, caller} {
+			engine.Shards[0] = &remoteShard{Shard: engine.Shards[0]}
+			for index, shard := range engine.Shards {
+				remote, queryCount, arrivalCount, failureCount := shard.(*remoteShard), 0, random.IntN(10), random.IntN(40)
+				late := fleet.seal(t, shardCount+index, random)
+				remote.beforeQuery = func() error {
+					switch queryCount++; queryCount {
+					case arrivalCount:
+						return remote.Shard.(LocalShard).Source.(*aggregate.Aggregate).Add(traffic.EdgeID(shardCount+index+1), late)
+					case failureCount:
+						return errors.New("no leader")
+					}
+					return nil
+				}
+			}
+		}
+		for range 6 {
+			answer := mustQuery(t, caller, request)
+			counts := map[string]float64{}
+			for index, edge := range fleet.edges {
+				if slices.ContainsFunc(answer.Coverage.Missing, func(gap Gap) bool { return gap.Edge == fmt.Sprint("edge-", index+1) }) {
+					continue
+				}
+				for _, flow := range edge.flows {
+					counts[FormatKey(traffic.SrcPrefix, traffic.Key{Value: flow.sample.SrcPrefix}, nil)] += float64(flow.packetCount)
+				}
+			}
+			for _, result := range answer.Results {
+				if result.Estimate != counts[result.Key] {
+					t.Fatalf("seed %d: %s has the estimate %g, expected %g", seed, result.Key, result.Estimate, counts[result.Key])
+				}
+				delete(counts, result.Key)
+			}
+			limit := answer.MaxOmittedEstimate
+			if len(answer.Results) == request.Limit {
+				limit = max(limit, answer.Results[request.Limit-1].Estimate)
+			}
+			if largest := slices.Max(slices.Collect(maps.Values(counts))); largest > limit {
+				t.Errorf("seed %d: %s with max_omitted_estimate %g omits a key of %g", seed, formatResults(answer.Results), answer.MaxOmittedEstimate, largest)
+			}
+			if !answer.MayOmitKeys {
+				exactCount++
+			}
+		}
+	}
+	if exactCount < 60 {
+		t.Errorf("%d answers lack may_omit_keys, expected at least 60", exactCount)
 	}
 }
