@@ -4,6 +4,8 @@
 
 **Fix.** A check that leaves out a scope has `checked_scope_count`, and is `unknown` unless it found a miss. The page shows "Partly checked" and counts only the checked scopes. `all_regions=true` also checks every edge, up to 4,096, so that `met` stays reachable.
 
+Under overrides, the check also skipped a region's edges if the plan, which can be missing or an epoch old, gave them no target. One answer for such a region now decides that (`TestVerdictChecksEdgesWhoseOverrideThePlanLacks`).
+
 **Rejected.** A fourth outcome would break clients that follow the released enum. Checking everything by default took over 30 s for 4,000 regions.
 
 **Tests.** `TestVerdictChecksTheCoarsestOfManyRegions`, `TestVerdictIsNotMetUnlessEveryEdgeIsChecked`, `TestEdgeTargetIsNotMetIfOnlySomeEdgesAreChecked`.

@@ -242,12 +242,14 @@ func (t targetChecker) checkEdges(ctx context.Context, check *Check) error {
 	if !t.checksAllRegions {
 		regions = regions[:min(len(regions), regionBatchSize)]
 	}
-	loads := make([][]api.EdgeLoad, len(regions))
+	loads, relativeErrors := make([][]api.EdgeLoad, len(regions)), make([]float64, len(regions))
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(verdictConcurrency)
 	for index, region := range regions {
 		group.Go(func() (err error) {
-			loads[index], err = t.backend.EdgeLoads(groupContext, t.base.Direction, *t.base.Epoch, region)
+			if loads[index], err = t.backend.EdgeLoads(groupContext, t.base.Direction, *t.base.Epoch, region); err == nil {
+				relativeErrors[index], err = t.findEdgeError(groupContext, region, loads[index])
+			}
 			return err
 		})
 	}
@@ -260,10 +262,9 @@ func (t targetChecker) checkEdges(ctx context.Context, check *Check) error {
 	}
 	var edges []rankedEdge
 	for index, region := range regions {
-		target := t.findEdgeTarget(region)
-		relativeError := target.SelectError(t.base.Measure)
+		target, relativeError := t.findEdgeTarget(region), relativeErrors[index]
 		for _, edge := range loads[index] {
-			if relativeError > 0 && edge.Packets > 0 && (edge.Reason == "" || edge.Reason.IsDegradation()) {
+			if relativeError > 0 && hasCountedTraffic(edge) {
 				// An edge's variance grows with the packets that one sample or one rounded count stands for.
 				varianceBudget := max(target.Floor(float64(edge.Packets)), 1) * relativeError * relativeError
 				edges = append(edges, rankedEdge{edge.Edge, max(1/edge.Probability, edge.Quantum) / varianceBudget})
@@ -283,6 +284,26 @@ func (t targetChecker) checkEdges(ctx context.Context, check *Check) error {
 		check.Note = strings.TrimSpace(fmt.Sprintf("%s Only the edges of the %d coarsest regions are considered.", check.Note, len(regions)))
 	}
 	return err
+}
+
+func hasCountedTraffic(edge api.EdgeLoad) bool {
+	return edge.Packets > 0 && (edge.Reason == "" || edge.Reason.IsDegradation())
+}
+
+// findEdgeError returns the target error of the edges of region, or 0 if they have none. The plan
+// behind findEdgeTarget can be missing or older than the labels, so an answer must confirm a 0.
+func (t targetChecker) findEdgeError(ctx context.Context, region string, edges []api.EdgeLoad) (float64, error) {
+	relativeError, index := t.findEdgeTarget(region).SelectError(t.base.Measure), slices.IndexFunc(edges, hasCountedTraffic)
+	if relativeError > 0 || index < 0 || len(t.dimensions) == 0 {
+		return relativeError, nil
+	}
+	request := t.base
+	request.Edge, request.Dimension, request.Limit = edges[index].Edge, t.dimensions[0], 1
+	answer, err := t.backend.Query(ctx, request)
+	if err != nil || answer.Target == nil {
+		return 0, err
+	}
+	return answer.Target.RelativeError, nil
 }
 
 // checkScopes adds up to limit keys of each of scopes, in each dimension, to check.

@@ -118,3 +118,28 @@ func TestDirectionWithoutEdgesHasTheSharedBudgetsVerdict(t *testing.T) {
 		t.Errorf("the check is %+v, expected it to be met", actual)
 	}
 }
+
+// unplannedBackend has no plan to give the regions' labels, and a contract whose only edge target is in an override.
+type unplannedBackend struct{ *apitest.Backend }
+
+func (b unplannedBackend) Status(ctx context.Context, options api.StatusOptions) (api.Status, error) {
+	status, err := b.Backend.Status(ctx, options)
+	status.Allocation = nil
+	return status, err
+}
+
+func (unplannedBackend) FindContract(context.Context, traffic.Epoch) (contract.Contract, error) {
+	return contract.Contract{Overrides: []contract.Override{{Labels: traffic.Labels{"tier": "gold"}, Edge: contract.TargetOverride{RelativeError: new(0.1)}}}}, nil
+}
+
+func TestVerdictChecksEdgesWhoseOverrideThePlanLacks(t *testing.T) {
+	trace := "start_ms,duration_ms,edge,region,src_addr,customer,dst_port,packets,packet_bytes\n0,60000,fra-1,fra,192.0.2.1,acme,443,60000,100"
+	backend := apitest.NewCustomBackend(t, trace, func(config *sim.Config) { config.Contract.Edge.RelativeError = 0.1 })
+	region := api.RegionLoad{Region: "fra", ExpectedCount: 1, CoveredCount: 1}
+	fleet := api.FleetView{Epoch: apitest.LastEpoch, Timeline: []api.RegionLoad{region}, Regions: []api.RegionView{{RegionLoad: region}}}
+	verdict, err := report.CheckEpoch(t.Context(), unplannedBackend{backend}, fleet, report.VerdictOptions{})
+	testkit.RequireNoError(t, err)
+	if actual := verdict.Checks[1]; actual.Kind != "edge_target" || actual.ScopeCount != 1 || actual.Outcome != report.OutcomeMet {
+		t.Errorf("the check is %+v, expected fra-1 to be checked against the target of its answers", actual)
+	}
+}
