@@ -57,3 +57,11 @@ A verdict is from reading the code, unless it names a run. The runs shared a loa
 | The scenario command `query` compares with the widened range | **Weaker:** it accepted any widening. It now does so only behind the retention, and every scenario passes. |
 | Five recovery scenarios expect `covers` instead of `no_summary` | Outdated by the refill; stricter. Each keeps `roster unconfirmed`. |
 | `forceLaggingMember` first waits for a complete epoch | Under load it once cut off a follower that had stored nothing since the preceding restore. The recovery then rightly expected a lost edge from the backup's epoch, in answers marked partial, which the checker's start of the loss excluded. The checker's limits are unchanged. |
+| A refusal of `source=rows` by release 94e35a2e is no violation | As strict: one message, only for that parameter, and only beside that release. |
+| The model accepts `not_ended` from sample rows | **Weaker:** also for a past end, which hid a bug. `TestRangeWithPastEndIsCountedUpToThatOrPartial` covers that case. |
+| The model excused pulls after a host had left a region with relays | **Weaker,** and removed. The system was at fault. |
+| Four allowances of the fault checker for relayed edges | Wider than needed at first. They now require a bundle that was sent. |
+| The restore tests of alerts allow a late alert for a flood since the backup | Follows the design: a flood before the backup still repeats nothing, and a later one must fire. |
+| `TestColdStartKeepsToBudget/default` expects no shortfall | Its budget had tripled without a limit, and now has one. |
+| `TestHistoryBudgetFollowsSettingsAndDisks` has higher limits for deletion | They are the fix. A new test checks both directions of the limit. |
+| The load generator scrapes `process_only`, within 4 s instead of 2 s | **Looser:** it no longer loads the whole `/metrics`. Those scrapes only gather costs. |
