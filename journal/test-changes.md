@@ -65,3 +65,5 @@ A verdict is from reading the code, unless it names a run. The runs shared a loa
 | `TestColdStartKeepsToBudget/default` expects no shortfall | Its budget had tripled without a limit, and now has one. |
 | `TestHistoryBudgetFollowsSettingsAndDisks` has higher limits for deletion | They are the fix. A new test checks both directions of the limit. |
 | The load generator scrapes `process_only`, within 4 s instead of 2 s | **Looser:** it no longer loads the whole `/metrics`. Those scrapes only gather costs. |
+| History must count a conflicting member of a bundle, and name it as degraded | Stricter. The checker had left out every conflict, and so failed a campaign whose history was right. |
+| A leave during two wrong coordinator clocks may be dated at its arrival | Follows the documented rule, which only adds marked epochs. The checker had allowed it only after a summary with `clock_offset`. |

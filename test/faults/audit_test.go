@@ -145,7 +145,12 @@ func (c *checker) checkWholeRange(lastEpoch traffic.Epoch) {
 			for index, count := range c.LoadTotals(epoch) {
 				h := &c.loadHistories(epoch)[index]
 				isCountable := slices.ContainsFunc(h.sent, func(s sentSummary) bool { return s.Missing == "" })
-				if isCountable && h.conflictAt.IsZero() {
+				if h.isCountedDespiteConflict {
+					if !c.isDegraded(answer, index) {
+						return fmt.Errorf("history does not name a conflicting member of a bundle as degraded: %s", h)
+					}
+					lowest, highest = lowest+count.Packets, highest+count.Packets
+				} else if isCountable && h.conflictAt.IsZero() {
 					highest += count.Packets
 					if len(h.sent) == 1 && c.isDurable(h, time.Now(), time.Now()) {
 						lowest += count.Packets

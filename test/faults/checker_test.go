@@ -58,6 +58,8 @@ type summaryHistory struct {
 	storedAt, conflictAt time.Time
 	// hasLateConflict is set if a second summary was refused after the retention or after a bundle, which makes ranges partial.
 	hasLateConflict bool
+	// isCountedDespiteConflict is set once an answer has counted it as a member of a bundle, and named the conflict.
+	isCountedDespiteConflict bool
 }
 
 func (h *summaryHistory) String() string {
@@ -460,6 +462,7 @@ func (c *checker) checkCoveredEdges(sent exchange, coveredIndexes []int) {
 		isConflictMarked := h.mayBeConflictingMember() && slices.Contains(sent.answer.Coverage.Degraded, conflict)
 		if isConflictMarked {
 			c.counts["members degraded by a conflict"]++
+			h.isCountedDespiteConflict = true
 			lowerTime(&h.conflictAt, sent.end)
 			degraded = append(degraded, conflict)
 		}

@@ -282,6 +282,9 @@ func (i *injector) stepClocks(processes ...*process) {
 	}
 	sleepUntilPhase(traffic.EpochDuration / 2)
 	start := time.Now()
+	if len(processes) > 1 && offset.Abs() > traffic.ClockTolerance {
+		defer i.record.beginTwoClockSkew()()
+	}
 	lift := i.imposeConditions(conditions...)
 	time.Sleep(time.Duration(1+i.random.IntN(2)) * traffic.EpochDuration)
 	lift()

@@ -181,7 +181,7 @@ func (i *injector) leaveCluster(host *process, joined *joinedEdge, credentialPat
 	// The edge deletes its credential's file once a shard has the leave.
 	if remaining, _ := filepath.Glob(filepath.Join(filepath.Dir(credentialPath), "*.yaml")); len(remaining) == 0 {
 		i.record.addFault("leave")
-		if i.hasReportedClockOffset(edgeIndex, traffic.EpochAt(end)) {
+		if i.hasReportedClockOffset(edgeIndex, traffic.EpochAt(end)) || i.record.overlapsTwoClockSkew(end, exitedAt) {
 			end = exitedAt // A coordinator dates such a leave at its arrival.
 		}
 		change.lastEpoch = traffic.EpochAt(end.Add(time.Second)) + 1
@@ -202,6 +202,28 @@ func (c *harness) hasReportedClockOffset(edgeIndex int, epoch traffic.Epoch) boo
 	defer c.record.mutex.Unlock()
 	return slices.ContainsFunc(c.record.events[summaryID{c.workload.Edges[edgeIndex].ID, epoch}], func(e edgeEvent) bool {
 		return e.Sent != nil && e.Sent.Missing == traffic.ReasonClockOffset
+	})
+}
+
+// beginTwoClockSkew records that two coordinators' clocks are wrong until the result is called.
+func (r *record) beginTwoClockSkew() (endSkew func()) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	skew := &[2]time.Time{time.Now()}
+	r.twoClockSkews = append(r.twoClockSkews, skew)
+	return func() {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		skew[1] = time.Now()
+	}
+}
+
+// overlapsTwoClockSkew reports whether an edge may have read two wrong clocks between start and end. It then doubts its own, even if its last summary did not.
+func (r *record) overlapsTwoClockSkew(start, end time.Time) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return slices.ContainsFunc(r.twoClockSkews, func(skew *[2]time.Time) bool {
+		return skew[0].Before(end) && (skew[1].IsZero() || skew[1].After(start))
 	})
 }
 
