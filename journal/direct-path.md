@@ -74,4 +74,4 @@ It saved 74 of the 1,600 ms that an epoch of a backlog takes with few regions, a
 - **Three decodings and two sums of each entry** are 750 ms of the leader's 1,870. Holding decoded entries [gained nothing](decode-once.md), and neither did [summing regions first](region-first.md). Only fewer entries, as [site tables](../docs/internals/relays.md) have, or fewer regional tables would remove them.
 - **History's 12 MB an epoch** cost about 240 ms to produce, and about as much to replicate, write and flush twice on three members. Its tables of single epochs expire in order, and so could be references too. That would save about 50 ms on each member, and make a roll-up read from the disk.
 - **One read and one write for each edge** take about 75 µs here, mostly in the kernel and in cache misses. Only a relay's batches remove them.
-- **Sample rows** are new work, with a second call from each edge in each epoch.
+- **Sample rows** are new work, with a call from each edge in each minute. [Their cost](cost-of-sample-rows.md) has later runs.
