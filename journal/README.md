@@ -116,6 +116,7 @@ Each file records one design decision: the problem, every option with its number
 - [Connections without a goroutine](idle-connections.md)
 - [The relay's process: channels, routes and batches](relay-process.md)
 - [History within a disk budget, for thousands of regions](history-budget.md)
+- [What sample rows cost the coordinators](cost-of-sample-rows.md)
 
 ## Queries
 

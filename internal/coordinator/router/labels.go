@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -86,8 +87,7 @@ func (r *Router) findInterfaceName(edge traffic.EdgeID, value uint32) (name stri
 
 // readRecentInterfaces returns the interfaces of the newest stored summary of edge that has value, or nil.
 func (r *Router) readRecentInterfaces(edge traffic.EdgeID, value uint32) traffic.InterfaceTotals {
-	state := r.member.Store.State()
-	for epoch := state.HighestEpoch; epoch >= state.Cutoff; epoch-- {
+	for _, epoch := range slices.Backward(r.member.Store.State().StoredEpochs()) {
 		var sealed *summary.Summary
 		// An unreadable summary leaves the value without its name.
 		_ = r.member.Store.ReadSummaries(epoch, roaring.BitmapOf(uint32(edge)), func(_ traffic.EdgeID, data []byte) (err error) {
