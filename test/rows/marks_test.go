@@ -76,9 +76,14 @@ func TestRangeWithPastEndIsCountedUpToThatOrPartial(t *testing.T) {
 func TestExportUpToTheNewestEpochIsPartial(t *testing.T) {
 	testcluster.Run(t, func(t *testing.T) {
 		w := startWorld(t, time.Minute)
-		time.Sleep(time.Until((w.first + 24).Start().Add(5 * time.Second)))
-		if coverage := w.exportFiles(t.TempDir(), w.formatRange("", w.first+24)); !coverage.Partial {
-			t.Errorf("the coverage of the export is %+v, expected it to be partial", coverage)
+		w.waitUntilEpoch(w.first + 23)
+		w.hosts[0].Stop() // The newest epoch then becomes the default only at its deadline.
+		for _, delay := range []time.Duration{time.Second, 5 * time.Second} {
+			time.Sleep(time.Until((w.first + 24).Start().Add(delay)))
+			end := (w.first + 24).Start()
+			if coverage := w.exportFiles(t.TempDir(), w.formatRange("", w.first+24)); !coverage.Partial || !coverage.End.Equal(end) {
+				t.Errorf("the coverage of the export after %s is %+v, expected a partial one up to %s", delay, coverage, end)
+			}
 		}
 	})
 }

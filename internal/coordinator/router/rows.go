@@ -78,7 +78,7 @@ func (r *Router) resolveRows(ctx context.Context, start, end time.Time, isEndExa
 	case err != nil:
 	case first <= min(last, timeline.Last):
 		// Only a range until now may end early. In one with a past end, the edges are missing from the epochs whose rows are not due.
-		if now := r.ChooseDefaultEpoch().End(); end.Before(now) || isEndExact && end.Equal(now) {
+		if end.Before(r.ChooseDefaultEpoch().End()) || isEndExact && !end.After(r.member.ReadClock()) {
 			timeline.Last = max(timeline.Last, last)
 		}
 	case timeline.FirstStored > timeline.Last:
