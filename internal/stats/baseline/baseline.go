@@ -1,0 +1,171 @@
+// Package baseline derives the usual rate of keys from history: from the last hour, and from the same time
+// on each of the last seven days. journal/alert-baselines.md compares the alternatives.
+package baseline
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/rivermark/sketchmon/internal/stats/query"
+	"github.com/rivermark/sketchmon/internal/traffic"
+)
+
+const (
+	// SlotDuration is how long the epochs have the same windows. The last hour is recentWindowCount of them.
+	SlotDuration      = 10 * time.Minute
+	recentWindowCount = 6
+	dayCount          = 7
+	// dayMargin widens a slot on an earlier day, since a daily event does not begin at the same second.
+	dayMargin = 5 * time.Minute
+	// recordingDelay gives history the time to record a window.
+	recordingDelay = time.Minute
+	// A window counts only if it has minCoveredShare of the scope's traffic.
+	minCoveredShare = 0.5
+)
+
+// Querier answers count requests for ranges.
+type Querier interface {
+	Query(ctx context.Context, request query.Request) (*query.Answer, error)
+}
+
+// Baseline has the usual rates of one key, per second.
+type Baseline struct {
+	// Rate is the larger of DailyRate and the median of the last hour.
+	Rate float64
+	// DailyRate is the median of the earlier days, but at most the rate a week ago, so that a weekend is not held to the weekdays.
+	DailyRate float64
+	// Low and High are the range of all windows, without the lowest and the highest if there are over four.
+	Low, High float64
+	// IsKnown is set if history has any window of the scope. The rates are 0 otherwise, and for a key without traffic.
+	IsKnown bool
+}
+
+// Reading is the result of Read.
+type Reading struct {
+	// Baselines follows the keys of the request.
+	Baselines []Baseline
+	// LacksShard is set if the rates omit the edges of a shard that is unreachable.
+	LacksShard bool
+	// IsComplete is set if the baselines hold for every epoch with the same result of FindSlot.
+	IsComplete bool
+}
+
+// FindSlot returns the end of the newest window for epoch.
+func FindSlot(epoch traffic.Epoch) time.Time {
+	return epoch.Start().Add(-recordingDelay).Truncate(SlotDuration)
+}
+
+// window is the mean rates of the keys in one range. rates is nil if history lacks the range.
+type window struct {
+	rates      []float64
+	lacksShard bool
+}
+
+// Read returns the baselines of request.Keys in epoch, in request.Measure. It reads nothing of the time lag before
+// epoch, in which the keys may already have risen. The fields of request must be pushed, and its keys valid.
+func Read(ctx context.Context, querier Querier, request query.Request, epoch traffic.Epoch, lag time.Duration) (Reading, error) {
+	request.Epoch, request.IsPushedOnly, request.IncludesRows = nil, true, true
+	slot, limit := FindSlot(epoch), epoch.Start().Add(-lag)
+	windows := make([]window, recentWindowCount+dayCount)
+	recent, days := windows[:recentWindowCount], windows[recentWindowCount:]
+	var group errgroup.Group
+	startRead := func(result *window, start time.Time, length time.Duration) {
+		group.Go(func() (err error) {
+			*result, err = readWindow(ctx, querier, request, start, start.Add(length), limit)
+			return err
+		})
+	}
+	recentEnd := slot.Add(-lag).Truncate(SlotDuration)
+	for index := range recent {
+		startRead(&recent[index], recentEnd.Add(-time.Duration(index+1)*SlotDuration), SlotDuration)
+	}
+	for index := range days {
+		startRead(&days[index], slot.Add(-time.Duration(index+1)*24*time.Hour-dayMargin), SlotDuration+2*dayMargin)
+	}
+	if err := group.Wait(); err != nil {
+		return Reading{}, err
+	}
+	reading := Reading{IsComplete: slices.ContainsFunc(windows, func(w window) bool { return w.rates != nil })}
+	// In its first slot, a scope has only the minutes since then.
+	if end := limit.Add(-traffic.EpochDuration).Truncate(time.Minute); !reading.IsComplete && end.After(recentEnd) {
+		startRead(&recent[0], recentEnd, end.Sub(recentEnd))
+		if err := group.Wait(); err != nil {
+			return Reading{}, err
+		}
+	}
+	reading.LacksShard = slices.ContainsFunc(windows, func(w window) bool { return w.lacksShard })
+	reading.IsComplete = reading.IsComplete && !reading.LacksShard
+	reading.Baselines = make([]Baseline, len(request.Keys))
+	for index := range reading.Baselines {
+		reading.Baselines[index] = combineWindows(recent, days, index)
+	}
+	return reading, nil
+}
+
+// readWindow counts the range from start to end, which history may widen, but not beyond limit.
+func readWindow(ctx context.Context, querier Querier, request query.Request, start, end, limit time.Time) (window, error) {
+	request.Start, request.End = start, end
+	answer, err := querier.Query(ctx, request)
+	switch {
+	case errors.Is(err, query.ErrNotFound), errors.Is(err, query.ErrBadRequest): // The scope or the pushed field may be newer than the range.
+		return window{}, nil
+	case err != nil:
+		return window{}, err
+	}
+	result, share := window{lacksShard: answer.Coverage.LacksShard()}, answer.Coverage.EstimatedTrafficShare
+	// The key's present rate lacks that shard too.
+	if result.lacksShard || !answer.Partial {
+		share = 1
+	}
+	if share < minCoveredShare || answer.End.After(limit) {
+		return result, nil
+	}
+	result.rates = make([]float64, len(answer.Results))
+	for index, count := range answer.Results {
+		result.rates[index] = count.Estimate / share / answer.End.Sub(answer.Start).Seconds()
+	}
+	return result, nil
+}
+
+// combineWindows returns the baseline of the key at index. Medians ignore an earlier attack or outage that fills under half of the windows.
+func combineWindows(recent, days []window, index int) Baseline {
+	var buffer [recentWindowCount + dayCount]float64
+	all := appendRates(buffer[:0], recent, index)
+	recentCount := len(all)
+	if all = appendRates(all, days, index); len(all) == 0 {
+		return Baseline{}
+	}
+	result := Baseline{DailyRate: computeMedian(all[recentCount:]), IsKnown: true}
+	if weekAgo := days[dayCount-1].rates; weekAgo != nil {
+		result.DailyRate = min(result.DailyRate, weekAgo[index])
+	}
+	result.Rate = max(result.DailyRate, computeMedian(all[:recentCount]))
+	slices.Sort(all)
+	if len(all) > 4 {
+		all = all[1 : len(all)-1]
+	}
+	result.Low, result.High = all[0], all[len(all)-1]
+	return result
+}
+
+func appendRates(rates []float64, windows []window, index int) []float64 {
+	for _, w := range windows {
+		if w.rates != nil {
+			rates = append(rates, w.rates[index])
+		}
+	}
+	return rates
+}
+
+// computeMedian sorts rates, and returns the lower median, or 0 without any.
+func computeMedian(rates []float64) float64 {
+	if len(rates) == 0 {
+		return 0
+	}
+	slices.Sort(rates)
+	return rates[(len(rates)-1)/2]
+}

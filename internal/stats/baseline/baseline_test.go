@@ -1,0 +1,89 @@
+package baseline_test
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/rivermark/sketchmon/internal/stats/baseline"
+	"github.com/rivermark/sketchmon/internal/stats/query"
+	"github.com/rivermark/sketchmon/internal/testkit"
+	"github.com/rivermark/sketchmon/internal/traffic"
+)
+
+const day = 24 * time.Hour
+
+var now = time.Date(2027, 3, 6, 12, 5, 0, 0, time.UTC)
+
+// history answers with the rate at the age of a range's end. It retains the time age before now.
+type history struct {
+	age         time.Duration
+	computeRate func(age time.Duration) float64
+	change      func(*query.Answer) error
+}
+
+func (h history) Query(_ context.Context, request query.Request) (*query.Answer, error) {
+	answer := &query.Answer{Start: request.Start, End: request.End}
+	if first := now.Add(-h.age); !request.End.After(first) {
+		return nil, query.ErrNotFound
+	} else if request.Start.Before(first) {
+		answer.Start = first
+	}
+	answer.Results = []query.Result{{Estimate: h.computeRate(now.Sub(request.End)) * answer.End.Sub(answer.Start).Seconds()}}
+	if h.change == nil {
+		return answer, nil
+	}
+	return answer, h.change(answer)
+}
+
+// newPulse returns rate for the ages from first to last, and otherwise 100.
+func newPulse(first, last time.Duration, rate float64) func(time.Duration) float64 {
+	return func(age time.Duration) float64 {
+		if first <= age && age <= last {
+			return rate
+		}
+		return 100
+	}
+}
+
+func setShare(share float64) func(*query.Answer) error {
+	return func(answer *query.Answer) error {
+		answer.Partial, answer.Coverage.EstimatedTrafficShare = true, share
+		return nil
+	}
+}
+
+func TestRateIgnoresWhatIsUnusual(t *testing.T) {
+	steady := newPulse(0, 0, 100)
+	for name, test := range map[string]struct {
+		history
+		lag                      time.Duration
+		expected                 float64
+		isUnknown, isProvisional bool
+	}{
+		"attack of half an hour":    {history: history{8 * day, newPulse(0, 30*time.Minute, 9000), nil}, expected: 100},
+		"attack within the lag":     {history: history{8 * day, newPulse(0, 2*time.Hour, 9000), nil}, lag: 2 * time.Hour, expected: 100},
+		"attacks on three days":     {history: history{8 * day, newPulse(day/2, 3*day, 9000), nil}, expected: 100},
+		"outage in the last hour":   {history: history{8 * day, newPulse(0, 2*time.Hour, 0), nil}, expected: 100},
+		"growth since this morning": {history: history{8 * day, newPulse(0, 5*time.Hour, 400), nil}, expected: 400},
+		"weekend":                   {history: history{8 * day, newPulse(day/2, 5*day, 400), nil}, expected: 100},
+		"three minutes of history":  {history: history{3 * time.Minute, steady, nil}, expected: 100, isProvisional: true},
+		"no history":                {history: history{0, steady, nil}, isUnknown: true, isProvisional: true},
+		"missing edges":             {history: history{8 * day, steady, setShare(0.8)}, expected: 125},
+		"mostly missing edges":      {history: history{8 * day, steady, setShare(0.4)}, isUnknown: true, isProvisional: true},
+	} {
+		reading, err := baseline.Read(t.Context(), test.history, query.Request{Keys: []string{"acme"}}, traffic.EpochAt(now), test.lag)
+		testkit.RequireNoError(t, err)
+		if actual := reading.Baselines[0]; actual.Rate != test.expected || actual.IsKnown == test.isUnknown || reading.IsComplete == test.isProvisional {
+			t.Errorf("%s: Read() = %+v, expected the rate %g", name, reading, test.expected)
+		}
+	}
+}
+
+func TestUnavailableHistoryIsNoAbsenceOfHistory(t *testing.T) {
+	failing := history{8 * day, newPulse(0, 0, 100), func(*query.Answer) error { return query.ErrNoQuorum }}
+	if _, err := baseline.Read(t.Context(), failing, query.Request{Keys: []string{"acme"}}, traffic.EpochAt(now), 0); !errors.Is(err, query.ErrUnavailable) {
+		t.Errorf("Read() = %v, expected %v", err, query.ErrUnavailable)
+	}
+}
