@@ -71,12 +71,13 @@ func decodeHeldSummary(payload []byte) heldSummary {
 }
 
 // spoolSummary adds a summary to the spool, which holds it unless the clock is known to be right and the exporters are known.
-func (e *edge) spoolSummary(epoch traffic.Epoch, encoded []byte, missing traffic.Reason) (droppedCount int, err error) {
+func (e *edge) spoolSummary(epoch traffic.Epoch, encoded []byte, missing traffic.Reason) (droppedCount int, isHeld bool, err error) {
 	uptime, bootTime := e.readBootTime()
 	held := heldSummary{bootID: uptime.BootID, bootTime: bootTime, runUptime: e.startUptime, replacement: encoded, summary: encoded}
 	if e.isClockVerified {
 		if missing != "" || !mayHaveDrifted(uptime.Elapsed-e.verifiedUptime) && !e.awaitsExporters.Load() && !e.lacksExporter(epoch, held) {
-			return e.spool.Add(epoch, encoded)
+			droppedCount, err = e.spool.Add(epoch, encoded)
+			return droppedCount, false, err
 		}
 		held.verifiedUptime = max(1, e.verifiedUptime)
 		if e.verifiedSlew != nil {
@@ -85,10 +86,11 @@ func (e *edge) spoolSummary(epoch traffic.Epoch, encoded []byte, missing traffic
 	}
 	if missing == "" {
 		if held.replacement, err = e.encodeSummary(epoch, e.newEmptyMeasurements(), traffic.ReasonClockOffset); err != nil {
-			return 0, err
+			return 0, true, err
 		}
 	}
-	return e.spool.Hold(epoch, held.encode())
+	droppedCount, err = e.spool.Hold(epoch, held.encode())
+	return droppedCount, true, err
 }
 
 // mayHaveDrifted reports whether a working clock can have passed the tolerance, at the given age of its confirmation.
@@ -104,7 +106,11 @@ func (e *edge) releaseSummaries(clocks uplink.Clocks) {
 		if e.discardIfLacking(epoch, held) {
 			return nil, true
 		}
-		return e.decideSummary(epoch, held, clocks)
+		released, isDecided := e.decideSummary(epoch, held, clocks)
+		if isDecided && bytes.Equal(released, held.summary) && !bytes.Equal(released, held.replacement) {
+			e.rows.ConfirmClock(epoch)
+		}
+		return released, isDecided
 	}))
 }
 
@@ -120,7 +126,7 @@ func (e *edge) decideSummary(epoch traffic.Epoch, held heldSummary, clocks uplin
 		e.recordLoss(epoch, "the host restarted before a coordinator had confirmed its clock")
 		return nil, true
 	case mayHaveDrifted(verifiedAge):
-		return e.markClockUnverified(epoch, held) // The reboot has ended the only clock that could be compared.
+		return e.markClockUnverified(held) // The reboot has ended the only clock that could be compared.
 	default:
 		return held.summary, true
 	}
@@ -134,7 +140,7 @@ func (e *edge) decideSummary(epoch traffic.Epoch, held heldSummary, clocks uplin
 			// Either the clock was off by this much more, or NTP has followed an oscillator whose rate changed.
 			unsteady := held.slews.computeUnsteadyPart(share, e.ReadSlew())
 			if unsteady.Abs() > traffic.ClockTolerance || clocks.Judge(steadyTime.Add(unsteady)) == uplink.ClockWrong {
-				return e.markClockUnverified(epoch, held)
+				return e.markClockUnverified(held)
 			}
 			return held.summary, true
 		}
@@ -166,9 +172,6 @@ func (s *heldSlews) computeUnsteadyPart(share float64, currentSlew time.Duration
 
 // markClockUnverified is decideSummary for a summary whose counts may belong in part to the adjacent epochs.
 // It stays held until every coordinator of the shard reads the mark.
-func (e *edge) markClockUnverified(epoch traffic.Epoch, held heldSummary) (_ []byte, isDecided bool) {
-	if isDecided = e.schemas.acceptsUnverifiedClock(); isDecided {
-		e.rows.MarkClockUnverified(epoch)
-	}
-	return summary.MarkClockUnverified(held.summary), isDecided
+func (e *edge) markClockUnverified(held heldSummary) (_ []byte, isDecided bool) {
+	return summary.MarkClockUnverified(held.summary), e.schemas.acceptsUnverifiedClock()
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/edge/samples"
 	"github.com/rivermark/sketchmon/internal/stats/draw"
 	"github.com/rivermark/sketchmon/internal/stats/pull"
+	"github.com/rivermark/sketchmon/internal/stats/summary"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
@@ -49,6 +50,12 @@ func (e *edge) readWindow(period draw.Period, visit func(draw.Population)) {
 func (s *sampleStore) commit(measurements []meter.Measurement, encoded []byte) {
 	digest := pull.ComputeDigest(encoded)
 	for _, measurement := range measurements {
+		// The byte limit can have removed a list of several interfaces from the summary.
+		if len(measurement.Interfaces) > 1 {
+			if sealed, err := summary.Parse(encoded); err != nil || sealed.SelectDirection(measurement.Direction).Interfaces == "" {
+				measurement.Interfaces = nil
+			}
+		}
 		s.memories[measurement.Direction].Commit(measurement, digest)
 	}
 }

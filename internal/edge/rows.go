@@ -31,8 +31,8 @@ func (e *edge) newRowSender() *rowsender.Sender {
 }
 
 // queueRows has the sample rows of an epoch drawn, once encoded, the summary of measurements, is spooled.
-func (e *edge) queueRows(epoch traffic.Epoch, measurements []meter.Measurement, encoded []byte) {
-	sealed := rowsender.SealedEpoch{Epoch: epoch, Digest: summary.ComputeDigest(encoded), Checksum: summary.ComputeChecksum(encoded)}
+func (e *edge) queueRows(epoch traffic.Epoch, measurements []meter.Measurement, encoded []byte, isHeld bool) {
+	sealed := rowsender.SealedEpoch{Epoch: epoch, IsHeld: isHeld, Digest: summary.ComputeDigest(encoded), Checksum: summary.ComputeChecksum(encoded)}
 	for _, measurement := range measurements {
 		sealed.CustomerMapDigests[measurement.Direction] = measurement.Schema.CustomerMapDigest
 	}

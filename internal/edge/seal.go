@@ -73,13 +73,13 @@ func (e *edge) sealEpoch(epoch traffic.Epoch, measurements []meter.Measurement, 
 	retainedCount, refillCount := e.spool.CountRetained()
 	e.Metrics.retainedSummaries.Set(float64(retainedCount))
 	e.Metrics.pendingSummaries.Set(float64(len(e.spool.PendingEpochs()) + refillCount))
-	droppedCount, err := e.spoolSummary(epoch, encoded, missing)
+	droppedCount, isHeld, err := e.spoolSummary(epoch, encoded, missing)
 	if errors.Is(err, spool.ErrSealed) {
 		e.recordLoss(epoch, "the clock repeated the epoch, and its first summary stands")
 		return
 	}
 	e.uplink.NotifySealed()
-	e.queueRows(epoch, measurements, encoded)
+	e.queueRows(epoch, measurements, encoded, isHeld)
 	e.reportSpoolError(cmp.Or(err, e.spool.Compact()))
 	if droppedCount > 0 {
 		e.Metrics.droppedSummaries.Add(float64(droppedCount))

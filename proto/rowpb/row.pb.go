@@ -313,16 +313,18 @@ func (x *Block) GetRaisedWeights() map[uint32]uint64 {
 	return nil
 }
 
-// SpoolRecord has one of its fields.
+// SpoolRecord has a block, receipts, or verified_epochs.
 type SpoolRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Block *Block                 `protobuf:"bytes,1,opt,name=block,proto3" json:"block,omitempty"`
 	// The blocks of the earlier records were answered by these activations.
 	Receipts []*Receipt `protobuf:"bytes,2,rep,name=receipts,proto3" json:"receipts,omitempty"`
-	// The summaries of these epochs have the mark for an unverified clock.
+	// The epoch of block, if its summary was held. Its rows have the mark for an unverified clock, unless a record has it in verified_epochs.
 	UnverifiedEpochs []int64 `protobuf:"varint,3,rep,packed,name=unverified_epochs,json=unverifiedEpochs,proto3" json:"unverified_epochs,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The held summaries of these epochs were released without that mark.
+	VerifiedEpochs []int64 `protobuf:"varint,4,rep,packed,name=verified_epochs,json=verifiedEpochs,proto3" json:"verified_epochs,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SpoolRecord) Reset() {
@@ -372,6 +374,13 @@ func (x *SpoolRecord) GetReceipts() []*Receipt {
 func (x *SpoolRecord) GetUnverifiedEpochs() []int64 {
 	if x != nil {
 		return x.UnverifiedEpochs
+	}
+	return nil
+}
+
+func (x *SpoolRecord) GetVerifiedEpochs() []int64 {
+	if x != nil {
+		return x.VerifiedEpochs
 	}
 	return nil
 }
@@ -1322,11 +1331,12 @@ const file_rowpb_row_proto_rawDesc = "" +
 	"\x0eraised_weights\x18\x05 \x03(\v2*.sketchmon.row.v1.Block.RaisedWeightsEntryR\rraisedWeights\x1a@\n" +
 	"\x12RaisedWeightsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xa0\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xc9\x01\n" +
 	"\vSpoolRecord\x12-\n" +
 	"\x05block\x18\x01 \x01(\v2\x17.sketchmon.row.v1.BlockR\x05block\x125\n" +
 	"\breceipts\x18\x02 \x03(\v2\x19.sketchmon.row.v1.ReceiptR\breceipts\x12+\n" +
-	"\x11unverified_epochs\x18\x03 \x03(\x03R\x10unverifiedEpochs\"U\n" +
+	"\x11unverified_epochs\x18\x03 \x03(\x03R\x10unverifiedEpochs\x12'\n" +
+	"\x0fverified_epochs\x18\x04 \x03(\x03R\x0everifiedEpochs\"U\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1e\n" +
 	"\n" +

@@ -64,8 +64,8 @@ func (s *Sender) listSendableMinutes(isFinal bool) []traffic.Epoch {
 	for _, epoch := range s.config.ListUnsentEpochs() {
 		isWaiting[samplerow.FindMinute(epoch)] = true
 	}
-	// A summary gets its mark before it is sent.
-	s.spoolClockMarks()
+	// A summary is judged before it is sent.
+	s.spoolConfirmations()
 	return slices.DeleteFunc(minutes, func(minute traffic.Epoch) bool { return isWaiting[minute] })
 }
 
@@ -111,9 +111,10 @@ func (s *Sender) sendMinutes(ctx context.Context, isFinal bool) (hasSent bool, _
 // mergeRecords returns one block for each direction of a minute's records. It omits a block that it cannot decode.
 func mergeRecords(records []*rowpb.SpoolRecord) (messages []*rowpb.Block) {
 	var blocks [traffic.DirectionCount]*samplerow.Block
-	var unverifiedEpochs []int64
+	var unverifiedEpochs, verifiedEpochs []int64
 	for _, record := range records {
 		unverifiedEpochs = append(unverifiedEpochs, record.GetUnverifiedEpochs()...)
+		verifiedEpochs = append(verifiedEpochs, record.GetVerifiedEpochs()...)
 		switch block, err := samplerow.DecodeBlock(record.GetBlock()); {
 		case err != nil:
 		case blocks[block.Direction] == nil:
@@ -127,7 +128,7 @@ func mergeRecords(records []*rowpb.SpoolRecord) (messages []*rowpb.Block) {
 			continue
 		}
 		for _, epoch := range unverifiedEpochs {
-			if section := block.FindSection(int(traffic.Epoch(epoch) - block.Minute)); section != nil {
+			if section := block.FindSection(int(traffic.Epoch(epoch) - block.Minute)); section != nil && !slices.Contains(verifiedEpochs, epoch) {
 				section.Degradation = samplerow.ClockUnverified
 			}
 		}

@@ -34,6 +34,9 @@ type SealedEpoch struct {
 	Checksum uint32
 	// CustomerMapDigests is indexed by direction.
 	CustomerMapDigests [traffic.DirectionCount]uint64
+	// IsHeld is set if the summary waits for a judgment of the clock. The rows then have the mark for an
+	// unverified clock until ConfirmClock, so that a crash can leave a needless mark but never lose one.
+	IsHeld bool
 }
 
 // AddEpoch makes the sender draw the rows of an epoch that the sample memories have committed. It never blocks.
@@ -44,11 +47,11 @@ func (s *Sender) AddEpoch(sealed SealedEpoch) {
 	s.undrawn = append(s.undrawn[max(len(s.undrawn)-pull.MaxEpochCount, 0):], sealed)
 }
 
-// MarkClockUnverified states that the summary of epoch is sent with that mark. It never blocks.
-func (s *Sender) MarkClockUnverified(epoch traffic.Epoch) {
+// ConfirmClock states that the held summary of epoch is sent without the mark for an unverified clock. It never blocks.
+func (s *Sender) ConfirmClock(epoch traffic.Epoch) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.unverifiedEpochs = append(s.unverifiedEpochs, epoch)
+	s.verifiedEpochs = append(s.verifiedEpochs, epoch)
 }
 
 // AddPlans takes the leader's plans of an epoch. It never blocks.
@@ -131,6 +134,7 @@ func (s *Sender) loadPlan() {
 
 // drawEpochs spools the rows of the sealed epochs up to last. An epoch waits while one of its directions has no plan.
 func (s *Sender) drawEpochs(last traffic.Epoch) {
+	s.spoolConfirmations()
 	s.mutex.Lock()
 	undrawn := slices.Clone(s.undrawn)
 	s.mutex.Unlock()
@@ -142,19 +146,26 @@ func (s *Sender) drawEpochs(last traffic.Epoch) {
 		s.undrawn = slices.DeleteFunc(s.undrawn, func(other SealedEpoch) bool { return other == sealed })
 		s.mutex.Unlock()
 	}
-	s.spoolClockMarks()
 }
 
-func (s *Sender) spoolClockMarks() {
+func (s *Sender) spoolConfirmations() {
 	s.markMutex.Lock()
 	defer s.markMutex.Unlock()
 	s.mutex.Lock()
-	epochs := s.unverifiedEpochs
-	s.unverifiedEpochs = nil
+	epochs := s.verifiedEpochs
+	s.verifiedEpochs = nil
 	s.mutex.Unlock()
 	for _, epoch := range epochs {
-		s.reportSpoolError(s.spool.addRecord(samplerow.FindMinute(epoch), &rowpb.SpoolRecord{UnverifiedEpochs: []int64{int64(epoch)}}))
+		s.reportSpoolError(s.spool.addRecord(samplerow.FindMinute(epoch), &rowpb.SpoolRecord{VerifiedEpochs: []int64{int64(epoch)}}))
 	}
+}
+
+func (s *Sender) spoolBlock(sealed SealedEpoch, block *samplerow.Block) {
+	record := &rowpb.SpoolRecord{Block: block.Encode()}
+	if sealed.IsHeld {
+		record.UnverifiedEpochs = []int64{int64(sealed.Epoch)}
+	}
+	s.reportSpoolError(s.spool.addRecord(block.Minute, record))
 }
 
 func (s *Sender) drawEpoch(sealed SealedEpoch) (isDrawn bool) {
@@ -185,7 +196,7 @@ func (s *Sender) drawEpoch(sealed SealedEpoch) (isDrawn bool) {
 			}
 		})
 		if block != nil {
-			s.reportSpoolError(s.spool.addRecord(block.Minute, &rowpb.SpoolRecord{Block: block.Encode()}))
+			s.spoolBlock(sealed, block)
 		}
 	}
 	return true

@@ -55,7 +55,7 @@ type Sender struct {
 	// tables and random belong to the goroutine that draws.
 	tables [traffic.DirectionCount]samplerow.Table
 	random *rand.Rand
-	// markMutex is held from the removal of unverifiedEpochs until they are spooled.
+	// markMutex is held from the removal of verifiedEpochs until they are spooled.
 	markMutex wait.Mutex
 	// failureLog limits the records of a failed disk.
 	failureLog rate.Sometimes
@@ -66,8 +66,8 @@ type Sender struct {
 	plans []*rowpb.Plans
 	// undrawn is in the order of sealing. An epoch stays in it until its rows are spooled.
 	undrawn []SealedEpoch
-	// unverifiedEpochs are yet to be spooled.
-	unverifiedEpochs []traffic.Epoch
+	// verifiedEpochs are yet to be spooled.
+	verifiedEpochs []traffic.Epoch
 }
 
 // New returns a sender that only takes plans and epochs until Start.

@@ -228,6 +228,21 @@ func TestEpochWithoutAllItsSamplesIsNotRetained(t *testing.T) {
 	}
 }
 
+func TestInterfaceIsObservedOnlyIfTheSummaryNamesIt(t *testing.T) {
+	for _, interfaces := range []traffic.InterfaceTotals{nil, {{Name: "eth0", PacketCount: 100}}} {
+		memory := newMemory(t, MinBytes)
+		writeSamples(memory, 1, 100, 1)
+		measurement := sketch.Measurement{Epoch: 1, Probability: 1}
+		measurement.SampledCount, measurement.PacketCount, measurement.Interfaces = 100, 100, interfaces
+		memory.Commit(measurement, 1)
+		memory.Read(1, 1, func(epochs []*Epoch) {
+			if epochs[0].Unobserved.Contains(traffic.Interface) != (interfaces == nil) {
+				t.Errorf("with the totals %v, the unobserved fields are %b", interfaces, epochs[0].Unobserved)
+			}
+		})
+	}
+}
+
 func TestConfigNamesTheInvalidLimit(t *testing.T) {
 	testkit.RequireNoError(t, Config{}.Validate())
 	for _, config := range []Config{{Bytes: -1}, {Bytes: MinBytes - 1}, {Retention: 1}, {Retention: 2 * traffic.PullWindow}} {

@@ -71,10 +71,8 @@ type edgeState struct {
 // edgeEpoch is one epoch of an edgeState. It has the fields of a coverage.Status but its loss, for which that of the reply stands.
 type edgeEpoch struct {
 	digest uint64
-	// load has the committed totals of an included epoch.
+	// load has the committed totals of an included epoch, which in a series are those of the selected interfaces.
 	load coverage.Load
-	// packetCount and byteCount are the part of those totals that is on the selected interfaces. Only a series sets them.
-	packetCount, byteCount uint64
 	// missing is empty if the epoch is requested or, after Merge, counted.
 	missing              traffic.Reason
 	isEnrolled, isExempt bool
@@ -112,9 +110,15 @@ func NewRound(query *Query, scope aggregate.Scope, epochs []Epoch) *Round {
 				}
 			}
 			status.EstimateLoad(epoch.EstimateLoad, edge.ID, query.Direction)
-			r.edges[index].epochs[epochIndex] = edgeEpoch{commitment.Digest, status.Load, packetCount, byteCount, status.Missing, true, status.IsExempt}
+			// A load must have the scope of the answer's total. That of some interfaces is known only from the epoch's own summary.
+			if query.StepEpochCount > 0 && len(r.edges[index].query.Interfaces) > 0 {
+				if status.Load = (coverage.Load{}); status.IsCounted() {
+					status.Load = coverage.NewLoad(float64(packetCount), float64(byteCount))
+				}
+			}
+			r.edges[index].epochs[epochIndex] = edgeEpoch{commitment.Digest, status.Load, status.Missing, true, status.IsExempt}
 			if status.IsCounted() {
-				totalPackets += float64(commitment.PacketCount)
+				totalPackets += status.Load[coverage.PacketsIndex].Sum
 			}
 		}
 	}

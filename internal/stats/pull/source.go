@@ -88,8 +88,8 @@ func (s *Source) sumTotals(edges []edgeState) (packetCount, byteCount float64) {
 	for _, edge := range edges {
 		for _, epoch := range edge.epochs[s.firstIndex:s.endIndex] {
 			if epoch.isIncluded() {
-				packetCount += float64(epoch.packetCount)
-				byteCount += float64(epoch.byteCount)
+				packetCount += epoch.load[coverage.PacketsIndex].Sum
+				byteCount += epoch.load[coverage.BytesIndex].Sum
 			}
 		}
 	}
