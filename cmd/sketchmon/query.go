@@ -105,8 +105,8 @@ func newSeriesCommand() *cobra.Command {
 		Example: "  sketchmon series --dimension customer --start 24h --format csv acme",
 	}
 	parameters := addScopeFlags(command)
-	addParameterFlag(command, parameters, "step", "", "`length` of a point: 10s, 1m, 5m or 1h (default: the shortest that is retained)")
-	setFlagChoices(command, "step", "10s", "1m", "5m", "1h")
+	addParameterFlag(command, parameters, "step", "", "`length` of a point: 10s, 1m, 5m, 1h, 6h or 1d (default: the shortest that is retained)")
+	setFlagChoices(command, "step", "10s", "1m", "5m", "1h", "6h", "1d")
 	minCoverage := addCoverageFlag(command)
 	return setClientAction(command, true, func(ctx context.Context, s *session) error {
 		parameters["key"] = s.arguments

@@ -103,8 +103,8 @@ paths:
         - {name: key, in: query, description: The default is the total., schema: {type: array, maxItems: 100, items: {type: string}}}
         - name: step
           in: query
-          description: Defaults to 10s if start is at most 30 minutes old, 1m up to 48 hours, and otherwise 1h.
-          schema: {type: string, enum: [10s, 1m, 5m, 1h]}
+          description: Defaults to 10s if start is at most 30 minutes old, 1m up to 48 hours, and otherwise 1h, or 6h for 125 days or more. Steps are aligned to UTC.
+          schema: {type: string, enum: [10s, 1m, 5m, 1h, 6h, 1d]}
         - $ref: "#/components/parameters/dimension"
         - $ref: "#/components/parameters/measure"
         - $ref: "#/components/parameters/direction"
@@ -320,6 +320,10 @@ paths:
           in: query
           description: The length of the timeline.
           schema: {type: integer, minimum: 1, maximum: 180, default: 60}
+        - {name: match, in: query, description: "Lists only the regions whose name contains this text, in any case.", schema: {type: string}}
+        - {name: limit, in: query, description: "Lists this many regions: those without a covered edge, then the other partial ones, each by load. The default is all, by name.", schema: {type: integer, minimum: 1}}
+        - {name: offset, in: query, description: Skips this many regions., schema: {type: integer, minimum: 0}}
+        - {name: expand, in: query, description: Adds each region's `accuracy`., schema: {type: string, enum: [plan]}}
         - $ref: "#/components/parameters/direction"
         - $ref: "#/components/parameters/epoch"
         - $ref: "#/components/parameters/region"
@@ -694,6 +698,8 @@ paths:
     get:
       operationId: getAlerts
       summary: List the alert rules and alerts
+      parameters:
+        - {name: omit, in: query, description: Leaves `rules` empty., schema: {type: string, enum: [rules]}}
       responses:
         "200":
           description: The state, without the passwords of URLs.
@@ -1165,6 +1171,7 @@ components:
       properties:
         selected: {$ref: "#/components/schemas/Choice"}
         dimensions: {type: array, items: {$ref: "#/components/schemas/Choice"}}
+        label_values: {type: object, description: Up to 200 values of each label., additionalProperties: {type: array, items: {type: string}}}
         pull_seconds: {type: integer, description: How far back a pull reaches.}
         row_seconds: {type: integer, description: "How far back sample rows reach, which answer what a pull does not. It is 0 on a server without them."}
         total_field: {$ref: "#/components/schemas/Dimension"}
@@ -1326,7 +1333,7 @@ components:
     FleetView:
       description: Budgets are per second, and are those that were in force in the epoch.
       type: object
-      required: [direction, epoch, sample_rate_budget, edge_sample_rate_budget, summary_bytes_limit, sample_rate_budgets, timeline, regions, edges]
+      required: [direction, epoch, sample_rate_budget, edge_sample_rate_budget, summary_bytes_limit, sample_rate_budgets, timeline, regions, region_count, partial_region_count, unknown_region_count, edges]
       properties:
         epoch: {$ref: "#/components/schemas/Epoch"}
         sample_rate_budget: {type: number}
@@ -1336,6 +1343,9 @@ components:
         sample_rate_budgets: {type: array, description: "The fleet budget along the timeline, with null where it followed the load and is not stored.", items: {type: number, nullable: true}}
         timeline: {type: array, items: {$ref: "#/components/schemas/RegionLoad"}}
         regions: {type: array, items: {$ref: "#/components/schemas/RegionView"}}
+        region_count: {type: integer, description: "The regions that `match` selects, whatever `limit` and `offset` are."}
+        partial_region_count: {type: integer, description: Those of them that are partial.}
+        unknown_region_count: {type: integer, description: Those of them without a covered edge.}
         edges: {type: array, items: {$ref: "#/components/schemas/EdgeLoad"}}
         direction: {$ref: "#/components/schemas/Direction"}
     Load:
@@ -1369,6 +1379,7 @@ components:
         recent_packets: {type: array, items: {type: integer, nullable: true}}
         unknown: {type: boolean, description: "No edge is covered, so the zero totals say nothing."}
         missing_edges: {type: array, maxItems: 20, items: {type: string}}
+        accuracy: {$ref: "#/components/schemas/Accuracy"}
     EdgeLoad:
       allOf: [{$ref: "#/components/schemas/Load"}]
       type: object

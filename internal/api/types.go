@@ -269,6 +269,11 @@ type FleetView struct {
 	// Timeline holds the totals of the fleet or region, for consecutive epochs that end with Epoch.
 	Timeline []RegionLoad `json:"timeline"`
 	Regions  []RegionView `json:"regions"`
+	// RegionCount counts the regions that match the request, of which Regions may be a page.
+	// PartialRegionCount of them are partial, and UnknownRegionCount of those have no covered edge.
+	RegionCount        int `json:"region_count"`
+	PartialRegionCount int `json:"partial_region_count"`
+	UnknownRegionCount int `json:"unknown_region_count"`
 	// Edges is empty unless a region was selected.
 	Edges []EdgeLoad `json:"edges"`
 }
@@ -286,4 +291,6 @@ type RegionView struct {
 	IsUnknown bool `json:"unknown,omitempty"`
 	// MissingEdges names up to MaxNamedEdgeCount of the edges that are not covered.
 	MissingEdges []string `json:"missing_edges,omitempty"`
+	// Accuracy is that of the current plan, if the request asks for it.
+	Accuracy *allocator.Accuracy `json:"accuracy,omitempty"`
 }

@@ -17,6 +17,8 @@ type Choices struct {
 	// Selected is the requested dimension. Dimensions has each field that the cluster can count.
 	Selected   Choice   `json:"selected"`
 	Dimensions []Choice `json:"dimensions"`
+	// LabelValues has up to maxLabelValueCount values of each label, in ascending order.
+	LabelValues map[string][]string `json:"label_values,omitempty"`
 	// PullSeconds is how far back a pull reaches.
 	PullSeconds int `json:"pull_seconds"`
 	// RowSeconds is how far back sample rows reach, which answer what a pull does not. The server sets it, if it has any.
@@ -56,18 +58,32 @@ func ListChoices(status api.Status, labels []api.LabelSet, request query.Request
 		}
 	}
 	attributes := []string{traffic.RegionAttribute, traffic.EdgeAttribute, traffic.InterfaceAttribute}
-	var labelNames []string
-	for _, set := range labels {
-		for name := range set.Labels {
-			labelNames = append(labelNames, traffic.LabelAttributePrefix+name)
-		}
+	choices.LabelValues = listLabelValues(labels)
+	for _, name := range slices.Sorted(maps.Keys(choices.LabelValues)) {
+		attributes = append(attributes, traffic.LabelAttributePrefix+name)
 	}
-	slices.Sort(labelNames)
-	for _, attribute := range append(attributes, slices.Compact(labelNames)...) {
+	for _, attribute := range attributes {
 		choices.Dimensions = append(choices.Dimensions, describeChoice(traffic.NamedDimension{Grouping: traffic.Grouping(attribute)}))
 	}
 	choices.TotalField = findTotalField(request.Filters)
 	return choices
+}
+
+const maxLabelValueCount = 200
+
+func listLabelValues(labels []api.LabelSet) map[string][]string {
+	valuesByName := map[string][]string{}
+	for _, set := range labels {
+		for name, value := range set.Labels {
+			valuesByName[name] = append(valuesByName[name], value)
+		}
+	}
+	for name, values := range valuesByName {
+		slices.Sort(values)
+		values = slices.Compact(values)
+		valuesByName[name] = values[:min(len(values), maxLabelValueCount)]
+	}
+	return valuesByName
 }
 
 func findTotalField(filters map[traffic.Dimension]string) traffic.Dimension {

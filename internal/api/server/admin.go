@@ -209,11 +209,18 @@ func (s *server) exportCustomers(w http.ResponseWriter, r *http.Request, _ url.V
 
 var errNoAlerting = errortype.NewProblem(http.StatusNotImplemented, "this server has no alerting")
 
-func (s *server) getAlerts(ctx context.Context) (alert.State, error) {
+func (s *server) getAlerts(ctx context.Context, _ *http.Request, parameters url.Values) (alert.State, error) {
 	if s.Alerts == nil {
 		return alert.State{}, errNoAlerting
 	}
-	return s.Alerts.DescribeState(ctx)
+	if parameters.Has("omit") && parameters.Get("omit") != "rules" {
+		return alert.State{}, newBadRequest("omit takes the value rules, not %q", parameters.Get("omit"))
+	}
+	state, err := s.Alerts.DescribeState(ctx)
+	if parameters.Has("omit") {
+		state.Rules = []alert.Rule{}
+	}
+	return state, err
 }
 
 func (s *server) setAlerts(ctx context.Context, r *http.Request, _ url.Values) (alert.State, error) {

@@ -16,11 +16,20 @@ import (
 const defaultLoadEpochCount = 60
 
 func (s *server) getFleet(ctx context.Context, _ *http.Request, parameters url.Values) (api.FleetView, error) {
-	view, err := s.buildFleetView(ctx, parameters)
-	if err == nil {
-		s.nameMissingEdges(ctx, &view)
+	page, err := parseRegionPage(parameters)
+	if err != nil {
+		return api.FleetView{}, err
 	}
-	return view, err
+	view, err := s.buildFleetView(ctx, parameters)
+	if err != nil {
+		return view, err
+	}
+	page.apply(&view)
+	if page.includesPlan {
+		s.addPlannedAccuracy(ctx, &view)
+	}
+	s.nameMissingEdges(ctx, &view)
+	return view, nil
 }
 
 // buildFleetView names no missing edge, which would read the whole roster.

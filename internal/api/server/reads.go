@@ -116,7 +116,7 @@ func (s *server) getSeries(ctx context.Context, _ *http.Request, parameters url.
 	if err := checkRangeSource(request.Request); err != nil {
 		return api.Series{}, err
 	}
-	if request.Step, err = selectStep(parameters.Get("step"), now.Sub(request.Start)); err != nil {
+	if request.Step, err = selectStep(parameters.Get("step"), now.Sub(request.Start), request.End.Sub(request.Start)); err != nil {
 		return api.Series{}, err
 	}
 	if stepCount := request.End.Sub(request.Start) / request.Step; stepCount >= api.MaxSeriesPointCount {
@@ -126,8 +126,9 @@ func (s *server) getSeries(ctx context.Context, _ *http.Request, parameters url.
 	return s.Backend.Series(ctx, request)
 }
 
-// selectStep parses text. The default is the shortest step that is normally retained at age.
-func selectStep(text string, age time.Duration) (time.Duration, error) {
+// selectStep parses text. The default is the shortest step that is normally retained at age,
+// and that divides length into fewer than api.MaxSeriesPointCount points.
+func selectStep(text string, age, length time.Duration) (time.Duration, error) {
 	switch {
 	case text == "10s", text == "" && age <= 30*time.Minute:
 		return traffic.EpochDuration, nil
@@ -135,10 +136,14 @@ func selectStep(text string, age time.Duration) (time.Duration, error) {
 		return time.Minute, nil
 	case text == "5m":
 		return 5 * time.Minute, nil
-	case text == "1h", text == "":
+	case text == "1h", text == "" && length < api.MaxSeriesPointCount*time.Hour:
 		return time.Hour, nil
+	case text == "6h", text == "" && length < api.MaxSeriesPointCount*6*time.Hour:
+		return 6 * time.Hour, nil
+	case text == "1d", text == "":
+		return 24 * time.Hour, nil
 	default:
-		return 0, newBadRequest("step %q is not one of 10s, 1m, 5m, 1h", text)
+		return 0, newBadRequest("step %q is not one of 10s, 1m, 5m, 1h, 6h, 1d", text)
 	}
 }
 

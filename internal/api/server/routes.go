@@ -29,7 +29,7 @@ func (s *server) listRoutes() []route {
 		{get + "/choices", roleRead, choicesParameters, serveJSON(api.ReadTimeout, s.getChoices)},
 		{get + "/verdict", roleRead, []string{"epoch", "direction", "all_regions"}, serveJSON(api.HistoryTimeout, s.getVerdict)},
 		{get + "/status", roleRead, []string{"all_regions"}, serveJSON(api.ReadTimeout, s.getStatus)},
-		{get + "/fleet", roleRead, []string{"direction", "epoch", "epochs", "region"}, serveJSON(api.HistoryTimeout, s.getFleet)},
+		{get + "/fleet", roleRead, fleetParameters, serveJSON(api.HistoryTimeout, s.getFleet)},
 		{get + "/explain", roleRead, []string{"direction", "edge"}, serveJSON(api.ReadTimeout, s.getExplanation)},
 		{get + "/events", roleRead, nil, s.serveEvents},
 		{get + "/edges", roleRead, nil, s.requireNewestCatalog(serveValue(s.Backend.Roster))},
@@ -57,7 +57,7 @@ func (s *server) listRoutes() []route {
 		{put + "/contract", roleAdmin, []string{"dry_run", "base_digest"}, serveJSON(api.AdminTimeout, s.setContract)},
 		{get + "/customers", roleAdmin, nil, s.requireNewestCatalog(s.exportCustomers)},
 		{put + "/customers", roleAdmin, []string{"dry_run", "confirm", "since", "ignore_columns"}, serveJSON(api.AdminTimeout, s.setCustomers)},
-		{get + "/alerts", roleRead, nil, serveValue(s.getAlerts)},
+		{get + "/alerts", roleRead, []string{"omit"}, serveJSON(api.ReadTimeout, s.getAlerts)},
 		{get + "/alerts/history", roleRead, []string{"rule", "key", "before", "limit"}, serveJSON(api.ReadTimeout, s.listFirings)},
 		{get + "/alerts/firing", roleRead, []string{"id", "unproved"}, serveJSON(api.ReadTimeout, s.getFiring)},
 		// A change that is based on outdated rules would count as overtaken, and so be dropped.
