@@ -237,7 +237,7 @@ func (r Rule) normalizeEntry(text string) (string, error) {
 		return "", fmt.Errorf("an entry has %d bytes, outside [1, %d]", len(text), maxTextBytes)
 	}
 	if r.By == "" {
-		return query.NormalizeKey(r.Dimension, text), validateKey(r.Dimension, text)
+		return r.normalizeEntryKey(text), validateKey(r.Dimension, text)
 	}
 	group, key, _ := strings.Cut(text, traffic.FieldSeparator)
 	switch {
@@ -254,7 +254,20 @@ func (r Rule) normalizeEntry(text string) (string, error) {
 	case key == wildcard:
 		return group + traffic.FieldSeparator + key, nil
 	}
-	return group + traffic.FieldSeparator + query.NormalizeKey(r.Dimension, key), validateKey(r.Dimension, key)
+	return group + traffic.FieldSeparator + r.normalizeEntryKey(key), validateKey(r.Dimension, key)
+}
+
+// normalizeEntryKey takes an IPv4-mapped address, as dual-stack servers log it, for the IPv4 address. Only a forged IPv6 packet has such a destination.
+func (r Rule) normalizeEntryKey(key string) string {
+	const mappingBits = 96
+	values, _ := r.Dimension.SplitKey(key) // validateKey reports any error.
+	for index, value := range values {
+		if prefix, _ := parsePrefix(value); r.Dimension.Fields()[index].ID == traffic.DstAddr && prefix.Addr().Is4In6() && prefix.Bits() >= mappingBits {
+			values[index] = netip.PrefixFrom(prefix.Addr().Unmap(), prefix.Bits()-mappingBits).String()
+			key = strings.Join(values, traffic.FieldSeparator)
+		}
+	}
+	return query.NormalizeKey(r.Dimension, key)
 }
 
 // checkGroupedEntries fails if one of the KeyThresholds of a rule with By names an unknown region or customer. No answer

@@ -69,3 +69,12 @@ func TestDryRunJoinsABreachAcrossCalls(t *testing.T) {
 		t.Errorf("the breaches are %+v, expected one of 3 minutes with the peak 300", run.Breaches)
 	}
 }
+
+func TestMappedAddressInAnEntryNamesTheIPv4Address(t *testing.T) {
+	rule := portRule
+	rule.Dimension, rule.KeyThresholds, rule.Except = traffic.DstAddr, map[string]float64{"::ffff:192.0.2.1": 5}, []string{"::ffff:198.51.100.0/120"}
+	actual := newCluster(t, alert.Config{Rules: []alert.Rule{rule}}).loadState().Rules[0]
+	if actual.KeyThresholds["192.0.2.1"] != 5 || actual.Except[0] != "198.51.100.0/24" {
+		t.Errorf("the entries are %v and %v, expected their IPv4 forms", actual.KeyThresholds, actual.Except)
+	}
+}
