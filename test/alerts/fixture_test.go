@@ -3,6 +3,7 @@ package alerts
 
 import (
 	"encoding/json"
+	"maps"
 	"net/http"
 	"net/netip"
 	"slices"
@@ -95,6 +96,10 @@ func (f *fleet) scheduleFlood(name string, epochCount traffic.Epoch) {
 }
 
 func (f *fleet) ServeHTTP(response http.ResponseWriter, request *http.Request) {
+	if request.Method == http.MethodGet {
+		_ = json.NewEncoder(response).Encode(f.listActive()) // The caller reports a broken reply.
+		return
+	}
 	var posts []post
 	if err := json.NewDecoder(request.Body).Decode(&posts); err != nil {
 		http.Error(response, err.Error(), http.StatusBadRequest)
@@ -105,6 +110,19 @@ func (f *fleet) ServeHTTP(response http.ResponseWriter, request *http.Request) {
 		received.receivedAt = time.Now()
 		f.posts = append(f.posts, received)
 	}
+}
+
+// listActive returns the last post with each set of labels, unless that is a resolution.
+func (f *fleet) listActive() (active []post) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, received := range f.posts {
+		active = slices.DeleteFunc(active, func(other post) bool { return maps.Equal(other.Labels, received.Labels) })
+		if received.Annotations["resolution"] == "" {
+			active = append(active, received)
+		}
+	}
+	return active
 }
 
 // listFirings returns the first and the last post of each firing, in the order of the former.

@@ -4,12 +4,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/rivermark/sketchmon/internal/coordinator/alert"
 	"github.com/rivermark/sketchmon/internal/testcluster"
 )
 
-// These tests show an open bug, and fail once the first of their firings is resolved. See journal/bugs/restore-leaves-alert-firing.md.
+// See journal/bugs/restore-leaves-alert-firing.md.
 
-func TestKnownBugRestoreOfTheFirstShardLeavesAnAlertFiring(t *testing.T) {
+func TestRestoreOfTheFirstShardResolvesItsLostAlert(t *testing.T) {
 	runParallel(t, func(t *testing.T) {
 		f := startFleet(t, testcluster.Options{ShardCount: 2}, "fra-1", "ams-1")
 		f.setRules(newRule("Fleet", "", ""))
@@ -20,11 +21,11 @@ func TestKnownBugRestoreOfTheFirstShardLeavesAnAlertFiring(t *testing.T) {
 		time.Sleep(time.Minute)
 		f.recoverShard(backup)
 		time.Sleep(2 * time.Minute)
-		f.expectFirings("Fleet 443", "Fleet 443 fallback_shard=1 handed_over", "Fleet 443 late")
+		f.expectFirings("Fleet 443 unrecorded", "Fleet 443 fallback_shard=1 handed_over", "Fleet 443 late")
 	})
 }
 
-func TestKnownBugRestoreOfAFurtherShardLeavesItsFallbackAlertFiring(t *testing.T) {
+func TestRestoreOfAFurtherShardResolvesItsLostFallbackAlert(t *testing.T) {
 	runParallel(t, func(t *testing.T) {
 		f := startFleet(t, testcluster.Options{ShardCount: 2}, "fra-1", "ams-1")
 		f.setRules(newRule("Fleet", "", ""))
@@ -37,6 +38,32 @@ func TestKnownBugRestoreOfAFurtherShardLeavesItsFallbackAlertFiring(t *testing.T
 		time.Sleep(time.Minute)
 		f.recoverShard(backup)
 		time.Sleep(3 * time.Minute)
-		f.expectFirings("Fleet 443 fallback_shard=1", "Fleet 443 late")
+		f.expectFirings("Fleet 443 fallback_shard=1 unrecorded", "Fleet 443 late")
+	})
+}
+
+func TestRestoreResolvesNoFloodThatGoesOnAndNoAlertOfAnotherSender(t *testing.T) {
+	runParallel(t, func(t *testing.T) {
+		f := startFleet(t, testcluster.Options{}, "fra-1")
+		rule := newRule("Held", "", "")
+		rule.For = alert.Duration(90 * time.Second)
+		f.setRules(rule)
+		backup := f.takeBackup(0)
+		f.scheduleFlood("fra-1", 100)
+		time.Sleep(2 * time.Minute)
+		f.CutShardPower(0)
+		foreign := post{Labels: map[string]string{"alertname": "Foreign", "key": "80"}, Annotations: map[string]string{"sender": "0123456789abcdef/0/0"}}
+		f.mutex.Lock()
+		f.posts = append(f.posts, foreign)
+		f.mutex.Unlock()
+		f.recoverShard(backup)
+		time.Sleep(4 * time.Minute)
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		for _, received := range f.posts {
+			if received.Annotations["resolution"] != "" {
+				t.Errorf("Alertmanager has received the resolution %v", received)
+			}
+		}
 	})
 }

@@ -77,6 +77,9 @@ func (c *AlertCluster) ReadCatalog() *catalog.Catalog {
 	return current
 }
 
+// IdentifySender implements alert.Cluster.
+func (*AlertCluster) IdentifySender() alert.Sender { return alert.Sender{} }
+
 // LoadCustomers implements alert.Cluster.
 func (*AlertCluster) LoadCustomers() (*customer.Map, error) { return nil, nil } //nolint:nilnil // A nil map is empty.
 

@@ -58,7 +58,7 @@ func (a Alert) buildPageLink(pageURL string) string {
 	return pageURL + "/?" + parameters.Encode()
 }
 
-func newPostableAlert(alert Alert, pageURL string, now time.Time) postableAlert {
+func newPostableAlert(alert Alert, pageURL string, sender Sender, now time.Time) postableAlert {
 	alert.widenBounds()
 	formatRate := alert.formatRate
 	formatNumber := func(rate float64) string { return strconv.FormatFloat(rate, 'f', -1, 64) }
@@ -117,22 +117,25 @@ func newPostableAlert(alert Alert, pageURL string, now time.Time) postableAlert 
 			"estimate": formatNumber(alert.Estimate), "lower": formatNumber(alert.Lower), "upper": formatNumber(alert.Upper),
 			"resolution": string(alert.Resolution), "evidence": strings.Join(alert.FormatEvidence(), "\n"),
 			"id": alert.ID, "since": alert.Since.UTC().Format(time.RFC3339Nano), "signature": alert.FormatSignature(),
+			senderAnnotation: sender.String(),
 		},
 	}
 }
 
 // deliverAlerts sends alerts to the Alertmanager at baseURL, and returns those that it has accepted. It begins with
 // the last, whose transitions are the newest, so that a slow link delays only the repeats.
-func deliverAlerts(
-	ctx context.Context, dial DialFunc, baseURL string, alerts []Alert, pageURL string, now time.Time,
-) (accepted []Alert, err error) {
-	encoded := make([][]byte, len(alerts))
+func (m *Manager) deliverAlerts(ctx context.Context, baseURL string, alerts []Alert, now time.Time) (accepted []Alert, err error) {
+	encoded, sender := make([][]byte, len(alerts)), m.Cluster.IdentifySender()
 	for index := range encoded {
-		if encoded[index], err = json.Marshal(newPostableAlert(alerts[len(alerts)-1-index], pageURL, now)); err != nil {
+		if encoded[index], err = json.Marshal(newPostableAlert(alerts[len(alerts)-1-index], m.PageURL, sender, now)); err != nil {
 			return nil, err
 		}
 	}
-	isAccepted, err := postAlerts(ctx, dial, baseURL, encoded)
+	var isAccepted []bool
+	err = callAlertmanager(m.Dial, baseURL, func(p poster) (err error) {
+		isAccepted, err = p.postBatches(ctx, encoded)
+		return err
+	})
 	for index := range isAccepted {
 		if isAccepted[index] {
 			accepted = append(accepted, alerts[len(alerts)-1-index])

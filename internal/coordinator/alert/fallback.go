@@ -63,7 +63,7 @@ func (f Fallback) Step(ctx context.Context, epoch traffic.Epoch, lastContact, no
 }
 
 // HandOver resolves each alert whose epochs the first shard has evaluated since contactTime, and fires none. It
-// reports whether any alert is left, which needs further calls. A rule that makes no progress gets lateAlertDuration.
+// reports whether any alert is left or may be lost, which needs further calls. A rule that makes no progress gets lateAlertDuration.
 func (f Fallback) HandOver(ctx context.Context, readFirstShard func(context.Context) (State, error), contactTime, now time.Time) (hasAlerts bool, _ error) {
 	f.ResetQueries()
 	err := f.commitChange(ctx, func(state *storedState) {
@@ -83,7 +83,7 @@ func (f Fallback) HandOver(ctx context.Context, readFirstShard func(context.Cont
 		}
 		hasAlerts = len(state.Alerts) > 0
 	})
-	return hasAlerts || err != nil, err
+	return hasAlerts || err != nil || f.hasLostSearch(), err
 }
 
 // findHandOverEpoch returns the epoch that the first shard, whose state is s, must have evaluated before alert ends.

@@ -39,7 +39,8 @@ type notifier struct {
 
 	published atomic.Pointer[storedState]
 	// delivered has the last attempt of DeliverTo with each index.
-	delivered [maxAlertmanagerCount]atomic.Pointer[delivery]
+	delivered    [maxAlertmanagerCount]atomic.Pointer[delivery]
+	lostSearches [maxAlertmanagerCount]atomic.Pointer[lostSearch]
 	// evidenceVersion grows whenever the evidence of a firing changes.
 	evidenceVersion atomic.Uint64
 	evidenceBudget  *rate.Limiter
@@ -108,12 +109,15 @@ func (m *Manager) DeliverTo(ctx context.Context, index int, now time.Time) error
 	}
 	alerts := m.describeAlerts(state.Alerts)
 	alerts = append(m.listDuplicates(state, index, alerts, now), alerts...)
-	accepted, err := deliverAlerts(ctx, m.Dial, state.Alertmanagers[index], alerts, m.PageURL, now)
+	accepted, err := m.deliverAlerts(ctx, state.Alertmanagers[index], alerts, now)
 	if err != nil {
 		err = fmt.Errorf("alertmanagers[%d] %w", index, err)
 	}
 	m.delivered[index].Store(&delivery{state, evidenceVersion, now, err, last.extendSent(state, accepted)})
-	return err
+	if err != nil {
+		return err
+	}
+	return m.resolveLost(ctx, state, index, now)
 }
 
 // findDelivery returns the last attempt for state.Alertmanagers[index], or nil. After a change

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -21,6 +22,7 @@ const (
 	postTimeout = 10 * time.Second
 	// maxBatchBytes is half of the default limit of nginx on a request's body.
 	maxBatchBytes = 512 << 10
+	maxListBytes  = 256 << 20
 )
 
 // DialFunc connects to an Alertmanager, or to its proxy.
@@ -43,12 +45,11 @@ type poster struct {
 	mayQuote bool
 }
 
-// postAlerts posts encoded alerts to the Alertmanager at baseURL, and reports which of them it has accepted.
-// The error has none of the secrets in baseURL.
-func postAlerts(ctx context.Context, dial DialFunc, baseURL string, alerts [][]byte) (isAccepted []bool, _ error) {
+// callAlertmanager gives call a poster for the Alertmanager at baseURL. The error has none of the secrets in baseURL.
+func callAlertmanager(dial DialFunc, baseURL string, call func(poster) error) error {
 	base, err := httpurl.Parse(baseURL)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	transport := &http.Transport{
 		Proxy:       http.ProxyFromEnvironment,
@@ -56,17 +57,36 @@ func postAlerts(ctx context.Context, dial DialFunc, baseURL string, alerts [][]b
 	}
 	defer transport.CloseIdleConnections()
 	client := &http.Client{Transport: transport, Timeout: postTimeout, CheckRedirect: httpurl.CheckRedirect}
-	isAccepted, err = poster{client, base.JoinPath("api/v2/alerts").String(), !httpurl.HasSecrets(base)}.postBatches(ctx, alerts)
+	err = call(poster{client, base.JoinPath("api/v2/alerts").String(), !httpurl.HasSecrets(base)})
 	if urlError, ok := errors.AsType[*url.Error](err); ok {
 		err = urlError.Err // Its own text has the URL.
 	}
 	if err != nil {
 		err = fmt.Errorf("%s: %s", httpurl.Redact(baseURL), httpurl.RemoveSecrets(err.Error(), base))
 	}
-	return isAccepted, err
+	return err
 }
 
-// postBatches halves the batches while a proxy refuses their size. A batch that is refused for its content holds back no other.
+// fetchAlerts returns the alerts that fire, also the silenced and the inhibited ones.
+func (p poster) fetchAlerts(ctx context.Context) (alerts []postableAlert, _ error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, p.address, nil)
+	if err != nil {
+		return nil, err
+	}
+	response, err := p.client.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("GET has status %d %s", response.StatusCode, http.StatusText(response.StatusCode))
+	}
+	err = json.NewDecoder(io.LimitReader(response.Body, maxListBytes)).Decode(&alerts)
+	return alerts, err
+}
+
+// postBatches reports which of the encoded alerts were accepted. It halves the batches while a proxy refuses their size.
+// A batch that is refused for its content holds back no other.
 func (p poster) postBatches(ctx context.Context, alerts [][]byte) (isAccepted []bool, firstErr error) {
 	for maxBytes := maxBatchBytes; len(isAccepted) < len(alerts); {
 		body, count := joinBatch(alerts[len(isAccepted):], maxBytes)

@@ -35,6 +35,7 @@ const (
 // Cluster gives a Manager this coordinator's view of the configuration.
 type Cluster interface {
 	ReadCatalog() *catalog.Catalog
+	IdentifySender() Sender
 	// LoadCustomers returns the newest customer map, with the names of the customers that it has dropped.
 	LoadCustomers() (*customer.Map, error)
 	// DescribeMap is as in catalogsync.CustomerCache.

@@ -435,3 +435,5 @@ func TestSpikeInASteadyFloodDoesNotRestartFor(t *testing.T) {
 		}
 	}
 }
+
+func (*detectorFleet) IdentifySender() alert.Sender { return alert.Sender{} }

@@ -40,6 +40,10 @@ type cluster struct {
 
 func (c cluster) ReadCatalog() *catalog.Catalog { return c.member.Store.State().Catalog }
 
+func (c cluster) IdentifySender() alert.Sender {
+	return alert.Sender{ClusterID: c.member.ClusterID(), Shard: c.member.Shard, Generation: c.member.Node.Generation()}
+}
+
 func (c cluster) LoadCustomers() (*customer.Map, error) {
 	return c.LoadNames(c.ReadCatalog().NewestSchema())
 }
