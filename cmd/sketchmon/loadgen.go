@@ -25,6 +25,8 @@ func newLoadgenCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, _ []string) error {
 			if config.Replay = replayed.buildOptions(spec); config.Replay == nil && config.SpoolDirectory == "" {
 				return errors.New("--spool is required without --replay")
+			} else if config.Replay == nil && replayed.options.HasRelays {
+				return errors.New("--relays requires --replay; other edges use the relays of loadgen enroll --relay-hosts without a flag")
 			}
 			fleet, err := workload.Load(spec)
 			if err != nil {
@@ -45,6 +47,7 @@ func newLoadgenCommand() *cobra.Command {
 	flags.IntVar(&config.SliceCount, "slices", 1, "number of processes that share the fleet")
 	cobra.CheckErr(command.MarkFlagRequired("credentials"))
 	replayed.declare(command)
+	flags.BoolVar(&replayed.options.HasRelays, "relays", false, "also replay the relays of loadgen enroll --relays, and their prepared bundles; a slice then has whole sites")
 	command.MarkFlagsMutuallyExclusive("replay", "flood-interval")
 	command.AddCommand(newLoadgenPrepareCommand(), newLoadgenEnrollCommand(), newLoadgenCheckCommand(), newLoadgenAlertsCommand())
 	return command
@@ -64,6 +67,8 @@ func newLoadgenEnrollCommand() *cobra.Command {
 	}
 	addWorkloadFlags(command, &spec)
 	relayHosts := command.Flags().StringSlice("relay-hosts", nil, "add the relays of each large region on these comma-separated `hosts`, which follow the order of --contiguous slices")
+	hasReplayedRelays := command.Flags().Bool("relays", false, "add the relays of each large region for loadgen --replay --relays")
+	command.MarkFlagsMutuallyExclusive("relays", "relay-hosts")
 	directory := command.Flags().String("credentials", "", "write the edges' credentials in this `directory`")
 	cobra.CheckErr(command.MarkFlagRequired("credentials"))
 	return setClientAction(command, false, func(ctx context.Context, s *session) error {
@@ -72,7 +77,9 @@ func newLoadgenEnrollCommand() *cobra.Command {
 			return err
 		}
 		firstEpoch, err := loadgen.Enroll(ctx, s.client, fleet, *directory)
-		if err == nil {
+		if err == nil && *hasReplayedRelays {
+			err = loadgen.AddReplayedRelays(ctx, s.client, fleet, *directory)
+		} else if err == nil {
 			err = loadgen.AddRelays(ctx, s.client, fleet, *relayHosts, *directory)
 		}
 		if err == nil {

@@ -49,6 +49,8 @@ func newLoadgenPrepareCommand() *cobra.Command {
 	}
 	addWorkloadFlags(command, &spec)
 	replayed.declare(command)
+	command.Flags().BoolVar(&replayed.options.HasRelays, "relays", false, "also write the bundles of each large region; the file then serves replays with and without relays")
+	command.Flags().IntVar(&replayed.options.UnreachableEdgeCount, "unreachable-edges", 0, "with --relays, the value that loadgen will be given; no bundle has those edges")
 	cobra.CheckErr(command.MarkFlagRequired("replay-file"))
 	return command
 }

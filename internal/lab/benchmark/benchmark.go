@@ -245,6 +245,8 @@ func (r *Report) WriteText(output io.Writer) error {
 		addLine("fleet_kernel_cores", cost.KernelCores)
 		addLine("fleet_real_edge_cores", cost.QuietProcessCores+cost.BusyProcessCores+cost.KernelCores)
 	}
+	addMeanAndMax("bundled_edges", func(e loadgen.EpochStatistics) float64 { return e.BundledCount })
+	addMeanAndMax("downlink_bytes", func(e loadgen.EpochStatistics) float64 { return e.DownlinkBytes })
 	addMeanAndMax("summary_bytes", func(e loadgen.EpochStatistics) float64 { return float64(e.SummaryBytes) })
 	addMeanAndMax("wire_bytes", func(e loadgen.EpochStatistics) float64 { return e.WireBytes })
 	addMeanAndMax("sample_row_bytes", func(e loadgen.EpochStatistics) float64 { return e.SampleRowBytes })

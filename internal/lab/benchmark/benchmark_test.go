@@ -57,10 +57,23 @@ func TestRunChecksReplayedTotals(t *testing.T) {
 	t.Parallel()
 	executable := filepath.Join(t.TempDir(), "sketchmon")
 	testkit.RequireNoError(t, testkit.BuildExecutable(executable))
+	for name, hasRelays := range map[string]bool{"direct": false, "relays": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			checkReplay(t, executable, hasRelays)
+		})
+	}
+}
+
+func checkReplay(t *testing.T, executable string, hasRelays bool) {
 	const edgeCount = 8
+	spec, expectedBundledCount := workload.Spec{Scenario: workload.Clients, EdgeCount: edgeCount, Seed: 1, HasEgress: true}, 0.0
+	if hasRelays {
+		spec.RegionCount, expectedBundledCount = 1, edgeCount-1
+	}
 	report, err := Run(t.Context(), Options{
 		Cluster: cluster.Options{
-			Executable: executable, Workload: workload.Spec{Scenario: workload.Clients, EdgeCount: edgeCount, Seed: 1, HasEgress: true},
+			Executable: executable, Workload: spec, HasRelays: hasRelays,
 			Replay: &replay.Options{Cycle: workload.Cycle{FirstEpoch: 1, EpochCount: 2}},
 		},
 		Check: loadgen.CheckConfig{EpochCount: 1, IntervalEpochCount: 1, UnreachableEdgeCount: 1},
@@ -69,6 +82,9 @@ func TestRunChecksReplayedTotals(t *testing.T) {
 	epoch := report.Epochs[0]
 	if final := epoch.Final; !epoch.IsFresh || final.CoveredCount != edgeCount-1 || !final.Partial || final.Total == 0 || final.Total != float64(final.TrueTotal) {
 		t.Errorf("statistics %+v and answer %+v, expected a fresh answer with the true total of all edges but one", epoch.LiveStatistics, final)
+	}
+	if epoch.BundledCount != expectedBundledCount {
+		t.Errorf("bundles had %g edges, expected %g", epoch.BundledCount, expectedBundledCount)
 	}
 	for name, expected := range map[string]int{loadgen.SealPhase: edgeCount, "send": edgeCount - 1, "validate": edgeCount - 1, "commit": edgeCount - 1, "merge": edgeCount - 1} {
 		if actual := report.Phases[name]; actual.Count != expected || actual.P50Seconds <= 0 {

@@ -95,9 +95,6 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 }
 
 func (c *Cluster) start(ctx context.Context) (err error) {
-	if c.options.HasRelays && c.options.Replay != nil {
-		return errors.New("replayed edges cannot use relays")
-	}
 	loadStart := time.Now()
 	if c.Workload, err = workload.Load(c.options.Workload); err != nil {
 		return err
@@ -145,6 +142,7 @@ func (c *Cluster) prepareReplay(ctx context.Context) (err error) {
 	}
 	options := *c.options.Replay
 	options.Spec, options.Path = c.options.Workload, cmp.Or(options.Path, filepath.Join(c.Directory, "summaries.replay"))
+	options.HasRelays, options.UnreachableEdgeCount = c.options.HasRelays, c.options.UnreachableEdgeCount
 	c.options.Replay = &options
 	c.printf("Preparing the summaries in %s.\n", options.Path)
 	if err := replay.Prepare(ctx, c.Workload, options); err != nil {
@@ -193,10 +191,10 @@ func (c *Cluster) startEdges(ctx context.Context, loadDuration time.Duration) er
 	}
 	source = append(source, "--unreachable-edges", strconv.Itoa(c.options.UnreachableEdgeCount))
 	if options := c.options.Replay; options != nil {
-		source = append(source, "--replay", "--replay-file", options.Path,
+		source = append(source, "--replay", "--replay-file", options.Path, fmt.Sprint("--relays=", options.HasRelays),
 			"--replay-start", strconv.Itoa(options.Cycle.FirstEpoch), "--replay-epochs", strconv.Itoa(options.Cycle.EpochCount))
 	}
-	processCount := countEdgeProcesses(edgeCount, c.options.Replay != nil)
+	processCount := max(1, countEdgeProcesses(loadgen.CountConnectedEdges(c.Workload, c.options.Replay), c.options.Replay != nil))
 	for index := range processCount {
 		name := fmt.Sprintf("edges-%d", index+1)
 		started, err := c.startProcess(name, nil, append([]string{

@@ -28,8 +28,11 @@ func (c *Cluster) reservePort() (string, error) {
 	return reservation.Address, err
 }
 
-// startRelays adds and starts the relays of the enrolled workload's sites.
+// startRelays adds and starts the relays of the enrolled workload's sites. In a replay, the edges' processes run them.
 func (c *Cluster) startRelays(ctx context.Context, credentialDirectory string) error {
+	if c.options.Replay != nil {
+		return loadgen.AddReplayedRelays(ctx, c.Client, c.Workload, credentialDirectory)
+	}
 	// A group is the sites whose edges fit the open files of one process.
 	var groups [][]loadgen.Site
 	maxEdgeCount, edgeCount := readFileLimit()/2/CoordinatorsPerShard, 0

@@ -99,6 +99,7 @@ type LiveStatistics struct {
 	// UnscrapedCount coordinators. Bytes are TCP payload. CPU and memory are those of the busiest machine.
 	WireBytes              float64 `json:"wire_bytes"`
 	SampleRowBytes         float64 `json:"sample_row_bytes"`
+	BundledCount           float64 `json:"bundled_count"`
 	DownlinkBytes          float64 `json:"downlink_bytes"`
 	CoordinatorCPUSeconds  float64 `json:"coordinator_cpu_seconds"`
 	CoordinatorMemoryBytes float64 `json:"coordinator_memory_bytes"`

@@ -12,9 +12,11 @@ import (
 	"github.com/rivermark/sketchmon/internal/api/client"
 	apiserver "github.com/rivermark/sketchmon/internal/api/server"
 	"github.com/rivermark/sketchmon/internal/contract"
+	"github.com/rivermark/sketchmon/internal/lab/replay"
 	"github.com/rivermark/sketchmon/internal/lab/sim"
 	"github.com/rivermark/sketchmon/internal/lab/workload"
 	"github.com/rivermark/sketchmon/internal/stats/query"
+	"github.com/rivermark/sketchmon/internal/testkit"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
@@ -120,10 +122,34 @@ func TestSlicesPartitionTheFleet(t *testing.T) {
 	for isContiguous, expected := range map[bool][]int{false: {0, 3, 6, 1, 4, 7, 2, 5}, true: {0, 1, 2, 3, 4, 5, 6, 7}} {
 		var actual []int
 		for slice := range 3 {
-			actual = append(actual, HostConfig{Slice: slice, SliceCount: 3, IsContiguous: isContiguous}.listEdgeIndexes(8)...)
+			actual = append(actual, HostConfig{Slice: slice, SliceCount: 3, IsContiguous: isContiguous}.listEdgeIndexes(&workload.Workload{Edges: make([]traffic.Edge, 8)})...)
 		}
 		if !slices.Equal(actual, expected) {
 			t.Errorf("slices list %v, expected %v", actual, expected)
+		}
+	}
+}
+
+func TestOneSliceHasEachReplayedSite(t *testing.T) {
+	w, err := workload.Load(workload.Spec{Scenario: "global", EdgeCount: 300, CustomerCount: 100, Seed: 1})
+	testkit.RequireNoError(t, err)
+	const sliceCount, unreachableCount = 4, 3
+	for _, isContiguous := range []bool{false, true} {
+		config := HostConfig{SliceCount: sliceCount, IsContiguous: isContiguous, UnreachableEdgeCount: unreachableCount, Replay: &replay.Options{HasRelays: true}}
+		var all []int
+		regionSlices := map[string][]int{}
+		for config.Slice = range sliceCount {
+			for _, index := range config.listEdgeIndexes(w) {
+				all, regionSlices[w.Edges[index].Region] = append(all, index), append(regionSlices[w.Edges[index].Region], config.Slice)
+			}
+		}
+		if slices.Sort(all); len(all) != len(w.Edges)-unreachableCount || len(slices.Compact(all)) != len(all) || len(ListSites(w)) == 0 {
+			t.Errorf("the slices have the edges %v in %d sites, expected %d distinct ones", all, len(ListSites(w)), len(w.Edges)-unreachableCount)
+		}
+		for _, site := range ListSites(w) {
+			if actual := slices.Compact(regionSlices[site.Region]); len(actual) != 1 {
+				t.Errorf("region %s is in the slices %v, expected one", site.Region, actual)
+			}
 		}
 	}
 }

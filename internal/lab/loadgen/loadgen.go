@@ -6,8 +6,10 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -42,25 +44,88 @@ type HostConfig struct {
 	FloodInterval time.Duration
 	// UnreachableEdgeCount edges, which are spread evenly over the fleet, run in no slice.
 	UnreachableEdgeCount int
-	// Replay, unless nil, selects prepared summaries in place of production edges.
+	// Replay, unless nil, selects prepared summaries in place of production edges. With its HasRelays, one slice has all edges of a site.
 	Replay *replay.Options
 }
 
-func (c HostConfig) listEdgeIndexes(edgeCount int) (indexes []int) {
-	first := c.Slice
-	end := edgeCount
-	stride := c.SliceCount
+// findSlice returns the slice of the edge at index, unless its site has one.
+func (c HostConfig) findSlice(index, edgeCount int) int {
 	if c.IsContiguous {
-		first = c.Slice * edgeCount / c.SliceCount
-		end = (c.Slice + 1) * edgeCount / c.SliceCount
-		stride = 1
+		return ((index+1)*c.SliceCount - 1) / edgeCount // Slice s starts at s*edgeCount/SliceCount.
 	}
-	for index := first; index < end; index += stride {
-		if index*c.UnreachableEdgeCount/edgeCount == (index+1)*c.UnreachableEdgeCount/edgeCount {
+	return index % c.SliceCount
+}
+
+// listReplayedSites returns the sites whose relays the replay includes.
+func (c HostConfig) listReplayedSites(w *workload.Workload) []Site {
+	if c.Replay == nil || !c.Replay.HasRelays {
+		return nil
+	}
+	return ListSites(w)
+}
+
+// listEdgeIndexes returns the edges of the slice. A replayed site is in the slice of its middle
+// edge if c.IsContiguous. Otherwise the sites go, from the largest on, to the slice with the fewest edges.
+func (c HostConfig) listEdgeIndexes(w *workload.Workload) (indexes []int) {
+	sites, siteSlices, edgeCounts := c.listReplayedSites(w), map[string]int{}, make([]int, c.SliceCount)
+	slices.SortStableFunc(sites, func(a, b Site) int { return b.EdgeCount - a.EdgeCount })
+	for _, site := range sites {
+		slice := slices.Index(edgeCounts, slices.Min(edgeCounts))
+		if c.IsContiguous {
+			slice = c.findSlice(site.FirstEdgeIndex+site.EdgeCount/2, len(w.Edges))
+		}
+		siteSlices[site.Region], edgeCounts[slice] = slice, edgeCounts[slice]+site.EdgeCount
+	}
+	for index, edge := range w.Edges {
+		slice, hasSite := siteSlices[edge.Region]
+		if !hasSite {
+			slice = c.findSlice(index, len(w.Edges))
+		}
+		if slice == c.Slice && !w.IsUnreachable(index, c.UnreachableEdgeCount) {
 			indexes = append(indexes, index)
 		}
 	}
 	return indexes
+}
+
+// replayEdges sends the prepared summaries and bundles of the edges in credentials, which is by edge index.
+func (c HostConfig) replayEdges(ctx context.Context, w *workload.Workload, credentials map[int]credential.Credential) error {
+	edgeIndexes, regionIndexes := slices.Sorted(maps.Keys(credentials)), map[string][]int{}
+	for _, index := range edgeIndexes {
+		regionIndexes[w.Edges[index].Region] = append(regionIndexes[w.Edges[index].Region], index)
+	}
+	var sites []replay.Site
+	for _, site := range c.listReplayedSites(w) {
+		replayed := replay.Site{EdgeIndexes: regionIndexes[site.Region]}
+		if len(replayed.EdgeIndexes) == 0 {
+			continue
+		}
+		for rank := range RelaysPerSite {
+			own, err := credential.LoadRelay(client.RelayCredentialPath(c.CredentialDirectory, site.DescribeRelay(rank, "").Name))
+			if err != nil {
+				return fmt.Errorf("load a credential of loadgen enroll --relays: %w", err)
+			}
+			replayed.Relays = append(replayed.Relays, own)
+		}
+		sites = append(sites, replayed)
+	}
+	options := *c.Replay
+	options.UnreachableEdgeCount = c.UnreachableEdgeCount
+	set, err := replay.Load(ctx, w, options, edgeIndexes)
+	if err != nil {
+		return err
+	}
+	slog.Info("replaying edges", "edge_count", len(credentials), "site_count", len(sites), "slice", c.Slice, "first_epoch", c.FirstEpoch)
+	return set.Run(ctx, credentials, sites, c.FirstEpoch)
+}
+
+// CountConnectedEdges returns the edges of w that have connections of their own, which those of a replayed site lack. replayed may be nil.
+func CountConnectedEdges(w *workload.Workload, replayed *replay.Options) int {
+	edgeCount := len(w.Edges)
+	for _, site := range (HostConfig{Replay: replayed}).listReplayedSites(w) {
+		edgeCount -= site.EdgeCount
+	}
+	return edgeCount
 }
 
 // Host runs a slice of w's edges, each with its own credential, connections and spool,
@@ -76,23 +141,18 @@ func Host(ctx context.Context, w *workload.Workload, config HostConfig) error {
 	if config.Replay != nil {
 		maxEdgeCount = replay.MaxEdgeCount
 	}
-	if len(w.Edges) > config.SliceCount*maxEdgeCount {
-		return fmt.Errorf("%d slices cannot host %d edges: a process hosts at most %d", config.SliceCount, len(w.Edges), maxEdgeCount)
+	if edgeCount := CountConnectedEdges(w, config.Replay); edgeCount > config.SliceCount*maxEdgeCount {
+		return fmt.Errorf("%d slices cannot host %d edges: a process hosts at most %d", config.SliceCount, edgeCount, maxEdgeCount)
 	}
 	credentials := map[int]credential.Credential{}
-	for _, index := range config.listEdgeIndexes(len(w.Edges)) {
+	for _, index := range config.listEdgeIndexes(w) {
 		var err error
 		if credentials[index], err = credential.Load(client.CredentialPath(config.CredentialDirectory, w.Edges[index].Name)); err != nil {
 			return err
 		}
 	}
 	if config.Replay != nil {
-		set, err := replay.Load(ctx, w, *config.Replay, config.listEdgeIndexes(len(w.Edges)))
-		if err != nil {
-			return err
-		}
-		slog.Info("replaying edges", "edge_count", len(credentials), "slice", config.Slice, "first_epoch", config.FirstEpoch)
-		return set.Run(ctx, credentials, config.FirstEpoch)
+		return config.replayEdges(ctx, w, credentials)
 	}
 	// Slices may share SpoolDirectory, but a cache deletes the files that it does not use.
 	cacheDirectory := filepath.Join(config.SpoolDirectory, fmt.Sprintf(".customers-%d", config.Slice))

@@ -21,6 +21,7 @@ import (
 const (
 	receivedBytesMetric = "sketchmon_ingest_received_bytes_total"
 	sentBytesMetric     = "sketchmon_ingest_sent_bytes_total"
+	bundledMetric       = "sketchmon_ingest_bundled_summaries_total"
 	rowBytesMetric      = "sketchmon_coordinator_sample_row_bytes_total"
 	cpuSecondsMetric    = "process_cpu_seconds_total"
 	memoryBytesMetric   = "process_resident_memory_bytes"
@@ -141,6 +142,7 @@ func (e *LiveStatistics) addMetrics(before, after map[target]metricValues) {
 			continue
 		}
 		e.WireBytes += later[receivedBytesMetric] - earlier[receivedBytesMetric]
+		e.BundledCount += later[bundledMetric] - earlier[bundledMetric]
 		e.SampleRowBytes += later[rowBytesMetric] - earlier[rowBytesMetric]
 		e.DownlinkBytes += later[sentBytesMetric] - earlier[sentBytesMetric]
 		cpuSeconds[scraped.machine] += later[cpuSecondsMetric] - earlier[cpuSecondsMetric]

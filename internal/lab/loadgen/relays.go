@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -62,6 +63,23 @@ func AddRelays(ctx context.Context, admin *client.Client, w *workload.Workload, 
 	for host, hosted := range relays {
 		if err := admin.AddRelays(ctx, hosted, filepath.Join(credentialDirectory, host)); err != nil {
 			return fmt.Errorf("add the %d relays of %s: %w", len(hosted), host, err)
+		}
+	}
+	return nil
+}
+
+// AddReplayedRelays adds the relays of w's sites, and writes their credentials into credentialDirectory. No
+// replayed edge dials a relay, so their addresses are in the domain that RFC 2606 reserves for invalid names.
+func AddReplayedRelays(ctx context.Context, admin *client.Client, w *workload.Workload, credentialDirectory string) error {
+	var relays []api.Relay
+	for _, site := range ListSites(w) {
+		for rank := range RelaysPerSite {
+			relays = append(relays, site.DescribeRelay(rank, fmt.Sprint("replay.invalid:", firstRelayPort+rank)))
+		}
+	}
+	for chunk := range slices.Chunk(relays, 500) {
+		if err := admin.AddRelays(ctx, chunk, credentialDirectory); err != nil {
+			return fmt.Errorf("add %d of %d relays: %w", len(chunk), len(relays), err)
 		}
 	}
 	return nil

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/rivermark/sketchmon/internal/setup/credential"
 	"github.com/rivermark/sketchmon/internal/stats/summary"
@@ -29,9 +30,11 @@ const (
 	probeEpochCount                       = 6
 )
 
-// edge delivers one edge's summaries. It has a goroutine for each coordinator, and starts one for each message.
+// edge delivers one edge's summaries. Without a relay, it has a goroutine for each coordinator. It starts one for each message.
 type edge struct {
 	preparedEdge
+	// index is the edge's in the workload.
+	index      int
 	host       *host
 	credential credential.Credential
 
@@ -47,8 +50,14 @@ type edge struct {
 	creditCount, requestedCount int
 }
 
+// transport is a *stream, or a *channel of a relay.
+type transport interface {
+	send(proto.Message)
+	awaitReply()
+}
+
 type link struct {
-	*stream
+	transport
 	leadership  *ingestpb.Leadership
 	probeSentAt time.Time
 	roundTrip   time.Duration
@@ -57,13 +66,15 @@ type link struct {
 type pendingEpoch struct {
 	epoch    traffic.Epoch
 	resendAt time.Time
+	// isFed is set once the present leader's relay has been offered the epoch.
+	isFed bool
 }
 
 func addJitter(mean time.Duration) time.Duration { return mean/2 + rand.N(mean) }
 
 // buildSummary returns the prepared summary of epoch, with the edge's ID in the cluster.
 func (e *edge) buildSummary(epoch traffic.Epoch) []byte {
-	encoded, err := summary.ReplaceIdentity(e.summaries[e.host.set.cycle.FindIndex(int(epoch-e.host.firstEpoch))], e.credential.EdgeID, epoch)
+	encoded, err := summary.ReplaceIdentity(e.summaries[e.host.findCycleIndex(epoch)], e.credential.EdgeID, epoch)
 	if err != nil {
 		e.host.fail(fmt.Errorf("a prepared summary of edge %s: %w", e.credential.Edge, err))
 	}
@@ -73,9 +84,10 @@ func (e *edge) buildSummary(epoch traffic.Epoch) []byte {
 // runLink keeps a stream to address open until ctx ends. While the edge has a leader, it redials once an epoch.
 func (e *edge) runLink(ctx context.Context, address string, tlsConfig *tls.Config) {
 	for delay := minReconnectDelay; ctx.Err() == nil; delay = min(2*delay, maxReconnectDelay) {
-		opened, err := openStream(ctx, address, tlsConfig, &e.credential)
+		opened, err := openStream(ctx, address, tlsConfig, ingestpb.Ingest_Report_FullMethodName,
+			[2]string{credential.EdgeIDMetadataKey, fmt.Sprint(uint32(e.credential.EdgeID))}, [2]string{credential.TokenMetadataKey, e.credential.Token})
 		if err == nil {
-			err, delay = e.serveLink(ctx, &link{stream: opened}), minReconnectDelay
+			err, delay = e.serveLink(ctx, opened), minReconnectDelay
 		}
 		if ctx.Err() == nil {
 			e.host.streamLog.Do(func() { slog.Warn("coordinator stream ended; reconnecting", "address", address, "error", err) })
@@ -95,17 +107,26 @@ func (e *edge) hasLeader() bool {
 	return e.leader != nil
 }
 
-func (e *edge) serveLink(ctx context.Context, l *link) error {
-	defer l.close()
-	defer context.AfterFunc(ctx, l.close)()
+func (e *edge) addLink(l *link) {
 	e.update(func() {
 		e.links = append(e.links, l)
 		l.sendProbe()
 	})
-	defer e.update(func() { e.links = slices.DeleteFunc(e.links, func(other *link) bool { return other == l }) })
+}
+
+func (e *edge) removeLink(l *link) {
+	e.update(func() { e.links = slices.DeleteFunc(e.links, func(other *link) bool { return other == l }) })
+}
+
+func (e *edge) serveLink(ctx context.Context, opened *stream) error {
+	defer opened.close()
+	defer context.AfterFunc(ctx, opened.close)()
+	l := &link{transport: opened}
+	e.addLink(l)
+	defer e.removeLink(l)
 	for {
-		message, err := l.receive()
-		if err != nil {
+		message := new(ingestpb.CoordinatorMessage)
+		if err := opened.receive(message); err != nil {
 			return err
 		}
 		e.update(func() { e.handleMessage(l, message) })
@@ -134,7 +155,7 @@ func (e *edge) selectLeader() {
 	if leader != e.leader || term != e.term {
 		e.leader, e.term, e.creditCount, e.requestedCount = leader, term, 0, 0
 		for index := range e.pending {
-			e.pending[index].resendAt = time.Time{}
+			e.pending[index].resendAt, e.pending[index].isFed = time.Time{}, false
 		}
 	}
 }
@@ -179,6 +200,7 @@ func (e *edge) sendSummaries() {
 	now, leader := time.Now(), e.leader
 	var messages []*ingestpb.EdgeMessage
 	backlogCount := 0
+	relayed, _ := leader.transport.(*channel)
 	for index := range e.pending {
 		pending := &e.pending[index]
 		isBackfill := pending.epoch < traffic.EpochAt(now)-1
@@ -190,7 +212,11 @@ func (e *edge) sendSummaries() {
 			continue
 		case isBackfill:
 			e.creditCount--
-		case leader.roundTrip >= minTrailerRoundTrip:
+		case relayed != nil && !pending.isFed && relayed.feed(pending.epoch):
+			pending.resendAt, pending.isFed = now.Add(feedTimeout), true
+			time.AfterFunc(feedTimeout, func() { e.update(func() {}) })
+			continue
+		case relayed == nil && leader.roundTrip >= minTrailerRoundTrip:
 			time.AfterFunc(leader.roundTrip/8, func() { leader.send(&ingestpb.EdgeMessage{}) })
 		}
 		pending.resendAt = now.Add(resendDelay)

@@ -15,6 +15,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -24,6 +25,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/lab/policy"
 	"github.com/rivermark/sketchmon/internal/lab/sim"
 	"github.com/rivermark/sketchmon/internal/lab/workload"
+	"github.com/rivermark/sketchmon/internal/stats/bundle"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
@@ -33,12 +35,16 @@ type Options struct {
 	Cycle workload.Cycle
 	// Path, if not empty, is the file that holds the summaries between runs and for other processes.
 	Path string
+	// HasRelays also selects the bundles of each site. Those omit the UnreachableEdgeCount edges of workload.IsUnreachable.
+	HasRelays            bool
+	UnreachableEdgeCount int
 }
 
 // preparedEdge is what one edge sends.
 type preparedEdge struct {
-	// summaries is indexed as the cycle.
+	// summaries and bundles are indexed as the cycle. bundles is empty without relays, and has nil if the edge is in none.
 	summaries [][]byte
+	bundles   []*preparedBundle
 	// sealDuration is the least of the cycle's epochs, which omits most preemptions of the simulation.
 	sealDuration time.Duration
 }
@@ -61,17 +67,19 @@ func (o Options) describe(w *workload.Workload) string {
 		len(w.ListRegions()), digest.Sum64(), len(w.Customers), len(w.ListDirections()), o.Cycle.EpochCount, o.Cycle.FirstEpoch)
 }
 
-// simulateEdges runs w under the default contract until the cycle's last epoch, and returns its edges by index.
-func (o Options) simulateEdges(ctx context.Context, w *workload.Workload) ([]preparedEdge, error) {
+// simulateEdges runs w under the default contract until the cycle's last epoch, and returns its edges by index, and the bundles.
+func (o Options) simulateEdges(ctx context.Context, w *workload.Workload) ([]preparedEdge, []*preparedBundle, error) {
 	if _, err := w.Repeat(o.Cycle); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	edges := make([]preparedEdge, len(w.Edges))
 	sealDurations := make([][]time.Duration, len(edges))
 	for index := range edges {
 		edges[index].summaries, sealDurations[index] = make([][]byte, o.Cycle.EpochCount), make([]time.Duration, o.Cycle.EpochCount)
 	}
-	simulation, err := sim.New(sim.Config{
+	var bundlesMutex sync.Mutex
+	var bundles []*preparedBundle
+	config := sim.Config{
 		Workload: w, EpochCount: o.Cycle.FirstEpoch + o.Cycle.EpochCount, Contract: contract.Default(),
 		Policy: policy.Coordinated, Sketch: traffic.DefaultSketch, Seed: o.Spec.Seed, SkipsCheck: true,
 		OnSummary: func(epoch, index int, encoded []byte) {
@@ -84,19 +92,37 @@ func (o Options) simulateEdges(ctx context.Context, w *workload.Workload) ([]pre
 				sealDurations[index][epoch-o.Cycle.FirstEpoch] += duration
 			}
 		},
-	})
+		OnBundle: func(epoch int, edgeIndexes []int, sealed bundle.Bundle, duration time.Duration) {
+			if epoch >= o.Cycle.FirstEpoch {
+				// A record aliases its feed, which is many times as long.
+				prepared := &preparedBundle{bundle.Bundle{Tables: sealed.Tables}, epoch - o.Cycle.FirstEpoch, edgeIndexes, duration}
+				for _, record := range sealed.Records {
+					prepared.Records = append(prepared.Records, slices.Clone(record))
+				}
+				bundlesMutex.Lock()
+				defer bundlesMutex.Unlock()
+				bundles = append(bundles, prepared)
+			}
+		},
+	}
+	if o.HasRelays {
+		config.MinRelayEdgeCount = workload.MinRelayEdgeCount
+		config.SkipsRelay = func(index int) bool { return w.IsUnreachable(index, o.UnreachableEdgeCount) }
+	}
+	simulation, err := sim.New(config)
 	if err == nil {
 		_, err = simulation.Run(ctx)
 	}
 	for index := range edges {
 		edges[index].sealDuration = slices.Min(sealDurations[index])
 	}
-	return edges, err
+	return edges, bundles, err
 }
 
 // Prepare writes the file at options.Path, unless that already holds the summaries of w. It refuses to replace another file.
 //
 // After the line of describe, each edge has its seal's nanoseconds, and the length and the bytes of each summary. Numbers are uvarints.
+// With relays, writeBundles adds the rest. Such a file also serves a replay without relays.
 func Prepare(ctx context.Context, w *workload.Workload, options Options) error {
 	if _, err := options.readFile(w, nil); !errors.Is(err, fs.ErrNotExist) {
 		return err
@@ -106,7 +132,7 @@ func Prepare(ctx context.Context, w *workload.Workload, options Options) error {
 		return fmt.Errorf("create the replay file %s: %w", options.Path, err)
 	}
 	defer func() { _ = file.Cleanup() }()
-	edges, err := options.simulateEdges(ctx, w)
+	edges, bundles, err := options.simulateEdges(ctx, w)
 	if err != nil {
 		return err
 	}
@@ -119,6 +145,9 @@ func Prepare(ctx context.Context, w *workload.Workload, options Options) error {
 		}
 		_, _ = writer.Write(record)
 	}
+	if options.HasRelays {
+		writeBundles(writer, options.UnreachableEdgeCount, bundles)
+	}
 	if err := writer.Flush(); err != nil {
 		return err
 	}
@@ -130,7 +159,7 @@ func Load(ctx context.Context, w *workload.Workload, options Options, edgeIndexe
 	if options.Path != "" {
 		return options.readFile(w, edgeIndexes)
 	}
-	edges, err := options.simulateEdges(ctx, w)
+	edges, bundles, err := options.simulateEdges(ctx, w)
 	if err != nil {
 		return nil, err
 	}
@@ -138,7 +167,26 @@ func Load(ctx context.Context, w *workload.Workload, options Options, edgeIndexe
 	for _, index := range edgeIndexes {
 		set.edges[index] = edges[index]
 	}
+	if options.HasRelays {
+		set.addBundles(edgeIndexes, bundles)
+	}
 	return set, nil
+}
+
+// addBundles gives each of the edges at edgeIndexes, which ascend, those of bundles that have it.
+func (s *Set) addBundles(edgeIndexes []int, bundles []*preparedBundle) {
+	for _, index := range edgeIndexes {
+		edge := s.edges[index]
+		edge.bundles = make([]*preparedBundle, s.cycle.EpochCount)
+		s.edges[index] = edge
+	}
+	for _, b := range bundles {
+		for _, index := range b.edgeIndexes {
+			if isSelected(edgeIndexes, index) {
+				s.edges[index].bundles[b.cycleIndex] = b
+			}
+		}
+	}
 }
 
 // ListSealSeconds returns the time of each edge's seal from the file at options.Path, and nil without a path.
@@ -169,12 +217,18 @@ func (o Options) readFile(w *workload.Workload, edgeIndexes []int) (*Set, error)
 	}
 	set := &Set{o.Cycle, map[int]preparedEdge{}}
 	for index := range w.Edges {
-		_, isSelected := slices.BinarySearch(edgeIndexes, index)
-		edge, err := readEdge(reader, o.Cycle.EpochCount, isSelected)
+		edge, err := readEdge(reader, o.Cycle.EpochCount, isSelected(edgeIndexes, index))
 		if err != nil {
 			return nil, fmt.Errorf("read edge %s of the replay file %s: %w", w.Edges[index].Name, o.Path, err)
 		}
 		set.edges[index] = edge
+	}
+	if o.HasRelays {
+		bundles, err := o.readBundles(reader, edgeIndexes)
+		if err != nil {
+			return nil, fmt.Errorf("read the replay file %s: %w", o.Path, err)
+		}
+		set.addBundles(edgeIndexes, bundles)
 	}
 	return set, nil
 }

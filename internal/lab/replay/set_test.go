@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/rivermark/sketchmon/internal/lab/workload"
 	"github.com/rivermark/sketchmon/internal/setup/credential"
+	"github.com/rivermark/sketchmon/internal/stats/bundle"
 	"github.com/rivermark/sketchmon/internal/stats/summary"
 	"github.com/rivermark/sketchmon/internal/testkit"
 	"github.com/rivermark/sketchmon/internal/traffic"
@@ -66,4 +68,33 @@ func TestAnotherOrTruncatedFileIsRefusedAndKept(t *testing.T) {
 	if _, err := Load(t.Context(), w, options, []int{0}); err == nil || !strings.Contains(err.Error(), w.Edges[2].Name) {
 		t.Errorf("Load returned %v for a truncated file, expected an error that names the last edge", err)
 	}
+}
+
+func TestBundlesAreReadOnlyForTheirUnreachableEdges(t *testing.T) {
+	w, direct := prepareFile(t)
+	direct.HasRelays = true
+	if err := Prepare(t.Context(), w, direct); err == nil || !strings.Contains(err.Error(), "no bundles") {
+		t.Errorf("Prepare returned %v for a file without bundles, expected an error that says so", err)
+	}
+	options := Options{
+		Spec: workload.Spec{Scenario: workload.Clients, EdgeCount: 8, RegionCount: 1, CustomerCount: 100, Seed: 1}, Cycle: workload.Cycle{FirstEpoch: 1, EpochCount: 1},
+		Path: filepath.Join(t.TempDir(), "bundles.replay"), HasRelays: true, UnreachableEdgeCount: 2,
+	}
+	w, err := workload.Load(options.Spec)
+	testkit.RequireNoError(t, err)
+	testkit.RequireNoError(t, Prepare(t.Context(), w, options))
+	reachable := []int{0, 1, 2, 4, 5, 6}
+	set, err := Load(t.Context(), w, options, reachable)
+	testkit.RequireNoError(t, err)
+	prepared := set.edges[6].bundles[0]
+	if _, err := bundle.Decode(prepared.Bundle); err != nil || !slices.Equal(prepared.edgeIndexes, reachable) {
+		t.Errorf("the bundle has the edges %v and the error %v, expected %v", prepared.edgeIndexes, err, reachable)
+	}
+	options.UnreachableEdgeCount = 0
+	if _, err := Load(t.Context(), w, options, reachable); err == nil || !strings.Contains(err.Error(), "--unreachable-edges 2") {
+		t.Errorf("Load returned %v for other unreachable edges, expected an error that names the file's", err)
+	}
+	options.HasRelays = false
+	_, err = Load(t.Context(), w, options, reachable)
+	testkit.RequireNoError(t, err)
 }

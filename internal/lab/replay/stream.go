@@ -17,8 +17,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rivermark/sketchmon/internal/network"
-	"github.com/rivermark/sketchmon/internal/setup/credential"
-	"github.com/rivermark/sketchmon/proto/ingestpb"
 )
 
 const (
@@ -33,7 +31,7 @@ const (
 	messagePrefixBytes = 5
 )
 
-// stream is the client of one call of Report, on a connection of its own. It has no goroutine and no buffer besides
+// stream is the client of one call of Report or Relay, on a connection of its own. It has no goroutine and no buffer besides
 // that of TLS. grpc-go has about ten goroutines for such a call, which 300,000 connections cannot afford.
 type stream struct {
 	socket *tls.Conn
@@ -55,7 +53,8 @@ type stream struct {
 	isClosed, isAwaitingReply bool
 }
 
-func openStream(ctx context.Context, address string, tlsConfig *tls.Config, own *credential.Credential) (*stream, error) {
+// openStream calls method. metadata has the names and values of the caller's credential.
+func openStream(ctx context.Context, address string, tlsConfig *tls.Config, method string, metadata ...[2]string) (*stream, error) {
 	ctx, cancel := context.WithTimeout(ctx, silenceTimeout)
 	defer cancel()
 	socket, err := network.DialTCP(ctx, address)
@@ -66,10 +65,9 @@ func openStream(ctx context.Context, address string, tlsConfig *tls.Config, own 
 	s.windowGrown.L, s.framer = &s.mutex, http2.NewFramer(nil, s.socket)
 	var block bytes.Buffer
 	encoder := hpack.NewEncoder(&block)
-	for _, field := range [...][2]string{
-		{":method", "POST"}, {":scheme", "https"}, {":path", ingestpb.Ingest_Report_FullMethodName}, {":authority", address}, {"content-type", "application/grpc"},
-		{credential.EdgeIDMetadataKey, fmt.Sprint(uint32(own.EdgeID))}, {credential.TokenMetadataKey, own.Token},
-	} {
+	for _, field := range append([][2]string{
+		{":method", "POST"}, {":scheme", "https"}, {":path", method}, {":authority", address}, {"content-type", "application/grpc"},
+	}, metadata...) {
 		_ = encoder.WriteField(hpack.HeaderField{Name: field[0], Value: field[1], Sensitive: true}) // A bytes.Buffer never fails.
 	}
 	if err = s.socket.HandshakeContext(ctx); err == nil {
@@ -119,8 +117,8 @@ func (s *stream) awaitReply() {
 }
 
 // send blocks while the coordinator does not read. A failure closes the stream, so that receive reports it.
-func (s *stream) send(message *ingestpb.EdgeMessage) {
-	encoded, err := proto.MarshalOptions{}.MarshalAppend(make([]byte, messagePrefixBytes, len(message.GetSummary())+64), message)
+func (s *stream) send(message proto.Message) {
+	encoded, err := proto.MarshalOptions{}.MarshalAppend(make([]byte, messagePrefixBytes, messagePrefixBytes+proto.Size(message)), message)
 	binary.BigEndian.PutUint32(encoded[1:], uint32(len(encoded)-messagePrefixBytes))
 	s.sendMutex.Lock()
 	defer s.sendMutex.Unlock()
@@ -161,13 +159,13 @@ func (s *stream) growWindow(streamID uint32, delta int64) {
 	s.windowGrown.Broadcast()
 }
 
-// receive returns the next message. Its calls must not overlap.
-func (s *stream) receive() (*ingestpb.CoordinatorMessage, error) {
+// receive decodes the next message into message. Its calls must not overlap.
+func (s *stream) receive(message proto.Message) error {
 	for len(s.received) < messagePrefixBytes || len(s.received)-messagePrefixBytes < int(binary.BigEndian.Uint32(s.received[1:])) {
 		if len(s.received) > maxMessageBytes {
-			return nil, fmt.Errorf("a message has over %d bytes", maxMessageBytes)
+			return fmt.Errorf("a message has over %d bytes", maxMessageBytes)
 		} else if err := s.readFrame(); err != nil {
-			return nil, err
+			return err
 		}
 	}
 	s.mutex.Lock()
@@ -175,10 +173,9 @@ func (s *stream) receive() (*ingestpb.CoordinatorMessage, error) {
 	_ = s.socket.SetReadDeadline(time.Time{}) // fails only if the next read does
 	s.mutex.Unlock()
 	end := messagePrefixBytes + int(binary.BigEndian.Uint32(s.received[1:]))
-	message := new(ingestpb.CoordinatorMessage)
 	err := proto.Unmarshal(s.received[messagePrefixBytes:end], message)
 	s.received = append([]byte(nil), s.received[end:]...)
-	return message, err
+	return err
 }
 
 func (s *stream) readFrame() error {

@@ -85,7 +85,7 @@ func (s *Simulation) sealEdges(ctx context.Context, epoch int) ([]*summary.Summa
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	return summaries, s.relays.sealSites(summaries, s.config.Seed, traffic.Epoch(epoch))
+	return summaries, s.relays.sealSites(summaries, &s.config, traffic.Epoch(epoch))
 }
 
 func (s *Simulation) sealEdge(recorder *meter.Recorder, index, epoch int, record *epochRecord) (*summary.Summary, error) {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"time"
 
 	"github.com/rivermark/sketchmon/internal/parallel"
 	"github.com/rivermark/sketchmon/internal/stats/aggregate"
@@ -35,18 +36,20 @@ type RelayReport struct {
 	FeedBytes     int `json:"feed_bytes"`
 }
 
-// newRelays gives relays to each region of at least minEdgeCount edges, or to none if that is 0.
-func newRelays(roster *aggregate.Roster, minEdgeCount int) relays {
+// newRelays gives relays to each region of at least config.MinRelayEdgeCount edges, or to none if that is 0.
+func newRelays(roster *aggregate.Roster, config *Config) relays {
 	edgeCount := len(roster.ListEdges(aggregate.Scope{}))
 	r := relays{hasRelay: make([]bool, edgeCount), feeds: make([]*bundle.Feed, edgeCount)}
 	for _, region := range roster.Regions() {
 		edges := roster.ListEdges(aggregate.Scope{Region: region})
-		if minEdgeCount == 0 || len(edges) < minEdgeCount {
+		if config.MinRelayEdgeCount == 0 || len(edges) < config.MinRelayEdgeCount {
 			continue
 		}
 		var indexes []int
 		for _, edge := range edges {
-			indexes, r.hasRelay[edge.ID-1] = append(indexes, int(edge.ID)-1), true
+			if index := int(edge.ID) - 1; config.SkipsRelay == nil || !config.SkipsRelay(index) {
+				indexes, r.hasRelay[index] = append(indexes, index), true
+			}
 		}
 		r.sites = append(r.sites, indexes)
 	}
@@ -54,7 +57,7 @@ func newRelays(roster *aggregate.Roster, minEdgeCount int) relays {
 }
 
 // sealSites replaces each of summaries that has a feed by its member of a bundle.
-func (r *relays) sealSites(summaries []*summary.Summary, seed uint64, epoch traffic.Epoch) error {
+func (r *relays) sealSites(summaries []*summary.Summary, config *Config, epoch traffic.Epoch) error {
 	usages, errs := make([]RelayReport, len(r.sites)), make([]error, len(r.sites))
 	parallel.Run(len(r.sites), func(site int) {
 		var feeds []*bundle.Feed
@@ -63,12 +66,20 @@ func (r *relays) sealSites(summaries []*summary.Summary, seed uint64, epoch traf
 				feeds, r.feeds[index] = append(feeds, r.feeds[index]), nil
 			}
 		}
-		random, usage := rand.New(rand.NewPCG(^seed, uint64(epoch)<<32|uint64(site))), &usages[site]
+		random, usage := rand.New(rand.NewPCG(^config.Seed, uint64(epoch)<<32|uint64(site))), &usages[site]
 		for _, group := range bundle.Partition(feeds) {
 			if len(group) == 1 {
 				continue
 			}
+			start := time.Now()
 			sealed := bundle.Seal(group, random)
+			if config.OnBundle != nil {
+				var edgeIndexes []int
+				for _, feed := range group {
+					edgeIndexes = append(edgeIndexes, int(feed.Edge)-1)
+				}
+				config.OnBundle(int(epoch), edgeIndexes, sealed, time.Since(start))
+			}
 			members, err := bundle.Decode(sealed)
 			if err != nil {
 				errs[site] = fmt.Errorf("the bundle of edge %d, epoch %d: %w", group[0].Edge, epoch, err)

@@ -22,6 +22,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/lab/workload"
 	"github.com/rivermark/sketchmon/internal/stats/aggregate"
 	"github.com/rivermark/sketchmon/internal/stats/allocator"
+	"github.com/rivermark/sketchmon/internal/stats/bundle"
 	"github.com/rivermark/sketchmon/internal/stats/geo"
 	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/stats/sketch"
@@ -44,6 +45,8 @@ type Config struct {
 	OutageStart, OutageEnd int
 	// MinRelayEdgeCount gives relays to each region with that many edges or more. 0 gives none.
 	MinRelayEdgeCount int
+	// SkipsRelay, if set, selects by their index the edges that send their summaries although their region has relays.
+	SkipsRelay func(index int) bool
 	// SkipsCheck omits the comparison of answers with the truth.
 	SkipsCheck bool
 	// RetainedBytes limits the summaries that are kept for queries, but the newest epoch is always kept.
@@ -58,6 +61,8 @@ type Config struct {
 	OnSummary func(epoch, index int, encoded []byte)
 	// OnSeal, if set, receives the wall time that sealing one direction of such a summary took.
 	OnSeal func(epoch, index int, duration time.Duration)
+	// OnBundle, if set, receives each bundle, its members' indexes, and the wall time of its seal. Calls are concurrent.
+	OnBundle func(epoch int, edgeIndexes []int, sealed bundle.Bundle, duration time.Duration)
 }
 
 // Simulation is a fleet and its coordinator. After Run, it is a read-only api.Backend.
@@ -101,7 +106,7 @@ func New(config Config) (*Simulation, error) {
 	s.puller = &puller{simulation: s, records: map[traffic.Epoch][]epochRecord{}}
 	s.auditPuller = &puller{simulation: s, records: map[traffic.Epoch][]epochRecord{}}
 	s.archive = &archive{schema: s.schema, roster: aggregate.NewRoster(config.Workload.Edges), byteLimit: config.RetainedBytes}
-	s.relays = newRelays(s.archive.roster, config.MinRelayEdgeCount)
+	s.relays = newRelays(s.archive.roster, &config)
 	config.Contract.Watches = slices.Clone(config.Contract.Watches)
 	s.config.Contract.Watches = config.Contract.Watches
 	for index, watch := range config.Contract.Watches {

@@ -1,7 +1,9 @@
 package summary
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
@@ -16,4 +18,17 @@ func ReplaceIdentity(encoded []byte, edge traffic.EdgeID, epoch traffic.Epoch) (
 	}
 	identity.Edge, identity.Epoch = edge, epoch
 	return append(identity.appendIdentity(make([]byte, 0, len(encoded)+16)), r.data...), nil
+}
+
+// ReplaceRecordIdentity returns a copy of record that stands for encoded, a result of ReplaceIdentity for the record's summary.
+func ReplaceRecordIdentity(record, encoded []byte) ([]byte, error) {
+	r := reader{data: record}
+	new(Member).readRecordPrefix(&r)
+	header, err := ParseHeader(encoded)
+	if err = cmp.Or(r.err, err); err != nil {
+		return nil, err
+	}
+	replaced, err := ReplaceIdentity(r.data, header.Edge, header.Epoch)
+	prefix := ComputeFingerprint(encoded).appendTo(nil)
+	return slices.Concat(prefix, record[len(prefix):len(record)-len(r.data)], replaced), err
 }

@@ -30,6 +30,10 @@ type Fingerprint struct {
 	Checksum uint32
 }
 
+func (f Fingerprint) appendTo(data []byte) []byte {
+	return binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(data, f.Digest), f.Checksum)
+}
+
 // ReplacedSize is the size of one direction of a summary, without its key lists.
 type ReplacedSize struct {
 	// ByteCount is 0 if the summary used a key list, or lacks the direction.
@@ -122,8 +126,7 @@ func EncodeRecord(encoded []byte, sealed *Summary, parts []RecordPart, random *r
 	e := encoderPool.Get().(*encoder)
 	defer encoderPool.Put(e)
 	e.random.Seed(random.Uint64(), random.Uint64())
-	fingerprint := ComputeFingerprint(encoded)
-	e.data = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(e.data[:0], fingerprint.Digest), fingerprint.Checksum)
+	e.data = ComputeFingerprint(encoded).appendTo(e.data[:0])
 	for direction := range traffic.Direction(traffic.DirectionCount) {
 		size := sealed.measureReplaced(direction)
 		if e.data = appendUvarints(e.data, uint64(min(size.ByteCount, MaxBytes))); size.ByteCount > 0 {
