@@ -8,11 +8,12 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/rivermark/sketchmon/internal/edge/input/sflow"
+	"github.com/rivermark/sketchmon/internal/edge/input/telemetry"
 )
 
 // exporterFlags holds the flag form of sflow.exporters and sflow.ignore.
 type exporterFlags struct {
-	addresses, ignored []sflow.AddressRange
+	addresses, ignored []telemetry.AddressRange
 	// settings is shared by all of addresses.
 	settings sflow.ExporterConfig
 }
@@ -53,9 +54,9 @@ func addExporterFlags(flags *pflag.FlagSet, settings *sflow.ExporterConfig, scop
 }
 
 // addRangesFlag adds a flag that appends to ranges.
-func addRangesFlag(flags *pflag.FlagSet, ranges *[]sflow.AddressRange, name, usage string) {
+func addRangesFlag(flags *pflag.FlagSet, ranges *[]telemetry.AddressRange, name, usage string) {
 	addListFlag(flags, name, usage, func(text string) error {
-		*ranges = append(*ranges, sflow.AddressRange{})
+		*ranges = append(*ranges, telemetry.AddressRange{})
 		return (*ranges)[len(*ranges)-1].UnmarshalText([]byte(text))
 	})
 }

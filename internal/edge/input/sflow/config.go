@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/rivermark/sketchmon/internal/edge/input/telemetry"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
@@ -21,7 +22,7 @@ const (
 	minMTU         = 576
 	// maxExporterCount and maxSourceCount bound memory and metric labels. Samples from
 	// further exporters, or further data sources and interfaces, count as lost.
-	maxExporterCount = 1024
+	maxExporterCount = telemetry.MaxExporterCount
 	maxSourceCount   = 1 << 17
 )
 
@@ -36,7 +37,7 @@ type Config struct {
 	Exporters []ExporterConfig `yaml:"exporters,omitempty"`
 	// Ignore has the agents and source addresses whose datagrams are no loss if they do not count.
 	// An agent is left out of a prefix of Exporters by a longer one here.
-	Ignore []AddressRange `yaml:"ignore,omitempty"`
+	Ignore []telemetry.AddressRange `yaml:"ignore,omitempty"`
 	// SilenceTimeout is the time without a datagram after which an exporter is dead. Zero selects one minute.
 	SilenceTimeout time.Duration `yaml:"silence_timeout,omitempty"`
 	// MaxPacketBytes is the largest frame on the sampled links. Zero selects DefaultMaxPacketBytes.
@@ -48,7 +49,7 @@ type Config struct {
 // ExporterConfig describes one agent, or each within a prefix.
 type ExporterConfig struct {
 	// Address is the agent address inside the datagrams, which may differ from their source address.
-	Address AddressRange `yaml:"address"`
+	Address telemetry.AddressRange `yaml:"address"`
 	// DefaultRate applies to samples that state a rate of 0.
 	DefaultRate uint32 `yaml:"default_rate,omitempty"`
 	// OverrideRate replaces the rate of every sample.
@@ -81,25 +82,7 @@ func (c Config) validate() error {
 		return errors.New(`sflow.exporters is required; list the agent addresses that count, or their prefixes, ` +
 			`as in "exporters: [192.0.2.1, 198.51.100.0/24]" or --exporters 192.0.2.1,198.51.100.0/24`)
 	}
-	if count := max(len(c.Exporters), len(c.Ignore)); count > maxExporterCount {
-		return fmt.Errorf("%d entries of exporters or ignore exceed the limit of %d", count, maxExporterCount)
-	}
-	isListed := map[AddressRange]bool{}
-	for i, exporter := range c.Exporters {
-		if !exporter.Address.IsValid() || isListed[exporter.Address] {
-			return fmt.Errorf("exporters[%d]: address %s is absent or repeated", i, exporter.Address)
-		}
-		if err := exporter.Validate(); err != nil {
-			return fmt.Errorf("exporters[%d]: %w", i, err)
-		}
-		isListed[exporter.Address] = true
-	}
-	for i, ignored := range c.Ignore {
-		if isListed[ignored] {
-			return fmt.Errorf("ignore[%d]: %s is also in exporters", i, ignored)
-		}
-	}
-	return nil
+	return telemetry.ValidateLists(c.Exporters, c.Ignore)
 }
 
 // Validate checks the settings other than Address.

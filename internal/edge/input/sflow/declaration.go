@@ -2,32 +2,12 @@ package sflow
 
 import (
 	"cmp"
-	"fmt"
 	"net/netip"
 	"reflect"
 	"slices"
-	"strings"
+
+	"github.com/rivermark/sketchmon/internal/edge/input/telemetry"
 )
-
-// AddressRange is one address, or a prefix in CIDR notation.
-type AddressRange struct{ netip.Prefix }
-
-// UnmarshalText implements encoding.TextUnmarshaler. It refuses "192.0.2.7/24", which may mean either.
-func (a *AddressRange) UnmarshalText(text []byte) error {
-	address, err := netip.ParseAddr(string(text))
-	prefix := netip.PrefixFrom(address, address.BitLen())
-	if strings.Contains(string(text), "/") {
-		prefix, err = netip.ParsePrefix(string(text))
-	}
-	switch {
-	case err != nil:
-		return fmt.Errorf("%q is neither an IP address nor a prefix such as 192.0.2.0/24", text)
-	case prefix != prefix.Masked():
-		return fmt.Errorf("%q has bits beyond its prefix length; write %s or %s", text, prefix.Addr(), prefix.Masked())
-	}
-	a.Prefix = prefix
-	return nil
-}
 
 // UnmarshalYAML also accepts the address alone, for an exporter without settings.
 func (c *ExporterConfig) UnmarshalYAML(decode func(any) error) error {
@@ -43,42 +23,23 @@ func selectAddress(agent, sender netip.Addr) netip.Addr { return cmp.Or(agent, s
 
 func (e *exporter) selectAddress() netip.Addr { return selectAddress(e.agent.address, e.sender) }
 
-// findExporter returns the settings of address. The longest prefix of Exporters and Ignore decides.
-func (c *Config) findExporter(address netip.Addr) (found ExporterConfig, isListed bool) {
-	for _, listed := range c.Exporters {
-		if listed.Address.Contains(address) && listed.Address.Bits() > found.Address.Bits() {
-			found = listed // The zero Prefix has -1 bits.
-		}
-	}
-	if found.Address.Bits() <= c.measureIgnoredBits(address) {
-		return ExporterConfig{}, false
-	}
-	return found, true
-}
+// Range implements telemetry.Declaration.
+func (c ExporterConfig) Range() telemetry.AddressRange { return c.Address }
 
-// measureIgnoredBits returns the length of the longest prefix of Ignore that contains address, or -1.
-func (c *Config) measureIgnoredBits(address netip.Addr) int {
-	bits := -1
-	for _, ignored := range c.Ignore {
-		if ignored.Contains(address) {
-			bits = max(bits, ignored.Bits())
-		}
-	}
-	return bits
+func (c *Config) findExporter(address netip.Addr) (_ ExporterConfig, isListed bool) {
+	return telemetry.FindExporter(c.Exporters, c.Ignore, address)
 }
 
 // isIgnored reports whether a datagram that does not count is declared not to, by its agent or by its sender.
 func (c *Config) isIgnored(agent, sender netip.Addr) bool {
 	return slices.ContainsFunc([]netip.Addr{agent, sender}, func(address netip.Addr) bool {
-		_, isListed := c.findExporter(address)
-		return !isListed && c.measureIgnoredBits(address) >= 0
+		return telemetry.IsIgnored(c.Exporters, c.Ignore, address)
 	})
 }
 
 // ListAllAgents returns Config.Exporters that give every agent the same settings.
 func ListAllAgents(settings ExporterConfig) (exporters []ExporterConfig) {
-	for _, address := range []netip.Addr{netip.IPv4Unspecified(), netip.IPv6Unspecified()} {
-		settings.Address = AddressRange{netip.PrefixFrom(address, 0)}
+	for _, settings.Address = range telemetry.ListAllAddresses() {
 		exporters = append(exporters, settings)
 	}
 	return exporters

@@ -122,7 +122,7 @@ func TestReloadAffectsOnlyChangedExporters(t *testing.T) {
 	assertEpochs(t, "added", totals[:5], "dddcc", 40_000)
 	assertEpochs(t, "changed", totals[5:8], "dcc", 20_200)
 	assertEpochs(t, "retired", totals[8:], "dcc", 20_000)
-	testkit.RequireNoError(t, receiver.saveExporters())
+	testkit.RequireNoError(t, receiver.SaveState())
 	restarted := newTestReceiver(Config{DataDirectory: config.DataDirectory})
 	if restarted.loadExporters(); len(restarted.exporters) != 1 || len(receiver.devices) != 1 || receiver.entryCount != 1 {
 		t.Errorf("%d exporters are stored, and %d devices with %d sources remain, expected 1 of each", len(restarted.exporters), len(receiver.devices), receiver.entryCount)
@@ -178,7 +178,7 @@ func TestSharedSubAgentDegradesUntilTheOperatorClearsIt(t *testing.T) {
 			if assertEpochs(t, fmt.Sprint(name, " with the lag ", lag), totals, expected, 20_000); expected == "dd" && totals[1].LostPackets < 20_000 {
 				t.Errorf("%s with the lag %d: LostPackets = %d, expected at least 20000", name, lag, totals[1].LostPackets)
 			}
-			testkit.RequireNoError(t, receiver.saveExporters())
+			testkit.RequireNoError(t, receiver.SaveState())
 			return receiver
 		}
 		runEdge("stop", nil, "dd", sendFrom(testSender, 1e5, generateSeries(testAgent, 5000-lag, 0.1, 100, 0.5, repeatSamples(buildSample(1, 1, 2)))))

@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/rivermark/sketchmon/internal/edge/input/telemetry"
 )
 
 // device is a switch or host. Its sub-agents share one set of interfaces.
@@ -16,7 +18,7 @@ type device struct {
 	// rate is that of the newest sample, or else the configured one. It is 0 if there is neither.
 	rate uint32
 	// clusterSize is the most packets that one random decision has recently taken.
-	clusterSize recentMax
+	clusterSize telemetry.RecentMax
 	// hasSelectedSample is set once a sample in the counted direction has passed the
 	// interface filter, and hasOtherDirection once one was skipped for its direction.
 	hasSelectedSample, hasOtherDirection bool
@@ -125,7 +127,7 @@ func (d *device) hasUnseenPort() bool {
 
 // computeWeight returns the most packets that one random decision stands for at a source's rate.
 func (d *device) computeWeight(rate uint32) uint32 {
-	return uint32(min(uint64(cmp.Or(rate, d.rate, 1))*uint64(max(d.clusterSize.get(), 1)), math.MaxUint32))
+	return uint32(min(uint64(cmp.Or(rate, d.rate, 1))*uint64(max(d.clusterSize.Get(), 1)), math.MaxUint32))
 }
 
 // advanceCounters stores a port's counters, and returns the interval that they end.

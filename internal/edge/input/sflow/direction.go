@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/rivermark/sketchmon/internal/edge/input/telemetry"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
@@ -82,7 +83,7 @@ func (d *device) classifySample(s *source, sample *flowSample) (direction direct
 
 // maxAssumedIngressCount is the most unicast samples without interfaces that count as ingress in an epoch. A healthy
 // host has a few, from frames that its switch floods, and every upper bound allows for more unseen samples.
-const maxAssumedIngressCount = allowedSampleCount - 1
+const maxAssumedIngressCount = telemetry.AllowedSampleCount - 1
 
 // exceedsAssumedIngress counts a port's unicast sample that states no interface, and reports whether its direction is
 // unknown. hsflowd states that for a mirror port's received frames, and for those that a host sends for bridged guests.

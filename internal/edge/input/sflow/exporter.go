@@ -4,7 +4,7 @@ import (
 	"net/netip"
 	"time"
 
-	"github.com/rivermark/sketchmon/internal/traffic"
+	"github.com/rivermark/sketchmon/internal/edge/input/telemetry"
 )
 
 // exporter is the state of one sub-agent of one device: a stream of numbered datagrams.
@@ -21,7 +21,7 @@ type exporter struct {
 	parts captureParts
 	// uptime is that of the latest datagram, in milliseconds.
 	uptime   uint32
-	activity activity
+	activity telemetry.Activity
 	// isSilent is set if it sent nothing in the last finished epoch, and should have.
 	isSilent bool
 	// wasAwaited is set if the edge expected it before learnedTime.
@@ -34,7 +34,7 @@ type exporter struct {
 	mayBeSuccessor bool
 	conflict       identityConflict
 	// datagramSamples and sampleWeight bound the flow samples of a lost datagram, and the packets of each.
-	datagramSamples, sampleWeight recentMax
+	datagramSamples, sampleWeight telemetry.RecentMax
 
 	sources            map[sourceID]*source
 	lastSampleSequence uint32
@@ -56,20 +56,20 @@ const (
 	// clockTolerance is the most by which a datagram's uptime and its arrival can disagree.
 	clockTolerance = 5 * time.Second
 	// maxLateness is the time after a gap within which a datagram of the same clock can fill it.
-	maxLateness = 2 * clockTolerance
+	maxLateness = telemetry.MaxLateness
 )
 
-func (e *exporter) matchDatagram(g *datagram, digest uint64, history *digestHistory, sender netip.Addr, now time.Time) match {
+func (e *exporter) matchDatagram(g *datagram, digest uint64, history *telemetry.DigestHistory, sender netip.Addr, now time.Time) match {
 	// bootDuration is the most by which a rebooted device's uptime can exceed its silence.
 	const bootDuration = time.Minute
-	silence := now.Sub(e.activity.lastSeen)
+	silence := now.Sub(e.activity.LastSeen)
 	elapsed := time.Duration(int32(g.uptime-e.uptime)) * time.Millisecond
 	isSameClock := elapsed == 0 || (elapsed-silence).Abs() < clockTolerance
 	isRebooted := time.Duration(g.uptime)*time.Millisecond-bootDuration < silence
 	isNear := e.sequence.isNear(g.sequence)
 	isBeforeWindow := e.sequence.isBeforeWindow(g.sequence)
 	switch {
-	case e.sequence.isDuplicate(g.sequence, digest), (isBeforeWindow || isSameClock && elapsed < 0) && history.contains(digest):
+	case e.sequence.isDuplicate(g.sequence, digest), (isBeforeWindow || isSameClock && elapsed < 0) && history.Contains(digest):
 		return matchRepeated
 	case isSameClock && isBeforeWindow && (sender == e.sender || sender == e.otherSender):
 		if silence < -time.Second {
@@ -115,21 +115,6 @@ func (e *exporter) computeWeight(cutoff time.Time) uint32 {
 
 // affectsEpoch reports whether a silence, if it is an outage, takes more from an epoch that
 // ends at end than the datagram that was being filled and what upper bounds allow for.
-func (e *exporter) affectsEpoch(s silence, end time.Time) bool {
-	return s.estimateSamples(end) > float64(allowedSampleCount+e.datagramSamples.get())
+func (e *exporter) affectsEpoch(s telemetry.Silence, end time.Time) bool {
+	return s.EstimateSamples(end) > float64(telemetry.AllowedSampleCount+e.datagramSamples.Get())
 }
-
-// recentMax is the largest value of the last two periods of recentEpochCount epochs that had one.
-type recentMax struct {
-	period            traffic.Epoch
-	current, previous uint32
-}
-
-func (m *recentMax) include(epoch traffic.Epoch, value uint32) {
-	if period := epoch / recentEpochCount; period != m.period {
-		*m = recentMax{period: period, previous: m.current}
-	}
-	m.current = max(m.current, value)
-}
-
-func (m *recentMax) get() uint32 { return max(m.current, m.previous) }

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rivermark/sketchmon/internal/edge/input/telemetry"
 	"github.com/rivermark/sketchmon/internal/edge/meter"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
@@ -21,7 +22,7 @@ const minUnobservedSamples = 7
 // only what samples showed. The error names the causes of a Missing or degraded epoch.
 func (r *Receiver) Finish(measurement *meter.Measurement, now time.Time) error {
 	if err := r.rosterError; err != nil {
-		markMissing(measurement, traffic.ReasonDeadInput)
+		telemetry.MarkMissing(measurement, traffic.ReasonDeadInput)
 		delete(r.losses, measurement.Epoch)
 		r.loadExporters()
 		return err
@@ -46,10 +47,10 @@ func (r *Receiver) Finish(measurement *meter.Measurement, now time.Time) error {
 			checkUnknownSender(loss, measurement.ExporterRate), r.checkConflicts(loss))
 	}
 	if loss.missing != "" {
-		markMissing(measurement, loss.missing)
+		telemetry.MarkMissing(measurement, loss.missing)
 	}
-	ambiguousCount := boundPackets(loss.ambiguousVariance, loss.ambiguousPackets)
-	measurement.LostPackets += boundPackets(loss.variance, loss.packets[:]...) + ambiguousCount
+	ambiguousCount := telemetry.BoundPackets(loss.ambiguousVariance, loss.ambiguousPackets)
+	measurement.LostPackets += telemetry.BoundPackets(loss.variance, loss.packets[:]...) + ambiguousCount
 	measurement.AmbiguousPackets += ambiguousCount
 	for cause, packets := range loss.packets {
 		if packets > 0 {
@@ -60,18 +61,13 @@ func (r *Receiver) Finish(measurement *meter.Measurement, now time.Time) error {
 	return errors.Join(errs...)
 }
 
-func markMissing(measurement *meter.Measurement, reason traffic.Reason) {
-	measurement.Missing = cmp.Or(measurement.Missing, reason)
-	measurement.Tables = nil
-}
-
 // addDatagramLoss assumes that each lost datagram was as large as the largest recent one.
 func (r *Receiver) addDatagramLoss(loss *epochLoss) {
 	unattributedCount := loss.discardedDatagrams
 	var largestCount, largestWeight uint32 = 1, 1
 	for _, e := range r.exporters {
-		sampleCount := max(e.datagramSamples.get(), 1)
-		weight := max(e.sampleWeight.get(), e.device.rate, 1)
+		sampleCount := max(e.datagramSamples.Get(), 1)
+		weight := max(e.sampleWeight.Get(), e.device.rate, 1)
 		skippedCount := loss.skippedDatagrams[e]
 		if r.IsVerbatim {
 			skippedCount = e.parts.countSkipped()
@@ -89,7 +85,7 @@ func (r *Receiver) addSourceLoss(loss *epochLoss, end time.Time) {
 	for s, epoch := range loss.sources {
 		d := epoch.device
 		weight := d.computeWeight(s.rate)
-		loss.packets[poolShortfall] += s.pool.findShortfall(epoch.pool, float64(cmp.Or(s.rate, d.rate)), poolTolerance) * float64(max(d.clusterSize.get(), 1))
+		loss.packets[poolShortfall] += s.pool.findShortfall(epoch.pool, float64(cmp.Or(s.rate, d.rate)), poolTolerance) * float64(max(d.clusterSize.Get(), 1))
 		// A port's counters, if it has any, tell whether it has traffic in the counted direction.
 		isOneWay := s.unobservedCount >= minUnobservedSamples && !d.isObserved(epoch.port, r.direction) && !d.hasCounters(epoch.port)
 		if isOneWay || d.lacksDirection(r.direction) {
@@ -111,15 +107,15 @@ func (r *Receiver) addSourceLoss(loss *epochLoss, end time.Time) {
 func checkUnknownSender(loss *epochLoss, exporterRate uint32) error {
 	if loss.unknownSenderError != nil {
 		// A sender without a flow sample has shown no rate, and is assumed to have that of the others.
-		loss.packets[unknownExporter] += allowedSampleCount * cmp.Or(loss.unknownWeight, float64(max(exporterRate, 1)))
+		loss.packets[unknownExporter] += telemetry.AllowedSampleCount * cmp.Or(loss.unknownWeight, float64(max(exporterRate, 1)))
 	}
 	return loss.unknownSenderError
 }
 
 // isStopped reports whether e has stopped before end, given its datagrams until now.
 func (r *Receiver) isStopped(e *exporter, end, now time.Time) bool {
-	s := e.activity.measureSilence()
-	return s.isOverdue(now) && e.affectsEpoch(s, end) || end.Sub(s.start) > r.config.SilenceTimeout
+	s := e.activity.MeasureSilence()
+	return s.IsOverdue(now) && e.affectsEpoch(s, end) || end.Sub(s.Start) > r.config.SilenceTimeout
 }
 
 // addLateStartLoss assumes that an exporter had the same load before its first datagram as in the rest of the epoch.
@@ -131,7 +127,7 @@ func (r *Receiver) addLateStartLoss(loss *epochLoss, epoch traffic.Epoch) {
 			continue
 		}
 		weight := e.computeWeight(startTime.Add(-r.config.SilenceTimeout))
-		packets := float64(max(e.activity.countPackets(epoch), uint64(weight))) * startTime.Sub(epoch.Start()).Seconds() / observedDuration.Seconds()
+		packets := float64(max(e.activity.CountPackets(epoch), uint64(weight))) * startTime.Sub(epoch.Start()).Seconds() / observedDuration.Seconds()
 		loss.addPackets(silentExporter, max(packets, float64(weight)), weight)
 	}
 }
@@ -147,19 +143,19 @@ func (r *Receiver) checkExporters(measurement *meter.Measurement, loss *epochLos
 			continue
 		}
 		isExpected[e.selectAddress()] = true
-		s := e.activity.measureSilence()
+		s := e.activity.MeasureSilence()
 		isStopped := r.isStopped(e, end, now)
 		switch {
-		case e.activity.firstSeen.IsZero() || !e.activity.firstSeen.Before(end):
+		case e.activity.FirstSeen.IsZero() || !e.activity.FirstSeen.Before(end):
 			isStopped = true
-			s.start = time.Time{}
+			s.Start = time.Time{}
 			loss.markUnbounded(silentExporter, traffic.ReasonDeadInput)
 		case isStopped:
-			weight := e.computeWeight(s.start.Add(-r.config.SilenceTimeout))
-			loss.addPackets(silentExporter, max(s.estimatePackets(start, end), float64(weight)), weight)
+			weight := e.computeWeight(s.Start.Add(-r.config.SilenceTimeout))
+			loss.addPackets(silentExporter, max(s.EstimatePackets(start, end), float64(weight)), weight)
 		}
-		isSilent := isStopped && s.start.Before(start)
-		e.isSilent = isSilent && e.activity.lastSeen.Before(end)
+		isSilent := isStopped && s.Start.Before(start)
+		e.isSilent = isSilent && e.activity.LastSeen.Before(end)
 		if isSilent {
 			silent = append(silent, e.selectAddress())
 		} else {
@@ -180,7 +176,7 @@ func (r *Receiver) checkExporters(measurement *meter.Measurement, loss *epochLos
 	r.addLateStartLoss(loss, measurement.Epoch)
 	r.metrics.silentExporters.Set(float64(len(silent)))
 	if !hasActiveExporter {
-		markMissing(measurement, traffic.ReasonDeadInput)
+		telemetry.MarkMissing(measurement, traffic.ReasonDeadInput)
 	}
 	switch {
 	case len(silent) > 0:
@@ -199,7 +195,7 @@ func (r *Receiver) checkDevices(measurement *meter.Measurement, loss *epochLoss)
 	hasSamplingDevice := false
 	for _, d := range r.devices {
 		index := slices.IndexFunc(r.exporters, func(e *exporter) bool {
-			return e.device == d && e.sequence.isStarted && e.activity.firstSeen.Before(measurement.Epoch.End())
+			return e.device == d && e.sequence.isStarted && e.activity.FirstSeen.Before(measurement.Epoch.End())
 		})
 		if index < 0 {
 			continue // checkExporters has reported it.
@@ -225,16 +221,15 @@ func (r *Receiver) checkDevices(measurement *meter.Measurement, loss *epochLoss)
 		}
 	}
 	if !hasSamplingDevice {
-		markMissing(measurement, reason)
+		telemetry.MarkMissing(measurement, reason)
 	}
 	return errors.Join(errs...)
 }
 
-// awaitsConfirmation reports whether an exporter may have stopped before the end of epoch,
-// and would be overdue if it stayed silent from now until confirmationTimeout after that end.
-func (r *Receiver) awaitsConfirmation(epoch traffic.Epoch, now time.Time) bool {
+// AwaitsConfirmation implements telemetry.Receiver.
+func (r *Receiver) AwaitsConfirmation(epoch traffic.Epoch, now time.Time) bool {
 	return slices.ContainsFunc(r.exporters, func(e *exporter) bool {
-		s := e.activity.measureSilence()
-		return e.affectsEpoch(s, epoch.End()) && !s.isOverdue(now) && s.isOverdue(epoch.End().Add(confirmationTimeout))
+		s := e.activity.MeasureSilence()
+		return e.affectsEpoch(s, epoch.End()) && !s.IsOverdue(now) && s.IsOverdue(epoch.End().Add(telemetry.ConfirmationTimeout))
 	})
 }

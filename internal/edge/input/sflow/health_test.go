@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/edge/input/inputtest"
+	"github.com/rivermark/sketchmon/internal/edge/input/telemetry"
 	"github.com/rivermark/sketchmon/internal/edge/meter"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
@@ -42,7 +43,7 @@ func replayEpochs(receiver *Receiver, epochCount int, series ...[]timedDatagram)
 				// The totals show any error.
 				_ = receiver.Record(recorders[traffic.EpochAt(arrival)%2], datagrams[0].payload, cmp.Or(datagrams[0].sender, testSender), arrival)
 			}
-			if !receiver.awaitsConfirmation(epoch, now) {
+			if !receiver.AwaitsConfirmation(epoch, now) {
 				break
 			}
 		}
@@ -184,7 +185,7 @@ func TestSilenceDetectionRates(t *testing.T) {
 		t.Logf("%g samples/s: %d false alarms; after a stop, %.2f complete epochs that lack at most %.1f samples",
 			sampleRate, falseAlarmCount, float64(shortEpochCount)/trialCount, largestShortfall)
 		// Beyond 2 s of batching, the longest gap of a Poisson process holds about ln(n) of its n samples.
-		if limit := 2*sampleRate + gapFactor*(math.Log(60*sampleRate)+5); largestShortfall > limit || falseAlarmCount > trialCount*(liveEpochCount-warmUpEpochCount)/200 {
+		if limit := 2*sampleRate + telemetry.GapFactor*(math.Log(60*sampleRate)+5); largestShortfall > limit || falseAlarmCount > trialCount*(liveEpochCount-warmUpEpochCount)/200 {
 			t.Errorf("%g samples/s: expected at most 0.5%% false alarms and a shortfall of %.1f samples", sampleRate, limit)
 		}
 	}

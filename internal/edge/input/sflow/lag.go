@@ -3,6 +3,8 @@ package sflow
 import (
 	"slices"
 	"time"
+
+	"github.com/rivermark/sketchmon/internal/edge/input/telemetry"
 )
 
 // Under the LAG specification, flow samples name a LAG's members, and only each member's
@@ -101,7 +103,7 @@ func (r *Receiver) addExclusionLoss(loss *epochLoss, end time.Time) {
 		var mayBeListed bool
 		switch d, p := key.device, key.port; {
 		case p == nil: // An occasional broadcast is within what every upper bound allows for.
-			mayBeListed = excluded.sampleCount >= allowedSampleCount
+			mayBeListed = excluded.sampleCount >= telemetry.AllowedSampleCount
 		case p.membership.isKnown:
 			mayBeListed = d.findListedLAG(p) != nil
 		default: // A port that is never polled is no member. If it is one, the LAG's counters show it.

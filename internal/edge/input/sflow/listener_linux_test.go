@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
 	"github.com/rivermark/sketchmon/internal/edge/input/inputtest"
+	"github.com/rivermark/sketchmon/internal/edge/input/telemetry"
 	"github.com/rivermark/sketchmon/internal/testkit"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
@@ -24,11 +25,11 @@ func openListener(t *testing.T) *Listener {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { listener.Close() })
-	listener.sleep = func(time.Duration) {}
+	listener.Sleep = func(time.Duration) {}
 	// No epoch is scheduled yet, so these datagrams only show when the kernel has enabled timestamps.
-	for arrival := listener.openTime; arrival.IsZero() || arrival.Equal(listener.openTime); {
+	for arrival := listener.OpenTime; arrival.IsZero() || arrival.Equal(listener.OpenTime); {
 		sendDatagrams(t, listener, 0, 0)
-		if err := listener.socket.Read(func(socket uintptr) bool { arrival = listener.receive(socket); return !arrival.IsZero() }); err != nil {
+		if arrival, err = listener.ReceiveNext(); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -38,7 +39,7 @@ func openListener(t *testing.T) *Listener {
 }
 
 // endEpoch sets the listener's clock so that testEpoch ends now.
-func endEpoch(listener *Listener) { listener.clockOffset = time.Until(testEpoch.End()) }
+func endEpoch(listener *Listener) { listener.ClockOffset = time.Until(testEpoch.End()) }
 
 // sendDatagrams sends the given range of sequence numbers from a new source port.
 func sendDatagrams(t *testing.T, listener *Listener, first, last uint32) {
@@ -72,14 +73,14 @@ func TestStalledListenerAssignsEpochsByArrival(t *testing.T) {
 func TestSocketOverflowIsLossOnce(t *testing.T) {
 	for _, isRevealedByGap := range []bool{false, true} {
 		listener := openListener(t)
-		if err := listener.connection.SetReadBuffer(4096); err != nil {
+		if err := listener.Connection.SetReadBuffer(4096); err != nil {
 			t.Fatal(err)
 		}
 		sendDatagrams(t, listener, 1, 200)
 		// The socket holds a few datagrams. They are read as if they had arrived a second before the end.
-		listener.clockOffset = time.Until(testEpoch.End().Add(-time.Second))
+		listener.ClockOffset = time.Until(testEpoch.End().Add(-time.Second))
 		drain := func() {
-			if err := listener.socket.Control(func(socket uintptr) { listener.receiveUntil(socket, testEpoch.End()) }); err != nil {
+			if err := listener.ReceiveUntil(testEpoch.End()); err != nil {
 				t.Fatal(err)
 			}
 		}
@@ -88,11 +89,11 @@ func TestSocketOverflowIsLossOnce(t *testing.T) {
 		if isRevealedByGap {
 			sentCount++
 			sendDatagrams(t, listener, 201, 201)
-			listener.clockOffset = time.Until(testEpoch.End().Add(-time.Second))
+			listener.ClockOffset = time.Until(testEpoch.End().Add(-time.Second))
 			drain()
 		}
 		measurement := listener.Collect(testEpoch)
-		dropCount := uint64(testutil.ToFloat64(listener.receiver.metrics.discarded.WithLabelValues("socket_overflow")))
+		dropCount := uint64(testutil.ToFloat64(listener.Receiver.metrics.discarded.WithLabelValues("socket_overflow")))
 		// The silence of the last second adds a few samples.
 		if dropCount < 150 || measurement.SampledCount+dropCount != sentCount || measurement.PacketCount != 1000*measurement.SampledCount ||
 			measurement.LostPackets < boundLoss(dropCount) || measurement.LostPackets > boundLoss(sentCount+50) {
@@ -112,7 +113,7 @@ func TestOpenRejectsInvalidConfig(t *testing.T) {
 	exporter := ExporterConfig{Address: parseRange(testAgent)}
 	for _, config := range []Config{
 		{}, {Listen: listen}, {Listen: "127.0.0.1:99999", Exporters: []ExporterConfig{exporter}},
-		{Listen: listen, Exporters: []ExporterConfig{exporter}, Ignore: []AddressRange{exporter.Address}},
+		{Listen: listen, Exporters: []ExporterConfig{exporter}, Ignore: []telemetry.AddressRange{exporter.Address}},
 		{Listen: listen, Exporters: []ExporterConfig{{Address: exporter.Address, MTU: 1500, HasWireFrames: true}}},
 		{Listen: listen, Exporters: []ExporterConfig{{Address: exporter.Address, SampledDirection: traffic.BothDirections}}},
 		{Listen: listen, Exporters: []ExporterConfig{exporter}, SilenceTimeout: -1},
@@ -134,7 +135,7 @@ func TestBothDirectionsShareOneSocket(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer listener.Close()
-	listener.sleep = func(time.Duration) {}
+	listener.Sleep = func(time.Duration) {}
 	ingressInput := listener.SelectDirection(traffic.Ingress)
 	egressInput := listener.SelectDirection(traffic.Egress)
 	ingressInput.Schedule(inputtest.NewSettings(testEpoch, 1))
@@ -163,14 +164,15 @@ func TestBothDirectionsShareOneSocket(t *testing.T) {
 func TestCollectsWhileTheRosterWriteHangs(t *testing.T) {
 	listener, isResponsive := openListener(t), make(chan struct{})
 	config := Config{DataDirectory: t.TempDir()}
-	listener.receiver.config.DataDirectory = config.DataDirectory
-	listener.receiver.createDirectory = func(string) error {
+	listener.Receiver.config.DataDirectory = config.DataDirectory
+	listener.Receiver.createDirectory = func(string) error {
 		<-isResponsive
 		return nil
 	}
-	listener.clockOffset = time.Until(testEpoch.Start())
+	listener.ClockOffset = time.Until(testEpoch.Start())
 	sendDatagrams(t, listener, 1, 1)
-	testkit.RequireNoError(t, listener.socket.Read(func(socket uintptr) bool { return !listener.receive(socket).IsZero() }))
+	_, err := listener.ReceiveNext()
+	testkit.RequireNoError(t, err)
 	endEpoch(listener)
 	listener.Collect(testEpoch)
 	listener.Collect(testEpoch + 1)

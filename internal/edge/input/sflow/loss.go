@@ -2,10 +2,8 @@ package sflow
 
 import (
 	"cmp"
-	"math"
 	"time"
 
-	"github.com/rivermark/sketchmon/internal/stats/interval"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
@@ -113,14 +111,4 @@ func (l *epochLoss) addFurtherSegments(segmentCount, rate float64, isAmbiguous b
 func (l *epochLoss) markUnbounded(cause lossCause, reason traffic.Reason) {
 	l.packets[cause] = max(l.packets[cause], 1) // This reports the cause.
 	l.missing = cmp.Or(l.missing, reason)
-}
-
-// boundPackets returns the upper bound, at the confidence of an interval, of a sum of estimates that has the given variance.
-func boundPackets(variance float64, estimates ...float64) uint64 {
-	const maxLostPackets = 1 << 50 // Summaries hold more, but sums of many must stay exact.
-	bound := interval.Z * math.Sqrt(variance)
-	for _, packets := range estimates {
-		bound += packets
-	}
-	return uint64(math.Ceil(min(bound, maxLostPackets)))
 }

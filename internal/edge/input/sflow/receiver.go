@@ -10,6 +10,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/rivermark/sketchmon/internal/edge/input/telemetry"
 	"github.com/rivermark/sketchmon/internal/edge/meter"
 	"github.com/rivermark/sketchmon/internal/setup/configfile"
 	"github.com/rivermark/sketchmon/internal/traffic"
@@ -44,7 +45,7 @@ type Receiver struct {
 	// once it records that. awaited has the entries of that copy that have sent nothing since.
 	isRestored, hasRestoredFile bool
 	awaited                     []rosterEntry
-	digests                     digestHistory
+	digests                     telemetry.DigestHistory
 	// entryCount is the number of sources and unlisted ports, at most maxSourceCount.
 	entryCount int
 	// losses holds the epochs that are not finished.
@@ -96,11 +97,11 @@ func (r *Receiver) Record(recorder *meter.Recorder, payload []byte, sender netip
 	if sender != e.sender {
 		e.otherSender = sender
 	}
-	if fit == matchRepeated || r.IsVerbatim && r.digests.contains(digest) {
+	if fit == matchRepeated || r.IsVerbatim && r.digests.Contains(digest) {
 		e.metrics.duplicateDatagrams.Inc()
 		return nil
 	}
-	r.digests.add(digest, now, r.IsVerbatim)
+	r.digests.Add(digest, now, r.IsVerbatim)
 	// A datagram from before the window counts, but says nothing about the exporter's present state.
 	var arrival arrival
 	if fit != matchContinued || !e.sequence.isBeforeWindow(g.sequence) {
@@ -120,7 +121,7 @@ func (r *Receiver) Record(recorder *meter.Recorder, payload []byte, sender netip
 	r.recordArrival(e, arrival, epoch, now)
 	r.trackConflict(e, epoch)
 	if len(g.flowSamples) > 0 {
-		e.datagramSamples.include(epoch, uint32(len(g.flowSamples)))
+		e.datagramSamples.Include(epoch, uint32(len(g.flowSamples)))
 	}
 
 	reader := sampleReader{
@@ -137,7 +138,7 @@ func (r *Receiver) Record(recorder *meter.Recorder, payload []byte, sender netip
 	for i := range g.counterSamples {
 		reader.readCounterSample(&g.counterSamples[i])
 	}
-	e.activity.observe(now, reader.selectedCount, reader.selectedPackets, !arrival.isFirst && arrival.skippedCount == 0)
+	e.activity.Observe(now, reader.selectedCount, reader.selectedPackets, !arrival.isFirst && arrival.skippedCount == 0)
 	return err
 }
 
@@ -209,23 +210,26 @@ func (r *Receiver) recordArrival(e *exporter, arrival arrival, epoch traffic.Epo
 		return
 	}
 	// The outage began after the previous datagram, so it can reach into an earlier epoch that is not finished.
-	s := e.activity.measureSilence()
-	weight := e.computeWeight(s.start.Add(-r.config.SilenceTimeout))
-	for earlier := epoch - 1; earlier > epoch-recentEpochCount && e.affectsEpoch(s, earlier.End()); earlier-- {
-		r.findLoss(earlier).addPackets(silentExporter, s.estimatePackets(earlier.Start(), earlier.End()), weight)
+	s := e.activity.MeasureSilence()
+	weight := e.computeWeight(s.Start.Add(-r.config.SilenceTimeout))
+	for earlier := epoch - 1; earlier > epoch-telemetry.RecentEpochCount && e.affectsEpoch(s, earlier.End()); earlier-- {
+		r.findLoss(earlier).addPackets(silentExporter, s.EstimatePackets(earlier.Start(), earlier.End()), weight)
 	}
 	// No gap measures the silence before a restart.
-	if arrival.isFirst && (e.isSilent || s.isOverdue(now) || e.activity.firstSeen.IsZero() && e.device.config.Address.IsSingleIP() && !e.mayBeSuccessor) {
-		loss.addPackets(silentExporter, s.estimatePackets(epoch.Start(), now), weight)
-		if s.packetRate == 0 {
+	if arrival.isFirst && (e.isSilent || s.IsOverdue(now) || e.activity.FirstSeen.IsZero() && e.device.config.Address.IsSingleIP() && !e.mayBeSuccessor) {
+		loss.addPackets(silentExporter, s.EstimatePackets(epoch.Start(), now), weight)
+		if s.PacketRate == 0 {
 			loss.lateStarts[e] = now
 		}
 	}
 	e.isSilent = false
 }
 
-// recordOverflow accounts for the datagrams that the socket dropped during epoch.
-func (r *Receiver) recordOverflow(epoch traffic.Epoch, datagramCount uint32) {
+// RecordOverflow accounts for the datagrams that the socket dropped during epoch.
+func (r *Receiver) RecordOverflow(epoch traffic.Epoch, datagramCount uint32) {
 	r.metrics.discarded.WithLabelValues("socket_overflow").Add(float64(datagramCount))
 	r.findLoss(epoch).discardedDatagrams += uint64(datagramCount)
 }
+
+// Flush implements telemetry.Receiver. Record holds nothing back.
+func (r *Receiver) Flush(*meter.Recorder) {}

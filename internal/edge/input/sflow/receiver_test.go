@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
 	"github.com/rivermark/sketchmon/internal/edge/input/inputtest"
+	"github.com/rivermark/sketchmon/internal/edge/input/telemetry"
 	"github.com/rivermark/sketchmon/internal/edge/meter"
 	"github.com/rivermark/sketchmon/internal/edge/packet"
 	"github.com/rivermark/sketchmon/internal/stats/interval"
@@ -45,7 +46,7 @@ func newTestReceiver(config Config) *Receiver {
 	return NewReceiver(config, nil)
 }
 
-func parseRange(text string) (parsed AddressRange) {
+func parseRange(text string) (parsed telemetry.AddressRange) {
 	if err := parsed.UnmarshalText([]byte(text)); err != nil {
 		panic(err)
 	}

@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"strings"
 	"testing"
+
+	"github.com/rivermark/sketchmon/internal/edge/input/telemetry"
 )
 
 // encodeInterfaceCounters returns the record of an interface that has no multicast counters.
@@ -93,7 +95,7 @@ func TestRandomSamplingRevealsNoLoss(t *testing.T) {
 			}
 			datagrams = append(datagrams, timedDatagram{seconds: pool / packetRate, payload: buildDatagram(sequence, elements...)})
 		}
-		letters := describeEpochs(replayEpochs(newTestReceiver(Config{}), epochCount, datagrams))[recentEpochCount:]
+		letters := describeEpochs(replayEpochs(newTestReceiver(Config{}), epochCount, datagrams))[telemetry.RecentEpochCount:]
 		if partialCount := len(letters) - strings.Count(letters, "c"); partialCount > epochCount/100 {
 			t.Errorf("%g packets/s: %d of %d epochs are partial, expected at most 1%%", packetRate, partialCount, len(letters))
 		}

@@ -65,7 +65,7 @@ func TestRestoredExporterIsExpectedUntilTheFileIsDeleted(t *testing.T) {
 	runEdge := func(name, expected string) {
 		receiver := startReceiver(t, config, encoded)
 		assertEpochs(t, name, replayEpochs(receiver, 2, buildSteadySeries(testAgent, 1, 0, 21)), expected, 20_000)
-		testkit.RequireNoError(t, receiver.saveExporters())
+		testkit.RequireNoError(t, receiver.SaveState())
 	}
 	runEdge("new directory", "mm")
 	runEdge("restart", "mm")
@@ -76,7 +76,7 @@ func TestRestoredExporterIsExpectedUntilTheFileIsDeleted(t *testing.T) {
 // testwire-4: a restart made an awaited exporter an ordinary one, whose new sender was then refused.
 func TestRestoredExporterMayChangeItsSenderAfterARestart(t *testing.T) {
 	config, encoded := Config{DataDirectory: t.TempDir()}, exportTwoExporters(t, otherAgent)
-	testkit.RequireNoError(t, startReceiver(t, config, encoded).saveExporters())
+	testkit.RequireNoError(t, startReceiver(t, config, encoded).SaveState())
 	totals := replayEpochs(startReceiver(t, config, encoded), 9,
 		sendFrom(otherSender, 1e5, buildSteadySeries(testAgent, 1, 75, 101)), sendFrom(testSender, 5e4, buildSteadySeries(otherAgent, 5000, 75, 101)))
 	assertEpochs(t, "restart", totals, "mmmmmmmdc", 40_000)

@@ -175,8 +175,8 @@ type rosterWrite struct {
 	err                      error
 }
 
-// saveExporters stores the exporters if they have changed. After an error, the next call tries again.
-func (r *Receiver) saveExporters() error {
+// SaveState stores the exporters if they have changed. After an error, the next call tries again.
+func (r *Receiver) SaveState() error {
 	if r.runningWrite != nil {
 		_ = r.finishWrite(<-r.runningWrite) // The next write repeats it.
 	}
@@ -186,9 +186,9 @@ func (r *Receiver) saveExporters() error {
 	return r.finishWrite(<-r.runningWrite)
 }
 
-// saveExportersWithin is saveExporters for a caller that a disk must not block. A write that exceeds
+// SaveStateWithin is SaveState for a caller that a disk must not block. A write that exceeds
 // timeout continues, and later calls return at once until it has ended.
-func (r *Receiver) saveExportersWithin(timeout time.Duration) (err error) {
+func (r *Receiver) SaveStateWithin(timeout time.Duration) (err error) {
 	if r.runningWrite != nil {
 		select {
 		case result := <-r.runningWrite:

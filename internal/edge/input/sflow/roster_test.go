@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/rivermark/sketchmon/internal/edge/input/telemetry"
 	"github.com/rivermark/sketchmon/internal/edge/meter"
 	"github.com/rivermark/sketchmon/internal/testkit"
 	"github.com/rivermark/sketchmon/internal/traffic"
@@ -86,13 +87,13 @@ func TestSuccessorReplacesStoppedExporter(t *testing.T) {
 		"after an outage":     {35, "cdmdcccc"},
 		"after a long outage": {95, "cdmmmmmmmdcc"},
 	} {
-		config := Config{DataDirectory: t.TempDir(), Ignore: []AddressRange{parseRange(otherSender.String())}}
+		config := Config{DataDirectory: t.TempDir(), Ignore: []telemetry.AddressRange{parseRange(otherSender.String())}}
 		receiver := newTestReceiver(config)
 		totals := replayEpochs(receiver, len(test.expected),
 			sendFrom(testSender, 1e5, buildSteadySeries(testAgent, 5000, 0, 15)), sendFrom(testSender, 5e4, buildSteadySeries(testAgent, 1, test.resumeSeconds, 121)),
 			sendFrom(otherSender, 5, generateSeries(testAgent, 900, 65, 66, 1, repeatSamples(emptyCounters)))) // The successor admits no further sender.
 		assertEpochs(t, name, totals, test.expected, 20_000)
-		testkit.RequireNoError(t, receiver.saveExporters())
+		testkit.RequireNoError(t, receiver.SaveState())
 		restarted := newTestReceiver(config)
 		if restarted.loadExporters(); len(restarted.exporters) != 1 || !restarted.exporters[0].learnedTime.Equal(convertSeconds(0)) {
 			t.Errorf("%s: %d exporters are stored, expected the first entry only", name, len(restarted.exporters))
@@ -105,7 +106,7 @@ func TestSecondDeviceBehindRelayReplacesNone(t *testing.T) {
 	receiver := newTestReceiver(config)
 	totals := replayEpochs(receiver, 5, sendFrom(testSender, 1e5, buildSteadySeries(testAgent, 5000, 0, 25)), sendFrom(testSender, 5e4, buildSteadySeries(testAgent, 1, 15, 51)))
 	assertEpochs(t, "overlap", totals, "ccddd", 20_000)
-	testkit.RequireNoError(t, receiver.saveExporters())
+	testkit.RequireNoError(t, receiver.SaveState())
 	restarted := newTestReceiver(config)
 	if restarted.loadExporters(); len(restarted.exporters) != 2 {
 		t.Errorf("%d exporters are stored, expected 2", len(restarted.exporters))
@@ -160,7 +161,7 @@ func TestUnknownSenderAltersNoCount(t *testing.T) {
 			[2]string{complete, complete}, 0,
 		},
 	} {
-		for index, ignored := range [][]AddressRange{nil, {parseRange(otherAgent), parseRange(otherSender.String())}} {
+		for index, ignored := range [][]telemetry.AddressRange{nil, {parseRange(otherAgent), parseRange(otherSender.String())}} {
 			config := listExporter(ExporterConfig{})
 			config.Ignore = ignored
 			totals := replayEpochs(newTestReceiver(config), 9, sendFrom(testSender, 1e5, buildSteadySeries(testAgent, 1, 0, 91)), test.datagrams)[1:]
@@ -190,7 +191,7 @@ func TestOnlyOperatorForgetsDeadExporter(t *testing.T) {
 		if last := totals[len(totals)-1]; strings.HasSuffix(expected, "d") && last.LostPackets < 20_000 {
 			t.Errorf("%s: LostPackets = %d, expected at least the dead exporter's 20000", name, last.LostPackets)
 		}
-		if err := receiver.saveExporters(); err != nil {
+		if err := receiver.SaveState(); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -213,7 +214,7 @@ func TestDamagedRosterMakesEpochsMissing(t *testing.T) {
 		var totals []meter.Totals
 		for epoch := range traffic.Epoch(4) {
 			if epoch == 2 {
-				testkit.RequireNoError(t, receiver.saveExporters())
+				testkit.RequireNoError(t, receiver.SaveState())
 				if actual, err := os.ReadFile(path); err != nil || string(actual) != content {
 					t.Errorf("the file has %q, %v, expected %q to be kept", actual, err, content)
 				}

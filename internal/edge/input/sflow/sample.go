@@ -146,9 +146,9 @@ func (r *sampleReader) countSample(s *source, sample *flowSample, hasDirection b
 	p, isUsable := sample.describePacket(settings.Balancers, r.direction == egress, int(r.config.MaxPacketBytes))
 	mtu := d.chooseMTU(int(r.config.MaxPacketBytes))
 	lower, upper, hasLengths := d.divideBuffer(&p, mtu)
-	d.clusterSize.include(settings.Epoch, uint32(upper*s.run.observe(sample, &p)))
+	d.clusterSize.Include(settings.Epoch, uint32(upper*s.run.observe(sample, &p)))
 	packetCount := rate * uint64(upper)
-	e.sampleWeight.include(settings.Epoch, uint32(min(packetCount, math.MaxUint32)))
+	e.sampleWeight.Include(settings.Epoch, uint32(min(packetCount, math.MaxUint32)))
 	switch {
 	case !isUsable || packetCount > math.MaxUint32:
 		e.metrics.undecodableSamples.Inc()

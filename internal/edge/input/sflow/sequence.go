@@ -1,7 +1,5 @@
 package sflow
 
-import "time"
-
 // reorderWindow is the number of datagrams by which one may be late, or be repeated.
 const reorderWindow = 64
 
@@ -97,27 +95,4 @@ func (t *sequenceTracker) observe(sequence uint32, digest uint64) (result arriva
 	entry.state = sequenceReceived
 	entry.digest = digest
 	return result
-}
-
-// digestHistory holds the digests of the datagrams that were counted in at least the last
-// maxLateness, and of at least the last minDigestCount. It finds copies beyond reorderWindow.
-type digestHistory struct {
-	current, previous map[uint64]struct{}
-	// startTime is the arrival of the first datagram in current.
-	startTime time.Time
-}
-
-func (h *digestHistory) contains(digest uint64) bool {
-	_, isCurrent := h.current[digest]
-	_, isPrevious := h.previous[digest]
-	return isCurrent || isPrevious
-}
-
-// add forgets nothing if keepsAll is set.
-func (h *digestHistory) add(digest uint64, now time.Time, keepsAll bool) {
-	const minDigestCount = 1 << 14
-	if h.current == nil || !keepsAll && len(h.current) >= minDigestCount && now.Sub(h.startTime).Abs() > maxLateness {
-		*h = digestHistory{current: map[uint64]struct{}{}, previous: h.current, startTime: now}
-	}
-	h.current[digest] = struct{}{}
 }

@@ -48,7 +48,7 @@ func (e *exporter) advanceSource(s *source, sample *flowSample, statedRate uint3
 		isRenumbered := advance > 1 && (sample.sequence < reorderWindow && advance > reorderWindow || sample.sequence == e.lastSampleSequence+1)
 		if advance > 0 && !isRenumbered && !e.device.config.IgnoresCounters {
 			progress.skippedCount = uint64(advance - 1)
-			explainedCount := (e.skippedCount - s.last.skippedDatagrams) * uint64(e.datagramSamples.get())
+			explainedCount := (e.skippedCount - s.last.skippedDatagrams) * uint64(e.datagramSamples.Get())
 			progress.lostCount = progress.skippedCount - min(progress.skippedCount, explainedCount+progress.droppedCount)
 			poolIncrease, _ := measureIncrease(s.last.pool, sample.pool)
 			sampleCount := uint64(advance) + progress.droppedCount

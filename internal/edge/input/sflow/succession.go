@@ -15,9 +15,9 @@ import (
 func (r *Receiver) findPredecessor(e *exporter) (predecessor *exporter) {
 	const maxOverlap = time.Second // Its last datagrams may have been overtaken.
 	for _, other := range r.exportersByAgent[e.agent] {
-		lastSeen := other.activity.lastSeen
-		if other != e && other.sender == e.sender && other.sequence.isStarted && other.activity.firstSeen.Before(e.learnedTime) &&
-			lastSeen.Sub(e.learnedTime) < maxOverlap && (predecessor == nil || lastSeen.After(predecessor.activity.lastSeen)) {
+		lastSeen := other.activity.LastSeen
+		if other != e && other.sender == e.sender && other.sequence.isStarted && other.activity.FirstSeen.Before(e.learnedTime) &&
+			lastSeen.Sub(e.learnedTime) < maxOverlap && (predecessor == nil || lastSeen.After(predecessor.activity.LastSeen)) {
 			predecessor = other
 		}
 	}
@@ -40,11 +40,11 @@ func (r *Receiver) replacePredecessors(loss *epochLoss, epoch traffic.Epoch, now
 			continue
 		}
 		// No gap measures the silence between the two.
-		if s := predecessor.activity.measureSilence(); e.learnedTime.After(epoch.Start()) && (predecessor.isSilent || s.isOverdue(e.learnedTime)) {
-			if s.packetRate == 0 {
+		if s := predecessor.activity.MeasureSilence(); e.learnedTime.After(epoch.Start()) && (predecessor.isSilent || s.IsOverdue(e.learnedTime)) {
+			if s.PacketRate == 0 {
 				loss.lateStarts[e] = e.learnedTime
 			}
-			loss.addPackets(silentExporter, s.estimatePackets(epoch.Start(), e.learnedTime), predecessor.computeWeight(time.Time{}))
+			loss.addPackets(silentExporter, s.EstimatePackets(epoch.Start(), e.learnedTime), predecessor.computeWeight(time.Time{}))
 		}
 		r.replaceExporter(predecessor, e)
 	}
