@@ -9,6 +9,8 @@ import (
 	"github.com/rivermark/sketchmon/internal/api/display"
 	"github.com/rivermark/sketchmon/internal/contract"
 	"github.com/rivermark/sketchmon/internal/setup/configfile"
+	"github.com/rivermark/sketchmon/internal/stats/query"
+	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
 func newContractCommand() *cobra.Command {
@@ -45,9 +47,11 @@ func newContractSetCommand() *cobra.Command {
 		Args: cobra.ExactArgs(1),
 	}
 	isDryRun := command.Flags().Bool("dry-run", false, "show the cost and change nothing")
+	var layer traffic.Layer
+	command.Flags().TextVar(&layer, "layer", layer, "`name` of the layer whose cost to show; the contract applies to each")
 	return setClientAction(command, true, func(ctx context.Context, s *session) error {
 		loadFile := func(proposed *contract.Contract) error { return configfile.Load(s.arguments[0], proposed) }
-		change, err := s.client.EditContract(ctx, loadFile, *isDryRun)
+		change, err := s.client.EditContract(query.WithLayer(ctx, layer), loadFile, *isDryRun)
 		if err != nil {
 			return err
 		}

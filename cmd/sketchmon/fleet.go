@@ -83,10 +83,15 @@ func describeEdges(enrollments []api.Enrollment, directory string) (subject, pat
 
 func setEnrollAction(command *cobra.Command, listEdges func(arguments []string) ([]api.NewEdge, error)) *cobra.Command {
 	directory := addDirectoryFlag(command)
+	var layer traffic.Layer
+	command.Flags().TextVar(&layer, "layer", layer, "`name` of the layer of the edges' regions")
 	return setClientAction(command, false, func(ctx context.Context, s *session) error {
 		edges, err := listEdges(s.arguments)
 		if err != nil {
 			return err
+		}
+		for index := range edges {
+			edges[index].Layer = layer
 		}
 		enrollments, err := s.client.Enroll(ctx, edges, *directory)
 		if err != nil {

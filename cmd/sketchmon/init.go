@@ -48,6 +48,7 @@ that takes no regions, on the first group of machines, so spread those over thre
   sketchmon init cluster --add-shard a,b,c --shards-per-group 6
   sketchmon init cluster --add-shard d=10.0.1.1,e=10.0.1.2,f=10.0.1.3
   sketchmon init cluster --add-shard witness=10.2.0.1 --no-regions
+  sketchmon init cluster --add-shard a,b,c --layer routers
   sketchmon init cluster --reissue b=10.0.0.9`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -76,6 +77,8 @@ that takes no regions, on the first group of machines, so spread those over thre
 	set.IntVar(&flags.options.ShardsPerGroup, "shards-per-group", 0, "run `N` shards on each group of machines (default 1, or one more with --add-shard)")
 	set.StringVar(&flags.addedShard, "add-shard", "", "add shards on these `MACHINES` to the cluster in DIRECTORY; bare NAMEs select an existing group")
 	set.BoolVar(&hasNoRegions, "no-regions", false, "give the machines of the first --shard, or of --add-shard, one shard that takes no regions; with =false, shard 0 takes regions too")
+	set.TextVar(&flags.options.Layer.Name, "layer", traffic.DefaultLayer, "`name` of the layer of the shards of --add-shard, for edges that see the same packets as those of another")
+	set.DurationVar(&flags.options.Layer.MaxDelay, "max-delay", 0, "make the new shards' layer count flows, which are exported up to this `duration` after their packets")
 	set.StringVar(&flags.reissuedNode, "reissue", "", "write the directory of this `MACHINE` again, with a new certificate and no data; a bare NAME keeps its address")
 	set.StringVar(&flags.contract, "contract", "", "YAML `FILE` of targets and budgets that differ from the defaults")
 	set.StringVar((*string)(&flags.options.Sketch), "sketch", string(traffic.DefaultSketch), "count or keyed")
@@ -85,8 +88,10 @@ that takes no regions, on the first group of machines, so spread those over thre
 	for _, name := range []string{"shard", "contract", "sketch", "dimensions", "retention", "anonymous-reads"} {
 		command.MarkFlagsMutuallyExclusive("add-shard", "reissue", name)
 	}
-	command.MarkFlagsMutuallyExclusive("reissue", "shards-per-group")
-	command.MarkFlagsMutuallyExclusive("reissue", "no-regions")
+	for _, name := range []string{"shards-per-group", "no-regions", "layer", "max-delay"} {
+		command.MarkFlagsMutuallyExclusive("reissue", name)
+	}
+	command.MarkFlagsMutuallyExclusive("no-regions", "layer")
 	return command
 }
 
@@ -120,7 +125,7 @@ func (f initFlags) provisionCluster() (provision.Cluster, error) {
 		if err := errors.Join(errs...); err != nil {
 			return provision.Cluster{}, err
 		}
-		return provision.AddShards(f.options.Directory, nodes, f.options.ShardsPerGroup, f.hasNoRegions != nil && *f.hasNoRegions)
+		return provision.AddShards(f.options.Directory, nodes, f.options.ShardsPerGroup, provision.ShardRole{HasNoRegions: f.hasNoRegions != nil && *f.hasNoRegions, Layer: f.options.Layer})
 	}
 	for _, text := range f.shards {
 		f.options.Shards = append(f.options.Shards, parseShard(text, provision.ParseNode))

@@ -83,7 +83,13 @@ func addSubsetFlags(command *cobra.Command, parameters url.Values) {
 	addParameterFlag(command, parameters, "interface", "", "count only the interfaces with these `names`, joined by commas")
 }
 
+func addLayerFlag(command *cobra.Command, parameters url.Values) {
+	addParameterFlag(command, parameters, "layer", "", "`name` of the layer to read, in a cluster that has several (default: default)")
+}
+
+// addDirectionFlag also adds the layer, since both select traffic that is never added to the rest.
 func addDirectionFlag(command *cobra.Command, parameters url.Values) {
+	addLayerFlag(command, parameters)
 	addParameterFlag(command, parameters, "direction", "", "`direction` of the traffic: ingress (default) or egress")
 	setFlagChoices(command, "direction", traffic.Ingress.String(), traffic.Egress.String())
 }

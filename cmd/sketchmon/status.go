@@ -18,8 +18,9 @@ func newStatusCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 	}
 	listsAllRegions := command.Flags().Bool("all-regions", false, "with JSON output, list the plan of every region, and not of at most 256")
+	parameters := url.Values{}
+	addLayerFlag(command, parameters)
 	return setClientAction(command, true, func(ctx context.Context, s *session) error {
-		parameters := url.Values{}
 		if *listsAllRegions {
 			parameters.Set("all_regions", "true")
 		}

@@ -27,6 +27,7 @@ func newTokenCreateCommand() *cobra.Command {
 	var limits api.JoinTokenLimits
 	flags := command.Flags()
 	flags.StringVar(&limits.Region, "region", "", "`name` of the region of the edges that join")
+	flags.TextVar(&limits.Layer, "layer", limits.Layer, "`name` of the layer of that region")
 	flags.IntVar(&limits.MaxJoinCount, "count", 0, "`number` of edges that the token enrolls in all")
 	flags.Float64Var(&limits.PeakPacketRate, "peak-packet-rate", traffic.DefaultPeakPacketRate, "most packets per second that each edge can receive")
 	lifetime := flags.Duration("expires-in", 0, "`duration` after which the token enrolls no edge, such as 720h")

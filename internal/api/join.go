@@ -13,6 +13,8 @@ import (
 type JoinTokenLimits struct {
 	Name   string `json:"name"`
 	Region string `json:"region"`
+	// Layer is as in NewEdge.
+	Layer traffic.Layer `json:"layer,omitempty"`
 	// MaxJoinCount is the number of edges that the token enrolls in all. A leave returns none.
 	MaxJoinCount int       `json:"max_join_count"`
 	ExpiresAt    time.Time `json:"expires_at"`

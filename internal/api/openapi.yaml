@@ -14,6 +14,7 @@ paths:
       operationId: getCount
       summary: Count given keys
       parameters:
+        - $ref: "#/components/parameters/layer"
         - name: key
           in: query
           required: true
@@ -55,6 +56,7 @@ paths:
       operationId: getTop
       summary: List the largest keys
       parameters:
+        - $ref: "#/components/parameters/layer"
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 100}}
         - name: prefix_length
           in: query
@@ -100,6 +102,7 @@ paths:
       operationId: getSeries
       summary: Count keys, or the total, over time, by default for the last 15 minutes
       parameters:
+        - $ref: "#/components/parameters/layer"
         - {name: key, in: query, description: The default is the total., schema: {type: array, maxItems: 100, items: {type: string}}}
         - name: step
           in: query
@@ -137,6 +140,7 @@ paths:
       operationId: getChanges
       summary: List the keys that rose or fell most between a period and a baseline
       parameters:
+        - $ref: "#/components/parameters/layer"
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 100}}
         - name: prefix_length
           in: query
@@ -185,6 +189,7 @@ paths:
       operationId: getPercentiles
       summary: Compute a percentile of the five-minute counts of customers, from `start` to `end`
       parameters:
+        - $ref: "#/components/parameters/layer"
         - {name: key, in: query, description: Customer names. The default is the total., schema: {type: array, maxItems: 100, items: {type: string}}}
         - {name: percentile, in: query, schema: {type: integer, minimum: 1, maximum: 100, default: 95}}
         - $ref: "#/components/parameters/measure"
@@ -207,6 +212,7 @@ paths:
       summary: Count every customer
       description: A `start` or `end` that is a time, and not an age, is never widened. If history cannot be cut there, the status is 404.
       parameters:
+        - $ref: "#/components/parameters/layer"
         - {name: format, in: query, schema: {type: string, enum: [json, csv], default: json}}
         - $ref: "#/components/parameters/measure"
         - $ref: "#/components/parameters/direction"
@@ -229,6 +235,7 @@ paths:
       summary: Export the sample rows of a range as Parquet
       description: It needs `start`. The file's metadata `sketchmon.coverage` lists, as JSON, the edges and times that it lacks. A failure after the reply has started aborts the connection.
       parameters:
+        - $ref: "#/components/parameters/layer"
         - $ref: "#/components/parameters/direction"
         - $ref: "#/components/parameters/region"
         - $ref: "#/components/parameters/edge"
@@ -267,6 +274,7 @@ paths:
       operationId: getChoices
       summary: State which dimensions need a pull under some filters, without counting them
       parameters:
+        - $ref: "#/components/parameters/layer"
         - $ref: "#/components/parameters/dimension"
         - $ref: "#/components/parameters/edge"
         - $ref: "#/components/parameters/label"
@@ -292,6 +300,7 @@ paths:
       operationId: getVerdict
       summary: Compare what an epoch achieved with its contract
       parameters:
+        - $ref: "#/components/parameters/layer"
         - $ref: "#/components/parameters/epoch"
         - $ref: "#/components/parameters/direction"
         - {name: all_regions, in: query, description: "Check every region, and every edge if there are at most 4,096. By default, the check covers the coarsest 64 regions and 16 edges, and more only after a miss.", schema: {type: boolean}}
@@ -305,6 +314,7 @@ paths:
       operationId: getStatus
       summary: Describe the cluster as this coordinator sees it, also without a quorum
       parameters:
+        - $ref: "#/components/parameters/layer"
         - {name: all_regions, in: query, description: "List every region in `allocation`. By default it has at most 256: those with an unmet target, and then the largest.", schema: {type: boolean}}
       responses:
         "200":
@@ -316,6 +326,7 @@ paths:
       operationId: getFleet
       summary: Show the load, work and coverage of the regions, or of one region's edges
       parameters:
+        - $ref: "#/components/parameters/layer"
         - name: epochs
           in: query
           description: The length of the timeline.
@@ -348,6 +359,8 @@ paths:
     get:
       operationId: getEvents
       summary: Follow the newest epoch
+      parameters:
+        - $ref: "#/components/parameters/layer"
       responses:
         "200":
           description: >-
@@ -627,6 +640,7 @@ paths:
       operationId: setContract
       summary: Replace the contract (admin)
       parameters:
+        - $ref: "#/components/parameters/layer"
         - {name: dry_run, in: query, description: Changes nothing., schema: {type: boolean, default: false}}
         - name: base_digest
           in: query
@@ -775,6 +789,7 @@ paths:
       operationId: getMetrics
       summary: Scrape Prometheus metrics
       parameters:
+        - $ref: "#/components/parameters/layer"
         - {name: process_only, in: query, description: "Omit the answers, the plan and the alerts, which take queries of every shard.", schema: {type: boolean}}
       responses:
         "200":
@@ -797,6 +812,7 @@ components:
         The result of getCatalogVersion, or for the alerts their `config_version`. Required except in a dry run.
         The change is a conflict if it would overwrite one that follows this version.
       schema: {type: integer, minimum: 0}
+    layer: {name: layer, in: query, description: "The layer that is read. Layers see the same packets, and no reply combines two.", schema: {type: string, default: default}}
     dimension: {name: dimension, in: query, required: true, schema: {$ref: "#/components/schemas/Dimension"}}
     direction: {name: direction, in: query, description: Defaults to ingress., schema: {$ref: "#/components/schemas/Direction"}}
     measure: {name: measure, in: query, description: Defaults to packets., schema: {$ref: "#/components/schemas/Measure"}}
@@ -892,6 +908,7 @@ components:
       type: object
       required: [direction, epoch, start, end, revision, scope, dimension, measure, confidence, source, pulled, total, partial, coverage, results]
       properties:
+        layer: {type: string, description: Absent for the default layer.}
         labels: {$ref: "#/components/schemas/Labels"}
         epoch: {$ref: "#/components/schemas/Epoch"}
         start: {$ref: "#/components/schemas/Time"}
@@ -1013,6 +1030,7 @@ components:
       type: object
       required: [direction, scope, dimension, measure, key, confidence, step_seconds, pulled, partial, covered_ids, points]
       properties:
+        layer: {type: string, description: Absent for the default layer.}
         labels: {$ref: "#/components/schemas/Labels"}
         region: {type: string}
         edge: {type: string}
@@ -1062,6 +1080,7 @@ components:
       type: object
       required: [scope, direction, dimension, measure, confidence, partial, period, baseline, baseline_scale, results]
       properties:
+        layer: {type: string, description: Absent for the default layer.}
         labels: {$ref: "#/components/schemas/Labels"}
         scope: {$ref: "#/components/schemas/Scope"}
         region: {type: string}
@@ -1217,6 +1236,7 @@ components:
       type: object
       required: [name, leader, ready, version, sketch, dimensions, customers, shards]
       properties:
+        layers: {type: array, description: "Absent if the default layer is the only one, and counts no flows.", items: {$ref: "#/components/schemas/Layer"}}
         name: {type: string}
         leader: {type: string}
         ready: {type: boolean}
@@ -1236,6 +1256,13 @@ components:
         unenrolled_hosts: {type: array, description: Up to 20 hosts of each state., items: {$ref: "#/components/schemas/UnenrolledHost"}}
         allocation: {$ref: "#/components/schemas/FleetExplanation"}
         latest: {$ref: "#/components/schemas/EpochStatus"}
+    Layer:
+      type: object
+      required: [name, shards]
+      properties:
+        name: {type: string}
+        max_delay_seconds: {type: number, description: "Set if the layer counts flows at their export, up to that long after their packets."}
+        shards: {type: array, items: {type: integer}}
     UnenrolledHost:
       description: A host that has tried to join, and is not enrolled.
       type: object
@@ -1403,6 +1430,7 @@ components:
       type: object
       required: [name, region, token_hash]
       properties:
+        layer: {type: string, description: Absent for the default layer.}
         name: {type: string}
         region: {type: string}
         peak_packet_rate: {type: number}
@@ -1443,6 +1471,7 @@ components:
       type: object
       required: [name, region, max_join_count, expires_at]
       properties:
+        layer: {type: string, description: Absent for the default layer.}
         labels: {$ref: "#/components/schemas/Labels"}
         name: {type: string}
         region: {type: string}
@@ -1499,6 +1528,7 @@ components:
       type: object
       required: [name, shard, edge_count]
       properties:
+        layer: {type: string, description: Absent for the default layer.}
         name: {type: string}
         shard: {type: integer}
         edge_count: {type: integer}
@@ -1764,6 +1794,7 @@ components:
       type: object
       required: [name, dimension, unit]
       properties:
+        layer: {type: string, description: Absent for the default layer.}
         match_labels: {$ref: "#/components/schemas/Labels"}
         name: {type: string}
         direction: {$ref: "#/components/schemas/Direction"}
@@ -1903,6 +1934,7 @@ components:
       type: object
       required: [direction, rule, key, labels, since, epoch, unit, estimate, lower, upper, partial]
       properties:
+        layer: {type: string, description: Absent for the default layer.}
         group: {type: string, description: "The region or the label's value, if the rule has `by`."}
         key_name: {type: string, description: The name of the key's autonomous system.}
         rule: {type: string}

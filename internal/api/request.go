@@ -28,6 +28,7 @@ func EncodeRequest(request query.Request) url.Values {
 	for _, condition := range request.Labels.ListConditions() {
 		parameters.Add("label", condition)
 	}
+	add(request.Layer != traffic.DefaultLayer, "layer", string(request.Layer))
 	add(request.Edge != "", "edge", request.Edge)
 	add(request.Limit != 0, "limit", strconv.Itoa(request.Limit))
 	add(request.PrefixLength != 0, "prefix_length", strconv.Itoa(request.PrefixLength))

@@ -51,6 +51,8 @@ func (r *SeriesRequest) BuildCountRequest() query.Request {
 
 // Series is the counts of some keys, and their scope's total, over time.
 type Series struct {
+	// Layer is empty for the default one.
+	Layer     traffic.Layer     `json:"layer,omitempty"`
 	Scope     string            `json:"scope"`
 	Direction traffic.Direction `json:"direction"`
 	// Region, Edge and Labels are as in query.Answer.
@@ -205,6 +207,7 @@ func (s SeriesSource) BuildSeries(ctx context.Context, request SeriesRequest) (S
 	series := Series{
 		Scope:       request.NameScope(),
 		Region:      request.FormatRegions(),
+		Layer:       request.Layer,
 		Edge:        request.Edge,
 		Labels:      request.Labels,
 		Direction:   request.Direction,

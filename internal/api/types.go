@@ -26,6 +26,8 @@ type Status struct {
 	DerivedFields []traffic.Dimension `json:"derived_fields,omitempty"`
 	Customers     CustomerMap         `json:"customers"`
 	Shards        []ShardStatus       `json:"shards"`
+	// Layers is empty if the default layer is the only one, and counts no flows. Allocation and Latest are of the requested layer.
+	Layers []Layer `json:"layers,omitempty"`
 	// FeatureVersion is a version that every shard has reached.
 	FeatureVersion int `json:"feature_version,omitempty"`
 	// UnconfirmedEpoch is set after a recovery, which may have lost the changes since that epoch. All answers are partial until the roster is confirmed.
@@ -224,6 +226,8 @@ type NewEdge struct {
 	ID traffic.EdgeID `json:"id,omitempty"`
 	// FirstEpoch is that of the credential with ID, if it has one.
 	FirstEpoch traffic.Epoch `json:"first_epoch,omitempty"`
+	// Layer is that of Region, and places it if it is new.
+	Layer traffic.Layer `json:"layer,omitempty"`
 	// Shard places a region that has no edges yet. Nil lets the cluster choose.
 	Shard *int `json:"shard,omitempty"`
 	// Labels are set by client.Enroll, in a call of their own.

@@ -89,7 +89,8 @@ type Shard struct {
 	// Members are ordered by name.
 	Members []Member `json:"members"`
 	// TakesNoRegions keeps new and moved regions off the shard. It retains those that it has. It needs feature version 4.
-	TakesNoRegions bool `json:"takes_no_regions,omitempty"`
+	TakesNoRegions bool  `json:"takes_no_regions,omitempty"`
+	Layer          Layer `json:"layer,omitzero"`
 }
 
 // Member is a coordinator and its advertised addresses.

@@ -91,12 +91,12 @@ func (c *Catalog) checkTakesRegions(number int, region string) error {
 	return nil
 }
 
-// chooseShard returns the shard for a new region, given each shard's edges. The leader does most of
+// chooseShard returns the shard for a new region of layer, given each shard's edges. The leader does most of
 // a shard's work, so it is the smallest shard of the machine that leads the fewest edges.
-func (c *Catalog) chooseShard(shardEdgeCounts map[int]int) int {
-	numbers := slices.DeleteFunc(c.ShardNumbers(), func(number int) bool { return c.shards[number].TakesNoRegions })
+func (c *Catalog) chooseShard(layer traffic.Layer, shardEdgeCounts map[int]int) int {
+	numbers := slices.DeleteFunc(c.ListLayerShards(layer), func(number int) bool { return c.shards[number].TakesNoRegions })
 	if len(numbers) == 0 {
-		numbers = c.ShardNumbers() // To refuse the region would leave its hosts uncounted.
+		numbers = c.ListLayerShards(layer) // To refuse the region would leave its hosts uncounted.
 	}
 	machines := map[int]string{}
 	machineEdgeCounts := map[string]int{}

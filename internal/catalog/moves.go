@@ -160,7 +160,7 @@ func (c *Catalog) PrepareFences(regions []string, shard int, firstEpoch traffic.
 	}
 	for _, region := range slices.Compact(slices.Sorted(slices.Values(regions))) {
 		owner, exists := c.regionShards[region]
-		if err := c.checkTakesRegions(shard, region); exists && err != nil {
+		if err := cmp.Or(c.checkSameLayer(region, shard), c.checkTakesRegions(shard, region)); exists && err != nil {
 			return Change{}, err
 		}
 		switch fence := c.moves[region].Fence; {

@@ -95,7 +95,7 @@ func (c *Catalog) isLostID(id traffic.EdgeID) bool {
 	return c.unconfirmedEpoch != nil && id < c.nextEdgeID+maxLostRecoveryCount*lostIDCount && c.Edge(id) == nil
 }
 
-// assignShards gives each region that is not in regionShards to the least loaded shard.
+// assignShards gives each region that is not in regionShards to the least loaded shard of the default layer.
 func (c *Catalog) assignShards(added []Edge, regionShards map[string]int) {
 	shardEdgeCounts := c.CountEdges()
 	// A region that has only a token counts as one edge, so that such regions spread over the shards.
@@ -116,7 +116,7 @@ func (c *Catalog) assignShards(added []Edge, regionShards map[string]int) {
 		slices.SortStableFunc(newRegions, func(a, b string) int { return cmp.Compare(newRegionEdgeCounts[b], newRegionEdgeCounts[a]) })
 	}
 	for _, region := range newRegions {
-		regionShards[region] = c.chooseShard(shardEdgeCounts)
+		regionShards[region] = c.chooseShard(traffic.DefaultLayer, shardEdgeCounts)
 		shardEdgeCounts[regionShards[region]] += newRegionEdgeCounts[region]
 	}
 	for index, edge := range added {
@@ -149,6 +149,9 @@ func (c *Catalog) PrepareUpdate(requested []Update) ([]Edge, error) {
 		edge.Directions = cmp.Or(update.Directions, edge.Directions)
 		if len(update.TokenHash) > 0 {
 			edge.TokenHash = update.TokenHash
+		}
+		if err := c.checkSameLayer(edge.Region, edge.Shard); err != nil {
+			return nil, fmt.Errorf("update %q: %w", update.Name, err)
 		}
 		if owner, exists := regionShards[edge.Region]; exists && owner != edge.Shard {
 			return nil, fmt.Errorf("%w: edge %q is on shard %d and region %q on shard %d, and an edge cannot move between shards by itself; first move one of the regions with `sketchmon region move`",
@@ -222,7 +225,7 @@ func (c *Catalog) ListFutureDatedEdges(nextEpoch traffic.Epoch) []traffic.EdgeID
 func (c *Catalog) IsRegistered(described Shard) bool {
 	existing := c.Shard(described.Number)
 	hasSameRole := existing.TakesNoRegions == described.TakesNoRegions || c.FeatureVersion() < FourthFeatureVersion
-	return hasSameRole && slices.Equal(existing.Members, described.Members)
+	return hasSameRole && isLayerRegistered(existing.Layer, described.Layer) && slices.Equal(existing.Members, described.Members)
 }
 
 // PrepareRegistration returns the Shards that make described an entry of the shard map.
@@ -230,6 +233,10 @@ func (c *Catalog) PrepareRegistration(described Shard) ([]Shard, error) {
 	if c.IsRegistered(described) {
 		return nil, nil
 	}
+	if err := c.CheckLayer(described); err != nil {
+		return nil, err
+	}
+	described.Layer.MaxDelay = max(described.Layer.MaxDelay, c.shards[described.Number].Layer.MaxDelay)
 	described.TakesNoRegions = described.TakesNoRegions && c.FeatureVersion() >= FourthFeatureVersion
 	for _, existing := range c.shards {
 		hasCommonName := slices.ContainsFunc(existing.Members, func(a Member) bool {

@@ -33,6 +33,8 @@ type JoinToken struct {
 	PeakPacketRate float64 `json:"peak_packet_rate,omitempty"`
 	// Labels are those of every edge that joins. They need feature version 4.
 	Labels traffic.Labels `json:"labels,omitempty"`
+	// Layer is that of Region.
+	Layer traffic.Layer `json:"layer,omitempty"`
 	// Shard is the shard whose addresses the token's file lists. It takes Region if that is new.
 	// A token from before feature version 3 has none.
 	Shard *int `json:"shard,omitempty"`
@@ -121,8 +123,13 @@ func (c *Catalog) PrepareJoinToken(requested JoinToken, now time.Time) ([]JoinTo
 		return nil, err
 	}
 	requested.FirstEpoch = traffic.EpochAt(now)
-	hosts := []Edge{{Edge: traffic.Edge{Region: requested.Region}}}
-	c.assignShards(hosts, maps.Clone(c.regionShards))
+	hosts, err := c.PlaceInLayers([]Edge{{Edge: traffic.Edge{Region: requested.Region}, Shard: AnyShard}}, []traffic.Layer{requested.Layer})
+	if err != nil {
+		return nil, err
+	}
+	if hosts[0].Shard == AnyShard {
+		c.assignShards(hosts, maps.Clone(c.regionShards))
+	}
 	requested.Shard = &hosts[0].Shard
 	return []JoinToken{requested}, nil
 }

@@ -48,6 +48,8 @@ type Config struct {
 	DataDirectory string `yaml:"data_directory"`
 	// NoRegions, on any of a shard's coordinators, keeps new and moved regions off that shard.
 	NoRegions bool `yaml:"no_regions,omitempty"`
+	// Layer is the same on all of a shard's coordinators, and is fixed at the shard's creation. Only its MaxDelay can rise.
+	Layer catalog.Layer `yaml:",inline"`
 
 	// Ingest serves edges over TLS.
 	Ingest Listener `yaml:"ingest"`
@@ -168,7 +170,7 @@ func LoadConfig(path string) (Config, error) {
 		}
 		// What identifies a coordinator is never inherited.
 		config.Name, config.Shard, config.NoRegions, config.DataDirectory, config.Peers = "", 0, false, "", nil
-		config.Ingest, config.Peer, config.API = Listener{}, Listener{}, Listener{}
+		config.Ingest, config.Peer, config.API, config.Layer = Listener{}, Listener{}, Listener{}, catalog.Layer{}
 	}
 	if err := configfile.Load(path, &config); err != nil {
 		return config, err
@@ -186,6 +188,8 @@ func (c Config) ReplicaMember() replica.Member {
 	return replica.Member{Name: c.Name, Address: c.Peer.Address(), Metadata: c.describeRetention().AddToMetadata(map[string]string{
 		shardKey:                 strconv.Itoa(c.Shard),
 		member.NoRegionsKey:      strconv.FormatBool(c.NoRegions),
+		member.LayerKey:          c.Layer.Name.String(),
+		member.MaxDelayKey:       c.Layer.MaxDelay.String(),
 		member.IngestAddressKey:  c.Ingest.Address(),
 		member.FeatureVersionKey: strconv.Itoa(catalog.FeatureVersion),
 	})}
@@ -205,7 +209,7 @@ func (c Config) newReplicaConfig(secrets *secrets) replica.Config {
 		Directory:        c.DataDirectory,
 		MaxOpenFileCount: connlimit.ReadFileBudget().CountDatabaseFiles(),
 		Self:             c.ReplicaMember(),
-		SharedKeys:       []string{shardKey},
+		SharedKeys:       []string{shardKey, member.LayerKey},
 		Seeds:            c.Peers,
 		AddressOverrides: c.AddressOverrides,
 		AuthorityDigest:  xxhash.Sum64(bytes.TrimSpace(secrets.authority)),
@@ -260,7 +264,7 @@ func (c Config) loadSecrets() (*secrets, error) {
 
 // Validate names every value that is missing or out of range.
 func (c Config) Validate() error {
-	errs := []error{c.Ingest.validate("ingest"), c.Peer.validate("peer"), c.API.validate("api"), c.Proxy.validate()}
+	errs := []error{c.Ingest.validate("ingest"), c.Peer.validate("peer"), c.API.validate("api"), c.Proxy.validate(), c.Layer.Validate(c.Shard)}
 	reject := func(isInvalid bool, format string, arguments ...any) {
 		if isInvalid {
 			errs = append(errs, fmt.Errorf(format, arguments...))

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/api/client"
+	"github.com/rivermark/sketchmon/internal/catalog"
 	"github.com/rivermark/sketchmon/internal/contract"
 	"github.com/rivermark/sketchmon/internal/coordinator"
 	"github.com/rivermark/sketchmon/internal/setup/configfile"
@@ -74,8 +75,11 @@ func Start(t *testing.T, options Options) *Cluster {
 }
 
 // AddShard runs "init --add-shard", and returns once the new shard has had time to register.
-func (c *Cluster) AddShard() {
-	files, err := provision.AddShard(filepath.Join(c.directory, "cluster"), c.describeMachines(len(c.Shards)))
+func (c *Cluster) AddShard() { c.AddLayerShard(catalog.Layer{}) }
+
+// AddLayerShard is AddShard with "--layer" and "--max-delay".
+func (c *Cluster) AddLayerShard(layer catalog.Layer) {
+	files, err := provision.AddShards(filepath.Join(c.directory, "cluster"), c.describeMachines(len(c.Shards)), 0, provision.ShardRole{Layer: layer})
 	testkit.RequireNoError(c.t, err)
 	c.startCoordinators(files)
 }

@@ -5,12 +5,6 @@ import (
 	"math"
 )
 
-// Layer names a set of regions whose edges see disjoint packets, so that their counts add up.
-type Layer string
-
-// DefaultLayer is the layer of every region that names no other.
-const DefaultLayer Layer = ""
-
 // TableID identifies the counts of one dimension and direction over a scope. With a time, it identifies stored data.
 type TableID struct {
 	Layer Layer

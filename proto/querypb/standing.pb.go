@@ -89,6 +89,7 @@ type StandingQuery struct {
 	TableQuantum  float64                `protobuf:"fixed64,9,opt,name=table_quantum,json=tableQuantum,proto3" json:"table_quantum,omitempty"`
 	Region        string                 `protobuf:"bytes,10,opt,name=region,proto3" json:"region,omitempty"`
 	Edge          string                 `protobuf:"bytes,11,opt,name=edge,proto3" json:"edge,omitempty"`
+	Layer         string                 `protobuf:"bytes,12,opt,name=layer,proto3" json:"layer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -196,6 +197,13 @@ func (x *StandingQuery) GetRegion() string {
 func (x *StandingQuery) GetEdge() string {
 	if x != nil {
 		return x.Edge
+	}
+	return ""
+}
+
+func (x *StandingQuery) GetLayer() string {
+	if x != nil {
+		return x.Layer
 	}
 	return ""
 }
@@ -493,7 +501,7 @@ const file_querypb_standing_proto_rawDesc = "" +
 	"\x16querypb/standing.proto\x12\x12sketchmon.query.v1\x1a\x12querypb/pull.proto\"h\n" +
 	"\x0fStandingQueries\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\aR\aversion\x12;\n" +
-	"\aqueries\x18\x02 \x03(\v2!.sketchmon.query.v1.StandingQueryR\aqueries\"\xf5\x02\n" +
+	"\aqueries\x18\x02 \x03(\v2!.sketchmon.query.v1.StandingQueryR\aqueries\"\x8b\x03\n" +
 	"\rStandingQuery\x12\x1d\n" +
 	"\n" +
 	"rule_index\x18\x01 \x01(\rR\truleIndex\x12\x1c\n" +
@@ -509,7 +517,8 @@ const file_querypb_standing_proto_rawDesc = "" +
 	"\rtable_quantum\x18\t \x01(\x01R\ftableQuantum\x12\x16\n" +
 	"\x06region\x18\n" +
 	" \x01(\tR\x06region\x12\x12\n" +
-	"\x04edge\x18\v \x01(\tR\x04edge\"\x9a\x02\n" +
+	"\x04edge\x18\v \x01(\tR\x04edge\x12\x14\n" +
+	"\x05layer\x18\f \x01(\tR\x05layer\"\x9a\x02\n" +
 	"\x0eStandingReport\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\aR\aversion\x129\n" +
 	"\x06counts\x18\x02 \x03(\v2!.sketchmon.query.v1.StandingCountR\x06counts\x12\x17\n" +

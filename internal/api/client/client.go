@@ -126,7 +126,7 @@ func (c *Client) SetContract(ctx context.Context, proposed contract.Contract, is
 }
 
 // EditContract is SetContract for the contract that edit makes of the newest one. It fails
-// with errortype.ErrConflict if another call changes the contract in between.
+// with errortype.ErrConflict if another call changes the contract in between. The cost is that of the layer of ctx.
 func (c *Client) EditContract(ctx context.Context, edit func(*contract.Contract) error, isDryRun bool) (api.ContractChange, error) {
 	body, err := c.sendToAny(ctx, call{method: http.MethodGet, path: "/contract", timeout: api.ReadTimeout})
 	if err != nil {
@@ -140,6 +140,9 @@ func (c *Client) EditContract(ctx context.Context, edit func(*contract.Contract)
 		return api.ContractChange{}, err
 	}
 	path := fmt.Sprintf("/contract?dry_run=%t&base_digest=%s", isDryRun, api.ComputeDigest(body))
+	if layer := query.FindLayer(ctx); layer != traffic.DefaultLayer {
+		path += "&layer=" + url.QueryEscape(string(layer))
+	}
 	return sendJSON[api.ContractChange](ctx, c, http.MethodPut, path, proposed)
 }
 

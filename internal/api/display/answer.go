@@ -35,7 +35,7 @@ func NewFilteredAnswer(answer *query.Answer, filteredTotal float64, now time.Tim
 
 // addAnswer is the Document.addContent of NewFilteredAnswer.
 func (d *Document) addAnswer(answer *query.Answer, filteredTotal float64, now time.Time, format Format) {
-	scope := formatScope(answer.Scope, answer.Region+answer.Edge, answer.Labels, answer.Filters)
+	scope := formatScope(answer.Layer, answer.Scope, answer.Region+answer.Edge, answer.Labels, answer.Filters)
 	epochs := fmt.Sprint("Epoch ", answer.Epoch)
 	if first := traffic.EpochAt(answer.Start); first < answer.Epoch {
 		epochs = fmt.Sprintf("Epochs %d to %d", first, answer.Epoch)
@@ -105,8 +105,11 @@ func (d *Document) addAnswer(answer *query.Answer, filteredTotal float64, now ti
 }
 
 // formatScope returns text such as "region fra, customer acme".
-func formatScope(kind, name string, labels traffic.LabelFilter, filters map[traffic.Dimension]string) string {
+func formatScope(layer traffic.Layer, kind, name string, labels traffic.LabelFilter, filters map[traffic.Dimension]string) string {
 	parts := append([]string{strings.TrimSpace(kind + " " + name)}, labels.ListConditions()...)
+	if layer != traffic.DefaultLayer {
+		parts[0] += " in layer " + string(layer)
+	}
 	for _, field := range slices.Sorted(maps.Keys(filters)) {
 		parts = append(parts, field.String()+" "+filters[field])
 	}

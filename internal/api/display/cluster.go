@@ -47,6 +47,10 @@ func NewStatus(status api.Status, now time.Time) *Document {
 	if version := status.FeatureVersion; version != 0 && version < catalog.FeatureVersion {
 		d.addLine("Upgrade:      UNFINISHED at feature version %d. Version %d starts once every coordinator runs this release.", version, catalog.FeatureVersion)
 	}
+	for _, layer := range status.Layers {
+		d.addLine("Layer:        %s, on shards %v%s", layer.Name, layer.Shards,
+			chooseText(layer.MaxDelaySeconds > 0, fmt.Sprintf(", counts flows up to %g s late", layer.MaxDelaySeconds)))
+	}
 	d.addRelays(status.Relays)
 	d.addLine("Sketch:       %s, counting %v", status.Sketch, status.Dimensions)
 	d.addLine("Customers:    %s with %s prefixes", formatCount(status.Customers.CustomerCount), formatCount(status.Customers.PrefixCount))

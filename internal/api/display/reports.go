@@ -16,7 +16,7 @@ func NewChanges(changes *report.Changes, now time.Time) *Document {
 	d := &Document{value: changes}
 	period := &changes.Period
 	baseline := &changes.Baseline
-	scope := formatScope(changes.Scope, changes.Region+changes.Edge, changes.Labels, changes.Filters)
+	scope := formatScope(changes.Layer, changes.Scope, changes.Region+changes.Edge, changes.Labels, changes.Filters)
 	d.addLine("Scope: %s, %s. Bounds hold the true change with %s confidence.", scope, changes.Direction, formatPercent(changes.Confidence))
 	addPeriod := func(label string, compared *report.ComparedPeriod) {
 		d.addLine("%s: %s", label, formatPeriod(compared.Start, compared.End, now))

@@ -18,7 +18,7 @@ func NewSeries(series api.Series) *Document {
 		subject = "All traffic"
 	}
 	d.addLine("%s, %s, %s, in steps of %d s. Bounds hold the true count with %s confidence.",
-		subject, formatScope(series.Scope, cmp.Or(series.Region+series.Edge, "scope"), series.Labels, series.Filters), series.Direction, series.StepSeconds, formatPercent(series.Confidence))
+		subject, formatScope(series.Layer, series.Scope, cmp.Or(series.Region+series.Edge, "scope"), series.Labels, series.Filters), series.Direction, series.StepSeconds, formatPercent(series.Confidence))
 	d.addRowSource(series.Source, series.RowTier)
 	d.addUncovered(series.Uncovered)
 	d.addRecord("start", "end", "estimate", "lower", "upper", "partial", "covered_count", "expected_count", "direction",

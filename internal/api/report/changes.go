@@ -64,6 +64,7 @@ type ChangesRequest struct {
 
 // Changes lists the keys that differ most between two periods.
 type Changes struct {
+	Layer      traffic.Layer                `json:"layer,omitempty"`
 	Scope      string                       `json:"scope"`
 	Region     string                       `json:"region,omitempty"`
 	Edge       string                       `json:"edge,omitempty"`

@@ -101,7 +101,7 @@ func BuildTotalRequest(answer *query.Answer) (request query.Request, exists bool
 	field := findTotalField(answer.Filters)
 	request = query.Request{
 		Dimension: field, Keys: []string{answer.Filters[field]}, Filters: maps.Clone(answer.Filters),
-		Labels: answer.Labels, Edge: answer.Edge, Direction: answer.Direction, Measure: answer.Measure, OmitMissing: true, ShouldPull: answer.IsPulled,
+		Layer: answer.Layer, Labels: answer.Labels, Edge: answer.Edge, Direction: answer.Direction, Measure: answer.Measure, OmitMissing: true, ShouldPull: answer.IsPulled,
 		ShouldReadRows: answer.Source == query.SourceRows,
 	}
 	request.SetRegions(answer.Region)

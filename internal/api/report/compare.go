@@ -82,6 +82,7 @@ func compareCounts(counts answerPair, order Order, limit int) *Changes {
 	baseline := counts.baseline
 	scale := counts.computeScale()
 	changes := &Changes{
+		Layer:         period.Layer,
 		Scope:         period.Scope,
 		Region:        period.Region,
 		Edge:          period.Edge,

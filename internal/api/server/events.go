@@ -10,6 +10,8 @@ import (
 
 	"github.com/rivermark/sketchmon/internal/api"
 	"github.com/rivermark/sketchmon/internal/errortype"
+	"github.com/rivermark/sketchmon/internal/stats/query"
+	"github.com/rivermark/sketchmon/internal/traffic"
 	"github.com/rivermark/sketchmon/internal/wait"
 )
 
@@ -27,8 +29,8 @@ const heartbeatInterval = 5 * time.Second
 // Streams look for an event only at multiples of eventInterval, so that they share one query.
 const eventInterval = 200 * time.Millisecond
 
-func (s *server) encodeEvent() ([]byte, error) {
-	ctx, cancel := context.WithTimeout(context.Background(), api.ReadTimeout)
+func (s *server) encodeEvent(layer traffic.Layer) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(query.WithLayer(context.Background(), layer), api.ReadTimeout)
 	defer cancel()
 	status, err := s.fetchEpochStatus(ctx, nil)
 	name := eventEpoch
@@ -49,7 +51,8 @@ func (s *server) serveEvents(w http.ResponseWriter, r *http.Request, _ url.Value
 	}
 	controller := http.NewResponseController(w)
 	var sentAt time.Time
-	authorizedAt := time.Now()
+	authorizedAt, layer := time.Now(), query.FindLayer(r.Context())
+	encodeEvent := func() ([]byte, error) { return s.encodeEvent(layer) }
 	send := func(text string) bool {
 		sentAt = time.Now()
 		_ = controller.SetWriteDeadline(sentAt.Add(writeTimeout))
@@ -67,7 +70,7 @@ func (s *server) serveEvents(w http.ResponseWriter, r *http.Request, _ url.Value
 		if s.WatchAnswers != nil {
 			waitForChange = s.WatchAnswers()
 		}
-		if event, _ := s.events.share(context.Background(), "", s.encodeEvent); string(event) != previous {
+		if event, _ := s.events.share(context.Background(), string(layer), encodeEvent); string(event) != previous {
 			previous = string(event)
 			isOpen = send(previous)
 		} else if time.Since(sentAt) >= heartbeatInterval {

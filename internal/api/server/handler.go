@@ -22,6 +22,8 @@ import (
 	"github.com/rivermark/sketchmon/internal/coordinator/alert"
 	"github.com/rivermark/sketchmon/internal/errortype"
 	"github.com/rivermark/sketchmon/internal/stats/pull"
+	"github.com/rivermark/sketchmon/internal/stats/query"
+	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
 const writeTimeout = 30 * time.Second
@@ -54,8 +56,6 @@ type server struct {
 	guard   *guard
 	events  batcher
 	queries queryQueues
-	// clusterRegistry has the metrics that query the cluster.
-	clusterRegistry *prometheus.Registry
 	// exportedCustomers has the size maxExportedCustomerCount.
 	exportedCustomers *semaphore.Weighted
 	// optionalPulls limits the queries that have left their queue for a pull, to maxPulledReadCount.
@@ -101,8 +101,6 @@ func NewHandler(options Options) http.Handler {
 		Buckets: []float64{0.001, 0.005, 0.02, 0.1, 0.5, 2, 10},
 	}, []string{"route", "code"})
 	options.Registry.MustRegister(durations)
-	s.clusterRegistry = prometheus.NewRegistry()
-	s.clusterRegistry.MustRegister(clusterCollector{s})
 
 	mux := http.NewServeMux()
 	methodsByPath := map[string][]string{}
@@ -151,7 +149,11 @@ func (s *server) handleRoute(route route) http.HandlerFunc {
 			if parseErr != nil {
 				return parseErr
 			}
-			r, err := attachBaseVersion(r, parameters)
+			layer, err := traffic.ParseLayer(parameters.Get("layer"))
+			if err != nil {
+				return newBadRequest("%v", err)
+			}
+			r, err = attachBaseVersion(r.WithContext(query.WithLayer(r.Context(), layer)), parameters)
 			if err != nil {
 				return err
 			}

@@ -74,7 +74,10 @@ func newDirectionMetrics(prefix string) directionMetrics {
 
 // clusterCollector exports the cluster's answers and plan. It queries at each scrape, so
 // it never repeats an old value: what cannot be answered is absent.
-type clusterCollector struct{ *server }
+type clusterCollector struct {
+	*server
+	layer traffic.Layer
+}
 
 // gaugeWriter sends gauges to a scrape.
 type gaugeWriter chan<- prometheus.Metric
@@ -94,7 +97,7 @@ func convertBool(value bool) float64 {
 func (clusterCollector) Describe(chan<- *prometheus.Desc) {}
 
 func (c clusterCollector) Collect(metrics chan<- prometheus.Metric) {
-	ctx, cancel := context.WithTimeout(context.Background(), scrapeTimeout)
+	ctx, cancel := context.WithTimeout(query.WithLayer(context.Background(), c.layer), scrapeTimeout)
 	defer cancel()
 	status, err := c.Backend.Status(ctx, api.StatusOptions{OmitShards: true, OmitAllocation: true})
 	if err != nil || !status.Ready {
@@ -138,7 +141,7 @@ func writePlan(w gaugeWriter, status api.Status) {
 }
 
 func (c clusterCollector) writeAlerts(ctx context.Context, w gaugeWriter) {
-	if c.Alerts == nil {
+	if c.Alerts == nil || c.layer != traffic.DefaultLayer {
 		return
 	}
 	state, err := c.Alerts.State(ctx)

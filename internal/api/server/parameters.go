@@ -19,7 +19,7 @@ import (
 
 // The query parameters of each endpoint.
 var (
-	scopeParameters  = slices.Concat([]string{"direction", "dimension", "measure", "region", "edge", "label", "start", "end", "pull", "source"}, listFieldNames())
+	scopeParameters  = slices.Concat([]string{"layer", "direction", "dimension", "measure", "region", "edge", "label", "start", "end", "pull", "source"}, listFieldNames())
 	queryParameters  = slices.Concat(scopeParameters, []string{"epoch", "at", "expand", "omit"})
 	countParameters  = slices.Concat(queryParameters, []string{"key"})
 	topParameters    = slices.Concat(queryParameters, []string{"limit", "prefix_length", "ipv6_prefix_length"})

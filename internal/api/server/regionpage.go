@@ -13,7 +13,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
-var fleetParameters = []string{"direction", "epoch", "epochs", "region", "match", "offset", "limit", "expand"}
+var fleetParameters = []string{"layer", "direction", "epoch", "epochs", "region", "match", "offset", "limit", "expand"}
 
 // regionPage selects some of FleetView.Regions.
 type regionPage struct {

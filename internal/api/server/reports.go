@@ -21,9 +21,9 @@ var (
 	changesParameters = slices.Concat(scopeParameters, []string{
 		"epoch", "at", "omit", "key", "limit", "prefix_length", "ipv6_prefix_length", "baseline_start", "baseline_end", "order",
 	})
-	exportParameters     = []string{"direction", "measure", "region", "label", "interface", "epoch", "at", "start", "end", "omit", "format"}
-	choicesParameters    = slices.Concat([]string{"dimension", "edge", "label"}, listFieldNames())
-	percentileParameters = []string{"direction", "dimension", "measure", "region", "edge", "label", "interface", "key", "start", "end", "percentile"}
+	exportParameters     = []string{"layer", "direction", "measure", "region", "label", "interface", "epoch", "at", "start", "end", "omit", "format"}
+	choicesParameters    = slices.Concat([]string{"layer", "dimension", "edge", "label"}, listFieldNames())
+	percentileParameters = []string{"layer", "direction", "dimension", "measure", "region", "edge", "label", "interface", "key", "start", "end", "percentile"}
 )
 
 const (

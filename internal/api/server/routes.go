@@ -12,6 +12,7 @@ import (
 
 	"github.com/rivermark/sketchmon/internal/api"
 	"github.com/rivermark/sketchmon/internal/stats/allocator"
+	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
@@ -27,11 +28,11 @@ func (s *server) listRoutes() []route {
 		{get + "/export/samples", roleRead, sampleExportParameters, s.serveSamples},
 		{get + "/search", roleRead, []string{"q", "limit"}, serveJSON(api.ReadTimeout, s.getSuggestions)},
 		{get + "/choices", roleRead, choicesParameters, serveJSON(api.ReadTimeout, s.getChoices)},
-		{get + "/verdict", roleRead, []string{"epoch", "direction", "all_regions"}, serveJSON(api.HistoryTimeout, s.getVerdict)},
-		{get + "/status", roleRead, []string{"all_regions"}, serveJSON(api.ReadTimeout, s.getStatus)},
+		{get + "/verdict", roleRead, []string{"layer", "epoch", "direction", "all_regions"}, serveJSON(api.HistoryTimeout, s.getVerdict)},
+		{get + "/status", roleRead, []string{"layer", "all_regions"}, serveJSON(api.ReadTimeout, s.getStatus)},
 		{get + "/fleet", roleRead, fleetParameters, serveJSON(api.HistoryTimeout, s.getFleet)},
 		{get + "/explain", roleRead, []string{"direction", "edge"}, serveJSON(api.ReadTimeout, s.getExplanation)},
-		{get + "/events", roleRead, nil, s.serveEvents},
+		{get + "/events", roleRead, []string{"layer"}, s.serveEvents},
 		{get + "/edges", roleRead, nil, s.requireNewestCatalog(serveValue(s.Backend.Roster))},
 		{post + "/edges", roleAdmin, nil, serveJSON(api.AdminTimeout, s.addEdges)},
 		{post + "/edges/update", roleAdmin, nil, serveJSON(api.AdminTimeout, s.updateEdges)},
@@ -54,7 +55,7 @@ func (s *server) listRoutes() []route {
 		{post + "/tokens/revoke", roleAdmin, []string{"name"}, serveJSON(api.AdminTimeout, s.revokeToken)},
 		{get + "/audit", roleAdmin, []string{"before", "limit"}, serveJSON(api.AdminTimeout, s.listAuditEntries)},
 		{get + "/contract", roleRead, nil, s.requireNewestCatalog(serveValue(s.Backend.Contract))},
-		{put + "/contract", roleAdmin, []string{"dry_run", "base_digest"}, serveJSON(api.AdminTimeout, s.setContract)},
+		{put + "/contract", roleAdmin, []string{"layer", "dry_run", "base_digest"}, serveJSON(api.AdminTimeout, s.setContract)},
 		{get + "/customers", roleAdmin, nil, s.requireNewestCatalog(s.exportCustomers)},
 		{put + "/customers", roleAdmin, []string{"dry_run", "confirm", "since", "ignore_columns"}, serveJSON(api.AdminTimeout, s.setCustomers)},
 		{get + "/alerts", roleRead, []string{"omit"}, serveJSON(api.ReadTimeout, s.getAlerts)},
@@ -67,7 +68,7 @@ func (s *server) listRoutes() []route {
 		{get + "/openapi.yaml", rolePublic, nil, serveSpecification},
 		{"GET /healthz", rolePublic, nil, serveJSON(api.ReadTimeout, getHealth)},
 		{"GET /readyz", rolePublic, nil, serveJSON(statusQueryTimeout, s.getReadiness)},
-		{"GET /metrics", roleRead, []string{"process_only"}, s.serveMetrics},
+		{"GET /metrics", roleRead, []string{"layer", "process_only"}, s.serveMetrics},
 	}
 }
 
@@ -91,9 +92,15 @@ func (s *server) serveMetrics(w http.ResponseWriter, r *http.Request, parameters
 	if err != nil {
 		return err
 	}
-	gatherers := prometheus.Gatherers{s.Registry}
+	gatherers, layer := prometheus.Gatherers{}, query.FindLayer(r.Context())
+	// The scrape of a further layer repeats no metric of the process.
+	if layer == traffic.DefaultLayer {
+		gatherers = append(gatherers, s.Registry)
+	}
 	if !isProcessOnly {
-		gatherers = append(gatherers, s.clusterRegistry)
+		cluster := prometheus.NewRegistry()
+		cluster.MustRegister(clusterCollector{s, layer})
+		gatherers = append(gatherers, cluster)
 	}
 	gather := prometheus.GathererFunc(sync.OnceValues(gatherers.Gather))
 	if err := runInQueue(r.Context(), func() { _, _ = gather() }); err != nil { // The handler reports an error of gather.

@@ -15,7 +15,7 @@ import (
 )
 
 var sampleExportParameters = func() []string {
-	names := []string{"direction", "region", "edge", "label", "start", "end"}
+	names := []string{"layer", "direction", "region", "edge", "label", "start", "end"}
 	for _, stored := range samplerow.StoredFields {
 		names = append(names, stored.Field.Name)
 	}

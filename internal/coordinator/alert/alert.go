@@ -38,6 +38,7 @@ type Alert struct {
 	// KeyName is query.Result.Name.
 	KeyName   string            `json:"key_name,omitempty"`
 	Direction traffic.Direction `json:"direction"`
+	Layer     traffic.Layer     `json:"layer,omitempty"`
 	Region    string            `json:"region,omitempty"`
 	Edge      string            `json:"edge,omitempty"`
 	// Filters are those of the rule.

@@ -45,7 +45,7 @@ func (a Alert) buildPageLink(pageURL string) string {
 	parameters := url.Values{}
 	for name, value := range map[string]string{
 		"view": "alerts", "firing": a.ID, "rule": a.Rule, "key": a.Key, "dimension": a.Labels["dimension"], "direction": a.Direction.String(),
-		"measure": string(a.Unit.Measure()), "region": a.Region, "edge": a.Edge, "label": a.Labels["match_labels"],
+		"measure": string(a.Unit.Measure()), "layer": string(a.Layer), "region": a.Region, "edge": a.Edge, "label": a.Labels["match_labels"],
 		"epoch": fmt.Sprint(cmp.Or(a.FiredEpoch, traffic.EpochAt(a.Since))),
 	} {
 		if value != "" {

@@ -83,6 +83,8 @@ type Rule struct {
 	For Duration `json:"for,omitzero" yaml:"for,omitempty"`
 	// MatchLabels narrows the scope to the regions, edges and interfaces with those labels.
 	MatchLabels traffic.LabelFilter `json:"match_labels,omitempty" yaml:"match_labels,omitempty"`
+	// Layer is the fleet of which the scope is a part.
+	Layer traffic.Layer `json:"layer,omitempty" yaml:"layer,omitempty"`
 	// Region, which may list several with commas, or Edge narrows the scope from the fleet.
 	Region     string `json:"region,omitempty" yaml:"region"`
 	Edge       string `json:"edge,omitempty"   yaml:"edge"`
@@ -288,6 +290,9 @@ func (r Rule) buildLabels(key string) map[string]string {
 	if r.Direction != traffic.Ingress {
 		labels["direction"] = r.Direction.String()
 	}
+	if r.Layer != traffic.DefaultLayer {
+		labels["layer"] = string(r.Layer)
+	}
 	maps.Copy(labels, r.Labels)
 	return labels
 }
@@ -319,6 +324,7 @@ func (r Rule) isKeyWiderThanFilter() bool {
 // newRequest returns the request for keys in the newest epoch, or for the top keys if there are none.
 func (r Rule) newRequest(keys []string) query.Request {
 	request := query.Request{
+		Layer:     r.Layer,
 		Direction: r.Direction,
 		Dimension: r.Dimension,
 		Grouping:  r.buildGrouping(),

@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"strings"
 
 	"github.com/rivermark/sketchmon/internal/api"
 	"github.com/rivermark/sketchmon/internal/catalog"
@@ -37,6 +38,11 @@ func (m *Manager) Configure(ctx context.Context, config Config) error {
 	config, err := config.normalize()
 	if err != nil {
 		return err
+	}
+	for _, rule := range config.Rules {
+		if err := m.Cluster.ReadCatalog().CheckScope(rule.Layer, strings.Split(rule.Region, ","), rule.Edge); err != nil {
+			return query.NewBadRequest("rule %q: %v", rule.Name, err)
+		}
 	}
 	state, err := m.loadState(ctx)
 	if err != nil {

@@ -307,7 +307,7 @@ func (e evaluator) setValues(alert *Alert, answer *query.Answer, result query.Re
 	}
 	alert.Rule = e.rule.Name
 	alert.Direction = e.rule.Direction
-	alert.Region, alert.KeyName = e.rule.Region, cmp.Or(result.Name, alert.KeyName)
+	alert.Layer, alert.Region, alert.KeyName = e.rule.Layer, e.rule.Region, cmp.Or(result.Name, alert.KeyName)
 	alert.Edge = e.rule.Edge
 	alert.Filters = e.rule.Filters
 	alert.Unit = e.rule.Unit

@@ -12,6 +12,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/coordinator/evidence"
 	"github.com/rivermark/sketchmon/internal/stats/aggregate"
 	"github.com/rivermark/sketchmon/internal/stats/draw"
+	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/stats/signature"
 	"github.com/rivermark/sketchmon/internal/stats/standing"
 	"github.com/rivermark/sketchmon/internal/traffic"
@@ -125,7 +126,7 @@ func (n *notifier) chooseBatch(now time.Time) (batch []*firing, subjects []evide
 		period, _ := f.choosePeriod(now)
 		if len(batch) == 0 {
 			scope, n.collectedAt = f.subject.buildScope(), now
-		} else if first := subjects[0].Period; f.subject.buildScope() != scope || period.Epoch() != first.Epoch() || period.Direction != first.Direction {
+		} else if first := subjects[0].Period; f.subject.buildScope() != scope || f.subject.Layer != batch[0].subject.Layer || period.Epoch() != first.Epoch() || period.Direction != first.Direction {
 			continue
 		}
 		subjects = append(subjects, evidence.Subject{
@@ -151,7 +152,7 @@ func (m *Manager) CollectEvidence(ctx context.Context, now time.Time) error {
 		}
 	}
 	wait.Sleep(ctx, delay)
-	outcomes, cost, err := m.Collector.Collect(ctx, scope, subjects)
+	outcomes, cost, err := m.Collector.Collect(query.WithLayer(ctx, batch[0].subject.Layer), scope, subjects)
 	if m.evidenceBudget.ReserveN(now, min(cost, evidenceCostBurst)); err != nil {
 		return err
 	}

@@ -45,7 +45,7 @@ type Cluster interface {
 // BuildQuery returns what r asks of the edges, with a table unless isPushed is set. It reports
 // false if r needs nothing, or if edges cannot count it.
 func (r Rule) BuildQuery(ruleIndex int, isPushed bool, customers *customer.Map) (_ standing.Query, isNeeded bool) {
-	q := standing.Query{RuleIndex: ruleIndex, Region: r.Region, Edge: r.Edge, Direction: r.Direction, Dimension: r.Dimension, CountsBytes: r.Unit == BitsPerSecond}
+	q := standing.Query{RuleIndex: ruleIndex, Layer: r.Layer, Region: r.Region, Edge: r.Edge, Direction: r.Direction, Dimension: r.Dimension, CountsBytes: r.Unit == BitsPerSecond}
 	var err error
 	if q.Filter, err = traffic.ParseFilter(r.Filters, customers); err != nil || r.isDerived() || r.HasSubset() {
 		return q, false
@@ -247,6 +247,9 @@ func compileRules(state *storedState, current *catalog.Catalog, customers *custo
 
 // mayHaveEdges reports whether the scope of r may have an edge on shard.
 func (r Rule) mayHaveEdges(current *catalog.Catalog, shard int, now time.Time) bool {
+	if current.Shard(shard).Layer.Name != r.Layer {
+		return false
+	}
 	if r.Edge != "" {
 		edge := current.FindEdge(r.Edge)
 		return edge == nil || slices.Contains(current.ListOwners(edge.ID, traffic.EpochAt(now)), shard)
@@ -282,7 +285,8 @@ func (m *Manager) checkRelays(rule Rule, now time.Time) error {
 			errs = append(errs, fmt.Errorf("shard %d has no reachable leader, so its edges cannot report a window", number))
 		}
 		for _, id := range shards[number].UnsupportedEdges {
-			if edge := current.Edge(traffic.EdgeID(id)); edge != nil && standing.IsInScope(edge.Edge, rule.Region, rule.Edge) && edge.HasTraffic(rule.Direction) {
+			if edge := current.Edge(traffic.EdgeID(id)); edge != nil && current.Shard(number).Layer.Name == rule.Layer &&
+				standing.IsInScope(edge.Edge, rule.Region, rule.Edge) && edge.HasTraffic(rule.Direction) {
 				names = append(names, edge.Name)
 			}
 		}

@@ -37,7 +37,7 @@ type queryResult struct {
 
 func formatRequest(request query.Request) string {
 	epoch := *cmp.Or(request.Epoch, new(traffic.Epoch))
-	return fmt.Sprintf("%v %t %t %d %d %d %d %d %s %q %q %q %q %d", request.Subset(), request.IsTotalOnly, request.IsScreening, request.PrefixLength, request.IPv6PrefixLength,
+	return fmt.Sprintf("%q %v %t %t %d %d %d %d %d %s %q %q %q %q %d", request.Layer, request.Subset(), request.IsTotalOnly, request.IsScreening, request.PrefixLength, request.IPv6PrefixLength,
 		epoch, request.Direction, request.Dimension, request.Measure, request.Region, request.Edge, request.Filters, request.Keys, request.Limit)
 }
 
@@ -110,6 +110,9 @@ func (q ruleQuerier) checkReports() error {
 
 func (q ruleQuerier) mayContainEdges(shard int, edges []uint32, epoch traffic.Epoch) bool {
 	current := q.manager.Cluster.ReadCatalog()
+	if current.Shard(shard).Layer.Name != q.rule.Layer {
+		return false
+	}
 	if len(edges) == 0 {
 		return q.rule.Region+q.rule.Edge == "" || slices.ContainsFunc(slices.Concat(current.ListEdges(shard, epoch), current.ListEdges(shard, epoch+minuteEpochCount-1)), q.rule.containsEdge)
 	}
@@ -145,7 +148,7 @@ func (q ruleQuerier) checkSharedAddress() error {
 // were cut off. It returns 0 if the query fails, since that must not keep the rule from firing.
 func (q ruleQuerier) countUndecidedCutOff(ctx context.Context, request query.Request, epoch traffic.Epoch) float64 {
 	answer, err := q.pushed.Query(ctx, query.Request{
-		Epoch: &epoch, Direction: request.Direction, Region: request.Region, Edge: request.Edge, Measure: request.Measure,
+		Epoch: &epoch, Layer: request.Layer, Direction: request.Direction, Region: request.Region, Edge: request.Edge, Measure: request.Measure,
 		Dimension: traffic.CustomerDstPort, Keys: []string{traffic.NoneName + traffic.FieldSeparator + traffic.NoneName},
 	})
 	if err != nil || len(answer.Results) == 0 {
@@ -161,7 +164,7 @@ func readsCustomers(request query.Request) bool {
 
 func (q ruleQuerier) readEdgeLimit(ctx context.Context, edge string, epoch traffic.Epoch) (float64, error) {
 	request := q.rule.newRequest(nil)
-	edgeRequest := newCoverageRequest(query.Request{Epoch: &epoch, Direction: request.Direction, Edge: edge}, q.manager.Cluster.ReadCatalog().Schema(epoch).SketchSchema())
+	edgeRequest := newCoverageRequest(query.Request{Epoch: &epoch, Layer: request.Layer, Direction: request.Direction, Edge: edge}, q.manager.Cluster.ReadCatalog().Schema(epoch).SketchSchema())
 	edgeRequest.Measure = request.Measure
 	answer, err := q.pushed.Query(ctx, edgeRequest)
 	if err != nil {
@@ -252,7 +255,7 @@ func newCoverageRequest(request query.Request, schema sketch.Schema) query.Reque
 		}
 	}
 	key := strings.Join(slices.Repeat([]string{traffic.NoneName}, len(selected.Fields())), traffic.FieldSeparator)
-	return copySubset(query.Request{Epoch: request.Epoch, Direction: request.Direction, Region: request.Region, Edge: request.Edge, Dimension: selected, Keys: []string{key}}, request)
+	return copySubset(query.Request{Epoch: request.Epoch, Layer: request.Layer, Direction: request.Direction, Region: request.Region, Edge: request.Edge, Dimension: selected, Keys: []string{key}}, request)
 }
 
 func (q ruleQuerier) readEvidence(ctx context.Context, alerts []Alert) (map[string]*evidence.Evidence, error) {

@@ -88,8 +88,9 @@ func (a *Admin) CommitEnrollment(ctx context.Context, request *peerpb.ChangeRequ
 	if err != nil {
 		return nil, err
 	}
-	requested := make([]catalog.Edge, len(edges))
+	requested, layers := make([]catalog.Edge, len(edges)), make([]traffic.Layer, len(edges))
 	for index, edge := range edges {
+		layers[index] = edge.Layer
 		requested[index] = catalog.Edge{
 			Edge: traffic.Edge{
 				ID:             edge.ID,
@@ -117,7 +118,11 @@ func (a *Admin) CommitEnrollment(ctx context.Context, request *peerpb.ChangeRequ
 		}
 	}
 	current, err := a.syncer.commitChange(ctx, request.BaseVersion, func(current *catalog.Catalog) (catalog.Change, error) {
-		added, err := current.PrepareEnrollment(requested, epoch)
+		placed, err := current.PlaceInLayers(requested, layers)
+		if err != nil {
+			return catalog.Change{}, err
+		}
+		added, err := current.PrepareEnrollment(placed, epoch)
 		return catalog.Change{AddedEdges: added}, err
 	})
 	if err != nil {
@@ -195,7 +200,14 @@ func (a *Admin) SetContract(ctx context.Context, proposed contract.Contract, opt
 	if err != nil {
 		return api.ContractChange{}, err
 	}
-	change, err := peer.DecodeJSON[api.ContractChange](a.member.CallLeader(catalog.FirstShard).CompareContract(ctx, encoded))
+	current, err := a.syncer.ReadCatalog(ctx)
+	if err == nil {
+		_, err = current.FindLayer(query.FindLayer(ctx))
+	}
+	if err != nil {
+		return api.ContractChange{}, convertCatalogError(err)
+	}
+	change, err := peer.DecodeJSON[api.ContractChange](a.member.CallLeader(current.FindPlanningShard(query.FindLayer(ctx))).CompareContract(ctx, encoded))
 	if err != nil || options.IsDryRun {
 		return change, err
 	}

@@ -179,7 +179,9 @@ func (a *Admin) findUsages(ctx context.Context, current *catalog.Catalog, names 
 	// A count sketch has no history, so the newest epoch is asked as well.
 	var requests []query.Request
 	for direction := range traffic.Direction(traffic.DirectionCount) {
-		requests = append(requests, query.Request{Direction: direction}, query.Request{Direction: direction, Start: now.Add(-usagePeriod), End: now})
+		for _, layer := range current.ListLayers() {
+			requests = append(requests, query.Request{Layer: layer, Direction: direction}, query.Request{Layer: layer, Direction: direction, Start: now.Add(-usagePeriod), End: now})
+		}
 	}
 	for _, request := range requests {
 		request.Dimension = traffic.Customer

@@ -220,7 +220,7 @@ func (a *Admin) checkExclusions(ctx context.Context, current *catalog.Catalog, s
 // edge's missing epochs by period and does not date them, so a period with an excluded epoch must have no summary.
 func (a *Admin) checkHistory(ctx context.Context, current *catalog.Catalog, excluded exclusion, end traffic.Epoch) error {
 	request := query.Request{Start: excluded.epochs.First.Start(), End: end.Start(), Dimension: current.NewestSchema().Dimensions[0], Limit: 1}
-	if !excluded.HasTraffic(traffic.Ingress) {
+	if request.Layer = current.Shard(excluded.Shard).Layer.Name; !excluded.HasTraffic(traffic.Ingress) {
 		request.Direction = traffic.Egress
 	}
 	answer, err := a.dependencies.Query(ctx, request)

@@ -39,8 +39,9 @@ func (s *Syncer) MaintainCatalog(ctx context.Context) {
 			err = errors.Join(err, s.correctDates(ctx), s.resumeMoves(ctx))
 		}
 		own := s.member.DescribeOwnShard()
-		if !s.member.Store.State().Catalog.IsRegistered(own) {
-			request, registerErr := peer.EncodeJSON(own, nil)
+		if current := s.member.Store.State().Catalog; !current.IsRegistered(own) {
+			// A first shard of an earlier release would register the shard without its layer.
+			request, registerErr := peer.EncodeJSON(own, current.CheckLayer(own))
 			if registerErr == nil {
 				_, registerErr = s.member.CallShard(catalog.FirstShard).RegisterShard(ctx, request)
 			}

@@ -45,7 +45,7 @@ func describeRegions(current *catalog.Catalog, names []string) []api.Region {
 	regions := make([]api.Region, len(names))
 	for index, name := range names {
 		number, _ := current.RegionShard(name)
-		regions[index] = api.Region{Name: name, Shard: number, EdgeCount: current.CountRegionEdges(name), FirstEpoch: current.FindLastMove(name).FirstEpoch, MovingTo: movingTo[name]}
+		regions[index] = api.Region{Name: name, Shard: number, Layer: current.Shard(number).Layer.Name, EdgeCount: current.CountRegionEdges(name), FirstEpoch: current.FindLastMove(name).FirstEpoch, MovingTo: movingTo[name]}
 	}
 	return regions
 }

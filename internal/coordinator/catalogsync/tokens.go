@@ -19,6 +19,7 @@ func describeJoinToken(token catalog.JoinToken) api.JoinToken {
 		JoinTokenLimits: api.JoinTokenLimits{
 			Name:           token.Name,
 			Region:         token.Region,
+			Layer:          token.Layer,
 			MaxJoinCount:   token.MaxJoinCount,
 			ExpiresAt:      token.ExpiresAt,
 			PeakPacketRate: token.PeakPacketRate,
@@ -33,13 +34,14 @@ func (a *Admin) CreateJoinToken(ctx context.Context, token api.NewJoinToken) (ap
 	if err := token.Validate(a.member.ReadClock()); err != nil {
 		return api.CreatedJoinToken{}, fmt.Errorf("%w%.0w", err, query.ErrBadRequest)
 	}
-	// An earlier release would store the token without its labels.
-	if err := a.member.CheckClusterFeatures(catalog.FourthFeatureVersion); err != nil && len(token.Labels) > 0 {
-		return api.CreatedJoinToken{}, fmt.Errorf("labels: %w", err)
+	// An earlier release would store the token without these.
+	if err := a.member.CheckClusterFeatures(catalog.FourthFeatureVersion); err != nil && (len(token.Labels) > 0 || token.Layer != "") {
+		return api.CreatedJoinToken{}, fmt.Errorf("labels or a layer: %w", err)
 	}
 	request, err := peer.EncodeJSON(catalog.JoinToken{
 		Name:           token.Name,
 		Region:         token.Region,
+		Layer:          token.Layer,
 		TokenHash:      token.TokenHash,
 		MaxJoinCount:   token.MaxJoinCount,
 		ExpiresAt:      token.ExpiresAt.UTC(),

@@ -157,7 +157,8 @@ func (r *Relay) selectQueries(receiver *session) func(*ingestpb.CoordinatorMessa
 	var selection querySelection
 	var selected []*querypb.StandingQuery
 	for _, query := range r.queries.GetQueries() {
-		if edge != nil && (standing.IsInScope(edge.Edge, query.GetRegion(), query.GetEdge()) || standing.IsInScope(present.Edge, query.GetRegion(), query.GetEdge())) {
+		isInLayer := edge != nil && current.Shard(edge.Shard).Layer.Name == traffic.Layer(query.GetLayer())
+		if isInLayer && (standing.IsInScope(edge.Edge, query.GetRegion(), query.GetEdge()) || standing.IsInScope(present.Edge, query.GetRegion(), query.GetEdge())) {
 			selection = querySelection{r.queries.GetVersion(), selection.mask | 1<<query.GetRuleIndex()}
 			selected = append(selected, query)
 		}

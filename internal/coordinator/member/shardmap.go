@@ -3,9 +3,11 @@ package member
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/rivermark/sketchmon/internal/catalog"
 	"github.com/rivermark/sketchmon/internal/coordinator/replica"
+	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
 // IngestAddressKey is the key of a coordinator's ingest address in replica.Member.Metadata.
@@ -13,6 +15,12 @@ const IngestAddressKey = "ingest_address"
 
 // NoRegionsKey is the key there of "true" if the coordinator's shard is to take no regions.
 const NoRegionsKey = "no_regions"
+
+// LayerKey and MaxDelayKey are the keys there of the fields of catalog.Layer, as text.
+const (
+	LayerKey    = "layer"
+	MaxDelayKey = "max_delay"
+)
 
 // DescribeOwnShard returns this shard's members as its Raft group knows them.
 func (m *Member) DescribeOwnShard() catalog.Shard { return DescribeShard(m.Shard, m.listOwnMembers()) }
@@ -41,6 +49,10 @@ func DescribeShard(number int, members []replica.Member) catalog.Shard {
 	byName := map[string]catalog.Member{}
 	for _, member := range members {
 		described.TakesNoRegions = described.TakesNoRegions || member.Metadata[NoRegionsKey] == "true"
+		// The members agree on the layer. One of an earlier release has neither key.
+		layer, _ := traffic.ParseLayer(member.Metadata[LayerKey])
+		maxDelay, _ := time.ParseDuration(member.Metadata[MaxDelayKey])
+		described.Layer = catalog.Layer{Name: max(described.Layer.Name, layer), MaxDelay: max(described.Layer.MaxDelay, maxDelay)}
 		byName[member.Name] = catalog.Member{Name: member.Name, PeerAddress: member.Address, IngestAddress: member.Metadata[IngestAddressKey]}
 	}
 	for _, name := range slices.Sorted(maps.Keys(byName)) {

@@ -6,7 +6,6 @@ import (
 	"maps"
 	"time"
 
-	"github.com/rivermark/sketchmon/internal/catalog"
 	"github.com/rivermark/sketchmon/internal/coordinator/member"
 	"github.com/rivermark/sketchmon/internal/stats/allocator"
 	"github.com/rivermark/sketchmon/internal/traffic"
@@ -14,7 +13,7 @@ import (
 )
 
 const (
-	// budgetsBlobName is the blob of the first shard that holds the result of ReadBudgets, as JSON.
+	// budgetsBlobName is the blob of a layer's first shard that holds the result of ReadBudgets, as JSON.
 	budgetsBlobName = "budgets"
 	// budgetLeadTime is how long before an epoch the current plan is taken to be that epoch's.
 	budgetLeadTime = time.Second
@@ -23,10 +22,10 @@ const (
 )
 
 // ReadBudgets returns the fleet budgets that followed the load, in samples per second. It lacks
-// the epochs before which the first shard had no leader.
-func ReadBudgets(ctx context.Context, self *member.Member) (budgets map[traffic.Epoch]float64, blobVersion uint64, err error) {
+// the epochs before which planningShard had no leader.
+func ReadBudgets(ctx context.Context, self *member.Member, planningShard int) (budgets map[traffic.Epoch]float64, blobVersion uint64, err error) {
 	budgets = map[traffic.Epoch]float64{}
-	blob, err := self.ReadShard(catalog.FirstShard).ReadBlob(ctx, &peerpb.BlobName{Name: budgetsBlobName})
+	blob, err := self.ReadShard(planningShard).ReadBlob(ctx, &peerpb.BlobName{Name: budgetsBlobName})
 	if len(blob.GetData()) > 0 {
 		err = json.Unmarshal(blob.Data, &budgets)
 	}
@@ -37,8 +36,10 @@ func ReadBudgets(ctx context.Context, self *member.Member) (budgets map[traffic.
 func (p *Service) findBudget(epoch traffic.Epoch) float64 {
 	if budgets := p.catalog.Contract(epoch).Budgets; !budgets.FollowsLoad() {
 		edgeCount := 0
-		for range p.catalog.ScanRecords(catalog.AnyShard, epoch, epoch) {
-			edgeCount++
+		for _, number := range p.catalog.ListLayerShards(p.catalog.Shard(p.member.Shard).Layer.Name) {
+			for range p.catalog.ScanRecords(number, epoch, epoch) {
+				edgeCount++
+			}
 		}
 		return budgets.FleetSampleRate(edgeCount)
 	}
@@ -49,14 +50,15 @@ func (p *Service) findBudget(epoch traffic.Epoch) float64 {
 	return recorded[epoch]
 }
 
-// RecordBudgets makes the first shard's leader store each epoch's budget that follows the load, until ctx ends.
+// RecordBudgets makes the leader of a layer's first shard store each epoch's budget that follows the load, until ctx ends.
 func (p *Service) RecordBudgets(ctx context.Context) {
 	var recordedEpoch traffic.Epoch
 	p.member.RepeatOnChange(ctx, "record the budget", budgetLeadTime/4, traffic.EpochDuration, func(ctx context.Context) error {
 		now := p.member.ReadClock()
 		epoch := traffic.EpochAt(now) + 1
 		isDue := epoch != recordedEpoch && epoch.Start().Sub(now) <= budgetLeadTime
-		if !isDue || p.member.Shard != catalog.FirstShard || !p.member.IsLeader() || !p.member.Store.State().Catalog.Contract(epoch).Budgets.FollowsLoad() {
+		current := p.member.Store.State().Catalog
+		if !isDue || p.member.Shard != p.findPlanningShard(current) || !p.member.IsLeader() || !current.Contract(epoch).Budgets.FollowsLoad() {
 			return nil
 		}
 		err := p.storeBudget(ctx, epoch)
@@ -68,7 +70,7 @@ func (p *Service) RecordBudgets(ctx context.Context) {
 }
 
 func (p *Service) storeBudget(ctx context.Context, epoch traffic.Epoch) error {
-	budgets, version, err := ReadBudgets(ctx, p.member)
+	budgets, version, err := ReadBudgets(ctx, p.member, p.member.Shard)
 	if err != nil {
 		return err
 	}
@@ -82,7 +84,7 @@ func (p *Service) storeBudget(ctx context.Context, epoch traffic.Epoch) error {
 	}
 	data, err := json.Marshal(budgets)
 	if err == nil {
-		_, err = p.member.CallShard(catalog.FirstShard).WriteBlob(ctx, &peerpb.Blob{Name: budgetsBlobName, Version: version + 1, Data: data})
+		_, err = p.member.CallShard(p.member.Shard).WriteBlob(ctx, &peerpb.Blob{Name: budgetsBlobName, Version: version + 1, Data: data})
 	}
 	return err
 }

@@ -30,7 +30,17 @@ func (s *statisticsSender) buildRequest(shard int, planner *allocator.Duplex, no
 	return request
 }
 
-// ExchangeLimits sends this shard's load statistics to the first shard, and takes the fleet's
+// findPlanningShard returns the shard that sets the limits of this shard's layer.
+func (p *Service) findPlanningShard(current *catalog.Catalog) int {
+	return current.FindPlanningShard(current.Shard(p.member.Shard).Layer.Name)
+}
+
+// countLayerEdges returns the edges of each shard of this shard's layer.
+func (p *Service) countLayerEdges(current *catalog.Catalog) map[int]int {
+	return current.CountLayerEdges(current.Shard(p.member.Shard).Layer.Name)
+}
+
+// ExchangeLimits sends this shard's load statistics to the first shard of its layer, and takes the layer's
 // limits in return. While that fails, the planner keeps the last ones.
 func (p *Service) ExchangeLimits(ctx context.Context) {
 	if p.member.Shard == catalog.FirstShard {
@@ -38,8 +48,9 @@ func (p *Service) ExchangeLimits(ctx context.Context) {
 	}
 	var sender statisticsSender
 	p.member.RepeatAsLeader(ctx, "fetch the fleet limits", allocator.PlanInterval, time.Second, func(ctx context.Context) error {
-		// The planner pauses too, so the statistics do not change.
-		if p.epochs.IsMerging(p.member.ReadClock()) {
+		planningShard := p.findPlanningShard(p.member.Store.State().Catalog)
+		// During a merge the planner pauses too, so the statistics do not change.
+		if planningShard == p.member.Shard || p.epochs.IsMerging(p.member.ReadClock()) {
 			return nil
 		}
 		var request *peerpb.ShardStatistics
@@ -49,7 +60,7 @@ func (p *Service) ExchangeLimits(ctx context.Context) {
 		}) != nil {
 			return nil //nolint:nilerr // Only a leader has statistics, and Run reports any other error.
 		}
-		solution, err := p.member.CallLeader(catalog.FirstShard).ExchangeStatistics(ctx, request)
+		solution, err := p.member.CallLeader(planningShard).ExchangeStatistics(ctx, request)
 		// A failure can precede a new leader, which should get the statistics with the first call.
 		if sender.confirmedID = solution.GetStatisticsId(); err != nil {
 			return err

@@ -83,14 +83,14 @@ func (p *Service) CompareContract(ctx context.Context, request *peerpb.JSON) (*p
 	return peer.EncodeJSON(change, err)
 }
 
-// fetchProposals returns the ReadProposedStatistics of each other shard that has edges and replies within proposalTimeout.
+// fetchProposals returns the ReadProposedStatistics of each other shard of the layer that has edges and replies within proposalTimeout.
 func (p *Service) fetchProposals(ctx context.Context, current *catalog.Catalog, request *peerpb.JSON) map[string][]byte {
 	ctx, cancel := context.WithTimeout(ctx, proposalTimeout)
 	defer cancel()
 	proposals := map[string][]byte{}
 	var mutex sync.Mutex
 	var group sync.WaitGroup
-	for shard, edgeCount := range current.CountEdges() {
+	for shard, edgeCount := range p.countLayerEdges(current) {
 		if shard != p.member.Shard && edgeCount > 0 {
 			group.Go(func() {
 				reply, _ := p.member.CallLeader(shard).ReadProposedStatistics(ctx, request) // The dry run names a shard that fails.

@@ -209,7 +209,7 @@ func (p *Service) newPlannerConfig(current *catalog.Catalog, contractEpoch traff
 	schema := current.NewestSchema()
 	customers, err := p.customers.LoadNames(schema)
 	otherEdgeCounts := map[string]int{}
-	for shard, edgeCount := range current.CountEdges() {
+	for shard, edgeCount := range p.countLayerEdges(current) {
 		if shard != p.member.Shard && edgeCount > 0 {
 			otherEdgeCounts[strconv.Itoa(shard)] = edgeCount
 		}
@@ -220,7 +220,7 @@ func (p *Service) newPlannerConfig(current *catalog.Catalog, contractEpoch traff
 		FindRegionLabels:  current.RegionLabels,
 		UnbundledEdges:    alert.ListNamedEdges(current.AlertRules()),
 		LacksUplinkBudget: current.FeatureVersion() < catalog.FourthFeatureVersion,
-		OtherEdgeCounts:   otherEdgeCounts, NeedsLimits: p.member.Shard != catalog.FirstShard,
+		OtherEdgeCounts:   otherEdgeCounts, NeedsLimits: p.member.Shard != p.findPlanningShard(current),
 		ParseKey: func(dimension traffic.Dimension, text string) (traffic.Key, error) {
 			return query.ParseKey(dimension, text, customers)
 		},

@@ -4,7 +4,6 @@ import (
 	"reflect"
 	"time"
 
-	"github.com/rivermark/sketchmon/internal/catalog"
 	"github.com/rivermark/sketchmon/internal/contract"
 	"github.com/rivermark/sketchmon/internal/stats/allocator"
 	"github.com/rivermark/sketchmon/internal/traffic"
@@ -38,7 +37,7 @@ func (p *Service) explainPlan(planner *allocator.Duplex, now time.Time) allocato
 
 // refreshSnapshot requires p.plannerMutex. It replaces the snapshot once an epoch and for each new contract, and keeps none for a fleet of few regions.
 func (p *Service) refreshSnapshot(planner *allocator.Duplex, now time.Time) {
-	if p.member.Shard != catalog.FirstShard || p.catalog.CountRegions() <= allocator.MaxSummarizedRegionCount {
+	if p.member.Shard != p.findPlanningShard(p.catalog) || p.catalog.CountRegions() <= allocator.MaxSummarizedRegionCount {
 		p.snapshot.Store(nil)
 		return
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/stats/aggregate"
 	"github.com/rivermark/sketchmon/internal/stats/draw"
 	"github.com/rivermark/sketchmon/internal/stats/pull"
+	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/traffic"
 	"github.com/rivermark/sketchmon/proto/peerpb"
 )
@@ -17,15 +18,15 @@ import (
 // drawTimeout allows another shard two rounds of the longest duration.
 const drawTimeout = 7 * time.Second
 
-// Draw answers query, which is not empty, from every shard. It also returns the number of edges that it expected.
-func (r *Router) Draw(ctx context.Context, scope aggregate.Scope, query draw.Query) (merged draw.Reply, expectedCount int) {
+// Draw answers selections, which is not empty, from every shard of the layer of ctx. It also returns the number of edges that it expected.
+func (r *Router) Draw(ctx context.Context, scope aggregate.Scope, selections draw.Query) (merged draw.Reply, expectedCount int) {
 	state := r.member.Store.State()
-	request := &peerpb.DrawRequest{Sender: r.describeSender(state), Region: scope.Region, Edge: scope.Edge, Query: query.Encode()}
-	merged.Results = make([]draw.Result, len(query))
+	request := &peerpb.DrawRequest{Sender: r.describeSender(state), Region: scope.Region, Edge: scope.Edge, Query: selections.Encode()}
+	merged.Results = make([]draw.Result, len(selections))
 	var mutex sync.Mutex
 	var calls sync.WaitGroup
-	for _, number := range state.Catalog.ShardNumbers() {
-		edges := r.listDrawnEdges(state.Catalog, number, scope, query)
+	for _, number := range state.Catalog.ListLayerShards(query.FindLayer(ctx)) {
+		edges := r.listDrawnEdges(state.Catalog, number, scope, selections)
 		if expectedCount += len(edges); len(edges) == 0 {
 			continue
 		}
@@ -33,12 +34,12 @@ func (r *Router) Draw(ctx context.Context, scope aggregate.Scope, query draw.Que
 			encoded, err := r.member.ReadShardWithin(number, drawTimeout).DrawSamples(ctx, request, r.member.OrderLeaderFirst(number))
 			var reply draw.Reply
 			if err == nil {
-				reply, err = draw.DecodeReply(encoded.Reply, len(query))
+				reply, err = draw.DecodeReply(encoded.Reply, len(selections))
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
 			merged.CallCount = max(merged.CallCount, reply.CallCount)
-			for index := range query {
+			for index := range selections {
 				if err == nil {
 					merged.Results[index].Add(&reply.Results[index])
 					continue
@@ -54,14 +55,14 @@ func (r *Router) Draw(ctx context.Context, scope aggregate.Scope, query draw.Que
 }
 
 // listDrawnEdges returns the edges of a shard that have traffic in the epoch and direction of the first selection.
-func (r *Router) listDrawnEdges(current *catalog.Catalog, number int, scope aggregate.Scope, query draw.Query) []traffic.Edge {
-	edges := slices.Clone(r.epochs.LoadRoster(current, number, query[0].Epoch()).ListEdges(scope))
-	return slices.DeleteFunc(edges, func(edge traffic.Edge) bool { return !edge.HasTraffic(query[0].Direction) })
+func (r *Router) listDrawnEdges(current *catalog.Catalog, number int, scope aggregate.Scope, selections draw.Query) []traffic.Edge {
+	edges := slices.Clone(r.epochs.LoadRoster(current, number, selections[0].Epoch()).ListEdges(scope))
+	return slices.DeleteFunc(edges, func(edge traffic.Edge) bool { return !edge.HasTraffic(selections[0].Direction) })
 }
 
 // DrawSamples implements peerpb.CoordinatorServer.
 func (r *Router) DrawSamples(ctx context.Context, request *peerpb.DrawRequest) (*peerpb.DrawResponse, error) {
-	query, err := draw.DecodeQuery(request.Query)
+	selections, err := draw.DecodeQuery(request.Query)
 	state := r.member.Store.State()
 	if err == nil && state.Catalog.Version() < request.Sender.GetCatalogVersion() {
 		state, err = r.syncer.ReachCatalogVersion(ctx, request.Sender)
@@ -69,7 +70,7 @@ func (r *Router) DrawSamples(ctx context.Context, request *peerpb.DrawRequest) (
 	if err != nil {
 		return nil, err
 	}
-	reply := r.pulls.Draw(ctx, r.listDrawnEdges(state.Catalog, r.member.Shard, aggregate.Scope{Region: request.Region, Edge: request.Edge}, query), query)
+	reply := r.pulls.Draw(ctx, r.listDrawnEdges(state.Catalog, r.member.Shard, aggregate.Scope{Region: request.Region, Edge: request.Edge}, selections), selections)
 	encoded, err := reply.Encode()
 	return &peerpb.DrawResponse{Reply: encoded}, err
 }

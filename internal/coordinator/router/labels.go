@@ -110,10 +110,10 @@ func listInterfaces(whole *summary.Summary, direction traffic.Direction) (totals
 	return totals
 }
 
-// confirmSubset checks the regions of request, and marks it unless this replica has the newest labels. It must precede selectSource.
+// confirmSubset resolves the layer of request, checks its regions, and marks it unless this replica has the newest labels. It must precede selectSource.
 func (r *Router) confirmSubset(ctx context.Context, request *query.Request) error {
-	if !request.HasSubset() {
-		return nil
+	if err := r.resolveLayer(ctx, request); err != nil || !request.HasSubset() {
+		return err
 	}
 	isNewest, err := r.syncer.ConfirmLabels(ctx)
 	if err != nil {

@@ -20,6 +20,9 @@ import (
 
 // RegionLoads implements api.Backend. The regions of a shard that is unreachable, or has deleted an epoch, have no covered edges.
 func (r *Router) RegionLoads(ctx context.Context, direction traffic.Direction, first, last traffic.Epoch) ([]api.RegionLoad, error) {
+	if err := r.checkScope(ctx, query.FindLayer(ctx), nil, ""); err != nil {
+		return nil, err
+	}
 	state, err := r.member.ReadState(ctx)
 	if err != nil {
 		return nil, err
@@ -28,7 +31,7 @@ func (r *Router) RegionLoads(ctx context.Context, direction traffic.Direction, f
 	last = min(last, traffic.EpochAt(r.member.ReadClock())-1)
 	state, isCatalogCurrent := r.syncer.RefreshCatalog(ctx, state, last)
 	request := &peerpb.EpochRange{First: int64(first), Last: int64(last), Direction: uint32(direction)}
-	numbers := state.Catalog.ShardNumbers()
+	numbers := state.Catalog.ListLayerShards(query.FindLayer(ctx))
 	loads := make([][]api.RegionLoad, len(numbers))
 	shards := make([]coverage.Shard, len(numbers))
 	var calls sync.WaitGroup
@@ -73,7 +76,7 @@ func (r *Router) ListBudgets(ctx context.Context, first, last traffic.Epoch) (bu
 	if err != nil {
 		return nil, err
 	}
-	recorded, _, _ := planning.ReadBudgets(ctx, r.member) // Without them, the caller states that the budget is unknown.
+	recorded, _, _ := planning.ReadBudgets(ctx, r.member, current.FindPlanningShard(query.FindLayer(ctx))) // Without them, the caller states that the budget is unknown.
 	for epoch := first; epoch <= last; epoch++ {
 		budget := current.Contract(epoch).Budgets
 		if sampleRate := recorded[epoch]; sampleRate > 0 && budget.FollowsLoad() {

@@ -124,7 +124,7 @@ func (r *Router) queryShards(ctx context.Context, read ownRead, epoch traffic.Ep
 // queryCatalog is queryShards under the catalog of read. It stores in newer the sender of a reply that has a newer one.
 func (r *Router) queryCatalog(ctx context.Context, read ownRead, isCatalogCurrent bool, epoch traffic.Epoch, rangeCount int, request query.Request, newer *atomic.Pointer[peerpb.Sender]) (*query.Answer, error) {
 	state := read.state
-	engine, err := r.newEngine(read, epoch, rangeCount, newer)
+	engine, err := r.newEngine(read, request.Layer, epoch, rangeCount, newer)
 	if err != nil {
 		return nil, err
 	}
@@ -139,7 +139,7 @@ func (r *Router) queryCatalog(ctx context.Context, read ownRead, isCatalogCurren
 	}
 	if request.Edge != "" {
 		subject.IsEdgeEnrolled = func(first, last traffic.Epoch) bool {
-			return r.isEdgeEnrolled(state.Catalog, request.Edge, history.NewRange(last, int(last-first)+1))
+			return r.isEdgeEnrolled(state.Catalog, request.Layer, request.Edge, history.NewRange(last, int(last-first)+1))
 		}
 	}
 	engine.Catalog.IsUnconfirmed = uncertainSpans.Affects(subject)
@@ -157,7 +157,7 @@ func (r *Router) queryCatalog(ctx context.Context, read ownRead, isCatalogCurren
 	scope := request.BuildScope()
 	var emptyNumbers []int
 	edgeEpochCount := 0
-	for index, number := range state.Catalog.ShardNumbers() {
+	for index, number := range state.Catalog.ListLayerShards(request.Layer) {
 		count := engine.Shards[index].Roster().CountEdgeEpochs(scope)
 		// A host that is refused gets another name than that of an edge scope.
 		if edgeEpochCount += count; count == 0 && (request.Edge == "" || state.Catalog.MayEnrollHosts(number)) {
@@ -177,8 +177,8 @@ func (r *Router) queryCatalog(ctx context.Context, read ownRead, isCatalogCurren
 	answer, err := engine.Query(ctx, request)
 	hasEdges := func(shard query.Shard) bool { return len(shard.Roster().ListEdges(aggregate.Scope{})) > 0 }
 	if !slices.ContainsFunc(engine.Shards, hasEdges) && (err != nil || !answer.Partial) {
-		return nil, fmt.Errorf("%w: no edge was enrolled in %s; an edge's first epoch is the one after `sketchmon fleet add`%.0w",
-			query.ErrNotFound, engine.FormatEpochs(), query.ErrEmptyScope)
+		return nil, fmt.Errorf("%w: no edge was enrolled in %s; an edge's first epoch is the one after `sketchmon fleet add`%s%.0w",
+			query.ErrNotFound, engine.FormatEpochs(), describeOtherLayers(state.Catalog, request.Layer), query.ErrEmptyScope)
 	}
 	if err != nil {
 		return nil, err
@@ -193,17 +193,17 @@ func (r *Router) queryCatalog(ctx context.Context, read ownRead, isCatalogCurren
 	return answer, nil
 }
 
-// isEdgeEnrolled reports whether current expects an edge with name in each of epochs.
-func (r *Router) isEdgeEnrolled(current *catalog.Catalog, name string, epochs history.Range) bool {
+// isEdgeEnrolled reports whether current expects an edge with name in layer in each of epochs.
+func (r *Router) isEdgeEnrolled(current *catalog.Catalog, layer traffic.Layer, name string, epochs history.Range) bool {
 	epochCount := 0
-	for _, number := range current.ShardNumbers() {
+	for _, number := range current.ListLayerShards(layer) {
 		epochCount += r.epochs.LoadRangeRoster(current, number, epochs).CountEdgeEpochs(aggregate.Scope{Edge: name})
 	}
 	return epochCount >= epochs.EpochCount()
 }
 
-// newEngine returns the engine of epoch, with a shard for each of the catalog's. newer is as in queryCatalog.
-func (r *Router) newEngine(read ownRead, epoch traffic.Epoch, rangeCount int, newer *atomic.Pointer[peerpb.Sender]) (*query.Engine, error) {
+// newEngine returns the engine of epoch, with a shard for each of the layer's. newer is as in queryCatalog.
+func (r *Router) newEngine(read ownRead, layer traffic.Layer, epoch traffic.Epoch, rangeCount int, newer *atomic.Pointer[peerpb.Sender]) (*query.Engine, error) {
 	state := read.state
 	if state.Catalog.Version() == 0 {
 		return nil, fmt.Errorf("%w: shard %d has not yet copied the catalog from first_shard_peers", errortype.ErrNotReady, r.member.Shard)
@@ -214,6 +214,7 @@ func (r *Router) newEngine(read ownRead, epoch traffic.Epoch, rangeCount int, ne
 		return nil, err
 	}
 	engine := &query.Engine{
+		Layer:            layer,
 		Epoch:            epoch,
 		EpochCount:       rangeCount,
 		Schema:           schema.SketchSchema(),
@@ -227,7 +228,7 @@ func (r *Router) newEngine(read ownRead, epoch traffic.Epoch, rangeCount int, ne
 		CanPull:          true,
 		CanRefine:        rangeCount == 0 && traffic.EpochAt(r.member.ReadClock())-epoch <= traffic.Epoch(traffic.PullWindow/traffic.EpochDuration),
 	}
-	for _, number := range state.Catalog.ShardNumbers() {
+	for _, number := range state.Catalog.ListLayerShards(layer) {
 		engine.Shards = append(engine.Shards, &shardSource{
 			router:  r,
 			read:    read,
@@ -237,7 +238,7 @@ func (r *Router) newEngine(read ownRead, epoch traffic.Epoch, rangeCount int, ne
 			newer:   newer,
 		})
 	}
-	if rangeCount == 0 {
+	if rangeCount == 0 && layer == traffic.DefaultLayer {
 		r.shareSelections(engine, state)
 	}
 	return engine, nil

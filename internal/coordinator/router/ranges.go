@@ -177,7 +177,8 @@ func (r *Router) hasEndedEdgeEpochs(request query.Request) bool {
 	last := min(traffic.EpochAt(request.End.Add(-time.Nanosecond)), r.epochs.FindFinishedEpoch(state))
 	selector := r.findSelector(state.Catalog, request.Subset())
 	for edge := range state.Catalog.ScanRecords(catalog.AnyShard, traffic.EpochAt(request.Start), last) {
-		if cmp.Or(request.Region, edge.Region) == edge.Region && cmp.Or(request.Edge, edge.Name) == edge.Name && selector.SelectsEdge(&edge.Edge) {
+		if cmp.Or(request.Region, edge.Region) == edge.Region && cmp.Or(request.Edge, edge.Name) == edge.Name && selector.SelectsEdge(&edge.Edge) &&
+			state.Catalog.Shard(edge.Shard).Layer.Name == request.Layer {
 			return true
 		}
 	}

@@ -60,7 +60,7 @@ func (r *Router) ExportSamples(ctx context.Context, request query.Request, write
 	}
 	var gaps []*rowpb.Gap
 	hasEdges := false
-	for _, number := range state.Catalog.ShardNumbers() {
+	for _, number := range state.Catalog.ListLayerShards(request.Layer) {
 		if len(r.epochs.LoadRangeRoster(state.Catalog, number, exported).ListEdges(r.bindSelector(state, &shardRequest).Scope)) == 0 {
 			continue
 		}

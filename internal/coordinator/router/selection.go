@@ -11,6 +11,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/errortype"
 	"github.com/rivermark/sketchmon/internal/stats/aggregate"
 	"github.com/rivermark/sketchmon/internal/stats/query"
+	"github.com/rivermark/sketchmon/internal/traffic"
 	"github.com/rivermark/sketchmon/proto/peerpb"
 )
 
@@ -18,7 +19,7 @@ import (
 // coordinators. In a smaller one the further call costs more than it saves. See journal/shared-rankings.md.
 const minSharingEdgeCount = 8000
 
-// shareSelections sets engine.FetchSelection, if its fleet is large.
+// shareSelections sets engine.FetchSelection, if its fleet is large. engine has the default layer.
 func (r *Router) shareSelections(engine *query.Engine, state *store.State) {
 	edgeCount := 0
 	for _, shard := range engine.Shards {
@@ -53,7 +54,7 @@ func (r *Router) SelectKeys(ctx context.Context, message *peerpb.QueryRequest) (
 	if actual, expected := state.Catalog.Version(), message.GetSender().GetCatalogVersion(); actual != expected {
 		return nil, fmt.Errorf("%w: coordinator %s has catalog version %d, and the caller %d", errortype.ErrNotReady, r.member.Name, actual, expected)
 	}
-	engine, err := r.newEngine(newConfirmedRead(state), request.Epoch, 0, new(atomic.Pointer[peerpb.Sender]))
+	engine, err := r.newEngine(newConfirmedRead(state), traffic.DefaultLayer, request.Epoch, 0, new(atomic.Pointer[peerpb.Sender]))
 	if err != nil {
 		return nil, err
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/coordinator/ingest"
 	"github.com/rivermark/sketchmon/internal/coordinator/peer"
 	"github.com/rivermark/sketchmon/internal/stats/allocator"
+	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/traffic"
 	"github.com/rivermark/sketchmon/proto/peerpb"
 )
@@ -70,6 +71,9 @@ func (r *Router) newReport() *peerpb.Report {
 
 // Status implements api.Backend.
 func (r *Router) Status(ctx context.Context, options api.StatusOptions) (api.Status, error) {
+	if err := r.checkScope(ctx, query.FindLayer(ctx), nil, ""); err != nil {
+		return api.Status{}, err
+	}
 	var allocation *allocator.FleetExplanation
 	var calls sync.WaitGroup
 	if !options.OmitAllocation {
@@ -90,6 +94,7 @@ func (r *Router) Status(ctx context.Context, options api.StatusOptions) (api.Sta
 		Customers:     catalogsync.DescribeCustomerMap(schema),
 		DerivedFields: slices.Sorted(maps.Keys(r.databases)),
 		Allocation:    allocation,
+		Layers:        describeLayers(current),
 
 		UncertainSpans: describeUncertainSpans(current),
 	}
@@ -128,7 +133,7 @@ func (r *Router) Status(ctx context.Context, options api.StatusOptions) (api.Sta
 	return status, nil
 }
 
-// fetchAllocation returns nil unless the first shard's leader replies within allocationTimeout.
+// fetchAllocation returns nil unless the leader that plans for the layer of ctx replies within allocationTimeout.
 func (r *Router) fetchAllocation(ctx context.Context, listsAllRegions bool) *allocator.FleetExplanation {
 	timeout := allocationTimeout
 	if listsAllRegions {
@@ -136,7 +141,8 @@ func (r *Router) fetchAllocation(ctx context.Context, listsAllRegions bool) *all
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	allocation, err := peer.DecodeJSON[allocator.FleetExplanation](r.member.CallLeader(catalog.FirstShard).ExplainFleet(ctx, &peerpb.ExplanationRequest{ListsAllRegions: listsAllRegions}))
+	planner := r.member.CallLeader(r.member.Store.State().Catalog.FindPlanningShard(query.FindLayer(ctx)))
+	allocation, err := peer.DecodeJSON[allocator.FleetExplanation](planner.ExplainFleet(ctx, &peerpb.ExplanationRequest{ListsAllRegions: listsAllRegions}))
 	if err != nil {
 		return nil
 	}

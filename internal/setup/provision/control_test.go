@@ -50,7 +50,7 @@ func TestControlShardIsNotAmongTheShardsPerGroup(t *testing.T) {
 	groups := [][]Node{parseShard(t, "a=h1,b=h2,c=h3"), parseShard(t, "d=h4,e=h5,f=h6")}
 	_, err := Create(Options{Directory: directory, Shards: groups, Control: ControlOnFirstGroup})
 	testkit.RequireNoError(t, err)
-	_, err = AddShards(directory, groups[0], 2, false)
+	_, err = AddShards(directory, groups[0], 2, ShardRole{})
 	testkit.RequireNoError(t, err)
 	requireMachine(t, filepath.Join(directory, "a"), "a 0 h1:7700 data", "a.1 1 h1:7703 data-1", "a.3 3 h1:7706 data-3")
 	requireMachine(t, filepath.Join(directory, "d"), "d 2 h4:7700 data")
@@ -71,7 +71,7 @@ func TestControlShardAndWitnessOnTheirOwnMachines(t *testing.T) {
 	options.Shards = append(options.Shards, parseShard(t, "a=h4"))
 	_, err := Create(options)
 	testkit.RequireNoError(t, err)
-	_, err = AddShards(options.Directory, parseShard(t, "w=h5"), 0, true)
+	_, err = AddShards(options.Directory, parseShard(t, "w=h5"), 0, ShardRole{HasNoRegions: true})
 	testkit.RequireNoError(t, err)
 	requireMachine(t, filepath.Join(options.Directory, "x"), "x 0 h1:7700 data")
 	requireMachine(t, filepath.Join(options.Directory, "a"), "a 1 h4:7700 data", "a.2 2 h4:7703 data-2")

@@ -73,7 +73,7 @@ func TestAddedMembersInheritTheSettingsOfTheirMachine(t *testing.T) {
 
 	_, err = AddShard(directory, parseShard(t, "c=h3,b=h2,a=h1"))
 	testkit.RequireNoError(t, err)
-	_, err = AddShards(directory, []Node{{Name: "a"}, {Name: "b"}, {Name: "c"}}, 3, false)
+	_, err = AddShards(directory, []Node{{Name: "a"}, {Name: "b"}, {Name: "c"}}, 3, ShardRole{})
 	testkit.RequireNoError(t, err)
 	testkit.RequireNoError(t, os.CopyFS(installed, os.DirFS(filepath.Join(directory, "a")))) // It overwrites no file.
 	requireMachine(t, installed, "a 0 h1:7700 data", "a.1 1 h1:7703 data-1", "a.2 2 h1:7706 data-2")
@@ -103,7 +103,7 @@ func TestInvalidGroupIsRefusedWithoutChanges(t *testing.T) {
 		{"a.4=h1:8000,b.4=h2:8000,d.4=h3:8000", 0, "spread across groups"},
 		{"x.4=h7", 0, "does not match"},
 	} {
-		if _, err := AddShards(directory, parseShard(t, test.machines), test.shardCount, false); err == nil || !strings.Contains(err.Error(), test.expected) {
+		if _, err := AddShards(directory, parseShard(t, test.machines), test.shardCount, ShardRole{}); err == nil || !strings.Contains(err.Error(), test.expected) {
 			t.Errorf("AddShards(%s, %d) returned %v, expected %q", test.machines, test.shardCount, err, test.expected)
 		}
 	}

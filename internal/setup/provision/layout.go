@@ -20,9 +20,11 @@ type layout struct {
 	// Shards holds each shard's members. Those of one machine differ in a suffix of the name: see catalog.FindMachine.
 	Shards [][]Node `yaml:"shards"`
 	// ShardsWithoutRegions has the numbers of the shards with coordinator.Config.NoRegions.
-	ShardsWithoutRegions []int         `yaml:"shards_without_regions,omitempty"`
-	AnonymousReads       bool          `yaml:"anonymous_reads,omitempty"`
-	Retention            time.Duration `yaml:"retention,omitempty"`
+	ShardsWithoutRegions []int `yaml:"shards_without_regions,omitempty"`
+	// Layers is indexed by the shard's number, and omits a zero coordinator.Config.Layer.
+	Layers         map[int]catalog.Layer `yaml:"layers,omitempty"`
+	AnonymousReads bool                  `yaml:"anonymous_reads,omitempty"`
+	Retention      time.Duration         `yaml:"retention,omitempty"`
 	// fallbackRetention is set in place of Retention for the files of a reissued machine.
 	fallbackRetention time.Duration
 }
@@ -73,6 +75,27 @@ func (l layout) validate() error {
 	return nil
 }
 
+// setLayer puts the shards from firstNumber on into layer. In an existing layer, they take its MaxDelay unless they state one.
+func (l *layout) setLayer(firstNumber int, layer catalog.Layer) error {
+	for number := range firstNumber {
+		if existing := l.Layers[number]; existing.Name == layer.Name && existing.MaxDelay == 0 && layer.MaxDelay != 0 {
+			return fmt.Errorf("layer %s has no max_delay, and so counts no flows; give the shard another layer", layer.Name)
+		} else if existing.Name == layer.Name {
+			layer.MaxDelay = max(layer.MaxDelay, existing.MaxDelay)
+		}
+	}
+	for number := firstNumber; number < len(l.Shards) && layer != (catalog.Layer{}); number++ {
+		if err := layer.Validate(number); err != nil {
+			return err
+		}
+		if l.Layers == nil {
+			l.Layers = map[int]catalog.Layer{}
+		}
+		l.Layers[number] = layer
+	}
+	return nil
+}
+
 func (l layout) listPeerAddresses(number int) []string {
 	var addresses []string
 	for _, node := range l.Shards[number] {
@@ -102,6 +125,7 @@ func (l layout) newConfig(number int, node Node) coordinator.Config {
 		Name:              node.Name,
 		Shard:             number,
 		NoRegions:         slices.Contains(l.ShardsWithoutRegions, number),
+		Layer:             l.Layers[number],
 		DataDirectory:     dataDirectoryName + node.formatFileSuffix(),
 		Ingest:            node.Ingest,
 		Peer:              node.Peer,
@@ -133,6 +157,7 @@ func (l layout) newConfigFile(number int, node Node) coordinator.Config {
 		Name:            config.Name,
 		Shard:           config.Shard,
 		NoRegions:       config.NoRegions,
+		Layer:           config.Layer,
 		DataDirectory:   config.DataDirectory,
 		Ingest:          config.Ingest,
 		Peer:            config.Peer,

@@ -32,6 +32,8 @@ type Options struct {
 	ShardsPerGroup int
 	// Control selects what the first shard does, and on which machines.
 	Control ControlPlacement
+	// Layer is that of all shards. It can only have a MaxDelay.
+	Layer catalog.Layer
 	// Contract, Sketch and Dimensions select their defaults if they are zero.
 	Contract   contract.Contract
 	Sketch     traffic.SketchKind
@@ -87,7 +89,7 @@ type Coordinator struct {
 func Create(options Options) (Cluster, error) {
 	cluster := layout{AnonymousReads: options.AnonymousReads, Retention: options.Retention}
 	firstChange, err := newFirstChange(options)
-	if err = errors.Join(err, cluster.addFirstGroups(options)); err != nil {
+	if err = errors.Join(err, cluster.addFirstGroups(options), cluster.setLayer(0, options.Layer)); err != nil {
 		return Cluster{}, err
 	}
 	for number := range cluster.Shards {
@@ -105,22 +107,28 @@ func Create(options Options) (Cluster, error) {
 	return cluster.writeShards(options.Directory, 0, func(batch *pebble.Batch) error { return store.WriteChange(batch, firstChange) })
 }
 
+// ShardRole is the coordinator.Config.NoRegions and Layer of added shards.
+type ShardRole struct {
+	HasNoRegions bool
+	Layer        catalog.Layer
+}
+
 // AddShard is AddShards for one shard.
 func AddShard(directory string, nodes []Node) (Cluster, error) {
-	return AddShards(directory, nodes, 0, false)
+	return AddShards(directory, nodes, 0, ShardRole{})
 }
 
 // AddShards writes the files of further shards into a directory from Create, so that the machines of
 // nodes run shardCount shards, or one more if that is 0. The machines are all new, or are an existing
 // group, which nodes may give by Name alone. Once started, a shard registers itself with the first shard.
-// With hasNoRegions, it adds one shard that takes no regions. Such shards are not part of shardCount.
-func AddShards(directory string, nodes []Node, shardCount int, hasNoRegions bool) (Cluster, error) {
+// With role.HasNoRegions, it adds one shard that takes no regions. Such shards are not part of shardCount.
+func AddShards(directory string, nodes []Node, shardCount int, role ShardRole) (Cluster, error) {
 	cluster, err := loadLayout(directory)
 	if err != nil {
 		return Cluster{}, err
 	}
 	firstNumber := len(cluster.Shards)
-	if hasNoRegions && shardCount != 0 {
+	if role.HasNoRegions && shardCount != 0 {
 		return Cluster{}, errors.New("a shard without regions is added by itself, without a number of shards per group")
 	}
 	if slices.ContainsFunc(nodes, func(node Node) bool { return !node.hasAddress() || cluster.listShards(node.Name) != nil }) {
@@ -128,10 +136,10 @@ func AddShards(directory string, nodes []Node, shardCount int, hasNoRegions bool
 	} else {
 		err = cluster.addGroups([][]Node{nodes}, shardCount, shardCount)
 	}
-	if err != nil {
+	if err = errors.Join(err, cluster.setLayer(firstNumber, role.Layer)); err != nil {
 		return Cluster{}, err
 	}
-	if hasNoRegions {
+	if role.HasNoRegions {
 		cluster.ShardsWithoutRegions = append(cluster.ShardsWithoutRegions, firstNumber)
 	}
 	return cluster.writeShards(directory, firstNumber, func(*pebble.Batch) error { return nil })

@@ -29,6 +29,8 @@ type Engine struct {
 	Customers *customer.Map
 	// Databases give the derived fields.
 	Databases geo.Databases
+	// Layer is that of Shards.
+	Layer traffic.Layer
 	// Shards have disjoint rosters in each epoch. Only those with an edge in a request's scope are queried.
 	Shards []Shard
 	// Catalog and EmptyShards are facts about one request. EmptyShards have no edge in its scope.
@@ -126,6 +128,7 @@ func (e *Engine) answerPlan(ctx context.Context, p *plan, request *Request) (_ *
 		Epoch:              e.Epoch,
 		Start:              (e.Epoch + 1 - traffic.Epoch(p.EpochCount)).Start(),
 		End:                e.Epoch.End(),
+		Layer:              e.Layer,
 		Scope:              scopeName,
 		Region:             request.Region,
 		Edge:               request.Edge,

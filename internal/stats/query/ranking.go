@@ -54,6 +54,7 @@ type mergedRanking struct {
 // Its epochCount is that of the Engine, which tells the summaries of an epoch from its history.
 type rankingID struct {
 	catalogVersion    uint64
+	layer             traffic.Layer
 	epoch             traffic.Epoch
 	epochCount, limit int
 	scope             aggregate.Scope
@@ -65,7 +66,7 @@ type rankingID struct {
 }
 
 func (e *Engine) identifyRanking(request *ShardRequest) rankingID {
-	return rankingID{e.CatalogVersion, request.Epoch, e.EpochCount, request.Limit, request.Scope, request.Direction, request.Dimension, request.Measure, request.Selection, request.Derivation}
+	return rankingID{e.CatalogVersion, e.Layer, request.Epoch, e.EpochCount, request.Limit, request.Scope, request.Direction, request.Dimension, request.Measure, request.Selection, request.Derivation}
 }
 
 func chooseFirstRoundLimit(limit int) int {

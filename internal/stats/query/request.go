@@ -50,6 +50,8 @@ type Request struct {
 	Grouping  traffic.Grouping
 	// Measure defaults to packets.
 	Measure traffic.Measure
+	// Layer is the fleet that is read. The default one leaves the choice to WithLayer. The caller of Engine applies it.
+	Layer traffic.Layer
 	// Region or Edge, a name, narrows the scope from the fleet.
 	Region, Edge string
 	// Regions, which has several, and Labels narrow it too.
@@ -117,6 +119,8 @@ type Answer struct {
 	End   time.Time     `json:"end"`
 	// Revision grows when a late summary or a conflict changes the epoch.
 	Revision uint64 `json:"revision"`
+	// Layer is empty for the default one.
+	Layer traffic.Layer `json:"layer,omitempty"`
 	// Scope is "fleet", "region", "edge", or "selection" for several regions, which Region then lists, or for labels.
 	Scope     string                       `json:"scope"`
 	Region    string                       `json:"region,omitempty"`

@@ -33,7 +33,8 @@ func (s Slot) Start() time.Time { return time.Unix(0, int64(s)*int64(SlotDuratio
 type Query struct {
 	// RuleIndex identifies the query within its version.
 	RuleIndex int
-	// Region or Edge narrows the scope from the fleet.
+	// Only the shards of Layer send the query to their edges. Region or Edge narrows the scope from those.
+	Layer        traffic.Layer
 	Region, Edge string
 	Direction    traffic.Direction
 	// Dimension is 0 if everything that Filter matches is one key.
@@ -65,6 +66,7 @@ func (q *Query) ComputeLimit() float64 { return q.Threshold * q.Window.Seconds()
 func (q *Query) Encode() *querypb.StandingQuery {
 	return &querypb.StandingQuery{
 		RuleIndex:    uint32(q.RuleIndex),
+		Layer:        string(q.Layer),
 		Region:       q.Region,
 		Edge:         q.Edge,
 		Direction:    uint32(q.Direction),
@@ -83,6 +85,7 @@ func DecodeQuery(message *querypb.StandingQuery) (Query, error) {
 	filter, err := querypb.DecodeFilter(message.GetConditions())
 	q := Query{
 		RuleIndex:    int(message.GetRuleIndex()),
+		Layer:        traffic.Layer(message.GetLayer()),
 		Region:       message.GetRegion(),
 		Edge:         message.GetEdge(),
 		Direction:    traffic.Direction(message.GetDirection()),
