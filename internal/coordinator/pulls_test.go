@@ -348,8 +348,10 @@ func TestAdminPullsAnotherShardThroughItsLeader(t *testing.T) {
 	c.waitForPull(false, first)
 }
 
-// testbook-7: once the pull is complete, the bug is gone; make this a regression test.
-func TestKnownBugFollowerPullsOnlyTheEdgesThatReachIt(t *testing.T) {
+// testbook-7
+func TestPullThroughAnyCoordinatorCoversAnEdgeThatReachesOnlyItsLeader(t *testing.T) {
 	c := startShardWithUnreachedFollowers(t)
-	c.waitForPull(true, c.nodes[1:]...)
+	for _, n := range c.nodes {
+		c.waitForPull(false, n)
+	}
 }

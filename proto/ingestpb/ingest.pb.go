@@ -110,6 +110,8 @@ type EdgeMessage struct {
 	EgressHint *LoadHint `protobuf:"bytes,20,opt,name=egress_hint,json=egressHint,proto3" json:"egress_hint,omitempty"`
 	// Sent on the stream of its request, and never together with a summary.
 	PullReply *querypb.PullReply `protobuf:"bytes,6,opt,name=pull_reply,json=pullReply,proto3" json:"pull_reply,omitempty"`
+	// Further replies, if these and pull_reply answer requests with is_batched.
+	PullReplies []*querypb.PullReply `protobuf:"bytes,7,rep,name=pull_replies,json=pullReplies,proto3" json:"pull_replies,omitempty"`
 	// They are not acknowledged. The edge repeats its recent ones to each new leader.
 	StandingReports []*querypb.StandingReport `protobuf:"bytes,12,rep,name=standing_reports,json=standingReports,proto3" json:"standing_reports,omitempty"`
 	// Sent once to each leader, which may have got none of those epochs' summaries.
@@ -195,6 +197,13 @@ func (x *EdgeMessage) GetEgressHint() *LoadHint {
 func (x *EdgeMessage) GetPullReply() *querypb.PullReply {
 	if x != nil {
 		return x.PullReply
+	}
+	return nil
+}
+
+func (x *EdgeMessage) GetPullReplies() []*querypb.PullReply {
+	if x != nil {
+		return x.PullReplies
 	}
 	return nil
 }
@@ -1759,7 +1768,7 @@ var File_ingestpb_ingest_proto protoreflect.FileDescriptor
 
 const file_ingestpb_ingest_proto_rawDesc = "" +
 	"\n" +
-	"\x15ingestpb/ingest.proto\x12\x13sketchmon.ingest.v1\x1a\x14ingestpb/relay.proto\x1a\x12querypb/pull.proto\x1a\x16querypb/standing.proto\x1a\x0frowpb/row.proto\"\x9e\x04\n" +
+	"\x15ingestpb/ingest.proto\x12\x13sketchmon.ingest.v1\x1a\x14ingestpb/relay.proto\x1a\x12querypb/pull.proto\x1a\x16querypb/standing.proto\x1a\x0frowpb/row.proto\"\xe0\x04\n" +
 	"\vEdgeMessage\x12\x18\n" +
 	"\asummary\x18\x01 \x01(\fR\asummary\x12\x1f\n" +
 	"\vis_backfill\x18\x02 \x01(\bR\n" +
@@ -1770,7 +1779,8 @@ const file_ingestpb_ingest_proto_rawDesc = "" +
 	"\vegress_hint\x18\x14 \x01(\v2\x1d.sketchmon.ingest.v1.LoadHintR\n" +
 	"egressHint\x12<\n" +
 	"\n" +
-	"pull_reply\x18\x06 \x01(\v2\x1d.sketchmon.query.v1.PullReplyR\tpullReply\x12M\n" +
+	"pull_reply\x18\x06 \x01(\v2\x1d.sketchmon.query.v1.PullReplyR\tpullReply\x12@\n" +
+	"\fpull_replies\x18\a \x03(\v2\x1d.sketchmon.query.v1.PullReplyR\vpullReplies\x12M\n" +
 	"\x10standing_reports\x18\f \x03(\v2\".sketchmon.query.v1.StandingReportR\x0fstandingReports\x12<\n" +
 	"\n" +
 	"peak_loads\x18\x15 \x03(\v2\x1d.sketchmon.ingest.v1.PeakLoadR\tpeakLoads\x124\n" +
@@ -1994,51 +2004,52 @@ var file_ingestpb_ingest_proto_depIdxs = []int32{
 	3,  // 0: sketchmon.ingest.v1.EdgeMessage.hint:type_name -> sketchmon.ingest.v1.LoadHint
 	3,  // 1: sketchmon.ingest.v1.EdgeMessage.egress_hint:type_name -> sketchmon.ingest.v1.LoadHint
 	26, // 2: sketchmon.ingest.v1.EdgeMessage.pull_reply:type_name -> sketchmon.query.v1.PullReply
-	27, // 3: sketchmon.ingest.v1.EdgeMessage.standing_reports:type_name -> sketchmon.query.v1.StandingReport
-	2,  // 4: sketchmon.ingest.v1.EdgeMessage.peak_loads:type_name -> sketchmon.ingest.v1.PeakLoad
-	28, // 5: sketchmon.ingest.v1.EdgeMessage.call:type_name -> sketchmon.ingest.v1.RelayedCall
-	7,  // 6: sketchmon.ingest.v1.CoordinatorMessage.leadership:type_name -> sketchmon.ingest.v1.Leadership
-	8,  // 7: sketchmon.ingest.v1.CoordinatorMessage.acknowledgements:type_name -> sketchmon.ingest.v1.Acknowledgement
-	9,  // 8: sketchmon.ingest.v1.CoordinatorMessage.configuration:type_name -> sketchmon.ingest.v1.Configuration
-	11, // 9: sketchmon.ingest.v1.CoordinatorMessage.clock_reply:type_name -> sketchmon.ingest.v1.ClockReply
-	29, // 10: sketchmon.ingest.v1.CoordinatorMessage.pulls:type_name -> sketchmon.query.v1.PullRequest
-	5,  // 11: sketchmon.ingest.v1.CoordinatorMessage.stored_summary:type_name -> sketchmon.ingest.v1.StoredSummary
-	30, // 12: sketchmon.ingest.v1.CoordinatorMessage.standing_queries:type_name -> sketchmon.query.v1.StandingQueries
-	31, // 13: sketchmon.ingest.v1.CoordinatorMessage.relays:type_name -> sketchmon.ingest.v1.RelayList
-	28, // 14: sketchmon.ingest.v1.CoordinatorMessage.call_replies:type_name -> sketchmon.ingest.v1.RelayedCall
-	32, // 15: sketchmon.ingest.v1.CoordinatorMessage.row_plans:type_name -> sketchmon.row.v1.Plans
-	6,  // 16: sketchmon.ingest.v1.StoredSummary.activation:type_name -> sketchmon.ingest.v1.Activation
-	0,  // 17: sketchmon.ingest.v1.Acknowledgement.outcome:type_name -> sketchmon.ingest.v1.Acknowledgement.Outcome
-	6,  // 18: sketchmon.ingest.v1.Acknowledgement.activation:type_name -> sketchmon.ingest.v1.Activation
-	10, // 19: sketchmon.ingest.v1.Configuration.schemas:type_name -> sketchmon.ingest.v1.Schema
-	6,  // 20: sketchmon.ingest.v1.Configuration.activations:type_name -> sketchmon.ingest.v1.Activation
-	15, // 21: sketchmon.ingest.v1.JoinRequest.loads:type_name -> sketchmon.ingest.v1.EpochLoad
-	25, // 22: sketchmon.ingest.v1.DeclareLabelsRequest.labels:type_name -> sketchmon.ingest.v1.DeclareLabelsRequest.LabelsEntry
-	1,  // 23: sketchmon.ingest.v1.Ingest.Report:input_type -> sketchmon.ingest.v1.EdgeMessage
-	12, // 24: sketchmon.ingest.v1.Ingest.FetchCustomerMap:input_type -> sketchmon.ingest.v1.FetchCustomerMapRequest
-	14, // 25: sketchmon.ingest.v1.Ingest.Join:input_type -> sketchmon.ingest.v1.JoinRequest
-	17, // 26: sketchmon.ingest.v1.Ingest.Leave:input_type -> sketchmon.ingest.v1.LeaveRequest
-	19, // 27: sketchmon.ingest.v1.Ingest.SyncExporters:input_type -> sketchmon.ingest.v1.SyncExportersRequest
-	21, // 28: sketchmon.ingest.v1.Ingest.DeclareLabels:input_type -> sketchmon.ingest.v1.DeclareLabelsRequest
-	23, // 29: sketchmon.ingest.v1.Ingest.LookUpAddresses:input_type -> sketchmon.ingest.v1.LookUpAddressesRequest
-	33, // 30: sketchmon.ingest.v1.Ingest.Relay:input_type -> sketchmon.ingest.v1.RelayBatch
-	34, // 31: sketchmon.ingest.v1.Ingest.SubmitRows:input_type -> sketchmon.row.v1.SubmitRequest
-	35, // 32: sketchmon.ingest.v1.Ingest.FetchRowTable:input_type -> sketchmon.row.v1.TableRequest
-	4,  // 33: sketchmon.ingest.v1.Ingest.Report:output_type -> sketchmon.ingest.v1.CoordinatorMessage
-	13, // 34: sketchmon.ingest.v1.Ingest.FetchCustomerMap:output_type -> sketchmon.ingest.v1.FetchCustomerMapResponse
-	16, // 35: sketchmon.ingest.v1.Ingest.Join:output_type -> sketchmon.ingest.v1.JoinResponse
-	18, // 36: sketchmon.ingest.v1.Ingest.Leave:output_type -> sketchmon.ingest.v1.LeaveResponse
-	20, // 37: sketchmon.ingest.v1.Ingest.SyncExporters:output_type -> sketchmon.ingest.v1.SyncExportersResponse
-	22, // 38: sketchmon.ingest.v1.Ingest.DeclareLabels:output_type -> sketchmon.ingest.v1.DeclareLabelsResponse
-	24, // 39: sketchmon.ingest.v1.Ingest.LookUpAddresses:output_type -> sketchmon.ingest.v1.LookUpAddressesResponse
-	33, // 40: sketchmon.ingest.v1.Ingest.Relay:output_type -> sketchmon.ingest.v1.RelayBatch
-	36, // 41: sketchmon.ingest.v1.Ingest.SubmitRows:output_type -> sketchmon.row.v1.SubmitResponse
-	37, // 42: sketchmon.ingest.v1.Ingest.FetchRowTable:output_type -> sketchmon.row.v1.Table
-	33, // [33:43] is the sub-list for method output_type
-	23, // [23:33] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	26, // 3: sketchmon.ingest.v1.EdgeMessage.pull_replies:type_name -> sketchmon.query.v1.PullReply
+	27, // 4: sketchmon.ingest.v1.EdgeMessage.standing_reports:type_name -> sketchmon.query.v1.StandingReport
+	2,  // 5: sketchmon.ingest.v1.EdgeMessage.peak_loads:type_name -> sketchmon.ingest.v1.PeakLoad
+	28, // 6: sketchmon.ingest.v1.EdgeMessage.call:type_name -> sketchmon.ingest.v1.RelayedCall
+	7,  // 7: sketchmon.ingest.v1.CoordinatorMessage.leadership:type_name -> sketchmon.ingest.v1.Leadership
+	8,  // 8: sketchmon.ingest.v1.CoordinatorMessage.acknowledgements:type_name -> sketchmon.ingest.v1.Acknowledgement
+	9,  // 9: sketchmon.ingest.v1.CoordinatorMessage.configuration:type_name -> sketchmon.ingest.v1.Configuration
+	11, // 10: sketchmon.ingest.v1.CoordinatorMessage.clock_reply:type_name -> sketchmon.ingest.v1.ClockReply
+	29, // 11: sketchmon.ingest.v1.CoordinatorMessage.pulls:type_name -> sketchmon.query.v1.PullRequest
+	5,  // 12: sketchmon.ingest.v1.CoordinatorMessage.stored_summary:type_name -> sketchmon.ingest.v1.StoredSummary
+	30, // 13: sketchmon.ingest.v1.CoordinatorMessage.standing_queries:type_name -> sketchmon.query.v1.StandingQueries
+	31, // 14: sketchmon.ingest.v1.CoordinatorMessage.relays:type_name -> sketchmon.ingest.v1.RelayList
+	28, // 15: sketchmon.ingest.v1.CoordinatorMessage.call_replies:type_name -> sketchmon.ingest.v1.RelayedCall
+	32, // 16: sketchmon.ingest.v1.CoordinatorMessage.row_plans:type_name -> sketchmon.row.v1.Plans
+	6,  // 17: sketchmon.ingest.v1.StoredSummary.activation:type_name -> sketchmon.ingest.v1.Activation
+	0,  // 18: sketchmon.ingest.v1.Acknowledgement.outcome:type_name -> sketchmon.ingest.v1.Acknowledgement.Outcome
+	6,  // 19: sketchmon.ingest.v1.Acknowledgement.activation:type_name -> sketchmon.ingest.v1.Activation
+	10, // 20: sketchmon.ingest.v1.Configuration.schemas:type_name -> sketchmon.ingest.v1.Schema
+	6,  // 21: sketchmon.ingest.v1.Configuration.activations:type_name -> sketchmon.ingest.v1.Activation
+	15, // 22: sketchmon.ingest.v1.JoinRequest.loads:type_name -> sketchmon.ingest.v1.EpochLoad
+	25, // 23: sketchmon.ingest.v1.DeclareLabelsRequest.labels:type_name -> sketchmon.ingest.v1.DeclareLabelsRequest.LabelsEntry
+	1,  // 24: sketchmon.ingest.v1.Ingest.Report:input_type -> sketchmon.ingest.v1.EdgeMessage
+	12, // 25: sketchmon.ingest.v1.Ingest.FetchCustomerMap:input_type -> sketchmon.ingest.v1.FetchCustomerMapRequest
+	14, // 26: sketchmon.ingest.v1.Ingest.Join:input_type -> sketchmon.ingest.v1.JoinRequest
+	17, // 27: sketchmon.ingest.v1.Ingest.Leave:input_type -> sketchmon.ingest.v1.LeaveRequest
+	19, // 28: sketchmon.ingest.v1.Ingest.SyncExporters:input_type -> sketchmon.ingest.v1.SyncExportersRequest
+	21, // 29: sketchmon.ingest.v1.Ingest.DeclareLabels:input_type -> sketchmon.ingest.v1.DeclareLabelsRequest
+	23, // 30: sketchmon.ingest.v1.Ingest.LookUpAddresses:input_type -> sketchmon.ingest.v1.LookUpAddressesRequest
+	33, // 31: sketchmon.ingest.v1.Ingest.Relay:input_type -> sketchmon.ingest.v1.RelayBatch
+	34, // 32: sketchmon.ingest.v1.Ingest.SubmitRows:input_type -> sketchmon.row.v1.SubmitRequest
+	35, // 33: sketchmon.ingest.v1.Ingest.FetchRowTable:input_type -> sketchmon.row.v1.TableRequest
+	4,  // 34: sketchmon.ingest.v1.Ingest.Report:output_type -> sketchmon.ingest.v1.CoordinatorMessage
+	13, // 35: sketchmon.ingest.v1.Ingest.FetchCustomerMap:output_type -> sketchmon.ingest.v1.FetchCustomerMapResponse
+	16, // 36: sketchmon.ingest.v1.Ingest.Join:output_type -> sketchmon.ingest.v1.JoinResponse
+	18, // 37: sketchmon.ingest.v1.Ingest.Leave:output_type -> sketchmon.ingest.v1.LeaveResponse
+	20, // 38: sketchmon.ingest.v1.Ingest.SyncExporters:output_type -> sketchmon.ingest.v1.SyncExportersResponse
+	22, // 39: sketchmon.ingest.v1.Ingest.DeclareLabels:output_type -> sketchmon.ingest.v1.DeclareLabelsResponse
+	24, // 40: sketchmon.ingest.v1.Ingest.LookUpAddresses:output_type -> sketchmon.ingest.v1.LookUpAddressesResponse
+	33, // 41: sketchmon.ingest.v1.Ingest.Relay:output_type -> sketchmon.ingest.v1.RelayBatch
+	36, // 42: sketchmon.ingest.v1.Ingest.SubmitRows:output_type -> sketchmon.row.v1.SubmitResponse
+	37, // 43: sketchmon.ingest.v1.Ingest.FetchRowTable:output_type -> sketchmon.row.v1.Table
+	34, // [34:44] is the sub-list for method output_type
+	24, // [24:34] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_ingestpb_ingest_proto_init() }

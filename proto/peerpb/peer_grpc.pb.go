@@ -73,6 +73,7 @@ const (
 	Coordinator_SelectKeys_FullMethodName                = "/sketchmon.peer.v2.Coordinator/SelectKeys"
 	Coordinator_ExportRows_FullMethodName                = "/sketchmon.peer.v2.Coordinator/ExportRows"
 	Coordinator_DrawSamples_FullMethodName               = "/sketchmon.peer.v2.Coordinator/DrawSamples"
+	Coordinator_ForwardPulls_FullMethodName              = "/sketchmon.peer.v2.Coordinator/ForwardPulls"
 	Coordinator_ReadUnknownHosts_FullMethodName          = "/sketchmon.peer.v2.Coordinator/ReadUnknownHosts"
 	Coordinator_WaitForEpoch_FullMethodName              = "/sketchmon.peer.v2.Coordinator/WaitForEpoch"
 	Coordinator_ReadRevisions_FullMethodName             = "/sketchmon.peer.v2.Coordinator/ReadRevisions"
@@ -192,6 +193,8 @@ type CoordinatorClient interface {
 	ExportRows(ctx context.Context, in *QueryRequest, opts ...grpc.CallOption) (*ExportReply, error)
 	// DrawSamples draws from the edges of the shard.
 	DrawSamples(ctx context.Context, in *DrawRequest, opts ...grpc.CallOption) (*DrawResponse, error)
+	// ForwardPulls sends a follower's requests to the edges that it does not reach.
+	ForwardPulls(ctx context.Context, in *PullCalls, opts ...grpc.CallOption) (*PullReplies, error)
 	// ReadUnknownHosts returns only the unknown hosts of a reply, for an answer that needs no counts from the shard.
 	ReadUnknownHosts(ctx context.Context, in *Sender, opts ...grpc.CallOption) (*QueryReply, error)
 	// WaitForEpoch returns once the member that is called leads, and has merged the summaries that the epoch waits for.
@@ -740,6 +743,16 @@ func (c *coordinatorClient) DrawSamples(ctx context.Context, in *DrawRequest, op
 	return out, nil
 }
 
+func (c *coordinatorClient) ForwardPulls(ctx context.Context, in *PullCalls, opts ...grpc.CallOption) (*PullReplies, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(PullReplies)
+	err := c.cc.Invoke(ctx, Coordinator_ForwardPulls_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *coordinatorClient) ReadUnknownHosts(ctx context.Context, in *Sender, opts ...grpc.CallOption) (*QueryReply, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(QueryReply)
@@ -938,6 +951,8 @@ type CoordinatorServer interface {
 	ExportRows(context.Context, *QueryRequest) (*ExportReply, error)
 	// DrawSamples draws from the edges of the shard.
 	DrawSamples(context.Context, *DrawRequest) (*DrawResponse, error)
+	// ForwardPulls sends a follower's requests to the edges that it does not reach.
+	ForwardPulls(context.Context, *PullCalls) (*PullReplies, error)
 	// ReadUnknownHosts returns only the unknown hosts of a reply, for an answer that needs no counts from the shard.
 	ReadUnknownHosts(context.Context, *Sender) (*QueryReply, error)
 	// WaitForEpoch returns once the member that is called leads, and has merged the summaries that the epoch waits for.
@@ -1121,6 +1136,9 @@ func (UnimplementedCoordinatorServer) ExportRows(context.Context, *QueryRequest)
 }
 func (UnimplementedCoordinatorServer) DrawSamples(context.Context, *DrawRequest) (*DrawResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method DrawSamples not implemented")
+}
+func (UnimplementedCoordinatorServer) ForwardPulls(context.Context, *PullCalls) (*PullReplies, error) {
+	return nil, status.Error(codes.Unimplemented, "method ForwardPulls not implemented")
 }
 func (UnimplementedCoordinatorServer) ReadUnknownHosts(context.Context, *Sender) (*QueryReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReadUnknownHosts not implemented")
@@ -2106,6 +2124,24 @@ func _Coordinator_DrawSamples_Handler(srv interface{}, ctx context.Context, dec 
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Coordinator_ForwardPulls_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(PullCalls)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CoordinatorServer).ForwardPulls(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Coordinator_ForwardPulls_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CoordinatorServer).ForwardPulls(ctx, req.(*PullCalls))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Coordinator_ReadUnknownHosts_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(Sender)
 	if err := dec(in); err != nil {
@@ -2482,6 +2518,10 @@ var Coordinator_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "DrawSamples",
 			Handler:    _Coordinator_DrawSamples_Handler,
+		},
+		{
+			MethodName: "ForwardPulls",
+			Handler:    _Coordinator_ForwardPulls_Handler,
 		},
 		{
 			MethodName: "ReadUnknownHosts",

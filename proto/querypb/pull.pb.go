@@ -255,6 +255,8 @@ type PullRequest struct {
 	ByteLimit      uint32 `protobuf:"varint,4,opt,name=byte_limit,json=byteLimit,proto3" json:"byte_limit,omitempty"`
 	// How long the coordinator waits. The edge starts no work after that.
 	TimeoutMs uint32 `protobuf:"varint,5,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	// The edge may reply to all such requests of one message together, in EdgeMessage.pull_replies.
+	IsBatched bool `protobuf:"varint,6,opt,name=is_batched,json=isBatched,proto3" json:"is_batched,omitempty"`
 	// An encoded DrawQuery, in place of query. A release without draws refuses the empty query.
 	DrawQuery     []byte `protobuf:"bytes,20,opt,name=draw_query,json=drawQuery,proto3" json:"draw_query,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -324,6 +326,13 @@ func (x *PullRequest) GetTimeoutMs() uint32 {
 		return x.TimeoutMs
 	}
 	return 0
+}
+
+func (x *PullRequest) GetIsBatched() bool {
+	if x != nil {
+		return x.IsBatched
+	}
+	return false
 }
 
 func (x *PullRequest) GetDrawQuery() []byte {
@@ -454,7 +463,7 @@ const file_querypb_pull_proto_rawDesc = "" +
 	"\n" +
 	"first_high\x18\x04 \x01(\x04R\tfirstHigh\x12\x1b\n" +
 	"\tlast_high\x18\x05 \x01(\x04R\blastHigh\x12\x17\n" +
-	"\ais_ipv6\x18\x06 \x01(\bR\x06isIpv6\"\xb9\x01\n" +
+	"\ais_ipv6\x18\x06 \x01(\bR\x06isIpv6\"\xd8\x01\n" +
 	"\vPullRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05query\x18\x02 \x01(\fR\x05query\x12'\n" +
@@ -463,6 +472,8 @@ const file_querypb_pull_proto_rawDesc = "" +
 	"byte_limit\x18\x04 \x01(\rR\tbyteLimit\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\x05 \x01(\rR\ttimeoutMs\x12\x1d\n" +
+	"\n" +
+	"is_batched\x18\x06 \x01(\bR\tisBatched\x12\x1d\n" +
 	"\n" +
 	"draw_query\x18\x14 \x01(\fR\tdrawQuery\"\xab\x01\n" +
 	"\tPullReply\x12\x0e\n" +

@@ -19,7 +19,7 @@ import (
 const (
 	// TCP doubles its timeout with each loss, so a reply after one more loss takes under timeoutFactor times as long.
 	timeoutFactor = 3
-	// pullsPerProcessor requests are sent in each pacingInterval, which leaves processors to Raft.
+	// The messages of pullsPerProcessor edges are sent in each pacingInterval, which leaves processors to Raft.
 	pullsPerProcessor, pacingInterval = 16, time.Millisecond
 	// maxUnsentPulls bounds the memory of an edge that does not read its stream. It exceeds
 	// the rounds that run at a time, so that a burst of those drops no request of a healthy edge.
@@ -66,6 +66,14 @@ type sessionPulls struct {
 	isStalled, isClosed bool
 }
 
+// deliverAll reports whether a request was waiting for one of the replies in message.
+func (p *sessionPulls) deliverAll(message *ingestpb.EdgeMessage) (isRequested bool) {
+	for _, reply := range message.GetPullReplies() {
+		isRequested = p.deliver(reply) || isRequested
+	}
+	return message.GetPullReply() != nil && p.deliver(message.GetPullReply()) || isRequested
+}
+
 // deliver reports whether a request was waiting for reply. A late or repeated reply is dropped.
 func (p *sessionPulls) deliver(reply *querypb.PullReply) bool {
 	p.mutex.Lock()
@@ -100,54 +108,82 @@ func (p *sessionPulls) abandon(id uint64) {
 	}
 }
 
-// sendPull has call.Reply set by the reply or by abandon, and adds the call to pending unless the edge is stalled.
-func (s *session) sendPull(call *pull.Call, pending *pendingPulls) {
+// sendPulls sends the calls of one edge in one message, and has each Reply set by the reply or by abandon.
+// It adds them to pending unless the edge is stalled.
+func (s *session) sendPulls(calls []*pull.Call, pending *pendingPulls) {
 	p := &s.pulls
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.isClosed {
-		call.Reply = pull.BuildRefusal(pull.ReasonUnreachable)
+		refuseCalls(calls, pull.ReasonUnreachable)
 		return
 	}
 	isAwaited := !p.isStalled
 	if isAwaited {
-		pending.Add(1)
+		pending.Add(len(calls))
 	}
 	if p.waiting == nil {
 		p.waiting = map[uint64]func(*querypb.PullReply){}
 	}
-	p.lastID++
-	call.Request.Id = p.lastID
-	p.waiting[p.lastID] = func(reply *querypb.PullReply) {
-		if call.Reply = reply; isAwaited {
-			pending.finishCall()
+	for _, call := range calls {
+		p.lastID++
+		call.Request.Id = p.lastID
+		p.waiting[p.lastID] = func(reply *querypb.PullReply) {
+			if call.Reply = reply; isAwaited {
+				pending.finishCall()
+			}
 		}
 	}
 	s.sendNow(func(message *ingestpb.CoordinatorMessage) {
-		message.Pulls = append(message.Pulls[max(len(message.Pulls)+1-maxUnsentPulls, 0):], call.Request)
+		for _, call := range calls {
+			message.Pulls = append(message.Pulls[max(len(message.Pulls)+1-maxUnsentPulls, 0):], call.Request)
+		}
 	})
 }
 
-// Pull sends each call to its edge, and sets every Reply within maxTimeout. After minTimeout and a first reply, it waits only for
+func refuseCalls(calls []*pull.Call, reason traffic.Reason) {
+	for _, call := range calls {
+		call.Reply = pull.BuildRefusal(reason)
+	}
+}
+
+// groupCalls returns the calls of each edge. The busiest edges count the longest, so they are first.
+func groupCalls(calls []pull.Call) (groups [][]*pull.Call) {
+	indexes := make(map[traffic.EdgeID]int, len(calls))
+	for position := range calls {
+		index, exists := indexes[calls[position].Edge]
+		if !exists {
+			index, groups = len(groups), append(groups, nil)
+			indexes[calls[position].Edge] = index
+		}
+		groups[index] = append(groups[index], &calls[position])
+	}
+	slices.SortFunc(groups, func(a, b []*pull.Call) int {
+		return cmp.Or(cmp.Compare(b[0].Request.ByteLimit, a[0].Request.ByteLimit), cmp.Compare(a[0].Edge, b[0].Edge))
+	})
+	return groups
+}
+
+// Pull sends each edge its calls in one message, and sets every Reply within maxTimeout. After minTimeout and a first reply, it waits only for
 // timeoutFactor times as long as the slowest reply has taken. It asks an edge that
 // has yet to answer after an earlier timeout, but waits for it only as long as for the others.
 func (s *Server) Pull(ctx context.Context, calls []pull.Call, minTimeout, maxTimeout time.Duration) {
 	ctx, cancel := context.WithTimeout(ctx, maxTimeout)
 	defer cancel()
-	// The busiest edges count the longest, so they start first.
-	slices.SortStableFunc(calls, func(a, b pull.Call) int { return cmp.Compare(b.Request.ByteLimit, a.Request.ByteLimit) })
-	sessions := make([]*session, len(calls))
+	groups := groupCalls(calls)
+	sessions := make([]*session, len(groups))
 	pending := pendingPulls{start: time.Now()}
-	for index := range calls {
-		call := &calls[index]
-		switch found := s.findNewestSession(call.Edge); {
+	for index, group := range groups {
+		switch found := s.findNewestSession(group[0].Edge); {
 		case found == nil:
-			call.Reply = pull.BuildRefusal(pull.ReasonUnreachable)
+			refuseCalls(group, pull.ReasonUnreachable)
 		case !found.pulls.isSupported:
-			call.Reply = pull.BuildRefusal(pull.ReasonUnsupported)
+			refuseCalls(group, pull.ReasonUnsupported)
 		default:
-			call.Request.TimeoutMs = uint32(maxTimeout.Milliseconds())
-			found.sendPull(call, &pending)
+			for _, call := range group {
+				call.Request.TimeoutMs = uint32(maxTimeout.Milliseconds())
+			}
+			found.sendPulls(group, &pending)
 			sessions[index] = found
 		}
 		if (index+1)%(pullsPerProcessor*runtime.GOMAXPROCS(0)) == 0 {
@@ -160,10 +196,21 @@ func (s *Server) Pull(ctx context.Context, calls []pull.Call, minTimeout, maxTim
 	}()
 	pending.waitForTimeout(ctx, minTimeout)
 	for index, found := range sessions {
-		if found != nil {
-			found.pulls.abandon(calls[index].Request.Id)
+		for position := 0; found != nil && position < len(groups[index]); position++ {
+			found.pulls.abandon(groups[index][position].Request.Id)
 		}
 	}
+}
+
+// IsResponsive reports whether edge has a stream on which no pull has timed out since its last reply.
+func (s *Server) IsResponsive(edge traffic.EdgeID) bool {
+	found := s.findNewestSession(edge)
+	if found == nil {
+		return false
+	}
+	found.pulls.mutex.Lock()
+	defer found.pulls.mutex.Unlock()
+	return !found.pulls.isStalled && !found.pulls.isClosed
 }
 
 func (s *Server) findNewestSession(edge traffic.EdgeID) *session {

@@ -214,7 +214,7 @@ func (s *Server) handleMessage(session *session, message *ingestpb.EdgeMessage) 
 	}
 	hasCredit := message.GetIsBackfill() && len(message.GetSummary()) > 0 && s.Backfill.ConsumeCredit(&session.credit, len(message.GetSummary()))
 	// A requested reply does not count, so that pulls never make a summary wait.
-	isRequested := message.GetPullReply() != nil && session.pulls.deliver(message.GetPullReply())
+	isRequested := session.pulls.deliverAll(message)
 	if !hasCredit && !isRequested {
 		if err := session.limitMessageRate(); err != nil {
 			return err

@@ -16,6 +16,8 @@ import (
 const (
 	// A round costs a unit for every edgesPerUnit edges or part of them, and at most maxUnits.
 	edgesPerUnit, maxUnits = 400, 10
+	// A round of one epoch shares its messages with others, and so counts as one of batchDiscount times fewer edges.
+	batchDiscount = 12
 	// The limits allow three rounds of a whole shard in two seconds, and two at a time.
 	unitsPerSecond, unitBurst, maxRunningUnits = 1.5 * maxUnits, 20 * maxUnits, 2 * maxUnits
 	// reservedUnits is a further burst for privileged callers. It is refilled first, so they can have the whole rate.

@@ -20,7 +20,7 @@ func (s *Service) Draw(ctx context.Context, edges []traffic.Edge, query draw.Que
 		Edges:  edges,
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		Send: func(calls []pull.Call) {
-			s.transport(ctx, calls, minDrawTimeout, maxEpochTimeout)
+			s.edges.Pull(ctx, calls, minDrawTimeout, maxEpochTimeout)
 			s.recordBytes(calls)
 		},
 		ReadLoads: func(period draw.Period) map[traffic.EdgeID]pull.Commitment {

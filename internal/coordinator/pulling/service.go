@@ -36,8 +36,16 @@ const (
 	maxCachedBytes              = 128 << 20
 )
 
-// Transport sets the Reply of each call within maxTimeout. ingest.Server.Pull is one.
+// Transport sets the Reply of each call within about maxTimeout, and keeps their order.
 type Transport func(ctx context.Context, calls []pull.Call, minTimeout, maxTimeout time.Duration)
+
+// Edges is this coordinator's streams to edges. *ingest.Server implements it.
+type Edges interface {
+	// Pull is a Transport.
+	Pull(ctx context.Context, calls []pull.Call, minTimeout, maxTimeout time.Duration)
+	// IsResponsive reports whether the edge has a stream on which no pull has timed out since its last reply.
+	IsResponsive(traffic.EdgeID) bool
+}
 
 // FindTimeouts returns the limits of the time that the edges have to answer q.
 func FindTimeouts(q *pull.Query) (minTimeout, maxTimeout time.Duration) {
@@ -51,7 +59,8 @@ func FindTimeouts(q *pull.Query) (minTimeout, maxTimeout time.Duration) {
 type Service struct {
 	member      *member.Member
 	epochs      *epochs.Service
-	transport   Transport
+	edges       Edges
+	batches     batcher
 	commitments commitmentCache
 	admission   *admission
 
@@ -93,12 +102,12 @@ type cachedRound struct {
 }
 
 // NewService returns a service, and registers its metrics.
-func NewService(self *member.Member, shardEpochs *epochs.Service, transport Transport, registerer prometheus.Registerer) *Service {
+func NewService(self *member.Member, shardEpochs *epochs.Service, edges Edges, registerer prometheus.Registerer) *Service {
 	factory := promauto.With(prometheus.WrapRegistererWithPrefix("sketchmon_pull_", registerer))
-	return &Service{
+	s := &Service{
 		member:      self,
 		epochs:      shardEpochs,
-		transport:   transport,
+		edges:       edges,
 		commitments: commitmentCache{store: self.Store, epochs: map[directedEpoch]map[traffic.EdgeID]pull.Commitment{}},
 		admission:   newAdmission(self.ReadClock),
 		outcomes: factory.NewCounterVec(prometheus.CounterOpts{
@@ -107,6 +116,8 @@ func NewService(self *member.Member, shardEpochs *epochs.Service, transport Tran
 		requestBytes: factory.NewCounter(prometheus.CounterOpts{Name: "request_bytes_total", Help: "Payload bytes of the requests to edges."}),
 		replyBytes:   factory.NewCounter(prometheus.CounterOpts{Name: "reply_bytes_total", Help: "Payload bytes of the edges' replies."}),
 	}
+	s.batches.transport = s.callEdges
+	return s
 }
 
 // Query answers a request that has a Pull, for the summaries of state. roster is that of the request's epochs.
@@ -115,6 +126,10 @@ func (s *Service) Query(ctx context.Context, state *store.State, roster *aggrega
 	cached, isNew := s.findRound(state, request.Pull, request.Scope, false)
 	if cached == nil {
 		edgeCount := len(s.epochs.LoadRoster(state.Catalog, s.member.Shard, request.Pull.Last()).ListEdges(request.Scope))
+		// Optional pulls pay in full, since dashboards would otherwise keep the edges busy.
+		if request.Pull.EpochCount == 1 && pull.FindCaller(ctx) != pull.OptionalCaller {
+			edgeCount /= batchDiscount
+		}
 		release := s.admission.admitRound(ctx, newRoundSubject(request.Pull, request.Scope), edgeCount, func(canStart bool) bool {
 			cached, isNew = s.findRound(state, request.Pull, request.Scope, canStart)
 			return cached != nil && !isNew
@@ -201,8 +216,12 @@ func (s *Service) runRound(ctx context.Context, state *store.State, q *pull.Quer
 		return nil, err
 	}
 	round := pull.NewRound(q, scope, committed)
-	minTimeout, maxTimeout := FindTimeouts(q)
-	s.transport(ctx, round.Calls, minTimeout, maxTimeout)
+	// An edge replies to a batch at once, so a range would delay the others.
+	if q.EpochCount == 1 {
+		s.batches.pull(ctx, round.Calls)
+	} else {
+		s.callEdges(ctx, round.Calls, minRangeTimeout, maxRangeTimeout)
+	}
 	s.recordBytes(round.Calls)
 	return round, round.Merge()
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/coordinator/store"
 	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/traffic"
+	"github.com/rivermark/sketchmon/proto/peerpb"
 )
 
 // readPullTimeline returns a state, and the epochs up to newest.
@@ -56,4 +57,9 @@ func (r *Router) pullSeries(ctx context.Context, request api.SeriesRequest) (api
 func (r *Router) pullOwnShard(ctx context.Context, state *store.State, request *query.ShardRequest) (*query.ShardReply, error) {
 	roster := r.epochs.LoadRangeRoster(state.Catalog, r.member.Shard, history.NewRange(request.Epoch, request.EpochCount))
 	return r.pulls.Query(ctx, state, roster, request)
+}
+
+// ForwardPulls implements peerpb.CoordinatorServer.
+func (r *Router) ForwardPulls(ctx context.Context, calls *peerpb.PullCalls) (*peerpb.PullReplies, error) {
+	return r.pulls.ForwardPulls(ctx, calls), nil
 }

@@ -81,7 +81,7 @@ func New(config Config) *Router {
 		peerRanges: make(queryLimit, maxPeerRangeCount),
 		peerEpochs: newEpochLimit(),
 	}
-	r.pulls = pulling.NewService(config.Member, config.Epochs, config.Ingest.Pull, config.Registerer)
+	r.pulls = pulling.NewService(config.Member, config.Epochs, config.Ingest, config.Registerer)
 	r.rows = rowquery.NewReader(config.Member.Shard, config.Member.Store.HistoryDB)
 	r.registerMetrics(config.Registerer)
 	return r

@@ -87,3 +87,19 @@ func BenchmarkCountHotEpoch(b *testing.B) {
 		})
 	}
 }
+
+func BenchmarkCountFilteredHotEpoch(b *testing.B) {
+	e := newHotEdge(b, true)
+	e.runEpoch(0)
+	dimension, _ := traffic.ParseDimension("protocol+src_port")
+	for name, filter := range map[string]traffic.Filter{
+		"customer": {{Field: traffic.Customer.Fields()[0], Values: traffic.NewValueRange(50, 50)}},
+		"ports":    {{Field: traffic.DstPort.Fields()[0], Values: traffic.NewValueRange(20, 1000)}},
+	} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				Count(e.memory, 1, &pull.Query{EpochCount: 1, Dimension: dimension, Filter: filter}, &querypb.PullRequest{ByteLimit: 18_000}, e.random)
+			}
+		})
+	}
+}

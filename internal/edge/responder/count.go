@@ -105,7 +105,11 @@ func measureEpochs(epochs []*samples.Epoch, query *pull.Query, byteLimit int, ra
 			cutOffSamples[set] += float64(sampleCount) * (probability / epoch.Probability)
 		}
 		readsCutOffField := epoch.Totals.CountCutOffSamples(fields) > 0
-		for sample := range epoch.DrawSamples(probability, random.Uint64()) {
+		filter := query.Filter
+		if readsCutOffField {
+			filter = nil // A sample that lacks a field of the filter may still be a candidate.
+		}
+		for sample := range epoch.DrawCandidates(probability, random.Uint64(), filter) {
 			if readsCutOffField {
 				if absentFields := sample.ListAbsentFields(); absentFields != 0 && query.MayMatch(sample, absentFields) {
 					candidateCounts[slices.Index(traffic.CutOffSets[:], absentFields)]++

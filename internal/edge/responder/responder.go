@@ -22,12 +22,12 @@ import (
 
 // The limits of one edge, over all coordinators.
 const (
-	// Reading samples at this rate takes about a tenth of a core.
-	readBytesPerSecond, readByteBurst   = 60 << 20, 768 << 20
-	replyBytesPerSecond, replyByteBurst = 64 << 10, 2 << 20
+	// These allow 15 pulls a second of a hot edge's epoch. Those take 5% of a core for one customer, and at most a core without a filter.
+	readBytesPerSecond, readByteBurst   = 200 << 20, 768 << 20
+	replyBytesPerSecond, replyByteBurst = 256 << 10, 2 << 20
 	// Draws are for the evidence of alerts. They have a queue and limits of their own, so that no other pull excludes them.
 	drawBytesPerSecond, drawByteBurst = 256 << 10, 4 << 20
-	maxQueuedCount                    = 16
+	maxQueuedCount                    = 32
 )
 
 // processorSlots limits the pulls that the edges of one process count at once, so that

@@ -79,7 +79,7 @@ func generateRecord(kind string, isShort bool) string {
 		terms[0] = []string{"1"}
 	}
 	var overflows []string
-	var decoder strings.Builder
+	var decoder, table strings.Builder
 	for _, s := range slots {
 		// applyOperator omits an operation that does nothing.
 		applyOperator := func(text, operator string, operand uint64) string {
@@ -97,6 +97,7 @@ func generateRecord(kind string, isShort bool) string {
 		if s.base != 0 || s.member == "Bytes" {
 			overflows = append(overflows, applyOperator(value, ">>", uint64(s.width)))
 		}
+		fmt.Fprintf(&table, "%q: {%d, %d, %d, %d},\n", s.member, s.word, s.shift, s.width, s.base)
 		stored := applyOperator(fmt.Sprintf("record[%d]", s.word), ">>", uint64(s.shift))
 		if s.shift+s.width < 64 {
 			stored = fmt.Sprintf("(%s & (1<<%d - 1))", stored, s.width)
@@ -106,6 +107,7 @@ func generateRecord(kind string, isShort bool) string {
 	var code strings.Builder
 	fmt.Fprintf(&code, "\nconst %sWords = %d\n", strings.ToLower(kind), wordCount)
 	if isShort {
+		fmt.Fprintf(&code, "\nvar shortSlots = map[string]shortSlot{\n%s}\n", &table)
 		fmt.Fprintf(&code, "\nfunc computeOverflow(s *traffic.Sample) uint64 {\nreturn %s\n}\n", strings.Join(overflows, " | "))
 	}
 	fmt.Fprintf(&code, "\nfunc encode%s(record *[longWords]uint64, s *traffic.Sample) {\n", kind)

@@ -3,7 +3,6 @@ package samples
 import (
 	"iter"
 
-	"github.com/rivermark/sketchmon/internal/stats/sampler"
 	"github.com/rivermark/sketchmon/internal/stats/sketch"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
@@ -54,15 +53,5 @@ func (m *Memory) Read(first traffic.Epoch, epochCount int, visit func([]*Epoch))
 // DrawSamples yields each of the epoch's packets with the given probability, which is at most
 // RetainedProbability. The caller may modify a sample, which is valid until the next one.
 func (e *Epoch) DrawSamples(probability float64, seed uint64) iter.Seq[*traffic.Sample] {
-	return func(yield func(*traffic.Sample) bool) {
-		random := sampler.Random(seed)
-		var sample traffic.Sample
-		for _, c := range e.chains {
-			for record := range c.drawRecords(e.arena, probability/(e.Probability*c.keptShare), &random) {
-				if decodeRecord(&sample, record, c.encapsulationBytes); !yield(&sample) {
-					return
-				}
-			}
-		}
-	}
+	return e.DrawCandidates(probability, seed, nil)
 }

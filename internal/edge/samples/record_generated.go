@@ -6,6 +6,19 @@ import "github.com/rivermark/sketchmon/internal/traffic"
 
 const shortWords = 3
 
+var shortSlots = map[string]shortSlot{
+	"Interface":        {1, 0, 32, 0},
+	"DstAddr.Words[0]": {1, 32, 32, 0},
+	"SrcPrefix":        {2, 0, 24, 16777216},
+	"Customer":         {2, 24, 24, 0},
+	"DstPort":          {0, 1, 17, 0},
+	"SrcPort":          {0, 18, 17, 0},
+	"Bytes":            {2, 48, 16, 0},
+	"Protocol":         {0, 35, 9, 0},
+	"TCPFlags":         {0, 44, 9, 0},
+	"TTL":              {0, 53, 9, 0},
+}
+
 func computeOverflow(s *traffic.Sample) uint64 {
 	return ((s.SrcPrefix - 16777216) >> 24) | (s.Bytes >> 16)
 }

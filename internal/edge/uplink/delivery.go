@@ -194,7 +194,7 @@ func (u *Uplink) buildMessage(l *link) (message *ingestpb.EdgeMessage, feed *Fee
 		u.attachReports(message, isSelected, now)
 	}
 	if !isSelected {
-		message.PullReply = l.takeReply()
+		l.attachReplies(message)
 	}
 	if (isSelected || message.GetClockProbeId() != 0) && l.awaitingSince.IsZero() {
 		l.awaitingSince = now

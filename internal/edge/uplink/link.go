@@ -58,7 +58,7 @@ type streamState struct {
 	probeID          uint64
 	probeSentAt      time.Time
 	clock            clockReading
-	unsentReplies    []*querypb.PullReply
+	unsentReplies    [][]*querypb.PullReply
 	// peaksSentFor is the value of leadership when the peak loads were last sent.
 	peaksSentFor *ingestpb.Leadership
 	exporterCall exporterCall

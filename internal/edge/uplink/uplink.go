@@ -316,8 +316,6 @@ func (u *Uplink) handleMessage(l *link, message *ingestpb.CoordinatorMessage) {
 	if plans := message.GetRowPlans(); isLeader && plans != nil && u.config.OnRowPlans != nil {
 		u.config.OnRowPlans(plans)
 	}
-	for _, request := range message.GetPulls() {
-		u.submitPull(l, request)
-	}
+	u.submitPulls(l, message.GetPulls())
 	l.wake()
 }
