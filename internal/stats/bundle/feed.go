@@ -1,11 +1,13 @@
 package bundle
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
+	"sync"
 
 	"github.com/rivermark/sketchmon/internal/stats/sketch"
 	"github.com/rivermark/sketchmon/internal/stats/summary"
@@ -13,11 +15,11 @@ import (
 )
 
 const (
-	feedVersion = 1
+	feedVersion = 2
 	// MaxFeedBytes bounds a result of EncodeFeed.
-	MaxFeedBytes = summary.MaxBytes + summary.MaxRecordBytes + 64
-	// minEntryBytes is about the least that an entry takes in a feed, on average.
-	minEntryBytes = 3
+	MaxFeedBytes = 8 << 20
+	// maxFeedEntryCount limits the counters of single fields in a feed, which then mostly fits MaxFeedBytes.
+	maxFeedEntryCount = 700_000
 )
 
 // Allowance is how coarsely the plan of one edge lets its site round one direction.
@@ -45,32 +47,39 @@ func EncodeFeed(encoded []byte, parts []Part, random *rand.Rand) []byte {
 	if err != nil || !canFeed(sealed, parts) {
 		return nil
 	}
-	recordParts := make([]summary.RecordPart, len(parts))
-	for index := range parts {
-		part := parts[index].RecordPart
-		part.Measurement = compactPairs(part.Measurement, sealed.SelectDirection(part.Measurement.Direction), random)
-		recordParts[index] = part
+	buffers := feedBufferPool.Get().(*feedBuffers)
+	defer feedBufferPool.Put(buffers)
+	recordParts, samples := make([]summary.RecordPart, len(parts)), buffers.samples[:0]
+	for index, part := range parts {
+		for _, field := range part.Allowance.listFields() {
+			samples = binary.LittleEndian.AppendUint32(samples, math.Float32bits(float32(*field)))
+		}
+		// The record states the further compaction of the pairs, and reads none of their entries.
+		measurement, own := *part.Measurement, sealed.SelectDirection(part.Measurement.Direction)
+		measurement.Tables, part.Measurement = slices.Clone(measurement.Tables), &measurement
+		for i := range measurement.Tables {
+			source := &measurement.Tables[i]
+			table := &own.Tables[slices.IndexFunc(own.Tables, func(table summary.Table) bool { return table.Dimension == source.Dimension })]
+			samples = table.AppendSamples(samples, buffers.compactPairs(source, table, random.Uint64()))
+		}
+		recordParts[index] = part.RecordPart
 	}
+	buffers.samples = samples
 	record := summary.EncodeRecord(encoded, sealed, recordParts, random)
-	feed := append(binary.AppendUvarint([]byte{feedVersion}, uint64(len(record))), record...)
-	var samples []byte
-	for index := range parts {
-		for _, field := range parts[index].Allowance.listFields() {
-			feed = binary.LittleEndian.AppendUint32(feed, math.Float32bits(float32(*field)))
-		}
-		measurement := recordParts[index].Measurement
-		own := encodeSamples(sealed.SelectDirection(measurement.Direction), measurement, random)
-		if index == 0 {
-			samples = own
-		} else if samples, err = summary.Join(samples, own); err != nil {
-			return nil
-		}
-	}
-	if len(record) > summary.MaxRecordBytes || len(samples) > summary.MaxBytes {
+	prefix := binary.AppendUvarint([]byte{feedVersion}, uint64(len(record)))
+	if len(record) > summary.MaxRecordBytes || len(prefix)+len(record)+len(samples) > MaxFeedBytes {
 		return nil
 	}
-	return append(feed, samples...)
+	return bytes.Join([][]byte{prefix, record, samples}, nil)
 }
+
+// feedBuffers is the temporary memory of EncodeFeed.
+type feedBuffers struct {
+	samples []byte
+	pairs   []sketch.Entry
+}
+
+var feedBufferPool = sync.Pool{New: func() any { return new(feedBuffers) }}
 
 // canFeed reports whether a site's tables can stand for sealed. The keys of a flood do not repeat
 // among edges, so a summary that the uplink budget has limited is as small as its part of a site would be.
@@ -87,31 +96,7 @@ func canFeed(sealed *summary.Summary, parts []Part) bool {
 			}
 		}
 	}
-	return len(parts) == len(sealed.Directions.List()) && !sealed.IsClockUnverified && entryCount*minEntryBytes <= summary.MaxBytes
-}
-
-// encodeSamples returns the counters of measurement, without the watched keys of sealed, as a summary that has
-// neither sampling nor compaction. Such a summary has every count and every sum of lengths in full.
-func encodeSamples(sealed *summary.Summary, measurement *sketch.Measurement, random *rand.Rand) []byte {
-	samples := sketch.Measurement{Epoch: sealed.Epoch, Direction: sealed.Direction, Probability: 1, Statistics: measurement.Statistics}
-	for _, source := range measurement.Tables {
-		entries := source.Entries
-		index := slices.IndexFunc(sealed.Tables, func(table summary.Table) bool { return table.Dimension == source.Dimension })
-		if watchedKeys := sealed.Tables[index].UnroundedKeys; len(watchedKeys) > 0 {
-			entries = slices.DeleteFunc(slices.Clone(entries), func(entry sketch.Entry) bool {
-				_, isWatched := slices.BinarySearchFunc(watchedKeys, entry.Key, traffic.Key.Compare)
-				return isWatched
-			})
-		}
-		var count, byteCount uint64
-		for i := range entries {
-			count, byteCount = count+entries[i].Count, byteCount+entries[i].Bytes
-		}
-		samples.PacketCount, samples.ByteCount = max(samples.PacketCount, count), max(samples.ByteCount, byteCount)
-		samples.Tables = append(samples.Tables, sketch.Table{Dimension: source.Dimension, Weight: 1, Threshold: 1, Entries: entries})
-	}
-	schema := sketch.Schema{Kind: sealed.Sketch, CustomerMapDigest: sealed.CustomerMapDigest}
-	return summary.Seal(summary.Options{Edge: sealed.Edge, Schema: schema}, samples, random)
+	return len(parts) == len(sealed.Directions.List()) && !sealed.IsClockUnverified && entryCount <= maxFeedEntryCount
 }
 
 // Feed is a validated result of EncodeFeed. It aliases those bytes, and is immutable.
@@ -122,8 +107,10 @@ type Feed struct {
 	// ByteCount is the length of the whole feed.
 	ByteCount int
 
-	member, samples *summary.Summary
-	allowances      [traffic.DirectionCount]Allowance
+	member     *summary.Summary
+	allowances [traffic.DirectionCount]Allowance
+	// samples parallels the tables of each direction of member.
+	samples [traffic.DirectionCount][]summary.Samples
 }
 
 // splitFeed returns a nil record if feed has another version or is truncated.
@@ -166,29 +153,16 @@ func ParseFeed(data []byte) (*Feed, error) {
 				return nil, fmt.Errorf("%w: the allowance of edge %d has the value %g", summary.ErrInvalid, member.Edge, *field)
 			}
 		}
-	}
-	if feed.samples, err = summary.Decode(rest); err != nil {
-		return nil, err
-	}
-	return feed, feed.checkSamples()
-}
-
-// checkSamples compares the samples with the record, so that one faulty edge does not make its site's tables invalid.
-func (f *Feed) checkSamples() error {
-	if !f.member.HasSameLayout(f.samples) {
-		return fmt.Errorf("%w: the samples and the record of edge %d differ in their layout", summary.ErrInvalid, f.Edge)
-	}
-	for _, direction := range f.member.Directions.List() {
-		member, samples := f.member.SelectDirection(direction), f.samples.SelectDirection(direction)
-		for i := range samples.Tables {
-			table := &samples.Tables[i]
-			maxPacketCount := 2*float64(member.PacketCount) + 200*max(member.Tables[i].Weight(), 1)
-			if table.Weight() > 0 || len(table.UnroundedKeys) > 0 || table.EntryCount > 0 && member.SampledCount == 0 {
-				return fmt.Errorf("%w: the samples of edge %d in %s are rounded or watched, or its record has none", summary.ErrInvalid, f.Edge, table.Dimension)
-			} else if packetCount := float64(samples.PacketCount) / member.Probability; packetCount > maxPacketCount {
-				return fmt.Errorf("%w: the samples of edge %d stand for %g packets, and its total is %d", summary.ErrInvalid, f.Edge, packetCount, member.PacketCount)
+		tables := member.SelectDirection(direction).Tables
+		feed.samples[direction] = make([]summary.Samples, len(tables))
+		for i := range tables {
+			if feed.samples[direction][i], rest, err = tables[i].ReadSamples(rest); err != nil {
+				return nil, err
 			}
 		}
 	}
-	return nil
+	if len(rest) > 0 || len(data) > MaxFeedBytes {
+		return nil, fmt.Errorf("%w: the feed of edge %d has %d bytes, of which %d follow its samples; the limit is %d", summary.ErrInvalid, member.Edge, len(data), len(rest), MaxFeedBytes)
+	}
+	return feed, nil
 }

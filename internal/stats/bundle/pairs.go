@@ -1,6 +1,7 @@
 package bundle
 
 import (
+	"math/bits"
 	"math/rand/v2"
 	"slices"
 
@@ -12,29 +13,32 @@ import (
 // Pairs are most of an edge's entries, and its site rounds them more coarsely still. See journal/relay-statistics.md.
 const pairThresholdRatio = 16
 
-// compactPairs returns a copy of measurement whose pair tables have fewer entries, with unbiased counts. sealed is its summary.
-func compactPairs(measurement *sketch.Measurement, sealed *summary.Summary, random *rand.Rand) *sketch.Measurement {
-	compacted := *measurement
-	compacted.Tables = slices.Clone(measurement.Tables)
-	for i := range sealed.Tables {
-		index := slices.IndexFunc(compacted.Tables, func(table sketch.Table) bool { return table.Dimension == sealed.Tables[i].Dimension })
-		table, threshold := &compacted.Tables[index], uint64(sealed.Tables[i].Quantum()*sealed.Probability/pairThresholdRatio)
-		if !table.Dimension.IsPair() || threshold <= max(table.Threshold, uint64(sealed.ExporterRate)) {
-			continue
-		}
-		var entries []sketch.Entry
-		for _, entry := range table.Entries {
-			if entry.Count >= threshold {
-				entries = append(entries, entry)
-			} else if random.Uint64N(threshold) < entry.Count {
-				// The mean length stays, apart from a random rounding of the bytes.
-				byteCount := entry.Bytes/entry.Count*threshold + (entry.Bytes%entry.Count*threshold+random.Uint64N(entry.Count))/entry.Count
-				entries = append(entries, sketch.Entry{Key: entry.Key, Count: threshold, Bytes: byteCount})
-			}
-		}
-		// The variances of two compactions add, for each count as for each entry.
-		table.Entries, table.Threshold = entries, max(table.Threshold, 1)+threshold-1
-		table.CompactionVariance += float64(threshold) * float64(threshold-1)
+// compactPairs returns the entries of source, of which a table of pairs has fewer, with unbiased counts. It adds that
+// compaction to the threshold and the variance of source. sealed is the summary's table. The result is valid until the next call.
+func (b *feedBuffers) compactPairs(source *sketch.Table, sealed *summary.Table, seed uint64) []sketch.Entry {
+	threshold := uint64(sealed.Quantum() * sealed.Header.Probability / pairThresholdRatio)
+	if !source.Dimension.IsPair() || threshold <= max(source.Threshold, uint64(sealed.Header.ExporterRate)) {
+		return source.Entries
 	}
-	return &compacted
+	random := rand.NewPCG(seed, 0)
+	b.pairs = slices.Grow(b.pairs[:0], len(source.Entries))
+	entries, keptCount := b.pairs[:len(source.Entries)], 0
+	for _, entry := range source.Entries {
+		// The entry survives if draw < Count. That is unpredictable, so the store is unconditional and the borrow counts it.
+		draw, _ := bits.Mul64(random.Uint64(), threshold)
+		_, borrow := bits.Sub64(draw, entry.Count, 0)
+		entries[keptCount] = entry
+		keptCount += int(borrow)
+	}
+	for i := range entries[:keptCount] {
+		if entry := &entries[i]; entry.Count < threshold {
+			// The mean length stays, apart from a random rounding of the bytes.
+			draw, _ := bits.Mul64(random.Uint64(), entry.Count)
+			entry.Count, entry.Bytes = threshold, entry.Bytes/entry.Count*threshold+(entry.Bytes%entry.Count*threshold+draw)/entry.Count
+		}
+	}
+	// The variances of two compactions add, for each count as for each entry.
+	source.Threshold = max(source.Threshold, 1) + threshold - 1
+	source.CompactionVariance += float64(threshold) * float64(threshold-1)
+	return entries[:keptCount]
 }

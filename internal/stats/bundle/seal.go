@@ -9,6 +9,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/parallel"
 	"github.com/rivermark/sketchmon/internal/stats/aggregate"
 	"github.com/rivermark/sketchmon/internal/stats/summary"
+	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
 // Partition divides feeds, which are of distinct edges of one region, into the groups that Seal accepts. It retains their order.
@@ -36,14 +37,8 @@ func Partition(feeds []*Feed) (groups [][]*Feed) {
 	return groups
 }
 
-// tableBuffers is the memory in which one table of a site is added.
-type tableBuffers struct {
-	sums    aggregate.Sums
-	columns summary.Columns
-}
-
-// bufferPools is indexed by the position of a table, since the dimensions differ in their number of keys.
-var bufferPools [8]sync.Pool
+// sumsPools has *aggregate.Sums. It is indexed by the position of a table, since the dimensions differ in their number of keys.
+var sumsPools [8]sync.Pool
 
 // Seal returns the bundle of feeds, which is a group of Partition or any part of one that is not empty. Records is in the
 // order of feeds. To choose between two results by their counts would bias those, but to repeat Seal for fewer feeds does not.
@@ -57,10 +52,10 @@ func Seal(feeds []*Feed, random *rand.Rand) Bundle {
 	parallel.Run(len(directions), func(index int) {
 		direction := directions[index]
 		options := summary.SiteOptions{ByteLimit: summary.MaxBytes / len(directions)}
-		samples, allowances := make([]*summary.Summary, len(feeds)), make([]Allowance, len(feeds))
+		samples, allowances := make([][]summary.Samples, len(feeds)), make([]Allowance, len(feeds))
 		for i, feed := range feeds {
 			options.Members = append(options.Members, feed.member.SelectDirection(direction))
-			samples[i], allowances[i] = feed.samples.SelectDirection(direction), feed.allowances[direction]
+			samples[i], allowances[i] = feed.samples[direction], feed.allowances[direction]
 		}
 		options.Quantum = poolAllowances(allowances)
 		sections[index] = sealDirection(options, samples, rand.New(rand.NewPCG(seeds[0]+uint64(direction), seeds[1])))
@@ -89,29 +84,29 @@ func poolAllowances(allowances []Allowance) float64 {
 }
 
 // sealDirection adds samples, which parallels options.Members.
-func sealDirection(options summary.SiteOptions, samples []*summary.Summary, random *rand.Rand) []byte {
-	buffers, entries := make([]*tableBuffers, len(samples[0].Tables)), make([][]summary.Entry, len(samples[0].Tables))
-	parallel.Run(len(buffers), func(index int) {
-		tables := make([]*summary.Table, len(samples))
-		for i := range samples {
-			tables[i] = &samples[i].Tables[index]
+func sealDirection(options summary.SiteOptions, samples [][]summary.Samples, random *rand.Rand) []byte {
+	tables := options.Members[0].Tables
+	sums, entries := make([]*aggregate.Sums, len(tables)), make([][]summary.Entry, len(tables))
+	parallel.Run(len(tables), func(index int) {
+		if sums[index], _ = sumsPools[index%len(sumsPools)].Get().(*aggregate.Sums); sums[index] == nil {
+			sums[index] = new(aggregate.Sums)
 		}
-		if buffers[index], _ = bufferPools[index%len(bufferPools)].Get().(*tableBuffers); buffers[index] == nil {
-			buffers[index] = new(tableBuffers)
+		// About a third of the entries have distinct keys. Most customers and all ports need no hash table.
+		entryCount := 0
+		if dimension := tables[index].Dimension; dimension != traffic.Customer && dimension != traffic.DstPort {
+			for _, own := range samples {
+				entryCount += own[index].EntryCount
+			}
 		}
-		sums, columns := &buffers[index].sums, &buffers[index].columns
-		sums.Reset(tables)
-		for i, member := range options.Members {
-			columns.Reset()
-			_ = tables[i].AppendColumns(columns) // ParseFeed has decoded the table.
-			member.ScaleSamples(columns.Counts)
-			sums.Add(columns)
+		sums[index].Reset([]*summary.Table{{Header: tables[index].Header, EntryCount: entryCount}})
+		for _, own := range samples {
+			own[index].VisitEstimates(sums[index].Add)
 		}
-		entries[index] = sums.TakeEntries()
+		entries[index] = sums[index].TakeEntries()
 	})
 	encoded := summary.SealSite(options, entries, random)
-	for index, used := range buffers {
-		bufferPools[index%len(bufferPools)].Put(used)
+	for index, used := range sums {
+		sumsPools[index%len(sumsPools)].Put(used)
 	}
 	return encoded
 }

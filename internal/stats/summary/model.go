@@ -68,7 +68,6 @@ func (m *model) computeCounts(level, code uint64, width uint) Counts {
 	q, level := m.splitLevel(level)
 	count, roundingVariance := q.decodeLevel(level)
 	if m.hasExactBytes && m.sampleWeight == 1 {
-		// The feeds of a site have only such entries.
 		return Counts{interval.Estimate{Value: count}, interval.Estimate{Value: count*m.minSize + float64(code)}}
 	} else if m.hasExactBytes {
 		return m.computeUnroundedCounts(count, count*m.minSize+float64(code))

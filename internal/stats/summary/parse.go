@@ -108,6 +108,11 @@ func (t *Table) validate() error {
 	if err = cmp.Or(err, keyErr); err != nil {
 		return err
 	}
+	return t.checkSum(sum)
+}
+
+// checkSum compares the sum of the table's estimates with the header's totals.
+func (t *Table) checkSum(sum Counts) error {
 	rowCount := float64(t.Header.findKind().RowCount())
 	for _, measure := range []traffic.Measure{traffic.Packets, traffic.Bytes} {
 		// By Chernoff's bound, a valid sum exceeds this limit with a probability below 1e-20.

@@ -54,7 +54,7 @@ func SealSite(options SiteOptions, sums [][]Entry, random *rand.Rand) []byte {
 		dimension := first.Tables[index].Dimension
 		table := sketch.Table{Dimension: dimension, Weight: 1 / measurement.Probability}
 		table.Threshold, table.CompactionVariance = sumCompaction(options.Members, index, table.Weight)
-		table.Entries, sealOptions.slopeCodes[dimension] = convertSums(entries, &measurement, random.Uint64())
+		table.Entries, sealOptions.slopeCodes[dimension] = convertSums(entries, &measurement, sealOptions.Quantum, random.Uint64())
 		measurement.Tables = append(measurement.Tables, table)
 		sealOptions.UnroundedKeys[dimension] = listCommonWatchedKeys(options.Members, index)
 	}
@@ -85,8 +85,8 @@ func listCommonWatchedKeys(members []*Summary, index int) []traffic.Key {
 	return keys
 }
 
-// convertSums rounds sums to the site's counts without bias, and returns the slope code of each entry.
-func convertSums(sums []Entry, site *sketch.Measurement, seed uint64) (entries []sketch.Entry, slopeCodes []uint8) {
+// convertSums rounds sums to the site's counts without bias, and returns the slope code of each entry. The tables' quantum is at least minQuantum packets.
+func convertSums(sums []Entry, site *sketch.Measurement, minQuantum float64, seed uint64) (entries []sketch.Entry, slopeCodes []uint8) {
 	entries, slopeCodes = make([]sketch.Entry, 0, len(sums)), make([]uint8, 0, len(sums))
 	m := model{minSize: float64(site.MinSampledBytes), maxSize: float64(site.MaxSampledBytes)}
 	weight := 1 / site.Probability
@@ -102,9 +102,13 @@ func convertSums(sums []Entry, site *sketch.Measurement, seed uint64) (entries [
 		size := min(max(bytes.Value/packets.Value, m.minSize), m.maxSize)
 		byteCount := min(max(math.Floor(count*size+(float64(random>>44)+0.5)/(1<<20)), count*m.minSize), count*m.maxSize)
 		var slopeCode float64
-		if maxSlope == 0 {
+		switch {
+		case maxSlope == 0:
 			byteCount = min(max(bytes.Value, count*m.minSize), count*m.maxSize)
-		} else {
+		case packets.Value < 2*minQuantum:
+			// Most keys are this small, and their levels have no code. The highest one is valid for any key.
+			slopeCode = slopeCodeCount - 1
+		default:
 			fraction := unrounded - math.Floor(unrounded)
 			// Long packets can be on the edges with the large weights, so bytes can need the higher slope.
 			variance := max(packets.Variance, bytes.Variance/max(m.computeByteVariance(1, 0, size-m.minSize, count*(size-m.minSize)), 1)) + fraction*(1-fraction)*weight*weight
@@ -198,15 +202,4 @@ func (s *Summary) HasSameLayout(other *Summary) bool {
 		}
 	}
 	return true
-}
-
-// ScaleSamples converts counts, which has numbers of the edge's samples and their bytes, into estimates with the variance of sampling.
-func (h *Header) ScaleSamples(counts []Counts) {
-	m := model{
-		weight: h.computeCountWeight(), sampleWeight: h.SampleWeight(),
-		minSize: float64(h.MinSampledBytes), maxSize: float64(h.MaxSampledBytes), hasExemptKeys: true,
-	}
-	for i := range counts {
-		counts[i] = m.computeUnroundedCounts(counts[i].Packets.Value, counts[i].Bytes.Value)
-	}
 }
