@@ -32,7 +32,7 @@ func newRootCommand() *cobra.Command {
 		}
 		root.AddCommand(commands...)
 	}
-	addSection("Try and measure:", newDemoCommand(), newAnalyzeCommand(), newSimulateCommand(), newBenchCommand(), newLoadgenCommand())
+	addSection("Try and measure:", newUpCommand(), newDemoCommand(), newAnalyzeCommand(), newSimulateCommand(), newBenchCommand(), newLoadgenCommand())
 	addSection("Query:", newTopCommand(), newCountCommand(), newSeriesCommand(), newChangesCommand(), newPercentileCommand(), newExportCommand(),
 		newStatusCommand(), newExplainCommand())
 	addSection("Administer:", newFleetCommand(), newRegionCommand(), newInterfaceCommand(), newContractCommand(), newCustomersCommand(), newAlertsCommand(), newAPITokenCommand(), newAuditCommand())

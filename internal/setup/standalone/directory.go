@@ -1,0 +1,110 @@
+package standalone
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"os"
+	"path/filepath"
+	"strconv"
+
+	"github.com/rivermark/sketchmon/internal/api"
+	"github.com/rivermark/sketchmon/internal/api/client"
+	"github.com/rivermark/sketchmon/internal/catalog"
+	"github.com/rivermark/sketchmon/internal/coordinator"
+	"github.com/rivermark/sketchmon/internal/setup/configfile"
+	"github.com/rivermark/sketchmon/internal/setup/provision"
+)
+
+// localName is that of the coordinator and of the edge's region, and of an edge whose host name is not valid for one.
+const localName = "local"
+
+// directory has "cluster", as from "sketchmon init", and "edge". Each appears only once it is complete, so a run can be killed at any time.
+type directory string
+
+// FindDefaultDirectory returns the directory of the user who runs this process.
+func FindDefaultDirectory() (string, error) {
+	if os.Geteuid() == 0 {
+		return "/var/lib/sketchmon/up", nil
+	}
+	home, err := os.UserHomeDir()
+	return filepath.Join(cmp.Or(os.Getenv("XDG_STATE_HOME"), filepath.Join(home, ".local", "state")), "sketchmon"), err
+}
+
+func (d directory) formatClientPath() string {
+	return filepath.Join(string(d), "cluster", "client.yaml")
+}
+
+func (d directory) formatEdgeConfigPath() string {
+	return filepath.Join(string(d), "edge", "edge.yaml")
+}
+
+// prepareCoordinator creates the cluster at the first run, and returns the coordinator's configuration.
+func (d directory) prepareCoordinator(port int, advertisedHost string) (config coordinator.Config, err error) {
+	clusterDirectory := filepath.Join(string(d), "cluster")
+	path := filepath.Join(clusterDirectory, localName, "coordinator.yaml")
+	if _, err = os.Stat(clusterDirectory); errors.Is(err, fs.ErrNotExist) {
+		err = createCluster(clusterDirectory, cmp.Or(port, 7700))
+	}
+	if err == nil {
+		err = configfile.Load(path, &config)
+	}
+	if err != nil {
+		return config, err
+	}
+	if _, stored, _ := net.SplitHostPort(config.API.Listen); port != 0 && stored != strconv.Itoa(port) {
+		return config, fmt.Errorf("--port is %d, and %s was created with port %s; omit the flag, or choose another --directory", port, d, stored)
+	}
+	_, ingestPort, _ := net.SplitHostPort(config.Ingest.Listen) // LoadConfig refuses a malformed address.
+	if opened := (coordinator.Listener{Listen: ":" + ingestPort, Advertise: net.JoinHostPort(advertisedHost, ingestPort)}); advertisedHost != "" && opened != config.Ingest {
+		if _, err := provision.ParseNode(localName + "=" + net.JoinHostPort(advertisedHost, ingestPort)); err != nil {
+			return config, fmt.Errorf("--advertise %q is not a host name or an address without a port", advertisedHost)
+		}
+		config.Ingest = opened
+		if err := config.Validate(); err != nil {
+			return config, fmt.Errorf("--advertise: %w", err)
+		}
+		if err := configfile.Save(path, config); err != nil {
+			return config, err
+		}
+	}
+	return coordinator.LoadConfig(path)
+}
+
+func createCluster(clusterDirectory string, port int) error {
+	node, err := provision.ParseNode(fmt.Sprintf("%s=127.0.0.1:%d", localName, port))
+	if err != nil {
+		return fmt.Errorf("--port: %w", err)
+	}
+	if err := configfile.CreateDirectory(filepath.Dir(clusterDirectory)); err != nil {
+		return err
+	}
+	unfinished, err := os.MkdirTemp(filepath.Dir(clusterDirectory), ".cluster-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(unfinished)
+	if _, err := provision.Create(provision.Options{Directory: unfinished, Shards: [][]provision.Node{{node}}, AnonymousReads: true}); err != nil {
+		return err
+	}
+	return os.Rename(unfinished, clusterDirectory)
+}
+
+// prepareEdge enrolls this host unless it has its configuration. The operator may since have changed its region.
+func (d directory) prepareEdge(ctx context.Context, admin *client.Client) error {
+	path := d.formatEdgeConfigPath()
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	name, _ := os.Hostname() // CheckName refuses the empty name.
+	if catalog.CheckName("edge", name) != nil {
+		name = localName
+	}
+	if _, err := admin.Enroll(ctx, []api.NewEdge{{Name: name, Region: localName}}, filepath.Join(filepath.Dir(path), "credentials")); err != nil {
+		return err
+	}
+	return configfile.Save(path, map[string]string{"credential_file": client.CredentialPath("credentials", name), "data_directory": "data"})
+}

@@ -1,0 +1,91 @@
+package capture_test
+
+import (
+	"bufio"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/rivermark/sketchmon/internal/api"
+	"github.com/rivermark/sketchmon/internal/api/client"
+	"github.com/rivermark/sketchmon/internal/edge/input/inputtest"
+	"github.com/rivermark/sketchmon/internal/setup/configfile"
+	"github.com/rivermark/sketchmon/internal/stats/query"
+	"github.com/rivermark/sketchmon/internal/testkit"
+	"github.com/rivermark/sketchmon/internal/traffic"
+)
+
+// startUp returns once "up" has printed that it is ready.
+func startUp(t *testing.T, arguments ...string) *exec.Cmd {
+	command := exec.CommandContext(t.Context(), os.Getenv(executableVariable), append([]string{"up"}, arguments...)...)
+	command.Stderr = t.Output()
+	output, err := command.StdoutPipe()
+	testkit.RequireNoError(t, err)
+	testkit.RequireNoError(t, command.Start())
+	t.Cleanup(func() { _ = command.Wait() })
+	for lines := bufio.NewScanner(output); lines.Scan(); {
+		if strings.HasPrefix(lines.Text(), "Press Ctrl-C") {
+			return command
+		}
+	}
+	t.Fatal("up has ended before it was ready")
+	return nil
+}
+
+func TestUpKeepsItsCountsAcrossARestartAndTakesFurtherEdges(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes six epochs")
+	}
+	t.Parallel()
+	const frameCount, port = 500, "17700"
+	inputtest.CreateVethPair(t, "out-up", "in-up")
+	directory := t.TempDir()
+	first := startUp(t, "--interface", "in-up", "--directory", directory, "--port", port)
+	start := traffic.EpochAt(time.Now()).Start()
+	inputtest.SendFrames(t, inputtest.OpenPacketSocket(t, "out-up"), inputtest.BuildUDPFrame("10.0.0.1", "198.51.100.1", 4242, nil), frameCount)
+	end := traffic.EpochAt(time.Now()).End()
+	reader, err := client.New(client.Config{URLs: []string{"http://127.0.0.1:" + port}})
+	testkit.RequireNoError(t, err)
+	checkCount := func() error {
+		answer, err := reader.Query(t.Context(), query.Request{Dimension: traffic.DstPort, Keys: []string{"4242"}, Start: start, End: end})
+		if err == nil && (answer.Partial || answer.End.Before(end) || answer.Results[0].Estimate != frameCount) {
+			err = fmt.Errorf("the answer is %+v, expected a complete one of %d packets", answer, frameCount)
+		}
+		return err
+	}
+	time.Sleep(time.Until(end))
+	testkit.WaitUntil(t, checkCount)
+	testkit.RequireNoError(t, first.Process.Signal(syscall.SIGINT))
+	testkit.RequireNoError(t, first.Wait())
+
+	startUp(t, "--interface", "in-up", "--directory", directory, "--advertise", "127.0.0.77")
+	testkit.RequireNoError(t, checkCount())
+	var config client.Config
+	testkit.RequireNoError(t, configfile.Load(filepath.Join(directory, "cluster", "client.yaml"), &config))
+	admin, err := client.New(config)
+	testkit.RequireNoError(t, err)
+	credentials := t.TempDir()
+	enrolled, err := admin.Enroll(t.Context(), []api.NewEdge{{Name: "further", Region: "ams"}}, credentials)
+	testkit.RequireNoError(t, err)
+	if host, _, _ := net.SplitHostPort(enrolled[0].Coordinators[0]); host != "127.0.0.77" {
+		t.Errorf("the credential has the addresses %v, expected the advertised one", enrolled[0].Coordinators)
+	}
+	further := exec.CommandContext(t.Context(), os.Getenv(executableVariable),
+		"edge", "--credential", client.CredentialPath(credentials, "further"), "--data-directory", credentials, "--interface", "out-up")
+	testkit.RequireNoError(t, further.Start())
+	t.Cleanup(func() { _ = further.Wait() })
+	time.Sleep(traffic.EpochDuration)
+	testkit.WaitUntil(t, func() error {
+		answer, err := reader.Query(t.Context(), query.Request{Dimension: traffic.DstPort})
+		if err == nil && answer.Coverage.CoveredCount != 2 {
+			err = fmt.Errorf("the coverage is %+v, expected both edges", answer.Coverage)
+		}
+		return err
+	})
+}
