@@ -80,24 +80,3 @@ func newPercentileCommand() *cobra.Command {
 		return minCoverage.check(percentiles.Partial, percentiles.CoveredShare, percentiles.IsLoadUnknown)
 	})
 }
-
-func newExportCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use:     "export",
-		Short:   "Count the traffic of every customer",
-		Long:    "Count the traffic of every customer in an epoch or a range, with no limit on the rows." + exitCodeHelp,
-		Example: "  sketchmon export --start 2027-01-01T00:00:00Z --end 2027-02-01T00:00:00Z --format csv",
-		Args:    cobra.NoArgs,
-	}
-	command.AddCommand(newExportSamplesCommand())
-	parameters := addBillingFlags(command)
-	addEpochFlags(command, parameters)
-	minCoverage := addCoverageFlag(command)
-	return setClientAction(command, true, func(ctx context.Context, s *session) error {
-		answer, err := s.client.ExportCounts(ctx, parameters)
-		if err != nil {
-			return err
-		}
-		return s.printQueryAnswer(ctx, answer, minCoverage)
-	})
-}

@@ -184,6 +184,21 @@ paths:
           description: Results by descending size of the difference. The bounds allow for their selection.
           content: {application/json: {schema: {$ref: "#/components/schemas/Changes"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /api/v1/unusual:
+    get:
+      operationId: getUnusual
+      summary: List the regions or the customers whose rate in an epoch is outside their usual range
+      parameters:
+        - {name: dimension, in: query, required: true, schema: {type: string, enum: [region, customer]}}
+        - $ref: "#/components/parameters/layer"
+        - $ref: "#/components/parameters/measure"
+        - $ref: "#/components/parameters/direction"
+        - $ref: "#/components/parameters/epoch"
+      responses:
+        "200":
+          description: The keys that are over twice or under half their usual range, by at least 0.2% of the fleet's traffic, the largest difference first.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Unusual"}}}
+        default: {$ref: "#/components/responses/Problem"}
   /api/v1/percentile:
     get:
       operationId: getPercentiles
@@ -201,6 +216,18 @@ paths:
         - $ref: "#/components/parameters/interface"
         - $ref: "#/components/parameters/start"
         - $ref: "#/components/parameters/end"
+        - $ref: "#/components/parameters/src_prefix"
+        - $ref: "#/components/parameters/customer"
+        - $ref: "#/components/parameters/dst_port"
+        - $ref: "#/components/parameters/protocol"
+        - $ref: "#/components/parameters/src_port"
+        - $ref: "#/components/parameters/dst_addr"
+        - $ref: "#/components/parameters/tcp_flags"
+        - $ref: "#/components/parameters/packet_length"
+        - $ref: "#/components/parameters/src_asn"
+        - $ref: "#/components/parameters/src_country"
+        - $ref: "#/components/parameters/ttl"
+        - $ref: "#/components/parameters/source"
       responses:
         "200":
           description: One result for each key, in the same order.
@@ -228,6 +255,50 @@ paths:
         "200":
           description: One result for each customer, by descending estimate.
           content: {application/json: {schema: {$ref: "#/components/schemas/Answer"}}, text/csv: {schema: {type: string}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /api/v1/export/steps:
+    get:
+      operationId: getSteps
+      summary: Stream the keys of any dimension, step by step
+      description: It needs `start`. A failure after the reply has started aborts the connection. To resume, send the last step's `end` as `start`, its `export_end` as `end`, and `resumed`.
+      parameters:
+        - {name: dimension, in: query, description: It defaults to customer., schema: {$ref: "#/components/schemas/Dimension"}}
+        - {name: step, in: query, description: "A multiple of 10s that divides a day, or 1d or 1mo in the billing time zone. The default is one step.", schema: {type: string}}
+        - {name: format, in: query, schema: {type: string, enum: [json, csv, parquet], default: json}}
+        - $ref: "#/components/parameters/layer"
+        - {name: resumed, in: query, description: Also lists the first steps in which the scope has no edge., schema: {type: boolean}}
+        - {name: key, in: query, description: Counts just these keys., schema: {type: array, maxItems: 1000, items: {type: string}}}
+        - {name: limit, in: query, description: "The keys of each step. The default is every customer with traffic, or else 10000.", schema: {type: integer, minimum: 1, maximum: 10000}}
+        - {name: prefix_length, in: query, description: As in `top`., schema: {type: integer, minimum: 1, maximum: 32}}
+        - {name: ipv6_prefix_length, in: query, description: As in `top`., schema: {type: integer, minimum: 1, maximum: 128}}
+        - $ref: "#/components/parameters/measure"
+        - $ref: "#/components/parameters/direction"
+        - $ref: "#/components/parameters/region"
+        - $ref: "#/components/parameters/edge"
+        - $ref: "#/components/parameters/label"
+        - $ref: "#/components/parameters/start"
+        - $ref: "#/components/parameters/end"
+        - $ref: "#/components/parameters/src_prefix"
+        - $ref: "#/components/parameters/customer"
+        - $ref: "#/components/parameters/dst_port"
+        - $ref: "#/components/parameters/protocol"
+        - $ref: "#/components/parameters/src_port"
+        - $ref: "#/components/parameters/dst_addr"
+        - $ref: "#/components/parameters/tcp_flags"
+        - $ref: "#/components/parameters/packet_length"
+        - $ref: "#/components/parameters/src_asn"
+        - $ref: "#/components/parameters/src_country"
+        - $ref: "#/components/parameters/ttl"
+        - $ref: "#/components/parameters/interface"
+        - $ref: "#/components/parameters/pull"
+        - $ref: "#/components/parameters/source"
+      responses:
+        "200":
+          description: One line of JSON for each step, or one row for each key and step.
+          content:
+            application/x-ndjson: {schema: {$ref: "#/components/schemas/ExportStep"}}
+            text/csv: {schema: {type: string}}
+            application/vnd.apache.parquet: {schema: {type: string, format: binary}}
         default: {$ref: "#/components/responses/Problem"}
   /api/v1/export/samples:
     get:
@@ -1132,6 +1203,49 @@ components:
         estimate: {type: number}
         lower: {type: number}
         upper: {type: number}
+    ExportStep:
+      description: A step without a covered edge has no results.
+      type: object
+      required: [start, end, export_end, dimension, direction, measure, total, partial, covered_share, expected_count, covered_count, covered_ids, results]
+      properties:
+        start: {$ref: "#/components/schemas/Time"}
+        end: {$ref: "#/components/schemas/Time"}
+        export_end: {$ref: "#/components/schemas/Time", description: The end of the last step.}
+        dimension: {$ref: "#/components/schemas/Dimension"}
+        direction: {$ref: "#/components/schemas/Direction"}
+        measure: {$ref: "#/components/schemas/Measure"}
+        source: {$ref: "#/components/schemas/Source"}
+        total: {type: number, description: "The traffic of the scope, without filters."}
+        partial: {type: boolean}
+        uncovered: {type: array, items: {$ref: "#/components/schemas/Period"}}
+        covered_share: {type: number}
+        load_unknown: {type: boolean}
+        expected_count: {type: integer}
+        covered_count: {type: integer}
+        covered_ids: {$ref: "#/components/schemas/CoveredIDs"}
+        max_omitted_estimate: {type: number, description: No key that is not listed has a larger estimate.}
+        results: {type: array, items: {$ref: "#/components/schemas/Result"}}
+    Unusual:
+      type: object
+      required: [epoch, direction, measure, has_history, partial, results]
+      properties:
+        epoch: {$ref: "#/components/schemas/Epoch"}
+        direction: {$ref: "#/components/schemas/Direction"}
+        measure: {$ref: "#/components/schemas/Measure"}
+        has_history: {type: boolean, description: "A usual range is known. Otherwise `results` is empty."}
+        partial: {type: boolean, description: "Edges are missing, so a change can be absent from `results`."}
+        results: {type: array, items: {$ref: "#/components/schemas/UnusualKey"}}
+    UnusualKey:
+      description: Packets or bytes per second.
+      type: object
+      required: [key, estimate, lower, upper, usual_low, usual_high]
+      properties:
+        key: {type: string}
+        estimate: {type: number}
+        lower: {type: number}
+        upper: {type: number}
+        usual_low: {type: number}
+        usual_high: {type: number}
     Percentiles:
       description: "`gap_count` of the `step_count` samples lack an edge, have a conflict or have expired. Unless `upper_allows_for_gaps`, upper bounds hold only for the counted traffic."
       type: object

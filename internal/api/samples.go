@@ -49,3 +49,6 @@ type SampleGap struct {
 	End    time.Time      `json:"end"`
 	Reason traffic.Reason `json:"reason"`
 }
+
+// JSONLinesContentType is that of a reply with one JSON value on each line.
+const JSONLinesContentType = "application/x-ndjson"

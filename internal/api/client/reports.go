@@ -23,3 +23,8 @@ func (c *Client) ComputePercentiles(ctx context.Context, parameters url.Values) 
 func (c *Client) ExportCounts(ctx context.Context, parameters url.Values) (*query.Answer, error) {
 	return get[*query.Answer](ctx, c, "/export", parameters, api.HistoryTimeout)
 }
+
+// FindUnusual returns the regions or the customers that are outside their usual range, given the API's parameters.
+func (c *Client) FindUnusual(ctx context.Context, parameters url.Values) (*report.Unusual, error) {
+	return get[*report.Unusual](ctx, c, "/unusual", parameters, api.HistoryTimeout)
+}

@@ -192,7 +192,7 @@ func (c *Client) send(ctx context.Context, call call, baseURL string) ([]byte, e
 	defer response.Body.Close()
 	// A proxy can add parameters, such as charset. A malformed header gives no media type.
 	contentType, _, _ := mime.ParseMediaType(response.Header.Get("Content-Type"))
-	if call.output != nil && contentType == api.ParquetContentType && response.StatusCode == http.StatusOK {
+	if call.output != nil && (contentType == api.ParquetContentType || contentType == api.JSONLinesContentType) && response.StatusCode == http.StatusOK {
 		timer.Stop()
 		if _, err := io.Copy(call.output, response.Body); err != nil {
 			return nil, fmt.Errorf("%w: %w", errInterrupted, err)

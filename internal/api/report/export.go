@@ -20,8 +20,8 @@ type ExportRequest struct {
 	IsStartExact, IsEndExact bool
 }
 
-// checkTimes returns an error if answer was widened past an exact time of r.
-func (r ExportRequest) checkTimes(answer *query.Answer) error {
+// CheckTimes returns an error if answer was widened past an exact time of r.
+func (r ExportRequest) CheckTimes(answer *query.Answer) error {
 	name, stated, nearest := "start", r.Start, answer.Start
 	if !r.IsStartExact || !nearest.Before(stated) {
 		if name, stated, nearest = "end", r.End, answer.End; !r.IsEndExact || !nearest.After(stated) {
@@ -50,7 +50,7 @@ func ExportCustomers(ctx context.Context, backend api.Backend, export ExportRequ
 	request.IncludesRows = true
 	answer, err := backend.Query(ctx, request)
 	if err == nil {
-		err = export.checkTimes(answer)
+		err = export.CheckTimes(answer)
 	}
 	if err != nil {
 		return nil, err
@@ -61,7 +61,7 @@ func ExportCustomers(ctx context.Context, backend api.Backend, export ExportRequ
 			request.Keys = append(request.Keys, result.Key)
 		}
 		if answer, err = countKeys(ctx, backend, request, answer, request.Keys); err == nil {
-			err = export.checkTimes(answer)
+			err = export.CheckTimes(answer)
 		}
 		if err != nil {
 			return nil, err

@@ -112,9 +112,9 @@ func newQueryQueues() queryQueues {
 }
 
 // newSelector returns the function that chooses the queue of a read of route. An endpoint
-// that takes no dimension has a queue of its own.
+// that takes no dimension has a queue of its own, and so has one that can stream for hours.
 func (q queryQueues) newSelector(route route) func(url.Values) *readQueue {
-	if !slices.Contains(route.parameters, "dimension") {
+	if !slices.Contains(route.parameters, "dimension") || slices.Contains(route.parameters, "resumed") {
 		own := newReadQueue("requests for "+route.pattern, maxEndpointReadCount, api.ReadTimeout)
 		return func(url.Values) *readQueue { return own }
 	}

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"time"
+
+	"github.com/rivermark/sketchmon/internal/api/stepexport"
 )
 
 // parseQueryTime is parseTime that also accepts a date, such as 2026-12-01. That is the first
@@ -17,19 +19,17 @@ func (s *server) parseQueryTime(ctx context.Context, name, text string, now time
 		}
 		return instant, err
 	}
+	zone, err := s.loadBillingZone(ctx)
+	if err != nil {
+		return time.Time{}, err
+	}
+	return parseTime(name, stepexport.FindMidnight(date, zone).Format(time.RFC3339), now)
+}
+
+func (s *server) loadBillingZone(ctx context.Context) (*time.Location, error) {
 	agreed, err := s.Backend.Contract(ctx)
 	if err != nil {
-		return time.Time{}, err
+		return nil, err
 	}
-	zone, err := agreed.LoadBillingZone()
-	if err != nil {
-		return time.Time{}, err
-	}
-	// A change of daylight saving time can skip or repeat midnight, so the search starts before it.
-	const maxTransition, offsetStep = 3 * time.Hour, 15 * time.Minute
-	instant := time.Date(date.Year(), date.Month(), date.Day(), 0, 0, 0, 0, zone).Add(-maxTransition)
-	for instant.Format(time.DateOnly) < text {
-		instant = instant.Add(offsetStep)
-	}
-	return parseTime(name, instant.UTC().Format(time.RFC3339), now)
+	return agreed.LoadBillingZone()
 }

@@ -18,6 +18,7 @@ import (
 
 	"github.com/rivermark/sketchmon/internal/actor"
 	"github.com/rivermark/sketchmon/internal/api"
+	"github.com/rivermark/sketchmon/internal/api/report"
 	"github.com/rivermark/sketchmon/internal/api/web"
 	"github.com/rivermark/sketchmon/internal/coordinator/alert"
 	"github.com/rivermark/sketchmon/internal/errortype"
@@ -56,6 +57,7 @@ type server struct {
 	guard   *guard
 	events  batcher
 	queries queryQueues
+	unusual report.UnusualFinder
 	// exportedCustomers has the size maxExportedCustomerCount.
 	exportedCustomers *semaphore.Weighted
 	// optionalPulls limits the queries that have left their queue for a pull, to maxPulledReadCount.

@@ -102,11 +102,11 @@ func (s *server) getSeries(ctx context.Context, _ *http.Request, parameters url.
 	if err != nil {
 		return api.Series{}, err
 	}
-	switch {
-	case len(selection.Keys) > api.MaxSeriesKeyCount:
+	if len(selection.Keys) > api.MaxSeriesKeyCount {
 		return api.Series{}, newBadRequest("series takes up to %d key parameters, not %d", api.MaxSeriesKeyCount, len(selection.Keys))
-	case len(selection.Keys) == 0 && len(selection.Filters) > min(len(parameters[traffic.InterfaceAttribute]), 1):
-		return api.Series{}, newBadRequest("a series of the total takes no filter; give the filter's field as dimension, and its value as key")
+	}
+	if err := checkTotalFilters(selection); err != nil {
+		return api.Series{}, err
 	}
 	request := api.SeriesRequest{Request: selection, IsStepDefault: parameters.Get("step") == ""}
 	var now time.Time
@@ -124,6 +124,16 @@ func (s *server) getSeries(ctx context.Context, _ *http.Request, parameters url.
 			stepCount, request.Step, api.MaxSeriesPointCount)
 	}
 	return s.Backend.Series(ctx, request)
+}
+
+// checkTotalFilters refuses a request without keys that filters by a packet's field, since a total ignores such a filter.
+func checkTotalFilters(request query.Request) error {
+	for field := range request.Filters {
+		if len(request.Keys) == 0 && field != traffic.Interface {
+			return newBadRequest("a series of the total takes no filter; give the filter's field as dimension, and its value as key")
+		}
+	}
+	return nil
 }
 
 // selectStep parses text. The default is the shortest step that is normally retained at age,

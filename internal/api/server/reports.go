@@ -11,7 +11,6 @@ import (
 	"github.com/rivermark/sketchmon/internal/api"
 	"github.com/rivermark/sketchmon/internal/api/display"
 	"github.com/rivermark/sketchmon/internal/api/report"
-	"github.com/rivermark/sketchmon/internal/errortype"
 	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/stats/samplerow"
 	"github.com/rivermark/sketchmon/internal/traffic"
@@ -23,7 +22,7 @@ var (
 	})
 	exportParameters     = []string{"layer", "direction", "measure", "region", "label", "interface", "epoch", "at", "start", "end", "omit", "format"}
 	choicesParameters    = slices.Concat([]string{"layer", "dimension", "edge", "label"}, listFieldNames())
-	percentileParameters = []string{"layer", "direction", "dimension", "measure", "region", "edge", "label", "interface", "key", "start", "end", "percentile"}
+	percentileParameters = slices.Concat([]string{"layer", "direction", "dimension", "measure", "region", "edge", "label", "key", "start", "end", "percentile", "source"}, listFieldNames())
 )
 
 const (
@@ -88,6 +87,9 @@ func (s *server) getPercentiles(ctx context.Context, _ *http.Request, parameters
 		return nil, newBadRequest("percentile needs the parameter start")
 	}
 	request, err := s.resolveCustomerRequest(ctx, parameters)
+	if err == nil {
+		err = checkTotalFilters(request)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -124,21 +126,12 @@ func (s *server) exportCustomerCounts(ctx context.Context, parameters url.Values
 	if err != nil {
 		return err
 	}
-	names, err := s.Backend.ListCustomers(ctx)
+	release, err := s.reserveCustomers(ctx, 1)
 	if err != nil {
 		return err
 	}
-	customerCount := min(int64(len(names)), maxExportedCustomerCount)
-	if s.exportedCustomers.Acquire(ctx, customerCount) != nil {
-		return errortype.NewProblem(http.StatusTooManyRequests, "this coordinator exports at most %d customers at once", maxExportedCustomerCount)
-	}
-	defer s.exportedCustomers.Release(customerCount)
-	// An age states no instant at which another export could start or end.
-	isExact := func(name string) bool {
-		_, isAge := parseOffset(parameters.Get(name))
-		return parameters.Has(name) && !isAge
-	}
-	answer, err := report.ExportCustomers(ctx, s.Backend, report.ExportRequest{Request: request, IsStartExact: isExact("start"), IsEndExact: isExact("end")})
+	defer release()
+	answer, err := report.ExportCustomers(ctx, s.Backend, report.ExportRequest{Request: request, IsStartExact: isExactTime(parameters, "start"), IsEndExact: isExactTime(parameters, "end")})
 	if err == nil {
 		write(answer)
 	}

@@ -35,8 +35,7 @@ func (s *server) serveSamples(w http.ResponseWriter, r *http.Request, parameters
 	if err != nil {
 		return err
 	}
-	_, isAge := parseOffset(parameters.Get("end"))
-	request.IsEndExact = parameters.Has("end") && !isAge
+	request.IsEndExact = isExactTime(parameters, "end")
 	queueErr := runInQueue(r.Context(), func() {
 		writer, controller, isStarted := sampleexport.NewWriter(w, request.Direction), http.NewResponseController(w), false
 		prepareWrite := func() {

@@ -13,6 +13,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/api"
 	"github.com/rivermark/sketchmon/internal/api/report"
 	"github.com/rivermark/sketchmon/internal/api/server"
+	"github.com/rivermark/sketchmon/internal/api/stepexport"
 	"github.com/rivermark/sketchmon/internal/contract"
 	"github.com/rivermark/sketchmon/internal/coordinator/alert"
 	"github.com/rivermark/sketchmon/internal/errortype"
@@ -53,7 +54,7 @@ func TestSpecificationMatchesGoTypes(t *testing.T) {
 		"EdgeUpdate": api.EdgeUpdate{}, "CustomerMapChange": api.CustomerMapChange{},
 		"Changes": report.Changes{}, "Percentiles": report.Percentiles{}, "Suggestions": report.Suggestions{}, "Verdict": report.Verdict{},
 		"NewToken": api.NewToken{}, "Token": api.Token{}, "AuditEntry": api.AuditEntry{},
-		"Choices":  report.Choices{},
+		"Choices": report.Choices{}, "Unusual": report.Unusual{}, "ExportStep": stepexport.Step{},
 		"Contract": contract.Contract{}, "ContractChange": api.ContractChange{},
 		"EdgeExplanation": allocator.EdgeExplanation{}, "AlertState": alert.State{}, "AlertDryRun": alert.DryRun{}, "FiringReport": alert.FiringReport{},
 	} {

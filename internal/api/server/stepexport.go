@@ -1,0 +1,108 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"net/url"
+	"slices"
+	"time"
+
+	"github.com/rivermark/sketchmon/internal/api"
+	"github.com/rivermark/sketchmon/internal/api/stepexport"
+	"github.com/rivermark/sketchmon/internal/errortype"
+	"github.com/rivermark/sketchmon/internal/stats/query"
+	"github.com/rivermark/sketchmon/internal/stats/samplerow"
+	"github.com/rivermark/sketchmon/internal/traffic"
+)
+
+var stepExportParameters = slices.Concat(scopeParameters, []string{"key", "limit", "prefix_length", "ipv6_prefix_length", "step", "resumed", "format"})
+
+// isExactTime reports whether the named parameter states an instant, at which another export could start or end. An age does not.
+func isExactTime(parameters url.Values, name string) bool {
+	_, isAge := parseOffset(parameters.Get(name))
+	return parameters.Has(name) && !isAge
+}
+
+func (s *server) resolveStepExport(ctx context.Context, parameters url.Values) (request stepexport.Request, err error) {
+	if !parameters.Has("start") {
+		return request, newBadRequest("an export by steps needs the parameter start")
+	}
+	if keyCount := len(parameters["key"]); keyCount > query.MaxKeyCount || keyCount > 0 && parameters.Has("limit") {
+		return request, newBadRequest("an export takes up to %d key parameters, or else limit; it has %d keys", query.MaxKeyCount, keyCount)
+	}
+	var errs [3]error
+	request.Request, errs[0] = s.resolveCustomerRequest(ctx, parameters)
+	request.Length, errs[1] = stepexport.ParseLength(parameters.Get("step"))
+	request.IsResumed, errs[2] = parseFlag(parameters, "resumed")
+	if err := cmp.Or(errs[:]...); err != nil {
+		return request, err
+	}
+	request.IsStartExact, request.IsEndExact, request.Now = isExactTime(parameters, "start"), isExactTime(parameters, "end"), s.Backend.ChooseDefaultEpoch().End()
+	if request.Zone, err = s.loadBillingZone(ctx); err != nil {
+		return request, err
+	}
+	choices, err := s.getChoices(ctx, nil, parameters)
+	// A pull for each step would exceed the limit on their rate.
+	if request.ShouldReadRows = request.ShouldReadRows || request.MayReadRows && choices.Selected.IsRangePulled && choices.RowSeconds > 0; request.ShouldReadRows {
+		request.Now = samplerow.FindLastEpoch(request.Now).End()
+	}
+	return request, err
+}
+
+// serveSteps streams its reply within the queue. An error after the first step aborts it, so that no client takes a part for the whole.
+func (s *server) serveSteps(w http.ResponseWriter, r *http.Request, parameters url.Values) error {
+	format := stepexport.Format(cmp.Or(parameters.Get("format"), string(stepexport.JSON)))
+	writer, err := stepexport.NewWriter(w, format)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), api.ReadTimeout)
+	defer cancel()
+	request, err := s.resolveStepExport(ctx, parameters)
+	if err != nil {
+		return err
+	}
+	queueErr := runInQueue(r.Context(), func() {
+		if request.Dimension == traffic.Customer {
+			var release func()
+			if release, err = s.reserveCustomers(r.Context(), stepexport.ConcurrentStepCount); err != nil {
+				return
+			}
+			defer release()
+		}
+		controller, isStarted := http.NewResponseController(w), false
+		err = stepexport.CountSteps(r.Context(), s.Backend, request, func(step *stepexport.Step) error {
+			_ = controller.SetWriteDeadline(time.Now().Add(writeTimeout))
+			if !isStarted {
+				isStarted = true
+				w.Header().Set("Content-Type", stepexport.ContentTypes[format])
+				w.Header().Set("Content-Disposition", `attachment; filename="export.`+string(format)+`"`)
+			}
+			return cmp.Or(writer.WriteStep(step), controller.Flush())
+		})
+		if err == nil {
+			err = writer.Close()
+		}
+		if err != nil && isStarted {
+			s.Logger.Warn("export by steps aborted", "error", err)
+			panic(http.ErrAbortHandler)
+		}
+	})
+	return cmp.Or(queueErr, err)
+}
+
+// reserveCustomers waits until copyCount counts of every customer fit within maxExportedCustomerCount.
+func (s *server) reserveCustomers(ctx context.Context, copyCount int) (release func(), _ error) {
+	ctx, cancel := context.WithTimeout(ctx, api.HistoryTimeout)
+	defer cancel()
+	names, err := s.Backend.ListCustomers(ctx)
+	if err != nil {
+		return nil, err
+	}
+	customerCount := min(int64(copyCount*len(names)), maxExportedCustomerCount)
+	if s.exportedCustomers.Acquire(ctx, customerCount) != nil {
+		return nil, errortype.NewProblem(http.StatusTooManyRequests, "this coordinator exports at most %d customers at once", maxExportedCustomerCount)
+	}
+	return func() { s.exportedCustomers.Release(customerCount) }, nil
+}

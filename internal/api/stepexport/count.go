@@ -1,0 +1,155 @@
+package stepexport
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/rivermark/sketchmon/internal/api"
+	"github.com/rivermark/sketchmon/internal/api/report"
+	"github.com/rivermark/sketchmon/internal/stats/query"
+	"github.com/rivermark/sketchmon/internal/traffic"
+)
+
+// ConcurrentStepCount is how many steps are counted or written at once.
+const ConcurrentStepCount = 4
+
+// Request selects the traffic, the time and the steps of an export. Without Keys or a Limit, a
+// step lists every customer that has traffic, or the query.MaxLimit largest keys of another dimension.
+type Request struct {
+	// A Start or an End that is not exact is widened to a whole step.
+	report.ExportRequest
+	Length Length
+	Zone   *time.Location
+	// Now is the end of the newest epoch that the source of the request has.
+	Now time.Time
+	// IsResumed states that the caller has the steps before Start.
+	IsResumed bool
+}
+
+// resolveTimes sets Start and End to those of the first and the last step.
+func (r *Request) resolveTimes(ctx context.Context, backend api.Backend) error {
+	if !r.IsStartExact {
+		r.Start, _ = r.Length.findStep(r.Start, r.Zone)
+	}
+	if !r.IsEndExact {
+		_, r.End = r.Length.findStep(r.End.Add(-time.Nanosecond), r.Zone)
+	}
+	if r.IsEndExact && r.End.After(r.Now) {
+		return fmt.Errorf("%w: end %s has not been counted yet; this export reaches %s", query.ErrNotFound, r.End.Format(time.RFC3339), r.Now.Format(time.RFC3339))
+	}
+	r.End = slices.MinFunc([]time.Time{r.End, r.Now}, time.Time.Compare)
+	status, err := backend.Status(ctx, api.StatusOptions{OmitShards: true, OmitAllocation: true})
+	if err != nil || len(status.Dimensions) == 0 {
+		return cmp.Or(err, fmt.Errorf("%w: this coordinator has no catalog", query.ErrUnavailable))
+	}
+	// A step before the cluster's first edge is refused like an expired one. The whole range tells them apart.
+	dimension := status.Dimensions[0]
+	whole, err := backend.Query(ctx, query.Request{Start: r.Start, End: r.End, Dimension: dimension, Keys: []string{query.FormatNoneKey(dimension)}, OmitMissing: true})
+	if err == nil && len(whole.Uncovered) > 0 && whole.Uncovered[0].Reason == query.PeriodNotEnrolled {
+		first, _ := r.Length.findStep(whole.Uncovered[0].End, r.Zone)
+		r.Start = slices.MaxFunc([]time.Time{r.Start, first}, time.Time.Compare)
+	}
+	if err == nil && !r.Start.Before(r.End) {
+		err = fmt.Errorf("%w: start %s has not been counted yet; this export reaches %s", query.ErrNotFound, r.Start.Format(time.RFC3339), r.Now.Format(time.RFC3339))
+	}
+	return err
+}
+
+// countedStep has a step unless the export fails with err. A step has an err if it has no count.
+type countedStep struct {
+	step *Step
+	err  error
+}
+
+// CountSteps calls write with each step, in ascending order, and holds only a few at a time. Unless request.IsResumed,
+// it omits the first steps while the scope has no edge, and fails if the scope has none in any.
+func CountSteps(ctx context.Context, backend api.Backend, request Request, write func(*Step) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	timeContext, cancelTimes := context.WithTimeout(ctx, api.HistoryTimeout)
+	defer cancelTimes()
+	if err := request.resolveTimes(timeContext, backend); err != nil {
+		return err
+	}
+	var pending []chan countedStep
+	var omissionErr error
+	for start, hasStarted := request.Start, request.IsResumed; start.Before(request.End) || len(pending) > 0; pending = pending[1:] {
+		for start.Before(request.End) && len(pending) < ConcurrentStepCount {
+			step := request.ExportRequest
+			if _, end := request.Length.findStep(start, request.Zone); request.Length != (Length{}) {
+				// Only an export of one step can be widened without an overlap.
+				step.End, step.IsStartExact, step.IsEndExact = slices.MinFunc([]time.Time{end, request.End}, time.Time.Compare), true, true
+			}
+			step.Start, start = start, step.End
+			result := make(chan countedStep, 1)
+			pending = append(pending, result)
+			go func() { result <- countStep(ctx, backend, step, request.End) }()
+		}
+		counted := <-pending[0]
+		if counted.step == nil {
+			return counted.err
+		}
+		if omissionErr = nil; !hasStarted && errors.Is(counted.err, query.ErrEmptyScope) {
+			omissionErr = counted.err
+			continue
+		}
+		hasStarted = true
+		if err := write(counted.step); err != nil {
+			return err
+		}
+	}
+	return omissionErr
+}
+
+func countStep(ctx context.Context, backend api.Backend, request report.ExportRequest, exportEnd time.Time) countedStep {
+	ctx, cancel := context.WithTimeout(ctx, api.HistoryTimeout)
+	defer cancel()
+	step := &Step{
+		Start: request.Start.UTC(), End: request.End.UTC(), ExportEnd: exportEnd.UTC(),
+		Dimension: request.NameDimension(), Direction: request.Direction, Measure: request.Measure, Results: []query.Result{},
+	}
+	count := request
+	count.OmitMissing, count.IsStartExact, count.IsEndExact = true, false, false
+	listsCustomers := step.Dimension == traffic.NamedDimension{Dimension: traffic.Customer} && len(count.Keys)+len(count.Filters)+count.Limit == 0
+	var answer *query.Answer
+	var err error
+	if listsCustomers {
+		answer, err = report.ExportCustomers(ctx, backend, count)
+	} else {
+		if len(count.Keys) == 0 {
+			count.Limit = cmp.Or(count.Limit, query.MaxLimit)
+		}
+		answer, err = backend.Query(ctx, count.Request)
+	}
+	switch {
+	case errors.Is(err, query.ErrEmptyScope):
+		step.Uncovered, step.CoveredShare = step.Uncovered.Append(step.Start, step.End, query.PeriodNotEnrolled), 1
+		return countedStep{step, err}
+	case errors.Is(err, query.ErrNotFound):
+		step.Uncovered, step.Partial = step.Uncovered.Append(step.Start, step.End, query.PeriodExpired), true
+		return countedStep{step, err}
+	case err != nil:
+		return countedStep{err: err}
+	}
+	if err := request.CheckTimes(answer); err != nil {
+		return countedStep{err: fmt.Errorf("%w, or a longer step", err)}
+	}
+	step.Start, step.End = slices.MinFunc([]time.Time{step.Start, answer.Start}, time.Time.Compare), slices.MaxFunc([]time.Time{step.End, answer.End}, time.Time.Compare)
+	step.Source, step.Total, step.Partial, step.Uncovered, step.CoveredShare = answer.Source, answer.Total, answer.Partial, answer.Uncovered, answer.ComputeCoveredShare()
+	coverage := &answer.Coverage
+	step.IsLoadUnknown, step.ExpectedCount, step.CoveredCount, step.CoveredIDs = coverage.IsLoadUnknown, coverage.ExpectedCount, coverage.CoveredCount, coverage.CoveredIDs
+	// Without a covered edge, a count of 0 says nothing.
+	if coverage.CoveredEdgeEpochCount > 0 {
+		step.Results, step.MaxOmittedEstimate = append(step.Results, answer.Results...), answer.MaxOmittedEstimate
+	}
+	if listsCustomers {
+		step.Results = slices.DeleteFunc(step.Results, func(result query.Result) bool { return result.Estimate == 0 })
+	} else if len(count.Keys) == 0 && len(step.Results) == count.Limit {
+		step.MaxOmittedEstimate = max(step.MaxOmittedEstimate, step.Results[count.Limit-1].Estimate)
+	}
+	return countedStep{step: step}
+}
