@@ -20,6 +20,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/connlimit"
 	"github.com/rivermark/sketchmon/internal/coordinator/peer"
 	"github.com/rivermark/sketchmon/internal/coordinator/replica"
+	"github.com/rivermark/sketchmon/internal/network"
 	"github.com/rivermark/sketchmon/internal/setup/pki"
 	"github.com/rivermark/sketchmon/proto/peerpb"
 	"github.com/rivermark/sketchmon/proto/replicapb"
@@ -37,7 +38,7 @@ func (c *coordinator) serve(ctx context.Context, listen func(address string) (ne
 		defer listener.Close()
 		listeners[index] = listener
 	}
-	peerListener, ingestListener, apiListener := c.limitConnections(listeners[0], listeners[1], listeners[2])
+	peerListener, ingestListener, apiListener := c.limitConnections(listeners[0], network.NewBatchedListener(listeners[1]), listeners[2])
 	peerServer := c.newPeerServer()
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {

@@ -18,6 +18,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
+
+	"github.com/rivermark/sketchmon/internal/network"
 )
 
 const (
@@ -36,7 +38,10 @@ const (
 // connection is the server's side of one HTTP/2 connection. Any violation of the protocol closes it.
 type connection struct {
 	socket *tls.Conn
-	idle   idleSocket
+	// suspendable is nil if the socket is not. Its reads then always block.
+	suspendable network.Suspendable
+	// resume starts the connection's goroutine.
+	resume func()
 	// idleTimer closes a suspended connection at its deadline.
 	idleTimer *time.Timer
 	methods   map[string]Method
@@ -64,10 +69,9 @@ type connection struct {
 
 func newConnection(socket net.Conn, tlsConfig *tls.Config, methods map[string]Method, workers *sync.WaitGroup) *connection {
 	c := &connection{
-		idle: idleSocket{Conn: socket}, methods: methods, workers: workers,
+		socket: tls.Server(socket, tlsConfig), suspendable: network.FindSuspendable(socket), methods: methods, workers: workers,
 		writeLock: make(chan struct{}, 1), sendWindow: initialWindowBytes, streamSendWindow: initialWindowBytes,
 	}
-	c.socket = tls.Server(&c.idle, tlsConfig)
 	c.reader.socket = c.socket
 	c.framer = http2.NewFramer(nil, &c.reader)
 	c.sendUnblocked.L = &c.mutex
@@ -78,44 +82,36 @@ func newConnection(socket net.Conn, tlsConfig *tls.Config, methods map[string]Me
 }
 
 // start serves the connection in the background, until it fails or ctx ends.
-func (c *connection) start(ctx context.Context, sockets *poller) {
-	var release func()
+func (c *connection) start(ctx context.Context) {
 	c.idleTimer = time.AfterFunc(idleTimeout, c.close)
-	c.idle.resume = func() {
-		go func() {
-			growStack(0)
-			if c.idleTimer.Stop(); c.readFrames() != nil {
-				release()
-			}
-		}()
-	}
 	stop := context.AfterFunc(ctx, c.close)
+	release := func() {
+		defer c.workers.Done()
+		stop()
+		c.idleTimer.Stop()
+		c.close()
+	}
+	serve := func() {
+		growStack(0)
+		if c.idleTimer.Stop(); c.readFrames() != nil {
+			release()
+		}
+	}
+	c.resume = func() { go serve() }
 	c.workers.Add(1)
 	go func() {
-		unregister, err := func() {}, c.exchangePrefaces()
-		if err == nil {
-			unregister, err = sockets.register(&c.idle)
-		}
-		release = func() {
-			defer c.workers.Done()
-			stop()
-			c.idleTimer.Stop()
-			c.close()
-			unregister()
-		}
-		if err != nil {
+		if c.exchangePrefaces() != nil {
 			release()
 		} else {
 			// A new goroutine releases the stack that the handshake has grown.
-			c.idle.resume()
+			c.resume()
 		}
 	}()
 }
 
 // close never blocks, and so sends no TLS alert.
 func (c *connection) close() {
-	_ = c.idle.Close()
-	c.idle.signal()
+	_ = c.socket.NetConn().Close()
 	c.mutex.Lock()
 	streams := slices.Clone(c.streams)
 	c.mutex.Unlock()

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/net/http2"
 
+	"github.com/rivermark/sketchmon/internal/network"
 	"github.com/rivermark/sketchmon/internal/setup/pki"
 	"github.com/rivermark/sketchmon/internal/testkit"
 )
@@ -50,7 +51,7 @@ func TestIdleConnectionsHaveNoGoroutineAndLoseNoFrame(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	served := make(chan error, 1)
-	go func() { served <- Serve(ctx, listener, serverTLS, nil) }()
+	go func() { served <- Serve(ctx, network.NewBatchedListener(listener), serverTLS, nil) }()
 
 	var clients sync.WaitGroup
 	sockets := make([]*tls.Conn, connectionCount)

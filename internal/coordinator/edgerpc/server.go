@@ -44,14 +44,13 @@ type Receiver interface {
 }
 
 // Serve accepts connections until ctx ends or listener fails. It closes listener and every connection,
-// and returns after every Receiver is closed. The keys of methods are full method names.
+// and returns after every Receiver is closed. The keys of methods are full method names. Only a
+// network.Suspendable connection gives up its goroutine while it is idle.
 func Serve(ctx context.Context, listener net.Listener, tlsConfig *tls.Config, methods map[string]Method) error {
 	tlsConfig = tlsConfig.Clone()
 	tlsConfig.NextProtos = []string{http2.NextProtoTLS}
 	var workers sync.WaitGroup
 	defer workers.Wait()
-	sockets := &poller{workers: &workers}
-	defer sockets.close()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
@@ -60,7 +59,7 @@ func Serve(ctx context.Context, listener net.Listener, tlsConfig *tls.Config, me
 		errno, _ := errors.AsType[syscall.Errno](err)
 		switch {
 		case err == nil:
-			newConnection(socket, tlsConfig, methods, &workers).start(ctx, sockets)
+			newConnection(socket, tlsConfig, methods, &workers).start(ctx)
 		case ctx.Err() != nil:
 			return nil
 		case errno.Temporary():
