@@ -23,6 +23,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/connlimit"
 	"github.com/rivermark/sketchmon/internal/coordinator/history"
 	"github.com/rivermark/sketchmon/internal/coordinator/member"
+	"github.com/rivermark/sketchmon/internal/coordinator/peer"
 	"github.com/rivermark/sketchmon/internal/coordinator/replica"
 	"github.com/rivermark/sketchmon/internal/coordinator/store"
 	"github.com/rivermark/sketchmon/internal/setup/configfile"
@@ -254,7 +255,7 @@ func (c Config) loadSecrets() (*secrets, error) {
 	if err != nil {
 		return nil, err
 	}
-	loaded.peerCredentials = credentials.NewTLS(peerTLS)
+	loaded.peerCredentials = peer.BatchRecords(credentials.NewTLS(peerTLS))
 	if loaded.certificateExpiry, err = pki.FindExpiry(identity); err != nil {
 		return nil, err
 	}

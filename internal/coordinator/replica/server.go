@@ -18,7 +18,8 @@ func ServerOptions() []grpc.ServerOption {
 		grpc.ForceServerCodecV2(newEnvelopeCodec()),
 		grpc.StaticStreamWindowSize(windowBytes),
 		grpc.StaticConnWindowSize(windowBytes),
-		grpc.ReadBufferSize(ioBufferBytes),
+		// peer.BatchRecords buffers below TLS, and TLS holds a record.
+		grpc.ReadBufferSize(0),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: keepaliveTime, Timeout: keepaliveTimeout}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: keepaliveTime / 2}),
 		grpc.WaitForHandlers(true),
