@@ -1,5 +1,5 @@
 #!/bin/bash
-# Runs the benchmark, and prints the CPU and the peak memory of each of the shard's three members, and their sum.
+# Runs the benchmark, and prints the CPU, the peak memory and the context switches of each of the shard's three members, and the sums.
 # CPU is the mean of six epochs, which include one roll-up of a minute. It needs Linux and pgrep.
 #
 #   bench/members/run.sh BINARY EDGES [BENCH_FLAG...]
@@ -19,9 +19,10 @@ done
 sleep $(((first_epoch + warmup_count) * 10 + 5 - $(date +%s)))
 mapfile -t pids < <(pgrep -P $bench_pid -f 'coordinator --config')
 read_cpu_ms() { awk -v rate="$(getconf CLK_TCK)" '{ printf "%d", ($14 + $15) * 1000 / rate }' "/proc/$1/stat"; }
-declare -A start_ms
+count_switches() { cat "/proc/$1"/task/*/schedstat | awk '{ sum += $3 } END { print sum }'; }
+declare -A start_ms start_switches
 for pid in "${pids[@]}"; do
-	start_ms[$pid]=$(read_cpu_ms "$pid")
+	start_ms[$pid]=$(read_cpu_ms "$pid") start_switches[$pid]=$(count_switches "$pid")
 done
 sleep $((epoch_count * 10))
 total_ms=0 total_mib=0
@@ -29,7 +30,7 @@ for pid in "${pids[@]}"; do
 	cpu_ms=$((($(read_cpu_ms "$pid") - start_ms[$pid]) / epoch_count))
 	peak_mib=$(awk '/VmHWM/ { printf "%d", $2 / 1024 }' "/proc/$pid/status")
 	total_ms=$((total_ms + cpu_ms)) total_mib=$((total_mib + peak_mib))
-	echo "member_cpu_ms $cpu_ms member_peak_mib $peak_mib"
+	echo "member_cpu_ms $cpu_ms member_peak_mib $peak_mib member_switches $((($(count_switches "$pid") - start_switches[$pid]) / epoch_count))"
 done
 wait $bench_pid
 grep -E '^(missing_edges_max|freshness_seconds)' "$directory/figures.txt"

@@ -217,7 +217,7 @@ func (c *Cluster) startProcess(name string, environment []string, arguments ...s
 		Environment: environment, LogPath: filepath.Join(c.Directory, name+".log"),
 	}
 	p.OnExit = func() {
-		c.printf("%s exited (%s); the rest keeps running. To restart it: %s\n", name, p.command.ProcessState, p.command)
+		c.printf("%v\nThe rest keeps running. To restart it: %s\n", p.DescribeExit(), p.command)
 	}
 	return p, p.Start()
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"regexp"
 	"runtime"
 	"slices"
 	"sync/atomic"
@@ -106,10 +107,19 @@ func (p *Process) WaitForExit(timeout time.Duration) bool {
 	}
 }
 
-// DescribeExit returns the status of the last run and the end of its log.
+// crashPattern matches the lines with which the Go runtime states why it ends a process. The stacks of all goroutines follow them.
+var crashPattern = regexp.MustCompile(`(?m)(^(panic|fatal error|runtime|runtime/cgo): .*\n)+`)
+
+// DescribeExit returns the status of the last run, and the cause of its crash or else the end of its log.
 func (p *Process) DescribeExit() error {
+	const maxExcerptBytes = 1500
 	log, _ := os.ReadFile(p.LogPath) // the exit is the error, with or without its log
-	return fmt.Errorf("%s exited (%s): %s", p.Name, p.command.ProcessState, bytes.TrimSpace(log[max(0, len(log)-1500):]))
+	excerpt := log[max(0, len(log)-maxExcerptBytes):]
+	if crashes := crashPattern.FindAllIndex(log, -1); crashes != nil {
+		last := crashes[len(crashes)-1]
+		excerpt = log[last[0]:min(last[1], last[0]+maxExcerptBytes)]
+	}
+	return fmt.Errorf("%s exited (%s): %s", p.Name, p.command.ProcessState, bytes.TrimSpace(excerpt))
 }
 
 // Kill sends SIGKILL to all of processes, and then waits for them.
