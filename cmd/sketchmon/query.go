@@ -51,8 +51,8 @@ func newCountCommand() *cobra.Command {
 
 func setQueryAction(command *cobra.Command, parameters url.Values) *cobra.Command {
 	addEpochFlags(command, parameters)
-	addParameterFlag(command, parameters, "expand", "", "add a `detail`: edges (the covered names, except in CSV) or regions (count's split)")
-	setFlagChoices(command, "expand", "edges", "regions")
+	addParameterFlag(command, parameters, "expand", "", "add a `detail`: edges (the covered names, except in CSV), missing (every missing name of a large fleet) or regions (count's split)")
+	setFlagChoices(command, "expand", "edges", "missing", "regions")
 	isWatching := command.Flags().BoolP("watch", "w", false, "print each new answer until interrupted")
 	minCoverage := addCoverageFlag(command)
 	command.MarkFlagsMutuallyExclusive("watch", "min-coverage")

@@ -910,8 +910,8 @@ components:
     expand:
       name: expand
       in: query
-      description: "`edges` adds `coverage.covered`. `regions` adds `regions` to a count on the fleet."
-      schema: {type: array, items: {type: string, enum: [edges, regions]}}
+      description: "`missing` lists every missing and degraded edge of a large scope. `edges` does too, and adds `coverage.covered`. `regions` adds `regions` to a count on the fleet."
+      schema: {type: array, items: {type: string, enum: [edges, missing, regions]}}
     src_prefix: {name: src_prefix, in: query, description: Counts only the traffic from this prefix., schema: {type: string}}
     customer: {name: customer, in: query, description: Counts only the traffic of this customer., schema: {type: string}}
     dst_port: {name: dst_port, in: query, description: Counts only the traffic to this port or range., schema: {type: string}}
@@ -1048,6 +1048,8 @@ components:
         load_unknown: {type: boolean, description: "A missing edge has no known load, so `estimated_traffic_share` takes it to be as busy as the others."}
         missing: {type: array, description: Absent only with omit=missing., items: {$ref: "#/components/schemas/Gap"}}
         degraded: {type: array, items: {$ref: "#/components/schemas/Gap"}}
+        unlisted_missing: {$ref: "#/components/schemas/GapCounts"}
+        unlisted_degraded: {$ref: "#/components/schemas/GapCounts"}
         covered: {type: array, items: {type: string}}
         roster_unconfirmed: {type: boolean, description: "The scope may have hosts that the roster lacks, or the catalog may lack changes."}
         shard_load_unknown: {type: boolean, description: "Nothing is known of a whole shard's load, so `estimated_traffic_share` takes its edges to be as busy as the others."}
@@ -1062,6 +1064,17 @@ components:
         properties:
           digest: {type: string, description: As in the status.}
           first_epoch: {$ref: "#/components/schemas/Epoch"}
+    GapCounts:
+      description: In a scope of over 5,000 edges, a list of over 500 gaps has only 10 of each reason, unless expand is missing or edges. These are the others.
+      type: array
+      items:
+        type: object
+        required: [reason, edge_count]
+        properties:
+          reason: {$ref: "#/components/schemas/Reason"}
+          edge_count: {type: integer}
+          max_epoch_count: {type: integer, description: The highest epoch_count of those gaps.}
+          excess_packets: {type: integer, description: The sum over those gaps.}
     Gap:
       type: object
       required: [edge, reason]

@@ -34,6 +34,7 @@ func EncodeRequest(request query.Request) url.Values {
 	add(request.PrefixLength != 0, "prefix_length", strconv.Itoa(request.PrefixLength))
 	add(request.IPv6PrefixLength != 0, "ipv6_prefix_length", strconv.Itoa(request.IPv6PrefixLength))
 	add(request.ExpandEdges, "expand", "edges")
+	add(request.ExpandMissing, "expand", "missing")
 	add(request.SplitByRegion, "expand", "regions")
 	add(request.OmitMissing, "omit", "missing")
 	add(request.ShouldPull || request.IsPushedOnly, "pull", strconv.FormatBool(request.ShouldPull))

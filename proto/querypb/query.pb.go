@@ -45,7 +45,9 @@ type ShardRequest struct {
 	// It needs feature version 4.
 	Subset *Subset `protobuf:"bytes,160,opt,name=subset,proto3" json:"subset,omitempty"`
 	// It needs feature version 4.
-	Rows          *RowQuery `protobuf:"bytes,140,opt,name=rows,proto3" json:"rows,omitempty"`
+	Rows *RowQuery `protobuf:"bytes,140,opt,name=rows,proto3" json:"rows,omitempty"`
+	// Release 94e35a2e ignores it, and lists every gap.
+	AbridgesGaps  bool `protobuf:"varint,170,opt,name=abridges_gaps,json=abridgesGaps,proto3" json:"abridges_gaps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -211,6 +213,13 @@ func (x *ShardRequest) GetRows() *RowQuery {
 		return x.Rows
 	}
 	return nil
+}
+
+func (x *ShardRequest) GetAbridgesGaps() bool {
+	if x != nil {
+		return x.AbridgesGaps
+	}
+	return false
 }
 
 // RowQuery is query.RowQuery.
@@ -659,10 +668,12 @@ type ShardReply struct {
 	// Release 94e35a2e sends none.
 	PacketTotal float64 `protobuf:"fixed64,142,opt,name=packet_total,json=packetTotal,proto3" json:"packet_total,omitempty"`
 	// These are query.Omission.
-	OmittedKey    float64 `protobuf:"fixed64,143,opt,name=omitted_key,json=omittedKey,proto3" json:"omitted_key,omitempty"`
-	OmittedSum    float64 `protobuf:"fixed64,144,opt,name=omitted_sum,json=omittedSum,proto3" json:"omitted_sum,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	OmittedKey       float64     `protobuf:"fixed64,143,opt,name=omitted_key,json=omittedKey,proto3" json:"omitted_key,omitempty"`
+	OmittedSum       float64     `protobuf:"fixed64,144,opt,name=omitted_sum,json=omittedSum,proto3" json:"omitted_sum,omitempty"`
+	UnlistedMissing  []*GapCount `protobuf:"bytes,170,rep,name=unlisted_missing,json=unlistedMissing,proto3" json:"unlisted_missing,omitempty"`
+	UnlistedDegraded []*GapCount `protobuf:"bytes,171,rep,name=unlisted_degraded,json=unlistedDegraded,proto3" json:"unlisted_degraded,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ShardReply) Reset() {
@@ -898,6 +909,89 @@ func (x *ShardReply) GetOmittedSum() float64 {
 	return 0
 }
 
+func (x *ShardReply) GetUnlistedMissing() []*GapCount {
+	if x != nil {
+		return x.UnlistedMissing
+	}
+	return nil
+}
+
+func (x *ShardReply) GetUnlistedDegraded() []*GapCount {
+	if x != nil {
+		return x.UnlistedDegraded
+	}
+	return nil
+}
+
+// GapCount is coverage.GapCount.
+type GapCount struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Reason        string                 `protobuf:"bytes,1,opt,name=reason,proto3" json:"reason,omitempty"`
+	EdgeCount     int64                  `protobuf:"varint,2,opt,name=edge_count,json=edgeCount,proto3" json:"edge_count,omitempty"`
+	MaxEpochCount int64                  `protobuf:"varint,3,opt,name=max_epoch_count,json=maxEpochCount,proto3" json:"max_epoch_count,omitempty"`
+	ExcessPackets uint64                 `protobuf:"varint,4,opt,name=excess_packets,json=excessPackets,proto3" json:"excess_packets,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GapCount) Reset() {
+	*x = GapCount{}
+	mi := &file_querypb_query_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GapCount) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GapCount) ProtoMessage() {}
+
+func (x *GapCount) ProtoReflect() protoreflect.Message {
+	mi := &file_querypb_query_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GapCount.ProtoReflect.Descriptor instead.
+func (*GapCount) Descriptor() ([]byte, []int) {
+	return file_querypb_query_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *GapCount) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *GapCount) GetEdgeCount() int64 {
+	if x != nil {
+		return x.EdgeCount
+	}
+	return 0
+}
+
+func (x *GapCount) GetMaxEpochCount() int64 {
+	if x != nil {
+		return x.MaxEpochCount
+	}
+	return 0
+}
+
+func (x *GapCount) GetExcessPackets() uint64 {
+	if x != nil {
+		return x.ExcessPackets
+	}
+	return 0
+}
+
 // UnknownHost is coverage.UnknownHost.
 type UnknownHost struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -911,7 +1005,7 @@ type UnknownHost struct {
 
 func (x *UnknownHost) Reset() {
 	*x = UnknownHost{}
-	mi := &file_querypb_query_proto_msgTypes[7]
+	mi := &file_querypb_query_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -923,7 +1017,7 @@ func (x *UnknownHost) String() string {
 func (*UnknownHost) ProtoMessage() {}
 
 func (x *UnknownHost) ProtoReflect() protoreflect.Message {
-	mi := &file_querypb_query_proto_msgTypes[7]
+	mi := &file_querypb_query_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -936,7 +1030,7 @@ func (x *UnknownHost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnknownHost.ProtoReflect.Descriptor instead.
 func (*UnknownHost) Descriptor() ([]byte, []int) {
-	return file_querypb_query_proto_rawDescGZIP(), []int{7}
+	return file_querypb_query_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *UnknownHost) GetRegion() string {
@@ -979,7 +1073,7 @@ type Tuple struct {
 
 func (x *Tuple) Reset() {
 	*x = Tuple{}
-	mi := &file_querypb_query_proto_msgTypes[8]
+	mi := &file_querypb_query_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -991,7 +1085,7 @@ func (x *Tuple) String() string {
 func (*Tuple) ProtoMessage() {}
 
 func (x *Tuple) ProtoReflect() protoreflect.Message {
-	mi := &file_querypb_query_proto_msgTypes[8]
+	mi := &file_querypb_query_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1004,7 +1098,7 @@ func (x *Tuple) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tuple.ProtoReflect.Descriptor instead.
 func (*Tuple) Descriptor() ([]byte, []int) {
-	return file_querypb_query_proto_rawDescGZIP(), []int{8}
+	return file_querypb_query_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Tuple) GetHigh() []uint64 {
@@ -1044,7 +1138,7 @@ type GapRun struct {
 
 func (x *GapRun) Reset() {
 	*x = GapRun{}
-	mi := &file_querypb_query_proto_msgTypes[9]
+	mi := &file_querypb_query_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1056,7 +1150,7 @@ func (x *GapRun) String() string {
 func (*GapRun) ProtoMessage() {}
 
 func (x *GapRun) ProtoReflect() protoreflect.Message {
-	mi := &file_querypb_query_proto_msgTypes[9]
+	mi := &file_querypb_query_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1069,7 +1163,7 @@ func (x *GapRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GapRun.ProtoReflect.Descriptor instead.
 func (*GapRun) Descriptor() ([]byte, []int) {
-	return file_querypb_query_proto_rawDescGZIP(), []int{9}
+	return file_querypb_query_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GapRun) GetEdges() []string {
@@ -1148,7 +1242,7 @@ type ScopeRun struct {
 
 func (x *ScopeRun) Reset() {
 	*x = ScopeRun{}
-	mi := &file_querypb_query_proto_msgTypes[10]
+	mi := &file_querypb_query_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1160,7 +1254,7 @@ func (x *ScopeRun) String() string {
 func (*ScopeRun) ProtoMessage() {}
 
 func (x *ScopeRun) ProtoReflect() protoreflect.Message {
-	mi := &file_querypb_query_proto_msgTypes[10]
+	mi := &file_querypb_query_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1173,7 +1267,7 @@ func (x *ScopeRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScopeRun.ProtoReflect.Descriptor instead.
 func (*ScopeRun) Descriptor() ([]byte, []int) {
-	return file_querypb_query_proto_rawDescGZIP(), []int{10}
+	return file_querypb_query_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ScopeRun) GetRowCount() uint32 {
@@ -1306,7 +1400,7 @@ var File_querypb_query_proto protoreflect.FileDescriptor
 
 const file_querypb_query_proto_rawDesc = "" +
 	"\n" +
-	"\x13querypb/query.proto\x12\x12sketchmon.query.v1\x1a\x12querypb/pull.proto\"\xab\x05\n" +
+	"\x13querypb/query.proto\x12\x12sketchmon.query.v1\x1a\x12querypb/pull.proto\"\xd1\x05\n" +
 	"\fShardRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x03R\x05epoch\x12\x1f\n" +
 	"\vepoch_count\x18\x02 \x01(\x03R\n" +
@@ -1330,7 +1424,8 @@ const file_querypb_query_proto_rawDesc = "" +
 	"derivation\x12#\n" +
 	"\rranking_limit\x18P \x01(\x03R\frankingLimit\x123\n" +
 	"\x06subset\x18\xa0\x01 \x01(\v2\x1a.sketchmon.query.v1.SubsetR\x06subset\x121\n" +
-	"\x04rows\x18\x8c\x01 \x01(\v2\x1c.sketchmon.query.v1.RowQueryR\x04rows\"\xdc\x01\n" +
+	"\x04rows\x18\x8c\x01 \x01(\v2\x1c.sketchmon.query.v1.RowQueryR\x04rows\x12$\n" +
+	"\rabridges_gaps\x18\xaa\x01 \x01(\bR\fabridgesGaps\"\xdc\x01\n" +
 	"\bRowQuery\x12A\n" +
 	"\n" +
 	"conditions\x18\x01 \x03(\v2!.sketchmon.query.v1.PullConditionR\n" +
@@ -1376,8 +1471,7 @@ const file_querypb_query_proto_rawDesc = "" +
 	"last_value\x18\x05 \x01(\x04R\tlastValue\x12'\n" +
 	"\x10is_row_per_group\x18\x06 \x01(\bR\risRowPerGroup\x12$\n" +
 	"\x0eipv4_host_bits\x18\a \x01(\rR\fipv4HostBits\x12$\n" +
-	"\x0eipv6_host_bits\x18\b \x01(\rR\fipv6HostBits\"\xf3\n" +
-	"\n" +
+	"\x0eipv6_host_bits\x18\b \x01(\rR\fipv6HostBits\"\x89\f\n" +
 	"\n" +
 	"ShardReply\x12#\n" +
 	"\ris_mismatched\x18\x01 \x01(\bR\fisMismatched\x12\x1d\n" +
@@ -1417,13 +1511,21 @@ const file_querypb_query_proto_rawDesc = "" +
 	"\vomitted_key\x18\x8f\x01 \x01(\x01R\n" +
 	"omittedKey\x12 \n" +
 	"\vomitted_sum\x18\x90\x01 \x01(\x01R\n" +
-	"omittedSum\x1aZ\n" +
+	"omittedSum\x12H\n" +
+	"\x10unlisted_missing\x18\xaa\x01 \x03(\v2\x1c.sketchmon.query.v1.GapCountR\x0funlistedMissing\x12J\n" +
+	"\x11unlisted_degraded\x18\xab\x01 \x03(\v2\x1c.sketchmon.query.v1.GapCountR\x10unlistedDegraded\x1aZ\n" +
 	"\fRegionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x124\n" +
 	"\x05value\x18\x02 \x01(\v2\x1e.sketchmon.query.v1.ShardReplyR\x05value:\x028\x01\x1aW\n" +
 	"\x0eRowTuplesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12/\n" +
-	"\x05value\x18\x02 \x01(\v2\x19.sketchmon.query.v1.TupleR\x05value:\x028\x01\"y\n" +
+	"\x05value\x18\x02 \x01(\v2\x19.sketchmon.query.v1.TupleR\x05value:\x028\x01\"\x90\x01\n" +
+	"\bGapCount\x12\x16\n" +
+	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x1d\n" +
+	"\n" +
+	"edge_count\x18\x02 \x01(\x03R\tedgeCount\x12&\n" +
+	"\x0fmax_epoch_count\x18\x03 \x01(\x03R\rmaxEpochCount\x12%\n" +
+	"\x0eexcess_packets\x18\x04 \x01(\x04R\rexcessPackets\"y\n" +
 	"\vUnknownHost\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1f\n" +
@@ -1478,7 +1580,7 @@ func file_querypb_query_proto_rawDescGZIP() []byte {
 	return file_querypb_query_proto_rawDescData
 }
 
-var file_querypb_query_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_querypb_query_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_querypb_query_proto_goTypes = []any{
 	(*ShardRequest)(nil),  // 0: sketchmon.query.v1.ShardRequest
 	(*RowQuery)(nil),      // 1: sketchmon.query.v1.RowQuery
@@ -1487,34 +1589,37 @@ var file_querypb_query_proto_goTypes = []any{
 	(*Condition)(nil),     // 4: sketchmon.query.v1.Condition
 	(*Selection)(nil),     // 5: sketchmon.query.v1.Selection
 	(*ShardReply)(nil),    // 6: sketchmon.query.v1.ShardReply
-	(*UnknownHost)(nil),   // 7: sketchmon.query.v1.UnknownHost
-	(*Tuple)(nil),         // 8: sketchmon.query.v1.Tuple
-	(*GapRun)(nil),        // 9: sketchmon.query.v1.GapRun
-	(*ScopeRun)(nil),      // 10: sketchmon.query.v1.ScopeRun
-	nil,                   // 11: sketchmon.query.v1.ShardReply.RegionsEntry
-	nil,                   // 12: sketchmon.query.v1.ShardReply.RowTuplesEntry
-	(*PullCondition)(nil), // 13: sketchmon.query.v1.PullCondition
+	(*GapCount)(nil),      // 7: sketchmon.query.v1.GapCount
+	(*UnknownHost)(nil),   // 8: sketchmon.query.v1.UnknownHost
+	(*Tuple)(nil),         // 9: sketchmon.query.v1.Tuple
+	(*GapRun)(nil),        // 10: sketchmon.query.v1.GapRun
+	(*ScopeRun)(nil),      // 11: sketchmon.query.v1.ScopeRun
+	nil,                   // 12: sketchmon.query.v1.ShardReply.RegionsEntry
+	nil,                   // 13: sketchmon.query.v1.ShardReply.RowTuplesEntry
+	(*PullCondition)(nil), // 14: sketchmon.query.v1.PullCondition
 }
 var file_querypb_query_proto_depIdxs = []int32{
 	5,  // 0: sketchmon.query.v1.ShardRequest.selection:type_name -> sketchmon.query.v1.Selection
 	3,  // 1: sketchmon.query.v1.ShardRequest.derivation:type_name -> sketchmon.query.v1.Derivation
 	2,  // 2: sketchmon.query.v1.ShardRequest.subset:type_name -> sketchmon.query.v1.Subset
 	1,  // 3: sketchmon.query.v1.ShardRequest.rows:type_name -> sketchmon.query.v1.RowQuery
-	13, // 4: sketchmon.query.v1.RowQuery.conditions:type_name -> sketchmon.query.v1.PullCondition
+	14, // 4: sketchmon.query.v1.RowQuery.conditions:type_name -> sketchmon.query.v1.PullCondition
 	4,  // 5: sketchmon.query.v1.Derivation.conditions:type_name -> sketchmon.query.v1.Condition
-	9,  // 6: sketchmon.query.v1.ShardReply.missing:type_name -> sketchmon.query.v1.GapRun
-	9,  // 7: sketchmon.query.v1.ShardReply.degraded:type_name -> sketchmon.query.v1.GapRun
-	10, // 8: sketchmon.query.v1.ShardReply.row_scopes:type_name -> sketchmon.query.v1.ScopeRun
-	11, // 9: sketchmon.query.v1.ShardReply.regions:type_name -> sketchmon.query.v1.ShardReply.RegionsEntry
-	12, // 10: sketchmon.query.v1.ShardReply.row_tuples:type_name -> sketchmon.query.v1.ShardReply.RowTuplesEntry
-	7,  // 11: sketchmon.query.v1.ShardReply.unknown_hosts:type_name -> sketchmon.query.v1.UnknownHost
-	6,  // 12: sketchmon.query.v1.ShardReply.RegionsEntry.value:type_name -> sketchmon.query.v1.ShardReply
-	8,  // 13: sketchmon.query.v1.ShardReply.RowTuplesEntry.value:type_name -> sketchmon.query.v1.Tuple
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	10, // 6: sketchmon.query.v1.ShardReply.missing:type_name -> sketchmon.query.v1.GapRun
+	10, // 7: sketchmon.query.v1.ShardReply.degraded:type_name -> sketchmon.query.v1.GapRun
+	11, // 8: sketchmon.query.v1.ShardReply.row_scopes:type_name -> sketchmon.query.v1.ScopeRun
+	12, // 9: sketchmon.query.v1.ShardReply.regions:type_name -> sketchmon.query.v1.ShardReply.RegionsEntry
+	13, // 10: sketchmon.query.v1.ShardReply.row_tuples:type_name -> sketchmon.query.v1.ShardReply.RowTuplesEntry
+	8,  // 11: sketchmon.query.v1.ShardReply.unknown_hosts:type_name -> sketchmon.query.v1.UnknownHost
+	7,  // 12: sketchmon.query.v1.ShardReply.unlisted_missing:type_name -> sketchmon.query.v1.GapCount
+	7,  // 13: sketchmon.query.v1.ShardReply.unlisted_degraded:type_name -> sketchmon.query.v1.GapCount
+	6,  // 14: sketchmon.query.v1.ShardReply.RegionsEntry.value:type_name -> sketchmon.query.v1.ShardReply
+	9,  // 15: sketchmon.query.v1.ShardReply.RowTuplesEntry.value:type_name -> sketchmon.query.v1.Tuple
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_querypb_query_proto_init() }
@@ -1529,7 +1634,7 @@ func file_querypb_query_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_querypb_query_proto_rawDesc), len(file_querypb_query_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -199,11 +199,14 @@ func (d *Document) addCoverage(answer *query.Answer) {
 	if len(coverage.Covered) > 0 {
 		d.addLine("  Covered: %s", strings.Join(coverage.Covered, ", "))
 	}
-	d.addGaps("missing", coverage.Missing)
-	d.addGaps("degraded", coverage.Degraded)
+	d.addGaps("missing", coverage.Missing, coverage.UnlistedMissing...)
+	d.addGaps("degraded", coverage.Degraded, coverage.UnlistedDegraded...)
 	var excessCount uint64
 	for _, gap := range coverage.Degraded {
 		excessCount += gap.ExcessPackets
+	}
+	for _, count := range coverage.UnlistedDegraded {
+		excessCount += count.ExcessPackets
 	}
 	if excessCount > 0 {
 		d.addLine("  The true counts may also be lower: up to %s counted packets were dropped later, or counted twice.", humanize.Comma(int64(excessCount)))
@@ -222,7 +225,7 @@ func (d *Document) addUncovered(periods query.Periods) {
 	}
 }
 
-func (d *Document) addGaps(kind string, gaps []query.Gap) {
+func (d *Document) addGaps(kind string, gaps []query.Gap, unlisted ...query.GapCount) {
 	gapsByReason := map[traffic.Reason][]query.Gap{}
 	for _, gap := range gaps {
 		gapsByReason[gap.Reason] = append(gapsByReason[gap.Reason], gap)
@@ -235,9 +238,14 @@ func (d *Document) addGaps(kind string, gaps []query.Gap) {
 			edges = append(edges, gap.Edge)
 			maxEpochCount = max(maxEpochCount, cmp.Or(gap.EpochCount, math.MaxInt))
 		}
-		listed := edges[:min(len(edges), maxListedEdgeCount)]
-		d.addLine("  %s %s%s (%s): %s%s", formatCount(len(edges)), kind,
+		listed, edgeCount, options := edges[:min(len(edges), maxListedEdgeCount)], len(edges), "--format json"
+		for _, count := range unlisted {
+			if count.Reason == reason {
+				edgeCount, maxEpochCount, options = edgeCount+count.EdgeCount, max(maxEpochCount, count.MaxEpochCount), "--expand missing --format json"
+			}
+		}
+		d.addLine("  %s %s%s (%s): %s%s", formatCount(edgeCount), kind,
 			chooseText(maxEpochCount < math.MaxInt, " in up to "+formatCount(maxEpochCount)+" of the epochs"), reason,
-			strings.Join(listed, ", "), chooseText(len(listed) < len(edges), ", ... (--format json lists all)"))
+			strings.Join(listed, ", "), chooseText(len(listed) < edgeCount, ", ... ("+options+" lists all)"))
 	}
 }

@@ -161,7 +161,7 @@ func (c clusterCollector) writeAlerts(ctx context.Context, w gaugeWriter) {
 }
 
 func (c clusterCollector) writeAnswers(ctx context.Context, w gaugeWriter, dimensions []traffic.Dimension) {
-	newest, err := c.probeEpoch(ctx, query.Request{})
+	newest, err := c.probeEpoch(ctx, query.Request{AbridgesGaps: true})
 	w.write(answerAvailable, convertBool(err == nil))
 	if err != nil {
 		return
@@ -170,7 +170,7 @@ func (c clusterCollector) writeAnswers(ctx context.Context, w gaugeWriter, dimen
 	w.write(expectedEdges, float64(newest.Coverage.ExpectedCount))
 	c.writeDirection(ctx, w, dimensions, newest)
 	// A fleet that counts no egress has no such metrics, so that none reads as 0.
-	if egress, err := c.probeEpoch(ctx, query.Request{Epoch: &newest.Epoch, Direction: traffic.Egress}); err == nil && (egress.Coverage.CoveredCount > 0 || c.hasEgressEdge(ctx)) {
+	if egress, err := c.probeEpoch(ctx, query.Request{Epoch: &newest.Epoch, Direction: traffic.Egress, AbridgesGaps: true}); err == nil && (egress.Coverage.CoveredCount > 0 || c.hasEgressEdge(ctx)) {
 		c.writeDirection(ctx, w, dimensions, egress)
 	}
 }
@@ -279,6 +279,9 @@ func (m *directionMetrics) writeCoverage(w gaugeWriter, answer *query.Answer) {
 		for _, gap := range gaps {
 			countByReason[gap.Reason]++
 		}
+	}
+	for _, count := range slices.Concat(answer.Coverage.UnlistedMissing, answer.Coverage.UnlistedDegraded) {
+		countByReason[count.Reason] += float64(count.EdgeCount)
 	}
 	for reason, count := range countByReason {
 		w.write(m.gapEdges, count, string(reason))

@@ -37,7 +37,7 @@ func listFieldNames() (names []string) {
 // maxEpoch is the last epoch of the year 9999, beyond which RFC 3339 has no text.
 const maxEpoch = 25_340_230_078
 
-// decodeRequest is the inverse of EncodeRequest, except that it leaves out start and end.
+// decodeRequest is the inverse of EncodeRequest, except that it leaves out start and end, and sets AbridgesGaps.
 func decodeRequest(parameters url.Values) (query.Request, error) {
 	request := query.Request{Edge: parameters.Get("edge"), Keys: parameters["key"]}
 	request.SetRegions(parameters.Get("region"))
@@ -68,12 +68,15 @@ func decodeRequest(parameters url.Values) (query.Request, error) {
 		switch expansion {
 		case "edges":
 			request.ExpandEdges = true
+		case "missing":
+			request.ExpandMissing = true
 		case "regions":
 			request.SplitByRegion = true
 		default:
-			return request, newBadRequest("expand %q is not one of edges, regions", expansion)
+			return request, newBadRequest("expand %q is not one of edges, missing, regions", expansion)
 		}
 	}
+	request.AbridgesGaps = !request.ExpandMissing && !request.ExpandEdges
 	if request.OmitMissing = parameters.Has("omit"); request.OmitMissing && parameters.Get("omit") != "missing" {
 		return request, newBadRequest("omit takes the value missing, not %q", parameters.Get("omit"))
 	}

@@ -33,7 +33,8 @@ func (s *server) compareWithRows(ctx context.Context, request query.Request, fir
 		rows.Coverage.HasSameEdges(&first.Coverage):
 		// An edge that is missing from both keeps the reason that the first source gives.
 		if rows.Coverage.IsPartial() == first.Coverage.IsPartial() && len(rows.Results) >= len(first.Results) && isNarrower(rows.Results, first.Results) {
-			rows.Uncovered, rows.Partial, rows.Coverage.Missing = first.Uncovered, first.Partial, first.Coverage.Missing
+			rows.Uncovered, rows.Partial = first.Uncovered, first.Partial
+			rows.Coverage.Missing, rows.Coverage.UnlistedMissing = first.Coverage.Missing, first.Coverage.UnlistedMissing
 			return rows, nil
 		}
 	case first.Source == query.SourcePull && rows.ComputeCoveredShare() > 0 && rows.ComputeCoveredSeconds() > first.ComputeCoveredSeconds():

@@ -36,6 +36,7 @@ func (s *server) queryNarrowerSource(ctx context.Context, request query.Request)
 // hasSameCoverage also compares the reasons of the missing edges: a caller that asked for no pull must not be told that one failed.
 func hasSameCoverage(pulled, pushed *query.Answer) bool {
 	return pulled.Coverage.HasSameEdges(&pushed.Coverage) && pulled.Partial == pushed.Partial &&
+		slices.Equal(pulled.Coverage.UnlistedMissing, pushed.Coverage.UnlistedMissing) &&
 		slices.EqualFunc(pulled.Coverage.Missing, pushed.Coverage.Missing, func(a, b query.Gap) bool { return a.Reason == b.Reason })
 }
 

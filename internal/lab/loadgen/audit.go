@@ -7,6 +7,7 @@ import (
 
 	"github.com/rivermark/sketchmon/internal/lab/audit"
 	"github.com/rivermark/sketchmon/internal/lab/workload"
+	"github.com/rivermark/sketchmon/internal/stats/coverage"
 	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
@@ -66,6 +67,9 @@ func (a *auditor) addViolation(_ audit.Promise, format string, arguments ...any)
 	}
 }
 
+// needsExpansion reports whether inspect needs answers with ExpandMissing, which release 94e35a2e refuses.
+func (a *auditor) needsExpansion() bool { return len(a.wasCovered) > coverage.MaxUnabridgedEdgeCount }
+
 // inspect checks answer, and that it has not lost an edge. Each answer must follow the previous one in time.
 func (a *auditor) inspect(answer *query.Answer) (statistics *AnswerStatistics, coveredIndexes []int) {
 	coverage := answer.Coverage
@@ -100,7 +104,7 @@ func (a *auditor) inspect(answer *query.Answer) (statistics *AnswerStatistics, c
 // auditTotals inspects the epoch's present answer in each measure, and the packets of any egress.
 func (a *auditor) auditTotals(ctx context.Context, querier audit.Querier, epoch traffic.Epoch) error {
 	for _, measure := range []traffic.Measure{traffic.Bytes, traffic.Packets} {
-		answer, err := querier.Query(ctx, query.Request{Epoch: &epoch, Dimension: traffic.DstPort, Measure: measure, Limit: 1})
+		answer, err := querier.Query(ctx, query.Request{Epoch: &epoch, Dimension: traffic.DstPort, Measure: measure, Limit: 1, ExpandMissing: a.needsExpansion()})
 		if err != nil {
 			return fmt.Errorf("audit epoch %d: %w", epoch, err)
 		}
@@ -111,7 +115,7 @@ func (a *auditor) auditTotals(ctx context.Context, querier audit.Querier, epoch 
 	if a.egress == nil {
 		return nil
 	}
-	answer, err := querier.Query(ctx, query.Request{Epoch: &epoch, Dimension: traffic.DstPort, Direction: traffic.Egress, Limit: 1})
+	answer, err := querier.Query(ctx, query.Request{Epoch: &epoch, Dimension: traffic.DstPort, Direction: traffic.Egress, Limit: 1, ExpandMissing: a.needsExpansion()})
 	if err != nil {
 		return fmt.Errorf("audit the egress of epoch %d: %w", epoch, err)
 	}

@@ -118,7 +118,7 @@ func (o *observer) observeEpoch(ctx context.Context, a *auditor) error {
 	if err := sleepUntil(ctx, epoch.End().Add(traffic.EpochDuration/2)); err != nil {
 		return err
 	}
-	if answer, err := o.client.Query(ctx, query.Request{Epoch: &epoch, Dimension: traffic.SrcPrefix}); err != nil {
+	if answer, err := o.client.Query(ctx, query.Request{Epoch: &epoch, Dimension: traffic.SrcPrefix, ExpandMissing: a.needsExpansion()}); err != nil {
 		statistics.RefusedCount++
 	} else if statistics.Live, a.livePartialIndexes = a.inspect(answer); answer.Partial {
 		a.livePartial = answer
@@ -163,7 +163,7 @@ func (o *observer) waitForFreshAnswer(ctx context.Context, epoch traffic.Epoch, 
 	requiredCount := int(math.Ceil(freshShare * float64(len(o.workload.Edges)-o.UnreachableEdgeCount)))
 	isCovered := func(dimension traffic.Dimension) bool {
 		omitMissing := dimension == traffic.DstPort && len(o.workload.Edges) > maxListedEdgeCount
-		answer, err := o.client.Query(ctx, query.Request{Epoch: &epoch, Dimension: dimension, Limit: 10, OmitMissing: omitMissing})
+		answer, err := o.client.Query(ctx, query.Request{Epoch: &epoch, Dimension: dimension, Limit: 10, OmitMissing: omitMissing, ExpandMissing: !omitMissing && a.needsExpansion()})
 		if err != nil {
 			if !errors.Is(err, query.ErrNotFound) {
 				a.statistics.RefusedCount++

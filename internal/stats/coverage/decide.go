@@ -34,6 +34,9 @@ type Coverage struct {
 	// Missing is nil if Options.OmitMissing is set.
 	Missing  []Gap `json:"missing,omitzero"`
 	Degraded []Gap `json:"degraded"`
+	// UnlistedMissing and UnlistedDegraded count the gaps that Options.AbridgesGaps has left out of those lists.
+	UnlistedMissing  []GapCount `json:"unlisted_missing,omitempty"`
+	UnlistedDegraded []GapCount `json:"unlisted_degraded,omitempty"`
 	// IsRosterUnconfirmed is set if the scope may have hosts, or the catalog changes, that the answer does not know.
 	IsRosterUnconfirmed bool `json:"roster_unconfirmed,omitempty"`
 	// CustomerMaps lists the maps under which the epochs were counted, in an answer that reads customers.
@@ -66,8 +69,12 @@ type Options struct {
 	// Measure defaults to packets.
 	Measure                  traffic.Measure
 	OmitMissing, ExpandEdges bool
+	// AbridgesGaps bounds the length of Missing and Degraded. In a single epoch, a shard's lists may then be abridged too.
+	AbridgesGaps bool
 	// IsRange gives each gap an EpochCount.
 	IsRange bool
+	// Cache may be nil.
+	Cache *JoinCache
 }
 
 // Decide returns the coverage that facts prove. In a range, an edge can belong to one shard after
@@ -80,45 +87,40 @@ func Decide(facts Facts, options Options) (Coverage, error) {
 		UnmappedCustomers:   facts.Catalog.UnmappedCustomers,
 	}
 	if !options.OmitMissing {
-		// Without a shard, the list has tens of thousands of gaps, and growing it costs as much as filling it.
-		gapCount := 0
-		for _, shard := range facts.Shards {
-			if shard.Counted == nil {
-				gapCount += len(shard.Expected.Edges)
-			} else {
-				gapCount += len(shard.Counted.Missing)
-			}
-		}
-		c.Missing = make([]Gap, 0, gapCount)
+		c.Missing = []Gap{}
 	}
-	covered, uncovered, listed := roaring.New(), roaring.New(), roaring.New()
+	var shards []Shard
+	var ids []shardIDs
+	edgeCount := 0
+	for _, shard := range facts.Shards {
+		if len(shard.Expected.Edges) == 0 {
+			continue
+		}
+		if shard.Counted == nil {
+			shard.Counted = shard.countAbsent(options, facts.First == facts.Last)
+		}
+		shards, ids = append(shards, shard), append(ids, shardIDs{shard.Expected.IDs, shard.Counted.Covered, shard.Counted.MissingCount > 0})
+		edgeCount += len(shard.Expected.Edges)
+	}
+	joined := options.Cache.load(ids, edgeCount)
+	if facts.First == facts.Last && joined.isCoveredTwice {
+		return c, errors.New("two shards cover the same edge")
+	}
 	measure := PacketsIndex
 	if options.Measure == traffic.Bytes {
 		measure = BytesIndex
 	}
 	var coveredTraffic float64
 	unknownLoadCount := 0
-	for _, shard := range facts.Shards {
-		if len(shard.Expected.Edges) == 0 {
-			continue
-		}
+	for index, shard := range shards {
 		counted := shard.Counted
-		if counted == nil {
-			counted = shard.countAbsent(options)
-		}
-		if facts.First == facts.Last && covered.Intersects(counted.Covered) {
-			return c, errors.New("two shards cover the same edge")
-		}
 		// A shard's own roster counts, since it retains a removed edge whose summaries it has acknowledged.
-		c.ExpectedCount += int(counted.Covered.GetCardinality()) + counted.MissingCount - int(listed.AndCardinality(shard.Expected.IDs))
-		c.Degraded = appendGaps(c.Degraded, counted.Degraded, shard.Expected, listed)
-		listed, covered = roaring.Or(listed, shard.Expected.IDs), roaring.Or(covered, counted.Covered)
-		if counted.MissingCount > 0 {
-			missing := SubtractEdges(shard.Expected.IDs, counted.Covered)
-			if !options.OmitMissing {
-				c.Missing = appendGaps(c.Missing, counted.Missing, shard.Expected, roaring.And(uncovered, missing))
-			}
-			uncovered = roaring.Or(uncovered, missing)
+		c.ExpectedCount += int(counted.Covered.GetCardinality()) + counted.MissingCount - int(joined.moved[index].GetCardinality())
+		c.Degraded = appendGaps(c.Degraded, counted.Degraded, shard.Expected, joined.moved[index])
+		c.UnlistedDegraded = append(c.UnlistedDegraded, counted.UnlistedDegraded...)
+		if !options.OmitMissing {
+			c.Missing = appendGaps(c.Missing, counted.Missing, shard.Expected, joined.movedMissing[index])
+			c.UnlistedMissing = append(c.UnlistedMissing, counted.UnlistedMissing...)
 		}
 		coveredEdgeEpochCount := max(counted.EdgeEpochCount-counted.MissingEdgeEpochCount, 0)
 		c.ExpectedEdgeEpochCount += counted.EdgeEpochCount
@@ -132,11 +134,14 @@ func Decide(facts Facts, options Options) (Coverage, error) {
 			unknownLoadCount += counted.EdgeEpochCount - coveredEdgeEpochCount
 		}
 	}
-	covered.AndNot(uncovered)
-	c.CoveredCount = int(covered.GetCardinality())
-	c.CoveredIDs, c.MissingIDs = FormatIDs(covered), FormatIDs(uncovered)
+	if options.AbridgesGaps {
+		c.Missing, c.UnlistedMissing = abridgeGaps(c.Missing, c.UnlistedMissing)
+		c.Degraded, c.UnlistedDegraded = abridgeGaps(c.Degraded, c.UnlistedDegraded)
+	}
+	c.CoveredCount = int(joined.covered.GetCardinality())
+	c.CoveredIDs, c.MissingIDs = joined.coveredText, joined.missingText
 	if options.ExpandEdges {
-		c.Covered = facts.listNames(covered)
+		c.Covered = facts.listNames(joined.covered)
 	}
 	c.IsShardLoadUnknown = unknownLoadCount > 0
 	c.IsLoadUnknown = c.IsLoadUnknown || c.IsShardLoadUnknown ||
@@ -184,7 +189,7 @@ func appendGaps(earlier, added []Gap, expected Expected, moved *roaring.Bitmap) 
 }
 
 // countAbsent returns the coverage of a shard that has given no counts.
-func (s *Shard) countAbsent(options Options) *Counted {
+func (s *Shard) countAbsent(options Options, isEpoch bool) *Counted {
 	counted := &Counted{
 		Covered:               roaring.New(),
 		MissingCount:          len(s.Expected.Edges),
@@ -194,9 +199,17 @@ func (s *Shard) countAbsent(options Options) *Counted {
 	if options.OmitMissing {
 		return counted
 	}
-	counted.Missing = make([]Gap, len(s.Expected.Edges))
-	for index, edge := range s.Expected.Edges {
-		counted.Missing[index] = Gap{Edge: edge.Name, Reason: cmp.Or(s.Reason, traffic.ReasonShardUnreachable)}
+	edges, reason := s.Expected.Edges, cmp.Or(s.Reason, traffic.ReasonShardUnreachable)
+	// In a range, appendGaps needs the name of each edge that another shard lists too.
+	if options.AbridgesGaps && isEpoch && len(edges) > maxListedGapCount {
+		counted.UnlistedMissing = []GapCount{{Reason: reason, EdgeCount: len(edges) - listedGapsPerReason}}
+		if edges = edges[:listedGapsPerReason]; options.IsRange {
+			counted.UnlistedMissing[0].MaxEpochCount = 1
+		}
+	}
+	counted.Missing = make([]Gap, len(edges))
+	for index, edge := range edges {
+		counted.Missing[index] = Gap{Edge: edge.Name, Reason: reason}
 		if options.IsRange {
 			counted.Missing[index].EpochCount = s.Expected.CountEpochs(edge.ID)
 		}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"sync"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
@@ -192,7 +193,9 @@ type Counted struct {
 	// Covered holds the edges that are covered in all of their epochs. Every other edge of the roster is in Missing.
 	Covered           *roaring.Bitmap
 	Missing, Degraded []Gap
-	// MissingCount is the length of Missing, also if that is omitted.
+	// UnlistedMissing and UnlistedDegraded count what Abridge has removed from those lists.
+	UnlistedMissing, UnlistedDegraded []GapCount
+	// MissingCount is the length of Missing, also if that is omitted or abridged.
 	MissingCount int
 	// EdgeEpochCount is the number of summaries that are expected, of which MissingEdgeEpochCount are not counted.
 	EdgeEpochCount, MissingEdgeEpochCount int
@@ -202,6 +205,8 @@ type Counted struct {
 	MissingLoads []Load
 	LostVolume   Volume
 	ExemptCount  int
+	// loadAbridged, unless nil, returns the result of abridgeLists.
+	loadAbridged func() Counted
 }
 
 // SubtractEdges returns the edges of all that are not in removed. It replaces roaring.AndNot,
@@ -277,6 +282,9 @@ func (t *Tally) ProveEpoch(expected Expected, findStatus func(*traffic.Edge) Sta
 		counted.Missing, counted.MissingLoads, counted.MissingEdgeEpochCount = missing, loads, len(missing)
 	}
 	sum.completeCounted(&counted, expected, false)
+	if max(len(counted.Missing), len(counted.Degraded)) > maxListedGapCount {
+		counted.loadAbridged = sync.OnceValue(new(counted).abridgeLists)
+	}
 	return counted
 }
 

@@ -97,6 +97,8 @@ func (e *Engine) answerPlan(ctx context.Context, p *plan, request *Request) (_ *
 		return nil, fmt.Errorf("%w: %s in %s%.0w", ErrBadRequest, describeEmptyScope(request), e.FormatEpochs(), ErrEmptyScope)
 	}
 
+	abridgesGaps := request.AbridgesGaps && countEdges(parts, p.Scope) > coverage.MaxUnabridgedEdgeCount
+	p.AbridgesGaps = abridgesGaps && p.EpochCount == 1
 	var ranking mergedRanking
 	switch {
 	case p.groupLimit > 0, len(p.Keys) == 0 && p.Subset != nil:
@@ -162,7 +164,10 @@ func (e *Engine) answerPlan(ctx context.Context, p *plan, request *Request) (_ *
 		facts.Shards = append(facts.Shards, part.describeShard(p.Scope, part.reply))
 		answer.MayLackJoins = answer.MayLackJoins || part.mayHideJoins(p.Scope.Region, e.Epoch)
 	}
-	options := coverage.Options{Measure: p.Measure, OmitMissing: request.OmitMissing, ExpandEdges: request.ExpandEdges, IsRange: request.IsRange()}
+	options := coverage.Options{Measure: p.Measure, OmitMissing: request.OmitMissing, ExpandEdges: request.ExpandEdges, AbridgesGaps: abridgesGaps, IsRange: request.IsRange()}
+	if e.RankingCache != nil {
+		options.Cache = &e.RankingCache.joins
+	}
 	if answer.Coverage, err = coverage.Decide(facts, options); err != nil {
 		return nil, err
 	}
@@ -248,4 +253,12 @@ func (e *Engine) listParts(scope aggregate.Scope) (parts []*part) {
 		}
 	}
 	return parts
+}
+
+// countEdges counts an edge once for each of parts that has it in scope.
+func countEdges(parts []*part, scope aggregate.Scope) (edgeCount int) {
+	for _, part := range parts {
+		edgeCount += len(part.shard.Roster().ListEdges(scope))
+	}
+	return edgeCount
 }

@@ -56,10 +56,7 @@ func (s LocalShard) queryGroups(request *ShardRequest) (*ShardReply, error) {
 		return nil, err
 	}
 	scope := view.Scopes.Select(request.Measure)
-	reply := &ShardReply{Revision: view.Revision, Coverage: view.Coverage, Total: scope.Total, PacketTotal: view.Scopes.Packets.Total, CutOff: scope.CutOff.Value}
-	if request.OmitMissing {
-		reply.Coverage.Missing = nil
-	}
+	reply := &ShardReply{Revision: view.Revision, Coverage: request.selectGaps(&view.Coverage), Total: scope.Total, PacketTotal: view.Scopes.Packets.Total, CutOff: scope.CutOff.Value}
 	tables := map[string]*aggregate.Table{}
 	lookUp := func(group string, keys traffic.KeyRange) aggregate.Row {
 		if tables[group] == nil {

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/rivermark/sketchmon/internal/stats/aggregate"
+	"github.com/rivermark/sketchmon/internal/stats/coverage"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
@@ -22,6 +23,7 @@ type RankingCache struct {
 	// selections has the last result of Engine.SelectKeys, and selecting its running calls.
 	selections map[rankingID]*KeySelection
 	selecting  singleflight.Group
+	joins      coverage.JoinCache
 }
 
 const (

@@ -91,6 +91,9 @@ type Request struct {
 	// OmitMissing leaves Coverage.Missing nil, which is much cheaper while a large fleet is
 	// still reporting. The counts of edges and Answer.Partial are unchanged.
 	OmitMissing bool
+	// AbridgesGaps bounds the length of Coverage.Missing and Degraded, in a scope of more than coverage.MaxUnabridgedEdgeCount.
+	// The HTTP API sets it, unless a client has set ExpandMissing or ExpandEdges. Engine ignores ExpandMissing.
+	AbridgesGaps, ExpandMissing bool
 	// SplitByRegion fills Answer.Regions, in a count request on the fleet.
 	SplitByRegion bool
 	// IncludesRows fills Answer.Rows, and lifts MaxKeyCount. It is for callers in this process
@@ -183,6 +186,9 @@ type Target struct {
 
 // Gap is an edge that is missing or degraded.
 type Gap = coverage.Gap
+
+// GapCount stands for the gaps that an abridged list leaves out.
+type GapCount = coverage.GapCount
 
 // Coverage names the edges that an Answer counts.
 type Coverage = coverage.Coverage

@@ -35,6 +35,8 @@ type ShardRequest struct {
 	Measure           traffic.Measure
 	// OmitMissing leaves Coverage.Missing out of the reply.
 	OmitMissing bool
+	// AbridgesGaps permits a reply whose Coverage is a result of Abridge. It needs a single epoch.
+	AbridgesGaps bool
 	// Pull, unless nil, replaces the pushed tables with a pull. EncodeShardRequest leaves it out.
 	Pull *pull.Query
 	// Rows, unless nil, replaces them with the sample rows.
@@ -63,6 +65,18 @@ type ShardRequest struct {
 	// RankingLimit, if not 0, is the length of the ranking that a round with a higher Limit belongs to.
 	// History selects its tables by it, so that all rounds read the same ones.
 	RankingLimit int
+}
+
+// selectGaps returns counted with the lists that r asks for.
+func (r *ShardRequest) selectGaps(counted *coverage.Counted) coverage.Counted {
+	selected := *counted
+	if r.AbridgesGaps {
+		selected = counted.Abridge()
+	}
+	if r.OmitMissing {
+		selected.Missing, selected.UnlistedMissing = nil, nil
+	}
+	return selected
 }
 
 // ShardReply is one shard's content in one scope. The caller must not modify it.
@@ -172,8 +186,8 @@ func (s LocalShard) queryScope(request *ShardRequest, scope aggregate.Scope) (*S
 	if err != nil {
 		return nil, err
 	}
-	reply := &ShardReply{Revision: view.Revision, Coverage: view.Coverage, Total: view.Scopes.Select(request.Measure).Total, PacketTotal: view.Scopes.Packets.Total}
-	if request.OmitMissing || scope != request.Scope {
+	reply := &ShardReply{Revision: view.Revision, Coverage: request.selectGaps(&view.Coverage), Total: view.Scopes.Select(request.Measure).Total, PacketTotal: view.Scopes.Packets.Total}
+	if scope != request.Scope {
 		reply.Coverage.Missing = nil
 	}
 	table := request.deriveTable(view.Table)

@@ -41,6 +41,7 @@ func EncodeShardRequest(r *ShardRequest) *querypb.ShardRequest {
 		Measure:           string(r.Measure),
 		Direction:         uint32(r.Direction),
 		OmitMissing:       r.OmitMissing,
+		AbridgesGaps:      r.AbridgesGaps,
 		SplitByRegion:     r.SplitByRegion,
 		Limit:             int64(r.Limit),
 		MinValue:          r.MinValue,
@@ -88,6 +89,7 @@ func DecodeShardRequest(wire *querypb.ShardRequest) *ShardRequest {
 		Measure:           traffic.Measure(wire.Measure),
 		Direction:         traffic.Direction(wire.Direction),
 		OmitMissing:       wire.OmitMissing,
+		AbridgesGaps:      wire.AbridgesGaps,
 		SplitByRegion:     wire.SplitByRegion,
 		Limit:             int(wire.Limit),
 		MinValue:          wire.MinValue,
@@ -136,6 +138,8 @@ func EncodeShardReply(r *ShardReply) *querypb.ShardReply {
 		RankingTotal:          r.Ranking.Total,
 		Missing:               encodeGaps(r.Coverage.Missing),
 		Degraded:              encodeGaps(r.Coverage.Degraded),
+		UnlistedMissing:       encodeGapCounts(r.Coverage.UnlistedMissing),
+		UnlistedDegraded:      encodeGapCounts(r.Coverage.UnlistedDegraded),
 		MissingCount:          int64(r.Coverage.MissingCount),
 		EdgeEpochCount:        int64(r.Coverage.EdgeEpochCount),
 		MissingEdgeEpochCount: int64(r.Coverage.MissingEdgeEpochCount),
@@ -219,6 +223,8 @@ func (r *ShardReply) decode(wire *querypb.ShardReply) (err error) {
 			Covered:               roaring.New(),
 			Missing:               decodeGaps(wire.Missing),
 			Degraded:              decodeGaps(wire.Degraded),
+			UnlistedMissing:       decodeGapCounts(wire.UnlistedMissing),
+			UnlistedDegraded:      decodeGapCounts(wire.UnlistedDegraded),
 			Traffic:               decodeTraffic(wire),
 		},
 	}
@@ -345,4 +351,22 @@ func decodeGaps(runs []*querypb.GapRun) (gaps []Gap) {
 		}
 	}
 	return gaps
+}
+
+func encodeGapCounts(counts []coverage.GapCount) (encoded []*querypb.GapCount) {
+	for _, count := range counts {
+		encoded = append(encoded, &querypb.GapCount{
+			Reason: string(count.Reason), EdgeCount: int64(count.EdgeCount), MaxEpochCount: int64(count.MaxEpochCount), ExcessPackets: count.ExcessPackets,
+		})
+	}
+	return encoded
+}
+
+func decodeGapCounts(encoded []*querypb.GapCount) (counts []coverage.GapCount) {
+	for _, count := range encoded {
+		counts = append(counts, coverage.GapCount{
+			Reason: traffic.Reason(count.Reason), EdgeCount: int(count.EdgeCount), MaxEpochCount: int(count.MaxEpochCount), ExcessPackets: count.ExcessPackets,
+		})
+	}
+	return counts
 }
