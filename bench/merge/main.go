@@ -29,6 +29,7 @@ var (
 	scenario       = flag.String("scenario", "steady", "scenario of the summaries")
 	edgeCount      = flag.Int("edges", 4000, "number of edges")
 	regionCount    = flag.Int("regions", 0, "number of regions, or 0 for the scenario's")
+	customerCount  = flag.Int("customers", 0, "number of customers, or 0 for the scenario's")
 	epochCount     = flag.Int("epochs", 5, "measured epochs")
 	commitInterval = flag.Duration("commits", 20*time.Millisecond, "time between commits, each of which is merged and then polled")
 	directory      = flag.String("directory", os.TempDir(), "where the simulated summaries are kept between runs")
@@ -59,7 +60,7 @@ func main() {
 	if *recordsHistory {
 		distinctEpochCount = minuteEpochCount
 	}
-	spec := workload.Spec{Scenario: *scenario, EdgeCount: *edgeCount, RegionCount: *regionCount, Seed: 1, HasEgress: true}
+	spec := workload.Spec{Scenario: *scenario, EdgeCount: *edgeCount, RegionCount: *regionCount, CustomerCount: *customerCount, Seed: 1, HasEgress: true}
 	d, err := dataset.Load(*directory, spec, distinctEpochCount)
 	check(err)
 	b := &benchmark{Dataset: d, roster: aggregate.NewRoster(d.Edges), samples: map[string][]float64{}}

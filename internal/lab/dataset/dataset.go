@@ -32,7 +32,7 @@ type Dataset struct {
 
 // Load reads the dataset of a scenario from directory. If it is not there, Load simulates it and writes it there.
 func Load(directory string, spec workload.Spec, epochCount int) (d *Dataset, err error) {
-	name := fmt.Sprintf("sketchmon-%s-%d-%d-%d-%d-%t.gob", spec.Scenario, spec.EdgeCount, spec.RegionCount, epochCount, spec.Seed, spec.HasEgress)
+	name := fmt.Sprintf("sketchmon-%s-%d-%d-%d-%d-%d-%t.gob", spec.Scenario, spec.EdgeCount, spec.RegionCount, spec.CustomerCount, epochCount, spec.Seed, spec.HasEgress)
 	path := filepath.Join(directory, name)
 	data, err := os.ReadFile(path)
 	if err == nil {
