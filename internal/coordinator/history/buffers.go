@@ -10,6 +10,7 @@ import (
 // buffers is the memory in which a job builds one table after another. A method's result is valid until its next call.
 type buffers struct {
 	rounder
+	presampler       presampler
 	merge            aggregate.Buffer
 	rounded, reduced table
 	// cursorItems has room for the cursors of an hour, and of a day: up to 25 hours and 60 minutes.

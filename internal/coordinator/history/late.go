@@ -120,6 +120,7 @@ func (u *update) buildLateTable(ctx context.Context, builder *epochBuilder, id t
 		return nil, err
 	}
 	source := builder.source
+	clear(builder.tallies) // The tally of t is modified below.
 	t, err := u.buildTable(&table{}, builder, id)
 	if err != nil {
 		return nil, err

@@ -52,7 +52,8 @@ type rounder struct {
 	// meanPacketBytes and its inverse convert between the two measures.
 	meanPacketBytes, packetsPerByte float64
 	// watchFilter has the Value of each watched key, modulo its length.
-	watchFilter [1 << 12]bool
+	watchFilter    [1 << 12]bool
+	hasWatchedKeys bool
 	// buckets has the sizes of all entries so far, and minSize their threshold.
 	buckets [bucketCount]sizeBucket
 	minSize float64
@@ -102,6 +103,11 @@ func (r *rounder) round(output, t *table, limit tableLimit, random *rand.Rand) *
 // sample, within limit, of the entries of blocks. Their keys are distinct, and in any order. It copies only the survivors.
 func (r *rounder) roundEntries(output, t *table, blocks [][]summary.Entry, limit tableLimit, random randomSequence) *table {
 	r.reset(t, limit, random)
+	return r.roundBlocks(output, blocks)
+}
+
+// roundBlocks is roundEntries after reset.
+func (r *rounder) roundBlocks(output *table, blocks [][]summary.Entry) *table {
 	for _, block := range blocks {
 		start := len(r.sizes)
 		r.sizes = slices.Grow(r.sizes, len(block))[:start+len(block)]
@@ -115,7 +121,7 @@ func (r *rounder) roundEntries(output, t *table, blocks [][]summary.Entry, limit
 		for block := range slices.Chunk(block, blockEntryCount) {
 			var selected [blockEntryCount]uint8
 			for _, i := range r.selectSurvivors(start, r.sizes[start:start+len(block)], &selected) {
-				r.addSurvivor(&block[i], t.getKeyThreshold(start+int(i)), r.sizes[start+int(i)])
+				r.addSurvivor(&block[i], r.parameters.getKeyThreshold(start+int(i)), r.sizes[start+int(i)])
 			}
 			start += len(block)
 		}
@@ -156,7 +162,10 @@ func (r *rounder) reset(parameters *table, limit tableLimit, random randomSequen
 	r.sizes, r.candidates, r.survivors, r.keys = r.sizes[:0], r.candidates[:0], r.survivors[:0], r.keys[:0]
 	r.parameters, r.limit, r.random, r.minSize = parameters, limit, random, 0
 	clear(r.buckets[:])
-	clear(r.watchFilter[:])
+	if r.hasWatchedKeys {
+		clear(r.watchFilter[:])
+	}
+	r.hasWatchedKeys = len(parameters.watchedKeys) > 0
 	r.meanPacketBytes = max(1, parameters.scopes.Bytes.Total/max(1, parameters.scopes.Packets.Total))
 	r.packetsPerByte = 1 / r.meanPacketBytes
 	for _, key := range parameters.watchedKeys {
@@ -164,15 +173,35 @@ func (r *rounder) reset(parameters *table, limit tableLimit, random randomSequen
 	}
 }
 
-// recordSize adds entry to the buckets, and returns its size: the larger of its shares of the packets and
-// of the bytes, in packets, so that both rankings survive. That of a watched key is infinite.
-func (r *rounder) recordSize(entry *summary.Entry) float32 {
-	sizeBits := max(math.Float32bits(float32(entry.Packets.Value)), math.Float32bits(float32(entry.Bytes.Value*r.packetsPerByte)))
-	size := math.Float32frombits(sizeBits)
-	bucket := &r.buckets[sizeBits>>bucketShift%bucketCount]
+// computeSize returns the larger of the shares that counts has of the packets and of the bytes, in packets, so that both rankings survive.
+func (r *rounder) computeSize(counts *summary.Counts) float32 {
+	return math.Float32frombits(max(math.Float32bits(float32(counts.Packets.Value)), math.Float32bits(float32(counts.Bytes.Value*r.packetsPerByte))))
+}
+
+func (r *rounder) addToBuckets(size float32) {
+	bucket := &r.buckets[math.Float32bits(size)>>bucketShift%bucketCount]
 	bucket.count++
 	bucket.sum += float64(size)
-	if r.watchFilter[entry.Key.Value%uint64(len(r.watchFilter))] {
+}
+
+// boundThreshold returns a lower bound of the threshold of a table whose sizes cells holds, summed by any function of the key.
+// usedCount is the number of cells that are not empty.
+func (r *rounder) boundThreshold(cells []float32) (threshold float64, usedCount int) {
+	for _, size := range cells {
+		r.addToBuckets(size)
+	}
+	// Bucket 0 has the empty cells.
+	usedCount = len(cells) - r.buckets[0].count
+	r.buckets[0] = sizeBucket{}
+	threshold = r.chooseThreshold(usedCount, cellThresholdShare)
+	clear(r.buckets[:])
+	return threshold, usedCount
+}
+
+// recordSize adds entry to the buckets, and returns its size. That of a watched key is infinite.
+func (r *rounder) recordSize(entry *summary.Entry) float32 {
+	size := r.computeSize(&entry.Counts)
+	if r.addToBuckets(size); r.hasWatchedKeys && r.watchFilter[entry.Key.Value%uint64(len(r.watchFilter))] {
 		if _, isWatched := slices.BinarySearchFunc(r.parameters.watchedKeys, entry.Key, traffic.Key.Compare); isWatched {
 			return float32(math.Inf(1))
 		}
@@ -235,8 +264,13 @@ func (r *rounder) writeSurvivors(output *table) *table {
 
 // raiseThreshold sets minSize from the entryCount sizes so far. It depends on them alone, and on no random number, so it adds no bias.
 func (r *rounder) raiseThreshold(entryCount int, share float64) {
+	r.minSize = max(r.minSize, share*r.chooseThreshold(entryCount, 1))
+}
+
+// chooseThreshold returns the threshold that the limit sets for the entryCount sizes in the buckets, each multiplied by sizeScale.
+func (r *rounder) chooseThreshold(entryCount int, sizeScale float64) (threshold float64) {
 	if entryCount <= r.limit.freeCount {
-		return
+		return 0
 	}
 	r.usedBuckets = r.usedBuckets[:0]
 	for _, bucket := range &r.buckets {
@@ -244,14 +278,13 @@ func (r *rounder) raiseThreshold(entryCount int, share float64) {
 			r.usedBuckets = append(r.usedBuckets, bucket)
 		}
 	}
-	var minSize float64
 	if r.limit.maxThreshold > 0 {
-		minSize = min(findThreshold(r.usedBuckets, r.limit.freeCount), r.limit.maxThreshold)
+		threshold = min(sizeScale*findThreshold(r.usedBuckets, r.limit.freeCount), r.limit.maxThreshold)
 	}
 	if entryCount > r.limit.maxCount {
-		minSize = max(minSize, findThreshold(r.usedBuckets, r.limit.maxCount))
+		threshold = max(threshold, sizeScale*findThreshold(r.usedBuckets, r.limit.maxCount))
 	}
-	r.minSize = max(r.minSize, share*minSize)
+	return threshold
 }
 
 func (r *rounder) trimCandidates() {

@@ -11,8 +11,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rivermark/sketchmon/internal/pebbleread"
-	"github.com/rivermark/sketchmon/internal/stats/aggregate"
-	"github.com/rivermark/sketchmon/internal/stats/summary"
 	"github.com/rivermark/sketchmon/internal/traffic"
 	"github.com/rivermark/sketchmon/proto/historypb"
 )
@@ -161,45 +159,12 @@ func (u *update) writeEpoch(ctx context.Context, p period, marker *historypb.Mar
 	return err
 }
 
-// epochBuilder is what the tables of one epoch share.
-type epochBuilder struct {
-	source    Source
-	precision precision
-	// idleEdges is from separateIdleRegions, or nil.
-	idleEdges  *roaring.Bitmap
-	canBeWhole bool
-	// customerCounts has, by direction, the entries of the regions' customer tables so far, before any rounding.
-	customerCounts [traffic.DirectionCount]int
-}
-
-func (u *update) newEpochBuilder(source Source, marker *historypb.Marker) *epochBuilder {
-	return &epochBuilder{source: source, precision: u.describePrecision(marker), canBeWhole: !u.writer.hasManyCustomers.Load()}
-}
-
 // describePrecision returns the precision of the period that has marker.
 func (u *update) describePrecision(marker *historypb.Marker) precision {
 	if u.Policy == nil {
 		return precision{}
 	}
 	return precision{u.Policy.FindRegionTarget, int(u.index.GetUsage().GetCoarsening()), len(marker.GetRegions())}
-}
-
-// buildTable returns a table of the epoch of builder, in the memory of output.
-func (u *update) buildTable(output *table, builder *epochBuilder, id traffic.TableID) (*table, error) {
-	scope := aggregate.Scope{Region: id.Region}
-	return output, builder.source.ScanTable(id.Direction, scope, id.Dimension, &u.merge, func(view *aggregate.View, blocks [][]summary.Entry) {
-		var idleEdges *roaring.Bitmap
-		if id.Region == "" {
-			idleEdges = builder.idleEdges
-		} else if id.Dimension == traffic.Customer {
-			for _, block := range blocks {
-				builder.customerCounts[id.Direction] += len(block)
-			}
-		}
-		parameters := convertParameters(view, builder.source.Roster().ListEdges(scope), idleEdges)
-		limit := builder.precision.computeLimit(period{level: epochLevel}, id, parameters.scopes.Packets.Total, builder.canBeWhole)
-		u.roundEntries(output, parameters, blocks, limit, randomSequence(u.random.Uint64()))
-	})
 }
 
 // deleteRollUps deletes the periods that enclose epoch, which are then read from their parts and rolled up again.

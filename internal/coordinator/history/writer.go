@@ -33,7 +33,8 @@ type Source interface {
 	Roster() *aggregate.Roster
 	Directions() traffic.DirectionSet
 	ViewDirection(traffic.Direction, aggregate.Scope, traffic.Dimension) (*aggregate.View, error)
-	ScanTable(traffic.Direction, aggregate.Scope, traffic.Dimension, *aggregate.Buffer, aggregate.TableVisitor) error
+	NewScanner() *aggregate.Scanner
+	ListRegionRevisions(regions []string) []uint32
 	FindSummary(traffic.EdgeID) *summary.Summary
 	ListSilentRegions() []string
 	ScanInterfaceNames(visit func(edge traffic.EdgeID, name string))

@@ -1,6 +1,10 @@
 package aggregate
 
-import "github.com/rivermark/sketchmon/internal/stats/summary"
+import (
+	"slices"
+
+	"github.com/rivermark/sketchmon/internal/stats/summary"
+)
 
 // Sums adds counts by key, outside an Aggregate. It needs a Reset before its first use.
 type Sums struct{ accumulator accumulator }
@@ -15,4 +19,14 @@ func (s *Sums) Add(columns *summary.Columns) { s.accumulator.addColumns(columns)
 func (s *Sums) TakeEntries() []summary.Entry {
 	s.accumulator.entries = s.accumulator.appendDense(s.accumulator.entries)
 	return s.accumulator.entries
+}
+
+// ResetSparse is Reset for about keyCount keys, which only AddSparse may add.
+func (s *Sums) ResetSparse(keyCount int) { s.accumulator.reset(keyCount) }
+
+// AddSparse adds keys, whose indexes are those of counts. Unlike Add, its cost does not grow with the values of the keys.
+func (s *Sums) AddSparse(keys []summary.IndexedKey, counts []summary.Counts) {
+	for chunk := range slices.Chunk(keys, maxReservedCount) {
+		s.accumulator.addHashed(chunk, counts)
+	}
 }

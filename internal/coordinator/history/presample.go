@@ -1,0 +1,194 @@
+package history
+
+import (
+	"math"
+	"math/bits"
+	"slices"
+
+	"github.com/rivermark/sketchmon/internal/stats/aggregate"
+	"github.com/rivermark/sketchmon/internal/stats/summary"
+)
+
+// A region of 1,752 edges has 1.3 million source prefixes in an epoch, and its table keeps 4,096. So the entries are first
+// added to *cells*, by a hash of their keys. A cell is at least the size of each of its keys, and a key is summed only with
+// the probability min(1, cell/threshold), where threshold is below that of the rounding that follows. A key above
+// threshold is therefore summed exactly, and the two stages together select any other key as that rounding alone
+// would. See journal/history-presampling.md.
+
+const (
+	// cellsPerKey is the number of cells for each key of the limit, unless there are fewer entries. The keys that share a cell
+	// then add at most 1/cellsPerKey of the final threshold to it, on average.
+	cellsPerKey = 32
+	// maxCellCount limits the cells to 4 MiB.
+	maxCellCount = 1 << 20
+	// cellThresholdShare lowers the threshold that the cells give. They sum the larger measure of each entry, which
+	// is up to twice the larger measure of the sum.
+	cellThresholdShare = 0.5
+	// presampleMargin keeps a key that presampling has scaled below the final threshold, whatever float32 has rounded.
+	presampleMargin = 0.95
+	// minPresampleRatio is the number of entries for each key of the limit from which presampling saves time.
+	minPresampleRatio = 4
+	// maxSparseEntryCount entries are hashed in less time than it takes to clear and scan an array of all ports.
+	maxSparseEntryCount = 8 << 10
+)
+
+// decodedTable is the entries of some summary tables, as the ranges of presampler.columns that hold them.
+type decodedTable struct{ firstKey, endKey, firstCounts, endCounts int }
+
+// presampler sums the tables of summaries, in memory that it reuses. Its zero value is ready.
+type presampler struct {
+	columns summary.Columns
+	// retained has the tables that columns holds for the fleet's sum.
+	retained map[*summary.Table]decodedTable
+	// parts has the entries of the current sum, and entryCount their number.
+	parts      []decodedTable
+	entryCount int
+	// estimatedKeyCount is the estimated number of keys of a sum that was presampled, and otherwise 0.
+	estimatedKeyCount int
+	// countSizes is indexed like columns.Counts.
+	countSizes, cells []float32
+	candidates        []summary.IndexedKey
+	sums              aggregate.Sums
+	entries           []summary.Entry
+}
+
+// releaseTables forgets the tables that decodeTables has retained.
+func (p *presampler) releaseTables() { clear(p.retained) }
+
+// decodeTables makes tables those of the next sum. With isRetained, later calls do not decode them again until releaseTables.
+func (p *presampler) decodeTables(tables []*summary.Table, isRetained bool) error {
+	if len(p.retained) == 0 {
+		p.columns.Reset()
+	}
+	if p.parts, p.entryCount = p.parts[:0], 0; p.retained == nil {
+		p.retained = map[*summary.Table]decodedTable{}
+	}
+	for _, source := range tables {
+		part, isDecoded := p.retained[source]
+		if !isDecoded {
+			part = decodedTable{firstKey: len(p.columns.Keys), firstCounts: len(p.columns.Counts)}
+			if err := source.AppendColumns(&p.columns); err != nil {
+				return err
+			}
+			if part.endKey, part.endCounts = len(p.columns.Keys), len(p.columns.Counts); isRetained {
+				p.retained[source] = part
+			}
+		}
+		p.entryCount += part.endKey - part.firstKey
+		if last := len(p.parts) - 1; last >= 0 && p.parts[last].endKey == part.firstKey && p.parts[last].endCounts == part.firstCounts {
+			p.parts[last].endKey, p.parts[last].endCounts = part.endKey, part.endCounts
+		} else {
+			p.parts = append(p.parts, part)
+		}
+	}
+	return nil
+}
+
+// sumTables returns each key of tables once, in any order, or an unbiased sample of the keys. The sizes of the
+// scaled ones are below minThreshold, which is 0 if there are none. decodeTables must precede it, and r.reset.
+func (p *presampler) sumTables(tables []*summary.Table, r *rounder, random randomSequence) (entries []summary.Entry, minThreshold float64) {
+	switch p.estimatedKeyCount = 0; {
+	case len(tables) == 1:
+		return p.listEntries(), 0
+	case p.entryCount/minPresampleRatio > r.limit.freeCount:
+		return p.sumCandidates(r, random)
+	case p.entryCount <= maxSparseEntryCount:
+		p.sums.ResetSparse(p.entryCount)
+		for _, part := range p.parts {
+			p.sums.AddSparse(p.columns.Keys[part.firstKey:part.endKey], p.columns.Counts)
+		}
+	default:
+		p.sums.Reset(tables)
+		for _, part := range p.parts {
+			p.sums.Add(&summary.Columns{Keys: p.columns.Keys[part.firstKey:part.endKey], Counts: p.columns.Counts})
+		}
+	}
+	return p.sums.TakeEntries(), 0
+}
+
+// listEntries is sumTables for one table, whose keys are sorted.
+func (p *presampler) listEntries() []summary.Entry {
+	entries := slices.Grow(p.entries[:0], p.entryCount)
+	for _, key := range p.columns.Keys[p.parts[0].firstKey:p.parts[0].endKey] {
+		// Only a renumbered table can repeat a key.
+		if last := len(entries) - 1; last >= 0 && entries[last].Key == key.Key() {
+			entries[last].Accumulate(&p.columns.Counts[key.Index])
+		} else {
+			entries = append(entries, summary.Entry{Key: key.Key(), Counts: p.columns.Counts[key.Index]})
+		}
+	}
+	p.entries = entries
+	return entries
+}
+
+// keyHasher gives each key a cell, and a random number that is independent of that cell.
+type keyHasher struct{ offset, multiplier uint64 }
+
+// hashKey returns the cell in the lower half, and the random number in the upper half.
+func (h keyHasher) hashKey(value uint64, group uint32) uint64 {
+	high, low := bits.Mul64(value^bits.RotateLeft64(uint64(group), 49)^h.offset, h.multiplier)
+	high, low = bits.Mul64(high^0xa0761d6478bd642f, low^0xe7037ed1a0b428db)
+	return high ^ low
+}
+
+// sumCandidates is sumTables with presampling.
+func (p *presampler) sumCandidates(r *rounder, random randomSequence) (entries []summary.Entry, minThreshold float64) {
+	cellCount := 1 << bits.Len(uint(min(p.entryCount, cellsPerKey*r.limit.maxCount, maxCellCount)-1))
+	p.cells = slices.Grow(p.cells[:0], cellCount)[:cellCount]
+	clear(p.cells)
+	p.countSizes = slices.Grow(p.countSizes[:0], len(p.columns.Counts))[:len(p.columns.Counts)]
+	hasher, mask := keyHasher{random.drawBits(0), random.drawBits(1) | 1}, uint64(cellCount-1)
+	for _, part := range p.parts {
+		for index := part.firstCounts; index < part.endCounts; index++ {
+			p.countSizes[index] = r.computeSize(&p.columns.Counts[index])
+		}
+		addToCells(p.cells, p.columns.Keys[part.firstKey:part.endKey], p.countSizes, hasher)
+	}
+	minThreshold, usedCount := r.boundThreshold(p.cells)
+	// This is linear counting (Whang et al., 1990).
+	p.estimatedKeyCount = min(p.entryCount, int(-float64(cellCount)*math.Log(float64(max(cellCount-usedCount, 1))/float64(cellCount))))
+	for _, key := range r.parameters.watchedKeys {
+		p.cells[hasher.hashKey(key.Value, key.Group)&mask] = float32(math.Inf(1))
+	}
+	threshold := presampleMargin * minThreshold
+	p.sums.ResetSparse(min(p.entryCount, 2*r.limit.maxCount))
+	const chunkLength = 2048
+	p.candidates = slices.Grow(p.candidates[:0], chunkLength)
+	for _, part := range p.parts {
+		for keys := range slices.Chunk(p.columns.Keys[part.firstKey:part.endKey], chunkLength) {
+			p.sums.AddSparse(selectCandidates(p.candidates, keys, p.cells, hasher, float32(threshold/(1<<32))), p.columns.Counts)
+		}
+	}
+	entries = p.sums.TakeEntries()
+	for index := range entries {
+		entry := &entries[index]
+		if cell := float64(p.cells[hasher.hashKey(entry.Key.Value, entry.Key.Group)&mask]); cell < threshold {
+			entry.Packets, entry.Bytes = scaleSurvivor(entry.Packets, threshold/cell), scaleSurvivor(entry.Bytes, threshold/cell)
+		}
+	}
+	return entries, minThreshold
+}
+
+// addToCells needs a power of two of cells. Inlining it would spill its loop variables to the stack.
+//
+//go:noinline
+func addToCells(cells []float32, keys []summary.IndexedKey, sizes []float32, hasher keyHasher) {
+	mask := uint64(len(cells) - 1)
+	for _, key := range keys {
+		cells[hasher.hashKey(key.Value, key.Group)&mask] += sizes[key.Index]
+	}
+}
+
+// selectCandidates returns, in the memory of output, each of keys whose cell exceeds step times its random number of 32 bits.
+//
+//go:noinline
+func selectCandidates(output, keys []summary.IndexedKey, cells []float32, hasher keyHasher, step float32) []summary.IndexedKey {
+	mask, count := uint64(len(cells)-1), 0
+	output = output[:len(keys)]
+	for _, key := range keys {
+		hash := hasher.hashKey(key.Value, key.Group)
+		output[count] = key
+		count += convertToBit(float32(int64(hash>>32))*step < cells[hash&mask])
+	}
+	return output[:count]
+}
