@@ -28,6 +28,8 @@ const (
 	presampleMargin = 0.95
 	// minPresampleRatio is the number of entries for each key of the limit from which presampling saves time.
 	minPresampleRatio = 4
+	// maxMergedTableCount tables are merged in less time than it takes to hash and sort their entries. It is even.
+	maxMergedTableCount = 4
 	// maxSparseEntryCount entries are hashed in less time than it takes to clear and scan an array of all ports.
 	maxSparseEntryCount = 8 << 10
 )
@@ -47,9 +49,10 @@ type presampler struct {
 	estimatedKeyCount int
 	// countSizes is indexed like columns.Counts.
 	countSizes, cells []float32
-	candidates        []summary.IndexedKey
-	sums              aggregate.Sums
-	entries           []summary.Entry
+	// mergeParts uses candidates and merged in turn.
+	candidates, merged []summary.IndexedKey
+	sums               aggregate.Sums
+	entries            []summary.Entry
 }
 
 // releaseTables forgets the tables that decodeTables has retained.
@@ -75,7 +78,7 @@ func (p *presampler) decodeTables(tables []*summary.Table, isRetained bool) erro
 			}
 		}
 		p.entryCount += part.endKey - part.firstKey
-		if last := len(p.parts) - 1; last >= 0 && p.parts[last].endKey == part.firstKey && p.parts[last].endCounts == part.firstCounts {
+		if last := len(p.parts) - 1; len(tables) > maxMergedTableCount && last >= 0 && p.parts[last].endKey == part.firstKey && p.parts[last].endCounts == part.firstCounts {
 			p.parts[last].endKey, p.parts[last].endCounts = part.endKey, part.endCounts
 		} else {
 			p.parts = append(p.parts, part)
@@ -88,8 +91,8 @@ func (p *presampler) decodeTables(tables []*summary.Table, isRetained bool) erro
 // scaled ones are below minThreshold, which is 0 if there are none. decodeTables must precede it, and r.reset.
 func (p *presampler) sumTables(tables []*summary.Table, r *rounder, random randomSequence) (entries []summary.Entry, minThreshold float64) {
 	switch p.estimatedKeyCount = 0; {
-	case len(tables) == 1:
-		return p.listEntries(), 0
+	case len(tables) <= maxMergedTableCount:
+		return p.mergeParts(), 0
 	case p.entryCount/minPresampleRatio > r.limit.freeCount:
 		return p.sumCandidates(r, random)
 	case p.entryCount <= maxSparseEntryCount:
@@ -106,19 +109,46 @@ func (p *presampler) sumTables(tables []*summary.Table, r *rounder, random rando
 	return p.sums.TakeEntries(), 0
 }
 
-// listEntries is sumTables for one table, whose keys are sorted.
-func (p *presampler) listEntries() []summary.Entry {
+// mergeParts is sumTables for a few tables, each of which is one of p.parts. Its result is sorted.
+func (p *presampler) mergeParts() []summary.Entry {
+	var runs [maxMergedTableCount][]summary.IndexedKey
+	for index, part := range p.parts {
+		runs[index] = p.columns.Keys[part.firstKey:part.endKey]
+	}
+	for count := len(p.parts); count > 1; count = (count + 1) / 2 {
+		p.candidates, p.merged = p.merged, slices.Grow(p.candidates[:0], p.entryCount)
+		output := p.merged[:p.entryCount]
+		for index := 0; index < count; index += 2 {
+			left, right := runs[index], runs[index+1]
+			runs[index], runs[index+1] = nil, nil
+			runs[index/2], output = mergeKeys(output, left, right), output[len(left)+len(right):]
+		}
+	}
 	entries := slices.Grow(p.entries[:0], p.entryCount)
-	for _, key := range p.columns.Keys[p.parts[0].firstKey:p.parts[0].endKey] {
-		// Only a renumbered table can repeat a key.
+	for _, key := range runs[0] {
 		if last := len(entries) - 1; last >= 0 && entries[last].Key == key.Key() {
 			entries[last].Accumulate(&p.columns.Counts[key.Index])
 		} else {
-			entries = append(entries, summary.Entry{Key: key.Key(), Counts: p.columns.Counts[key.Index]})
+			entries = entries[:last+2]
+			entries[last+1].Key, entries[last+1].Counts = key.Key(), p.columns.Counts[key.Index]
 		}
 	}
 	p.entries = entries
 	return entries
+}
+
+// mergeKeys returns, in the memory of output, the keys of left and right, which are sorted.
+func mergeKeys(output, left, right []summary.IndexedKey) []summary.IndexedKey {
+	i, j := 0, 0
+	for i < len(left) && j < len(right) {
+		a, b := &left[i], &right[j]
+		mask := computeMaskIfAtMost(a.Key(), b.Key())
+		output[i+j] = *[2]*summary.IndexedKey{b, a}[mask&1]
+		i, j = i-mask, j+1+mask
+	}
+	copy(output[i+j:], left[i:])
+	copy(output[len(left)+j:], right[j:])
+	return output[:len(left)+len(right)]
 }
 
 // keyHasher gives each key a cell, and a random number that is independent of that cell.

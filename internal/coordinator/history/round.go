@@ -66,19 +66,12 @@ type roundingMemory struct {
 	sizes []float32
 	// candidates has the items of roundItems that survive minSize.
 	candidates []candidate
-	// keys has those of the survivors, each with its index in survivors.
-	survivors []survivor
-	keys      []summary.IndexedKey
-	sorter    summary.KeySorter
+	// sortOutput sorts keys, and exchanges the memory of its table with that of spare.
+	keys   []summary.IndexedKey
+	sorter summary.KeySorter
+	spare  table
 	// usedBuckets has those that are not empty.
 	usedBuckets []sizeBucket
-}
-
-// survivor is an entry that has been selected, and is not yet scaled.
-type survivor struct {
-	entry     *summary.Entry
-	threshold threshold
-	size      float32
 }
 
 type candidate struct {
@@ -116,17 +109,19 @@ func (r *rounder) roundBlocks(output *table, blocks [][]summary.Entry) *table {
 		}
 	}
 	r.raiseThreshold(len(r.sizes), 1)
-	start := 0
+	start, applied := 0, r.startOutput(output)
 	for _, block := range blocks {
 		for block := range slices.Chunk(block, blockEntryCount) {
 			var selected [blockEntryCount]uint8
-			for _, i := range r.selectSurvivors(start, r.sizes[start:start+len(block)], &selected) {
-				r.addSurvivor(&block[i], r.parameters.getKeyThreshold(start+int(i)), r.sizes[start+int(i)])
+			survivors := r.selectSurvivors(start, r.sizes[start:start+len(block)], &selected)
+			first := output.extendEntries(len(survivors))
+			for count, i := range survivors {
+				setSurvivor(output, first+count, &block[i], r.parameters.getKeyThreshold(start+int(i)), r.sizes[start+int(i)], applied)
 			}
 			start += len(block)
 		}
 	}
-	return r.writeSurvivors(output)
+	return r.sortOutput(output)
 }
 
 // roundItems is roundEntries for blocks of at most blockEntryCount items that can be read only once. The threshold of the items so
@@ -150,16 +145,18 @@ func (r *rounder) roundItems(output, parameters *table, blocks iter.Seq[[]item],
 		}
 	}
 	r.raiseThreshold(itemCount, 1)
+	r.trimCandidates()
+	applied := r.startOutput(output)
+	output.extendEntries(len(r.candidates))
 	for i := range r.candidates {
-		if c := &r.candidates[i]; r.survives(int(c.index), c.size) {
-			r.addSurvivor(&c.Entry, c.threshold, c.size)
-		}
+		c := &r.candidates[i]
+		setSurvivor(output, i, &c.Entry, c.threshold, c.size, applied)
 	}
-	return r.writeSurvivors(output)
+	return r.sortOutput(output)
 }
 
 func (r *rounder) reset(parameters *table, limit tableLimit, random randomSequence) {
-	r.sizes, r.candidates, r.survivors, r.keys = r.sizes[:0], r.candidates[:0], r.survivors[:0], r.keys[:0]
+	r.sizes, r.candidates = r.sizes[:0], r.candidates[:0]
 	r.parameters, r.limit, r.random, r.minSize = parameters, limit, random, 0
 	clear(r.buckets[:])
 	if r.hasWatchedKeys {
@@ -224,41 +221,46 @@ func (r *rounder) selectSurvivors(firstIndex int, sizes []float32, buffer *[bloc
 	return buffer[:count]
 }
 
-func (r *rounder) addSurvivor(entry *summary.Entry, keyThreshold threshold, size float32) {
-	r.keys = append(r.keys, summary.IndexedKey{Value: entry.Key.Value, Group: entry.Key.Group, Index: uint32(len(r.survivors))})
-	r.survivors = append(r.survivors, survivor{entry, keyThreshold, size})
-}
-
-// writeSurvivors makes output the table of the survivors, sorted and scaled.
-func (r *rounder) writeSurvivors(output *table) *table {
-	if !slices.IsSortedFunc(r.keys, func(a, b summary.IndexedKey) int { return a.Key().Compare(b.Key()) }) {
-		r.sorter.Sort(r.keys)
-	}
-	applied := threshold{r.minSize, r.minSize * r.meanPacketBytes}
+// startOutput makes output a table without entries, at the final threshold, which it returns.
+func (r *rounder) startOutput(output *table) (applied threshold) {
+	applied = threshold{r.minSize, r.minSize * r.meanPacketBytes}
 	output.resetTo(r.parameters)
 	output.threshold = output.threshold.raise(applied)
-	if len(r.keys) > min(cap(output.entries), cap(output.keyThresholds)) {
-		output.reserveEntries(len(r.keys))
+	return applied
+}
+
+// setSurvivor sets the entry of output at index to entry, scaled if size is below applied. That is unpredictable, so it has no branch.
+func setSurvivor(output *table, index int, entry *summary.Entry, keyThreshold threshold, size float32, applied threshold) {
+	mask := -uint64(convertToBit(float64(size) < applied.packets))
+	selectIfRounded := func(value float64) float64 { return math.Float64frombits(math.Float64bits(value) & mask) }
+	weight, scaled := selectLarger(selectIfRounded(applied.packets/float64(size)), 1), &output.entries[index]
+	scaled.Key, scaled.Packets, scaled.Bytes = entry.Key, scaleSurvivor(entry.Packets, weight), scaleSurvivor(entry.Bytes, weight)
+	output.keyThresholds[index] = keyThreshold.raise(threshold{selectIfRounded(applied.packets), selectIfRounded(applied.bytes)})
+}
+
+// sortOutput sorts the entries of output by key, and returns it.
+func (r *rounder) sortOutput(output *table) *table {
+	entries := output.entries
+	sortedCount := 1
+	for sortedCount < len(entries) && computeMaskIfAtMost(entries[sortedCount-1].Key, entries[sortedCount].Key) != 0 {
+		sortedCount++
 	}
-	output.entries, output.keyThresholds = output.entries[:len(r.keys)], output.keyThresholds[:len(r.keys)]
-	var sizes [blockEntryCount]float32
-	for start := 0; start < len(r.keys); start += len(sizes) {
-		keys := r.keys[start:min(start+len(sizes), len(r.keys))]
-		entries, keyThresholds := output.entries[start:][:len(keys)], output.keyThresholds[start:][:len(keys)]
-		// This loop has no unpredictable branch, so its cache misses overlap.
-		for i, key := range keys {
-			s := &r.survivors[key.Index]
-			entries[i], keyThresholds[i], sizes[i] = *s.entry, s.threshold, s.size
-		}
-		for i := range entries {
-			if entry, size := &entries[i], float64(sizes[i]); size < r.minSize {
-				entry.Packets, entry.Bytes = scaleSurvivor(entry.Packets, r.minSize/size), scaleSurvivor(entry.Bytes, r.minSize/size)
-				keyThresholds[i] = keyThresholds[i].raise(applied)
-			}
-		}
+	if sortedCount >= len(entries) {
+		return output
 	}
-	// The survivors would keep their table in memory.
-	clear(r.survivors)
+	r.keys = slices.Grow(r.keys[:0], len(entries))[:len(entries)]
+	for i := range entries {
+		r.keys[i] = summary.IndexedKey{Value: entries[i].Key.Value, Group: entries[i].Key.Group, Index: uint32(i)}
+	}
+	r.sorter.Sort(r.keys)
+	sorted := &r.spare
+	sorted.entries, sorted.keyThresholds = sorted.entries[:0], sorted.keyThresholds[:0]
+	sorted.extendEntries(len(entries))
+	for i, key := range r.keys {
+		sorted.entries[i], sorted.keyThresholds[i] = entries[key.Index], output.keyThresholds[key.Index]
+	}
+	output.entries, sorted.entries = sorted.entries, output.entries
+	output.keyThresholds, sorted.keyThresholds = sorted.keyThresholds, output.keyThresholds
 	return output
 }
 

@@ -153,12 +153,18 @@ func (a *itemArena) scanSum(cursors []*cursor) iter.Seq[[]item] {
 	}
 }
 
-func (t *table) appendItems(items []item) {
-	start := len(t.entries)
-	if start+len(items) > min(cap(t.entries), cap(t.keyThresholds)) {
-		t.reserveEntries(start + start/2 + len(items))
+// extendEntries adds count entries and keyThresholds, which the caller must set. It returns the index of the first.
+func (t *table) extendEntries(count int) (start int) {
+	start = len(t.entries)
+	if start+count > min(cap(t.entries), cap(t.keyThresholds)) {
+		t.reserveEntries(start + start/2 + count)
 	}
-	t.entries, t.keyThresholds = t.entries[:start+len(items)], t.keyThresholds[:start+len(items)]
+	t.entries, t.keyThresholds = t.entries[:start+count], t.keyThresholds[:start+count]
+	return start
+}
+
+func (t *table) appendItems(items []item) {
+	start := t.extendEntries(len(items))
 	entries, keyThresholds := t.entries[start:][:len(items)], t.keyThresholds[start:][:len(items)]
 	for i := range items {
 		entries[i], keyThresholds[i] = items[i].Entry, items[i].threshold
