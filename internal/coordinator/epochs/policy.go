@@ -15,7 +15,10 @@ func (r *Recorder) describePolicy(state *store.State) *history.Policy {
 	newest, _ := state.Catalog.NewestContract()
 	budget := r.member.FindHistoryBudget()
 	return &history.Policy{
-		FindRegionTarget: func(region string) contract.Target {
+		FindTarget: func(region string) contract.Target {
+			if region == "" {
+				return newest.Fleet
+			}
 			return newest.SelectTargets(state.Catalog.RegionLabels(region)).Region
 		},
 		TargetBytes: budget.TargetBytes, TableBytes: budget.TableBytes, BillingBytes: budget.BillingBytes,
