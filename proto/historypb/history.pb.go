@@ -538,8 +538,10 @@ type Marker struct {
 	OtherDimensions []uint32 `protobuf:"varint,7,rep,packed,name=other_dimensions,json=otherDimensions,proto3" json:"other_dimensions,omitempty"`
 	// Set if the period has an IdleBlock. Its regions are not in regions.
 	HasIdleRegions bool `protobuf:"varint,8,opt,name=has_idle_regions,json=hasIdleRegions,proto3" json:"has_idle_regions,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Indexed like regions: the part of the revision that each has. Only the own tables of an epoch have it.
+	RegionRevisions []uint32 `protobuf:"varint,9,rep,packed,name=region_revisions,json=regionRevisions,proto3" json:"region_revisions,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Marker) Reset() {
@@ -626,6 +628,13 @@ func (x *Marker) GetHasIdleRegions() bool {
 		return x.HasIdleRegions
 	}
 	return false
+}
+
+func (x *Marker) GetRegionRevisions() []uint32 {
+	if x != nil {
+		return x.RegionRevisions
+	}
+	return nil
 }
 
 // EpochRun is consecutive epochs whose tables were summed under one configuration.
@@ -1224,7 +1233,7 @@ const file_historypb_history_proto_rawDesc = "" +
 	"\x05level\x18\x01 \x01(\rR\x05level\x12\x1f\n" +
 	"\vfirst_epoch\x18\x02 \x01(\x03R\n" +
 	"firstEpoch\x12&\n" +
-	"\x0fday_epoch_count\x18\x03 \x01(\rR\rdayEpochCount\"\xbe\x02\n" +
+	"\x0fday_epoch_count\x18\x03 \x01(\rR\rdayEpochCount\"\xe9\x02\n" +
 	"\x06Marker\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12%\n" +
 	"\x0edimension_mask\x18\x02 \x01(\rR\rdimensionMask\x12\x18\n" +
@@ -1233,7 +1242,8 @@ const file_historypb_history_proto_rawDesc = "" +
 	"\x14provisional_revision\x18\x05 \x01(\x04R\x13provisionalRevision\x12\x1b\n" +
 	"\tend_epoch\x18\x06 \x01(\x03R\bendEpoch\x12)\n" +
 	"\x10other_dimensions\x18\a \x03(\rR\x0fotherDimensions\x12(\n" +
-	"\x10has_idle_regions\x18\b \x01(\bR\x0ehasIdleRegions\"\xc6\x01\n" +
+	"\x10has_idle_regions\x18\b \x01(\bR\x0ehasIdleRegions\x12)\n" +
+	"\x10region_revisions\x18\t \x03(\rR\x0fregionRevisions\"\xc6\x01\n" +
 	"\bEpochRun\x12\x1f\n" +
 	"\vfirst_epoch\x18\x01 \x01(\x03R\n" +
 	"firstEpoch\x12\x1d\n" +

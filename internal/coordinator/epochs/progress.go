@@ -131,15 +131,6 @@ func (p *Progress) FindFinishedEpoch(state *store.State) traffic.Epoch {
 	return epoch
 }
 
-// findRecordableEpoch is FindFinishedEpoch without StragglerDeadline, since a straggler makes history record its epoch again.
-func (p *Progress) findRecordableEpoch(state *store.State) traffic.Epoch {
-	epoch := p.FindFinishedEpoch(state)
-	if p.member.ReadClock().Sub(epoch.End()) < ReportingDeadline && !p.isReportedAtAge(state, epoch, 0) {
-		return epoch - 1
-	}
-	return epoch
-}
-
 // isReported reports whether epoch has every summary of this shard that is worth waiting for.
 // An edge without a summary of the previous epoch has been disconnected for 10 s, and is not awaited.
 // Once epoch is ready, a late summary of the previous epoch does not change the result.

@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/coordinator/backfill"
@@ -38,11 +39,13 @@ type Recorder struct {
 	cache     *Cache
 	progress  *Progress
 	listSpans func() []backfill.Span
+	// edgeCount is that of the last result of readProgress.
+	edgeCount atomic.Int64
 }
 
 // NewRecorder returns the recorder of the epochs in cache. listSpans is backfill.Scheduler.ListSpans.
 func NewRecorder(cache *Cache, listSpans func() []backfill.Span) *Recorder {
-	return &Recorder{cache.member, cache, cache.progress, listSpans}
+	return &Recorder{member: cache.member, cache: cache, progress: cache.progress, listSpans: listSpans}
 }
 
 // Run returns when ctx ends.
@@ -51,7 +54,7 @@ func (r *Recorder) Run(ctx context.Context) {
 		EstimateLoad:    r.cache.estimates.FindLastLoad,
 		Propose:         r.member.ProposeCommand,
 		CommandPrefix:   store.EncodeHistory(nil),
-		WaitForIdleTime: r.progress.WaitForIdleTime,
+		WaitForIdleTime: r.waitForMerge,
 		Random:          rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		// A backlog's ingest needs the other processors.
 		WorkerCount: min(max(runtime.GOMAXPROCS(0)*3/4, 1), maxWorkerCount),
@@ -85,6 +88,14 @@ func (r *Recorder) Run(ctx context.Context) {
 	})
 }
 
+func (r *Recorder) findDeadline() time.Duration {
+	return computeRecordingDeadline(int(r.edgeCount.Load()))
+}
+
+func (r *Recorder) waitForMerge(ctx context.Context) error {
+	return r.progress.waitForMerge(ctx, r.findDeadline())
+}
+
 // signalChanges signals each change that can give history work. It returns once this coordinator no longer leads in term.
 func (r *Recorder) signalChanges(ctx context.Context, term uint64, changed chan struct{}) {
 	for ctx.Err() == nil {
@@ -94,13 +105,13 @@ func (r *Recorder) signalChanges(ctx context.Context, term uint64, changed chan 
 		}
 		wait.SendSignal(changed)
 		wait.Sleep(ctx, historyInterval)
-		watch.Wait(ctx, idleOffsets...)
+		watch.Wait(ctx, append(slices.Clip(idleOffsets), r.findDeadline())...)
 	}
 }
 
 // readProgress returns the store's state at the next idle time.
 func (r *Recorder) readProgress(ctx context.Context, isReconnecting bool) (progress history.Progress, err error) {
-	if err := r.progress.WaitForIdleTime(ctx); err != nil {
+	if err := r.waitForMerge(ctx); err != nil {
 		return progress, err
 	}
 	// In this order, the state has every summary that precedes a span.
@@ -108,6 +119,8 @@ func (r *Recorder) readProgress(ctx context.Context, isReconnecting bool) (progr
 	state := r.member.Store.State()
 	progress = describeState(state, r.member.Shard)
 	progress.First, progress.Last = state.Catalog.FindFirstEpoch(r.member.Shard), r.progress.findRecordableEpoch(state)
+	progress.EdgeCount = r.progress.countEdges(state, progress.Last)
+	r.edgeCount.Store(int64(progress.EdgeCount))
 	progress.Backfills, progress.Now = r.selectBackfills(state, spans), time.Now()
 	progress.IsReconnecting = isReconnecting
 	progress.ReportRetention = r.member.FindRetention().Reports

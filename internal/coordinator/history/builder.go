@@ -1,6 +1,8 @@
 package history
 
 import (
+	"math/rand/v2"
+
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/rivermark/sketchmon/internal/stats/aggregate"
@@ -43,21 +45,28 @@ func (u *update) buildTable(output *table, builder *epochBuilder, id traffic.Tab
 	return output, builder.scanner.Scan(id.Direction, scope, id.Dimension, &u.merge, func(content *aggregate.Content) error {
 		parameters := builder.convertContent(content, scope)
 		limit := builder.precision.computeLimit(period{level: epochLevel}, id, parameters.scopes.Packets.Total, builder.canBeWhole)
-		u.reset(parameters, limit, randomSequence(u.random.Uint64()))
-		blocks := content.Sums
-		if len(content.Tables) > 0 {
-			if err := u.presampler.decodeTables(content.Tables, isRetained); err != nil {
-				return err
-			}
-			var entries []summary.Entry
-			entries, u.minSize = u.presampler.sumTables(content.Tables, &u.rounder, randomSequence(u.random.Uint64()))
-			if blocks = [][]summary.Entry{entries}; id.Region != "" && id.Dimension == traffic.Customer {
-				builder.customerCounts[id.Direction] += max(len(entries), u.presampler.estimatedKeyCount)
-			}
+		err := u.roundContent(output, parameters, content, limit, isRetained, u.random)
+		if id.Region != "" && id.Dimension == traffic.Customer && len(content.Tables) > 0 {
+			builder.customerCounts[id.Direction] += max(len(u.sizes), u.presampler.estimatedKeyCount)
 		}
-		u.roundBlocks(output, blocks)
-		return nil
+		return err
 	})
+}
+
+// roundContent makes output the table with parameters, and the entries of content within limit. isRetained is as in decodeTables.
+func (b *buffers) roundContent(output, parameters *table, content *aggregate.Content, limit tableLimit, isRetained bool, random *rand.Rand) error {
+	b.reset(parameters, limit, randomSequence(random.Uint64()))
+	blocks := content.Sums
+	if len(content.Tables) > 0 {
+		if err := b.presampler.decodeTables(content.Tables, isRetained); err != nil {
+			return err
+		}
+		var entries []summary.Entry
+		entries, b.minSize = b.presampler.sumTables(content.Tables, &b.rounder, randomSequence(random.Uint64()))
+		blocks = [][]summary.Entry{entries}
+	}
+	b.roundBlocks(output, blocks)
+	return nil
 }
 
 // convertContent returns the table of content without its entries, and without the gaps of idle regions.

@@ -20,7 +20,12 @@ import (
 const (
 	// settlingTime is how long a changed unit must be stable, so that it is not recorded again for every summary.
 	settlingTime = 250 * time.Millisecond
-	// backfillSettlingTime replaces it within Progress.Backfills. It is only reached if a backfill stalls.
+	// A unit waits summarySettlingTime longer for each of its summaries, which is more than their record takes, and at most
+	// maxSettlingTime. Stragglers then cannot keep a worker busy with one epoch: that of 16,000 edges waits 4.25 s.
+	summarySettlingTime, maxSettlingTime = 250 * time.Microsecond, 5 * time.Second
+	// maxWorkerEdgeCount limits the edges whose summaries the workers hold together, beside that of the newest epochs.
+	maxWorkerEdgeCount = 48 << 10
+	// backfillSettlingTime applies within Progress.Backfills. It is only reached if a backfill stalls.
 	backfillSettlingTime = 15 * time.Second
 	// recentEpochCount is the number of newest epochs that have a worker of their own, and precede all other work.
 	recentEpochCount = 60
@@ -164,6 +169,7 @@ func (p *plan) listJobs() error {
 
 // selectJobs returns the jobs that can start now. One that must wait for a lock keeps all later ones from that lock.
 func (p *plan) selectJobs(workerCount int) (selected []*job) {
+	workerCount = min(workerCount, max(maxWorkerEdgeCount/max(p.EdgeCount, 1), 1))
 	var locks []lock
 	hasRecentWorker := true
 	takeWorker := func(started *job) bool {
@@ -264,7 +270,7 @@ func (p *plan) checkUnit(unit Unit) (isDue bool, err error) {
 	if revision := unit.Revision(); cursor.seenRevision != revision {
 		cursor.seenRevision, cursor.seenTime = revision, p.Now
 	}
-	delay := settlingTime
+	delay := computeSettlingTime(unit.Revision())
 	switch isNew := !unit.period.isLate() && unit.First >= p.next && cursor.recordedRevision == 0; {
 	case isNew && unit.First > p.Last-maxLiveEpochCount:
 		delay = 0
@@ -277,6 +283,11 @@ func (p *plan) checkUnit(unit Unit) (isDue bool, err error) {
 		p.unsettled = append(p.unsettled, lockPeriod(unit.period))
 	}
 	return isDue, nil
+}
+
+// computeSettlingTime returns how long a changed unit with revision must be stable.
+func computeSettlingTime(revision uint64) time.Duration {
+	return min(settlingTime+(time.Duration(revision)*summarySettlingTime).Truncate(settlingTime), maxSettlingTime)
 }
 
 // isBackfilled reports whether edges are delivering some of epochs now.

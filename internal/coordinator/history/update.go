@@ -140,23 +140,48 @@ func (u *update) describeEpoch(epoch traffic.Epoch, source Source) *historypb.Ma
 func (u *update) writeEpoch(ctx context.Context, p period, marker *historypb.Marker, source Source) error {
 	var idle idleRegions
 	var idleEdges *roaring.Bitmap
+	previous, err := readMarker(u.db, p)
+	if err != nil {
+		return err
+	}
 	if u.Policy != nil {
-		previous, err := readMarker(u.db, p)
-		if err != nil {
-			return err
-		}
 		idle, idleEdges = separateIdleRegions(source, marker, previous)
 	}
+	marker.RegionRevisions = source.ListRegionRevisions(marker.GetRegions())
+	isUnchanged := findUnchangedRegions(marker, previous)
 	if err := u.recordInterfaceNames(source); err != nil {
 		return err
 	}
 	builder := u.newEpochBuilder(source, marker)
 	builder.idleEdges = idleEdges
-	err := u.writePeriod(ctx, p, marker, idle, func(id traffic.TableID) (*table, error) { return u.buildTable(&u.rounded, builder, id) })
-	if err == nil && source.Revision() > 0 {
+	err = u.writePeriod(ctx, p, marker, idle, func(id traffic.TableID) (*table, error) {
+		if isUnchanged[id.Region] {
+			return nil, nil
+		}
+		return u.buildTable(&u.rounded, builder, id)
+	})
+	if err == nil && source.Revision() > 0 && len(isUnchanged) == 0 {
 		u.writer.hasManyCustomers.Store(slices.Max(builder.customerCounts[:]) > maxWholeEntryCount)
 	}
 	return err
+}
+
+// findUnchangedRegions returns the regions whose stored tables need not be written again for marker. previous is the stored
+// marker of the same epoch, or nil. A revision never falls, so an interrupted job has left no other content in those tables.
+func findUnchangedRegions(marker, previous *historypb.Marker) map[string]bool {
+	if len(previous.GetRegionRevisions()) != len(previous.GetRegions()) || !slices.Equal(listDimensions(marker), listDimensions(previous)) ||
+		!slices.EqualFunc(marker.GetRuns(), previous.GetRuns(), func(a, b *historypb.EpochRun) bool { return proto.Equal(a, b) }) {
+		return nil
+	}
+	isUnchanged := map[string]bool{}
+	for index, region := range marker.GetRegions() {
+		// The roster of a region without summaries can change without an amendment, if wrong clocks recorded its epoch early.
+		previousIndex, isListed := slices.BinarySearch(previous.GetRegions(), region)
+		if revision := marker.GetRegionRevisions()[index]; isListed && revision > 0 && revision == previous.GetRegionRevisions()[previousIndex] {
+			isUnchanged[region] = true
+		}
+	}
+	return isUnchanged
 }
 
 // describePrecision returns the precision of the period that has marker.
@@ -192,6 +217,7 @@ func (u *update) deleteUnlistedTables(p period, marker, previous *historypb.Mark
 }
 
 // writePeriod commits each table whole, and leaves the idle regions and the marker in the command. loadTable rounds to the limit of p.
+// If it returns nil, the stored table stays.
 func (u *update) writePeriod(ctx context.Context, p period, marker *historypb.Marker, idle idleRegions, loadTable func(traffic.TableID) (*table, error)) error {
 	previous, err := readMarker(u.db, p)
 	if err != nil {
@@ -202,13 +228,16 @@ func (u *update) writePeriod(ctx context.Context, p period, marker *historypb.Ma
 		return err
 	}
 	var sizes periodSizes
-	precision := u.describePrecision(marker)
+	precision, isMeasured := u.describePrecision(marker), true
 	for _, id := range listTables(marker) {
 		if err := u.waitUntilIdle(ctx); err != nil {
 			return err
 		}
 		t, err := loadTable(id)
-		if err == nil && !isNew {
+		if err == nil && t == nil {
+			isMeasured = false
+			continue
+		} else if err == nil && !isNew {
 			err = u.deleteTable(p, id)
 		}
 		if err != nil {
@@ -226,7 +255,7 @@ func (u *update) writePeriod(ctx context.Context, p period, marker *historypb.Ma
 	start := len(u.command.data)
 	err = errors.Join(u.command.writeIdleRegions(p, idle, marker, previous), u.command.setMessage(p.buildMarkerKey(), marker))
 	// The size of a period without summaries, or of one that history began within, says little about the next.
-	if u.Policy != nil && !p.isLate() && p.first >= traffic.Epoch(u.index.GetFirstEpoch()) && max(marker.GetRevision(), marker.GetProvisionalRevision()) > 0 {
+	if u.Policy != nil && isMeasured && !p.isLate() && p.first >= traffic.Epoch(u.index.GetFirstEpoch()) && max(marker.GetRevision(), marker.GetProvisionalRevision()) > 0 {
 		for l := range sizes {
 			sizes[l].fixedBytes += float64(len(u.command.data) - start)
 		}

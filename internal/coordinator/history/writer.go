@@ -47,6 +47,8 @@ type Progress struct {
 	// Range runs from the earliest epoch of any of the shard's edges to the newest epoch that is complete or past its deadline.
 	Range
 	Feed feed.Feed
+	// EdgeCount is the number of the shard's edges in Last.
+	EdgeCount int
 	// Cutoff is the first epoch whose new summaries are not late.
 	Cutoff traffic.Epoch
 	// LoadEpoch returns the aggregate of an epoch's own summaries or of its late ones, with at least those of Feed.
