@@ -1,0 +1,28 @@
+# History under overload
+
+## Problem
+
+At 100,000 edges on three machines, [history fell an epoch behind and never caught up](where-the-time-goes.md#first-table). Four things made late work cost more than timely work.
+
+| Cause | Effect |
+| --- | --- |
+| An epoch that has left the cache has no running sums. | Each table was decoded and hashed for its region, and again for the fleet, into sums of all keys. |
+| History started 3 s after a boundary, whether or not the merge had finished. | It took processors from the merge, and recorded an epoch whose summaries were still arriving. On the worldwide network, the last one arrives after 3.4 to 4.9 s even without overload. |
+| One further summary made it record the whole epoch again, 250 ms later. | A trickle of stragglers kept a worker on one epoch. |
+| Six workers and that of the newest epochs each held an epoch. | 2.8 GB of sums and 3.1 GB of summaries on a machine, and 14 busy threads on 8 cores. |
+
+## Decisions
+
+- **A late epoch costs about what a timely one does.** The fleet's table is [presampled](history-presampling.md) from the entries that its regions have decoded.
+- **A large shard waits longer**, by a second for each 2,500 edges and up to 6 s, for its last summaries and for its merge. Ranges read the three newest epochs from their summaries, so none is later for it. History keeps at least 3 s of each epoch.
+- **A marker has each region's revision,** and a second record rewrites only the fleet and the regions that changed. An amendment or another customer map still rewrites all.
+- **A changed epoch must be stable for longer than its record takes:** 250 µs for each summary, up to 5 s. A measured duration would include the pause at a boundary, and differ between runs of a test.
+- **The workers hold at most 49,152 edges together.** That leaves 4,000 edges their six, and gives a shard of `global` two.
+
+## Rejected
+
+| Option | Why |
+| --- | --- |
+| Keep an unrecorded epoch in the cache | It spares only the read and the parse, and its memory grows with the lag. |
+| Add a straggler to the stored tables | Each addition rounds the variances up again, by up to 6%, and conflicts still need the whole record. |
+| Skip the regions of a late epoch, or decode a sample of their edges | The threshold would be a region's total, and every hour and day that holds the epoch would inherit it. The summaries wait on disk instead. |
