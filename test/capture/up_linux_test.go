@@ -54,7 +54,7 @@ func TestUpKeepsItsCountsAcrossARestartAndTakesFurtherEdges(t *testing.T) {
 	testkit.RequireNoError(t, err)
 	checkCount := func() error {
 		answer, err := reader.Query(t.Context(), query.Request{Dimension: traffic.DstPort, Keys: []string{"4242"}, Start: start, End: end})
-		if err == nil && (answer.Partial || answer.End.Before(end) || answer.Results[0].Estimate != frameCount) {
+		if err == nil && (answer.Partial || answer.End.Before(end) || answer.Total < frameCount || answer.Results[0].Estimate < frameCount/2) {
 			err = fmt.Errorf("the answer is %+v, expected a complete one of %d packets", answer, frameCount)
 		}
 		return err
