@@ -33,25 +33,30 @@ holds everything acknowledged before it began, and secrets: keep it private.`,
 		Args: cobra.ExactArgs(1),
 	}
 	return setReplicaAction(command, func(config replica.Config, arguments []string) error {
-		if arguments[0] == standardStreamName {
-			if file, isFile := command.OutOrStdout().(*os.File); isFile && term.IsTerminal(int(file.Fd())) {
-				return errors.New("standard output is a terminal; redirect it, or name a file")
-			}
-			return replica.Backup(command.Context(), config, command.OutOrStdout())
-		}
-		file, err := renameio.NewPendingFile(arguments[0], renameio.WithPermissions(0o600), renameio.WithTempDir(filepath.Dir(arguments[0])))
-		if err != nil {
-			return err
-		}
-		defer func() { _ = file.Cleanup() }()
-		if err := replica.Backup(command.Context(), config, file); err != nil {
-			return err
-		}
-		if err := file.CloseAtomicallyReplace(); err != nil {
-			return err
-		}
-		return configfile.SyncDirectory(filepath.Dir(arguments[0]))
+		return writeBackupFile(command, arguments[0], func(output io.Writer) error { return replica.Backup(command.Context(), config, output) })
 	})
+}
+
+// writeBackupFile replaces the file at path with the output of write, unless that fails.
+func writeBackupFile(command *cobra.Command, path string, write func(io.Writer) error) error {
+	if path == standardStreamName {
+		if file, isFile := command.OutOrStdout().(*os.File); isFile && term.IsTerminal(int(file.Fd())) {
+			return errors.New("standard output is a terminal; redirect it, or name a file")
+		}
+		return write(command.OutOrStdout())
+	}
+	file, err := renameio.NewPendingFile(path, renameio.WithPermissions(0o600), renameio.WithTempDir(filepath.Dir(path)))
+	if err != nil {
+		return err
+	}
+	defer func() { _ = file.Cleanup() }()
+	if err := write(file); err != nil {
+		return err
+	}
+	if err := file.CloseAtomicallyReplace(); err != nil {
+		return err
+	}
+	return configfile.SyncDirectory(filepath.Dir(path))
 }
 
 func newRestoreCommand() *cobra.Command {

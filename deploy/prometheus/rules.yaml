@@ -110,6 +110,15 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The clock of {{ $labels.instance }} is {{ $value | humanizeDuration }} from its shard's median.
+      - alert: SketchmonBackupOld
+        # The last values of a day stand for a coordinator that is down.
+        expr: >-
+          time() - max by (shard) (last_over_time(sketchmon_coordinator_backup_timestamp_seconds[1d]))
+          > 2 * min by (shard) (last_over_time(sketchmon_coordinator_backup_interval_seconds[1d]))
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: Shard {{ $labels.shard }} has no recent backup. The log of the coordinator that takes them has the cause.
       - alert: SketchmonCertificateExpiring
         expr: sketchmon_coordinator_certificate_expiry_timestamp_seconds - time() < 60 * 86400
         labels: {severity: warning}

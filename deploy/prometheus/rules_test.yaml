@@ -140,6 +140,19 @@ tests:
         eval_time: 8m
         exp_samples: [{labels: '{alertname="SketchmonUnavailable"}', value: 1}]
 
+  - name: a shard's backup is old if its only scheduler fails or is down, and not if another succeeds
+    interval: 1m
+    input_series:
+      - {series: 'sketchmon_coordinator_backup_timestamp_seconds{shard="0", machine="a"}', values: 0x40}
+      - {series: 'sketchmon_coordinator_backup_timestamp_seconds{shard="0", machine="b"}', values: 0+60x40}
+      - {series: 'sketchmon_coordinator_backup_timestamp_seconds{shard="1", machine="a"}', values: 0+60x5 stale}
+      - {series: 'sketchmon_coordinator_backup_interval_seconds{shard="0", machine="a"}', values: 300x40}
+      - {series: 'sketchmon_coordinator_backup_interval_seconds{shard="1", machine="a"}', values: 300x5 stale}
+    promql_expr_test:
+      - expr: count by (shard) (ALERTS{alertstate="firing", alertname="SketchmonBackupOld"})
+        eval_time: 40m
+        exp_samples: [{labels: '{shard="1"}', value: 1}]
+
   - name: dead egress edges are critical, and edges that count no egress are not
     interval: 1m
     input_series:

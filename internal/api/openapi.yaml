@@ -1448,6 +1448,12 @@ components:
         address: {type: string}
         state: {type: string}
         waiting_for: {type: array, items: {type: string}}
+        backup:
+          description: Absent unless the coordinator has scheduled backups.
+          type: object
+          properties:
+            time: {type: string, format: date-time, description: The start of the newest one.}
+            failing: {type: boolean}
         is_learner: {type: boolean, description: The member has no vote. Only a member of its shard reports this.}
         applied_index: {type: integer}
         api_url: {type: string, description: Absent until that coordinator has answered this one once.}

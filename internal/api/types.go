@@ -91,6 +91,8 @@ type CoordinatorStatus struct {
 	// WaitingFor names the voters that have not answered the coordinator's restart probe, or the members that keep it a copy.
 	WaitingFor   []string `json:"waiting_for,omitempty"`
 	AppliedIndex uint64   `json:"applied_index"`
+	// Backup is nil unless the coordinator is reachable and has scheduled backups.
+	Backup *BackupStatus `json:"backup,omitempty"`
 	// IsLearner is set for a member without a vote, also while it is unreachable. Only a member of its shard knows that.
 	IsLearner bool `json:"is_learner,omitempty"`
 }

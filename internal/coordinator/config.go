@@ -21,6 +21,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/api"
 	"github.com/rivermark/sketchmon/internal/catalog"
 	"github.com/rivermark/sketchmon/internal/connlimit"
+	"github.com/rivermark/sketchmon/internal/coordinator/backups"
 	"github.com/rivermark/sketchmon/internal/coordinator/history"
 	"github.com/rivermark/sketchmon/internal/coordinator/member"
 	"github.com/rivermark/sketchmon/internal/coordinator/peer"
@@ -51,6 +52,9 @@ type Config struct {
 	NoRegions bool `yaml:"no_regions,omitempty"`
 	// Layer is the same on all of a shard's coordinators, and is fixed at the shard's creation. Only its MaxDelay can rise.
 	Layer catalog.Layer `yaml:",inline"`
+
+	// Backups schedules backups of the shard from this coordinator.
+	Backups backups.Config `yaml:"backups,omitempty"`
 
 	// Ingest serves edges over TLS.
 	Ingest Listener `yaml:"ingest"`
@@ -177,7 +181,7 @@ func LoadConfig(path string) (Config, error) {
 		return config, err
 	}
 	configfile.ResolvePaths(path, slices.Collect(maps.Values(config.pathsByKey()))...)
-	configfile.ResolvePaths(path, &config.Databases.ASNFile, &config.Databases.CountryFile, &config.Proxy.SecretFile)
+	configfile.ResolvePaths(path, &config.Databases.ASNFile, &config.Databases.CountryFile, &config.Proxy.SecretFile, &config.Backups.Directory, &config.Backups.CredentialsFile)
 	return config, nil
 }
 
@@ -265,7 +269,7 @@ func (c Config) loadSecrets() (*secrets, error) {
 
 // Validate names every value that is missing or out of range.
 func (c Config) Validate() error {
-	errs := []error{c.Ingest.validate("ingest"), c.Peer.validate("peer"), c.API.validate("api"), c.Proxy.validate(), c.Layer.Validate(c.Shard)}
+	errs := []error{c.Ingest.validate("ingest"), c.Peer.validate("peer"), c.API.validate("api"), c.Proxy.validate(), c.Backups.Validate(), c.Layer.Validate(c.Shard)}
 	reject := func(isInvalid bool, format string, arguments ...any) {
 		if isInvalid {
 			errs = append(errs, fmt.Errorf(format, arguments...))

@@ -20,6 +20,7 @@ import (
 
 	"github.com/rivermark/sketchmon/internal/coordinator/alert"
 	"github.com/rivermark/sketchmon/internal/coordinator/alerting"
+	"github.com/rivermark/sketchmon/internal/coordinator/backups"
 	"github.com/rivermark/sketchmon/internal/coordinator/catalogsync"
 	"github.com/rivermark/sketchmon/internal/coordinator/epochs"
 	"github.com/rivermark/sketchmon/internal/coordinator/ingest"
@@ -163,15 +164,20 @@ func openCoordinator(config Config, options Options) (*coordinator, error) {
 		FindRetention:     func() time.Duration { return self.FindRetention().Summaries },
 	})
 	recorder := epochs.NewRecorder(shardEpochs.Cache, edges.Backfill.ListSpans)
+	scheduler := backups.NewScheduler(config.Backups, backups.Dependencies{
+		Shard: config.Shard, Member: newDialingConfig(config, options, secrets), WaitForIdleTime: shardEpochs.WaitForIdleTime,
+		ReadClock: self.ReadClock, Logger: self.Logger, Registerer: registry,
+	})
 	reads := router.New(router.Config{
-		Member:     self,
-		Epochs:     shardEpochs,
-		Syncer:     syncer,
-		Customers:  customers,
-		Ingest:     edges,
-		Databases:  databases,
-		APIURL:     config.APIURL(),
-		Registerer: registry,
+		ReadBackupStatus: scheduler.ReadStatus,
+		Member:           self,
+		Epochs:           shardEpochs,
+		Syncer:           syncer,
+		Customers:        customers,
+		Ingest:           edges,
+		Databases:        databases,
+		APIURL:           config.APIURL(),
+		Registerer:       registry,
 	})
 	alerts := alerting.NewService(alerting.Config{
 		Member: self, Router: reads, Epochs: shardEpochs, Syncer: syncer, Customers: customers, Relay: edges.Relay,
@@ -222,17 +228,24 @@ func openCoordinator(config Config, options Options) (*coordinator, error) {
 			},
 			func(ctx context.Context) { epochs.PrepareBoundaries(ctx, self) },
 			alerts.Run,
+			scheduler.Run,
 		},
 	}, nil
 }
 
+// newDialingConfig returns a configuration of the replica that connects through options.Dial.
+func newDialingConfig(config Config, options Options, secrets *secrets) replica.Config {
+	replicaConfig := config.newReplicaConfig(secrets)
+	replicaConfig.DialOptions = append(replicaConfig.DialOptions, grpc.WithContextDialer(options.Dial))
+	return replicaConfig
+}
+
 // openMember opens the replica. The caller sets the result's Local.
 func openMember(config Config, options Options, secrets *secrets, registerer prometheus.Registerer) (*member.Member, error) {
-	replicaConfig := config.newReplicaConfig(secrets)
+	replicaConfig := newDialingConfig(config, options, secrets)
 	replicaConfig.Logger = options.Logger
 	replicaConfig.Registerer = registerer
 	replicaConfig.FileSystem = options.FileSystem
-	replicaConfig.DialOptions = append(replicaConfig.DialOptions, grpc.WithContextDialer(options.Dial))
 	self := &member.Member{
 		Name:                config.Name,
 		Shard:               config.Shard,

@@ -168,6 +168,7 @@ type Report struct {
 	RelayedEdgeCounts map[string]uint32 `protobuf:"bytes,150,rep,name=relayed_edge_counts,json=relayedEdgeCounts,proto3" json:"relayed_edge_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	HistorySpace      *HistorySpace     `protobuf:"bytes,130,opt,name=history_space,json=historySpace,proto3" json:"history_space,omitempty"`
 	HistoryUsage      *historypb.Usage  `protobuf:"bytes,131,opt,name=history_usage,json=historyUsage,proto3" json:"history_usage,omitempty"`
+	Backup            *BackupStatus     `protobuf:"bytes,132,opt,name=backup,proto3" json:"backup,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -377,6 +378,66 @@ func (x *Report) GetHistoryUsage() *historypb.Usage {
 	return nil
 }
 
+func (x *Report) GetBackup() *BackupStatus {
+	if x != nil {
+		return x.Backup
+	}
+	return nil
+}
+
+// BackupStatus is backups.Status. unix_seconds is 0 without a backup.
+type BackupStatus struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	UnixSeconds   int64                  `protobuf:"varint,1,opt,name=unix_seconds,json=unixSeconds,proto3" json:"unix_seconds,omitempty"`
+	IsFailing     bool                   `protobuf:"varint,2,opt,name=is_failing,json=isFailing,proto3" json:"is_failing,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackupStatus) Reset() {
+	*x = BackupStatus{}
+	mi := &file_peerpb_peer_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupStatus) ProtoMessage() {}
+
+func (x *BackupStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_peerpb_peer_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupStatus.ProtoReflect.Descriptor instead.
+func (*BackupStatus) Descriptor() ([]byte, []int) {
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *BackupStatus) GetUnixSeconds() int64 {
+	if x != nil {
+		return x.UnixSeconds
+	}
+	return 0
+}
+
+func (x *BackupStatus) GetIsFailing() bool {
+	if x != nil {
+		return x.IsFailing
+	}
+	return false
+}
+
 // HistorySpace is what one coordinator can give to history and sample rows.
 type HistorySpace struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -392,7 +453,7 @@ type HistorySpace struct {
 
 func (x *HistorySpace) Reset() {
 	*x = HistorySpace{}
-	mi := &file_peerpb_peer_proto_msgTypes[3]
+	mi := &file_peerpb_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -404,7 +465,7 @@ func (x *HistorySpace) String() string {
 func (*HistorySpace) ProtoMessage() {}
 
 func (x *HistorySpace) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[3]
+	mi := &file_peerpb_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -417,7 +478,7 @@ func (x *HistorySpace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistorySpace.ProtoReflect.Descriptor instead.
 func (*HistorySpace) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{3}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *HistorySpace) GetBudgetBytes() int64 {
@@ -452,7 +513,7 @@ type EpochSpan struct {
 
 func (x *EpochSpan) Reset() {
 	*x = EpochSpan{}
-	mi := &file_peerpb_peer_proto_msgTypes[4]
+	mi := &file_peerpb_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -464,7 +525,7 @@ func (x *EpochSpan) String() string {
 func (*EpochSpan) ProtoMessage() {}
 
 func (x *EpochSpan) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[4]
+	mi := &file_peerpb_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -477,7 +538,7 @@ func (x *EpochSpan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochSpan.ProtoReflect.Descriptor instead.
 func (*EpochSpan) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{4}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *EpochSpan) GetFirst() int64 {
@@ -505,7 +566,7 @@ type CatalogVersion struct {
 
 func (x *CatalogVersion) Reset() {
 	*x = CatalogVersion{}
-	mi := &file_peerpb_peer_proto_msgTypes[5]
+	mi := &file_peerpb_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -517,7 +578,7 @@ func (x *CatalogVersion) String() string {
 func (*CatalogVersion) ProtoMessage() {}
 
 func (x *CatalogVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[5]
+	mi := &file_peerpb_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -530,7 +591,7 @@ func (x *CatalogVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogVersion.ProtoReflect.Descriptor instead.
 func (*CatalogVersion) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{5}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CatalogVersion) GetVersion() uint64 {
@@ -582,7 +643,7 @@ type MemberState struct {
 
 func (x *MemberState) Reset() {
 	*x = MemberState{}
-	mi := &file_peerpb_peer_proto_msgTypes[6]
+	mi := &file_peerpb_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -594,7 +655,7 @@ func (x *MemberState) String() string {
 func (*MemberState) ProtoMessage() {}
 
 func (x *MemberState) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[6]
+	mi := &file_peerpb_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -607,7 +668,7 @@ func (x *MemberState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberState.ProtoReflect.Descriptor instead.
 func (*MemberState) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{6}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *MemberState) GetName() string {
@@ -738,7 +799,7 @@ type MemberStates struct {
 
 func (x *MemberStates) Reset() {
 	*x = MemberStates{}
-	mi := &file_peerpb_peer_proto_msgTypes[7]
+	mi := &file_peerpb_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -750,7 +811,7 @@ func (x *MemberStates) String() string {
 func (*MemberStates) ProtoMessage() {}
 
 func (x *MemberStates) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[7]
+	mi := &file_peerpb_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -763,7 +824,7 @@ func (x *MemberStates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStates.ProtoReflect.Descriptor instead.
 func (*MemberStates) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{7}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *MemberStates) GetStates() []*MemberState {
@@ -782,7 +843,7 @@ type Addresses struct {
 
 func (x *Addresses) Reset() {
 	*x = Addresses{}
-	mi := &file_peerpb_peer_proto_msgTypes[8]
+	mi := &file_peerpb_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -794,7 +855,7 @@ func (x *Addresses) String() string {
 func (*Addresses) ProtoMessage() {}
 
 func (x *Addresses) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[8]
+	mi := &file_peerpb_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -807,7 +868,7 @@ func (x *Addresses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Addresses.ProtoReflect.Descriptor instead.
 func (*Addresses) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{8}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Addresses) GetAddresses() []string {
@@ -827,7 +888,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_peerpb_peer_proto_msgTypes[9]
+	mi := &file_peerpb_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -839,7 +900,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[9]
+	mi := &file_peerpb_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -852,7 +913,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{9}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Seal) GetGeneration() uint64 {
@@ -874,7 +935,7 @@ type Adoption struct {
 
 func (x *Adoption) Reset() {
 	*x = Adoption{}
-	mi := &file_peerpb_peer_proto_msgTypes[10]
+	mi := &file_peerpb_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -886,7 +947,7 @@ func (x *Adoption) String() string {
 func (*Adoption) ProtoMessage() {}
 
 func (x *Adoption) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[10]
+	mi := &file_peerpb_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -899,7 +960,7 @@ func (x *Adoption) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Adoption.ProtoReflect.Descriptor instead.
 func (*Adoption) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{10}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Adoption) GetAddress() string {
@@ -935,7 +996,7 @@ type ActivationReply struct {
 
 func (x *ActivationReply) Reset() {
 	*x = ActivationReply{}
-	mi := &file_peerpb_peer_proto_msgTypes[11]
+	mi := &file_peerpb_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -947,7 +1008,7 @@ func (x *ActivationReply) String() string {
 func (*ActivationReply) ProtoMessage() {}
 
 func (x *ActivationReply) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[11]
+	mi := &file_peerpb_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -960,7 +1021,7 @@ func (x *ActivationReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivationReply.ProtoReflect.Descriptor instead.
 func (*ActivationReply) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{11}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ActivationReply) GetVersion() uint64 {
@@ -988,7 +1049,7 @@ type CustomerMapRequest struct {
 
 func (x *CustomerMapRequest) Reset() {
 	*x = CustomerMapRequest{}
-	mi := &file_peerpb_peer_proto_msgTypes[12]
+	mi := &file_peerpb_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1000,7 +1061,7 @@ func (x *CustomerMapRequest) String() string {
 func (*CustomerMapRequest) ProtoMessage() {}
 
 func (x *CustomerMapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[12]
+	mi := &file_peerpb_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1013,7 +1074,7 @@ func (x *CustomerMapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CustomerMapRequest.ProtoReflect.Descriptor instead.
 func (*CustomerMapRequest) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{12}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CustomerMapRequest) GetDigest() uint64 {
@@ -1042,7 +1103,7 @@ type CustomerMap struct {
 
 func (x *CustomerMap) Reset() {
 	*x = CustomerMap{}
-	mi := &file_peerpb_peer_proto_msgTypes[13]
+	mi := &file_peerpb_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1054,7 +1115,7 @@ func (x *CustomerMap) String() string {
 func (*CustomerMap) ProtoMessage() {}
 
 func (x *CustomerMap) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[13]
+	mi := &file_peerpb_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1067,7 +1128,7 @@ func (x *CustomerMap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CustomerMap.ProtoReflect.Descriptor instead.
 func (*CustomerMap) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{13}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CustomerMap) GetEncoded() []byte {
@@ -1095,7 +1156,7 @@ type LabelSets struct {
 
 func (x *LabelSets) Reset() {
 	*x = LabelSets{}
-	mi := &file_peerpb_peer_proto_msgTypes[14]
+	mi := &file_peerpb_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1107,7 +1168,7 @@ func (x *LabelSets) String() string {
 func (*LabelSets) ProtoMessage() {}
 
 func (x *LabelSets) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[14]
+	mi := &file_peerpb_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1120,7 +1181,7 @@ func (x *LabelSets) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LabelSets.ProtoReflect.Descriptor instead.
 func (*LabelSets) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{14}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LabelSets) GetBaseVersion() uint64 {
@@ -1151,7 +1212,7 @@ type LabelSet struct {
 
 func (x *LabelSet) Reset() {
 	*x = LabelSet{}
-	mi := &file_peerpb_peer_proto_msgTypes[15]
+	mi := &file_peerpb_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1163,7 +1224,7 @@ func (x *LabelSet) String() string {
 func (*LabelSet) ProtoMessage() {}
 
 func (x *LabelSet) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[15]
+	mi := &file_peerpb_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1176,7 +1237,7 @@ func (x *LabelSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LabelSet.ProtoReflect.Descriptor instead.
 func (*LabelSet) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{15}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LabelSet) GetRegion() string {
@@ -1229,7 +1290,7 @@ type ChangeRequest struct {
 
 func (x *ChangeRequest) Reset() {
 	*x = ChangeRequest{}
-	mi := &file_peerpb_peer_proto_msgTypes[16]
+	mi := &file_peerpb_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1241,7 +1302,7 @@ func (x *ChangeRequest) String() string {
 func (*ChangeRequest) ProtoMessage() {}
 
 func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[16]
+	mi := &file_peerpb_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1254,7 +1315,7 @@ func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRequest.ProtoReflect.Descriptor instead.
 func (*ChangeRequest) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{16}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ChangeRequest) GetBaseVersion() uint64 {
@@ -1290,7 +1351,7 @@ type RelayChange struct {
 
 func (x *RelayChange) Reset() {
 	*x = RelayChange{}
-	mi := &file_peerpb_peer_proto_msgTypes[17]
+	mi := &file_peerpb_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1302,7 +1363,7 @@ func (x *RelayChange) String() string {
 func (*RelayChange) ProtoMessage() {}
 
 func (x *RelayChange) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[17]
+	mi := &file_peerpb_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1315,7 +1376,7 @@ func (x *RelayChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayChange.ProtoReflect.Descriptor instead.
 func (*RelayChange) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{17}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RelayChange) GetBaseVersion() uint64 {
@@ -1353,7 +1414,7 @@ type Relay struct {
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_peerpb_peer_proto_msgTypes[18]
+	mi := &file_peerpb_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1365,7 +1426,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[18]
+	mi := &file_peerpb_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1378,7 +1439,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{18}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Relay) GetName() string {
@@ -1434,7 +1495,7 @@ type CustomersRequest struct {
 
 func (x *CustomersRequest) Reset() {
 	*x = CustomersRequest{}
-	mi := &file_peerpb_peer_proto_msgTypes[19]
+	mi := &file_peerpb_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1446,7 +1507,7 @@ func (x *CustomersRequest) String() string {
 func (*CustomersRequest) ProtoMessage() {}
 
 func (x *CustomersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[19]
+	mi := &file_peerpb_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1459,7 +1520,7 @@ func (x *CustomersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CustomersRequest.ProtoReflect.Descriptor instead.
 func (*CustomersRequest) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{19}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CustomersRequest) GetBaseVersion() uint64 {
@@ -1513,7 +1574,7 @@ type BlobName struct {
 
 func (x *BlobName) Reset() {
 	*x = BlobName{}
-	mi := &file_peerpb_peer_proto_msgTypes[20]
+	mi := &file_peerpb_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1525,7 +1586,7 @@ func (x *BlobName) String() string {
 func (*BlobName) ProtoMessage() {}
 
 func (x *BlobName) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[20]
+	mi := &file_peerpb_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1538,7 +1599,7 @@ func (x *BlobName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlobName.ProtoReflect.Descriptor instead.
 func (*BlobName) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{20}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *BlobName) GetName() string {
@@ -1561,7 +1622,7 @@ type Blob struct {
 
 func (x *Blob) Reset() {
 	*x = Blob{}
-	mi := &file_peerpb_peer_proto_msgTypes[21]
+	mi := &file_peerpb_peer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1573,7 +1634,7 @@ func (x *Blob) String() string {
 func (*Blob) ProtoMessage() {}
 
 func (x *Blob) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[21]
+	mi := &file_peerpb_peer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1586,7 +1647,7 @@ func (x *Blob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Blob.ProtoReflect.Descriptor instead.
 func (*Blob) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{21}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Blob) GetName() string {
@@ -1628,7 +1689,7 @@ type MinuteRevisions struct {
 
 func (x *MinuteRevisions) Reset() {
 	*x = MinuteRevisions{}
-	mi := &file_peerpb_peer_proto_msgTypes[22]
+	mi := &file_peerpb_peer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1640,7 +1701,7 @@ func (x *MinuteRevisions) String() string {
 func (*MinuteRevisions) ProtoMessage() {}
 
 func (x *MinuteRevisions) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[22]
+	mi := &file_peerpb_peer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1653,7 +1714,7 @@ func (x *MinuteRevisions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MinuteRevisions.ProtoReflect.Descriptor instead.
 func (*MinuteRevisions) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{22}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *MinuteRevisions) GetCutoff() int64 {
@@ -1683,7 +1744,7 @@ type MinuteRevision struct {
 
 func (x *MinuteRevision) Reset() {
 	*x = MinuteRevision{}
-	mi := &file_peerpb_peer_proto_msgTypes[23]
+	mi := &file_peerpb_peer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1695,7 +1756,7 @@ func (x *MinuteRevision) String() string {
 func (*MinuteRevision) ProtoMessage() {}
 
 func (x *MinuteRevision) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[23]
+	mi := &file_peerpb_peer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1708,7 +1769,7 @@ func (x *MinuteRevision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MinuteRevision.ProtoReflect.Descriptor instead.
 func (*MinuteRevision) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{23}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *MinuteRevision) GetFirstEpoch() int64 {
@@ -1750,7 +1811,7 @@ type EdgeDirection struct {
 
 func (x *EdgeDirection) Reset() {
 	*x = EdgeDirection{}
-	mi := &file_peerpb_peer_proto_msgTypes[24]
+	mi := &file_peerpb_peer_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1762,7 +1823,7 @@ func (x *EdgeDirection) String() string {
 func (*EdgeDirection) ProtoMessage() {}
 
 func (x *EdgeDirection) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[24]
+	mi := &file_peerpb_peer_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1775,7 +1836,7 @@ func (x *EdgeDirection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EdgeDirection.ProtoReflect.Descriptor instead.
 func (*EdgeDirection) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{24}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *EdgeDirection) GetId() uint32 {
@@ -1805,7 +1866,7 @@ type ShardStatistics struct {
 
 func (x *ShardStatistics) Reset() {
 	*x = ShardStatistics{}
-	mi := &file_peerpb_peer_proto_msgTypes[25]
+	mi := &file_peerpb_peer_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1817,7 +1878,7 @@ func (x *ShardStatistics) String() string {
 func (*ShardStatistics) ProtoMessage() {}
 
 func (x *ShardStatistics) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[25]
+	mi := &file_peerpb_peer_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1830,7 +1891,7 @@ func (x *ShardStatistics) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatistics.ProtoReflect.Descriptor instead.
 func (*ShardStatistics) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{25}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ShardStatistics) GetShard() int32 {
@@ -1866,7 +1927,7 @@ type FleetSolution struct {
 
 func (x *FleetSolution) Reset() {
 	*x = FleetSolution{}
-	mi := &file_peerpb_peer_proto_msgTypes[26]
+	mi := &file_peerpb_peer_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1878,7 +1939,7 @@ func (x *FleetSolution) String() string {
 func (*FleetSolution) ProtoMessage() {}
 
 func (x *FleetSolution) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[26]
+	mi := &file_peerpb_peer_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1891,7 +1952,7 @@ func (x *FleetSolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FleetSolution.ProtoReflect.Descriptor instead.
 func (*FleetSolution) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{26}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *FleetSolution) GetEncoded() []byte {
@@ -1920,7 +1981,7 @@ type Sender struct {
 
 func (x *Sender) Reset() {
 	*x = Sender{}
-	mi := &file_peerpb_peer_proto_msgTypes[27]
+	mi := &file_peerpb_peer_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1932,7 +1993,7 @@ func (x *Sender) String() string {
 func (*Sender) ProtoMessage() {}
 
 func (x *Sender) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[27]
+	mi := &file_peerpb_peer_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1945,7 +2006,7 @@ func (x *Sender) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sender.ProtoReflect.Descriptor instead.
 func (*Sender) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{27}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Sender) GetShard() int32 {
@@ -1974,7 +2035,7 @@ type EdgesRequest struct {
 
 func (x *EdgesRequest) Reset() {
 	*x = EdgesRequest{}
-	mi := &file_peerpb_peer_proto_msgTypes[28]
+	mi := &file_peerpb_peer_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1986,7 +2047,7 @@ func (x *EdgesRequest) String() string {
 func (*EdgesRequest) ProtoMessage() {}
 
 func (x *EdgesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[28]
+	mi := &file_peerpb_peer_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1999,7 +2060,7 @@ func (x *EdgesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EdgesRequest.ProtoReflect.Descriptor instead.
 func (*EdgesRequest) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{28}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *EdgesRequest) GetSender() *Sender {
@@ -2034,7 +2095,7 @@ type EdgeSpan struct {
 
 func (x *EdgeSpan) Reset() {
 	*x = EdgeSpan{}
-	mi := &file_peerpb_peer_proto_msgTypes[29]
+	mi := &file_peerpb_peer_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2046,7 +2107,7 @@ func (x *EdgeSpan) String() string {
 func (*EdgeSpan) ProtoMessage() {}
 
 func (x *EdgeSpan) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[29]
+	mi := &file_peerpb_peer_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2059,7 +2120,7 @@ func (x *EdgeSpan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EdgeSpan.ProtoReflect.Descriptor instead.
 func (*EdgeSpan) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{29}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *EdgeSpan) GetFirstEpoch() int64 {
@@ -2091,7 +2152,7 @@ type EdgeSpans struct {
 
 func (x *EdgeSpans) Reset() {
 	*x = EdgeSpans{}
-	mi := &file_peerpb_peer_proto_msgTypes[30]
+	mi := &file_peerpb_peer_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2103,7 +2164,7 @@ func (x *EdgeSpans) String() string {
 func (*EdgeSpans) ProtoMessage() {}
 
 func (x *EdgeSpans) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[30]
+	mi := &file_peerpb_peer_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2116,7 +2177,7 @@ func (x *EdgeSpans) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EdgeSpans.ProtoReflect.Descriptor instead.
 func (*EdgeSpans) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{30}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *EdgeSpans) GetSpans() []*EdgeSpan {
@@ -2159,7 +2220,7 @@ type ForwardedSummary struct {
 
 func (x *ForwardedSummary) Reset() {
 	*x = ForwardedSummary{}
-	mi := &file_peerpb_peer_proto_msgTypes[31]
+	mi := &file_peerpb_peer_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2171,7 +2232,7 @@ func (x *ForwardedSummary) String() string {
 func (*ForwardedSummary) ProtoMessage() {}
 
 func (x *ForwardedSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[31]
+	mi := &file_peerpb_peer_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2184,7 +2245,7 @@ func (x *ForwardedSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardedSummary.ProtoReflect.Descriptor instead.
 func (*ForwardedSummary) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{31}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ForwardedSummary) GetSender() *Sender {
@@ -2217,7 +2278,7 @@ type StoredLoadsRequest struct {
 
 func (x *StoredLoadsRequest) Reset() {
 	*x = StoredLoadsRequest{}
-	mi := &file_peerpb_peer_proto_msgTypes[32]
+	mi := &file_peerpb_peer_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2229,7 +2290,7 @@ func (x *StoredLoadsRequest) String() string {
 func (*StoredLoadsRequest) ProtoMessage() {}
 
 func (x *StoredLoadsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[32]
+	mi := &file_peerpb_peer_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2242,7 +2303,7 @@ func (x *StoredLoadsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredLoadsRequest.ProtoReflect.Descriptor instead.
 func (*StoredLoadsRequest) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{32}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *StoredLoadsRequest) GetEdgeIds() []uint32 {
@@ -2267,7 +2328,7 @@ type StoredLoads struct {
 
 func (x *StoredLoads) Reset() {
 	*x = StoredLoads{}
-	mi := &file_peerpb_peer_proto_msgTypes[33]
+	mi := &file_peerpb_peer_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2279,7 +2340,7 @@ func (x *StoredLoads) String() string {
 func (*StoredLoads) ProtoMessage() {}
 
 func (x *StoredLoads) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[33]
+	mi := &file_peerpb_peer_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2292,7 +2353,7 @@ func (x *StoredLoads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredLoads.ProtoReflect.Descriptor instead.
 func (*StoredLoads) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{33}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *StoredLoads) GetDirections() []uint32 {
@@ -2341,7 +2402,7 @@ type SummaryOutcome struct {
 
 func (x *SummaryOutcome) Reset() {
 	*x = SummaryOutcome{}
-	mi := &file_peerpb_peer_proto_msgTypes[34]
+	mi := &file_peerpb_peer_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2353,7 +2414,7 @@ func (x *SummaryOutcome) String() string {
 func (*SummaryOutcome) ProtoMessage() {}
 
 func (x *SummaryOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[34]
+	mi := &file_peerpb_peer_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2366,7 +2427,7 @@ func (x *SummaryOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SummaryOutcome.ProtoReflect.Descriptor instead.
 func (*SummaryOutcome) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{34}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *SummaryOutcome) GetOutcome() int32 {
@@ -2406,7 +2467,7 @@ type QueryRequest struct {
 
 func (x *QueryRequest) Reset() {
 	*x = QueryRequest{}
-	mi := &file_peerpb_peer_proto_msgTypes[35]
+	mi := &file_peerpb_peer_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2418,7 +2479,7 @@ func (x *QueryRequest) String() string {
 func (*QueryRequest) ProtoMessage() {}
 
 func (x *QueryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[35]
+	mi := &file_peerpb_peer_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2431,7 +2492,7 @@ func (x *QueryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryRequest.ProtoReflect.Descriptor instead.
 func (*QueryRequest) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{35}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *QueryRequest) GetSender() *Sender {
@@ -2502,7 +2563,7 @@ type PullCalls struct {
 
 func (x *PullCalls) Reset() {
 	*x = PullCalls{}
-	mi := &file_peerpb_peer_proto_msgTypes[36]
+	mi := &file_peerpb_peer_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2514,7 +2575,7 @@ func (x *PullCalls) String() string {
 func (*PullCalls) ProtoMessage() {}
 
 func (x *PullCalls) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[36]
+	mi := &file_peerpb_peer_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2527,7 +2588,7 @@ func (x *PullCalls) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PullCalls.ProtoReflect.Descriptor instead.
 func (*PullCalls) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{36}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *PullCalls) GetEdges() []uint32 {
@@ -2561,7 +2622,7 @@ type PullReplies struct {
 
 func (x *PullReplies) Reset() {
 	*x = PullReplies{}
-	mi := &file_peerpb_peer_proto_msgTypes[37]
+	mi := &file_peerpb_peer_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2573,7 +2634,7 @@ func (x *PullReplies) String() string {
 func (*PullReplies) ProtoMessage() {}
 
 func (x *PullReplies) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[37]
+	mi := &file_peerpb_peer_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2586,7 +2647,7 @@ func (x *PullReplies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PullReplies.ProtoReflect.Descriptor instead.
 func (*PullReplies) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{37}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *PullReplies) GetReplies() []*querypb.PullReply {
@@ -2610,7 +2671,7 @@ type DrawRequest struct {
 
 func (x *DrawRequest) Reset() {
 	*x = DrawRequest{}
-	mi := &file_peerpb_peer_proto_msgTypes[38]
+	mi := &file_peerpb_peer_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2622,7 +2683,7 @@ func (x *DrawRequest) String() string {
 func (*DrawRequest) ProtoMessage() {}
 
 func (x *DrawRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[38]
+	mi := &file_peerpb_peer_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2635,7 +2696,7 @@ func (x *DrawRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrawRequest.ProtoReflect.Descriptor instead.
 func (*DrawRequest) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{38}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *DrawRequest) GetSender() *Sender {
@@ -2676,7 +2737,7 @@ type DrawResponse struct {
 
 func (x *DrawResponse) Reset() {
 	*x = DrawResponse{}
-	mi := &file_peerpb_peer_proto_msgTypes[39]
+	mi := &file_peerpb_peer_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2688,7 +2749,7 @@ func (x *DrawResponse) String() string {
 func (*DrawResponse) ProtoMessage() {}
 
 func (x *DrawResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[39]
+	mi := &file_peerpb_peer_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2701,7 +2762,7 @@ func (x *DrawResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrawResponse.ProtoReflect.Descriptor instead.
 func (*DrawResponse) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{39}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *DrawResponse) GetReply() []byte {
@@ -2721,7 +2782,7 @@ type QueryReply struct {
 
 func (x *QueryReply) Reset() {
 	*x = QueryReply{}
-	mi := &file_peerpb_peer_proto_msgTypes[40]
+	mi := &file_peerpb_peer_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2733,7 +2794,7 @@ func (x *QueryReply) String() string {
 func (*QueryReply) ProtoMessage() {}
 
 func (x *QueryReply) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[40]
+	mi := &file_peerpb_peer_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2746,7 +2807,7 @@ func (x *QueryReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryReply.ProtoReflect.Descriptor instead.
 func (*QueryReply) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{40}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *QueryReply) GetSender() *Sender {
@@ -2777,7 +2838,7 @@ type KeySelection struct {
 
 func (x *KeySelection) Reset() {
 	*x = KeySelection{}
-	mi := &file_peerpb_peer_proto_msgTypes[41]
+	mi := &file_peerpb_peer_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2789,7 +2850,7 @@ func (x *KeySelection) String() string {
 func (*KeySelection) ProtoMessage() {}
 
 func (x *KeySelection) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[41]
+	mi := &file_peerpb_peer_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2802,7 +2863,7 @@ func (x *KeySelection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeySelection.ProtoReflect.Descriptor instead.
 func (*KeySelection) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{41}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *KeySelection) GetLookup() *querypb.ShardRequest {
@@ -2842,7 +2903,7 @@ type Epoch struct {
 
 func (x *Epoch) Reset() {
 	*x = Epoch{}
-	mi := &file_peerpb_peer_proto_msgTypes[42]
+	mi := &file_peerpb_peer_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2854,7 +2915,7 @@ func (x *Epoch) String() string {
 func (*Epoch) ProtoMessage() {}
 
 func (x *Epoch) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[42]
+	mi := &file_peerpb_peer_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2867,7 +2928,7 @@ func (x *Epoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoch.ProtoReflect.Descriptor instead.
 func (*Epoch) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{42}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Epoch) GetEpoch() int64 {
@@ -2887,7 +2948,7 @@ type ExplanationRequest struct {
 
 func (x *ExplanationRequest) Reset() {
 	*x = ExplanationRequest{}
-	mi := &file_peerpb_peer_proto_msgTypes[43]
+	mi := &file_peerpb_peer_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2899,7 +2960,7 @@ func (x *ExplanationRequest) String() string {
 func (*ExplanationRequest) ProtoMessage() {}
 
 func (x *ExplanationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[43]
+	mi := &file_peerpb_peer_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2912,7 +2973,7 @@ func (x *ExplanationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplanationRequest.ProtoReflect.Descriptor instead.
 func (*ExplanationRequest) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{43}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ExplanationRequest) GetListsAllRegions() bool {
@@ -2934,7 +2995,7 @@ type EpochRange struct {
 
 func (x *EpochRange) Reset() {
 	*x = EpochRange{}
-	mi := &file_peerpb_peer_proto_msgTypes[44]
+	mi := &file_peerpb_peer_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2946,7 +3007,7 @@ func (x *EpochRange) String() string {
 func (*EpochRange) ProtoMessage() {}
 
 func (x *EpochRange) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[44]
+	mi := &file_peerpb_peer_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2959,7 +3020,7 @@ func (x *EpochRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochRange.ProtoReflect.Descriptor instead.
 func (*EpochRange) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{44}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *EpochRange) GetFirst() int64 {
@@ -2994,7 +3055,7 @@ type RegionEpoch struct {
 
 func (x *RegionEpoch) Reset() {
 	*x = RegionEpoch{}
-	mi := &file_peerpb_peer_proto_msgTypes[45]
+	mi := &file_peerpb_peer_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3006,7 +3067,7 @@ func (x *RegionEpoch) String() string {
 func (*RegionEpoch) ProtoMessage() {}
 
 func (x *RegionEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[45]
+	mi := &file_peerpb_peer_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3019,7 +3080,7 @@ func (x *RegionEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionEpoch.ProtoReflect.Descriptor instead.
 func (*RegionEpoch) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{45}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *RegionEpoch) GetRegion() string {
@@ -3057,7 +3118,7 @@ type StandingPoll struct {
 
 func (x *StandingPoll) Reset() {
 	*x = StandingPoll{}
-	mi := &file_peerpb_peer_proto_msgTypes[46]
+	mi := &file_peerpb_peer_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3069,7 +3130,7 @@ func (x *StandingPoll) String() string {
 func (*StandingPoll) ProtoMessage() {}
 
 func (x *StandingPoll) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[46]
+	mi := &file_peerpb_peer_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3082,7 +3143,7 @@ func (x *StandingPoll) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StandingPoll.ProtoReflect.Descriptor instead.
 func (*StandingPoll) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{46}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *StandingPoll) GetTerm() uint64 {
@@ -3124,7 +3185,7 @@ type ForwardedStandingPoll struct {
 
 func (x *ForwardedStandingPoll) Reset() {
 	*x = ForwardedStandingPoll{}
-	mi := &file_peerpb_peer_proto_msgTypes[47]
+	mi := &file_peerpb_peer_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3136,7 +3197,7 @@ func (x *ForwardedStandingPoll) String() string {
 func (*ForwardedStandingPoll) ProtoMessage() {}
 
 func (x *ForwardedStandingPoll) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[47]
+	mi := &file_peerpb_peer_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3149,7 +3210,7 @@ func (x *ForwardedStandingPoll) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardedStandingPoll.ProtoReflect.Descriptor instead.
 func (*ForwardedStandingPoll) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{47}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ForwardedStandingPoll) GetMember() string {
@@ -3178,7 +3239,7 @@ type StandingBatch struct {
 
 func (x *StandingBatch) Reset() {
 	*x = StandingBatch{}
-	mi := &file_peerpb_peer_proto_msgTypes[48]
+	mi := &file_peerpb_peer_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3190,7 +3251,7 @@ func (x *StandingBatch) String() string {
 func (*StandingBatch) ProtoMessage() {}
 
 func (x *StandingBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[48]
+	mi := &file_peerpb_peer_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3203,7 +3264,7 @@ func (x *StandingBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StandingBatch.ProtoReflect.Descriptor instead.
 func (*StandingBatch) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{48}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *StandingBatch) GetReports() []*querypb.StandingReport {
@@ -3237,7 +3298,7 @@ type ExportReply struct {
 
 func (x *ExportReply) Reset() {
 	*x = ExportReply{}
-	mi := &file_peerpb_peer_proto_msgTypes[49]
+	mi := &file_peerpb_peer_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3249,7 +3310,7 @@ func (x *ExportReply) String() string {
 func (*ExportReply) ProtoMessage() {}
 
 func (x *ExportReply) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[49]
+	mi := &file_peerpb_peer_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3262,7 +3323,7 @@ func (x *ExportReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportReply.ProtoReflect.Descriptor instead.
 func (*ExportReply) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{49}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ExportReply) GetSender() *Sender {
@@ -3293,7 +3354,7 @@ type ForwardedRows struct {
 
 func (x *ForwardedRows) Reset() {
 	*x = ForwardedRows{}
-	mi := &file_peerpb_peer_proto_msgTypes[50]
+	mi := &file_peerpb_peer_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3305,7 +3366,7 @@ func (x *ForwardedRows) String() string {
 func (*ForwardedRows) ProtoMessage() {}
 
 func (x *ForwardedRows) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[50]
+	mi := &file_peerpb_peer_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3318,7 +3379,7 @@ func (x *ForwardedRows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardedRows.ProtoReflect.Descriptor instead.
 func (*ForwardedRows) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{50}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ForwardedRows) GetEdge() uint32 {
@@ -3362,7 +3423,7 @@ type APIToken struct {
 
 func (x *APIToken) Reset() {
 	*x = APIToken{}
-	mi := &file_peerpb_peer_proto_msgTypes[51]
+	mi := &file_peerpb_peer_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3374,7 +3435,7 @@ func (x *APIToken) String() string {
 func (*APIToken) ProtoMessage() {}
 
 func (x *APIToken) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[51]
+	mi := &file_peerpb_peer_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3387,7 +3448,7 @@ func (x *APIToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use APIToken.ProtoReflect.Descriptor instead.
 func (*APIToken) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{51}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *APIToken) GetName() string {
@@ -3429,7 +3490,7 @@ type AuditRequest struct {
 
 func (x *AuditRequest) Reset() {
 	*x = AuditRequest{}
-	mi := &file_peerpb_peer_proto_msgTypes[52]
+	mi := &file_peerpb_peer_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3441,7 +3502,7 @@ func (x *AuditRequest) String() string {
 func (*AuditRequest) ProtoMessage() {}
 
 func (x *AuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[52]
+	mi := &file_peerpb_peer_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3454,7 +3515,7 @@ func (x *AuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRequest.ProtoReflect.Descriptor instead.
 func (*AuditRequest) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{52}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *AuditRequest) GetEndVersion() uint64 {
@@ -3483,7 +3544,7 @@ type AuditEntry struct {
 
 func (x *AuditEntry) Reset() {
 	*x = AuditEntry{}
-	mi := &file_peerpb_peer_proto_msgTypes[53]
+	mi := &file_peerpb_peer_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3495,7 +3556,7 @@ func (x *AuditEntry) String() string {
 func (*AuditEntry) ProtoMessage() {}
 
 func (x *AuditEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[53]
+	mi := &file_peerpb_peer_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3508,7 +3569,7 @@ func (x *AuditEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEntry.ProtoReflect.Descriptor instead.
 func (*AuditEntry) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{53}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *AuditEntry) GetVersion() uint64 {
@@ -3549,7 +3610,7 @@ type AuditEntries struct {
 
 func (x *AuditEntries) Reset() {
 	*x = AuditEntries{}
-	mi := &file_peerpb_peer_proto_msgTypes[54]
+	mi := &file_peerpb_peer_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3561,7 +3622,7 @@ func (x *AuditEntries) String() string {
 func (*AuditEntries) ProtoMessage() {}
 
 func (x *AuditEntries) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[54]
+	mi := &file_peerpb_peer_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3574,7 +3635,7 @@ func (x *AuditEntries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEntries.ProtoReflect.Descriptor instead.
 func (*AuditEntries) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{54}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *AuditEntries) GetEntries() []*AuditEntry {
@@ -3614,7 +3675,7 @@ const file_peerpb_peer_proto_rawDesc = "" +
 	"\x04type\x18\x01 \x01(\tR\x04type\x12\x16\n" +
 	"\x06status\x18\x02 \x01(\x05R\x06status\"\x1c\n" +
 	"\x04JSON\x12\x14\n" +
-	"\x05value\x18\x01 \x01(\fR\x05value\"\x91\t\n" +
+	"\x05value\x18\x01 \x01(\fR\x05value\"\xcb\t\n" +
 	"\x06Report\x12)\n" +
 	"\x10unix_nanoseconds\x18\x01 \x01(\x03R\x0funixNanoseconds\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x1f\n" +
@@ -3645,10 +3706,15 @@ const file_peerpb_peer_proto_rawDesc = "" +
 	"generation\x12a\n" +
 	"\x13relayed_edge_counts\x18\x96\x01 \x03(\v20.sketchmon.peer.v2.Report.RelayedEdgeCountsEntryR\x11relayedEdgeCounts\x12E\n" +
 	"\rhistory_space\x18\x82\x01 \x01(\v2\x1f.sketchmon.peer.v2.HistorySpaceR\fhistorySpace\x12A\n" +
-	"\rhistory_usage\x18\x83\x01 \x01(\v2\x1b.sketchmon.history.v1.UsageR\fhistoryUsage\x1aD\n" +
+	"\rhistory_usage\x18\x83\x01 \x01(\v2\x1b.sketchmon.history.v1.UsageR\fhistoryUsage\x128\n" +
+	"\x06backup\x18\x84\x01 \x01(\v2\x1f.sketchmon.peer.v2.BackupStatusR\x06backup\x1aD\n" +
 	"\x16RelayedEdgeCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01J\x04\bH\x10IJ\x04\bZ\x10[\"q\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01J\x04\bH\x10IJ\x04\bZ\x10[\"P\n" +
+	"\fBackupStatus\x12!\n" +
+	"\funix_seconds\x18\x01 \x01(\x03R\vunixSeconds\x12\x1d\n" +
+	"\n" +
+	"is_failing\x18\x02 \x01(\bR\tisFailing\"q\n" +
 	"\fHistorySpace\x12!\n" +
 	"\fbudget_bytes\x18\x01 \x01(\x03R\vbudgetBytes\x12\x1d\n" +
 	"\n" +
@@ -3989,244 +4055,246 @@ func file_peerpb_peer_proto_rawDescGZIP() []byte {
 	return file_peerpb_peer_proto_rawDescData
 }
 
-var file_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
+var file_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 59)
 var file_peerpb_peer_proto_goTypes = []any{
 	(*Failure)(nil),                    // 0: sketchmon.peer.v2.Failure
 	(*JSON)(nil),                       // 1: sketchmon.peer.v2.JSON
 	(*Report)(nil),                     // 2: sketchmon.peer.v2.Report
-	(*HistorySpace)(nil),               // 3: sketchmon.peer.v2.HistorySpace
-	(*EpochSpan)(nil),                  // 4: sketchmon.peer.v2.EpochSpan
-	(*CatalogVersion)(nil),             // 5: sketchmon.peer.v2.CatalogVersion
-	(*MemberState)(nil),                // 6: sketchmon.peer.v2.MemberState
-	(*MemberStates)(nil),               // 7: sketchmon.peer.v2.MemberStates
-	(*Addresses)(nil),                  // 8: sketchmon.peer.v2.Addresses
-	(*Seal)(nil),                       // 9: sketchmon.peer.v2.Seal
-	(*Adoption)(nil),                   // 10: sketchmon.peer.v2.Adoption
-	(*ActivationReply)(nil),            // 11: sketchmon.peer.v2.ActivationReply
-	(*CustomerMapRequest)(nil),         // 12: sketchmon.peer.v2.CustomerMapRequest
-	(*CustomerMap)(nil),                // 13: sketchmon.peer.v2.CustomerMap
-	(*LabelSets)(nil),                  // 14: sketchmon.peer.v2.LabelSets
-	(*LabelSet)(nil),                   // 15: sketchmon.peer.v2.LabelSet
-	(*ChangeRequest)(nil),              // 16: sketchmon.peer.v2.ChangeRequest
-	(*RelayChange)(nil),                // 17: sketchmon.peer.v2.RelayChange
-	(*Relay)(nil),                      // 18: sketchmon.peer.v2.Relay
-	(*CustomersRequest)(nil),           // 19: sketchmon.peer.v2.CustomersRequest
-	(*BlobName)(nil),                   // 20: sketchmon.peer.v2.BlobName
-	(*Blob)(nil),                       // 21: sketchmon.peer.v2.Blob
-	(*MinuteRevisions)(nil),            // 22: sketchmon.peer.v2.MinuteRevisions
-	(*MinuteRevision)(nil),             // 23: sketchmon.peer.v2.MinuteRevision
-	(*EdgeDirection)(nil),              // 24: sketchmon.peer.v2.EdgeDirection
-	(*ShardStatistics)(nil),            // 25: sketchmon.peer.v2.ShardStatistics
-	(*FleetSolution)(nil),              // 26: sketchmon.peer.v2.FleetSolution
-	(*Sender)(nil),                     // 27: sketchmon.peer.v2.Sender
-	(*EdgesRequest)(nil),               // 28: sketchmon.peer.v2.EdgesRequest
-	(*EdgeSpan)(nil),                   // 29: sketchmon.peer.v2.EdgeSpan
-	(*EdgeSpans)(nil),                  // 30: sketchmon.peer.v2.EdgeSpans
-	(*ForwardedSummary)(nil),           // 31: sketchmon.peer.v2.ForwardedSummary
-	(*StoredLoadsRequest)(nil),         // 32: sketchmon.peer.v2.StoredLoadsRequest
-	(*StoredLoads)(nil),                // 33: sketchmon.peer.v2.StoredLoads
-	(*SummaryOutcome)(nil),             // 34: sketchmon.peer.v2.SummaryOutcome
-	(*QueryRequest)(nil),               // 35: sketchmon.peer.v2.QueryRequest
-	(*PullCalls)(nil),                  // 36: sketchmon.peer.v2.PullCalls
-	(*PullReplies)(nil),                // 37: sketchmon.peer.v2.PullReplies
-	(*DrawRequest)(nil),                // 38: sketchmon.peer.v2.DrawRequest
-	(*DrawResponse)(nil),               // 39: sketchmon.peer.v2.DrawResponse
-	(*QueryReply)(nil),                 // 40: sketchmon.peer.v2.QueryReply
-	(*KeySelection)(nil),               // 41: sketchmon.peer.v2.KeySelection
-	(*Epoch)(nil),                      // 42: sketchmon.peer.v2.Epoch
-	(*ExplanationRequest)(nil),         // 43: sketchmon.peer.v2.ExplanationRequest
-	(*EpochRange)(nil),                 // 44: sketchmon.peer.v2.EpochRange
-	(*RegionEpoch)(nil),                // 45: sketchmon.peer.v2.RegionEpoch
-	(*StandingPoll)(nil),               // 46: sketchmon.peer.v2.StandingPoll
-	(*ForwardedStandingPoll)(nil),      // 47: sketchmon.peer.v2.ForwardedStandingPoll
-	(*StandingBatch)(nil),              // 48: sketchmon.peer.v2.StandingBatch
-	(*ExportReply)(nil),                // 49: sketchmon.peer.v2.ExportReply
-	(*ForwardedRows)(nil),              // 50: sketchmon.peer.v2.ForwardedRows
-	(*APIToken)(nil),                   // 51: sketchmon.peer.v2.APIToken
-	(*AuditRequest)(nil),               // 52: sketchmon.peer.v2.AuditRequest
-	(*AuditEntry)(nil),                 // 53: sketchmon.peer.v2.AuditEntry
-	(*AuditEntries)(nil),               // 54: sketchmon.peer.v2.AuditEntries
-	nil,                                // 55: sketchmon.peer.v2.Report.RelayedEdgeCountsEntry
-	nil,                                // 56: sketchmon.peer.v2.LabelSet.LabelsEntry
-	nil,                                // 57: sketchmon.peer.v2.Blob.PartsEntry
-	(*historypb.Usage)(nil),            // 58: sketchmon.history.v1.Usage
-	(*querypb.ShardRequest)(nil),       // 59: sketchmon.query.v1.ShardRequest
-	(*querypb.PullRequest)(nil),        // 60: sketchmon.query.v1.PullRequest
-	(*querypb.PullReply)(nil),          // 61: sketchmon.query.v1.PullReply
-	(*querypb.ShardReply)(nil),         // 62: sketchmon.query.v1.ShardReply
-	(*querypb.StandingQueries)(nil),    // 63: sketchmon.query.v1.StandingQueries
-	(*querypb.StandingReport)(nil),     // 64: sketchmon.query.v1.StandingReport
-	(*rowpb.ExportPage)(nil),           // 65: sketchmon.row.v1.ExportPage
-	(*rowpb.Block)(nil),                // 66: sketchmon.row.v1.Block
-	(*descriptorpb.MethodOptions)(nil), // 67: google.protobuf.MethodOptions
-	(*emptypb.Empty)(nil),              // 68: google.protobuf.Empty
-	(*rowpb.SubmitResponse)(nil),       // 69: sketchmon.row.v1.SubmitResponse
+	(*BackupStatus)(nil),               // 3: sketchmon.peer.v2.BackupStatus
+	(*HistorySpace)(nil),               // 4: sketchmon.peer.v2.HistorySpace
+	(*EpochSpan)(nil),                  // 5: sketchmon.peer.v2.EpochSpan
+	(*CatalogVersion)(nil),             // 6: sketchmon.peer.v2.CatalogVersion
+	(*MemberState)(nil),                // 7: sketchmon.peer.v2.MemberState
+	(*MemberStates)(nil),               // 8: sketchmon.peer.v2.MemberStates
+	(*Addresses)(nil),                  // 9: sketchmon.peer.v2.Addresses
+	(*Seal)(nil),                       // 10: sketchmon.peer.v2.Seal
+	(*Adoption)(nil),                   // 11: sketchmon.peer.v2.Adoption
+	(*ActivationReply)(nil),            // 12: sketchmon.peer.v2.ActivationReply
+	(*CustomerMapRequest)(nil),         // 13: sketchmon.peer.v2.CustomerMapRequest
+	(*CustomerMap)(nil),                // 14: sketchmon.peer.v2.CustomerMap
+	(*LabelSets)(nil),                  // 15: sketchmon.peer.v2.LabelSets
+	(*LabelSet)(nil),                   // 16: sketchmon.peer.v2.LabelSet
+	(*ChangeRequest)(nil),              // 17: sketchmon.peer.v2.ChangeRequest
+	(*RelayChange)(nil),                // 18: sketchmon.peer.v2.RelayChange
+	(*Relay)(nil),                      // 19: sketchmon.peer.v2.Relay
+	(*CustomersRequest)(nil),           // 20: sketchmon.peer.v2.CustomersRequest
+	(*BlobName)(nil),                   // 21: sketchmon.peer.v2.BlobName
+	(*Blob)(nil),                       // 22: sketchmon.peer.v2.Blob
+	(*MinuteRevisions)(nil),            // 23: sketchmon.peer.v2.MinuteRevisions
+	(*MinuteRevision)(nil),             // 24: sketchmon.peer.v2.MinuteRevision
+	(*EdgeDirection)(nil),              // 25: sketchmon.peer.v2.EdgeDirection
+	(*ShardStatistics)(nil),            // 26: sketchmon.peer.v2.ShardStatistics
+	(*FleetSolution)(nil),              // 27: sketchmon.peer.v2.FleetSolution
+	(*Sender)(nil),                     // 28: sketchmon.peer.v2.Sender
+	(*EdgesRequest)(nil),               // 29: sketchmon.peer.v2.EdgesRequest
+	(*EdgeSpan)(nil),                   // 30: sketchmon.peer.v2.EdgeSpan
+	(*EdgeSpans)(nil),                  // 31: sketchmon.peer.v2.EdgeSpans
+	(*ForwardedSummary)(nil),           // 32: sketchmon.peer.v2.ForwardedSummary
+	(*StoredLoadsRequest)(nil),         // 33: sketchmon.peer.v2.StoredLoadsRequest
+	(*StoredLoads)(nil),                // 34: sketchmon.peer.v2.StoredLoads
+	(*SummaryOutcome)(nil),             // 35: sketchmon.peer.v2.SummaryOutcome
+	(*QueryRequest)(nil),               // 36: sketchmon.peer.v2.QueryRequest
+	(*PullCalls)(nil),                  // 37: sketchmon.peer.v2.PullCalls
+	(*PullReplies)(nil),                // 38: sketchmon.peer.v2.PullReplies
+	(*DrawRequest)(nil),                // 39: sketchmon.peer.v2.DrawRequest
+	(*DrawResponse)(nil),               // 40: sketchmon.peer.v2.DrawResponse
+	(*QueryReply)(nil),                 // 41: sketchmon.peer.v2.QueryReply
+	(*KeySelection)(nil),               // 42: sketchmon.peer.v2.KeySelection
+	(*Epoch)(nil),                      // 43: sketchmon.peer.v2.Epoch
+	(*ExplanationRequest)(nil),         // 44: sketchmon.peer.v2.ExplanationRequest
+	(*EpochRange)(nil),                 // 45: sketchmon.peer.v2.EpochRange
+	(*RegionEpoch)(nil),                // 46: sketchmon.peer.v2.RegionEpoch
+	(*StandingPoll)(nil),               // 47: sketchmon.peer.v2.StandingPoll
+	(*ForwardedStandingPoll)(nil),      // 48: sketchmon.peer.v2.ForwardedStandingPoll
+	(*StandingBatch)(nil),              // 49: sketchmon.peer.v2.StandingBatch
+	(*ExportReply)(nil),                // 50: sketchmon.peer.v2.ExportReply
+	(*ForwardedRows)(nil),              // 51: sketchmon.peer.v2.ForwardedRows
+	(*APIToken)(nil),                   // 52: sketchmon.peer.v2.APIToken
+	(*AuditRequest)(nil),               // 53: sketchmon.peer.v2.AuditRequest
+	(*AuditEntry)(nil),                 // 54: sketchmon.peer.v2.AuditEntry
+	(*AuditEntries)(nil),               // 55: sketchmon.peer.v2.AuditEntries
+	nil,                                // 56: sketchmon.peer.v2.Report.RelayedEdgeCountsEntry
+	nil,                                // 57: sketchmon.peer.v2.LabelSet.LabelsEntry
+	nil,                                // 58: sketchmon.peer.v2.Blob.PartsEntry
+	(*historypb.Usage)(nil),            // 59: sketchmon.history.v1.Usage
+	(*querypb.ShardRequest)(nil),       // 60: sketchmon.query.v1.ShardRequest
+	(*querypb.PullRequest)(nil),        // 61: sketchmon.query.v1.PullRequest
+	(*querypb.PullReply)(nil),          // 62: sketchmon.query.v1.PullReply
+	(*querypb.ShardReply)(nil),         // 63: sketchmon.query.v1.ShardReply
+	(*querypb.StandingQueries)(nil),    // 64: sketchmon.query.v1.StandingQueries
+	(*querypb.StandingReport)(nil),     // 65: sketchmon.query.v1.StandingReport
+	(*rowpb.ExportPage)(nil),           // 66: sketchmon.row.v1.ExportPage
+	(*rowpb.Block)(nil),                // 67: sketchmon.row.v1.Block
+	(*descriptorpb.MethodOptions)(nil), // 68: google.protobuf.MethodOptions
+	(*emptypb.Empty)(nil),              // 69: google.protobuf.Empty
+	(*rowpb.SubmitResponse)(nil),       // 70: sketchmon.row.v1.SubmitResponse
 }
 var file_peerpb_peer_proto_depIdxs = []int32{
 	1,  // 0: sketchmon.peer.v2.Report.unenrolled_hosts:type_name -> sketchmon.peer.v2.JSON
-	4,  // 1: sketchmon.peer.v2.Report.unended_span:type_name -> sketchmon.peer.v2.EpochSpan
-	55, // 2: sketchmon.peer.v2.Report.relayed_edge_counts:type_name -> sketchmon.peer.v2.Report.RelayedEdgeCountsEntry
-	3,  // 3: sketchmon.peer.v2.Report.history_space:type_name -> sketchmon.peer.v2.HistorySpace
-	58, // 4: sketchmon.peer.v2.Report.history_usage:type_name -> sketchmon.history.v1.Usage
-	1,  // 5: sketchmon.peer.v2.MemberState.shard_map:type_name -> sketchmon.peer.v2.JSON
-	1,  // 6: sketchmon.peer.v2.MemberState.recoveries:type_name -> sketchmon.peer.v2.JSON
-	6,  // 7: sketchmon.peer.v2.MemberStates.states:type_name -> sketchmon.peer.v2.MemberState
-	42, // 8: sketchmon.peer.v2.ActivationReply.unconfirmed_epoch:type_name -> sketchmon.peer.v2.Epoch
-	15, // 9: sketchmon.peer.v2.LabelSets.sets:type_name -> sketchmon.peer.v2.LabelSet
-	56, // 10: sketchmon.peer.v2.LabelSet.labels:type_name -> sketchmon.peer.v2.LabelSet.LabelsEntry
-	1,  // 11: sketchmon.peer.v2.ChangeRequest.value:type_name -> sketchmon.peer.v2.JSON
-	18, // 12: sketchmon.peer.v2.RelayChange.added:type_name -> sketchmon.peer.v2.Relay
-	57, // 13: sketchmon.peer.v2.Blob.parts:type_name -> sketchmon.peer.v2.Blob.PartsEntry
-	23, // 14: sketchmon.peer.v2.MinuteRevisions.minutes:type_name -> sketchmon.peer.v2.MinuteRevision
-	27, // 15: sketchmon.peer.v2.EdgesRequest.sender:type_name -> sketchmon.peer.v2.Sender
-	29, // 16: sketchmon.peer.v2.EdgeSpans.spans:type_name -> sketchmon.peer.v2.EdgeSpan
-	27, // 17: sketchmon.peer.v2.ForwardedSummary.sender:type_name -> sketchmon.peer.v2.Sender
-	27, // 18: sketchmon.peer.v2.QueryRequest.sender:type_name -> sketchmon.peer.v2.Sender
-	59, // 19: sketchmon.peer.v2.QueryRequest.query:type_name -> sketchmon.query.v1.ShardRequest
-	60, // 20: sketchmon.peer.v2.PullCalls.requests:type_name -> sketchmon.query.v1.PullRequest
-	61, // 21: sketchmon.peer.v2.PullReplies.replies:type_name -> sketchmon.query.v1.PullReply
-	27, // 22: sketchmon.peer.v2.DrawRequest.sender:type_name -> sketchmon.peer.v2.Sender
-	27, // 23: sketchmon.peer.v2.QueryReply.sender:type_name -> sketchmon.peer.v2.Sender
-	62, // 24: sketchmon.peer.v2.QueryReply.reply:type_name -> sketchmon.query.v1.ShardReply
-	59, // 25: sketchmon.peer.v2.KeySelection.lookup:type_name -> sketchmon.query.v1.ShardRequest
-	62, // 26: sketchmon.peer.v2.KeySelection.replies:type_name -> sketchmon.query.v1.ShardReply
-	63, // 27: sketchmon.peer.v2.StandingPoll.queries:type_name -> sketchmon.query.v1.StandingQueries
-	46, // 28: sketchmon.peer.v2.ForwardedStandingPoll.poll:type_name -> sketchmon.peer.v2.StandingPoll
-	64, // 29: sketchmon.peer.v2.StandingBatch.reports:type_name -> sketchmon.query.v1.StandingReport
-	27, // 30: sketchmon.peer.v2.ExportReply.sender:type_name -> sketchmon.peer.v2.Sender
-	65, // 31: sketchmon.peer.v2.ExportReply.page:type_name -> sketchmon.row.v1.ExportPage
-	66, // 32: sketchmon.peer.v2.ForwardedRows.blocks:type_name -> sketchmon.row.v1.Block
-	53, // 33: sketchmon.peer.v2.AuditEntries.entries:type_name -> sketchmon.peer.v2.AuditEntry
-	67, // 34: sketchmon.peer.v2.hedge_delay_ms:extendee -> google.protobuf.MethodOptions
-	68, // 35: sketchmon.peer.v2.Coordinator.ReportStatus:input_type -> google.protobuf.Empty
-	46, // 36: sketchmon.peer.v2.Coordinator.PollStanding:input_type -> sketchmon.peer.v2.StandingPoll
-	47, // 37: sketchmon.peer.v2.Coordinator.ForwardStandingPoll:input_type -> sketchmon.peer.v2.ForwardedStandingPoll
-	68, // 38: sketchmon.peer.v2.Coordinator.ReadCatalogVersion:input_type -> google.protobuf.Empty
-	5,  // 39: sketchmon.peer.v2.Coordinator.WaitForCatalog:input_type -> sketchmon.peer.v2.CatalogVersion
-	5,  // 40: sketchmon.peer.v2.Coordinator.ReadChanges:input_type -> sketchmon.peer.v2.CatalogVersion
-	12, // 41: sketchmon.peer.v2.Coordinator.ReadCustomerMap:input_type -> sketchmon.peer.v2.CustomerMapRequest
-	27, // 42: sketchmon.peer.v2.Coordinator.ConfirmCatalog:input_type -> sketchmon.peer.v2.Sender
-	28, // 43: sketchmon.peer.v2.Coordinator.ConfirmFences:input_type -> sketchmon.peer.v2.EdgesRequest
-	28, // 44: sketchmon.peer.v2.Coordinator.ReadEnrollments:input_type -> sketchmon.peer.v2.EdgesRequest
-	68, // 45: sketchmon.peer.v2.Coordinator.DescribeMember:input_type -> google.protobuf.Empty
-	8,  // 46: sketchmon.peer.v2.Coordinator.SurveyMembers:input_type -> sketchmon.peer.v2.Addresses
-	9,  // 47: sketchmon.peer.v2.Coordinator.SealShard:input_type -> sketchmon.peer.v2.Seal
-	10, // 48: sketchmon.peer.v2.Coordinator.AdoptCatalog:input_type -> sketchmon.peer.v2.Adoption
-	1,  // 49: sketchmon.peer.v2.Coordinator.CommitActivation:input_type -> sketchmon.peer.v2.JSON
-	1,  // 50: sketchmon.peer.v2.Coordinator.RegisterShard:input_type -> sketchmon.peer.v2.JSON
-	16, // 51: sketchmon.peer.v2.Coordinator.CommitEnrollment:input_type -> sketchmon.peer.v2.ChangeRequest
-	16, // 52: sketchmon.peer.v2.Coordinator.CommitUpdate:input_type -> sketchmon.peer.v2.ChangeRequest
-	16, // 53: sketchmon.peer.v2.Coordinator.CommitConfirmation:input_type -> sketchmon.peer.v2.ChangeRequest
-	16, // 54: sketchmon.peer.v2.Coordinator.CommitRemoval:input_type -> sketchmon.peer.v2.ChangeRequest
-	16, // 55: sketchmon.peer.v2.Coordinator.CommitDates:input_type -> sketchmon.peer.v2.ChangeRequest
-	51, // 56: sketchmon.peer.v2.Coordinator.CommitAPIToken:input_type -> sketchmon.peer.v2.APIToken
-	51, // 57: sketchmon.peer.v2.Coordinator.CommitAPITokenRevocation:input_type -> sketchmon.peer.v2.APIToken
-	53, // 58: sketchmon.peer.v2.Coordinator.CommitAuditEntry:input_type -> sketchmon.peer.v2.AuditEntry
-	52, // 59: sketchmon.peer.v2.Coordinator.ReadAuditLog:input_type -> sketchmon.peer.v2.AuditRequest
-	1,  // 60: sketchmon.peer.v2.Coordinator.CommitJoinToken:input_type -> sketchmon.peer.v2.JSON
-	1,  // 61: sketchmon.peer.v2.Coordinator.CommitJoinTokenRevocation:input_type -> sketchmon.peer.v2.JSON
-	1,  // 62: sketchmon.peer.v2.Coordinator.CommitJoinTokenLeak:input_type -> sketchmon.peer.v2.JSON
-	17, // 63: sketchmon.peer.v2.Coordinator.CommitRelays:input_type -> sketchmon.peer.v2.RelayChange
-	1,  // 64: sketchmon.peer.v2.Coordinator.CommitJoin:input_type -> sketchmon.peer.v2.JSON
-	1,  // 65: sketchmon.peer.v2.Coordinator.CommitDepartures:input_type -> sketchmon.peer.v2.JSON
-	1,  // 66: sketchmon.peer.v2.Coordinator.CommitDelayedEnds:input_type -> sketchmon.peer.v2.JSON
-	14, // 67: sketchmon.peer.v2.Coordinator.CommitLabels:input_type -> sketchmon.peer.v2.LabelSets
-	16, // 68: sketchmon.peer.v2.Coordinator.CommitMove:input_type -> sketchmon.peer.v2.ChangeRequest
-	16, // 69: sketchmon.peer.v2.Coordinator.CommitContract:input_type -> sketchmon.peer.v2.ChangeRequest
-	19, // 70: sketchmon.peer.v2.Coordinator.CommitCustomers:input_type -> sketchmon.peer.v2.CustomersRequest
-	1,  // 71: sketchmon.peer.v2.Coordinator.ConfigureAlerts:input_type -> sketchmon.peer.v2.JSON
-	1,  // 72: sketchmon.peer.v2.Coordinator.ListFirings:input_type -> sketchmon.peer.v2.JSON
-	20, // 73: sketchmon.peer.v2.Coordinator.ReadBlob:input_type -> sketchmon.peer.v2.BlobName
-	21, // 74: sketchmon.peer.v2.Coordinator.WriteBlob:input_type -> sketchmon.peer.v2.Blob
-	31, // 75: sketchmon.peer.v2.Coordinator.SubmitSummary:input_type -> sketchmon.peer.v2.ForwardedSummary
-	50, // 76: sketchmon.peer.v2.Coordinator.SubmitRows:input_type -> sketchmon.peer.v2.ForwardedRows
-	68, // 77: sketchmon.peer.v2.Coordinator.ListDatabases:input_type -> google.protobuf.Empty
-	43, // 78: sketchmon.peer.v2.Coordinator.ExplainFleet:input_type -> sketchmon.peer.v2.ExplanationRequest
-	24, // 79: sketchmon.peer.v2.Coordinator.ExplainEdge:input_type -> sketchmon.peer.v2.EdgeDirection
-	1,  // 80: sketchmon.peer.v2.Coordinator.CompareContract:input_type -> sketchmon.peer.v2.JSON
-	1,  // 81: sketchmon.peer.v2.Coordinator.ReadProposedStatistics:input_type -> sketchmon.peer.v2.JSON
-	25, // 82: sketchmon.peer.v2.Coordinator.ExchangeStatistics:input_type -> sketchmon.peer.v2.ShardStatistics
-	35, // 83: sketchmon.peer.v2.Coordinator.QueryShard:input_type -> sketchmon.peer.v2.QueryRequest
-	35, // 84: sketchmon.peer.v2.Coordinator.SelectKeys:input_type -> sketchmon.peer.v2.QueryRequest
-	35, // 85: sketchmon.peer.v2.Coordinator.ExportRows:input_type -> sketchmon.peer.v2.QueryRequest
-	38, // 86: sketchmon.peer.v2.Coordinator.DrawSamples:input_type -> sketchmon.peer.v2.DrawRequest
-	36, // 87: sketchmon.peer.v2.Coordinator.ForwardPulls:input_type -> sketchmon.peer.v2.PullCalls
-	27, // 88: sketchmon.peer.v2.Coordinator.ReadUnknownHosts:input_type -> sketchmon.peer.v2.Sender
-	42, // 89: sketchmon.peer.v2.Coordinator.WaitForEpoch:input_type -> sketchmon.peer.v2.Epoch
-	44, // 90: sketchmon.peer.v2.Coordinator.ReadRevisions:input_type -> sketchmon.peer.v2.EpochRange
-	68, // 91: sketchmon.peer.v2.Coordinator.ReadMinuteRevisions:input_type -> google.protobuf.Empty
-	1,  // 92: sketchmon.peer.v2.Coordinator.ReadSummaryEpochs:input_type -> sketchmon.peer.v2.JSON
-	32, // 93: sketchmon.peer.v2.Coordinator.ReadStoredLoads:input_type -> sketchmon.peer.v2.StoredLoadsRequest
-	1,  // 94: sketchmon.peer.v2.Coordinator.ReadLastLoads:input_type -> sketchmon.peer.v2.JSON
-	44, // 95: sketchmon.peer.v2.Coordinator.ReadRegionLoads:input_type -> sketchmon.peer.v2.EpochRange
-	45, // 96: sketchmon.peer.v2.Coordinator.ReadEdgeLoads:input_type -> sketchmon.peer.v2.RegionEpoch
-	2,  // 97: sketchmon.peer.v2.Coordinator.ReportStatus:output_type -> sketchmon.peer.v2.Report
-	48, // 98: sketchmon.peer.v2.Coordinator.PollStanding:output_type -> sketchmon.peer.v2.StandingBatch
-	48, // 99: sketchmon.peer.v2.Coordinator.ForwardStandingPoll:output_type -> sketchmon.peer.v2.StandingBatch
-	5,  // 100: sketchmon.peer.v2.Coordinator.ReadCatalogVersion:output_type -> sketchmon.peer.v2.CatalogVersion
-	68, // 101: sketchmon.peer.v2.Coordinator.WaitForCatalog:output_type -> google.protobuf.Empty
-	1,  // 102: sketchmon.peer.v2.Coordinator.ReadChanges:output_type -> sketchmon.peer.v2.JSON
-	13, // 103: sketchmon.peer.v2.Coordinator.ReadCustomerMap:output_type -> sketchmon.peer.v2.CustomerMap
-	42, // 104: sketchmon.peer.v2.Coordinator.ConfirmCatalog:output_type -> sketchmon.peer.v2.Epoch
-	30, // 105: sketchmon.peer.v2.Coordinator.ConfirmFences:output_type -> sketchmon.peer.v2.EdgeSpans
-	30, // 106: sketchmon.peer.v2.Coordinator.ReadEnrollments:output_type -> sketchmon.peer.v2.EdgeSpans
-	6,  // 107: sketchmon.peer.v2.Coordinator.DescribeMember:output_type -> sketchmon.peer.v2.MemberState
-	7,  // 108: sketchmon.peer.v2.Coordinator.SurveyMembers:output_type -> sketchmon.peer.v2.MemberStates
-	6,  // 109: sketchmon.peer.v2.Coordinator.SealShard:output_type -> sketchmon.peer.v2.MemberState
-	68, // 110: sketchmon.peer.v2.Coordinator.AdoptCatalog:output_type -> google.protobuf.Empty
-	11, // 111: sketchmon.peer.v2.Coordinator.CommitActivation:output_type -> sketchmon.peer.v2.ActivationReply
-	68, // 112: sketchmon.peer.v2.Coordinator.RegisterShard:output_type -> google.protobuf.Empty
-	1,  // 113: sketchmon.peer.v2.Coordinator.CommitEnrollment:output_type -> sketchmon.peer.v2.JSON
-	1,  // 114: sketchmon.peer.v2.Coordinator.CommitUpdate:output_type -> sketchmon.peer.v2.JSON
-	68, // 115: sketchmon.peer.v2.Coordinator.CommitConfirmation:output_type -> google.protobuf.Empty
-	68, // 116: sketchmon.peer.v2.Coordinator.CommitRemoval:output_type -> google.protobuf.Empty
-	68, // 117: sketchmon.peer.v2.Coordinator.CommitDates:output_type -> google.protobuf.Empty
-	68, // 118: sketchmon.peer.v2.Coordinator.CommitAPIToken:output_type -> google.protobuf.Empty
-	68, // 119: sketchmon.peer.v2.Coordinator.CommitAPITokenRevocation:output_type -> google.protobuf.Empty
-	68, // 120: sketchmon.peer.v2.Coordinator.CommitAuditEntry:output_type -> google.protobuf.Empty
-	54, // 121: sketchmon.peer.v2.Coordinator.ReadAuditLog:output_type -> sketchmon.peer.v2.AuditEntries
-	1,  // 122: sketchmon.peer.v2.Coordinator.CommitJoinToken:output_type -> sketchmon.peer.v2.JSON
-	1,  // 123: sketchmon.peer.v2.Coordinator.CommitJoinTokenRevocation:output_type -> sketchmon.peer.v2.JSON
-	1,  // 124: sketchmon.peer.v2.Coordinator.CommitJoinTokenLeak:output_type -> sketchmon.peer.v2.JSON
-	68, // 125: sketchmon.peer.v2.Coordinator.CommitRelays:output_type -> google.protobuf.Empty
-	1,  // 126: sketchmon.peer.v2.Coordinator.CommitJoin:output_type -> sketchmon.peer.v2.JSON
-	68, // 127: sketchmon.peer.v2.Coordinator.CommitDepartures:output_type -> google.protobuf.Empty
-	68, // 128: sketchmon.peer.v2.Coordinator.CommitDelayedEnds:output_type -> google.protobuf.Empty
-	14, // 129: sketchmon.peer.v2.Coordinator.CommitLabels:output_type -> sketchmon.peer.v2.LabelSets
-	1,  // 130: sketchmon.peer.v2.Coordinator.CommitMove:output_type -> sketchmon.peer.v2.JSON
-	42, // 131: sketchmon.peer.v2.Coordinator.CommitContract:output_type -> sketchmon.peer.v2.Epoch
-	1,  // 132: sketchmon.peer.v2.Coordinator.CommitCustomers:output_type -> sketchmon.peer.v2.JSON
-	68, // 133: sketchmon.peer.v2.Coordinator.ConfigureAlerts:output_type -> google.protobuf.Empty
-	1,  // 134: sketchmon.peer.v2.Coordinator.ListFirings:output_type -> sketchmon.peer.v2.JSON
-	21, // 135: sketchmon.peer.v2.Coordinator.ReadBlob:output_type -> sketchmon.peer.v2.Blob
-	68, // 136: sketchmon.peer.v2.Coordinator.WriteBlob:output_type -> google.protobuf.Empty
-	34, // 137: sketchmon.peer.v2.Coordinator.SubmitSummary:output_type -> sketchmon.peer.v2.SummaryOutcome
-	69, // 138: sketchmon.peer.v2.Coordinator.SubmitRows:output_type -> sketchmon.row.v1.SubmitResponse
-	1,  // 139: sketchmon.peer.v2.Coordinator.ListDatabases:output_type -> sketchmon.peer.v2.JSON
-	1,  // 140: sketchmon.peer.v2.Coordinator.ExplainFleet:output_type -> sketchmon.peer.v2.JSON
-	1,  // 141: sketchmon.peer.v2.Coordinator.ExplainEdge:output_type -> sketchmon.peer.v2.JSON
-	1,  // 142: sketchmon.peer.v2.Coordinator.CompareContract:output_type -> sketchmon.peer.v2.JSON
-	25, // 143: sketchmon.peer.v2.Coordinator.ReadProposedStatistics:output_type -> sketchmon.peer.v2.ShardStatistics
-	26, // 144: sketchmon.peer.v2.Coordinator.ExchangeStatistics:output_type -> sketchmon.peer.v2.FleetSolution
-	40, // 145: sketchmon.peer.v2.Coordinator.QueryShard:output_type -> sketchmon.peer.v2.QueryReply
-	41, // 146: sketchmon.peer.v2.Coordinator.SelectKeys:output_type -> sketchmon.peer.v2.KeySelection
-	49, // 147: sketchmon.peer.v2.Coordinator.ExportRows:output_type -> sketchmon.peer.v2.ExportReply
-	39, // 148: sketchmon.peer.v2.Coordinator.DrawSamples:output_type -> sketchmon.peer.v2.DrawResponse
-	37, // 149: sketchmon.peer.v2.Coordinator.ForwardPulls:output_type -> sketchmon.peer.v2.PullReplies
-	40, // 150: sketchmon.peer.v2.Coordinator.ReadUnknownHosts:output_type -> sketchmon.peer.v2.QueryReply
-	68, // 151: sketchmon.peer.v2.Coordinator.WaitForEpoch:output_type -> google.protobuf.Empty
-	1,  // 152: sketchmon.peer.v2.Coordinator.ReadRevisions:output_type -> sketchmon.peer.v2.JSON
-	22, // 153: sketchmon.peer.v2.Coordinator.ReadMinuteRevisions:output_type -> sketchmon.peer.v2.MinuteRevisions
-	1,  // 154: sketchmon.peer.v2.Coordinator.ReadSummaryEpochs:output_type -> sketchmon.peer.v2.JSON
-	33, // 155: sketchmon.peer.v2.Coordinator.ReadStoredLoads:output_type -> sketchmon.peer.v2.StoredLoads
-	1,  // 156: sketchmon.peer.v2.Coordinator.ReadLastLoads:output_type -> sketchmon.peer.v2.JSON
-	1,  // 157: sketchmon.peer.v2.Coordinator.ReadRegionLoads:output_type -> sketchmon.peer.v2.JSON
-	1,  // 158: sketchmon.peer.v2.Coordinator.ReadEdgeLoads:output_type -> sketchmon.peer.v2.JSON
-	97, // [97:159] is the sub-list for method output_type
-	35, // [35:97] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	34, // [34:35] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	5,  // 1: sketchmon.peer.v2.Report.unended_span:type_name -> sketchmon.peer.v2.EpochSpan
+	56, // 2: sketchmon.peer.v2.Report.relayed_edge_counts:type_name -> sketchmon.peer.v2.Report.RelayedEdgeCountsEntry
+	4,  // 3: sketchmon.peer.v2.Report.history_space:type_name -> sketchmon.peer.v2.HistorySpace
+	59, // 4: sketchmon.peer.v2.Report.history_usage:type_name -> sketchmon.history.v1.Usage
+	3,  // 5: sketchmon.peer.v2.Report.backup:type_name -> sketchmon.peer.v2.BackupStatus
+	1,  // 6: sketchmon.peer.v2.MemberState.shard_map:type_name -> sketchmon.peer.v2.JSON
+	1,  // 7: sketchmon.peer.v2.MemberState.recoveries:type_name -> sketchmon.peer.v2.JSON
+	7,  // 8: sketchmon.peer.v2.MemberStates.states:type_name -> sketchmon.peer.v2.MemberState
+	43, // 9: sketchmon.peer.v2.ActivationReply.unconfirmed_epoch:type_name -> sketchmon.peer.v2.Epoch
+	16, // 10: sketchmon.peer.v2.LabelSets.sets:type_name -> sketchmon.peer.v2.LabelSet
+	57, // 11: sketchmon.peer.v2.LabelSet.labels:type_name -> sketchmon.peer.v2.LabelSet.LabelsEntry
+	1,  // 12: sketchmon.peer.v2.ChangeRequest.value:type_name -> sketchmon.peer.v2.JSON
+	19, // 13: sketchmon.peer.v2.RelayChange.added:type_name -> sketchmon.peer.v2.Relay
+	58, // 14: sketchmon.peer.v2.Blob.parts:type_name -> sketchmon.peer.v2.Blob.PartsEntry
+	24, // 15: sketchmon.peer.v2.MinuteRevisions.minutes:type_name -> sketchmon.peer.v2.MinuteRevision
+	28, // 16: sketchmon.peer.v2.EdgesRequest.sender:type_name -> sketchmon.peer.v2.Sender
+	30, // 17: sketchmon.peer.v2.EdgeSpans.spans:type_name -> sketchmon.peer.v2.EdgeSpan
+	28, // 18: sketchmon.peer.v2.ForwardedSummary.sender:type_name -> sketchmon.peer.v2.Sender
+	28, // 19: sketchmon.peer.v2.QueryRequest.sender:type_name -> sketchmon.peer.v2.Sender
+	60, // 20: sketchmon.peer.v2.QueryRequest.query:type_name -> sketchmon.query.v1.ShardRequest
+	61, // 21: sketchmon.peer.v2.PullCalls.requests:type_name -> sketchmon.query.v1.PullRequest
+	62, // 22: sketchmon.peer.v2.PullReplies.replies:type_name -> sketchmon.query.v1.PullReply
+	28, // 23: sketchmon.peer.v2.DrawRequest.sender:type_name -> sketchmon.peer.v2.Sender
+	28, // 24: sketchmon.peer.v2.QueryReply.sender:type_name -> sketchmon.peer.v2.Sender
+	63, // 25: sketchmon.peer.v2.QueryReply.reply:type_name -> sketchmon.query.v1.ShardReply
+	60, // 26: sketchmon.peer.v2.KeySelection.lookup:type_name -> sketchmon.query.v1.ShardRequest
+	63, // 27: sketchmon.peer.v2.KeySelection.replies:type_name -> sketchmon.query.v1.ShardReply
+	64, // 28: sketchmon.peer.v2.StandingPoll.queries:type_name -> sketchmon.query.v1.StandingQueries
+	47, // 29: sketchmon.peer.v2.ForwardedStandingPoll.poll:type_name -> sketchmon.peer.v2.StandingPoll
+	65, // 30: sketchmon.peer.v2.StandingBatch.reports:type_name -> sketchmon.query.v1.StandingReport
+	28, // 31: sketchmon.peer.v2.ExportReply.sender:type_name -> sketchmon.peer.v2.Sender
+	66, // 32: sketchmon.peer.v2.ExportReply.page:type_name -> sketchmon.row.v1.ExportPage
+	67, // 33: sketchmon.peer.v2.ForwardedRows.blocks:type_name -> sketchmon.row.v1.Block
+	54, // 34: sketchmon.peer.v2.AuditEntries.entries:type_name -> sketchmon.peer.v2.AuditEntry
+	68, // 35: sketchmon.peer.v2.hedge_delay_ms:extendee -> google.protobuf.MethodOptions
+	69, // 36: sketchmon.peer.v2.Coordinator.ReportStatus:input_type -> google.protobuf.Empty
+	47, // 37: sketchmon.peer.v2.Coordinator.PollStanding:input_type -> sketchmon.peer.v2.StandingPoll
+	48, // 38: sketchmon.peer.v2.Coordinator.ForwardStandingPoll:input_type -> sketchmon.peer.v2.ForwardedStandingPoll
+	69, // 39: sketchmon.peer.v2.Coordinator.ReadCatalogVersion:input_type -> google.protobuf.Empty
+	6,  // 40: sketchmon.peer.v2.Coordinator.WaitForCatalog:input_type -> sketchmon.peer.v2.CatalogVersion
+	6,  // 41: sketchmon.peer.v2.Coordinator.ReadChanges:input_type -> sketchmon.peer.v2.CatalogVersion
+	13, // 42: sketchmon.peer.v2.Coordinator.ReadCustomerMap:input_type -> sketchmon.peer.v2.CustomerMapRequest
+	28, // 43: sketchmon.peer.v2.Coordinator.ConfirmCatalog:input_type -> sketchmon.peer.v2.Sender
+	29, // 44: sketchmon.peer.v2.Coordinator.ConfirmFences:input_type -> sketchmon.peer.v2.EdgesRequest
+	29, // 45: sketchmon.peer.v2.Coordinator.ReadEnrollments:input_type -> sketchmon.peer.v2.EdgesRequest
+	69, // 46: sketchmon.peer.v2.Coordinator.DescribeMember:input_type -> google.protobuf.Empty
+	9,  // 47: sketchmon.peer.v2.Coordinator.SurveyMembers:input_type -> sketchmon.peer.v2.Addresses
+	10, // 48: sketchmon.peer.v2.Coordinator.SealShard:input_type -> sketchmon.peer.v2.Seal
+	11, // 49: sketchmon.peer.v2.Coordinator.AdoptCatalog:input_type -> sketchmon.peer.v2.Adoption
+	1,  // 50: sketchmon.peer.v2.Coordinator.CommitActivation:input_type -> sketchmon.peer.v2.JSON
+	1,  // 51: sketchmon.peer.v2.Coordinator.RegisterShard:input_type -> sketchmon.peer.v2.JSON
+	17, // 52: sketchmon.peer.v2.Coordinator.CommitEnrollment:input_type -> sketchmon.peer.v2.ChangeRequest
+	17, // 53: sketchmon.peer.v2.Coordinator.CommitUpdate:input_type -> sketchmon.peer.v2.ChangeRequest
+	17, // 54: sketchmon.peer.v2.Coordinator.CommitConfirmation:input_type -> sketchmon.peer.v2.ChangeRequest
+	17, // 55: sketchmon.peer.v2.Coordinator.CommitRemoval:input_type -> sketchmon.peer.v2.ChangeRequest
+	17, // 56: sketchmon.peer.v2.Coordinator.CommitDates:input_type -> sketchmon.peer.v2.ChangeRequest
+	52, // 57: sketchmon.peer.v2.Coordinator.CommitAPIToken:input_type -> sketchmon.peer.v2.APIToken
+	52, // 58: sketchmon.peer.v2.Coordinator.CommitAPITokenRevocation:input_type -> sketchmon.peer.v2.APIToken
+	54, // 59: sketchmon.peer.v2.Coordinator.CommitAuditEntry:input_type -> sketchmon.peer.v2.AuditEntry
+	53, // 60: sketchmon.peer.v2.Coordinator.ReadAuditLog:input_type -> sketchmon.peer.v2.AuditRequest
+	1,  // 61: sketchmon.peer.v2.Coordinator.CommitJoinToken:input_type -> sketchmon.peer.v2.JSON
+	1,  // 62: sketchmon.peer.v2.Coordinator.CommitJoinTokenRevocation:input_type -> sketchmon.peer.v2.JSON
+	1,  // 63: sketchmon.peer.v2.Coordinator.CommitJoinTokenLeak:input_type -> sketchmon.peer.v2.JSON
+	18, // 64: sketchmon.peer.v2.Coordinator.CommitRelays:input_type -> sketchmon.peer.v2.RelayChange
+	1,  // 65: sketchmon.peer.v2.Coordinator.CommitJoin:input_type -> sketchmon.peer.v2.JSON
+	1,  // 66: sketchmon.peer.v2.Coordinator.CommitDepartures:input_type -> sketchmon.peer.v2.JSON
+	1,  // 67: sketchmon.peer.v2.Coordinator.CommitDelayedEnds:input_type -> sketchmon.peer.v2.JSON
+	15, // 68: sketchmon.peer.v2.Coordinator.CommitLabels:input_type -> sketchmon.peer.v2.LabelSets
+	17, // 69: sketchmon.peer.v2.Coordinator.CommitMove:input_type -> sketchmon.peer.v2.ChangeRequest
+	17, // 70: sketchmon.peer.v2.Coordinator.CommitContract:input_type -> sketchmon.peer.v2.ChangeRequest
+	20, // 71: sketchmon.peer.v2.Coordinator.CommitCustomers:input_type -> sketchmon.peer.v2.CustomersRequest
+	1,  // 72: sketchmon.peer.v2.Coordinator.ConfigureAlerts:input_type -> sketchmon.peer.v2.JSON
+	1,  // 73: sketchmon.peer.v2.Coordinator.ListFirings:input_type -> sketchmon.peer.v2.JSON
+	21, // 74: sketchmon.peer.v2.Coordinator.ReadBlob:input_type -> sketchmon.peer.v2.BlobName
+	22, // 75: sketchmon.peer.v2.Coordinator.WriteBlob:input_type -> sketchmon.peer.v2.Blob
+	32, // 76: sketchmon.peer.v2.Coordinator.SubmitSummary:input_type -> sketchmon.peer.v2.ForwardedSummary
+	51, // 77: sketchmon.peer.v2.Coordinator.SubmitRows:input_type -> sketchmon.peer.v2.ForwardedRows
+	69, // 78: sketchmon.peer.v2.Coordinator.ListDatabases:input_type -> google.protobuf.Empty
+	44, // 79: sketchmon.peer.v2.Coordinator.ExplainFleet:input_type -> sketchmon.peer.v2.ExplanationRequest
+	25, // 80: sketchmon.peer.v2.Coordinator.ExplainEdge:input_type -> sketchmon.peer.v2.EdgeDirection
+	1,  // 81: sketchmon.peer.v2.Coordinator.CompareContract:input_type -> sketchmon.peer.v2.JSON
+	1,  // 82: sketchmon.peer.v2.Coordinator.ReadProposedStatistics:input_type -> sketchmon.peer.v2.JSON
+	26, // 83: sketchmon.peer.v2.Coordinator.ExchangeStatistics:input_type -> sketchmon.peer.v2.ShardStatistics
+	36, // 84: sketchmon.peer.v2.Coordinator.QueryShard:input_type -> sketchmon.peer.v2.QueryRequest
+	36, // 85: sketchmon.peer.v2.Coordinator.SelectKeys:input_type -> sketchmon.peer.v2.QueryRequest
+	36, // 86: sketchmon.peer.v2.Coordinator.ExportRows:input_type -> sketchmon.peer.v2.QueryRequest
+	39, // 87: sketchmon.peer.v2.Coordinator.DrawSamples:input_type -> sketchmon.peer.v2.DrawRequest
+	37, // 88: sketchmon.peer.v2.Coordinator.ForwardPulls:input_type -> sketchmon.peer.v2.PullCalls
+	28, // 89: sketchmon.peer.v2.Coordinator.ReadUnknownHosts:input_type -> sketchmon.peer.v2.Sender
+	43, // 90: sketchmon.peer.v2.Coordinator.WaitForEpoch:input_type -> sketchmon.peer.v2.Epoch
+	45, // 91: sketchmon.peer.v2.Coordinator.ReadRevisions:input_type -> sketchmon.peer.v2.EpochRange
+	69, // 92: sketchmon.peer.v2.Coordinator.ReadMinuteRevisions:input_type -> google.protobuf.Empty
+	1,  // 93: sketchmon.peer.v2.Coordinator.ReadSummaryEpochs:input_type -> sketchmon.peer.v2.JSON
+	33, // 94: sketchmon.peer.v2.Coordinator.ReadStoredLoads:input_type -> sketchmon.peer.v2.StoredLoadsRequest
+	1,  // 95: sketchmon.peer.v2.Coordinator.ReadLastLoads:input_type -> sketchmon.peer.v2.JSON
+	45, // 96: sketchmon.peer.v2.Coordinator.ReadRegionLoads:input_type -> sketchmon.peer.v2.EpochRange
+	46, // 97: sketchmon.peer.v2.Coordinator.ReadEdgeLoads:input_type -> sketchmon.peer.v2.RegionEpoch
+	2,  // 98: sketchmon.peer.v2.Coordinator.ReportStatus:output_type -> sketchmon.peer.v2.Report
+	49, // 99: sketchmon.peer.v2.Coordinator.PollStanding:output_type -> sketchmon.peer.v2.StandingBatch
+	49, // 100: sketchmon.peer.v2.Coordinator.ForwardStandingPoll:output_type -> sketchmon.peer.v2.StandingBatch
+	6,  // 101: sketchmon.peer.v2.Coordinator.ReadCatalogVersion:output_type -> sketchmon.peer.v2.CatalogVersion
+	69, // 102: sketchmon.peer.v2.Coordinator.WaitForCatalog:output_type -> google.protobuf.Empty
+	1,  // 103: sketchmon.peer.v2.Coordinator.ReadChanges:output_type -> sketchmon.peer.v2.JSON
+	14, // 104: sketchmon.peer.v2.Coordinator.ReadCustomerMap:output_type -> sketchmon.peer.v2.CustomerMap
+	43, // 105: sketchmon.peer.v2.Coordinator.ConfirmCatalog:output_type -> sketchmon.peer.v2.Epoch
+	31, // 106: sketchmon.peer.v2.Coordinator.ConfirmFences:output_type -> sketchmon.peer.v2.EdgeSpans
+	31, // 107: sketchmon.peer.v2.Coordinator.ReadEnrollments:output_type -> sketchmon.peer.v2.EdgeSpans
+	7,  // 108: sketchmon.peer.v2.Coordinator.DescribeMember:output_type -> sketchmon.peer.v2.MemberState
+	8,  // 109: sketchmon.peer.v2.Coordinator.SurveyMembers:output_type -> sketchmon.peer.v2.MemberStates
+	7,  // 110: sketchmon.peer.v2.Coordinator.SealShard:output_type -> sketchmon.peer.v2.MemberState
+	69, // 111: sketchmon.peer.v2.Coordinator.AdoptCatalog:output_type -> google.protobuf.Empty
+	12, // 112: sketchmon.peer.v2.Coordinator.CommitActivation:output_type -> sketchmon.peer.v2.ActivationReply
+	69, // 113: sketchmon.peer.v2.Coordinator.RegisterShard:output_type -> google.protobuf.Empty
+	1,  // 114: sketchmon.peer.v2.Coordinator.CommitEnrollment:output_type -> sketchmon.peer.v2.JSON
+	1,  // 115: sketchmon.peer.v2.Coordinator.CommitUpdate:output_type -> sketchmon.peer.v2.JSON
+	69, // 116: sketchmon.peer.v2.Coordinator.CommitConfirmation:output_type -> google.protobuf.Empty
+	69, // 117: sketchmon.peer.v2.Coordinator.CommitRemoval:output_type -> google.protobuf.Empty
+	69, // 118: sketchmon.peer.v2.Coordinator.CommitDates:output_type -> google.protobuf.Empty
+	69, // 119: sketchmon.peer.v2.Coordinator.CommitAPIToken:output_type -> google.protobuf.Empty
+	69, // 120: sketchmon.peer.v2.Coordinator.CommitAPITokenRevocation:output_type -> google.protobuf.Empty
+	69, // 121: sketchmon.peer.v2.Coordinator.CommitAuditEntry:output_type -> google.protobuf.Empty
+	55, // 122: sketchmon.peer.v2.Coordinator.ReadAuditLog:output_type -> sketchmon.peer.v2.AuditEntries
+	1,  // 123: sketchmon.peer.v2.Coordinator.CommitJoinToken:output_type -> sketchmon.peer.v2.JSON
+	1,  // 124: sketchmon.peer.v2.Coordinator.CommitJoinTokenRevocation:output_type -> sketchmon.peer.v2.JSON
+	1,  // 125: sketchmon.peer.v2.Coordinator.CommitJoinTokenLeak:output_type -> sketchmon.peer.v2.JSON
+	69, // 126: sketchmon.peer.v2.Coordinator.CommitRelays:output_type -> google.protobuf.Empty
+	1,  // 127: sketchmon.peer.v2.Coordinator.CommitJoin:output_type -> sketchmon.peer.v2.JSON
+	69, // 128: sketchmon.peer.v2.Coordinator.CommitDepartures:output_type -> google.protobuf.Empty
+	69, // 129: sketchmon.peer.v2.Coordinator.CommitDelayedEnds:output_type -> google.protobuf.Empty
+	15, // 130: sketchmon.peer.v2.Coordinator.CommitLabels:output_type -> sketchmon.peer.v2.LabelSets
+	1,  // 131: sketchmon.peer.v2.Coordinator.CommitMove:output_type -> sketchmon.peer.v2.JSON
+	43, // 132: sketchmon.peer.v2.Coordinator.CommitContract:output_type -> sketchmon.peer.v2.Epoch
+	1,  // 133: sketchmon.peer.v2.Coordinator.CommitCustomers:output_type -> sketchmon.peer.v2.JSON
+	69, // 134: sketchmon.peer.v2.Coordinator.ConfigureAlerts:output_type -> google.protobuf.Empty
+	1,  // 135: sketchmon.peer.v2.Coordinator.ListFirings:output_type -> sketchmon.peer.v2.JSON
+	22, // 136: sketchmon.peer.v2.Coordinator.ReadBlob:output_type -> sketchmon.peer.v2.Blob
+	69, // 137: sketchmon.peer.v2.Coordinator.WriteBlob:output_type -> google.protobuf.Empty
+	35, // 138: sketchmon.peer.v2.Coordinator.SubmitSummary:output_type -> sketchmon.peer.v2.SummaryOutcome
+	70, // 139: sketchmon.peer.v2.Coordinator.SubmitRows:output_type -> sketchmon.row.v1.SubmitResponse
+	1,  // 140: sketchmon.peer.v2.Coordinator.ListDatabases:output_type -> sketchmon.peer.v2.JSON
+	1,  // 141: sketchmon.peer.v2.Coordinator.ExplainFleet:output_type -> sketchmon.peer.v2.JSON
+	1,  // 142: sketchmon.peer.v2.Coordinator.ExplainEdge:output_type -> sketchmon.peer.v2.JSON
+	1,  // 143: sketchmon.peer.v2.Coordinator.CompareContract:output_type -> sketchmon.peer.v2.JSON
+	26, // 144: sketchmon.peer.v2.Coordinator.ReadProposedStatistics:output_type -> sketchmon.peer.v2.ShardStatistics
+	27, // 145: sketchmon.peer.v2.Coordinator.ExchangeStatistics:output_type -> sketchmon.peer.v2.FleetSolution
+	41, // 146: sketchmon.peer.v2.Coordinator.QueryShard:output_type -> sketchmon.peer.v2.QueryReply
+	42, // 147: sketchmon.peer.v2.Coordinator.SelectKeys:output_type -> sketchmon.peer.v2.KeySelection
+	50, // 148: sketchmon.peer.v2.Coordinator.ExportRows:output_type -> sketchmon.peer.v2.ExportReply
+	40, // 149: sketchmon.peer.v2.Coordinator.DrawSamples:output_type -> sketchmon.peer.v2.DrawResponse
+	38, // 150: sketchmon.peer.v2.Coordinator.ForwardPulls:output_type -> sketchmon.peer.v2.PullReplies
+	41, // 151: sketchmon.peer.v2.Coordinator.ReadUnknownHosts:output_type -> sketchmon.peer.v2.QueryReply
+	69, // 152: sketchmon.peer.v2.Coordinator.WaitForEpoch:output_type -> google.protobuf.Empty
+	1,  // 153: sketchmon.peer.v2.Coordinator.ReadRevisions:output_type -> sketchmon.peer.v2.JSON
+	23, // 154: sketchmon.peer.v2.Coordinator.ReadMinuteRevisions:output_type -> sketchmon.peer.v2.MinuteRevisions
+	1,  // 155: sketchmon.peer.v2.Coordinator.ReadSummaryEpochs:output_type -> sketchmon.peer.v2.JSON
+	34, // 156: sketchmon.peer.v2.Coordinator.ReadStoredLoads:output_type -> sketchmon.peer.v2.StoredLoads
+	1,  // 157: sketchmon.peer.v2.Coordinator.ReadLastLoads:output_type -> sketchmon.peer.v2.JSON
+	1,  // 158: sketchmon.peer.v2.Coordinator.ReadRegionLoads:output_type -> sketchmon.peer.v2.JSON
+	1,  // 159: sketchmon.peer.v2.Coordinator.ReadEdgeLoads:output_type -> sketchmon.peer.v2.JSON
+	98, // [98:160] is the sub-list for method output_type
+	36, // [36:98] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	35, // [35:36] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_peerpb_peer_proto_init() }
@@ -4234,15 +4302,15 @@ func file_peerpb_peer_proto_init() {
 	if File_peerpb_peer_proto != nil {
 		return
 	}
-	file_peerpb_peer_proto_msgTypes[12].OneofWrappers = []any{}
-	file_peerpb_peer_proto_msgTypes[19].OneofWrappers = []any{}
+	file_peerpb_peer_proto_msgTypes[13].OneofWrappers = []any{}
+	file_peerpb_peer_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peerpb_peer_proto_rawDesc), len(file_peerpb_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   58,
+			NumMessages:   59,
 			NumExtensions: 1,
 			NumServices:   1,
 		},

@@ -85,6 +85,7 @@ func NewStatus(status api.Status, now time.Time) *Document {
 		}
 	}
 	d.addHistory(status.Shards)
+	d.addBackups(status.Shards, now)
 	d.addMachines(status.Shards)
 	d.addTable([]string{"SHARD", "LEADER", ">TERM", ">REGIONS", ">EDGES", ">CONNECTED", ">BACKLOG"}, shardRows)
 	d.addTable([]string{"SHARD", "COORDINATOR", "STATE", "ADDRESS", ">APPLIED", ""}, coordinatorRows)

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -25,14 +26,27 @@ var checksumTable = crc32.MakeTable(crc32.Castagnoli)
 // Backup writes the state of the running member at config.Self.Address to w. The
 // backup includes every command that was acknowledged before the call.
 func Backup(ctx context.Context, config Config, w io.Writer) error {
+	return StreamBackup(ctx, config, NewBackupWriter(w))
+}
+
+// StreamBackup passes each chunk of Backup to visit, which may retain it. It fails, before the last one, unless Restore would accept their pairs.
+func StreamBackup(ctx context.Context, config Config, visit func(*replicapb.Chunk) error) error {
 	connection, err := dialPeer(config, config.Self.Address)
 	if err != nil {
 		return err
 	}
 	defer connection.Close()
 	stream, err := replicapb.NewPeerClient(connection).Backup(ctx, &replicapb.BackupRequest{})
-	if err == nil {
-		err = writeBackup(w, config.AuthorityDigest, stream.Recv)
+	var checker backupChecker
+	for isLast, authorityDigest := false, config.AuthorityDigest; err == nil && !isLast; authorityDigest = 0 {
+		var chunk *replicapb.Chunk
+		if chunk, err = stream.Recv(); err == nil {
+			err = checker.checkChunk(chunk, config.Self.Name)
+		}
+		if err == nil {
+			isLast, chunk.AuthorityDigest = chunk.IsLast, authorityDigest
+			err = visit(chunk)
+		}
 	}
 	if err != nil {
 		return fmt.Errorf("back up member %s at %s: %w", config.Self.Name, config.Self.Address, explainVersionMismatch(err))
@@ -40,25 +54,39 @@ func Backup(ctx context.Context, config Config, w io.Writer) error {
 	return nil
 }
 
-func writeBackup(w io.Writer, authorityDigest uint64, receive func() (*replicapb.Chunk, error)) error {
-	if _, err := io.WriteString(w, backupHeader); err != nil {
-		return err
-	}
-	var checksum uint32
-	for {
-		chunk, err := receive()
-		if err != nil {
-			return err
+// backupChecker makes the checks of a restore without writing anything.
+type backupChecker struct {
+	lastKey []byte
+	applied replicapb.AppliedState
+}
+
+func (c *backupChecker) checkChunk(chunk *replicapb.Chunk, name string) error {
+	err := visitPairs(chunk.Pairs, firstKey, keyLimit, func(key, value []byte) error {
+		if c.lastKey != nil && bytes.Compare(key, c.lastKey) <= 0 {
+			return fmt.Errorf("key %q does not follow %q", key, c.lastKey)
 		}
-		chunk.AuthorityDigest, authorityDigest = authorityDigest, 0
+		if c.lastKey = append(c.lastKey[:0], key...); bytes.Equal(key, appliedKey) {
+			return proto.Unmarshal(value, &c.applied)
+		}
+		return nil
+	})
+	if err == nil && chunk.IsLast && (c.applied.Position == nil || findMember(c.applied.Membership, name) == nil) {
+		return fmt.Errorf("the state has no applied position, or no member %q", name)
+	}
+	return err
+}
+
+// NewBackupWriter returns a function that appends a chunk to the backup in w.
+func NewBackupWriter(w io.Writer) func(*replicapb.Chunk) error {
+	prefix, checksum := []byte(backupHeader), uint32(0)
+	return func(chunk *replicapb.Chunk) error {
 		data := mustMarshal(chunk)
 		checksum = crc32.Update(checksum, checksumTable, data)
-		if err := binary.Write(w, binary.BigEndian, [2]uint32{uint32(len(data)), checksum}); err != nil {
-			return err
+		_, err := w.Write(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(prefix, uint32(len(data))), checksum))
+		if prefix = nil; err == nil {
+			_, err = w.Write(data)
 		}
-		if _, err := w.Write(data); err != nil || chunk.IsLast {
-			return err
-		}
+		return err
 	}
 }
 

@@ -131,7 +131,7 @@ func FuzzRestore(f *testing.F) {
 	f.Add([]byte("\x05k"))
 	f.Fuzz(func(t *testing.T, pairs []byte) {
 		var backup bytes.Buffer
-		testkit.RequireNoError(t, writeBackup(&backup, 0, func() (*replicapb.Chunk, error) { return &replicapb.Chunk{Pairs: pairs, IsLast: true}, nil }))
+		testkit.RequireNoError(t, NewBackupWriter(&backup)(&replicapb.Chunk{Pairs: pairs, IsLast: true}))
 		fileSystem := vfs.NewMem()
 		restoreErr := restore(fileSystem, "/data", "a", &backup, time.Unix(1, 0), nil)
 		if openErr := skipProbe(fileSystem, "/data", nil); (restoreErr == nil) != (openErr == nil) {

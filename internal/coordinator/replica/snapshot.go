@@ -144,13 +144,17 @@ func (w *snapshotWriter) addChunk(chunk *replicapb.Chunk) error {
 
 // addPairs requires each key to be from startKey up to endKey, exclusive.
 func (w *snapshotWriter) addPairs(pairs, startKey, endKey []byte) error {
+	return visitPairs(pairs, startKey, endKey, w.addPair)
+}
+
+func visitPairs(pairs, startKey, endKey []byte, visit func(key, value []byte) error) error {
 	for len(pairs) > 0 {
 		key, keyLength := protowire.ConsumeBytes(pairs)
 		value, valueLength := protowire.ConsumeBytes(pairs[max(keyLength, 0):])
 		if keyLength < 0 || valueLength < 0 || bytes.Compare(key, startKey) < 0 || bytes.Compare(key, endKey) >= 0 {
 			return errors.New("malformed key and value")
 		}
-		if err := w.addPair(key, value); err != nil {
+		if err := visit(key, value); err != nil {
 			return err
 		}
 		pairs = pairs[keyLength+valueLength:]

@@ -10,6 +10,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/rivermark/sketchmon/internal/coordinator/backups"
 	"github.com/rivermark/sketchmon/internal/coordinator/catalogsync"
 	"github.com/rivermark/sketchmon/internal/coordinator/epochs"
 	"github.com/rivermark/sketchmon/internal/coordinator/ingest"
@@ -34,9 +35,10 @@ type Router struct {
 	ingest    *ingest.Server
 	pulls     *pulling.Service
 	rows      *rowquery.Reader
-	// apiURL is as in Config.
-	apiURL    string
-	databases geo.Databases
+	// readBackupStatus and apiURL are as in Config.
+	readBackupStatus func() *backups.Status
+	apiURL           string
+	databases        geo.Databases
 	// startedAt is from the member's local clock.
 	startedAt time.Time
 
@@ -56,12 +58,13 @@ type Router struct {
 
 // Config holds the dependencies of a Router.
 type Config struct {
-	Member    *member.Member
-	Epochs    *epochs.Service
-	Syncer    *catalogsync.Syncer
-	Customers *catalogsync.CustomerCache
-	Ingest    *ingest.Server
-	Databases geo.Databases
+	Member           *member.Member
+	Epochs           *epochs.Service
+	Syncer           *catalogsync.Syncer
+	Customers        *catalogsync.CustomerCache
+	Ingest           *ingest.Server
+	Databases        geo.Databases
+	ReadBackupStatus func() *backups.Status
 	// APIURL is the base URL of this coordinator's HTTP API.
 	APIURL     string
 	Registerer prometheus.Registerer
@@ -70,16 +73,17 @@ type Config struct {
 // New returns a router, and registers the metrics of the coordinator's status.
 func New(config Config) *Router {
 	r := &Router{
-		member:     config.Member,
-		epochs:     config.Epochs,
-		syncer:     config.Syncer,
-		customers:  config.Customers,
-		ingest:     config.Ingest,
-		apiURL:     config.APIURL,
-		databases:  config.Databases,
-		startedAt:  config.Member.ReadLocalClock(),
-		peerRanges: make(queryLimit, maxPeerRangeCount),
-		peerEpochs: newEpochLimit(),
+		member:           config.Member,
+		epochs:           config.Epochs,
+		syncer:           config.Syncer,
+		customers:        config.Customers,
+		ingest:           config.Ingest,
+		apiURL:           config.APIURL,
+		readBackupStatus: config.ReadBackupStatus,
+		databases:        config.Databases,
+		startedAt:        config.Member.ReadLocalClock(),
+		peerRanges:       make(queryLimit, maxPeerRangeCount),
+		peerEpochs:       newEpochLimit(),
 	}
 	r.pulls = pulling.NewService(config.Member, config.Epochs, config.Ingest, config.Registerer)
 	r.rows = rowquery.NewReader(config.Member.Shard, config.Member.Store.HistoryDB)

@@ -42,6 +42,7 @@ func (r *Router) newReport() *peerpb.Report {
 	hosts, _ := peer.EncodeJSON(limitHosts(r.listLocalHosts()), nil) // The type always encodes.
 	return &peerpb.Report{
 		UnenrolledHosts:    hosts,
+		Backup:             r.encodeBackupStatus(),
 		SilentShards:       r.member.ListSilentShards(),
 		UnknownShards:      r.member.ListUnknownShards(),
 		UnknownEdgeIds:     unknownEdgeIDs,
@@ -206,6 +207,7 @@ func (r *Router) describeShardStatus(current *catalog.Catalog, described catalog
 			State:        report.State,
 			WaitingFor:   report.WaitingFor,
 			AppliedIndex: report.AppliedIndex,
+			Backup:       decodeBackupStatus(report.GetBackup()),
 		})
 		status.FeatureVersion = max(status.FeatureVersion, int(report.FeatureVersion))
 		if report.State == "leader" && report.Term > status.Term {

@@ -1,0 +1,100 @@
+package backups
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/url"
+	"path"
+	"strings"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+
+	"github.com/rivermark/sketchmon/internal/api"
+)
+
+// objectTimeout allows the largest block a link of 100 kB/s.
+const objectTimeout = 5 * time.Minute
+
+// location is a parsed Config.URL.
+type location struct {
+	host, bucket, prefix, region string
+	isEncrypted                  bool
+}
+
+func parseLocation(text string) (location, error) {
+	parsed, err := url.Parse(text)
+	if err != nil || parsed.User != nil {
+		return location{}, errors.New("backups.url is malformed or has a password, which belongs in backups.credentials_file")
+	}
+	l := location{host: parsed.Host, region: parsed.Query().Get("region"), isEncrypted: parsed.Scheme == "https"}
+	l.bucket, l.prefix, _ = strings.Cut(strings.Trim(parsed.Path, "/"), "/")
+	if l.host == "" || l.bucket == "" || !l.isEncrypted && parsed.Scheme != "http" {
+		return l, fmt.Errorf("backups.url %q is not of the form https://s3.eu-central-1.amazonaws.com/BUCKET/PREFIX", text)
+	}
+	if !l.isEncrypted && !api.IsLoopbackHost(l.host) {
+		return l, fmt.Errorf("backups.url %q needs https, since a backup has secrets", text)
+	}
+	return l, nil
+}
+
+type s3Bucket struct {
+	location
+	client *minio.Client
+}
+
+func openS3Bucket(text, credentialsFile string) (bucket, error) {
+	l, err := parseLocation(text)
+	if err != nil {
+		return nil, err
+	}
+	keys := credentials.NewEnvAWS()
+	if credentialsFile != "" {
+		keys = credentials.NewFileAWSCredentials(credentialsFile, "default")
+	}
+	if key, err := keys.GetWithContext(nil); err != nil {
+		return nil, fmt.Errorf("read the profile [default] of backups.credentials_file %s: %w", credentialsFile, err)
+	} else if key.AccessKeyID == "" || key.SecretAccessKey == "" {
+		return nil, errors.New("backups.url needs aws_access_key_id and aws_secret_access_key in backups.credentials_file, or those variables in upper case in the environment")
+	}
+	client, err := minio.New(l.host, &minio.Options{Creds: keys, Secure: l.isEncrypted, Region: l.region})
+	return s3Bucket{l, client}, err
+}
+
+func (b s3Bucket) putObject(ctx context.Context, name string, data []byte) error {
+	ctx, cancel := context.WithTimeout(ctx, objectTimeout)
+	defer cancel()
+	_, err := b.client.PutObject(ctx, b.bucket, path.Join(b.prefix, name), bytes.NewReader(data), int64(len(data)), minio.PutObjectOptions{DisableMultipart: true})
+	return err
+}
+
+func (b s3Bucket) getObject(ctx context.Context, name string) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, objectTimeout)
+	defer cancel()
+	object, err := b.client.GetObject(ctx, b.bucket, path.Join(b.prefix, name), minio.GetObjectOptions{})
+	if err != nil {
+		return nil, err
+	}
+	defer object.Close()
+	return io.ReadAll(object)
+}
+
+func (b s3Bucket) listObjects(ctx context.Context, prefix string) (names []string, _ error) {
+	prefix = path.Join(b.prefix, prefix) + "/"
+	for object := range b.client.ListObjectsIter(ctx, b.bucket, minio.ListObjectsOptions{Prefix: prefix, Recursive: true}) {
+		if object.Err != nil {
+			return nil, object.Err
+		}
+		names = append(names, strings.TrimPrefix(object.Key, prefix))
+	}
+	// The iterator ends without an error when ctx does.
+	return names, ctx.Err()
+}
+
+func (b s3Bucket) deleteObject(ctx context.Context, name string) error {
+	return b.client.RemoveObject(ctx, b.bucket, path.Join(b.prefix, name), minio.RemoveObjectOptions{})
+}

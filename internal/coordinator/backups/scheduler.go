@@ -1,0 +1,137 @@
+package backups
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/rivermark/sketchmon/internal/coordinator/replica"
+	"github.com/rivermark/sketchmon/internal/wait"
+	"github.com/rivermark/sketchmon/proto/replicapb"
+)
+
+const (
+	// startDelay lets a coordinator join its shard. The delay after a failure starts there, and doubles up to maxRetryDelay.
+	startDelay, maxRetryDelay = 10 * time.Second, 10 * time.Minute
+	// pollInterval bounds how long a step of the clock goes unnoticed.
+	pollInterval = time.Minute
+)
+
+// Dependencies are those of a Scheduler.
+type Dependencies struct {
+	Shard int
+	// Member is the coordinator whose state is copied.
+	Member replica.Config
+	// WaitForIdleTime returns once reading the state would delay no live answer.
+	WaitForIdleTime func(context.Context) error
+	ReadClock       func() time.Time
+	Logger          *slog.Logger
+	Registerer      prometheus.Registerer
+}
+
+// Status is the outcome of a coordinator's scheduled backups so far.
+type Status struct {
+	// Time is the start of its newest stored backup, or zero. Err is that of the last attempt.
+	Time time.Time
+	Err  error
+}
+
+// Scheduler takes a backup whenever the newest one is older than the interval.
+type Scheduler struct {
+	Dependencies
+	config Config
+	status atomic.Pointer[Status]
+	usage  usage
+}
+
+// NewScheduler returns a scheduler that does nothing unless config.IsSet.
+func NewScheduler(config Config, dependencies Dependencies) *Scheduler {
+	s := &Scheduler{Dependencies: dependencies, config: config}
+	if !config.IsSet() {
+		return s
+	}
+	s.status.Store(&Status{})
+	factory := promauto.With(s.Registerer)
+	const prefix = "sketchmon_coordinator_backup_"
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + "timestamp_seconds", Help: "The start of this coordinator's newest scheduled backup, or 0."},
+		func() float64 { return float64(max(s.ReadStatus().Time.Unix(), 0)) })
+	factory.NewGauge(prometheus.GaugeOpts{Name: prefix + "interval_seconds", Help: "The value of backups.interval."}).Set(config.selectInterval().Seconds())
+	factory.NewCounterFunc(prometheus.CounterOpts{Name: prefix + "sent_bytes_total", Help: "Bytes that scheduled backups have written to their destination."},
+		func() float64 { return float64(s.usage.sentBytes.Load()) })
+	factory.NewCounterFunc(prometheus.CounterOpts{Name: prefix + "repaired_blocks_total", Help: "Stored blocks that a backup could not read back, and has written again."},
+		func() float64 { return float64(s.usage.repairedCount.Load()) })
+	return s
+}
+
+// ReadStatus returns nil if no backups are scheduled.
+func (s *Scheduler) ReadStatus() *Status { return s.status.Load() }
+
+// Run takes backups until ctx ends.
+func (s *Scheduler) Run(ctx context.Context) {
+	for delay, retryDelay := startDelay, startDelay; s.config.IsSet() && wait.Sleep(ctx, delay); {
+		status := *s.ReadStatus()
+		if remaining := s.findRemainingTime(status.Time); remaining > 0 && status.Err == nil {
+			delay = min(remaining, pollInterval)
+			continue
+		}
+		if status.Err = s.takeDueBackup(ctx, &status.Time); status.Err == nil {
+			delay, retryDelay = 0, startDelay
+		} else if ctx.Err() == nil {
+			delay, retryDelay = retryDelay, min(2*retryDelay, maxRetryDelay, s.config.selectInterval())
+			s.Logger.Error("take a scheduled backup", "error", status.Err, "retry_delay", delay)
+		}
+		s.status.Store(&status)
+	}
+}
+
+// findRemainingTime returns the time until the backup after the one of newest is due. One that is dated in the future counts for nothing.
+func (s *Scheduler) findRemainingTime(newest time.Time) time.Duration {
+	if age := s.ReadClock().Sub(newest); age >= 0 {
+		return s.config.selectInterval() - age
+	}
+	return 0
+}
+
+// takeDueBackup sets newest from the destination, and then takes a backup if one is due. It reads the credentials anew.
+func (s *Scheduler) takeDueBackup(ctx context.Context, newest *time.Time) error {
+	repository, err := Open(s.config, s.Shard, s.Member)
+	if err != nil {
+		return err
+	}
+	stored, err := repository.listOwnBackups(ctx)
+	if err != nil {
+		return fmt.Errorf("list the stored backups: %w", err)
+	}
+	start := s.ReadClock().Truncate(time.Second)
+	*newest = time.Time{}
+	for _, backup := range stored {
+		if !backup.Time.After(start) && backup.Time.After(*newest) {
+			*newest = backup.Time
+		}
+	}
+	if s.findRemainingTime(*newest) <= 0 {
+		if err := repository.takeBackup(ctx, start, s.config.selectInterval(), s.readState, &s.usage); err != nil {
+			return err
+		}
+		*newest = start
+		s.Logger.Info("stored a scheduled backup", "id", Backup{start, repository.owner}.FormatID(), "duration", s.ReadClock().Sub(start))
+	}
+	if err := repository.deleteExpired(ctx, start, s.config.selectRetention()); err != nil {
+		return fmt.Errorf("delete the expired backups: %w", err)
+	}
+	return nil
+}
+
+func (s *Scheduler) readState(ctx context.Context, visit func(*replicapb.Chunk) error) error {
+	return replica.StreamBackup(ctx, s.Member, func(chunk *replicapb.Chunk) error {
+		if err := s.WaitForIdleTime(ctx); err != nil {
+			return err
+		}
+		return visit(chunk)
+	})
+}

@@ -1,0 +1,77 @@
+// Package backups tests scheduled backups on the virtual-time cluster.
+package backups
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/rivermark/sketchmon/internal/api"
+	"github.com/rivermark/sketchmon/internal/coordinator"
+	"github.com/rivermark/sketchmon/internal/coordinator/backups"
+	"github.com/rivermark/sketchmon/internal/stats/query"
+	"github.com/rivermark/sketchmon/internal/testcluster"
+	"github.com/rivermark/sketchmon/internal/testkit"
+	"github.com/rivermark/sketchmon/internal/traffic"
+)
+
+func TestScheduledBackupSurvivesAFailureAndARestartAndRestores(t *testing.T) {
+	testcluster.Run(t, func(t *testing.T) {
+		const interval = 2 * time.Minute
+		var config coordinator.Config
+		directory := filepath.Join(t.TempDir(), "mounted")
+		c := testcluster.Start(t, testcluster.Options{EditConfig: func(edited *coordinator.Config) {
+			edited.Backups = backups.Config{Directory: directory, Interval: interval}
+			config = *edited
+		}})
+		readStatus := func() *api.BackupStatus {
+			status, err := c.Admin().Status(t.Context())
+			testkit.RequireNoError(t, err)
+			return status.Shards[0].Coordinators[0].Backup
+		}
+		host := c.NewHost("a")
+		testkit.RequireNoError(t, host.Enroll(api.NewEdge{Region: "fra"}))
+		host.Start()
+		time.Sleep(30 * time.Second)
+		if status := readStatus(); !status.IsFailing || !status.Time.IsZero() {
+			t.Errorf("without the directory the status is %+v, expected a failure and no backup", status)
+		}
+		answer, err := c.Admin().Query(t.Context(), query.Request{Dimension: traffic.DstPort})
+		testkit.RequireNoError(t, err)
+		host.Stop() // It would refill the restored shard.
+
+		testkit.RequireNoError(t, os.Mkdir(directory, 0o700))
+		time.Sleep(time.Minute)
+		first := readStatus()
+		c.StopShard(0)
+		c.StartShard(0)
+		time.Sleep(20 * time.Second)
+		if status := readStatus(); first.IsFailing || first.Time.IsZero() || *status != *first {
+			t.Errorf("the status is %+v before a restart and %+v after it, expected the same backup", first, status)
+		}
+		time.Sleep(interval)
+		if status := readStatus(); !status.Time.Equal(first.Time.Add(interval)) {
+			t.Errorf("the second backup is from %s, expected %s after %s", status.Time, interval, first.Time)
+		}
+
+		member, err := config.LoadReplicaConfig()
+		testkit.RequireNoError(t, err)
+		repository, err := backups.Open(config.Backups, 0, member)
+		testkit.RequireNoError(t, err)
+		latest, err := repository.Find(t.Context(), backups.LatestID)
+		testkit.RequireNoError(t, err)
+		testkit.RequireNoError(t, repository.CheckRestore(t.Context(), latest, t.TempDir()))
+		var file bytes.Buffer
+		testkit.RequireNoError(t, repository.Fetch(t.Context(), latest, &file))
+		testkit.RequireNoError(t, c.RestoreShard(testcluster.Backup{Data: file.Bytes()}))
+		c.StartShard(0)
+		time.Sleep(5 * time.Second)
+		testkit.RequireNoError(t, c.Activate(1))
+		restored, err := c.Admin().Query(t.Context(), query.Request{Epoch: &answer.Epoch, Dimension: traffic.DstPort})
+		if err != nil || answer.Total == 0 || restored.Total != answer.Total {
+			t.Errorf("the restored answer is %+v with the error %v, expected the total %g", restored, err, answer.Total)
+		}
+	})
+}
