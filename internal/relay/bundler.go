@@ -119,13 +119,23 @@ func (b *bundler) addFeed(connection *edgeConnection, received *ingestpb.RelayFe
 	open.hasExpectedMember = open.hasExpectedMember || connection.fedEpoch == epoch-1
 	b.setFedEpoch(connection, epoch)
 	switch awaitedCount := b.feederCounts[epoch-1]; {
-	case awaitedCount == 0 && open.hasExpectedMember, len(open.members) == bundle.MaxMemberCount:
+	case len(open.members) >= computeBatchLength(len(open.members)+awaitedCount, open.hasExpectedMember):
 		b.closeBatch(epoch, open)
 	case awaitedCount <= b.feederCounts[epoch]:
 		open.timer.Reset(min(quietTimeout, time.Until(open.deadline)))
 	default:
 		open.timer.Reset(min(earlyQuietTimeout, time.Until(open.deadline)))
 	}
+}
+
+// computeBatchLength returns the members at which a batch closes, if expectedCount edges are in it or awaited.
+// Equal parts leave no small rest: 513 edges make bundles of 257 and 256, and not one of 512 and a summary.
+func computeBatchLength(expectedCount int, isKnown bool) int {
+	if !isKnown {
+		return bundle.MaxMemberCount
+	}
+	batchCount := (expectedCount + bundle.MaxMemberCount - 1) / bundle.MaxMemberCount
+	return (expectedCount + batchCount - 1) / batchCount
 }
 
 // closeBatch does nothing if closed has been closed before. b.mutex must be held.

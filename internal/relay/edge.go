@@ -111,7 +111,7 @@ func (c *edgeConnection) forwardFrames(reader relaylink.FrameReader) error {
 		case hasSent:
 			err = errors.New("the coordinator has not accepted the channel")
 		default:
-			hasSent, err = true, c.stream.forwardMessage(c.channelID, frame.GetMessage())
+			hasSent, err = true, c.stream.forwardMessage(c.channelID, frame.GetMessage(), false)
 		}
 		if err != nil {
 			return err
@@ -122,7 +122,7 @@ func (c *edgeConnection) forwardFrames(reader relaylink.FrameReader) error {
 func (c *edgeConnection) handleFrame(frame *ingestpb.RelayFrame) error {
 	switch content := frame.GetContent().(type) {
 	case *ingestpb.RelayFrame_Message:
-		return c.stream.forwardMessage(c.channelID, content.Message)
+		return c.stream.forwardMessage(c.channelID, content.Message, frame.GetIsDeferrable())
 	case *ingestpb.RelayFrame_Feed:
 		c.relay.pingCoordinators()
 		c.stream.bundler.addFeed(c, content.Feed)

@@ -42,6 +42,7 @@ type relay struct {
 	workers                 sync.WaitGroup
 	edgeTLS, coordinatorTLS *tls.Config
 	metrics                 *metrics
+	codec                   *relaylink.Codec
 	customerMaps            mapCache
 	refusalLog              rate.Sometimes
 
@@ -63,7 +64,7 @@ func Run(ctx context.Context, config Config, listener net.Listener) error {
 		return err
 	}
 	r := &relay{Config: config, edgeTLS: edgeTLS, coordinatorTLS: coordinatorTLS, metrics: newMetrics(config.Registerer)}
-	r.refusalLog.Interval = time.Minute
+	r.codec, r.refusalLog.Interval = relaylink.NewCodec(1), time.Minute
 	defer r.workers.Wait()
 	var cancel context.CancelFunc
 	r.ctx, cancel = context.WithCancel(ctx)

@@ -26,6 +26,8 @@ const (
 	maxUnsentBytes = 128 << 20
 	// batchDelay lets the messages that edges send at about one time, such as clock probes, share a write.
 	batchDelay = 2 * time.Millisecond
+	// deferralDelay does so for the edges' sample rows, which come over 3 s, and which the leader commits a second after the last.
+	deferralDelay = 300 * time.Millisecond
 	// minPingInterval separates the pings that edges cause.
 	minPingInterval = 200 * time.Millisecond
 )
@@ -52,6 +54,8 @@ type coordinatorStream struct {
 	urgent      []*ingestpb.RelayFrame
 	unsent      []*ingestpb.RelayFrame
 	unsentBytes int
+	// deferral is set while a timer will wake the sender for the deferrable frames in unsent.
+	deferral *time.Timer
 	// pingedAt is the time of the last ping, and isAwaited is set from then until anything arrives.
 	pingedAt  time.Time
 	isAwaited bool
@@ -89,7 +93,11 @@ func (r *relay) runStream(ctx context.Context, u *upstream) (wasAccepted bool, _
 	}
 	r.workers.Go(func() { s.sendBatches(call) })
 	for {
+		var frames []*ingestpb.RelayFrame
 		batch, err := call.Recv()
+		if err == nil {
+			frames, err = r.codec.ListFrames(batch)
+		}
 		if err != nil {
 			cancel(err)
 			r.setStream(u, nil, nil)
@@ -97,16 +105,16 @@ func (r *relay) runStream(ctx context.Context, u *upstream) (wasAccepted bool, _
 			return wasAccepted, context.Cause(ctx)
 		}
 		wasAccepted = true
-		s.handleBatch(u, batch)
+		s.handleFrames(u, frames)
 	}
 }
 
-func (s *coordinatorStream) handleBatch(u *upstream, batch *ingestpb.RelayBatch) {
+func (s *coordinatorStream) handleFrames(u *upstream, frames []*ingestpb.RelayFrame) {
 	s.mutex.Lock()
 	s.isAwaited = false
 	s.watchdog.Stop()
 	s.mutex.Unlock()
-	for _, frame := range batch.GetFrames() {
+	for _, frame := range frames {
 		switch content := frame.GetContent().(type) {
 		case *ingestpb.RelayFrame_Pong:
 			s.recordPong()
@@ -167,14 +175,23 @@ func (s *coordinatorStream) countChannels() int {
 	return len(s.channels)
 }
 
-// forwardMessage never blocks, so that the edge's pings are answered while the coordinator is slow.
-func (s *coordinatorStream) forwardMessage(channelID uint64, sealed []byte) error {
+// forwardMessage never blocks, so that the edge's pings are answered while the coordinator is slow. A deferrable
+// message waits for deferralDelay at most, and for no later frame.
+func (s *coordinatorStream) forwardMessage(channelID uint64, sealed []byte, isDeferrable bool) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.unsentBytes+len(sealed) > maxUnsentBytes {
 		return fmt.Errorf("%d bytes wait for coordinator %s", s.unsentBytes, s.address)
 	}
-	s.queueFrame(relaylink.NewMessageFrame(channelID, sealed))
+	frame := relaylink.NewMessageFrame(channelID, sealed)
+	if !isDeferrable || s.unsentBytes >= relaylink.BatchBytes {
+		s.queueFrame(frame)
+		return nil
+	}
+	s.unsent, s.unsentBytes = append(s.unsent, frame), s.unsentBytes+proto.Size(frame)
+	if s.deferral == nil {
+		s.deferral = time.AfterFunc(deferralDelay, func() { wait.SendSignal(s.wakeup) })
+	}
 	return nil
 }
 
@@ -238,20 +255,24 @@ func (s *coordinatorStream) sendBatches(call ingestpb.Ingest_RelayClient) {
 		if canWait {
 			wait.Sleep(s.ctx, batchDelay)
 		}
-		if batch := s.takeBatch(); len(batch.Frames) > 0 && call.Send(batch) != nil {
+		if frames := s.takeBatch(); len(frames) > 0 && call.Send(s.relay.codec.BuildBatch(frames)) != nil {
 			return
 		}
 	}
 }
 
 // takeBatch signals s.wakeup if it leaves a frame.
-func (s *coordinatorStream) takeBatch() *ingestpb.RelayBatch {
+func (s *coordinatorStream) takeBatch() (frames []*ingestpb.RelayFrame) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	batch, size := &ingestpb.RelayBatch{}, 0
+	if s.deferral != nil {
+		s.deferral.Stop()
+		s.deferral = nil
+	}
+	size := 0
 	takeFrames := func(queue *[]*ingestpb.RelayFrame) (takenBytes int) {
 		for ; len(*queue) > 0 && size+takenBytes < relaylink.BatchBytes; (*queue)[0], *queue = nil, (*queue)[1:] {
-			batch.Frames, takenBytes = append(batch.Frames, (*queue)[0]), takenBytes+proto.Size((*queue)[0])
+			frames, takenBytes = append(frames, (*queue)[0]), takenBytes+proto.Size((*queue)[0])
 		}
 		return takenBytes
 	}
@@ -260,5 +281,5 @@ func (s *coordinatorStream) takeBatch() *ingestpb.RelayBatch {
 	if len(s.urgent)+len(s.unsent) > 0 {
 		wait.SendSignal(s.wakeup)
 	}
-	return batch
+	return frames
 }

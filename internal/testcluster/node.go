@@ -28,6 +28,8 @@ type Node struct {
 	// endpoint names the source of the node's connections. A drill shares Config.Name with the node that it copies.
 	endpoint   string
 	fileSystem *vfs.MemFS
+	// syncResumeTime is in Unix nanoseconds.
+	syncResumeTime atomic.Int64
 	// peers is nil until ReadCatalogLog needs it, and after Stop.
 	peers       *peer.Pool
 	clockOffset atomic.Int64
@@ -74,7 +76,7 @@ func (n *Node) Start() {
 		Now:        n.ReadClock,
 		Listen:     n.cluster.network.listen,
 		Dial:       n.cluster.network.newDialer(n.endpoint),
-		FileSystem: n.fileSystem,
+		FileSystem: stallingFS{n.fileSystem, &n.syncResumeTime},
 	}
 	go func() { done <- coordinator.Run(ctx, config, options) }()
 }

@@ -1006,8 +1006,10 @@ type ClockReply struct {
 	UnixNanoseconds int64                  `protobuf:"varint,2,opt,name=unix_nanoseconds,json=unixNanoseconds,proto3" json:"unix_nanoseconds,omitempty"`
 	// Set if no other member's clock agrees with that time.
 	IsUncorroborated bool `protobuf:"varint,3,opt,name=is_uncorroborated,json=isUncorroborated,proto3" json:"is_uncorroborated,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Unless 0, a bundle with the edge's record of this epoch has arrived, and has no outcome yet.
+	PendingRecordEpoch int64 `protobuf:"varint,4,opt,name=pending_record_epoch,json=pendingRecordEpoch,proto3" json:"pending_record_epoch,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ClockReply) Reset() {
@@ -1059,6 +1061,13 @@ func (x *ClockReply) GetIsUncorroborated() bool {
 		return x.IsUncorroborated
 	}
 	return false
+}
+
+func (x *ClockReply) GetPendingRecordEpoch() int64 {
+	if x != nil {
+		return x.PendingRecordEpoch
+	}
+	return 0
 }
 
 type FetchCustomerMapRequest struct {
@@ -1873,12 +1882,13 @@ const file_ingestpb_ingest_proto_rawDesc = "" +
 	"dimensions\x12.\n" +
 	"\x13customer_map_digest\x18\x04 \x01(\x06R\x11customerMapDigest\x12\x1f\n" +
 	"\vhash_secret\x18\x05 \x01(\x06R\n" +
-	"hashSecret\"\x7f\n" +
+	"hashSecret\"\xb1\x01\n" +
 	"\n" +
 	"ClockReply\x12\x19\n" +
 	"\bprobe_id\x18\x01 \x01(\x06R\aprobeId\x12)\n" +
 	"\x10unix_nanoseconds\x18\x02 \x01(\x03R\x0funixNanoseconds\x12+\n" +
-	"\x11is_uncorroborated\x18\x03 \x01(\bR\x10isUncorroborated\"1\n" +
+	"\x11is_uncorroborated\x18\x03 \x01(\bR\x10isUncorroborated\x120\n" +
+	"\x14pending_record_epoch\x18\x04 \x01(\x03R\x12pendingRecordEpoch\"1\n" +
 	"\x17FetchCustomerMapRequest\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\x06R\x06digest\"0\n" +
 	"\x18FetchCustomerMapResponse\x12\x14\n" +

@@ -121,10 +121,14 @@ func (x *RelayEndpoint) GetPublicKey() []byte {
 
 // RelayBatch is one message between a relay and a coordinator.
 type RelayBatch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Frames        []*RelayFrame          `protobuf:"bytes,1,rep,name=frames,proto3" json:"frames,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Frames []*RelayFrame          `protobuf:"bytes,1,rep,name=frames,proto3" json:"frames,omitempty"`
+	// Replaces frames: the Zstandard compression of a RelayBatch that has them. Its bundles then
+	// lack their tables, which bundle_tables has in the same order.
+	CompressedBatch []byte   `protobuf:"bytes,2,opt,name=compressed_batch,json=compressedBatch,proto3" json:"compressed_batch,omitempty"`
+	BundleTables    [][]byte `protobuf:"bytes,3,rep,name=bundle_tables,json=bundleTables,proto3" json:"bundle_tables,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RelayBatch) Reset() {
@@ -164,12 +168,28 @@ func (x *RelayBatch) GetFrames() []*RelayFrame {
 	return nil
 }
 
+func (x *RelayBatch) GetCompressedBatch() []byte {
+	if x != nil {
+		return x.CompressedBatch
+	}
+	return nil
+}
+
+func (x *RelayBatch) GetBundleTables() [][]byte {
+	if x != nil {
+		return x.BundleTables
+	}
+	return nil
+}
+
 // RelayFrame is the unit of both hops. A channel stands for one call of Report. Between an edge and its relay, a TLS
 // connection has one channel, and each frame follows its length as a varint. See docs/internals/relays.md.
 type RelayFrame struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The relay numbers the channels of each stream to a coordinator from 1. Frames of an edge's connection have 0.
 	ChannelId uint64 `protobuf:"varint,1,opt,name=channel_id,json=channelId,proto3" json:"channel_id,omitempty"`
+	// From an edge to its relay only: the message may wait for those of other edges, and so share their batch.
+	IsDeferrable bool `protobuf:"varint,15,opt,name=is_deferrable,json=isDeferrable,proto3" json:"is_deferrable,omitempty"`
 	// Types that are valid to be assigned to Content:
 	//
 	//	*RelayFrame_Open
@@ -225,6 +245,13 @@ func (x *RelayFrame) GetChannelId() uint64 {
 		return x.ChannelId
 	}
 	return 0
+}
+
+func (x *RelayFrame) GetIsDeferrable() bool {
+	if x != nil {
+		return x.IsDeferrable
+	}
+	return false
 }
 
 func (x *RelayFrame) GetContent() isRelayFrame_Content {
@@ -917,14 +944,17 @@ const file_ingestpb_relay_proto_rawDesc = "" +
 	"\rRelayEndpoint\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1d\n" +
 	"\n" +
-	"public_key\x18\x02 \x01(\fR\tpublicKey\"E\n" +
+	"public_key\x18\x02 \x01(\fR\tpublicKey\"\x95\x01\n" +
 	"\n" +
 	"RelayBatch\x127\n" +
-	"\x06frames\x18\x01 \x03(\v2\x1f.sketchmon.ingest.v1.RelayFrameR\x06frames\"\xb6\x05\n" +
+	"\x06frames\x18\x01 \x03(\v2\x1f.sketchmon.ingest.v1.RelayFrameR\x06frames\x12)\n" +
+	"\x10compressed_batch\x18\x02 \x01(\fR\x0fcompressedBatch\x12#\n" +
+	"\rbundle_tables\x18\x03 \x03(\fR\fbundleTables\"\xdb\x05\n" +
 	"\n" +
 	"RelayFrame\x12\x1d\n" +
 	"\n" +
-	"channel_id\x18\x01 \x01(\x04R\tchannelId\x126\n" +
+	"channel_id\x18\x01 \x01(\x04R\tchannelId\x12#\n" +
+	"\ris_deferrable\x18\x0f \x01(\bR\fisDeferrable\x126\n" +
 	"\x04open\x18\x02 \x01(\v2 .sketchmon.ingest.v1.ChannelOpenH\x00R\x04open\x12\x1e\n" +
 	"\tchallenge\x18\x03 \x01(\fH\x00R\tchallenge\x12\x1a\n" +
 	"\amessage\x18\x04 \x01(\fH\x00R\amessage\x12#\n" +

@@ -86,7 +86,7 @@ func (c *harness) startRelays(config *edgeHostConfig) {
 // hostRelays runs production relays, and records their bundles.
 func (c *child) hostRelays() error {
 	h := &edgeHost{child: c}
-	encoding.RegisterCodecV2(bundleCodec{encoding.GetCodecV2("proto"), h})
+	encoding.RegisterCodecV2(bundleCodec{encoding.GetCodecV2("proto"), h, relaylink.NewCodec(1)})
 	group, ctx := errgroup.WithContext(context.Background())
 	for address, own := range c.Edges.Relays {
 		group.Go(func() error {
@@ -103,12 +103,17 @@ func (c *child) hostRelays() error {
 // bundleCodec records each bundle before gRPC can send it.
 type bundleCodec struct {
 	encoding.CodecV2
-	host *edgeHost
+	host    *edgeHost
+	batches *relaylink.Codec
 }
 
 func (c bundleCodec) Marshal(value any) (mem.BufferSlice, error) {
 	batch, _ := value.(*ingestpb.RelayBatch)
-	for _, frame := range batch.GetFrames() {
+	frames, err := c.batches.ListFrames(batch)
+	if err != nil {
+		panic(err)
+	}
+	for _, frame := range frames {
 		if sent := frame.GetBundle(); sent != nil {
 			if err := c.host.emitShares(bundle.Bundle{Tables: sent.GetTables(), Records: sent.GetRecords()}); err != nil {
 				panic(err) // the relay would only reconnect

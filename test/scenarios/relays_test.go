@@ -22,6 +22,7 @@ import (
 
 // alterFrames is "alter-frames HOST relay=RELAY kind=KIND". It restarts the edge, and inverts a bit in each of those
 // frames between it and the relay: its feeds' records, its messages, or the coordinators' messages that acknowledge.
+// The kind withheld-feed replaces each feed by a ping.
 func alterFrames(s *script.Scenario, line *script.Line) (string, error) {
 	h, relay, kind := s.FindHost(line), s.FindRelay(line, line.Text("relay", "")).Config.Credential, line.Text("kind", "")
 	serverConfig, err := relaylink.NewServerConfig(relay.Token)
@@ -53,6 +54,8 @@ func alterFrames(s *script.Scenario, line *script.Line) (string, error) {
 		go copyFrames(toEdge, toRelay, func(frame *ingestpb.RelayFrame) {
 			if feed := frame.GetFeed(); feed != nil && kind == "record" {
 				feed.Data[4] ^= 1 // This is within the digest, which no parser can check.
+			} else if feed != nil && kind == "withheld-feed" {
+				frame.Content = relaylink.NewPingFrame().GetContent()
 			} else if message := frame.GetMessage(); len(message) > relaylink.TagBytes && kind == "message" {
 				message[len(message)-relaylink.TagBytes-1] ^= 1
 			}
@@ -102,9 +105,12 @@ func impersonateEdge(s *script.Scenario, line *script.Line) (string, error) {
 			_ = call.Send(&ingestpb.RelayBatch{Frames: []*ingestpb.RelayFrame{next}}) // Recv reports a failure.
 		}
 		var batch *ingestpb.RelayBatch
-		batch, err = call.Recv()
+		var frames []*ingestpb.RelayFrame
+		if batch, err = call.Recv(); err == nil {
+			frames, err = relaylink.NewCodec(1).ListFrames(batch)
+		}
 		next = nil
-		for _, frame := range batch.GetFrames() {
+		for _, frame := range frames {
 			switch {
 			case frame.GetChallenge() != nil:
 				channel := relaylink.NewChannel(relaylink.EdgeSide, edge.EdgeID, tokenHash, nonce, frame.GetChallenge())

@@ -74,8 +74,21 @@ func (r *relayStream) receiveBundle(received *ingestpb.RelayBundle) error {
 		return nil
 	}
 	s.metrics.sent.Observe(members[0].Epoch, now, len(members))
-	s.admission.submitBundle(bundle.Bundle{Tables: received.GetTables(), Records: records}, reply)
-	s.metrics.validated.Observe(members[0].Epoch, s.config.Now(), len(members))
+	for _, member := range members {
+		member.session.channel.pendingRecordEpoch.Store(int64(member.Epoch))
+	}
+	// An overloaded leader must still answer pings, or the site's edges would all dial it and send their summaries.
+	r.validationSlots <- struct{}{}
+	r.workers.Go(func() {
+		defer func() { <-r.validationSlots }()
+		s.admission.submitBundle(bundle.Bundle{Tables: received.GetTables(), Records: records}, func(outcomes []bundle.Outcome, detail string) {
+			reply(outcomes, detail)
+			for _, member := range members {
+				member.session.channel.pendingRecordEpoch.CompareAndSwap(int64(member.Epoch), 0)
+			}
+		})
+		s.metrics.validated.Observe(members[0].Epoch, s.config.Now(), len(members))
+	})
 	return nil
 }
 

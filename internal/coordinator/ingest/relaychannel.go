@@ -24,6 +24,8 @@ type relayChannel struct {
 	session *session
 	// callCount is the unfinished calls.
 	callCount atomic.Int32
+	// pendingRecordEpoch is that of the edge's record in a bundle that has no outcome yet, or 0.
+	pendingRecordEpoch atomic.Int64
 }
 
 func hasCredential(current *catalog.Catalog, id traffic.EdgeID) bool {

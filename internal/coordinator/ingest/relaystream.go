@@ -32,6 +32,9 @@ const (
 	maxStreamsPerRelay = 4
 	// batchDelay lets the messages that go to one edge after another, such as plans, share a write.
 	batchDelay = 2 * time.Millisecond
+	// maxValidationCount limits the bundles of one stream that wait for their validation. A further one blocks the stream.
+	maxValidationCount    = 16
+	relayCodecConcurrency = 4
 )
 
 // relayStream is one call of Relay. It implements edgerpc.Receiver, and has one goroutine of its own for all its edges.
@@ -44,6 +47,7 @@ type relayStream struct {
 	assignedAddresses []string
 	activity          activity
 	wakeup            chan struct{}
+	validationSlots   chan struct{}
 	workers           sync.WaitGroup
 	// receiveMutex is held during Receive, so that no session opens after Close has closed the others.
 	receiveMutex wait.Mutex
@@ -93,6 +97,7 @@ func (s *Server) openRelayStream(ctx context.Context, stream *edgerpc.Stream) (e
 		return nil, err
 	}
 	r := &relayStream{server: s, stream: stream, authenticated: relay, wakeup: make(chan struct{}, 1), channels: map[uint64]*relayChannel{}}
+	r.validationSlots = make(chan struct{}, maxValidationCount)
 	r.activity.recordMessage()
 	r.workers.Go(r.sendBatches)
 	s.addRelayStream(r)
@@ -125,7 +130,11 @@ func (r *relayStream) Receive(encoded []byte) error {
 	if err := proto.Unmarshal(encoded, batch); err != nil {
 		return status.Errorf(codes.Internal, "decode a batch of %d bytes: %v", len(encoded), err)
 	}
-	for _, frame := range batch.GetFrames() {
+	frames, err := r.server.relayCodec.ListFrames(batch)
+	if err != nil {
+		return status.Error(codes.Internal, err.Error())
+	}
+	for _, frame := range frames {
 		switch content := frame.GetContent().(type) {
 		case *ingestpb.RelayFrame_Ping:
 			r.sendFrame(relaylink.NewPongFrame())
@@ -202,7 +211,8 @@ func (r *relayStream) sendBatches() {
 // sendMessages sends frames, and then the unsent message of each of channels. A session accumulates its next
 // message until its turn, so a slow relay costs no more memory than its edges would.
 func (r *relayStream) sendMessages(frames []*ingestpb.RelayFrame, channels []*relayChannel) error {
-	batch, size := &ingestpb.RelayBatch{}, 0
+	var batched []*ingestpb.RelayFrame
+	size := 0
 	for index := range len(frames) + len(channels) {
 		var frame *ingestpb.RelayFrame
 		if index < len(frames) {
@@ -210,12 +220,12 @@ func (r *relayStream) sendMessages(frames []*ingestpb.RelayFrame, channels []*re
 		} else {
 			frame = channels[index-len(frames)].sealUnsent()
 		}
-		batch.Frames, size = append(batch.Frames, frame), size+proto.Size(frame)
+		batched, size = append(batched, frame), size+proto.Size(frame)
 		if size >= relaylink.BatchBytes || index == len(frames)+len(channels)-1 {
-			if err := r.stream.Send(batch); err != nil {
+			if err := r.stream.Send(r.server.relayCodec.BuildBatch(batched)); err != nil {
 				return err
 			}
-			batch.Frames, size = batch.Frames[:0], 0
+			batched, size = batched[:0], 0
 		}
 	}
 	return nil

@@ -99,6 +99,7 @@ type Server struct {
 	ignoredJoins   recentCallers[ignoredJoin]
 	refusalLog     rate.Sometimes
 	relayedMethods map[string]relayedMethod
+	relayCodec     *relaylink.Codec
 	// forwardSlots has an element for each summary that is on its way to another shard.
 	forwardSlots chan struct{}
 	// forwarders counts the goroutines that forward summaries, which outlive their sessions.
@@ -120,7 +121,7 @@ func NewServer(config Config) *Server {
 	s := &Server{config: config, sessions: map[traffic.EdgeID][]*session{}, leadership: &ingestpb.Leadership{}, Backfill: backfill.NewScheduler()}
 	s.forwardSlots = make(chan struct{}, maxForwardedCount)
 	s.Relay = newRelay(s)
-	s.relayedMethods = s.listRelayedMethods()
+	s.relayedMethods, s.relayCodec = s.listRelayedMethods(), relaylink.NewCodec(relayCodecConcurrency)
 	s.refusalLog.Interval = time.Second
 	s.metrics = newMetrics(config.Registerer, s)
 	s.admission.config = &s.config

@@ -223,6 +223,9 @@ func (s *Server) handleMessage(session *session, message *ingestpb.EdgeMessage) 
 	if id := message.GetClockProbeId(); id != 0 {
 		now, isCorroborated := s.config.ReadClockForEdges()
 		reply := &ingestpb.ClockReply{ProbeId: id, UnixNanoseconds: now.UnixNano(), IsUncorroborated: !isCorroborated}
+		if session.channel != nil {
+			reply.PendingRecordEpoch = session.channel.pendingRecordEpoch.Load()
+		}
 		session.sendNow(func(message *ingestpb.CoordinatorMessage) { message.ClockReply = reply })
 	}
 	for direction, hint := range [...]*ingestpb.LoadHint{traffic.Ingress: message.GetHint(), traffic.Egress: message.GetEgressHint()} {

@@ -41,6 +41,9 @@ type delivery struct {
 	hints          [traffic.DirectionCount]*ingestpb.LoadHint
 	// fedEpoch is that of the last feed, or 0.
 	fedEpoch traffic.Epoch
+	// feedCheckAt is when the leader is next asked about that feed, or zero. feedProbeID is that of the unanswered question, or 0.
+	feedCheckAt time.Time
+	feedProbeID uint64
 	// reportCursor is that of the last report of Uplink.reports that was sent.
 	reportCursor uint64
 	// overdueAt is when the live summary in flight becomes overdue, or zero.
@@ -169,6 +172,9 @@ func (u *Uplink) buildMessage(l *link) (message *ingestpb.EdgeMessage, feed *Fee
 		u.delivery.overdueAt = time.Time{}
 		u.probeLinks()
 	}
+	if l == u.leader {
+		u.requestFeedCheck(l, now)
+	}
 	message.ClockProbeId = l.startProbe(now, u.config.Now())
 	wakeAt = l.nextProbeAt
 	var epoch traffic.Epoch
@@ -186,6 +192,7 @@ func (u *Uplink) buildMessage(l *link) (message *ingestpb.EdgeMessage, feed *Fee
 		}
 		lowerDeadline(&wakeAt, u.delivery.trailerAt)
 		lowerDeadline(&wakeAt, u.delivery.overdueAt)
+		lowerDeadline(&wakeAt, u.delivery.feedCheckAt)
 		// One call of releaseSummaries must follow this deadline. The last one may precede it even if now does not.
 		if deadline := u.ledSince.Add(secondReadingTimeout); !u.delivery.hasReadingTimedOut {
 			u.delivery.hasReadingTimedOut = !now.Before(deadline)

@@ -25,8 +25,8 @@ const (
 	// Every link skips a relay for silentBackoff after it has answered no ping, and for
 	// faultyBackoff after it has answered pings but forged or withheld a message.
 	silentBackoff, faultyBackoff = 20 * time.Second, 5 * time.Minute
-	// feedTimeout is how long an edge waits for the outcome of a feed before it sends the summary. A
-	// relay reports a failure sooner, so this only keeps a slow coordinator from getting both.
+	// feedTimeout is how long an edge waits for the outcome of a feed before it asks its leader for the record's
+	// state. A relay reports a failure sooner, so this only covers one that withholds the feed.
 	feedTimeout = 5 * time.Second
 	// maxFeedBytes leaves room for the frame's other fields.
 	maxFeedBytes = relaylink.MaxFrameBytes - 1<<10
@@ -91,16 +91,48 @@ func (u *Uplink) selectFeed(l *link, epoch traffic.Epoch, data []byte) *Feed {
 	if l != u.leader || l.relayed == nil || feed == nil || feed.Epoch != epoch || u.delivery.fedEpoch == epoch || xxhash.Sum64(data) != feed.Digest {
 		return nil
 	}
-	u.delivery.fedEpoch, u.delivery.resendAt[epoch] = epoch, time.Now().Add(feedTimeout)
+	u.delivery.fedEpoch, u.delivery.feedCheckAt, u.delivery.feedProbeID = epoch, time.Now().Add(feedTimeout), 0
 	return feed
 }
 
-// handleReturn makes the summary of epoch due, if its feed is outstanding on l.
+// isFeedOutstanding reports whether the leader's relay has a feed without an outcome. u.mutex must be held.
+func (u *Uplink) isFeedOutstanding() bool {
+	return u.relays.feed != nil && u.relays.feed.Epoch == u.delivery.fedEpoch
+}
+
+// requestFeedCheck makes a probe due on l, the leader's link, once a feed has had no outcome for feedTimeout. The
+// probe follows the bundle, so a slow leader answers it late, and gets no summary meanwhile. u.mutex must be held.
+func (u *Uplink) requestFeedCheck(l *link, now time.Time) {
+	if d := &u.delivery; !u.isFeedOutstanding() {
+		d.feedCheckAt = time.Time{}
+	} else if !d.feedCheckAt.IsZero() && !now.Before(d.feedCheckAt) {
+		d.feedCheckAt, d.feedProbeID, l.isProbeRequested = time.Time{}, l.probeID+1, true
+	}
+}
+
+// handleFeedCheck makes the fed summary due if reply shows that the leader has no record of it. u.mutex must not be held.
+func (u *Uplink) handleFeedCheck(l *link, reply *ingestpb.ClockReply) {
+	u.mutex.Lock()
+	d := &u.delivery
+	epoch, isAnswer := d.fedEpoch, l == u.leader && u.isFeedOutstanding() && d.feedProbeID != 0 && reply.GetProbeId() >= d.feedProbeID
+	isPending := traffic.Epoch(reply.GetPendingRecordEpoch()) == epoch
+	if isAnswer {
+		d.feedCheckAt, d.feedProbeID = time.Now().Add(feedTimeout), 0
+	}
+	u.mutex.Unlock()
+	if isAnswer && !isPending {
+		u.handleReturn(l, epoch)
+	}
+}
+
+// handleReturn makes the summary of epoch due, if l leads and has not acknowledged it.
 func (u *Uplink) handleReturn(l *link, epoch traffic.Epoch) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	if feed := u.relays.feed; l == u.leader && epoch == u.delivery.fedEpoch && feed != nil && feed.Epoch == epoch {
-		u.relays.feed = nil
+	if l == u.leader {
+		if epoch == u.delivery.fedEpoch && u.isFeedOutstanding() {
+			u.relays.feed = nil
+		}
 		delete(u.delivery.resendAt, epoch)
 		l.wake()
 	}

@@ -183,7 +183,9 @@ func (s *relayStream) Send(message *ingestpb.EdgeMessage) error {
 	wait.SendSignal(s.hasSent)
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
-	return s.writeLocked(relaylink.NewMessageFrame(0, s.authenticator.Seal(encoded)))
+	frame := relaylink.NewMessageFrame(0, s.authenticator.Seal(encoded))
+	frame.IsDeferrable = message.GetCall().GetMethod() == ingestpb.Ingest_SubmitRows_FullMethodName
+	return s.writeLocked(frame)
 }
 
 // sendFeed gives the relay feed in place of its summary.

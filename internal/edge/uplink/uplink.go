@@ -296,6 +296,9 @@ func (u *Uplink) handleMessage(l *link, message *ingestpb.CoordinatorMessage) {
 	for _, acknowledgement := range message.GetAcknowledgements() {
 		u.handleAcknowledgement(l, acknowledgement)
 	}
+	if reply := message.GetClockReply(); reply != nil {
+		u.handleFeedCheck(l, reply)
+	}
 	if configuration := message.GetConfiguration(); isLeader && configuration != nil {
 		u.selectRefill(configuration.GetActivations())
 	}

@@ -213,8 +213,7 @@ func (e *edge) sendSummaries() {
 		case isBackfill:
 			e.creditCount--
 		case relayed != nil && !pending.isFed && relayed.feed(pending.epoch):
-			pending.resendAt, pending.isFed = now.Add(feedTimeout), true
-			time.AfterFunc(feedTimeout, func() { e.update(func() {}) })
+			pending.resendAt, pending.isFed = now.Add(resendDelay), true
 			continue
 		case relayed == nil && leader.roundTrip >= minTrailerRoundTrip:
 			time.AfterFunc(leader.roundTrip/8, func() { leader.send(&ingestpb.EdgeMessage{}) })

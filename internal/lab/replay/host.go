@@ -5,6 +5,7 @@ import (
 	"context"
 	"maps"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"golang.org/x/net/http2"
 	"golang.org/x/time/rate"
 
+	"github.com/rivermark/sketchmon/internal/relaylink"
 	"github.com/rivermark/sketchmon/internal/setup/credential"
 	"github.com/rivermark/sketchmon/internal/setup/pki"
 	"github.com/rivermark/sketchmon/internal/traffic"
@@ -29,6 +31,7 @@ type host struct {
 	set        *Set
 	firstEpoch traffic.Epoch
 	fail       context.CancelCauseFunc
+	codec      *relaylink.Codec
 	streamLog  rate.Sometimes
 }
 
@@ -43,7 +46,7 @@ func (s *Set) Run(ctx context.Context, credentials map[int]credential.Credential
 	defer links.Wait()
 	runContext, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	h := &host{set: s, firstEpoch: firstEpoch, fail: fail, streamLog: rate.Sometimes{Interval: time.Second}}
+	h := &host{set: s, firstEpoch: firstEpoch, fail: fail, codec: relaylink.NewCodec(runtime.GOMAXPROCS(0)), streamLog: rate.Sometimes{Interval: time.Second}}
 	directEdges := map[int]*edge{}
 	for index, own := range credentials {
 		directEdges[index] = &edge{preparedEdge: s.edges[index], index: index, host: h, credential: own}

@@ -26,7 +26,7 @@ import (
 // These are the timings of packages relay and uplink, which give their reasons.
 const (
 	batchDelay, batchTimeout      = 2 * time.Millisecond, 1200 * time.Millisecond
-	pingInterval, feedTimeout     = 5 * time.Second, 5 * time.Second
+	pingInterval                  = 5 * time.Second
 	relayRetryDelay, channelDelay = 500 * time.Millisecond, 2 * time.Second
 )
 
@@ -106,9 +106,13 @@ func (s *relayStream) serve(ctx context.Context, edges []*edge) error {
 	}
 	for {
 		received := new(ingestpb.RelayBatch)
+		var frames []*ingestpb.RelayFrame
 		err := s.receive(received)
-		for index := 0; index < len(received.GetFrames()) && err == nil; index++ {
-			err = s.handleFrame(received.GetFrames()[index])
+		if err == nil {
+			frames, err = s.host.codec.ListFrames(received)
+		}
+		for index := 0; index < len(frames) && err == nil; index++ {
+			err = s.handleFrame(frames[index])
 		}
 		if err != nil {
 			s.mutex.Lock()
@@ -217,7 +221,7 @@ func (s *relayStream) sendBatches(ctx context.Context) {
 		s.mutex.Unlock()
 		for length, size := 0, 0; len(frames) > 0; {
 			if length, size = length+1, size+proto.Size(frames[length]); size >= relaylink.BatchBytes || length == len(frames) {
-				s.send(&ingestpb.RelayBatch{Frames: frames[:length]})
+				s.send(s.host.codec.BuildBatch(frames[:length]))
 				frames, length, size = frames[length:], 0, 0
 			}
 		}
