@@ -31,6 +31,7 @@ func newAnalyzeCommand() *cobra.Command {
 		Short: "Count a pcap or pcapng file without a cluster",
 		Example: "  sketchmon analyze capture.pcap --dimension dst_port\n" +
 			"  sketchmon analyze capture.pcap --dimension protocol+src_port --dst-addr 203.0.113.0/24\n" +
+			"  sketchmon analyze export.pcap --netflow --default-rate 1 --dimension interface\n" +
 			"  sketchmon analyze capture.pcapng.gz --dimension customer --customers customers.csv --measure bytes",
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) (err error) {
@@ -40,6 +41,12 @@ func newAnalyzeCommand() *cobra.Command {
 			if request.Measure, err = traffic.ParseMeasure(measure); err != nil {
 				return err
 			}
+			for _, name := range []string{"default-rate", "override-rate", "ignore-direction"} {
+				if command.Flags().Changed(name) && !options.IsNetFlow {
+					return errors.New("--" + name + " needs --netflow")
+				}
+			}
+			options.NetFlow.SampledDirection = options.Exporter.SampledDirection
 			if len(ignoredColumns) > 0 && customersPath == "" {
 				return errors.New("--ignore-columns needs --customers")
 			}
@@ -92,12 +99,20 @@ func newAnalyzeCommand() *cobra.Command {
 	flags.Uint64Var(&options.Seed, "seed", 0, "seed of the sampler (default random)")
 	flags.BoolVar(&options.IsSFlow, "sflow", false, "read the capture's UDP payloads as sFlow version 5")
 	addExporterFlags(flags, &options.Exporter, "--sflow")
+	flags.Lookup("sampled-direction").Usage = "declare that the exporters of --sflow or --netflow sample only in this `direction`"
+	flags.BoolVar(&options.IsNetFlow, "netflow", false, "read the capture's UDP payloads as NetFlow 5, NetFlow 9 or IPFIX")
+	flags.Uint32Var(&options.NetFlow.DefaultRate, "default-rate", 0, "sampling `rate` of the records of --netflow for which the capture states none; 1 if the exporter does not sample")
+	flags.Uint32Var(&options.NetFlow.OverrideRate, "override-rate", 0, "sampling `rate` of all records of --netflow")
+	flags.BoolVar(&options.NetFlow.IgnoresDirection, "ignore-direction", false, "give all records of --netflow the direction of --sampled-direction, whichever they state")
 	flags.StringVar(&customersPath, "customers", "", "CSV `file` of destination prefixes and their customers")
 	addIgnoreColumnsFlag(command, &ignoredColumns, "the file of --customers")
 	flags.TextVar(&request.Direction, "direction", traffic.Ingress, "`direction` to count: ingress or egress; without --local-prefixes every frame has it")
 	addPrefixesFlag(flags, &options.LocalPrefixes, "local-prefixes", localPrefixesUsage)
 	addPrefixesFlag(flags, &options.Balancers, "balancers", balancersUsage)
-	command.MarkFlagsMutuallyExclusive("sflow", "local-prefixes")
+	command.MarkFlagsMutuallyExclusive("sflow", "netflow", "local-prefixes")
+	for _, name := range []string{"probability", "wire-frames", "exporter-mtu", "exporter-rate"} {
+		command.MarkFlagsMutuallyExclusive("netflow", name)
+	}
 	command.MarkFlagsMutuallyExclusive("key", "limit")
 	addDatabaseFlags(flags, &databaseFiles)
 	format = addFormatFlag(command)

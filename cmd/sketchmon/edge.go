@@ -9,7 +9,6 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/rivermark/sketchmon/internal/edge/agent"
-	"github.com/rivermark/sketchmon/internal/edge/input/sflow"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
@@ -42,6 +41,7 @@ func newEdgeCommand() *cobra.Command {
 			if directions != 0 {
 				config.Capture.Direction = directions
 				config.SFlow.Direction = directions
+				config.NetFlow.Direction = directions
 				config.Pcap.Direction = directions
 			}
 			loadErr = errors.Join(loadErr, exporters.apply(&config.SFlow))
@@ -51,12 +51,12 @@ func newEdgeCommand() *cobra.Command {
 				}
 			}
 			if configPath != "" {
-				config.LoadSFlow = func() (sflow.Config, error) {
+				config.Reload = func() (agent.Config, error) {
 					var reloaded agent.Config
 					err := agent.LoadConfig(configPath, &reloaded)
 					reloaded.SFlow.Listen = config.SFlow.Listen
 					err = errors.Join(err, exporters.apply(&reloaded.SFlow))
-					return reloaded.SFlow, err
+					return reloaded, err
 				}
 			}
 			if isLeaving {

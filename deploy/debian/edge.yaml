@@ -9,7 +9,7 @@ data_directory: /var/lib/sketchmon/edge
 #   no_earlier_traffic: true
 #   leave_file: /run/sketchmon-host-stopping
 
-# Set exactly one input: capture, or sflow.
+# Set exactly one input: capture, sflow or netflow.
 capture:
   interface: eth0
   direction: both
@@ -17,6 +17,10 @@ capture:
 #   listen: 192.0.2.10:6343
 #   exporters:
 #     - {address: 192.0.2.0/24, wire_frames: true}
+# netflow:
+#   listen: 192.0.2.10:2055
+#   exporters:
+#     - {address: 192.0.2.1, kind: packets, sampled_direction: ingress}
 
 # Count the tunnels of these load balancers by their inner headers.
 # balancers: [192.0.2.0/28]

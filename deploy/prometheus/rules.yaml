@@ -138,6 +138,7 @@ groups:
         expr: >-
           increase(sketchmon_edge_lost_packets_total[5m]) + increase(sketchmon_edge_lost_samples_total[5m]) > 0
           or sum without (cause) (increase(sketchmon_sflow_loss_epochs_total[5m])) > 0
+          or sum without (cause) (increase(sketchmon_netflow_loss_epochs_total[5m])) > 0
           or increase(sketchmon_edge_excess_packets_total[5m]) > 0
         for: 10m
         labels: {severity: warning}

@@ -88,8 +88,12 @@ func startCluster(t *testing.T, sketch traffic.SketchKind) *fixture {
 
 // newEdgeProcess enrolls an edge and returns its command, which the end of the test kills.
 func (c *fixture) newEdgeProcess(t *testing.T, name string, inputArguments ...string) *exec.Cmd {
+	return c.newRegionEdgeProcess(t, name, "lab", inputArguments...)
+}
+
+func (c *fixture) newRegionEdgeProcess(t *testing.T, name, region string, inputArguments ...string) *exec.Cmd {
 	directory := t.TempDir()
-	if _, err := c.Client.Enroll(t.Context(), []api.NewEdge{{Name: name, Region: "lab"}}, directory); err != nil {
+	if _, err := c.Client.Enroll(t.Context(), []api.NewEdge{{Name: name, Region: region}}, directory); err != nil {
 		t.Fatal(err)
 	}
 	return exec.CommandContext(t.Context(), os.Getenv(executableVariable), append([]string{

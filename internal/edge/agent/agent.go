@@ -13,6 +13,7 @@ import (
 
 	"github.com/rivermark/sketchmon/internal/edge"
 	"github.com/rivermark/sketchmon/internal/edge/input/ebpf"
+	"github.com/rivermark/sketchmon/internal/edge/input/netflow"
 	"github.com/rivermark/sketchmon/internal/edge/input/pcap"
 	"github.com/rivermark/sketchmon/internal/edge/input/sflow"
 	"github.com/rivermark/sketchmon/internal/edge/meter"
@@ -125,6 +126,9 @@ func openInput(config Config, logger *slog.Logger, registerer prometheus.Registe
 	case config.SFlow.Listen != "":
 		config.SFlow.DataDirectory = config.DataDirectory
 		return sflow.Open(config.SFlow, logger, registerer)
+	case config.NetFlow.Listen != "":
+		config.NetFlow.DataDirectory = config.DataDirectory
+		return netflow.Open(config.NetFlow, logger, registerer)
 	default:
 		return pcap.Open(config.Pcap, logger)
 	}

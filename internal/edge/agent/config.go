@@ -11,6 +11,7 @@ import (
 
 	"github.com/rivermark/sketchmon/internal/contract"
 	"github.com/rivermark/sketchmon/internal/edge/input/ebpf"
+	"github.com/rivermark/sketchmon/internal/edge/input/netflow"
 	"github.com/rivermark/sketchmon/internal/edge/input/pcap"
 	"github.com/rivermark/sketchmon/internal/edge/input/sflow"
 	"github.com/rivermark/sketchmon/internal/setup/configfile"
@@ -41,12 +42,13 @@ type Config struct {
 	Balancers []netip.Prefix `yaml:"balancers"`
 
 	// Exactly one input is set.
-	Capture ebpf.Config  `yaml:"capture"`
-	SFlow   sflow.Config `yaml:"sflow"`
-	Pcap    pcap.Config  `yaml:"pcap"`
+	Capture ebpf.Config    `yaml:"capture"`
+	SFlow   sflow.Config   `yaml:"sflow"`
+	NetFlow netflow.Config `yaml:"netflow"`
+	Pcap    pcap.Config    `yaml:"pcap"`
 
-	// LoadSFlow, unless nil, returns the present value of SFlow in the file. Run calls it at each SIGHUP.
-	LoadSFlow func() (sflow.Config, error) `yaml:"-"`
+	// Reload, unless nil, returns the present content of the file. Run calls it at each SIGHUP.
+	Reload func() (Config, error) `yaml:"-"`
 }
 
 // MetricsConfig describes the listener of /metrics and /healthz.
@@ -72,10 +74,10 @@ func LoadConfig(path string, config *Config) error {
 }
 
 func (c Config) validate() error {
-	inputs := slices.DeleteFunc([]string{c.Capture.Interface, c.SFlow.Listen, c.Pcap.Path}, func(name string) bool { return name == "" })
+	inputs := slices.DeleteFunc([]string{c.Capture.Interface, c.SFlow.Listen, c.NetFlow.Listen, c.Pcap.Path}, func(name string) bool { return name == "" })
 	switch {
 	case len(inputs) != 1:
-		return fmt.Errorf("%d inputs are set; set one of capture.interface (--interface), sflow.listen (--sflow) and pcap.path (--pcap)", len(inputs))
+		return fmt.Errorf("%d inputs are set; set one of capture.interface (--interface), sflow.listen (--sflow), netflow.listen and pcap.path (--pcap)", len(inputs))
 	case c.Relay.Listen != "" && c.Relay.CredentialFile == "":
 		return errors.New("relay.listen is set without relay.credential_file (--relay-credential)")
 	case c.DataDirectory == "":

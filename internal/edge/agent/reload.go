@@ -9,6 +9,7 @@ import (
 	"sync"
 	"syscall"
 
+	"github.com/rivermark/sketchmon/internal/edge/input/netflow"
 	"github.com/rivermark/sketchmon/internal/edge/input/sflow"
 	"github.com/rivermark/sketchmon/internal/edge/meter"
 )
@@ -16,7 +17,7 @@ import (
 // subscribeToReloads returns the channel of SIGHUP. Without a configuration file, that signal keeps its default action.
 func subscribeToReloads(config Config) chan os.Signal {
 	signals := make(chan os.Signal, 1)
-	if config.LoadSFlow != nil {
+	if config.Reload != nil {
 		signal.Notify(signals, syscall.SIGHUP)
 	}
 	return signals
@@ -36,7 +37,7 @@ func startReloader(ctx context.Context, signals <-chan os.Signal, config Config,
 			if err := reloadExporters(config, input); err != nil {
 				logger.Error("the reload has changed nothing", "error", err)
 			} else {
-				logger.Info("reloaded sflow.exporters and sflow.ignore; other keys apply at the next start")
+				logger.Info("reloaded exporters and ignore; other keys apply at the next start")
 			}
 		}
 	})
@@ -47,13 +48,16 @@ func startReloader(ctx context.Context, signals <-chan os.Signal, config Config,
 }
 
 func reloadExporters(config Config, input meter.Duplex) error {
-	listener, isSFlow := input.(interface{ Reconfigure(sflow.Config) error })
-	if !isSFlow {
-		return errors.New("only sflow.exporters and sflow.ignore can be reloaded; restart the edge")
-	}
-	reloaded, err := config.LoadSFlow()
+	reloaded, err := config.Reload()
 	if err != nil {
 		return err
 	}
-	return listener.Reconfigure(reloaded)
+	switch listener := input.(type) {
+	case interface{ Reconfigure(sflow.Config) error }:
+		return listener.Reconfigure(reloaded.SFlow)
+	case interface{ Reconfigure(netflow.Config) error }:
+		return listener.Reconfigure(reloaded.NetFlow)
+	default:
+		return errors.New("only exporters and ignore of sflow and netflow can be reloaded; restart the edge")
+	}
 }

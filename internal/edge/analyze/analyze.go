@@ -13,6 +13,7 @@ import (
 
 	"github.com/rivermark/sketchmon/internal/contract"
 	"github.com/rivermark/sketchmon/internal/customer"
+	"github.com/rivermark/sketchmon/internal/edge/input/netflow"
 	"github.com/rivermark/sketchmon/internal/edge/input/pcap"
 	"github.com/rivermark/sketchmon/internal/edge/input/sflow"
 	"github.com/rivermark/sketchmon/internal/edge/meter"
@@ -41,7 +42,7 @@ type Options struct {
 	Databases geo.Databases
 	// Balancers are the prefixes of the load balancers whose tunnels count by their inner headers.
 	Balancers []netip.Prefix
-	// IsDirectionStated makes IsSFlow count only the samples of the request's direction.
+	// IsDirectionStated makes IsSFlow and IsNetFlow count only the samples of the request's direction.
 	// Otherwise all count, unless that is known to count packets twice.
 	IsDirectionStated bool
 	// LocalPrefixes is as in pcap.Selector.
@@ -50,6 +51,9 @@ type Options struct {
 	IsSFlow bool
 	// Exporter has the settings of every sFlow agent in the capture. Its Address is not used.
 	Exporter sflow.ExporterConfig
+	// IsNetFlow counts the NetFlow and IPFIX records in the capture's UDP payloads. NetFlow has the settings of every exporter.
+	IsNetFlow bool
+	NetFlow   netflow.ExporterConfig
 	// Warn, if set, receives a sentence that explains an answer's wide bounds, or its choice of samples.
 	Warn func(message string)
 
@@ -90,9 +94,13 @@ func Run(ctx context.Context, input io.Reader, options Options, request query.Re
 	createCounter := func() *counter { return newCounter(settings, filter, seed) }
 	var measurement meter.Measurement
 	var mayCountTwice bool
-	if options.IsSFlow {
+	var facts netflow.CaptureFacts
+	switch {
+	case options.IsSFlow:
 		measurement, mayCountTwice, err = options.measureSFlow(contextReader{ctx, input}, request.Direction, createCounter)
-	} else {
+	case options.IsNetFlow:
+		measurement, facts, err = options.measureNetFlow(contextReader{ctx, input}, request.Direction, filter.ListFields(dimension), createCounter())
+	default:
 		measurement, err = options.measureFrames(contextReader{ctx, input}, request.Direction, createCounter())
 	}
 	if err != nil {
@@ -127,6 +135,9 @@ func Run(ctx context.Context, input io.Reader, options Options, request query.Re
 	if options.IsSFlow && answer.ByteLayer != "" {
 		answer.ByteLayer = exportedLayer
 	}
+	if options.IsNetFlow {
+		options.applyCaptureFacts(answer, facts)
+	}
 	if answer.CutOff > 0 {
 		options.warn("the protocol, ports or TCP flags of some packets were cut off, so they count as none and raise the upper bounds")
 	}
@@ -157,7 +168,9 @@ func newCounter(settings meter.Settings, filter traffic.Filter, seed uint64) *co
 func (c *counter) completeMeasurement(measurement meter.Measurement, direction traffic.Direction) meter.Measurement {
 	measurement.Direction = direction
 	if c.samples != nil {
-		return c.samples.Measure(measurement)
+		counted := c.samples.Measure(measurement)
+		counted.Interfaces = measurement.Interfaces
+		return counted
 	}
 	return measurement
 }

@@ -36,6 +36,13 @@ type Totals struct {
 	MaxPacketBytes uint32
 	// Missing is the reason why the epoch's loss is unknown, or empty.
 	Missing traffic.Reason
+	// MaxDelaySeconds is 0 unless the input counts flows. It then counts a packet when its flow is exported, up to that
+	// long after the packet was on the wire. IsDelayExceeded is set if a flow was later still.
+	MaxDelaySeconds uint8 `handover:"-"`
+	IsDelayExceeded bool  `handover:"-"`
+	// HasFlowRecords is set if a sample sums packets of unknown lengths, and may stand for any number of them. No
+	// further stage may then keep samples with equal probabilities. A summary does not encode it.
+	HasFlowRecords bool `handover:"-"`
 }
 
 // HasLoss reports whether any of the lost packets or samples is not merely ambiguous.
@@ -111,6 +118,9 @@ func (m *Measurement) AddTotals(other Measurement) {
 	m.ExporterRate = max(m.ExporterRate, other.ExporterRate)
 	m.MaxPacketBytes = max(m.MaxPacketBytes, other.MaxPacketBytes)
 	m.Missing = cmp.Or(m.Missing, other.Missing)
+	m.MaxDelaySeconds = max(m.MaxDelaySeconds, other.MaxDelaySeconds)
+	m.IsDelayExceeded = m.IsDelayExceeded || other.IsDelayExceeded
+	m.HasFlowRecords = m.HasFlowRecords || other.HasFlowRecords
 }
 
 // AddEarlierPart adds the samples that another process recorded in the same epoch, with

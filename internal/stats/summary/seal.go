@@ -60,6 +60,10 @@ func SealAndMeasure(options Options, measurement sketch.Measurement, random *ran
 	header.SketchDigest = header.findKind().ComputeDigest(options.Schema.HashSecret)
 	header.ExporterRate = max(header.ExporterRate, 1)
 	header.MaxPacketBytes = max(header.MaxPacketBytes, header.MaxSampledBytes)
+	if header.HasFlowRecords && header.ExporterRate > 1 {
+		// The variance of sampled bytes depends on single packets' lengths, and a flow states only their mean.
+		header.MinSampledBytes, header.MaxSampledBytes = 0, header.MaxPacketBytes
+	}
 	if header.Missing != "" {
 		return header.appendDirection(header.appendIdentity(nil)), 0
 	}

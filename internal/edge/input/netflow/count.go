@@ -1,0 +1,284 @@
+package netflow
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/rivermark/sketchmon/internal/edge/packet"
+	"github.com/rivermark/sketchmon/internal/traffic"
+)
+
+// These limit the scaled counts of one record, and of an epoch, so that a summary can hold them.
+const (
+	maxRecordPackets = 1 << 40
+	maxEpochPackets  = 1 << 48
+	maxEpochBytes    = 1 << 54
+)
+
+// maxPacketDelay allows an exporter of KindPackets to scan its cache, and to fill a datagram.
+const maxPacketDelay = 5 * time.Second
+
+// flowFields are those that no record of several packets has.
+const flowFields traffic.FieldSet = 1<<traffic.PacketLength | 1<<traffic.TCPFlags
+
+// outcome is what has become of a record. docs/netflow.md defines each one.
+type outcome uint8
+
+const (
+	outcomeCounted outcome = iota
+	outcomeSkipped
+	outcomeNoTraffic
+	outcomeHeld
+	outcomeLost
+	outcomeCount
+)
+
+// half is the traffic of a record in one direction. Only a biflow has two.
+type half struct {
+	counters
+	// hasLinkBytes is set if byteCount includes the link headers.
+	hasLinkBytes bool
+	// isReverse is set for the reverse counters of a biflow, and isSecondary also for the counters after a middlebox.
+	isReverse, isSecondary bool
+}
+
+// readRecord counts m.record, whose encoding is encoded, or accounts for it as loss.
+func (m *messageReader) readRecord(t *template, encoded []byte) outcome {
+	r, e := &m.record, m.exporter
+	if t.content != contentTraffic {
+		if t.content == contentEvents {
+			return outcomeNoTraffic
+		}
+		m.markUnbounded(causeUnsupported, t.refusal)
+		return outcomeLost
+	}
+	forward := half{counters: counters{r.readUint(slotPackets), r.readUint(slotIPBytes)}}
+	switch hasSection := t.has(slotFrameSection) || t.has(slotIPSection); {
+	case r.has(slotLinkBytes):
+		forward.byteCount, forward.hasLinkBytes = r.readUint(slotLinkBytes), true
+	case hasSection && !r.has(slotIPBytes) && forward.packetCount <= 1:
+		forward.byteCount, forward.hasLinkBytes = r.measurePacket()
+	}
+	if !r.has(slotPackets) && (t.has(slotFrameSection) || t.has(slotIPSection)) {
+		forward.packetCount = 1
+	} else if forward.packetCount == 0 && r.has(slotPostPackets) && r.has(slotPostBytes) {
+		forward = half{counters: counters{r.readUint(slotPostPackets), r.readUint(slotPostBytes)}, isSecondary: true}
+	}
+	reverse := half{isReverse: true, isSecondary: true}
+	if r.has(slotReversePackets) {
+		reverse.counters = counters{r.readUint(slotReversePackets), r.readUint(slotReverseBytes)}
+	}
+	if forward.counters == (counters{}) && reverse.counters == (counters{}) {
+		return outcomeNoTraffic
+	}
+	forwardSelection, reverseSelection := m.selectHalf(&forward), m.selectHalf(&reverse)
+	if forwardSelection == skipped && reverseSelection == skipped {
+		e.hasSkippedRecord = true
+		return outcomeSkipped
+	}
+	e.hasSelectedRecord = true
+
+	rate, source, err := m.chooseRate(t)
+	// A capture file can announce its rate later, which then takes precedence over the default.
+	if rate == 0 && err == nil && (e.config.DefaultRate == 0 || m.isVerbatim && t != template5) && m.holdSet(t.id, t, encoded) {
+		return outcomeHeld
+	}
+	isAssumed := rate == 0 && err == nil
+	if isAssumed {
+		if rate, source = e.config.DefaultRate, nil; rate == 0 {
+			err = errUnknownRate
+		}
+	}
+	if errors.Is(err, errSampledFlows) {
+		m.markUnbounded(causeUnsupported, err)
+		return outcomeLost
+	} else if err != nil {
+		m.markUnbounded(causeUnknownRate, err)
+		return outcomeLost
+	}
+	if rate > m.recorder.ExporterRate || rate > e.usedRate.Get() || m.outcomes[outcomeCounted] == 0 {
+		m.recorder.ExporterRate = max(m.recorder.ExporterRate, rate)
+		e.usedRate.Include(m.recorder.Settings().Epoch, rate)
+	}
+	counted := m.countHalf(t, &forward, forwardSelection, rate)
+	if reverseSelection != skipped {
+		counted.add(m.countHalf(t, &reverse, reverseSelection, rate))
+	}
+	switch {
+	case counted.packetCount == 0:
+		return outcomeLost
+	case isAssumed:
+		e.assumed.add(counted)
+	case source != nil:
+		source.unconfirmed.add(counted)
+		// The exporter's cache can hold packets from before a change, and a held record can precede it.
+		if source.HighRate != 0 && m.now.Sub(source.ChangeTime) < e.config.MaxDelay {
+			m.addRateDoubt(counted, rate, source.LowRate)
+			m.addRateDoubt(counted, rate, source.HighRate)
+		}
+	}
+	return outcomeCounted
+}
+
+func (c *counters) add(other counters) {
+	c.packetCount += other.packetCount
+	c.byteCount += other.byteCount
+}
+
+// measurePacket returns the length of the packet that a record has a copy of, or 0 if it is unknown.
+func (r *record) measurePacket() (byteCount uint64, hasLinkBytes bool) {
+	if r.has(slotFrameBytes) {
+		return r.readUint(slotFrameBytes), true
+	}
+	section, link := r.readSection()
+	var h packet.Header
+	h.Parse(link, section)
+	length := h.FindStatedLength(section)
+	// The copy has any padding of a short frame, and is all that is known of one without IP.
+	if r.has(slotSectionBytes) || r.spans == &r.variableSpans {
+		length = max(length, len(section))
+	}
+	return uint64(length), link == packet.LinkEthernet
+}
+
+// The results of selectHalf are a cause of loss, or one of these.
+const (
+	selected = causeCount + iota
+	skipped
+)
+
+// selectHalf decides whether h is in the counted direction and interfaces. It returns a cause of loss if that is unknown.
+func (m *messageReader) selectHalf(h *half) cause {
+	r, config := &m.record, &m.exporter.config
+	if h.counters == (counters{}) {
+		return skipped
+	}
+	// Some exporters state 255 for an unknown direction.
+	stated := r.readUint(slotDirection)
+	isStated := r.has(slotDirection) && stated <= 1 && !config.IgnoresDirection
+	direction := traffic.Ingress
+	if stated == 1 && isStated {
+		direction = traffic.Egress
+	}
+	if m.countsAllDirections {
+		if !m.isRepeating {
+			m.capture.observeHalf(h, direction, isStated)
+		}
+		if h.isSecondary {
+			return skipped
+		}
+		return selected
+	}
+	switch {
+	case config.SampledDirection == 0 && !isStated && !m.isVerbatim, isStated && !config.mayObserve(direction):
+		return causeUnknownDirection
+	case !isStated && config.SampledDirection != 0:
+		// The exporter sees both halves of a biflow in that direction, as on a mirror port.
+		if !config.mayObserve(m.direction) {
+			return skipped
+		}
+	case (direction == m.direction) == h.isReverse:
+		return skipped
+	}
+	if len(config.Interfaces) > 0 {
+		index := m.readInterface(h)
+		if index == 0 && !r.has(slotInput) && !r.has(slotOutput) {
+			return causeUnknownInterface
+		} else if !slices.Contains(config.Interfaces, index) {
+			return skipped
+		}
+	}
+	return selected
+}
+
+// readInterface returns the ifIndex that h has crossed in the counted direction, or 0.
+func (m *messageReader) readInterface(h *half) uint32 {
+	own, other := slotInput, slotOutput
+	if (m.direction == traffic.Egress) != h.isReverse {
+		own, other = other, own
+	}
+	// A probe states only the interface that it listens on.
+	if !m.record.has(own) {
+		own = other
+	}
+	return uint32(m.record.readUint(own))
+}
+
+// countHalf adds h to the recorder, or to the loss if selection is a cause. It returns what it has counted, before scaling.
+func (m *messageReader) countHalf(t *template, h *half, selection cause, rate uint32) counters {
+	r, config, recorder := &m.record, &m.exporter.config, m.recorder
+	if selection == skipped {
+		return counters{}
+	}
+	packets, bytes := float64(h.packetCount)*float64(rate), float64(h.byteCount)*float64(rate)
+	if h.packetCount == 0 || bytes < packets || bytes > packets*maxPacketBytes || packets > maxRecordPackets ||
+		recorder.PacketCount > maxEpochPackets || float64(recorder.ByteCount)+bytes > maxEpochBytes {
+		m.markUnbounded(causeUnsupported, fmt.Errorf("a record of template %d has implausible counters", t.id))
+		return counters{}
+	}
+	m.selectedPackets += h.packetCount * uint64(rate)
+	isLate := !m.isVerbatim && r.measureAge(&m.header, m.domain.initMilliseconds, config.KeepsFlowStart) > cmp.Or(config.MaxDelay, maxPacketDelay).Milliseconds()
+	if selection == selected && config.Kind == KindPackets && (h.packetCount > 1 || isLate) {
+		selection = causeWrongKind
+	}
+	if selection != selected {
+		m.addLoss(selection, float64(h.packetCount), rate)
+		return counters{}
+	}
+	headerBytes := int64(traffic.EthernetHeaderBytes)
+	if config.HeaderBytes != nil {
+		headerBytes = int64(*config.HeaderBytes)
+	} else if h.hasLinkBytes {
+		headerBytes = 0
+	}
+	counted := counters{h.packetCount, uint64(max(int64(h.byteCount)+int64(h.packetCount)*headerBytes, int64(h.packetCount)))}
+	if isLate {
+		m.addLoss(causeDelayExceeded, 0, 1)
+	}
+	if index := m.readInterface(h); uint64(index)+1 != m.selectedInterface {
+		m.selectedInterface = uint64(index) + 1
+		recorder.SelectInterface(m.nameInterface(m.exporter, index))
+	}
+	packetCount, byteCount := counted.packetCount*uint64(rate), counted.byteCount*uint64(rate)
+	recorder.PacketCount += packetCount
+	recorder.ByteCount += byteCount
+	if rate > 1 {
+		recorder.IsPacketCountEstimated, recorder.IsByteCountEstimated = true, true
+	}
+	if h.packetCount > 1 {
+		recorder.HasFlowRecords = true
+		recorder.Unobserved |= flowFields
+	} else if recorder.Settings().Probability < 1 && len(recorder.Select(1)) == 0 {
+		return counted
+	}
+
+	var keys packet.Header
+	var isIncomplete bool
+	if t.has(slotFrameSection) || t.has(slotIPSection) {
+		section, link := r.readSection()
+		keys.Parse(link, section)
+		keys.Orient(section, recorder.Settings().Balancers, m.direction)
+		isIncomplete = len(section) == 0 || keys.IsCutOff(len(section), int(h.byteCount/h.packetCount))
+	} else {
+		isReversed := (m.direction == traffic.Egress) != h.isReverse
+		isIncomplete = r.readKeys(&keys, isReversed)
+		recorder.Unobserved |= t.listUnobserved(isReversed)
+	}
+	if isIncomplete {
+		if recorder.AddCutOff(&keys, h.packetCount); keys.LacksAddresses() {
+			m.addLoss(causeNoAddresses, 0, 1)
+		}
+	}
+	// A sample holds a count of 32 bits.
+	for packetCount > math.MaxUint32 {
+		partBytes := uint64(float64(byteCount) / float64(packetCount) * (1 << 31))
+		recorder.AddHeader(&keys, 1<<31, partBytes)
+		packetCount, byteCount = packetCount-1<<31, byteCount-partBytes
+	}
+	recorder.AddHeader(&keys, uint32(packetCount), byteCount)
+	return counted
+}

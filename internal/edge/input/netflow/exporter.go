@@ -1,0 +1,219 @@
+package netflow
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/rivermark/sketchmon/internal/edge/input/telemetry"
+)
+
+// The memory of templates, domains, announcements and interface names is limited for each exporter, and for all.
+const (
+	maxExporterStateBytes = 4 << 20
+	maxStateBytes         = 64 << 20
+
+	// These are what one of each is charged. A template is also charged twice its definition.
+	domainBytes, templateBytes, announcementBytes, interfaceBytes = 3072, 512, 256, 128
+
+	// domainLifetime is the silence after which a domain's templates are discarded.
+	domainLifetime = 24 * time.Hour
+)
+
+var (
+	errExporterLimit = fmt.Errorf("it exceeds the limit of %d exporters", telemetry.MaxExporterCount)
+	errStateLimit    = fmt.Errorf("its domains, templates and samplers exceed the limit of %d samplers and %d MiB for one exporter, or of %d MiB for all",
+		maxSamplerCount, maxExporterStateBytes>>20, maxStateBytes>>20)
+)
+
+// exporter is the state of one source address. Its UDP ports do not matter.
+type exporter struct {
+	address netip.Addr
+	config  ExporterConfig
+	// isExpected is set if the edge knew of it before its first datagram, so that the time before that is missing.
+	isExpected bool
+
+	domains map[domainID]*domain
+	rates   rateTable
+	// assumed has been counted at config.DefaultRate since the last new announcement.
+	assumed counters
+	// interfaceNames is indexed by ifIndex.
+	interfaceNames map[uint32]string
+	stateBytes     int
+
+	activity telemetry.Activity
+	// usedRate is that of its records, and datagramRecords their number in one datagram.
+	usedRate, datagramRecords telemetry.RecentMax
+	// hasSelectedRecord and hasSkippedRecord tell whether any record was in the counted direction and interfaces, or outside them.
+	hasSelectedRecord, hasSkippedRecord bool
+	metrics                             exporterMetrics
+}
+
+// domain is one stream of datagrams, with the templates that it has defined.
+type domain struct {
+	templates map[uint16]*template
+	sequence  sequenceTracker
+	// initMilliseconds is the announced start of an IPFIX exporter's uptime, or 0.
+	initMilliseconds uint64
+	// restartCount invalidates the sets that were held before a restart.
+	restartCount int
+}
+
+// findExporter returns the exporter at address, which it adds on first use. It returns nil if the configuration does not list it.
+func (r *Receiver) findExporter(address netip.Addr) (*exporter, error) {
+	if e := r.exporters[address]; e != nil {
+		return e, nil
+	}
+	settings, isListed := telemetry.FindExporter(r.config.Exporters, r.config.Ignore, address)
+	if !isListed {
+		return nil, nil
+	}
+	if len(r.exporters) >= telemetry.MaxExporterCount && !settings.Address.IsSingleIP() {
+		return nil, errExporterLimit
+	}
+	e := &exporter{address: address, config: settings, domains: map[domainID]*domain{}, interfaceNames: map[uint32]string{}, metrics: r.metrics.addExporter(address)}
+	r.exporters[address], r.isStateChanged = e, true
+	return e, nil
+}
+
+// expectExporter is findExporter for an exporter whose absence is loss.
+func (r *Receiver) expectExporter(address netip.Addr) *exporter {
+	e, _ := r.findExporter(address)
+	if e != nil {
+		e.isExpected = true
+	}
+	return e
+}
+
+// reconfigure applies the Exporters and Ignore of a valid config. An exporter that is no longer listed is retired.
+func (r *Receiver) reconfigure(config Config) {
+	r.config.Exporters, r.config.Ignore, r.isStateChanged = config.Exporters, config.Ignore, true
+	for address, e := range r.exporters {
+		settings, isListed := telemetry.FindExporter(config.Exporters, config.Ignore, address)
+		if !isListed {
+			r.reserveState(e, -e.stateBytes)
+			r.metrics.deleteExporter(address)
+			delete(r.exporters, address)
+			continue
+		}
+		if settings.DefaultRate != e.config.DefaultRate {
+			e.assumed = counters{}
+		}
+		if !slices.Equal(settings.Interfaces, e.config.Interfaces) || settings.SampledDirection != e.config.SampledDirection {
+			e.hasSelectedRecord, e.hasSkippedRecord = false, false
+		}
+		e.config = settings
+	}
+	for _, listed := range config.Exporters {
+		if listed.Address.IsSingleIP() && !r.isVerbatim {
+			r.expectExporter(listed.Address.Addr())
+		}
+	}
+}
+
+// reserveState reports whether e may use byteCount more bytes, and then charges them. A negative count frees bytes.
+func (r *Receiver) reserveState(e *exporter, byteCount int) bool {
+	if byteCount > 0 && (e.stateBytes+byteCount > maxExporterStateBytes || r.stateBytes+byteCount > maxStateBytes) {
+		return false
+	}
+	e.stateBytes += byteCount
+	r.stateBytes += byteCount
+	return true
+}
+
+// findDomain returns a domain of e, which it adds on first use. It returns nil at the limit.
+func (r *Receiver) findDomain(e *exporter, id domainID) *domain {
+	if e.domains[id] == nil && r.reserveState(e, domainBytes) {
+		e.domains[id] = &domain{templates: map[uint16]*template{}}
+	}
+	return e.domains[id]
+}
+
+func (t *template) measureBytes() int { return templateBytes + 2*len(t.definition) }
+
+// defineTemplates stores the templates of a set's content. A template past the limit also deletes the one that it replaces.
+func (r *Receiver) defineTemplates(e *exporter, d *domain, setID uint16, content []byte, now time.Time) error {
+	for len(content) >= 4 {
+		id := uint16(content[0])<<8 | uint16(content[1])
+		previous := d.templates[id]
+		if previous != nil && previous.setID == setID && bytes.HasPrefix(content, previous.definition) {
+			content = content[len(previous.definition):]
+			continue
+		}
+		t, length, err := parseTemplate(setID, content)
+		if content = content[length:]; t == nil && err == nil {
+			continue
+		}
+		if previous != nil {
+			r.reserveState(e, -previous.measureBytes())
+			delete(d.templates, id)
+			r.isStateChanged = true
+		}
+		if err != nil {
+			return err
+		}
+		if !r.reserveState(e, t.measureBytes()) {
+			return errStateLimit
+		}
+		if previous != nil {
+			t.replacedTime = now
+		}
+		d.templates[id], r.isStateChanged = t, true
+	}
+	return nil
+}
+
+// resetDomain discards what a domain has defined and announced.
+func (r *Receiver) resetDomain(e *exporter, id domainID) {
+	d := e.domains[id]
+	for _, t := range d.templates {
+		r.reserveState(e, -t.measureBytes())
+	}
+	d.templates, d.initMilliseconds, r.isStateChanged = map[uint16]*template{}, 0, true
+	d.restartCount++
+	r.deleteAnnouncements(e, func(a *announcement) bool { return a.Scope.Domain == id })
+}
+
+func (r *Receiver) deleteAnnouncements(e *exporter, shouldDelete func(*announcement) bool) {
+	count := len(e.rates.announcements)
+	if remaining := slices.DeleteFunc(e.rates.announcements, shouldDelete); len(remaining) < count {
+		r.reserveState(e, (len(remaining)-count)*announcementBytes)
+		e.rates.replace(remaining)
+		r.isStateChanged = true
+	}
+}
+
+// expireState discards the domains and announcements of e that are outdated at now.
+func (r *Receiver) expireState(e *exporter, now time.Time) {
+	maps.DeleteFunc(e.domains, func(id domainID, d *domain) bool {
+		isExpired := now.Sub(d.sequence.latest.Arrival) > domainLifetime
+		if isExpired {
+			r.resetDomain(e, id)
+			r.reserveState(e, -domainBytes)
+		}
+		return isExpired
+	})
+	newest := map[domainID]time.Time{}
+	for _, a := range e.rates.announcements {
+		if a.Time.After(newest[a.Scope.Domain]) {
+			newest[a.Scope.Domain] = a.Time
+		}
+	}
+	r.deleteAnnouncements(e, func(a *announcement) bool { return newest[a.Scope.Domain].Sub(a.Time) > announcementLifetime })
+}
+
+// nameInterface returns the name of an interface of e, as in "192.0.2.1/517", or "" for the ifIndex 0.
+func (r *Receiver) nameInterface(e *exporter, index uint32) string {
+	name, isCached := e.interfaceNames[index]
+	if !isCached && index != 0 {
+		name = fmt.Sprintf("%s/%d", e.address, index)
+		// Half of the limit is left for what counting needs.
+		if e.stateBytes < maxExporterStateBytes/2 && r.stateBytes < maxStateBytes/2 && r.reserveState(e, interfaceBytes) {
+			e.interfaceNames[index] = name
+		}
+	}
+	return name
+}

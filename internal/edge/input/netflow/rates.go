@@ -1,0 +1,224 @@
+package netflow
+
+import (
+	"errors"
+	"slices"
+	"time"
+)
+
+const (
+	// maxSamplerCount limits an exporter's announcements, and maxQueryCount its cached lookups.
+	maxSamplerCount = 1024
+	maxQueryCount   = 256
+	// announcementLifetime is the age, relative to a domain's newest announcement, at which another one is outdated.
+	announcementLifetime = time.Hour
+)
+
+var (
+	errUnknownRate   = errors.New("no sampling rate is stated or announced; set default_rate (--default-rate), to 1 if it does not sample")
+	errAmbiguousRate = errors.New("several announced sampling rates may apply to its records; set override_rate, or export the sampler's ID")
+)
+
+// optionalID is an identifier plus 1, or 0 for none.
+type optionalID uint64
+
+func (r *record) readID(s slot) optionalID {
+	if !r.has(s) {
+		return 0
+	}
+	return optionalID(r.readUint(s)) + 1
+}
+
+// rateScope is what an announcement applies to, or what a record states about itself.
+type rateScope struct {
+	Domain    domainID   `json:"domain"`
+	Sampler   optionalID `json:"sampler,omitempty"`
+	Template  optionalID `json:"template,omitempty"`
+	Interface optionalID `json:"interface,omitempty"`
+}
+
+// announcement is the state of one sampler. Its exported fields are stored.
+type announcement struct {
+	Scope rateScope `json:"scope"`
+	// OptionsTemplate keeps apart two announcements that differ in nothing else, which are then ambiguous.
+	OptionsTemplate uint16 `json:"options_template"`
+	// Rate is 0 if it is unknown. Refusal, unless empty, states why the sampler is not supported.
+	Rate    uint32    `json:"rate"`
+	Refusal string    `json:"refusal,omitempty"`
+	Time    time.Time `json:"time"`
+	// LowRate and HighRate bound the rates that were in force within the exporter's MaxDelay before ChangeTime.
+	LowRate    uint32    `json:"low_rate,omitempty"`
+	HighRate   uint32    `json:"high_rate,omitempty"`
+	ChangeTime time.Time `json:"change_time,omitzero"`
+	// unconfirmed has been counted at Rate since Time. The next announcement can show that another rate applied.
+	unconfirmed counters
+}
+
+// counters are packets and their bytes, before scaling.
+type counters struct{ packetCount, byteCount uint64 }
+
+type rateLookup struct {
+	found *announcement
+	err   error
+}
+
+// rateTable holds an exporter's announcements.
+type rateTable struct {
+	announcements []*announcement
+	// lookups caches find until an announcement changes.
+	lookups map[rateScope]rateLookup
+	// hasInterfaceScope is set if the interface of a record can matter.
+	hasInterfaceScope bool
+}
+
+// replace sets the announcements.
+func (t *rateTable) replace(announcements []*announcement) {
+	t.announcements, t.lookups = announcements, nil
+	t.hasInterfaceScope = slices.ContainsFunc(announcements, func(a *announcement) bool { return a.Scope.Interface != 0 })
+}
+
+// find returns the announcement for a record with the given scope, or nil if there is none. A record that names a
+// sampler takes that of its domain, or else of any domain. Any other takes that of its template or interface, or else its domain's only rate.
+func (t *rateTable) find(query rateScope) (*announcement, error) {
+	if len(t.announcements) == 0 {
+		return nil, nil
+	}
+	lookup, isCached := t.lookups[query]
+	if isCached {
+		return lookup.found, lookup.err
+	}
+	rank := func(s rateScope) int {
+		isSameDomain := s.Domain == query.Domain
+		isSpecific := s.Template != 0 && s.Template == query.Template || s.Interface != 0 && s.Interface == query.Interface
+		switch {
+		case query.Sampler != 0 && s.Sampler != query.Sampler, query.Sampler == 0 && !isSameDomain:
+			return 0
+		case !isSameDomain:
+			return 1
+		case !isSpecific:
+			return 2
+		}
+		return 3
+	}
+	bestRank := 1
+	for _, a := range t.announcements {
+		switch own := rank(a.Scope); {
+		case own > bestRank || own == bestRank && lookup.found == nil:
+			bestRank, lookup = own, rateLookup{found: a}
+		case own == bestRank && (a.Rate != lookup.found.Rate || a.Refusal != lookup.found.Refusal):
+			lookup.err = errAmbiguousRate
+		}
+	}
+	if t.lookups == nil || len(t.lookups) == maxQueryCount {
+		t.lookups = map[rateScope]rateLookup{}
+	}
+	t.lookups[query] = lookup
+	return lookup.found, lookup.err
+}
+
+// announce stores the rate of an options record, or of a NetFlow 5 header.
+func (m *messageReader) announce(scope rateScope, optionsTemplate uint16, rate uint32, refusal error) {
+	e, table := m.exporter, &m.exporter.rates
+	var cause string
+	if refusal != nil {
+		cause = refusal.Error()
+	}
+	index := slices.IndexFunc(table.announcements, func(a *announcement) bool { return a.Scope == scope && a.OptionsTemplate == optionsTemplate })
+	if index < 0 {
+		if rate == 0 && refusal == nil {
+			return
+		}
+		if len(table.announcements) == maxSamplerCount || !m.reserveState(e, announcementBytes) {
+			m.markUnbounded(causeLimit, errStateLimit)
+			return
+		}
+		index, m.isStateChanged = len(table.announcements), true
+		table.replace(append(table.announcements, &announcement{Scope: scope, OptionsTemplate: optionsTemplate, Rate: rate, Refusal: cause}))
+		m.addRateDoubt(e.assumed, e.config.DefaultRate, rate)
+		e.assumed = counters{}
+	}
+	a := table.announcements[index]
+	if m.now.Before(a.Time) && m.isFlushing {
+		return
+	}
+	if a.Rate != rate || a.Refusal != cause {
+		m.addRateDoubt(a.unconfirmed, a.Rate, rate)
+		if a.LowRate == 0 || m.now.Sub(a.ChangeTime) > e.config.MaxDelay {
+			a.LowRate, a.HighRate = maxRate, 0
+		}
+		for _, known := range [...]uint32{a.Rate, rate} {
+			if known != 0 {
+				a.LowRate, a.HighRate = min(a.LowRate, known), max(a.HighRate, known)
+			}
+		}
+		a.Rate, a.Refusal, a.ChangeTime, table.lookups, m.isStateChanged = rate, cause, m.now, nil, true
+	}
+	a.Time, a.unconfirmed = m.now, counters{}
+}
+
+// addRateDoubt widens the bounds of traffic that is counted at countedRate, and may have been sampled at otherRate.
+func (m *messageReader) addRateDoubt(traffic counters, countedRate, otherRate uint32) {
+	if traffic.packetCount == 0 || otherRate == 0 || otherRate == countedRate {
+		return
+	}
+	if otherRate > countedRate {
+		m.epoch.variance += float64(traffic.packetCount) * float64(otherRate) * float64(otherRate-1)
+		m.addLoss(causeRateChange, float64(traffic.packetCount)*float64(otherRate-countedRate), 1)
+		return
+	}
+	m.addLoss(causeRateChange, 0, 1)
+	m.epoch.excessPackets += float64(traffic.packetCount) * float64(countedRate-otherRate)
+	m.epoch.excessBytes += float64(traffic.byteCount) * float64(countedRate-otherRate)
+}
+
+// readOptions learns what an options record announces.
+func (m *messageReader) readOptions(t *template) {
+	r := &m.record
+	if r.has(slotInitMilliseconds) {
+		m.domain.initMilliseconds = r.readUint(slotInitMilliseconds)
+	}
+	if !t.statesRate {
+		return
+	}
+	scope := rateScope{Domain: m.header.domain, Sampler: r.readID(slotSampler), Template: r.readID(slotTemplate)}
+	if number := r.readUint(slotDomain); number != 0 {
+		scope.Domain.Number = uint32(number)
+	}
+	if t.scopes>>slotInput&1 != 0 {
+		scope.Interface = r.readID(slotInput)
+	}
+	rate, err := r.readRate()
+	m.announce(scope, t.id, rate, err)
+}
+
+// chooseRate returns the rate of m.record, which is 0 if none is stated, and the announcement that it is from, or nil.
+func (m *messageReader) chooseRate(t *template) (rate uint32, _ *announcement, err error) {
+	r, e := &m.record, m.exporter
+	var a *announcement
+	if t.statesRate {
+		rate, err = r.readRate()
+	}
+	if rate == 0 && err == nil {
+		query := rateScope{Domain: m.header.domain, Sampler: r.readID(slotSampler), Template: optionalID(t.id) + 1}
+		if e.rates.hasInterfaceScope {
+			query.Interface = r.readID(slotInput)
+		}
+		if query != m.lastQuery {
+			m.lastQuery = query
+			m.lastLookup.found, m.lastLookup.err = e.rates.find(query)
+		}
+		switch a, err = m.lastLookup.found, m.lastLookup.err; {
+		case a == nil || err != nil:
+		case a.Refusal == errSampledFlows.Error():
+			err = errSampledFlows
+		case a.Refusal != "":
+			err = errors.New(a.Refusal)
+		default:
+			rate = a.Rate
+		}
+	}
+	if e.config.OverrideRate != 0 && !errors.Is(err, errSampledFlows) {
+		return e.config.OverrideRate, nil, nil
+	}
+	return rate, a, err
+}

@@ -1,0 +1,252 @@
+package netflow
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net/netip"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/rivermark/sketchmon/internal/edge/input/telemetry"
+	"github.com/rivermark/sketchmon/internal/edge/meter"
+	"github.com/rivermark/sketchmon/internal/traffic"
+)
+
+// Receiver counts the records of one direction, and tracks the loss of their exporters. It
+// reads no socket or clock, and is not safe for concurrent use.
+type Receiver struct {
+	config    Config
+	direction traffic.Direction
+	// isVerbatim is set for a capture file. See NewCaptureReceiver.
+	isVerbatim bool
+	// countsAllDirections makes a verbatim Receiver count the forward counters of every record.
+	countsAllDirections bool
+	capture             CaptureFacts
+
+	exporters  map[netip.Addr]*exporter
+	stateBytes int
+	digests    telemetry.DigestHistory
+	// epochs holds those that are not finished.
+	epochs map[traffic.Epoch]*epochState
+	storage
+
+	reader  messageReader
+	metrics metrics
+}
+
+// newReceiver returns a Receiver for a valid config, whose Listen and Direction it ignores. registerer may be nil.
+func newReceiver(config Config, direction traffic.Direction, registerer prometheus.Registerer) *Receiver {
+	config.MaxPacketBytes = cmp.Or(config.MaxPacketBytes, DefaultMaxPacketBytes)
+	r := &Receiver{
+		config: config, direction: direction, metrics: newMetrics(registerer),
+		exporters: map[netip.Addr]*exporter{}, epochs: map[traffic.Epoch]*epochState{},
+	}
+	r.reconfigure(config)
+	return r
+}
+
+// messageReader reads one datagram.
+type messageReader struct {
+	*Receiver
+	recorder *meter.Recorder
+	epoch    *epochState
+	message
+	// isFlushing is set while the reader repeats what was held. Nothing is then held again.
+	isFlushing bool
+	// isRepeating is set for the records that were read before, and awaited their rate.
+	isRepeating bool
+	// held is the copy of message for the sets that are held, or nil.
+	held *heldMessage
+	// err is the first cause of loss.
+	err error
+
+	record record
+	// lastQuery and lastLookup cache rateTable.find within a set.
+	lastQuery  rateScope
+	lastLookup rateLookup
+	// selectedInterface is the ifIndex plus 1 that the recorder has selected, or 0.
+	selectedInterface uint64
+	// outcomes counts the records. selectedPackets is what those in the counted direction stand for.
+	outcomes        [outcomeCount]uint32
+	selectedPackets uint64
+}
+
+// message is what is known of a datagram apart from its sets.
+type message struct {
+	exporter *exporter
+	domain   *domain
+	header   header
+	now      time.Time
+	usage    usage
+}
+
+// Record implements telemetry.Receiver. Finish reports what its error describes.
+func (r *Receiver) Record(recorder *meter.Recorder, payload []byte, sender netip.Addr, now time.Time) error {
+	if r.loadError != nil {
+		return r.loadError
+	}
+	if !IsDatagram(payload) {
+		r.metrics.discarded.WithLabelValues("other_protocol").Inc()
+		return fmt.Errorf("a datagram from %s is not NetFlow 5, NetFlow 9 or IPFIX", sender)
+	}
+	m := r.startMessage(recorder, message{now: now})
+	var err error
+	if m.exporter, err = r.findExporter(sender); m.exporter == nil {
+		return r.refuseSender(m.epoch, sender, err)
+	}
+	// Two exporters can send the same bytes, such as their first templates.
+	address := sender.As16()
+	digest := xxhash.Sum64(payload) ^ xxhash.Sum64(address[:])
+	if r.digests.Contains(digest) {
+		m.exporter.metrics.duplicateDatagrams.Inc()
+		return nil
+	}
+	r.digests.Add(digest, now, r.isVerbatim)
+	m.exporter.metrics.receivedDatagrams.Inc()
+	isConsecutive := m.readDatagram(payload)
+	m.exporter.activity.Observe(now, int(m.finishMessage()), m.selectedPackets, isConsecutive)
+	return m.err
+}
+
+func (r *Receiver) startMessage(recorder *meter.Recorder, started message) *messageReader {
+	r.reader = messageReader{Receiver: r, recorder: recorder, epoch: r.findEpoch(recorder.Settings().Epoch), message: started}
+	return &r.reader
+}
+
+// finishMessage returns the number of records that were read.
+func (m *messageReader) finishMessage() (recordCount uint32) {
+	for outcome, count := range m.outcomes {
+		if recordCount += count; count > 0 {
+			m.exporter.metrics.records[outcome].Add(float64(count))
+		}
+	}
+	if recordCount > 0 {
+		m.exporter.datagramRecords.Include(m.recorder.Settings().Epoch, recordCount)
+	}
+	return recordCount
+}
+
+// refuseSender accounts for a datagram whose sender is not listed, or for which findExporter returned cause.
+func (r *Receiver) refuseSender(epoch *epochState, sender netip.Addr, cause error) error {
+	switch {
+	case cause != nil:
+		r.metrics.discarded.WithLabelValues("exporter_limit").Inc()
+		return epoch.markUnbounded(causeLimit, sender, cause)
+	case telemetry.IsIgnored(r.config.Exporters, r.config.Ignore, sender):
+		r.metrics.discarded.WithLabelValues("ignored").Inc()
+		return nil
+	default:
+		r.metrics.discarded.WithLabelValues("unlisted_exporter").Inc()
+		return epoch.noteCause(causeUnknownExporter, sender, nil)
+	}
+}
+
+// readDatagram reports whether the datagram directly follows the previous one of its domain.
+func (m *messageReader) readDatagram(payload []byte) (isConsecutive bool) {
+	h, body, err := parseHeader(payload)
+	if m.header = h; err != nil {
+		m.discardDatagram(err)
+		return false
+	}
+	if m.domain = m.findDomain(m.exporter, h.domain); m.domain == nil {
+		m.markUnbounded(causeLimit, errStateLimit)
+		return false
+	}
+	if m.domain.sequence.isRestart(&m.header, m.now) {
+		m.restartDomain()
+	}
+	if h.domain.Version == version5 {
+		m.announce(rateScope{Domain: h.domain}, 0, h.rate5, nil)
+		err = m.readRecords(template5, body)
+	} else {
+		err = m.readSets(body)
+	}
+	if errors.Is(err, errStateLimit) {
+		m.markUnbounded(causeLimit, err)
+	} else if err != nil {
+		m.discardDatagram(err)
+	}
+	if m.usage.isPartial = m.usage.isPartial || err != nil; h.domain.Version == version9 {
+		m.usage = usage{dataCount: 1}
+	}
+	if m.held != nil {
+		m.held.usage = m.usage
+	}
+	return m.observeSequence()
+}
+
+func (m *messageReader) observeSequence() (isConsecutive bool) {
+	isConsecutive, isOverlap := m.domain.sequence.observe(&m.header, m.usage, m.now)
+	if isOverlap {
+		m.markUnbounded(causeSequenceGap, errors.New("it has used a sequence number twice; give each export process its own observation domain or source ID"))
+	}
+	return isConsecutive
+}
+
+// restartDomain accounts for a restart, which has lost the exporter's cache and may have changed its templates.
+func (m *messageReader) restartDomain() {
+	// The gaps so far still count, in an epoch that has ended too.
+	m.domain.sequence = sequenceTracker{gaps: m.domain.sequence.gaps}
+	for index := range m.domain.sequence.gaps {
+		g := &m.domain.sequence.gaps[index]
+		g.end, g.isProvisional = g.start, false // Nothing fills it.
+	}
+	m.markUnbounded(causeSilentExporter, errors.New("it has restarted, or several export processes share an observation domain"))
+	if !m.isVerbatim {
+		m.resetDomain(m.exporter, m.header.domain)
+	}
+}
+
+func (m *messageReader) readSets(body []byte) error {
+	isIPFIX := m.header.domain.Version == versionIPFIX
+	for len(body) > 0 {
+		id, content, rest, err := splitSet(body)
+		switch body = rest; {
+		case err != nil:
+		case id >= minDataSetID:
+			if t := m.domain.templates[id]; t != nil {
+				err = m.readRecords(t, content)
+			} else if len(content) > 0 {
+				m.usage.isPartial = true
+				m.holdSet(id, nil, content)
+			}
+		case id <= setOptionsIPFIX && id >= setTemplatesIPFIX == isIPFIX:
+			err = m.defineTemplates(m.exporter, m.domain, id, content, m.now)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// readRecords reads the content of a data set. It reads no record of a set that does not fit t, as after an unseen redefinition.
+func (m *messageReader) readRecords(t *template, content []byte) error {
+	padding := content[len(content)-len(content)%t.minLength:]
+	if t.fields != nil {
+		padding = content
+		for length := 1; length > 0; padding = padding[length:] {
+			length = t.splitRecord(&m.record, padding)
+		}
+	}
+	if len(padding) > maxPaddingBytes && !isZero(padding) || len(padding) == len(content) && !isZero(content) {
+		return fmt.Errorf("a set of %d bytes does not fit template %d", len(content), t.id)
+	}
+	m.lastQuery = rateScope{}
+	for length := t.splitRecord(&m.record, content); length > 0; length = t.splitRecord(&m.record, content) {
+		if t.content == contentOptions {
+			m.usage.optionsCount++
+			m.readOptions(t)
+		} else {
+			if !m.isRepeating {
+				m.usage.dataCount++
+			}
+			m.outcomes[m.readRecord(t, content[:length])]++
+		}
+		content = content[length:]
+	}
+	return nil
+}

@@ -1,0 +1,152 @@
+package capture_test
+
+import (
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/rivermark/sketchmon/internal/edge/input/inputtest"
+	"github.com/rivermark/sketchmon/internal/loopback"
+	"github.com/rivermark/sketchmon/internal/stats/query"
+	"github.com/rivermark/sketchmon/internal/testkit"
+	"github.com/rivermark/sketchmon/internal/traffic"
+)
+
+// exporterLab is softflowd on one end of a veth pair. Its datagrams reach an edge through a proxy that can drop them.
+type exporterLab struct {
+	*fixture
+	t                  *testing.T
+	name               string
+	socket             *os.File
+	proxy              net.PacketConn
+	isLossy            atomic.Bool
+	edgeCommand        *exec.Cmd
+	stopEdge, stopFlow func()
+	// epoch is the next one to test.
+	epoch traffic.Epoch
+}
+
+// startProcess returns a function that ends command with signal.
+func startProcess(t *testing.T, command *exec.Cmd, signal os.Signal) (stop func()) {
+	command.Stderr = t.Output()
+	testkit.RequireNoError(t, command.Start())
+	stop = sync.OnceFunc(func() {
+		_ = command.Process.Signal(signal)
+		_ = command.Wait()
+	})
+	t.Cleanup(stop)
+	return stop
+}
+
+func (c *fixture) startExporterLab(t *testing.T, name, region string, port int, settings string, arguments ...string) *exporterLab {
+	if _, err := exec.LookPath("softflowd"); err != nil {
+		testkit.SkipUnlessRequired(t, "requires softflowd")
+	}
+	inputtest.CreateVethPair(t, "o-"+name, "i-"+name)
+	l := &exporterLab{fixture: c, t: t, name: name, socket: inputtest.OpenPacketSocket(t, "o-"+name)}
+	var err error
+	l.proxy, err = net.ListenPacket("udp", "127.0.0.1:0")
+	testkit.RequireNoError(t, err)
+	target := &net.UDPAddr{IP: net.ParseIP(loopback.GetProcessHost()), Port: port}
+	var group sync.WaitGroup
+	group.Go(func() {
+		buffer := make([]byte, 1<<16)
+		for index := 0; ; index++ {
+			length, _, err := l.proxy.ReadFrom(buffer)
+			if err != nil {
+				return
+			}
+			if !l.isLossy.Load() || index%3 != 0 {
+				_, _ = l.proxy.WriteTo(buffer[:length], target) // The edge reports a failure as a gap.
+			}
+		}
+	})
+	testkit.RequireNoError(t, l.proxy.(*net.UDPConn).SetReadBuffer(8<<20))
+	// Other flows keep the exporter repeating its templates, and fill the blocks in which libpcap passes it packets.
+	group.Go(func() {
+		for index, start := 0, time.Now(); t.Context().Err() == nil; index++ {
+			_, _ = l.socket.Write(inputtest.BuildUDPFrame("192.0.2.1", "192.0.2.2", uint16(1000+index%500), nil))
+			time.Sleep(time.Until(start.Add(time.Duration(index/30) * 10 * time.Millisecond)))
+		}
+	})
+	t.Cleanup(func() {
+		l.proxy.Close()
+		group.Wait()
+	})
+	config := fmt.Sprintf("netflow: {listen: %q, max_packet_bytes: 1518, exporters: [{address: 127.0.0.1, sampled_direction: ingress, ignore_direction: true, %s}]}", target, settings)
+	l.edgeCommand = c.newRegionEdgeProcess(t, name, region, "--config", testkit.WriteFile(t, "edge.yaml", config))
+	l.startEdgeProcess()
+	l.startSoftflowd(arguments...)
+	l.epoch = max(c.customerEpoch, traffic.EpochAt(time.Now().Add(8*time.Second))+1)
+	return l
+}
+
+func (l *exporterLab) startEdgeProcess() {
+	l.stopEdge = startProcess(l.t, exec.Command(l.edgeCommand.Path, l.edgeCommand.Args[1:]...), syscall.SIGKILL)
+}
+
+func (l *exporterLab) startSoftflowd(arguments ...string) {
+	l.stopFlow = startProcess(l.t, exec.Command("softflowd", slices.Concat([]string{
+		"-d", "-6", "-i", "7:i-" + l.name, "-n", l.proxy.LocalAddr().String(), "-c", "none", "-p", filepath.Join(l.t.TempDir(), "pid"),
+		"-B", "33554432", "-C", "128", "-m", "100000", "-t", "maxlife=1", "-t", "expint=1",
+	}, arguments)...), syscall.SIGKILL)
+}
+
+// runEpoch sends traffic early in the next epoch, so that it is exported within that. It calls fault, unless nil, in the middle of that traffic.
+func (l *exporterLab) runEpoch(fault func()) (traffic.Epoch, *sender) {
+	epoch, s := l.epoch, newSender(uint64(l.epoch))
+	l.epoch++
+	send := func() { inputtest.SendFrames(l.t, l.socket, s.drawFrame(), 1) }
+	sendUntil(epoch.Start().Add(time.Second), epoch.Start().Add(2*time.Second), send)
+	if fault != nil {
+		fault()
+	}
+	sendUntil(time.Now(), epoch.Start().Add(3*time.Second), send)
+	time.Sleep(time.Until(epoch.Start().Add(6 * time.Second)))
+	l.isLossy.Store(false)
+	return epoch, s
+}
+
+// checkEpoch returns a function that compares the answers of an epoch with its traffic. expectedReason is empty for a complete one.
+func (l *exporterLab) checkEpoch(expectedReason traffic.Reason, fault func()) func() {
+	epoch, s := l.runEpoch(fault)
+	return func() {
+		answer := l.waitForAnswer(l.t, l.name, epoch, query.Request{Dimension: traffic.DstPort})
+		gaps := slices.Concat(answer.Coverage.Missing, answer.Coverage.Degraded)
+		if answer.Partial != (expectedReason != "") || answer.Partial && gaps[0].Reason != expectedReason {
+			l.t.Errorf("epoch %d has coverage %+v, expected the reason %q", epoch, answer.Coverage, expectedReason)
+		}
+		if len(answer.Coverage.Missing) == 0 {
+			l.assertIntervals(l.t, l.name, epoch, s.truth)
+		}
+	}
+}
+
+func runChecks(checks ...func()) {
+	for _, check := range checks {
+		check()
+	}
+}
+
+// testSampledFrames loses datagrams of an exporter of element 315.
+func (c *fixture) testSampledFrames(t *testing.T) {
+	l := c.startExporterLab(t, "psamp", "lab", 12055, "kind: packets, default_rate: 4", "-v", "psamp", "-s", "4")
+	runChecks(l.checkEpoch("", nil), l.checkEpoch(traffic.ReasonCountedLoss, func() { l.isLossy.Store(true) }), l.checkEpoch("", nil))
+}
+
+func TestRealExporterReachesCluster(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes five epochs")
+	}
+	t.Parallel()
+	c := startCluster(t, traffic.SketchKeyed)
+	runConcurrently(t, map[string]func(*testing.T){"sampled frames": c.testSampledFrames})
+}
