@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"net/url"
 	"time"
 
@@ -57,8 +58,9 @@ func newPercentileCommand() *cobra.Command {
 		Use:   "percentile [KEY...]",
 		Short: "Compute the 95th percentile of five-minute rates of customers, links or labels",
 		Long: "Compute a percentile, by nearest rank, of the five-minute average rates of up to 100 keys, by default customers. " +
-			"Without a key, compute that of the total." + exitCodeHelp,
+			"Without a key, compute that of the total, or with --all that of every customer." + exitCodeHelp,
 		Example: "  sketchmon percentile --start 2027-01-01 --end 2027-02-01 --direction egress acme\n" +
+			"  sketchmon percentile --all --start 2027-01-01 --end 2027-02-01 --format csv\n" +
 			"  sketchmon percentile --edge fra-017 --interface eth1\n  sketchmon percentile --dimension label.provider lumen arelion",
 	}
 	parameters := addBillingFlags(command)
@@ -67,10 +69,21 @@ func newPercentileCommand() *cobra.Command {
 	addParameterFlag(command, parameters, "dimension", "d", "`field` of the keys, such as region, edge+interface or label.NAME (default customer)")
 	addParameterFlag(command, parameters, "edge", "", "count only the edge with this `name`")
 	addParameterFlag(command, parameters, "percentile", "", "`integer` from 1 to 100 (default 95)")
+	addParameterFlag(command, parameters, "source", "", "`rows` counts the stored sample rows, which have five-minute steps of any field for 30 days")
+	setFlagChoices(command, "source", "rows")
+	isForAll := command.Flags().Bool("all", false, "list every customer of the fleet, or of one region")
+	for _, name := range []string{"dimension", "edge", "label", "interface", "source"} {
+		command.MarkFlagsMutuallyExclusive("all", name)
+	}
 	minCoverage := addCoverageFlag(command)
 	return setClientAction(command, true, func(ctx context.Context, s *session) error {
-		parameters["key"] = s.arguments
-		percentiles, err := s.client.ComputePercentiles(ctx, parameters)
+		compute := s.client.ComputePercentiles
+		if parameters["key"] = s.arguments; *isForAll && len(s.arguments) > 0 {
+			return fmt.Errorf("--all excludes keys, such as %q", s.arguments[0])
+		} else if *isForAll {
+			compute = s.client.ComputeAllPercentiles
+		}
+		percentiles, err := compute(ctx, parameters)
 		if err != nil {
 			return err
 		}

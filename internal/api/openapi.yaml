@@ -300,6 +300,24 @@ paths:
             text/csv: {schema: {type: string}}
             application/vnd.apache.parquet: {schema: {type: string, format: binary}}
         default: {$ref: "#/components/responses/Problem"}
+  /api/v1/export/percentiles:
+    get:
+      operationId: getAllPercentiles
+      summary: Stream a percentile of the five-minute counts of every customer
+      description: It needs `start`, and takes one region at most. A coordinator serves one at a time. A failure after the reply has started aborts the connection.
+      parameters:
+        - {name: percentile, in: query, schema: {type: integer, minimum: 1, maximum: 100, default: 95}}
+        - $ref: "#/components/parameters/layer"
+        - $ref: "#/components/parameters/direction"
+        - $ref: "#/components/parameters/measure"
+        - $ref: "#/components/parameters/region"
+        - $ref: "#/components/parameters/start"
+        - $ref: "#/components/parameters/end"
+      responses:
+        "200":
+          description: One line of JSON for each batch of customers, with the coverage under which it was read.
+          content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/PercentileBatch"}}}
+        default: {$ref: "#/components/responses/Problem"}
   /api/v1/export/samples:
     get:
       operationId: getSamples
@@ -1284,6 +1302,12 @@ components:
         load_unknown: {type: boolean, description: "A step has `load_unknown`, so `covered_share` is a guess."}
         uncovered: {type: array, items: {$ref: "#/components/schemas/Period"}}
         results: {type: array, items: {$ref: "#/components/schemas/PercentileResult"}}
+    PercentileBatch:
+      allOf: [{$ref: "#/components/schemas/Percentiles"}]
+      type: object
+      required: [last]
+      properties:
+        last: {type: boolean}
     PercentileResult:
       description: "A count over one step. `key` is empty for the total, and `at` is the start of the step at the rank. With `below_resolution`, a step's sampling error is over 5% of the estimate."
       type: object
@@ -1295,6 +1319,7 @@ components:
         lower: {type: number}
         upper: {type: number}
         below_resolution: {type: boolean}
+        dropped: {type: boolean, description: "Among all customers: the map had dropped this one in some steps, whose traffic counted for others."}
         at: {$ref: "#/components/schemas/Time"}
     Suggestions:
       type: object

@@ -48,6 +48,7 @@ type ShardRequest struct {
 	Rows *RowQuery `protobuf:"bytes,140,opt,name=rows,proto3" json:"rows,omitempty"`
 	// Release 94e35a2e ignores it, and lists every gap.
 	AbridgesGaps  bool `protobuf:"varint,170,opt,name=abridges_gaps,json=abridgesGaps,proto3" json:"abridges_gaps,omitempty"`
+	IsDense       bool `protobuf:"varint,180,opt,name=is_dense,json=isDense,proto3" json:"is_dense,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -218,6 +219,13 @@ func (x *ShardRequest) GetRows() *RowQuery {
 func (x *ShardRequest) GetAbridgesGaps() bool {
 	if x != nil {
 		return x.AbridgesGaps
+	}
+	return false
+}
+
+func (x *ShardRequest) GetIsDense() bool {
+	if x != nil {
+		return x.IsDense
 	}
 	return false
 }
@@ -672,8 +680,11 @@ type ShardReply struct {
 	OmittedSum       float64     `protobuf:"fixed64,144,opt,name=omitted_sum,json=omittedSum,proto3" json:"omitted_sum,omitempty"`
 	UnlistedMissing  []*GapCount `protobuf:"bytes,170,rep,name=unlisted_missing,json=unlistedMissing,proto3" json:"unlisted_missing,omitempty"`
 	UnlistedDegraded []*GapCount `protobuf:"bytes,171,rep,name=unlisted_degraded,json=unlistedDegraded,proto3" json:"unlisted_degraded,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// With is_dense, these divide the sole row among its keys.
+	DenseValues    []float64 `protobuf:"fixed64,180,rep,packed,name=dense_values,json=denseValues,proto3" json:"dense_values,omitempty"`
+	DenseVariances []float32 `protobuf:"fixed32,181,rep,packed,name=dense_variances,json=denseVariances,proto3" json:"dense_variances,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ShardReply) Reset() {
@@ -919,6 +930,20 @@ func (x *ShardReply) GetUnlistedMissing() []*GapCount {
 func (x *ShardReply) GetUnlistedDegraded() []*GapCount {
 	if x != nil {
 		return x.UnlistedDegraded
+	}
+	return nil
+}
+
+func (x *ShardReply) GetDenseValues() []float64 {
+	if x != nil {
+		return x.DenseValues
+	}
+	return nil
+}
+
+func (x *ShardReply) GetDenseVariances() []float32 {
+	if x != nil {
+		return x.DenseVariances
 	}
 	return nil
 }
@@ -1400,7 +1425,7 @@ var File_querypb_query_proto protoreflect.FileDescriptor
 
 const file_querypb_query_proto_rawDesc = "" +
 	"\n" +
-	"\x13querypb/query.proto\x12\x12sketchmon.query.v1\x1a\x12querypb/pull.proto\"\xd1\x05\n" +
+	"\x13querypb/query.proto\x12\x12sketchmon.query.v1\x1a\x12querypb/pull.proto\"\xed\x05\n" +
 	"\fShardRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x03R\x05epoch\x12\x1f\n" +
 	"\vepoch_count\x18\x02 \x01(\x03R\n" +
@@ -1425,7 +1450,8 @@ const file_querypb_query_proto_rawDesc = "" +
 	"\rranking_limit\x18P \x01(\x03R\frankingLimit\x123\n" +
 	"\x06subset\x18\xa0\x01 \x01(\v2\x1a.sketchmon.query.v1.SubsetR\x06subset\x121\n" +
 	"\x04rows\x18\x8c\x01 \x01(\v2\x1c.sketchmon.query.v1.RowQueryR\x04rows\x12$\n" +
-	"\rabridges_gaps\x18\xaa\x01 \x01(\bR\fabridgesGaps\"\xdc\x01\n" +
+	"\rabridges_gaps\x18\xaa\x01 \x01(\bR\fabridgesGaps\x12\x1a\n" +
+	"\bis_dense\x18\xb4\x01 \x01(\bR\aisDense\"\xdc\x01\n" +
 	"\bRowQuery\x12A\n" +
 	"\n" +
 	"conditions\x18\x01 \x03(\v2!.sketchmon.query.v1.PullConditionR\n" +
@@ -1471,7 +1497,7 @@ const file_querypb_query_proto_rawDesc = "" +
 	"last_value\x18\x05 \x01(\x04R\tlastValue\x12'\n" +
 	"\x10is_row_per_group\x18\x06 \x01(\bR\risRowPerGroup\x12$\n" +
 	"\x0eipv4_host_bits\x18\a \x01(\rR\fipv4HostBits\x12$\n" +
-	"\x0eipv6_host_bits\x18\b \x01(\rR\fipv6HostBits\"\x89\f\n" +
+	"\x0eipv6_host_bits\x18\b \x01(\rR\fipv6HostBits\"\xd7\f\n" +
 	"\n" +
 	"ShardReply\x12#\n" +
 	"\ris_mismatched\x18\x01 \x01(\bR\fisMismatched\x12\x1d\n" +
@@ -1513,7 +1539,9 @@ const file_querypb_query_proto_rawDesc = "" +
 	"\vomitted_sum\x18\x90\x01 \x01(\x01R\n" +
 	"omittedSum\x12H\n" +
 	"\x10unlisted_missing\x18\xaa\x01 \x03(\v2\x1c.sketchmon.query.v1.GapCountR\x0funlistedMissing\x12J\n" +
-	"\x11unlisted_degraded\x18\xab\x01 \x03(\v2\x1c.sketchmon.query.v1.GapCountR\x10unlistedDegraded\x1aZ\n" +
+	"\x11unlisted_degraded\x18\xab\x01 \x03(\v2\x1c.sketchmon.query.v1.GapCountR\x10unlistedDegraded\x12\"\n" +
+	"\fdense_values\x18\xb4\x01 \x03(\x01R\vdenseValues\x12(\n" +
+	"\x0fdense_variances\x18\xb5\x01 \x03(\x02R\x0edenseVariances\x1aZ\n" +
 	"\fRegionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x124\n" +
 	"\x05value\x18\x02 \x01(\v2\x1e.sketchmon.query.v1.ShardReplyR\x05value:\x028\x01\x1aW\n" +

@@ -95,16 +95,17 @@ func NewPercentiles(percentiles *report.Percentiles, now time.Time) *Document {
 	unit := strings.ToLower(strings.TrimPrefix(headers[0], ">"))
 	factor := computeRateFactor(percentiles.Measure, percentiles.Start, percentiles.Start.Add(step))
 	d.addRecord("key", "estimate", "lower", "upper", "unit", "percentile", "direction", "start", "end",
-		"step_count", "gap_count", "partial", "upper_allows_for_gaps", "covered_share", "uncovered", "load_unknown", "below_resolution")
+		"step_count", "gap_count", "partial", "upper_allows_for_gaps", "covered_share", "uncovered", "load_unknown", "below_resolution", "dropped")
 	var rows [][]string
 	for _, result := range percentiles.Results {
 		d.addRecord(result.Key, result.Estimate*factor, result.Lower*factor, result.Upper*factor, unit, percentiles.Percentile, percentiles.Direction,
 			percentiles.Start.Format(time.RFC3339), percentiles.End.Format(time.RFC3339), percentiles.StepCount, percentiles.GapCount,
 			percentiles.Partial, percentiles.DoesUpperAllowForGaps, percentiles.CoveredShare, formatPeriods(percentiles.Uncovered), percentiles.IsLoadUnknown,
-			result.IsBelowResolution)
+			result.IsBelowResolution, result.IsDropped)
 		rows = append(rows, slices.Concat([]string{cmp.Or(query.FormatNamedKey(result.Key, result.Name), "(all traffic)")},
 			formatInterval(result.Estimate, result.Lower, result.Upper, factor, percentiles.Partial),
-			[]string{chooseText(!result.At.IsZero(), result.At.Format(time.DateTime)), chooseText(result.IsBelowResolution, "peaks "+noiseNote)}))
+			[]string{chooseText(!result.At.IsZero(), result.At.Format(time.DateTime)),
+				cmp.Or(chooseText(result.IsDropped, "dropped from the map for a part of the period"), chooseText(result.IsBelowResolution, "peaks "+noiseNote))}))
 	}
 	d.addTable(slices.Concat([]string{strings.ToUpper(percentiles.Dimension.String())}, headers, []string{"AT (UTC)", ""}), rows)
 	return d

@@ -1,7 +1,6 @@
 package report
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -21,7 +20,7 @@ const (
 	percentileStep = 5 * time.Minute
 	// maxPercentileSampleCount limits the steps times the keys of one request. It admits 100 keys for 31 days.
 	maxPercentileSampleCount = 900_000
-	// maxResolvedError is a relative deviation. The bias of interval.EstimateRanked is up to 0.6 deviations,
+	// maxResolvedError is a relative deviation. The bias of interval.Ranked.Estimate is up to 0.6 deviations,
 	// or 2 if the true counts have a step of a few deviations near the rank.
 	maxResolvedError = 0.05
 	// PercentileRule names the definition: of n samples in ascending order, the one at ceil(n * percentile / 100).
@@ -68,6 +67,8 @@ type PercentileResult struct {
 	// IsBelowResolution is set if the sampling error of the sample at the rank exceeds maxResolvedError of the
 	// estimate. The peaks of the key cannot then be told from that error.
 	IsBelowResolution bool `json:"below_resolution,omitempty"`
+	// IsDropped is set among all customers for one that the map had dropped in some steps. Its traffic then counted for others.
+	IsDropped bool `json:"dropped,omitempty"`
 	// At is the start of the sample at the rank. It is zero if that sample has expired or has no edge.
 	At time.Time `json:"at,omitzero"`
 }
@@ -84,10 +85,37 @@ func ComputePercentiles(ctx context.Context, backend api.Backend, request query.
 	if request.Dimension == 0 && request.Grouping == "" {
 		request.Dimension = traffic.Customer
 	}
-	dimension := request.NameDimension()
 	if err := checkCustomers(ctx, backend, request); err != nil {
 		return nil, err
 	}
+	steps, err := readPercentileSteps(ctx, backend, request, percentile)
+	if err != nil {
+		return nil, err
+	}
+	for keyIndex := range steps.points[0].Rows {
+		result := rankSamples(steps.points, keyIndex, steps.isGap, steps.rank)
+		if len(request.Keys) > 0 {
+			result.Key, result.Name = request.Keys[keyIndex], steps.names[request.NormalizeKey(request.Keys[keyIndex])]
+		}
+		steps.answer.Results = append(steps.answer.Results, result)
+	}
+	return steps.answer, nil
+}
+
+// percentileSteps is the samples of some keys.
+type percentileSteps struct {
+	// answer lacks only its results.
+	answer *Percentiles
+	points []api.Point
+	names  map[string]string
+	// isGap marks the samples whose true counts can be arbitrarily larger. The samples that it has beyond points count 0.
+	isGap []bool
+	// rank counts from the largest sample.
+	rank int
+}
+
+func readPercentileSteps(ctx context.Context, backend api.Backend, request query.Request, percentile int) (*percentileSteps, error) {
+	dimension := request.NameDimension()
 	// Only the totals of edges have the five-minute steps of a region or an edge for months.
 	if len(request.Keys) == 0 && request.Region+request.Edge != "" {
 		request.Grouping = traffic.EdgeAttribute
@@ -155,19 +183,11 @@ func ComputePercentiles(ctx context.Context, backend api.Backend, request query.
 	}
 	answer.StepCount = len(isGap)
 	answer.GapCount = len(slices.DeleteFunc(slices.Clone(isGap), func(isSet bool) bool { return !isSet }))
-	// rank counts from the largest sample.
 	rank := answer.StepCount - (answer.StepCount*percentile+99)/100 + 1
 	if answer.DoesUpperAllowForGaps = answer.GapCount < rank; !answer.DoesUpperAllowForGaps {
 		clear(isGap)
 	}
-	for keyIndex := range points[0].Rows {
-		result := rankSamples(points, keyIndex, isGap, rank)
-		if len(request.Keys) > 0 {
-			result.Key, result.Name = request.Keys[keyIndex], series.Names[request.NormalizeKey(request.Keys[keyIndex])]
-		}
-		answer.Results = append(answer.Results, result)
-	}
-	return answer, nil
+	return &percentileSteps{answer, points, series.Names, isGap, rank}, nil
 }
 
 // checkCustomers refuses a key of request that names an unknown customer.
@@ -194,29 +214,28 @@ func scaleRows(rows []aggregate.Row, factor float64) {
 		for _, value := range []*float64{&scope.Weight, &scope.UnsampledWeight, &scope.UnlistedWeight, &scope.Excess, &scope.Collision, &scope.Total} {
 			*value *= factor
 		}
+		if row.Dense != nil {
+			row.Dense = row.Dense.Scale(factor)
+		}
 	}
 }
 
-// rankSamples estimates the rank-th largest true sample of one key. The samples that isUnbounded has beyond points count 0.
-func rankSamples(points []api.Point, keyIndex int, isUnbounded []bool, rank int) (result PercentileResult) {
-	counts := make([]interval.Count, len(isUnbounded))
-	indexes := make([]int, len(isUnbounded))
-	for index := range counts {
-		indexes[index] = index
-		if index < len(points) {
-			counts[index] = convertRow(points[index].Rows[keyIndex])
-		}
+// rankSamples estimates the rank-th largest true sample of one key. The other arguments are as in percentileSteps.
+func rankSamples(points []api.Point, keyIndex int, isGap []bool, rank int) PercentileResult {
+	estimates, scopes := make([]interval.Estimate, len(isGap)), make([]interval.Scope, len(isGap))
+	for index, point := range points {
+		estimates[index], scopes[index] = point.Rows[keyIndex].Estimate, point.Rows[keyIndex].Scope
 	}
-	slices.SortFunc(indexes, func(a, b int) int {
-		return cmp.Or(cmp.Compare(counts[b].Estimate.Value, counts[a].Estimate.Value), cmp.Compare(a, b))
-	})
-	selected := indexes[rank-1]
-	sample, bounds := counts[selected], interval.BoundRanked(counts, isUnbounded, rank)
-	estimate := min(max(interval.EstimateRanked(counts, sample.Estimate), bounds.Lower), bounds.Upper)
-	result.Bounded = roundBounded(estimate, bounds)
-	result.IsBelowResolution = math.Sqrt(sample.Estimate.Variance) > maxResolvedError*estimate || estimate == 0 && sample.Scope.Weight > 0
-	if selected < len(points) {
-		result.At = points[selected].Start.Truncate(percentileStep)
+	return (&percentileSteps{points: points, isGap: isGap, rank: rank}).rankEstimates(new(interval.Ranker), estimates, scopes)
+}
+
+// rankEstimates estimates the percentile of one key. estimates and scopes follow s.isGap.
+func (s *percentileSteps) rankEstimates(ranker *interval.Ranker, estimates []interval.Estimate, scopes []interval.Scope) (result PercentileResult) {
+	ranked := ranker.Rank(estimates, scopes, s.isGap, s.rank)
+	result.Bounded = roundBounded(ranked.Estimate, ranked.Interval)
+	result.IsBelowResolution = math.Sqrt(estimates[ranked.Index].Variance) > maxResolvedError*ranked.Estimate || ranked.Estimate == 0 && scopes[ranked.Index].Weight > 0
+	if ranked.Index < len(s.points) {
+		result.At = s.points[ranked.Index].Start.Truncate(percentileStep)
 	}
 	return result
 }

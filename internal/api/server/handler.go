@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -60,6 +61,8 @@ type server struct {
 	unusual report.UnusualFinder
 	// exportedCustomers has the size maxExportedCustomerCount.
 	exportedCustomers *semaphore.Weighted
+	// allPercentiles is held while the percentiles of all customers are computed.
+	allPercentiles sync.Mutex
 	// optionalPulls limits the queries that have left their queue for a pull, to maxPulledReadCount.
 	optionalPulls *semaphore.Weighted
 	// optionalRowReads limits the reads of sample rows that may only improve an answer.

@@ -78,18 +78,19 @@ func (s *server) resolveCustomerRequest(ctx context.Context, parameters url.Valu
 	return s.resolveRequest(ctx, parameters)
 }
 
-func (s *server) getPercentiles(ctx context.Context, _ *http.Request, parameters url.Values) (*report.Percentiles, error) {
-	percentile, err := parseInteger(parameters, "percentile", 1, 100, defaultPercentile)
-	if err != nil {
-		return nil, err
+func (s *server) resolvePercentileRequest(ctx context.Context, parameters url.Values) (request query.Request, percentile int, err error) {
+	if percentile, err = parseInteger(parameters, "percentile", 1, 100, defaultPercentile); err != nil {
+		return request, 0, err
 	}
 	if !parameters.Has("start") {
-		return nil, newBadRequest("percentile needs the parameter start")
+		return request, 0, newBadRequest("percentile needs the parameter start")
 	}
-	request, err := s.resolveCustomerRequest(ctx, parameters)
-	if err == nil {
-		err = checkTotalFilters(request)
-	}
+	request, err = s.resolveCustomerRequest(ctx, parameters)
+	return request, percentile, cmp.Or(err, checkTotalFilters(request))
+}
+
+func (s *server) getPercentiles(ctx context.Context, _ *http.Request, parameters url.Values) (*report.Percentiles, error) {
+	request, percentile, err := s.resolvePercentileRequest(ctx, parameters)
 	if err != nil {
 		return nil, err
 	}

@@ -27,6 +27,7 @@ func (s *server) listRoutes() []route {
 		{get + "/percentile", roleRead, percentileParameters, serveJSON(api.HistoryTimeout, s.getPercentiles)},
 		{get + "/export", roleRead, exportParameters, s.serveExport},
 		{get + "/export/steps", roleRead, stepExportParameters, s.serveSteps},
+		{get + "/export/percentiles", roleRead, allPercentileParameters, s.serveAllPercentiles},
 		{get + "/export/samples", roleRead, sampleExportParameters, s.serveSamples},
 		{get + "/search", roleRead, []string{"q", "limit"}, serveJSON(api.ReadTimeout, s.getSuggestions)},
 		{get + "/choices", roleRead, choicesParameters, serveJSON(api.ReadTimeout, s.getChoices)},

@@ -54,7 +54,7 @@ func TestSpecificationMatchesGoTypes(t *testing.T) {
 		"EdgeUpdate": api.EdgeUpdate{}, "CustomerMapChange": api.CustomerMapChange{},
 		"Changes": report.Changes{}, "Percentiles": report.Percentiles{}, "Suggestions": report.Suggestions{}, "Verdict": report.Verdict{},
 		"NewToken": api.NewToken{}, "Token": api.Token{}, "AuditEntry": api.AuditEntry{},
-		"Choices": report.Choices{}, "Unusual": report.Unusual{}, "ExportStep": stepexport.Step{},
+		"Choices": report.Choices{}, "Unusual": report.Unusual{}, "PercentileBatch": report.PercentileBatch{}, "ExportStep": stepexport.Step{},
 		"Contract": contract.Contract{}, "ContractChange": api.ContractChange{},
 		"EdgeExplanation": allocator.EdgeExplanation{}, "AlertState": alert.State{}, "AlertDryRun": alert.DryRun{}, "FiringReport": alert.FiringReport{},
 	} {

@@ -61,3 +61,21 @@ func (r *Router) markDroppedRows(answer *query.Answer, request query.Request, sc
 	answer.Coverage.UnmappedCustomers = facts.UnmappedCustomers
 	answer.Partial = answer.Partial || answer.Coverage.IsPartial()
 }
+
+// markDroppedOffsets sets the DroppedOffsets of the answer to a request with DenseKeys.
+func (r *Router) markDroppedOffsets(answer *query.Answer, request query.Request, schemas []catalog.Schema) {
+	if request.DenseKeys == nil || answer.Rows[0].Dense == nil {
+		return
+	}
+	dense := *answer.Rows[0].Dense // A shard's reply can be shared.
+	for _, schema := range schemas {
+		for _, id := range r.customers.DescribeMap(schema).UnmappedIDs {
+			if request.DenseKeys.Contains(traffic.Key{Value: uint64(id)}) {
+				dense.DroppedOffsets = append(dense.DroppedOffsets, int(uint64(id)-request.DenseKeys.First.Value))
+			}
+		}
+	}
+	slices.Sort(dense.DroppedOffsets)
+	dense.DroppedOffsets = slices.Compact(dense.DroppedOffsets)
+	answer.Rows[0].Dense = &dense
+}

@@ -187,6 +187,7 @@ func (r *Router) queryCatalog(ctx context.Context, read ownRead, isCatalogCurren
 		answer.Results[index].IsUnknown = true
 	}
 	r.markDroppedRows(answer, request, schemas, engine.Customers)
+	r.markDroppedOffsets(answer, request, schemas)
 	if err := r.checkBuilds(ctx, answer.Databases); err != nil {
 		return nil, err
 	}

@@ -83,6 +83,8 @@ type Row struct {
 	Scope    interval.Scope
 	// Tuple decodes Keys if that is a digest key of the table. It is nil otherwise.
 	Tuple *traffic.Tuple
+	// Dense divides Estimate among the keys, if the request asks for that.
+	Dense *DenseCounts
 }
 
 // estimator reads a Table according to its kind of sketch.

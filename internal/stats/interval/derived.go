@@ -1,9 +1,6 @@
 package interval
 
-import (
-	"math"
-	"slices"
-)
+import "math"
 
 // Count is one key's estimate in one period, with the parameters of its interval.
 type Count struct {
@@ -41,25 +38,4 @@ func ComputeSelectedTail(current, baseline Count, rowCount int) float64 {
 	both.Excess = 0 // The shares are of what was counted.
 	lower := both.BoundSelected(current.Estimate.Add(baseline.Estimate), rowCount, both.Total).Lower
 	return TailProbability * min(1, float64(rowCount)*max(lower, 1)/max(both.Total, 1))
-}
-
-// BoundRanked returns the interval of the rank-th largest of the true counts, where rank is
-// from 1 to len(counts). isUnbounded marks the counts whose true value may be arbitrarily
-// larger; the upper bound is infinite if there are at least rank of them.
-//
-// The lower bound is wrong only if that of one of the len(counts)-rank+1 smallest true counts
-// is, and the upper bound only if that of one of the rank largest is. Each side divides its
-// tail probability among those counts, so the result holds for any shape of traffic.
-func BoundRanked(counts []Count, isUnbounded []bool, rank int) Interval {
-	lowers, uppers := make([]float64, len(counts)), make([]float64, len(counts))
-	for index, count := range counts {
-		lowers[index] = count.Scope.BoundAt(count.Estimate, TailProbability/float64(len(counts)-rank+1)).Lower
-		uppers[index] = math.Inf(1)
-		if !isUnbounded[index] {
-			uppers[index] = count.Scope.BoundAt(count.Estimate, TailProbability/float64(rank)).Upper
-		}
-	}
-	slices.Sort(lowers)
-	slices.Sort(uppers)
-	return Interval{lowers[len(counts)-rank], uppers[len(counts)-rank]}
 }

@@ -52,7 +52,7 @@ func TestDerivedBoundsAllowForExcess(t *testing.T) {
 	for name, test := range map[string]struct{ actual, expected Interval }{
 		"in the period":   {BoundDifference(inflated, exact, 1, TailProbability), Interval{0, 300}},
 		"in the baseline": {BoundDifference(exact, inflated, 2, TailProbability), Interval{-1600, -1000}},
-		"in a percentile": {BoundRanked([]Count{inflated}, []bool{false}, 1), Interval{1000, 1300}},
+		"in a percentile": {boundRanked([]Count{inflated}, 1), Interval{1000, 1300}},
 		"in a ranking":    {inflated.Scope.BoundSelected(inflated.Estimate, 1, 1e6), Interval{1000, 1300}},
 		"in two epochs":   {inflated.Scope.Add(inflated.Scope).Bound(Estimate{Value: 2600}), Interval{2000, 2600}},
 	} {
@@ -60,6 +60,14 @@ func TestDerivedBoundsAllowForExcess(t *testing.T) {
 			t.Errorf("an excess %s gives %v, expected %v", name, test.actual, test.expected)
 		}
 	}
+}
+
+func boundRanked(counts []Count, rank int) Interval {
+	estimates, scopes := make([]Estimate, len(counts)), make([]Scope, len(counts))
+	for index, count := range counts {
+		estimates[index], scopes[index] = count.Estimate, count.Scope
+	}
+	return new(Ranker).Rank(estimates, scopes, make([]bool, len(counts)), rank).Interval
 }
 
 // A few peaks above a flat level are the worst case: the ranked count is the largest of many equal ones.
@@ -74,7 +82,7 @@ func TestBoundRankedCoversTruth(t *testing.T) {
 			for _, truth := range truths {
 				counts = append(counts, sampleCount(random, truth, 100, 1e9))
 			}
-			if bounds := BoundRanked(counts, make([]bool, stepCount), rank); truths[rank-1] < bounds.Lower || truths[rank-1] > bounds.Upper {
+			if bounds := boundRanked(counts, rank); truths[rank-1] < bounds.Lower || truths[rank-1] > bounds.Upper {
 				missCount++
 			}
 		}

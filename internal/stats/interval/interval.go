@@ -166,12 +166,21 @@ func computeScore(tailProbability float64) float64 {
 
 // applyTotals limits the bounds of a count to Total, and lowers the lower one by Excess.
 func (s Scope) applyTotals(bounds Interval, estimate Estimate) Interval {
+	return Interval{s.limitLower(bounds.Lower), s.limitUpper(bounds.Upper, estimate)}
+}
+
+func (s *Scope) limitLower(lower float64) float64 {
 	if !s.IsTotalInexact {
-		limit := s.Total + s.Loss.Value
-		bounds = Interval{min(bounds.Lower, limit), max(min(bounds.Upper, limit), estimate.Value)}
+		lower = min(lower, s.Total+s.Loss.Value)
 	}
-	bounds.Lower = max(bounds.Lower-s.Excess, 0)
-	return bounds
+	return max(lower-s.Excess, 0)
+}
+
+func (s *Scope) limitUpper(upper float64, estimate Estimate) float64 {
+	if s.IsTotalInexact {
+		return upper
+	}
+	return max(min(upper, s.Total+s.Loss.Value), estimate.Value)
 }
 
 // ComputeUpperBound returns the upper bound before Total limits it. It is the wider side
@@ -228,7 +237,7 @@ func (s Scope) BoundSelected(estimate Estimate, rowCount int, total float64) Int
 	return bounds
 }
 
-func (s Scope) computeLowerBound(estimate Estimate, z float64) float64 {
+func (s *Scope) computeLowerBound(estimate Estimate, z float64) float64 {
 	return max(estimate.Value-math.Hypot(estimate.Value-computeGammaQuantile(estimate, -z), s.Collision*z/Z), 0)
 }
 

@@ -35,7 +35,8 @@ func (p *part) query(ctx context.Context, request *ShardRequest) {
 		p.err = err
 	case reply.IsMismatched:
 		p.reason = traffic.ReasonConfigurationMismatch
-	case reply.Coverage.Covered == nil || len(request.Keys) > 0 && len(reply.Ranking.Rows) != len(request.Keys):
+	case reply.Coverage.Covered == nil || len(request.Keys) > 0 && len(reply.Ranking.Rows) != len(request.Keys),
+		request.IsDense && !reply.Ranking.Rows[0].Dense.Covers(request.Keys[0]):
 		p.reason = traffic.ReasonShardUnreachable
 		p.err = errors.New("shard reply is incomplete")
 	default:
@@ -141,4 +142,5 @@ func addRow(sum, row *aggregate.Row) {
 	}
 	sum.Estimate = sum.Estimate.Add(row.Estimate)
 	sum.Scope = sum.Scope.Add(row.Scope)
+	sum.Dense = sum.Dense.Add(row.Dense)
 }

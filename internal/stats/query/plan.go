@@ -8,6 +8,7 @@ import (
 
 	"github.com/rivermark/sketchmon/internal/stats/aggregate"
 	"github.com/rivermark/sketchmon/internal/stats/geo"
+	"github.com/rivermark/sketchmon/internal/stats/interval"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
@@ -199,6 +200,10 @@ func (e *Engine) planCount(p *plan, request *Request) error {
 			return NewBadRequest("key %q sums several prefixes, which needs the %s sketch", text, traffic.SketchKeyed)
 		}
 		p.Keys[i] = keys
+	}
+	if request.DenseKeys != nil {
+		p.Keys[0], p.IsDense, p.fixedKey = *request.DenseKeys, true, request.Keys[0]
+		p.narrowScope = func(scope interval.Scope, _ string) interval.Scope { return scope }
 	}
 	return nil
 }

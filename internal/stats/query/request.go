@@ -35,6 +35,8 @@ const (
 	MaxLimit     = 10_000
 	// MaxSplitKeyCount replaces MaxKeyCount with SplitByRegion.
 	MaxSplitKeyCount = 100
+	// MaxDenseKeyCount limits Request.DenseKeys.
+	MaxDenseKeyCount = 1 << 18
 )
 
 // Request is a count request if it has Keys, and otherwise a top request.
@@ -100,6 +102,8 @@ type Request struct {
 	// that derive other intervals from the answer. With it, a Limit states that Keys are from
 	// rankings of that length, and lets history read the tables of those.
 	IncludesRows bool
+	// DenseKeys, unless nil, replaces the sole key of such a count of a pushed field. Its row then has aggregate.Row.Dense.
+	DenseKeys *traffic.KeyRange
 
 	// ShouldPull asks the edges' samples even if a pushed table can answer. With IsPushedOnly, no
 	// edge is asked, and a request that needs them fails with ErrBadRequest. See SelectSource.

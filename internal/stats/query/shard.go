@@ -48,6 +48,8 @@ type ShardRequest struct {
 
 	Keys          []traffic.KeyRange
 	SplitByRegion bool
+	// IsDense asks for the aggregate.Row.Dense of the sole element of Keys.
+	IsDense bool
 
 	// Subset, unless nil, is that of Scope.Selector. EncodeShardRequest leaves out the Selector, which a shard takes from its own catalog.
 	Subset *aggregate.Subset
@@ -198,6 +200,13 @@ func (s LocalShard) queryScope(request *ShardRequest, scope aggregate.Scope) (*S
 		for i, keys := range request.Keys {
 			reply.Ranking.Rows[i] = table.Lookup(keys, request.Measure)
 		}
+	}
+	if request.IsDense {
+		keys := request.Keys
+		if len(keys) != 1 || keys[0].Last.Value-keys[0].First.Value >= MaxDenseKeyCount {
+			return nil, fmt.Errorf("dense shard request has %d key ranges, or over %d keys", len(keys), MaxDenseKeyCount)
+		}
+		reply.Ranking.Rows[0].Dense = table.ListDense(keys[0], request.Measure)
 	}
 	reply.CutOff = view.Scopes.Select(request.Measure).CutOff.Value
 	reply.Omitted.Key, reply.Omitted.Sum = view.BoundOmitted(request.Measure)

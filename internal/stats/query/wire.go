@@ -43,6 +43,7 @@ func EncodeShardRequest(r *ShardRequest) *querypb.ShardRequest {
 		OmitMissing:       r.OmitMissing,
 		AbridgesGaps:      r.AbridgesGaps,
 		SplitByRegion:     r.SplitByRegion,
+		IsDense:           r.IsDense,
 		Limit:             int64(r.Limit),
 		MinValue:          r.MinValue,
 		RankingLimit:      int64(r.RankingLimit),
@@ -91,6 +92,7 @@ func DecodeShardRequest(wire *querypb.ShardRequest) *ShardRequest {
 		OmitMissing:       wire.OmitMissing,
 		AbridgesGaps:      wire.AbridgesGaps,
 		SplitByRegion:     wire.SplitByRegion,
+		IsDense:           wire.IsDense,
 		Limit:             int(wire.Limit),
 		MinValue:          wire.MinValue,
 		RankingLimit:      int(wire.RankingLimit),
@@ -184,6 +186,9 @@ func EncodeShardReply(r *ShardReply) *querypb.ShardReply {
 			})
 		}
 		wire.RowScopes[len(wire.RowScopes)-1].RowCount++
+		if row.Dense != nil {
+			wire.DenseValues, wire.DenseVariances = row.Dense.Values, row.Dense.Variances
+		}
 		if row.Tuple != nil {
 			wire.RowTuples[uint32(i)] = encodeTuple(row.Tuple)
 		}
@@ -238,6 +243,9 @@ func (r *ShardReply) decode(wire *querypb.ShardReply) (err error) {
 	}
 	if err == nil {
 		r.Ranking.Rows, err = decodeRows(wire)
+	}
+	if len(r.Ranking.Rows) == 1 && len(wire.DenseValues) > 0 {
+		r.Ranking.Rows[0].Dense = &aggregate.DenseCounts{Values: wire.DenseValues, Variances: wire.DenseVariances}
 	}
 	return err
 }

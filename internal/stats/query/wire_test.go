@@ -62,9 +62,14 @@ func TestMessagesSurviveUnchanged(t *testing.T) {
 		for i := range reply.Ranking.Rows {
 			reply.Ranking.Rows[i].Scope.IsStrict = false // Only the engine sets it.
 			reply.Ranking.Rows[i].Scope.MayBeReplaced = false
+			reply.Ranking.Rows[i].Dense = nil // Only a sole row has it.
 			reply.Ranking.Rows = append(reply.Ranking.Rows, reply.Ranking.Rows[0])
 		}
 		checkRoundTrip(t, &reply)
+		reply.Ranking.Rows = []aggregate.Row{{Dense: &aggregate.DenseCounts{Values: []float64{0, 7.5}, Variances: []float32{0, 3}}}}
+		if decoded, err := copyMessage(&reply, nil); err != nil || fmt.Sprint(decoded.Ranking.Rows[0].Dense) != fmt.Sprint(reply.Ranking.Rows[0].Dense) {
+			t.Fatalf("decoded %+v with error %v, expected the dense counts of %+v", decoded, err, reply)
+		}
 	})
 }
 

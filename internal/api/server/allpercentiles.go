@@ -1,0 +1,49 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"net/url"
+	"slices"
+	"time"
+
+	"github.com/rivermark/sketchmon/internal/api"
+	"github.com/rivermark/sketchmon/internal/api/report"
+	"github.com/rivermark/sketchmon/internal/errortype"
+)
+
+var allPercentileParameters = []string{"layer", "direction", "measure", "region", "start", "end", "percentile"}
+
+// serveAllPercentiles streams one line for each batch of customers. An error after the first aborts the reply.
+func (s *server) serveAllPercentiles(w http.ResponseWriter, r *http.Request, parameters url.Values) error {
+	ctx, cancel := context.WithTimeout(r.Context(), api.ReadTimeout)
+	defer cancel()
+	request, percentile, err := s.resolvePercentileRequest(ctx, parameters)
+	if err != nil {
+		return err
+	}
+	if request.HasSubset() {
+		return newBadRequest("the percentiles of all customers take one region, not %q", request.FormatRegions())
+	}
+	request.End = slices.MinFunc([]time.Time{request.End, s.Backend.ChooseDefaultEpoch().End()}, time.Time.Compare)
+	// A batch takes a gigabyte and all processors but one.
+	if !s.allPercentiles.TryLock() {
+		return errortype.NewProblem(http.StatusTooManyRequests, "this coordinator is already computing the percentiles of all customers")
+	}
+	defer s.allPercentiles.Unlock()
+	controller, isStarted := http.NewResponseController(w), false
+	err = report.ComputeAllPercentiles(r.Context(), s.Backend, request, percentile, func(batch report.PercentileBatch) error {
+		_ = controller.SetWriteDeadline(time.Now().Add(writeTimeout))
+		if !isStarted {
+			isStarted = true
+			w.Header().Set("Content-Type", api.JSONLinesContentType)
+		}
+		return cmp.Or(api.WriteJSON(w, batch), controller.Flush())
+	})
+	if err != nil && isStarted {
+		s.Logger.Warn("percentiles of all customers aborted", "error", err)
+		panic(http.ErrAbortHandler)
+	}
+	return err
+}

@@ -1,0 +1,65 @@
+package labels
+
+import (
+	"maps"
+	"net/url"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/rivermark/sketchmon/internal/api"
+	"github.com/rivermark/sketchmon/internal/api/report"
+	"github.com/rivermark/sketchmon/internal/testcluster"
+)
+
+func indexResults(percentiles *report.Percentiles) map[string]report.PercentileResult {
+	results := map[string]report.PercentileResult{}
+	for _, result := range percentiles.Results {
+		results[result.Key] = result
+	}
+	return results
+}
+
+func TestPercentilesOfAllCustomersEqualThoseOfEach(t *testing.T) {
+	testcluster.Run(t, func(t *testing.T) {
+		f := startFleet(t, 11*time.Minute)
+		// The first step is short, and the edge of the second shard is missing in the last.
+		for _, isPartial := range []bool{false, true} {
+			for _, node := range f.ListNodes() {
+				for _, text := range []string{"measure=bytes", "direction=egress&percentile=50", "region=sin"} {
+					parameters := must(url.ParseQuery(text + "&start=1d"))
+					all := must(node.Client.ComputeAllPercentiles(t.Context(), parameters))
+					parameters["key"] = []string{"acme", "none"}
+					each := must(node.Client.ComputePercentiles(t.Context(), parameters))
+					if !maps.Equal(indexResults(all), indexResults(each)) || all.Partial != isPartial || all.GapCount != each.GapCount || all.CoveredIDs != each.CoveredIDs {
+						t.Errorf("%s: the percentiles of all are %+v, expected %+v and partial: %t", text, all, each, isPartial)
+					}
+				}
+			}
+			if !isPartial {
+				f.hosts[3].Stop()
+				time.Sleep(5 * time.Minute)
+			}
+		}
+	})
+}
+
+func TestPercentilesOfAllCustomersMarkADroppedOne(t *testing.T) {
+	testcluster.Run(t, func(t *testing.T) {
+		f := startFleet(t, 6*time.Minute)
+		must(f.Admin().ChangeCustomers(t.Context(), []byte("192.0.2.2/31,globex\n"), api.CustomerMapOptions{IsConfirmed: true}))
+		time.Sleep(10 * time.Minute)
+		all := must(f.Admin().ComputeAllPercentiles(t.Context(), url.Values{"start": {"1d"}}))
+		if results := indexResults(all); !all.Partial || !results["acme"].IsDropped || results["acme"].Lower == 0 || results["globex"].IsDropped || results["globex"].Lower == 0 {
+			t.Errorf("the percentiles are %+v, expected a partial answer in which only acme is dropped", all)
+		}
+		parameters := url.Values{"start": {"4m"}, "dimension": {"customer"}}
+		all = must(f.Admin().ComputeAllPercentiles(t.Context(), url.Values{"start": parameters["start"]}))
+		// The customers of the first map are those of sumTruth, and globex has what had none.
+		truth, _ := sumTruth(parameters, all.Start, all.End)
+		results := indexResults(all)
+		if names := slices.Sorted(maps.Keys(results)); all.Partial || !slices.Equal(names, []string{"globex", "none"}) || results["globex"].Lower != truth["none"] || results["globex"].Upper != truth["none"] {
+			t.Errorf("after the drop, the percentiles are %+v, expected exactly %g for globex, and no acme", all, truth["none"])
+		}
+	})
+}
