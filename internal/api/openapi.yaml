@@ -879,6 +879,8 @@ paths:
       summary: Scrape Prometheus metrics
       parameters:
         - $ref: "#/components/parameters/layer"
+        - {name: top, in: query, description: "DIMENSION:COUNT. Replaces the top 20 keys of each pushed field.", schema: {type: array, items: {type: string}}}
+        - {name: key, in: query, description: "DIMENSION:KEY. With `top`, at most 2,000 keys.", schema: {type: array, items: {type: string}}}
         - {name: process_only, in: query, description: "Omit the answers, the plan and the alerts, which take queries of every shard.", schema: {type: boolean}}
       responses:
         "200":

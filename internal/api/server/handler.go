@@ -184,7 +184,7 @@ func parseParameters(rawQuery string, known []string) (url.Values, error) {
 		switch {
 		case !slices.Contains(known, name):
 			return nil, newBadRequest("parameter %q is unknown; this endpoint takes [%s]", name, strings.Join(known, ", "))
-		case len(values) > 1 && name != "key" && name != "expand" && name != "label":
+		case len(values) > 1 && !slices.Contains([]string{"key", "expand", "label", "top"}, name):
 			return nil, newBadRequest("parameter %q is given %d times, and takes one value", name, len(values))
 		}
 	}

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"sync"
@@ -16,11 +17,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
-const (
-	// exportedTopCount is the number of top keys exported for each dimension and measure.
-	exportedTopCount = 20
-	scrapeTimeout    = 2 * time.Second
-)
+const scrapeTimeout = 2 * time.Second
 
 func newDescription(name, help string, labels ...string) *prometheus.Desc {
 	return prometheus.NewDesc("sketchmon_"+name, help, labels, nil)
@@ -66,8 +63,8 @@ func newDirectionMetrics(prefix string) directionMetrics {
 			traffic.Bytes:   newDescription(prefix+"region_bytes_per_second", "Link-layer bytes of a region's covered edges in the newest epoch.", "region"),
 		},
 		keyRates: map[traffic.Measure]*prometheus.Desc{
-			traffic.Packets: newDescription(prefix+"key_packets_per_second", "Packets of a top or watched key in the newest epoch.", keyLabels...),
-			traffic.Bytes:   newDescription(prefix+"key_bytes_per_second", "Link-layer bytes of a top or watched key in the newest epoch.", keyLabels...),
+			traffic.Packets: newDescription(prefix+"key_packets_per_second", "Packets of a top, watched or named key in the newest epoch.", keyLabels...),
+			traffic.Bytes:   newDescription(prefix+"key_bytes_per_second", "Link-layer bytes of a top, watched or named key in the newest epoch.", keyLabels...),
 		},
 	}
 }
@@ -77,6 +74,9 @@ func newDirectionMetrics(prefix string) directionMetrics {
 type clusterCollector struct {
 	*server
 	layer traffic.Layer
+	// requested is from the parameters of the scrape. Collect sets *refusal if the cluster cannot count one of them.
+	requested []keySelection
+	refusal   *error
 }
 
 // gaugeWriter sends gauges to a scrape.
@@ -196,31 +196,19 @@ func (c clusterCollector) writeDirection(ctx context.Context, w gaugeWriter, dim
 	}
 	for measure, description := range metrics.keyRates {
 		var total *float64
-		for _, dimension := range dimensions {
-			if dimension.IsPair() {
-				continue
+		for _, selection := range listKeySelections(c.requested, dimensions, watchedKeys) {
+			answer, err := c.Backend.Query(ctx, selection.buildRequest(newest, measure))
+			if selection.isRequested && errors.Is(err, query.ErrBadRequest) && !errors.Is(err, query.ErrEmptyScope) {
+				*c.refusal = fmt.Errorf("the keys of %s cannot be scraped: %w", selection.dimension, err)
 			}
-			selections := map[string][]string{"top": nil}
-			if keys := watchedKeys[dimension]; len(keys) > 0 {
-				selections["watch"] = keys
+			if isPartial = isPartial || err != nil || answer.Partial; err != nil || answer.Partial && answer.Coverage.CoveredCount == 0 {
+				continue // Without a covered edge, a rate is unknown and must not read as 0.
 			}
-			for selection, keys := range selections {
-				answer, err := c.Backend.Query(ctx, query.Request{
-					Epoch:       &newest.Epoch,
-					Direction:   newest.Direction,
-					Dimension:   dimension,
-					Measure:     measure,
-					Keys:        keys,
-					Limit:       exportedTopCount,
-					OmitMissing: true,
-				})
-				if isPartial = isPartial || err != nil || answer.Partial; err != nil || answer.Partial && answer.Coverage.CoveredCount == 0 {
-					continue // Without a covered edge, a rate is unknown and must not read as 0.
-				}
-				writeResults(w, description, selection, answer)
-				if total == nil || answer.Total > *total {
-					total = &answer.Total
-				}
+			if selection.topCount+len(selection.keys) > 0 {
+				writeResults(w, description, selection.label, answer)
+			}
+			if total == nil || answer.Total > *total {
+				total = &answer.Total
 			}
 		}
 		if total != nil {

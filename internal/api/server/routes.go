@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"net/url"
@@ -71,7 +72,7 @@ func (s *server) listRoutes() []route {
 		{get + "/openapi.yaml", rolePublic, nil, serveSpecification},
 		{"GET /healthz", rolePublic, nil, serveJSON(api.ReadTimeout, getHealth)},
 		{"GET /readyz", rolePublic, nil, serveJSON(statusQueryTimeout, s.getReadiness)},
-		{"GET /metrics", roleRead, []string{"layer", "process_only"}, s.serveMetrics},
+		{"GET /metrics", roleRead, []string{"layer", "process_only", "top", "key"}, s.serveMetrics},
 	}
 }
 
@@ -95,6 +96,11 @@ func (s *server) serveMetrics(w http.ResponseWriter, r *http.Request, parameters
 	if err != nil {
 		return err
 	}
+	requested, err := parseKeySelections(parameters)
+	if err != nil {
+		return err
+	}
+	var refusal error
 	gatherers, layer := prometheus.Gatherers{}, query.FindLayer(r.Context())
 	// The scrape of a further layer repeats no metric of the process.
 	if layer == traffic.DefaultLayer {
@@ -102,12 +108,12 @@ func (s *server) serveMetrics(w http.ResponseWriter, r *http.Request, parameters
 	}
 	if !isProcessOnly {
 		cluster := prometheus.NewRegistry()
-		cluster.MustRegister(clusterCollector{s, layer})
+		cluster.MustRegister(clusterCollector{s, layer, requested, &refusal})
 		gatherers = append(gatherers, cluster)
 	}
 	gather := prometheus.GathererFunc(sync.OnceValues(gatherers.Gather))
-	if err := runInQueue(r.Context(), func() { _, _ = gather() }); err != nil { // The handler reports an error of gather.
-		return err
+	if err := runInQueue(r.Context(), func() { _, _ = gather() }); err != nil || refusal != nil { // The handler reports an error of gather.
+		return cmp.Or(err, refusal)
 	}
 	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(writeTimeout))
 	promhttp.HandlerFor(gather, promhttp.HandlerOpts{}).ServeHTTP(w, r)
