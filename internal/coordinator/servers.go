@@ -137,7 +137,7 @@ func (c *coordinator) serveAPI(ctx context.Context, limited *connlimit.Listener)
 	var connections sync.WaitGroup
 	defer connections.Wait()
 	server := connlimit.NewHTTPServer(handler)
-	server.BaseContext = func(net.Listener) context.Context { return ctx }
+	server.BaseContext = func(net.Listener) context.Context { return c.handlers.Budget.Attach(ctx) }
 	server.ErrorLog = slog.NewLogLogger(c.member.Logger.Handler(), slog.LevelDebug)
 	// The listener negotiates HTTP/1.1 only, in which a connection outlives its handler.
 	trackState := server.ConnState

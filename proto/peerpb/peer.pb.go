@@ -2461,8 +2461,10 @@ type QueryRequest struct {
 	// The pull.Caller of that pull.
 	CallerName         string `protobuf:"bytes,60,opt,name=caller_name,json=callerName,proto3" json:"caller_name,omitempty"`
 	IsCallerPrivileged bool   `protobuf:"varint,61,opt,name=is_caller_privileged,json=isCallerPrivileged,proto3" json:"is_caller_privileged,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Set for a client's query, which is subject to the receiver's querybudget.Budget.
+	IsBudgeted    bool `protobuf:"varint,170,opt,name=is_budgeted,json=isBudgeted,proto3" json:"is_budgeted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *QueryRequest) Reset() {
@@ -2547,6 +2549,13 @@ func (x *QueryRequest) GetCallerName() string {
 func (x *QueryRequest) GetIsCallerPrivileged() bool {
 	if x != nil {
 		return x.IsCallerPrivileged
+	}
+	return false
+}
+
+func (x *QueryRequest) GetIsBudgeted() bool {
+	if x != nil {
+		return x.IsBudgeted
 	}
 	return false
 }
@@ -3886,7 +3895,7 @@ const file_peerpb_peer_proto_rawDesc = "" +
 	"\tsummaries\x18\x05 \x03(\fR\tsummaries\"B\n" +
 	"\x0eSummaryOutcome\x12\x18\n" +
 	"\aoutcome\x18\x01 \x01(\x05R\aoutcome\x12\x16\n" +
-	"\x06detail\x18\x02 \x01(\tR\x06detail\"\xc1\x02\n" +
+	"\x06detail\x18\x02 \x01(\tR\x06detail\"\xe3\x02\n" +
 	"\fQueryRequest\x121\n" +
 	"\x06sender\x18\x01 \x01(\v2\x19.sketchmon.peer.v2.SenderR\x06sender\x12\x19\n" +
 	"\bis_range\x18\x02 \x01(\bR\aisRange\x12!\n" +
@@ -3896,7 +3905,9 @@ const file_peerpb_peer_proto_rawDesc = "" +
 	"\fkeeps_pushed\x18\x14 \x01(\bR\vkeepsPushed\x12\x1f\n" +
 	"\vcaller_name\x18< \x01(\tR\n" +
 	"callerName\x120\n" +
-	"\x14is_caller_privileged\x18= \x01(\bR\x12isCallerPrivileged\"}\n" +
+	"\x14is_caller_privileged\x18= \x01(\bR\x12isCallerPrivileged\x12 \n" +
+	"\vis_budgeted\x18\xaa\x01 \x01(\bR\n" +
+	"isBudgeted\"}\n" +
 	"\tPullCalls\x12\x14\n" +
 	"\x05edges\x18\x01 \x03(\rR\x05edges\x12;\n" +
 	"\brequests\x18\x02 \x03(\v2\x1f.sketchmon.query.v1.PullRequestR\brequests\x12\x1d\n" +

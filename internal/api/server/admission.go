@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"net/url"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/rivermark/sketchmon/internal/api"
 	"github.com/rivermark/sketchmon/internal/errortype"
+	"github.com/rivermark/sketchmon/internal/querybudget"
 	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/stats/sketch"
 	"github.com/rivermark/sketchmon/internal/traffic"
@@ -34,6 +36,8 @@ const (
 	maxPulledReadCount = 32
 	// maxEndpointReadCount limits the running reads of each endpoint that is not a query.
 	maxEndpointReadCount = 4
+	// A read is charged requestCost for HTTP and its barrier, and replyByteCost for encoding and sending each byte.
+	requestCost, replyByteCost = 50 * time.Microsecond, 3 * time.Nanosecond
 )
 
 // readQueue limits one kind of reads, so that it neither overloads the processors nor
@@ -51,6 +55,14 @@ func newReadQueue(name string, maxRunningCount int, maxWait time.Duration) *read
 	return &readQueue{name: name, maxWait: maxWait, open: make(chan struct{}, maxOpenReadCount), running: make(chan struct{}, maxRunningCount)}
 }
 
+// countCharged returns how many of the running reads are taken to compute at once. A queue that runs many does so because they mostly wait.
+func (q *readQueue) countCharged() int {
+	if cap(q.running) >= max(maxPulledReadCount, runtime.GOMAXPROCS(0)) {
+		return 1
+	}
+	return cap(q.running)
+}
+
 type queuedReadKey struct{}
 
 // queuedRead is the state of one request in its queue. Only the request's goroutine uses it.
@@ -65,25 +77,31 @@ func (q *readQueue) admit(r *http.Request, serve func(*http.Request) error) erro
 	select {
 	case q.open <- struct{}{}:
 		defer func() { <-q.open }()
-		return serve(r.WithContext(context.WithValue(r.Context(), queuedReadKey{}, &queuedRead{readQueue: q})))
+		return serve(r.WithContext(context.WithValue(querybudget.WithClass(r.Context(), q.name, q.countCharged()), queuedReadKey{}, &queuedRead{readQueue: q})))
 	default:
 		return errortype.NewProblem(http.StatusTooManyRequests, "this coordinator serves at most %d %s at once", cap(q.open), q.name)
 	}
 }
 
-// runInQueue calls compute when the queue that admitted the request of ctx has capacity, in
+// runInQueue calls compute when the queue that admitted the request of ctx has capacity and budget, in
 // the order of the calls. A request without a queue, such as an admin call, does not wait.
 func runInQueue(ctx context.Context, compute func()) error {
 	if q, isQueued := ctx.Value(queuedReadKey{}).(*queuedRead); isQueued {
+		waitContext, cancel := context.WithTimeout(ctx, q.maxWait)
+		defer cancel()
 		select {
 		case q.running <- struct{}{}:
 			q.isRunning = true
 			defer leaveQueue(ctx)
-		case <-time.After(q.maxWait):
-			return errortype.NewProblem(http.StatusTooManyRequests, "this coordinator runs %d %s at once, and this one waited for %s", cap(q.running), q.name, q.maxWait)
-		case <-ctx.Done():
-			return ctx.Err()
+		case <-waitContext.Done():
+			return cmp.Or[error](ctx.Err(), errortype.NewProblem(http.StatusTooManyRequests,
+				"this coordinator runs %d %s at once, and this one waited for %s", cap(q.running), q.name, q.maxWait))
 		}
+		if querybudget.Wait(waitContext) != nil {
+			return cmp.Or[error](ctx.Err(), errortype.NewProblem(http.StatusTooManyRequests,
+				"an epoch is late, so this coordinator limits the processor time of %s, and this one waited for %s", q.name, q.maxWait))
+		}
+		querybudget.Charge(ctx, requestCost)
 	}
 	compute()
 	return nil

@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"github.com/rivermark/sketchmon/internal/querybudget"
 )
 
 // maxBatchDelay limits how long a batch waits for the one before it.
@@ -35,6 +37,7 @@ func (b *batcher) share(ctx context.Context, key string, compute func() ([]byte,
 	if previous != nil && !previous.isStarted {
 		b.mutex.Unlock()
 		if <-previous.done; previous.isValid {
+			querybudget.Charge(ctx, (requestCost+time.Duration(len(previous.body))*replyByteCost)/2) // It only sends the reply.
 			return previous.body, previous.err
 		}
 		return b.share(ctx, key, compute)
@@ -59,6 +62,7 @@ func (b *batcher) share(ctx context.Context, key string, compute func() ([]byte,
 		own.isStarted = true
 		b.mutex.Unlock()
 		own.body, own.err = compute()
+		querybudget.Charge(ctx, time.Duration(len(own.body))*replyByteCost)
 	}); err != nil {
 		own.err = err
 	}

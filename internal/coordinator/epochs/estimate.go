@@ -56,19 +56,30 @@ func (e *Estimates) NewLoadEstimator(epoch traffic.Epoch) coverage.LoadEstimator
 // newLoadFinder is NewLoadEstimator for both directions.
 func (e *Estimates) newLoadFinder(epoch traffic.Epoch) func(traffic.EdgeID) edgeLoad {
 	var earlierLoads sync.Map
+	// unknown has the edges that the steps below have found no load of. Only a later summary can change that.
+	var unknownMutex sync.RWMutex
+	unknown := roaring.New()
+	isUnknown := func(id traffic.EdgeID) bool {
+		unknownMutex.RLock()
+		defer unknownMutex.RUnlock()
+		return unknown.Contains(uint32(id))
+	}
 	readRecordedLoads := sync.OnceValue(func() map[traffic.EdgeID]edgeLoad { return e.readRecordedLoads(epoch) })
 	return func(id traffic.EdgeID) edgeLoad {
 		// A follower merges only the epochs that it is asked for, so this load can be of any age.
 		load := e.lastLoads.find(id)
-		if load.Epoch == epoch-1 {
+		if load.Epoch == epoch-1 || !load.isUsable() && isUnknown(id) {
 			return load
 		}
 		read, isRead := earlierLoads.Load(id)
+		earlier, _ := read.(edgeLoad)
 		if !isRead {
-			read = e.readEarlierLoad(id, epoch, load)
-			earlierLoads.Store(id, read)
+			// An edge without any load goes into unknown instead, which takes no memory of its own.
+			if earlier = e.readEarlierLoad(id, epoch, load); earlier.isUsable() || load.isUsable() {
+				earlierLoads.Store(id, earlier)
+			}
 		}
-		switch earlier := read.(edgeLoad); {
+		switch {
 		case earlier.isUsable() && (load.Epoch <= earlier.Epoch || load.Epoch >= epoch):
 			// The other shard may have a later summary, whose load the leader has adopted and recorded.
 			if !e.hasMovedAway(id, earlier.Epoch, epoch) {
@@ -86,7 +97,11 @@ func (e *Estimates) newLoadFinder(epoch traffic.Epoch) func(traffic.EdgeID) edge
 		if !load.isUsable() {
 			load = e.findStatedLoad(id)
 		}
-		if load.Epoch == 0 {
+		if !load.isUsable() {
+			unknownMutex.Lock()
+			defer unknownMutex.Unlock()
+			unknown.Add(uint32(id))
+		} else if load.Epoch == 0 {
 			e.lastLoads.record(id, load)
 		}
 		return load
@@ -188,12 +203,15 @@ type lastLoads struct {
 }
 
 func (l *lastLoads) record(id traffic.EdgeID, load edgeLoad) {
+	if !load.isUsable() {
+		return
+	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.byEdge == nil {
 		l.byEdge = map[traffic.EdgeID]edgeLoad{}
 	}
-	if load.Epoch >= l.byEdge[id].Epoch && load.isUsable() {
+	if load.Epoch >= l.byEdge[id].Epoch {
 		l.byEdge[id] = load
 	}
 }

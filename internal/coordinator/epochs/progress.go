@@ -35,6 +35,9 @@ const minMergingTime = time.Second
 // idleLeadTime is how long before a boundary no bulk work starts. History's largest table of an hour takes less.
 const idleLeadTime = time.Second
 
+// recoveryEpochCount lets backfill and history catch up after a late epoch.
+const recoveryEpochCount = 12
+
 // liveEpochCount is the number of highest epochs that the leader merges before any query, and never evicts.
 const liveEpochCount = 2
 
@@ -46,6 +49,8 @@ type Progress struct {
 	readyEpoch atomic.Int64
 	// fleetReadyEpoch is the last argument of MarkFleetReady.
 	fleetReadyEpoch atomic.Int64
+	// lateEpoch is the last epoch that MarkFleetReady has skipped.
+	lateEpoch atomic.Int64
 
 	// mutex protects updated.
 	mutex sync.Mutex
@@ -74,8 +79,24 @@ func isLive(newest, epoch traffic.Epoch) bool {
 
 // MarkFleetReady records that IsReady holds for epoch on every shard.
 func (p *Progress) MarkFleetReady(epoch traffic.Epoch) {
-	p.fleetReadyEpoch.Store(int64(epoch))
+	p.recordFleetReady(epoch)
 	p.member.SignalChange()
+}
+
+func (p *Progress) recordFleetReady(epoch traffic.Epoch) {
+	if previous := p.fleetReadyEpoch.Swap(int64(epoch)); previous != 0 && previous < int64(epoch)-1 {
+		p.lateEpoch.Store(int64(epoch) - 1)
+	}
+}
+
+// ShouldLimitQueries reports whether summaries have priority: from each boundary until its epoch is ready on every
+// shard, and for recoveryEpochCount epochs after one that was not by ReportingDeadline.
+func (p *Progress) ShouldLimitQueries() bool { return p.shouldLimitQueriesAt(p.member.ReadClock()) }
+
+func (p *Progress) shouldLimitQueriesAt(now time.Time) bool {
+	ended := int64(traffic.EpochAt(now) - 1)
+	lateEpoch := p.lateEpoch.Load()
+	return p.fleetReadyEpoch.Load() < ended || lateEpoch <= ended && ended <= lateEpoch+recoveryEpochCount
 }
 
 // ChooseDefaultEpoch returns the newest epoch that is ready on every shard, or past its deadline.

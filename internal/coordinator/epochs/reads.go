@@ -2,9 +2,11 @@ package epochs
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/coordinator/store"
+	"github.com/rivermark/sketchmon/internal/querybudget"
 	"github.com/rivermark/sketchmon/internal/stats/aggregate"
 	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/traffic"
@@ -53,6 +55,10 @@ func (c *Cache) reachRevision(ctx context.Context, entry *epochEntry, state *sto
 	if err != nil || entry.Revision() >= minRevision {
 		return err
 	}
+	// A query that merges an epoch costs as much as a thousand others, so it has a class of its own. It waits without a slot, which history may need.
+	if ctx = querybudget.WithClass(ctx, "merges", maxRebuildCount); querybudget.Wait(ctx) != nil {
+		return ctx.Err()
+	}
 	select {
 	case c.rebuildSlots <- struct{}{}:
 		defer func() { <-c.rebuildSlots }()
@@ -60,6 +66,11 @@ func (c *Cache) reachRevision(ctx context.Context, entry *epochEntry, state *sto
 		return ctx.Err()
 	}
 	defer c.evictEntries()
+	if querybudget.HasDebt(ctx) && entry.Revision() < minRevision {
+		return fmt.Errorf("%w: an epoch is late, so this coordinator limits the merges of other epochs, such as %d", query.ErrUnavailable, epoch)
+	}
+	_, stop := querybudget.Measure(ctx)
+	defer stop()
 	if err = c.updateEntry(entry, state, epoch); err == nil {
 		merge()
 	}

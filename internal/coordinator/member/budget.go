@@ -74,7 +74,7 @@ func (m *Member) measureDisk() (*peerpb.HistorySpace, storedBytes) {
 	}
 	// A file system that does not state its size sets no limit.
 	if usage, err := d.ReadUsage(); err == nil {
-		d.space = computeHistorySpace(d.HistoryBytes, usage, uint64(d.stored.tables+d.stored.rows), m.countMachineCoordinators())
+		d.space = computeHistorySpace(d.HistoryBytes, usage, uint64(d.stored.tables+d.stored.rows), m.CountMachineCoordinators())
 	}
 	// The files of a snapshot take free space before they count as history, so they would read as a full disk.
 	if m.Node.IsReceivingSnapshot() {
@@ -89,8 +89,8 @@ func newUnmeasuredSpace(configuredBytes int64) *peerpb.HistorySpace {
 	return &peerpb.HistorySpace{BudgetBytes: budgetBytes, LimitBytes: budgetBytes, RoomBytes: unlimitedBytes}
 }
 
-// countMachineCoordinators returns the number of coordinators on this one's machine, which are taken to share its disk.
-func (m *Member) countMachineCoordinators() (count int) {
+// CountMachineCoordinators returns the number of coordinators on this one's machine, which are taken to share its disk and its cores.
+func (m *Member) CountMachineCoordinators() (count int) {
 	for _, shard := range m.ListShards(m.Store.State().Catalog) {
 		for _, member := range shard.Members {
 			if catalog.FindMachine(member.Name) == catalog.FindMachine(m.Name) {
@@ -133,7 +133,7 @@ func (m *Member) FindHistoryBudget() HistoryBudget {
 			spaces = append(spaces, cmp.Or(report.GetHistorySpace(), newUnmeasuredSpace(0)))
 		}
 	}
-	return combineSpaces(spaces, stored, m.countMachineCoordinators())
+	return combineSpaces(spaces, stored, m.CountMachineCoordinators())
 }
 
 // combineSpaces returns the budget of members with spaces, on machines of coordinatorCount coordinators.

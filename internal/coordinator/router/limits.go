@@ -4,6 +4,7 @@ import (
 	"context"
 	"runtime"
 
+	"github.com/rivermark/sketchmon/internal/querybudget"
 	"github.com/rivermark/sketchmon/internal/stats/aggregate"
 	"github.com/rivermark/sketchmon/internal/stats/query"
 )
@@ -23,7 +24,7 @@ type queryLimit chan struct{}
 // newEpochLimit leaves one core for Raft and ingest.
 func newEpochLimit() queryLimit { return make(queryLimit, max(runtime.GOMAXPROCS(0)-1, 1)) }
 
-// runQuery calls run, within the limit if isLimited.
+// runQuery calls run, and charges its time. If isLimited, it first waits for the limit and for the budget of peerClass.
 func (l queryLimit) runQuery(ctx context.Context, isLimited bool, run func() (*query.ShardReply, error)) (*query.ShardReply, error) {
 	if isLimited {
 		select {
@@ -32,7 +33,12 @@ func (l queryLimit) runQuery(ctx context.Context, isLimited bool, run func() (*q
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
+		if ctx = querybudget.WithClass(ctx, peerClass, runtime.GOMAXPROCS(0)); querybudget.Wait(ctx) != nil {
+			return nil, ctx.Err()
+		}
 	}
+	_, stop := querybudget.Measure(ctx)
+	defer stop()
 	return run()
 }
 

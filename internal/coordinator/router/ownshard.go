@@ -6,6 +6,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rivermark/sketchmon/internal/coordinator/store"
+	"github.com/rivermark/sketchmon/internal/querybudget"
 	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/traffic"
 	"github.com/rivermark/sketchmon/proto/peerpb"
@@ -129,13 +130,14 @@ func (r *Router) queryLeader(ctx context.Context, state *store.State, request *q
 		return reply
 	}
 	message := &peerpb.QueryRequest{Sender: r.describeSender(state), MinRevision: minRevision, Query: query.EncodeShardRequest(request)}
+	message.IsBudgeted = querybudget.IsAttached(ctx)
 	key := newReplyKey(message)
 	if cached := r.leaderReplies.find(key); cached.ShardReply != nil && cached.Revision >= minRevision {
 		return cached
 	}
 	encoded, err := r.member.ReadOwnLeader(leader).QueryShard(ctx, message)
 	if err == nil {
-		reply, err = decodeReply(encoded)
+		reply, err = decodeReply(ctx, encoded)
 	}
 	if err != nil {
 		*failedLeader = leader.Name

@@ -18,6 +18,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/coordinator/peer"
 	"github.com/rivermark/sketchmon/internal/coordinator/pulling"
 	"github.com/rivermark/sketchmon/internal/coordinator/rowquery"
+	"github.com/rivermark/sketchmon/internal/querybudget"
 	"github.com/rivermark/sketchmon/internal/stats/allocator"
 	"github.com/rivermark/sketchmon/internal/stats/geo"
 	"github.com/rivermark/sketchmon/internal/stats/query"
@@ -28,6 +29,9 @@ import (
 // Router implements the reads of api.Backend that need other coordinators, and serves this
 // shard's part of theirs. It is safe for concurrent use.
 type Router struct {
+	// Budget limits the queries whose context it is attached to.
+	Budget *querybudget.Budget
+
 	member    *member.Member
 	epochs    *epochs.Service
 	syncer    *catalogsync.Syncer
@@ -85,6 +89,7 @@ func New(config Config) *Router {
 		peerRanges:       make(queryLimit, maxPeerRangeCount),
 		peerEpochs:       newEpochLimit(),
 	}
+	r.Budget = r.newBudget()
 	r.pulls = pulling.NewService(config.Member, config.Epochs, config.Ingest, config.Registerer)
 	r.rows = rowquery.NewReader(config.Member.Shard, config.Member.Store.HistoryDB)
 	r.registerMetrics(config.Registerer)

@@ -12,6 +12,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/coordinator/peer"
 	"github.com/rivermark/sketchmon/internal/coordinator/pulling"
 	"github.com/rivermark/sketchmon/internal/coordinator/store"
+	"github.com/rivermark/sketchmon/internal/querybudget"
 	"github.com/rivermark/sketchmon/internal/stats/aggregate"
 	"github.com/rivermark/sketchmon/internal/stats/pull"
 	"github.com/rivermark/sketchmon/internal/stats/query"
@@ -36,6 +37,7 @@ type shardSource struct {
 func (s *shardSource) Roster() *aggregate.Roster { return s.roster }
 
 func (s *shardSource) Query(ctx context.Context, request *query.ShardRequest) (*query.ShardReply, error) {
+	defer querybudget.Pause(ctx)() // The engine only waits, and the shard charges its own work.
 	var reply versionedReply
 	var err error
 	if r := s.router; s.number == r.member.Shard {
@@ -54,6 +56,7 @@ func (s *shardSource) Query(ctx context.Context, request *query.ShardRequest) (*
 func (s *shardSource) queryRemoteShard(ctx context.Context, request *query.ShardRequest) (reply versionedReply, err error) {
 	r := s.router
 	message := &peerpb.QueryRequest{Sender: r.describeSender(s.read.state), IsRange: s.isRange, MinRevision: s.revision.Load(), Query: query.EncodeShardRequest(request)}
+	message.IsBudgeted = querybudget.IsAttached(ctx)
 	var options []grpc.CallOption
 	timeout := member.RemoteTimeout
 	var delay *peer.PeakDelay
@@ -84,7 +87,7 @@ func (s *shardSource) queryRemoteShard(ctx context.Context, request *query.Shard
 	if delay != nil {
 		delay.Record(time.Since(start))
 	}
-	return decodeReply(encoded)
+	return decodeReply(ctx, encoded)
 }
 
 // findRangeTimeout returns how long another shard may take to sum a range. It leaves the time for a partial answer.
@@ -96,8 +99,11 @@ func findRangeTimeout(ctx context.Context) time.Duration {
 	return max(remaining-member.RemoteTimeout, member.RemoteTimeout)
 }
 
-func decodeReply(encoded *peerpb.QueryReply) (versionedReply, error) {
+// decodeReply also charges the caller for the call. See shardCallCost.
+func decodeReply(ctx context.Context, encoded *peerpb.QueryReply) (versionedReply, error) {
+	start := time.Now()
 	reply, err := query.DecodeShardReply(encoded.Reply)
+	querybudget.Charge(ctx, shardCallCost+3*time.Since(start))
 	return versionedReply{reply, encoded.Sender.GetCatalogVersion()}, err
 }
 
@@ -131,6 +137,9 @@ func (r *Router) QueryShard(ctx context.Context, message *peerpb.QueryRequest) (
 		}
 		request.Pull.KeepsPushed = message.KeepsPushed
 		ctx = pull.WithCaller(ctx, pull.Caller{Name: message.CallerName, IsPrivileged: message.IsCallerPrivileged})
+	}
+	if message.IsBudgeted {
+		ctx = r.Budget.Attach(ctx)
 	}
 	minRevision := message.MinRevision
 	isFromFollower := int(message.Sender.GetShard()) == r.member.Shard

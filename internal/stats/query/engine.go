@@ -8,6 +8,7 @@ import (
 
 	"github.com/rivermark/sketchmon/internal/contract"
 	"github.com/rivermark/sketchmon/internal/customer"
+	"github.com/rivermark/sketchmon/internal/querybudget"
 	"github.com/rivermark/sketchmon/internal/stats/aggregate"
 	"github.com/rivermark/sketchmon/internal/stats/coverage"
 	"github.com/rivermark/sketchmon/internal/stats/geo"
@@ -58,6 +59,8 @@ type Engine struct {
 // answer partial. If every shard of the scope fails, Query returns the first one's error,
 // wrapped in ErrUnavailable unless it wraps one of this package's errors.
 func (e *Engine) Query(ctx context.Context, request Request) (*Answer, error) {
+	ctx, stop := querybudget.Measure(ctx)
+	defer stop()
 	resolved, err := request.ResolveSubset(e.Schema)
 	if err != nil {
 		return nil, err

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rivermark/sketchmon/internal/querybudget"
 	"github.com/rivermark/sketchmon/internal/stats/aggregate"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
@@ -52,7 +53,7 @@ func (e *Engine) SelectKeys(ctx context.Context, request ShardRequest, minRevisi
 		return last, nil
 	}
 	results := c.selecting.DoChan(fmt.Sprintf("%#v", id), func() (any, error) {
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), selectionTimeout)
+		ctx, cancel := context.WithTimeout(querybudget.Detach(context.WithoutCancel(ctx)), selectionTimeout)
 		defer cancel()
 		selection, err := e.computeSelection(ctx, request)
 		if err != nil {
@@ -113,7 +114,9 @@ func (e *Engine) rankSelection(ctx context.Context, parts []*part, request Shard
 	var selection *KeySelection
 	for attempt := 1; ; attempt++ {
 		var err error
-		if selection, err = selectKeys(ctx, request, sumRevisions(listReplies(parts))); err != nil || len(selection.Keys) == 0 || !coversSameShards(selection.Replies, listReplies(parts)) {
+		resume := querybudget.Pause(ctx)
+		selection, err = selectKeys(ctx, request, sumRevisions(listReplies(parts)))
+		if resume(); err != nil || len(selection.Keys) == 0 || !coversSameShards(selection.Replies, listReplies(parts)) {
 			if attempt > 1 {
 				return mergedRanking{}, false, ctx.Err()
 			}
