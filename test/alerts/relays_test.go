@@ -13,6 +13,13 @@ import (
 
 // fra-1 has 200 prefixes of 10 packets/s. Each is below the cut of its bundle, and their sum is twice the threshold.
 func TestMissingMemberOfABundleKeepsOnlyTheAlertsOfItsOwnKeys(t *testing.T) {
+	checkMissingMember(t, false)
+}
+
+// The flooded edge does not answer the first pull, so the missing edge could have carried the flood.
+func TestAlertClearsOnceARepeatedPullExcusesAMissingMember(t *testing.T) { checkMissingMember(t, true) }
+
+func checkMissingMember(t *testing.T, failsFirstPull bool) {
 	runParallel(t, func(t *testing.T) {
 		f := startFleet(t, testcluster.Options{EditProvision: func(options *provision.Options) { options.Contract.Edge.MinPackets = 50_000 }}, "fra-1", "fra-2")
 		flows := make([]testcluster.Flow, 200)
@@ -36,6 +43,14 @@ func TestMissingMemberOfABundleKeepsOnlyTheAlertsOfItsOwnKeys(t *testing.T) {
 			t.Fatal("the edges' summaries are not bundled")
 		}
 		member.Stop()
+		if failsFirstPull {
+			for range 2 {
+				time.Sleep(time.Until(traffic.EpochAt(time.Now()).End().Add(time.Second)))
+				f.hosts["fra-2"].SetRelayBlocked(relay, true)
+				time.Sleep(8 * time.Second)
+				f.hosts["fra-2"].SetRelayBlocked(relay, false)
+			}
+		}
 		time.Sleep(2 * time.Minute)
 		f.expectFirings("Own 20.0.0.0/8", "Other 10.0.0.0/8 cleared")
 	})

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
+	"github.com/rivermark/sketchmon/internal/stats/pull"
 	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
@@ -15,8 +17,15 @@ import (
 // minCutShare is the part of ClearBelow that such bounds must add up to before they are worth a pull.
 const minCutShare = 1.0 / 16
 
-// narrowCutCounts replaces those answers of byEdge, which are for alerts in baseEpoch, that have IsCut. It fails only while a pull is pending.
-func (e evaluator) narrowCutCounts(ctx context.Context, alerts []Alert, baseEpoch traffic.Epoch, byEdge map[string]*query.Answer) (pendingErr error) {
+// From minRepeatShare of ClearBelow on, they are worth a repetition of an incomplete pull, for maxRepeatEpochCount epochs. The edges still have those samples.
+const (
+	minRepeatShare      = 0.5
+	maxRepeatEpochCount = traffic.Epoch((traffic.PullWindow - time.Minute) / traffic.EpochDuration)
+)
+
+// narrowCutCounts replaces those answers of byEdge, which are for alerts in baseEpoch, that have IsCut. It fails only while a pull is
+// pending. mayImprove is set if a pull has failed, or lacks an edge that is not in byEdge, so that a later one may narrow them further.
+func (e evaluator) narrowCutCounts(ctx context.Context, alerts []Alert, baseEpoch traffic.Epoch, byEdge map[string]*query.Answer) (mayImprove bool, pendingErr error) {
 	var edges []string
 	omittedRates, isNeeded := make([]float64, len(alerts)), false
 	for edge, counts := range byEdge {
@@ -30,8 +39,9 @@ func (e evaluator) narrowCutCounts(ctx context.Context, alerts []Alert, baseEpoc
 		}
 	}
 	if !isNeeded {
-		return nil
+		return false, nil
 	}
+	e.querier = e.source.selectRenewedPulls()
 	pullCounts := func(rule Rule) *query.Answer {
 		request := rule.newRequest(listKeys(alerts))
 		request.ShouldPull = true
@@ -47,8 +57,12 @@ func (e evaluator) narrowCutCounts(ctx context.Context, alerts []Alert, baseEpoc
 	pushed, err := e.countAlerts(ctx, e.rule, alerts, baseEpoch)
 	others := pullCounts(e.rule)
 	if err != nil || others == nil {
-		return pendingErr
+		return true, pendingErr
 	}
+	mayImprove = slices.ContainsFunc(others.Coverage.Missing, func(gap query.Gap) bool {
+		_, isNewGap := byEdge[gap.Edge]
+		return !isNewGap && (gap.Reason == pull.ReasonUnreachable || gap.Reason == pull.ReasonTimeout || gap.Reason == pull.ReasonLimited)
+	})
 	isMissing := collectMissing(others)
 	for _, edge := range edges {
 		edgeRule := e.rule
@@ -57,9 +71,26 @@ func (e evaluator) narrowCutCounts(ctx context.Context, alerts []Alert, baseEpoc
 			byEdge[edge] = limitUncounted(byEdge[edge], pushed, others)
 		} else if own := pullCounts(edgeRule); own != nil && own.Coverage.CoveredCount > 0 {
 			byEdge[edge] = own
+		} else {
+			mayImprove = true
 		}
 	}
-	return pendingErr
+	return mayImprove, pendingErr
+}
+
+// listSuspectedCutEdges returns the edges whose cut tables could alone keep alert firing, if the pull that would narrow
+// them is worth repeating. index is that of alert in the results of gaps.
+func (e evaluator) listSuspectedCutEdges(gaps *newGaps, alert *Alert, index int) (edges []string) {
+	var omittedRate float64
+	for edge, counts := range gaps.counts {
+		if uncounted := counts.Results[index].Uncounted; gaps.mayImproveCuts && counts.IsCut && uncounted > 0 {
+			edges, omittedRate = append(edges, edge), omittedRate+e.rule.convertToRate(uncounted)
+		}
+	}
+	if omittedRate < minRepeatShare*alert.ClearBelow {
+		return nil
+	}
+	return edges
 }
 
 // limitUncounted returns a copy of cut in which each key has omitted at most the part of pushed that others lacks. As in

@@ -60,7 +60,7 @@ type BaseRates struct {
 	Lower    float64 `json:"lower"`
 	// Uncounted is as in Alert.
 	Uncounted float64 `json:"uncounted,omitempty"`
-	// SuspectedEdges each have, in Alert.MissingRates, a rate that only one of several edges may have carried.
+	// SuspectedEdges each have, in Alert.MissingRates, a rate that only one of several edges may have carried, or that only its cut table suggests.
 	SuspectedEdges []string `json:"suspected_edges,omitempty"`
 }
 
@@ -105,7 +105,7 @@ func (e evaluator) updateMissingRates(ctx context.Context, alerts []Alert, answe
 			// The edge may have lost the flood's packets before it stopped.
 			rates[edge] = max(rates[edge], e.rule.convertToRate(counts.Results[index].Estimate)+e.rule.computeUncountedRate(counts, index))
 		}
-		var suspectedEdges []string
+		suspectedEdges := e.listSuspectedCutEdges(gaps, alert, index)
 		for _, edge := range gaps.unreadEdges {
 			if rates[edge] > 0 {
 				continue
@@ -139,6 +139,8 @@ type newGaps struct {
 	others      *query.Answer
 	// isAmbiguous is set if several edges have not answered the pull of others.
 	isAmbiguous bool
+	// mayImproveCuts is set if a repeated pull may narrow the answers in counts that have IsCut.
+	mayImproveCuts bool
 	// evidence is by the ID of an alert. It is read only if the base epoch is deleted.
 	evidence map[string]*evidence.Evidence
 }
@@ -162,7 +164,11 @@ func (e evaluator) readNewGaps(ctx context.Context, alerts []Alert, baseEpoch tr
 	if err != nil {
 		return nil, err
 	}
-	gaps, isBaseDeleted := &newGaps{counts: counts, others: answer}, false
+	mayImprove, err := e.narrowCutCounts(ctx, alerts, min(baseEpoch, answer.Epoch-1), counts)
+	if err != nil {
+		return nil, err
+	}
+	gaps, isBaseDeleted := &newGaps{counts: counts, others: answer, mayImproveCuts: mayImprove && answer.Epoch-baseEpoch < maxRepeatEpochCount}, false
 	for edge, edgeCounts := range counts {
 		if edgeCounts == nil || edgeCounts.IsPulled && edgeCounts.Coverage.CoveredCount == 0 {
 			gaps.unreadEdges, isBaseDeleted = append(gaps.unreadEdges, edge), isBaseDeleted || edgeCounts == nil
@@ -241,7 +247,7 @@ func (e evaluator) countNewGaps(ctx context.Context, alerts []Alert, baseEpoch t
 			byEdge[edge] = counts
 		}
 	}
-	return byEdge, e.narrowCutCounts(ctx, alerts, baseEpoch, byEdge)
+	return byEdge, nil
 }
 
 // isBaseErased reports whether the epoch of base no longer has the traffic that one of alerts

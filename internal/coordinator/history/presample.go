@@ -96,7 +96,7 @@ func (p *presampler) sumTables(tables []*summary.Table, r *rounder, random rando
 	case p.entryCount/minPresampleRatio > r.limit.freeCount:
 		return p.sumCandidates(r, random)
 	case p.entryCount <= maxSparseEntryCount:
-		p.sums.ResetSparse(p.entryCount)
+		p.sums.ResetKeys(p.entryCount)
 		for _, part := range p.parts {
 			p.sums.AddSparse(p.columns.Keys[part.firstKey:part.endKey], p.columns.Counts)
 		}
@@ -181,7 +181,7 @@ func (p *presampler) sumCandidates(r *rounder, random randomSequence) (entries [
 		p.cells[hasher.hashKey(key.Value, key.Group)&mask] = float32(math.Inf(1))
 	}
 	threshold := presampleMargin * minThreshold
-	p.sums.ResetSparse(min(p.entryCount, 2*r.limit.maxCount))
+	p.sums.ResetKeys(min(p.entryCount, 2*r.limit.maxCount))
 	const chunkLength = 2048
 	p.candidates = slices.Grow(p.candidates[:0], chunkLength)
 	for _, part := range p.parts {

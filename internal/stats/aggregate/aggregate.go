@@ -4,6 +4,7 @@
 package aggregate
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"sync"
@@ -136,7 +137,7 @@ func (a *Aggregate) Update(reports ...Report) error {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	var changeCount uint64
-	isWhole := a.findWholeBundles(reports)
+	members := a.selectCountedMembers(reports)
 	for _, report := range reports {
 		index, isListed := a.config.Roster.indexByID[report.Edge]
 		if !isListed {
@@ -148,8 +149,7 @@ func (a *Aggregate) Update(reports ...Report) error {
 		}
 		known := &a.reports[index]
 		if known.Summary == nil && report.Summary != nil {
-			known.Summary = report.Summary
-			known.isInWholeBundle = report.Summary.Member != nil && isWhole[report.Summary.Member.First]
+			known.Summary, known.isInWholeBundle = cmp.Or(members[report.Edge], report.Summary), members[report.Edge] != nil
 			a.recordKeyLists(report.Summary)
 			a.directions |= report.Summary.Directions
 			a.summaryBytes.Add(int64(report.Summary.EncodedSize))

@@ -21,8 +21,8 @@ func (s *Sums) TakeEntries() []summary.Entry {
 	return s.accumulator.entries
 }
 
-// ResetSparse is Reset for about keyCount keys, which only AddSparse may add.
-func (s *Sums) ResetSparse(keyCount int) { s.accumulator.reset(keyCount) }
+// ResetKeys is Reset for about keyCount keys in the hash table. Until the next reset, use either Add or AddSparse.
+func (s *Sums) ResetKeys(keyCount int) { s.accumulator.reset(keyCount) }
 
 // AddSparse adds keys, whose indexes are those of counts. Unlike Add, its cost does not grow with the values of the keys.
 func (s *Sums) AddSparse(keys []summary.IndexedKey, counts []summary.Counts) {

@@ -62,20 +62,46 @@ func TestRecordHasTheFingerprintOfItsSummary(t *testing.T) {
 func TestViewCountsWholeBundlesOnly(t *testing.T) {
 	edges := newExactEdges(3)
 	reports, roster := sealReports(t, edges, newRandom()), listRoster(edges)
-	moved := slices.Clone(roster)
-	moved[2].Region = "other"
 	split := mergeReports(t, roster, reports[:2])
 	testkit.RequireNoError(t, split.Update(reports[2]))
 	for name, merged := range map[string]*aggregate.Aggregate{
-		"without the first member":      mergeReports(t, roster, reports[1:]),
-		"without the last member":       mergeReports(t, roster, reports[:2]),
-		"in two updates":                split,
-		"a member is not enrolled":      mergeReports(t, roster[:2], reports),
-		"a member's region has changed": mergeReports(t, moved, reports),
+		"without the first member": mergeReports(t, roster, reports[1:]),
+		"without the last member":  mergeReports(t, roster, reports[:2]),
+		"in two updates":           split,
 	} {
 		view := readView(t, merged, aggregate.Scope{}, traffic.Customer)
 		if view.Coverage.Covered.GetCardinality() != 0 || view.Entries.Count() != 0 || view.Scopes.Packets.Total != 0 {
 			t.Errorf("%s: the view covers %v with %d keys, expected nothing", name, view.Coverage.Covered, view.Entries.Count())
+		}
+	}
+}
+
+// A restore has left one of three members out of the roster, or in another region. Each member has 100 times its ID of customer 1.
+func TestBundleThatLostAMemberBoundsTheOthersAndIsDegraded(t *testing.T) {
+	edges := newExactEdges(3)
+	for index := range edges {
+		edges[index].directions = traffic.BothDirections
+	}
+	reports := sealReports(t, edges, newRandom())
+	for lost, edge := range edges {
+		moved := listRoster(edges)
+		moved[lost].Region = "other"
+		lostCount := 100 * float64(edge.id)
+		for _, roster := range [][]traffic.Edge{moved, slices.Delete(listRoster(edges), lost, lost+1)} {
+			for _, direction := range traffic.BothDirections.List() {
+				for _, scope := range []aggregate.Scope{{}, {Region: "site"}} {
+					view := readView(t, mergeReports(t, roster, reports).SelectDirection(direction), scope, traffic.Customer)
+					if covered := view.Coverage.Covered; covered.GetCardinality() != 2 || covered.Contains(uint32(edge.id)) || len(view.Coverage.Degraded) != 1 || view.Scopes.Packets.Total != 606-1.01*lostCount {
+						t.Errorf("without edge %d, %+v has the coverage %+v and a total of %g, expected the other two, and one as degraded", edge.id, scope, view.Coverage, view.Scopes.Packets.Total)
+					}
+					for measure, packetBytes := range map[traffic.Measure]float64{traffic.Packets: 1, traffic.Bytes: 1000} {
+						shared, own := boundKeys(view, selectCustomer(1), measure), boundKeys(view, selectCustomer(1+uint64(edge.id)), measure)
+						if expected := (600 - lostCount) * packetBytes; shared.Lower > expected || shared.Upper < expected || shared.Lower <= 0 && lost < 2 || own.Lower > 0 {
+							t.Errorf("without edge %d, the %s of %+v have the bounds %v for %g, and %v for 0", edge.id, measure, scope, shared, expected, own)
+						}
+					}
+				}
+			}
 		}
 	}
 }

@@ -98,7 +98,7 @@ func sealDirection(options summary.SiteOptions, samples [][]summary.Samples, ran
 				entryCount += own[index].EntryCount
 			}
 		}
-		sums[index].Reset([]*summary.Table{{Header: tables[index].Header, EntryCount: entryCount}})
+		sums[index].ResetKeys(min(entryCount/3, 1<<19))
 		for _, own := range samples {
 			own[index].VisitEstimates(sums[index].Add)
 		}
