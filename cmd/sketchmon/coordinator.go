@@ -13,7 +13,13 @@ func newCoordinatorCommand() *cobra.Command {
 		Long:  "Run one coordinator from a directory that `sketchmon init` wrote. With an empty data directory, it joins its shard and copies the data.",
 		Args:  cobra.NoArgs,
 	}
+	waitsForData := command.Flags().Bool("wait-for-data", false, "while the data directory is empty and no other coordinator of the shard runs, wait so that bootstrap or restore can fill it")
 	return setCoordinatorAction(command, func(config coordinator.Config, _ []string) error {
+		if *waitsForData {
+			if err := coordinator.WaitForData(command.Context(), config, coordinator.Options{}); err != nil || command.Context().Err() != nil {
+				return err
+			}
+		}
 		return coordinator.Run(command.Context(), config, coordinator.Options{})
 	})
 }

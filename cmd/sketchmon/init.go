@@ -22,9 +22,10 @@ import (
 const loopbackShard = "coordinator-1=127.0.0.1:7700,coordinator-2=127.0.0.1:7710,coordinator-3=127.0.0.1:7720"
 
 type initFlags struct {
-	options                            provision.Options
-	shards, dimensions                 []string
-	addedShard, reissuedNode, contract string
+	options                                            provision.Options
+	shards                                             []string
+	addedShard, reissuedNode, secretsAddress, contract string
+	applySchemaFlags                                   func() error
 	// hasNoRegions is nil unless --no-regions is given.
 	hasNoRegions *bool
 }
@@ -63,6 +64,11 @@ that takes no regions, on the first group of machines, so spread those over thre
 			if err != nil {
 				return err
 			}
+			if flags.secretsAddress != "" {
+				fmt.Fprintf(command.OutOrStdout(), "Give every coordinator the files of %s, and use %s as the client's --config.\n"+
+					"Keep the cluster's directory private: it holds the authority's key.\n", filepath.Join(arguments[0], "coordinators"), cluster.AdminClientFile)
+				return nil
+			}
 			if flags.reissuedNode != "" {
 				fmt.Fprintf(command.OutOrStdout(), "Wrote %s without data, and updated the client files. To renew the machine, install the certificate,\n"+
 					"key and tokens, and restart its coordinators. To replace it, start them from this directory; they copy their shards' data.\n", filepath.Dir(cluster.Coordinators[0].ConfigFile))
@@ -81,15 +87,15 @@ that takes no regions, on the first group of machines, so spread those over thre
 	set.DurationVar(&flags.options.Layer.MaxDelay, "max-delay", 0, "make the new shards' layer count flows, which are exported up to this `duration` after their packets")
 	set.StringVar(&flags.reissuedNode, "reissue", "", "write the directory of this `MACHINE` again, with a new certificate and no data; a bare NAME keeps its address")
 	set.StringVar(&flags.contract, "contract", "", "YAML `FILE` of targets and budgets that differ from the defaults")
-	set.StringVar((*string)(&flags.options.Sketch), "sketch", string(traffic.DefaultSketch), "count or keyed")
-	set.StringSliceVar(&flags.dimensions, "dimensions", nil, fmt.Sprintf("dimensions to count (default %v)", traffic.DefaultDimensions()))
+	set.StringVar(&flags.secretsAddress, "secrets-for", "", "write only the secrets of coordinators in containers, whose API clients reach at this `HOST[:PORT]`")
+	flags.applySchemaFlags = addSchemaFlags(set, &flags.options)
 	set.DurationVar(&flags.options.Retention, "retention", coordinator.DefaultRetention, "how long each edge's summaries are stored")
 	set.BoolVar(&flags.options.AnonymousReads, "anonymous-reads", false, "serve reads without a token (loopback only)")
 	for _, name := range []string{"shard", "contract", "sketch", "dimensions", "retention", "anonymous-reads"} {
-		command.MarkFlagsMutuallyExclusive("add-shard", "reissue", name)
+		command.MarkFlagsMutuallyExclusive("add-shard", "reissue", "secrets-for", name)
 	}
 	for _, name := range []string{"shards-per-group", "no-regions", "layer", "max-delay"} {
-		command.MarkFlagsMutuallyExclusive("reissue", name)
+		command.MarkFlagsMutuallyExclusive("reissue", "secrets-for", name)
 	}
 	command.MarkFlagsMutuallyExclusive("no-regions", "layer")
 	return command
@@ -103,7 +109,7 @@ func parseMachine(text string) (provision.Node, error) {
 	return provision.ParseNode(text)
 }
 
-func (f initFlags) provisionCluster() (provision.Cluster, error) {
+func (f *initFlags) provisionCluster() (provision.Cluster, error) {
 	var errs []error
 	parseShard := func(text string, parse func(string) (provision.Node, error)) (nodes []provision.Node) {
 		for field := range strings.SplitSeq(text, ",") {
@@ -112,6 +118,9 @@ func (f initFlags) provisionCluster() (provision.Cluster, error) {
 			errs = append(errs, err)
 		}
 		return nodes
+	}
+	if f.secretsAddress != "" {
+		return provision.CreateSecrets(f.options.Directory, f.secretsAddress)
 	}
 	if f.reissuedNode != "" {
 		node, err := parseMachine(f.reissuedNode)
@@ -130,11 +139,7 @@ func (f initFlags) provisionCluster() (provision.Cluster, error) {
 	for _, text := range f.shards {
 		f.options.Shards = append(f.options.Shards, parseShard(text, provision.ParseNode))
 	}
-	for _, name := range f.dimensions {
-		dimension, err := traffic.ParseDimension(name)
-		f.options.Dimensions = append(f.options.Dimensions, dimension)
-		errs = append(errs, err)
-	}
+	errs = append(errs, f.applySchemaFlags())
 	if f.options.Contract = contract.Default(); f.contract != "" {
 		errs = append(errs, configfile.Load(f.contract, &f.options.Contract))
 	}

@@ -36,7 +36,7 @@ func newRootCommand() *cobra.Command {
 	addSection("Query:", newTopCommand(), newCountCommand(), newSeriesCommand(), newChangesCommand(), newPercentileCommand(), newExportCommand(),
 		newStatusCommand(), newExplainCommand())
 	addSection("Administer:", newFleetCommand(), newRegionCommand(), newInterfaceCommand(), newContractCommand(), newCustomersCommand(), newAlertsCommand(), newAPITokenCommand(), newAuditCommand())
-	addSection("Deploy and recover:", newInitCommand(), newCoordinatorCommand(), newEdgeCommand(), newRelayCommand(), newMachineCommand(), newBackupCommand(), newBackupsCommand(), newRestoreCommand(), newRecoverCommand())
+	addSection("Deploy and recover:", newInitCommand(), newBootstrapCommand(), newCoordinatorCommand(), newEdgeCommand(), newRelayCommand(), newMachineCommand(), newBackupCommand(), newBackupsCommand(), newRestoreCommand(), newRecoverCommand())
 	return root
 }
 

@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"math/rand/v2"
 
@@ -18,12 +19,32 @@ func Bootstrap(members []Member, directories []string, writeState func(*pebble.B
 	return bootstrap(vfs.Default, members, directories, writeState)
 }
 
+// BootstrapFirstMember is Bootstrap with data only for members[0]. That is the sole voter until the others have joined with empty directories.
+func BootstrapFirstMember(members []Member, directory string, writeState func(*pebble.Batch) error) error {
+	return createGroup(vfs.Default, members, []string{directory}, writeState)
+}
+
+// HasData reports whether the data directory at path has a replica. It takes no lock.
+func HasData(path string) (bool, error) {
+	hasData, err := (&directory{fs: vfs.Default, path: path}).hasData()
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return hasData, err
+}
+
 func bootstrap(fileSystem vfs.FS, members []Member, directories []string, writeState func(*pebble.Batch) error) error {
 	if len(members) == 0 || len(members) != len(directories) {
 		return fmt.Errorf("bootstrap %d members into %d directories", len(members), len(directories))
 	}
+	return createGroup(fileSystem, members, directories, writeState)
+}
+
+// createGroup makes the members that have an element of directories the voters.
+func createGroup(fileSystem vfs.FS, members []Member, directories []string, writeState func(*pebble.Batch) error) error {
 	applied := &replicapb.AppliedState{Position: firstPosition.encode(), Membership: newMembership(members)}
-	for _, member := range applied.Membership.Members {
+	for index, member := range applied.Membership.Members {
+		member.IsVoter = index < len(directories)
 		if member.Name == "" || member.Address == "" || findMember(applied.Membership, member.Name) != member {
 			return fmt.Errorf("member %q at %q needs a unique name and an address", member.Name, member.Address)
 		}
@@ -35,7 +56,7 @@ func bootstrap(fileSystem vfs.FS, members []Member, directories []string, writeS
 		}
 	}
 	groupID := newGroupID()
-	for i, member := range applied.Membership.Members {
+	for i, member := range applied.Membership.Members[:len(directories)] {
 		err := createData(fileSystem, directories[i], func(d *disk) error {
 			batch := d.state.NewBatch()
 			defer batch.Close()

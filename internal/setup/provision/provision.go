@@ -95,9 +95,7 @@ func Create(options Options) (Cluster, error) {
 	for number := range cluster.Shards {
 		firstChange.Shards = append(firstChange.Shards, member.DescribeShard(number, cluster.listMembers(number)))
 	}
-	if entries, err := os.ReadDir(options.Directory); len(entries) > 0 {
-		return Cluster{}, fmt.Errorf("directory %s is not empty, and may hold another cluster's keys", options.Directory)
-	} else if err != nil && !errors.Is(err, os.ErrNotExist) {
+	if err := checkEmpty(options.Directory); err != nil {
 		return Cluster{}, err
 	}
 	if err := writeSecrets(options.Directory); err != nil {
@@ -105,6 +103,16 @@ func Create(options Options) (Cluster, error) {
 	}
 	firstChange.FeatureVersion = catalog.FeatureVersion
 	return cluster.writeShards(options.Directory, 0, func(batch *pebble.Batch) error { return store.WriteChange(batch, firstChange) })
+}
+
+// checkEmpty accepts a directory that is empty or absent.
+func checkEmpty(directory string) error {
+	if entries, err := os.ReadDir(directory); len(entries) > 0 {
+		return fmt.Errorf("directory %s is not empty, and may hold another cluster's keys", directory)
+	} else if !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	return nil
 }
 
 // ShardRole is the coordinator.Config.NoRegions and Layer of added shards.
