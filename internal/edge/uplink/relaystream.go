@@ -184,8 +184,7 @@ func (s *relayStream) Send(message *ingestpb.EdgeMessage) error {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
 	frame := relaylink.NewMessageFrame(0, s.authenticator.Seal(encoded))
-	method := message.GetCall().GetMethod()
-	frame.IsDeferrable = method == ingestpb.Ingest_SubmitRows_FullMethodName || method == ingestpb.Ingest_FetchRowTable_FullMethodName
+	frame.IsDeferrable = message.GetCall().GetMethod() == ingestpb.Ingest_SubmitRows_FullMethodName
 	return s.writeLocked(frame)
 }
 
