@@ -831,7 +831,7 @@ paths:
         - {$ref: "#/components/parameters/end"}
       requestBody:
         required: true
-        content: {application/json: {schema: {$ref: "#/components/schemas/AlertConfig"}}}
+        content: {application/json: {schema: {$ref: "#/components/schemas/AlertDryRunRequest"}}}
       responses:
         "200":
           description: The breaches up to `end`. If that precedes `requested_end`, repeat the call from there.
@@ -1977,6 +1977,22 @@ components:
         except: {type: array, items: {type: string}, description: "Keys that never fire, in the form of `thresholds`."}
         prefix_length: {type: integer, description: Sums `src_prefix` or `dst_addr` by IPv4 prefixes of this length.}
         ipv6_prefix_length: {type: integer}
+        baseline_factor: {type: number, description: "Raises each key's threshold to this multiple of its usual rate. `above` is then the minimum."}
+        announce: {type: boolean, description: Lets `alerts announce` announce the proved filter rules of this rule's alerts.}
+    AlertBaseline:
+      type: object
+      required: [rate, held_until]
+      properties:
+        rate: {type: number, description: "The key's usual rate, or 0 if it has no history."}
+        held_until: {$ref: "#/components/schemas/Time", description: When a key that keeps firing gets a new baseline.}
+    AlertDryRunRequest:
+      allOf: [{$ref: "#/components/schemas/AlertConfig"}]
+      type: object
+      properties:
+        earlier_breaches:
+          description: In a call that continues another, the breaches of the last 30 minutes that have a baseline. Their keys keep it.
+          type: array
+          items: {$ref: "#/components/schemas/AlertBreach"}
     AlertDryRun:
       type: object
       required: [start, end, requested_end, breaches]
@@ -1985,22 +2001,22 @@ components:
         end: {$ref: "#/components/schemas/Time"}
         requested_end: {$ref: "#/components/schemas/Time"}
         errors: {type: object, additionalProperties: {type: string}, description: "By rule, the first reason for which it could have missed a key."}
-        breaches:
-          type: array
-          items:
-            description: Consecutive epochs or minutes in which a key was past its threshold.
-            type: object
-            required: [rule, key, start, end, unit, threshold, peak]
-            properties:
-              rule: {type: string}
-              group: {type: string}
-              key: {type: string}
-              start: {$ref: "#/components/schemas/Time"}
-              end: {$ref: "#/components/schemas/Time"}
-              unit: {$ref: "#/components/schemas/Unit"}
-              threshold: {type: number}
-              peak: {type: number, description: The estimate that is furthest past the threshold.}
-              minute_mean: {type: boolean, description: Set if any of the rates is the mean of a minute.}
+        breaches: {type: array, items: {$ref: "#/components/schemas/AlertBreach"}}
+    AlertBreach:
+      description: Consecutive epochs or minutes in which a key was past its threshold.
+      type: object
+      required: [rule, key, start, end, unit, threshold, peak]
+      properties:
+        rule: {type: string}
+        group: {type: string}
+        key: {type: string}
+        start: {$ref: "#/components/schemas/Time"}
+        end: {$ref: "#/components/schemas/Time"}
+        unit: {$ref: "#/components/schemas/Unit"}
+        threshold: {type: number}
+        peak: {type: number, description: The estimate that is furthest past the threshold.}
+        minute_mean: {type: boolean, description: Set if any of the rates is the mean of a minute.}
+        baseline: {$ref: "#/components/schemas/AlertBaseline"}
     AlertState:
       allOf: [{$ref: "#/components/schemas/AlertConfig"}]
       type: object
@@ -2097,6 +2113,7 @@ components:
       properties:
         layer: {type: string, description: Absent for the default layer.}
         group: {type: string, description: "The region or the label's value, if the rule has `by`."}
+        baseline: {$ref: "#/components/schemas/AlertBaseline"}
         key_name: {type: string, description: The name of the key's autonomous system.}
         rule: {type: string}
         direction: {$ref: "#/components/schemas/Direction"}

@@ -32,15 +32,21 @@ var outages = map[string]func(*fleet){
 
 // sendBurst gives the detector of the named host 2.5 times the threshold for 192.0.2.9.
 func (f *fleet) sendBurst(name string, duration time.Duration) {
+	f.sendSamples(name, duration, traffic.Sample{DstAddr: traffic.AddressFrom(netip.MustParseAddr("192.0.2.9"))})
+}
+
+// sendSamples gives the detector of the named host 2.5 times the threshold for each of samples.
+func (f *fleet) sendSamples(name string, duration time.Duration, samples ...traffic.Sample) {
 	const interval = 50 * time.Millisecond
-	sample := traffic.Sample{DstAddr: traffic.AddressFrom(netip.MustParseAddr("192.0.2.9")), Count: uint32(2.5 * threshold * interval.Seconds())}
 	for index := range duration / interval {
 		var tap detector.Tap
 		f.mutex.Lock()
 		tap.Reset(f.detectors[name], traffic.EpochAt(time.Now()), 1, nil, uint64(index))
 		f.mutex.Unlock()
-		if tap.Select(sample.Count, sample.Bytes) {
-			tap.Add(sample, detector.Origin{})
+		for _, sample := range samples {
+			if sample.Count = uint32(2.5 * threshold * interval.Seconds()); tap.Select(sample.Count, sample.Bytes) {
+				tap.Add(sample, detector.Origin{})
+			}
 		}
 		tap.Flush(0)
 		time.Sleep(interval)

@@ -13,10 +13,6 @@ import (
 
 // DryRunAlerts returns what the rules of config would have fired from start to end, which are as in a query and may be empty.
 func (c *Client) DryRunAlerts(ctx context.Context, config alert.Config, start, end string) (run alert.DryRun, _ error) {
-	body, err := json.Marshal(config)
-	if err != nil {
-		return run, err
-	}
 	parameters := url.Values{}
 	for name, value := range map[string]string{"start": start, "end": end} {
 		if value != "" {
@@ -24,6 +20,10 @@ func (c *Client) DryRunAlerts(ctx context.Context, config alert.Config, start, e
 		}
 	}
 	for hasMore := true; hasMore; hasMore = run.End.Before(run.RequestedEnd) {
+		body, err := json.Marshal(alert.DryRunRequest{Config: config, Earlier: run.ListHeld()})
+		if err != nil {
+			return run, err
+		}
 		next, err := fetch[alert.DryRun](ctx, c, call{
 			method: http.MethodPost, path: "/alerts/dry-run?" + parameters.Encode(), contentType: "application/json", body: body, timeout: api.AdminTimeout,
 		})

@@ -30,7 +30,8 @@ func NewAlerts(state alert.State, now time.Time) *Document {
 		}
 		scope += chooseText(rule.By != "", " by "+rule.By)
 		ruleRows = append(ruleRows, []string{rule.Name, rule.Dimension.String(), formatRuleKeys(rule) + markEgress(rule.Direction) + alert.FormatFilters(rule.Filters), scope,
-			formatRuleThresholds(rule) + " " + string(rule.Unit) + formatRuleTimes(rule), state.Evaluations[rule.Name].Error})
+			formatRuleThresholds(rule) + " " + string(rule.Unit) + chooseText(rule.BaselineFactor > 0, fmt.Sprintf(" and %g times the usual", rule.BaselineFactor)) + formatRuleTimes(rule) +
+				chooseText(rule.Announce, ", announced"), state.Evaluations[rule.Name].Error})
 	}
 	d.addTable([]string{"RULE", "DIMENSION", "KEY", "SCOPE", ">THRESHOLD", ""}, ruleRows)
 
@@ -61,7 +62,15 @@ func NewAlerts(state alert.State, now time.Time) *Document {
 // formatAlertNote qualifies the rates of an alert. Those of a loss alert are of lost packets, whose key is unknown.
 func formatAlertNote(firing alert.Alert) string {
 	return strings.TrimSpace(chooseText(firing.IsLate(), "LATE ") + chooseText(firing.Partial, "PARTIAL ") +
-		chooseText(firing.IsLoss(), "LOSS of any key on "+strings.Join(firing.LossEdges, ", ")))
+		chooseText(firing.IsLoss(), "LOSS of any key on "+strings.Join(firing.LossEdges, ", ")) + formatBaseline(firing.Baseline))
+}
+
+// formatBaseline returns "" for nil.
+func formatBaseline(baseline *alert.Baseline) string {
+	if baseline == nil {
+		return ""
+	}
+	return cmp.Or(chooseText(baseline.Rate == 0, "NO HISTORY"), "usually "+formatQuantity(baseline.Rate, ""))
 }
 
 func formatThreshold(thresholds alert.Thresholds) string {
@@ -92,14 +101,17 @@ func formatRuleThresholds(rule alert.Rule) string {
 func NewDryRun(run alert.DryRun) *Document {
 	d := &Document{value: run}
 	d.addLine("Dry run from %s to %s. Nothing was changed.", run.Start.Format(time.RFC3339), run.End.Format(time.RFC3339))
-	d.addRecord("rule", "group", "key", "start", "end", "unit", "threshold", "peak", "minute_mean")
+	d.addRecord("rule", "group", "key", "start", "end", "unit", "threshold", "peak", "minute_mean", "baseline")
 	var rows [][]string
 	for _, breach := range run.Breaches {
-		start := breach.Start.Format(time.RFC3339)
-		d.addRecord(breach.Rule, breach.Group, breach.Key, start, breach.End.Format(time.RFC3339), breach.Unit, breach.Threshold, breach.Peak, breach.IsMinuteMean)
+		start, usualRate := breach.Start.Format(time.RFC3339), any("")
+		if breach.Baseline != nil {
+			usualRate = breach.Baseline.Rate
+		}
+		d.addRecord(breach.Rule, breach.Group, breach.Key, start, breach.End.Format(time.RFC3339), breach.Unit, breach.Threshold, breach.Peak, breach.IsMinuteMean, usualRate)
 		rows = append(rows, []string{
 			breach.Rule, breach.Key + chooseText(breach.Group != "", " in "+breach.Group), start, breach.End.Sub(breach.Start).String(), string(breach.Unit),
-			formatQuantity(breach.Threshold, ""), formatQuantity(breach.Peak, ""), chooseText(breach.IsMinuteMean, "MINUTE MEAN"),
+			formatQuantity(breach.Threshold, ""), formatQuantity(breach.Peak, ""), strings.TrimSpace(chooseText(breach.IsMinuteMean, "MINUTE MEAN ") + formatBaseline(breach.Baseline)),
 		})
 	}
 	d.addTable([]string{"WOULD FIRE", "KEY", "SINCE", ">DURATION", "UNIT", ">THRESHOLD", ">PEAK", ""}, rows)

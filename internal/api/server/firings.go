@@ -44,12 +44,12 @@ func (s *server) runAlertsDry(ctx context.Context, r *http.Request, parameters u
 	if s.Alerts == nil {
 		return alert.DryRun{}, errNoAlerting
 	}
-	var config alert.Config
+	var request alert.DryRunRequest
 	now := s.Alerts.ReadClock()
 	end, endErr := s.parseQueryTime(ctx, "end", cmp.Or(parameters.Get("end"), "now"), now)
 	start, startErr := s.parseQueryTime(ctx, "start", cmp.Or(parameters.Get("start"), end.Add(-time.Hour).Format(time.RFC3339)), now)
-	if err := cmp.Or(endErr, startErr, decodeBody(r, &config)); err != nil {
+	if err := cmp.Or(endErr, startErr, decodeBody(r, &request)); err != nil {
 		return alert.DryRun{}, err
 	}
-	return s.Alerts.RunDry(ctx, config, start, end)
+	return s.Alerts.RunDry(ctx, request, start, end)
 }

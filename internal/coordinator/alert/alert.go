@@ -65,9 +65,11 @@ type Alert struct {
 	Epoch traffic.Epoch `json:"epoch"`
 	Unit  Unit          `json:"unit"`
 	Thresholds
-	Estimate float64 `json:"estimate"`
-	Lower    float64 `json:"lower"`
-	Upper    float64 `json:"upper"`
+	// Baseline is set if the rule has BaselineFactor.
+	Baseline *Baseline `json:"baseline,omitempty"`
+	Estimate float64   `json:"estimate"`
+	Lower    float64   `json:"lower"`
+	Upper    float64   `json:"upper"`
 	// Uncounted is the part of Upper that stands for lost or ambiguous packets.
 	Uncounted float64 `json:"uncounted,omitempty"`
 	// SplitLoss and SplitExcess are as in query.Result. The stored bounds leave them out; see widenBounds.

@@ -66,6 +66,9 @@ func newPostableAlert(alert Alert, pageURL string, sender Sender, now time.Time)
 	if alert.IsBelow() {
 		threshold = "the minimum is " + formatRate(alert.Below)
 	}
+	if alert.Baseline != nil {
+		threshold += "; " + alert.FormatBaseline()
+	}
 	summary := fmt.Sprintf("%s %s%s is at %s (%s to %s); %s.", alert.Labels["dimension"], query.FormatNamedKey(alert.Key, alert.KeyName), FormatFilters(alert.Filters)+alert.FormatGroup(),
 		formatRate(alert.Estimate), formatRate(alert.Lower), formatRate(alert.Upper), threshold)
 	switch {
@@ -107,7 +110,7 @@ func newPostableAlert(alert Alert, pageURL string, sender Sender, now time.Time)
 			startsAt = now
 		}
 	}
-	return postableAlert{
+	posted := postableAlert{
 		Labels:       alert.Labels,
 		StartsAt:     startsAt,
 		EndsAt:       endsAt,
@@ -120,6 +123,10 @@ func newPostableAlert(alert Alert, pageURL string, sender Sender, now time.Time)
 			senderAnnotation: sender.String(),
 		},
 	}
+	if alert.Baseline != nil {
+		posted.Annotations["baseline"] = strconv.FormatFloat(alert.Baseline.Rate, 'f', -1, 64)
+	}
+	return posted
 }
 
 // deliverAlerts sends alerts to the Alertmanager at baseURL, and returns those that it has accepted. It begins with

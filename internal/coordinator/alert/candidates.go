@@ -20,6 +20,15 @@ const firstCandidateCount = 50
 // findCandidates returns an answer for epoch, or for the newest if that is nil. It has the rule's key, or every key whose
 // estimate is over its threshold, up to at least one more than the rule's slots. With By, each key begins with its group.
 func (e evaluator) findCandidates(ctx context.Context, epoch *traffic.Epoch) (*query.Answer, error) {
+	candidates, err := e.findOverMinimum(ctx, epoch)
+	if err != nil {
+		return nil, err
+	}
+	return e.applyBaselines(ctx, candidates)
+}
+
+// findOverMinimum is findCandidates without the baselines.
+func (e evaluator) findOverMinimum(ctx context.Context, epoch *traffic.Epoch) (*query.Answer, error) {
 	switch {
 	case e.rule.hasKeyTable():
 		return e.findTableCandidates(ctx, epoch)
@@ -95,13 +104,9 @@ func (e evaluator) findTableCandidates(ctx context.Context, epoch *traffic.Epoch
 			merged = *counted
 		}
 	}
-	merged.Rows, merged.Results = nil, nil
-	for _, result := range results {
-		rule, key := e.rule.selectResult(result.Key)
-		if thresholds, _ := rule.findThresholds(key); result.IsUnknown || rule.convertToRate(result.Estimate+result.SplitLoss) > thresholds.Above && rule.appliesTo(key) {
-			merged.Results = append(merged.Results, result)
-		}
-	}
+	minimum := e.rule
+	minimum.baselines = nil
+	merged.Rows, merged.Results = nil, slices.DeleteFunc(results, func(result query.Result) bool { return !minimum.mayBePastThreshold(result) })
 	slices.SortStableFunc(merged.Results, func(a, b query.Result) int { return cmp.Compare(b.Estimate, a.Estimate) })
 	return &merged, nil
 }

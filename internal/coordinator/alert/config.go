@@ -99,8 +99,13 @@ type Rule struct {
 	// PrefixLength and IPv6PrefixLength are as in query.Request.
 	PrefixLength     int `json:"prefix_length,omitempty"      yaml:"prefix_length,omitempty"`
 	IPv6PrefixLength int `json:"ipv6_prefix_length,omitempty" yaml:"ipv6_prefix_length,omitempty"`
+	// BaselineFactor raises each key's threshold to that multiple of its usual rate. See baselines.go.
+	BaselineFactor float64 `json:"baseline_factor,omitempty" yaml:"baseline_factor,omitempty"`
+	// Announce lets package mitigation announce the proved filter rules of this rule's alerts.
+	Announce bool `json:"announce,omitempty" yaml:"announce,omitempty"`
 
-	// group is set by selectGroup, and isListedOnly by completeAbove.
+	// group is set by selectGroup, isListedOnly by completeAbove, and baselines, by subject, in an evaluator.
+	baselines    map[string]Baseline
 	group        string
 	isListedOnly bool
 }
@@ -195,10 +200,12 @@ func (r Rule) validate() error {
 		return fmt.Errorf("unit %q is not one of %s, %s", r.Unit, PacketsPerSecond, BitsPerSecond)
 	case r.Region != "" && r.Edge != "":
 		return errors.New("a rule has a region or an edge, not both")
+	case r.Announce && (r.IsBelow() || r.Direction != traffic.Ingress || r.selectGroup(wildcard).HasSubset()):
+		return errors.New("announce needs the signatures of ingress floods, so the rule has no below, egress, labels, interface or several regions")
 	case r.IsBelow() && r.Key == "":
 		return errors.New("a rule with below needs a key, since every key without traffic is below it")
 	}
-	if err := r.validateKeyTable(); err != nil {
+	if err := cmp.Or(r.validateBaseline(), r.validateKeyTable()); err != nil {
 		return err
 	}
 	if err := cmp.Or(r.completeAbove().validateThresholds(), r.validateTimes(), r.validateFilters(), r.validateSubset()); err != nil {

@@ -35,7 +35,7 @@ type ConfigChange struct {
 
 // Configure replaces the configuration. An invalid one is query.ErrBadRequest.
 func (m *Manager) Configure(ctx context.Context, config Config) error {
-	config, err := config.normalize()
+	config, err := m.normalizeConfig(config)
 	if err != nil {
 		return err
 	}
@@ -51,8 +51,8 @@ func (m *Manager) Configure(ctx context.Context, config Config) error {
 	return m.RuleLog.SendChange(ctx, ConfigChange{Config: config, ReadVersion: state.ConfigVersion, BaseVersion: api.FindBaseVersion(ctx)})
 }
 
-// normalize returns a copy of a valid c whose keys and filters have their canonical form.
-func (c Config) normalize() (Config, error) {
+// normalizeConfig returns a copy of a valid c whose keys and filters have their canonical form.
+func (m *Manager) normalizeConfig(c Config) (Config, error) {
 	if err := c.Validate(); err != nil {
 		return c, fmt.Errorf("%w: %w", query.ErrBadRequest, err)
 	}
@@ -62,7 +62,7 @@ func (c Config) normalize() (Config, error) {
 		c.Rules[index].Key = query.NormalizeKey(rule.Dimension, rule.Key)
 		c.Rules[index].Filters = query.NormalizeFilters(rule.Filters)
 	}
-	return c, nil
+	return c, m.checkBaselineSources(c)
 }
 
 // ApplyConfig commits change. One that another has overtaken counts as the earlier call, so a slow call never undoes a later one.

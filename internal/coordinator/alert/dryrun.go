@@ -18,6 +18,13 @@ const (
 	dryRunBudget, maxBreachCount = 5 * time.Second, 10_000
 )
 
+// DryRunRequest is the rules to try.
+type DryRunRequest struct {
+	Config
+	// Earlier is the result of DryRun.ListHeld, in a call that continues another.
+	Earlier []Breach `json:"earlier_breaches,omitempty"`
+}
+
 // DryRun is what some rules find in a past range.
 type DryRun struct {
 	// Start and End are whole minutes. End precedes RequestedEnd if the range needs a further call.
@@ -42,6 +49,20 @@ type Breach struct {
 	Peak      float64 `json:"peak"`
 	// IsMinuteMean is set if any of the rates is the mean of a minute.
 	IsMinuteMean bool `json:"minute_mean,omitempty"`
+	// Baseline is as in the first Alert.
+	Baseline *Baseline `json:"baseline,omitempty"`
+}
+
+// ListHeld returns the breaches whose keys keep their baselines after d.End.
+func (d *DryRun) ListHeld() []Breach {
+	return slices.DeleteFunc(slices.Clone(d.Breaches), func(b Breach) bool { return b.Baseline == nil || d.End.Sub(b.End) > resolvedRetention })
+}
+
+// holdBaseline stores b as a resolved alert, so that its key keeps its baseline.
+func (s *storedState) holdBaseline(b Breach) {
+	if b.Baseline != nil {
+		s.replaceAlert(Alert{Rule: b.Rule, Group: b.Group, Key: b.Key, Epoch: traffic.EpochAt(b.End) - 1, ResolvedAt: b.End, Baseline: b.Baseline})
+	}
 }
 
 // Append adds the result of the call that has continued d.
@@ -87,9 +108,9 @@ func joinBreaches(breaches []Breach) []Breach {
 	return joined
 }
 
-// RunDry applies the thresholds of config to the finished minutes from start to end, and changes nothing.
-func (m *Manager) RunDry(ctx context.Context, config Config, start, end time.Time) (DryRun, error) {
-	config, err := config.normalize()
+// RunDry applies the thresholds of request to the finished minutes from start to end, and changes nothing.
+func (m *Manager) RunDry(ctx context.Context, request DryRunRequest, start, end time.Time) (DryRun, error) {
+	config, err := m.normalizeConfig(request.Config)
 	if err != nil {
 		return DryRun{}, err
 	}
@@ -101,10 +122,15 @@ func (m *Manager) RunDry(ctx context.Context, config Config, start, end time.Tim
 		return DryRun{}, query.NewBadRequest("the range has %s of finished minutes, outside [1m, %s]", max(length, 0), maxDryRunRange)
 	}
 	state, current, deadline := &storedState{Config: config}, m.Cluster.ReadCatalog(), time.Now().Add(dryRunBudget)
+	for _, breach := range request.Earlier {
+		state.holdBaseline(breach)
+	}
+	var baselines baselineCache
 	for run.End = run.Start; run.End.Before(run.RequestedEnd) && len(run.Breaches) < maxBreachCount && time.Now().Before(deadline); run.End = run.End.Add(time.Minute) {
 		minute := traffic.EpochAt(run.End)
 		for _, rule := range config.Rules {
-			e := evaluator{state: state, rule: rule.completeAbove(), querier: m.Querier}
+			e := newEvaluator(state, rule, ruleQuerier{manager: m, baselines: &baselines, rule: rule, now: run.End})
+			e.querier = m.Querier
 			err := query.ErrNotFound
 			if selectSource(current, rule.newRequest(nil), current.Schema(minute).SketchSchema()) != query.SourcePull {
 				err = e.replayEpochs(ctx, &run, minute)
@@ -157,8 +183,9 @@ func (e evaluator) listBreaches(ctx context.Context, run *DryRun, epoch traffic.
 	for _, alert := range alerts {
 		breaches = append(breaches, Breach{
 			Rule: alert.Rule, Group: alert.Group, Key: alert.Key, Start: epoch.Start().UTC(), End: epoch.Start().UTC().Add(length),
-			Unit: alert.Unit, Threshold: cmp.Or(alert.Above, alert.Below), Peak: alert.Estimate, IsMinuteMean: length == time.Minute,
+			Unit: alert.Unit, Threshold: cmp.Or(alert.Above, alert.Below), Peak: alert.Estimate, IsMinuteMean: length == time.Minute, Baseline: alert.Baseline,
 		})
+		e.state.holdBaseline(breaches[len(breaches)-1])
 	}
 	return breaches, nil
 }

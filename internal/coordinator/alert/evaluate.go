@@ -31,7 +31,7 @@ type Querier interface {
 type evaluator struct {
 	state *storedState
 	rule  Rule
-	// source is nil while a rise or a repeat is applied. querier is it, or one of its selections.
+	// source is nil while a repeat is applied. querier is it, or one of its selections.
 	source  source
 	querier Querier
 	// labelEpoch is the result of findLabelEpoch. No earlier epoch counts toward For, or fires a late alert.
@@ -39,6 +39,7 @@ type evaluator struct {
 }
 
 func newEvaluator(state *storedState, rule Rule, answers source) evaluator {
+	rule.baselines = map[string]Baseline{}
 	return evaluator{state: state, rule: rule.completeAbove(), source: answers, querier: answers, labelEpoch: answers.findLabelEpoch()}
 }
 
@@ -46,7 +47,10 @@ func newEvaluator(state *storedState, rule Rule, answers source) evaluator {
 // It returns that epoch, or 0 if the answer lacks summaries that are stored.
 func (e evaluator) evaluateRule(ctx context.Context, now time.Time) (traffic.Epoch, error) {
 	last := e.state.Evaluations[e.rule.Name]
-	candidates, err := e.source.reuseAnswer(ctx, "", nil, func(epoch *traffic.Epoch) (*query.Answer, error) { return e.findCandidates(ctx, epoch) })
+	candidates, err := e.source.reuseAnswer(ctx, "", nil, func(epoch *traffic.Epoch) (*query.Answer, error) { return e.findOverMinimum(ctx, epoch) })
+	if err == nil {
+		candidates, err = e.applyBaselines(ctx, candidates)
+	}
 	if err != nil {
 		// A rule that is set while its scope is unavailable evaluates the epochs of that outage late.
 		if last.Epoch == 0 && last.FirstEpoch == 0 && errors.Is(err, query.ErrUnavailable) && !errors.Is(err, errPullPending) {
@@ -68,7 +72,7 @@ func (e evaluator) evaluateRule(ctx context.Context, now time.Time) (traffic.Epo
 	}
 	e.updateLossAlert(candidates)
 	// One group must not keep the others from firing.
-	updateErr := e.updateGroups(ctx, candidates.Epoch)
+	updateErr := e.updateGroups(ctx, candidates.Epoch, candidates.Coverage.LacksShard())
 	if updateErr != nil && e.rule.By == "" {
 		return 0, updateErr
 	}
@@ -220,13 +224,15 @@ func (e evaluator) fireAlert(alert Alert) {
 }
 
 // updateGroups calls updateAlerts for each group with a firing alert, so that only the edges of its own scope keep one from clearing.
-func (e evaluator) updateGroups(ctx context.Context, epoch traffic.Epoch) (firstErr error) {
+func (e evaluator) updateGroups(ctx context.Context, epoch traffic.Epoch, lacksShard bool) (firstErr error) {
 	groups := map[string][]Alert{}
+	var subjects []string
 	for _, alert := range e.state.listFiring(e.rule.Name) {
 		if !alert.IsLate() && !alert.IsLoss() && alert.Epoch <= epoch {
-			groups[alert.Group] = append(groups[alert.Group], alert)
+			groups[alert.Group], subjects = append(groups[alert.Group], alert), append(subjects, alert.FormatSubject())
 		}
 	}
+	_ = e.loadBaselines(ctx, subjects, epoch, lacksShard) // After an error, the alerts keep theirs.
 	for _, name := range slices.Sorted(maps.Keys(groups)) {
 		group := e
 		group.rule = e.rule.selectGroup(name)
@@ -312,6 +318,9 @@ func (e evaluator) setValues(alert *Alert, answer *query.Answer, result query.Re
 	alert.Filters = e.rule.Filters
 	alert.Unit = e.rule.Unit
 	alert.Thresholds, _ = e.rule.findThresholds(alert.Key)
+	if alert.Baseline = nil; e.rule.BaselineFactor > 0 && !alert.IsLoss() {
+		alert.Baseline = new(e.rule.baselines[alert.FormatSubject()])
+	}
 	alert.Epoch = answer.Epoch
 	if alert.Partial = answer.Partial; e.state.fallbackShard != "" {
 		alert.Partial, alert.Labels[fallbackLabel] = true, e.state.fallbackShard

@@ -53,13 +53,18 @@ func (f Fallback) Step(ctx context.Context, epoch traffic.Epoch, lastContact, no
 			return
 		}
 		for index, rule := range state.Rules {
-			if answers := (ruleQuerier{manager: f.Manager, pushed: pushed, rule: rule, ruleIndex: index, now: now}); !rule.IsBelow() {
+			if answers := (ruleQuerier{manager: f.Manager, pushed: pushed, baselines: &f.baselines, rule: rule, ruleIndex: index, now: now}); rule.mayFallBack() {
 				_, _ = newEvaluator(state, rule, answers).evaluateRule(ctx, now) // The first shard reports the errors of a rule.
 			}
 		}
 		state.dropRuns(now)
 	})
 	return errors.Join(err, queriesErr)
+}
+
+// mayFallBack reports whether one shard's rates can prove a key of r past its threshold. A baseline needs the history of its whole scope.
+func (r Rule) mayFallBack() bool {
+	return !r.IsBelow() && (r.BaselineFactor == 0 || r.By == traffic.RegionAttribute || r.SoleRegion() != "")
 }
 
 // HandOver resolves each alert whose epochs the first shard has evaluated since contactTime, and fires none. It

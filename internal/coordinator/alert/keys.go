@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"net/netip"
 	"slices"
 	"strings"
@@ -26,13 +27,15 @@ const (
 )
 
 // hasKeyTable reports whether the rule's threshold or scope depends on the key.
-func (r Rule) hasKeyTable() bool { return r.By != "" || len(r.KeyThresholds)+len(r.Except) > 0 }
+func (r Rule) hasKeyTable() bool {
+	return r.By != "" || len(r.KeyThresholds)+len(r.Except) > 0 || r.BaselineFactor > 0 && r.Key == ""
+}
 
 func (r Rule) hasPrefixLengths() bool { return r.PrefixLength != 0 || r.IPv6PrefixLength != 0 }
 
 // NeedsFourthFeatureVersion reports whether an earlier release would misread r.
 func (r Rule) NeedsFourthFeatureVersion() bool {
-	return r.HasSubset() || r.hasKeyTable() || r.hasPrefixLengths() || r.Dimension == traffic.DstAddr && strings.Contains(r.Key, "/")
+	return r.HasSubset() || r.hasKeyTable() || r.BaselineFactor > 0 || r.Announce || r.hasPrefixLengths() || r.Dimension == traffic.DstAddr && strings.Contains(r.Key, "/")
 }
 
 // buildGrouping returns the dimension that the rule ranks, if it has By.
@@ -75,17 +78,28 @@ func (r Rule) listEntries(key string) []string {
 	return []string{r.group + traffic.FieldSeparator + key, wildcard + traffic.FieldSeparator + key, r.group + traffic.FieldSeparator + wildcard}
 }
 
-// findThresholds returns those of key. A listed key clears at the same share of its threshold as any other.
+// findThresholds returns those of key. Each key clears at the same share of its threshold.
 func (r Rule) findThresholds(key string) (_ Thresholds, isListed bool) {
-	thresholds := r.applyDefaults()
-	for _, entry := range r.listEntries(key) {
-		if above, exists := r.KeyThresholds[entry]; exists && r.ClearBelow == 0 {
-			return Thresholds{Above: above, ClearBelow: above}, true
-		} else if exists {
-			return Thresholds{Above: above, ClearBelow: above * r.ClearBelow / r.Above}, true
-		}
+	above, entries := r.Above, r.listEntries(key)
+	if index := slices.IndexFunc(entries, func(entry string) bool { return r.KeyThresholds[entry] > 0 }); index >= 0 {
+		above, isListed = r.KeyThresholds[entries[index]], true
 	}
-	return thresholds, false
+	switch above = max(above, r.BaselineFactor*r.baselines[entries[0]].Rate); {
+	case r.ClearBelow == 0 && r.BaselineFactor > 0: // That is halfway back to the usual rate, so a key that hovers fires once.
+		return Thresholds{Above: above, ClearBelow: above / math.Sqrt(r.BaselineFactor)}, isListed
+	case above == r.Above:
+		return r.applyDefaults(), isListed
+	case r.ClearBelow == 0:
+		return Thresholds{Above: above, ClearBelow: above}, isListed
+	}
+	return Thresholds{Above: above, ClearBelow: above * r.ClearBelow / r.Above}, isListed
+}
+
+// mayBePastThreshold reports whether a result of the rule's candidates needs a test of its bounds.
+func (r Rule) mayBePastThreshold(result query.Result) bool {
+	rule, key := r.selectResult(result.Key)
+	thresholds, _ := rule.findThresholds(key)
+	return result.IsUnknown || rule.convertToRate(result.Estimate+result.SplitLoss) > thresholds.Above && rule.appliesTo(key)
 }
 
 // findSubjectThresholds is findThresholds for a key that may begin with its group.

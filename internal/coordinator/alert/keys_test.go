@@ -29,8 +29,12 @@ func TestInvalidKeyTableIsRefusedWithItsCause(t *testing.T) {
 		"clear_below needs": func(r *alert.Rule) {
 			r.KeyThresholds, r.Thresholds = map[string]float64{"53": 9}, alert.Thresholds{ClearBelow: 1}
 		},
-		"needs dimension": func(r *alert.Rule) { r.PrefixLength = 24 },
-		"outside [1, 24]": func(r *alert.Rule) { r.Dimension, r.PrefixLength = traffic.SrcPrefix, 25 },
+		"baseline_factor is 1":        func(r *alert.Rule) { r.BaselineFactor = 1 },
+		"no below, window or edge":    func(r *alert.Rule) { r.BaselineFactor, r.Edge = 5, "fra-1" },
+		"baseline_factor needs above": func(r *alert.Rule) { r.BaselineFactor, r.Above = 5, 0 },
+		"announce needs":              func(r *alert.Rule) { r.Announce, r.Direction = true, traffic.Egress },
+		"needs dimension":             func(r *alert.Rule) { r.PrefixLength = 24 },
+		"outside [1, 24]":             func(r *alert.Rule) { r.Dimension, r.PrefixLength = traffic.SrcPrefix, 25 },
 		"so it needs its group": func(r *alert.Rule) {
 			r.Dimension, r.By, r.KeyThresholds = traffic.DstAddr, "region", map[string]float64{"192.0.2.0/24": 1}
 		},

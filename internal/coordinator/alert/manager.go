@@ -59,6 +59,7 @@ type Manager struct {
 	// fallbackShard is the number of the shard of a Fallback, and otherwise empty.
 	fallbackShard string
 	configs       configCache
+	baselines     baselineCache
 	// writeMutex is held for each write, and protects writtenVersion.
 	writeMutex     sync.Mutex
 	writtenVersion uint64
@@ -113,7 +114,7 @@ func (m *Manager) Step(ctx context.Context, now time.Time) error {
 			inputs.revisions, inputs.minutes = listRevisions(), m.Feed.ListMinutes()
 		}
 		for index, rule := range state.Rules {
-			inputs.sources = append(inputs.sources, ruleQuerier{manager: m, pushed: pushed, means: means, rule: rule, ruleIndex: index, now: now})
+			inputs.sources = append(inputs.sources, ruleQuerier{manager: m, pushed: pushed, means: means, baselines: &m.baselines, rule: rule, ruleIndex: index, now: now})
 		}
 		state.evaluate(ctx, inputs)
 	})

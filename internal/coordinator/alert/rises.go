@@ -11,6 +11,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/stats/standing"
 	"github.com/rivermark/sketchmon/internal/traffic"
+	"github.com/rivermark/sketchmon/internal/wait"
 )
 
 // This file fires alerts inside the epoch, from the counts of the edges on which a key has risen.
@@ -19,6 +20,8 @@ const (
 	maxWindowEdgeCount = 32
 	// maxWindowAge is the age from which a window fires a late alert.
 	maxWindowAge = 3 * traffic.EpochDuration
+	// riseBaselineTimeout limits how long a read of history delays the next rises.
+	riseBaselineTimeout = 500 * time.Millisecond
 )
 
 // FireRises stores and publishes an alert for each window that the reports so far prove over its threshold.
@@ -38,7 +41,7 @@ func (m *Manager) FireRises(ctx context.Context, now time.Time) error {
 	if len(exceedances) == 0 {
 		return nil
 	}
-	err := m.storeRises(ctx, exceedances, configVersion, now)
+	err := m.storeRises(ctx, sums, exceedances, configVersion, now)
 	m.standingMutex.Lock()
 	defer m.standingMutex.Unlock()
 	if err != nil && m.sums == sums {
@@ -47,30 +50,62 @@ func (m *Manager) FireRises(ctx context.Context, now time.Time) error {
 	return err
 }
 
-func (m *Manager) storeRises(ctx context.Context, exceedances map[int][]standing.Exceedance, configVersion uint64, now time.Time) error {
+// storeRises begins with the rules that need no baselines, so that no read of history delays them.
+func (m *Manager) storeRises(ctx context.Context, sums *standing.Sums, exceedances map[int][]standing.Exceedance, configVersion uint64, now time.Time) error {
 	current := m.Cluster.ReadCatalog()
 	customers, err := m.Cluster.LoadCustomers()
-	if err != nil {
-		return err
-	}
-	return m.commitChange(ctx, func(state *storedState) {
-		if state.ConfigVersion != configVersion {
-			return
-		}
-		for _, ruleIndex := range slices.Sorted(maps.Keys(exceedances)) {
-			e := evaluator{state: state, rule: state.Rules[ruleIndex]}
-			// The windows of a longer For only show the breaks in its epochs.
-			if time.Duration(e.rule.For) > standing.MaxHold {
-				continue
+	for withBaselines, hasMore := false, true; err == nil && hasMore; withBaselines = true {
+		err = m.commitChange(ctx, func(state *storedState) {
+			if hasMore = false; state.ConfigVersion != configVersion {
+				return
 			}
-			for _, exceedance := range exceedances[ruleIndex] {
-				// The window has proved the rule's Above, which a listed key may exceed.
-				if alert := e.describeRise(exceedance, current, customers); e.rule.appliesTo(alert.Key) && (alert.Above <= e.rule.Above || alert.Lower > alert.Above) {
-					e.applyRise(alert, now)
+			for _, ruleIndex := range slices.Sorted(maps.Keys(exceedances)) {
+				rule := state.Rules[ruleIndex]
+				// The windows of a longer For only show the breaks in its epochs.
+				if time.Duration(rule.For) > standing.MaxHold || m.fallbackShard != "" && !rule.mayFallBack() {
+					continue
+				}
+				if (rule.BaselineFactor > 0) != withBaselines {
+					hasMore = !withBaselines
+					continue
+				}
+				e := newEvaluator(state, rule, ruleQuerier{manager: m, baselines: &m.baselines, rule: rule, now: now})
+				for _, exceedance := range e.loadRiseBaselines(ctx, exceedances[ruleIndex], customers) {
+					switch alert := e.describeRise(exceedance, current, customers); {
+					case !rule.appliesTo(alert.Key):
+					case alert.Above <= rule.Above || alert.Lower > alert.Above:
+						e.applyRise(alert, now)
+					default: // The window has proved only the rule's Above, and the key has a higher threshold.
+						m.standingMutex.Lock()
+						if sums.RaiseLimit(ruleIndex, exceedance, alert.Above/rule.Above) {
+							wait.SendSignal(m.RisesDue)
+						}
+						m.standingMutex.Unlock()
+					}
 				}
 			}
-		}
-	})
+		})
+	}
+	return err
+}
+
+// loadRiseBaselines returns the exceedances whose keys then have their thresholds. The end of its epoch decides on any other.
+func (e evaluator) loadRiseBaselines(ctx context.Context, exceedances []standing.Exceedance, customers *customer.Map) []standing.Exceedance {
+	if e.rule.BaselineFactor == 0 || len(exceedances) == 0 {
+		return exceedances
+	}
+	ctx, cancel := context.WithTimeout(ctx, riseBaselineTimeout)
+	defer cancel()
+	newest := slices.MaxFunc(exceedances, func(a, b standing.Exceedance) int { return a.End.Compare(b.End) })
+	exceedances = slices.DeleteFunc(slices.Clone(exceedances), func(other standing.Exceedance) bool { return other.Epoch() != newest.Epoch() })
+	var keys []string
+	for _, exceedance := range exceedances {
+		keys = append(keys, e.rule.formatKey(exceedance.Tuple, customers))
+	}
+	if e.source.isPulling() || e.loadBaselines(ctx, keys, newest.Epoch(), false) != nil {
+		return nil
+	}
+	return exceedances
 }
 
 // describeRise returns the alert that exceedance calls for.

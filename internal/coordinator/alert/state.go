@@ -142,7 +142,7 @@ func (s *storedState) replaceConfig(config Config, now time.Time) {
 		maps.DeleteFunc(s.Runs[old.Name], func(subject string, _ []Run) bool {
 			return old.findSubjectThresholds(subject) != rule.findSubjectThresholds(subject)
 		})
-		if progress, exists := s.Evaluations[old.Name]; exists && (rule.Above < old.Above || old.Above == 0 && rule.Above > 0 || hasOtherEntries) {
+		if progress, exists := s.Evaluations[old.Name]; exists && (rule.Above < old.Above || old.Above == 0 && rule.Above > 0 || rule.BaselineFactor < old.BaselineFactor || hasOtherEntries) {
 			progress.Minutes.LoweredEpoch = progress.Epoch + 1
 			s.Evaluations[old.Name] = progress
 		}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/coordinator/evidence"
+	"github.com/rivermark/sketchmon/internal/stats/baseline"
 	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
@@ -40,6 +41,8 @@ type source interface {
 	selectMinuteMeans() Querier
 	// reuseAnswer returns the result of compute for epoch, or an earlier one with the same name if the epoch has not changed since.
 	reuseAnswer(ctx context.Context, name string, epoch *traffic.Epoch, compute func(*traffic.Epoch) (*query.Answer, error)) (*query.Answer, error)
+	// readBaselines returns one for each of subjects, also with an error. mayLackShard is as in loadBaselines.
+	readBaselines(ctx context.Context, subjects []string, epoch traffic.Epoch, mayLackShard bool) ([]baseline.Baseline, error)
 	// isPulling reports whether no pushed table can answer the rule.
 	isPulling() bool
 	// isInterrupted reports whether the windows show a break in the epoch of an alert.

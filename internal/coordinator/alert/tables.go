@@ -55,6 +55,7 @@ func (q stepQuerier) Query(ctx context.Context, request query.Request) (*query.A
 type ruleQuerier struct {
 	manager       *Manager
 	pushed, means stepQuerier
+	baselines     *baselineCache
 	rule          Rule
 	ruleIndex     int
 	now           time.Time

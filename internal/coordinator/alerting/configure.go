@@ -27,7 +27,7 @@ func (l ruleLog) SendChange(ctx context.Context, change alert.ConfigChange) erro
 	if err := l.member.CheckClusterFeatures(catalog.FourthFeatureVersion); err != nil {
 		// A leader of an earlier release would store such a rule without those keys.
 		if slices.ContainsFunc(change.Config.Rules, alert.Rule.NeedsFourthFeatureVersion) {
-			return fmt.Errorf("a rule with labels, interfaces, several regions, by, thresholds, except or prefixes: %w", err)
+			return fmt.Errorf("a rule with labels, interfaces, several regions, by, thresholds, except, prefixes, baseline_factor or announce: %w", err)
 		}
 		client = l.member.CallMembers(catalog.FirstShard)
 	}

@@ -19,12 +19,15 @@ const (
 	SlotDuration      = 10 * time.Minute
 	recentWindowCount = 6
 	dayCount          = 7
-	// dayMargin widens a slot on an earlier day, since a daily event does not begin at the same second.
-	dayMargin = 5 * time.Minute
+	// An earlier day has the highest rate of the slot and its two neighbors. A daily event does not begin at the same
+	// second, and one longer window would dilute a short one.
+	daySlotCount = 3
 	// recordingDelay gives history the time to record a window.
 	recordingDelay = time.Minute
 	// A window counts only if it has minCoveredShare of the scope's traffic.
 	minCoveredShare = 0.5
+	// toleratedMissingShare is about the restart of one edge among ten.
+	toleratedMissingShare = 0.001
 )
 
 // Querier answers count requests for ranges.
@@ -38,7 +41,7 @@ type Baseline struct {
 	Rate float64
 	// DailyRate is the median of the earlier days, but at most the rate a week ago, so that a weekend is not held to the weekdays.
 	DailyRate float64
-	// Low and High are the range of all windows, without the lowest and the highest if there are over four.
+	// Low and High are the range of the windows of the last hour and of the days, without the lowest and the highest if there are over four.
 	Low, High float64
 	// IsKnown is set if history has any window of the scope. The rates are 0 otherwise, and for a key without traffic.
 	IsKnown bool
@@ -63,6 +66,8 @@ func FindSlot(epoch traffic.Epoch) time.Time {
 type window struct {
 	rates      []float64
 	lacksShard bool
+	// missingShare is the part of the edges or of the traffic that the rates omit, except with lacksShard.
+	missingShare float64
 }
 
 // Read returns the baselines of request.Keys in epoch, in request.Measure. It reads nothing of the time lag before
@@ -70,8 +75,8 @@ type window struct {
 func Read(ctx context.Context, querier Querier, request query.Request, epoch traffic.Epoch, lag time.Duration) (Reading, error) {
 	request.Epoch, request.IsPushedOnly, request.IncludesRows = nil, true, true
 	slot, limit := FindSlot(epoch), epoch.Start().Add(-lag)
-	windows := make([]window, recentWindowCount+dayCount)
-	recent, days := windows[:recentWindowCount], windows[recentWindowCount:]
+	windows := make([]window, recentWindowCount+dayCount*daySlotCount)
+	recent, daySlots := windows[:recentWindowCount], windows[recentWindowCount:]
 	var group errgroup.Group
 	startRead := func(result *window, start time.Time, length time.Duration) {
 		group.Go(func() (err error) {
@@ -83,12 +88,13 @@ func Read(ctx context.Context, querier Querier, request query.Request, epoch tra
 	for index := range recent {
 		startRead(&recent[index], recentEnd.Add(-time.Duration(index+1)*SlotDuration), SlotDuration)
 	}
-	for index := range days {
-		startRead(&days[index], slot.Add(-time.Duration(index+1)*24*time.Hour-dayMargin), SlotDuration+2*dayMargin)
+	for index := range daySlots {
+		startRead(&daySlots[index], slot.Add(time.Duration(index%daySlotCount-1)*SlotDuration-time.Duration(index/daySlotCount+1)*24*time.Hour), SlotDuration)
 	}
 	if err := group.Wait(); err != nil {
 		return Reading{}, err
 	}
+	dropOutages(recent)
 	reading := Reading{IsComplete: slices.ContainsFunc(windows, func(w window) bool { return w.rates != nil })}
 	// In its first slot, a scope has only the minutes since then.
 	if end := limit.Add(-traffic.EpochDuration).Truncate(time.Minute); !reading.IsComplete && end.After(recentEnd) {
@@ -99,6 +105,10 @@ func Read(ctx context.Context, querier Querier, request query.Request, epoch tra
 	}
 	reading.LacksShard = slices.ContainsFunc(windows, func(w window) bool { return w.lacksShard })
 	reading.IsComplete = reading.IsComplete && !reading.LacksShard
+	var days []window
+	for slots := range slices.Chunk(daySlots, daySlotCount) {
+		days = append(days, selectPeaks(slots))
+	}
 	reading.Baselines = make([]Baseline, len(request.Keys))
 	for index := range reading.Baselines {
 		reading.Baselines[index] = combineWindows(recent, days, index)
@@ -116,10 +126,15 @@ func readWindow(ctx context.Context, querier Querier, request query.Request, sta
 	case err != nil:
 		return window{}, err
 	}
-	result, share := window{lacksShard: answer.Coverage.LacksShard()}, answer.Coverage.EstimatedTrafficShare
+	isUnreachable := func(gap query.Gap) bool {
+		return gap.Reason == traffic.ReasonShardUnreachable || gap.Reason == traffic.ReasonShardRefused
+	}
+	result, share := window{lacksShard: slices.ContainsFunc(answer.Coverage.Missing, isUnreachable)}, answer.Coverage.EstimatedTrafficShare
 	// The key's present rate lacks that shard too.
 	if result.lacksShard || !answer.Partial {
 		share = 1
+	} else {
+		result.missingShare = 1 - min(share, answer.Coverage.EdgeEpochShare)
 	}
 	if share < minCoveredShare || answer.End.After(limit) {
 		return result, nil
@@ -129,6 +144,35 @@ func readWindow(ctx context.Context, querier Querier, request query.Request, sta
 		result.rates[index] = count.Estimate / share / answer.End.Sub(answer.Start).Seconds()
 	}
 	return result, nil
+}
+
+// dropOutages drops the windows that lack clearly more than the best. A key can have all its traffic on the few edges
+// of one region, and an outage of those can fill most of an hour. Its return must not look like a rise.
+func dropOutages(windows []window) {
+	lowest := 1.0
+	for _, w := range windows {
+		if w.rates != nil {
+			lowest = min(lowest, w.missingShare)
+		}
+	}
+	for index := range windows {
+		if windows[index].missingShare > 2*lowest+toleratedMissingShare {
+			windows[index].rates = nil
+		}
+	}
+}
+
+// selectPeaks returns the highest rate of each key in windows, which it may modify.
+func selectPeaks(windows []window) (peaks window) {
+	for _, w := range windows {
+		if peaks.rates == nil {
+			peaks.rates = w.rates
+		}
+		for index, rate := range w.rates {
+			peaks.rates[index] = max(peaks.rates[index], rate)
+		}
+	}
+	return peaks
 }
 
 // combineWindows returns the baseline of the key at index. Medians ignore an earlier attack or outage that fills under half of the windows.

@@ -49,7 +49,7 @@ func newPulse(first, last time.Duration, rate float64) func(time.Duration) float
 
 func setShare(share float64) func(*query.Answer) error {
 	return func(answer *query.Answer) error {
-		answer.Partial, answer.Coverage.EstimatedTrafficShare = true, share
+		answer.Partial, answer.Coverage.EstimatedTrafficShare, answer.Coverage.EdgeEpochShare = true, share, share
 		return nil
 	}
 }
@@ -70,8 +70,14 @@ func TestRateIgnoresWhatIsUnusual(t *testing.T) {
 		"weekend":                   {history: history{8 * day, newPulse(day/2, 5*day, 400), nil}, expected: 100},
 		"three minutes of history":  {history: history{3 * time.Minute, steady, nil}, expected: 100, isProvisional: true},
 		"no history":                {history: history{0, steady, nil}, isUnknown: true, isProvisional: true},
-		"missing edges":             {history: history{8 * day, steady, setShare(0.8)}, expected: 125},
-		"mostly missing edges":      {history: history{8 * day, steady, setShare(0.4)}, isUnknown: true, isProvisional: true},
+		"outage of a small region": {history: history{time.Hour, newPulse(0, 40*time.Minute, 0), func(answer *query.Answer) error {
+			if answer.Results[0].Estimate == 0 {
+				return setShare(0.99)(answer)
+			}
+			return nil
+		}}, expected: 100},
+		"missing edges":        {history: history{8 * day, steady, setShare(0.8)}, expected: 125},
+		"mostly missing edges": {history: history{8 * day, steady, setShare(0.4)}, isUnknown: true, isProvisional: true},
 	} {
 		reading, err := baseline.Read(t.Context(), test.history, query.Request{Keys: []string{"acme"}}, traffic.EpochAt(now), test.lag)
 		testkit.RequireNoError(t, err)

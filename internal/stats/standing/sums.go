@@ -162,6 +162,11 @@ func (s *Sums) TakeExceedances(now time.Time) map[int][]Exceedance {
 	return byRule
 }
 
+// RaiseLimit is Windows.RaiseLimit for a rule.
+func (s *Sums) RaiseLimit(ruleIndex int, exceedance Exceedance, factor float64) bool {
+	return s.windows[ruleIndex] != nil && s.windows[ruleIndex].RaiseLimit(exceedance, factor)
+}
+
 // IsInterrupted is Windows.IsInterrupted for a rule. It reports false if the rule has no windows.
 func (s *Sums) IsInterrupted(ruleIndex int, tuple traffic.Tuple, epoch traffic.Epoch, epochCount float64) bool {
 	return s.windows[ruleIndex] != nil && s.windows[ruleIndex].IsInterrupted(tuple, epoch, epochCount)

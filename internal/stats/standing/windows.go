@@ -57,6 +57,9 @@ type keySeries struct {
 	changedSlots []Slot
 	// reportedEpoch is that of the last Exceedance.
 	reportedEpoch traffic.Epoch
+	// raisedLimit replaces the query's limit in raisedEpoch.
+	raisedLimit float64
+	raisedEpoch traffic.Epoch
 }
 
 type slotSum struct {
@@ -137,7 +140,7 @@ func (w *Windows) dropSlots(shouldDrop func(Slot, *slotSum) bool) {
 	}
 }
 
-// TakeExceedances tests the windows that have changed. Over all calls, it returns at most one for each key and epoch.
+// TakeExceedances tests the windows that have changed. Over all calls, it returns at most one for each key, epoch and limit.
 func (w *Windows) TakeExceedances(now time.Time) (exceedances []Exceedance) {
 	holdLength := Slot(w.query.Hold / SlotDuration)
 	for tuple, series := range w.changed {
@@ -163,6 +166,30 @@ func (w *Windows) TakeExceedances(now time.Time) (exceedances []Exceedance) {
 	return exceedances
 }
 
+// RaiseLimit tests the key of exceedance again in its epoch, against factor times the query's limit. The query
+// must have IsAligned. It reports false, and does nothing, if that limit is not higher than the key's last.
+func (w *Windows) RaiseLimit(exceedance Exceedance, factor float64) bool {
+	series, last, limit := w.series[exceedance.Tuple], SlotAt(exceedance.End.UnixNano())-1, factor*w.query.ComputeLimit()
+	if series == nil || series.reportedEpoch != exceedance.Epoch() || limit <= w.findLimit(series, last) {
+		return false
+	}
+	series.raisedLimit, series.raisedEpoch, series.reportedEpoch = limit, series.reportedEpoch, series.reportedEpoch-1
+	for slot := w.findFirstSlot(last); slot < w.findFirstSlot(last)+slotsPerEpoch; slot++ {
+		if sum := series.slots[slot]; sum != nil {
+			sum.isExceeded = false
+		}
+	}
+	series.changedSlots, w.changed[exceedance.Tuple] = append(series.changedSlots, last), series
+	return true
+}
+
+func (w *Windows) findLimit(series *keySeries, last Slot) float64 {
+	if series.raisedLimit > 0 && traffic.Epoch(last/slotsPerEpoch) == series.raisedEpoch {
+		return series.raisedLimit
+	}
+	return w.query.ComputeLimit()
+}
+
 func (s *keySeries) isExceeded(last Slot) bool {
 	return s.slots[last] != nil && s.slots[last].isExceeded
 }
@@ -177,7 +204,7 @@ func (w *Windows) markExceeded(series *keySeries, now time.Time) (exceeded []Slo
 			if series.isExceeded(last) {
 				continue
 			}
-			if _, bounds := w.sumWindow(series, last); bounds.Lower > w.query.ComputeLimit() {
+			if _, bounds := w.sumWindow(series, last); bounds.Lower > w.findLimit(series, last) {
 				w.findSlot(series, last, now).isExceeded = true
 				exceeded = append(exceeded, last)
 			}
