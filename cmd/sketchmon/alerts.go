@@ -60,7 +60,7 @@ func newAlertsCommand() *cobra.Command {
 		}
 		return s.printer.Print(display.NewAlerts(state, time.Now()))
 	})
-	return newCommandGroup("alerts", "Manage traffic alerts", list, set, newAlertHistoryCommand(), newShowAlertCommand())
+	return newCommandGroup("alerts", "Manage traffic alerts", list, set, newAlertHistoryCommand(), newShowAlertCommand(), newAnnounceCommand())
 }
 
 func newAlertHistoryCommand() *cobra.Command {

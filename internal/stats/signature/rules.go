@@ -43,12 +43,15 @@ func writeComment(text *strings.Builder, lines string) {
 	}
 }
 
-func (s *Signature) writeRules(text *strings.Builder, format Format, name string, direction traffic.Direction) {
-	var rules []rule
+func (s *Signature) listRules(direction traffic.Direction) (rules []rule) {
 	for _, term := range s.Terms {
 		rules = append(rules, term.listRules(direction)...)
 	}
-	switch {
+	return rules
+}
+
+func (s *Signature) writeRules(text *strings.Builder, format Format, name string, direction traffic.Direction) {
+	switch rules := s.listRules(direction); {
 	case format != Nftables:
 		if slices.ContainsFunc(rules, rule.needsOtherPorts) {
 			text.WriteString("# A flow specification matches only the ports of TCP and UDP, so a route with SCTP ports may drop nothing. Use the nftables form.\n")
@@ -169,65 +172,6 @@ func formatRanges(ranges [][2]uint64, singleFormat, rangeFormat string) (texts [
 func formatPrefixes(prefixes []netip.Prefix) (texts []string) {
 	for _, prefix := range prefixes {
 		texts = append(texts, prefix.String())
-	}
-	return texts
-}
-
-// writeFlowspec writes a route for each pair of a source and a destination, since a flow specification has one of each.
-func writeFlowspec(text *strings.Builder, rules []rule, name string) {
-	text.WriteString("flow {\n")
-	routeCount := 0
-	for _, r := range rules {
-		var conditions strings.Builder
-		addMatch := func(component string, values []string) {
-			if len(values) > 0 {
-				fmt.Fprintf(&conditions, "\t\t\t%s [ %s ];\n", component, strings.Join(values, " "))
-			}
-		}
-		protocolComponent, everyAddress := "protocol", "0.0.0.0/0"
-		if r.isIPv6 {
-			protocolComponent, everyAddress = "next-header", "::/0"
-		}
-		addMatch(protocolComponent, []string{r.formatProtocol()})
-		addMatch("destination-port", formatRanges(r.destinationPorts, "=%d", ">=%d&<=%d"))
-		addMatch("source-port", formatRanges(r.sourcePorts, "=%d", ">=%d&<=%d"))
-		addMatch("tcp-flags", formatFlagSets(r.flags))
-		addMatch("packet-length", formatRanges(r.lengths, "=%d", ">=%d&<=%d"))
-		if r.isLaterFragment {
-			addMatch("fragment", []string{"is-fragment"})
-		}
-		sources, destinations := formatPrefixes(r.sources), formatPrefixes(r.destinations)
-		if sources == nil {
-			sources = []string{""}
-		}
-		if destinations == nil {
-			destinations = []string{everyAddress}
-		}
-		for _, destination := range destinations {
-			for _, source := range sources {
-				routeCount++
-				fmt.Fprintf(text, "\troute %s_%d {\n\t\tmatch {\n\t\t\tdestination %s;\n", name, routeCount, destination)
-				if source != "" {
-					fmt.Fprintf(text, "\t\t\tsource %s;\n", source)
-				}
-				text.WriteString(conditions.String() + "\t\t}\n\t\tthen {\n\t\t\tdiscard;\n\t\t}\n\t}\n")
-			}
-		}
-	}
-	text.WriteString("}\n")
-}
-
-// formatFlagSets tests every flag of each set, since a flow specification has no test of equality for them.
-func formatFlagSets(sets [][2]uint64) (texts []string) {
-	for _, set := range sets {
-		var tests []string
-		for bit, name := range [...]string{"fin", "syn", "rst", "push", "ack", "urgent", "ece", "cwr"} {
-			if set[0]>>bit&1 == 0 {
-				name = "!" + name
-			}
-			tests = append(tests, name)
-		}
-		texts = append(texts, strings.Join(tests, "&"))
 	}
 	return texts
 }
