@@ -29,12 +29,16 @@ func newFloodAlert(port string, since traffic.Epoch) alert.Alert {
 
 // storeAlerts replaces the state with the rule Flood and alerts, and returns the options of a server that reads it.
 func (s *memoryStore) storeAlerts(t *testing.T, alerts ...alert.Alert) apiserver.Options {
-	data, err := json.Marshal(alert.State{
+	return s.storeState(t, alert.State{
 		Config:        alert.Config{Rules: []alert.Rule{{Name: "Flood", Dimension: traffic.DstPort, Unit: alert.PacketsPerSecond, Thresholds: alert.Thresholds{Above: 400}}}},
 		Evaluations:   map[string]alert.Evaluation{"Flood": {Error: "too many keys"}},
 		Alerts:        alerts,
 		DeliveryError: "connection refused",
 	})
+}
+
+func (s *memoryStore) storeState(t *testing.T, state alert.State) apiserver.Options {
+	data, err := json.Marshal(state)
 	testkit.RequireNoError(t, err)
 	loaded, err := s.LoadAlerts(t.Context())
 	testkit.RequireNoError(t, errors.Join(err, s.StoreAlerts(t.Context(), alert.Records{Version: loaded.Version + 1, Head: data})))

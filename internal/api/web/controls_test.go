@@ -20,7 +20,7 @@ func listManyPrefixes(count int) (rows []string) {
 }
 
 func TestLiveUpdateKeepsTypedTimes(t *testing.T) {
-	p := openPage(t, anonymous, "/")
+	p := openPage(t, anonymous, "/?view=top")
 	p.ExpectText("#clock", "Epoch 5,")
 	p.Do(chromedp.SendKeys(chromedp.CSS("input[name=start]"), "0:00:10"), chromedp.SendKeys(chromedp.CSS("input[name=end]"), "0:00:"))
 	p.backend.SetCondition(apitest.Condition{NewestEpoch: 4})
@@ -30,7 +30,7 @@ func TestLiveUpdateKeepsTypedTimes(t *testing.T) {
 }
 
 func TestLiveUpdateWaitsForADrag(t *testing.T) {
-	p := openPage(t, anonymous, "/")
+	p := openPage(t, anonymous, "/?view=top")
 	// The stream's first event causes a second load. It must end before the drag, or it would wait instead of that of epoch 4.
 	p.Expect(`performance.getEntriesByType("resource").filter(({name}) => name.includes("/v1/status")).length >= 2`)
 	p.backend.SetCondition(apitest.Condition{NewestEpoch: 3})
@@ -50,20 +50,20 @@ func TestLiveUpdateWaitsForADrag(t *testing.T) {
 }
 
 func TestFutureTimeIsRefusedWithAMessage(t *testing.T) {
-	p := openPage(t, anonymous, "/")
+	p := openPage(t, anonymous, "/?view=top")
 	p.Do(chromedp.SendKeys(chromedp.CSS("input[name=start]"), "0:30\r"))
-	p.Expect(`document.activeElement.validationMessage.includes("newest epoch ended at 1970-01-01 00:01:00") && !location.search`)
+	p.Expect(`document.activeElement.validationMessage.includes("newest epoch ended at 1970-01-01 00:01:00") && location.search === "?view=top"`)
 	p.Do(chromedp.KeyEvent(kb.Backspace + kb.Backspace + "00\r"))
 	p.ExpectText("#clock", "Paused", "Epoch 0,")
 }
 
 func TestSearchOpensOnlyWhatTheTextNames(t *testing.T) {
-	p := openPage(t, anonymous, "/", listManyPrefixes(3)...)
+	p := openPage(t, anonymous, "/?view=top", listManyPrefixes(3)...)
 	p.ExpectText("#clock", "Live")
 	p.Do(chromedp.SendKeys(chromedp.CSS("#search input"), "customer-2\r"))
 	p.ExpectText(".suggestions", "Nothing is named customer-2", "customer-20000")
 	p.Do(chromedp.KeyEvent(kb.ArrowDown + kb.Escape))
-	p.Expect(`!location.search && !document.querySelector(".suggestion") && document.activeElement.value === "customer-2"`)
+	p.Expect(`location.search === "?view=top" && !document.querySelector(".suggestion") && document.activeElement.value === "customer-2"`)
 
 	p.Do(chromedp.KeyEvent("\r"))
 	p.ExpectText(".suggestions", "customer-20002")
@@ -78,7 +78,7 @@ func TestSearchOpensOnlyWhatTheTextNames(t *testing.T) {
 }
 
 func TestBackRestoresTheScrollPosition(t *testing.T) {
-	p := openPage(t, anonymous, "/", listManyPrefixes(40)...)
+	p := openPage(t, anonymous, "/?view=top", listManyPrefixes(40)...)
 	// The browser shifts the position while the charts get their size.
 	p.Expect(`document.querySelector(".u-over")?.clientWidth > 100 && (scrollTo(0, 700), scrollY === 700)`)
 	p.ClickLink("198.151.110.0/24")
@@ -97,7 +97,7 @@ func TestPhoneKeepsTheScopeInViewAndAddressesWhole(t *testing.T) {
 }
 
 func TestNoiseRowsAreLegible(t *testing.T) {
-	p := openPage(t, anonymous, "/", listManyPrefixes(45)...)
+	p := openPage(t, anonymous, "/?view=top", listManyPrefixes(45)...)
 	// The ratio is that of WCAG 2, which asks for 4.5.
 	p.Expect(`document.querySelector(".noise td") && [...document.querySelectorAll(".noise :is(td.number, a, .muted)")].every((element) => {
 		const readColor = (text) => text.match(/[\d.]+/g).slice(0, 3).map((value) => value / 255);

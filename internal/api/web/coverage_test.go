@@ -30,7 +30,7 @@ func TestAlertsViewIsPartialWithoutAnAlert(t *testing.T) {
 }
 
 func TestEdgeViewHasNoRateWhileTheEdgeIsMissing(t *testing.T) {
-	p := openPage(t, anonymous, "/")
+	p := openPage(t, anonymous, "/?view=top")
 	w := p.readView(t, "view=fleet&edge=ams-1", "dimension=dst_port&edge=ams-1")
 	w.expectFigures("the rate", strings.Join(w.screen.Cards["Packet rate"], " "), fetchReply[query.Answer](w, "/top", w.selection).Total/10)
 	p.backend.SetCondition(apitest.Condition{NewestEpoch: 4, AreEdgesStopped: true})
@@ -40,7 +40,7 @@ func TestEdgeViewHasNoRateWhileTheEdgeIsMissing(t *testing.T) {
 }
 
 func TestFilteredTotalHasTheSourceAndTheTimeOfItsRows(t *testing.T) {
-	p := openDuplexPage(t, "/", nil)
+	p := openDuplexPage(t, "/?view=top", nil)
 	// A stored table has lost the key, and a pull reaches only the last 20 s.
 	p.backend.SetCondition(apitest.Condition{NewestEpoch: apitest.LastEpoch, EditRequest: func(request *query.Request) error {
 		switch {
@@ -69,7 +69,7 @@ func TestChangesViewStatesThatSmallerKeysWereNotCompared(t *testing.T) {
 	for index := range 300 {
 		rows = append(rows, fmt.Sprintf("0,60000,fra-1,fra,10.%d.%d.1,acme,443,6000,1000", index/250, index%250))
 	}
-	p := openPage(t, anonymous, "/", rows...)
+	p := openPage(t, anonymous, "/?view=top", rows...)
 	w := p.readView(t, "view=changes&epoch=5", "dimension=src_prefix&epoch=5&limit=50")
 	text := webtest.Evaluate[string](p.Tab, webtest.FindElement("p", "may have changed by up to")+`?.innerText.split("up to")[1] ?? ""`)
 	w.expectFigures("the largest omitted change", text, fetchReply[report.Changes](w, "/changes", w.selection).MaxOmittedDifference/10)
@@ -77,7 +77,7 @@ func TestChangesViewStatesThatSmallerKeysWereNotCompared(t *testing.T) {
 
 // The row of /changes is no reference: it is from another pull, and its bounds have a stricter level.
 func TestChangesChartHasTheCountOfItsFilteredTotal(t *testing.T) {
-	p := openDuplexPage(t, "/", func(config *sim.Config) { config.Samples.Bytes = samples.MinBytes })
+	p := openDuplexPage(t, "/?view=top", func(config *sim.Config) { config.Samples.Bytes = samples.MinBytes })
 	const filters = "src_port=123&measure=bytes&epoch=5"
 	w := p.readView(t, filters+"&dimension=protocol&customer=acme&view=changes", filters+"&dimension=customer&key=acme")
 	count := fetchReply[query.Answer](w, "/count", w.selection)
@@ -87,7 +87,7 @@ func TestChangesChartHasTheCountOfItsFilteredTotal(t *testing.T) {
 }
 
 func TestLinkStatesThatItsBaselineWasWidened(t *testing.T) {
-	p := openPage(t, anonymous, "/")
+	p := openPage(t, anonymous, "/?view=top")
 	p.backend.SetCondition(apitest.Condition{NewestEpoch: apitest.LastEpoch, EditAnswer: func(answer *query.Answer) {
 		if answer.Epoch == 4 {
 			answer.Start = time.Unix(10, 0)
@@ -121,7 +121,7 @@ func TestExportAsksForTheSelectedTime(t *testing.T) {
 }
 
 func TestExpiredTimeIsNotDescribedAsFullCoverage(t *testing.T) {
-	p := openPage(t, anonymous, "/")
+	p := openPage(t, anonymous, "/?view=top")
 	p.backend.SetCondition(apitest.Condition{NewestEpoch: apitest.LastEpoch, EditAnswer: func(answer *query.Answer) {
 		answer.Partial, answer.Uncovered = true, query.Periods{}.Append(time.Unix(0, 0), time.Unix(10, 0), query.PeriodExpired)
 	}})
@@ -130,15 +130,15 @@ func TestExpiredTimeIsNotDescribedAsFullCoverage(t *testing.T) {
 }
 
 func TestTimesOutsideTheCalendarAreRefused(t *testing.T) {
-	p := openPage(t, anonymous, "/")
+	p := openPage(t, anonymous, "/?view=top")
 	p.Do(chromedp.SendKeys(chromedp.CSS("input[name=start]"), "1970-02-31 10:00\r"))
-	p.Expect(`document.activeElement.validationMessage.includes("no such day") && !location.search`)
+	p.Expect(`document.activeElement.validationMessage.includes("no such day") && location.search === "?view=top"`)
 	p.Open("?epoch=99999999999999")
 	p.ExpectText("#error", "This selection has no answer")
 }
 
 func TestSearchPrefersTheTypedLetterCase(t *testing.T) {
-	p := openPage(t, anonymous, "/", "0,60000,fra-1,fra,192.0.2.1,ACME,443,600,1000", "0,60000,fra-1,fra,192.0.2.1,Acme,443,600,1000")
+	p := openPage(t, anonymous, "/?view=top", "0,60000,fra-1,fra,192.0.2.1,ACME,443,600,1000", "0,60000,fra-1,fra,192.0.2.1,Acme,443,600,1000")
 	p.ExpectText("#clock", "Live")
 	for _, name := range []string{"Acme", "acme", "ACME"} {
 		p.Expect(`(document.querySelector("#search input").value = "", true)`)

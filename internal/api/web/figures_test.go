@@ -81,7 +81,7 @@ func TestLinkToAPulledViewStatesThatItsFiguresAreNotStored(t *testing.T) {
 }
 
 func TestWidenedRangeIsStated(t *testing.T) {
-	p := openPage(t, anonymous, "/")
+	p := openPage(t, anonymous, "/?view=top")
 	p.backend.SetCondition(apitest.Condition{NewestEpoch: apitest.LastEpoch, EditRequest: func(request *query.Request) error {
 		if !request.Start.IsZero() && request.End.Unix() > 40 {
 			request.Start = time.Unix(30, 0)
@@ -148,7 +148,7 @@ func TestFilteredTrafficHasItsOwnTotalAndShares(t *testing.T) {
 }
 
 func TestASAndCountryAreOfferedAndDrillDown(t *testing.T) {
-	p := openDuplexPage(t, "/", nil)
+	p := openDuplexPage(t, "/?view=top", nil)
 	p.SelectOption("dimension", "src_asn")
 	p.ClickLink("64501")
 	p.ExpectText("h1", "64501", "Source AS")

@@ -26,7 +26,7 @@ const floodRow = "50000,10000,fra-2,fra,203.0.113.1,acme,123,200000,468"
 var anonymous = apiserver.Options{AnonymousReads: true}
 
 func TestOperatorGetsFromAChangeToItsCause(t *testing.T) {
-	p := openPage(t, anonymous, "/", floodRow)
+	p := openPage(t, anonymous, "/?view=top", floodRow)
 	p.ExpectText(".u-legend", "27.5 k packets/s", "203.0.113.0/24")
 	p.Expect(webtest.FindElement("tr", "▲ new") + `?.cells[0].title === "203.0.113.0/24"`)
 	p.ClickLink("Changes")
@@ -45,7 +45,7 @@ func TestOperatorGetsFromAChangeToItsCause(t *testing.T) {
 }
 
 func TestSearchRecognizesPortsAddressesAndNames(t *testing.T) {
-	p := openPage(t, anonymous, "/")
+	p := openPage(t, anonymous, "/?view=top")
 	search := func(text string) {
 		p.Expect(`document.querySelector("#content > *") && !document.querySelector("[aria-busy]")`)
 		p.Do(chromedp.SendKeys(chromedp.CSS("#search input"), text))
@@ -63,7 +63,7 @@ func TestSearchRecognizesPortsAddressesAndNames(t *testing.T) {
 }
 
 func TestChartAndTypedTimeSelectTheMoment(t *testing.T) {
-	p := openPage(t, anonymous, "/")
+	p := openPage(t, anonymous, "/?view=top")
 	p.DragOverChart(0.25, 0.25)
 	p.ExpectText("#clock", "Paused", "Epoch 1,")
 	p.ExpectText(".panel h2", "00:00:10 to 00:00:20")
@@ -79,7 +79,7 @@ func TestChartAndTypedTimeSelectTheMoment(t *testing.T) {
 }
 
 func TestUpdatesKeepFocusSelectionAndScrollPosition(t *testing.T) {
-	p := openPage(t, anonymous, "/", floodRow)
+	p := openPage(t, anonymous, "/?view=top", floodRow)
 	p.backend.SetCondition(apitest.Condition{NewestEpoch: 4})
 	p.ExpectText(".panel h2", "00:00:40 to 00:00:50")
 	p.Do(chromedp.EmulateViewport(700, 600))
@@ -104,7 +104,7 @@ func TestPhoneShowsNameRateAndBoundsTogether(t *testing.T) {
 }
 
 func TestTabThatWasHiddenIsNotLiveUntilItHasLoaded(t *testing.T) {
-	p := openPage(t, anonymous, "/")
+	p := openPage(t, anonymous, "/?view=top")
 	p.ExpectText("#clock", "Live")
 	setHidden := func(value string) {
 		p.Expect(`Object.defineProperty(document, "hidden", {value: ` + value + `, configurable: true}).dispatchEvent(new Event("visibilitychange"))`)
@@ -118,7 +118,7 @@ func TestTabThatWasHiddenIsNotLiveUntilItHasLoaded(t *testing.T) {
 }
 
 func TestLoadThatEndsInAHiddenTabDoesNotMakeItLive(t *testing.T) {
-	p := openPage(t, anonymous, "/")
+	p := openPage(t, anonymous, "/?view=top")
 	p.ExpectText("#clock", "Live")
 	// The first event starts or queues a load, and the second hides the tab before it ends.
 	p.Expect(`[false, true].every((value) => Object.defineProperty(document, "hidden", {value, configurable: true}).dispatchEvent(new Event("visibilitychange")))`)

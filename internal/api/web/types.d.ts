@@ -29,6 +29,7 @@ declare global {
     | "/percentile"
     | "/choices"
     | "/search"
+    | "/unusual"
     | "/verdict";
   type ReadOperation<Path extends ReadPath> = paths[`/api/v1${Path}`]["get"];
   type ReadParameters<Path extends ReadPath> = ReadOperation<Path>["parameters"]["query"];
@@ -38,7 +39,16 @@ declare global {
   type Tone = "good" | "warning" | "bad" | "neutral";
   type Column<Row> = [
     title: string,
-    className: "" | "name" | "number" | "wide" | "optional" | "number optional" | "wrapped optional",
+    className:
+      | ""
+      | "name"
+      | "number"
+      | "wide"
+      | "optional"
+      | "number optional"
+      | "number breakable"
+      | "wrapped"
+      | "wrapped optional",
     render: (row: Row, index: number) => Child,
   ];
 
@@ -63,6 +73,7 @@ declare global {
   /** Everything that selects what the page shows. It is the query string of the page's URL. */
   type Route = Filters & {
     view?: string;
+    layer?: string;
     dimension?: Dimension;
     measure?: Measure;
     direction?: Schemas["Direction"];
@@ -78,6 +89,11 @@ declare global {
     /** How long before the selected time the baseline of a change is. */
     baseline?: string;
     prefix_length?: string;
+    /** "lines" draws a line for each key instead of stacked bands. */
+    chart?: string;
+    /** Select the rows of the fleet view's table: a part of their names, and how many to skip. */
+    match?: string;
+    offset?: string;
     /** With key, selects the alert whose evidence is shown. */
     rule?: string;
     /** The ID of one of that alert's firings. */
@@ -85,7 +101,13 @@ declare global {
   };
 
   /** What one update shows. epoch is the route's, or else the newest. */
-  type Context = { route: Route; status: Status; choices: Schemas["Choices"]; epoch: number };
+  type Context = {
+    route: Route;
+    status: Status;
+    choices: Schemas["Choices"];
+    epoch: number /** It has no rules, and is undefined on a server without alerting. */;
+    alerts: Promise<Schemas["AlertState"] | Error | undefined>;
+  };
 
   type View = {
     createToolbar(context: Context): Child[];

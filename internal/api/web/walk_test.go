@@ -313,7 +313,7 @@ func TestEveryViewShowsWhatTheAPIAnswers(t *testing.T) {
 		t.Run(view, func(t *testing.T) {
 			t.Parallel()
 			store := new(memoryStore)
-			p := openBackend(t, backend, store.storeAlerts(t), "/")
+			p := openBackend(t, backend, store.storeAlerts(t), "/?view=top")
 			for index := range 4 * len(test.filters) {
 				unit := []alert.Unit{alert.PacketsPerSecond, alert.BitsPerSecond}[index/len(test.filters)%2]
 				direction := traffic.Direction(index / len(test.filters) / 2)

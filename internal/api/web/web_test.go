@@ -36,7 +36,7 @@ func openBackend(t *testing.T, backend *apitest.Backend, options apiserver.Optio
 }
 
 func TestDrillDownFromTopKeysHasShareableURLs(t *testing.T) {
-	p := openPage(t, apiserver.Options{AnonymousReads: true}, "/")
+	p := openPage(t, apiserver.Options{AnonymousReads: true}, "/?view=top")
 	p.ExpectText(".card", "7.50 k packets/s", "60.0 Mbit/s", "3 of 3")
 	p.ExpectText("tbody tr:first-child", "192.0.2.0/24", " – ")
 	p.SelectOption("dimension", "customer")

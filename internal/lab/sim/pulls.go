@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"runtime"
 	"sync"
@@ -68,6 +69,9 @@ type pullShard struct {
 func (s pullShard) Roster() *aggregate.Roster { return s.roster }
 
 func (s pullShard) Query(ctx context.Context, request *query.ShardRequest) (*query.ShardReply, error) {
+	if request.Pull == nil {
+		return nil, fmt.Errorf("%w: a simulation records no history of the totals of regions and edges; count one epoch, or add a field", query.ErrNotFound)
+	}
 	round, err := s.findRound(ctx, request.Pull, request.Scope)
 	if err != nil {
 		return nil, err
@@ -191,7 +195,8 @@ func (s *Simulation) pullRange(ctx context.Context, request query.Request) (*que
 
 // pullEpochs is an api.RangeQuerier.
 func (s *Simulation) pullEpochs(ctx context.Context, last traffic.Epoch, epochCount int, request query.Request) (*query.Answer, error) {
-	request.ShouldPull = true
+	// The samples also stand in for history, which a request with IsPushedOnly reads.
+	request.ShouldPull, request.IsPushedOnly = true, false
 	engine := query.Engine{
 		FindRegionLabels: s.findRegionLabels,
 		Epoch:            last,

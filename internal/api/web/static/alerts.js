@@ -22,7 +22,7 @@ import {
   formatQuantity,
   formatTime,
 } from "./format.js";
-import { buildUrl, convertToFilters, formatDimension, NO_FILTERS, selectTraffic } from "./route.js";
+import { buildUrl, convertToFilters, DEFAULT_LAYER, formatDimension, NO_FILTERS, selectTraffic } from "./route.js";
 import { findSpan, selectTime } from "./time.js";
 
 /** An epoch's alerts follow its announcement, and others fire inside it. */
@@ -42,7 +42,7 @@ export function createToolbar(context) {
 }
 
 /** Returns the route of alert's key in the epoch in which it fired. @param {Schemas["Alert"]} alert @returns {Route} */
-function locateAlert({ key, labels, filters, unit, direction, region, edge, since, fired_epoch }) {
+function locateAlert({ key, labels, filters, unit, layer, direction, region, edge, since, fired_epoch }) {
   const epoch = String(fired_epoch ?? Math.floor(Date.parse(since) / 1000 / EPOCH_SECONDS));
   const measure = unit === "bit/s" ? "bytes" : "packets";
   return {
@@ -52,6 +52,7 @@ function locateAlert({ key, labels, filters, unit, direction, region, edge, sinc
     label: labels.match_labels,
     key,
     measure,
+    layer,
     direction,
     region,
     edge,
@@ -61,21 +62,22 @@ function locateAlert({ key, labels, filters, unit, direction, region, edge, sinc
 }
 
 /** @param {Schemas["Alert"]} alert @param {string} view @param {string} text */
-function createAlertLink(alert, view, text) {
+export function createAlertLink(alert, view, text) {
   const selection = view === "alerts" ? { rule: alert.rule, firing: alert.id } : NO_FIRING;
   return createLink(buildUrl({ ...locateAlert(alert), view, ...selection }), text);
 }
 
 /** @param {Schemas["AlertRule"] | Schemas["Alert"]} rule */
-function formatThresholds({ above = 0, clear_below, below, clear_above, unit }) {
+export function formatThresholds({ above = 0, clear_below, below, clear_above, unit }) {
   const clearing = below ? clear_above : clear_below;
   const suffix = clearing ? `, clears ${below ? "above" : "below"} ${formatQuantity(clearing)}` : "";
   return `${below ? "below" : "above"} ${formatQuantity(below ?? above, unit)}${suffix}`;
 }
 
 /** @param {Schemas["AlertRule"] | Schemas["Alert"]} rule */
-function formatScope({ edge, region, direction, labels, filters = {} }) {
+export function formatScope({ layer, edge, region, direction, labels, filters = {} }) {
   const conditions = Object.entries(filters).map(([field, value]) => `${field}=${value}`);
+  if (layer) conditions.unshift(`layer ${layer}`);
   if (labels?.match_labels) conditions.unshift(labels.match_labels);
   return [edge ?? region ?? "fleet", ...(direction === "egress" ? [direction] : []), ...conditions].join(", ");
 }
@@ -87,6 +89,12 @@ function formatCondition(rule) {
   const table = [listedCount > 0 && `${listedCount} by key`, rule.except && `except ${rule.except.length}`];
   const common = (rule.above ?? rule.below) && formatThresholds(rule);
   return [common, ...table, rule.by && `by ${rule.by}`, ...times].filter(Boolean).join(", ");
+}
+
+/** Reports whether alert was firing at the end of the shown epoch, or in a live view is firing now. @param {Context} context @param {Schemas["Alert"]} alert */
+export function isFiringAt({ route, epoch }, { since, resolved_at }) {
+  const endTime = route.epoch ? 1000 * findSpan({}, epoch).end : Infinity;
+  return Date.parse(since) < endTime && (!resolved_at || Date.parse(resolved_at) > endTime);
 }
 
 /** Reports whether alert has a rate that no count of the shown epoch gives. @param {Schemas["Alert"]} alert */
@@ -144,8 +152,8 @@ function createHistoryPanel(firings) {
       ["Rule", "name", ({ rule }) => rule],
       ["Key", "name", (alert) => createBlock("", alert.key, " ", createLossBadge(alert))],
       ["Fired at", "number optional", ({ estimate, unit }) => formatQuantity(estimate, unit)],
-      ["Signature", "name", describeSignature],
-      ["Resolved (UTC)", "wrapped optional", ({ resolved_at }) => resolved_at && formatTime(resolved_at)],
+      ["Signature", "wrapped optional", describeSignature],
+      ["Resolved (UTC)", "optional", ({ resolved_at }) => resolved_at && formatTime(resolved_at)],
     ]),
   );
 }
@@ -196,7 +204,7 @@ async function countAlerts(context, alerts) {
   // One request counts only one length of destination prefixes.
   const groups = Map.groupBy(alerts, (alert, index) =>
     JSON.stringify([
-      selectTraffic(locateAlert(alert)),
+      { ...selectTraffic(locateAlert(alert)), layer: alert.layer ?? DEFAULT_LAYER },
       alert.labels.dimension === "dst_addr" && alert.key.split("/")[1],
       Math.floor(index / KEYS_PER_REQUEST),
     ]),
@@ -218,16 +226,35 @@ async function countAlerts(context, alerts) {
   return counts;
 }
 
-/** Returns the coverage of each scope that a rule is evaluated in. @param {Context} context @param {Schemas["AlertRule"][]} rules */
+/** @param {Schemas["AlertRule"]} rule */
+function identifyScope({ layer = DEFAULT_LAYER, direction, region, edge, match_labels = {} }) {
+  const label =
+    Object.entries(match_labels)
+      .map(([name, value]) => `${name}=${value}`)
+      .join("+") || undefined;
+  return JSON.stringify({ layer, direction, region, edge, label });
+}
+
+/** Returns the coverage of the rules' scopes, by the result of identifyScope. @param {Context} context @param {Schemas["AlertRule"][]} rules */
 async function countRuleScopes(context, rules) {
-  const scopes = new Map(rules.map((rule) => [JSON.stringify([rule.direction, rule.region, rule.edge]), rule]));
+  /** @type {Map<string, Answer>} */
+  const answers = new Map();
+  const scopes = [...new Set(rules.map(identifyScope))];
   // A rule whose scope has been removed has an error of its own.
-  const answers = await Promise.all(
-    [...scopes.values()].map(({ direction, region, edge }) =>
-      countScope(context, { direction, region, edge }).catch(() => undefined),
-    ),
+  const replies = await Promise.all(
+    scopes.map((scope) => countScope(context, JSON.parse(scope)).catch(() => undefined)),
   );
-  return answers.filter((answer) => answer !== undefined);
+  for (const [index, answer] of replies.entries()) if (answer) answers.set(scopes[index] ?? "", answer);
+  return answers;
+}
+
+/** Marks a rule that sees none of its scope's traffic, or only a part. @param {Answer | undefined} answer */
+function createCoverageBadge(answer) {
+  if (!answer?.partial) return undefined;
+  const { covered_count, expected_count } = answer.coverage;
+  return isUnknown(answer)
+    ? createBadge("bad", "Blind")
+    : createBadge("warning", `${covered_count} of ${expected_count} edges`);
 }
 
 /** Returns the firings that lasted into the shown epoch. The state has only each key's newest. @param {Context} context */
@@ -263,7 +290,7 @@ export async function loadContent(context) {
   }
   const endTime = route.epoch ? 1000 * findSpan(route, epoch).end : Infinity;
   /** @param {Schemas["Alert"]} alert */
-  const isFiring = ({ resolved_at }) => !resolved_at || Date.parse(resolved_at) > endTime;
+  const isFiring = (alert) => isFiringAt(context, alert);
   /** @param {Schemas["Alert"]} alert */
   const createStateBadge = (alert) =>
     isFiring(alert)
@@ -282,11 +309,13 @@ export async function loadContent(context) {
     .sort((a, b) => Number(isFiring(b)) - Number(isFiring(a)));
   const counts = await countAlerts(
     context,
-    shown.filter((alert) => !hasOwnRate(alert)),
+    shown.filter((alert) => isFiring(alert) && !hasOwnRate(alert)),
   );
   const answers = shown.flatMap((alert) => counts.get(alert)?.answer ?? []);
   /** @param {(rate: Interval, alert: Schemas["Alert"]) => Child} render @returns {(alert: Schemas["Alert"]) => Child} */
   const renderRate = (render) => (alert) => {
+    // The key's present rate says nothing about an alert that has ended.
+    if (!isFiring(alert) && !alert.noticed_at) return createMuted("–");
     const rate = hasOwnRate(alert) ? alert : counts.get(alert)?.rate;
     return rate ? render(rate, alert) : createMuted("unknown");
   };
@@ -296,7 +325,7 @@ export async function loadContent(context) {
     : evaluatedEpoch > 0 && `evaluated up to epoch ${evaluatedEpoch}`;
   return [
     delivery_error && createBanner("bad", "Delivery to Alertmanager fails", createParagraph(delivery_error)),
-    createPartialBanner([...answers, ...scopeAnswers]),
+    createPartialBanner([...answers, ...scopeAnswers.values()]),
     ...(answers[0] ? listTimeBanners(answers[0], findSpan({}, epoch)) : []),
     ...(route.rule && route.key
       ? describeEvidence(
@@ -315,22 +344,38 @@ export async function loadContent(context) {
           "",
           (alert) =>
             createBlock(
-              "",
+              "badges",
               createStateBadge(alert),
-              " ",
               createLossBadge(alert),
               alert.window_end && createBadge("warning", "Provisional"),
               alert.evidence && createAlertLink(alert, "alerts", "Evidence"),
             ),
         ],
         ["Key", "name", (alert) => createAlertLink(alert, "key", alert.key)],
-        ["Rate", "number", renderRate(({ estimate }, { unit }) => formatQuantity(estimate, unit))],
-        ["95% interval", "number", renderRate((rate) => createMuted(formatInterval(rate)))],
-        ["Rule", "name", ({ rule }) => rule],
-        ["Scope", "optional", formatScope],
-        ["Threshold", "wrapped optional", formatThresholds],
-        ["Since (UTC)", "wrapped optional", ({ since }) => formatTime(since)],
-        ["Resolved (UTC)", "wrapped optional", (alert) => !isFiring(alert) && formatTime(alert.resolved_at ?? "")],
+        ["Rate", "number breakable", renderRate(({ estimate }, { unit }) => formatQuantity(estimate, unit))],
+        ["95% interval", "number optional", renderRate((rate) => createMuted(formatInterval(rate)))],
+        ["Rule and scope", "name", (alert) => createBlock("lines", alert.rule, createMuted(formatScope(alert)))],
+        [
+          "Threshold",
+          "optional",
+          (alert) =>
+            createBlock(
+              "lines",
+              ...formatThresholds(alert)
+                .split(", ")
+                .map((text, index) => (index > 0 ? createMuted(text) : text)),
+            ),
+        ],
+        [
+          "Since (UTC)",
+          "optional",
+          (alert) =>
+            createBlock(
+              "lines",
+              formatTime(alert.since),
+              !isFiring(alert) && createMuted(`until ${formatTime(alert.resolved_at ?? "")}`),
+            ),
+        ],
       ]),
     ),
     history.length > 0 && createHistoryPanel(history),
@@ -338,11 +383,12 @@ export async function loadContent(context) {
       { title: "Rules" },
       createTable(rules, [
         ["Rule", "name", ({ name }) => name],
-        ["Dimension", "", ({ dimension }) => dimension],
-        ["Key", "name", ({ key }) => key ?? createMuted("any")],
-        ["Scope", "", formatScope],
-        ["Threshold", "number", formatCondition],
-        ["", "", ({ name }) => evaluations[name]?.error && createBadge("bad", evaluations[name].error)],
+        ["Dimension", "optional", ({ dimension }) => dimension],
+        ["Key", "optional", ({ key }) => key ?? createMuted("any")],
+        ["Scope", "name", formatScope],
+        ["Threshold", "wrapped optional", formatCondition],
+        ["Coverage", "", (rule) => createCoverageBadge(scopeAnswers.get(identifyScope(rule)))],
+        ["", "wrapped", ({ name }) => evaluations[name]?.error && createBadge("bad", evaluations[name].error)],
       ]),
     ),
   ];

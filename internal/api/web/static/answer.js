@@ -7,6 +7,7 @@ import {
   createBanner,
   createBlock,
   createCard,
+  createElement,
   createLink,
   createMuted,
   createParagraph,
@@ -17,6 +18,7 @@ import {
   countEpochs,
   EPOCH_SECONDS,
   formatCount,
+  formatCountOf,
   formatDuration,
   formatIdentifier,
   formatInterval,
@@ -26,10 +28,18 @@ import {
   formatTime,
   RATE_UNITS,
 } from "./format.js";
-import { buildUrl, formatDimension, keepKeyAsFilters, locateFilteredTotal, selectTraffic } from "./route.js";
+import {
+  buildUrl,
+  FIRST_PAGE,
+  formatDimension,
+  keepKeyAsFilters,
+  locateFilteredTotal,
+  selectTraffic,
+} from "./route.js";
 import { findSpan, selectSameTime, selectTime, toTimestamp } from "./time.js";
 
 const MAX_LISTED_EDGE_COUNT = 10;
+const MAX_LISTED_SCOPE_COUNT = 10;
 
 /**
  * Returns the parameters that make a query read the samples from which answer is, if it is.
@@ -52,11 +62,19 @@ export async function countFilteredTotal(context, answer, measure) {
 }
 
 /** Returns the packets and the coverage of a scope in the shown epoch. @param {Context} context @param {Route} scope */
-export function countScope(context, { direction, region, edge }) {
-  const traffic = selectTraffic({ dimension: context.status.dimensions[0], direction, region, edge });
+export function countScope(context, { layer, direction, region, edge, label }) {
+  // The totals of edges need no pull under any label.
+  const traffic = selectTraffic({
+    dimension: label ? "region" : context.status.dimensions[0],
+    direction,
+    region,
+    edge,
+    label,
+  });
   return fetchJson("/top", {
     ...traffic,
     ...selectTime({ ...context, route: { epoch: context.route.epoch } }),
+    layer,
     limit: 1,
   });
 }
@@ -67,14 +85,19 @@ export function describePeriod({ start, end }) {
   return `${formatTime(start)} to ${formatTime(end).slice(isSameDay ? 11 : 0)} UTC`;
 }
 
+/** @param {Partial<Answer>} answer */
+function describeScope({ layer, region, edge, labels = {} }) {
+  const conditions = Object.entries(labels).map(([name, value]) => `${name}=${value}`);
+  if (layer) conditions.push(`layer ${layer}`);
+  return (
+    [edge ? `edge ${edge}` : region && `region ${region}`, ...conditions].filter(Boolean).join(", ") || "whole fleet"
+  );
+}
+
 /** @param {Answer} answer */
 export function describeAnswer(answer) {
-  const { region, edge, direction, pulled, source } = answer;
-  const origin = pulled ? ", pulled from the edges" : source === "rows" ? ", from sample rows" : "";
-  const labels = Object.entries(answer.labels ?? {}).map(([name, value]) => `${name}=${value}`);
-  const place = edge ? `edge ${edge}` : region && `region ${region}`;
-  const scope = [place, ...labels].filter(Boolean).join(", ") || "whole fleet";
-  return `${direction}, ${scope}, ${describePeriod(answer)}${origin}`;
+  const origin = answer.pulled ? ", pulled from the edges" : answer.source === "rows" ? ", from sample rows" : "";
+  return `${answer.direction}, ${describeScope(answer)}, ${describePeriod(answer)}${origin}`;
 }
 
 /** In a range, an edge counts as covered only if it is in every epoch. @param {{start: string, end: string}} answer */
@@ -170,23 +193,54 @@ export function isUnknown({ coverage }) {
   return coverage.covered_edge_epoch_count === 0;
 }
 
-/** Returns a banner for the first of answers that is partial. @param {Schemas["ComparedPeriod"][]} answers */
-export function createPartialBanner(answers) {
-  const answer = answers.find((candidate) => candidate.partial);
-  if (!answer) return undefined;
-  const { coverage } = answer;
-  const gapsByReason = Map.groupBy([...(coverage.missing ?? []), ...coverage.degraded], (gap) => gap.reason);
-  const lines = [...gapsByReason].map(([reason, gaps]) => {
+/** @typedef {Schemas["ComparedPeriod"] & Partial<Answer>} ScopedAnswer */
+
+/** Returns the link to the list of an answer's missing edges. @param {ScopedAnswer} answer @param {string} text */
+function createFleetLink({ layer, region, edge, direction }, text) {
+  const scope = {
+    region: region?.includes(",") ? undefined : region,
+    edge,
+    // A compared period states neither, and is of the page's selection.
+    ...(direction && { direction, layer }),
+  };
+  return createLink(buildUrl({ ...FIRST_PAGE, ...scope, view: "fleet", key: undefined }), text);
+}
+
+/**
+ * Returns a line for each reason of some gaps.
+ * @param {ScopedAnswer} answer @param {string} kind @param {Schemas["Gap"][]} listed @param {Schemas["Coverage"]["unlisted_missing"]} unlisted
+ */
+function listReasons(answer, kind, listed = [], unlisted = []) {
+  return [...Map.groupBy(listed, (gap) => gap.reason)].map(([reason, gaps]) => {
+    const rest = unlisted.find((group) => group.reason === reason);
+    const edgeCount = gaps.length + (rest?.edge_count ?? 0);
     const names = gaps.slice(0, MAX_LISTED_EDGE_COUNT).map((gap) => gap.edge);
-    const others = gaps.length > names.length ? ` and ${formatCount(gaps.length - names.length)} more` : "";
+    const others =
+      edgeCount > names.length
+        ? [" and ", createFleetLink(answer, `${formatCount(edgeCount - names.length)} more`)]
+        : [];
     // A gap without an epoch count spans the whole answer.
-    const epochCount = gaps.reduce((largest, gap) => Math.max(largest, gap.epoch_count ?? Infinity), 0);
+    const epochCount = gaps.reduce(
+      (largest, gap) => Math.max(largest, gap.epoch_count ?? Infinity),
+      rest?.max_epoch_count ?? 0,
+    );
     const duration = epochCount < Infinity ? ` in up to ${formatCount(epochCount)} of the epochs` : "";
-    const kind = (gaps.some((gap) => coverage.degraded.includes(gap)) ? "degraded" : "missing") + duration;
-    return createParagraph(
-      `${formatCount(gaps.length)} ${kind} (${formatIdentifier(reason)}): ${names.join(", ")}${others}`,
+    return createElement(
+      "p",
+      {},
+      `${formatCount(edgeCount)} ${kind}${duration} (${formatIdentifier(reason)}): ${names.join(", ")}`,
+      ...others,
     );
   });
+}
+
+/** Returns a line for each cause that makes answer partial. @param {ScopedAnswer} answer */
+function listGaps(answer) {
+  const { coverage } = answer;
+  const lines = [
+    ...listReasons(answer, "missing", coverage.missing, coverage.unlisted_missing),
+    ...listReasons(answer, "degraded", coverage.degraded, coverage.unlisted_degraded),
+  ];
   if (coverage.roster_unconfirmed) {
     lines.push(
       createParagraph("The roster may lack edges, after a recovery, during a join or while a shard is unreachable."),
@@ -199,12 +253,47 @@ export function createPartialBanner(answers) {
   if (coverage.unmapped_customers) {
     lines.push(createParagraph(`Dropped from the customer map: ${coverage.unmapped_customers.join(", ")}`));
   }
+  return lines;
+}
+
+/** @param {ScopedAnswer} answer */
+function describeEffect(answer) {
+  const { coverage } = answer;
   const counts = `${formatCount(coverage.covered_count)} of ${formatCount(coverage.expected_count)} edges are ${describeCovered(answer)}`;
-  const mayBeLower = coverage.degraded.some((gap) => gap.excess_packets);
+  const mayBeLower = [...coverage.degraded, ...(coverage.unlisted_degraded ?? [])].some((gap) => gap.excess_packets);
   const effect = isUnknown(answer)
     ? "The rates are unknown."
     : `The true rates may be higher${mayBeLower ? " or lower" : ""} than shown.`;
-  return createBanner("warning", `Partial answer: ${counts}. ${effect}`, ...lines);
+  return `${counts}. ${effect}`;
+}
+
+/** Returns one banner for the first partial answer of each scope. @param {ScopedAnswer[]} answers */
+export function createPartialBanner(answers) {
+  /** @param {ScopedAnswer} answer */
+  const nameScope = (answer) => describeScope(answer) + (answer.direction === "egress" ? ", egress" : "");
+  const partialByScope = Map.groupBy(
+    answers.filter(({ partial }) => partial),
+    nameScope,
+  );
+  const partial = [...partialByScope.values()].flatMap((group) => group.slice(0, 1));
+  if (!partial[0]) return undefined;
+  if (new Set(answers.map(nameScope)).size === 1)
+    return createBanner("warning", `Partial answer: ${describeEffect(partial[0])}`, ...listGaps(partial[0]));
+  const unlistedCount = partial.length - MAX_LISTED_SCOPE_COUNT;
+  return createBanner(
+    "warning",
+    `Partial answers in ${formatCountOf(partial.length, "scope")}`,
+    ...partial
+      .slice(0, MAX_LISTED_SCOPE_COUNT)
+      .map((answer) =>
+        createBlock(
+          "scope",
+          createElement("p", {}, createFleetLink(answer, nameScope(answer)), `: ${describeEffect(answer)}`),
+          ...listGaps(answer),
+        ),
+      ),
+    unlistedCount > 0 && createParagraph(`And ${formatCountOf(unlistedCount, "more scope")}.`),
+  );
 }
 
 /** @param {Answer} answer */

@@ -1,3 +1,7 @@
+import { readRoute } from "./route.js";
+
+/** These read all layers, or find the layer of an edge. */
+const UNLAYERED_PATH = /^\/(alerts|explain|search)/;
 const TOKEN_STORAGE_KEY = "sketchmon-token";
 const REQUEST_TIMEOUT_MS = 35_000;
 const RECONNECT_DELAY_MS = 1000;
@@ -30,15 +34,21 @@ async function sendRequest(path, signal) {
   throw new ApiError(await response.json().catch(() => fallback));
 }
 
-/** @param {string} path @param {object} [parameters] An array repeats its parameter; an empty value omits it. */
-function sendQuery(path, parameters) {
+/** @param {string} path @param {object} [parameters] An array repeats its parameter; an empty value omits it. The layer defaults to the page's. */
+function buildTarget(path, parameters) {
+  const layer = UNLAYERED_PATH.test(path) ? undefined : readRoute().layer;
   const search = new URLSearchParams();
-  for (const [name, values] of Object.entries(parameters ?? {})) {
+  for (const [name, values] of Object.entries({ layer, ...parameters })) {
     for (const value of [values].flat()) {
       if (value !== undefined && value !== "") search.append(name, String(value));
     }
   }
-  return sendRequest(`${path}?${search}`, AbortSignal.timeout(REQUEST_TIMEOUT_MS));
+  return `${path}?${search}`;
+}
+
+/** @param {string} path @param {object} [parameters] */
+function sendQuery(path, parameters) {
+  return sendRequest(buildTarget(path, parameters), AbortSignal.timeout(REQUEST_TIMEOUT_MS));
 }
 
 /**
@@ -70,7 +80,7 @@ export async function followEvents(stop, onChange) {
     const startTimer = () => setTimeout(() => controller.abort(new Error("no heartbeat")), STREAM_TIMEOUT_MS);
     let timer = startTimer();
     try {
-      const { body } = await sendRequest("/events", AbortSignal.any([stop, controller.signal]));
+      const { body } = await sendRequest(buildTarget("/events"), AbortSignal.any([stop, controller.signal]));
       const reader = body?.pipeThrough(new TextDecoderStream()).getReader();
       for (let text = ""; ;) {
         const chunk = await reader?.read();

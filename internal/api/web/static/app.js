@@ -1,20 +1,21 @@
 // Routes between the views, and updates the current one when the server announces an epoch.
 
 import * as alertsView from "./alerts.js";
-import { fetchJson, followEvents } from "./api.js";
+import { ApiError, fetchJson, followEvents } from "./api.js";
 import * as changesView from "./changes.js";
-import { releaseCharts, waitUntilDragEnds } from "./chart.js";
+import { releaseCharts, resetHiddenSeries, waitUntilDragEnds } from "./chart.js";
 import { loadChoices } from "./choices.js";
-import { describeSelection } from "./controls.js";
+import { createLayerSelect, describeSelection } from "./controls.js";
 import { createBadge, createLink } from "./dom.js";
 import { describeFailure, isOutage } from "./failure.js";
 import * as fleetView from "./fleet.js";
-import { formatTime } from "./format.js";
+import { formatCount, formatTime } from "./format.js";
 import * as keyView from "./key.js";
+import * as overviewView from "./overview.js";
 import { patchChildren } from "./patch.js";
-import { buildUrl, navigate, readRoute, saveScrollPosition } from "./route.js";
+import { buildUrl, FIRST_PAGE, navigate, readRoute, saveScrollPosition } from "./route.js";
 import { attachSearch } from "./search.js";
-import { findSpan, toTimestamp } from "./time.js";
+import { findSpan, isDuration, parseDuration, toTimestamp } from "./time.js";
 import * as topView from "./top.js";
 
 const MIN_UPDATE_INTERVAL_MS = 500;
@@ -22,12 +23,28 @@ const MAX_UPDATE_INTERVAL_MS = 5000;
 // The pause after an update is this many times its duration, so that open pages cannot saturate a slow server.
 const BACKOFF_FACTOR = 4;
 const RETRY_INTERVAL_MS = 2000;
+/** A live view of a long period is updated after this share of it, and at least every MAX_STALE_MS. */
+const STALE_PERIOD_SHARE = 1 / 720;
+const MAX_STALE_MS = 300_000;
 
 /** @type {Map<string | undefined, View>} */
 const VIEWS = new Map(
-  Object.entries({ top: topView, key: keyView, changes: changesView, fleet: fleetView, alerts: alertsView }),
+  Object.entries({
+    overview: overviewView,
+    top: topView,
+    key: keyView,
+    changes: changesView,
+    fleet: fleetView,
+    alerts: alertsView,
+  }),
 );
-const TABS = Object.entries({ top: "Traffic", changes: "Changes", fleet: "Fleet", alerts: "Alerts" });
+const TABS = Object.entries({
+  overview: "Overview",
+  top: "Traffic",
+  changes: "Changes",
+  fleet: "Fleet",
+  alerts: "Alerts",
+});
 
 /** @param {string} id */
 const getElement = (id) => /** @type {HTMLElement} */ (document.getElementById(id));
@@ -42,15 +59,21 @@ let isUpdateDue = false;
 /** Set while the page is paused on a complete answer, which no later epoch changes. */
 let isFinal = false;
 let updateTimer = 0;
+/** The value of performance.now() until which a new epoch starts no update. */
+let freshUntil = 0;
+let firingCount = 0;
 /** Where to scroll once the view of a history entry has loaded. @type {number | undefined} */
 let pendingScrollY = history.state?.scrollY;
 
 function renderHeader() {
   patchChildren(getElement("selection"), [describeSelection(readRoute())]);
   const { view = "top" } = readRoute();
-  const tabs = TABS.map(([name, title]) =>
-    createLink(buildUrl({ view: name, key: undefined }), title, name === (view === "key" ? "top" : view)),
-  );
+  const tabs = TABS.map(([name, title]) => {
+    const changes = { ...FIRST_PAGE, ...(name === "overview" && overviewView.WHOLE_FLEET), view: name, key: undefined };
+    const link = createLink(buildUrl(changes), title, name === (view === "key" ? "top" : view));
+    if (name === "alerts" && firingCount > 0) link.append(" ", createBadge("bad", formatCount(firingCount)));
+    return link;
+  });
   patchChildren(getElement("navigation"), tabs);
 }
 
@@ -72,7 +95,7 @@ function describeClock({ route, epoch, status: { latest } }, isPartial) {
   return [
     createBadge("neutral", "Paused"),
     epoch > 0 && createLink(buildUrl({ epoch: String(epoch - 1) }), "‹ Earlier"),
-    `Epoch ${epoch}, ended ${endTime} UTC`,
+    `Epoch ${epoch}, ${epoch > (latest?.epoch ?? epoch) ? "ends" : "ended"} ${endTime} UTC`,
     latest && epoch < latest.epoch && createLink(buildUrl({ epoch: String(epoch + 1) }), "Later ›"),
     createLink(buildUrl({ epoch: undefined }), "Resume"),
   ];
@@ -101,6 +124,24 @@ function restoreScrollPosition() {
   if (top !== undefined) requestAnimationFrame(() => requestAnimationFrame(() => scrollTo(0, top)));
 }
 
+/** Returns the alerts, and shows on their tab how many are firing. A server without alerting has none. @returns {Context["alerts"]} */
+async function loadAlerts() {
+  const state = await fetchJson("/alerts", { omit: "rules" }).catch((/** @type {Error} */ error) => error);
+  if (state instanceof Error) return state instanceof ApiError && state.status === 501 ? undefined : state;
+  firingCount = state.alerts.filter(({ resolved_at }) => !resolved_at).length;
+  renderHeader();
+  return state;
+}
+
+/** Refuses a duration that parseDuration would take for one epoch. @param {Route} route */
+function checkDurations({ window, baseline }) {
+  for (const [name, text] of Object.entries({ window, baseline })) {
+    if (text === undefined || isDuration(text)) continue;
+    const detail = `${name} "${text}" is not a duration such as 90s, 2h30m, 7d or 6mo`;
+    throw new ApiError(/** @type {Problem} */ ({ status: 400, detail }));
+  }
+}
+
 /** Reads the status first, so that every part of the view is of one epoch. */
 async function loadView() {
   const loadNumber = ++loadCount;
@@ -115,11 +156,16 @@ async function loadView() {
   try {
     status = await fetchJson("/status");
     knownStatus = status;
+    checkDurations(route);
     // If the status has no newest epoch, a query's error gives the reason.
     const epoch = route.epoch ?? status.latest?.epoch ?? (await fetchJson("/fleet", { epochs: 1 })).epoch;
-    context = { route, status, choices: await loadChoices(route, status), epoch: Number(epoch) || 0 };
+    const alerts = loadAlerts();
+    context = { route, status, alerts, choices: await loadChoices(route, status), epoch: Number(epoch) || 0 };
     if (loadNumber !== loadCount) return;
-    patchChildren(getElement("toolbar"), view.createToolbar(context));
+    patchChildren(getElement("toolbar"), [
+      ...view.createToolbar(context),
+      view !== alertsView && createLayerSelect(context),
+    ]);
     result = await view.loadContent(context);
   } catch (error) {
     result = /** @type {Error} */ (error);
@@ -139,6 +185,11 @@ async function loadView() {
   const hasLaterEpoch = context !== undefined && context.epoch < (status?.latest?.epoch ?? 0);
   isFinal = hasLaterEpoch && !isPartial && !view.IS_NEVER_FINAL && !(result instanceof Error);
   if (view.POLL_INTERVAL_MS && !route.epoch && !(result instanceof Error)) scheduleUpdate(view.POLL_INTERVAL_MS);
+  const freshMs = 1000 * parseDuration(route.window) * STALE_PERIOD_SHARE;
+  freshUntil =
+    result instanceof Error || freshMs <= MAX_UPDATE_INTERVAL_MS
+      ? 0
+      : performance.now() + Math.min(freshMs, MAX_STALE_MS);
   content.ariaBusy = null;
   document.title = isPartial ? "Partial · sketchmon" : "sketchmon";
   releaseCharts();
@@ -166,7 +217,8 @@ async function requestUpdate() {
 function handleEvent(failure) {
   // A paused coordinator accepts a request and never answers it, so the page does not wait for one.
   if (failure) renderFailure(failure, undefined);
-  if (failure || !isFinal) requestUpdate();
+  if (failure || (!isFinal && performance.now() >= freshUntil)) requestUpdate();
+  else loadAlerts();
   const followUpDelay = VIEWS.get(readRoute().view)?.FOLLOW_UP_DELAY_MS;
   if (followUpDelay && !isFinal) scheduleUpdate(followUpDelay);
 }
@@ -182,12 +234,16 @@ history.scrollRestoration = "manual";
 addEventListener("scrollend", () => pendingScrollY === undefined && saveScrollPosition());
 addEventListener("popstate", () => {
   pendingScrollY = history.state?.scrollY;
-  if (shownSubject !== describeSubject()) scrollTo(0, 0);
+  if (shownSubject !== describeSubject()) {
+    scrollTo(0, 0);
+    resetHiddenSeries();
+  }
   shownSubject = describeSubject();
   for (const form of document.forms) form.reset();
   content.ariaBusy = "true";
   renderHeader();
-  loadView();
+  if (followedLayer === readRoute().layer) loadView();
+  else followWhileVisible();
 });
 
 addEventListener("click", (event) => {
@@ -199,8 +255,11 @@ addEventListener("click", (event) => {
 
 // A hidden tab closes its stream, since a browser allows a server only six connections over all tabs.
 let following = new AbortController();
+/** Each layer has its own newest epoch. @type {string | undefined} */
+let followedLayer;
 function followWhileVisible() {
   following.abort();
+  followedLayer = readRoute().layer;
   loadCount++;
   if (!readRoute().epoch) {
     content.className = "stale";

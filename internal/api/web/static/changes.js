@@ -11,7 +11,12 @@ import {
   listTimeBanners,
 } from "./answer.js";
 import { fetchJson } from "./api.js";
-import { createBaselineSelect, createDimensionSelect, listTrafficControls } from "./controls.js";
+import {
+  createBaselineSelect,
+  createDimensionSelect,
+  createSecondDimensionSelect,
+  listTrafficControls,
+} from "./controls.js";
 import { createBadge, createMuted, createPanel, createParagraph, createTable } from "./dom.js";
 import {
   convertToRate,
@@ -29,23 +34,29 @@ import { findSpan, selectBaseline, selectTime } from "./time.js";
 const ROW_COUNT = 50;
 /** A smaller relative change is shown without a badge. */
 const MIN_MARKED_CHANGE = 0.1;
+/** A rise is red only if it has this share of the traffic, since small keys double and vanish in any epoch. */
+const MIN_ALARMING_SHARE = 0.05;
 
 /** @type {View["createToolbar"]} */
 export function createToolbar(context) {
-  return [createDimensionSelect(context), ...listTrafficControls(context), createBaselineSelect(context)];
+  return [
+    createDimensionSelect(context),
+    createSecondDimensionSelect(context),
+    ...listTrafficControls(context),
+    createBaselineSelect(context),
+  ];
 }
 
-/** Marks only a change that neither the bounds nor missing edges can explain. @param {Schemas["Change"] | undefined} change */
-export function createTrendBadge(change) {
+/** Marks only a change that neither the bounds nor missing edges can explain. @param {Schemas["Change"] | undefined} change @param {number} total The traffic of the period. */
+export function createTrendBadge(change, total) {
   if (!change || change.trend === "unclear") return undefined;
   const ratio = change.period.estimate / change.baseline.estimate;
   if (Math.abs(ratio - 1) < MIN_MARKED_CHANGE)
     return createMuted(`${ratio > 1 ? "▲" : "▼"} ${formatPercent(Math.abs(ratio - 1))}`);
   if (change.trend === "fell") return createBadge("neutral", `▼ ${formatPercent(1 - ratio)}`);
-  if (!Number.isFinite(ratio)) return createBadge("bad", "▲ new");
-  return ratio < 2
-    ? createBadge("neutral", `▲ ${formatPercent(ratio - 1)}`)
-    : createBadge("bad", `▲ ${withoutPadding.format(ratio)}×`);
+  if (ratio < 2) return createBadge("neutral", `▲ ${formatPercent(ratio - 1)}`);
+  const tone = change.estimate >= MIN_ALARMING_SHARE * total ? "bad" : "neutral";
+  return createBadge(tone, Number.isFinite(ratio) ? `▲ ${withoutPadding.format(ratio)}×` : "▲ new");
 }
 
 /** @type {View["loadContent"]} */
@@ -60,6 +71,7 @@ export async function loadContent(context) {
   const { period, baseline, measure, partial, max_omitted_difference: omitted } = changes;
   /** @param {Interval} counts */
   const toRate = (counts) => convertToRate(counts, measure, period);
+  const totalCount = (await total)?.results[0]?.estimate ?? period.total;
   const note = `${describePeriod(period)}, against ${describePeriod(baseline)}`;
   return [
     createPartialBanner([period, baseline]),
@@ -78,7 +90,7 @@ export async function loadContent(context) {
         ? createParagraph("Unknown: no edge is covered.")
         : createTable(changes.results, [
             createKeyColumn(changes.dimension),
-            ["Trend", "", (change) => createTrendBadge(change) ?? createMuted("unclear")],
+            ["Trend", "", (change) => createTrendBadge(change, totalCount) ?? createMuted("unclear")],
             [`Change in ${RATE_UNITS[measure]}`, "number", (change) => formatQuantity(toRate(change).estimate)],
             [
               `${100 * changes.confidence}% interval`,

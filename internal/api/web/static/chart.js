@@ -7,7 +7,6 @@ const HEIGHT = 200;
 const BLUE = "#3b82f6";
 const AMBER = "#e08700";
 const RED = "#e5484d";
-const LINE_COLORS = [BLUE, "#12a594", "#8e4ec6", "#d6409f", "#7c899c"];
 /** A shorter drag is a click. */
 const MIN_DRAG_PIXELS = 5;
 const AXIS = { stroke: "#7c899c", grid: { stroke: "#7c899c26", width: 1 }, ticks: { show: false } };
@@ -46,7 +45,7 @@ function startDrag({ button }) {
 }
 
 /** Inserts a point without a value wherever time is skipped. @param {ChartPoint[]} points @returns {ChartPoint[]} */
-function markGaps(points) {
+export function markGaps(points) {
   return points.flatMap((point, index) => {
     const start = points[index - 1]?.end ?? point.start;
     return start < point.start ? [{ start, end: point.start, isPartial: true, rates: [] }, point] : [point];
@@ -79,43 +78,26 @@ function selectPoints(plot, points, left, right) {
 /**
  * Draws rates with their error band. Partial points have their own dashed line on a shaded
  * background and are never joined to complete ones, so that a gap does not read as a dip.
- * With labels, it draws one plain line for each key instead. A click or a drag selects a time.
  * @param {ChartPoint[]} knownPoints
- * @param {{unit: string, selected: Span, isExact?: boolean, labels?: string[], budget?: Budget}} options
+ * @param {{title: string, unit: string, selected: Span, isExact?: boolean, budget?: Budget}} options
  */
-export function createChart(knownPoints, { unit, selected, isExact = false, labels, budget }) {
+export function createChart(knownPoints, { title, unit, selected, isExact = false, budget }) {
   const points = markGaps(knownPoints);
-  const isWithinDay = (points.at(-1)?.end ?? 0) - (points[0]?.start ?? 0) <= 86_400;
   /** @type {PlotSeries[]} */
-  const series = [{ label: "UTC", value: isWithinDay ? "{HH}:{mm}:{ss}" : "{MM}-{DD} {HH}:{mm}" }];
-  /** @type {[number[], ...(number | null)[][]]} */
-  const data = [points.map(({ start, end }) => (start + end) / 2)];
-  /** @param {PlotSeries} style @param {(point: ChartPoint) => number | false | undefined} getValue */
+  const series = [];
+  /** @type {(number | null)[][]} */
+  const values = [];
+  /** Returns the index of the series in the plot. @param {PlotSeries} style @param {(point: ChartPoint) => number | false | undefined} getValue */
   const addSeries = (style, getValue, digits = roundedToNearest) => {
-    const values = points.map(getValue).map((value) => (typeof value === "number" ? value : null));
-    const isIsolated = (/** @type {number} */ index) => (values[index - 1] ?? values[index + 1] ?? null) === null;
-    const marker = { show: false, size: 5, fill: style.stroke, filter: () => [...values.keys()].filter(isIsolated) };
-    data.push(values);
-    return (
-      series.push({
-        value: (_, value) => (value === null ? "–" : formatQuantity(value, unit, digits)),
-        points: marker,
-        ...style,
-      }) - 1
-    );
+    values.push(points.map(getValue).map((value) => (typeof value === "number" ? value : null)));
+    return series.push({ value: (_, value) => (value === null ? "–" : formatQuantity(value, unit, digits)), ...style });
   };
 
-  const partialPoints = points.filter((point) => point.isPartial);
-  for (const [index, label] of labels?.entries() ?? []) {
-    addSeries({ label, stroke: LINE_COLORS[index], width: 1.5 }, (point) => point.rates[index]?.estimate);
-  }
-  if (!labels) {
-    addSeries(
-      { label: isExact ? "Complete" : "Estimate", stroke: BLUE, width: 2, fill: isExact ? `${BLUE}1a` : undefined },
-      (point) => !point.isPartial && point.rates[0]?.estimate,
-    );
-  }
-  if (!labels && partialPoints.length > 0) {
+  addSeries(
+    { label: isExact ? "Complete" : "Estimate", stroke: BLUE, width: 2, fill: isExact ? `${BLUE}1a` : undefined },
+    (point) => !point.isPartial && point.rates[0]?.estimate,
+  );
+  if (points.some((point) => point.isPartial)) {
     addSeries(
       { label: "Partial", stroke: AMBER, width: 2, dash: [4, 3] },
       (point) => point.isPartial && point.rates[0]?.estimate,
@@ -123,7 +105,7 @@ export function createChart(knownPoints, { unit, selected, isExact = false, labe
   }
   /** @type {{series: [number, number], fill: string}[]} */
   const bands = [];
-  if (!isExact && !labels) {
+  if (!isExact) {
     // Band segments between a complete and a partial point would draw the dip that the lines avoid.
     const isComplete = (/** @type {number} */ index) => points[index]?.isPartial === false;
     const hidden = new Set(
@@ -142,7 +124,50 @@ export function createChart(knownPoints, { unit, selected, isExact = false, labe
   if (budget) {
     addSeries({ label: budget.label, stroke: RED, width: 1.5, dash: [6, 4] }, (point) => budget.getRate(point.start));
   }
+  return createPlot(points, { title, selected, height: HEIGHT, series, arrange: () => ({ values, bands }) });
+}
 
+/** The series that the user has hidden, by the chart's title and their label. An update replaces the charts. @type {Set<string>} */
+const hiddenSeries = new Set();
+
+/** Shows every series again. */
+export function resetHiddenSeries() {
+  hiddenSeries.clear();
+}
+
+/** Returns the indexes of the values that no line reaches. @param {Plot} plot @param {number} seriesIndex */
+function listIsolatedValues(plot, seriesIndex) {
+  const values = plot.data[seriesIndex] ?? [];
+  return Array.from(values, (_, index) => index).filter(
+    (index) => (values[index - 1] ?? values[index + 1] ?? null) === null,
+  );
+}
+
+/**
+ * Draws series over the time of points, and shades the partial ones. A click or a drag selects a time.
+ * arrange returns the values of each series, and the bands, while the given series are shown. A band counts series from 1.
+ * @param {ChartPoint[]} points
+ * @param {{title: string, selected: Span, height: number, series: PlotSeries[],
+ *   arrange: (isShown: boolean[]) => {values: (number | null)[][], bands: {series: [number, number], fill?: string}[]}}} options
+ */
+export function createPlot(points, { title, selected, height, series, arrange }) {
+  const isWithinDay = (points.at(-1)?.end ?? 0) - (points[0]?.start ?? 0) <= 86_400;
+  const times = points.map(({ start, end }) => (start + end) / 2);
+  const partialPoints = points.filter((point) => point.isPartial);
+  const selectedPoints = points.filter(({ start, end }) => start < selected.end && end > selected.start);
+  const names = series.map(({ label }) => JSON.stringify([title, label]));
+  const listShown = () => names.map((name) => !hiddenSeries.has(name));
+  /** @param {Plot} self @param {number | null} seriesIndex @param {PlotSeries} options */
+  const storeVisibility = (self, seriesIndex, { show }) => {
+    const name = names[(seriesIndex ?? 0) - 1];
+    if (name === undefined || show === undefined) return;
+    hiddenSeries[show ? "delete" : "add"](name);
+    const { values, bands } = arrange(listShown());
+    self.delBand(null);
+    for (const band of bands) self.addBand(band);
+    self.setData([times, ...values]);
+  };
+  const { values, bands } = arrange(listShown());
   const selectedIndex = Math.max(
     points.findLastIndex(({ start }) => start < selected.end),
     0,
@@ -154,14 +179,21 @@ export function createChart(knownPoints, { unit, selected, isExact = false, labe
       new Date(1000 * time)
         .toISOString()
         .replace("T", " ")
-        .slice(isWithinDay ? 11 : 5, increment < 60 ? 19 : 16),
+        .slice(...(increment >= 86_400 ? [0, 10] : [isWithinDay ? 11 : 5, increment < 60 ? 19 : 16])),
     );
   const plot = new uPlot(
     {
       width: 0,
-      height: HEIGHT,
-      padding: [8, 30, 0, 0],
-      series,
+      height,
+      padding: [8, 36, 0, 0],
+      series: [
+        { label: "UTC", value: isWithinDay ? "{HH}:{mm}:{ss}" : "{YYYY}-{MM}-{DD} {HH}:{mm}" },
+        ...series.map((style, index) => ({
+          show: listShown()[index],
+          points: { show: false, size: 5, fill: style.stroke, filter: listIsolatedValues },
+          ...style,
+        })),
+      ],
       bands,
       tzDate: (time) => uPlot.tzDate(new Date(1000 * time), "Etc/UTC"),
       cursor: { y: false, drag: { x: true, setScale: false, dist: MIN_DRAG_PIXELS } },
@@ -170,30 +202,26 @@ export function createChart(knownPoints, { unit, selected, isExact = false, labe
         y: { range: (_, _low, high) => [0, 1.1 * high || 1] },
       },
       axes: [
-        { ...AXIS, size: 28, space: 70, values: formatTimes },
+        { ...AXIS, size: 28, space: isWithinDay ? 70 : 90, values: formatTimes },
         { ...AXIS, size: 58, values: (_, values) => values.map((value) => formatQuantity(value, "", withoutPadding)) },
       ],
       hooks: {
         drawClear: [
           (self) => shadeSpans(self, partialPoints, `${AMBER}2e`),
-          (self) =>
-            shadeSpans(
-              self,
-              points.filter(({ start, end }) => start < selected.end && end > selected.start),
-              `${BLUE}22`,
-            ),
+          (self) => shadeSpans(self, selectedPoints.length < points.length ? selectedPoints : [], `${BLUE}22`),
         ],
+        setSeries: [storeVisibility],
         setSelect: [(self) => selectPoints(self, points, self.select.left, self.select.left + self.select.width)],
         // Without a pointer over the chart, the legend shows the last selected point.
         setLegend: [(self) => self.cursor.idx === null && self.setLegend({ idx: selectedIndex }, false)],
       },
     },
-    data,
+    [times, ...values],
     container,
   );
   plot.over.onmousedown = startDrag;
   plot.over.onclick = ({ offsetX }) => selectPoints(plot, points, offsetX, offsetX);
-  const observer = new ResizeObserver(() => plot.setSize({ width: container.clientWidth, height: HEIGHT }));
+  const observer = new ResizeObserver(() => plot.setSize({ width: container.clientWidth, height }));
   observer.observe(container);
   charts.add({ plot, observer });
   return container;

@@ -1,7 +1,7 @@
 // What the server can count for a selection, and whether it must pull that from the edges.
 
 import { fetchJson } from "./api.js";
-import { selectFilters } from "./route.js";
+import { DEFAULT_LAYER, readRoute, selectFilters } from "./route.js";
 import { findSpan } from "./time.js";
 
 /** @type {Map<string, Schemas["Choices"]>} */
@@ -10,7 +10,7 @@ let cachedMinute = 0;
 
 /** Choices depend only on the selection and on what the cluster counts, so updates reuse them. @param {Route} route @param {Status} status */
 export async function loadChoices(route, { sketch, dimensions, derived_fields }) {
-  const scope = { edge: route.edge, label: route.label?.split("+") };
+  const scope = { layer: route.layer, edge: route.edge, label: route.label?.split("+") };
   const parameters = { dimension: route.dimension ?? "src_prefix", ...scope, ...selectFilters(route) };
   // A new label shows within a minute.
   const minute = Math.floor(Date.now() / 60_000);
@@ -45,4 +45,10 @@ export function listCountableFields(context) {
     const needsPull = isPulled(context, choice);
     return hasSamples || !needsPull ? [{ field: /** @type {Field} */ (choice.dimension), needsPull }] : [];
   });
+}
+
+/** Returns the regions of the page's layer. One that is moving is on two shards. @param {Status} status */
+export function listRegions({ shards, layers }) {
+  const layer = layers?.find(({ name }) => name === (readRoute().layer ?? DEFAULT_LAYER));
+  return [...new Set(shards.flatMap(({ shard, regions }) => (!layer || layer.shards.includes(shard) ? regions : [])))];
 }

@@ -1,40 +1,50 @@
 // The controls of the toolbar. Each offers only the values that the cluster can answer for.
 
-import { findSampleReach, listCountableFields } from "./choices.js";
-import { createBlock, createElement, createLink } from "./dom.js";
+import { findSampleReach, listCountableFields, listRegions } from "./choices.js";
+import { createBlock, createElement, createField, createLink } from "./dom.js";
+import { createFilterForm } from "./filters.js";
 import { EPOCH_SECONDS, formatTime } from "./format.js";
-import { buildUrl, FIELD_TITLES, FIELDS, formatDimension, navigate, readRoute } from "./route.js";
-import { buildSpanUrl, findSpan, parseDuration, parseTime, TIME_PATTERN, toTimestamp } from "./time.js";
+import {
+  buildUrl,
+  DEFAULT_LAYER,
+  FIELD_TITLES,
+  FIELDS,
+  FIRST_PAGE,
+  formatDimension,
+  navigate,
+  readRoute,
+  splitDimension,
+} from "./route.js";
+import {
+  buildSpanUrl,
+  findBaseline,
+  findSpan,
+  isDuration,
+  parseDuration,
+  parseTime,
+  TIME_PATTERN,
+  toTimestamp,
+} from "./time.js";
 
-const WINDOWS = ["1m", "5m", "15m", "1h", "6h", "24h", "7d", "30d"];
-const BASELINE_AGES = ["1m", "5m", "1h", "24h", "7d"];
+const WINDOWS = ["1m", "5m", "10m", "15m", "1h", "6h", "24h", "7d", "30d", "3mo", "6mo", "1y"];
+/** More regions are selected in the filter form or the search box. */
+const MAX_LISTED_REGION_COUNT = 100;
+const PAIRS = ["protocol+src_port", "protocol+dst_port", "edge+interface"];
+const BASELINE_AGES = ["1m", "5m", "1h", "24h", "7d", "4w", "52w"];
 
 /**
  * @param {string} label
  * @param {keyof Route} name
  * @param {string[][]} choices Pairs of value and text. The first is the default.
  */
-function createChoices(label, name, choices) {
+export function createChoices(label, name, choices) {
   const current = readRoute()[name] ?? choices[0]?.[0];
   const links = choices.map(([value, text = ""]) => createLink(buildUrl({ [name]: value }), text, value === current));
   return createField(label, createBlock("choices", ...links));
 }
 
-/** @param {string} label @param {HTMLElement} control */
-function createField(label, control) {
-  const field = createElement(
-    control.matches("select, input") ? "label" : "div",
-    { className: "field" },
-    label,
-    control,
-  );
-  field.dataset.key = label;
-  return field;
-}
-
 /** As createChoices, for a long list. @param {string} label @param {keyof Route} name @param {string[][]} choices @param {Route} [resets] Other changes that a choice makes. */
-export function createSelect(label, name, choices, resets) {
-  const current = readRoute()[name] ?? choices[0]?.[0] ?? "";
+export function createSelect(label, name, choices, resets, current = readRoute()[name] ?? choices[0]?.[0] ?? "") {
   const listed = choices.some(([value]) => value === current) ? choices : [...choices, [current, current]];
   const options = listed.map(([value, text]) => createElement("option", { value, selected: value === current }, text));
   const select = createElement("select", { name }, ...options);
@@ -42,9 +52,9 @@ export function createSelect(label, name, choices, resets) {
   return createField(label, select);
 }
 
-/** @param {string} label @param {keyof Route} name @param {string} value */
-function createRemovableChoice(label, name, value) {
-  const link = createLink(buildUrl({ [name]: undefined }), `${value} ×`, true);
+/** @param {string} label @param {keyof Route} name @param {string} value @param {string} [remainder] The parameter without value. */
+function createRemovableChoice(label, name, value, remainder) {
+  const link = createLink(buildUrl({ ...FIRST_PAGE, [name]: remainder }), `${value} ×`, true);
   link.title = `Remove ${value}`;
   return createField(label, createBlock("choices", link));
 }
@@ -52,17 +62,55 @@ function createRemovableChoice(label, name, value) {
 /** @param {Context} context */
 export function createDimensionSelect(context) {
   const fields = listCountableFields(context).map(({ field }) => field);
-  const pairs = fields.includes("src_port") ? ["protocol+src_port", "protocol+dst_port"] : [];
-  const links = fields.includes("interface") ? ["edge+interface"] : [];
-  const choices = [...fields, ...pairs, ...links].map((dimension) => [dimension, formatDimension(dimension)]);
-  return createSelect("Count by", "dimension", choices, { prefix_length: undefined });
+  const pairs = PAIRS.filter((pair) => splitDimension(pair).every((field) => fields.includes(field)));
+  const choices = [...fields, ...pairs].map((dimension) => [dimension, formatDimension(dimension)]);
+  const [first, second] = splitSelectedDimension(context);
+  return createSelect("Count by", "dimension", choices, { prefix_length: undefined }, second ? first : undefined);
+}
+
+/** Returns the route's dimension as a grouping and the field that divides it, or else undivided. @param {Context} context */
+function splitSelectedDimension({ route: { dimension = "src_prefix" } }) {
+  const parts = dimension.split("+");
+  return parts.length === 2 && !PAIRS.includes(dimension) ? parts : [dimension];
+}
+
+/** Returns the list that divides each key by a second field. @param {Context} context */
+export function createSecondDimensionSelect(context) {
+  const [first = ""] = splitSelectedDimension(context);
+  const others = listCountableFields(context).filter(({ field }) => field !== first);
+  const choices = others.map(({ field }) => [`${first}+${field}`, formatDimension(field)]);
+  const select = createSelect("And by", "dimension", [[first, "Nothing"], ...choices], { prefix_length: undefined });
+  select.querySelector("select")?.setAttribute("name", "second_dimension");
+  return !first.includes("+") && select;
 }
 
 /** @param {Context} context */
 export function createScopeSelect({ route, status }) {
   if (route.edge) return createRemovableChoice("Edge", "edge", route.edge);
-  const regions = status.shards.flatMap((shard) => shard.regions).sort();
-  return createSelect("Scope", "region", [["", "Whole fleet"], ...regions.map((name) => [name, name])]);
+  const regions = listRegions(status);
+  if (regions.length > MAX_LISTED_REGION_COUNT)
+    return route.region && createRemovableChoice("Region", "region", route.region);
+  return createSelect(
+    "Scope",
+    "region",
+    [["", "Whole fleet"], ...regions.sort().map((name) => [name, name])],
+    FIRST_PAGE,
+  );
+}
+
+/** A cluster with one layer has no such list. Another layer has other regions and edges. @param {Context} context */
+export function createLayerSelect({ status: { layers = [] } }) {
+  const choices = layers.map(({ name }) => [name === DEFAULT_LAYER ? "" : name, name]).sort();
+  return (
+    layers.length > 1 && createSelect("Layer", "layer", choices, { ...FIRST_PAGE, region: undefined, edge: undefined })
+  );
+}
+
+export function createMeasureChoices() {
+  return createChoices("Measure", "measure", [
+    ["packets", "Packets"],
+    ["bytes", "Bits"],
+  ]);
 }
 
 export function createDirectionChoices() {
@@ -90,10 +138,8 @@ export function createBaselineSelect(context) {
   const ages = BASELINE_AGES.filter((age) => parseDuration(age) >= windowSeconds).filter((age) =>
     canReach(context, parseDuration(age) + windowSeconds),
   );
-  return createSelect("Compare with", "baseline", [
-    ["", "Previous period"],
-    ...ages.map((age) => [age, `${age} earlier`]),
-  ]);
+  const choices = [["", "Previous period"], ...ages.map((age) => [age, `${age} earlier`])];
+  return createSelect("Compare with", "baseline", choices, {}, findBaseline(context.route) ?? "");
 }
 
 /** Returns a form for typing a moment, or with both inputs a range. @param {Context} context */
@@ -102,12 +148,12 @@ export function createTimeForm({ route, epoch, status }, hasRange = true) {
   /** @param {string} name @param {number | false} seconds */
   const createInput = (name, seconds) => {
     const defaultValue = seconds !== false && route.epoch ? formatTime(toTimestamp(seconds)) : "";
-    const title = "A time such as 14:52, 14:52:10 or 2027-01-08 14:52";
+    const title = "A time such as 14:52, 14:52:10, 2027-01-08 or 2027-01-08 14:52, or an age such as 90m, 2h30m or 6mo";
     return createElement("input", {
       name,
       defaultValue,
       title,
-      placeholder: "hh:mm:ss",
+      placeholder: hasRange && name === "start" ? "hh:mm, date or 90m" : "hh:mm or date",
       pattern: TIME_PATTERN,
       required: name === "start",
     });
@@ -128,6 +174,9 @@ export function createTimeForm({ route, epoch, status }, hasRange = true) {
   };
   form.onsubmit = (event) => {
     event.preventDefault();
+    // A period that ends now stays live.
+    if (hasRange && isDuration(startInput.value) && !endInput.value)
+      return navigate(buildUrl({ window: startInput.value, epoch: undefined }));
     const now = Number(form.dataset.now);
     const start = parseTime(startInput.value, now);
     const end = hasRange && endInput.value ? parseTime(endInput.value, now) : start + 1;
@@ -147,7 +196,7 @@ export function createTimeForm({ route, epoch, status }, hasRange = true) {
 /** Names the scope, the direction and the filters of route, unless they are the defaults. @param {Route} route */
 export function describeSelection(route) {
   const { view, edge, region, direction } = route;
-  if (view === "alerts") return "";
+  if (view === "alerts" || view === "overview") return "";
   const filters = FIELDS.map((field) => view !== "fleet" && route[field] && `${FIELD_TITLES[field]} ${route[field]}`);
   const scope = edge ? `Edge ${edge}` : region && `Region ${region}`;
   const label = view !== "fleet" && route.label && `Label ${route.label}`;
@@ -157,18 +206,24 @@ export function describeSelection(route) {
 /** Returns the controls that every view of keys has. @param {Context} context */
 export function listTrafficControls(context) {
   const { route } = context;
+  const conditions = route.label?.split("+") ?? [];
   return [
-    createChoices("Measure", "measure", [
-      ["packets", "Packets"],
-      ["bytes", "Bits"],
-    ]),
+    createMeasureChoices(),
     createDirectionChoices(),
+    createWindowSelect(context),
+    createTimeForm(context, canReach(context, 2 * EPOCH_SECONDS)),
     createScopeSelect(context),
-    route.label && createRemovableChoice("Label filter", "label", route.label),
+    createFilterForm(context),
+    ...conditions.map((condition) =>
+      createRemovableChoice(
+        "Label filter",
+        "label",
+        condition,
+        conditions.filter((other) => other !== condition).join("+"),
+      ),
+    ),
     ...FIELDS.map(
       (field) => route[field] && createRemovableChoice(`${FIELD_TITLES[field]} filter`, field, route[field]),
     ),
-    createWindowSelect(context),
-    createTimeForm(context, canReach(context, 2 * EPOCH_SECONDS)),
   ];
 }

@@ -111,3 +111,15 @@ export function createTable(rows, columns) {
     createElement("tbody", {}, ...body),
   );
 }
+
+/** @param {string} label @param {HTMLElement} control */
+export function createField(label, control) {
+  const field = createElement(
+    control.matches("select, input") ? "label" : "div",
+    { className: "field" },
+    label,
+    control,
+  );
+  field.dataset.key = label;
+  return field;
+}

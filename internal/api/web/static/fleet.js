@@ -1,34 +1,43 @@
 // The view of the fleet's load, work and coverage, by region or by edge.
 
-import { countScope, createPartialBanner, createTotalCard, isUnknown } from "./answer.js";
+import {
+  countScope,
+  createCoverageCard,
+  createPartialBanner,
+  createResultTable,
+  createTotalCard,
+  describeAnswer,
+  isUnknown,
+  listTimeBanners,
+} from "./answer.js";
 import { fetchJson } from "./api.js";
-import { createChart, createSparkline } from "./chart.js";
+import { createChart } from "./chart.js";
 import { loadChoices } from "./choices.js";
 import { createDirectionChoices, createScopeSelect, createTimeForm } from "./controls.js";
 import { createCoordinatorPanel } from "./coordinators.js";
 import {
-  createBadge,
   createBanner,
   createBlock,
   createCard,
   createHeading,
   createLink,
-  createMuted,
   createPanel,
   createParagraph,
   createTable,
 } from "./dom.js";
+import { EPOCH_SECONDS, formatPercent, formatQuantity, formatSampling } from "./format.js";
 import {
-  EPOCH_SECONDS,
-  formatCount,
-  formatIdentifier,
-  formatPercent,
-  formatQuantity,
-  formatSampling,
-} from "./format.js";
+  createAccuracy,
+  createEdgePanel,
+  createRegionPanel,
+  fetchFleet,
+  formatCoverage,
+  formatEpochRate,
+  formatErrors,
+} from "./regions.js";
 import { buildUrl, NO_FILTERS } from "./route.js";
 import { loadTotalSeries } from "./series.js";
-import { findSpan } from "./time.js";
+import { findSpan, selectTime } from "./time.js";
 import { createVerdictPanel } from "./verdict.js";
 
 /** The leader plans within 3 s of an epoch's end, which is after it announces the epoch. */
@@ -48,29 +57,6 @@ export function createToolbar(context) {
   ];
 }
 
-/** @param {number} count */
-function formatRate(count, unit = "") {
-  return formatQuantity(count / EPOCH_SECONDS, unit);
-}
-
-/** @param {RegionLoad} load */
-function formatCoverage(load) {
-  return `${formatCount(load.covered_count)} of ${formatCount(load.expected_count)}`;
-}
-
-/** @param {number} packetError @param {number} byteError Either is 0 without such a target. */
-function formatErrors(packetError, byteError = 0) {
-  const texts = [packetError && `±${formatPercent(packetError)}`, byteError && `±${formatPercent(byteError)} of bytes`];
-  return texts.filter(Boolean).join(", ") || `±${formatPercent(0)}`;
-}
-
-/** @param {Schemas["Accuracy"] | undefined} accuracy */
-function createAccuracy(accuracy) {
-  if (!accuracy?.target_error && !accuracy?.byte_target_error) return "–";
-  const text = formatErrors(accuracy.planned_error, accuracy.planned_byte_error);
-  return accuracy.gave_way_to ? createBadge("warning", `${text}: ${formatIdentifier(accuracy.gave_way_to)}`) : text;
-}
-
 /**
  * @param {RegionLoad[]} timeline
  * @param {{title: string, unit: string, budget?: import("./chart.js").Budget}} options
@@ -87,92 +73,7 @@ function createTimelinePanel(timeline, { title, unit, budget }, getValue) {
     };
   });
   const selected = findSpan({}, timeline.at(-1)?.epoch ?? 0);
-  return createPanel({ title, note: unit }, createChart(points, { unit: "", selected, budget, isExact: true }));
-}
-
-/** @type {Column<Schemas["Load"]>[]} */
-const LOAD_COLUMNS = [
-  ["packets/s", "number", (load) => formatRate(load.packets)],
-  ["bit/s", "number", (load) => formatRate(8 * load.bytes)],
-  ["Sampling", "number", (load) => formatSampling(load.sampled_packets / load.packets)],
-  ["samples/s", "number", (load) => formatRate(load.sampled_packets)],
-  ["Uplink bit/s", "number", (load) => formatRate(8 * load.summary_bytes)],
-];
-
-/**
- * Returns columns that show "unknown", and never 0, in a row without data.
- * @template Row
- * @param {Column<Row>[]} columns
- * @param {(row: Row) => boolean | undefined} lacksData
- * @returns {Column<Row>[]}
- */
-function markUnknown(columns, lacksData) {
-  return columns.map(([title, className, render]) => [
-    title,
-    className,
-    (row, index) => (lacksData(row) ? createMuted("unknown") : render(row, index)),
-  ]);
-}
-
-/** @param {Schemas["RegionView"]} region */
-function describeMissingEdges({ missing_edges = [], expected_count, covered_count }) {
-  const otherCount = expected_count - covered_count - missing_edges.length;
-  return missing_edges.join(", ") + (otherCount > 0 ? ` and ${formatCount(otherCount)} more` : "");
-}
-
-/** @param {Schemas["FleetView"]} fleet @param {Schemas["FleetExplanation"] | undefined} plan */
-function createRegionPanel({ regions }, plan) {
-  const accuracyByRegion = new Map(plan?.regions.map(({ region, accuracy }) => [region, accuracy]));
-  return createPanel(
-    { title: "Regions", note: "those without data, then by load" },
-    createTable(
-      regions.toSorted((a, b) => Number(!a.unknown) - Number(!b.unknown) || b.packets - a.packets),
-      [
-        ["Region", "name", ({ region }) => createLink(buildUrl({ region }), region)],
-        ["Recent load", "wide", (row) => createSparkline(row.recent_packets)],
-        ...markUnknown(LOAD_COLUMNS, (/** @type {Schemas["RegionView"]} */ row) => row.unknown),
-        ["Planned error", "number", ({ region }) => createAccuracy(accuracyByRegion.get(region))],
-        [
-          "Edges covered",
-          "number",
-          (row) => (row.partial ? createBadge("warning", formatCoverage(row)) : formatCoverage(row)),
-        ],
-        ["Missing", "name", describeMissingEdges],
-      ],
-    ),
-  );
-}
-
-/** @param {Schemas["FleetView"]} fleet */
-function createEdgePanel({ direction, edges, edge_sample_rate_budget, summary_bytes_limit }) {
-  /** @param {Schemas["EdgeLoad"]} row */
-  const isMissing = ({ reason }) => ![undefined, "counted_loss", "clock_unverified"].includes(reason);
-  /** @type {Column<Schemas["EdgeLoad"]>[]} */
-  const columns = [
-    ...LOAD_COLUMNS.filter(([title]) => title !== "Sampling"),
-    ["Sampling", "number", (row) => formatSampling(row.probability)],
-    ["Quantum", "number", (row) => formatQuantity(row.quantum)],
-    ["Of work budget", "number", (row) => formatPercent(row.sampled_packets / EPOCH_SECONDS / edge_sample_rate_budget)],
-    ["Of size limit", "number", (row) => formatPercent(row.summary_bytes / summary_bytes_limit)],
-  ];
-  return createPanel(
-    {
-      title: "Edges",
-      note: `those with a problem, then by load; the shares of the limits are those of ${direction} alone`,
-    },
-    createTable(
-      edges.toSorted((a, b) => Number(!a.reason) - Number(!b.reason) || b.packets - a.packets),
-      [
-        ["Edge", "name", ({ edge }) => createLink(buildUrl({ edge }), edge)],
-        ...markUnknown(columns, isMissing),
-        [
-          "Coverage",
-          "",
-          ({ reason }) => (reason ? createBadge("warning", formatIdentifier(reason)) : createMuted("covered")),
-        ],
-      ],
-    ),
-  );
+  return createPanel({ title, note: unit }, createChart(points, { title, unit: "", selected, budget, isExact: true }));
 }
 
 /** @param {string} edge @param {Route["direction"]} direction @param {Promise<Answer>} counted The edge's traffic in the shown epoch. */
@@ -259,11 +160,11 @@ function createLoadCards(fleet, total, workNote) {
   const summaryBytes = formatQuantity(total.summary_bytes / Math.max(total.covered_count, 1), "B");
   return createBlock(
     "cards",
-    create("Load", formatRate(total.packets, "packets/s"), formatRate(8 * total.bytes, "bit/s")),
-    create("Edge work", formatRate(total.sampled_packets, "samples/s"), workNote),
+    create("Load", formatEpochRate(total.packets, "packets/s"), formatEpochRate(8 * total.bytes, "bit/s")),
+    create("Edge work", formatEpochRate(total.sampled_packets, "samples/s"), workNote),
     create(
       "Uplink",
-      formatRate(8 * total.summary_bytes, "bit/s"),
+      formatEpochRate(8 * total.summary_bytes, "bit/s"),
       `${summaryBytes} per summary; limit ${formatQuantity(fleet.summary_bytes_limit, "B")}`,
     ),
     createCard("Edges covered", formatCoverage(total), partial ? "Partial" : "Complete", partial),
@@ -272,6 +173,32 @@ function createLoadCards(fleet, total, workNote) {
 
 const NOT_KEPT_NOTE =
   "Plans and the coordinators' states are not kept for past epochs. Resume to see the current ones.";
+
+const EXPIRY_NOTE =
+  "Sampling, work and the contract's checks expire with the epoch's summaries. This link then shows only the loads, from history.";
+const EXPIRED_ROW_COUNT = 100;
+
+/** Returns the loads that history has of an epoch whose summaries have expired. @param {Context} context @returns {Promise<Child[]>} */
+async function loadExpiredEpoch(context) {
+  const { region, direction, epoch } = context.route;
+  const selection = { dimension: region ? "edge" : "region", region, direction, limit: EXPIRED_ROW_COUNT };
+  /** @param {Measure} measure */
+  const rank = (measure) =>
+    fetchJson("/top", { ...selection, ...selectTime({ ...context, route: { epoch } }), measure });
+  const [packets, bytes] = await Promise.all([rank("packets"), rank("bytes")]);
+  const heading = {
+    title: region ? "Largest edges" : "Largest regions",
+    note: describeAnswer(packets),
+    isPartial: packets.partial,
+  };
+  return [
+    createPartialBanner([packets, bytes]),
+    createBanner("neutral", "This epoch's summaries have expired, so only its loads are known."),
+    ...listTimeBanners(packets, findSpan({}, context.epoch)),
+    createBlock("cards", createTotalCard(packets), createTotalCard(bytes), createCoverageCard(packets)),
+    createPanel(heading, ...createResultTable(packets)),
+  ];
+}
 
 /** @param {Context} context @param {string} edge @returns {Promise<Child[]>} */
 async function loadEdge(context, edge) {
@@ -290,7 +217,7 @@ async function loadEdge(context, edge) {
     explanation,
     createBlock("links", createLink(buildUrl({ view: "top" }), "Show its top keys")),
     chart,
-    fleet && createEdgePanel({ ...fleet, edges: fleet.edges.filter((row) => row.edge === edge) }),
+    fleet && createEdgePanel({}, { ...fleet, edges: fleet.edges.filter((row) => row.edge === edge) }),
   ];
 }
 
@@ -300,9 +227,12 @@ export async function loadContent(context) {
   const { region, edge, direction } = route;
   if (edge) return loadEdge(context, edge);
   const [fleet, verdict] = await Promise.all([
-    fetchJson("/fleet", { region, epoch, direction }),
+    fetchFleet(context).catch((error) =>
+      error.status === 404 && epoch < (status.latest?.epoch ?? 0) ? undefined : Promise.reject(error),
+    ),
     !region && fetchJson("/verdict", { epoch, direction }).catch((/** @type {Error} */ error) => error),
   ]);
+  if (!fleet) return loadExpiredEpoch(context);
   const total = /** @type {RegionLoad} */ (fleet.timeline.at(-1));
   const plan = route.epoch ? undefined : fleet.direction === "egress" ? status.allocation?.egress : status.allocation;
   // A budget that follows the load is known only for the current plan, which says nothing about a past epoch.
@@ -314,12 +244,13 @@ export async function loadContent(context) {
         "warning",
         `Partial epoch: ${formatCoverage(total)} edges are covered, and ${total.degraded_count} of them are degraded.`,
       ),
+    route.epoch && createBanner("neutral", NOT_KEPT_NOTE, createParagraph(EXPIRY_NOTE)),
     shortfalls.length > 0 && createBanner("neutral", "The next epoch's plan leaves targets unmet", ...shortfalls),
     createLoadCards(fleet, total, describeBudgetShare(verdict, total)),
-    verdict && createVerdictPanel(verdict),
     createTimelinePanels(fleet, region || !isBudgetKnown ? undefined : describeBudget(fleet)),
-    region ? createEdgePanel(fleet) : createRegionPanel(fleet, plan),
+    verdict && createVerdictPanel(verdict),
+    region ? createEdgePanel(route, fleet) : createRegionPanel(route, fleet),
     !region && plan && plan.watches.length > 0 && createWatchPanel(plan.watches),
-    route.epoch ? createBanner("neutral", NOT_KEPT_NOTE) : !region && createCoordinatorPanel(status),
+    !route.epoch && !region && createCoordinatorPanel(status),
   ];
 }

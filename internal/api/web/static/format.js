@@ -37,6 +37,11 @@ export function formatCount(count) {
   return count.toLocaleString("en");
 }
 
+/** Formats 2 and "region" as "2 regions". @param {number} count @param {string} noun */
+export function formatCountOf(count, noun) {
+  return `${formatCount(count)} ${noun}${count === 1 ? "" : "s"}`;
+}
+
 /** @param {number} probability */
 export function formatSampling(probability) {
   return probability > 0 ? `1 in ${withoutPadding.format(1 / probability)}` : "–";

@@ -4,60 +4,39 @@ import {
   createBarColumn,
   createCountCard,
   createCoverageCard,
-  createRateCard,
   createResultTable,
   describeAnswer,
   listAnswerBanners,
   listRateColumns,
 } from "./answer.js";
 import { fetchJson } from "./api.js";
-import { listCountableFields, loadChoices } from "./choices.js";
+import { listCountableFields, listRegions, loadChoices } from "./choices.js";
 import { listTrafficControls } from "./controls.js";
 import {
   containFailure,
   createBadge,
   createBanner,
   createBlock,
-  createCard,
   createHeading,
   createLink,
   createPanel,
   createParagraph,
   createTable,
 } from "./dom.js";
-import { convertToRate, formatCount, formatDuration } from "./format.js";
+import { formatCount, formatInterval, formatQuantity, formatTime } from "./format.js";
+import { loadPercentileCard } from "./percentile.js";
 import { buildUrl, formatDimension, keepKeyAsFilters, redirect, selectTraffic } from "./route.js";
 import { loadKeySeries } from "./series.js";
-import { findSpan, parseDuration, selectSameTime, selectSpan, selectTime, toTimestamp } from "./time.js";
+import { selectSameTime, selectTime } from "./time.js";
 
 const DRILL_DOWN_ROW_COUNT = 10;
-const MIN_PERCENTILE_SECONDS = 3600;
+const REGION_ROW_COUNT = 25;
+const MAX_SPLIT_REGION_COUNT = 500;
 
 /** @type {View["createToolbar"]} */
 export function createToolbar(context) {
   const { key = "", dimension = "src_prefix" } = context.route;
   return [createHeading("h1", key, formatDimension(dimension)), ...listTrafficControls(context)];
-}
-
-/** History keeps five-minute counts of each customer over the whole fleet. @param {Context} context @param {Answer} answer */
-async function loadPercentileCard({ route, epoch }, { dimension, scope, filters, measure, direction }) {
-  if (dimension !== "customer" || scope !== "fleet" || filters || parseDuration(route.window) < MIN_PERCENTILE_SECONDS)
-    return;
-  const label = "95th percentile of 5-minute rates";
-  try {
-    const reply = await fetchJson("/percentile", {
-      key: [route.key ?? ""],
-      measure,
-      direction,
-      ...selectSpan(findSpan(route, epoch)),
-    });
-    const step = { start: toTimestamp(0), end: toTimestamp(reply.step_seconds) };
-    const length = formatDuration(reply.step_count * reply.step_seconds);
-    const suffix = `, from ${reply.uncovered?.some(({ reason }) => reason !== "not_ended") ? "only " : ""}${length} (${formatCount(reply.step_count)} samples)`;
-    return reply.results[0] && createRateCard(label, convertToRate(reply.results[0], measure, step), reply, suffix);
-  } catch (error) {
-    return createCard(label, "Unknown", /** @type {Error} */ (error).message);
-  }
 }
 
 /** @param {Answer} answer */
@@ -69,7 +48,12 @@ function createRegionPanel(answer) {
   // A region of which nothing is known comes first.
   /** @param {Schemas["RegionAnswer"]} region */
   const getRank = (region) => getCounts(region)?.estimate ?? Number.MAX_VALUE;
-  const regions = answer.regions.toSorted((a, b) => getRank(b) - getRank(a));
+  const ranked = answer.regions.toSorted((a, b) => getRank(b) - getRank(a));
+  const unknownCount = ranked.filter((region) => !getCounts(region)).length;
+  const regions = [
+    ...ranked.slice(0, Math.min(unknownCount, REGION_ROW_COUNT)),
+    ...ranked.slice(unknownCount).slice(0, REGION_ROW_COUNT),
+  ];
   return createPanel(
     { title: "By region", note: describeAnswer(answer), isPartial: answer.partial },
     createTable(regions, [
@@ -78,6 +62,8 @@ function createRegionPanel(answer) {
       ...listRateColumns(answer, getCounts),
       ["", "", (row) => row.partial && createBadge("warning", `${row.covered_count} of ${row.expected_count}`)],
     ]),
+    ranked.length > regions.length &&
+      createParagraph(`${formatCount(ranked.length - regions.length)} more regions are not listed.`),
   );
 }
 
@@ -100,13 +86,44 @@ function loadDrillDownPanel(within, answer, field) {
   return containFailure(title, fetchJson("/top", parameters).then(render));
 }
 
-/** @type {View["loadContent"]} */
+/** A split reads the tables of every region. With many, a link under "Filter on this key" offers it. @param {Context} context */
+function isSplitByRegion({ route, status }) {
+  return !route.region && !route.edge && listRegions(status).length <= MAX_SPLIT_REGION_COUNT;
+}
+
+/** Returns what is known of the key in the epoch in progress: the rates that its alerts' windows have counted. @param {Context} context */
+async function describeEpochInProgress({ route, alerts }) {
+  const state = await alerts;
+  const provisional =
+    state instanceof Error
+      ? []
+      : (state?.alerts.filter(({ key, window_end }) => key === route.key && window_end) ?? []);
+  return createBanner(
+    "neutral",
+    `Epoch ${route.epoch} has not ended. The figures below are those of the newest one, until it has.`,
+    ...provisional.map((alert) =>
+      createParagraph(
+        `So far, ${alert.rule} has counted ${formatQuantity(alert.estimate, alert.unit)} (${formatInterval(alert)}) up to ${formatTime(alert.window_end ?? "")} UTC, on the edges where the key has risen.`,
+      ),
+    ),
+  );
+}
+
+/** An alert can fire inside an epoch, and links to it. @type {View["loadContent"]} */
 export async function loadContent(context) {
+  const newest = context.status.latest?.epoch ?? context.epoch;
+  // An epoch that has ended becomes the newest only once its summaries have arrived.
+  if (context.epoch <= newest || context.epoch > newest + 2) return loadEndedEpoch(context);
+  return [await describeEpochInProgress(context), ...(await loadEndedEpoch({ ...context, epoch: newest }))];
+}
+
+/** @type {View["loadContent"]} */
+async function loadEndedEpoch(context) {
   const { route, status } = context;
   const { key = "" } = route;
   const selection = { ...selectTraffic(route), key: [key] };
   const parameters = { ...selection, ...selectTime(context) };
-  const count = fetchJson("/count", { ...parameters, expand: route.region || route.edge ? [] : ["regions"] }).catch(
+  const count = fetchJson("/count", { ...parameters, expand: isSplitByRegion(context) ? ["regions"] : [] }).catch(
     // The server refuses to split some answers by region.
     (error) => (error.status === 400 ? fetchJson("/count", parameters) : Promise.reject(error)),
   );
@@ -130,7 +147,7 @@ export async function loadContent(context) {
   const otherMeasure = selected.measure === "packets" ? "bytes" : "packets";
   const [other, percentileCard, ...drillDowns] = await Promise.all([
     fetchJson("/count", { ...selection, ...selectSameTime(selected), measure: otherMeasure }),
-    loadPercentileCard(context, selected),
+    loadPercentileCard(context, key),
     ...pushedFields.map(({ field }) => loadDrillDownPanel(within, selected, field)),
   ]);
   const answers = otherMeasure === "bytes" ? [selected, other] : [other, selected];

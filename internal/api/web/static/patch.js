@@ -13,6 +13,8 @@ function patchNode(node, source) {
     if (node.nodeValue !== source.nodeValue) node.nodeValue = source.nodeValue;
     return node;
   }
+  // The content of a final element changes only with its identity.
+  if (node.hasAttribute("data-is-final")) return node;
   const isValueReplaced = node.getAttribute("value") !== source.getAttribute("value");
   for (const name of new Set([...node.getAttributeNames(), ...source.getAttributeNames()])) {
     const value = source.getAttribute(name);

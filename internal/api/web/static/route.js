@@ -16,6 +16,8 @@ export const FIELD_TITLES = {
   interface: "Interface",
 };
 
+export const DEFAULT_LAYER = "default";
+
 export const FIELDS = /** @type {Field[]} */ (Object.keys(FIELD_TITLES));
 
 /** The changes that remove every filter. @type {Route} */
@@ -35,14 +37,19 @@ export function formatDimension(dimension) {
     .join(" + ");
 }
 
-/** @returns {Route} */
+/** The changes that list a table's rows from the first. @type {Route} */
+export const FIRST_PAGE = { match: undefined, offset: undefined };
+
+/** A URL without parameters is the overview, and another without a view is the traffic view. @returns {Route} */
 export function readRoute() {
-  return Object.fromEntries([...new URLSearchParams(location.search)].filter(([, value]) => value !== ""));
+  const entries = [...new URLSearchParams(location.search)].filter(([, value]) => value !== "");
+  return entries.length > 0 ? Object.fromEntries(entries) : { view: "overview" };
 }
 
 /** Returns the current URL with changes. An undefined value removes a parameter. @param {Route} changes */
 export function buildUrl(changes) {
-  return `?${new URLSearchParams(Object.entries({ ...readRoute(), ...changes }).filter(([, value]) => value))}`;
+  const entries = Object.entries({ ...readRoute(), ...changes }).filter(([, value]) => value);
+  return `?${new URLSearchParams(entries.length > 0 ? entries : { view: "top" })}`;
 }
 
 /** Stores the scroll position in the current entry of the browser's history. */
@@ -66,6 +73,11 @@ export function redirect(url) {
 /** @param {Route} route @returns {Filters} */
 export function selectFilters(route) {
   return Object.fromEntries(FIELDS.flatMap((field) => (route[field] ? [[field, route[field]]] : [])));
+}
+
+/** Reports whether route has a filter that the total of an answer ignores. A filter on interfaces is part of the scope. @param {Route} route */
+export function hasFieldFilter(route) {
+  return Object.keys(selectFilters(route)).some((field) => field !== "interface");
 }
 
 /** Returns the API parameters that select the traffic of a route, apart from its key and time. @param {Route} route */

@@ -2,15 +2,15 @@
 
 import { fetchJson } from "./api.js";
 import { createElement, createLink, createMuted, setChildren } from "./dom.js";
-import { buildUrl, formatDimension, NO_FILTERS, navigate, readRoute } from "./route.js";
+import { buildUrl, FIRST_PAGE, formatDimension, NO_FILTERS, navigate, readRoute } from "./route.js";
 
 /** @param {Schemas["Suggestion"]} suggestion */
 function buildSuggestionUrl({ kind, dimension, value, region }) {
   if (kind === "key") return buildUrl({ ...NO_FILTERS, view: "key", dimension, key: value });
   const { view } = readRoute();
   const scope = kind === "edge" ? { region, edge: value } : { region: value, edge: undefined };
-  // Alerts have no scope.
-  return buildUrl({ ...scope, view: view === "alerts" ? "top" : view });
+  // Alerts and the overview have no scope.
+  return buildUrl({ ...scope, ...FIRST_PAGE, view: view === "alerts" || view === "overview" ? "top" : view });
 }
 
 /** @param {Schemas["Suggestion"]} suggestion */

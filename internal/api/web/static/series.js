@@ -4,9 +4,14 @@ import { isUnknown, listUncovered } from "./answer.js";
 import { fetchJson } from "./api.js";
 import { createChart } from "./chart.js";
 import { containFailure, createPanel, createParagraph } from "./dom.js";
-import { convertToRate, RATE_UNITS } from "./format.js";
-import { locateFilteredTotal, selectFilters, selectTraffic } from "./route.js";
-import { findChartSpan, findSpan, selectSpan } from "./time.js";
+import { convertToRate, EPOCH_SECONDS, formatDuration, RATE_UNITS } from "./format.js";
+import { hasFieldFilter, locateFilteredTotal, selectTraffic } from "./route.js";
+import { createStackedChart, MAX_STACKED_KEY_COUNT } from "./stack.js";
+import { findSpan, selectChartTime } from "./time.js";
+
+const MIN_POINT_COUNT = 30;
+/** A shorter step has too few sample rows. */
+const MIN_ROW_STEP_SECONDS = 60;
 
 /**
  * Returns series' points, with the figures of answer in the one that has its time. History and a
@@ -22,10 +27,34 @@ function listPoints({ points, measure }, answer) {
       start: Date.parse(point.start) / 1000,
       end: Date.parse(point.end) / 1000,
       isPartial: (isShown ? answer : point).partial,
+      total: convertToRate({ estimate: (isShown ? answer : point).total, lower: 0, upper: 0 }, measure, point).estimate,
       isNoise: results[0]?.below_resolution,
       rates: isCovered ? results.map((counts) => convertToRate(counts, measure, point)) : [],
     };
   });
+}
+
+/** Returns the series of a chart. If the scope is much younger than the selected time, the steps are those of its own time. @param {Context} context @param {NonNullable<ReadParameters<"/series">>} selection */
+async function fetchSeries(context, selection) {
+  const minStepSeconds = selection.source ? MIN_ROW_STEP_SECONDS : 0;
+  const time = selectChartTime(context, minStepSeconds);
+  const series = await fetchJson("/series", { ...time, ...selection });
+  const [first] = series.points;
+  if (!first || series.points.length >= MIN_POINT_COUNT || series.uncovered?.[0]?.reason !== "not_enrolled")
+    return series;
+  const shorter = selectChartTime(context, minStepSeconds, Date.parse(first.start) / 1000);
+  const isSameStep = shorter.step === time.step && series.step_seconds <= Math.max(minStepSeconds, EPOCH_SECONDS);
+  return isSameStep ? series : fetchJson("/series", { ...shorter, ...selection });
+}
+
+/** The chart's axis already shows that a young cluster has no earlier data. @param {Schemas["Series"]} series */
+function listExpired({ uncovered }) {
+  return listUncovered(uncovered?.filter(({ reason }) => reason === "expired"));
+}
+
+/** @param {{isPartial: boolean}[]} points */
+function describeShading(points) {
+  return points.some((point) => point.isPartial) ? "; shaded periods are partial" : "";
 }
 
 /**
@@ -34,26 +63,24 @@ function listPoints({ points, measure }, answer) {
  */
 async function fetchPanel(context, title, keys, shown) {
   const [series, answer] = await Promise.all([
-    fetchJson("/series", { ...selectTraffic(context.route), ...selectSpan(findChartSpan(context)), key: keys }),
+    fetchSeries(context, { ...selectTraffic(context.route), key: keys }),
     shown,
   ]);
   const points = listPoints(series, answer);
   const unit = RATE_UNITS[series.measure];
   const band = keys.length === 1 ? `, with the ${100 * series.confidence}% interval` : "";
-  const shading = points.some((point) => point.isPartial) ? "; shaded periods are partial" : "";
   const noisyCount = keys.length === 1 ? points.filter((point) => point.isNoise).length : 0;
   const selected = findSpan(context.route, context.epoch);
   return createPanel(
-    { title, note: `${unit} in steps of ${series.step_seconds} s${band}${shading}` },
+    { title, note: `${unit} in steps of ${formatDuration(series.step_seconds)}${band}${describeShading(points)}` },
     points.length > 0
-      ? createChart(points, { unit, isExact: keys.length === 0, labels: series.keys, selected })
+      ? createChart(points, { title, unit, isExact: keys.length === 0, selected })
       : createParagraph("No data is retained."),
     noisyCount > 0 &&
       createParagraph(
         `In ${noisyCount} of ${points.length} steps the key is too small to tell from noise. Rely on the upper bound there.`,
       ),
-    // The chart's axis already shows that a young cluster has no earlier data.
-    ...listUncovered(series.uncovered?.filter(({ reason }) => reason === "expired")),
+    ...listExpired(series),
   );
 }
 
@@ -71,9 +98,55 @@ export function loadTotalSeries(context, shown) {
   if (status.sketch === "count") return false;
   const total = locateFilteredTotal(context);
   if (total) return loadKeySeries({ ...context, route: total }, "Filtered traffic", [total.key], shown);
-  const isFiltered = Object.keys(selectFilters(route)).length > 0;
   return (
-    !isFiltered &&
+    !hasFieldFilter(route) &&
     loadKeySeries({ ...context, route: { ...route, dimension: status.dimensions[0] } }, "All traffic", [])
   );
+}
+
+/** @param {Context} context @param {string} title @param {Answer} ranking */
+async function fetchStackedPanel(context, title, ranking) {
+  const { route, choices } = context;
+  const results = ranking.results.slice(0, MAX_STACKED_KEY_COUNT);
+  // A pull of every step would make each edge count all its samples again in every epoch.
+  const source = choices.selected.range_pulled && choices.row_seconds > 0 ? /** @type {const} */ ("rows") : undefined;
+  const filtered = locateFilteredTotal(context);
+  const [series, filteredSeries] = await Promise.all([
+    fetchSeries(context, { ...selectTraffic(route), source, key: results.map(({ key }) => key) }),
+    filtered && fetchSeries(context, { ...selectTraffic(filtered), source, key: [filtered.key] }),
+  ]);
+  const points = listPoints(series, { ...ranking, results });
+  // Under filters that are all ranges, no total is known.
+  const hasOwnTotal = !hasFieldFilter(route);
+  const totals = new Map(
+    filteredSeries && listPoints(filteredSeries, undefined).map(({ end, rates }) => [end, rates[0]?.estimate]),
+  );
+  for (const { end, rates, total } of points) {
+    const whole = hasOwnTotal ? total : totals.get(end);
+    const difference = rates.reduce((sum, { estimate }) => sum - estimate, whole ?? 0);
+    // The estimates can exceed the total, and the subtraction has a rounding error.
+    const rest = difference > 1e-9 * (whole ?? 0) ? difference : 0;
+    if (whole !== undefined && rates.length > 0) rates.push({ estimate: rest, lower: rest, upper: rest });
+  }
+  const unit = RATE_UNITS[series.measure];
+  const origin = series.source === "rows" ? ", from sample rows" : "";
+  return createPanel(
+    { title, note: `${unit} in steps of ${formatDuration(series.step_seconds)}${origin}${describeShading(points)}` },
+    points.length > 0
+      ? createStackedChart(points, {
+          title,
+          unit: "",
+          selected: findSpan(route, context.epoch),
+          labels: results.map(({ key, name }) => (name ? `${key} (${name})` : key)),
+          restLabel: hasOwnTotal || filtered ? "All others" : undefined,
+          isStacked: route.chart !== "lines",
+        })
+      : createParagraph("No data is retained."),
+    ...listExpired(series),
+  );
+}
+
+/** Charts the largest keys of ranking, which is of the route's traffic, and the rest as one band. @type {(...parameters: Parameters<typeof fetchStackedPanel>) => Promise<Child>} */
+export async function loadStackedSeries(context, title, ranking) {
+  return ranking.results.length > 0 && containFailure(title, fetchStackedPanel(context, title, ranking));
 }

@@ -3,16 +3,27 @@
 import { countEpochs, EPOCH_SECONDS } from "./format.js";
 import { buildUrl } from "./route.js";
 
-/** @type {Record<string, number>} */
-const UNIT_SECONDS = { s: 1, m: 60, h: 3600, d: 86_400 };
+/** A month is 30 days, and a year 365. @type {Record<string, number>} */
+const UNIT_SECONDS = { s: 1, m: 60, h: 3600, d: 86_400, w: 7 * 86_400, mo: 30 * 86_400, y: 365 * 86_400 };
 const MIN_CHART_SECONDS = 900;
 /** Beyond this age, history has hours only. */
 const MINUTE_RETENTION_SECONDS = 2 * 86_400;
+/** A chart takes the first step that gives it at most MAX_CHART_POINT_COUNT points. */
+const CHART_STEPS = /** @type {const} */ (["10s", "1m", "5m", "1h", "6h", "1d"]);
+const MAX_CHART_POINT_COUNT = 400;
 
-/** Returns the seconds of a duration such as 90s or 7d, and one epoch for any other text. */
+const DURATION_PART = String.raw`(\d{1,9})(mo|[smhdwy])`;
+
+/** Reports whether text is a duration such as 90s, 2h30m or 6mo. @param {string} text */
+export function isDuration(text) {
+  return new RegExp(`^(${DURATION_PART})+$`).test(text);
+}
+
+/** Returns the seconds of a duration, rounded up to whole epochs. Without a duration, that is one epoch. */
 export function parseDuration(text = "") {
-  const [, count, unit = ""] = text.match(/^(\d+)([smhd])$/) ?? [];
-  return Math.max(Number(count) * (UNIT_SECONDS[unit] ?? 0) || 0, EPOCH_SECONDS);
+  const parts = isDuration(text) ? [...text.matchAll(new RegExp(DURATION_PART, "g"))] : [];
+  const seconds = parts.reduce((sum, [, count, unit = ""]) => sum + Number(count) * (UNIT_SECONDS[unit] ?? 0), 0);
+  return Math.max(Math.ceil(seconds / EPOCH_SECONDS), 1) * EPOCH_SECONDS;
 }
 
 /** The last second of the year 9999. */
@@ -23,14 +34,20 @@ export function toTimestamp(seconds) {
   return new Date(1000 * Math.min(Math.max(seconds, 0), MAX_SECONDS)).toISOString();
 }
 
+const DATE_PATTERN = String.raw`\d{4}-(?:0[1-9]|1[0-2])-(?:0[1-9]|[12]\d|3[01])`;
 /** What parseTime accepts, as the pattern of an input. */
-export const TIME_PATTERN = String.raw`(\d{4}-(?:0[1-9]|1[0-2])-(?:0[1-9]|[12]\d|3[01])[ T])?((?:[01]?\d|2[0-3]):[0-5]\d)(:[0-5]\d)?Z?`;
+export const TIME_PATTERN = String.raw`(?:(${DATE_PATTERN})[ T])?((?:[01]?\d|2[0-3]):[0-5]\d)(:[0-5]\d)?Z?|(${DATE_PATTERN})|(?:${DURATION_PART})+`;
 
-/** Returns the Unix seconds of a UTC time. Without a date, it is within the last 23 hours or the next one. It is NaN for a day that the month lacks. @param {string} text @param {number} now */
+/**
+ * Returns the Unix seconds of a UTC time, a date's midnight, or an age. A time without a date is within
+ * the last 23 hours or the next one. It is NaN for a day that the month lacks.
+ * @param {string} text @param {number} now
+ */
 export function parseTime(text, now) {
-  const [, date, minutes = "", seconds = ":00"] = text.match(`^${TIME_PATTERN}$`) ?? [];
+  if (isDuration(text)) return now - parseDuration(text);
+  const [, timeDate, minutes = "00:00", seconds = ":00", date = timeDate] = text.match(`^(?:${TIME_PATTERN})$`) ?? [];
   const time = Date.parse(`${(date ?? toTimestamp(now)).slice(0, 10)}T${minutes.padStart(5, "0")}${seconds}Z`) / 1000;
-  if (date && !toTimestamp(time).startsWith(date.slice(0, 10))) return NaN;
+  if (date && !toTimestamp(time).startsWith(date)) return NaN;
   return !date && time > now + 3600 ? time - 86_400 : time;
 }
 
@@ -57,19 +74,31 @@ export function selectSameTime({ epoch, start, end }) {
   return countEpochs({ start, end }) > 1 ? { start, end } : { epoch };
 }
 
-/** Returns the API parameter that selects the route's baseline. By default, that is the previous period. @param {Context} context */
-export function selectBaseline({ route, epoch }) {
-  return { baseline_end: route.baseline && toTimestamp(findSpan(route, epoch).end - parseDuration(route.baseline)) };
+/** Returns the route's baseline, unless that would overlap the selected time. @param {Route} route */
+export function findBaseline({ baseline, window }) {
+  return parseDuration(baseline) >= parseDuration(window) ? baseline : undefined;
 }
 
-/** Returns the time that a chart shows: the selected time, with what precedes and follows it if it is short. @param {Context} context */
-export function findChartSpan({ route, epoch, status }) {
+/** Returns the API parameter that selects the route's baseline. By default, that is the previous period. @param {Context} context */
+export function selectBaseline({ route, epoch }) {
+  const baseline = findBaseline(route);
+  return { baseline_end: baseline && toTimestamp(findSpan(route, epoch).end - parseDuration(baseline)) };
+}
+
+/** Returns the API parameters of a chart: the selected time, with what precedes and follows it if it is short. @param {Context} context */
+export function selectChartTime({ route, epoch, status }, minStepSeconds = 0, minStart = -Infinity) {
   const selected = findSpan(route, epoch);
   const now = findSpan(route, status.latest?.epoch ?? epoch).end;
   const minSeconds = now - selected.start > MINUTE_RETENTION_SECONDS ? 86_400 : MIN_CHART_SECONDS;
   const spareEpochCount = Math.max(minSeconds - (selected.end - selected.start), 0) / EPOCH_SECONDS;
   const end = Math.min(selected.end + Math.floor(spareEpochCount / 3) * EPOCH_SECONDS, now);
-  return { start: Math.min(selected.start, end - minSeconds), end };
+  const start = Math.max(Math.min(selected.start, end - minSeconds), minStart);
+  const seconds = Math.max((end - start) / MAX_CHART_POINT_COUNT, minStepSeconds);
+  const step = CHART_STEPS.find((candidate) => parseDuration(candidate) >= seconds) ?? "1d";
+  // The server's default is the shortest step that it retains, so only a longer one is stated.
+  const retainedSeconds =
+    now - start > MINUTE_RETENTION_SECONDS - 3600 ? 3600 : now - start > 1800 ? 60 : EPOCH_SECONDS;
+  return { ...selectSpan({ start, end }), step: parseDuration(step) > retainedSeconds ? step : undefined };
 }
 
 /** Returns the URL that pauses the page on the epochs that overlap span. @param {Span} span */

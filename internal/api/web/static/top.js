@@ -1,4 +1,4 @@
-// The opening view: the total and the largest keys over time, and the largest keys of the selected time.
+// The traffic view: the total and the largest keys over time, and the largest keys of the selected time.
 
 import {
   countFilteredTotal,
@@ -14,15 +14,22 @@ import {
 import { downloadFile, fetchJson } from "./api.js";
 import { createTrendBadge } from "./changes.js";
 import { isPulled } from "./choices.js";
-import { createBaselineSelect, createDimensionSelect, createSelect, listTrafficControls } from "./controls.js";
+import {
+  createBaselineSelect,
+  createChoices,
+  createDimensionSelect,
+  createSecondDimensionSelect,
+  createSelect,
+  listTrafficControls,
+} from "./controls.js";
 import { createBlock, createCard, createElement, createPanel, createParagraph } from "./dom.js";
 import { countEpochs, formatPercent, formatRate } from "./format.js";
-import { readRoute, selectTraffic } from "./route.js";
-import { loadKeySeries, loadTotalSeries } from "./series.js";
+import { loadPercentileCard } from "./percentile.js";
+import { hasFieldFilter, readRoute, selectTraffic } from "./route.js";
+import { loadStackedSeries, loadTotalSeries } from "./series.js";
 import { findSpan, selectBaseline, selectSameTime, selectSpan, selectTime } from "./time.js";
 
 const ROW_COUNT = 50;
-const CHARTED_KEY_COUNT = 5;
 // A roll-up of IPv6 prefixes is twice as long as one of IPv4, as /48 is of /24.
 const PREFIX_CHOICES = [
   ["", "/24 and /48"],
@@ -38,10 +45,15 @@ export function createToolbar(context) {
   const hasPrefixes = dimension === "src_prefix" && context.status.sketch !== "count";
   return [
     createDimensionSelect(context),
+    createSecondDimensionSelect(context),
     hasPrefixes && createSelect("Prefix length", "prefix_length", PREFIX_CHOICES),
     dimension === "dst_addr" && createSelect("Prefix length", "prefix_length", ADDRESS_CHOICES),
     ...listTrafficControls(context),
     createBaselineSelect(context),
+    createChoices("Chart", "chart", [
+      ["", "Stacked"],
+      ["lines", "Lines"],
+    ]),
   ];
 }
 
@@ -108,19 +120,18 @@ export async function loadContent(context) {
   // Without a pushed table, each further query would make every edge count again.
   const keys = isPulled(context) ? [] : ranked.results.map((result) => result.key);
   const selection = { ...traffic, ...selectSameTime(ranked), key: keys };
+  const isFiltered = hasFieldFilter(context.route);
   const hasKeys = keys.length > 0;
-  const [other, changes, keyPanel] = await Promise.all([
+  const [other, changes, keyPanel, percentileCard] = await Promise.all([
     hasKeys && fetchJson("/count", { ...selection, measure: ranked.measure === "packets" ? "bytes" : "packets" }),
     hasKeys && fetchJson("/changes", { ...selection, ...selectBaseline(context) }).catch(() => false),
-    hasKeys &&
-      totalPanel &&
-      !context.choices.selected.range_pulled &&
-      loadKeySeries(context, "Largest keys", keys.slice(0, CHARTED_KEY_COUNT), ranked),
+    context.status.sketch !== "count" && loadStackedSeries(context, "Largest keys", ranked),
+    (context.route.interface ?? context.route.label) && !isFiltered && loadPercentileCard(context),
   ]);
   const answers = (other ? [ranked, other] : [ranked]).toSorted((a, b) => b.measure.localeCompare(a.measure));
   // A ranking's own total ignores its filters. An epoch can expire between two pulls, so their times may differ.
   const filteredTotal = filteredTotals.find(({ measure }) => measure === ranked.measure);
-  const totalCount = ranked.filters
+  const totalCount = isFiltered
     ? filteredTotal && ((filteredTotal.results[0]?.estimate ?? 0) * countEpochs(ranked)) / countEpochs(filteredTotal)
     : ranked.total;
   /** @type {Column<Result>[]} */
@@ -128,11 +139,15 @@ export async function loadContent(context) {
   if (totalCount) {
     columns.push(["Share", "number optional", ({ estimate }) => formatPercent(Math.min(estimate / totalCount, 1))]);
   }
-  const totalCards = ranked.filters
+  const totalCards = isFiltered
     ? filteredTotals.map((count) => createCountCard(count, ", filtered"))
     : answers.map(createTotalCard);
   if (typeof changes === "object") {
-    columns.push(["Change", "optional", ({ key }) => createTrendBadge(changes.results[keys.indexOf(key)])]);
+    columns.push([
+      "Change",
+      "optional",
+      ({ key }) => createTrendBadge(changes.results[keys.indexOf(key)], totalCount ?? ranked.total),
+    ]);
   }
   if (other) columns.push(...listRateColumns(other, ({ key }) => other.results[keys.indexOf(key)], "number optional"));
   const canExport = traffic.dimension === "customer" && !ranked.filters && !ranked.edge;
@@ -144,8 +159,8 @@ export async function loadContent(context) {
     !changes.baseline.uncovered?.every(({ reason }) => reason === "not_enrolled")
       ? listBaselineBanners(changes)
       : []),
-    createBlock("charts", await totalPanel, keyPanel),
-    createBlock("cards", ...totalCards, createCoverageCard(ranked), createTargetCard(answers[0])),
+    createBlock("charts uneven", await totalPanel, keyPanel),
+    createBlock("cards", ...totalCards, percentileCard, createCoverageCard(ranked), createTargetCard(answers[0])),
     createPanel(
       { title: "Top keys", note: describeAnswer(ranked), isPartial: ranked.partial },
       createOmissionNote(ranked),
