@@ -45,6 +45,8 @@ type attachment struct {
 	xdpIndexes []uint32
 	// hasOwnDropProgram is set once this process has installed the program of DropEntries.
 	hasOwnDropProgram bool
+	// migration is nil except between Open and Resume, after a handover that needs one.
+	migration *migration
 	attachmentState
 }
 
@@ -68,6 +70,8 @@ type attachmentState struct {
 	PortsSent [2]map[int]volume
 	// DeletedPortBound is the most packets that deleted ports have received unseen since the last boundary.
 	DeletedPortBound int64
+	// MigratedCounters are the final counts of a release's maps that the program does not use.
+	MigratedCounters programCounters
 }
 
 // load creates the program and its idle consumer. existingMaps is as in loadProgram.
@@ -147,8 +151,9 @@ func (a *attachment) hasEarlierConsumer() bool {
 
 // close releases whatever has been opened. It may be called again.
 func (a *attachment) close() (err error) {
+	err = a.closeMigration()
 	if a.link != nil {
-		err = a.link.Close()
+		err = errors.Join(err, a.link.Close())
 	}
 	if a.consumer != nil {
 		err = errors.Join(err, a.consumer.close())

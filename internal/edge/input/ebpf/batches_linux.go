@@ -2,13 +2,10 @@ package ebpf
 
 import (
 	"encoding/binary"
-	"errors"
-	"fmt"
 	"sync/atomic"
 	"time"
-	"unsafe"
 
-	"golang.org/x/sys/unix"
+	"github.com/cilium/ebpf"
 
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
@@ -20,12 +17,15 @@ const (
 	sampleHeaderBytes  = 16
 	positionOffsetMask = 0xffff
 	lengthBits         = 21
+	snapshotLengthBits = 9
 )
 
+// kernelBatch is the start of a cpuState.
 type kernelBatch struct {
 	// ReadPosition carries sampleReader.positions to the next process.
 	ReadPosition uint64
-	_            [5]uint64
+	_            [2]uint64
+	Counters     counters
 	CPUIndex     uint64
 	Position     atomic.Uint64
 	Samples      [(batchBytes + 320) / 8]atomic.Uint64
@@ -45,31 +45,32 @@ type sample struct {
 
 // sampleReader reads each sample once: from the ring, or earlier from its CPU's partly filled batch.
 type sampleReader struct {
-	ring *ring
-	// batches is the memory of mapping, which the kernel shares.
-	mapping []byte
-	batches []kernelBatch
+	ring    *ring
+	batches []*kernelBatch
 	// positions holds, for each CPU, the batch position up to which samples have been read.
 	positions []uint64
 	// copies is the buffer of copyPartialBatches.
 	copies []byte
+	frames frameBuilder
 }
 
-func newSampleReader(p *program) (_ *sampleReader, err error) {
-	r := new(sampleReader)
-	if r.ring, err = mapRing(p.Samples); err != nil {
+// newSampleReader takes the batch of each CPU, which must stay mapped until close.
+func newSampleReader(samples *ebpf.Map, batches []*kernelBatch) (_ *sampleReader, err error) {
+	r := &sampleReader{batches: batches}
+	if r.ring, err = mapRing(samples); err != nil {
 		return nil, err
 	}
-	cpuCount := int(p.Batches.MaxEntries())
-	if r.mapping, err = unix.Mmap(p.Batches.FD(), 0, cpuCount*int(p.Batches.ValueSize()), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED); err != nil {
-		return nil, errors.Join(fmt.Errorf("map eBPF batches: %w", err), r.ring.close())
-	}
-	r.batches = unsafe.Slice((*kernelBatch)(unsafe.Pointer(&r.mapping[0])), cpuCount)
-	for index := range r.batches {
-		r.batches[index].CPUIndex = uint64(index)
-		r.positions = append(r.positions, r.batches[index].ReadPosition)
+	for _, batch := range batches {
+		r.positions = append(r.positions, batch.ReadPosition)
 	}
 	return r, nil
+}
+
+func (p *program) listBatches() (batches []*kernelBatch) {
+	for i := range p.cpuStates {
+		batches = append(batches, &p.cpuStates[i].kernelBatch)
+	}
+	return batches
 }
 
 // read calls visit for each unread sample that was taken before the call, unless the ring was
@@ -86,8 +87,7 @@ func (r *sampleReader) read(visit func(sample)) {
 // copyPartialBatches returns the batches with unread samples, each in the format of a ring record.
 func (r *sampleReader) copyPartialBatches() []byte {
 	r.copies = r.copies[:0]
-	for index := range r.batches {
-		batch := &r.batches[index]
+	for index, batch := range r.batches {
 		position := batch.Position.Load()
 		if position == r.positions[index] {
 			continue
@@ -113,7 +113,12 @@ func (r *sampleReader) readBatch(data []byte, visit func(sample)) []byte {
 	for *position = max(*position, end&^positionOffsetMask); *position < end; {
 		record := data[*position&positionOffsetMask:]
 		segments := binary.LittleEndian.Uint64(record[8:])
-		recordBytes := sampleHeaderBytes + uint64(binary.LittleEndian.Uint16(record[6:]))
+		snapshotField := binary.LittleEndian.Uint16(record[6:])
+		recordBytes := sampleHeaderBytes + uint64(snapshotField%(1<<snapshotLengthBits))
+		frame := record[sampleHeaderBytes:recordBytes]
+		if snapshotField>>snapshotLengthBits != 0 {
+			frame = r.frames.expandSnapshot(frame, snapshotField)
+		}
 		visit(sample{
 			epoch:          traffic.Epoch(binary.LittleEndian.Uint32(record)),
 			offset:         time.Duration(binary.LittleEndian.Uint16(record[4:])) * time.Millisecond,
@@ -121,7 +126,7 @@ func (r *sampleReader) readBatch(data []byte, visit func(sample)) []byte {
 			fullBytes:      uint32(segments >> lengthBits & lengthMask),
 			lastBytes:      uint32(segments & lengthMask),
 			isFirstSkipped: segments>>(3*lengthBits) != 0,
-			frame:          record[sampleHeaderBytes:recordBytes],
+			frame:          frame,
 		})
 		*position += (recordBytes + 7) &^ 7
 	}
@@ -132,5 +137,5 @@ func (r *sampleReader) close() error {
 	for index, position := range r.positions {
 		r.batches[index].ReadPosition = position
 	}
-	return errors.Join(r.ring.close(), unix.Munmap(r.mapping))
+	return r.ring.close()
 }

@@ -79,7 +79,10 @@ func (c *Capture) open() error {
 	for _, a := range c.attachments {
 		c.checkDriverDrops(a, 0)
 	}
-	return c.checkDropMap()
+	if err := c.checkDropMap(); err != nil {
+		return err
+	}
+	return c.migrateCounters()
 }
 
 func (c *Capture) findInterfaces() error {
@@ -156,7 +159,7 @@ func (c *Capture) Collect(epoch traffic.Epoch) meter.Measurement {
 	// The counters are read last, so they include every sample that the meter holds.
 	var sampledCount uint64
 	for _, a := range c.attachments {
-		sums, tagBytes := c.readCounters(a), a.consumer.tagBytes.Load()
+		sums, tagBytes := a.readCounters(), a.consumer.tagBytes.Load()
 		for i, sum := range sums.Epochs[:openEpochCount] {
 			baseline := &a.Baselines[i]
 			switch {
@@ -209,7 +212,7 @@ func (c *Capture) PacketCount() uint64 {
 		if limit != nil && limit.NeedsSamples {
 			a.consumer.drain()
 		}
-		packetCount += uint64(c.readCounters(a).Segments.Packets)
+		packetCount += uint64(a.readCounters().Segments.Packets)
 		isReadingDue = isReadingDue || a.Audit.isReadingDue(c.now())
 	}
 	if isReadingDue {
@@ -221,12 +224,6 @@ func (c *Capture) PacketCount() uint64 {
 	}
 	c.packetCount = max(c.packetCount, packetCount)
 	return c.packetCount
-}
-
-func (c *Capture) readCounters(a *attachment) programCounters {
-	sums, err := a.program.readCounters()
-	c.failOpenEpochs(err)
-	return sums
 }
 
 // Close implements meter.Input. It detaches the programs, unless it hands them over after Suspend.

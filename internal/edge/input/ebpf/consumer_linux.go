@@ -43,7 +43,7 @@ func newConsumer(p *program, linkType packet.LinkType, direction traffic.Directi
 	}
 	c := &consumer{linkType: linkType, direction: direction, loadLimit: &p.settings.LoadLimit, worker: worker}
 	c.wakeups = os.NewFile(uintptr(descriptor), "eBPF ring")
-	if c.reader, err = newSampleReader(p); err != nil {
+	if c.reader, err = newSampleReader(p.Samples, p.listBatches()); err != nil {
 		c.wakeups.Close()
 		return nil, err
 	}
@@ -68,12 +68,14 @@ func (c *consumer) start(notifyLoad func()) {
 }
 
 // drain records the samples that the program took before its start.
-func (c *consumer) drain() {
+func (c *consumer) drain() { c.drainReader(c.reader) }
+
+func (c *consumer) drainReader(reader *sampleReader) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	var recorder *meter.Recorder
 	tagBytes := c.tagBytes.Load()
-	c.reader.read(func(s sample) {
+	reader.read(func(s sample) {
 		if recorder != nil && recorder.Settings().Epoch != s.epoch {
 			c.worker.End()
 			recorder = nil

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"reflect"
 	"slices"
 	"strings"
@@ -23,11 +24,7 @@ import (
 
 // handoverVersion must rise when a field of handover or of the program's maps changes its
 // meaning, or when the layout of a sample changes. Other changes show in describeFormat.
-const handoverVersion = 2
-
-// compatibleFormatDigest is the SHA-256 of describeFormat in the last release. Its maps have today's layout, and
-// the zero value is right for each field that its handover lacks. Delete this when either stops being true.
-const compatibleFormatDigest = "7ab244d9e08b005b533644611d2532966680ff92e3b9efb34221d834687c8e58"
+const handoverVersion = 3
 
 // handover is what a stopping process knows beyond the kernel's maps. See journal/ebpf-handover.md.
 type handover struct {
@@ -38,6 +35,8 @@ type handover struct {
 	BootTime    time.Time
 	Epochs      [openEpochCount]epochState
 	Attachments []attachmentState
+	// needsMigration is set by the reader of a handover that has the maps of migration_linux.go.
+	needsMigration bool
 }
 
 // findLastEpoch returns the last of the consecutive open epochs from FirstEpoch.
@@ -153,7 +152,7 @@ func (c *Capture) takeHandover() (isTaken bool) {
 	}
 	c.meter = meter.New(0)
 	for i := 0; i < len(c.attachments) && err == nil; i++ {
-		err = c.takeAttachment(i)
+		err = c.takeAttachment(i, state.needsMigration)
 	}
 	if err != nil {
 		c.logger.Warn("the previous process's open epochs cannot be continued, and are missing", "error", err)
@@ -174,12 +173,13 @@ func (c *Capture) takeHandover() (isTaken bool) {
 func (c *Capture) decodeHandover(encoded []byte) (state handover, err error) {
 	decoder := gob.NewDecoder(bytes.NewReader(encoded))
 	var format string
-	if err := decoder.Decode(&format); err != nil || format != describeFormat() && fmt.Sprintf("%x", sha256.Sum256([]byte(format))) != compatibleFormatDigest {
+	if err := decoder.Decode(&format); err != nil || format != describeFormat() && fmt.Sprintf("%x", sha256.Sum256([]byte(format))) != releasedFormatDigest {
 		return state, errors.Join(errors.New("the previous version used another handover format"), err)
 	}
 	if err := decoder.Decode(&state); err != nil {
 		return state, err
 	}
+	state.needsMigration = format != describeFormat()
 	state.Config.HasDistinctInterfaces = c.config.HasDistinctInterfaces // It changes no count.
 	epoch := traffic.EpochAt(c.now())
 	clockStep := c.readBootTime().Sub(state.BootTime)
@@ -194,8 +194,8 @@ func (c *Capture) decodeHandover(encoded []byte) (state handover, err error) {
 	return state, nil
 }
 
-// takeAttachment replaces the previous program with this build's atomically, on the same maps.
-func (c *Capture) takeAttachment(index int) (err error) {
+// takeAttachment replaces the previous program with this build's atomically, on the same maps unless needsMigration is set.
+func (c *Capture) takeAttachment(index int, needsMigration bool) (err error) {
 	a := c.attachments[index]
 	existingMaps := map[string]*ebpf.Map{}
 	defer func() {
@@ -203,7 +203,11 @@ func (c *Capture) takeAttachment(index int) (err error) {
 			existing.Close()
 		}
 	}()
-	for name := range new(kernelObjects).listMaps() {
+	mapNames := slices.Collect(maps.Keys(new(kernelObjects).listMaps()))
+	if needsMigration {
+		mapNames = releasedMapNames
+	}
+	for _, name := range mapNames {
 		if existingMaps[name], err = ebpf.LoadPinnedMap(c.buildPinPath(index, name), nil); err != nil {
 			return err
 		}
@@ -218,7 +222,12 @@ func (c *Capture) takeAttachment(index int) (err error) {
 	if !a.isAttached(a.device.index) {
 		return fmt.Errorf("interface %q was replaced", a.name)
 	}
-	if err := a.load(c.config, existingMaps, c.meter.NewWorker()); err != nil {
+	if !needsMigration {
+		err = a.load(c.config, existingMaps, c.meter.NewWorker())
+	} else if err = a.load(c.config, nil, c.meter.NewWorker()); err == nil {
+		err = a.startMigration(existingMaps)
+	}
+	if err != nil {
 		return err
 	}
 	return a.link.Update(a.program.Sampler)
@@ -239,6 +248,7 @@ func (c *Capture) resume(selectSettings func(traffic.Epoch, traffic.Direction) m
 		}
 	}
 	for _, a := range c.attachments {
+		a.finishMigration()
 		a.consumer.start(c.notifyLoad)
 	}
 	c.logger.Info("continuing the previous process's epoch", "epoch", first, "direction", c.direction)

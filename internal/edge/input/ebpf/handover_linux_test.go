@@ -3,11 +3,9 @@ package ebpf
 import (
 	"log/slog"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -206,14 +204,5 @@ func TestRefusesUnusablePinDirectory(t *testing.T) {
 		if _, err := Open(Config{Interface: receiverName, PinDirectory: directory}, slog.Default(), nil); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("Open returned %v, expected %q", err, expected)
 		}
-	}
-}
-
-// compatibleFormatDigest accepts the maps of the last release.
-func TestMapsHaveLayoutOfLastRelease(t *testing.T) {
-	var state cpuState
-	actual := []uintptr{unsafe.Sizeof(kernelSettings{}), unsafe.Sizeof(state), unsafe.Offsetof(state.Counters), unsafe.Offsetof(state.AddedPackets)}
-	if expected := []uintptr{768, 464, 32, 224}; !slices.Equal(actual, expected) {
-		t.Errorf("the sizes and offsets are %v, expected %v; restore them, or delete compatibleFormatDigest", actual, expected)
 	}
 }

@@ -99,14 +99,3 @@ func (c *Capture) visitEpochs(start, end time.Time, visit func(*epochState)) {
 func (c *Capture) markMissing(since time.Time, reason traffic.Reason) {
 	c.visitEpochs(since, c.now(), func(state *epochState) { state.Missing = cmp.Or(state.Missing, reason) })
 }
-
-// failOpenEpochs handles an error after which the kernel's state is unknown.
-func (c *Capture) failOpenEpochs(err error) {
-	if err == nil {
-		return
-	}
-	c.logger.Error("eBPF map access failed", "error", err)
-	for i := range c.epochs {
-		c.epochs[i].Missing = traffic.ReasonDeadInput
-	}
-}

@@ -8,7 +8,6 @@ import (
 	"sync"
 	"testing"
 	"time"
-	"unsafe"
 
 	"github.com/gopacket/gopacket"
 	"github.com/gopacket/gopacket/layers"
@@ -213,9 +212,6 @@ func TestEachCPUDrawsNewGapInEachEpoch(t *testing.T) {
 // The ring holds all samples, so any difference is a sample that was read twice, torn or skipped.
 func TestBatchesAreReadOnceWhileCPUsFillThem(t *testing.T) {
 	f := newFixture(t, Config{Interface: receiverName, RingBytes: 64 << 20})
-	if actual := f.program.Batches.ValueSize(); uintptr(actual) != unsafe.Sizeof(kernelBatch{}) {
-		t.Fatalf("a batch has %d bytes, expected %d", actual, unsafe.Sizeof(kernelBatch{}))
-	}
 	const roundCount, runCount = 4000, 13
 	frames := [][]byte{buildTCPFrame("192.0.2.1", 0, 0), buildTCPFrame("2001:db8::1", 1, 0), inputtest.BuildUDPFrame("2001:db8::1", "2001:db8::2", 2, nil)}
 	expected := portCounts{}

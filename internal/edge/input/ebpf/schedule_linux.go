@@ -50,7 +50,7 @@ func (c *Capture) openEpoch(state *epochState, settings meter.Settings) {
 	c.meter.Schedule(settings)
 	index := computeEpochIndex(settings.Epoch)
 	for _, a := range c.attachments {
-		a.Baselines[index] = c.readCounters(a).Epochs[index]
+		a.Baselines[index] = a.readCounters().Epochs[index]
 		if settings.Balancers != nil {
 			a.program.settings.HasBalancers = 1
 		}

@@ -220,10 +220,8 @@ func TestCountsIPsecPacketsOnce(t *testing.T) {
 
 func TestProgramLoadsWithoutIPsecHelper(t *testing.T) {
 	inputtest.RequireNamespace(t)
-	spec, err := ebpf.LoadCollectionSpecFromReader(bytes.NewReader(samplerObject))
+	spec, err := parseObject(minRingBytes)
 	testkit.RequireNoError(t, err)
-	spec.Maps["samples"].MaxEntries = minRingBytes
-	spec.Maps["batches"].MaxEntries = 1
 	instructions := spec.Programs["sample_packet"].Instructions
 	if replaceWithFailure(instructions, asm.FnSkbGetXfrmState); strings.Contains(instructions.String(), asm.FnSkbGetXfrmState.String()) {
 		t.Errorf("the program still calls %v", asm.FnSkbGetXfrmState)

@@ -55,7 +55,7 @@ func (s counterSource) selectDelay() time.Duration {
 
 // readProgram returns a reading without the interface's part.
 func (c *Capture) readProgram(a *attachment) reading {
-	sums := c.readCounters(a)
+	sums := a.readCounters()
 	return reading{
 		Time: c.now(), Segments: sums.Segments, Buffers: sums.Buffers, MaxSegmentCount: sums.MaxSegmentCount,
 		Added: sums.Added, Dropped: sums.Dropped, Oversized: sums.Oversized,
@@ -109,7 +109,7 @@ func (c *Capture) recordReadings(isBoundary bool) {
 			a.Audit = audit{}
 			continue
 		}
-		later := c.readCounters(a)
+		later := a.readCounters()
 		readings[i].LaterBuffers, readings[i].LaterAdded = later.Buffers, later.Added
 		a.Audit.record(readings[i], a.source.selectDelay())
 	}
@@ -231,7 +231,7 @@ func isLinkNotFound(err error) bool {
 
 // reportOversized adds the offloaded buffers that XDP has dropped since the last call to the loss of the open epochs up to now.
 func (c *Capture) reportOversized(a *attachment) {
-	total := c.readCounters(a).Oversized
+	total := a.readCounters().Oversized
 	dropped := total.subtract(a.ReportedOversized)
 	a.ReportedOversized = total
 	c.visitEpochs(time.Time{}, c.now().Add(-traffic.ClockTolerance), func(state *epochState) { state.UnseenCount += uint64(dropped.boundSegments()) })

@@ -187,7 +187,7 @@ func (d *dropMap) installProgram(a *attachment) error {
 	if err != nil {
 		return err
 	}
-	if !slices.Equal(a.DropEntries.Indexes, a.xdpIndexes) {
+	if !slices.Equal(a.DropEntries.Indexes, a.xdpIndexes) || a.migration != nil {
 		for _, replaced := range d.replaced {
 			_, _ = insertProgram(replaced, a) // The operator may have replaced this map because it is unusable.
 		}

@@ -96,7 +96,7 @@ func TestCountsDropsOfEveryKindOfXDPProgram(t *testing.T) {
 					f := openFixture(t, h.config)
 					measurement := f.measure(1, sendPairs(t, senderName, 200))
 					assertExact(t, measurement, countPairs(200))
-					if sums := f.readCounters(f.attachment); sums.Buffers.Packets != 200 || measurement.ExcessPackets != 0 {
+					if sums := f.readCounters(); sums.Buffers.Packets != 200 || measurement.ExcessPackets != 0 {
 						t.Errorf("%d packets passed XDP with an excess of %d, expected 200 and 0", sums.Buffers.Packets, measurement.ExcessPackets)
 					}
 				})

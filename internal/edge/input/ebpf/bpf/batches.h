@@ -7,17 +7,20 @@
 #include "gaps.h"
 #include "headers.h"
 
-// A batch is full from BATCH_BYTES, which is a power of two.
-#define BATCH_BYTES 2048
 #define POSITION_OFFSET_MASK 0xffff
 #define LENGTH_BITS 21
+#define SNAPSHOT_LENGTH_BITS 9
 #define MIN_WAKEUP_INTERVAL_NS 100000000ULL
 
 // A sample ends after its snapshot, padded to 8 bytes.
 struct sample {
 	__u32 epoch;
 	// offset_ms is the time since the epoch's start, and early by up to one tick.
-	__u16 offset_ms, snapshot_bytes;
+	__u16 offset_ms;
+	// The bits above SNAPSHOT_LENGTH_BITS are 0 if snapshot is the start of the frame. In a compact snapshot they
+	// are the protocol, TCP or UDP, and in the top bit TCP's flag AE. That has both addresses, both ports, the IP
+	// header's length field and TTL, and the other TCP flags. An IPv4 sample then takes half a cache line.
+	__u16 snapshot_bytes;
 	// From the low bits, with LENGTH_BITS each: the length of the last or only segment, or 0 if that is not
 	// sampled; the length of the other segments; and how many of those are sampled. The top bit is set if
 	// the first segment is not sampled.
@@ -25,21 +28,7 @@ struct sample {
 	__u64 snapshot[LONG_SNAPSHOT_BYTES / 8];
 };
 
-struct batch {
-	// read_position belongs to the process. The padding aligns samples to cache lines.
-	__u64 read_position, padding[5];
-	// A record of the ring starts here. position is the batch's sequence number, and then the length
-	// of samples in the bits of POSITION_OFFSET_MASK.
-	__u64 cpu_index, position;
-	__u8 samples[BATCH_BYTES + (sizeof(struct sample) + 63) / 64 * 64];
-};
-
-struct {
-	__uint(type, BPF_MAP_TYPE_ARRAY);
-	__uint(map_flags, BPF_F_MMAPABLE);
-	__type(key, __u32);
-	__type(value, struct batch);
-} batches SEC(".maps");
+_Static_assert(sizeof(struct sample) <= MAX_SAMPLE_BYTES, "a sample must fit in MAX_SAMPLE_BYTES");
 
 struct {
 	__uint(type, BPF_MAP_TYPE_RINGBUF);
@@ -49,13 +38,13 @@ struct {
 const volatile __u64 has_ordered_stores;
 
 // publish_position orders its store after the earlier stores and before the later ones.
-static __always_inline void publish_position(struct batch *batch, __u64 position)
+static __always_inline void publish_position(struct cpu_state *state, __u64 position)
 {
 	barrier();
 	if (has_ordered_stores)
-		batch->position = position;
+		state->position = position;
 	else
-		__sync_lock_test_and_set(&batch->position, position);
+		__sync_lock_test_and_set(&state->position, position);
 	barrier();
 }
 
@@ -84,19 +73,19 @@ static __always_inline __u64 trim_snapshot(struct sample *sample)
 }
 
 // flush_batch ignores a full ring. The reader finds the loss by comparing counters.samples with what it read.
-static __noinline void flush_batch(struct cpu_state *state, struct batch *batch, int should_wake)
+static __noinline void flush_batch(struct cpu_state *state, int should_wake)
 {
-	__u64 length = batch->position & POSITION_OFFSET_MASK;
+	__u64 length = state->position & POSITION_OFFSET_MASK;
 
 	// The draw comes first, because the query is a helper call.
 	if ((draw_random(state) & settings.wakeup_mask) < length &&
 	    bpf_ringbuf_query(&samples, BPF_RB_AVAIL_DATA) >= settings.wakeup_bytes)
 		should_wake = 1;
-	length = RELOAD(batch->position) & POSITION_OFFSET_MASK;
-	if (length <= sizeof(batch->samples))
-		bpf_ringbuf_output(&samples, &batch->cpu_index, length + 2 * sizeof(__u64),
+	length = RELOAD(state->position) & POSITION_OFFSET_MASK;
+	if (length <= sizeof(state->batch))
+		bpf_ringbuf_output(&samples, &state->cpu_index, length + 2 * sizeof(__u64),
 		                   should_wake ? BPF_RB_FORCE_WAKEUP : BPF_RB_NO_WAKEUP);
-	publish_position(batch, (batch->position | POSITION_OFFSET_MASK) + 1);
+	publish_position(state, (state->position | POSITION_OFFSET_MASK) + 1);
 }
 
 // count_samples adds the segments that select_segments chose to the counters, and returns their number.
@@ -104,19 +93,18 @@ static __always_inline __u32 count_samples(struct cpu_state *state)
 {
 	__u32 sample_count = state->sampled_full_count + state->is_last_sampled;
 
-	find_counters(state)->samples += sample_count;
+	state->counters.samples += sample_count;
 	return sample_count;
 }
 
 // find_next_sample returns the free space of a batch that is not full. The process does not read it.
-static __always_inline struct sample *find_next_sample(struct batch *batch)
+static __always_inline struct sample *find_next_sample(struct cpu_state *state)
 {
-	return add_offset(batch->samples, batch->position & (BATCH_BYTES - 8));
+	return add_offset(state->batch, state->position & (BATCH_BYTES - 8));
 }
 
 // publish_sample appends the result of find_next_sample, once that has the current buffer's snapshot.
-static __always_inline void publish_sample(struct cpu_state *state, struct batch *batch, struct sample *sample,
-                                           __u64 is_first_skipped)
+static __always_inline void publish_sample(struct cpu_state *state, struct sample *sample, __u64 is_first_skipped)
 {
 	__u64 full_segments = is_first_skipped << LENGTH_BITS | state->sampled_full_count;
 
@@ -124,8 +112,9 @@ static __always_inline void publish_sample(struct cpu_state *state, struct batch
 	                   (__u64)state->last_bytes * state->is_last_sampled;
 	sample->epoch = state->epoch;
 	sample->offset_ms = state->offset_ms;
-	publish_position(batch,
-	                 batch->position + 2 * sizeof(__u64) + ((__u64)RELOAD(sample->snapshot_bytes) + 7) / 8 * 8);
+	__u64 snapshot_bytes = RELOAD(sample->snapshot_bytes) % (1 << SNAPSHOT_LENGTH_BITS);
+
+	publish_position(state, state->position + 2 * sizeof(__u64) + (snapshot_bytes + 7) / 8 * 8);
 }
 
 // charge_load charges this CPU's packets to the load limit, and reports whether to wake the process.
@@ -154,10 +143,10 @@ static __always_inline int charge_load(struct cpu_state *state)
 }
 
 // flush_if_due flushes a batch that is full, or whose CPU exceeds the load limit.
-static __always_inline void flush_if_due(struct cpu_state *state, struct batch *batch)
+static __always_inline void flush_if_due(struct cpu_state *state)
 {
 	int should_wake = charge_load(state);
 
-	if (should_wake || batch->position & BATCH_BYTES)
-		flush_batch(state, batch, should_wake);
+	if (should_wake || state->position & BATCH_BYTES)
+		flush_batch(state, should_wake);
 }

@@ -8,6 +8,25 @@
 // Within this time before a boundary, every packet reads the clock. It spans 10 ticks at HZ=100.
 #define BOUNDARY_GUARD_NS 100000000ULL
 
+static __always_inline struct counters *find_saved_counters(struct cpu_state *state)
+{
+	// Without CAP_PERFMON, an index must have the same range on every path, also on a mispredicted one.
+	return add_offset(state->saved_counters, RELOAD(state->index) % COUNTER_COUNT * sizeof(struct counters));
+}
+
+// select_counters makes state->counters those of the epoch at index. The exchanges are memory barriers.
+static __noinline void select_counters(struct cpu_state *state, __u64 index)
+{
+	if (index == state->index)
+		return;
+	__sync_lock_test_and_set(&state->sequence, state->sequence + 1);
+	*find_saved_counters(state) = state->counters;
+	state->index = index;
+	barrier();
+	state->counters = *find_saved_counters(state);
+	__sync_lock_test_and_set(&state->sequence, state->sequence + 1);
+}
+
 // start_epoch latches the epoch's rate, and draws a new gap that starts at the current packet.
 static __noinline void start_epoch(struct cpu_state *state, __u64 epoch)
 {
@@ -15,18 +34,20 @@ static __noinline void start_epoch(struct cpu_state *state, __u64 epoch)
 	volatile struct schedule *schedule = &settings.schedules[index];
 
 	if (schedule->epoch != epoch) {
-		state->jiffies = 0, state->epoch = 0, state->index = OPEN_EPOCH_COUNT, state->gap_end = -1;
+		select_counters(state, OPEN_EPOCH_COUNT);
+		state->jiffies = 0, state->skip_jiffies = 0, state->epoch = 0, state->gap_end = -1;
 		return;
 	}
-	state->epoch = epoch, state->index = index;
+	select_counters(state, index);
+	state->epoch = epoch;
 	state->version = __sync_fetch_and_or(&schedule->version, VERSION_LATCHED) | VERSION_LATCHED;
 	volatile struct gap_table *table = &schedule->tables[state->version / 2 % 2];
 
-	state->table.overflow = table->overflow;
+	state->overflow_threshold = table->overflow;
 #pragma unroll
 	for (int digit = 0; digit < GAP_DIGIT_COUNT; digit++)
-		state->table.digits[digit] = table->digits[digit];
-	state->gap_end = state->charged_packets = state->counters[index].packets;
+		state->digit_thresholds[digit] = table->digits[digit] >> 31;
+	state->gap_end = state->charged_packets = state->counters.packets;
 	draw_gap(state);
 }
 
@@ -38,6 +59,7 @@ static __always_inline void read_clock(struct cpu_state *state, __u64 jiffies)
 	state->now_ns = now;
 	state->offset_ms = (now - epoch * EPOCH_NS) / 1000000;
 	state->has_copies = settings.has_ipsec | settings.redirect_indexes[0];
+	state->skip_jiffies = state->has_copies ? 0 : state->jiffies;
 	state->charge_packets = settings.charge_packets;
 	// After a clock step, an epoch can be scheduled a second time.
 	if (epoch != state->epoch || settings.schedules[epoch % OPEN_EPOCH_COUNT].version != state->version)
@@ -51,10 +73,4 @@ static __always_inline void update_epoch(struct cpu_state *state)
 
 	if (__builtin_expect(jiffies != state->jiffies, 0))
 		read_clock(state, jiffies);
-}
-
-static __always_inline struct counters *find_counters(struct cpu_state *state)
-{
-	// Without CAP_PERFMON, an index must have the same range on every path, also on a mispredicted one.
-	return add_offset(state->counters, RELOAD(state->index) % COUNTER_COUNT * sizeof(struct counters));
 }

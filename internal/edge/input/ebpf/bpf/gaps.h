@@ -20,27 +20,25 @@ static __always_inline __u64 draw_random(struct cpu_state *state)
 	return z ^ z >> 31;
 }
 
-// draw_bit returns 1 with probability threshold / 2^63, without a branch.
-static __always_inline __u64 draw_bit(struct cpu_state *state, __u64 threshold)
-{
-	__u64 bit = ((draw_random(state) >> 1) - threshold) >> 63;
-
-	asm volatile("" : "+r"(bit) : : "memory"); // Interleaved draws would spill registers to the stack.
-	return bit;
-}
-
 static __always_inline void draw_gap(struct cpu_state *state)
 {
 	__u64 length = 1;
 
-	if (draw_bit(state, state->table.overflow)) {
+	if (draw_random(state) >> 1 < state->overflow_threshold) {
 		state->is_gap_end_sampled = 0;
 		state->gap_end += 1 << GAP_DIGIT_COUNT;
 		return;
 	}
 #pragma unroll
-	for (int digit = 0; digit < GAP_DIGIT_COUNT; digit++)
-		length += draw_bit(state, state->table.digits[digit]) << digit;
+	for (int digit = 0; digit < GAP_DIGIT_COUNT; digit += 2) {
+		barrier(); // Interleaved draws would spill registers to the stack.
+		__u64 random = draw_random(state);
+
+		// Each half of the draw decides one digit. The sign of the difference needs no branch.
+		length += ((random >> 32) - state->digit_thresholds[digit]) >> 63 << digit;
+		length += ((__u64)(__u32)random - state->digit_thresholds[digit + 1]) >> 63 << (digit + 1);
+		barrier_var(length);
+	}
 	state->is_gap_end_sampled = 1;
 	state->gap_end += length;
 }
@@ -61,9 +59,7 @@ static long end_two_gaps(__u32 iteration __attribute__((unused)), void *context 
 {
 	struct cpu_state *state = find_state();
 
-	if (!state || end_gap(state))
-		return 1;
-	return end_gap(state);
+	return end_gap(state) || end_gap(state);
 }
 
 // select_segments sets sampled_full_count and is_last_sampled for a buffer in which a gap ends.

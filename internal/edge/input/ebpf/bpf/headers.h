@@ -22,6 +22,8 @@
 #define VXLAN_HEADER_BYTES 8
 #define IPV4_HEADER_BYTES 20
 #define IPV6_HEADER_BYTES 40
+#define FRAGMENT_OFFSET_MASK 0x1fff
+#define TCP_FLAGS_OFFSET 13
 // A longer packet, which is a buffer of BIG TCP, states the length 0.
 #define MAX_STATED_BYTES 0xffff
 #define JUMBO_OPTION 0xc2

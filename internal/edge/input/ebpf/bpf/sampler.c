@@ -13,7 +13,7 @@
 static __always_inline __u32 count_full_segments(struct __sk_buff *skb, struct cpu_state *state)
 {
 	// This comes first, while registers are free.
-	state->is_first_skipped = find_counters(state)->packets + 1 != state->gap_end || !state->is_gap_end_sampled;
+	state->is_first_skipped = state->counters.packets + 1 != state->gap_end || !state->is_gap_end_sampled;
 	barrier();
 	__u32 header_bytes = measure_headers(skb, state), payload_bytes = skb->gso_size;
 	__u32 last_payload_offset = skb->len > header_bytes ? skb->len - header_bytes - 1 : 0;
@@ -41,10 +41,8 @@ static __always_inline __u32 count_full_segments(struct __sk_buff *skb, struct c
 	if (RELOAD(state->cursor.next) == IPPROTO_UDP)
 		state->added_udp_packets += full_count;
 	state->added_bytes += (__u64)full_count * (state->full_bytes - payload_bytes);
-	struct counters *counters = find_counters(state);
-
-	counters->packets += full_count;
-	counters->bytes += (__u64)full_count * state->full_bytes;
+	state->counters.packets += full_count;
+	state->counters.bytes += (__u64)full_count * state->full_bytes;
 	return full_count * payload_bytes + jumbo_bytes;
 }
 
@@ -89,22 +87,42 @@ static __always_inline void load_bytes(struct __sk_buff *skb, struct sample *sam
 		sample->snapshot_bytes = 0;
 }
 
-// copy_snapshot copies a short snapshot without a helper, and reports whether that was possible.
+// store_fields completes a compact snapshot of word_count words with the fields other than the addresses.
+static __always_inline void store_fields(struct sample *sample, int word_count, const __u8 *transport,
+                                         const __u8 *ip_length, const __u8 *ttl, const __u8 *protocol)
+{
+	volatile __u8 *fields = (__u8 *)&sample->snapshot[word_count - 1];
+
+	barrier(); // Earlier loads would spill registers to the stack.
+	*(volatile __u32 *)fields = *(const __u32 *)transport;
+	*(volatile __u16 *)(fields + 4) = *(const __u16 *)ip_length;
+	fields[6] = *ttl;
+	fields[7] = transport[TCP_FLAGS_OFFSET];
+	sample->snapshot_bytes =
+		transport[TCP_FLAGS_OFFSET - 1] << 15 | *protocol << SNAPSHOT_LENGTH_BITS | word_count * 8;
+	asm volatile("" : : "i"(word_count)); // To share this code between the callers would spill registers too.
+}
+
+// copy_snapshot writes a compact snapshot without a helper, and reports whether that was possible.
 static __always_inline int copy_snapshot(struct __sk_buff *skb, struct sample *sample)
 {
-	const __u8 *frame = PACKET_POINTER(skb->data), *end = PACKET_POINTER(skb->data_end);
+	const __u8 *frame = PACKET_POINTER(skb->data), *end = PACKET_POINTER(skb->data_end), *ip = frame + ETH_HLEN;
 
-	if (frame + IPV4_SNAPSHOT_BYTES > end)
+	if (frame + IPV4_SNAPSHOT_BYTES > end || !settings.has_ethernet_header)
+		return 0;
+	if (__builtin_expect(is_plain_ipv4(frame), 1)) {
+		if (!is_plain_transport(ip[9]) || *(const __u16 *)(ip + 6) & bpf_htons(FRAGMENT_OFFSET_MASK))
+			return 0;
+		sample->snapshot[0] = *(const __u64 *)(ip + 12);
+		store_fields(sample, 2, ip + IPV4_HEADER_BYTES, ip + 2, ip + 8, ip + 9);
+		return 1;
+	}
+	if (frame + IPV6_SNAPSHOT_BYTES > end || !is_ipv6(frame) || ip[0] >> 4 != 6 || !is_plain_transport(ip[6]))
 		return 0;
 #pragma unroll
-	for (int i = 0; i < IPV4_SNAPSHOT_BYTES / 8; i++)
-		sample->snapshot[i] = ((const __u64 *)frame)[i];
-	sample->snapshot_bytes = measure_snapshot(frame);
-	if (sample->snapshot_bytes != IPV6_SNAPSHOT_BYTES || frame + IPV6_SNAPSHOT_BYTES > end)
-		return sample->snapshot_bytes == IPV4_SNAPSHOT_BYTES;
-#pragma unroll
-	for (int i = IPV4_SNAPSHOT_BYTES / 8; i < IPV6_SNAPSHOT_BYTES / 8; i++)
-		sample->snapshot[i] = ((const __u64 *)frame)[i];
+	for (int i = 0; i < 4; i++)
+		sample->snapshot[i] = ((const __u64 *)(ip + 8))[i];
+	store_fields(sample, 5, ip + IPV6_HEADER_BYTES, ip + 4, ip + 7, ip + 6);
 	return 1;
 }
 
@@ -133,15 +151,14 @@ static __noinline int load_snapshot(struct __sk_buff *skb, struct cpu_state *sta
 // reports whether skb is one, and otherwise changes nothing. It is short, and takes no branch for such a packet.
 static __always_inline int count_skipped_packet(struct __sk_buff *skb, struct cpu_state *state)
 {
-	if (__builtin_expect(((bpf_jiffies64() ^ state->jiffies) | state->has_copies | skb->gso_size) != 0, 0))
+	if (__builtin_expect(((bpf_jiffies64() ^ state->skip_jiffies) | skb->gso_size) != 0, 0))
 		return 0;
-	struct counters *counters = find_counters(state);
-	__u64 packet_count = counters->packets + 1;
+	__u64 packet_count = state->counters.packets + 1;
 
 	if (__builtin_expect(packet_count >= state->gap_end, 0))
 		return 0;
-	counters->packets = packet_count;
-	counters->bytes += skb->len + measure_tag(skb);
+	state->counters.packets = packet_count;
+	state->counters.bytes += skb->len + measure_tag(skb);
 	return 1;
 }
 
@@ -151,7 +168,8 @@ SEC("tc")
 int sample_packet(struct __sk_buff *skb)
 {
 	struct cpu_state *state = find_state();
-	if (!state || __builtin_expect(count_skipped_packet(skb, state), 1))
+
+	if (__builtin_expect(count_skipped_packet(skb, state), 1))
 		return NEXT_PROGRAM;
 
 	barrier(); // Values that stayed in registers from here on would be spilled.
@@ -162,24 +180,20 @@ int sample_packet(struct __sk_buff *skb)
 
 	__u32 omitted_bytes = __builtin_expect(skb->gso_size != 0, 0) ? count_full_segments(skb, state) : 0;
 	__u32 last_bytes = skb->len + measure_tag(skb) - omitted_bytes;
-	struct counters *counters = find_counters(state);
 
-	counters->bytes += last_bytes;
-	if (__builtin_expect(++counters->packets < state->gap_end, 1))
+	state->counters.bytes += last_bytes;
+	if (__builtin_expect(++state->counters.packets < state->gap_end, 1))
 		return NEXT_PROGRAM;
 
 	state->last_bytes = last_bytes;
-	select_segments(state, counters->packets);
-	struct batch *batch = bpf_map_lookup_elem(&batches, &state->cpu_index);
-	if (!batch)
-		return NEXT_PROGRAM;
+	select_segments(state, state->counters.packets);
 	if (count_samples(state) != 0) {
-		struct sample *sample = find_next_sample(batch);
+		struct sample *sample = find_next_sample(state);
 
 		if (copy_snapshot(skb, sample) || load_snapshot(skb, state, sample))
-			publish_sample(state, batch, sample, skb->gso_size != 0 ? state->is_first_skipped : 0);
+			publish_sample(state, sample, skb->gso_size != 0 ? state->is_first_skipped : 0);
 	}
-	flush_if_due(state, batch);
+	flush_if_due(state);
 	return NEXT_PROGRAM;
 }
 

@@ -11,6 +11,11 @@
 #define MAX_REDIRECT_COUNT 4
 #define GAP_DIGIT_COUNT 8
 #define VERSION_LATCHED 1ULL
+// A batch is full from BATCH_BYTES, which is a power of two. MAX_SAMPLE_BYTES is a multiple of a cache line.
+#define BATCH_BYTES 2048
+#define MAX_SAMPLE_BYTES 320
+#define STATE_BYTES 4096
+#define STATE_MASK_MARKER 0x5a5a5000
 
 // gap_table holds probabilities times 2^63. gaps.h explains them.
 struct gap_table {
@@ -70,50 +75,64 @@ struct header_cursor {
 	__u16 unproved_offset;
 };
 
+// cpu_state has all that one CPU writes, in one page, because a sparse packet pays a TLB miss for each page that it
+// touches. The process maps it. A skipped packet touches only the first cache line. See journal/edge-cpu-with-rows.md.
 struct cpu_state {
-	// index, has_copies, charge_packets and the times are valid while the kernel's tick count equals jiffies.
-	__u64 jiffies, index;
-	// has_copies is set if a packet can pass the hook twice.
-	__u64 has_copies;
-	// gap_end is the value of counters[index].packets at the last packet of the current gap.
+	// read_position belongs to the process.
+	__u64 read_position;
+	// skip_jiffies equals jiffies, or is 0 while has_copies is set.
+	__u64 skip_jiffies;
+	// gap_end is the value of counters.packets at the last packet of the current gap.
 	__u64 gap_end;
-	// Element OPEN_EPOCH_COUNT counts the packets of epochs without a schedule.
-	struct counters counters[OPEN_EPOCH_COUNT + 1];
+	// counters are those of the epoch at index.
+	struct counters counters;
+	// A record of the ring starts here. The process sets cpu_index. position is the batch's sequence number, and
+	// then the length of batch in the bits of POSITION_OFFSET_MASK.
+	__u64 cpu_index, position;
+	__u8 batch[BATCH_BYTES + MAX_SAMPLE_BYTES];
+
+	// sequence is odd while select_counters changes index, counters and saved_counters.
+	__u64 sequence, index;
+	// The element at index is out of date. Element OPEN_EPOCH_COUNT counts the packets of epochs without a
+	// schedule.
+	struct counters saved_counters[OPEN_EPOCH_COUNT + 1];
+	// The part of the counters that XDP dropped, and the offloaded buffers that it dropped, which the counters
+	// lack.
+	__u64 dropped_packets, dropped_bytes, oversized_packets, oversized_bytes;
 	// The parts of added_packets that are from untagged TCP outside a tunnel, and from UDP.
 	__u64 added_tcp_packets, added_udp_packets;
-	// The part of counters that XDP dropped, and the offloaded buffers that it dropped, which counters lacks.
-	__u64 dropped_packets, dropped_bytes, oversized_packets, oversized_bytes;
-	// This keeps the offsets of the later fields, which a handover from an earlier release needs.
-	__u64 reserved[3];
-	// The part of counters that splitting offloaded buffers into segments added.
+	// The part of the counters that splitting offloaded buffers into segments added.
 	__u64 added_packets, added_bytes;
 	// max_full_count is the most that one buffer has added to added_packets.
 	__u64 max_full_count;
+	__u64 random;
+
+	// index, has_copies, charge_packets and the times are valid while the kernel's tick count equals jiffies.
+	__u64 jiffies;
+	// has_copies is set if a packet can pass the hook twice.
+	__u64 has_copies;
 	// The current buffer has sampled_full_count sampled segments of full_bytes, and a last one of last_bytes.
 	__u32 full_bytes, last_bytes, sampled_full_count, is_last_sampled;
-	// buffer_end is the value of counters[index].packets at that last segment.
+	// buffer_end is the value of counters.packets at that last segment.
 	__u64 buffer_end;
-	__u32 is_gap_end_sampled;
-	// cpu_index is this CPU's key in batches. The process sets it.
-	__u32 cpu_index;
-	// charged_packets is the value of counters[index].packets up to which load_limit has been charged.
+	// is_first_skipped is set if the first segment of the last offloaded buffer is not sampled.
+	__u32 is_gap_end_sampled, is_first_skipped;
+	// charged_packets is the value of counters.packets up to which load_limit has been charged.
 	__u64 charged_packets, charge_packets;
-	__u64 random, now_ns, offset_ms;
-	// table is a copy from the schedule with this epoch and version.
+	__u64 now_ns, offset_ms;
+	// The thresholds are from the gap_table of the schedule with this epoch and version. Those of the digits
+	// are probabilities times 2^32.
 	__u64 epoch, version;
-	struct gap_table table;
+	__u64 overflow_threshold;
+	__u32 digit_thresholds[GAP_DIGIT_COUNT];
 	struct header_cursor cursor;
 	struct bpf_xfrm_state xfrm_state;
-	// is_first_skipped is set if the first segment of the last offloaded buffer is not sampled.
-	__u32 is_first_skipped;
 };
 
-struct {
-	__uint(type, BPF_MAP_TYPE_PERCPU_ARRAY);
-	__uint(max_entries, 1);
-	__type(key, __u32);
-	__type(value, struct cpu_state);
-} states SEC(".maps");
+_Static_assert(sizeof(struct cpu_state) <= STATE_BYTES, "cpu_state must fit in STATE_BYTES");
+
+// The process enlarges this map to STATE_BYTES for each CPU.
+__u64 cpu_states[STATE_BYTES / 8] SEC(".data.states");
 
 // RELOAD reads a field from memory. The compiler would otherwise keep its value in a register or on the stack.
 #define RELOAD(field) (*(volatile typeof(field) *)&(field))
@@ -128,7 +147,10 @@ static __always_inline void *add_offset(void *pointer, __u64 offset)
 
 static __always_inline struct cpu_state *find_state(void)
 {
-	static __u32 key;
+	__u64 offset = (__u64)bpf_get_smp_processor_id() * STATE_BYTES;
 
-	return bpf_map_lookup_elem(&states, &key);
+	// The process replaces this mask with that of the map's size. A constant in a map would be a load from another
+	// page.
+	asm("%0 &= %1" : "+r"(offset) : "i"(STATE_MASK_MARKER));
+	return add_offset(cpu_states, offset);
 }

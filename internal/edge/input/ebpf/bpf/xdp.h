@@ -22,8 +22,6 @@ int count_drop(struct xdp_md *context)
 	__u64 length = bpf_xdp_get_buff_len(context);
 	struct cpu_state *state = find_state();
 
-	if (!state)
-		return XDP_DROP;
 	// Generic XDP gets an offloaded buffer whole, without its segment size. The process reports it as loss.
 	if (length > settings.max_packet_bytes) {
 		state->oversized_packets++;
@@ -34,22 +32,17 @@ int count_drop(struct xdp_md *context)
 	update_epoch(state);
 	state->dropped_packets++;
 	state->dropped_bytes += RELOAD(state->last_bytes);
-	struct counters *counters = find_counters(state);
-
-	counters->bytes += RELOAD(state->last_bytes);
-	if (__builtin_expect(++counters->packets < state->gap_end, 1))
+	state->counters.bytes += RELOAD(state->last_bytes);
+	if (__builtin_expect(++state->counters.packets < state->gap_end, 1))
 		return XDP_DROP;
 
-	select_segments(state, counters->packets);
-	struct batch *batch = bpf_map_lookup_elem(&batches, &state->cpu_index);
-	if (!batch)
-		return XDP_DROP;
+	select_segments(state, state->counters.packets);
 	if (count_samples(state) != 0) {
-		struct sample *sample = find_next_sample(batch);
+		struct sample *sample = find_next_sample(state);
 
 		load_xdp_snapshot(context, state, sample);
-		publish_sample(state, batch, sample, 0);
+		publish_sample(state, sample, 0);
 	}
-	flush_if_due(state, batch);
+	flush_if_due(state);
 	return XDP_DROP;
 }
