@@ -50,12 +50,16 @@ func (s *Sender) Deliver(ctx context.Context) {
 	s.config.Logger.Warn("sample rows are undelivered; queries of their epochs lack this edge unless the summaries answer them")
 }
 
+func (s *Sender) deleteOpenMinutes(minutes []traffic.Epoch) []traffic.Epoch {
+	last := s.findLastDueEpoch()
+	return slices.DeleteFunc(minutes, func(minute traffic.Epoch) bool { return minute+samplerow.MinuteEpochCount-1 > last })
+}
+
 // listSendableMinutes returns the due minutes that will get no further rows, and whose summaries the shards have.
 func (s *Sender) listSendableMinutes(isFinal bool) []traffic.Epoch {
 	minutes := s.spool.listDueMinutes(time.Now(), s.link.MayLackRows)
 	if !isFinal {
-		last := s.findLastDueEpoch()
-		minutes = slices.DeleteFunc(minutes, func(minute traffic.Epoch) bool { return minute+samplerow.MinuteEpochCount-1 > last })
+		minutes = s.deleteOpenMinutes(minutes)
 	}
 	if len(minutes) == 0 {
 		return nil

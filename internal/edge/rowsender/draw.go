@@ -14,6 +14,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/stats/pull"
 	"github.com/rivermark/sketchmon/internal/stats/samplerow"
 	"github.com/rivermark/sketchmon/internal/traffic"
+	"github.com/rivermark/sketchmon/internal/wait"
 	"github.com/rivermark/sketchmon/proto/rowpb"
 )
 
@@ -24,6 +25,8 @@ const (
 	// maxRiseAge is the distance in epochs from which a plan's risen customers no longer apply.
 	maxRiseAge   = samplerow.MinuteEpochCount
 	fetchTimeout = time.Second
+	// A smaller block is compressed only when its minute is sent. At 20 bytes a row, the default spool holds a day of them.
+	minCompressedRowCount = 384
 )
 
 // SealedEpoch describes the summary of an epoch.
@@ -59,6 +62,7 @@ func (s *Sender) AddPlans(plans *rowpb.Plans) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.plans = append(s.plans[max(len(s.plans)+1-maxPlanCount, 0):], plans)
+	wait.SendSignal(s.planned)
 }
 
 // selectPlan returns the plan of direction whose epoch is nearest to epoch, or nil if there is none.
@@ -77,6 +81,19 @@ func (s *Sender) selectPlan(epoch traffic.Epoch, direction traffic.Direction) (s
 		selected.RisenCustomers, selected.RisenWeights = nil, nil
 	}
 	return selected
+}
+
+// isReadyToDraw reports whether the newest plans are those of epoch, and name no table that has yet to be fetched.
+func (s *Sender) isReadyToDraw(epoch traffic.Epoch) bool {
+	s.mutex.Lock()
+	newest := s.plans[len(s.plans)-1]
+	s.mutex.Unlock()
+	for direction, plan := range newest.GetDirections() {
+		if direction < len(s.tables) && s.config.Memories[direction] != nil && plan.GetTableId() != 0 && plan.GetTableId() != s.tables[direction].ID {
+			return false
+		}
+	}
+	return traffic.Epoch(newest.GetEpoch()) == epoch
 }
 
 // fetchTables replaces each table that the newest plan does not name. After a failure, the earlier one serves.
@@ -161,7 +178,12 @@ func (s *Sender) spoolConfirmations() {
 }
 
 func (s *Sender) spoolBlock(sealed SealedEpoch, block *samplerow.Block) {
-	record := &rowpb.SpoolRecord{Block: block.Encode()}
+	record := &rowpb.SpoolRecord{}
+	if block.Rows.Len() < minCompressedRowCount {
+		record.Block = block.EncodeQuickly()
+	} else {
+		record.Block = block.Encode()
+	}
 	if sealed.IsHeld {
 		record.UnverifiedEpochs = []int64{int64(sealed.Epoch)}
 	}

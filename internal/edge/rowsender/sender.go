@@ -46,10 +46,12 @@ type Sender struct {
 	config Config
 	link   Link
 	spool  *spool
-	// phase is the edge's time of drawing in each epoch. The fleet's are spread.
+	// phase is the edge's time of sending in each epoch, and of drawing unless that is done. The fleet's are spread.
 	phase time.Duration
 	// drawn is signaled after each round of drawing.
-	drawn   chan struct{}
+	drawn chan struct{}
+	// planned is signaled by AddPlans.
+	planned chan struct{}
 	cancel  context.CancelFunc
 	workers sync.WaitGroup
 	// tables and random belong to the goroutine that draws.
@@ -77,6 +79,7 @@ func New(config Config) *Sender {
 		spool:      &spool{directory: filepath.Join(config.DataDirectory, "rows"), maxBytes: config.SpoolBytes, minutes: map[traffic.Epoch]*spooledMinute{}},
 		phase:      samplerow.MinDrawPhase + rand.N(samplerow.MaxDrawPhase-samplerow.MinDrawPhase),
 		drawn:      make(chan struct{}, 1),
+		planned:    make(chan struct{}, 1),
 		random:     rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		failureLog: rate.Sometimes{Interval: 10 * time.Minute},
 	}
@@ -91,16 +94,35 @@ func (s *Sender) Start(link Link) {
 		s.reportSpoolError(s.spool.load())
 		s.loadPlan()
 		s.workers.Go(func() { s.runDelivery(ctx) })
-		for {
-			now := s.config.Now()
-			if !wait.Sleep(ctx, traffic.EpochAt(now.Add(-s.phase)).End().Add(s.phase).Sub(now)) {
-				return
-			}
+		for s.waitForRound(ctx) {
 			s.fetchTables(ctx)
 			s.drawEpochs(s.findLastDueEpoch())
 			wait.SendSignal(s.drawn)
 		}
 	})
+}
+
+// waitForRound returns at the edge's next phase, or false once ctx has ended. Meanwhile it draws an epoch when its plan
+// arrives, which is with an acknowledgement. A phase that then has no work is skipped, which saves a quiet edge a wake-up.
+func (s *Sender) waitForRound(ctx context.Context) bool {
+	now := s.config.Now()
+	roundEpoch := traffic.EpochAt(now.Add(-s.phase)) + 1
+	deadline := time.Now().Add(roundEpoch.Start().Add(s.phase).Sub(now))
+	for {
+		select {
+		case <-ctx.Done():
+			return false
+		case <-time.After(time.Until(deadline)):
+			return true
+		case <-s.planned:
+		}
+		if due := s.findLastDueEpoch(); due == roundEpoch-2 && s.isReadyToDraw(due) {
+			s.drawEpochs(due)
+			if len(s.deleteOpenMinutes(s.spool.listDueMinutes(deadline, s.link.MayLackRows))) == 0 {
+				roundEpoch, deadline = roundEpoch+1, deadline.Add(traffic.EpochDuration)
+			}
+		}
+	}
 }
 
 // findLastDueEpoch returns the newest epoch whose plan has had the time to arrive.
@@ -111,6 +133,7 @@ func (s *Sender) Stop() {
 	s.cancel()
 	s.workers.Wait()
 	s.drawEpochs(lastEpoch)
+	s.reportSpoolError(s.spool.closeFile())
 }
 
 func (s *Sender) reportSpoolError(err error) {

@@ -33,6 +33,9 @@ type spool struct {
 	// mutex is held during I/O.
 	mutex   wait.Mutex
 	minutes map[traffic.Epoch]*spooledMinute
+	// file, unless nil, is that of fileMinute, to which the last record was written.
+	file       *os.File
+	fileMinute traffic.Epoch
 }
 
 type spooledMinute struct {
@@ -116,18 +119,44 @@ func (s *spool) addRecordLocked(minute traffic.Epoch, record *rowpb.SpoolRecord)
 	}
 	m := s.minutes[minute]
 	m.unwritten, m.receipts = appendRecord(m.unwritten, record), record.GetReceipts()
-	if m.writtenBytes == 0 {
+	if err := s.openFile(minute); err != nil {
+		return err
+	}
+	if _, err := s.file.WriteAt(m.unwritten, m.writtenBytes); err != nil {
+		return errors.Join(err, s.closeFileLocked())
+	}
+	m.writtenBytes, m.unwritten = m.countBytes(), nil
+	return nil
+}
+
+// openFile makes s.file that of minute.
+func (s *spool) openFile(minute traffic.Epoch) (err error) {
+	if s.file != nil && s.fileMinute == minute {
+		return nil
+	}
+	if err := s.closeFileLocked(); err != nil {
+		return err
+	}
+	s.fileMinute = minute
+	if s.minutes[minute].writtenBytes == 0 {
 		if err := os.MkdirAll(s.directory, 0o700); err != nil {
 			return err
 		}
 	}
-	file, err := os.OpenFile(s.formatPath(minute), os.O_WRONLY|os.O_CREATE, 0o600)
-	if err != nil {
-		return err
-	}
-	_, err = file.WriteAt(m.unwritten, m.writtenBytes)
-	if err = errors.Join(err, file.Close()); err == nil {
-		m.writtenBytes, m.unwritten = m.countBytes(), nil
+	s.file, err = os.OpenFile(s.formatPath(minute), os.O_WRONLY|os.O_CREATE, 0o600)
+	return err
+}
+
+// closeFile releases the descriptor until the next record.
+func (s *spool) closeFile() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.closeFileLocked()
+}
+
+func (s *spool) closeFileLocked() (err error) {
+	if s.file != nil {
+		err, s.file = s.file.Close(), nil
 	}
 	return err
 }
@@ -146,7 +175,9 @@ func (s *spool) evictMinutes() (err error) {
 		for _, minute := range minutes {
 			if m := s.minutes[minute]; m != nil && (len(s.minutes) > maxMinuteCount || totalBytes > s.maxBytes && (evictsPending || m.receipts != nil)) {
 				totalBytes -= m.countBytes()
-				delete(s.minutes, minute)
+				if delete(s.minutes, minute); minute == s.fileMinute {
+					err = errors.Join(err, s.closeFileLocked())
+				}
 				if removeErr := os.Remove(s.formatPath(minute)); !errors.Is(removeErr, fs.ErrNotExist) {
 					err = errors.Join(err, removeErr)
 				}

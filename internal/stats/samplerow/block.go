@@ -165,10 +165,14 @@ func MergeWeights(weights, added map[uint32]uint64) map[uint32]uint64 {
 
 // Encode returns the message of b.
 func (b *Block) Encode() *rowpb.Block {
-	return &rowpb.Block{
-		Minute: int64(b.Minute), Direction: uint32(b.Direction), RaisedWeights: b.RaisedWeights,
-		Sections: EncodeSections(b.Sections), Rows: RowLayout.Encode(b.Rows.SelectElements(SortRows(b.Rows))),
-	}
+	return b.buildMessage(RowLayout.Encode(b.Rows.SelectElements(SortRows(b.Rows))))
+}
+
+// EncodeQuickly is Encode without the sort and the compression of the rows.
+func (b *Block) EncodeQuickly() *rowpb.Block { return b.buildMessage(RowLayout.EncodeQuickly(b.Rows)) }
+
+func (b *Block) buildMessage(rows []byte) *rowpb.Block {
+	return &rowpb.Block{Minute: int64(b.Minute), Direction: uint32(b.Direction), RaisedWeights: b.RaisedWeights, Sections: EncodeSections(b.Sections), Rows: rows}
 }
 
 // CheckBlockHeader returns the number of rows of message, if the fields that need no decoding are valid.

@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"sync"
 
 	"github.com/rivermark/sketchmon/internal/stats/sampler"
 	"github.com/rivermark/sketchmon/internal/stats/sketch"
@@ -44,13 +45,27 @@ type drawing struct {
 
 	riseID uint32
 
-	rows Frame
-	// These are expectations, which depend on the samples and not on the random numbers of the pass.
-	expectedRowCount, classPacketCount float64
-	sampleCount                        int
-	// A pass draws no further row once classPacketCount exceeds maxClassPacketCount, since another pass must then follow.
-	maxClassPacketCount float64
+	// classRowCount is the most rows that the class is expected to have. A pass raises its weight to keep to that.
+	classRowCount float64
+	// levelWeights and risenMask speed up selectWeight. Every level from 64 has the base weight.
+	levelWeights [65]uint64
+	risenMask    uint64
+
+	candidates []candidate
+	// These depend on the samples, and not on the random numbers of the pass.
+	expectedCandidateCount float64
+	sampleCount            int
 }
+
+// candidate is a sample that its random number selected at the weights of that moment. Weights only rise during a
+// pass, so the candidates include every sample that the same number selects at the final weights.
+type candidate struct {
+	traffic.Sample
+	uniform float64
+}
+
+// candidateBuffers holds *[]candidate.
+var candidateBuffers = sync.Pool{New: func() any { return new([]candidate) }}
 
 // Draw returns the block of one epoch. Each packet has the lowest weight of its strata, but at least that of
 // the edge's own samples. Weights that would give too many rows are raised, whatever rows were drawn.
@@ -75,86 +90,111 @@ func Draw(population Population, plan *rowpb.Plan, table *Table, random *rand.Ra
 		}
 	}
 	scaleWeights(1)
-	classRowCount := minClassRowCount + float64(population.Totals.PacketCount)/float64(t[maxBaseWeight])
-	if d.maxClassPacketCount = math.Inf(1); t[maxClassWeight] < t[maxBaseWeight] {
-		d.maxClassPacketCount = float64(t[maxClassWeight]+2) * classRowCount // 1 would suffice without rounding errors.
-	}
-	d.drawRows(random)
-	d.maxClassPacketCount = math.Inf(1)
+	d.classRowCount = minClassRowCount + float64(population.Totals.PacketCount)/float64(t[maxBaseWeight])
+	buffer := candidateBuffers.Get().(*[]candidate)
+	d.candidates = *buffer
+	plannedClassWeight := t[maxClassWeight]
+	d.drawCandidates(random)
 	if d.sampleCount <= int(min(plan.GetWholeSampleCount(), maxExpectedRowCount)) {
 		clear(t[maxBaseWeight:])
 		clear(d.risenWeights)
 		scaleWeights(1)
-		d.drawRows(random)
-		return d.buildBlock()
+		d.drawCandidates(random)
+	} else if d.isOverfull() && t[maxClassWeight] > plannedClassWeight {
+		d.drawCandidates(random) // The rows alone may fit.
 	}
-	if classWeight := min(uint64(d.classPacketCount/classRowCount), t[maxBaseWeight]); classWeight > t[maxClassWeight] {
-		t[maxClassWeight] = classWeight
-		d.drawRows(random)
-	}
-	for d.expectedRowCount > maxExpectedRowCount || d.rows.Len() > MaxEpochRowCount {
+	for d.isOverfull() {
 		d.riseID = 0
-		scaleWeights(max(uint64(math.Ceil(d.expectedRowCount/maxExpectedRowCount)), 2))
-		d.drawRows(random)
+		scaleWeights(max(uint64(math.Ceil(d.expectedCandidateCount/maxExpectedRowCount)), 2))
+		d.drawCandidates(random)
 	}
-	return d.buildBlock()
+	block := d.buildBlock(d.selectRows(random))
+	*buffer = d.candidates
+	candidateBuffers.Put(buffer)
+	return block
 }
 
-// drawRows replaces d.rows and the expectations.
-func (d *drawing) drawRows(random *rand.Rand) {
-	d.rows, d.expectedRowCount, d.classPacketCount, d.sampleCount = RowLayout.NewFrame(), 0, 0, 0
-	var risenMask uint64
-	for _, customer := range d.risenCustomers {
-		risenMask |= 1 << (customer % 64)
+func (d *drawing) isOverfull() bool {
+	return d.expectedCandidateCount > maxExpectedRowCount || len(d.candidates) > MaxEpochRowCount
+}
+
+// selectWeight returns the present weight of sample. isCounted is set if the class's rows include it.
+func (d *drawing) selectWeight(sample *traffic.Sample) (weight uint64, isProtected, isCounted bool) {
+	weight = d.levelWeights[min(d.table.GetLevel(sample.Customer), 64)]
+	if d.risenMask>>(sample.Customer%64)&1 != 0 {
+		// A rise also replaces a lower weight, the class's too, so that a large flood costs a bounded number of rows.
+		if index := slices.Index(d.risenCustomers, sample.Customer); index >= 0 {
+			if d.risenWeights[index] > weight {
+				return d.risenWeights[index], true, false
+			}
+			weight, isProtected = d.risenWeights[index], true
+		}
 	}
-	// Every level from 64 has the base weight.
-	var levelWeights [65]uint64
-	for level := range levelWeights {
-		levelWeights[level] = d.totals.computeCustomerWeight(uint8(level))
+	if isInClass(uint64(sample.Protocol), uint64(sample.SrcPort)) {
+		return min(weight, d.totals[maxClassWeight]), true, true
+	}
+	return weight, isProtected, false
+}
+
+// drawCandidates is one pass. It replaces d.candidates and the expectations.
+func (d *drawing) drawCandidates(random *rand.Rand) {
+	d.candidates, d.expectedCandidateCount, d.sampleCount = d.candidates[:0], 0, 0
+	for _, customer := range d.risenCustomers {
+		d.risenMask |= 1 << (customer % 64)
+	}
+	t := &d.totals
+	for level := range d.levelWeights {
+		d.levelWeights[level] = t.computeCustomerWeight(uint8(level))
 	}
 	packetsPerSample, generator := 1/d.RetainedProbability, sampler.Random(random.Uint64())
+	// classWeight is the weight at which the class's packets so far give classRowCount rows.
+	classWeight, weightPerPacket := 0.0, 1/d.classRowCount
 	// Systematic sampling would correlate the rows of different keys, so each sample has its own random number.
 	for sample := range d.Samples {
 		d.sampleCount++
 		packetCount := float64(sample.Count) * packetsPerSample
-		weight, isProtected := levelWeights[min(d.table.GetLevel(sample.Customer), 64)], false
-		isRaised := false
-		if risenMask>>(sample.Customer%64)&1 != 0 {
-			// A rise also replaces a lower weight, the class's too, so that a large flood costs a bounded number of rows.
-			if index := slices.Index(d.risenCustomers, sample.Customer); index >= 0 {
-				weight, isProtected, isRaised = d.risenWeights[index], true, d.risenWeights[index] > weight
-			}
+		weight, _, isCounted := d.selectWeight(sample)
+		if isCounted {
+			classWeight += packetCount * weightPerPacket
+			t[maxClassWeight] = max(t[maxClassWeight], min(uint64(int64(classWeight)), t[maxBaseWeight]))
 		}
-		if !isRaised && isInClass(uint64(sample.Protocol), uint64(sample.SrcPort)) {
-			weight, isProtected = min(weight, d.totals[maxClassWeight]), true
-			d.classPacketCount += packetCount
-		}
-		if d.classPacketCount > d.maxClassPacketCount {
-			continue
-		}
-		var count float64
 		fraction := packetCount / float64(int64(weight))
-		if fraction < 1 {
-			d.expectedRowCount += fraction
-		} else {
-			d.expectedRowCount++
-			count, fraction = math.Modf(fraction)
+		if fraction > 1 {
+			fraction = 1
 		}
-		var uniform uint64
-		if uniform, generator = generator.Next(); float64(int64(uniform>>11)) < fraction*(1<<53) {
-			count++
+		d.expectedCandidateCount += fraction
+		var bits uint64
+		bits, generator = generator.Next()
+		if uniform := float64(int64(bits>>11)) / (1 << 53); uniform < fraction && len(d.candidates) <= MaxEpochRowCount {
+			d.candidates = append(d.candidates, candidate{*sample, uniform})
 		}
-		if count == 0 || d.rows.Len() > MaxEpochRowCount {
-			continue
-		}
-		appendRow(d.rows, sample, [...]uint64{
-			RowEpochOffset: uint64(d.Epoch % MinuteEpochCount), RowWeight: weight, RowCount: uint64(count), RowIsProtected: encodeBool(isProtected),
-			RowExtraBytes: roundRatio(sample.Bytes%uint64(sample.Count), uint64(count), uint64(sample.Count), random),
-		})
 	}
 }
 
-func (d *drawing) buildBlock() *Block {
+// selectRows returns the rows of the candidates at the final weights.
+func (d *drawing) selectRows(random *rand.Rand) Frame {
+	countRows := func(c *candidate, weight uint64) uint64 {
+		count, fraction := math.Modf(float64(c.Count) * (1 / d.RetainedProbability) / float64(int64(weight)))
+		return uint64(count) + encodeBool(c.uniform < fraction)
+	}
+	d.candidates = slices.DeleteFunc(d.candidates, func(c candidate) bool {
+		weight, _, _ := d.selectWeight(&c.Sample)
+		return countRows(&c, weight) == 0
+	})
+	rows := RowLayout.reserveFrame(len(d.candidates))
+	for index := range d.candidates {
+		c := &d.candidates[index]
+		weight, isProtected, _ := d.selectWeight(&c.Sample)
+		count := countRows(c, weight)
+		appendRow(rows, &c.Sample, [...]uint64{
+			RowEpochOffset: uint64(d.Epoch % MinuteEpochCount), RowWeight: weight, RowCount: count, RowIsProtected: encodeBool(isProtected),
+			RowExtraBytes: roundRatio(c.Bytes%uint64(c.Count), count, uint64(c.Count), random),
+		})
+	}
+	return rows
+}
+
+func (d *drawing) buildBlock(rows Frame) *Block {
 	section := Section{Checksum: d.Checksum, Totals: d.totals, Attributes: Attributes{
 		EpochOffset: int(d.Epoch % MinuteEpochCount), CustomerMapDigest: d.CustomerMapDigest, TableID: d.table.ID, RiseID: d.riseID,
 	}}
@@ -164,8 +204,8 @@ func (d *drawing) buildBlock() *Block {
 	if d.Totals.IsDegraded() {
 		section.Degradation = CountedLoss
 	}
-	block := &Block{Minute: FindMinute(d.Epoch), Direction: d.Direction, Rows: d.rows}
-	if t := &d.Totals; t.PacketCount == 0 && t.LostSamples == 0 && !t.IsPacketCountEstimated && d.expectedRowCount == 0 {
+	block := &Block{Minute: FindMinute(d.Epoch), Direction: d.Direction, Rows: rows}
+	if t := &d.Totals; t.PacketCount == 0 && t.LostSamples == 0 && !t.IsPacketCountEstimated && d.sampleCount == 0 {
 		section.Totals[maxSampleWeight] = 0 // An exact total of 0 leaves no packet to bound.
 		clear(section.Totals[maxBaseWeight:])
 	} else {

@@ -8,6 +8,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/klauspost/compress/flate"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -72,6 +73,15 @@ type Layout []uint64
 // NewFrame returns an empty frame.
 func (l Layout) NewFrame() Frame { return make(Frame, len(l)) }
 
+// reserveFrame returns an empty frame with room for length elements, in one allocation.
+func (l Layout) reserveFrame(length int) Frame {
+	frame, values := l.NewFrame(), make([]uint64, length*len(l))
+	for column := range frame {
+		frame[column], values = values[:0:length], values[length:]
+	}
+	return frame
+}
+
 // The low bits of a column's tag. The rest is its ID.
 const (
 	flagConstant = 1 << iota
@@ -90,7 +100,9 @@ var (
 		writer, _ := flate.NewWriter(nil, flate.DefaultCompression) // The level is valid.
 		return writer
 	}}
-	decompressors = sync.Pool{New: func() any { return &decompressor{reader: flate.NewReader(nil)} }}
+	// spareCompressor outlasts garbage collections. An edge compresses once a minute, and a new writer takes 1 MB.
+	spareCompressor atomic.Pointer[flate.Writer]
+	decompressors   = sync.Pool{New: func() any { return &decompressor{reader: flate.NewReader(nil)} }}
 )
 
 // decompressor retains its memory from one column to the next.
@@ -122,7 +134,7 @@ func (l Layout) EncodeQuickly(frame Frame) []byte {
 
 func (l Layout) encodeWith(frame Frame, compress func([]byte) (_ []byte, flags uint64)) []byte {
 	data := binary.AppendUvarint(nil, uint64(frame.Len()))
-	var offsets, deltas []byte
+	offsets, deltas := make([]byte, 0, 4*frame.Len()), make([]byte, 0, 4*frame.Len())
 	for column, values := range frame {
 		if len(values) == 0 {
 			break
@@ -154,8 +166,15 @@ func deflateIfShorter(payload []byte) (_ []byte, flags uint64) {
 		return payload, 0
 	}
 	var deflated bytes.Buffer
-	writer := compressors.Get().(*flate.Writer)
-	defer compressors.Put(writer)
+	writer := spareCompressor.Swap(nil)
+	if writer == nil {
+		writer = compressors.Get().(*flate.Writer)
+	}
+	defer func() {
+		if !spareCompressor.CompareAndSwap(nil, writer) {
+			compressors.Put(writer)
+		}
+	}()
 	writer.Reset(&deflated)
 	_, _ = writer.Write(payload) // A bytes.Buffer never fails.
 	_ = writer.Close()

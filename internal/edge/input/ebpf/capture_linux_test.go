@@ -445,7 +445,7 @@ func TestCountsRingOverflow(t *testing.T) {
 		defer f.consumer.mutex.Unlock()
 		f.run(t, plainFrame, 0, 10_000)
 	})
-	const samplesPerBatch = batchBytes / (sampleHeaderBytes + 48)
+	const samplesPerBatch = batchBytes / (sampleHeaderBytes + 16)
 	const capacity = minRingBytes/(8+batchHeaderBytes+batchBytes)*samplesPerBatch + 10_000%samplesPerBatch
 	if measurement.PacketCount != 10_000 || measurement.SampledCount != capacity || measurement.LostSamples != 10_000-capacity {
 		t.Errorf("read %d samples with totals %+v, expected %d of 10000, and the rest lost", measurement.SampledCount, measurement.Totals, capacity)
@@ -457,8 +457,8 @@ func TestWakeupsDrainRingWithinEpoch(t *testing.T) {
 	f := newFixture(t, Config{Interface: receiverName})
 	measurement := f.measure(1, func() {
 		for range 3 {
-			// A false failure needs 13,000 samples without a wake-up: a probability of 3e-6.
-			f.run(t, plainFrame, 0, 42_000)
+			// A false failure needs 26,000 samples without a wake-up: a probability of 3e-6.
+			f.run(t, plainFrame, 0, 84_000)
 			for deadline := time.Now().Add(2 * time.Second); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
 				if consumer, producer := f.consumer.reader.ring.readPositions(); producer-consumer <= defaultRingBytes/3 {
 					break
@@ -466,7 +466,7 @@ func TestWakeupsDrainRingWithinEpoch(t *testing.T) {
 			}
 		}
 	})
-	assertExact(t, measurement, portCounts{53: {Packets: 126_000, Bytes: 12_600_000}})
+	assertExact(t, measurement, portCounts{53: {Packets: 252_000, Bytes: 25_200_000}})
 }
 
 func TestPacketsCountedAfterCollectAreLostInNextEpoch(t *testing.T) {

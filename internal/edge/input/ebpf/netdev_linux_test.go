@@ -3,6 +3,8 @@ package ebpf
 import (
 	"testing"
 
+	"github.com/rivermark/sketchmon/internal/edge/input/inputtest"
+	"github.com/rivermark/sketchmon/internal/testkit"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
@@ -19,4 +21,21 @@ func FuzzFindCounters(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestNetDevReadEndsAfterNamedLines(t *testing.T) {
+	inputtest.CreateVethPair(t, senderName, receiverName)
+	var file netDevFile
+	defer file.close()
+	for _, names := range [][]string{{"lo"}, {"lo"}, {senderName, receiverName}, {"absent", senderName}, nil, {"lo"}, {"lo"}} {
+		testkit.RequireNoError(t, file.read(names...))
+		for _, name := range names {
+			if _, isListed := file.findCounters(name, traffic.Egress); isListed != (name != "absent") {
+				t.Errorf("after a read of %q, %q is listed: %t", names, name, isListed)
+			}
+		}
+	}
+	if _, isListed := file.findCounters(senderName, traffic.Egress); isListed {
+		t.Errorf("a repeated read of lo has the later line of %q", senderName)
+	}
 }

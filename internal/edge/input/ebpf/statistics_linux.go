@@ -87,7 +87,7 @@ func (c *Capture) recordReadings(isBoundary bool) {
 	for i, stack := range stacks {
 		readings[i].Stack = stack
 	}
-	readError := cmp.Or(stackError, c.netDev.read())
+	readError := cmp.Or(stackError, c.netDev.read(c.listCounterNames()...))
 	for i, a := range c.attachments {
 		// WireGuard's counters include handshakes and keepalives. checkLink marks the epochs of a detached program.
 		if a.source.kind == "wireguard" || a.link == nil {
@@ -113,6 +113,17 @@ func (c *Capture) recordReadings(isBoundary bool) {
 		readings[i].LaterBuffers, readings[i].LaterAdded = later.Buffers, later.Added
 		a.Audit.record(readings[i], a.source.selectDelay())
 	}
+}
+
+// listCounterNames returns the devices whose counters readInterface needs, or nil if that may be any.
+func (c *Capture) listCounterNames() (names []string) {
+	for _, a := range c.attachments {
+		if a.source.kind == "bridge" {
+			return nil
+		}
+		names = append(names, a.source.name)
+	}
+	return names
 }
 
 // readInterface sets Interface and RemovedPortCount of current, from the last content of netDev.
@@ -146,6 +157,9 @@ func (c *Capture) inspectStacks() ([]*stackReading, error) {
 	}
 	devices, err := readTopology(&c.linkCache, c.direction)
 	if err != nil {
+		return nil, err
+	}
+	if err := devices.readQueues(&c.linkQueries, c.listIndexes()); err != nil {
 		return nil, err
 	}
 	if err := devices.checkOverlap(c.listIndexes(), c.config.HasDistinctInterfaces); err != nil {

@@ -1,11 +1,14 @@
 package ebpf
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/vishvananda/netlink"
+	"github.com/vishvananda/netlink/nl"
+	"golang.org/x/sys/unix"
 
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
@@ -17,9 +20,9 @@ type topology struct {
 	// lowerIndexes holds the members and the parent of each device.
 	lowerIndexes map[int][]int
 	// rootQueues holds the statistics of each device's root qdisc, which include those of its
-	// children. It is empty on ingress.
+	// children. readQueues fills it.
 	rootQueues map[int]netlink.GnetStatsQueue
-	// hasSplittingQueue is set for a device with a qdisc that can split offloaded buffers. It is empty on ingress.
+	// hasSplittingQueue is set for a device with a qdisc that can split offloaded buffers. readQueues fills it.
 	hasSplittingQueue map[int]bool
 	// redirectTargets holds the IFB devices that the egress filters of a device redirect to, each of
 	// which returns the packet to that device. listStack fills it.
@@ -58,22 +61,48 @@ func readTopology(cache *linkCache, direction traffic.Direction) (*topology, err
 			t.lowerIndexes[attributes.Index] = append(t.lowerIndexes[attributes.Index], attributes.ParentIndex)
 		}
 	}
-	if direction == traffic.Ingress {
-		return t, nil
-	}
-	qdiscs, err := retryDump(func() ([]netlink.Qdisc, error) { return netlink.QdiscList(nil) })
-	if err != nil {
-		return nil, fmt.Errorf("list qdiscs: %w", err)
-	}
-	for _, qdisc := range qdiscs {
-		if slices.Contains([]string{"cake", "dualpi2", "netem", "taprio", "tbf"}, qdisc.Type()) {
-			t.hasSplittingQueue[qdisc.Attrs().LinkIndex] = true
-		}
-		if attributes := qdisc.Attrs(); attributes.Parent == netlink.HANDLE_ROOT && attributes.Statistics != nil && attributes.Statistics.Queue != nil {
-			t.rootQueues[attributes.LinkIndex] = *attributes.Statistics.Queue
-		}
-	}
 	return t, nil
+}
+
+// readQueues fills rootQueues and hasSplittingQueue, on egress, for the stacks of the given interfaces.
+func (t *topology) readQueues(socket *querySocket, interfaceIndexes []int) error {
+	if t.direction == traffic.Ingress {
+		return nil
+	}
+	var indexes []int
+	for _, index := range interfaceIndexes {
+		for _, device := range t.listStack(index) {
+			indexes = append(indexes, device.Attrs().Index)
+		}
+	}
+	request := new(nl.TcMsg)
+	if len(indexes) == 1 {
+		request.Ifindex = int32(indexes[0]) // A kernel that ignores this lists every device.
+	}
+	_, err := retryDump(func() (any, error) {
+		return nil, socket.dumpMessages(unix.RTM_GETQDISC, request, func(message []byte) {
+			if len(message) >= nl.SizeofTcMsg && slices.Contains(indexes, int(nl.DeserializeTcMsg(message).Ifindex)) {
+				t.addQueue(nl.DeserializeTcMsg(message), message[nl.SizeofTcMsg:])
+			}
+		})
+	})
+	if err != nil {
+		return fmt.Errorf("list qdiscs: %w", err)
+	}
+	return nil
+}
+
+func (t *topology) addQueue(header *nl.TcMsg, attributes []byte) {
+	kind := unix.ByteSliceToString(findAttribute(attributes, nl.TCA_KIND))
+	if slices.Contains([]string{"cake", "dualpi2", "netem", "taprio", "tbf"}, kind) {
+		t.hasSplittingQueue[int(header.Ifindex)] = true
+	}
+	// This is the start of struct gnet_stats_queue.
+	if queue := findAttribute(attributes, nl.TCA_STATS2, nl.TCA_STATS_QUEUE); header.Parent == netlink.HANDLE_ROOT && len(queue) >= 12 {
+		t.rootQueues[int(header.Ifindex)] = netlink.GnetStatsQueue{
+			Qlen: binary.NativeEndian.Uint32(queue), Backlog: binary.NativeEndian.Uint32(queue[4:]), Drops: binary.NativeEndian.Uint32(queue[8:]),
+		}
+	}
 }
 
 // stackedDevice is a device that carries the packets of a captured interface.
