@@ -16,9 +16,10 @@ import (
 )
 
 const (
-	// Periodic probes are about probeInterval apart, and are sent at probePhase of an epoch. A coordinator
+	// Periodic probes are probeEpochCount epochs apart, and are sent at probePhase of an epoch. A coordinator
 	// then wakes up once for all edges, instead of once for each. See journal/edge-connections.md.
-	probeInterval, probePhase = time.Minute, traffic.EpochDuration / 2
+	probeEpochCount traffic.Epoch = 6
+	probePhase                    = traffic.EpochDuration / 2
 	// silenceTimeout ends a stream that owes a reply and delivers nothing. Without it,
 	// TCP's retransmission backoff would outlast a healed partition by minutes.
 	silenceTimeout = 15 * time.Second
@@ -35,7 +36,9 @@ type link struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	wakeup chan struct{}
-	route  linkRoute
+	// probeOffset selects the epochs of periodic probes. The links of an edge share it, and so one wake-up.
+	probeOffset traffic.Epoch
+	route       linkRoute
 	streamState
 }
 
@@ -97,7 +100,8 @@ func (l *link) startProbe(now, edgeTime time.Time) uint64 {
 	l.isProbeRequested = false
 	l.probeID++
 	l.probeSentAt = now
-	nextEpoch := traffic.EpochAt(edgeTime.Add(addJitter(probeInterval)))
+	nextEpoch := traffic.EpochAt(edgeTime) + probeEpochCount/2
+	nextEpoch += (probeEpochCount + l.probeOffset - nextEpoch%probeEpochCount) % probeEpochCount
 	l.nextProbeAt = now.Add(nextEpoch.Start().Add(probePhase).Sub(edgeTime))
 	return l.probeID
 }

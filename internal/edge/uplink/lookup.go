@@ -38,7 +38,7 @@ func (u *Uplink) SetLookupAddresses(addresses []string) {
 
 // runLookups asks one other coordinator in each lookupInterval that starts and ends without a leader, until u.ctx ends.
 func (u *Uplink) runLookups() {
-	for hadLeader := true; wait.Sleep(u.ctx, u.computeTimeUntilDialPhase()+lookupInterval-traffic.EpochDuration); {
+	for hadLeader := true; u.waitForLookup(hadLeader); {
 		u.mutex.Lock()
 		state, hasLeader := u.lookup, u.leader != nil
 		if u.lookup.isRefused = false; hadLeader && hasLeader && state.found != nil {
@@ -53,6 +53,23 @@ func (u *Uplink) runLookups() {
 			}
 		}
 		hadLeader = hasLeader
+	}
+}
+
+// waitForLookup returns at the end of a lookupInterval, or false once u.ctx has ended. While the edge has a
+// leader and nothing to clear, it first waits for the loss of that leader, which saves a quiet edge its wake-ups.
+func (u *Uplink) waitForLookup(hadLeader bool) bool {
+	u.mutex.Lock()
+	isIdle := hadLeader && u.leader != nil && u.lookup.found == nil
+	u.mutex.Unlock()
+	if !isIdle {
+		return wait.Sleep(u.ctx, u.computeTimeUntilDialPhase()+lookupInterval-traffic.EpochDuration)
+	}
+	select {
+	case <-u.ctx.Done():
+		return false
+	case <-u.leaderLosses:
+		return wait.Sleep(u.ctx, u.computeTimeUntilDialPhase())
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"context"
 	"crypto/tls"
 	"log/slog"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -20,6 +21,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/setup/pki"
 	"github.com/rivermark/sketchmon/internal/stats/standing"
 	"github.com/rivermark/sketchmon/internal/traffic"
+	"github.com/rivermark/sketchmon/internal/wait"
 	"github.com/rivermark/sketchmon/proto/ingestpb"
 	"github.com/rivermark/sketchmon/proto/querypb"
 	"github.com/rivermark/sketchmon/proto/rowpb"
@@ -76,7 +78,11 @@ type Uplink struct {
 	credential atomic.Pointer[credential.Credential]
 	// dialPhase is the time after a boundary at which the edge makes the dials that can wait.
 	dialPhase time.Duration
-	relayLog  rate.Sometimes
+	// probeOffset is that of every link.
+	probeOffset traffic.Epoch
+	// leaderLosses is signaled when leader becomes nil.
+	leaderLosses chan struct{}
+	relayLog     rate.Sometimes
 	// activations is the last argument of selectRefill, or nil before the first.
 	activations atomic.Pointer[[]*ingestpb.Activation]
 
@@ -104,6 +110,7 @@ func Start(config Config) (*Uplink, error) {
 		return nil, err
 	}
 	u := &Uplink{config: config, tlsConfig: tlsConfig, dialPhase: drawDialPhase(), reports: standing.Log{MaxBytes: maxRetainedReportBytes}}
+	u.probeOffset, u.leaderLosses = rand.N(probeEpochCount), make(chan struct{}, 1)
 	u.credential.Store(&config.Credential)
 	u.relayLog.Interval = time.Minute
 	u.ctx, u.cancel = context.WithCancel(context.Background())
@@ -160,7 +167,7 @@ func (u *Uplink) updateLinks() {
 	for _, address := range addresses {
 		if !slices.ContainsFunc(u.links, func(l *link) bool { return l.address == address }) {
 			ctx, cancel := context.WithCancel(u.ctx)
-			added := &link{address: address, ctx: ctx, cancel: cancel, wakeup: make(chan struct{}, 1)}
+			added := &link{address: address, ctx: ctx, cancel: cancel, probeOffset: u.probeOffset, wakeup: make(chan struct{}, 1)}
 			u.links = append(u.links, added)
 			u.workers.Go(func() { u.runLink(ctx, added) })
 		}
@@ -241,6 +248,7 @@ func (u *Uplink) selectLeader() {
 		u.delivery = delivery{term: leader.leadership.GetTerm(), resendAt: map[traffic.Epoch]time.Time{}}
 		leader.wake()
 	} else {
+		wait.SendSignal(u.leaderLosses)
 		for _, l := range u.links {
 			l.wake() // for waitForDialPhase
 		}
