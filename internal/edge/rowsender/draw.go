@@ -98,15 +98,14 @@ func (s *Sender) isReadyToDraw(epoch traffic.Epoch) bool {
 
 // fetchTables replaces each table that the newest plan does not name. After a failure, the earlier one serves.
 func (s *Sender) fetchTables(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
-	defer cancel()
 	for direction, memory := range s.config.Memories {
 		plan := s.selectPlan(traffic.EpochAt(s.config.Now()), traffic.Direction(direction))
 		if memory == nil || plan.GetTableId() == 0 || plan.GetTableId() == s.tables[direction].ID {
 			continue
 		}
+		ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 		message, err := s.link.FetchRowTable(ctx, &rowpb.TableRequest{Id: plan.GetTableId(), Direction: uint32(direction)})
-		if err != nil {
+		if cancel(); err != nil {
 			continue
 		}
 		if table, err := samplerow.DecodeTable(message); err != nil {

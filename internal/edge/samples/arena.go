@@ -38,6 +38,13 @@ func (a *arena) getBlock(id blockID) *[blockWords]uint64 {
 	return (*[blockWords]uint64)(a.words[int(id-1)*blockWords:])
 }
 
+// prefetchBlock does nothing if id is 0. The blocks of a chain are scattered, so the hardware cannot predict the next.
+func (a *arena) prefetchBlock(id blockID) {
+	if id != 0 && int(id) <= a.countBlocks() {
+		prefetchBlock(a.getBlock(id))
+	}
+}
+
 func (a *arena) readHeader(id blockID) (next blockID, wordCount int) {
 	header := atomic.LoadUint64(&a.getBlock(id)[0])
 	return blockID(header), int(header >> 32)
@@ -55,6 +62,7 @@ func (a *arena) acquire() blockID {
 			break
 		}
 		if next, _ := a.readHeader(blockID(head)); a.freeList.CompareAndSwap(head, (head>>32+1)<<32|uint64(next)) {
+			a.prefetchBlock(next)
 			return blockID(head)
 		}
 	}

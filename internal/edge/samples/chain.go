@@ -1,11 +1,6 @@
 package samples
 
-import (
-	"iter"
-	"runtime"
-
-	"github.com/rivermark/sketchmon/internal/stats/sampler"
-)
+import "github.com/rivermark/sketchmon/internal/stats/sampler"
 
 // chain is a list of blocks with the samples that one recorder kept of one epoch.
 type chain struct {
@@ -52,25 +47,9 @@ func (c *chain) readBlock(a *arena, id blockID) (words []uint64, next blockID) {
 	wordCount := c.lastWordCount
 	if id != c.last {
 		next, wordCount = a.readHeader(id)
+		a.prefetchBlock(next)
 	}
 	return a.getBlock(id)[1 : 1+wordCount], next
-}
-
-// drawRecords yields each record with the given probability, independently of the others.
-func (c *chain) drawRecords(a *arena, probability float64, random *sampler.Random) iter.Seq[[]uint64] {
-	return func(yield func([]uint64) bool) {
-		defer runtime.KeepAlive(a)
-		for id := c.first; id != 0; {
-			var words []uint64
-			for words, id = c.readBlock(a, id); len(words) > 0; {
-				length := countWords(words[0])
-				if isDrawn(probability, random) && !yield(words[:length]) {
-					return
-				}
-				words = words[length:]
-			}
-		}
-	}
 }
 
 func isDrawn(probability float64, random *sampler.Random) bool {
@@ -116,14 +95,26 @@ func (c *chain) thin(a *arena, probability float64, random *sampler.Random) {
 	thinned := chain{keptShare: c.keptShare * probability, encapsulationBytes: c.encapsulationBytes}
 	// spare is the first of c's blocks that thinned does not use.
 	spare := c.first
-	for record := range c.drawRecords(a, probability, random) {
-		if thinned.needsBlock() {
-			id := spare
-			_, spare = c.readBlock(a, id)
-			thinned.appendBlock(a, id)
+	// A hot edge drops most records of an epoch here, so this loop makes no call for those.
+	threshold, generator := probability*(1<<53), *random
+	for id := c.first; id != 0; {
+		var words []uint64
+		for words, id = c.readBlock(a, id); len(words) > 0; {
+			record := words[:countWords(words[0])]
+			words = words[len(record):]
+			var uniform uint64
+			if uniform, generator = generator.Next(); float64(int64(uniform>>11)) >= threshold {
+				continue
+			}
+			if thinned.needsBlock() {
+				reused := spare
+				_, spare = c.readBlock(a, reused)
+				thinned.appendBlock(a, reused)
+			}
+			thinned.lastWordCount += copy(a.getBlock(thinned.last)[1+thinned.lastWordCount:], record)
 		}
-		thinned.lastWordCount += copy(a.getBlock(thinned.last)[1+thinned.lastWordCount:], record)
 	}
+	*random = generator
 	a.release(spare, c.last)
 	*c = thinned
 }

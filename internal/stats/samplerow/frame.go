@@ -152,9 +152,12 @@ func (l Layout) encodeWith(frame Frame, compress func([]byte) (_ []byte, flags u
 			offsets, deltas = binary.AppendUvarint(offsets, value-base), binary.AppendVarint(deltas, int64(value-previous))
 			previous = value
 		}
+		// The deltas of a column that is not sorted are longer, and hardly ever compress better.
 		payload, flags := compress(offsets)
-		if other, otherFlags := compress(deltas); len(other) < len(payload) {
-			payload, flags = other, otherFlags|flagDelta
+		if len(deltas) <= len(offsets) {
+			if other, otherFlags := compress(deltas); len(other) < len(payload) {
+				payload, flags = other, otherFlags|flagDelta
+			}
 		}
 		data = protowire.AppendBytes(binary.AppendUvarint(binary.AppendUvarint(data, tag|flags), base), payload)
 	}
