@@ -21,6 +21,8 @@ const (
 
 // Codec compresses batches. It is safe for concurrent use, and runs no goroutine.
 type Codec struct {
+	// MinBytes is the size from which BuildBatch compresses.
+	MinBytes int
 	// A process without relays never allocates these.
 	getEncoder func() *zstd.Encoder
 	getDecoder func() *zstd.Decoder
@@ -30,6 +32,7 @@ type Codec struct {
 func NewCodec(concurrency int) *Codec {
 	// The constructors fail only for invalid options.
 	return &Codec{
+		MinBytes: minCompressedBytes,
 		getEncoder: sync.OnceValue(func() *zstd.Encoder {
 			encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(concurrency),
 				zstd.WithWindowSize(windowBytes), zstd.WithEncoderCRC(false), zstd.WithLowerEncoderMem(true))
@@ -52,7 +55,7 @@ func (c *Codec) BuildBatch(frames []*ingestpb.RelayFrame) *ingestpb.RelayBatch {
 		}
 		plain.Frames[index] = frame
 	}
-	if proto.Size(plain) >= minCompressedBytes {
+	if proto.Size(plain) >= c.MinBytes {
 		// After an error, sending the frames fails with the same one.
 		if encoded, err := proto.Marshal(plain); err == nil {
 			batch.CompressedBatch = c.getEncoder().EncodeAll(encoded, nil)

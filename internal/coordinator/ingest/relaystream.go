@@ -33,9 +33,16 @@ const (
 	// batchDelay lets the messages that go to one edge after another, such as plans, share a write.
 	batchDelay = 2 * time.Millisecond
 	// maxValidationCount limits the bundles of one stream that wait for their validation. A further one blocks the stream.
-	maxValidationCount    = 16
-	relayCodecConcurrency = 4
+	maxValidationCount = 16
 )
+
+// newRelayCodec compresses a site's key lists, but not its acknowledgements, which would save 16 kB for 0.7 ms.
+func newRelayCodec() *relaylink.Codec {
+	const concurrency = 4
+	codec := relaylink.NewCodec(concurrency)
+	codec.MinBytes = 32 << 10
+	return codec
+}
 
 // relayStream is one call of Relay. It implements edgerpc.Receiver, and has one goroutine of its own for all its edges.
 type relayStream struct {

@@ -121,7 +121,7 @@ func NewServer(config Config) *Server {
 	s := &Server{config: config, sessions: map[traffic.EdgeID][]*session{}, leadership: &ingestpb.Leadership{}, Backfill: backfill.NewScheduler()}
 	s.forwardSlots = make(chan struct{}, maxForwardedCount)
 	s.Relay = newRelay(s)
-	s.relayedMethods, s.relayCodec = s.listRelayedMethods(), relaylink.NewCodec(relayCodecConcurrency)
+	s.relayedMethods, s.relayCodec = s.listRelayedMethods(), newRelayCodec()
 	s.refusalLog.Interval = time.Second
 	s.metrics = newMetrics(config.Registerer, s)
 	s.admission.config = &s.config

@@ -71,7 +71,7 @@ const (
 type Member struct {
 	// Stored is the value that a store keeps in place of the edge's summary.
 	Stored []byte
-	// Summary is the result of summary.Parse for Stored.
+	// Summary equals the result of summary.Parse for Stored.
 	*summary.Summary
 }
 
@@ -81,29 +81,30 @@ func Decode(b Bundle) ([]Member, error) {
 		return nil, fmt.Errorf("%w: a bundle has %d members and %d bytes, expected 1 to %d members and at most %d bytes",
 			summary.ErrInvalid, len(b.Records), b.CountBytes(), MaxMemberCount, MaxBytes)
 	}
-	records := make([]*summary.Summary, len(b.Records))
+	first, err := ReadIdentity(b.Records[0])
+	if err != nil {
+		return nil, fmt.Errorf("member 0 of the bundle: %w", err)
+	}
+	members, records, tables := make([]Member, len(b.Records)), make([]*summary.Summary, len(b.Records)), b.Tables
 	isMember := make(map[traffic.EdgeID]bool, len(b.Records))
 	for index, record := range b.Records {
-		var err error
-		if records[index], err = summary.DecodeRecord(record); err != nil {
+		// The copy is decoded, since record can alias a whole feed.
+		stored := summary.EncodeMember(record, first.Edge, len(records), tables)
+		decoded, err := summary.DecodeRecord(stored[len(stored)-len(record):])
+		if err != nil {
 			return nil, fmt.Errorf("member %d of the bundle: %w", index, err)
 		}
-		if isMember[records[index].Edge] {
-			return nil, fmt.Errorf("%w: the bundle has edge %d twice", summary.ErrInvalid, records[index].Edge)
+		if isMember[decoded.Edge] {
+			return nil, fmt.Errorf("%w: the bundle has edge %d twice", summary.ErrInvalid, decoded.Edge)
 		}
-		isMember[records[index].Edge] = true
+		decoded.Member.First, decoded.Member.Count = first.Edge, len(records)
+		for _, direction := range decoded.Directions.List() {
+			decoded.SelectDirection(direction).EncodedSize = len(stored)
+		}
+		members[index], records[index], isMember[decoded.Edge], tables = Member{stored, decoded}, decoded, true, nil
 	}
-	if _, err := summary.DecodeSite(b.Tables, records); err != nil {
+	if records[0].Member.Site, err = summary.DecodeSite(b.Tables, records); err != nil {
 		return nil, err
-	}
-	members, tables := make([]Member, len(records)), b.Tables
-	for index, record := range b.Records {
-		stored := summary.EncodeMember(record, records[0].Edge, len(records), tables)
-		parsed, err := summary.Parse(stored)
-		if err != nil {
-			return nil, err
-		}
-		members[index], tables = Member{stored, parsed}, nil
 	}
 	return members, nil
 }

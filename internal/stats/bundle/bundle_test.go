@@ -3,6 +3,7 @@ package bundle_test
 import (
 	"errors"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -53,6 +54,9 @@ func TestRecordHasTheFingerprintOfItsSummary(t *testing.T) {
 		if actual, expected := summary.ComputeFingerprint(members[0].Stored), summary.ComputeFingerprint(copied); actual != expected {
 			t.Errorf("the member has the fingerprint %x, expected %x", actual, expected)
 		}
+	}
+	if parsed, err := summary.Parse(members[0].Stored); err != nil || !reflect.DeepEqual(parsed, members[0].Summary) {
+		t.Errorf("the stored member parses as %+v with the error %v, expected %+v", parsed, err, members[0].Summary)
 	}
 	if _, err := summary.Decode(members[0].Stored); !errors.Is(err, summary.ErrInvalid) {
 		t.Errorf("an edge can send a stored member as its summary: error %v", err)
