@@ -981,11 +981,11 @@ components:
     Unit: {type: string, enum: [packets/s, bit/s]}
     Reason:
       type: string
-      description: "`counted_loss` and `clock_unverified` mark a degraded edge. Every other reason marks a missing one."
+      description: "`counted_loss`, `clock_unverified` and `delay_exceeded` mark a degraded edge. Every other reason marks a missing one."
       enum: [no_summary, started_mid_epoch, paused, dead_input, egress_drops, clock_offset, clock_step, clock_unverified, unknown_sampling_rate,
         identity_conflict, configuration_mismatch, shard_unreachable, shard_refused, not_retained, not_recorded, direction_not_counted, counted_loss,
         pull_unsupported, pull_unreachable, pull_timeout, pull_limited, pull_mismatch, samples_not_retained, field_not_observed,
-        no_template, sequence_gap, silent_exporter, unsupported_records]
+        no_template, sequence_gap, silent_exporter, unsupported_records, delay_exceeded]
     Problem:
       description: An RFC 9457 problem document.
       type: object
@@ -1000,6 +1000,8 @@ components:
       type: object
       required: [direction, epoch, start, end, revision, scope, dimension, measure, confidence, source, pulled, total, partial, coverage, results]
       properties:
+        time_basis: {$ref: "#/components/schemas/TimeBasis"}
+        max_delay: {$ref: "#/components/schemas/MaxDelay"}
         layer: {type: string, description: Absent for the default layer.}
         labels: {$ref: "#/components/schemas/Labels"}
         epoch: {$ref: "#/components/schemas/Epoch"}
@@ -1135,6 +1137,8 @@ components:
       type: object
       required: [direction, scope, dimension, measure, key, confidence, step_seconds, pulled, partial, covered_ids, points]
       properties:
+        time_basis: {$ref: "#/components/schemas/TimeBasis"}
+        max_delay: {$ref: "#/components/schemas/MaxDelay"}
         layer: {type: string, description: Absent for the default layer.}
         labels: {$ref: "#/components/schemas/Labels"}
         region: {type: string}
@@ -1185,6 +1189,8 @@ components:
       type: object
       required: [scope, direction, dimension, measure, confidence, partial, period, baseline, baseline_scale, results]
       properties:
+        time_basis: {$ref: "#/components/schemas/TimeBasis"}
+        max_delay: {$ref: "#/components/schemas/MaxDelay"}
         layer: {type: string, description: Absent for the default layer.}
         labels: {$ref: "#/components/schemas/Labels"}
         scope: {$ref: "#/components/schemas/Scope"}
@@ -1242,6 +1248,8 @@ components:
       type: object
       required: [start, end, export_end, dimension, direction, measure, total, partial, covered_share, expected_count, covered_count, covered_ids, results]
       properties:
+        time_basis: {$ref: "#/components/schemas/TimeBasis"}
+        max_delay: {$ref: "#/components/schemas/MaxDelay"}
         start: {$ref: "#/components/schemas/Time"}
         end: {$ref: "#/components/schemas/Time"}
         export_end: {$ref: "#/components/schemas/Time", description: The end of the last step.}
@@ -1411,6 +1419,11 @@ components:
         unenrolled_hosts: {type: array, description: Up to 20 hosts of each state., items: {$ref: "#/components/schemas/UnenrolledHost"}}
         allocation: {$ref: "#/components/schemas/FleetExplanation"}
         latest: {$ref: "#/components/schemas/EpochStatus"}
+    TimeBasis:
+      description: "Set in a layer that counts flows. With `export`, the bounds hold the packets of the flows that were exported in the period. With `wire`, they hold the packets that passed in it."
+      type: string
+      enum: [export, wire]
+    MaxDelay: {type: integer, description: "With `time_basis`: the most seconds from a packet to the export of its flow."}
     Layer:
       type: object
       required: [name, shards]

@@ -32,6 +32,7 @@ type SampleBatch struct {
 
 // SampleCoverage states what an export counts.
 type SampleCoverage struct {
+	query.Timing
 	Start time.Time `json:"start"`
 	End   time.Time `json:"end"`
 	// Partial and Uncovered are as in query.Answer, and IsRosterUnconfirmed and UnmappedCustomers as in query.Coverage.

@@ -51,6 +51,7 @@ func (r *SeriesRequest) BuildCountRequest() query.Request {
 
 // Series is the counts of some keys, and their scope's total, over time.
 type Series struct {
+	query.Timing
 	// Layer is empty for the default one.
 	Layer     traffic.Layer     `json:"layer,omitempty"`
 	Scope     string            `json:"scope"`
@@ -325,7 +326,7 @@ func (s *Series) addPoint(answer *query.Answer, keyCount int) {
 	s.CustomerMaps = slices.Compact(append(s.CustomerMaps, coverage.CustomerMaps...))
 	s.Filters = answer.Filters
 	s.Source, s.RowTier, s.IsPulled = answer.Source, max(s.RowTier, answer.RowTier), answer.IsPulled
-	s.Measure = answer.Measure
+	s.Measure, s.Timing = answer.Measure, answer.Timing
 	s.Partial = s.Partial || answer.Partial
 	trafficShare, estimatedTotal := coverage.EstimatedTrafficShare, 0.0
 	if answer.ComputeCoveredShare() == 0 {

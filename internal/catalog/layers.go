@@ -14,9 +14,6 @@ import (
 // ErrUnknownLayer indicates a layer that no shard has declared. It wraps ErrConflict.
 var ErrUnknownLayer = fmt.Errorf("there is no layer%.0w", ErrConflict)
 
-// MaxLayerDelay limits Layer.MaxDelay.
-const MaxLayerDelay = 2 * time.Minute
-
 // Layer is what a shard declares about its regions. Any value but the zero one needs feature version 4.
 type Layer struct {
 	Name traffic.Layer `json:"name,omitempty" yaml:"layer,omitempty"`
@@ -26,10 +23,10 @@ type Layer struct {
 
 // Validate checks the declaration of the shard with the given number.
 func (l Layer) Validate(shardNumber int) error {
-	switch {
-	case l.MaxDelay != 0 && (l.MaxDelay < 0 || l.MaxDelay%time.Second != 0 || l.MaxDelay > MaxLayerDelay):
-		return fmt.Errorf("max_delay %s is not a whole number of seconds up to %s", l.MaxDelay, MaxLayerDelay)
-	case l.Name != traffic.DefaultLayer && shardNumber == FirstShard:
+	if err := traffic.CheckMaxDelay(l.MaxDelay); err != nil {
+		return err
+	}
+	if l.Name != traffic.DefaultLayer && shardNumber == FirstShard {
 		return fmt.Errorf("shard %d is in the default layer, not in %q; add a shard for that layer", FirstShard, l.Name)
 	}
 	_, err := traffic.ParseLayer(string(l.Name))

@@ -33,6 +33,8 @@ type Host struct {
 
 	// ListFlows returns the traffic of an epoch that has ended. The default is GenerateFlows with scale 1.
 	ListFlows func(traffic.Epoch, traffic.Direction) []Flow
+	// EditTotals, unless nil, adds what an input states about an epoch.
+	EditTotals func(traffic.Epoch, *meter.Totals)
 	// OnSchedule, OnMeasure and OnExit may be nil. They get the settings that the edge gives to an input,
 	// those of an epoch that an input has counted whole, and the result of the edge's process.
 	OnSchedule func(traffic.Direction, meter.Settings)

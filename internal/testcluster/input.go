@@ -51,6 +51,9 @@ func (i *input) Collect(epoch traffic.Epoch) meter.Measurement {
 	if i.host.OnMeasure != nil {
 		i.host.OnMeasure(settings)
 	}
+	if i.host.EditTotals != nil {
+		i.host.EditTotals(epoch, &i.recorder.Totals)
+	}
 	return i.recorder.Measure()
 }
 

@@ -60,7 +60,11 @@ const (
 	ReasonCountedLoss Reason = "counted_loss"
 	// ReasonClockUnverified states that some of the edge's counts may belong to the adjacent epochs. No bound allows for that.
 	ReasonClockUnverified Reason = "clock_unverified"
+	// ReasonDelayExceeded states that a flow was exported later than its exporter's max_delay. No bound allows for that.
+	ReasonDelayExceeded Reason = "delay_exceeded"
 )
 
 // IsDegradation reports whether an edge that has r in a single epoch is counted.
-func (r Reason) IsDegradation() bool { return r == ReasonCountedLoss || r == ReasonClockUnverified }
+func (r Reason) IsDegradation() bool {
+	return r == ReasonCountedLoss || r == ReasonClockUnverified || r == ReasonDelayExceeded
+}

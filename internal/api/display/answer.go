@@ -42,6 +42,7 @@ func (d *Document) addAnswer(answer *query.Answer, filteredTotal float64, now ti
 	}
 	d.addLine("%s: %s", epochs, formatPeriod(answer.Start, answer.End, now))
 	d.addLine("Scope: %s, %s. Bounds hold the true count with %s confidence.", scope, answer.Direction, formatPercent(answer.Confidence))
+	d.addTiming(answer.Timing)
 	if answer.IsPulled {
 		d.addLine("Pulled from the edges' recent samples.")
 	}

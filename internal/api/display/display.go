@@ -52,6 +52,8 @@ type Document struct {
 	// have millions of rows. Its records then go straight to writeRecord.
 	addContent  func(d *Document, format Format)
 	writeRecord func(cells []any)
+	// nextSuffix is appended to the next record, and rowSuffix to the later ones.
+	nextSuffix, rowSuffix []any
 }
 
 // Printer writes a sequence of documents of one kind: JSON as one line each, and CSV with one header.
@@ -117,6 +119,7 @@ func formatCSVCell(cell any) string {
 }
 
 func (d *Document) addRecord(cells ...any) {
+	cells, d.nextSuffix = append(cells, d.nextSuffix...), d.rowSuffix
 	if d.writeRecord != nil {
 		d.writeRecord(cells)
 	} else {

@@ -18,6 +18,7 @@ func NewChanges(changes *report.Changes, now time.Time) *Document {
 	baseline := &changes.Baseline
 	scope := formatScope(changes.Layer, changes.Scope, changes.Region+changes.Edge, changes.Labels, changes.Filters)
 	d.addLine("Scope: %s, %s. Bounds hold the true change with %s confidence.", scope, changes.Direction, formatPercent(changes.Confidence))
+	d.addTiming(changes.Timing)
 	addPeriod := func(label string, compared *report.ComparedPeriod) {
 		d.addLine("%s: %s", label, formatPeriod(compared.Start, compared.End, now))
 		d.addRowSource(compared.Source, compared.RowTier)

@@ -19,6 +19,7 @@ func NewSeries(series api.Series) *Document {
 	}
 	d.addLine("%s, %s, %s, in steps of %d s. Bounds hold the true count with %s confidence.",
 		subject, formatScope(series.Layer, series.Scope, cmp.Or(series.Region+series.Edge, "scope"), series.Labels, series.Filters), series.Direction, series.StepSeconds, formatPercent(series.Confidence))
+	d.addTiming(series.Timing)
 	d.addRowSource(series.Source, series.RowTier)
 	d.addUncovered(series.Uncovered)
 	d.addRecord("start", "end", "estimate", "lower", "upper", "partial", "covered_count", "expected_count", "direction",

@@ -64,6 +64,7 @@ type ChangesRequest struct {
 
 // Changes lists the keys that differ most between two periods.
 type Changes struct {
+	query.Timing
 	Layer      traffic.Layer                `json:"layer,omitempty"`
 	Scope      string                       `json:"scope"`
 	Region     string                       `json:"region,omitempty"`

@@ -83,6 +83,7 @@ func compareCounts(counts answerPair, order Order, limit int) *Changes {
 	scale := counts.computeScale()
 	changes := &Changes{
 		Layer:         period.Layer,
+		Timing:        period.Timing,
 		Scope:         period.Scope,
 		Region:        period.Region,
 		Edge:          period.Edge,

@@ -70,6 +70,11 @@ func ExportCustomers(ctx context.Context, backend api.Backend, export ExportRequ
 	exported := *answer
 	exported.Rows = nil
 	exported.Results = slices.Clone(answer.Results)
+	if exported.CountsFlows() {
+		if err := boundWireTime(ctx, backend, request, &exported); err != nil {
+			return nil, err
+		}
+	}
 	slices.SortFunc(exported.Results, func(a, b query.Result) int {
 		return cmp.Or(cmp.Compare(b.Estimate, a.Estimate), cmp.Compare(a.Key, b.Key))
 	})

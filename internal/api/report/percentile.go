@@ -128,6 +128,9 @@ func readPercentileSteps(ctx context.Context, backend api.Backend, request query
 		return nil, fmt.Errorf("%w: no five-minute step ends within the period", query.ErrNotFound)
 	}
 	series, err := backend.Series(ctx, api.SeriesRequest{Request: request, Step: percentileStep})
+	if err == nil {
+		err = checkPercentileTiming(&series)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -26,6 +26,7 @@ func newDescription(name, help string, labels ...string) *prometheus.Desc {
 var (
 	answerAvailable = newDescription("answer_available", "1 if this coordinator can answer about the newest epoch.")
 	answerEnd       = newDescription("answer_end_timestamp_seconds", "End of the newest epoch.")
+	answerMaxDelay  = newDescription("answer_max_delay_seconds", "In a layer of flows: the longest time from a packet to the epoch that counts it.", "time_basis")
 	expectedEdges   = newDescription("answer_expected_edges", "Edges enrolled in the newest epoch.")
 
 	// Egress has names of its own, since a label would add it to every existing sum over a metric.
@@ -167,6 +168,9 @@ func (c clusterCollector) writeAnswers(ctx context.Context, w gaugeWriter, dimen
 		return
 	}
 	w.write(answerEnd, float64(newest.End.Unix()))
+	if newest.CountsFlows() {
+		w.write(answerMaxDelay, float64(newest.MaxDelaySeconds), newest.TimeBasis)
+	}
 	w.write(expectedEdges, float64(newest.Coverage.ExpectedCount))
 	c.writeDirection(ctx, w, dimensions, newest)
 	// A fleet that counts no egress has no such metrics, so that none reads as 0.

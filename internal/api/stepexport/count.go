@@ -140,6 +140,7 @@ func countStep(ctx context.Context, backend api.Backend, request report.ExportRe
 	}
 	step.Start, step.End = slices.MinFunc([]time.Time{step.Start, answer.Start}, time.Time.Compare), slices.MaxFunc([]time.Time{step.End, answer.End}, time.Time.Compare)
 	step.Source, step.Total, step.Partial, step.Uncovered, step.CoveredShare = answer.Source, answer.Total, answer.Partial, answer.Uncovered, answer.ComputeCoveredShare()
+	step.Timing = answer.Timing
 	coverage := &answer.Coverage
 	step.IsLoadUnknown, step.ExpectedCount, step.CoveredCount, step.CoveredIDs = coverage.IsLoadUnknown, coverage.ExpectedCount, coverage.CoveredCount, coverage.CoveredIDs
 	// Without a covered edge, a count of 0 says nothing.

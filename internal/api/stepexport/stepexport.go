@@ -12,6 +12,7 @@ import (
 
 // Step is the counts from Start up to End. A step without a count has no Results, and Uncovered states why.
 type Step struct {
+	query.Timing
 	Start time.Time `json:"start"`
 	End   time.Time `json:"end"`
 	// ExportEnd is the End of the last step. An export that is resumed after End, with that end, has the remaining steps.

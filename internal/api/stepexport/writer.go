@@ -53,6 +53,8 @@ type Row struct {
 	ExpectedCount      int64     `parquet:"expected_count,dict"`
 	CoveredCount       int64     `parquet:"covered_count,dict"`
 	Uncovered          string    `parquet:"uncovered,dict"`
+	TimeBasis          string    `parquet:"time_basis,dict"`
+	MaxDelaySeconds    int64     `parquet:"max_delay,dict"`
 	// CoveredIDs is set only in the first row of a step, since it can have thousands of ranges.
 	CoveredIDs string `parquet:"covered_ids,dict"`
 }
@@ -66,7 +68,7 @@ func (r *Row) appendCells(cells []string) []string {
 	return append(cells, r.Start.Format(time.RFC3339), r.End.Format(time.RFC3339), key, csvtable.EscapeFormula(r.Name), counts[0], counts[1], counts[2],
 		strconv.FormatBool(r.IsBelowResolution), r.Dimension, r.Unit, r.Direction, r.Source, formatInteger(r.Total), formatInteger(r.MaxOmittedEstimate),
 		strconv.FormatBool(r.Partial), strconv.FormatFloat(r.CoveredShare, 'f', -1, 64), strconv.FormatBool(r.IsLoadUnknown),
-		formatInteger(r.ExpectedCount), formatInteger(r.CoveredCount), r.Uncovered, r.CoveredIDs)
+		formatInteger(r.ExpectedCount), formatInteger(r.CoveredCount), r.Uncovered, r.TimeBasis, formatInteger(r.MaxDelaySeconds), r.CoveredIDs)
 }
 
 func formatInteger(number int64) string { return strconv.FormatInt(number, 10) }
@@ -81,6 +83,7 @@ func listRows(step *Step) []Row {
 		Source: string(step.Source), Total: int64(step.Total), MaxOmittedEstimate: int64(step.MaxOmittedEstimate),
 		Partial: step.Partial, CoveredShare: step.CoveredShare, IsLoadUnknown: step.IsLoadUnknown,
 		ExpectedCount: int64(step.ExpectedCount), CoveredCount: int64(step.CoveredCount), Uncovered: strings.Join(uncovered, "; "),
+		TimeBasis: step.TimeBasis, MaxDelaySeconds: int64(step.MaxDelaySeconds),
 	}
 	rows := make([]Row, max(len(step.Results), 1))
 	rows[0] = common

@@ -38,6 +38,10 @@ func (a *admission) submitBundle(b bundle.Bundle, done bundleFunc) {
 	}
 	members := make([]store.Summary, len(decoded))
 	for index, member := range decoded {
+		if err := a.checkLayer(member.Summary); err != nil {
+			refuse(bundle.Excluded, err)
+			return
+		}
 		members[index] = store.Summary{Epoch: member.Epoch, Edge: member.Edge, Data: member.Stored}
 	}
 	finish := func(outcomes []store.Outcome, err error) {

@@ -34,6 +34,9 @@ func (a *admission) submitSummary(candidate store.Summary, isLive bool, acknowle
 		decode = a.config.ValidateLive
 	}
 	parallel.RunLimited(func() { decoded, err = decode(candidate.Data) })
+	if err == nil {
+		err = a.checkLayer(decoded)
+	}
 	if err != nil {
 		acknowledge(ingestpb.Acknowledgement_OUTCOME_INVALID, err.Error())
 		return

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/rivermark/sketchmon/internal/api"
 	"github.com/rivermark/sketchmon/internal/catalog"
@@ -15,7 +16,16 @@ import (
 // resolveLayer gives request the layer of ctx, unless it has one, and refuses a scope outside that layer.
 func (r *Router) resolveLayer(ctx context.Context, request *query.Request) error {
 	request.Layer = cmp.Or(request.Layer, query.FindLayer(ctx))
-	return r.checkScope(ctx, request.Layer, append([]string{request.Region}, request.Regions...), request.Edge)
+	err := r.checkScope(ctx, request.Layer, append([]string{request.Region}, request.Regions...), request.Edge)
+	if err == nil && findMaxDelay(r.member.Store.State().Catalog, request.Layer) > 0 {
+		return request.CheckFlowFields()
+	}
+	return err
+}
+
+func findMaxDelay(current *catalog.Catalog, name traffic.Layer) time.Duration {
+	layer, _ := current.FindLayer(name) // An unknown layer has no shard to ask.
+	return layer.MaxDelay
 }
 
 // checkScope is catalog.Catalog.CheckScope for a read. It refuses a layer only under the newest catalog, or if it cannot get that.

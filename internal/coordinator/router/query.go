@@ -105,6 +105,7 @@ func (r *Router) queryShards(ctx context.Context, read ownRead, epoch traffic.Ep
 		answer, err := r.queryCatalog(ctx, read, isCatalogCurrent, epoch, rangeCount, resolved, &newer)
 		if err == nil {
 			request.FinishAnswer(answer)
+			answer.MarkExportTime(findMaxDelay(read.state.Catalog, request.Layer))
 		}
 		if newer.Load() == nil {
 			return answer, err

@@ -82,7 +82,7 @@ func (r *Router) ExportSamples(ctx context.Context, request query.Request, write
 	}
 	isUnconfirmed, unmapped := answer.Coverage.IsRosterUnconfirmed || request.AreLabelsUnconfirmed, answer.Coverage.UnmappedCustomers
 	return &api.SampleCoverage{
-		Start: answer.Start, End: answer.End, Uncovered: answer.Uncovered, IsRosterUnconfirmed: isUnconfirmed, UnmappedCustomers: unmapped,
+		Timing: answer.Timing, Start: answer.Start, End: answer.End, Uncovered: answer.Uncovered, IsRosterUnconfirmed: isUnconfirmed, UnmappedCustomers: unmapped,
 		Partial: len(gaps) > 0 || isUnconfirmed || len(unmapped) > 0 || answer.Uncovered.HasExpired(), Gaps: r.joinGaps(gaps),
 	}, nil
 }

@@ -257,6 +257,8 @@ type keyTable struct {
 	rowCounts    []int32
 	dictionary   traffic.Dictionary
 	matchedCount int
+	// byteSlope is the result of samplerow.Totals.ComputeFlowByteSlope.
+	byteSlope float64
 }
 
 // sumRows returns tables whose sum is that of q in tier.
@@ -280,7 +282,7 @@ func (s *Selection) sumRows(ctx context.Context, q Query, tier int) ([]*keyTable
 		loadTable := func(group string) *keyTable {
 			if tablesByGroup[group] == nil {
 				tablesByGroup[group] = &keyTable{
-					group: group, maskedIndex: maskedIndex, query: &q, fields: fields,
+					group: group, maskedIndex: maskedIndex, query: &q, fields: fields, byteSlope: s.Totals.ComputeFlowByteSlope(),
 					reader: traffic.NewKeyReader(q.Dimension), indexes: map[traffic.Key]int32{}, dictionary: traffic.Dictionary{},
 				}
 				tablesByWorker[worker] = append(tablesByWorker[worker], tablesByGroup[group])
@@ -325,7 +327,7 @@ func (t *keyTable) addRows(batch *Batch, indexes []int32) {
 		byteCount := float64(samplerow.ComputeRowBytes(batch.Rows, int(index)))
 		entry := &t.entries[position]
 		entry.Packets = entry.Packets.Add(interval.Estimate{Value: weight * count, Variance: weight * (weight - 1) * count})
-		entry.Bytes = entry.Bytes.Add(interval.Estimate{Value: weight * byteCount, Variance: weight * (weight - 1) * byteCount * byteCount / count})
+		entry.Bytes = entry.Bytes.Add(interval.Estimate{Value: weight * byteCount, Variance: weight*(weight-1)*byteCount*byteCount/count + t.byteSlope*weight*byteCount})
 		t.rowCounts[position]++
 	}
 }

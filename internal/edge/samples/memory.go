@@ -137,12 +137,13 @@ func (m *Memory) addChain(epoch traffic.Epoch, added chain, offeredCount uint64,
 
 // Commit makes an epoch available to pulls, under the digest of the summary that was sealed from
 // measurement. It does not if the epoch is Missing, or if the writers were not offered
-// all of its samples, as after a restart within the epoch. It never waits for a pull.
+// all of its samples, as after a restart within the epoch, or have thinned flows. It never waits for a pull.
 func (m *Memory) Commit(measurement sketch.Measurement, digest uint64) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	stored := m.findEpoch(measurement.Epoch)
-	if !stored.isCommitted && measurement.Missing == "" && stored.offeredCount == measurement.SampledCount {
+	isThinnedFlows := !stored.isCommitted && measurement.MaxDelaySeconds > 0 && stored.findKeptShare() < 1
+	if !stored.isCommitted && !isThinnedFlows && measurement.Missing == "" && stored.offeredCount == measurement.SampledCount {
 		stored.isCommitted = true
 		stored.digest = digest
 		stored.probability = measurement.Probability
@@ -180,6 +181,14 @@ func (m *Memory) Trim(newest traffic.Epoch) (usedBytes int) {
 	oldShare := float64(capacity) / 4 / float64(m.maxEpochCount)
 	for _, stored := range epochs {
 		blockCount := stored.countBlocks()
+		// One flow can hold most of a key's packets, so no bound would hold after thinning.
+		if stored.totals.MaxDelaySeconds > 0 {
+			if usedCount > limit {
+				m.removeEpoch(stored)
+				usedCount -= blockCount
+			}
+			continue
+		}
 		target := max(oldShare, float64(blockCount-(usedCount-limit)))
 		// Each chain has one block that is partly empty. The margin keeps a thinned epoch from being thinned again.
 		if usedCount > limit && float64(blockCount-len(stored.chains)) > 1.25*oldShare {
@@ -191,6 +200,16 @@ func (m *Memory) Trim(newest traffic.Epoch) (usedBytes int) {
 		}
 	}
 	return usedCount * blockBytes
+}
+
+// removeEpoch frees a committed epoch. m.chainMutex must be held.
+func (m *Memory) removeEpoch(removed *storedEpoch) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, c := range removed.chains {
+		m.arena.release(c.first, c.last)
+	}
+	maps.DeleteFunc(m.epochs, func(_ traffic.Epoch, stored *storedEpoch) bool { return stored == removed })
 }
 
 // thinEpoch leaves every chain with the same keptShare, which is at most probability times the lowest one.

@@ -83,11 +83,12 @@ var feedBufferPool = sync.Pool{New: func() any { return new(feedBuffers) }}
 
 // canFeed reports whether a site's tables can stand for sealed. The keys of a flood do not repeat
 // among edges, so a summary that the uplink budget has limited is as small as its part of a site would be.
+// A site's tables cannot bound the bytes of flows.
 func canFeed(sealed *summary.Summary, parts []Part) bool {
 	entryCount := 0
 	for _, part := range parts {
 		own := sealed.SelectDirection(part.Measurement.Direction)
-		if own == nil || own.Missing != "" || own.IsLimited() || !sketch.FindKind(own.Sketch).ListsKeys() {
+		if own == nil || own.Missing != "" || own.IsLimited() || own.MaxDelaySeconds > 0 || !sketch.FindKind(own.Sketch).ListsKeys() {
 			return false
 		}
 		for i := range part.Measurement.Tables {

@@ -64,6 +64,9 @@ func Describe(whole *summary.Summary, direction traffic.Direction) Source {
 			source.Loss.MeanPacketBytes = float64(sealed.ByteCount) / float64(sealed.PacketCount)
 		}
 	}
+	if sealed.Missing == "" && sealed.IsDelayExceeded {
+		source.Loss.Reason = traffic.ReasonDelayExceeded
+	}
 	if sealed.Missing == "" && sealed.IsClockUnverified {
 		source.Loss.Reason = traffic.ReasonClockUnverified
 	}

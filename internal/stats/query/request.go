@@ -120,6 +120,7 @@ type Request struct {
 
 // Answer is the result of a Request.
 type Answer struct {
+	Timing
 	// Epoch is the last epoch from Start to End.
 	Epoch traffic.Epoch `json:"epoch"`
 	Start time.Time     `json:"start"`

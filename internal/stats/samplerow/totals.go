@@ -33,6 +33,7 @@ const (
 	maxSampleWeight
 	maxPacketBytes
 	maxIsPacketCountEstimated
+	// maxIsByteCountEstimated is 1 for estimated bytes, and sampledFlows if those are also of flows.
 	maxIsByteCountEstimated
 	// The weights that were in force, as in rowpb.Plan.
 	maxBaseWeight
@@ -43,6 +44,8 @@ const (
 	totalCount
 	firstMaximum = maxSampleWeight
 )
+
+const sampledFlows = 2
 
 const _ = uint(firstMaximum - totalCutOffPackets - len(traffic.CutOffSets))
 
@@ -63,6 +66,9 @@ func newTotals(source *sketch.Totals, probability float64) (t Totals) {
 	}
 	t[maxSampleWeight], t[maxPacketBytes] = estimatePackets(1), uint64(source.MaxPacketBytes)
 	t[maxIsPacketCountEstimated], t[maxIsByteCountEstimated] = encodeBool(source.IsPacketCountEstimated), encodeBool(source.IsByteCountEstimated)
+	if source.HasFlowRecords && source.ExporterRate > 1 {
+		t[maxIsByteCountEstimated] = sampledFlows
+	}
 	return t
 }
 
@@ -78,6 +84,14 @@ func (t *Totals) Add(other *Totals) {
 
 // GetSampleWeight returns the highest weight of the edges' own samples.
 func (t *Totals) GetSampleWeight() uint64 { return t[maxSampleWeight] }
+
+// ComputeFlowByteSlope returns the variance that each estimated byte has beyond that of its row's packet_length, which in a flow is only a mean.
+func (t *Totals) ComputeFlowByteSlope() float64 {
+	if t[maxIsByteCountEstimated] < sampledFlows {
+		return 0
+	}
+	return float64(max(t[maxSampleWeight], 1)-1) * float64(t[maxPacketBytes])
+}
 
 // EstimatePacketBytes returns the length that a lost packet is taken to have.
 func (t *Totals) EstimatePacketBytes() float64 {

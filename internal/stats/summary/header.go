@@ -36,6 +36,8 @@ const (
 	flagFineLengths
 	// flagInterfaces needs feature version 4.
 	flagInterfaces
+	// flagDelay is set only in a layer of flows, which needs feature version 4.
+	flagDelay
 	flagLimit
 )
 
@@ -73,6 +75,7 @@ func (h *Header) appendDirection(data []byte) []byte {
 	setFlag(flagBudget, h.Budget.IsSet && h.Missing == "")
 	setFlag(flagFineLengths, h.HasFineLengths && h.Missing == "")
 	setFlag(flagInterfaces, h.Interfaces != "" && h.Missing == "")
+	setFlag(flagDelay, h.MaxDelaySeconds != 0 && h.Missing == "")
 	setFlag(flagExcess, h.ExcessPackets != 0 && h.Missing == "")
 
 	data = appendUvarints(data, flags)
@@ -92,6 +95,13 @@ func (h *Header) appendDirection(data []byte) []byte {
 	}
 	if flags&flagExcess != 0 {
 		data = appendUvarints(data, h.ExcessPackets, h.ExcessBytes)
+	}
+	if flags&flagDelay != 0 {
+		encoded := uint64(h.MaxDelaySeconds) << 1
+		if h.IsDelayExceeded {
+			encoded |= 1
+		}
+		data = appendUvarints(data, encoded)
 	}
 	if flags&flagInterfaces != 0 {
 		data = appendSection(data, []byte(h.Interfaces))
@@ -182,6 +192,10 @@ func readDirection(r *reader, h Header) Header {
 	if flags&flagExcess != 0 {
 		h.ExcessPackets = r.readUvarint("excess packets", 1, maxTotal)
 		h.ExcessBytes = r.readUvarint("excess bytes", 0, maxTotal)
+	}
+	if flags&flagDelay != 0 {
+		encoded := r.readUvarint("delay", 2, 2*uint64(traffic.MaxExportDelay.Seconds())+1)
+		h.MaxDelaySeconds, h.IsDelayExceeded = uint8(encoded>>1), encoded&1 != 0
 	}
 	h.HasFineLengths = flags&flagFineLengths != 0
 	if flags&flagInterfaces != 0 {
