@@ -76,7 +76,9 @@ func (s *Simulation) sealEdges(ctx context.Context, epoch int) ([]*summary.Summa
 	for worker := range s.recorders {
 		group.Go(func() (err error) {
 			for index := int(nextIndex.Add(1)) - 1; index < len(summaries) && err == nil; index = int(nextIndex.Add(1)) - 1 {
-				summaries[index], err = s.sealEdge(&s.recorders[worker], index, epoch, &records[index])
+				if summaries[index], err = s.sealEdge(&s.recorders[worker], index, epoch, &records[index]); err == nil {
+					err = s.relays.finishEdge(index, summaries, &s.config, traffic.Epoch(epoch))
+				}
 				err = cmp.Or(err, ctx.Err())
 			}
 			return err
@@ -85,7 +87,8 @@ func (s *Simulation) sealEdges(ctx context.Context, epoch int) ([]*summary.Summa
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	return summaries, s.relays.sealSites(summaries, &s.config, traffic.Epoch(epoch))
+	s.relays.finishEpoch()
+	return summaries, nil
 }
 
 func (s *Simulation) sealEdge(recorder *meter.Recorder, index, epoch int, record *epochRecord) (*summary.Summary, error) {
@@ -113,7 +116,7 @@ func (s *Simulation) sealEdge(recorder *meter.Recorder, index, epoch int, record
 		s.config.OnSummary(epoch, index, encoded)
 	}
 	sealed, err := summary.Decode(encoded)
-	if err == nil && s.relays.hasRelay[index] {
+	if err == nil && s.relays.edgeSites[index] != nil {
 		random := rand.New(rand.NewPCG(s.config.Seed, record.digest))
 		if feed := controller.EncodeFeed(encoded, roundings, measurements, random); feed != nil {
 			s.relays.feeds[index], err = bundle.ParseFeed(feed)
