@@ -173,6 +173,7 @@ func (s *Server) Pull(ctx context.Context, calls []pull.Call, minTimeout, maxTim
 	groups := groupCalls(calls)
 	sessions := make([]*session, len(groups))
 	pending := pendingPulls{start: time.Now()}
+	dueTime := pending.start
 	for index, group := range groups {
 		switch found := s.findNewestSession(group[0].Edge); {
 		case found == nil:
@@ -187,7 +188,9 @@ func (s *Server) Pull(ctx context.Context, calls []pull.Call, minTimeout, maxTim
 			sessions[index] = found
 		}
 		if (index+1)%(pullsPerProcessor*runtime.GOMAXPROCS(0)) == 0 {
-			time.Sleep(pacingInterval)
+			// A sleep can end a whole pacingInterval late, which the next one makes up for.
+			dueTime = dueTime.Add(max(pacingInterval, time.Since(dueTime)-pacingInterval))
+			time.Sleep(time.Until(dueTime))
 		}
 	}
 	go func() {
