@@ -65,24 +65,19 @@ func (t *Table) UnroundedEntries() []Entry {
 // AppendColumns appends the table's entries, also the unrounded ones, sorted by key.
 // If it fails, what it appended is meaningless.
 func (t *Table) AppendColumns(columns *Columns) error {
-	// The shortest run of entries takes two blocks of zeros. This check bounds the allocation.
-	if t.EntryCount > blockLength*(8*len(t.stream)/(2*shiftBits)) {
-		return fmt.Errorf("%w: the %d entries of %s are truncated", ErrInvalid, t.EntryCount, t.Dimension)
+	d, err := t.openDecoder(columns.Counts)
+	if err != nil {
+		return err
 	}
-	d := decoderPool.Get().(*decoder)
 	defer decoderPool.Put(d)
-	d.reset(t, t.stream, columns.Counts)
 	start := len(columns.Keys)
 	keys := slices.Grow(columns.Keys, t.EntryCount+len(t.unrounded))[:start+t.EntryCount]
 	isValid := d.decodeEntries(keys[start:])
 	columns.Keys = keys
 	columns.Counts = d.counts
 	d.counts = nil
-	if !isValid {
-		return fmt.Errorf("%w: the entries of %s are truncated or out of range", ErrInvalid, t.Dimension)
-	}
-	if (d.offset+7)/8 != uint(len(t.stream)) {
-		return fmt.Errorf("%w: the stream of %s does not end with its %d entries", ErrInvalid, t.Dimension, t.EntryCount)
+	if err := t.checkStream(d, isValid); err != nil {
+		return err
 	}
 	if t.convertKey != nil {
 		t.convertKeys(keys[start:])
@@ -132,9 +127,9 @@ func (t *Table) insertUnrounded(columns *Columns, start int) error {
 	inserted := slices.Clone(columns.Keys[end:])
 	end -= start
 	for i, key := range slices.Backward(inserted) {
-		index, isFound := slices.BinarySearchFunc(keys[:end], key.Key(), func(a IndexedKey, b traffic.Key) int { return a.Key().Compare(b) })
+		index, isFound := slices.BinarySearchFunc(keys[:end], key.Key(), compareIndexedKey)
 		if isFound {
-			return fmt.Errorf("%w: key %d of %s has two entries", ErrInvalid, key.Value, t.Dimension)
+			return t.newRepeatedKeyError(key.Key())
 		}
 		copy(keys[index+i+1:], keys[index:end])
 		keys[index+i] = key

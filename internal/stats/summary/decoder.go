@@ -1,6 +1,7 @@
 package summary
 
 import (
+	"fmt"
 	"slices"
 	"sync"
 
@@ -13,7 +14,7 @@ const (
 	sharedSizeBits   = 4
 )
 
-// decoder holds the buffers and the position of one AppendColumns.
+// decoder holds the buffers and the position of one pass over a table.
 type decoder struct {
 	// stream is a copy of the table's, with room for a window at any bit offset.
 	stream                       []byte
@@ -29,16 +30,43 @@ type decoder struct {
 	// sharedWidths the width of that level's size code.
 	sharedIndexes [sharedLevelCount << sharedSizeBits]uint32
 	sharedWidths  [sharedLevelCount]uint8
+	// Only validation uses estimates, which is valid below describedCount.
+	estimates      [sharedLevelCount]levelEstimate
+	describedCount uint64
 }
 
 var decoderPool = sync.Pool{New: func() any { return new(decoder) }}
 
+// openDecoder returns a decoder of decoderPool for the whole stream of t.
+func (t *Table) openDecoder(counts []Counts) (*decoder, error) {
+	// The shortest run of entries takes two blocks of zeros. This check bounds the caller's allocation.
+	if t.EntryCount > blockLength*(8*len(t.stream)/(2*shiftBits)) {
+		return nil, fmt.Errorf("%w: the %d entries of %s are truncated", ErrInvalid, t.EntryCount, t.Dimension)
+	}
+	d := decoderPool.Get().(*decoder)
+	d.reset(t, t.stream, counts)
+	return d, nil
+}
+
+// checkStream returns an error unless the entries that d has read are valid, and end with the stream of t.
+func (t *Table) checkStream(d *decoder, areValid bool) error {
+	if !areValid {
+		return fmt.Errorf("%w: the entries of %s are truncated or out of range", ErrInvalid, t.Dimension)
+	}
+	if (d.offset+7)/8 != uint(len(t.stream)) {
+		return fmt.Errorf("%w: the stream of %s does not end with its %d entries", ErrInvalid, t.Dimension, t.EntryCount)
+	}
+	return nil
+}
+
 // reset prepares d for stream, which is a prefix of that of t.
 func (d *decoder) reset(t *Table, stream []byte, counts []Counts) {
 	paddedLength := len(stream) + len(window{})
-	stream = append(slices.Grow(d.stream[:0], paddedLength), stream...)[:paddedLength]
-	*d = decoder{}
-	d.stream = stream
+	d.stream = append(slices.Grow(d.stream[:0], paddedLength), stream...)[:paddedLength]
+	d.offset, d.next, d.describedCount = 0, traffic.Key{}, 0
+	clear(d.groupGaps[:])
+	clear(d.sharedIndexes[:])
+	clear(d.sharedWidths[:])
 	d.limit = t.getKeyLimit()
 	d.hasPrefixValues = t.hasPrefixValues()
 	d.model = t.newModel()
@@ -50,21 +78,28 @@ func (d *decoder) decodeEntries(keys []IndexedKey) bool {
 	for len(keys) > 0 {
 		block := keys[:min(len(keys), blockLength)]
 		keys = keys[len(block):]
-		w := (*window)(d.stream[d.offset/8:])
-		offset := d.offset % 8
-		if d.limit.Group > 0 {
-			offset = w.readBlock(offset, &d.groupGaps, len(block))
-		}
-		offset = w.readBlock(offset, &d.valueGaps, len(block))
-		offset = w.readBlock(offset, &d.levels, len(block))
-		if offset >= malformedOffset || !d.decodeKeys(block) {
-			return false
-		}
-		if d.offset += d.decodeCounts(w, offset, block) - d.offset%8; d.offset > 8*uint(len(d.stream)-len(w)) {
+		if w, offset, isValid := d.readKeys(block); !isValid || !d.finishBlock(d.decodeCounts(w, offset, block)) {
 			return false
 		}
 	}
 	return true
+}
+
+// readKeys sets the keys of block, and d.levels. It returns the window of the block, and the offset of its size fields.
+func (d *decoder) readKeys(block []IndexedKey) (w *window, offset uint, isValid bool) {
+	w, offset = (*window)(d.stream[d.offset/8:]), d.offset%8
+	if d.limit.Group > 0 {
+		offset = w.readBlock(offset, &d.groupGaps, len(block))
+	}
+	offset = w.readBlock(offset, &d.valueGaps, len(block))
+	offset = w.readBlock(offset, &d.levels, len(block))
+	return w, offset, offset < malformedOffset && d.decodeKeys(block)
+}
+
+// finishBlock advances to endOffset in the window of readKeys, and reports whether that is within the stream.
+func (d *decoder) finishBlock(endOffset uint) bool {
+	d.offset += endOffset - d.offset%8
+	return d.offset <= 8*uint(len(d.stream)-len(window{}))
 }
 
 // decodeKeys sets the keys of block, and reports whether they are valid.

@@ -1,7 +1,6 @@
 package summary
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
@@ -89,26 +88,6 @@ func (s *Summary) readTables(r *reader) {
 			r.fail("two tables have dimension %s", dimension)
 		}
 	}
-}
-
-// validate decodes every entry, and compares their sum with the header's totals.
-func (t *Table) validate() error {
-	var sum Counts
-	var keyErr error
-	err := t.visitColumns(func(columns *Columns) {
-		var packets, bytes float64
-		for _, key := range columns.Keys {
-			counts := &columns.Counts[key.Index]
-			packets, bytes = packets+counts.Packets.Value, bytes+counts.Bytes.Value
-		}
-		sum.Packets.Value = packets
-		sum.Bytes.Value = bytes
-		keyErr = t.validateTuples(columns.Keys)
-	})
-	if err = cmp.Or(err, keyErr); err != nil {
-		return err
-	}
-	return t.checkSum(sum)
 }
 
 // checkSum compares the sum of the table's estimates with the header's totals.
