@@ -16,8 +16,8 @@ const (
 	// commitTimeout ends the wait for a proposal whose outcome is unknown.
 	commitTimeout = 10 * time.Second
 	// entryInterval separates entries that are not full, since each costs every member a sync and
-	// several messages. See journal/ingest-fan-in.md.
-	entryInterval = 20 * time.Millisecond
+	// several messages. See journal/ingest-fan-in.md and journal/wakeups.md.
+	entryInterval = 50 * time.Millisecond
 )
 
 // queueLimits bounds the memory of a commitQueue and its share of the log.

@@ -29,11 +29,11 @@ func (l *countingLog) Propose(context.Context, []byte) (any, error) {
 
 func TestCommitQueueWaitsOnlyForAwaitedSummaries(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const awaitedCount = 90
+		const awaitedCount = int64(entryInterval/time.Millisecond) * 9 / 2
 		var log countingLog
 		var answeredCount atomic.Int64
 		queue := newCommitQueue(liveLimits, &log, newMetrics(nil, nil).newQueueMetrics("test"))
-		queue.countAwaited = func(traffic.Epoch) int { return awaitedCount - int(answeredCount.Load()) }
+		queue.countAwaited = func(traffic.Epoch) int { return int(awaitedCount - answeredCount.Load()) }
 		go queue.run(t.Context())
 		for count := int64(1); count <= awaitedCount+3; count++ {
 			time.Sleep(time.Millisecond)
