@@ -20,8 +20,6 @@ const (
 	prefixBytes = 5
 	// maxReservedBytes limits the memory that a prefix reserves before the message's data arrives.
 	maxReservedBytes = 1 << 20
-	// finalFramesBytes exceeds the headers and trailers of a call whose status is OK.
-	finalFramesBytes = 128
 )
 
 // errReset ends a call whose client no longer expects a status.
@@ -126,6 +124,8 @@ func (s *Stream) finish() {
 	if s.receiver != nil {
 		s.receiver.Close()
 	}
+	buffers := sendBufferPool.Get().(*sendBuffers)
+	defer sendBufferPool.Put(buffers)
 	_ = s.connection.writeLocked(func() []byte { // A failure closes the connection.
 		// Any earlier, a client that does not read could accumulate goroutines. Any later, its next call could be refused.
 		s.connection.removeStream(s)
@@ -134,11 +134,12 @@ func (s *Stream) finish() {
 			s.connection.unblockSends(func() { s.connection.sendWindow += int64(len(s.lastData)) })
 			return nil
 		}
-		frames := s.appendHeadersOnce(make([]byte, 0, len(s.lastData)+finalFramesBytes))
+		frames := s.appendHeadersOnce(buffers.frames[:0])
 		if s.lastData != nil {
 			frames = appendFrame(frames, http2.FrameData, 0, s.id, s.lastData)
 		}
-		return appendTrailers(frames, s.id, cause)
+		buffers.frames = appendTrailers(frames, s.id, cause)
+		return buffers.frames
 	})
 }
 

@@ -17,6 +17,8 @@ import (
 const (
 	// minParquetRowCount is the size from which a chunk is a Parquet file. The footer of a smaller one would be over a fifth of it.
 	minParquetRowCount = 1 << 10
+	// pageBufferBytes holds any column of a chunk in one page. The writer allocates it for each column.
+	pageBufferBytes = 9 * maxChunkRowCount
 )
 
 // isParquet reports whether the chunk with rowCount rows is a Parquet file, and not a frame.
@@ -28,7 +30,7 @@ func encodeChunk(rows samplerow.Frame) ([]byte, error) {
 		return samplerow.RowLayout.Encode(rows), nil
 	}
 	nodes := parquet.Group{}
-	options := []parquet.WriterOption{parquet.Compression(&parquet.Zstd), parquet.PageBufferSize(1 << 20), parquet.DataPageStatistics(false), parquet.WriteBufferSize(0)}
+	options := []parquet.WriterOption{parquet.Compression(&parquet.Zstd), parquet.PageBufferSize(pageBufferBytes), parquet.DataPageStatistics(false), parquet.WriteBufferSize(0)}
 	for column, values := range rows {
 		if highest := slices.Max(values); highest > 0 {
 			name, node := samplerow.RowColumnNames[column], parquet.Uint(64)
