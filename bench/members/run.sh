@@ -1,5 +1,6 @@
 #!/bin/bash
 # Runs the benchmark, and prints the CPU, the peak memory and the context switches of each of the shard's three members, and the sums.
+# With SPOOL_DIRECTORY, such as /dev/shm, the edges' spools are there and not on the coordinators' disk.
 # CPU is the mean of six epochs, which include one roll-up of a minute. It needs Linux and pgrep.
 #
 #   bench/members/run.sh BINARY EDGES [BENCH_FLAG...]
@@ -10,7 +11,18 @@ warmup_count=2 epoch_count=6
 directory=$(mktemp -d)
 TMPDIR=$directory "$binary" bench --edges "$edge_count" --warmup $warmup_count --epochs $((epoch_count + 1)) --interval-epochs 0 "$@" >"$directory/figures.txt" &
 bench_pid=$!
-trap 'kill $bench_pid 2>/dev/null || true; wait; rm -rf "$directory"' EXIT
+spools=$(mktemp -d -p "${SPOOL_DIRECTORY:-$directory}")
+trap 'kill $bench_pid 2>/dev/null || true; wait; rm -rf "$directory" "$spools"' EXIT
+
+# The links precede the edges, which start after their enrollment. One process hosts 1,000.
+until cluster_directory=$(compgen -G "$directory/sketchmon-demo-*"); do
+	kill -0 $bench_pid
+	sleep 0.05
+done
+for ((number = 1; number <= (edge_count + 999) / 1000; number++)); do
+	mkdir "$spools/$number"
+	ln -sT "$spools/$number" "$cluster_directory/edges-$number"
+done
 
 until first_epoch=$(pgrep -aP $bench_pid | grep -om1 -e '--first-epoch [0-9]*' | cut -d' ' -f2); [[ $first_epoch ]]; do
 	kill -0 $bench_pid

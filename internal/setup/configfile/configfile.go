@@ -70,8 +70,14 @@ func Save(path string, value any) error {
 	return WriteFile(path, data)
 }
 
+// writeSlots limits the concurrent calls of WriteFile, each of which blocks a thread. The 12,000 edges
+// that a load generator starts on one disk otherwise exceed the kernel's default of 32,768 threads.
+var writeSlots = make(chan struct{}, 64)
+
 // WriteFile replaces the file at path atomically and durably. Only its owner can read it.
 func WriteFile(path string, data []byte) error {
+	writeSlots <- struct{}{}
+	defer func() { <-writeSlots }()
 	directory := filepath.Dir(path)
 	if err := renameio.WriteFile(path, data, 0o600, renameio.WithTempDir(directory), renameio.WithStaticPermissions(0o600)); err != nil {
 		return fmt.Errorf("write %s: %w", path, err)
