@@ -89,20 +89,17 @@ func NewUnaryMethod[Request any, Pointer messagePointer[Request], Response proto
 // NewServerStreamingMethod returns a method that calls handle on a goroutine of its own.
 func NewServerStreamingMethod[Request any, Pointer messagePointer[Request]](handle func(context.Context, Pointer, *Stream) error) Method {
 	return Method{MaxMessageBytes: maxRequestBytes, Open: func(ctx context.Context, stream *Stream) (Receiver, error) {
-		return &requestReceiver{handle: func(message []byte) {
+		return &requestReceiver{decode: func(message []byte) (func(), error) {
 			request := Pointer(new(Request))
-			err := proto.Unmarshal(message, request)
-			if err == nil {
-				err = handle(ctx, request, stream)
-			}
-			stream.End(err)
+			return func() { stream.End(handle(ctx, request, stream)) }, proto.Unmarshal(message, request)
 		}}, nil
 	}}
 }
 
 // requestReceiver is the Receiver of a method with exactly one request.
 type requestReceiver struct {
-	handle func(message []byte)
+	// decode returns the handler, which does not retain message. Thousands of handlers can wait at a time.
+	decode func(message []byte) (handle func(), err error)
 	// start runs the handler, unless Close has used it first.
 	start   sync.Once
 	handler sync.WaitGroup
@@ -111,11 +108,10 @@ type requestReceiver struct {
 func (r *requestReceiver) Receive(message []byte) error {
 	err := errors.New("the method takes only one request")
 	r.start.Do(func() {
-		err = nil
-		r.handler.Go(func() {
-			growStack(0)
-			r.handle(message)
-		})
+		var handle func()
+		if handle, err = r.decode(message); err == nil {
+			r.handler.Go(handle)
+		}
 	})
 	return err
 }
