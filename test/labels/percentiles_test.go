@@ -63,3 +63,46 @@ func TestPercentilesOfAllCustomersMarkADroppedOne(t *testing.T) {
 		}
 	})
 }
+
+func TestPercentileOfAKeyHasNoGapOfAnotherKeysEdge(t *testing.T) {
+	testcluster.Run(t, func(t *testing.T) {
+		f := startFleet(t, time.Minute)
+		f.hosts[3].Stop()
+		time.Sleep(10 * time.Minute)
+		for text, isPartial := range map[string]bool{
+			"dimension=edge+interface&key=fra-1%2Beth1": false, "dimension=region&key=fra&key=ams": false, "dimension=label.provider&key=lumen": false,
+			"dimension=label.continent&key=europe&key=asia": true, "dimension=edge&key=sin-1": true,
+		} {
+			parameters := must(url.ParseQuery(text + "&start=6m"))
+			answer := must(f.Admin().ComputePercentiles(t.Context(), parameters))
+			truth, _ := sumTruth(parameters, answer.Results[0].At, answer.Results[0].At.Add(5*time.Minute))
+			if result := answer.Results[0]; answer.Partial != isPartial || !isPartial && (result.Lower != truth[result.Key] || result.Upper != truth[result.Key]) {
+				t.Errorf("%s: the percentile is %+v, expected %v and partial: %t", text, answer, truth, isPartial)
+			}
+		}
+	})
+}
+
+// The three requests are those of the commands in docs/labels.md. Their month begins before the cluster's first edge.
+func TestAMonthsQuestionsHoldKnownTraffic(t *testing.T) {
+	testcluster.Run(t, func(t *testing.T) {
+		f := startFleet(t, 17*time.Minute)
+		for _, node := range f.ListNodes() {
+			f.checkAnswer(node.Client, "dimension=src_asn&measure=bytes&label=provider=lumen&start=30d", false)
+			f.checkAnswer(node.Client, "dimension=label.continent&customer=acme&direction=egress&measure=bytes&start=30d", false)
+			parameters := must(url.ParseQuery("edge=fra-1&interface=eth1&measure=bytes&start=30d"))
+			answer := must(node.Client.ComputePercentiles(t.Context(), parameters))
+			// Of fewer than 20 steps, it is the largest. The cluster's first step has the mean rate of its part.
+			firstStart := answer.Uncovered[0].End
+			var expected float64
+			for end := answer.Start.Add(5 * time.Minute); !end.After(answer.End); end = end.Add(5 * time.Minute) {
+				start := slices.MaxFunc([]time.Time{firstStart, end.Add(-5 * time.Minute)}, time.Time.Compare)
+				counts, _ := sumTruth(parameters, start, end)
+				expected = max(expected, counts[""]*300/end.Sub(start).Seconds())
+			}
+			if result := answer.Results[0]; answer.Partial || expected < result.Lower || expected > result.Upper || result.Upper-result.Lower > 1 {
+				t.Errorf("the percentile is %+v, expected exactly %g", answer, expected)
+			}
+		}
+	})
+}

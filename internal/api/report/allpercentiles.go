@@ -21,8 +21,8 @@ const (
 	// maxBatchSampleCount limits the steps times the customers that are in memory, at 12 bytes each. Each
 	// batch proves the coverage of every step again. journal/percentiles-of-all-customers.md has the figures.
 	maxBatchSampleCount = 80 << 20
-	// tileKeyCount is how many customers are copied out of the steps at once. Their values fill a few cache lines of each step.
-	tileKeyCount = 16
+	// tileKeyCount is how many customers are copied out of the steps at once. Each visit of a step misses the cache and the TLB.
+	tileKeyCount = 64
 )
 
 // PercentileBatch is the percentiles of some customers. Its coverage is that under which these were read.
@@ -114,8 +114,11 @@ func (s *percentileSteps) rankDense(names []string) {
 func (s *percentileSteps) copyTile(tile [][]interval.Estimate, first int) {
 	for step := range s.points {
 		// A step whose shards all count another customer map has no counts.
-		for index, dense := 0, s.points[step].Rows[0].Dense; index < len(tile) && dense != nil; index++ {
-			tile[index][step] = dense.GetEstimate(first + index)
+		if dense := s.points[step].Rows[0].Dense; dense != nil {
+			values, variances := dense.Values[first:][:len(tile)], dense.Variances[first:][:len(tile)]
+			for index, estimates := range tile {
+				estimates[step] = interval.Estimate{Value: values[index], Variance: float64(variances[index])}
+			}
 		}
 	}
 }

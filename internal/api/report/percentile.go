@@ -88,7 +88,7 @@ func ComputePercentiles(ctx context.Context, backend api.Backend, request query.
 	if err := checkCustomers(ctx, backend, request); err != nil {
 		return nil, err
 	}
-	steps, err := readPercentileSteps(ctx, backend, request, percentile)
+	steps, err := readPercentileSteps(ctx, backend, narrowToKeys(request), percentile)
 	if err != nil {
 		return nil, err
 	}

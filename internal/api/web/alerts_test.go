@@ -48,11 +48,11 @@ func (s *memoryStore) storeState(t *testing.T, state alert.State) apiserver.Opti
 
 func TestAlertsViewShowsResolutionsAndErrors(t *testing.T) {
 	firing, resolved, late := newFloodAlert("443", 2), newFloodAlert("53", 3), newFloodAlert("80", 3)
-	firing.Region = "ams"
+	firing.Region, firing.Baseline = "ams", &alert.Baseline{Rate: 80}
 	resolved.ResolvedAt, resolved.Resolution = traffic.Epoch(4).End(), alert.Cleared
 	late.NoticedAt = traffic.Epoch(5).End()
 	p := openPage(t, new(memoryStore).storeAlerts(t, firing, resolved, late), "/?view=alerts")
-	p.ExpectText("tr", "Firing", "too many keys", "Resolved", "1970-01-01 00:00:50")
+	p.ExpectText("tr", "Firing", "usually 80.0", "too many keys", "Resolved", "1970-01-01 00:00:50")
 	p.Expect(webtest.FindElement("tr", "Late") + `?.innerText.includes("77.0 M packets/s")`)
 	p.ExpectText(".banner.bad", "connection refused")
 	p.ClickLink("443")

@@ -15,6 +15,7 @@ import (
 
 	"github.com/rivermark/sketchmon/internal/api"
 	"github.com/rivermark/sketchmon/internal/api/client"
+	"github.com/rivermark/sketchmon/internal/catalog"
 	"github.com/rivermark/sketchmon/internal/coordinator"
 	"github.com/rivermark/sketchmon/internal/coordinator/history"
 	"github.com/rivermark/sketchmon/internal/customer"
@@ -56,8 +57,8 @@ func fetchBody(b *testing.B, url string) ([]byte, error) {
 	return body, err
 }
 
-// enrollFleet adds 4,000 edges and the seeded customers.
-func enrollFleet(b *testing.B, clientFile string) (edges []traffic.Edge, customerMapDigest uint64) {
+// enrollFleet adds 4,000 edges in 20 regions, of which each fifth has one continent, and customerCount customers.
+func enrollFleet(b *testing.B, clientFile string, customerCount int) (edges []traffic.Edge, customerMapDigest uint64) {
 	var config client.Config
 	testkit.RequireNoError(b, configfile.Load(clientFile, &config))
 	admin, err := client.New(config)
@@ -69,9 +70,14 @@ func enrollFleet(b *testing.B, clientFile string) (edges []traffic.Edge, custome
 	}
 	_, err = admin.Enroll(b.Context(), requested, b.TempDir())
 	testkit.RequireNoError(b, err)
+	for index := range 20 {
+		labels := traffic.Labels{"continent": fmt.Sprint("continent-", index%5)}
+		_, err = admin.SetLabels(b.Context(), []api.LabelSet{{LabelTarget: catalog.LabelTarget{Region: fmt.Sprint("region-", index)}, Labels: labels}})
+		testkit.RequireNoError(b, err)
+	}
 	csv := []byte("prefix,customer\n")
-	for index := range history.SeededCustomerCount {
-		csv = fmt.Appendf(csv, "10.%d.%d.0/24,customer-%d\n", index/256, index%256, index)
+	for index := range customerCount {
+		csv = fmt.Appendf(csv, "%d.%d.%d.0/24,customer-%d\n", 10+index>>16, index>>8&255, index&255, index)
 	}
 	_, err = admin.SetCustomers(b.Context(), csv)
 	testkit.RequireNoError(b, err)
@@ -82,10 +88,10 @@ func enrollFleet(b *testing.B, clientFile string) (edges []traffic.Edge, custome
 	return edges, customers.Digest()
 }
 
-// BenchmarkAPI queries one coordinator over HTTP, on 31 days of seeded history. It writes about 3 GB to a temporary directory.
-func BenchmarkAPI(b *testing.B) {
-	const firstEpoch traffic.Epoch = 500_000 * 360
-	epochs := history.Range{First: firstEpoch, Last: firstEpoch + 31*traffic.EpochsPerDay + 200}
+const firstSeededEpoch traffic.Epoch = 500_000 * 360
+
+// startSeededCoordinator returns the API's URL of a coordinator just after epochs, whose history seed has written.
+func startSeededCoordinator(b *testing.B, epochs history.Range, customerCount int, seed func(db *pebble.DB, edges []traffic.Edge, customerMapDigest uint64)) (url string, stop func()) {
 	reserve := func() coordinator.Listener { return coordinator.Listener{Listen: testkit.ReserveAddress(b)} }
 	files, err := provision.Create(provision.Options{
 		Directory: filepath.Join(b.TempDir(), "cluster"), Sketch: traffic.SketchKeyed, AnonymousReads: true,
@@ -94,18 +100,26 @@ func BenchmarkAPI(b *testing.B) {
 	testkit.RequireNoError(b, err)
 	config, err := coordinator.LoadConfig(files.Coordinators[0].ConfigFile)
 	testkit.RequireNoError(b, err)
-	stop := startCoordinator(b, config, (firstEpoch - 60).Start())
-	edges, digest := enrollFleet(b, files.AdminClientFile)
+	stop = startCoordinator(b, config, (epochs.First - 60).Start())
+	edges, digest := enrollFleet(b, files.AdminClientFile, customerCount)
 	stop()
 
 	paths, err := filepath.Glob(filepath.Join(config.DataDirectory, "*", "state"))
 	testkit.RequireNoError(b, err)
 	db, err := pebble.Open(paths[0], &pebble.Options{MemTableSize: 256 << 20, DisableWAL: true})
 	testkit.RequireNoError(b, err)
-	b.Logf("a five-minute period takes %.0f bytes", history.SeedHistory(b, db, edges, epochs, digest))
+	seed(db, edges, digest)
 	testkit.RequireNoError(b, db.Close())
-	defer startCoordinator(b, config, epochs.Last.End().Add(9*time.Second))()
+	return config.APIURL() + api.BasePath, startCoordinator(b, config, epochs.Last.End().Add(9*time.Second))
+}
 
+// BenchmarkAPI queries one coordinator over HTTP, on 31 days of seeded history. It writes about 3 GB to a temporary directory.
+func BenchmarkAPI(b *testing.B) {
+	epochs := history.Range{First: firstSeededEpoch, Last: firstSeededEpoch + 31*traffic.EpochsPerDay + 200}
+	url, stop := startSeededCoordinator(b, epochs, history.SeededCustomerCount, func(db *pebble.DB, edges []traffic.Edge, digest uint64) {
+		b.Logf("a five-minute period takes %.0f bytes", history.SeedHistory(b, db, edges, epochs, digest))
+	})
+	defer stop()
 	for _, test := range []struct{ name, target string }{
 		{"changes-1h-prefixes", "/changes?dimension=src_prefix&start=1h"},
 		{"changes-1h-customers", "/changes?dimension=customer&start=1h"},
@@ -115,7 +129,7 @@ func BenchmarkAPI(b *testing.B) {
 	} {
 		b.Run(test.name, func(b *testing.B) {
 			for b.Loop() {
-				if body, err := fetchBody(b, config.APIURL()+api.BasePath+test.target); err != nil || bytes.Contains(body, []byte(`"partial":true`)) {
+				if body, err := fetchBody(b, url+test.target); err != nil || bytes.Contains(body, []byte(`"partial":true`)) {
 					b.Fatalf("error %v, body %.600s, expected a complete answer", err, body)
 				}
 			}

@@ -23,6 +23,8 @@ const (
 	maxWholeTableCount = 8
 	// maxBatchEntryCount limits, about, the entries that are decoded before they are summed.
 	maxBatchEntryCount = 1 << 21
+	// maxReservedCustomerCount limits the entries for which a table of a range of customers has room before it is read.
+	maxReservedCustomerCount = 1 << 14
 	// firstBatchPeriodCount is the number of periods from which the size of a table is learned.
 	firstBatchPeriodCount = 8
 )
@@ -178,6 +180,10 @@ func (s *Snapshot) selectKeys() keySelection {
 	filter := s.request.Selection
 	if len(s.request.Keys) > 0 {
 		selected.ranges = mergeRanges(s.request.Keys)
+		// Customers have consecutive IDs, so the length of a range bounds its entries closely.
+		if keys := selected.ranges[0]; s.request.Dimension == traffic.Customer {
+			selected.expectedCount = int(min(keys.Last.Value-keys.First.Value, maxReservedCustomerCount))
+		}
 		isSum := func(keys traffic.KeyRange) bool { return keys.First != keys.Last }
 		if s.request.Limit == 0 || filter != (aggregate.Selection{}) || slices.ContainsFunc(s.request.Keys, isSum) {
 			return selected

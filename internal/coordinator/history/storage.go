@@ -197,6 +197,10 @@ func (s *keySelection) filterItems(items []item) []item {
 	if s.isEverything() {
 		return items
 	}
+	if len(items) > 0 && len(s.ranges) > 0 && s.firstValue == 0 && s.lastValue == math.MaxUint64 &&
+		s.ranges[0].First.Compare(items[0].Key) <= 0 && items[len(items)-1].Key.Compare(s.ranges[0].Last) < 0 {
+		return items
+	}
 	selected := items[:0]
 	for i := range items {
 		key := items[i].Key

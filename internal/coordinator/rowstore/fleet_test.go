@@ -213,6 +213,7 @@ func BenchmarkCount(b *testing.B) {
 		testkit.RequireNoError(b, f.apply(&rowpb.Command{Segments: []*rowpb.Segment{segment}}))
 	}
 	testkit.RequireNoError(b, f.db.Flush())
+	b.Run("one provider's links/src_prefix", func(b *testing.B) { f.benchmarkProvider(b) })
 	edgeCount, attackFields := len(f.workload.Edges), newDimension(traffic.Protocol, traffic.SrcPort, traffic.DstAddr)
 	for _, each := range []struct {
 		name      string
@@ -237,4 +238,18 @@ func BenchmarkCount(b *testing.B) {
 			}
 		})
 	}
+}
+
+// benchmarkProvider ranks the prefixes of every tenth edge, as a filter on a label of interfaces does. It also estimates their total.
+func (f *fleet) benchmarkProvider(b *testing.B) {
+	q := Query{Dimension: traffic.SrcPrefix}
+	scope := newScope(firstMinute, firstMinute+traffic.Epoch(*minuteCount*samplerow.MinuteEpochCount)-1, len(f.workload.Edges), q)
+	scope.Members = slices.DeleteFunc(scope.Members, func(member Member) bool { return member.ID%10 != 0 })
+	scope.Selector, scope.ExcludesInterfaces = aggregate.NewSelector(aggregate.Subset{}), true
+	start := readCPUSeconds()
+	for b.Loop() {
+		_, count := f.count(scope, q)
+		b.ReportMetric(float64(count.Tier), "tier")
+	}
+	b.ReportMetric((readCPUSeconds()-start)/float64(b.N), "cpu-s/op")
 }

@@ -68,10 +68,13 @@ export function createAlertLink(alert, view, text) {
 }
 
 /** @param {Schemas["AlertRule"] | Schemas["Alert"]} rule */
-export function formatThresholds({ above = 0, clear_below, below, clear_above, unit }) {
+export function formatThresholds(rule) {
+  const { above = 0, clear_below, below, clear_above, unit } = rule;
+  const baseline = "baseline" in rule && rule.baseline;
+  const usual = baseline ? (baseline.rate > 0 ? `, usually ${formatQuantity(baseline.rate)}` : ", no history") : "";
   const clearing = below ? clear_above : clear_below;
   const suffix = clearing ? `, clears ${below ? "above" : "below"} ${formatQuantity(clearing)}` : "";
-  return `${below ? "below" : "above"} ${formatQuantity(below ?? above, unit)}${suffix}`;
+  return `${below ? "below" : "above"} ${formatQuantity(below ?? above, unit)}${suffix}${usual}`;
 }
 
 /** @param {Schemas["AlertRule"] | Schemas["Alert"]} rule */
@@ -88,7 +91,8 @@ function formatCondition(rule) {
   const listedCount = Object.keys(rule.thresholds ?? {}).length;
   const table = [listedCount > 0 && `${listedCount} by key`, rule.except && `except ${rule.except.length}`];
   const common = (rule.above ?? rule.below) && formatThresholds(rule);
-  return [common, ...table, rule.by && `by ${rule.by}`, ...times].filter(Boolean).join(", ");
+  const factor = rule.baseline_factor && `and ${rule.baseline_factor} times the usual`;
+  return [common, factor, ...table, rule.by && `by ${rule.by}`, ...times].filter(Boolean).join(", ");
 }
 
 /** Reports whether alert was firing at the end of the shown epoch, or in a live view is firing now. @param {Context} context @param {Schemas["Alert"]} alert */

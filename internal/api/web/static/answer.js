@@ -224,11 +224,13 @@ function listReasons(answer, kind, listed = [], unlisted = []) {
       (largest, gap) => Math.max(largest, gap.epoch_count ?? Infinity),
       rest?.max_epoch_count ?? 0,
     );
+    // An edge has one gap in a range, with the epochs of all its causes.
+    const cause = (epochCount > 1 && epochCount < Infinity ? "first cause: " : "") + formatIdentifier(reason);
     const duration = epochCount < Infinity ? ` in up to ${formatCount(epochCount)} of the epochs` : "";
     return createElement(
       "p",
       {},
-      `${formatCount(edgeCount)} ${kind}${duration} (${formatIdentifier(reason)}): ${names.join(", ")}`,
+      `${formatCount(edgeCount)} ${kind}${duration} (${cause}): ${names.join(", ")}`,
       ...others,
     );
   });
