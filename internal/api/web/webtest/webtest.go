@@ -67,8 +67,14 @@ func acquireBrowser(t *testing.T) context.Context {
 	return browser.ctx
 }
 
-// OpenTab opens a tab until the test ends. The test fails if a page throws, violates its content security policy or lacks an asset.
+// openTabs has an element for each open tab. All windows share the browser's main thread and its
+// software compositor, so on a loaded machine dozens of them delay each key event by seconds.
+var openTabs = make(chan struct{}, 4)
+
+// OpenTab opens a tab until the test ends, so a test calls it once. The test fails if a page throws, violates its content security policy or lacks an asset.
 func OpenTab(t *testing.T) *Tab {
+	openTabs <- struct{}{}
+	t.Cleanup(func() { <-openTabs })
 	ctx, cancelTimeout := context.WithTimeout(acquireBrowser(t), 5*time.Minute)
 	tab := &Tab{t: t}
 	tab.ctx, _ = chromedp.NewContext(ctx)
