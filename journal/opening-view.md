@@ -6,7 +6,7 @@ In a flash crowd, or while a rule fired, the page opened on a green "Live" and a
 
 ## Compared with Akvorado's console
 
-From its usage page (`console/data/docs/03-usage.md`), not from a running one.
+From the page "Usage" of its documentation, not from a running one.
 
 | Its console | This page |
 | --- | --- |
