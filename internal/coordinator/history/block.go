@@ -1,12 +1,14 @@
 package history
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"math"
 	"math/bits"
 
 	"github.com/rivermark/sketchmon/internal/stats/interval"
+	"github.com/rivermark/sketchmon/internal/stats/summary"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
@@ -38,11 +40,13 @@ func appendBlockKey(prefix []byte, key traffic.Key) []byte {
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(prefix, key.Group), key.Value)
 }
 
-type blockBuffer [blockEntryCount * maxEntryBytes]byte
+type blockBuffer [len(packedBlockPrefix) + blockEntryCount*maxEntryBytes]byte
 
 // encodeBlock encodes the entries from index first up to end, at most blockEntryCount, in buffer.
-// allowsShort permits the short form, which releases up to 94e35a2e cannot read.
-func (t *table) encodeBlock(buffer *blockBuffer, first, end int, random randomSequence, allowsShort bool) []byte {
+func (t *table) encodeBlock(buffer *blockBuffer, first, end int, random randomSequence, selected packing) []byte {
+	if selected != packNone {
+		return t.encodePackedBlock(buffer, first, end, random, selected)
+	}
 	var previous traffic.Key
 	offset := 0
 	for index := first; index < end; index++ {
@@ -56,22 +60,40 @@ func (t *table) encodeBlock(buffer *blockBuffer, first, end int, random randomSe
 			offset = buffer.putUvarint(offset, entry.Key.Value<<flagBitCount|flags|isNewGroupFlag)
 			offset = buffer.putUvarint(offset, uint64(entry.Key.Group-previous.Group))
 		}
-		previous = entry.Key
-		// The key's threshold is stored as the table's, halved as often as keeps it an upper bound.
-		ratioBits := min(math.Float64bits(t.threshold.packets/applied.packets), math.Float64bits(t.threshold.bytes/applied.bytes))
-		buffer[offset] = byte(min(ratioBits>>mantissaBitCount-exponentBias, maxHalvingCount))
-		randomBits := random.drawBits(index)
-		if allowsShort && isRounded == 1 && buffer.putShortCounts(offset+1, &entry.Counts, randomBits) {
-			buffer[offset] |= isShortFlag
-			offset += 1 + shortEntryBytes
-			continue
-		}
-		offset = buffer.putUvarint(offset+isRounded, scaleValue(entry.Packets.Value, uint32(randomBits)))
-		offset = buffer.putVariance(offset, entry.Packets.Variance)
-		offset = buffer.putUvarint(offset, scaleValue(entry.Bytes.Value, uint32(randomBits>>32)))
-		offset = buffer.putVariance(offset, entry.Bytes.Variance)
+		previous, buffer[offset] = entry.Key, t.countHalvings(applied)
+		offset = buffer.putLongCounts(offset+isRounded, &entry.Counts, random.drawBits(index))
 	}
 	return buffer[:offset]
+}
+
+// countHalvings returns how often the table's threshold can be halved, and stay an upper bound of applied.
+func (t *table) countHalvings(applied threshold) byte {
+	ratioBits := min(math.Float64bits(t.threshold.packets/applied.packets), math.Float64bits(t.threshold.bytes/applied.bytes))
+	return byte(min(ratioBits>>mantissaBitCount-exponentBias, maxHalvingCount))
+}
+
+// halve is the inverse of countHalvings. It returns 0 unless isRounded is 1.
+func (t threshold) halve(halvingCount, isRounded uint64) threshold {
+	scale := math.Float64frombits((exponentBias - halvingCount) << mantissaBitCount & -isRounded)
+	return threshold{t.packets * scale, t.bytes * scale}
+}
+
+// putLongCounts returns the offset after counts.
+func (b *blockBuffer) putLongCounts(offset int, counts *summary.Counts, randomBits uint64) int {
+	offset = b.putUvarint(offset, scaleValue(counts.Packets.Value, uint32(randomBits)))
+	offset = b.putVariance(offset, counts.Packets.Variance)
+	offset = b.putUvarint(offset, scaleValue(counts.Bytes.Value, uint32(randomBits>>32)))
+	return b.putVariance(offset, counts.Bytes.Variance)
+}
+
+// readLongCounts is the inverse of putLongCounts. If block ends within them, next exceeds its length.
+func readLongCounts(counts *summary.Counts, block []byte, offset int) (next int) {
+	packets, packetsEnd := readUvarint(block, offset)
+	bytes, bytesEnd := readUvarint(block, packetsEnd+varianceBytes)
+	if next = bytesEnd + varianceBytes; next <= len(block) {
+		counts.Packets, counts.Bytes = decodeEstimate(packets, block[packetsEnd:]), decodeEstimate(bytes, block[bytesEnd:])
+	}
+	return next
 }
 
 // scaleValue returns value times valueScale, rounded at random without bias.
@@ -129,6 +151,9 @@ func decodeEstimate(scaled uint64, data []byte) interval.Estimate {
 
 // decodeBlock writes the entries of block to items, and returns their number. It stops after the first key that is at least last.
 func decodeBlock(items []item, block []byte, tableThreshold threshold, last traffic.Key) (count int, err error) {
+	if bytes.HasPrefix(block, packedBlockPrefix[:]) {
+		return decodePackedBlock(items, block, tableThreshold, last)
+	}
 	var key traffic.Key
 	for offset := 0; offset < len(block); {
 		var field, groupStep uint64
@@ -138,22 +163,13 @@ func decodeBlock(items []item, block []byte, tableThreshold threshold, last traf
 		}
 		key.Value += field >> flagBitCount
 		isRounded := field & isRoundedFlag
-		if offset+shortEntryBytes >= len(block) || count == len(items) {
+		if offset >= len(block) || count == len(items) || uint64(block[offset])&-isRounded > maxHalvingCount {
 			return 0, errCorruptBlock
 		}
-		// scale is 2 to the power of minus the stored byte, or 0 for a key that was not rounded.
-		scale := math.Float64frombits((exponentBias - uint64(block[offset]&maxHalvingCount)) << mantissaBitCount & -isRounded)
 		decoded := &items[count]
-		decoded.Key, decoded.threshold = key, threshold{tableThreshold.packets * scale, tableThreshold.bytes * scale}
-		if count++; uint64(block[offset]&isShortFlag)&-isRounded != 0 {
-			decoded.Counts, offset = decodeShortCounts(block[offset+1:]), offset+1+shortEntryBytes
-		} else {
-			packets, packetsEnd := readUvarint(block, offset+int(isRounded))
-			bytes, bytesEnd := readUvarint(block, packetsEnd+varianceBytes)
-			if offset = bytesEnd + varianceBytes; offset > len(block) {
-				return 0, errCorruptBlock
-			}
-			decoded.Packets, decoded.Bytes = decodeEstimate(packets, block[packetsEnd:]), decodeEstimate(bytes, block[bytesEnd:])
+		decoded.Key, decoded.threshold = key, tableThreshold.halve(uint64(block[offset]), isRounded)
+		if count, offset = count+1, readLongCounts(&decoded.Counts, block, offset+int(isRounded)); offset > len(block) {
+			return 0, errCorruptBlock
 		}
 		if key.Value >= last.Value && key.Group >= last.Group {
 			break

@@ -17,12 +17,10 @@ type buffers struct {
 	cursorItems [2 * 85 * (1 + blockEntryCount)]item
 	block       blockBuffer
 	command     commandBuffer
-	// allowsShort is as in encodeBlock.
-	allowsShort bool
 }
 
 // writeTable adds t, which is rounded to the limit of its level, to the command. It returns the bytes of the two kinds of record.
-func (b *buffers) writeTable(p period, id traffic.TableID, t *table, random *rand.Rand) (headerBytes, entryBytes int, _ error) {
+func (b *buffers) writeTable(p period, id traffic.TableID, t *table, selected packing, random *rand.Rand) (headerBytes, entryBytes int, _ error) {
 	reduced := t
 	if len(t.entries) > 2*reducedLimit && !p.level.isCustomersOnly() && id.Region == "" {
 		reduced = b.round(&b.reduced, t, limitTo(reducedLimit), random)
@@ -32,17 +30,17 @@ func (b *buffers) writeTable(p period, id traffic.TableID, t *table, random *ran
 	b.command.setKey(p.buildTableKey(id, headerPart), header)
 	headerBytes = len(b.command.data) - start
 	if reduced != t {
-		b.writeEntries(reduced, p.buildTableKey(id, reducedPart), randomSequence(random.Uint64()))
+		b.writeEntries(reduced, p.buildTableKey(id, reducedPart), selected, randomSequence(random.Uint64()))
 	}
-	b.writeEntries(t, p.buildTableKey(id, entriesPart), randomSequence(random.Uint64()))
+	b.writeEntries(t, p.buildTableKey(id, entriesPart), selected, randomSequence(random.Uint64()))
 	return headerBytes, len(b.command.data) - start - headerBytes, err
 }
 
-func (b *buffers) writeEntries(t *table, key []byte, random randomSequence) {
+func (b *buffers) writeEntries(t *table, key []byte, selected packing, random randomSequence) {
 	prefixLength := len(key)
 	for first := 0; first < len(t.entries); first += blockEntryCount {
 		end := min(first+blockEntryCount, len(t.entries))
 		key = appendBlockKey(key[:prefixLength], t.entries[end-1].Key)
-		b.command.setKey(key, t.encodeBlock(&b.block, first, end, random, b.allowsShort))
+		b.command.setKey(key, t.encodeBlock(&b.block, first, end, random, selected))
 	}
 }

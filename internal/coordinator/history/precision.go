@@ -26,6 +26,8 @@ const (
 	// epochShareDivisor lowers what regions share in an epoch, and what the fleet has, as far as the floor allows.
 	// Six epochs still have three times the keys of their minute, and those of the fleet six times.
 	epochShareDivisor = 4
+	// maxLongEntryCount is the most entries with which a table of the fleet, from five minutes on, has packRounded.
+	maxLongEntryCount = 1 << 15
 	// minLimit is the least to which sharing or coarsening lowers a limit.
 	minLimit = 8
 )
@@ -87,6 +89,20 @@ func (c precision) computeLimit(p period, id traffic.TableID, packets float64, c
 		return limitTo(count)
 	}
 	return tableLimit{maxCount: count, freeCount: sharedCount, maxThreshold: c.computeMaxThreshold(p, id, packets)}
+}
+
+// selectPacking returns the packing of t, the table id of p. Only the tables that make history large pack the keys
+// that were never rounded. A bill is summed from the fleet's epochs and minutes, so those do not.
+func (c precision) selectPacking(p period, id traffic.TableID, t *table) packing {
+	switch {
+	case c.findTarget == nil:
+		return packNone
+	case id.Dimension == traffic.Interface:
+		return packRounded
+	case id.Region != "" && c.regionCount > fullRegionCount, id.Region == "" && p.level.base() > minuteLevel && len(t.entries) > maxLongEntryCount:
+		return packAll
+	}
+	return packRounded
 }
 
 // computeMaxThreshold returns the absolute error that the contract allows at the floor of a scope with the given packets in p.

@@ -45,7 +45,7 @@ func makeRandomTable(random *rand.Rand, entryCount int) *table {
 
 func (u *update) replaceTable(p period, id traffic.TableID, t *table) error {
 	deleteErr := u.deleteTable(p, id)
-	_, _, err := u.writeTable(p, id, t, u.random)
+	_, _, err := u.writeTable(p, id, t, packNone, u.random)
 	return errors.Join(deleteErr, err)
 }
 
@@ -203,16 +203,18 @@ func TestBlockHasTheReleasedFormat(t *testing.T) {
 		{Key: traffic.Key{Group: 2, Value: 1}},
 	}}
 	expected := []byte{5 << 2, 0xa0, 1, 0x80, 0x3f, 8, 0x81, 0x43, 1<<2 | 3, 2, 2, 0, 0, 0, 0, 0, 0}
-	if actual := source.encodeBlock(&blockBuffer{}, 0, 2, 0, false); !bytes.Equal(actual, expected) {
+	if actual := source.encodeBlock(&blockBuffer{}, 0, 2, 0, packNone); !bytes.Equal(actual, expected) {
 		t.Errorf("the block is %x, expected %x", actual, expected)
 	}
 }
 
 func FuzzDecodeBlock(f *testing.F) {
 	seed := makeRandomTable(rand.New(rand.NewPCG(1, 2)), 10)
-	f.Add(seed.encodeBlock(&blockBuffer{}, 0, len(seed.entries), 0, true))
+	for _, selected := range []packing{packNone, packAll} {
+		f.Add(seed.encodeBlock(&blockBuffer{}, 0, len(seed.entries), 0, selected))
+	}
 	f.Fuzz(func(t *testing.T, block []byte) {
-		const minEntryBytes = 7
+		const minEntryBytes = 5
 		if count, err := decodeBlock(make([]item, blockEntryCount), block, threshold{}, allKeys.Last); err == nil && count*minEntryBytes > len(block) {
 			t.Fatalf("%d entries from %d bytes", count, len(block))
 		}
@@ -225,7 +227,7 @@ func TestRoundingAndEncodingReuseTheirMemory(t *testing.T) {
 	b, key := &buffers{}, make([]byte, 0, 64)
 	allocationCount := testing.AllocsPerRun(5, func() {
 		b.command.reset(nil)
-		b.writeEntries(b.round(&b.rounded, source, limitTo(4096), random), key, 0)
+		b.writeEntries(b.round(&b.rounded, source, limitTo(4096), random), key, packAll, 0)
 	})
 	if allocationCount > 0 {
 		t.Errorf("a table of %d entries takes %g allocations, expected none", len(source.entries), allocationCount)

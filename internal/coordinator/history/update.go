@@ -43,7 +43,6 @@ func (w *Writer) newUpdate(db pebble.Reader, progress Progress, index *historypb
 		u.buffers = &buffers{}
 	}
 	u.command.reset(nil)
-	u.allowsShort = progress.Policy != nil
 	return u
 }
 
@@ -243,7 +242,7 @@ func (u *update) writePeriod(ctx context.Context, p period, marker *historypb.Ma
 		if err != nil {
 			return err
 		}
-		headerBytes, entryBytes, err := u.writeTable(p, id, t, u.random)
+		headerBytes, entryBytes, err := u.writeTable(p, id, t, precision.selectPacking(p, id, t), u.random)
 		if err := errors.Join(err, u.submitIfFull()); err != nil {
 			return err
 		}

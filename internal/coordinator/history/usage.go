@@ -19,6 +19,9 @@ var guessedGrowth = [levelCount]float64{minuteLevel: 1, hourLevel: 2, reportLeve
 
 const minuteGrowth = 2
 
+// guessedPackedShare is the size of a table of sampled keys with packAll, over that with packRounded.
+const guessedPackedShare = 0.45
+
 // roundedDayGrowth replaces that of dayLevel for a rounded table, whose minutes each keep other small customers.
 const roundedDayGrowth = 16
 
@@ -45,12 +48,15 @@ func (s *periodSizes) addTable(p period, c precision, id traffic.TableID, t *tab
 		if p.level == epochLevel {
 			growth *= minuteGrowth
 		}
-		maxCount := limit.maxCount
+		maxCount, packedShare := limit.maxCount, 1.0
+		if t.threshold.packets == 0 && c.selectPacking(period{level: l}, id, t) > c.selectPacking(p, id, t) {
+			packedShare = guessedPackedShare
+		}
 		if t.threshold.packets > 0 {
 			// A threshold that follows the floor keeps as many keys in any period.
 			maxCount = min(maxCount, max(limit.freeCount, len(t.entries)))
 		}
-		add(l, min(growth, float64(maxCount)/float64(max(len(t.entries), 1))))
+		add(l, packedShare*min(growth, float64(maxCount)/float64(max(len(t.entries), 1))))
 	}
 }
 

@@ -42,6 +42,9 @@ func newApplier(d *disk, machine StateMachine, applied *replicapb.AppliedState) 
 		machine.UseSegments(d.segments)
 		d.log.classifyCommand = machine.ClassifyCommand
 	}
+	if splitter, isSplitter := machine.(TableSplitter); isSplitter {
+		d.findMachineTableEnd.Store(new(splitter.FindTableEnd))
+	}
 	return applier{d, machine, applied}
 }
 

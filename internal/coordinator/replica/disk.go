@@ -1,12 +1,14 @@
 package replica
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -29,6 +31,8 @@ type disk struct {
 	state        *pebble.DB
 	stateOptions *pebble.Options
 	segments     *segment.Set
+	// findMachineTableEnd, once it is set, is TableSplitter.FindTableEnd.
+	findMachineTableEnd atomic.Pointer[func(startKey []byte) []byte]
 }
 
 const (
@@ -72,7 +76,15 @@ func (d *directory) openDisk(name string) (*disk, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open %s: %w", d.join(name, segmentsName), err)
 	}
-	stateOptions.Experimental.SpanPolicyFunc = segments.FindSpanPolicy
+	stateOptions.Experimental.SpanPolicyFunc = func(startKey []byte) (pebble.SpanPolicy, []byte, error) {
+		policy, endKey, err := segments.FindSpanPolicy(startKey)
+		if find := opened.findMachineTableEnd.Load(); find != nil {
+			if other := (*find)(startKey); endKey == nil || other != nil && bytes.Compare(other, endKey) < 0 {
+				endKey = other
+			}
+		}
+		return policy, endKey, err
+	}
 	log, err := pebble.Open(d.join(name, logName), logOptions)
 	if err != nil {
 		return nil, fmt.Errorf("open %s: %w", d.join(name, logName), err)

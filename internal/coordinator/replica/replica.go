@@ -62,6 +62,13 @@ type SegmentMachine interface {
 	ApplyCommand(command segment.Command, batch *pebble.Batch) (result any, err error)
 }
 
+// TableSplitter is a StateMachine that knows which of its keys should not share a Pebble table.
+type TableSplitter interface {
+	// FindTableEnd returns the key, above startKey, before which a table that starts there should end, or nil.
+	// It is called concurrently with the other methods, also before Restore.
+	FindTableEnd(startKey []byte) []byte
+}
+
 // Member describes one process of the group.
 type Member struct {
 	// Name is permanent: a replacement uses the name of the member that it replaces.

@@ -1,0 +1,1 @@
+# Storing counts at the precision that they have
