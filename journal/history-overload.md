@@ -18,6 +18,7 @@ At 100,000 edges on three machines, [history fell an epoch behind and never caug
 - **A marker has each region's revision,** and a second record rewrites only the fleet and the regions that changed. An amendment or another customer map still rewrites all.
 - **A changed epoch must be stable for longer than its record takes:** 250 µs for each summary, up to 5 s. A measured duration would include the pause at a boundary, and differ between runs of a test.
 - **The workers hold at most 49,152 edges together.** That leaves 4,000 edges their six, and gives a shard of `global` two.
+- **A backlog that goes on growing coarsens new epochs,** up to 8 times. On `global` at 4,000 edges, that took an epoch from 686 to about 560 ms, a minute from 744 to 266 ms, and their bytes from 15.2 to 5.1 MB an epoch: a third of the work, with replication. But only 19% to 66% of the keys above a region's floor stayed on target over two minutes. So it starts only beyond 60 waiting jobs, and a flood of a few minutes costs no precision. It compares each minute's least backlog, which ignores a burst of jobs, and it ignores the minutes with backfill.
 
 ## Rejected
 

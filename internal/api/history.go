@@ -11,8 +11,10 @@ type HistoryStatus struct {
 	BytesAfter30Days int64 `json:"bytes_after_30_days"`
 	FinalBytes       int64 `json:"final_bytes"`
 	// CoarseningFactor is 1 unless the budget makes new tables keep that many times fewer small keys.
-	CoarseningFactor int            `json:"coarsening_factor"`
-	Levels           []HistoryLevel `json:"levels"`
+	CoarseningFactor int `json:"coarsening_factor"`
+	// OverloadFactor is the same for new epochs, while the leader lacks the processors to keep up.
+	OverloadFactor int            `json:"overload_factor"`
+	Levels         []HistoryLevel `json:"levels"`
 }
 
 // HistoryLevel is one resolution of history.

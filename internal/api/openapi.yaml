@@ -1463,13 +1463,14 @@ components:
     HistoryStatus:
       description: The tables of a shard's history on each of its coordinators, without the sample rows. Absent without a reachable leader.
       type: object
-      required: [budget_bytes, stored_bytes, bytes_after_30_days, final_bytes, coarsening_factor, levels]
+      required: [budget_bytes, stored_bytes, bytes_after_30_days, final_bytes, coarsening_factor, overload_factor, levels]
       properties:
         budget_bytes: {type: integer, description: "The tables' part of history_bytes. It is lower while most of the shard's disks are nearly full."}
         stored_bytes: {type: integer}
         bytes_after_30_days: {type: integer, description: "Extrapolated from the newest periods, or 0 until an epoch is recorded."}
         final_bytes: {type: integer, description: The same once every level has reached its retention.}
         coarsening_factor: {type: integer, description: "1, unless the budget makes new tables keep that many times fewer small keys."}
+        overload_factor: {type: integer, description: "The same for new epochs, while the leader lacks the CPU to keep history up to date."}
         levels:
           type: array
           items:

@@ -135,10 +135,12 @@ type Usage struct {
 	// Indexed by level.
 	Levels []*LevelUsage `protobuf:"bytes,1,rep,name=levels,proto3" json:"levels,omitempty"`
 	// New tables have 2 to this power times the thresholds, and that fraction of the limits.
-	Coarsening    uint32 `protobuf:"varint,2,opt,name=coarsening,proto3" json:"coarsening,omitempty"`
-	BudgetBytes   int64  `protobuf:"varint,3,opt,name=budget_bytes,json=budgetBytes,proto3" json:"budget_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Coarsening  uint32 `protobuf:"varint,2,opt,name=coarsening,proto3" json:"coarsening,omitempty"`
+	BudgetBytes int64  `protobuf:"varint,3,opt,name=budget_bytes,json=budgetBytes,proto3" json:"budget_bytes,omitempty"`
+	// It is added to coarsening for new epochs, while the leader cannot keep up.
+	OverloadCoarsening uint32 `protobuf:"varint,4,opt,name=overload_coarsening,json=overloadCoarsening,proto3" json:"overload_coarsening,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Usage) Reset() {
@@ -188,6 +190,13 @@ func (x *Usage) GetCoarsening() uint32 {
 func (x *Usage) GetBudgetBytes() int64 {
 	if x != nil {
 		return x.BudgetBytes
+	}
+	return 0
+}
+
+func (x *Usage) GetOverloadCoarsening() uint32 {
+	if x != nil {
+		return x.OverloadCoarsening
 	}
 	return 0
 }
@@ -1193,13 +1202,14 @@ const file_historypb_history_proto_rawDesc = "" +
 	"\x12stale_late_periods\x18\x05 \x03(\v2\x1c.sketchmon.history.v1.PeriodR\x10staleLatePeriods\x12$\n" +
 	"\x0enext_day_epoch\x18\x06 \x01(\x03R\fnextDayEpoch\x12\x19\n" +
 	"\bday_zone\x18\a \x01(\tR\adayZone\x121\n" +
-	"\x05usage\x18\b \x01(\v2\x1b.sketchmon.history.v1.UsageR\x05usage\"\x84\x01\n" +
+	"\x05usage\x18\b \x01(\v2\x1b.sketchmon.history.v1.UsageR\x05usage\"\xb5\x01\n" +
 	"\x05Usage\x128\n" +
 	"\x06levels\x18\x01 \x03(\v2 .sketchmon.history.v1.LevelUsageR\x06levels\x12\x1e\n" +
 	"\n" +
 	"coarsening\x18\x02 \x01(\rR\n" +
 	"coarsening\x12!\n" +
-	"\fbudget_bytes\x18\x03 \x01(\x03R\vbudgetBytes\"\xd7\x01\n" +
+	"\fbudget_bytes\x18\x03 \x01(\x03R\vbudgetBytes\x12/\n" +
+	"\x13overload_coarsening\x18\x04 \x01(\rR\x12overloadCoarsening\"\xd7\x01\n" +
 	"\n" +
 	"LevelUsage\x12\x1f\n" +
 	"\vstart_epoch\x18\x01 \x01(\x03R\n" +

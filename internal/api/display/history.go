@@ -13,7 +13,7 @@ import (
 // or the latest that the budget has caused.
 func (d *Document) addHistory(shards []api.ShardStatus) {
 	var sum api.HistoryStatus
-	var coarsened []string
+	var coarsened, overloaded []string
 	for _, shard := range shards {
 		history := shard.History
 		if history == nil {
@@ -22,6 +22,9 @@ func (d *Document) addHistory(shards []api.ShardStatus) {
 		sum.StoredBytes, sum.BudgetBytes, sum.FinalBytes = sum.StoredBytes+history.StoredBytes, sum.BudgetBytes+history.BudgetBytes, sum.FinalBytes+history.FinalBytes
 		if history.CoarseningFactor > 1 {
 			coarsened = append(coarsened, fmt.Sprintf("%d times on shard %d", history.CoarseningFactor, shard.Shard))
+		}
+		if history.OverloadFactor > 1 {
+			overloaded = append(overloaded, fmt.Sprintf("%d times on shard %d", history.OverloadFactor, shard.Shard))
 		}
 		for _, level := range history.Levels {
 			index := slices.IndexFunc(sum.Levels, func(other api.HistoryLevel) bool { return other.Level == level.Level })
@@ -40,6 +43,9 @@ func (d *Document) addHistory(shards []api.ShardStatus) {
 		chooseText(sum.FinalBytes > 0, "; full retention takes about "+formatQuantity(float64(sum.FinalBytes), "B")))
 	if coarsened != nil {
 		d.addLine("              COARSENED for history_bytes, %s: small keys have wider bounds", strings.Join(coarsened, ", "))
+	}
+	if overloaded != nil {
+		d.addLine("              COARSENED for the leader's CPU, %s: new epochs have wider bounds until history has caught up", strings.Join(overloaded, ", "))
 	}
 	for _, level := range sum.Levels {
 		if !level.Start.IsZero() {

@@ -92,7 +92,8 @@ func (u *update) enforceBudget(minuteLimit, limit traffic.Epoch) error {
 	}
 	u.editIndex(func(index *historypb.Index) {
 		updated := proto.CloneOf(usage)
-		// Other jobs may have recorded newer sizes.
+		// Other jobs may have recorded newer values of these.
+		updated.OverloadCoarsening = index.GetUsage().GetOverloadCoarsening()
 		for l, stored := range index.GetUsage().GetLevels() {
 			updated.Levels[l].PeriodSize = stored.GetPeriodSize()
 		}

@@ -3,10 +3,12 @@ package history
 import (
 	"bytes"
 	"context"
+	"math"
 	"testing"
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/stats/query"
+	"github.com/rivermark/sketchmon/internal/testkit"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
@@ -52,5 +54,58 @@ func TestLargeShardHasFewerWorkers(t *testing.T) {
 		if actual := len(backlog.selectJobs(6)); actual != expected {
 			t.Errorf("%d edges start %d jobs, expected %d", edgeCount, actual, expected)
 		}
+	}
+}
+
+func TestOnlyAGrowingBacklogCoarsensEpochs(t *testing.T) {
+	for name, test := range map[string]struct {
+		countJobs   func(minute float64) float64
+		hasBackfill bool
+		expected    uint32
+	}{
+		"a growing backlog":   {func(minute float64) float64 { return 4 * minute }, false, maxOverloadCoarsening},
+		"a short backlog":     {func(minute float64) float64 { return 2 * minute }, false, 0},
+		"a shrinking backlog": {func(minute float64) float64 { return 300 - minute }, false, 0},
+		"a burst":             {func(minute float64) float64 { return float64(convertToBit(minute > 20.5)) * (720 - minute) }, false, 0},
+		"an outage's backlog": {func(minute float64) float64 { return 10 * minute }, true, 0},
+	} {
+		var controller overloadController
+		now, highest := time.Unix(1, 0), uint32(0)
+		for minute := 0.0; minute < 25; minute, now = minute+0.125, now.Add(time.Minute/8) {
+			controller.observePlan(int(test.countJobs(minute)), test.hasBackfill, now)
+			highest = max(highest, controller.coarsening)
+		}
+		if highest != test.expected {
+			t.Errorf("%s gives the coarsening %d, expected %d", name, highest, test.expected)
+		}
+	}
+}
+
+// The writer finishes one job in every second epoch for half an hour, and then ten in each.
+func TestOverloadedWriterCoarsensAndRecovers(t *testing.T) {
+	f := newFixture(t)
+	f.setBudget(math.MaxInt64, math.MaxInt64)
+	f.advance(2)
+	runEpochs := func(epochCount int, countJobs func(index int) int) {
+		for index := range epochCount {
+			f.progress.Last, f.progress.Now = f.progress.Last+1, f.progress.Now.Add(traffic.EpochDuration)
+			f.progress.Feed = f.buildFeed()
+			for range countJobs(index) {
+				_, err := f.runJob(f.db)
+				testkit.RequireNoError(t, err)
+			}
+		}
+	}
+	runEpochs(180, func(index int) int { return index % 2 })
+	if actual := f.readUsage().GetOverloadCoarsening(); actual != maxOverloadCoarsening {
+		t.Errorf("the coarsening of an overloaded writer is %d, expected %d", actual, maxOverloadCoarsening)
+	}
+	runEpochs(48, func(int) int { return 10 })
+	if actual := f.readUsage().GetOverloadCoarsening(); actual != 0 {
+		t.Errorf("the coarsening after the overload is %d, expected 0", actual)
+	}
+	expected := float64(4 * f.progress.EpochCount())
+	if answer := f.requireAnswer(f.progress.Range, query.Request{Keys: []string{"1"}}); answer.Partial || answer.Results[0].Lower != expected {
+		t.Errorf("the range has %+v, partial %t, expected %g packets", answer.Results[0], answer.Partial, expected)
 	}
 }

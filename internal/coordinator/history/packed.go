@@ -29,13 +29,10 @@ const (
 // A packed block starts with a change of the group by 0, which no other block has.
 var packedBlockPrefix = [2]byte{isNewGroupFlag, 0}
 
-// The lowest bits of a key in a packed block.
+// The lowest two bits of a key in a packed block are its kind. Kind 0 has long counts, and kind 1 packed ones, of a key that was
+// never rounded. Kind 2 has packed counts and the table's threshold. thresholdKind has a byte that states its own, and isPackedFlag.
 const (
-	longKind = iota
-	packedKind
-	// packedRoundedKind has the table's threshold. thresholdKind has a byte that states its own, and isPackedFlag.
-	packedRoundedKind
-	thresholdKind
+	thresholdKind      = 3
 	isPackedGroupFlag  = 4
 	packedFlagBitCount = 3
 	isPackedFlag       = 0x80

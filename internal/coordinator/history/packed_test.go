@@ -39,8 +39,9 @@ func TestPackedCountsAreUnbiasedAndNeverUnderstateTheirVariance(t *testing.T) {
 				t.Fatalf("%+v has the code %x of %d bytes", counts, code, byteCount)
 			}
 			sum.Accumulate(&actual)
-			squaredErrors.Packets.Value += math.Pow(actual.Packets.Value-counts.Packets.Value, 2)
-			squaredErrors.Bytes.Value += math.Pow(actual.Bytes.Value-counts.Bytes.Value, 2)
+			packetError, byteError := actual.Packets.Value-counts.Packets.Value, actual.Bytes.Value-counts.Bytes.Value
+			squaredErrors.Packets.Value += packetError * packetError
+			squaredErrors.Bytes.Value += byteError * byteError
 			for _, measure := range []traffic.Measure{traffic.Packets, traffic.Bytes} {
 				expected, read := counts.Select(measure), actual.Select(measure)
 				if growth := read.Variance / expected.Variance; growth < 1-1e-12 || growth > 1.55 || math.Abs(read.Value-expected.Value) > 0.78*math.Sqrt(expected.Variance) {

@@ -69,6 +69,7 @@ type planner struct {
 	hasArchive     bool
 	// budgetTime is the Progress.Now of the last job that has enforced the budget.
 	budgetTime time.Time
+	overload   overloadController
 	// No epoch before amendedEpoch must be recorded again for the changes up to amendedVersion.
 	amendedEpoch   traffic.Epoch
 	amendedVersion uint64
@@ -117,7 +118,9 @@ func (p *planner) makePlan(db pebble.Reader, progress Progress) (*plan, error) {
 		planner: p, Progress: progress, db: db, index: index, first: traffic.Epoch(index.GetFirstEpoch()),
 		next: traffic.Epoch(index.GetNextEpoch()), horizon: traffic.Epoch(index.GetHorizonEpoch()),
 	}
-	return result, result.listJobs()
+	err = result.listJobs()
+	p.overload.observePlan(len(result.jobs), len(progress.Backfills) > 0 || progress.IsReconnecting, progress.Now)
+	return result, err
 }
 
 func (p *plan) listJobs() error {
@@ -198,10 +201,13 @@ func (p *plan) selectJobs(workerCount int) (selected []*job) {
 
 // newRecordJob returns the job that writes or replaces the own tables of epochs.
 func (p *plan) newRecordJob(epochs Range) *job {
-	isProvisional := epochs.First > p.next
+	isProvisional, coarsening := epochs.First > p.next, p.overload.coarsening
 	return &job{
 		lock: lock{epochs, ownTables}, changed: []Range{epochs}, isRecent: epochs.First > p.Last-recentEpochCount,
-		run: func(u *update, ctx context.Context) error { return u.recordEpochs(ctx, epochs, isProvisional) },
+		run: func(u *update, ctx context.Context) error {
+			u.setOverloadCoarsening(coarsening)
+			return u.recordEpochs(ctx, epochs, isProvisional)
+		},
 	}
 }
 

@@ -27,6 +27,8 @@ type update struct {
 	index *historypb.Index
 	// edits of the index belong to the records in command.
 	edits []func(*historypb.Index)
+	// overloadCoarsening is Usage.overload_coarsening in a job that records epochs, and otherwise 0.
+	overloadCoarsening int
 	// isSubmitted is set while earlier records may be uncommitted.
 	isSubmitted bool
 }
@@ -188,7 +190,7 @@ func (u *update) describePrecision(marker *historypb.Marker) precision {
 	if u.Policy == nil {
 		return precision{}
 	}
-	return precision{u.Policy.FindTarget, int(u.index.GetUsage().GetCoarsening()), len(marker.GetRegions())}
+	return precision{u.Policy.FindTarget, int(u.index.GetUsage().GetCoarsening()) + u.overloadCoarsening, len(marker.GetRegions())}
 }
 
 // deleteRollUps deletes the periods that enclose epoch, which are then read from their parts and rolled up again.

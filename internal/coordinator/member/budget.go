@@ -25,7 +25,7 @@ const (
 	defaultReservedShare, maxDefaultReservedBytes = 0.1, 32 << 30
 	// History leaves reservedShare of a disk free, and at most maxReservedBytes.
 	reservedShare, maxReservedBytes = 0.02, 16 << 30
-	// Sample rows get rowShare of the budget, and on one machine at most maxRowBytes: 40 GB for each direction.
+	// Sample rows get rowShare of the budget. Those of one machine are planned for at most maxRowBytes: 40 GB for each direction.
 	rowShare, maxRowBytes = 0.4, 80e9
 	// diskInterval is how long a measurement of the disk is reused.
 	diskInterval = 5 * time.Second
@@ -119,8 +119,8 @@ func computeHistorySpace(configuredBytes int64, usage vfs.DiskUsage, usedBytes u
 type HistoryBudget struct {
 	// TargetBytes, TableBytes and BillingBytes are as in history.Policy.
 	TargetBytes, TableBytes, BillingBytes int64
-	// RowBytes limits the sample rows, which the others exclude.
-	RowBytes int64
+	// RowBytes limits the sample rows, which the others exclude. RowTargetBytes is the size for which new ones are planned.
+	RowBytes, RowTargetBytes int64
 }
 
 // FindHistoryBudget returns the budget of the shard, from its members' last reports.
@@ -150,10 +150,11 @@ func combineSpaces(spaces []*peerpb.HistorySpace, stored storedBytes, coordinato
 	rowLimit, room := int64(maxRowBytes/float64(coordinatorCount)), rooms[(len(spaces)-1)/2]
 	computeRowShare := func(byteCount int64) int64 { return min(int64(rowShare*float64(byteCount)), rowLimit) }
 	target, smallest, usual := min(slices.Min(budgets), room), min(limits[0], room), limits[len(spaces)/2]
+	rowBytes := max(computeRowShare(smallest), smallest-stored.tables)
 	return HistoryBudget{
 		TargetBytes:  target - computeRowShare(target),
 		TableBytes:   smallest - min(stored.rows, computeRowShare(smallest)),
 		BillingBytes: usual - min(stored.rows, computeRowShare(usual)),
-		RowBytes:     min(max(computeRowShare(smallest), smallest-stored.tables), rowLimit),
+		RowBytes:     rowBytes, RowTargetBytes: min(rowBytes, rowLimit),
 	}
 }

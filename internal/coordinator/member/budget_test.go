@@ -33,12 +33,12 @@ func TestHistoryBudgetFollowsSettingsAndDisks(t *testing.T) {
 	} {
 		// Tables and rows both exceed their shares.
 		actual := combineSpaces(test.spaces, storedBytes{unlimitedBytes, unlimitedBytes}, 1)
-		if (HistoryBudget{actual.TargetBytes / gigabyte, actual.TableBytes / gigabyte, actual.BillingBytes / gigabyte, actual.RowBytes / gigabyte}) !=
-			(HistoryBudget{test.target, test.tables, test.billing, test.rows}) {
+		if (HistoryBudget{actual.TargetBytes / gigabyte, actual.TableBytes / gigabyte, actual.BillingBytes / gigabyte, actual.RowBytes / gigabyte, actual.RowTargetBytes / gigabyte}) !=
+			(HistoryBudget{test.target, test.tables, test.billing, test.rows, test.rows}) {
 			t.Errorf("%s gives %+v, expected %+v in gigabytes", name, actual, test)
 		}
 	}
-	if actual := combineSpaces([]*peerpb.HistorySpace{describeSpace(0, 2000, 2000, 0, 4)}, storedBytes{}, 4); actual.RowBytes != 20*gigabyte || actual.TargetBytes != 280*gigabyte {
+	if actual := combineSpaces([]*peerpb.HistorySpace{describeSpace(0, 2000, 2000, 0, 4)}, storedBytes{}, 4); actual.RowTargetBytes != 20*gigabyte || actual.TargetBytes != 280*gigabyte {
 		t.Errorf("one of four coordinators of a machine has %+v, expected 20 GB of rows and 280 GB of tables", actual)
 	}
 }
@@ -46,7 +46,7 @@ func TestHistoryBudgetFollowsSettingsAndDisks(t *testing.T) {
 func TestDefaultBudgetDeletesOnlyOnANearlyFullDisk(t *testing.T) {
 	for _, coordinatorCount := range []int{1, 2, 7} {
 		for tables := range int64(101) {
-			for rows := int64(0); tables+rows <= 100 && rows <= 80/int64(coordinatorCount); rows++ {
+			for rows := int64(0); tables+rows <= 100; rows++ {
 				free, stored := 100-tables-rows, storedBytes{tables * gigabyte, rows * gigabyte}
 				space := describeSpace(0, 100, float64(free), float64(tables+rows), coordinatorCount)
 				budget := combineSpaces([]*peerpb.HistorySpace{space, space, space}, stored, coordinatorCount)

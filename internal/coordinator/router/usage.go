@@ -66,7 +66,7 @@ func (r *Router) describeHistory(usage *historypb.Usage) *api.HistoryStatus {
 	}
 	retention := r.member.FindRetention()
 	status := &api.HistoryStatus{
-		BudgetBytes: usage.GetBudgetBytes(), CoarseningFactor: 1 << usage.GetCoarsening(),
+		BudgetBytes: usage.GetBudgetBytes(), CoarseningFactor: 1 << usage.GetCoarsening(), OverloadFactor: 1 << usage.GetOverloadCoarsening(),
 		BytesAfter30Days: history.ProjectBytes(usage, retention.Summaries, retention.Reports, 30*24*time.Hour),
 		FinalBytes:       history.ProjectBytes(usage, retention.Summaries, retention.Reports, history.MaxReportRetention),
 	}

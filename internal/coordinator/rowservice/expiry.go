@@ -16,9 +16,6 @@ const (
 	expiryStep traffic.Epoch = 60
 )
 
-// findDiskBytes returns the shard's budget for sample rows.
-func (s *Service) findDiskBytes() float64 { return float64(s.member.FindHistoryBudget().RowBytes) }
-
 func (s *Service) runExpiry(ctx context.Context) {
 	s.member.RepeatAsLeader(ctx, "delete expired sample rows", expiryInterval, commandTimeout, func(ctx context.Context) error {
 		if !s.isActive() {
@@ -36,7 +33,7 @@ func (s *Service) runExpiry(ctx context.Context) {
 		}
 		// The cutoff, unlike the wall clock, cannot jump.
 		cutoff := s.member.Store.State().Cutoff
-		target, storedBytes, err := chooseHorizons(horizons, first, cutoff, uint64(s.findDiskBytes()), func(candidate *rowpb.Horizons) (uint64, error) {
+		target, storedBytes, err := chooseHorizons(horizons, first, cutoff, uint64(s.member.FindHistoryBudget().RowBytes), func(candidate *rowpb.Horizons) (uint64, error) {
 			return rowstore.EstimateBytes(db, candidate)
 		})
 		if s.metrics.storedBytes.Set(float64(storedBytes)); err != nil || target == nil {

@@ -80,7 +80,7 @@ func (s *Service) planEpoch(ctx context.Context, state *planning, epoch traffic.
 	s.cost = s.cost.Decay()
 	cost, classCounts := s.cost, s.classPacketCounts
 	s.mutex.Unlock()
-	rowCount := cost.ChooseRowCount(state.summaryBytes, min(s.findDiskBytes(), maxDirectionBytes*float64(len(directions))), len(directions))
+	rowCount := cost.ChooseRowCount(state.summaryBytes, min(float64(s.member.FindHistoryBudget().RowTargetBytes), maxDirectionBytes*float64(len(directions))), len(directions))
 	plans := &rowpb.Plans{Epoch: int64(epoch), Directions: []*rowpb.Plan{{}, {}}}
 	for _, direction := range directions {
 		demand, err := readDemand(merged.SelectDirection(direction))
