@@ -31,8 +31,9 @@ import (
 // fleet calls a running cluster without the API's client, which would retry and decode every answer.
 type fleet struct {
 	*cluster.Cluster
-	http       *http.Client
-	adminToken string
+	http *http.Client
+	// token is that of the client file.
+	token string
 	// isKilled is indexed like Coordinators.
 	isKilled []atomic.Bool
 	// cpuSeconds has the last reading of each process, by its ID.
@@ -42,6 +43,9 @@ type fleet struct {
 func newFleet(running *cluster.Cluster) (*fleet, error) {
 	var config client.Config
 	err := configfile.Load(running.AdminConfigFile, &config)
+	for index := len(running.Coordinators); index < len(config.URLs); index++ {
+		running.Coordinators = append(running.Coordinators, cluster.Coordinator{Name: fmt.Sprint(index), APIURL: config.URLs[index]})
+	}
 	roots := x509.NewCertPool()
 	roots.AppendCertsFromPEM([]byte(config.Authority))
 	transport := &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, MaxIdleConnsPerHost: 1000}
@@ -78,7 +82,7 @@ func (f *fleet) call(ctx context.Context, index int, path string, body []byte, h
 }
 
 func (f *fleet) callAsAdmin(ctx context.Context, index int, path string, body []byte, header ...string) ([]byte, error) {
-	return f.call(ctx, index, path, body, append(header, "Authorization", "Bearer "+f.adminToken, "Content-Type", "application/json")...)
+	return f.call(ctx, index, path, body, append(header, "Authorization", "Bearer "+f.token, "Content-Type", "application/json")...)
 }
 
 // enrollSilentEdges gives each region consecutive edges. It writes no credentials.

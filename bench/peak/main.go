@@ -26,8 +26,10 @@ import (
 
 var (
 	binary            = flag.String("binary", "sketchmon", "the program to measure")
+	clientFile        = flag.String("client", "", "instead measure the running cluster of this client file, whose edges have -scenario, -edges and -seed")
+	dashboardPath     = flag.String("path", "", "replaces the dashboards' queries, with a random number below 1,000 for %03d")
 	scenario          = flag.String("scenario", "steady", "the traffic of the edges that report")
-	seed              = flag.Uint64("seed", 1, "the seed of the traffic and the queries")
+	seed              = flag.Uint64("seed", 1, "the seed of the traffic")
 	edgeCount         = flag.Int("edges", 200, "the edges that report")
 	regionCount       = flag.Int("regions", 0, "their regions; 0 selects the scenario's")
 	silentEdgeCount   = flag.Int("silent-edges", 0, "further edges, which are enrolled and never report")
@@ -46,7 +48,9 @@ var (
 )
 
 func main() {
-	flag.Parse()
+	if flag.Parse(); *clientFile != "" && *shouldKill {
+		log.Fatal("-kill excludes -client")
+	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := run(ctx)
 	if stop(); err != nil {
@@ -55,14 +59,16 @@ func main() {
 }
 
 func run(ctx context.Context) (err error) {
-	running, err := cluster.Start(ctx, cluster.Options{
-		Executable: *binary, ShardsPerGroup: *shardCount, CoordinatorCores: *coreCount,
-		Workload: workload.Spec{Scenario: *scenario, EdgeCount: *edgeCount, RegionCount: *regionCount, Seed: *seed},
-	})
+	spec := workload.Spec{Scenario: *scenario, EdgeCount: *edgeCount, RegionCount: *regionCount, Seed: *seed}
+	running := &cluster.Cluster{AdminConfigFile: *clientFile}
+	if *clientFile != "" {
+		running.Workload, err = workload.Load(spec)
+	} else if running, err = cluster.Start(ctx, cluster.Options{Executable: *binary, ShardsPerGroup: *shardCount, CoordinatorCores: *coreCount, Workload: spec}); err == nil {
+		defer func() { err = errors.Join(err, running.Stop()) }()
+	}
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, running.Stop()) }()
 	f, err := newFleet(running)
 	if err != nil {
 		return err

@@ -57,7 +57,11 @@ func (r *results) print(name string) {
 }
 
 func (f *fleet) send(ctx context.Context, index int, path string, due time.Time) result {
-	body, err := f.call(ctx, index, path, nil)
+	var header []string
+	if *clientFile != "" { // A local cluster permits anonymous reads.
+		header = []string{"Authorization", "Bearer " + f.token}
+	}
+	body, err := f.call(ctx, index, path, nil, header...)
 	return result{time.Since(due), body, err}
 }
 
@@ -65,7 +69,7 @@ func (f *fleet) send(ctx context.Context, index int, path string, due time.Time)
 func startClients(ctx context.Context, group *sync.WaitGroup, count int, period time.Duration, start, end time.Time, read func(index int, random *rand.Rand, due time.Time)) {
 	for index := range count {
 		group.Go(func() {
-			random := rand.New(rand.NewPCG(*seed, uint64(index)))
+			random := rand.New(rand.NewPCG(*seed+uint64(start.Unix()), uint64(index)))
 			for due := start.Add(time.Duration(random.Float64() * float64(period))); time.Now().Before(end) && due.Before(end) && wait.Sleep(ctx, time.Until(due)); {
 				read(index, random, due)
 				if due = due.Add(period); period == 0 {
@@ -82,6 +86,9 @@ func (f *fleet) startDashboards(ctx context.Context, group *sync.WaitGroup, star
 		path := "/top?dimension=" + []string{"src_prefix", "customer", "dst_port"}[random.IntN(3)]
 		if random.IntN(2) == 0 {
 			path = fmt.Sprintf("/count?dimension=dst_port&key=443&key=%d", 1+random.IntN(60_000))
+		}
+		if *dashboardPath != "" {
+			path = fmt.Sprintf(*dashboardPath, random.IntN(1000))
 		}
 		collected.add(f.send(ctx, index, path+"&"+*extraParameters, due))
 	})

@@ -106,27 +106,16 @@ func CheckEpoch(ctx context.Context, backend api.Backend, fleet api.FleetView, o
 		return nil, err
 	}
 	total := fleet.Timeline[len(fleet.Timeline)-1]
-	// Both directions share the budget.
-	otherRows, err := backend.RegionLoads(ctx, traffic.Egress-direction, fleet.Epoch, fleet.Epoch)
-	if err != nil {
-		return nil, err
-	}
-	both := total
-	for _, row := range otherRows {
-		both.SampledPackets += row.SampledPackets
-		both.CoveredCount += row.CoveredCount
-	}
 	verdict := &Verdict{
 		Epoch:     fleet.Epoch,
 		Start:     fleet.Epoch.Start(),
 		End:       fleet.Epoch.End(),
 		Direction: direction,
 		Partial:   total.IsPartial(),
-		Checks:    []Check{checkBudget(fleet, both, options.IsNewest && status.Allocation != nil)},
 	}
 	checker := targetChecker{
 		backend:          backend,
-		base:             query.Request{Epoch: &fleet.Epoch, Direction: direction, OmitMissing: true, IncludesRows: true},
+		base:             query.Request{Epoch: &fleet.Epoch, Direction: direction, OmitMissing: true, AbridgesGaps: true, IncludesRows: true},
 		dimensions:       slices.DeleteFunc(slices.Clone(status.Dimensions), traffic.Dimension.IsPair),
 		smallKeyFactor:   max(agreed.KeyLists.ErrorFactor(), 1),
 		fleetPackets:     float64(total.Packets),
@@ -136,19 +125,37 @@ func CheckEpoch(ctx context.Context, backend api.Backend, fleet api.FleetView, o
 	overrideLabels := listOverrideLabels(status, direction)
 	checker.findEdgeTarget = func(region string) contract.Target { return agreed.SelectTargets(overrideLabels[region]).Edge }
 	checker.regions = rankRegions(fleet.Regions, func(region string) contract.Target { return agreed.SelectTargets(overrideLabels[region]).Region })
+	// Each step mostly waits for other shards, so they run together.
+	steps := []checkStep{func(ctx context.Context) ([]Check, error) {
+		// Both directions share the budget.
+		otherRows, err := backend.RegionLoads(ctx, traffic.Egress-direction, fleet.Epoch, fleet.Epoch)
+		both := total
+		for _, row := range otherRows {
+			both.SampledPackets += row.SampledPackets
+			both.CoveredCount += row.CoveredCount
+		}
+		return []Check{checkBudget(fleet, both, options.IsNewest && status.Allocation != nil)}, err
+	}}
 	for _, checker.base.Measure = range []traffic.Measure{traffic.Packets, traffic.Bytes} {
-		checks, err := checker.checkTargets(ctx, agreed)
-		if err != nil {
-			return nil, err
-		}
-		watchChecks, err := checker.checkWatches(ctx, agreed.Watches)
-		if err != nil {
-			return nil, err
-		}
-		verdict.Checks = slices.Concat(verdict.Checks, checks, watchChecks)
+		steps = append(steps, checker.listSteps(agreed)...)
 	}
+	checks := make([][]Check, len(steps))
+	group, ctx := errgroup.WithContext(ctx)
+	for index, step := range steps {
+		group.Go(func() (err error) {
+			checks[index], err = step(ctx)
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	verdict.Checks = slices.Concat(checks...)
 	return verdict, nil
 }
+
+// checkStep returns some of Verdict.Checks.
+type checkStep func(context.Context) ([]Check, error)
 
 // listOverrideLabels returns the labels by which the current plan has selected each region's targets.
 func listOverrideLabels(status api.Status, direction traffic.Direction) map[string]traffic.Labels {
@@ -163,8 +170,8 @@ func listOverrideLabels(status api.Status, direction traffic.Direction) map[stri
 	return labels
 }
 
-// checkTargets returns a check for each kind of scope that has a target in the checker's measure.
-func (t targetChecker) checkTargets(ctx context.Context, agreed contract.Contract) (checks []Check, err error) {
+// listSteps returns a step for each kind of scope that has a target in the checker's measure, and one for the watches.
+func (t targetChecker) listSteps(agreed contract.Contract) (steps []checkStep) {
 	var regionError, edgeError float64
 	for _, targets := range agreed.ListTargets() {
 		regionError = cmp.Or(regionError, targets.Region.SelectError(t.base.Measure))
@@ -182,13 +189,13 @@ func (t targetChecker) checkTargets(ctx context.Context, agreed contract.Contrac
 		if kind.relativeError == 0 {
 			continue
 		}
-		check := t.newErrorCheck(kind.name, kind.relativeError)
-		if err := kind.check(ctx, &check); err != nil {
-			return nil, err
-		}
-		checks = append(checks, check)
+		steps = append(steps, func(ctx context.Context) ([]Check, error) {
+			check := t.newErrorCheck(kind.name, kind.relativeError)
+			err := kind.check(ctx, &check)
+			return []Check{check}, err
+		})
 	}
-	return checks, nil
+	return append(steps, func(ctx context.Context) ([]Check, error) { return t.checkWatches(ctx, agreed.Watches) })
 }
 
 func checkBudget(fleet api.FleetView, total api.RegionLoad, isNewest bool) Check {
