@@ -194,7 +194,8 @@ func (s *solution) chooseBudget() float64 {
 	case !budgets.FollowsLoad():
 		return fixed
 	case s.shards[0].IsAssumed:
-		return max(s.computeDemand(), fixed, s.computeIdleDemand())
+		demand := max(s.computeDemand(), fixed)
+		return max(demand, s.computeIdleDemand(demand))
 	default:
 		return s.computeDemand()
 	}

@@ -236,10 +236,12 @@ func TestColdStartKeepsToBudget(t *testing.T) {
 }
 
 func TestSmallIdleFleetMeetsTargetsInItsFirstEpoch(t *testing.T) {
-	f := newTestFleet(t, contract.Default(), newEvenEdges(180, 5e6), 1)
-	f.rate = func(edge *testEdge, seconds float64) float64 { return edge.baseRate * min(math.Floor(seconds/20), 1) }
-	f.runEpochs(3).checkTargets()
-	f.checkBudget()
+	for edgeCount, packetRate := range map[int]float64{180: 5e6, 500: 10e6} {
+		f := newTestFleet(t, contract.Default(), newEvenEdges(edgeCount, packetRate), 1)
+		f.rate = func(edge *testEdge, seconds float64) float64 { return edge.baseRate * min(math.Floor(seconds/20), 1) }
+		f.runEpochs(3).checkTargets()
+		f.checkBudget()
+	}
 }
 
 func TestObservedPeakOutranksStatedOne(t *testing.T) {

@@ -134,16 +134,20 @@ func (r *regionStatistics) findMaxEdgeLoad() (load float64) {
 }
 
 // computeIdleDemand returns the least budget that follows the load for the first epoch of an idle fleet. That budget must hold at
-// assumedFleetRate, but a small fleet is far more likely to get assumedEdgeRate on each edge, where its floors are much lower.
-// So it covers the former load at the weights that the latter needs: 180 edges sample 1 in 6, and 4,000 gain nothing.
-func (s *solution) computeIdleDemand() (work float64) {
+// assumedFleetRate, but a small fleet is far more likely to get about assumedEdgeRate on each edge, where its floors are much lower.
+// So it covers the former load at the weights that the fleet's lowest floor needs, as far as the likely load then takes no more
+// than demand: 500 edges sample 1 in 6, and 4,000 gain nothing. It always covers the weights that the likely load needs.
+func (s *solution) computeIdleDemand(demand float64) float64 {
 	if s.shards[0].IsWarmingUp {
 		return 0 // The fleet may have traffic, and its edges are about to report it.
 	}
-	likelyLoad := forecast.NewExactRange(assumedEdgeRate * epochSeconds * s.countEdges())
-	slack := s.findScopeWeights(s.getFleetGoal(), likelyLoad).Low / s.limits.Scope.MaxWeights.Low
+	var assumedWork float64
 	for _, planned := range s.listStrata() {
-		work += planned.Count * planned.Load.High / (slack * planned.maxWeights.Low)
+		assumedWork += planned.Count * planned.Load.High / planned.maxWeights.Low
 	}
-	return work
+	computeWork := func(load float64) float64 {
+		return assumedWork * s.limits.Scope.MaxWeights.Low / s.findScopeWeights(s.getFleetGoal(), forecast.NewExactRange(load)).Low
+	}
+	likelyLoad := assumedEdgeRate * epochSeconds * s.countEdges()
+	return max(computeWork(likelyLoad), min(computeWork(1), demand*s.limits.Load.High/max(likelyLoad, 1)))
 }
