@@ -77,7 +77,7 @@ func (p *Service) CompareContract(ctx context.Context, request *peerpb.JSON) (*p
 				return fmt.Errorf("watches[%d]: %w", index, err)
 			}
 		}
-		change = api.ContractChange{Current: planner.Explain(now), Proposed: planner.DryRun(now, proposed, p.readWatchedEpoch(proposed), proposals)}
+		change = api.ContractChange{Current: planner.Explain(now), Proposed: planner.DryRun(now, proposed, p.readNewestEpoch(), proposals)}
 		return nil
 	})
 	return peer.EncodeJSON(change, err)
@@ -118,11 +118,16 @@ func (p *Service) ReadProposedStatistics(_ context.Context, request *peerpb.JSON
 	return reply, err
 }
 
-// readWatchedEpoch returns the summaries of the newest finished epoch, if proposed has a watch to locate in them.
+// readWatchedEpoch is readNewestEpoch, if proposed has a watch to locate in them.
 func (p *Service) readWatchedEpoch(proposed contract.Contract) []*summary.Summary {
 	if len(proposed.Watches) == 0 {
 		return nil
 	}
+	return p.readNewestEpoch()
+}
+
+// readNewestEpoch returns the summaries of the newest finished epoch.
+func (p *Service) readNewestEpoch() []*summary.Summary {
 	state := p.member.Store.State()
 	return p.readStoredEpoch(state, min(p.epochs.FindFinishedEpoch(state), state.HighestEpoch))
 }

@@ -23,8 +23,9 @@ type Rounding struct {
 	Listing *summary.Listing
 	// Share is the edge's part of the fleet's uplink budget.
 	Share bytebudget.Share
-	// HasFineLengths is as in summary.Options.
+	// HasFineLengths and ShortFactor are as in summary.Options.
 	HasFineLengths bool
+	ShortFactor    float64
 	// Site is for the epoch's feed, unless canFeed is false.
 	Site    allocator.SiteLimits
 	canFeed bool
@@ -61,7 +62,7 @@ func (c *Controller) ChooseRounding(epoch traffic.Epoch, packetCount uint64, pro
 	// A new share and a new watch need no boundary, so they come from the newest plan.
 	rounding := Rounding{
 		Quantum: omitSmall(plan.ComputeQuantum(load)), ByteLimit: int(plan.ByteLimit),
-		Share: c.share, usual: c.profiles.Usual(), isPlanned: !plan.IsProvisional, HasFineLengths: plan.HasByteTarget,
+		Share: c.share, usual: c.profiles.Usual(), isPlanned: !plan.IsProvisional, HasFineLengths: plan.HasByteTarget, ShortFactor: plan.ShortFactor,
 	}
 	rounding.Site, rounding.canFeed = plan.ComputeSiteLimits(load)
 	for _, watched := range c.plan.WatchedKeys {
@@ -86,7 +87,7 @@ func (c *Controller) ChooseRounding(epoch traffic.Epoch, packetCount uint64, pro
 func (r *Rounding) Seal(edge traffic.EdgeID, instanceID uint64, measurement sketch.Measurement, random *rand.Rand) (encoded []byte, profile bytebudget.Profile) {
 	options := summary.Options{
 		Edge: edge, InstanceID: instanceID, Schema: measurement.Schema,
-		Quantum: r.Quantum, ByteLimit: r.ByteLimit, UnroundedKeys: r.WatchedKeys, Listing: r.Listing, HasFineLengths: r.HasFineLengths,
+		Quantum: r.Quantum, ByteLimit: r.ByteLimit, UnroundedKeys: r.WatchedKeys, Listing: r.Listing, HasFineLengths: r.HasFineLengths, ShortFactor: r.ShortFactor,
 	}
 	if r.Share.Mode == bytebudget.ModeNone {
 		return summary.Seal(options, measurement, random), bytebudget.Profile{}

@@ -52,7 +52,7 @@ func (a *Aggregate) listGroups(weights listWeights, dimension traffic.Dimension)
 }
 
 func computeScopes(table *summary.Table, weight float64) Scopes {
-	return Scopes{table.Header.ComputeScope(traffic.Packets, table.Dimension, weight), table.Header.ComputeScope(traffic.Bytes, table.Dimension, weight)}
+	return Scopes{table.Header.ComputeScope(traffic.Packets, table.Dimension, weight), table.Header.ComputeScope(traffic.Bytes, table.Dimension, table.LimitByteWeight(weight))}
 }
 
 // applyLists returns scope with the weights of keys. Only a single key can be listed.

@@ -3,6 +3,7 @@ package allocator
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -13,7 +14,7 @@ import (
 
 // DryRun describes the plan that proposed would give at the current forecasts. It changes no plan.
 // The cost of a watch that the current contract lacks comes from its traffic in recent, which
-// holds at most one summary for each of this shard's edges.
+// holds at most one summary for each of this shard's edges. So does the growth of summaries at finer rates.
 func (p *Planner) DryRun(now time.Time, proposed contract.Contract, recent ...*summary.Summary) FleetExplanation {
 	return p.dryRun(now, proposed, recent, nil)
 }
@@ -25,7 +26,48 @@ func (p *Planner) dryRun(now time.Time, proposed contract.Contract, recent []*su
 	for index, name := range slices.Sorted(maps.Keys(p.exchange.shards)) {
 		problem.shards[1+index] = cmp.Or(others[name], problem.shards[1+index])
 	}
-	return problem.solveFleet(watches).explain()
+	s := problem.solveFleet(watches)
+	if exponent, isKnown := measureSizeExponent(recent); isKnown {
+		problem.fleetContract = p.config.Contract
+		s.correctByteScales(problem.solveFleet(p.watches), exponent)
+	}
+	return s.explain()
+}
+
+// measureSizeExponent returns the percentage by which summaries grow if their resolution is 1% finer. That is the share of their
+// entries of at most one sample or quantum (Good and Turing): 3/4 on Zipf traffic, and far less on sessions.
+func measureSizeExponent(summaries []*summary.Summary) (exponent float64, isKnown bool) {
+	const maxSummaryCount = 1000
+	var marginalCount, entryCount float64
+	var columns summary.Columns
+	for index := 0; index < len(summaries); index += 1 + len(summaries)/maxSummaryCount {
+		sealed := summaries[index]
+		for i := range sealed.Tables {
+			// Stored summaries were validated.
+			if columns.Reset(); sealed.Tables[i].Dimension.IsPair() || sealed.Tables[i].AppendColumns(&columns) != nil {
+				continue
+			}
+			maxPackets := errorTolerance * sealed.Tables[i].Weight()
+			for _, key := range columns.Keys {
+				entryCount++
+				if columns.Counts[key.Index].Packets.Value <= maxPackets {
+					marginalCount++
+				}
+			}
+		}
+	}
+	return marginalCount / max(entryCount, 1), entryCount > 0
+}
+
+// correctByteScales makes the stated bytes of s follow from those of current, which has the same strata, by exponent.
+func (s *solution) correctByteScales(current *solution, exponent float64) {
+	for i := range s.regions {
+		for j := range s.regions[i].strata {
+			planned, used := &s.regions[i].strata[j], &current.regions[i].strata[j]
+			ratio := max(used.weight, used.quantum) / max(planned.weight, planned.quantum)
+			planned.ByteScale *= math.Pow(ratio, exponent-0.75)
+		}
+	}
 }
 
 // summarizeProposal returns the shard's statistics with the watched keys and the packet lengths that proposed needs.

@@ -94,7 +94,7 @@ func (s *solution) explain() FleetExplanation {
 		EdgeCount:        int(s.countEdges()),
 		Load:             explainLoad(s.limits.Load),
 		SampleRateBudget: s.limits.Budget / epochSeconds,
-		Accuracy:         s.explainAccuracy(s.listStrata(), s.getFleetGoal(), s.limits.Load),
+		Accuracy:         s.explainAccuracy(s.listStrata(), s.getFleetGoal(), s.limits.Load, s.limits.Scope.ShortFactor),
 		TargetCosts:      s.explainTargetCosts(),
 		BytePrice:        s.limits.SamplesPerByte,
 		Regions:          []RegionExplanation{},
@@ -121,7 +121,7 @@ func (s *solution) explain() FleetExplanation {
 			MinProbability:  1,
 			Cost:            Cost{SampleRate: r.watchWork / epochSeconds},
 			SurgeSampleRate: s.computeSurgeWork(w, r.computeMeanProbability(1)) / epochSeconds,
-			Accuracy:        s.explainAccuracy(r.strata, r.getGoal(), r.Load),
+			Accuracy:        s.explainAccuracy(r.strata, r.getGoal(), r.Load, r.scope.ShortFactor),
 		}
 		for j := range r.strata {
 			planned := &r.strata[j]
@@ -160,10 +160,15 @@ func (e *FleetExplanation) addShortfall(scope ScopeKind, count int, accuracy Acc
 	e.Shortfalls[index].WorstError = max(e.Shortfalls[index].WorstError, accuracy.findMissedError())
 }
 
-func (s *solution) explainAccuracy(strata []stratum, goal scopeGoal, load forecast.Range) Accuracy {
+func (s *solution) explainAccuracy(strata []stratum, goal scopeGoal, load forecast.Range, shortFactor float64) Accuracy {
 	return s.checkPromise(goal, load, func(load float64) Accuracy {
 		target := s.model.newScopeTarget(goal, load)
-		computeError := func(part packetTarget) float64 { return s.model.computeScopeError(strata, part) }
+		computeError := func(part packetTarget) float64 {
+			if part.isBytes() {
+				return s.model.computeScopeError(strata, part)
+			}
+			return s.model.computeScopeError(scaleRates(strata, shortFactor), part)
+		}
 		return newAccuracy(target, computeError, func() Constraint { return s.model.findMissCause(strata, target) })
 	})
 }

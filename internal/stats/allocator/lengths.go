@@ -88,12 +88,17 @@ func (h *lengthHistory) observe(observation *Observation) {
 	}
 }
 
-// describe returns a copy of the newest lengths, or nil if there are none.
-func (h *lengthHistory) describe() *packetLengths {
+// describe returns a copy of the newest lengths, or nil if there are none. load is the edge's newest. A hint has no bytes,
+// so the packets by which that has risen above the newest summary count as the shortest ones, as those of a flood are.
+func (h *lengthHistory) describe(load float64) *packetLengths {
 	if h.newest.Packets == 0 {
 		return nil
 	}
-	return new(h.newest)
+	lengths := h.newest
+	if load > lengths.Packets && forecast.HasChanged(load, lengths.Packets) {
+		lengths.Packets, lengths.Bytes = load, lengths.Bytes+(load-lengths.Packets)*lengths.Smallest
+	}
+	return &lengths
 }
 
 // sumLengths sets the fleet's packet lengths. s must have the regions of all shards.

@@ -121,7 +121,7 @@ func (p *Planner) forecastLoads(now time.Time, needsLengths bool) *Loads {
 				IsStarting:     edge.load.IsStarting(),
 			}, edge.watchedCounts, edge.usage}
 			if needsLengths {
-				region.Edges[i].Lengths = edge.lengths.describe()
+				region.Edges[i].Lengths = edge.lengths.describe(level.Expected)
 			}
 			isReporting := edge.load.HasData() && edge.load.Age(now) < 3*traffic.EpochDuration
 			// A host that has stopped before its first summary must not keep its part of the budget.

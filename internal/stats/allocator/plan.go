@@ -44,6 +44,8 @@ type Plan struct {
 
 	// HasByteTarget is set if the contract has one. The summaries then have summary.Header.HasFineLengths.
 	HasByteTarget bool
+	// ShortFactor is as in summary.Options, or 0.
+	ShortFactor float64
 
 	isCountSketch bool
 	// edgeTarget only limits the quantum, and has no ByteError.
@@ -125,7 +127,11 @@ func NewBuiltInPlan() *Plan {
 // tolerance is the range of a number's ratio to the number last sent within which a plan is not sent again.
 type tolerance struct{ low, high float64 }
 
-var loadTolerance = tolerance{0.8, 1.25}
+var (
+	loadTolerance = tolerance{0.8, 1.25}
+	// forecast.Margin absorbs a limit on a quantum that is slightly too loose.
+	quantumTolerance = tolerance{0.95, 1.2}
+)
 
 // isExceeded is false if both numbers are 0.
 func (t tolerance) isExceeded(value, sent float64) bool {
@@ -133,8 +139,7 @@ func (t tolerance) isExceeded(value, sent float64) bool {
 }
 
 func (l quantumLimit) differsFrom(sent quantumLimit) bool {
-	// forecast.Margin absorbs a limit that is slightly too loose.
-	quantumTolerance := tolerance{0.95, 1.2}
+	quantumTolerance := quantumTolerance
 	if l.isFloorAtMinimum() {
 		quantumTolerance.low = 1 - forecast.Margin
 	}
@@ -148,12 +153,12 @@ func (p *Plan) differsFrom(sent *Plan, weightTolerance tolerance) bool {
 	canRegionBind := min(p.region.quantum, sent.region.quantum) < max(p.fleet.quantum, sent.fleet.quantum)
 	edgeTarget := p.edgeTarget
 	// Under a byte target, the error follows the mean packet length.
-	if p.HasByteTarget && !(tolerance{0.95, 1.2}).isExceeded(edgeTarget.RelativeError, sent.edgeTarget.RelativeError) {
+	if p.HasByteTarget && !quantumTolerance.isExceeded(edgeTarget.RelativeError, sent.edgeTarget.RelativeError) {
 		edgeTarget.RelativeError = sent.edgeTarget.RelativeError
 	}
 	return p.IsProvisional != sent.IsProvisional || p.isCountSketch != sent.isCountSketch || edgeTarget != sent.edgeTarget || p.HasByteTarget != sent.HasByteTarget ||
 		p.EdgeSampleRate != sent.EdgeSampleRate || p.ByteLimit != sent.ByteLimit || p.Allowance != sent.Allowance ||
-		isShareChanged(p.Uplink, sent.Uplink) || !slices.Equal(p.WatchedKeys, sent.WatchedKeys) || weightTolerance.isExceeded(p.Weight, sent.Weight) ||
+		quantumTolerance.isExceeded(p.ShortFactor, sent.ShortFactor) || isShareChanged(p.Uplink, sent.Uplink) || !slices.Equal(p.WatchedKeys, sent.WatchedKeys) || weightTolerance.isExceeded(p.Weight, sent.Weight) ||
 		canRegionBind && p.region.differsFrom(sent.region) || p.fleet.differsFrom(sent.fleet) || p.site.differsFrom(sent.site)
 }
 
@@ -164,7 +169,7 @@ const planFormat = 1
 
 // listFields returns the numbers in the order of the encoding. mode stands for 1 + Uplink.Mode. Release 94e35a2e sends 1
 // for it, and ignores it and the other numbers of Uplink. Weight is repeated, and its last value counts.
-// lengthMode is 0 for HasByteTarget. That release sends a weight for it, and ignores it too.
+// lengthMode is 1 - 1/ShortFactor for HasByteTarget, and otherwise 1. That release sends a weight for it, and ignores it too.
 func (p *Plan) listFields(mode, lengthMode *float64) [22]*float64 {
 	return [...]*float64{
 		&p.edgeTarget.RelativeError, &p.edgeTarget.MinShare, &p.edgeTarget.MinPackets, &p.EdgeSampleRate, &p.ByteLimit,
@@ -183,7 +188,7 @@ func (p *Plan) Encode(version Version) []byte {
 	data = binary.AppendUvarint(binary.AppendUvarint(data, version.Term), version.Sequence)
 	lengthMode := 1.0
 	if p.HasByteTarget {
-		lengthMode = 0
+		lengthMode = 1 - 1/max(p.ShortFactor, 1)
 	}
 	for _, field := range p.listFields(new(1+float64(p.Uplink.Mode)), &lengthMode) {
 		data = binary.LittleEndian.AppendUint32(data, math.Float32bits(float32(*field)))
@@ -228,7 +233,9 @@ func DecodePlan(data []byte) (*Plan, Version, error) {
 		}
 	}
 	p.decodeKind(kind)
-	p.HasByteTarget = lengthMode == 0
+	if p.HasByteTarget = lengthMode < 1; p.HasByteTarget && lengthMode > 0 {
+		p.ShortFactor = 1 / (1 - lengthMode)
+	}
 	if mode == math.Trunc(mode) && mode > 1 && mode <= 1+float64(bytebudget.ModeFixed) {
 		p.Uplink.Mode = bytebudget.Mode(mode - 1)
 	} else {

@@ -256,6 +256,7 @@ func (p *Planner) buildPlan(edge *edgeState, r *region) Plan {
 		Uplink:         p.chooseShare(edge),
 		isCountSketch:  s.model.isCountSketch,
 		HasByteTarget:  p.hasByteTarget,
+		ShortFactor:    s.chooseShortFactor(planned, r),
 		edgeTarget:     planned.getGoal().convertToPackets(load),
 		region:         newQuantumLimit(max(regionQuantum, planned.minQuantum), r.targets.Region, r.scope.RoundingLoad),
 		fleet:          newQuantumLimit(fleet.Rounding.computeRates(planned).quantum, s.fleetContract.Fleet, fleet.RoundingLoad),

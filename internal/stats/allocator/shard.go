@@ -283,5 +283,6 @@ func (e *exchange) solveShard(p problem) *solution {
 	}
 	s.solveRegionRounding()
 	s.applyFleetRounding()
+	s.solveRegionShortFactors()
 	return s
 }

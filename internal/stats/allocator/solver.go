@@ -79,6 +79,8 @@ type scopePlan struct {
 	// Rounding gives the quanta at the final weights. It meets the target at a load of RoundingLoad.
 	Rounding     scopeLimit
 	RoundingLoad float64
+	// ShortFactor is the largest that the target allows, or 0 without a byte target. See short.go.
+	ShortFactor float64
 }
 
 // region is one region's part of a solution.
@@ -149,6 +151,7 @@ func (p problem) solveFleet(watches []watch) *solution {
 		s.solveRounding(&s.limits.Scope, s.listStrata(), s.getFleetGoal(), limits.Load)
 	}
 	s.applyFleetRounding()
+	s.solveShortFactors()
 	s.checkWatches()
 	s.setAllowances()
 	w := s.computeWork()

@@ -3,11 +3,15 @@ package allocator_test
 import (
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
 	"github.com/rivermark/sketchmon/internal/contract"
 	"github.com/rivermark/sketchmon/internal/stats/allocator"
+	"github.com/rivermark/sketchmon/internal/stats/sketch"
+	"github.com/rivermark/sketchmon/internal/stats/summary"
+	"github.com/rivermark/sketchmon/internal/testkit"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
@@ -172,4 +176,45 @@ func BenchmarkExchangeManyRegions(b *testing.B) {
 			}
 		}
 	})
+}
+
+// The fleet's floor is min_packets, so the flood's short packets lower its floor in bytes to a third.
+func TestFloodOnASmallFleetMeetsOrNamesTheByteTarget(t *testing.T) {
+	t.Parallel()
+	c := newByteContract()
+	c.Budgets.EdgeSampleRate = 1e7
+	f := newTestFleet(t, c, newTieredEdges(1, 4, 0), 1).runEpochs(5)
+	before := f.edges[0].Weight
+	f.rate = func(edge *testEdge, _ float64) float64 { return 4 * edge.baseRate }
+	setPacketBytes(f.edges, (800+3*80)/4)
+	f.runEpochs(1)
+	if plan := f.explain(); plan.Accuracy.FloorBytes > 1.05*c.Fleet.MinPackets*(800+3*80)/4 {
+		t.Errorf("after the flood's hints the floor is %.0f bytes, expected that of the flood", plan.Accuracy.FloorBytes)
+	}
+	if after := f.runEpochs(1).edges[0].Weight; after > 0.6*before {
+		t.Errorf("the weight is %.1f in the flood's second epoch and was %.1f, expected about half", after, before)
+	}
+	misses, _ := f.planners[0].ListMisses(f.epoch-2, c, nil)
+	if !slices.ContainsFunc(misses, func(miss allocator.Shortfall) bool { return miss.Scope == allocator.ScopeFleet }) {
+		t.Errorf("the flood's first epoch has the misses %+v, expected the fleet's", misses)
+	}
+}
+
+func TestDryRunExtrapolatesBytesFromTheSummaries(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t, contract.Default(), newTieredEdges(2, 50, 0), 1).runEpochs(4)
+	finer := contract.Default()
+	finer.Fleet.RelativeError /= 2
+	measureGrowth := func(sampleCount uint64) float64 {
+		measurement := sketch.Measurement{Probability: 0.1, Tables: []sketch.Table{{Dimension: traffic.Customer, Weight: 10, Threshold: 1}}}
+		for key := range uint64(100) {
+			measurement.Tables[0].Entries = append(measurement.Tables[0].Entries, sketch.Entry{Key: traffic.Key{Value: key}, Count: sampleCount})
+		}
+		sealed, err := summary.Parse(summary.Seal(summary.Options{Edge: 1, Schema: sketch.Schema{Kind: traffic.SketchKeyed}}, measurement, rand.New(rand.NewPCG(1, 1))))
+		testkit.RequireNoError(t, err)
+		return f.planners[0].DryRun(f.epoch.Start(), finer, sealed).Cost.SummaryBytes / f.planners[0].DryRun(f.epoch.Start(), contract.Default(), sealed).Cost.SummaryBytes
+	}
+	if sessions, flood := measureGrowth(50), measureGrowth(1); math.Abs(sessions-1) > 0.01 || flood < 2 {
+		t.Errorf("the bytes grow %.2f times with only large keys and %.2f times with only single samples, expected 1 and over 2", sessions, flood)
+	}
 }

@@ -14,6 +14,7 @@ type model struct {
 	weight, sampleWeight float64
 	// Compaction added to a count c a variance of at most compactionVariance and c * compactionSlope.
 	compactionVariance, compactionSlope float64
+	shortFactor                         float64
 	minSize, maxSize                    float64
 	hasExactBytes, hasExemptKeys        bool
 	hasFineLengths, hasSlopeCodes       bool
@@ -29,6 +30,7 @@ func (t *Table) newModel() model {
 		sampleWeight:        t.Header.SampleWeight(),
 		compactionVariance:  t.compactionVariance,
 		compactionSlope:     float64(t.threshold - 1),
+		shortFactor:         t.shortFactor,
 		minSize:             float64(t.Header.MinSampledBytes),
 		maxSize:             float64(t.Header.MaxSampledBytes),
 		hasExactBytes:       t.hasExactBytes(),
@@ -65,6 +67,9 @@ func (m *model) countSizeFieldBits(level uint64) (width uint) {
 
 // computeCounts returns the counts of an entry, given its size field and that field's width.
 func (m *model) computeCounts(level, code uint64, width uint) Counts {
+	if m.shortFactor > 0 && level < m.promotedLevelCount {
+		return m.computeShortCounts(level, code, width)
+	}
 	q, level := m.splitLevel(level)
 	count, roundingVariance := q.decodeLevel(level)
 	if m.hasExactBytes && m.sampleWeight == 1 {

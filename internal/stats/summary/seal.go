@@ -35,6 +35,9 @@ type Options struct {
 	Budget Budget
 	// HasFineLengths is as in Header.
 	HasFineLengths bool
+	// ShortFactor, from 1 to MaxShortFactor, multiplies the quantum for the keys of the shortest packets. It needs
+	// HasFineLengths, and has no effect on a table with a Listing or with compaction.
+	ShortFactor float64
 
 	// slopeCodes is nil except in SealSite. It parallels the entries of each table.
 	slopeCodes map[traffic.Dimension][]uint8
@@ -157,6 +160,10 @@ type encoder struct {
 	stream    bitWriter
 	survivors []IndexedKey
 	sorter    KeySorter
+	// promotedSizeCodes parallels the entries of a table with a shortFactor.
+	promotedSizeCodes []uint8
+	// shortFactor is that of the Options of appendTables.
+	shortFactor float64
 }
 
 var encoderPool = sync.Pool{New: func() any { return new(encoder) }}
@@ -180,6 +187,7 @@ func (e *encoder) appendTables(header *Header, sources []sketch.Table, options O
 	if options.Listing != nil {
 		quantum = header.convertQuantum(options.Listing.ListedQuantum)
 	}
+	e.shortFactor = options.ShortFactor
 	tables := make([]Table, len(sources))
 	for i, source := range sources {
 		tables[i] = Table{
@@ -222,6 +230,7 @@ func (e *encoder) encodeTables(tables []Table, sources []sketch.Table, quantum f
 		if table.unlisted.quantum <= table.quantum*minQuantum {
 			table.unlisted = newQuantizer(1)
 		}
+		table.shortFactor = table.selectShortFactor(e.shortFactor)
 		e.drawSurvivors(table, sources[i].Entries)
 		e.encodeSurvivors(table, sources[i].Entries)
 		table.Dictionary = selectTuples(sources[i].Dictionary, e.survivors)
@@ -270,6 +279,9 @@ func (e *encoder) drawSurvivors(table *Table, entries []sketch.Entry) {
 		survivorCount += int(uint64(draw-int64(entry.Count)) >> 63)
 	}
 	e.survivors = survivors[:survivorCount]
+	if table.shortFactor > 0 {
+		e.dropShortSurvivors(table, entries)
+	}
 	e.sorter.Sort(e.survivors)
 }
 
@@ -317,6 +329,8 @@ func (e *encoder) encodeCounts(table *Table, block []IndexedKey, entries []sketc
 		if count := float64(int64(counts[i])); hasExactBytes {
 			width := countExactByteBits(count, sizeRange)
 			sizes[i] = field{min(excessBytes[i], 1<<width-1), width}
+		} else if table.shortFactor > 0 && level < q.promotedLevelCount {
+			sizes[i] = field{uint64(e.promotedSizeCodes[key.Index]), q.countSizeBits(level, true)}
 		} else if sizeRange > 0 {
 			width, fraction := q.countSizeBits(level, table.Header.HasFineLengths), float64(int64(excessBytes[i]))/(count*sizeRange)
 			sizes[i] = field{drawSizeCode(fraction, width, float64(uint32(random>>32))/(1<<32)), width}

@@ -35,6 +35,8 @@ type Table struct {
 	// unlisted rounds the counts below its base of the keys that the summary's key list lacks. Its promoted
 	// levels precede all those of quantizer. It has none, and a quantum of 1, if no key is rounded coarsely.
 	unlisted quantizer
+	// shortFactor is the most by which a promoted entry of short packets is scaled, or 0 if none is. See short.go.
+	shortFactor float64
 	// listed is the lists' part for this table, while it is being sealed with a Listing.
 	listed *listFilter
 	// threshold and compactionVariance are those of the sketch.Table.
@@ -76,7 +78,7 @@ func (t *Table) ListedWeight() float64 {
 	if t.quantum == 1 {
 		return weight
 	}
-	return max(weight, t.Quantum())
+	return max(weight, t.Quantum()*max(t.shortFactor, 1))
 }
 
 // WatchedWeight is Weight for the UnroundedKeys.
@@ -176,6 +178,7 @@ const (
 	tableFlagDictionary
 	tableFlagUnlistedQuantum
 	tableFlagExemptKeys
+	tableFlagShortFactor
 	tableFlagLimit
 )
 
@@ -203,6 +206,10 @@ func (t *Table) appendTo(data []byte) []byte {
 	}
 	if t.hasExemptKeys {
 		data[flagIndex] |= tableFlagExemptKeys
+	}
+	if t.shortFactor > 0 {
+		data[flagIndex] |= tableFlagShortFactor
+		data = append(data, byte((t.shortFactor-1)*shortFactorSteps))
 	}
 	if keys := slices.Concat(t.Candidates, t.UnroundedKeys); len(keys) > 0 {
 		data[flagIndex] |= tableFlagNamedKeys
@@ -268,6 +275,12 @@ func readTable(r *reader, header *Header) Table {
 	}
 	if t.hasExemptKeys = flags&tableFlagExemptKeys != 0; t.hasExemptKeys && (!header.Budget.IsSet || t.threshold == 1) {
 		r.fail("%s has keys that are exempt from compaction, but no compaction or no budget", t.Dimension)
+	}
+	if flags&tableFlagShortFactor != 0 {
+		factor := 1 + float64(r.readUvarint("short factor", 1, (MaxShortFactor-1)*shortFactorSteps))/shortFactorSteps
+		if t.shortFactor = t.selectShortFactor(factor); t.shortFactor == 0 || t.unlisted.quantum > 1 || r.isRecord {
+			r.fail("%s has a short factor, but is not a plainly rounded table with fine lengths", t.Dimension)
+		}
 	}
 	if flags&tableFlagNamedKeys != 0 {
 		t.readNamedKeys(r)
