@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -27,9 +28,14 @@ func newAPITokenCreateCommand() *cobra.Command {
 	role := command.Flags().String("role", "", "`role` of the token: read, or admin, which can also change the cluster")
 	setFlagChoices(command, "role", string(api.RoleRead), string(api.RoleAdmin))
 	cobra.CheckErr(command.MarkFlagRequired("role"))
+	customer := command.Flags().String("customer", "", "`name` of the only customer whose counts a token with the role read gets")
 	lifetime := command.Flags().Duration("expires-in", 0, "`duration` after which the token is refused, such as 720h (default: never)")
 	return setClientAction(command, false, func(ctx context.Context, s *session) error {
-		token := api.NewToken{Name: s.arguments[0], Role: api.Role(*role)}
+		token := api.NewToken{Name: s.arguments[0], Role: api.Role(*role), Customer: *customer}
+		// An unset shell variable would otherwise give a customer a token for the whole fleet.
+		if command.Flags().Changed("customer") && *customer == "" {
+			return errors.New("--customer is empty")
+		}
 		if command.Flags().Changed("expires-in") {
 			token.ExpiresAt = time.Now().Add(*lifetime).UTC()
 		}

@@ -19,6 +19,8 @@ type NewToken struct {
 	Name      string `json:"name"`
 	Role      Role   `json:"role"`
 	TokenHash []byte `json:"token_hash"`
+	// Customer, unless empty, limits a token with RoleRead to the counts of that customer.
+	Customer string `json:"customer,omitempty"`
 	// ExpiresAt is zero for a token without an expiry.
 	ExpiresAt time.Time `json:"expires_at,omitzero"`
 }
@@ -37,6 +39,7 @@ const (
 type Token struct {
 	Name      string     `json:"name"`
 	Role      Role       `json:"role"`
+	Customer  string     `json:"customer,omitempty"`
 	State     TokenState `json:"state"`
 	CreatedAt time.Time  `json:"created_at"`
 	ExpiresAt time.Time  `json:"expires_at,omitzero"`

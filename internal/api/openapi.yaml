@@ -1000,6 +1000,7 @@ components:
       type: object
       required: [direction, epoch, start, end, revision, scope, dimension, measure, confidence, source, pulled, total, partial, coverage, results]
       properties:
+        restricted: {type: boolean, description: "The token is for one customer. Totals and counts of edges are 0, and shares are 1, or 0 if partial."}
         time_basis: {$ref: "#/components/schemas/TimeBasis"}
         max_delay: {$ref: "#/components/schemas/MaxDelay"}
         layer: {type: string, description: Absent for the default layer.}
@@ -1137,6 +1138,7 @@ components:
       type: object
       required: [direction, scope, dimension, measure, key, confidence, step_seconds, pulled, partial, covered_ids, points]
       properties:
+        restricted: {type: boolean, description: "The token is for one customer. Totals and counts of edges are 0, and shares are 1, or 0 if partial."}
         time_basis: {$ref: "#/components/schemas/TimeBasis"}
         max_delay: {$ref: "#/components/schemas/MaxDelay"}
         layer: {type: string, description: Absent for the default layer.}
@@ -1293,6 +1295,7 @@ components:
       type: object
       required: [start, end, direction, dimension, measure, confidence, percentile, rule, step_seconds, step_count, gap_count, partial, upper_allows_for_gaps, covered_ids, covered_share, results]
       properties:
+        restricted: {type: boolean, description: "The token is for one customer. Totals and counts of edges are 0, and shares are 1, or 0 if partial."}
         dimension: {$ref: "#/components/schemas/Dimension"}
         covered_ids: {$ref: "#/components/schemas/CoveredIDs"}
         start: {$ref: "#/components/schemas/Time"}
@@ -1671,6 +1674,7 @@ components:
       type: object
       required: [name, role, token_hash]
       properties:
+        customer: {type: string, description: "Limits a token with the role `read` to the counts of this customer."}
         name: {type: string}
         role: {type: string, enum: [read, admin]}
         token_hash: {type: string, format: byte, description: "The SHA-256 hash of the token, which needs at least 128 random bits."}
@@ -1679,6 +1683,7 @@ components:
       type: object
       required: [name, role, state, created_at]
       properties:
+        customer: {type: string, description: "Limits a token with the role `read` to the counts of this customer."}
         name: {type: string}
         role: {type: string, enum: [read, admin]}
         state: {type: string, enum: [usable, expired, revoked]}

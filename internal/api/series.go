@@ -51,6 +51,8 @@ func (r *SeriesRequest) BuildCountRequest() query.Request {
 
 // Series is the counts of some keys, and their scope's total, over time.
 type Series struct {
+	// IsRestricted is as in query.Answer. A step without a covered edge then has no point.
+	IsRestricted bool `json:"restricted,omitempty"`
 	query.Timing
 	// Layer is empty for the default one.
 	Layer     traffic.Layer     `json:"layer,omitempty"`

@@ -14,9 +14,11 @@ const maxAPITokenCount = 100_000
 // APIToken is a named credential of the HTTP API. It needs feature version 4. See journal/named-access.md.
 type APIToken struct {
 	// Name is unique among the usable tokens, so that a token can replace a revoked one.
-	Name      string    `json:"name"`
-	TokenHash []byte    `json:"token_hash"`
-	IsAdmin   bool      `json:"is_admin,omitempty"`
+	Name      string `json:"name"`
+	TokenHash []byte `json:"token_hash"`
+	IsAdmin   bool   `json:"is_admin,omitempty"`
+	// Customer is empty unless the token reads only that one's counts.
+	Customer  string    `json:"customer,omitempty"`
 	CreatedAt time.Time `json:"created_at"`
 	// ExpiresAt is zero for a token without an expiry, and RevokedAt until a revocation.
 	ExpiresAt time.Time `json:"expires_at,omitzero"`

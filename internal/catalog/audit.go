@@ -49,7 +49,8 @@ func (c *Catalog) DescribeChange(change Change) string {
 	}
 	for _, token := range change.APITokens {
 		d.addIf(token.RevokedAt.IsZero() && token.IsAdmin, "create admin token "+token.Name)
-		d.addIf(token.RevokedAt.IsZero() && !token.IsAdmin, "create read token "+token.Name)
+		d.addIf(token.RevokedAt.IsZero() && !token.IsAdmin && token.Customer == "", "create read token "+token.Name)
+		d.addIf(token.RevokedAt.IsZero() && token.Customer != "", "create token "+token.Name+" for customer "+token.Customer)
 		d.addIf(!token.RevokedAt.IsZero(), "revoke token "+token.Name)
 	}
 	d.addIf(change.Contract != nil, "set the contract")

@@ -3425,7 +3425,8 @@ type APIToken struct {
 	TokenHash []byte                 `protobuf:"bytes,2,opt,name=token_hash,json=tokenHash,proto3" json:"token_hash,omitempty"`
 	IsAdmin   bool                   `protobuf:"varint,3,opt,name=is_admin,json=isAdmin,proto3" json:"is_admin,omitempty"`
 	// 0 for a token without an expiry.
-	ExpiryUnixSeconds int64 `protobuf:"varint,4,opt,name=expiry_unix_seconds,json=expiryUnixSeconds,proto3" json:"expiry_unix_seconds,omitempty"`
+	ExpiryUnixSeconds int64  `protobuf:"varint,4,opt,name=expiry_unix_seconds,json=expiryUnixSeconds,proto3" json:"expiry_unix_seconds,omitempty"`
+	Customer          string `protobuf:"bytes,5,opt,name=customer,proto3" json:"customer,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -3486,6 +3487,13 @@ func (x *APIToken) GetExpiryUnixSeconds() int64 {
 		return x.ExpiryUnixSeconds
 	}
 	return 0
+}
+
+func (x *APIToken) GetCustomer() string {
+	if x != nil {
+		return x.Customer
+	}
+	return ""
 }
 
 // AuditRequest selects the newest max_count entries whose version is below end_version.
@@ -3964,13 +3972,14 @@ const file_peerpb_peer_proto_rawDesc = "" +
 	"\x06blocks\x18\x02 \x03(\v2\x17.sketchmon.row.v1.BlockR\x06blocks\x12\x1f\n" +
 	"\vepoch_masks\x18\x03 \x03(\rR\n" +
 	"epochMasks\x12\x1b\n" +
-	"\tis_urgent\x18\x04 \x01(\bR\bisUrgent\"\x88\x01\n" +
+	"\tis_urgent\x18\x04 \x01(\bR\bisUrgent\"\xa4\x01\n" +
 	"\bAPIToken\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
 	"token_hash\x18\x02 \x01(\fR\ttokenHash\x12\x19\n" +
 	"\bis_admin\x18\x03 \x01(\bR\aisAdmin\x12.\n" +
-	"\x13expiry_unix_seconds\x18\x04 \x01(\x03R\x11expiryUnixSeconds\"L\n" +
+	"\x13expiry_unix_seconds\x18\x04 \x01(\x03R\x11expiryUnixSeconds\x12\x1a\n" +
+	"\bcustomer\x18\x05 \x01(\tR\bcustomer\"L\n" +
 	"\fAuditRequest\x12\x1f\n" +
 	"\vend_version\x18\x01 \x01(\x04R\n" +
 	"endVersion\x12\x1b\n" +

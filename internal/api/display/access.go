@@ -11,17 +11,17 @@ import (
 func NewTokens(tokens []api.Token) *Document {
 	d := &Document{value: tokens}
 	d.addLine("Tokens: %s", formatCount(len(tokens)))
-	d.addRecord("name", "role", "created_at", "expires_at", "state")
+	d.addRecord("name", "role", "created_at", "expires_at", "state", "customer")
 	var rows [][]string
 	for _, token := range tokens {
 		creation, expiry := token.CreatedAt.Format(time.RFC3339), ""
 		if !token.ExpiresAt.IsZero() {
 			expiry = token.ExpiresAt.Format(time.RFC3339)
 		}
-		d.addRecord(token.Name, string(token.Role), creation, expiry, string(token.State))
-		rows = append(rows, []string{token.Name, string(token.Role), creation, cmp.Or(expiry, "never"), string(token.State)})
+		d.addRecord(token.Name, string(token.Role), creation, expiry, string(token.State), token.Customer)
+		rows = append(rows, []string{token.Name, string(token.Role), creation, cmp.Or(expiry, "never"), string(token.State), token.Customer})
 	}
-	d.addTable([]string{"NAME", "ROLE", "CREATED", "EXPIRES", "STATE"}, rows)
+	d.addTable([]string{"NAME", "ROLE", "CREATED", "EXPIRES", "STATE", "CUSTOMER"}, rows)
 	return d
 }
 

@@ -20,6 +20,8 @@ const maxListedEdgeCount = 8
 
 const noiseNote, unknownKeyNote = "cannot be told from noise", "not in the customer map"
 
+const restrictedGapNote = "PARTIAL: some traffic was not counted, so the true counts may be higher."
+
 const unknownLoadNote = "The load of %s is unknown. That share is a guess, which takes it to be as busy as the others."
 
 // NewAnswer describes the answer to count or top. Every CSV row carries its epoch and coverage.
@@ -172,6 +174,8 @@ func (d *Document) addCoverage(answer *query.Answer) {
 		counts += fmt.Sprintf(" are covered in all %s epochs", formatCount(epochCount))
 	}
 	switch {
+	case answer.IsRestricted:
+		d.addLine("%s", cmp.Or(chooseText(answer.Partial, restrictedGapNote), "Complete."))
 	case !answer.Partial && len(answer.Uncovered) > 0:
 		d.addLine("Complete for this period, which is only a part of the requested time: %s.", counts)
 	case !answer.Partial:

@@ -74,7 +74,9 @@ func NewPercentiles(percentiles *report.Percentiles, now time.Time) *Document {
 	d.addLine("Percentile %d, by nearest rank, of %s five-minute averages of %s: %s",
 		percentiles.Percentile, formatCount(percentiles.StepCount), percentiles.Direction, formatPeriod(percentiles.Start, percentiles.End, now))
 	d.addLine("Bounds hold the true percentile with %s confidence.", formatPercent(percentiles.Confidence))
-	if percentiles.Partial {
+	if percentiles.Partial && percentiles.IsRestricted {
+		d.addLine("%s %s of the averages have gaps.", restrictedGapNote, formatCount(percentiles.GapCount))
+	} else if percentiles.Partial {
 		d.addLine("PARTIAL: about %s of the traffic is counted, and %s of the averages have gaps. The upper bounds %s.",
 			formatCoveredShare(percentiles.CoveredShare), formatCount(percentiles.GapCount),
 			cmp.Or(chooseText(percentiles.DoesUpperAllowForGaps, "allow for any traffic in the gaps"), "hold only for the counted traffic"))

@@ -42,7 +42,7 @@ func NewSeries(series api.Series) *Document {
 		}
 		for _, result := range listPointResults(&series, &point) {
 			var estimate, lower, upper, total any = result.Estimate, result.Lower, result.Upper, point.Total
-			if point.CoveredCount == 0 && point.Partial {
+			if point.CoveredCount == 0 && point.Partial && !series.IsRestricted {
 				estimate = ""
 				lower = ""
 				upper = ""
@@ -53,7 +53,7 @@ func NewSeries(series api.Series) *Document {
 				result.Key, series.Dimension, series.Measure, total, result.IsBelowResolution, point.EdgeEpochShare, point.EstimatedTrafficShare, uncovered,
 				point.IsLoadUnknown, result.IsUnknown)
 			cells := formatInterval(result.Estimate, result.Lower, result.Upper, computeRateFactor(series.Measure, point.Start, point.End), point.Partial)
-			note := cmp.Or(chooseText(result.IsUnknown, unknownKeyNote),
+			note := cmp.Or(chooseText(result.IsUnknown, unknownKeyNote), chooseText(point.Partial && series.IsRestricted, "PARTIAL"),
 				chooseText(point.Partial, fmt.Sprintf("PARTIAL: %s of %s summaries", formatCount(point.CoveredCount), formatCount(point.ExpectedCount))),
 				chooseText(result.IsBelowResolution, noiseNote))
 			rows = append(rows, buildRow(point.Start.Format(time.DateTime), query.FormatNamedKey(result.Key, series.Names[result.Key]), append(cells, note)...))

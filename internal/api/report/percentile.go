@@ -29,6 +29,8 @@ const (
 
 // Percentiles is a percentile of each key's five-minute counts over a period.
 type Percentiles struct {
+	// IsRestricted is as in query.Answer.
+	IsRestricted bool `json:"restricted,omitempty"`
 	// Start and End enclose the samples.
 	Start     time.Time         `json:"start"`
 	End       time.Time         `json:"end"`

@@ -88,6 +88,8 @@ func (g *guard) authorize(r *http.Request, required role) (identity, error) {
 	isAnonymousRead := required == roleRead && g.anonymousReads && api.IsLoopbackHost(r.RemoteAddr) && api.IsLoopbackHost(r.Host) &&
 		(!isFromProxy || len(g.proxySecrets) == 0)
 	switch {
+	case caller.customer != "":
+		return caller, newCustomerRefusal("this endpoint, but only count, top, series, percentile and export")
 	case caller.role >= required || isAnonymousRead:
 		return caller, nil
 	case err != nil:

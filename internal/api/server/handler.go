@@ -109,9 +109,10 @@ func NewHandler(options Options) http.Handler {
 
 	mux := http.NewServeMux()
 	methodsByPath := map[string][]string{}
+	customerEndpoints := s.listCustomerEndpoints()
 	for _, route := range s.listRoutes() {
 		mux.Handle(route.pattern, promhttp.InstrumentHandlerDuration(
-			durations.MustCurryWith(prometheus.Labels{"route": route.pattern}), s.handleRoute(route)))
+			durations.MustCurryWith(prometheus.Labels{"route": route.pattern}), s.handleRoute(route, customerEndpoints[route.pattern])))
 		method, path, _ := strings.Cut(route.pattern, " ")
 		methodsByPath[path] = append(methodsByPath[path], method)
 	}
@@ -128,14 +129,15 @@ func NewHandler(options Options) http.Handler {
 	return mux
 }
 
-func (s *server) handleRoute(route route) http.HandlerFunc {
+// handleRoute refuses a token for one customer if customerEndpoint is nil.
+func (s *server) handleRoute(route route, customerEndpoint endpoint) http.HandlerFunc {
 	selectQueue := s.queries.newSelector(route)
 	return func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Cache-Control", "no-store")
 		w.Header().Set("X-Content-Type-Options", "nosniff")
 		parameters, parseErr := parseParameters(r.URL.RawQuery, route.parameters)
 		sender, err := s.guard.authorize(r, route.role)
-		if err != nil {
+		if err != nil && (sender.customer == "" || customerEndpoint == nil) {
 			writeProblem(w, errortype.ConvertError(err))
 			return
 		}
@@ -161,6 +163,9 @@ func (s *server) handleRoute(route route) http.HandlerFunc {
 			r, err = attachBaseVersion(r.WithContext(query.WithLayer(r.Context(), layer)), parameters)
 			if err != nil {
 				return err
+			}
+			if sender.customer != "" {
+				return s.serveCustomer(customerEndpoint, sender.customer, w, r, parameters)
 			}
 			return route.serve(w, r, parameters)
 		})

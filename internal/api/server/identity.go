@@ -36,6 +36,8 @@ type identity struct {
 	// name is the actor of the audit log.
 	name string
 	role role
+	// customer is that of a token for one customer, which has rolePublic.
+	customer string
 }
 
 // authenticate returns the identity that the credentials of r prove, or the reason for which they prove none.
@@ -48,9 +50,9 @@ func (g *guard) authenticate(r *http.Request, required role) (identity, error) {
 	case !strings.EqualFold(scheme, "Bearer"):
 		return identity{}, nil
 	case g.adminTokens.Contains(token):
-		return identity{"shared admin token", roleAdmin}, nil
+		return identity{name: "shared admin token", role: roleAdmin}, nil
 	case g.readTokens.Contains(token):
-		return identity{"shared read token", roleRead}, nil
+		return identity{name: "shared read token", role: roleRead}, nil
 	}
 	named, exists, err := g.findNamedToken(r, token)
 	switch {
@@ -60,10 +62,12 @@ func (g *guard) authenticate(r *http.Request, required role) (identity, error) {
 		return identity{}, errortype.NewProblem(http.StatusUnauthorized, "the token is not this cluster's %s token, nor a named one", required)
 	case named.State != api.TokenUsable:
 		return identity{}, errortype.NewProblem(http.StatusUnauthorized, "token %q is %s", named.Name, named.State)
+	case named.Customer != "":
+		return identity{name: "token " + named.Name, customer: named.Customer}, nil
 	case named.Role == api.RoleAdmin:
-		return identity{"token " + named.Name, roleAdmin}, nil
+		return identity{name: "token " + named.Name, role: roleAdmin}, nil
 	default:
-		return identity{"token " + named.Name, roleRead}, nil
+		return identity{name: "token " + named.Name, role: roleRead}, nil
 	}
 }
 
@@ -100,9 +104,9 @@ func (g *guard) authenticateProxyUser(r *http.Request, user, secret string) (ide
 	name := "user " + strings.ToValidUTF8(user, "\uFFFD")
 	switch {
 	case slices.ContainsFunc(g.proxy.AdminGroups, hasUser):
-		return identity{name, roleAdmin}, nil
+		return identity{name: name, role: roleAdmin}, nil
 	case slices.ContainsFunc(g.proxy.ReadGroups, hasUser):
-		return identity{name, roleRead}, nil
+		return identity{name: name, role: roleRead}, nil
 	default:
 		return identity{}, errortype.NewProblem(http.StatusForbidden, "%s is in none of the groups of authenticating_proxy", name)
 	}

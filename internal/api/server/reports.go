@@ -134,7 +134,7 @@ func (s *server) exportCustomerCounts(ctx context.Context, parameters url.Values
 	defer release()
 	answer, err := report.ExportCustomers(ctx, s.Backend, report.ExportRequest{Request: request, IsStartExact: isExactTime(parameters, "start"), IsEndExact: isExactTime(parameters, "end")})
 	if err == nil {
-		write(answer)
+		write(restrictAnswer(ctx, answer))
 	}
 	return err
 }

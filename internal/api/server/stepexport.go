@@ -79,7 +79,7 @@ func (s *server) serveSteps(w http.ResponseWriter, r *http.Request, parameters u
 				w.Header().Set("Content-Type", stepexport.ContentTypes[format])
 				w.Header().Set("Content-Disposition", `attachment; filename="export.`+string(format)+`"`)
 			}
-			return cmp.Or(writer.WriteStep(step), controller.Flush())
+			return cmp.Or(writer.WriteStep(restrictStep(r.Context(), step)), controller.Flush())
 		})
 		if err == nil {
 			err = writer.Close()

@@ -18,7 +18,7 @@ import (
 )
 
 func (a *Admin) describeToken(token catalog.APIToken) api.Token {
-	described := api.Token{Name: token.Name, Role: api.RoleRead, State: api.TokenUsable, CreatedAt: token.CreatedAt, ExpiresAt: token.ExpiresAt}
+	described := api.Token{Name: token.Name, Role: api.RoleRead, Customer: token.Customer, State: api.TokenUsable, CreatedAt: token.CreatedAt, ExpiresAt: token.ExpiresAt}
 	if token.IsAdmin {
 		described.Role = api.RoleAdmin
 	}
@@ -41,12 +41,30 @@ func (a *Admin) validateToken(token api.NewToken) error {
 	switch {
 	case token.Role != api.RoleRead && token.Role != api.RoleAdmin:
 		return fmt.Errorf("role %q is not one of %s, %s", token.Role, api.RoleRead, api.RoleAdmin)
+	case token.Customer != "" && token.Role != api.RoleRead:
+		return fmt.Errorf("a token for one customer has the role %s, not %s", api.RoleRead, token.Role)
 	case len(token.TokenHash) != sha256.Size:
 		return fmt.Errorf("token_hash has %d bytes, expected %d", len(token.TokenHash), sha256.Size)
 	case !token.ExpiresAt.IsZero() && !token.ExpiresAt.After(a.member.ReadClock()):
 		return fmt.Errorf("expires_at %s is not in the future", token.ExpiresAt.UTC().Format(time.RFC3339))
 	}
 	return catalog.CheckTokenName(token.Name)
+}
+
+// checkCustomer accepts the empty name, and one that any customer map has had.
+func (a *Admin) checkCustomer(ctx context.Context, name string) error {
+	if name == "" {
+		return nil
+	}
+	current, err := a.syncer.ReadCatalog(ctx)
+	if err != nil {
+		return err
+	}
+	customers, err := a.syncer.customers.LoadNames(current.NewestSchema())
+	if err == nil && !slices.Contains(customers.ListNames(), name) {
+		err = query.NewBadRequest("the customer map has no customer %q", name)
+	}
+	return err
 }
 
 // CreateToken implements api.Access.
@@ -57,7 +75,10 @@ func (a *Admin) CreateToken(ctx context.Context, token api.NewToken) (api.Token,
 	if err := a.member.CheckClusterFeatures(catalog.FourthFeatureVersion); err != nil {
 		return api.Token{}, fmt.Errorf("named tokens: %w", err)
 	}
-	request := &peerpb.APIToken{Name: token.Name, TokenHash: token.TokenHash, IsAdmin: token.Role == api.RoleAdmin}
+	if err := a.checkCustomer(ctx, token.Customer); err != nil {
+		return api.Token{}, err
+	}
+	request := &peerpb.APIToken{Name: token.Name, Customer: token.Customer, TokenHash: token.TokenHash, IsAdmin: token.Role == api.RoleAdmin}
 	if !token.ExpiresAt.IsZero() {
 		request.ExpiryUnixSeconds = token.ExpiresAt.Unix()
 	}
@@ -74,7 +95,7 @@ func (a *Admin) CreateToken(ctx context.Context, token api.NewToken) (api.Token,
 
 // CommitAPIToken implements peerpb.CoordinatorServer.
 func (a *Admin) CommitAPIToken(ctx context.Context, request *peerpb.APIToken) (*emptypb.Empty, error) {
-	token := catalog.APIToken{Name: request.GetName(), TokenHash: request.GetTokenHash(), IsAdmin: request.GetIsAdmin()}
+	token := catalog.APIToken{Name: request.GetName(), TokenHash: request.GetTokenHash(), IsAdmin: request.GetIsAdmin(), Customer: request.GetCustomer()}
 	if request.GetExpiryUnixSeconds() != 0 {
 		token.ExpiresAt = time.Unix(request.GetExpiryUnixSeconds(), 0).UTC()
 	}

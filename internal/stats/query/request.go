@@ -154,6 +154,8 @@ type Answer struct {
 	IsReplaceable bool `json:"-"`
 	// Total is what the covered edges observed in Measure, over all keys and without Filters.
 	Total float64 `json:"total"`
+	// IsRestricted is set for a token of one customer. Revision, Total and the counts of Coverage are then 0, and its shares 1 or 0.
+	IsRestricted bool `json:"restricted,omitempty"`
 	// Partial is set if an edge is missing or degraded, a part of the requested range has expired,
 	// or Coverage names an unconfirmed roster or unmapped customers.
 	Partial  bool     `json:"partial"`

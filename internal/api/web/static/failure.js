@@ -11,7 +11,7 @@ export function isOutage(error) {
   return !(error instanceof ApiError && [400, 404, 429, 501].includes(error.status));
 }
 
-function createTokenBanner() {
+export function createTokenBanner() {
   const input = createElement("input", { type: "password", name: "token", ariaLabel: "Read token", required: true });
   const form = createElement("form", {}, input, createElement("button", {}, "Sign in"));
   form.onsubmit = (event) => {
@@ -22,7 +22,9 @@ function createTokenBanner() {
   return createBanner(
     "neutral",
     hasToken() ? "The token was refused" : "This cluster needs a token",
-    createParagraph("Enter the content of read.token, from sketchmon init. It is kept for this tab only."),
+    createParagraph(
+      "Enter your token, or the content of read.token from sketchmon init. It is kept for this tab only.",
+    ),
     form,
   );
 }
@@ -74,6 +76,10 @@ function createSelectionBanner(error, context) {
  */
 export function describeFailure(error, { status, isStatusCurrent, hasContent, context }) {
   if (error instanceof ApiError && error.status === 401) return [createTokenBanner()];
+  if (error instanceof ApiError && error.status === 403 && error.message.includes("token for one customer")) {
+    location.replace("customer.html");
+    return [];
+  }
   if (!isOutage(error)) return [createSelectionBanner(error, context)];
   const isReachable = error instanceof ApiError || isStatusCurrent;
   const name = status ? `Coordinator ${status.name}` : "The coordinator";
