@@ -43,3 +43,9 @@ The goal of smaller packages was missed: `alert` and `alerting` went from 5,735 
 ## Not done
 
 The evaluation reads no clock and no manager, but asks its `source` for each answer, since a missing edge or a full top decides which further answers it needs. A list of answers as an argument would need a loop of rounds, for no gain in tests. In memory, the alerts of all rules are still one list, because the limits on resolved alerts and the order of delivery span rules.
+
+## The size after thresholds and baselines
+
+Without tests, the two packages had 5,299 lines in release 94e35a2e, and have 7,602. By the net lines of their commits, thresholds by key are 844 of those and baselines 317. Announcements are a package of their own. That leaves 6,441, so the goal stays missed by 1,142. The largest additions are the fallback (296), delivery to each Alertmanager and through proxies (243), labels, relays and layers (248), and the alerts that a restore has lost (133).
+
+A search for unused declarations and for repeated blocks of six lines found none. The fallback's step repeated the first shard's, and merging them saved 3 lines. A smaller size would need a promise of the manual to go, such as clearing while edges are missing, or the pulls of late epochs.

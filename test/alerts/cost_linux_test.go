@@ -16,7 +16,10 @@ import (
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
-var customerCount = flag.Int("customers", 300, "customers of TestBaselinesOfManyCustomers")
+var (
+	customerCount = flag.Int("customers", 300, "customers of TestBaselinesOfManyCustomers")
+	historyLength = flag.Duration("history", 12*time.Minute, "simulated time of TestBaselinesOfManyCustomers before it measures")
+)
 
 // measureCPU returns the CPU time of the process in call, which has one processor.
 func measureCPU(call func()) time.Duration {
@@ -48,11 +51,10 @@ func TestBaselinesOfManyCustomers(t *testing.T) {
 		f.mutex.Lock()
 		f.furtherFlows = flows
 		f.mutex.Unlock()
-		// This ends in the third minute of a slot, after two whole ones.
-		time.Sleep(time.Until(time.Now().Truncate(10 * time.Minute).Add(32*time.Minute + 5*time.Second)))
+		time.Sleep(time.Until(time.Now().Truncate(10 * time.Minute).Add(*historyLength + 5*time.Second)))
 		start := time.Now().Add(-time.Minute).Truncate(time.Minute).Format(time.RFC3339)
 		for _, candidateCount := range []int{1, *customerCount / 300, *customerCount / 31} {
-			for _, factor := range []float64{0, 5} {
+			for _, factor := range []float64{0, 0, 5} {
 				rule := newBaselineRule("Unusual")
 				rule.Above, rule.BaselineFactor = largestRate/(float64(candidateCount)+0.5), factor
 				if factor == 0 { // This has the same ranking.

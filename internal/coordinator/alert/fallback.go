@@ -2,7 +2,6 @@ package alert
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"strconv"
 	"time"
@@ -40,26 +39,17 @@ func (noHistory) ReadFirings(context.Context, FiringQuery) ([]Alert, error) { re
 
 // Step evaluates epoch, which has ended, in an outage since lastContact. It leaves out what the first shard had time to notify of.
 func (f Fallback) Step(ctx context.Context, epoch traffic.Epoch, lastContact, now time.Time) error {
-	f.dropUnusedPulls(now)
-	f.reused.dropUnused(now)
 	f.standingMutex.Lock()
 	f.firstRiseTime = lastContact.Add(-firstShardDelay)
 	f.standingMutex.Unlock()
-	pushed := newStepQuerier(epochQuerier{f.Querier, epoch})
-	var queriesErr error
-	err := f.commitChange(ctx, func(state *storedState) {
-		f.applyDeliveries(state, now)
-		if queriesErr = f.updateQueries(state, now); queriesErr != nil || epoch.End().Before(lastContact.Add(-firstShardDelay)) {
-			return
-		}
+	return f.takeStep(ctx, epochQuerier{f.Querier, epoch}, now, func(state *storedState, sources []source) {
 		for index, rule := range state.Rules {
-			if answers := (ruleQuerier{manager: f.Manager, pushed: pushed, baselines: &f.baselines, rule: rule, ruleIndex: index, now: now}); rule.mayFallBack() {
-				_, _ = newEvaluator(state, rule, answers).evaluateRule(ctx, now) // The first shard reports the errors of a rule.
+			if rule.mayFallBack() && !epoch.End().Before(lastContact.Add(-firstShardDelay)) {
+				_, _ = newEvaluator(state, rule, sources[index]).evaluateRule(ctx, now) // The first shard reports the errors of a rule.
 			}
 		}
 		state.dropRuns(now)
 	})
-	return errors.Join(err, queriesErr)
 }
 
 // mayFallBack reports whether one shard's rates can prove a key of r past its threshold. A baseline needs the history of its whole scope.

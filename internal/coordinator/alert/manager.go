@@ -97,26 +97,33 @@ func (m *Manager) State(ctx context.Context) (State, error) {
 // Step evaluates every rule, stores the alerts, and only then publishes them, so the next
 // leader knows every alert that fires. It is not safe for concurrent use.
 func (m *Manager) Step(ctx context.Context, now time.Time) error {
-	m.dropUnusedPulls(now)
-	m.reused.dropUnused(now)
-	pushed, means := newStepQuerier(m.Querier), newStepQuerier(minuteQuerier{querier: m.Querier})
 	listRevisions := sync.OnceValue(func() map[traffic.Epoch]ShardRevisions {
 		return m.Feed.ListRevisions(ctx, traffic.EpochAt(now)-lateEpochCount, traffic.EpochAt(now))
 	})
-	var queriesErr error
-	err := m.commitChange(ctx, func(state *storedState) {
-		m.applyDeliveries(state, now)
-		if queriesErr = m.updateQueries(state, now); queriesErr != nil {
-			return
-		}
-		inputs := stepInputs{now: now, rulesChangedAt: m.compiledAt, attempts: m.lateAttempts, startBudget: startLateBudget}
+	return m.takeStep(ctx, m.Querier, now, func(state *storedState, sources []source) {
+		inputs := stepInputs{now: now, rulesChangedAt: m.compiledAt, sources: sources, attempts: m.lateAttempts, startBudget: startLateBudget}
 		if len(state.Rules) > 0 {
 			inputs.revisions, inputs.minutes = listRevisions(), m.Feed.ListMinutes()
 		}
-		for index, rule := range state.Rules {
-			inputs.sources = append(inputs.sources, ruleQuerier{manager: m, pushed: pushed, means: means, baselines: &m.baselines, rule: rule, ruleIndex: index, now: now})
-		}
 		state.evaluate(ctx, inputs)
+	})
+}
+
+// takeStep stores what the Alertmanagers have received, compiles the rules, and commits evaluate, whose sources follow the rules.
+func (m *Manager) takeStep(ctx context.Context, querier Querier, now time.Time, evaluate func(*storedState, []source)) error {
+	m.dropUnusedPulls(now)
+	m.reused.dropUnused(now)
+	pushed, means := newStepQuerier(querier), newStepQuerier(minuteQuerier{querier: querier})
+	var queriesErr error
+	err := m.commitChange(ctx, func(state *storedState) {
+		m.applyDeliveries(state, now)
+		var sources []source
+		for index, rule := range state.Rules {
+			sources = append(sources, ruleQuerier{manager: m, pushed: pushed, means: means, baselines: &m.baselines, rule: rule, ruleIndex: index, now: now})
+		}
+		if queriesErr = m.updateQueries(state, now); queriesErr == nil {
+			evaluate(state, sources)
+		}
 	})
 	return cmp.Or(err, queriesErr)
 }

@@ -122,6 +122,7 @@ func (f *weekFleet) findCause(index int) workload.EventKind {
 }
 
 // fixedRules scores the thresholds max(weekMinimum, scale × levelFactor^level) of all levels at once, by the bounds that a rule uses.
+// They clear at the same share of their thresholds as the rule with baselines does.
 type fixedRules struct {
 	scales []float64
 	// A customer fires at the levels under its element of firingCounts.
@@ -139,7 +140,7 @@ func (r *fixedRules) countLevels(index int, rate float64) int {
 func (r *fixedRules) addEpoch(f *weekFleet) {
 	for index, rate := range f.rates {
 		last := r.firingCounts[index]
-		r.firingCounts[index] = max(r.countLevels(index, rate*(1-weekError)), min(last, r.countLevels(index, rate*(1+weekError))))
+		r.firingCounts[index] = max(r.countLevels(index, rate*(1-weekError)), min(last, r.countLevels(index, rate*(1+weekError)*math.Sqrt(*weekFactor))))
 		for level := last; level < r.firingCounts[index] && f.findCause(index) != workload.Attack; level++ {
 			r.falseCounts[level]++
 		}
