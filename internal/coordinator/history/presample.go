@@ -66,9 +66,10 @@ func (p *presampler) decodeTables(tables []*summary.Table, isRetained bool) erro
 	if p.parts, p.entryCount = p.parts[:0], 0; p.retained == nil {
 		p.retained = map[*summary.Table]decodedTable{}
 	}
-	for _, source := range tables {
+	for index, source := range tables {
 		part, isDecoded := p.retained[source]
 		if !isDecoded {
+			summary.PrefetchTables(tables[index+1:])
 			part = decodedTable{firstKey: len(p.columns.Keys), firstCounts: len(p.columns.Counts)}
 			if err := source.AppendColumns(&p.columns); err != nil {
 				return err

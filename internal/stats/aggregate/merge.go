@@ -91,7 +91,8 @@ func (b *Buffer) sumSources(sources []*summary.Table) error {
 	}
 	b.sums.reset(0)
 	b.columns.Reset()
-	for _, source := range sources {
+	for i, source := range sources {
+		summary.PrefetchTables(sources[i+1:])
 		if err := source.AppendColumns(&b.columns); err != nil {
 			return err
 		}
@@ -116,6 +117,7 @@ func (b *Buffer) sumSources(sources []*summary.Table) error {
 func (b *Buffer) addSources(sums *accumulator, sources []*summary.Table) error {
 	b.columns.Reset()
 	for i, source := range sources {
+		summary.PrefetchTables(sources[i+1:])
 		if err := source.AppendColumns(&b.columns); err != nil {
 			return err
 		}

@@ -1,0 +1,7 @@
+//go:build !amd64 || purego
+
+package summary
+
+import "unsafe"
+
+func prefetchBytes(unsafe.Pointer, uintptr) {}
