@@ -151,3 +151,13 @@ func TestPausedFleetLinkWarnsAndThenShowsTheLoadsOfHistory(t *testing.T) {
 	p.ExpectText(".banner", "only its loads are known")
 	p.Expect(webtest.FindElement("[data-key='Largest regions'] tr", "fra") + `?.innerText.includes("5.50 k")`)
 }
+
+func TestChartOfManyRegionsHasTheRestOfTheFleet(t *testing.T) {
+	var rows []string
+	for index := range 10 {
+		rows = append(rows, fmt.Sprintf("0,60000,edge-%d,site-%[1]d,192.0.2.1,acme,443,%d,1000", index, 600*(index+1)))
+	}
+	// The eight largest are fra, ams, and site-9 to site-4. The others have 10, 20, 30 and 40 packets/s.
+	p := openPage(t, anonymous, "/?dimension=region", rows...)
+	p.Expect(webtest.FindElement("[data-key='Largest keys'] .u-series", "All others") + `?.lastChild.innerText === "100"`)
+}

@@ -111,18 +111,26 @@ async function fetchStackedPanel(context, title, ranking) {
   // A pull of every step would make each edge count all its samples again in every epoch.
   const source = choices.selected.range_pulled && choices.row_seconds > 0 ? /** @type {const} */ ("rows") : undefined;
   const filtered = locateFilteredTotal(context);
-  const [series, filteredSeries] = await Promise.all([
-    fetchSeries(context, { ...selectTraffic(route), source, key: results.map(({ key }) => key) }),
-    filtered && fetchSeries(context, { ...selectTraffic(filtered), source, key: [filtered.key] }),
+  const keys = results.map(({ key }) => key);
+  // A series by region reads the tables of every region in its scope, so that has only the charted ones.
+  const isNarrowed = route.dimension === "region" && !route.edge && keys.length === MAX_STACKED_KEY_COUNT;
+  // Under filters that are all ranges, no total is known.
+  const unfiltered = !hasFieldFilter(route) && {
+    ...selectTraffic(route),
+    dimension: context.status.dimensions[0] ?? "",
+  };
+  const totalSelection = filtered ? { ...selectTraffic(filtered), key: [filtered.key] } : isNarrowed && unfiltered;
+  const [series, totalSeries] = await Promise.all([
+    fetchSeries(context, { ...selectTraffic(route), ...(isNarrowed && { region: keys.join() }), source, key: keys }),
+    totalSelection && fetchSeries(context, { ...totalSelection, source }),
   ]);
   const points = listPoints(series, { ...ranking, results });
-  // Under filters that are all ranges, no total is known.
-  const hasOwnTotal = !hasFieldFilter(route);
-  const totals = new Map(
-    filteredSeries && listPoints(filteredSeries, undefined).map(({ end, rates }) => [end, rates[0]?.estimate]),
-  );
-  for (const { end, rates, total } of points) {
-    const whole = hasOwnTotal ? total : totals.get(end);
+  const totals = new Map(totalSeries ? listPoints(totalSeries, undefined).map((point) => [point.end, point]) : []);
+  for (const point of points) {
+    const { rates } = point;
+    const totalPoint = totals.get(point.end);
+    const whole = totalSeries ? totalPoint?.rates[0]?.estimate : unfiltered ? point.total : undefined;
+    point.isPartial ||= Boolean(totalPoint?.isPartial);
     const difference = rates.reduce((sum, { estimate }) => sum - estimate, whole ?? 0);
     // The estimates can exceed the total, and the subtraction has a rounding error.
     const rest = difference > 1e-9 * (whole ?? 0) ? difference : 0;
@@ -138,7 +146,7 @@ async function fetchStackedPanel(context, title, ranking) {
           unit: "",
           selected: findSpan(route, context.epoch),
           labels: results.map(({ key, name }) => (name ? `${key} (${name})` : key)),
-          restLabel: hasOwnTotal || filtered ? "All others" : undefined,
+          restLabel: unfiltered || filtered ? "All others" : undefined,
           isStacked: route.chart !== "lines",
         })
       : createParagraph("No data is retained."),

@@ -126,7 +126,7 @@ export async function loadContent(context) {
     hasKeys && fetchJson("/count", { ...selection, measure: ranked.measure === "packets" ? "bytes" : "packets" }),
     hasKeys && fetchJson("/changes", { ...selection, ...selectBaseline(context) }).catch(() => false),
     context.status.sketch !== "count" && loadStackedSeries(context, "Largest keys", ranked),
-    (context.route.interface ?? context.route.label) && !isFiltered && loadPercentileCard(context),
+    context.route.edge && context.route.interface && !isFiltered && loadPercentileCard(context),
   ]);
   const answers = (other ? [ranked, other] : [ranked]).toSorted((a, b) => b.measure.localeCompare(a.measure));
   // A ranking's own total ignores its filters. An epoch can expire between two pulls, so their times may differ.
