@@ -114,7 +114,7 @@ groups:
         # The last values of a day stand for a coordinator that is down.
         expr: >-
           time() - max by (shard) (last_over_time(sketchmon_coordinator_backup_timestamp_seconds[1d]))
-          > 2 * min by (shard) (last_over_time(sketchmon_coordinator_backup_interval_seconds[1d]))
+          > 2 * min by (shard) (last_over_time(sketchmon_coordinator_backup_interval_seconds[1d]) > 0)
         for: 15m
         labels: {severity: warning}
         annotations:

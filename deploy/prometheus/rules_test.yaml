@@ -140,7 +140,7 @@ tests:
         eval_time: 8m
         exp_samples: [{labels: '{alertname="SketchmonUnavailable"}', value: 1}]
 
-  - name: a shard's backup is old if its only scheduler fails or is down, and not if another succeeds
+  - name: a shard's backup is old if its only scheduler fails or is down, and not if another succeeds or it has none
     interval: 1m
     input_series:
       - {series: 'sketchmon_coordinator_backup_timestamp_seconds{shard="0", machine="a"}', values: 0x40}
@@ -148,6 +148,8 @@ tests:
       - {series: 'sketchmon_coordinator_backup_timestamp_seconds{shard="1", machine="a"}', values: 0+60x5 stale}
       - {series: 'sketchmon_coordinator_backup_interval_seconds{shard="0", machine="a"}', values: 300x40}
       - {series: 'sketchmon_coordinator_backup_interval_seconds{shard="1", machine="a"}', values: 300x5 stale}
+      - {series: 'sketchmon_coordinator_backup_timestamp_seconds{shard="2", machine="a"}', values: 0x40}
+      - {series: 'sketchmon_coordinator_backup_interval_seconds{shard="2", machine="a"}', values: 0x40}
     promql_expr_test:
       - expr: count by (shard) (ALERTS{alertstate="firing", alertname="SketchmonBackupOld"})
         eval_time: 40m

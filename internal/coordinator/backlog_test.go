@@ -33,6 +33,9 @@ func (s *testStream) deliverBacklog(summaries [][]byte, onAccepted func()) error
 			if isInFlight = false; acknowledgement.GetOutcome() == accepted {
 				summaries = summaries[1:]
 				onAccepted()
+			} else if err == nil {
+				// Like an edge, it asks for the credit that the refused summary needs again.
+				err = s.Send(&ingestpb.EdgeMessage{BacklogCount: new(uint32(max(len(summaries)-creditCount, 0)))})
 			}
 		}
 	}

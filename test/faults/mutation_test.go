@@ -66,8 +66,8 @@ var mutations = []struct {
 		{"coordinator/epochs/rosters.go", "if current.RosterEpoch(epochs.Last) <= epochs.First {", "if true {"},
 	}},
 	{"intervals of half the width", audit.ValidBounds, "", []string{"kill the leader"}, []replacement{
-		{"stats/interval/interval.go", "\tif !s.IsTotalInexact {\n\t\tlimit :=",
-			"bounds = Interval{(bounds.Lower + estimate.Value) / 2, (bounds.Upper + estimate.Value) / 2}\nif !s.IsTotalInexact {\nlimit :="},
+		{"stats/interval/interval.go", "return Interval{s.limitLower(bounds.Lower),",
+			"bounds = Interval{(bounds.Lower + estimate.Value) / 2, (bounds.Upper + estimate.Value) / 2}\nreturn Interval{s.limitLower(bounds.Lower),"},
 	}},
 	{"no mark on an edge that lost its samples", audit.NeverShort, "pull=true", []string{"kill edges after spooling"}, []replacement{
 		{"stats/pull/round.go", "epoch.missing = reason\n", "_ = reason\n"},

@@ -70,9 +70,8 @@ func (s *server) mayGainFromRows(request query.Request, first *query.Answer, fir
 	mayBeNarrower := timeShare == 1 && isWide(first.Results, len(request.Keys) == 0)
 	switch first.Source {
 	case query.SourcePull:
-		// A pair that was pulled has had its one alternative.
-		mayBeNarrower = mayBeNarrower && request.SelectSource(defaultSchema) == query.SourcePull
-		return mayBeNarrower || first.Partial && timeShare > first.ComputeCoveredShare()
+		// A pair that was pulled has had its one alternative, and must lack no edge whose summary is stored.
+		return request.SelectSource(defaultSchema) == query.SourcePull && (mayBeNarrower || first.Partial && timeShare > first.ComputeCoveredShare())
 	case query.SourceRows:
 		return false
 	default:

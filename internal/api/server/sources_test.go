@@ -73,6 +73,24 @@ func TestWidePairIsReplacedOnlyByANarrowerPullOfTheSameEdges(t *testing.T) {
 	fetchReply[query.Answer](t, caller, "/count?dimension=src_prefix&key=10.0.0.0/24")
 }
 
+func TestPartialPairThatAPullHasReplacedReadsNoRows(t *testing.T) {
+	backend := newSmallCustomerBackend(t)
+	caller := apitest.NewCaller(t, apitest.Serve(t, server.Options{Backend: backend, AnonymousReads: true}).URL, "")
+	backend.SetCondition(apitest.Condition{
+		NewestEpoch: 12,
+		EditAnswer:  func(answer *query.Answer) { answer.Partial, answer.Coverage.EdgeEpochShare = true, 0.5 },
+		EditRequest: func(request *query.Request) error {
+			if request.ShouldReadRows {
+				t.Errorf("%+v reads sample rows, which can lack an edge whose summary is stored", request)
+			}
+			return nil
+		},
+	})
+	if actual := fetchReply[query.Answer](t, caller, smallCustomerTop+"&epoch=3"); !actual.IsPulled {
+		t.Errorf("the answer is %+v, expected a pulled one", actual)
+	}
+}
+
 func TestOptionalPullLeavesItsSlotToOtherQueries(t *testing.T) {
 	backend := newSmallCustomerBackend(t)
 	processorCount := runtime.GOMAXPROCS(1) // The handler then runs one large query at a time.

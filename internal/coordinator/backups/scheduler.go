@@ -1,6 +1,7 @@
 package backups
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -52,15 +53,16 @@ type Scheduler struct {
 // NewScheduler returns a scheduler that does nothing unless config.IsSet.
 func NewScheduler(config Config, dependencies Dependencies) *Scheduler {
 	s := &Scheduler{Dependencies: dependencies, config: config}
-	if !config.IsSet() {
-		return s
+	var interval time.Duration
+	if config.IsSet() {
+		s.status.Store(&Status{})
+		interval = config.selectInterval()
 	}
-	s.status.Store(&Status{})
 	factory := promauto.With(s.Registerer)
 	const prefix = "sketchmon_coordinator_backup_"
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + "timestamp_seconds", Help: "The start of this coordinator's newest scheduled backup, or 0."},
-		func() float64 { return float64(max(s.ReadStatus().Time.Unix(), 0)) })
-	factory.NewGauge(prometheus.GaugeOpts{Name: prefix + "interval_seconds", Help: "The value of backups.interval."}).Set(config.selectInterval().Seconds())
+		func() float64 { return float64(max(cmp.Or(s.ReadStatus(), &Status{}).Time.Unix(), 0)) })
+	factory.NewGauge(prometheus.GaugeOpts{Name: prefix + "interval_seconds", Help: "The value of backups.interval, or 0 without scheduled backups."}).Set(interval.Seconds())
 	factory.NewCounterFunc(prometheus.CounterOpts{Name: prefix + "sent_bytes_total", Help: "Bytes that scheduled backups have written to their destination."},
 		func() float64 { return float64(s.usage.sentBytes.Load()) })
 	factory.NewCounterFunc(prometheus.CounterOpts{Name: prefix + "repaired_blocks_total", Help: "Stored blocks that a backup could not read back, and has written again."},
