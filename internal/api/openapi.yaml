@@ -2130,6 +2130,8 @@ components:
       type: object
       required: [direction, rule, key, labels, since, epoch, unit, estimate, lower, upper, partial]
       properties:
+        time_basis: {$ref: "#/components/schemas/TimeBasis"}
+        max_delay: {$ref: "#/components/schemas/MaxDelay"}
         layer: {type: string, description: Absent for the default layer.}
         group: {type: string, description: "The region or the label's value, if the rule has `by`."}
         baseline: {$ref: "#/components/schemas/AlertBaseline"}

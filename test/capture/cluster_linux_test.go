@@ -67,9 +67,14 @@ type fixture struct {
 }
 
 func startCluster(t *testing.T, sketch traffic.SketchKind) *fixture {
+	return startLayerCluster(t, sketch, 0)
+}
+
+// startLayerCluster starts a cluster that counts flows, unless maxDelay is 0.
+func startLayerCluster(t *testing.T, sketch traffic.SketchKind, maxDelay time.Duration) *fixture {
 	const trace = "start_ms,duration_ms,edge,region,src_addr,customer,dst_port,packets,packet_bytes\n0,1,idle,lab,192.0.2.1,even,1,1,64\n"
 	started, err := cluster.Start(t.Context(), cluster.Options{
-		Executable: os.Getenv(executableVariable), Sketch: sketch, Workload: workload.Spec{TracePath: testkit.WriteFile(t, "trace.csv", trace)},
+		Executable: os.Getenv(executableVariable), Sketch: sketch, MaxDelay: maxDelay, Workload: workload.Spec{TracePath: testkit.WriteFile(t, "trace.csv", trace)},
 	})
 	if err != nil {
 		t.Fatal(err)
@@ -88,12 +93,8 @@ func startCluster(t *testing.T, sketch traffic.SketchKind) *fixture {
 
 // newEdgeProcess enrolls an edge and returns its command, which the end of the test kills.
 func (c *fixture) newEdgeProcess(t *testing.T, name string, inputArguments ...string) *exec.Cmd {
-	return c.newRegionEdgeProcess(t, name, "lab", inputArguments...)
-}
-
-func (c *fixture) newRegionEdgeProcess(t *testing.T, name, region string, inputArguments ...string) *exec.Cmd {
 	directory := t.TempDir()
-	if _, err := c.Client.Enroll(t.Context(), []api.NewEdge{{Name: name, Region: region}}, directory); err != nil {
+	if _, err := c.Client.Enroll(t.Context(), []api.NewEdge{{Name: name, Region: "lab"}}, directory); err != nil {
 		t.Fatal(err)
 	}
 	return exec.CommandContext(t.Context(), os.Getenv(executableVariable), append([]string{

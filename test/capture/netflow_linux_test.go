@@ -46,7 +46,7 @@ func startProcess(t *testing.T, command *exec.Cmd, signal os.Signal) (stop func(
 	return stop
 }
 
-func (c *fixture) startExporterLab(t *testing.T, name, region string, port int, settings string, arguments ...string) *exporterLab {
+func (c *fixture) startExporterLab(t *testing.T, name string, port int, settings string, arguments ...string) *exporterLab {
 	if _, err := exec.LookPath("softflowd"); err != nil {
 		testkit.SkipUnlessRequired(t, "requires softflowd")
 	}
@@ -82,7 +82,7 @@ func (c *fixture) startExporterLab(t *testing.T, name, region string, port int, 
 		group.Wait()
 	})
 	config := fmt.Sprintf("netflow: {listen: %q, max_packet_bytes: 1518, exporters: [{address: 127.0.0.1, sampled_direction: ingress, ignore_direction: true, %s}]}", target, settings)
-	l.edgeCommand = c.newRegionEdgeProcess(t, name, region, "--config", testkit.WriteFile(t, "edge.yaml", config))
+	l.edgeCommand = c.newEdgeProcess(t, name, "--config", testkit.WriteFile(t, "edge.yaml", config))
 	l.startEdgeProcess()
 	l.startSoftflowd(arguments...)
 	l.epoch = max(c.customerEpoch, traffic.EpochAt(time.Now().Add(8*time.Second))+1)
@@ -138,15 +138,52 @@ func runChecks(checks ...func()) {
 
 // testSampledFrames loses datagrams of an exporter of element 315.
 func (c *fixture) testSampledFrames(t *testing.T) {
-	l := c.startExporterLab(t, "psamp", "lab", 12055, "kind: packets, default_rate: 4", "-v", "psamp", "-s", "4")
+	l := c.startExporterLab(t, "psamp", 12055, "kind: packets, default_rate: 4", "-v", "psamp", "-s", "4")
 	runChecks(l.checkEpoch("", nil), l.checkEpoch(traffic.ReasonCountedLoss, func() { l.isLossy.Store(true) }), l.checkEpoch("", nil))
+}
+
+const flowSettings = "kind: flows, max_delay: 10s, default_rate: 1"
+
+// testEdgeRestart kills the edge of a NetFlow 9 exporter.
+func (c *fixture) testEdgeRestart(t *testing.T) {
+	l := c.startExporterLab(t, "restart", 12056, flowSettings, "-v", "9")
+	runChecks(l.checkEpoch("", nil), l.checkEpoch(traffic.ReasonStartedMidEpoch, func() {
+		l.stopEdge()
+		l.startEdgeProcess()
+	}), l.checkEpoch("", nil))
+}
+
+// testLostFlows loses IPFIX datagrams, with and without a bound.
+func (c *fixture) testLostFlows(name string, port int, settings string, expectedReason traffic.Reason) func(*testing.T) {
+	return func(t *testing.T) {
+		l := c.startExporterLab(t, name, port, flowSettings+settings, "-v", "10")
+		runChecks(l.checkEpoch("", nil), l.checkEpoch(expectedReason, func() { l.isLossy.Store(true) }), l.checkEpoch("", nil))
+	}
+}
+
+// testRateChange kills an IPFIX exporter, and starts it with another rate.
+func (c *fixture) testRateChange(t *testing.T) {
+	l := c.startExporterLab(t, "rate", 12059, flowSettings, "-v", "10", "-s", "2")
+	runChecks(l.checkEpoch("", nil), l.checkEpoch(traffic.ReasonSilentExporter, func() {
+		l.stopFlow()
+		l.startSoftflowd("-v", "10", "-s", "8")
+	}), l.checkEpoch("", nil))
 }
 
 func TestRealExporterReachesCluster(t *testing.T) {
 	if testing.Short() {
 		t.Skip("takes five epochs")
 	}
-	t.Parallel()
-	c := startCluster(t, traffic.SketchKeyed)
-	runConcurrently(t, map[string]func(*testing.T){"sampled frames": c.testSampledFrames})
+	runConcurrently(t, map[string]func(*testing.T){
+		"packets": func(t *testing.T) { startCluster(t, traffic.SketchKeyed).testSampledFrames(t) },
+		"flows": func(t *testing.T) {
+			c := startLayerCluster(t, traffic.SketchKeyed, 10*time.Second)
+			runConcurrently(t, map[string]func(*testing.T){
+				"edge restart":   c.testEdgeRestart,
+				"bounded loss":   c.testLostFlows("bounded", 12057, ", max_packet_rate: 20000", traffic.ReasonCountedLoss),
+				"unbounded loss": c.testLostFlows("unbounded", 12058, "", traffic.ReasonSequenceGap),
+				"rate change":    c.testRateChange,
+			})
+		},
+	})
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/coordinator/evidence"
+	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
@@ -41,6 +42,8 @@ type Alert struct {
 	Layer     traffic.Layer     `json:"layer,omitempty"`
 	Region    string            `json:"region,omitempty"`
 	Edge      string            `json:"edge,omitempty"`
+	// Timing is set if the rates are means of flows over the rule's For.
+	query.Timing
 	// Filters are those of the rule.
 	Filters map[traffic.Dimension]string `json:"filters,omitempty"`
 	// Labels identify the alert to Alertmanager.

@@ -62,7 +62,7 @@ func (m *Manager) normalizeConfig(c Config) (Config, error) {
 		c.Rules[index].Key = query.NormalizeKey(rule.Dimension, rule.Key)
 		c.Rules[index].Filters = query.NormalizeFilters(rule.Filters)
 	}
-	return c, m.checkBaselineSources(c)
+	return c, cmp.Or(m.checkBaselineSources(c), m.checkFlowRules(c))
 }
 
 // ApplyConfig commits change. One that another has overtaken counts as the earlier call, so a slow call never undoes a later one.

@@ -129,7 +129,12 @@ func (m *Manager) RunDry(ctx context.Context, request DryRunRequest, start, end 
 	for run.End = run.Start; run.End.Before(run.RequestedEnd) && len(run.Breaches) < maxBreachCount && time.Now().Before(deadline); run.End = run.End.Add(time.Minute) {
 		minute := traffic.EpochAt(run.End)
 		for _, rule := range config.Rules {
-			e := newEvaluator(state, rule, ruleQuerier{manager: m, baselines: &baselines, rule: rule, now: run.End})
+			answers := ruleQuerier{manager: m, baselines: &baselines, rule: rule, now: run.End}
+			if answers.findMaxDelay() > 0 {
+				run.addError(rule.Name, "a dry run does not support a layer of flows; read the rates with `sketchmon series`")
+				continue
+			}
+			e := newEvaluator(state, rule, answers)
 			e.querier = m.Querier
 			err := query.ErrNotFound
 			if selectSource(current, rule.newRequest(nil), current.Schema(minute).SketchSchema()) != query.SourcePull {

@@ -311,7 +311,7 @@ func (e evaluator) setValues(alert *Alert, answer *query.Answer, result query.Re
 		alert.Key, alert.Group, alert.FiredEpoch = result.Key, e.rule.group, answer.Epoch
 		alert.Labels = e.rule.buildLabels(result.Key)
 	}
-	alert.Rule = e.rule.Name
+	alert.Rule, alert.Timing = e.rule.Name, answer.Timing
 	alert.Direction = e.rule.Direction
 	alert.Layer, alert.Region, alert.KeyName = e.rule.Layer, e.rule.Region, cmp.Or(result.Name, alert.KeyName)
 	alert.Edge = e.rule.Edge

@@ -63,7 +63,8 @@ func (c *collection) updateSubject(alert Alert, rules []Rule) {
 	}
 	index := slices.IndexFunc(rules, func(rule Rule) bool { return rule.Name == alert.Rule })
 	// Traffic that is absent or lost has no fields to describe.
-	if index < 0 || alert.IsLoss() || alert.IsBelow() || alert.Resolution == RuleChanged || rules[index].selectGroup(alert.Group).HasSubset() {
+	// A signature needs single packets.
+	if index < 0 || alert.CountsFlows() || alert.IsLoss() || alert.IsBelow() || alert.Resolution == RuleChanged || rules[index].selectGroup(alert.Group).HasSubset() {
 		return
 	}
 	if values, err := rules[index].Dimension.SplitKey(alert.Key); err == nil {

@@ -250,14 +250,20 @@ func (q minuteQuerier) Query(ctx context.Context, request query.Request) (*query
 	if err != nil {
 		return nil, err
 	}
-	means, scale := *sums, traffic.EpochDuration.Seconds()/sums.End.Sub(sums.Start).Seconds()
+	return computeMeans(sums, epoch, sums.End.Sub(sums.Start)), nil
+}
+
+// computeMeans returns a copy of sums, which are over duration, that has the counts of a mean epoch and the number epoch.
+func computeMeans(sums *query.Answer, epoch traffic.Epoch, duration time.Duration) *query.Answer {
+	means, scale := *sums, traffic.EpochDuration.Seconds()/duration.Seconds()
 	means.Epoch, means.Results = epoch, slices.Clone(sums.Results)
 	means.MaxOmittedEstimate *= scale
+	means.CutOff *= scale
 	for index := range means.Results {
 		result := &means.Results[index]
 		for _, count := range []*float64{&result.Estimate, &result.Lower, &result.Upper, &result.Uncounted, &result.SplitLoss, &result.SplitExcess} {
 			*count *= scale
 		}
 	}
-	return &means, nil
+	return &means
 }

@@ -24,7 +24,7 @@ type Run struct {
 // selectHeld records that the keys of alerts were past the threshold in their epoch. It returns
 // those that have been so for the rule's For, with Since set to the start of their run.
 func (e evaluator) selectHeld(alerts []Alert) (held []Alert) {
-	if e.rule.For == 0 || len(alerts) == 0 {
+	if e.rule.For == 0 || len(alerts) == 0 || alerts[0].CountsFlows() {
 		return alerts
 	}
 	if e.state.Runs[e.rule.Name] == nil {

@@ -32,6 +32,7 @@ func (a *Alert) updateQuietRun(epoch traffic.Epoch, estimate, upper, uncounted f
 		run = *a.Quiet
 	}
 	switch {
+	case a.CountsFlows(): // The means of successive epochs overlap.
 	case estimate+uncounted >= a.ClearBelow/2 || epoch <= a.RiseEpoch || epoch != a.MissingRatesEpoch:
 		a.Quiet = nil
 	case epoch > run.LastEpoch:

@@ -37,8 +37,8 @@ type queryResult struct {
 
 func formatRequest(request query.Request) string {
 	epoch := *cmp.Or(request.Epoch, new(traffic.Epoch))
-	return fmt.Sprintf("%q %v %t %t %d %d %d %d %d %s %q %q %q %q %d", request.Layer, request.Subset(), request.IsTotalOnly, request.IsScreening, request.PrefixLength, request.IPv6PrefixLength,
-		epoch, request.Direction, request.Dimension, request.Measure, request.Region, request.Edge, request.Filters, request.Keys, request.Limit)
+	return fmt.Sprintf("%q %v %t %t %d %d %d %d %d %s %q %q %q %q %d %d %d", request.Layer, request.Subset(), request.IsTotalOnly, request.IsScreening, request.PrefixLength, request.IPv6PrefixLength,
+		epoch, request.Direction, request.Dimension, request.Measure, request.Region, request.Edge, request.Filters, request.Keys, request.Limit, request.Start.Unix(), request.End.Unix())
 }
 
 func (q stepQuerier) Query(ctx context.Context, request query.Request) (*query.Answer, error) {
@@ -209,6 +209,9 @@ func (q ruleQuerier) markEndedEdges(pulled *query.Answer) *query.Answer {
 
 // querySource returns an answer that other rules may share.
 func (q ruleQuerier) querySource(ctx context.Context, request query.Request) (*query.Answer, error) {
+	if delay := q.findMaxDelay(); delay > 0 {
+		return q.queryFlowMean(ctx, request, delay)
+	}
 	m := q.manager
 	schema := m.Cluster.ReadCatalog().Schema(*cmp.Or(request.Epoch, new(traffic.EpochAt(q.now)-1))).SketchSchema()
 	if selectSource(m.Cluster.ReadCatalog(), request, schema) != query.SourcePull {

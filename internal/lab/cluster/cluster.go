@@ -45,6 +45,8 @@ type Options struct {
 	// ShardCount is the number of groups of three machines, and each runs ShardsPerGroup shards.
 	ShardCount, ShardsPerGroup int
 	Retention                  time.Duration
+	// MaxDelay, unless 0, makes the cluster count flows. It then refuses the summaries of Workload.
+	MaxDelay time.Duration
 	// CoordinatorCores is each coordinator's GOMAXPROCS. The default is all cores.
 	CoordinatorCores int
 	// FirstAPIPort starts the ports tried for the coordinators' APIs. The default is any free port.

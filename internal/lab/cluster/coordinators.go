@@ -74,6 +74,7 @@ func (c *Cluster) startCoordinators() (err error) {
 	files, err := provision.Create(provision.Options{
 		Directory: filepath.Join(c.Directory, "cluster"), Shards: c.nodes.Shards,
 		Sketch:         c.options.Sketch,
+		Layer:          catalog.Layer{MaxDelay: c.options.MaxDelay},
 		AnonymousReads: true, Retention: cmp.Or(c.options.Retention, DefaultRetention),
 	})
 	if err != nil {

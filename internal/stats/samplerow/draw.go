@@ -201,7 +201,9 @@ func (d *drawing) buildBlock(rows Frame) *Block {
 	for _, c := range StoredFields {
 		section.ObservedFields = section.ObservedFields.With(c.Field.ID) &^ d.Unobserved
 	}
-	if d.Totals.IsDegraded() {
+	if d.Totals.IsDelayExceeded {
+		section.Degradation = DelayExceeded
+	} else if d.Totals.IsDegraded() {
 		section.Degradation = CountedLoss
 	}
 	block := &Block{Minute: FindMinute(d.Epoch), Direction: d.Direction, Rows: rows}

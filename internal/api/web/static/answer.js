@@ -97,7 +97,8 @@ function describeScope({ layer, region, edge, labels = {} }) {
 /** @param {Answer} answer */
 export function describeAnswer(answer) {
   const origin = answer.pulled ? ", pulled from the edges" : answer.source === "rows" ? ", from sample rows" : "";
-  return `${answer.direction}, ${describeScope(answer)}, ${describePeriod(answer)}${origin}`;
+  const delay = answer.max_delay ? `, counted at export, up to ${answer.max_delay} s late` : "";
+  return `${answer.direction}, ${describeScope(answer)}, ${describePeriod(answer)}${origin}${delay}`;
 }
 
 /** In a range, an edge counts as covered only if it is in every epoch. @param {{start: string, end: string}} answer */

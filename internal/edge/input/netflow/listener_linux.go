@@ -2,7 +2,6 @@ package netflow
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"log/slog"
 
@@ -19,9 +18,6 @@ type Listener struct{ *telemetry.Listener[*Receiver] }
 func Open(config Config, logger *slog.Logger, registerer prometheus.Registerer) (*Listener, error) {
 	if err := config.validate(); err != nil {
 		return nil, err
-	}
-	if config.FindMaxDelay() > 0 {
-		return nil, errors.New("kind: flows is not supported")
 	}
 	hasWriter := false
 	l, err := telemetry.NewListener(telemetry.ListenerConfig{

@@ -1,0 +1,44 @@
+# NetFlow and IPFIX
+
+Most networks of 20 to 300 devices have routers that speak only these protocols. Flow records do not fit the promises as they stand: they are late, of unknown size when lost, and meaningless without a template and a rate that arrive separately.
+
+## The decoder
+
+goflow2's decoders allocate a slice and an interface value for each field, so they cannot be twice as fast as goflow2. Ours compiles a template into a table of offsets by *slot*, one for each element that is read, and a record is then read in place. NetFlow 5 is one more template. tshark's values for 23 captures are the reference.
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| A set precedes its template | Drop it, as tshark's first pass does; hold it | Hold it until the epoch ends. One capture then has 66 sampled packets and not 48, as in `tshark -2`. Sets are replayed once, at the end: a replay at each new template is quadratic for a hostile sender. |
+| Reverse counters of a biflow | Add them to the forward ones; ignore them | They are the opposite direction, or the declared one on a mirror port. `analyze` without a direction warns and leaves them out, as it does post counters. |
+| A declared direction contradicts a record's | Trust either | Loss. softflowd sets `flowDirection` by the order of the addresses, so trusting the record hid half of its traffic, and trusting the declaration would count a router's two directions twice. `ignore_direction` declares the first case. |
+| An unlisted sender | Missing; decode it for a bound | Degraded without a bound. One stray datagram must not blank an edge, and must cost no memory. |
+
+## Sequence numbers
+
+RFC 7011 numbers a message by the records before it, options records included. pmacct does so. softflowd 1.1 states the count *after* the message, without options records. With the RFC's rule, each of its datagrams that differs in size from the previous one is a gap or an overlap.
+
+1. The first version kept all four numberings as candidates, and dropped those that a pair of datagrams refuted. A test with datagrams of 1, 2, (3, lost) and 4 records then showed no loss: softflowd's numbering explained the gap exactly. Quiet exporters would meet that often.
+2. Now one numbering is in force. If only another explains a pair, it takes over, and the gap stands until a later pair refutes the old one too. A loss can hide only behind two coincidences in a row.
+
+sFlow's tracker is a window of 64 datagram numbers, tied to its rules for agents that share an identity. It cannot hold ranges of records, so only the socket, the lists, the digests of duplicates, the detection of silence and the bound of loss are shared, in `input/telemetry`.
+
+A restart must be decided before a datagram is decoded, since its templates may have changed, and its record count is known only after. So `isRestart` reads the header alone.
+
+## Silence
+
+A timeout alone would report a busy router that is cut off as complete and idle for a minute or two. sFlow's rule applies too: twice the longest recent pause. Its first use with softflowd marked a healthy epoch. The cause was real: libpcap held the packets of a 250 packets/s background for seconds, until a block was full. The test's background became 3,000 packets/s.
+
+## Bounds of flows
+
+- A record is never sampled, and the sample memory drops whole epochs instead of thinning them. One record can be most of a key, so equal probabilities would give a variance that no summary states.
+- A record states a mean length. With one packet in 50 of 9,000 bytes and the others of 40, the mean square is 34 times the square of the mean. An edge with sampled flows therefore sends 0 and the maximum length as its range, and the existing formula gives `bytes x maximum x (N - 1)`. 487 of 500 intervals held on that traffic. Sample rows add the same term. Relays do not add such summaries.
+- A change of rate is known only at its announcement. Each sampler therefore counts what it has scaled since its last one, and that is added to the bounds when the next differs.
+
+## The delay
+
+| Part | Options | Choice |
+| --- | --- | --- |
+| An edge in the wrong layer | Check on the edge; refuse the connection; refuse each summary | Each summary states its delay, and the shard refuses it. A spool can outlive a change of configuration, and an old edge knows no layers. |
+| Bills | Add the tail and subtract the head; two further ranges | Two ranges, so that each bound comes from one interval and keeps its confidence. |
+| Percentiles | Wire-time bounds in five-minute history; from minutes; refuse | Refused. At 70 s, minutes give 3/5 and 7/5 of a steady rate, and five-minute steps 0 and twice. Storing the bounds would change the format of history. |
+| Rules | `for` as consecutive epochs; the mean | The mean. A steady flow with an active timeout of 30 s is 3, 0 and 0 times its rate, so a run of epochs never forms. Unpushed dimensions are refused, since a pull of a range would block the evaluation of all rules. |
