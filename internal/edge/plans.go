@@ -46,6 +46,8 @@ func (e *edge) restorePlans() {
 // storePlans writes the controllers' states after each signal on e.planChanges if they have changed, and last when ctx ends.
 func (e *edge) storePlans(ctx context.Context) {
 	var stored controllerStates
+	file := pageFile{path: filepath.Join(e.DataDirectory, plansFileName)}
+	defer file.close()
 	writes := rate.NewLimiter(rate.Every(traffic.EpochDuration), planWriteBurst)
 	failureLog := rate.Sometimes{Interval: time.Minute}
 	for isLast := false; !isLast; {
@@ -65,7 +67,7 @@ func (e *edge) storePlans(ctx context.Context) {
 		}
 		data, err := json.Marshal(states)
 		if err == nil {
-			err = writeChecksummedFile(filepath.Join(e.DataDirectory, plansFileName), data)
+			err = file.writeJSON(data)
 		}
 		if err == nil {
 			stored = states
