@@ -75,8 +75,55 @@ The gain is small, and the guess of a large one was wrong. A small key's width i
 
 ## Notes for two length classes
 
-- They are the only known way to the goal for bytes. The model gives 1.43 times the samples and 1.53 times the bytes on `steady`.
+- The goal for bytes was met without them, by [the short factor](#the-short-factor). The model gives 1.43 times the samples and 1.53 times the bytes on `steady`.
 - A class of short packets has its own `MaxPacketBytes`. The extra weight of bytes is then the larger of the classes' weight times length, which should about halve the width of small keys of short packets. A table for each class also has a lower `hi`, which removes the factor of 4.5 above.
 - In the solver, `scopeTarget` already has a part for each measure. `rates` would get a second weight: the packet part reads the larger one, and the byte part the long class's, or the short one's times its share of `L`. The work needs each class's share of the packets, which `packetLengths` lacks.
 - Keep the finer lengths. At weights under 10, a single bit costs more than it saves.
 - The edge budget's least weight, 3 or 6, already binds under one rate in fleets of up to about 200 edges. The long class needs the same weight as now, so that budget must apply to the mean of the classes at the worst mix.
+
+## The short factor
+
+One rate took 1.85 times the summary bytes on `steady`. The size of a summary follows its quantum, and only the keys of long packets need the fine one. So the lengths can have classes at the seal, where no input, kernel program or sample memory is involved.
+
+| Option, on `steady` at 4,000 edges | Bytes, times the default's | Decision |
+| --- | --- | --- |
+| Unchanged | 1.86 | |
+| Pairs keep the default's room. Without any room the summaries took 1.67, so pairs are about an eighth. | About 1.76, by calculation | Not built |
+| Also one bit of length at the lowest level | About 1.70, from the table above | Not built: it has no margin, and costs `no-hot-edges` a quarter more samples. |
+| A second quantizer for entries of short packets | | Not built: coarse key lists use the format's second one. |
+| Thin the promoted entries by their rounded length | 1.56 | Chosen |
+
+The decoder needs no bit for it, since it derives the factor from the level and the size code. Three things were not obvious.
+
+- **The stated variance had to change too.** Rounding was stated at the bound on the mean square of the lengths, about `m L`, where only `m^2` is true. With thinning on top, keys of medium packets would have stated twice the planned variance.
+- **A fixed factor of 2 would break the packets' target** when the byte target is loose, or when a budget has used the slack. The solver therefore searches each scope for the factor, with the model that it has.
+- **Entries that are not promoted are left alone.** Thinning a single sample of weight `w` states `w` for each packet where the plan has `w - 1`. So `no-hot-edges`, whose quanta are near its weights, gains only 3%.
+
+Byte intervals held as follows, by mean length. `steady` and `clients` have 400 edges and the seed 920004. The trace has 120 edges and 400 customers of seven mixes of lengths, and the seed 920006.
+
+| | Short | Between | Long | Lowest group, of any kind | Keys on the byte target |
+| --- | --- | --- | --- | --- | --- |
+| `steady` | 99.9% | 99.2% | 99.4% | 97.2% | 100% |
+| `clients` | 99.9% | 99.4% | 98.8% | 97.5% | 100% |
+| The trace | 99.5% | 99.1% | 98.9% | 96.7% | 97.4% of the fleet's, as without the factor |
+
+Every key met its packets' target in all three.
+
+**Two rates were not built, and no simulation shows that they lose.** They would still save samples: 1.43 times instead of 2.03 in the model. They need a second weight in every input, the sample memory, pulls, rows, detectors and relays.
+
+## A flood's second epoch
+
+A hint has no bytes, so the planner learned the flood's mean length only from its first summary, one epoch late. Hinted packets now count as the shortest sampled ones until a summary shows otherwise. In `flood` at 30 and 100 edges (seed 920003), the second epoch went from 62% and 64% of the fleet's keys on target with no target named, to 73% and 72% with the targets named as unmet. The first epoch has 80% and 82%: no plan can foresee it, and `status` names it afterwards.
+
+Counting `min_packets` in full frames would end the miss, and was again not done, because it doubles the floor of every small scope. For the same miss on an edge with few flows, the only plan that always holds is one for the shortest packets. Its floor is 44 full frames, so by calculation quiet edges would sample most of their packets. That miss stays.
+
+## The dry run
+
+A dry run assumed that summaries grow with the 3/4 power of their resolution. It now measures the exponent, as the share of the newest summaries' entries that are at most one sample or quantum. These runs halve every relative error at 1,000 edges, with the seed 920002.
+
+| MB an epoch | Real | Stated before | Counting entries whose variance is half their square | Now |
+| --- | --- | --- | --- | --- |
+| `clients` | 2.53 | 3.53 | 2.36 | 2.51 |
+| `steady` | 10.26 | 10.23 | 8.58 | 10.11 |
+
+The first criterion missed the promoted entries near half a quantum.

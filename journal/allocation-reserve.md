@@ -46,3 +46,29 @@ The guess was that the recovery from the outage counts as a rise on top of the p
 A count of epochs with any unmet target misleads in a flood: the uplink budget names edges in 7 of the 12 epochs at 2 M/s, whatever the budget of samples.
 
 `SpareWork` of a shard's statistics was read only by a release before 94e35a2e, and is deleted.
+
+## The first epoch, up to 1,400 edges
+
+Planning for 36,000 packets/s on each edge failed whenever the real load was lower, since the floor is then lower too. The idle budget now covers the weights of the lowest floor, `min_packets`, as long as 36,000 packets/s on each edge would stay within the ordinary budget of 77 M samples. That holds up to about 1,400 edges, and fades out at 4,000. It needs no new number.
+
+A trace of 500 edges and 10 M packets/s, with the seed 920005, went from 66% of the fleet's keys on target to 100%, for 14.9 M samples instead of 8.9 M. The price is the budget, 226 M instead of 134 M, which such a fleet uses only if it goes from idle to 150 M packets/s.
+
+## The reserve on a new seed
+
+The same comparison with the seed 920300, in both policies. Each cell has the epochs with the fleet's target unmet, and the mean share of the budget.
+
+| Budget | Scenario | `coordinated` | `envelope-oracle` |
+| --- | --- | --- | --- |
+| 1.5 M/s | `outage` | 14 of 14; 0.37 | 14; 0.40 |
+| | `pulses` | 17 of 17; 0.37 | 17; 0.37 |
+| | `flood` | 12 of 12; 0.49 | 12; 0.49 |
+| 2 M/s | `outage` | 4; 0.37 | 3; 0.40 |
+| | `pulses` | 0; 0.37 | 0; 0.37 |
+| | `flood` | 0; 0.49 | 5; 0.49 |
+| 3 M/s | `outage` | 0; 0.31 | 0; 0.30 |
+| | `pulses` | 0; 0.28 | 0; 0.28 |
+| | `flood` | 0; 0.37 | 5; 0.38 |
+
+Foresight gains one epoch of 129. At 1.5 M/s no policy can do better: a key can be on any edge, so the fleet's target limits every weight, and the fewest samples that meet it are those of `uniform`, 0.58 M/s. The contract's growth of 3 makes that 1.74 M/s.
+
+With `surge_growth: 2` at 1.5 M/s, the unmet epochs fall to 0 in `pulses`, 5 in `flood` and 8 in `outage`, and the worst epochs take 0.85, 0.97 and 1.02 of the budget. So the reserve that looks idle on average is about what the worst epoch takes, and the allocator is unchanged.
