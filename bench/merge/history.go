@@ -20,13 +20,15 @@ import (
 
 const minuteEpochCount = 6
 
-// runHistory records the dataset's minute repeatedly. The running sums are built beforehand.
+// runHistory records the dataset's minute repeatedly. Any running sums are built beforehand.
 func (b *benchmark) runHistory() {
 	var sources []history.Source
 	for _, encoded := range b.Epochs {
 		merged := b.newAggregate(encoded)
 		addSummaries(merged, encoded)
-		check(merged.UpdateRunningSums())
+		if !*isLate {
+			check(merged.UpdateRunningSums())
+		}
 		sources = append(sources, merged)
 	}
 	path, err := os.MkdirTemp(*directory, "history")

@@ -34,6 +34,7 @@ var (
 	commitInterval = flag.Duration("commits", 20*time.Millisecond, "time between commits, each of which is merged and then polled")
 	directory      = flag.String("directory", os.TempDir(), "where the simulated summaries are kept between runs")
 	recordsHistory = flag.Bool("history", false, "measure the writer of history instead: its time, its allocations and the size of a period")
+	isLate         = flag.Bool("late", false, "with -history, record epochs that have left the cache, and so have no running sums")
 	profilePath    = flag.String("profile", "", "output file for a CPU profile")
 )
 
