@@ -13,7 +13,7 @@ At 100,000 edges on three machines, [history fell an epoch behind and never caug
 
 ## Decisions
 
-- **A late epoch costs about what a timely one does.** The fleet's table is [presampled](history-presampling.md) from the entries that its regions have decoded.
+- **A late epoch is decoded once.** The fleet's table is summed from the entries that its regions have decoded, and those are [presampled](history-presampling.md).
 - **A large shard waits longer**, by a second for each 2,500 edges and up to 6 s, for its last summaries and for its merge. Ranges read the three newest epochs from their summaries, so none is later for it. History keeps at least 3 s of each epoch.
 - **A marker has each region's revision,** and a second record rewrites only the fleet and the regions that changed. An amendment or another customer map still rewrites all.
 - **A changed epoch must be stable for longer than its record takes:** 250 µs for each summary, up to 5 s. A measured duration would include the pause at a boundary, and differ between runs of a test.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/rivermark/sketchmon/internal/stats/aggregate"
 	"github.com/rivermark/sketchmon/internal/stats/summary"
+	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
 // A region of 1,752 edges has 1.3 million source prefixes in an epoch, and its table keeps 4,096. So the entries are first
@@ -19,8 +20,9 @@ const (
 	// cellsPerKey is the number of cells for each key of the limit, unless there are fewer entries. The keys that share a cell
 	// then add at most 1/cellsPerKey of the final threshold to it, on average.
 	cellsPerKey = 32
-	// maxCellCount limits the cells to 4 MiB.
-	maxCellCount = 1 << 20
+	// maxPresampledLimit keeps the cells within the processor's cache. It excludes the fleet, most of whose entries belong to keys that survive.
+	maxPresampledLimit = 1 << 12
+	minDenseEntryCount = 1 << 15
 	// cellThresholdShare lowers the threshold that the cells give. They sum the larger measure of each entry, which
 	// is up to twice the larger measure of the sum.
 	cellThresholdShare = 0.5
@@ -94,7 +96,7 @@ func (p *presampler) sumTables(tables []*summary.Table, r *rounder, random rando
 	switch p.estimatedKeyCount = 0; {
 	case len(tables) <= maxMergedTableCount:
 		return p.mergeParts(), 0
-	case p.entryCount/minPresampleRatio > r.limit.freeCount:
+	case shouldPresample(tables[0].Dimension, p.entryCount, r.limit):
 		return p.sumCandidates(r, random)
 	case p.entryCount <= maxSparseEntryCount:
 		p.sums.ResetKeys(p.entryCount)
@@ -108,6 +110,13 @@ func (p *presampler) sumTables(tables []*summary.Table, r *rounder, random rando
 		}
 	}
 	return p.sums.TakeEntries(), 0
+}
+
+// shouldPresample reports whether presampling entryCount entries takes less time than summing them all.
+func shouldPresample(dimension traffic.Dimension, entryCount int, limit tableLimit) bool {
+	// So many customers or ports mostly repeat, and are summed in an array.
+	isDense := (dimension == traffic.Customer || dimension == traffic.DstPort) && entryCount > minDenseEntryCount
+	return !isDense && limit.maxCount <= maxPresampledLimit && entryCount/minPresampleRatio > limit.freeCount
 }
 
 // mergeParts is sumTables for a few tables, each of which is one of p.parts. Its result is sorted.
@@ -164,7 +173,7 @@ func (h keyHasher) hashKey(value uint64, group uint32) uint64 {
 
 // sumCandidates is sumTables with presampling.
 func (p *presampler) sumCandidates(r *rounder, random randomSequence) (entries []summary.Entry, minThreshold float64) {
-	cellCount := 1 << bits.Len(uint(min(p.entryCount, cellsPerKey*r.limit.maxCount, maxCellCount)-1))
+	cellCount := 1 << bits.Len(uint(min(p.entryCount, cellsPerKey*r.limit.maxCount)-1))
 	p.cells = slices.Grow(p.cells[:0], cellCount)[:cellCount]
 	clear(p.cells)
 	p.countSizes = slices.Grow(p.countSizes[:0], len(p.columns.Counts))[:len(p.columns.Counts)]
