@@ -36,3 +36,26 @@ Processors without AVX-512 read a block in two passes of compiled code, which ma
 | Compiled | BMI2 | AVX-512 |
 | --- | --- | --- |
 | 180, 160, 144 | 141, 121, 135 | 123, 131, 124 |
+
+## Validation without entries
+
+Validation needs the sum of the estimates, and no variance. It now reads the same bits, looks up each level's width and scale, and stores nothing. A test flips bits of every kind of table, and requires both readers to refuse the same streams. Medians of ms for an epoch of `steady`, in two runs side by side:
+
+| | Before | After |
+| --- | --- | --- |
+| AVX-512 | 102, 111 | 74, 76 |
+| BMI2 | 112, 115 | 89, 89 |
+
+Bounding the bytes by the longest packet would have spared the size fields too. It was rejected on paper: that bound passes only if the mean length is half the longest.
+
+## Prefetching the next table
+
+A table, its header and its stream are three cache misses in a row, and a table of `global` has few entries. Prefetching two tables ahead lowered history's decoding of 4,000 edges of `global` from 683 and 677 profile units to 588 and 637, in two runs side by side. On `steady`, the regions' sums fell from 312, 314 and 307 ms to 303, 292 and 297, and the live merge did not change measurably.
+
+## Still three passes
+
+| Idea | Why it was not built |
+| --- | --- |
+| The live merge leaves each entry its index in the fleet's table, and a region's sum is a scatter | It needs 8 to 14 bytes an entry, and does nothing for a backlog. History now sums only the keys that can survive, which removes most of the same work. |
+| A block reader with AVX2 and `PDEP` | Counting instructions gave 90 cycles a block instead of 140, or 1% of a shard's CPU. |
+| Caching the part of an entry's variance that depends only on its level | An estimated 1 ns an entry on `steady`, and 2.5 on `global`. |
