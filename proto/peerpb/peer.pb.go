@@ -3991,7 +3991,7 @@ const file_peerpb_peer_proto_rawDesc = "" +
 	"\x05actor\x18\x03 \x01(\tR\x05actor\x12 \n" +
 	"\vdescription\x18\x04 \x01(\tR\vdescription\"G\n" +
 	"\fAuditEntries\x127\n" +
-	"\aentries\x18\x01 \x03(\v2\x1d.sketchmon.peer.v2.AuditEntryR\aentries2\xe2'\n" +
+	"\aentries\x18\x01 \x03(\v2\x1d.sketchmon.peer.v2.AuditEntryR\aentries2\xe9'\n" +
 	"\vCoordinator\x12A\n" +
 	"\fReportStatus\x12\x16.google.protobuf.Empty\x1a\x19.sketchmon.peer.v2.Report\x12Q\n" +
 	"\fPollStanding\x12\x1f.sketchmon.peer.v2.StandingPoll\x1a .sketchmon.peer.v2.StandingBatch\x12h\n" +
@@ -4050,8 +4050,8 @@ const file_peerpb_peer_proto_rawDesc = "" +
 	"SelectKeys\x12\x1f.sketchmon.peer.v2.QueryRequest\x1a\x1f.sketchmon.peer.v2.KeySelection\"\x05\x88\xb5\x18\x88'\x12T\n" +
 	"\n" +
 	"ExportRows\x12\x1f.sketchmon.peer.v2.QueryRequest\x1a\x1e.sketchmon.peer.v2.ExportReply\"\x05\x88\xb5\x18\x88'\x12U\n" +
-	"\vDrawSamples\x12\x1e.sketchmon.peer.v2.DrawRequest\x1a\x1f.sketchmon.peer.v2.DrawResponse\"\x05\x88\xb5\x18\xd0\x0f\x12L\n" +
-	"\fForwardPulls\x12\x1c.sketchmon.peer.v2.PullCalls\x1a\x1e.sketchmon.peer.v2.PullReplies\x12S\n" +
+	"\vDrawSamples\x12\x1e.sketchmon.peer.v2.DrawRequest\x1a\x1f.sketchmon.peer.v2.DrawResponse\"\x05\x88\xb5\x18\xd0\x0f\x12S\n" +
+	"\fForwardPulls\x12\x1c.sketchmon.peer.v2.PullCalls\x1a\x1e.sketchmon.peer.v2.PullReplies\"\x05\x88\xb5\x18\x88'\x12S\n" +
 	"\x10ReadUnknownHosts\x12\x19.sketchmon.peer.v2.Sender\x1a\x1d.sketchmon.peer.v2.QueryReply\"\x05\x88\xb5\x18\xac\x02\x12@\n" +
 	"\fWaitForEpoch\x12\x18.sketchmon.peer.v2.Epoch\x1a\x16.google.protobuf.Empty\x12N\n" +
 	"\rReadRevisions\x12\x1d.sketchmon.peer.v2.EpochRange\x1a\x17.sketchmon.peer.v2.JSON\"\x05\x88\xb5\x18\xc8\x01\x12X\n" +

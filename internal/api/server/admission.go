@@ -36,8 +36,8 @@ const (
 	maxPulledReadCount = 32
 	// maxEndpointReadCount limits the running reads of each endpoint that is not a query.
 	maxEndpointReadCount = 4
-	// A read is charged requestCost for HTTP and its barrier, and replyByteCost for encoding and sending each byte.
-	requestCost, replyByteCost = 50 * time.Microsecond, 3 * time.Nanosecond
+	// A read is charged requestCost for HTTP and its barrier, and replyByteCost for sending each byte.
+	requestCost, replyByteCost = 50 * time.Microsecond, 2 * time.Nanosecond
 )
 
 // readQueue limits one kind of reads, so that it neither overloads the processors nor

@@ -37,7 +37,7 @@ func (b *batcher) share(ctx context.Context, key string, compute func() ([]byte,
 	if previous != nil && !previous.isStarted {
 		b.mutex.Unlock()
 		if <-previous.done; previous.isValid {
-			querybudget.Charge(ctx, (requestCost+time.Duration(len(previous.body))*replyByteCost)/2) // It only sends the reply.
+			querybudget.Charge(ctx, requestCost/2+time.Duration(len(previous.body))*replyByteCost) // It only sends the reply.
 			return previous.body, previous.err
 		}
 		return b.share(ctx, key, compute)

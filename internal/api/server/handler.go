@@ -23,6 +23,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/api/web"
 	"github.com/rivermark/sketchmon/internal/coordinator/alert"
 	"github.com/rivermark/sketchmon/internal/errortype"
+	"github.com/rivermark/sketchmon/internal/querybudget"
 	"github.com/rivermark/sketchmon/internal/stats/pull"
 	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/traffic"
@@ -208,6 +209,8 @@ func serveJSON[Reply any](timeout time.Duration, answer func(context.Context, *h
 			if err != nil {
 				return nil, err
 			}
+			_, stop := querybudget.Measure(ctx)
+			defer stop()
 			return api.EncodeJSON(reply)
 		}
 		var body []byte
