@@ -58,7 +58,7 @@ func TestKeyFiresAtAMultipleOfItsUsualRateForAsLongAsThatLasts(t *testing.T) {
 		f.StopShard(0)
 		f.StartShard(0)
 		time.Sleep(time.Minute)
-		f.setRates("ams-1", map[string]uint64{bolt: 1500})
+		f.setRates("ams-1", map[string]uint64{bolt: 800}) // It clears under 2,000 divided by the square root of 5.
 		time.Sleep(time.Minute)
 		f.setRates("ams-1", map[string]uint64{bolt: 4000})
 		time.Sleep(2 * time.Minute)
