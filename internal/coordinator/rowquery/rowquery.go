@@ -24,6 +24,8 @@ const (
 	maxRankingCount = 2
 	// maxAttemptCount limits the reads that start again because expiry or a Raft snapshot has deleted their rows.
 	maxAttemptCount = 3
+	// maxSummedSectionCount limits the edge-epochs of a shard whose sections a query by labels decodes, at 0.3 µs each.
+	maxSummedSectionCount = 8 << 20
 )
 
 // Reader is safe for concurrent use.
@@ -93,6 +95,8 @@ func (r *Reader) Query(ctx context.Context, state *store.State, roster *aggregat
 	}
 	scope := r.describeScope(state, roster, request.Scope, request.Epoch+1-traffic.Epoch(request.EpochCount), request.Epoch)
 	scope.Direction, scope.Fields = request.Direction, request.Rows.Filter.ListFields(request.Dimension)
+	scope.SkipsSections = scope.Selector != nil && !request.Rows.IsTotalOnly &&
+		float64(roster.CountEdgeEpochs(aggregate.Scope{})) > request.Rows.CostShare*maxSummedSectionCount
 	if err := checkStored(scope.Fields); err != nil {
 		return nil, err
 	}

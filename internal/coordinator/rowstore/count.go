@@ -43,7 +43,7 @@ type Count struct {
 	Groups map[string]*aggregate.Table
 	// Tier is the coarsest that was read.
 	Tier int
-	// SelectedTotal estimates the traffic of the selected interfaces, whatever the filter, under Scope.ExcludesInterfaces.
+	// SelectedTotal estimates the traffic of the selected interfaces, whatever the filter, under Scope.ExcludesInterfaces or Scope.SkipsSections.
 	// The sections, and so the Scopes, have only the totals of whole edges.
 	SelectedTotal *summary.Counts
 
@@ -81,6 +81,15 @@ func (s *Selection) Count(ctx context.Context, q Query) (*Count, error) {
 	if err != nil {
 		return nil, err
 	}
+	switch {
+	case !s.scope.ExcludesInterfaces && !s.scope.SkipsSections:
+	case len(q.Filter)+len(q.Keys) == 0:
+		count.SelectedTotal = sumKeyTables(tables)
+	default:
+		if count.SelectedTotal, err = s.estimateTotal(ctx, q.CostShare); err != nil {
+			return nil, err
+		}
+	}
 	sorted := make([]*aggregate.Table, len(tables))
 	parallel.Run(len(tables), func(index int) { sorted[index] = tables[index].sortEntries() })
 	count.Table, count.Tier = new(aggregate.Table), s.FindCoarsestTier(count.tier)
@@ -99,10 +108,7 @@ func (s *Selection) Count(ctx context.Context, q Query) (*Count, error) {
 		}
 	}
 	count.Table.Scopes = scopes
-	if s.scope.ExcludesInterfaces {
-		count.SelectedTotal, err = s.estimateTotal(ctx, q.CostShare)
-	}
-	return count, err
+	return count, nil
 }
 
 // estimateTotal returns the sum of all rows that Scope.Selector selects.
@@ -113,13 +119,17 @@ func (s *Selection) estimateTotal(ctx context.Context, costShare float64) (*summ
 		return nil, err
 	}
 	tables, err := s.sumRows(ctx, q, tier)
+	return sumKeyTables(tables), err
+}
+
+func sumKeyTables(tables []*keyTable) *summary.Counts {
 	total := new(summary.Counts)
 	for _, table := range tables {
 		for _, entry := range table.entries {
 			total.Packets, total.Bytes = total.Packets.Add(entry.Packets), total.Bytes.Add(entry.Bytes)
 		}
 	}
-	return total, err
+	return total
 }
 
 // NarrowRows returns a copy of rows, each with the highest weight that its key can have. The keys are of dimension, which may be derived from the table's.

@@ -245,7 +245,7 @@ func (f *fleet) benchmarkProvider(b *testing.B) {
 	q := Query{Dimension: traffic.SrcPrefix}
 	scope := newScope(firstMinute, firstMinute+traffic.Epoch(*minuteCount*samplerow.MinuteEpochCount)-1, len(f.workload.Edges), q)
 	scope.Members = slices.DeleteFunc(scope.Members, func(member Member) bool { return member.ID%10 != 0 })
-	scope.Selector, scope.ExcludesInterfaces = aggregate.NewSelector(aggregate.Subset{}), true
+	scope.Selector, scope.ExcludesInterfaces, scope.SkipsSections = aggregate.NewSelector(aggregate.Subset{}), true, true
 	start := readCPUSeconds()
 	for b.Loop() {
 		_, count := f.count(scope, q)

@@ -138,8 +138,20 @@ func selectRows(reader *chunkReader, filter traffic.Filter, segment *selectedSeg
 	if err := reader.readColumns(samplerow.RowEdge, samplerow.RowEpochOffset); err != nil {
 		return nil, err
 	}
+	// A bitmap of few edges is searched for each row, so many rows read an uncompressed copy.
+	const minDenseRowCount = 512
+	var words [samplerow.MinuteEpochCount][]uint64
+	for offset, edges := range segment.edges {
+		if edges != nil && len(indexes) >= minDenseRowCount && edges.DenseSize() < uint64(len(indexes)) {
+			words[offset] = edges.ToDense()
+		}
+	}
+	offsets, ids := reader.rows[samplerow.RowEpochOffset], reader.rows[samplerow.RowEdge]
 	return slices.DeleteFunc(indexes, func(index int32) bool {
-		edges := segment.edges[reader.rows[samplerow.RowEpochOffset][index]]
-		return edges == nil || !edges.Contains(uint32(reader.rows[samplerow.RowEdge][index]))
+		if dense, id := words[offsets[index]], ids[index]; dense != nil {
+			return id/64 >= uint64(len(dense)) || dense[id/64]>>(id%64)&1 == 0
+		}
+		edges := segment.edges[offsets[index]]
+		return edges == nil || !edges.Contains(uint32(ids[index]))
 	}), nil
 }

@@ -43,6 +43,9 @@ type Scope struct {
 	FindMapDigest func(traffic.Epoch) uint64
 	// SumsEdges fills Selection.EdgeTotals for every counted edge.
 	SumsEdges bool
+	// SkipsSections lets Selection.Totals include edges outside Members, so that only the sections of degraded
+	// edges are read. Those sums and maxima bound the scope's, so intervals stay valid. It needs a Selector.
+	SkipsSections bool
 }
 
 // Gap is the epochs from First up to End in which an edge is missing, or is degraded if Reason.IsDegradation.
@@ -77,8 +80,10 @@ type Selection struct {
 	// covered has the edges that are counted or exempt in some epoch, and losses the totals of the degraded epochs of each.
 	covered     *roaring.Bitmap
 	exemptCount int
-	losses      map[traffic.EdgeID]*samplerow.Totals
-	limits      map[limitsKey]*samplerow.Limits
+	// outsideVolume estimates the part of Totals that is of other edges, under Scope.SkipsSections.
+	outsideVolume coverage.Volume
+	losses        map[traffic.EdgeID]*samplerow.Totals
+	limits        map[limitsKey]*samplerow.Limits
 }
 
 // limitsKey groups the edge-epochs whose weights one samplerow.Limits bounds.
@@ -135,6 +140,9 @@ func (s *Selection) addSpan(span *Selection) {
 	s.Gaps, s.segments = append(s.Gaps, span.Gaps...), append(s.segments, span.segments...)
 	s.CountedCount, s.exemptCount = s.CountedCount+span.CountedCount, s.exemptCount+span.exemptCount
 	s.covered = roaring.Or(s.covered, span.covered)
+	for measure, volume := range span.outsideVolume {
+		s.outsideVolume[measure] += volume
+	}
 	for edge, totals := range span.EdgeTotals {
 		addEdgeTotals(s.EdgeTotals, edge, totals)
 	}
@@ -194,7 +202,9 @@ func (s *Selection) FindCoarsestTier(tier int) int {
 func (s *Selection) ProveCoverage(expected coverage.Expected) coverage.Counted {
 	tally := coverage.NewTally()
 	tally.Covered, tally.ExemptCount = s.covered.Clone(), s.exemptCount
-	tally.CoveredVolume = coverage.Volume{float64(s.Totals[samplerow.TotalPackets]), float64(s.Totals[samplerow.TotalBytes])}
+	tally.CoveredVolume = coverage.Volume{
+		float64(s.Totals[samplerow.TotalPackets]) - s.outsideVolume[coverage.PacketsIndex], float64(s.Totals[samplerow.TotalBytes]) - s.outsideVolume[coverage.BytesIndex],
+	}
 	findEdge := func(id traffic.EdgeID) *traffic.Edge {
 		index, isListed := slices.BinarySearchFunc(expected.Edges, id, func(edge traffic.Edge, id traffic.EdgeID) int { return cmp.Compare(edge.ID, id) })
 		if !isListed {

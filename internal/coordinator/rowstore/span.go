@@ -217,13 +217,18 @@ func (r *spanReader) readSegment(segment storedSegment, epochs *[samplerow.Minut
 		if reason != "" {
 			facts.addGap(reason, edges)
 		}
-		if edges != stored || reason != "" || r.scope.SumsEdges {
+		if edges != stored && !r.scope.SkipsSections || reason != "" || r.scope.SumsEdges {
 			unsummed[offset] = unite(unsummed[offset], edges)
 			continue
 		}
 		var totals samplerow.Totals
 		copy(totals[:], group.GetTotals())
 		r.Totals.Add(&totals)
+		if edges != stored {
+			outsideShare := 1 - float64(edges.GetCardinality())/float64(stored.GetCardinality())
+			r.outsideVolume[coverage.PacketsIndex] += outsideShare * float64(totals[samplerow.TotalPackets])
+			r.outsideVolume[coverage.BytesIndex] += outsideShare * float64(totals[samplerow.TotalBytes])
+		}
 		r.addLimits(limitsKey{group.GetTableId(), selected.minTier}, segment.newLimits(&totals, group.GetRiseId()))
 	}
 	if isWhole {
