@@ -48,6 +48,7 @@ Each file records one design decision: the problem, every option with its number
 - [From a batch of frames to the tables](packet-path.md)
 - [sFlow](sflow.md)
 - [sFlow: declare what a datagram cannot show](sflow-declarations.md)
+- [NetFlow and IPFIX](netflow.md)
 - [Customer lookup](customer-lookup.md)
 - [Customers that share an address](customer-ports.md)
 
@@ -65,11 +66,13 @@ Each file records one design decision: the problem, every option with its number
 - [Hosts that the cluster does not know](unknown-hosts.md)
 - [Connections: slow lookups, dead links and proxies](connections.md)
 - [The edges' CPU with sample rows and cold caches](edge-cpu-with-rows.md)
+- [Threads that sleep and wake](wakeups.md)
 
 ## Replication and recovery
 
 - [How the replica stores and moves an epoch](replica-storage.md)
 - [A returning member copies only what differs](returning-member.md)
+- [Scheduled backups](scheduled-backups.md)
 - [How fast the leader is replaced](replica-failover.md)
 - [A slow leader hands over](slow-leader.md)
 - [Elections under congestion, and an idle group](election-timeout.md)
@@ -116,6 +119,10 @@ Each file records one design decision: the problem, every option with its number
 - [Connections without a goroutine](idle-connections.md)
 - [The relay's process: channels, routes and batches](relay-process.md)
 - [History within a disk budget, for thousands of regions](history-budget.md)
+- [Summing only the keys that history keeps](history-presampling.md)
+- [Storing counts at the precision that they have](history-packed-counts.md)
+- [Compactions of history](history-compactions.md)
+- [History under overload](history-overload.md)
 - [What sample rows cost the coordinators](cost-of-sample-rows.md)
 
 ## Queries
@@ -132,10 +139,18 @@ Each file records one design decision: the problem, every option with its number
 - [API limits and client failover](api-limits.md)
 - [Web page](web-page.md)
 - [Making the page's figures hold](page-figures.md)
+- [The page: an opening view, stacked charts, and many regions](opening-view.md)
+- [Export by steps, and the keys of /metrics](step-export.md)
+- [Percentiles of all customers](percentiles-of-all-customers.md)
 - [Labels](labels.md)
+- [Layers](layers.md)
 - [Status and the verdict with 4,000 regions](many-regions.md)
 - [One selection of keys for all coordinators](shared-rankings.md)
+- [Abridged lists of missing edges](abridged-coverage.md)
+- [Batched pulls](batched-pulls.md)
+- [Summaries before queries](query-budget.md)
 - [Named tokens, a proxy's users and the audit log](named-access.md)
+- [Tokens for one customer](customer-tokens.md)
 
 ## Alerts
 
@@ -147,6 +162,8 @@ Each file records one design decision: the problem, every option with its number
 - [Alerts: one cursor on the feed, one record for each rule](alert-feed.md)
 - [Alerts without the first shard](alert-fallback.md)
 - [Thresholds by key and by group](alert-thresholds.md)
+- [Baselines of alerts](alert-baselines.md)
+- [Announcing filter rules by BGP](alert-announcements.md)
 
 ## Tests, figures and layout
 
@@ -165,4 +182,5 @@ Each file records one design decision: the problem, every option with its number
 - [What the fixes after 2b44958 cost](fix-costs.md)
 - [Grouping the packages by process](package-layout.md)
 - [Deployment: what a first installation found](deployment.md)
+- [A first start from secrets and empty volumes](containers.md)
 - [The manual and the internals](manual.md)
