@@ -1,7 +1,6 @@
 package customer
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -73,9 +72,8 @@ func encode(names []string, rows []row) []byte {
 
 // newMap returns a Map without names. It overwrites rows.
 func newMap(rows []row, encoded []byte) *Map {
-	hash := sha256.Sum256(encoded)
 	rows = selectPrefixRows(rows)
-	m := &Map{ports: newPortIndex(rows), prefixCount: len(rows), digest: max(1, binary.BigEndian.Uint64(hash[:]))}
+	m := &Map{ports: newPortIndex(rows), prefixCount: len(rows), digest: ComputeDigest(encoded)}
 	m.trie = newTrie(slices.DeleteFunc(rows, row.isRestricted))
 	return m
 }

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 	"weak"
 
 	"github.com/rivermark/sketchmon/internal/customer"
@@ -14,7 +15,14 @@ import (
 	"github.com/rivermark/sketchmon/internal/wait"
 )
 
-const customerFilePrefix = "customers-"
+const (
+	customerFilePrefix = "customers-"
+	// baseReadTimeout is how long a disk that hangs can delay a download.
+	baseReadTimeout = 500 * time.Millisecond
+)
+
+// mapFetcher returns the encoded map with digest. base is an earlier one, or nil.
+type mapFetcher func(digest uint64, base []byte) ([]byte, error)
 
 // CustomerCache keeps one copy of each customer map that an edge uses, in memory and on disk.
 type CustomerCache struct {
@@ -28,8 +36,10 @@ type CustomerCache struct {
 	maps  map[string]weak.Pointer[customer.Map] // by file name
 	// unsaved holds the downloads that saveFiles has yet to write, by file name.
 	unsaved map[string][]byte
+	// newestName is the file name of the last map that load has decoded, or empty.
+	newestName string
 
-	// fileMutex is held during saveFiles. load never takes it, so a disk that hangs delays no map.
+	// fileMutex is held during saveFiles. load never takes it, so a write that hangs delays no map.
 	fileMutex wait.Mutex
 	writeFile func(path string, data []byte) error
 }
@@ -40,7 +50,7 @@ func NewCustomerCache(directory string) *CustomerCache {
 }
 
 // load returns the map with digest from memory, from fetch, or else from disk.
-func (c *CustomerCache) load(digest uint64, fetch func(digest uint64) ([]byte, error)) (*customer.Map, error) {
+func (c *CustomerCache) load(digest uint64, fetch mapFetcher) (*customer.Map, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	name := fmt.Sprintf("%s%016x", customerFilePrefix, digest)
@@ -57,7 +67,7 @@ func (c *CustomerCache) load(digest uint64, fetch func(digest uint64) ([]byte, e
 		}
 		return customers, err
 	}
-	encoded, fetchError := fetch(digest)
+	encoded, fetchError := fetch(digest, c.readBase())
 	customers, fetchError := decode(encoded, fetchError)
 	if fetchError == nil {
 		maps.DeleteFunc(c.unsaved, func(name string, _ []byte) bool { return c.maps[name].Value() == nil })
@@ -65,8 +75,27 @@ func (c *CustomerCache) load(digest uint64, fetch func(digest uint64) ([]byte, e
 	} else if customers, _ = decode(os.ReadFile(filepath.Join(c.directory, name))); customers == nil {
 		return nil, fetchError
 	}
-	c.maps[name] = weak.Make(customers)
+	c.maps[name], c.newestName = weak.Make(customers), name
 	return customers, nil
+}
+
+// readBase returns the encoding of the newest map, which is too large to keep in memory, or nil. c.mutex must be held.
+func (c *CustomerCache) readBase() []byte {
+	if encoded := c.unsaved[c.newestName]; encoded != nil || c.newestName == "" {
+		return encoded
+	}
+	path, result := filepath.Join(c.directory, c.newestName), make(chan []byte, 1)
+	go func() {
+		encoded, _ := os.ReadFile(path) // A damaged base has a digest that no coordinator knows.
+		result <- encoded
+	}()
+	select {
+	case encoded := <-result:
+		return encoded
+	case <-time.After(baseReadTimeout):
+		c.newestName = "" // No retry adds a further read to one that hangs.
+		return nil
+	}
 }
 
 // saveFiles writes the maps that load has fetched, in place of the files of those that no edge uses.

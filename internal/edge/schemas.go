@@ -56,7 +56,7 @@ func loadSchemaStore(directory string, cache *CustomerCache, logger *slog.Logger
 		s.configuration, err = decodeConfiguration(data)
 	}
 	if err == nil {
-		err = s.loadMaps(s.configuration, func(uint64) ([]byte, error) { return nil, fs.ErrNotExist })
+		err = s.loadMaps(s.configuration, func(uint64, []byte) ([]byte, error) { return nil, fs.ErrNotExist })
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		logger.Warn("the stored configuration is unreadable; waiting for a coordinator's", "error", err)
@@ -128,7 +128,7 @@ func mergeSchemas(own, unconfirmed []*ingestpb.Schema) []*ingestpb.Schema {
 type schemaLink interface {
 	SetAddresses(addresses []string)
 	SetLookupAddresses(addresses []string)
-	FetchCustomerMap(ctx context.Context, digest uint64) ([]byte, error)
+	FetchCustomerMap(ctx context.Context, digest uint64, base []byte) ([]byte, error)
 }
 
 // run applies each new configuration until ctx ends. Until a leader states the coordinators'
@@ -165,7 +165,7 @@ func (s *schemaStore) run(ctx context.Context, link schemaLink, credentialAddres
 		link.SetAddresses(addresses)
 		link.SetLookupAddresses(configuration.GetLookupAddresses())
 		var retry <-chan time.Time
-		err := s.loadMaps(configuration, func(digest uint64) ([]byte, error) { return link.FetchCustomerMap(ctx, digest) })
+		err := s.loadMaps(configuration, func(digest uint64, base []byte) ([]byte, error) { return link.FetchCustomerMap(ctx, digest, base) })
 		if err != nil {
 			failureLog.Do(func() {
 				s.logger.Warn("load a customer map; counts by customer are missing while it is in force", "error", err)
@@ -198,7 +198,7 @@ func (s *schemaStore) save(configuration *ingestpb.Configuration) {
 }
 
 // loadMaps installs each map of configuration that it can load, also if another fails.
-func (s *schemaStore) loadMaps(configuration *ingestpb.Configuration, fetch func(digest uint64) ([]byte, error)) error {
+func (s *schemaStore) loadMaps(configuration *ingestpb.Configuration, fetch mapFetcher) error {
 	maps := map[uint64]*customer.Map{}
 	var errs []error
 	for _, schema := range configuration.GetSchemas() {

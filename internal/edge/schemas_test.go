@@ -59,7 +59,7 @@ type recordingLink struct {
 	maps      map[uint64]*customer.Map
 }
 
-func (l *recordingLink) FetchCustomerMap(_ context.Context, digest uint64) ([]byte, error) {
+func (l *recordingLink) FetchCustomerMap(_ context.Context, digest uint64, _ []byte) ([]byte, error) {
 	return l.maps[digest].Encode(), nil
 }
 

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 
+	"github.com/rivermark/sketchmon/internal/customer"
 	"github.com/rivermark/sketchmon/proto/ingestpb"
 )
 
@@ -42,17 +43,28 @@ func NewConnection(address string, socket net.Conn, tlsConfig *tls.Config) (*grp
 }
 
 // FetchCustomerMap downloads the encoded customer map with digest. ctx must have the caller's credential.
-func FetchCustomerMap(ctx context.Context, connection grpc.ClientConnInterface, digest uint64) ([]byte, error) {
+// base is another encoded map or nil. If the coordinator has that one too, it sends only their difference.
+func FetchCustomerMap(ctx context.Context, connection grpc.ClientConnInterface, digest uint64, base []byte) ([]byte, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	stream, err := ingestpb.NewIngestClient(connection).FetchCustomerMap(ctx, &ingestpb.FetchCustomerMapRequest{Digest: digest})
+	request := &ingestpb.FetchCustomerMapRequest{Digest: digest}
+	if len(base) > 0 {
+		request.BaseDigest = customer.ComputeDigest(base)
+	}
+	stream, err := ingestpb.NewIngestClient(connection).FetchCustomerMap(ctx, request)
 	if err != nil {
 		return nil, err
 	}
-	return JoinChunks(func(int) ([]byte, error) {
+	isPatch := false
+	received, err := JoinChunks(func(int) ([]byte, error) {
 		response, err := stream.Recv()
+		isPatch = isPatch || response.GetIsPatch()
 		return response.GetChunk(), err
 	})
+	if err != nil || !isPatch {
+		return received, err
+	}
+	return customer.ApplyPatch(base, received, MaxCustomerMapBytes)
 }
 
 // JoinChunks returns a customer map from readChunk, which gets the length so far and returns io.EOF at the end.

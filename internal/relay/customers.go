@@ -54,7 +54,7 @@ func (c *mapCache) loadMap(stream *coordinatorStream, digest uint64) ([]byte, er
 	}
 	ctx, cancel := context.WithTimeout(stream.relay.addCredential(stream.ctx), mapFetchTimeout)
 	defer cancel()
-	encoded, err := ingestclient.FetchCustomerMap(ctx, stream.connection, digest)
+	encoded, err := ingestclient.FetchCustomerMap(ctx, stream.connection, digest, c.recent[0].encoded)
 	if err == nil {
 		copy(c.recent[1:], c.recent[:])
 		c.recent[0] = cachedMap{digest, encoded}

@@ -1071,8 +1071,10 @@ func (x *ClockReply) GetPendingRecordEpoch() int64 {
 }
 
 type FetchCustomerMapRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Digest        uint64                 `protobuf:"fixed64,1,opt,name=digest,proto3" json:"digest,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Digest uint64                 `protobuf:"fixed64,1,opt,name=digest,proto3" json:"digest,omitempty"`
+	// A map that the caller has, or 0.
+	BaseDigest    uint64 `protobuf:"fixed64,2,opt,name=base_digest,json=baseDigest,proto3" json:"base_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1114,9 +1116,18 @@ func (x *FetchCustomerMapRequest) GetDigest() uint64 {
 	return 0
 }
 
+func (x *FetchCustomerMapRequest) GetBaseDigest() uint64 {
+	if x != nil {
+		return x.BaseDigest
+	}
+	return 0
+}
+
 type FetchCustomerMapResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Chunk         []byte                 `protobuf:"bytes,1,opt,name=chunk,proto3" json:"chunk,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Chunk []byte                 `protobuf:"bytes,1,opt,name=chunk,proto3" json:"chunk,omitempty"`
+	// Set in every response if the chunks form a customer.CreatePatch from base_digest.
+	IsPatch       bool `protobuf:"varint,2,opt,name=is_patch,json=isPatch,proto3" json:"is_patch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1156,6 +1167,13 @@ func (x *FetchCustomerMapResponse) GetChunk() []byte {
 		return x.Chunk
 	}
 	return nil
+}
+
+func (x *FetchCustomerMapResponse) GetIsPatch() bool {
+	if x != nil {
+		return x.IsPatch
+	}
+	return false
 }
 
 type JoinRequest struct {
@@ -1888,11 +1906,14 @@ const file_ingestpb_ingest_proto_rawDesc = "" +
 	"\bprobe_id\x18\x01 \x01(\x06R\aprobeId\x12)\n" +
 	"\x10unix_nanoseconds\x18\x02 \x01(\x03R\x0funixNanoseconds\x12+\n" +
 	"\x11is_uncorroborated\x18\x03 \x01(\bR\x10isUncorroborated\x120\n" +
-	"\x14pending_record_epoch\x18\x04 \x01(\x03R\x12pendingRecordEpoch\"1\n" +
+	"\x14pending_record_epoch\x18\x04 \x01(\x03R\x12pendingRecordEpoch\"R\n" +
 	"\x17FetchCustomerMapRequest\x12\x16\n" +
-	"\x06digest\x18\x01 \x01(\x06R\x06digest\"0\n" +
+	"\x06digest\x18\x01 \x01(\x06R\x06digest\x12\x1f\n" +
+	"\vbase_digest\x18\x02 \x01(\x06R\n" +
+	"baseDigest\"K\n" +
 	"\x18FetchCustomerMapResponse\x12\x14\n" +
-	"\x05chunk\x18\x01 \x01(\fR\x05chunk\"\xcf\x03\n" +
+	"\x05chunk\x18\x01 \x01(\fR\x05chunk\x12\x19\n" +
+	"\bis_patch\x18\x02 \x01(\bR\aisPatch\"\xcf\x03\n" +
 	"\vJoinRequest\x12\x1d\n" +
 	"\n" +
 	"join_token\x18\x01 \x01(\tR\tjoinToken\x12\x12\n" +

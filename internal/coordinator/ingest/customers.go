@@ -13,6 +13,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/catalog"
 	"github.com/rivermark/sketchmon/internal/coordinator/edgerpc"
 	"github.com/rivermark/sketchmon/internal/coordinator/store"
+	"github.com/rivermark/sketchmon/internal/customer"
 	"github.com/rivermark/sketchmon/internal/setup/credential"
 	"github.com/rivermark/sketchmon/proto/ingestpb"
 )
@@ -28,6 +29,35 @@ type customerMapCache struct {
 		digest  uint64
 		encoded []byte
 	}
+
+	// patchMutex protects patches, which are by the digests of their base and their target.
+	patchMutex sync.Mutex
+	patches    map[[2]uint64][]byte
+}
+
+// maxCachedPatchCount covers the edges that have missed a change or two.
+const maxCachedPatchCount = 4
+
+// loadPatch returns the patch from the map with baseDigest to target, which has digest, or nil if it would save little.
+func (c *customerMapCache) loadPatch(source *store.Store, baseDigest, digest uint64, target []byte) []byte {
+	c.patchMutex.Lock()
+	defer c.patchMutex.Unlock()
+	key := [2]uint64{baseDigest, digest}
+	patch, isCached := c.patches[key]
+	if isCached {
+		return patch
+	}
+	// A base that is unreadable, or was stored in part, only leaves the whole map to send.
+	if base, err := source.ReadCustomerMap(baseDigest); err == nil && customer.ComputeDigest(base) == baseDigest {
+		if patch = customer.CreatePatch(base, target); len(patch) > len(target)/2 {
+			patch = nil
+		}
+	}
+	if c.patches == nil || len(c.patches) >= maxCachedPatchCount {
+		c.patches = map[[2]uint64][]byte{}
+	}
+	c.patches[key] = patch
+	return patch
 }
 
 func (c *customerMapCache) loadMap(source *store.Store, digest uint64) ([]byte, error) {
@@ -85,11 +115,17 @@ func (s *Server) sendCustomerMap(ctx context.Context, request *ingestpb.FetchCus
 	} else if err != nil {
 		return err
 	}
+	isPatch := false
+	if baseDigest := request.GetBaseDigest(); baseDigest != 0 && s.config.Store.State().Catalog.HasCustomerMap(baseDigest) {
+		if patch := s.customerMaps.loadPatch(s.config.Store, baseDigest, request.GetDigest(), encoded); patch != nil {
+			encoded, isPatch = patch, true
+		}
+	}
 	for chunk := range slices.Chunk(encoded, customerMapChunkBytes) {
 		if err := checkRevocation(s.config.Store.State().Catalog); err != nil {
 			return err
 		}
-		if err := stream.Send(&ingestpb.FetchCustomerMapResponse{Chunk: chunk}); err != nil {
+		if err := stream.Send(&ingestpb.FetchCustomerMapResponse{Chunk: chunk, IsPatch: isPatch}); err != nil {
 			return err
 		}
 	}

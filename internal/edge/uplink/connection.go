@@ -42,7 +42,8 @@ func (u *Uplink) reloadToken() error {
 }
 
 // FetchCustomerMap downloads the encoded customer map with digest from the leader, or from the relay that leads to it.
-func (u *Uplink) FetchCustomerMap(ctx context.Context, digest uint64) ([]byte, error) {
+// base is as in ingestclient.FetchCustomerMap. A relay sends the whole map.
+func (u *Uplink) FetchCustomerMap(ctx context.Context, digest uint64, base []byte) ([]byte, error) {
 	u.mutex.Lock()
 	var state streamState
 	if u.leader != nil {
@@ -55,5 +56,5 @@ func (u *Uplink) FetchCustomerMap(ctx context.Context, digest uint64) ([]byte, e
 	case state.relayed != nil:
 		return state.relayed.fetchCustomerMap(ctx, digest)
 	}
-	return ingestclient.FetchCustomerMap(u.addCredential(ctx), state.connection, digest)
+	return ingestclient.FetchCustomerMap(u.addCredential(ctx), state.connection, digest, base)
 }

@@ -165,7 +165,7 @@ func TestAdoptsRotatedTokenAfterRefusal(t *testing.T) {
 			f.a.resign()
 			advance(2 * refusedReconnectDelay)
 			f.a.announce(1)
-			if encoded, err := f.FetchCustomerMap(t.Context(), 1); err != nil || string(encoded) != "7token7" {
+			if encoded, err := f.FetchCustomerMap(t.Context(), 1, nil); err != nil || string(encoded) != "7token7" {
 				t.Errorf("with edge_id %d in the file, the edge presents %q, %v, expected 7token7", id, encoded, err)
 			}
 		}
@@ -180,12 +180,12 @@ func TestHintsAndDownloadsGoToLeaderOnly(t *testing.T) {
 		if !slices.ContainsFunc(f.expectSummaries(f.a), hasHint) || slices.ContainsFunc(f.expectSummaries(f.b), hasHint) {
 			t.Error("the hint did not reach exactly the leader")
 		}
-		if encoded, err := f.FetchCustomerMap(t.Context(), 1); err != nil || string(encoded) != "7secret" {
+		if encoded, err := f.FetchCustomerMap(t.Context(), 1, nil); err != nil || string(encoded) != "7secret" {
 			t.Errorf("FetchCustomerMap returned %q, %v, expected both chunks", encoded, err)
 		}
 		f.SetAddresses([]string{"b:1", "c:1"})
 		advance(0)
-		if _, err := f.FetchCustomerMap(t.Context(), 1); err == nil {
+		if _, err := f.FetchCustomerMap(t.Context(), 1, nil); err == nil {
 			t.Error("FetchCustomerMap succeeded after the leader's address was removed")
 		}
 	})
