@@ -34,6 +34,19 @@ The usual range comes from `baseline.Read`, which alerts use too. Reading it for
 - Choosing the step from the selected period drew a young cluster's six months as one dot. If the series starts late, the page asks again with the steps of the time that exists.
 - "All others" is the total minus the estimates. The subtraction left 0.000000000582 when all keys were listed, so a residue counts as 0.
 
+## With 4,000 regions
+
+A demo of 400 edges in 400 regions, and 3,600 more regions that were enrolled and never reported, on a machine with a load of 140 to 320. These are single loads in Chromium, until the content is shown.
+
+| View | Time, s |
+| --- | --- |
+| Fleet, first and last page | 0.6 to 0.9 |
+| Overview, with a chart that read every region in each step | 2.8, 5.6 |
+| Overview, with a chart of only the eight regions, and the total as a series of its own | 3.1 while the usual ranges are read, then 1.1 |
+| Traffic by region, before and after the same change | 1.9, 0.7 |
+
+`/fleet` sent 1.2 MB for all regions of a cluster two minutes old, and sends 22 kB for a page.
+
 ## Left as it was
 
 An edge's gap in a range has one reason and the epochs of all its causes. History stores it so, and counts by cause need a new field there and between shards. The banner says "first cause".

@@ -12,3 +12,39 @@
 | Precompute a day's highest steps | A month's 95th percentile discards 446 steps, and a day has 288, so no step can be dropped. A percentile also does not add over shards. |
 | One pass with a heap of 447 steps for each customer | 1.6 GB for 300,000 customers, and the estimate's correction needs the steps below the rank too. Results would differ from those of a named customer. |
 | Batches of customers, each step as two dense arrays | Chosen. It reuses the series' coverage, fan-out and late tables, and gives the same numbers as a named customer. |
+
+## The limit
+
+300,000 customers take 14.6 bytes in each of 8,928 steps: 39 GB on every shard, or 20 s at 2 GB/s. Other shards must also send 12 bytes a sample, 26 s each at 10 Gbit/s. So 30 s is barely possible with one shard, and not with several.
+
+## Results
+
+`BenchmarkMonth/all-percentiles`, 12,000 customers and 104 million samples, on 8 cores of a machine with a load of 50 to 400. Only the CPU times can be compared, and they are inflated too.
+
+| Version | CPU, s |
+| --- | --- |
+| Dense batches, and selection instead of sorting | 41 |
+| Tiles of 64 customers instead of 16, tables allocated at their size, and no test of each key in a block within the range | 32, 32 |
+
+I did not time those three changes apart. By the profiles, the copy out of the steps fell from 6.4 s to 2.6 s. **The goal is missed:** 300,000 customers extrapolate to 800 s of CPU, or 100 s on 8 cores.
+
+Of the 32 s, Pebble's blocks take 7, the markers and headers of the steps 5, ranking 4, garbage collection 3.7, decoding 3.2, the copy 2.6 and allocating tables 1.9. I had guessed 60 ns a sample, mostly for ranking; it is 300, mostly for reading. No part dominates. Reaching the goal needs the month stored by customer, not by step, and summed over the shards before it is asked for.
+
+## Percentiles of links and labels
+
+The key `edge-77+eth1` of `edge+interface` read all 4,000 edges in each step, and a label's percentile that did the same ran into the 30 s timeout. Another edge's gap was also a gap of that link. The scope is now narrowed to the keys: 2.6 s of CPU for a link, and 21 s for a label with 800 edges. Most of the latter is the labels of each edge, which every step looks up again.
+
+Five-minute steps of autonomous systems are not recorded beyond the two days of minutes. `--source rows` reaches 30 days, which is not a whole calendar month.
+
+## A provider's networks for 30 days
+
+That query reads sample rows, for a scope of some edges. `BenchmarkCount/provider`, six hours, 400 of 4,000 edges:
+
+| Part | CPU before, s | Grows with the range | Change |
+| --- | --- | --- | --- |
+| Summing the edges' sections | 2.7 | Yes: 320 s for 30 days, far beyond the timeout | Skipped beyond 8 Mi edge-epochs. The markers' totals are sums and maxima over more edges, so they bound the scope's. |
+| A second scan for the selected total | About half of the scans | Up to the limit on rows | Without a filter or keys, the first scan's tables have it. |
+| Searching a bitmap of edges for each row | 7.9 | Up to the limit on rows | An uncompressed copy for large chunks |
+| All | 34 | | 12.5 after |
+
+The markers take 0.06 s for six hours, so 8 s for 30 days, and the scan at most about twice that of six hours. That is about 30 s of CPU and 4 s on 8 cores, against a goal of 2 s. A month of rows, 37 GB, was not generated.
