@@ -28,3 +28,11 @@ Two more costs grew with the fleet, and showed only in an overloaded cluster. Ea
 The goal of 0.2 s is missed for the verdict of the large fleet. It ranks 2,000 keys of three fields over all shards, and the prefixes alone take [over 0.6 s](shared-rankings.md).
 
 With 18,000 idle regions beside 100 active ones, all three members together take 1.6 core-seconds an epoch, of which history is 0.5 and planning 0.3. 94e35a2e took 8 for 20,000. Both parts still grow with the idle regions.
+
+## A second pass
+
+`bench/peak -edges 100 -silent-edges 18000 -silent-regions 18000` against the same without silent edges, three epochs each on a busy machine. The idle regions added 0.8 to 1.4 core-seconds an epoch to the three members. Of 1.4 profiled, the search for the loads of edges that had never reported took 0.26, history 0.36 with a part of that search, and planning 0.33.
+
+An edge without any load is now searched for once in each epoch, not in each view. Afterwards the regions added 0.8 to 1.1, which is within the noise. What is left is spread over history's record of idle regions, the allocator and the coverage of each view. Each walks the roster once an epoch, so a constant cost needs all three to store changes instead.
+
+A verdict's checks now run together. With 4,000 real edges and three machines of 4 cores, it then took 0.22 to 0.37 s, including a new connection. The change's own gain was not measured, and the ranking of 2,000 prefixes over twelve shards alone still exceeds the goal.

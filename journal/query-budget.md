@@ -19,3 +19,18 @@ Go has no CPU time for a goroutine, so the charge is the wall time of the sectio
 The signal is the fleet's, not the process's: a follower has no ingest of its own to be late with, but shares its machine with other shards' leaders. A cheap call from another coordinator never waits for budget, because its caller would time out and name the whole shard as missing. The caller pays for it instead.
 
 A wrong first version charged every query its whole wall time. When the default epoch changes, dozens of small queries wait for one shard's first view, and each paid for it. With 500 dashboards, 495 of 6,923 were then refused. A class of small queries is now charged once for the time in which any of them computes.
+
+## Results
+
+4,000 real edges of `steady` on eight 8-core machines, and three coordinators on 4 cores each. 200 clients asked back to back for a top of 9,000 to 9,999 prefixes (`bench/peak -client`, with `-path`). Each row is one run of four epochs, and freshness without clients was 0.21 to 0.41 s.
+
+| | Freshness, s | Answers | Their p99 |
+| --- | --- | --- | --- |
+| Without the budget | 0.48, 0.74, 0.42, 0.63 | 9,418 | 1.7 s |
+| With it | 0.42, 0.43, 0.37, 0.42 | 10,209 | 1.4 s |
+
+The run without it had another leader, and a `status` and two verdicts beside it. So the budget keeps the answer near its usual time at no visible cost, but this load did not overload the cluster without it either. Recovery from a real overload is not measured.
+
+An attempt to show that on one machine showed no difference: six coordinators with 2 cores each, pinned to 4 cores in all, have budgets that sum to half of those. It did show that 3 ns a byte undercharged the encoding of long lists, which is now measured like the rest.
+
+The rounds of pulls are outside this budget, and have their own limits. So are the shared selections of rankings.

@@ -126,8 +126,8 @@ func (s *Service) Query(ctx context.Context, state *store.State, roster *aggrega
 	cached, isNew := s.findRound(state, request.Pull, request.Scope, false)
 	if cached == nil {
 		edgeCount := len(s.epochs.LoadRoster(state.Catalog, s.member.Shard, request.Pull.Last()).ListEdges(request.Scope))
-		// Optional pulls pay in full, since dashboards would otherwise keep the edges busy.
-		if request.Pull.EpochCount == 1 && pull.FindCaller(ctx) != pull.OptionalCaller {
+		// Pulls that only narrow a pushed count pay in full, since dashboards would otherwise keep the edges busy.
+		if request.Pull.EpochCount == 1 && !request.Pull.KeepsPushed && pull.FindCaller(ctx) != pull.OptionalCaller {
 			edgeCount /= batchDiscount
 		}
 		release := s.admission.admitRound(ctx, newRoundSubject(request.Pull, request.Scope), edgeCount, func(canStart bool) bool {
