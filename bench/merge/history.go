@@ -50,13 +50,8 @@ func (b *benchmark) runHistory() {
 		Random: rand.New(rand.NewPCG(1, 2)), WorkerCount: 1,
 	}
 	progress := history.Progress{Range: history.Range{Last: -1}, Now: time.Now(), Policy: &history.Policy{
-		FindTarget: func(region string) contract.Target {
-			if region == "" {
-				return contract.Default().Fleet
-			}
-			return contract.Default().Region
-		},
-		TargetBytes: math.MaxInt64, TableBytes: math.MaxInt64, BillingBytes: math.MaxInt64, MeasureBytes: db.EstimateDiskUsage,
+		FindRegionTarget: func(string) contract.Target { return contract.Default().Region },
+		TargetBytes:      math.MaxInt64, TableBytes: math.MaxInt64, BillingBytes: math.MaxInt64, MeasureBytes: db.EstimateDiskUsage,
 	}}
 	progress.LoadEpoch = func(_ context.Context, epoch traffic.Epoch, _ bool) (history.Source, error) {
 		return sources[epoch%minuteEpochCount], nil

@@ -15,10 +15,7 @@ func (r *Recorder) describePolicy(state *store.State) *history.Policy {
 	newest, _ := state.Catalog.NewestContract()
 	budget := r.member.FindHistoryBudget()
 	return &history.Policy{
-		FindTarget: func(region string) contract.Target {
-			if region == "" {
-				return newest.Fleet
-			}
+		FindRegionTarget: func(region string) contract.Target {
 			return newest.SelectTargets(state.Catalog.RegionLabels(region)).Region
 		},
 		TargetBytes: budget.TargetBytes, TableBytes: budget.TableBytes, BillingBytes: budget.BillingBytes,

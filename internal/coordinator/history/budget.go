@@ -33,8 +33,8 @@ const (
 
 // Policy is what the writer needs to keep a budget, and to choose its thresholds from the contract.
 type Policy struct {
-	// FindTarget returns the target in the newest contract of a region, or of the fleet if region is empty.
-	FindTarget func(region string) contract.Target
+	// FindRegionTarget returns a region's target in the newest contract.
+	FindRegionTarget func(region string) contract.Target
 	// TargetBytes is the size for which new tables are coarsened. It evicts nothing.
 	TargetBytes int64
 	// TableBytes limits all levels. Beyond it, only minutes and hours are evicted.

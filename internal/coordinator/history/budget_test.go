@@ -25,8 +25,8 @@ import (
 func (f *fixture) setBudget(tableBytes, billingBytes int64) {
 	f.progress.Now = f.progress.Now.Add(budgetInterval)
 	f.progress.Policy = &Policy{
-		FindTarget:  func(string) contract.Target { return contract.Default().Region },
-		TargetBytes: tableBytes, TableBytes: tableBytes, BillingBytes: billingBytes, MeasureBytes: f.measureBytes,
+		FindRegionTarget: func(string) contract.Target { return contract.Default().Region },
+		TargetBytes:      tableBytes, TableBytes: tableBytes, BillingBytes: billingBytes, MeasureBytes: f.measureBytes,
 	}
 }
 

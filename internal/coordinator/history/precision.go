@@ -23,8 +23,7 @@ const (
 	maxWholeCoarsening = 1
 	// epochThresholdFactor raises the threshold of an epoch, which is still a third of its minute's.
 	epochThresholdFactor = 2
-	// epochShareDivisor lowers what regions share in an epoch, and what the fleet has, as far as the floor allows.
-	// Six epochs still have three times the keys of their minute, and those of the fleet six times.
+	// epochShareDivisor lowers what regions share in an epoch. Six epochs still have three times the keys of their minute.
 	epochShareDivisor = 4
 	// maxLongEntryCount is the most entries with which a table of the fleet, from five minutes on, has packRounded.
 	maxLongEntryCount = 1 << 15
@@ -51,7 +50,7 @@ func isKeptWhole(dimension traffic.Dimension) bool { return dimension.IsKeptWhol
 
 // precision is what the limits of one period's tables depend on.
 type precision struct {
-	// findTarget is Policy.FindTarget. If it is nil, each table has its level's fixed limit.
+	// findTarget is Policy.FindRegionTarget. If it is nil, each table has its level's fixed limit.
 	findTarget  func(region string) contract.Target
 	coarsening  int
 	regionCount int
@@ -76,8 +75,6 @@ func (c precision) computeLimit(p period, id traffic.TableID, packets float64, c
 	switch {
 	case id.Region == "" && isKeptWhole(id.Dimension):
 		return limitTo(math.MaxInt)
-	case id.Region == "" && l == epochLevel && c.findTarget != nil:
-		return tableLimit{maxCount: count, freeCount: max(count/epochShareDivisor, minLimit), maxThreshold: c.computeMaxThreshold(p, id, packets)}
 	case id.Region == "":
 		return limitTo(count)
 	case l == archiveLevel:
@@ -105,13 +102,11 @@ func (c precision) selectPacking(p period, id traffic.TableID, t *table) packing
 	return packRounded
 }
 
-// computeMaxThreshold returns the absolute error that the contract allows at the floor of a scope with the given packets in p.
+// computeMaxThreshold returns the absolute error that the contract allows at the floor of a region with the given packets in p.
 // For example, 10% above a floor of 5,000 packets an epoch gives 3,000 packets for a minute. No key near the floor is then rounded.
 func (c precision) computeMaxThreshold(p period, id traffic.TableID, packets float64) float64 {
 	target := c.findTarget(id.Region)
-	if !target.IsSet() && id.Region == "" {
-		target = contract.Default().Fleet
-	} else if !target.IsSet() {
+	if !target.IsSet() {
 		target = contract.Default().Region
 	}
 	epochCount := float64(p.epochs().EpochCount())

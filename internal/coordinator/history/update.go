@@ -190,7 +190,7 @@ func (u *update) describePrecision(marker *historypb.Marker) precision {
 	if u.Policy == nil {
 		return precision{}
 	}
-	return precision{u.Policy.FindTarget, int(u.index.GetUsage().GetCoarsening()) + u.overloadCoarsening, len(marker.GetRegions())}
+	return precision{u.Policy.FindRegionTarget, int(u.index.GetUsage().GetCoarsening()) + u.overloadCoarsening, len(marker.GetRegions())}
 }
 
 // deleteRollUps deletes the periods that enclose epoch, which are then read from their parts and rolled up again.
