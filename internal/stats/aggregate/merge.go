@@ -21,8 +21,8 @@ type Buffer struct {
 }
 
 // A sync.Pool would hold a buffer for each processor, and drop those that are used once an epoch. So up to
-// maxFreeCount buffers of at most maxFreeBytes are retained for good, and only the others are in overflowBuffers.
-const maxFreeCount, maxFreeBytes = 3, 16 << 20
+// maxFreeCount buffers of at most maxFreeBytes together are retained for good, and only the others are in overflowBuffers.
+const maxFreeCount, maxFreeBytes = 3, 48 << 20
 
 var (
 	freeMutex       sync.Mutex
@@ -44,14 +44,21 @@ func AcquireBuffer() *Buffer {
 
 // Release ends the use of a result of AcquireBuffer.
 func (b *Buffer) Release() {
-	byteCount := b.sums.countBytes() + entryBytes*(cap(b.sorted)+cap(b.merged)+cap(b.columns.Keys))
 	freeMutex.Lock()
 	defer freeMutex.Unlock()
+	byteCount := b.countBytes()
+	for _, free := range freeBuffers {
+		byteCount += free.countBytes()
+	}
 	if byteCount <= maxFreeBytes && len(freeBuffers) < maxFreeCount {
 		freeBuffers = append(freeBuffers, b)
 	} else {
 		overflowBuffers.Put(b)
 	}
+}
+
+func (b *Buffer) countBytes() int {
+	return b.sums.countBytes() + entryBytes*(cap(b.sorted)+cap(b.merged)+cap(b.columns.Keys))
 }
 
 func countEntries(sources []*summary.Table) (entryCount int) {
@@ -87,7 +94,7 @@ func (b *Buffer) sumSources(sources []*summary.Table) error {
 	entryCount := countEntries(sources)
 	if len(sources) > 1 && entryCount > maxSparseEntryCount {
 		b.sums.reset(guessKeyCount(sources))
-		return b.addSources(&b.sums, sources)
+		return b.sums.addSources(sources, &b.columns)
 	}
 	b.sums.reset(0)
 	b.columns.Reset()
@@ -114,16 +121,17 @@ func (b *Buffer) sumSources(sources []*summary.Table) error {
 	return nil
 }
 
-func (b *Buffer) addSources(sums *accumulator, sources []*summary.Table) error {
-	b.columns.Reset()
+// addSources overwrites columns.
+func (a *accumulator) addSources(sources []*summary.Table, columns *summary.Columns) error {
+	columns.Reset()
 	for i, source := range sources {
 		summary.PrefetchTables(sources[i+1:])
-		if err := source.AppendColumns(&b.columns); err != nil {
+		if err := source.AppendColumns(columns); err != nil {
 			return err
 		}
-		if len(b.columns.Keys) >= batchEntryCount || i == len(sources)-1 {
-			sums.addColumns(&b.columns)
-			b.columns.Reset()
+		if len(columns.Keys) >= batchEntryCount || i == len(sources)-1 {
+			a.addColumns(columns)
+			columns.Reset()
 		}
 	}
 	return nil

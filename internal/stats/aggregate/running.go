@@ -3,6 +3,7 @@ package aggregate
 import (
 	"errors"
 	"slices"
+	"sync"
 
 	"github.com/rivermark/sketchmon/internal/parallel"
 	"github.com/rivermark/sketchmon/internal/stats/sketch"
@@ -31,6 +32,9 @@ func (a *Aggregate) UpdateRunningSums() error {
 	return errors.Join(errs...)
 }
 
+// columnsPool keeps the parallel updates of running sums from rotating the retained Buffers, each of which would then grow.
+var columnsPool = sync.Pool{New: func() any { return new(summary.Columns) }}
+
 // updateCache makes cache.hasReached true.
 func (a *Aggregate) updateCache(cache *viewCache, id viewID, revision uint64, needsRunning bool) error {
 	cache.mutex.Lock()
@@ -56,9 +60,9 @@ func (a *Aggregate) updateCache(cache *viewCache, id viewID, revision uint64, ne
 		summedCount = 0
 	}
 	cache.prepareGrowth(summedCount)
-	buffer := AcquireBuffer()
-	defer buffer.Release()
-	err := buffer.addSources(cache.running, cache.sources.tables[summedCount:])
+	columns := columnsPool.Get().(*summary.Columns)
+	defer columnsPool.Put(columns)
+	err := cache.running.addSources(cache.sources.tables[summedCount:], columns)
 	if cache.runningBytes.Store(int64(cache.running.countBytes())); err != nil {
 		cache.takeRunning()
 	}

@@ -111,7 +111,15 @@ func (p *Planner) Plan(merged *aggregate.Aggregate, limits *allocator.ListLimits
 	}
 	p.shard.chooseNext(limits.IsStandby)
 	errs := make([]error, len(regions))
-	parallel.Run(len(regions), func(i int) { errs[i] = regions[i].planList(merged, limits, i) })
+	planRegion := func(i int) { errs[i] = regions[i].planList(merged, limits, i) }
+	if limits.IsStandby && !p.shard.isLimited {
+		// No edge uses these lists yet, and one region at a time needs only one buffer.
+		for i := range regions {
+			planRegion(i)
+		}
+	} else {
+		parallel.Run(len(regions), planRegion)
+	}
 	if err := errors.Join(errs...); err != nil {
 		return Result{}, err
 	}
