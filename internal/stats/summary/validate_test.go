@@ -21,6 +21,7 @@ func listVariedTables(t *testing.T) (tables []Table) {
 		Seal(Options{Schema: keyedSchema, Quantum: 70, UnroundedKeys: unrounded}, sampled, newRandom(1)),
 		Seal(Options{Schema: keyedSchema, Quantum: 70, Listing: listing}, sampled, newRandom(1)),
 		Seal(Options{Schema: keyedSchema, HasFineLengths: true}, sampled, newRandom(1)),
+		Seal(Options{Schema: keyedSchema, HasFineLengths: true, Quantum: 4 / sampled.Probability, ShortFactor: 2}, sampled, newRandom(1)),
 		Seal(Options{Schema: countSchema}, measure(countSchema, 0.5, 1000, 8, 1), newRandom(1)),
 		Seal(Options{Schema: tuples.Schema}, tuples, newRandom(1)),
 		sealFlood(1).encoded,
