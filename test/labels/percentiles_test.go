@@ -1,6 +1,7 @@
 package labels
 
 import (
+	"fmt"
 	"maps"
 	"net/url"
 	"slices"
@@ -102,6 +103,26 @@ func TestAMonthsQuestionsHoldKnownTraffic(t *testing.T) {
 			}
 			if result := answer.Results[0]; answer.Partial || expected < result.Lower || expected > result.Upper || result.Upper-result.Lower > 1 {
 				t.Errorf("the percentile is %+v, expected exactly %g", answer, expected)
+			}
+		}
+	})
+}
+
+// A batch is sized by the requested steps, so 3,000 days divide 300 customers into four.
+func TestPercentilesOfAllCustomersSpanSeveralBatches(t *testing.T) {
+	testcluster.Run(t, func(t *testing.T) {
+		f := startFleet(t, 0)
+		csv := []byte("192.0.2.0/31,acme\n")
+		for index := range 298 {
+			csv = fmt.Appendf(csv, "10.%d.%d.0/24,filler-%d\n", index/256, index%256, index)
+		}
+		must(f.Admin().SetCustomers(t.Context(), append(csv, "192.0.2.2/31,globex\n"...)))
+		time.Sleep(6 * time.Minute)
+		all := indexResults(must(f.Admin().ComputeAllPercentiles(t.Context(), url.Values{"start": {"3000d"}})))
+		each := indexResults(must(f.Admin().ComputePercentiles(t.Context(), url.Values{"start": {"1d"}, "key": {"acme", "globex", "filler-150"}})))
+		for name, expected := range each {
+			if len(all) != 301 || all[name] != expected || (expected.Lower == 0) != (name == "filler-150") {
+				t.Errorf("%s has %+v among %d results, expected %+v among 301", name, all[name], len(all), expected)
 			}
 		}
 	})
