@@ -26,6 +26,7 @@ The usual range comes from `baseline.Read`, which alerts use too. Reading it for
 - Regions' present rates come from their loads, not from a `top`, because each row states whether that region is partial. With a `top`, 1% of missing edges anywhere would hide the fall of every region under 4% of the traffic.
 - A history query grouped by region reads every region's tables. The baseline's request therefore also filters by its keys.
 - On the demo's `clients-flash-crowd` with 200 edges, and only one to four minutes of history, both crowds were listed in every epoch that I sampled, with the crowded region first. Of 14 calm epochs, one listed a customer and none a region.
+- In a later run, the only minute of history held the crowd's start. The crowded region, at 1.8 times that and 71% of the fleet, was not listed while the drained ones were. A difference of a tenth of the fleet now needs only a factor of 1.5.
 - The first screenshots had falls in red too. When 60% of the traffic moves, every other region falls, and the one rise drowned. Falls are blue now.
 
 ## Charts

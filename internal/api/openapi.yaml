@@ -196,7 +196,7 @@ paths:
         - $ref: "#/components/parameters/epoch"
       responses:
         "200":
-          description: The keys that are over twice or under half their usual range, by at least 0.2% of the fleet's traffic, the largest difference first.
+          description: The keys that are over twice or under half their usual range, by at least 0.2% of the fleet's traffic, or 1.5 times beyond it by 10%, the largest difference first.
           content: {application/json: {schema: {$ref: "#/components/schemas/Unusual"}}}
         default: {$ref: "#/components/responses/Problem"}
   /api/v1/percentile:

@@ -24,6 +24,11 @@ func TestUnusualListsRisesAndFallsButNoMissingRegion(t *testing.T) {
 				flows := testcluster.GenerateFlows(host.Index, 10, epoch, direction)
 				switch {
 				case epoch < changeEpoch:
+				// After a minute, the others are as usual, and this region has 1.7 times its traffic.
+				case epoch >= changeEpoch+5:
+					if region == "steady" {
+						flows = testcluster.GenerateFlows(host.Index, 17, epoch, direction)
+					}
 				case region == "crowded":
 					flows[0].Packets, flows[0].Bytes = 100*flows[0].Packets, 100*flows[0].Bytes
 				case region == "drained":
@@ -54,6 +59,8 @@ func TestUnusualListsRisesAndFallsButNoMissingRegion(t *testing.T) {
 		time.Sleep(25 * time.Second)
 		expectUnusual("region", true, map[string]bool{"crowded": true, "drained": false})
 		expectUnusual("customer", true, map[string]bool{"acme": true})
+		time.Sleep(time.Until((changeEpoch + 7).Start()))
+		expectUnusual("region", true, map[string]bool{"steady": true})
 	})
 }
 

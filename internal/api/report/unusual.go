@@ -22,6 +22,8 @@ import (
 const (
 	// unusualFactor is how far a rate must be beyond its usual range. One epoch varies more than the windows of that range.
 	unusualFactor = 2
+	// largeChangeFactor replaces it for a difference of largeChangeShare of the traffic, since a large region has little room to double.
+	largeChangeFactor, largeChangeShare = 1.5, 0.1
 	// minUnusualShare is the least difference from the usual range, as a share of the fleet's traffic.
 	// At most maxCandidateCount keys have that share now, and as many had it before.
 	minUnusualShare   = 0.002
@@ -227,8 +229,12 @@ func (f *UnusualFinder) FindUnusual(ctx context.Context, backend api.Backend, re
 		unusual.HasHistory = true
 		bounds := interval.Interval{Lower: result.Lower / seconds, Upper: result.Upper / seconds}
 		key := UnusualKey{Key: result.Key, Bounded: roundBounded(result.Estimate/seconds, bounds), UsualLow: math.Round(usual.Low), UsualHigh: math.Round(usual.High)}
-		hasRisen := bounds.Lower > unusualFactor*usual.High && !lacksShard
-		hasFallen := unusualFactor*(bounds.Upper+result.Uncounted/seconds) < usual.Low
+		factor := float64(unusualFactor)
+		if key.computeDistance() >= largeChangeShare*current.Total/seconds {
+			factor = largeChangeFactor
+		}
+		hasRisen := bounds.Lower > factor*usual.High && !lacksShard
+		hasFallen := factor*(bounds.Upper+result.Uncounted/seconds) < usual.Low
 		if (hasRisen || hasFallen) && key.computeDistance() >= minUnusualShare*current.Total/seconds {
 			unusual.Results = append(unusual.Results, key)
 		}
