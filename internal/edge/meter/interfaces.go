@@ -19,8 +19,9 @@ type interfaceCounts struct {
 	sampledBytes uint64
 	// credited is the part of the Recorder's totals that preceded the selection.
 	credited interfaceCount
-	// totals is indexed by value.
-	totals map[uint32]interfaceCount
+	// totals is indexed by value. selected is the entry of the selected interface, or nil if it has none yet.
+	totals   map[uint32]*interfaceCount
+	selected *interfaceCount
 }
 
 type interfaceCount struct {
@@ -37,31 +38,38 @@ func (c *interfaceCounts) reset() {
 // name, which is empty for the key none. A Recorder with traffic before the first call does not observe the field.
 func (r *Recorder) SelectInterface(name string) {
 	if c := &r.interfaces; !c.isSelected || c.name != name {
-		r.creditInterface()
-		c.name, c.value, c.isSelected = name, traffic.EncodeInterface(name), true
+		r.SelectEncodedInterface(name, traffic.EncodeInterface(name))
 	}
+}
+
+// SelectEncodedInterface is SelectInterface for an input that changes the interface so often that it keeps each name's value.
+func (r *Recorder) SelectEncodedInterface(name string, value uint32) {
+	r.creditInterface()
+	c := &r.interfaces
+	c.name, c.value, c.isSelected, c.selected = name, value, true, c.totals[value]
 }
 
 func (r *Recorder) creditInterface() {
 	c := &r.interfaces
-	previous := c.credited
-	if c.credited = (interfaceCount{"", r.PacketCount, r.ByteCount, c.sampledBytes}); c.credited == previous {
+	packetCount, byteCount, sampledBytes := r.PacketCount-c.credited.packetCount, r.ByteCount-c.credited.byteCount, c.sampledBytes-c.credited.sampledBytes
+	if packetCount|byteCount|sampledBytes == 0 {
 		return
 	}
-	total, exists := c.totals[c.value]
-	if !c.isSelected || exists && total.name != c.name || !exists && len(c.totals) == traffic.MaxInterfaceCount {
+	c.credited.packetCount, c.credited.byteCount, c.credited.sampledBytes = r.PacketCount, r.ByteCount, c.sampledBytes
+	if !c.isSelected || c.selected != nil && c.selected.name != c.name || c.selected == nil && len(c.totals) == traffic.MaxInterfaceCount {
 		c.hasUnnamed = true
 		return
 	}
-	if c.totals == nil {
-		c.totals = map[uint32]interfaceCount{}
+	if c.selected == nil {
+		if c.totals == nil {
+			c.totals = map[uint32]*interfaceCount{}
+		}
+		c.selected = &interfaceCount{name: c.name}
+		c.totals[c.value] = c.selected
 	}
-	c.totals[c.value] = interfaceCount{
-		name:         c.name,
-		packetCount:  total.packetCount + r.PacketCount - previous.packetCount,
-		byteCount:    total.byteCount + r.ByteCount - previous.byteCount,
-		sampledBytes: total.sampledBytes + c.sampledBytes - previous.sampledBytes,
-	}
+	c.selected.packetCount += packetCount
+	c.selected.byteCount += byteCount
+	c.selected.sampledBytes += sampledBytes
 }
 
 // listUnobserved returns Unobserved, with the interface unless every packet so far has one.
@@ -77,10 +85,11 @@ func (r *Recorder) measureInterfaces() traffic.InterfaceTotals {
 	r.creditInterface()
 	totals := make([]traffic.InterfaceTotal, 0, len(r.interfaces.totals))
 	for _, count := range r.interfaces.totals {
+		byteCount := count.byteCount
 		if r.IsByteCountEstimated {
-			count.byteCount = uint64(math.Round(float64(count.sampledBytes) / r.settings.Probability))
+			byteCount = uint64(math.Round(float64(count.sampledBytes) / r.settings.Probability))
 		}
-		totals = append(totals, traffic.InterfaceTotal{Name: count.name, PacketCount: count.packetCount, ByteCount: count.byteCount})
+		totals = append(totals, traffic.InterfaceTotal{Name: count.name, PacketCount: count.packetCount, ByteCount: byteCount})
 	}
 	return traffic.InterfaceTotals(nil).Add(totals...)
 }

@@ -93,11 +93,12 @@ func (m *messageReader) readRecord(t *template, encoded []byte) outcome {
 			err = errUnknownRate
 		}
 	}
-	if errors.Is(err, errSampledFlows) {
-		m.markUnbounded(causeUnsupported, err)
-		return outcomeLost
-	} else if err != nil {
-		m.markUnbounded(causeUnknownRate, err)
+	if err != nil {
+		if errors.Is(err, errSampledFlows) {
+			m.markUnbounded(causeUnsupported, err)
+		} else {
+			m.markUnbounded(causeUnknownRate, err)
+		}
 		return outcomeLost
 	}
 	if rate > m.recorder.ExporterRate || rate > e.usedRate.Get() || m.outcomes[outcomeCounted] == 0 {
@@ -241,7 +242,7 @@ func (m *messageReader) countHalf(t *template, h *half, selection cause, rate ui
 	}
 	if index := m.readInterface(h); uint64(index)+1 != m.selectedInterface {
 		m.selectedInterface = uint64(index) + 1
-		recorder.SelectInterface(m.nameInterface(m.exporter, index))
+		recorder.SelectEncodedInterface(m.nameInterface(m.exporter, index))
 	}
 	packetCount, byteCount := counted.packetCount*uint64(rate), counted.byteCount*uint64(rate)
 	recorder.PacketCount += packetCount

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/edge/input/telemetry"
+	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
 // The memory of templates, domains, announcements and interface names is limited for each exporter, and for all.
@@ -40,8 +41,9 @@ type exporter struct {
 	rates   rateTable
 	// assumed has been counted at config.DefaultRate since the last new announcement.
 	assumed counters
-	// interfaceNames is indexed by ifIndex.
-	interfaceNames map[uint32]string
+	// interfaceNames is indexed by ifIndex, and recentNames by its remainder.
+	recentNames    [64]interfaceName
+	interfaceNames map[uint32]interfaceName
 	stateBytes     int
 
 	activity telemetry.Activity
@@ -74,7 +76,7 @@ func (r *Receiver) findExporter(address netip.Addr) (*exporter, error) {
 	if len(r.exporters) >= telemetry.MaxExporterCount && !settings.Address.IsSingleIP() {
 		return nil, errExporterLimit
 	}
-	e := &exporter{address: address, config: settings, domains: map[domainID]*domain{}, interfaceNames: map[uint32]string{}, metrics: r.metrics.addExporter(address)}
+	e := &exporter{address: address, config: settings, domains: map[domainID]*domain{}, interfaceNames: map[uint32]interfaceName{}, metrics: r.metrics.addExporter(address)}
 	r.exporters[address], r.isStateChanged = e, true
 	return e, nil
 }
@@ -205,15 +207,25 @@ func (r *Receiver) expireState(e *exporter, now time.Time) {
 	r.deleteAnnouncements(e, func(a *announcement) bool { return newest[a.Scope.Domain].Sub(a.Time) > announcementLifetime })
 }
 
-// nameInterface returns the name of an interface of e, as in "192.0.2.1/517", or "" for the ifIndex 0.
-func (r *Receiver) nameInterface(e *exporter, index uint32) string {
-	name, isCached := e.interfaceNames[index]
-	if !isCached && index != 0 {
-		name = fmt.Sprintf("%s/%d", e.address, index)
-		// Half of the limit is left for what counting needs.
-		if e.stateBytes < maxExporterStateBytes/2 && r.stateBytes < maxStateBytes/2 && r.reserveState(e, interfaceBytes) {
-			e.interfaceNames[index] = name
+// interfaceName is the name of an ifIndex, such as "192.0.2.1/517", with its result of traffic.EncodeInterface.
+type interfaceName struct {
+	text         string
+	index, value uint32
+}
+
+// nameInterface returns the name of an interface of e, which is empty for the ifIndex 0.
+func (r *Receiver) nameInterface(e *exporter, index uint32) (text string, value uint32) {
+	name := &e.recentNames[index%uint32(len(e.recentNames))]
+	if name.index != index {
+		var isCached bool
+		if *name, isCached = e.interfaceNames[index]; !isCached && index != 0 {
+			text = fmt.Sprintf("%s/%d", e.address, index)
+			*name = interfaceName{text, index, traffic.EncodeInterface(text)}
+			// Half of the limit is left for what counting needs.
+			if e.stateBytes < maxExporterStateBytes/2 && r.stateBytes < maxStateBytes/2 && r.reserveState(e, interfaceBytes) {
+				e.interfaceNames[index] = *name
+			}
 		}
 	}
-	return name
+	return name.text, name.value
 }

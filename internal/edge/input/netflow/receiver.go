@@ -100,13 +100,18 @@ func (r *Receiver) Record(recorder *meter.Recorder, payload []byte, sender netip
 	// Two exporters can send the same bytes, such as their first templates.
 	address := sender.As16()
 	digest := xxhash.Sum64(payload) ^ xxhash.Sum64(address[:])
-	if r.digests.Contains(digest) {
+	h, body, err := parseHeader(payload)
+	// The lookup misses the cache, and a live datagram that follows all others needs none.
+	if d := m.exporter.domains[h.domain]; (d == nil || r.isVerbatim || !d.sequence.isNext(&h)) && r.digests.Contains(digest) {
 		m.exporter.metrics.duplicateDatagrams.Inc()
 		return nil
 	}
 	r.digests.Add(digest, now, r.isVerbatim)
 	m.exporter.metrics.receivedDatagrams.Inc()
-	isConsecutive := m.readDatagram(payload)
+	isConsecutive := err == nil && m.readDatagram(h, body)
+	if err != nil {
+		m.discardDatagram(err)
+	}
 	m.exporter.activity.Observe(now, int(m.finishMessage()), m.selectedPackets, isConsecutive)
 	return m.err
 }
@@ -145,12 +150,9 @@ func (r *Receiver) refuseSender(epoch *epochState, sender netip.Addr, cause erro
 }
 
 // readDatagram reports whether the datagram directly follows the previous one of its domain.
-func (m *messageReader) readDatagram(payload []byte) (isConsecutive bool) {
-	h, body, err := parseHeader(payload)
-	if m.header = h; err != nil {
-		m.discardDatagram(err)
-		return false
-	}
+func (m *messageReader) readDatagram(h header, body []byte) (isConsecutive bool) {
+	var err error
+	m.header = h
 	if m.domain = m.findDomain(m.exporter, h.domain); m.domain == nil {
 		m.markUnbounded(causeLimit, errStateLimit)
 		return false

@@ -99,6 +99,11 @@ func (t *sequenceTracker) isRestart(h *header, now time.Time) bool {
 	}
 }
 
+// isNext reports whether h has a new number that directly follows the latest datagram.
+func (t *sequenceTracker) isNext(h *header) bool {
+	return t.isNextExact && t.numbering&includesOwn == 0 && h.sequence == t.next[t.numbering] && h.sequence != t.latest.Sequence
+}
+
 // findGap returns the index of the gap that contains the numbers from start up to end, or -1.
 func (t *sequenceTracker) findGap(start, end uint32) int {
 	return slices.IndexFunc(t.gaps, func(g gap) bool {

@@ -73,17 +73,13 @@ func TestStalledListenerAssignsEpochsByArrival(t *testing.T) {
 func TestSocketOverflowIsLossOnce(t *testing.T) {
 	for _, isRevealedByGap := range []bool{false, true} {
 		listener := openListener(t)
-		if err := listener.Connection.SetReadBuffer(4096); err != nil {
+		if err := listener.SetReadBuffer(4096); err != nil {
 			t.Fatal(err)
 		}
 		sendDatagrams(t, listener, 1, 200)
 		// The socket holds a few datagrams. They are read as if they had arrived a second before the end.
 		listener.ClockOffset = time.Until(testEpoch.End().Add(-time.Second))
-		drain := func() {
-			if err := listener.ReceiveUntil(testEpoch.End()); err != nil {
-				t.Fatal(err)
-			}
-		}
+		drain := func() { listener.ReceiveUntil(testEpoch.End()) }
 		drain()
 		sentCount := uint64(200)
 		if isRevealedByGap {

@@ -6,7 +6,7 @@ import "time"
 const MaxLateness = 10 * time.Second
 
 // DigestHistory holds the digests of the datagrams that were counted in at least the last
-// MaxLateness, and of at least the last minDigestCount.
+// MaxLateness, and of at least the last minDigestCount. Above 100,000 datagrams a second, it holds the last maxDigestCount.
 type DigestHistory struct {
 	current, previous map[uint64]struct{}
 	// startTime is the arrival of the first datagram in current.
@@ -22,9 +22,9 @@ func (h *DigestHistory) Contains(digest uint64) bool {
 
 // Add forgets nothing if keepsAll is set.
 func (h *DigestHistory) Add(digest uint64, now time.Time, keepsAll bool) {
-	const minDigestCount = 1 << 14
-	if h.current == nil || !keepsAll && len(h.current) >= minDigestCount && now.Sub(h.startTime).Abs() > MaxLateness {
-		*h = DigestHistory{current: map[uint64]struct{}{}, previous: h.current, startTime: now}
+	const minDigestCount, maxDigestCount = 1 << 14, 1 << 20
+	if h.current == nil || !keepsAll && len(h.current) >= minDigestCount && (now.Sub(h.startTime).Abs() > MaxLateness || len(h.current) >= maxDigestCount) {
+		*h = DigestHistory{current: make(map[uint64]struct{}, len(h.current)), previous: h.current, startTime: now}
 	}
 	h.current[digest] = struct{}{}
 }

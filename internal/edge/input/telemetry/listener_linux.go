@@ -150,11 +150,10 @@ func (l *Listener[R]) Schedule(settings meter.Settings) {
 // Collect implements meter.Input. While an exporter may have stopped before the end of
 // the epoch, it waits for that exporter's next datagram, for at most ConfirmationTimeout.
 func (l *Listener[R]) Collect(epoch traffic.Epoch) meter.Measurement {
-	dropCount, dropError := l.readDropCount()
+	dropCount, err := l.readDropCount()
 	// now advances by the sleeps alone, so that a clock step cannot prolong the wait.
 	now := epoch.End().Add(min(max(time.Since(epoch.End())+l.ClockOffset, 0), ConfirmationTimeout))
-	err := l.ReceiveUntil(now)
-	for ; err == nil && now.Before(epoch.End().Add(ConfirmationTimeout)) && l.awaitsConfirmation(epoch, now); err = l.ReceiveUntil(now) {
+	for l.ReceiveUntil(now); now.Before(epoch.End().Add(ConfirmationTimeout)) && l.awaitsConfirmation(epoch, now); l.ReceiveUntil(now) {
 		l.Sleep(confirmationPollInterval)
 		now = now.Add(confirmationPollInterval)
 	}
@@ -163,7 +162,7 @@ func (l *Listener[R]) Collect(epoch traffic.Epoch) meter.Measurement {
 
 	l.Mutex.Lock()
 	defer l.Mutex.Unlock()
-	if err = errors.Join(err, dropError); err != nil {
+	if err != nil {
 		MarkMissing(&measurement, traffic.ReasonDeadInput)
 	} else {
 		l.Receiver.RecordOverflow(epoch, dropCount-l.dropCount)
@@ -200,8 +199,7 @@ func (l *Listener[R]) logCause(err error) {
 
 // Close implements meter.Input, for every direction.
 func (l *Listener[R]) Close() error {
-	err := l.Connection.Close()
-	l.reader.Wait()
+	err := l.close()
 	l.Mutex.Lock()
 	defer l.Mutex.Unlock()
 	for _, sibling := range l.siblings {

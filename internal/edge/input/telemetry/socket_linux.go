@@ -1,12 +1,13 @@
 package telemetry
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"net"
 	"net/netip"
+	"os"
 	"sync"
-	"syscall"
 	"time"
 	"unsafe"
 
@@ -15,84 +16,145 @@ import (
 	"github.com/rivermark/sketchmon/internal/network"
 )
 
-// receiveBufferBytes is the socket buffer to request. The kernel caps it at net.core.rmem_max.
-const receiveBufferBytes = 8 << 20
+const (
+	// receiveBufferBytes is the socket buffer to request. The kernel caps it at net.core.rmem_max, and then doubles it.
+	receiveBufferBytes = 8 << 20
+	// batchInterval separates two reads while datagrams keep arriving, since a wake-up costs more than counting a
+	// datagram does. It needs minBatchBufferBytes, which hold that interval at 400,000 datagrams a second. See journal/netflow.md.
+	batchInterval       = 4 * time.Millisecond
+	minBatchBufferBytes = 4 << 20
+)
 
 // Socket reads UDP datagrams with the times at which the kernel received them.
 type Socket struct {
-	Connection *net.UDPConn
 	// OpenTime is the arrival of a datagram without a timestamp.
 	OpenTime time.Time
 	// ClockOffset is added to every time, and Sleep waits. Tests replace both.
 	ClockOffset time.Duration
 	Sleep       func(time.Duration)
 
-	raw    syscall.RawConn
+	address net.Addr
+	// poller is an epoll instance that has only the socket, and is armed only while the reader waits.
+	// Go's poller waits for it in place of the socket, for which it would wake a thread at each datagram.
+	poller *os.File
 	reader sync.WaitGroup
 	handle func(payload []byte, sender netip.Addr, arrival time.Time)
 
 	// Mutex protects the fields below and every Receiver. It is held from a datagram's read until it is recorded.
-	Mutex   sync.Mutex
-	payload [1 << 16]byte
-	control [64]byte
+	Mutex sync.Mutex
+	// descriptor is the socket, or -1 once that is closed.
+	descriptor  int
+	bufferBytes int
+	payload     [1 << 16]byte
+	control     [64]byte
 }
 
-func (s *Socket) listen(address string) error {
+func (s *Socket) listen(address string) (err error) {
 	s.OpenTime, s.Sleep = time.Now(), time.Sleep
 	connection, err := network.ListenUDP(address)
 	if err != nil {
 		return err
 	}
-	s.Connection = connection.(*net.UDPConn)
-	s.raw, _ = s.Connection.SyscallConn() // It fails only on a nil connection.
-	var optionError error
-	err = s.raw.Control(func(socket uintptr) {
-		optionError = unix.SetsockoptInt(int(socket), unix.SOL_SOCKET, unix.SO_TIMESTAMPING_NEW,
-			unix.SOF_TIMESTAMPING_RX_SOFTWARE|unix.SOF_TIMESTAMPING_SOFTWARE)
-	})
-	if err = errors.Join(err, optionError, s.Connection.SetReadBuffer(receiveBufferBytes)); err != nil {
-		s.Connection.Close()
+	// Closing the original descriptor removes the socket from Go's poller.
+	defer connection.Close()
+	s.address = connection.LocalAddr()
+	raw, _ := connection.(*net.UDPConn).SyscallConn() // It fails only on a nil connection.
+	controlErr := raw.Control(func(original uintptr) { s.descriptor, err = unix.FcntlInt(original, unix.F_DUPFD_CLOEXEC, 0) })
+	if err = cmp.Or(controlErr, err); err != nil {
+		return err
+	}
+	poller, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err != nil {
+		return errors.Join(err, unix.Close(s.descriptor))
+	}
+	// os.NewFile adds only a nonblocking descriptor to Go's poller.
+	err = cmp.Or(unix.SetNonblock(poller, true), unix.EpollCtl(poller, unix.EPOLL_CTL_ADD, s.descriptor, &unix.EpollEvent{Events: unix.EPOLLONESHOT}), s.SetReadBuffer(receiveBufferBytes),
+		unix.SetsockoptInt(s.descriptor, unix.SOL_SOCKET, unix.SO_TIMESTAMPING_NEW, unix.SOF_TIMESTAMPING_RX_SOFTWARE|unix.SOF_TIMESTAMPING_SOFTWARE))
+	if s.poller = os.NewFile(uintptr(poller), "epoll"); err != nil {
+		return errors.Join(err, s.close())
+	}
+	return nil
+}
+
+// SetReadBuffer requests a socket buffer of byteCount. It must precede Start.
+func (s *Socket) SetReadBuffer(byteCount int) (err error) {
+	if err = unix.SetsockoptInt(s.descriptor, unix.SOL_SOCKET, unix.SO_RCVBUF, byteCount); err == nil {
+		s.bufferBytes, err = unix.GetsockoptInt(s.descriptor, unix.SOL_SOCKET, unix.SO_RCVBUF)
 	}
 	return err
 }
 
+// close waits for the reader.
+func (s *Socket) close() error {
+	err := s.poller.Close() // It waits for a running waitForDatagram, which uses the descriptor.
+	s.Mutex.Lock()
+	if s.descriptor >= 0 {
+		err, s.descriptor = errors.Join(err, unix.Close(s.descriptor)), -1
+	}
+	s.Mutex.Unlock()
+	s.reader.Wait()
+	return err
+}
+
 // Address returns the socket's local address.
-func (s *Socket) Address() net.Addr { return s.Connection.LocalAddr() }
+func (s *Socket) Address() net.Addr { return s.address }
 
 // Start records datagrams as they arrive, until the socket is closed. Without it, only Collect reads them.
 func (s *Socket) Start() {
 	s.reader.Go(func() {
-		for isOpen := true; isOpen; {
-			_, err := s.ReceiveNext()
-			isOpen = err == nil
+		for {
+			arrival, err := s.ReceiveNext()
+			if err != nil {
+				return
+			}
+			for !arrival.IsZero() {
+				arrival = s.receive()
+			}
+			if s.bufferBytes >= minBatchBufferBytes {
+				time.Sleep(batchInterval)
+			}
 		}
 	})
 }
 
 // ReceiveNext waits for one datagram, and records it.
-func (s *Socket) ReceiveNext() (arrival time.Time, err error) {
-	// Read waits for the socket whenever the function returns false.
-	err = s.raw.Read(func(socket uintptr) bool {
-		arrival = s.receive(socket)
-		return !arrival.IsZero()
+func (s *Socket) ReceiveNext() (arrival time.Time, _ error) {
+	for arrival = s.receive(); arrival.IsZero(); arrival = s.receive() {
+		if err := s.waitForDatagram(); err != nil {
+			return arrival, err
+		}
+	}
+	return arrival, nil
+}
+
+// waitForDatagram returns once the socket may have a datagram, or is closed.
+func (s *Socket) waitForDatagram() (err error) {
+	raw, _ := s.poller.SyscallConn() // It fails only for a nil file.
+	isArmed := false
+	readErr := raw.Read(func(poller uintptr) (isDone bool) {
+		if isArmed { // Taking the event disarms the poller.
+			var events [1]unix.EpollEvent
+			_, _ = unix.EpollWait(int(poller), events[:], 0)
+			return true
+		}
+		isArmed, err = true, unix.EpollCtl(int(poller), unix.EPOLL_CTL_MOD, s.descriptor, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLONESHOT})
+		return err != nil
 	})
-	return arrival, err
+	return cmp.Or(readErr, err)
 }
 
 // ReceiveUntil records the datagrams that arrived before limit, and does not wait.
-func (s *Socket) ReceiveUntil(limit time.Time) error {
-	return s.raw.Control(func(socket uintptr) {
-		for arrival := s.receive(socket); !arrival.IsZero() && arrival.Before(limit); {
-			arrival = s.receive(socket)
-		}
-	})
+func (s *Socket) ReceiveUntil(limit time.Time) {
+	for arrival := s.receive(); !arrival.IsZero() && arrival.Before(limit); {
+		arrival = s.receive()
+	}
 }
 
 // receive records one datagram and returns its arrival time, which is zero if the socket is empty.
-func (s *Socket) receive(socket uintptr) time.Time {
+func (s *Socket) receive() time.Time {
 	s.Mutex.Lock()
 	defer s.Mutex.Unlock()
-	length, controlLength, _, sender, err := unix.Recvmsg(int(socket), s.payload[:], s.control[:], 0)
+	length, controlLength, _, sender, err := unix.Recvmsg(s.descriptor, s.payload[:], s.control[:], 0)
 	if err != nil {
 		return time.Time{}
 	}
@@ -122,15 +184,14 @@ func convertAddress(address unix.Sockaddr) netip.Addr {
 
 // readDropCount returns the number of datagrams that the kernel has dropped on the socket.
 func (s *Socket) readDropCount() (uint32, error) {
+	s.Mutex.Lock()
+	defer s.Mutex.Unlock()
 	var values [unix.SK_MEMINFO_VARS]uint32
-	var errno syscall.Errno
-	err := s.raw.Control(func(socket uintptr) {
-		size := uint32(unsafe.Sizeof(values))
-		_, _, errno = unix.Syscall6(unix.SYS_GETSOCKOPT, socket, unix.SOL_SOCKET, unix.SO_MEMINFO,
-			uintptr(unsafe.Pointer(&values)), uintptr(unsafe.Pointer(&size)), 0)
-	})
+	size := uint32(unsafe.Sizeof(values))
+	_, _, errno := unix.Syscall6(unix.SYS_GETSOCKOPT, uintptr(s.descriptor), unix.SOL_SOCKET, unix.SO_MEMINFO,
+		uintptr(unsafe.Pointer(&values)), uintptr(unsafe.Pointer(&size)), 0)
 	if errno != 0 {
 		return 0, errno
 	}
-	return values[unix.SK_MEMINFO_DROPS], err
+	return values[unix.SK_MEMINFO_DROPS], nil
 }
