@@ -32,7 +32,7 @@ func (t *Table) sumEstimates() (sum Counts, err error) {
 	for remainingCount := t.EntryCount; remainingCount > 0; remainingCount -= blockLength {
 		block := keys[:min(remainingCount, blockLength)]
 		w, offset, isValid := d.readKeys(block)
-		if !isValid || !d.finishBlock(d.addEstimates(&sum, w, offset, len(block))) {
+		if !isValid || !d.finishBlock(d.addEstimates(&sum, w, offset, block)) {
 			return sum, t.checkStream(d, false)
 		}
 		if err := t.validateTuples(block); err != nil {
@@ -87,9 +87,17 @@ func (m *model) describeLevel(level uint64) levelEstimate {
 	return levelEstimate{count * m.weight, count * m.weight * (m.maxSize - m.minSize) * sizeSpacings[sizeWidth], lowMasks[sizeWidth], width}
 }
 
-// addEstimates adds the first length entries of the block to sum, and returns the offset after their size fields.
-func (d *decoder) addEstimates(sum *Counts, w *window, offset uint, length int) uint {
-	levels := d.levels[:length]
+// addEstimates adds the entries of block to sum, and returns the offset after their size fields.
+func (d *decoder) addEstimates(sum *Counts, w *window, offset uint, block []IndexedKey) uint {
+	if d.shortFactor > 0 { // The packets then depend on the size code, which a levelEstimate cannot express.
+		offset = d.decodeCounts(w, offset, block)
+		for _, key := range block {
+			sum.Packets.Value += d.counts[key.Index].Packets.Value
+			sum.Bytes.Value += d.counts[key.Index].Bytes.Value
+		}
+		return offset
+	}
+	levels := d.levels[:len(block)]
 	// The factor of a code is the code itself, or 1 in an exact table.
 	factorMask, factorBit := ^uint64(0), uint64(0)
 	if d.hasExactBytes {
