@@ -34,6 +34,21 @@ A timeout alone would report a busy router that is cut off as complete and idle 
 - A record states a mean length. With one packet in 50 of 9,000 bytes and the others of 40, the mean square is 34 times the square of the mean. An edge with sampled flows therefore sends 0 and the maximum length as its range, and the existing formula gives `bytes x maximum x (N - 1)`. 487 of 500 intervals held on that traffic. Sample rows add the same term. Relays do not add such summaries.
 - A change of rate is known only at its announcement. Each sampler therefore counts what it has scaled since its last one, and that is added to the bounds when the next differs.
 
+## Speed
+
+The goal was twice the faster of goflow2 and nfacctd. The limit is about 220 ns a record: 190 for decoding and two tables (`BenchmarkRecord`), and a share of the 2 µs or so that a datagram costs in the kernel. [Edge performance](../docs/internals/edge-performance.md#a-netflow-edge) has the result: 2.0 to 2.2 times nfacctd at saturation, and 1.1 to 1.2 times at 100,000 records/s. The machine's load average was 100 to 250.
+
+| Change | Before | After |
+| --- | --- | --- |
+| Read every 4 ms, through an epoll instance of its own; with the three below | 0.60 to 0.65 million records/s of CPU at 100,000 records/s | 0.78 to 0.84 million |
+| Keep each interface's hash and its total's pointer | 214 ns a record in `BenchmarkRecord` | 191 ns, with the next; single runs |
+| No digest lookup for the next datagram in a sequence | 6.3% of the profile | absent |
+| Size the digests' map in advance; an array of recent interface names | 6.8% and 3.2% of the profile | not measured by themselves |
+
+I expected wake-ups to be nearly all of the cost at a low rate, and they were about a quarter. I did not profile the rest, which probably is the seal and the first touch of the sample memory and the tables in a run of one epoch. At saturation the profile is flat: 27% kernel, 17% tables, about 20% decoding. `recvmmsg` was not tried.
+
+Two early runs shared one network namespace and so one port, and were discarded.
+
 ## The delay
 
 | Part | Options | Choice |
