@@ -62,15 +62,18 @@ func (u *Uplink) waitForLookup(hadLeader bool) bool {
 	u.mutex.Lock()
 	isIdle := hadLeader && u.leader != nil && u.lookup.found == nil
 	u.mutex.Unlock()
-	if !isIdle {
-		return wait.Sleep(u.ctx, u.computeTimeUntilDialPhase()+lookupInterval-traffic.EpochDuration)
+	end := time.Now().Add(u.computeTimeUntilDialPhase() + lookupInterval - traffic.EpochDuration)
+	if isIdle {
+		select {
+		case <-u.ctx.Done():
+		case <-u.leaderLosses:
+		}
+		// The intervals keep their times, as if none had been skipped.
+		if lateness := time.Since(end); lateness > 0 {
+			end = end.Add(lateness.Truncate(lookupInterval) + lookupInterval)
+		}
 	}
-	select {
-	case <-u.ctx.Done():
-		return false
-	case <-u.leaderLosses:
-		return wait.Sleep(u.ctx, u.computeTimeUntilDialPhase())
-	}
+	return wait.Sleep(u.ctx, time.Until(end))
 }
 
 func (u *Uplink) lookUpAddresses(address string) ([]string, error) {
