@@ -104,12 +104,18 @@ func (l *exporterLab) startSoftflowd(arguments ...string) {
 func (l *exporterLab) runEpoch(fault func()) (traffic.Epoch, *sender) {
 	epoch, s := l.epoch, newSender(uint64(l.epoch))
 	l.epoch++
-	send := func() { inputtest.SendFrames(l.t, l.socket, s.drawFrame(), 1) }
-	sendUntil(epoch.Start().Add(time.Second), epoch.Start().Add(2*time.Second), send)
-	if fault != nil {
-		fault()
+	frames := make([][]byte, 20_000)
+	for index := range frames {
+		frames[index] = s.drawFrame()
 	}
-	sendUntil(time.Now(), epoch.Start().Add(3*time.Second), send)
+	// A late sender catches up, as that of the other flows does, so that its share of the epoch does not depend on the machine's load.
+	for index, frame := range frames {
+		time.Sleep(time.Until(epoch.Start().Add(time.Second + time.Duration(index/100)*10*time.Millisecond)))
+		if index == len(frames)/2 && fault != nil {
+			fault()
+		}
+		inputtest.SendFrames(l.t, l.socket, frame, 1)
+	}
 	time.Sleep(time.Until(epoch.Start().Add(6 * time.Second)))
 	l.isLossy.Store(false)
 	return epoch, s
