@@ -4,6 +4,24 @@
 
 On `steady` at 4,000 edges, relays left 0.41 of release 94e35a2e's bytes and 0.75 of its CPU, against goals of a third. They added 0.3 s to freshness, against 0.25 s.
 
+## Result
+
+`bench/members/run.sh BINARY 4000` with three epochs of warm-up, alternating 94e35a2e and fef3e8a1 with `--relays`, on 32 virtual AMD EPYC cores. Seeds are 9331 to 9333. The relays' bytes are the mean of the last six epochs, which have one whole minute of rows and one new table for them.
+
+| | 94e35a2e | Relays | Goal |
+| --- | --- | --- | --- |
+| Received, MB an epoch | 14.94; 14.95; 14.97 | 4.71; *7.04*; 4.70 | A third: met, 0.315 |
+| CPU of all members, ms an epoch | 3,550; 2,775; 2,722 | 1,730; *6,946*; 1,583 | A third: **missed**, 0.49 and 0.58 |
+| The leader's | 2,175; 1,961; 1,926 | 1,033; *4,275*; 965 | |
+| Median freshness, s | 0.75; 0.71; 0.73 | 0.78; *over 20*; 0.79 | 0.25 s more: met |
+| Samples, millions | 30.67; 30.54; 30.64 | 30.68; *35.3*; 30.70 | Equal |
+| Bundles for 20 sites | | 20; *58*; 20 | |
+| Seconds that the processors waited for their host | 2; 59; 4 | 19; *1,455*; 30 | |
+
+In the second run with relays, the host withheld over a quarter of the machine. Up to 342 edges were missing, although the last live summary arrived after 2.8 s. Stalled edges that sealed their epochs as missing would explain that, but the logs were not kept. The CPU includes cuts in history and in the direct path that landed in the same hours, and the earlier 0.75 was measured on 16 cores.
+
+One site of 1,000 real edges of `steady` sent two bundles in every epoch, and no summary. It met every target, and its lowest group of intervals held 97.5%.
+
 ## Where the bytes went
 
 Bundles of a simulation, seed 1, epochs 4 and 5. Wire bytes are from a replay of those, and rows from real edges.

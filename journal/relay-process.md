@@ -70,3 +70,5 @@ Its estimate of port 443 twice disagreed with a pulled answer, by about 0.1%, wh
 ## Not built
 
 A relay forwards pull replies one by one, in shared frames. Merging them needs unrounded replies, and a tag on each member's digest.
+
+[Later work](relay-costs.md) compressed the batches, made feeds cheaper, and removed the summaries that an overload caused.
