@@ -4,7 +4,7 @@ Most networks of 20 to 300 devices have routers that speak only these protocols.
 
 ## The decoder
 
-goflow2's decoders allocate a slice and an interface value for each field, so they cannot be twice as fast as goflow2. Ours compiles a template into a table of offsets by *slot*, one for each element that is read, and a record is then read in place. NetFlow 5 is one more template. tshark's values for 23 captures are the reference.
+goflow2's decoders allocate a slice and an interface value for each field, so they cannot be twice as fast as goflow2. Ours compiles a template into a table of offsets by *slot*, one for each element that is read, and a record is then read in place. NetFlow 5 is one more template. tshark's values for 23 captures are the reference. `FuzzReceiver` passes series of datagrams through the decoder and the seal. An hour on one core, 7.7 million inputs, found nothing; that was before the second version of the sequence tracker below.
 
 | Question | Options | Choice |
 | --- | --- | --- |
