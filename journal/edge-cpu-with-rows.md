@@ -2,7 +2,7 @@
 
 ## Problem
 
-The goal was 0.7 of 94e35a2e's `fleet_real_edge_cores`, on `steady` and on `clients`. **It was missed: the ratios are 1.09 and 1.14.** Sample rows cost more than the changes below save. The published figure also omitted cold caches.
+The goal was 0.7 of 94e35a2e's `fleet_real_edge_cores`, on `steady` and on `clients`. **It is missed.** The first attempt, which the next sections describe, gave 1.09 and 1.14: sample rows cost more than its changes saved. [The second](#the-second-attempt) has the present ratios. The published figure had also omitted cold caches.
 
 ## Method
 
@@ -62,7 +62,7 @@ The shares are of the profile before the change. No change was timed by itself.
 
 The timer was a surprise. The runtime leaves a stopped or reset timer in its heap, and an idle process still wakes at its old deadline. Adding a timer cleans the head of the heap, whereas `Reset` of one that is in the heap does not.
 
-## What stands in the way
+## What stood in the way
 
 A quiet process has a flat profile: about 5 ms an epoch, in about eight wake-ups with cold caches. These ideas are not built.
 
@@ -77,3 +77,97 @@ A quiet process has a flat profile: about 5 ms an epoch, in about eight wake-ups
 | Hold offloaded flows | | Single packets become slower. |
 
 The first five together are about a quarter of the processes' time, which would give a ratio near 0.9. Reaching 0.7 also needs the skipped packet near its floor.
+
+## The second attempt
+
+### Method
+
+The builds again ran side by side. For quick trials, a fleet of 400 edges with ten times the fleet's and the regions' `min_share` has about the rates of one of 4,000. It gave 1.07 for the first attempt. Those trials ran on a shared machine, and two copies of one build differed by 0.01.
+
+A profiler doubles a quiet process's time. So a script also read each process's CPU clock every 50 ms, which attributes the time to the wake-ups of an epoch without disturbing them.
+
+| `steady`, after each step | Quiet | Busy | Kernel | Sum |
+| --- | --- | --- | --- | --- |
+| The first attempt | 1.15 | 1.15 | 0.95 | 1.07 |
+| One page for each CPU, and compact samples | 1.10 | 1.08 | 0.71 | 0.95 |
+| Rows in one pass, with the acknowledgement; smaller kernel queries | 1.02 to 1.10 | 1.11 | 0.73 | 0.91 to 0.94 |
+| One wake-up for probes, none for lookups; prefetched blocks; one deflation for most columns | 1.02 | 1.06 | 0.71 | 0.89 |
+
+Each is a ratio to 94e35a2e in the same run. Overwriting the stored plans in place came later. They had been 1% of a quiet process on `steady`, and 10% on an overloaded run of `clients`.
+
+### The kernel program
+
+A test imitated the benchmark's feeder: every 10 ms, one untimed packet and then runs of one gap. These are added ns for each run, with one part removed at a time.
+
+| Variant | Quiet, 1 in 13 | Hot, 1 in 66 | Quiet, offloaded | Hot, offloaded |
+| --- | --- | --- | --- | --- |
+| The first attempt | 1,049 | 454 | 2,300 | 293 |
+| No copy to the ring | 977 | 372 | 2,445 | 235 |
+| No sample written | 212 | 348 | 1,096 | 136 |
+| No gap drawn either | 136 | 302 | 997 | 64 |
+| Another run: 94e35a2e | 984 | 580 | 2,388 | 280 |
+| One page for each CPU, the counters at a fixed offset, and 5 draws for a gap instead of 9 | 696 | 399 | 1,990 | 292 |
+| Also samples of 32 bytes instead of 64 | 618, 652 | 394, 415 | 1,706, 1,643 | 243, 239 |
+
+Four fifths of a quiet edge's time was the first write to the batch, which was on a page of its own. The first attempt had worked on the skipped packet instead, and had refused the fixed offset for its race. With the state mapped, a sequence lock is six lines, and the process reads the counters without a system call.
+
+The price is another layout, and so `migration_linux.go` for a handover from 94e35a2e. The old batch had room for the skipped packet's fields, which would have kept the layout. But a real sparse packet would then touch two pages where the benchmark times one. The verifiers of Linux 6.1, 6.12 and 7.3 accept the program with the documented capabilities.
+
+What failed:
+
+- **The skipped packet is at its floor.** A program with only that path takes 3.1 ns. The callee-saved registers of the whole program add about 0.5. A call or a tail call for the rest, one branch instead of two, and a VLAN length without a branch each gained nothing.
+- **The first compact sample lacked TCP's flag AE,** which decides the segments that have CWR. A test now changes random header bytes.
+
+### A quiet process
+
+| Wake-up, in µs an epoch | 94e35a2e | Now |
+| --- | --- | --- |
+| The boundary: samples, audit, seal, sync and send | 2,055 | 1,814 |
+| The acknowledgement, and now the rows' draw | 449 | 685 |
+| Two checks for a fall in load | 263 | 250 |
+| The last choice of the rate, with the audit's reading | 384 | 224 |
+| Clock probes on three connections | 179 | 174 |
+| All others: a minute's rows and their receipt, and timers | 124 | 332 |
+| Sum | 3,450 | 3,480 |
+
+There are no pings. The least wake-up costs 120 µs here. A profile from before the last step divides the time by part instead:
+
+| Part | Share |
+| --- | --- |
+| Counting samples | 17% |
+| The transport: gRPC, TLS and sockets | 16% |
+| The runtime: scheduler 9, monitor thread 5, stacks 1; the collector is under 1 | 15% |
+| Rows: draw and spool 7, sending 4 | 11% |
+| The audit and health checks | 11% |
+| The spool, with 5 for its sync; stored plans 1 | 9% |
+| The seal | 7% |
+| Observing the load, scheduling and the timer | 8% |
+
+A busy process spends 60% on counting samples, 16% on rows, 11% on thinning its sample memory, and 5% on the seal.
+
+Drawing in one pass rests on one observation. The class's weight only rises during a pass, so a sample that its random number selects at the final weight was also selected at the weight of its moment. Not deflating the deltas of an unsorted column adds under 0.1% to the rows' bytes.
+
+### Holding flows
+
+A prototype of the kernel's half gives each CPU 1,024 slots, and holds a flow from its first sampled buffer of 32 segments. It counts the updates that would follow, and delivers nothing. Half of its buffers belong to about 40 flows, which is kinder than `clients`. Each cell has the added ns and the updates of one run, in two trials on a busy machine.
+
+| | Without | Held |
+| --- | --- | --- |
+| Quiet, on any CPU | 1,640 to 1,721; 2.5 | 1,963 to 2,173; 1.2 to 1.5 |
+| Quiet, on one CPU | 1,623 to 1,704; 2.5 | 1,627 to 1,776; 0.9 to 1.0 |
+| Hot, on any CPU | 247 to 249; 1.0 | 258 to 313; 0.14 to 0.19 |
+| Hot, on one CPU | 241 to 243; 1.0 | 244 to 252; 0.11 |
+
+An update costs the process 250 to 300 ns. So holding is about even on a quiet edge whose flows move between CPUs, as the benchmark's do, and gains everywhere else. **It is not in the product.** The other half is a flush at the boundary and at a handover, updates of several samples in the sample memory, and timely counts for alert rules. It does nothing for `steady`, which has no offloaded buffers.
+
+### What stands in the way
+
+At the kernel's present cost, 0.7 needs a quiet process at about 0.6 of 94e35a2e's, or 2.1 ms an epoch. The boundary alone takes 1.8 ms, and no part of it is over a third. What is left gives up something.
+
+| Idea | Gain in a quiet process | Why not |
+| --- | --- | --- |
+| Check for a fall from a BPF timer | 7% | The timer's helpers need a program under the GPL. |
+| Merge the last check with the choice of the rate | 3% | The audit's margin would grow from 0.1 s of traffic to 0.6 s. |
+| Draw rows once a minute | About 4% | A crash would lose 70 s of rows. |
+| Sync a preallocated spool | At most 3% | Not tried |
+| A plain TLS stream in place of gRPC | Perhaps 8% | A second protocol at every coordinator and relay |
