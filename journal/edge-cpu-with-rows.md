@@ -95,6 +95,17 @@ A profiler doubles a quiet process's time. So a script also read each process's 
 
 Each is a ratio to 94e35a2e in the same run. Overwriting the stored plans in place came later. They had been 1% of a quiet process on `steady`, and 10% on an overloaded run of `clients`.
 
+### Result
+
+These are the ratios of the sums in every run of the last two builds, at 400 edges. The machine's load average was 40 to 1,300, and an idle one was not free, so **the figure at 4,000 edges has yet to be measured.**
+
+| | Runs in which every edge counted its packets | Runs in which the feeder fell behind |
+| --- | --- | --- |
+| `steady` | 0.89, 0.87, 1.02 | 0.95, 0.85, 0.95, 0.93, 0.93 |
+| `clients` | 0.87, 0.90, 0.87; 0.97 beside a profiler, before the change to the stored plans | |
+
+A sparse packet at 1 in 9 took 0.76, 0.55, 0.87, 0.61, 0.65 and 1.07 of 94e35a2e's time. With the median, `steady` takes an estimated 0.82 with cold caches.
+
 ### The kernel program
 
 A test imitated the benchmark's feeder: every 10 ms, one untimed packet and then runs of one gap. These are added ns for each run, with one part removed at a time.
