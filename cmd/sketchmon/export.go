@@ -12,7 +12,9 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
+	"github.com/gofrs/flock"
 	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
@@ -97,7 +99,13 @@ func (e *stepExport) writeSteps(output io.Writer, format stepexport.Format, prod
 	if err != nil {
 		return err
 	}
+	var previousEnd time.Time
 	err = produce(func(step *stepexport.Step, _ []byte) error {
+		if e.stepCount > 0 && !step.Start.Equal(previousEnd) {
+			return fmt.Errorf("a step starts at %s, but the previous one ends at %s; export again without --resume",
+				step.Start.Format(time.RFC3339), previousEnd.Format(time.RFC3339))
+		}
+		previousEnd = step.End
 		seconds := step.End.Sub(step.Start).Seconds()
 		if e.stepCount++; step.Partial {
 			e.partialCount++
@@ -128,8 +136,13 @@ func (e *stepExport) writeFile(ctx context.Context, path string, isResumed bool)
 	if format != stepexport.CSV && format != stepexport.Parquet {
 		return fmt.Errorf("--output %s does not end in .csv or .parquet", path)
 	}
+	lock, err := lockSpool(path+".partial", isResumed)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
 	header := e.parameters.Encode() + "\n"
-	spool, last, err := openSpool(path+".partial", header, isResumed)
+	spool, last, err := openSpool(lock.Path(), header, isResumed)
 	if err != nil {
 		return err
 	}
@@ -157,28 +170,42 @@ func (e *stepExport) writeFile(ctx context.Context, path string, isResumed bool)
 		err = file.CloseAtomicallyReplace()
 	}
 	if err != nil {
-		return fmt.Errorf("write --output %s: %w", path, err)
+		return fmt.Errorf("write --output %s from the steps in %s: %w", path, spool.Name(), err)
 	}
 	fmt.Fprintf(e.printer.Output, "Wrote %d steps to %s, of which %d are partial.\n", e.stepCount, path, e.partialCount)
 	return os.Remove(spool.Name())
 }
 
+// lockSpool keeps a second export from appending the same steps to the spool. Unless isResumed, it creates the spool.
+func lockSpool(path string, isResumed bool) (*flock.Flock, error) {
+	mode := os.O_RDWR
+	if !isResumed {
+		mode |= os.O_CREATE
+	}
+	lock := flock.New(path, flock.SetFlag(mode), flock.SetPermissions(0o666))
+	switch isLocked, err := lock.TryLock(); {
+	case isResumed && errors.Is(err, fs.ErrNotExist):
+		return nil, fmt.Errorf("--resume finds no interrupted export: %w", err)
+	case err != nil:
+		return nil, fmt.Errorf("create a file beside --output: %w", err)
+	case !isLocked:
+		return nil, fmt.Errorf("another export is writing %s", path)
+	}
+	return lock, nil
+}
+
 // openSpool returns a spool that ends with a whole line, and its last step, or nil. Unless isResumed, it has no step.
 func openSpool(path, header string, isResumed bool) (_ *os.File, last *stepexport.Step, err error) {
-	if !isResumed {
-		err = os.WriteFile(path, []byte(header), 0o666)
-	}
-	var spool *os.File
-	if err == nil {
-		spool, err = os.OpenFile(path, os.O_RDWR|os.O_APPEND, 0)
-	}
-	if isResumed && errors.Is(err, fs.ErrNotExist) {
-		return nil, nil, fmt.Errorf("--resume finds no interrupted export: %w", err)
-	} else if err != nil {
-		return nil, nil, fmt.Errorf("create a file beside --output: %w", err)
+	spool, err := os.OpenFile(path, os.O_RDWR|os.O_APPEND, 0)
+	if err != nil {
+		return nil, nil, err
 	}
 	length := int64(len(header))
-	if storedHeader, _ := bufio.NewReader(spool).ReadString('\n'); storedHeader != header {
+	if storedHeader, _ := bufio.NewReader(spool).ReadString('\n'); !isResumed || !strings.HasSuffix(storedHeader, "\n") {
+		if err = spool.Truncate(0); err == nil {
+			_, err = spool.WriteString(header)
+		}
+	} else if storedHeader != header {
 		err = fmt.Errorf("%s is of an export with other flags: %s", path, strings.TrimSpace(storedHeader[:min(len(storedHeader), 500)]))
 	} else {
 		err = readSpool(spool, header, func(step *stepexport.Step, line []byte) error {

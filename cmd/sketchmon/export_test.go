@@ -60,8 +60,22 @@ func TestExportByStepsResumesToTheSameFile(t *testing.T) {
 	testkit.RequireNoError(t, os.WriteFile(path+".partial", spool[:len(spool)-40], 0o600))
 	failEpoch(0)
 	expectOutput(t, line+" -m packets --resume --output "+path, 1, "other flags")
+	lock, err := lockSpool(path+".partial", true)
+	testkit.RequireNoError(t, err)
+	expectOutput(t, line+" --output "+path, 1, "another export is writing")
+	expectOutput(t, line+" --resume --output "+path, 1, "another export is writing")
+	testkit.RequireNoError(t, lock.Close())
 	expectOutput(t, line+" --resume --output "+path, 0, "Wrote 6 steps")
 	expectFile()
+
+	header, steps, _ := strings.Cut(string(spool), "\n")
+	testkit.RequireNoError(t, os.WriteFile(path+".partial", []byte(header+"\n"+steps+steps), 0o600))
+	expectOutput(t, line+" --resume --output "+path, 1, "the previous one ends at")
+	for _, length := range []int{0, len(header) / 2, len(header), len(header) + 1, len(header) + 2, len(spool) - 1} {
+		testkit.RequireNoError(t, os.WriteFile(path+".partial", spool[:length], 0o600))
+		expectOutput(t, line+" --resume --output "+path, 0, "Wrote 6 steps")
+		expectFile()
+	}
 }
 
 func TestExportByStepsNamesBadInputAndPartialSteps(t *testing.T) {
