@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -21,7 +22,12 @@ func newAnnounceCommand() *cobra.Command {
 		Short: "Print Flowspec announcements and withdrawals for ExaBGP, from the alerts of rules with announce",
 		Example: `  sketchmon alerts announce --format exabgp --prefixes 198.51.100.0/24    # a dry run
   sketchmon alerts announce --format exabgp --prefixes 198.51.100.0/24 --apply --state-file /var/lib/exabgp/sketchmon.json`,
-		Args: cobra.NoArgs,
+		Args: func(command *cobra.Command, arguments []string) error {
+			if slices.Contains(arguments, ",") {
+				return errors.New("ExaBGP splits its run line at each comma; repeat --prefixes or --allow-sources instead")
+			}
+			return cobra.NoArgs(command, arguments)
+		},
 	}
 	var config mitigation.Config
 	flags := command.Flags()

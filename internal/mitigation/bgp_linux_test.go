@@ -37,7 +37,7 @@ protocol bgp announcer {
 
 // exabgpConfig is that of docs/mitigation.md.
 const exabgpConfig = `process sketchmon {
-	run /usr/bin/env %[2]s;
+	run /usr/bin/env %[2]s %[3]s;
 	encoder text;
 }
 neighbor 127.0.%[1]d.1 {
@@ -90,6 +90,13 @@ func (s *session) startProcess(environment []string, name string, arguments ...s
 	return command
 }
 
+// readDocumentedPrefixes returns those flags of the manual's run line, so that ExaBGP's parser reads them.
+func readDocumentedPrefixes(t *testing.T) []byte {
+	manual, err := os.ReadFile("../../docs/mitigation.md")
+	testkit.RequireNoError(t, err)
+	return regexp.MustCompile(`run /usr/bin/env .*?(--prefixes .*) --state-file`).FindSubmatch(manual)[1]
+}
+
 // startSession uses the addresses 127.0.subnet.0/24.
 func startSession(t *testing.T, executable string, subnet int, flags string) *session {
 	s := &session{T: t, directory: t.TempDir()}
@@ -100,11 +107,11 @@ func startSession(t *testing.T, executable string, subnet int, flags string) *se
 	script := filepath.Join(s.directory, "announce")
 	testkit.RequireNoError(t, os.WriteFile(script, fmt.Appendf(nil, `#!/bin/sh
 cd %s; echo $$ >pid
-SKETCHMON_TOKEN=test exec %s alerts announce --format exabgp --url %s --prefixes 198.51.100.0/24,2001:db8::/32 --allow-sources 192.0.2.53 --hold 5s --state-file state %s
+SKETCHMON_TOKEN=test exec %s alerts announce --format exabgp --url %s "$@" --allow-sources 192.0.2.53 --hold 5s --state-file state %s
 `, s.directory, executable, s.api.URL, flags), 0o700))
 	s.startProcess(nil, "bird", "-f", "-s", filepath.Join(s.directory, "socket"), "-c", testkit.WriteFile(t, "bird.conf", fmt.Sprintf(birdConfig, subnet)))
 	s.exabgp = s.startProcess([]string{"exabgp_api_cli=false", "exabgp_log_destination=stdout", "exabgp_daemon_user=root", "exabgp_daemon_drop=false"},
-		"exabgp", testkit.WriteFile(t, "exabgp.conf", fmt.Sprintf(exabgpConfig, subnet, script)))
+		"exabgp", testkit.WriteFile(t, "exabgp.conf", fmt.Sprintf(exabgpConfig, subnet, script, readDocumentedPrefixes(t))))
 	return s
 }
 
