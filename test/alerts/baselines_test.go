@@ -105,6 +105,30 @@ func TestBaselineNeedsOnlyTheShardsOfItsRates(t *testing.T) {
 	})
 }
 
+func TestRuleWithAnotherUnitOrScopeInheritsNoBaseline(t *testing.T) {
+	runParallel(t, func(t *testing.T) {
+		f := startUsualFleet(t, 11*time.Minute)
+		unit, scope, labeled := newBaselineRule("Unit"), newBaselineRule("Scope"), newBaselineRule("Labeled")
+		scope.Region = "ams"
+		f.setRates("ams-1", map[string]uint64{acme: 400})
+		f.setRules(unit, scope, labeled)
+		f.setRates("fra-1", map[string]uint64{acme: 200_000})
+		f.setRates("ams-1", map[string]uint64{acme: 4000})
+		time.Sleep(30 * time.Second)
+		f.setRates("fra-1", map[string]uint64{acme: 20_000})
+		f.setRates("ams-1", map[string]uint64{acme: 400})
+		time.Sleep(30 * time.Second)
+		unit.Unit, unit.Above, scope.Region, labeled.Labels = alert.BitsPerSecond, 800*threshold, "", map[string]string{"severity": "page"}
+		f.setRules(unit, scope, labeled)
+		f.expectFirings("Unit acme cleared", "Scope acme cleared", "Labeled acme cleared")
+		for _, ended := range f.readState().Alerts {
+			if isHeld := ended.Baseline.HeldUntil.After(time.Now()); isHeld != (ended.Rule == "Labeled") {
+				t.Errorf("the alert of %s has the baseline %+v", ended.Rule, ended.Baseline)
+			}
+		}
+	})
+}
+
 func TestBaselineRuleWithoutHistoryOfItsFieldsIsRefused(t *testing.T) {
 	runParallel(t, func(t *testing.T) {
 		f := startFleet(t, testcluster.Options{}, "fra-1")

@@ -120,6 +120,21 @@ func (s *storedState) findHeldBaseline(ruleName, subject string, epoch traffic.E
 	return held
 }
 
+// hasSameBaselines reports whether other has the name of r, and gives a key the same rate in the same unit.
+func (r Rule) hasSameBaselines(other Rule) bool {
+	return r.Name == other.Name && r.Unit == other.Unit && r.By == other.By &&
+		formatRequest(r.newRequest([]string{""})) == formatRequest(other.newRequest([]string{""}))
+}
+
+// releaseBaselines ends the holds of the named rule's alerts. For example, a usual rate of 400 packets/s is not one of 400 bits/s.
+func (s *storedState) releaseBaselines(ruleName string) {
+	for position := range s.Alerts {
+		if alert := &s.Alerts[position]; alert.Rule == ruleName && alert.Baseline != nil {
+			alert.Baseline = &Baseline{Rate: alert.Baseline.Rate, HeldUntil: alert.Since}
+		}
+	}
+}
+
 // FormatBaseline describes the alert's baseline, or returns "" if its rule has none.
 func (a Alert) FormatBaseline() string {
 	switch {

@@ -132,6 +132,9 @@ func (s *storedState) replaceConfig(config Config, now time.Time) {
 				s.resolveAlert(alert, RuleChanged, s.Evaluations[old.Name].Epoch)
 			}
 		}
+		if !slices.ContainsFunc(config.Rules, old.hasSameBaselines) {
+			s.releaseBaselines(old.Name)
+		}
 		if index < 0 {
 			delete(s.Runs, old.Name)
 			delete(s.Evaluations, old.Name)

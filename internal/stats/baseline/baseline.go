@@ -26,6 +26,8 @@ const (
 	recordingDelay = time.Minute
 	// A window counts only if it has minCoveredShare of the scope's traffic.
 	minCoveredShare = 0.5
+	// Without an earlier day, substituteCount slots at intervals of substituteInterval are searched for one before an outage.
+	substituteCount, substituteInterval = 24, 30 * time.Minute
 	// toleratedMissingShare is about the restart of one edge among ten.
 	toleratedMissingShare = 0.001
 )
@@ -37,7 +39,8 @@ type Querier interface {
 
 // Baseline has the usual rates of one key, per second.
 type Baseline struct {
-	// Rate is the larger of DailyRate and the median of the last hour.
+	// Rate is the larger of DailyRate and the median of the last hour. Without an earlier day, it is at least the
+	// rate before an outage that fills that hour.
 	Rate float64
 	// DailyRate is the median of the earlier days, but at most the rate a week ago, so that a weekend is not held to the weekdays.
 	DailyRate float64
@@ -68,7 +71,11 @@ type window struct {
 	lacksShard bool
 	// missingShare is the part of the edges or of the traffic that the rates omit, except with lacksShard.
 	missingShare float64
+	// isRetained is set if history has the range, also with too few edges for rates.
+	isRetained bool
 }
+
+func (w window) hasRates() bool { return w.rates != nil }
 
 // Read returns the baselines of request.Keys in epoch, in request.Measure. It reads nothing of the time lag before
 // epoch, in which the keys may already have risen. The fields of request must be pushed, and its keys valid.
@@ -94,8 +101,22 @@ func Read(ctx context.Context, querier Querier, request query.Request, epoch tra
 	if err := group.Wait(); err != nil {
 		return Reading{}, err
 	}
+	var beforeOutage window
+	if outageShare := findLowestMissingShare(recent); outageShare > toleratedMissingShare && !slices.ContainsFunc(daySlots, window.hasRates) {
+		earlier := make([]window, substituteCount)
+		for index := range earlier {
+			startRead(&earlier[index], recentEnd.Add(-(recentWindowCount+1)*SlotDuration-time.Duration(index)*substituteInterval), SlotDuration)
+		}
+		if err := group.Wait(); err != nil {
+			return Reading{}, err
+		}
+		dropOutages(earlier)
+		if index := slices.IndexFunc(earlier, window.hasRates); index >= 0 && isOutage(outageShare, earlier[index].missingShare) {
+			beforeOutage = earlier[index]
+		}
+	}
 	dropOutages(recent)
-	reading := Reading{IsComplete: slices.ContainsFunc(windows, func(w window) bool { return w.rates != nil })}
+	reading := Reading{IsComplete: slices.ContainsFunc(windows, window.hasRates) || beforeOutage.hasRates()}
 	// In its first slot, a scope has only the minutes since then.
 	if end := limit.Add(-traffic.EpochDuration).Truncate(time.Minute); !reading.IsComplete && end.After(recentEnd) {
 		startRead(&recent[0], recentEnd, end.Sub(recentEnd))
@@ -103,7 +124,7 @@ func Read(ctx context.Context, querier Querier, request query.Request, epoch tra
 			return Reading{}, err
 		}
 	}
-	reading.LacksShard = slices.ContainsFunc(windows, func(w window) bool { return w.lacksShard })
+	reading.LacksShard = beforeOutage.lacksShard || slices.ContainsFunc(windows, func(w window) bool { return w.lacksShard })
 	reading.IsComplete = reading.IsComplete && !reading.LacksShard
 	var days []window
 	for slots := range slices.Chunk(daySlots, daySlotCount) {
@@ -111,7 +132,12 @@ func Read(ctx context.Context, querier Querier, request query.Request, epoch tra
 	}
 	reading.Baselines = make([]Baseline, len(request.Keys))
 	for index := range reading.Baselines {
-		reading.Baselines[index] = combineWindows(recent, days, index)
+		usual := combineWindows(recent, days, index)
+		if beforeOutage.hasRates() {
+			rate := beforeOutage.rates[index]
+			usual.Rate, usual.High, usual.IsKnown = max(usual.Rate, rate), max(usual.High, rate), true
+		}
+		reading.Baselines[index] = usual
 	}
 	return reading, nil
 }
@@ -129,7 +155,7 @@ func readWindow(ctx context.Context, querier Querier, request query.Request, sta
 	isUnreachable := func(gap query.Gap) bool {
 		return gap.Reason == traffic.ReasonShardUnreachable || gap.Reason == traffic.ReasonShardRefused
 	}
-	result, share := window{lacksShard: slices.ContainsFunc(answer.Coverage.Missing, isUnreachable)}, answer.Coverage.EstimatedTrafficShare
+	result, share := window{isRetained: true, lacksShard: slices.ContainsFunc(answer.Coverage.Missing, isUnreachable)}, answer.Coverage.EstimatedTrafficShare
 	// The key's present rate lacks that shard too.
 	if result.lacksShard || !answer.Partial {
 		share = 1
@@ -149,17 +175,30 @@ func readWindow(ctx context.Context, querier Querier, request query.Request, sta
 // dropOutages drops the windows that lack clearly more than the best. A key can have all its traffic on the few edges
 // of one region, and an outage of those can fill most of an hour. Its return must not look like a rise.
 func dropOutages(windows []window) {
-	lowest := 1.0
-	for _, w := range windows {
-		if w.rates != nil {
-			lowest = min(lowest, w.missingShare)
-		}
-	}
+	lowest := findLowestMissingShare(windows)
 	for index := range windows {
-		if windows[index].missingShare > 2*lowest+toleratedMissingShare {
+		if isOutage(windows[index].missingShare, lowest) {
 			windows[index].rates = nil
 		}
 	}
+}
+
+func isOutage(missingShare, usualShare float64) bool {
+	return missingShare > 2*usualShare+toleratedMissingShare
+}
+
+// findLowestMissingShare returns 0 if no window is retained.
+func findLowestMissingShare(windows []window) float64 {
+	var shares []float64
+	for _, w := range windows {
+		if w.isRetained {
+			shares = append(shares, w.missingShare)
+		}
+	}
+	if len(shares) == 0 {
+		return 0
+	}
+	return slices.Min(shares)
 }
 
 // selectPeaks returns the highest rate of each key in windows, which it may modify.

@@ -54,6 +54,16 @@ func setShare(share float64) func(*query.Answer) error {
 	}
 }
 
+// setOutageShare is setShare for the answers without traffic.
+func setOutageShare(share float64) func(*query.Answer) error {
+	return func(answer *query.Answer) error {
+		if answer.Results[0].Estimate == 0 {
+			return setShare(share)(answer)
+		}
+		return nil
+	}
+}
+
 func TestRateIgnoresWhatIsUnusual(t *testing.T) {
 	steady := newPulse(0, 0, 100)
 	for name, test := range map[string]struct {
@@ -62,22 +72,19 @@ func TestRateIgnoresWhatIsUnusual(t *testing.T) {
 		expected                 float64
 		isUnknown, isProvisional bool
 	}{
-		"attack of half an hour":    {history: history{8 * day, newPulse(0, 30*time.Minute, 9000), nil}, expected: 100},
-		"attack within the lag":     {history: history{8 * day, newPulse(0, 2*time.Hour, 9000), nil}, lag: 2 * time.Hour, expected: 100},
-		"attacks on three days":     {history: history{8 * day, newPulse(day/2, 3*day, 9000), nil}, expected: 100},
-		"outage in the last hour":   {history: history{8 * day, newPulse(0, 2*time.Hour, 0), nil}, expected: 100},
-		"growth since this morning": {history: history{8 * day, newPulse(0, 5*time.Hour, 400), nil}, expected: 400},
-		"weekend":                   {history: history{8 * day, newPulse(day/2, 5*day, 400), nil}, expected: 100},
-		"three minutes of history":  {history: history{3 * time.Minute, steady, nil}, expected: 100, isProvisional: true},
-		"no history":                {history: history{0, steady, nil}, isUnknown: true, isProvisional: true},
-		"outage of a small region": {history: history{time.Hour, newPulse(0, 40*time.Minute, 0), func(answer *query.Answer) error {
-			if answer.Results[0].Estimate == 0 {
-				return setShare(0.99)(answer)
-			}
-			return nil
-		}}, expected: 100},
-		"missing edges":        {history: history{8 * day, steady, setShare(0.8)}, expected: 125},
-		"mostly missing edges": {history: history{8 * day, steady, setShare(0.4)}, isUnknown: true, isProvisional: true},
+		"attack of half an hour":                         {history: history{8 * day, newPulse(0, 30*time.Minute, 9000), nil}, expected: 100},
+		"attack within the lag":                          {history: history{8 * day, newPulse(0, 2*time.Hour, 9000), nil}, lag: 2 * time.Hour, expected: 100},
+		"attacks on three days":                          {history: history{8 * day, newPulse(day/2, 3*day, 9000), nil}, expected: 100},
+		"outage in the last hour":                        {history: history{8 * day, newPulse(0, 2*time.Hour, 0), nil}, expected: 100},
+		"growth since this morning":                      {history: history{8 * day, newPulse(0, 5*time.Hour, 400), nil}, expected: 400},
+		"weekend":                                        {history: history{8 * day, newPulse(day/2, 5*day, 400), nil}, expected: 100},
+		"three minutes of history":                       {history: history{3 * time.Minute, steady, nil}, expected: 100, isProvisional: true},
+		"no history":                                     {history: history{0, steady, nil}, isUnknown: true, isProvisional: true},
+		"outage of a small region":                       {history: history{time.Hour, newPulse(0, 40*time.Minute, 0), setOutageShare(0.99)}, expected: 100},
+		"long outage of a small region on the first day": {history: history{5 * time.Hour, newPulse(0, 3*time.Hour, 0), setOutageShare(0.99)}, expected: 100},
+		"long outage of the scope on the first day":      {history: history{5 * time.Hour, newPulse(0, 3*time.Hour, 0), setOutageShare(0)}, expected: 100},
+		"missing edges":                                  {history: history{8 * day, steady, setShare(0.8)}, expected: 125},
+		"mostly missing edges":                           {history: history{8 * day, steady, setShare(0.4)}, isUnknown: true, isProvisional: true},
 	} {
 		reading, err := baseline.Read(t.Context(), test.history, query.Request{Keys: []string{"acme"}}, traffic.EpochAt(now), test.lag)
 		testkit.RequireNoError(t, err)
