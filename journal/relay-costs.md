@@ -22,6 +22,17 @@ In the second run with relays, the host withheld over a quarter of the machine. 
 
 One site of 1,000 real edges of `steady` sent two bundles in every epoch, and no summary. It met every target, and its lowest group of intervals held 97.5%.
 
+**`global` on real processes has not met its 0.72.** Two pairs of `bench --scenario global --edges 500 --warmup 4 --epochs 6` ran on a machine with a load average above 100, where direct epochs took 1.4 and 2.1 s.
+
+| Seed | Received, MB: direct, relays | Ratio | Ratio of the stored bytes | Bundles an epoch |
+| --- | --- | --- | --- | --- |
+| 9301 | 5.49, 4.00 | 0.73 | 0.66 | 6.5 |
+| 9303 | 5.34, 4.93 | 0.92 | 0.78 | 19.3 |
+
+The bytes follow the number of bundles, so starved edges split their sites. Some epochs also received 1.5 MB more than was stored, probably from bundles that were sealed again after a failover. No run on an idle machine exists.
+
+After the new feed, `simulate --relays --edges 400 --regions 2 --epochs 4 --seed 9340` met every target on `steady` and `clients`. The lowest groups of intervals held 97.3% and 97.8%.
+
 ## Where the bytes went
 
 Bundles of a simulation, seed 1, epochs 4 and 5. Wire bytes are from a replay of those, and rows from real edges.
