@@ -71,3 +71,23 @@ func listRises(unusual *report.Unusual) map[string]bool {
 	}
 	return hasRisen
 }
+
+func TestDroppedCustomerIsNeitherUnusualNorAGap(t *testing.T) {
+	testcluster.Run(t, func(t *testing.T) {
+		c := testcluster.Start(t, testcluster.Options{MemberCount: 1})
+		must(c.Admin().SetCustomers(t.Context(), []byte("192.0.2.0,acme\n192.0.2.1,globex\n")))
+		host := c.NewHost("fra-1")
+		host.ListFlows = func(epoch traffic.Epoch, direction traffic.Direction) []testcluster.Flow {
+			return testcluster.GenerateFlows(host.Index, 10, epoch, direction)
+		}
+		testkit.RequireNoError(t, host.Enroll(api.NewEdge{Region: "fra"}))
+		host.Start()
+		time.Sleep(3 * time.Minute)
+		must(c.Admin().ChangeCustomers(t.Context(), []byte("192.0.2.0,acme\n192.0.2.1,renamed\n"), api.CustomerMapOptions{IsConfirmed: true}))
+		time.Sleep(35 * time.Second)
+		unusual := must(c.Admin().FindUnusual(t.Context(), map[string][]string{"dimension": {"customer"}}))
+		if unusual.Partial || !maps.Equal(listRises(unusual), map[string]bool{"renamed": true}) {
+			t.Errorf("the answer is %+v, expected a complete one with the rise of renamed", unusual)
+		}
+	})
+}

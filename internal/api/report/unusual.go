@@ -189,6 +189,18 @@ func countCustomers(ctx context.Context, backend api.Backend, request UnusualReq
 	count := request.buildQuery(keys)
 	count.Epoch, count.IncludesRows = &request.Epoch, len(keys) > 0
 	shared, err := backend.Query(ctx, count)
+	// A customer that the map has dropped has no rate to compare, and would make the answer partial.
+	if err == nil && len(keys) > 0 && len(shared.Coverage.UnmappedCustomers) > 0 {
+		var mapped []string
+		for index, result := range shared.Results {
+			if !result.IsUnknown {
+				mapped = append(mapped, keys[index])
+			}
+		}
+		if len(mapped) < len(keys) {
+			return countCustomers(ctx, backend, request, mapped)
+		}
+	}
 	if err != nil {
 		return nil, err
 	}
