@@ -4,7 +4,10 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/RoaringBitmap/roaring/v2"
+
 	"github.com/rivermark/sketchmon/internal/stats/aggregate"
+	"github.com/rivermark/sketchmon/internal/stats/coverage"
 	"github.com/rivermark/sketchmon/internal/stats/samplerow"
 	"github.com/rivermark/sketchmon/internal/testkit"
 	"github.com/rivermark/sketchmon/internal/traffic"
@@ -35,9 +38,8 @@ func TestSkippedSectionsLeaveTheCountsTheTotalAndTheGaps(t *testing.T) {
 		if gaps := selection.Gaps; count.SelectedTotal.Packets.Value != expectedTotal || len(gaps) != 1 || gaps[0].Edge != silentEdge {
 			t.Errorf("the total is %+v and the gaps are %v, expected %g and one of edge %d", count.SelectedTotal, gaps, expectedTotal, silentEdge)
 		}
-		// All edges have similar traffic, so the estimate of the covered volume is near it.
-		if covered := float64(selection.Totals[samplerow.TotalPackets]) - selection.outsideVolume[0]; covered < 0.7*expectedTotal || covered > 1.3*expectedTotal {
-			t.Errorf("the covered volume is %g, expected about %g", covered, expectedTotal)
+		if covered := selection.ProveCoverage(coverage.Expected{IDs: roaring.New()}, count).Traffic[coverage.PacketsIndex].Covered; covered != expectedTotal {
+			t.Errorf("the covered volume is %g, expected %g", covered, expectedTotal)
 		}
 		for customer, expected := range expectedCounts {
 			key := traffic.Key{Value: uint64(customer)}

@@ -80,10 +80,8 @@ type Selection struct {
 	// covered has the edges that are counted or exempt in some epoch, and losses the totals of the degraded epochs of each.
 	covered     *roaring.Bitmap
 	exemptCount int
-	// outsideVolume estimates the part of Totals that is of other edges, under Scope.SkipsSections.
-	outsideVolume coverage.Volume
-	losses        map[traffic.EdgeID]*samplerow.Totals
-	limits        map[limitsKey]*samplerow.Limits
+	losses      map[traffic.EdgeID]*samplerow.Totals
+	limits      map[limitsKey]*samplerow.Limits
 }
 
 // limitsKey groups the edge-epochs whose weights one samplerow.Limits bounds.
@@ -140,9 +138,6 @@ func (s *Selection) addSpan(span *Selection) {
 	s.Gaps, s.segments = append(s.Gaps, span.Gaps...), append(s.segments, span.segments...)
 	s.CountedCount, s.exemptCount = s.CountedCount+span.CountedCount, s.exemptCount+span.exemptCount
 	s.covered = roaring.Or(s.covered, span.covered)
-	for measure, volume := range span.outsideVolume {
-		s.outsideVolume[measure] += volume
-	}
 	for edge, totals := range span.EdgeTotals {
 		addEdgeTotals(s.EdgeTotals, edge, totals)
 	}
@@ -198,12 +193,14 @@ func (s *Selection) FindCoarsestTier(tier int) int {
 	return max(tier, s.segments[0].minTier)
 }
 
-// ProveCoverage returns the coverage of the selection. expected lists the edges of Scope.Members.
-func (s *Selection) ProveCoverage(expected coverage.Expected) coverage.Counted {
+// ProveCoverage returns the coverage of the selection. expected lists the edges of Scope.Members, and count is a result of s.
+func (s *Selection) ProveCoverage(expected coverage.Expected, count *Count) coverage.Counted {
 	tally := coverage.NewTally()
 	tally.Covered, tally.ExemptCount = s.covered.Clone(), s.exemptCount
-	tally.CoveredVolume = coverage.Volume{
-		float64(s.Totals[samplerow.TotalPackets]) - s.outsideVolume[coverage.PacketsIndex], float64(s.Totals[samplerow.TotalBytes]) - s.outsideVolume[coverage.BytesIndex],
+	tally.CoveredVolume = coverage.Volume{float64(s.Totals[samplerow.TotalPackets]), float64(s.Totals[samplerow.TotalBytes])}
+	// Totals then include other edges, beside which the loss of a small scope would vanish.
+	if s.scope.SkipsSections {
+		tally.CoveredVolume = coverage.Volume{count.SelectedTotal.Packets.Value, count.SelectedTotal.Bytes.Value}
 	}
 	findEdge := func(id traffic.EdgeID) *traffic.Edge {
 		index, isListed := slices.BinarySearchFunc(expected.Edges, id, func(edge traffic.Edge, id traffic.EdgeID) int { return cmp.Compare(edge.ID, id) })
@@ -224,6 +221,10 @@ func (s *Selection) ProveCoverage(expected coverage.Expected) coverage.Counted {
 			loss.LostPackets, loss.LostSamples, loss.ExcessPackets = t[samplerow.TotalLostPackets], t[samplerow.TotalLostSamples], t[samplerow.TotalExcessPackets]
 			loss.UnsampledPackets = float64(min(t[samplerow.TotalUnsampledPackets], t[samplerow.TotalPackets]))
 			loss.MeanPacketBytes = t.EstimatePacketBytes()
+			if s.scope.SkipsSections { // AddLoss subtracts the unsampled packets, which no row has.
+				tally.CoveredVolume[coverage.PacketsIndex] += loss.UnsampledPackets
+				tally.CoveredVolume[coverage.BytesIndex] += loss.UnsampledPackets * loss.MeanPacketBytes
+			}
 		}
 		tally.AddLoss(edge, loss, epochCount, 1)
 	}

@@ -224,11 +224,6 @@ func (r *spanReader) readSegment(segment storedSegment, epochs *[samplerow.Minut
 		var totals samplerow.Totals
 		copy(totals[:], group.GetTotals())
 		r.Totals.Add(&totals)
-		if edges != stored {
-			outsideShare := 1 - float64(edges.GetCardinality())/float64(stored.GetCardinality())
-			r.outsideVolume[coverage.PacketsIndex] += outsideShare * float64(totals[samplerow.TotalPackets])
-			r.outsideVolume[coverage.BytesIndex] += outsideShare * float64(totals[samplerow.TotalBytes])
-		}
 		r.addLimits(limitsKey{group.GetTableId(), selected.minTier}, segment.newLimits(&totals, group.GetRiseId()))
 	}
 	if isWhole {
