@@ -67,3 +67,7 @@ A verdict is from reading the code, unless it names a run. The runs shared a loa
 | The load generator scrapes `process_only`, within 4 s instead of 2 s | **Looser:** it no longer loads the whole `/metrics`. Those scrapes only gather costs. |
 | History must count a conflicting member of a bundle, and name it as degraded | Stricter. The checker had left out every conflict, and so failed a campaign whose history was right. |
 | A leave during two wrong coordinator clocks may be dated at its arrival | Follows the documented rule, which only adds marked epochs. The checker had allowed it only after a summary with `clock_offset`. |
+| The pull through a follower is complete, and no longer a known bug | Stricter: it expects a complete answer from each coordinator in turn. |
+| `stats` may import `querybudget` | Keeps the rule's purpose: that package imports only `wait` and the standard library. |
+| The load generator sends `expand=missing` above 5,000 edges | As strict: it audits the same whole lists. No run of it checks an abridged list; only unit tests do. |
+| Two tests of the responder follow raised constants | As strict. In a run, the byte limit still binds: 4.71 MB of an allowed 4.98 MB. |
