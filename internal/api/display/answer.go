@@ -249,8 +249,10 @@ func (d *Document) addGaps(kind string, gaps []query.Gap, unlisted ...query.GapC
 				edgeCount, maxEpochCount, options = edgeCount+count.EdgeCount, max(maxEpochCount, count.MaxEpochCount), "--expand missing --format json"
 			}
 		}
+		// An edge has one gap in a range, with the epochs of all its causes.
+		cause := chooseText(maxEpochCount > 1 && maxEpochCount < math.MaxInt, "first cause: ") + string(reason)
 		d.addLine("  %s %s%s (%s): %s%s", formatCount(edgeCount), kind,
-			chooseText(maxEpochCount < math.MaxInt, " in up to "+formatCount(maxEpochCount)+" of the epochs"), reason,
+			chooseText(maxEpochCount < math.MaxInt, " in up to "+formatCount(maxEpochCount)+" of the epochs"), cause,
 			strings.Join(listed, ", "), chooseText(len(listed) < edgeCount, ", ... ("+options+" lists all)"))
 	}
 }
