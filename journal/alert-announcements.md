@@ -33,3 +33,7 @@ Most proved rules name no source, so refusing each route that could match an all
 A filter hides its flood, so neither the alert nor its end says when to withdraw. With a fixed hold of 10 minutes, a flood of 5 hours gets through 30 times. Doubling makes that 5. The count belongs to the destination, not the route, since the next signature can differ in its lengths. Reading the routers' counters would need no probe at all, but has no common interface.
 
 An alert that keeps firing renews its route only while its own lower bound is over the clearing threshold. A missing edge can keep an alert firing without end, and would otherwise keep a route too.
+
+## The manual's run line
+
+The first run with a real cluster failed at once: ExaBGP splits `--prefixes A,B` into three arguments. The test had hidden its flags in a script. It now takes them from the manual, and the command names that cause.

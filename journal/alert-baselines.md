@@ -54,3 +54,8 @@ A test failed in one of its first two runs: a customer fired when its shard retu
 ## Inside the epoch
 
 Edges know only the rule's minimum, and the leader reported one exceedance for each key and epoch. A key that passed the minimum early therefore waited for the boundary: at a factor of 5, up to 14 s after an attack of 10 times began. The leader now raises that key's limit and tests it again, so the same attack fires after about 5 s, and by calculation within 10 s wherever in the epoch it begins. Listed thresholds gain the same.
+
+## Two false alerts that lasted a day
+
+- A rule that changed from packets to bits kept the held 20,000 of a resolved alert as its usual rate, and fired on calm traffic. A hold now ends when its rule is removed or counts something else. It outlasts a change of labels or thresholds, which operators make during an attack.
+- A region that was down for 90 minutes on a cluster's first day returned to a baseline of 0: every slot of the last hour lacked it equally, so none was dropped. Without an earlier day, a slot before the outage is now a lower limit. Doing that on later days too would hold all keys to the rates of hours ago whenever one edge is down. A region that is down for most of the week still returns as a rise.

@@ -48,3 +48,7 @@ That query reads sample rows, for a scope of some edges. `BenchmarkCount/provide
 | All | 34 | | 12.5 after |
 
 The markers take 0.06 s for six hours, so 8 s for 30 days, and the scan at most about twice that of six hours. That is about 30 s of CPU and 4 s on 8 cores, against a goal of 2 s. A month of rows, 37 GB, was not generated.
+
+## A second profile
+
+The same benchmark on 6 cores, at a load of 100 to 250, took 10.8 s and 30.9 s of CPU. Of that, Pebble's blocks took 7.4 s (2.0 of them to fill its cache), decoding 3.4, garbage collection 3.5, ranking 3.9 (1.6 of them for the upper bounds), the copy 2.5, opening the steps 2.5 and allocating tables 1.6. Pooling the tables could save at most a sixth, and skipping the upper bounds of low steps a twentieth. Neither was built, since 30 s on 8 cores needs a factor of over 3.

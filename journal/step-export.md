@@ -25,3 +25,7 @@ Each step of a field that is not pushed would be a pull of its own, beyond the l
 ## /metrics
 
 The keys could have been a setting of the contract or of `coordinator.yaml`. The first needs a feature version, and the second can differ between coordinators whose series are combined with `max`. A scrape's `params` are Prometheus's own way, need no restart, and let two jobs select different keys. A dimension that needs a pull fails the scrape, since a silently absent series is easily missed.
+
+## Two exports to one file
+
+A second run, as from a timer whose first run is still busy, appended to the same spool. Both wrote 38 steps for 19, and one exited with 0, so every sum doubled. The spool is now locked, and the conversion refuses a step that does not start at the end of the previous one.

@@ -67,6 +67,7 @@ func TestExportHoldsKnownTrafficInEveryStep(t *testing.T) {
 		for text, expected := range map[string]error{
 			"step=7m&start=5m": query.ErrBadRequest, "step=1m&start=5m&region=absent": query.ErrBadRequest, "step=1m": query.ErrBadRequest,
 			"step=1m&start=5m&end=2999-01-01": query.ErrNotFound, "step=1m&start=9d&end=8d": query.ErrNotFound,
+			"step=1m&start=5m&key=acme&key=misspelled": query.ErrBadRequest,
 		} {
 			if steps, err := f.exportSteps(must(url.ParseQuery(text)), nil); !errors.Is(err, expected) || len(steps) > 0 {
 				t.Errorf("%s: the export has %d steps and the error %v, expected %v", text, len(steps), err, expected)

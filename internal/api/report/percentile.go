@@ -87,7 +87,7 @@ func ComputePercentiles(ctx context.Context, backend api.Backend, request query.
 	if request.Dimension == 0 && request.Grouping == "" {
 		request.Dimension = traffic.Customer
 	}
-	if err := checkCustomers(ctx, backend, request); err != nil {
+	if err := CheckCustomers(ctx, backend, request); err != nil {
 		return nil, err
 	}
 	steps, err := readPercentileSteps(ctx, backend, narrowToKeys(request), percentile)
@@ -195,8 +195,8 @@ func readPercentileSteps(ctx context.Context, backend api.Backend, request query
 	return &percentileSteps{answer, points, series.Names, isGap, rank}, nil
 }
 
-// checkCustomers refuses a key of request that names an unknown customer.
-func checkCustomers(ctx context.Context, backend api.Backend, request query.Request) error {
+// CheckCustomers refuses a key of request that names an unknown customer.
+func CheckCustomers(ctx context.Context, backend api.Backend, request query.Request) error {
 	if request.NameDimension() != (traffic.NamedDimension{Dimension: traffic.Customer}) {
 		return nil
 	}

@@ -42,6 +42,9 @@ func (r *Request) resolveTimes(ctx context.Context, backend api.Backend) error {
 		return fmt.Errorf("%w: end %s has not been counted yet; this export reaches %s", query.ErrNotFound, r.End.Format(time.RFC3339), r.Now.Format(time.RFC3339))
 	}
 	r.End = slices.MinFunc([]time.Time{r.End, r.Now}, time.Time.Compare)
+	if err := r.checkStart(); err != nil {
+		return err
+	}
 	status, err := backend.Status(ctx, api.StatusOptions{OmitShards: true, OmitAllocation: true})
 	if err != nil || len(status.Dimensions) == 0 {
 		return cmp.Or(err, fmt.Errorf("%w: this coordinator has no catalog", query.ErrUnavailable))
@@ -53,10 +56,14 @@ func (r *Request) resolveTimes(ctx context.Context, backend api.Backend) error {
 		first, _ := r.Length.findStep(whole.Uncovered[0].End, r.Zone)
 		r.Start = slices.MaxFunc([]time.Time{r.Start, first}, time.Time.Compare)
 	}
-	if err == nil && !r.Start.Before(r.End) {
-		err = fmt.Errorf("%w: start %s has not been counted yet; this export reaches %s", query.ErrNotFound, r.Start.Format(time.RFC3339), r.Now.Format(time.RFC3339))
+	return cmp.Or(err, r.checkStart())
+}
+
+func (r *Request) checkStart() error {
+	if r.Start.Before(r.End) {
+		return nil
 	}
-	return err
+	return fmt.Errorf("%w: start %s has not been counted yet; this export reaches %s", query.ErrNotFound, r.Start.Format(time.RFC3339), r.Now.Format(time.RFC3339))
 }
 
 // countedStep has a step unless the export fails with err. A step has an err if it has no count.
@@ -72,6 +79,10 @@ func CountSteps(ctx context.Context, backend api.Backend, request Request, write
 	defer cancel()
 	timeContext, cancelTimes := context.WithTimeout(ctx, api.HistoryTimeout)
 	defer cancelTimes()
+	// A row does not mark an unknown customer, so a misspelled one would read as no traffic.
+	if err := report.CheckCustomers(timeContext, backend, request.Request); err != nil {
+		return err
+	}
 	if err := request.resolveTimes(timeContext, backend); err != nil {
 		return err
 	}
