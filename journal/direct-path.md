@@ -75,3 +75,44 @@ It saved 74 of the 1,600 ms that an epoch of a backlog takes with few regions, a
 - **History's 12 MB an epoch** cost about 240 ms to produce, and about as much to replicate, write and flush twice on three members. Its tables of single epochs expire in order, and so could be references too. That would save about 50 ms on each member, and make a roll-up read from the disk.
 - **One read and one write for each edge** take about 75 µs here, mostly in the kernel and in cache misses. Only a relay's batches remove them.
 - **Sample rows** are new work, with a call from each edge in each minute. [Their cost](cost-of-sample-rows.md) has later runs.
+
+## Second attempt
+
+It made [threads wake less often](wakeups.md), [validation build no entries](decode-once.md#validation-without-entries), and history sum only the keys that can survive. **Both goals are still missed.**
+
+`bench/members/run.sh`, at 8dc63ecf, with seeds 9400 to 9404. The two versions of a row ran at the same time on 16 cores each of an otherwise idle machine without AVX-512, and not alternately. No edge was missing. Each cell has the earlier version first.
+
+| Edges, and the earlier version | Three members, ms | The leader, ms | Peak MiB | The leader's | Freshness: median; worst, s | Wait for the host, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 4,000, 94e35a2e | 3,787, 2,928 | 2,453, 2,188 | 1,822, 1,197 | 865, 696 | 1.43, 1.41; 2.25, 2.09 | 171 |
+| The same, with the cores swapped | 3,012, 2,478 | 2,146, 1,880 | 1,880, 1,231 | 986, 773 | 1.26, 1.22; 1.56, 1.55 | 9 |
+| The same as the first | 2,971, 2,588 | 2,115, 1,986 | 1,884, 1,205 | 960, 736 | 1.17, 1.20; 1.39, 1.60 | 3 |
+| **Ratio of the means** | **0.82** | 0.90 | **0.65** | 0.78 | 1.00; 1.01 | |
+| 4,000, f132f11e, against less headroom | 3,316, 2,829 | 2,516, 2,178 | 1,198, 1,303 | 735, 873 | 1.36, 1.23; 1.82, 2.11 | 9 |
+| 12,000, 94e35a2e, spools in memory | 9,279, 6,734 | 5,635, 5,428 | 3,231, 3,292 | 1,637, **2,542** | 1.81, 1.77; 2.28, 2.10 | 63 |
+
+*Less headroom* was at least 56 MiB instead of 96, and at most 100% instead of 200%. It saved a follower 20 MiB, its leader peaked higher, and it was not kept. Memory at 4,000 edges is therefore no lower than at f132f11e.
+
+**Unexplained: the leader's 2.5 GB at 12,000 edges.** It is one run, and f132f11e has none at that size, so the cause can be any work since 94e35a2e. The candidates are those that reach all edges at once: the first key lists, the calls for sample rows and their tables, and a poll that starts a goroutine for every ready socket without a limit. A heap profile at that size should come first.
+
+**The status 2 at 12,000 edges** was `pthread_create` failing: the machine had 32,588 of its 32,768 threads. Each hosted edge syncs a plan, a clock and its spool, and each blocked call holds a thread. With at most 64 small files written at a time, the start of 12,000 edges on a disk peaked at 17,729 threads, and no process exited in its 55 s. The leader's 14 to 16 core-seconds then were presumably the checker's polls, whose answers listed every edge; that was not profiled.
+
+| Profiled ms an epoch, 1,000 edges in 5 regions, one run each on a busy machine | f132f11e (`perf`) | After (Go's profiler, at 623582de) |
+| --- | --- | --- |
+| History | 242 | 177 |
+| Reading, validating and answering edges, with the calls for rows | 315 | 170 |
+| The fleet's merge | 98 | 98 |
+| Replication, log, apply and flush | 210 | 120 |
+| Key lists, plans and rows' segments | 93 | 56 |
+| Polls and scrapes | 55 | 60 |
+| Collector | 53 | 30 |
+| Scheduler and monitor thread, which `perf` overstates | 290 | 109 |
+| **The leader, from `/proc`, in a run without `perf`** | **1,249** | **926** |
+
+### What stands in the way
+
+- **The leader.** Followers take 0.63 of the release's CPU, and 0.36 at 12,000 edges. The leader takes 0.90 and 0.96, and would have to halve. No line of its profile is over a fifth.
+- **The profiles were of the wrong size.** At 1,000 edges I projected 0.6 of the release, and measured 0.82. None was taken at 4,000 edges, or without the checker's polls, whose cost grows with the missing edges times the seconds of the burst. That profile should precede any further change.
+- **Three decodings remain,** at about 12 ns an entry each. [Every way to share them](decode-once.md#still-three-passes) costs more memory than the goal has.
+- **A follower's 235 MiB** are mostly fixed: 56 of program, 48 of Pebble, about 9 kB for each connection, and two epochs of log entries. Only a record layer of our own would shrink the connections.
+- **`global`** was not run at full size. With 1,000 real edges, a leader still took 2.1 core-seconds on a busy machine, a quarter of them in history. Its plans and lists are separate messages, at 100 ms for those edges, and could share one write.
