@@ -71,3 +71,7 @@ A verdict is from reading the code, unless it names a run. The runs shared a loa
 | `stats` may import `querybudget` | Keeps the rule's purpose: that package imports only `wait` and the standard library. |
 | The load generator sends `expand=missing` above 5,000 edges | As strict: it audits the same whole lists. No run of it checks an abridged list; only unit tests do. |
 | Two tests of the responder follow raised constants | As strict. In a run, the byte limit still binds: 4.71 MB of an allowed 4.98 MB. |
+| The page's tests open `/?view=top` instead of `/` | As strict: the three checks of an unchanged URL compare it exactly, and the overview has tests of its own. |
+| `derived_test.go` calls `Ranker.Rank` | As strict: the same inputs and expectations, and no count is unbounded in either form. |
+| `wire_test.go` clears `Row.Dense` in replies of several rows | As strict: the field is new, and a reply of one row checks it. `DroppedOffsets` is never sent. |
+| The browser tests open at most four windows | As strict: no timeout or expectation changed. A tab's five minutes begin once it opens. |
