@@ -248,7 +248,8 @@ func countKeys(ctx context.Context, backend api.Backend, request query.Request, 
 		return nil, err
 	}
 	counts := *answer
-	counts.Uncovered = ranking.Uncovered
+	// Time that has expired since the ranking is only in answer.Uncovered, and a scope's gaps between enrollments are in both.
+	counts.Uncovered = ranking.Uncovered.Merge(answer.Uncovered)
 	counts.Partial = counts.Partial || ranking.Uncovered.HasExpired()
 	return &counts, nil
 }

@@ -312,3 +312,29 @@ func TestFullChangesStateThatASplitPrefixCanReplaceTheirRow(t *testing.T) {
 		t.Errorf("the changes are %+v with error %v, expected one row and an omitted difference of 500", changes, err)
 	}
 }
+
+// expiringFleet loses the first epoch of each range between a ranking and the count of its keys.
+type expiringFleet struct{ fleet }
+
+func (f expiringFleet) Query(ctx context.Context, request query.Request) (*query.Answer, error) {
+	if len(request.Keys) == 0 {
+		return f.fleet.Query(ctx, request)
+	}
+	expired := query.Periods{}.Append(request.Start, request.Start.Add(traffic.EpochDuration), query.PeriodExpired)
+	request.Start = expired[0].End
+	answer, err := f.fleet.Query(ctx, request)
+	if err == nil {
+		answer.Uncovered, answer.Partial = expired, true
+	}
+	return answer, err
+}
+
+func TestChangesNameTimeThatExpiresAfterTheRanking(t *testing.T) {
+	changes, err := report.FindChanges(t.Context(), expiringFleet{runScenario(t, workload.Clients, 7)}, report.ChangesRequest{
+		Request: query.Request{Dimension: traffic.DstPort, Start: traffic.Epoch(4).Start(), End: traffic.Epoch(6).End()},
+	})
+	testkit.RequireNoError(t, err)
+	if uncovered := changes.Baseline.Uncovered; !uncovered.HasExpired() || !uncovered[0].End.Equal(changes.Baseline.Start) {
+		t.Errorf("the baseline starts at %v, and has the uncovered time %v; expected the epoch before that start", changes.Baseline.Start, uncovered)
+	}
+}

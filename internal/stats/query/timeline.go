@@ -42,6 +42,19 @@ func (p Periods) Append(start, end time.Time, reason PeriodReason) Periods {
 	return append(p, Period{start.UTC(), end.UTC(), reason})
 }
 
+// Merge returns the time that is in p or other. Where two periods overlap, the one that starts first gives the reason.
+func (p Periods) Merge(other Periods) (merged Periods) {
+	sorted := slices.Concat(p, other)
+	slices.SortStableFunc(sorted, func(a, b Period) int { return a.Start.Compare(b.Start) })
+	var end time.Time
+	for _, period := range sorted {
+		if period.End.After(end) {
+			merged, end = merged.Append(slices.MaxFunc([]time.Time{period.Start, end}, time.Time.Compare), period.End, period.Reason), period.End
+		}
+	}
+	return merged
+}
+
 // HasExpired reports whether a period has the reason PeriodExpired.
 func (p Periods) HasExpired() bool {
 	return slices.ContainsFunc(p, func(period Period) bool { return period.Reason == PeriodExpired })
