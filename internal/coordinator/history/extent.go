@@ -1,7 +1,9 @@
 package history
 
 import (
+	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -32,7 +34,8 @@ type Extent struct {
 // for duration. usages has the newest result of ReadUsage of each shard, as far as it is known.
 func NewExtent(counted Range, duration time.Duration, usages ...*historypb.Usage) Extent {
 	retained := newRetention(max(0, counted.Last-traffic.Epoch(duration/traffic.EpochDuration)), nil)
-	for index, usage := range usages {
+	// A shard that has never had an edge, such as the control shard, has no usage and limits nothing.
+	for index, usage := range slices.DeleteFunc(slices.Clone(usages), func(usage *historypb.Usage) bool { return usage == nil }) {
 		for l, start := range newRetention(0, usage).starts {
 			if index == 0 || start > retained.starts[l] {
 				retained.starts[l] = start
@@ -54,20 +57,19 @@ func (e Extent) IncludeArchive() Extent {
 
 // IncludeReports returns the extent of the fleet's customers, which are also stored by five minutes
 // for duration. db is one shard's history: it lacks the periods that expired under an earlier,
-// shorter retention, or that ended before the level existed.
+// shorter retention, or that ended before the level existed. It is nil if the caller has no shard of the queried layer.
 func (e Extent) IncludeReports(db pebble.Reader, duration time.Duration) (Extent, error) {
-	index, err := readIndex(db)
-	if err != nil {
-		return e, err
-	}
-	stored, err := FindFirstReport(db)
-	if err != nil {
-		return e, err
-	}
 	e.firstReport = e.retained.findOldestReport(reportLevel, duration)
-	// A shard that is younger than the cluster has everything since its start, if only in minutes, and limits nothing.
-	if min(stored, readRetention(index).findOldest(minuteLevel)) > traffic.Epoch(index.GetFirstEpoch()) {
-		e.firstReport = max(e.firstReport, stored)
+	if db != nil {
+		index, indexErr := readIndex(db)
+		stored, err := FindFirstReport(db)
+		if err := cmp.Or(indexErr, err); err != nil {
+			return e, err
+		}
+		// A shard that is younger than the cluster has everything since its start, if only in minutes, and limits nothing.
+		if min(stored, readRetention(index).findOldest(minuteLevel)) > traffic.Epoch(index.GetFirstEpoch()) {
+			e.firstReport = max(e.firstReport, stored)
+		}
 	}
 	e.First = max(e.Origin, min(e.First, e.firstReport))
 	return e, nil

@@ -137,3 +137,11 @@ func TestRegionKeepsEveryCustomer(t *testing.T) {
 		t.Errorf("a table with %d of 9000 customers is not reported as rounded", actual)
 	}
 }
+
+// The control shard has no usage, and its coordinators answer most queries.
+func TestShardWithoutEdgesLimitsNoArchive(t *testing.T) {
+	usage, counted := (&update{}).newUsage(), Range{firstHour - 40*traffic.EpochsPerDay, firstHour}
+	if extent := NewExtent(counted, time.Hour, nil, usage).IncludeArchive(); extent.Range != counted {
+		t.Errorf("the extent is %v, expected %v", extent.Range, counted)
+	}
+}
