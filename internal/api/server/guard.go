@@ -85,8 +85,10 @@ func (g *guard) authorize(r *http.Request, required role) (identity, error) {
 	caller, err := g.authenticate(r, required)
 	// Checking Host stops a web site from reading the API through DNS rebinding. A proxy's refused user is not anonymous.
 	_, _, isFromProxy := r.BasicAuth()
+	// Nor is a refused token: a portal whose token for one customer has ended would get every customer's counts.
+	hasRefusedToken := err != nil && g.access != nil
 	isAnonymousRead := required == roleRead && g.anonymousReads && api.IsLoopbackHost(r.RemoteAddr) && api.IsLoopbackHost(r.Host) &&
-		(!isFromProxy || len(g.proxySecrets) == 0)
+		(!isFromProxy || len(g.proxySecrets) == 0) && !hasRefusedToken
 	switch {
 	case caller.customer != "":
 		return caller, newCustomerRefusal("this endpoint, but only count, top, series, percentile and export")

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"encoding/base64"
 	"net/http"
 	"net/http/httptest"
@@ -8,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/rivermark/sketchmon/internal/api"
 	"github.com/rivermark/sketchmon/internal/errortype"
 )
 
@@ -20,11 +22,19 @@ func readStatus(err error) int {
 
 func encodeBasic(text string) string { return base64.StdEncoding.EncodeToString([]byte(text)) }
 
+// revokedAccess finds each secret to be a revoked token for one customer.
+type revokedAccess struct{ api.Access }
+
+func (revokedAccess) FindToken(context.Context, []byte) (api.Token, bool, error) {
+	return api.Token{Name: "portal", Customer: "acme", State: api.TokenRevoked}, true, nil
+}
+
 func TestAuthorize(t *testing.T) {
 	tokens := Options{ReadToken: "read", AdminToken: "admin"}
 	rotating := Options{ReadToken: "new-read\r\n\r\nread\r\n", AdminToken: "new-admin\nadmin"}
 	anonymous := Options{AnonymousReads: true}
 	proxied := Options{AnonymousReads: true, Proxy: Proxy{Secrets: "secret", ReadGroups: []string{"*"}}}
+	named := Options{AnonymousReads: true, Access: revokedAccess{}}
 	for name, test := range map[string]struct {
 		options              Options
 		header, host, remote string
@@ -43,6 +53,8 @@ func TestAuthorize(t *testing.T) {
 		"wrong secret":           {proxied, "Basic " + encodeBasic("a:other"), "localhost", "127.0.0.1:1", [3]int{200, 401, 401}},
 		"no proxy configured":    {tokens, "Basic " + encodeBasic("a:"), "c1", "192.0.2.1:1", [3]int{200, 401, 401}},
 		"anonymous":              {anonymous, "", "[::1]:7700", "[::1]:1", [3]int{200, 200, 401}},
+		"anonymous beside named": {named, "", "localhost", "127.0.0.1:1", [3]int{200, 200, 401}},
+		"revoked, not anonymous": {named, "Bearer portal", "localhost", "127.0.0.1:1", [3]int{200, 401, 401}},
 		"anonymous from afar":    {anonymous, "", "localhost", "192.0.2.1:1", [3]int{200, 401, 401}},
 		"anonymous, rebound DNS": {anonymous, "", "example.com:7700", "127.0.0.1:1", [3]int{200, 401, 401}},
 	} {
