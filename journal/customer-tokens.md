@@ -23,3 +23,10 @@ A customer may see its own traffic, and nothing of another's or of the operator'
 ## What still shows
 
 The width of a bound gives the sampling rate, from which the fleet's load can be estimated. An upper bound is at most the fleet's total, and so equals it for a customer that has nearly all the traffic. Hiding either would need wider bounds for everyone with such a token.
+
+## Found by a later test
+
+1,872 requests with such a token, over the six endpoints, 13 selections, 8 times and 3 layers, showed nothing of another customer. Two faults were beside the filter:
+
+- With `anonymous_reads`, a revoked or expired token counted as no token. A portal on the coordinator's host then got every customer's counts for the same request. A refused token is now refused.
+- The export of flows assumed the key `none`, which the forced filter removes. For a dropped customer no key was left, and the handler panicked. An export by steps makes that call in a goroutine of its own, where a panic ends the process.

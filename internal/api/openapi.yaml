@@ -1340,7 +1340,7 @@ components:
       properties:
         suggestions: {type: array, items: {$ref: "#/components/schemas/Suggestion"}}
     Suggestion:
-      description: "A key has a `dimension`, and an edge a `region`."
+      description: "A key has a `dimension`, and an edge a `region`. A region or an edge outside the default layer has a `layer`."
       type: object
       required: [kind, value, exact]
       properties:
@@ -1349,6 +1349,7 @@ components:
         value: {type: string}
         exact: {type: boolean}
         region: {type: string}
+        layer: {type: string}
     Choices:
       description: "`total_field` is a filter whose value is also a key. The count of that key, under the other filters, is the total of the filtered traffic."
       type: object

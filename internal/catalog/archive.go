@@ -162,15 +162,22 @@ func (r *roster) ListCurrentEdges(shard int) (edges []traffic.Edge) {
 // FindFirstEpoch returns the least FirstEpoch of shard's records, or of all for AnyShard. Without a
 // record it returns an epoch that no clock reaches.
 func (r *roster) FindFirstEpoch(shard int) traffic.Epoch {
+	return r.findFirstEpoch(func(other int) bool { return shard == AnyShard || other == shard })
+}
+
+// findFirstEpoch is FindFirstEpoch for the selected shards. isSelected can also get AnyShard, which stands for all.
+func (r *roster) findFirstEpoch(isSelected func(shard int) bool) traffic.Epoch {
 	first := traffic.Epoch(1<<31 - 1)
 	for edge := range r.scanUnarchived() {
-		if (shard == AnyShard || edge.Shard == shard) && edge.FirstEpoch < edge.EndEpoch {
-			first = min(first, edge.FirstEpoch)
+		if edge.FirstEpoch < min(first, edge.EndEpoch) && isSelected(edge.Shard) {
+			first = edge.FirstEpoch
 		}
 	}
 	for _, archived := range r.archive {
-		if firstEpoch, hasShard := archived.firstEpochs[shard]; hasShard {
-			first = min(first, firstEpoch)
+		for shard, firstEpoch := range archived.firstEpochs {
+			if firstEpoch < first && isSelected(shard) {
+				first = firstEpoch
+			}
 		}
 	}
 	return first

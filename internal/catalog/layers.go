@@ -77,6 +77,11 @@ func (c *Catalog) FindPlanningShard(name traffic.Layer) int {
 	return FirstShard
 }
 
+// FindLayerFirstEpoch is FindFirstEpoch for the shards of the named layer.
+func (c *Catalog) FindLayerFirstEpoch(name traffic.Layer) traffic.Epoch {
+	return c.findFirstEpoch(func(shard int) bool { return shard != AnyShard && c.shards[shard].Layer.Name == name })
+}
+
 // CountLayerEdges is CountEdges for the shards of the named layer.
 func (c *Catalog) CountLayerEdges(name traffic.Layer) map[int]int {
 	counts := c.CountEdges()

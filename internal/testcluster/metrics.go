@@ -15,6 +15,17 @@ import (
 
 // ReadMetric scrapes the coordinator, and returns the value of a metric without labels.
 func (n *Node) ReadMetric(name string) float64 {
+	match := regexp.MustCompile(`(?m)^` + regexp.QuoteMeta(name) + ` (\S+)$`).FindStringSubmatch(n.FetchText("/metrics"))
+	if match == nil {
+		n.cluster.t.Fatalf("%s has no metric %s", n.Config.Name, name)
+	}
+	value, err := strconv.ParseFloat(match[1], 64)
+	testkit.RequireNoError(n.cluster.t, err)
+	return value
+}
+
+// FetchText returns the body of the node's reply to a GET of target, which is a path and a query, with the admin token.
+func (n *Node) FetchText(target string) string {
 	c := n.cluster
 	roots := x509.NewCertPool()
 	roots.AppendCertsFromPEM([]byte(c.clientConfig.Authority))
@@ -24,7 +35,7 @@ func (n *Node) ReadMetric(name string) float64 {
 			return c.network.newDialer(clientEndpoint)(ctx, address)
 		},
 	}
-	request, err := http.NewRequest(http.MethodGet, n.Config.APIURL()+"/metrics", nil)
+	request, err := http.NewRequest(http.MethodGet, n.Config.APIURL()+target, nil)
 	testkit.RequireNoError(c.t, err)
 	request.Header.Set("Authorization", "Bearer "+c.clientConfig.Token)
 	response, err := transport.RoundTrip(request)
@@ -32,11 +43,5 @@ func (n *Node) ReadMetric(name string) float64 {
 	defer response.Body.Close()
 	text, err := io.ReadAll(response.Body)
 	testkit.RequireNoError(c.t, err)
-	match := regexp.MustCompile(`(?m)^` + regexp.QuoteMeta(name) + ` (\S+)$`).FindSubmatch(text)
-	if match == nil {
-		c.t.Fatalf("%s has no metric %s", n.Config.Name, name)
-	}
-	value, err := strconv.ParseFloat(string(match[1]), 64)
-	testkit.RequireNoError(c.t, err)
-	return value
+	return string(text)
 }

@@ -229,3 +229,19 @@ func TestRuleOnFlowsComparesTheMean(t *testing.T) {
 		}
 	})
 }
+
+func TestDroppedCustomerExportsItsFlows(t *testing.T) {
+	runFlowFleet(t, func(t *testing.T, f *flowFleet) {
+		_, err := f.Admin().SetCustomers(t.Context(), []byte("prefix,customer\n198.51.100.0/24,acme\n192.0.2.0/24,bolt\n"))
+		testkit.RequireNoError(t, err)
+		secret, err := f.Admin().CreateToken(t.Context(), api.NewToken{Name: "portal", Role: api.RoleRead, Customer: "acme"})
+		testkit.RequireNoError(t, err)
+		_, err = f.Admin().ChangeCustomers(t.Context(), []byte("prefix,customer\n192.0.2.0/24,bolt\n"), api.CustomerMapOptions{IsConfirmed: true})
+		testkit.RequireNoError(t, err)
+		time.Sleep(5 * time.Minute)
+		answer, err := f.Shards[0][0].NewClient(secret).ExportCounts(t.Context(), url.Values{"layer": {"flows"}, "start": {"3m"}, "end": {"1m"}})
+		if err != nil || !answer.Partial || len(answer.Results) != 1 || answer.Results[0].Key != "acme" || !answer.Results[0].IsUnknown {
+			t.Errorf("the export is %+v with the error %v, expected a partial one of the unknown customer acme", answer, err)
+		}
+	})
+}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/rivermark/sketchmon/internal/coordinator/alert"
 	"github.com/rivermark/sketchmon/internal/stats/query"
+	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
 // NewAlerts describes the rules and the alerts that fire. The CSV form has only the alerts.
@@ -28,7 +29,7 @@ func NewAlerts(state alert.State, now time.Time) *Document {
 		if len(rule.MatchLabels) > 0 {
 			scope = strings.TrimPrefix(scope+" "+rule.FormatLabelFilter(), "(fleet) ")
 		}
-		scope += chooseText(rule.By != "", " by "+rule.By)
+		scope += chooseText(rule.Layer != traffic.DefaultLayer, " in layer "+string(rule.Layer)) + chooseText(rule.By != "", " by "+rule.By)
 		ruleRows = append(ruleRows, []string{rule.Name, rule.Dimension.String(), formatRuleKeys(rule) + markEgress(rule.Direction) + alert.FormatFilters(rule.Filters), scope,
 			formatRuleThresholds(rule) + " " + string(rule.Unit) + chooseText(rule.BaselineFactor > 0, fmt.Sprintf(" and %g times the usual", rule.BaselineFactor)) + formatRuleTimes(rule) +
 				chooseText(rule.Announce, ", announced"), state.Evaluations[rule.Name].Error})

@@ -1,16 +1,23 @@
 package display
 
 import (
+	"slices"
 	"strconv"
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/api"
+	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
 // NewRegions lists regions and their shards.
 func NewRegions(regions []api.Region) *Document {
 	d := &Document{value: regions}
-	d.addRecord("region", "shard", "edge_count", "since", "moving_to")
+	d.addRecord("region", "shard", "edge_count", "since", "moving_to", "layer")
+	header := []string{"REGION", ">SHARD", ">EDGES", "SINCE", "MOVING TO"}
+	hasLayers := slices.ContainsFunc(regions, func(region api.Region) bool { return region.Layer != traffic.DefaultLayer })
+	if hasLayers {
+		header = append(header, "LAYER")
+	}
 	var rows [][]string
 	for _, region := range regions {
 		var since, movingTo string
@@ -20,9 +27,9 @@ func NewRegions(regions []api.Region) *Document {
 		if region.MovingTo != nil {
 			movingTo = strconv.Itoa(*region.MovingTo)
 		}
-		d.addRecord(region.Name, region.Shard, region.EdgeCount, since, movingTo)
-		rows = append(rows, []string{region.Name, strconv.Itoa(region.Shard), formatCount(region.EdgeCount), since, movingTo})
+		d.addRecord(region.Name, region.Shard, region.EdgeCount, since, movingTo, region.Layer.String())
+		rows = append(rows, []string{region.Name, strconv.Itoa(region.Shard), formatCount(region.EdgeCount), since, movingTo, region.Layer.String()}[:len(header)])
 	}
-	d.addTable([]string{"REGION", ">SHARD", ">EDGES", "SINCE", "MOVING TO"}, rows)
+	d.addTable(header, rows)
 	return d
 }

@@ -71,6 +71,11 @@ func ExportCustomers(ctx context.Context, backend api.Backend, export ExportRequ
 	exported.Rows = nil
 	exported.Results = slices.Clone(answer.Results)
 	if exported.CountsFlows() {
+		// A backend for one customer counts that one whatever the keys are, even if it is idle.
+		request.Keys = make([]string, len(exported.Results))
+		for index, result := range exported.Results {
+			request.Keys[index] = result.Key
+		}
 		if err := boundWireTime(ctx, backend, request, &exported); err != nil {
 			return nil, err
 		}

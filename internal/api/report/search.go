@@ -27,6 +27,8 @@ type Suggestion struct {
 	IsExact bool `json:"exact"`
 	// Region is that of an edge.
 	Region string `json:"region,omitempty"`
+	// Layer is that of a region or an edge. The server sets it.
+	Layer traffic.Layer `json:"layer,omitempty"`
 
 	match match
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -179,10 +180,20 @@ func (c clusterCollector) writeAnswers(ctx context.Context, w gaugeWriter, dimen
 	}
 }
 
-// hasEgressEdge reports whether an edge is enrolled with directions that name egress.
+// hasEgressEdge reports whether an edge of the layer is enrolled with directions that name egress.
 func (c clusterCollector) hasEgressEdge(ctx context.Context) bool {
 	edges, _ := c.Backend.Roster(ctx) // Without a roster, the next scrape decides.
-	return slices.ContainsFunc(edges, func(edge traffic.Edge) bool { return edge.Directions.Contains(traffic.Egress) })
+	regions := map[string]bool{}
+	for _, edge := range edges {
+		if edge.Directions.Contains(traffic.Egress) {
+			regions[edge.Region] = true
+		}
+	}
+	if len(regions) == 0 {
+		return false
+	}
+	layers, err := c.findRegionLayers(ctx)
+	return err == nil && slices.ContainsFunc(slices.Collect(maps.Keys(regions)), func(region string) bool { return layers[region] == c.layer })
 }
 
 // writeDirection writes the rates and the coverage of the epoch and the direction of newest.

@@ -148,7 +148,17 @@ func (s *server) getSuggestions(ctx context.Context, _ *http.Request, parameters
 	if len(text) > maxSearchTextBytes {
 		return report.Suggestions{}, newBadRequest("q has %d bytes, and the limit is %d", len(text), maxSearchTextBytes)
 	}
-	return report.Search(ctx, s.Backend, text, limit)
+	found, err := report.Search(ctx, s.Backend, text, limit)
+	if err != nil {
+		return found, err
+	}
+	layers, err := s.findRegionLayers(ctx)
+	for index, suggestion := range found.Suggestions {
+		if suggestion.Kind != "key" {
+			found.Suggestions[index].Layer = layers[cmp.Or(suggestion.Region, suggestion.Value)]
+		}
+	}
+	return found, err
 }
 
 func (s *server) getChoices(ctx context.Context, _ *http.Request, parameters url.Values) (report.Choices, error) {

@@ -3,6 +3,7 @@ package planning
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"time"
 
@@ -48,7 +49,12 @@ func (p *Service) ExchangeLimits(ctx context.Context) {
 	}
 	var sender statisticsSender
 	p.member.RepeatAsLeader(ctx, "fetch the fleet limits", allocator.PlanInterval, time.Second, func(ctx context.Context) error {
-		planningShard := p.findPlanningShard(p.member.Store.State().Catalog)
+		current := p.member.Store.State().Catalog
+		// Until its registration, the shard seems to be in the default layer. It would keep that layer's limits if it then plans for its own.
+		if !slices.Contains(current.ShardNumbers(), p.member.Shard) {
+			return nil
+		}
+		planningShard := p.findPlanningShard(current)
 		// During a merge the planner pauses too, so the statistics do not change.
 		if planningShard == p.member.Shard || p.epochs.IsMerging(p.member.ReadClock()) {
 			return nil

@@ -1,6 +1,8 @@
 package router
 
 import (
+	"time"
+
 	"github.com/rivermark/sketchmon/internal/catalog"
 	"github.com/rivermark/sketchmon/internal/coordinator/store"
 	"github.com/rivermark/sketchmon/internal/traffic"
@@ -52,6 +54,16 @@ func lowerPrunedEpoch(prunedEpoch traffic.Epoch, report *peerpb.Report) traffic.
 		return min(prunedEpoch, traffic.Epoch(span.GetFirst()))
 	}
 	return prunedEpoch
+}
+
+// findLayerOrigin is findOrigin for a read of layer from start on. The time before a later layer's first edge is no part of its rates.
+func findLayerOrigin(current *catalog.Catalog, prunedEpoch traffic.Epoch, layer traffic.Layer, start time.Time) traffic.Epoch {
+	firstEpoch := current.FindLayerFirstEpoch(layer)
+	// Before prunedEpoch, the layer may have had edges whose records are deleted.
+	if firstEpoch > max(current.FindFirstEpoch(catalog.AnyShard), prunedEpoch) && traffic.EpochAt(start) >= prunedEpoch {
+		return firstEpoch
+	}
+	return findOrigin(current, prunedEpoch)
 }
 
 // findOrigin returns the first epoch that the cluster may have counted.

@@ -59,3 +59,15 @@ func TestSnapshotThatDroppedNothingExcludesNoTime(t *testing.T) {
 		t.Errorf("with the report of an earlier release, records may be absent before epoch %d, expected %d", actual, prunedEpoch)
 	}
 }
+
+func TestLaterLayerHasItsOwnOriginUnlessItMayHavePrunedEdges(t *testing.T) {
+	current := buildCatalog(t, catalog.Change{
+		FirstEpoch: 500, Shards: []catalog.Shard{{Number: 1, Layer: catalog.Layer{Name: "routers"}}},
+		AddedEdges: []catalog.Edge{{Edge: traffic.Edge{ID: 2, Name: "router", Region: "core"}, Shard: 1}},
+	})
+	for _, test := range []struct{ prunedEpoch, start, expected traffic.Epoch }{{0, 0, 500}, {300, 300, 500}, {300, 299, 0}, {500, 600, 0}} {
+		if actual := findLayerOrigin(current, test.prunedEpoch, "routers", test.start.Start()); actual != test.expected {
+			t.Errorf("the origin of %+v is %d", test, actual)
+		}
+	}
+}

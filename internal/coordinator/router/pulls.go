@@ -12,22 +12,27 @@ import (
 	"github.com/rivermark/sketchmon/proto/peerpb"
 )
 
-// readPullTimeline returns a state, and the epochs up to newest.
-func (r *Router) readPullTimeline(ctx context.Context, newest traffic.Epoch) (*store.State, query.Timeline, error) {
+// readPullTimeline returns a state, and the epochs of layer up to the default one.
+func (r *Router) readPullTimeline(ctx context.Context, layer traffic.Layer) (*store.State, query.Timeline, error) {
+	newest := r.ChooseDefaultEpoch()
 	state, err := r.member.ReadState(ctx)
 	if err != nil {
 		return nil, query.Timeline{}, err
 	}
-	return state, newPullTimeline(state, newest), nil
+	return state, newPullTimeline(state, layer, newest), nil
 }
 
-func newPullTimeline(state *store.State, newest traffic.Epoch) query.Timeline {
-	return query.Timeline{First: state.Catalog.FindFirstEpoch(catalog.AnyShard), Last: newest, FirstStored: state.Cutoff}
+func newPullTimeline(state *store.State, layer traffic.Layer, newest traffic.Epoch) query.Timeline {
+	first := state.Catalog.FindLayerFirstEpoch(layer)
+	if first > newest { // The query then fails with the error of a layer without edges.
+		first = state.Catalog.FindFirstEpoch(catalog.AnyShard)
+	}
+	return query.Timeline{First: first, Last: newest, FirstStored: state.Cutoff}
 }
 
 // pullRange answers a request that has a Start and an End from the edges' samples.
 func (r *Router) pullRange(ctx context.Context, request query.Request) (*query.Answer, error) {
-	state, timeline, err := r.readPullTimeline(ctx, r.ChooseDefaultEpoch())
+	state, timeline, err := r.readPullTimeline(ctx, request.Layer)
 	if err != nil {
 		return nil, err
 	}
@@ -44,7 +49,7 @@ func (r *Router) pullRange(ctx context.Context, request query.Request) (*query.A
 }
 
 func (r *Router) pullSeries(ctx context.Context, request api.SeriesRequest) (api.Series, error) {
-	state, timeline, err := r.readPullTimeline(ctx, r.ChooseDefaultEpoch())
+	state, timeline, err := r.readPullTimeline(ctx, request.Layer)
 	if err != nil {
 		return api.Series{}, err
 	}

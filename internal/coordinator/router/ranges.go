@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/rivermark/sketchmon/internal/api"
 	"github.com/rivermark/sketchmon/internal/catalog"
 	"github.com/rivermark/sketchmon/internal/coordinator/epochs"
@@ -27,26 +29,27 @@ func (r *Router) readExtent(ctx context.Context, request *query.Request) (*store
 		return nil, history.Extent{}, err
 	}
 	counted := history.Range{
-		First: state.Catalog.FindFirstEpoch(catalog.AnyShard),
+		First: state.Catalog.FindLayerFirstEpoch(request.Layer),
 		Last:  r.epochs.FindFinishedEpoch(state),
 	}
 	if counted.First > counted.Last {
-		return nil, history.Extent{}, fmt.Errorf("%w: no edge was enrolled in any finished epoch%.0w", query.ErrNotFound, query.ErrEmptyScope)
+		return nil, history.Extent{}, fmt.Errorf("%w: no edge was enrolled in any finished epoch%s%.0w",
+			query.ErrNotFound, describeOtherLayers(state.Catalog, request.Layer), query.ErrEmptyScope)
 	}
 	prunedEpoch, err := r.findPrunedEpoch(state)
 	if err != nil {
 		return nil, history.Extent{}, err
 	}
-	counted.First = findOrigin(state.Catalog, prunedEpoch)
+	counted.First = findLayerOrigin(state.Catalog, prunedEpoch, request.Layer, request.Start)
 	resolved, err := r.resolveSubset(state.Catalog, *request, counted.Last)
 	if request = &resolved; err != nil {
 		return nil, history.Extent{}, err
 	}
 	retention := r.member.FindRetention()
 	// A shard that has or had a shorter retention stores fewer epochs than this shard's retention implies.
-	storedCount := max(counted.Last+1-r.findHighestCutoff(state), 0)
+	storedCount := max(counted.Last+1-r.findHighestCutoff(state, request.Layer), 0)
 	extent := history.NewExtent(counted, time.Duration(min(storedCount, traffic.Epoch(retention.Summaries/traffic.EpochDuration)))*traffic.EpochDuration,
-		r.listUsages(state.Catalog)...)
+		r.listUsages(state.Catalog, request.Layer)...)
 	if readsOneField(request) {
 		extent = extent.IncludeArchive()
 	}
@@ -54,7 +57,11 @@ func (r *Router) readExtent(ctx context.Context, request *query.Request) (*store
 	// A group's count of one customer has that customer as both its filter and its key.
 	case !request.Dimension.IsKeptWhole() || len(request.Filters) > 0 && (!request.HasSubset() || !readsOneField(request)):
 	case request.ReadsTotalsTable(), request.Region == "" && !request.SplitByRegion && !request.HasSubset():
-		extent, err = extent.IncludeReports(r.member.Store.HistoryDB(), retention.Reports)
+		var db pebble.Reader
+		if r.isInLayer(state.Catalog, request.Layer) {
+			db = r.member.Store.HistoryDB()
+		}
+		extent, err = extent.IncludeReports(db, retention.Reports)
 		r.member.Node.ReportReadError(err)
 	case state.Catalog.FeatureVersion() >= catalog.FourthFeatureVersion:
 		var zone *time.Location
@@ -66,11 +73,13 @@ func (r *Router) readExtent(ctx context.Context, request *query.Request) (*store
 	return state, extent.ExcludeBefore(prunedEpoch), err
 }
 
-// findHighestCutoff returns the highest retention cutoff that any shard is known to have.
-func (r *Router) findHighestCutoff(state *store.State) traffic.Epoch {
-	highest := state.Cutoff
-	for _, shard := range r.member.ListShards(state.Catalog) {
-		for _, member := range shard.Members {
+// findHighestCutoff returns the highest retention cutoff that any shard of layer is known to have.
+func (r *Router) findHighestCutoff(state *store.State, layer traffic.Layer) (highest traffic.Epoch) {
+	if r.isInLayer(state.Catalog, layer) {
+		highest = state.Cutoff
+	}
+	for _, number := range state.Catalog.ListLayerShards(layer) {
+		for _, member := range state.Catalog.Shard(number).Members {
 			report, _ := r.member.FindRecentReport(member.Name) // A cutoff never falls, so any age will do.
 			highest = max(highest, traffic.Epoch(report.GetCutoffEpoch()))
 		}

@@ -17,8 +17,8 @@ import (
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
-// findRowTimeline returns the epochs that sample rows can answer for, which are those from FirstStored to Last.
-func (r *Router) findRowTimeline(state *store.State) (query.Timeline, error) {
+// findRowTimeline returns the epochs that the sample rows of layer can answer for in a read from start on, which are those from FirstStored to Last.
+func (r *Router) findRowTimeline(state *store.State, layer traffic.Layer, start time.Time) (query.Timeline, error) {
 	timeline := query.Timeline{Last: samplerow.FindLastEpoch(r.member.ReadClock())}
 	// A shard of an earlier release would read the request as one for its history.
 	if state.Catalog.FeatureVersion() < catalog.FourthFeatureVersion {
@@ -28,10 +28,14 @@ func (r *Router) findRowTimeline(state *store.State) (query.Timeline, error) {
 	if err != nil {
 		return timeline, err
 	}
+	timeline.First = findLayerOrigin(state.Catalog, prunedEpoch, layer, start)
+	timeline.FirstStored = max(timeline.First, prunedEpoch, timeline.Last+1-samplerow.Retention)
+	if !r.isInLayer(state.Catalog, layer) {
+		return timeline, nil
+	}
 	horizons, err := rowstore.ReadHorizons(r.member.Store.HistoryDB())
 	r.member.Node.ReportReadError(err)
-	timeline.First = findOrigin(state.Catalog, prunedEpoch)
-	timeline.FirstStored = max(timeline.First, prunedEpoch, traffic.Epoch(horizons.GetFirstMinute()), timeline.Last+1-samplerow.Retention)
+	timeline.FirstStored = max(timeline.FirstStored, traffic.Epoch(horizons.GetFirstMinute()))
 	return timeline, err
 }
 
@@ -45,8 +49,8 @@ func findRequestedTime(request *query.Request) (start, end time.Time) {
 
 // mayPullCoverMore reports whether a pull reaches more than coveredSeconds of the time from start up to end.
 // That is so if the rows lack most edges, as they do soon after an upgrade.
-func (r *Router) mayPullCoverMore(state *store.State, start, end time.Time, coveredSeconds float64) bool {
-	_, epochCount, _ := newPullTimeline(state, r.ChooseDefaultEpoch()).ResolvePull(start, end) // The count is 0 after an error.
+func (r *Router) mayPullCoverMore(state *store.State, layer traffic.Layer, start, end time.Time, coveredSeconds float64) bool {
+	_, epochCount, _ := newPullTimeline(state, layer, r.ChooseDefaultEpoch()).ResolvePull(start, end) // The count is 0 after an error.
 	return float64(epochCount)*traffic.EpochDuration.Seconds() > coveredSeconds
 }
 
@@ -56,22 +60,22 @@ func (r *Router) prefersRows(request *query.Request) bool {
 		return false
 	}
 	state := r.member.Store.State()
-	pulled := newPullTimeline(state, r.ChooseDefaultEpoch())
+	pulled := newPullTimeline(state, request.Layer, r.ChooseDefaultEpoch())
 	start, end := findRequestedTime(request)
 	if traffic.EpochAt(start) >= pulled.FindFirstPulledEpoch() {
 		return false
 	}
-	timeline, err := r.findRowTimeline(state)
+	timeline, err := r.findRowTimeline(state, request.Layer, start)
 	first := max(traffic.EpochAt(start), timeline.FirstStored)
 	// A time that has expired for both gets the error of the rows, which states the longer retention.
 	return err == nil && (first < pulled.FindFirstPulledEpoch() && first <= timeline.Last || !end.After(timeline.FirstStored.Start()) && timeline.FirstStored <= timeline.Last)
 }
 
 // resolveRows returns a state, its timeline of sample rows, and the epochs of that which overlap the time from start up to end.
-func (r *Router) resolveRows(ctx context.Context, start, end time.Time, isEndExact bool) (_ *store.State, timeline query.Timeline, first, last traffic.Epoch, _ error) {
+func (r *Router) resolveRows(ctx context.Context, layer traffic.Layer, start, end time.Time, isEndExact bool) (_ *store.State, timeline query.Timeline, first, last traffic.Epoch, _ error) {
 	state, err := r.member.ReadState(ctx)
 	if err == nil {
-		timeline, err = r.findRowTimeline(state)
+		timeline, err = r.findRowTimeline(state, layer, start)
 	}
 	first, last = max(traffic.EpochAt(start), timeline.FirstStored), traffic.EpochAt(end.Add(-time.Nanosecond))
 	switch {
@@ -93,7 +97,7 @@ func (r *Router) resolveRows(ctx context.Context, start, end time.Time, isEndExa
 // queryRows answers a request that has an Epoch, or a Start and an End, from the sample rows.
 func (r *Router) queryRows(ctx context.Context, request query.Request) (*query.Answer, error) {
 	start, end := findRequestedTime(&request)
-	state, timeline, first, last, err := r.resolveRows(ctx, start, end, request.IsEndExact)
+	state, timeline, first, last, err := r.resolveRows(ctx, request.Layer, start, end, request.IsEndExact)
 	if err != nil {
 		return nil, err
 	}
@@ -115,7 +119,7 @@ func (r *Router) queryRows(ctx context.Context, request query.Request) (*query.A
 	}
 	timeline.MarkUncovered(answer, start, end)
 	lacksEdges := answer.Coverage.EdgeEpochShare < 1 && !answer.Coverage.LacksShard()
-	if !request.ShouldReadRows && lacksEdges && r.mayPullCoverMore(state, start, end, answer.ComputeCoveredSeconds()) {
+	if !request.ShouldReadRows && lacksEdges && r.mayPullCoverMore(state, request.Layer, start, end, answer.ComputeCoveredSeconds()) {
 		request.MayReadRows = false
 		if pulled, err := r.Query(ctx, request); err == nil && pulled.ComputeCoveredSeconds() > answer.ComputeCoveredSeconds() {
 			return pulled, nil
@@ -126,7 +130,7 @@ func (r *Router) queryRows(ctx context.Context, request query.Request) (*query.A
 
 // buildRowSeries is Series from the sample rows, which have every step for their whole retention.
 func (r *Router) buildRowSeries(ctx context.Context, request api.SeriesRequest) (api.Series, error) {
-	state, timeline, _, _, err := r.resolveRows(ctx, request.Start, request.End, request.IsEndExact)
+	state, timeline, _, _, err := r.resolveRows(ctx, request.Layer, request.Start, request.End, request.IsEndExact)
 	if err != nil {
 		return api.Series{}, err
 	}
@@ -150,7 +154,7 @@ func (r *Router) buildRowSeries(ctx context.Context, request api.SeriesRequest) 
 		if pulled, pullErr := r.Series(ctx, request); !errors.Is(pullErr, query.ErrNotFound) {
 			return pulled, pullErr
 		}
-	case lacksEdges && r.mayPullCoverMore(state, request.Start, request.End, series.ComputeCoveredSeconds()):
+	case lacksEdges && r.mayPullCoverMore(state, request.Layer, request.Start, request.End, series.ComputeCoveredSeconds()):
 		if pulled, pullErr := r.Series(ctx, request); pullErr == nil && pulled.ComputeCoveredSeconds() > series.ComputeCoveredSeconds() {
 			return pulled, nil
 		}

@@ -20,11 +20,16 @@ func (r *Router) readUsage() *historypb.Usage {
 	return usage
 }
 
-// listUsages returns the newest known usage of history of each shard that has reported.
-func (r *Router) listUsages(current *catalog.Catalog) []*historypb.Usage {
-	usages := []*historypb.Usage{r.readUsage()}
-	for _, number := range current.ShardNumbers() {
+// isInLayer reports whether this coordinator's shard is in layer. Otherwise its own history says nothing of what that layer retains.
+func (r *Router) isInLayer(current *catalog.Catalog, layer traffic.Layer) bool {
+	return current.Shard(r.member.Shard).Layer.Name == layer
+}
+
+// listUsages returns the newest known usage of history of each shard of layer that has reported.
+func (r *Router) listUsages(current *catalog.Catalog, layer traffic.Layer) (usages []*historypb.Usage) {
+	for _, number := range current.ListLayerShards(layer) {
 		if number == r.member.Shard {
+			usages = append(usages, r.readUsage())
 			continue
 		}
 		var newest *historypb.Usage

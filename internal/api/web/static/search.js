@@ -5,12 +5,12 @@ import { createElement, createLink, createMuted, setChildren } from "./dom.js";
 import { buildUrl, FIRST_PAGE, formatDimension, NO_FILTERS, navigate, readRoute } from "./route.js";
 
 /** @param {Schemas["Suggestion"]} suggestion */
-function buildSuggestionUrl({ kind, dimension, value, region }) {
+function buildSuggestionUrl({ kind, dimension, value, region, layer }) {
   if (kind === "key") return buildUrl({ ...NO_FILTERS, view: "key", dimension, key: value });
   const { view } = readRoute();
   const scope = kind === "edge" ? { region, edge: value } : { region: value, edge: undefined };
   // Alerts and the overview have no scope.
-  return buildUrl({ ...scope, ...FIRST_PAGE, view: view === "alerts" || view === "overview" ? "top" : view });
+  return buildUrl({ ...scope, ...FIRST_PAGE, layer, view: view === "alerts" || view === "overview" ? "top" : view });
 }
 
 /** @param {Schemas["Suggestion"]} suggestion */
