@@ -32,6 +32,7 @@ func expectStatus(t *testing.T, nodes []*testcluster.Node, secret, fragment stri
 }
 
 func TestEveryCoordinatorFollowsATokensLifetime(t *testing.T) {
+	t.Parallel()
 	testcluster.Run(t, func(t *testing.T) {
 		c := testcluster.Start(t, testcluster.Options{ShardCount: 2, MemberCount: 3})
 		reader := createToken(t, c, api.NewToken{Name: "grafana", Role: api.RoleRead})
@@ -61,6 +62,7 @@ func TestEveryCoordinatorFollowsATokensLifetime(t *testing.T) {
 }
 
 func TestRevocationFailsUntilEveryShardHasIt(t *testing.T) {
+	t.Parallel()
 	testcluster.Run(t, func(t *testing.T) {
 		c := testcluster.Start(t, testcluster.Options{ShardCount: 2})
 		secret := createToken(t, c, api.NewToken{Name: "leaked", Role: api.RoleRead})
@@ -77,6 +79,7 @@ func TestRevocationFailsUntilEveryShardHasIt(t *testing.T) {
 }
 
 func TestAuditLogNamesEachActorAndOutlastsARestore(t *testing.T) {
+	t.Parallel()
 	testcluster.Run(t, func(t *testing.T) {
 		c := testcluster.Start(t, testcluster.Options{ShardCount: 2})
 		_, err := c.Shards[1][0].TakeBackup()
@@ -121,6 +124,7 @@ func TestAuditLogNamesEachActorAndOutlastsARestore(t *testing.T) {
 
 // A member that its shard has left behind can still reach the first shard, which commits what it forwards.
 func TestLaggingMemberRefusesRevokedToken(t *testing.T) {
+	t.Parallel()
 	testcluster.Run(t, func(t *testing.T) {
 		c := testcluster.Start(t, testcluster.Options{ShardCount: 2, MemberCount: 3})
 		secret := createToken(t, c, api.NewToken{Name: "former", Role: api.RoleAdmin})

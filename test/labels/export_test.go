@@ -55,6 +55,7 @@ func (f *fleet) checkSteps(text string, minStepCount int) {
 }
 
 func TestExportHoldsKnownTrafficInEveryStep(t *testing.T) {
+	t.Parallel()
 	testcluster.Run(t, func(t *testing.T) {
 		f := startFleet(t, 7*time.Minute)
 		f.checkSteps("dimension=customer&measure=bytes&step=1m&start=3h", 7)

@@ -174,6 +174,7 @@ func (f *fleet) checkAnswer(reader *client.Client, text string, isExact bool) {
 }
 
 func TestAnswersHoldKnownTraffic(t *testing.T) {
+	t.Parallel()
 	testcluster.Run(t, func(t *testing.T) {
 		f := startFleet(t, 22*time.Minute)
 		const observed = "&region=fra,ams,sin"
@@ -274,6 +275,7 @@ func (f *fleet) listMissing(reader *client.Client, text string) (missing []strin
 }
 
 func TestCoverageNamesOnlyEdgesOfScope(t *testing.T) {
+	t.Parallel()
 	testcluster.Run(t, func(t *testing.T) {
 		f := startFleet(t, 2*time.Minute)
 		f.hosts[3].Stop()
@@ -306,6 +308,7 @@ func TestCoverageNamesOnlyEdgesOfScope(t *testing.T) {
 }
 
 func TestAlertFollowsLabels(t *testing.T) {
+	t.Parallel()
 	testcluster.Run(t, func(t *testing.T) {
 		f := startFleet(t, time.Minute)
 		// Port 80 has about 44 packets a second on each host, and crosses eth1.
@@ -342,6 +345,7 @@ func TestAlertFollowsLabels(t *testing.T) {
 }
 
 func TestTotalExcludesTheInterfacesThatAFilterOmits(t *testing.T) {
+	t.Parallel()
 	testcluster.Run(t, func(t *testing.T) {
 		f := startFleet(t, 4*time.Minute)
 		for _, source := range []string{"", "&source=rows"} {
@@ -356,6 +360,7 @@ func TestTotalExcludesTheInterfacesThatAFilterOmits(t *testing.T) {
 }
 
 func TestPulledSeriesTotalHasOnlySelectedInterfaces(t *testing.T) {
+	t.Parallel()
 	testcluster.Run(t, func(t *testing.T) {
 		f := startFleet(t, 4*time.Minute)
 		for _, text := range []string{
@@ -379,6 +384,7 @@ func TestPulledSeriesTotalHasOnlySelectedInterfaces(t *testing.T) {
 }
 
 func TestEnrollmentCarriesLabelsOfEarlierEdge(t *testing.T) {
+	t.Parallel()
 	testcluster.Run(t, func(t *testing.T) {
 		f := startFleet(t, time.Minute)
 		f.hosts[1].Stop()

@@ -10,6 +10,7 @@ import (
 
 // In fra, eth0 of fra-2 inherits the provider that eth1 has by itself. In lon it has none.
 func TestInterfaceThatChangesItsGroupWithItsRegionIsMarked(t *testing.T) {
+	t.Parallel()
 	testcluster.Run(t, func(t *testing.T) {
 		f := startFleet(t, time.Minute)
 		f.setLabels("fra", "", "", "provider", "lumen")

@@ -22,6 +22,7 @@ func indexResults(percentiles *report.Percentiles) map[string]report.PercentileR
 }
 
 func TestPercentilesOfAllCustomersEqualThoseOfEach(t *testing.T) {
+	t.Parallel()
 	testcluster.Run(t, func(t *testing.T) {
 		f := startFleet(t, 11*time.Minute)
 		// The first step is short, and the edge of the second shard is missing in the last.
@@ -46,6 +47,7 @@ func TestPercentilesOfAllCustomersEqualThoseOfEach(t *testing.T) {
 }
 
 func TestPercentilesOfAllCustomersMarkADroppedOne(t *testing.T) {
+	t.Parallel()
 	testcluster.Run(t, func(t *testing.T) {
 		f := startFleet(t, 6*time.Minute)
 		must(f.Admin().ChangeCustomers(t.Context(), []byte("192.0.2.2/31,globex\n"), api.CustomerMapOptions{IsConfirmed: true}))
@@ -66,6 +68,7 @@ func TestPercentilesOfAllCustomersMarkADroppedOne(t *testing.T) {
 }
 
 func TestPercentileOfAKeyHasNoGapOfAnotherKeysEdge(t *testing.T) {
+	t.Parallel()
 	testcluster.Run(t, func(t *testing.T) {
 		f := startFleet(t, time.Minute)
 		f.hosts[3].Stop()
@@ -86,6 +89,7 @@ func TestPercentileOfAKeyHasNoGapOfAnotherKeysEdge(t *testing.T) {
 
 // The three requests are those of the commands in docs/labels.md. Their month begins before the cluster's first edge.
 func TestAMonthsQuestionsHoldKnownTraffic(t *testing.T) {
+	t.Parallel()
 	testcluster.Run(t, func(t *testing.T) {
 		f := startFleet(t, 17*time.Minute)
 		for _, node := range f.ListNodes() {
@@ -110,6 +114,7 @@ func TestAMonthsQuestionsHoldKnownTraffic(t *testing.T) {
 
 // A batch is sized by the requested steps, so 3,000 days divide 300 customers into four.
 func TestPercentilesOfAllCustomersSpanSeveralBatches(t *testing.T) {
+	t.Parallel()
 	testcluster.Run(t, func(t *testing.T) {
 		f := startFleet(t, 0)
 		csv := []byte("192.0.2.0/31,acme\n")

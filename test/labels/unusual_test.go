@@ -13,6 +13,7 @@ import (
 )
 
 func TestUnusualListsRisesAndFallsButNoMissingRegion(t *testing.T) {
+	t.Parallel()
 	testcluster.Run(t, func(t *testing.T) {
 		c := testcluster.Start(t, testcluster.Options{ShardCount: 2, MemberCount: 1})
 		must(c.Admin().SetCustomers(t.Context(), []byte("192.0.2.0,acme\n192.0.2.1,globex\n192.0.2.2,initech\n")))
@@ -73,6 +74,7 @@ func listRises(unusual *report.Unusual) map[string]bool {
 }
 
 func TestDroppedCustomerIsNeitherUnusualNorAGap(t *testing.T) {
+	t.Parallel()
 	testcluster.Run(t, func(t *testing.T) {
 		c := testcluster.Start(t, testcluster.Options{MemberCount: 1})
 		must(c.Admin().SetCustomers(t.Context(), []byte("192.0.2.0,acme\n192.0.2.1,globex\n")))

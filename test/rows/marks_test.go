@@ -21,6 +21,7 @@ import (
 
 // The clone sends its summaries after the rows of the first host are stored, and stops before it sends its own rows.
 func TestConflictOutlastsItsSummaries(t *testing.T) {
+	t.Parallel()
 	testcluster.Run(t, func(t *testing.T) {
 		w := startWorld(t, 3*time.Minute)
 		clone := w.hosts[0].NewClone()
@@ -46,6 +47,7 @@ func TestConflictOutlastsItsSummaries(t *testing.T) {
 }
 
 func TestRangeWithPastEndIsCountedUpToThatOrPartial(t *testing.T) {
+	t.Parallel()
 	testcluster.Run(t, func(t *testing.T) {
 		w := startWorld(t, time.Minute)
 		// The rows end at w.first + 18, and the range two epochs later.
@@ -74,6 +76,7 @@ func TestRangeWithPastEndIsCountedUpToThatOrPartial(t *testing.T) {
 
 // A job that runs on the minute exports the minute that has just ended.
 func TestExportUpToTheNewestEpochIsPartial(t *testing.T) {
+	t.Parallel()
 	testcluster.Run(t, func(t *testing.T) {
 		w := startWorld(t, time.Minute)
 		w.waitUntilEpoch(w.first + 23)
@@ -90,6 +93,7 @@ func TestExportUpToTheNewestEpochIsPartial(t *testing.T) {
 
 // Most edges have no rows, as those of an earlier release do.
 func TestPullReplacesRowsThatCoverLess(t *testing.T) {
+	t.Parallel()
 	testcluster.Run(t, func(t *testing.T) {
 		w := startWorld(t, 3*time.Minute)
 		for _, name := range []string{"c", "d", "e", "f"} {
@@ -119,6 +123,7 @@ func TestPullReplacesRowsThatCoverLess(t *testing.T) {
 }
 
 func TestExportOfDroppedCustomerIsPartial(t *testing.T) {
+	t.Parallel()
 	testcluster.Run(t, func(t *testing.T) {
 		w := startWorld(t, 0)
 		w.waitUntilEpoch(w.first)
@@ -135,6 +140,7 @@ func TestExportOfDroppedCustomerIsPartial(t *testing.T) {
 }
 
 func TestTotalHasOnlyTheSelectedInterfaces(t *testing.T) {
+	t.Parallel()
 	testcluster.Run(t, func(t *testing.T) {
 		w := startWorld(t, 0)
 		h := w.NewHost("c")
@@ -157,6 +163,7 @@ func TestTotalHasOnlyTheSelectedInterfaces(t *testing.T) {
 }
 
 func TestExportNamesAnUnreachableShard(t *testing.T) {
+	t.Parallel()
 	testcluster.Run(t, func(t *testing.T) {
 		w := startWorld(t, 0)
 		w.waitUntilEpoch(w.first + 9)
