@@ -16,6 +16,14 @@
 
 `bootstrap` writes only its own coordinator's data, as the sole voter, and the others join as learners. Writing all three would need one group ID in the secret, and a repeated command could then give a live group a voter that has forgotten its votes. It refuses while a peer listens, which is exactly when the empty coordinator would join by itself.
 
+## What a second reader found
+
+| Trigger | Result | Change |
+| --- | --- | --- |
+| The volumes are lost one after another. | Each empty coordinator finds a listening peer, starts, and creates its databases. Those passed for data at every later start, so none waited again, and `restore` asked to move a directory in an image without a shell. | `--wait-for-data` deletes the data of a member that has received no snapshot, unless a peer listens. A first attempt deleted only data without an identity, and missed a member that was admitted just before its leader was lost. |
+| Two of three volumes are lost. | No leader, and `recover force` cannot lock the survivor's directory. The manual said that the others copy the data. | The manual runs the command in a copy of the pod. A chart value for it would stay in the specification. |
+| `bootstrap` is repeated after a loss, as the notes of a reinstalled chart offer. | The empty cluster has the same authority, so its backups become the latest, and expire the real ones. | It refuses if the destination has a backup of that authority. |
+
 ## The image
 
 `umoci` builds it from a directory in 10 lines of shell. A Go library would have added a registry client to the module for the same 22 MB archive.

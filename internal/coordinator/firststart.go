@@ -33,6 +33,12 @@ func (c Config) FindListeningPeer(ctx context.Context, options Options) string {
 // the directory unlocked, so that "bootstrap" or "restore" can run beside a process that its supervisor never stops.
 func WaitForData(ctx context.Context, config Config, options Options) error {
 	options = options.applyDefaults()
+	// An earlier start may have found a peer that was empty too. Its databases must not pass for data.
+	if hasData, _ := replica.HasData(config.DataDirectory); hasData && config.FindListeningPeer(ctx, options) == "" {
+		if err := replica.DeleteEmptyData(config.DataDirectory); err != nil {
+			return err
+		}
+	}
 	for loggedAt := (time.Time{}); ; {
 		if hasData, err := replica.HasData(config.DataDirectory); hasData && !loggedAt.IsZero() {
 			wait.Sleep(ctx, dataPollInterval) // The command that has written the data still syncs it under its lock.

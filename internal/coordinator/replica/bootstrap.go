@@ -33,6 +33,28 @@ func HasData(path string) (bool, error) {
 	return hasData, err
 }
 
+// DeleteEmptyData removes the data at path if its stopped member has not received its first snapshot. That member is at
+// most a learner, and joins again like one with a new disk. It leaves any other data, also data that it cannot open.
+func DeleteEmptyData(path string) error {
+	directory, err := lockDirectory(vfs.Default, path, slog.New(slog.DiscardHandler))
+	if err != nil {
+		return err
+	}
+	defer directory.lock.Close()
+	opened, stored, err := directory.open()
+	if err != nil {
+		return nil //nolint:nilerr // The member's start reports the error, or sets the data aside.
+	}
+	if err := opened.close(); err != nil || stored.applied.Membership != nil {
+		return err
+	}
+	// The rename is atomic, and the next creation deletes the staged directory.
+	if err := directory.fs.RemoveAll(directory.join(stagingName)); err != nil {
+		return err
+	}
+	return directory.rename(currentName, stagingName)
+}
+
 func bootstrap(fileSystem vfs.FS, members []Member, directories []string, writeState func(*pebble.Batch) error) error {
 	if len(members) == 0 || len(members) != len(directories) {
 		return fmt.Errorf("bootstrap %d members into %d directories", len(members), len(directories))

@@ -5,12 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/rivermark/sketchmon/internal/catalog"
 	"github.com/rivermark/sketchmon/internal/coordinator"
+	"github.com/rivermark/sketchmon/internal/coordinator/backups"
 	"github.com/rivermark/sketchmon/internal/coordinator/member"
 	"github.com/rivermark/sketchmon/internal/coordinator/replica"
 	"github.com/rivermark/sketchmon/internal/coordinator/store"
@@ -70,8 +72,34 @@ func Bootstrap(ctx context.Context, config coordinator.Config, options Options) 
 	if address := config.FindListeningPeer(ctx, coordinator.Options{}); address != "" {
 		return fmt.Errorf("the coordinator at %s is running, so the cluster exists; an empty coordinator joins it by itself", address)
 	}
+	if err := checkNoBackupExists(ctx, config); err != nil {
+		return err
+	}
 	firstChange.FeatureVersion, firstChange.Shards = catalog.FeatureVersion, []catalog.Shard{member.DescribeShard(catalog.FirstShard, members)}
 	return replica.BootstrapFirstMember(members, config.DataDirectory, func(batch *pebble.Batch) error {
 		return errors.Join(store.WriteFeatureVersion(batch, catalog.FeatureVersion), store.WriteChange(batch, firstChange))
 	})
+}
+
+// checkNoBackupExists refuses secrets that a cluster has already used. A new one's backups would become the latest, and expire that one's.
+func checkNoBackupExists(ctx context.Context, config coordinator.Config) error {
+	if !config.Backups.IsSet() {
+		return nil
+	}
+	replicaConfig, err := config.LoadReplicaConfig()
+	if err != nil {
+		return err
+	}
+	repository, err := backups.Open(config.Backups, config.Shard, replicaConfig)
+	if err != nil {
+		return err
+	}
+	stored, err := repository.List(ctx)
+	if err != nil {
+		return fmt.Errorf("list the stored backups: %w", err)
+	}
+	if index := slices.IndexFunc(stored, repository.IsOfCluster); index >= 0 {
+		return fmt.Errorf("a cluster with these secrets has stored the backup %s; restore it, or create new secrets", stored[index].FormatID())
+	}
+	return nil
 }

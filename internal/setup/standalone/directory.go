@@ -79,6 +79,14 @@ func createCluster(clusterDirectory string, port int) error {
 	if err != nil {
 		return fmt.Errorf("--port: %w", err)
 	}
+	// The directory keeps its ports, so a run that cannot have them must create none.
+	for _, address := range []string{node.API.Listen, node.Ingest.Listen, node.Peer.Listen} {
+		listener, err := net.Listen("tcp", address)
+		if err != nil {
+			return fmt.Errorf("%w; choose the first of three free ports with --port", err)
+		}
+		listener.Close()
+	}
 	if err := configfile.CreateDirectory(filepath.Dir(clusterDirectory)); err != nil {
 		return err
 	}
