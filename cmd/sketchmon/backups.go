@@ -60,7 +60,7 @@ func newBackupsFetchCommand() *cobra.Command {
 		Args:    cobra.ExactArgs(2),
 	}
 	return setRepositoryAction(command, func(ctx context.Context, repository *backups.Repository, arguments []string) error {
-		backup, err := repository.Find(ctx, arguments[0])
+		backup, err := repository.Find(ctx, arguments[0], time.Now())
 		if err != nil {
 			return err
 		}
@@ -77,7 +77,7 @@ func newBackupsCheckCommand() *cobra.Command {
 	}
 	parent := command.Flags().String("directory", os.TempDir(), "`directory` with room for the shard's data")
 	return setRepositoryAction(command, func(ctx context.Context, repository *backups.Repository, arguments []string) error {
-		backup, err := repository.Find(ctx, cmp.Or(append(arguments, backups.LatestID)...))
+		backup, err := repository.Find(ctx, cmp.Or(append(arguments, backups.LatestID)...), time.Now())
 		if err == nil {
 			err = repository.CheckRestore(ctx, backup, *parent)
 		}

@@ -111,14 +111,16 @@ groups:
         annotations:
           summary: The clock of {{ $labels.instance }} is {{ $value | humanizeDuration }} from its shard's median.
       - alert: SketchmonBackupOld
-        # The last values of a day stand for a coordinator that is down.
+        # The last values of a day stand for a coordinator that is down. A shard without the setting counts once another has it.
         expr: >-
-          time() - max by (shard) (last_over_time(sketchmon_coordinator_backup_timestamp_seconds[1d]))
+          abs(time() - max by (shard) (last_over_time(sketchmon_coordinator_backup_timestamp_seconds[1d])))
           > 2 * min by (shard) (last_over_time(sketchmon_coordinator_backup_interval_seconds[1d]) > 0)
+          or max by (shard) (last_over_time(sketchmon_coordinator_backup_interval_seconds[1d])) == 0
+          and on () max(sketchmon_coordinator_backup_interval_seconds) > 0
         for: 15m
         labels: {severity: warning}
         annotations:
-          summary: Shard {{ $labels.shard }} has no recent backup. The log of the coordinator that takes them has the cause.
+          summary: Shard {{ $labels.shard }} has no recent backup. The log of the coordinator that takes them has the cause, unless none has the key backups.
       - alert: SketchmonCertificateExpiring
         expr: sketchmon_coordinator_certificate_expiry_timestamp_seconds - time() < 60 * 86400
         labels: {severity: warning}

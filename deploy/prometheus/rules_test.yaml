@@ -140,7 +140,7 @@ tests:
         eval_time: 8m
         exp_samples: [{labels: '{alertname="SketchmonUnavailable"}', value: 1}]
 
-  - name: a shard's backup is old if its only scheduler fails or is down, and not if another succeeds or it has none
+  - name: a shard's backup is old if its only scheduler is down, absent or has a wrong clock, and not if another succeeds
     interval: 1m
     input_series:
       - {series: 'sketchmon_coordinator_backup_timestamp_seconds{shard="0", machine="a"}', values: 0x40}
@@ -150,10 +150,20 @@ tests:
       - {series: 'sketchmon_coordinator_backup_interval_seconds{shard="1", machine="a"}', values: 300x5 stale}
       - {series: 'sketchmon_coordinator_backup_timestamp_seconds{shard="2", machine="a"}', values: 0x40}
       - {series: 'sketchmon_coordinator_backup_interval_seconds{shard="2", machine="a"}', values: 0x40}
+      - {series: 'sketchmon_coordinator_backup_timestamp_seconds{shard="3", machine="a"}', values: 86400x40}
+      - {series: 'sketchmon_coordinator_backup_interval_seconds{shard="3", machine="a"}', values: 300x40}
     promql_expr_test:
       - expr: count by (shard) (ALERTS{alertstate="firing", alertname="SketchmonBackupOld"})
         eval_time: 40m
-        exp_samples: [{labels: '{shard="1"}', value: 1}]
+        exp_samples: [{labels: '{shard="1"}', value: 1}, {labels: '{shard="2"}', value: 1}, {labels: '{shard="3"}', value: 1}]
+
+  - name: no backup is old in a cluster that schedules none
+    interval: 1m
+    input_series:
+      - {series: 'sketchmon_coordinator_backup_timestamp_seconds{shard="0", machine="a"}', values: 0x40}
+      - {series: 'sketchmon_coordinator_backup_interval_seconds{shard="0", machine="a"}', values: 0x40}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname="SketchmonBackupOld"}', eval_time: 40m, exp_samples: []}
 
   - name: dead egress edges are critical, and edges that count no egress are not
     interval: 1m

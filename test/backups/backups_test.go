@@ -60,7 +60,7 @@ func TestScheduledBackupSurvivesAFailureAndARestartAndRestores(t *testing.T) {
 		testkit.RequireNoError(t, err)
 		repository, err := backups.Open(config.Backups, 0, member)
 		testkit.RequireNoError(t, err)
-		latest, err := repository.Find(t.Context(), backups.LatestID)
+		latest, err := repository.Find(t.Context(), backups.LatestID, time.Now())
 		testkit.RequireNoError(t, err)
 		testkit.RequireNoError(t, repository.CheckRestore(t.Context(), latest, t.TempDir()))
 		var file bytes.Buffer

@@ -26,6 +26,8 @@ const (
 	timeLayout     = "20060102T150405Z"
 	// LatestID stands for the newest backup of the shard that any coordinator of this cluster has taken.
 	LatestID = "latest"
+	// maxClockOffset is the tolerated difference between the shard's clock and that of a command.
+	maxClockOffset = 5 * time.Minute
 	// transferCount is the number of blocks that are sent or fetched at once.
 	transferCount = 4
 	// maxObjectBytes exceeds the manifest of a store of 10 TB.
@@ -105,12 +107,52 @@ func (r *Repository) IsOfCluster(backup Backup) bool {
 	return strings.HasSuffix(backup.Owner, r.clusterSuffix)
 }
 
-// Find returns the backup with id, which may be LatestID.
-func (r *Repository) Find(ctx context.Context, id string) (Backup, error) {
+// listOwnBackups is List for this coordinator's.
+func (r *Repository) listOwnBackups(ctx context.Context) ([]Backup, error) {
+	backups, err := r.List(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("list the stored backups: %w", err)
+	}
+	return slices.DeleteFunc(backups, func(backup Backup) bool { return backup.Owner != r.owner }), nil
+}
+
+// listOwnBlocks returns the set of the digests of this coordinator's blocks.
+func (r *Repository) listOwnBlocks(ctx context.Context) (map[string]bool, error) {
+	digests, err := r.bucket.listObjects(ctx, r.formatBlockPrefix(r.owner))
+	if err != nil {
+		return nil, fmt.Errorf("list the stored blocks: %w", err)
+	}
+	isStored := make(map[string]bool, len(digests))
+	for _, digest := range digests {
+		isStored[digest] = true
+	}
+	return isStored, nil
+}
+
+// readNewestManifest returns this coordinator's newest backup up to now that can be read, or zero values.
+func (r *Repository) readNewestManifest(ctx context.Context, now time.Time) (time.Time, manifest, error) {
+	backups, err := r.listOwnBackups(ctx)
+	for _, backup := range backups {
+		if backup.Time.After(now) {
+			continue
+		}
+		// deleteExpired reports the error.
+		if m, err := r.readManifest(ctx, backup); err == nil {
+			return backup.Time, m, nil
+		}
+	}
+	return time.Time{}, manifest{}, err
+}
+
+// Find returns the backup with id. It refuses LatestID if that is dated after now, since it may then be older than the others.
+func (r *Repository) Find(ctx context.Context, id string, now time.Time) (Backup, error) {
 	backups, err := r.List(ctx)
 	index := slices.IndexFunc(backups, func(backup Backup) bool { return backup.FormatID() == id || id == LatestID && r.IsOfCluster(backup) })
 	if err != nil || index < 0 {
 		return Backup{}, cmp.Or(err, fmt.Errorf("shard %d of this cluster has no backup %q; `sketchmon backups list` shows %d", r.shard, id, len(backups)))
+	}
+	if id == LatestID && backups[index].Time.Sub(now) > maxClockOffset {
+		return Backup{}, fmt.Errorf("backup %s is dated in the future, so its clock or this one is wrong; name an ID from `sketchmon backups list`", backups[index].FormatID())
 	}
 	return backups[index], nil
 }

@@ -62,7 +62,7 @@ func (r *Repository) store(t *testing.T, start time.Time, interval time.Duration
 
 // fetchPairs returns the pairs of the backup with id.
 func (r *Repository) fetchPairs(t *testing.T, id string) (pairs []byte, err error) {
-	backup, err := r.Find(t.Context(), id)
+	backup, err := r.Find(t.Context(), id, firstTime.Add(100*day))
 	testkit.RequireNoError(t, err)
 	var file bytes.Buffer
 	err = r.Fetch(t.Context(), backup, &file)

@@ -2,18 +2,11 @@ package backups
 
 import (
 	"context"
-	"slices"
 	"time"
 )
 
 // minKeptCount backups are kept whatever their age, so that a clock that is ahead cannot delete them all.
 const minKeptCount = 3
-
-// listOwnBackups is List for this coordinator's.
-func (r *Repository) listOwnBackups(ctx context.Context) ([]Backup, error) {
-	backups, err := r.List(ctx)
-	return slices.DeleteFunc(backups, func(backup Backup) bool { return backup.Owner != r.owner }), err
-}
 
 // isKept reports whether the element at index of backups, which descend in time, is of the last day, or the first of its day in UTC within retention.
 func isKept(backups []Backup, index int, now time.Time, retention time.Duration) bool {
@@ -22,13 +15,17 @@ func isKept(backups []Backup, index int, now time.Time, retention time.Duration)
 	return index < minKeptCount || now.Sub(start) < day || isFirstOfDay && now.Sub(start) < retention
 }
 
-// deleteExpired deletes this coordinator's expired manifests, and then its blocks that no manifest lists. It must not run during takeBackup.
-func (r *Repository) deleteExpired(ctx context.Context, now time.Time, retention time.Duration) error {
+// deleteExpired deletes this coordinator's expired manifests, and then its blocks that are in no manifest and not in keptDigests.
+// It must not run during takeBackup. While a kept manifest cannot be read, it deletes no block.
+func (r *Repository) deleteExpired(ctx context.Context, now time.Time, retention time.Duration, keptDigests ...string) error {
 	backups, err := r.listOwnBackups(ctx)
 	if err != nil {
 		return err
 	}
 	isUsed := map[string]bool{}
+	for _, digest := range keptDigests {
+		isUsed[digest] = true
+	}
 	for index, backup := range backups {
 		var m manifest
 		if isKept(backups, index, now, retention) {
@@ -43,8 +40,8 @@ func (r *Repository) deleteExpired(ctx context.Context, now time.Time, retention
 			isUsed[digest] = true
 		}
 	}
-	digests, err := r.bucket.listObjects(ctx, r.formatBlockPrefix(r.owner))
-	for _, digest := range digests {
+	isStored, err := r.listOwnBlocks(ctx)
+	for digest := range isStored {
 		if err == nil && !isUsed[digest] {
 			err = r.bucket.deleteObject(ctx, r.formatBlockPrefix(r.owner)+digest)
 		}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"net/url"
 	"path"
 	"strings"
@@ -17,8 +18,8 @@ import (
 	"github.com/rivermark/sketchmon/internal/api"
 )
 
-// objectTimeout allows the largest block a link of 100 kB/s.
-const objectTimeout = 5 * time.Minute
+// objectTimeout allows the largest block a link of 100 kB/s, and listTimeout allows the names of 10 TB of blocks 3,000 a second.
+const objectTimeout, listTimeout = 5 * time.Minute, 30 * time.Minute
 
 // location is a parsed Config.URL.
 type location struct {
@@ -56,8 +57,12 @@ func openS3Bucket(text, credentialsFile string) (bucket, error) {
 	if credentialsFile != "" {
 		keys = credentials.NewFileAWSCredentials(credentialsFile, "default")
 	}
-	if key, err := keys.GetWithContext(nil); err != nil {
-		return nil, fmt.Errorf("read the profile [default] of backups.credentials_file %s: %w", credentialsFile, err)
+	var pathErr *fs.PathError
+	if key, err := keys.GetWithContext(nil); errors.As(err, &pathErr) {
+		return nil, fmt.Errorf("read backups.credentials_file: %w", err)
+	} else if err != nil {
+		// The parser's error quotes the malformed line, which may be the key.
+		return nil, fmt.Errorf("backups.credentials_file %s must have the line [default], and then lines of the form NAME = VALUE", credentialsFile)
 	} else if key.AccessKeyID == "" || key.SecretAccessKey == "" {
 		return nil, errors.New("backups.url needs aws_access_key_id and aws_secret_access_key in backups.credentials_file, or those variables in upper case in the environment")
 	}
@@ -85,6 +90,8 @@ func (b s3Bucket) getObject(ctx context.Context, name string) ([]byte, error) {
 
 func (b s3Bucket) listObjects(ctx context.Context, prefix string) (names []string, _ error) {
 	prefix = path.Join(b.prefix, prefix) + "/"
+	ctx, cancel := context.WithTimeout(ctx, listTimeout)
+	defer cancel()
 	for object := range b.client.ListObjectsIter(ctx, b.bucket, minio.ListObjectsOptions{Prefix: prefix, Recursive: true}) {
 		if object.Err != nil {
 			return nil, object.Err
@@ -96,5 +103,7 @@ func (b s3Bucket) listObjects(ctx context.Context, prefix string) (names []strin
 }
 
 func (b s3Bucket) deleteObject(ctx context.Context, name string) error {
+	ctx, cancel := context.WithTimeout(ctx, objectTimeout)
+	defer cancel()
 	return b.client.RemoveObject(ctx, b.bucket, path.Join(b.prefix, name), minio.RemoveObjectOptions{})
 }

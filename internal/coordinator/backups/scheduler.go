@@ -3,6 +3,7 @@ package backups
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"sync/atomic"
@@ -48,6 +49,9 @@ type Scheduler struct {
 	config Config
 	status atomic.Pointer[Status]
 	usage  usage
+	// isDeletionDue is set only once the member has given this process its state. A restore drill has the
+	// live coordinator's owner but refuses that, and so never deletes the blocks of that one's running backup.
+	isDeletionDue bool
 }
 
 // NewScheduler returns a scheduler that does nothing unless config.IsSet.
@@ -81,7 +85,12 @@ func (s *Scheduler) Run(ctx context.Context) {
 			delay = min(remaining, pollInterval)
 			continue
 		}
-		if status.Err = s.takeDueBackup(ctx, &status.Time); status.Err == nil {
+		// Each attempt reads the credentials anew.
+		repository, err := Open(s.config, s.Shard, s.Member)
+		if err == nil {
+			err = s.takeDueBackup(ctx, repository, s.readState, &status.Time)
+		}
+		if status.Err = err; err == nil {
 			delay, retryDelay = 0, startDelay
 		} else if ctx.Err() == nil {
 			delay, retryDelay = retryDelay, min(2*retryDelay, maxRetryDelay, s.config.selectInterval())
@@ -99,34 +108,33 @@ func (s *Scheduler) findRemainingTime(newest time.Time) time.Duration {
 	return 0
 }
 
-// takeDueBackup sets newest from the destination, and then takes a backup if one is due. It reads the credentials anew.
-func (s *Scheduler) takeDueBackup(ctx context.Context, newest *time.Time) error {
-	repository, err := Open(s.config, s.Shard, s.Member)
+// takeDueBackup sets newest from the destination, and then takes a backup if one is due.
+func (s *Scheduler) takeDueBackup(ctx context.Context, repository *Repository, readState source, newest *time.Time) error {
+	start := s.ReadClock().Truncate(time.Second)
+	stored, _, err := repository.readNewestManifest(ctx, start)
 	if err != nil {
 		return err
 	}
-	stored, err := repository.listOwnBackups(ctx)
-	if err != nil {
-		return fmt.Errorf("list the stored backups: %w", err)
-	}
-	start := s.ReadClock().Truncate(time.Second)
-	*newest = time.Time{}
-	for _, backup := range stored {
-		if !backup.Time.After(start) && backup.Time.After(*newest) {
-			*newest = backup.Time
-		}
-	}
-	if s.findRemainingTime(*newest) <= 0 {
-		if err := repository.takeBackup(ctx, start, s.config.selectInterval(), s.readState, &s.usage); err != nil {
+	var failure transferError
+	if *newest = stored; s.findRemainingTime(stored) <= 0 {
+		sentBytes := s.usage.sentBytes.Load()
+		if err = repository.takeBackup(ctx, start, s.config.selectInterval(), readState, &s.usage); err == nil {
+			*newest = start
+			s.Logger.Info("stored a scheduled backup", "id", Backup{start, repository.owner}.FormatID(),
+				"duration", s.ReadClock().Sub(start), "sent_bytes", s.usage.sentBytes.Load()-sentBytes)
+		} else if !errors.As(err, &failure) {
 			return err
 		}
-		*newest = start
-		s.Logger.Info("stored a scheduled backup", "id", Backup{start, repository.owner}.FormatID(), "duration", s.ReadClock().Sub(start))
+		// After a failure too, since a full destination would otherwise stay full.
+		s.isDeletionDue = true
 	}
-	if err := repository.deleteExpired(ctx, start, s.config.selectRetention()); err != nil {
-		return fmt.Errorf("delete the expired backups: %w", err)
+	if s.isDeletionDue {
+		if deleteErr := repository.deleteExpired(ctx, start, s.config.selectRetention(), failure.digests...); deleteErr != nil {
+			return cmp.Or(err, fmt.Errorf("delete the expired backups: %w", deleteErr))
+		}
+		s.isDeletionDue = false
 	}
-	return nil
+	return err
 }
 
 func (s *Scheduler) readState(ctx context.Context, visit func(*replicapb.Chunk) error) error {

@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -29,42 +31,76 @@ type upload struct {
 	*Repository
 	manifest  manifest
 	transfers *errgroup.Group
-	// isStored has the digests of the owner's blocks before this backup.
-	isStored map[string]bool
-	// This backup reads a stored block again if its digest's hash modulo checkCount is checkIndex.
-	checkIndex, checkCount uint64
-	pairs                  []byte
-	usage                  *usage
+	// isStored has the digests of the owner's blocks before this backup, and isChecked those of them that the previous one lists, and whose
+	// daily check is not due. A failed or killed attempt may have left a block without reading it back.
+	isStored, isChecked map[string]bool
+	pairs               []byte
+	usage               *usage
 }
+
+// transferError is a failure at the destination. digests are the blocks up to it, from which a retry continues.
+type transferError struct {
+	error
+	digests []string
+}
+
+func (e transferError) Unwrap() error { return e.error }
 
 // usage counts the compressed bytes that backups have sent, and the blocks that they have found damaged and replaced.
 type usage struct{ sentBytes, repairedCount atomic.Uint64 }
 
-// takeBackup stores the backup that begins at start. Consecutive calls, interval apart, read every stored block that they use within a day.
+// takeBackup stores the backup that begins at start. Consecutive calls read every stored block that they use within a day.
 func (r *Repository) takeBackup(ctx context.Context, start time.Time, interval time.Duration, readState source, counters *usage) error {
-	digests, err := r.bucket.listObjects(ctx, r.formatBlockPrefix(r.owner))
+	previousTime, previous, err := r.readNewestManifest(ctx, start)
 	if err != nil {
-		return fmt.Errorf("list the stored blocks: %w", err)
+		return err
 	}
-	u := &upload{Repository: r, manifest: manifest{Format: manifestFormat}, isStored: map[string]bool{}, checkCount: uint64(max(day/interval, 1)), usage: counters}
-	u.checkIndex = uint64(start.UnixNano()/int64(interval)) % u.checkCount
-	for _, digest := range digests {
-		u.isStored[digest] = true
+	u := &upload{Repository: r, manifest: manifest{Format: manifestFormat}, isChecked: map[string]bool{}, usage: counters}
+	if u.isStored, err = r.listOwnBlocks(ctx); err != nil {
+		return err
+	}
+	for _, digest := range previous.Blocks {
+		u.isChecked[digest] = u.isStored[digest] && !isCheckDue(digest, previousTime, start, interval)
 	}
 	var transferContext context.Context
 	u.transfers, transferContext = errgroup.WithContext(ctx)
 	u.transfers.SetLimit(transferCount)
-	err = readState(transferContext, func(chunk *replicapb.Chunk) error { return u.addChunk(transferContext, chunk) })
-	if err = cmp.Or(u.transfers.Wait(), err); err != nil {
+	readErr := readState(transferContext, func(chunk *replicapb.Chunk) error { return u.addChunk(transferContext, chunk) })
+	if err = u.transfers.Wait(); err == nil && readErr == nil {
+		err = u.writeManifest(ctx, Backup{start, r.owner})
+	}
+	if err != nil {
+		return transferError{err, u.manifest.Blocks}
+	}
+	return readErr
+}
+
+// isCheckDue reports whether a block's time of day, which the hash of its digest selects, has come since previous.
+// The day is shortened by interval, since the backup that checks the block begins up to that much later.
+func isCheckDue(digest string, previous, start time.Time, interval time.Duration) bool {
+	period := max(day-interval, interval)
+	offset := time.Duration(xxhash.Sum64String(digest) % uint64(period))
+	return start.Add(offset).Truncate(period).After(previous.Add(offset))
+}
+
+// writeManifest lists backup, unless it lacks a block or cannot be read back.
+func (u *upload) writeManifest(ctx context.Context, backup Backup) error {
+	isStored, err := u.listOwnBlocks(ctx)
+	if err != nil {
 		return err
 	}
-	backup := Backup{start, r.owner}
+	if index := slices.IndexFunc(u.manifest.Blocks, func(digest string) bool { return !isStored[digest] }); index >= 0 {
+		return fmt.Errorf("another program has deleted %s%s during the backup", u.formatBlockPrefix(u.owner), u.manifest.Blocks[index])
+	}
+	name := u.formatManifestPrefix() + backup.FormatID()
 	encoded, _ := json.Marshal(u.manifest) // The type always encodes.
-	if err := u.writeObject(ctx, r.formatManifestPrefix()+backup.FormatID(), encoded); err != nil {
+	if err := u.writeObject(ctx, name, encoded); err != nil {
 		return err
 	}
-	_, err = r.readManifest(ctx, backup)
-	return err
+	if _, err := u.readManifest(ctx, backup); err != nil {
+		return errors.Join(err, u.bucket.deleteObject(ctx, name))
+	}
+	return nil
 }
 
 // addChunk requires well-formed pairs.
@@ -99,7 +135,7 @@ func (u *upload) endBlock(ctx context.Context) {
 	digest := formatDigest(u.pairs)
 	u.manifest.Blocks = append(u.manifest.Blocks, digest)
 	isStored, pairs := u.isStored[digest], u.pairs
-	if u.pairs = u.pairs[:0]; isStored && xxhash.Sum64String(digest)%u.checkCount != u.checkIndex {
+	if u.pairs = u.pairs[:0]; u.isChecked[digest] {
 		return
 	}
 	u.pairs = make([]byte, 0, meanBlockBytes)
