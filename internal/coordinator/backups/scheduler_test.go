@@ -120,7 +120,7 @@ func TestCopyDeletesNoBlockOfARunningBackup(t *testing.T) {
 	live, pairs := newSchedule(t, t.TempDir()), state{}.addPairs(1, 1, 10)
 	testkit.RequireNoError(t, live.attemptBackup(0, state{}.addPairs(0, 1, 10).read))
 	drill := newSchedule(t, live.directory)
-	live.faults.edit = func(name string, data []byte) ([]byte, error) {
+	live.faults.edit = func(_ string, data []byte) ([]byte, error) {
 		for _, offset := range []time.Duration{time.Hour - time.Second, time.Hour} {
 			_ = drill.attemptBackup(offset, func(context.Context, func(*replicapb.Chunk) error) error { return errors.New("this member is a copy") })
 		}

@@ -43,7 +43,7 @@ func DeleteEmptyData(path string) error {
 	defer directory.lock.Close()
 	opened, stored, err := directory.open()
 	if err != nil {
-		return nil //nolint:nilerr // The member's start reports the error, or sets the data aside.
+		return nil // The member's start reports the error, or sets the data aside.
 	}
 	if err := opened.close(); err != nil || stored.applied.Membership != nil {
 		return err
