@@ -28,6 +28,30 @@ type overloadController struct {
 	// hasBackfill is set if edges have delivered their spools since start. Those add jobs faster than the clock does.
 	hasBackfill bool
 	start       time.Time
+	// unlistedJobCount is the number of unrecorded units in plan.unlisted, as counted in the interval from countedStart on.
+	unlistedJobCount int
+	countedStart     time.Time
+}
+
+// countWaitingJobs also counts the jobs that the plan is too short for, or a long backlog would never seem to grow.
+// That reads a marker for each of their units, so it is done only once in each overloadInterval.
+func (p *plan) countWaitingJobs() (int, error) {
+	c := &p.overload
+	if len(p.unlisted) == 0 {
+		c.unlistedJobCount, c.countedStart = 0, time.Time{}
+	} else if !c.countedStart.Equal(c.start) || c.start.IsZero() {
+		c.unlistedJobCount, c.countedStart = 0, c.start
+		for _, entries := range p.unlisted {
+			for unit := range ScanUnits(entries, p.Cutoff) {
+				revision, err := unit.readRevision(p.db)
+				if err != nil {
+					return 0, err
+				}
+				c.unlistedJobCount += convertToBit(!unit.hasReached(revision))
+			}
+		}
+	}
+	return len(p.jobs) + c.unlistedJobCount, nil
 }
 
 // observePlan takes the number of jobs that wait or run at now, which is on the monotonic clock.

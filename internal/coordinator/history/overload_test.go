@@ -109,3 +109,26 @@ func TestOverloadedWriterCoarsensAndRecovers(t *testing.T) {
 		t.Errorf("the range has %+v, partial %t, expected %g packets", answer.Results[0], answer.Partial, expected)
 	}
 }
+
+// A new leader inherits more waiting epochs than a plan lists. It then finishes jobCount jobs in every two epochs.
+func TestBacklogBeyondThePlanCoarsensOnlyWhileItGrows(t *testing.T) {
+	for jobCount, expected := range map[int]uint32{1: maxOverloadCoarsening, 4: 0} {
+		f := newFixture(t)
+		f.setBudget(math.MaxInt64, math.MaxInt64)
+		f.advance(2)
+		f.progress.Last += 2 * maxDueUnitCount
+		highest := uint32(0)
+		for index := range 90 {
+			f.progress.Last, f.progress.Now = f.progress.Last+1, f.progress.Now.Add(traffic.EpochDuration)
+			f.progress.Feed = f.buildFeed()
+			for range index % 2 * jobCount {
+				_, err := f.runJob(f.db)
+				testkit.RequireNoError(t, err)
+			}
+			highest = max(highest, f.readUsage().GetOverloadCoarsening())
+		}
+		if highest != expected {
+			t.Errorf("%d jobs in two epochs give the coarsening %d, expected %d", jobCount, highest, expected)
+		}
+	}
+}

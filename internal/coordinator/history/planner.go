@@ -107,6 +107,8 @@ type plan struct {
 	jobs []*job
 	// unsettled has the records that must change, but wait for more summaries, and those that the plan has not examined.
 	unsettled []lock
+	// unlisted has the entries that follow maxDueUnitCount due units.
+	unlisted []feed.Feed
 }
 
 func (p *planner) makePlan(db pebble.Reader, progress Progress) (*plan, error) {
@@ -118,8 +120,11 @@ func (p *planner) makePlan(db pebble.Reader, progress Progress) (*plan, error) {
 		planner: p, Progress: progress, db: db, index: index, first: traffic.Epoch(index.GetFirstEpoch()),
 		next: traffic.Epoch(index.GetNextEpoch()), horizon: traffic.Epoch(index.GetHorizonEpoch()),
 	}
-	err = result.listJobs()
-	p.overload.observePlan(len(result.jobs), len(progress.Backfills) > 0 || progress.IsReconnecting, progress.Now)
+	if err := result.listJobs(); err != nil {
+		return nil, err
+	}
+	jobCount, err := result.countWaitingJobs()
+	p.overload.observePlan(jobCount, len(progress.Backfills) > 0 || progress.IsReconnecting, progress.Now)
 	return result, err
 }
 
@@ -242,7 +247,7 @@ func (p *plan) listDueUnits(entries feed.Feed) (jobs []*job, _ error) {
 		} else if len(jobs) == maxDueUnitCount {
 			unlisted := lockPeriod(unit.period)
 			unlisted.epochs.Last = entries.At(entries.Len() - 1).Epoch
-			p.unsettled = append(p.unsettled, unlisted)
+			p.unsettled, p.unlisted = append(p.unsettled, unlisted), append(p.unlisted, entries.From(unit.First))
 			break
 		}
 		switch isDue, err := p.checkUnit(unit); {
