@@ -25,6 +25,9 @@ const maxPacketDelay = 5 * time.Second
 // flowFields are those that no record of several packets has.
 const flowFields traffic.FieldSet = 1<<traffic.PacketLength | 1<<traffic.TCPFlags
 
+// forwardFields are those that a biflow states only for its forward packets.
+const forwardFields traffic.FieldSet = 1<<traffic.TTL | 1<<traffic.TCPFlags
+
 // outcome is what has become of a record. docs/netflow.md defines each one.
 type outcome uint8
 
@@ -75,6 +78,9 @@ func (m *messageReader) readRecord(t *template, encoded []byte) outcome {
 	if forward.counters == (counters{}) && reverse.counters == (counters{}) {
 		return outcomeNoTraffic
 	}
+	if m.statedPackets += min(forward.packetCount, maxRecordPackets) + min(reverse.packetCount, maxRecordPackets); !m.domain.IsExpected {
+		m.domain.IsExpected, m.isStateChanged = true, true
+	}
 	forwardSelection, reverseSelection := m.selectHalf(&forward), m.selectHalf(&reverse)
 	if forwardSelection == skipped && reverseSelection == skipped {
 		e.hasSkippedRecord = true
@@ -116,6 +122,7 @@ func (m *messageReader) readRecord(t *template, encoded []byte) outcome {
 		e.assumed.add(counted)
 	case source != nil:
 		source.unconfirmed.add(counted)
+		source.noteBorrowing(m.lastQuery, counted)
 		// The exporter's cache can hold packets from before a change, and a held record can precede it.
 		if source.HighRate != 0 && m.now.Sub(source.ChangeTime) < e.config.MaxDelay {
 			m.addRateDoubt(counted, rate, source.LowRate)
@@ -175,13 +182,12 @@ func (m *messageReader) selectHalf(h *half) cause {
 		return selected
 	}
 	switch {
+	case !config.mayObserve(m.direction):
+		return skipped
 	case config.SampledDirection == 0 && !isStated && !m.isVerbatim, isStated && !config.mayObserve(direction):
 		return causeUnknownDirection
 	case !isStated && config.SampledDirection != 0:
 		// The exporter sees both halves of a biflow in that direction, as on a mirror port.
-		if !config.mayObserve(m.direction) {
-			return skipped
-		}
 	case (direction == m.direction) == h.isReverse:
 		return skipped
 	}
@@ -267,7 +273,9 @@ func (m *messageReader) countHalf(t *template, h *half, selection cause, rate ui
 	} else {
 		isReversed := (m.direction == traffic.Egress) != h.isReverse
 		isIncomplete = r.readKeys(&keys, isReversed)
-		recorder.Unobserved |= t.listUnobserved(isReversed)
+		if recorder.Unobserved |= t.listUnobserved(isReversed); h.isReverse {
+			recorder.Unobserved |= forwardFields
+		}
 	}
 	if isIncomplete {
 		if recorder.AddCutOff(&keys, h.packetCount); keys.LacksAddresses() {

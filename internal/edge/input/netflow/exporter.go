@@ -18,7 +18,7 @@ const (
 	maxStateBytes         = 64 << 20
 
 	// These are what one of each is charged. A template is also charged twice its definition.
-	domainBytes, templateBytes, announcementBytes, interfaceBytes = 3072, 512, 256, 128
+	domainBytes, templateBytes, announcementBytes, interfaceBytes = 3584, 512, 256, 128
 
 	// domainLifetime is the silence after which a domain's templates are discarded.
 	domainLifetime = 24 * time.Hour
@@ -58,6 +58,7 @@ type exporter struct {
 type domain struct {
 	templates map[uint16]*template
 	sequence  sequenceTracker
+	liveness
 	// initMilliseconds is the announced start of an IPFIX exporter's uptime, or 0.
 	initMilliseconds uint64
 	// restartCount invalidates the sets that were held before a restart.
@@ -192,8 +193,10 @@ func (r *Receiver) deleteAnnouncements(e *exporter, shouldDelete func(*announcem
 func (r *Receiver) expireState(e *exporter, now time.Time) {
 	maps.DeleteFunc(e.domains, func(id domainID, d *domain) bool {
 		isExpired := now.Sub(d.sequence.latest.Arrival) > domainLifetime
-		if isExpired {
+		if isExpired && (!d.IsExpected || len(d.templates) > 0) {
 			r.resetDomain(e, id)
+		}
+		if isExpired = isExpired && !d.IsExpected; isExpired {
 			r.reserveState(e, -domainBytes)
 		}
 		return isExpired

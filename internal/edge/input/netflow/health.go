@@ -39,6 +39,7 @@ func (r *Receiver) Finish(measurement *meter.Measurement, now time.Time) error {
 				silentCount++
 			} else {
 				e.checkReadiness(state, rate)
+				r.checkDomains(e, state, measurement.Epoch, now, rate)
 			}
 			e.addDatagramLoss(state, measurement.Epoch, rate)
 		}
@@ -117,7 +118,7 @@ func (r *Receiver) checkSilence(e *exporter, state *epochState, epoch traffic.Ep
 	switch {
 	case e.isExpected && (e.activity.FirstSeen.IsZero() || !e.activity.FirstSeen.Before(epoch.Start())),
 		isOverdue && s.Start.Before(epoch.Start()),
-		epoch.End().Sub(s.Start) > cmp.Or(r.config.SilenceTimeout, defaultSilenceTimeout+e.config.MaxDelay):
+		epoch.End().Sub(s.Start) > r.findSilenceTimeout(e):
 		_ = state.markUnbounded(causeSilentExporter, e.address, nil)
 		return true
 	case isOverdue:
@@ -125,6 +126,10 @@ func (r *Receiver) checkSilence(e *exporter, state *epochState, epoch traffic.Ep
 		_ = state.addLoss(causeSilentExporter, e.address, max(s.EstimatePackets(epoch.Start(), epoch.End())/float64(rate), 1), rate)
 	}
 	return false
+}
+
+func (r *Receiver) findSilenceTimeout(e *exporter) time.Duration {
+	return cmp.Or(r.config.SilenceTimeout, defaultSilenceTimeout+e.config.MaxDelay)
 }
 
 // affectsEpoch reports whether a silence, if it is an outage, takes more from epoch than the datagram that was being filled.
@@ -136,7 +141,8 @@ func (e *exporter) affectsEpoch(s telemetry.Silence, epoch traffic.Epoch) bool {
 func (r *Receiver) AwaitsConfirmation(epoch traffic.Epoch, now time.Time) bool {
 	for _, e := range r.exporters {
 		s := e.activity.MeasureSilence()
-		if e.config.mayObserve(r.direction) && e.affectsEpoch(s, epoch) && !s.IsOverdue(now) && s.IsOverdue(epoch.End().Add(telemetry.ConfirmationTimeout)) {
+		mayHaveStopped := e.affectsEpoch(s, epoch) && !s.IsOverdue(now) && s.IsOverdue(epoch.End().Add(telemetry.ConfirmationTimeout))
+		if e.config.mayObserve(r.direction) && (mayHaveStopped || e.awaitsDomain(epoch, now)) {
 			return true
 		}
 	}

@@ -98,9 +98,13 @@ func (s *epochState) markUnbounded(c cause, address netip.Addr, detail error) er
 
 // addLoss is noteCause for sampleCount lost samples of rate packets each.
 func (s *epochState) addLoss(c cause, address netip.Addr, sampleCount float64, rate uint32) error {
+	s.addSamples(sampleCount, rate)
+	return s.noteCause(c, address, nil)
+}
+
+func (s *epochState) addSamples(sampleCount float64, rate uint32) {
 	s.lostPackets += sampleCount * float64(rate)
 	s.variance += sampleCount * float64(rate) * float64(rate-1)
-	return s.noteCause(c, address, nil)
 }
 
 // The methods below do nothing for an exporter that is declared not to observe the Receiver's direction.

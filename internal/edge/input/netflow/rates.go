@@ -52,6 +52,37 @@ type announcement struct {
 	ChangeTime time.Time `json:"change_time,omitzero"`
 	// unconfirmed has been counted at Rate since Time. The next announcement can show that another rate applied.
 	unconfirmed counters
+	// borrowedByOthers has been counted at Rate in other domains, and borrowedByOwn in its own for records that nothing
+	// ties to it. A new announcement can show that they have another rate.
+	borrowedByOthers, borrowedByOwn counters
+}
+
+// isSpecificTo reports whether s names the template or the interface of query.
+func (s rateScope) isSpecificTo(query rateScope) bool {
+	return s.Template != 0 && s.Template == query.Template || s.Interface != 0 && s.Interface == query.Interface
+}
+
+// noteBorrowing adds what has been counted at a.Rate for a record with the scope query.
+func (a *announcement) noteBorrowing(query rateScope, counted counters) {
+	if a.Scope.Domain != query.Domain {
+		a.borrowedByOthers.add(counted)
+	} else if query.Sampler == 0 && !a.Scope.isSpecificTo(query) {
+		a.borrowedByOwn.add(counted)
+	}
+}
+
+// doubtBorrowedRates widens the bounds of the traffic to which a new announcement may have applied.
+func (m *messageReader) doubtBorrowedRates(scope rateScope, rate uint32) {
+	for _, a := range m.exporter.rates.announcements {
+		borrowed := &a.borrowedByOwn
+		if a.Scope.Domain != scope.Domain {
+			borrowed = &a.borrowedByOthers
+		}
+		if a.Rate != rate && (a.Scope.Domain == scope.Domain || a.Scope.Sampler == scope.Sampler) {
+			m.addRateDoubt(*borrowed, a.Rate, rate)
+			*borrowed = counters{}
+		}
+	}
 }
 
 // counters are packets and their bytes, before scaling.
@@ -89,13 +120,12 @@ func (t *rateTable) find(query rateScope) (*announcement, error) {
 	}
 	rank := func(s rateScope) int {
 		isSameDomain := s.Domain == query.Domain
-		isSpecific := s.Template != 0 && s.Template == query.Template || s.Interface != 0 && s.Interface == query.Interface
 		switch {
 		case query.Sampler != 0 && s.Sampler != query.Sampler, query.Sampler == 0 && !isSameDomain:
 			return 0
 		case !isSameDomain:
 			return 1
-		case !isSpecific:
+		case !s.isSpecificTo(query):
 			return 2
 		}
 		return 3
@@ -132,6 +162,7 @@ func (m *messageReader) announce(scope rateScope, optionsTemplate uint16, rate u
 			m.markUnbounded(causeLimit, errStateLimit)
 			return
 		}
+		m.doubtBorrowedRates(scope, rate)
 		index, m.isStateChanged = len(table.announcements), true
 		table.replace(append(table.announcements, &announcement{Scope: scope, OptionsTemplate: optionsTemplate, Rate: rate, Refusal: cause}))
 		m.addRateDoubt(e.assumed, e.config.DefaultRate, rate)

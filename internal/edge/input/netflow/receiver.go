@@ -72,6 +72,8 @@ type messageReader struct {
 	// outcomes counts the records. selectedPackets is what those in the counted direction stand for.
 	outcomes        [outcomeCount]uint32
 	selectedPackets uint64
+	// statedPackets is the packets of all records, before scaling.
+	statedPackets uint64
 }
 
 // message is what is known of a datagram apart from its sets.
@@ -112,7 +114,10 @@ func (r *Receiver) Record(recorder *meter.Recorder, payload []byte, sender netip
 	if err != nil {
 		m.discardDatagram(err)
 	}
-	m.exporter.activity.Observe(now, int(m.finishMessage()), m.selectedPackets, isConsecutive)
+	recordCount := m.finishMessage()
+	if m.exporter.activity.Observe(now, int(recordCount), m.selectedPackets, isConsecutive); m.domain != nil {
+		m.observeDomain(recordCount, isConsecutive)
+	}
 	return m.err
 }
 

@@ -58,7 +58,13 @@ func (r *record) readSection() (section []byte, link packet.LinkType) {
 // It reports whether the record lacks its addresses, or the protocol or port that it should have.
 func (r *record) readKeys(h *packet.Header, isReversed bool) (isIncomplete bool) {
 	*h = packet.Header{}
-	source, destination, sourcePort, destinationPort := slotSourceIPv4, slotDestinationIPv4, slotSourcePort, slotDestinationPort
+	source, destination, protocol := slotSourceIPv4, slotDestinationIPv4, uint8(r.readUint(slotProtocol))
+	sourcePort, destinationPort := slotSourcePort, slotDestinationPort
+	if isGeneral := r.has(sourcePort) || r.has(destinationPort); !isGeneral && protocol == traffic.ProtocolTCP {
+		sourcePort, destinationPort = slotTCPSourcePort, slotTCPDestinationPort
+	} else if !isGeneral && protocol == traffic.ProtocolUDP {
+		sourcePort, destinationPort = slotUDPSourcePort, slotUDPDestinationPort
+	}
 	// A template with both families leaves the other one's addresses 0.
 	isIPv6 := r.has(slotSourceIPv6) && (!r.has(slotSourceIPv4) || r.readUint(slotIPVersion) == 6 ||
 		r.readUint(slotSourceIPv4)|r.readUint(slotDestinationIPv4) == 0 && !isZero(r.readBytes(slotDestinationIPv6)))
@@ -84,7 +90,6 @@ func (r *record) readKeys(h *packet.Header, isReversed bool) (isIncomplete bool)
 	if !r.has(slotProtocol) {
 		return true
 	}
-	protocol := uint8(r.readUint(slotProtocol))
 	h.Protocol = traffic.EncodeOctet(protocol)
 	if protocol == traffic.ProtocolTCP {
 		h.TCPFlags = traffic.EncodeOctet(uint8(r.readUint(slotTCPFlags)))
@@ -106,8 +111,10 @@ func (t *template) listUnobserved(isReversed bool) (fields traffic.FieldSet) {
 		fields = fields.With(traffic.TTL)
 	}
 	// A template without ports is that of a protocol without them, or else its records are incomplete.
-	if t.has(slotSourcePort) || t.has(slotDestinationPort) {
-		if isReversed && !t.has(slotDestinationPort) || !isReversed && !t.has(slotSourcePort) {
+	hasSource := t.has(slotSourcePort) || t.has(slotUDPSourcePort) || t.has(slotTCPSourcePort)
+	hasDestination := t.has(slotDestinationPort) || t.has(slotUDPDestinationPort) || t.has(slotTCPDestinationPort)
+	if hasSource || hasDestination {
+		if isReversed && !hasDestination || !isReversed && !hasSource {
 			fields = fields.With(traffic.SrcPort)
 		}
 		if !t.has(slotTCPFlags) {

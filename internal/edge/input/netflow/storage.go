@@ -59,6 +59,7 @@ type storedDomain struct {
 	Latest           position    `json:"latest"`
 	InitMilliseconds uint64      `json:"init_milliseconds,omitempty"`
 	Templates        []storedSet `json:"templates,omitempty"`
+	storedLiveness
 }
 
 type storedSet struct {
@@ -93,7 +94,7 @@ func (r *Receiver) loadState() {
 func (r *Receiver) loadExporter(e *exporter, entry storedExporter) {
 	for _, stored := range entry.Domains {
 		if d := r.findDomain(e, stored.ID); d != nil {
-			d.sequence.latest, d.initMilliseconds = stored.Latest, stored.InitMilliseconds
+			d.sequence.latest, d.initMilliseconds, d.storedLiveness = stored.Latest, stored.InitMilliseconds, stored.storedLiveness
 			for _, set := range stored.Templates {
 				_ = r.defineTemplates(e, d, set.ID, set.Content, time.Time{}) // Its sets then await the template.
 			}
@@ -115,7 +116,8 @@ func (r *Receiver) snapshotState() storedState {
 		entry := &stored.Exporters[index]
 		e := r.exporters[entry.Address]
 		for id, d := range e.domains {
-			added := storedDomain{ID: id, Latest: d.sequence.latest, InitMilliseconds: d.initMilliseconds}
+			added := storedDomain{ID: id, Latest: d.sequence.latest, InitMilliseconds: d.initMilliseconds, storedLiveness: d.storedLiveness}
+			added.PacketRate = d.measureSilence().PacketRate
 			for _, t := range d.templates {
 				added.Templates = append(added.Templates, storedSet{t.setID, t.definition})
 			}

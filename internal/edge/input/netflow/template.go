@@ -33,6 +33,10 @@ const (
 	slotTCPFlags
 	slotSourcePort
 	slotDestinationPort
+	slotUDPSourcePort
+	slotUDPDestinationPort
+	slotTCPSourcePort
+	slotTCPDestinationPort
 	slotSourceIPv4
 	slotDestinationIPv4
 	slotSourceIPv6
@@ -74,6 +78,7 @@ const (
 	// These only decide whether a template is refused.
 	slotTotalCounter
 	slotFirewallCounter
+	slotUnreadableCounter
 	slotCount
 )
 
@@ -86,7 +91,7 @@ var elementSlots = [...]slot{
 	145: slotTemplate, 149: slotDomain, 150: slotStartSeconds, 151: slotEndSeconds, 152: slotStartMilliseconds,
 	153: slotEndMilliseconds, 154: slotStartNTP, 155: slotEndNTP, 156: slotStartNTP, 157: slotEndNTP, 158: slotStartDelta,
 	159: slotEndDelta, 160: slotInitMilliseconds, 171: slotTotalCounter, 172: slotTotalCounter,
-	180: slotSourcePort, 181: slotDestinationPort, 192: slotTTL,
+	180: slotUDPSourcePort, 181: slotUDPDestinationPort, 182: slotTCPSourcePort, 183: slotTCPDestinationPort, 192: slotTTL,
 	231: slotFirewallCounter, 232: slotFirewallCounter, 298: slotFirewallCounter, 299: slotFirewallCounter,
 	302: slotSampler, 304: slotAlgorithm, 305: slotPacketInterval, 306: slotPacketSpace, 309: slotSampleSize,
 	310: slotPopulation, 311: slotProbability, 312: slotFrameBytes, 313: slotIPSection, 315: slotFrameSection,
@@ -187,7 +192,9 @@ func parseTemplate(setID uint16, data []byte) (_ *template, length int, _ error)
 		f := parseField(data[offset:offset+fieldBytes], setID == setOptions9 && index < scopeCount)
 		offset += fieldBytes
 		// Of two fields with one element, the first is the outer header's.
-		if !f.slot.acceptsLength(f.length) || t.spans[f.slot].length != 0 {
+		if f.slot >= slotPackets && f.slot <= slotReverseBytes && f.length > 8 {
+			f.slot = slotUnreadableCounter
+		} else if !f.slot.acceptsLength(f.length) || t.spans[f.slot].length != 0 {
 			f.slot = slotUnused
 		}
 		fields[index], t.spans[f.slot] = f, span{uint16(t.minLength), f.length}
@@ -238,6 +245,8 @@ func (t *template) classifyContent(isOptions bool) {
 	switch {
 	case isOptions:
 		t.content = contentOptions
+	case t.has(slotUnreadableCounter):
+		refuse("a counter of variable length, or of over 8 bytes")
 	case t.has(slotPackets) && hasBytes, t.has(slotPostPackets) && t.has(slotPostBytes), t.has(slotFrameSection), t.has(slotIPSection):
 		t.content = contentTraffic
 	case t.has(slotFirewallCounter):

@@ -1,0 +1,105 @@
+package netflow
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/rivermark/sketchmon/internal/edge/input/telemetry"
+	"github.com/rivermark/sketchmon/internal/traffic"
+)
+
+// sequenceTimeout is how long after an epoch's end a domain's next datagram is awaited, whose number shows whether the
+// epoch's last ones were lost. Most exporters send each second. The shard treats an edge that is 2 s late as a straggler.
+const sequenceTimeout = 1200 * time.Millisecond
+
+// liveness tells whether a domain has stopped, as a line card does while the others of its exporter send.
+type liveness struct {
+	// activity has the packets of all records before scaling, whatever their direction and interface.
+	activity telemetry.Activity
+	storedLiveness
+}
+
+type storedLiveness struct {
+	// IsExpected is set by the first record of traffic. Only isReplaced and the exporter's retirement end it.
+	IsExpected bool `json:"expected,omitempty"`
+	// FirstArrival is that of the first datagram, also before a restart of the edge.
+	FirstArrival time.Time `json:"first_arrival,omitzero"`
+	// PacketRate is that of activity when the state was stored.
+	PacketRate float64 `json:"packet_rate,omitempty"`
+}
+
+// measureSilence is that of d.activity, or else the stored one.
+func (d *domain) measureSilence() telemetry.Silence {
+	if d.activity.LastSeen.IsZero() {
+		return telemetry.Silence{Start: d.sequence.latest.Arrival, PacketRate: d.PacketRate}
+	}
+	return d.activity.MeasureSilence()
+}
+
+// observeDomain adds the datagram that m has read.
+func (m *messageReader) observeDomain(recordCount uint32, isConsecutive bool) {
+	if m.domain.FirstArrival.IsZero() {
+		m.domain.FirstArrival = m.now
+	}
+	m.domain.activity.Observe(m.now, int(recordCount), m.statedPackets, isConsecutive)
+}
+
+// checkDomains bounds the loss of each domain of e that has stopped or has started too late, by its load before that.
+func (r *Receiver) checkDomains(e *exporter, state *epochState, epoch traffic.Epoch, now time.Time, rate uint32) {
+	var stopped *domainID
+	for id, d := range e.domains {
+		s := d.measureSilence()
+		isUnheard := d.FirstArrival.Before(e.activity.FirstSeen) && (d.activity.FirstSeen.IsZero() || !d.activity.FirstSeen.Before(epoch.Start()))
+		// One record of flows can hold any amount of traffic.
+		isOverdue := s.IsOverdue(now) && (e.affectsEpoch(s, epoch) || e.config.Kind == KindFlows && s.Start.Before(epoch.End()))
+		if !d.IsExpected || !isUnheard && !isOverdue && epoch.End().Sub(s.Start) <= r.findSilenceTimeout(e) {
+			continue
+		}
+		duration := traffic.EpochDuration
+		if !isUnheard {
+			duration = min(duration, epoch.End().Sub(s.Start))
+		}
+		sampleCount := max(max(s.PacketRate, d.PacketRate)*(duration+e.config.MaxDelay).Seconds(), 1)
+		state.addSamples(sampleCount, max(rate, 1))
+		if stopped == nil || id.Number < stopped.Number {
+			stopped = &id
+		}
+		if e.isReplaced(d, s.Start) {
+			d.IsExpected, r.isStateChanged = false, true
+		}
+	}
+	if stopped != nil {
+		_ = state.noteCause(causeSilentExporter, e.address, fmt.Errorf("its domain %d is silent; if that is gone, retire the exporter and add it again", stopped.Number))
+	}
+}
+
+// isReplaced reports whether e has restarted with other domains since the last datagram of stopped: all that have sent since are new.
+func (e *exporter) isReplaced(stopped *domain, lastArrival time.Time) (isReplaced bool) {
+	// Domains that stop together send their last datagrams at different times.
+	const stopTolerance = time.Second
+	for _, d := range e.domains {
+		if d != stopped && d.measureSilence().Start.Sub(lastArrival) > stopTolerance {
+			if !d.FirstArrival.After(lastArrival) {
+				return false
+			}
+			isReplaced = isReplaced || d.IsExpected
+		}
+	}
+	return isReplaced
+}
+
+// awaitsDomain reports whether a domain of e may yet show that it has stopped in epoch, or that its last datagrams of epoch were lost.
+func (e *exporter) awaitsDomain(epoch traffic.Epoch, now time.Time) bool {
+	for _, d := range e.domains {
+		s := d.measureSilence()
+		if !d.IsExpected || !s.Start.Before(epoch.End()) || s.Start.Before(epoch.Start()) || s.IsOverdue(now) {
+			continue
+		}
+		// A quiet domain of sampled packets has few to lose, and must not delay a layer that is otherwise live.
+		isBusy := s.IsOverdue(epoch.End().Add(telemetry.ConfirmationTimeout))
+		if isBusy || e.config.Kind == KindFlows && now.Sub(epoch.End()) < sequenceTimeout {
+			return true
+		}
+	}
+	return false
+}

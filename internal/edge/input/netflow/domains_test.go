@@ -1,0 +1,117 @@
+package netflow
+
+import (
+	"testing"
+	"time"
+
+	"github.com/rivermark/sketchmon/internal/edge/input/inputtest"
+	"github.com/rivermark/sketchmon/internal/edge/input/telemetry"
+	"github.com/rivermark/sketchmon/internal/testkit"
+)
+
+// lineCards numbers the datagrams of each domain of one exporter.
+type lineCards map[uint32]uint32
+
+func (c lineCards) buildDatagram(domain uint32) []byte {
+	c[domain]++
+	return inputtest.FlowHeader{Version: 9, Domain: domain, Sequence: c[domain]}.BuildDatagram(buildSets(9, 256, 0, newFlow(443, 1)))
+}
+
+// sendEpoch sends 100 records from each of domains, evenly over the epoch.
+func (c lineCards) sendEpoch(b *bench, domains ...uint32) {
+	epoch := b.recorder.Settings().Epoch
+	for b.now = epoch.Start(); b.now.Before(epoch.End()); b.now = b.now.Add(100 * time.Millisecond) {
+		for _, domain := range domains {
+			b.send(c.buildDatagram(domain))
+		}
+	}
+}
+
+func TestStoppedDomainDegradesUntilItSendsOrIsRetired(t *testing.T) {
+	for _, settings := range []ExporterConfig{flows, packets} {
+		config, cards, rate := newBench(t, settings).receiver.config, lineCards{}, uint64(settings.DefaultRate)
+		config.DataDirectory = t.TempDir()
+		b := startBench(t, config, firstEpoch)
+		assertStopped := func() {
+			t.Helper()
+			cards.sendEpoch(b, 1)
+			if m := b.assertEpoch("degraded by silent_exporter", 100*rate); m.LostPackets < 100*rate {
+				t.Errorf("kind %s has lost %d packets, expected at least %d", settings.Kind, m.LostPackets, 100*rate)
+			}
+		}
+		cards.sendEpoch(b, 1, 2)
+		b.assertEpoch("complete", 200*rate)
+		assertStopped()
+		// Once the pause is no longer recent, the next one shows as soon as the first.
+		for range telemetry.RecentEpochCount + 1 {
+			cards.sendEpoch(b, 1, 2)
+			b.assertEpoch("complete", 200*rate)
+		}
+		for range 15 {
+			assertStopped()
+		}
+
+		// Neither a restart of the edge nor the expiry of the domain's templates ends that.
+		testkit.RequireNoError(t, b.receiver.SaveState())
+		b = startBench(t, config, firstEpoch+10_000)
+		cards.sendEpoch(b, 1)
+		b.finishEpoch()
+		assertStopped()
+		assertStopped()
+
+		b.receiver.reconfigure(Config{})
+		b.receiver.reconfigure(config)
+		cards.sendEpoch(b, 1)
+		b.assertEpoch("complete", 100*rate)
+	}
+}
+
+func TestNewDomainsReplaceThoseThatAllStoppedBefore(t *testing.T) {
+	b, cards := newBench(t, flows), lineCards{}
+	cards.sendEpoch(b, 1, 2)
+	b.assertEpoch("complete", 200)
+	cards.sendEpoch(b, 3, 4)
+	b.assertEpoch("degraded by silent_exporter", 200)
+	cards.sendEpoch(b, 3, 4)
+	b.assertEpoch("complete", 200)
+	// Domain 3 has outlived domain 4, so domain 5 may be another line card.
+	for range 2 {
+		cards.sendEpoch(b, 3, 5)
+		b.assertEpoch("degraded by silent_exporter", 200)
+	}
+}
+
+func TestEpochAwaitsTheDatagramThatRevealsTheLossOfItsLast(t *testing.T) {
+	for expectedState, settings := range map[string]ExporterConfig{"sequence_gap": flows, "degraded by sequence_gap": packets} {
+		b, cards := newBench(t, settings), lineCards{}
+		cards.sendEpoch(b, 1, 2)
+		cards.buildDatagram(2) // It is lost.
+		next := startBench(t, b.receiver.config, firstEpoch+1)
+		next.receiver, next.now = b.receiver, firstEpoch.End()
+		for domain := uint32(1); domain <= 2; domain++ {
+			if !b.receiver.AwaitsConfirmation(firstEpoch, next.now) {
+				t.Fatalf("kind %s does not await domain %d", settings.Kind, domain)
+			}
+			next.send(cards.buildDatagram(domain))
+		}
+		if b.receiver.AwaitsConfirmation(firstEpoch, next.now) {
+			t.Errorf("kind %s awaits a datagram after one of each domain", settings.Kind)
+		}
+		b.assertEpoch(expectedState, 200*uint64(settings.DefaultRate))
+	}
+}
+
+// A summary is written once, and cannot wait for a quiet domain. See journal/netflow.md.
+func TestKnownBugGapOfAQuietDomainMarksOnlyTheLaterEpoch(t *testing.T) {
+	b, cards := newBench(t, flows), lineCards{}
+	b.send(cards.buildDatagram(1))
+	cards.buildDatagram(1) // It is lost.
+	b.receiver.Flush(&b.recorder)
+	measurement := b.recorder.Measure()
+	if err := b.receiver.Finish(&measurement, firstEpoch.End().Add(telemetry.ConfirmationTimeout)); err != nil {
+		t.Fatalf("the epoch of the lost datagram is marked by %v; remove the known issue", err)
+	}
+	b.startEpoch(firstEpoch + 1)
+	b.send(cards.buildDatagram(1))
+	b.assertEpoch("sequence_gap", 0)
+}
