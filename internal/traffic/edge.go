@@ -45,6 +45,7 @@ const (
 	ReasonSequenceGap           Reason = "sequence_gap"
 	ReasonSilentExporter        Reason = "silent_exporter"
 	ReasonUnsupportedRecords    Reason = "unsupported_records"
+	ReasonWrongLayer            Reason = "wrong_layer"
 	ReasonIdentityConflict      Reason = "identity_conflict"
 	ReasonConfigurationMismatch Reason = "configuration_mismatch"
 	ReasonShardUnreachable      Reason = "shard_unreachable"

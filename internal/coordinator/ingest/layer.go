@@ -4,9 +4,23 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/rivermark/sketchmon/internal/coordinator/store"
 	"github.com/rivermark/sketchmon/internal/stats/summary"
 	"github.com/rivermark/sketchmon/internal/traffic"
+	"github.com/rivermark/sketchmon/proto/ingestpb"
 )
+
+// refuseForLayer commits a Missing summary instead of candidate, so that answers name the reason and no epoch waits
+// for the edge. cause is from checkLayer, and the edge logs it.
+func (a *admission) refuseForLayer(candidate store.Summary, decoded *summary.Summary, isLive bool, cause error, acknowledge acknowledgeFunc) {
+	candidate.Data = decoded.EncodeAsMissing(traffic.ReasonWrongLayer)
+	a.submitSummary(candidate, isLive, func(outcome ingestpb.Acknowledgement_Outcome, detail string) {
+		if outcome == ingestpb.Acknowledgement_OUTCOME_ACCEPTED || outcome == ingestpb.Acknowledgement_OUTCOME_DUPLICATE {
+			outcome, detail = ingestpb.Acknowledgement_OUTCOME_INVALID, cause.Error()
+		}
+		acknowledge(outcome, detail)
+	})
+}
 
 // checkLayer refuses a summary whose counts have another time basis than the answers of this shard's layer state.
 func (a *admission) checkLayer(whole *summary.Summary) error {

@@ -34,11 +34,12 @@ func (a *admission) submitSummary(candidate store.Summary, isLive bool, acknowle
 		decode = a.config.ValidateLive
 	}
 	parallel.RunLimited(func() { decoded, err = decode(candidate.Data) })
-	if err == nil {
-		err = a.checkLayer(decoded)
-	}
 	if err != nil {
 		acknowledge(ingestpb.Acknowledgement_OUTCOME_INVALID, err.Error())
+		return
+	}
+	if err := a.checkLayer(decoded); err != nil {
+		a.refuseForLayer(candidate, decoded, isLive, err, acknowledge)
 		return
 	}
 	if a.mayEnrollLater(decoded) {
