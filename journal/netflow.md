@@ -28,6 +28,41 @@ A restart must be decided before a datagram is decoded, since its templates may 
 
 A timeout alone would report a busy router that is cut off as complete and idle for a minute or two. sFlow's rule applies too: twice the longest recent pause. Its first use with softflowd marked a healthy epoch. The cause was real: libpcap held the packets of a 250 packets/s background for seconds, until a block was full. The test's background became 3,000 packets/s.
 
+## Stopped domains
+
+Silence was first judged for the whole exporter, so one line card could stop for good while the answers stayed complete. sFlow judges each sub-agent, and each domain now has the same rule.
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| A domain is silent, and others send | Missing; degraded by its last load | Degraded, as for sFlow. Missing would discard the other cards' counts whenever an idle card has a long template interval. For flows, the load is multiplied by `max_delay` plus the epoch, since one export can hold that much. |
+| When the expectation ends | With the templates, after 24 hours; at a reload; at the exporter's retirement | At the retirement. The first two would make a dead card complete without anyone's decision. The load is stored, so a restart of the edge keeps the bound. |
+| An exporter restarts with other IDs | Degraded until retired; replace the stopped domains | Replace them, but only if every domain that still sends began after the stop. |
+
+## Evidence that comes after the seal
+
+A lost datagram shows at the next one. The seal did not wait for that unless the silence could hold a whole datagram and four records more, although one flow record can be most of an epoch. It now waits for the next datagram of each domain that has sent in the epoch: up to 1.2 s for flows, and for packets only if the domain is busy enough to be overdue by 2 s. On real processes, with a datagram every 0.8 s and the last of an epoch dropped, that epoch is now missing with `sequence_gap`. The cost is freshness: an edge with a quiet domain of flows reports up to 1.2 s later, and the default epoch waits for it.
+
+The rest cannot be fixed at the edge. Until a quiet domain's next datagram, or the next options record, the edge has received exactly the same bytes as from a healthy exporter.
+
+| Option | Why not |
+| --- | --- |
+| Mark every epoch that nothing has confirmed | With options every 60 s, that is at least five epochs of six, for every healthy router. `partial` would mean nothing. |
+| Hold the summary until the evidence | The wait is the exporter's refresh interval, by default up to 30 minutes. An epoch waits 3 s. |
+| Amend earlier summaries | A summary is written once, and history, bills and alerts have consumed it. |
+
+So the later epoch takes the whole correction, and any range that includes it has valid bounds or is partial. sFlow has the same limit for what only its counter samples reveal.
+
+## Faults that a review of the decoder found
+
+Each gave a complete and wrong answer, and has a test in `fields_test.go`.
+
+- A record took the rate of another domain or template. When its own was announced, and differed, nothing was marked: only a change of one announcement and of `default_rate` was.
+- A biflow's reverse packets had the forward TTL. They also counted in the direction that `sampled_direction` excludes, whose epochs that exporter's loss does not mark.
+- `udpDestinationPort` served every protocol and `tcpDestinationPort` none, so a template with both gave TCP the port 0.
+- A template whose two counters had an invalid length was taken for one of events.
+
+pmacct's nfprobe (NetFlow 5, 9 and IPFIX) and softflowd (5, 9 and IPFIX biflows) gave exactly the packets and bytes of 20,000 known frames on live edges. At 1 in 10, all 12 of nfprobe's intervals held.
+
 ## Bounds of flows
 
 - A record is never sampled, and the sample memory drops whole epochs instead of thinning them. One record can be most of a key, so equal probabilities would give a variance that no summary states.
@@ -53,7 +88,7 @@ Two early runs shared one network namespace and so one port, and were discarded.
 
 | Part | Options | Choice |
 | --- | --- | --- |
-| An edge in the wrong layer | Check on the edge; refuse the connection; refuse each summary | Each summary states its delay, and the shard refuses it. A spool can outlive a change of configuration, and an old edge knows no layers. |
+| An edge in the wrong layer | Check on the edge; refuse the connection; refuse each summary | Each summary states its delay, and the shard refuses it. A spool can outlive a change of configuration, and an old edge knows no layers. The shard commits a missing summary with `wrong_layer` instead: a plain refusal left `no_summary`, and made every epoch wait for the edge. |
 | Bills | Add the tail and subtract the head; two further ranges | Two ranges, so that each bound comes from one interval and keeps its confidence. |
 | Percentiles | Wire-time bounds in five-minute history; from minutes; refuse | Refused. At 70 s, minutes give 3/5 and 7/5 of a steady rate, and five-minute steps 0 and twice. Storing the bounds would change the format of history. |
 | Rules | `for` as consecutive epochs; the mean | The mean. A steady flow with an active timeout of 30 s is 3, 0 and 0 times its rate, so a run of epochs never forms. Unpushed dimensions are refused, since a pull of a range would block the evaluation of all rules. |
