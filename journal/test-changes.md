@@ -75,3 +75,9 @@ A verdict is from reading the code, unless it names a run. The runs shared a loa
 | `derived_test.go` calls `Ranker.Rank` | As strict: the same inputs and expectations, and no count is unbounded in either form. |
 | `wire_test.go` clears `Row.Dense` in replies of several rows | As strict: the field is new, and a reply of one row checks it. `DroppedOffsets` is never sent. |
 | The browser tests open at most four windows | As strict: no timeout or expectation changed. A tab's five minutes begin once it opens. |
+| The mutant "intervals of half the width" replaces the text `limitLower` | As strict: the same edit at the same point of `applyTotals`. In a run, the checker found 51 violations. |
+| `deliverBacklog` requests credits again after a refusal | As strict, by its source: an edge restates its backlog too, and only an accepted summary resets the timer of a stall. |
+| The two known bugs of restored alerts expect `unrecorded` | Stricter: the same steps, and the lost alert must end. The fault checker's receiver refuses GET, so only these tests cover that. |
+| The BGP test runs the announcer through `/usr/bin/env` | Follows the manual, from which it reads the command's flags. No limit changed. |
+| The week's fixed thresholds get the baselines' clearing margin | Fair: it favors the alternative to which the baselines are compared. |
+| The pause of the baselines' test is 800 packets/s, not 1,500 | Follows the documented clearing threshold of 894, but left 1,500 untested. The test now has both, and requires the alerts to go on at 1,500. |

@@ -58,7 +58,13 @@ func TestKeyFiresAtAMultipleOfItsUsualRateForAsLongAsThatLasts(t *testing.T) {
 		f.StopShard(0)
 		f.StartShard(0)
 		time.Sleep(time.Minute)
-		f.setRates("ams-1", map[string]uint64{bolt: 800}) // It clears under 2,000 divided by the square root of 5.
+		// It clears only under 2,000 divided by the square root of 5.
+		f.setRates("ams-1", map[string]uint64{bolt: 1500})
+		time.Sleep(time.Minute)
+		if firings := f.readState().Alerts; len(firings) != 4 || slices.ContainsFunc(firings, func(a alert.Alert) bool { return !a.IsFiring() || a.Since.After(restartTime) }) {
+			t.Errorf("at 1,500 packets/s the alerts are %+v, expected the first 4 to go on", firings)
+		}
+		f.setRates("ams-1", map[string]uint64{bolt: 800})
 		time.Sleep(time.Minute)
 		f.setRates("ams-1", map[string]uint64{bolt: 4000})
 		time.Sleep(2 * time.Minute)
