@@ -24,7 +24,7 @@ import (
 )
 
 // billParameters are those of the export of every customer in one range.
-var billParameters = []string{"measure", "direction", "start", "end", "epoch", "at", "region", "label", "interface", "layer"}
+var billParameters = []string{"measure", "direction", "start", "end", "epoch", "at", "region", "label", "interface", "layer", "expand"}
 
 func newExportCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -48,6 +48,7 @@ func newExportCommand() *cobra.Command {
 	flags.Lookup("limit").Usage = "`number` of keys in each step (default: every customer, or 10000 of another dimension)"
 	addParameterFlag(command, parameters, "key", "", "export only this `key`; repeatable")
 	addParameterFlag(command, parameters, "step", "", "`length` of a step, such as 5m or 1h, or 1d or 1mo in the contract's billing_time_zone (default: the whole range)")
+	addExpandMissingFlag(command, parameters)
 	path := flags.String("output", "", "`file` to write or to replace, whose name ends in .csv or .parquet (default: CSV on standard output)")
 	isResumed := flags.Bool("resume", false, "continue the interrupted export to --output")
 	command.MarkFlagsMutuallyExclusive("output", "epoch")
@@ -67,6 +68,8 @@ func newExportCommand() *cobra.Command {
 		export := stepExport{session: s, parameters: parameters}
 		var err error
 		switch {
+		case parameters.Has("expand"):
+			err = errors.New("--expand applies to the count of every customer in one range; an export by steps or to a file names no missing edge")
 		case *path != "":
 			err = export.writeFile(ctx, *path, *isResumed)
 		case *isResumed:

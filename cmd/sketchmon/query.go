@@ -49,6 +49,12 @@ func newCountCommand() *cobra.Command {
 	return setQueryAction(command, parameters)
 }
 
+// addExpandMissingFlag is for a report that states its coverage, and has no other expansion.
+func addExpandMissingFlag(command *cobra.Command, parameters url.Values) {
+	addParameterFlag(command, parameters, "expand", "", "add a `detail`: missing (every missing name of a large fleet)")
+	setFlagChoices(command, "expand", "missing")
+}
+
 func setQueryAction(command *cobra.Command, parameters url.Values) *cobra.Command {
 	addEpochFlags(command, parameters)
 	addParameterFlag(command, parameters, "expand", "", "add a `detail`: edges (the covered names, except in CSV), missing (every missing name of a large fleet) or regions (count's split)")

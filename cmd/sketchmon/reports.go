@@ -28,6 +28,7 @@ func newChangesCommand() *cobra.Command {
 	addParameterFlag(command, parameters, "baseline_end", "", "`time` at which the baseline ends (default: it is as long as the period)")
 	addParameterFlag(command, parameters, "order", "", "`kind` of change to list: change (either), rise or fall")
 	setFlagChoices(command, "order", "change", "rise", "fall")
+	addExpandMissingFlag(command, parameters)
 	minCoverage := addCoverageFlag(command)
 	return setClientAction(command, true, func(ctx context.Context, s *session) error {
 		if parameters["key"] = s.arguments; len(s.arguments) > 0 && !command.Flags().Changed("limit") {

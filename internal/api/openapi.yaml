@@ -160,6 +160,7 @@ paths:
         - $ref: "#/components/parameters/at"
         - $ref: "#/components/parameters/start"
         - $ref: "#/components/parameters/end"
+        - $ref: "#/components/parameters/expand_missing"
         - $ref: "#/components/parameters/omit"
         - $ref: "#/components/parameters/src_prefix"
         - $ref: "#/components/parameters/customer"
@@ -250,6 +251,7 @@ paths:
         - $ref: "#/components/parameters/at"
         - $ref: "#/components/parameters/start"
         - $ref: "#/components/parameters/end"
+        - $ref: "#/components/parameters/expand_missing"
         - $ref: "#/components/parameters/omit"
       responses:
         "200":
@@ -926,6 +928,7 @@ components:
       description: RFC 3339, a date for its midnight in `billing_time_zone`, or an age such as `90s`, `15m` or `7d` before the end of the newest epoch. Excludes `epoch`.
       schema: {type: string}
     end: {name: end, in: query, description: As `start`. Defaults to `now`., schema: {type: string}}
+    expand_missing: {name: expand, in: query, description: Lists every missing and degraded edge of a large scope., schema: {type: string, enum: [missing]}}
     omit: {name: omit, in: query, description: "Leaves out `coverage.missing`, which can list a whole fleet.", schema: {type: string, enum: [missing]}}
     expand:
       name: expand

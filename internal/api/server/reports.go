@@ -18,9 +18,9 @@ import (
 
 var (
 	changesParameters = slices.Concat(scopeParameters, []string{
-		"epoch", "at", "omit", "key", "limit", "prefix_length", "ipv6_prefix_length", "baseline_start", "baseline_end", "order",
+		"epoch", "at", "expand", "omit", "key", "limit", "prefix_length", "ipv6_prefix_length", "baseline_start", "baseline_end", "order",
 	})
-	exportParameters     = []string{"layer", "direction", "measure", "region", "label", "interface", "epoch", "at", "start", "end", "omit", "format"}
+	exportParameters     = []string{"layer", "direction", "measure", "region", "label", "interface", "epoch", "at", "start", "end", "expand", "omit", "format"}
 	choicesParameters    = slices.Concat([]string{"layer", "dimension", "edge", "label"}, listFieldNames())
 	percentileParameters = slices.Concat([]string{"layer", "direction", "dimension", "measure", "region", "edge", "label", "key", "start", "end", "percentile", "source"}, listFieldNames())
 )
@@ -34,9 +34,19 @@ const (
 	maxExportedCustomerCount = 2_000_000
 )
 
+// checkReportExpansion refuses the values of expand that only top and count take.
+func checkReportExpansion(parameters url.Values) error {
+	for _, expansion := range parameters["expand"] {
+		if expansion != "missing" {
+			return newBadRequest("expand takes the value missing in this endpoint, not %q", expansion)
+		}
+	}
+	return nil
+}
+
 func (s *server) getChanges(ctx context.Context, _ *http.Request, parameters url.Values) (*report.Changes, error) {
 	period, err := s.resolveRequest(ctx, parameters)
-	if err != nil {
+	if err = cmp.Or(checkReportExpansion(parameters), err); err != nil {
 		return nil, err
 	}
 	request := report.ChangesRequest{Request: period, Order: report.Order(parameters.Get("order"))}
@@ -124,7 +134,7 @@ func (s *server) exportCustomerCounts(ctx context.Context, parameters url.Values
 	ctx, cancel := context.WithTimeout(ctx, api.HistoryTimeout)
 	defer cancel()
 	request, err := s.resolveCustomerRequest(ctx, parameters)
-	if err != nil {
+	if err = cmp.Or(checkReportExpansion(parameters), err); err != nil {
 		return err
 	}
 	release, err := s.reserveCustomers(ctx, 1)
