@@ -43,7 +43,7 @@ func TestBaselinesAndGroupsOfFlowsCompareTheMean(t *testing.T) {
 					t.Errorf("the state is %+v, expected the alerts %q", state, expected)
 				}
 			}
-			f.countWirePackets = func(traffic.Epoch) uint64 { return 40_000 }
+			f.setWirePackets(func(traffic.Epoch) uint64 { return 40_000 })
 		}
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -30,14 +31,21 @@ const (
 // flowFleet has one router in a layer of flows.
 type flowFleet struct {
 	*fleet
-	// countWirePackets returns the packets that passed the router in an epoch.
-	countWirePackets func(traffic.Epoch) uint64
+	// countWirePackets returns the packets that passed the router in an epoch. The routers read both fields while they run.
+	countWirePackets atomic.Pointer[func(traffic.Epoch) uint64]
+	// lateEpoch is the epoch in which a flow exceeds its delay.
+	lateEpoch atomic.Int64
+}
+
+func (f *flowFleet) setWirePackets(count func(traffic.Epoch) uint64) {
+	f.countWirePackets.Store(&count)
 }
 
 func runFlowFleet(t *testing.T, test func(*testing.T, *flowFleet)) {
 	t.Parallel()
 	testcluster.Run(t, func(t *testing.T) {
-		f := &flowFleet{&fleet{testcluster.Start(t, testcluster.Options{}), t, map[string]*testcluster.Host{}}, func(traffic.Epoch) uint64 { return 10_000 }}
+		f := &flowFleet{fleet: &fleet{testcluster.Start(t, testcluster.Options{}), t, map[string]*testcluster.Host{}}}
+		f.setWirePackets(func(traffic.Epoch) uint64 { return 10_000 })
 		f.AddLayerShard(catalog.Layer{Name: flows, MaxDelay: flowDelay})
 		f.startHost("server", api.NewEdge{Region: "fra"}, 1000)
 		f.startRouter("router", api.NewEdge{Region: "fra-core", Layer: flows}, flowDelay)
@@ -51,7 +59,7 @@ func (f *flowFleet) startRouter(name string, edge api.NewEdge, maxDelay time.Dur
 	host.ListFlows = func(epoch traffic.Epoch, _ traffic.Direction) []testcluster.Flow {
 		var packetCount uint64
 		for age := range traffic.Epoch(exportEpochCount) {
-			packetCount += f.countWirePackets(epoch - 1 - age)
+			packetCount += (*f.countWirePackets.Load())(epoch - 1 - age)
 		}
 		if epoch%exportEpochCount != 0 || packetCount == 0 {
 			return nil
@@ -60,7 +68,8 @@ func (f *flowFleet) startRouter(name string, edge api.NewEdge, maxDelay time.Dur
 			Source: netip.MustParseAddr("10.0.0.1"), Destination: netip.MustParseAddr("192.0.2.1"), SrcPort: 123, DstPort: 443, Packets: packetCount, Bytes: 100 * packetCount,
 		}}
 	}
-	host.EditTotals = func(_ traffic.Epoch, totals *meter.Totals) {
+	host.EditTotals = func(epoch traffic.Epoch, totals *meter.Totals) {
+		totals.IsDelayExceeded = int64(epoch) == f.lateEpoch.Load()
 		totals.MaxDelaySeconds, totals.HasFlowRecords = uint8(maxDelay.Seconds()), maxDelay > 0
 	}
 	testkit.RequireNoError(f.t, host.Enroll(edge))
@@ -78,11 +87,7 @@ func (f *flowFleet) query(request query.Request) *query.Answer {
 func TestAnswersOfFlowsStateTheirTimeBasis(t *testing.T) {
 	runFlowFleet(t, func(t *testing.T, f *flowFleet) {
 		lateEpoch := traffic.EpochAt(time.Now().Truncate(time.Minute).Add(2 * time.Minute))
-		editTotals := f.hosts["router"].EditTotals
-		f.hosts["router"].EditTotals = func(epoch traffic.Epoch, totals *meter.Totals) {
-			editTotals(epoch, totals)
-			totals.IsDelayExceeded = epoch == lateEpoch
-		}
+		f.lateEpoch.Store(int64(lateEpoch))
 		time.Sleep(8 * time.Minute)
 		start, end, expected := lateEpoch.Start(), lateEpoch.Start().Add(time.Minute), query.Timing{TimeBasis: "export", MaxDelaySeconds: 30}
 		for source, request := range map[query.SourceKind]query.Request{
@@ -147,12 +152,12 @@ func TestBillOfFlowsBoundsTheWireTime(t *testing.T) {
 		start := time.Now().Truncate(time.Minute).Add(2 * time.Minute)
 		end := start.Add(3 * time.Minute)
 		// One burst precedes the first period and is exported within it. Another ends the second period, and is exported after it.
-		f.countWirePackets = func(epoch traffic.Epoch) uint64 {
+		f.setWirePackets(func(epoch traffic.Epoch) uint64 {
 			if epoch == traffic.EpochAt(start)-1 || epoch == traffic.EpochAt(end.Add(3*time.Minute))-1 {
 				return 5_000_000
 			}
 			return 10_000
-		}
+		})
 		export := func(start, end time.Time) *query.Answer {
 			answer, err := f.Admin().ExportCounts(t.Context(), url.Values{"layer": {"flows"}, "start": {start.Format(time.RFC3339)}, "end": {end.Format(time.RFC3339)}})
 			testkit.RequireNoError(t, err)
@@ -199,13 +204,13 @@ func TestRuleOnFlowsComparesTheMean(t *testing.T) {
 			epochPackets uint64
 			expected     string
 		}{{10_000, ""}, {30_000, "any_key high "}, {10_000, ""}, {1000, "low "}, {10_000, ""}} {
-			first, previous := traffic.EpochAt(time.Now()), f.countWirePackets
-			f.countWirePackets = func(epoch traffic.Epoch) uint64 {
+			first, previous := traffic.EpochAt(time.Now()), *f.countWirePackets.Load()
+			f.setWirePackets(func(epoch traffic.Epoch) uint64 {
 				if epoch < first {
 					return previous(epoch)
 				}
 				return phase.epochPackets
-			}
+			})
 			time.Sleep(time.Minute + flowDelay + traffic.EpochDuration)
 			for range exportEpochCount {
 				time.Sleep(traffic.EpochDuration)
