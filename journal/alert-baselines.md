@@ -59,3 +59,9 @@ Edges know only the rule's minimum, and the leader reported one exceedance for e
 
 - A rule that changed from packets to bits kept the held 20,000 of a resolved alert as its usual rate, and fired on calm traffic. A hold now ends when its rule is removed or counts something else. It outlasts a change of labels or thresholds, which operators make during an attack.
 - A region that was down for 90 minutes on a cluster's first day returned to a baseline of 0: every slot of the last hour lacked it equally, so none was dropped. Without an earlier day, a slot before the outage is now a lower limit. Doing that on later days too would hold all keys to the rates of hours ago whenever one edge is down. A region that is down for most of the week still returns as a rise.
+
+## A daily job, on real history
+
+The week's model answers every range exactly. Real history has only hours after two days, except for the fleet's customers. On the virtual-time cluster, run for one hour of each day, a job of 10 minutes on its own port was usual for three days. From the fourth it fired daily: 28,000 packets/s against a usual 4,744, the mean of its hour.
+
+Taking the last two days alone would make two attacks at one time of day usual. An older hour now counts as a slot with all its excess, but only up to the peak of the newer days. So a job must be in the older days' volume too.

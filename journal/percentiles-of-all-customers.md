@@ -52,3 +52,5 @@ The markers take 0.06 s for six hours, so 8 s for 30 days, and the scan at most 
 ## A second profile
 
 The same benchmark on 6 cores, at a load of 100 to 250, took 10.8 s and 30.9 s of CPU. Of that, Pebble's blocks took 7.4 s (2.0 of them to fill its cache), decoding 3.4, garbage collection 3.5, ranking 3.9 (1.6 of them for the upper bounds), the copy 2.5, opening the steps 2.5 and allocating tables 1.6. Pooling the tables could save at most a sixth, and skipping the upper bounds of low steps a twentieth. Neither was built, since 30 s on 8 cores needs a factor of over 3.
+
+One hour of a provider's links took 0.81 s and 2.3 s of CPU on 6 cores. Reading the columns is 44% of the scan, of which zstd is 31 points; selecting the edges, with its two columns, is 25%, and summing by key 24%. Every row of the fleet is decoded for a tenth of the edges, since chunks are not ordered by edge. Only such an order, or a coarser tier, would give the missing factor.

@@ -5,6 +5,7 @@ package baseline
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -71,6 +72,8 @@ type window struct {
 	lacksShard bool
 	// missingShare is the part of the edges or of the traffic that the rates omit, except with lacksShard.
 	missingShare float64
+	// widening is the length that history has counted over the requested one. It is 6 for a slot where only hours remain.
+	widening float64
 	// isRetained is set if history has the range, also with too few edges for rates.
 	isRetained bool
 }
@@ -126,6 +129,7 @@ func Read(ctx context.Context, querier Querier, request query.Request, epoch tra
 	}
 	reading.LacksShard = beforeOutage.lacksShard || slices.ContainsFunc(windows, func(w window) bool { return w.lacksShard })
 	reading.IsComplete = reading.IsComplete && !reading.LacksShard
+	restorePeaks(daySlots)
 	var days []window
 	for slots := range slices.Chunk(daySlots, daySlotCount) {
 		days = append(days, selectPeaks(slots))
@@ -165,6 +169,7 @@ func readWindow(ctx context.Context, querier Querier, request query.Request, sta
 	if share < minCoveredShare || answer.End.After(limit) {
 		return result, nil
 	}
+	result.widening = answer.End.Sub(answer.Start).Seconds() / end.Sub(start).Seconds()
 	result.rates = make([]float64, len(answer.Results))
 	for index, count := range answer.Results {
 		result.rates[index] = count.Estimate / share / answer.End.Sub(answer.Start).Seconds()
@@ -199,6 +204,29 @@ func findLowestMissingShare(windows []window) float64 {
 		return 0
 	}
 	return slices.Min(shares)
+}
+
+// restorePeaks raises the rates of the slots that history has widened, which dilutes a short daily job. It puts a window's
+// excess over the quietest slot of the other days into one slot, up to the peak that all those days have. For example, if
+// they have slots of 100 and 3,100, an hour of 600 counts as 3,100, and one of 100 as 100.
+func restorePeaks(daySlots []window) {
+	exactDays := slices.DeleteFunc(slices.Collect(slices.Chunk(daySlots, daySlotCount)), func(slots []window) bool {
+		return slices.ContainsFunc(slots, func(w window) bool { return !w.hasRates() || w.widening > 1 })
+	})
+	for _, w := range daySlots {
+		if w.widening <= 1 || len(exactDays) == 0 {
+			continue
+		}
+		for index, rate := range w.rates {
+			floor, peak := math.Inf(1), math.Inf(1)
+			for _, slots := range exactDays {
+				var buffer [daySlotCount]float64
+				rates := appendRates(buffer[:0], slots, index)
+				floor, peak = min(floor, slices.Min(rates)), min(peak, slices.Max(rates))
+			}
+			w.rates[index] = max(rate, min(floor+w.widening*(rate-floor), peak))
+		}
+	}
 }
 
 // selectPeaks returns the highest rate of each key in windows, which it may modify.

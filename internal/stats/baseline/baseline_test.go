@@ -47,6 +47,30 @@ func newPulse(first, last time.Duration, rate float64) func(time.Duration) float
 	}
 }
 
+// newDailyJob returns 3,100 in the present slot of the last dayCount days, and otherwise 100.
+func newDailyJob(dayCount time.Duration) func(time.Duration) float64 {
+	return func(age time.Duration) float64 {
+		if age += 5 * time.Minute; age%day == 0 && age <= dayCount*day {
+			return 3100
+		}
+		return 100
+	}
+}
+
+// widenOldRanges replaces each range that is over two days old with its hour. The present hour of the day has rate, and another 100.
+func widenOldRanges(rate float64) func(*query.Answer) error {
+	return func(answer *query.Answer) error {
+		if now.Sub(answer.Start) > 2*day+time.Hour {
+			answer.Start = answer.Start.Truncate(time.Hour)
+			answer.End, answer.Results[0].Estimate = answer.Start.Add(time.Hour), 100*time.Hour.Seconds()
+			if answer.Start.Hour() == now.Hour() {
+				answer.Results[0].Estimate = rate * time.Hour.Seconds()
+			}
+		}
+		return nil
+	}
+}
+
 func setShare(share float64) func(*query.Answer) error {
 	return func(answer *query.Answer) error {
 		answer.Partial, answer.Coverage.EstimatedTrafficShare, answer.Coverage.EdgeEpochShare = true, share, share
@@ -83,6 +107,8 @@ func TestRateIgnoresWhatIsUnusual(t *testing.T) {
 		"outage of a small region":                       {history: history{time.Hour, newPulse(0, 40*time.Minute, 0), setOutageShare(0.99)}, expected: 100},
 		"long outage of a small region on the first day": {history: history{5 * time.Hour, newPulse(0, 3*time.Hour, 0), setOutageShare(0.99)}, expected: 100},
 		"long outage of the scope on the first day":      {history: history{5 * time.Hour, newPulse(0, 3*time.Hour, 0), setOutageShare(0)}, expected: 100},
+		"daily job, with only hours after two days":      {history: history{8 * day, newDailyJob(7), widenOldRanges(600)}, expected: 3100},
+		"two attacks, with only hours after two days":    {history: history{8 * day, newDailyJob(2), widenOldRanges(100)}, expected: 100},
 		"missing edges":                                  {history: history{8 * day, steady, setShare(0.8)}, expected: 125},
 		"mostly missing edges":                           {history: history{8 * day, steady, setShare(0.4)}, isUnknown: true, isProvisional: true},
 	} {
