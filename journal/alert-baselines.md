@@ -65,3 +65,7 @@ Edges know only the rule's minimum, and the leader reported one exceedance for e
 The week's model answers every range exactly. Real history has only hours after two days, except for the fleet's customers. On the virtual-time cluster, run for one hour of each day, a job of 10 minutes on its own port was usual for three days. From the fourth it fired daily: 28,000 packets/s against a usual 4,744, the mean of its hour.
 
 Taking the last two days alone would make two attacks at one time of day usual. An older hour now counts as a slot with all its excess, but only up to the peak of the newer days. So a job must be in the older days' volume too.
+
+## A new region
+
+A range of a region that began within it is not cut at that time, so the first slot's rate was too low by up to 60 times, and a rule on that region fired on steady traffic. A window that follows one without an edge is now dropped. Under `by: region`, and on the overview, no answer tells when one group began, so a new region is a new key there.

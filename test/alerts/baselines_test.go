@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/rivermark/sketchmon/internal/api"
 	"github.com/rivermark/sketchmon/internal/coordinator/alert"
 	"github.com/rivermark/sketchmon/internal/testcluster"
 	"github.com/rivermark/sketchmon/internal/testkit"
@@ -132,6 +133,24 @@ func TestRuleWithAnotherUnitOrScopeInheritsNoBaseline(t *testing.T) {
 				t.Errorf("the alert of %s has the baseline %+v", ended.Rule, ended.Baseline)
 			}
 		}
+	})
+}
+
+func TestBaselineOfANewRegionOmitsTheTimeBeforeIt(t *testing.T) {
+	runParallel(t, func(t *testing.T) {
+		f := startFleet(t, testcluster.Options{MemberCount: 1}, "fra-1")
+		// The region has traffic for a tenth of its first slot.
+		time.Sleep(time.Until(time.Now().Truncate(10 * time.Minute).Add(18*time.Minute + 45*time.Second)))
+		host := f.NewHost("sin-1")
+		host.ListFlows = func(epoch traffic.Epoch, _ traffic.Direction) []testcluster.Flow { return f.listFlows("sin-1", epoch) }
+		testkit.RequireNoError(t, host.Enroll(api.NewEdge{Region: "sin"}))
+		host.Start()
+		time.Sleep(2 * time.Minute)
+		rule := newRule("New", "sin", "")
+		rule.Above, rule.BaselineFactor = calmRate/10, 3
+		f.setRules(rule)
+		time.Sleep(12 * time.Minute)
+		f.expectFirings()
 	})
 }
 

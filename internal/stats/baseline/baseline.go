@@ -76,6 +76,8 @@ type window struct {
 	widening float64
 	// isRetained is set if history has the range, also with too few edges for rates.
 	isRetained bool
+	// isEmpty is set if the scope had no edge in the range.
+	isEmpty bool
 }
 
 func (w window) hasRates() bool { return w.rates != nil }
@@ -119,13 +121,22 @@ func Read(ctx context.Context, querier Querier, request query.Request, epoch tra
 		}
 	}
 	dropOutages(recent)
+	dropFirstWindows(recent)
 	reading := Reading{IsComplete: slices.ContainsFunc(windows, window.hasRates) || beforeOutage.hasRates()}
 	// In its first slot, a scope has only the minutes since then.
-	if end := limit.Add(-traffic.EpochDuration).Truncate(time.Minute); !reading.IsComplete && end.After(recentEnd) {
-		startRead(&recent[0], recentEnd, end.Sub(recentEnd))
+	if end := limit.Add(-traffic.EpochDuration).Truncate(time.Minute); !reading.IsComplete {
+		if slices.ContainsFunc(recent, func(w window) bool { return w.isEmpty }) {
+			// An answer is cut at the first edge of the cluster, but not at that of a later scope.
+			for index := range recent {
+				startRead(&recent[index], end.Add(-time.Duration(index+1)*time.Minute), time.Minute)
+			}
+		} else if end.After(recentEnd) {
+			startRead(&recent[0], recentEnd, end.Sub(recentEnd))
+		}
 		if err := group.Wait(); err != nil {
 			return Reading{}, err
 		}
+		dropFirstWindows(recent)
 	}
 	reading.LacksShard = beforeOutage.lacksShard || slices.ContainsFunc(windows, func(w window) bool { return w.lacksShard })
 	reading.IsComplete = reading.IsComplete && !reading.LacksShard
@@ -151,6 +162,8 @@ func readWindow(ctx context.Context, querier Querier, request query.Request, sta
 	request.Start, request.End = start, end
 	answer, err := querier.Query(ctx, request)
 	switch {
+	case errors.Is(err, query.ErrEmptyScope):
+		return window{isEmpty: true}, nil
 	case errors.Is(err, query.ErrNotFound), errors.Is(err, query.ErrBadRequest): // The scope or the pushed field may be newer than the range.
 		return window{}, nil
 	case err != nil:
@@ -184,6 +197,15 @@ func dropOutages(windows []window) {
 	for index := range windows {
 		if isOutage(windows[index].missingShare, lowest) {
 			windows[index].rates = nil
+		}
+	}
+}
+
+// dropFirstWindows drops each of windows, which descend in time, that follows an empty one. The scope began within it, so its rates are too low.
+func dropFirstWindows(windows []window) {
+	for index := 1; index < len(windows); index++ {
+		if windows[index].isEmpty {
+			windows[index-1].rates = nil
 		}
 	}
 }
