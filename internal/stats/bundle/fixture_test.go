@@ -35,6 +35,8 @@ type testEdge struct {
 	maxError   float64
 	// exporterRate samples before weight does. threshold compacts the table of customers. 0 is neither.
 	exporterRate, threshold uint64
+	// shortFactor, unless it is 0, is that of a plan with a byte target.
+	shortFactor float64
 }
 
 // drawBinomial takes time in proportion to its result.
@@ -91,6 +93,7 @@ func (e *testEdge) seal(t testing.TB, random *rand.Rand) (encoded, feed []byte) 
 	for _, direction := range max(e.directions, traffic.IngressOnly).List() {
 		m := e.measure(direction, random)
 		options := summary.Options{Edge: e.id, Schema: m.Schema, Quantum: e.allowance.Quantum, UnroundedKeys: map[traffic.Dimension][]traffic.Key{traffic.Customer: e.watched}}
+		options.HasFineLengths, options.ShortFactor = e.shortFactor > 0, e.shortFactor
 		own := summary.Seal(options, *m, random)
 		if encoded != nil {
 			var err error

@@ -13,13 +13,14 @@ import (
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
-// queryCounts is "query [from=MARK] [to=MARK] [region=REGION] [edge=NAME] [by-customer] [from-rows] [NODES]". It asks the first of
+// queryCounts is "query [from=MARK] [to=MARK] [region=REGION] [edge=NAME] [by-customer] [from-rows] [check-bounds] [NODES]". It asks the first of
 // NODES for the ingress packets from the epoch of from until before that of to. The default end is the last epoch whose
 // summaries are due, and the default length one epoch.
 //
 // It prints whether the answer is complete, and compares each key's count with the hosts' true traffic: "exact", "short"
 // or "excessive". A complete answer that is not exact fails the test, unless the line has the flag
-// may-be-wrong, for a known bug or a case outside the fault model.
+// may-be-wrong, for a known bug or a case outside the fault model. With check-bounds, each interval must hold the true
+// count of the covered edges.
 func queryCounts(s *Scenario, line *Line) (string, error) {
 	end := s.FindMark(line, "to", traffic.EpochAt(time.Now().Add(-3*time.Second-time.Millisecond)))
 	first := s.FindMark(line, "from", end-1)
@@ -33,7 +34,7 @@ func queryCounts(s *Scenario, line *Line) (string, error) {
 	} else {
 		request.Start, request.End = first.Start(), end.Start()
 	}
-	mayBeWrong := line.Flag("may-be-wrong")
+	mayBeWrong, checksBounds := line.Flag("may-be-wrong"), line.Flag("check-bounds")
 	answer, err := s.ListSelectedNodes(line)[0].Client.Query(s.T.Context(), request)
 	if err != nil {
 		return "", err
@@ -46,11 +47,28 @@ func queryCounts(s *Scenario, line *Line) (string, error) {
 	for _, result := range answer.Results {
 		actual[result.Key] = result.Estimate
 	}
+	if checksBounds {
+		s.checkBounds(line, request, answer, first, end)
+	}
 	verdict := compareCounts(actual, expected)
 	if !answer.Partial && verdict != "exact" && !mayBeWrong {
 		s.T.Errorf("%s: a complete answer has the counts %v, expected %v", line.Pos, actual, expected)
 	}
 	return describeAnswer(answer, verdict), nil
+}
+
+func (s *Scenario) checkBounds(line *Line, request query.Request, answer *query.Answer, first, end traffic.Epoch) {
+	expected := map[string]float64{}
+	for _, request.Edge = range answer.Coverage.Covered {
+		for key, count := range s.countTruePackets(request, first, end) {
+			expected[key] += count
+		}
+	}
+	for _, result := range answer.Results {
+		if count := expected[result.Key]; count < result.Lower || count > result.Upper {
+			s.T.Errorf("%s: key %s has the bounds %g to %g, expected them to hold %g", line.Pos, result.Key, result.Lower, result.Upper, count)
+		}
+	}
 }
 
 func (s *Scenario) countTruePackets(request query.Request, first, end traffic.Epoch) map[string]float64 {

@@ -5,7 +5,9 @@ import (
 	"encoding/binary"
 	"encoding/gob"
 	"os"
+	"strings"
 	"testing"
+	"unsafe"
 
 	"github.com/cilium/ebpf"
 
@@ -85,4 +87,20 @@ func TestUpgradeFromLastReleaseLosesNoPacket(t *testing.T) {
 	f.restart(t)
 	f.setClock(testEpoch.End())
 	assertExact(t, f.Collect(testEpoch), portCounts{53: {Packets: 106, Bytes: 10_600}})
+}
+
+// startMigration copies the settings byte by byte, and indexes the old batches by the size of a kernelBatch.
+func TestMigratedMapsHaveLayoutOfLastRelease(t *testing.T) {
+	released, err := os.ReadFile("testdata/94e35a2e-format.txt")
+	testkit.RequireNoError(t, err)
+	_, expected, _ := strings.Cut(string(released), " TAIOffset ")
+	if _, actual, _ := strings.Cut(describeFormat(), " TAIOffset "); actual != expected || expected == "" {
+		t.Errorf("kernelSettings has the format %q, expected %q; convert the settings in startMigration", actual, expected)
+	}
+	spec, err := ebpf.LoadCollectionSpec("testdata/94e35a2e-sampler.o")
+	testkit.RequireNoError(t, err)
+	actualSizes := [...]uint32{uint32(unsafe.Sizeof(kernelSettings{})), uint32(unsafe.Sizeof(kernelBatch{})), uint32(unsafe.Sizeof(releasedState{}))}
+	if expected := [...]uint32{spec.Variables["settings"].Size(), spec.Maps["batches"].ValueSize, spec.Maps["states"].ValueSize}; actualSizes != expected {
+		t.Errorf("the settings, a batch and a state have %v bytes, expected %v", actualSizes, expected)
+	}
 }
