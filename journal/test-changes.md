@@ -81,3 +81,5 @@ A verdict is from reading the code, unless it names a run. The runs shared a loa
 | The BGP test runs the announcer through `/usr/bin/env` | Follows the manual, from which it reads the command's flags. No limit changed. |
 | The week's fixed thresholds get the baselines' clearing margin | Fair: it favors the alternative to which the baselines are compared. |
 | The pause of the baselines' test is 800 packets/s, not 1,500 | Follows the documented clearing threshold of 894, but left 1,500 untested. The test now has both, and requires the alerts to go on at 1,500. |
+| `sflow/listener_linux_test.go` follows the socket into `input/telemetry` | As strict: only names changed, and `ReceiveUntil` no longer returns an error. |
+| The test of softflowd has a background of 3,000 packets/s, and sends a fixed 20,000 frames | As strict in what it asserts, which is unchanged. The exporter really was silent before. It covers no quiet exporter, which `netflow/domains_test.go` and `TestSilence` do. |

@@ -988,7 +988,7 @@ components:
       enum: [no_summary, started_mid_epoch, paused, dead_input, egress_drops, clock_offset, clock_step, clock_unverified, unknown_sampling_rate,
         identity_conflict, configuration_mismatch, shard_unreachable, shard_refused, not_retained, not_recorded, direction_not_counted, counted_loss,
         pull_unsupported, pull_unreachable, pull_timeout, pull_limited, pull_mismatch, samples_not_retained, field_not_observed,
-        no_template, sequence_gap, silent_exporter, unsupported_records, delay_exceeded]
+        no_template, sequence_gap, silent_exporter, unsupported_records, delay_exceeded, wrong_layer]
     Problem:
       description: An RFC 9457 problem document.
       type: object

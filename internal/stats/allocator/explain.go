@@ -25,7 +25,7 @@ var reasons = map[Constraint]string{
 	ConstraintUnplannedLoad:     "traffic that changed after the rates were fixed, or an edge without a current plan",
 	ConstraintSummaryBytes:      "the byte limit of a summary (budgets.summary_bytes)",
 	ConstraintDistinctKeys:      "an edge that samples more distinct keys than its tables hold, as in a flood from random sources",
-	ConstraintExporterRate:      "the sampling rate of an upstream sFlow exporter",
+	ConstraintExporterRate:      "the sampling rate of an sFlow or NetFlow exporter",
 	ConstraintFleetSummaryBytes: "the fleet's uplink budget (budgets.fleet_summary_bytes)",
 	ConstraintPolicy:            "the comparison policy",
 }
