@@ -83,3 +83,8 @@ A verdict is from reading the code, unless it names a run. The runs shared a loa
 | The pause of the baselines' test is 800 packets/s, not 1,500 | Follows the documented clearing threshold of 894, but left 1,500 untested. The test now has both, and requires the alerts to go on at 1,500. |
 | `sflow/listener_linux_test.go` follows the socket into `input/telemetry` | As strict: only names changed, and `ReceiveUntil` no longer returns an error. |
 | The test of softflowd has a background of 3,000 packets/s, and sends a fixed 20,000 frames | As strict in what it asserts, which is unchanged. The exporter really was silent before. It covers no quiet exporter, which `netflow/domains_test.go` and `TestSilence` do. |
+| `TestViewCountsWholeBundlesOnly` loses two cases to `TestBundleThatLostAMemberBoundsTheOthersAndIsDegraded` | Outdated by the fix; stricter. A scenario now reaches that state by two restores, and fails without the excess. |
+| `bundleCodec` and `impersonate` decompress a batch; each node's file system can stall; `TestSlicesPartitionTheFleet` passes a workload | As strict: no expectation changed. |
+| `TestCountsRingOverflow` expects twice the capacity, and `TestWakeupsDrainRingWithinEpoch` sends twice the packets | As strict: the same bytes of samples, and both counts are exact. |
+| `TestUpgradeFromLastReleaseLosesNoPacket` replaces `TestMapsHaveLayoutOfLastRelease`, and the check of a batch's size is gone | **Weaker:** nothing pinned the settings, which the migration copies byte by byte, or the size by which it indexes the old batches. `TestMigratedMapsHaveLayoutOfLastRelease` pins both. The replacement also encodes the handover with today's types, so `TestUpgradeIsExactOrMarked` runs the released binary. |
+| `TestSnapshotHoldsEveryField` has 2,000 frames, and `TestSmallIdleFleetMeetsTargetsInItsFirstEpoch` also 500 edges | Stricter. |
