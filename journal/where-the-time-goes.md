@@ -144,3 +144,7 @@ In the last case the run was ended without an audit, so only its live answers we
 - The first full run reported wrong totals. Four load machines had computed another first epoch than the checker, and so replayed the other of the two epochs. The checker was right to refuse them.
 - The checker's scrapes timed out under overload, and loaded the cluster besides, because `/metrics` queries every shard. It now asks for `process_only`.
 - A full-size run looked cheap to prepare. It takes 100 core-minutes, and needed over 20 GB until the simulation stopped retaining each edge's flows.
+
+## Third question
+
+History, the direct path and relays now take less CPU, answers abridge their missing edges, and queries have a CPU budget. Do three 8-core machines carry `global` with relays, and do they recover from a power loss under 500 clients, over 100 epochs? One machine cannot tell, for the reasons above.
