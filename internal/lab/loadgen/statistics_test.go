@@ -1,6 +1,10 @@
 package loadgen
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/rivermark/sketchmon/internal/api"
+)
 
 func TestPercentilesUseNearestRankAndCountFailures(t *testing.T) {
 	var collected latencies
@@ -23,5 +27,18 @@ func TestMetricsSumEachMachineAndOmitCoordinatorsThatRestartedOrDidNotAnswer(t *
 		map[target]metricValues{{"a", "0"}: scrape(1, 400, 7), {"a", "1"}: scrape(1, 0, 2), {"b", "0"}: scrape(1, 15, 2), {"c", "0"}: scrape(2, 3, 1), {"d", "0"}: scrape(1, 50, 50)})
 	if expected := (LiveStatistics{WireBytes: 305, CoordinatorCPUSeconds: 3, UnscrapedCount: 2}); actual != expected {
 		t.Errorf("statistics %+v, expected %+v", actual, expected)
+	}
+}
+
+func TestHistoryBytesNeedEveryShardThatHasEdges(t *testing.T) {
+	members := []api.CoordinatorStatus{{Name: "a.1", Machine: "a"}, {Name: "b.1", Machine: "b"}}
+	control := api.ShardStatus{Coordinators: members}
+	leaderless := api.ShardStatus{Coordinators: members, EdgeCount: 5}
+	described := api.ShardStatus{Coordinators: members, EdgeCount: 5, History: &api.HistoryStatus{BytesAfter30Days: 100, CoarseningFactor: 2}}
+	var report CheckReport
+	report.recordHistory([]api.ShardStatus{control, described, described})
+	report.recordHistory([]api.ShardStatus{control, described, leaderless})
+	if report.HistoryBytes != 200 || report.HistoryCoarsening != 2 {
+		t.Errorf("%d bytes at a coarsening of %d, expected 200 at 2", report.HistoryBytes, report.HistoryCoarsening)
 	}
 }
