@@ -88,3 +88,7 @@ A verdict is from reading the code, unless it names a run. The runs shared a loa
 | `TestCountsRingOverflow` expects twice the capacity, and `TestWakeupsDrainRingWithinEpoch` sends twice the packets | As strict: the same bytes of samples, and both counts are exact. |
 | `TestUpgradeFromLastReleaseLosesNoPacket` replaces `TestMapsHaveLayoutOfLastRelease`, and the check of a batch's size is gone | **Weaker:** nothing pinned the settings, which the migration copies byte by byte, or the size by which it indexes the old batches. `TestMigratedMapsHaveLayoutOfLastRelease` pins both. The replacement also encodes the handover with today's types, so `TestUpgradeIsExactOrMarked` runs the released binary. |
 | `TestSnapshotHoldsEveryField` has 2,000 frames, and `TestSmallIdleFleetMeetsTargetsInItsFirstEpoch` also 500 edges | Stricter. |
+| `packed_test.go` replaces `shortentry_test.go` | **Weaker** for bias: it allowed a tenth of a deviation in every value. It now also limits their common bias, to about a thousandth. Its higher limit for one variance follows the shorter mantissa. |
+| `FuzzDecodeBlock` allows entries of 5 bytes | As strict: that is a key of one byte and the shortest packed counts. |
+| The budget's tests expect 20 GB in `RowTargetBytes`, and cover rows above 80 GB | Stricter: the limit for deletion is checked on a wider range. |
+| `awaitedCount` of the commit queue follows `entryInterval`; the test of idle connections uses the batched listener | As strict: the same number of entries, and the listener that coordinators use. |

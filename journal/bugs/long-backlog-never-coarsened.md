@@ -5,3 +5,5 @@ The controller of [overload](../history-overload.md) compared the lengths of pla
 The controller now adds the unrecorded units beyond the plan, which it counts once a minute. The distance between the index and the newest epoch would be cheaper, but it also grows while a backlog shrinks slowly, since the newest epochs are recorded first.
 
 The earlier test grew its backlog from 0, and reached the highest factor before the plan's limit. `TestBacklogBeyondThePlanCoarsensOnlyWhileItGrows` starts beyond it.
+
+A failed job also discarded the controller, together with the planner. On a leader with 2% of a core, a record timed out within eight minutes, and each step needs two undisturbed ones. The controller now lasts until the next election.

@@ -132,3 +132,31 @@ func TestBacklogBeyondThePlanCoarsensOnlyWhileItGrows(t *testing.T) {
 		}
 	}
 }
+
+// An overloaded leader's jobs time out, and each failure ends Writer.Run.
+func TestCoarseningOutlastsAFailedJobButNotAnElection(t *testing.T) {
+	f := newFixture(t)
+	f.setBudget(math.MaxInt64, math.MaxInt64)
+	f.advance(2)
+	f.progress.Last += 2 * maxWaitingJobCount
+	runEpochs := func(epochCount int) uint32 {
+		for index := range epochCount {
+			f.progress.Last, f.progress.Now = f.progress.Last+1, f.progress.Now.Add(traffic.EpochDuration)
+			if f.progress.Feed = f.buildFeed(); index%10 == 0 {
+				f.writer.committer = nil
+			}
+			if index%2 == 0 {
+				_, err := f.runJob(f.db)
+				testkit.RequireNoError(t, err)
+			}
+		}
+		return f.readUsage().GetOverloadCoarsening()
+	}
+	if actual := runEpochs(60); actual != maxOverloadCoarsening {
+		t.Errorf("the coarsening with failing jobs is %d, expected %d", actual, maxOverloadCoarsening)
+	}
+	f.progress.IsReconnecting = true
+	if actual := runEpochs(2); actual != 0 {
+		t.Errorf("the coarsening after an election is %d, expected 0", actual)
+	}
+}

@@ -29,6 +29,8 @@ func TestPackedCountsAreUnbiasedAndNeverUnderstateTheirVariance(t *testing.T) {
 		return min(max(low*math.Pow(high/low, 1.25*random.Float64()-0.125), low), high)
 	}
 	var growthSum, growthCount float64
+	// biasSums has the sum of each mean's error in deviations. A bill adds thousands of periods, and so any common bias.
+	biasSums := map[traffic.Measure]float64{}
 	for range 2000 {
 		counts := makeCounts(drawBetween(0x1p-4, 0x1.fffp57), drawBetween(0x1.001p-27, 7.99), drawBetween(2.001, 16383), drawBetween(0.501, 23.9))
 		var sum, squaredErrors summary.Counts
@@ -57,7 +59,13 @@ func TestPackedCountsAreUnbiasedAndNeverUnderstateTheirVariance(t *testing.T) {
 			if math.Abs(mean.Value-expected.Value) > 5.7*0.39*math.Sqrt(expected.Variance/drawCount) || mean.Variance < expected.Variance*0.98+errorVariance {
 				t.Fatalf("%+v has the mean %+v, and its rounding the variance %g", expected, mean, errorVariance)
 			}
+			biasSums[measure] += (mean.Value - expected.Value) / math.Sqrt(expected.Variance)
 			growthSum, growthCount = growthSum+mean.Variance/expected.Variance, growthCount+1
+		}
+	}
+	for measure, biasSum := range biasSums {
+		if limit := 4.6 * 0.25 * math.Sqrt(growthCount/2/drawCount); math.Abs(biasSum) > limit {
+			t.Errorf("the biases of the %s sum to %g deviations, expected at most %g", measure, biasSum, limit)
 		}
 	}
 	if growth := growthSum / growthCount; growth > 1.04 {

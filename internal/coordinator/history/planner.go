@@ -120,11 +120,14 @@ func (p *planner) makePlan(db pebble.Reader, progress Progress) (*plan, error) {
 		planner: p, Progress: progress, db: db, index: index, first: traffic.Epoch(index.GetFirstEpoch()),
 		next: traffic.Epoch(index.GetNextEpoch()), horizon: traffic.Epoch(index.GetHorizonEpoch()),
 	}
-	if err := result.listJobs(); err != nil {
-		return nil, err
+	if progress.IsReconnecting {
+		p.overload = overloadController{} // That of an earlier term can be of any age.
+	}
+	if err := result.listJobs(); err != nil || progress.IsReconnecting {
+		return result, err
 	}
 	jobCount, err := result.countWaitingJobs()
-	p.overload.observePlan(jobCount, len(progress.Backfills) > 0 || progress.IsReconnecting, progress.Now)
+	p.overload.observePlan(jobCount, len(progress.Backfills) > 0, progress.Now)
 	return result, err
 }
 

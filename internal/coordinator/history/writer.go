@@ -161,7 +161,8 @@ func (w *Writer) planJobs(ctx context.Context, db pebble.Reader, readProgress fu
 			return nil, err
 		}
 		if w.committer == nil || !w.committer.canContinue(index) {
-			w.committer, w.planner = newCommitter(ctx, w, index), planner{}
+			// A job that has timed out must not end the coarsening of an overloaded leader.
+			w.committer, w.planner = newCommitter(ctx, w, index), planner{overload: w.planner.overload}
 		}
 	}
 	progress, err := readProgress()
