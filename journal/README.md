@@ -51,6 +51,7 @@ Each file records one design decision: the problem, every option with its number
 - [NetFlow and IPFIX](netflow.md)
 - [Customer lookup](customer-lookup.md)
 - [Customers that share an address](customer-ports.md)
+- [Customer maps as patches](customer-map-patches.md)
 
 ## Edges
 
@@ -118,6 +119,7 @@ Each file records one design decision: the problem, every option with its number
 - [Decoding a live summary once](decode-once.md)
 - [Connections without a goroutine](idle-connections.md)
 - [The relay's process: channels, routes and batches](relay-process.md)
+- [What is left of the bytes, the CPU and the delay with relays](relay-costs.md)
 - [History within a disk budget, for thousands of regions](history-budget.md)
 - [Summing only the keys that history keeps](history-presampling.md)
 - [Storing counts at the precision that they have](history-packed-counts.md)

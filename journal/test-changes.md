@@ -92,3 +92,6 @@ A verdict is from reading the code, unless it names a run. The runs shared a loa
 | `FuzzDecodeBlock` allows entries of 5 bytes | As strict: that is a key of one byte and the shortest packed counts. |
 | The budget's tests expect 20 GB in `RowTargetBytes`, and cover rows above 80 GB | Stricter: the limit for deletion is checked on a wider range. |
 | `awaitedCount` of the commit queue follows `entryInterval`; the test of idle connections uses the batched listener | As strict: the same number of entries, and the listener that coordinators use. |
+| The test of skipped sections expects the exact covered volume, and the BGP test passes the manual's `--prefixes` through ExaBGP | Stricter. |
+| Two lines of a range's table say `first cause` | Follows the new wording; the counts are unchanged. |
+| `TestBaselineOfANewRegionOmitsTheTimeBeforeIt` sets its rule after 2 minutes, not 90 s | A new test, whose first version had no whole minute of history. Its author states that it fails without the fix. |
