@@ -45,6 +45,17 @@ func (e *Estimates) EstimateUnknownLoads(ctx context.Context, counted *coverage.
 	counted.EstimateUnknownLoads(e.FindLastLoad, direction)
 }
 
+// ApplyRecordedLoads gives the missing edges of counted that have no load the one with which history has recorded their gap in epoch.
+func (e *Estimates) ApplyRecordedLoads(counted *coverage.Counted, epoch traffic.Epoch, direction traffic.Direction) {
+	if len(counted.ListUnknownLoads()) == 0 {
+		return
+	}
+	recorded := e.readRecordedLoads(epoch)
+	counted.EstimateUnknownLoads(func(id traffic.EdgeID, direction traffic.Direction) coverage.Load {
+		return recorded[id].Loads[direction]
+	}, direction)
+}
+
 func (e *Estimates) hasLastLoad(id traffic.EdgeID) bool { return e.lastLoads.find(id).isUsable() }
 
 // searchLoads adds to lastLoads what this shard has stored of the edges, or else what their other shards know.

@@ -167,5 +167,9 @@ func (r *Router) queryOwnRows(ctx context.Context, state *store.State, request *
 	roster := r.epochs.LoadRangeRoster(state.Catalog, r.member.Shard, history.NewRange(request.Epoch, request.EpochCount))
 	reply, err := r.rows.Query(ctx, state, roster, request)
 	r.member.Node.ReportReadError(err)
+	if err == nil {
+		// An outage can have begun long before the range, so that no rows near it have the edge's load.
+		r.epochs.ApplyRecordedLoads(&reply.Coverage, request.Epoch, request.Direction)
+	}
 	return reply, err
 }

@@ -109,7 +109,11 @@ func (r *Reader) Query(ctx context.Context, state *store.State, roster *aggregat
 		if err != nil {
 			return nil, err
 		}
-		view := &aggregate.View{Table: count.Table, Coverage: selection.ProveCoverage(roster.Expect(request.Scope), count), Revision: uint64(selection.CountedCount)}
+		gapLoads, err := selection.ReadGapLoads(ctx, request.Rows.CostShare)
+		if err != nil {
+			return nil, err
+		}
+		view := &aggregate.View{Table: count.Table, Coverage: selection.ProveCoverage(roster.Expect(request.Scope), count, gapLoads), Revision: uint64(selection.CountedCount)}
 		reply, err := query.LocalShard{Source: source{request, roster, view, count.Groups}}.Query(ctx, request)
 		if err != nil {
 			return nil, err

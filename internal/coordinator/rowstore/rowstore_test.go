@@ -185,7 +185,7 @@ func TestGapsNameEveryEdgeEpochThatIsNotCounted(t *testing.T) {
 	for _, member := range scope.Members {
 		memberships = append(memberships, aggregate.Membership{Edge: *member.Edge, EpochCount: int(member.End - max(member.First, firstMinute))})
 	}
-	counted := selection.ProveCoverage(aggregate.NewRangeRoster(memberships).Expect(aggregate.Scope{}), nil)
+	counted := selection.ProveCoverage(aggregate.NewRangeRoster(memberships).Expect(aggregate.Scope{}), nil, nil)
 	if !counted.Covered.Equals(roaring.BitmapOf(1, 4, 7, 9)) || counted.MissingEdgeEpochCount != 8 || len(counted.Degraded) != 1 || counted.Degraded[0].LostPackets != 10 {
 		t.Errorf("the coverage is %+v, expected edges 1, 4, 7 and 9, 8 missing edge-epochs, and a loss of 10", counted)
 	}

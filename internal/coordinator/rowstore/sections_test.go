@@ -38,7 +38,7 @@ func TestSkippedSectionsLeaveTheCountsTheTotalAndTheGaps(t *testing.T) {
 		if gaps := selection.Gaps; count.SelectedTotal.Packets.Value != expectedTotal || len(gaps) != 1 || gaps[0].Edge != silentEdge {
 			t.Errorf("the total is %+v and the gaps are %v, expected %g and one of edge %d", count.SelectedTotal, gaps, expectedTotal, silentEdge)
 		}
-		if covered := selection.ProveCoverage(coverage.Expected{IDs: roaring.New()}, count).Traffic[coverage.PacketsIndex].Covered; covered != expectedTotal {
+		if covered := selection.ProveCoverage(coverage.Expected{IDs: roaring.New()}, count, nil).Traffic[coverage.PacketsIndex].Covered; covered != expectedTotal {
 			t.Errorf("the covered volume is %g, expected %g", covered, expectedTotal)
 		}
 		for customer, expected := range expectedCounts {

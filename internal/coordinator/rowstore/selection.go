@@ -3,6 +3,7 @@ package rowstore
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -194,8 +195,10 @@ func (s *Selection) FindCoarsestTier(tier int) int {
 }
 
 // ProveCoverage returns the coverage of the selection. expected lists the edges of Scope.Members, and count is a result of s.
-func (s *Selection) ProveCoverage(expected coverage.Expected, count *Count) coverage.Counted {
+// gapLoads is the result of ReadGapLoads, or nil.
+func (s *Selection) ProveCoverage(expected coverage.Expected, count *Count, gapLoads map[traffic.EdgeID]coverage.Load) coverage.Counted {
 	tally := coverage.NewTally()
+	maps.Copy(tally.Loads, gapLoads)
 	tally.Covered, tally.ExemptCount = s.covered.Clone(), s.exemptCount
 	tally.CoveredVolume = coverage.Volume{float64(s.Totals[samplerow.TotalPackets]), float64(s.Totals[samplerow.TotalBytes])}
 	// Totals then include other edges, beside which the loss of a small scope would vanish.

@@ -254,6 +254,34 @@ func (r *spanReader) sumPages(segment storedSegment, edges *[samplerow.MinuteEpo
 		riseID  uint32
 	}
 	sums := map[planKey]*samplerow.Totals{}
+	_, err := r.visitSections(segment, edges, &r.sections, func(section *samplerow.Section) {
+		key := planKey{section.TableID, section.RiseID}
+		if sums[key] == nil {
+			sums[key] = new(samplerow.Totals)
+		}
+		sums[key].Add(&section.Totals)
+		if section.Degradation != samplerow.NotDegraded {
+			addEdgeTotals(r.losses, section.Edge, &section.Totals)
+		}
+		if r.scope.SumsEdges {
+			addEdgeTotals(r.EdgeTotals, section.Edge, &section.Totals)
+		}
+	})
+	if err != nil {
+		return err
+	}
+	for key, sum := range sums {
+		r.Totals.Add(sum)
+		r.addLimits(limitsKey{key.tableID, minTier}, segment.newLimits(sum, key.riseID))
+	}
+	return nil
+}
+
+// visitSections calls visit for the sections of edges, which is indexed by epoch offset, and returns the number of
+// sections in the pages that it has decoded. buffer is the memory of a decoded page.
+func (s *Selection) visitSections(
+	segment storedSegment, edges *[samplerow.MinuteEpochCount]*roaring.Bitmap, buffer *[]samplerow.Section, visit func(*samplerow.Section),
+) (decodedCount int, _ error) {
 	for index, page := range segment.marker.GetPages() {
 		isNeeded := slices.ContainsFunc(edges[:], func(ids *roaring.Bitmap) bool {
 			return ids != nil && ids.IntersectsWithInterval(uint64(page.GetFirstEdge()), uint64(page.GetLastEdge())+1)
@@ -261,35 +289,22 @@ func (r *spanReader) sumPages(segment storedSegment, edges *[samplerow.MinuteEpo
 		if !isNeeded {
 			continue
 		}
-		err := visitValue(r.db, segment.id.encodePartKey(kindPage, index), func(value []byte) (err error) {
-			r.sections, err = samplerow.DecodeSections(r.sections[:0], value, maxPageSectionCount)
+		err := visitValue(s.db, segment.id.encodePartKey(kindPage, index), func(value []byte) (err error) {
+			*buffer, err = samplerow.DecodeSections((*buffer)[:0], value, maxPageSectionCount)
 			return err
 		})
 		if err != nil {
-			return err
+			return 0, err
 		}
-		for position := range r.sections {
-			section := &r.sections[position]
+		decodedCount += len(*buffer)
+		for position := range *buffer {
+			section := &(*buffer)[position]
 			if ids := edges[section.EpochOffset]; ids != nil && ids.Contains(uint32(section.Edge)) {
-				key := planKey{section.TableID, section.RiseID}
-				if sums[key] == nil {
-					sums[key] = new(samplerow.Totals)
-				}
-				sums[key].Add(&section.Totals)
-				if section.Degradation != samplerow.NotDegraded {
-					addEdgeTotals(r.losses, section.Edge, &section.Totals)
-				}
-				if r.scope.SumsEdges {
-					addEdgeTotals(r.EdgeTotals, section.Edge, &section.Totals)
-				}
+				visit(section)
 			}
 		}
 	}
-	for key, sum := range sums {
-		r.Totals.Add(sum)
-		r.addLimits(limitsKey{key.tableID, minTier}, segment.newLimits(sum, key.riseID))
-	}
-	return nil
+	return decodedCount, nil
 }
 
 // gapTracker turns the edges that have one reason in each of successive epochs into gaps. Its work is that of the changes.
