@@ -18,7 +18,7 @@ const (
 	maxCallMinuteCount, callBytes = 64, 1 << 20
 	// callTimeout exceeds the leader's wait for the other edges, and for another shard.
 	callTimeout = 45 * time.Second
-	// finalRetryDelay separates the calls of Deliver after a failure.
+	// finalRetryDelay separates the calls of Deliver after a failure or a deferral.
 	finalRetryDelay = 500 * time.Millisecond
 )
 
@@ -41,7 +41,8 @@ func (s *Sender) Deliver(ctx context.Context) {
 	s.Stop()
 	for ctx.Err() == nil {
 		hasSent, err := s.sendMinutes(ctx, true)
-		if err != nil {
+		// A minute that a shard has deferred is due again after promptDelay.
+		if err != nil || !hasSent && s.isDeferred && len(s.listSendableMinutes(time.Now().Add(promptDelay), true)) > 0 {
 			wait.Sleep(ctx, finalRetryDelay)
 		} else if !hasSent {
 			return
@@ -55,9 +56,9 @@ func (s *Sender) deleteOpenMinutes(minutes []traffic.Epoch) []traffic.Epoch {
 	return slices.DeleteFunc(minutes, func(minute traffic.Epoch) bool { return minute+samplerow.MinuteEpochCount-1 > last })
 }
 
-// listSendableMinutes returns the due minutes that will get no further rows, and whose summaries the shards have.
-func (s *Sender) listSendableMinutes(isFinal bool) []traffic.Epoch {
-	minutes := s.spool.listDueMinutes(time.Now(), s.link.MayLackRows)
+// listSendableMinutes returns the minutes that are due at dueTime, that will get no further rows, and whose summaries the shards have.
+func (s *Sender) listSendableMinutes(dueTime time.Time, isFinal bool) []traffic.Epoch {
+	minutes := s.spool.listDueMinutes(dueTime, s.link.MayLackRows)
 	if !isFinal {
 		minutes = s.deleteOpenMinutes(minutes)
 	}
@@ -78,7 +79,7 @@ func (s *Sender) sendMinutes(ctx context.Context, isFinal bool) (hasSent bool, _
 	request := &rowpb.SubmitRequest{IsUrgent: isFinal}
 	sizes := map[traffic.Epoch]int64{}
 	requestBytes := 0
-	for _, minute := range s.listSendableMinutes(isFinal) {
+	for _, minute := range s.listSendableMinutes(time.Now(), isFinal) {
 		if len(sizes) == maxCallMinuteCount || requestBytes >= callBytes {
 			break
 		}
@@ -102,6 +103,7 @@ func (s *Sender) sendMinutes(ctx context.Context, isFinal bool) (hasSent bool, _
 	if err != nil {
 		return true, err
 	}
+	s.isDeferred = len(response.GetDeferredMinutes()) > 0
 	for minute, size := range sizes {
 		if len(response.GetReceipts()) == 0 || slices.Contains(response.GetDeferredMinutes(), int64(minute)) {
 			s.spool.postpone(minute, time.Now())

@@ -1,10 +1,12 @@
 package rowsender
 
 import (
+	"context"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/rivermark/sketchmon/internal/stats/samplerow"
 	"github.com/rivermark/sketchmon/internal/testkit"
@@ -31,5 +33,35 @@ func TestRowsOfAHeldEpochStayMarkedUntilItsClockIsConfirmed(t *testing.T) {
 		if actual := block.FindSection(offset).Degradation; actual != expected {
 			t.Errorf("epoch %d has the degradation %d, expected %d", 6+offset, actual, expected)
 		}
+	}
+}
+
+// deferringLink defers the minutes of its first call, and stores those of any later one.
+type deferringLink struct {
+	Link
+	callCount int
+}
+
+func (l *deferringLink) SubmitRows(_ context.Context, request *rowpb.SubmitRequest) (*rowpb.SubmitResponse, error) {
+	response := &rowpb.SubmitResponse{Receipts: []*rowpb.Receipt{{}}}
+	if l.callCount++; l.callCount == 1 {
+		response.DeferredMinutes = []int64{request.GetBlocks()[0].GetMinute()}
+	}
+	return response, nil
+}
+
+func (*deferringLink) MayLackRows(*rowpb.Receipt) bool { return false }
+
+func TestDeliverSendsADeferredMinuteAgain(t *testing.T) {
+	sender := New(Config{
+		DataDirectory: t.TempDir(), SpoolBytes: 1 << 20, Logger: slog.New(slog.DiscardHandler),
+		Now: time.Now, ListUnsentEpochs: func() []traffic.Epoch { return nil },
+	})
+	link := &deferringLink{}
+	sender.link, sender.cancel = link, func() {}
+	population := samplerow.Population{Epoch: 6, Probability: 1, RetainedProbability: 1, Samples: slices.Values([]*traffic.Sample{})}
+	sender.spoolBlock(SealedEpoch{Epoch: 6}, samplerow.Draw(population, &rowpb.Plan{}, &samplerow.Table{}, rand.New(rand.NewPCG(1, 1))))
+	if sender.Deliver(t.Context()); link.callCount != 2 {
+		t.Errorf("Deliver made %d calls, expected 2", link.callCount)
 	}
 }

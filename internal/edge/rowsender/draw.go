@@ -61,8 +61,28 @@ func (s *Sender) ConfirmClock(epoch traffic.Epoch) {
 func (s *Sender) AddPlans(plans *rowpb.Plans) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.plans = append(s.plans[max(len(s.plans)+1-maxPlanCount, 0):], plans)
+	s.plans = append(s.plans, plans)
+	// While its own shard is down, an edge can get the plans of one that counts no egress. Its last plan for egress must outlast those.
+	for index := len(s.plans) - maxPlanCount - 1; index >= 0; index-- {
+		if isSuperseded(s.plans[index], s.plans[index+1:]) {
+			s.plans = slices.Delete(s.plans, index, index+1)
+		}
+	}
 	wait.SendSignal(s.planned)
+}
+
+func hasPlan(plans *rowpb.Plans, direction traffic.Direction) bool {
+	return int(direction) < len(plans.GetDirections()) && plans.GetDirections()[direction].GetBaseWeight() > 0
+}
+
+// isSuperseded reports whether later has a plan for each direction for which plans has one.
+func isSuperseded(plans *rowpb.Plans, later []*rowpb.Plans) bool {
+	for direction := range traffic.Direction(traffic.DirectionCount) {
+		if hasPlan(plans, direction) && !slices.ContainsFunc(later, func(other *rowpb.Plans) bool { return hasPlan(other, direction) }) {
+			return false
+		}
+	}
+	return true
 }
 
 // selectPlan returns the plan of direction whose epoch is nearest to epoch, or nil if there is none.
@@ -72,7 +92,7 @@ func (s *Sender) selectPlan(epoch traffic.Epoch, direction traffic.Direction) (s
 	minDistance := traffic.Epoch(math.MaxInt64)
 	for _, plans := range s.plans {
 		offset := epoch - traffic.Epoch(plans.GetEpoch())
-		if distance := max(offset, -offset); distance <= minDistance && int(direction) < len(plans.GetDirections()) && plans.GetDirections()[direction].GetBaseWeight() > 0 {
+		if distance := max(offset, -offset); distance <= minDistance && hasPlan(plans, direction) {
 			selected, minDistance = plans.GetDirections()[direction], distance
 		}
 	}
@@ -136,8 +156,8 @@ func (s *Sender) loadPlan() {
 	for direction := range s.tables {
 		data, _ := os.ReadFile(s.formatPlanPath(traffic.Direction(direction)))
 		plan, message := &rowpb.Plan{}, &rowpb.Table{}
-		data, hasPlan := cutRecord(data, plan)
-		if _, hasTable := cutRecord(data, message); hasPlan && hasTable {
+		data, isPlanStored := cutRecord(data, plan)
+		if _, hasTable := cutRecord(data, message); isPlanStored && hasTable {
 			stored.Directions[direction] = plan
 			s.tables[direction], _ = samplerow.DecodeTable(message) // After an error it is the empty table.
 		}

@@ -57,6 +57,8 @@ type Sender struct {
 	// tables and random belong to the goroutine that draws.
 	tables [traffic.DirectionCount]samplerow.Table
 	random *rand.Rand
+	// isDeferred is set if the last response has deferred a minute. It belongs to the goroutine that sends.
+	isDeferred bool
 	// markMutex is held from the removal of verifiedEpochs until they are spooled.
 	markMutex wait.Mutex
 	// failureLog limits the records of a failed disk.
@@ -64,7 +66,7 @@ type Sender struct {
 
 	// mutex protects the fields below, and is never held during I/O.
 	mutex sync.Mutex
-	// plans has the newest ones, in the order of their arrival.
+	// plans has the newest ones, and the last with each direction, in the order of their arrival.
 	plans []*rowpb.Plans
 	// undrawn is in the order of sealing. An epoch stays in it until its rows are spooled.
 	undrawn []SealedEpoch

@@ -232,9 +232,11 @@ func (s *spool) acknowledge(minute traffic.Epoch, size int64, receipts []*rowpb.
 	return s.addRecordLocked(minute, &rowpb.SpoolRecord{Receipts: receipts})
 }
 
+// A minute waits promptDelay after each of its first maxPromptRetryCount deferrals, and slowDelay after a later one.
+const maxPromptRetryCount, promptDelay, slowDelay = 60, time.Second, 10 * time.Minute
+
 // postpone makes minute wait for the next epoch. After many deferrals, its summary is probably lost, and it waits for longer.
 func (s *spool) postpone(minute traffic.Epoch, now time.Time) {
-	const maxPromptRetryCount, promptDelay, slowDelay = 60, time.Second, 10 * time.Minute
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if m := s.minutes[minute]; m != nil {
