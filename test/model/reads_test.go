@@ -292,8 +292,13 @@ func (m *model) checkChanges(r *read, changes *report.Changes) error {
 			}
 		}
 	}
+	// A ranking can be a pull that misses an edge, and the later counts from rows that have it. The answer then bounds the keys that it omits.
+	maxUnlisted := 1.0
+	if !r.isFromRows && (changes.Period.Source == query.SourceRows || changes.Baseline.Source == query.SourceRows) {
+		maxUnlisted = max(maxUnlisted, changes.MaxOmittedDifference)
+	}
 	for key, expected := range trueDifferences {
-		if len(r.keys) == 0 && !changes.Partial && math.Abs(expected) > 1 && !slices.Contains(keys, key) {
+		if len(r.keys) == 0 && !changes.Partial && math.Abs(expected) > maxUnlisted && !slices.Contains(keys, key) {
 			return fmt.Errorf("key %q is not listed, and its true difference is %.0f", key, expected)
 		}
 	}

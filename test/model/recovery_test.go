@@ -224,6 +224,10 @@ func (w *world) redateCopy(shard int, after time.Time) {
 	faults := &w.faults[shard]
 	faults.idleNodes = filter(w.Shards[shard], func(n *testcluster.Node) bool { return n != faults.survivor })
 	w.requireNoError(faults.survivor.Force(after))
+	// A forced member has no backup's time, so one without any summary goes by the first enrollment, as in forceShard.
+	if !slices.ContainsFunc(w.hosts, func(h *host) bool { return slices.Contains(w.listOwnersOfHost(h), shard) }) {
+		w.blindSpans = append(w.blindSpans, blindSpan{shard, 0, never})
+	}
 	w.recordStep("force %s after %s", faults.survivor.Config.Name, formatTime(after))
 }
 

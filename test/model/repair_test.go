@@ -126,11 +126,14 @@ func (w *world) repairAbsentHost(h *host) {
 	if h.ClockOffset < 0 {
 		h.earliestEpoch = min(h.earliestEpoch, traffic.EpochAt(h.joinedAt.Add(h.ClockOffset)))
 	}
-	for _, span := range w.blindSpans {
-		if span.last == never {
-			h.earliestEpoch = min(h.earliestEpoch, max(span.first, w.hosts[0].firstEpoch))
+	// A backup from before an earlier confirmation has that recovery's span still open.
+	spanStart := never
+	for _, span := range slices.Backward(w.blindSpans) {
+		if span.last == never || span.shard == 0 && span.last >= spanStart {
+			spanStart = min(spanStart, span.first)
 		}
 	}
+	h.earliestEpoch = min(h.earliestEpoch, max(spanStart, w.hosts[0].firstEpoch))
 	w.repairEnrolledHost(h, traffic.Edge{Region: first.region, Directions: first.listDirections()})
 }
 
