@@ -95,3 +95,4 @@ A verdict is from reading the code, unless it names a run. The runs shared a loa
 | The test of skipped sections expects the exact covered volume, and the BGP test passes the manual's `--prefixes` through ExaBGP | Stricter. |
 | Two lines of a range's table say `first cause` | Follows the new wording; the counts are unchanged. |
 | `TestBaselineOfANewRegionOmitsTheTimeBeforeIt` sets its rule after 2 minutes, not 90 s | A new test, whose first version had no whole minute of history. Its author states that it fails without the fix. |
+| `SketchmonBackupOld` fires for a shard without `backups` if another has it | Stricter: the manual promises it, the earlier cases remain, and a cluster without any backups must stay silent. The rules pass `promtool test rules`. |

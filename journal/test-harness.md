@@ -71,6 +71,26 @@ The goal was 1,000 new seeds, and a shared machine allowed fewer. The product an
 
 About 600 earlier seeds found the rest. The one failure of the last batch is a hang of virtual time: `edge.CustomerCache` held a `sync.Mutex` during a download. It now has a `wait.Mutex` too; that seed was not run again.
 
+### With sample rows
+
+Of the seeds 20001 to 21000 of `TestReadsMatchModel`, 786 had run on commit dd2db3c0 when this was written, and 12 had failed. None had a wrong count. The fixes were checked on their own seeds and the default ones, not on a new batch.
+
+| Seeds | Failure | Verdict |
+| --- | --- | --- |
+| 20868 | `changes` was partial without a cause. | Product: time expired between a ranking and its counts. Fixed. |
+| 20383, 20471, 20846, 20998 | An answer from rows had a traffic share of 1, with up to 56% missing. | Product: a missing edge had its newest load, which was 0 once its traffic had ended. A gap now has the load of the edge's last section before it, or else the one that history has recorded. |
+| 20483 | A host that left lacked its last rows. | Product: while its shard was down, it got the plans of one without egress. Four of those displaced its last plan for egress, and it drew no rows in either direction. Fixed. |
+| 20475 | `changes` omitted a key. | Model: the answer's `max_omitted_difference` bounded it. By the reply, the ranking had missed a cut-off edge, and the counts were from rows. |
+| 20711 | `roster_unconfirmed` began four epochs early. | Model: `recover force --after` drops the backup's time, and a shard without summaries then goes by the first enrollment. |
+| 20769 | A repeated enrollment was expected too early. | Model: the backup preceded the confirmation of an earlier recovery, whose blind span was thus open again. |
+| 20771 | A host that left lacked rows from before a move. | Model: its shard could not reach the previous one within the 5 s of a leave. |
+| 20285 | One edge-epoch of rows was named as missing, 25 s after the last fault. | Open, and it repeats. Probably the epoch before a move: its shard was unreachable for over 60 deferrals, after which an edge retries every 10 minutes. |
+| 20957 | A host whose clock was an hour ahead was named as missing one epoch before its join. | Open. It did not repeat. |
+
+My first guess for 20483 was that `Deliver` returned at a deferral without using its 5 s. That bug was real and is fixed, but the seed still failed.
+
+For the loads, one summary read for each missing edge would have worked only within the summaries' retention, and rows last 30 days. The search reads the sections' pages instead, only those that have a missing edge. With 100,000 edges missing at once it takes 0.47 s on a loaded machine (`BenchmarkGapLoadsOfAWholeFleet`). Edges that have no rows nearby cost three minutes' markers and no page.
+
 ## Mutations
 
 With one coordinator in each shard, and seeds from 1:
