@@ -53,16 +53,16 @@ func (u *update) buildTable(output *table, builder *epochBuilder, id traffic.Tab
 	})
 }
 
-// roundContent makes output the table with parameters, and the entries of content within limit. isRetained is as in decodeTables.
+// roundContent makes output the table with parameters, and the entries of content within limit. isRetained is as in sumTables.
 func (b *buffers) roundContent(output, parameters *table, content *aggregate.Content, limit tableLimit, isRetained bool, random *rand.Rand) error {
 	b.reset(parameters, limit, randomSequence(random.Uint64()))
 	blocks := content.Sums
 	if len(content.Tables) > 0 {
-		if err := b.presampler.decodeTables(content.Tables, isRetained); err != nil {
+		entries, minSize, err := b.presampler.sumTables(content.Tables, isRetained, &b.rounder, randomSequence(random.Uint64()))
+		if err != nil {
 			return err
 		}
-		var entries []summary.Entry
-		entries, b.minSize = b.presampler.sumTables(content.Tables, &b.rounder, randomSequence(random.Uint64()))
+		b.minSize = minSize
 		blocks = [][]summary.Entry{entries}
 	}
 	b.roundBlocks(output, blocks)

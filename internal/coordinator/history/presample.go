@@ -34,6 +34,9 @@ const (
 	maxMergedTableCount = 4
 	// maxSparseEntryCount entries are hashed in less time than it takes to clear and scan an array of all ports.
 	maxSparseEntryCount = 8 << 10
+	// maxRetainedEntryCount limits the entries that stay decoded for the fleet's sum, at about 20 bytes each. The first
+	// epochs of 12,000 edges have several times as many in one dimension. See journal/history-presampling.md.
+	maxRetainedEntryCount = 1 << 22
 )
 
 // decodedTable is the entries of some summary tables, as the ranges of presampler.columns that hold them.
@@ -44,6 +47,8 @@ type presampler struct {
 	columns summary.Columns
 	// retained has the tables that columns holds for the fleet's sum.
 	retained map[*summary.Table]decodedTable
+	// retainedKeyCount and retainedCountsLength are the lengths of the prefixes of columns that hold the retained tables.
+	retainedKeyCount, retainedCountsLength int
 	// parts has the entries of the current sum, and entryCount their number.
 	parts      []decodedTable
 	entryCount int
@@ -58,12 +63,23 @@ type presampler struct {
 }
 
 // releaseTables forgets the tables that decodeTables has retained.
-func (p *presampler) releaseTables() { clear(p.retained) }
+func (p *presampler) releaseTables() {
+	clear(p.retained)
+	p.retainedKeyCount, p.retainedCountsLength = 0, 0
+}
 
-// decodeTables makes tables those of the next sum. With isRetained, later calls do not decode them again until releaseTables.
-func (p *presampler) decodeTables(tables []*summary.Table, isRetained bool) error {
-	if len(p.retained) == 0 {
-		p.columns.Reset()
+// truncateColumns leaves only the retained tables in p.columns.
+func (p *presampler) truncateColumns() {
+	p.columns.Keys, p.columns.Counts = p.columns.Keys[:p.retainedKeyCount], p.columns.Counts[:p.retainedCountsLength]
+}
+
+// decodeTables makes tables, with about entryCount entries, those of the next sum. With isRetained, later sums do not decode them again until releaseTables.
+func (p *presampler) decodeTables(tables []*summary.Table, entryCount int, isRetained bool) error {
+	if p.truncateColumns(); isRetained || len(p.retained) == 0 {
+		// Growing by a quarter at a time, as append does, would allocate five times the final size.
+		if freeCount := cap(p.columns.Keys) - len(p.columns.Keys); entryCount > freeCount {
+			p.columns.Keys = slices.Grow(p.columns.Keys, max(entryCount+entryCount/8, min(len(p.columns.Keys), maxRetainedEntryCount-len(p.columns.Keys))))
+		}
 	}
 	if p.parts, p.entryCount = p.parts[:0], 0; p.retained == nil {
 		p.retained = map[*summary.Table]decodedTable{}
@@ -77,7 +93,7 @@ func (p *presampler) decodeTables(tables []*summary.Table, isRetained bool) erro
 				return err
 			}
 			if part.endKey, part.endCounts = len(p.columns.Keys), len(p.columns.Counts); isRetained {
-				p.retained[source] = part
+				p.retained[source], p.retainedKeyCount, p.retainedCountsLength = part, part.endKey, part.endCounts
 			}
 		}
 		p.entryCount += part.endKey - part.firstKey
@@ -90,10 +106,43 @@ func (p *presampler) decodeTables(tables []*summary.Table, isRetained bool) erro
 	return nil
 }
 
-// sumTables returns each key of tables once, in any order, or an unbiased sample of the keys. The sizes of the
-// scaled ones are below minThreshold, which is 0 if there are none. decodeTables must precede it, and r.reset.
-func (p *presampler) sumTables(tables []*summary.Table, r *rounder, random randomSequence) (entries []summary.Entry, minThreshold float64) {
-	switch p.estimatedKeyCount = 0; {
+// sumTables returns each key of tables once, in any order, or an unbiased sample of the keys. The sizes of the scaled ones are below
+// minThreshold, which is 0 if there are none. r.reset must precede it. isRetained is as in decodeTables, up to maxRetainedEntryCount.
+func (p *presampler) sumTables(tables []*summary.Table, isRetained bool, r *rounder, random randomSequence) (entries []summary.Entry, minThreshold float64, err error) {
+	entryCount := 0
+	for _, source := range tables {
+		entryCount += source.EntryCount
+	}
+	p.estimatedKeyCount, isRetained = 0, isRetained && p.retainedKeyCount+entryCount <= maxRetainedEntryCount
+	if !isRetained && len(tables) > maxMergedTableCount && entryCount > maxSparseEntryCount && !shouldPresample(tables[0].Dimension, entryCount, r.limit) {
+		entries, err = p.sumIncrementally(tables)
+	} else if err = p.decodeTables(tables, entryCount, isRetained); err == nil {
+		entries, minThreshold = p.sumParts(tables, r, random)
+	}
+	return entries, minThreshold, err
+}
+
+// sumIncrementally is sumTables without presampling. It holds the entries of one table at a time, besides the retained ones.
+func (p *presampler) sumIncrementally(tables []*summary.Table) ([]summary.Entry, error) {
+	p.sums.Reset(tables)
+	for index, source := range tables {
+		part, isDecoded := p.retained[source]
+		if !isDecoded {
+			p.truncateColumns()
+			summary.PrefetchTables(tables[index+1:])
+			if err := source.AppendColumns(&p.columns); err != nil {
+				return nil, err
+			}
+			part = decodedTable{firstKey: p.retainedKeyCount, endKey: len(p.columns.Keys)}
+		}
+		p.sums.Add(&summary.Columns{Keys: p.columns.Keys[part.firstKey:part.endKey], Counts: p.columns.Counts})
+	}
+	return p.sums.TakeEntries(), nil
+}
+
+// sumParts is sumTables after decodeTables.
+func (p *presampler) sumParts(tables []*summary.Table, r *rounder, random randomSequence) (entries []summary.Entry, minThreshold float64) {
+	switch {
 	case len(tables) <= maxMergedTableCount:
 		return p.mergeParts(), 0
 	case shouldPresample(tables[0].Dimension, p.entryCount, r.limit):

@@ -113,3 +113,24 @@ func TestPresamplingEqualsTheRoundingOfTheWholeSum(t *testing.T) {
 		t.Errorf("the mean threshold is %g times that of the whole sum", ratio)
 	}
 }
+
+func TestSumOfMoreEntriesThanAreRetainedIsExactAndDoesNotHoldThem(t *testing.T) {
+	b, merged := &buffers{}, makeRegion(t, 40)
+	expected := listExactSums(t, merged)
+	testkit.RequireNoError(t, merged.NewScanner().Scan(traffic.Ingress, aggregate.Scope{Region: "east"}, traffic.SrcPrefix, &b.merge, func(content *aggregate.Content) error {
+		// The first half of the tables is retained, and each table has over 200 entries.
+		repeatCount := maxRetainedEntryCount / (200 * len(content.Tables))
+		for _, tables := range [][]*summary.Table{content.Tables[:20], slices.Repeat(content.Tables, repeatCount)} {
+			testkit.RequireNoError(t, b.roundContent(&b.rounded, &table{scopes: content.Scopes}, &aggregate.Content{Tables: tables}, limitTo(math.MaxInt), true, rand.New(rand.NewPCG(1, 0))))
+		}
+		if !slices.EqualFunc(b.rounded.entries, expected.entries, func(actual, single summary.Entry) bool {
+			return actual.Key == single.Key && actual.Packets.Value == float64(repeatCount)*single.Packets.Value
+		}) {
+			t.Errorf("the %d entries differ from %d times the expected %d", len(b.rounded.entries), repeatCount, len(expected.entries))
+		}
+		if retainedCount, keyCount := len(b.presampler.retained), cap(b.presampler.columns.Keys); retainedCount != 20 || keyCount > 20_000 {
+			t.Errorf("%d tables are retained in memory for %d keys, expected 20 tables and at most 20,000 keys", retainedCount, keyCount)
+		}
+		return nil
+	}))
+}
