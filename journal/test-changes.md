@@ -96,3 +96,6 @@ A verdict is from reading the code, unless it names a run. The runs shared a loa
 | Two lines of a range's table say `first cause` | Follows the new wording; the counts are unchanged. |
 | `TestBaselineOfANewRegionOmitsTheTimeBeforeIt` sets its rule after 2 minutes, not 90 s | A new test, whose first version had no whole minute of history. Its author states that it fails without the fix. |
 | `SketchmonBackupOld` fires for a shard without `backups` if another has it | Stricter: the manual promises it, the earlier cases remain, and a cluster without any backups must stay silent. The rules pass `promtool test rules`. |
+| The model lets `changes` omit a key within `max_omitted_difference` if a period came from rows unasked | Looser, by a bound that the answer states. |
+| The model dates a repeated enrollment from an earlier open blind span, and opens one from the start for a forced shard that never had a host | Looser only in allowing more epochs to be marked. The second follows the code's rule, which the manual does not state. |
+| The model excuses rows from before a move if their host left while a shard was cut off | **Weaker:** those rows are lost, though named as missing. It is now a known issue. |
