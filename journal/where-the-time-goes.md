@@ -132,19 +132,101 @@ In the last case the run was ended without an audit, so only its live answers we
 
 **Why it does not recover.** An answer names every missing edge. While two shards are absent those are 17,500, and soon 75,000, so a fleet-wide query builds and encodes megabytes. On a machine of the *healthy* group, that took 8 of 29 core-seconds. Its shards then fall behind too, miss their timeouts, and lengthen the lists further. Reads of epochs that have left the cache add their merges. The queue of such queries counts them as cheap, and admits 512 at once in each coordinator. What is missing is a budget: charge a query for the gaps that it lists, and refuse it with a hint at `omit=missing`, or state a whole absent shard as one gap. Neither is built.
 
-## What stands in the way
+## What stood in the way after the second table
 
 - **Three machines lack the CPU.** Twice the six machines' mean is 34 core-seconds, and the slowest virtual machine would need 46 to 50 of the 56 that it has. One late epoch then starts the cliff above. Dedicated cores and a real network may hold it, which was not measured.
 - **Every entry is decoded three times** on the leader: to validate it, for the shard's tables, and for its region's history. Those three take 7.4 of the 17 core-seconds, against a limit of 1.8.
 - **Half of the time to the answer is the commit and the last packets**, while the cores wait. Here that is the tunnel. On a real network it would be measured anew.
 - **The fleet's top prefixes take up to 0.6 s more** after 99% are merged, typically 0.3, for the second round of their ranking.
 
+## Third table
+
+**Question.** History, the direct path and relays now take less CPU, answers abridge their missing edges, and queries have a CPU budget. Do three machines carry `global` with relays, and do they recover from a power loss under 500 clients, over 100 epochs?
+
+**Three machines now carry the replay**, at 7abb32ea. 646 sites have relays, and bundle 90,154 of the 99,000 reporting edges. No checked total was wrong. The method differs from the above in these points:
+
+- **The disks have 32 GiB**, so `retention` was 3m, and the build reported a disk of 2 TB to history's budget. That settled at a coarsening of 8, or 16 on a shard.
+- **Two clusters ran at once**, with six 8-core load machines each. The first ran the 100 epochs below. The second ran this table, and its loss applied only to what the edges sent. The coordinators were 3 ms apart.
+- **The replay file was simulated on 22 machines**, in 9 minutes. Each ran the whole planner, sealed its own sites, and exchanged the summaries after each epoch. That patch is not kept: nine tenths of its time was the planner and the arrivals, which every machine repeated.
+
+Each column is one run, without clients. CPU includes the checker's polls.
+
+| | Relays, 8 epochs | Limit | Direct, 6 epochs | Relays in `global-flood-all`, 12 epochs |
+| --- | --- | --- | --- | --- |
+| Received in an epoch, MB | 338 | | 476 | 556 |
+| Freshness: median, worst, s | 2.0, 2.1 | 1.2 | 3.5, 4.6 | 3.1, 5.2 |
+| CPU of each machine in an epoch, core-s | 18.5, 17.7, 14.7 | 3.6 | 32, 29, 25 | 33, 32, 27 |
+| The same before 90% are merged | 4.5 to 4.8 | 2.3 | | |
+| Memory, GB | 8.0 | | 9.5 | 13.0 |
+
+The limit is the first one's with 0.72 of the bytes and entries, and a tenth of the reads and writes. In the flood only 5,400 edges stay in bundles. Another direct run, with history coarsened 256 times, took 5.5 s, at worst 7.0, and 38 to 52 core-seconds on its busiest machine, in the first two minutes after its start.
+
+| Seconds until: half, 90%, last | Relays | Direct |
+| --- | --- | --- |
+| Sealed | 0.000, 0.000, 0.011 | The same |
+| Sent and read | 0.36, 1.04, 2.8 | 0.38, 1.20, 8.5 |
+| Validated | 0.42, 1.06, 2.8 | 0.40, 1.20, 8.5 |
+| Committed | 0.60, 1.07, 2.8 | 0.87, 1.80, 8.5 |
+| Merged | 0.85, 1.27, 2.8 | 1.01, 1.97, 8.5 |
+| A shard's answer is ready | 1.90, 2.26, 2.4 | 2.61, 2.80, 2.8 |
+| A shard has recorded history | 3.2, 3.7, 4.1 | 7.8, 8.4, 8.5 |
+
+| Single operations: typical, slowest 1%, in ms | Relays | Direct |
+| --- | --- | --- |
+| Sync of the log | 3, 32 | 2, 31 |
+| Commit of an entry | 68, 472 | 186, 1,006 |
+| Round of the merge | 7, 410 | 4, 232 |
+
+| Share of the cores, with relays | Computing | Network | Disk | Waiting |
+| --- | --- | --- | --- | --- |
+| Until 90% are merged, 1.27 s | 40% | 4% | 1% | 55% |
+| The whole epoch | 18% | 2% | 1% | 80% |
+
+**Why the last were last.** They arrived last. All shards received 55 to 57 MB, and in 35 of 48 cases a shard had merged 99% within 0.1 s of reading them. Machine `b` had the last shard in seven of eight epochs, and its host withheld the most CPU, up to 10 core-seconds in an epoch.
+
+**Where the 15.9 profiled core-seconds go:** history 2.8, the merge 2.6, replication and apply 2.2, planning 1.8 and key lists 0.8, garbage collection 1.6, reading 1.0, validation 0.8, compactions 0.8, Go's scheduler 0.7, and replies 0.7. Of the 4.6 before 90% are merged, the merge has 2.1.
+
+**Replay against real edges.** `bench/members/run.sh` ran `global` with 2,000 edges and relays on four 8-core machines, once each way. The three members took 1.9, 2.4, 2.4 and 5.1 times the CPU with real edges. Those edges overloaded their machine: in two runs that I read, answers took 2.5 and 4.9 s instead of 0.3, and the checker polled meanwhile. So these ratios are too high by an unknown part. The earlier 1.6 gives **27 core-seconds against the goal of 21**, 1.9 gives 31, and 2.4 gives 41.
+
+**Disk.** `status` extrapolated 0.74 TB of history after 30 days and 1.6 TB after 13 months, at a coarsening of 8. The first cluster showed the same at first, and 0.56 and 1.2 TB later. A replay has no new keys and no sample rows, so these are too low; the [estimate from new keys](history-presampling.md#the-disk-of-global) is 2.3 TB without coarsening. The summaries of the default `retention` add 61 GB. The goal of 2 TB is therefore kept by coarsening, not at the same accuracy.
+
+## 100 epochs through faults, on three machines
+
+One run with relays, 1% of the edges missing, and 500 clients that each sent a query every 2 s. A machine that lost power was also cut off, so its peers got no reset. Two of its seven coordinators lost their unsynced writes. About every minute, an audit read 5 to 10 older epochs, which adds about 10 core-seconds to one epoch. Hosts withheld up to 24 of a machine's 80 core-seconds.
+
+| Epochs | Count | Freshness: median, worst, s | Busiest machine, core-s | Memory, GB |
+| --- | --- | --- | --- | --- |
+| No fault | 64 | 1.7, 2.9 | 23 to 36 | 12.9 |
+| `b` is down for 90 s | 9 | 2.4, 8.3 | 36 to 61 | 15.4 |
+| It catches up, and leads again after 40 s | 6 | 2.4, 5.4 | 37 to 54 | 14.0 |
+| 2,876 edges with the largest site are silent for 60 s; freshness of the others | 6 | 2.1, 2.9 | 33 to 43 | 13.6 |
+| They backfill | 3 | 1.7, 2.9 | 36 to 57 | 16.3 |
+| `a`, which also leads the control shard, is down for 59 s | 6 | 3.3, 9.0 | 30 to 65 | 15.8 |
+| It catches up, and leads again after 35 s | 6 | 2.4, 4.6 | 36 to 57 | 13.8 |
+| **All** | 100 | 1.9, with a p99 of 8.3; 82 within 2.5 | | |
+
+- **The cluster recovered each time, under the clients.** The first epoch after a power loss took 8.3 and 9.0 s, the second 6.1 and 4.6 s, and all others of the outages at most 3.9 s.
+- **None of 250,000 queries failed.** The median was 16 ms, the p99 1.6 s and the worst 6.1 s. Clients retry at another coordinator: until the 88th epoch, the processes that were still running had answered 7 requests with 429 and 3,866 with 503, beside 161,608 with 200.
+- **No answer had a wrong total.** The checker compared each epoch's live answers with the truth. The audits compared both measures and both directions of all 100 epochs before their retention ended.
+- **Five answers lacked whole shards**, and named them as `shard_unreachable`. Three coincided with a power loss or a change of leader, one with the site's backfill, and one was an audit in the flood, with no fault. The last two probably timed out while a leader merged an older epoch again.
+
+All 21 coordinators were also killed and restarted at once under load. With relays, CPU was back to normal in the third epoch. Without them, the machines stayed at 35 to 58 core-seconds for the 100 s that I watched, and were normal after three minutes.
+
+## What to attack next
+
+1. **The two epochs after a power loss**, the only ones far beyond a goal. Elections took about 1 s. The survivors then ran at 59 to 66 core-seconds with no idle core, probably because new leaders merge older epochs and restore their planners while they ingest. No profile covers those seconds. Take one, and order that work after the live epoch.
+2. **The true ratio of real edges**, with edges and coordinators on separate machines. It decides whether the gap to 21 core-seconds is 6 or 20.
+3. **Planning and key lists, 2.6 core-seconds** with no hint at all, and 8 on the control shard's machine during an outage. Each edge's weight is found by iteration, and the shards' statistics travel as JSON, which took 1.1 of those 8.
+4. **Three decodings of each entry**: validation, the merge and history take 6.2 against a limit of 2.6.
+5. **Reads of epochs that have left the cache** cost a whole merge, and can time out a shard.
+6. **Relays in a flood**, where 94% of the bundled edges fall back to their own summaries, and CPU rises 1.8 times.
+7. **The fleet's customers in history.** Every shard stores its own table of them, and these alone exceed a shard's default budget on a 2 TB disk.
+8. **Small items:** `replaceBlob` parses both the new and the stored JSON, 0.3 core-seconds, and `updateSources` classifies each report once for each view, 0.5.
+
 ## Wrong guesses
 
 - The first full run reported wrong totals. Four load machines had computed another first epoch than the checker, and so replayed the other of the two epochs. The checker was right to refuse them.
 - The checker's scrapes timed out under overload, and loaded the cluster besides, because `/metrics` queries every shard. It now asks for `process_only`.
 - A full-size run looked cheap to prepare. It takes 100 core-minutes, and needed over 20 GB until the simulation stopped retaining each edge's flows.
-
-## Third question
-
-History, the direct path and relays now take less CPU, answers abridge their missing edges, and queries have a CPU budget. Do three 8-core machines carry `global` with relays, and do they recover from a power loss under 500 clients, over 100 epochs? One machine cannot tell, for the reasons above.
+- The third table's first run looked as good as its last, at 1.9 s and 17 to 19 core-seconds on the busiest machine, but history had coarsened 256 times to fit the small disks, although `history_bytes` was set. It was discarded. At 8 times the CPU turned out to be the same.
+- The checker printed 0 for history's disk in every cluster with a control shard, because that shard describes no history. It now skips it.
