@@ -93,7 +93,7 @@ It made [threads wake less often](wakeups.md), [validation build no entries](dec
 
 *Less headroom* was at least 56 MiB instead of 96, and at most 100% instead of 200%. It saved a follower 20 MiB, its leader peaked higher, and it was not kept. Memory at 4,000 edges is therefore no lower than at f132f11e.
 
-**Unexplained: the leader's 2.5 GB at 12,000 edges.** It is one run, and f132f11e has none at that size, so the cause can be any work since 94e35a2e. The candidates are those that reach all edges at once: the first key lists, the calls for sample rows and their tables, and a poll that starts a goroutine for every ready socket without a limit. A heap profile at that size should come first.
+**The leader's 2.5 GB at 12,000 edges** came mainly from [history's decoded entries](history-presampling.md#the-leaders-memory-at-12000-edges). My candidates were wrong: the first key lists, the calls for sample rows, and a poll that starts a goroutine for every ready socket without a limit.
 
 **The status 2 at 12,000 edges** was `pthread_create` failing: the machine had 32,588 of its 32,768 threads. Each hosted edge syncs a plan, a clock and its spool, and each blocked call holds a thread. With at most 64 small files written at a time, the start of 12,000 edges on a disk peaked at 17,729 threads, and no process exited in its 55 s. The leader's 14 to 16 core-seconds then were presumably the checker's polls, whose answers listed every edge; that was not profiled.
 

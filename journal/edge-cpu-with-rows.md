@@ -97,7 +97,9 @@ Each is a ratio to 94e35a2e in the same run. Overwriting the stored plans in pla
 
 ### Result
 
-These are the ratios of the sums in every run of the last two builds, at 400 edges. The machine's load average was 40 to 1,300, and an idle one was not free, so **the figure at 4,000 edges has yet to be measured.**
+At 4,000 edges on an otherwise idle machine, with seed 9551, the sum was **0.855 of 94e35a2e on `steady`, and 0.879 on `clients`, so the goal of 0.7 is missed.** That is one run of each, in which every edge counted its packets; [the parts](../docs/internals/edge-performance.md#a-whole-fleet) are in the manual. An attempt beside a fleet of 12,000 edges, on a contended host, timed out without a figure.
+
+These are the ratios of the sums in every run of the last two builds at 400 edges, at a load average of 40 to 1,300.
 
 | | Runs in which every edge counted its packets | Runs in which the feeder fell behind |
 | --- | --- | --- |

@@ -53,6 +53,14 @@ A wrong guess: reading the regions in key order did not make the roll-up's seeks
 
 On real clusters, 2,000 regions took 1.58, 1.58 and 1.60 times the CPU of 20. The goal is 1.5. Of a leader's 0.75 s of history in an epoch, a third decodes and sums the summaries again by region, a quarter rounds, and a fifth builds the coverage of 10,000 tables. The live merge has only the fleet's single fields, which history does reuse. Dropping regional pairs in favor of sample rows would remove two of five tables, and regional minutes from summaries five of six records.
 
+After [presampling](history-presampling.md) the goal is met. Each row is a pair of runs of `bench/members/run.sh` with 4,000 edges, at once on the same 16 cores, beside 12,000 edges on the other 16. No edge was missing. The first row's 54 GB is unexplained; `bench` extrapolates it from 9 epochs.
+
+| Seed | Three members, ms: 20 regions | 2,000 | Ratio | GB for 30 days: 20 regions | 2,000 |
+| --- | --- | --- | --- | --- | --- |
+| 9511 | 2,956 | 3,494 | 1.18 | 54 | 50 |
+| 9540 | 3,045 | 3,424 | 1.12 | 35 | 48 |
+| 9542 | 2,402 | 2,805 | 1.17 | 35 | 49 |
+
 A refill of 40 minutes healed at 21.7, 21.7 and 19.5 times real time on 4 cores, beside two other benchmarks. The goal is 25. Delivery alone ran at 21 to 24 times, and history ended 10 s after it.
 
 The whole of `global` was not measured with these changes. Each shard stores its own whole table of customers: at 300,000 active ones, in both directions, an estimated 220 GB over all levels. Six shards on a 2 TB machine then exceed the default budget, which deletes minutes and hours [once the disk is nearly full](bugs/default-budget-deletes-on-a-disk-with-room.md). History also has no way to shed work when it lags: it reads an epoch that has left the cache from disk again, and falls further behind.

@@ -38,6 +38,22 @@ The final code, in three pairs of simultaneous runs with 4,000 edges on a busy m
 
 So the writer takes 0.74 of its time on `global`, against a goal of 0.25. [Compactions](history-compactions.md) and [second records](history-overload.md) fell besides, which this benchmark omits. The bounds of regional prefixes above the floor are 1% wider from epochs and 3% wider from minutes, through packing. Those of smaller ones are unchanged.
 
+## The leader's memory at 12,000 edges
+
+The leader peaked at 2,542 MiB, against 94e35a2e's 1,637. The suspect was the batched poller, but even 12,163 goroutines had only 49 MiB of stacks, and no sample had over 59. Heap profiles every two seconds put the peak in the second and third epochs, after which the process fell to 1,200 MiB. Of 1,218 MB of live heap, history held 523: 265 in decoded keys, and about 110 in the fleet's sum. It retained every region's decoded entries of a dimension for that sum, and `append` had allocated 1,337 MB in growing them. The collector's headroom then doubled what was live.
+
+Now at most 4.2 million entries are retained, their slice grows by the known count, and a large sum without presampling decodes one table at a time. The three changes were not measured alone. A larger dimension is decoded twice.
+
+`bench/members/run.sh` with 12,000 edges on 16 cores, spools in memory, and two fleets of 4,000 on the other 16:
+
+| Code | Seed | The leader's peak MiB | Three members' | The leader's ms | Three members' |
+| --- | --- | --- | --- | --- | --- |
+| Before, while profiled | 9510 | 2,187 | 3,048 | 5,368 | 7,014 |
+| After | 9530 | 1,961 | 2,767 | 5,245 | 6,546 |
+| After | 9532 | 1,222 | 2,005 | 4,140 | 5,179 |
+
+**The worse run is still above 94e35a2e's single one,** and was not profiled. The first epochs probably still decide it: the fleet's sum has every distinct key, and `tls` keeps 91 MB of read buffers. A further run after the change (seed 9520) timed out on a host that kept the processors waiting for 997 s. Its starved leader had reached 2,272 MiB; its largest heap profile had summaries and log entries, and only 4 MB of decoded keys.
+
 ## What failed
 
 - **Fewer keys in the fleet's epochs.** A threshold of a tenth of the floor, with at least 65,536 keys, saved 5 MB and a tenth of the time, and changed no bound above the floor. I took the rest for noise, and landed it. But a `count` over a minute of a prefix between a tenth of the floor and the floor went from ±4.1% to ±9.7%, since such a key is small in some of its epochs. It is removed.
