@@ -73,12 +73,12 @@ About 600 earlier seeds found the rest. The one failure of the last batch is a h
 
 ### With sample rows
 
-Of the seeds 20001 to 21000 of `TestReadsMatchModel`, 786 had run on commit dd2db3c0 when this was written, and 12 had failed. None had a wrong count. The fixes were checked on their own seeds and the default ones, not on a new batch.
+Of the seeds 20001 to 21000 of `TestReadsMatchModel`, 13 failed on commit dd2db3c0. None had a wrong count. The fixes were checked on their own seeds and the default ones, not on a new batch.
 
 | Seeds | Failure | Verdict |
 | --- | --- | --- |
 | 20868 | `changes` was partial without a cause. | Product: time expired between a ranking and its counts. Fixed. |
-| 20383, 20471, 20846, 20998 | An answer from rows had a traffic share of 1, with up to 56% missing. | Product: a missing edge had its newest load, which was 0 once its traffic had ended. A gap now has the load of the edge's last section before it, or else the one that history has recorded. |
+| 20070, 20383, 20471, 20846, 20998 | An answer from rows had a traffic share of 1, with up to 56% missing. | Product: a missing edge had its newest load, which was 0 once its traffic had ended. A gap now has the load of the edge's last section before it, or else the one that history has recorded. |
 | 20483 | A host that left lacked its last rows. | Product: while its shard was down, it got the plans of one without egress. Four of those displaced its last plan for egress, and it drew no rows in either direction. Fixed. |
 | 20475 | `changes` omitted a key. | Model: the answer's `max_omitted_difference` bounded it. By the reply, the ranking had missed a cut-off edge, and the counts were from rows. |
 | 20711 | `roster_unconfirmed` began four epochs early. | Model: `recover force --after` drops the backup's time, and a shard without summaries then goes by the first enrollment. |
