@@ -52,74 +52,77 @@ func (n *testNode) forwardChange(methodName string, value any) (deliverCopy func
 
 // dialPeers returns a pool that has the node's certificate.
 func (n *testNode) dialPeers() *peer.Pool {
-	pool := peer.NewPool(must(n.config.LoadReplicaConfig()).DialOptions, nil)
+	pool := peer.NewPool(n.loadReplicaConfig().DialOptions, nil)
 	n.cluster.t.Cleanup(pool.Close)
 	return pool
 }
 
 func TestDelayedCopyOfChangeDoesNotUndoLaterChange(t *testing.T) {
-	node := startCluster(t, 0, 1).nodes[0]
-	ctx := t.Context()
-	node.enroll("fra-1")
-	looser := contract.Default()
-	tighter := contract.Default()
-	looser.Fleet.RelativeError = 0.08
-	tighter.Fleet.RelativeError = 0.04
-	for _, test := range []struct {
-		methodName  string
-		value       any
-		changeLater func()
-	}{
-		{"SetContract", looser, func() { must(node.client.SetContract(ctx, tighter, false)) }},
-		{"SetCustomers", []byte("10.0.0.0/8,A\n"), func() { must(node.client.SetCustomers(ctx, []byte("10.0.0.0/8,B\n"))) }},
-		{"RemoveEdges", []string{"fra-1"}, func() { node.enroll("fra-1") }},
-		{"AddEdges", []api.NewEdge{{Name: "fra-2", Region: "fra", TokenHash: pki.HashToken("token")}}, func() {
-			testkit.RequireNoError(t, node.client.RemoveEdges(ctx, []string{"fra-2"}))
-		}},
-	} {
-		deliverCopy := node.forwardChange(test.methodName, test.value)
-		node.enroll("ams-" + test.methodName)
-		if err := deliverCopy(); err != nil {
-			t.Errorf("a copy of %s after an unrelated change returned %v, expected success", test.methodName, err)
+	runInVirtualTime(t, func(t *testing.T) {
+		node := startCluster(t, 0, 1).nodes[0]
+		ctx := t.Context()
+		node.enroll("fra-1")
+		looser := contract.Default()
+		tighter := contract.Default()
+		looser.Fleet.RelativeError = 0.08
+		tighter.Fleet.RelativeError = 0.04
+		for _, test := range []struct {
+			methodName  string
+			value       any
+			changeLater func()
+		}{
+			{"SetContract", looser, func() { must(node.client.SetContract(ctx, tighter, false)) }},
+			{"SetCustomers", []byte("10.0.0.0/8,A\n"), func() { must(node.client.SetCustomers(ctx, []byte("10.0.0.0/8,B\n"))) }},
+			{"RemoveEdges", []string{"fra-1"}, func() { node.enroll("fra-1") }},
+			{"AddEdges", []api.NewEdge{{Name: "fra-2", Region: "fra", TokenHash: pki.HashToken("token")}}, func() {
+				testkit.RequireNoError(t, node.client.RemoveEdges(ctx, []string{"fra-2"}))
+			}},
+		} {
+			deliverCopy := node.forwardChange(test.methodName, test.value)
+			node.enroll("ams-" + test.methodName)
+			if err := deliverCopy(); err != nil {
+				t.Errorf("a copy of %s after an unrelated change returned %v, expected success", test.methodName, err)
+			}
+			test.changeLater()
+			if err := deliverCopy(); !errors.Is(err, errortype.ErrConflict) {
+				t.Errorf("a copy of %s after a later change returned %v, expected ErrConflict", test.methodName, err)
+			}
 		}
-		test.changeLater()
-		if err := deliverCopy(); !errors.Is(err, errortype.ErrConflict) {
-			t.Errorf("a copy of %s after a later change returned %v, expected ErrConflict", test.methodName, err)
+		if actual := must(node.client.Contract(ctx)).Fleet.RelativeError; actual != tighter.Fleet.RelativeError {
+			t.Errorf("the fleet's relative_error is %g, expected %g", actual, tighter.Fleet.RelativeError)
 		}
-	}
-	if actual := must(node.client.Contract(ctx)).Fleet.RelativeError; actual != tighter.Fleet.RelativeError {
-		t.Errorf("the fleet's relative_error is %g, expected %g", actual, tighter.Fleet.RelativeError)
-	}
+	})
 }
 
 // A suspended machine's clocks omit that time, and so do the readings that it has of the others.
 func TestSuspendedCoordinatorDoesNotBackdateRemoval(t *testing.T) {
-	c := startCluster(t, 0, 3)
-	c.nodes[0].enroll("fra-1", "fra-2")
-	c.endEpoch(firstEpoch, midEpoch)
-	const suspension = 4 * traffic.EpochDuration
-	c.nodes[0].skew.Store(-int64(suspension))
-	c.unixNano.Add(int64(suspension))
-	testkit.RequireNoError(t, c.nodes[0].client.RemoveEdges(t.Context(), []string{"fra-2"}))
-	c.nodes[0].skew.Store(0)
-	c.endEpoch(firstEpoch+4, midEpoch)
-	c.expectCount(firstEpoch+4, 0, newGap("fra-1", traffic.ReasonNoSummary), newGap("fra-2", traffic.ReasonNoSummary))
+	runInVirtualTime(t, func(t *testing.T) {
+		c := startCluster(t, 0, 3)
+		c.nodes[0].enroll("fra-1", "fra-2")
+		c.endEpoch(firstEpoch, midEpoch)
+		const suspension = 4 * traffic.EpochDuration
+		c.nodes[0].skew.Store(-int64(suspension))
+		c.unixNano.Add(int64(suspension))
+		testkit.RequireNoError(t, c.nodes[0].client.RemoveEdges(t.Context(), []string{"fra-2"}))
+		c.nodes[0].skew.Store(0)
+		c.endEpoch(firstEpoch+4, midEpoch)
+		c.expectCount(firstEpoch+4, 0, newGap("fra-1", traffic.ReasonNoSummary), newGap("fra-2", traffic.ReasonNoSummary))
+	})
 }
 
 // recordChanges returns a client whose requests pass a proxy, and a function that delivers its last change again.
 func (n *testNode) recordChanges() (_ *client.Client, deliverCopy func() int) {
 	t := n.cluster.t
 	proxy := httputil.NewSingleHostReverseProxy(must(url.Parse(n.config.APIURL())))
-	proxy.Transport = &http.Transport{DisableKeepAlives: true}
+	proxy.Transport = newTransport()
 	var recorded atomic.Pointer[[]byte]
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	serverURL := startHTTPServer(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.Method != http.MethodGet {
 			recorded.Store(new(must(httputil.DumpRequest(r, true))))
 		}
 		proxy.ServeHTTP(w, r)
 	}))
-	t.Cleanup(server.Close)
-	proxied := must(client.New(client.Config{URLs: []string{server.URL}, Token: n.client.Config().Token}))
+	proxied := newClient(client.Config{URLs: []string{serverURL}, Token: n.client.Config().Token})
 	t.Cleanup(proxied.Close)
 	return proxied, func() int {
 		response := httptest.NewRecorder()
@@ -130,37 +133,39 @@ func (n *testNode) recordChanges() (_ *client.Client, deliverCopy func() int) {
 }
 
 func TestDelayedRequestDoesNotUndoLaterChange(t *testing.T) {
-	node := startCluster(t, 0, 1).nodes[0]
-	ctx := t.Context()
-	node.enroll("fra-1")
-	proxied, deliverCopy := node.recordChanges()
-	for name, change := range map[string]func(*client.Client, int) error{
-		"contract": func(c *client.Client, value int) error {
-			proposed := contract.Default()
-			proposed.Fleet.RelativeError += float64(value) / 100
-			_, err := c.SetContract(ctx, proposed, false)
-			return err
-		},
-		"customers": func(c *client.Client, value int) error {
-			_, err := c.ChangeCustomers(ctx, fmt.Appendf(nil, "10.%d.0.0/16,A\n", value), api.CustomerMapOptions{})
-			return err
-		},
-		"update": func(c *client.Client, value int) error {
-			_, err := c.UpdateEdges(ctx, []api.EdgeUpdate{{Name: "fra-1", PeakPacketRate: float64(value)}})
-			return err
-		},
-		"alerts": func(c *client.Client, value int) error {
-			_, err := c.SetAlerts(ctx, alert.Config{Rules: []alert.Rule{{Name: "a", Dimension: traffic.DstPort, Unit: alert.PacketsPerSecond, Thresholds: alert.Thresholds{Above: float64(value)}}}})
-			return err
-		},
-	} {
-		testkit.RequireNoError(t, change(proxied, 1))
-		if actual := deliverCopy(); actual != http.StatusOK {
-			t.Errorf("a repeated request for the %s has status %d, expected success", name, actual)
+	runInVirtualTime(t, func(t *testing.T) {
+		node := startCluster(t, 0, 1).nodes[0]
+		ctx := t.Context()
+		node.enroll("fra-1")
+		proxied, deliverCopy := node.recordChanges()
+		for name, change := range map[string]func(*client.Client, int) error{
+			"contract": func(c *client.Client, value int) error {
+				proposed := contract.Default()
+				proposed.Fleet.RelativeError += float64(value) / 100
+				_, err := c.SetContract(ctx, proposed, false)
+				return err
+			},
+			"customers": func(c *client.Client, value int) error {
+				_, err := c.ChangeCustomers(ctx, fmt.Appendf(nil, "10.%d.0.0/16,A\n", value), api.CustomerMapOptions{})
+				return err
+			},
+			"update": func(c *client.Client, value int) error {
+				_, err := c.UpdateEdges(ctx, []api.EdgeUpdate{{Name: "fra-1", PeakPacketRate: float64(value)}})
+				return err
+			},
+			"alerts": func(c *client.Client, value int) error {
+				_, err := c.SetAlerts(ctx, alert.Config{Rules: []alert.Rule{{Name: "a", Dimension: traffic.DstPort, Unit: alert.PacketsPerSecond, Thresholds: alert.Thresholds{Above: float64(value)}}}})
+				return err
+			},
+		} {
+			testkit.RequireNoError(t, change(proxied, 1))
+			if actual := deliverCopy(); actual != http.StatusOK {
+				t.Errorf("a repeated request for the %s has status %d, expected success", name, actual)
+			}
+			testkit.RequireNoError(t, change(node.client, 2))
+			if actual := deliverCopy(); actual != http.StatusConflict {
+				t.Errorf("a request for the %s after a later change has status %d, expected a conflict", name, actual)
+			}
 		}
-		testkit.RequireNoError(t, change(node.client, 2))
-		if actual := deliverCopy(); actual != http.StatusConflict {
-			t.Errorf("a request for the %s after a later change has status %d, expected a conflict", name, actual)
-		}
-	}
+	})
 }

@@ -27,10 +27,9 @@ import (
 func (n *testNode) callAPI(method, path, baseVersion string) (int, string) {
 	t := n.cluster.t
 	request := must(http.NewRequestWithContext(t.Context(), method, n.config.APIURL()+api.BasePath+path, nil))
-	request.Close = true
 	request.Header.Set("Authorization", "Bearer "+strings.TrimSpace(string(must(os.ReadFile(filepath.Join(n.cluster.directory, "admin.token"))))))
 	request.Header.Set(api.BaseVersionHeader, baseVersion)
-	response, err := http.DefaultClient.Do(request)
+	response, err := sendRequest(request)
 	testkit.RequireNoError(t, err)
 	defer response.Body.Close()
 	return response.StatusCode, string(must(io.ReadAll(response.Body)))
@@ -60,124 +59,132 @@ func newRegionRequest(region string) query.Request {
 
 // The operator repeats changes that the activation has adopted, which must not date them anew.
 func TestAdoptionRetainsTheAnswersOfAnIntactShard(t *testing.T) {
-	c := startCluster(t, time.Hour, 1, 1)
-	ctx, first := t.Context(), c.nodes[0]
-	edges := first.enroll("fra-1", "ams-1", "ams-2")[1:]
-	c.waitForRoster(3)
-	restore := first.takeBackup()
-	update := []api.EdgeUpdate{{Name: "ams-2", Region: "lhr"}}
-	must(first.client.UpdateEdges(ctx, update))
-	directory := t.TempDir()
-	must(first.client.Enroll(ctx, []api.NewEdge{{Name: "sin-1", Region: "sin", Shard: new(1)}}, directory))
-	edges = append(edges, &testEdge{cluster: c, Credential: must(credential.Load(client.CredentialPath(directory, "sin-1")))})
-	c.waitForRoster(4)
-	c.endEpoch(firstEpoch, midEpoch)
-	for index, edge := range edges {
-		edge.connect(1).submit(edge.seal(firstEpoch, index+1), accepted)
-	}
-	expectAnswers := func() {
-		t.Helper()
-		for index, region := range []string{"ams", "lhr", "sin"} {
-			c.expectCompleteCount(newRegionRequest(region), firstEpoch, float64(index+1))
+	runInVirtualTime(t, func(t *testing.T) {
+		c := startCluster(t, time.Hour, 1, 1)
+		ctx, first := t.Context(), c.nodes[0]
+		edges := first.enroll("fra-1", "ams-1", "ams-2")[1:]
+		c.waitForRoster(3)
+		restore := first.takeBackup()
+		update := []api.EdgeUpdate{{Name: "ams-2", Region: "lhr"}}
+		must(first.client.UpdateEdges(ctx, update))
+		directory := t.TempDir()
+		must(first.client.Enroll(ctx, []api.NewEdge{{Name: "sin-1", Region: "sin", Shard: new(1)}}, directory))
+		edges = append(edges, &testEdge{cluster: c, Credential: must(credential.Load(client.CredentialPath(directory, "sin-1")))})
+		c.waitForRoster(4)
+		c.endEpoch(firstEpoch, midEpoch)
+		for index, edge := range edges {
+			edge.connect(1).submit(edge.seal(firstEpoch, index+1), accepted)
 		}
-	}
-	expectAnswers()
-	restore()
-	c.activate()
-	c.endEpoch(firstEpoch+2, midEpoch)
-	must(first.client.UpdateEdges(ctx, update))
-	must(first.client.Enroll(ctx, []api.NewEdge{{Name: "sin-1", Region: "sin", Shard: new(0)}}, directory))
-	must(first.client.ConfirmRosterWithOptions(ctx, nothingLost))
-	expectAnswers()
+		expectAnswers := func() {
+			t.Helper()
+			for index, region := range []string{"ams", "lhr", "sin"} {
+				c.expectCompleteCount(newRegionRequest(region), firstEpoch, float64(index+1))
+			}
+		}
+		expectAnswers()
+		restore()
+		c.activate()
+		c.endEpoch(firstEpoch+2, midEpoch)
+		must(first.client.UpdateEdges(ctx, update))
+		must(first.client.Enroll(ctx, []api.NewEdge{{Name: "sin-1", Region: "sin", Shard: new(0)}}, directory))
+		must(first.client.ConfirmRosterWithOptions(ctx, nothingLost))
+		expectAnswers()
+	})
 }
 
 // Without the adopted map, the later one would give its ID to another customer.
 func TestAdoptionRetainsTheDateAndTheNamesOfACustomerMap(t *testing.T) {
-	c := startCluster(t, time.Hour, 1, 1)
-	ctx, first, second := t.Context(), c.nodes[0], c.nodes[1]
-	edge := first.enroll("fra-1", "ams-1")[1]
-	restore := first.takeBackup()
-	lostMap := must(first.client.SetCustomers(ctx, []byte("0.0.0.0/0,A\n")))
-	edge.customerMapDigest = must(strconv.ParseUint(lostMap.Digest, 16, 64))
-	c.waitForRoster(2)
-	c.endEpoch(lostMap.FirstEpoch, midEpoch)
-	edge.connect(1).submit(edge.seal(lostMap.FirstEpoch, 10), accepted)
-	request := query.Request{Dimension: traffic.Customer, Keys: []string{"A"}, Region: "ams"}
-	c.expectCompleteCount(request, lostMap.FirstEpoch, 10)
-	restore()
-	c.activate()
-	c.endEpoch(lostMap.FirstEpoch+2, midEpoch)
-	must(first.client.ConfirmRosterWithOptions(ctx, nothingLost))
-	const laterMap = "prefix,customer\n10.0.0.0/8,0B\n11.0.0.0/8,A\n"
-	must(first.client.SetCustomers(ctx, []byte(laterMap)))
-	c.expectCompleteCount(request, lostMap.FirstEpoch, 10)
-	if actual := string(must(second.client.ExportCustomers(ctx))); actual != laterMap {
-		t.Errorf("the customer map is %q, expected %q", actual, laterMap)
-	}
+	runInVirtualTime(t, func(t *testing.T) {
+		c := startCluster(t, time.Hour, 1, 1)
+		ctx, first, second := t.Context(), c.nodes[0], c.nodes[1]
+		edge := first.enroll("fra-1", "ams-1")[1]
+		restore := first.takeBackup()
+		lostMap := must(first.client.SetCustomers(ctx, []byte("0.0.0.0/0,A\n")))
+		edge.customerMapDigest = must(strconv.ParseUint(lostMap.Digest, 16, 64))
+		c.waitForRoster(2)
+		c.endEpoch(lostMap.FirstEpoch, midEpoch)
+		edge.connect(1).submit(edge.seal(lostMap.FirstEpoch, 10), accepted)
+		request := query.Request{Dimension: traffic.Customer, Keys: []string{"A"}, Region: "ams"}
+		c.expectCompleteCount(request, lostMap.FirstEpoch, 10)
+		restore()
+		c.activate()
+		c.endEpoch(lostMap.FirstEpoch+2, midEpoch)
+		must(first.client.ConfirmRosterWithOptions(ctx, nothingLost))
+		const laterMap = "prefix,customer\n10.0.0.0/8,0B\n11.0.0.0/8,A\n"
+		must(first.client.SetCustomers(ctx, []byte(laterMap)))
+		c.expectCompleteCount(request, lostMap.FirstEpoch, 10)
+		if actual := string(must(second.client.ExportCustomers(ctx))); actual != laterMap {
+			t.Errorf("the customer map is %q, expected %q", actual, laterMap)
+		}
+	})
 }
 
 // operator-11, record-10: a delayed request confirmed a later recovery.
 func TestConfirmationAppliesToOneRecovery(t *testing.T) {
-	c := startCluster(t, 0, 1)
-	node := c.nodes[0]
-	node.enroll("fra-1")
-	restores := []func(){node.takeBackup(), node.takeBackup()}
-	var baseVersions []string
-	for _, restore := range restores {
-		restore()
-		c.activate()
-		_, version := node.callAPI(http.MethodGet, "/catalog-version", "")
-		baseVersions = append(baseVersions, strings.TrimSpace(version))
-	}
-	for index, expected := range []int{http.StatusConflict, http.StatusOK} {
-		if status, body := node.callAPI(http.MethodPost, "/edges/confirm?ignore_unknown=true", baseVersions[index]); status != expected {
-			t.Errorf("the confirmation of restore %d has status %d, expected %d: %s", index, status, expected, body)
+	runInVirtualTime(t, func(t *testing.T) {
+		c := startCluster(t, 0, 1)
+		node := c.nodes[0]
+		node.enroll("fra-1")
+		restores := []func(){node.takeBackup(), node.takeBackup()}
+		var baseVersions []string
+		for _, restore := range restores {
+			restore()
+			c.activate()
+			_, version := node.callAPI(http.MethodGet, "/catalog-version", "")
+			baseVersions = append(baseVersions, strings.TrimSpace(version))
 		}
-	}
+		for index, expected := range []int{http.StatusConflict, http.StatusOK} {
+			if status, body := node.callAPI(http.MethodPost, "/edges/confirm?ignore_unknown=true", baseVersions[index]); status != expected {
+				t.Errorf("the confirmation of restore %d has status %d, expected %d: %s", index, status, expected, body)
+			}
+		}
+	})
 }
 
 // fleet-19, guards-11: each query copied the whole map in one message, and under its own deadline.
 func TestConcurrentReadsCopyACustomerMapOnce(t *testing.T) {
-	const rowCount, readerCount = 30_000, 20
-	c := startCluster(t, 0, 1, 1)
-	first, second := c.nodes[0], c.nodes[1]
-	first.enroll("fra-1", "ams-1")
-	c.waitForRoster(2)
-	readAppliedIndex := func(node *testNode) uint64 {
-		return must(node.client.Status(t.Context())).Shards[node.config.Shard].Coordinators[0].AppliedIndex
-	}
-	var csv strings.Builder
-	for index := range rowCount {
-		fmt.Fprintf(&csv, "10.0.%d.%d,%0200d\n", index>>8, index&255, index)
-	}
-	firstIndex, secondIndex := readAppliedIndex(first), readAppliedIndex(second)
-	var readers errgroup.Group
-	var isCopied atomic.Bool
-	for range readerCount {
-		readers.Go(func() (err error) {
-			for err == nil && !isCopied.Load() {
-				// A list waits for the copy only until its timeout, and is then refused.
-				start := time.Now()
-				_, err = second.client.Roster(t.Context())
-				if time.Since(start) >= api.ReadTimeout && strings.Contains(fmt.Sprint(err), "the copy of a customer map is in progress") {
-					err = nil
-				}
-			}
-			return err
-		})
-	}
-	must(first.client.SetCustomers(t.Context(), []byte(csv.String())))
-	testkit.WaitUntil(t, func() error {
-		if must(second.client.Status(t.Context())).Customers.PrefixCount != rowCount {
-			return errors.New("the second shard lacks the map")
+	runInVirtualTime(t, func(t *testing.T) {
+		const rowCount, readerCount = 30_000, 20
+		c := startCluster(t, 0, 1, 1)
+		first, second := c.nodes[0], c.nodes[1]
+		first.enroll("fra-1", "ams-1")
+		c.waitForRoster(2)
+		readAppliedIndex := func(node *testNode) uint64 {
+			return must(node.client.Status(t.Context())).Shards[node.config.Shard].Coordinators[0].AppliedIndex
 		}
-		return nil
+		var csv strings.Builder
+		for index := range rowCount {
+			fmt.Fprintf(&csv, "10.0.%d.%d,%0200d\n", index>>8, index&255, index)
+		}
+		firstIndex, secondIndex := readAppliedIndex(first), readAppliedIndex(second)
+		var readers errgroup.Group
+		var isCopied atomic.Bool
+		for range readerCount {
+			readers.Go(func() (err error) {
+				for err == nil && !isCopied.Load() {
+					// A list waits for the copy only until its timeout, and is then refused.
+					start := time.Now()
+					_, err = second.client.Roster(t.Context())
+					if time.Since(start) >= api.ReadTimeout && strings.Contains(fmt.Sprint(err), "the copy of a customer map is in progress") {
+						err = nil
+					}
+				}
+				return err
+			})
+		}
+		must(first.client.SetCustomers(t.Context(), []byte(csv.String())))
+		testkit.WaitUntil(t, func() error {
+			if must(second.client.Status(t.Context())).Customers.PrefixCount != rowCount {
+				return errors.New("the second shard lacks the map")
+			}
+			return nil
+		})
+		isCopied.Store(true)
+		testkit.RequireNoError(t, readers.Wait())
+		must(second.client.Roster(t.Context()))
+		// Other commands, such as those of the cutoff, are few.
+		if actual, stored := readAppliedIndex(second)-secondIndex, readAppliedIndex(first)-firstIndex; actual > 2*stored {
+			t.Errorf("the copy has taken %d log entries, and the upload %d", actual, stored)
+		}
 	})
-	isCopied.Store(true)
-	testkit.RequireNoError(t, readers.Wait())
-	must(second.client.Roster(t.Context()))
-	// Other commands, such as those of the cutoff, are few.
-	if actual, stored := readAppliedIndex(second)-secondIndex, readAppliedIndex(first)-firstIndex; actual > 2*stored {
-		t.Errorf("the copy has taken %d log entries, and the upload %d", actual, stored)
-	}
 }

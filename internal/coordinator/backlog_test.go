@@ -48,41 +48,43 @@ func (s *testStream) deliverBacklog(summaries [][]byte, onAccepted func()) error
 // The slow edge's position must not hold the cutoff, or the other edge would get one grant of 16 epochs in 96 s.
 // Neither backlog has the epoch at gapIndex.
 func TestSlowEdgeDoesNotDelayTheBacklogOfAnother(t *testing.T) {
-	const retainedCount, epochCount, gapIndex, slowInterval = 90, 400, 120, 6 * time.Second
-	c := startCluster(t, retainedCount*traffic.EpochDuration, 1)
-	edges := c.nodes[0].enroll("fra-1", "fra-2")
-	c.endEpoch(firstEpoch+epochCount-1, midEpoch)
-	sealBacklog := func(edge int) (summaries [][]byte) {
-		for index := range traffic.Epoch(epochCount) {
-			summaries = append(summaries, edges[edge].seal(firstEpoch+index, 1))
+	runInVirtualTime(t, func(t *testing.T) {
+		const retainedCount, epochCount, gapIndex, slowInterval = 90, 400, 120, 6 * time.Second
+		c := startCluster(t, retainedCount*traffic.EpochDuration, 1)
+		edges := c.nodes[0].enroll("fra-1", "fra-2")
+		c.endEpoch(firstEpoch+epochCount-1, midEpoch)
+		sealBacklog := func(edge int) (summaries [][]byte) {
+			for index := range traffic.Epoch(epochCount) {
+				summaries = append(summaries, edges[edge].seal(firstEpoch+index, 1))
+			}
+			return slices.Delete(summaries, gapIndex, gapIndex+1)
 		}
-		return slices.Delete(summaries, gapIndex, gapIndex+1)
-	}
-	slow, fast := edges[0].connect(0), edges[1].connect(0)
-	throttleContext, endThrottle := context.WithCancel(t.Context())
-	hasPosition := make(chan struct{}, 1)
-	var group errgroup.Group
-	group.Go(func() error {
-		defer wait.SendSignal(hasPosition)
-		return slow.deliverBacklog(sealBacklog(0), func() {
-			wait.SendSignal(hasPosition)
-			wait.Sleep(throttleContext, slowInterval)
+		slow, fast := edges[0].connect(0), edges[1].connect(0)
+		throttleContext, endThrottle := context.WithCancel(t.Context())
+		hasPosition := make(chan struct{}, 1)
+		var group errgroup.Group
+		group.Go(func() error {
+			defer wait.SendSignal(hasPosition)
+			return slow.deliverBacklog(sealBacklog(0), func() {
+				wait.SendSignal(hasPosition)
+				wait.Sleep(throttleContext, slowInterval)
+			})
 		})
+		<-hasPosition
+		// A shard that grants no credit sends nothing, so only the end of the stream ends Recv.
+		timer := time.AfterFunc(testkit.WaitTimeout, func() { _ = fast.CloseSend() })
+		if err := fast.deliverBacklog(sealBacklog(1), func() { timer.Reset(testkit.WaitTimeout) }); err != nil {
+			t.Errorf("the fast edge has failed, or stalled for %s: %v", testkit.WaitTimeout, err)
+		}
+		timer.Stop()
+		endThrottle()
+		testkit.RequireNoError(t, group.Wait())
+		if t.Failed() {
+			return
+		}
+		for _, edge := range edges {
+			edge.connect(0).backfill(edge.seal(firstEpoch+gapIndex, 1), accepted)
+		}
+		c.waitForCompleteRange(firstEpoch+epochCount-1, 2*epochCount)
 	})
-	<-hasPosition
-	// A shard that grants no credit sends nothing, so only the end of the stream ends Recv.
-	timer := time.AfterFunc(testkit.WaitTimeout, func() { _ = fast.CloseSend() })
-	if err := fast.deliverBacklog(sealBacklog(1), func() { timer.Reset(testkit.WaitTimeout) }); err != nil {
-		t.Errorf("the fast edge has failed, or stalled for %s: %v", testkit.WaitTimeout, err)
-	}
-	timer.Stop()
-	endThrottle()
-	testkit.RequireNoError(t, group.Wait())
-	if t.Failed() {
-		return
-	}
-	for _, edge := range edges {
-		edge.connect(0).backfill(edge.seal(firstEpoch+gapIndex, 1), accepted)
-	}
-	c.waitForCompleteRange(firstEpoch+epochCount-1, 2*epochCount)
 }

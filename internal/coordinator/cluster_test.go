@@ -16,9 +16,11 @@ import (
 	"time"
 
 	"go.uber.org/goleak"
+	"google.golang.org/grpc"
 
 	"github.com/rivermark/sketchmon/internal/api/client"
 	"github.com/rivermark/sketchmon/internal/coordinator"
+	"github.com/rivermark/sketchmon/internal/coordinator/replica"
 	"github.com/rivermark/sketchmon/internal/setup/configfile"
 	"github.com/rivermark/sketchmon/internal/setup/provision"
 	"github.com/rivermark/sketchmon/internal/stats/query"
@@ -31,7 +33,7 @@ func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 // firstEpoch is the first epoch of the edges that a test enrolls before it sets the clock.
 const firstEpoch traffic.Epoch = 180_000_000
 
-// testCluster runs coordinators in this process, on loopback, with a clock that only the test moves.
+// testCluster runs coordinators in this process, on testNetwork, with a clock that only the test moves.
 type testCluster struct {
 	t         *testing.T
 	directory string
@@ -51,7 +53,7 @@ type testNode struct {
 }
 
 func describeShard(t *testing.T, number, memberCount int) (nodes []provision.Node) {
-	reserveListener := func() coordinator.Listener { return coordinator.Listener{Listen: testkit.ReserveAddress(t)} }
+	reserveListener := func() coordinator.Listener { return coordinator.Listener{Listen: testNetwork.reserveAddress(t)} }
 	for index := range memberCount {
 		name := fmt.Sprintf("shard%d-%d", number, index)
 		nodes = append(nodes, provision.Node{Name: name, Ingest: reserveListener(), Peer: reserveListener(), API: reserveListener()})
@@ -66,7 +68,6 @@ func startCluster(t *testing.T, retention time.Duration, memberCounts ...int) *t
 
 // startCustomCluster is startCluster with further options.
 func startCustomCluster(t *testing.T, options provision.Options, memberCounts ...int) *testCluster {
-	t.Parallel()
 	c := &testCluster{t: t, directory: filepath.Join(t.TempDir(), "cluster")}
 	c.unixNano.Store(firstEpoch.Start().Add(-5 * time.Second).UnixNano())
 	options.Directory, options.Sketch, options.AnonymousReads = c.directory, traffic.SketchKeyed, true
@@ -91,7 +92,7 @@ func (c *testCluster) startNodes(files provision.Cluster) {
 	}
 	for _, created := range files.Coordinators {
 		clientConfig.URLs = []string{created.APIURL}
-		node := &testNode{cluster: c, config: must(coordinator.LoadConfig(created.ConfigFile)), client: must(client.New(clientConfig))}
+		node := &testNode{cluster: c, config: must(coordinator.LoadConfig(created.ConfigFile)), client: newClient(clientConfig)}
 		c.nodes = append(c.nodes, node)
 		node.start()
 		c.t.Cleanup(func() {
@@ -112,6 +113,8 @@ func (n *testNode) start() {
 			Now:    func() time.Time { return time.Unix(0, n.cluster.unixNano.Load()+n.skew.Load()) },
 
 			RetentionInterval: cmp.Or(n.retentionInterval, 100*time.Millisecond),
+			Listen:            testNetwork.listen,
+			Dial:              testNetwork.dial,
 		})
 	}()
 	n.stop = func() {
@@ -121,6 +124,13 @@ func (n *testNode) start() {
 			n.cluster.t.Errorf("coordinator %s: %v", n.config.Name, err)
 		}
 	}
+}
+
+// loadReplicaConfig returns the configuration of the node's replica, which dials on testNetwork.
+func (n *testNode) loadReplicaConfig() replica.Config {
+	config := must(n.config.LoadReplicaConfig())
+	config.DialOptions = append(config.DialOptions, grpc.WithContextDialer(testNetwork.dial))
+	return config
 }
 
 func (c *testCluster) listRunningNodes() (nodes []*testNode) {
@@ -190,8 +200,7 @@ func (n *testNode) readMetric(name string) (value float64) {
 	pattern := regexp.MustCompile(`(?m)^` + regexp.QuoteMeta(name) + ` (\S+)$`)
 	testkit.WaitUntil(n.cluster.t, func() error {
 		request := must(http.NewRequest(http.MethodGet, n.config.APIURL()+"/metrics", nil))
-		request.Close = true
-		response, err := http.DefaultClient.Do(request)
+		response, err := sendRequest(request)
 		testkit.RequireNoError(n.cluster.t, err)
 		defer response.Body.Close()
 		match := pattern.FindSubmatch(must(io.ReadAll(response.Body)))

@@ -28,7 +28,7 @@ func (n *testNode) correctDate(name, parameter string, value time.Time) error {
 // Edge fra-2, on the second shard, is enrolled for eight epochs, and reports the third to the fifth.
 func TestOperatorCorrectsDatesAroundTheSummaries(t *testing.T) {
 	for name, retention := range map[string]time.Duration{"retained summaries": time.Hour, "expired summaries": time.Minute} {
-		t.Run(name, func(t *testing.T) {
+		runSubtestInVirtualTime(t, name, func(t *testing.T) {
 			c := startCluster(t, retention, 1, 1)
 			node := c.nodes[0]
 			other := node.enroll("ams-1")[0]
@@ -85,77 +85,83 @@ func TestOperatorCorrectsDatesAroundTheSummaries(t *testing.T) {
 
 // A regional answer of the second shard asks no other shard.
 func TestBackdatedChangeIsOnEveryShardWhenItsCallReturns(t *testing.T) {
-	c := startCluster(t, time.Hour, 1, 1)
-	edge := c.nodes[0].enroll("ams-1", "fra-1")[1]
-	c.endEpoch(firstEpoch, 6*time.Second)
-	edge.connect(1).submit(edge.seal(firstEpoch, 1), accepted)
-	for index := range 3 {
-		name := fmt.Sprint("fra-", 2+index)
-		c.nodes[0].enroll(name)
-		start := time.Now()
-		testkit.RequireNoError(t, c.nodes[0].correctDate(name, "since", firstEpoch.Start()))
-		hasTimedOut := time.Since(start) >= time.Second
-		answer := must(c.nodes[1].client.Query(t.Context(), query.Request{Epoch: new(firstEpoch), Region: "fra", Dimension: traffic.DstPort}))
-		if len(answer.Coverage.Missing) != index+1 && !hasTimedOut {
-			t.Errorf("after %s was backdated the answer misses %v, expected %d edges", name, answer.Coverage.Missing, index+1)
+	runInVirtualTime(t, func(t *testing.T) {
+		c := startCluster(t, time.Hour, 1, 1)
+		edge := c.nodes[0].enroll("ams-1", "fra-1")[1]
+		c.endEpoch(firstEpoch, 6*time.Second)
+		edge.connect(1).submit(edge.seal(firstEpoch, 1), accepted)
+		for index := range 3 {
+			name := fmt.Sprint("fra-", 2+index)
+			c.nodes[0].enroll(name)
+			start := time.Now()
+			testkit.RequireNoError(t, c.nodes[0].correctDate(name, "since", firstEpoch.Start()))
+			hasTimedOut := time.Since(start) >= time.Second
+			answer := must(c.nodes[1].client.Query(t.Context(), query.Request{Epoch: new(firstEpoch), Region: "fra", Dimension: traffic.DstPort}))
+			if len(answer.Coverage.Missing) != index+1 && !hasTimedOut {
+				t.Errorf("after %s was backdated the answer misses %v, expected %d edges", name, answer.Coverage.Missing, index+1)
+			}
 		}
-	}
+	})
 }
 
 // testledger-2
 func TestEarlierStartFailsUntilEveryShardHasIt(t *testing.T) {
-	c := startCluster(t, time.Hour, 1, 1)
-	first, second := c.nodes[0], c.nodes[1]
-	first.enroll("fra-1", "ams-1")
-	c.endEpoch(firstEpoch+2, midEpoch)
-	first.enroll("fra-2")
-	expectMissing := func(expected int) {
-		t.Helper()
-		answer := must(first.client.Query(t.Context(), query.Request{Epoch: new(firstEpoch + 1), Region: "fra", Dimension: traffic.DstPort}))
-		if missing := answer.Coverage.Missing; len(missing) != expected {
-			t.Errorf("the answer misses %v, expected %d edges", missing, expected)
+	runInVirtualTime(t, func(t *testing.T) {
+		c := startCluster(t, time.Hour, 1, 1)
+		first, second := c.nodes[0], c.nodes[1]
+		first.enroll("fra-1", "ams-1")
+		c.endEpoch(firstEpoch+2, midEpoch)
+		first.enroll("fra-2")
+		expectMissing := func(expected int) {
+			t.Helper()
+			answer := must(first.client.Query(t.Context(), query.Request{Epoch: new(firstEpoch + 1), Region: "fra", Dimension: traffic.DstPort}))
+			if missing := answer.Coverage.Missing; len(missing) != expected {
+				t.Errorf("the answer misses %v, expected %d edges", missing, expected)
+			}
 		}
-	}
-	second.stop()
-	for range 2 {
-		if err := first.correctDate("fra-2", "since", (firstEpoch + 1).Start()); !errors.Is(err, errortype.ErrShardUnconfirmed) || !strings.Contains(err.Error(), "shard 1 has not confirmed") {
-			t.Fatalf("the correction gives %v, expected an error that names shard 1", err)
+		second.stop()
+		for range 2 {
+			if err := first.correctDate("fra-2", "since", (firstEpoch + 1).Start()); !errors.Is(err, errortype.ErrShardUnconfirmed) || !strings.Contains(err.Error(), "shard 1 has not confirmed") {
+				t.Fatalf("the correction gives %v, expected an error that names shard 1", err)
+			}
 		}
-	}
-	second.start()
-	c.waitUntilReady()
-	expectMissing(1)
-	testkit.WaitUntil(t, func() error { return first.correctDate("fra-2", "since", (firstEpoch + 1).Start()) })
-	expectMissing(2)
+		second.start()
+		c.waitUntilReady()
+		expectMissing(1)
+		testkit.WaitUntil(t, func() error { return first.correctDate("fra-2", "since", (firstEpoch + 1).Start()) })
+		expectMissing(2)
+	})
 }
 
 // The other shard no longer asks the first once the announcement has expired, and so would miss the correction in a partition.
 func TestEarlierStartIsRefusedAfterItsAnnouncementHasExpired(t *testing.T) {
-	c := startCluster(t, time.Hour, 1, 1)
-	first := c.nodes[0]
-	first.enroll("fra-1", "ams-1")
-	c.endEpoch(firstEpoch+2, midEpoch)
-	first.enroll("fra-2")
-	first.interceptCalls(peerpb.Coordinator_ConfirmCatalog_FullMethodName, func(context.Context) { c.unixNano.Add(int64(3 * traffic.EpochDuration)) })
-	testkit.WaitUntil(t, func() error {
-		err := first.correctDate("fra-2", "since", (firstEpoch + 1).Start())
-		if err == nil {
-			t.Fatal("the correction has succeeded, expected an expired announcement")
-		} else if !strings.Contains(err.Error(), "has expired") {
-			return fmt.Errorf("the correction gives %w, expected an expired announcement", err)
+	runInVirtualTime(t, func(t *testing.T) {
+		c := startCluster(t, time.Hour, 1, 1)
+		first := c.nodes[0]
+		first.enroll("fra-1", "ams-1")
+		c.endEpoch(firstEpoch+2, midEpoch)
+		first.enroll("fra-2")
+		first.interceptCalls(peerpb.Coordinator_ConfirmCatalog_FullMethodName, func(context.Context) { c.unixNano.Add(int64(3 * traffic.EpochDuration)) })
+		testkit.WaitUntil(t, func() error {
+			err := first.correctDate("fra-2", "since", (firstEpoch + 1).Start())
+			if err == nil {
+				t.Fatal("the correction has succeeded, expected an expired announcement")
+			} else if !strings.Contains(err.Error(), "has expired") {
+				return fmt.Errorf("the correction gives %w, expected an expired announcement", err)
+			}
+			return nil
+		})
+		answer := must(first.client.Query(t.Context(), query.Request{Epoch: new(firstEpoch + 1), Region: "fra", Dimension: traffic.DstPort}))
+		if answer.Coverage.ExpectedCount != 1 {
+			t.Errorf("the coverage is %+v, expected only fra-1", answer.Coverage)
 		}
-		return nil
 	})
-	answer := must(first.client.Query(t.Context(), query.Request{Epoch: new(firstEpoch + 1), Region: "fra", Dimension: traffic.DstPort}))
-	if answer.Coverage.ExpectedCount != 1 {
-		t.Errorf("the coverage is %+v, expected only fra-1", answer.Coverage)
-	}
 }
 
 // testledger-2. The second shard cannot tell whether it was cut off between an announcement and its correction.
 func TestShardWithoutTheFirstMarksAnnouncedEpochsUntilTheAnnouncementExpires(t *testing.T) {
 	for name, hasExpired := range map[string]bool{"pending": false, "expired": true} {
-		t.Run(name, func(t *testing.T) {
+		runSubtestInVirtualTime(t, name, func(t *testing.T) {
 			c := startCluster(t, time.Hour, 1, 1)
 			first, second := c.nodes[0], c.nodes[1]
 			first.enroll("fra-1", "ams-1")
@@ -177,19 +183,21 @@ func TestShardWithoutTheFirstMarksAnnouncedEpochsUntilTheAnnouncementExpires(t *
 
 // The corrected epochs belong to the shard that the edge's region has left.
 func TestCorrectionNeedsTheEarlierShardOfAMovedRegion(t *testing.T) {
-	c := startCluster(t, time.Hour, 1, 1)
-	node := c.nodes[0]
-	node.enroll("ams-1", "fra-1")
-	c.endEpoch(firstEpoch, midEpoch)
-	node.moveRegion("fra", 0, firstEpoch+2)
-	c.endEpoch(firstEpoch+3, midEpoch)
-	c.nodes[1].stop()
-	if err := node.correctDate("fra-1", "since", (firstEpoch - 1).Start()); err == nil {
-		t.Error("the correction succeeds without shard 1, expected an error")
-	}
-	c.nodes[1].start()
-	c.waitUntilReady()
-	testkit.WaitUntil(t, func() error { return node.correctDate("fra-1", "since", (firstEpoch - 1).Start()) })
+	runInVirtualTime(t, func(t *testing.T) {
+		c := startCluster(t, time.Hour, 1, 1)
+		node := c.nodes[0]
+		node.enroll("ams-1", "fra-1")
+		c.endEpoch(firstEpoch, midEpoch)
+		node.moveRegion("fra", 0, firstEpoch+2)
+		c.endEpoch(firstEpoch+3, midEpoch)
+		c.nodes[1].stop()
+		if err := node.correctDate("fra-1", "since", (firstEpoch - 1).Start()); err == nil {
+			t.Error("the correction succeeds without shard 1, expected an error")
+		}
+		c.nodes[1].start()
+		c.waitUntilReady()
+		testkit.WaitUntil(t, func() error { return node.correctDate("fra-1", "since", (firstEpoch - 1).Start()) })
+	})
 }
 
 // sealMissing returns the summary of an epoch within which the edge has started.
@@ -200,64 +208,72 @@ func (e *testEdge) sealMissing(epoch traffic.Epoch) []byte {
 }
 
 func TestSummaryBeforeTheFirstEpochWaitsForACorrection(t *testing.T) {
-	c := startCluster(t, time.Hour, 1)
-	edge := c.nodes[0].enroll("fra-1")[0]
-	c.endEpoch(firstEpoch, midEpoch)
-	stream, encoded := edge.connect(0), edge.seal(firstEpoch-1, 7)
-	stream.backfill(encoded, ingestpb.Acknowledgement_OUTCOME_RETRY)
-	stream.backfill(edge.seal(firstEpoch-400, 7), expired)
-	testkit.RequireNoError(t, c.nodes[0].correctDate("fra-1", "since", (firstEpoch-1).Start()))
-	stream.backfill(encoded, accepted)
-	c.expectCount(firstEpoch-1, 7)
+	runInVirtualTime(t, func(t *testing.T) {
+		c := startCluster(t, time.Hour, 1)
+		edge := c.nodes[0].enroll("fra-1")[0]
+		c.endEpoch(firstEpoch, midEpoch)
+		stream, encoded := edge.connect(0), edge.seal(firstEpoch-1, 7)
+		stream.backfill(encoded, ingestpb.Acknowledgement_OUTCOME_RETRY)
+		stream.backfill(edge.seal(firstEpoch-400, 7), expired)
+		testkit.RequireNoError(t, c.nodes[0].correctDate("fra-1", "since", (firstEpoch-1).Start()))
+		stream.backfill(encoded, accepted)
+		c.expectCount(firstEpoch-1, 7)
+	})
 }
 
 // fleet-4, fleet-10. The second shard copies the changes after four epochs, in which the old fra-2 has still reported.
 // fra-1 has not, and so ends at its removal.
 func TestRemovalsThatAShardCopiesLate(t *testing.T) {
-	c := startCluster(t, time.Hour, 1, 1)
-	first, second := c.nodes[0], c.nodes[1]
-	edges := first.enroll("ams-1", "fra-1", "fra-2")
-	c.waitForRoster(3)
-	c.endEpoch(firstEpoch-1, midEpoch)
-	second.stop()
-	testkit.RequireNoError(t, first.client.RemoveEdges(t.Context(), []string{"fra-1", "fra-2"}))
-	replacement := first.enroll("fra-2")[0]
-	c.endEpoch(firstEpoch+4, midEpoch)
-	edges[0].connect(0).backfill(edges[0].seal(firstEpoch+3, 1), accepted)
-	first.stop()
-	second.start()
-	edges[2].connect(1).backfill(edges[2].seal(firstEpoch+3, 10), accepted)
-	first.start()
-	c.waitUntilReady()
-	c.waitForRoster(2)
+	runInVirtualTime(t, func(t *testing.T) {
+		c := startCluster(t, time.Hour, 1, 1)
+		first, second := c.nodes[0], c.nodes[1]
+		edges := first.enroll("ams-1", "fra-1", "fra-2")
+		c.waitForRoster(3)
+		c.endEpoch(firstEpoch-1, midEpoch)
+		second.stop()
+		testkit.RequireNoError(t, first.client.RemoveEdges(t.Context(), []string{"fra-1", "fra-2"}))
+		replacement := first.enroll("fra-2")[0]
+		c.endEpoch(firstEpoch+4, midEpoch)
+		edges[0].connect(0).backfill(edges[0].seal(firstEpoch+3, 1), accepted)
+		first.stop()
+		second.start()
+		edges[2].connect(1).backfill(edges[2].seal(firstEpoch+3, 10), accepted)
+		first.start()
+		c.waitUntilReady()
+		c.waitForRoster(2)
 
-	noSummary := traffic.ReasonNoSummary
-	c.expectCount(firstEpoch+3, 11, newGap("fra-2", noSummary))
-	replacement.connect(1).backfill(replacement.seal(firstEpoch+3, 100), accepted)
-	c.expectCount(firstEpoch+3, 111)
+		noSummary := traffic.ReasonNoSummary
+		c.expectCount(firstEpoch+3, 11, newGap("fra-2", noSummary))
+		replacement.connect(1).backfill(replacement.seal(firstEpoch+3, 100), accepted)
+		c.expectCount(firstEpoch+3, 111)
+	})
 }
 
 // A coordinator asks only the shards that have an edge of the scope in its own catalog.
 func TestEveryShardCountsTheSummariesThatHaveDelayedARemoval(t *testing.T) {
-	c, epoch := acceptSummaryAfterRemoval(t)
-	c.nodes[0].start()
-	c.waitUntilReady()
-	c.waitForRoster(1)
-	c.waitForTotals(epoch, 11, 10)
+	runInVirtualTime(t, func(t *testing.T) {
+		c, epoch := acceptSummaryAfterRemoval(t)
+		c.nodes[0].start()
+		c.waitUntilReady()
+		c.waitForRoster(1)
+		c.waitForTotals(epoch, 11, 10)
+	})
 }
 
 func TestRemovedEdgeIsMissingUntilItsShardReturns(t *testing.T) {
-	c, epoch := acceptSummaryAfterRemoval(t)
-	c.nodes[1].stop()
-	c.nodes[0].start()
-	var answer *query.Answer
-	testkit.WaitUntil(t, func() (err error) {
-		answer, err = c.nodes[0].queryPort(epoch)
-		return err
+	runInVirtualTime(t, func(t *testing.T) {
+		c, epoch := acceptSummaryAfterRemoval(t)
+		c.nodes[1].stop()
+		c.nodes[0].start()
+		var answer *query.Answer
+		testkit.WaitUntil(t, func() (err error) {
+			answer, err = c.nodes[0].queryPort(epoch)
+			return err
+		})
+		if missing := answer.Coverage.Missing; !answer.Partial || answer.Total != 1 || len(missing) != 1 || missing[0].Edge != "fra-1" {
+			t.Errorf("the answer has the total %g and the gaps %+v, expected 1 and fra-1", answer.Total, missing)
+		}
 	})
-	if missing := answer.Coverage.Missing; !answer.Partial || answer.Total != 1 || len(missing) != 1 || missing[0].Edge != "fra-1" {
-		t.Errorf("the answer has the total %g and the gaps %+v, expected 1 and fra-1", answer.Total, missing)
-	}
 }
 
 // acceptSummaryAfterRemoval returns a cluster whose first shard is stopped, and has 1 packet in epoch.
@@ -281,21 +297,23 @@ func acceptSummaryAfterRemoval(t *testing.T) (c *testCluster, epoch traffic.Epoc
 
 // The second shard stores the leave, and then a later summary, before it reaches the first.
 func TestEveryShardCountsTheSummaryThatHasDelayedALeave(t *testing.T) {
-	c := startCluster(t, time.Hour, 1, 1)
-	first, second := c.nodes[0], c.nodes[1]
-	edges := first.enroll("ams-1", "fra-1")
-	c.waitForRoster(2)
-	epoch := firstEpoch + 1
-	c.endEpoch(epoch+1, midEpoch)
-	edges[0].connect(0).backfill(edges[0].seal(epoch, 1), accepted)
-	edges[1].connect(1).backfill(edges[1].seal(firstEpoch, 5), accepted)
-	first.stop()
-	testkit.RequireNoError(t, edges[1].tryLeave(second, firstEpoch))
-	edges[1].connect(1).backfill(edges[1].seal(epoch, 10), accepted)
-	first.start()
-	c.waitUntilReady()
-	c.waitForRoster(1)
-	c.waitForTotals(epoch, 11, 10)
+	runInVirtualTime(t, func(t *testing.T) {
+		c := startCluster(t, time.Hour, 1, 1)
+		first, second := c.nodes[0], c.nodes[1]
+		edges := first.enroll("ams-1", "fra-1")
+		c.waitForRoster(2)
+		epoch := firstEpoch + 1
+		c.endEpoch(epoch+1, midEpoch)
+		edges[0].connect(0).backfill(edges[0].seal(epoch, 1), accepted)
+		edges[1].connect(1).backfill(edges[1].seal(firstEpoch, 5), accepted)
+		first.stop()
+		testkit.RequireNoError(t, edges[1].tryLeave(second, firstEpoch))
+		edges[1].connect(1).backfill(edges[1].seal(epoch, 10), accepted)
+		first.start()
+		c.waitUntilReady()
+		c.waitForRoster(1)
+		c.waitForTotals(epoch, 11, 10)
+	})
 }
 
 // waitForTotals waits until every node has complete totals of the fleet and of the region fra, for epoch and for its range.
@@ -322,7 +340,7 @@ func (c *testCluster) waitForTotals(epoch traffic.Epoch, fleetTotal, regionTotal
 // K12, K13. The third member has the only right clock, or had a wrong one when it stopped.
 func TestTwoWrongClocksDateNoEnrollmentLateAndNoRemovalEarly(t *testing.T) {
 	for name, skews := range map[string][]time.Duration{"enrollment": {time.Hour, 0, time.Hour}, "removal": {-time.Hour, -time.Hour, 0}} {
-		t.Run(name, func(t *testing.T) {
+		runSubtestInVirtualTime(t, name, func(t *testing.T) {
 			c := startCluster(t, 0, 3)
 			node := c.nodes[0]
 			edge := node.enroll("fra-1", "fra-2")[0]
@@ -350,23 +368,25 @@ func TestTwoWrongClocksDateNoEnrollmentLateAndNoRemovalEarly(t *testing.T) {
 
 // testcore-2, testcore-5. The cluster's clock is unrelated to that of the machine.
 func TestAgeCountsBackFromTheShardClockOnce(t *testing.T) {
-	c := startCluster(t, time.Hour, 1)
-	node := c.nodes[0]
-	node.enroll("fra-1", "fra-2")
-	correct := func(parameter, age string) error {
-		return node.client.CorrectDates(t.Context(), []string{"fra-2"}, url.Values{parameter: {age}})
-	}
-	c.endEpoch(firstEpoch+3, 9*time.Second)
-	testkit.RequireNoError(t, correct("since", "30s"))
-	c.endEpoch(firstEpoch+5, 9*time.Second)
-	if err := correct("since", "30s"); !errors.Is(err, errortype.ErrConflict) {
-		t.Errorf("the same age gives %v two epochs later, expected a conflict", err)
-	}
-	testkit.RequireNoError(t, correct("as_of", "20s"))
-	both := []query.Gap{newGap("fra-1", traffic.ReasonNoSummary), newGap("fra-2", traffic.ReasonNoSummary)}
-	for offset, missingCount := range []int{1, 2, 2, 2, 2, 1} {
-		c.expectCount(firstEpoch+traffic.Epoch(offset), 0, both[:missingCount]...)
-	}
+	runInVirtualTime(t, func(t *testing.T) {
+		c := startCluster(t, time.Hour, 1)
+		node := c.nodes[0]
+		node.enroll("fra-1", "fra-2")
+		correct := func(parameter, age string) error {
+			return node.client.CorrectDates(t.Context(), []string{"fra-2"}, url.Values{parameter: {age}})
+		}
+		c.endEpoch(firstEpoch+3, 9*time.Second)
+		testkit.RequireNoError(t, correct("since", "30s"))
+		c.endEpoch(firstEpoch+5, 9*time.Second)
+		if err := correct("since", "30s"); !errors.Is(err, errortype.ErrConflict) {
+			t.Errorf("the same age gives %v two epochs later, expected a conflict", err)
+		}
+		testkit.RequireNoError(t, correct("as_of", "20s"))
+		both := []query.Gap{newGap("fra-1", traffic.ReasonNoSummary), newGap("fra-2", traffic.ReasonNoSummary)}
+		for offset, missingCount := range []int{1, 2, 2, 2, 2, 1} {
+			c.expectCount(firstEpoch+traffic.Epoch(offset), 0, both[:missingCount]...)
+		}
+	})
 }
 
 // expectUnconfirmed queries region ams, and repeats that only if expected is false, since a slow refresh also leaves the roster unconfirmed.
@@ -386,116 +406,128 @@ func (n *testNode) expectUnconfirmed(epoch traffic.Epoch, expected bool) {
 
 // testcore-3
 func TestShardWithoutTheFirstMarksTheEpochsAfterARecentRemoval(t *testing.T) {
-	c := startCluster(t, time.Hour, 1, 1)
-	first, second := c.nodes[0], c.nodes[1]
-	first.enroll("fra-1", "ams-1", "ams-2")
-	c.endEpoch(firstEpoch-1, midEpoch)
-	testkit.RequireNoError(t, first.client.RemoveEdges(t.Context(), []string{"ams-2"}))
-	c.endEpoch(firstEpoch+2, 6*time.Second)
-	second.expectUnconfirmed(firstEpoch+1, false)
-	first.stop()
-	c.endEpoch(firstEpoch+4, 6*time.Second)
-	second.expectUnconfirmed(firstEpoch, false)
-	second.expectUnconfirmed(firstEpoch+1, true)
+	runInVirtualTime(t, func(t *testing.T) {
+		c := startCluster(t, time.Hour, 1, 1)
+		first, second := c.nodes[0], c.nodes[1]
+		first.enroll("fra-1", "ams-1", "ams-2")
+		c.endEpoch(firstEpoch-1, midEpoch)
+		testkit.RequireNoError(t, first.client.RemoveEdges(t.Context(), []string{"ams-2"}))
+		c.endEpoch(firstEpoch+2, 6*time.Second)
+		second.expectUnconfirmed(firstEpoch+1, false)
+		first.stop()
+		c.endEpoch(firstEpoch+4, 6*time.Second)
+		second.expectUnconfirmed(firstEpoch, false)
+		second.expectUnconfirmed(firstEpoch+1, true)
+	})
 }
 
 // testcore-3
 func TestBackdatedEnrollmentOutlastsTheRefreshOfAnUnreachableShard(t *testing.T) {
-	c := startCluster(t, time.Hour, 1, 1)
-	first, second := c.nodes[0], c.nodes[1]
-	first.enroll("fra-1", "ams-1", "ams-2")
-	c.endEpoch(firstEpoch-1, midEpoch)
-	testkit.RequireNoError(t, first.client.RemoveEdges(t.Context(), []string{"ams-2"}))
-	c.endEpoch(firstEpoch+2, 6*time.Second)
-	second.expectUnconfirmed(firstEpoch+1, false)
-	second.stop()
-	start := time.Now()
-	first.enroll("ams-2")
-	if duration := time.Since(start); duration < traffic.EpochDuration {
-		t.Errorf("the enrollment returned after %s, while the other shard could still rely on its refresh", duration)
-	}
+	runInVirtualTime(t, func(t *testing.T) {
+		c := startCluster(t, time.Hour, 1, 1)
+		first, second := c.nodes[0], c.nodes[1]
+		first.enroll("fra-1", "ams-1", "ams-2")
+		c.endEpoch(firstEpoch-1, midEpoch)
+		testkit.RequireNoError(t, first.client.RemoveEdges(t.Context(), []string{"ams-2"}))
+		c.endEpoch(firstEpoch+2, 6*time.Second)
+		second.expectUnconfirmed(firstEpoch+1, false)
+		second.stop()
+		start := time.Now()
+		first.enroll("ams-2")
+		if duration := time.Since(start); duration < traffic.EpochDuration {
+			t.Errorf("the enrollment returned after %s, while the other shard could still rely on its refresh", duration)
+		}
+	})
 }
 
 // testcore-9
 func TestRefreshUnderAClockThatWasAheadConfirmsNoEpoch(t *testing.T) {
-	c := startCluster(t, time.Hour, 1, 1)
-	first, second := c.nodes[0], c.nodes[1]
-	first.enroll("fra-1", "ams-1")
-	c.endEpoch(firstEpoch, midEpoch)
-	second.skew.Store(int64(time.Hour))
-	second.expectUnconfirmed(firstEpoch+100, false)
-	first.stop()
-	second.skew.Store(0)
-	c.endEpoch(firstEpoch+3, midEpoch)
-	second.expectUnconfirmed(firstEpoch+3, true)
+	runInVirtualTime(t, func(t *testing.T) {
+		c := startCluster(t, time.Hour, 1, 1)
+		first, second := c.nodes[0], c.nodes[1]
+		first.enroll("fra-1", "ams-1")
+		c.endEpoch(firstEpoch, midEpoch)
+		second.skew.Store(int64(time.Hour))
+		second.expectUnconfirmed(firstEpoch+100, false)
+		first.stop()
+		second.skew.Store(0)
+		c.endEpoch(firstEpoch+3, midEpoch)
+		second.expectUnconfirmed(firstEpoch+3, true)
+	})
 }
 
 func TestOperatorCorrectsTheEarlierEdgeOfAName(t *testing.T) {
-	c := startCluster(t, time.Hour, 1)
-	node := c.nodes[0]
-	other := node.enroll("fra-1", "fra-2")[0]
-	c.endEpoch(firstEpoch, midEpoch)
-	other.connect(0).submit(other.seal(firstEpoch, 1), accepted)
-	testkit.RequireNoError(t, node.client.RemoveEdges(t.Context(), []string{"fra-2"}))
-	replacement := node.enroll("fra-2")[0]
-	c.endEpoch(firstEpoch+2, midEpoch)
-	replacement.connect(0).submit(replacement.seal(firstEpoch+2, 10), accepted)
-	if err := node.correctDate("fra-2", "as_of", firstEpoch.Start()); !errors.Is(err, errortype.ErrConflict) || !strings.Contains(err.Error(), `"fra-2#2"`) {
-		t.Errorf("the name alone gives %v, expected a conflict that names the earlier edge", err)
-	}
-	for name, expected := range map[string]error{"fra-2#1": query.ErrNotFound, "fra-2#": query.ErrNotFound, "fra-2#2": nil} {
-		if err := node.correctDate(name, "as_of", firstEpoch.Start()); !errors.Is(err, expected) {
-			t.Errorf("%s gives %v, expected %v", name, err, expected)
+	runInVirtualTime(t, func(t *testing.T) {
+		c := startCluster(t, time.Hour, 1)
+		node := c.nodes[0]
+		other := node.enroll("fra-1", "fra-2")[0]
+		c.endEpoch(firstEpoch, midEpoch)
+		other.connect(0).submit(other.seal(firstEpoch, 1), accepted)
+		testkit.RequireNoError(t, node.client.RemoveEdges(t.Context(), []string{"fra-2"}))
+		replacement := node.enroll("fra-2")[0]
+		c.endEpoch(firstEpoch+2, midEpoch)
+		replacement.connect(0).submit(replacement.seal(firstEpoch+2, 10), accepted)
+		if err := node.correctDate("fra-2", "as_of", firstEpoch.Start()); !errors.Is(err, errortype.ErrConflict) || !strings.Contains(err.Error(), `"fra-2#2"`) {
+			t.Errorf("the name alone gives %v, expected a conflict that names the earlier edge", err)
 		}
-	}
-	c.expectCount(firstEpoch, 1)
-	c.expectCount(firstEpoch+2, 10, newGap("fra-1", traffic.ReasonNoSummary))
+		for name, expected := range map[string]error{"fra-2#1": query.ErrNotFound, "fra-2#": query.ErrNotFound, "fra-2#2": nil} {
+			if err := node.correctDate(name, "as_of", firstEpoch.Start()); !errors.Is(err, expected) {
+				t.Errorf("%s gives %v, expected %v", name, err, expected)
+			}
+		}
+		c.expectCount(firstEpoch, 1)
+		c.expectCount(firstEpoch+2, 10, newGap("fra-1", traffic.ReasonNoSummary))
+	})
 }
 
 // testcore-16
 func TestUpdateAppliesFromTheNextEpochAfterSeveralMoves(t *testing.T) {
-	c := startCluster(t, time.Hour, 1, 1)
-	node := c.nodes[0]
-	node.enroll("fra-1")
-	c.endEpoch(firstEpoch-1, midEpoch)
-	for index := range 6 {
-		node.moveRegion("fra", 1-index%2, firstEpoch+1+traffic.Epoch(index))
-	}
-	update := []api.EdgeUpdate{{Name: "fra-1", Directions: traffic.IngressOnly}}
-	if _, err := node.client.UpdateEdges(t.Context(), update); !errors.Is(err, errortype.ErrConflict) {
-		t.Errorf("an update six epochs before the last move gives %v, expected a conflict", err)
-	}
-	c.endEpoch(firstEpoch+4, midEpoch)
-	if actual := must(node.client.UpdateEdges(t.Context(), update))[0].FirstEpoch; actual != firstEpoch+6 {
-		t.Errorf("the update applies from epoch %d, expected %d", actual, firstEpoch+6)
-	}
+	runInVirtualTime(t, func(t *testing.T) {
+		c := startCluster(t, time.Hour, 1, 1)
+		node := c.nodes[0]
+		node.enroll("fra-1")
+		c.endEpoch(firstEpoch-1, midEpoch)
+		for index := range 6 {
+			node.moveRegion("fra", 1-index%2, firstEpoch+1+traffic.Epoch(index))
+		}
+		update := []api.EdgeUpdate{{Name: "fra-1", Directions: traffic.IngressOnly}}
+		if _, err := node.client.UpdateEdges(t.Context(), update); !errors.Is(err, errortype.ErrConflict) {
+			t.Errorf("an update six epochs before the last move gives %v, expected a conflict", err)
+		}
+		c.endEpoch(firstEpoch+4, midEpoch)
+		if actual := must(node.client.UpdateEdges(t.Context(), update))[0].FirstEpoch; actual != firstEpoch+6 {
+			t.Errorf("the update applies from epoch %d, expected %d", actual, firstEpoch+6)
+		}
+	})
 }
 
 // testprune-1. History never records the epochs that precede the cluster by over a day.
 func TestStartBeforeHistoryCanBeCorrected(t *testing.T) {
-	c := startCluster(t, time.Minute, 1)
-	node := c.nodes[0]
-	edge := node.enroll("fra-1")[0]
-	for epoch := firstEpoch; epoch <= firstEpoch+9; epoch++ {
-		c.endEpoch(epoch, midEpoch)
-		edge.connect(0).submit(edge.seal(epoch, 1), accepted)
-	}
-	testkit.WaitUntil(t, func() error {
-		if cutoff := traffic.Epoch(node.readMetric("sketchmon_coordinator_cutoff_epoch")); cutoff <= firstEpoch {
-			return fmt.Errorf("the cutoff is %d, expected one after the first epoch", cutoff)
+	runInVirtualTime(t, func(t *testing.T) {
+		c := startCluster(t, time.Minute, 1)
+		node := c.nodes[0]
+		edge := node.enroll("fra-1")[0]
+		for epoch := firstEpoch; epoch <= firstEpoch+9; epoch++ {
+			c.endEpoch(epoch, midEpoch)
+			edge.connect(0).submit(edge.seal(epoch, 1), accepted)
 		}
-		return nil
+		testkit.WaitUntil(t, func() error {
+			if cutoff := traffic.Epoch(node.readMetric("sketchmon_coordinator_cutoff_epoch")); cutoff <= firstEpoch {
+				return fmt.Errorf("the cutoff is %d, expected one after the first epoch", cutoff)
+			}
+			return nil
+		})
+		testkit.RequireNoError(t, node.correctDate("fra-1", "since", firstEpoch.Start().Add(-48*time.Hour)))
+		if err := node.correctDate("fra-1", "since", (firstEpoch + 1).Start()); !errors.Is(err, errortype.ErrConflict) {
+			t.Errorf("a time after the first summary gives %v, expected a conflict", err)
+		}
+		testkit.RequireNoError(t, node.correctDate("fra-1", "since", firstEpoch.Start()))
 	})
-	testkit.RequireNoError(t, node.correctDate("fra-1", "since", firstEpoch.Start().Add(-48*time.Hour)))
-	if err := node.correctDate("fra-1", "since", (firstEpoch + 1).Start()); !errors.Is(err, errortype.ErrConflict) {
-		t.Errorf("a time after the first summary gives %v, expected a conflict", err)
-	}
-	testkit.RequireNoError(t, node.correctDate("fra-1", "since", firstEpoch.Start()))
 }
 
 func TestRepeatedEndDoesNotEraseTheNextEdgeOfTheName(t *testing.T) {
 	for name, endEpoch := range map[string]traffic.Epoch{"ended": firstEpoch + 1, "erased": firstEpoch - 5} {
-		t.Run(name, func(t *testing.T) {
+		runSubtestInVirtualTime(t, name, func(t *testing.T) {
 			c := startCluster(t, time.Hour, 1)
 			node := c.nodes[0]
 			node.enroll("fra-1", "fra-2")

@@ -86,7 +86,7 @@ func (e *testEdge) sealDirection(epoch traffic.Epoch, direction traffic.Directio
 func (e *testEdge) dial(node *testNode) (context.Context, ingestpb.IngestClient) {
 	t := e.cluster.t
 	tlsConfig := must(pki.NewClientConfig([]byte(e.Authority)))
-	connection := must(grpc.NewClient(node.config.Ingest.Address(), grpc.WithTransportCredentials(credentials.NewTLS(tlsConfig)), grpc.WithStreamInterceptor(keepStreamAlive)))
+	connection := must(grpc.NewClient("passthrough:///"+node.config.Ingest.Address(), grpc.WithContextDialer(testNetwork.dial), grpc.WithTransportCredentials(credentials.NewTLS(tlsConfig)), grpc.WithStreamInterceptor(keepStreamAlive)))
 	// A stream lasts as long as its test, which the race detector slows down.
 	ctx, cancel := context.WithTimeout(t.Context(), 5*testkit.WaitTimeout)
 	t.Cleanup(func() {

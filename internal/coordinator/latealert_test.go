@@ -22,38 +22,42 @@ import (
 
 // testbook-1: a follower that lagged answered at once, and so hid its shard's late summaries.
 func TestOnlyTheLeaderListsRevisions(t *testing.T) {
-	c := startCluster(t, 0, 3)
-	pool := c.nodes[0].dialPeers()
-	for _, node := range c.nodes[1:] {
-		node.stop()
-	}
-	testkit.WaitUntil(t, func() error {
-		_, err := peer.NewClient(pool.NewTransport(c.nodes[0].config.Peer.Listen)).ReadRevisions(t.Context(), &peerpb.EpochRange{})
-		if err == nil || !strings.Contains(err.Error(), errortype.ErrNotLeader.Error()) {
-			return fmt.Errorf("a member without a leader returned the error %w, expected %w", err, errortype.ErrNotLeader)
+	runInVirtualTime(t, func(t *testing.T) {
+		c := startCluster(t, 0, 3)
+		pool := c.nodes[0].dialPeers()
+		for _, node := range c.nodes[1:] {
+			node.stop()
 		}
-		return nil
+		testkit.WaitUntil(t, func() error {
+			_, err := peer.NewClient(pool.NewTransport(c.nodes[0].config.Peer.Listen)).ReadRevisions(t.Context(), &peerpb.EpochRange{})
+			if err == nil || !strings.Contains(err.Error(), errortype.ErrNotLeader.Error()) {
+				return fmt.Errorf("a member without a leader returned the error %w, expected %w", err, errortype.ErrNotLeader)
+			}
+			return nil
+		})
 	})
 }
 
 func TestFollowerForwardsRevisionsToItsLeader(t *testing.T) {
-	c := startCluster(t, 0, 3)
-	follower := c.nodes[(slices.Index(c.nodes, c.findLeader(0))+1)%len(c.nodes)]
-	request := &peerpb.EpochRange{}
-	var isForwarded atomic.Bool
-	follower.interceptCallsTo(func(target *testNode) bool { return target != follower }, peerpb.Coordinator_ReadRevisions_FullMethodName, func(context.Context) { isForwarded.Store(true) })
-	client := peer.NewClient(c.nodes[0].dialPeers().NewTransport(follower.config.Peer.Listen))
-	testkit.WaitUntil(t, func() error {
-		// An election during the restart can have made it the leader.
-		if c.findLeader(0) == follower {
-			follower.stop()
-			follower.start()
-		}
-		_, err := client.ReadRevisions(t.Context(), request)
-		if err == nil && !isForwarded.Load() {
-			err = errors.New("the follower listed its own revisions, expected a call to its leader")
-		}
-		return err
+	runInVirtualTime(t, func(t *testing.T) {
+		c := startCluster(t, 0, 3)
+		follower := c.nodes[(slices.Index(c.nodes, c.findLeader(0))+1)%len(c.nodes)]
+		request := &peerpb.EpochRange{}
+		var isForwarded atomic.Bool
+		follower.interceptCallsTo(func(target *testNode) bool { return target != follower }, peerpb.Coordinator_ReadRevisions_FullMethodName, func(context.Context) { isForwarded.Store(true) })
+		client := peer.NewClient(c.nodes[0].dialPeers().NewTransport(follower.config.Peer.Listen))
+		testkit.WaitUntil(t, func() error {
+			// An election during the restart can have made it the leader.
+			if c.findLeader(0) == follower {
+				follower.stop()
+				follower.start()
+			}
+			_, err := client.ReadRevisions(t.Context(), request)
+			if err == nil && !isForwarded.Load() {
+				err = errors.New("the follower listed its own revisions, expected a call to its leader")
+			}
+			return err
+		})
 	})
 }
 
@@ -75,29 +79,31 @@ func (c *testCluster) waitForRevision(edge *testEdge, epoch traffic.Epoch) {
 
 // The former leader has replied last, and the hedge to the new one would outlast the call's timeout.
 func TestRevisionsOfADistantShardAreListedAfterItsLeaderChanges(t *testing.T) {
-	c := startCluster(t, 0, 1, 3)
-	first := c.nodes[0]
-	edge := first.enroll("fra-1", "ams-1")[1]
-	must(first.client.SetAlerts(t.Context(), alert.Config{Rules: []alert.Rule{httpsRule}}))
-	// Only leaderProxy replies until the leader stops. Then it hangs, and so does each hedge of a call to it.
-	var leaderProxy atomic.Value
-	var isStopped atomic.Bool
-	var pendingCount atomic.Int32
-	first.interceptCalls(peerpb.Coordinator_ReadRevisions_FullMethodName, func(ctx context.Context) {
-		caller, _ := grpcpeer.FromContext(ctx)
-		isLeaderProxy := leaderProxy.Load() == caller.LocalAddr.String()
-		if isLeaderProxy && isStopped.Load() {
-			pendingCount.Add(1)
-			defer pendingCount.Add(-1)
-			<-ctx.Done()
-		} else if !isLeaderProxy && (!isStopped.Load() || pendingCount.Load() > 0) {
-			<-ctx.Done()
-		}
+	runInVirtualTime(t, func(t *testing.T) {
+		c := startCluster(t, 0, 1, 3)
+		first := c.nodes[0]
+		edge := first.enroll("fra-1", "ams-1")[1]
+		must(first.client.SetAlerts(t.Context(), alert.Config{Rules: []alert.Rule{httpsRule}}))
+		// Only leaderProxy replies until the leader stops. Then it hangs, and so does each hedge of a call to it.
+		var leaderProxy atomic.Value
+		var isStopped atomic.Bool
+		var pendingCount atomic.Int32
+		first.interceptCalls(peerpb.Coordinator_ReadRevisions_FullMethodName, func(ctx context.Context) {
+			caller, _ := grpcpeer.FromContext(ctx)
+			isLeaderProxy := leaderProxy.Load() == caller.LocalAddr.String()
+			if isLeaderProxy && isStopped.Load() {
+				pendingCount.Add(1)
+				defer pendingCount.Add(-1)
+				<-ctx.Done()
+			} else if !isLeaderProxy && (!isStopped.Load() || pendingCount.Load() > 0) {
+				<-ctx.Done()
+			}
+		})
+		leader := c.findLeader(1)
+		leaderProxy.Store(first.config.AddressOverrides[leader.config.Peer.Address()])
+		c.waitForRevision(edge, firstEpoch)
+		leader.stop()
+		isStopped.Store(true)
+		c.waitForRevision(edge, firstEpoch+1)
 	})
-	leader := c.findLeader(1)
-	leaderProxy.Store(first.config.AddressOverrides[leader.config.Peer.Address()])
-	c.waitForRevision(edge, firstEpoch)
-	leader.stop()
-	isStopped.Store(true)
-	c.waitForRevision(edge, firstEpoch+1)
 }

@@ -103,84 +103,86 @@ func checkLists(edges []*listedEdge, epoch traffic.Epoch) error {
 }
 
 func TestKeyListsWorkAcrossShardsAndAFailover(t *testing.T) {
-	c := startCluster(t, 0, 3, 1)
-	leader := c.findLeader(0)
-	proposed := contract.Default()
-	proposed.KeyLists = contract.KeyListsCoarse
-	proposed.Fleet.MinPackets = 100_000
-	proposed.Region.MinPackets = 50_000
-	must(leader.client.SetContract(t.Context(), proposed, false))
-	var edges []*listedEdge
-	for index, pulled := range newPulledEdges(leader.enroll("ams-1", "ams-2", "ams-3", "fra-1", "fra-2", "fra-3")) {
-		edge := &listedEdge{pulledEdge: pulled, controller: controller.New()}
-		edge.shard = index / 3
-		edge.onMessage = edge.applyMessage
-		edge.openStreams()
-		edges = append(edges, edge)
-	}
-	epoch := firstEpoch
-	submitEpoch := func(newPortPackets float64) (estimate float64) {
-		c.endEpoch(epoch, time.Second)
-		for _, edge := range edges {
-			estimate += edge.submitEpoch(epoch, newPortPackets)
+	runInVirtualTime(t, func(t *testing.T) {
+		c := startCluster(t, 0, 3, 1)
+		leader := c.findLeader(0)
+		proposed := contract.Default()
+		proposed.KeyLists = contract.KeyListsCoarse
+		proposed.Fleet.MinPackets = 100_000
+		proposed.Region.MinPackets = 50_000
+		must(leader.client.SetContract(t.Context(), proposed, false))
+		var edges []*listedEdge
+		for index, pulled := range newPulledEdges(leader.enroll("ams-1", "ams-2", "ams-3", "fra-1", "fra-2", "fra-3")) {
+			edge := &listedEdge{pulledEdge: pulled, controller: controller.New()}
+			edge.shard = index / 3
+			edge.onMessage = edge.applyMessage
+			edge.openStreams()
+			edges = append(edges, edge)
 		}
-		epoch++
-		return estimate
-	}
-	// The planners wait for each other and limit how often they solve, so the clock moves on within the epoch.
-	waitForLists := func(timeout time.Duration) (err error) {
-		for _, elapsed := range []time.Duration{2500 * time.Millisecond, 7 * time.Second} {
-			c.endEpoch(epoch-1, elapsed)
-			for deadline := time.Now().Add(timeout); time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
-				if err = checkLists(edges, epoch); err == nil {
-					return nil
+		epoch := firstEpoch
+		submitEpoch := func(newPortPackets float64) (estimate float64) {
+			c.endEpoch(epoch, time.Second)
+			for _, edge := range edges {
+				estimate += edge.submitEpoch(epoch, newPortPackets)
+			}
+			epoch++
+			return estimate
+		}
+		// The planners wait for each other and limit how often they solve, so the clock moves on within the epoch.
+		waitForLists := func(timeout time.Duration) (err error) {
+			for _, elapsed := range []time.Duration{2500 * time.Millisecond, 7 * time.Second} {
+				c.endEpoch(epoch-1, elapsed)
+				for deadline := time.Now().Add(timeout); time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
+					if err = checkLists(edges, epoch); err == nil {
+						return nil
+					}
 				}
 			}
-		}
-		return err
-	}
-	// An epoch without lists shows only as a timeout. That doubles in each epoch, so a slow machine needs few more epochs.
-	const maxEpochCount = 8
-	for timeout := 400 * time.Millisecond; ; timeout *= 2 {
-		submitEpoch(0)
-		if err := waitForLists(timeout); err == nil {
-			break
-		} else if epoch == firstEpoch+maxEpochCount {
-			t.Fatalf("after %d epochs: %v", maxEpochCount, err)
-		}
-	}
-	countPorts := func(node *testNode) (answer *query.Answer) {
-		request := query.Request{Epoch: new(epoch - 1), Dimension: traffic.DstPort, Keys: []string{fmt.Sprint(heavyPort), fmt.Sprint(newPort)}}
-		testkit.WaitUntil(t, func() (err error) {
-			if answer, err = node.client.Query(t.Context(), request); err == nil && answer.Partial {
-				err = fmt.Errorf("%s has the partial coverage %+v", node.config.Name, answer.Coverage)
-			}
 			return err
-		})
-		return answer
-	}
-
-	// A new leader learns from the summaries which list each edge holds, and sends only the difference.
-	submitEpoch(0)
-	leader.stop()
-	c.findLeader(0)
-	c.endEpoch(epoch-1, 7*time.Second)
-	testkit.WaitUntil(t, func() error { return checkLists(edges, epoch) })
-	for _, edge := range edges[:3] {
-		_, rounding := edge.chooseRounding(epoch)
-		edge.mutex.Lock()
-		if edge.updateBytes >= len(rounding.Listing.Lists[keylist.RegionList].Encode())+len(rounding.Listing.Lists[keylist.ShardList].Encode()) {
-			t.Errorf("%s got an update of %d bytes for %+v, expected a difference", edge.Edge, edge.updateBytes, rounding.Listing)
 		}
-		edge.mutex.Unlock()
-		edge.openStreams()
-	}
-
-	// No list has newPort, so every member answers with the edges' samples, which no quantum has changed.
-	expected := math.Round(submitEpoch(20_000))
-	for _, node := range c.listRunningNodes() {
-		if answer := countPorts(node); !answer.IsPulled || !answer.Results[0].MeetsTarget || !answer.Results[1].MeetsTarget || math.Abs(answer.Results[1].Estimate-expected) > 1 {
-			t.Errorf("%s has pulled %t and the results %+v, expected both on target and %g for the new port", node.config.Name, answer.IsPulled, answer.Results, expected)
+		// An epoch without lists shows only as a timeout. That doubles in each epoch, so a slow machine needs few more epochs.
+		const maxEpochCount = 8
+		for timeout := 400 * time.Millisecond; ; timeout *= 2 {
+			submitEpoch(0)
+			if err := waitForLists(timeout); err == nil {
+				break
+			} else if epoch == firstEpoch+maxEpochCount {
+				t.Fatalf("after %d epochs: %v", maxEpochCount, err)
+			}
 		}
-	}
+		countPorts := func(node *testNode) (answer *query.Answer) {
+			request := query.Request{Epoch: new(epoch - 1), Dimension: traffic.DstPort, Keys: []string{fmt.Sprint(heavyPort), fmt.Sprint(newPort)}}
+			testkit.WaitUntil(t, func() (err error) {
+				if answer, err = node.client.Query(t.Context(), request); err == nil && answer.Partial {
+					err = fmt.Errorf("%s has the partial coverage %+v", node.config.Name, answer.Coverage)
+				}
+				return err
+			})
+			return answer
+		}
+
+		// A new leader learns from the summaries which list each edge holds, and sends only the difference.
+		submitEpoch(0)
+		leader.stop()
+		c.findLeader(0)
+		c.endEpoch(epoch-1, 7*time.Second)
+		testkit.WaitUntil(t, func() error { return checkLists(edges, epoch) })
+		for _, edge := range edges[:3] {
+			_, rounding := edge.chooseRounding(epoch)
+			edge.mutex.Lock()
+			if edge.updateBytes >= len(rounding.Listing.Lists[keylist.RegionList].Encode())+len(rounding.Listing.Lists[keylist.ShardList].Encode()) {
+				t.Errorf("%s got an update of %d bytes for %+v, expected a difference", edge.Edge, edge.updateBytes, rounding.Listing)
+			}
+			edge.mutex.Unlock()
+			edge.openStreams()
+		}
+
+		// No list has newPort, so every member answers with the edges' samples, which no quantum has changed.
+		expected := math.Round(submitEpoch(20_000))
+		for _, node := range c.listRunningNodes() {
+			if answer := countPorts(node); !answer.IsPulled || !answer.Results[0].MeetsTarget || !answer.Results[1].MeetsTarget || math.Abs(answer.Results[1].Estimate-expected) > 1 {
+				t.Errorf("%s has pulled %t and the results %+v, expected both on target and %g for the new port", node.config.Name, answer.IsPulled, answer.Results, expected)
+			}
+		}
+	})
 }

@@ -13,10 +13,13 @@ import (
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
+// The tests of this file run in real time, since Chromium needs real sockets.
+
 func TestPageShowsLongRangesAndTheLossOfCoordinators(t *testing.T) {
 	if testing.Short() {
 		t.Skip("records two hours of history")
 	}
+	t.Parallel()
 	c := startCluster(t, 3*time.Hour, 3)
 	tab := webtest.OpenTab(t)
 	edge := c.nodes[0].enroll("fra-1")[0]
@@ -62,6 +65,7 @@ func TestPageShowsLongRangesAndTheLossOfCoordinators(t *testing.T) {
 }
 
 func TestOneTokenSignsInOnEveryShard(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 0, 1, 1)
 	edges := c.nodes[0].enroll("fra-1", "ams-1")
 	c.endEpoch(firstEpoch, midEpoch)

@@ -19,56 +19,62 @@ import (
 )
 
 func TestNewLeaderRecomputesEnvelopeFromStorage(t *testing.T) {
-	c := startCluster(t, time.Hour, 3)
-	leader := c.findLeader(0)
-	edge := leader.enroll("ams-1")[0]
-	// The rise to 60,000 packets exceeds every other case of the envelope, and the newest epoch shows nothing of it.
-	for index, packetCount := range []int{1000, 1000, 60_000, 1000, 30, 30} {
-		epoch := firstEpoch + traffic.Epoch(index)
-		c.endEpoch(epoch, time.Second)
-		edge.connect(0).submit(edge.seal(epoch, packetCount), accepted)
-	}
-	c.endEpoch(firstEpoch+5, 8*time.Second)
-	leader.stop()
+	runInVirtualTime(t, func(t *testing.T) {
+		c := startCluster(t, time.Hour, 3)
+		leader := c.findLeader(0)
+		edge := leader.enroll("ams-1")[0]
+		// The rise to 60,000 packets exceeds every other case of the envelope, and the newest epoch shows nothing of it.
+		for index, packetCount := range []int{1000, 1000, 60_000, 1000, 30, 30} {
+			epoch := firstEpoch + traffic.Epoch(index)
+			c.endEpoch(epoch, time.Second)
+			edge.connect(0).submit(edge.seal(epoch, packetCount), accepted)
+		}
+		c.endEpoch(firstEpoch+5, 8*time.Second)
+		leader.stop()
 
-	// The default edge budget allows 1 in 3.015, and the peak has a margin of 2%.
-	const expected = 6000 / 3.015 * 1.02
-	leader = c.findLeader(0)
-	testkit.WaitUntil(t, func() error {
-		proposed, err := leader.client.Contract(t.Context())
-		if err != nil {
+		// The default edge budget allows 1 in 3.015, and the peak has a margin of 2%.
+		const expected = 6000 / 3.015 * 1.02
+		leader = c.findLeader(0)
+		testkit.WaitUntil(t, func() error {
+			proposed, err := leader.client.Contract(t.Context())
+			if err != nil {
+				return err
+			}
+			change, err := leader.client.SetContract(t.Context(), proposed, true)
+			if actual := change.Proposed.SurgeSampleRate; err == nil && math.Abs(actual/expected-1) > 0.01 {
+				return fmt.Errorf("the envelope takes %.0f samples/s, expected %.0f", actual, expected)
+			}
 			return err
-		}
-		change, err := leader.client.SetContract(t.Context(), proposed, true)
-		if actual := change.Proposed.SurgeSampleRate; err == nil && math.Abs(actual/expected-1) > 0.01 {
-			return fmt.Errorf("the envelope takes %.0f samples/s, expected %.0f", actual, expected)
-		}
-		return err
+		})
 	})
 }
 
 // testalloc-1
 func TestPlanKeepsTheEdgeBudgetAtABackfilledPeak(t *testing.T) {
-	checkPlanAtPastPeak(t, func(edge *testEdge, stream *testStream, packetCount uint64) {
-		schema := sketch.Schema{Kind: traffic.SketchKeyed, Dimensions: traffic.DefaultDimensions()}
-		var recorder meter.Recorder
-		recorder.Reset(meter.Settings{Epoch: firstEpoch, Probability: 1.0 / 200_000, Schema: schema}, 1)
-		for range 1000 {
-			recorder.Add(traffic.Sample{DstPort: traffic.EncodePort(443), Bytes: 100, Count: 1})
-		}
-		recorder.PacketCount, recorder.ByteCount = packetCount, 100*packetCount
-		options := summary.Options{Edge: edge.EdgeID, Schema: schema, ByteLimit: summary.MaxBytes}
-		stream.backfill(summary.Seal(options, recorder.Measure(), rand.New(rand.NewPCG(1, 2))), accepted)
+	runInVirtualTime(t, func(t *testing.T) {
+		checkPlanAtPastPeak(t, func(edge *testEdge, stream *testStream, packetCount uint64) {
+			schema := sketch.Schema{Kind: traffic.SketchKeyed, Dimensions: traffic.DefaultDimensions()}
+			var recorder meter.Recorder
+			recorder.Reset(meter.Settings{Epoch: firstEpoch, Probability: 1.0 / 200_000, Schema: schema}, 1)
+			for range 1000 {
+				recorder.Add(traffic.Sample{DstPort: traffic.EncodePort(443), Bytes: 100, Count: 1})
+			}
+			recorder.PacketCount, recorder.ByteCount = packetCount, 100*packetCount
+			options := summary.Options{Edge: edge.EdgeID, Schema: schema, ByteLimit: summary.MaxBytes}
+			stream.backfill(summary.Seal(options, recorder.Measure(), rand.New(rand.NewPCG(1, 2))), accepted)
+		})
 	})
 }
 
 // testalloc-1: after a move or a rejoin, the shard never gets the summary.
 func TestPlanKeepsTheEdgeBudgetAtAReportedPeak(t *testing.T) {
-	checkPlanAtPastPeak(t, func(_ *testEdge, stream *testStream, packetCount uint64) {
-		// The reply to the probe shows that the leader has read the first message.
-		testkit.RequireNoError(t, stream.Send(&ingestpb.EdgeMessage{PeakLoads: []*ingestpb.PeakLoad{{Epoch: int64(firstEpoch), PacketCount: packetCount}}}))
-		testkit.RequireNoError(t, stream.Send(&ingestpb.EdgeMessage{ClockProbeId: 1}))
-		stream.receiveUntil(func(message *ingestpb.CoordinatorMessage) bool { return message.GetClockReply() != nil })
+	runInVirtualTime(t, func(t *testing.T) {
+		checkPlanAtPastPeak(t, func(_ *testEdge, stream *testStream, packetCount uint64) {
+			// The reply to the probe shows that the leader has read the first message.
+			testkit.RequireNoError(t, stream.Send(&ingestpb.EdgeMessage{PeakLoads: []*ingestpb.PeakLoad{{Epoch: int64(firstEpoch), PacketCount: packetCount}}}))
+			testkit.RequireNoError(t, stream.Send(&ingestpb.EdgeMessage{ClockProbeId: 1}))
+			stream.receiveUntil(func(message *ingestpb.CoordinatorMessage) bool { return message.GetClockReply() != nil })
+		})
 	})
 }
 
@@ -96,34 +102,38 @@ func checkPlanAtPastPeak(t *testing.T, sendPeak func(edge *testEdge, stream *tes
 
 // testalloc-3
 func TestStartingHostGetsItsPlanWhileAnEpochIsMerging(t *testing.T) {
-	c := startCluster(t, time.Hour, 1)
-	edge := c.findLeader(0).enroll("ams-1")[0]
-	// The clock stands within the planner's pause, and the epoch lacks the edge's summary.
-	c.endEpoch(firstEpoch, 500*time.Millisecond)
-	stream := edge.connect(0)
-	testkit.RequireNoError(t, stream.Send(&ingestpb.EdgeMessage{Hint: &ingestpb.LoadHint{}}))
-	stream.receiveUntil(func(message *ingestpb.CoordinatorMessage) bool {
-		plan, _, err := allocator.DecodePlan(message.GetPlan())
-		return err == nil && !plan.IsProvisional
+	runInVirtualTime(t, func(t *testing.T) {
+		c := startCluster(t, time.Hour, 1)
+		edge := c.findLeader(0).enroll("ams-1")[0]
+		// The clock stands within the planner's pause, and the epoch lacks the edge's summary.
+		c.endEpoch(firstEpoch, 500*time.Millisecond)
+		stream := edge.connect(0)
+		testkit.RequireNoError(t, stream.Send(&ingestpb.EdgeMessage{Hint: &ingestpb.LoadHint{}}))
+		stream.receiveUntil(func(message *ingestpb.CoordinatorMessage) bool {
+			plan, _, err := allocator.DecodePlan(message.GetPlan())
+			return err == nil && !plan.IsProvisional
+		})
 	})
 }
 
 // testtools-7: the first host of a fleet leaves half of the budget to later ones.
 func TestDeclaredStartReachesThePlanner(t *testing.T) {
-	const budget = 50_000
-	fixed := contract.Default()
-	fixed.Budgets.MinFleetSampleRate, fixed.Budgets.FleetSampleRatePerEdge = budget, 0
-	c := startCustomCluster(t, provision.Options{Retention: time.Hour, Contract: fixed}, 1)
-	stream := c.findLeader(0).enroll("ams-1")[0].connect(0)
-	testkit.RequireNoError(t, stream.Send(&ingestpb.EdgeMessage{Hint: &ingestpb.LoadHint{IsDeclaredStart: true}}))
-	stream.receiveUntil(func(message *ingestpb.CoordinatorMessage) bool {
-		plan, _, err := allocator.DecodePlan(message.GetPlan())
-		if err != nil || plan.IsProvisional {
-			return false
-		}
-		if sampleRate := traffic.DefaultPeakPacketRate / plan.Weight; sampleRate > 0.501*budget {
-			t.Errorf("the host takes %.0f samples/s at its peak, expected half of %d", sampleRate, budget)
-		}
-		return true
+	runInVirtualTime(t, func(t *testing.T) {
+		const budget = 50_000
+		fixed := contract.Default()
+		fixed.Budgets.MinFleetSampleRate, fixed.Budgets.FleetSampleRatePerEdge = budget, 0
+		c := startCustomCluster(t, provision.Options{Retention: time.Hour, Contract: fixed}, 1)
+		stream := c.findLeader(0).enroll("ams-1")[0].connect(0)
+		testkit.RequireNoError(t, stream.Send(&ingestpb.EdgeMessage{Hint: &ingestpb.LoadHint{IsDeclaredStart: true}}))
+		stream.receiveUntil(func(message *ingestpb.CoordinatorMessage) bool {
+			plan, _, err := allocator.DecodePlan(message.GetPlan())
+			if err != nil || plan.IsProvisional {
+				return false
+			}
+			if sampleRate := traffic.DefaultPeakPacketRate / plan.Weight; sampleRate > 0.501*budget {
+				t.Errorf("the host takes %.0f samples/s at its peak, expected half of %d", sampleRate, budget)
+			}
+			return true
+		})
 	})
 }

@@ -178,129 +178,135 @@ func (n *testNode) expectPulledSeries(parameters url.Values, expected string) {
 
 // Each edge has its own power of two of packets, so the sum shows which were counted, and how often.
 func TestPullCountsEachEdgeOnceOrNamesItAsMissing(t *testing.T) {
-	c := startCluster(t, 0, 1)
-	node := c.nodes[0]
-	edges := newPulledEdges(node.enroll("a-good", "a-twice", "a-restarted", "a-other", "a-old", "a-late", "a-corrupt", "a-conflict", "a-unreported"))
-	c.endEpoch(firstEpoch, time.Second)
-	for index, edge := range edges[:8] {
-		edge.report(firstEpoch, 2<<index)
-	}
-	edges[1].alterReply = func(reply *querypb.PullReply) []*querypb.PullReply { return []*querypb.PullReply{reply, reply} }
-	edges[2].memory.Clear(1)
-	edges[3].memory.Clear(1)
-	edges[3].sealSamples(firstEpoch, 1000)
-	// The late edge answers each request only when the next one arrives.
-	var withheld []*querypb.PullReply
-	edges[5].alterReply = func(reply *querypb.PullReply) (sent []*querypb.PullReply) {
-		sent = withheld
-		withheld = []*querypb.PullReply{reply}
-		return sent
-	}
-	edges[6].alterReply = func(reply *querypb.PullReply) []*querypb.PullReply {
-		reply.Summary = reply.Summary[:len(reply.Summary)-1]
-		return []*querypb.PullReply{reply}
-	}
-	edges[7].connect(0).backfill(edges[7].seal(firstEpoch, 1), conflict)
-	edges[8].sealSamples(firstEpoch, 1000)
-	for _, edge := range edges {
-		if edge.Edge != "a-old" {
-			edge.servePulls()
+	runInVirtualTime(t, func(t *testing.T) {
+		c := startCluster(t, 0, 1)
+		node := c.nodes[0]
+		edges := newPulledEdges(node.enroll("a-good", "a-twice", "a-restarted", "a-other", "a-old", "a-late", "a-corrupt", "a-conflict", "a-unreported"))
+		c.endEpoch(firstEpoch, time.Second)
+		for index, edge := range edges[:8] {
+			edge.report(firstEpoch, 2<<index)
 		}
-	}
-	missing := []query.Gap{
-		{Edge: "a-restarted", Reason: pull.ReasonNotRetained}, {Edge: "a-other", Reason: pull.ReasonMismatch},
-		{Edge: "a-old", Reason: pull.ReasonUnsupported}, {Edge: "a-late", Reason: pull.ReasonTimeout}, {Edge: "a-corrupt", Reason: pull.ReasonMismatch},
-		{Edge: "a-conflict", Reason: traffic.ReasonIdentityConflict}, {Edge: "a-unreported", Reason: traffic.ReasonNoSummary},
-	}
-	request := buildPullRequest(firstEpoch, firstEpoch)
-	node.expectPull(request, 2+4, missing...)
-	request.Filters = map[traffic.Dimension]string{traffic.SrcPort: "100-200"}
-	node.expectPull(request, 2+4, missing...)
+		edges[1].alterReply = func(reply *querypb.PullReply) []*querypb.PullReply { return []*querypb.PullReply{reply, reply} }
+		edges[2].memory.Clear(1)
+		edges[3].memory.Clear(1)
+		edges[3].sealSamples(firstEpoch, 1000)
+		// The late edge answers each request only when the next one arrives.
+		var withheld []*querypb.PullReply
+		edges[5].alterReply = func(reply *querypb.PullReply) (sent []*querypb.PullReply) {
+			sent = withheld
+			withheld = []*querypb.PullReply{reply}
+			return sent
+		}
+		edges[6].alterReply = func(reply *querypb.PullReply) []*querypb.PullReply {
+			reply.Summary = reply.Summary[:len(reply.Summary)-1]
+			return []*querypb.PullReply{reply}
+		}
+		edges[7].connect(0).backfill(edges[7].seal(firstEpoch, 1), conflict)
+		edges[8].sealSamples(firstEpoch, 1000)
+		for _, edge := range edges {
+			if edge.Edge != "a-old" {
+				edge.servePulls()
+			}
+		}
+		missing := []query.Gap{
+			{Edge: "a-restarted", Reason: pull.ReasonNotRetained}, {Edge: "a-other", Reason: pull.ReasonMismatch},
+			{Edge: "a-old", Reason: pull.ReasonUnsupported}, {Edge: "a-late", Reason: pull.ReasonTimeout}, {Edge: "a-corrupt", Reason: pull.ReasonMismatch},
+			{Edge: "a-conflict", Reason: traffic.ReasonIdentityConflict}, {Edge: "a-unreported", Reason: traffic.ReasonNoSummary},
+		}
+		request := buildPullRequest(firstEpoch, firstEpoch)
+		node.expectPull(request, 2+4, missing...)
+		request.Filters = map[traffic.Dimension]string{traffic.SrcPort: "100-200"}
+		node.expectPull(request, 2+4, missing...)
 
-	// In a pushed dimension, each edge without a valid reply keeps its pushed count. Each has one further packet.
-	answer := must(node.client.Query(t.Context(), query.Request{Epoch: request.Epoch, Dimension: traffic.DstPort, Keys: []string{"none"}, ShouldPull: true}))
-	const expectedCount = 2 + 4 + 8 + 16 + 32 + 64 + 128 + 7
-	if result := answer.Results[0]; !answer.IsPulled || result.Lower != expectedCount || result.Upper != expectedCount || !slices.Equal(answer.Coverage.Missing, missing[5:]) {
-		t.Errorf("the result is %+v without %v, expected exactly %d without %v", result, answer.Coverage.Missing, expectedCount, missing[5:])
-	}
+		// In a pushed dimension, each edge without a valid reply keeps its pushed count. Each has one further packet.
+		answer := must(node.client.Query(t.Context(), query.Request{Epoch: request.Epoch, Dimension: traffic.DstPort, Keys: []string{"none"}, ShouldPull: true}))
+		const expectedCount = 2 + 4 + 8 + 16 + 32 + 64 + 128 + 7
+		if result := answer.Results[0]; !answer.IsPulled || result.Lower != expectedCount || result.Upper != expectedCount || !slices.Equal(answer.Coverage.Missing, missing[5:]) {
+			t.Errorf("the result is %+v without %v, expected exactly %d without %v", result, answer.Coverage.Missing, expectedCount, missing[5:])
+		}
+	})
 }
 
 func TestPullSpansShardsRangesAndAFailover(t *testing.T) {
-	c := startCluster(t, 0, 3, 1)
-	edges := newPulledEdges(c.nodes[0].enroll("fra-1", "syd-1"))
-	c.endEpoch(firstEpoch+2, 9*time.Second)
-	for index, edge := range edges {
-		edge.shard = index
-		edge.report(firstEpoch, 2<<index)
-		edge.report(firstEpoch+1, 8<<index)
-	}
-	edges[0].report(firstEpoch+2, 32)
-	// This epoch is in the edge's memory and not committed, so it must not be counted.
-	edges[1].sealSamples(firstEpoch+2, 64)
-	for _, edge := range edges {
-		edge.servePulls()
-	}
-	checkNodes := func(filter string) {
-		for _, node := range c.listRunningNodes() {
-			request := buildPullRequest(firstEpoch, firstEpoch+2)
-			request.Filters = map[traffic.Dimension]string{traffic.PacketLength: filter}
-			node.expectPull(request, 2+4+8+16+32, query.Gap{Edge: "syd-1", Reason: traffic.ReasonNoSummary, EpochCount: 1})
-			request.Edge = "fra-1"
-			request.Keys = []string{"udp+123"}
-			node.expectPull(request, 2+8+32)
-			request = buildPullRequest(firstEpoch+1, firstEpoch+1)
-			request.Region = "syd"
-			node.expectPull(request, 16)
-			node.expectPulledSeries(url.Values{"packet_length": {filter}}, "6 6 false, 24 24 false, 32 32 true, ")
-			node.expectPulledSeries(url.Values{"packet_length": {filter}, "step": {"1m"}, "region": {"fra"}}, "42 42 false, ")
+	runInVirtualTime(t, func(t *testing.T) {
+		c := startCluster(t, 0, 3, 1)
+		edges := newPulledEdges(c.nodes[0].enroll("fra-1", "syd-1"))
+		c.endEpoch(firstEpoch+2, 9*time.Second)
+		for index, edge := range edges {
+			edge.shard = index
+			edge.report(firstEpoch, 2<<index)
+			edge.report(firstEpoch+1, 8<<index)
 		}
-	}
-	checkNodes("100")
-	c.findLeader(0).stop()
-	checkNodes("99-100")
+		edges[0].report(firstEpoch+2, 32)
+		// This epoch is in the edge's memory and not committed, so it must not be counted.
+		edges[1].sealSamples(firstEpoch+2, 64)
+		for _, edge := range edges {
+			edge.servePulls()
+		}
+		checkNodes := func(filter string) {
+			for _, node := range c.listRunningNodes() {
+				request := buildPullRequest(firstEpoch, firstEpoch+2)
+				request.Filters = map[traffic.Dimension]string{traffic.PacketLength: filter}
+				node.expectPull(request, 2+4+8+16+32, query.Gap{Edge: "syd-1", Reason: traffic.ReasonNoSummary, EpochCount: 1})
+				request.Edge = "fra-1"
+				request.Keys = []string{"udp+123"}
+				node.expectPull(request, 2+8+32)
+				request = buildPullRequest(firstEpoch+1, firstEpoch+1)
+				request.Region = "syd"
+				node.expectPull(request, 16)
+				node.expectPulledSeries(url.Values{"packet_length": {filter}}, "6 6 false, 24 24 false, 32 32 true, ")
+				node.expectPulledSeries(url.Values{"packet_length": {filter}, "step": {"1m"}, "region": {"fra"}}, "42 42 false, ")
+			}
+		}
+		checkNodes("100")
+		c.findLeader(0).stop()
+		checkNodes("99-100")
+	})
 }
 
 func TestEqualPullsAreCoalescedAndDistinctOnesLimited(t *testing.T) {
-	c := startCluster(t, 0, 1)
-	node := c.nodes[0]
-	edges := newPulledEdges(node.enroll("a-1", "a-2"))
-	c.endEpoch(firstEpoch, time.Second)
-	edges[0].report(firstEpoch, 2)
-	edges[0].servePulls()
-	request := buildPullRequest(firstEpoch, firstEpoch)
-	var group sync.WaitGroup
-	for range 20 {
-		group.Go(func() { node.expectPull(request, 2, query.Gap{Edge: "a-2", Reason: traffic.ReasonNoSummary}) })
-	}
-	group.Wait()
-	if actual := edges[0].requestCount.Load(); actual != 1 {
-		t.Errorf("the edge got %d requests for 20 equal queries, expected 1", actual)
-	}
-	// A late summary is a new revision, which the cached round does not answer for.
-	edges[1].report(firstEpoch, 4)
-	edges[1].servePulls()
-	node.expectPull(request, 2+4)
+	runInVirtualTime(t, func(t *testing.T) {
+		c := startCluster(t, 0, 1)
+		node := c.nodes[0]
+		edges := newPulledEdges(node.enroll("a-1", "a-2"))
+		c.endEpoch(firstEpoch, time.Second)
+		edges[0].report(firstEpoch, 2)
+		edges[0].servePulls()
+		request := buildPullRequest(firstEpoch, firstEpoch)
+		var group sync.WaitGroup
+		for range 20 {
+			group.Go(func() { node.expectPull(request, 2, query.Gap{Edge: "a-2", Reason: traffic.ReasonNoSummary}) })
+		}
+		group.Wait()
+		if actual := edges[0].requestCount.Load(); actual != 1 {
+			t.Errorf("the edge got %d requests for 20 equal queries, expected 1", actual)
+		}
+		// A late summary is a new revision, which the cached round does not answer for.
+		edges[1].report(firstEpoch, 4)
+		edges[1].servePulls()
+		node.expectPull(request, 2+4)
 
-	var refusedCount atomic.Int64
-	for port := range 32 {
-		group.Go(func() {
-			for length := 0; refusedCount.Load() == 0 && length < 1000; length++ {
-				distinct := request
-				distinct.Filters = map[traffic.Dimension]string{traffic.DstPort: fmt.Sprint(port), traffic.PacketLength: fmt.Sprint(length)}
-				if _, err := node.client.Query(t.Context(), distinct); errors.Is(err, query.ErrPullLimited) {
-					refusedCount.Add(1)
+		var refusedCount atomic.Int64
+		for port := range 32 {
+			group.Go(func() {
+				for length := 0; refusedCount.Load() == 0 && length < 1000; length++ {
+					distinct := request
+					distinct.Filters = map[traffic.Dimension]string{traffic.DstPort: fmt.Sprint(port), traffic.PacketLength: fmt.Sprint(length)}
+					if _, err := node.client.Query(t.Context(), distinct); errors.Is(err, query.ErrPullLimited) {
+						refusedCount.Add(1)
+					}
 				}
-			}
-		})
-	}
-	if group.Wait(); refusedCount.Load() == 0 {
-		t.Error("no distinct pull was refused")
-	}
+			})
+		}
+		if group.Wait(); refusedCount.Load() == 0 {
+			t.Error("no distinct pull was refused")
+		}
 
-	c.endEpoch(firstEpoch+100, time.Second)
-	if _, err := node.client.Query(t.Context(), request); !errors.Is(err, query.ErrNotFound) {
-		t.Errorf("the error for an epoch beyond the window is %v, expected %v", err, query.ErrNotFound)
-	}
+		c.endEpoch(firstEpoch+100, time.Second)
+		if _, err := node.client.Query(t.Context(), request); !errors.Is(err, query.ErrNotFound) {
+			t.Errorf("the error for an epoch beyond the window is %v, expected %v", err, query.ErrNotFound)
+		}
+	})
 }
 
 // startShardWithUnreachedFollowers returns a cluster whose second shard has an edge that answers only its leader.
@@ -337,21 +343,25 @@ func (c *testCluster) waitForPull(isPartial bool, nodes ...*testNode) {
 
 // testbook-7
 func TestAdminPullsAnotherShardThroughItsLeader(t *testing.T) {
-	c := startShardWithUnreachedFollowers(t)
-	first, leaderAddress := c.nodes[0], c.findLeader(1).config.Peer.Address()
-	// The leader seems distant, so that other reads make a follower the member that last replied.
-	first.interceptCalls(peerpb.Coordinator_ReportStatus_FullMethodName, func(ctx context.Context) {
-		if caller, _ := grpcpeer.FromContext(ctx); caller.LocalAddr.String() == first.config.AddressOverrides[leaderAddress] {
-			wait.Sleep(ctx, 50*time.Millisecond)
-		}
+	runInVirtualTime(t, func(t *testing.T) {
+		c := startShardWithUnreachedFollowers(t)
+		first, leaderAddress := c.nodes[0], c.findLeader(1).config.Peer.Address()
+		// The leader seems distant, so that other reads make a follower the member that last replied.
+		first.interceptCalls(peerpb.Coordinator_ReportStatus_FullMethodName, func(ctx context.Context) {
+			if caller, _ := grpcpeer.FromContext(ctx); caller.LocalAddr.String() == first.config.AddressOverrides[leaderAddress] {
+				wait.Sleep(ctx, 50*time.Millisecond)
+			}
+		})
+		c.waitForPull(false, first)
 	})
-	c.waitForPull(false, first)
 }
 
 // testbook-7
 func TestPullThroughAnyCoordinatorCoversAnEdgeThatReachesOnlyItsLeader(t *testing.T) {
-	c := startShardWithUnreachedFollowers(t)
-	for _, n := range c.nodes {
-		c.waitForPull(false, n)
-	}
+	runInVirtualTime(t, func(t *testing.T) {
+		c := startShardWithUnreachedFollowers(t)
+		for _, n := range c.nodes {
+			c.waitForPull(false, n)
+		}
+	})
 }

@@ -61,26 +61,28 @@ func (c *testCluster) expectMinuteCount(request query.Request, expected float64)
 
 // testoperator-7.
 func TestRepeatedMapCoversEpochsAfterTheRetention(t *testing.T) {
-	c := startCluster(t, 30*time.Second, 1)
-	node := c.nodes[0]
-	edge := node.enroll("fra-1")[0]
-	restore := node.takeBackup()
-	csv := []byte("0.0.0.0/0,A\n")
-	lostMap := must(node.client.SetCustomers(t.Context(), csv))
-	epoch := lostMap.FirstEpoch
-	edge.customerMapDigest = must(strconv.ParseUint(lostMap.Digest, 16, 64))
-	restore()
-	c.activate()
-	c.endEpoch(epoch+5, midEpoch)
-	edge.connect(0).submit(edge.seal(epoch+5, 1), retry)
-	node.expectRetained(epoch)
-	edge.repeatCustomerMap(string(csv), epoch)
-	must(node.client.ConfirmRosterWithOptions(t.Context(), nothingLost))
-	edge.connect(0).submitUntil(edge.seal(epoch+5, 1), accepted)
-	edge.passRetention(0, epoch+5)
-	node.waitForCutoff(epoch)
-	edge.connect(0).backfill(edge.seal(epoch, 1), accepted)
-	c.expectMinuteCount(query.Request{Dimension: traffic.Customer, Keys: []string{"A"}}, 2)
+	runInVirtualTime(t, func(t *testing.T) {
+		c := startCluster(t, 30*time.Second, 1)
+		node := c.nodes[0]
+		edge := node.enroll("fra-1")[0]
+		restore := node.takeBackup()
+		csv := []byte("0.0.0.0/0,A\n")
+		lostMap := must(node.client.SetCustomers(t.Context(), csv))
+		epoch := lostMap.FirstEpoch
+		edge.customerMapDigest = must(strconv.ParseUint(lostMap.Digest, 16, 64))
+		restore()
+		c.activate()
+		c.endEpoch(epoch+5, midEpoch)
+		edge.connect(0).submit(edge.seal(epoch+5, 1), retry)
+		node.expectRetained(epoch)
+		edge.repeatCustomerMap(string(csv), epoch)
+		must(node.client.ConfirmRosterWithOptions(t.Context(), nothingLost))
+		edge.connect(0).submitUntil(edge.seal(epoch+5, 1), accepted)
+		edge.passRetention(0, epoch+5)
+		node.waitForCutoff(epoch)
+		edge.connect(0).backfill(edge.seal(epoch, 1), accepted)
+		c.expectMinuteCount(query.Request{Dimension: traffic.Customer, Keys: []string{"A"}}, 2)
+	})
 }
 
 // countWithoutChange stops the first shard after applyChange, and makes the second, which lacks that change, accept five epochs of ams-1.
@@ -101,13 +103,15 @@ func (c *testCluster) countWithoutChange(applyChange func(first *testNode)) {
 
 // The operator confirms a map while its shard is down, so the edge counts under the former one.
 func TestEpochsUnderTheFormerMapAreMissingByCustomer(t *testing.T) {
-	c := startCluster(t, time.Hour, 1, 1)
-	c.countWithoutChange(func(first *testNode) {
-		must(first.client.ChangeCustomers(t.Context(), []byte(backupMapRows), api.CustomerMapOptions{IsConfirmed: true}))
+	runInVirtualTime(t, func(t *testing.T) {
+		c := startCluster(t, time.Hour, 1, 1)
+		c.countWithoutChange(func(first *testNode) {
+			must(first.client.ChangeCustomers(t.Context(), []byte(backupMapRows), api.CustomerMapOptions{IsConfirmed: true}))
+		})
+		c.nodes[0].start()
+		c.waitUntilReady()
+		c.expectLateGap(newCustomerRequest("ams"))
 	})
-	c.nodes[0].start()
-	c.waitUntilReady()
-	c.expectLateGap(newCustomerRequest("ams"))
 }
 
 // expectLateGap fails if request counts all five epochs of countWithoutChange, once the second shard has the change.

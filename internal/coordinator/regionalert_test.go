@@ -11,26 +11,28 @@ import (
 )
 
 func TestLimitSpooledFloodFiresForTheRegionOfTheBackup(t *testing.T) {
-	c := startCluster(t, time.Hour, 1)
-	ctx, node := t.Context(), c.nodes[0]
-	edge := node.enroll("fra-1", "fra-2")[0]
-	rule := httpsRule
-	rule.Region = "fra"
-	must(node.client.SetAlerts(ctx, alert.Config{Rules: []alert.Rule{rule}}))
-	restore := node.takeBackup()
-	update := []api.EdgeUpdate{{Name: "fra-1", Region: "ams"}}
-	must(node.client.UpdateEdges(ctx, update))
-	c.endEpoch(firstEpoch, midEpoch)
-	restore()
-	c.activate()
-	must(node.client.UpdateEdges(ctx, update))
-	must(node.client.ConfirmRosterWithOptions(ctx, somethingLost))
-	edge.connect(0).submitUntil(edge.seal(firstEpoch, 1000), accepted)
-	testkit.WaitUntil(t, func() error {
-		state, err := node.client.Alerts(ctx)
-		if err == nil && (len(state.Alerts) != 1 || !state.Alerts[0].Partial) {
-			err = fmt.Errorf("the alerts are %+v, expected a partial one; if there is none, the documented limit no longer holds", state.Alerts)
-		}
-		return err
+	runInVirtualTime(t, func(t *testing.T) {
+		c := startCluster(t, time.Hour, 1)
+		ctx, node := t.Context(), c.nodes[0]
+		edge := node.enroll("fra-1", "fra-2")[0]
+		rule := httpsRule
+		rule.Region = "fra"
+		must(node.client.SetAlerts(ctx, alert.Config{Rules: []alert.Rule{rule}}))
+		restore := node.takeBackup()
+		update := []api.EdgeUpdate{{Name: "fra-1", Region: "ams"}}
+		must(node.client.UpdateEdges(ctx, update))
+		c.endEpoch(firstEpoch, midEpoch)
+		restore()
+		c.activate()
+		must(node.client.UpdateEdges(ctx, update))
+		must(node.client.ConfirmRosterWithOptions(ctx, somethingLost))
+		edge.connect(0).submitUntil(edge.seal(firstEpoch, 1000), accepted)
+		testkit.WaitUntil(t, func() error {
+			state, err := node.client.Alerts(ctx)
+			if err == nil && (len(state.Alerts) != 1 || !state.Alerts[0].Partial) {
+				err = fmt.Errorf("the alerts are %+v, expected a partial one; if there is none, the documented limit no longer holds", state.Alerts)
+			}
+			return err
+		})
 	})
 }

@@ -42,10 +42,10 @@ func TestReleasedDataOpensWhole(t *testing.T) {
 	}
 	for _, archive := range archives {
 		if strings.HasSuffix(archive, "-late.tar.gz") {
-			t.Run(filepath.Base(archive), func(t *testing.T) { checkLateArchive(t, archive) })
+			runSubtestInVirtualTime(t, filepath.Base(archive), func(t *testing.T) { checkLateArchive(t, archive) })
 			continue
 		}
-		t.Run(filepath.Base(archive)+"/replica and spools", func(t *testing.T) {
+		runSubtestInVirtualTime(t, filepath.Base(archive)+"/replica and spools", func(t *testing.T) {
 			fixture := extractArchive(t, archive)
 			node := startReleasedCluster(t, fixture, func(directory string, _ time.Time) error {
 				return os.Rename(filepath.Join(fixture, "replica"), directory)
@@ -56,7 +56,7 @@ func TestReleasedDataOpensWhole(t *testing.T) {
 			}
 			node.expectRecordedAnswers(filepath.Join(fixture, "spool-answers"))
 		})
-		t.Run(filepath.Base(archive)+"/backup", func(t *testing.T) {
+		runSubtestInVirtualTime(t, filepath.Base(archive)+"/backup", func(t *testing.T) {
 			fixture := extractArchive(t, archive)
 			node := startReleasedCluster(t, fixture, func(directory string, now time.Time) error {
 				return replica.Restore(directory, "a", bytes.NewReader(must(os.ReadFile(filepath.Join(fixture, "backup")))), now)
@@ -138,7 +138,6 @@ func extractArchive(t *testing.T, path string) (directory string) {
 // startReleasedCluster starts the fixture's coordinator at the time of the recording, with new
 // certificates and ports. install fills its absent data directory.
 func startReleasedCluster(t *testing.T, fixture string, install func(directory string, now time.Time) error) *testNode {
-	t.Parallel()
 	now := must(time.Parse(time.RFC3339+"\n", string(must(os.ReadFile(filepath.Join(fixture, "time"))))))
 	c := &testCluster{t: t, directory: filepath.Join(t.TempDir(), "cluster")}
 	c.unixNano.Store(now.UnixNano())
@@ -200,7 +199,7 @@ func (n *testNode) expectRecordedAnswers(path string) {
 		lines.Scan()
 		var actual string
 		testkit.WaitUntil(t, func() error {
-			response, err := http.DefaultClient.Do(&http.Request{URL: must(url.Parse(n.config.APIURL() + "/api/v1/" + request)), Close: true})
+			response, err := sendRequest(&http.Request{URL: must(url.Parse(n.config.APIURL() + "/api/v1/" + request))})
 			if err != nil {
 				return err
 			}

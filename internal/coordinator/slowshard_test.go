@@ -3,7 +3,6 @@ package coordinator_test
 import (
 	"context"
 	"fmt"
-	"net"
 	"os"
 	"testing"
 	"time"
@@ -44,7 +43,7 @@ func (n *testNode) interceptCallsTo(isTarget func(*testNode) bool, interceptedMe
 		if !isTarget(target) {
 			continue
 		}
-		connection := must(grpc.NewClient(target.config.Peer.Address(), grpc.WithTransportCredentials(peerCredentials)))
+		connection := must(grpc.NewClient("passthrough:///"+target.config.Peer.Address(), grpc.WithContextDialer(testNetwork.dial), grpc.WithTransportCredentials(peerCredentials)))
 		proxy := grpc.NewServer(grpc.Creds(peerCredentials), grpc.UnknownServiceHandler(func(_ any, stream grpc.ServerStream) error {
 			// An empty message retains every field as an unknown one.
 			var request, reply emptypb.Empty
@@ -61,10 +60,11 @@ func (n *testNode) interceptCallsTo(isTarget func(*testNode) bool, interceptedMe
 			}
 			return stream.SendMsg(&reply)
 		}))
-		listener := must(net.Listen("tcp", "127.0.0.1:0"))
+		address := testNetwork.reserveAddress(t)
+		listener := must(testNetwork.listen(address))
 		go func() { _ = proxy.Serve(listener) }() // ends with Stop
 		t.Cleanup(func() { proxy.Stop(); _ = connection.Close() })
-		n.config.AddressOverrides[target.config.Peer.Address()] = listener.Addr().String()
+		n.config.AddressOverrides[target.config.Peer.Address()] = address
 	}
 	n.start()
 	n.cluster.waitUntilReady()
@@ -84,26 +84,30 @@ func startSlowShard(t *testing.T, memberCount int, delay time.Duration) (*testCl
 }
 
 func TestRangeWaitsForASlowShard(t *testing.T) {
-	c, request := startSlowShard(t, 1, member.RemoteTimeout+time.Second)
-	testkit.WaitUntil(t, func() error {
-		answer, err := c.nodes[0].client.Query(t.Context(), request)
-		if err == nil && (answer.Partial || answer.Total != 22) {
-			err = fmt.Errorf("the range has the total %g and the coverage %+v, expected all 22 packets", answer.Total, answer.Coverage)
-		}
-		return err
+	runInVirtualTime(t, func(t *testing.T) {
+		c, request := startSlowShard(t, 1, member.RemoteTimeout+time.Second)
+		testkit.WaitUntil(t, func() error {
+			answer, err := c.nodes[0].client.Query(t.Context(), request)
+			if err == nil && (answer.Partial || answer.Total != 22) {
+				err = fmt.Errorf("the range has the total %g and the coverage %+v, expected all 22 packets", answer.Total, answer.Coverage)
+			}
+			return err
+		})
 	})
 }
 
 func TestRangeDoesNotWaitForAShardWithoutAQuorum(t *testing.T) {
-	c, request := startSlowShard(t, 3, time.Hour)
-	c.nodes[2].stop()
-	c.nodes[3].stop()
-	testkit.WaitUntil(t, func() error {
-		start := time.Now()
-		answer, err := c.nodes[0].client.Query(t.Context(), request)
-		if elapsed := time.Since(start); err == nil && (!answer.Partial || answer.Total != 20 || elapsed > api.HistoryTimeout/2) {
-			err = fmt.Errorf("the range has the total %g and partial %t after %s, expected 20 packets well before its timeout", answer.Total, answer.Partial, elapsed)
-		}
-		return err
+	runInVirtualTime(t, func(t *testing.T) {
+		c, request := startSlowShard(t, 3, time.Hour)
+		c.nodes[2].stop()
+		c.nodes[3].stop()
+		testkit.WaitUntil(t, func() error {
+			start := time.Now()
+			answer, err := c.nodes[0].client.Query(t.Context(), request)
+			if elapsed := time.Since(start); err == nil && (!answer.Partial || answer.Total != 20 || elapsed > api.HistoryTimeout/2) {
+				err = fmt.Errorf("the range has the total %g and partial %t after %s, expected 20 packets well before its timeout", answer.Total, answer.Partial, elapsed)
+			}
+			return err
+		})
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"log/slog"
+	"net"
 	"net/http"
 	"path/filepath"
 	"slices"
@@ -42,7 +43,7 @@ type Cluster struct {
 
 	t            *testing.T
 	options      Options
-	network      *network
+	network      *Network
 	directory    string
 	clientConfig client.Config
 	drills       []*Node
@@ -59,7 +60,7 @@ func Start(t *testing.T, options Options) *Cluster {
 		Logger:         slog.New(slog.DiscardHandler),
 		t:              t,
 		options:        options,
-		network:        newNetwork(),
+		network:        NewNetwork(),
 		directory:      t.TempDir(),
 		isolatedShards: map[int]bool{},
 	}
@@ -141,7 +142,7 @@ func (c *Cluster) stop() {
 		n.Client.Close()
 		n.Stop()
 	}
-	c.network.closeConnections(func(route) bool { return true })
+	c.network.CloseConnections()
 	// The bubble must outlast the timers of connections that are closing.
 	time.Sleep(time.Minute)
 }
@@ -193,9 +194,14 @@ func (c *Cluster) IsShardIsolated(shard int) bool { return c.isolatedShards[shar
 
 // StartHTTPServer serves handler at address, a host:port of the cluster's network, until the test ends. It can be an Alertmanager.
 func (c *Cluster) StartHTTPServer(address string, handler http.Handler) {
-	listener, err := c.network.listen(address)
+	listener, err := c.network.Listen(address)
 	testkit.RequireNoError(c.t, err)
+	ServeHTTP(c.t, listener, handler)
+}
+
+// ServeHTTP serves handler on listener until the test ends.
+func ServeHTTP(t *testing.T, listener net.Listener, handler http.Handler) {
 	server := &http.Server{Handler: handler}
 	go func() { _ = server.Serve(listener) }() // It fails only after Close.
-	c.t.Cleanup(func() { _ = server.Close() })
+	t.Cleanup(func() { _ = server.Close() })
 }

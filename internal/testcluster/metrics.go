@@ -1,11 +1,9 @@
 package testcluster
 
 import (
-	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"io"
-	"net"
 	"net/http"
 	"regexp"
 	"strconv"
@@ -31,9 +29,7 @@ func (n *Node) FetchText(target string) string {
 	roots.AppendCertsFromPEM([]byte(c.clientConfig.Authority))
 	transport := &http.Transport{
 		TLSClientConfig: &tls.Config{RootCAs: roots}, DisableKeepAlives: true,
-		DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
-			return c.network.newDialer(clientEndpoint)(ctx, address)
-		},
+		DialContext: c.network.DialHTTP,
 	}
 	request, err := http.NewRequest(http.MethodGet, n.Config.APIURL()+target, nil)
 	testkit.RequireNoError(c.t, err)

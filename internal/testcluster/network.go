@@ -9,8 +9,8 @@ import (
 	"sync"
 )
 
-// network connects endpoints in memory, without delay.
-type network struct {
+// Network connects endpoints in memory, without delay.
+type Network struct {
 	mutex       sync.Mutex
 	listeners   map[string]*listener
 	connections map[*connection]bool
@@ -27,11 +27,13 @@ func (r route) touches(endpoints []string) bool {
 	return slices.Contains(endpoints, r.source) || slices.Contains(endpoints, r.address)
 }
 
-func newNetwork() *network {
-	return &network{listeners: map[string]*listener{}, connections: map[*connection]bool{}, blocked: map[route]chan struct{}{}}
+// NewNetwork returns a network without listeners, for a test within Run that starts coordinators without a Cluster.
+func NewNetwork() *Network {
+	return &Network{listeners: map[string]*listener{}, connections: map[*connection]bool{}, blocked: map[route]chan struct{}{}}
 }
 
-func (n *network) listen(address string) (net.Listener, error) {
+// Listen binds address, which replaces any earlier listener of it.
+func (n *Network) Listen(address string) (net.Listener, error) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	n.listeners[address] = &listener{accepted: make(chan net.Conn)}
@@ -39,7 +41,20 @@ func (n *network) listen(address string) (net.Listener, error) {
 	return n.listeners[address], nil
 }
 
-func (n *network) newDialer(source string) func(context.Context, string) (net.Conn, error) {
+// Dial connects to address as the operator, whom no fault blocks.
+func (n *Network) Dial(ctx context.Context, address string) (net.Conn, error) {
+	return n.newDialer(clientEndpoint)(ctx, address)
+}
+
+// DialHTTP is Dial with the signature of http.Transport.DialContext.
+func (n *Network) DialHTTP(ctx context.Context, _, address string) (net.Conn, error) {
+	return n.Dial(ctx, address)
+}
+
+// CloseConnections closes every connection, which ends the network's goroutines.
+func (n *Network) CloseConnections() { n.closeConnections(func(route) bool { return true }) }
+
+func (n *Network) newDialer(source string) func(context.Context, string) (net.Conn, error) {
 	return func(ctx context.Context, address string) (net.Conn, error) {
 		r := route{source, address}
 		if !n.waitForRoute(r, ctx.Done()) {
@@ -63,7 +78,7 @@ func (n *network) newDialer(source string) func(context.Context, string) (net.Co
 }
 
 // connect returns the ends of a connection. They are pipes, since the deadlines of gRPC's bufconn can fire after a reset.
-func (n *network) connect(r route) (client, server net.Conn) {
+func (n *Network) connect(r route) (client, server net.Conn) {
 	client, clientRelay := net.Pipe()
 	server, serverRelay := net.Pipe()
 	ctx, cancel := context.WithCancel(context.Background())
@@ -84,7 +99,7 @@ func (n *network) connect(r route) (client, server net.Conn) {
 }
 
 // relay buffers one direction of c, and holds its bytes and its end while the route is blocked.
-func (n *network) relay(ctx context.Context, c *connection, source, destination net.Conn) {
+func (n *Network) relay(ctx context.Context, c *connection, source, destination net.Conn) {
 	chunks := make(chan []byte, 256)
 	go func() {
 		defer close(chunks)
@@ -103,7 +118,7 @@ func (n *network) relay(ctx context.Context, c *connection, source, destination 
 }
 
 // waitForRoute reports whether the route is open, or opens before done is closed.
-func (n *network) waitForRoute(r route, done <-chan struct{}) bool {
+func (n *Network) waitForRoute(r route, done <-chan struct{}) bool {
 	n.mutex.Lock()
 	healed := n.blocked[r]
 	n.mutex.Unlock()
@@ -119,7 +134,7 @@ func (n *network) waitForRoute(r route, done <-chan struct{}) bool {
 }
 
 // setBlocked blocks or heals a route. The bytes that wait on a blocked route arrive when it heals.
-func (n *network) setBlocked(r route, isBlocked bool) {
+func (n *Network) setBlocked(r route, isBlocked bool) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	if healed := n.blocked[r]; isBlocked && healed == nil {
@@ -131,7 +146,7 @@ func (n *network) setBlocked(r route, isBlocked bool) {
 }
 
 // setIsolated closes and refuses the connections of the given sources and addresses, until the next call.
-func (n *network) setIsolated(endpoints ...string) {
+func (n *Network) setIsolated(endpoints ...string) {
 	n.mutex.Lock()
 	n.isolated = endpoints
 	n.mutex.Unlock()
@@ -139,7 +154,7 @@ func (n *network) setIsolated(endpoints ...string) {
 }
 
 // closeConnections closes the connections on the selected routes.
-func (n *network) closeConnections(isSelected func(route) bool) {
+func (n *Network) closeConnections(isSelected func(route) bool) {
 	n.mutex.Lock()
 	var selected []*connection
 	for c := range n.connections {

@@ -3,7 +3,6 @@ package testcluster
 import (
 	"context"
 	"math/rand/v2"
-	"net"
 	"os"
 	"sync/atomic"
 	"testing/synctest"
@@ -51,9 +50,7 @@ func (c *Cluster) newNode(endpoint string, config coordinator.Config) *Node {
 func (n *Node) NewClient(token string) *client.Client {
 	c, clientConfig := n.cluster, n.cluster.clientConfig
 	clientConfig.URLs, clientConfig.Token = []string{n.Config.APIURL()}, token
-	clientConfig.Dial = func(ctx context.Context, _, address string) (net.Conn, error) {
-		return c.network.newDialer(clientEndpoint)(ctx, address)
-	}
+	clientConfig.Dial = c.network.DialHTTP
 	apiClient, err := client.New(clientConfig)
 	testkit.RequireNoError(c.t, err)
 	c.t.Cleanup(apiClient.Close)
@@ -74,7 +71,7 @@ func (n *Node) Start() {
 	options := coordinator.Options{
 		Logger:     n.cluster.Logger,
 		Now:        n.ReadClock,
-		Listen:     n.cluster.network.listen,
+		Listen:     n.cluster.network.Listen,
 		Dial:       n.cluster.network.newDialer(n.endpoint),
 		FileSystem: stallingFS{n.fileSystem, &n.syncResumeTime},
 	}

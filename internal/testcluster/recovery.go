@@ -27,7 +27,7 @@ type Backup struct {
 func (n *Node) loadReplicaConfig() replica.Config {
 	config, err := n.Config.LoadReplicaConfig()
 	testkit.RequireNoError(n.cluster.t, err)
-	config.DialOptions = append(config.DialOptions, grpc.WithContextDialer(n.cluster.network.newDialer(clientEndpoint)))
+	config.DialOptions = append(config.DialOptions, grpc.WithContextDialer(n.cluster.network.Dial))
 	return config
 }
 
@@ -88,7 +88,7 @@ func (n *Node) CreateEmpty(sourceShard int) error {
 		addresses = append(addresses, source.Config.Peer.Address())
 	}
 	n.EraseDisk()
-	options := coordinator.Options{Now: n.ReadClock, Dial: n.cluster.network.newDialer(clientEndpoint)}
+	options := coordinator.Options{Now: n.ReadClock, Dial: n.cluster.network.Dial}
 	return n.EditDataDirectory(func(string) error {
 		return coordinator.CreateEmptyShard(n.cluster.t.Context(), n.Config, addresses, options)
 	})

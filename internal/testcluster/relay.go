@@ -40,7 +40,7 @@ func (r *Relay) IsRunning() bool { return r.stop != nil }
 
 // Start runs the relay in the background.
 func (r *Relay) Start() {
-	listener, err := r.cluster.network.listen(r.Config.Credential.Address)
+	listener, err := r.cluster.network.Listen(r.Config.Credential.Address)
 	testkit.RequireNoError(r.cluster.t, err)
 	ctx, cancel := context.WithCancel(context.Background())
 	done := make(chan error)
