@@ -16,6 +16,18 @@ func SkipUnlessRequired(t testing.TB, format string, arguments ...any) {
 	t.Skipf(format, arguments...)
 }
 
+// IsSlowTier reports whether SKETCHMON_SLOW_TESTS is 1, which adds the tests that wait for many real epochs.
+// The flag -short overrides it. It must be called after flag.Parse.
+func IsSlowTier() bool { return os.Getenv("SKETCHMON_SLOW_TESTS") == "1" && !testing.Short() }
+
+// SkipUnlessSlowTier skips t, which is slow for the given reason, unless IsSlowTier.
+func SkipUnlessSlowTier(t testing.TB, reason string) {
+	t.Helper()
+	if !IsSlowTier() {
+		t.Skipf("%s; set SKETCHMON_SLOW_TESTS=1 to run it", reason)
+	}
+}
+
 // FindProgram returns the path of the first of names that is installed. If none is, it calls SkipUnlessRequired.
 func FindProgram(t testing.TB, names ...string) string {
 	t.Helper()

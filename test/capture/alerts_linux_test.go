@@ -21,9 +21,7 @@ var burstCount = flag.Int("bursts", 2, "number of bursts in TestBurstOnSleepingE
 
 // Each burst is under the threshold in the mean of its epochs, and the first spans a boundary.
 func TestBurstOnSleepingEdgeFires(t *testing.T) {
-	if testing.Short() {
-		t.Skip("takes four epochs")
-	}
+	testkit.SkipUnlessSlowTier(t, "takes four epochs")
 	const threshold, packetRate, burstDuration, burstInterval = 2000, 5000, 3 * time.Second, 5370 * time.Millisecond
 	var postTimes sync.Map
 	alertmanager := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {

@@ -33,9 +33,7 @@ func runConcurrently(t *testing.T, subtests map[string]func(*testing.T)) {
 }
 
 func TestInputsReachCluster(t *testing.T) {
-	if testing.Short() {
-		t.Skip("takes six epochs")
-	}
+	testkit.SkipUnlessSlowTier(t, "takes six epochs")
 	testSketch := func(sketch traffic.SketchKind) func(*testing.T) {
 		return func(t *testing.T) {
 			c := startCluster(t, sketch)

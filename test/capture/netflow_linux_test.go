@@ -177,9 +177,7 @@ func (c *fixture) testRateChange(t *testing.T) {
 }
 
 func TestRealExporterReachesCluster(t *testing.T) {
-	if testing.Short() {
-		t.Skip("takes five epochs")
-	}
+	testkit.SkipUnlessSlowTier(t, "takes five epochs")
 	runConcurrently(t, map[string]func(*testing.T){
 		"packets": func(t *testing.T) { startCluster(t, traffic.SketchKeyed).testSampledFrames(t) },
 		"flows": func(t *testing.T) {

@@ -97,9 +97,7 @@ func readLinkBytes(t *testing.T) [traffic.DirectionCount]float64 {
 // The independent counter is that of the link's other end, over each customer's download. The edge draws its own
 // seeds, so one interval in 25 misses. A false failure has a probability below 1e-3.
 func TestNginxBehindTunnelDeliversEachCustomersBytes(t *testing.T) {
-	if testing.Short() {
-		t.Skip("starts a cluster")
-	}
+	testkit.SkipUnlessSlowTier(t, "starts a cluster")
 	inputtest.CreateVethPair(t, "server0", "balancer0")
 	configureTunnelEnd(t, "server0", 2)
 	inputtest.RunIP(t, "route add 198.51.100.0/24 via 10.98.0.1 dev tunnel0 onlink")

@@ -22,9 +22,7 @@ type restart struct {
 
 // TestRollingRestartLosesNoEpoch restarts every edge under traffic within two epochs, and kills one in the third.
 func TestRollingRestartLosesNoEpoch(t *testing.T) {
-	if testing.Short() {
-		t.Skip("takes five epochs")
-	}
+	testkit.SkipUnlessSlowTier(t, "takes five epochs")
 	inputtest.RequireNamespace(t)
 	const second = time.Second
 	restartsByEdge := map[string][]restart{

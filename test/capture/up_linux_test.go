@@ -39,9 +39,7 @@ func startUp(t *testing.T, arguments ...string) *exec.Cmd {
 }
 
 func TestUpKeepsItsCountsAcrossARestartAndTakesFurtherEdges(t *testing.T) {
-	if testing.Short() {
-		t.Skip("takes six epochs")
-	}
+	testkit.SkipUnlessSlowTier(t, "takes six epochs")
 	t.Parallel()
 	const frameCount, port = 500, "17700"
 	inputtest.CreateVethPair(t, "out-up", "in-up")

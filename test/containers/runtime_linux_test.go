@@ -63,9 +63,7 @@ type image struct {
 }
 
 func buildImage(t *testing.T) image {
-	if testing.Short() {
-		t.Skip("takes several epochs")
-	}
+	testkit.SkipUnlessSlowTier(t, "takes several epochs")
 	inputtest.RequireNamespace(t)
 	testkit.FindProgram(t, "umoci")
 	if controllers, _ := os.ReadDir("/sys/fs/cgroup"); len(controllers) == 0 {

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/contract"
+	"github.com/rivermark/sketchmon/internal/testkit"
 )
 
 var (
@@ -42,10 +43,10 @@ func TestMain(m *testing.M) {
 	os.Exit(m.Run())
 }
 
-// TestFaults injects most kinds of fault once, and with -short only two.
+// TestFaults injects most kinds of fault once in the slow tier, and otherwise only two.
 func TestFaults(t *testing.T) {
 	t.Parallel()
-	if testing.Short() {
+	if !testkit.IsSlowTier() {
 		runScripts(t, newOptions(t, 1, 4),
 			script{faults: findFaults(t, "kill the leader")},
 			script{faults: findFaults(t, "lose acknowledgements")},

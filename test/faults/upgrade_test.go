@@ -32,9 +32,7 @@ const (
 type release struct{ commit, sketchmonBinary, childBinary string }
 
 func newUpgradeOptions(t *testing.T, commit string) clusterOptions {
-	if testing.Short() {
-		t.Skip("builds a released version")
-	}
+	testkit.SkipUnlessSlowTier(t, "builds a released version")
 	t.Parallel()
 	options := newOptions(t, 2, 16)
 	options.release, options.sketchmonBinary = buildRelease(t, commit), buildSketchmon(t)

@@ -37,9 +37,7 @@ type fixture struct {
 }
 
 func buildExecutable(t *testing.T) string {
-	if testing.Short() {
-		t.Skip("takes several real epochs")
-	}
+	testkit.SkipUnlessSlowTier(t, "takes several real epochs")
 	executable := filepath.Join(t.TempDir(), "sketchmon")
 	testkit.RequireNoError(t, testkit.BuildExecutable(executable))
 	return executable
